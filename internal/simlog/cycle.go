@@ -1,0 +1,70 @@
+package simlog
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"sync/atomic"
+
+	"golang.org/x/mod/sumdb/tlog"
+)
+
+// Hash is a node of the Merkle tree.
+type Hash = tlog.Hash
+
+// MaxSize is the largest tree that a Log can sign.
+const MaxSize = 1 << maxLevel
+
+const (
+	maxLevel   = 40
+	tileHeight = 8
+	tileWidth  = 1 << tileHeight
+	// The period is a prime number of tiles, so neighbouring subtrees differ at
+	// every level. Its 8 MiB of leaf hashes exceed a storage block by far, so
+	// they do not compress.
+	periodTiles  = 1021
+	periodLeaves = periodTiles * tileWidth
+)
+
+// cycle is an endless sequence of entries that repeats after periodLeaves. A
+// subtree's hash then depends only on its height and on where in the period it
+// starts, and a small table holds them all.
+type cycle struct {
+	seed  Hash
+	table [maxLevel - tileHeight + 1][periodTiles]atomic.Pointer[Hash]
+}
+
+// subtree returns the hash of the 2^level entries from start on. Above the
+// height of a tile, start is a multiple of the tile width.
+func (c *cycle) subtree(level int, start int64) Hash {
+	start %= periodLeaves
+	if level == 0 {
+		return leafHash(c.seed, start)
+	}
+	if level < tileHeight {
+		return c.join(level, start)
+	}
+	slot := &c.table[level-tileHeight][start/tileWidth]
+	if known := slot.Load(); known != nil {
+		return *known
+	}
+	hash := c.join(level, start)
+	slot.Store(&hash)
+	return hash
+}
+
+func (c *cycle) join(level int, start int64) Hash {
+	return tlog.NodeHash(c.subtree(level-1, start), c.subtree(level-1, start+1<<(level-1)))
+}
+
+// leafHash is the RFC 6962 hash of the entry made of seed and index.
+func leafHash(seed Hash, index int64) Hash {
+	var leaf [1 + len(seed) + 8]byte
+	copy(leaf[1:], seed[:])
+	binary.BigEndian.PutUint64(leaf[1+len(seed):], uint64(index))
+	return sha256.Sum256(leaf[:])
+}
+
+func derive(purpose, name string, seed uint64) Hash {
+	return sha256.Sum256(fmt.Appendf(nil, "simlog %s %q %d", purpose, name, seed))
+}
