@@ -1,0 +1,192 @@
+// Package nodedir reads and writes the folder that a node runs from:
+//
+//	node.toml   the operator's settings
+//	node.key    the node's private key
+//	directory   the signed directory that it starts from
+//	data/       all that the node itself writes
+//
+// A node never writes outside data/, so losing that folder costs it neither
+// its identity nor its way back into the network.
+package nodedir
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"keelstone.example/treepollen/internal/directory"
+	"keelstone.example/treepollen/internal/safefile"
+)
+
+// The names inside a node's folder.
+const (
+	ConfigFile    = "node.toml"
+	KeyFile       = "node.key"
+	DirectoryFile = "directory"
+	DataDir       = "data"
+	StoreDir      = DataDir + "/store"
+)
+
+// Folder is a node's folder, with its settings and key read and checked.
+type Folder struct {
+	Dir    string
+	Config Config
+	Key    ed25519.PrivateKey
+}
+
+// Load reads the settings and the key.
+func Load(dir string) (*Folder, error) {
+	config, err := LoadConfig(dir)
+	if err != nil {
+		return nil, err
+	}
+	key, err := ReadKey(filepath.Join(dir, KeyFile))
+	if err != nil {
+		return nil, err
+	}
+	return &Folder{Dir: dir, Config: config, Key: key}, nil
+}
+
+// Write makes a node's folder, and never overwrites one. The directory is nil
+// for a node that has yet to join.
+func Write(dir string, config Config, key ed25519.PrivateKey, d *directory.Directory) error {
+	if err := config.validate(); err != nil {
+		return err
+	}
+	if err := refuseExisting(dir, KeyFile, ConfigFile, DirectoryFile); err != nil {
+		return err
+	}
+	if err := makeDir(dir); err != nil {
+		return err
+	}
+	if err := WriteKey(filepath.Join(dir, KeyFile), key); err != nil {
+		return err
+	}
+	if d != nil {
+		if err := safefile.Create(filepath.Join(dir, DirectoryFile), d.Bytes(), 0o644); err != nil {
+			return err
+		}
+	}
+	return safefile.Create(filepath.Join(dir, ConfigFile), config.text(), 0o644)
+}
+
+func refuseExisting(dir string, names ...string) error {
+	for _, name := range names {
+		path := filepath.Join(dir, name)
+		if _, err := os.Lstat(path); err == nil {
+			return fmt.Errorf("%s: %w, and will not be overwritten", path, fs.ErrExist)
+		}
+	}
+	return nil
+}
+
+func makeDir(dir string) error {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	return safefile.SyncDir(filepath.Dir(filepath.Clean(dir)))
+}
+
+// Path resolves a name relative to the folder.
+func (f *Folder) Path(name string) string {
+	if filepath.IsAbs(name) {
+		return name
+	}
+	return filepath.Join(f.Dir, name)
+}
+
+// Claim locks the folder against other processes, until the result is closed
+// or this process ends, and makes its data folder.
+func (f *Folder) Claim() (io.Closer, error) {
+	dir, err := os.Open(f.Dir)
+	if err != nil {
+		return nil, err
+	}
+	err = syscall.Flock(int(dir.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+	if errors.Is(err, syscall.EWOULDBLOCK) {
+		err = errors.New("another process is already running this node")
+	}
+	if err == nil {
+		err = makeDir(f.Path(DataDir))
+	}
+	if err != nil {
+		dir.Close()
+		return nil, fmt.Errorf("%s: %w", f.Dir, err)
+	}
+	return dir, nil
+}
+
+// Directory returns the newer of the operator's directory file and the one
+// that the node last saved. One bad copy beside a good one is only logged.
+func (f *Folder) Directory(log *slog.Logger) (*directory.Directory, error) {
+	given, givenErr := ReadDirectory(f.Path(DirectoryFile), f.Config.Keeper)
+	saved, savedErr := ReadDirectory(f.savedDirectory(), f.Config.Keeper)
+	switch {
+	case givenErr != nil && savedErr != nil:
+		if errors.Is(givenErr, fs.ErrNotExist) {
+			return nil, fmt.Errorf("%s is missing: copy the signed directory from the network's keeper there", f.Path(DirectoryFile))
+		}
+		return nil, givenErr
+	case givenErr != nil:
+		log.Warn("ignoring the directory file", "err", givenErr)
+		return saved, nil
+	case savedErr != nil:
+		if !errors.Is(savedErr, fs.ErrNotExist) {
+			log.Warn("ignoring the saved directory", "err", savedErr)
+		}
+		return given, nil
+	case given.Serial() > saved.Serial():
+		return given, nil
+	default:
+		return saved, nil
+	}
+}
+
+// SaveDirectory keeps a signed directory for the next start.
+func (f *Folder) SaveDirectory(signed []byte) error {
+	return safefile.Replace(f.savedDirectory(), signed, 0o644)
+}
+
+func (f *Folder) savedDirectory() string { return filepath.Join(f.Dir, DataDir, DirectoryFile) }
+
+// Self finds this node's entry in d.
+func (f *Folder) Self(d *directory.Directory) (directory.Node, error) {
+	node, ok := d.Node(f.Config.Name)
+	if !ok {
+		return node, fmt.Errorf("%s: %s is not in directory %d: ask the keeper for one that lists it", f.Dir, f.Config.Name, d.Serial())
+	}
+	if !node.Key.Equal(f.Key.Public()) {
+		return node, fmt.Errorf("%s: directory %d lists another key for %s", f.Path(KeyFile), d.Serial(), f.Config.Name)
+	}
+	return node, nil
+}
+
+// ReadDirectory opens a signed directory file.
+func ReadDirectory(path string, keeper ed25519.PublicKey) (*directory.Directory, error) {
+	data, err := ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	return directory.OpenNamed(path, data, keeper)
+}
+
+// ReadFile reads a settings, key or directory file. It refuses one that is
+// larger than any of those can be.
+func ReadFile(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	data, err := io.ReadAll(io.LimitReader(file, directory.MaxSize+1))
+	if len(data) > directory.MaxSize {
+		return nil, fmt.Errorf("%s: larger than the limit of %d bytes", path, directory.MaxSize)
+	}
+	return data, err
+}
