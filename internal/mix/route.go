@@ -1,0 +1,88 @@
+package mix
+
+import (
+	"slices"
+
+	"keelstone.example/treepollen/head"
+)
+
+const (
+	// settleSteps is how long a public head gets to become settled.
+	settleSteps = 10 * StepsPerTick
+	// maxBackoffSteps is the longest gap between two offers of a head.
+	maxBackoffSteps = 240 * StepsPerTick
+	// checksPerStep bounds the due heads that one step looks at.
+	checksPerStep = 4096
+)
+
+// deliver takes other relays' heads one hop further. It keeps none: the relay
+// that took a head from its client sees to it that it arrives.
+func (c *Core) deliver(deliveries []delivery, out *outbox) (forgers []string) {
+	for _, d := range deliveries {
+		if slices.Contains(forgers, d.sender) {
+			continue
+		}
+		h, err := c.verified.open(d.raw, c.view.Open)
+		switch {
+		case err != nil:
+			if head.IsForged(err) {
+				forgers = append(forgers, d.sender)
+			}
+		case c.hooks.Done(h) || !c.hooks.Accept(d.sender, h):
+		case !d.dealt:
+			out.publish(h)
+		case !c.hooks.Public(h):
+			out.pass(h)
+		}
+	}
+	return forgers
+}
+
+// offerDue offers the relay's own mixed heads whose time has come.
+func (c *Core) offerDue(out *outbox) {
+	offered := 0
+	for range checksPerStep {
+		e, ok := c.schedule.next(c.now.step)
+		if !ok {
+			return
+		}
+		if c.hooks.Done(e.head) {
+			c.mu.Lock()
+			c.pool.forget(e)
+			c.mu.Unlock()
+			continue
+		}
+		if c.offer(e, out) {
+			offered++
+		}
+		c.schedule.add(e)
+		if offered == offersPerStep {
+			return
+		}
+	}
+}
+
+// offer sends e, more widely each time, and sets when to look at it again. It
+// reports whether it sent anything.
+func (c *Core) offer(e *entry, out *outbox) bool {
+	if !e.seenPublic && c.hooks.Public(e.head) {
+		e.seenPublic, e.due = true, c.now.step+settleSteps
+		return false
+	}
+	switch {
+	case e.offers == 0 && e.ownCrowd:
+		out.deal(e.head)
+	case e.offers == 0:
+		out.pass(e.head)
+	case e.offers == 1:
+		// Whoever dropped the head has seen it, so caution has little left to save.
+		out.passToAll(e.head)
+	default:
+		out.passToAll(e.head)
+		out.publish(e.head)
+	}
+	backoff := min(max(e.offers-1, 0), 8)
+	e.due = c.now.step + min(c.pace.patience()<<backoff, maxBackoffSteps)
+	e.offers++
+	return true
+}
