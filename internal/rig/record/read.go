@@ -1,0 +1,94 @@
+package record
+
+import (
+	"compress/gzip"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"strings"
+)
+
+const (
+	version = 1
+	suffix  = ".record.gz"
+)
+
+// Read merges all record files in and below dirs. A file may be unfinished, or
+// still being written: it counts up to its last whole line.
+func Read(dirs ...string) (*Record, error) {
+	all := &Record{}
+	for _, dir := range dirs {
+		err := filepath.WalkDir(dir, func(path string, _ fs.DirEntry, err error) error {
+			if err != nil || !strings.HasSuffix(path, suffix) {
+				return err
+			}
+			return all.readFile(path)
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	if all.End.IsZero() {
+		return nil, fmt.Errorf("no record in %s", strings.Join(dirs, ", "))
+	}
+	return all, nil
+}
+
+func (r *Record) readFile(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	err = r.decode(file)
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return nil
+	}
+	return fmt.Errorf("%s: %w", path, err)
+}
+
+// decode merges lines until it meets an error, which may be the end of the file.
+func (r *Record) decode(file io.Reader) error {
+	plain, err := gzip.NewReader(file)
+	if err != nil {
+		return err
+	}
+	for lines := json.NewDecoder(plain); ; {
+		var part Record
+		if err := lines.Decode(&part); err != nil {
+			return err
+		}
+		if part.Version != version {
+			return fmt.Errorf("record version %d, want %d", part.Version, version)
+		}
+		r.Merge(&part)
+	}
+}
+
+// Merge adds part to r. The order of merging does not matter to the checker.
+func (r *Record) Merge(part *Record) {
+	if part.End.After(r.End) {
+		r.End = part.End
+	}
+	if r.Blobs == nil {
+		r.Blobs = map[Ref][]byte{}
+	}
+	maps.Copy(r.Blobs, part.Blobs)
+	r.Nodes = append(r.Nodes, part.Nodes...)
+	r.Logs = append(r.Logs, part.Logs...)
+	r.Forks = append(r.Forks, part.Forks...)
+	r.Tags = append(r.Tags, part.Tags...)
+	r.Faults = append(r.Faults, part.Faults...)
+	r.HandIns += part.HandIns
+	r.Outcomes = append(r.Outcomes, part.Outcomes...)
+	r.Shapes = append(r.Shapes, part.Shapes...)
+	r.Visits = append(r.Visits, part.Visits...)
+	r.Sightings = append(r.Sightings, part.Sightings...)
+	r.Statuses = append(r.Statuses, part.Statuses...)
+	r.Scans = append(r.Scans, part.Scans...)
+}

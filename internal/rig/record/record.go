@@ -1,0 +1,229 @@
+// Package record holds what happened in a run of the rig, as seen from outside
+// the product: what clients sent and got back, what nodes served, what
+// malicious relays could read, and what the rig did to them all.
+//
+// A record states facts and judges nothing; package check does that. Each
+// Writer makes one file of gzipped JSON lines, and Read merges any number of
+// them, so machines need not talk to each other. Heads and evidence are stored
+// once and named by a Ref, which is the same on every machine.
+package record
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"time"
+)
+
+// Ref names some bytes, usually a head as it was sent or served. Zero names nothing.
+type Ref uint64
+
+// RefOf returns the name of data. It has 53 bits, so JSON tools keep it exact.
+func RefOf(data []byte) Ref {
+	sum := sha256.Sum256(data)
+	return Ref(binary.BigEndian.Uint64(sum[:])>>11 | 1)
+}
+
+// Record is a run, or a part of one. Each line of a file is a Record.
+type Record struct {
+	Version int            `json:"version,omitempty"`
+	End     time.Time      `json:"end,omitzero"` // the last moment recorded
+	Blobs   map[Ref][]byte `json:"blobs,omitempty"`
+
+	Nodes  []Node  `json:"nodes,omitempty"`
+	Logs   []Log   `json:"logs,omitempty"`
+	Forks  []Fork  `json:"forks,omitempty"`
+	Tags   []Tag   `json:"tags,omitempty"`
+	Faults []Fault `json:"faults,omitempty"`
+
+	HandIns  int64     `json:"hand_ins,omitempty"`
+	Outcomes []Outcome `json:"outcomes,omitempty"`
+	Shapes   []Shape   `json:"shapes,omitempty"`
+	Visits   []Visits  `json:"visits,omitempty"`
+
+	Sightings []Sighting `json:"sightings,omitempty"`
+	Statuses  []Status   `json:"statuses,omitempty"`
+	Scans     []Scan     `json:"scans,omitempty"`
+}
+
+// The roles of nodes.
+const (
+	Relay   = "relay"
+	Auditor = "auditor"
+)
+
+// Node is a relay or an auditor. Nothing is expected of a malicious one.
+type Node struct {
+	Name      string
+	Role      string
+	URL       string `json:",omitempty"`
+	Malicious bool   `json:",omitempty"`
+}
+
+// Log is a log as the directory lists it, and what the rig knows of it.
+type Log struct {
+	Origin       string
+	Keys         []string // as in a logs file
+	HeadsPerHour int      // zero means the default
+	// SizeHourAgo is the log's size an hour before the run. Smaller heads,
+	// unless they are tags, are replays and do not count against its budget.
+	SizeHourAgo int64 `json:",omitempty"`
+	// Transient is set if the log was in the directory for only part of the run.
+	Transient bool `json:",omitempty"`
+}
+
+// Fork declares a head off a log's honest branch. Every such head that a client
+// hands in must be declared: all others count as honest.
+type Fork struct {
+	Name   string
+	Shape  string `json:",omitempty"` // for people
+	Victim Ref
+	// Public is an honest head that conflicts with Victim. If it is zero, any
+	// honest head of more than Common entries is the other half of the fork.
+	Public Ref   `json:",omitempty"`
+	Common int64 `json:",omitempty"`
+	// Unprovable is set if no proof can be had during the run.
+	Unprovable bool `json:",omitempty"`
+	// Served is set if the log showed the victim's branch to a node. Then the
+	// head may be public without any client, and auditors may follow that branch.
+	Served bool `json:",omitempty"`
+}
+
+// Tag declares an honest head, or a copy of one, that the log gave to one
+// client and to no node.
+type Tag struct {
+	Head Ref
+	Kind string // one of simlog's kinds, or any other word for a plain private head
+}
+
+// The kinds of tag that the checker treats apart.
+const (
+	TagBackdated     = "backdated"
+	TagSignature     = "signature"
+	TagSignatureLine = "signature-line"
+)
+
+// FaultKind says what a fault means for the promises.
+type FaultKind string
+
+// Any other kind is kept for people to read, and excuses nothing.
+const (
+	Down   FaultKind = "down"   // killed, stopped, or not yet or no longer in the network
+	Paused FaultKind = "paused" // frozen, or unable to work, as on a full disk
+	Cut    FaultKind = "cut"    // no path to the main part of the network
+	// Hindered is a relay that lost some of its links but is still connected.
+	Hindered FaultKind = "hindered"
+	DiskLost FaultKind = "disk-lost" // wiped, damaged or put back to an old state
+)
+
+// Fault is something done to a node. Add it with a zero To when it begins, and
+// again with the same From when it ends.
+type Fault struct {
+	Node string
+	Kind FaultKind
+	From time.Time
+	To   time.Time `json:",omitzero"`
+}
+
+// Result is a relay's answer about one head.
+type Result struct {
+	Status string   `json:"status"`
+	Reason string   `json:"reason,omitempty"`
+	Common string   `json:"common,omitempty"`
+	Proof  []string `json:"proof,omitempty"`
+}
+
+// The statuses of a Result. NoAnswer stands for an answer that never came, or
+// that had no result for the head.
+const (
+	Durable  = "durable"
+	Refused  = "refused"
+	Retry    = "retry"
+	NoAnswer = ""
+)
+
+// HeadRate is the one reason for which a valid head may be refused.
+const HeadRate = "head-rate"
+
+// Outcome is the first time that a relay gave this status and reason for a head.
+// A Writer keeps them for the first MaxRelays relays only.
+type Outcome struct {
+	Relay          string
+	Head           Ref
+	Sent, Answered time.Time
+	Status         string
+	Reason         string `json:",omitempty"`
+	Common         Ref    `json:",omitempty"`
+	Proof          Ref    `json:",omitempty"` // base64 hashes, separated by spaces
+}
+
+// Shape is one form of HTTP answer that a relay gave to a hand-in.
+type Shape struct {
+	Relay       string
+	Code        int
+	RetryAfter  bool `json:",omitempty"`
+	Error       bool `json:",omitempty"` // the body gave a cause
+	Complete    bool `json:",omitempty"` // one known status for each head
+	AnyRetry    bool `json:",omitempty"`
+	AnyRefused  bool `json:",omitempty"`
+	OverLimit   bool `json:",omitempty"` // the request had more than 256 heads or 1 MiB
+	EmptyHandIn bool `json:",omitempty"`
+}
+
+// Visits lists clients that may have handed a valid head to a relay.
+type Visits struct {
+	Relay    string
+	From, To time.Time
+	Clients  []uint64 `json:",omitempty"` // IPv4 addresses and IPv6 /48s
+	// Busy means that the relay has had BusyAfter distinct clients, and that the
+	// Writer lists no more of them.
+	Busy bool `json:",omitempty"`
+}
+
+// Via says where a head was seen.
+type Via string
+
+// What nodes serve to anyone.
+const (
+	ViaFeed   Via = "feed"
+	ViaHeads  Via = "heads"
+	ViaPollen Via = "pollen"
+	ViaForks  Via = "forks" // the Refs are evidence objects
+)
+
+// What a malicious relay could read, and what a scan found.
+const (
+	ViaPeer      Via = "peer"      // a peer sent it in the clear
+	ViaShares    Via = "shares"    // in a parcel, opened with shares that were handed to it as an heir
+	ViaCollusion Via = "collusion" // in a parcel, opened by f+1 custodians together
+	ViaDisk      Via = "disk"
+)
+
+// Sighting says that Node had these heads no later than At.
+type Sighting struct {
+	Node    string
+	At      time.Time
+	Via     Via
+	Refs    []Ref  `json:",omitempty"`
+	Verdict string `json:",omitempty"`
+	From    string `json:",omitempty"` // the sender, for ViaPeer
+	// Final marks the sweep that ends a run, which lists all that the node still has.
+	Final bool `json:",omitempty"`
+}
+
+// Status is a change in what a node's status says about a log.
+type Status struct {
+	Node        string
+	At          time.Time
+	Origin      string
+	Forks       int  `json:",omitempty"`
+	OverBudget  bool `json:",omitempty"`
+	Withholding bool `json:",omitempty"`
+}
+
+// Scan is a search of a node's files for client addresses.
+type Scan struct {
+	Node  string
+	At    time.Time
+	Bytes int64
+	Found []string `json:",omitempty"` // "address in file"
+}
