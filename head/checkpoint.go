@@ -1,0 +1,136 @@
+package head
+
+import (
+	"bytes"
+	"encoding/base64"
+	"strconv"
+	"time"
+	"unicode/utf8"
+)
+
+// signaturePrefix begins each signature line of a signed note.
+const signaturePrefix = "— "
+
+const encodedHashLen = 44
+
+// checkpoint is a c2sp.org/tlog-checkpoint that is parsed but not verified.
+// Its slices point into the input.
+type checkpoint struct {
+	text       []byte // up to the blank line
+	origin     []byte
+	tree       Tree
+	extensions []byte
+	signatures []byte // after the blank line
+}
+
+func parseCheckpoint(raw []byte) (checkpoint, error) {
+	if !isNoteText(raw) {
+		return checkpoint{}, refuse(Malformed, "a head must be UTF-8 text without control characters")
+	}
+	end := bytes.Index(raw, []byte("\n\n"))
+	if end < 0 {
+		return checkpoint{}, refuse(Malformed, "a head needs its text, a blank line and a signature line")
+	}
+	c := checkpoint{text: raw[:end+1], signatures: raw[end+2:]}
+	origin, rest := cutLine(c.text)
+	size, rest := cutLine(rest)
+	root, rest := cutLine(rest)
+	c.origin, c.extensions = origin, rest
+
+	var ok bool
+	if c.tree.N, ok = parseDecimal(size); !ok || c.tree.N > MaxTreeSize {
+		return checkpoint{}, refuse(Malformed, "line 2 must be a size from 0 to 2^62, with no sign or leading zero")
+	}
+	if c.tree.Hash, ok = parseHash(root); !ok {
+		return checkpoint{}, refuse(Malformed, "line 3 must be a root hash of 32 bytes in standard base64")
+	}
+	if c.tree.N == 0 && c.tree.Hash != EmptyRoot() {
+		return checkpoint{}, refuse(Malformed, "a tree of size 0 must have the root of the empty tree")
+	}
+	return c, nil
+}
+
+func isNoteText(b []byte) bool {
+	for _, c := range b {
+		if c < ' ' && c != '\n' {
+			return false
+		}
+	}
+	return utf8.Valid(b)
+}
+
+// cutLine returns the first line without its newline, and what follows it.
+func cutLine(b []byte) (line, rest []byte) {
+	if i := bytes.IndexByte(b, '\n'); i >= 0 {
+		return b[:i], b[i+1:]
+	}
+	return b, nil
+}
+
+func isDigits(b []byte) bool {
+	for _, c := range b {
+		if c < '0' || c > '9' {
+			return false
+		}
+	}
+	return len(b) > 0
+}
+
+func parseDecimal(b []byte) (int64, bool) {
+	if !isDigits(b) || (b[0] == '0' && len(b) > 1) {
+		return 0, false
+	}
+	n, err := strconv.ParseInt(string(b), 10, 64)
+	return n, err == nil
+}
+
+func parseHash(b []byte) (Hash, bool) {
+	if len(b) != encodedHashLen {
+		return Hash{}, false
+	}
+	var buf [len(Hash{}) + 1]byte
+	n, err := base64.StdEncoding.Strict().Decode(buf[:], b)
+	return Hash(buf[:len(Hash{})]), err == nil && n == len(Hash{})
+}
+
+// cutSignatureLine splits "— name base64" into the name and the base64.
+func cutSignatureLine(line []byte) (name, encoded []byte, ok bool) {
+	line, ok = bytes.CutPrefix(line, []byte(signaturePrefix))
+	name, encoded, _ = bytes.Cut(line, []byte(" "))
+	return name, encoded, ok && len(name) > 0 && len(encoded) > 0
+}
+
+// decodeSignature splits the base64 of a signature line into key ID and signature.
+func decodeSignature(encoded []byte) (id keyID, signature []byte, ok bool) {
+	b, err := base64.StdEncoding.AppendDecode(nil, encoded)
+	if err != nil || len(b) < len(id) {
+		return keyID{}, nil, false
+	}
+	return keyID(b), b[len(id):], true
+}
+
+func appendSignatureLine(b []byte, name string, id keyID, signature []byte) []byte {
+	b = append(b, signaturePrefix...)
+	b = append(append(b, name...), ' ')
+	b = base64.StdEncoding.AppendEncode(b, append(id[:], signature...))
+	return append(b, '\n')
+}
+
+// timestampLine finds a "Timestamp: N" extension line. No standard names the
+// unit (Rekor uses nanoseconds), so it takes the one that gives a plausible year.
+func timestampLine(text []byte) (time.Time, bool) {
+	_, rest, _ := bytes.Cut(text, []byte("\nTimestamp: "))
+	line, _ := cutLine(rest)
+	n, ok := parseDecimal(line)
+	switch {
+	case !ok:
+		return time.Time{}, false
+	case n < 1e11:
+		return time.Unix(n, 0), true
+	case n < 1e14:
+		return time.UnixMilli(n), true
+	case n < 1e17:
+		return time.UnixMicro(n), true
+	}
+	return time.Unix(0, n), true
+}

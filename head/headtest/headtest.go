@@ -1,0 +1,70 @@
+// Package headtest signs heads for tests. Its keys follow from the origin alone,
+// so they are no secret.
+package headtest
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+
+	"golang.org/x/mod/sumdb/note"
+
+	"keelstone.example/treepollen/head"
+)
+
+// Signer is a log's Ed25519 key.
+type Signer struct {
+	config head.LogConfig
+	signer note.Signer
+	logs   *head.Logs
+}
+
+// NewSigner returns the signer for an origin, which must be a valid key name.
+func NewSigner(origin string) *Signer {
+	seed := sha256.Sum256([]byte("headtest\n" + origin))
+	private, public, err := note.GenerateKey(bytes.NewReader(seed[:]), origin)
+	check(err)
+	s := &Signer{config: head.LogConfig{Origin: origin, Key: public}}
+	s.signer, err = note.NewSigner(private)
+	check(err)
+	s.logs = Logs(s)
+	return s
+}
+
+// Logs returns the set of the signers' logs.
+func Logs(signers ...*Signer) *head.Logs {
+	var configs []head.LogConfig
+	for _, s := range signers {
+		configs = append(configs, s.config)
+	}
+	logs, err := head.NewLogs(configs)
+	check(err)
+	return logs
+}
+
+// Config returns the log's entry for a logs file.
+func (s *Signer) Config() head.LogConfig { return s.config }
+
+// Sign returns a signed checkpoint.
+func (s *Signer) Sign(tree head.Tree, extensionLines ...string) []byte {
+	text := fmt.Sprintf("%s\n%d\n%s\n", s.config.Origin, tree.N, tree.Hash)
+	for _, line := range extensionLines {
+		text += line + "\n"
+	}
+	signed, err := note.Sign(&note.Note{Text: text}, s.signer)
+	check(err)
+	return signed
+}
+
+// Head signs a checkpoint and opens it.
+func (s *Signer) Head(tree head.Tree, extensionLines ...string) head.Head {
+	h, err := s.logs.Open(s.Sign(tree, extensionLines...))
+	check(err)
+	return h
+}
+
+func check(err error) {
+	if err != nil {
+		panic("headtest: " + err.Error())
+	}
+}

@@ -1,0 +1,156 @@
+package head
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"net/url"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+)
+
+// The ways in which a log serves its heads and proofs.
+const (
+	APITiles   = "tiles"   // c2sp.org/tlog-tiles and c2sp.org/static-ct-api
+	APIRFC6962 = "rfc6962" // get-sth and get-sth-consistency
+	APISumDB   = "sumdb"   // the Go checksum database
+)
+
+// DefaultHeadsPerHour is the head budget of a log that declares none.
+const DefaultHeadsPerHour = 120
+
+const (
+	maxHeadsPerHour = 100_000_000
+	maxOriginLen    = 1024
+	maxKeysPerLog   = 16
+)
+
+// LogConfig is one [[log]] table of a logs file.
+type LogConfig struct {
+	Origin       string   `toml:"origin" json:"origin"`
+	Key          string   `toml:"key,omitempty" json:"key,omitempty"`
+	Keys         []string `toml:"keys,omitempty" json:"keys,omitempty"` // further keys, for rotation
+	URL          string   `toml:"url,omitempty" json:"url,omitempty"`
+	API          string   `toml:"api,omitempty" json:"api,omitempty"`
+	HeadsPerHour int      `toml:"heads_per_hour,omitempty" json:"heads_per_hour,omitempty"`
+}
+
+// LogID is a short name for a log: the start of the hash of its origin.
+type LogID [8]byte
+
+func (id LogID) String() string { return hex.EncodeToString(id[:]) }
+
+// Log is a log whose keys are known. Its fields must not be modified.
+type Log struct {
+	Origin       string
+	URL          string // empty if the log is never contacted
+	API          string
+	HeadsPerHour int
+
+	id     LogID
+	keys   []*key // in order of preference
+	config LogConfig
+}
+
+// ID returns the log's short name.
+func (l *Log) ID() LogID { return l.id }
+
+// Config returns the log's configuration, with the defaults filled in.
+func (l *Log) Config() LogConfig {
+	c := l.config
+	c.Keys = slices.Clone(c.Keys)
+	return c
+}
+
+// fieldError lets a logs file point at the line of the field.
+type fieldError struct {
+	field string
+	err   error
+}
+
+func (e *fieldError) Error() string { return e.field + ": " + e.err.Error() }
+
+func badField(field, format string, args ...any) *fieldError {
+	return &fieldError{field, fmt.Errorf(format, args...)}
+}
+
+func newLog(c LogConfig) (*Log, *fieldError) {
+	c.Keys = slices.Clone(c.Keys)
+	if c.API == "" {
+		c.API = APITiles
+	}
+	if c.HeadsPerHour == 0 {
+		c.HeadsPerHour = DefaultHeadsPerHour
+	}
+	if err := checkConfig(c); err != nil {
+		return nil, err
+	}
+	sum := sha256.Sum256([]byte(c.Origin))
+	l := &Log{Origin: c.Origin, URL: c.URL, API: c.API, HeadsPerHour: c.HeadsPerHour, id: LogID(sum[:]), config: c}
+	if c.Key != "" {
+		if err := l.addKey(c.Key); err != nil {
+			return nil, &fieldError{"key", err}
+		}
+	}
+	for _, text := range c.Keys {
+		if err := l.addKey(text); err != nil {
+			return nil, &fieldError{"keys", err}
+		}
+	}
+	if l.API == APIRFC6962 && l.keys[0].kind != typeRFC6962 {
+		return nil, badField("api", "%q needs the key of a CT log", l.API)
+	}
+	return l, nil
+}
+
+func checkConfig(c LogConfig) *fieldError {
+	switch {
+	case c.Origin == "":
+		return badField("origin", "missing")
+	case !isPrintable(c.Origin) || len(c.Origin) > maxOriginLen || c.Origin != strings.TrimSpace(c.Origin) ||
+		strings.HasPrefix(c.Origin, signaturePrefix):
+		return badField("origin", "must be one printable line of at most %d bytes, with no space around it or em dash before it", maxOriginLen)
+	case c.Key == "" && len(c.Keys) == 0:
+		return badField("key", "missing")
+	case len(c.Keys) > maxKeysPerLog:
+		return badField("keys", "at most %d are allowed", maxKeysPerLog)
+	case c.URL != "" && !isWebURL(c.URL):
+		return badField("url", "want an http:// or https:// address with a host, and no password, query or fragment")
+	case !slices.Contains([]string{APITiles, APIRFC6962, APISumDB}, c.API):
+		return badField("api", "want %q, %q or %q, not %q", APITiles, APIRFC6962, APISumDB, c.API)
+	case c.HeadsPerHour < 1 || c.HeadsPerHour > maxHeadsPerHour:
+		return badField("heads_per_hour", "must be from 1 to %d, not %d", maxHeadsPerHour, c.HeadsPerHour)
+	}
+	return nil
+}
+
+// addKey puts RFC 6962 keys first, so that a checkpoint with both kinds of
+// signature is the same head as its JSON form.
+func (l *Log) addKey(text string) error {
+	k, err := parseLogKey(l.Origin, strings.TrimSpace(text))
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(l.keys, func(o *key) bool { return o.name == k.name && o.id == k.id }) {
+		return errors.New("the same key is listed twice")
+	}
+	at := slices.IndexFunc(l.keys, func(o *key) bool { return o.kind != typeRFC6962 })
+	if at < 0 || k.kind != typeRFC6962 {
+		at = len(l.keys)
+	}
+	l.keys = slices.Insert(l.keys, at, k)
+	return nil
+}
+
+func isPrintable(s string) bool {
+	return s != "" && utf8.ValidString(s) && !strings.ContainsFunc(s, func(r rune) bool { return !unicode.IsPrint(r) })
+}
+
+func isWebURL(s string) bool {
+	u, err := url.Parse(s)
+	return err == nil && (u.Scheme == "http" || u.Scheme == "https") && u.Hostname() != "" &&
+		u.User == nil && !strings.ContainsAny(s, "?# ")
+}

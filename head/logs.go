@@ -1,0 +1,76 @@
+package head
+
+import (
+	"fmt"
+	"slices"
+)
+
+// Logs is an immutable set of known logs. It is safe for concurrent use.
+type Logs struct {
+	all       []*Log
+	byOrigin  map[string]*Log
+	byID      map[LogID]*Log
+	byCTLogID map[[32]byte]*Log
+}
+
+// NewLogs checks the configurations and parses their keys.
+func NewLogs(configs []LogConfig) (*Logs, error) {
+	ls := emptyLogs()
+	for i, c := range configs {
+		if err := ls.add(c); err != nil {
+			return nil, fmt.Errorf("log %d (%.80q): %w", i+1, c.Origin, err)
+		}
+	}
+	return ls, nil
+}
+
+func emptyLogs() *Logs {
+	return &Logs{byOrigin: map[string]*Log{}, byID: map[LogID]*Log{}, byCTLogID: map[[32]byte]*Log{}}
+}
+
+func (ls *Logs) add(c LogConfig) *fieldError {
+	l, err := newLog(c)
+	if err != nil {
+		return err
+	}
+	if other := ls.byID[l.id]; other != nil {
+		return badField("origin", "%q is already listed; give a log's further keys in keys = [...]", other.Origin)
+	}
+	for _, k := range l.keys {
+		if k.kind != typeRFC6962 {
+			continue
+		}
+		if other := ls.byCTLogID[k.ctLogID]; other != nil {
+			return badField("key", "%q has the same RFC 6962 key; such signatures leave out the origin, "+
+				"so anyone could pass off one log's head as a fork of the other", other.Origin)
+		}
+		ls.byCTLogID[k.ctLogID] = l
+	}
+	ls.all = append(ls.all, l)
+	ls.byOrigin[l.Origin], ls.byID[l.id] = l, l
+	return nil
+}
+
+// All returns the logs in the order of their configuration. The caller must not modify the slice.
+func (ls *Logs) All() []*Log { return slices.Clip(ls.all) }
+
+// Configs returns what [NewLogs] needs to build the set again.
+func (ls *Logs) Configs() []LogConfig {
+	configs := make([]LogConfig, len(ls.all))
+	for i, l := range ls.all {
+		configs[i] = l.Config()
+	}
+	return configs
+}
+
+// ByOrigin finds a log by the first line of its checkpoints.
+func (ls *Logs) ByOrigin(origin string) (*Log, bool) {
+	l, ok := ls.byOrigin[origin]
+	return l, ok
+}
+
+// ByID finds a log by its short name.
+func (ls *Logs) ByID(id LogID) (*Log, bool) {
+	l, ok := ls.byID[id]
+	return l, ok
+}

@@ -1,0 +1,112 @@
+package head
+
+import (
+	"bytes"
+	"crypto"
+	"crypto/ecdsa"
+	"crypto/rsa"
+	"crypto/sha256"
+	"crypto/x509"
+	"encoding/asn1"
+	"errors"
+	"fmt"
+	"math/big"
+
+	"github.com/oasisprotocol/curve25519-voi/curve"
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+)
+
+// Algorithm numbers of TLS 1.2, which RFC 6962 signatures carry.
+const (
+	tlsSHA256  = 4
+	tlsRSA     = 1
+	tlsECDSA   = 3
+	tlsEd25519 = 7
+)
+
+const (
+	asn1Sequence = 0x30
+	minRSABits   = 2048
+	maxRSABits   = 8192
+)
+
+// scheme is a public key with its signature algorithm.
+type scheme interface {
+	// verify returns the one spelling that all who hold sig would agree on.
+	verify(message, sig []byte) (canonical []byte, ok bool)
+	tlsAlgorithm() byte
+}
+
+type ed25519Scheme struct{ key *ed25519.ExpandedPublicKey }
+
+func newEd25519(public []byte) (scheme, error) {
+	var point curve.EdwardsPoint
+	var compressed curve.CompressedEdwardsY
+	if _, err := compressed.SetBytes(public); err != nil {
+		return nil, fmt.Errorf("an Ed25519 key has %d bytes, not %d", ed25519.PublicKeySize, len(public))
+	}
+	if _, err := point.SetCompressedY(&compressed); err != nil || point.IsSmallOrder() {
+		return nil, errors.New("not a usable Ed25519 key")
+	}
+	expanded, err := ed25519.NewExpandedPublicKey(public)
+	return ed25519Scheme{expanded}, err
+}
+
+// verify accepts exactly what crypto/ed25519 accepts: evidence must convince everyone.
+func (s ed25519Scheme) verify(message, sig []byte) ([]byte, bool) {
+	options := ed25519.Options{Verify: ed25519.VerifyOptionsStdLib}
+	return sig, len(sig) == ed25519.SignatureSize && ed25519.VerifyExpandedWithOptions(s.key, message, sig, &options)
+}
+
+func (ed25519Scheme) tlsAlgorithm() byte { return tlsEd25519 }
+
+// parseSPKI allows each key one encoding only, so that equal keys have equal log IDs.
+func parseSPKI(der []byte) (scheme, error) {
+	public, err := x509.ParsePKIXPublicKey(der)
+	if err != nil {
+		return nil, errors.New("not a whole DER public key")
+	}
+	if again, err := x509.MarshalPKIXPublicKey(public); err != nil || !bytes.Equal(again, der) {
+		return nil, errors.New("the public key is not in canonical DER")
+	}
+	switch public := public.(type) {
+	case *ecdsa.PublicKey:
+		return ecdsaScheme{public}, nil
+	case *rsa.PublicKey:
+		if bits := public.N.BitLen(); bits < minRSABits || bits > maxRSABits {
+			return nil, fmt.Errorf("an RSA key must have %d to %d bits, not %d", minRSABits, maxRSABits, bits)
+		}
+		return rsaScheme{public}, nil
+	}
+	return nil, errors.New("a DER public key must be ECDSA or RSA")
+}
+
+type ecdsaScheme struct{ key *ecdsa.PublicKey }
+
+// verify accepts s and -s, as real logs sign with either, and keeps the smaller.
+func (e ecdsaScheme) verify(message, sig []byte) ([]byte, bool) {
+	digest := sha256.Sum256(message)
+	if !ecdsa.VerifyASN1(e.key, digest[:], sig) {
+		return nil, false
+	}
+	var pair struct{ R, S *big.Int }
+	if _, err := asn1.Unmarshal(sig, &pair); err != nil {
+		return nil, false
+	}
+	if flipped := new(big.Int).Sub(e.key.Params().N, pair.S); flipped.Cmp(pair.S) < 0 {
+		pair.S = flipped
+	}
+	canonical, err := asn1.Marshal(pair)
+	return canonical, err == nil
+}
+
+func (ecdsaScheme) tlsAlgorithm() byte { return tlsECDSA }
+
+type rsaScheme struct{ key *rsa.PublicKey }
+
+func (r rsaScheme) verify(message, sig []byte) ([]byte, bool) {
+	digest := sha256.Sum256(message)
+	return sig, rsa.VerifyPKCS1v15(r.key, crypto.SHA256, digest[:], sig) == nil
+}
+
+func (rsaScheme) tlsAlgorithm() byte { return tlsRSA }
