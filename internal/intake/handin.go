@@ -1,0 +1,200 @@
+package intake
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/api"
+)
+
+const (
+	// sealingPlaces bounds the hand-ins that wait for their custodians.
+	sealingPlaces = 2048
+	sealTimeout   = 5 * time.Second
+)
+
+// A desk decides what becomes of each head of a hand-in.
+type desk struct {
+	backend Backend
+	metrics *metrics
+	gate    *gate
+	flood   *floodMeter
+	sealing *quota
+	settled atomic.Pointer[table]
+	pollen  atomic.Pointer[snapshot]
+	proofs  proofCache
+}
+
+func newDesk(backend Backend, m *metrics) *desk {
+	return &desk{backend: backend, metrics: m, gate: newGate(), flood: newFloodMeter(), sealing: newQuota(sealingPlaces)}
+}
+
+// table returns the settled heads under today's logs. A new directory may have
+// removed a key, so it starts a new table.
+func (d *desk) table() *table {
+	t := d.settled.Load()
+	if logs := d.backend.Logs(); t == nil || t.logs != logs {
+		t = newTable(logs, tableHeads)
+		d.settled.Store(t)
+	}
+	return t
+}
+
+// lookUp is the fast path. It returns how many items it could not decide.
+func (t *table) lookUp(items []item) (misses int) {
+	for i := range items {
+		it := &items[i]
+		it.spelling = spellingOf(it.format, it.raw)
+		if it.logTree, it.settled = t.find(it.spelling); it.settled {
+			it.valid = true
+		} else {
+			misses++
+		}
+	}
+	return misses
+}
+
+// decide gives every item of x its result, after lookUp has left so many
+// misses. It reports false if it has refused the whole request.
+func (d *desk) decide(ctx context.Context, x *exchange, t *table, misses int) bool {
+	if misses > 0 {
+		if d.refuseFlooder(x) {
+			return false
+		}
+		d.verifyMisses(x, t, misses)
+	}
+	if d.backend.Ready() {
+		d.acknowledge(ctx, x)
+	}
+	for i := range x.items {
+		if result := &x.items[i].result; result.Status == "" {
+			result.Status = api.Retry
+		}
+	}
+	return true
+}
+
+func (d *desk) refuseFlooder(x *exchange) bool {
+	if !d.flood.flooding(x.from) {
+		return false
+	}
+	x.fail(http.StatusTooManyRequests, "too many bad heads have come from this address")
+	return true
+}
+
+// refuseRequest answers a request that is no hand-in at all.
+func (d *desk) refuseRequest(x *exchange, status int, cause string) {
+	d.flood.charge(x.from, 1)
+	x.fail(status, cause)
+}
+
+// verifyMisses checks the items that missed the table, as far as the gate lets it.
+func (d *desk) verifyMisses(x *exchange, t *table, misses int) {
+	next, verified := 0, 0
+	d.gate.run(x.from, misses, func(int) {
+		for x.items[next].settled {
+			next++
+		}
+		if !d.flood.flooding(x.from) {
+			d.verify(x, t, next)
+			verified++
+		}
+		next++
+	})
+	d.metrics.verified.Add(float64(verified))
+	d.metrics.shed.Add(float64(misses - verified))
+}
+
+func (d *desk) verify(x *exchange, t *table, index int) {
+	it := &x.items[index]
+	h, attempts, err := d.open(t.logs, it)
+	if err != nil {
+		it.result = resultOfRefusal(err)
+		// A CT client sends the head of every log that it knows, whether or not
+		// this network does. That costs little, and counts as one bad head.
+		if it.format == checkpoints || it.result.Reason != api.UnknownKey || attempts > 1 || index == 0 {
+			d.flood.charge(x.from, attempts)
+		}
+		return
+	}
+	it.logTree, it.valid = logTreeOf(h), true
+	if it.settled = d.backend.Settled(h); it.settled {
+		t.add(it.spelling, h)
+	} else {
+		it.fresh = h
+	}
+}
+
+// open verifies an item, and says how many logs it had to try.
+func (d *desk) open(logs *head.Logs, it *item) (h head.Head, attempts int, err error) {
+	switch it.format {
+	case ctJSON:
+		return d.openSTH(logs, it.raw)
+	case ctV2JSON:
+		return h, 1, &head.Refusal{Reason: api.UnknownKey, Detail: "this network has no CT version 2 logs"}
+	default:
+		h, err = logs.Open(it.raw)
+		return h, 1, err
+	}
+}
+
+func resultOfRefusal(err error) api.Result {
+	refusal, ok := errors.AsType[*head.Refusal](err)
+	if !ok {
+		refusal = &head.Refusal{Reason: api.Malformed, Detail: err.Error()}
+	}
+	return api.Result{Status: api.Refused, Reason: refusal.Reason, Detail: refusal.Detail}
+}
+
+// acknowledge hands the valid heads to the backend and records its outcomes.
+func (d *desk) acknowledge(ctx context.Context, x *exchange) {
+	var fresh []head.Head
+	settled := 0
+	for i := range x.items {
+		if it := &x.items[i]; it.settled {
+			it.result.Status = api.Durable
+			settled++
+		} else if it.valid {
+			fresh = append(fresh, it.fresh)
+		}
+	}
+	switch {
+	case len(fresh) > 0 && d.sealing.take(x.from, placesFor(len(fresh))):
+		defer d.sealing.give(x.from, placesFor(len(fresh)))
+		d.admit(ctx, x, fresh, settled)
+		return
+	case len(fresh) > 0:
+		d.metrics.shed.Add(float64(len(fresh)))
+	}
+	if settled > 0 {
+		d.backend.Visit(x.client, settled)
+	}
+}
+
+func (d *desk) admit(ctx context.Context, x *exchange, fresh []head.Head, settled int) {
+	ctx, cancel := context.WithTimeout(ctx, sealTimeout)
+	defer cancel()
+	outcomes := d.backend.Admit(ctx, x.client, fresh, settled)
+	for i := range x.items {
+		if it := &x.items[i]; it.valid && !it.settled && len(outcomes) > 0 {
+			it.result, outcomes = outcomes[0].result(), outcomes[1:]
+		}
+	}
+}
+
+func (o Outcome) result() api.Result {
+	if o.Status != api.Refused {
+		return api.Result{Status: o.Status}
+	}
+	return api.Result{
+		Status: api.Refused,
+		Reason: api.HeadRate,
+		Detail: "the log has signed too many heads this hour; hold the common head instead",
+		Common: string(o.Common),
+		Proof:  append(head.Proof{}, o.Proof...), // present even when empty
+	}
+}

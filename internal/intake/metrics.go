@@ -1,0 +1,56 @@
+package intake
+
+import (
+	"strconv"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"keelstone.example/treepollen/internal/api"
+)
+
+// metrics have no label that a client can choose, or that tells clients apart.
+type metrics struct {
+	handIns, heads *prometheus.CounterVec
+	// The fast path's counters are looked up once.
+	answeredOK, durable prometheus.Counter
+	verified, shed      prometheus.Counter
+	evicted             prometheus.Counter
+}
+
+func newMetrics(registerer prometheus.Registerer) *metrics {
+	factory := promauto.With(registerer)
+	named := func(name, help string) prometheus.CounterOpts {
+		return prometheus.CounterOpts{Namespace: "treepollen", Subsystem: "intake", Name: name, Help: help}
+	}
+	m := &metrics{
+		handIns:  factory.NewCounterVec(named("hand_ins_total", "Hand-ins, by HTTP status."), []string{"code"}),
+		heads:    factory.NewCounterVec(named("heads_total", "Heads handed in, by status or reason for refusal."), []string{"result"}),
+		verified: factory.NewCounter(named("verified_heads_total", "Heads that missed the table of settled heads and were checked.")),
+		shed:     factory.NewCounter(named("shed_heads_total", "Heads answered with retry because a queue was full.")),
+		evicted:  factory.NewCounter(named("evicted_connections_total", "Connections closed to make room for new ones.")),
+	}
+	m.answeredOK = m.handIns.WithLabelValues("200")
+	m.durable = m.heads.WithLabelValues(api.Durable)
+	return m
+}
+
+func (m *metrics) countHandIn(x *exchange) {
+	durable := 0
+	for i := range x.items {
+		switch result := &x.items[i].result; result.Status {
+		case api.Durable:
+			durable++
+		case api.Retry:
+			m.heads.WithLabelValues(api.Retry).Inc()
+		case api.Refused:
+			m.heads.WithLabelValues(result.Reason).Inc()
+		}
+	}
+	m.durable.Add(float64(durable))
+	if x.status == 200 {
+		m.answeredOK.Inc()
+	} else {
+		m.handIns.WithLabelValues(strconv.Itoa(x.status)).Inc()
+	}
+}
