@@ -1,0 +1,89 @@
+package custody
+
+import (
+	"encoding/binary"
+	"iter"
+	"math/bits"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/directory"
+)
+
+// A parcel's contents are the serial of the owner's directory, each head behind
+// a two-byte length, and zeros up to a power of two.
+const (
+	serialSize  = 8
+	minContents = 2 << 10
+	maxContents = 256 << 10
+)
+
+func padded(size int) int {
+	if size <= minContents {
+		return minContents
+	}
+	return 1 << bits.Len(uint(size-1))
+}
+
+func entrySize(h head.Head) int { return 2 + len(h.Bytes()) }
+
+// load is the distinct heads that will go in one parcel. The zero value is empty.
+type load struct {
+	heads []head.Head
+	ids   map[head.ID]bool
+	size  int
+}
+
+// add reports false if there is no room for h.
+func (l *load) add(h head.Head) bool {
+	if l.ids[h.ID()] {
+		return true
+	}
+	if serialSize+l.size+entrySize(h) > maxContents {
+		return false
+	}
+	if l.ids == nil {
+		l.ids = map[head.ID]bool{}
+	}
+	l.ids[h.ID()] = true
+	l.heads = append(l.heads, h)
+	l.size += entrySize(h)
+	return true
+}
+
+func (l *load) encode(serial uint64) []byte {
+	contents := binary.BigEndian.AppendUint64(make([]byte, 0, padded(serialSize+l.size)), serial)
+	for _, h := range l.heads {
+		raw := h.Bytes()
+		contents = append(binary.BigEndian.AppendUint16(contents, uint16(len(raw))), raw...)
+	}
+	return contents[:cap(contents)]
+}
+
+func entries(contents []byte) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for rest := contents[serialSize:]; len(rest) >= 2; {
+			end := 2 + int(binary.BigEndian.Uint16(rest))
+			if end == 2 || end > len(rest) || !yield(rest[2:end]) {
+				return
+			}
+			rest = rest[end:]
+		}
+	}
+}
+
+// verifyContents returns the heads that verify under d. They are not complete if
+// one was refused and d is older than the owner's directory was: then the parcel
+// has to be kept and opened again. If d is as new, the keeper has removed that
+// head's key, or the owner lied.
+func verifyContents(d *directory.Directory, contents []byte) (heads []head.Head, complete bool) {
+	behind := d.Serial() < binary.BigEndian.Uint64(contents)
+	complete = true
+	for raw := range entries(contents) {
+		if h, err := d.Logs().Open(raw); err == nil {
+			heads = append(heads, h)
+		} else if behind {
+			complete = false
+		}
+	}
+	return heads, complete
+}

@@ -1,0 +1,174 @@
+// Package custody makes a relay's pending heads durable on other relays without
+// showing the heads to them.
+//
+// Every relay plays three parts.
+//
+// As an owner it gathers the heads of the last few milliseconds into a padded
+// parcel, encrypts that under a fresh key, and gives each of its custodians the
+// parcel with one Shamir share of the key. Once an epoch it seals all heads that
+// are still unsafe into new parcels, and only then frees the old ones.
+//
+// As a custodian it keeps parcels until their owner frees them by name, and
+// answers each lease with the names of all that it holds. So an owner that has
+// lost its disk learns what it forgot, and can never free that by accident. No
+// request makes a custodian reveal a share.
+//
+// When an owner has been silent for a whole lease, each custodian pushes its
+// shares to the first live relays after the owner on the ring. As such an heir,
+// a relay opens the parcels and becomes the owner of their heads.
+package custody
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/directory"
+	"keelstone.example/treepollen/internal/host"
+	"keelstone.example/treepollen/internal/kv"
+)
+
+// The reasons why Seal fails. Each means that the client should retry.
+var (
+	ErrTooFewCopies = errors.New("custody: too few copies could be made")
+	ErrFull         = errors.New("custody: too many heads are waiting")
+)
+
+var errNotRunning = errors.New("custody: not running")
+
+// Hooks connect custody to the rest of a relay. They are called concurrently,
+// and only once Run has begun.
+type Hooks struct {
+	// Safe reports whether a head is settled or covered, and so may be freed.
+	Safe func(head.Head) bool
+	// Adopt makes heads pending here: they were recovered, or inherited from a
+	// dead relay. They are already in custody, and may be adopted repeatedly.
+	Adopt func([]head.Head)
+}
+
+// Custody is one relay's part in custody.
+type Custody struct {
+	owner *owner
+	vault *vault
+	heir  *heir
+}
+
+// New starts answering as a custodian at once, so that relays which start
+// together do not wait for each other.
+func New(env host.Env, hooks Hooks) *Custody {
+	c := &Custody{owner: newOwner(env, hooks)}
+	c.heir = newHeir(env, c.owner)
+	c.vault = newVault(env)
+	c.registerMetrics(env.Metrics)
+	return c
+}
+
+// Run recovers this relay's parcels, and then works until ctx ends.
+func (c *Custody) Run(ctx context.Context) {
+	var running sync.WaitGroup
+	running.Go(func() { c.owner.run(ctx) })
+	running.Go(func() { c.vault.run(ctx) })
+	running.Go(func() { c.heir.run(ctx) })
+	running.Wait()
+}
+
+// Ready is closed once the relay has read its disk and asked its custodians for
+// the rest. Recovery from slow or absent custodians goes on afterwards.
+func (c *Custody) Ready() <-chan struct{} { return c.owner.ready }
+
+// Seal returns nil once heads are synced here and at enough custodians. It does
+// the same work whether or not they were sealed before.
+func (c *Custody) Seal(ctx context.Context, heads []head.Head) error {
+	return c.owner.groups.seal(ctx, heads)
+}
+
+const (
+	// sealTimeout bounds the making of a parcel's copies.
+	sealTimeout = 1500 * time.Millisecond
+	// callTimeout bounds the calls for which no client waits.
+	callTimeout = 5 * time.Second
+	// maxParcels bounds how many parcels one owner may have at one custodian.
+	maxParcels = 16384
+	// maxTransfer is about how many bytes of parcels go in one message.
+	maxTransfer = 512 << 10
+)
+
+// pace holds the intervals that follow from the lease.
+type pace struct {
+	lease time.Duration
+	epoch time.Duration // Between resealings, each followed by a renewal.
+	beat  time.Duration // The least time between two rounds of anything.
+}
+
+func paceOf(env host.Env) pace {
+	lease := env.Directory.Get().Timing().Lease
+	return pace{lease: lease, epoch: lease / 6, beat: min(max(lease/60, 10*time.Millisecond), time.Second)}
+}
+
+func diskBudget(env host.Env) int64 {
+	if env.DiskBudget == 0 {
+		return host.DefaultDiskBudget
+	}
+	return env.DiskBudget
+}
+
+// diskShare is the most that one owner may store at this custodian. The owners
+// that normally use it get half of its disk budget between them.
+func diskShare(env host.Env) int64 {
+	return max(diskBudget(env)/int64(2*max(env.Directory.Get().Sizing().Asked, 4)), 8*maxContents)
+}
+
+func relayNamed(d *directory.Directory, name string) (directory.Node, bool) {
+	node, ok := d.Node(name)
+	return node, ok && node.Role == directory.Relay
+}
+
+// The kinds of record on disk.
+var (
+	ownPrefix  = kv.Key(kv.SpaceCustody, []byte{'o'}) // name: parcel
+	heldPrefix = kv.Key(kv.SpaceCustody, []byte{'h'}) // name, owner: share, parcel
+)
+
+func ownKey(name Name) []byte { return kv.Key(kv.SpaceCustody, ownPrefix[1:], name[:]) }
+
+func heldKey(owner string, name Name) []byte {
+	return kv.Key(kv.SpaceCustody, heldPrefix[1:], name[:], []byte(owner))
+}
+
+// signal wakes a goroutine. Signals that come while it is busy count as one.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) send() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+// wait waits for the signal or for d, and reports whether ctx is still alive.
+func (s signal) wait(ctx context.Context, d time.Duration) bool {
+	timer := time.NewTimer(d)
+	defer timer.Stop()
+	select {
+	case <-s:
+	case <-timer.C:
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+// recent is a set that remembers at least the last maxParcels names added.
+type recent struct{ young, old map[Name]bool }
+
+func (r *recent) has(name Name) bool { return r.young[name] || r.old[name] }
+
+func (r *recent) add(name Name) {
+	if r.young == nil || len(r.young) >= maxParcels {
+		r.young, r.old = map[Name]bool{}, r.young
+	}
+	r.young[name] = true
+}

@@ -1,0 +1,109 @@
+package custody
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/clock"
+)
+
+// A parcel costs about as much with one head as with a hundred, so the pause
+// after each grows with the load. The first head after a quiet spell leaves at once.
+const (
+	basePause      = 1500 * time.Microsecond
+	pausePerHead   = 50 * time.Microsecond
+	pausePerFlight = time.Millisecond
+	maxPause       = 10 * time.Millisecond
+	maxQueued      = 16
+)
+
+// sealGroup is the heads that share one parcel and one outcome.
+type sealGroup struct {
+	load
+	done chan struct{}
+	err  error // Set before done is closed.
+}
+
+// grouper is the group commit in front of an owner.
+type grouper struct {
+	wake     signal
+	inFlight atomic.Int32
+
+	mu    sync.Mutex
+	queue []*sealGroup
+}
+
+func (g *grouper) seal(ctx context.Context, heads []head.Head) error {
+	joined, err := g.join(heads)
+	if err != nil {
+		return err
+	}
+	g.wake.send()
+	timeout := time.NewTimer(sealTimeout)
+	defer timeout.Stop()
+	for _, group := range joined {
+		select {
+		case <-group.done:
+			if group.err != nil {
+				return group.err
+			}
+		case <-timeout.C:
+			return ErrTooFewCopies
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// join adds heads to the last group in the queue, and to new ones as it fills.
+func (g *grouper) join(heads []head.Head) (joined []*sealGroup, err error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, h := range heads {
+		for len(g.queue) == 0 || !g.queue[len(g.queue)-1].add(h) {
+			if len(g.queue) == maxQueued {
+				return nil, ErrFull
+			}
+			g.queue = append(g.queue, &sealGroup{done: make(chan struct{})})
+		}
+		if last := g.queue[len(g.queue)-1]; len(joined) == 0 || joined[len(joined)-1] != last {
+			joined = append(joined, last)
+		}
+	}
+	return joined, nil
+}
+
+func (g *grouper) next() *sealGroup {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if len(g.queue) == 0 {
+		return nil
+	}
+	first := g.queue[0]
+	g.queue[0], g.queue = nil, g.queue[1:]
+	return first
+}
+
+// run commits each group without waiting for the ones before it.
+func (g *grouper) run(ctx context.Context, commit func(*load) error) {
+	var flights sync.WaitGroup
+	defer flights.Wait()
+	for ctx.Err() == nil {
+		group := g.next()
+		if group == nil {
+			g.wake.wait(ctx, time.Hour)
+			continue
+		}
+		others := g.inFlight.Add(1) - 1
+		flights.Go(func() {
+			group.err = commit(&group.load)
+			g.inFlight.Add(-1)
+			close(group.done)
+		})
+		clock.Sleep(ctx, min(maxPause, basePause+time.Duration(len(group.heads))*pausePerHead+time.Duration(others)*pausePerFlight))
+	}
+}

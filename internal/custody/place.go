@@ -1,0 +1,216 @@
+package custody
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"keelstone.example/treepollen/internal/directory"
+	"keelstone.example/treepollen/internal/kv"
+)
+
+const (
+	// hedgeAfter is how long a parcel that lacks copies waits for a silent
+	// custodian before it offers that slot to the next relay as well.
+	hedgeAfter = 300 * time.Millisecond
+	// maxWalk times the number of slots bounds the relays that one parcel is sent to.
+	maxWalk = 4
+	// A custodian with this much unanswered is passed over, which bounds the
+	// memory that a paused one can tie up.
+	maxOpenStores     = 64
+	maxOpenStoreBytes = 4 << 20
+)
+
+// outcome is how far a parcel came.
+type outcome int
+
+const (
+	unwritten outcome = iota
+	onOwnDisk
+	durable
+)
+
+// placement is one parcel's way to its custodians. Each slot has one share, and
+// walks on round the ring until some relay confirms it. No relay gets two slots.
+type placement struct {
+	*owner
+	parcel   parcel
+	shares   []Share
+	reseal   bool
+	record   *record
+	ring     []directory.Node
+	deadline time.Time
+	answers  chan answer
+
+	tried     map[string]bool
+	open      [maxSlots][]*link // Unanswered attempts.
+	confirmed [maxSlots]bool
+}
+
+type answer struct {
+	slot int
+	link *link
+	err  error
+}
+
+// place seals l into a parcel, and returns as soon as its outcome is known. The
+// spare copies are finished in the background.
+func (o *owner) place(ctx context.Context, l *load, reseal bool) outcome {
+	d := o.env.Directory.Get()
+	sizing := d.Sizing()
+	slots := max(sizing.Asked, sizing.Copies)
+	p := &placement{
+		owner: o, reseal: reseal, ring: d.After(o.env.Self, directory.Relay), deadline: time.Now().Add(sealTimeout),
+		answers: make(chan answer, maxWalk*slots), tried: make(map[string]bool, slots),
+	}
+	p.parcel, p.shares = sealParcel(o.env.Key, sizing.F+1, slots, l.encode(d.Serial()))
+	p.record = &record{name: p.parcel.name, size: len(p.parcel.raw), threshold: p.parcel.threshold, heads: l.heads, busy: true}
+	o.track(p.record)
+
+	for slot := range slots {
+		p.offer(ctx, slot)
+	}
+	written := make(chan struct{})
+	o.tasks.Go(func() {
+		var batch kv.Batch
+		batch.Set(ownKey(p.parcel.name), p.parcel.raw)
+		o.env.Store.WriteSync(&batch)
+		close(written)
+	})
+	result := p.await(ctx, sizing.Copies, written)
+
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	p.record.busy = false
+	if result == durable {
+		p.record.owed, p.record.ackedAt = true, time.Now()
+		o.sealed.Add(1)
+	} else {
+		o.failed.Add(1)
+	}
+	return result
+}
+
+func (p *placement) await(ctx context.Context, copies int, written <-chan struct{}) outcome {
+	timer := time.NewTimer(hedgeAfter)
+	defer timer.Stop()
+	result := unwritten
+	for {
+		confirmed, possible := p.count()
+		if result == onOwnDisk && confirmed >= copies {
+			return durable
+		}
+		if result == onOwnDisk && possible < copies {
+			return result
+		}
+		select {
+		case <-written:
+			written, result = nil, onOwnDisk
+		case a := <-p.answers:
+			p.note(ctx, a)
+		case <-timer.C:
+			if !time.Now().Before(p.deadline) {
+				return result
+			}
+			if confirmed < copies {
+				p.hedge(ctx)
+			}
+			timer.Reset(min(hedgeAfter, time.Until(p.deadline)))
+		case <-ctx.Done():
+			return result
+		}
+	}
+}
+
+// count returns how many slots are confirmed, and how many are or still may be.
+func (p *placement) count() (confirmed, possible int) {
+	for slot := range p.shares {
+		if p.confirmed[slot] {
+			confirmed++
+		}
+		if p.confirmed[slot] || len(p.open[slot]) > 0 {
+			possible++
+		}
+	}
+	return confirmed, possible
+}
+
+func (p *placement) note(ctx context.Context, a answer) {
+	p.open[a.slot] = slices.DeleteFunc(p.open[a.slot], func(l *link) bool { return l == a.link })
+	if a.err == nil {
+		p.confirmed[a.slot] = true
+	} else if !p.confirmed[a.slot] && len(p.open[a.slot]) == 0 {
+		p.offer(ctx, a.slot)
+	}
+}
+
+func (p *placement) hedge(ctx context.Context) {
+	for slot := range p.shares {
+		if p.confirmed[slot] {
+			continue
+		}
+		p.mu.Lock()
+		for _, l := range p.open[slot] {
+			l.markDown()
+		}
+		p.mu.Unlock()
+		p.offer(ctx, slot)
+	}
+}
+
+// offer sends a slot to the next custodian, if there is one.
+func (p *placement) offer(ctx context.Context, slot int) {
+	l := p.nextCustodian()
+	if l == nil {
+		return
+	}
+	p.open[slot] = append(p.open[slot], l)
+	p.tasks.Go(func() {
+		request := StoreRequest{Parcel: p.parcel.raw, Share: p.shares[slot], Reseal: p.reseal}
+		_, err := call(ctx, p.env, time.Until(p.deadline), Store, l.name, request)
+		p.stored(l, slot, err)
+		p.answers <- answer{slot, l, err}
+	})
+}
+
+// nextCustodian picks the nearest relay not yet tried, passing over those that
+// are down unless no other is left.
+func (p *placement) nextCustodian() *link {
+	if len(p.tried) == cap(p.answers) {
+		return nil
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, evenDown := range []bool{false, true} {
+		for _, node := range p.ring {
+			if p.tried[node.Name] {
+				continue
+			}
+			l := p.linkTo(node.Name)
+			if l.openStores >= maxOpenStores || l.openBytes >= maxOpenStoreBytes || l.isDown() && !evenDown {
+				continue
+			}
+			p.tried[l.name] = true
+			l.openStores++
+			l.openBytes += p.record.size
+			return l
+		}
+	}
+	return nil
+}
+
+func (p *placement) stored(l *link, slot int, err error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	l.openStores--
+	l.openBytes -= p.record.size
+	if err != nil {
+		l.markDown()
+		return
+	}
+	p.markUp(l)
+	if len(l.holds) < 2*maxParcels {
+		l.holds = append(l.holds, p.record.name)
+	}
+	p.record.holders[slot] = holder{l.name, time.Now()}
+}
