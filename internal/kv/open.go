@@ -1,0 +1,107 @@
+package kv
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// format is the version of everything in the store.
+const format = "1"
+
+const damageMarker = "DAMAGED"
+
+// Option changes how a Disk is opened.
+type Option func(*pebble.Options)
+
+// WithFS puts the store on another file system than the operating system's.
+func WithFS(fs vfs.FS) Option { return func(o *pebble.Options) { o.FS = fs } }
+
+// OpenDisk opens or creates the store in dir. A damaged store is moved to
+// dir.damaged and replaced by an empty one, which the node fills from its peers.
+func OpenDisk(dir string, log *slog.Logger, options ...Option) (*Disk, error) {
+	d := &Disk{dir: dir, log: log}
+	if _, err := os.Stat(filepath.Join(dir, damageMarker)); err != nil {
+		if err = d.open(options); err == nil {
+			return d.checkFormat()
+		}
+		if !isDamage(err) {
+			return nil, fmt.Errorf("opening the store in %s: %w", dir, err)
+		}
+		log.Error("the store does not open", "dir", dir, "err", err)
+	}
+	aside := filepath.Clean(dir) + ".damaged"
+	log.Error("the store is damaged; starting on an empty one", "moved_to", aside)
+	if err := errors.Join(os.RemoveAll(aside), os.Rename(dir, aside)); err != nil {
+		return nil, fmt.Errorf("moving the damaged store aside: %w", err)
+	}
+	if err := d.open(options); err != nil {
+		return nil, fmt.Errorf("creating the store in %s: %w", dir, err)
+	}
+	return d.checkFormat()
+}
+
+// isDamage tells bad contents from trouble that the operator can mend, such as
+// a full disk, wrong permissions or a second process.
+func isDamage(err error) bool {
+	errno, fromSystem := errors.AsType[syscall.Errno](err)
+	return !fromSystem || errno == syscall.ENOENT
+}
+
+func markDamaged(dir string, log *slog.Logger) {
+	if err := os.WriteFile(filepath.Join(dir, damageMarker), nil, 0o600); err != nil {
+		log.Error("cannot mark the store as damaged; delete it by hand", "dir", dir, "err", err)
+	}
+}
+
+func (d *Disk) open(options []Option) (err error) {
+	o := &pebble.Options{
+		FormatMajorVersion: pebble.FormatNewest,
+		CacheSize:          24 << 20, // Memtables are charged to it.
+		MemTableSize:       4 << 20,
+		Logger:             pebbleLog{d},
+		EventListener: &pebble.EventListener{
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				markDamaged(d.dir, d.log)
+				d.check(info.Details)
+			},
+		},
+	}
+	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	for _, option := range options {
+		option(o)
+	}
+	d.db, err = pebble.Open(d.dir, o)
+	return err
+}
+
+func (d *Disk) checkFormat() (*Disk, error) {
+	key := Key(SpaceFormat)
+	found, ok := d.Get(key)
+	if !ok {
+		var b Batch
+		b.Set(key, []byte(format))
+		d.WriteSync(&b)
+	} else if string(found) != format {
+		err := fmt.Errorf("the store in %s has format %q, and this release reads format %s", d.dir, found, format)
+		return nil, errors.Join(err, d.Close())
+	}
+	return d, nil
+}
+
+type pebbleLog struct{ disk *Disk }
+
+func (pebbleLog) Infof(string, ...any) {}
+
+func (l pebbleLog) Errorf(format string, args ...any) {
+	l.disk.log.Error("store", "err", fmt.Sprintf(format, args...))
+}
+
+func (l pebbleLog) Fatalf(format string, args ...any) { l.disk.check(fmt.Errorf(format, args...)) }
