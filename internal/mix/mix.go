@@ -18,12 +18,12 @@ const callTimeout = 3 * time.Second
 
 // Mix runs a Core on the directory's tick and the peer network.
 type Mix struct {
-	env  *host.Env
+	env  host.Env
 	core *Core
 }
 
 // New returns a relay's mix, and registers its peer methods and its metric.
-func New(env *host.Env, hooks Hooks) *Mix {
+func New(env host.Env, hooks Hooks) *Mix {
 	var seed [32]byte
 	_, _ = rand.Read(seed[:]) // It never fails.
 	m := &Mix{env: env, core: NewCore(ViewOf(env.Directory.Get(), env.Self), hooks, seed)}

@@ -4,10 +4,6 @@ import "math/rand/v2"
 
 const (
 	minPatienceSteps = 2 * StepsPerTick
-	// relaysPerHoldTick caps the hold at 20 ticks for 400 relays. A hold hides a
-	// head among the crowds of other relays, so a small network gains little.
-	relaysPerHoldTick = 20
-	maxHoldSteps      = 20 * StepsPerTick
 	// paceMemory is the weight of the past against one step's observation.
 	paceMemory = 32
 )
@@ -19,9 +15,7 @@ type pace struct {
 	window float64 // in steps
 }
 
-func (p *pace) observe(now int64, pooledStart moment, relays int) {
-	limit := int64(min(relays*StepsPerTick/relaysPerHoldTick, maxHoldSteps))
-	age := min(now-pooledStart.step, limit)
+func (p *pace) observe(age int64) {
 	p.window += (float64(age) - p.window) / paceMemory
 }
 

@@ -46,7 +46,7 @@ func (c *Core) advance() (released []*entry, deliveries []delivery, sample []*en
 	c.now.step++
 
 	start := c.pooled.start()
-	c.pace.observe(c.now.step, start, len(c.view.Others)+1)
+	c.pace.observe(min(c.now.step-start.step, c.view.MaxHold))
 	c.lastCrowd = max(c.lastCrowd, start.step)
 	if c.second.full() {
 		if c.secondStart.order > start.order {

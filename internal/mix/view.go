@@ -5,6 +5,13 @@ import (
 	"keelstone.example/treepollen/internal/directory"
 )
 
+// A hold hides a head among the crowds of other relays, so a small network gains
+// little from it. It reaches its longest at fullHoldRelays.
+const (
+	maxHoldSteps   = 20 * StepsPerTick
+	fullHoldRelays = 400
+)
+
 // View is what a core needs to know of the directory.
 type View struct {
 	// Others are the other relays, in ring order from this one.
@@ -14,6 +21,8 @@ type View struct {
 	Carriers int
 	// Senders is how many of the senders make a pooled crowd.
 	Senders int
+	// MaxHold is the longest that a head is held after its crowd, in steps.
+	MaxHold int64
 	// Open verifies a head.
 	Open func(raw []byte) (head.Head, error)
 }
@@ -29,6 +38,7 @@ func ViewOf(dir *directory.Directory, self string) View {
 		Others:   others,
 		Carriers: min(sizing.Carriers, len(others)),
 		Senders:  sizing.Senders,
+		MaxHold:  int64(min(len(others)+1, fullHoldRelays)) * maxHoldSteps / fullHoldRelays,
 		Open:     dir.Logs().Open,
 	}
 }
