@@ -1,15 +1,13 @@
 package head
 
 import (
-	"bytes"
-	"errors"
 	"fmt"
 	"io"
 	"os"
-	"strings"
 
 	"github.com/pelletier/go-toml/v2"
-	"github.com/pelletier/go-toml/v2/unstable"
+
+	"keelstone.example/treepollen/internal/tomlfile"
 )
 
 const (
@@ -41,21 +39,21 @@ func ParseLogs(filename string, data []byte) (*Logs, error) {
 	if len(data) > maxLogsFileSize {
 		return nil, fmt.Errorf("%s: a logs file may have at most %d MiB", filename, maxLogsFileSize>>20)
 	}
-	data = bytes.TrimPrefix(data, []byte(byteOrderMark))
+	source := tomlfile.New(filename, data)
 	var file logsFile
-	err := toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(&file)
+	err := source.Decode(&file)
 	switch {
 	case file.Version != 0 && file.Version != logsFileVersion:
 		return nil, fmt.Errorf("%s: has version %d, but this program reads version %d", filename, file.Version, logsFileVersion)
 	case err != nil:
-		return nil, explainTOML(filename, err)
+		return nil, err
 	case len(file.Logs) == 0:
 		return nil, fmt.Errorf("%s: lists no log; each one needs a [[log]] table with an origin and a key", filename)
 	}
 	ls := emptyLogs()
 	for i, c := range file.Logs {
 		if err := ls.add(c); err != nil {
-			return nil, fmt.Errorf("%s:%d: %w", filename, lineOfField(data, i, err.field), err)
+			return nil, source.Locate(&tomlfile.FieldError{Table: "log", Index: i, Key: err.field, Err: err.err})
 		}
 	}
 	return ls, nil
@@ -64,39 +62,4 @@ func ParseLogs(filename string, data []byte) (*Logs, error) {
 // FormatLogs returns the text of a logs file.
 func FormatLogs(configs []LogConfig) ([]byte, error) {
 	return toml.Marshal(logsFile{Version: logsFileVersion, Logs: configs})
-}
-
-func explainTOML(filename string, err error) error {
-	var unknown *toml.StrictMissingError
-	var syntax *toml.DecodeError
-	switch {
-	case errors.As(err, &unknown):
-		first := &unknown.Errors[0]
-		line, _ := first.Position()
-		return fmt.Errorf("%s:%d: unknown field %q; a [[log]] has origin, key, keys, url, api and heads_per_hour",
-			filename, line, strings.Join(first.Key(), "."))
-	case errors.As(err, &syntax):
-		line, _ := syntax.Position()
-		return fmt.Errorf("%s:%d: %s", filename, line, strings.TrimPrefix(syntax.Error(), "toml: "))
-	}
-	return fmt.Errorf("%s: %w", filename, err)
-}
-
-// lineOfField finds a field of the log with the given index, or else that log's header.
-func lineOfField(data []byte, index int, field string) int {
-	var p unstable.Parser
-	p.Reset(data)
-	var at unstable.Range
-	for table := -1; p.NextExpression(); {
-		e := p.Expression()
-		if e.Kind == unstable.ArrayTable {
-			table++
-		} else if e.Kind != unstable.KeyValue {
-			continue
-		}
-		if k := e.Key(); k.Next() && table == index && (e.Kind == unstable.ArrayTable || string(k.Node().Data) == field) {
-			at = k.Node().Raw
-		}
-	}
-	return 1 + bytes.Count(data[:at.Offset], []byte("\n"))
 }

@@ -1,0 +1,124 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"keelstone.example/treepollen/internal/api"
+)
+
+// What a relay says about a head.
+const (
+	Durable = api.Durable // the acknowledgement
+	Refused = api.Refused // final, with a reason
+	Retry   = api.Retry   // not taken: try later or elsewhere
+)
+
+// DefaultTimeout is how long a relay may take before the next one is tried.
+const DefaultTimeout = 5 * time.Second
+
+// Relays says where and how to hand heads in. It keeps no state.
+type Relays struct {
+	URLs    []string      // tried in order
+	HTTP    *http.Client  // nil means http.DefaultClient; redirects and cookies are always off
+	Timeout time.Duration // for one request; zero means DefaultTimeout
+	Header  http.Header   // added to every request
+}
+
+// Result is the last word of the relays on one head.
+type Result struct {
+	Status string // Durable, Refused or Retry
+	Reason string // why it was refused
+	Detail string // the relay's own text, for people: quote it before you print it
+	Relay  string // the URL that answered; empty if none did
+}
+
+// Submit hands raw checkpoints to the first relay, and those that it does not
+// take (it says "retry", fails or stalls) to the next. It asks each relay once,
+// and takes its word; a [Client] does not.
+//
+// There is always one result for each head. The error is nil if none is Retry,
+// and otherwise says what went wrong at each relay.
+func (r Relays) Submit(ctx context.Context, heads [][]byte) ([]Result, error) {
+	return r.walk(ctx, heads, false, func(_ int, said api.Result, _ *api.Answer) bool { return said.Status != Retry })
+}
+
+// doneFunc reports whether an answer about heads[index] ends that head's walk.
+type doneFunc func(index int, said api.Result, whole *api.Answer) bool
+
+// walk offers each relay in turn the heads that are not done yet.
+func (r Relays) walk(ctx context.Context, heads [][]byte, wantPollen bool, done doneFunc) ([]Result, error) {
+	w := walker{relays: r, heads: heads, wantPollen: wantPollen, done: done, results: make([]Result, len(heads))}
+	open := make([]int, len(heads))
+	for i := range heads {
+		open[i], w.results[i].Status = i, Retry
+	}
+	var failures []error
+	for _, url := range r.URLs {
+		if len(open) == 0 || ctx.Err() != nil {
+			break
+		}
+		var err error
+		if open, err = w.visit(ctx, url, open); len(open) > 0 {
+			failures = append(failures, fmt.Errorf("%s: %w", url, cmp.Or(err, errNotTaken)))
+		}
+	}
+	if len(open) == 0 {
+		return w.results, nil
+	}
+	return w.results, cmp.Or(errors.Join(append(failures, ctx.Err())...), errNoRelay)
+}
+
+var (
+	errNotTaken = errors.New("the relay did not take every head")
+	errNoRelay  = errors.New("no relay is configured")
+)
+
+type walker struct {
+	relays     Relays
+	heads      [][]byte
+	wantPollen bool
+	done       doneFunc
+	results    []Result
+}
+
+// visit hands the open heads to one relay, and returns those that stay open.
+func (w *walker) visit(ctx context.Context, url string, open []int) ([]int, error) {
+	var left []int
+	for len(open) > 0 {
+		body, n := w.pack(open)
+		answer, err := w.relays.post(ctx, url, body, w.wantPollen)
+		if err == nil {
+			err = checkAnswer(answer, n)
+		}
+		if err != nil {
+			return append(left, open...), err
+		}
+		for i, said := range answer.Heads {
+			w.results[open[i]] = Result{Status: said.Status, Reason: said.Reason, Detail: said.Detail, Relay: url}
+			if !w.done(open[i], said, answer) {
+				left = append(left, open[i])
+			}
+		}
+		open = open[n:]
+	}
+	return left, nil
+}
+
+// pack returns a body with the first n open heads: as many as one hand-in may hold.
+func (w *walker) pack(open []int) (body []byte, n int) {
+	var parts [][]byte
+	size := 0
+	for _, index := range open[:min(len(open), api.MaxHeads)] {
+		if size += len(w.heads[index]) + 1; size > api.MaxBody && len(parts) > 0 {
+			break
+		}
+		parts = append(parts, w.heads[index])
+	}
+	return bytes.Join(parts, []byte("\n")), len(parts)
+}
