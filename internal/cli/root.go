@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/signal"
 	"runtime/debug"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -35,7 +36,11 @@ evidence of any fork, which anyone can verify offline.`,
 		return fmt.Errorf("%w (see '%s --help')", err, cmd.CommandPath())
 	})
 	root.AddCommand(
-	// one command a line
+		newInitCommand(),
+		newUpCommand(),
+		newStatusCommand(),
+		newKeygenCommand(),
+		newDirectoryCommand(),
 	)
 	return root
 }
@@ -53,7 +58,9 @@ func Main(args []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	root.SetOut(stdout)
 	root.SetErr(stderr)
 	if err := root.ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(stderr, "treepollen:", err)
+		for line := range strings.SplitSeq(strings.TrimSpace("treepollen: "+err.Error()), "\n") {
+			fmt.Fprintln(stderr, escapeText(strings.ReplaceAll(line, "\t", "  ")))
+		}
 		return 1
 	}
 	return 0

@@ -115,6 +115,14 @@ func formatDuration(d time.Duration) string {
 	return d.String()
 }
 
+func (t Timing) String() string {
+	var parts []string
+	for _, field := range t.intervals() {
+		parts = append(parts, field.key+" "+formatDuration(*field.value))
+	}
+	return strings.Join(parts, ", ")
+}
+
 // Source is the file that ParseSource reads back as s.
 func (s Spec) Source() ([]byte, error) {
 	doc := document{Version: formatVersion, Serial: s.Serial, Salt: s.Salt, Quorum: s.Quorum, Logs: s.Logs}

@@ -74,6 +74,12 @@ func parseConfig(filename string, data []byte) (Config, error) {
 	return parsed.Config, nil
 }
 
+// Blame reports that a setting did not work out, with its line in node.toml.
+func (f *Folder) Blame(key string, cause error) error {
+	data, _ := ReadFile(f.Path(ConfigFile)) // without it, only the line is missing
+	return tomlfile.New(f.Path(ConfigFile), data).Locate(inField(key, cause))
+}
+
 // inField attributes an error, if there is one, to a key of node.toml.
 func inField(key string, err error) error {
 	if err == nil {

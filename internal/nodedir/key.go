@@ -7,6 +7,7 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"fmt"
+	"io/fs"
 	"os"
 
 	"keelstone.example/treepollen/internal/safefile"
@@ -34,16 +35,21 @@ func WriteKey(path string, key ed25519.PrivateKey) error {
 	return safefile.Create(path, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der}), 0o600)
 }
 
-// ReadKey reads a key file, unless others have access to it.
-func ReadKey(path string) (ed25519.PrivateKey, error) {
+// ReadSecret reads a file, unless its permissions go beyond widest.
+func ReadSecret(path string, widest fs.FileMode) ([]byte, error) {
 	info, err := os.Stat(path)
 	if err != nil {
 		return nil, err
 	}
-	if mode := info.Mode().Perm(); mode&0o077 != 0 {
-		return nil, fmt.Errorf("%s: mode %04o gives others access to this key: run chmod 600 on it", path, mode)
+	if mode := info.Mode().Perm(); mode&0o077&^widest != 0 {
+		return nil, fmt.Errorf("%s: mode %04o gives others access to this key: run chmod %o on it", path, mode, widest)
 	}
-	data, err := ReadFile(path)
+	return ReadFile(path)
+}
+
+// ReadKey reads a key file, unless others have access to it.
+func ReadKey(path string) (ed25519.PrivateKey, error) {
+	data, err := ReadSecret(path, 0o600)
 	if err != nil {
 		return nil, err
 	}

@@ -14,12 +14,6 @@ import (
 	"keelstone.example/treepollen/internal/safefile"
 )
 
-// The keeper's files in a network's folder, beside DirectoryFile.
-const (
-	KeeperKeyFile = "keeper.key"
-	SourceFile    = "directory.toml"
-)
-
 // PortsPerNode is how many ports Loopback gives each node.
 const PortsPerNode = 3
 
@@ -91,7 +85,7 @@ func InitNetwork(network Network) ([]Member, error) {
 	}
 	network.Dir = dir
 	keeper, keys := NewKey(), make([]ed25519.PrivateKey, len(network.Nodes))
-	spec := directory.Spec{Logs: network.Logs, Timing: network.Timing.WithDefaults(), Quorum: network.Quorum}
+	spec := directory.Spec{Logs: network.Logs, Timing: network.Timing, Quorum: network.Quorum}
 	names := []string{KeeperKeyFile, SourceFile, DirectoryFile}
 	var members []Member
 	for i, p := range network.Nodes {
@@ -113,14 +107,10 @@ func InitNetwork(network Network) ([]Member, error) {
 	if err := refuseExisting(dir, names...); err != nil {
 		return nil, err
 	}
-	if err := makeDir(dir); err != nil {
+	if err := (Keeper{dir}).Create(keeper, spec); err != nil {
 		return nil, err
 	}
-	// Of two runs at once, only the one that creates the keeper's key goes on.
-	if err := WriteKey(filepath.Join(dir, KeeperKeyFile), keeper); err != nil {
-		return nil, err
-	}
-	if err := network.write(spec, d, Public(keeper), keys); err != nil {
+	if err := network.write(d, Public(keeper), keys); err != nil {
 		for _, name := range names {
 			_ = os.RemoveAll(filepath.Join(dir, name)) // the first error says more
 		}
@@ -129,15 +119,7 @@ func InitNetwork(network Network) ([]Member, error) {
 	return members, nil
 }
 
-func (n Network) write(spec directory.Spec, d *directory.Directory, keeper ed25519.PublicKey, keys []ed25519.PrivateKey) error {
-	source, err := spec.Source()
-	if err != nil {
-		return err
-	}
-	source = append([]byte("# After a change, run \"treepollen directory sign\" in this folder.\n"), source...)
-	if err := safefile.Create(filepath.Join(n.Dir, SourceFile), source, 0o644); err != nil {
-		return err
-	}
+func (n Network) write(d *directory.Directory, keeper ed25519.PublicKey, keys []ed25519.PrivateKey) error {
 	for i, p := range n.Nodes {
 		config := Config{
 			Name: p.Name, Keeper: keeper, DialFrom: p.DialFrom, TrustedProxies: n.TrustedProxies,

@@ -104,20 +104,29 @@ func (f *Folder) Path(name string) string {
 // Claim locks the folder against other processes, until the result is closed
 // or this process ends, and makes its data folder.
 func (f *Folder) Claim() (io.Closer, error) {
-	dir, err := os.Open(f.Dir)
+	held, err := lock(f.Dir, "another process is already running this node")
 	if err != nil {
 		return nil, err
 	}
-	err = syscall.Flock(int(dir.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
-	if errors.Is(err, syscall.EWOULDBLOCK) {
-		err = errors.New("another process is already running this node")
+	if err := makeDir(f.Path(DataDir)); err != nil {
+		held.Close()
+		return nil, err
 	}
-	if err == nil {
-		err = makeDir(f.Path(DataDir))
-	}
+	return held, nil
+}
+
+// lock locks the folder itself: a lock file could be deleted while it is held.
+func lock(path, whenBusy string) (io.Closer, error) {
+	dir, err := os.Open(path)
 	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(dir.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
 		dir.Close()
-		return nil, fmt.Errorf("%s: %w", f.Dir, err)
+		if errors.Is(err, syscall.EWOULDBLOCK) {
+			err = errors.New(whenBusy)
+		}
+		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return dir, nil
 }

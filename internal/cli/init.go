@@ -1,0 +1,96 @@
+package cli
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/directory"
+	"keelstone.example/treepollen/internal/nodedir"
+)
+
+type initFlags struct {
+	network                    nodedir.Network
+	relays, auditors, basePort int
+	logsFile                   string
+	proxies                    []string
+	asJSON                     bool
+}
+
+func newInitCommand() *cobra.Command {
+	var f initFlags
+	cmd := &cobra.Command{
+		Use:   "init --dir D --logs FILE",
+		Short: "Write a whole network that runs on this machine",
+		Long: `Init writes the keys, the signed directory and one folder for each node of a
+network on loopback. Each node takes three ports, from --base-port up.
+
+The keeper's key and the directory's editable source stay in D, for
+"treepollen directory". Init never overwrites a network.`,
+		Example: `  treepollen init --dir net --relays 5 --auditors 2 --logs logs.toml --base-port 7000
+  treepollen init --dir net --logs logs.toml --trusted-proxy 127.0.0.1/32 --lease 10s --json`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return f.run(cmd.OutOrStdout()) },
+	}
+	flags, timing, standard := cmd.Flags(), &f.network.Timing, directory.Timing{}.WithDefaults()
+	flags.SortFlags = false
+	flags.StringVar(&f.network.Dir, "dir", "", "the `folder` to write to")
+	flags.StringVar(&f.logsFile, "logs", "", "the TOML `file` that lists the logs")
+	flags.IntVar(&f.relays, "relays", 5, "number of relays, at least 3")
+	flags.IntVar(&f.auditors, "auditors", 2, "number of auditors")
+	flags.IntVar(&f.basePort, "base-port", 7000, "the lowest `port` to use")
+	addProxyFlag(cmd, &f.proxies)
+	flags.BoolVar(&f.asJSON, "json", false, "print the nodes as JSON")
+	flags.IntVar(&f.network.Quorum, "quorum", 0, "auditors that must vouch for a head (default a majority, at most 3)")
+	flags.DurationVar(&timing.Tick, "tick", standard.Tick, "the beat of the mix")
+	flags.DurationVar(&timing.Lease, "lease", standard.Lease, "silence after which a relay's heirs take over")
+	flags.DurationVar(&timing.Poll, "poll", standard.Poll, "time between polls of a log")
+	flags.DurationVar(&timing.Grace, "grace", standard.Grace, "how long a head that cannot be judged waits for the mirror")
+	flags.DurationVar(&timing.Window, "window", standard.Window, "how long a covered head is kept")
+	flags.DurationVar(&timing.Withholding, "withholding", standard.Withholding, "how long a log may leave a head unresolved")
+	requireFlags(cmd, "dir", "logs")
+	return cmd
+}
+
+func addProxyFlag(cmd *cobra.Command, proxies *[]string) {
+	cmd.Flags().StringSliceVar(proxies, "trusted-proxy", nil, "believe X-Forwarded-For from front proxies in this `CIDR` (may be repeated)")
+}
+
+func (f *initFlags) run(out io.Writer) (err error) {
+	if f.network.Logs, err = loadLogConfigs(f.logsFile); err != nil {
+		return err
+	}
+	if f.network.TrustedProxies, err = nodedir.ParseProxies(f.proxies); err != nil {
+		return fmt.Errorf("--trusted-proxy: %w", err)
+	}
+	if f.network.Nodes, err = nodedir.Loopback(f.relays, f.auditors, f.basePort); err != nil {
+		return err
+	}
+	members, err := nodedir.InitNetwork(f.network)
+	if err != nil {
+		return err
+	}
+	if f.asJSON {
+		encoder := json.NewEncoder(out)
+		encoder.SetIndent("", "  ")
+		return encoder.Encode(members)
+	}
+	var rows [][]any
+	for _, member := range members {
+		rows = append(rows, []any{member.Name, member.URL, member.Dir})
+	}
+	printTable(out, "NODE\tURL\tFOLDER", rows)
+	fmt.Fprintf(out, "\nStart the network with: treepollen up %s\n", f.network.Dir)
+	return nil
+}
+
+func loadLogConfigs(path string) ([]head.LogConfig, error) {
+	logs, err := head.LoadLogs(path)
+	if err != nil {
+		return nil, err
+	}
+	return logs.Configs(), nil
+}
