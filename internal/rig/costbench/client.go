@@ -1,0 +1,83 @@
+package main
+
+import (
+	"bufio"
+	"bytes"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"time"
+)
+
+// A client is one connection of a front proxy. It does without http.Client,
+// whose goroutines cost more than the server that is being measured.
+type client struct {
+	addr string
+	// visitors is how many addresses the hand-ins come from.
+	visitors int
+	tls      *tls.Config
+	conn     net.Conn
+	reader   *bufio.Reader
+	request  []byte
+	answer   bytes.Buffer
+}
+
+func newClient(addr string, config *tls.Config) *client {
+	return &client{addr: addr, visitors: 1 << 24, tls: config, reader: bufio.NewReader(nil)}
+}
+
+func (c *client) connect() error {
+	conn, err := net.DialTimeout("tcp", c.addr, 10*time.Second)
+	if err != nil {
+		return err
+	}
+	// Without TIME_WAIT, a row of short connections cannot run out of ports.
+	if err := conn.(*net.TCPConn).SetLinger(0); err != nil {
+		return err
+	}
+	if c.conn = conn; c.tls != nil {
+		c.conn = tls.Client(conn, c.tls)
+	}
+	c.reader.Reset(c.conn)
+	return nil
+}
+
+func (c *client) close() {
+	if c.conn != nil {
+		_ = c.conn.Close()
+		c.conn = nil
+	}
+}
+
+// post sends a hand-in for a random visitor. The answer is valid until the next call.
+func (c *client) post(path string, body []byte) (status int, answer []byte, err error) {
+	if c.conn == nil {
+		if err := c.connect(); err != nil {
+			return 0, nil, err
+		}
+	}
+	if c.tls != nil {
+		defer c.close()
+	}
+	visitor := rand.N(c.visitors)
+	c.request = fmt.Appendf(c.request[:0],
+		"POST %s HTTP/1.1\r\nHost: relay\r\nX-Forwarded-For: 10.%d.%d.%d\r\nContent-Length: %d\r\n\r\n%s",
+		path, byte(visitor>>16), byte(visitor>>8), byte(visitor), len(body), body)
+	if err := c.conn.SetDeadline(time.Now().Add(30 * time.Second)); err != nil {
+		return 0, nil, err
+	}
+	if _, err := c.conn.Write(c.request); err != nil {
+		return 0, nil, err
+	}
+	response, err := http.ReadResponse(c.reader, nil)
+	if err != nil {
+		return 0, nil, err
+	}
+	defer response.Body.Close()
+	c.answer.Reset()
+	_, err = io.Copy(&c.answer, response.Body)
+	return response.StatusCode, c.answer.Bytes(), err
+}
