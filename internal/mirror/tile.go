@@ -1,0 +1,184 @@
+package mirror
+
+import (
+	"math/bits"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/source"
+)
+
+const (
+	tileHeight = source.TileHeight
+	tileWidth  = source.TileWidth
+	// levels of tiles cover a tree of 2^62 entries.
+	levels = 8
+)
+
+// place says where in the tree a tile is.
+type place struct {
+	level int
+	index int64
+}
+
+// edgeAt is the place of the unfinished tile at level in a tree of size entries.
+func edgeAt(level int, size int64) place {
+	return place{level, size >> (tileHeight * (level + 1))}
+}
+
+func (p place) parent() place { return place{p.level + 1, p.index / tileWidth} }
+
+// offset is the number of entries before slot.
+func (p place) offset(slot int) int64 {
+	return (p.index*tileWidth + int64(slot)) << (tileHeight * p.level)
+}
+
+// locate finds the index-th subtree of 2^height entries.
+func locate(height int, index int64) (place, node) {
+	perTile := int64(tileWidth) >> (height % tileHeight)
+	return place{height / tileHeight, index / perTile}, node(perTile + index%perTile)
+}
+
+// node numbers the subtrees of a tile as in a binary heap: 1 is the root, and
+// n has the children 2n and 2n+1. The 256 nodes at the bottom are the slots.
+type node int
+
+const rootNode node = 1
+
+func (n node) height() int { return tileHeight + 1 - bits.Len(uint(n)) }
+func (n node) first() int  { return int(n)<<n.height() - tileWidth }
+func (n node) end() int    { return n.first() + 1<<n.height() }
+
+// tile is what is known of eight layers of the tree. A log's tile knows every
+// slot; a proof knows one path. Either way a parent of two known nodes is known
+// and is their hash, so that whoever trusts a node may trust all below it.
+type tile struct {
+	hash  [2 * tileWidth]head.Hash
+	known [2 * tileWidth]bool
+}
+
+// get may be called on a nil tile, which knows nothing.
+func (t *tile) get(n node) (head.Hash, bool) {
+	if t == nil {
+		return head.Hash{}, false
+	}
+	return t.hash[n], t.known[n]
+}
+
+// set records a node, and the ancestors that it completes.
+func (t *tile) set(n node, hash head.Hash) {
+	t.hash[n], t.known[n] = hash, true
+	for ; n > rootNode && t.known[n^1]; n /= 2 {
+		t.hash[n/2], t.known[n/2] = tlog.NodeHash(t.hash[n&^1], t.hash[n|1]), true
+	}
+}
+
+// opened reports whether both children of n are known.
+func (t *tile) opened(n node) bool {
+	return t != nil && n < tileWidth && t.known[2*n] && t.known[2*n+1]
+}
+
+// refine takes from other, which nobody has vouched for, whatever hangs below a
+// node on which the two agree. It reports whether that was anything new.
+func (t *tile) refine(other *tile) (changed bool) {
+	for n := rootNode; n < tileWidth; n++ {
+		if t.known[n] && !t.opened(n) && other.opened(n) && other.hash[n] == t.hash[n] {
+			for _, child := range [2]node{2 * n, 2*n + 1} {
+				t.hash[child], t.known[child] = other.hash[child], true
+			}
+			changed = true
+		}
+	}
+	return changed
+}
+
+// denseWidth is the number of slots that are known, counting from the first.
+func (t *tile) denseWidth() (width int) {
+	for t != nil && width < tileWidth && t.known[tileWidth+width] {
+		width++
+	}
+	return width
+}
+
+// cuts marks boundaries between slots: cuts[i] is the one before slot i.
+type cuts [tileWidth + 1]bool
+
+// within reports whether a cut runs through n.
+func (c *cuts) within(n node) bool {
+	for slot := n.first() + 1; slot < n.end(); slot++ {
+		if c[slot] {
+			return true
+		}
+	}
+	return false
+}
+
+// A tile is stored as its pieces: the smallest known nodes, left to right. One
+// byte leads each run of pieces of one height, with the height in its top three
+// bits and the length of the run, less one, below.
+const (
+	runBits = 5
+	maxRun  = 1 << runBits
+)
+
+func (t *tile) encode() []byte {
+	return t.encodeOpening(func(node) bool { return true })
+}
+
+// encodePruned encodes just enough of t to know the tree on both sides of each cut.
+func (t *tile) encodePruned(keep *cuts) []byte { return t.encodeOpening(keep.within) }
+
+func (t *tile) encodeOpening(wanted func(node) bool) (data []byte) {
+	if t == nil {
+		return nil
+	}
+	lead := -1
+	var visit func(n node)
+	visit = func(n node) {
+		if n == rootNode || n < tileWidth && (!t.known[n] || t.opened(n) && wanted(n)) {
+			visit(2 * n)
+			visit(2*n + 1)
+			return
+		}
+		if !t.known[n] {
+			return
+		}
+		if lead >= 0 && int(data[lead]>>runBits) == n.height() && data[lead]%maxRun < maxRun-1 {
+			data[lead]++
+		} else {
+			lead, data = len(data), append(data, byte(n.height()<<runBits))
+		}
+		data = append(data, t.hash[n][:]...)
+	}
+	visit(rootNode)
+	return data
+}
+
+// decodeTile returns nil unless data is a row of aligned pieces. The hashes are
+// not authenticated yet.
+func decodeTile(data []byte) *tile {
+	t, slot := new(tile), 0
+	for len(data) > 0 {
+		height, run := int(data[0]>>runBits), int(data[0]%maxRun)+1
+		data = data[1:]
+		if len(data) < run*tlog.HashSize || slot%(1<<height) != 0 || slot+run<<height > tileWidth {
+			return nil
+		}
+		for range run {
+			t.set(node((tileWidth+slot)>>height), head.Hash(data))
+			data, slot = data[tlog.HashSize:], slot+1<<height
+		}
+	}
+	return t
+}
+
+// width is the number of slots that the known nodes cover.
+func (t *tile) width() (slots int) {
+	for n := rootNode; n < 2*tileWidth; n++ {
+		if t.known[n] {
+			slots = max(slots, n.end())
+		}
+	}
+	return slots
+}

@@ -1,0 +1,125 @@
+package mirror
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+	"time"
+
+	"keelstone.example/treepollen/internal/clock"
+	"keelstone.example/treepollen/internal/kv"
+)
+
+// marksPerBlock trades the bytes rewritten at each poll against the cost of keys.
+const marksPerBlock = 64
+
+// mark says when, in Unix milliseconds, a tip of some size was first seen.
+type mark struct{ size, millis int64 }
+
+// timeline is the mark of every tip, in blocks of differences. A mark takes 3
+// to 5 bytes and needs at least one new entry, so it never has to be thinned.
+type timeline struct {
+	shelf shelf
+	// last is the block that is being filled.
+	last []mark
+}
+
+func (t *timeline) key(size int64) []byte { return t.shelf.key(kindTimeline, kv.Uint(size)) }
+
+func (t *timeline) load() { t.last = t.blockBefore(math.MaxInt64) }
+
+// blockBefore returns the last block that begins below size.
+func (t *timeline) blockBefore(size int64) (block []mark) {
+	t.shelf.store.ScanBack(t.key(0), t.key(size), func(_, data []byte) bool {
+		block = decodeMarks(data)
+		return false
+	})
+	return block
+}
+
+// scan visits the blocks that begin at size or above.
+func (t *timeline) scan(size int64, visit func(key []byte, block []mark) bool) {
+	t.shelf.store.Scan(t.key(size), t.key(math.MaxInt64), func(key, data []byte) bool {
+		block := decodeMarks(data)
+		return len(block) == 0 || visit(key, block)
+	})
+}
+
+// mark records that the tip has size now, unless it had before.
+func (t *timeline) mark(batch *kv.Batch, size int64) {
+	if len(t.last) > 0 && size <= t.last[len(t.last)-1].size {
+		return
+	}
+	if len(t.last) >= marksPerBlock {
+		t.last = nil
+	}
+	t.last = append(t.last, mark{size, clock.Now().UnixMilli()})
+	batch.Set(t.key(t.last[0].size), encodeMarks(t.last))
+}
+
+// around returns the times of the nearest marks below and above size.
+func (t *timeline) around(size int64) (after, before time.Time) {
+	block := t.last
+	if len(block) == 0 || size <= block[0].size {
+		block = t.blockBefore(size)
+	}
+	search := func(_ []byte, block []mark) bool {
+		for _, m := range block {
+			if m.size < size {
+				after = time.UnixMilli(m.millis)
+			} else if m.size > size {
+				before = time.UnixMilli(m.millis)
+				return false
+			}
+		}
+		return true
+	}
+	if search(nil, block) && len(t.last) > 0 && size < t.last[len(t.last)-1].size {
+		t.scan(size, search)
+	}
+	return after, before
+}
+
+// forget drops the blocks that ended before a time, but not the newest of them:
+// it still dates the start of the next.
+func (t *timeline) forget(batch *kv.Batch, before time.Time) {
+	var previous []byte
+	t.scan(0, func(key []byte, block []mark) bool {
+		if block[0].millis >= before.UnixMilli() {
+			return false
+		}
+		if previous != nil {
+			batch.Delete(previous)
+		}
+		previous = slices.Clone(key)
+		return true
+	})
+}
+
+func encodeMarks(block []mark) (data []byte) {
+	var previous mark
+	for _, m := range block {
+		data = binary.AppendUvarint(data, uint64(m.size-previous.size))
+		data = binary.AppendVarint(data, m.millis-previous.millis)
+		previous = m
+	}
+	return data
+}
+
+// decodeMarks returns the marks up to the first that is damaged.
+func decodeMarks(data []byte) (block []mark) {
+	var m mark
+	for len(data) > 0 {
+		growth, n := binary.Uvarint(data)
+		if n <= 0 || growth > uint64(math.MaxInt64-m.size) {
+			break
+		}
+		elapsed, k := binary.Varint(data[n:])
+		if k <= 0 {
+			break
+		}
+		m = mark{m.size + int64(growth), m.millis + elapsed}
+		block, data = append(block, m), data[n+k:]
+	}
+	return block
+}

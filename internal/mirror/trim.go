@@ -1,0 +1,144 @@
+package mirror
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math/bits"
+	"slices"
+	"time"
+
+	"keelstone.example/treepollen/internal/clock"
+	"keelstone.example/treepollen/internal/kv"
+)
+
+const (
+	// denseFor is how long a relay keeps a finished tile whole.
+	denseFor = time.Hour
+	// trimEvery is also the unit of due times, so that the many reasons to trim
+	// one tile make one record.
+	trimEvery = 5 * time.Minute
+)
+
+// Keep makes a relay keep size provable after its tiles are trimmed. It may
+// come before the mirror knows the size. Pins are not counted: one Forget undoes
+// any number of Keeps. An auditor keeps everything anyway.
+func (m *Mirror) Keep(size int64) {
+	m.setPin(size, true)
+}
+
+// Forget undoes Keep. The hashes go an hour later.
+func (m *Mirror) Forget(size int64) {
+	m.setPin(size, false)
+}
+
+func (m *Mirror) setPin(size int64, pinned bool) {
+	if m.set.options.Auditor || size <= 0 {
+		return
+	}
+	// A size falls between two slots of exactly one tile.
+	level := bits.TrailingZeros64(uint64(size)) / tileHeight
+	at, slot := edgeAt(level, size), byte(size>>(tileHeight*level))
+	key := m.shelf.key(kindPin, at.bytes(), []byte{slot})
+
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if _, was := m.shelf.store.Get(key); was == pinned {
+		return
+	}
+	var batch kv.Batch
+	if pinned {
+		batch.Set(key, nil)
+	} else {
+		batch.Delete(key)
+		m.trimLater(&batch, at)
+	}
+	m.shelf.store.Write(&batch)
+}
+
+// trimLater queues a relay's tile to be cut down to what is pinned by then.
+func (m *Mirror) trimLater(batch *kv.Batch, at place) {
+	if !m.set.options.Auditor {
+		batch.Set(m.dueKey(clock.Now().Add(denseFor+trimEvery), at.bytes()), nil)
+	}
+}
+
+func (m *Mirror) dueKey(due time.Time, place []byte) []byte {
+	period := max(due.Unix(), 0) / int64(trimEvery.Seconds())
+	return m.shelf.key(kindDue, binary.BigEndian.AppendUint32(nil, uint32(period)), place)
+}
+
+// trim cuts down the tiles that are due, and drops the timeline before the window.
+func (m *Mirror) trim(window time.Duration) {
+	now := clock.Now()
+	var due [levels + 1]map[place]bool
+	for level := range due {
+		due[level] = map[place]bool{}
+	}
+	var done kv.Batch
+	collect := func(key, _ []byte) bool {
+		at := placeEnding(key)
+		due[at.level][at] = true
+		done.Delete(slices.Clone(key))
+		return true
+	}
+	queue := m.shelf.key(kindDue)
+	m.shelf.store.Scan(queue, m.dueKey(now.Add(trimEvery), nil), collect)
+	// Records from the far future were made while the clock was wrong.
+	m.shelf.store.Scan(m.dueKey(now.Add(2*denseFor), nil), kv.End(queue), collect)
+
+	for level := range levels {
+		for at := range due[level] {
+			if m.prune(at) {
+				due[level+1][at.parent()] = true
+			}
+		}
+	}
+	m.timeline.forget(&done, now.Add(-window))
+	if done.Len() > 0 {
+		m.shelf.store.Write(&done)
+	}
+}
+
+// prune cuts one tile down to its pins and to the paths to the tiles below it.
+// It reports whether the tile is gone, so that its parent may shrink too.
+func (m *Mirror) prune(at place) (gone bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	data, ok := m.shelf.tile(at)
+	if !ok {
+		return !m.branch.isEdge(at)
+	}
+	var batch kv.Batch
+	var pruned []byte
+	if keep := m.neededCuts(at); keep.within(rootNode) {
+		pruned = decodeTile(data).encodePruned(keep)
+	}
+	switch {
+	case len(pruned) == 0:
+		batch.Delete(m.shelf.tileKey(at))
+	case bytes.Equal(pruned, data):
+		return false
+	default:
+		batch.Set(m.shelf.tileKey(at), pruned)
+	}
+	m.shelf.store.Write(&batch)
+	clear(m.branch.cache)
+	return len(pruned) == 0
+}
+
+func (m *Mirror) neededCuts(at place) *cuts {
+	var keep cuts
+	pins := m.shelf.key(kindPin, at.bytes())
+	m.shelf.store.Scan(pins, kv.End(pins), func(key, _ []byte) bool {
+		keep[key[len(key)-1]] = true
+		return true
+	})
+	if at.level > 0 {
+		m.shelf.scanTiles(at.level-1, at.index*tileWidth, (at.index+1)*tileWidth, func(child int64, _ []byte) bool {
+			slot := uint8(child)
+			keep[slot], keep[int(slot)+1] = true, true
+			return true
+		})
+	}
+	return &keep
+}
