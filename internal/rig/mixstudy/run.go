@@ -48,6 +48,7 @@ type setting struct {
 	rate  float64 // hand-ins a second in the whole network
 	road  road
 	hold  bool
+	cold  bool // the network is idle until tracing starts, and tracing is short
 	watch bool // colluders follow the protocol and only watch; otherwise they drop all
 	tags  int  // about how many to trace
 	forks int  // likewise, and as many inherited heads
@@ -106,6 +107,12 @@ func newRun(w *world, s setting, heads *stock, seed uint64) *run {
 func (r *run) play() {
 	warmUp := int(max(20, 100_000/r.rate) * stepsPerSecond)
 	tracing := int(max(100, 1_000_000/r.rate) * stepsPerSecond)
+	if r.cold {
+		warmUp, tracing = 120*stepsPerSecond, tracing/10
+		for relay := range r.arrival {
+			r.arrival[relay] += float64(warmUp)
+		}
+	}
 	handIns := float64(tracing) / stepsPerSecond * r.rate
 	for r.step < warmUp+tracing || r.open > 0 && r.step < warmUp+tracing+3600*stepsPerSecond {
 		r.step++
