@@ -97,6 +97,7 @@ type Tag struct {
 
 // The kinds of tag that the checker treats apart.
 const (
+	TagSize          = "size"
 	TagBackdated     = "backdated"
 	TagSignature     = "signature"
 	TagSignatureLine = "signature-line"
@@ -187,6 +188,7 @@ const (
 	ViaFeed   Via = "feed"
 	ViaHeads  Via = "heads"
 	ViaPollen Via = "pollen"
+	ViaRate   Via = "rate"
 	ViaForks  Via = "forks" // the Refs are evidence objects
 )
 

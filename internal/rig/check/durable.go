@@ -1,0 +1,80 @@
+package check
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"keelstone.example/treepollen/internal/rig/record"
+)
+
+// checkDurable asks that every acknowledged head comes out, whatever was done
+// to its relay. Copies are sealed, so surviving is the only way to show them.
+func (f *facts) checkDurable() Verdict {
+	v := newVerdict("1. an acknowledged head survives")
+	anySwept := slices.Contains(slices.Collect(maps.Values(f.swept)), true)
+	overBudget := map[*logFacts]bool{}
+	for _, l := range f.logs {
+		overBudget[l] = l.overBudget()
+	}
+	for _, h := range f.heads {
+		ack, acknowledged := f.firstOutcome(h, record.Durable)
+		declared := h.offBranch || h.tag != ""
+		switch {
+		case !acknowledged:
+		case h.kept, len(h.held) > 0 && !anySwept:
+			v.pass()
+		case h.log.Transient:
+			v.Excused["its log left the directory"]++
+		case overBudget[h.log] && !h.offBranch:
+			v.Excused["honest head of a log over its budget, which may be folded unseen"]++
+		case !declared && ack.Answered.After(f.Until):
+			v.Excused["acknowledged as the run ended"]++
+		case len(h.held) > 0:
+			v.require(f.heldAfterSweep(h), "%v, acknowledged by %s, reached auditors, but none kept it", h, ack.Relay)
+		case !f.hadCrowd(h):
+			v.Excused["rightly waits for a crowd"]++
+		default:
+			f.awaitHead(&v, h, ack)
+		}
+	}
+	return v
+}
+
+func (f *facts) awaitHead(v *Verdict, h *head, ack record.Outcome) {
+	cuts := f.faults.of(ack.Relay, ack.Sent, f.End, record.Cut)
+	if cuts.lasting() {
+		v.Excused["its relay is still cut off"]++
+		return
+	}
+	what := fmt.Sprintf("%v, acknowledged by %s, is at no auditor", h, ack.Relay)
+	f.overdue(v, latest(ack.Answered, cuts.lastEnd(f.End)), what)
+}
+
+// heldAfterSweep reports whether the head's absence from the sweep means
+// nothing: an auditor that has it was not swept, or got it only afterwards.
+func (f *facts) heldAfterSweep(h *head) bool {
+	sweptAt := map[string]time.Time{}
+	for _, s := range f.Sightings {
+		if s.Final {
+			sweptAt[s.Node] = s.At
+		}
+	}
+	for auditor, at := range h.held {
+		if f.connected(auditor) && at.After(sweptAt[auditor]) {
+			return true
+		}
+	}
+	return false
+}
+
+// firstOutcome returns the first answer of an honest relay with one of the statuses.
+func (f *facts) firstOutcome(h *head, statuses ...string) (record.Outcome, bool) {
+	for _, o := range h.outcomes {
+		if f.honest(o.Relay) && slices.Contains(statuses, o.Status) {
+			return o, true
+		}
+	}
+	return record.Outcome{}, false
+}

@@ -1,0 +1,199 @@
+package check
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"keelstone.example/treepollen/internal/rig/check/reference"
+	"keelstone.example/treepollen/internal/rig/record"
+)
+
+const defaultBudget = 120
+
+// facts is a record, verified and indexed.
+type facts struct {
+	*record.Record
+	Options
+	sound Verdict // the record itself makes sense
+
+	nodes    map[string]record.Node
+	auditors []string // the honest ones
+	swept    map[string]bool
+	keys     reference.Logs
+	logs     map[string]*logFacts
+	faults   faults
+	crowds   crowds
+
+	copies   map[record.Ref]*headCopy
+	byID     map[string]*head
+	heads    []*head
+	evidence map[record.Ref]*claim
+	served   []served // each copy's first appearance at an honest node, in each way
+}
+
+type logFacts struct {
+	record.Log
+	heads  []*head
+	forks  int
+	split  bool                                    // nodes were shown more than one branch
+	proofs map[string]map[reference.Tree]time.Time // auditor, tree in its evidence: since when
+}
+
+// headCopy is some bytes that were sent or served as a head.
+type headCopy struct {
+	reference.Head
+	head   *head // nil if err is set
+	err    error
+	tag    string
+	handed time.Time // when a client first sent it
+}
+
+// head is what is known of all copies of a valid head.
+type head struct {
+	reference.Tree
+	log       *logFacts
+	offBranch bool
+	private   bool   // no node could get it from the log
+	tag       string // its kind, if the head is a tag
+
+	outcomes []record.Outcome // in order of sending
+	public   time.Time        // first served by an honest node
+	held     map[string]time.Time
+	kept     bool              // listed in a final sweep
+	leaks    []record.Sighting // the first public sighting, and all others in the clear
+}
+
+func (h *head) String() string {
+	return fmt.Sprintf("head %q size %d root %x", h.Origin, h.Size, h.Root[:4])
+}
+
+type claim struct {
+	reference.Evidence
+	err error
+}
+
+type served struct {
+	*headCopy
+	node string
+	via  record.Via
+}
+
+func gather(r *record.Record, options Options) *facts {
+	f := &facts{
+		Record: r, Options: options, sound: newVerdict("the record is complete enough to judge"),
+		nodes: map[string]record.Node{}, swept: map[string]bool{}, keys: reference.Logs{}, logs: map[string]*logFacts{},
+		copies: map[record.Ref]*headCopy{}, byID: map[string]*head{}, evidence: map[record.Ref]*claim{},
+		faults: mergeFaults(r.Faults),
+	}
+	f.gatherNodes()
+	f.gatherLogs()
+	f.gatherDeclarations()
+	f.gatherOutcomes()
+	f.gatherSightings()
+	f.crowds = countCrowds(r.Visits, f.nodes)
+	return f
+}
+
+func (f *facts) gatherNodes() {
+	for _, n := range f.Nodes {
+		n.Malicious = n.Malicious || f.nodes[n.Name].Malicious
+		f.nodes[n.Name] = n
+	}
+	for _, name := range slices.Sorted(maps.Keys(f.nodes)) {
+		if f.nodes[name].Role == record.Auditor && f.honest(name) {
+			f.auditors = append(f.auditors, name)
+		}
+	}
+	f.sound.require(len(f.auditors) > 0 && len(f.Logs) > 0, "no honest auditor or no log is declared")
+}
+
+func (f *facts) honest(node string) bool { return !f.nodes[node].Malicious }
+
+func (f *facts) gatherLogs() {
+	for _, l := range f.Logs {
+		if f.logs[l.Origin] != nil {
+			continue
+		}
+		l.HeadsPerHour = cmp.Or(l.HeadsPerHour, defaultBudget)
+		f.logs[l.Origin] = &logFacts{Log: l, proofs: map[string]map[reference.Tree]time.Time{}}
+		for _, key := range l.Keys {
+			err := f.keys.Add(l.Origin, key)
+			f.sound.require(err == nil, "%v", err)
+		}
+	}
+}
+
+func (f *facts) open(ref record.Ref) *headCopy {
+	if f.copies[ref] == nil {
+		f.copies[ref] = f.openNote(f.Blobs[ref])
+	}
+	return f.copies[ref]
+}
+
+func (f *facts) openNote(note []byte) *headCopy {
+	c := &headCopy{}
+	if c.Head, c.err = f.keys.Open(note); c.err != nil {
+		c.err = fmt.Errorf("%.60q, which is invalid: %w", note, c.err)
+		return c
+	}
+	if c.head = f.byID[c.ID]; c.head == nil {
+		c.head = &head{Tree: c.Tree, log: f.logs[c.Origin], held: map[string]time.Time{}}
+		f.byID[c.ID] = c.head
+		f.heads = append(f.heads, c.head)
+		c.head.log.heads = append(c.head.log.heads, c.head)
+	}
+	return c
+}
+
+func (f *facts) gatherDeclarations() {
+	for _, fork := range f.Forks {
+		h := f.open(fork.Victim).head
+		valid := h != nil && (fork.Public == 0 || f.open(fork.Public).head != nil)
+		f.sound.require(valid, "fork %q has an invalid head", fork.Name)
+		if valid {
+			h.offBranch, h.private = true, !fork.Served
+			h.log.forks++
+			h.log.split = h.log.split || fork.Served
+		}
+	}
+	for _, tag := range f.Tags {
+		c := f.open(tag.Head)
+		f.sound.require(c.err == nil, "a declared tag is %v", c.err)
+		c.tag = tag.Kind
+		if c.err == nil && tag.Kind != record.TagSignature && tag.Kind != record.TagSignatureLine {
+			// The log may come to publish a head of a tag's size by chance.
+			c.head.tag, c.head.private = tag.Kind, tag.Kind != record.TagSize
+		}
+	}
+}
+
+func (f *facts) gatherOutcomes() {
+	for _, o := range slices.SortedStableFunc(slices.Values(f.Outcomes), func(a, b record.Outcome) int { return a.Sent.Compare(b.Sent) }) {
+		if f.nodes[o.Relay].Role != record.Relay {
+			f.sound.fail("hand-ins went to %q, which is no declared relay", o.Relay)
+		}
+		c := f.open(o.Head)
+		c.handed = earliest(c.handed, o.Sent)
+		if c.err == nil {
+			c.head.outcomes = append(c.head.outcomes, o)
+		}
+	}
+}
+
+// earliest returns the earlier time. The zero time means never.
+func earliest(a, b time.Time) time.Time {
+	if a.IsZero() || !b.IsZero() && b.Before(a) {
+		return b
+	}
+	return a
+}
+
+func latest(a, b time.Time) time.Time {
+	if b.After(a) {
+		return b
+	}
+	return a
+}

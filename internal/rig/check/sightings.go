@@ -1,0 +1,87 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"keelstone.example/treepollen/internal/rig/check/reference"
+	"keelstone.example/treepollen/internal/rig/record"
+)
+
+// isServed tells what nodes give to anyone from what was overheard or found on a disk.
+func isServed(via record.Via) bool {
+	return via != record.ViaPeer && via != record.ViaShares && via != record.ViaCollusion && via != record.ViaDisk
+}
+
+func (f *facts) gatherSightings() {
+	listed := map[served]bool{}
+	see := func(s record.Sighting, c *headCopy) {
+		if key := (served{headCopy: c, via: s.Via}); isServed(s.Via) && !listed[key] {
+			listed[key] = true
+			f.served = append(f.served, served{c, s.Node, s.Via})
+		}
+		if c.err == nil {
+			f.see(s, c.head)
+		}
+	}
+	inEvidence := map[record.Ref][]*headCopy{}
+	for _, s := range slices.SortedStableFunc(slices.Values(f.Sightings), func(a, b record.Sighting) int { return a.At.Compare(b.At) }) {
+		if isServed(s.Via) && !f.honest(s.Node) {
+			continue
+		}
+		f.swept[s.Node] = f.swept[s.Node] || s.Final
+		for _, ref := range s.Refs {
+			if s.Via != record.ViaForks {
+				see(s, f.open(ref))
+				continue
+			}
+			if f.evidence[ref] == nil {
+				inEvidence[ref] = f.openEvidence(ref)
+			}
+			for _, c := range inEvidence[ref] {
+				see(s, c)
+				if f.evidence[ref].err == nil {
+					c.head.log.noteProof(s.Node, c.Tree, s.At)
+				}
+			}
+		}
+	}
+}
+
+func (f *facts) openEvidence(ref record.Ref) (heads []*headCopy) {
+	c := &claim{}
+	c.Evidence, c.err = f.keys.Verify(f.Blobs[ref])
+	f.evidence[ref] = c
+	for _, note := range c.Heads {
+		ref := record.RefOf([]byte(note))
+		if f.copies[ref] == nil {
+			f.copies[ref] = f.openNote([]byte(note))
+		}
+		heads = append(heads, f.copies[ref])
+	}
+	return heads
+}
+
+// see is called in order of time.
+func (f *facts) see(s record.Sighting, h *head) {
+	if !isServed(s.Via) {
+		if h.private {
+			h.leaks = append(h.leaks, s)
+		}
+		return
+	}
+	if h.public.IsZero() {
+		h.public, h.leaks = s.At, append(h.leaks, s)
+	}
+	if f.nodes[s.Node].Role == record.Auditor && h.held[s.Node].IsZero() {
+		h.held[s.Node] = s.At
+	}
+	h.kept = h.kept || s.Final
+}
+
+func (l *logFacts) noteProof(auditor string, tree reference.Tree, at time.Time) {
+	if l.proofs[auditor] == nil {
+		l.proofs[auditor] = map[reference.Tree]time.Time{}
+	}
+	l.proofs[auditor][tree] = earliest(l.proofs[auditor][tree], at)
+}

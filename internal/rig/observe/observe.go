@@ -1,0 +1,101 @@
+// Package observe watches nodes from outside and writes what it sees into a
+// record. It uses their public HTTP APIs and reads their files, and shares no
+// code with them.
+//
+// A sighting is dated when its answer arrives, so a measured exposure time is
+// never too short, and too long by about one polling interval at most.
+package observe
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"sync"
+	"time"
+
+	"keelstone.example/treepollen/internal/rig/record"
+)
+
+// Config says what to watch. Several Observers may share the nodes of a network.
+type Config struct {
+	Nodes        []record.Node // malicious ones are skipped
+	Client       *http.Client  // optional
+	AuditorEvery time.Duration // default 100 ms
+	RelayEvery   time.Duration // default 2 s
+}
+
+// Observer polls nodes. A node that does not answer is simply asked again.
+type Observer struct {
+	record   *record.Writer
+	client   *http.Client
+	watchers []*watcher
+
+	mu      sync.Mutex
+	watched [][]byte
+}
+
+// New returns an Observer that writes to w.
+func New(w *record.Writer, config Config) *Observer {
+	o := &Observer{record: w, client: config.Client}
+	if o.client == nil {
+		o.client = &http.Client{Transport: &http.Transport{DisableCompression: true, IdleConnTimeout: time.Minute}}
+	}
+	for _, node := range config.Nodes {
+		every := cmp.Or(config.RelayEvery, 2*time.Second)
+		if node.Role == record.Auditor {
+			every = cmp.Or(config.AuditorEvery, 100*time.Millisecond)
+		}
+		if !node.Malicious {
+			o.watchers = append(o.watchers, newWatcher(o, node, every))
+		}
+	}
+	return o
+}
+
+// Watch makes Sweep ask each auditor for its verdict on head.
+func (o *Observer) Watch(head []byte) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.watched = append(o.watched, head)
+}
+
+// Run polls until ctx ends.
+func (o *Observer) Run(ctx context.Context) {
+	var all sync.WaitGroup
+	for i, w := range o.watchers {
+		offset := w.every * time.Duration(i) / time.Duration(len(o.watchers))
+		all.Go(func() {
+			for next := time.Now().Add(offset); sleepUntil(ctx, next); {
+				next = time.Now().Add(w.every)
+				w.poll(ctx)
+			}
+		})
+	}
+	all.Wait()
+}
+
+// Sweep ends a run: it asks each auditor afresh for all that it holds, so that
+// the record shows what was kept, and not only what passed by.
+func (o *Observer) Sweep(ctx context.Context) {
+	o.mu.Lock()
+	watched := o.watched
+	o.mu.Unlock()
+	var all sync.WaitGroup
+	for _, w := range o.watchers {
+		all.Go(func() {
+			w.poll(ctx)
+			if w.node.Role == record.Auditor {
+				w.sweep(ctx, watched)
+			}
+		})
+	}
+	all.Wait()
+}
+
+func sleepUntil(ctx context.Context, t time.Time) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(time.Until(t)):
+	}
+	return ctx.Err() == nil
+}

@@ -1,0 +1,63 @@
+package observe
+
+import (
+	"context"
+	"net/url"
+	"time"
+
+	"keelstone.example/treepollen/internal/rig/record"
+)
+
+// A verdict costs a request, so a sweep asks each auditor for this many of the
+// watched heads, and for as many others.
+const verdictsAsked = 100
+
+// sweep lists all that an auditor holds. If any answer is missing it records
+// no final list, because a gap would look like a loss.
+func (w *watcher) sweep(ctx context.Context, watched [][]byte) {
+	w.polling.Lock()
+	defer w.polling.Unlock()
+	holds := map[record.Ref]bool{}
+	list := func(via record.Via, path string, query url.Values) bool {
+		_, err := w.pages(ctx, path, query, "", func(p page) {
+			w.noteHeads(via, p)
+			for _, h := range p.Heads {
+				holds[w.record.Ref([]byte(h.Checkpoint))] = true
+			}
+		})
+		return err == nil
+	}
+	complete := list(record.ViaFeed, "/v1/feed", url.Values{})
+	for _, head := range w.toAskAbout(watched, holds) {
+		if lines := originAndSize.FindSubmatch(head); lines != nil {
+			query := url.Values{"origin": {string(lines[1])}, "size": {string(lines[2])}}
+			complete = complete && list(record.ViaHeads, "/v1/heads", query)
+		}
+	}
+	for origin, log := range w.logs {
+		_, _, err := w.readForks(ctx, origin, "")
+		complete = complete && err == nil
+		if log.status.OverBudget {
+			complete = complete && list(record.ViaRate, "/v1/rate", url.Values{"origin": {origin}})
+		}
+	}
+	if complete {
+		final := record.Sighting{Node: w.node.Name, At: time.Now(), Via: record.ViaHeads, Final: true}
+		for ref := range holds {
+			final.Refs = append(final.Refs, ref)
+		}
+		w.record.Sighting(final)
+	}
+}
+
+// toAskAbout picks the watched heads, a sample of the others, and every head
+// that has left the feed, since the auditor may hold it all the same.
+func (w *watcher) toAskAbout(watched [][]byte, onFeed map[record.Ref]bool) [][]byte {
+	var heads [][]byte
+	for key, head := range w.seen {
+		if head != nil && (!onFeed[key.ref] || len(heads) < verdictsAsked) {
+			heads = append(heads, head)
+		}
+	}
+	return append(heads, watched[:min(len(watched), verdictsAsked)]...)
+}

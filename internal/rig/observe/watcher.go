@@ -1,0 +1,152 @@
+package observe
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"net/url"
+	"regexp"
+	"sync"
+	"time"
+
+	"keelstone.example/treepollen/internal/rig/record"
+)
+
+// watcher follows one node.
+type watcher struct {
+	*Observer
+	node  record.Node
+	every time.Duration
+
+	polling    sync.Mutex // guards the rest
+	feedCursor string
+	seen       map[sighted][]byte // the value is the head's origin and size lines
+	logs       map[string]*logView
+}
+
+type sighted struct {
+	via     record.Via
+	verdict string
+	ref     record.Ref
+}
+
+// logView is what the node has said about one log.
+type logView struct {
+	status      record.Status
+	forksRead   int // the count in the status when the list was last read
+	forksCursor string
+	restUntil   time.Time
+}
+
+func newWatcher(o *Observer, node record.Node, every time.Duration) *watcher {
+	return &watcher{Observer: o, node: node, every: every, seen: map[sighted][]byte{}, logs: map[string]*logView{}}
+}
+
+func (w *watcher) poll(ctx context.Context) {
+	w.polling.Lock()
+	defer w.polling.Unlock()
+	// Errors are expected: the rig kills nodes, and the next poll tries again.
+	w.feedCursor, _ = w.pages(ctx, "/v1/feed", url.Values{}, w.feedCursor, func(p page) { w.noteHeads(record.ViaFeed, p) })
+	if w.node.Role == record.Relay {
+		w.pollPollen(ctx)
+		return
+	}
+	w.pollStatus(ctx)
+	for _, log := range w.logs {
+		if log.status.Forks != log.forksRead && time.Now().After(log.restUntil) {
+			w.pollForks(ctx, log)
+		}
+	}
+}
+
+// note records those of items that the node has not shown in this way before,
+// and returns how many they were.
+func (w *watcher) note(via record.Via, verdict string, items [][]byte) int {
+	s := record.Sighting{Node: w.node.Name, At: time.Now(), Via: via, Verdict: verdict}
+	for _, item := range items {
+		key := sighted{via, verdict, w.record.Ref(item)}
+		if _, known := w.seen[key]; !known {
+			w.seen[key] = nil
+			if w.node.Role == record.Auditor && via == record.ViaFeed {
+				w.seen[key] = bytes.Clone(originAndSize.Find(item))
+			}
+			s.Refs = append(s.Refs, key.ref)
+		}
+	}
+	if len(s.Refs) > 0 {
+		w.record.Sighting(s)
+	}
+	return len(s.Refs)
+}
+
+func (w *watcher) noteHeads(via record.Via, p page) {
+	byVerdict := map[string][][]byte{}
+	for _, h := range p.Heads {
+		byVerdict[h.Verdict] = append(byVerdict[h.Verdict], []byte(h.Checkpoint))
+	}
+	for verdict, heads := range byVerdict {
+		w.note(via, verdict, heads)
+	}
+}
+
+var (
+	originAndSize = regexp.MustCompile(`^(.+)\n(\d+)\n`)
+	wholeNote     = regexp.MustCompile(`(?:.+\n)+\n(?:— .+\n)+`)
+)
+
+func (w *watcher) pollPollen(ctx context.Context) {
+	if body, err := w.get(ctx, "/v1/pollen", nil); err == nil {
+		w.note(record.ViaPollen, "", wholeNote.FindAll(body, -1))
+	}
+}
+
+func (w *watcher) pollStatus(ctx context.Context) {
+	var status struct {
+		Logs []struct {
+			Origin      string
+			Forks       int
+			OverBudget  bool `json:"over_budget"`
+			Withholding bool
+		}
+	}
+	if body, err := w.get(ctx, "/v1/status", nil); err != nil || json.Unmarshal(body, &status) != nil {
+		return
+	}
+	for _, l := range status.Logs {
+		if w.logs[l.Origin] == nil {
+			w.logs[l.Origin] = &logView{}
+		}
+		now := record.Status{Node: w.node.Name, Origin: l.Origin, Forks: l.Forks, OverBudget: l.OverBudget, Withholding: l.Withholding}
+		if view := w.logs[l.Origin]; view.status != now {
+			view.status = now
+			now.At = time.Now()
+			w.record.Status(now)
+		}
+	}
+}
+
+// pollForks reads a log's evidence because the count changed. New pieces may
+// be anywhere in the list, but the last page is the cheap place to look first.
+// In a storm of forks the watcher rests in proportion, to spare the auditor.
+func (w *watcher) pollForks(ctx context.Context, log *logView) {
+	began := time.Now()
+	cursor, fresh, err := w.readForks(ctx, log.status.Origin, log.forksCursor)
+	if log.forksCursor != "" && (err != nil || fresh != log.status.Forks-log.forksRead) {
+		cursor, _, err = w.readForks(ctx, log.status.Origin, "")
+	}
+	if err == nil {
+		log.forksRead, log.forksCursor = log.status.Forks, cursor
+		log.restUntil = time.Now().Add(2 * time.Since(began))
+	}
+}
+
+func (w *watcher) readForks(ctx context.Context, origin, after string) (cursor string, fresh int, err error) {
+	cursor, err = w.pages(ctx, "/v1/forks", url.Values{"origin": {origin}}, after, func(p page) {
+		evidence := make([][]byte, len(p.Forks))
+		for i := range p.Forks {
+			evidence[i] = p.Forks[i]
+		}
+		fresh += w.note(record.ViaForks, "", evidence)
+	})
+	return cursor, fresh, err
+}
