@@ -1,0 +1,106 @@
+package nodedir
+
+import (
+	"errors"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/head/headtest"
+)
+
+func must[T any](value T, err error) T {
+	check(err)
+	return value
+}
+
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func networkIn(dir string) Network {
+	logs := []head.LogConfig{headtest.NewSigner("log.example/a").Config()}
+	return Network{Dir: dir, Logs: logs, Nodes: must(Loopback(3, 1, 7000))}
+}
+
+func TestInitNetworkOverwritesNothing(t *testing.T) {
+	network := networkIn(t.TempDir())
+	members := must(InitNetwork(network))
+	before := must(Load(members[0].Dir))
+	if _, err := InitNetwork(network); !errors.Is(err, fs.ErrExist) {
+		t.Errorf("a second run gave %v", err)
+	}
+	if !must(Load(members[0].Dir)).Key.Equal(before.Key) || len(must(Find(network.Dir))) != 4 {
+		t.Error("the second run changed the network")
+	}
+}
+
+func TestFailedInitLeavesNothing(t *testing.T) {
+	network := networkIn(t.TempDir())
+	network.Nodes[3].MetricsListen = "nowhere"
+	if _, err := InitNetwork(network); err == nil || len(must(os.ReadDir(network.Dir))) != 0 {
+		t.Errorf("got %v, and %v was left", err, must(os.ReadDir(network.Dir)))
+	}
+}
+
+func TestLoopbackRefusesWhatDoesNotFit(t *testing.T) {
+	for _, c := range [][3]int{{3, 1, 65525}, {3, 1, 0}, {3, -1, 7000}, {1 << 62, 1 << 62, 7000}} {
+		if _, err := Loopback(c[0], c[1], c[2]); err == nil {
+			t.Errorf("placed %v", c)
+		}
+	}
+	if last := must(Loopback(3, 1, 65524))[3]; last.MetricsListen != "127.0.0.1:65535" {
+		t.Errorf("the last node is %+v", last)
+	}
+}
+
+func TestKeyThatOthersCanReadIsRefused(t *testing.T) {
+	path, key := filepath.Join(t.TempDir(), KeyFile), NewKey()
+	check(WriteKey(path, key))
+	if !must(ReadKey(path)).Equal(key) {
+		t.Error("read another key")
+	}
+	check(os.Chmod(path, 0o640))
+	if _, err := ReadKey(path); err == nil || !strings.Contains(err.Error(), "chmod 600") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestStartsFromTheNewestGoodDirectory(t *testing.T) {
+	network := networkIn(t.TempDir())
+	folder := must(Load(must(InitNetwork(network))[0].Dir))
+	defer must(folder.Claim()).Close()
+	sign := func() []byte {
+		d, _, err := Keeper{network.Dir}.Sign(false)
+		check(err)
+		return d.Bytes()
+	}
+	second, third, damaged := sign(), sign(), []byte("damaged")
+	for _, c := range []struct {
+		given, saved []byte
+		want         uint64
+	}{{second, third, 3}, {third, second, 3}, {damaged, second, 2}, {second, damaged, 2}} {
+		check(os.WriteFile(folder.Path(DirectoryFile), c.given, 0o644))
+		check(folder.SaveDirectory(c.saved))
+		if got := must(folder.Directory(slog.New(slog.DiscardHandler))).Serial(); got != c.want {
+			t.Errorf("started from %d, want %d", got, c.want)
+		}
+	}
+}
+
+func TestOneClaimAtATime(t *testing.T) {
+	folder := &Folder{Dir: t.TempDir()}
+	first := must(folder.Claim())
+	check(os.RemoveAll(folder.Path(DataDir)))
+	if _, err := folder.Claim(); err == nil || !strings.Contains(err.Error(), "already running") {
+		t.Errorf("a second claim gave %v", err)
+	}
+	first.Close()
+	must(folder.Claim()).Close()
+}

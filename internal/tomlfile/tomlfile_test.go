@@ -1,0 +1,40 @@
+package tomlfile
+
+import (
+	"errors"
+	"strings"
+	"testing"
+)
+
+const sample = "\ufeffname = 'a'\r\nnote = '''\r\n[[node]]\r\n'''\r\n\r\n[[node]]\r\nname = 'b'\r\n[[node]]\r\n# name\r\n\"name\" = 'c'\r\n"
+
+func TestLocateFindsTheLine(t *testing.T) {
+	cause := errors.New("wrong")
+	for want, field := range map[string]FieldError{
+		"f:1: name: wrong":       {Key: "name"},
+		"f:7: node.name: wrong":  {Table: "node", Key: "name"},
+		"f:10: node.name: wrong": {Table: "node", Index: 1, Key: "name"},
+		"f:8: node.key: wrong":   {Table: "node", Index: 1, Key: "key"},
+		"f:6: node: wrong":       {Table: "node"},
+		"f: missing: wrong":      {Key: "missing"},
+	} {
+		field.Err = cause
+		if err := New("f", []byte(sample)).Locate(&field); err.Error() != want || !errors.Is(err, cause) {
+			t.Errorf("got %q, want %q", err, want)
+		}
+	}
+}
+
+func TestDecodeNamesTheLine(t *testing.T) {
+	for text, want := range map[string]string{
+		"name = 'a'\nextra = 'b'": `f:2: unknown field "extra"`,
+		"\n\nname = 3":           "f:3: ",
+		"\nname = 'open":         "f:2: ",
+		"name = 'a'\nname = 'b'": "f:2: ",
+	} {
+		var into struct{ Name string }
+		if err := New("f", []byte(text)).Decode(&into); err == nil || !strings.HasPrefix(err.Error(), want) {
+			t.Errorf("%q: got %v, want %s...", text, err, want)
+		}
+	}
+}
