@@ -1,0 +1,61 @@
+package feed
+
+import (
+	"cmp"
+	"slices"
+)
+
+// Cursor is a place in one node's feed.
+type Cursor struct {
+	_        struct{} `cbor:",toarray"`
+	Life     uint64
+	Position uint64
+}
+
+// CursorAt is the cursor of a position in this feed.
+func (s *Store) CursorAt(position uint64) Cursor {
+	return Cursor{Life: s.lives[len(s.lives)-1].name, Position: position}
+}
+
+// Resume gives the position after which the holder of c may have missed
+// something, and whether c came from this disk at all.
+func (s *Store) Resume(c Cursor) (position uint64, known bool) {
+	i := slices.IndexFunc(s.lives, func(l life) bool { return l.name == c.Life })
+	switch i {
+	case -1:
+		return 0, false
+	case len(s.lives) - 1:
+		return min(c.Position, s.End()), true
+	default:
+		return min(c.Position, s.lives[i+1].after), true
+	}
+}
+
+// news is a live entry. A follower that falls more than maxNews behind gets
+// the rest by sweep.
+type news struct {
+	position uint64
+	key      Key
+}
+
+const maxNews = 8192
+
+func (s *Store) addNews(n news) {
+	if len(s.news) == maxNews {
+		s.news = slices.Delete(s.news, 0, maxNews/4)
+	}
+	s.news = append(s.news, n)
+}
+
+// newsAfter returns durable live entries, and a channel that is closed when
+// there may be more.
+func (s *Store) newsAfter(position uint64) ([]news, <-chan struct{}) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	past := func(position uint64) int {
+		i, _ := slices.BinarySearchFunc(s.news, position+1, func(n news, target uint64) int { return cmp.Compare(n.position, target) })
+		return i
+	}
+	from := past(position)
+	return slices.Clone(s.news[from:min(past(s.durable), from+MaxEntries)]), s.grew
+}

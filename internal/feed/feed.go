@@ -1,0 +1,131 @@
+// Package feed spreads public entries to every node.
+//
+// Each node keeps its entries in the order in which it synced them, and reads
+// its peers' feeds in two ways. The live stream is quick and forgetful: a few
+// steady peers send new entries as they come. The sweep is slow and sure: it
+// walks each peer's list of keys from a stored cursor, and fetches what is
+// missing. A backlog only ever travels by sweep, so it cannot delay news.
+//
+// The feed does not know what an entry means. Its Sink verifies entries and
+// decides which to Append.
+package feed
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"keelstone.example/treepollen/internal/host"
+	"keelstone.example/treepollen/internal/peer"
+)
+
+// KeySize is the length of a Key.
+const KeySize = 33
+
+// Key names an entry on every node.
+type Key [KeySize]byte
+
+// Entry is one item of a feed.
+type Entry struct {
+	_   struct{} `cbor:",toarray"`
+	Key Key
+	// Time is about when the entry became public, in Unix seconds.
+	Time int64
+	Body []byte
+}
+
+// Delivery is what one reply of one peer brought.
+type Delivery struct {
+	From    string
+	Entries []Entry
+	Live    bool
+	// Since is when this node last had all of the peer's feed. It is zero if never.
+	Since time.Time
+}
+
+// Sink takes entries that this node lacks. An error means that the peer forged.
+type Sink func(Delivery) error
+
+// Options says what a feed serves.
+type Options struct {
+	Sink Sink
+	// Vital is the first byte of the keys that a node fetches before all others.
+	Vital byte
+	// Settles, if set, says for which entries the node wants to know when its
+	// ring neighbours hold them too.
+	Settles func(Key) bool
+	// Thorough makes the node fetch the whole backlog before it is ready.
+	Thorough bool
+}
+
+// Each peer's share, in keys looked up or entries verified.
+const (
+	keysPerSecond    = 20_000
+	entriesPerSecond = 2_000
+	// backlogPerSecond, for all sweeps together, leaves half a core to clients.
+	backlogPerSecond = 5_000
+)
+
+// Feed is one node's feed and its readers of other feeds.
+type Feed struct {
+	*Store
+	env     host.Env
+	options Options
+	ready   *readiness
+
+	served, listed, streamed, fetched *peer.Shares
+	backlog                           *rate.Limiter
+
+	mu       sync.Mutex
+	health   map[string]Health
+	fetching map[Key]bool
+}
+
+// New opens the node's feed and serves it to peers.
+func New(env host.Env, options Options) *Feed {
+	f := &Feed{
+		Store: openStore(env.Store, options.Settles), env: env, options: options, ready: newReadiness(),
+		served: peer.NewShares(2*keysPerSecond, 4*MaxKeys), listed: peer.NewShares(keysPerSecond, 4*MaxKeys),
+		streamed: peer.NewShares(entriesPerSecond, 2*MaxKeys), fetched: peer.NewShares(entriesPerSecond, MaxKeys),
+		backlog: rate.NewLimiter(backlogPerSecond, 2*MaxKeys),
+		health:  map[string]Health{}, fetching: map[Key]bool{},
+	}
+	f.serve()
+	return f
+}
+
+// Run reads other nodes' feeds until ctx ends.
+func (f *Feed) Run(ctx context.Context) {
+	var running sync.WaitGroup
+	running.Go(func() { f.followSteadyPeers(ctx) })
+	running.Go(func() { f.visitOthers(ctx) })
+	running.Go(func() { f.ready.await(ctx) })
+	if f.options.Settles != nil {
+		running.Go(func() { newSettler(f).run(ctx) })
+	}
+	running.Wait()
+}
+
+// Ready is closed once the node has caught up with the peers that answer.
+func (f *Feed) Ready() <-chan struct{} { return f.ready.done }
+
+// deliver hands the sink what is new, and cuts off a peer that forged.
+func (f *Feed) deliver(d Delivery) error {
+	var fresh []Entry
+	for _, e := range d.Entries {
+		if f.lacks(e.Key) {
+			fresh = append(fresh, e)
+		}
+	}
+	if d.Entries = fresh; len(fresh) == 0 {
+		return nil
+	}
+	err := f.options.Sink(d)
+	if err != nil {
+		f.env.Log.Warn("cutting off a peer that forged", "peer", d.From, "err", err)
+		f.env.Bans.Forged(d.From)
+	}
+	return err
+}

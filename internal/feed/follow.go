@@ -1,0 +1,67 @@
+package feed
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"keelstone.example/treepollen/internal/clock"
+	"keelstone.example/treepollen/internal/peer"
+)
+
+const (
+	// streamPause lets a burst of entries share one reply and one sync.
+	streamPause = 20 * time.Millisecond
+	minRetry    = 100 * time.Millisecond
+	maxRetry    = time.Second
+)
+
+// follow reads a peer's live stream.
+func (f *Feed) follow(ctx context.Context, name string) {
+	var cursor Cursor
+	retry := minRetry
+	for ctx.Err() == nil {
+		page, err := read(ctx, f, name, Stream, cursor)
+		if err == nil {
+			err = f.streamed.Wait(ctx, name, len(page.Entries))
+		}
+		if err == nil {
+			err = f.deliver(Delivery{From: name, Entries: page.Entries, Live: true, Since: clock.Now()})
+		}
+		f.heard(name, err)
+		if err != nil {
+			clock.Sleep(ctx, retry)
+			retry = min(2*retry, maxRetry)
+			continue
+		}
+		cursor, retry = page.Next, minRetry
+		clock.Sleep(ctx, streamPause)
+	}
+}
+
+// callLimit bounds a call to a peer that answers other calls but not this one.
+const callLimit = 15 * time.Second
+
+// read gets a page, and with it the peer's directory if that is newer.
+func read[Request any](ctx context.Context, f *Feed, name string, method peer.Method[Request, Page], request Request) (Page, error) {
+	ctx, cancel := context.WithTimeout(ctx, callLimit)
+	defer cancel()
+	page, err := method.Call(ctx, f.env.Net, name, request)
+	if err != nil {
+		return page, err
+	}
+	if len(page.Keys) > MaxKeys || len(page.Entries) > MaxEntries {
+		return page, errors.New("the page is too long")
+	}
+	if page.Serial <= f.env.Directory.Get().Serial() {
+		return page, nil
+	}
+	signed, err := Directory.Call(ctx, f.env.Net, name, struct{}{})
+	if err == nil {
+		err = f.env.Directory.Offer(signed)
+	}
+	if page.Serial > f.env.Directory.Get().Serial() {
+		return page, errors.Join(errors.New("the peer does not give the directory that it claims"), err)
+	}
+	return page, nil
+}

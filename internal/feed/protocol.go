@@ -1,0 +1,48 @@
+package feed
+
+import "keelstone.example/treepollen/internal/peer"
+
+// The limits of one message.
+const (
+	MaxKeys    = 4096
+	MaxEntries = 256
+	// maxBytes ends a reply early: entries are at most some tens of kilobytes.
+	maxBytes = 1 << 20
+)
+
+// The feed's methods.
+const (
+	// Stream waits a few seconds for live entries after a cursor.
+	Stream peer.Method[Cursor, Page] = "feed.stream/1"
+	// List gives the keys after a cursor.
+	List peer.Method[ListRequest, Page] = "feed.list/1"
+	// Vitals gives the vital keys after a key, in key order.
+	Vitals peer.Method[Key, Page] = "feed.vitals/1"
+	// Fetch gives the entries of keys. More means that it stopped after the last one given.
+	Fetch peer.Method[[]Key, Page] = "feed.fetch/1"
+	// Holds says for each key whether the node has synced it.
+	Holds peer.Method[[]Key, []bool] = "feed.holds/1"
+	// Directory gives the node's signed directory.
+	Directory peer.Method[struct{}, []byte] = "feed.directory/1"
+)
+
+// ListRequest asks for the keys after a cursor.
+type ListRequest struct {
+	_     struct{} `cbor:",toarray"`
+	After Cursor
+	// Whole makes a cursor that the node does not know start at the beginning,
+	// and not MaxKeys from the end.
+	Whole bool
+}
+
+// Page is a part of a feed.
+type Page struct {
+	_ struct{} `cbor:",toarray"`
+	// Serial is that of the node's directory. A reader with an older one
+	// updates it first, so that it never skips the heads of a new log.
+	Serial  uint64
+	Keys    []Key
+	Entries []Entry
+	Next    Cursor
+	More    bool
+}

@@ -1,0 +1,121 @@
+package feed
+
+import (
+	"context"
+	"time"
+
+	"keelstone.example/treepollen/internal/kv"
+)
+
+// streamWait is well under the time after which a silent peer counts as gone.
+const streamWait = 6 * time.Second
+
+// directoryWeight is what sending the directory costs a peer's share, in keys.
+const directoryWeight = MaxKeys
+
+func (f *Feed) serve() {
+	Stream.Handle(f.env.Mux, paged(f, f.stream))
+	List.Handle(f.env.Mux, paged(f, f.list))
+	Vitals.Handle(f.env.Mux, paged(f, f.vitals))
+	Fetch.Handle(f.env.Mux, func(ctx context.Context, from string, keys []Key) (Page, error) {
+		if err := f.served.Wait(ctx, from, len(keys)); err != nil {
+			return Page{}, err
+		}
+		page := f.fetch(keys)
+		page.Serial = f.env.Directory.Get().Serial()
+		return page, nil
+	})
+	Holds.Handle(f.env.Mux, f.holds)
+	Directory.Handle(f.env.Mux, func(ctx context.Context, from string, _ struct{}) ([]byte, error) {
+		return f.env.Directory.Get().Bytes(), f.served.Wait(ctx, from, directoryWeight)
+	})
+}
+
+// paged charges a page to its reader's share, and adds the serial number.
+func paged[Request any](f *Feed, read func(context.Context, Request) Page) func(context.Context, string, Request) (Page, error) {
+	return func(ctx context.Context, from string, request Request) (Page, error) {
+		page := read(ctx, request)
+		page.Serial = f.env.Directory.Get().Serial()
+		return page, f.served.Wait(ctx, from, len(page.Keys)+len(page.Entries))
+	}
+}
+
+func (f *Feed) stream(ctx context.Context, after Cursor) Page {
+	position, known := f.Resume(after)
+	if !known {
+		end := f.End()
+		position = end - min(end, MaxEntries)
+	}
+	items, grew := f.newsAfter(position)
+	// A new follower is answered at once, so that it knows that it is connected.
+	if len(items) == 0 && known {
+		timeout := time.NewTimer(streamWait)
+		defer timeout.Stop()
+		select {
+		case <-grew:
+			items, _ = f.newsAfter(position)
+		case <-timeout.C:
+		case <-ctx.Done():
+		}
+	}
+	keys := make([]Key, len(items))
+	for i, item := range items {
+		keys[i] = item.key
+	}
+	page := f.fetch(keys)
+	for _, item := range items {
+		if position = item.position; page.More && item.key == page.Entries[len(page.Entries)-1].Key {
+			break
+		}
+	}
+	page.Next = f.CursorAt(position)
+	return page
+}
+
+func (f *Feed) list(_ context.Context, request ListRequest) (page Page) {
+	position, known := f.Resume(request.After)
+	if end := f.End(); !known && !request.Whole {
+		position = end - min(end, MaxKeys)
+	}
+	for _, listing := range f.List(position, MaxKeys) {
+		page.Keys, position = append(page.Keys, listing.Key), listing.Position
+	}
+	page.Next, page.More = f.CursorAt(position), len(page.Keys) == MaxKeys
+	return page
+}
+
+func (f *Feed) vitals(_ context.Context, after Key) (page Page) {
+	after[0] = f.options.Vital
+	f.Scan(append(after[:], 0), kv.End(after[:1]), func(record Record) bool {
+		page.Keys = append(page.Keys, record.Key)
+		page.More = len(page.Keys) == MaxKeys
+		return !page.More
+	})
+	return page
+}
+
+func (f *Feed) fetch(keys []Key) (page Page) {
+	size, end := 0, f.End()
+	for _, key := range keys {
+		if page.More = size > maxBytes || len(page.Entries) == MaxEntries; page.More {
+			break
+		}
+		if record, _ := f.Get(key); record.Position != 0 && record.Position <= end {
+			page.Entries = append(page.Entries, record.Entry)
+			size += len(record.Body)
+		}
+	}
+	return page
+}
+
+func (f *Feed) holds(ctx context.Context, from string, keys []Key) ([]bool, error) {
+	if err := f.served.Wait(ctx, from, len(keys)); err != nil {
+		return nil, err
+	}
+	held := make([]bool, len(keys))
+	for i, key := range keys {
+		_, held[i] = f.Get(key)
+	}
+	f.syncIfNeeded(keys)
+	return held, nil
+}

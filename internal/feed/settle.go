@@ -1,0 +1,175 @@
+package feed
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"keelstone.example/treepollen/internal/clock"
+	"keelstone.example/treepollen/internal/directory"
+	"keelstone.example/treepollen/internal/kv"
+)
+
+const (
+	// settlePause is about the time that news takes to reach the neighbours.
+	settlePause  = 300 * time.Millisecond
+	settleTries  = 8
+	holdsLimit   = time.Second
+	spareAsked   = 1
+	widelyAsked  = 16
+	downtime     = 30 * time.Second
+	reviewPause  = 5 * time.Second
+	settleQuorum = 2 // Plus f, for neighbours that lie.
+)
+
+// settler finds out which entries the ring neighbours have synced. It asks
+// about news a few times in quick succession, and reviews the rest from disk.
+type settler struct {
+	*Feed
+	tries      map[Key]int
+	down       map[string]time.Time
+	reviewFrom []byte
+}
+
+func newSettler(f *Feed) *settler {
+	return &settler{Feed: f, tries: map[Key]int{}, down: map[string]time.Time{}}
+}
+
+func (s *settler) run(ctx context.Context) {
+	review := time.NewTimer(0)
+	defer review.Stop()
+	for ctx.Err() == nil {
+		grew := s.Grew()
+		if s.takeNews(); len(s.tries) == 0 {
+			select {
+			case <-grew:
+			case <-review.C:
+				review.Reset(s.review(ctx))
+			case <-ctx.Done():
+			}
+			continue
+		}
+		clock.Sleep(ctx, settlePause)
+		s.takeNews()
+		s.settleNews(ctx)
+		select {
+		case <-review.C:
+			review.Reset(s.review(ctx))
+		default:
+		}
+	}
+}
+
+func (s *settler) takeNews() {
+	s.Store.mu.Lock()
+	defer s.Store.mu.Unlock()
+	for _, key := range s.unsettled {
+		if len(s.tries) < MaxKeys {
+			s.tries[key] = 0
+		}
+	}
+	s.unsettled = nil
+}
+
+func (s *settler) settleNews(ctx context.Context) {
+	var keys []Key
+	spare := spareAsked
+	for key, tries := range s.tries {
+		keys = append(keys, key)
+		spare = max(spare, spareAsked+tries/2)
+		if s.tries[key]++; tries+1 == settleTries {
+			delete(s.tries, key)
+		}
+	}
+	for _, key := range s.settle(ctx, keys, spare) {
+		delete(s.tries, key)
+	}
+}
+
+// review asks about one page of the unsettled entries, and says when to go on.
+func (s *settler) review(ctx context.Context) time.Duration {
+	prefix := tableKey(tableUnsettled, nil)
+	var keys []Key
+	s.disk.Scan(tableKey(tableUnsettled, s.reviewFrom), kv.End(prefix), func(key, _ []byte) bool {
+		if len(key) == len(prefix)+KeySize {
+			keys = append(keys, Key(key[len(prefix):]))
+		}
+		return len(keys) < MaxKeys
+	})
+	full := len(keys) == MaxKeys
+	if s.reviewFrom = nil; full {
+		s.reviewFrom = slices.Clone(keys[len(keys)-1][:])
+	}
+	keys = slices.DeleteFunc(keys, func(key Key) bool { _, news := s.tries[key]; return news })
+	if len(keys) > 0 && len(s.settle(ctx, keys, widelyAsked)) > 0 && full {
+		return settlePause
+	}
+	return reviewPause
+}
+
+// settle marks and returns the keys that enough neighbours hold.
+func (s *settler) settle(ctx context.Context, keys []Key, spare int) (settled []Key) {
+	d := s.env.Directory.Get()
+	need := settleQuorum + d.Sizing().F
+	neighbours := s.liveNeighbours(d, min(need+spare, widelyAsked), need)
+	type answer struct {
+		from string
+		held []bool
+	}
+	answers := make(chan answer, len(neighbours))
+	ctx, cancel := context.WithTimeout(ctx, holdsLimit)
+	defer cancel()
+	for _, name := range neighbours {
+		go func() {
+			held, _ := Holds.Call(ctx, s.env.Net, name, keys)
+			answers <- answer{name, held}
+		}()
+	}
+	counts := make([]int, len(keys))
+	for range neighbours {
+		a := <-answers
+		if len(a.held) != len(keys) {
+			s.down[a.from] = time.Now()
+			continue
+		}
+		delete(s.down, a.from)
+		for i, held := range a.held {
+			if held {
+				if counts[i]++; counts[i] == need {
+					settled = append(settled, keys[i])
+				}
+			}
+		}
+	}
+	s.markSettled(settled)
+	return settled
+}
+
+// liveNeighbours walks the ring past relays that lately failed to answer, and
+// falls back on those if the others are too few.
+func (s *settler) liveNeighbours(d *directory.Directory, count, need int) []string {
+	var live, down []string
+	for _, node := range d.After(s.env.Self, directory.Relay) {
+		if since, failed := s.down[node.Name]; failed && time.Since(since) < downtime {
+			down = append(down, node.Name)
+		} else if live = append(live, node.Name); len(live) == count {
+			break
+		}
+	}
+	if len(live) < need {
+		live = append(live, down[:min(len(down), widelyAsked)]...)
+	}
+	return live
+}
+
+func (s *settler) markSettled(keys []Key) {
+	if len(keys) == 0 {
+		return
+	}
+	var b kv.Batch
+	for _, key := range keys {
+		b.Delete(tableKey(tableUnsettled, key[:]))
+	}
+	s.syncIfNeeded(keys)
+	s.Mark(&b, Settled, keys...)
+}
