@@ -2,30 +2,35 @@ package mix
 
 import "math/rand/v2"
 
-const (
-	minPatienceSteps = 2 * StepsPerTick
-	// paceMemory is the weight of the past against one step's observation.
-	paceMemory = 32
-)
+const minPatienceSteps = 2 * StepsPerTick
 
-// pace follows the network's traffic by the age of the latest pooled crowd.
-// Liars who cannot fake a pooled crowd cannot make that younger than an honest
-// sender's crowd, and by keeping silent they can only raise it to its cap.
+// pace follows the network's traffic. Its unit is the round: the age of the
+// latest pooled crowd. Liars who cannot fake a pooled crowd cannot make a round
+// shorter than the age of an honest sender's crowd, and by keeping silent they
+// can only raise it to its cap.
 type pace struct {
-	window float64 // in steps
+	round int64 // in steps
+	// clock counts rounds. Holds are timed by it, so that one begun in a quiet
+	// spell ends early if traffic picks up.
+	clock float64
 }
 
-func (p *pace) observe(age int64) {
-	p.window += (float64(age) - p.window) / paceMemory
+func (p *pace) step(round int64) {
+	p.round = max(round, 1)
+	p.clock += 1 / float64(p.round)
 }
 
-// hold draws how long to keep a head that has waited so long for its crowd.
-func (p *pace) hold(random *rand.Rand, waited int64) int64 {
-	window := int64(p.window)
-	return random.Int64N(max(window-waited, window/2) + 1)
+// holdUntil draws the end of a hold. Without one, a colluding carrier could match
+// the time of a publication to the relay that just reported a crowd. A pooled
+// crowd is reported to nobody, and has taken a while, so it gets a shorter hold.
+func (p *pace) holdUntil(random *rand.Rand, ownCrowd bool) float64 {
+	rounds := random.Float64()
+	if !ownCrowd {
+		rounds /= 2
+	}
+	// The hold starts with the step that is ending, so that it can be nothing.
+	return p.clock - 1/float64(p.round) + rounds
 }
 
-// patience is how long a head that was sent gets to turn up on the feeds.
-func (p *pace) patience() int64 {
-	return max(minPatienceSteps, int64(p.window/4))
-}
+// patience is how many steps a head that was sent gets to turn up on the feeds.
+func (p *pace) patience() int64 { return max(minPatienceSteps, p.round/8) }

@@ -19,8 +19,7 @@ type entry struct {
 	byClient bool
 
 	// The rest belongs to Step.
-	ownCrowd   bool  // released by this relay's crowd rather than a pooled one
-	due        int64 // the step of the next offer
+	ownCrowd   bool // released by this relay's crowd rather than a pooled one
 	offers     int
 	seenPublic bool
 }

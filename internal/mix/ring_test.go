@@ -62,7 +62,7 @@ func newRing(t testing.TB, relays, carriers, senders int) *ring {
 	for i := range relays {
 		view := View{
 			Others: slices.Concat(r.names[i+1:], r.names[:i]), Carriers: carriers, Senders: senders,
-			MaxHold: StepsPerTick, Open: r.log.logs.Open,
+			MaxRound: StepsPerTick, Open: r.log.logs.Open,
 		}
 		r.views = append(r.views, view)
 		r.cores = append(r.cores, NewCore(view, Hooks{

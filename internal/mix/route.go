@@ -40,49 +40,40 @@ func (c *Core) deliver(deliveries []delivery, out *outbox) (forgers []string) {
 
 // offerDue offers the relay's own mixed heads whose time has come.
 func (c *Core) offerDue(out *outbox) {
-	offered := 0
-	for range checksPerStep {
-		e, ok := c.schedule.next(c.now.step)
-		if !ok {
+	c.schedule.wake(c.pace.clock, c.now.step)
+	for checked, offered := 0, 0; checked < checksPerStep && offered < offersPerStep; checked++ {
+		e, ok := c.schedule.ready.pop()
+		switch {
+		case !ok:
 			return
-		}
-		if c.hooks.Done(e.head) {
+		case c.hooks.Done(e.head):
 			c.mu.Lock()
 			c.pool.forget(e)
 			c.mu.Unlock()
-			continue
-		}
-		if c.offer(e, out) {
+		case !e.seenPublic && c.hooks.Public(e.head):
+			e.seenPublic = true
+			c.schedule.offered.add(e, float64(c.now.step+settleSteps))
+		default:
+			offer(e, out)
 			offered++
-		}
-		c.schedule.add(e)
-		if offered == offersPerStep {
-			return
+			doublings := min(max(e.offers-2, 0), 8)
+			c.schedule.offered.add(e, float64(c.now.step+min(c.pace.patience()<<doublings, maxBackoffSteps)))
 		}
 	}
 }
 
-// offer sends e, more widely each time, and sets when to look at it again. It
-// reports whether it sent anything.
-func (c *Core) offer(e *entry, out *outbox) bool {
-	if !e.seenPublic && c.hooks.Public(e.head) {
-		e.seenPublic, e.due = true, c.now.step+settleSteps
-		return false
-	}
-	switch {
-	case e.offers == 0 && e.ownCrowd:
+// offer sends e, more widely each time.
+func offer(e *entry, out *outbox) {
+	switch e.offers++; {
+	case e.offers == 1 && e.ownCrowd:
 		out.deal(e.head)
-	case e.offers == 0:
-		out.pass(e.head)
 	case e.offers == 1:
+		out.pass(e.head)
+	case e.offers == 2:
 		// Whoever dropped the head has seen it, so caution has little left to save.
 		out.passToAll(e.head)
 	default:
 		out.passToAll(e.head)
 		out.publish(e.head)
 	}
-	backoff := min(max(e.offers-1, 0), 8)
-	e.due = c.now.step + min(c.pace.patience()<<backoff, maxBackoffSteps)
-	e.offers++
-	return true
 }

@@ -15,33 +15,43 @@ type lane struct {
 
 // schedule orders the heads that have had their crowd.
 type schedule struct {
-	later byDue
-	ready lanes[lane, *entry]
+	held    agenda // not yet offered; timed in rounds
+	offered agenda // timed in steps
+	ready   lanes[lane, *entry]
 }
 
-func (s *schedule) add(e *entry) { heap.Push(&s.later, e) }
+// wake makes the entries whose time has come ready.
+func (s *schedule) wake(rounds float64, step int64) {
+	ready := func(e *entry) { s.ready.push(lane{log: e.head.LogID(), stale: e.offers > 2}, e) }
+	s.held.takeDue(rounds, ready)
+	s.offered.takeDue(float64(step), ready)
+}
 
-// next removes and returns an entry that is due.
-func (s *schedule) next(now int64) (*entry, bool) {
-	for len(s.later) > 0 && s.later[0].due <= now {
-		e := s.later[0]
-		heap.Pop(&s.later)
-		s.ready.push(lane{log: e.head.LogID(), stale: e.offers > 2}, e)
+type appointment struct {
+	due   float64
+	entry *entry
+}
+
+// agenda is a heap of appointments, earliest first.
+type agenda []appointment
+
+func (a *agenda) add(e *entry, due float64) { heap.Push(a, appointment{due, e}) }
+
+func (a *agenda) takeDue(now float64, take func(*entry)) {
+	for len(*a) > 0 && (*a)[0].due <= now {
+		take((*a)[0].entry)
+		heap.Pop(a)
 	}
-	return s.ready.pop()
 }
 
-type byDue []*entry
+func (a *agenda) Len() int           { return len(*a) }
+func (a *agenda) Less(i, j int) bool { return (*a)[i].due < (*a)[j].due }
+func (a *agenda) Swap(i, j int)      { (*a)[i], (*a)[j] = (*a)[j], (*a)[i] }
+func (a *agenda) Push(item any)      { *a = append(*a, item.(appointment)) }
 
-func (q byDue) Len() int           { return len(q) }
-func (q byDue) Less(i, j int) bool { return q[i].due < q[j].due }
-func (q byDue) Swap(i, j int)      { q[i], q[j] = q[j], q[i] }
-func (q *byDue) Push(e any)        { *q = append(*q, e.(*entry)) }
-
-func (q *byDue) Pop() any {
-	last := len(*q) - 1
-	e := (*q)[last]
-	(*q)[last] = nil
-	*q = (*q)[:last]
-	return e
+func (a *agenda) Pop() any {
+	last := len(*a) - 1
+	(*a)[last] = appointment{}
+	*a = (*a)[:last]
+	return nil
 }

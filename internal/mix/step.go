@@ -20,8 +20,7 @@ type Output struct {
 func (c *Core) Step() Output {
 	released, deliveries, sample := c.advance()
 	for _, e := range released {
-		e.due = c.now.step + c.pace.hold(c.rand, c.now.step-e.came.step)
-		c.schedule.add(e)
+		c.schedule.held.add(e, c.pace.holdUntil(c.rand, e.ownCrowd))
 	}
 	c.sweep(sample)
 
@@ -46,7 +45,7 @@ func (c *Core) advance() (released []*entry, deliveries []delivery, sample []*en
 	c.now.step++
 
 	start := c.pooled.start()
-	c.pace.observe(min(c.now.step-start.step, c.view.MaxHold))
+	c.pace.step(min(c.now.step-start.step, c.view.MaxRound))
 	c.lastCrowd = max(c.lastCrowd, start.step)
 	if c.second.full() {
 		if c.secondStart.order > start.order {

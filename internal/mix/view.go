@@ -5,11 +5,13 @@ import (
 	"keelstone.example/treepollen/internal/directory"
 )
 
-// A hold hides a head among the crowds of other relays, so a small network gains
-// little from it. It reaches its longest at fullHoldRelays.
+// A round is at most a tick for every relaysPerRoundTick relays beyond
+// quickRelays, up to maxRoundTicks. Small networks, which are mostly trials, get
+// speed in place of the hold's protection.
 const (
-	maxHoldSteps   = 20 * StepsPerTick
-	fullHoldRelays = 400
+	quickRelays        = 40
+	relaysPerRoundTick = 6
+	maxRoundTicks      = 60
 )
 
 // View is what a core needs to know of the directory.
@@ -21,8 +23,8 @@ type View struct {
 	Carriers int
 	// Senders is how many of the senders make a pooled crowd.
 	Senders int
-	// MaxHold is the longest that a head is held after its crowd, in steps.
-	MaxHold int64
+	// MaxRound caps the round, and so the hold after a crowd, in steps.
+	MaxRound int64
 	// Open verifies a head.
 	Open func(raw []byte) (head.Head, error)
 }
@@ -38,7 +40,7 @@ func ViewOf(dir *directory.Directory, self string) View {
 		Others:   others,
 		Carriers: min(sizing.Carriers, len(others)),
 		Senders:  sizing.Senders,
-		MaxHold:  int64(min(len(others)+1, fullHoldRelays)) * maxHoldSteps / fullHoldRelays,
+		MaxRound: int64(min(max(len(others)+1-quickRelays, 0)/relaysPerRoundTick, maxRoundTicks)) * StepsPerTick,
 		Open:     dir.Logs().Open,
 	}
 }

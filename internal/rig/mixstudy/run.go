@@ -84,7 +84,7 @@ func newRun(w *world, s setting, heads *stock, seed uint64) *run {
 	}
 	for relay, view := range w.views {
 		if !s.hold {
-			view.MaxHold = 0
+			view.MaxRound = 0
 		}
 		var coreSeed [32]byte
 		binary.BigEndian.PutUint64(coreSeed[:], r.rand.Uint64())
