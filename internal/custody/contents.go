@@ -72,16 +72,16 @@ func entries(contents []byte) iter.Seq[[]byte] {
 }
 
 // verifyContents returns the heads that verify under d. They are not complete if
-// one was refused and d is older than the owner's directory was: then the parcel
-// has to be kept and opened again. If d is as new, the keeper has removed that
-// head's key, or the owner lied.
-func verifyContents(d *directory.Directory, contents []byte) (heads []head.Head, complete bool) {
+// one was refused that a later directory may accept, because d is older than the
+// owner's was or is not yet steady. Then the parcel has to be opened again.
+// Otherwise the keeper has removed that head's key, or the owner lied.
+func verifyContents(d *directory.Directory, steady bool, contents []byte) (heads []head.Head, complete bool) {
 	behind := d.Serial() < binary.BigEndian.Uint64(contents)
 	complete = true
 	for raw := range entries(contents) {
 		if h, err := d.Logs().Open(raw); err == nil {
 			heads = append(heads, h)
-		} else if behind {
+		} else if behind || !steady && !head.IsForged(err) {
 			complete = false
 		}
 	}

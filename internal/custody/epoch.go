@@ -129,14 +129,15 @@ func (o *owner) plan(candidates []candidate) epochPlan {
 	const stays = -1
 	plan := epochPlan{loads: []*load{{}}}
 	homes := map[head.ID]int{}
-	listed := listedFilter(o.env.Directory.Get().Logs())
+	d, steady := o.directory()
+	listed := listedFilter(d.Logs())
 	for _, c := range candidates {
 		var homeless []head.Head
 		size := 0
 		for _, h := range c.heads {
 			if home, found := homes[h.ID()]; found && home != stays {
 				c.moveTo(home)
-			} else if !found && listed(h) && !o.hooks.Safe(h) {
+			} else if !found && (!steady || listed(h)) && !o.hooks.Safe(h) {
 				homeless = append(homeless, h)
 				size += entrySize(h)
 			}

@@ -22,12 +22,11 @@ func (v *vault) run(ctx context.Context) {
 		running.Go(func() { v.remind(ctx, t, callTimeout) })
 	}
 	for last := time.Now(); ; {
-		pace := paceOf(v.env)
-		if !clock.Sleep(ctx, pace.beat) {
+		if !clock.Sleep(ctx, paceOf(v.env).beat) {
 			return
 		}
 		now := time.Now()
-		for _, a := range v.age(min(now.Sub(last), 2*pace.beat), pace.lease) {
+		for _, a := range v.age(now.Sub(last)) {
 			running.Go(func() { v.chase(ctx, a) })
 		}
 		last = now
@@ -49,13 +48,14 @@ func (v *vault) ownersToGreet() map[tenant]bool {
 }
 
 // age adds to every silence, and returns the accounts that have become overdue.
-func (v *vault) age(awake, lease time.Duration) (overdue []*account) {
+func (v *vault) age(elapsed time.Duration) (overdue []*account) {
+	pace := paceOf(v.env)
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	for t, a := range v.accounts {
-		a.silence += awake
+		a.silence += min(elapsed, 2*pace.beat, time.Since(a.heardAt))
 		switch {
-		case a.chased || a.silence < lease/2:
+		case a.chased || a.silence < pace.lease/2:
 		case len(a.items) == 0:
 			delete(v.accounts, t)
 		default:
@@ -96,8 +96,8 @@ func (v *vault) chase(ctx context.Context, a *account) {
 		}
 		pace := paceOf(v.env)
 		if left := pace.lease - silence; left > 0 {
-			next := time.Now().Add(min(left, pace.epoch))
-			if silence >= pace.lease/2 {
+			next := time.Now().Add(min(max(left, pace.beat/4), pace.epoch))
+			if silence >= pace.lease/2 && left > pace.beat {
 				v.remind(ctx, a.tenant, min(left, callTimeout))
 			}
 			clock.Sleep(ctx, time.Until(next))

@@ -11,9 +11,13 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/clock"
+	"keelstone.example/treepollen/internal/directory"
 	"keelstone.example/treepollen/internal/host"
 	"keelstone.example/treepollen/internal/kv"
 )
+
+// steadyLeases is for how many leases a head outlives the removal of its key.
+const steadyLeases = 5
 
 // owner answers for this relay's own pending heads.
 type owner struct {
@@ -36,6 +40,9 @@ type owner struct {
 	bytes     int64  // The size of all records.
 	fresh     tally  // What was sealed since the last epoch began.
 	short     bool   // The last epoch could not make its copies.
+
+	serial      uint64 // Of the directory.
+	serialSince time.Time
 }
 
 type tally struct {
@@ -152,6 +159,17 @@ func (o *owner) followDirectory(ctx context.Context) {
 	}
 }
 
+// directory returns the directory, and whether it has stood for so long that a
+// key which it lacks is gone for good.
+func (o *owner) directory() (d *directory.Directory, steady bool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if d = o.env.Directory.Get(); d.Serial() != o.serial {
+		o.serial, o.serialSince = d.Serial(), time.Now()
+	}
+	return d, time.Since(o.serialSince) >= steadyLeases*d.Timing().Lease
+}
+
 // reclaim takes back one of this relay's parcels, and reports whether it did.
 func (o *owner) reclaim(p parcel) bool {
 	contents, err := p.openAsOwner(o.env.Key)
@@ -169,7 +187,8 @@ func (o *owner) adopt(p parcel, contents []byte, inherited bool) bool {
 	if !o.track(r) {
 		return true
 	}
-	heads, complete := verifyContents(o.env.Directory.Get(), contents)
+	d, steady := o.directory()
+	heads, complete := verifyContents(d, steady, contents)
 	if heads = slices.DeleteFunc(heads, o.hooks.Safe); len(heads) > 0 {
 		o.hooks.Adopt(slices.Clone(heads))
 	}

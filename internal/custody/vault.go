@@ -40,6 +40,7 @@ type account struct {
 	bytes int64
 	// silence is how long this custodian has been awake without hearing from the owner.
 	silence  time.Duration
+	heardAt  time.Time
 	renewals uint64
 	chased   bool
 }
@@ -75,7 +76,7 @@ func (v *vault) restore(key, value []byte) {
 // accountOf needs v.mu.
 func (v *vault) accountOf(t tenant) *account {
 	if v.accounts[t] == nil {
-		v.accounts[t] = &account{tenant: t, items: map[Name]item{}}
+		v.accounts[t] = &account{tenant: t, items: map[Name]item{}, heardAt: time.Now()}
 	}
 	return v.accounts[t]
 }
@@ -98,7 +99,7 @@ func (v *vault) renew(t tenant) (*account, error) {
 		return nil, errNotOwner
 	}
 	a := v.accountOf(t)
-	a.silence = 0
+	a.silence, a.heardAt = 0, time.Now()
 	a.renewals++
 	return a, nil
 }

@@ -1,0 +1,234 @@
+package custody
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/host"
+	"keelstone.example/treepollen/internal/kv"
+)
+
+// roundTrip is that of the simulated network.
+const roundTrip = 4 * time.Millisecond
+
+// bulky is an extension line that makes a head take about 4 KiB.
+var bulky = strings.Repeat("x", 4000)
+
+func eachSize(t *testing.T, story func(*world)) {
+	t.Helper()
+	for _, relays := range []int{4, 9, 40} {
+		t.Run(fmt.Sprint(relays, " relays"), func(t *testing.T) { simulate(t, relays, story) })
+	}
+}
+
+func timed(do func()) time.Duration {
+	began := time.Now()
+	do()
+	return time.Since(began)
+}
+
+// slowDisk takes a while to sync.
+type slowDisk struct {
+	kv.Store
+	delay time.Duration
+}
+
+func (d slowDisk) WriteSync(batch *kv.Batch) {
+	time.Sleep(d.delay)
+	d.Store.WriteSync(batch)
+}
+
+func TestAcknowledgementWaitsForTheSyncs(t *testing.T) {
+	for _, ownDelay := range []time.Duration{0, 200 * time.Millisecond} {
+		eachSize(t, func(w *world) {
+			ring := w.ring(first)
+			w.configure = func(env *host.Env) {
+				delay := ownDelay
+				if i := slices.Index(ring, env.Self); i >= 0 {
+					delay = time.Duration(i+1) * 10 * time.Millisecond
+				}
+				env.Store = slowDisk{env.Store, delay}
+			}
+			w.start(append(ring, first)...)
+			time.Sleep(3 * time.Second)
+			copies := w.copies(first, w.acknowledged(first, 1)[0])
+			if !slices.Contains(copies, first) || len(copies) < 1+w.Directory().Sizing().Copies {
+				w.t.Errorf("acknowledged with synced copies at %v", copies)
+			}
+		})
+	}
+}
+
+func TestConcurrentHandInsShareParcels(t *testing.T) {
+	simulate(t, 4, func(w *world) {
+		r := w.relay(first)
+		before := r.owner.sealed.Load()
+		var clients sync.WaitGroup
+		for _, h := range w.newHeads(600) {
+			clients.Go(func() {
+				if err := w.handIn(r, []head.Head{h}); err != nil {
+					w.t.Error(err)
+				}
+			})
+			time.Sleep(time.Second / 12000)
+		}
+		clients.Wait()
+		if parcels := r.owner.sealed.Load() - before; parcels > 20 {
+			w.t.Errorf("600 heads in 50 ms took %d parcels", parcels)
+		}
+	})
+}
+
+func TestPausedCustodiansCostNoTimeAndLittleMemory(t *testing.T) {
+	simulate(t, 9, func(w *world) {
+		paused := w.ring(first)[:2]
+		for _, name := range paused {
+			w.Endpoint(name).Pause()
+		}
+		o, heads := w.relay(first).owner, w.newHeads(1)
+		for range 500 {
+			var err error
+			if took := timed(func() { err = w.handIn(w.relay(first), heads) }); err != nil || took > roundTrip+maxPause {
+				w.t.Fatalf("took %v, err = %v", took, err)
+			}
+			o.mu.Lock()
+			open := o.links[paused[0]].openStores
+			o.mu.Unlock()
+			if open > maxOpenStores {
+				w.t.Fatalf("%d calls wait for a paused custodian", open)
+			}
+		}
+	})
+}
+
+func TestParcelsWalkPastDeadAndSilentCustodians(t *testing.T) {
+	simulate(t, 20, func(w *world) {
+		ring := w.ring(first)
+		w.crash(ring[:4]...)
+		w.isolate(ring[4:9]...)
+		w.acknowledged(first, 1)
+		if took := timed(func() { w.acknowledged(first, 1) }); took > 2*hedgeAfter {
+			w.t.Errorf("the second parcel took %v", took)
+		}
+		time.Sleep(2 * sealTimeout)
+		if took := timed(func() { w.acknowledged(first, 1) }); took > roundTrip+maxPause {
+			w.t.Errorf("a later parcel took %v", took)
+		}
+	})
+}
+
+func TestTooFewCopiesFailsQuicklyAndRecovers(t *testing.T) {
+	simulate(t, 3, func(w *world) {
+		other := w.ring(first)[1]
+		for fault, inject := range map[string]func(){"cut off": func() { w.isolate(other) }, "dead": func() { w.crash(other) }} {
+			inject()
+			var err error
+			if took := timed(func() { err = w.handIn(w.relay(first), w.newHeads(1)) }); !errors.Is(err, ErrTooFewCopies) || took > sealTimeout {
+				w.t.Errorf("a custodian is %s: took %v, err = %v", fault, took, err)
+			}
+			w.Net.Partition(nil)
+			w.start(other)
+			w.acknowledged(first, 1)
+		}
+	})
+}
+
+func TestRepeatedHandInsStayBoundedUntilSafe(t *testing.T) {
+	for _, copiesFail := range []bool{false, true} {
+		simulate(t, 3, func(w *world) {
+			custodian := w.ring(first)[0]
+			heads := w.acknowledged(first, 30, bulky)
+			if copiesFail {
+				w.crash(w.ring(first)[1])
+			}
+			for range 60 {
+				if err := w.handIn(w.relay(first), heads); (err != nil) != copiesFail {
+					w.t.Fatal(err)
+				}
+				time.Sleep(epoch / 2)
+				if size := max(w.bytesAt(first, first), w.bytesAt(custodian, first)); size > 8*128<<10 {
+					w.t.Fatalf("120 KiB of heads take %d bytes", size)
+				}
+			}
+			w.settle(heads[1:])
+			time.Sleep(3 * epoch)
+			if got := w.copies(first, heads[0]); len(got) < 2 {
+				w.t.Errorf("the unsafe head is left at %v", got)
+			}
+			w.settle(heads)
+			time.Sleep(3 * epoch)
+			if size := max(w.bytesAt(first, first), w.bytesAt(custodian, first)); size > 8*minContents {
+				w.t.Errorf("%d bytes are left when all is safe", size)
+			}
+		})
+	}
+}
+
+func TestLargeParcelsAreNotRewrittenEveryEpoch(t *testing.T) {
+	simulate(t, 4, func(w *world) {
+		w.acknowledged(first, 60, bulky)
+		large := func() (found []Name) {
+			for _, p := range parcelsOn(w.Disk(w.ring(first)[0]), first) {
+				if len(p.raw) > keepSize {
+					found = append(found, p.name)
+				}
+			}
+			return found
+		}
+		before := large()
+		time.Sleep(5 * epoch)
+		if after := large(); len(before) != 1 || !slices.Equal(before, after) {
+			w.t.Errorf("large parcels were %x and are %x", before, after)
+		}
+	})
+}
+
+func TestEpochsLookTheSameWithAndWithoutPendingHeads(t *testing.T) {
+	simulate(t, 4, func(w *world) {
+		const custodian, idle = "relay-2", "relay-1"
+		w.acknowledged(first, 3)
+		for range 5 {
+			before := slices.Concat(parcelsOn(w.Disk(custodian), first), parcelsOn(w.Disk(custodian), idle))
+			time.Sleep(2 * epoch)
+			for _, owner := range []string{first, idle} {
+				now := parcelsOn(w.Disk(custodian), owner)
+				if len(now) == 0 || slices.ContainsFunc(now, func(p parcel) bool {
+					return len(p.raw) != len(before[0].raw) || slices.ContainsFunc(before, func(q parcel) bool { return q.name == p.name })
+				}) {
+					w.t.Fatalf("the %d parcels of %s are not all new and of one size", len(now), owner)
+				}
+			}
+		}
+	})
+}
+
+func TestAFullOwnerRefusesAndKeepsWhatItAcknowledged(t *testing.T) {
+	simulate(t, 3, func(w *world) {
+		w.configure = func(env *host.Env) { env.DiskBudget = 1 }
+		w.start(append(w.ring(first), first)...)
+		var acknowledged []head.Head
+		for {
+			heads := w.newHeads(10, bulky)
+			if w.handIn(w.relay(first), heads) != nil {
+				break
+			}
+			if acknowledged = append(acknowledged, heads...); len(acknowledged) > 500 {
+				w.t.Fatal("2 MB of heads fit in half of a 2 MiB share")
+			}
+			time.Sleep(time.Second)
+		}
+		w.wipe(first)
+		w.start(first)
+		time.Sleep(3 * epoch)
+		w.checkPendingAt(acknowledged, first)
+		w.settle(acknowledged)
+		time.Sleep(3 * epoch)
+		w.acknowledged(first, 10, bulky)
+	})
+}
