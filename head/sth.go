@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 )
@@ -74,6 +75,34 @@ func (l *Log) OpenSTH(data []byte) (Head, error) {
 		return Head{}, err
 	}
 	return l.openSTH(sth)
+}
+
+// IsSTH reports whether a file's content is JSON rather than a checkpoint.
+func IsSTH(data []byte) bool {
+	return json.Valid(bytes.TrimPrefix(data, []byte(byteOrderMark)))
+}
+
+// OpenAny verifies a file that holds a checkpoint or a CT head in JSON. JSON
+// without a log_id costs a signature check for every CT key, so this is not for
+// input from the network. An error is a [*Refusal].
+func (ls *Logs) OpenAny(data []byte) (Head, error) {
+	if !IsSTH(data) {
+		return ls.Open(data)
+	}
+	sth, err := ParseSTH(data)
+	if err != nil {
+		return Head{}, err
+	}
+	if len(sth.LogID) > 0 {
+		return ls.OpenSTH(sth)
+	}
+	for _, log := range ls.all {
+		h, err := log.openSTH(sth)
+		if refusal, _ := errors.AsType[*Refusal](err); refusal == nil || refusal.Reason == Malformed {
+			return h, err
+		}
+	}
+	return Head{}, refuse(UnknownKey, "the signature verifies under the key of no known CT log")
 }
 
 // openSTH goes by way of the checkpoint form, so that both forms obey one set of rules.

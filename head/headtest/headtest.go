@@ -4,6 +4,7 @@ package headtest
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
 
@@ -61,6 +62,13 @@ func (s *Signer) Head(tree head.Tree, extensionLines ...string) head.Head {
 	h, err := s.logs.Open(s.Sign(tree, extensionLines...))
 	check(err)
 	return h
+}
+
+// NewCosigner returns the cosigner with this name, and its verifier key.
+func NewCosigner(name string) (*head.Cosigner, string) {
+	seed := sha256.Sum256([]byte("headtest cosigner\n" + name))
+	key := ed25519.NewKeyFromSeed(seed[:])
+	return head.NewCosigner(name, key), head.CosignerKey(name, ed25519.PublicKey(key[ed25519.SeedSize:]))
 }
 
 func check(err error) {
