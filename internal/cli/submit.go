@@ -1,0 +1,96 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/spf13/cobra"
+
+	"keelstone.example/treepollen/client"
+	"keelstone.example/treepollen/head"
+)
+
+func newSubmitCommand() *cobra.Command {
+	var relays client.Relays
+	var logsFile string
+	cmd := &cobra.Command{
+		Use:   "submit --relay URL FILE...",
+		Short: "Hand heads to a relay",
+		Long: `Submit hands in the checkpoints in each file ("-" is standard input) and prints the
+answer for each. What one relay does not take goes to the next --relay. It exits
+with 0 only if every head is durable.
+
+With --logs it verifies the heads first, sends only their canonical form, and also
+reads CT heads in JSON. Submit keeps nothing and believes the relay; see
+"treepollen pollinate" for a client that does neither.`,
+		Example: `  curl -s https://log.example/checkpoint | treepollen submit --relay https://relay.example -
+  treepollen submit --relay http://127.0.0.1:7000 --logs logs.toml sth.json`,
+		Args: wantArgs(1, math.MaxInt, `one or more files, or "-"`),
+		RunE: func(cmd *cobra.Command, paths []string) error {
+			if err := checkRelayURLs(relays.URLs); err != nil {
+				return err
+			}
+			heads, err := readRawHeads(cmd, paths)
+			if err != nil {
+				return err
+			}
+			checkpoints, err := toCheckpoints(heads, logsFile)
+			if err != nil {
+				return err
+			}
+			results, err := relays.Submit(cmd.Context(), checkpoints)
+			missing := 0
+			for i, result := range results {
+				fmt.Fprintln(cmd.OutOrStdout(), escapeText(heads[i].name+": "+describeResult(result)))
+				if result.Status != client.Durable {
+					missing++
+				}
+			}
+			if missing > 0 {
+				return errors.Join(fmt.Errorf("%d of %d heads are not durable", missing, len(results)), err)
+			}
+			return nil
+		},
+	}
+	cmd.Flags().StringArrayVar(&relays.URLs, "relay", nil, "a relay's `URL`; repeat it for relays to fall back on")
+	cmd.Flags().StringVar(&logsFile, "logs", "", "verify the heads first, with this logs `file`")
+	cmd.Flags().DurationVar(&relays.Timeout, "timeout", nodeTimeout, "how long to wait for each relay")
+	requireFlags(cmd, "relay")
+	return cmd
+}
+
+// toCheckpoints returns what to send: canonical forms if there is a logs file, else the bytes as read.
+func toCheckpoints(heads []rawHead, logsFile string) (checkpoints [][]byte, err error) {
+	var logs *head.Logs
+	if logsFile != "" {
+		if logs, err = head.LoadLogs(logsFile); err != nil {
+			return nil, err
+		}
+	}
+	for _, raw := range heads {
+		switch {
+		case logs != nil:
+			h, err := raw.open(logs)
+			if err != nil {
+				return nil, err
+			}
+			raw.data = h.Bytes()
+		case head.IsSTH(raw.data):
+			return nil, fmt.Errorf("%s: a CT head in JSON does not name its origin; give --logs", raw.name)
+		}
+		checkpoints = append(checkpoints, raw.data)
+	}
+	return checkpoints, nil
+}
+
+func describeResult(result client.Result) string {
+	text := result.Status
+	if result.Reason != "" {
+		text += fmt.Sprintf(" (%.40s)", result.Reason)
+	}
+	if result.Detail != "" {
+		text += fmt.Sprintf(": %.300s", result.Detail)
+	}
+	return text
+}
