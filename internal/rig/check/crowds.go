@@ -11,10 +11,11 @@ const crowdSize = 50
 
 // crowds knows when relays can have had 50 distinct clients.
 type crowds struct {
-	visits  map[string][]record.Visits // by honest relay, in order of time
-	firsts  []firstCrowd               // in order of time
+	visits  map[string][]record.Visits // by relay, in order of time
+	firsts  []firstCrowd               // of honest relays, in order of time
 	senders int                        // how many make a pooled crowd
 	liars   int
+	first   time.Time // at any relay, malicious or not
 }
 
 type firstCrowd struct {
@@ -33,9 +34,11 @@ func countCrowds(visits []record.Visits, nodes map[string]record.Node) crowds {
 			continue
 		}
 		relays++
+		at := c.complete(name, time.Time{})
+		c.first = earliest(c.first, at)
 		if node.Malicious {
 			c.liars++
-		} else if at := c.complete(name, time.Time{}); !at.IsZero() {
+		} else if !at.IsZero() {
 			c.firsts = append(c.firsts, firstCrowd{name, at})
 		}
 	}

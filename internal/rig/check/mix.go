@@ -46,10 +46,11 @@ func (f *facts) firstRelease(v *Verdict, h *head) (record.Sighting, bool) {
 // mayRelease reports whether any relay that had the head can have had a crowd
 // for it by the time of the leak: its own, a pooled one, or an heir's.
 func (f *facts) mayRelease(h *head, leak record.Sighting) bool {
+	anyCrowd := !f.crowds.first.IsZero() && !f.crowds.first.After(leak.At)
 	return slices.ContainsFunc(h.outcomes, func(o record.Outcome) bool {
 		others := f.crowds.elsewhere(o.Relay, leak.At) + f.crowds.liars
 		return !o.Sent.After(leak.At) && (others >= f.crowds.senders ||
-			others > 0 && f.mayHaveHeirs(o.Relay, o.Sent, leak.At) ||
+			anyCrowd && f.mayHaveHeirs(o.Relay, o.Sent, leak.At) ||
 			f.ownCrowd(o, leak.At, func(earlier *head) time.Time { return earlier.outcomes[0].Sent }))
 	})
 }

@@ -1,7 +1,7 @@
 package check
 
 import (
-	"fmt"
+	"slices"
 	"time"
 
 	"keelstone.example/treepollen/internal/rig/record"
@@ -28,30 +28,49 @@ func (f *facts) checkPollen() Verdict {
 	return v
 }
 
-// checkCopies looks for tags in the parts of a note that the log did not sign.
-func (f *facts) checkCopies() Verdict {
-	v := newVerdict("tags in signatures stay at the relay that took them")
-	clientLines := map[string]bool{}
+// marks are the tags in the parts of notes that no log signed.
+type marks struct {
+	lines      map[string]bool
+	signatures map[string]bool
+}
+
+// fingerprint is a part of a signature that stays when ECDSA's s is flipped.
+func fingerprint(signature string) string {
+	return signature[min(24, len(signature)):min(48, len(signature))]
+}
+
+func (f *facts) gatherMarks() marks {
+	m := marks{map[string]bool{}, map[string]bool{}}
 	for _, c := range f.copies {
-		for _, line := range c.Others {
-			clientLines[line] = clientLines[line] || c.tag == record.TagSignatureLine
+		switch {
+		case c.err != nil:
+		case c.tag == record.TagSignatureLine:
+			for _, line := range c.Others {
+				m.lines[line] = true
+			}
+		case c.tag == record.TagSignature:
+			// The first copy of a head has to come out with some signature.
+			m.signatures[fingerprint(c.Signature)] = !c.head.public.IsZero() && c.handed.Sub(c.head.public) > spreadTime
 		}
 	}
+	return m
+}
+
+func (f *facts) checkCopies() Verdict {
+	v := newVerdict("tags in signatures stay at the relay that took them")
+	m := f.gatherMarks()
 	check := func(c *headCopy, node string, via record.Via) {
-		if c.err != nil {
-			return
+		// Pollen carries auditors' cosignatures, and peers pass those on.
+		mayBeCosigned := via == record.ViaPollen || via == record.ViaPeer
+		switch {
+		case c.err != nil:
+		case slices.ContainsFunc(c.Others, func(line string) bool { return m.lines[line] || !mayBeCosigned }):
+			v.fail("%v at %s (%s) has a signature line that is not the log's", c.head, node, via)
+		case m.signatures[fingerprint(c.Signature)]:
+			v.fail("%v at %s (%s) has the signature bytes of one client's copy", c.head, node, via)
+		case len(m.lines)+len(m.signatures) > 0:
+			v.pass()
 		}
-		where := fmt.Sprintf("%v at %s (%s)", c.head, node, via)
-		for _, line := range c.Others {
-			// Pollen carries auditors' cosignatures.
-			if clientLines[line] || via != record.ViaPollen && via != record.ViaPeer {
-				v.fail("%s has a signature line that is not the log's", where)
-				return
-			}
-		}
-		// The first copy of a head has to come out with some signature.
-		known := !c.head.public.IsZero() && c.handed.Sub(c.head.public) > spreadTime
-		v.require(c.tag != record.TagSignature || !known, "%s has the signature bytes of one client's copy", where)
 	}
 	for _, s := range f.served {
 		check(s.headCopy, s.node, s.via)

@@ -3,6 +3,7 @@ package check
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -73,7 +74,7 @@ func (f *facts) tagging() (all []Tagging) {
 				t.Reported = max(t.Reported, at.Sub(t.Passed))
 			}
 		}
-		if t.Refused > 0 || t.Handed > 0 && l.overBudget() {
+		if !t.Passed.IsZero() || t.Handed > 0 && l.overBudget() {
 			all = append(all, t)
 		}
 	}
@@ -98,16 +99,20 @@ func (f *facts) countTag(t *Tagging, h *head) {
 }
 
 // passedBudget returns when the network had surely seen the log pass its
-// budget. Only tags and heads that nodes polled during the run are surely of
-// this hour; those of unknown age are left out.
+// budget. Only heads as large as a current tag are surely of this hour.
 func (f *facts) passedBudget(l *logFacts) (passed time.Time) {
+	current := uint64(math.MaxUint64)
+	for _, h := range l.heads {
+		if h.tag != "" && h.tag != record.TagBackdated && h.tag != record.TagPrivate {
+			current = min(current, h.Size)
+		}
+	}
 	var public []time.Time
 	for _, h := range l.heads {
 		if o, refused := f.firstOutcome(h, record.Refused); refused && o.Reason == record.HeadRate {
 			passed = earliest(passed, o.Answered)
 		}
-		current := h.tag != "" && h.tag != record.TagBackdated || len(h.outcomes) == 0
-		if current && !h.public.IsZero() {
+		if h.Size >= current && !h.public.IsZero() {
 			public = append(public, h.public)
 		}
 	}

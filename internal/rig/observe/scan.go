@@ -2,7 +2,6 @@ package observe
 
 import (
 	"bytes"
-	"encoding/base64"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -19,8 +18,8 @@ import (
 
 // Needles are what Scan looks for.
 type Needles struct {
-	// Heads count as found where their root and their signature stand
-	// together, in binary or in base64.
+	// Heads are found byte for byte, since a forgery may differ from a genuine
+	// head in a single bit.
 	Heads [][]byte
 	// Clients are the networks that clients use and nodes do not. Their
 	// addresses are found as text only: any four bytes occur among hashes by chance.
@@ -63,50 +62,36 @@ func Scan(w *record.Writer, node string, needles Needles, paths ...string) error
 	return nil
 }
 
-// headSearch finds many heads in one pass, by the first 8 bytes of their signatures.
+// headSearch finds many heads in one pass, by 8 bytes of each one's signature.
 type headSearch struct {
-	maybe   [1 << 16]bool
-	byStart map[uint64][]needle
+	maybe    [1 << 16]bool
+	byAnchor map[uint64][][]byte
 }
 
-type needle struct {
-	head, signature []byte
-	roots           [2][]byte
-}
+// anchor is the distance of those bytes from the end of a head.
+const anchor = 32
 
 func newHeadSearch(heads [][]byte) *headSearch {
-	s := &headSearch{byStart: map[uint64][]needle{}}
+	s := &headSearch{byAnchor: map[uint64][][]byte{}}
 	for _, head := range heads {
-		text, signatures, _ := strings.Cut(string(head), "\n\n")
-		lines, fields := strings.Split(text, "\n"), strings.Fields(signatures)
-		if len(lines) < 3 || len(fields) < 3 {
-			continue
-		}
-		root, rootErr := base64.StdEncoding.DecodeString(lines[2])
-		signature, signatureErr := base64.StdEncoding.DecodeString(fields[2])
-		if rootErr != nil || signatureErr != nil || len(signature) < 64 {
-			continue
-		}
-		// Key IDs and timestamps come first, and may be stored apart.
-		for _, tail := range [][]byte{signature[len(signature)-56:], []byte(fields[2][len(fields[2])-76:])} {
-			start := binary.LittleEndian.Uint64(tail)
-			s.maybe[uint16(start)] = true
-			s.byStart[start] = append(s.byStart[start], needle{head, tail, [2][]byte{root, []byte(lines[2])}})
+		if len(head) >= anchor {
+			key := binary.LittleEndian.Uint64(head[len(head)-anchor:])
+			s.maybe[uint16(key)] = true
+			s.byAnchor[key] = append(s.byAnchor[key], head)
 		}
 	}
 	return s
 }
 
 func (s *headSearch) in(data []byte) (heads [][]byte) {
-	for i := 0; i+8 <= len(data); i++ {
-		start := binary.LittleEndian.Uint64(data[i:])
-		if !s.maybe[uint16(start)] {
+	for end := anchor; end <= len(data); end++ {
+		key := binary.LittleEndian.Uint64(data[end-anchor:])
+		if !s.maybe[uint16(key)] {
 			continue
 		}
-		for _, n := range s.byStart[start] {
-			near := data[max(0, i-512):min(len(data), i+512)]
-			if bytes.HasPrefix(data[i:], n.signature) && (bytes.Contains(near, n.roots[0]) || bytes.Contains(near, n.roots[1])) {
-				heads = append(heads, n.head)
+		for _, head := range s.byAnchor[key] {
+			if bytes.HasSuffix(data[:end], head) {
+				heads = append(heads, head)
 			}
 		}
 	}

@@ -92,11 +92,12 @@ type Fork struct {
 // client and to no node.
 type Tag struct {
 	Head Ref
-	Kind string // one of simlog's kinds, or any other word for a plain private head
+	Kind string // one of simlog's kinds, or TagPrivate
 }
 
 // The kinds of tag that the checker treats apart.
 const (
+	TagPrivate       = "private" // a probe of any age, not meant to flood
 	TagSize          = "size"
 	TagBackdated     = "backdated"
 	TagSignature     = "signature"

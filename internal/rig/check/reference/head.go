@@ -35,7 +35,8 @@ type Head struct {
 	Tree
 	// ID is the origin and the message that the log signed. Copies share it.
 	ID string
-	// Signature is the log's signature in this copy, and Others the other lines.
+	// Signature is the log's signature in this copy, from its key ID on, and
+	// Others are the other signature lines.
 	Signature string
 	Others    []string
 }

@@ -1,0 +1,165 @@
+package observe_test
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"keelstone.example/treepollen/internal/rig/observe"
+	"keelstone.example/treepollen/internal/rig/record"
+	"keelstone.example/treepollen/internal/simlog"
+)
+
+// fakeNode serves its lists two items a page.
+type fakeNode struct {
+	sync.Mutex
+	feed, folded []string
+	forks        []int
+	pollen       string
+}
+
+func (n *fakeNode) RoundTrip(r *http.Request) (*http.Response, error) {
+	n.Lock()
+	defer n.Unlock()
+	after, _ := strconv.Atoi(r.FormValue("after"))
+	answer := map[string]any{}
+	list := func(notes []string) {
+		var heads []map[string]string
+		for _, note := range notes {
+			heads = append(heads, map[string]string{"checkpoint": note})
+		}
+		answer["heads"] = heads
+	}
+	w := httptest.NewRecorder()
+	switch r.URL.Path {
+	case "/v1/feed":
+		end := min(after+2, len(n.feed))
+		list(n.feed[min(after, end):end])
+		answer["next"] = strconv.Itoa(end)
+	case "/v1/heads":
+		list(n.folded)
+	case "/v1/forks":
+		answer["forks"] = n.forks[after:min(after+2, len(n.forks))]
+		if after+2 < len(n.forks) {
+			answer["next"] = strconv.Itoa(after + 2)
+		}
+	case "/v1/status":
+		answer["logs"] = []map[string]any{{"origin": "log.test", "forks": len(n.forks)}}
+	case "/v1/pollen":
+		_, err := w.WriteString(n.pollen)
+		return w.Result(), err
+	}
+	err := json.NewEncoder(w).Encode(answer)
+	return w.Result(), err
+}
+
+func (n *fakeNode) change(do func()) time.Time {
+	n.Lock()
+	defer n.Unlock()
+	do()
+	return time.Now()
+}
+
+func recorded(t *testing.T, do func(*record.Writer)) *record.Record {
+	t.Helper()
+	dir := t.TempDir()
+	w, err := record.Create(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	do(w)
+	if err := w.Close(); err != nil {
+		t.Fatal(err)
+	}
+	r, err := record.Read(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return r
+}
+
+func sightingsOf(r *record.Record, node string, via record.Via, data string) (found []record.Sighting) {
+	for _, s := range r.Sightings {
+		if s.Node == node && s.Via == via && slices.Contains(s.Refs, record.RefOf([]byte(data))) {
+			found = append(found, s)
+		}
+	}
+	return found
+}
+
+func TestObserverSeesEachThingOnceAndSoon(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		log := simlog.New(simlog.Config{Origin: "log.test"})
+		note := func(size int64) string { return string(log.Sign(size).Note) }
+		node := &fakeNode{feed: []string{note(1)}, forks: []int{1, 2, 3}, pollen: note(1) + note(2)}
+		var changed time.Time
+		r := recorded(t, func(w *record.Writer) {
+			o := observe.New(w, observe.Config{Client: &http.Client{Transport: node}, Nodes: []record.Node{
+				{Name: "auditor", Role: record.Auditor, URL: "http://node.test/"}, {Name: "relay", Role: record.Relay, URL: "http://node.test"},
+			}})
+			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+			defer cancel()
+			go o.Run(ctx)
+			time.Sleep(1234 * time.Millisecond)
+			changed = node.change(func() {
+				node.feed = append(node.feed, note(2), note(3), note(4))
+				node.forks = []int{0, 1, 2, 3} // the new one is not on the last page
+			})
+			<-ctx.Done()
+			node.change(func() { node.feed, node.folded = node.feed[2:], node.feed[:1] })
+			o.Sweep(t.Context())
+		})
+
+		for via, data := range map[record.Via]string{record.ViaFeed: note(4), record.ViaForks: "0"} {
+			if s := sightingsOf(r, "auditor", via, data); len(s) != 1 || s[0].At.Before(changed) || s[0].At.Sub(changed) > 100*time.Millisecond {
+				t.Errorf("%s changed at %v, sightings %v", via, changed, s)
+			}
+		}
+		if s := sightingsOf(r, "relay", record.ViaPollen, note(2)); len(s) != 1 {
+			t.Errorf("pollen: %v", s)
+		}
+		for size, want := range map[int64]bool{1: true, 2: false, 3: true} {
+			final := slices.ContainsFunc(sightingsOf(r, "auditor", record.ViaHeads, note(size)), func(s record.Sighting) bool { return s.Final })
+			if final != want {
+				t.Errorf("head %d in the sweep: %v", size, final)
+			}
+		}
+	})
+}
+
+func TestScan(t *testing.T) {
+	log := simlog.New(simlog.Config{Origin: "log.test"})
+	stored, absent := log.Sign(1).Note, log.Sign(2).Note
+	lookalike := append([]byte("X"), stored[1:]...)
+	needles := observe.Needles{
+		Heads:   [][]byte{stored, absent, lookalike},
+		Clients: []netip.Prefix{netip.MustParsePrefix("10.0.0.0/8"), netip.MustParsePrefix("2001:db8::/32")},
+	}
+	for text, want := range map[string]int{
+		"peer=127.0.0.1:80 at 10:11:12.5": 0, "from 10.2.3.4:5678": 1, `{"ip":"10.2.3.4"}`: 1, "[2001:db8:7::1]:80": 1, "refused10.2.3.4.": 1,
+	} {
+		dir := t.TempDir()
+		if err := os.WriteFile(filepath.Join(dir, "table"), fmt.Appendf(nil, "\x00%s\xff%s", text, stored), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		r := recorded(t, func(w *record.Writer) {
+			if err := observe.Scan(w, "relay", needles, dir, dir+"/gone"); err != nil {
+				t.Fatal(err)
+			}
+		})
+		if len(r.Scans[0].Found) != want || !slices.Equal(r.Sightings[0].Refs, []record.Ref{record.RefOf(stored)}) {
+			t.Errorf("%q: %+v, %+v", text, r.Scans, r.Sightings)
+		}
+	}
+}
