@@ -31,7 +31,7 @@ func TestFortyNineClientsReleaseNothingAndTheFiftiethEverything(t *testing.T) {
 					r.drops[relay] = othersDrop
 				}
 				r.visit(0, CrowdSize, 1)
-				r.wantOut(t, 6, heads...)
+				r.wantOut(t, 8, heads...)
 			})
 		}
 	}

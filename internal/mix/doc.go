@@ -16,7 +16,7 @@
 // The publisher is drawn from the whole network, so it says nothing. A head
 // released by a pooled crowd leaves among those that the relay carries for its
 // senders. Each head is also held for a random while that follows the traffic.
-// If it does not turn up on the feeds, its relay passes it to several
+// If it does not turn up on the feeds, its relay passes it to two
 // publishers at once, and in the end publishes it itself.
 //
 // Core is the whole protocol, with no clock and no I/O. Mix drives it.

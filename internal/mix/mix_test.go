@@ -100,7 +100,7 @@ func TestARelayAloneStillPublishesAfterItsCrowd(t *testing.T) {
 		h := n.log.head(1)
 		n.mixes[0].HandIn(address(0), []head.Head{h}, 0)
 		n.crowdAt(0)
-		time.Sleep(6 * time.Second)
+		time.Sleep(7 * time.Second)
 		if !n.out(h) {
 			t.Error("the head is not out")
 		}

@@ -9,7 +9,7 @@ import (
 )
 
 // publishersPerStep bounds the connections that a step opens beyond the ring.
-const publishersPerStep = 3
+const publishersPerStep = 2
 
 // Batch is a sorted set of heads that have had their crowd. Only a mix can
 // build one.

@@ -7,6 +7,9 @@ import (
 )
 
 const (
+	// publishAtOffer is the offer from which a relay also publishes the head
+	// itself, and so shows everyone where it came in.
+	publishAtOffer = 4
 	// settleSteps is how long a public head gets to become settled.
 	settleSteps = 10 * StepsPerTick
 	// maxBackoffSteps is the longest gap between two offers of a head.
@@ -56,7 +59,7 @@ func (c *Core) offerDue(out *outbox) {
 		default:
 			offer(e, out)
 			offered++
-			doublings := min(max(e.offers-2, 0), 8)
+			doublings := min(max(e.offers-publishAtOffer+1, 0), 8)
 			c.schedule.offered.add(e, float64(c.now.step+min(c.pace.patience()<<doublings, maxBackoffSteps)))
 		}
 	}
@@ -69,8 +72,8 @@ func offer(e *entry, out *outbox) {
 		out.deal(e.head)
 	case e.offers == 1:
 		out.pass(e.head)
-	case e.offers == 2:
-		// Whoever dropped the head has seen it, so caution has little left to save.
+	case e.offers < publishAtOffer:
+		// A second loss in a row would miss the exposure goal.
 		out.passToAll(e.head)
 	default:
 		out.passToAll(e.head)

@@ -22,7 +22,7 @@ type schedule struct {
 
 // wake makes the entries whose time has come ready.
 func (s *schedule) wake(rounds float64, step int64) {
-	ready := func(e *entry) { s.ready.push(lane{log: e.head.LogID(), stale: e.offers > 2}, e) }
+	ready := func(e *entry) { s.ready.push(lane{log: e.head.LogID(), stale: e.offers >= publishAtOffer}, e) }
 	s.held.takeDue(rounds, ready)
 	s.offered.takeDue(float64(step), ready)
 }

@@ -2,9 +2,9 @@ package mix
 
 const (
 	// deliveriesPerStep bounds the signature checks that all peers together cause.
-	deliveriesPerStep = 128
+	deliveriesPerStep = 256
 	// offersPerStep bounds the heads of its own that a relay sends.
-	offersPerStep = 64
+	offersPerStep = 256
 	// sweepPerStep is how many waiting heads are asked whether they are done.
 	sweepPerStep = 256
 )

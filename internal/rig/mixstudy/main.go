@@ -30,8 +30,10 @@ func main() {
 	var o options
 	flag.StringVar(&o.rates, "rates", "110000,11000,460,140", "hand-ins a second")
 	flag.StringVar(&o.roads, "roads", string(product), fmt.Sprintf("all, or some of %v", roads))
+	flag.Float64Var(&o.feed, "feed", 1.5, "seconds from publication until every auditor has a head")
 	flag.BoolVar(&o.hold, "hold", true, "hold each head for a random while after its crowd")
 	flag.BoolVar(&o.cold, "cold", false, "measure the first moments of traffic after an idle spell")
+	flag.BoolVar(&o.lie, "lie", false, "colluders report crowds all the time")
 	flag.BoolVar(&o.watch, "watch", false, "colluders follow the protocol instead of dropping everything")
 	flag.IntVar(&o.relays, "relays", 400, "relays")
 	flag.IntVar(&o.colluders, "colluders", 20, "colluding relays")

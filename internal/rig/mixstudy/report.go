@@ -30,11 +30,11 @@ func (r *run) tracesOf(k kind) (found []*trace) {
 // exposures are seconds from hand-in until every auditor has the head, sorted.
 type exposures []float64
 
-func (e *exposures) add(traces []*trace) {
+func (e *exposures) add(traces []*trace, feed float64) {
 	for _, t := range traces {
 		seconds := math.Inf(1)
 		if t.published > 0 {
-			seconds = (float64(t.published)-t.handedIn)/stepsPerSecond + feedSeconds
+			seconds = (float64(t.published)-t.handedIn)/stepsPerSecond + feed
 		}
 		*e = append(*e, seconds)
 	}
@@ -79,8 +79,8 @@ func measure(s setting, worlds []*world, heads *stock) result {
 
 	total, n := result{setting: s}, float64(len(worlds))
 	for _, o := range outcomes {
-		total.forks.add(o.tracesOf(fork))
-		total.inherited.add(o.tracesOf(inherited))
+		total.forks.add(o.tracesOf(fork), s.feed)
+		total.inherited.add(o.tracesOf(inherited), s.feed)
 		total.popularity += o.busiestShare() / n
 		total.linked += o.linked / n
 		total.linkedTimed += o.linkedTimed / n

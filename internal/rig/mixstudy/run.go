@@ -9,12 +9,7 @@ import (
 	"keelstone.example/treepollen/internal/mix"
 )
 
-const (
-	stepsPerSecond = mix.StepsPerTick
-	// feedSeconds is what network, disk and feeds take after publication. A relay
-	// learns of a publication after between a third of that and all of it.
-	feedSeconds = 1.5
-)
+const stepsPerSecond = mix.StepsPerTick
 
 // kind says how a traced head comes in.
 type kind int
@@ -45,11 +40,15 @@ type trace struct {
 
 // setting is one experiment.
 type setting struct {
-	rate  float64 // hand-ins a second in the whole network
+	rate float64 // hand-ins a second in the whole network
+	// feed is the seconds that network, disk and feeds take after publication. A
+	// relay learns of a publication after between a third of that and all of it.
+	feed  float64
 	road  road
 	hold  bool
 	cold  bool // the network is idle until tracing starts, and tracing is short
 	watch bool // colluders follow the protocol and only watch; otherwise they drop all
+	lie   bool // colluders report a crowd in every step
 	tags  int  // about how many to trace
 	forks int  // likewise, and as many inherited heads
 }
@@ -169,6 +168,9 @@ func (r *run) stepRelays() {
 		if !r.silent(relay) {
 			r.road.send(r, relay, core.Step().Messages)
 		}
+		if r.lie && r.colludes[relay] {
+			r.reportFalseCrowd(relay)
+		}
 	}
 	for _, f := range r.inFlight {
 		if r.colludes[f.to] && !r.colludes[f.from] {
@@ -180,6 +182,13 @@ func (r *run) stepRelays() {
 		}
 	}
 	r.inFlight = r.inFlight[:0]
+}
+
+func (r *run) reportFalseCrowd(liar int) {
+	view := r.views[liar]
+	for _, name := range view.Others[:view.Carriers] {
+		r.inFlight = append(r.inFlight, flight{from: liar, to: r.number[name], dealt: true, part: mix.Part{Crowd: true}})
+	}
 }
 
 func (r *run) record(f flight) {
@@ -197,7 +206,7 @@ func (r *run) traceOf(raw []byte) *trace { return r.traces[r.stock.number[string
 func (r *run) publish(relay int, t *trace) {
 	if t.published == 0 {
 		t.published = r.step
-		t.known = r.step + int(feedSeconds*stepsPerSecond*(1+2*r.rand.Float64())/3+0.5)
+		t.known = r.step + int(r.feed*stepsPerSecond*(1+2*r.rand.Float64())/3+0.5)
 		r.open--
 	}
 	t.publishers = append(t.publishers, relay)
