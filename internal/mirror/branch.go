@@ -160,9 +160,18 @@ func (b *branch) setTip(tip head.Head, p patch) {
 	b.grown = grown // the callers know better which roots are new
 }
 
+// absorb adds a verified patch of a tree that is no larger than the tip. One of
+// the tip itself may reach into the tail, which graft cannot open.
+func (b *branch) absorb(p patch) {
+	opensTail := p.tail.Span.Hi == b.size() && p.tail.Span.Lo > b.tail.Span.Lo
+	if !opensTail || !b.extend(b.tip, p) {
+		b.graft(p)
+	}
+}
+
 // graft adds whatever in p hangs from a hash that the branch has, so p need not
-// be verified. It reports whether that was anything new.
-func (b *branch) graft(p patch) (changed bool) {
+// be verified.
+func (b *branch) graft(p patch) {
 	for _, at := range p.topDown() {
 		old := b.tileAt(at)
 		if old == nil {
@@ -172,7 +181,6 @@ func (b *branch) graft(p patch) (changed bool) {
 		if !t.refine(p.tiles[at]) {
 			continue
 		}
-		changed = true
 		b.noteGrowth(at, old, &t)
 		if b.isEdge(at) {
 			b.edge[at.level] = &t
@@ -181,7 +189,6 @@ func (b *branch) graft(p patch) (changed bool) {
 			delete(b.cache, at)
 		}
 	}
-	return changed
 }
 
 // noteGrowth records the sizes at which t divides a node that old does not.

@@ -148,7 +148,7 @@ func (c *chaser) fetchLink(ctx context.Context, size int64) (Link, bool) {
 	if err != nil {
 		return Link{}, false
 	}
-	return Link{From: head.Tree{N: size, Hash: reply.Root}, To: tip, Proof: reply.Proof}, true
+	return Link{From: reply.From, To: tip, Proof: reply.Proof}, true
 }
 
 // rotation goes round the other auditors.

@@ -232,10 +232,7 @@ func (m *Mirror) attach(l Link, tiled bool) bool {
 		return false
 	}
 	if !b.contains(l.From) {
-		// A link to the tip may reach into its tail, which only extend can open.
-		if p := linkPatch(l); size < b.size() || p.tail.Span.Lo <= b.tail.Span.Lo || !b.extend(b.tip, p) {
-			b.graft(p)
-		}
+		b.absorb(linkPatch(l))
 	}
 	return true
 }

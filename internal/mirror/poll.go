@@ -97,6 +97,7 @@ func (p *poller) poll(ctx context.Context, log *head.Log, deadline time.Time) {
 func (p *poller) follow(ctx context.Context, client *source.Source, polled head.Head) error {
 	err := p.advance(ctx, client, polled)
 	if err == nil || errors.Is(err, errDiverged) {
+		p.early = slices.DeleteFunc(p.early, func(e earlyHead) bool { return e.head.Size() <= polled.Size() })
 		return err
 	}
 	for len(p.early) > 0 && p.early[0].head.Tree() != polled.Tree() {
@@ -150,7 +151,6 @@ func (p *poller) advance(ctx context.Context, client *source.Source, h head.Head
 		return errDiverged
 	}
 	p.rejected = head.Tree{}
-	p.early = slices.DeleteFunc(p.early, func(e earlyHead) bool { return e.head.Size() <= h.Size() })
 	return nil
 }
 
@@ -163,7 +163,7 @@ func (p *poller) commit(h head.Head, fetched patch) bool {
 	case !based:
 		p.begin(h, fetched)
 	case h.Size() <= base.N: // an auditor learned a link meanwhile
-		p.branch.graft(fetched)
+		p.branch.absorb(fetched)
 		p.save()
 		return true
 	case p.branch.extend(h, fetched):
@@ -216,9 +216,7 @@ func (p *poller) fill(ctx context.Context, client *source.Source) bool {
 	fetched := tilesPatch(tip.Size(), tiles)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if tip.Size() < p.branch.size() || p.branch.tail.Span.len() == 0 || !p.branch.extend(tip, fetched) {
-		p.branch.graft(fetched)
-	}
+	p.branch.absorb(fetched)
 	p.closeGaps(fetched)
 	p.save()
 	return true

@@ -33,9 +33,11 @@ type LinkRequest struct {
 	Size int64
 }
 
-// LinkReply is that link, or empty if the auditor does not know the size.
+// LinkReply is that link, or empty if the auditor does not know the size. The
+// link from the tip to itself says nothing, so in its place comes one along the
+// tip's right edge, which the caller needs before it can verify the newest tiles.
 type LinkReply struct {
-	Root  head.Hash
+	From  head.Tree
 	Tip   []byte
 	Proof head.Proof
 }
@@ -63,11 +65,17 @@ func (s *Set) serveLink(_ context.Context, from string, request LinkRequest) (Li
 	if err != nil {
 		return LinkReply{}, err
 	}
-	link, ok := m.linkFrom(request.Size)
+	size := request.Size
+	m.mu.Lock()
+	if size == m.branch.size() {
+		size = min(m.branch.tail.Span.Lo, size&(size-1))
+	}
+	m.mu.Unlock()
+	link, ok := m.linkFrom(size)
 	if !ok {
 		return LinkReply{}, nil
 	}
-	return LinkReply{Root: link.From.Hash, Tip: link.To.Bytes(), Proof: link.Proof}, nil
+	return LinkReply{From: link.From, Tip: link.To.Bytes(), Proof: link.Proof}, nil
 }
 
 func (s *Set) serveTiles(_ context.Context, from string, request TilesRequest) (reply TilesReply, err error) {

@@ -91,10 +91,8 @@ func (m *Mirror) save() {
 	if b.tip.IsZero() {
 		return
 	}
-	if m.set.options.Auditor {
-		for _, lost := range b.damaged {
-			m.gaps.add(lost)
-		}
+	for _, lost := range b.damaged {
+		m.addGap(lost)
 	}
 	b.damaged = nil
 

@@ -48,9 +48,9 @@ func (s *Source) linkPowerOfTwo(ctx context.Context, claim, to head.Tree) (from 
 	}
 	proof, err = s.consistency(ctx, claim.N, to.N, func(proof head.Proof) bool {
 		if !anyFits(proof) && !searched {
-			var nearby []head.Hash
-			nearby, searchErr = s.pathPast(ctx, claim.N, to)
-			roots, searched = append(roots, nearby...), true
+			var found []head.Hash
+			found, searchErr = s.findRoot(ctx, claim.N, to)
+			roots, searched = append(roots, found...), true
 		}
 		return anyFits(proof)
 	})
@@ -60,26 +60,28 @@ func (s *Source) linkPowerOfTwo(ctx context.Context, claim, to head.Tree) (from 
 	return from, proof, nil
 }
 
-// pathPast returns the path from the leaf at index size up to the root. For a
-// power of two, one of its hashes is the root at that size. The proof from
-// size+1 is such a path, and every log serves it; only at the two ends, where
-// it is too short, is the optional get-entry-and-proof needed.
-func (s *Source) pathPast(ctx context.Context, size int64, to head.Tree) (path []head.Hash, err error) {
-	if size > 1 && size+1 < to.N {
-		path, err = s.consistency(ctx, size+1, to.N, func(proof head.Proof) bool {
-			_, ok := head.ImpliedRoot(size+1, to, proof)
-			return ok
+// findRoot returns hashes among which is the root at size, a power of two.
+func (s *Source) findRoot(ctx context.Context, size int64, to head.Tree) (roots []head.Hash, err error) {
+	if size <= 2 {
+		// The root is a sibling on the path of the next leaf. Not every log has this call.
+		query := fmt.Sprintf("ct/v1/get-entry-and-proof?leaf_index=%d&tree_size=%d", size, to.N)
+		err = s.server.get(ctx, query, maxEntryBytes, func(body []byte) (err error) {
+			roots, err = parseHashes(body, "audit_path")
+			return err
 		})
-		if err == nil {
-			return path, nil
-		}
+		return roots, err
 	}
-	query := fmt.Sprintf("ct/v1/get-entry-and-proof?leaf_index=%d&tree_size=%d", size, to.N)
-	err = s.server.get(ctx, query, maxEntryBytes, func(body []byte) (err error) {
-		path, err = parseHashes(body, "audit_path")
-		return err
-	})
-	return path, err
+	// The proof from size-1 begins with the last two leaves before size, and goes
+	// on with their left siblings up to that root.
+	_, proof, err := s.linkByProof(ctx, head.Tree{N: size - 1}, to)
+	if err != nil {
+		return nil, err
+	}
+	root := tlog.NodeHash(proof[0], proof[1])
+	for _, left := range proof[2:bits.Len64(uint64(size))] {
+		root = tlog.NodeHash(left, root)
+	}
+	return []head.Hash{root}, nil
 }
 
 // consistency fetches a consistency proof that fits.

@@ -1,0 +1,261 @@
+package mirror
+
+import (
+	"bytes"
+	"context"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/directory"
+	"keelstone.example/treepollen/internal/host"
+	"keelstone.example/treepollen/internal/kv"
+	"keelstone.example/treepollen/internal/simlog"
+)
+
+func long() bool { return os.Getenv("TREEPOLLEN_LONG") == "1" }
+
+func TestWhatShowsSurvivesAPowerCut(t *testing.T) {
+	inWorld(t, logURL, simlog.Config{Size: 1e6, Rate: 200}, func(_ *testing.T, w *world) {
+		r := rand.New(rand.NewPCG(1, 2))
+		auditor := w.start("auditor-0")
+		for range 40 {
+			// Cut the power around the moment at which a poll is synced.
+			time.Sleep(time.Until(time.Now().Truncate(poll).Add(poll + time.Duration(r.Int64N(int64(2*maxLinger))))))
+			shown := auditor.size()
+			w.log.Set(simlog.Dark)
+			auditor = w.start("auditor-0")
+			if auditor.size() < shown {
+				w.t.Fatalf("the tip went back from %d to %d", shown, auditor.size())
+			}
+			w.log.Set()
+		}
+		auditor.wantDense(1e6, auditor.size())
+	})
+}
+
+func records(disk kv.Store) (keys, values [][]byte) {
+	disk.Scan([]byte{kv.SpaceMirror}, []byte{kv.SpaceMirror + 1}, func(key, value []byte) bool {
+		keys, values = append(keys, slices.Clone(key)), append(values, slices.Clone(value))
+		return true
+	})
+	return keys, values
+}
+
+func TestDamageNeverGivesAWrongRoot(t *testing.T) {
+	const start, end = 65000, 67001
+	inWorld(t, logURL, simlog.Config{Size: start}, func(_ *testing.T, w *world) {
+		w.start("auditor-0")
+		w.start("auditor-1")
+		w.log.Grow(end - start)
+		wait(poll)
+		w.Crash("auditor-0")
+		backup := w.Disk("auditor-0")
+		keys, values := records(backup)
+		r := rand.New(rand.NewPCG(3, 4))
+		for round := range 3 * len(keys) {
+			i, disk := round/3, backup.CrashImage()
+			var damage kv.Batch
+			switch value := slices.Clone(values[i]); round % 3 {
+			case 0:
+				value[r.IntN(len(value))] ^= 1 << r.IntN(8)
+				damage.Set(keys[i], value)
+			case 1:
+				damage.Set(keys[i], value[:r.IntN(len(value))])
+			case 2:
+				damage.Set(keys[i], values[(i+1)%len(keys)])
+			}
+			disk.WriteSync(&damage)
+			w.SetDisk("auditor-0", disk)
+			auditor := w.start("auditor-0")
+			for size := int64(start); size <= end; size += 101 {
+				if auditor.knows(size) {
+					auditor.wantProvable(size)
+				}
+			}
+			wait(time.Minute)
+			auditor.wantDense(start, end)
+		}
+	})
+}
+
+func TestRelayStorageIsFlat(t *testing.T) {
+	const window, spacing = 6 * time.Hour, 120
+	inWorld(t, logURL, simlog.Config{Size: 1e9, Rate: 2}, func(t *testing.T, w *world) {
+		w.Amend(func(spec *directory.Spec) { spec.Timing.Poll, spec.Timing.Window = time.Minute, window })
+		relay := w.start("relay-0")
+		var kept, used []int64
+		for range 5 {
+			for range window / time.Minute {
+				time.Sleep(time.Minute)
+				kept = append(kept, w.log.Size()-1)
+				if relay.Keep(kept[len(kept)-1]); len(kept) > int(window/time.Minute) {
+					relay.Forget(kept[0])
+					kept = kept[1:]
+				}
+			}
+			used = append(used, relay.env.Store.Size())
+		}
+		wait(0)
+		relay.wantProvable(kept...)
+		relay.wantDense(w.log.SizeAt(time.Now().Add(-denseFor)), relay.size())
+		if relay.knows(1e9+spacing-1) || used[4] > used[1]*105/100 {
+			t.Errorf("forgotten sizes stay: bytes after each window = %v", used)
+		}
+
+		w.log.Set(simlog.Frozen)
+		wait(2 * denseFor)
+		relay.wantProvable(kept...)
+		if perSize := relay.env.Store.Size() / int64(len(kept)); perSize > 330 {
+			t.Errorf("a kept size costs %d bytes", perSize)
+		}
+		for _, size := range kept {
+			relay.Forget(size)
+		}
+		wait(window + 2*denseFor)
+		if left := relay.env.Store.Size(); left > 4*tileWidth*32 {
+			t.Errorf("%d bytes are left with nothing kept", left)
+		}
+	})
+}
+
+func TestAuditorStoresUnder40BytesAnEntry(t *testing.T) {
+	for name, pace := range map[string]struct {
+		poll    time.Duration
+		perPoll int64
+	}{"busy": {poll, 230}, "one entry a poll": {poll, 1}, "one entry an hour": {time.Hour, 1}} {
+		inWorld(t, logURL, simlog.Config{Size: 1 << 30}, func(t *testing.T, w *world) {
+			const polls = 512
+			w.pollEvery(pace.poll)
+			auditor := w.start("auditor-0")
+			before := auditor.env.Store.Size()
+			for wait(0); auditor.size() < 1<<30+polls*pace.perPoll; time.Sleep(pace.poll) {
+				w.log.Grow(pace.perPoll)
+			}
+			auditor.wantDense(1<<30, auditor.size())
+			perEntry := float64(auditor.env.Store.Size()-before) / float64(auditor.size()-1<<30)
+			if t.Logf("%s: %.1f bytes an entry", name, perEntry); perEntry > 40 {
+				t.Fail()
+			}
+		})
+	}
+}
+
+// meter counts what reaches a store.
+type meter struct {
+	kv.Store
+	writes, syncs atomic.Int64
+}
+
+func (m *meter) Write(b *kv.Batch)     { m.writes.Add(1); m.Store.Write(b) }
+func (m *meter) WriteSync(b *kv.Batch) { m.syncs.Add(1); m.Store.WriteSync(b) }
+
+func TestLogsShareOneSyncAndIdleLogsWriteNothing(t *testing.T) {
+	inWorld(t, logURL, simlog.Config{}, func(t *testing.T, w *world) {
+		hosts := w.manyLogs(14, func(int) simlog.Config { return simlog.Config{Size: 1e6, Rate: 20, Timestamped: true} })
+		disk := &meter{Store: kv.NewMemory()}
+		w.Start("relay-0", func(env host.Env) func(context.Context) {
+			env.Store = disk
+			return NewSet(env, Options{}).Run
+		})
+		wait(0)
+		disk.syncs.Store(0)
+		wait(10 * poll)
+		if n := disk.syncs.Load(); n != 10 {
+			t.Errorf("10 polls of 14 logs took %d syncs", n)
+		}
+		for _, log := range hosts {
+			log.Set(simlog.Frozen, simlog.ResignTimestamp)
+		}
+		wait(poll)
+		before := disk.writes.Load() + disk.syncs.Load()
+		wait(10 * time.Minute)
+		if n := disk.writes.Load() + disk.syncs.Load() - before; n > 0 {
+			t.Errorf("frozen logs caused %d writes and syncs", n)
+		}
+	})
+}
+
+// manyLogs replaces the world's log by n others.
+func (w *world) manyLogs(n int, configure func(i int) simlog.Config) simlog.Hosts {
+	hosts := simlog.Hosts{}
+	w.Amend(func(spec *directory.Spec) {
+		spec.Logs = nil
+		for i := range n {
+			config := configure(i)
+			config.Origin = string(rune('a'+i)) + ".test"
+			log := simlog.New(config)
+			hosts[config.Origin] = log
+			spec.Logs = append(spec.Logs, head.LogConfig{Origin: config.Origin, Key: log.Key(), URL: "http://" + config.Origin})
+		}
+	})
+	w.Logs = hosts.Transport("node")
+	return hosts
+}
+
+func FuzzTile(f *testing.F) {
+	f.Add(append([]byte{0}, make([]byte, 32)...))
+	f.Add(append([]byte{7<<runBits | 1}, make([]byte, 64)...))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		decoded := decodeTile(data)
+		if decoded == nil {
+			return
+		}
+		again := decodeTile(decoded.encode())
+		if again == nil || *again != *decoded {
+			t.Fatal("the tile changes when it is stored")
+		}
+		if pruned := decodeTile(decoded.encodePruned(&cuts{77: true})); pruned == nil || pruned.hash[rootNode] != decoded.hash[rootNode] {
+			t.Fatal("pruning changes the root")
+		}
+	})
+}
+
+func FuzzMarks(f *testing.F) {
+	f.Add(encodeMarks([]mark{{1e9, 17e11}, {1e9 + 5, 17e11 - 3}}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if marks := decodeMarks(data); !slices.Equal(marks, decodeMarks(encodeMarks(marks))) {
+			t.Fatal("the marks change when they are stored")
+		}
+	})
+}
+
+// FuzzRecords overwrites part of one record of a real store, and restarts on it.
+func FuzzRecords(f *testing.F) {
+	w := newWorld(f, "", simlog.Config{})
+	boot := func() (m *Mirror) {
+		w.Start("auditor-0", func(env host.Env) func(context.Context) {
+			m = NewSet(env, Options{Auditor: true}).Of(env.Directory.Get().Logs().All()[0].ID())
+			return nil
+		})
+		return m
+	}
+	boot().Learn(w.link(w.log.Branch, 333, 70001))
+	backup := w.Disk("auditor-0").CrashImage()
+	keys, values := records(backup)
+	for i := range keys {
+		f.Add(uint(i), uint(len(values[i])-9), []byte{0xff})
+	}
+	f.Fuzz(func(t *testing.T, record, offset uint, junk []byte) {
+		i := record % uint(len(keys))
+		value := bytes.Clone(values[i])
+		copy(value[offset%uint(len(value)):], junk)
+		var damage kv.Batch
+		damage.Set(keys[i], value)
+		disk := backup.CrashImage()
+		disk.WriteSync(&damage)
+		w.SetDisk("auditor-0", disk)
+		m := boot()
+		m.Learn(w.link(w.log.Branch, 70001, 70500))
+		for _, size := range []int64{256, 333, 65536, 70001, 70500} {
+			m.Seen(size)
+			if root, ok := m.RootAt(size); ok && root != w.log.Root(size) {
+				t.Fatalf("wrong root at %d", size)
+			}
+		}
+	})
+}
