@@ -86,7 +86,7 @@ func TestRefusals(t *testing.T) {
 	}
 	for _, c := range []struct{ name, raw, reason string }{
 		{"empty", "", head.Malformed},
-		{"no signature", good[:strings.Index(good, "—")], head.Malformed},
+		{"no signature", strings.TrimSuffix(good, lastLine(good)), head.Malformed},
 		{"two heads", good + good, head.Malformed},
 		{"leading zero", strings.Replace(good, "\n42\n", "\n042\n", 1), head.Malformed},
 		{"negative size", strings.Replace(good, "\n42\n", "\n-42\n", 1), head.Malformed},

@@ -1,0 +1,188 @@
+package client_test
+
+import (
+	"encoding/json"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"keelstone.example/treepollen/client"
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/head/headtest"
+	"keelstone.example/treepollen/internal/api"
+)
+
+var victim = signer.Head(fork.Tree(10))
+
+func TestOnlyProvenHeadsAreLetGo(t *testing.T) {
+	ahead := signer.Head(history.Tree(21))
+	net := network{"relay": honestRelay()}
+	c := open(t, config(net.relays("relay"), ""),
+		victim, ahead, public, public, signer.Head(public.Tree(), "tag"), signer.Head(history.Tree(0)), signer.Head(history.Tree(8)))
+	outcomes := must(c.Pollinate(t.Context()))
+	for _, o := range outcomes {
+		kept := o.Head == victim || o.Head == ahead
+		if o.Status != client.Durable || o.CoveredBy.IsZero() != kept {
+			t.Errorf("%v: %+v", o.Head, o)
+		}
+	}
+	if len(outcomes) != 6 || len(c.Held()) != 2 {
+		t.Errorf("%d outcomes, still held: %v", len(outcomes), c.Held())
+	}
+}
+
+func TestTagIsDroppedForACosignedCommonHead(t *testing.T) {
+	net := network{"relay": {say: func(head.Head) api.Result {
+		return api.Result{Status: api.Refused, Reason: api.HeadRate, Common: cosigned(public, auditorA, auditorB), Proof: history.Proof(7, 20)}
+	}}}
+	c := open(t, config(net.relays("relay"), ""), signer.Head(history.Tree(7), "tag"))
+	if o := must(c.Pollinate(t.Context()))[0]; o.CoveredBy.ID() != public.ID() || len(c.Held()) > 0 {
+		t.Errorf("got %+v", o)
+	}
+}
+
+// The lying relay works with the log, so it has valid heads and proofs of the hidden branch.
+func TestLyingRelayCannotTakeTheEvidence(t *testing.T) {
+	hidden, hiddenProof := signer.Head(fork.Tree(20)), fork.Proof(10, 20)
+	outsider, _ := headtest.NewCosigner("outsider")
+	vouched := cosigned(public, auditorA, auditorB)
+	for name, lie := range map[string]struct {
+		note  string
+		proof head.Proof
+	}{
+		"its word alone":        {"", head.Proof{}},
+		"no cosignature":        {cosigned(hidden), hiddenProof},
+		"its own head":          {cosigned(victim), head.Proof{}},
+		"one auditor twice":     {cosigned(hidden, auditorA, auditorA, outsider), hiddenProof},
+		"borrowed cosignatures": {string(hidden.Bytes()) + vouched[len(public.Bytes()):], hiddenProof},
+		"another log":           {cosigned(other.Head(hidden.Tree()), auditorA, auditorB), hiddenProof},
+		"the public proof":      {vouched, history.Proof(10, 20)},
+		"an empty proof":        {vouched, head.Proof{}},
+		"a common ancestor":     {cosigned(signer.Head(history.Tree(3)), auditorA, auditorB), fork.Proof(3, 10)},
+	} {
+		for _, status := range []string{api.Durable, api.Refused, api.Retry} {
+			net := network{"honest": honestRelay(), "liar": {pollen: []string{lie.note}, say: func(head.Head) api.Result {
+				return api.Result{Status: status, Reason: api.HeadRate, Common: lie.note, Proof: lie.proof}
+			}}}
+			c := open(t, config(net.relays("liar", "honest"), ""), victim)
+			must(c.Pollinate(t.Context()))
+			if passedOn := len(net["honest"].got) > 0; passedOn != (status != api.Durable) {
+				t.Errorf("%s, %s: passed on in the first round = %v", name, status, passedOn)
+			}
+			must(c.Pollinate(t.Context()))
+			if len(c.Held()) != 1 || !slices.Contains(net["honest"].got, string(victim.Bytes())) {
+				t.Errorf("%s, %s: the evidence was lost", name, status)
+			}
+		}
+	}
+}
+
+func TestOnlyOwnCanonicalHeadsAreHandedIn(t *testing.T) {
+	net := network{"relay": honestRelay()}
+	marked := must(logs.Open([]byte(cosigned(victim, auditorA))))
+	c := open(t, config(net.relays("relay"), ""), marked, signer.Head(history.Tree(5)))
+	must(c.Pollinate(t.Context()))
+	net["relay"].got = nil
+	must(c.Pollinate(t.Context()))
+	if got := net["relay"].got; !slices.Equal(got, []string{string(victim.Bytes())}) {
+		t.Errorf("the second round handed in %q", got)
+	}
+}
+
+func TestRoundsRotateAcrossRestarts(t *testing.T) {
+	net := network{"a": saying(api.Durable), "b": saying(api.Durable), "c": saying(api.Durable)}
+	cfg := config(net.relays("a", "b", "c"), filepath.Join(t.TempDir(), "state"))
+	open(t, cfg, victim).Close()
+	for round, want := range cfg.Relays.URLs {
+		c := open(t, cfg)
+		if _, err := client.Open(cfg); !errors.Is(err, client.ErrLocked) {
+			t.Errorf("a second client got %v", err)
+		}
+		if o := must(c.Pollinate(t.Context()))[0]; o.Relay != want || o.Rounds != round+1 || o.Head.ID() != victim.ID() {
+			t.Errorf("round %d: %+v", round, o)
+		}
+		if c.Close(); !errors.Is(c.Add(public), client.ErrClosed) {
+			t.Error("a closed client wrote to a file that it no longer locks")
+		}
+	}
+	if mode := must(os.Stat(cfg.StateFile)).Mode(); mode.Perm() != 0o600 {
+		t.Errorf("the state file has mode %v", mode)
+	}
+}
+
+func TestHeadsOutliveTheirKeysAbsence(t *testing.T) {
+	cfg := config(network{}.relays("relay"), filepath.Join(t.TempDir(), "state"))
+	open(t, cfg, victim).Close()
+	without := cfg
+	without.Logs = headtest.Logs(other)
+	c := open(t, without, other.Head(history.Tree(1)))
+	if c.SetAside() != 1 || len(c.Held()) != 1 {
+		t.Errorf("%d set aside, held: %v", c.SetAside(), c.Held())
+	}
+	c.Close()
+	if held := open(t, cfg).Held(); len(held) != 2 {
+		t.Errorf("held: %v", held)
+	}
+}
+
+func TestFullClientDropsNothing(t *testing.T) {
+	cfg := config(network{}.relays("relay"), "")
+	cfg.HeadsPerLog = 1
+	c := open(t, cfg, victim, other.Head(history.Tree(1)))
+	if err := c.Add(public); !errors.Is(err, client.ErrFull) || c.Held()[0].Head != victim {
+		t.Errorf("got %v, held: %v", err, c.Held())
+	}
+}
+
+func TestUnreadableStateIsLeftAlone(t *testing.T) {
+	cfg := config(network{}.relays("relay"), filepath.Join(t.TempDir(), "state"))
+	for content, want := range map[string]string{`{"version": 1, "heads": [`: "damaged", `{"name": "x"}`: "damaged", `{"version": 2}`: "version 2"} {
+		must(0, os.WriteFile(cfg.StateFile, []byte(content), 0o600))
+		if _, err := client.Open(cfg); err == nil || !strings.Contains(err.Error(), want) || string(must(os.ReadFile(cfg.StateFile))) != content {
+			t.Errorf("%s: got %v", content, err)
+		}
+	}
+}
+
+func TestFailedWriteIsReported(t *testing.T) {
+	dir := t.TempDir()
+	c := open(t, config(network{}.relays("relay"), filepath.Join(dir, "state")))
+	must(0, os.RemoveAll(dir))
+	if err := c.Add(victim); err == nil || len(c.Held()) > 0 {
+		t.Errorf("got %v, held: %v", err, c.Held())
+	}
+}
+
+func FuzzAnswer(f *testing.F) {
+	f.Add(string(must(json.Marshal(api.Answer{
+		Heads:  []api.Result{{Status: api.Durable, Proof: history.Proof(10, 20)}},
+		Pollen: honestRelay().pollen,
+	}))))
+	f.Fuzz(func(t *testing.T, answer string) {
+		c := open(t, config(network{"relay": answering(200, answer)}.relays("relay"), ""), victim)
+		if outcomes, _ := c.Pollinate(t.Context()); len(outcomes) != 1 || len(c.Held()) != 1 {
+			t.Fatal("the evidence was lost")
+		}
+	})
+}
+
+func FuzzStateFile(f *testing.F) {
+	f.Add([]byte(`{"version": 1, "rounds": 3, "heads": [{"checkpoint": ` + string(must(json.Marshal(cosigned(victim)))) + `}]}`))
+	cfg := config(network{}.relays("relay"), filepath.Join(f.TempDir(), "state"))
+	f.Fuzz(func(t *testing.T, content []byte) {
+		must(0, os.WriteFile(cfg.StateFile, content, 0o600))
+		c, err := client.Open(cfg)
+		if err != nil {
+			return
+		}
+		defer c.Close()
+		for _, held := range c.Held() {
+			if held.Head.ID() != victim.ID() {
+				t.Fatalf("holds %v, which was never signed", held.Head)
+			}
+		}
+	})
+}

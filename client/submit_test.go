@@ -1,0 +1,95 @@
+package client_test
+
+import (
+	"io"
+	"net/http"
+	"net/http/cookiejar"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"keelstone.example/treepollen/client"
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/api"
+)
+
+func answering(status int, body string) *relay {
+	return &relay{broken: func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Location", "http://log/")
+		w.WriteHeader(status)
+		must(io.WriteString(w, body))
+	}}
+}
+
+func TestSubmitGoesPastRelaysThatFail(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		net := network{
+			"busy":      saying(api.Retry),
+			"stalled":   {broken: func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }},
+			"html":      answering(200, "<html>"),
+			"limited":   answering(429, `{"error": "slow down\u001b"}`),
+			"miscount":  answering(200, `{"heads": [{"status": "durable"}, {"status": "durable"}]}`),
+			"odd":       answering(200, `{"heads": [{"status": "fine"}]}`),
+			"redirects": answering(307, ""),
+			"log":       honestRelay(),
+			"good":      honestRelay(),
+		}
+		failing := []string{"dead", "busy", "stalled", "html", "limited", "miscount", "odd", "redirects"}
+		heads := [][]byte{public.Bytes()}
+
+		results, err := net.relays(failing...).Submit(t.Context(), heads)
+		if results[0].Status != client.Retry || err == nil || strings.Count(err.Error(), "http://") != len(failing) ||
+			!strings.Contains(err.Error(), `"slow down\x1b"`) {
+			t.Errorf("got %+v, %v", results, err)
+		}
+		results, err = net.relays(append(failing, "good")...).Submit(t.Context(), heads)
+		if err != nil || results[0] != (client.Result{Status: client.Durable, Relay: "http://good/"}) {
+			t.Errorf("got %+v, %v", results, err)
+		}
+		if len(net["log"].got) > 0 {
+			t.Error("a redirect was followed")
+		}
+	})
+}
+
+func TestSubmitPassesOnOnlyWhatWasNotTaken(t *testing.T) {
+	statuses := []string{api.Durable, api.Refused, api.Retry}
+	net := network{"first": {say: func(h head.Head) api.Result { return api.Result{Status: statuses[h.Size()%3]} }}, "second": saying(api.Durable)}
+	var heads [][]byte
+	for size := range int64(len(history)) {
+		// More heads than one hand-in may hold, and then more bytes.
+		heads = append(heads, signer.Sign(history.Tree(size)), signer.Sign(history.Tree(size), strings.Repeat("x", 1+26*int(size))))
+		heads = append(heads, heads[len(heads)-1])
+	}
+	results := must(net.relays("first", "second").Submit(t.Context(), heads))
+	for i, result := range results {
+		if want := []string{api.Durable, api.Refused, api.Durable}[i/3%3]; result.Status != want {
+			t.Fatalf("head %d: got %+v, want %s", i, result, want)
+		}
+	}
+	if first, second := len(net["first"].got), len(net["second"].got); first != len(heads) || second != len(heads)/3 {
+		t.Errorf("the relays got %d and %d of %d heads", first, second, len(heads))
+	}
+}
+
+func TestSubmitSendsHeadersButNoCookies(t *testing.T) {
+	var header http.Header
+	relays := network{"relay": {broken: func(w http.ResponseWriter, r *http.Request) {
+		header = r.Header
+		w.Header().Set("Set-Cookie", "tag=1")
+		must(io.WriteString(w, `{"heads": [{"status": "durable"}]}`))
+	}}}.relays("relay")
+	relays.HTTP.Jar, relays.Header = must(cookiejar.New(nil)), http.Header{"X-Site": {"a"}}
+	for range 2 {
+		must(relays.Submit(t.Context(), [][]byte{public.Bytes()}))
+	}
+	if header.Get("Cookie") != "" || header.Get("X-Site") != "a" {
+		t.Errorf("got %v", header)
+	}
+}
+
+func TestSubmitWithoutRelaysFails(t *testing.T) {
+	if results, err := (client.Relays{}).Submit(t.Context(), [][]byte{public.Bytes()}); err == nil || results[0].Status != client.Retry {
+		t.Errorf("got %+v, %v", results, err)
+	}
+}
