@@ -29,8 +29,16 @@ var (
 // pollinateCT answers a hand-in of CT heads in JSON. Its clients know no status
 // but 200, so that stands for "nothing to try again".
 func (d *desk) pollinateCT(ctx context.Context, x *exchange) {
-	t := d.table()
-	draft05, err := x.decodeSTHs()
+	t, misses := d.table(), 0
+	var err error
+	draft05, scanned := x.scanSTHs()
+	if !scanned || t.lookUp(x.items) > 0 {
+		if d.refuseFlooder(x) {
+			return
+		}
+		draft05, err = x.decodeSTHs()
+		misses = t.lookUp(x.items)
+	}
 	switch {
 	case errors.Is(err, errTooManySTHs):
 		d.refuseRequest(x, http.StatusRequestEntityTooLarge, err.Error())
@@ -38,7 +46,7 @@ func (d *desk) pollinateCT(ctx context.Context, x *exchange) {
 	case err != nil:
 		d.refuseRequest(x, http.StatusBadRequest, errNoSTHList.Error())
 		return
-	case !d.decide(ctx, x, t, t.lookUp(x.items)):
+	case !d.decide(ctx, x, t, misses):
 		return
 	}
 	if s := d.snapshot(); draft05 {
@@ -50,6 +58,7 @@ func (d *desk) pollinateCT(ctx context.Context, x *exchange) {
 
 // decodeSTHs fills x.items from the body, and says which form that had.
 func (x *exchange) decodeSTHs() (draft05 bool, err error) {
+	x.dropItems()
 	var request struct{ STHs, V1, V2 sthList }
 	if err := json.Unmarshal(bytes.TrimPrefix(x.body, []byte("\uFEFF")), &request); err != nil {
 		return false, err

@@ -37,8 +37,10 @@ const (
 type exchange struct {
 	client netip.Addr
 	from   source
-	body   []byte
-	items  []item
+	// suspect is set once the connection has carried a bad head.
+	suspect bool
+	body    []byte
+	items   []item
 
 	status      int
 	contentType string
@@ -137,10 +139,15 @@ func (x *exchange) holdAnswer() {
 	}
 }
 
+func (x *exchange) dropItems() {
+	clear(x.items)
+	x.items = x.items[:0]
+}
+
 // fail answers the whole request with an error.
 func (x *exchange) fail(status int, cause string) {
-	clear(x.items)
-	x.items, x.status, x.contentType = x.items[:0], status, jsonType
+	x.dropItems()
+	x.status, x.contentType = status, jsonType
 	x.answer = append(appendJSON(x.answer[:0], api.Error{Error: cause}), '\n')
 }
 

@@ -43,10 +43,17 @@ func (m *floodMeter) charge(from source, heads int) {
 	*first, *second = max(*first, emptyAt), max(*second, emptyAt)
 }
 
-func (m *floodMeter) flooding(from source) bool {
+// flooding reports whether a source has used up its bad heads. A connection that
+// is not itself suspect has twice as many, which leaves room for honest clients
+// that share the flooder's address.
+func (m *floodMeter) flooding(from source, suspect bool) bool {
+	limit := floodBurst * floodInterval
+	if !suspect {
+		limit *= 2
+	}
 	first, second := m.buckets(from)
 	now := time.Since(m.start)
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return min(*first, *second)-now > floodBurst*floodInterval
+	return min(*first, *second)-now > limit
 }

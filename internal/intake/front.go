@@ -1,10 +1,8 @@
 package intake
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"io"
 	"net"
 	"net/http"
 	"runtime/debug"
@@ -41,7 +39,7 @@ func (s *server) newFront(ctx context.Context) *front {
 		WriteTimeout:    writeTimeout,
 		IdleTimeout:     idleTimeout,
 		ReadBufferSize:  maxHeader,
-		WriteBufferSize: smallMessage,
+		WriteBufferSize: 2 * smallAnswer,
 		CloseOnShutdown: true,
 
 		// Every body is a stream, so that exchange.readBody decides how much
@@ -128,8 +126,11 @@ func (f *front) route(request *fasthttp.RequestCtx, x *exchange) {
 }
 
 func (f *front) handIn(request *fasthttp.RequestCtx, x *exchange, native bool) {
+	c := connOf(request.Conn())
+	x.suspect = c.suspect
 	switch {
 	case !readBody(request, x):
+	case len(x.body) > maxPooled && f.desk.refuseFlooder(x): // before the cost of parsing it
 	case native:
 		f.desk.pollinate(f.ctx, x, string(request.QueryArgs().Peek("pollen")) == "1")
 	default:
@@ -137,6 +138,7 @@ func (f *front) handIn(request *fasthttp.RequestCtx, x *exchange, native bool) {
 	}
 	x.holdAnswer()
 	f.metrics.countHandIn(x)
+	c.suspect = x.suspect
 }
 
 func allow(request *fasthttp.RequestCtx, x *exchange, allowed bool, methods string) bool {
@@ -172,38 +174,4 @@ func (f *front) recoverPanic(request *fasthttp.RequestCtx, x *exchange) {
 		x.fail(http.StatusInternalServerError, "internal error")
 		hangUp(request)
 	}
-}
-
-// send gives the answer to the server, and releases x when it is done with it.
-func send(request *fasthttp.RequestCtx, x *exchange) {
-	request.SetStatusCode(x.status)
-	if x.contentType != "" {
-		request.SetContentType(x.contentType)
-	}
-	if x.status == http.StatusServiceUnavailable || x.status == http.StatusTooManyRequests {
-		request.Response.Header.Set("Retry-After", "1")
-	}
-	if len(x.answer) <= smallMessage {
-		request.SetBody(x.answer)
-		x.release()
-		return
-	}
-	request.SetBodyStream(&largeAnswer{bytes.NewReader(x.answer), x}, len(x.answer))
-}
-
-// A largeAnswer is sent from the exchange's own buffer, which counts against
-// the client's quota until the server closes it.
-type largeAnswer struct {
-	*bytes.Reader
-	x *exchange
-}
-
-var _ io.ReadCloser = (*largeAnswer)(nil)
-
-func (a *largeAnswer) Close() error {
-	if a.x != nil {
-		a.x.release()
-		a.x = nil
-	}
-	return nil
 }

@@ -12,25 +12,25 @@ import (
 )
 
 const (
-	// sealingPlaces bounds the hand-ins that wait for their custodians.
-	sealingPlaces = 2048
-	sealTimeout   = 5 * time.Second
+	// inFlightPlaces bounds the hand-ins that wait for the gate or for custodians.
+	inFlightPlaces = 1536
+	sealTimeout    = 5 * time.Second
 )
 
 // A desk decides what becomes of each head of a hand-in.
 type desk struct {
-	backend Backend
-	metrics *metrics
-	gate    *gate
-	flood   *floodMeter
-	sealing *quota
-	settled atomic.Pointer[table]
-	pollen  atomic.Pointer[snapshot]
-	proofs  proofCache
+	backend  Backend
+	metrics  *metrics
+	gate     *gate
+	flood    *floodMeter
+	inFlight *quota
+	settled  atomic.Pointer[table]
+	pollen   atomic.Pointer[snapshot]
+	proofs   proofCache
 }
 
 func newDesk(backend Backend, m *metrics) *desk {
-	return &desk{backend: backend, metrics: m, gate: newGate(), flood: newFloodMeter(), sealing: newQuota(sealingPlaces)}
+	return &desk{backend: backend, metrics: m, gate: newGate(), flood: newFloodMeter(), inFlight: newQuota(inFlightPlaces)}
 }
 
 // table returns the settled heads under today's logs. A new directory may have
@@ -65,7 +65,13 @@ func (d *desk) decide(ctx context.Context, x *exchange, t *table, misses int) bo
 		if d.refuseFlooder(x) {
 			return false
 		}
-		d.verifyMisses(x, t, misses)
+		// The places come first, so that no signature is checked in vain.
+		if places := placesFor(misses); d.inFlight.take(x.from, places) {
+			defer d.inFlight.give(x.from, places)
+			d.verifyMisses(x, t, misses)
+		} else {
+			d.metrics.shed.Add(float64(misses))
+		}
 	}
 	if d.backend.Ready() {
 		d.acknowledge(ctx, x)
@@ -79,16 +85,21 @@ func (d *desk) decide(ctx context.Context, x *exchange, t *table, misses int) bo
 }
 
 func (d *desk) refuseFlooder(x *exchange) bool {
-	if !d.flood.flooding(x.from) {
+	if !d.flood.flooding(x.from, x.suspect) {
 		return false
 	}
 	x.fail(http.StatusTooManyRequests, "too many bad heads have come from this address")
 	return true
 }
 
+func (d *desk) blame(x *exchange, badHeads int) {
+	x.suspect = true
+	d.flood.charge(x.from, badHeads)
+}
+
 // refuseRequest answers a request that is no hand-in at all.
 func (d *desk) refuseRequest(x *exchange, status int, cause string) {
-	d.flood.charge(x.from, 1)
+	d.blame(x, 1)
 	x.fail(status, cause)
 }
 
@@ -99,7 +110,7 @@ func (d *desk) verifyMisses(x *exchange, t *table, misses int) {
 		for x.items[next].settled {
 			next++
 		}
-		if !d.flood.flooding(x.from) {
+		if !d.flood.flooding(x.from, x.suspect) {
 			d.verify(x, t, next)
 			verified++
 		}
@@ -117,7 +128,7 @@ func (d *desk) verify(x *exchange, t *table, index int) {
 		// A CT client sends the head of every log that it knows, whether or not
 		// this network does. That costs little, and counts as one bad head.
 		if it.format == checkpoints || it.result.Reason != api.UnknownKey || attempts > 1 || index == 0 {
-			d.flood.charge(x.from, attempts)
+			d.blame(x, attempts)
 		}
 		return
 	}
@@ -163,14 +174,9 @@ func (d *desk) acknowledge(ctx context.Context, x *exchange) {
 		}
 	}
 	switch {
-	case len(fresh) > 0 && d.sealing.take(x.from, placesFor(len(fresh))):
-		defer d.sealing.give(x.from, placesFor(len(fresh)))
-		d.admit(ctx, x, fresh, settled)
-		return
 	case len(fresh) > 0:
-		d.metrics.shed.Add(float64(len(fresh)))
-	}
-	if settled > 0 {
+		d.admit(ctx, x, fresh, settled)
+	case settled > 0:
 		d.backend.Visit(x.client, settled)
 	}
 }

@@ -1,12 +1,9 @@
 package intake
 
 import (
-	"crypto/tls"
 	"errors"
-	"io"
 	"math/rand/v2"
 	"net"
-	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,7 +14,6 @@ const (
 	// evictionSample is how many connections are compared to choose one to close.
 	evictionSample = 32
 	acceptBackoff  = 50 * time.Millisecond
-	lingerTime     = 2 * time.Second
 )
 
 // A listener bounds the open connections without ever turning a new one away:
@@ -36,14 +32,8 @@ type listener struct {
 	bySource map[source]int
 }
 
-type conn struct {
-	net.Conn
-	listener *listener
-	peer     netip.Addr
-	index    int          // in listener.open, or -1; guarded by listener.mu
-	active   atomic.Int64 // listener.accepted when this was last answered
-	// unread is set when the client may still be sending a refused request.
-	unread atomic.Bool
+func newListener(ln net.Listener, limit int, trusted proxies, evicted func()) *listener {
+	return &listener{Listener: ln, limit: limit, proxies: trusted, evicted: evicted, bySource: make(map[source]int)}
 }
 
 func (l *listener) Accept() (net.Conn, error) {
@@ -116,37 +106,4 @@ func (l *listener) closeAll() {
 	for _, c := range l.open {
 		_ = c.Conn.Close()
 	}
-}
-
-func (c *conn) Write(p []byte) (int, error) {
-	c.active.Store(c.listener.accepted.Load())
-	return c.Conn.Write(p)
-}
-
-func (c *conn) Close() error {
-	if c.unread.Swap(false) {
-		c.linger()
-	}
-	c.listener.mu.Lock()
-	c.listener.forget(c)
-	c.listener.mu.Unlock()
-	return c.Conn.Close()
-}
-
-// linger discards what the client still sends. Closing on unread bytes resets
-// the connection, and the client would lose the answer that says why.
-func (c *conn) linger() {
-	const limit = 16 << 20
-	if tcp, ok := c.Conn.(*net.TCPConn); ok && tcp.CloseWrite() == nil {
-		_ = tcp.SetReadDeadline(time.Now().Add(lingerTime))
-		_, _ = io.CopyN(io.Discard, tcp, limit)
-	}
-}
-
-// connOf returns the listener's own connection under any TLS.
-func connOf(c net.Conn) *conn {
-	if secure, ok := c.(*tls.Conn); ok {
-		c = secure.NetConn()
-	}
-	return c.(*conn)
 }

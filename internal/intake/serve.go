@@ -82,13 +82,7 @@ func Serve(ctx context.Context, ln net.Listener, config Config) error {
 		return err
 	}
 
-	bounded := &listener{
-		Listener: ln,
-		limit:    maxConnections,
-		proxies:  s.proxies,
-		evicted:  s.metrics.evicted.Inc,
-		bySource: make(map[source]int),
-	}
+	bounded := newListener(ln, maxConnections, s.proxies, s.metrics.evicted.Inc)
 	var accepting net.Listener = bounded
 	if config.TLS != nil {
 		http1 := config.TLS.Clone()

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"time"
 )
 
 // A yielder lets a busy goroutine step aside for those that wait on sockets.
@@ -12,6 +13,7 @@ import (
 type yielder struct {
 	reader, writer *os.File
 	token          [1]byte
+	sent           bool // the token is on its way
 }
 
 func newYielder() (*yielder, error) {
@@ -22,12 +24,18 @@ func newYielder() (*yielder, error) {
 	return &yielder{reader: reader, writer: writer}, nil
 }
 
-// yield returns once the goroutines that can run have done so. The pipe is
-// private and holds one byte at most, so neither call can fail.
+// yield returns once the goroutines that can run have done so, or have had a
+// workSlice. Without that limit, a core that is busy saying "retry" would do
+// nothing else. The pipe is private and holds one byte, so writing cannot fail.
 func (y *yielder) yield() {
-	go func() { _, _ = y.writer.WriteString("!") }()
-	_, _ = y.reader.Read(y.token[:])
-	runtime.Gosched() // the poll woke others together with this goroutine
+	if !y.sent {
+		go func() { _, _ = y.writer.WriteString("!") }()
+	}
+	_ = y.reader.SetReadDeadline(time.Now().Add(workSlice))
+	_, err := y.reader.Read(y.token[:])
+	if y.sent = err != nil; !y.sent {
+		runtime.Gosched() // the poll woke others together with this goroutine
+	}
 }
 
 func (y *yielder) close() {
