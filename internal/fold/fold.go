@@ -1,0 +1,181 @@
+// Package fold drops the heads that can prove nothing that the rest cannot.
+//
+// A head on the public branch is a prefix of the newest public head. If the
+// hashes between the two are kept, then anything that conflicts with the old
+// head conflicts provably with the new one, and the old head can go. Auditors
+// keep those hashes for good. A relay does not, so it drops a head only when
+// three auditors vouch for it.
+package fold
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/clock"
+	"keelstone.example/treepollen/internal/directory"
+	"keelstone.example/treepollen/internal/entry"
+	"keelstone.example/treepollen/internal/feed"
+	"keelstone.example/treepollen/internal/host"
+	"keelstone.example/treepollen/internal/judge"
+	"keelstone.example/treepollen/internal/kv"
+	"keelstone.example/treepollen/internal/peer"
+)
+
+// LinkLife is how long a link stays on feeds. Mirrors keep its hashes longer.
+const LinkLife = 2 * time.Hour
+
+const (
+	// passesPerWindow sets how far past the window a head may stay.
+	passesPerWindow = 56
+	// checkPause gives the store time to shrink after an early fold.
+	checkPause = 10 * time.Minute
+	// An early fold drops one head in earlyShare, but none that a budget still counts.
+	earlyShare = 10
+	minAge     = time.Hour
+)
+
+// Folder folds one node's heads.
+type Folder struct {
+	env    host.Env
+	role   directory.Role
+	judge  *judge.Judge
+	shares *peer.Shares
+	folded prometheus.Counter
+}
+
+// New makes a Folder. On an auditor it also vouches for relays.
+func New(env host.Env, role directory.Role, j *judge.Judge) *Folder {
+	f := &Folder{env: env, role: role, judge: j, shares: peer.NewShares(treesPerSecond, 2*maxTrees)}
+	f.folded = promauto.With(env.Metrics).NewCounter(prometheus.CounterOpts{
+		Name: "treepollen_folded_heads_total", Help: "Covered heads that this node has dropped.",
+	})
+	if role == directory.Auditor {
+		Vouch.Handle(env.Mux, f.vouch)
+	}
+	return f
+}
+
+// Run folds until ctx ends.
+func (f *Folder) Run(ctx context.Context) {
+	var lastPass time.Time
+	for {
+		window := f.env.Directory.Get().Timing().Window
+		if !clock.Sleep(ctx, min(checkPause, max(window/passesPerWindow, time.Second))) {
+			return
+		}
+		if time.Since(lastPass) >= window/passesPerWindow {
+			lastPass = time.Now()
+			f.pass(ctx, window, -1)
+		}
+		if f.role == directory.Relay && f.env.Store.Size() > f.diskBudget() {
+			f.pass(ctx, min(minAge, window), f.listed()/earlyShare+1)
+		}
+	}
+}
+
+func (f *Folder) diskBudget() int64 {
+	if f.env.DiskBudget == 0 {
+		return host.DefaultDiskBudget
+	}
+	return f.env.DiskBudget
+}
+
+// pages visits the feed in order of arrival.
+func (f *Folder) pages(visit func([]feed.Listing) bool) {
+	for position := uint64(0); ; {
+		page := f.judge.Feed.List(position, maxTrees)
+		if len(page) == 0 || !visit(page) {
+			return
+		}
+		position = page[len(page)-1].Position
+	}
+}
+
+func (f *Folder) listed() (count int) {
+	f.pages(func(page []feed.Listing) bool {
+		count += len(page)
+		return true
+	})
+	return count
+}
+
+// pass drops expired links, and the heads older than age that may go. It stops
+// after about limit heads, unless that is negative.
+func (f *Folder) pass(ctx context.Context, age time.Duration, limit int) {
+	now, dropped := clock.Now(), 0
+	f.pages(func(page []feed.Listing) bool {
+		var links, heads []feed.Key
+		for _, listing := range page {
+			switch since := now.Sub(time.Unix(listing.Time, 0)); {
+			case listing.Key[0] == entry.KindLink && since > LinkLife:
+				links = append(links, listing.Key)
+			case listing.Key[0] == entry.KindHead && since > age && !f.needed(listing.Key):
+				heads = append(heads, listing.Key)
+			}
+		}
+		if len(links) > 0 {
+			f.judge.Feed.Remove(&kv.Batch{}, links...)
+		}
+		if len(heads) > 0 {
+			dropped += f.drop(f.covered(ctx, heads))
+		}
+		return ctx.Err() == nil && (limit < 0 || dropped < limit)
+	})
+}
+
+// needed reports whether a head is in evidence, or is the one that covers the rest.
+func (f *Folder) needed(key feed.Key) bool {
+	recent := f.judge.Recent(entry.LogOf(key))
+	return f.judge.Pinned(key) || len(recent) == 0 || entry.HeadKey(recent[len(recent)-1]) == key
+}
+
+// covered picks the heads whose proof will outlive them.
+func (f *Folder) covered(ctx context.Context, keys []feed.Key) []feed.Key {
+	var trees []Tree
+	keys = slices.DeleteFunc(keys, func(key feed.Key) bool {
+		h, verdict, ok := f.judge.Lookup(key)
+		if !ok || verdict == judge.Conflicting || f.judge.Check(h.LogID(), h.Tree()) == judge.Conflicting {
+			return true
+		}
+		trees = append(trees, Tree{Log: h.LogID(), Size: h.Size(), Root: h.Root()})
+		return false
+	})
+	var safe []bool
+	if f.role == directory.Auditor {
+		safe = f.provable(trees)
+	} else {
+		safe = f.vouchedFor(ctx, trees)
+	}
+	var covered []feed.Key
+	for i, key := range keys {
+		// Evidence may have come while the auditors were asked.
+		if safe[i] && !f.needed(key) {
+			covered = append(covered, key)
+		}
+	}
+	return covered
+}
+
+func (f *Folder) drop(keys []feed.Key) int {
+	f.judge.Drop(keys)
+	f.folded.Add(float64(len(keys)))
+	if f.role == directory.Auditor {
+		return len(keys)
+	}
+	for _, key := range keys {
+		log, size, last := entry.LogOf(key), entry.SizeOf(key), true
+		f.judge.FirstOfSize(log, size, func(head.Head) bool {
+			last = false
+			return false
+		})
+		if m := f.judge.Mirrors.Of(log); m != nil && last {
+			m.Forget(size)
+		}
+	}
+	return len(keys)
+}

@@ -1,0 +1,241 @@
+package judge
+
+import (
+	"context"
+	"encoding/binary"
+	"slices"
+	"sync"
+	"time"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/clock"
+	"keelstone.example/treepollen/internal/directory"
+	"keelstone.example/treepollen/internal/entry"
+	"keelstone.example/treepollen/internal/feed"
+)
+
+const (
+	askTick = 100 * time.Millisecond
+	// asksInFlight, with askTick, keeps an auditor at 40 questions a second to a log.
+	asksInFlight = 4
+	askLimit     = 20 * time.Second
+	// The first few auditors in a head's order ask in quick turns. The others
+	// ask only if no proof has come from those.
+	firstAskers  = 3
+	firstTurn    = 700 * time.Millisecond
+	laterTurns   = 4 * time.Second
+	laterTurn    = 500 * time.Millisecond
+	minAskRetry  = 2 * time.Second
+	maxAskRetry  = 5 * time.Minute
+	maxQuestions = 4096
+	refillPause  = time.Minute
+)
+
+// asker gets the proofs that the mirror lacks from the logs. Only auditors run it.
+type asker struct {
+	judge *Judge
+	wake  chan struct{}
+
+	mu     sync.Mutex
+	queues map[head.LogID]*queue
+}
+
+// queue is a bounded part of a log's open heads. The rest wait on disk.
+type queue struct {
+	questions  map[feed.Key]*question
+	inFlight   int
+	refillFrom feed.Key
+}
+
+type question struct {
+	due         time.Time
+	retry       time.Duration
+	failedSince time.Time
+}
+
+func newAsker(j *Judge) *asker {
+	return &asker{judge: j, wake: make(chan struct{}, 1), queues: map[head.LogID]*queue{}}
+}
+
+func (a *asker) queueOf(log head.LogID) *queue {
+	if a.queues[log] == nil {
+		a.queues[log] = &queue{questions: map[feed.Key]*question{}}
+	}
+	return a.queues[log]
+}
+
+func (a *asker) schedule(log *head.Log, key feed.Key) {
+	if a.judge.Share == nil || log.URL == "" {
+		return
+	}
+	due := time.Now().Add(a.turn(log, key))
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	q := a.queueOf(log.ID())
+	if q.questions[key] != nil {
+		return
+	}
+	if len(q.questions) == maxQuestions {
+		for other := range q.questions {
+			delete(q.questions, other)
+			break
+		}
+	}
+	q.questions[key] = &question{due: due, retry: minAskRetry}
+	select {
+	case a.wake <- struct{}{}:
+	default:
+	}
+}
+
+// turn is how long this auditor leaves a head to others, and to its own mirror.
+func (a *asker) turn(log *head.Log, key feed.Key) (wait time.Duration) {
+	d := a.judge.env.Directory.Get()
+	if m := a.judge.Mirrors.Of(log.ID()); m != nil && log.API != head.APIRFC6962 {
+		if tip, _ := m.Tip(); tip.IsZero() || entry.SizeOf(key) > tip.Size() {
+			wait = d.Timing().Poll * 3 / 2
+		}
+	}
+	auditors := d.Auditors()
+	self := slices.IndexFunc(auditors, func(n directory.Node) bool { return n.Name == a.judge.env.Self })
+	rank := time.Duration((uint64(self) + binary.BigEndian.Uint64(key[feed.KeySize-8:])) % uint64(max(len(auditors), 1)))
+	if rank < firstAskers {
+		return wait + rank*firstTurn
+	}
+	return wait + laterTurns + rank*laterTurn
+}
+
+func (a *asker) run(ctx context.Context) {
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	var refilled time.Time
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-a.wake:
+		case <-timer.C:
+		}
+		if time.Since(refilled) >= refillPause {
+			a.refill()
+			refilled = time.Now()
+		}
+		due, next := a.takeDue()
+		for _, key := range due {
+			asking.Go(func() { a.finish(key, a.ask(ctx, key)) })
+		}
+		timer.Reset(max(next, askTick))
+		select {
+		case <-ctx.Done():
+		case <-time.After(askTick):
+		}
+	}
+}
+
+// refill schedules the next part of the open heads that are only on disk.
+func (a *asker) refill() {
+	for _, log := range a.judge.env.Directory.Get().Logs().All() {
+		a.mu.Lock()
+		q := a.queueOf(log.ID())
+		a.mu.Unlock()
+		keys := a.judge.Unresolved(log.ID(), q.refillFrom, maxQuestions/4)
+		if q.refillFrom = (feed.Key{}); len(keys) == maxQuestions/4 {
+			q.refillFrom = keys[len(keys)-1]
+		}
+		for _, key := range keys {
+			a.schedule(log, key)
+		}
+	}
+}
+
+// takeDue picks questions to ask now, and says how soon there may be more.
+// Questions that were never asked go first.
+func (a *asker) takeDue() (due []feed.Key, next time.Duration) {
+	now, next := time.Now(), refillPause
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, q := range a.queues {
+		for _, again := range []bool{false, true} {
+			for key, question := range q.questions {
+				wait := question.due.Sub(now)
+				if next = min(next, wait); wait > 0 || q.inFlight == asksInFlight || question.failedSince.IsZero() == again {
+					continue
+				}
+				if !a.judge.isOpen(key) {
+					delete(q.questions, key)
+					continue
+				}
+				q.inFlight++
+				question.due = now.Add(2 * askLimit)
+				due = append(due, key)
+			}
+		}
+	}
+	return due, next
+}
+
+// ask reports whether the head has a verdict afterwards.
+func (a *asker) ask(ctx context.Context, key feed.Key) bool {
+	j := a.judge
+	h, _, ok := j.Lookup(key)
+	m := j.Mirrors.Of(entry.LogOf(key))
+	if !ok || m == nil {
+		return true
+	}
+	if j.decide([]head.Head{h}); !j.isOpen(key) {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, askLimit)
+	defer cancel()
+	link, err := m.Ask(ctx, h)
+	if err != nil {
+		return false
+	}
+	j.UseLink(link)
+	// Nodes that poll a log's tiles find larger trees by themselves.
+	if j.Check(h.LogID(), h.Tree()) == Consistent && (link.From.N == h.Size() || h.Log().API == head.APIRFC6962) {
+		j.Share(link)
+	}
+	return !j.isOpen(key)
+}
+
+func (a *asker) finish(key feed.Key, resolved bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	q := a.queueOf(entry.LogOf(key))
+	q.inFlight--
+	question := q.questions[key]
+	if resolved || question == nil {
+		delete(q.questions, key)
+		return
+	}
+	if question.failedSince.IsZero() {
+		question.failedSince = time.Now()
+	}
+	question.due, question.retry = time.Now().Add(question.retry), min(2*question.retry, maxAskRetry)
+	select {
+	case a.wake <- struct{}{}:
+	default:
+	}
+}
+
+// Withholding reports whether a log has long failed to prove some head, or to
+// serve the tiles of its own checkpoint.
+func (j *Judge) Withholding(log head.LogID) bool {
+	limit := j.env.Directory.Get().Timing().Withholding
+	if m := j.Mirrors.Of(log); m != nil {
+		if since := m.Health().StalledSince; !since.IsZero() && clock.Now().Sub(since) > limit {
+			return true
+		}
+	}
+	j.asker.mu.Lock()
+	defer j.asker.mu.Unlock()
+	for key, question := range j.asker.queueOf(log).questions {
+		if !question.failedSince.IsZero() && time.Since(question.failedSince) > limit && j.isOpen(key) {
+			return true
+		}
+	}
+	return false
+}

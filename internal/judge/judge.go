@@ -1,0 +1,245 @@
+// Package judge holds public heads against the node's mirrors.
+//
+// A head is consistent if the mirror has its root at its size, conflicting if
+// evidence sets it against the mirror's branch, and unresolved otherwise. A
+// proof that fails or never comes leaves a head unresolved: only two signed
+// heads and proofs that verify make a fork.
+package judge
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/entry"
+	"keelstone.example/treepollen/internal/feed"
+	"keelstone.example/treepollen/internal/host"
+	"keelstone.example/treepollen/internal/kv"
+	"keelstone.example/treepollen/internal/mirror"
+)
+
+// Verdict is a head's relation to the branch that this node follows. It is
+// stored in the marks of the head's record.
+type Verdict feed.Marks
+
+// The verdicts.
+const (
+	Unresolved  Verdict = 0
+	Consistent  Verdict = 2
+	Conflicting Verdict = 4
+)
+
+// VerdictOf is the verdict that a record has been given.
+func VerdictOf(record feed.Record) Verdict {
+	return Verdict(record.Marks) & (Consistent | Conflicting)
+}
+
+// recentHeads is how many of a log's largest consistent heads are kept at hand.
+const recentHeads = 16
+
+// Options says what a Judge works with.
+type Options struct {
+	Feed    *feed.Store
+	Mirrors *mirror.Set
+	// Share, if set, lets the judge ask logs for proofs, and takes those that
+	// other nodes can use.
+	Share func(mirror.Link)
+	// Held is told of each head when it first becomes public here.
+	Held func(h head.Head, verdict Verdict, since int64)
+}
+
+// Judge gives verdicts on public heads and keeps the evidence.
+type Judge struct {
+	env host.Env
+	Options
+	asker *asker
+
+	// deciding orders the changes of verdicts and evidence.
+	deciding sync.Mutex
+
+	mu   sync.Mutex
+	logs map[head.LogID]*docket
+}
+
+// docket is what is kept in memory about one log.
+type docket struct {
+	unresolved int
+	recent     []head.Head // By size.
+	links      []waitingLink
+	// evidence has the hash of each piece that was verified in this run.
+	evidence map[feed.Key][32]byte
+	// accused has the first head of each piece, from before it is stored.
+	accused map[feed.Key]struct{}
+	// opponents leads from each head in evidence to the other.
+	opponents map[feed.Key]feed.Key
+}
+
+// New loads what the store holds. It verifies all evidence again.
+func New(env host.Env, options Options) *Judge {
+	j := &Judge{env: env, Options: options, logs: map[head.LogID]*docket{}}
+	j.asker = newAsker(j)
+	j.scanOpen(nil, nil, func(key feed.Key) bool {
+		j.docketOf(entry.LogOf(key)).unresolved++
+		return true
+	})
+	for _, log := range env.Directory.Get().Logs().All() {
+		j.loadRecent(log.ID())
+	}
+	j.holdInvolved(j.loadEvidence())
+	return j
+}
+
+// Run finishes what a crash interrupted, and asks logs for proofs if it may.
+func (j *Judge) Run(ctx context.Context) {
+	for _, log := range j.env.Directory.Get().Logs().All() {
+		j.reopen(log.ID())
+	}
+	if j.Share != nil {
+		j.asker.run(ctx)
+	}
+}
+
+// docketOf needs j.mu, except before Run.
+func (j *Judge) docketOf(log head.LogID) *docket {
+	if j.logs[log] == nil {
+		j.logs[log] = &docket{evidence: map[feed.Key][32]byte{}, accused: map[feed.Key]struct{}{}, opponents: map[feed.Key]feed.Key{}}
+	}
+	return j.logs[log]
+}
+
+func (j *Judge) withDocket(log head.LogID, use func(*docket)) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	use(j.docketOf(log))
+}
+
+// Check compares a tree with the mirror. It changes nothing, so it is safe for
+// a head that is not public.
+func (j *Judge) Check(log head.LogID, tree head.Tree) Verdict {
+	if tree.N == 0 && tree.Hash == head.EmptyRoot() {
+		return Consistent
+	}
+	m := j.Mirrors.Of(log)
+	if m == nil {
+		return Unresolved
+	}
+	switch root, known := m.RootAt(tree.N); {
+	case !known:
+		return Unresolved
+	case root == tree.Hash:
+		return Consistent
+	default:
+		return Conflicting
+	}
+}
+
+// Public is a head to Hold, with its entry on the feed.
+type Public struct {
+	Head head.Head
+	feed.Addition
+}
+
+// Hold stores public heads and judges them. They are durable on return.
+func (j *Judge) Hold(heads []Public) {
+	additions := make([]feed.Addition, len(heads))
+	verdicts := map[int]Verdict{}
+	for i, p := range heads {
+		verdict := j.Check(p.Head.LogID(), p.Head.Tree())
+		additions[i] = p.Addition
+		if verdict == Consistent {
+			additions[i].Marks = feed.Marks(Consistent)
+		}
+		additions[i].Along = func(b *kv.Batch) {
+			// Any other head stays open until its evidence is stored too.
+			if verdicts[i] = verdict; verdict != Consistent {
+				b.Set(openKey(p.Key), nil)
+				j.withDocket(p.Head.LogID(), func(d *docket) { d.unresolved++ })
+			}
+		}
+	}
+	j.Feed.Append(additions)
+
+	var open []head.Head
+	for i, p := range heads {
+		verdict, isNew := verdicts[i]
+		if !isNew {
+			continue
+		}
+		if j.Held(p.Head, verdict, p.Time); verdict == Consistent {
+			j.noteConsistent(p.Head)
+		} else {
+			open = append(open, p.Head)
+		}
+	}
+	j.decide(open)
+}
+
+func (j *Judge) noteConsistent(h head.Head) {
+	if m := j.Mirrors.Of(h.LogID()); m != nil {
+		m.Keep(h.Size())
+	}
+	j.withDocket(h.LogID(), func(d *docket) {
+		// The first head of a tree keeps its place: later ones may be tags.
+		at := slices.IndexFunc(d.recent, func(other head.Head) bool { return other.Size() >= h.Size() })
+		if at < 0 {
+			at = len(d.recent)
+		} else if d.recent[at].Size() == h.Size() {
+			return
+		}
+		d.recent = slices.Insert(slices.Clone(d.recent), at, h)
+		d.recent = d.recent[max(len(d.recent)-recentHeads, 0):]
+	})
+}
+
+func (j *Judge) loadRecent(log head.LogID) {
+	prefix := entry.Prefix(entry.KindHead, log)
+	logs, d := j.env.Directory.Get().Logs(), j.docketOf(log)
+	j.Feed.ScanBack(prefix, kv.End(prefix), func(record feed.Record) bool {
+		if VerdictOf(record) == Consistent && (len(d.recent) == 0 || entry.SizeOf(record.Key) < d.recent[0].Size()) {
+			if h, ok := entry.OpenHead(logs, record); ok {
+				d.recent = slices.Insert(d.recent, 0, h)
+			}
+		}
+		return len(d.recent) < recentHeads
+	})
+}
+
+// Recent returns a log's largest public consistent heads, one for each size,
+// the largest last. The caller must not change the slice.
+func (j *Judge) Recent(log head.LogID) (recent []head.Head) {
+	j.withDocket(log, func(d *docket) { recent = d.recent })
+	return recent
+}
+
+// Covers reports whether a public head on this node's branch has tree as a prefix.
+func (j *Judge) Covers(log head.LogID, tree head.Tree) bool {
+	if j.Mirrors.Of(log) == nil {
+		return false
+	}
+	recent := j.Recent(log)
+	if len(recent) == 0 {
+		return false
+	}
+	newest := recent[len(recent)-1].Tree()
+	return newest.N >= tree.N && j.Check(log, tree) == Consistent && j.Check(log, newest) == Consistent
+}
+
+// Covered is Covers for the tree of a head.
+func (j *Judge) Covered(h head.Head) bool { return j.Covers(h.LogID(), h.Tree()) }
+
+// Counts returns how many pieces of evidence and unresolved heads a log has.
+func (j *Judge) Counts(log head.LogID) (forks, unresolved int) {
+	j.withDocket(log, func(d *docket) { forks, unresolved = len(d.evidence), d.unresolved })
+	return forks, unresolved
+}
+
+// Lookup returns the stored head of a key.
+func (j *Judge) Lookup(key feed.Key) (head.Head, Verdict, bool) {
+	record, ok := j.Feed.Get(key)
+	if !ok {
+		return head.Head{}, Unresolved, false
+	}
+	h, ok := entry.OpenHead(j.env.Directory.Get().Logs(), record)
+	return h, VerdictOf(record), ok
+}

@@ -1,0 +1,118 @@
+package relay
+
+import (
+	"context"
+	"net/netip"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/api"
+	"keelstone.example/treepollen/internal/intake"
+	"keelstone.example/treepollen/internal/judge"
+)
+
+// course is what a head that is not public needs next.
+type course int
+
+const (
+	toMix course = iota
+	// asTag: its log is over budget and a settled head covers it.
+	asTag
+	// toWait: its log is over budget, and the mirror may soon tell a tag from a fork.
+	toWait
+	// toThrottle: this relay will not be able to judge it.
+	toThrottle
+)
+
+// courseOf looks only at public knowledge, so a pending head gets the course of
+// one never seen.
+func (r *Relay) courseOf(h head.Head) course {
+	verdict, standing := r.ledger.Judge.Check(h.LogID(), h.Tree()), r.ledger.Budget.Standing(h)
+	switch {
+	case verdict == judge.Conflicting, r.ledger.JustPolled(h):
+		return toMix
+	case verdict == judge.Consistent && !standing.Over:
+		return toMix
+	case verdict == judge.Consistent:
+		if _, covered := r.ledger.Cover(h); covered {
+			return asTag
+		}
+		return toWait
+	case standing.Current && !standing.Over:
+		return toMix
+	case !r.isAhead(h):
+		return toThrottle
+	case standing.Over:
+		return toWait
+	default:
+		return toMix
+	}
+}
+
+// isAhead reports whether h is larger than a mirror that follows the log's tiles.
+func (r *Relay) isAhead(h head.Head) bool {
+	m := r.ledger.Mirrors.Of(h.LogID())
+	if m == nil || h.Log().URL == "" || h.Log().API == head.APIRFC6962 {
+		return false
+	}
+	tip, ok := m.Tip()
+	return ok && h.Size() > tip.Size()
+}
+
+// Admit implements intake.Backend.
+func (r *Relay) Admit(ctx context.Context, client netip.Addr, fresh []head.Head, settled int) []intake.Outcome {
+	outcomes := make([]intake.Outcome, len(fresh))
+	var mixed, sealed []head.Head
+	for i, h := range fresh {
+		next := toMix
+		// The stored copy stands in, so that other signature bytes go no further.
+		if public, ok := r.ledger.Public(h); ok {
+			h = public
+		} else {
+			next = r.courseOf(h)
+		}
+		switch {
+		case next == asTag:
+			outcomes[i] = r.refuse(h)
+		case next == toWait && !r.held.Admit(h):
+			outcomes[i].Status = api.Retry
+		case next == toThrottle && !r.blind.Take(h):
+			r.turnedAway.Squeeze(h)
+			outcomes[i].Status = api.Retry
+		case next == toWait:
+			sealed = append(sealed, h)
+		default:
+			sealed, mixed = append(sealed, h), append(mixed, h)
+		}
+	}
+	// The mix comes first: a fork gets out even if no copies can be made.
+	status := api.Retry
+	if r.mix.HandIn(client, mixed, settled+len(fresh)-len(mixed)) && (len(sealed) == 0 || r.custody.Seal(ctx, sealed) == nil) {
+		status = api.Durable
+	}
+	for i := range outcomes {
+		if outcomes[i].Status == "" {
+			outcomes[i].Status = status
+		}
+	}
+	return outcomes
+}
+
+// refuse gives the client a common head to hold in place of its tag: the pollen
+// if that is large enough, since it is cosigned.
+func (r *Relay) refuse(tag head.Head) intake.Outcome {
+	var candidates []intake.Grain
+	for _, grain := range r.Pollen().Grains {
+		if grain.Head.LogID() == tag.LogID() {
+			candidates = append(candidates, grain)
+		}
+	}
+	if cover, ok := r.ledger.Cover(tag); ok {
+		candidates = append(candidates, intake.Grain{Head: cover, Note: cover.Bytes()})
+	}
+	for _, common := range candidates {
+		if proof, ok := r.Prove(tag.LogID(), tag.Tree(), common.Head.Tree()); ok {
+			return intake.Outcome{Status: api.Refused, Common: common.Note, Proof: proof}
+		}
+	}
+	return intake.Outcome{Status: api.Retry}
+}
