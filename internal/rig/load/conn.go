@@ -1,0 +1,97 @@
+package load
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http/httputil"
+	"strconv"
+)
+
+const maxAnswer = 1 << 20
+
+// A conn is an HTTP/1.1 client connection that does only what a hand-in needs: one write, usually
+// one read, and no goroutines. net/http would cost the driver more than the relay it is measuring.
+type conn struct {
+	net.Conn
+	reader *bufio.Reader
+}
+
+// A response is valid until its body's buffer is used again.
+type response struct {
+	status     int
+	retryAfter bool
+	closing    bool
+	body       []byte
+}
+
+func (c *conn) roundTrip(request []byte, r *response) error {
+	if _, err := c.Write(request); err != nil {
+		return err
+	}
+	return readResponse(c.reader, r)
+}
+
+func readResponse(reader *bufio.Reader, r *response) error {
+	*r = response{body: r.body[:0]}
+	line, err := reader.ReadSlice('\n')
+	if err != nil {
+		return err
+	}
+	const statusAt = len("HTTP/1.1 ")
+	if len(line) < statusAt+3 {
+		return fmt.Errorf("bad status line %q", line)
+	}
+	if r.status, err = strconv.Atoi(string(line[statusAt : statusAt+3])); err != nil {
+		return fmt.Errorf("bad status line %q", line)
+	}
+	length, err := readHeaders(reader, r)
+	if err != nil {
+		return err
+	}
+	if length < 0 {
+		return readChunks(reader, r)
+	}
+	r.body = append(r.body, make([]byte, length)...)
+	_, err = io.ReadFull(reader, r.body)
+	return err
+}
+
+// readHeaders returns the length of the body, or -1 if it is chunked.
+func readHeaders(reader *bufio.Reader, r *response) (length int, err error) {
+	for {
+		line, err := reader.ReadSlice('\n')
+		if err != nil {
+			return 0, err
+		}
+		name, value, found := bytes.Cut(line, []byte(":"))
+		if !found {
+			return length, nil
+		}
+		value = bytes.TrimSpace(value)
+		switch {
+		case bytes.EqualFold(name, []byte("Content-Length")):
+			if length, err = strconv.Atoi(string(value)); err != nil || length < 0 || length > maxAnswer {
+				return 0, fmt.Errorf("bad Content-Length %q", value)
+			}
+		case bytes.EqualFold(name, []byte("Transfer-Encoding")):
+			length = -1
+		case bytes.EqualFold(name, []byte("Retry-After")):
+			r.retryAfter = true
+		case bytes.EqualFold(name, []byte("Connection")):
+			r.closing = bytes.EqualFold(value, []byte("close"))
+		}
+	}
+}
+
+func readChunks(reader *bufio.Reader, r *response) (err error) {
+	r.closing = true // cheaper than reading trailers, and rare
+	r.body, err = io.ReadAll(io.LimitReader(httputil.NewChunkedReader(reader), maxAnswer+1))
+	if err == nil && len(r.body) > maxAnswer {
+		return errors.New("the answer is too long")
+	}
+	return err
+}

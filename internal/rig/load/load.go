@@ -1,0 +1,181 @@
+// Package load plays one machine's share of the clients.
+//
+// The load is open: hand-ins arrive at random at the scenario's rate whether or not earlier ones
+// have been answered, and each is timed from the moment at which it was due. So a slow network, or
+// a slow driver, shows in the latencies instead of lowering the rate. Every attempt goes into the
+// record with its answer, for the checker to judge.
+package load
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"keelstone.example/treepollen/internal/clock"
+	"keelstone.example/treepollen/internal/rig/plan"
+	"keelstone.example/treepollen/internal/rig/record"
+	"keelstone.example/treepollen/internal/simlog"
+)
+
+// Addresses holds every client. The block is reserved, so none of them is anybody's real address.
+var Addresses = netip.MustParsePrefix("240.0.0.0/6")
+
+const (
+	// connections is shared among the relays. It leaves the logs their part of 20,000 open files.
+	connections    = 7000
+	minConnections = 8
+	maxConnections = 512
+	maxUnderWay    = 100_000
+	// ratePerClock is how many arrivals a second one goroutine schedules.
+	ratePerClock = 10_000
+	// membershipMargin keeps clients away from what has only just joined or is about to leave.
+	membershipMargin = 3 * time.Second
+)
+
+// Config says whose clients to play.
+type Config struct {
+	Plan    *plan.Plan
+	Machine int
+	Logs    map[*plan.Log]*simlog.Log
+	Records []*record.Writer // the relays are dealt among them, to spread the locking
+	Zero    time.Time        // the end of the warm-up
+}
+
+// Clients is a population of clients.
+type Clients struct {
+	config    Config
+	relays    []*relay
+	byAddress map[string]*relay
+	relayOdds zipf
+	stocks    []*stock
+	logOdds   zipf
+	bad       [][]byte
+
+	underWay atomic.Int64
+	handIns  sync.WaitGroup
+}
+
+type relay struct {
+	*plan.Node
+	pool   *pool
+	record *record.Writer
+	meter  meter
+}
+
+// New prepares the clients. It opens no connection.
+func New(config Config) *Clients {
+	planned := config.Plan.Relays()
+	c := &Clients{config: config, byAddress: map[string]*relay{}, relayOdds: newZipf(len(planned)), logOdds: newZipf(len(config.Plan.Logs))}
+	for rank, n := range planned {
+		address := strings.TrimPrefix(n.URL, "http://")
+		limit := min(maxConnections, max(minConnections, int(connections*c.relayOdds.share(rank))))
+		r := &relay{Node: n, pool: newPool(address, limit), record: config.Records[rank%len(config.Records)]}
+		c.relays, c.byAddress[address] = append(c.relays, r), r
+	}
+	return c
+}
+
+// Run offers this driver's share of the load from the start of the warm-up until ctx ends.
+func (c *Clients) Run(ctx context.Context) {
+	s := c.config.Plan.Scenario
+	begin := c.config.Zero.Add(-s.Warmup.Duration)
+	c.stockUp(begin)
+	if !clock.Sleep(ctx, time.Until(begin)) {
+		return
+	}
+	var all sync.WaitGroup
+	all.Go(func() { c.restock(ctx) })
+	all.Go(func() { c.seedOldHeads(ctx, begin) })
+	clocks := 1 + int(s.Load.PeakRate())/len(c.config.Plan.Drivers)/ratePerClock
+	for i := range clocks {
+		random := c.config.Plan.Rand(fmt.Sprint("arrivals ", c.config.Machine, " ", i))
+		all.Go(func() { c.arrive(ctx, random, 1/float64(clocks*len(c.config.Plan.Drivers))) })
+	}
+	all.Wait()
+	c.handIns.Wait()
+}
+
+// Close closes the kept-alive connections.
+func (c *Clients) Close() {
+	for _, r := range c.relays {
+		r.pool.close()
+	}
+}
+
+// arrive is a Poisson process at a share of the scenario's rate.
+func (c *Clients) arrive(ctx context.Context, random *rand.Rand, share float64) {
+	const longestGap = 100 * time.Millisecond // then the rate is looked up again
+	s := c.config.Plan.Scenario
+	for due := time.Now(); ctx.Err() == nil; {
+		gap := random.ExpFloat64() / (share * s.Load.RateAt(due.Sub(c.config.Zero)))
+		arrives := gap < longestGap.Seconds()
+		due = due.Add(time.Duration(min(gap, longestGap.Seconds()) * float64(time.Second)))
+		time.Sleep(time.Until(due))
+		if arrives {
+			c.launch(ctx, c.draw(random, due))
+		}
+	}
+}
+
+func (c *Clients) launch(ctx context.Context, h *handIn) {
+	if h.relay == nil || len(h.heads) == 0 {
+		return // no relay or no log is in the directory for long enough
+	}
+	if c.underWay.Load() >= maxUnderWay {
+		c.measure(h, shed)
+		return
+	}
+	c.underWay.Add(1)
+	c.handIns.Go(func() {
+		defer c.underWay.Add(-1)
+		c.measure(h, c.deliver(ctx, h))
+	})
+}
+
+func (c *Clients) draw(random *rand.Rand, due time.Time) *handIn {
+	load, at := &c.config.Plan.Scenario.Load, due.Sub(c.config.Zero)
+	h := &handIn{due: due, relay: c.drawRelay(random, at), client: c.Someone(random), fresh: random.Float64() < load.NewConnections}
+	h.heads, h.seed = h.room[:0], random.Uint64()
+	for range 2 + random.IntN(5) {
+		if s := c.stocks[c.logOdds.draw(random)]; s.inUse(at) {
+			h.heads = append(h.heads, s.draw(random, load))
+		}
+	}
+	if len(h.heads) > 1 && random.Float64() < load.BadHeads {
+		h.heads[random.IntN(len(h.heads))] = c.bad[random.IntN(len(c.bad))]
+	}
+	return h
+}
+
+func (c *Clients) drawRelay(random *rand.Rand, at time.Duration) *relay {
+	for range 100 {
+		if r := c.relays[c.relayOdds.draw(random)]; r.Covers(at, membershipMargin) {
+			return r
+		}
+	}
+	return nil
+}
+
+// Someone draws a client's address.
+func (c *Clients) Someone(random *rand.Rand) netip.Addr {
+	raw := Addresses.Addr().As4()
+	binary.BigEndian.PutUint32(raw[:], binary.BigEndian.Uint32(raw[:])+uint32(random.IntN(c.config.Plan.Scenario.Load.Clients)))
+	return netip.AddrFrom4(raw)
+}
+
+// IsMine reports whether the i-th of some chores falls to this driver.
+func (c *Clients) IsMine(i int) bool {
+	drivers := c.config.Plan.Drivers
+	return drivers[i%len(drivers)] == c.config.Machine
+}
+
+func (c *Clients) relayOf(n *plan.Node) *relay {
+	return c.relays[slices.Index(c.config.Plan.Relays(), n)]
+}

@@ -1,0 +1,83 @@
+package plan
+
+import (
+	"fmt"
+	"time"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/directory"
+)
+
+// An Edition is a directory and the moment at which the keeper issues it.
+type Edition struct {
+	At        time.Duration
+	Directory *directory.Directory
+}
+
+// DirectoryAt returns the newest directory at a moment.
+func (p *Plan) DirectoryAt(at time.Duration) *directory.Directory {
+	issued := filter(p.Editions, func(e Edition) bool { return e.At <= at })
+	return issued[len(issued)-1].Directory
+}
+
+func (p *Plan) signEditions() error {
+	moments := []time.Duration{Always}
+	for _, c := range p.Scenario.Changes {
+		at := c.At.Duration
+		moments = append(moments, at)
+		if err := p.editTenures(c.Add, func(t *Tenure) { t.Joins = at }); err != nil {
+			return fmt.Errorf("change.add: %w", err)
+		}
+		if err := p.editTenures(c.Remove, func(t *Tenure) { t.Leaves = at }); err != nil {
+			return fmt.Errorf("change.remove: %w", err)
+		}
+	}
+	public, private := p.key("keeper")
+	p.Keeper = public
+	for i, at := range moments {
+		d, err := directory.Sign(p.specAt(at, uint64(i+1)), private)
+		if err != nil {
+			return fmt.Errorf("directory %d: %w", i+1, err)
+		}
+		p.Editions = append(p.Editions, Edition{at, d})
+	}
+	return nil
+}
+
+func (p *Plan) editTenures(patterns []string, edit func(*Tenure)) error {
+	for _, pattern := range patterns {
+		if l, err := p.log(pattern); err == nil {
+			edit(&l.Tenure)
+			l.Dedicated = true
+			continue
+		}
+		nodes, err := p.selectNodes([]string{pattern}, nil)
+		if err != nil {
+			return fmt.Errorf("%w, nor a log of that name", err)
+		}
+		for _, n := range nodes {
+			edit(&n.Tenure)
+		}
+	}
+	return nil
+}
+
+func (p *Plan) specAt(at time.Duration, serial uint64) directory.Spec {
+	network := p.Scenario.Network
+	spec := directory.Spec{Serial: serial, Timing: directory.Timing{
+		Lease: network.Lease.Duration, Grace: network.Grace.Duration,
+		Window: network.Window.Duration, Withholding: network.Withholding.Duration,
+	}}
+	for _, n := range p.Nodes {
+		if n.Covers(at, 0) {
+			spec.Nodes = append(spec.Nodes, n.Node)
+		}
+	}
+	for _, l := range p.Logs {
+		if l.Covers(at, 0) {
+			sim := p.Simulate(l, time.Unix(0, 0))
+			spec.Logs = append(spec.Logs, head.LogConfig{Origin: l.Origin, Key: sim.Key(), URL: l.URL, API: sim.API(), HeadsPerHour: l.HeadsPerHour})
+		}
+	}
+	return spec
+}

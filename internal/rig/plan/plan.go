@@ -1,0 +1,201 @@
+// Package plan turns a scenario and a seed into everything that will happen: keys, addresses,
+// directories, and the moment and target of each fork and fault.
+//
+// It is a pure function, and that is how the rig spreads over machines without a controller: each
+// machine computes the whole plan, and carries out its own part by its own clock.
+package plan
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"time"
+
+	"keelstone.example/treepollen/internal/directory"
+	"keelstone.example/treepollen/internal/rig/scenario"
+	"keelstone.example/treepollen/internal/simlog"
+)
+
+// Ports run from FirstPort up, and stay below 16384.
+const (
+	FirstPort    = 7000
+	portsPerNode = 4
+)
+
+// Always and Never lie before and after every moment of a run.
+const (
+	Always = time.Duration(math.MinInt64 / 2)
+	Never  = time.Duration(math.MaxInt64 / 2)
+)
+
+// A Plan is one run of a scenario. Its times count from the end of the warm-up.
+type Plan struct {
+	Scenario *scenario.Scenario
+	Machines []Machine
+	Drivers  []int // indexes into Machines
+	Keeper   ed25519.PublicKey
+	Nodes    []*Node // the relays by popularity, then the auditors
+	Logs     []*Log  // by popularity
+	Editions []Edition
+	Forks    []Fork
+	Tags     []Tags
+	Faults   []Fault
+}
+
+// A Tenure is the time during which the directory lists a node or a log.
+type Tenure struct{ Joins, Leaves time.Duration }
+
+// Covers reports whether the tenure includes a moment, with a margin on both sides.
+func (t Tenure) Covers(at, margin time.Duration) bool {
+	return t.Joins+margin <= at && at < t.Leaves-margin
+}
+
+// Permanent reports whether the tenure is the whole run.
+func (t Tenure) Permanent() bool { return t == Tenure{Always, Never} }
+
+// A Node is a relay or an auditor, and where it runs.
+type Node struct {
+	directory.Node
+	Tenure
+	Private   ed25519.PrivateKey
+	Machine   int
+	Malicious *scenario.Malicious // nil for an honest node; its targets are plain names
+
+	Listen, PeerListen, MetricsListen string
+	BehindGate                        string     // where the node listens when a gate has PeerListen
+	DialFrom                          netip.Addr // set where nodes share a loopback interface
+}
+
+// A Log is a simulated log, and the driver that serves it.
+type Log struct {
+	scenario.Log
+	Tenure
+	Origin  string
+	URL     string
+	Machine int
+	// Dedicated logs misbehave or come and go, so that forks land on them only when told to.
+	Dedicated bool
+}
+
+// New plans a run with the scenario's seed.
+func New(s *scenario.Scenario, machines []Machine) (*Plan, error) {
+	for _, job := range allJobs {
+		if len(doing(machines, job)) == 0 {
+			return nil, fmt.Errorf("no machine has the job %q", job)
+		}
+	}
+	p := &Plan{Scenario: s, Machines: machines, Drivers: doing(machines, Driver)}
+	p.placeNodes(directory.Relay, s.Network.Relays)
+	p.placeNodes(directory.Auditor, s.Network.Auditors)
+	p.placeLogs()
+	for _, step := range []func() error{p.corruptRelays, p.signEditions, p.planTags, p.planForks, p.planFaults, p.checkExpectations} {
+		if err := step(); err != nil {
+			return nil, fmt.Errorf("scenario %s: %w", s.Name, err)
+		}
+	}
+	return p, nil
+}
+
+func (p *Plan) secret(purpose string) [32]byte {
+	return sha256.Sum256(fmt.Appendf(nil, "pollenrig %d %s", p.Scenario.Seed, purpose))
+}
+
+func (p *Plan) key(name string) (ed25519.PublicKey, ed25519.PrivateKey) {
+	seed := p.secret("key " + name)
+	private := ed25519.NewKeyFromSeed(seed[:])
+	return ed25519.PublicKey(private[ed25519.SeedSize:]), private
+}
+
+// Rand returns a source that depends on the seed and the purpose alone.
+func (p *Plan) Rand(purpose string) *rand.Rand { return rand.New(rand.NewChaCha8(p.secret(purpose))) }
+
+// placeNodes deals nodes to the emptiest machines. The order is shuffled, or the busiest relays
+// would all be in the region that is listed first.
+func (p *Plan) placeNodes(role directory.Role, count int) {
+	hosts := doing(p.Machines, string(role))
+	p.Rand("placement").Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })
+	load := make([]int, len(p.Machines))
+	for _, n := range p.Nodes {
+		load[n.Machine]++
+	}
+	for rank := 1; rank <= count; rank++ {
+		index := slices.MinFunc(hosts, func(a, b int) int { return load[a] - load[b] })
+		load[index]++
+		p.Nodes = append(p.Nodes, p.newNode(fmt.Sprintf("%s-%d", role, rank), role, index))
+	}
+}
+
+func (p *Plan) newNode(name string, role directory.Role, index int) *Node {
+	machine, serial := p.Machines[index], len(p.Nodes)
+	port := FirstPort + len(p.Drivers) + serial*portsPerNode
+	public, private := p.key(name)
+	n := &Node{
+		Node:    directory.Node{Name: name, Role: role, Key: public, URL: "http://" + machine.address(port), Addr: machine.address(port + 1)},
+		Tenure:  Tenure{Always, Never},
+		Private: private, Machine: index,
+		Listen: machine.listen(port), PeerListen: machine.listen(port + 1),
+		MetricsListen: machine.private(port + 2), BehindGate: machine.private(port + 3),
+	}
+	if machine.IsLoopback() {
+		n.DialFrom = netip.AddrFrom4([4]byte{127, 1, byte(serial / 250), byte(1 + serial%250)})
+	}
+	return n
+}
+
+func (p *Plan) placeLogs() {
+	for i, l := range p.Scenario.AllLogs() {
+		driver := i % len(p.Drivers)
+		p.Logs = append(p.Logs, &Log{
+			Log: l, Tenure: Tenure{Always, Never}, Machine: p.Drivers[driver],
+			Origin:    OriginOf(l.Name),
+			URL:       fmt.Sprintf("http://%s/%s/", p.Machines[p.Drivers[driver]].address(FirstPort+driver), l.Name),
+			Dedicated: l.Size < minForkable || slices.ContainsFunc(l.Quirks, isDishonest),
+		})
+	}
+}
+
+func isDishonest(q simlog.Quirk) bool { return !slices.Contains(simlog.HonestQuirks(), q) }
+
+// LogListen returns the address at which a driver serves its logs.
+func (p *Plan) LogListen(machine int) string {
+	return p.Machines[machine].listen(FirstPort + slices.Index(p.Drivers, machine))
+}
+
+// Simulate returns a replica of a log. Replicas with the same epoch sign the same heads.
+func (p *Plan) Simulate(l *Log, epoch time.Time) *simlog.Log {
+	return simlog.New(simlog.Config{
+		Origin: l.Origin, Seed: p.Scenario.Seed, API: l.API,
+		Size: l.Size, Epoch: epoch, Rate: l.Growth, Interval: l.SignEvery.Duration, KeepRequests: 1,
+	})
+}
+
+func (p *Plan) corruptRelays() error {
+	for _, m := range p.Scenario.Malicious {
+		targets, err := p.selectNodes(m.Targets, nil)
+		if err != nil {
+			return fmt.Errorf("malicious.targets: %w", err)
+		}
+		m.Targets = Names(targets)
+		for _, rank := range m.Ranks {
+			p.Nodes[rank-1].Malicious = &m
+		}
+	}
+	return nil
+}
+
+func (p *Plan) checkExpectations() error {
+	expect := p.Scenario.Expect
+	for _, name := range slices.Concat(expect.OverBudget, expect.Withholding, expect.MayReport) {
+		if _, err := p.log(name); err != nil {
+			return fmt.Errorf("expect: %w", err)
+		}
+	}
+	return nil
+}
+
+// Withholds reports whether the log's quirks keep proofs from the nodes.
+func (l *Log) Withholds() bool { return slices.ContainsFunc(l.Quirks, isDishonest) }

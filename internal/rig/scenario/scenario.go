@@ -1,0 +1,210 @@
+// Package scenario reads the files that tell the rig what to run: the network, its load, what the
+// logs get up to, which faults strike, and what must come of it.
+//
+// Times count from the end of the warm-up. Relays are named by popularity, so relay-1 is the busiest.
+package scenario
+
+import (
+	"time"
+
+	"keelstone.example/treepollen/internal/simlog"
+)
+
+// Version is the only format of scenario file.
+const Version = 1
+
+// A Scenario is one story. docs/rig.md describes every field.
+type Scenario struct {
+	Name     string `toml:"-"`
+	Version  int    `toml:"version"`
+	Seed     uint64 `toml:"seed"`
+	Warmup   Span   `toml:"warmup"`
+	Duration Span   `toml:"duration"`
+	Settle   Span   `toml:"settle"`
+
+	Network      Network      `toml:"network"`
+	Load         Load         `toml:"load"`
+	Logs         []Log        `toml:"log"`
+	Forks        []Fork       `toml:"fork"`
+	Tags         []Tags       `toml:"tags"`
+	Faults       []Fault      `toml:"fault"`
+	RandomFaults RandomFaults `toml:"random_faults"`
+	Changes      []Change     `toml:"change"`
+	Malicious    []Malicious  `toml:"malicious"`
+	Expect       Expect       `toml:"expect"`
+}
+
+// A Span is a duration that is written like "1m30s".
+type Span struct{ time.Duration }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (s *Span) UnmarshalText(text []byte) (err error) {
+	s.Duration, err = time.ParseDuration(string(text))
+	return err
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (s Span) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
+
+// Network sizes the network. Zero timings take the product's defaults.
+type Network struct {
+	Relays       int  `toml:"relays"`
+	Auditors     int  `toml:"auditors"`
+	StandardLogs int  `toml:"standard_logs"`
+	Lease        Span `toml:"lease"`
+	Grace        Span `toml:"grace"`
+	Window       Span `toml:"window"`
+	Withholding  Span `toml:"withholding"`
+}
+
+// Load describes the honest clients.
+type Load struct {
+	Rate           float64 `toml:"rate"`
+	Steps          []Step  `toml:"step"`
+	Clients        int     `toml:"clients"`
+	NewConnections float64 `toml:"new_connections"`
+	MeanAge        Span    `toml:"mean_age"`
+	PrivateRate    float64 `toml:"private_rate"`
+	OldHeads       float64 `toml:"old_heads"`
+	OldPool        int     `toml:"old_pool"`
+	BadHeads       float64 `toml:"bad_heads"`
+}
+
+// A Step changes the rate of hand-ins.
+type Step struct {
+	At   Span    `toml:"at"`
+	Rate float64 `toml:"rate"`
+}
+
+// RateAt returns the hand-ins a second that the whole network is offered at a time.
+func (l Load) RateAt(t time.Duration) float64 {
+	rate := l.Rate
+	for _, step := range l.Steps {
+		if step.At.Duration <= t {
+			rate = step.Rate
+		}
+	}
+	return rate
+}
+
+// PeakRate returns the highest rate of the run.
+func (l Load) PeakRate() float64 {
+	peak := l.Rate
+	for _, step := range l.Steps {
+		peak = max(peak, step.Rate)
+	}
+	return peak
+}
+
+// A Log is one simulated log.
+type Log struct {
+	Name         string         `toml:"name"`
+	API          simlog.API     `toml:"api"`
+	Size         int64          `toml:"size"`
+	Growth       float64        `toml:"growth"`
+	SignEvery    Span           `toml:"sign_every"`
+	HeadsPerHour int            `toml:"heads_per_hour"`
+	Quirks       []simlog.Quirk `toml:"quirks"`
+	QuirksAt     Span           `toml:"quirks_at"`
+}
+
+// The shapes of a fork.
+const (
+	SameSize  = "same-size" // another root at the public size
+	Smaller   = "smaller"   // a little behind the public tree
+	Larger    = "larger"    // ahead of the public tree, so held before it can be proven
+	Old       = "old"       // weeks to months behind
+	Rewritten = "rewritten" // the log serves another history to everybody from now on
+	Split     = "split"     // the log serves another history to some nodes from now on
+	Dark      = "dark"      // smaller, and the log answers nobody from now on
+)
+
+// Spread stands for a different choice each time, over the whole range of popularity.
+const Spread = "spread"
+
+// A Fork is a series of conflicting heads, each handed in once at one relay.
+type Fork struct {
+	Shapes []string `toml:"shapes"`
+	At     Span     `toml:"at"`
+	Count  int      `toml:"count"`
+	Every  Span     `toml:"every"`
+	Log    string   `toml:"log"`
+	Relay  string   `toml:"relay"`
+	Side   []string `toml:"side"`
+	OnAck  []Fault  `toml:"on_ack"`
+}
+
+// Tags is a stream of nearly unique heads of one log.
+type Tags struct {
+	Log   string         `toml:"log"`
+	By    simlog.TagKind `toml:"by"`
+	At    Span           `toml:"at"`
+	For   Span           `toml:"for"`
+	Rate  float64        `toml:"rate"`
+	Relay string         `toml:"relay"`
+}
+
+// The kinds of fault.
+const (
+	Kill      = "kill"
+	PowerLoss = "power-loss"
+	OldDisk   = "old-disk"
+	EmptyDisk = "empty-disk"
+	Damage    = "damage"
+	Pause     = "pause"
+	FullDisk  = "full-disk"
+	ClockStep = "clock-step"
+	Partition = "partition"
+	OneWay    = "one-way"
+)
+
+// FaultKinds lists every kind of fault.
+var FaultKinds = []string{Kill, PowerLoss, OldDisk, EmptyDisk, Damage, Pause, FullDisk, ClockStep, Partition, OneWay}
+
+// A Fault strikes some nodes for a while, or for good if For is zero.
+type Fault struct {
+	Kind  string   `toml:"kind"`
+	At    Span     `toml:"at"`
+	For   Span     `toml:"for"`
+	Nodes []string `toml:"nodes"`
+	From  []string `toml:"from"`
+	Step  Span     `toml:"step"`
+}
+
+// RandomFaults draws faults from the seed, if MeanGap is set.
+type RandomFaults struct {
+	MeanGap Span     `toml:"mean_gap"`
+	Longest Span     `toml:"longest"`
+	Kinds   []string `toml:"kinds"`
+}
+
+// A Change is a new directory. What it adds is absent until then.
+type Change struct {
+	At     Span     `toml:"at"`
+	Add    []string `toml:"add"`
+	Remove []string `toml:"remove"`
+}
+
+// Malicious turns the relays of some popularity ranks against the network.
+type Malicious struct {
+	Ranks      []int    `toml:"ranks"`
+	Behave     []string `toml:"behave"`
+	Targets    []string `toml:"targets"`
+	ForgedRate float64  `toml:"forged_rate"`
+	ReplayRate float64  `toml:"replay_rate"`
+}
+
+// Expect holds the scenario's goals beyond the promises. Zero values expect nothing, but a log that
+// is reported without being listed here is always a miss.
+type Expect struct {
+	Deadline    Span     `toml:"deadline"`
+	Exposure    Span     `toml:"exposure"`
+	AfterHeal   Span     `toml:"after_heal"`
+	AckWithin   Span     `toml:"ack_within"`
+	AckShare    float64  `toml:"ack_share"`
+	MemoryMiB   int64    `toml:"memory_mib"`
+	OverBudget  []string `toml:"over_budget"`
+	Withholding []string `toml:"withholding"`
+	MayReport   []string `toml:"may_report"`
+	Forgers     bool     `toml:"forgers"`
+}
