@@ -37,6 +37,7 @@ evidence of any fork, which anyone can verify offline.`,
 	})
 	root.AddCommand(
 		newInitCommand(),
+		newServeCommand(),
 		newUpCommand(),
 		newStatusCommand(),
 		newSubmitCommand(),
