@@ -1,13 +1,20 @@
+//go:build unix
+
 package custody
 
 import (
 	"context"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -23,88 +30,111 @@ import (
 )
 
 const (
-	benchHeads = 1 << 16
+	custodianVariable = "TREEPOLLEN_BENCH_CUSTODIAN"
+	benchHeads        = 1 << 16
 	// benchSettling is how long after its hand-in a head becomes safe.
 	benchSettling = 2 * time.Second
 )
 
 // BenchmarkSeal verifies and seals one new head an operation, over real TLS and
-// real disks. The custodians are in the same process, so with -cpu 1 they share
-// the owner's core. Clients are closed-loop, or open-loop at the given rate.
+// real disks. Each custodian is a one-core process; -cpu 1 makes the owner one
+// too. Clients are closed-loop, or open-loop at the given rate a second.
 func BenchmarkSeal(b *testing.B) {
 	signer := headtest.NewSigner(origin)
 	raw := make([][]byte, benchHeads)
 	for i := range raw {
 		raw[i] = signer.Sign(head.Tree{N: int64(i + 1)})
 	}
+	b.Run("verifying-alone", func(b *testing.B) {
+		logs := headtest.Logs(signer)
+		for i := range b.N {
+			must(logs.Open(raw[i%benchHeads]))
+		}
+		b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "heads/s")
+	})
 	for _, relays := range []int{4, 40} {
 		for _, mode := range []struct {
 			name   string
 			rate   int
 			paused bool
-		}{{"saturated", 0, false}, {"1000", 1000, false}, {"1000-paused", 1000, true}} {
+		}{{"saturated", 0, false}, {"12000", 12000, false}, {"1000", 1000, false}, {"1000-paused", 1000, true}} {
 			b.Run(fmt.Sprintf("relays=%d/%s", relays, mode.name), func(b *testing.B) {
-				bench := startBench(b, relays, signer.Config())
-				bench.paused.Store(mode.paused)
+				bench, nearest := startBench(b, relays, signer.Config())
+				if mode.paused {
+					must(0, nearest.Signal(syscall.SIGSTOP))
+				}
 				bench.measure(b, raw, mode.rate)
 			})
 		}
 	}
 }
 
+// TestMain lets the test binary be one of BenchmarkSeal's custodians.
+func TestMain(m *testing.M) {
+	name := os.Getenv(custodianVariable)
+	if name == "" {
+		os.Exit(m.Run())
+	}
+	d := must(directory.Open(must(os.ReadFile("directory")), hosttest.Node("keeper", directory.Relay).Key))
+	runRelay(context.Background(), d, name, ".", must(net.FileListener(os.NewFile(3, "listener"))), func(head.Head) bool { return true })
+	_, _ = io.Copy(io.Discard, os.Stdin) // Ends with the benchmark's process.
+}
+
 type sealBench struct {
 	owner    *Custody
 	logs     *head.Logs
-	paused   atomic.Bool // Whether the nearest custodian has stopped answering.
 	handedIn [benchHeads]atomic.Int64
 }
 
-func startBench(b *testing.B, relays int, log head.LogConfig) *sealBench {
-	cluster, listeners := hosttest.New(b, relays, 1, log), map[string]net.Listener{}
+func startBench(b *testing.B, relays int, log head.LogConfig) (bench *sealBench, nearest *os.Process) {
+	cluster, listeners, folder := hosttest.New(b, relays, 1, log), map[string]*net.TCPListener{}, b.TempDir()
 	d := cluster.Amend(func(spec *directory.Spec) {
 		spec.Nodes = slices.Clone(spec.Nodes)
 		for i, node := range spec.Nodes {
-			ln := must(new(net.ListenConfig).Listen(b.Context(), "tcp", "127.0.0.1:0"))
+			ln := must(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
 			b.Cleanup(func() { _ = ln.Close() })
 			listeners[node.Name], spec.Nodes[i].Addr = ln, ln.Addr().String()
 		}
 	})
-	bench := &sealBench{logs: d.Logs()}
+	must(0, os.WriteFile(filepath.Join(folder, "directory"), d.Bytes(), 0o600))
 	ring := names(d.After(first, directory.Relay))
-	for i, name := range append(ring[:min(len(ring), 2*maxSlots)], first) {
-		bench.owner = bench.startRelay(b, d, name, listeners[name], i == 0)
+	for _, name := range slices.Backward(ring[:min(len(ring), 2*maxSlots)]) {
+		child := exec.CommandContext(b.Context(), must(os.Executable()))
+		child.Dir, child.Env = folder, []string{custodianVariable + "=" + name, "GOMAXPROCS=1"}
+		child.ExtraFiles = []*os.File{must(listeners[name].File())}
+		must(child.StdinPipe())
+		must(0, child.Start())
+		b.Cleanup(func() { _ = child.Wait() })
+		nearest = child.Process
 	}
+	bench = &sealBench{logs: d.Logs()}
+	var stopped func()
+	bench.owner, stopped = runRelay(b.Context(), d, first, folder, listeners[first], func(h head.Head) bool {
+		return time.Since(time.Unix(0, bench.handedIn[h.Size()-1].Load())) > benchSettling
+	})
+	b.Cleanup(stopped)
 	<-bench.owner.Ready()
-	return bench
+	time.Sleep(time.Second) // The custodians connect to each other.
+	return bench, nearest
 }
 
-func (s *sealBench) startRelay(b *testing.B, d *directory.Directory, name string, ln net.Listener, pausable bool) *Custody {
-	ctx, quiet := b.Context(), slog.New(slog.DiscardHandler)
-	disk := must(kv.OpenDisk(b.TempDir(), quiet))
+func runRelay(ctx context.Context, d *directory.Directory, name, folder string, ln net.Listener, safe func(head.Head) bool) (c *Custody, wait func()) {
+	quiet := slog.New(slog.DiscardHandler)
+	disk := must(kv.OpenDisk(filepath.Join(folder, name), quiet))
 	env := host.Env{
 		Self: name, Key: hosttest.Key(name), Directory: directory.NewLive(d, nil, nil), Store: disk,
 		Mux: &peer.Mux{}, Bans: &peer.Bans{}, Log: quiet, Metrics: prometheus.NewRegistry(),
 	}
 	network := must(peer.NewTLS(peer.TLSConfig{Self: name, Key: env.Key, Directory: env.Directory, Bans: env.Bans, Log: quiet}))
 	env.Net = network
-	c := New(env, Hooks{Adopt: func([]head.Head) {}, Safe: func(h head.Head) bool {
-		return time.Since(time.Unix(0, s.handedIn[h.Size()-1].Load())) > benchSettling
-	}})
+	c = New(env, Hooks{Adopt: func([]head.Head) {}, Safe: safe})
 	var running sync.WaitGroup
 	running.Go(func() { c.Run(ctx) })
-	running.Go(func() {
-		_ = network.Serve(ctx, ln, peer.HandlerFunc(func(ctx context.Context, from, method string, request []byte) ([]byte, error) {
-			if pausable && s.paused.Load() {
-				<-ctx.Done()
-			}
-			return env.Mux.ServePeer(ctx, from, method, request)
-		}))
-	})
-	b.Cleanup(func() {
+	running.Go(func() { _ = network.Serve(ctx, ln, env.Mux) })
+	return c, func() {
 		running.Wait()
 		_ = disk.Close()
-	})
-	return c
+	}
 }
 
 func (s *sealBench) measure(b *testing.B, raw [][]byte, rate int) {

@@ -12,7 +12,7 @@ func TestAnOwnerHasItsHeadsBackWhenItIsReady(t *testing.T) {
 	eachSize(t, func(w *world) {
 		early := w.acknowledged(first, 2)
 		backup := w.Disk(first).CrashImage()
-		heads := append(early, w.acknowledged(first, 2)...)
+		heads := slices.Concat(early, w.acknowledged(first, 2))
 		for _, restart := range []func(){
 			func() { w.crash(first) },
 			func() { w.SetDisk(first, backup) },
