@@ -14,8 +14,8 @@ import (
 // after each grows with the load. The first head after a quiet spell leaves at once.
 const (
 	basePause      = 1500 * time.Microsecond
-	pausePerHead   = 0
-	pausePerFlight = 0
+	pausePerHead   = 50 * time.Microsecond
+	pausePerFlight = time.Millisecond
 	maxPause       = 10 * time.Millisecond
 	maxQueued      = 16
 )
