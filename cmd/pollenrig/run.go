@@ -1,0 +1,112 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"keelstone.example/treepollen/internal/rig/run"
+)
+
+type runFlags struct {
+	planFlags
+	reportFlags
+	index              int
+	start              int64
+	data, out, product string
+}
+
+func newRunCommand() *cobra.Command {
+	var f runFlags
+	cmd := &cobra.Command{
+		Use:   "run SCENARIO.toml",
+		Short: "Run a scenario and judge it",
+		Long: `Run starts a scenario's nodes as real processes, plays its logs, clients and
+faults, and prints a verdict for each promise. It exits with 1 if a promise was
+broken or an expectation missed, and with 2 if the run could not be carried out.
+
+With --machines it does one machine's part and judges nothing. Give every machine
+the same command but for --index, and then their --out folders to "pollenrig check".
+A machine without clients may be stopped, and given the same command again.`,
+		Example: `  pollenrig run scenarios/random-faults.toml --seed 7
+  pollenrig run scenarios/full-hourly.toml --machines 'driver=load[0-7],small[0-479]' \
+      --index 12 --start 1800000000 --data /var/tmp/rig --out results`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error { return f.run(cmd, args[0]) },
+	}
+	f.planFlags.register(cmd)
+	f.reportFlags.register(cmd)
+	flags := cmd.Flags()
+	flags.IntVar(&f.index, "index", 0, "this machine's place in --machines, from 0")
+	flags.Int64Var(&f.start, "start", 0, "Unix time at which the warm-up begins; leave the nodes time to start")
+	flags.StringVar(&f.data, "data", "", "folder for the nodes (default: temporary)")
+	flags.StringVar(&f.out, "out", "", "folder for the record (default: temporary, kept on failure)")
+	flags.StringVar(&f.product, "product", "", "a treepollen binary to run the nodes with (default: the daemon built into the rig)")
+	cmd.MarkFlagsRequiredTogether("machines", "index", "start")
+	return cmd
+}
+
+func (f *runFlags) run(cmd *cobra.Command, path string) error {
+	config, err := f.configure(cmd, path)
+	if err != nil {
+		return err
+	}
+	if f.machines != "" {
+		return run.Run(cmd.Context(), config)
+	}
+	scratch, err := os.MkdirTemp("", "pollenrig-")
+	if err != nil {
+		return err
+	}
+	config.Data, config.Out = cmp.Or(f.data, filepath.Join(scratch, "data")), cmp.Or(f.out, filepath.Join(scratch, "out"))
+	defer os.Remove(scratch)                           // if nothing is kept in it
+	defer os.RemoveAll(filepath.Join(scratch, "data")) // large, and its logs are in out
+	if err = run.Run(cmd.Context(), config); err == nil {
+		err = f.judge(cmd, config.Out)
+	}
+	if err != nil {
+		config.Log.Info("the record and the nodes' logs are kept", "in", config.Out)
+		return err
+	}
+	return os.RemoveAll(scratch)
+}
+
+func (f *runFlags) configure(cmd *cobra.Command, path string) (config run.Config, err error) {
+	config = run.Config{Machine: f.index, Data: f.data, Out: f.out, Log: slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))}
+	if config.Plan, err = f.plan(cmd, path); err != nil {
+		return config, err
+	}
+	if config.Rig, err = os.Executable(); err != nil {
+		return config, err
+	}
+	if f.product != "" {
+		if config.Product, err = exec.LookPath(f.product); err != nil {
+			return config, fmt.Errorf("--product: %w", err)
+		}
+	}
+	if f.machines == "" {
+		return config, errors.Join(requireEmpty(f.data), requireEmpty(f.out))
+	}
+	if f.data == "" || f.out == "" {
+		return config, errors.New("--machines needs --data and --out")
+	}
+	if count := len(config.Plan.Machines); f.index < 0 || f.index >= count {
+		return config, fmt.Errorf("--index is %d, want 0 to %d", f.index, count-1)
+	}
+	config.Start = time.Unix(f.start, 0)
+	return config, nil
+}
+
+func requireEmpty(dir string) error {
+	if entries, err := os.ReadDir(dir); err == nil && len(entries) > 0 {
+		return fmt.Errorf("%s is not empty, and two runs must not mix", dir)
+	}
+	return nil
+}

@@ -1,0 +1,115 @@
+package fleet
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+
+	"keelstone.example/treepollen/internal/nodedir"
+	"keelstone.example/treepollen/internal/procs"
+	"keelstone.example/treepollen/internal/rig/plan"
+	"keelstone.example/treepollen/internal/rig/rigged"
+	"keelstone.example/treepollen/internal/rig/scenario"
+)
+
+// trustedProxies lists the machines whose clients speak for many addresses: the drivers, and this
+// machine itself.
+func trustedProxies(config Config) ([]netip.Prefix, error) {
+	proxies := []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")}
+	for _, index := range append(slices.Clone(config.Plan.Drivers), config.Machine) {
+		addrs, err := net.DefaultResolver.LookupNetIP(context.Background(), "ip4", config.Plan.Machines[index].Host)
+		if err != nil {
+			return nil, err
+		}
+		for _, addr := range addrs {
+			proxies = append(proxies, netip.PrefixFrom(addr.Unmap(), 32))
+		}
+	}
+	return proxies, nil
+}
+
+func struckBy(p *plan.Plan, n *plan.Node, kinds ...string) bool {
+	return slices.ContainsFunc(p.AllFaults(), func(f plan.Fault) bool {
+		return slices.Contains(kinds, f.Kind) && slices.Contains(f.Nodes, n)
+	})
+}
+
+// prepare writes the node's folder and chooses its command. A node is rigged only as far as the
+// faults that await it require, so that the rest are measured as they ship.
+func (n *node) prepare(config Config, proxies []netip.Prefix) error {
+	p := config.Plan
+	settings := nodedir.Config{
+		Name: n.Name, Keeper: p.Keeper, DialFrom: n.DialFrom, TrustedProxies: proxies,
+		Listen: n.Listen, PeerListen: n.PeerListen, MetricsListen: n.MetricsListen,
+	}
+	var flags []string
+	if slices.ContainsFunc(p.AllFaults(), func(f plan.Fault) bool { return len(f.Blocks(n.Node)) > 0 }) {
+		flags, settings.PeerListen = append(flags, "--gate", n.PeerListen), n.BehindGate
+	}
+	if struckBy(p, n.Node, scenario.PowerLoss, scenario.FullDisk) {
+		flags = append(flags, "--fault-disk")
+	}
+	if err := n.writeFolder(p, settings); err != nil {
+		return err
+	}
+	if n.Malicious != nil {
+		path, err := n.writeMalice(config)
+		if err != nil {
+			return err
+		}
+		flags = append(flags, "--behave", path)
+	}
+	n.rigged = config.Product == "" || len(flags) > 0 || struckBy(p, n.Node, scenario.ClockStep)
+	n.command = procs.Serve(config.Product, n.dir)
+	if n.rigged {
+		n.command = procs.Command{Path: config.Rig, Args: slices.Concat([]string{"node"}, flags, []string{"--", n.dir})}
+	}
+	n.command.LogFile = filepath.Join(n.dir, "node.log")
+	if runtime.NumCPU() > 1 {
+		n.command.Env = []string{"GOMAXPROCS=1"} // the design gives a node one core
+	}
+	n.usage = Usage{Name: n.Name, Role: string(n.Role), Malicious: n.Malicious != nil}
+	n.random = p.Rand("damage " + n.Name)
+	return nil
+}
+
+func (n *node) writeFolder(p *plan.Plan, settings nodedir.Config) error {
+	first := p.DirectoryAt(n.Joins)
+	err := nodedir.Write(n.dir, settings, n.Private, first)
+	if !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	found, err := os.ReadFile(filepath.Join(n.dir, nodedir.DirectoryFile))
+	if err == nil && !slices.Equal(found, first.Bytes()) {
+		err = fmt.Errorf("%s is left from a run with another scenario, seed or list of machines", n.dir)
+	}
+	return err
+}
+
+func (n *node) writeMalice(config Config) (path string, err error) {
+	malice := rigged.Malice{
+		Behave: n.Malicious.Behave, Targets: n.Malicious.Targets,
+		ForgedRate: n.Malicious.ForgedRate, ReplayRate: n.Malicious.ReplayRate,
+		Record: config.Out,
+	}
+	for _, l := range config.Plan.Logs {
+		malice.Logs = append(malice.Logs, config.Plan.Simulate(l, config.Epoch).Config())
+	}
+	if err := malice.Check(); err != nil {
+		return "", err
+	}
+	data, err := json.Marshal(malice)
+	if err != nil {
+		return "", err
+	}
+	path = filepath.Join(n.dir, "malice.json")
+	return path, os.WriteFile(path, data, 0o600)
+}

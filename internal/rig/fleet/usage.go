@@ -1,0 +1,65 @@
+package fleet
+
+import (
+	"context"
+	"time"
+
+	"keelstone.example/treepollen/internal/clock"
+	"keelstone.example/treepollen/internal/rig/procstat"
+)
+
+// Usage is what one node cost between the end of the warm-up and the end of the duration.
+type Usage struct {
+	Name      string `json:"name"`
+	Role      string `json:"role"`
+	Malicious bool   `json:"malicious,omitempty"`
+
+	Cores   float64 `json:"cores"`   // mean
+	Traffic float64 `json:"traffic"` // mean bytes a second, read and written, on sockets and files
+	Memory  int64   `json:"memory"`  // peak resident bytes, up to the end of the run
+	Sockets int     `json:"sockets"` // peak, up to the end of the run
+	Disk    int64   `json:"disk"`    // bytes at the end of the run
+
+	Starts   int      `json:"starts"`
+	Troubles []string `json:"troubles,omitempty"` // what no fault accounts for, such as a crash
+}
+
+func (f *Fleet) measure(ctx context.Context, zero time.Time) {
+	if !clock.Sleep(ctx, time.Until(zero)) {
+		return
+	}
+	window := time.Until(zero.Add(f.config.Plan.Scenario.Duration.Duration))
+	// Reading a process's sockets is slow, so a crowded machine is sampled less often.
+	rounds := max(1, int(window/max(time.Second, time.Duration(len(f.nodes))*10*time.Millisecond)))
+	begin, interval := time.Now(), max(time.Second, window/time.Duration(rounds))
+	for round := 0; clock.Sleep(ctx, time.Until(begin.Add(time.Duration(round)*interval))); round++ {
+		var weight float64
+		if 0 < round && round <= rounds {
+			weight = 1 / (float64(rounds) * interval.Seconds())
+		}
+		for _, n := range f.nodes {
+			n.sample(weight)
+		}
+	}
+}
+
+// sample adds what the node has used since the last sample to its means, with a weight.
+func (n *node) sample(weight float64) {
+	n.mu.Lock()
+	process := n.process
+	n.mu.Unlock()
+	if process == nil {
+		return
+	}
+	now, err := procstat.Read(process.Pid()) // without the lock, so that no fault waits for it
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if err != nil || n.process != process {
+		return
+	}
+	u := &n.usage
+	u.Cores += weight * (now.CPU - n.last.CPU).Seconds()
+	u.Traffic += weight * float64(now.Traffic-n.last.Traffic)
+	u.Memory, u.Sockets = max(u.Memory, now.Memory), max(u.Sockets, now.Sockets)
+	n.last = now
+}

@@ -1,0 +1,138 @@
+package report
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"keelstone.example/treepollen/internal/rig/check"
+	"keelstone.example/treepollen/internal/rig/fleet"
+	"keelstone.example/treepollen/internal/rig/plan"
+	"keelstone.example/treepollen/internal/rig/record"
+	"keelstone.example/treepollen/internal/rig/scenario"
+)
+
+func (r *Report) miss(format string, args ...any) {
+	r.Missed = append(r.Missed, fmt.Sprintf(format, args...))
+}
+
+func (r *Report) expect(whole Part, facts *record.Record) {
+	want := whole.Scenario.Expect
+	r.expectForks(want, whole.Forks)
+	if h := r.HandIns; float64(h.InTime) < want.AckShare*float64(h.Offered) {
+		r.miss("%.3f%% of hand-ins were acknowledged in time, want %.3f%%", 100*float64(h.InTime)/float64(h.Offered), 100*want.AckShare)
+	}
+	for _, n := range r.Nodes {
+		if limit := want.MemoryMiB << 20; limit > 0 && n.Memory > limit && !n.Malicious {
+			r.miss("%s took %d MiB of memory, want at most %d", n.Name, n.Memory>>20, want.MemoryMiB)
+		}
+		for _, trouble := range n.Troubles {
+			r.miss("%s: %s", n.Name, trouble)
+		}
+	}
+	r.Missed = slices.Concat(r.Missed, missingReports(want, facts), unexpectedReports(want, facts))
+	r.expectForgers(whole, facts)
+}
+
+// ExposureOf is the time that counts for a fork: until it was proven everywhere, or held everywhere
+// if no proof could exist when it was handed in.
+func ExposureOf(f check.Exposure) time.Duration {
+	if f.Shape == scenario.Larger {
+		return f.Held
+	}
+	return max(f.Held, f.Proven)
+}
+
+func (r *Report) expectForks(want scenario.Expect, planned int) {
+	if len(r.Check.Forks) < planned {
+		r.miss("only %d of %d forks reached an honest relay", len(r.Check.Forks), planned)
+	}
+	over := func(what string, limit time.Duration, took func(check.Exposure) time.Duration) {
+		late := slices.DeleteFunc(slices.Clone(r.Check.Forks), func(f check.Exposure) bool { return took(f) <= limit })
+		if limit > 0 && len(late) > 0 {
+			worst := slices.MaxFunc(late, func(a, b check.Exposure) int { return cmp.Compare(took(a), took(b)) })
+			r.miss("%s of %d forks is over %v; the worst is %s at %v", what, len(late), limit, worst.Name, took(worst).Round(time.Millisecond))
+		}
+	}
+	over("the exposure", want.Exposure.Duration, ExposureOf)
+	over("the time after healing", want.AfterHeal.Duration, func(f check.Exposure) time.Duration { return f.AfterHeal })
+}
+
+// An accusation is something that a status can say against a log.
+type accusation struct {
+	what    string
+	against []string // the logs that have earned it
+	made    func(record.Status) bool
+}
+
+func accusations(want scenario.Expect) []accusation {
+	return []accusation{
+		{"over its budget", want.OverBudget, func(s record.Status) bool { return s.OverBudget }},
+		{"withholding", want.Withholding, func(s record.Status) bool { return s.Withholding }},
+	}
+}
+
+// accusers returns the nodes that have made an accusation, by origin.
+func (a accusation) accusers(facts *record.Record) map[string][]string {
+	nodes := map[string][]string{}
+	for _, s := range facts.Statuses {
+		if a.made(s) {
+			nodes[s.Origin] = append(nodes[s.Origin], s.Node)
+		}
+	}
+	return nodes
+}
+
+func missingReports(want scenario.Expect, facts *record.Record) (missed []string) {
+	for _, a := range accusations(want) {
+		accusers := a.accusers(facts)
+		for _, log := range a.against {
+			var silent []string
+			for _, n := range facts.Nodes {
+				if n.Role == record.Auditor && !slices.Contains(accusers[plan.OriginOf(log)], n.Name) {
+					silent = append(silent, n.Name)
+				}
+			}
+			if silent = sortedSet(silent); len(silent) > 0 {
+				missed = append(missed, fmt.Sprintf("%d auditors, such as %s, never reported %s as %s", len(silent), silent[0], log, a.what))
+			}
+		}
+	}
+	return missed
+}
+
+func unexpectedReports(want scenario.Expect, facts *record.Record) (missed []string) {
+	for _, a := range accusations(want) {
+		accusers := a.accusers(facts)
+		for _, log := range slices.Concat(a.against, want.MayReport) {
+			delete(accusers, plan.OriginOf(log))
+		}
+		for _, origin := range slices.Sorted(maps.Keys(accusers)) {
+			nodes := sortedSet(accusers[origin])
+			missed = append(missed, fmt.Sprintf("%d nodes, such as %s, reported %s as %s", len(nodes), nodes[0], origin, a.what))
+		}
+	}
+	return missed
+}
+
+func (r *Report) expectForgers(whole Part, facts *record.Record) {
+	for _, accuser := range slices.Sorted(maps.Keys(whole.Forgers)) {
+		for _, accused := range whole.Forgers[accuser] {
+			if !slices.ContainsFunc(facts.Nodes, func(n record.Node) bool { return n.Name == accused && n.Malicious }) {
+				r.miss("%s names %s, which is honest, as a forger", accuser, accused)
+			}
+		}
+	}
+	for _, target := range whole.Targets {
+		if named, honest := whole.Forgers[target]; whole.Scenario.Expect.Forgers && honest && len(named) == 0 {
+			r.miss("%s was attacked, and names no forger", target)
+		}
+	}
+}
+
+// byName puts relays first, and relay-2 before relay-10.
+func byName(a, b fleet.Usage) int {
+	return cmp.Or(cmp.Compare(b.Role, a.Role), cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))
+}

@@ -1,0 +1,106 @@
+// Package report merges what the machines of a run left behind, has the checker judge the promises,
+// and adds the figures and the scenario's own expectations.
+package report
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"keelstone.example/treepollen/internal/rig/check"
+	"keelstone.example/treepollen/internal/rig/fleet"
+	"keelstone.example/treepollen/internal/rig/load"
+	"keelstone.example/treepollen/internal/rig/record"
+)
+
+// A Report is the outcome of a run. Durations in its JSON are nanoseconds.
+type Report struct {
+	Scenario string        `json:"scenario"`
+	Seed     uint64        `json:"seed"`
+	Duration time.Duration `json:"duration"`
+	Passed   bool          `json:"passed"`
+
+	Check    *check.Report  `json:"check"`
+	HandIns  load.Latencies `json:"hand_ins"`
+	Targeted load.Latencies `json:"targeted,omitzero"` // the hand-ins at relays under attack
+	Nodes    []fleet.Usage  `json:"nodes"`
+	// Missed lists the expectations that were not met, and anything else that went wrong.
+	Missed []string `json:"missed"`
+	// Unfinished lists the machines without clients that did not see the run out.
+	Unfinished []int `json:"unfinished,omitempty"`
+}
+
+// Judge reports on the run whose folders are dirs, or lie below them.
+func Judge(dirs ...string) (*Report, error) {
+	parts, err := readParts(dirs)
+	if err != nil {
+		return nil, err
+	}
+	whole, err := merge(parts)
+	if err != nil {
+		return nil, err
+	}
+	facts, err := record.Read(dirs...)
+	if err != nil {
+		return nil, err
+	}
+	s := whole.Scenario
+	r := &Report{Scenario: s.Name, Seed: s.Seed, Duration: s.Duration.Duration, Check: whole.check(facts), Nodes: whole.Usage, Missed: whole.Troubles}
+	if r.HandIns, err = load.Sum(whole.Tallies); err != nil {
+		return nil, err
+	}
+	targeted := slices.DeleteFunc(whole.Tallies, func(t load.Tally) bool { return !slices.Contains(whole.Targets, t.Relay) })
+	if r.Targeted, err = load.Sum(targeted); err != nil {
+		return nil, err
+	}
+	for machine := range whole.Machines {
+		if _, finished := parts[machine]; !finished {
+			r.Unfinished = append(r.Unfinished, machine)
+		}
+	}
+	r.expect(whole, facts)
+	r.Passed = r.Check.OK() && len(r.Missed) == 0
+	return r, nil
+}
+
+// Waiting reports whether a run that is still going on in a folder has anything left to wait for.
+func Waiting(part Part, dir string) (bool, error) {
+	facts, err := record.Read(dir)
+	if err != nil {
+		return false, err
+	}
+	return part.check(facts).Undecided() || len(missingReports(part.Scenario.Expect, facts)) > 0, nil
+}
+
+func (p Part) check(facts *record.Record) *check.Report {
+	return check.Run(facts, check.Options{Deadline: p.Scenario.Expect.Deadline.Duration, Lease: p.Scenario.Network.Lease.Duration, Until: p.Until})
+}
+
+func merge(parts map[int]Part) (whole Part, err error) {
+	machines := slices.Sorted(maps.Keys(parts))
+	whole = parts[machines[0]]
+	whole.Forgers = maps.Collect(maps.All(whole.Forgers))
+	for _, machine := range machines[1:] {
+		part := parts[machine]
+		if !part.Until.Equal(whole.Until) || part.Scenario.Seed != whole.Scenario.Seed {
+			return whole, fmt.Errorf("machines %d and %d are from different runs", whole.Machine, machine)
+		}
+		whole.Usage = append(whole.Usage, part.Usage...)
+		whole.Tallies = append(whole.Tallies, part.Tallies...)
+		whole.Troubles = append(whole.Troubles, part.Troubles...)
+		maps.Copy(whole.Forgers, part.Forgers)
+	}
+	for _, driver := range whole.Drivers {
+		if _, finished := parts[driver]; !finished {
+			whole.Troubles = append(whole.Troubles, fmt.Sprintf("machine %d, a driver, left no finished part", driver))
+		}
+	}
+	slices.SortFunc(whole.Usage, byName)
+	return whole, nil
+}
+
+func sortedSet(names []string) []string {
+	slices.Sort(names)
+	return slices.Compact(names)
+}

@@ -1,0 +1,108 @@
+package report
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"keelstone.example/treepollen/internal/rig/check"
+	"keelstone.example/treepollen/internal/rig/fleet"
+	"keelstone.example/treepollen/internal/rig/load"
+	"keelstone.example/treepollen/internal/rig/record"
+)
+
+// Text lays the report out for people. If brief is set, it has only the slowest forks, and a summary
+// in place of a row for each node.
+func (r *Report) Text(brief bool) string {
+	const slowest = 5
+	var b strings.Builder
+	judged := *r.Check
+	if brief && len(judged.Forks) > slowest {
+		judged.Forks = slices.SortedFunc(slices.Values(judged.Forks), func(a, b check.Exposure) int {
+			return cmp.Compare(ExposureOf(b), ExposureOf(a))
+		})[:slowest]
+	}
+	fmt.Fprintf(&b, "Scenario %s, seed %d\n\n%s\n", r.Scenario, r.Seed, &judged)
+	r.writeExposure(&b)
+	r.writeLatencies(&b, "Hand-ins", r.HandIns)
+	r.writeLatencies(&b, "At attacked relays", r.Targeted)
+	r.writeNodes(&b, brief)
+	if len(r.Unfinished) > 0 {
+		fmt.Fprintf(&b, "\nNo figures from machines %v\n", r.Unfinished)
+	}
+	b.WriteString("\n")
+	for _, missed := range r.Missed {
+		fmt.Fprintf(&b, "MISSED: %s\n", missed)
+	}
+	if r.Passed {
+		return b.String() + "PASS\n"
+	}
+	return b.String() + "FAIL\n"
+}
+
+func (r *Report) writeExposure(b *strings.Builder) {
+	var times []time.Duration
+	var incomplete int
+	for _, f := range r.Check.Forks {
+		times = append(times, ExposureOf(f).Round(time.Millisecond))
+		if f.Holding < f.Auditors {
+			incomplete++
+		}
+	}
+	if slices.Sort(times); len(times) > 0 {
+		fmt.Fprintf(b, "Exposure of %d forks: median %v, worst %v; %d not held everywhere\n", len(times), times[len(times)/2], slices.Max(times), incomplete)
+	}
+}
+
+func (r *Report) writeLatencies(b *strings.Builder, title string, l load.Latencies) {
+	if l.Offered == 0 {
+		return
+	}
+	fmt.Fprintf(b, "%s: %d offered (%.0f/s), %d acknowledged, %d after a retry, %d in time, %d shed by the rig\n",
+		title, l.Offered, float64(l.Offered)/r.Duration.Seconds(), l.Acknowledged, l.Retried, l.InTime, l.Shed)
+	fmt.Fprintf(b, "  latency: p50 %v, p99 %v, p99.9 %v, max %v\n", l.P50, l.P99, l.P999, l.Max)
+}
+
+func (r *Report) writeNodes(b *strings.Builder, brief bool) {
+	table := tabwriter.NewWriter(b, 0, 0, 2, ' ', tabwriter.AlignRight)
+	fmt.Fprint(table, "\nnode\tCPU %\tmemory MiB\tdisk MiB\tsockets\ttraffic KiB/s\tstarts\t\n")
+	row := func(name string, u fleet.Usage) {
+		fmt.Fprintf(table, "%s\t%.1f\t%.1f\t%.1f\t%d\t%.1f\t%d\t\n",
+			name, 100*u.Cores, float64(u.Memory)/(1<<20), float64(u.Disk)/(1<<20), u.Sockets, u.Traffic/(1<<10), u.Starts)
+	}
+	for _, u := range r.Nodes {
+		if u.Malicious {
+			u.Name = "(malicious) " + u.Name
+		}
+		if !brief {
+			row(u.Name, u)
+		}
+	}
+	for _, role := range []string{record.Relay, record.Auditor} {
+		honest := slices.DeleteFunc(slices.Clone(r.Nodes), func(u fleet.Usage) bool { return u.Role != role || u.Malicious })
+		if len(honest) > 0 {
+			row("median "+role, quantile(honest, 0.5))
+			row("highest "+role, quantile(honest, 1))
+		}
+	}
+	_ = table.Flush() // a strings.Builder does not fail
+}
+
+// quantile takes each column by itself.
+func quantile(nodes []fleet.Usage, q float64) fleet.Usage {
+	of := func(column func(fleet.Usage) float64) float64 {
+		slices.SortFunc(nodes, func(a, b fleet.Usage) int { return cmp.Compare(column(a), column(b)) })
+		return column(nodes[int(q*float64(len(nodes)-1))])
+	}
+	return fleet.Usage{
+		Cores:   of(func(u fleet.Usage) float64 { return u.Cores }),
+		Traffic: of(func(u fleet.Usage) float64 { return u.Traffic }),
+		Memory:  int64(of(func(u fleet.Usage) float64 { return float64(u.Memory) })),
+		Disk:    int64(of(func(u fleet.Usage) float64 { return float64(u.Disk) })),
+		Sockets: int(of(func(u fleet.Usage) float64 { return float64(u.Sockets) })),
+		Starts:  int(of(func(u fleet.Usage) float64 { return float64(u.Starts) })),
+	}
+}

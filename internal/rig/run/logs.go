@@ -1,0 +1,51 @@
+package run
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+)
+
+// serveLogs makes a replica of every log, and serves those that are this machine's.
+func (m *machine) serveLogs(ctx context.Context) (stop func(), err error) {
+	mux := http.NewServeMux()
+	var warming sync.WaitGroup
+	for _, l := range m.Plan.Logs {
+		sim := m.Plan.Simulate(l, m.epoch)
+		m.logs[l] = sim
+		if l.QuirksAt.Duration == 0 {
+			sim.Set(l.Quirks...)
+		}
+		if l.Machine == m.Machine {
+			mux.Handle("/"+l.Name+"/", http.StripPrefix("/"+l.Name, sim))
+		}
+		if m.isDriver() {
+			warming.Go(func() { sim.Head() }) // the first head of a large log is slow
+		}
+	}
+	warming.Wait()
+	if !m.isDriver() {
+		return func() {}, nil
+	}
+	ln, err := new(net.ListenConfig).Listen(ctx, "tcp", m.Plan.LogListen(m.Machine))
+	if err != nil {
+		return nil, err
+	}
+	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 10 * time.Second}
+	go func() { _ = server.Serve(ln) }() // it ends at Close
+	return func() { _ = server.Close() }, nil
+}
+
+func (m *machine) startQuirks(c *crew) {
+	for l, sim := range m.logs {
+		if l.QuirksAt.Duration > 0 {
+			c.start(func(ctx context.Context) {
+				if m.until(ctx, l.QuirksAt.Duration) {
+					sim.Set(l.Quirks...)
+				}
+			})
+		}
+	}
+}

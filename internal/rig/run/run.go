@@ -1,0 +1,169 @@
+// Package run carries out one machine's part of a plan, and leaves its record in a folder.
+//
+// A run on one machine is the case in which that machine has every job. It differs in two things
+// that need a view of the whole: it begins when the nodes are ready instead of at an agreed time,
+// and it ends as soon as nothing is left to wait for.
+package run
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"keelstone.example/treepollen/internal/clock"
+	"keelstone.example/treepollen/internal/rig/fleet"
+	"keelstone.example/treepollen/internal/rig/load"
+	"keelstone.example/treepollen/internal/rig/plan"
+	"keelstone.example/treepollen/internal/rig/record"
+	"keelstone.example/treepollen/internal/rig/report"
+	"keelstone.example/treepollen/internal/simlog"
+)
+
+const (
+	readyLimit = 2 * time.Minute
+	// Linger keeps nodes and logs up after the settling time, for other machines' last look at them.
+	Linger = 20 * time.Second
+	// ratePerRecord is how many hand-ins a second share the lock of one record.
+	ratePerRecord = 20_000
+)
+
+// Config says which part to carry out.
+type Config struct {
+	Plan    *plan.Plan
+	Machine int
+	Start   time.Time // when the warm-up begins; zero if this machine is the only one
+	Data    string    // for the nodes' folders
+	Out     string    // for the record
+	Rig     string    // the pollenrig binary
+	Product string    // the treepollen binary, if nodes are to run that
+	Log     *slog.Logger
+}
+
+type machine struct {
+	Config
+	epoch   time.Time // of the logs
+	zero    time.Time // the end of the warm-up
+	logs    map[*plan.Log]*simlog.Log
+	records []*record.Writer
+	fleet   *fleet.Fleet
+	clients *load.Clients
+	part    report.Part
+}
+
+// Run returns an error only if the part could not be carried out. What the record shows is for
+// package report to say.
+func Run(ctx context.Context, config Config) (err error) {
+	m := &machine{Config: config, epoch: config.Start, logs: map[*plan.Log]*simlog.Log{}, part: report.NewPart(config.Plan, config.Machine)}
+	if m.alone() {
+		m.epoch = time.Now()
+	}
+	if err := errors.Join(os.MkdirAll(m.Out, 0o750), m.openRecords()); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, m.closeRecords()) }()
+	stopLogs, err := m.serveLogs(ctx)
+	if err != nil {
+		return err
+	}
+	defer stopLogs()
+	m.declare()
+	m.fleet, err = fleet.Start(fleet.Config{Plan: m.Plan, Machine: m.Machine, Data: m.Data, Out: m.Out, Epoch: m.epoch, Rig: m.Rig, Product: m.Product})
+	if err != nil {
+		return err
+	}
+	if err = m.fixZero(ctx); err == nil {
+		err = m.play(ctx)
+	}
+	m.part.Usage = m.fleet.Stop()
+	if err != nil {
+		return err
+	}
+	return errors.Join(m.scanDisks(), m.part.Write(m.Out))
+}
+
+func (m *machine) alone() bool    { return m.Start.IsZero() }
+func (m *machine) isDriver() bool { return slices.Contains(m.Plan.Drivers, m.Machine) }
+
+// leads is true of one machine, which does what must be done only once.
+func (m *machine) leads() bool { return m.Plan.Drivers[0] == m.Machine }
+
+func (m *machine) fixZero(ctx context.Context) error {
+	start := m.Start
+	if m.alone() {
+		ready, cancel := context.WithTimeout(ctx, readyLimit)
+		defer cancel()
+		if err := m.fleet.WaitReady(ready); err != nil {
+			return err
+		}
+		start = time.Now()
+		m.Log.Info("nodes are ready", "nodes", len(m.Plan.Nodes), "after", time.Since(m.epoch).Round(time.Millisecond))
+	}
+	m.zero = start.Add(m.Plan.Scenario.Warmup.Duration)
+	m.part.Until = m.zero.Add(m.Plan.Scenario.Duration.Duration)
+	if time.Now().After(m.end().Add(Linger)) {
+		return fmt.Errorf("the run that starts at %v is over", start)
+	}
+	if m.isDriver() && time.Now().After(m.zero.Add(time.Second)) {
+		return errors.New("a driver must be started before the warm-up ends")
+	}
+	return nil
+}
+
+func (m *machine) end() time.Time {
+	s := m.Plan.Scenario
+	return m.zero.Add(s.Duration.Duration + s.Settle.Duration)
+}
+
+// until waits for a moment of the plan, and reports whether the run is still on.
+func (m *machine) until(ctx context.Context, at time.Duration) bool {
+	return clock.Sleep(ctx, time.Until(m.zero.Add(at)))
+}
+
+// A crew is goroutines that are stopped together.
+type crew struct {
+	ctx    context.Context
+	cancel context.CancelFunc
+	all    sync.WaitGroup
+}
+
+func newCrew(ctx context.Context) *crew {
+	c := new(crew)
+	c.ctx, c.cancel = context.WithCancel(ctx)
+	return c
+}
+
+func (c *crew) start(job func(context.Context)) { c.all.Go(func() { job(c.ctx) }) }
+
+func (c *crew) stop() {
+	c.cancel()
+	c.all.Wait()
+}
+
+func (m *machine) play(ctx context.Context) error {
+	m.clients = load.New(load.Config{Plan: m.Plan, Machine: m.Machine, Logs: m.logs, Records: m.records, Zero: m.zero})
+	defer m.clients.Close()
+	stage := newCrew(ctx)
+	defer stage.stop()
+	stage.start(func(ctx context.Context) { m.fleet.Run(ctx, m.zero) })
+	stage.start(m.keepPulse)
+	m.startForks(stage)
+	m.startQuirks(stage)
+	if m.leads() {
+		m.startFaultRecords(stage)
+		stage.start(m.issueDirectories)
+	}
+	if m.isDriver() {
+		if err := m.drive(ctx); err != nil {
+			return err
+		}
+	}
+	if !m.alone() {
+		clock.Sleep(ctx, time.Until(m.end().Add(Linger)))
+	}
+	return context.Cause(ctx)
+}

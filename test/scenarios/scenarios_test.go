@@ -1,0 +1,128 @@
+// Package scenarios_test runs the files in scenarios/ against real processes.
+package scenarios_test
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"testing"
+	"time"
+
+	"keelstone.example/treepollen/internal/rig/plan"
+	"keelstone.example/treepollen/internal/rig/report"
+)
+
+// fixedSet is run when TREEPOLLEN_LONG=1.
+var fixedSet = []string{
+	"fork-shapes", "honest-logs", "auditor-alone", "partition", "at-the-ack",
+	"random-faults", "directory-changes", "tags", "no-crowd", "malicious-liars",
+}
+
+var bin string
+
+func TestMain(m *testing.M) {
+	os.Exit(buildAndRun(m))
+}
+
+func buildAndRun(m *testing.M) int {
+	var err error
+	if bin, err = os.MkdirTemp("", "scenarios-"); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		return 1
+	}
+	defer os.RemoveAll(bin)
+	if output, err := exec.Command("go", "build", "-o", bin, "../../cmd/...").CombinedOutput(); err != nil {
+		fmt.Fprintf(os.Stderr, "building: %v\n%s", err, output)
+		return 1
+	}
+	return m.Run()
+}
+
+func requireLong(t *testing.T) {
+	t.Helper()
+	if os.Getenv("TREEPOLLEN_LONG") != "1" {
+		t.Skip("set TREEPOLLEN_LONG=1 to run this")
+	}
+}
+
+// rig returns the command that runs a scenario with the product's own binary.
+func rig(t *testing.T, name, out string, flags ...string) *exec.Cmd {
+	t.Helper()
+	args := []string{"run", "../../scenarios/" + name + ".toml", "--brief", "--product", filepath.Join(bin, "treepollen"), "--out", out}
+	cmd := exec.CommandContext(t.Context(), filepath.Join(bin, "pollenrig"), append(args, flags...)...)
+	cmd.Stdout, cmd.Stderr = t.Output(), t.Output()
+	return cmd
+}
+
+// passed judges a run afresh from its folder.
+func passed(t *testing.T, out string) *report.Report {
+	t.Helper()
+	r, err := report.Judge(out)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !r.Passed || r.HandIns.Acknowledged == 0 {
+		t.Fatal(r.Text(true))
+	}
+	return r
+}
+
+func runAlone(t *testing.T, name string) *report.Report {
+	t.Helper()
+	out := t.TempDir()
+	if err := rig(t, name, out).Run(); err != nil {
+		t.Fatal(err)
+	}
+	return passed(t, out)
+}
+
+func TestSmall(t *testing.T) {
+	r := runAlone(t, "small")
+	for _, f := range r.Check.Forks {
+		if f.Holding != 2 {
+			t.Errorf("%v: want it held at both auditors", f)
+		}
+	}
+	if relay := r.Nodes[4]; relay.Starts != 2 || relay.Memory == 0 || relay.Disk == 0 {
+		t.Errorf("%+v: want it measured, and started again after its power cut", relay)
+	}
+}
+
+func TestFixedSet(t *testing.T) {
+	requireLong(t)
+	for _, name := range fixedSet {
+		t.Run(name, func(t *testing.T) { runAlone(t, name) })
+	}
+}
+
+// Five copies of the rig stand in for five machines. One is killed in mid-run and started again.
+func TestManyMachines(t *testing.T) {
+	requireLong(t)
+	host, data, out := plan.ThisMachine()[0].Host, t.TempDir(), t.TempDir()
+	list := fmt.Sprintf("driver=%[1]s,driver=%[1]s,relay=%[1]s,relay=%[1]s,auditor=%[1]s", host)
+	start := time.Now().Add(4 * time.Second)
+	boot := func(index int) *exec.Cmd {
+		name := strconv.Itoa(index)
+		cmd := rig(t, "small", filepath.Join(out, name), "--data", filepath.Join(data, name),
+			"--machines", list, "--index", name, "--start", strconv.FormatInt(start.Unix(), 10))
+		if err := cmd.Start(); err != nil {
+			t.Fatal(err)
+		}
+		return cmd
+	}
+	machines := []*exec.Cmd{boot(0), boot(1), boot(2), boot(3), boot(4)}
+	time.Sleep(time.Until(start.Add(10 * time.Second)))
+	_, _ = machines[2].Process.Kill(), machines[2].Wait() // it fails, having been killed
+	time.Sleep(time.Second)
+	machines[2] = boot(2)
+	for i, machine := range machines {
+		if err := machine.Wait(); err != nil {
+			t.Errorf("machine %d: %v", i, err)
+		}
+	}
+	if r := passed(t, out); len(r.Nodes) != 7 {
+		t.Errorf("figures for %d nodes, want 7", len(r.Nodes))
+	}
+}
