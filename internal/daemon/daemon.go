@@ -125,7 +125,7 @@ func (n *node) makeEnv(store kv.Store) (*peer.TLS, error) {
 	if err != nil {
 		return nil, err
 	}
-	n.registry = newRegistry(n.live, store)
+	n.registry = newRegistry(n.live)
 	n.env = &host.Env{
 		Self:       config.Name,
 		Key:        n.folder.Key,

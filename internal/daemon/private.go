@@ -10,10 +10,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"keelstone.example/treepollen/internal/directory"
-	"keelstone.example/treepollen/internal/kv"
 )
 
-func newRegistry(live *directory.Live, store kv.Store) *prometheus.Registry {
+func newRegistry(live *directory.Live) *prometheus.Registry {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(
 		collectors.NewGoCollector(),
@@ -21,9 +20,6 @@ func newRegistry(live *directory.Live, store kv.Store) *prometheus.Registry {
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "treepollen_directory_serial", Help: "Serial number of the directory in use.",
 		}, func() float64 { return float64(live.Get().Serial()) }),
-		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
-			Name: "treepollen_store_bytes", Help: "Size of the store on disk.",
-		}, func() float64 { return float64(store.Size()) }),
 	)
 	return registry
 }
