@@ -80,6 +80,27 @@ func TestLyingRelayCannotTakeTheEvidence(t *testing.T) {
 	}
 }
 
+// A head that everybody refuses takes each round through all relays. That must
+// not bring every round back to the same first one.
+func TestRefusedHeadDoesNotPinTheOthers(t *testing.T) {
+	say := func(h head.Head) api.Result {
+		if h.Origin() != victim.Origin() {
+			return api.Result{Status: api.Refused}
+		}
+		return api.Result{Status: api.Durable}
+	}
+	net := network{"liar": {say: say}, "honest": {say: say}}
+	c := open(t, config(net.relays("liar", "honest"), ""), victim, other.Head(history.Tree(1)))
+	for range 2 {
+		if _, err := c.Pollinate(t.Context()); err == nil {
+			t.Error("a head that no relay took was not reported")
+		}
+	}
+	if !slices.Contains(net["honest"].got, string(victim.Bytes())) {
+		t.Error("the evidence never reached the second relay")
+	}
+}
+
 func TestOnlyOwnCanonicalHeadsAreHandedIn(t *testing.T) {
 	net := network{"relay": honestRelay()}
 	marked := must(logs.Open([]byte(cosigned(victim, auditorA))))

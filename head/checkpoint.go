@@ -39,7 +39,7 @@ func parseCheckpoint(raw []byte) (checkpoint, error) {
 
 	var ok bool
 	if c.tree.N, ok = parseDecimal(size); !ok || c.tree.N > MaxTreeSize {
-		return checkpoint{}, refuse(Malformed, "line 2 must be a size from 0 to 2^62, with no sign or leading zero")
+		return checkpoint{}, refuse(Malformed, "line 2 must be a size from 0 to 2^62, with no sign, space or leading zero")
 	}
 	if c.tree.Hash, ok = parseHash(root); !ok {
 		return checkpoint{}, refuse(Malformed, "line 3 must be a root hash of 32 bytes in standard base64")

@@ -84,6 +84,9 @@ func onlyHead(b []byte) ([]byte, error) {
 		return nil, refuse(Malformed, "a head with its signature lines may have at most %d bytes", MaxRawSize)
 	}
 	b = skipBlank(withUnixNewlines(b))
+	if len(b) == 0 {
+		return nil, refuse(Malformed, "the input is empty")
+	}
 	n := firstHeadLen(b)
 	if len(skipBlank(b[n:])) > 0 {
 		return nil, refuse(Malformed, "expected one checkpoint and no other text")

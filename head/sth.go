@@ -50,8 +50,14 @@ func (k *key) tlsHeader(sig []byte) []byte {
 // ParseSTH reads JSON without verifying it. An error is a [*Refusal].
 func ParseSTH(data []byte) (STH, error) {
 	var sth STH
-	if len(data) > MaxRawSize || json.Unmarshal(bytes.TrimPrefix(data, []byte(byteOrderMark)), &sth) != nil {
-		return STH{}, refuse(Malformed, "not the JSON of an RFC 6962 signed tree head")
+	if len(data) > MaxRawSize {
+		return STH{}, refuse(Malformed, "a CT head in JSON may have at most %d bytes", MaxRawSize)
+	}
+	err := json.Unmarshal(bytes.TrimPrefix(data, []byte(byteOrderMark)), &sth)
+	if wrong, ok := errors.AsType[*json.UnmarshalTypeError](err); ok && wrong.Field != "" {
+		return STH{}, refuse(Malformed, "%s has the wrong JSON type or range", wrong.Field)
+	} else if err != nil {
+		return STH{}, refuse(Malformed, "a CT head must be one valid JSON object, with hashes and signature in base64")
 	}
 	return sth, nil
 }
@@ -79,7 +85,8 @@ func (l *Log) OpenSTH(data []byte) (Head, error) {
 
 // IsSTH reports whether a file's content is JSON rather than a checkpoint.
 func IsSTH(data []byte) bool {
-	return json.Valid(bytes.TrimPrefix(data, []byte(byteOrderMark)))
+	data = bytes.TrimSpace(bytes.TrimPrefix(data, []byte(byteOrderMark)))
+	return bytes.HasPrefix(data, []byte("{")) && !bytes.Contains(data, []byte("\n"+signaturePrefix))
 }
 
 // OpenAny verifies a file that holds a checkpoint or a CT head in JSON. JSON

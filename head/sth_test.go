@@ -116,6 +116,14 @@ func TestCTRefusals(t *testing.T) {
 	}
 }
 
+func TestBrokenJSONIsNamedAsSuch(t *testing.T) {
+	for text, want := range map[string]string{`{"tree_size": 1,}`: "valid JSON", `{"tree_size": "1"}`: "tree_size has", " \n": "empty"} {
+		if _, err := logs.OpenAny([]byte(text)); reasonOf(err) != head.Malformed || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q: got %v", text, err)
+		}
+	}
+}
+
 func FuzzCT(f *testing.F) {
 	logs, sth := ctLog(ctKey, 3)
 	want := must(logs.OpenSTH(sth))
