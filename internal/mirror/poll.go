@@ -3,7 +3,6 @@ package mirror
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -21,7 +20,7 @@ const (
 	minBurst = 2048
 	// batchTiles bounds the tiles that are in memory at once.
 	batchTiles = 64
-	// waitingHeads bounds the polled heads that wait for tiles, or for callbacks.
+	// waitingHeads bounds the polled heads that wait for a slow OnPoll.
 	waitingHeads = 32
 )
 
@@ -32,20 +31,16 @@ var errDiverged = errors.New("the log serves a head that is not on the branch th
 type poller struct {
 	*Mirror
 	intake *rate.Limiter
-	// early holds heads that came before their tiles, oldest first. Without it, a
-	// log whose tiles always lag by more than a poll could never be followed.
-	early []earlyHead
+	// early is a head that came before its tiles, and is tried again. Without it,
+	// a log whose tiles always lag behind its head could never be followed.
+	early      head.Head
+	earlySince time.Time
 	// stalledAt is the size of the head with which the present stall began.
 	stalledAt int64
 	// rejected is the last polled tree that did not extend the tip.
 	rejected head.Tree
 	// fillAfter delays the next try at a gap whose tiles did not come.
 	fillAfter time.Time
-}
-
-type earlyHead struct {
-	head  head.Head
-	since time.Time
 }
 
 func newPoller(m *Mirror) *poller {
@@ -95,23 +90,20 @@ func (p *poller) poll(ctx context.Context, log *head.Log, deadline time.Time) {
 
 // follow moves the tip to polled, or else as far as the log has tiles for.
 func (p *poller) follow(ctx context.Context, client *source.Source, polled head.Head) error {
-	err := p.advance(ctx, client, polled)
-	if err == nil || errors.Is(err, errDiverged) {
-		p.early = slices.DeleteFunc(p.early, func(e earlyHead) bool { return e.head.Size() <= polled.Size() })
-		return err
-	}
-	for len(p.early) > 0 && p.early[0].head.Tree() != polled.Tree() {
-		oldest := p.early[0]
-		if p.advance(ctx, client, oldest.head) != nil && time.Since(oldest.since) < p.set.timing().Grace {
-			break
+	if !p.early.IsZero() && p.early.Tree() != polled.Tree() {
+		if !unserved(p.advance(ctx, client, p.early)) || time.Since(p.earlySince) >= p.set.timing().Grace {
+			p.early = head.Head{}
 		}
-		p.early = p.early[1:]
 	}
-	if n := len(p.early); n == 0 || n < waitingHeads && polled.Size() > p.early[n-1].head.Size() {
-		p.early = append(p.early, earlyHead{polled, time.Now()})
+	err := p.advance(ctx, client, polled)
+	if unserved(err) && p.early.IsZero() {
+		p.early, p.earlySince = polled, time.Now()
 	}
 	return err
 }
+
+// unserved reports whether advance failed for want of tiles.
+func unserved(err error) bool { return err != nil && !errors.Is(err, errDiverged) }
 
 // base returns the tree that polls build on. A relay builds only on its own
 // polls, never on a tip that it was given.
@@ -240,7 +232,7 @@ func (p *poller) report(ctx context.Context, polled head.Head, err error) {
 	if size >= p.stalledAt || errors.Is(err, errDiverged) {
 		health.StalledSince = time.Time{}
 	}
-	if !polled.IsZero() && err != nil && !errors.Is(err, errDiverged) && health.StalledSince.IsZero() {
+	if !polled.IsZero() && unserved(err) && health.StalledSince.IsZero() {
 		health.StalledSince, p.stalledAt = clock.Now(), polled.Size()
 	}
 	if health.Err = ""; err != nil {

@@ -2,7 +2,6 @@ package mirror
 
 import (
 	"fmt"
-	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -226,7 +225,7 @@ func TestFollowsTheDirectory(t *testing.T) {
 	inWorld(t, logURL, simlog.Config{Size: 10}, func(t *testing.T, w *world) {
 		added := simlog.New(simlog.Config{Origin: "example.com/added", Size: 77})
 		relay := w.start("relay-0")
-		relay.env.LogClient.Transport = http.RoundTripper(simlog.Hosts{"log.test": w.log, "added.test": added}.Transport("relay-0"))
+		relay.env.LogClient.Transport = simlog.Hosts{"log.test": w.log, "added.test": added}.Transport("relay-0")
 		next := w.Amend(func(spec *directory.Spec) {
 			spec.Logs = []head.LogConfig{{Origin: added.Origin(), Key: added.Key(), URL: "http://added.test"}}
 		})

@@ -15,7 +15,7 @@ const (
 	kindEdge     = 'e' // level, page: part of an unfinished tile
 	kindTile     = 't' // place: a finished tile
 	kindTimeline = 'h' // first size: when tips were first seen
-	kindPin      = 'p' // place, slot: a size that must stay provable
+	kindPin      = 'p' // place: the slots before which a kept size falls
 	kindDue      = 'd' // time, place: a tile to trim then
 )
 

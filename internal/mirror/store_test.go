@@ -89,6 +89,7 @@ func TestRelayStorageIsFlat(t *testing.T) {
 		w.Amend(func(spec *directory.Spec) { spec.Timing.Poll, spec.Timing.Window = time.Minute, window })
 		relay := w.start("relay-0")
 		var kept, used []int64
+		wait(0) // so that no sample races with a poll or a trim
 		for range 5 {
 			for range window / time.Minute {
 				time.Sleep(time.Minute)
@@ -100,7 +101,6 @@ func TestRelayStorageIsFlat(t *testing.T) {
 			}
 			used = append(used, relay.env.Store.Size())
 		}
-		wait(0)
 		relay.wantProvable(kept...)
 		relay.wantDense(w.log.SizeAt(time.Now().Add(-denseFor)), relay.size())
 		if relay.knows(1e9+spacing-1) || used[4] > used[1]*105/100 {
@@ -110,15 +110,14 @@ func TestRelayStorageIsFlat(t *testing.T) {
 		w.log.Set(simlog.Frozen)
 		wait(2 * denseFor)
 		relay.wantProvable(kept...)
-		if perSize := relay.env.Store.Size() / int64(len(kept)); perSize > 330 {
-			t.Errorf("a kept size costs %d bytes", perSize)
-		}
+		pinned := relay.env.Store.Size()
 		for _, size := range kept {
 			relay.Forget(size)
 		}
 		wait(window + 2*denseFor)
-		if left := relay.env.Store.Size(); left > 4*tileWidth*32 {
-			t.Errorf("%d bytes are left with nothing kept", left)
+		left := relay.env.Store.Size()
+		if perSize := (pinned - left) / int64(len(kept)); perSize > 300 || left > 4*tileWidth*32 {
+			t.Errorf("a kept size costs %d bytes, and %d are left with nothing kept", perSize, left)
 		}
 	})
 }
@@ -235,7 +234,7 @@ func FuzzRecords(f *testing.F) {
 		return m
 	}
 	boot().Learn(w.link(w.log.Branch, 333, 70001))
-	backup := w.Disk("auditor-0").CrashImage()
+	next, backup := w.link(w.log.Branch, 70001, 70500), w.Disk("auditor-0").CrashImage()
 	keys, values := records(backup)
 	for i := range keys {
 		f.Add(uint(i), uint(len(values[i])-9), []byte{0xff})
@@ -250,7 +249,7 @@ func FuzzRecords(f *testing.F) {
 		disk.WriteSync(&damage)
 		w.SetDisk("auditor-0", disk)
 		m := boot()
-		m.Learn(w.link(w.log.Branch, 70001, 70500))
+		m.Learn(next)
 		for _, size := range []int64{256, 333, 65536, 70001, 70500} {
 			m.Seen(size)
 			if root, ok := m.RootAt(size); ok && root != w.log.Root(size) {

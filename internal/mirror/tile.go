@@ -93,6 +93,16 @@ func (t *tile) refine(other *tile) (changed bool) {
 	return changed
 }
 
+// width is the number of slots that the known nodes cover.
+func (t *tile) width() (slots int) {
+	for n := rootNode; n < 2*tileWidth; n++ {
+		if t.known[n] {
+			slots = max(slots, n.end())
+		}
+	}
+	return slots
+}
+
 // denseWidth is the number of slots that are known, counting from the first.
 func (t *tile) denseWidth() (width int) {
 	for t != nil && width < tileWidth && t.known[tileWidth+width] {
@@ -171,14 +181,4 @@ func decodeTile(data []byte) *tile {
 		}
 	}
 	return t
-}
-
-// width is the number of slots that the known nodes cover.
-func (t *tile) width() (slots int) {
-	for n := rootNode; n < 2*tileWidth; n++ {
-		if t.known[n] {
-			slots = max(slots, n.end())
-		}
-	}
-	return slots
 }

@@ -38,18 +38,24 @@ func (m *Mirror) setPin(size int64, pinned bool) {
 	// A size falls between two slots of exactly one tile.
 	level := bits.TrailingZeros64(uint64(size)) / tileHeight
 	at, slot := edgeAt(level, size), byte(size>>(tileHeight*level))
-	key := m.shelf.key(kindPin, at.bytes(), []byte{slot})
+	key := m.shelf.key(kindPin, at.bytes())
 
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if _, was := m.shelf.store.Get(key); was == pinned {
-		return
-	}
+	slots, _ := m.shelf.store.Get(key)
+	i := bytes.IndexByte(slots, slot)
 	var batch kv.Batch
-	if pinned {
-		batch.Set(key, nil)
-	} else {
+	switch {
+	case pinned == (i >= 0):
+		return
+	case pinned:
+		batch.Set(key, append(slots, slot))
+	case len(slots) == 1:
 		batch.Delete(key)
+	default:
+		batch.Set(key, slices.Delete(slots, i, i+1))
+	}
+	if !pinned {
 		m.trimLater(&batch, at)
 	}
 	m.shelf.store.Write(&batch)
@@ -128,11 +134,10 @@ func (m *Mirror) prune(at place) (gone bool) {
 
 func (m *Mirror) neededCuts(at place) *cuts {
 	var keep cuts
-	pins := m.shelf.key(kindPin, at.bytes())
-	m.shelf.store.Scan(pins, kv.End(pins), func(key, _ []byte) bool {
-		keep[key[len(key)-1]] = true
-		return true
-	})
+	pins, _ := m.shelf.store.Get(m.shelf.key(kindPin, at.bytes()))
+	for _, slot := range pins {
+		keep[slot] = true
+	}
 	if at.level > 0 {
 		m.shelf.scanTiles(at.level-1, at.index*tileWidth, (at.index+1)*tileWidth, func(child int64, _ []byte) bool {
 			slot := uint8(child)

@@ -16,8 +16,9 @@ import (
 const (
 	requestTimeout = 15 * time.Second
 	maxRedirects   = 3
-	// attempts is how often one resource is requested before giving up for now.
-	attempts = 4
+	// One resource is requested up to attempts times, at doubling distances.
+	attempts   = 6
+	firstRetry = 20 * time.Millisecond
 
 	// A pause of up to maxWait is waited out; a longer one fails the request.
 	maxWait = 5 * time.Second
@@ -72,14 +73,12 @@ func (s *server) get(ctx context.Context, path string, limit int64, accept func(
 	if s.prefix == "" {
 		return errNoURL
 	}
-	for range attempts {
-		if err = s.awaitResume(ctx); err != nil {
+	for attempt := range attempts {
+		if attempt > 0 && !clock.Sleep(ctx, firstRetry<<(attempt-1)) {
 			break
 		}
 		var body []byte
-		if body, err = s.request(ctx, path, limit); errors.Is(err, ErrThrottled) {
-			continue
-		} else if err != nil {
+		if body, err = s.requestPolitely(ctx, path, limit); err != nil {
 			break
 		}
 		if err = accept(body); err == nil {
@@ -87,6 +86,18 @@ func (s *server) get(ctx context.Context, path string, limit int64, accept func(
 		}
 	}
 	return fmt.Errorf("%s: %w", path, err)
+}
+
+func (s *server) requestPolitely(ctx context.Context, path string, limit int64) (body []byte, err error) {
+	for range attempts {
+		if err = s.awaitResume(ctx); err != nil {
+			break
+		}
+		if body, err = s.request(ctx, path, limit); !errors.Is(err, ErrThrottled) {
+			break
+		}
+	}
+	return body, err
 }
 
 func (s *server) request(ctx context.Context, path string, limit int64) ([]byte, error) {

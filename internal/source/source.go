@@ -16,10 +16,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
-	"sync"
 	"sync/atomic"
-
-	"golang.org/x/mod/sumdb/tlog"
 
 	"keelstone.example/treepollen/head"
 )
@@ -35,11 +32,7 @@ type Source struct {
 	// newest is the largest size that Latest has seen. Its partial tiles stand
 	// in for those of sizes that the log never published.
 	newest atomic.Int64
-
-	mu sync.Mutex
-	// upper holds the partial tiles above level 0 that were last verified.
-	// They change rarely, so most polls fetch a single tile.
-	upper map[tlog.Tile][]byte
+	spare  spare
 }
 
 // New returns a Source that reaches log through client. A nil client means

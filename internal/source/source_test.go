@@ -221,6 +221,7 @@ func TestAnswersAreBoundedInSizeAndTime(t *testing.T) {
 }
 
 func TestLatestRefusesAnotherLogsHead(t *testing.T) {
+	t.Parallel()
 	log, other := newLog(simlog.Tiles, 1), simlog.New(simlog.Config{Origin: "example.com/other", Size: 5})
 	s, _ := connect(t, log, other.Transport("test"))
 	_, logs := connect(t, other, nil)
@@ -245,14 +246,16 @@ func FuzzAnswers(f *testing.F) {
 		if pause, ok := retryAfter(string(body), time.Now()); ok && (pause < minPause || pause > maxRetryAfter) {
 			t.Fatalf("a pause of %v", pause)
 		}
-		for _, log := range logs {
-			s, known := connect(t, log, front(func(w http.ResponseWriter, _ *http.Request) { _, _ = io.Copy(w, bytes.NewReader(body)) }))
-			if latest, err := s.Latest(t.Context(), known); err == nil && latest.Tree() != log.Tree(7) {
-				t.Fatal("a head that the log never signed")
+		synctest.Test(t, func(t *testing.T) {
+			for _, log := range logs {
+				s, known := connect(t, log, front(func(w http.ResponseWriter, _ *http.Request) { _, _ = io.Copy(w, bytes.NewReader(body)) }))
+				if latest, err := s.Latest(t.Context(), known); err == nil && latest.Tree() != log.Tree(7) {
+					t.Fatal("a head that the log never signed")
+				}
+				if from, _, err := s.Link(t.Context(), head.Tree{N: int64(size % 8)}, log.Tree(7)); err == nil && from != log.Tree(from.N) {
+					t.Fatal("a wrong root")
+				}
 			}
-			if from, _, err := s.Link(t.Context(), head.Tree{N: int64(size % 8)}, log.Tree(7)); err == nil && from != log.Tree(from.N) {
-				t.Fatal("a wrong root")
-			}
-		}
+		})
 	})
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"strings"
 	"sync/atomic"
 
@@ -58,35 +57,31 @@ func (s *Source) linkByTiles(ctx context.Context, size int64, to head.Tree) (fro
 
 // readTiles lets read take hashes from tree, and returns the tiles that it took.
 func (s *Source) readTiles(ctx context.Context, tree head.Tree, read func(tlog.HashReader) error) (Tiles, error) {
-	reader := &tileReader{ctx: ctx, source: s, verified: Tiles{}}
-	s.mu.Lock()
-	reader.remembered = s.upper
-	s.mu.Unlock()
-
-	err := read(tlog.TileHashReader(tree, reader))
-	if err != nil && !reader.failed.Load() && len(reader.remembered) > 0 {
-		// The remembered tiles may be of another branch.
-		reader.remembered = nil
-		err = read(tlog.TileHashReader(tree, reader))
+	for fresh := false; ; fresh = true {
+		reader := &tileReader{ctx: ctx, source: s, verified: Tiles{}, fresh: fresh}
+		err := read(tlog.TileHashReader(tree, reader))
+		switch {
+		case err == nil:
+			s.spare.settle(reader.verified)
+			return reader.verified, nil
+		case reader.failed.Load():
+			return nil, err
+		}
+		// The tiles do not add up. Spare ones may be wrong, or of another branch.
+		s.spare.clear()
+		if !reader.usedSpare {
+			return nil, err
+		}
 	}
-	if err != nil {
-		return nil, err
-	}
-
-	upper := maps.Clone(reader.verified)
-	maps.DeleteFunc(upper, func(tile tlog.Tile, _ []byte) bool { return tile.L == 0 || tile.W == TileWidth })
-	s.mu.Lock()
-	s.upper = upper
-	s.mu.Unlock()
-	return reader.verified, nil
 }
 
 // tileReader fetches tiles for tlog, which verifies them.
 type tileReader struct {
-	ctx        context.Context
-	source     *Source
-	remembered Tiles
-	verified   Tiles
+	ctx      context.Context
+	source   *Source
+	verified Tiles
+	// fresh forbids spare tiles.
+	fresh, usedSpare bool
 	// failed tells a tile that did not come from one that did not verify.
 	failed atomic.Bool
 }
@@ -98,10 +93,11 @@ func (r *tileReader) ReadTiles(tiles []tlog.Tile) ([][]byte, error) {
 	var group errgroup.Group
 	group.SetLimit(parallelTiles)
 	for i, tile := range tiles {
-		if data[i] = r.verified[tile]; data[i] == nil {
-			data[i] = r.remembered[tile]
+		if data[i] = r.verified[tile]; data[i] != nil {
+			continue
 		}
-		if data[i] != nil {
+		if data[i] = r.source.spare.get(tile); data[i] != nil && !r.fresh {
+			r.usedSpare = true
 			continue
 		}
 		// Requests under way finish after a failure, which spares their connections.
@@ -111,8 +107,10 @@ func (r *tileReader) ReadTiles(tiles []tlog.Tile) ([][]byte, error) {
 			}
 			if data[i], err = r.source.fetchTile(r.ctx, tile); err != nil {
 				r.failed.Store(true)
+				return err
 			}
-			return err
+			r.source.spare.put(tile, data[i])
+			return nil
 		})
 	}
 	return data, group.Wait()

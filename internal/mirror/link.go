@@ -1,0 +1,123 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/source"
+)
+
+// Link shows that To has the tree From as a prefix.
+type Link struct {
+	From  head.Tree
+	To    head.Head
+	Proof head.Proof
+}
+
+// Check verifies the proof.
+func (l Link) Check() error {
+	if l.To.IsZero() {
+		return errors.New("the link leads to no head")
+	}
+	return head.CheckConsistency(l.From, l.To.Tree(), l.Proof)
+}
+
+// Ask gets from the log the link between h and the tip. The link leads to the
+// larger of the two, and its From need not agree with the smaller: that is a
+// fork. The log learns the size of h, so only auditors may ask. Ask leaves the
+// branch as it is; pass the link to Learn.
+func (m *Mirror) Ask(ctx context.Context, h head.Head) (Link, error) {
+	tip, ok := m.Tip()
+	log, listed := m.log()
+	switch {
+	case !m.set.options.Auditor:
+		return Link{}, errors.New("a relay never asks a log about a head")
+	case !listed || h.IsZero() || h.LogID() != log.ID():
+		return Link{}, errors.New("the head is not of this mirror's log")
+	case !ok:
+		return Link{}, errors.New("the mirror has no tip yet")
+	}
+	if link, ok := m.linkFrom(h.Size()); ok {
+		return link, nil
+	}
+	smaller, larger := h, tip
+	if h.Size() > tip.Size() {
+		smaller, larger = tip, h
+	}
+	from, proof, err := m.source(log).Link(ctx, smaller.Tree(), larger.Tree())
+	if err != nil {
+		return Link{}, err
+	}
+	return Link{From: from, To: larger, Proof: proof}, nil
+}
+
+// Learn takes in a link about public heads, and reports whether its To is on the
+// branch now. If To was on it, the link's hashes are kept. If the link shows that
+// To extends the tip, the tip moves there. A node that has no tip and never polls
+// the log begins its branch at To.
+//
+// A relay that follows a log's tiles never moves its tip here, because its next
+// request to the log would then tell which heads it has seen.
+func (m *Mirror) Learn(l Link) bool {
+	return m.learn(l, true)
+}
+
+// learn is Learn. With chase, a link that does not touch the branch is kept
+// while auditors are asked for the missing piece.
+func (m *Mirror) learn(l Link, chase bool) bool {
+	log, listed := m.log()
+	if !listed || l.Check() != nil || l.To.LogID() != log.ID() {
+		return false
+	}
+	return m.update(func() bool {
+		if m.branch.tip.IsZero() {
+			if m.set.polls(log) {
+				return false
+			}
+			m.begin(l.To, linkPatch(l))
+			return true
+		}
+		m.followed = m.followed && source.HasTiles(log)
+		attached := m.attach(l, source.HasTiles(log))
+		if !attached && chase {
+			m.noteStray(l)
+		}
+		return attached
+	})
+}
+
+func (m *Mirror) attach(l Link, tiled bool) bool {
+	b, size := m.branch, l.To.Size()
+	if size > b.size() {
+		old := b.size()
+		if m.followed && !m.set.options.Auditor || !b.extend(l.To, linkPatch(l)) {
+			return false
+		}
+		if tiled {
+			m.addGap(span{old, size})
+		}
+		return true
+	}
+	if !b.contains(l.To.Tree()) {
+		return false
+	}
+	if !b.contains(l.From) {
+		b.absorb(linkPatch(l))
+	}
+	return true
+}
+
+// Adopt begins the branch at h, which must be public, unless there is a branch.
+func (m *Mirror) Adopt(h head.Head) bool {
+	if h.IsZero() || h.LogID() != m.shelf.log {
+		return false
+	}
+	return m.update(func() bool {
+		if !m.branch.tip.IsZero() {
+			return false
+		}
+		m.begin(h, rootPatch(h.Tree()))
+		return true
+	})
+}
