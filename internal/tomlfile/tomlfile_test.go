@@ -28,9 +28,9 @@ func TestLocateFindsTheLine(t *testing.T) {
 func TestDecodeNamesTheLine(t *testing.T) {
 	for text, want := range map[string]string{
 		"name = 'a'\nextra = 'b'": `f:2: unknown field "extra"`,
-		"\n\nname = 3":           "f:3: ",
-		"\nname = 'open":         "f:2: ",
-		"name = 'a'\nname = 'b'": "f:2: ",
+		"\n\nname = 3":            "f:3: ",
+		"\nname = 'open":          "f:2: ",
+		"name = 'a'\nname = 'b'":  "f:2: ",
 	} {
 		var into struct{ Name string }
 		if err := New("f", []byte(text)).Decode(&into); err == nil || !strings.HasPrefix(err.Error(), want) {
