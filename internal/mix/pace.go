@@ -9,14 +9,23 @@ const minPatienceSteps = 2 * StepsPerTick
 // shorter than the age of an honest sender's crowd, and by keeping silent they
 // can only raise it to its cap.
 type pace struct {
-	round int64 // in steps
+	pooledStart moment // outlives a change of the directory
+	round       int64  // in steps
 	// clock counts rounds. Holds are timed by it, so that one begun in a quiet
 	// spell ends early if traffic picks up.
 	clock float64
 }
 
-func (p *pace) step(round int64) {
-	p.round = max(round, 1)
+// step makes rounds as short as can be until the first pooled crowd: with no
+// other crowds to hide among, a hold would gain nothing.
+func (p *pace) step(now int64, pooledStart moment, maxRound int64) {
+	if pooledStart.order != 0 {
+		p.pooledStart = pooledStart
+	}
+	p.round = 1
+	if p.pooledStart.order != 0 {
+		p.round = max(min(now-p.pooledStart.step, maxRound), 1)
+	}
 	p.clock += 1 / float64(p.round)
 }
 

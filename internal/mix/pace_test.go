@@ -13,6 +13,9 @@ func heldRing(t *testing.T) (r *ring, heads []head.Head) {
 	view := r.views[0]
 	view.MaxRound = 60 * StepsPerTick
 	r.cores[0].SetView(view)
+	for sender := 4; sender < 8; sender++ {
+		r.visit(sender, 0, CrowdSize)
+	}
 	r.ticks(100)
 	for size := range int64(40) {
 		heads = append(heads, r.handIn(0, 0, size+1))
@@ -50,4 +53,13 @@ func TestLiarsCannotCutAHoldShort(t *testing.T) {
 	if left := len(r.left); left > 15 {
 		t.Errorf("%d of 40 heads left in a sixth of the round", left)
 	}
+}
+
+func TestWithNoOtherCrowdToHideAmongNothingIsHeld(t *testing.T) {
+	r := newRing(t, 20, 16, 4)
+	r.cores[0].view.MaxRound = 60 * StepsPerTick
+	r.ticks(100)
+	h := r.handIn(0, 0, 1)
+	r.visit(0, 1, CrowdSize)
+	r.wantOut(t, 1, h)
 }

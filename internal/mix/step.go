@@ -45,7 +45,7 @@ func (c *Core) advance() (released []*entry, deliveries []delivery, sample []*en
 	c.now.step++
 
 	start := c.pooled.start()
-	c.pace.step(min(c.now.step-start.step, c.view.MaxRound))
+	c.pace.step(c.now.step, start, c.view.MaxRound)
 	c.lastCrowd = max(c.lastCrowd, start.step)
 	if c.second.full() {
 		if c.secondStart.order > start.order {

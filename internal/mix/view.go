@@ -5,13 +5,11 @@ import (
 	"keelstone.example/treepollen/internal/directory"
 )
 
-// A round is at most a tick for every relaysPerRoundTick relays beyond
-// quickRelays, up to maxRoundTicks. Small networks, which are mostly trials, get
-// speed in place of the hold's protection.
 const (
-	quickRelays        = 40
-	relaysPerRoundTick = 6
-	maxRoundTicks      = 60
+	maxRoundTicks = 60
+	// minRelaysToHold: smaller networks, which are mostly trials, get speed in
+	// place of the hold's protection.
+	minRelaysToHold = 40
 )
 
 // View is what a core needs to know of the directory.
@@ -36,13 +34,16 @@ func ViewOf(dir *directory.Directory, self string) View {
 		others = append(others, node.Name)
 	}
 	sizing := dir.Sizing()
-	return View{
+	view := View{
 		Others:   others,
 		Carriers: min(sizing.Carriers, len(others)),
 		Senders:  sizing.Senders,
-		MaxRound: int64(min(max(len(others)+1-quickRelays, 0)/relaysPerRoundTick, maxRoundTicks)) * StepsPerTick,
 		Open:     dir.Logs().Open,
 	}
+	if len(dir.Relays()) >= minRelaysToHold {
+		view.MaxRound = maxRoundTicks * StepsPerTick
+	}
+	return view
 }
 
 func (v View) carriers() []string { return v.Others[:v.Carriers] }
