@@ -1,0 +1,73 @@
+package sim_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"keelstone.example/treepollen/internal/api"
+	"keelstone.example/treepollen/internal/directory"
+	"keelstone.example/treepollen/internal/sim"
+	"keelstone.example/treepollen/internal/simlog"
+)
+
+func TestEveryShapeOfForkIsProvenOnEveryAPI(t *testing.T) {
+	shapes := map[string]func(*simlog.Log) simlog.Head{
+		"same size":         func(l *simlog.Log) simlog.Head { return l.Fork("v", l.Size()-3).Sign(l.Size()) },
+		"smaller":           func(l *simlog.Log) simlog.Head { return l.Fork("v", l.Size()-9).Sign(l.Size() - 5) },
+		"larger":            func(l *simlog.Log) simlog.Head { return l.Fork("v", l.Size()-3).Sign(l.Size() + 30) },
+		"before the mirror": func(l *simlog.Log) simlog.Head { return l.Fork("v", 70_000).Sign(70_001) },
+		"a power of two":    func(l *simlog.Log) simlog.Head { return l.Fork("v", 60_000).Sign(65_536) },
+	}
+	for _, kind := range []simlog.API{simlog.Tiles, simlog.SumDB, simlog.StaticCT, simlog.RFC6962} {
+		for shape, fork := range shapes {
+			t.Run(string(kind)+"/"+shape, func(t *testing.T) {
+				t.Parallel()
+				synctest.Test(t, func(t *testing.T) {
+					log := simlog.New(simlog.Config{Origin: "example.com/log", API: kind, Size: 1e6, Rate: 10})
+					n := sim.New(t, 7, 3, sim.Log{Log: log, HeadsPerHour: 3600})
+					n.BootAll()
+					n.Traffic(n.Names(directory.Relay), 60)
+					time.Sleep(5 * time.Second)
+
+					victim := n.Open(fork(log).Note)
+					if got := n.HandIn("relay-0", n.NewClient(), victim).Status; got != api.Durable {
+						t.Fatalf("the hand-in was answered %q", got)
+					}
+					n.Within(10*time.Second, "every auditor proves the fork", sim.Every(n.Names(directory.Auditor), func(name string) bool {
+						return n.Proves(name, victim) && n.Verdict(name, victim) == api.Conflicting
+					}))
+					if forks := n.Forks("auditor-0"); len(forks) != 1 {
+						t.Errorf("one head off the branch made %d pieces of evidence", len(forks))
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestOldHonestHeadIsJudgedOnceAndSettles(t *testing.T) {
+	for _, kind := range []simlog.API{simlog.Tiles, simlog.RFC6962} {
+		t.Run(string(kind), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				log := simlog.New(simlog.Config{Origin: "example.com/log", API: kind, Size: 1e9, Rate: 100, Interval: time.Minute})
+				n := sim.New(t, 7, 5, sim.Log{Log: log})
+				n.BootAll()
+				n.Traffic(n.Names(directory.Relay), 60)
+				old := n.Open(log.HeadAt(time.Now().Add(-60 * 24 * time.Hour)).Note)
+				n.HandIn("relay-0", n.NewClient(), old)
+				n.Within(10*time.Second, "every auditor finds the head consistent", sim.Every(n.Names(directory.Auditor), func(name string) bool {
+					return n.Verdict(name, old) == api.Consistent
+				}))
+				time.Sleep(3 * time.Minute)
+				tip := n.Open(log.HeadAt(time.Now().Add(-10 * time.Second)).Note)
+				for _, name := range n.Names(directory.Relay) {
+					r := n.Node(name).Relay
+					if _, proved := r.Prove(old.LogID(), old.Tree(), tip.Tree()); !proved || !r.Settled(old) {
+						t.Errorf("%s: proved %v, settled %v", name, proved, r.Settled(old))
+					}
+				}
+			})
+		})
+	}
+}
