@@ -25,6 +25,9 @@ type handIn struct {
 	fresh  bool   // on a connection of its own
 	seed   uint64 // chooses the relays to fall back on
 	room   [6][]byte
+
+	lag        time.Duration
+	unanswered bool
 }
 
 // An attempt is one request and its answer. They are pooled for their buffers.
@@ -41,8 +44,9 @@ func final(status int) bool {
 }
 
 func (c *Clients) deliver(ctx context.Context, h *handIn) ending {
+	h.lag = time.Since(h.due)
 	a := attempts.Get().(*attempt)
-	_ = a.send(h, api.PollinatePath, patience) // a failure leaves the status zero
+	h.unanswered = a.send(h, api.PollinatePath, patience) != nil
 	done := final(a.status)
 	attempts.Put(a)
 	if done {

@@ -23,16 +23,18 @@ type Counts struct {
 	Offered int64 `json:"offered"`
 	// Acknowledged hand-ins had every head found durable, or refused for good.
 	Acknowledged int64 `json:"acknowledged"`
-	Retried      int64 `json:"retried"` // of those acknowledged
-	InTime       int64 `json:"in_time"` // of those acknowledged, within the scenario's ack_within
-	Shed         int64 `json:"shed"`    // never sent, because the driver had too many under way
+	Retried      int64 `json:"retried"`    // of those acknowledged
+	InTime       int64 `json:"in_time"`    // of those acknowledged, within the scenario's ack_within
+	Unanswered   int64 `json:"unanswered"` // the first relay was down, or silent for too long
+	Shed         int64 `json:"shed"`       // never sent, because the driver had too many under way
 }
 
 // A Tally is the counts and latencies of the hand-ins that went first to one relay.
 type Tally struct {
 	Relay string `json:"relay"`
 	Counts
-	Histogram []byte `json:"histogram"` // microseconds, in HdrHistogram's compressed form
+	Lag       time.Duration `json:"lag"`
+	Histogram []byte        `json:"histogram"` // microseconds, in HdrHistogram's compressed form
 }
 
 // Latencies sums up tallies. Its quantiles are good to 1%.
@@ -42,11 +44,14 @@ type Latencies struct {
 	P99  time.Duration `json:"p99"`
 	P999 time.Duration `json:"p999"`
 	Max  time.Duration `json:"max"`
+	// Lag is the longest that a driver was late in starting a hand-in. It is part of the latency.
+	Lag time.Duration `json:"lag"`
 }
 
 type meter struct {
 	mu sync.Mutex
 	Counts
+	lag       time.Duration
 	latencies *hdrhistogram.Histogram
 }
 
@@ -65,6 +70,10 @@ func (c *Clients) measure(h *handIn, end ending) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.Offered++
+	if h.unanswered {
+		m.Unanswered++
+	}
+	m.lag = max(m.lag, h.lag)
 	switch end {
 	case shed:
 		m.Shed++
@@ -87,7 +96,7 @@ func (c *Clients) measure(h *handIn, end ending) {
 // Tallies returns what was measured. Call it after Run.
 func (c *Clients) Tallies() (tallies []Tally, err error) {
 	for _, r := range c.relays {
-		t := Tally{Relay: r.Name, Counts: r.meter.Counts}
+		t := Tally{Relay: r.Name, Counts: r.meter.Counts, Lag: r.meter.lag}
 		if r.meter.latencies != nil {
 			if t.Histogram, err = r.meter.latencies.Encode(hdrhistogram.V2CompressedEncodingCookieBase); err != nil {
 				return nil, err
@@ -109,6 +118,8 @@ func Sum(tallies []Tally) (sum Latencies, err error) {
 		sum.Retried += t.Retried
 		sum.InTime += t.InTime
 		sum.Shed += t.Shed
+		sum.Unanswered += t.Unanswered
+		sum.Lag = max(sum.Lag, t.Lag)
 		if len(t.Histogram) == 0 {
 			continue
 		}

@@ -17,16 +17,11 @@ import (
 // Text lays the report out for people. If brief is set, it has only the slowest forks, and a summary
 // in place of a row for each node.
 func (r *Report) Text(brief bool) string {
-	const slowest = 5
 	var b strings.Builder
-	judged := *r.Check
-	if brief && len(judged.Forks) > slowest {
-		judged.Forks = slices.SortedFunc(slices.Values(judged.Forks), func(a, b check.Exposure) int {
-			return cmp.Compare(ExposureOf(b), ExposureOf(a))
-		})[:slowest]
-	}
-	fmt.Fprintf(&b, "Scenario %s, seed %d\n\n%s\n", r.Scenario, r.Seed, &judged)
-	r.writeExposure(&b)
+	verdicts := *r.Check
+	verdicts.Forks = nil
+	fmt.Fprintf(&b, "Scenario %s, seed %d\n\n%s\n", r.Scenario, r.Seed, &verdicts)
+	r.writeExposure(&b, brief)
 	r.writeLatencies(&b, "Hand-ins", r.HandIns)
 	r.writeLatencies(&b, "At attacked relays", r.Targeted)
 	r.writeNodes(&b, brief)
@@ -43,27 +38,33 @@ func (r *Report) Text(brief bool) string {
 	return b.String() + "FAIL\n"
 }
 
-func (r *Report) writeExposure(b *strings.Builder) {
-	var times []time.Duration
-	var incomplete int
-	for _, f := range r.Check.Forks {
-		times = append(times, ExposureOf(f).Round(time.Millisecond))
-		if f.Holding < f.Auditors {
-			incomplete++
+func (r *Report) writeExposure(b *strings.Builder, brief bool) {
+	const slowest = 5
+	forks := slices.SortedFunc(slices.Values(r.Check.Forks), func(a, b check.Exposure) int {
+		return cmp.Compare(ExposureOf(b), ExposureOf(a))
+	})
+	if len(forks) == 0 {
+		return
+	}
+	_, _, afterHeal := r.Check.Worst()
+	fmt.Fprintf(b, "Exposure of %d forks: median %.2f s, worst %.2f s, worst after an outage %.2f s\n",
+		len(forks), ExposureOf(forks[len(forks)/2]).Seconds(), ExposureOf(forks[0]).Seconds(), afterHeal.Seconds())
+	for i, f := range forks {
+		if !brief || i < slowest || f.Holding < f.Auditors {
+			fmt.Fprintf(b, "  %v\n", f)
 		}
 	}
-	if slices.Sort(times); len(times) > 0 {
-		fmt.Fprintf(b, "Exposure of %d forks: median %v, worst %v; %d not held everywhere\n", len(times), times[len(times)/2], slices.Max(times), incomplete)
-	}
+	b.WriteString("\n")
 }
 
 func (r *Report) writeLatencies(b *strings.Builder, title string, l load.Latencies) {
 	if l.Offered == 0 {
 		return
 	}
-	fmt.Fprintf(b, "%s: %d offered (%.0f/s), %d acknowledged, %d after a retry, %d in time, %d shed by the rig\n",
-		title, l.Offered, float64(l.Offered)/r.Duration.Seconds(), l.Acknowledged, l.Retried, l.InTime, l.Shed)
+	fmt.Fprintf(b, "%s: %d offered (%.0f/s), %d acknowledged, %d of them in time and %d after a retry\n",
+		title, l.Offered, float64(l.Offered)/r.Duration.Seconds(), l.Acknowledged, l.InTime, l.Retried)
 	fmt.Fprintf(b, "  latency: p50 %v, p99 %v, p99.9 %v, max %v\n", l.P50, l.P99, l.P999, l.Max)
+	fmt.Fprintf(b, "  %d had no answer from their first relay; the rig shed %d, and was late by up to %v\n", l.Unanswered, l.Shed, l.Lag.Round(time.Millisecond))
 }
 
 func (r *Report) writeNodes(b *strings.Builder, brief bool) {
