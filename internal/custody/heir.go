@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/clock"
 	"keelstone.example/treepollen/internal/host"
 )
@@ -20,6 +21,9 @@ const (
 	shareLeases = 3
 	// refillLeases is how many leases a custodian's allowance takes to refill.
 	refillLeases = 10
+	// trickleBytes is how much in unsafe heads one custodian can add in an hour
+	// once the heir's own custody is half full.
+	trickleBytes = 128 << 10
 )
 
 var (
@@ -43,7 +47,20 @@ type giver struct {
 	shares map[Name]offer
 	// allowance bounds the bytes of heads that it can make this relay verify.
 	allowance *rate.Limiter
+	trickle   *rate.Limiter
 }
+
+// affords charges the trickle. A liar can make up an estate of replayed heads, and
+// must shut out neither the heir's clients nor the honest custodians.
+func (g *giver) affords(heads []head.Head) bool {
+	size := 0
+	for _, h := range heads {
+		size += entrySize(h)
+	}
+	return g.trickle.AllowN(time.Now(), size)
+}
+
+func isRefilled(l *rate.Limiter) bool { return l.Tokens() >= float64(l.Burst()) }
 
 type offer struct {
 	share Share
@@ -65,7 +82,7 @@ func (h *heir) run(ctx context.Context) {
 		h.mu.Lock()
 		for name, g := range h.givers {
 			maps.DeleteFunc(g.shares, func(_ Name, o offer) bool { return time.Since(o.at) > limit })
-			if len(g.shares) == 0 && g.allowance.Tokens() >= float64(g.allowance.Burst()) {
+			if len(g.shares) == 0 && isRefilled(g.allowance) && isRefilled(g.trickle) {
 				delete(h.givers, name)
 			}
 		}
@@ -81,7 +98,11 @@ func (h *heir) giverNamed(name string) (*giver, error) {
 	if h.givers[name] == nil {
 		share := diskShare(h.env)
 		refill := float64(share) / (refillLeases * paceOf(h.env).lease.Seconds())
-		h.givers[name] = &giver{shares: map[Name]offer{}, allowance: rate.NewLimiter(rate.Limit(refill), int(share))}
+		h.givers[name] = &giver{
+			shares:    map[Name]offer{},
+			allowance: rate.NewLimiter(rate.Limit(refill), int(share)),
+			trickle:   rate.NewLimiter(rate.Every(time.Hour/trickleBytes), trickleBytes),
+		}
 	}
 	return h.givers[name], nil
 }
@@ -160,7 +181,7 @@ func (h *heir) inherit(from string, p parcel) error {
 		if !g.allowance.AllowN(time.Now(), len(contents)) {
 			return errTooMuch
 		}
-		if h.owner.adopt(p, contents, true) {
+		if h.owner.adopt(p, contents, g) {
 			h.inherited.Add(1)
 		}
 	}

@@ -146,6 +146,19 @@ func TestACustodiansOwnAbsenceIsNoLapse(t *testing.T) {
 	}
 }
 
+func TestAPartitionThatHealsAtTheLastMomentIsNoLapse(t *testing.T) {
+	for early := time.Second; early < 4*time.Second; early += time.Second {
+		simulate(t, 4, func(w *world) {
+			heads := w.acknowledged(first, 1)
+			w.isolate(w.ring(first)[0])
+			time.Sleep(lease - early)
+			w.Net.Partition(nil)
+			time.Sleep(lease)
+			w.checkPendingAt(heads, first)
+		})
+	}
+}
+
 // A process that was stopped sees one very late beat. Simulated time cannot stop
 // one process, so this drives the count by hand.
 func TestOneLateBeatCountsForLittle(t *testing.T) {

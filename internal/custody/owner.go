@@ -173,7 +173,7 @@ func (o *owner) directory() (d *directory.Directory, steady bool) {
 // reclaim takes back one of this relay's parcels, and reports whether it did.
 func (o *owner) reclaim(p parcel) bool {
 	contents, err := p.openAsOwner(o.env.Key)
-	if err != nil || !o.adopt(p, contents, false) {
+	if err != nil || !o.adopt(p, contents, nil) {
 		return false
 	}
 	o.recovered.Add(1)
@@ -181,15 +181,19 @@ func (o *owner) reclaim(p parcel) bool {
 }
 
 // adopt makes the heads of an opened parcel pending here, for the next epoch to
-// reseal. It reports false if the parcel has to be opened again later.
-func (o *owner) adopt(p parcel, contents []byte, inherited bool) bool {
-	r := &record{name: p.name, size: len(p.raw), busy: true, owed: true, inherited: inherited}
+// reseal. It reports false if the parcel has to be opened again later. An
+// inherited parcel comes with the custodian that is charged for it.
+func (o *owner) adopt(p parcel, contents []byte, from *giver) bool {
+	r := &record{name: p.name, size: len(p.raw), busy: true, owed: true, inherited: from != nil}
 	if !o.track(r) {
 		return true
 	}
 	d, steady := o.directory()
 	heads, complete := verifyContents(d, steady, contents)
-	if heads = slices.DeleteFunc(heads, o.hooks.Safe); len(heads) > 0 {
+	heads = slices.DeleteFunc(heads, o.hooks.Safe)
+	if from != nil && o.size() > diskShare(o.env)/4 && !from.affords(heads) {
+		complete = false
+	} else if len(heads) > 0 {
 		o.hooks.Adopt(slices.Clone(heads))
 	}
 	o.mu.Lock()

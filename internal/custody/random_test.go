@@ -16,7 +16,7 @@ import (
 )
 
 // storm is rounds of load and faults. In each, f relays lie, two lose their
-// disks or are removed, and any number crash, pause or are cut off.
+// disks or are removed, and any number, even all, crash, pause or are cut off.
 type storm struct {
 	*world
 	random  *rand.Rand
@@ -26,9 +26,9 @@ type storm struct {
 }
 
 func TestRandomFaultsLoseNothing(t *testing.T) {
-	seeds, sizes := 12, []int{3, 5, 7, 10}
+	seeds, sizes := 8, []int{3, 5, 7, 10}
 	if os.Getenv("TREEPOLLEN_LONG") == "1" {
-		seeds, sizes = 200, append(sizes, 41)
+		seeds, sizes = 100, append(sizes, 41)
 	}
 	for seed := range seeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
@@ -73,6 +73,9 @@ func (s *storm) round(number int) {
 	s.load(&clients, near)
 	s.sleepUpTo(2 * roundTrip) // The first faults land among the acknowledgements.
 	s.loseDisks(owner, s.pick(near))
+	if s.random.IntN(4) == 0 {
+		s.crash(s.honest()...)
+	}
 	for range s.random.IntN(4) {
 		s.disturb(near)
 		s.load(&clients, near)

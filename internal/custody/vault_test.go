@@ -105,3 +105,27 @@ func TestAnHeirsMemoryIsBoundedAndFreed(t *testing.T) {
 		}
 	})
 }
+
+func TestAMadeUpEstateShutsOutNeitherClientsNorHonestCustodians(t *testing.T) {
+	simulate(t, 5, func(w *world) {
+		ring := w.ring(first)
+		heir, liar := ring[0], ring[3]
+		w.configure = func(env *host.Env) { env.DiskBudget = 32 << 20 }
+		w.start(heir)
+		for range 20 {
+			var l load
+			for _, h := range w.newHeads(60, bulky) {
+				l.add(h)
+			}
+			p, shares := sealParcel(hosttest.Key("nobody"), 1, 1, l.encode(1))
+			_, _ = Bequeath.Call(w.t.Context(), w.Endpoint(liar), heir, BequeathRequest{[]Bequest{{p.name, shares[0], 1}}})
+			_, _ = Deliver.Call(w.t.Context(), w.Endpoint(liar), heir, Parcels{[][]byte{p.raw}})
+			time.Sleep(2 * time.Second)
+		}
+		w.acknowledged(heir, 1)
+		heads := w.acknowledged(first, 3)
+		w.crash(first)
+		time.Sleep(lease + handover)
+		w.checkPendingAt(heads, heir)
+	})
+}
