@@ -5,27 +5,40 @@ package auditor
 import (
 	"context"
 	"net/http"
+	"sync"
 
 	"keelstone.example/treepollen/internal/api"
+	"keelstone.example/treepollen/internal/custody"
 	"keelstone.example/treepollen/internal/directory"
 	"keelstone.example/treepollen/internal/host"
 	"keelstone.example/treepollen/internal/ledger"
+	"keelstone.example/treepollen/internal/pledge"
+	"keelstone.example/treepollen/internal/witness"
 )
 
 // Auditor is one auditor.
 type Auditor struct {
 	// Ledger is what the auditor knows.
-	Ledger *ledger.Ledger
-	env    host.Env
+	Ledger  *ledger.Ledger
+	env     host.Env
+	witness *witness.Witness
 }
 
 // New makes an auditor from what env's store holds.
 func New(env host.Env) *Auditor {
-	return &Auditor{Ledger: ledger.New(env, directory.Auditor), env: env}
+	l := ledger.New(env, directory.Auditor)
+	pledge.Keep(env)
+	custody.AnswerProbes(env)
+	return &Auditor{Ledger: l, env: env, witness: witness.New(env, l)}
 }
 
 // Run works until ctx ends.
-func (a *Auditor) Run(ctx context.Context) { a.Ledger.Run(ctx) }
+func (a *Auditor) Run(ctx context.Context) {
+	var running sync.WaitGroup
+	running.Go(func() { a.witness.Run(ctx) })
+	a.Ledger.Run(ctx)
+	running.Wait()
+}
 
 // Ready reports whether the auditor has caught up with its peers.
 func (a *Auditor) Ready() bool { return a.Ledger.CaughtUp() }
@@ -40,5 +53,6 @@ func (a *Auditor) Handler() http.Handler {
 	mux.HandleFunc("GET /v1/unresolved", a.query(true, a.unresolved))
 	mux.HandleFunc("GET /v1/rate", a.query(true, a.rate))
 	mux.HandleFunc("GET /v1/forks", a.query(false, a.forks))
+	a.witness.Register(mux)
 	return mux
 }

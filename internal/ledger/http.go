@@ -14,11 +14,8 @@ import (
 	"keelstone.example/treepollen/internal/judge"
 )
 
-const (
-	// PageSize is how many items an answer lists at most.
-	PageSize         = 1000
-	maxDirectorySize = 1 << 20
-)
+// PageSize is how many items an answer lists at most.
+const PageSize = 1000
 
 // Routes returns the routes that relays and auditors share.
 func (l *Ledger) Routes(ready func() bool) *http.ServeMux {
@@ -108,9 +105,9 @@ func (l *Ledger) serveFeed(w http.ResponseWriter, r *http.Request) {
 }
 
 func (l *Ledger) takeDirectory(w http.ResponseWriter, r *http.Request) {
-	signed, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxDirectorySize))
+	signed, err := io.ReadAll(http.MaxBytesReader(w, r.Body, directory.MaxSize))
 	if err != nil {
-		WriteError(w, http.StatusRequestEntityTooLarge, "a directory has at most 1 MiB")
+		WriteError(w, http.StatusRequestEntityTooLarge, "the directory is too large")
 		return
 	}
 	switch err := l.env.Directory.Offer(signed); {

@@ -21,6 +21,8 @@ import (
 	"keelstone.example/treepollen/internal/judge"
 	"keelstone.example/treepollen/internal/ledger"
 	"keelstone.example/treepollen/internal/mix"
+	"keelstone.example/treepollen/internal/pledge"
+	"keelstone.example/treepollen/internal/pollen"
 )
 
 // Relay is one relay. It is the intake.Backend of its client routes.
@@ -29,7 +31,7 @@ type Relay struct {
 	ledger  *ledger.Ledger
 	custody *custody.Custody
 	mix     *mix.Mix
-	pollen  *intake.Pollen
+	pollen  *pollen.Gatherer
 	ready   atomic.Bool
 
 	blind budget.Blind
@@ -43,7 +45,9 @@ type Relay struct {
 
 // New makes a relay from what env's store holds.
 func New(env host.Env) *Relay {
-	r := &Relay{env: env, ledger: ledger.New(env, directory.Relay), pollen: &intake.Pollen{}}
+	r := &Relay{env: env, ledger: ledger.New(env, directory.Relay)}
+	r.pollen = pollen.New(env, r.ledger)
+	pledge.Keep(env)
 	r.mix = mix.New(env, mix.Hooks{Public: r.ledger.Listed, Done: r.done, Accept: r.acceptDealt, Publish: r.ledger.PublishBatch})
 	r.custody = custody.New(env, custody.Hooks{Safe: r.safe, Adopt: r.adopt})
 	return r
@@ -53,7 +57,7 @@ func New(env host.Env) *Relay {
 func (r *Relay) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
-	for _, run := range []func(context.Context){r.ledger.Run, r.custody.Run, r.mix.Run, r.reviewRooms} {
+	for _, run := range []func(context.Context){r.ledger.Run, r.custody.Run, r.mix.Run, r.pollen.Run, r.reviewRooms} {
 		running.Go(func() { run(ctx) })
 	}
 	for _, ready := range []<-chan struct{}{r.ledger.Feed.Ready(), r.custody.Ready()} {
@@ -90,7 +94,7 @@ func (r *Relay) Settled(h head.Head) bool { return r.ledger.Settled(h) }
 func (r *Relay) Visit(client netip.Addr, settled int) { r.mix.HandIn(client, nil, settled) }
 
 // Pollen implements intake.Backend.
-func (r *Relay) Pollen() *intake.Pollen { return r.pollen }
+func (r *Relay) Pollen() *intake.Pollen { return r.pollen.Pollen() }
 
 // Prove implements intake.Backend.
 func (r *Relay) Prove(log head.LogID, from, to head.Tree) (head.Proof, bool) {

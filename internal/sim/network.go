@@ -4,6 +4,7 @@
 package sim
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -204,10 +205,16 @@ func (n *Network) Traffic(relays []string, perSecond int) {
 	}()
 }
 
-// Get asks a node's HTTP API, and reports whether it answered 200.
-func (n *Network) Get(name, target string, answer any) bool {
+// Request calls a node's HTTP API.
+func (n *Network) Request(name, method, target string, body []byte) *httptest.ResponseRecorder {
 	recorder := httptest.NewRecorder()
-	n.Node(name).handler.ServeHTTP(recorder, httptest.NewRequestWithContext(context.Background(), http.MethodGet, target, nil))
+	n.Node(name).handler.ServeHTTP(recorder, httptest.NewRequestWithContext(context.Background(), method, target, bytes.NewReader(body)))
+	return recorder
+}
+
+// Get decodes a node's JSON answer, and reports whether it answered 200.
+func (n *Network) Get(name, target string, answer any) bool {
+	recorder := n.Request(name, http.MethodGet, target, nil)
 	return recorder.Code == http.StatusOK && json.Unmarshal(recorder.Body.Bytes(), answer) == nil
 }
 
