@@ -104,3 +104,16 @@ func TestOneClaimAtATime(t *testing.T) {
 	first.Close()
 	must(folder.Claim()).Close()
 }
+
+func TestKeeperSignsARiskyStepOnlyByForce(t *testing.T) {
+	keeper := Keeper{t.TempDir()}
+	must(InitNetwork(networkIn(keeper.Dir)))
+	source := must(os.ReadFile(keeper.path(SourceFile)))
+	check(os.WriteFile(keeper.path(SourceFile), append([]byte("salt = 'new'\n"), source...), 0o644))
+	if _, _, err := keeper.Sign(false); err == nil || !strings.Contains(err.Error(), "--force") {
+		t.Errorf("without force: %v", err)
+	}
+	if d, changes, err := keeper.Sign(true); err != nil || d.Serial() != 2 || len(changes) != 1 {
+		t.Errorf("with force: %q, %v", changes, err)
+	}
+}
