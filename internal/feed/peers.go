@@ -31,7 +31,7 @@ func SteadyPeers(d *directory.Directory, self string) []string {
 	// Steps that grow by a constant factor keep every node a few hops away.
 	fellows := d.After(self, node.Role)
 	factor := math.Pow(float64(len(fellows)), 1.0/sameRolePeers)
-	for i := 0; i < min(sameRolePeers, len(fellows)); i++ {
+	for i := range min(sameRolePeers, len(fellows)) {
 		names[fellows[max(i, int(math.Pow(factor, float64(i)))-1)].Name] = true
 	}
 	own, others, count := d.Relays(), d.Auditors(), auditorsFollowed

@@ -98,11 +98,11 @@ func (a *asker) turn(log *head.Log, key feed.Key) (wait time.Duration) {
 	}
 	auditors := d.Auditors()
 	self := slices.IndexFunc(auditors, func(n directory.Node) bool { return n.Name == a.judge.env.Self })
-	rank := time.Duration((uint64(self) + binary.BigEndian.Uint64(key[feed.KeySize-8:])) % uint64(max(len(auditors), 1)))
+	rank := (uint64(self) + binary.BigEndian.Uint64(key[feed.KeySize-8:])) % uint64(max(len(auditors), 1))
 	if rank < firstAskers {
-		return wait + rank*firstTurn
+		return wait + time.Duration(rank)*firstTurn
 	}
-	return wait + laterTurns + rank*laterTurn
+	return wait + laterTurns + time.Duration(rank)*laterTurn
 }
 
 func (a *asker) run(ctx context.Context) {

@@ -2,6 +2,7 @@ package judge
 
 import (
 	"bytes"
+	"slices"
 
 	"keelstone.example/treepollen/evidence"
 	"keelstone.example/treepollen/head"
@@ -32,7 +33,7 @@ func (j *Judge) scanOpen(lo, hi []byte, visit func(feed.Key) bool) {
 // Unresolved lists up to limit of a log's unresolved heads after a key.
 func (j *Judge) Unresolved(log head.LogID, after feed.Key, limit int) (keys []feed.Key) {
 	prefix := entry.Prefix(entry.KindHead, log)
-	lo := append(after[:], 0)
+	lo := slices.Concat(after[:], []byte{0})
 	if bytes.Compare(lo, prefix) < 0 {
 		lo = prefix
 	}

@@ -226,8 +226,8 @@ func (w *Witness) advance(ctx context.Context, heads ...head.Head) (line []byte,
 	for _, h := range heads {
 		line = w.cosigner.Cosign(h, clock.Now())
 		w.serial++
-		recent := append(w.recent[h.LogID()], cosigned{h, line, w.serial})
-		w.recent[h.LogID()] = recent[max(len(recent)-keptPerLog, 0):]
+		recent := w.recent[h.LogID()]
+		w.recent[h.LogID()] = append(recent[max(len(recent)+1-keptPerLog, 0):], cosigned{h, line, w.serial})
 	}
 	return line, nil
 }
