@@ -230,7 +230,7 @@ func (r *testRelay) do(method, path string, body io.Reader, header ...string) re
 	for pair := range slices.Chunk(header, 2) {
 		request.Header.Add(pair[0], pair[1])
 	}
-	response, err := r.http.Do(request) //nolint:bodyclose // readReply closes it
+	response, err := r.http.Do(request)
 	return readReply(r.t, response, err)
 }
 

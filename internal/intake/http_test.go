@@ -33,7 +33,7 @@ func (r *testRelay) raw(request string, thenClose bool) reply {
 	if thenClose {
 		_ = conn.(*net.TCPConn).CloseWrite()
 	}
-	response, err := http.ReadResponse(bufio.NewReader(conn), nil) //nolint:bodyclose // readReply closes it
+	response, err := http.ReadResponse(bufio.NewReader(conn), nil)
 	return readReply(r.t, response, err)
 }
 
@@ -150,7 +150,7 @@ func TestTLSSessionsResume(t *testing.T) {
 	transport.TLSClientConfig.ClientSessionCache = tls.NewLRUClientSessionCache(1)
 	transport.DisableKeepAlives, transport.ForceAttemptHTTP2 = true, true
 	for _, resumed := range []bool{false, true} {
-		response, err := lender.Client().Post("https://"+r.addr+withPollen, "", bytes.NewReader(bytes.Repeat(note(1), 8))) //nolint:bodyclose // readReply closes it
+		response, err := lender.Client().Post("https://"+r.addr+withPollen, "", bytes.NewReader(bytes.Repeat(note(1), 8)))
 		readReply(t, response, err).want(t, 200, repeat(api.Durable, 8)...)
 		if response.TLS.DidResume != resumed {
 			t.Errorf("resumed is %v", !resumed)

@@ -40,13 +40,13 @@ func (d *desk) pollinate(ctx context.Context, x *exchange, withPollen bool) {
 // The route chooses the HTTP status that stands for a refused head.
 func (x *exchange) writeResults(refusedStatus int, member []byte) {
 	x.status, x.contentType = http.StatusOK, jsonType
-	b := append(x.answer[:0], `{"heads":[`...)
+	x.answer = append(x.answer[:0], `{"heads":[`...)
 	for i := range x.items {
 		it := &x.items[i]
 		if i > 0 {
-			b = append(b, ',')
+			x.answer = append(x.answer, ',')
 		}
-		b = it.appendResult(b)
+		x.answer = it.appendResult(x.answer)
 		switch {
 		case it.result.Status == api.Retry:
 			x.status = http.StatusServiceUnavailable
@@ -54,11 +54,11 @@ func (x *exchange) writeResults(refusedStatus int, member []byte) {
 			x.status = refusedStatus
 		}
 	}
-	b = append(b, ']')
+	x.answer = append(x.answer, ']')
 	if member != nil {
-		b = append(append(b, ','), member...)
+		x.answer = append(append(x.answer, ','), member...)
 	}
-	x.answer = append(b, "}\n"...)
+	x.answer = append(x.answer, "}\n"...)
 }
 
 // appendResult keeps encoding/json off the fast path, and off the overloaded one.

@@ -23,10 +23,11 @@ import (
 )
 
 type options struct {
-	rows                       string
-	duration                   time.Duration
-	repeats, relays, firstCore int
-	alone                      bool
+	rows                 string
+	duration             time.Duration
+	repeats, relays      int
+	firstCore, loadCores int
+	alone                bool
 }
 
 func main() {
@@ -80,11 +81,12 @@ func parseFlags(args []string) (o options, chosen []row, err error) {
 	flags.DurationVar(&o.duration, "duration", 3*time.Second, "how long each load runs")
 	flags.IntVar(&o.repeats, "repeats", 3, "how often each row runs")
 	flags.IntVar(&o.relays, "relays", 3, "the size of the network")
-	flags.IntVar(&o.firstCore, "first-core", 0, "the nodes get the cores from this one up, and the load the rest")
+	flags.IntVar(&o.firstCore, "first-core", 0, "the nodes get the cores from this one up, and the load the next ones")
+	flags.IntVar(&o.loadCores, "load-cores", 4, "how many cores make the load")
 	flags.BoolVar(&o.alone, "alone", false, "measure intake alone, with no network, disk or custody behind it")
 	_ = flags.Parse(args) // it exits on an error
-	if o.duration <= 0 || o.repeats < 1 || o.firstCore < 0 {
-		return o, nil, errors.New("-duration and -repeats must be positive, and -first-core not negative")
+	if o.duration <= 0 || o.repeats < 1 || o.loadCores < 1 || o.firstCore < 0 {
+		return o, nil, errors.New("-duration, -repeats and -load-cores must be positive, and -first-core not negative")
 	}
 	for name := range strings.SplitSeq(o.rows, ",") {
 		i := slices.Index(names, name)

@@ -1,0 +1,105 @@
+// Package nginx tests examples/nginx with a real nginx in front of a real network.
+package nginx
+
+import (
+	"bytes"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"keelstone.example/treepollen/head/headtest"
+	"keelstone.example/treepollen/internal/api"
+	"keelstone.example/treepollen/internal/procs"
+	"keelstone.example/treepollen/test/localnet"
+)
+
+func findNginx(t *testing.T) string {
+	for _, name := range []string{"nginx", "/usr/sbin/nginx"} {
+		if path, err := exec.LookPath(name); err == nil {
+			return path
+		}
+	}
+	t.Skip("nginx is not installed")
+	return ""
+}
+
+// startSite runs the example, with only its two ports changed.
+func startSite(t *testing.T, nginx, relayURL string) (siteURL, dir string) {
+	port, err := procs.FreePorts(1)
+	localnet.Check(t, err)
+	site, dir := fmt.Sprintf("127.0.0.1:%d", port), t.TempDir()
+	ports := strings.NewReplacer("127.0.0.1:8080", site, "127.0.0.1:7000", strings.TrimPrefix(relayURL, "http://"))
+	for _, name := range []string{"nginx.conf", "relay.conf"} {
+		config, err := os.ReadFile(filepath.Join("../../examples/nginx", name))
+		localnet.Check(t, err)
+		localnet.Check(t, os.WriteFile(filepath.Join(dir, name), []byte(ports.Replace(string(config))), 0o600))
+	}
+	process, err := procs.Start(procs.Command{
+		Path: nginx, Args: []string{"-p", dir, "-c", "nginx.conf", "-e", "stderr"}, LogFile: filepath.Join(dir, "error.log"),
+	})
+	localnet.Check(t, err)
+	t.Cleanup(func() { _ = process.Stop() })
+	if err := process.WaitReady(t.Context(), "http://"+site); err != nil {
+		said, _ := os.ReadFile(filepath.Join(dir, "error.log"))
+		t.Fatalf("%v: %s", err, said)
+	}
+	return "http://" + site, dir
+}
+
+// handIn posts from 127.0.1.visitor, under a forged address that is new each time.
+func handIn(t *testing.T, url string, visitor, forged int, body []byte) (int, string) {
+	t.Helper()
+	dialer := &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 1, byte(visitor))}}
+	client := &http.Client{Transport: &http.Transport{DialContext: dialer.DialContext, DisableKeepAlives: true}}
+	request, err := http.NewRequest(http.MethodPost, url+api.PollinatePath, bytes.NewReader(body))
+	localnet.Check(t, err)
+	request.Header.Set("X-Forwarded-For", fmt.Sprintf("10.0.%d.%d", visitor, forged))
+	response, err := client.Do(request)
+	localnet.Check(t, err)
+	return response.StatusCode, string(localnet.Body(t, response))
+}
+
+func TestCrowdIsCountedByRealAddresses(t *testing.T) {
+	nginx := findNginx(t)
+	log := headtest.NewSigner("site.example/log")
+	h := log.Head(headtest.NewHistory(5).Tree(5))
+	network := localnet.Start(t, log.Config())
+	site, dir := startSite(t, nginx, network.Relay)
+	visit := func(url string, visitor, forged int) {
+		if status, answer := handIn(t, url, visitor, forged, h.Bytes()); status != http.StatusOK {
+			t.Fatalf("visitor %d got %d %s", visitor, status, answer)
+		}
+	}
+
+	for visitor := 1; visitor <= 49; visitor++ {
+		visit(site, visitor, 1)
+		visit(site, visitor, 2)
+		visit(network.Relay, visitor, 3) // past the proxy, the header is not believed either
+	}
+	time.Sleep(30 * localnet.Tick)
+	if network.AuditorHolds(h) {
+		t.Fatal("49 visitors with forged addresses made a crowd")
+	}
+	visit(site, 50, 1)
+	localnet.Eventually(t, "the 50th visitor to release the head", func() bool { return network.AuditorHolds(h) })
+
+	if status, answer := handIn(t, site, 1, 1, make([]byte, api.MaxBody+1)); status != 413 || !strings.HasPrefix(answer, `{"error"`) {
+		t.Errorf("a large body got %d %s", status, answer)
+	}
+	if status, answer := handIn(t, site, 1, 1, bytes.Repeat([]byte("x"), api.MaxBody)); status != 422 {
+		t.Errorf("a body at the limit got %d %s", status, answer)
+	}
+	for _, name := range []string{"access.log", "error.log"} {
+		logged, err := os.ReadFile(filepath.Join(dir, name))
+		localnet.Check(t, err)
+		if bytes.Contains(logged, []byte("127.0.1.")) {
+			t.Errorf("%s names visitors:\n%s", name, logged)
+		}
+	}
+}
