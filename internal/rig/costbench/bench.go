@@ -26,19 +26,21 @@ const certFile, keyFile = "cert.pem", "key.pem"
 
 // A target is a server process that is measured.
 type target struct {
-	addr    string
-	process *procs.Process
+	addr       string
+	process    *procs.Process
+	profileURL string // of a real node
 }
 
 // A bench is the running servers, and what the rows need to load them.
 type bench struct {
 	options
-	dir       string
-	world     *world
-	logs      *head.Logs
-	roots     *x509.CertPool
-	processes []*procs.Process
-	stopLogs  func()
+	dir           string
+	world         *world
+	logs          *head.Logs
+	roots         *x509.CertPool
+	processes     []*procs.Process
+	stopLogs      func()
+	profilesSaved int
 
 	relay, relayTLS, bare, bareTLS target
 }
@@ -107,7 +109,7 @@ func (b *bench) startPinned(ctx context.Context, n int, addr string, command ...
 		}
 		return conn.Close()
 	})
-	return target{addr, process}, err
+	return target{addr: addr, process: process}, err
 }
 
 func (b *bench) startChild(ctx context.Context, core int, kind, certDir string) (target, error) {

@@ -38,6 +38,7 @@ func (b *bench) startNetwork(ctx context.Context) error {
 		if targets[i], err = b.startPinned(ctx, i, places[i].Listen, binary, "serve", member.Dir); err != nil {
 			return err
 		}
+		targets[i].profileURL = "http://" + places[i].MetricsListen + "/debug/pprof/profile"
 	}
 	b.relay, b.relayTLS = targets[0], targets[secure]
 	if err := b.waitForSize(ctx, members[0], startSize); err != nil {

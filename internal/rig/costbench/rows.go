@@ -3,13 +3,10 @@ package main
 import (
 	"context"
 	"errors"
-	"fmt"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"keelstone.example/treepollen/internal/api"
-	"keelstone.example/treepollen/internal/rig/procstat"
 )
 
 // A row is one line of the cost table. Each call of measure is one repeat, and
@@ -113,10 +110,11 @@ func measureOverload(ctx context.Context, b *bench) ([]figure, error) {
 	settled := plainLoad(b)
 	settled.rate = 500
 
-	var over, beside measurement
+	var over measurement
+	var beside tally
 	var group errgroup.Group
 	group.Go(func() (err error) { over, err = b.measure(ctx, b.relay, flood); return })
-	group.Go(func() (err error) { beside, err = b.measure(ctx, b.relay, settled); return })
+	group.Go(func() (err error) { beside, err = settled.run(ctx, b.relay.addr, b.duration); return })
 	err = group.Wait()
 	return []figure{
 		{"best /s", best.rate()},
@@ -131,34 +129,4 @@ func measureOverload(ctx context.Context, b *bench) ([]figure, error) {
 		{"settled retries", float64(len(beside.retried))},
 		{"memory MiB", float64(over.memory) / (1 << 20)},
 	}, err
-}
-
-// warmUp runs a load until all of it is acknowledged.
-func warmUp(ctx context.Context, server target, l load) error {
-	return eventually(ctx, func() error {
-		got, err := l.run(ctx, server.addr, 200*time.Millisecond)
-		if err == nil && (len(got.retried) > 0 || len(got.acknowledged) == 0) {
-			err = fmt.Errorf("%d hand-ins were not acknowledged, or lack a proof", len(got.retried))
-		}
-		return err
-	})
-}
-
-// A measurement is a tally with what it cost the server.
-type measurement struct {
-	tally
-	cpu    time.Duration
-	memory int64 // resident at the end
-}
-
-// cpuEach is the server's microseconds for each acknowledged hand-in.
-func (m measurement) cpuEach() float64 {
-	return float64(m.cpu.Microseconds()) / float64(len(m.acknowledged))
-}
-
-func (b *bench) measure(ctx context.Context, server target, l load) (measurement, error) {
-	before, beforeErr := procstat.Read(server.process.Pid())
-	got, err := l.run(ctx, server.addr, b.duration)
-	after, afterErr := procstat.Read(server.process.Pid())
-	return measurement{got, after.CPU - before.CPU, after.Memory}, errors.Join(err, beforeErr, afterErr)
 }
