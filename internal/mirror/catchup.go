@@ -13,7 +13,7 @@ import (
 
 const (
 	// maxStrays bounds the links that wait for a missing piece.
-	maxStrays = 16
+	maxStrays = 8
 	// behindPolls is how many polls an auditor misses before it turns to its peers.
 	behindPolls = 5
 	// chaseAuditors is how many auditors are asked for one missing piece.
@@ -31,6 +31,9 @@ func (m *Mirror) noteStray(l Link) {
 	if m.followed && l.To.Size() > b.size() {
 		return // polls will get there
 	}
+	if slices.ContainsFunc(m.strays, func(old Link) bool { return old.From == l.From && old.To.Tree() == l.To.Tree() }) {
+		return
+	}
 	if len(m.strays) == maxStrays {
 		m.strays = slices.Delete(m.strays, 0, 1)
 	}
@@ -43,10 +46,9 @@ func (m *Mirror) noteStray(l Link) {
 type chaser struct {
 	*Mirror
 	auditors rotation
-	// ahead is the largest stray link since the tip last moved, at stuckSince.
-	ahead      Link
-	stuckAt    int64
+	// stuckSince is when a stray link first led past a tip of size stuckAt.
 	stuckSince time.Time
+	stuckAt    int64
 }
 
 func (m *Mirror) catchUp(ctx context.Context) {
@@ -54,27 +56,25 @@ func (m *Mirror) catchUp(ctx context.Context) {
 	for {
 		timing := m.set.timing()
 		wait := behindPolls * timing.Poll
-		if !m.set.options.Auditor && c.ahead.To.IsZero() {
+		if !m.set.options.Auditor && c.stuckSince.IsZero() {
 			wait = 24 * time.Hour
 		}
-		if !pause(ctx, wait, m.strayed) {
+		// Most strays have only overtaken the link before them, so give that a moment.
+		if !pause(ctx, wait, m.strayed) || !clock.Sleep(ctx, min(timing.Poll, time.Second)) {
 			return
 		}
 		c.round(ctx, timing)
-		if !clock.Sleep(ctx, min(timing.Poll, time.Second)) {
-			return
-		}
 	}
 }
 
 func (c *chaser) round(ctx context.Context, timing directory.Timing) {
 	c.mu.Lock()
-	strays, size, idle := c.strays, c.branch.size(), time.Since(c.current)
+	strays, idle := c.strays, time.Since(c.current)
 	c.strays = nil
 	c.mu.Unlock()
+	strays = slices.DeleteFunc(strays, func(l Link) bool { return c.learn(l, false) })
 
-	c.noteStuck(size, strays)
-	if !c.ahead.To.IsZero() {
+	if size := c.noteStuck(strays); !c.stuckSince.IsZero() {
 		c.bridge(ctx, size, chaseAuditors)
 	} else if c.set.options.Auditor && idle >= behindPolls*timing.Poll {
 		c.bridge(ctx, size, 1)
@@ -84,39 +84,46 @@ func (c *chaser) round(ctx context.Context, timing directory.Timing) {
 			c.learn(l, false)
 		}
 	}
-	if !c.ahead.To.IsZero() && time.Since(c.stuckSince) >= timing.Grace {
-		c.giveUp()
+	if c.noteStuck(nil); !c.stuckSince.IsZero() && time.Since(c.stuckSince) >= timing.Grace {
+		c.stuckSince = time.Time{}
+		c.startAgain(ctx)
 	}
 }
 
-func (c *chaser) noteStuck(size int64, strays []Link) {
+// noteStuck keeps stuckSince up to date, and returns the size of the tip.
+func (c *chaser) noteStuck(strays []Link) int64 {
+	c.mu.Lock()
+	size := c.branch.size()
+	c.mu.Unlock()
 	if size != c.stuckAt {
-		c.ahead, c.stuckAt = Link{}, size
+		c.stuckSince, c.stuckAt = time.Time{}, size
 	}
-	for _, l := range strays {
-		switch {
-		case l.To.Size() <= size:
-		case c.ahead.To.IsZero():
-			c.ahead, c.stuckSince = l, time.Now()
-		case l.To.Size() > c.ahead.To.Size():
-			c.ahead = l
-		}
+	if c.stuckSince.IsZero() && slices.ContainsFunc(strays, func(l Link) bool { return l.To.Size() > size }) {
+		c.stuckSince = time.Now()
 	}
+	return size
 }
 
-// giveUp restarts a relay's branch at the link that nobody could connect to it.
-// Nothing wrong follows: all that the old branch said stays true of its tip.
-func (c *chaser) giveUp() {
-	l := c.ahead
-	c.ahead = Link{}
-	c.update(func() bool {
-		if c.set.options.Auditor || c.followed || c.branch.size() != c.stuckAt {
-			return false
+// startAgain moves a relay that no auditor could link to the present onto an
+// auditor's branch. It never goes to the stray link itself, which any relay could
+// have picked. All that the old branch said stays true of the old tip.
+func (c *chaser) startAgain(ctx context.Context) {
+	if c.set.options.Auditor {
+		return
+	}
+	for range chaseAuditors {
+		l, ok := c.fetchLink(ctx, 0)
+		if ok && c.update(func() bool {
+			if c.followed || c.branch.size() != c.stuckAt || l.To.LogID() != c.shelf.log || l.To.Size() <= c.stuckAt {
+				return false
+			}
+			c.begin(l.To, rootPatch(l.To.Tree()))
+			return true
+		}) {
+			c.logger.Warn("no auditor could extend the mirror, so it starts again at a newer head")
+			return
 		}
-		c.logger.Warn("no auditor could extend the mirror; starting again at a newer head")
-		c.begin(l.To, linkPatch(l))
-		return true
-	})
+	}
 }
 
 // bridge asks up to tries auditors for a link from size that fits the branch.

@@ -119,9 +119,10 @@ func (m *Mirror) linkFrom(size int64) (Link, bool) {
 	return Link{From: head.Tree{N: size, Hash: root}, To: m.shown, Proof: proof}, ok
 }
 
-// Seen dates a size by this node's own record. after is when the largest tip
-// below size was first seen, and before when the smallest tip above it was.
-// Either is zero if there is no such tip. A relay's record covers the window.
+// Seen dates a size by this node's own polls, as far as the tip has followed
+// them. after is when the largest polled size below size was first seen, and
+// before when the smallest above it was. Either is zero if there is no such
+// size. A relay's record covers the window.
 func (m *Mirror) Seen(size int64) (after, before time.Time) {
 	m.mu.Lock()
 	defer m.mu.Unlock()

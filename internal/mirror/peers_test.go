@@ -122,27 +122,32 @@ func TestRelayMendsAMissedLink(t *testing.T) {
 	})
 }
 
-func TestOnlyAStuckRelayStartsAgain(t *testing.T) {
+func TestStuckRelayStartsAgainAtAnAuditorsTip(t *testing.T) {
 	inWorld(t, "", simlog.Config{}, func(t *testing.T, w *world) {
-		stuck, forked := w.start("relay-0"), w.start("relay-1")
-		for _, relay := range []*member{stuck, forked} {
-			relay.Learn(w.link(w.log.Branch, 10, 1000))
-		}
-		epoch := stuck.Epoch()
-		stuck.Learn(w.link(w.log.Branch, 5555, 9000))
-		forked.Learn(w.link(w.log.Fork("f", 500), 1000, 9000))
+		relay := w.start("relay-0")
+		relay.Learn(w.link(w.log.Branch, 10, 1000))
+		epoch := relay.Epoch()
+		relay.Learn(w.link(w.log.Fork("f", 500), 5555, 20000))
+		wait(5 * time.Minute)
+		relay.wantTip(1000) // a stray link alone moves nothing
+
+		w.start("auditor-0").Adopt(w.open(w.log.Sign(9000)))
+		relay.Learn(w.link(w.log.Branch, 5555, 9000))
 		wait(30 * time.Second)
-		stuck.wantTip(1000)
-		wait(2 * time.Minute)
-		stuck.wantTip(9000)
-		stuck.wantProvable(5555)
-		forked.wantTip(1000)
-		if stuck.Epoch() == epoch {
+		relay.wantTip(1000)
+		wait(time.Minute)
+		relay.wantTip(9000)
+		if relay.Epoch() == epoch {
 			t.Error("the restart does not show in Epoch")
 		}
+	})
+}
 
+func TestAuditorNeverStartsAgain(t *testing.T) {
+	inWorld(t, "", simlog.Config{}, func(_ *testing.T, w *world) {
 		auditor := w.start("auditor-0")
 		auditor.Learn(w.link(w.log.Branch, 10, 1000))
+		w.start("auditor-1").Adopt(w.open(w.log.Sign(9000)))
 		auditor.Learn(w.link(w.log.Branch, 5555, 9000))
 		wait(5 * time.Minute)
 		auditor.wantTip(1000)

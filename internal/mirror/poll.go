@@ -73,6 +73,10 @@ func (p *poller) poll(ctx context.Context, log *head.Log, deadline time.Time) {
 		p.report(ctx, head.Head{}, err)
 		return
 	}
+	p.mu.Lock()
+	p.timeline.notePoll(polled.Size())
+	p.save()
+	p.mu.Unlock()
 	if source.HasTiles(log) {
 		err = p.follow(ctx, client, polled)
 	} else {

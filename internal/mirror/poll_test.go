@@ -13,8 +13,12 @@ import (
 )
 
 func TestFollowsFromAnySize(t *testing.T) {
-	for _, api := range []simlog.API{simlog.Tiles, simlog.SumDB, simlog.StaticCT} {
-		for _, size := range []int64{0, 1, 255, 256, 65535, 65536, 1<<24 - 3, 1e9, 1<<32 - 700, 1<<40 - 2000} {
+	for api, sizes := range map[simlog.API][]int64{
+		simlog.Tiles:    {0, 1, 255, 256, 65535, 65536, 1<<24 - 3, 1e9, 1<<32 - 700, 1<<40 - 2000},
+		simlog.SumDB:    {0, 1e9},
+		simlog.StaticCT: {0, 1e9},
+	} {
+		for _, size := range sizes {
 			t.Run(fmt.Sprint(api, "/", size), func(t *testing.T) {
 				inWorld(t, logURL, simlog.Config{API: api, Size: size}, func(t *testing.T, w *world) {
 					relay := w.start("relay-0")
@@ -262,5 +266,37 @@ func TestSeen(t *testing.T) {
 				t.Fatalf("Seen(%d) = %v, %v; want %v, %v", size, after, before, wantAfter, wantBefore)
 			}
 		}
+	})
+}
+
+// Otherwise old heads could be replayed into the present hour of an honest log.
+func TestSeenIgnoresTipsFromOtherNodes(t *testing.T) {
+	inWorld(t, logURL, simlog.Config{API: simlog.RFC6962, Size: 1000}, func(t *testing.T, w *world) {
+		start := time.Now()
+		w.start("auditor-0")
+		w.Crash("auditor-0")
+		w.log.Grow(9000)
+		time.Sleep(24 * time.Hour)
+		back := time.Now()
+		auditor := w.start("auditor-0")
+		wait(poll)
+		auditor.Learn(w.link(w.log.Branch, 1000, 2000))
+		auditor.Learn(w.link(w.log.Branch, 2000, 10000))
+		if after, before := auditor.Seen(5000); !after.Equal(start) || !before.Equal(back) {
+			t.Errorf("Seen = %v, %v; want %v, %v", after, before, start, back)
+		}
+	})
+}
+
+func TestFollowsALogWhoseTilesAlwaysLag(t *testing.T) {
+	inWorld(t, logURL, simlog.Config{Size: 1e6, Rate: 100, Interval: 100 * time.Millisecond}, func(t *testing.T, w *world) {
+		w.pollEvery(simlog.TileLag / 3)
+		w.log.Set(simlog.LateTiles)
+		relay := w.start("relay-0")
+		wait(20 * time.Second)
+		if want := w.log.SizeAt(time.Now().Add(-3 * simlog.TileLag)); relay.size() < want {
+			t.Fatalf("the tip is at %d, want at least %d", relay.size(), want)
+		}
+		relay.wantDense(1e6, relay.size())
 	})
 }

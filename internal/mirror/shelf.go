@@ -14,7 +14,7 @@ const (
 	kindState    = 's' // the tip and the gaps
 	kindEdge     = 'e' // level, page: part of an unfinished tile
 	kindTile     = 't' // place: a finished tile
-	kindTimeline = 'h' // first size: when tips were first seen
+	kindTimeline = 'h' // first size: when sizes were first polled
 	kindPin      = 'p' // place: the slots before which a kept size falls
 	kindDue      = 'd' // time, place: a tile to trim then
 )

@@ -115,7 +115,7 @@ func (m *Mirror) save() {
 		batch.Set(m.shelf.key(kindState), data)
 		m.stored.state = data
 	}
-	m.timeline.mark(&batch, b.size())
+	m.timeline.reach(&batch, b.size())
 	if batch.Len() > 0 {
 		m.written = m.set.syncer.write(&batch)
 	}

@@ -13,15 +13,17 @@ import (
 // marksPerBlock trades the bytes rewritten at each poll against the cost of keys.
 const marksPerBlock = 64
 
-// mark says when, in Unix milliseconds, a tip of some size was first seen.
+// mark says when, in Unix milliseconds, the log first served a size.
 type mark struct{ size, millis int64 }
 
-// timeline is the mark of every tip, in blocks of differences. A mark takes 3
+// timeline is the mark of every polled size, in blocks of differences. A mark takes 3
 // to 5 bytes and needs at least one new entry, so it never has to be thinned.
 type timeline struct {
 	shelf shelf
 	// last is the block that is being filled.
 	last []mark
+	// unreached holds the polled sizes that the tip has not got to yet.
+	unreached []mark
 }
 
 func (t *timeline) key(size int64) []byte { return t.shelf.key(kindTimeline, kv.Uint(size)) }
@@ -45,16 +47,28 @@ func (t *timeline) scan(size int64, visit func(key []byte, block []mark) bool) {
 	})
 }
 
-// mark records that the tip has size now, unless it had before.
-func (t *timeline) mark(batch *kv.Batch, size int64) {
-	if len(t.last) > 0 && size <= t.last[len(t.last)-1].size {
-		return
+// notePoll records that the log has just served a head of size. Only polls can
+// date a size: a tip that came from another node may be of any age.
+func (t *timeline) notePoll(size int64) {
+	// A size that the log no longer shows must not hold up the real ones.
+	t.unreached = slices.DeleteFunc(t.unreached, func(m mark) bool { return m.size > size })
+	if n := len(t.unreached); n == 0 || n < marksPerBlock && t.unreached[n-1].size < size {
+		t.unreached = append(t.unreached, mark{size, clock.Now().UnixMilli()})
 	}
-	if len(t.last) >= marksPerBlock {
-		t.last = nil
+}
+
+// reach stores the marks of the polled sizes up to the tip.
+func (t *timeline) reach(batch *kv.Batch, tip int64) {
+	for ; len(t.unreached) > 0 && t.unreached[0].size <= tip; t.unreached = t.unreached[1:] {
+		if len(t.last) > 0 && t.unreached[0].size <= t.last[len(t.last)-1].size {
+			continue
+		}
+		if len(t.last) >= marksPerBlock {
+			t.last = nil
+		}
+		t.last = append(t.last, t.unreached[0])
+		batch.Set(t.key(t.last[0].size), encodeMarks(t.last))
 	}
-	t.last = append(t.last, mark{size, clock.Now().UnixMilli()})
-	batch.Set(t.key(t.last[0].size), encodeMarks(t.last))
 }
 
 // around returns the times of the nearest marks below and above size.

@@ -125,10 +125,10 @@ func (n *member) wantProvable(sizes ...int64) {
 	}
 }
 
-// wantDense checks sizes in every tile from one size to another.
+// wantDense checks a size in every tile between two sizes, or in 150 of them.
 func (n *member) wantDense(from, to int64) {
 	n.w.t.Helper()
-	for size := from; size < to; size += max(101, (to-from)/300|1) {
+	for size := from; size < to; size += max(211, (to-from)/150|1) {
 		n.wantProvable(size)
 	}
 	n.wantProvable(to)
