@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -58,6 +59,7 @@ func (f *runFlags) run(cmd *cobra.Command, path string) error {
 	if err != nil {
 		return err
 	}
+	debug.SetGCPercent(400) // the clients' heap is small, and each collection delays their schedule
 	if f.machines != "" {
 		return run.Run(cmd.Context(), config)
 	}

@@ -6,6 +6,8 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -18,6 +20,7 @@ func neverSent(err error) bool { return errors.Is(err, errNotSent) }
 type pool struct {
 	address string
 	slots   chan struct{} // one token for each request under way
+	refused atomic.Pointer[time.Time]
 
 	mu   sync.Mutex
 	idle []*conn
@@ -40,14 +43,30 @@ func (p *pool) do(request []byte, fresh bool, deadline time.Time, r *response) e
 			return err
 		}
 	}
-	dialed, err := (&net.Dialer{Deadline: deadline, KeepAlive: -1}).Dial("tcp", p.address)
+	c, err := p.dial(deadline)
 	if err != nil && kept == nil {
 		return errors.Join(errNotSent, err)
 	}
 	if err != nil {
 		return err
 	}
-	return p.exchange(&conn{dialed, bufio.NewReader(dialed)}, request, deadline, r)
+	return p.exchange(c, request, deadline, r)
+}
+
+// dial remembers a refusal for a moment. Otherwise a dead relay costs the driver more than a live one.
+func (p *pool) dial(deadline time.Time) (*conn, error) {
+	const memory = 50 * time.Millisecond
+	if at := p.refused.Load(); at != nil && time.Since(*at) < memory {
+		return nil, syscall.ECONNREFUSED
+	}
+	dialed, err := (&net.Dialer{Deadline: deadline, KeepAlive: -1}).Dial("tcp", p.address)
+	if errors.Is(err, syscall.ECONNREFUSED) {
+		p.refused.Store(new(time.Now()))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &conn{dialed, bufio.NewReader(dialed)}, nil
 }
 
 func (p *pool) enter(deadline time.Time) bool {

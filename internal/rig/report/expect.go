@@ -46,8 +46,10 @@ func ExposureOf(f check.Exposure) time.Duration {
 }
 
 func (r *Report) expectForks(want scenario.Expect, planned int) {
-	if len(r.Check.Forks) < planned {
-		r.miss("only %d of %d forks reached an honest relay", len(r.Check.Forks), planned)
+	// The checker may excuse a fork, such as one that waits for a crowd. A goal for its time may not.
+	timed := len(r.Check.Forks)
+	if hasGoal := want.Exposure.Duration > 0 || want.AfterHeal.Duration > 0; timed < planned && (hasGoal || timed == 0) {
+		r.miss("only %d of %d forks could be timed", timed, planned)
 	}
 	over := func(what string, limit time.Duration, took func(check.Exposure) time.Duration) {
 		late := slices.DeleteFunc(slices.Clone(r.Check.Forks), func(f check.Exposure) bool { return took(f) <= limit })
