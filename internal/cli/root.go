@@ -36,6 +36,7 @@ evidence of any fork, which anyone can verify offline.`,
 		return fmt.Errorf("%w (see '%s --help')", err, cmd.CommandPath())
 	})
 	root.AddCommand(
+		newDemoCommand(),
 		newInitCommand(),
 		newServeCommand(),
 		newUpCommand(),

@@ -83,11 +83,7 @@ func (g *Gatherer) Run(ctx context.Context) {
 }
 
 func (g *Gatherer) reset(d *directory.Directory) {
-	var keys []string
-	for _, auditor := range d.Auditors() {
-		keys = append(keys, head.CosignerKey(auditor.Name, auditor.Key))
-	}
-	g.quorum, _ = head.NewQuorum(keys, d.Quorum()) // Without auditors there is no pollen.
+	g.quorum, _ = d.Cosigners() // Without auditors there is no pollen.
 	g.directory, g.sources = d, map[string]*source{}
 	g.grains, g.staleSince = map[head.LogID]intake.Grain{}, map[head.LogID]time.Time{}
 }
