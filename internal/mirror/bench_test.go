@@ -55,9 +55,7 @@ func BenchmarkAnswers(b *testing.B) {
 
 // TestCostOfAKeptSize keeps 1,000 sizes at several distances, and trims the rest.
 func TestCostOfAKeptSize(t *testing.T) {
-	if !long() {
-		t.Skip("set TREEPOLLEN_LONG=1")
-	}
+	skipUnlessLong(t)
 	for distance, limit := range map[int64]int64{1: 40, 10: 200, 115: 300, 345: 400, 3450: 520} {
 		synctest.Test(t, func(t *testing.T) {
 			const sizes = 1000

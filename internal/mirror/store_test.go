@@ -19,6 +19,13 @@ import (
 
 func long() bool { return os.Getenv("TREEPOLLEN_LONG") == "1" }
 
+func skipUnlessLong(t *testing.T) {
+	t.Helper()
+	if !long() {
+		t.Skip("set TREEPOLLEN_LONG=1")
+	}
+}
+
 func TestWhatShowsSurvivesAPowerCut(t *testing.T) {
 	inWorld(t, logURL, simlog.Config{Size: 1e6, Rate: 200}, func(_ *testing.T, w *world) {
 		r := rand.New(rand.NewPCG(1, 2))
@@ -84,6 +91,7 @@ func TestDamageNeverGivesAWrongRoot(t *testing.T) {
 }
 
 func TestRelayStorageIsFlat(t *testing.T) {
+	skipUnlessLong(t)
 	const window, spacing = 6 * time.Hour, 120
 	inWorld(t, logURL, simlog.Config{Size: 1e9, Rate: 2}, func(t *testing.T, w *world) {
 		w.Amend(func(spec *directory.Spec) { spec.Timing.Poll, spec.Timing.Window = time.Minute, window })
@@ -123,6 +131,7 @@ func TestRelayStorageIsFlat(t *testing.T) {
 }
 
 func TestAuditorStoresUnder40BytesAnEntry(t *testing.T) {
+	skipUnlessLong(t)
 	for name, pace := range map[string]struct {
 		poll    time.Duration
 		perPoll int64
