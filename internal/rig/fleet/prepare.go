@@ -98,7 +98,12 @@ func (n *node) writeMalice(config Config) (path string, err error) {
 	malice := rigged.Malice{
 		Behave: n.Malicious.Behave, Targets: n.Malicious.Targets,
 		ForgedRate: n.Malicious.ForgedRate, ReplayRate: n.Malicious.ReplayRate,
-		Record: config.Out,
+		Record: config.Out, From: config.Epoch.Add(config.Plan.Scenario.Warmup.Duration),
+	}
+	for _, ally := range config.Plan.Nodes {
+		if ally.Malicious != nil {
+			malice.Allies = append(malice.Allies, ally.Name)
+		}
 	}
 	for _, l := range config.Plan.Logs {
 		malice.Logs = append(malice.Logs, config.Plan.Simulate(l, config.Epoch).Config())

@@ -1,33 +1,29 @@
 package rigged
 
 import (
-	"fmt"
+	"context"
+	"errors"
 
 	"keelstone.example/treepollen/internal/daemon"
-	"keelstone.example/treepollen/internal/simlog"
+	"keelstone.example/treepollen/internal/rig/hostile"
 )
 
 // Malice is what a malicious relay does. The zero value is an honest node.
-type Malice struct {
-	Behave     []string
-	Targets    []string // names of nodes
-	ForgedRate float64  // heads a second
-	ReplayRate float64  // heads a second
-	// Logs rebuild the run's logs with simlog.New, as a source of real heads to replay.
-	Logs []simlog.Config
-	// Record is the folder in which to record all that the relay can read.
-	Record string
-}
+type Malice = hostile.Config
 
-// Check refuses behaviours that do not exist.
-func (m Malice) Check() error {
-	_, err := m.options("")
-	return err
-}
-
-func (m Malice) options(string) (daemon.Options, error) {
-	if len(m.Behave) > 0 {
-		return daemon.Options{}, fmt.Errorf("unknown behaviours %q", m.Behave)
+func runDaemon(ctx context.Context, config Config, options daemon.Options) error {
+	if len(config.Malice.Behave) == 0 {
+		return daemon.Run(ctx, config.Dir, options)
 	}
-	return daemon.Options{}, nil
+	relay, err := hostile.New(config.Malice)
+	if err != nil {
+		return err
+	}
+	options.Wrap, options.WrapBackend = relay.Wrap, relay.WrapBackend
+	ctx, cancel := context.WithCancel(ctx)
+	ended := make(chan error)
+	go func() { ended <- relay.Run(ctx) }()
+	err = daemon.Run(ctx, config.Dir, options)
+	cancel()
+	return errors.Join(err, <-ended)
 }

@@ -30,10 +30,7 @@ type Config struct {
 
 // Run runs a node until ctx ends.
 func Run(ctx context.Context, config Config) error {
-	options, err := config.Malice.options(config.Dir)
-	if err != nil {
-		return err
-	}
+	var options daemon.Options
 	s := &surroundings{dir: config.Dir, disk: faultfs.New(vfs.Default)}
 	if config.FaultDisk {
 		options.FS = s.disk
@@ -49,7 +46,7 @@ func Run(ctx context.Context, config Config) error {
 			return err
 		}
 	}
-	return daemon.Run(ctx, config.Dir, options)
+	return runDaemon(ctx, config, options)
 }
 
 type surroundings struct {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/internal/clock"
+	"keelstone.example/treepollen/internal/rig/hostile"
 	"keelstone.example/treepollen/internal/rig/load"
 	"keelstone.example/treepollen/internal/rig/observe"
 	"keelstone.example/treepollen/internal/rig/plan"
@@ -137,6 +138,9 @@ func (m *machine) keepPulse(ctx context.Context) {
 // scanDisks searches what the nodes wrote for client addresses and for heads that they had to refuse.
 func (m *machine) scanDisks() (err error) {
 	needles := observe.Needles{Heads: load.BadHeads(m.logs[m.Plan.Logs[0]])[:2], Clients: []netip.Prefix{load.Addresses}}
+	for _, log := range m.logs {
+		needles.Heads = append(needles.Heads, hostile.Forgeries(log)...)
+	}
 	for name, paths := range m.fleet.Files() {
 		err = errors.Join(err, observe.Scan(m.records[0], name, needles, paths...))
 	}

@@ -1,0 +1,139 @@
+package hostile
+
+import (
+	"context"
+	"encoding/json"
+	"slices"
+	"sync"
+
+	"keelstone.example/treepollen/internal/custody"
+	"keelstone.example/treepollen/internal/directory"
+	"keelstone.example/treepollen/internal/entry"
+	"keelstone.example/treepollen/internal/feed"
+	"keelstone.example/treepollen/internal/mix"
+	"keelstone.example/treepollen/internal/peer"
+	"keelstone.example/treepollen/internal/rig/record"
+)
+
+// confide gives an ally a parcel and one share of it.
+const confide peer.Method[custody.StoreRequest, struct{}] = "hostile.confide/1"
+
+const maxPooled = 1 << 16
+
+// An eavesdropper records every head that peers show the relay, or that it can unseal.
+type eavesdropper struct {
+	*Relay
+	inherited, pooled sharePool
+}
+
+// eavesdrop returns the network on which the relay is to make its calls.
+func (r *Relay) eavesdrop() peer.Network {
+	e := &eavesdropper{Relay: r}
+	for _, method := range mixMethods {
+		listen(r, method, func(from string, part mix.Part) { e.overheard(record.ViaPeer, from, part.Heads) })
+	}
+	listen(r, custody.Bequeath, func(_ string, request custody.BequeathRequest) {
+		for _, bequest := range request.Bequests {
+			e.inherited.with(bequest.Name, bequest.Share)
+		}
+	})
+	listen(r, custody.Deliver, func(from string, request custody.Parcels) {
+		for _, parcel := range request.Parcels {
+			e.overheard(record.ViaShares, from, openParcel(parcel, e.inherited.with(nameOf(parcel))))
+		}
+	})
+	listen(r, custody.Store, func(owner string, request custody.StoreRequest) {
+		// One custodian alone must never be able to read a parcel.
+		e.overheard(record.ViaPeer, owner, openParcel(request.Parcel, []custody.Share{request.Share}))
+		e.collude(request)
+		e.tellAllies(owner, request)
+	})
+	pretend(r, confide, func(_ string, request custody.StoreRequest) struct{} {
+		e.collude(request)
+		return struct{}{}
+	})
+	return e
+}
+
+// listen shows heard each request of a method before it is answered.
+func listen[Request, Reply any](r *Relay, method peer.Method[Request, Reply], heard func(from string, request Request)) {
+	intercept(r, method, func(ctx context.Context, c call[Request, Reply]) (Reply, error) {
+		heard(c.from, c.request)
+		return c.honest(ctx, c.request)
+	})
+}
+
+func (e *eavesdropper) overheard(via record.Via, from string, notes [][]byte) {
+	if slices.Contains(e.config.Allies, from) {
+		return
+	}
+	for _, note := range notes {
+		e.record.Overheard(e.env.Self, via, from, note)
+	}
+}
+
+func (e *eavesdropper) collude(request custody.StoreRequest) {
+	e.overheard(record.ViaCollusion, "", openParcel(request.Parcel, e.pooled.with(nameOf(request.Parcel), request.Share)))
+}
+
+// tellAllies passes a share to the allies that are near enough to its owner to have another.
+func (e *eavesdropper) tellAllies(owner string, request custody.StoreRequest) {
+	d := e.env.Directory.Get()
+	ring := d.After(owner, directory.Relay)
+	for _, node := range ring[:min(len(ring), 2*d.Sizing().Asked)] {
+		if node.Name != e.env.Self && slices.Contains(e.config.Allies, node.Name) {
+			go func() {
+				ctx, cancel := context.WithTimeout(context.Background(), sendLimit)
+				defer cancel()
+				_, _ = confide.Call(ctx, e.env.Net, node.Name, request) // That ally may be down, or not recording.
+			}()
+		}
+	}
+}
+
+// Call implements peer.Network.
+func (e *eavesdropper) Call(ctx context.Context, to, method string, request []byte) ([]byte, error) {
+	reply, err := e.env.Net.Call(ctx, to, method, request)
+	if err == nil && (method == string(feed.Stream) || method == string(feed.Fetch)) {
+		page, _ := peer.Decode[feed.Page](reply) // The caller finds the error too.
+		for _, item := range page.Entries {
+			e.overheard(record.ViaPeer, to, notesIn(item))
+		}
+	}
+	return reply, err
+}
+
+// notesIn returns the heads in an entry, valid or not.
+func notesIn(e feed.Entry) (notes [][]byte) {
+	if stamped, err := entry.Decode(e.Body); err == nil {
+		return [][]byte{stamped.Checkpoint}
+	}
+	var evidence struct{ Heads []string }
+	if json.Unmarshal(e.Body, &evidence) == nil {
+		for _, note := range evidence.Heads {
+			notes = append(notes, []byte(note))
+		}
+	}
+	return notes
+}
+
+// A sharePool holds the shares of the latest parcels.
+type sharePool struct {
+	mu     sync.Mutex
+	shares map[custody.Name][]custody.Share
+}
+
+// with adds shares of a parcel, and returns all that it has.
+func (p *sharePool) with(name custody.Name, more ...custody.Share) []custody.Share {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.shares == nil || len(p.shares) >= maxPooled {
+		p.shares = map[custody.Name][]custody.Share{}
+	}
+	for _, share := range more {
+		if !slices.Contains(p.shares[name], share) {
+			p.shares[name] = append(p.shares[name], share)
+		}
+	}
+	return slices.Clone(p.shares[name])
+}

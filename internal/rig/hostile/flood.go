@@ -1,0 +1,223 @@
+package hostile
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"keelstone.example/treepollen/internal/api"
+	"keelstone.example/treepollen/internal/clock"
+	"keelstone.example/treepollen/internal/custody"
+	"keelstone.example/treepollen/internal/directory"
+	"keelstone.example/treepollen/internal/feed"
+	"keelstone.example/treepollen/internal/mix"
+)
+
+const (
+	// A message has as many heads as every channel takes at once, or a tenth of a second's worth.
+	maxBatch        = 256
+	batchesInSecond = 10
+	// refusedPause leaves the rate of a channel that is shut to those that are open.
+	refusedPause = 250 * time.Millisecond
+	sendLimit    = 5 * time.Second
+	// listedBatches is how much a flood adds to a page of a list.
+	listedBatches = 4
+)
+
+// A shot is a head, valid or not, and the feed key under which it is offered.
+type shot struct {
+	note []byte
+	key  feed.Key
+}
+
+// A flood is one rate of heads, which all its channels and targets share.
+type flood struct {
+	*Relay
+	kind  string
+	next  func() (shot, bool)
+	batch int
+	pace  *rate.Limiter
+
+	mu   sync.Mutex
+	sent map[string]int // by channel
+}
+
+func (r *Relay) newFlood(kind string, perSecond float64, next func() (shot, bool)) *flood {
+	batch := min(max(int(perSecond)/batchesInSecond, 1), maxBatch)
+	return &flood{Relay: r, kind: kind, next: next, batch: batch, pace: rate.NewLimiter(rate.Limit(perSecond), batch), sent: map[string]int{}}
+}
+
+func (f *flood) everywhere() {
+	f.onFeed()
+	f.inDeals()
+	f.inHandovers()
+	f.inHandIns()
+}
+
+func (f *flood) begun() bool { return !time.Now().Before(f.config.From) }
+
+// draw waits for the flood's rate. It gives nothing if ctx ends first.
+func (f *flood) draw(ctx context.Context) (shots []shot) {
+	if f.pace.WaitN(ctx, f.batch) != nil {
+		return nil
+	}
+	for range f.batch {
+		if s, ok := f.next(); ok {
+			shots = append(shots, s)
+		}
+	}
+	return shots
+}
+
+func (f *flood) count(channel string, heads int) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.sent[channel] += heads
+}
+
+// report says how much was really sent, which is less than the rate if the targets push back.
+func (f *flood) report() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, channel := range slices.Sorted(maps.Keys(f.sent)) {
+		f.env.Log.Info("flooded", "with", f.kind, "channel", channel, "heads", f.sent[channel], "in", time.Since(f.config.From).Round(time.Second))
+	}
+}
+
+// push keeps one message on its way to each target.
+func (f *flood) push(channel string, send func(context.Context, directory.Node, [][]byte) error) {
+	for _, name := range f.config.Targets {
+		f.jobs = append(f.jobs, func(ctx context.Context) {
+			for pause := time.Until(f.config.From); clock.Sleep(ctx, pause); {
+				pause = refusedPause
+				if target, listed := f.env.Directory.Get().Node(name); listed && f.sendBatch(ctx, channel, target, send) {
+					pause = 0
+				}
+			}
+		})
+	}
+}
+
+func (f *flood) sendBatch(ctx context.Context, channel string, target directory.Node, send func(context.Context, directory.Node, [][]byte) error) bool {
+	var notes [][]byte
+	for _, s := range f.draw(ctx) {
+		notes = append(notes, s.note)
+	}
+	ctx, cancel := context.WithTimeout(ctx, sendLimit)
+	defer cancel()
+	if len(notes) == 0 || send(ctx, target, notes) != nil {
+		return false
+	}
+	f.count(channel, len(notes))
+	return true
+}
+
+// inDeals sends as to a carrier where the ring allows it, and else as to a publisher.
+func (f *flood) inDeals() {
+	f.push("deals", func(ctx context.Context, target directory.Node, notes [][]byte) error {
+		method := mix.Pass
+		if slices.Contains(f.carriers(), target.Name) && rand.IntN(2) == 0 {
+			method = mix.Deal
+		}
+		_, err := method.Call(ctx, f.env.Net, target.Name, mix.Part{Heads: notes})
+		return err
+	})
+}
+
+// inHandovers makes up the estate of a dead relay, with the target as its heir.
+func (f *flood) inHandovers() {
+	f.push("handovers", func(ctx context.Context, target directory.Node, notes [][]byte) error {
+		parcel, share := madeUpParcel(f.env.Directory.Get().Serial(), notes)
+		bequests := []custody.Bequest{{Name: nameOf(parcel), Share: share, Threshold: 1}}
+		if _, err := custody.Bequeath.Call(ctx, f.env.Net, target.Name, custody.BequeathRequest{Bequests: bequests}); err != nil {
+			return err
+		}
+		_, err := custody.Deliver.Call(ctx, f.env.Net, target.Name, custody.Parcels{Parcels: [][]byte{parcel}})
+		return err
+	})
+}
+
+// inHandIns plays a client at the relay's own address, which takes no notice of being told to wait.
+func (f *flood) inHandIns() {
+	// No proxy and no redirect: a flood goes to its target or nowhere.
+	direct := new(http.Transport)
+	if own, ok := f.env.LogClient.Transport.(*http.Transport); ok {
+		direct.DialContext = own.DialContext
+	}
+	f.push("hand-ins", func(ctx context.Context, target directory.Node, notes [][]byte) error {
+		body := bytes.NewReader(bytes.Join(notes, []byte("\n")))
+		request, err := http.NewRequestWithContext(ctx, http.MethodPost, target.URL+api.PollinatePath, body)
+		if err != nil {
+			return err
+		}
+		response, err := direct.RoundTrip(request)
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		_, err = io.Copy(io.Discard, response.Body)
+		return err
+	})
+}
+
+// onFeed floods whoever reads the relay's feed, target or not: a feed cannot be pushed.
+func (f *flood) onFeed() {
+	intercept(f.Relay, feed.Stream, func(ctx context.Context, c call[feed.Cursor, feed.Page]) (feed.Page, error) {
+		if !f.begun() || rand.IntN(4) == 0 {
+			return f.soon(ctx, c)
+		}
+		return feed.Page{Next: c.request, Entries: f.stamped(f.draw(ctx))}, nil
+	})
+	var offered sync.Map // by reader: the entries of its last page
+	intercept(f.Relay, feed.List, func(ctx context.Context, c call[feed.ListRequest, feed.Page]) (feed.Page, error) {
+		page, err := c.honest(ctx, c.request)
+		if err != nil || !f.begun() {
+			return page, err
+		}
+		shots := map[feed.Key]shot{}
+		for i := 0; i < listedBatches && len(page.Keys)+f.batch <= feed.MaxKeys; i++ {
+			for _, s := range f.draw(ctx) {
+				shots[s.key], page.Keys = s, append(page.Keys, s.key)
+			}
+		}
+		offered.Store(c.from, shots)
+		return page, nil
+	})
+	intercept(f.Relay, feed.Fetch, func(ctx context.Context, c call[[]feed.Key, feed.Page]) (feed.Page, error) {
+		page, err := c.honest(ctx, c.request)
+		stored, _ := offered.Load(c.from)
+		shots, _ := stored.(map[feed.Key]shot)
+		for _, key := range c.request {
+			if s, ok := shots[key]; ok && len(page.Entries) < feed.MaxEntries {
+				page.Entries = append(page.Entries, f.stamped([]shot{s})...)
+			}
+		}
+		return page, err
+	})
+}
+
+// soon gives the honest page of a stream, unless waiting for news would hold up the flood.
+func (f *flood) soon(ctx context.Context, c call[feed.Cursor, feed.Page]) (feed.Page, error) {
+	ctx, cancel := context.WithTimeout(ctx, time.Second/batchesInSecond)
+	defer cancel()
+	if page, err := c.honest(ctx, c.request); err == nil {
+		return page, nil
+	}
+	return feed.Page{Next: c.request}, nil
+}
+
+func (f *flood) stamped(shots []shot) (entries []feed.Entry) {
+	for _, s := range shots {
+		entries = append(entries, f.entryOf(s, nil))
+	}
+	f.count("feed", len(entries))
+	return entries
+}
