@@ -1,0 +1,91 @@
+// Package honeybee tests a real network with the JSON that CT gossip clients speak.
+package honeybee
+
+import (
+	"encoding/base64"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"testing"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/simlog"
+	"keelstone.example/treepollen/test/localnet"
+)
+
+// sthJSON writes a head as Python's json.dumps does, with more members at the end.
+func sthJSON(sth simlog.STH, more string) string {
+	encode := base64.StdEncoding.EncodeToString
+	return fmt.Sprintf(`{"tree_size": %d, "timestamp": %d, "sha256_root_hash": %q, "tree_head_signature": %q%s}`,
+		sth.Size, sth.Timestamp, encode(sth.Root), encode(sth.Signature), more)
+}
+
+// Each dialect is a client's address, its array's name, and how it writes a head.
+var dialects = map[string]struct {
+	path, member string
+	write        func(simlog.STH) string
+}{
+	"ct-honeybee": {"/.well-known/ct/v1/sth-pollination", "sths", func(sth simlog.STH) string {
+		return sthJSON(sth, fmt.Sprintf(`, "sth_version": 0, "log_id": %q`, base64.StdEncoding.EncodeToString(sth.LogID)))
+	}},
+	"gossip-05": {"/.well-known/ct-gossip/v1/sth-pollination", "v1", func(sth simlog.STH) string { return sthJSON(sth, "") }},
+}
+
+// pollinate returns the heads that come back under member.
+func pollinate(t *testing.T, url, member string, client int, sths ...string) []map[string]any {
+	t.Helper()
+	body := fmt.Sprintf(`{%q: [%s]}`, member, strings.Join(sths, ", "))
+	request, err := http.NewRequest(http.MethodPost, url, strings.NewReader(body))
+	localnet.Check(t, err)
+	request.Header.Set("X-Forwarded-For", fmt.Sprintf("192.0.2.%d", client))
+	response, err := http.DefaultClient.Do(request)
+	localnet.Check(t, err)
+	text := localnet.Body(t, response)
+	var answer map[string][]map[string]any
+	if err := json.Unmarshal(text, &answer); err != nil || response.StatusCode != http.StatusOK || answer[member] == nil {
+		t.Fatalf("got %d %s", response.StatusCode, text)
+	}
+	return answer[member]
+}
+
+func TestCTClientsExposeAForkAndGetPollen(t *testing.T) {
+	for name, dialect := range dialects {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			log := simlog.New(simlog.Config{Origin: "ct.example/2027", Size: 5000, API: simlog.RFC6962})
+			unlisted := simlog.New(simlog.Config{Origin: "ct.example/unlisted", Size: 9, API: simlog.RFC6962})
+			server := httptest.NewServer(log)
+			t.Cleanup(server.Close)
+			network := localnet.Start(t, head.LogConfig{Origin: log.Origin(), Key: log.Key(), URL: server.URL + "/", API: log.API()})
+			handIn := func(client int, h simlog.Head) []map[string]any {
+				return pollinate(t, network.Relay+dialect.path, dialect.member, client,
+					dialect.write(unlisted.STH(unlisted.Head())), dialect.write(log.STH(h)))
+			}
+
+			handIn(0, log.Fork("victim", 4000).Sign(5000))
+			for client := 1; client < 50; client++ {
+				handIn(client, log.Head())
+			}
+			localnet.Eventually(t, "the auditor to prove the fork", func() bool {
+				response, err := http.Get(network.Auditor + "/v1/forks")
+				localnet.Check(t, err)
+				return strings.Contains(string(localnet.Body(t, response)), log.Origin())
+			})
+
+			var pollen []map[string]any
+			localnet.Eventually(t, "pollen", func() bool {
+				pollen = handIn(1, log.Head())
+				return len(pollen) > 0
+			})
+			// ct-honeybee ignores a head that lacks any of these.
+			needed := []string{"sth_version", "tree_size", "timestamp", "sha256_root_hash", "tree_head_signature", "log_id"}
+			if slices.ContainsFunc(needed, func(key string) bool { return pollen[0][key] == nil }) ||
+				pollen[0]["sha256_root_hash"] != log.Head().Root.String() {
+				t.Errorf("the pollen is %v, want the public head", pollen)
+			}
+		})
+	}
+}
