@@ -8,8 +8,12 @@ import (
 )
 
 const (
-	// gatePlaces bounds the queue to about a tenth of a second of one core.
+	// gatePlaces bounds the queue during a burst.
 	gatePlaces = 1024
+	// A queue that has not been empty for burstTime is an overload. Waiting then
+	// gains nothing, so the queue is kept overloadFactor times shorter.
+	burstTime      = 500 * time.Millisecond
+	overloadFactor = 4
 	// gatePatience ends a job that too many large ones have kept waiting.
 	gatePatience = 2 * time.Second
 	// workSlice is how long a worker runs before the network gets its turn.
@@ -23,10 +27,11 @@ type gate struct {
 	places *quota
 	wake   chan struct{}
 
-	mu     sync.Mutex
-	lanes  map[source]*lane
-	turns  list.List // of the lanes with a job that no worker holds
-	closed bool
+	mu        sync.Mutex
+	lanes     map[source]*lane
+	turns     list.List // of the lanes with a job that no worker holds
+	busySince time.Time // zero while the workers have nothing to do
+	closed    bool
 }
 
 // A lane is the queue of one source.
@@ -48,10 +53,14 @@ func newGate() *gate {
 // run calls step(0) to step(steps-1) in order, and returns when they are done.
 // If the gate is overloaded or closed it leaves out the last ones, or all.
 func (g *gate) run(from source, steps int, step func(i int)) {
-	if !g.places.take(from, placesFor(steps)) {
+	places := placesFor(steps)
+	if g.overloaded() {
+		places *= overloadFactor
+	}
+	if !g.places.take(from, places) {
 		return
 	}
-	defer g.places.give(from, placesFor(steps))
+	defer g.places.give(from, places)
 	next := 0
 	j := &job{deadline: time.Now().Add(gatePatience), done: make(chan struct{})}
 	j.step = func() bool {
@@ -64,11 +73,20 @@ func (g *gate) run(from source, steps int, step func(i int)) {
 	}
 }
 
+func (g *gate) overloaded() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return !g.busySince.IsZero() && time.Since(g.busySince) > burstTime
+}
+
 func (g *gate) enqueue(from source, j *job) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.closed {
 		return false
+	}
+	if g.busySince.IsZero() {
+		g.busySince = time.Now()
 	}
 	l, ok := g.lanes[from]
 	if !ok {
@@ -95,7 +113,7 @@ func (g *gate) take(stopping bool) (source, *job) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.turns.Len() == 0 {
-		g.closed = g.closed || stopping
+		g.closed, g.busySince = g.closed || stopping, time.Time{}
 		return source{}, nil
 	}
 	l := g.turns.Remove(g.turns.Front()).(*lane)

@@ -145,6 +145,26 @@ func TestGateTakesSourcesInTurn(t *testing.T) {
 	})
 }
 
+func TestGateShortensAStandingQueue(t *testing.T) {
+	for busy, want := range map[time.Duration]int{0: gatePlaces, 2 * burstTime: gatePlaces / overloadFactor} {
+		synctest.Test(t, func(t *testing.T) {
+			g, steps := newGate(), 0
+			var jobs sync.WaitGroup
+			for n := range 2 * gatePlaces {
+				jobs.Go(func() { g.run(sourceOf(client(n)), 1, func(int) { steps++ }) })
+				if n == 0 {
+					time.Sleep(busy)
+				}
+			}
+			synctest.Wait()
+			go g.work(t.Context(), func() {})
+			if jobs.Wait(); steps > want || steps < want-1 {
+				t.Errorf("after %v of queueing, %d jobs were taken; want %d", busy, steps, want)
+			}
+		})
+	}
+}
+
 func TestGateGivesUpOnSlowJobs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g, start := newGate(), time.Now()

@@ -7,6 +7,8 @@ import (
 	"time"
 )
 
+const maxPause = 4 * workSlice
+
 // A yielder lets a busy goroutine step aside for those that wait on sockets.
 // runtime.Gosched cannot: while anything is runnable, Go polls the network only
 // every 10 ms. So the yielder itself waits on a pipe, which the same poll serves.
@@ -24,14 +26,14 @@ func newYielder() (*yielder, error) {
 	return &yielder{reader: reader, writer: writer}, nil
 }
 
-// yield returns once the goroutines that can run have done so, or have had a
-// workSlice. Without that limit, a core that is busy saying "retry" would do
+// yield returns once the goroutines that can run have done so, or have had
+// maxPause. Without that limit, a core that is busy saying "retry" would do
 // nothing else. The pipe is private and holds one byte, so writing cannot fail.
 func (y *yielder) yield() {
 	if !y.sent {
 		go func() { _, _ = y.writer.WriteString("!") }()
 	}
-	_ = y.reader.SetReadDeadline(time.Now().Add(workSlice))
+	_ = y.reader.SetReadDeadline(time.Now().Add(maxPause))
 	_, err := y.reader.Read(y.token[:])
 	if y.sent = err != nil; !y.sent {
 		runtime.Gosched() // the poll woke others together with this goroutine

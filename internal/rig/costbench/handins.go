@@ -89,7 +89,7 @@ func (b *bench) newHeadLoad(count int) load {
 			return notes[i]
 		},
 		check:       checkResults(1),
-		connections: 256,
+		connections: 192,
 	}
 }
 

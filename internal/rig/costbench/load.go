@@ -20,7 +20,7 @@ type load struct {
 	// check says whether an answer acknowledges its hand-in. It returns an
 	// error for one that is neither that nor a "retry".
 	check       func(i, status int, answer []byte) (acknowledged bool, err error)
-	connections int
+	connections int // at most
 	// rate is the hand-ins offered each second, each timed from its scheduled
 	// moment. With 0, a connection sends as soon as it has its last answer.
 	rate float64
@@ -48,70 +48,91 @@ func quantile(durations []time.Duration, q float64) float64 {
 // A loadRun is one load in progress.
 type loadRun struct {
 	load
-	start, end time.Time
-	tickets    atomic.Int64
+	addr string
 
 	mu    sync.Mutex
+	idle  []*client
 	total tally
 }
 
 // run offers the load to addr for the given time.
 func (l load) run(ctx context.Context, addr string, duration time.Duration) (tally, error) {
-	clients := make([]*client, l.connections)
-	for i := range clients {
-		clients[i] = newClient(addr, l.tls)
-		defer clients[i].close()
-		if l.tls == nil {
-			if err := clients[i].connect(); err != nil {
-				return tally{}, err
-			}
-		}
-	}
-	r := &loadRun{load: l, start: time.Now()}
-	r.end = r.start.Add(duration)
+	r, start := &loadRun{load: l, addr: addr}, time.Now()
 	group, ctx := errgroup.WithContext(ctx)
-	for _, c := range clients {
-		group.Go(func() error { return r.drive(ctx, c) })
+	group.SetLimit(l.connections)
+	if l.rate > 0 {
+		r.openLoop(ctx, group, start.Add(duration))
+	} else {
+		r.closedLoop(ctx, group, start.Add(duration))
 	}
 	err := group.Wait()
-	r.total.elapsed = time.Since(r.start)
+	r.total.elapsed = time.Since(start)
+	for _, c := range r.idle {
+		c.close()
+	}
 	return r.total, err
 }
 
-func (r *loadRun) drive(ctx context.Context, c *client) error {
-	var own tally
-	for ctx.Err() == nil {
-		i, due := int(r.tickets.Add(1)-1), time.Now()
-		if due.After(r.end) {
-			break
-		}
-		if r.rate > 0 {
-			if due = r.start.Add(time.Duration(float64(i) / r.rate * float64(time.Second))); due.After(r.end) {
-				break
-			}
-			time.Sleep(time.Until(due))
-		}
-		body := r.body(i)
-		if body == nil {
-			break
-		}
-		status, answer, err := c.post(r.path, body)
-		if err != nil {
+func (r *loadRun) openLoop(ctx context.Context, group *errgroup.Group, end time.Time) {
+	interval := time.Duration(float64(time.Second) / r.rate)
+	for i, next := 0, time.Now(); ctx.Err() == nil && next.Before(end) && time.Now().Before(end); i++ {
+		due := next
+		time.Sleep(time.Until(due))
+		group.Go(func() error {
+			_, err := r.handIn(i, due)
 			return err
-		}
-		took := time.Since(due)
-		switch acknowledged, err := r.check(i, status, answer); {
-		case err != nil:
-			return fmt.Errorf("wrong answer %d %.300q: %w", status, answer, err)
-		case acknowledged:
-			own.acknowledged = append(own.acknowledged, took)
-		default:
-			own.retried = append(own.retried, took)
+		})
+		next = next.Add(interval)
+	}
+}
+
+func (r *loadRun) closedLoop(ctx context.Context, group *errgroup.Group, end time.Time) {
+	var tickets atomic.Int64
+	for range r.connections {
+		group.Go(func() error {
+			for now := time.Now(); now.Before(end) && ctx.Err() == nil; now = time.Now() {
+				if sent, err := r.handIn(int(tickets.Add(1)-1), now); !sent || err != nil {
+					return err
+				}
+			}
+			return ctx.Err()
+		})
+	}
+}
+
+// handIn sends the i-th hand-in, unless there is none, and checks its answer.
+func (r *loadRun) handIn(i int, due time.Time) (sent bool, err error) {
+	body := r.body(i)
+	if body == nil {
+		return false, nil
+	}
+	c := r.takeClient()
+	status, answer, err := c.post(r.path, body)
+	took, acknowledged := time.Since(due), false
+	if err == nil {
+		if acknowledged, err = r.check(i, status, answer); err != nil {
+			err = fmt.Errorf("wrong answer %d %.300q: %w", status, answer, err)
 		}
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.total.acknowledged = append(r.total.acknowledged, own.acknowledged...)
-	r.total.retried = append(r.total.retried, own.retried...)
-	return ctx.Err()
+	r.idle = append(r.idle, c)
+	if acknowledged {
+		r.total.acknowledged = append(r.total.acknowledged, took)
+	} else {
+		r.total.retried = append(r.total.retried, took)
+	}
+	return true, err
+}
+
+// takeClient reuses the connection that was idle last, as a front proxy does.
+func (r *loadRun) takeClient() *client {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(r.idle) == 0 {
+		return newClient(r.addr, r.tls)
+	}
+	c := r.idle[len(r.idle)-1]
+	r.idle = r.idle[:len(r.idle)-1]
+	return c
 }

@@ -102,7 +102,7 @@ func parseFlags(args []string) (o options, chosen []row, err error) {
 // settle hands in the held sets, from crowds of clients, for long enough that
 // they pass the mix and come back on the feeds.
 func (b *bench) settle(ctx context.Context) error {
-	mixing := 8 * time.Second
+	mixing := 6 * time.Second
 	if b.alone {
 		mixing = 100 * time.Millisecond
 	}

@@ -100,9 +100,12 @@ func againstBare(name, about string, newLoad func(*bench) load) row {
 }
 
 func measureOverload(ctx context.Context, b *bench) ([]figure, error) {
-	const ceiling = 40_000 // more signatures a second than a core can check
+	const ceiling = 40_000                // more signatures a second than a core can check
+	if err := b.settle(ctx); err != nil { // so that no load pays for the one before
+		return nil, err
+	}
 	best, err := b.measure(ctx, b.relay, b.newHeadLoad(int(ceiling*b.duration.Seconds())))
-	if err != nil {
+	if err = errors.Join(err, b.settle(ctx)); err != nil {
 		return nil, err
 	}
 	flood := b.newHeadLoad(int(3*best.rate()*b.duration.Seconds()) + 1)
