@@ -72,7 +72,7 @@ func (r *relay) route() *relay {
 func (a *attempt) send(h *handIn, target string, wait time.Duration) error {
 	a.request = appendRequest(a.request[:0], h, target)
 	sent := time.Now()
-	err := h.relay.pool.do(a.request, h.fresh, sent.Add(wait), &a.response)
+	err := h.relay.pool.do(a.request, h.fresh, wait, &a.response)
 	if err != nil {
 		a.response = response{}
 	}

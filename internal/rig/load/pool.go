@@ -2,6 +2,7 @@ package load
 
 import (
 	"bufio"
+	"context"
 	"errors"
 	"net"
 	"os"
@@ -9,7 +10,12 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 )
+
+// maxWaiting bounds the queue for one relay. Past it, clients go straight to their other relays.
+const maxWaiting = 2048
 
 // errNotSent marks a request that cannot have reached the relay.
 var errNotSent = errors.New("no connection to the relay")
@@ -19,7 +25,8 @@ func neverSent(err error) bool { return errors.Is(err, errNotSent) }
 // A pool holds the connections to one relay, as a site's front proxy would.
 type pool struct {
 	address string
-	slots   chan struct{} // one token for each request under way
+	turns   *semaphore.Weighted // one for each request under way
+	waiting atomic.Int32
 	refused atomic.Pointer[time.Time]
 
 	mu   sync.Mutex
@@ -27,15 +34,17 @@ type pool struct {
 }
 
 func newPool(address string, limit int) *pool {
-	return &pool{address: address, slots: make(chan struct{}, limit)}
+	return &pool{address: address, turns: semaphore.NewWeighted(int64(limit))}
 }
 
-// do sends a request on a kept-alive connection, or on one of its own if fresh is set.
-func (p *pool) do(request []byte, fresh bool, deadline time.Time, r *response) error {
-	if !p.enter(deadline) {
+// do sends a request on a kept-alive connection, or on one of its own if fresh is set. The relay gets
+// all of wait however long the queue was, or a backlog would end in every connection timing out.
+func (p *pool) do(request []byte, fresh bool, wait time.Duration, r *response) error {
+	if !p.enter(wait) {
 		return errNotSent
 	}
-	defer func() { <-p.slots }()
+	defer p.turns.Release(1)
+	deadline := time.Now().Add(wait)
 	kept := p.take(fresh)
 	if kept != nil {
 		// The relay may have closed an idle connection. That is no failure, so dial a new one.
@@ -69,20 +78,19 @@ func (p *pool) dial(deadline time.Time) (*conn, error) {
 	return &conn{dialed, bufio.NewReader(dialed)}, nil
 }
 
-func (p *pool) enter(deadline time.Time) bool {
-	select {
-	case p.slots <- struct{}{}:
+// enter waits for a turn. The queue is a semaphore and not a channel, because the garbage collector
+// takes quadratic time over thousands of goroutines that wait on one channel.
+func (p *pool) enter(wait time.Duration) bool {
+	if p.turns.TryAcquire(1) {
 		return true
-	default:
 	}
-	timer := time.NewTimer(time.Until(deadline))
-	defer timer.Stop()
-	select {
-	case p.slots <- struct{}{}:
-		return true
-	case <-timer.C:
+	defer p.waiting.Add(-1)
+	if p.waiting.Add(1) > maxWaiting {
 		return false
 	}
+	ctx, cancel := context.WithTimeout(context.Background(), wait)
+	defer cancel()
+	return p.turns.Acquire(ctx, 1) == nil
 }
 
 func (p *pool) take(fresh bool) (c *conn) {
