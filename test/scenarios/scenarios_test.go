@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strconv"
 	"testing"
 	"time"
@@ -14,11 +15,14 @@ import (
 	"keelstone.example/treepollen/internal/rig/report"
 )
 
-// fixedSet is run when TREEPOLLEN_LONG=1.
-var fixedSet = []string{
-	"fork-shapes", "honest-logs", "auditor-alone", "partition", "at-the-ack",
-	"random-faults", "directory-changes", "tags", "no-crowd", "malicious-liars",
-}
+// The fixed sets are run when TREEPOLLEN_LONG=1.
+var (
+	twoCoreSet = []string{
+		"two-cores/fork-shapes", "two-cores/honest-logs", "two-cores/partition", "two-cores/at-the-ack",
+		"two-cores/random-faults", "two-cores/changes-and-tags", "no-crowd",
+	}
+	sixtyRelaySet = []string{"honest-logs", "auditor-alone", "partition", "random-faults", "malicious-liars"}
+)
 
 var bin string
 
@@ -90,11 +94,21 @@ func TestSmall(t *testing.T) {
 	}
 }
 
-func TestFixedSet(t *testing.T) {
+func runAll(t *testing.T, names []string) {
+	t.Helper()
 	requireLong(t)
-	for _, name := range fixedSet {
+	for _, name := range names {
 		t.Run(name, func(t *testing.T) { runAlone(t, name) })
 	}
+}
+
+func TestTwoCoreSet(t *testing.T) { runAll(t, twoCoreSet) }
+
+func TestSixtyRelaySet(t *testing.T) {
+	if runtime.NumCPU() < 16 {
+		t.Skip("72 nodes under load need 16 cores")
+	}
+	runAll(t, sixtyRelaySet)
 }
 
 // Five copies of the rig stand in for five machines. One is killed in mid-run and started again.
