@@ -1,0 +1,27 @@
+# Custody: how long to gather heads for a parcel
+
+## The problem
+
+A parcel costs eight peer calls and a sync whether it holds one head or a hundred. Sending at once is best for one client, and
+worst for a busy core.
+
+## Options
+
+Both send the first head after a quiet spell at once, and never wait for earlier parcels, so that distant custodians do not
+limit the rate.
+
+| pause after each parcel | commit | heads/s, saturated | heads a parcel | p99 at 1,000 heads/s |
+|---|---|---|---|---|
+| fixed, 1.5 ms | a2f87dc | 3,495; 3,395; 3,054 | 6 to 7 | 66; 66; 74 ms |
+| 1.5 ms, plus 50 µs a head and 1 ms a parcel in flight, up to 10 ms | 4c072ea | 11,984; 9,006; 7,518 | 52 to 93 | 11; 14; 12 ms |
+
+These are three interleaved runs of `go test ./internal/custody -run - -bench 'Seal/relays=40' -cpu 1 -benchtime 3s`, on a
+32-core AMD EPYC machine that was overloaded with other work (load average 37 to 104). The ratio is the finding; the rates are low.
+
+The growing pause was kept. With the fixed one, the saturated core spent its time on parcels and gathered only six heads for each.
+
+## What else the measurements showed
+
+The first benchmark ran the custodians in the owner's process, so on one core it measured nine relays' work. They are now
+processes of their own. In a profile of the owner alone, verifying signatures took 70% of the samples and writing to the
+custodians 7%, so more batching has little left to gain. It was not tried.
