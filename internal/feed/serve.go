@@ -1,7 +1,9 @@
 package feed
 
 import (
+	"bytes"
 	"context"
+	"slices"
 	"time"
 
 	"keelstone.example/treepollen/internal/kv"
@@ -85,8 +87,8 @@ func (f *Feed) list(_ context.Context, request ListRequest) (page Page) {
 }
 
 func (f *Feed) vitals(_ context.Context, after Key) (page Page) {
-	after[0] = f.options.Vital
-	f.Scan(append(after[:], 0), kv.End(after[:1]), func(record Record) bool {
+	prefix := []byte{f.options.Vital}
+	f.Scan(slices.MaxFunc([][]byte{prefix, append(after[:], 0)}, bytes.Compare), kv.End(prefix), func(record Record) bool {
 		page.Keys = append(page.Keys, record.Key)
 		page.More = len(page.Keys) == MaxKeys
 		return !page.More

@@ -68,6 +68,13 @@ func (d *Disk) open(options []Option) (err error) {
 		MemTableSize:       4 << 20,
 		Logger:             pebbleLog{d},
 		EventListener: &pebble.EventListener{
+			// Pebble would retry a flush to a full disk without pause.
+			BackgroundError: func(err error) {
+				if isDamage(err) {
+					markDamaged(d.dir, d.log)
+				}
+				d.check(err)
+			},
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				markDamaged(d.dir, d.log)
 				d.check(info.Details)
