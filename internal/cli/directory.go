@@ -19,6 +19,7 @@ import (
 
 	"keelstone.example/treepollen/internal/directory"
 	"keelstone.example/treepollen/internal/nodedir"
+	"keelstone.example/treepollen/internal/plaintext"
 )
 
 const directoryPath = "/v1/directory"
@@ -94,7 +95,7 @@ more than two in one edition, or to reorder the ring.`,
 				return err
 			}
 			for _, change := range changes {
-				fmt.Fprintln(cmd.OutOrStdout(), escapeText(change))
+				fmt.Fprintln(cmd.OutOrStdout(), plaintext.Escape(change))
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "Signed %s.\n", describeDirectory(d))
 			return nil

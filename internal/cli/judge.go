@@ -14,6 +14,7 @@ import (
 
 	"keelstone.example/treepollen/evidence"
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/plaintext"
 	"keelstone.example/treepollen/internal/safefile"
 	"keelstone.example/treepollen/internal/source"
 )
@@ -153,7 +154,7 @@ func askForLink(ctx context.Context, smaller, larger head.Head) (evidence.Link, 
 	}
 	tree, proof, err := source.New(larger.Log(), newLogHTTPClient()).Link(ctx, smaller.Tree(), larger.Tree())
 	if err != nil {
-		return evidence.Link{}, fmt.Errorf("the log gave no proof: %s", escapeText(err.Error()))
+		return evidence.Link{}, fmt.Errorf("the log gave no proof: %s", plaintext.Escape(err.Error()))
 	}
 	return evidence.Link{Proof: proof, Root: tree.Hash}, nil
 }

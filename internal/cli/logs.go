@@ -9,6 +9,7 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/loglist"
+	"keelstone.example/treepollen/internal/plaintext"
 )
 
 func newLogsCommand() *cobra.Command {
@@ -71,7 +72,7 @@ func importLists(cmd *cobra.Command, base string, paths []string) (configs []hea
 			return nil, err
 		}
 		for _, why := range list.Skipped {
-			fmt.Fprintln(cmd.ErrOrStderr(), "left out:", escapeText(why))
+			fmt.Fprintln(cmd.ErrOrStderr(), "left out:", plaintext.Escape(why))
 		}
 		configs = append(configs, list.Logs...)
 	}

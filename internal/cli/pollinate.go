@@ -14,6 +14,7 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/directory"
 	"keelstone.example/treepollen/internal/nodedir"
+	"keelstone.example/treepollen/internal/plaintext"
 	"keelstone.example/treepollen/internal/source"
 )
 
@@ -148,7 +149,7 @@ func (f *pollinateFlags) gather(ctx context.Context, files []rawHead) (heads []h
 		mu.Lock()
 		defer mu.Unlock()
 		if err != nil {
-			problems = append(problems, errors.New(escapeText(err.Error())))
+			problems = append(problems, errors.New(plaintext.Escape(err.Error())))
 		} else {
 			heads = append(heads, h)
 		}

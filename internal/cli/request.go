@@ -9,6 +9,8 @@ import (
 	"net/http"
 	"net/url"
 	"time"
+
+	"keelstone.example/treepollen/internal/plaintext"
 )
 
 const (
@@ -40,7 +42,7 @@ func askNode(ctx context.Context, method, nodeURL, path string, body []byte) ([]
 	case response.StatusCode/100 != 2:
 		refusal := struct{ Error string }{http.StatusText(response.StatusCode)}
 		_ = json.Unmarshal(answer, &refusal) // a front proxy may answer in HTML
-		return nil, fmt.Errorf("%s answered %d: %.500s", nodeURL, response.StatusCode, escapeText(refusal.Error))
+		return nil, fmt.Errorf("%s answered %d: %.500s", nodeURL, response.StatusCode, plaintext.Escape(refusal.Error))
 	}
 	return answer, nil
 }

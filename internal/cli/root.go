@@ -13,6 +13,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"keelstone.example/treepollen/internal/plaintext"
 )
 
 // release is set by scripts/release. Other builds take their version from Go.
@@ -48,6 +50,8 @@ evidence of any fork, which anyone can verify offline.`,
 		newLogsCommand(),
 		newKeygenCommand(),
 		newDirectoryCommand(),
+		newAlertCommand(),
+		newVkeyCommand(),
 	)
 	return root
 }
@@ -66,7 +70,7 @@ func Main(args []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	root.SetErr(stderr)
 	if err := root.ExecuteContext(ctx); err != nil {
 		for line := range strings.SplitSeq(strings.TrimSpace("treepollen: "+err.Error()), "\n") {
-			fmt.Fprintln(stderr, escapeText(strings.ReplaceAll(line, "\t", "  ")))
+			fmt.Fprintln(stderr, plaintext.Escape(strings.ReplaceAll(line, "\t", "  ")))
 		}
 		return 1
 	}

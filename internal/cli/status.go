@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"keelstone.example/treepollen/internal/api"
+	"keelstone.example/treepollen/internal/plaintext"
 )
 
 func newStatusCommand() *cobra.Command {
@@ -52,7 +53,7 @@ func printStatus(out io.Writer, status api.Status, now time.Time) {
 	if status.Ready {
 		state = "ready"
 	}
-	fmt.Fprintf(out, "%s (%s): %s, directory %d\n\n", escapeText(status.Name), escapeText(status.Role), state, status.Directory)
+	fmt.Fprintf(out, "%s (%s): %s, directory %d\n\n", plaintext.Escape(status.Name), plaintext.Escape(status.Role), state, status.Directory)
 
 	var logs, peers [][]any
 	for _, log := range status.Logs {
@@ -68,7 +69,7 @@ func printStatus(out io.Writer, status api.Status, now time.Time) {
 		printTable(out, "PEER\tROLE\tHEARD\tSTATE", peers)
 	}
 	if len(status.Forgers) > 0 {
-		fmt.Fprintf(out, "\nPeers that sent forgeries: %s\n", escapeText(strings.Join(status.Forgers, ", ")))
+		fmt.Fprintf(out, "\nPeers that sent forgeries: %s\n", plaintext.Escape(strings.Join(status.Forgers, ", ")))
 	}
 }
 

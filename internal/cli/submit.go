@@ -9,6 +9,7 @@ import (
 
 	"keelstone.example/treepollen/client"
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/plaintext"
 )
 
 func newSubmitCommand() *cobra.Command {
@@ -42,7 +43,7 @@ reads CT heads in JSON. Submit keeps nothing and believes the relay; see
 			results, err := relays.Submit(cmd.Context(), checkpoints)
 			missing := 0
 			for i, result := range results {
-				fmt.Fprintln(cmd.OutOrStdout(), escapeText(heads[i].name+": "+describeResult(result)))
+				fmt.Fprintln(cmd.OutOrStdout(), plaintext.Escape(heads[i].name+": "+describeResult(result)))
 				if result.Status != client.Durable {
 					missing++
 				}

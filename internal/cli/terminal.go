@@ -3,24 +3,11 @@ package cli
 import (
 	"fmt"
 	"io"
-	"strconv"
 	"strings"
 	"text/tabwriter"
-)
 
-// escapeText spells out whatever a terminal would act on or hide, so that text
-// from a node, a log or a file stays text.
-func escapeText(text string) string {
-	var out strings.Builder
-	for _, r := range text {
-		if strconv.IsPrint(r) {
-			out.WriteRune(r)
-		} else {
-			out.WriteString(strings.Trim(strconv.QuoteRune(r), "'"))
-		}
-	}
-	return out.String()
-}
+	"keelstone.example/treepollen/internal/plaintext"
+)
 
 // printTable aligns rows under a tab-separated header, and escapes every cell.
 func printTable(out io.Writer, header string, rows [][]any) {
@@ -29,7 +16,7 @@ func printTable(out io.Writer, header string, rows [][]any) {
 	for _, row := range rows {
 		cells := make([]string, len(row))
 		for i, cell := range row {
-			cells[i] = escapeText(fmt.Sprint(cell))
+			cells[i] = plaintext.Escape(fmt.Sprint(cell))
 		}
 		fmt.Fprintln(table, strings.Join(cells, "\t"))
 	}

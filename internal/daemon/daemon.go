@@ -68,6 +68,9 @@ func Run(ctx context.Context, nodeDir string, options Options) (err error) {
 	if err := n.loadDirectory(); err != nil {
 		return err
 	}
+	if err := n.checkAlertSettings(); err != nil {
+		return err
+	}
 	if n.ports, err = openPorts(folder); err != nil {
 		return err
 	}
@@ -104,6 +107,7 @@ func (n *node) serve(ctx context.Context, store kv.Store) error {
 		peers = n.options.Wrap(n.env, peers)
 	}
 	role := n.makeRole()
+	n.registerMetrics(role.ready)
 
 	n.log.Info("started", "role", n.self.Role, "directory", n.live.Get().Serial(),
 		"listen", n.ports.public.Addr().String(), "peer_listen", n.ports.peer.Addr().String())
@@ -125,7 +129,7 @@ func (n *node) makeEnv(store kv.Store) (*peer.TLS, error) {
 	if err != nil {
 		return nil, err
 	}
-	n.registry = newRegistry(n.live)
+	n.registry = prometheus.NewRegistry()
 	n.env = &host.Env{
 		Self:       config.Name,
 		Key:        n.folder.Key,

@@ -191,6 +191,7 @@ func TestStartErrorsNameTheCause(t *testing.T) {
 		"directory is missing":               func(n testNode) { check(os.Remove(n.path(nodedir.DirectoryFile))) },
 		"stranger is not in directory 1":     func(n testNode) { n.edit("relay-1", "stranger") },
 		"lists another key for relay-2":      func(n testNode) { n.edit("relay-1", "relay-2") },
+		"only auditors send alerts":          func(n testNode) { n.edit("alert_command = []", `alert_command = ["true"]`) },
 		"node.toml:10: listen: ": func(n testNode) {
 			taken := must(net.Listen("tcp", strings.TrimPrefix(n.URL, "http://")))
 			t.Cleanup(func() { taken.Close() })

@@ -5,24 +5,8 @@ import (
 	"net/http"
 	"net/http/pprof"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
-
-	"keelstone.example/treepollen/internal/directory"
 )
-
-func newRegistry(live *directory.Live) *prometheus.Registry {
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(
-		collectors.NewGoCollector(),
-		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
-		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
-			Name: "treepollen_directory_serial", Help: "Serial number of the directory in use.",
-		}, func() float64 { return float64(live.Get().Serial()) }),
-	)
-	return registry
-}
 
 // servePrivate serves metrics and profiles. Both show how busy a relay is from
 // moment to moment, which is why they are not on the public port.

@@ -2,9 +2,11 @@ package daemon
 
 import (
 	"context"
+	"errors"
 	"os"
 	"runtime/debug"
 
+	"keelstone.example/treepollen/internal/alert"
 	"keelstone.example/treepollen/internal/auditor"
 	"keelstone.example/treepollen/internal/directory"
 	"keelstone.example/treepollen/internal/intake"
@@ -19,6 +21,20 @@ const relayMemoryLimit = 200 << 20
 type role struct {
 	servePublic task
 	work        stage
+	ready       func() bool
+}
+
+// checkAlertSettings keeps an operator from waiting for alerts that a relay never sends.
+func (n *node) checkAlertSettings() error {
+	cause := errors.New("only auditors send alerts, and this node is a relay")
+	switch config := n.folder.Config; {
+	case n.self.Role == directory.Relay && len(config.AlertCommand) > 0:
+		return n.folder.Blame("alert_command", cause)
+	case n.self.Role == directory.Relay && config.AlertWebhook != "":
+		return n.folder.Blame("alert_webhook", cause)
+	default:
+		return nil
+	}
 }
 
 func (n *node) makeRole() role {
@@ -47,16 +63,19 @@ func (n *node) makeRelay() role {
 	return role{
 		servePublic: func(ctx context.Context) error { return intake.Serve(ctx, n.ports.public, config) },
 		work:        stage{untilDone(r.Run)},
+		ready:       r.Ready,
 	}
 }
 
 func (n *node) makeAuditor() role {
 	a := auditor.New(*n.env)
-	handler := a.Handler()
+	handler, config := a.Handler(), n.folder.Config
+	alerts := alert.New(*n.env, a, alert.Sinks(config.AlertCommand, n.folder.Dir, config.AlertWebhook))
 	return role{
 		servePublic: func(ctx context.Context) error {
 			return serveHTTP(ctx, n.ports.public, n.ports.certificate.config(), handler, n.log)
 		},
-		work: stage{untilDone(a.Run)},
+		work:  stage{untilDone(a.Run), untilDone(alerts.Run)},
+		ready: a.Ready,
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
+	"net/url"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -33,6 +34,8 @@ type Config struct {
 	DiskBudget     int64             `toml:"-"` // bytes; zero: the role's default
 	LogLevel       slog.Level        `toml:"-"`
 	LogFormat      string            `toml:"log_format"` // "text" (default) or "json"
+	AlertCommand   []string          `toml:"alert_command"`
+	AlertWebhook   string            `toml:"alert_webhook"`
 }
 
 // configFile adds the fields that are text in the file and typed in Config.
@@ -117,6 +120,10 @@ func (c Config) validate() error {
 		return inField("log_format", fmt.Errorf(`%q is neither "text" nor "json"`, c.LogFormat))
 	case c.DiskBudget != 0 && c.DiskBudget < 1<<20:
 		return inField("disk_budget", errors.New("less than 1MiB"))
+	case len(c.AlertCommand) > 0 && c.AlertCommand[0] == "":
+		return inField("alert_command", errors.New("the first item must name a program"))
+	case c.AlertWebhook != "" && !isWebhook(c.AlertWebhook):
+		return inField("alert_webhook", errors.New("not an http:// or https:// URL with a host"))
 	}
 	return cmp.Or(
 		inField("name", directory.CheckName(c.Name)),
@@ -124,6 +131,11 @@ func (c Config) validate() error {
 		inField("peer_listen", checkListen(c.PeerListen)),
 		inField("metrics_listen", checkListen(cmp.Or(c.MetricsListen, ":0"))),
 	)
+}
+
+func isWebhook(text string) bool {
+	u, err := url.Parse(text)
+	return err == nil && (u.Scheme == "http" || u.Scheme == "https") && u.Hostname() != ""
 }
 
 func checkListen(addr string) error {

@@ -34,5 +34,7 @@ func (c Config) text() []byte {
 	set("disk_budget", formatSize(c.DiskBudget), `The size at which covered heads are folded early, such as "2GiB". Empty takes the default.`)
 	set("log_level", strings.ToLower(c.LogLevel.String()), "debug, info, warn or error; text or json.")
 	set("log_format", cmp.Or(c.LogFormat, "text"), "")
+	set("alert_command", append([]string{}, c.AlertCommand...), `Auditors only: a program and its arguments, such as ["./notify"], and a URL. Each gets alerts as JSON.`)
+	set("alert_webhook", c.AlertWebhook, "")
 	return out.Bytes()
 }

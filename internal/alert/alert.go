@@ -1,0 +1,76 @@
+// Package alert tells an auditor's operator when a log misbehaves.
+//
+// A log decides how often it misbehaves, so it must not decide how often a
+// phone rings. Signs of one kind from one log that are less than an hour apart
+// form an episode, and only the start of an episode makes an alert.
+//
+// The episode and its alert reach the disk in one write, and the alert leaves
+// the disk only after every sink has taken it. So a crash can repeat an alert,
+// under the same ID, but cannot lose one.
+package alert
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"keelstone.example/treepollen/internal/api"
+)
+
+const formatVersion = 1
+
+// Kind is what an alert is about.
+type Kind string
+
+// The kinds of alert.
+const (
+	Fork        Kind = "fork"
+	OverBudget  Kind = "over-budget"
+	Withholding Kind = "withholding"
+	Test        Kind = "test"
+)
+
+// Alert is what a sink gets, as JSON.
+type Alert struct {
+	Version int `json:"version"`
+	// ID is the same in every delivery of one alert.
+	ID      string    `json:"id"`
+	Kind    Kind      `json:"kind"`
+	Time    time.Time `json:"time"`
+	Auditor string    `json:"auditor"`
+	// URL is the auditor's, if the directory lists one.
+	URL     string `json:"url,omitempty"`
+	Summary string `json:"summary"`
+	// Log is the log's status when the episode began.
+	Log api.LogStatus `json:"log,omitzero"`
+	// Evidence is the newest proof of a fork.
+	Evidence json.RawMessage `json:"evidence,omitempty"`
+}
+
+// NewTest makes an alert that is about no log.
+func NewTest(auditor string, now time.Time) Alert {
+	return newAlert(Test, auditor, api.LogStatus{}, now)
+}
+
+func newAlert(kind Kind, auditor string, log api.LogStatus, now time.Time) Alert {
+	id := sha256.Sum256(fmt.Appendf(nil, "%s\n%s\n%s\n%d", auditor, kind, log.Origin, now.UnixNano()))
+	return Alert{
+		Version: formatVersion, ID: hex.EncodeToString(id[:16]), Kind: kind, Time: now.UTC().Truncate(time.Second),
+		Auditor: auditor, Summary: summarize(kind, log), Log: log,
+	}
+}
+
+func summarize(kind Kind, log api.LogStatus) string {
+	switch kind {
+	case Fork:
+		return fmt.Sprintf("The log %q has signed two conflicting histories.", log.Origin)
+	case OverBudget:
+		return fmt.Sprintf("The log %q has signed more than its budget of %d heads an hour.", log.Origin, log.HeadsPerHour)
+	case Withholding:
+		return fmt.Sprintf("The log %q does not serve the proofs for heads that it signed.", log.Origin)
+	default:
+		return "This is a test. No log has misbehaved."
+	}
+}
