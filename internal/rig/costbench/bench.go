@@ -80,7 +80,7 @@ func (b *bench) start(ctx context.Context) error {
 		return err
 	}
 	// The load stays off the servers' cores, if there are any others.
-	if first := b.firstCore + b.relays + auditors; first < runtime.NumCPU() {
+	if first := b.firstCore + max(b.relays, spareRelays) + auditors; first < runtime.NumCPU() {
 		cores := fmt.Sprintf("%d-%d", first, min(first+b.loadCores, runtime.NumCPU())-1)
 		runtime.GOMAXPROCS(b.loadCores)
 		return exec.CommandContext(ctx, "taskset", "-a", "-p", "-c", cores, strconv.Itoa(os.Getpid())).Run()

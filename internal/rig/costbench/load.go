@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -24,6 +25,8 @@ type load struct {
 	// rate is the hand-ins offered each second, each timed from its scheduled
 	// moment. With 0, a connection sends as soon as it has its last answer.
 	rate float64
+	// visitors, if not 0, is how many addresses the hand-ins come from.
+	visitors int
 	// tls, if not nil, gives each hand-in a TLS connection of its own.
 	tls *tls.Config
 }
@@ -130,7 +133,9 @@ func (r *loadRun) takeClient() *client {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if len(r.idle) == 0 {
-		return newClient(r.addr, r.tls)
+		c := newClient(r.addr, r.tls)
+		c.visitors = cmp.Or(r.visitors, c.visitors)
+		return c
 	}
 	c := r.idle[len(r.idle)-1]
 	r.idle = r.idle[:len(r.idle)-1]

@@ -23,7 +23,7 @@ import (
 )
 
 type options struct {
-	rows, profiles       string
+	rows, profiles, etcd string
 	duration             time.Duration
 	repeats, relays      int
 	firstCore, loadCores int
@@ -84,6 +84,7 @@ func parseFlags(args []string) (o options, chosen []row, err error) {
 	flags.IntVar(&o.firstCore, "first-core", 0, "the nodes get the cores from this one up, and the load the next ones")
 	flags.IntVar(&o.loadCores, "load-cores", 4, "how many cores make the load")
 	flags.StringVar(&o.profiles, "profiles", "", "a folder for the relay's CPU profile of each load")
+	flags.StringVar(&o.etcd, "etcd", "", "an etcd binary, the yardstick for new heads")
 	flags.BoolVar(&o.alone, "alone", false, "measure intake alone, with no network, disk or custody behind it")
 	_ = flags.Parse(args) // it exits on an error
 	if o.duration <= 0 || o.repeats < 1 || o.loadCores < 1 || o.firstCore < 0 {

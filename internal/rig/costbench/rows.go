@@ -60,6 +60,10 @@ var rows = []row{
 	againstBare("miss-gossip", "the same in the draft's JSON, which names no log", func(b *bench) load {
 		return respelled(gossipLoad(b), jsonMarker, jsonFiller)
 	}),
+	againstEtcd("new", "the best rate of new heads at p99 under 50 ms, 1 and 4 a hand-in, while the mix publishes them", 0),
+	againstEtcd("new-unmixed", "the same from 49 clients, so that none leaves the relay", tooFewForCrowd),
+	{"sustained", "12,000 new heads a second, for longer than the pool lasts", measureSustained},
+	{"acknowledgement", "500 new heads a second, with a custodian paused and one killed", measureAcknowledgement},
 	{"overload", "new heads at 3 times the best rate, beside 500 settled hand-ins a second", measureOverload},
 }
 
@@ -99,13 +103,20 @@ func againstBare(name, about string, newLoad func(*bench) load) row {
 	}}
 }
 
-func measureOverload(ctx context.Context, b *bench) ([]figure, error) {
-	const ceiling = 40_000                // more signatures a second than a core can check
-	if err := b.settle(ctx); err != nil { // so that no load pays for the one before
-		return nil, err
+// bestRate takes new heads in a closed loop, between two rests, so that no load
+// pays for another.
+func (b *bench) bestRate(ctx context.Context) (measurement, error) {
+	const ceiling = 40_000 // more signatures a second than a core can check
+	if err := b.settle(ctx); err != nil {
+		return measurement{}, err
 	}
 	best, err := b.measure(ctx, b.relay, b.newHeadLoad(int(ceiling*b.duration.Seconds())))
-	if err = errors.Join(err, b.settle(ctx)); err != nil {
+	return best, errors.Join(err, b.settle(ctx))
+}
+
+func measureOverload(ctx context.Context, b *bench) ([]figure, error) {
+	best, err := b.bestRate(ctx)
+	if err != nil {
 		return nil, err
 	}
 	flood := b.newHeadLoad(int(3*best.rate()*b.duration.Seconds()) + 1)
