@@ -13,7 +13,7 @@ import (
 
 const (
 	// inFlightPlaces bounds the hand-ins that wait for the gate or for custodians.
-	inFlightPlaces = 1536
+	inFlightPlaces = 1024
 	sealTimeout    = 5 * time.Second
 )
 
