@@ -65,7 +65,8 @@ func TestMemoryBehavesLikeDisk(t *testing.T) {
 			}
 			store.Scan(lo, hi, note)
 			store.ScanBack(lo, hi, note)
-			seen[i] = append(seen[i], fmt.Sprint(store.Get(hi)))
+			value, found := store.Get(hi)
+			seen[i] = append(seen[i], fmt.Sprintf("%x %v", value, found))
 		}
 		if !slices.Equal(seen[0], seen[1]) {
 			t.Fatalf("step %d: the disk has %v, memory %v", step, seen[0], seen[1])

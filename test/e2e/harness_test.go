@@ -130,7 +130,8 @@ func (w *world) awaitMirrors() {
 }
 
 func (w *world) body(node *localnet.Node, target string) []byte {
-	response := must(http.DefaultClient.Do(must(http.NewRequestWithContext(w.t.Context(), http.MethodGet, node.URL+target, nil))))
+	response, err := http.DefaultClient.Do(must(http.NewRequestWithContext(w.t.Context(), http.MethodGet, node.URL+target, nil)))
+	check(err)
 	defer response.Body.Close()
 	return must(io.ReadAll(response.Body))
 }
