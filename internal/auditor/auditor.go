@@ -13,6 +13,7 @@ import (
 	"keelstone.example/treepollen/internal/host"
 	"keelstone.example/treepollen/internal/ledger"
 	"keelstone.example/treepollen/internal/pledge"
+	"keelstone.example/treepollen/internal/statuspage"
 	"keelstone.example/treepollen/internal/witness"
 )
 
@@ -54,5 +55,6 @@ func (a *Auditor) Handler() http.Handler {
 	mux.HandleFunc("GET /v1/rate", a.query(true, a.rate))
 	mux.HandleFunc("GET /v1/forks", a.query(false, a.forks))
 	a.witness.Register(mux)
+	statuspage.Register(mux, a.env, a.Ledger)
 	return mux
 }
