@@ -100,29 +100,29 @@ func (l *sthList) UnmarshalJSON(data []byte) error {
 	return nil
 }
 
-// openSTH verifies a CT head in JSON, and says how many logs it had to try.
-func (d *desk) openSTH(logs *head.Logs, raw []byte) (h head.Head, attempts int, err error) {
+// openSTH verifies a CT head in JSON, and says how often it guessed the log wrong.
+func (d *desk) openSTH(logs *head.Logs, raw []byte) (h head.Head, guesses int, err error) {
 	sth, err := head.ParseSTH(raw)
 	if err != nil {
-		return h, 1, err
+		return h, 0, err
 	}
 	if len(sth.LogID) > 0 {
 		h, err = logs.OpenSTH(sth)
-		return h, 1, err
+		return h, 0, err
 	}
 	for _, log := range d.likeliestFirst(logs, int64(sth.TreeSize)) {
 		h, err = log.OpenSTH(raw)
 		if err == nil {
-			return h, attempts + 1, nil
+			return h, guesses, nil
 		}
 		switch resultOfRefusal(err).Reason {
 		case api.Malformed:
-			return h, attempts + 1, err
+			return h, guesses, err
 		case api.BadSignature:
-			attempts++
+			guesses++
 		}
 	}
-	return h, max(attempts, 1), &head.Refusal{Reason: api.UnknownKey, Detail: "no CT log of this network signed this head"}
+	return h, guesses, &head.Refusal{Reason: api.UnknownKey, Detail: "no CT log of this network signed this head"}
 }
 
 // likeliestFirst orders the logs by how near their pollen is to a size. A head

@@ -79,3 +79,13 @@ func TestUnknownCTLogsAreNoFlood(t *testing.T) {
 		r.post(honeybeePath, body).want(t, 200, append(repeat(api.UnknownKey, 99), api.Durable)...)
 	}
 }
+
+func TestForgeriesThatNameNoLogAreAFlood(t *testing.T) {
+	backend := newFakeBackend()
+	backend.logs.Store(logsOf(ctLog))
+	d := startDesk(t, backend)
+	x := &exchange{body: ctBody("v1", named(ctLog), unnamed(strangeCTLog))}
+	if d.pollinateCT(t.Context(), x); !x.suspect {
+		t.Errorf("a failed signature check went uncounted: %s", x.answer)
+	}
+}

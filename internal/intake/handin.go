@@ -122,13 +122,14 @@ func (d *desk) verifyMisses(x *exchange, t *table, misses int) {
 
 func (d *desk) verify(x *exchange, t *table, index int) {
 	it := &x.items[index]
-	h, attempts, err := d.open(t.logs, it)
+	h, guesses, err := d.open(t.logs, it)
 	if err != nil {
 		it.result = resultOfRefusal(err)
 		// A CT client sends the head of every log that it knows, whether or not
-		// this network does. That costs little, and counts as one bad head.
-		if it.format == checkpoints || it.result.Reason != api.UnknownKey || attempts > 1 || index == 0 {
-			d.blame(x, attempts)
+		// this network does. Those that cost no check count as one at most.
+		free := it.format != checkpoints && it.result.Reason == api.UnknownKey && guesses == 0
+		if !free || index == 0 {
+			d.blame(x, max(guesses, 1))
 		}
 		return
 	}
@@ -140,16 +141,16 @@ func (d *desk) verify(x *exchange, t *table, index int) {
 	}
 }
 
-// open verifies an item, and says how many logs it had to try.
-func (d *desk) open(logs *head.Logs, it *item) (h head.Head, attempts int, err error) {
+// open verifies an item, and says how often it guessed the log wrong.
+func (d *desk) open(logs *head.Logs, it *item) (h head.Head, guesses int, err error) {
 	switch it.format {
 	case ctJSON:
 		return d.openSTH(logs, it.raw)
 	case ctV2JSON:
-		return h, 1, &head.Refusal{Reason: api.UnknownKey, Detail: "this network has no CT version 2 logs"}
+		return h, 0, &head.Refusal{Reason: api.UnknownKey, Detail: "this network has no CT version 2 logs"}
 	default:
 		h, err = logs.Open(it.raw)
-		return h, 1, err
+		return h, 0, err
 	}
 }
 

@@ -1,0 +1,49 @@
+# Overload and floods at intake
+
+A relay has one core. Past its capacity it should say "retry" quickly, keep 80% of its best rate of new
+heads, and keep answering settled ones.
+
+## Why a gate with its own worker
+
+A semaphore around the signature check does nothing on one core. The holder runs to the end, so nobody ever
+waits there, and the real queue is in the scheduler and the sockets, where it cannot be seen or shortened.
+So checks run on a worker, and requests wait in a queue that has a bound and takes addresses in turn.
+
+The worker has to step aside for the network. `runtime.Gosched` cannot do that, since Go polls sockets only
+when nothing can run or every 10 ms, and a short sleep can last a millisecond. It waits on a pipe instead,
+which the same poll serves.
+
+## What was measured
+
+`costbench -rows overload` offers three times the best rate, through up to 3,000 connections. The last
+column is the median answer time for settled heads meanwhile. The first three rows are short runs on a busy
+machine, with no relay behind intake.
+
+| version | best a second | share that gets through | settled |
+|---|---|---|---|
+| net/http; the worker pauses until the network is served | 18,700 | 0.06 | 42 ms |
+| fasthttp; the same | 20,800 | 0.06 | 35 ms |
+| the pause ends after 0.5 ms | 16,300 | 0.27 to 0.51 | 83 ms |
+| the same, in a real relay | 4,300 to 6,500 | 0.33 to 0.51 | 150 ms |
+| a pause of 2 ms, a shorter queue once it stands, and a load that reuses its newest connection (71db204) | 3,700 to 6,000 | 0.23 to 0.53 | 31 ms |
+
+My first version was a plain livelock: the network always had more to say "retry" to, so the worker hardly
+ran. Bounding the pause fixed that. But these versions all miss 80%, and I had guessed wrong about why
+a "retry" is cheap. It skips the signature, yet reading and answering the request took about 30 µs in a real
+relay with many connections, against about 200 µs for a new head. Two refusals for each head taken then
+leave 65% at best. In the profile of the last row, look-ups in the store took 21% and the gate's worker 11%.
+The relay also reached 277 MiB in the worst run.
+
+## Sharing
+
+Queues and memory use one rule: an address may take more only if that leaves as much free as it then
+holds. A fixed cap for each address would have to be small to matter, and would turn away a busy site
+behind one address. This gives it half, and always leaves room for the next.
+
+The connection limit closes a stale connection of the address that has the most, and never refuses a new
+one. Refusing would let whoever came first keep everyone out.
+
+A 429 by address alone punishes the flooder's neighbours, who compete with it for the trickle that is
+still allowed. So heads in the table are always answered, and a connection that has sent nothing bad has a
+second allowance that the flooder's connections cannot spend. A flooder that reconnects for each request, or
+shares a proxy's connections, still defeats that for its neighbours' new heads.
