@@ -30,7 +30,7 @@ func CosignerKey(name string, public ed25519.PublicKey) string {
 
 // Cosign returns a signature line, with its newline, to append to h.Bytes().
 func (c *Cosigner) Cosign(h Head, now time.Time) []byte {
-	seconds := uint64(max(now.Unix(), 0))
+	seconds := uint64(max(now.Unix(), 1)) // Zero would mean no time, which tlog-witness forbids.
 	sig := binary.BigEndian.AppendUint64(nil, seconds)
 	sig = append(sig, ed25519.Sign(c.key, cosignedMessage(h, seconds))...)
 	return appendSignatureLine(nil, c.name, c.id, sig)

@@ -28,24 +28,36 @@ func (l Link) Check() error {
 // fork. The log learns the size of h, so only auditors may ask. Ask leaves the
 // branch as it is; pass the link to Learn.
 func (m *Mirror) Ask(ctx context.Context, h head.Head) (Link, error) {
+	if h.IsZero() || h.LogID() != m.shelf.log {
+		return Link{}, errors.New("the head is not of this mirror's log")
+	}
+	if tip, ok := m.Tip(); ok && h.Size() > tip.Size() {
+		return m.askBetween(ctx, tip.Tree(), h)
+	}
+	return m.AskPrefix(ctx, h.Tree())
+}
+
+// AskPrefix is Ask for a tree that the tip has reached, and that needs no signature.
+func (m *Mirror) AskPrefix(ctx context.Context, tree head.Tree) (Link, error) {
 	tip, ok := m.Tip()
+	if !ok || tree.N > tip.Size() {
+		return Link{}, errors.New("the mirror has no tip of that size yet")
+	}
+	return m.askBetween(ctx, tree, tip)
+}
+
+func (m *Mirror) askBetween(ctx context.Context, smaller head.Tree, larger head.Head) (Link, error) {
 	log, listed := m.log()
 	switch {
 	case !m.set.options.Auditor:
 		return Link{}, errors.New("a relay never asks a log about a head")
-	case !listed || h.IsZero() || h.LogID() != log.ID():
-		return Link{}, errors.New("the head is not of this mirror's log")
-	case !ok:
-		return Link{}, errors.New("the mirror has no tip yet")
+	case !listed:
+		return Link{}, errors.New("the log has left the directory")
 	}
-	if link, ok := m.linkFrom(h.Size()); ok {
+	if link, ok := m.linkFrom(smaller.N); ok && link.To.Tree() == larger.Tree() {
 		return link, nil
 	}
-	smaller, larger := h, tip
-	if h.Size() > tip.Size() {
-		smaller, larger = tip, h
-	}
-	from, proof, err := m.source(log).Link(ctx, smaller.Tree(), larger.Tree())
+	from, proof, err := m.source(log).Link(ctx, smaller, larger.Tree())
 	if err != nil {
 		return Link{}, err
 	}

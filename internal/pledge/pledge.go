@@ -2,9 +2,13 @@
 // its disk.
 //
 // Before a cosignature leaves the auditor, two thirds of its keepers have synced
-// a signed pledge that names the head. At start it reads two thirds of them, so
+// a signed pledge that names the tree. At start it reads two thirds of them, so
 // some keeper that it hears has the last pledge. A keeper can stay silent or
 // forget, but cannot make a pledge up.
+//
+// Each run of the auditor is a life with a random name, and a pledge lists the
+// pledges of other lives that it has taken in. A keeper replaces a pledge only by
+// one that has taken it in, so no life can get past one that it never heard of.
 package pledge
 
 import (
@@ -13,8 +17,8 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"time"
 
+	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/directory"
 	"keelstone.example/treepollen/internal/host"
 	"keelstone.example/treepollen/internal/kv"
@@ -23,150 +27,95 @@ import (
 
 // A keeper's methods.
 const (
-	// Put stores the caller's pledge and gives zero, or gives the number of a later one.
+	// Put stores the caller's pledge and gives zero, or gives the number of the
+	// pledge that it would have lost by that.
 	Put peer.Method[Pledge, uint64] = "pledge.put/1"
 	// Get gives the caller's pledge back.
 	Get peer.Method[struct{}, Pledge] = "pledge.get/1"
 )
 
-// Pledge names the heads that all of an auditor's cosignatures are prefixes of.
+// Pledge names the trees that all of an auditor's cosignatures are prefixes of.
 type Pledge struct {
-	_           struct{} `cbor:",toarray"`
-	Number      uint64
-	Checkpoints [][]byte
-	Signature   []byte
+	_    struct{} `cbor:",toarray"`
+	Mark Mark
+	// Earlier has the last pledge taken in from each other life.
+	Earlier []Mark
+	// Serial is that of the directory that chose Keepers.
+	Serial    uint64
+	Keepers   []string
+	Claims    []Claim
+	Signature []byte
 }
+
+// Mark names a pledge. Each life numbers its pledges from 1.
+type Mark struct {
+	_            struct{} `cbor:",toarray"`
+	Life, Number uint64
+}
+
+// Claim is a pledged tree. It binds the auditor even once the key that signed
+// Checkpoint has left the directory.
+type Claim struct {
+	_          struct{} `cbor:",toarray"`
+	Log        head.LogID
+	Tree       head.Tree
+	Checkpoint []byte
+}
+
+// ClaimOf is the claim for a head.
+func ClaimOf(h head.Head) Claim { return Claim{Log: h.LogID(), Tree: h.Tree(), Checkpoint: h.Bytes()} }
 
 func (p Pledge) message() []byte {
 	p.Signature = nil
 	return append([]byte("treepollen pledge 1\n"), peer.Encode(p)...)
 }
 
-const (
-	auditorKeepers = 4
-	relayKeepers   = 5
-	callLimit      = 2 * time.Second
-)
+// covers reports whether p has taken in the pledge of a mark.
+func (p Pledge) covers(m Mark) bool {
+	reaches := func(own Mark) bool { return own.Life == m.Life && own.Number >= m.Number }
+	return m.Number == 0 || reaches(p.Mark) || slices.ContainsFunc(p.Earlier, reaches)
+}
 
-// ErrTooFewKeepers means that the auditor must not cosign for now.
-var ErrTooFewKeepers = errors.New("too few of the auditor's peers answer")
+// Pledges go by key, since a cosignature does not cover the auditor's name.
+func storeKey(auditor ed25519.PublicKey) []byte { return kv.Key(kv.SpaceWitness, auditor) }
 
-func storeKey(auditor string) []byte { return kv.Key(kv.SpaceWitness, []byte(auditor)) }
-
-func load(disk kv.Store, auditor string) Pledge {
+func load(disk kv.Store, auditor ed25519.PublicKey) Pledge {
 	stored, _ := disk.Get(storeKey(auditor))
 	p, _ := peer.Decode[Pledge](stored) // Having none is normal.
 	return p
 }
 
+func storing(auditor ed25519.PublicKey, p Pledge) *kv.Batch {
+	var b kv.Batch
+	b.Set(storeKey(auditor), peer.Encode(p))
+	return &b
+}
+
+var errNoAuditor = errors.New("only auditors pledge")
+
 // Keep makes the node a keeper for the auditors that choose it.
 func Keep(env host.Env) {
 	var mu sync.Mutex
 	Put.Handle(env.Mux, func(_ context.Context, from string, p Pledge) (uint64, error) {
-		if node, _ := env.Directory.Get().Node(from); node.Role != directory.Auditor {
-			return 0, errors.New("only auditors pledge")
+		auditor, _ := env.Directory.Get().Node(from)
+		if auditor.Role != directory.Auditor {
+			return 0, errNoAuditor
 		}
 		mu.Lock()
-		held := load(env.Store, from).Number
-		if p.Number > held {
-			var b kv.Batch
-			b.Set(storeKey(from), peer.Encode(p))
-			env.Store.Write(&b)
-			held = 0
+		if held := load(env.Store, auditor.Key).Mark; !p.covers(held) {
+			mu.Unlock()
+			return held.Number, nil
 		}
+		env.Store.Write(storing(auditor.Key, p))
 		mu.Unlock()
 		env.Store.WriteSync(&kv.Batch{})
-		return held, nil
+		return 0, nil
 	})
 	Get.Handle(env.Mux, func(_ context.Context, from string, _ struct{}) (Pledge, error) {
-		return load(env.Store, from), nil
+		auditor, _ := env.Directory.Get().Node(from)
+		if auditor.Role != directory.Auditor {
+			return Pledge{}, errNoAuditor
+		}
+		return load(env.Store, auditor.Key), nil
 	})
-}
-
-// Book is an auditor's side. It is not safe for concurrent use.
-type Book struct {
-	env    host.Env
-	number uint64
-}
-
-// NewBook makes the Book of env's auditor.
-func NewBook(env host.Env) *Book { return &Book{env: env} }
-
-func (b *Book) keepers() (keepers []directory.Node, quorum int) {
-	d := b.env.Directory.Get()
-	auditors, relays := d.After(b.env.Self, directory.Auditor), d.After(b.env.Self, directory.Relay)
-	keepers = slices.Concat(auditors[:min(len(auditors), auditorKeepers)], relays[:min(len(relays), relayKeepers)])
-	return keepers, (2*len(keepers) + 2) / 3
-}
-
-type answer[Reply any] struct {
-	reply Reply
-	err   error
-}
-
-// callAll gives one answer for each keeper. The calls outlive an early reader,
-// so that slow keepers get the pledge too.
-func callAll[Request, Reply any](ctx context.Context, b *Book, keepers []directory.Node, method peer.Method[Request, Reply], request Request) <-chan answer[Reply] {
-	answers := make(chan answer[Reply], len(keepers))
-	for _, keeper := range keepers {
-		go func() {
-			ctx, cancel := context.WithTimeout(ctx, callLimit)
-			defer cancel()
-			reply, err := method.Call(ctx, b.env.Net, keeper.Name, request)
-			answers <- answer[Reply]{reply, err}
-		}()
-	}
-	return answers
-}
-
-// Recall returns the checkpoints of every pledge that the disk or a keeper has.
-// It must succeed once before the first Make.
-func (b *Book) Recall(ctx context.Context) ([][]byte, error) {
-	keepers, quorum := b.keepers()
-	answers := callAll(ctx, b, keepers, Get, struct{}{})
-	var pledges []Pledge
-	for range keepers {
-		if a := <-answers; a.err == nil {
-			pledges = append(pledges, a.reply)
-		}
-	}
-	if len(pledges) < quorum {
-		return nil, ErrTooFewKeepers
-	}
-	var checkpoints [][]byte
-	public := ed25519.PublicKey(b.env.Key[ed25519.SeedSize:])
-	for _, p := range append(pledges, load(b.env.Store, b.env.Self)) {
-		if ed25519.Verify(public, p.message(), p.Signature) {
-			checkpoints, b.number = append(checkpoints, p.Checkpoints...), max(b.number, p.Number)
-		}
-	}
-	return checkpoints, nil
-}
-
-// maxSkip bounds how far a keeper's word moves the number on.
-const maxSkip = 1 << 20
-
-// Make replaces the pledge, and returns nil once a quorum has synced it.
-func (b *Book) Make(ctx context.Context, checkpoints [][]byte) error {
-	b.number++
-	p := Pledge{Number: b.number, Checkpoints: checkpoints}
-	p.Signature = ed25519.Sign(b.env.Key, p.message())
-	keepers, quorum := b.keepers()
-	answers := callAll(ctx, b, keepers, Put, p)
-	var own kv.Batch
-	own.Set(storeKey(b.env.Self), peer.Encode(p))
-	b.env.Store.WriteSync(&own)
-	for range keepers {
-		switch a := <-answers; {
-		case a.err != nil:
-		case a.reply != 0:
-			// An earlier life got further with this keeper, without a quorum.
-			b.number = max(b.number, min(a.reply, p.Number+maxSkip))
-		default:
-			if quorum--; quorum == 0 {
-				return nil
-			}
-		}
-	}
-	return ErrTooFewKeepers
 }

@@ -140,14 +140,11 @@ func (w *Witness) open(checkpoint []byte) (head.Head, error) {
 
 // vet makes sure that h extends the log's latest cosigned head, and is public.
 func (w *Witness) vet(r request, h head.Head) error {
-	latest, known := w.latest(h.LogID())
+	base, known := w.latest(h.LogID())
 	if !known {
 		return errors.New("the heads that this auditor cosigned earlier are not yet shown to be on one branch")
 	}
-	base := head.Tree{Hash: head.EmptyRoot()}
-	if recent := w.ledger.Judge.Recent(h.LogID()); !latest.IsZero() && latest.Size() > 0 {
-		base = latest.Tree()
-	} else if len(recent) > 0 && !w.onBranch(h) {
+	if recent := w.ledger.Judge.Recent(h.LogID()); base.N == 0 && len(recent) > 0 && !w.branchOf(h.LogID())(h.Tree()) {
 		// A chain that began anywhere else could never be tied to the branch.
 		base = recent[len(recent)-1].Tree()
 	}
@@ -196,7 +193,7 @@ func (w *Witness) serveCheckpoint(rw http.ResponseWriter, r *http.Request) {
 		recent := slices.Clone(w.recent[log.ID()])
 		w.mu.Unlock()
 		if len(recent) > 0 {
-			c := slices.MaxFunc(recent, func(a, b cosigned) int { return bySize(a.head, b.head) })
+			c := recent[len(recent)-1]
 			rw.Header().Set("Content-Type", "text/plain; charset=utf-8")
 			_, _ = rw.Write(slices.Concat(c.head.Bytes(), c.line))
 			return

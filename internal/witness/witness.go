@@ -7,7 +7,6 @@
 package witness
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -48,8 +47,6 @@ const (
 	// sizes, so that several agree on one.
 	sizesCosigned = 3
 	keptPerLog    = 8
-	// renewal replaces the copies of a pledge that keepers have lost.
-	renewal = time.Minute
 )
 
 // Witness is one auditor's cosigner.
@@ -59,15 +56,17 @@ type Witness struct {
 	cosigner *head.Cosigner
 
 	// turn is held from reading the chains until the pledge is made.
-	turn    chan struct{}
-	book    *pledge.Book
-	pledged time.Time
-	// chains has each log's largest cosigned head. After a restart there may be
-	// several, until they are shown to be on one branch. It is nil until recalled.
-	chains map[head.LogID][]head.Head
-	// foreign has pledged heads that the directory has no key for. A log whose key
-	// is replaced outright, with no overlap, starts a new chain.
-	foreign [][]byte
+	turn chan struct{}
+	book *pledge.Book
+	// chains has each log's largest cosigned tree. After a restart there may be
+	// several, until they are shown to be on one branch.
+	chains map[head.LogID][]pledge.Claim
+	// pledged is when a quorum last took the chains, and zero if they have moved
+	// since. The keepers were those of the directory pledgedUnder.
+	pledged      time.Time
+	pledgedUnder uint64
+	// lastRound is when the newest public heads were last all cosigned.
+	lastRound time.Time
 
 	mu     sync.Mutex
 	recent map[head.LogID][]cosigned
@@ -84,7 +83,8 @@ type cosigned struct {
 func New(env host.Env, l *ledger.Ledger) *Witness {
 	w := &Witness{
 		env: env, ledger: l, cosigner: head.NewCosigner(env.Self, env.Key), book: pledge.NewBook(env),
-		turn: make(chan struct{}, 1), recent: map[head.LogID][]cosigned{}, serial: clock.Now().UnixMicro(),
+		turn: make(chan struct{}, 1), chains: map[head.LogID][]pledge.Claim{},
+		recent: map[head.LogID][]cosigned{}, serial: clock.Now().UnixMicro(),
 	}
 	Cosignatures.Handle(env.Mux, w.serveCosignatures)
 	return w
@@ -96,6 +96,9 @@ func (w *Witness) Run(ctx context.Context) {
 	case <-w.ledger.Feed.Ready():
 	case <-ctx.Done():
 	}
+	var tying sync.WaitGroup
+	defer tying.Wait()
+	tying.Go(func() { w.tieChains(ctx) })
 	for ctx.Err() == nil {
 		if err := w.inTurn(ctx, func() error { return w.cosignNewest(ctx) }); err != nil && ctx.Err() == nil {
 			w.env.Log.Debug("not cosigning", "err", err)
@@ -104,81 +107,32 @@ func (w *Witness) Run(ctx context.Context) {
 	}
 }
 
-// inTurn runs work alone, once the earlier pledges are known.
-func (w *Witness) inTurn(ctx context.Context, work func() error) error {
-	select {
-	case w.turn <- struct{}{}:
-		defer func() { <-w.turn }()
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	if w.chains == nil {
-		checkpoints, err := w.book.Recall(ctx)
-		if err != nil {
-			return err
-		}
-		w.chains, w.foreign = map[head.LogID][]head.Head{}, checkpoints
-	}
-	w.openForeign()
-	return work()
-}
-
-// openForeign adds the pledged heads that the directory has a key for.
-func (w *Witness) openForeign() {
-	logs, seen := w.env.Directory.Get().Logs(), map[string]bool{}
-	w.foreign = slices.DeleteFunc(w.foreign, func(checkpoint []byte) bool {
-		if seen[string(checkpoint)] {
-			return true
-		}
-		seen[string(checkpoint)] = true
-		h, err := logs.Open(checkpoint)
-		if err == nil {
-			// Once it is public, the judge works out its place on the branch.
-			w.ledger.PublishFromLog(h)
-			w.chains[h.LogID()] = append(w.chains[h.LogID()], h)
-		}
-		return err == nil
-	})
-}
-
-func (w *Witness) onBranch(h head.Head) bool {
-	return w.ledger.Judge.Check(h.LogID(), h.Tree()) == judge.Consistent
-}
-
-// latest returns the one head that all of a log's cosignatures are prefixes of,
-// which is zero if there are none. It fails if that is not known.
-func (w *Witness) latest(log head.LogID) (head.Head, bool) {
-	chain := w.chains[log]
-	if len(chain) == 0 {
-		return head.Head{}, true
-	}
-	largest := slices.MaxFunc(chain, bySize)
-	for _, h := range chain {
-		if h.Tree() != largest.Tree() && (!w.onBranch(h) || !w.onBranch(largest)) {
-			return head.Head{}, false
-		}
-	}
-	w.chains[log] = []head.Head{largest}
-	return largest, true
-}
-
 func (w *Witness) cosignNewest(ctx context.Context) error {
+	d := w.env.Directory.Get()
+	// A cosignature says that its head is the largest known. That may lag by a
+	// round, but never goes back, and never revives a head from before a pause.
+	sizes := sizesCosigned
+	if time.Since(w.lastRound) > 3*d.Timing().Poll {
+		sizes = 1
+	}
 	var heads []head.Head
-	for _, log := range w.env.Directory.Get().Logs().All() {
-		if latest, known := w.latest(log.ID()); !known || !latest.IsZero() && !w.onBranch(latest) {
+	for _, log := range d.Logs().All() {
+		onBranch := w.branchOf(log.ID())
+		latest, known := w.latest(log.ID())
+		if !known || !onBranch(latest) {
 			continue
 		}
 		recent := w.ledger.Judge.Recent(log.ID())
-		for _, sample := range recent[max(len(recent)-sizesCosigned, 0):] {
-			if h, ok := w.firstUncosigned(sample); ok {
+		for _, sample := range recent[max(len(recent)-sizes, 0):] {
+			if h, ok := w.firstUncosigned(sample); ok && h.Size() >= latest.N && onBranch(h.Tree()) {
 				heads = append(heads, h)
 			}
 		}
 	}
-	if len(heads) == 0 && time.Since(w.pledged) < renewal {
-		return nil
-	}
 	_, err := w.advance(ctx, heads...)
+	if err == nil {
+		w.lastRound = time.Now()
+	}
 	return err
 }
 
@@ -200,33 +154,27 @@ func (w *Witness) firstUncosigned(sample head.Head) (head.Head, bool) {
 		return head.Head{}, false
 	}
 	h, _, ok := w.ledger.Judge.Lookup(key)
-	return h, ok && w.onBranch(h)
+	return h, ok
 }
 
 // advance pledges and cosigns heads, and returns the last signature line. The
-// caller holds the turn, and has shown that each head is on one branch with its
-// log's latest.
+// caller holds the turn, and has shown that each head extends its log's latest.
 func (w *Witness) advance(ctx context.Context, heads ...head.Head) (line []byte, err error) {
 	for _, h := range heads {
 		// The chain moves even if the pledge fails, since some keepers may have it.
-		w.chains[h.LogID()] = []head.Head{slices.MaxFunc(append(w.chains[h.LogID()], h), bySize)}
-	}
-	checkpoints := slices.Clone(w.foreign)
-	for _, chain := range w.chains {
-		for _, h := range chain {
-			checkpoints = append(checkpoints, h.Bytes())
+		if latest, _ := w.latest(h.LogID()); h.Size() > latest.N {
+			w.chains[h.LogID()], w.pledged = []pledge.Claim{pledge.ClaimOf(h)}, time.Time{}
 		}
 	}
-	if err := w.book.Make(ctx, checkpoints); err != nil {
+	if err := w.pledgeChains(ctx); err != nil {
 		return nil, err
 	}
-	w.pledged = time.Now()
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, h := range heads {
 		line = w.cosigner.Cosign(h, clock.Now())
 		w.serial++
-		recent := w.recent[h.LogID()]
+		recent := slices.DeleteFunc(w.recent[h.LogID()], func(c cosigned) bool { return c.head.ID() == h.ID() })
 		w.recent[h.LogID()] = append(recent[max(len(recent)+1-keptPerLog, 0):], cosigned{h, line, w.serial})
 	}
 	return line, nil
@@ -248,5 +196,3 @@ func (w *Witness) serveCosignatures(_ context.Context, _ string, after int64) (B
 	}
 	return batch, nil
 }
-
-func bySize(a, b head.Head) int { return cmp.Compare(a.Size(), b.Size()) }
