@@ -41,12 +41,10 @@ func pollinate(t *testing.T, url, member string, client int, sths ...string) []m
 	request, err := http.NewRequest(http.MethodPost, url, strings.NewReader(body))
 	localnet.Check(t, err)
 	request.Header.Set("X-Forwarded-For", fmt.Sprintf("192.0.2.%d", client))
-	response, err := http.DefaultClient.Do(request)
-	localnet.Check(t, err)
-	text := localnet.Body(t, response)
+	status, text := localnet.Do(t, http.DefaultClient, request)
 	var answer map[string][]map[string]any
-	if err := json.Unmarshal(text, &answer); err != nil || response.StatusCode != http.StatusOK || answer[member] == nil {
-		t.Fatalf("got %d %s", response.StatusCode, text)
+	if err := json.Unmarshal(text, &answer); err != nil || status != http.StatusOK || answer[member] == nil {
+		t.Fatalf("got %d %s", status, text)
 	}
 	return answer[member]
 }
@@ -70,9 +68,7 @@ func TestCTClientsExposeAForkAndGetPollen(t *testing.T) {
 				handIn(client, log.Head())
 			}
 			localnet.Eventually(t, "the auditor to prove the fork", func() bool {
-				response, err := http.Get(network.Auditor + "/v1/forks")
-				localnet.Check(t, err)
-				return strings.Contains(string(localnet.Body(t, response)), log.Origin())
+				return strings.Contains(string(network.AskAuditor("/v1/forks")), log.Origin())
 			})
 
 			var pollen []map[string]any

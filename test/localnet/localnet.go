@@ -68,13 +68,24 @@ func Start(t *testing.T, logs ...head.LogConfig) *Network {
 	return &Network{t: t, Relay: members[0].URL, Auditor: members[relays].URL}
 }
 
+// AskAuditor returns the auditor's answer at a path.
+func (n *Network) AskAuditor(path string) []byte {
+	n.t.Helper()
+	request, err := http.NewRequest(http.MethodGet, n.Auditor+path, nil)
+	Check(n.t, err)
+	status, answer := Do(n.t, http.DefaultClient, request)
+	if status != http.StatusOK {
+		n.t.Fatalf("%s: %d %s", path, status, answer)
+	}
+	return answer
+}
+
 // AuditorHolds reports whether the auditor lists a checkpoint in canonical form.
 func (n *Network) AuditorHolds(h head.Head) bool {
 	n.t.Helper()
-	response, err := http.Get(fmt.Sprintf("%s/v1/heads?origin=%s&size=%d", n.Auditor, url.QueryEscape(h.Origin()), h.Size()))
-	Check(n.t, err)
+	answer := n.AskAuditor(fmt.Sprintf("/v1/heads?origin=%s&size=%d", url.QueryEscape(h.Origin()), h.Size()))
 	var list api.Heads
-	Check(n.t, json.Unmarshal(Body(n.t, response), &list))
+	Check(n.t, json.Unmarshal(answer, &list))
 	return slices.ContainsFunc(list.Heads, func(held api.HeldHead) bool { return held.Checkpoint == string(h.Bytes()) })
 }
 
@@ -88,13 +99,15 @@ func Eventually(t *testing.T, what string, done func() bool) {
 	}
 }
 
-// Body reads and closes the body of a response.
-func Body(t *testing.T, response *http.Response) []byte {
+// Do sends a request and reads the whole answer.
+func Do(t *testing.T, client *http.Client, request *http.Request) (status int, answer []byte) {
 	t.Helper()
-	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
+	response, err := client.Do(request)
 	Check(t, err)
-	return body
+	defer response.Body.Close()
+	answer, err = io.ReadAll(response.Body)
+	Check(t, err)
+	return response.StatusCode, answer
 }
 
 // Check ends the test on an error.

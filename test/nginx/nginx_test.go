@@ -60,9 +60,8 @@ func handIn(t *testing.T, url string, visitor, forged int, body []byte) (int, st
 	request, err := http.NewRequest(http.MethodPost, url+api.PollinatePath, bytes.NewReader(body))
 	localnet.Check(t, err)
 	request.Header.Set("X-Forwarded-For", fmt.Sprintf("10.0.%d.%d", visitor, forged))
-	response, err := client.Do(request)
-	localnet.Check(t, err)
-	return response.StatusCode, string(localnet.Body(t, response))
+	status, answer := localnet.Do(t, client, request)
+	return status, string(answer)
 }
 
 func TestCrowdIsCountedByRealAddresses(t *testing.T) {
