@@ -1,11 +1,13 @@
 package entry
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"time"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+	"golang.org/x/mod/sumdb/tlog"
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/feed"
@@ -80,6 +82,18 @@ func OpenHead(logs *head.Logs, record feed.Record) (head.Head, bool) {
 	}
 	h, err := logs.Open(stamped.Checkpoint)
 	return h, err == nil && HeadKey(h) == record.Key
+}
+
+// TreeOf reads the size and root of the head in a stored record, without
+// checking its signature again. It is for decisions that show the head to nobody.
+func TreeOf(record feed.Record) (tree head.Tree, ok bool) {
+	stamped, err := Decode(record.Body)
+	lines := bytes.SplitN(stamped.Checkpoint, []byte("\n"), 4)
+	if err != nil || len(lines) < 4 {
+		return tree, false
+	}
+	root, err := tlog.ParseHash(string(lines[2]))
+	return head.Tree{N: SizeOf(record.Key), Hash: root}, err == nil
 }
 
 // LacksKey reports whether err only says that this node's directory does not

@@ -15,7 +15,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/clock"
 	"keelstone.example/treepollen/internal/directory"
 	"keelstone.example/treepollen/internal/entry"
@@ -138,11 +137,13 @@ func (f *Folder) needed(key feed.Key) bool {
 func (f *Folder) covered(ctx context.Context, keys []feed.Key) []feed.Key {
 	var trees []Tree
 	keys = slices.DeleteFunc(keys, func(key feed.Key) bool {
-		h, verdict, ok := f.judge.Lookup(key)
-		if !ok || verdict == judge.Conflicting || f.judge.Check(h.LogID(), h.Tree()) == judge.Conflicting {
+		record, _ := f.judge.Feed.Get(key)
+		tree, ok := entry.TreeOf(record)
+		log := entry.LogOf(key)
+		if !ok || judge.VerdictOf(record) == judge.Conflicting || f.judge.Check(log, tree) == judge.Conflicting {
 			return true
 		}
-		trees = append(trees, Tree{Log: h.LogID(), Size: h.Size(), Root: h.Root()})
+		trees = append(trees, Tree{Log: log, Size: tree.N, Root: tree.Hash})
 		return false
 	})
 	var safe []bool
@@ -168,12 +169,8 @@ func (f *Folder) drop(keys []feed.Key) int {
 		return len(keys)
 	}
 	for _, key := range keys {
-		log, size, last := entry.LogOf(key), entry.SizeOf(key), true
-		f.judge.FirstOfSize(log, size, func(head.Head) bool {
-			last = false
-			return false
-		})
-		if m := f.judge.Mirrors.Of(log); m != nil && last {
+		log, size := entry.LogOf(key), entry.SizeOf(key)
+		if m := f.judge.Mirrors.Of(log); m != nil && !f.judge.HoldsSize(log, size) {
 			m.Forget(size)
 		}
 	}

@@ -47,11 +47,15 @@ func (j *Judge) Unresolved(log head.LogID, after feed.Key, limit int) (keys []fe
 // Reconsider judges the open heads with sizes from first to last, whose roots
 // the mirror may have learned.
 func (j *Judge) Reconsider(log head.LogID, first, last int64) {
+	j.retryLinks(log)
+	j.decideSizes(log, first, last)
+}
+
+func (j *Judge) decideSizes(log head.LogID, first, last int64) {
 	m := j.Mirrors.Of(log)
 	if m == nil {
 		return
 	}
-	j.retryLinks(log)
 	j.decideWhere(entry.SizePrefix(entry.KindHead, log, first), entry.SizePrefix(entry.KindHead, log, last+1), func(key feed.Key) bool {
 		_, known := m.RootAt(entry.SizeOf(key))
 		return known
@@ -175,14 +179,36 @@ func (j *Judge) Drop(keys []feed.Key) {
 // size when it arrives, so two roots at one size cannot stay apart.
 const twinsCompared = 4
 
-// FirstOfSize visits the first few public heads of a size, until visit returns false.
-func (j *Judge) FirstOfSize(log head.LogID, size int64, visit func(head.Head) bool) {
-	logs, prefix, visited := j.env.Directory.Get().Logs(), entry.SizePrefix(entry.KindHead, log, size), 0
+// firstOfSize visits the first few public heads of a size, until visit returns false.
+func (j *Judge) firstOfSize(log head.LogID, size int64, visit func(key feed.Key, root head.Hash) bool) {
+	prefix, visited := entry.SizePrefix(entry.KindHead, log, size), 0
 	j.Feed.Scan(prefix, kv.End(prefix), func(record feed.Record) bool {
-		h, ok := entry.OpenHead(logs, record)
+		tree, ok := entry.TreeOf(record)
 		visited++
-		return (!ok || visit(h)) && visited < twinsCompared
+		return (!ok || visit(record.Key, tree.Hash)) && visited < twinsCompared
 	})
+}
+
+// HoldsSize reports whether some public head has a size.
+func (j *Judge) HoldsSize(log head.LogID, size int64) (held bool) {
+	j.firstOfSize(log, size, func(feed.Key, head.Hash) bool {
+		held = true
+		return false
+	})
+	return held
+}
+
+// HoldsTree reports whether h, or another head of its tree, is public here. A log
+// may sign a frozen tree anew for every poll.
+func (j *Judge) HoldsTree(h head.Head) bool {
+	_, held := j.Feed.Get(entry.HeadKey(h))
+	if !held {
+		j.firstOfSize(h.LogID(), h.Size(), func(_ feed.Key, root head.Hash) bool {
+			held = root == h.Root()
+			return !held
+		})
+	}
+	return held
 }
 
 // accuse builds evidence against h from the mirror, or from a head of its size.
@@ -191,9 +217,9 @@ func (j *Judge) accuse(h head.Head) (evidence.Evidence, bool) {
 		return e, true
 	}
 	var twin head.Head
-	j.FirstOfSize(h.LogID(), h.Size(), func(other head.Head) bool {
-		if other.Root() != h.Root() {
-			twin = other
+	j.firstOfSize(h.LogID(), h.Size(), func(key feed.Key, root head.Hash) bool {
+		if root != h.Root() {
+			twin, _, _ = j.Lookup(key)
 		}
 		return twin.IsZero()
 	})

@@ -23,13 +23,27 @@ type waitingLink struct {
 // UseLink learns from a verified link whose head is public or came from the
 // log. One that leads from off the branch is evidence.
 func (j *Judge) UseLink(link mirror.Link) {
+	log := link.To.LogID()
+	tip := j.tipSize(log)
 	if j.applyLink(link) {
 		return
 	}
-	j.withDocket(link.To.LogID(), func(d *docket) {
+	j.withDocket(log, func(d *docket) {
 		d.links = append(d.links[max(len(d.links)+1-maxWaitingLinks, 0):], waitingLink{link, time.Now()})
 	})
-	j.retryLinks(link.To.LogID()) // The mirror may have grown meanwhile.
+	// Waiting links are tried when the mirror grows, and this one may just have missed that.
+	if j.tipSize(log) != tip {
+		j.retryLinks(log)
+	}
+}
+
+func (j *Judge) tipSize(log head.LogID) int64 {
+	if m := j.Mirrors.Of(log); m != nil {
+		if tip, ok := m.Tip(); ok {
+			return tip.Size()
+		}
+	}
+	return 0
 }
 
 func (j *Judge) applyLink(link mirror.Link) bool {
@@ -39,8 +53,8 @@ func (j *Judge) applyLink(link mirror.Link) bool {
 		return true
 	}
 	if m.Learn(link) {
-		j.Reconsider(log, link.From.N, link.From.N)
-		j.Reconsider(log, link.To.Size(), link.To.Size())
+		j.decideSizes(log, link.From.N, link.From.N)
+		j.decideSizes(log, link.To.Size(), link.To.Size())
 		return true
 	}
 	e, forked := j.againstBranch(link.To, link.From, link.Proof)

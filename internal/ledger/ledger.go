@@ -80,7 +80,7 @@ func New(env host.Env, role directory.Role) *Ledger {
 func (l *Ledger) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
-	for _, run := range []func(context.Context){l.Feed.Run, l.Mirrors.Run, l.Judge.Run, l.folder.Run} {
+	for _, run := range []func(context.Context){l.Feed.Run, l.Mirrors.Run, l.Judge.Run, l.folder.Run, l.publishLastWords} {
 		running.Go(func() { run(ctx) })
 	}
 	for clock.Sleep(ctx, expiryPause) {

@@ -1,13 +1,9 @@
 package ledger
 
 import (
-	"math/rand/v2"
-	"time"
-
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/budget"
 	"keelstone.example/treepollen/internal/clock"
-	"keelstone.example/treepollen/internal/directory"
 	"keelstone.example/treepollen/internal/entry"
 	"keelstone.example/treepollen/internal/feed"
 	"keelstone.example/treepollen/internal/judge"
@@ -81,72 +77,4 @@ func (l *Ledger) UseLinkFromLog(link mirror.Link) {
 		l.Judge.Check(log.ID(), link.To.Tree()) == judge.Consistent {
 		l.shareLink(link)
 	}
-}
-
-const (
-	// A relay gives the auditors this many polls to cover what it was shown.
-	coverPolls = 5
-	// About this many auditors publish each poll of a log that is over budget,
-	// which may show every one of them another head.
-	publishersOverBudget = 4
-)
-
-// poll is what this node last heard from a log.
-type poll struct {
-	latest head.ID
-	// uncovered is the oldest polled head that no public head covers.
-	uncovered head.Head
-	since     time.Time
-}
-
-// JustPolled reports whether h is what its log last served to this node.
-func (l *Ledger) JustPolled(h head.Head) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.polls[h.LogID()].latest == h.ID()
-}
-
-// polled decides whether a head that the log showed this node needs publishing.
-func (l *Ledger) polled(h head.Head) {
-	l.mu.Lock()
-	p := l.polls[h.LogID()]
-	l.mu.Unlock()
-	p.latest = h.ID()
-	if !p.uncovered.IsZero() && (l.Judge.Covered(p.uncovered) || l.hasTree(p.uncovered)) {
-		p.uncovered = head.Head{}
-	}
-	d := l.env.Directory.Get()
-	switch {
-	case l.hasTree(h):
-	case l.Judge.Check(h.LogID(), h.Tree()) == judge.Conflicting:
-		l.publish(h)
-	case l.role == directory.Auditor && !l.Budget.Standing(h).Over:
-		l.publish(h)
-	case l.Judge.Covered(h):
-	case l.role == directory.Auditor && rand.IntN(len(d.Auditors())+1) <= publishersOverBudget:
-		l.publish(h)
-	case p.uncovered.IsZero():
-		p.uncovered, p.since = h, time.Now()
-	}
-	if !p.uncovered.IsZero() && time.Since(p.since) >= coverPolls*d.Timing().Poll {
-		l.publish(p.uncovered)
-		p.uncovered = head.Head{}
-	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.polls[h.LogID()] = p
-}
-
-// hasTree reports whether h, or another head of its tree, is public here. A log
-// may sign a frozen tree anew for every poll.
-func (l *Ledger) hasTree(h head.Head) bool {
-	if _, held := l.Feed.Get(entry.HeadKey(h)); held {
-		return true
-	}
-	found := false
-	l.Judge.FirstOfSize(h.LogID(), h.Size(), func(other head.Head) bool {
-		found = other.Root() == h.Root()
-		return !found
-	})
-	return found
 }

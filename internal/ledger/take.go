@@ -107,6 +107,10 @@ func (in *intake) takeStamped(log *head.Log, e feed.Entry) error {
 		stamped.Stamp = entry.Stamp{Hour: stamped.Stamp.Hour}
 	}
 	stamped.Checkpoint = h.Bytes()
+	if genuine && stamped.Stamp.Hour > 0 {
+		// The time is the peer's word. Too early a one would get the head folded, and never counted.
+		e.Time = max(e.Time, min(stamped.Stamp.Hour, entry.HourOf(in.now))*3600)
+	}
 	if in.Live || e.Time > in.now.Unix() {
 		e.Time = in.now.Unix()
 	}

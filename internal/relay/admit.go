@@ -27,8 +27,9 @@ const (
 // one never seen.
 func (r *Relay) courseOf(h head.Head) course {
 	verdict, standing := r.ledger.Judge.Check(h.LogID(), h.Tree()), r.ledger.Budget.Standing(h)
+	_, polled := r.ledger.JustPolled(h)
 	switch {
-	case verdict == judge.Conflicting, r.ledger.JustPolled(h):
+	case verdict == judge.Conflicting, polled:
 		return toMix
 	case verdict == judge.Consistent && !standing.Over:
 		return toMix
@@ -64,9 +65,11 @@ func (r *Relay) Admit(ctx context.Context, client netip.Addr, fresh []head.Head,
 	var mixed, sealed []head.Head
 	for i, h := range fresh {
 		next := toMix
-		// The stored copy stands in, so that other signature bytes go no further.
+		// The relay's own copy stands in, so that other signature bytes go no further.
 		if public, ok := r.ledger.Public(h); ok {
 			h = public
+		} else if polled, ok := r.ledger.JustPolled(h); ok {
+			h = polled
 		} else {
 			next = r.courseOf(h)
 		}

@@ -166,8 +166,10 @@ func (n *Network) Open(note []byte) head.Head {
 }
 
 // NewClient returns an address that no client had before.
-func (n *Network) NewClient() netip.Addr {
-	i := n.clients.Add(1)
+func (n *Network) NewClient() netip.Addr { return Client(1<<23 + int(n.clients.Add(1))) }
+
+// Client returns the address of the client with a number.
+func Client(i int) netip.Addr {
 	return netip.AddrFrom4([4]byte{10, byte(i >> 16), byte(i >> 8), byte(i)})
 }
 

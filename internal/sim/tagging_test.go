@@ -1,0 +1,333 @@
+package sim_test
+
+import (
+	"bytes"
+	"fmt"
+	"net/url"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/api"
+	"keelstone.example/treepollen/internal/directory"
+	"keelstone.example/treepollen/internal/sim"
+	"keelstone.example/treepollen/internal/simlog"
+)
+
+const defaultBudget = 120
+
+// taggingLog adds 6,000 entries a minute, and signs once a minute.
+func taggingLog(kind simlog.API) *simlog.Log {
+	return simlog.New(simlog.Config{
+		Origin: "example.com/log", API: kind, Size: 1e6, Rate: 100, Interval: time.Minute, Epoch: time.Now().Add(-50 * time.Second),
+	})
+}
+
+// watching starts a network, and waits until it has seen the log grow.
+func watching(t *testing.T, relays int, log *simlog.Log) *world {
+	w := newWorld(t, relays, 3, directory.Timing{}, sim.Log{Log: log}).startBusy()
+	time.Sleep(20 * time.Second)
+	return w
+}
+
+// tagger makes tags that the log's current head covers.
+type tagger struct {
+	*world
+	log  *simlog.Log
+	kind simlog.TagKind
+	base simlog.Head
+	made map[string]bool
+}
+
+func newTagger(w *world, log *simlog.Log, kind simlog.TagKind) *tagger {
+	base := log.Head()
+	if kind == simlog.TagSize {
+		base = log.HeadAt(time.Now().Add(-time.Minute))
+	}
+	return &tagger{w, log, kind, base, map[string]bool{}}
+}
+
+func (g *tagger) next() head.Head {
+	h := g.Open(g.log.Tag(g.kind, g.base, int64(len(g.made)+1)).Note)
+	g.made[string(h.Bytes())] = true
+	return h
+}
+
+func (g *tagger) many(count int) (tags []head.Head) {
+	for range count {
+		tags = append(tags, g.next())
+	}
+	return tags
+}
+
+// out counts the tags that reached an auditor.
+func (g *tagger) out() int {
+	return len(slices.DeleteFunc(g.public(g.auditors[0]), func(h string) bool { return !g.made[h] }))
+}
+
+// overspend hands in three tags a second, at the relays in turn, until an auditor reports the log.
+func (g *tagger) overspend(relays []string) {
+	for i := 0; !g.logStatus(g.auditors[0]).OverBudget; i++ {
+		if i > 3*defaultBudget {
+			g.t.Fatalf("%d tags did not get the log reported", i)
+		}
+		g.HandIn(relays[i%len(relays)], g.NewClient(), g.next())
+		time.Sleep(time.Second / 3)
+	}
+}
+
+// refuses reports whether a relay refuses a new tag. The answer must let the client drop it.
+func (g *tagger) refuses(relay string) bool {
+	tag := g.next()
+	outcome := g.HandIn(relay, g.NewClient(), tag)
+	if outcome.Status != api.Refused {
+		return false
+	}
+	common := g.Open(outcome.Common)
+	if err := head.CheckConsistency(tag.Tree(), common.Tree(), outcome.Proof); err != nil || !g.Node(relay).Relay.Settled(common) {
+		g.t.Fatalf("%s refused a tag without a settled head that covers it: %v", relay, err)
+	}
+	if g.made[string(common.Bytes())] {
+		g.t.Fatalf("%s gave a tag as the common head", relay)
+	}
+	return true
+}
+
+// showsRate reports whether an auditor reports the log, with more signed heads than its budget.
+func (w *world) showsRate(auditor string) bool {
+	var rate api.Heads
+	status := w.logStatus(auditor)
+	w.Get(auditor, "/v1/rate?origin="+url.QueryEscape(status.Origin), &rate)
+	distinct := map[head.ID]bool{}
+	for _, held := range rate.Heads {
+		distinct[w.Open([]byte(held.Checkpoint)).ID()] = true
+	}
+	return status.OverBudget && len(distinct) > status.HeadsPerHour
+}
+
+func TestTagsAreRefusedAndReported(t *testing.T) {
+	for _, c := range []struct {
+		api            simlog.API
+		kind           simlog.TagKind
+		relays, tagged int
+		long           bool
+	}{
+		{simlog.Tiles, simlog.TagSize, 4, 1, false},
+		{simlog.Tiles, simlog.TagExtension, 4, 4, false},
+		{simlog.StaticCT, simlog.TagTimestamp, 4, 4, false},
+		{simlog.RFC6962, simlog.TagTimestamp, 4, 1, false},
+		{simlog.Tiles, simlog.TagSize, 60, 60, true},
+		{simlog.Tiles, simlog.TagTimestamp, 60, 60, true},
+		{simlog.Tiles, simlog.TagExtension, 60, 1, true},
+		{simlog.RFC6962, simlog.TagTimestamp, 60, 60, true},
+	} {
+		t.Run(fmt.Sprintf("%s by %s at %d of %d", c.api, c.kind, c.tagged, c.relays), func(t *testing.T) {
+			if c.long {
+				needLong(t)
+			}
+			simulate(t, func(t *testing.T) {
+				log := taggingLog(c.api)
+				g := newTagger(watching(t, c.relays, log), log, c.kind)
+				g.overspend(g.relays[:c.tagged])
+				took := g.Within(10*time.Second, "every relay refuses tags", sim.Every(g.relays, g.refuses))
+				g.Within(10*time.Second-took, "every auditor shows the rate", sim.Every(g.auditors, g.showsRate))
+				if answers := g.giveAll(g.relays[0], g.many(300)); answers[api.Refused] != 300 {
+					t.Errorf("300 more tags were answered %v", answers)
+				}
+				time.Sleep(20 * time.Second)
+				if t.Logf("refused everywhere after %v; %d tags got out", took, g.out()); g.out() > defaultBudget+30 {
+					t.Error("that is more than the budget and ten seconds of tags")
+				}
+			})
+		})
+	}
+}
+
+func TestABurstOfTagsMostlyStaysIn(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		log := taggingLog(simlog.Tiles)
+		g := newTagger(watching(t, 7, log), log, simlog.TagExtension)
+		for _, relay := range g.relays {
+			g.giveAll(relay, g.many(300))
+		}
+		g.Within(10*time.Second, "every relay refuses tags", sim.Every(g.relays, g.refuses))
+		time.Sleep(30 * time.Second)
+		// Each publisher stops at the budget by itself, and nodes stop passing tags on at twice that.
+		if t.Logf("%d of %d tags got out", g.out(), len(g.made)); g.out() > len(g.made)/2 {
+			t.Error("too many")
+		}
+	})
+}
+
+func TestAForkAmongRefusedTagsIsExposed(t *testing.T) {
+	for _, kind := range []simlog.API{simlog.Tiles, simlog.RFC6962} {
+		t.Run(string(kind), func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				log := taggingLog(kind)
+				g := newTagger(watching(t, 4, log), log, simlog.TagTimestamp)
+				g.giveAll(g.relays[0], g.many(2*defaultBudget))
+				g.Within(10*time.Second, "every relay refuses tags", sim.Every(g.relays, g.refuses))
+				for _, size := range []int64{g.base.Size, g.base.Size - 50} {
+					fork := log.Fork(fmt.Sprint(size), size-5).Sign(size)
+					answers := g.giveAll(g.relays[1], append(g.many(100), g.Open(fork.Note)))
+					if answers[api.Refused] != 100 || answers[api.Durable] != 1 {
+						t.Errorf("100 tags and a fork were answered %v", answers)
+					}
+					g.exposed(10*time.Second, fork)
+				}
+			})
+		})
+	}
+}
+
+func TestFrozenTilesDelayAForkOnlyByTheGrace(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		log := taggingLog(simlog.Tiles)
+		timing := directory.Timing{Grace: 20 * time.Second, Withholding: time.Minute}
+		w := newWorld(t, 4, 3, timing, sim.Log{Log: log}).startBusy()
+		time.Sleep(20 * time.Second)
+		g := newTagger(w, log, simlog.TagExtension)
+		g.giveAll(g.relays[0], g.many(2*defaultBudget))
+		g.Within(10*time.Second, "every relay refuses tags", sim.Every(g.relays, g.refuses))
+
+		log.Set(simlog.FrozenTiles)
+		g.kind, g.base = simlog.TagSize, log.Head()
+		size := log.Size() + 5
+		honest, fork := log.Sign(size), log.Fork("victim", size-2).Sign(size)
+		if answers := g.giveAll(g.relays[1], append(g.many(200), g.Open(fork.Note), g.Open(honest.Note))); answers[api.Durable] != 202 {
+			t.Errorf("heads that cannot be judged yet were answered %v", answers)
+		}
+		g.exposed(timing.Grace+10*time.Second, fork)
+		g.Within(2*timing.Withholding, "every auditor reports the withholding", sim.Every(g.auditors, func(name string) bool {
+			return g.logStatus(name).Withholding
+		}))
+	})
+}
+
+func TestBackdatedTagsAreThrottled(t *testing.T) {
+	// Only a signed timestamp dates a size from before the mirrors.
+	for kind, dated := range map[simlog.API]bool{simlog.Tiles: false, simlog.StaticCT: true, simlog.RFC6962: true} {
+		t.Run(string(kind), func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				log := taggingLog(kind)
+				g := newTagger(watching(t, 4, log), log, simlog.TagBackdated)
+				g.base = log.HeadAt(time.Now().Add(-2 * time.Hour))
+				if answers := g.giveAll(g.relays[0], g.many(400)); answers[api.Durable] != 256 {
+					t.Errorf("400 backdated tags were answered %v", answers)
+				}
+				time.Sleep(15 * time.Second)
+				for _, name := range g.auditors {
+					if g.showsRate(name) != dated {
+						t.Errorf("%s reports the log: %v", name, !dated)
+					}
+				}
+				if g.out() > 260 {
+					t.Errorf("%d tags got out", g.out())
+				}
+				if got := g.give(g.relays[0], log.Grow(1)); got != api.Durable {
+					t.Errorf("the log's current head was answered %q", got)
+				}
+			})
+		})
+	}
+}
+
+func TestBackdatedTagsAreReportedFromTheAuditorsOwnRecord(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		log := taggingLog(simlog.Tiles)
+		slow := directory.Timing{Tick: 10 * time.Second, Poll: time.Minute, Lease: time.Hour}
+		w := newWorld(t, 3, 3, slow, sim.Log{Log: log}).startBusy()
+		time.Sleep(5 * time.Minute)
+		g := newTagger(w, log, simlog.TagBackdated)
+		for _, name := range w.all {
+			w.Crash(name)
+		}
+		time.Sleep(3 * time.Hour)
+		w.BootAll()
+		g.giveAll(g.relays[0], g.many(2*defaultBudget))
+		g.Within(2*time.Minute, "every auditor shows the rate", sim.Every(g.auditors, g.showsRate))
+	})
+}
+
+func TestTagsInSignaturesNeverLeaveTheRelay(t *testing.T) {
+	for _, kind := range []simlog.API{simlog.Tiles, simlog.StaticCT} {
+		t.Run(string(kind), func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				log := simlog.New(simlog.Config{Origin: "example.com/log", API: kind, Size: 1e6})
+				w := newWorld(t, 4, 3, directory.Timing{}, sim.Log{Log: log})
+				var marks atomic.Pointer[[][]byte]
+				marks.Store(new([][]byte))
+				w.Net.Tap = func(from, to, method string, request []byte) {
+					if containsAny(request, *marks.Load()) {
+						t.Errorf("%s sent a tag to %s in %s", from, to, method)
+					}
+				}
+				w.startBusy()
+				// The second head is one that only the relay has polled so far.
+				for _, auditorsUp := range []bool{true, false} {
+					for _, name := range w.auditors {
+						if !auditorsUp {
+							w.Crash(name)
+						}
+					}
+					base := log.Grow(5)
+					time.Sleep(3 * time.Second)
+					for _, by := range []simlog.TagKind{simlog.TagSignature, simlog.TagSignatureLine} {
+						tag := log.Tag(by, base, 1)
+						kept := w.Open(tag.Note).Bytes()
+						if by == simlog.TagSignatureLine {
+							kept = tag.Note
+						}
+						withMark := append(slices.Clone(*marks.Load()), kept[bytes.LastIndexByte(kept, ' '):])
+						marks.Store(&withMark)
+						if got := w.give(w.relays[0], tag); got != api.Durable {
+							t.Errorf("a copy of the current head was answered %q", got)
+						}
+					}
+					time.Sleep(20 * time.Second)
+				}
+				for _, name := range w.all {
+					if w.diskHas(name, *marks.Load()...) {
+						t.Errorf("%s stores a tag", name)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestARelayAsksTheLogTheSameWithAndWithoutTags(t *testing.T) {
+	for _, kind := range []simlog.API{simlog.Tiles, simlog.RFC6962} {
+		t.Run(string(kind), func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				requests := func(tags int) (asked []string) {
+					time.Sleep(time.Until(time.Now().Truncate(time.Hour).Add(time.Hour)))
+					start, log := time.Now(), taggingLog(kind)
+					w := watching(t, 4, log)
+					for _, by := range []simlog.TagKind{simlog.TagSize, simlog.TagBackdated, simlog.TagTimestamp} {
+						g := newTagger(w, log, by)
+						if by != simlog.TagTimestamp {
+							g.base = log.HeadAt(time.Now().Add(map[simlog.TagKind]time.Duration{simlog.TagBackdated: -time.Hour}[by]))
+						}
+						w.giveAll("relay-0", g.many(tags))
+					}
+					time.Sleep(time.Until(start.Add(81 * time.Second)))
+					w.Close()
+					for _, r := range log.Requests() {
+						if r.Requester == "relay-0" {
+							asked = append(asked, fmt.Sprint(r.Time.Sub(start), r.URI))
+						}
+					}
+					slices.Sort(asked)
+					return asked
+				}
+				without, with := requests(0), requests(50)
+				if !slices.Equal(without, with) || (len(with) == 0) != (kind == simlog.RFC6962) {
+					t.Errorf("without tags the relay asked\n%q\nand with them\n%q", without, with)
+				}
+			})
+		})
+	}
+}
