@@ -16,7 +16,7 @@ var fullConfig = Config{
 	TrustedProxies: []netip.Prefix{netip.MustParsePrefix("10.0.0.0/8"), netip.MustParsePrefix("::1/128")},
 	TLSCert:        `a "b"\é.pem`, TLSKey: "key.pem",
 	DiskBudget: 1536 << 20, LogLevel: slog.LevelWarn, LogFormat: "json",
-	AlertCommand: []string{"./notify", "two words"}, AlertWebhook: "https://hooks.example/a?b&c",
+	AlertCommand: []string{"./page", "two words"}, AlertWebhook: "https://hooks.example/a?b&c",
 }
 
 func TestConfigSurvivesWritingAndAnEditor(t *testing.T) {
@@ -41,8 +41,8 @@ func TestConfigErrorsNameTheLine(t *testing.T) {
 		{"1536MiB", "1KiB", "less than"},
 		{`"warn"`, `"loud"`, "log_level"},
 		{`"json"`, `"xml"`, "neither"},
-		{`"./notify"`, `""`, "name a program"},
-		{`["./notify","two words"]`, `"./notify"`, "string"},
+		{`"./page"`, `""`, "name a program"},
+		{`["./page","two words"]`, `"./page"`, "string"},
 		{"https://hooks", "hooks", "not an http"},
 	} {
 		before, after, found := strings.Cut(string(fullConfig.text()), c.old)
