@@ -22,6 +22,8 @@ type Backend interface {
 	Visit(client netip.Addr, settled int)
 	// Admit takes the heads of one hand-in that are not settled, and blocks until
 	// they are sealed or ctx ends. It returns one outcome for each, in order.
+	// Before Ready it is called with a ctx that has ended, and should still mix
+	// the heads; the client is told to retry.
 	Admit(ctx context.Context, client netip.Addr, fresh []head.Head, settled int) []Outcome
 	// Pollen returns the common heads: the same pointer until they change.
 	Pollen() *Pollen

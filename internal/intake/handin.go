@@ -75,6 +75,8 @@ func (d *desk) decide(ctx context.Context, x *exchange, t *table, misses int) bo
 	}
 	if d.backend.Ready() {
 		d.acknowledge(ctx, x)
+	} else {
+		d.passOn(ctx, x)
 	}
 	for i := range x.items {
 		if result := &x.items[i].result; result.Status == "" {
@@ -179,6 +181,19 @@ func (d *desk) acknowledge(ctx context.Context, x *exchange) {
 		d.admit(ctx, x, fresh, settled)
 	case settled > 0:
 		d.backend.Visit(x.client, settled)
+	}
+}
+
+// passOn gives the valid heads to a backend that is not ready, so that a fork
+// gets out all the same. It neither waits for the outcomes nor believes them.
+func (d *desk) passOn(ctx context.Context, x *exchange) {
+	ended, cancel := context.WithCancel(ctx)
+	cancel()
+	d.acknowledge(ended, x)
+	for i := range x.items {
+		if it := &x.items[i]; it.valid {
+			it.result = api.Result{Status: api.Retry}
+		}
 	}
 }
 

@@ -56,13 +56,13 @@ func TestOutcomesBecomeResults(t *testing.T) {
 	}
 }
 
-func TestNothingIsAcknowledgedBeforeReady(t *testing.T) {
+func TestHeadsArePassedOnButNotAcknowledgedBeforeReady(t *testing.T) {
 	r := startRelay(t)
 	r.settle(note(1))
 	r.handIn(note(1)).want(t, 200, api.Durable)
 	r.notReady.Store(true)
 	r.handIn(note(1), note(2), forged(3)).want(t, 503, api.Retry, api.Retry, api.BadSignature)
-	r.wantCalls(t, "Settled", "Visit 1", "Settled")
+	r.wantCalls(t, "Settled", "Visit 1", "Settled", "Admit 1+1")
 }
 
 func TestSettledHeadsAreVerifiedOnce(t *testing.T) {
