@@ -77,22 +77,6 @@ func respelled(l load, marker, filler string) load {
 	return l
 }
 
-// newHeadLoad hands in heads that no relay has seen, one at a time, until it runs out.
-func (b *bench) newHeadLoad(count int) load {
-	notes := b.world.signNew(count)
-	return load{
-		path: api.PollinatePath,
-		body: func(i int) []byte {
-			if i >= len(notes) {
-				return nil
-			}
-			return notes[i]
-		},
-		check:       checkResults(1),
-		connections: 192,
-	}
-}
-
 // asBare returns the same requests, for the yardstick.
 func asBare(l load) load {
 	l.check = func(_, status int, answer []byte) (bool, error) {

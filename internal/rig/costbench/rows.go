@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 
-	"golang.org/x/sync/errgroup"
-
 	"keelstone.example/treepollen/internal/api"
 )
 
@@ -64,7 +62,8 @@ var rows = []row{
 	againstEtcd("new-unmixed", "the same from 49 clients, so that none leaves the relay", tooFewForCrowd),
 	{"sustained", "12,000 new heads a second, for longer than the pool lasts", measureSustained},
 	{"acknowledgement", "500 new heads a second, with a custodian paused and one killed", measureAcknowledgement},
-	{"overload", "new heads at 3 times the best rate, beside 500 settled hand-ins a second", measureOverload},
+	overloadRow("overload", headsPerHandIn),
+	overloadRow("overload-single", 1),
 }
 
 func plainLoad(b *bench) load {
@@ -101,46 +100,4 @@ func againstBare(name, about string, newLoad func(*bench) load) row {
 			{"retries", float64(len(got.retried))},
 		}, errors.Join(baseErr, err)
 	}}
-}
-
-// bestRate takes new heads in a closed loop, between two rests, so that no load
-// pays for another.
-func (b *bench) bestRate(ctx context.Context) (measurement, error) {
-	const ceiling = 40_000 // more signatures a second than a core can check
-	if err := b.settle(ctx); err != nil {
-		return measurement{}, err
-	}
-	best, err := b.measure(ctx, b.relay, b.newHeadLoad(int(ceiling*b.duration.Seconds())))
-	return best, errors.Join(err, b.settle(ctx))
-}
-
-func measureOverload(ctx context.Context, b *bench) ([]figure, error) {
-	best, err := b.bestRate(ctx)
-	if err != nil {
-		return nil, err
-	}
-	flood := b.newHeadLoad(int(3*best.rate()*b.duration.Seconds()) + 1)
-	flood.rate, flood.connections = 3*best.rate(), 3000
-	settled := plainLoad(b)
-	settled.rate = 500
-
-	var over measurement
-	var beside tally
-	var group errgroup.Group
-	group.Go(func() (err error) { over, err = b.measure(ctx, b.relay, flood); return })
-	group.Go(func() (err error) { beside, err = settled.run(ctx, b.relay.addr, b.duration); return })
-	err = group.Wait()
-	return []figure{
-		{"best /s", best.rate()},
-		{"best p99 ms", quantile(best.acknowledged, 0.99)},
-		{"answered /s", float64(len(over.acknowledged)+len(over.retried)) / over.elapsed.Seconds()},
-		{"through /s", over.rate()},
-		{"ratio", over.rate() / best.rate()},
-		{"through p99 ms", quantile(over.acknowledged, 0.99)},
-		{"retry p99 ms", quantile(over.retried, 0.99)},
-		{"settled p50 ms", quantile(beside.acknowledged, 0.5)},
-		{"settled p99 ms", quantile(beside.acknowledged, 0.99)},
-		{"settled retries", float64(len(beside.retried))},
-		{"memory MiB", float64(over.memory) / (1 << 20)},
-	}, err
 }
