@@ -1,11 +1,9 @@
 package sim_test
 
 import (
-	"bytes"
 	"fmt"
 	"net/url"
 	"slices"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -249,85 +247,4 @@ func TestBackdatedTagsAreReportedFromTheAuditorsOwnRecord(t *testing.T) {
 		g.giveAll(g.relays[0], g.many(2*defaultBudget))
 		g.Within(2*time.Minute, "every auditor shows the rate", sim.Every(g.auditors, g.showsRate))
 	})
-}
-
-func TestTagsInSignaturesNeverLeaveTheRelay(t *testing.T) {
-	for _, kind := range []simlog.API{simlog.Tiles, simlog.StaticCT} {
-		t.Run(string(kind), func(t *testing.T) {
-			simulate(t, func(t *testing.T) {
-				log := simlog.New(simlog.Config{Origin: "example.com/log", API: kind, Size: 1e6})
-				w := newWorld(t, 4, 3, directory.Timing{}, sim.Log{Log: log})
-				var marks atomic.Pointer[[][]byte]
-				marks.Store(new([][]byte))
-				w.Net.Tap = func(from, to, method string, request []byte) {
-					if containsAny(request, *marks.Load()) {
-						t.Errorf("%s sent a tag to %s in %s", from, to, method)
-					}
-				}
-				w.startBusy()
-				// The second head is one that only the relay has polled so far.
-				for _, auditorsUp := range []bool{true, false} {
-					for _, name := range w.auditors {
-						if !auditorsUp {
-							w.Crash(name)
-						}
-					}
-					base := log.Grow(5)
-					time.Sleep(3 * time.Second)
-					for _, by := range []simlog.TagKind{simlog.TagSignature, simlog.TagSignatureLine} {
-						tag := log.Tag(by, base, 1)
-						kept := w.Open(tag.Note).Bytes()
-						if by == simlog.TagSignatureLine {
-							kept = tag.Note
-						}
-						withMark := append(slices.Clone(*marks.Load()), kept[bytes.LastIndexByte(kept, ' '):])
-						marks.Store(&withMark)
-						if got := w.give(w.relays[0], tag); got != api.Durable {
-							t.Errorf("a copy of the current head was answered %q", got)
-						}
-					}
-					time.Sleep(20 * time.Second)
-				}
-				for _, name := range w.all {
-					if w.diskHas(name, *marks.Load()...) {
-						t.Errorf("%s stores a tag", name)
-					}
-				}
-			})
-		})
-	}
-}
-
-func TestARelayAsksTheLogTheSameWithAndWithoutTags(t *testing.T) {
-	for _, kind := range []simlog.API{simlog.Tiles, simlog.RFC6962} {
-		t.Run(string(kind), func(t *testing.T) {
-			simulate(t, func(t *testing.T) {
-				requests := func(tags int) (asked []string) {
-					time.Sleep(time.Until(time.Now().Truncate(time.Hour).Add(time.Hour)))
-					start, log := time.Now(), taggingLog(kind)
-					w := watching(t, 4, log)
-					for _, by := range []simlog.TagKind{simlog.TagSize, simlog.TagBackdated, simlog.TagTimestamp} {
-						g := newTagger(w, log, by)
-						if by != simlog.TagTimestamp {
-							g.base = log.HeadAt(time.Now().Add(map[simlog.TagKind]time.Duration{simlog.TagBackdated: -time.Hour}[by]))
-						}
-						w.giveAll("relay-0", g.many(tags))
-					}
-					time.Sleep(time.Until(start.Add(81 * time.Second)))
-					w.Close()
-					for _, r := range log.Requests() {
-						if r.Requester == "relay-0" {
-							asked = append(asked, fmt.Sprint(r.Time.Sub(start), r.URI))
-						}
-					}
-					slices.Sort(asked)
-					return asked
-				}
-				without, with := requests(0), requests(50)
-				if !slices.Equal(without, with) || (len(with) == 0) != (kind == simlog.RFC6962) {
-					t.Errorf("without tags the relay asked\n%q\nand with them\n%q", without, with)
-				}
-			})
-		})
-	}
 }

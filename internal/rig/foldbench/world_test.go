@@ -234,6 +234,7 @@ func (w *world) live(s *standIns, steps int, meanwhile func(settled []signed)) {
 		running.Wait()
 		settled = delivered
 	}
+	time.Sleep(time.Minute) // The last delivery takes a moment.
 }
 
 // sample is a node's state at one time.
