@@ -56,6 +56,10 @@ func openOutbox(env host.Env, sinks []Sink) *outbox {
 	o.deliveries = factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "treepollen_alert_deliveries_total", Help: "Attempts to deliver an alert, by sink and result.",
 	}, []string{"sink", "result"})
+	for _, sink := range sinks {
+		// A counter that appeared only with its first failure would show no increase.
+		o.deliveries.WithLabelValues(sink.Name(), "failed")
+	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "treepollen_alerts_undelivered", Help: "Deliveries of alerts that have yet to succeed.",
 	}, func() (count float64) {

@@ -1,0 +1,81 @@
+# Example alert rules for Prometheus. docs/metrics.md explains the metrics, and
+# docs/operating.md what to do. They expect the nodes in a job named treepollen.
+groups:
+  - name: treepollen-logs
+    rules:
+      - alert: LogForked
+        # This fires for as long as the evidence is kept. Silence it once it is handled.
+        expr: max by (origin) (treepollen_log_forks) > 0
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.origin }} has signed two histories"}
+      - alert: LogOverBudget
+        expr: max by (origin) (treepollen_log_over_budget) == 1
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.origin }} signs enough heads to tag its clients"}
+      - alert: LogWithholdsProofs
+        expr: max by (origin) (treepollen_log_withholding) == 1
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.origin }} does not prove heads that it signed"}
+      - alert: LogUnreachable
+        expr: treepollen_log_poll_failing == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} cannot poll {{ $labels.origin }}"}
+
+  - name: treepollen-nodes
+    rules:
+      - alert: NodeDown
+        expr: up{job="treepollen"} == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} does not answer"}
+      - alert: NodeNotReady
+        expr: treepollen_ready == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has not caught up with its peers"}
+      - alert: NodeLosesPeers
+        expr: treepollen_steady_peers_connected < treepollen_steady_peers / 2
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} reaches fewer than half of its steady peers"}
+      - alert: PeerForges
+        expr: delta(treepollen_forgers[1h]) > 0
+        labels: {severity: info}
+        annotations: {summary: "{{ $labels.instance }} got a forgery; its status names the peer"}
+      - alert: DirectoryBehind
+        expr: treepollen_directory_serial < scalar(max(treepollen_directory_serial))
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has an older directory than your other nodes"}
+      - alert: CertificateExpires
+        expr: treepollen_certificate_expiry_timestamp_seconds - time() < 7 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "The certificate of {{ $labels.instance }} expires within a week"}
+      - alert: AlertUndelivered
+        expr: treepollen_alerts_undelivered > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} has an alert that it cannot deliver"}
+
+  - name: treepollen-relays
+    rules:
+      - alert: RelayHasNoCrowd
+        expr: treepollen_mix_seconds_since_crowd > 300
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has had no crowd for 5 minutes, so its clients' heads wait"}
+      - alert: RelayCannotAcknowledge
+        expr: rate(treepollen_custody_failed_total[5m]) > rate(treepollen_custody_sealed_total[5m])
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} cannot get copies of new heads onto its custodians"}
+      - alert: RelayOverloaded
+        expr: rate(treepollen_intake_shed_heads_total[5m]) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} tells clients to retry because its queues are full"}
+      - alert: RelayOverDiskBudget
+        expr: treepollen_store_bytes > 1.1 * treepollen_disk_budget_bytes
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} cannot fold its store below its budget"}
