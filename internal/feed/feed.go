@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"keelstone.example/treepollen/internal/clock"
 	"keelstone.example/treepollen/internal/host"
 	"keelstone.example/treepollen/internal/peer"
 )
@@ -58,6 +59,10 @@ type Options struct {
 	Settles func(Key) bool
 	// Thorough makes the node fetch the whole backlog before it is ready.
 	Thorough bool
+	// Old, if set, picks the entries that anyone can replay by the thousand. They take a narrow
+	// lane, which is shared by Publisher: a name from the directory, not yet verified.
+	Old       func(Key) bool
+	Publisher func(Entry) string
 }
 
 // Each peer's share, in keys looked up or entries verified.
@@ -66,6 +71,12 @@ const (
 	entriesPerSecond = 2_000
 	// backlogPerSecond, for all sweeps together, leaves half a core to clients.
 	backlogPerSecond = 5_000
+	bytesPerSecond   = 2 << 20
+	// A list may run at full speed for the length of a whole feed, and a peer may have dropped a
+	// page of keys that it listed. Past that it is making them up.
+	wholeFeed            = 4 << 20
+	lastingKeysPerSecond = 500
+	missingKeysPerSecond = 20
 )
 
 // Feed is one node's feed and its readers of other feeds.
@@ -74,8 +85,11 @@ type Feed struct {
 	env     host.Env
 	options Options
 	ready   *readiness
+	started time.Time
 
 	served, listed, streamed, fetched *peer.Shares
+	received, everListed, missing     *peer.Shares
+	oldStreamed, oldSwept             *peer.Shares
 	backlog                           *rate.Limiter
 
 	mu       sync.Mutex
@@ -86,9 +100,12 @@ type Feed struct {
 // New opens the node's feed and serves it to peers.
 func New(env host.Env, options Options) *Feed {
 	f := &Feed{
-		Store: openStore(env.Store, options.Settles), env: env, options: options, ready: newReadiness(),
+		Store: openStore(env.Store, options.Settles), env: env, options: options, ready: newReadiness(), started: clock.Now(),
 		served: peer.NewShares(2*keysPerSecond, 4*MaxKeys), listed: peer.NewShares(keysPerSecond, 4*MaxKeys),
 		streamed: peer.NewShares(entriesPerSecond, 2*MaxKeys), fetched: peer.NewShares(entriesPerSecond, MaxKeys),
+		received:   peer.NewShares(bytesPerSecond, 2*peer.MaxMessage),
+		everListed: peer.NewShares(lastingKeysPerSecond, wholeFeed), missing: peer.NewShares(missingKeysPerSecond, MaxKeys),
+		oldStreamed: peer.NewShares(oldStreamedPerSecond, oldBurst), oldSwept: peer.NewShares(oldSweptPerSecond, oldBurst),
 		backlog: rate.NewLimiter(backlogPerSecond, 2*MaxKeys),
 		health:  map[string]Health{}, fetching: map[Key]bool{},
 	}
@@ -115,7 +132,7 @@ func (f *Feed) Ready() <-chan struct{} { return f.ready.done }
 func (f *Feed) deliver(d Delivery) error {
 	var fresh []Entry
 	for _, e := range d.Entries {
-		if f.lacks(e.Key) {
+		if f.lacks(e.Key) && (!d.Live || f.fitsStream(d.From, e)) {
 			fresh = append(fresh, e)
 		}
 	}

@@ -53,6 +53,15 @@ func read[Request any](ctx context.Context, f *Feed, name string, method peer.Me
 	if len(page.Keys) > MaxKeys || len(page.Entries) > MaxEntries {
 		return page, errors.New("the page is too long")
 	}
+	size := 0
+	for _, e := range page.Entries {
+		size += len(e.Body)
+	}
+	if err := errors.Join(
+		f.received.Wait(ctx, name, size), f.listed.Wait(ctx, name, len(page.Keys)), f.everListed.Wait(ctx, name, len(page.Keys)),
+	); err != nil {
+		return page, err
+	}
 	if page.Serial <= f.env.Directory.Get().Serial() {
 		return page, nil
 	}

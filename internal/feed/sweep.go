@@ -35,6 +35,8 @@ type progress struct {
 	// CaughtUp is when the sweep last reached the end, and Behind when it first
 	// got a page after that. Both are Unix seconds, or zero.
 	CaughtUp, Behind int64
+	// Owed is the first page from which old entries were left out, if there is one.
+	Owed *ListRequest
 }
 
 // sweeper reads one peer's feed.
@@ -44,6 +46,10 @@ type sweeper struct {
 	progress
 	// lastOverdue is when the peer last had an overdue entry that was kept.
 	lastOverdue time.Time
+	// ungiven counts the keys of the present fetch that the peer listed and did not give.
+	ungiven int
+	// hurryUntil is when old entries must take the narrow lane, if the list has not ended by then.
+	hurryUntil time.Time
 }
 
 func (f *Feed) sweeperOf(name string) *sweeper {
@@ -55,6 +61,7 @@ func (f *Feed) sweeperOf(name string) *sweeper {
 
 func (f *Feed) sweepSteadily(ctx context.Context, name string) {
 	s := f.sweeperOf(name)
+	s.hurryUntil = time.Now().Add(catchUpLimit)
 	for retry := minRetry; ; retry = min(2*retry, maxRetry) {
 		err := s.catchUp(ctx)
 		f.ready.report(name, err == nil)
@@ -97,15 +104,20 @@ func (s *sweeper) catchUp(ctx context.Context) error {
 // sweep reads from the cursor to the end.
 func (s *sweeper) sweep(ctx context.Context, whole bool) error {
 	for {
-		page, err := read(ctx, s.Feed, s.name, List, ListRequest{After: s.Cursor, Whole: whole})
-		if err == nil {
-			err = s.obtain(ctx, page.Keys)
-		}
+		request := ListRequest{After: s.Cursor, Whole: whole}
+		page, complete, err := s.sweepPage(ctx, request)
 		if err != nil {
 			return err
 		}
-		s.advance(page)
-		if !page.More || !clock.Sleep(ctx, streamPause) {
+		if !complete && s.Owed == nil {
+			s.Owed = &request
+		}
+		if s.advance(page); !page.More {
+			err := s.collectOwed(ctx)
+			s.hurryUntil = time.Time{}
+			return err
+		}
+		if !clock.Sleep(ctx, streamPause) {
 			return ctx.Err()
 		}
 	}
@@ -118,15 +130,19 @@ func (s *sweeper) advance(page Page) {
 	if s.Behind == 0 {
 		s.Behind = now
 	}
-	if !page.More || now-s.Behind > int64(catchUpLimit.Seconds()) {
+	if !page.More && s.Owed == nil || now-s.Behind > int64(catchUpLimit.Seconds()) {
 		s.CaughtUp, s.Behind = now, 0
 	}
 	if s.Cursor != page.Next {
 		s.Cursor = page.Next
-		var b kv.Batch
-		b.Set(tableKey(tableCursors, []byte(s.name)), peer.Encode(s.progress))
-		s.disk.Write(&b)
+		s.save()
 	}
+}
+
+func (s *sweeper) save() {
+	var b kv.Batch
+	b.Set(tableKey(tableCursors, []byte(s.name)), peer.Encode(s.progress))
+	s.disk.Write(&b)
 }
 
 // Sweeps of several peers split missing keys between them. One waits this long
@@ -138,9 +154,6 @@ const (
 
 // obtain offers the sink every one of keys that this node lacks.
 func (s *sweeper) obtain(ctx context.Context, keys []Key) error {
-	if err := s.listed.Wait(ctx, s.name, len(keys)); err != nil {
-		return err
-	}
 	held := func(key Key) bool { return !s.lacks(key) }
 	for waits := 0; ; {
 		if keys = slices.DeleteFunc(keys, held); len(keys) == 0 {
@@ -155,7 +168,11 @@ func (s *sweeper) obtain(ctx context.Context, keys []Key) error {
 		}
 		err := s.fetchAll(ctx, mine)
 		s.release(mine)
-		if err != nil {
+		// The wait holds no claim, so other peers can give these keys meanwhile.
+		if err == nil {
+			err = s.missing.Wait(ctx, s.name, s.ungiven)
+		}
+		if s.ungiven = 0; err != nil {
 			return err
 		}
 	}
@@ -197,8 +214,14 @@ func (s *sweeper) fetchAll(ctx context.Context, keys []Key) error {
 		if s.CaughtUp != 0 {
 			delivery.Since = time.Unix(s.CaughtUp, 0)
 		}
-		if err := s.deliver(delivery); err != nil || len(page.Entries) == 0 {
+		if err := s.deliver(delivery); err != nil {
 			return err
+		}
+		if !page.More || len(page.Entries) == 0 {
+			s.ungiven += max(len(keys)-len(page.Entries), 0)
+		}
+		if len(page.Entries) == 0 {
+			return nil
 		}
 		last := page.Entries[len(page.Entries)-1]
 		if now := clock.Now(); now.Sub(time.Unix(last.Time, 0)) > overdue && !s.lacks(last.Key) {
@@ -250,6 +273,10 @@ func (f *Feed) visit(ctx context.Context, name string) {
 			return
 		}
 		f.ready.report(name, true)
+	}
+	if s.CaughtUp == 0 {
+		// What is older than this run comes from the steady peers.
+		s.CaughtUp = f.started.Unix()
 	}
 	err := s.sweep(peer.Brief(ctx), false)
 	for err == nil && clock.Now().Sub(s.lastOverdue) < visitExtension && clock.Sleep(ctx, sweepPause) {

@@ -23,12 +23,19 @@ func NewShares(perSecond, burst int) *Shares {
 // Wait blocks until the peer's share has room for units. It fails at once for
 // more than the burst.
 func (s *Shares) Wait(ctx context.Context, name string, units int) error {
+	return s.of(name).WaitN(ctx, units)
+}
+
+// Take uses one unit of the peer's share, if it has one to spare now.
+func (s *Shares) Take(name string) bool { return s.of(name).Allow() }
+
+func (s *Shares) of(name string) *rate.Limiter {
 	s.mu.Lock()
+	defer s.mu.Unlock()
 	limiter := s.limiters[name]
 	if limiter == nil {
 		limiter = rate.NewLimiter(rate.Limit(s.perSecond), s.burst)
 		s.limiters[name] = limiter
 	}
-	s.mu.Unlock()
-	return limiter.WaitN(ctx, units)
+	return limiter
 }
