@@ -39,6 +39,9 @@ const (
 	membershipMargin = 3 * time.Second
 )
 
+// RatePerRecord is how many hand-ins a second can share the lock of one record.
+const RatePerRecord = 20_000
+
 // Config says whose clients to play.
 type Config struct {
 	Plan    *plan.Plan

@@ -4,16 +4,21 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"math"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
+	"runtime/debug"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/valyala/fasthttp"
 
 	"keelstone.example/treepollen/internal/rig/plan"
 	"keelstone.example/treepollen/internal/rig/record"
@@ -36,19 +41,30 @@ func TestZipfMatchesTheTarget(t *testing.T) {
 func TestRetriesAreTimedFromTheScheduledMoment(t *testing.T) {
 	const slowness = 50 * time.Millisecond
 	var requests atomic.Int64
-	c, dir := newClients(t, func(rank int, w http.ResponseWriter, r *http.Request) {
+	relay := func(rank int, w http.ResponseWriter, r *http.Request) {
 		requests.Add(1)
 		if from, err := netip.ParseAddr(r.Header.Get("X-Forwarded-For")); err != nil || !Addresses.Contains(from) {
 			t.Errorf("a request from %v (%v)", from, err)
 		}
 		body, _ := io.ReadAll(r.Body)
-		result := `{"status":"durable"}`
+		status := "durable"
 		if rank == 0 {
 			time.Sleep(slowness)
 			w.WriteHeader(http.StatusServiceUnavailable)
-			result = `{"status":"retry"}`
+			status = "retry"
 		}
-		_, _ = io.WriteString(w, `{"heads":[`+result+strings.Repeat(","+result, bytes.Count(body, []byte("\n\n"))-1)+`]}`)
+		_, _ = io.WriteString(w, answerFor(body, status))
+	}
+	const text = `version = 1
+warmup = "0s"
+duration = "1s"
+network = { relays = 3, auditors = 1, standard_logs = 0 }
+log = [{ name = "only", size = 100 }]
+load = { rate = 200, new_connections = 0.5, bad_heads = 0, step = [{ at = "1s", rate = 0 }] }`
+	c, dir := newClients(t, text, 1, func(rank int) string {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { relay(rank, w, r) }))
+		t.Cleanup(server.Close)
+		return server.URL
 	})
 	ctx, cancel := context.WithDeadline(t.Context(), c.config.Zero.Add(3*time.Second))
 	defer cancel()
@@ -62,7 +78,7 @@ func TestRetriesAreTimedFromTheScheduledMoment(t *testing.T) {
 	if err != nil || busiest.Offered == 0 || busiest.Retried != busiest.Offered || busiest.P50 < slowness {
 		t.Errorf("at the busiest relay: %+v, %v", busiest, err)
 	}
-	if err := c.config.Records[0].Close(); err != nil {
+	if err := c.config.Records[0].Flush(); err != nil {
 		t.Fatal(err)
 	}
 	if facts, err := record.Read(dir); err != nil || facts.HandIns != requests.Load() {
@@ -70,14 +86,10 @@ func TestRetriesAreTimedFromTheScheduledMoment(t *testing.T) {
 	}
 }
 
-func newClients(t *testing.T, relay func(rank int, w http.ResponseWriter, r *http.Request)) (*Clients, string) {
+// newClients plans a scenario whose relays are stand-ins, each at the URL that serve returns.
+func newClients(t testing.TB, text string, writers int, serve func(rank int) string) (*Clients, string) {
 	t.Helper()
-	s, err := scenario.Parse("s.toml", []byte(`version = 1
-warmup = "0s"
-duration = "1s"
-network = { relays = 3, auditors = 1, standard_logs = 0 }
-log = [{ name = "only", size = 100 }]
-load = { rate = 200, new_connections = 0.5, bad_heads = 0, step = [{ at = "1s", rate = 0 }] }`))
+	s, err := scenario.Parse("s.toml", []byte(text))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -86,19 +98,69 @@ load = { rate = 200, new_connections = 0.5, bad_heads = 0, step = [{ at = "1s", 
 		t.Fatal(err)
 	}
 	for rank, n := range p.Relays() {
-		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { relay(rank, w, r) }))
-		t.Cleanup(server.Close)
-		n.URL = server.URL
+		n.URL = serve(rank)
 	}
-	dir := t.TempDir()
-	w, err := record.Create(dir)
-	if err != nil {
-		t.Fatal(err)
+	config, dir := Config{Plan: p, Logs: map[*plan.Log]*simlog.Log{}}, t.TempDir()
+	for range writers {
+		w, err := record.Create(dir)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = w.Close() })
+		config.Records = append(config.Records, w)
 	}
-	logs := map[*plan.Log]*simlog.Log{p.Logs[0]: p.Simulate(p.Logs[0], time.Now())}
-	c := New(Config{Plan: p, Logs: logs, Records: []*record.Writer{w}, Zero: time.Now()})
+	for _, l := range p.Logs {
+		config.Logs[l] = p.Simulate(l, time.Now())
+		config.Logs[l].Head()
+	}
+	config.Zero = time.Now().Add(s.Warmup.Duration)
+	c := New(config)
 	t.Cleanup(c.Close)
 	return c, dir
+}
+
+func answerFor(body []byte, status string) string {
+	result := `{"status":"` + status + `"}`
+	return `{"heads":[` + result + strings.Repeat(","+result, bytes.Count(body, []byte("\n\n"))-1) + `]}`
+}
+
+// BenchmarkOffer measures what one driver can offer. Its 400 relays are stand-ins in this process,
+// which acknowledge everything at once.
+func BenchmarkOffer(b *testing.B) {
+	defer debug.SetGCPercent(debug.SetGCPercent(400)) // as pollenrig does
+	const text = `version = 1
+warmup = "2s"
+duration = "5s"
+network = { relays = 400, auditors = 1 }
+load = { rate = %d, bad_heads = 0 }`
+	for _, rate := range []int{150_000, 300_000} {
+		b.Run(fmt.Sprint(rate), func(b *testing.B) {
+			c, _ := newClients(b, fmt.Sprintf(text, rate), 1+rate/RatePerRecord, func(int) string { return instantRelay(b) })
+			ctx, cancel := context.WithDeadline(b.Context(), c.config.Zero.Add(6*time.Second))
+			defer cancel()
+			c.Run(ctx)
+			tallies, err := c.Tallies()
+			sum, sumErr := Sum(tallies)
+			if err != nil || sumErr != nil {
+				b.Fatal(err, sumErr)
+			}
+			b.ReportMetric(float64(sum.Acknowledged-sum.Retried)/5, "first-tries/s")
+			b.ReportMetric(float64(sum.P50.Microseconds())/1000, "p50-ms")
+			b.ReportMetric(float64(sum.P99.Microseconds())/1000, "p99-ms")
+		})
+	}
+}
+
+func instantRelay(b *testing.B) (url string) {
+	ln, err := new(net.ListenConfig).Listen(b.Context(), "tcp", "127.0.0.1:0")
+	if err != nil {
+		b.Fatal(err)
+	}
+	b.Cleanup(func() { _ = ln.Close() })
+	go func() {
+		_ = fasthttp.Serve(ln, func(r *fasthttp.RequestCtx) { r.SetBodyString(answerFor(r.PostBody(), "durable")) })
+	}()
+	return "http://" + ln.Addr().String()
 }
 
 func FuzzReadResponse(f *testing.F) {

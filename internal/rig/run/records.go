@@ -21,7 +21,7 @@ import (
 func (m *machine) openRecords() error {
 	count := 1
 	if m.isDriver() {
-		count += int(m.Plan.Scenario.Load.PeakRate()) / len(m.Plan.Drivers) / ratePerRecord
+		count += int(m.Plan.Scenario.Load.PeakRate()) / len(m.Plan.Drivers) / load.RatePerRecord
 	}
 	for range count {
 		w, err := record.Create(m.Out)

@@ -28,8 +28,6 @@ const (
 	readyLimit = 2 * time.Minute
 	// Linger keeps nodes and logs up after the settling time, for other machines' last look at them.
 	Linger = 20 * time.Second
-	// ratePerRecord is how many hand-ins a second share the lock of one record.
-	ratePerRecord = 20_000
 )
 
 // Config says which part to carry out.
