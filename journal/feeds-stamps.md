@@ -24,17 +24,39 @@ A stamp costs 64 bytes and a second signature check for each new public head, wh
 quota is dropped before any signature check. The stamp names the publisher to everyone, but the mix's study already gives the
 attacker that.
 
-## Holes found while designing it
+## The first version was far too generous
 
-- **Made-up hours.** Quotas are hourly, and a node that catches up must accept old hours. So a flooder could claim 336 hours'
-  worth. A stamp's hour now counts only back to when the reader last had all of that peer's feed. Other hours are charged to
-  the present one rather than refused, because an honest publisher with a wrong clock must still be heard.
-- **Burying a head.** A flooder can put its own stamp on a fork, send it to the victim's neighbours, and overspend everywhere
-  else. The honest copy then counts as a duplicate near the victim, and the flooder's copy as over quota at the auditors. So an
-  auditor takes 4 over-quota entries an hour from each other peer. With 400 peers the buried head soon gets in.
-- **A head first met inside evidence** has no stamp. Storing it as an ordinary entry would have blocked the stamped copy from
-  being passed on. It is stored unlisted, and a stamped copy replaces it.
+It had two lanes for each log, 128 heads an hour each, with the lane and the hour chosen by the publisher within an hour either
+way. Two more allowances, for each peer and log, took heads that were over quota or had a bad stamp. Each number looked small.
+I never multiplied them: 20 flooders × 16 logs × 2 lanes × 192 × 3 or more hours is over 350,000 heads, all allowed at once.
+
+The first run of 480 processes on one machine showed it. Half of a quiet relay's CPU went to sweeps, the machine was saturated,
+and the run was stopped unfinished. Two effects made it worse than the product suggests:
+
+- Each node had accepted a different part of the flood, so every visit of the tour listed unknown keys and fetched them.
+- The allowances for each peer then let those heads in after all, 480 times over.
+
+Reading the mix at that point showed a third hole. Any relay may ask any other to publish, and each sender could use a quarter
+of the publisher's quota. Four flooders could have spent every honest relay's quota, under honest stamps.
+
+## The second version
+
+- The reader picks the lane. Only the log can make a head that is current, so replay cannot use that lane.
+- All logs share one old lane, of 64 heads an hour at 400 relays.
+- The reader counts by its own clock, unless it was really away. That also makes a wrong clock on either side harmless.
+- The allowances for each peer are gone. A head whose stamp cannot be checked is taken from auditors only.
+- A stranger may use 2 heads of a publisher's old lane, so 20 flooders leave 24 of the 64.
+
+Flooders can now publish 20 × 96 = 1,920 heads an hour, and launder 20 × 380 × 2 = 15,200.
+
+A head first met inside evidence has no stamp. Storing it as an ordinary entry would have kept the stamped copy from being
+passed on. It is stored unlisted, and a stamped copy replaces it.
 
 ## What is left
 
-A node on an empty disk has missed every hour, so its first peers can each send it a window's worth.
+- **Burying.** A flooder that is asked to publish an old fork can stamp it, send it towards the victim's neighbours, and
+  overspend towards the auditors. It must win a race against gossip at every auditor. The allowance for each peer was meant to
+  stop this, but the flooder orders its own entries, so it would not have. Forks that a relay can judge are safe, since any
+  holder makes evidence of them.
+- Hundreds of old heads at one relay of a large network drain slowly, because each publisher takes two.
+- A node on an empty disk has missed every hour, so its steady peers can each send it a window's worth.

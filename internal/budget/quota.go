@@ -10,18 +10,37 @@ import (
 )
 
 const (
-	minQuota = 128
+	minCurrentQuota = 128
+	minOldQuota     = 64
 	// sharedQuota is split among the relays, so that a small network can carry
 	// as large a storm as a big one.
 	sharedQuota = 8192
+	// A relay may publish this many times its even part of a log's budget.
+	unevenness = 8
 )
 
-// Quota is how many entries a node may publish for a log in an hour, in each lane.
-func Quota(d *directory.Directory, role directory.Role, log *head.Log) int {
-	if role == directory.Auditor {
-		return sharedQuota + 2*log.HeadsPerHour
+// Lane keeps one use of a node's quota from crowding out another.
+type Lane byte
+
+// The lanes.
+const (
+	// LaneCurrent is for a log's heads of the last hour, and for forks. Only the
+	// log can make more of those, so each log has its own.
+	LaneCurrent Lane = iota
+	// LaneOld is for all other heads. Anyone can replay them, so all logs share one.
+	LaneOld
+	// LaneMissed is for all that a relay published in an hour that this node missed.
+	LaneMissed
+	// LaneLinks is for an auditor's proofs.
+	LaneLinks
+)
+
+// Lane is the lane of a head that is not known to be a fork.
+func (s Standing) Lane() Lane {
+	if s.Current {
+		return LaneCurrent
 	}
-	return max(minQuota, (sharedQuota+8*log.HeadsPerHour)/len(d.Relays()))
+	return LaneOld
 }
 
 // Account is what a quota is counted by.
@@ -32,25 +51,27 @@ type Account struct {
 	Lane Lane
 }
 
-// Lane keeps one use of a node's quota from crowding out another.
-type Lane byte
-
-// The lanes.
-const (
-	LaneCurrent Lane = iota
-	LaneOld
-	// LaneExcess counts, against the peer that sent them, entries past their publisher's quota.
-	LaneExcess
-	// LaneUnstamped does so for entries whose stamp this node cannot verify.
-	LaneUnstamped
-)
-
-// LaneOf is the lane of old or of current heads.
-func LaneOf(old bool) Lane {
-	if old {
-		return LaneOld
+// Quota returns a node's account for a lane and hour, and how many entries it
+// may publish on it.
+func Quota(d *directory.Directory, node directory.Node, log *head.Log, lane Lane, hour int64) (Account, int) {
+	account, relays := Account{Node: node.Name, Hour: hour, Lane: lane}, len(d.Relays())
+	if node.Role == directory.Auditor {
+		account.Log = log.ID()
+		return account, sharedQuota + 2*log.HeadsPerHour
 	}
-	return LaneCurrent
+	if lane == LaneCurrent {
+		account.Log = log.ID()
+		return account, max(minCurrentQuota, (sharedQuota+unevenness*log.HeadsPerHour)/relays)
+	}
+	quota := max(minOldQuota, sharedQuota/relays)
+	if lane == LaneMissed {
+		budgets := 0
+		for _, log := range d.Logs().All() {
+			budgets += log.HeadsPerHour
+		}
+		quota += unevenness * budgets / relays
+	}
+	return account, quota
 }
 
 // Accounts counts the use of quotas. The zero value is ready.

@@ -17,15 +17,15 @@ var (
 	signer  = headtest.NewSigner("example.com/log")
 )
 
-func TestAStampIsBoundToItsEntryHourAndLane(t *testing.T) {
+func TestAStampIsBoundToItsEntryAndHour(t *testing.T) {
 	key := entry.HeadKey(signer.Head(head.Tree{N: 5}))
-	stamp := entry.NewStamp("relay-1", private, key, 7, false)
+	stamp := entry.NewStamp("relay-1", private, key, 7)
 	if !stamp.Verify(public, key) {
 		t.Fatal("the stamp does not verify")
 	}
-	later, old := stamp, stamp
-	later.Hour, old.Old = 8, true
-	if stamp.Verify(public, entry.HeadKey(signer.Head(head.Tree{N: 6}))) || later.Verify(public, key) || old.Verify(public, key) {
+	later := stamp
+	later.Hour = 8
+	if stamp.Verify(public, entry.HeadKey(signer.Head(head.Tree{N: 6}))) || later.Verify(public, key) {
 		t.Error("a changed stamp verifies")
 	}
 }
@@ -33,7 +33,7 @@ func TestAStampIsBoundToItsEntryHourAndLane(t *testing.T) {
 func FuzzDecode(f *testing.F) {
 	logs, h := headtest.Logs(signer), signer.Head(headtest.NewHistory(5).Tree(5), "an extension")
 	key := entry.HeadKey(h)
-	f.Add(entry.Stamped{Checkpoint: h.Bytes(), Stamp: entry.NewStamp("relay-1", private, key, 7, false)}.Encode())
+	f.Add(entry.Stamped{Checkpoint: h.Bytes(), Stamp: entry.NewStamp("relay-1", private, key, 7)}.Encode())
 	f.Add(entry.Stamped{Checkpoint: h.Bytes(), Link: &entry.Link{Size: 3, Proof: head.Proof{{1}, {2}}}}.Encode())
 	f.Fuzz(func(t *testing.T, body []byte) {
 		record := feed.Record{Entry: feed.Entry{Key: key, Body: body}}

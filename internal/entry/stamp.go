@@ -22,9 +22,7 @@ type Stamp struct {
 	_         struct{} `cbor:",toarray"`
 	Publisher string
 	// Hour counts hours since 1970.
-	Hour int64
-	// Old picks the quota for heads from before the publisher's mirror.
-	Old       bool
+	Hour      int64
 	Signature []byte
 }
 
@@ -32,8 +30,8 @@ type Stamp struct {
 func HourOf(t time.Time) int64 { return t.Unix() / 3600 }
 
 // NewStamp signs for the entry named key.
-func NewStamp(publisher string, private []byte, key feed.Key, hour int64, old bool) Stamp {
-	s := Stamp{Publisher: publisher, Hour: hour, Old: old}
+func NewStamp(publisher string, private []byte, key feed.Key, hour int64) Stamp {
+	s := Stamp{Publisher: publisher, Hour: hour}
 	s.Signature = ed25519.Sign(private, s.message(key))
 	return s
 }
@@ -44,11 +42,7 @@ func (s Stamp) Verify(public []byte, key feed.Key) bool {
 }
 
 func (s Stamp) message(key feed.Key) []byte {
-	lane := "current"
-	if s.Old {
-		lane = "old"
-	}
-	return slices.Concat([]byte("treepollen stamp 1\n"), key[:], kv.Uint(s.Hour), []byte(lane))
+	return slices.Concat([]byte("treepollen stamp 1\n"), key[:], kv.Uint(s.Hour))
 }
 
 // Stamped is the body of a head or link entry.

@@ -109,18 +109,21 @@ func (l *Ledger) held(h head.Head, verdict judge.Verdict, since int64) {
 
 // recount restores the budgets and quotas from the end of the feed.
 func (l *Ledger) recount() {
-	logs, end := l.env.Directory.Get().Logs(), l.Feed.End()
+	d, end := l.env.Directory.Get(), l.Feed.End()
 	for _, listing := range l.Feed.List(end-min(end, maxRecounted), maxRecounted) {
 		public := time.Unix(listing.Time, 0)
 		if listing.Key[0] != entry.KindHead || clock.Now().Sub(public) > time.Hour {
 			continue
 		}
 		record, _ := l.Feed.Get(listing.Key)
-		if stamped, err := entry.Decode(record.Body); err == nil {
-			l.accounts.Take(accountOf(stamped.Stamp, entry.LogOf(listing.Key)), maxRecounted)
+		h, ok := entry.OpenHead(d.Logs(), record)
+		if !ok || judge.VerdictOf(record) == judge.Conflicting {
+			continue
 		}
-		if h, ok := entry.OpenHead(logs, record); ok && judge.VerdictOf(record) != judge.Conflicting {
-			l.Budget.Count(h, public)
+		l.Budget.Count(h, public)
+		stamped, _ := entry.Decode(record.Body) // OpenHead has decoded it.
+		if publisher, listed := d.Node(stamped.Stamp.Publisher); listed {
+			l.accounts.Take(budget.Quota(d, publisher, h.Log(), l.Budget.Standing(h).Lane(), entry.HourOf(public)))
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/budget"
 	"keelstone.example/treepollen/internal/clock"
+	"keelstone.example/treepollen/internal/directory"
 	"keelstone.example/treepollen/internal/entry"
 	"keelstone.example/treepollen/internal/feed"
 	"keelstone.example/treepollen/internal/judge"
@@ -39,8 +40,7 @@ func (l *Ledger) publish(heads ...head.Head) {
 			continue
 		}
 		verdict := l.Judge.Check(h.LogID(), h.Tree())
-		old := verdict == judge.Unresolved && !l.Budget.Standing(h).Current
-		addition, paid := l.stamp(entry.HeadKey(h), h, nil, old)
+		addition, paid := l.stamp(entry.HeadKey(h), h, nil, l.LaneOf(h))
 		// Without quota a fork still gets out, inside its evidence.
 		addition.Unlisted = !paid
 		if paid || verdict == judge.Conflicting && l.Judge.HasRoomForEvidence(h.LogID()) {
@@ -50,21 +50,29 @@ func (l *Ledger) publish(heads ...head.Head) {
 	l.Judge.Hold(public)
 }
 
+// LaneOf says which of its publisher's quotas a head is counted against.
+func (l *Ledger) LaneOf(h head.Head) budget.Lane {
+	if l.Judge.Check(h.LogID(), h.Tree()) == judge.Conflicting {
+		return budget.LaneCurrent
+	}
+	return l.Budget.Standing(h).Lane()
+}
+
 // stamp makes an entry, and reports whether this node's quota paid for a stamp on it.
-func (l *Ledger) stamp(key feed.Key, h head.Head, link *entry.Link, old bool) (feed.Addition, bool) {
+func (l *Ledger) stamp(key feed.Key, h head.Head, link *entry.Link, lane budget.Lane) (feed.Addition, bool) {
 	now := clock.Now()
 	body := entry.Stamped{Checkpoint: h.Bytes(), Link: link}
-	account := budget.Account{Node: l.env.Self, Log: h.LogID(), Hour: entry.HourOf(now), Lane: budget.LaneOf(old)}
-	paid := l.accounts.Take(account, budget.Quota(l.env.Directory.Get(), l.role, h.Log()))
+	account, quota := budget.Quota(l.env.Directory.Get(), directory.Node{Name: l.env.Self, Role: l.role}, h.Log(), lane, entry.HourOf(now))
+	paid := l.accounts.Take(account, quota)
 	if paid {
-		body.Stamp = entry.NewStamp(l.env.Self, l.env.Key, key, account.Hour, old)
+		body.Stamp = entry.NewStamp(l.env.Self, l.env.Key, key, account.Hour)
 	}
 	return feed.Addition{Entry: feed.Entry{Key: key, Time: now.Unix(), Body: body.Encode()}, Live: true}, paid
 }
 
 func (l *Ledger) shareLink(link mirror.Link) {
 	proof := &entry.Link{Size: link.From.N, Root: link.From.Hash, Proof: link.Proof}
-	if addition, paid := l.stamp(entry.LinkKey(link.From, link.To), link.To, proof, true); paid {
+	if addition, paid := l.stamp(entry.LinkKey(link.From, link.To), link.To, proof, budget.LaneLinks); paid {
 		l.Feed.Append([]feed.Addition{addition})
 	}
 }

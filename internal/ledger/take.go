@@ -20,12 +20,8 @@ import (
 const (
 	// newsAge is up to when an entry that came by sweep still goes out live.
 	newsAge = 10 * time.Minute
-	// A peer may pass on this many entries a log and hour that their publisher's
-	// quota does not pay for. Otherwise a relay could bury a head by putting its
-	// own stamp on it, and then overspending.
-	excessQuota = 4
-	// And this many whose publisher has left the directory or changed its key.
-	unstampedQuota = 16
+	// A node that has not had all of a peer's feed for this long has missed something.
+	absence = 10 * time.Minute
 )
 
 var errWrongKey = errors.New("an entry is not what its key says")
@@ -91,9 +87,9 @@ func (in *intake) takeStamped(log *head.Log, e feed.Entry) error {
 	if err != nil {
 		return err
 	}
-	// A replay past every quota costs no signature check.
-	account, limit := in.payer(log, stamped.Stamp, true)
-	if !in.accounts.Has(account, limit) {
+	publisher, genuine := in.directory.Node(stamped.Stamp.Publisher)
+	// No honest relay spends its old lane, so a replay then costs no signature check.
+	if account, limit := in.quota(publisher, log, budget.LaneOld, stamped.Stamp); genuine && !in.accounts.Has(account, limit) {
 		in.metrics.skipped.Inc()
 		return nil
 	}
@@ -101,9 +97,7 @@ func (in *intake) takeStamped(log *head.Log, e feed.Entry) error {
 	if err != nil {
 		return err
 	}
-	publisher, genuine := in.directory.Node(stamped.Stamp.Publisher)
 	if genuine = genuine && stamped.Stamp.Verify(publisher.Key, e.Key); !genuine {
-		account, limit = in.payer(log, stamped.Stamp, false)
 		stamped.Stamp = entry.Stamp{Hour: stamped.Stamp.Hour}
 	}
 	stamped.Checkpoint = h.Bytes()
@@ -120,7 +114,7 @@ func (in *intake) takeStamped(log *head.Log, e feed.Entry) error {
 	if e.Key[0] == entry.KindLink {
 		link, err := linkOf(e.Key, stamped.Link, h)
 		current := stamped.Stamp.Hour >= entry.HourOf(in.now.Add(-fold.LinkLife))
-		if err == nil && genuine && publisher.Role == directory.Auditor && current && in.accounts.Take(account, limit) {
+		if err == nil && genuine && publisher.Role == directory.Auditor && current {
 			in.links, in.entries = append(in.links, link), append(in.entries, addition)
 		}
 		return err
@@ -129,7 +123,7 @@ func (in *intake) takeStamped(log *head.Log, e feed.Entry) error {
 		return errWrongKey
 	}
 	needless := age > in.directory.Timing().Window || in.Budget.Standing(h).FarOver
-	if needless && in.Judge.Covered(h) || !in.accounts.Take(account, limit) {
+	if needless && in.Judge.Covered(h) || !in.pays(h, stamped.Stamp) {
 		in.metrics.skipped.Inc()
 		return nil
 	}
@@ -148,29 +142,30 @@ func linkOf(key feed.Key, proof *entry.Link, to head.Head) (mirror.Link, error) 
 	return link, link.Check()
 }
 
-func accountOf(stamp entry.Stamp, log head.LogID) budget.Account {
-	return budget.Account{Node: stamp.Publisher, Log: log, Hour: stamp.Hour, Lane: budget.LaneOf(stamp.Old)}
+// pays charges a head to its publisher, and reports whether the quota had room.
+// The stamp is genuine, or has no publisher.
+func (in *intake) pays(h head.Head, stamp entry.Stamp) bool {
+	peer, _ := in.directory.Node(in.From)
+	publisher, genuine := in.directory.Node(stamp.Publisher)
+	if !genuine {
+		// The publisher has left, or changed its key. An auditor once checked its stamp.
+		return peer.Role == directory.Auditor
+	}
+	account, limit := in.quota(publisher, h.Log(), in.LaneOf(h), stamp)
+	return publisher.Role == directory.Auditor || account.Lane == budget.LaneMissed && peer.Role == directory.Auditor ||
+		in.accounts.Take(account, limit)
 }
 
-// payer picks the account that an entry is counted against, and its limit.
-func (in *intake) payer(log *head.Log, stamp entry.Stamp, genuine bool) (budget.Account, int) {
-	// A publisher picks its own hour. Only those that this node may have missed
-	// count, or each made-up hour would bring a new quota.
-	first := max(entry.HourOf(in.Since), entry.HourOf(in.now.Add(-in.directory.Timing().Window))) - 1
-	if now := entry.HourOf(in.now); stamp.Hour < first || stamp.Hour > now+1 {
-		stamp.Hour = now
+// quota picks the account that a stamp is counted against, and its limit. The
+// lane is this node's opinion, and the hour is its own unless it has missed the
+// stamp's: or else each false claim would bring a new quota.
+func (in *intake) quota(publisher directory.Node, log *head.Log, lane budget.Lane, stamp entry.Stamp) (budget.Account, int) {
+	hour := entry.HourOf(in.now)
+	first := max(entry.HourOf(in.Since), entry.HourOf(in.now.Add(-in.directory.Timing().Window)))
+	if in.now.Sub(in.Since) > absence && first <= stamp.Hour && stamp.Hour < hour {
+		lane, hour = budget.LaneMissed, stamp.Hour
 	}
-	account := accountOf(stamp, log.ID())
-	publisher, listed := in.directory.Node(stamp.Publisher)
-	if !listed || !genuine {
-		account.Node, account.Lane = in.From, budget.LaneUnstamped
-		return account, unstampedQuota
-	}
-	// The margin covers a publisher that lost its count, or has another directory.
-	limit := budget.Quota(in.directory, publisher.Role, log) * 3 / 2
-	if in.role == directory.Auditor && in.From != publisher.Name && !in.accounts.Has(account, limit) {
-		account.Node, account.Lane = in.From, budget.LaneExcess
-		return account, excessQuota
-	}
-	return account, limit
+	account, quota := budget.Quota(in.directory, publisher, log, lane, hour)
+	// The margin covers a publisher with another clock, directory or mirror.
+	return account, quota * 3 / 2
 }

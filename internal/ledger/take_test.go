@@ -41,7 +41,7 @@ func (f *fixture) emptyLedger() (l *Ledger) {
 }
 
 func stamped(publisher string, key feed.Key, checkpoint []byte, link *entry.Link) feed.Entry {
-	stamp := entry.NewStamp(publisher, hosttest.Key(publisher), key, entry.HourOf(clock.Now()), false)
+	stamp := entry.NewStamp(publisher, hosttest.Key(publisher), key, entry.HourOf(clock.Now()))
 	body := entry.Stamped{Checkpoint: checkpoint, Stamp: stamp, Link: link}
 	return feed.Entry{Key: key, Time: clock.Now().Unix(), Body: body.Encode()}
 }
@@ -121,12 +121,13 @@ func TestWhatADirectoryDoesNotKnowIsSkippedWithoutBlame(t *testing.T) {
 func TestAFloodUsesUpOnlyItsPublishersQuota(t *testing.T) {
 	f := newFixture(t)
 	l := f.emptyLedger()
-	limit := budget.Quota(f.Directory(), directory.Relay, f.head(1).Log()) * 3 / 2
+	_, quota := budget.Quota(f.Directory(), directory.Node{Role: directory.Relay}, f.head(1).Log(), budget.LaneOld, 0)
+	limit := quota * 3 / 2
 	var flood []feed.Entry
 	for i := range limit + 50 {
 		flood = append(flood, headEntry("relay-1", f.signer.Head(head.Tree{N: int64(100 + i)})))
 	}
-	if err := deliver(l, "relay-2", flood...); err != nil || len(records(l)) != limit+excessQuota {
+	if err := deliver(l, "relay-2", flood...); err != nil || len(records(l)) != limit {
 		t.Errorf("the error is %v, and %d heads are stored against a limit of %d", err, len(records(l)), limit)
 	}
 	if err := deliver(l, "relay-2", headEntry("relay-2", f.head(5))); err != nil || !l.Listed(f.head(5)) {

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"keelstone.example/treepollen/head"
@@ -16,8 +17,11 @@ const (
 	// tagMemory outlasts custody's epochs, so that a dropped tag is freed even if
 	// its log is back within budget by then.
 	tagMemory = 15 * time.Minute
-	// One sender may use this part of a carrier's quota for heads that it cannot judge.
-	senderShare = 4
+	// A sender may use this part of a relay's quota. Any relay may ask any other
+	// to publish, so a stranger's part is small enough that the malicious relays,
+	// one in twenty, leave room for the rest.
+	senderShare    = 4
+	relaysPerShare = 12
 )
 
 // done reports whether a pending head needs no more from this relay.
@@ -63,13 +67,17 @@ func (r *Relay) adopt(heads []head.Head) {
 
 // acceptDealt applies the budgets to a head that another relay wants published.
 func (r *Relay) acceptDealt(sender string, h head.Head) bool {
-	if r.ledger.Judge.Check(h.LogID(), h.Tree()) != judge.Unresolved {
-		return !r.done(h)
+	verdict, lane := r.ledger.Judge.Check(h.LogID(), h.Tree()), r.ledger.LaneOf(h)
+	if verdict != judge.Unresolved && lane == budget.LaneCurrent || r.ledger.Listed(h) {
+		return true
 	}
-	account := budget.Account{
-		Node: sender, Log: h.LogID(), Hour: entry.HourOf(clock.Now()), Lane: budget.LaneOf(!r.ledger.Budget.Standing(h).Current),
+	d, shares := r.env.Directory.Get(), senderShare
+	carriers := d.After(sender, directory.Relay)[:d.Sizing().Carriers]
+	if lane == budget.LaneOld && !slices.ContainsFunc(carriers, func(n directory.Node) bool { return n.Name == r.env.Self }) {
+		shares = max(shares, len(d.Relays())/relaysPerShare)
 	}
-	return r.ledger.Listed(h) || r.dealt.Take(account, budget.Quota(r.env.Directory.Get(), directory.Relay, h.Log())/senderShare)
+	account, quota := budget.Quota(d, directory.Node{Name: sender, Role: directory.Relay}, h.Log(), lane, entry.HourOf(clock.Now()))
+	return r.dealt.Take(account, max(quota/shares, 2))
 }
 
 // reviewRooms moves waiting heads on, once the mirror, the grace or the throttle allows.

@@ -79,7 +79,7 @@ func (r *Relay) isForkNote(note []byte) bool {
 	return err == nil && r.isFork(h)
 }
 
-// entryOf stamps a head with the relay's own key. It tries every hour and lane for a quota that is
+// entryOf stamps a head with the relay's own key. It tries every hour for a quota that is
 // not spent yet, and now and then the name of another node.
 func (r *Relay) entryOf(s shot, link *entry.Link) feed.Entry {
 	now := time.Now()
@@ -87,7 +87,7 @@ func (r *Relay) entryOf(s shot, link *entry.Link) feed.Entry {
 	if other, ok := pick(r.env.Directory.Get().Relays()); ok && rand.IntN(4) == 0 {
 		publisher = other.Name
 	}
-	stamp := entry.NewStamp(publisher, r.env.Key, s.key, entry.HourOf(now)+2-rand.Int64N(6), rand.IntN(2) == 0)
+	stamp := entry.NewStamp(publisher, r.env.Key, s.key, entry.HourOf(now)+2-rand.Int64N(6))
 	return feed.Entry{Key: s.key, Time: now.Unix(), Body: entry.Stamped{Checkpoint: s.note, Stamp: stamp, Link: link}.Encode()}
 }
 
