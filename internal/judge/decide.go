@@ -123,8 +123,9 @@ func (j *Judge) decide(heads []head.Head) {
 }
 
 func (j *Judge) verdictOn(h head.Head) Verdict {
-	if m := j.Mirrors.Of(h.LogID()); m != nil && h.Log().URL == "" && j.Share != nil && h.Size() > 0 {
-		// No poll will ever give this log a branch, so its first head does.
+	if m := j.Mirrors.Of(h.LogID()); m != nil && h.Log().URL == "" && j.Share != nil && h.Size() > 0 && !j.isAccused(h) {
+		// No poll will ever give this log a branch, so its first head does. After
+		// a lost disk evidence comes first, and names the head that came second.
 		m.Adopt(h)
 	}
 	if verdict := j.Check(h.LogID(), h.Tree()); verdict != Unresolved {

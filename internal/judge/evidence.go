@@ -28,6 +28,11 @@ func (j *Judge) Pinned(key feed.Key) bool {
 	return pinned
 }
 
+func (j *Judge) isAccused(h head.Head) (accused bool) {
+	j.withDocket(h.LogID(), func(d *docket) { _, accused = d.accused[entry.HeadKey(h)] })
+	return accused
+}
+
 func (j *Judge) opponent(key feed.Key) (opponent feed.Key, ok bool) {
 	j.withDocket(entry.LogOf(key), func(d *docket) { opponent, ok = d.opponents[key] })
 	return opponent, ok

@@ -75,7 +75,7 @@ func (c *chaos) forge(env host.Env) func(context.Context) {
 	valid := c.Open(c.honest.SignRoot(7, forgedRoot, time.Now()).Note)
 	other := c.Open(c.honest.Sign(7).Note)
 	forged, key := slices.Concat(valid.Text(), other.Bytes()[len(other.Text()):]), entry.HeadKey(valid)
-	body := entry.Stamped{Checkpoint: forged, Stamp: entry.NewStamp(env.Self, env.Key, key, entry.HourOf(time.Now()), false)}
+	body := entry.Stamped{Checkpoint: forged, Stamp: entry.NewStamp(env.Self, env.Key, key, entry.HourOf(time.Now()))}
 	feed.Stream.Handle(env.Mux, func(context.Context, string, feed.Cursor) (feed.Page, error) {
 		return feed.Page{Entries: []feed.Entry{{Key: key, Body: body.Encode()}}}, nil
 	})

@@ -7,6 +7,7 @@ import (
 
 	"keelstone.example/treepollen/internal/api"
 	"keelstone.example/treepollen/internal/directory"
+	"keelstone.example/treepollen/internal/kv"
 	"keelstone.example/treepollen/internal/sim"
 	"keelstone.example/treepollen/internal/simlog"
 )
@@ -70,4 +71,21 @@ func TestOldHonestHeadIsJudgedOnceAndSettles(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAnAuditorOnAnEmptyDiskTakesItsPeersBranchOfALogWithoutURL(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 100})
+		w := newWorld(t, 3, 3, directory.Timing{}, sim.Log{Log: log, NoURL: true}).startBusy()
+		honest, fork := log.Head(), log.Fork("victim", 90).Sign(100)
+		w.give(w.relays[0], honest)
+		time.Sleep(5 * time.Second)
+		w.give(w.relays[0], fork)
+		w.exposed(10*time.Second, fork)
+		w.SetDisk(w.auditors[0], kv.NewMemory())
+		w.Boot(w.auditors[0])
+		w.Within(10*time.Second, "the auditor has its verdicts back", func() bool {
+			return w.Verdict(w.auditors[0], w.Open(honest.Note)) == api.Consistent && w.Verdict(w.auditors[0], w.Open(fork.Note)) == api.Conflicting
+		})
+	})
 }
