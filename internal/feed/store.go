@@ -56,6 +56,7 @@ type Store struct {
 	disk    kv.Store
 	settles func(Key) bool
 	lives   []life
+	recent  recentKeys
 
 	mu        sync.Mutex
 	last      uint64 // The last position used.
@@ -108,6 +109,9 @@ func (s *Store) Get(key Key) (Record, bool) {
 }
 
 func (s *Store) lacks(key Key) bool {
+	if s.recent.has(key) {
+		return false
+	}
 	record, _ := s.Get(key)
 	return record.Position == 0
 }
@@ -132,9 +136,12 @@ func (s *Store) Append(additions []Addition) {
 	var b kv.Batch
 	written := map[Key]bool{}
 	s.mu.Lock()
+	var listed []Key
 	for _, a := range additions {
 		if !written[a.Key] && s.add(&b, a) {
-			written[a.Key] = true
+			if written[a.Key] = true; !a.Unlisted {
+				listed = append(listed, a.Key)
+			}
 		}
 	}
 	last := s.last
@@ -142,6 +149,7 @@ func (s *Store) Append(additions []Addition) {
 		b.Set(tableKey(tableLast, nil), kv.Uint(last))
 		s.disk.Write(&b)
 	}
+	s.recent.add(listed)
 	s.mu.Unlock()
 	if len(written) == 0 {
 		return
@@ -216,6 +224,7 @@ func (s *Store) Remove(b *kv.Batch, keys ...Key) {
 	defer s.mu.Unlock()
 	for _, key := range keys {
 		if record, ok := s.Get(key); ok {
+			s.recent.remove(key)
 			b.Delete(tableKey(tableRecords, key[:]))
 			b.Delete(tableKey(tableOrder, kv.Uint(record.Position)))
 			if record.Marks&Settled == 0 {

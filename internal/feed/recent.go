@@ -1,0 +1,36 @@
+package feed
+
+import "sync"
+
+// recentKeys remembers the keys that were listed last. Every peer lists them
+// again, and this answers for them without the disk.
+type recentKeys struct {
+	mu           sync.RWMutex
+	newer, older map[Key]struct{}
+}
+
+func (r *recentKeys) has(key Key) bool {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	_, newer := r.newer[key]
+	_, older := r.older[key]
+	return newer || older
+}
+
+func (r *recentKeys) add(keys []Key) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, key := range keys {
+		if r.newer == nil || len(r.newer) == MaxKeys {
+			r.newer, r.older = map[Key]struct{}{}, r.newer
+		}
+		r.newer[key] = struct{}{}
+	}
+}
+
+func (r *recentKeys) remove(key Key) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	delete(r.newer, key)
+	delete(r.older, key)
+}
