@@ -124,16 +124,16 @@ func answerFor(body []byte, status string) string {
 	return `{"heads":[` + result + strings.Repeat(","+result, bytes.Count(body, []byte("\n\n"))-1) + `]}`
 }
 
-// BenchmarkOffer measures what one driver can offer. Its 400 relays are stand-ins in this process,
-// which acknowledge everything at once.
+// BenchmarkOffer measures what one driver can offer. Its relays are stand-ins in this process,
+// which acknowledge everything at once. There are few, as both ends of each connection take a file.
 func BenchmarkOffer(b *testing.B) {
 	defer debug.SetGCPercent(debug.SetGCPercent(400)) // as pollenrig does
 	const text = `version = 1
 warmup = "2s"
 duration = "5s"
-network = { relays = 400, auditors = 1 }
+network = { relays = 20, auditors = 1 }
 load = { rate = %d, bad_heads = 0 }`
-	for _, rate := range []int{150_000, 300_000} {
+	for _, rate := range []int{150_000, 200_000} {
 		b.Run(fmt.Sprint(rate), func(b *testing.B) {
 			c, _ := newClients(b, fmt.Sprintf(text, rate), 1+rate/RatePerRecord, func(int) string { return instantRelay(b) })
 			ctx, cancel := context.WithDeadline(b.Context(), c.config.Zero.Add(6*time.Second))
