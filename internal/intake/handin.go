@@ -14,7 +14,7 @@ import (
 const (
 	// inFlightPlaces bounds the hand-ins that wait for the gate or for custodians.
 	inFlightPlaces = 1024
-	sealTimeout    = 5 * time.Second
+	sealTimeout    = 10 * time.Minute
 )
 
 // A desk decides what becomes of each head of a hand-in.

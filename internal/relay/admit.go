@@ -86,7 +86,7 @@ func (r *Relay) Admit(ctx context.Context, client netip.Addr, fresh []head.Head,
 	}
 	// The mix comes first: a fork gets out even if no copies can be made.
 	status := api.Retry
-	if r.mix.HandIn(client, mixed, settled+len(fresh)-len(mixed)) && (len(sealed) == 0 || r.custody.Seal(ctx, sealed) == nil) {
+	if r.mix.HandIn(client, mixed, settled+len(fresh)-len(mixed)) && (len(sealed) == 0 || r.awaitDone(ctx, sealed)) {
 		status = api.Durable
 	}
 	for i := range outcomes {

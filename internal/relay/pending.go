@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"keelstone.example/treepollen/head"
@@ -13,52 +14,29 @@ import (
 )
 
 const (
-	// tagMemory outlasts custody's epochs, so that a dropped tag is freed even if
-	// its log is back within budget by then.
-	tagMemory = 15 * time.Minute
 	// One sender may use this part of a carrier's quota for heads that it cannot judge.
 	senderShare = 4
 )
 
 // done reports whether a pending head needs no more from this relay.
 func (r *Relay) done(h head.Head) bool {
-	if r.ledger.Settled(h) {
-		return true
-	}
-	if !r.ledger.Budget.Standing(h).Over || r.courseOf(h) != asTag {
-		return false
-	}
-	r.lastTag.Store(h.LogID(), time.Now())
-	return true
+	return r.ledger.Settled(h) || r.ledger.Budget.Standing(h).Over && r.courseOf(h) == asTag
 }
 
-// safe reports whether custody may free a head. Being covered is enough by the
-// rules, but a head that is on its way to the feeds is kept until it is there.
-func (r *Relay) safe(h head.Head) bool {
-	if r.done(h) {
-		return true
-	}
-	stored, _ := r.lastTag.Load(h.LogID())
-	if last, ok := stored.(time.Time); !ok || time.Since(last) > tagMemory {
-		return false
-	}
-	_, covered := r.ledger.Cover(h)
-	return covered
-}
-
-// adopt takes heads that were acknowledged before, so no bound turns them away.
-func (r *Relay) adopt(heads []head.Head) {
-	var mixed []head.Head
-	for _, h := range heads {
-		switch {
-		case r.done(h):
-		case r.courseOf(h) == toWait:
-			r.held.Keep(h)
+// awaitDone holds the acknowledgement back until the heads have passed the mix
+// and are settled, which makes them durable without any custodian.
+func (r *Relay) awaitDone(ctx context.Context, heads []head.Head) bool {
+	for clock.Sleep(ctx, 50*time.Millisecond) {
+		select {
+		case <-r.stopped:
+			return false
 		default:
-			mixed = append(mixed, h)
+		}
+		if heads = slices.DeleteFunc(heads, r.done); len(heads) == 0 {
+			return true
 		}
 	}
-	r.mix.Add(mixed)
+	return false
 }
 
 // acceptDealt applies the budgets to a head that another relay wants published.

@@ -1,4 +1,4 @@
-// Package relay wires up a relay: heads from intake go into custody and the
+// Package relay wires up a relay: heads from intake go into the
 // mix, and from the mix into the ledger.
 package relay
 
@@ -14,7 +14,6 @@ import (
 	"keelstone.example/treepollen/internal/api"
 	"keelstone.example/treepollen/internal/budget"
 	"keelstone.example/treepollen/internal/clock"
-	"keelstone.example/treepollen/internal/custody"
 	"keelstone.example/treepollen/internal/directory"
 	"keelstone.example/treepollen/internal/host"
 	"keelstone.example/treepollen/internal/intake"
@@ -29,7 +28,7 @@ import (
 type Relay struct {
 	env     host.Env
 	ledger  *ledger.Ledger
-	custody *custody.Custody
+	stopped chan struct{}
 	mix     *mix.Mix
 	pollen  *pollen.Gatherer
 	ready   atomic.Bool
@@ -39,8 +38,6 @@ type Relay struct {
 	// throttle, and was never acknowledged.
 	held, turnedAway budget.Room
 	dealt            budget.Accounts
-	// lastTag is when the relay last dropped a pending head as a tag, by log.
-	lastTag sync.Map
 }
 
 // New makes a relay from what env's store holds.
@@ -49,7 +46,7 @@ func New(env host.Env) *Relay {
 	r.pollen = pollen.New(env, r.ledger)
 	pledge.Keep(env)
 	r.mix = mix.New(env, mix.Hooks{Public: r.ledger.Listed, Done: r.done, Accept: r.acceptDealt, Publish: r.ledger.PublishBatch})
-	r.custody = custody.New(env, custody.Hooks{Safe: r.safe, Adopt: r.adopt})
+	r.stopped = make(chan struct{})
 	return r
 }
 
@@ -57,10 +54,11 @@ func New(env host.Env) *Relay {
 func (r *Relay) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
-	for _, run := range []func(context.Context){r.ledger.Run, r.custody.Run, r.mix.Run, r.pollen.Run, r.reviewRooms} {
+	defer close(r.stopped)
+	for _, run := range []func(context.Context){r.ledger.Run, r.mix.Run, r.pollen.Run, r.reviewRooms} {
 		running.Go(func() { run(ctx) })
 	}
-	for _, ready := range []<-chan struct{}{r.ledger.Feed.Ready(), r.custody.Ready()} {
+	for _, ready := range []<-chan struct{}{r.ledger.Feed.Ready()} {
 		select {
 		case <-ready:
 		case <-ctx.Done():
