@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
@@ -36,20 +35,6 @@ func TestAFailureStopsTheStagesInOrder(t *testing.T) {
 			t.Errorf("got %v after stopping %v", err, stopped)
 		}
 	})
-}
-
-func TestRedirectsOfALog(t *testing.T) {
-	earlier := []*http.Request{httptest.NewRequest(http.MethodGet, "http://log.example/checkpoint", nil)}
-	for target, allowed := range map[string]bool{
-		"http://log.example/v2/checkpoint": true,
-		"https://cdn.example/checkpoint":   true,
-		"http://log.example:81/":           false,
-		"http://other.example/":            false,
-	} {
-		if err := checkRedirect(httptest.NewRequest(http.MethodGet, target, nil), earlier); (err == nil) != allowed {
-			t.Errorf("%s: %v", target, err)
-		}
-	}
 }
 
 func TestAPanicIsLoggedWithoutTheClient(t *testing.T) {

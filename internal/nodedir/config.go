@@ -92,19 +92,25 @@ func inField(key string, err error) error {
 }
 
 func (f *configFile) convert() error {
+	if f.Version == 0 {
+		return inField("version", fmt.Errorf("missing: the file must start with version = %d", configVersion))
+	}
 	if f.Version != configVersion {
 		return inField("version", fmt.Errorf("this program reads version %d, not %d", configVersion, f.Version))
 	}
-	var keeperErr, proxiesErr, budgetErr error
+	var keeperErr, proxiesErr, budgetErr, levelErr error
 	f.Keeper, keeperErr = directory.ParseKey(f.KeeperText)
 	f.TrustedProxies, proxiesErr = ParseProxies(f.ProxyTexts)
 	f.DiskBudget, budgetErr = parseSize(f.BudgetText)
+	if f.LogLevel.UnmarshalText([]byte(cmp.Or(f.LevelText, "info"))) != nil {
+		levelErr = fmt.Errorf("%q is not debug, info, warn or error", f.LevelText)
+	}
 	return cmp.Or(
 		inField("keeper", keeperErr),
 		inField("trusted_proxies", proxiesErr),
 		inField("disk_budget", budgetErr),
 		inField("dial_from", f.DialFrom.UnmarshalText([]byte(f.DialFromText))),
-		inField("log_level", f.LogLevel.UnmarshalText([]byte(cmp.Or(f.LevelText, "info")))),
+		inField("log_level", levelErr),
 	)
 }
 

@@ -8,10 +8,12 @@ package statuspage
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	_ "embed"
 	"encoding/base64"
 	"encoding/hex"
+	"errors"
 	"html/template"
 	"net/http"
 	"strconv"
@@ -29,18 +31,22 @@ var (
 	style string
 )
 
+var errNoLog = errors.New("this auditor follows no such log")
+
 type page struct {
 	env      host.Env
 	ledger   *ledger.Ledger
 	template *template.Template
 	policy   string
+	// turn keeps a flood of visitors to one core, and one page's memory.
+	turn chan struct{}
 }
 
 // Register adds the page at the root, and the files that it offers.
 func Register(mux *http.ServeMux, env host.Env, l *ledger.Ledger) {
 	digest := sha256.Sum256([]byte(style))
 	p := &page{
-		env: env, ledger: l,
+		env: env, ledger: l, turn: make(chan struct{}, 1),
 		template: template.Must(template.New("page").Funcs(functions()).Parse(markup)),
 		policy: "default-src 'none'; style-src 'sha256-" + base64.StdEncoding.EncodeToString(digest[:]) +
 			"'; img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'",
@@ -57,17 +63,32 @@ func (p *page) servePage(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "forks and unresolved must come from a link on the page", http.StatusBadRequest)
 		return
 	}
-	v, found := p.view(selection{log: r.FormValue("log"), afterFork: afterFork, afterOpen: afterOpen})
+	switch body, err := p.render(r.Context(), selection{log: r.FormValue("log"), afterFork: afterFork, afterOpen: afterOpen}); {
+	case err == nil:
+		p.send(w, "text/html; charset=utf-8", body)
+	case errors.Is(err, errNoLog):
+		http.Error(w, err.Error(), http.StatusNotFound)
+	case r.Context().Err() != nil:
+		w.WriteHeader(http.StatusServiceUnavailable)
+	default:
+		p.fail(w, err)
+	}
+}
+
+func (p *page) render(ctx context.Context, s selection) ([]byte, error) {
+	select {
+	case p.turn <- struct{}{}:
+		defer func() { <-p.turn }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	v, found := p.view(s)
 	if !found {
-		http.Error(w, "this auditor follows no such log", http.StatusNotFound)
-		return
+		return nil, errNoLog
 	}
 	var body bytes.Buffer
-	if err := p.template.Execute(&body, v); err != nil {
-		p.fail(w, err)
-		return
-	}
-	p.send(w, "text/html; charset=utf-8", body.Bytes())
+	err := p.template.Execute(&body, v)
+	return body.Bytes(), err
 }
 
 func (p *page) serveLogs(w http.ResponseWriter, _ *http.Request) {
