@@ -46,3 +46,7 @@ body means. So the scanner only guesses where each object ends, and its guess co
 is already in the table, which holds valid objects alone. Anything else goes to `encoding/json`. That
 gave 19 µs against 14 µs (a busy machine, hence the drift). A fuzz test wants the same answer with a full
 table and with an empty one.
+
+In a real relay the gap was still 41 to 45 µs against 27. The JSON answer carries the pollen, about 1 KiB,
+and the part that overflowed a 1 KiB write buffer stayed in it for a second system call. With a buffer of
+512 bytes the rest passes it by, and both JSON forms take 27 µs against 26.

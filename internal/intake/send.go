@@ -9,8 +9,9 @@ import (
 )
 
 // smallAnswer is what goes through a connection's own buffers. They stay
-// allocated while it is open, so they are kept short.
-const smallAnswer = 512
+// allocated while it is open, so they are kept short. That also lets an answer
+// with pollen pass them by, in one piece.
+const smallAnswer = 256
 
 // send gives the answer to the server, and releases x when it is done with it.
 func send(request *fasthttp.RequestCtx, x *exchange) {
