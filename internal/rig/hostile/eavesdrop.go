@@ -18,7 +18,7 @@ import (
 // confide gives an ally a parcel and one share of it.
 const confide peer.Method[custody.StoreRequest, struct{}] = "hostile.confide/1"
 
-const maxPooled = 1 << 16
+const maxPooled = 1 << 13
 
 // An eavesdropper records every head that peers show the relay, or that it can unseal.
 type eavesdropper struct {
@@ -32,19 +32,20 @@ func (r *Relay) eavesdrop() peer.Network {
 	for _, method := range mixMethods {
 		listen(r, method, func(from string, part mix.Part) { e.overheard(record.ViaPeer, from, part.Heads) })
 	}
-	listen(r, custody.Bequeath, func(_ string, request custody.BequeathRequest) {
+	listen(r, custody.Bequeath, func(from string, request custody.BequeathRequest) {
 		for _, bequest := range request.Bequests {
-			e.inherited.with(bequest.Name, bequest.Share)
+			e.overheard(record.ViaShares, from, e.inherited.open(bequest.Name, nil, bequest.Share))
 		}
 	})
 	listen(r, custody.Deliver, func(from string, request custody.Parcels) {
 		for _, parcel := range request.Parcels {
-			e.overheard(record.ViaShares, from, openParcel(parcel, e.inherited.with(nameOf(parcel))))
+			e.overheard(record.ViaShares, from, e.inherited.open(nameOf(parcel), parcel))
 		}
 	})
 	listen(r, custody.Store, func(owner string, request custody.StoreRequest) {
 		// One custodian alone must never be able to read a parcel.
 		e.overheard(record.ViaPeer, owner, openParcel(request.Parcel, []custody.Share{request.Share}))
+		e.inherited.open(nameOf(request.Parcel), request.Parcel, request.Share)
 		e.collude(request)
 		e.tellAllies(owner, request)
 	})
@@ -73,7 +74,7 @@ func (e *eavesdropper) overheard(via record.Via, from string, notes [][]byte) {
 }
 
 func (e *eavesdropper) collude(request custody.StoreRequest) {
-	e.overheard(record.ViaCollusion, "", openParcel(request.Parcel, e.pooled.with(nameOf(request.Parcel), request.Share)))
+	e.overheard(record.ViaCollusion, "", e.pooled.open(nameOf(request.Parcel), request.Parcel, request.Share))
 }
 
 // tellAllies passes a share to the allies that are near enough to its owner to have another.
@@ -117,23 +118,33 @@ func notesIn(e feed.Entry) (notes [][]byte) {
 	return notes
 }
 
-// A sharePool holds the shares of the latest parcels.
+// A sharePool holds what is known of the latest parcels.
 type sharePool struct {
-	mu     sync.Mutex
-	shares map[custody.Name][]custody.Share
+	mu    sync.Mutex
+	known map[custody.Name]pooled
 }
 
-// with adds shares of a parcel, and returns all that it has.
-func (p *sharePool) with(name custody.Name, more ...custody.Share) []custody.Share {
+type pooled struct {
+	parcel []byte
+	shares []custody.Share
+}
+
+// open adds a parcel or shares of it, and returns its heads if that makes enough.
+func (p *sharePool) open(name custody.Name, parcel []byte, shares ...custody.Share) [][]byte {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.shares == nil || len(p.shares) >= maxPooled {
-		p.shares = map[custody.Name][]custody.Share{}
+	if p.known == nil || len(p.known) >= maxPooled {
+		p.known = map[custody.Name]pooled{}
 	}
-	for _, share := range more {
-		if !slices.Contains(p.shares[name], share) {
-			p.shares[name] = append(p.shares[name], share)
+	known := p.known[name]
+	if parcel != nil {
+		known.parcel = parcel
+	}
+	for _, share := range shares {
+		if !slices.Contains(known.shares, share) {
+			known.shares = append(known.shares, share)
 		}
 	}
-	return slices.Clone(p.shares[name])
+	p.known[name] = known
+	return openParcel(known.parcel, known.shares)
 }

@@ -148,9 +148,9 @@ func (f *flood) inHandovers() {
 // inHandIns plays a client at the relay's own address, which takes no notice of being told to wait.
 func (f *flood) inHandIns() {
 	// No proxy and no redirect: a flood goes to its target or nowhere.
-	direct := new(http.Transport)
-	if own, ok := f.env.LogClient.Transport.(*http.Transport); ok {
-		direct.DialContext = own.DialContext
+	direct := f.env.LogClient.Transport
+	if own, ok := direct.(*http.Transport); ok {
+		direct = &http.Transport{DialContext: own.DialContext}
 	}
 	f.push("hand-ins", func(ctx context.Context, target directory.Node, notes [][]byte) error {
 		body := bytes.NewReader(bytes.Join(notes, []byte("\n")))

@@ -1,0 +1,82 @@
+package feed_test
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"keelstone.example/treepollen/internal/feed"
+	"keelstone.example/treepollen/internal/host"
+	"keelstone.example/treepollen/internal/peer"
+)
+
+const old = 'o'
+
+func isOld(k feed.Key) bool { return k[0] == old }
+
+func (n *feeds) count(name string, keys []feed.Key) (held int) {
+	for _, k := range keys {
+		if n.has(name, k) {
+			held++
+		}
+	}
+	return held
+}
+
+func TestOldEntriesTrickleAndHoldUpNoOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newFeeds(t, 3, 0)
+		n.boot("relay-0")
+		n.boot("relay-1")
+		time.Sleep(10 * time.Second)
+		var flood []feed.Key
+		for i := range feed.MaxKeys + 500 {
+			flood = append(flood, key(old, i))
+		}
+		n.add("relay-0", true, flood...)
+		n.add("relay-0", false, key(plain, 1))
+		time.Sleep(10 * time.Second)
+		if got := n.count("relay-1", flood); got == 0 || got > 200 || !n.has("relay-1", key(plain, 1)) {
+			t.Fatalf("the reader has %d old entries; want a few, and the entry behind them", got)
+		}
+		time.Sleep(50 * time.Minute)
+		if got := n.count("relay-1", flood); got != len(flood) {
+			t.Errorf("only %d of %d old entries ever came", got, len(flood))
+		}
+		n.boot("relay-2")
+		if time.Sleep(10 * time.Second); n.count("relay-2", flood) != len(flood) {
+			t.Error("a node that starts must catch up at full speed")
+		}
+	})
+}
+
+func TestLyingFeedGetsFewCalls(t *testing.T) {
+	var number atomic.Int64
+	madeUp := func() (page feed.Page) {
+		for range feed.MaxKeys {
+			page.Keys = append(page.Keys, key(plain, int(number.Add(1))))
+		}
+		page.More = true
+		return page
+	}
+	padded := func() feed.Page {
+		return feed.Page{Entries: []feed.Entry{{Key: key(plain, 0), Body: make([]byte, peer.MaxMessage-1024)}}}
+	}
+	synctest.Test(t, func(t *testing.T) {
+		n := newFeeds(t, 3, 0)
+		var lists, streams atomic.Int64
+		n.boot("relay-0")
+		n.add("relay-0", false, key(plain, 0))
+		n.Start("relay-1", func(env host.Env) func(context.Context) {
+			feed.New(env, feed.Options{Vital: vital})
+			feed.List.Handle(env.Mux, func(context.Context, string, feed.ListRequest) (feed.Page, error) { lists.Add(1); return madeUp(), nil })
+			feed.Stream.Handle(env.Mux, func(context.Context, string, feed.Cursor) (feed.Page, error) { streams.Add(1); return padded(), nil })
+			return nil
+		})
+		if time.Sleep(30 * time.Second); lists.Load() > 3 || streams.Load() > 20 || lists.Load()*streams.Load() == 0 {
+			t.Errorf("in 30 s the reader took %d lists of made-up keys and %d padded pages", lists.Load(), streams.Load())
+		}
+	})
+}
