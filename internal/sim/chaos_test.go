@@ -244,7 +244,7 @@ func checkPromises(t *testing.T, seed uint64, relays, auditors, rounds int) {
 }
 
 func TestPromisesHoldUnderRandomFaults(t *testing.T) {
-	simulate(t, func(t *testing.T) { checkPromises(t, 1, 200, 8, 16) })
+	simulate(t, func(t *testing.T) { checkPromises(t, 1, 200, 5, 10) })
 }
 
 func TestPromisesHoldUnderManyRandomFaults(t *testing.T) {

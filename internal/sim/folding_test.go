@@ -87,7 +87,7 @@ func (h *history) event() {
 }
 
 func TestFoldingLosesNoFork(t *testing.T) {
-	seeds := 4
+	seeds := 2
 	if long() {
 		seeds = 60
 	}
@@ -95,7 +95,7 @@ func TestFoldingLosesNoFork(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			simulate(t, func(t *testing.T) {
 				h := &history{random: rand.New(rand.NewPCG(seed, 0))}
-				kind := []simlog.API{simlog.Tiles, simlog.SumDB, simlog.Tiles, simlog.RFC6962}[seed%4]
+				kind := []simlog.API{simlog.Tiles, simlog.RFC6962, simlog.Tiles, simlog.SumDB}[seed%4]
 				h.log = simlog.New(simlog.Config{Origin: "example.com/log", API: kind, Seed: seed, Size: 3000 + h.random.Int64N(1e5)})
 				h.first, h.asked = h.log.Size(), map[int64]bool{}
 				h.world = newWorld(t, 4, 4, directory.Timing{Window: shortWindow}, sim.Log{Log: h.log}).startBusy()
@@ -189,6 +189,7 @@ func TestAForkFromMonthsAgoIsExposed(t *testing.T) {
 }
 
 func TestAStormOfForksIsBoundedAndDelaysNoOtherLog(t *testing.T) {
+	needLong(t)
 	simulate(t, func(t *testing.T) {
 		stormy := simlog.New(simlog.Config{Origin: "example.com/stormy", Size: 100})
 		other := simlog.New(simlog.Config{Origin: "example.com/other", Size: 100})

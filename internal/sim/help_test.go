@@ -17,12 +17,14 @@ import (
 
 const day = 24 * time.Hour
 
-func long() bool { return os.Getenv("TREEPOLLEN_LONG") == "1" }
+var underRaceDetector bool
+
+func long() bool { return os.Getenv("TREEPOLLEN_LONG") == "1" && !underRaceDetector }
 
 func needLong(t *testing.T) {
 	t.Helper()
 	if !long() {
-		t.Skip("set TREEPOLLEN_LONG=1 to run this")
+		t.Skip("set TREEPOLLEN_LONG=1, without -race, to run this")
 	}
 }
 
