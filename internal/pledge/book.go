@@ -36,8 +36,11 @@ type Book struct {
 	last Pledge
 
 	// search is the recall that is under way, or nil.
-	search   *search
-	recalled time.Time
+	search        *search
+	recalled      time.Time
+	recalledUnder uint64 // A directory's serial.
+	// established is set once a quorum has taken a pledge of this life.
+	established bool
 }
 
 // NewBook makes the Book of a new life of env's auditor.
@@ -85,6 +88,10 @@ func callAll[Request, Reply any](ctx context.Context, b *Book, keepers []string,
 // must have succeeded just before, and claims must cover all that it ever gave.
 func (b *Book) Make(ctx context.Context, claims []Claim) error {
 	d := b.env.Directory.Get()
+	if !b.established && b.recalledUnder != d.Serial() {
+		b.search = &search{} // The last one may have asked the wrong keepers.
+		return errOldDirectory
+	}
 	b.last.Mark.Number++
 	p := Pledge{Mark: b.last.Mark, Earlier: slices.Clone(b.last.Earlier), Serial: d.Serial(), Keepers: keepersOf(d, b.env.Self), Claims: claims}
 	p.Signature = ed25519.Sign(b.env.Key, p.message())
@@ -108,5 +115,6 @@ func (b *Book) Make(ctx context.Context, claims []Claim) error {
 	if missing > 0 {
 		return ErrTooFewKeepers
 	}
+	b.established = true
 	return nil
 }

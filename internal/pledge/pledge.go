@@ -91,7 +91,10 @@ func storing(auditor ed25519.PublicKey, p Pledge) *kv.Batch {
 	return &b
 }
 
-var errNoAuditor = errors.New("only auditors pledge")
+var (
+	errNoAuditor    = errors.New("only auditors pledge")
+	errOldDirectory = errors.New("the auditor's directory is out of date")
+)
 
 // Keep makes the node a keeper for the auditors that choose it.
 func Keep(env host.Env) {
@@ -100,6 +103,10 @@ func Keep(env host.Env) {
 		auditor, _ := env.Directory.Get().Node(from)
 		if auditor.Role != directory.Auditor {
 			return 0, errNoAuditor
+		}
+		// A restored auditor must not win a quorum among keepers that it once left.
+		if p.Serial < env.Directory.Get().Serial() {
+			return 0, errOldDirectory
 		}
 		mu.Lock()
 		if held := load(env.Store, auditor.Key).Mark; !p.covers(held) {

@@ -7,14 +7,15 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/directory"
 	"keelstone.example/treepollen/internal/host"
 	"keelstone.example/treepollen/internal/host/hosttest"
 	"keelstone.example/treepollen/internal/kv"
 	"keelstone.example/treepollen/internal/pledge"
 )
 
-func start(t *testing.T) (relays []host.Env, auditor host.Env) {
-	cluster := hosttest.New(t, 3, 1)
+func start(t *testing.T) (cluster *hosttest.Cluster, relays []host.Env, auditor host.Env) {
+	cluster = hosttest.New(t, 3, 1)
 	keep := func(env host.Env) func(context.Context) {
 		pledge.Keep(env)
 		return nil
@@ -22,7 +23,7 @@ func start(t *testing.T) (relays []host.Env, auditor host.Env) {
 	for _, relay := range cluster.Directory().Relays() {
 		relays = append(relays, cluster.Start(relay.Name, keep))
 	}
-	return relays, cluster.Start("auditor-0", keep)
+	return cluster, relays, cluster.Start("auditor-0", keep)
 }
 
 // newLife starts the auditor on an empty disk, and returns the sizes that it recalls.
@@ -52,7 +53,7 @@ func pledgeSize(t *testing.T, book *pledge.Book, size int64) error {
 
 func TestTwoProcessesWithOneKeyCannotPassEachOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		_, auditor := start(t)
+		_, _, auditor := start(t)
 		first, _ := newLife(t, auditor)
 		second, _ := newLife(t, auditor)
 		if err := pledgeSize(t, first, 10); err != nil {
@@ -77,7 +78,7 @@ func TestTwoProcessesWithOneKeyCannotPassEachOther(t *testing.T) {
 
 func TestKeepersCanNeitherInventNorReviveAPledge(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		relays, auditor := start(t)
+		_, relays, auditor := start(t)
 		var oldest pledge.Pledge
 		for size := int64(1); size <= 3; size++ {
 			book, _ := newLife(t, auditor)
@@ -95,6 +96,28 @@ func TestKeepersCanNeitherInventNorReviveAPledge(t *testing.T) {
 		}
 		if _, sizes := newLife(t, auditor); len(sizes) != 1 || sizes[0] != 3 {
 			t.Errorf("recalled %v, want the last pledge alone", sizes)
+		}
+	})
+}
+
+func TestNoPledgeUnderAnOldDirectory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, relays, auditor := start(t)
+		book, _ := newLife(t, auditor)
+		next := cluster.Amend(func(*directory.Spec) {})
+		for _, nodes := range [][]host.Env{relays, {auditor}} {
+			for _, node := range nodes {
+				if err := node.Directory.Offer(next.Bytes()); err != nil {
+					t.Fatal(err)
+				}
+			}
+			if pledgeSize(t, book, 10) == nil {
+				t.Fatal("pledged on what was recalled under the old directory")
+			}
+		}
+		recall(t, book)
+		if err := pledgeSize(t, book, 10); err != nil {
+			t.Error(err)
 		}
 	})
 }

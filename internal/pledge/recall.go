@@ -3,7 +3,6 @@ package pledge
 import (
 	"context"
 	"crypto/ed25519"
-	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -15,8 +14,6 @@ import (
 // doubtPolls is how long a starting auditor waits for its last keepers when too
 // few have a pledge: those that answered may have lost their disks as well.
 const doubtPolls = 10
-
-var errOldDirectory = errors.New("the auditor has pledged under a newer directory than it has now")
 
 // search gathers pledges over as many attempts as it takes.
 type search struct {
@@ -38,7 +35,7 @@ func (b *Book) Recall(ctx context.Context) ([]Claim, error) {
 	}
 	asked := keepersOf(d, b.env.Self)
 	b.ask(ctx, asked)
-	if b.recalled.IsZero() && s.keepersMayHaveMoved(d) {
+	if !b.established && s.keepersMayHaveMoved(d) {
 		asked = everyone(d)
 		b.ask(peer.Brief(ctx), asked)
 	}
@@ -46,10 +43,10 @@ func (b *Book) Recall(ctx context.Context) ([]Claim, error) {
 	if slices.ContainsFunc(newest, func(p Pledge) bool { return p.Serial > d.Serial() }) {
 		return nil, errOldDirectory
 	}
-	if b.recalled.IsZero() && !s.suffices(d, keepersOf(d, b.env.Self), asked) {
+	if !b.established && !s.suffices(d, keepersOf(d, b.env.Self), asked) {
 		return nil, ErrTooFewKeepers
 	}
-	b.search, b.recalled = nil, time.Now()
+	b.search, b.recalled, b.recalledUnder = nil, time.Now(), d.Serial()
 	return b.takeIn(newest), nil
 }
 
@@ -78,8 +75,8 @@ func (b *Book) takeIn(pledges []Pledge) (claims []Claim) {
 		claims = append(claims, p.Claims...)
 		for _, m := range append(p.Earlier, p.Mark) {
 			if !b.last.covers(m) {
-				others := slices.DeleteFunc(b.last.Earlier, func(old Mark) bool { return old.Life == m.Life })
-				b.last.Earlier = append(others[max(len(others)+1-maxLives, 0):], m)
+				marks := append(slices.DeleteFunc(b.last.Earlier, func(old Mark) bool { return old.Life == m.Life }), m)
+				b.last.Earlier = marks[max(len(marks)-maxLives, 0):]
 			}
 		}
 	}
