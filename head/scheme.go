@@ -26,6 +26,7 @@ const (
 
 const (
 	asn1Sequence = 0x30
+	minCurveBits = 256
 	minRSABits   = 2048
 	maxRSABits   = 8192
 )
@@ -71,6 +72,9 @@ func parseSPKI(der []byte) (scheme, error) {
 	}
 	switch public := public.(type) {
 	case *ecdsa.PublicKey:
+		if public.Params().BitSize < minCurveBits {
+			return nil, errors.New("an ECDSA key must be on P-256, P-384 or P-521")
+		}
 		return ecdsaScheme{public}, nil
 	case *rsa.PublicKey:
 		if bits := public.N.BitLen(); bits < minRSABits || bits > maxRSABits {

@@ -1,9 +1,14 @@
 package head
 
 import (
+	"crypto/ecdsa"
 	"crypto/ed25519"
+	"crypto/elliptic"
+	"crypto/rand"
 	"crypto/sha512"
+	"crypto/x509"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
@@ -33,5 +38,16 @@ func TestEd25519FollowsTheStandardLibrary(t *testing.T) {
 		if _, err := newEd25519(weak); err == nil {
 			t.Errorf("torsion point %d passed as a key, though anyone can sign for it", i)
 		}
+	}
+}
+
+func TestP224KeysAreRefused(t *testing.T) {
+	key, err := ecdsa.GenerateKey(elliptic.P224(), rand.Reader)
+	if err != nil {
+		t.Fatal(err)
+	}
+	der, _ := x509.MarshalPKIXPublicKey(key.Public())
+	if _, err := parseSPKI(der); err == nil || !strings.Contains(err.Error(), "P-256") {
+		t.Errorf("got %v", err)
 	}
 }
