@@ -1,0 +1,55 @@
+package e2e
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"keelstone.example/treepollen/internal/directory"
+	"keelstone.example/treepollen/internal/nodedir"
+)
+
+// pollinate runs the cron client once, and returns the checkpoints that it still holds.
+func (w *world) pollinate(args ...string) (held []string) {
+	w.t.Helper()
+	keeper := nodedir.Public(must(nodedir.Keeper{Dir: filepath.Join(w.dir, "network")}.Key()))
+	flags := []string{"pollinate", "--state", "state.json", "--directory", "network/directory", "--keeper", directory.FormatKey(keeper)}
+	if output, err := w.command(nil, append(flags, args...)...); err != nil {
+		w.t.Fatalf("pollinate: %v\n%s", err, output)
+	}
+	var state struct{ Heads []struct{ Checkpoint string } }
+	check(json.Unmarshal(must(os.ReadFile(filepath.Join(w.dir, "state.json"))), &state))
+	for _, h := range state.Heads {
+		held = append(held, h.Checkpoint)
+	}
+	return held
+}
+
+func TestPollinateKeepsHeadsUntilAQuorumHasCosigned(t *testing.T) {
+	w := newWorld(t, 3, 3)
+	victim := w.log.Fork("victim", w.log.Size()-5).Sign(w.log.Size())
+	check(os.WriteFile(filepath.Join(w.dir, "victim"), victim.Note, 0o600))
+
+	// One auditor is no quorum, so the pollen stays behind the log.
+	absent := w.Auditors[1:]
+	for _, auditor := range absent {
+		auditor.Kill()
+	}
+	fetched := w.log.Grow(10)
+	w.pollinate("victim")
+	w.await("the fetched head is public", func() bool { return w.lists(w.Relays[0], fetched) })
+	if held := w.pollinate("--no-fetch"); len(held) != 2 || !slices.Contains(held, string(fetched.Note)) {
+		t.Fatalf("without a quorum the client holds %q", held)
+	}
+
+	w.restart(absent...)
+	w.log.Grow(10)
+	w.awaitMirrors()
+	if held := w.pollinate("--no-fetch"); !slices.Equal(held, []string{string(victim.Note)}) {
+		t.Errorf("the client holds %q, want the forked head alone", held)
+	}
+	w.traffic(w.Relays...)
+	w.awaitProof(victim)
+}
