@@ -116,8 +116,11 @@ func (f *Feed) holds(ctx context.Context, from string, keys []Key) ([]bool, erro
 	}
 	held := make([]bool, len(keys))
 	for i, key := range keys {
-		_, held[i] = f.Get(key)
+		held[i] = f.recent.has(key)
+		if !held[i] {
+			_, held[i] = f.Get(key)
+		}
 	}
-	f.syncIfNeeded(keys)
+	f.syncIfNeeded()
 	return held, nil
 }

@@ -12,23 +12,26 @@ import (
 
 const (
 	// settlePause is about the time that news takes to reach the neighbours.
-	settlePause  = 300 * time.Millisecond
-	settleTries  = 8
-	holdsLimit   = time.Second
-	spareAsked   = 1
-	widelyAsked  = 16
-	downtime     = 30 * time.Second
-	reviewPause  = 5 * time.Second
-	settleQuorum = 2 // Plus f, for neighbours that lie.
+	settlePause     = 300 * time.Millisecond
+	settleTries     = 8
+	holdsLimit      = 3 * time.Second
+	spareAsked      = 1
+	widelyAsked     = 16
+	downtime        = 30 * time.Second
+	minReviewPause  = 5 * time.Second
+	maxReviewPause  = 30 * time.Second
+	wideReviewEvery = 8
+	settleQuorum    = 2 // Plus f, for neighbours that lie.
 )
 
 // settler finds out which entries the ring neighbours have synced. It asks
 // about news a few times in quick succession, and reviews the rest from disk.
 type settler struct {
 	*Feed
-	tries      map[Key]int
-	down       map[string]time.Time
-	reviewFrom []byte
+	tries       map[Key]int
+	down        map[string]time.Time
+	reviewFrom  []byte
+	idleReviews int
 }
 
 func newSettler(f *Feed) *settler {
@@ -101,10 +104,23 @@ func (s *settler) review(ctx context.Context) time.Duration {
 		s.reviewFrom = slices.Clone(keys[len(keys)-1][:])
 	}
 	keys = slices.DeleteFunc(keys, func(key Key) bool { _, news := s.tries[key]; return news })
-	if len(keys) > 0 && len(s.settle(ctx, keys, widelyAsked)) > 0 && full {
+	if len(keys) > 0 && len(s.settle(ctx, keys, s.reviewSpare())) == 0 {
+		// Part of a flood never settles, since each node takes another part.
+		s.idleReviews++
+		return min(minReviewPause*time.Duration(s.idleReviews), maxReviewPause)
+	}
+	if s.idleReviews = 0; full {
 		return settlePause
 	}
-	return reviewPause
+	return minReviewPause
+}
+
+// reviewSpare asks widely only now and then, in case the nearest neighbours lie.
+func (s *settler) reviewSpare() int {
+	if s.idleReviews%wideReviewEvery == 1 {
+		return widelyAsked
+	}
+	return spareAsked + 1
 }
 
 // settle marks and returns the keys that enough neighbours hold.
@@ -126,7 +142,7 @@ func (s *settler) settle(ctx context.Context, keys []Key, spare int) (settled []
 		}()
 	}
 	counts := make([]int, len(keys))
-	for range neighbours {
+	for i := 0; i < len(neighbours) && len(settled) < len(keys); i++ {
 		a := <-answers
 		if len(a.held) != len(keys) {
 			s.down[a.from] = time.Now()
@@ -170,6 +186,6 @@ func (s *settler) markSettled(keys []Key) {
 	for _, key := range keys {
 		b.Delete(tableKey(tableUnsettled, key[:]))
 	}
-	s.syncIfNeeded(keys)
+	s.syncIfNeeded()
 	s.Mark(&b, Settled, keys...)
 }

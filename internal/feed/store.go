@@ -63,6 +63,7 @@ type Store struct {
 	news      []news
 	unsettled []Key
 	grew      chan struct{}
+	syncing   int    // Appends that are written and not yet synced.
 	durable   uint64 // Only positions up to here are shown to peers.
 }
 
@@ -148,6 +149,7 @@ func (s *Store) Append(additions []Addition) {
 	if len(written) > 0 {
 		b.Set(tableKey(tableLast, nil), kv.Uint(last))
 		s.disk.Write(&b)
+		s.syncing++
 	}
 	s.recent.add(listed)
 	s.mu.Unlock()
@@ -159,6 +161,7 @@ func (s *Store) Append(additions []Addition) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.durable = max(s.durable, last)
+	s.syncing--
 	close(s.grew)
 	s.grew = make(chan struct{})
 }
@@ -193,15 +196,14 @@ func (s *Store) add(b *kv.Batch, a Addition) bool {
 	return true
 }
 
-// syncIfNeeded makes sure that the records of keys are durable: they can be
-// read a moment before they are.
-func (s *Store) syncIfNeeded(keys []Key) {
-	end := s.End()
-	for _, key := range keys {
-		if record, held := s.Get(key); held && (record.Position == 0 || record.Position > end) {
-			s.disk.WriteSync(&kv.Batch{})
-			return
-		}
+// syncIfNeeded makes sure that every record read so far is durable: one can be
+// read a moment before it is.
+func (s *Store) syncIfNeeded() {
+	s.mu.Lock()
+	needed := s.syncing > 0
+	s.mu.Unlock()
+	if needed {
+		s.disk.WriteSync(&kv.Batch{})
 	}
 }
 

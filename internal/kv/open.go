@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -49,8 +50,11 @@ func OpenDisk(dir string, log *slog.Logger, options ...Option) (*Disk, error) {
 }
 
 // isDamage tells bad contents from trouble that the operator can mend, such as
-// a full disk, wrong permissions or a second process.
+// a full disk, wrong permissions, a second process or a store of a later release.
 func isDamage(err error) bool {
+	if strings.Contains(err.Error(), "format major version") {
+		return false
+	}
 	errno, fromSystem := errors.AsType[syscall.Errno](err)
 	return !fromSystem || errno == syscall.ENOENT
 }
@@ -63,7 +67,8 @@ func markDamaged(dir string, log *slog.Logger) {
 
 func (d *Disk) open(options []Option) (err error) {
 	o := &pebble.Options{
-		FormatMajorVersion: pebble.FormatNewest,
+		// Not FormatNewest: a newer library would then change stores unasked.
+		FormatMajorVersion: pebble.FormatValueSeparation,
 		CacheSize:          24 << 20, // Memtables are charged to it.
 		MemTableSize:       4 << 20,
 		Logger:             pebbleLog{d},

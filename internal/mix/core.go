@@ -67,7 +67,7 @@ func NewCore(view View, hooks Hooks, seed [32]byte) *Core {
 	return &Core{
 		hooks:    hooks,
 		view:     view,
-		pool:     pool{entries: make(map[head.ID]*entry)},
+		pool:     pool{entries: make(map[head.ID]*entry), logBytes: make(map[head.LogID]int)},
 		inbox:    inbox{bytes: make(map[string]int)},
 		own:      newCrowd(),
 		pooled:   pooledCrowd{need: view.Senders},
@@ -89,7 +89,7 @@ func (c *Core) SetView(view View) {
 }
 
 // HandIn counts a client that brought valid heads, and keeps the fresh ones.
-// It reports false if the pool has no room; the client counts even then, since
+// It reports false if the pool has no room for some; the client counts even then, since
 // only a crowd can empty the pool.
 func (c *Core) HandIn(addr netip.Addr, fresh []head.Head, settled int) bool {
 	c.mu.Lock()
@@ -104,14 +104,14 @@ func (c *Core) HandIn(addr netip.Addr, fresh []head.Head, settled int) bool {
 	if len(fresh) == 0 {
 		return true
 	}
-	if c.pool.full() {
-		return false
-	}
+	// Room is judged before any head goes in, so that it never depends on
+	// whether one of them was pending.
+	fitting := slices.DeleteFunc(slices.Clone(fresh), c.pool.fullFor)
 	now := c.next()
-	for _, h := range fresh {
+	for _, h := range fitting {
 		c.pool.add(h, now).byClient = true
 	}
-	return true
+	return len(fitting) == len(fresh)
 }
 
 // Add keeps heads that came without a client. They wait for a crowd that starts

@@ -9,6 +9,9 @@ import (
 const (
 	maxPoolHeads = 200_000
 	maxPoolBytes = 48 << 20
+	// Past those, each log still has this much, so that one cannot shut out the
+	// rest, until the pool has half as many bytes again.
+	reservedLogBytes = 1 << 20
 )
 
 // entry is one of this relay's own heads.
@@ -26,13 +29,17 @@ type entry struct {
 
 // pool holds a relay's own heads from hand-in until they are done.
 type pool struct {
-	entries map[head.ID]*entry
-	bytes   int
-	waiting []*entry // those with no crowd yet, oldest first
-	cursor  int      // where in waiting the next sample starts
+	entries  map[head.ID]*entry
+	bytes    int
+	logBytes map[head.LogID]int
+	waiting  []*entry // those with no crowd yet, oldest first
+	cursor   int      // where in waiting the next sample starts
 }
 
-func (p *pool) full() bool {
+func (p *pool) fullFor(h head.Head) bool {
+	if p.logBytes[h.LogID()] < reservedLogBytes {
+		return p.bytes >= maxPoolBytes*3/2
+	}
 	return len(p.entries) >= maxPoolHeads || p.bytes >= maxPoolBytes
 }
 
@@ -43,6 +50,7 @@ func (p *pool) add(h head.Head, now moment) *entry {
 		e = &entry{head: h, came: now}
 		p.entries[h.ID()] = e
 		p.bytes += len(h.Bytes())
+		p.logBytes[h.LogID()] += len(h.Bytes())
 		p.waiting = append(p.waiting, e)
 	}
 	return e
@@ -51,6 +59,7 @@ func (p *pool) add(h head.Head, now moment) *entry {
 func (p *pool) forget(e *entry) {
 	delete(p.entries, e.head.ID())
 	p.bytes -= len(e.head.Bytes())
+	p.logBytes[e.head.LogID()] -= len(e.head.Bytes())
 }
 
 // release takes the entries that have had a crowd out of waiting: those that

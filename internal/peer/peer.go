@@ -57,14 +57,15 @@ func (m Method[Request, Reply]) Call(ctx context.Context, net Network, to string
 	if err != nil {
 		return reply, err
 	}
-	return Decode[Reply](encoded)
+	err = fromPeer.Unmarshal(encoded, &reply)
+	return reply, err
 }
 
 // Handle makes serve answer the method on mux, in place of any earlier handler.
 func (m Method[Request, Reply]) Handle(mux *Mux, serve func(ctx context.Context, from string, request Request) (Reply, error)) {
 	mux.handlers.Store(string(m), HandlerFunc(func(ctx context.Context, from, _ string, encoded []byte) ([]byte, error) {
-		request, err := Decode[Request](encoded)
-		if err != nil {
+		var request Request
+		if err := fromPeer.Unmarshal(encoded, &request); err != nil {
 			return nil, err
 		}
 		reply, err := serve(ctx, from, request)
@@ -74,6 +75,11 @@ func (m Method[Request, Reply]) Handle(mux *Mux, serve func(ctx context.Context,
 		return Encode(reply), nil
 	}))
 }
+
+// fromPeer bounds lists, since one byte of a message can decode to a whole struct.
+var fromPeer, _ = cbor.DecOptions{
+	MaxArrayElements: 1 << 15, MaxMapPairs: 1 << 15, IndefLength: cbor.IndefLengthForbidden, TagsMd: cbor.TagsForbidden,
+}.DecMode()
 
 // Encode gives the CBOR form of a message. It panics on a type that has none.
 func Encode(message any) []byte {

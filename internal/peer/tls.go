@@ -88,7 +88,9 @@ func (t *TLS) stillWelcome(connected directory.Node) error {
 // the caller's, so that a server can turn a stranger away before any signature.
 func (t *TLS) pinnedTo(node directory.Node) *tls.Config {
 	return &tls.Config{
-		MinVersion:             tls.VersionTLS13,
+		MinVersion: tls.VersionTLS13,
+		// Not the dearer hybrid: handshakes are much of an idle node's work, and no head is secret for long.
+		CurvePreferences:       []tls.CurveID{tls.X25519},
 		NextProtos:             []string{protocol},
 		Certificates:           []tls.Certificate{t.certificate},
 		ServerName:             t.config.Self,
