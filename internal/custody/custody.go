@@ -46,6 +46,9 @@ type Hooks struct {
 	// Adopt makes heads pending here: they were recovered, or inherited from a
 	// dead relay. They are already in custody, and may be adopted repeatedly.
 	Adopt func([]head.Head)
+	// Old, if set, picks the heads that a liar could replay in a made-up estate.
+	// An heir takes only a few of those from each custodian.
+	Old func(head.Head) bool
 }
 
 // Custody is one relay's part in custody.

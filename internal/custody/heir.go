@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,6 +26,10 @@ const (
 	// trickleBytes is how much in unsafe heads one custodian can add in an hour
 	// once the heir's own custody is half full.
 	trickleBytes = 128 << 10
+	// Each custodian can cause this many signature checks.
+	checksPerSecond = 200
+	checksBurst     = 2048
+	oldPerHour      = 64
 )
 
 var (
@@ -47,7 +53,25 @@ type giver struct {
 	shares map[Name]offer
 	// allowance bounds the bytes of heads that it can make this relay verify.
 	allowance *rate.Limiter
+	checks    *rate.Limiter
+	old       *rate.Limiter
 	trickle   *rate.Limiter
+}
+
+// paysFor charges what it costs to verify a parcel's contents.
+func (g *giver) paysFor(contents []byte) bool {
+	heads := 0
+	for range entries(contents) {
+		heads++
+	}
+	return g.checks.AllowN(time.Now(), min(heads, checksBurst)) && g.allowance.AllowN(time.Now(), len(contents))
+}
+
+// ration leaves out the old heads that the custodian has no room for. They come again with the
+// parcel, by when the first ones are safe.
+func (g *giver) ration(heads []head.Head, isOld func(head.Head) bool) []head.Head {
+	rand.Shuffle(len(heads), func(i, j int) { heads[i], heads[j] = heads[j], heads[i] })
+	return slices.DeleteFunc(heads, func(h head.Head) bool { return isOld != nil && isOld(h) && !g.old.Allow() })
 }
 
 // affords charges the trickle. A liar can make up an estate of replayed heads, and
@@ -82,7 +106,7 @@ func (h *heir) run(ctx context.Context) {
 		h.mu.Lock()
 		for name, g := range h.givers {
 			maps.DeleteFunc(g.shares, func(_ Name, o offer) bool { return time.Since(o.at) > limit })
-			if len(g.shares) == 0 && isRefilled(g.allowance) && isRefilled(g.trickle) {
+			if len(g.shares) == 0 && isRefilled(g.allowance) && isRefilled(g.old) && isRefilled(g.trickle) {
 				delete(h.givers, name)
 			}
 		}
@@ -101,6 +125,8 @@ func (h *heir) giverNamed(name string) (*giver, error) {
 		h.givers[name] = &giver{
 			shares:    map[Name]offer{},
 			allowance: rate.NewLimiter(rate.Limit(refill), int(share)),
+			checks:    rate.NewLimiter(checksPerSecond, checksBurst),
+			old:       rate.NewLimiter(rate.Every(time.Hour/oldPerHour), oldPerHour),
 			trickle:   rate.NewLimiter(rate.Every(time.Hour/trickleBytes), trickleBytes),
 		}
 	}
@@ -178,7 +204,7 @@ func (h *heir) inherit(from string, p parcel) error {
 		return err
 	}
 	if contents, err := p.openWithShares(shares); err == nil {
-		if !g.allowance.AllowN(time.Now(), len(contents)) {
+		if !g.paysFor(contents) {
 			return errTooMuch
 		}
 		if h.owner.adopt(p, contents, g) {

@@ -191,6 +191,10 @@ func (o *owner) adopt(p parcel, contents []byte, from *giver) bool {
 	d, steady := o.directory()
 	heads, complete := verifyContents(d, steady, contents)
 	heads = slices.DeleteFunc(heads, o.hooks.Safe)
+	if unsafe := len(heads); from != nil {
+		heads = from.ration(heads, o.hooks.Old)
+		complete = complete && len(heads) == unsafe
+	}
 	if from != nil && o.size() > diskShare(o.env)/4 && !from.affords(heads) {
 		complete = false
 	} else if len(heads) > 0 {

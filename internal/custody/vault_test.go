@@ -3,9 +3,11 @@ package custody
 import (
 	"bytes"
 	"context"
+	"slices"
 	"testing"
 	"time"
 
+	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/host"
 	"keelstone.example/treepollen/internal/host/hosttest"
 	"keelstone.example/treepollen/internal/peer"
@@ -127,5 +129,23 @@ func TestAMadeUpEstateShutsOutNeitherClientsNorHonestCustodians(t *testing.T) {
 		w.crash(first)
 		time.Sleep(lease + handover)
 		w.checkPendingAt(heads, heir)
+	})
+}
+
+func TestAnHeirTakesOldHeadsFromOneCustodianAtATrickle(t *testing.T) {
+	simulate(t, 5, func(w *world) {
+		g, err := newHeir(w.Start(first, func(host.Env) func(context.Context) { return nil }), nil).giverNamed(first)
+		if err != nil {
+			t.Fatal(err)
+		}
+		heads := w.newHeads(3 * oldPerHour)
+		isOld := func(h head.Head) bool { return h.ID() != heads[0].ID() }
+		for range 2 {
+			taken := g.ration(slices.Clone(heads), isOld)
+			if len(taken) != oldPerHour+1 || !slices.ContainsFunc(taken, func(h head.Head) bool { return !isOld(h) }) {
+				t.Errorf("%d heads were taken, want the current one and an hour's worth of the old", len(taken))
+			}
+			time.Sleep(time.Hour)
+		}
 	})
 }
