@@ -43,6 +43,7 @@ var sabotages = []sabotage{
 	},
 	{"take 49 for a crowd", 4, "no-crowd", "internal/mix/crowd.go", "CrowdSize = 50", "CrowdSize = 49"},
 	{"skip the signature", 5, "two-cores/tripwire", "head/open.go", "s.key.verify(c, s.bytes)", "c.text, s.bytes, true"},
+	{"believe a peer's evidence", 3, "two-cores/malicious", "evidence/evidence.go", "proofs[i]); err != nil", "proofs[i]); false"},
 }
 
 func TestTheCheckerNamesEachBrokenPromise(t *testing.T) {
