@@ -12,6 +12,7 @@ package feed
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -27,6 +28,18 @@ const KeySize = 33
 
 // Key names an entry on every node.
 type Key [KeySize]byte
+
+// MarshalBinary spares CBOR a walk over the array, byte by byte.
+func (k Key) MarshalBinary() ([]byte, error) { return k[:], nil }
+
+// UnmarshalBinary is the inverse of MarshalBinary.
+func (k *Key) UnmarshalBinary(data []byte) error {
+	if len(data) != KeySize {
+		return errors.New("a key has the wrong length")
+	}
+	*k = Key(data)
+	return nil
+}
 
 // Entry is one item of a feed.
 type Entry struct {

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/head/headtest"
 )
 
 func TestPublishersAreDrawnFromTheWholeNetwork(t *testing.T) {
@@ -65,7 +66,9 @@ func TestWaitingHeadsThatGotOutElsewhereAreForgotten(t *testing.T) {
 func TestAFullPoolRefusesPendingAndUnseenHeadsAlike(t *testing.T) {
 	r := newRing(t, 3, 2, 1)
 	core, long := r.cores[0], strings.Repeat("x", 7000)
-	core.pool.bytes = maxPoolBytes - 100_000 // as if other heads were there
+	// As if other heads of this log were there.
+	core.pool.bytes = maxPoolBytes - 100_000
+	core.pool.logBytes[r.log.head(1).LogID()] = core.pool.bytes
 	taken := int64(0)
 	for core.HandIn(address(0), []head.Head{r.log.head(taken+1, long)}, 0) {
 		if taken++; taken > 15 {
@@ -78,6 +81,9 @@ func TestAFullPoolRefusesPendingAndUnseenHeadsAlike(t *testing.T) {
 	}
 	if !core.HandIn(address(0), nil, 1) {
 		t.Error("a full pool refused settled heads")
+	}
+	if core.pool.fullFor(headtest.NewSigner("example.com/other").Head(head.Tree{N: 1})) {
+		t.Error("one log filled the pool for another")
 	}
 	for client := range CrowdSize {
 		core.HandIn(address(client), []head.Head{pending}, 0)
