@@ -41,6 +41,7 @@ type bench struct {
 	processes     []*procs.Process
 	stopLogs      func()
 	profilesSaved int
+	settled       bool
 
 	relay, relayTLS, bare, bareTLS target
 }

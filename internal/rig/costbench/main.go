@@ -60,9 +60,6 @@ func run(ctx context.Context, args []string) error {
 	if err := b.start(ctx); err != nil {
 		return err
 	}
-	if err := b.settle(ctx); err != nil {
-		return err
-	}
 	for _, r := range chosen {
 		if err := b.report(ctx, r); err != nil {
 			return fmt.Errorf("%s: %w", r.name, err)
@@ -101,8 +98,12 @@ func parseFlags(args []string) (o options, chosen []row, err error) {
 }
 
 // settle hands in the held sets, from crowds of clients, for long enough that
-// they pass the mix and come back on the feeds.
+// they pass the mix and come back on the feeds. It does so once.
 func (b *bench) settle(ctx context.Context) error {
+	if b.settled {
+		return nil
+	}
+	b.settled = true
 	mixing := 6 * time.Second
 	if b.alone {
 		mixing = 100 * time.Millisecond

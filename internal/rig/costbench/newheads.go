@@ -10,8 +10,6 @@ import (
 const (
 	// latencyLimit is the p99, in milliseconds, up to which a rate counts.
 	latencyLimit = 50
-	// moderateRate is new heads a second: far more than any real relay sees.
-	moderateRate = 500
 	// tooFewForCrowd is a number of visitors that never lets the mix release a head.
 	tooFewForCrowd = 49
 	// In a network of spareRelays, all others are a relay's custodians, and it needs 4 of the 6.
@@ -23,19 +21,23 @@ const (
 // ladder is the writes that are in flight in each step of a search for the best rate.
 var ladder = []int{32, 64, 128, 192, 256, 384, 512}
 
-// climb raises the load until the p99 passes latencyLimit or a write is turned
-// away, and returns the best step before that. It has no rate if there was none.
+// climb returns the best step whose p99 is under latencyLimit, with no write
+// turned away. It gives up after two others in a row, and may so find no rate.
 func climb(step func(inFlight int) (measurement, error)) (best measurement, err error) {
 	best.elapsed = time.Second
+	misses := 0
 	for _, inFlight := range ladder {
 		got, err := step(inFlight)
 		if err != nil {
 			return best, err
 		}
 		if quantile(got.acknowledged, 0.99) >= latencyLimit || len(got.retried) > 0 {
-			break
+			if misses++; misses == 2 {
+				break
+			}
+			continue
 		}
-		if got.rate() > best.rate() {
+		if misses = 0; got.rate() > best.rate() {
 			best = got
 		}
 	}
@@ -112,14 +114,19 @@ func againstEtcd(name, about string, visitors int) row {
 	}}
 }
 
+func acknowledgementRow(name string, rate float64) row {
+	about := fmt.Sprintf("%.0f new heads a second, with a custodian paused and one killed", rate)
+	return row{name, about, func(ctx context.Context, b *bench) ([]figure, error) { return measureAcknowledgement(ctx, b, rate) }}
+}
+
 // measureAcknowledgement times new heads with all relays up, with a custodian
 // paused, and with another one killed. Each fault strikes while the load runs.
-func measureAcknowledgement(ctx context.Context, b *bench) (figures []figure, err error) {
+func measureAcknowledgement(ctx context.Context, b *bench, rate float64) (figures []figure, err error) {
 	larger := *b
 	larger.relays = spareRelays
 	err = larger.onFreshNetwork(ctx, func(b *bench) error {
-		l := b.unseenLoad(int(moderateRate*(3*b.duration.Seconds()+2)), 1)
-		l.rate, l.connections = moderateRate, 1000
+		l := b.unseenLoad(int(rate*(3*b.duration.Seconds()+2)), 1)
+		l.rate, l.connections = rate, 1000
 		if _, err := l.run(ctx, b.relay.addr, time.Second); err != nil {
 			return err
 		}

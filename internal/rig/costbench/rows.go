@@ -61,7 +61,8 @@ var rows = []row{
 	againstEtcd("new", "the best rate of new heads at p99 under 50 ms, 1 and 4 a hand-in, while the mix publishes them", 0),
 	againstEtcd("new-unmixed", "the same from 49 clients, so that none leaves the relay", tooFewForCrowd),
 	{"sustained", "12,000 new heads a second, for longer than the pool lasts", measureSustained},
-	{"acknowledgement", "500 new heads a second, with a custodian paused and one killed", measureAcknowledgement},
+	acknowledgementRow("acknowledgement", 100),
+	acknowledgementRow("acknowledgement-busy", 500),
 	overloadRow("overload", headsPerHandIn),
 	overloadRow("overload-single", 1),
 }
@@ -85,7 +86,7 @@ func againstBare(name, about string, newLoad func(*bench) load) row {
 		if l.tls != nil {
 			relay, bare = b.relayTLS, b.bareTLS
 		}
-		if err := warmUp(ctx, relay, l); err != nil {
+		if err := errors.Join(b.settle(ctx), warmUp(ctx, relay, l)); err != nil {
 			return nil, err
 		}
 		base, baseErr := b.measure(ctx, bare, asBare(l))
