@@ -102,6 +102,9 @@ func (b *bench) logHeads() (public float64) {
 	public, folded := b.counter("treepollen_public_heads_total"), b.counter("treepollen_folded_heads_total")
 	b.t.Logf("%.0f distinct heads became public, %.0f were folded, %.0f are held", public, folded, public-folded)
 	b.logSpaces()
+	if streamed := len(b.samples) * len(b.signedBy(time.Now())); public < float64(streamed) {
+		b.t.Errorf("the logs signed %d", streamed)
+	}
 	return public
 }
 
@@ -125,17 +128,24 @@ func (b *bench) pollinate(c *clients, settled []signed) {
 	c.handIn(requestOf(others), 1)
 }
 
-// tag hands in the tags from first on, of a log with the default budget.
-func (b *bench) tag(c *clients, first, count int64) {
-	log := b.logs[1]
-	base := log.HeadAt(time.Now().Add(-step))
-	inParallel(int((count+api.MaxHeads-1)/api.MaxHeads), func(i int) {
-		var notes [][]byte
-		for n := int64(i) * api.MaxHeads; n < count && len(notes) < api.MaxHeads; n++ {
-			notes = append(notes, log.Tag(simlog.TagExtension, base, first+n).Note)
-		}
-		c.handIn(requestOf(notes), 1)
-	})
+// tag hands in tags from many clients, for a log with the default budget. The
+// first few take the log past that budget, and the flood comes once they have.
+func (b *bench) tag(c *clients) {
+	log := b.logs[2]
+	base, made := log.HeadAt(time.Now().Add(-step)), int64(0)
+	give := func(count, perClient int64) {
+		inParallel(int((count+perClient-1)/perClient), func(i int) {
+			var notes [][]byte
+			for n := int64(i) * perClient; n < min(count, int64(i+1)*perClient); n++ {
+				notes = append(notes, log.Tag(simlog.TagExtension, base, made+n).Note)
+			}
+			c.handIn(requestOf(notes), 1)
+		})
+		made += count
+	}
+	give(200, 1)
+	time.Sleep(step / 3)
+	give(*tags, api.MaxHeads)
 }
 
 func TestRelay(t *testing.T) {
@@ -153,12 +163,15 @@ func TestRelay(t *testing.T) {
 		t.Logf("handed in: %d durable, %d refused, %d retry", c.durable.Swap(0), c.refused.Swap(0), c.retry.Swap(0))
 		before := b.logHeads()
 
-		perStep, given := *tags/int64(stepsPerDay)+1, int64(0)
-		b.liveDays(1, func([]signed) {
-			b.tag(c, given, perStep)
-			given += perStep
+		var once sync.Once
+		b.liveDays(1, func(settled []signed) {
+			if len(settled) > 0 {
+				once.Do(func() { b.tag(c) })
+			}
 		})
-		t.Logf("%d tags: %d durable, %d refused, %d retry", given, c.durable.Load(), c.refused.Load(), c.retry.Load())
+		if t.Logf("tags: %d durable, %d refused, %d retry", c.durable.Load(), c.refused.Load(), c.retry.Load()); c.refused.Load() < *tags {
+			t.Error("the flood was not refused")
+		}
 		b.liveDays(1, func([]signed) {})
 		honest := 2 * stepsPerDay * len(b.signedBy(time.Now()))
 		t.Logf("tags that became public: %.0f", b.logHeads()-before-float64(honest))

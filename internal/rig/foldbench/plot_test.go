@@ -49,7 +49,7 @@ func (b *bench) panel(svg *strings.Builder, bottom float64, label string, limit 
 			plotLeft, y(limit), plotWidth, plotLeft+plotWidth+4, y(limit)+4)
 	}
 	svg.WriteString(`<polyline fill="none" stroke="#246" stroke-width="1.5" points="`)
-	for part := range slices.Chunk(b.samples, 3) {
+	for part := range slices.Chunk(b.samples, stepsPerDay/8) {
 		peak := 0.0
 		for _, s := range part {
 			peak = max(peak, value(s))

@@ -145,7 +145,7 @@ func (w *world) signedBy(end time.Time) []signed {
 		if err != nil {
 			panic(err)
 		}
-		stamp := entry.NewStamp("auditor-1", key, entry.HeadKey(h), entry.HourOf(end), false)
+		stamp := entry.NewStamp("auditor-1", key, entry.HeadKey(h), entry.HourOf(end))
 		body := entry.Stamped{Checkpoint: h.Bytes(), Stamp: stamp}.Encode()
 		heads[i] = signed{h.Bytes(), feed.Entry{Key: entry.HeadKey(h), Time: end.Unix(), Body: body}}
 	})
@@ -160,20 +160,24 @@ type standIns struct {
 	pages chan []feed.Entry
 }
 
-func (s *standIns) Call(_ context.Context, _, method string, request []byte) ([]byte, error) {
-	return s.ServePeer(s.life, "", method, request)
+func (s *standIns) Call(ctx context.Context, _, method string, request []byte) ([]byte, error) {
+	if method != string(feed.Stream) {
+		return s.ServePeer(s.life, "", method, request)
+	}
+	select {
+	case entries := <-s.pages:
+		if ctx.Err() != nil {
+			s.pages <- entries // The caller has given up, and will call again.
+			return nil, ctx.Err()
+		}
+		return peer.Encode(feed.Page{Entries: entries}), nil
+	case <-s.life.Done():
+		return nil, s.life.Err()
+	}
 }
 
 func newStandIns(life context.Context) *standIns {
 	s := &standIns{life: life, pages: make(chan []feed.Entry, 64)}
-	feed.Stream.Handle(&s.Mux, func(ctx context.Context, _ string, _ feed.Cursor) (feed.Page, error) {
-		select {
-		case entries := <-s.pages:
-			return feed.Page{Entries: entries}, nil
-		case <-ctx.Done():
-			return feed.Page{}, ctx.Err()
-		}
-	})
 	started := time.Now()
 	feed.List.Handle(&s.Mux, func(ctx context.Context, _ string, _ feed.ListRequest) (feed.Page, error) {
 		if time.Since(started) > time.Second {
