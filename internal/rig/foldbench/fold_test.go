@@ -1,12 +1,14 @@
 package foldbench
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"net"
 	"os"
 	"path/filepath"
 	"runtime/debug"
+	"runtime/metrics"
 	"slices"
 	"sync"
 	"testing"
@@ -35,6 +37,8 @@ type bench struct {
 	start   time.Time
 	samples []sample
 	running sync.WaitGroup
+
+	memoryLimit, otherAtStart int64
 }
 
 // simulate starts so many days ago that the store is up to date at the end.
@@ -60,12 +64,26 @@ func memoryInUse() float64 {
 	return float64(process.Memory) / mib
 }
 
+// simulationLeak is what the runtime has lost since the start, in bytes. Under
+// synctest it leaks a record for each use of a WaitGroup, which means for each
+// write to the store. That is no cost of the node, so it is left out.
+func (b *bench) simulationLeak() int64 {
+	other := []metrics.Sample{{Name: "/memory/classes/other:bytes"}}
+	metrics.Read(other)
+	b.otherAtStart = cmp.Or(b.otherAtStart, int64(other[0].Value.Uint64()))
+	return int64(other[0].Value.Uint64()) - b.otherAtStart
+}
+
 // liveDays samples the node at every step, and logs the worst of each day.
 func (b *bench) liveDays(count int, meanwhile func(settled []signed)) {
 	var worst sample
 	b.live(b.peers, count*stepsPerDay, func(settled []signed) {
 		meanwhile(settled)
-		s := sample{time.Since(b.start).Hours() / 24, float64(procstat.FolderSize(filepath.Join(*folder, b.name))) / mib, memoryInUse()}
+		leak := b.simulationLeak()
+		if b.memoryLimit > 0 {
+			debug.SetMemoryLimit(b.memoryLimit + leak)
+		}
+		s := sample{time.Since(b.start).Hours() / 24, float64(procstat.FolderSize(filepath.Join(*folder, b.name))) / mib, memoryInUse() - float64(leak)/mib}
 		b.samples, worst = append(b.samples, s), sample{s.day, max(worst.disk, s.disk), max(worst.memory, s.memory)}
 		if len(b.samples)%stepsPerDay == 0 {
 			b.t.Logf("day %2.0f: at most %4.0f MiB of disk and %3.0f MiB of memory", worst.day, worst.disk, worst.memory)
@@ -149,9 +167,8 @@ func (b *bench) tag(c *clients) {
 }
 
 func TestRelay(t *testing.T) {
-	needFolder(t)
-	debug.SetMemoryLimit(relayMemoryLimit)
 	simulate(t, "relay-0", *days+2, func(ctx context.Context, b *bench) {
+		b.memoryLimit = relayMemoryLimit
 		t, r, c := b.t, relay.New(b.env), &clients{accept: make(chan net.Conn)}
 		b.running.Go(func() { r.Run(ctx) })
 		b.running.Go(func() {
