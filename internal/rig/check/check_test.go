@@ -15,6 +15,7 @@ import (
 const (
 	pastDeadline = 11 * time.Minute
 	proves       = "every connected auditor proves"
+	spreads      = "every connected auditor gets"
 )
 
 func forged(r *run) []byte {
@@ -101,12 +102,23 @@ func TestDurability(t *testing.T) {
 			r.visitors("relay-1", 49)
 			r.Fault(record.Fault{Node: "relay-1", Kind: record.Down, From: r.now})
 		}},
-		{"seen, then lost", []string{"1."}, func(r *run) {
+		{"seen, then lost", []string{"1.", spreads}, func(r *run) {
 			r.visitors("relay-1", 49)
 			r.publish(r.private("relay-1", 1))
 			for _, auditor := range auditors {
 				r.Sighting(record.Sighting{Node: auditor, At: r.now, Via: record.ViaHeads, Final: true, Refs: []record.Ref{r.Ref(r.log.Head().Note)}})
 			}
+		}},
+		{"at one auditor only", []string{spreads}, func(r *run) {
+			r.visitors("relay-1", 49)
+			r.see("auditor-1", record.ViaFeed, r.private("relay-1", 1))
+		}},
+		{"not fetched again after a lost disk", []string{spreads}, func(r *run) {
+			r.visitors("relay-1", 1)
+			r.Fault(record.Fault{Node: "auditor-1", Kind: record.DiskLost, From: r.now})
+			r.wait(time.Minute)
+			r.Sighting(record.Sighting{Node: "auditor-1", At: r.now, Via: record.ViaHeads, Final: true})
+			r.Sighting(record.Sighting{Node: "auditor-2", At: r.now, Via: record.ViaHeads, Final: true, Refs: []record.Ref{r.Ref(r.log.Head().Note)}})
 		}},
 		{"waiting for a crowd", nil, func(r *run) {
 			r.private("relay-1", 1)
@@ -121,7 +133,7 @@ func TestDurability(t *testing.T) {
 
 func TestExposure(t *testing.T) {
 	tellAll(t, []story{
-		{"one auditor never hears", []string{"2.", proves}, func(r *run) {
+		{"one auditor never hears", []string{"2.", proves, spreads}, func(r *run) {
 			_, evidence := r.fork()
 			r.see("auditor-1", record.ViaForks, evidence)
 		}},
@@ -211,7 +223,7 @@ func TestMix(t *testing.T) {
 		{"on a custodian's disk", []string{"4."}, leak("relay-2", record.ViaDisk, 0)},
 		{"on its own relay's disk", nil, leak("relay-1", record.ViaDisk, 0)},
 		{"at an heir after the lease", nil, leak("relay-8", record.ViaShares, time.Minute)},
-		{"published by an heir without a crowd", []string{"4."}, leak("auditor-1", record.ViaFeed, time.Minute)},
+		{"published by an heir without a crowd", []string{"4.", spreads}, leak("auditor-1", record.ViaFeed, time.Minute)},
 	})
 }
 

@@ -2,9 +2,7 @@ package check
 
 import (
 	"fmt"
-	"maps"
 	"slices"
-	"time"
 
 	"keelstone.example/treepollen/internal/rig/record"
 )
@@ -13,7 +11,6 @@ import (
 // to its relay. Copies are sealed, so surviving is the only way to show them.
 func (f *facts) checkDurable() Verdict {
 	v := newVerdict("1. an acknowledged head survives")
-	anySwept := slices.Contains(slices.Collect(maps.Values(f.swept)), true)
 	overBudget := map[*logFacts]bool{}
 	for _, l := range f.logs {
 		overBudget[l] = l.overBudget()
@@ -23,7 +20,7 @@ func (f *facts) checkDurable() Verdict {
 		declared := h.offBranch || h.tag != ""
 		switch {
 		case !acknowledged:
-		case h.kept, len(h.held) > 0 && !anySwept:
+		case len(h.kept) > 0, len(h.held) > 0 && len(f.swept) == 0:
 			v.pass()
 		case h.log.Transient:
 			v.Excused["its log left the directory"]++
@@ -55,14 +52,8 @@ func (f *facts) awaitHead(v *Verdict, h *head, ack record.Outcome) {
 // heldAfterSweep reports whether the head's absence from the sweep means
 // nothing: an auditor that has it was not swept, or got it only afterwards.
 func (f *facts) heldAfterSweep(h *head) bool {
-	sweptAt := map[string]time.Time{}
-	for _, s := range f.Sightings {
-		if s.Final {
-			sweptAt[s.Node] = s.At
-		}
-	}
 	for auditor, at := range h.held {
-		if f.connected(auditor) && at.After(sweptAt[auditor]) {
+		if f.connected(auditor) && at.After(f.swept[auditor]) {
 			return true
 		}
 	}

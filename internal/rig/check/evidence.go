@@ -22,7 +22,7 @@ func (f *facts) checkEvidence() Verdict {
 			v.pass()
 		case l.forks == 0:
 			v.fail("%s reports %d forks of %q, which never forked", s.Node, s.Forks, s.Origin)
-		case f.swept[s.Node] && len(f.faults.of(s.Node, s.At, f.End, record.DiskLost)) == 0:
+		case !f.swept[s.Node].IsZero() && len(f.faults.of(s.Node, s.At, f.End, record.DiskLost)) == 0:
 			v.require(len(l.proofs[s.Node]) > 0, "%s reports %d forks of %q, but served no evidence", s.Node, s.Forks, s.Origin)
 		}
 	}

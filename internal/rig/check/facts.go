@@ -20,8 +20,8 @@ type facts struct {
 	sound Verdict // the record itself makes sense
 
 	nodes    map[string]record.Node
-	auditors []string // the honest ones
-	swept    map[string]bool
+	auditors []string             // the honest ones
+	swept    map[string]time.Time // when each auditor's final sweep ended
 	keys     reference.Logs
 	logs     map[string]*logFacts
 	faults   faults
@@ -56,13 +56,14 @@ type head struct {
 	reference.Tree
 	log       *logFacts
 	offBranch bool
+	dated     bool   // the log signed a time
 	private   bool   // no node could get it from the log
 	tag       string // its kind, if the head is a tag
 
 	outcomes []record.Outcome // in order of sending
 	public   time.Time        // first served by an honest node
 	held     map[string]time.Time
-	kept     bool              // listed in a final sweep
+	kept     map[string]bool   // the auditors whose final sweep lists it
 	leaks    []record.Sighting // the first public sighting, and all others in the clear
 }
 
@@ -84,7 +85,7 @@ type served struct {
 func gather(r *record.Record, options Options) *facts {
 	f := &facts{
 		Record: r, Options: options, sound: newVerdict("the record is complete enough to judge"),
-		nodes: map[string]record.Node{}, swept: map[string]bool{}, keys: reference.Logs{}, logs: map[string]*logFacts{},
+		nodes: map[string]record.Node{}, swept: map[string]time.Time{}, keys: reference.Logs{}, logs: map[string]*logFacts{},
 		copies: map[record.Ref]*headCopy{}, byID: map[string]*head{}, evidence: map[record.Ref]*claim{},
 		faults: mergeFaults(r.Faults),
 	}
@@ -140,7 +141,7 @@ func (f *facts) openNote(note []byte) *headCopy {
 		return c
 	}
 	if c.head = f.byID[c.ID]; c.head == nil {
-		c.head = &head{Tree: c.Tree, log: f.logs[c.Origin], held: map[string]time.Time{}}
+		c.head = &head{Tree: c.Tree, log: f.logs[c.Origin], dated: c.Dated, kept: map[string]bool{}, held: map[string]time.Time{}}
 		f.byID[c.ID] = c.head
 		f.heads = append(f.heads, c.head)
 		c.head.log.heads = append(c.head.log.heads, c.head)

@@ -17,10 +17,16 @@ func (h *head) counts() bool {
 
 // overBudget reports whether the log can have passed its budget. It counts the
 // whole record as one hour, which can only excuse the product.
-func (l *logFacts) overBudget() bool {
+func (l *logFacts) overBudget() bool { return l.exceeds((*head).counts) }
+
+// accuses reports whether a head can get its log reported. A backdated tag
+// without a signed time cannot be told from a replay.
+func (h *head) accuses() bool { return h.counts() && (h.dated || h.tag != record.TagBackdated) }
+
+func (l *logFacts) exceeds(counts func(*head) bool) bool {
 	n := 0
 	for _, h := range l.heads {
-		if h.counts() {
+		if counts(h) {
 			n++
 		}
 	}
@@ -31,7 +37,7 @@ func (f *facts) checkNoFalseRate() Verdict {
 	v := newVerdict("a log within its budget is never reported")
 	for _, s := range f.Statuses {
 		if l := f.logs[s.Origin]; l != nil && f.honest(s.Node) {
-			v.require(!s.OverBudget || l.overBudget(), "%s reports %q, which kept its budget of %d", s.Node, s.Origin, l.HeadsPerHour)
+			v.require(!s.OverBudget || l.exceeds((*head).accuses), "%s reports %q, which for all it knows kept its budget of %d", s.Node, s.Origin, l.HeadsPerHour)
 		}
 	}
 	return v
@@ -45,7 +51,7 @@ type Tagging struct {
 	Refused int    `json:"refused"`
 	Out     int    `json:"out"` // became public
 	// Passed is when more heads than the budget were public, or when a relay
-	// first refused one for its rate; zero if neither happened.
+	// first refused one of a known hour for its rate; zero if neither happened.
 	Passed time.Time `json:"passed,omitzero"`
 	// LastOut is how long after Passed the last tag that got out was handed in,
 	// and Reported how long until the last auditor reported the log.
@@ -109,7 +115,7 @@ func (f *facts) passedBudget(l *logFacts) (passed time.Time) {
 	}
 	var public []time.Time
 	for _, h := range l.heads {
-		if o, refused := f.firstOutcome(h, record.Refused); refused && o.Reason == record.HeadRate {
+		if o, refused := f.firstOutcome(h, record.Refused); refused && o.Reason == record.HeadRate && h.accuses() {
 			passed = earliest(passed, o.Answered)
 		}
 		if h.Size >= current && !h.public.IsZero() {
@@ -146,7 +152,7 @@ func (f *facts) checkRateReported() Verdict {
 			case reported[auditor].IsZero():
 				healed := f.faults.of(auditor, t.Passed, f.End, outages...).lastEnd(f.End)
 				f.overdue(&v, latest(t.Passed, healed), fmt.Sprintf("%s has not reported %q", auditor, t.Origin))
-			case f.swept[auditor]:
+			case !f.swept[auditor].IsZero():
 				shown := f.rateShown(auditor, t.Origin)
 				v.require(shown > t.Budget, "%s shows %d heads of %q, whose budget is %d", auditor, shown, t.Origin, t.Budget)
 			default:

@@ -1,6 +1,7 @@
 package check_test
 
 import (
+	"crypto/ed25519"
 	"encoding/json"
 	"fmt"
 	"net/netip"
@@ -44,10 +45,10 @@ func newRun(t *testing.T) *run {
 		r.Node(record.Node{Name: fmt.Sprintf("relay-%d", i), Role: record.Relay, Malicious: i == 8})
 	}
 	for _, name := range auditors {
-		r.Node(record.Node{Name: name, Role: record.Auditor})
+		r.Node(record.Node{Name: name, Role: record.Auditor, Key: keyOf(name).Public().(ed25519.PublicKey)})
 		r.Status(record.Status{Node: name, At: r.now, Origin: origin})
 	}
-	r.Log(record.Log{Origin: origin, Keys: []string{r.log.Key()}, HeadsPerHour: budget, SizeHourAgo: 100})
+	r.Log(record.Log{Origin: origin, Keys: []string{r.log.Key()}, HeadsPerHour: budget, Quorum: 2, SizeHourAgo: 100})
 	r.publish(r.log.Head().Note)
 	return r
 }
@@ -101,12 +102,17 @@ func (r *run) fork() (victim, evidence []byte) {
 }
 
 func (r *run) evidence(victim simlog.Head, publicRoot simlog.Hash) []byte {
-	data, err := json.Marshal(map[string]any{
+	return toJSON(r.t, map[string]any{
 		"origin": origin, "heads": []string{string(victim.Note), string(r.log.Head().Note)}, "size": victim.Size,
 		"roots": []simlog.Hash{victim.Root, publicRoot}, "proofs": [][]simlog.Hash{{}, r.log.Proof(victim.Size, logSize)},
 	})
+}
+
+func toJSON(t *testing.T, value any) []byte {
+	t.Helper()
+	data, err := json.Marshal(value)
 	if err != nil {
-		r.t.Fatal(err)
+		t.Fatal(err)
 	}
 	return data
 }

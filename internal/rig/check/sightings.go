@@ -29,7 +29,9 @@ func (f *facts) gatherSightings() {
 		if isServed(s.Via) && !f.honest(s.Node) {
 			continue
 		}
-		f.swept[s.Node] = f.swept[s.Node] || s.Final
+		if s.Final {
+			f.swept[s.Node] = s.At
+		}
 		for _, ref := range s.Refs {
 			if s.Via != record.ViaForks {
 				see(s, f.open(ref))
@@ -76,7 +78,9 @@ func (f *facts) see(s record.Sighting, h *head) {
 	if f.nodes[s.Node].Role == record.Auditor && h.held[s.Node].IsZero() {
 		h.held[s.Node] = s.At
 	}
-	h.kept = h.kept || s.Final
+	if s.Final {
+		h.kept[s.Node] = true
+	}
 }
 
 func (l *logFacts) noteProof(auditor string, tree reference.Tree, at time.Time) {

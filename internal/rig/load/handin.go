@@ -16,6 +16,12 @@ import (
 // patience is how long a client waits for one relay.
 const patience = time.Second
 
+const (
+	withPollen = api.PollinatePath + "?pollen=1"
+	// pollenEvery spaces the ordinary hand-ins that ask for proofs, over all drivers: each adds 5 KB to the record.
+	pollenEvery = 400 * time.Millisecond
+)
+
 // A handIn is one client's visit, with its retries.
 type handIn struct {
 	due    time.Time
@@ -46,7 +52,7 @@ func final(status int) bool {
 func (c *Clients) deliver(ctx context.Context, h *handIn) ending {
 	h.lag = time.Since(h.due)
 	a := attempts.Get().(*attempt)
-	h.unanswered = a.send(h, api.PollinatePath, patience) != nil
+	h.unanswered = a.send(h, c.targetAt(h.due), patience) != nil
 	done := final(a.status)
 	attempts.Put(a)
 	if done {
@@ -55,11 +61,20 @@ func (c *Clients) deliver(ctx context.Context, h *handIn) ending {
 	return c.retry(ctx, h)
 }
 
-// Once hands one head to one relay, with no retry. It returns the HTTP status, or zero if no answer came.
+func (c *Clients) targetAt(due time.Time) string {
+	gap := pollenEvery * time.Duration(len(c.config.Plan.Drivers))
+	if next := c.nextPollen.Load(); due.UnixNano() > next && c.nextPollen.CompareAndSwap(next, due.Add(gap).UnixNano()) {
+		return withPollen
+	}
+	return api.PollinatePath
+}
+
+// Once hands one head to one relay, with no retry, and asks for its proof.
+// It returns the HTTP status, or zero if no answer came.
 func (c *Clients) Once(to *plan.Node, client netip.Addr, head []byte) int {
 	const longPatience = 5 * time.Second
 	var a attempt
-	_ = a.send(&handIn{relay: c.relayOf(to).route(), client: client, heads: [][]byte{head}, fresh: true}, api.PollinatePath, longPatience)
+	_ = a.send(&handIn{relay: c.relayOf(to).route(), client: client, heads: [][]byte{head}, fresh: true}, withPollen, longPatience)
 	return a.status
 }
 

@@ -61,8 +61,9 @@ type Clients struct {
 	logOdds   zipf
 	bad       [][]byte
 
-	underWay atomic.Int64
-	handIns  sync.WaitGroup
+	nextPollen atomic.Int64 // when a hand-in may next ask for it, in Unix nanoseconds
+	underWay   atomic.Int64
+	handIns    sync.WaitGroup
 }
 
 type relay struct {

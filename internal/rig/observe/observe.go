@@ -22,21 +22,32 @@ type Config struct {
 	Client       *http.Client  // optional
 	AuditorEvery time.Duration // default 100 ms
 	RelayEvery   time.Duration // default 2 s
+	// CosignedEvery is how often, on average, a cosigned note of each node is recorded; default 100 ms.
+	CosignedEvery time.Duration
+	// OffBranch says whether a log's honest branch lacks this root, in base64, at this size. Optional.
+	OffBranch func(origin string, size int64, root string) bool
+	// Auditors names all auditors of the network, whoever watches them.
+	Auditors []string
 }
 
 // Observer polls nodes. A node that does not answer is simply asked again.
 type Observer struct {
+	config   Config
 	record   *record.Writer
 	client   *http.Client
 	watchers []*watcher
 
 	mu      sync.Mutex
-	watched [][]byte
+	watched []string
+	// Of a head at relays only the first sighting matters, so their watchers share a memory.
+	atRelays memory
+	places   map[record.Ref]string // the origin and size lines of the heads on auditors' feeds
 }
 
 // New returns an Observer that writes to w.
 func New(w *record.Writer, config Config) *Observer {
-	o := &Observer{record: w, client: config.Client}
+	config.CosignedEvery = cmp.Or(config.CosignedEvery, 100*time.Millisecond)
+	o := &Observer{config: config, record: w, client: config.Client, atRelays: memory{}, places: map[record.Ref]string{}}
 	if o.client == nil {
 		o.client = &http.Client{Transport: &http.Transport{DisableCompression: true, IdleConnTimeout: time.Minute}}
 	}
@@ -56,7 +67,7 @@ func New(w *record.Writer, config Config) *Observer {
 func (o *Observer) Watch(head []byte) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.watched = append(o.watched, head)
+	o.watched = append(o.watched, placeOf(head))
 }
 
 // Run polls until ctx ends.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"iter"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -98,13 +99,42 @@ func (s *headSearch) in(data []byte) (heads [][]byte) {
 	return heads
 }
 
+var inAddress = func() (table [256]bool) {
+	for _, b := range []byte("0123456789abcdef.:") {
+		table[b] = true
+	}
+	return table
+}()
+
+// addressLike yields the runs of bytes that are long enough for an address, and
+// could be part of one. It strides, since most of a store is hashes.
+func addressLike(data []byte) iter.Seq[[]byte] {
+	const shortest = len("1.2.3.4")
+	return func(yield func([]byte) bool) {
+		for end := shortest - 1; end < len(data); end += shortest {
+			if !inAddress[data[end]] {
+				continue
+			}
+			start := end
+			for start > 0 && inAddress[data[start-1]] {
+				start--
+			}
+			for end < len(data) && inAddress[data[end]] {
+				end++
+			}
+			if end-start >= shortest && !yield(data[start:end]) {
+				return
+			}
+		}
+	}
+}
+
 func findClient(data []byte, clients []netip.Prefix) (netip.Addr, bool) {
 	isClient := func(addr netip.Addr) bool {
 		return slices.ContainsFunc(clients, func(p netip.Prefix) bool { return p.Contains(addr.Unmap()) })
 	}
-	notInAddress := func(r rune) bool { return r != '.' && r != ':' && (r < '0' || r > '9') && (r < 'a' || r > 'f') }
-	for word := range bytes.FieldsFuncSeq(data, notInAddress) {
-		if len(word) < len("1.2.3.4") || !bytes.ContainsAny(word, ".:") {
+	for word := range addressLike(data) {
+		if !bytes.ContainsAny(word, ".:") {
 			continue
 		}
 		if addr, err := netip.ParseAddr(string(word)); err == nil && isClient(addr) {

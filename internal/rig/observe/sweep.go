@@ -3,6 +3,7 @@ package observe
 import (
 	"context"
 	"net/url"
+	"strings"
 	"time"
 
 	"keelstone.example/treepollen/internal/rig/record"
@@ -14,7 +15,7 @@ const verdictsAsked = 100
 
 // sweep lists all that an auditor holds. If any answer is missing it records
 // no final list, because a gap would look like a loss.
-func (w *watcher) sweep(ctx context.Context, watched [][]byte) {
+func (w *watcher) sweep(ctx context.Context, watched []string) {
 	w.polling.Lock()
 	defer w.polling.Unlock()
 	holds := map[record.Ref]bool{}
@@ -28,11 +29,9 @@ func (w *watcher) sweep(ctx context.Context, watched [][]byte) {
 		return err == nil
 	}
 	complete := list(record.ViaFeed, "/v1/feed", url.Values{})
-	for _, head := range w.toAskAbout(watched, holds) {
-		if lines := originAndSize.FindSubmatch(head); lines != nil {
-			query := url.Values{"origin": {string(lines[1])}, "size": {string(lines[2])}}
-			complete = complete && list(record.ViaHeads, "/v1/heads", query)
-		}
+	for _, place := range w.toAskAbout(watched, holds) {
+		origin, size, _ := strings.Cut(place, "\n")
+		complete = complete && list(record.ViaHeads, "/v1/heads", url.Values{"origin": {origin}, "size": {size}})
 	}
 	for origin, log := range w.logs {
 		_, _, err := w.readForks(ctx, origin, "")
@@ -52,12 +51,15 @@ func (w *watcher) sweep(ctx context.Context, watched [][]byte) {
 
 // toAskAbout picks the watched heads, a sample of the others, and every head
 // that has left the feed, since the auditor may hold it all the same.
-func (w *watcher) toAskAbout(watched [][]byte, onFeed map[record.Ref]bool) [][]byte {
-	var heads [][]byte
-	for key, head := range w.seen {
-		if head != nil && (!onFeed[key.ref] || len(heads) < verdictsAsked) {
-			heads = append(heads, head)
+func (w *watcher) toAskAbout(watched []string, onFeed map[record.Ref]bool) (places []string) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for way, refs := range w.seen {
+		for ref := range refs {
+			if way.via == record.ViaFeed && (!onFeed[ref] || len(places) < verdictsAsked) {
+				places = append(places, w.places[ref])
+			}
 		}
 	}
-	return append(heads, watched[:min(len(watched), verdictsAsked)]...)
+	return append(places, watched[:min(len(watched), verdictsAsked)]...)
 }

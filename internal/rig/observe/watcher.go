@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/json"
 	"net/url"
-	"regexp"
 	"sync"
 	"time"
 
@@ -18,16 +17,23 @@ type watcher struct {
 	node  record.Node
 	every time.Duration
 
+	seen memory // guarded by the Observer's mu
+
 	polling    sync.Mutex // guards the rest
 	feedCursor string
-	seen       map[sighted][]byte // the value is the head's origin and size lines
+	lastStatus []byte
+	cosigned   map[record.Ref]bool
+	sampled    time.Time // up to when the allowance of cosigned notes is spent
+	turn       int       // picks the log to sample
 	logs       map[string]*logView
 }
 
-type sighted struct {
+// memory holds what has been recorded, for each way of showing it.
+type memory map[way]map[record.Ref]bool
+
+type way struct {
 	via     record.Via
 	verdict string
-	ref     record.Ref
 }
 
 // logView is what the node has said about one log.
@@ -39,7 +45,14 @@ type logView struct {
 }
 
 func newWatcher(o *Observer, node record.Node, every time.Duration) *watcher {
-	return &watcher{Observer: o, node: node, every: every, seen: map[sighted][]byte{}, logs: map[string]*logView{}}
+	w := &watcher{
+		Observer: o, node: node, every: every, seen: memory{}, logs: map[string]*logView{},
+		cosigned: map[record.Ref]bool{}, sampled: time.Now(), turn: len(o.watchers),
+	}
+	if node.Role == record.Relay {
+		w.seen = o.atRelays
+	}
+	return w
 }
 
 func (w *watcher) poll(ctx context.Context) {
@@ -57,20 +70,26 @@ func (w *watcher) poll(ctx context.Context) {
 			w.pollForks(ctx, log)
 		}
 	}
+	w.pollCosigned(ctx)
 }
 
 // note records those of items that the node has not shown in this way before,
 // and returns how many they were.
 func (w *watcher) note(via record.Via, verdict string, items [][]byte) int {
 	s := record.Sighting{Node: w.node.Name, At: time.Now(), Via: via, Verdict: verdict}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	key := way{via, verdict}
+	if w.seen[key] == nil {
+		w.seen[key] = map[record.Ref]bool{}
+	}
 	for _, item := range items {
-		key := sighted{via, verdict, w.record.Ref(item)}
-		if _, known := w.seen[key]; !known {
-			w.seen[key] = nil
-			if w.node.Role == record.Auditor && via == record.ViaFeed {
-				w.seen[key] = bytes.Clone(originAndSize.Find(item))
+		if ref := w.record.Ref(item); !w.seen[key][ref] {
+			w.seen[key][ref] = true
+			if via == record.ViaFeed && w.places[ref] == "" {
+				w.places[ref] = placeOf(item)
 			}
-			s.Refs = append(s.Refs, key.ref)
+			s.Refs = append(s.Refs, ref)
 		}
 	}
 	if len(s.Refs) > 0 {
@@ -89,34 +108,33 @@ func (w *watcher) noteHeads(via record.Via, p page) {
 	}
 }
 
-var (
-	originAndSize = regexp.MustCompile(`^(.+)\n(\d+)\n`)
-	wholeNote     = regexp.MustCompile(`(?:.+\n)+\n(?:— .+\n)+`)
-)
-
-func (w *watcher) pollPollen(ctx context.Context) {
-	if body, err := w.get(ctx, "/v1/pollen", nil); err == nil {
-		w.note(record.ViaPollen, "", wholeNote.FindAll(body, -1))
-	}
+// placeOf returns a note's first two lines: its origin and size.
+func placeOf(note []byte) string {
+	origin, rest, _ := bytes.Cut(note, []byte("\n"))
+	size, _, _ := bytes.Cut(rest, []byte("\n"))
+	return string(origin) + "\n" + string(size)
 }
 
 func (w *watcher) pollStatus(ctx context.Context) {
 	var status struct {
-		Logs []struct {
+		Ready bool
+		Logs  []struct {
 			Origin      string
 			Forks       int
 			OverBudget  bool `json:"over_budget"`
 			Withholding bool
 		}
 	}
-	if body, err := w.get(ctx, "/v1/status", nil); err != nil || json.Unmarshal(body, &status) != nil {
+	body, err := w.get(ctx, "/v1/status", nil)
+	if err != nil || bytes.Equal(body, w.lastStatus) || json.Unmarshal(body, &status) != nil {
 		return
 	}
+	w.lastStatus = body
 	for _, l := range status.Logs {
 		if w.logs[l.Origin] == nil {
 			w.logs[l.Origin] = &logView{}
 		}
-		now := record.Status{Node: w.node.Name, Origin: l.Origin, Forks: l.Forks, OverBudget: l.OverBudget, Withholding: l.Withholding}
+		now := record.Status{Node: w.node.Name, Origin: l.Origin, CatchingUp: !status.Ready, Forks: l.Forks, OverBudget: l.OverBudget, Withholding: l.Withholding}
 		if view := w.logs[l.Origin]; view.status != now {
 			view.status = now
 			now.At = time.Now()

@@ -18,6 +18,11 @@ const (
 	// BusyAfter is how many distinct clients a Writer lists for one relay.
 	BusyAfter = 500
 
+	// After this many relays have had a crowd, a pooled one explains any release,
+	// even if most of them are malicious, and visits tell the checker nothing more.
+	enoughCrowds = 32
+	crowdSize    = 50
+
 	visitSpan = 100 * time.Millisecond
 )
 
@@ -35,8 +40,9 @@ type HandIn struct {
 }
 
 type answer struct {
-	Heads []Result `json:"heads"`
-	Error string   `json:"error"`
+	Heads  []Result `json:"heads"`
+	Pollen []string `json:"pollen"`
+	Error  string   `json:"error"`
 }
 
 // tally remembers what a Writer has already said.
@@ -45,6 +51,8 @@ type tally struct {
 	shapes    map[Shape]bool
 	visitors  map[string]*visitors
 	overheard map[overheard]bool
+	crowds    int       // relays that have had one
+	crowded   time.Time // when those became enough
 }
 
 type outcomeKey struct {
@@ -64,7 +72,7 @@ type visitors struct {
 }
 
 func newTally() tally {
-	return tally{map[outcomeKey][]string{}, map[Shape]bool{}, map[string]*visitors{}, map[overheard]bool{}}
+	return tally{outcomes: map[outcomeKey][]string{}, shapes: map[Shape]bool{}, visitors: map[string]*visitors{}, overheard: map[overheard]bool{}}
 }
 
 // HandIn records a hand-in and its answer. Call it for every attempt.
@@ -85,9 +93,12 @@ func (w *Writer) HandIn(h HandIn) {
 			result = got.Heads[i]
 		}
 		w.outcome(&h, w.intern(head), result)
+		if result.Proof != nil && result.Reason != HeadRate {
+			w.link(h.Relay, head, result.Proof, got.Pollen)
+		}
 		mayCount = mayCount || result.Status != Refused || result.Reason == HeadRate
 	}
-	if mayCount {
+	if mayCount && (w.tally.crowds < enoughCrowds || h.Sent.Before(w.tally.crowded)) {
 		w.visit(&h)
 	}
 }
@@ -152,8 +163,19 @@ func (w *Writer) outcome(h *HandIn, head Ref, result Result) {
 	w.tally.outcomes[key] = append(relays, h.Relay)
 	w.queued.Outcomes = append(w.queued.Outcomes, Outcome{
 		Relay: h.Relay, Head: head, Sent: h.Sent, Answered: h.Answered, Status: result.Status, Reason: result.Reason,
-		Common: w.intern([]byte(result.Common)), Proof: w.intern([]byte(strings.Join(result.Proof, " "))),
+		Common: w.intern([]byte(result.Common)), Proof: w.internProof(result.Proof),
 	})
+}
+
+func (w *Writer) internProof(proof []string) Ref { return w.intern([]byte(strings.Join(proof, " "))) }
+
+func (w *Writer) link(relay string, head []byte, proof, pollen []string) {
+	link := Link{Relay: relay, Head: w.intern(head), Proof: w.internProof(proof)}
+	origin, _, _ := strings.Cut(string(head), "\n")
+	if i := slices.IndexFunc(pollen, func(note string) bool { return strings.HasPrefix(note, origin+"\n") }); i >= 0 {
+		link.Pollen = w.intern([]byte(pollen[i]))
+	}
+	w.queued.Links = append(w.queued.Links, link)
 }
 
 func (w *Writer) visit(h *HandIn) {
@@ -175,6 +197,9 @@ func (w *Writer) visit(h *HandIn) {
 	client := clientOf(h.Client)
 	if !slices.Contains(v.recent.Clients, client) {
 		v.recent.Clients = append(v.recent.Clients, client)
+	}
+	if !v.ever[client] && len(v.ever) == crowdSize-1 && w.tally.crowds < enoughCrowds {
+		w.tally.crowds, w.tally.crowded = w.tally.crowds+1, h.Sent
 	}
 	if v.ever[client] = true; len(v.ever) >= BusyAfter {
 		v.ever, v.recent.Busy = nil, true

@@ -88,6 +88,8 @@ func (r *Record) Merge(part *Record) {
 	r.Outcomes = append(r.Outcomes, part.Outcomes...)
 	r.Shapes = append(r.Shapes, part.Shapes...)
 	r.Visits = append(r.Visits, part.Visits...)
+	r.Links = append(r.Links, part.Links...)
+	r.Cosigned = append(r.Cosigned, part.Cosigned...)
 	r.Sightings = append(r.Sightings, part.Sightings...)
 	r.Statuses = append(r.Statuses, part.Statuses...)
 	r.Scans = append(r.Scans, part.Scans...)

@@ -39,8 +39,10 @@ type Record struct {
 	Outcomes []Outcome `json:"outcomes,omitempty"`
 	Shapes   []Shape   `json:"shapes,omitempty"`
 	Visits   []Visits  `json:"visits,omitempty"`
+	Links    []Link    `json:"links,omitempty"`
 
 	Sightings []Sighting `json:"sightings,omitempty"`
+	Cosigned  []Cosigned `json:"cosigned,omitempty"`
 	Statuses  []Status   `json:"statuses,omitempty"`
 	Scans     []Scan     `json:"scans,omitempty"`
 }
@@ -56,6 +58,7 @@ type Node struct {
 	Name      string
 	Role      string
 	URL       string `json:",omitempty"`
+	Key       []byte `json:",omitempty"` // an auditor's Ed25519 key
 	Malicious bool   `json:",omitempty"`
 }
 
@@ -64,6 +67,7 @@ type Log struct {
 	Origin       string
 	Keys         []string // as in a logs file
 	HeadsPerHour int      // zero means the default
+	Quorum       int      `json:",omitempty"` // the cosignatures that its pollen needs
 	// SizeHourAgo is the log's size an hour before the run. Smaller heads,
 	// unless they are tags, are replays and do not count against its budget.
 	SizeHourAgo int64 `json:",omitempty"`
@@ -158,6 +162,14 @@ type Outcome struct {
 	Proof          Ref    `json:",omitempty"` // base64 hashes, separated by spaces
 }
 
+// Link is a proof that a relay gave from a client's head to the pollen.
+type Link struct {
+	Relay  string
+	Head   Ref
+	Pollen Ref `json:",omitempty"` // zero if the answer had none for that log
+	Proof  Ref `json:",omitempty"` // as in an Outcome
+}
+
 // Shape is one form of HTTP answer that a relay gave to a hand-in.
 type Shape struct {
 	Relay       string
@@ -213,11 +225,21 @@ type Sighting struct {
 	Final bool `json:",omitempty"`
 }
 
+// Cosigned is a note with cosignatures: a relay's pollen, or an auditor's latest.
+// Nearly every such note is unique, so a record has only a sample.
+type Cosigned struct {
+	Node string
+	Note Ref
+	// OffBranch is set if the rig knows that the honest log never had this tree.
+	OffBranch bool `json:",omitempty"`
+}
+
 // Status is a change in what a node's status says about a log.
 type Status struct {
 	Node        string
 	At          time.Time
 	Origin      string
+	CatchingUp  bool `json:",omitempty"` // the node said that it was not ready
 	Forks       int  `json:",omitempty"`
 	OverBudget  bool `json:",omitempty"`
 	Withholding bool `json:",omitempty"`

@@ -126,6 +126,9 @@ func (w *Writer) Fault(f Fault) { queue(w, &w.queued.Faults, f) }
 // Sighting records heads or evidence that a node had.
 func (w *Writer) Sighting(s Sighting) { queue(w, &w.queued.Sightings, s) }
 
+// Cosigned records a note with cosignatures.
+func (w *Writer) Cosigned(c Cosigned) { queue(w, &w.queued.Cosigned, c) }
+
 // Status records a change in a node's status.
 func (w *Writer) Status(s Status) { queue(w, &w.queued.Statuses, s) }
 

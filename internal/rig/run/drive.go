@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
+	"sync"
 	"time"
 
 	"keelstone.example/treepollen/internal/api"
@@ -14,15 +15,21 @@ import (
 	"keelstone.example/treepollen/internal/rig/report"
 )
 
+// cosignedRate is how many cosigned notes a second the record takes, from all nodes together.
+const cosignedRate = 50
+
 // drive plays the clients and watches this driver's share of the nodes, until the run has settled.
 func (m *machine) drive(ctx context.Context) (err error) {
-	var watched []record.Node
+	config := observe.Config{OffBranch: m.offBranch, CosignedEvery: time.Duration(len(m.Plan.Nodes)) * time.Second / cosignedRate}
 	for i, n := range m.Plan.Nodes {
+		if n.Role == record.Auditor {
+			config.Auditors = append(config.Auditors, n.Name)
+		}
 		if n.Malicious == nil && m.clients.IsMine(i) {
-			watched = append(watched, recordOf(n))
+			config.Nodes = append(config.Nodes, recordOf(n))
 		}
 	}
-	observer := observe.New(m.records[0], observe.Config{Nodes: watched})
+	observer := observe.New(m.records[0], config)
 	watchers, visitors := newCrew(ctx), newCrew(ctx)
 	watchers.start(func(ctx context.Context) { observer.Run(ctx) })
 	watchers.start(func(ctx context.Context) { m.watchForks(ctx, observer) })
@@ -35,11 +42,18 @@ func (m *machine) drive(ctx context.Context) (err error) {
 		return err
 	}
 	observer.Sweep(ctx)
-	for _, n := range watched {
-		m.part.Forgers[n.Name] = forgersNamedBy(ctx, n.URL)
-	}
+	m.askForForgers(ctx, config.Nodes)
 	m.part.Tallies, err = m.clients.Tallies()
 	return err
+}
+
+func (m *machine) offBranch(origin string, size int64, root string) bool {
+	for l, sim := range m.logs {
+		if l.Origin == origin {
+			return sim.Root(size).String() != root
+		}
+	}
+	return false
 }
 
 // settle waits out the duration, and then the settling time or as much of it as is needed.
@@ -50,16 +64,19 @@ func (m *machine) settle(ctx context.Context) error {
 	if m.until(ctx, m.lastEvent()) {
 		m.Log.Info("settling")
 	}
-	for clock.Sleep(ctx, min(2*time.Second, time.Until(m.end()))) && time.Now().Before(m.end()) {
+	const shortestRest = 2 * time.Second
+	for rest := shortestRest; clock.Sleep(ctx, min(rest, time.Until(m.end()))) && time.Now().Before(m.end()); {
 		if !m.alone() {
 			continue
 		}
+		began := time.Now()
 		if err := m.flushRecords(); err != nil {
 			return err
 		}
 		if waiting, err := report.Waiting(m.part, m.Out); err != nil || !waiting {
 			return err
 		}
+		rest = max(shortestRest, 4*time.Since(began)) // checking must not starve the clients
 	}
 	return context.Cause(ctx)
 }
@@ -76,6 +93,19 @@ func (m *machine) lastEvent() time.Duration {
 }
 
 var nodeClient = &http.Client{Timeout: 2 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
+
+// askForForgers asks all nodes at once, since each that hangs takes the whole timeout.
+func (m *machine) askForForgers(ctx context.Context, nodes []record.Node) {
+	named := make([][]string, len(nodes))
+	var all sync.WaitGroup
+	for i, n := range nodes {
+		all.Go(func() { named[i] = forgersNamedBy(ctx, n.URL) })
+	}
+	all.Wait()
+	for i, n := range nodes {
+		m.part.Forgers[n.Name] = named[i]
+	}
+}
 
 // forgersNamedBy returns nothing for a node that is down.
 func forgersNamedBy(ctx context.Context, url string) []string {

@@ -7,7 +7,10 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"runtime"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"keelstone.example/treepollen/internal/clock"
 	"keelstone.example/treepollen/internal/rig/hostile"
@@ -44,7 +47,16 @@ func (m *machine) flushRecords() error { return m.eachRecord((*record.Writer).Fl
 func (m *machine) closeRecords() error { return m.eachRecord((*record.Writer).Close) }
 
 func recordOf(n *plan.Node) record.Node {
-	return record.Node{Name: n.Name, Role: string(n.Role), URL: n.URL, Malicious: n.Malicious != nil}
+	return record.Node{Name: n.Name, Role: string(n.Role), URL: n.URL, Key: n.Key, Malicious: n.Malicious != nil}
+}
+
+// leastQuorum is the documented default for the directory with the fewest auditors.
+func (m *machine) leastQuorum() int {
+	quorum := 3
+	for _, edition := range m.Plan.Editions {
+		quorum = min(quorum, len(edition.Directory.Auditors())/2+1)
+	}
+	return quorum
 }
 
 func (m *machine) declare() {
@@ -57,7 +69,7 @@ func (m *machine) declare() {
 	for _, l := range m.Plan.Logs {
 		sim := m.logs[l]
 		m.records[0].Log(record.Log{
-			Origin: l.Origin, Keys: []string{sim.Key()}, HeadsPerHour: l.HeadsPerHour,
+			Origin: l.Origin, Keys: []string{sim.Key()}, HeadsPerHour: l.HeadsPerHour, Quorum: m.leastQuorum(),
 			SizeHourAgo: sim.SizeAt(m.epoch.Add(-time.Hour)), Transient: !l.Permanent(),
 		})
 	}
@@ -136,13 +148,15 @@ func (m *machine) keepPulse(ctx context.Context) {
 }
 
 // scanDisks searches what the nodes wrote for client addresses and for heads that they had to refuse.
-func (m *machine) scanDisks() (err error) {
+func (m *machine) scanDisks() error {
 	needles := observe.Needles{Heads: load.BadHeads(m.logs[m.Plan.Logs[0]])[:2], Clients: []netip.Prefix{load.Addresses}}
 	for _, log := range m.logs {
 		needles.Heads = append(needles.Heads, hostile.Forgeries(log)...)
 	}
+	var scans errgroup.Group
+	scans.SetLimit(min(8, runtime.GOMAXPROCS(0)))
 	for name, paths := range m.fleet.Files() {
-		err = errors.Join(err, observe.Scan(m.records[0], name, needles, paths...))
+		scans.Go(func() error { return observe.Scan(m.records[0], name, needles, paths...) })
 	}
-	return err
+	return scans.Wait()
 }

@@ -39,6 +39,8 @@ type Head struct {
 	// Others are the other signature lines.
 	Signature string
 	Others    []string
+	Text      string // the note's body
+	Dated     bool   // the log signed a time
 }
 
 // Logs holds the keys of each log, by origin.
@@ -63,7 +65,7 @@ func (l Logs) Open(note []byte) (Head, error) {
 	if !ok {
 		return Head{}, ErrMalformed
 	}
-	head, failure := Head{Tree: tree}, ErrUnknownKey
+	head, failure := Head{Tree: tree, Text: text + "\n"}, ErrUnknownKey
 	for line := range strings.SplitSeq(signatures, "\n") {
 		name, signature, ok := parseSignatureLine(line)
 		if !ok {
@@ -72,6 +74,8 @@ func (l Logs) Open(note []byte) (Head, error) {
 		message, err := l.verify(tree, text+"\n", name, signature)
 		if err == nil && head.ID == "" {
 			head.ID, head.Signature = tree.Origin+"\n"+string(message), string(signature)
+			// Only an RFC 6962 key signs something other than the text.
+			head.Dated = string(message) != head.Text || strings.Contains(text, "\nTimestamp: ")
 			continue
 		}
 		head.Others = append(head.Others, line)

@@ -17,9 +17,10 @@ import (
 
 // The signature types of c2sp.org/signed-note.
 const (
-	typeEd25519 = 1
-	typeECDSA   = 2
-	typeRFC6962 = 5
+	typeEd25519     = 1
+	typeECDSA       = 2
+	typeCosignature = 4
+	typeRFC6962     = 5
 )
 
 type key struct {

@@ -1,0 +1,102 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"keelstone.example/treepollen/internal/rig/record"
+)
+
+// checkSpread asks more than promise 1: once an acknowledged head is public,
+// each connected auditor gets it, and still has it in the end.
+func (f *facts) checkSpread() Verdict {
+	v := newVerdict("every connected auditor gets and keeps each acknowledged head")
+	for _, l := range f.logs {
+		overBudget := l.overBudget()
+		for _, h := range l.heads {
+			ack, acknowledged := f.firstOutcome(h, record.Durable)
+			switch {
+			case !acknowledged || len(h.held) == 0 || l.Transient: // promise 1 judges these
+			case overBudget && !h.offBranch:
+				v.Excused["honest head of a log over its budget"]++
+			default:
+				for _, auditor := range f.auditors {
+					f.followHead(&v, h, ack, auditor)
+				}
+			}
+		}
+	}
+	return v
+}
+
+func (f *facts) followHead(v *Verdict, h *head, ack record.Outcome, auditor string) {
+	swept := f.swept[auditor]
+	if h.kept[auditor] || h.held[auditor].After(swept) {
+		v.pass()
+		return
+	}
+	// A head may be public on the far side of anybody's partition.
+	delays := f.faults.of(auditor, h.public, f.End, outages...)
+	for holder := range h.held {
+		delays = append(delays, f.faults.of(holder, h.public, f.End, record.Cut)...)
+	}
+	start, asked := latest(h.public, delays.lastEnd(f.End)), earliest(swept, f.End)
+	switch {
+	case delays.lasting():
+		v.Excused["case of an auditor that is down or cut off from the head"]++
+	case h.public.After(f.Until) && asked.Sub(h.public) < spreadTime:
+		v.Excused["public as the run ended"]++
+	case !h.held[auditor].IsZero() && len(f.faults.of(auditor, h.public, f.End, record.DiskLost)) == 0:
+		v.fail("%s had %v, and lost it with its disk intact", auditor, h)
+	default:
+		f.overdue(v, start, fmt.Sprintf("%s lacks %v, acknowledged by %s,", auditor, h, ack.Relay))
+	}
+}
+
+// passOnTime is how long an auditor has had a piece of evidence before its peers surely do.
+const passOnTime = 5 * time.Second
+
+// checkReportsStand looks for an auditor that says it is ready, and has gone
+// back on what it reported: it lost something, or answers before it has caught up.
+func (f *facts) checkReportsStand() Verdict {
+	v := newVerdict("a ready auditor never takes back a report")
+	history := map[[2]string][]record.Status{}
+	for _, s := range slices.SortedStableFunc(slices.Values(f.Statuses), func(a, b record.Status) int { return a.At.Compare(b.At) }) {
+		l, key := f.logs[s.Origin], [2]string{s.Node, s.Origin}
+		if l == nil || l.Transient || s.CatchingUp || !f.honest(s.Node) {
+			continue
+		}
+		if before, found := f.mustRemember(history[key], s); found && (before.Forks > 0 || before.OverBudget) {
+			f.compareReports(&v, l, before, s)
+		}
+		history[key] = append(history[key], s)
+	}
+	return v
+}
+
+// mustRemember returns the last of the earlier statuses that the auditor can be
+// held to. A lost disk may take with it what no peer had yet.
+func (f *facts) mustRemember(earlier []record.Status, now record.Status) (record.Status, bool) {
+	for _, before := range slices.Backward(earlier) {
+		losses := f.faults.of(now.Node, before.At, now.At, record.DiskLost)
+		if !slices.ContainsFunc(losses, func(loss record.Fault) bool {
+			return loss.From.Sub(before.At) < passOnTime || len(f.faults.of(now.Node, before.At, now.At, record.Cut)) > 0
+		}) {
+			return before, true
+		}
+	}
+	return record.Status{}, false
+}
+
+func (f *facts) compareReports(v *Verdict, l *logFacts, before, now record.Status) {
+	if len(f.faults.of(now.Node, before.At, now.At, record.DiskLost)) > 0 {
+		before.OverBudget = false // it may rest on the auditor's own polls
+		if l.split {
+			before.Forks = min(before.Forks, 1) // the other branch needs other pieces
+		}
+	}
+	lapsed := before.OverBudget && !now.OverBudget && now.At.Sub(before.At) < time.Hour/2
+	v.require(now.Forks >= before.Forks && !lapsed, "%s went from %d forks of %q (over budget: %t) to %d (%t) at %s",
+		now.Node, before.Forks, now.Origin, before.OverBudget, now.Forks, now.OverBudget, now.At.Format("15:04:05.000"))
+}
