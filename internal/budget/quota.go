@@ -12,6 +12,7 @@ import (
 const (
 	minCurrentQuota = 128
 	minOldQuota     = 64
+	minOldTaken     = 512
 	// sharedQuota is split among the relays, so that a small network can carry
 	// as large a storm as a big one.
 	sharedQuota = 8192
@@ -35,9 +36,10 @@ const (
 	LaneLinks
 )
 
-// Lane is the lane of a head that is not known to be a fork.
-func (s Standing) Lane() Lane {
-	if s.Current {
+// Lane is the lane of a head that is not known to be a fork. A log that nobody
+// polls cannot be dated, so all its heads use its own lane.
+func (s Standing) Lane(log *head.Log) Lane {
+	if s.Current || log.URL == "" {
 		return LaneCurrent
 	}
 	return LaneOld
@@ -74,6 +76,12 @@ func Quota(d *directory.Directory, node directory.Node, log *head.Log, lane Lane
 	return account, quota
 }
 
+// OldPerHour is how many old heads a relay takes from clients, for all logs. It
+// is less than the publishers together will take from that relay.
+func OldPerHour(d *directory.Directory) int {
+	return max(minOldTaken, 2*sharedQuota/(len(d.Relays())+4))
+}
+
 // Accounts counts the use of quotas. The zero value is ready.
 type Accounts struct {
 	mu   sync.Mutex
@@ -82,6 +90,7 @@ type Accounts struct {
 
 type use struct {
 	count int
+	paid  map[head.ID]bool
 	last  time.Time
 }
 
@@ -93,17 +102,34 @@ func (a *Accounts) Has(account Account, limit int) bool {
 }
 
 // Take counts one more, unless the account is at limit.
-func (a *Accounts) Take(account Account, limit int) bool {
+func (a *Accounts) Take(account Account, limit int) bool { return a.take(account, limit, nil) }
+
+// TakeFor is Take for a head that may come again, and then costs nothing. Otherwise a
+// peer could spend another node's quota by repeating one of its heads.
+func (a *Accounts) TakeFor(account Account, limit int, id head.ID) bool {
+	return a.take(account, limit, &id)
+}
+
+func (a *Accounts) take(account Account, limit int, id *head.ID) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	count := a.used[account].count
-	if count >= limit {
+	u := a.used[account]
+	if id != nil && u.paid[*id] {
+		return true
+	}
+	if u.count >= limit {
 		return false
+	}
+	if id != nil {
+		if u.paid == nil {
+			u.paid = map[head.ID]bool{}
+		}
+		u.paid[*id] = true
 	}
 	if a.used == nil {
 		a.used = map[Account]use{}
 	}
-	a.used[account] = use{count + 1, time.Now()}
+	a.used[account] = use{u.count + 1, u.paid, time.Now()}
 	return true
 }
 

@@ -33,16 +33,25 @@ type blindLog struct {
 
 // Take reports whether h may go to the mix.
 func (b *Blind) Take(h head.Head) bool {
-	perHour := max(minBlindPerHour, 2*h.Log().HeadsPerHour)
+	return b.take(h.LogID(), blindPerHour(h.Log()), h)
+}
+
+func blindPerHour(log *head.Log) int { return max(minBlindPerHour, 2*log.HeadsPerHour) }
+
+// TakeOld is a second throttle, for the old lane of all logs together. A head
+// that was acknowledged past it would wait hours for a publisher.
+func (b *Blind) TakeOld(h head.Head, perHour int) bool { return b.take(head.LogID{}, perHour, h) }
+
+func (b *Blind) take(log head.LogID, perHour int, h head.Head) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.logs == nil {
 		b.logs = map[head.LogID]*blindLog{}
 	}
-	l := b.logs[h.LogID()]
+	l := b.logs[log]
 	if l == nil || l.tokens.Burst() != perHour {
 		l = &blindLog{rate.NewLimiter(rate.Limit(perHour)/3600, perHour), map[head.ID]time.Time{}}
-		b.logs[h.LogID()] = l
+		b.logs[log] = l
 	}
 	if _, again := l.taken[h.ID()]; again {
 		return l.tokens.Tokens() >= 1

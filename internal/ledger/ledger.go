@@ -50,7 +50,7 @@ type Ledger struct {
 func New(env host.Env, role directory.Role) *Ledger {
 	l := &Ledger{env: env, role: role, polls: map[head.LogID]poll{}, covers: map[head.LogID]head.Head{}}
 	auditor := role == directory.Auditor
-	feedOptions := feed.Options{Sink: l.take, Vital: entry.KindEvidence, Thorough: auditor}
+	feedOptions := feed.Options{Sink: l.take, Vital: entry.KindEvidence, Thorough: auditor, Old: l.isOld, Publisher: l.publisherOf}
 	if !auditor {
 		feedOptions.Settles = func(key feed.Key) bool { return key[0] == entry.KindHead }
 	}
@@ -123,7 +123,7 @@ func (l *Ledger) recount() {
 		l.Budget.Count(h, public)
 		stamped, _ := entry.Decode(record.Body) // OpenHead has decoded it.
 		if publisher, listed := d.Node(stamped.Stamp.Publisher); listed {
-			l.accounts.Take(budget.Quota(d, publisher, h.Log(), l.Budget.Standing(h).Lane(), entry.HourOf(public)))
+			l.accounts.Take(budget.Quota(d, publisher, h.Log(), l.Budget.Standing(h).Lane(h.Log()), entry.HourOf(public)))
 		}
 	}
 }

@@ -55,7 +55,7 @@ func (l *Ledger) LaneOf(h head.Head) budget.Lane {
 	if l.Judge.Check(h.LogID(), h.Tree()) == judge.Conflicting {
 		return budget.LaneCurrent
 	}
-	return l.Budget.Standing(h).Lane()
+	return l.Budget.Standing(h).Lane(h.Log())
 }
 
 // stamp makes an entry, and reports whether this node's quota paid for a stamp on it.

@@ -153,7 +153,7 @@ func (in *intake) pays(h head.Head, stamp entry.Stamp) bool {
 	}
 	account, limit := in.quota(publisher, h.Log(), in.LaneOf(h), stamp)
 	return publisher.Role == directory.Auditor || account.Lane == budget.LaneMissed && peer.Role == directory.Auditor ||
-		in.accounts.Take(account, limit)
+		in.accounts.TakeFor(account, limit, h.ID())
 }
 
 // quota picks the account that a stamp is counted against, and its limit. The

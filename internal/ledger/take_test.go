@@ -121,7 +121,7 @@ func TestWhatADirectoryDoesNotKnowIsSkippedWithoutBlame(t *testing.T) {
 func TestAFloodUsesUpOnlyItsPublishersQuota(t *testing.T) {
 	f := newFixture(t)
 	l := f.emptyLedger()
-	_, quota := budget.Quota(f.Directory(), directory.Node{Role: directory.Relay}, f.head(1).Log(), budget.LaneOld, 0)
+	_, quota := budget.Quota(f.Directory(), directory.Node{Role: directory.Relay}, f.head(1).Log(), l.LaneOf(f.head(1)), 0)
 	limit := quota * 3 / 2
 	var flood []feed.Entry
 	for i := range limit + 50 {
@@ -184,5 +184,18 @@ func (f *fixture) verifies(record feed.Record) bool {
 	default:
 		_, ok := entry.OpenHead(logs, record)
 		return ok
+	}
+}
+
+// Several peers bring a head at the same moment, and a liar may repeat one on purpose.
+func TestCopiesOfAHeadSpendItsPublishersQuotaOnce(t *testing.T) {
+	f := newFixture(t)
+	l := f.emptyLedger()
+	copies := slices.Repeat([]feed.Entry{headEntry("relay-1", f.head(5))}, feed.MaxEntries)
+	if err := deliver(l, "relay-2", copies...); err != nil {
+		t.Fatal(err)
+	}
+	if err := deliver(l, "relay-1", headEntry("relay-1", f.head(6))); err != nil || !l.Listed(f.head(6)) {
+		t.Errorf("the publisher's next head was not taken: %v", err)
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/api"
+	"keelstone.example/treepollen/internal/budget"
 	"keelstone.example/treepollen/internal/intake"
 	"keelstone.example/treepollen/internal/judge"
 )
@@ -59,6 +60,15 @@ func (r *Relay) isAhead(h head.Head) bool {
 	return ok && h.Size() > tip.Size()
 }
 
+// isOld reports whether h could be a replay, and so needs room in the publishers' old lane.
+func (r *Relay) isOld(h head.Head) bool { return r.ledger.LaneOf(h) == budget.LaneOld }
+
+func (r *Relay) oldPerHour() int { return budget.OldPerHour(r.env.Directory.Get()) }
+
+func (r *Relay) passesThrottle(h head.Head) bool {
+	return r.blind.Take(h) && (!r.isOld(h) || r.blind.TakeOld(h, r.oldPerHour()))
+}
+
 // Admit implements intake.Backend.
 func (r *Relay) Admit(ctx context.Context, client netip.Addr, fresh []head.Head, settled int) []intake.Outcome {
 	outcomes := make([]intake.Outcome, len(fresh))
@@ -78,7 +88,9 @@ func (r *Relay) Admit(ctx context.Context, client netip.Addr, fresh []head.Head,
 			outcomes[i] = r.refuse(h)
 		case next == toWait && !r.held.Admit(h):
 			outcomes[i].Status = api.Retry
-		case next == toThrottle && !r.blind.Take(h):
+		case next == toThrottle && r.isOld(h) && !r.oldByClient.Take(client, h.Log(), r.oldPerHour()):
+			outcomes[i].Status = api.Retry
+		case next == toThrottle && !r.passesThrottle(h):
 			r.turnedAway.Squeeze(h)
 			outcomes[i].Status = api.Retry
 		case next == toWait:

@@ -101,7 +101,7 @@ func (r *Relay) reviewRooms(ctx context.Context) {
 			if r.done(w.Head) || r.ledger.Listed(w.Head) {
 				return true
 			}
-			if next := r.courseOf(w.Head); next != toMix && (next != toThrottle || !r.blind.Take(w.Head)) {
+			if next := r.courseOf(w.Head); next != toMix && (next != toThrottle || !r.passesThrottle(w.Head)) {
 				return false
 			}
 			mixed = append(mixed, w.Head)

@@ -34,7 +34,8 @@ type Relay struct {
 	pollen  *pollen.Gatherer
 	ready   atomic.Bool
 
-	blind budget.Blind
+	blind       budget.Blind
+	oldByClient budget.OldByClient
 	// held waits for the mirror, under custody. turnedAway waits for the blind
 	// throttle, and was never acknowledged.
 	held, turnedAway budget.Room
@@ -49,7 +50,7 @@ func New(env host.Env) *Relay {
 	r.pollen = pollen.New(env, r.ledger)
 	pledge.Keep(env)
 	r.mix = mix.New(env, mix.Hooks{Public: r.ledger.Listed, Done: r.done, Accept: r.acceptDealt, Publish: r.ledger.PublishBatch})
-	r.custody = custody.New(env, custody.Hooks{Safe: r.safe, Adopt: r.adopt})
+	r.custody = custody.New(env, custody.Hooks{Safe: r.safe, Adopt: r.adopt, Old: r.isOld})
 	return r
 }
 

@@ -201,3 +201,21 @@ func TestUnknownBehaviourIsRefused(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestReplayAimedAtARelayDoesNotBuryAnOldForkThere(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSiege(t, 1, "replay", "drop")
+		s.Traffic(s.honest, 60)
+		flooder := s.NewClient()
+		for minutes := range 600 {
+			s.HandIn(s.target, flooder, s.Open(s.log.HeadAt(time.Now().Add(-time.Duration(2000+minutes)*time.Minute)).Note))
+		}
+		time.Sleep(15 * time.Second)
+		size := s.log.SizeAt(time.Now().AddDate(0, -1, 0))
+		victim := s.Open(s.log.Fork("victim", size-3).Sign(size).Note)
+		if outcome := s.HandIn(s.target, s.NewClient(), victim); outcome.Status != api.Durable {
+			t.Fatalf("the fork got %+v", outcome)
+		}
+		s.Within(10*time.Second, "the fork is exposed", s.exposed(victim))
+	})
+}

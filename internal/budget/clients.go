@@ -1,0 +1,39 @@
+package budget
+
+import (
+	"hash/maphash"
+	"net/netip"
+	"sync"
+	"time"
+
+	"keelstone.example/treepollen/head"
+)
+
+const clientBuckets = 4096
+
+// OldByClient gives each client a part of a relay's old heads, so that one that replays leaves room
+// for others. It keeps no address. The zero value is ready.
+type OldByClient struct {
+	mu   sync.Mutex
+	seed maphash.Seed
+	// clearAt is when each bucket of clients will have its whole part again.
+	clearAt map[uint64]time.Time
+}
+
+// Take reports whether a client, which is an IPv4 address or an IPv6 /48, is within its part: a
+// quarter of the relay's old heads, and half of the log's.
+func (o *OldByClient) Take(client netip.Addr, log *head.Log, oldPerHour int) bool {
+	part := min(oldPerHour/4, blindPerHour(log)/2)
+	network, _ := client.Unmap().Prefix(min(48, client.Unmap().BitLen())) // The length always fits.
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.clearAt == nil {
+		o.seed, o.clearAt = maphash.MakeSeed(), map[uint64]time.Time{}
+	}
+	bucket, now := maphash.Comparable(o.seed, network)%clientBuckets, time.Now()
+	debt := max(o.clearAt[bucket].Sub(now), 0) + time.Hour/time.Duration(part)
+	if debt <= time.Hour {
+		o.clearAt[bucket] = now.Add(debt)
+	}
+	return debt <= time.Hour
+}

@@ -1,0 +1,29 @@
+package ledger
+
+import (
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/entry"
+	"keelstone.example/treepollen/internal/feed"
+)
+
+// isOld reports whether a head or link is from before this node's mirror of a log's tiles. It goes
+// by the size, since a publisher can put any lane on its stamp.
+func (l *Ledger) isOld(key feed.Key) bool {
+	m := l.Mirrors.Of(entry.LogOf(key))
+	if m == nil || key[0] == entry.KindEvidence {
+		return false
+	}
+	tip, ok := m.Tip()
+	if !ok || tip.Log().URL == "" || tip.Log().API == head.APIRFC6962 || entry.SizeOf(key) >= tip.Size() {
+		return false
+	}
+	_, known := m.RootAt(entry.SizeOf(key))
+	return !known
+}
+
+// publisherOf is the node that an entry's stamp names, if the directory has it.
+func (l *Ledger) publisherOf(e feed.Entry) string {
+	stamped, _ := entry.Decode(e.Body) // take finds the error too.
+	publisher, _ := l.env.Directory.Get().Node(stamped.Stamp.Publisher)
+	return publisher.Name
+}
