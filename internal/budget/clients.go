@@ -5,11 +5,13 @@ import (
 	"net/netip"
 	"sync"
 	"time"
-
-	"keelstone.example/treepollen/head"
 )
 
-const clientBuckets = 4096
+const (
+	// OldPerClient is an hour's old heads for one client: an honest one has a head or two of each log.
+	OldPerClient  = 32
+	clientBuckets = 4096
+)
 
 // OldByClient gives each client a part of a relay's old heads, so that one that replays leaves room
 // for others. It keeps no address. The zero value is ready.
@@ -20,10 +22,8 @@ type OldByClient struct {
 	clearAt map[uint64]time.Time
 }
 
-// Take reports whether a client, which is an IPv4 address or an IPv6 /48, is within its part: a
-// quarter of the relay's old heads, and half of the log's.
-func (o *OldByClient) Take(client netip.Addr, log *head.Log, oldPerHour int) bool {
-	part := min(oldPerHour/4, blindPerHour(log)/2)
+// Take reports whether a client, which is an IPv4 address or an IPv6 /48, is within its part.
+func (o *OldByClient) Take(client netip.Addr) bool {
 	network, _ := client.Unmap().Prefix(min(48, client.Unmap().BitLen())) // The length always fits.
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -31,7 +31,7 @@ func (o *OldByClient) Take(client netip.Addr, log *head.Log, oldPerHour int) boo
 		o.seed, o.clearAt = maphash.MakeSeed(), map[uint64]time.Time{}
 	}
 	bucket, now := maphash.Comparable(o.seed, network)%clientBuckets, time.Now()
-	debt := max(o.clearAt[bucket].Sub(now), 0) + time.Hour/time.Duration(part)
+	debt := max(o.clearAt[bucket].Sub(now), 0) + time.Hour/OldPerClient
 	if debt <= time.Hour {
 		o.clearAt[bucket] = now.Add(debt)
 	}

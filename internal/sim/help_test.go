@@ -10,6 +10,7 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/api"
+	"keelstone.example/treepollen/internal/budget"
 	"keelstone.example/treepollen/internal/directory"
 	"keelstone.example/treepollen/internal/sim"
 	"keelstone.example/treepollen/internal/simlog"
@@ -62,10 +63,10 @@ func (w *world) give(relay string, h simlog.Head) string {
 	return w.HandIn(relay, w.NewClient(), w.Open(h.Note)).Status
 }
 
-// giveAll hands many heads to a relay at once, and counts the answers.
+// giveAll hands many heads to a relay at once, from as many clients as it takes, and counts the answers.
 func (w *world) giveAll(relay string, heads []head.Head) map[string]int {
 	answers := map[string]int{}
-	for part := range slices.Chunk(heads, api.MaxHeads) {
+	for part := range slices.Chunk(heads, budget.OldPerClient) {
 		for _, outcome := range w.Node(relay).Relay.Admit(w.t.Context(), w.NewClient(), part, 0) {
 			answers[outcome.Status]++
 		}
