@@ -144,6 +144,7 @@ func TestTagsAreRefusedAndReported(t *testing.T) {
 }
 
 func TestABurstOfTagsMostlyStaysIn(t *testing.T) {
+	needLong(t)
 	simulate(t, func(t *testing.T) {
 		log := taggingLog(simlog.Tiles)
 		g := newTagger(watching(t, 7, log), log, simlog.TagExtension)
@@ -233,6 +234,7 @@ func TestBackdatedTagsAreThrottled(t *testing.T) {
 }
 
 func TestBackdatedTagsAreReportedFromTheAuditorsOwnRecord(t *testing.T) {
+	needLong(t)
 	simulate(t, func(t *testing.T) {
 		log := taggingLog(simlog.Tiles)
 		slow := directory.Timing{Tick: 10 * time.Second, Poll: time.Minute, Lease: time.Hour}
