@@ -34,12 +34,12 @@ The stuck heads had another cause. A relay acknowledged thousands of old heads a
 about 1,600 from it. It now answers `retry` past what it can get out.
 
 One client's part of that was first 32 heads, then 128, because existing tests handed in 256 from one address. At 128, three
-addresses and a busy relay's own clients spent it all, and the same old fork got `retry` in two runs of four. It is 32 again,
+addresses and a busy relay's own clients spent it all, and the same old fork was stuck or late in three runs of four. It is 32 again,
 and those tests use more clients, as a tagging log would.
 
 ## An auditor that never got a fork
 
-In two runs, one or two auditors lacked a fork that all others had within 3 s. I took it for the machine's load, until the store
+In two runs, one or two auditors lacked a fork that all the others had. I took it for the machine's load, until the store
 of one showed that the head had never been written. The ledger charged a publisher for each copy of a head, and copies from many peers
 arrive together. Once an honest publisher looked spent, the reader skipped it for the hour. A liar could have done that on
 purpose, with one head 256 times in a page. A head is now charged once, and a test repeats that page.
