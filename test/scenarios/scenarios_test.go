@@ -19,7 +19,8 @@ import (
 var (
 	twoCoreSet = []string{
 		"two-cores/fork-shapes", "two-cores/honest-logs", "two-cores/partition", "two-cores/at-the-ack",
-		"two-cores/random-faults", "two-cores/changes-and-tags", "two-cores/tripwire", "two-cores/malicious", "no-crowd",
+		"two-cores/random-faults", "two-cores/changes-and-tags", "two-cores/tripwire", "two-cores/malicious",
+		"two-cores/lost-auditors", "no-crowd",
 	}
 	sixtyRelaySet = []string{"honest-logs", "auditor-alone", "partition", "random-faults", "malicious-liars"}
 )

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"keelstone.example/treepollen/internal/rig/check/reference"
 	"keelstone.example/treepollen/internal/rig/record"
 )
 
@@ -72,7 +73,33 @@ func (f *facts) checkReportsStand() Verdict {
 		}
 		history[key] = append(history[key], s)
 	}
+	f.checkEvidenceKept(&v)
 	return v
+}
+
+// checkEvidenceKept asks that an auditor's last sweep still proves each fork that it once did.
+func (f *facts) checkEvidenceKept(v *Verdict) {
+	for _, s := range f.Sightings {
+		if !s.Final || s.Via != record.ViaForks || !f.honest(s.Node) {
+			continue
+		}
+		named := map[reference.Tree]bool{}
+		for _, ref := range s.Refs {
+			for _, note := range f.evidence[ref].Heads {
+				named[f.open(record.RefOf([]byte(note))).Tree] = true
+			}
+		}
+		for _, h := range f.heads {
+			since := h.log.proofs[s.Node][h.Tree]
+			switch losses := f.faults.of(s.Node, since, s.At, record.DiskLost); {
+			case !h.offBranch || since.IsZero() || h.log.Transient:
+			case len(losses) > 0 && (h.log.split || !f.connected(s.Node)):
+				v.Excused["evidence on a lost disk, at an auditor that is cut off or may have changed branch"]++
+			default:
+				v.require(named[h.Tree], "%s proved the fork of %v, and no longer does", s.Node, h)
+			}
+		}
+	}
 }
 
 // mustRemember returns the last of the earlier statuses that the auditor can be
@@ -91,7 +118,8 @@ func (f *facts) mustRemember(earlier []record.Status, now record.Status) (record
 
 func (f *facts) compareReports(v *Verdict, l *logFacts, before, now record.Status) {
 	if len(f.faults.of(now.Node, before.At, now.At, record.DiskLost)) > 0 {
-		before.OverBudget = false // it may rest on the auditor's own polls
+		before.OverBudget = false             // it may rest on the auditor's own polls
+		before.Forks = (before.Forks + 1) / 2 // one piece may now name two heads off the branch
 		if l.split {
 			before.Forks = min(before.Forks, 1) // the other branch needs other pieces
 		}

@@ -96,6 +96,10 @@ func TestReportsStand(t *testing.T) {
 	}
 	tellAll(t, []story{
 		{"ready too early", []string{takesBack}, forgets(time.Minute, record.DiskLost, false)},
+		{"evidence gone in the end", []string{takesBack, spreads}, func(r *run) {
+			forgets(time.Minute, record.DiskLost, true)(r)
+			r.Sighting(record.Sighting{Node: "auditor-1", At: r.now, Via: record.ViaForks, Final: true})
+		}},
 		{"still catching up", nil, forgets(time.Minute, record.DiskLost, true)},
 		{"lost before a peer had it", nil, forgets(time.Second, record.DiskLost, false)},
 		{"shown before it was synced", []string{takesBack}, forgets(time.Second, record.Down, false)},

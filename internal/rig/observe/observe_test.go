@@ -122,7 +122,8 @@ func TestObserverSeesEachThingOnceAndSoon(t *testing.T) {
 		})
 
 		for via, data := range map[record.Via]string{record.ViaFeed: note(4), record.ViaForks: "0"} {
-			if s := sightingsOf(r, "auditor", via, data); len(s) != 1 || s[0].At.Before(changed) || s[0].At.Sub(changed) > 100*time.Millisecond {
+			s := slices.DeleteFunc(sightingsOf(r, "auditor", via, data), func(s record.Sighting) bool { return s.Final })
+			if len(s) != 1 || s[0].At.Before(changed) || s[0].At.Sub(changed) > 100*time.Millisecond {
 				t.Errorf("%s changed at %v, sightings %v", via, changed, s)
 			}
 		}
@@ -134,6 +135,32 @@ func TestObserverSeesEachThingOnceAndSoon(t *testing.T) {
 			if final != want {
 				t.Errorf("head %d in the sweep: %v", size, final)
 			}
+		}
+	})
+}
+
+func TestPollenIsRecordedBareAndSampledWhole(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		log := simlog.New(simlog.Config{Origin: "log.test"})
+		const cosignature, mark = "— auditor AAAA\n", "— stranger AAAA\n"
+		first, second := string(log.Sign(1).Note), string(log.Sign(2).Note)
+		r := recorded(t, func(w *record.Writer) {
+			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+			defer cancel()
+			observe.New(w, observe.Config{
+				Client: &http.Client{Transport: &fakeNode{pollen: first + cosignature + second + cosignature + mark}},
+				Nodes:  []record.Node{{Name: "relay", Role: record.Relay, URL: "http://node.test"}}, Auditors: []string{"auditor"},
+				CosignedEvery: 3 * time.Second, OffBranch: func(_ string, size int64, _ string) bool { return size == 2 },
+			}).Run(ctx)
+		})
+		for _, bare := range []string{first, second + mark} {
+			if s := sightingsOf(r, "relay", record.ViaPollen, bare); len(s) != 1 {
+				t.Errorf("%q: %v", bare, s)
+			}
+		}
+		want := record.Cosigned{Node: "relay", Note: record.RefOf([]byte(second + cosignature + mark)), OffBranch: true}
+		if !slices.Equal(r.Cosigned, []record.Cosigned{want}) {
+			t.Errorf("sampled %v, want %v", r.Cosigned, want)
 		}
 	})
 }

@@ -2,7 +2,9 @@ package observe
 
 import (
 	"context"
+	"maps"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -33,19 +35,23 @@ func (w *watcher) sweep(ctx context.Context, watched []string) {
 		origin, size, _ := strings.Cut(place, "\n")
 		complete = complete && list(record.ViaHeads, "/v1/heads", url.Values{"origin": {origin}, "size": {size}})
 	}
+	var evidence []record.Ref
 	for origin, log := range w.logs {
-		_, _, err := w.readForks(ctx, origin, "")
+		_, err := w.pages(ctx, "/v1/forks", url.Values{"origin": {origin}}, "", func(p page) {
+			w.noteForks(p)
+			for _, piece := range p.Forks {
+				evidence = append(evidence, w.record.Ref(piece))
+			}
+		})
 		complete = complete && err == nil
 		if log.status.OverBudget {
 			complete = complete && list(record.ViaRate, "/v1/rate", url.Values{"origin": {origin}})
 		}
 	}
 	if complete {
-		final := record.Sighting{Node: w.node.Name, At: time.Now(), Via: record.ViaHeads, Final: true}
-		for ref := range holds {
-			final.Refs = append(final.Refs, ref)
-		}
-		w.record.Sighting(final)
+		now := time.Now()
+		w.record.Sighting(record.Sighting{Node: w.node.Name, At: now, Via: record.ViaHeads, Refs: slices.Collect(maps.Keys(holds)), Final: true})
+		w.record.Sighting(record.Sighting{Node: w.node.Name, At: now, Via: record.ViaForks, Refs: evidence, Final: true})
 	}
 }
 

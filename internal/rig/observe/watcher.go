@@ -159,12 +159,14 @@ func (w *watcher) pollForks(ctx context.Context, log *logView) {
 }
 
 func (w *watcher) readForks(ctx context.Context, origin, after string) (cursor string, fresh int, err error) {
-	cursor, err = w.pages(ctx, "/v1/forks", url.Values{"origin": {origin}}, after, func(p page) {
-		evidence := make([][]byte, len(p.Forks))
-		for i := range p.Forks {
-			evidence[i] = p.Forks[i]
-		}
-		fresh += w.note(record.ViaForks, "", evidence)
-	})
+	cursor, err = w.pages(ctx, "/v1/forks", url.Values{"origin": {origin}}, after, func(p page) { fresh += w.noteForks(p) })
 	return cursor, fresh, err
+}
+
+func (w *watcher) noteForks(p page) int {
+	evidence := make([][]byte, len(p.Forks))
+	for i := range p.Forks {
+		evidence[i] = p.Forks[i]
+	}
+	return w.note(record.ViaForks, "", evidence)
 }
