@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -16,7 +17,7 @@ import (
 // A sabotage is one edit of the product's source. It exists only in the build of one test binary.
 type sabotage struct {
 	name     string
-	promise  int
+	breaks   string // how the verdict's name begins
 	scenario string
 	file     string
 	old, new string
@@ -24,11 +25,11 @@ type sabotage struct {
 
 var sabotages = []sabotage{
 	{
-		"acknowledge without copies", 1, "two-cores/tripwire", "internal/custody/custody.go",
+		"acknowledge without copies", "1.", "two-cores/tripwire", "internal/custody/custody.go",
 		"func (c *Custody) Seal(", "func (c *Custody) Seal(context.Context, []head.Head) error { return nil }\nfunc (c *Custody) unused(",
 	},
 	{
-		"turn forks away", 2, "two-cores/tripwire", "internal/relay/admit.go",
+		"turn forks away", "2.", "two-cores/tripwire", "internal/relay/admit.go",
 		"func (r *Relay) Admit(", `func (r *Relay) Admit(ctx context.Context, client netip.Addr, fresh []head.Head, settled int) []intake.Outcome {
 			if len(fresh) == 1 && r.ledger.Judge.Check(fresh[0].LogID(), fresh[0].Tree()) == judge.Conflicting {
 				return []intake.Outcome{{Status: api.Retry}}
@@ -38,12 +39,24 @@ var sabotages = []sabotage{
 		func (r *Relay) admitAll(`,
 	},
 	{
-		"report evidence for another size", 3, "two-cores/tripwire", "internal/auditor/queries.go",
+		"report evidence for another size", "3.", "two-cores/tripwire", "internal/auditor/queries.go",
 		"= fork.JSON", "= json.RawMessage(string(fork.JSON[:len(fork.JSON)-1]) + `,\"size\":1}`)",
 	},
-	{"take 49 for a crowd", 4, "no-crowd", "internal/mix/crowd.go", "CrowdSize = 50", "CrowdSize = 49"},
-	{"skip the signature", 5, "two-cores/tripwire", "head/open.go", "s.key.verify(c, s.bytes)", "c.text, s.bytes, true"},
-	{"believe a peer's evidence", 3, "two-cores/malicious", "evidence/evidence.go", "proofs[i]); err != nil", "proofs[i]); false"},
+	{"take 49 for a crowd", "4.", "no-crowd", "internal/mix/crowd.go", "CrowdSize = 50", "CrowdSize = 49"},
+	{"skip the signature", "5.", "two-cores/tripwire", "head/open.go", "s.key.verify(c, s.bytes)", "c.text, s.bytes, true"},
+	{"believe a peer's evidence", "3.", "two-cores/malicious", "evidence/evidence.go", "proofs[i]); err != nil", "proofs[i]); false"},
+	{
+		"forget the pledges", "no auditor cosigns", "two-cores/lost-auditors", "internal/pledge/recall.go",
+		"func (b *Book) Recall(", `func (b *Book) Recall(ctx context.Context) ([]Claim, error) {
+			_, err := b.recallAll(ctx)
+			return nil, err
+		}
+		func (b *Book) recallAll(`,
+	},
+	{
+		"cut proofs short", "a proof in an answer", "two-cores/tripwire", "internal/relay/relay.go",
+		"return proof, ok && head.CheckConsistency(", "return proof[:len(proof)/2], ok && head.CheckConsistency(",
+	},
 }
 
 func TestTheCheckerNamesEachBrokenPromise(t *testing.T) {
@@ -60,8 +73,10 @@ func TestTheCheckerNamesEachBrokenPromise(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			if verdict := r.Check.Promises[s.promise-1]; verdict.State != check.Violated {
-				t.Errorf("want a violation, got: %v", verdict)
+			if !slices.ContainsFunc(slices.Concat(r.Check.Promises[:], r.Check.Rules), func(v check.Verdict) bool {
+				return strings.HasPrefix(v.Name, s.breaks) && v.State == check.Violated
+			}) {
+				t.Errorf("want a violation of %q, got: %v", s.breaks, r.Check)
 			}
 		})
 	}

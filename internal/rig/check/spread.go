@@ -125,6 +125,10 @@ func (f *facts) compareReports(v *Verdict, l *logFacts, before, now record.Statu
 		}
 	}
 	lapsed := before.OverBudget && !now.OverBudget && now.At.Sub(before.At) < time.Hour/2
+	if lapsed && len(f.faults.of(now.Node, before.At, now.At, record.ClockWrong)) > 0 {
+		v.Excused["report of a rate that ended on a stepped clock"]++
+		lapsed = false
+	}
 	v.require(now.Forks >= before.Forks && !lapsed, "%s went from %d forks of %q (over budget: %t) to %d (%t) at %s",
 		now.Node, before.Forks, now.Origin, before.OverBudget, now.Forks, now.OverBudget, now.At.Format("15:04:05.000"))
 }

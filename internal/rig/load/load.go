@@ -18,6 +18,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"keelstone.example/treepollen/internal/clock"
 	"keelstone.example/treepollen/internal/rig/plan"
 	"keelstone.example/treepollen/internal/rig/record"
@@ -63,7 +65,10 @@ type Clients struct {
 
 	nextPollen atomic.Int64 // when a hand-in may next ask for it, in Unix nanoseconds
 	underWay   atomic.Int64
-	handIns    sync.WaitGroup
+	// retrying admits as many rounds of retries as there are connections. A round takes 20 KB,
+	// and when the network stalls every hand-in wants one.
+	retrying *semaphore.Weighted
+	handIns  sync.WaitGroup
 }
 
 type relay struct {
@@ -77,6 +82,7 @@ type relay struct {
 func New(config Config) *Clients {
 	planned := config.Plan.Relays()
 	c := &Clients{config: config, byAddress: map[string]*relay{}, relayOdds: newZipf(len(planned)), logOdds: newZipf(len(config.Plan.Logs))}
+	c.retrying = semaphore.NewWeighted(connections)
 	for rank, n := range planned {
 		address := strings.TrimPrefix(n.URL, "http://")
 		limit := min(maxConnections, max(minConnections, int(connections*c.relayOdds.share(rank))))

@@ -22,10 +22,17 @@ const (
 
 // retry takes a hand-in to the client's other relays, through the client package.
 func (c *Clients) retry(ctx context.Context, h *handIn) ending {
+	// This also gives each a channel of its own to wait on, for the garbage collector's sake; see pool.enter.
+	waiting, stop := context.WithDeadline(ctx, h.due.Add(giveUpAfter))
+	defer stop()
 	relays := client.Relays{URLs: c.fallbacksOf(h), Timeout: patience, HTTP: &http.Client{Transport: recorded{c, h}}}
 	heads := h.heads
-	for backoff := firstBackoff; time.Since(h.due) < giveUpAfter; backoff *= 2 {
+	for backoff := firstBackoff; waiting.Err() == nil; backoff *= 2 {
+		if c.retrying.Acquire(waiting, 1) != nil {
+			break
+		}
 		results, err := relays.Submit(ctx, heads)
+		c.retrying.Release(1)
 		if err == nil {
 			return retried
 		}
@@ -35,7 +42,7 @@ func (c *Clients) retry(ctx context.Context, h *handIn) ending {
 				left = append(left, heads[i])
 			}
 		}
-		if heads = left; !clock.Sleep(ctx, backoff) {
+		if heads = left; !clock.Sleep(waiting, backoff) {
 			break
 		}
 	}

@@ -119,6 +119,8 @@ const (
 	// Hindered is a relay that lost some of its links but is still connected.
 	Hindered FaultKind = "hindered"
 	DiskLost FaultKind = "disk-lost" // wiped, damaged or put back to an old state
+	// ClockWrong excuses only the end of a report, which a node times by its own clock.
+	ClockWrong FaultKind = "clock-step"
 )
 
 // Fault is something done to a node. Add it with a zero To when it begins, and

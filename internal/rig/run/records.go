@@ -123,7 +123,7 @@ func (m *machine) meaningOf(f plan.Fault) ([]*plan.Node, []record.FaultKind) {
 	case f.Kind == scenario.Pause || f.Kind == scenario.FullDisk:
 		return f.Nodes, []record.FaultKind{record.Paused}
 	case f.Kind == scenario.ClockStep:
-		return f.Nodes, []record.FaultKind{scenario.ClockStep}
+		return f.Nodes, []record.FaultKind{record.ClockWrong}
 	}
 	return f.Nodes, []record.FaultKind{record.Down}
 }
