@@ -131,10 +131,12 @@ func (o *owner) plan(candidates []candidate) epochPlan {
 	homes := map[head.ID]int{}
 	d, steady := o.directory()
 	listed := listedFilter(d.Logs())
+	var pacer clock.Pacer
 	for _, c := range candidates {
 		var homeless []head.Head
 		size := 0
 		for _, h := range c.heads {
+			pacer.Pace()
 			if home, found := homes[h.ID()]; found && home != stays {
 				c.moveTo(home)
 			} else if !found && (!steady || listed(h)) && !o.hooks.Safe(h) {

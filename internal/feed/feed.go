@@ -105,6 +105,8 @@ type Feed struct {
 	oldStreamed, oldSwept             *peer.Shares
 	backlog                           *rate.Limiter
 
+	liveTurn chan struct{}
+
 	mu       sync.Mutex
 	health   map[string]Health
 	fetching map[Key]bool
@@ -120,7 +122,7 @@ func New(env host.Env, options Options) *Feed {
 		everListed: peer.NewShares(lastingKeysPerSecond, wholeFeed), missing: peer.NewShares(missingKeysPerSecond, MaxKeys),
 		oldStreamed: peer.NewShares(oldStreamedPerSecond, oldBurst), oldSwept: peer.NewShares(oldSweptPerSecond, oldBurst),
 		backlog: rate.NewLimiter(backlogPerSecond, 2*MaxKeys),
-		health:  map[string]Health{}, fetching: map[Key]bool{},
+		health:  map[string]Health{}, fetching: map[Key]bool{}, liveTurn: make(chan struct{}, 1),
 	}
 	f.serve()
 	return f

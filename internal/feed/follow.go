@@ -26,7 +26,7 @@ func (f *Feed) follow(ctx context.Context, name string) {
 			err = f.streamed.Wait(ctx, name, len(page.Entries))
 		}
 		if err == nil {
-			err = f.deliver(Delivery{From: name, Entries: page.Entries, Live: true, Since: clock.Now()})
+			err = f.deliverLive(name, page.Entries)
 		}
 		f.heard(name, err)
 		if err != nil {
@@ -37,6 +37,14 @@ func (f *Feed) follow(ctx context.Context, name string) {
 		cursor, retry = page.Next, minRetry
 		clock.Sleep(ctx, streamPause)
 	}
+}
+
+// deliverLive takes the streams in turn. They bring the same entries at about
+// the same moment, and side by side each would verify all of them.
+func (f *Feed) deliverLive(from string, entries []Entry) error {
+	f.liveTurn <- struct{}{}
+	defer func() { <-f.liveTurn }()
+	return f.deliver(Delivery{From: from, Entries: entries, Live: true, Since: clock.Now()})
 }
 
 // callLimit bounds a call to a peer that answers other calls but not this one.

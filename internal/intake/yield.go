@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-const maxPause = 4 * workSlice
+const maxPause = 2 * workSlice
 
 // A yielder lets a busy goroutine step aside for those that wait on sockets.
 // runtime.Gosched cannot: while anything is runnable, Go polls the network only

@@ -69,6 +69,7 @@ func (d *Disk) open(options []Option) (err error) {
 	o := &pebble.Options{
 		// Not FormatNewest: a newer library would then change stores unasked.
 		FormatMajorVersion: pebble.FormatValueSeparation,
+		FS:                 systemFS(),
 		CacheSize:          24 << 20, // Memtables are charged to it.
 		MemTableSize:       4 << 20,
 		Logger:             pebbleLog{d},

@@ -35,7 +35,9 @@ func (l *Ledger) PublishFromLog(h head.Head) { l.publish(h) }
 
 func (l *Ledger) publish(heads ...head.Head) {
 	var public []judge.Public
+	var pacer clock.Pacer
 	for _, h := range heads {
+		pacer.Pace()
 		if l.Listed(h) {
 			continue
 		}

@@ -42,7 +42,11 @@ type intake struct {
 // take verifies a peer's entries. One forgery voids the whole delivery.
 func (l *Ledger) take(d feed.Delivery) error {
 	in := intake{Ledger: l, Delivery: d, directory: l.env.Directory.Get(), now: clock.Now()}
+	var pacer clock.Pacer
 	for _, e := range d.Entries {
+		if d.Live && l.role == directory.Relay { // It has clients waiting.
+			pacer.Pace()
+		}
 		log, known := in.directory.Logs().ByID(entry.LogOf(e.Key))
 		if !known {
 			continue

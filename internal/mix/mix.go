@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/clock"
 	"keelstone.example/treepollen/internal/host"
 	"keelstone.example/treepollen/internal/peer"
 )
@@ -20,13 +21,21 @@ const callTimeout = 3 * time.Second
 type Mix struct {
 	env  host.Env
 	core *Core
+	// pacer belongs to Run.
+	pacer clock.Pacer
 }
 
 // New returns a relay's mix, and registers its peer methods and its metric.
 func New(env host.Env, hooks Hooks) *Mix {
 	var seed [32]byte
 	_, _ = rand.Read(seed[:]) // It never fails.
-	m := &Mix{env: env, core: NewCore(ViewOf(env.Directory.Get(), env.Self), hooks, seed)}
+	m, done := &Mix{env: env}, hooks.Done
+	// A step asks this about every head that it handles.
+	hooks.Done = func(h head.Head) bool {
+		m.pacer.Pace()
+		return done(h)
+	}
+	m.core = NewCore(ViewOf(env.Directory.Get(), env.Self), hooks, seed)
 	Deal.Handle(env.Mux, func(_ context.Context, from string, part Part) (Receipt, error) {
 		return Receipt{}, m.core.Receive(from, true, part)
 	})
@@ -67,6 +76,7 @@ func (m *Mix) Run(ctx context.Context) {
 			dir = current
 			m.core.SetView(ViewOf(dir, m.env.Self))
 		}
+		m.pacer = clock.Pacer{}
 		out := m.core.Step()
 		for _, name := range out.Forgers {
 			m.env.Bans.Forged(name)
