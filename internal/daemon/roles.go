@@ -15,7 +15,7 @@ import (
 
 // relayMemoryLimit leaves room in 256 MiB for what the Go runtime does not
 // count, chiefly the pages of the binary itself.
-const relayMemoryLimit = 200 << 20
+const relayMemoryLimit = 176 << 20
 
 // role is what differs between a relay's process and an auditor's.
 type role struct {

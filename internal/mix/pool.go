@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	maxPoolHeads = 200_000
-	maxPoolBytes = 48 << 20
+	maxPoolHeads = 100_000
+	maxPoolBytes = 24 << 20
 	// Past those, each log still has this much, so that one cannot shut out the
 	// rest, until the pool has half as many bytes again.
 	reservedLogBytes = 1 << 20

@@ -15,7 +15,7 @@ const (
 	// In a network of spareRelays, all others are a relay's custodians, and it needs 4 of the 6.
 	spareRelays = 7
 	// burstHeads is as many as a relay keeps waiting for the mix.
-	burstHeads = 200_000
+	burstHeads = 100_000
 )
 
 // ladder is the writes that are in flight in each step of a search for the best rate.

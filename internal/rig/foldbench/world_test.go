@@ -43,7 +43,7 @@ const (
 	workers     = 8
 	mib         = 1 << 20
 	// relayMemoryLimit is the one that "treepollen serve" sets.
-	relayMemoryLimit = 200 * mib
+	relayMemoryLimit = 176 * mib
 )
 
 func needFolder(t *testing.T) {
