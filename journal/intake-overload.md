@@ -47,3 +47,11 @@ A 429 by address alone punishes the flooder's neighbours, who compete with it fo
 still allowed. So heads in the table are always answered, and a connection that has sent nothing bad has a
 second allowance that the flooder's connections cannot spend. A flooder that reconnects for each request, or
 shares a proxy's connections, still defeats that for its neighbours' new heads.
+
+## On fresh networks
+
+The shares above are biased down, because the overload ran on a relay that still had the earlier load's heads to mix.
+Each load now gets a network of its own. With four heads a hand-in, 0.64, 0.90 and 1.18 of the best rate got through
+(07d1ae1), and 0.60, 0.84 and 1.03 with a pause of 1 ms and paced background work (8b0e469). The runs alternated, and
+differ more among themselves than the versions do. With one head a hand-in the share is 0.56 (one run), for the reason
+given above: a "retry" costs too large a part of a head.
