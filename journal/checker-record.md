@@ -39,3 +39,24 @@ would be trusting what it checks. The mix promise is therefore refutable in quie
 - The first disk search matched a head by its root and signature, in binary or base64. A forgery made by
   changing the size of a genuine head has both, so an honest relay would have been blamed for storing it.
   The search now matches whole heads, and misses other encodings.
+- A refusal of a backdated tag made the checker demand a report, which the design forbids where the hour is
+  unknown. `tags-backdated` failed on a correct product. Such a report is now itself a violation.
+- "A ready auditor's count of forks never falls" was too strong. Wiped by hand, an auditor came back with 1,476
+  pieces for 1,500 forks: before its first poll it had paired heads of equal size. In a repeat, every head was still
+  named in some piece. The rule now lets the count halve after a lost disk, and checks each fork in the last sweep.
+- The same rule failed twice in four runs with tags and random faults. Both times the auditor's clock had been
+  stepped by more than the hour for which a report stands. Those cases are now counted as not judged.
+
+## Where the driver's memory went
+
+A run of 480 nodes on one saturated machine took 7 GB and did not end. The first suspects were the observer's
+memory of each relay, the cosigned pollen in the record, and the search of 480 disks in turn. All three were
+trimmed, but a small run showed the cause: 14 relays, 11,000 hand-ins a second, and every relay paused for 22 s.
+
+| retries | peak memory | CPU of the driver |
+|---|---|---|
+| 100,000 at once, sleeping on the run's one channel | 7.2 GB | 326 s |
+| each on a channel of its own (two runs) | 5.8 and 4.4 GB | 110 and 148 s |
+| and at most 7,000 in a request at once | 2.4 GB | 67 s |
+
+What is left is mostly the 100,000 waiting goroutines. One run each, unless noted, on a shared machine.
