@@ -60,7 +60,7 @@ func TestMemoryBehavesLikeDisk(t *testing.T) {
 		for i, store := range []kv.Store{disk, memory} {
 			store.Write(&b)
 			note := func(key, value []byte) bool {
-				seen[i] = append(seen[i], fmt.Sprint(key, value))
+				seen[i] = append(seen[i], fmt.Sprintf("%x %x", key, value))
 				return len(seen[i])%7 != 0
 			}
 			store.Scan(lo, hi, note)
