@@ -65,12 +65,14 @@ func (f yieldingFile) sync(call uintptr) error {
 }
 
 // blockingSyscall is syscall.Syscall, but hands the core on first.
+// Until exitsyscall nothing may grow the stack or be instrumented, which
+// RawSyscall6 ensures and RawSyscall does not.
 //
 //go:nosplit
 //go:norace
 func blockingSyscall(call, fd uintptr) syscall.Errno {
 	entersyscallblock()
-	_, _, errno := syscall.RawSyscall(call, fd, 0, 0)
+	_, _, errno := syscall.RawSyscall6(call, fd, 0, 0, 0, 0, 0)
 	exitsyscall()
 	return errno
 }
