@@ -159,6 +159,10 @@ func (x *exchange) failBrokenBody() {
 	x.fail(http.StatusBadRequest, "the body ended early, came too slowly, or has broken chunks")
 }
 
+func (x *exchange) failFlooding() {
+	x.fail(http.StatusTooManyRequests, "too many bad heads have come from this address")
+}
+
 func (x *exchange) failBusy() {
 	x.fail(http.StatusServiceUnavailable, "too many large requests at once; try later or send less")
 }

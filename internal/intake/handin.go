@@ -3,7 +3,7 @@ package intake
 import (
 	"context"
 	"errors"
-	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -19,18 +19,22 @@ const (
 
 // A desk decides what becomes of each head of a hand-in.
 type desk struct {
-	backend  Backend
-	metrics  *metrics
-	gate     *gate
-	flood    *floodMeter
-	inFlight *quota
-	settled  atomic.Pointer[table]
-	pollen   atomic.Pointer[snapshot]
-	proofs   proofCache
+	backend   Backend
+	metrics   *metrics
+	gate      *gate
+	flood     *floodMeter
+	inFlight  *quota
+	leftovers *leftovers
+	settled   atomic.Pointer[table]
+	pollen    atomic.Pointer[snapshot]
+	proofs    proofCache
 }
 
 func newDesk(backend Backend, m *metrics) *desk {
-	return &desk{backend: backend, metrics: m, gate: newGate(), flood: newFloodMeter(), inFlight: newQuota(inFlightPlaces)}
+	return &desk{
+		backend: backend, metrics: m, gate: newGate(), flood: newFloodMeter(),
+		inFlight: newQuota(inFlightPlaces), leftovers: newLeftovers(),
+	}
 }
 
 // table returns the settled heads under today's logs. A new directory may have
@@ -72,6 +76,14 @@ func (d *desk) decide(ctx context.Context, x *exchange, t *table, misses int) bo
 		} else {
 			d.metrics.shed.Add(float64(misses))
 		}
+		if slices.ContainsFunc(x.items, func(it item) bool { return it.unread() }) {
+			if d.flood.flooding(x.from, x.suspect) {
+				d.passOn(ctx, x)
+				x.failFlooding()
+				return false
+			}
+			d.keepUnread(x)
+		}
 	}
 	if d.backend.Ready() {
 		d.acknowledge(ctx, x)
@@ -90,7 +102,7 @@ func (d *desk) refuseFlooder(x *exchange) bool {
 	if !d.flood.flooding(x.from, x.suspect) {
 		return false
 	}
-	x.fail(http.StatusTooManyRequests, "too many bad heads have come from this address")
+	x.failFlooding()
 	return true
 }
 

@@ -114,6 +114,7 @@ func (s *server) startWorkers(ctx context.Context, workers *sync.WaitGroup) erro
 	if s.desk == nil {
 		return nil
 	}
+	workers.Go(func() { s.desk.readLeftovers(ctx) })
 	const maxWorkers = 8
 	for range min(runtime.GOMAXPROCS(0), maxWorkers) {
 		y, err := newYielder()
