@@ -3,8 +3,6 @@ package procs
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
-	"net"
 	"net/http"
 	"strconv"
 	"strings"
@@ -50,28 +48,4 @@ func WaitReady(ctx context.Context, url string) error {
 		case <-time.After(pause):
 		}
 	}
-}
-
-// FreePorts returns the first of count consecutive loopback ports that are
-// free now. They lie below the range of outgoing connections, so a node that
-// restarts does not find its port taken by one.
-func FreePorts(count int) (int, error) {
-	const lowest, highest = 10000, 32768
-	for try := 0; try < 100 && count < highest-lowest; try++ {
-		if first := lowest + rand.IntN(highest-lowest-count); allFree(first, count) {
-			return first, nil
-		}
-	}
-	return 0, fmt.Errorf("found no %d free ports in a row between %d and %d", count, lowest, highest)
-}
-
-func allFree(first, count int) bool {
-	for port := first; port < first+count; port++ {
-		listener, err := net.Listen("tcp", "127.0.0.1:"+strconv.Itoa(port))
-		if err != nil {
-			return false
-		}
-		listener.Close()
-	}
-	return true
 }
