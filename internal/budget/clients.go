@@ -5,6 +5,8 @@ import (
 	"net/netip"
 	"sync"
 	"time"
+
+	"keelstone.example/treepollen/internal/visitor"
 )
 
 const (
@@ -22,15 +24,14 @@ type OldByClient struct {
 	clearAt map[uint64]time.Time
 }
 
-// Take reports whether a client, which is an IPv4 address or an IPv6 /48, is within its part.
+// Take reports whether a client is within its part.
 func (o *OldByClient) Take(client netip.Addr) bool {
-	network, _ := client.Unmap().Prefix(min(48, client.Unmap().BitLen())) // The length always fits.
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.clearAt == nil {
 		o.seed, o.clearAt = maphash.MakeSeed(), map[uint64]time.Time{}
 	}
-	bucket, now := maphash.Comparable(o.seed, network)%clientBuckets, time.Now()
+	bucket, now := maphash.Comparable(o.seed, visitor.Of(client))%clientBuckets, time.Now()
 	debt := max(o.clearAt[bucket].Sub(now), 0) + time.Hour/OldPerClient
 	if debt <= time.Hour {
 		o.clearAt[bucket] = now.Add(debt)

@@ -4,11 +4,9 @@ import (
 	"bytes"
 	"net/netip"
 	"slices"
-)
 
-// ipv6ClientBits is how much of an IPv6 address names one client: a site is
-// given a /48, and chooses the rest.
-const ipv6ClientBits = 48
+	"keelstone.example/treepollen/internal/visitor"
+)
 
 // proxies are the front proxies whose X-Forwarded-For is believed.
 type proxies []netip.Prefix
@@ -54,12 +52,4 @@ func plain(addr netip.Addr) netip.Addr { return addr.Unmap().WithZone("") }
 
 // A source is the unit that resources are shared between: all the addresses
 // that one client can choose from.
-type source [16]byte
-
-func sourceOf(addr netip.Addr) source {
-	s := source(addr.As16())
-	if addr.Is6() {
-		clear(s[ipv6ClientBits/8:])
-	}
-	return s
-}
+type source = visitor.ID

@@ -49,10 +49,3 @@ func TestOnlyTrustedProxiesNameClients(t *testing.T) {
 		}
 	}
 }
-
-func TestAnIPv6SiteIsOneSource(t *testing.T) {
-	of := func(addr string) source { return sourceOf(netip.MustParseAddr(addr)) }
-	if of("2001:db8:1:2::1") != of("2001:db8:1:3::9") || of("2001:db8:1::") == of("2001:db8:2::") || of("192.0.2.1") == of("192.0.2.2") {
-		t.Error("want one source for each IPv4 address and IPv6 /48")
-	}
-}

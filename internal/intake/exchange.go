@@ -10,6 +10,7 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/api"
+	"keelstone.example/treepollen/internal/visitor"
 )
 
 const (
@@ -67,7 +68,7 @@ var exchanges = sync.Pool{New: func() any { return new(exchange) }}
 
 func newExchange(client netip.Addr, memory *quota) *exchange {
 	x := exchanges.Get().(*exchange)
-	x.client, x.from, x.memory = client, sourceOf(client), memory
+	x.client, x.from, x.memory = client, visitor.Of(client), memory
 	return x
 }
 

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"keelstone.example/treepollen/internal/visitor"
 )
 
 const (
@@ -72,13 +74,13 @@ func (l *listener) add(c *conn) (victim *conn) {
 	c.index = len(l.open)
 	l.open = append(l.open, c)
 	if !l.proxies.trust(c.peer) { // a proxy's connections carry many clients
-		l.bySource[sourceOf(c.peer)]++
+		l.bySource[visitor.Of(c.peer)]++
 	}
 	return victim
 }
 
 func (l *listener) goesBefore(a, b *conn) bool {
-	if ofA, ofB := l.bySource[sourceOf(a.peer)], l.bySource[sourceOf(b.peer)]; ofA != ofB {
+	if ofA, ofB := l.bySource[visitor.Of(a.peer)], l.bySource[visitor.Of(b.peer)]; ofA != ofB {
 		return ofA > ofB
 	}
 	return a.active.Load() < b.active.Load()
@@ -92,7 +94,7 @@ func (l *listener) forget(c *conn) {
 	last := len(l.open) - 1
 	l.open[c.index], l.open[last].index = l.open[last], c.index
 	l.open[last], l.open, c.index = nil, l.open[:last], -1
-	if from := sourceOf(c.peer); !l.proxies.trust(c.peer) {
+	if from := visitor.Of(c.peer); !l.proxies.trust(c.peer) {
 		if l.bySource[from]--; l.bySource[from] == 0 {
 			delete(l.bySource, from)
 		}

@@ -17,6 +17,7 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/api"
+	"keelstone.example/treepollen/internal/visitor"
 )
 
 func client(n int) netip.Addr {
@@ -34,7 +35,7 @@ func startDesk(t testing.TB, backend Backend) *desk {
 }
 
 func (d *desk) statusOf(from netip.Addr, body []byte) int {
-	x := &exchange{client: from, from: sourceOf(from), suspect: true, body: body}
+	x := &exchange{client: from, from: visitor.Of(from), suspect: true, body: body}
 	d.pollinate(context.Background(), x, false)
 	return x.status
 }
@@ -79,11 +80,11 @@ func TestFloodsAreOfBadHeadsAndPass(t *testing.T) {
 func TestManyFloodersDoNotTaintOthers(t *testing.T) {
 	m := newFloodMeter()
 	for n := range 100 {
-		m.charge(sourceOf(client(n)), 10*floodBurst)
+		m.charge(visitor.Of(client(n)), 10*floodBurst)
 	}
 	tainted := 0
 	for n := range 10_000 {
-		if m.flooding(sourceOf(client(100+n)), true) {
+		if m.flooding(visitor.Of(client(100+n)), true) {
 			tainted++
 		}
 	}
@@ -134,7 +135,7 @@ func TestGateTakesSourcesInTurn(t *testing.T) {
 		var order []int
 		var jobs sync.WaitGroup
 		for _, n := range []int{1, 1, 1, 2} {
-			jobs.Go(func() { g.run(sourceOf(client(n)), 2, func(int) { order = append(order, n) }) })
+			jobs.Go(func() { g.run(visitor.Of(client(n)), 2, func(int) { order = append(order, n) }) })
 			synctest.Wait()
 		}
 		go g.work(t.Context(), func() {})
@@ -151,7 +152,7 @@ func TestGateShortensAStandingQueue(t *testing.T) {
 			g, steps := newGate(), 0
 			var jobs sync.WaitGroup
 			for n := range 2 * gatePlaces {
-				jobs.Go(func() { g.run(sourceOf(client(n)), 1, func(int) { steps++ }) })
+				jobs.Go(func() { g.run(visitor.Of(client(n)), 1, func(int) { steps++ }) })
 				if n == 0 {
 					time.Sleep(busy)
 				}
@@ -179,10 +180,10 @@ func TestGateGivesUpOnSlowJobs(t *testing.T) {
 func TestQuotaLeavesRoomForNewcomers(t *testing.T) {
 	q := newQuota(1000)
 	for n := range 5 {
-		for q.take(sourceOf(client(n)), 1) {
+		for q.take(visitor.Of(client(n)), 1) {
 		}
 	}
-	if first := q.held[sourceOf(client(0))]; first != 500 || !q.take(sourceOf(client(9)), 1) {
+	if first := q.held[visitor.Of(client(0))]; first != 500 || !q.take(visitor.Of(client(9)), 1) {
 		t.Errorf("five greedy sources hold %v", q.held)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/visitor"
 )
 
 // StepsPerTick is how often Step is called in one tick, so that a head's hops
@@ -95,7 +96,7 @@ func (c *Core) HandIn(addr netip.Addr, fresh []head.Head, settled int) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if addr.IsValid() && len(fresh)+settled > 0 {
-		who := clientOf(addr)
+		who := visitor.Of(addr)
 		c.own.add(who)
 		if c.secondStart.order != 0 {
 			c.second.add(who)

@@ -2,30 +2,13 @@ package mix
 
 import (
 	"hash/maphash"
-	"net/netip"
 	"slices"
+
+	"keelstone.example/treepollen/internal/visitor"
 )
 
 // CrowdSize is the number of distinct clients that make a crowd.
 const CrowdSize = 50
-
-// A client is an IPv4 address or an IPv6 /48, behind a byte for the family.
-type client [7]byte
-
-func clientOf(addr netip.Addr) client {
-	addr = addr.Unmap()
-	var c client
-	if addr.Is4() {
-		b := addr.As4()
-		c[0] = 4
-		copy(c[1:], b[:])
-	} else {
-		b := addr.As16()
-		c[0] = 6
-		copy(c[1:], b[:])
-	}
-	return c
-}
 
 // crowd counts distinct clients by keyed hash. A collision can only make it
 // count too few, so the hash need not be cryptographic.
@@ -39,7 +22,7 @@ func newCrowd() crowd { return crowd{key: maphash.MakeSeed()} }
 
 func (c *crowd) full() bool { return c.count == CrowdSize }
 
-func (c *crowd) add(who client) {
+func (c *crowd) add(who visitor.ID) {
 	if c.full() {
 		return
 	}
