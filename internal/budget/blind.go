@@ -1,0 +1,67 @@
+package budget
+
+import (
+	"maps"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"keelstone.example/treepollen/head"
+)
+
+const minBlindPerHour = 256
+
+// Blind throttles the heads that a relay can neither judge nor date. It counts
+// distinct heads, but once it is spent it stops known ones too, so that its
+// answer never tells whether a head is pending. The zero value is ready.
+type Blind struct {
+	mu   sync.Mutex
+	logs map[head.LogID]*blindLog
+}
+
+type blindLog struct {
+	tokens *rate.Limiter
+	taken  map[head.ID]time.Time
+}
+
+// Take reports whether h may go to the mix.
+func (b *Blind) Take(h head.Head) bool {
+	return b.take(h.LogID(), blindPerHour(h.Log()), h)
+}
+
+func blindPerHour(log *head.Log) int { return max(minBlindPerHour, 2*log.HeadsPerHour) }
+
+// TakeOld is a second throttle, for the old lane of all logs together. A head
+// that was acknowledged past it would wait hours for a publisher.
+func (b *Blind) TakeOld(h head.Head, perHour int) bool { return b.take(head.LogID{}, perHour, h) }
+
+func (b *Blind) take(log head.LogID, perHour int, h head.Head) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.logs == nil {
+		b.logs = map[head.LogID]*blindLog{}
+	}
+	l := b.logs[log]
+	if l == nil || l.tokens.Burst() != perHour {
+		l = &blindLog{rate.NewLimiter(rate.Limit(perHour)/3600, perHour), map[head.ID]time.Time{}}
+		b.logs[log] = l
+	}
+	if _, again := l.taken[h.ID()]; again {
+		return l.tokens.Tokens() >= 1
+	}
+	if !l.tokens.Allow() {
+		return false
+	}
+	l.taken[h.ID()] = time.Now()
+	return true
+}
+
+// Expire forgets the heads that were taken more than age ago.
+func (b *Blind) Expire(age time.Duration) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, l := range b.logs {
+		maps.DeleteFunc(l.taken, func(_ head.ID, at time.Time) bool { return time.Since(at) > age })
+	}
+}
