@@ -2,27 +2,16 @@ package feed
 
 import (
 	"context"
-	"errors"
-	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
 	"keelstone.example/treepollen/internal/clock"
-	"keelstone.example/treepollen/internal/directory"
 	"keelstone.example/treepollen/internal/kv"
 	"keelstone.example/treepollen/internal/peer"
 )
 
 const (
 	sweepPause = 5 * time.Second
-	// tourTime is how long a node takes to visit all others.
-	tourTime      = 200 * time.Second
-	maxVisitPause = 2 * time.Second
-	// A visit goes on for visitExtension after each entry that the live streams
-	// should have brought by then, since that peer may be the only way to it.
-	visitExtension = time.Minute
-	overdue        = 10 * time.Second
 	// catchUpLimit ends the time in which a peer may send old entries freely,
 	// even if its list never ends.
 	catchUpLimit = time.Hour
@@ -143,143 +132,4 @@ func (s *sweeper) save() {
 	var b kv.Batch
 	b.Set(tableKey(tableCursors, []byte(s.name)), peer.Encode(s.progress))
 	s.disk.Write(&b)
-}
-
-// Sweeps of several peers split missing keys between them. One waits this long
-// for another's fetch before it asks its own peer too.
-const (
-	sharingPause = 50 * time.Millisecond
-	sharingLimit = 20
-)
-
-// obtain offers the sink every one of keys that this node lacks.
-func (s *sweeper) obtain(ctx context.Context, keys []Key) error {
-	held := func(key Key) bool { return !s.lacks(key) }
-	for waits := 0; ; {
-		if keys = slices.DeleteFunc(keys, held); len(keys) == 0 {
-			return nil
-		}
-		var mine []Key
-		if mine, keys = s.claim(keys, waits >= sharingLimit); len(mine) == 0 {
-			if waits++; !clock.Sleep(ctx, sharingPause) {
-				return ctx.Err()
-			}
-			continue
-		}
-		err := s.fetchAll(ctx, mine)
-		s.release(mine)
-		// The wait holds no claim, so other peers can give these keys meanwhile.
-		if err == nil {
-			err = s.missing.Wait(ctx, s.name, s.ungiven)
-		}
-		if s.ungiven = 0; err != nil {
-			return err
-		}
-	}
-}
-
-func (f *Feed) claim(keys []Key, insist bool) (mine, rest []Key) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	for _, key := range keys {
-		if len(mine) < MaxEntries && (insist || !f.fetching[key]) {
-			f.fetching[key] = true
-			mine = append(mine, key)
-		} else {
-			rest = append(rest, key)
-		}
-	}
-	return mine, rest
-}
-
-func (f *Feed) release(keys []Key) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	for _, key := range keys {
-		delete(f.fetching, key)
-	}
-}
-
-func (s *sweeper) fetchAll(ctx context.Context, keys []Key) error {
-	for len(keys) > 0 {
-		page, err := read(ctx, s.Feed, s.name, Fetch, keys)
-		if err != nil {
-			return err
-		}
-		cost := max(len(page.Entries), len(keys))
-		if err := errors.Join(s.fetched.Wait(ctx, s.name, cost), s.backlog.WaitN(ctx, len(page.Entries))); err != nil {
-			return err
-		}
-		delivery := Delivery{From: s.name, Entries: page.Entries}
-		if s.CaughtUp != 0 {
-			delivery.Since = time.Unix(s.CaughtUp, 0)
-		}
-		if err := s.deliver(delivery); err != nil {
-			return err
-		}
-		if !page.More || len(page.Entries) == 0 {
-			s.ungiven += max(len(keys)-len(page.Entries), 0)
-		}
-		if len(page.Entries) == 0 {
-			return nil
-		}
-		last := page.Entries[len(page.Entries)-1]
-		if now := clock.Now(); now.Sub(time.Unix(last.Time, 0)) > overdue && !s.lacks(last.Key) {
-			s.lastOverdue = now
-		}
-		i := slices.Index(keys, last.Key)
-		if !page.More || i < 0 {
-			break
-		}
-		keys = keys[i+1:]
-	}
-	return nil
-}
-
-// visitOthers sweeps the peers that are not steady, each in turn, so that any
-// path of honest nodes carries every entry.
-func (f *Feed) visitOthers(ctx context.Context) {
-	var running sync.WaitGroup
-	defer running.Wait()
-	var visiting sync.Map
-	seed := rand.Uint64()
-	for ctx.Err() == nil {
-		d := f.env.Directory.Get()
-		others := slices.Concat(d.After(f.env.Self, directory.Relay), d.After(f.env.Self, directory.Auditor))
-		// The same order in every tour keeps the gap between visits at one tour.
-		rand.New(rand.NewPCG(seed, 0)).Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
-		pause := min(tourTime/time.Duration(len(others)), maxVisitPause)
-		for _, node := range others {
-			if !clock.Sleep(ctx, pause) {
-				return
-			}
-			if f.isSteady(node.Name) {
-				continue
-			}
-			if _, busy := visiting.LoadOrStore(node.Name, true); !busy {
-				running.Go(func() {
-					defer visiting.Delete(node.Name)
-					f.visit(ctx, node.Name)
-				})
-			}
-		}
-	}
-}
-
-func (f *Feed) visit(ctx context.Context, name string) {
-	s := f.sweeperOf(name)
-	if f.ready.isStranded() {
-		if s.catchUp(ctx) != nil {
-			return
-		}
-		f.ready.report(name, true)
-	}
-	if s.CaughtUp == 0 {
-		// What is older than this run comes from the steady peers.
-		s.CaughtUp = f.started.Unix()
-	}
-	err := s.sweep(peer.Brief(ctx), false)
-	for err == nil && clock.Now().Sub(s.lastOverdue) < visitExtension && clock.Sleep(ctx, sweepPause) {
-		err = s.sweep(ctx, false)
-	}
 }
