@@ -13,6 +13,7 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/head/headtest"
 	"keelstone.example/treepollen/internal/api"
+	"keelstone.example/treepollen/internal/must"
 )
 
 var victim = signer.Head(fork.Tree(10))
@@ -22,7 +23,7 @@ func TestOnlyProvenHeadsAreLetGo(t *testing.T) {
 	net := network{"relay": honestRelay()}
 	c := open(t, config(net.relays("relay"), ""),
 		victim, ahead, public, public, signer.Head(public.Tree(), "tag"), signer.Head(history.Tree(0)), signer.Head(history.Tree(8)))
-	outcomes := must(c.Pollinate(t.Context()))
+	outcomes := must.Get(c.Pollinate(t.Context()))
 	for _, o := range outcomes {
 		kept := o.Head == victim || o.Head == ahead
 		if o.Status != client.Durable || o.CoveredBy.IsZero() != kept {
@@ -39,7 +40,7 @@ func TestTagIsDroppedForACosignedCommonHead(t *testing.T) {
 		return api.Result{Status: api.Refused, Reason: api.HeadRate, Common: cosigned(public, auditorA, auditorB), Proof: history.Proof(7, 20)}
 	}}}
 	c := open(t, config(net.relays("relay"), ""), signer.Head(history.Tree(7), "tag"))
-	if o := must(c.Pollinate(t.Context()))[0]; o.CoveredBy.ID() != public.ID() || len(c.Held()) > 0 {
+	if o := must.Get(c.Pollinate(t.Context()))[0]; o.CoveredBy.ID() != public.ID() || len(c.Held()) > 0 {
 		t.Errorf("got %+v", o)
 	}
 }
@@ -68,11 +69,11 @@ func TestLyingRelayCannotTakeTheEvidence(t *testing.T) {
 				return api.Result{Status: status, Reason: api.HeadRate, Common: lie.note, Proof: lie.proof}
 			}}}
 			c := open(t, config(net.relays("liar", "honest"), ""), victim)
-			must(c.Pollinate(t.Context()))
+			must.Get(c.Pollinate(t.Context()))
 			if passedOn := len(net["honest"].got) > 0; passedOn != (status != api.Durable) {
 				t.Errorf("%s, %s: passed on in the first round = %v", name, status, passedOn)
 			}
-			must(c.Pollinate(t.Context()))
+			must.Get(c.Pollinate(t.Context()))
 			if len(c.Held()) != 1 || !slices.Contains(net["honest"].got, string(victim.Bytes())) {
 				t.Errorf("%s, %s: the evidence was lost", name, status)
 			}
@@ -103,11 +104,11 @@ func TestRefusedHeadDoesNotPinTheOthers(t *testing.T) {
 
 func TestOnlyOwnCanonicalHeadsAreHandedIn(t *testing.T) {
 	net := network{"relay": honestRelay()}
-	marked := must(logs.Open([]byte(cosigned(victim, auditorA))))
+	marked := must.Get(logs.Open([]byte(cosigned(victim, auditorA))))
 	c := open(t, config(net.relays("relay"), ""), marked, signer.Head(history.Tree(5)))
-	must(c.Pollinate(t.Context()))
+	must.Get(c.Pollinate(t.Context()))
 	net["relay"].got = nil
-	must(c.Pollinate(t.Context()))
+	must.Get(c.Pollinate(t.Context()))
 	if got := net["relay"].got; !slices.Equal(got, []string{string(victim.Bytes())}) {
 		t.Errorf("the second round handed in %q", got)
 	}
@@ -122,14 +123,14 @@ func TestRoundsRotateAcrossRestarts(t *testing.T) {
 		if _, err := client.Open(cfg); !errors.Is(err, client.ErrLocked) {
 			t.Errorf("a second client got %v", err)
 		}
-		if o := must(c.Pollinate(t.Context()))[0]; o.Relay != want || o.Rounds != round+1 || o.Head.ID() != victim.ID() {
+		if o := must.Get(c.Pollinate(t.Context()))[0]; o.Relay != want || o.Rounds != round+1 || o.Head.ID() != victim.ID() {
 			t.Errorf("round %d: %+v", round, o)
 		}
 		if c.Close(); !errors.Is(c.Add(public), client.ErrClosed) {
 			t.Error("a closed client wrote to a file that it no longer locks")
 		}
 	}
-	if mode := must(os.Stat(cfg.StateFile)).Mode(); mode.Perm() != 0o600 {
+	if mode := must.Get(os.Stat(cfg.StateFile)).Mode(); mode.Perm() != 0o600 {
 		t.Errorf("the state file has mode %v", mode)
 	}
 }
@@ -161,8 +162,8 @@ func TestFullClientDropsNothing(t *testing.T) {
 func TestUnreadableStateIsLeftAlone(t *testing.T) {
 	cfg := config(network{}.relays("relay"), filepath.Join(t.TempDir(), "state"))
 	for content, want := range map[string]string{`{"version": 1, "heads": [`: "damaged", `{"name": "x"}`: "damaged", `{"version": 2}`: "version 2"} {
-		must(0, os.WriteFile(cfg.StateFile, []byte(content), 0o600))
-		if _, err := client.Open(cfg); err == nil || !strings.Contains(err.Error(), want) || string(must(os.ReadFile(cfg.StateFile))) != content {
+		must.Get(0, os.WriteFile(cfg.StateFile, []byte(content), 0o600))
+		if _, err := client.Open(cfg); err == nil || !strings.Contains(err.Error(), want) || string(must.Get(os.ReadFile(cfg.StateFile))) != content {
 			t.Errorf("%s: got %v", content, err)
 		}
 	}
@@ -171,14 +172,14 @@ func TestUnreadableStateIsLeftAlone(t *testing.T) {
 func TestFailedWriteIsReported(t *testing.T) {
 	dir := t.TempDir()
 	c := open(t, config(network{}.relays("relay"), filepath.Join(dir, "state")))
-	must(0, os.RemoveAll(dir))
+	must.Get(0, os.RemoveAll(dir))
 	if err := c.Add(victim); err == nil || len(c.Held()) > 0 {
 		t.Errorf("got %v, held: %v", err, c.Held())
 	}
 }
 
 func FuzzAnswer(f *testing.F) {
-	f.Add(string(must(json.Marshal(api.Answer{
+	f.Add(string(must.Get(json.Marshal(api.Answer{
 		Heads:  []api.Result{{Status: api.Durable, Proof: history.Proof(10, 20)}},
 		Pollen: honestRelay().pollen,
 	}))))
@@ -191,10 +192,10 @@ func FuzzAnswer(f *testing.F) {
 }
 
 func FuzzStateFile(f *testing.F) {
-	f.Add([]byte(`{"version": 1, "rounds": 3, "heads": [{"checkpoint": ` + string(must(json.Marshal(cosigned(victim)))) + `}]}`))
+	f.Add([]byte(`{"version": 1, "rounds": 3, "heads": [{"checkpoint": ` + string(must.Get(json.Marshal(cosigned(victim)))) + `}]}`))
 	cfg := config(network{}.relays("relay"), filepath.Join(f.TempDir(), "state"))
 	f.Fuzz(func(t *testing.T, content []byte) {
-		must(0, os.WriteFile(cfg.StateFile, content, 0o600))
+		must.Get(0, os.WriteFile(cfg.StateFile, content, 0o600))
 		c, err := client.Open(cfg)
 		if err != nil {
 			return

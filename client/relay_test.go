@@ -12,6 +12,7 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/head/headtest"
 	"keelstone.example/treepollen/internal/api"
+	"keelstone.example/treepollen/internal/must"
 )
 
 var (
@@ -25,13 +26,6 @@ var (
 	auditorA, keyA = headtest.NewCosigner("a")
 	auditorB, keyB = headtest.NewCosigner("b")
 )
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 func cosigned(h head.Head, by ...*head.Cosigner) string {
 	note := string(h.Bytes())
@@ -64,12 +58,12 @@ func honestRelay() *relay {
 }
 
 func (r *relay) ServeHTTP(w http.ResponseWriter, req *http.Request) {
-	body := must(io.ReadAll(req.Body))
+	body := must.Get(io.ReadAll(req.Body))
 	var answer api.Answer
 	for raw := range head.Split(body) {
 		r.got = append(r.got, string(raw))
 		if r.broken == nil {
-			answer.Heads = append(answer.Heads, r.say(must(logs.Open(raw))))
+			answer.Heads = append(answer.Heads, r.say(must.Get(logs.Open(raw))))
 		}
 	}
 	if req.URL.RawQuery == "pollen=1" {
@@ -81,7 +75,7 @@ func (r *relay) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 	case req.URL.Path != api.PollinatePath || len(answer.Heads) > api.MaxHeads || len(body) > api.MaxBody:
 		w.WriteHeader(http.StatusRequestEntityTooLarge)
 	default:
-		must(w.Write(must(json.Marshal(answer))))
+		must.Get(w.Write(must.Get(json.Marshal(answer))))
 	}
 }
 
@@ -110,12 +104,12 @@ func (n network) relays(hosts ...string) client.Relays {
 }
 
 func config(relays client.Relays, stateFile string) client.Config {
-	return client.Config{Logs: logs, Relays: relays, StateFile: stateFile, Auditors: must(head.NewQuorum([]string{keyA, keyB}, 2))}
+	return client.Config{Logs: logs, Relays: relays, StateFile: stateFile, Auditors: must.Get(head.NewQuorum([]string{keyA, keyB}, 2))}
 }
 
 func open(t *testing.T, config client.Config, heads ...head.Head) *client.Client {
 	t.Helper()
-	c := must(client.Open(config))
+	c := must.Get(client.Open(config))
 	t.Cleanup(func() { c.Close() })
 	for _, h := range heads {
 		if err := c.Add(h); err != nil {

@@ -11,13 +11,14 @@ import (
 	"keelstone.example/treepollen/client"
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/api"
+	"keelstone.example/treepollen/internal/must"
 )
 
 func answering(status int, body string) *relay {
 	return &relay{broken: func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Location", "http://log/")
 		w.WriteHeader(status)
-		must(io.WriteString(w, body))
+		must.Get(io.WriteString(w, body))
 	}}
 }
 
@@ -61,7 +62,7 @@ func TestSubmitPassesOnOnlyWhatWasNotTaken(t *testing.T) {
 		heads = append(heads, signer.Sign(history.Tree(size)), signer.Sign(history.Tree(size), strings.Repeat("x", 1+26*int(size))))
 		heads = append(heads, heads[len(heads)-1])
 	}
-	results := must(net.relays("first", "second").Submit(t.Context(), heads))
+	results := must.Get(net.relays("first", "second").Submit(t.Context(), heads))
 	for i, result := range results {
 		if want := []string{api.Durable, api.Refused, api.Durable}[i/3%3]; result.Status != want {
 			t.Fatalf("head %d: got %+v, want %s", i, result, want)
@@ -77,11 +78,11 @@ func TestSubmitSendsHeadersButNoCookies(t *testing.T) {
 	relays := network{"relay": {broken: func(w http.ResponseWriter, r *http.Request) {
 		header = r.Header
 		w.Header().Set("Set-Cookie", "tag=1")
-		must(io.WriteString(w, `{"heads": [{"status": "durable"}]}`))
+		must.Get(io.WriteString(w, `{"heads": [{"status": "durable"}]}`))
 	}}}.relays("relay")
-	relays.HTTP.Jar, relays.Header = must(cookiejar.New(nil)), http.Header{"X-Site": {"a"}}
+	relays.HTTP.Jar, relays.Header = must.Get(cookiejar.New(nil)), http.Header{"X-Site": {"a"}}
 	for range 2 {
-		must(relays.Submit(t.Context(), [][]byte{public.Bytes()}))
+		must.Get(relays.Submit(t.Context(), [][]byte{public.Bytes()}))
 	}
 	if header.Get("Cookie") != "" || header.Get("X-Site") != "a" {
 		t.Errorf("got %v", header)

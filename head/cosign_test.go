@@ -9,13 +9,14 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/head/headtest"
+	"keelstone.example/treepollen/internal/must"
 )
 
 func TestQuorum(t *testing.T) {
 	a, aKey := headtest.NewCosigner("a")
 	b, bKey := headtest.NewCosigner("b")
 	outsider, _ := headtest.NewCosigner("c")
-	q := must(head.NewQuorum([]string{aKey, bKey}, 2))
+	q := must.Get(head.NewQuorum([]string{aKey, bKey}, 2))
 	h, other, now := signer.Head(history.Tree(5)), signer.Head(history.Tree(6)), time.Unix(1e9, 0)
 	byA, byB := a.Cosign(h, now), b.Cosign(h, now)
 
@@ -56,7 +57,7 @@ func TestImpossibleQuorums(t *testing.T) {
 
 func FuzzQuorum(f *testing.F) {
 	a, key := headtest.NewCosigner("a")
-	q, h := must(head.NewQuorum([]string{key}, 1)), signer.Head(history.Tree(5))
+	q, h := must.Get(head.NewQuorum([]string{key}, 1)), signer.Head(history.Tree(5))
 	line := a.Cosign(h, time.Unix(1e9, 0))
 	f.Add(line)
 	f.Fuzz(func(t *testing.T, note []byte) {

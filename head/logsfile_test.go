@@ -8,6 +8,7 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/head/headtest"
+	"keelstone.example/treepollen/internal/must"
 )
 
 func table(origin, key string) string {
@@ -23,8 +24,8 @@ func TestLogsFile(t *testing.T) {
 		{Origin: "shard 2", Key: key, API: "tiles", HeadsPerHour: 120},
 		{Origin: "ct.example", Key: spki(ctKey), URL: "http://127.0.0.1:9000/", API: "rfc6962", HeadsPerHour: 7200},
 	}
-	for _, text := range []string{text, "\ufeff" + strings.ReplaceAll(text, "\n", "\r\n\r\n"), string(must(head.FormatLogs(want)))} {
-		if got := must(head.ParseLogs("logs.toml", []byte(text))).Configs(); !reflect.DeepEqual(got, want) {
+	for _, text := range []string{text, "\ufeff" + strings.ReplaceAll(text, "\n", "\r\n\r\n"), string(must.Get(head.FormatLogs(want)))} {
+		if got := must.Get(head.ParseLogs("logs.toml", []byte(text))).Configs(); !reflect.DeepEqual(got, want) {
 			t.Errorf("got %+v from %q", got, text)
 		}
 	}
@@ -69,7 +70,7 @@ func FuzzParseLogs(f *testing.F) {
 		if err != nil {
 			return
 		}
-		again, err := head.ParseLogs("f", must(head.FormatLogs(logs.Configs())))
+		again, err := head.ParseLogs("f", must.Get(head.FormatLogs(logs.Configs())))
 		if err != nil || len(again.All()) != len(logs.All()) {
 			t.Fatalf("the file does not survive being written: %v", err)
 		}

@@ -15,6 +15,7 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/head/headtest"
+	"keelstone.example/treepollen/internal/must"
 )
 
 const origin = "log.example/a"
@@ -25,13 +26,6 @@ var (
 	history = headtest.NewHistory(70)
 	good    = string(signer.Sign(history.Tree(42)))
 )
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 func reasonOf(err error) string {
 	if r, ok := errors.AsType[*head.Refusal](err); ok {
@@ -45,7 +39,7 @@ func lastLine(note string) string { return note[strings.LastIndex(note, "— "):
 // editSignature changes the decoded bytes of a note's last line, key ID included.
 func editSignature(note string, edit func([]byte) []byte) string {
 	at := strings.LastIndex(note, " ") + 1
-	sig := must(base64.StdEncoding.DecodeString(note[at:]))
+	sig := must.Get(base64.StdEncoding.DecodeString(note[at:]))
 	return note[:at] + base64.StdEncoding.EncodeToString(edit(sig)) + "\n"
 }
 
@@ -55,7 +49,7 @@ func TestSpellingsAreOneHead(t *testing.T) {
 	spareBits := []byte(good)
 	spareBits[len(spareBits)-3]++
 	postQuantum := "— witness.example " + strings.Repeat("A", 6400) + "\n"
-	want := must(logs.Open([]byte(good)))
+	want := must.Get(logs.Open([]byte(good)))
 	for name, spelling := range map[string]string{
 		"as signed":              good,
 		"CRLF":                   strings.ReplaceAll(good, "\n", "\r\n"),
@@ -116,7 +110,7 @@ func TestRefusals(t *testing.T) {
 
 func TestHeadKeepsNoReferenceToItsInput(t *testing.T) {
 	raw := []byte(good)
-	h := must(logs.Open(raw))
+	h := must.Get(logs.Open(raw))
 	clear(raw)
 	if string(h.Bytes()) != good || !strings.HasPrefix(good, string(h.Text())+"\n—") {
 		t.Errorf("got %q", h.Bytes())
@@ -127,13 +121,13 @@ func TestRotatedKeySignsTheSameHead(t *testing.T) {
 	private, public, _ := note.GenerateKey(rand.NewChaCha8([32]byte{}), "next-key")
 	config := signer.Config()
 	config.Keys = []string{public}
-	both := must(head.NewLogs([]head.LogConfig{config}))
-	old := must(both.Open([]byte(good)))
-	resigned := must(note.Sign(&note.Note{Text: string(old.Text())}, must(note.NewSigner(private))))
-	if h := must(both.Open(resigned)); h.ID() != old.ID() {
+	both := must.Get(head.NewLogs([]head.LogConfig{config}))
+	old := must.Get(both.Open([]byte(good)))
+	resigned := must.Get(note.Sign(&note.Note{Text: string(old.Text())}, must.Get(note.NewSigner(private))))
+	if h := must.Get(both.Open(resigned)); h.ID() != old.ID() {
 		t.Error("another key made another head")
 	}
-	if h := must(both.Open(append(resigned, lastLine(good)...))); string(h.Bytes()) != good {
+	if h := must.Get(both.Open(append(resigned, lastLine(good)...))); string(h.Bytes()) != good {
 		t.Errorf("with both lines, got %q, want the first key's", h.Bytes())
 	}
 }
@@ -154,7 +148,7 @@ func TestTimestampLine(t *testing.T) {
 func FuzzOpen(f *testing.F) {
 	f.Add([]byte(good))
 	f.Add(signer.Sign(history.Tree(0), "Timestamp: 1", "— like a signature"))
-	verifiers := note.VerifierList(must(note.NewVerifier(signer.Config().Key)))
+	verifiers := note.VerifierList(must.Get(note.NewVerifier(signer.Config().Key)))
 	f.Fuzz(func(t *testing.T, raw []byte) {
 		h, err := logs.OpenAny(raw)
 		if err != nil {
@@ -191,7 +185,7 @@ func BenchmarkOpen(b *testing.B) {
 			raw := headtest.OpenReal(b, logs, file).Bytes()
 			b.ReportAllocs()
 			for b.Loop() {
-				must(logs.Open(raw))
+				must.Get(logs.Open(raw))
 			}
 		})
 	}

@@ -8,6 +8,7 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/head/headtest"
+	"keelstone.example/treepollen/internal/must"
 )
 
 func TestRealHeads(t *testing.T) {
@@ -19,10 +20,10 @@ func TestRealHeads(t *testing.T) {
 		if h.Origin() != want.Origin || h.Size() != want.Size || h.Root() != want.Root {
 			t.Errorf("%s: got %v", want.File, h)
 		}
-		if again := must(logs.Open(h.Bytes())); again.ID() != h.ID() || !bytes.Equal(again.Bytes(), h.Bytes()) {
+		if again := must.Get(logs.Open(h.Bytes())); again.ID() != h.ID() || !bytes.Equal(again.Bytes(), h.Bytes()) {
 			t.Errorf("%s: the canonical form is not stable", want.File)
 		}
-		if sth, ok := h.STH(); ok && must(logs.OpenSTH(sth)).ID() != h.ID() {
+		if sth, ok := h.STH(); ok && must.Get(logs.OpenSTH(sth)).ID() != h.ID() {
 			t.Errorf("%s: another head in JSON", want.File)
 		}
 		if when, ok := h.Timestamp(); ok && (when.Year() < 2013 || when.Year() > 2027) {
@@ -30,8 +31,8 @@ func TestRealHeads(t *testing.T) {
 		}
 		raw := headtest.RealFile(t, want.File)
 		if want.SPKI != "" {
-			bySPKI := must(head.NewLogs([]head.LogConfig{{Origin: want.Origin, Key: want.SPKI}}))
-			if must(bySPKI.OpenAny(raw)).ID() != h.ID() {
+			bySPKI := must.Get(head.NewLogs([]head.LogConfig{{Origin: want.Origin, Key: want.SPKI}}))
+			if must.Get(bySPKI.OpenAny(raw)).ID() != h.ID() {
 				t.Errorf("%s: another head under the key in DER form", want.File)
 			}
 		}

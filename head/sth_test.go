@@ -19,14 +19,15 @@ import (
 	"testing"
 
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/must"
 )
 
 const ctMillis = 1488320541206
 
-var ctKey = must(ecdsa.ParseRawPrivateKey(elliptic.P256(), bytes.Repeat([]byte{1}, 32)))
+var ctKey = must.Get(ecdsa.ParseRawPrivateKey(elliptic.P256(), bytes.Repeat([]byte{1}, 32)))
 
 func spki(key crypto.Signer) string {
-	return base64.StdEncoding.EncodeToString(must(x509.MarshalPKIXPublicKey(key.Public())))
+	return base64.StdEncoding.EncodeToString(must.Get(x509.MarshalPKIXPublicKey(key.Public())))
 }
 
 // ctLog returns a log with a CT key, and its head of the same tree as good.
@@ -34,10 +35,10 @@ func ctLog(key crypto.Signer, algorithm byte) (*head.Logs, head.STH) {
 	tree := history.Tree(42)
 	signed := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{0, 1}, ctMillis), 42)
 	digest := sha256.Sum256(append(signed, tree.Hash[:]...))
-	logID := sha256.Sum256(must(x509.MarshalPKIXPublicKey(key.Public())))
+	logID := sha256.Sum256(must.Get(x509.MarshalPKIXPublicKey(key.Public())))
 	sth := head.STH{TreeSize: 42, Timestamp: ctMillis, Root: tree.Hash[:], LogID: logID[:]}
-	sth.Signature = digitallySigned(algorithm, must(key.Sign(rand.Reader, digest[:], crypto.SHA256)))
-	return must(head.NewLogs([]head.LogConfig{{Origin: origin, Key: signer.Config().Key, Keys: []string{spki(key)}}})), sth
+	sth.Signature = digitallySigned(algorithm, must.Get(key.Sign(rand.Reader, digest[:], crypto.SHA256)))
+	return must.Get(head.NewLogs([]head.LogConfig{{Origin: origin, Key: signer.Config().Key, Keys: []string{spki(key)}}})), sth
 }
 
 func digitallySigned(algorithm byte, sig []byte) []byte {
@@ -45,20 +46,20 @@ func digitallySigned(algorithm byte, sig []byte) []byte {
 }
 
 func TestCTHeadIsOneHeadInEveryForm(t *testing.T) {
-	for algorithm, key := range map[byte]crypto.Signer{3: ctKey, 1: must(rsa.GenerateKey(rand.Reader, 2048))} {
+	for algorithm, key := range map[byte]crypto.Signer{3: ctKey, 1: must.Get(rsa.GenerateKey(rand.Reader, 2048))} {
 		logs, sth := ctLog(key, algorithm)
-		h := must(logs.OpenSTH(sth))
+		h := must.Get(logs.OpenSTH(sth))
 		back, _ := h.STH()
 		anonymous := sth
 		anonymous.LogID = nil
 		_, signedAgain := ctLog(key, algorithm)
 		for name, other := range map[string]head.Head{
-			"checkpoint":        must(logs.Open(h.Bytes())),
-			"with a note line":  must(logs.Open([]byte(good + lastLine(string(h.Bytes()))))),
-			"JSON again":        must(logs.OpenSTH(back)),
-			"get-sth":           must(logs.All()[0].OpenSTH(must(json.Marshal(anonymous)))),
-			"file with no name": must(logs.OpenAny(must(json.Marshal(anonymous)))),
-			"signed again":      must(logs.OpenSTH(signedAgain)),
+			"checkpoint":        must.Get(logs.Open(h.Bytes())),
+			"with a note line":  must.Get(logs.Open([]byte(good + lastLine(string(h.Bytes()))))),
+			"JSON again":        must.Get(logs.OpenSTH(back)),
+			"get-sth":           must.Get(logs.All()[0].OpenSTH(must.Get(json.Marshal(anonymous)))),
+			"file with no name": must.Get(logs.OpenAny(must.Get(json.Marshal(anonymous)))),
+			"signed again":      must.Get(logs.OpenSTH(signedAgain)),
 		} {
 			if when, _ := other.Timestamp(); other.ID() != h.ID() || when.UnixMilli() != ctMillis {
 				t.Errorf("algorithm %d, %s: another head, signed at %v", algorithm, name, when)
@@ -69,19 +70,19 @@ func TestCTHeadIsOneHeadInEveryForm(t *testing.T) {
 
 func TestFlippedECDSASignatureHasTheSameBytes(t *testing.T) {
 	logs, sth := ctLog(ctKey, 3)
-	want := must(logs.OpenSTH(sth))
+	want := must.Get(logs.OpenSTH(sth))
 	var pair struct{ R, S *big.Int }
-	must(asn1.Unmarshal(sth.Signature[4:], &pair))
+	must.Get(asn1.Unmarshal(sth.Signature[4:], &pair))
 	pair.S.Sub(ctKey.Params().N, pair.S)
-	sth.Signature = digitallySigned(3, must(asn1.Marshal(pair)))
-	if got := must(logs.OpenSTH(sth)); !bytes.Equal(got.Bytes(), want.Bytes()) {
+	sth.Signature = digitallySigned(3, must.Get(asn1.Marshal(pair)))
+	if got := must.Get(logs.OpenSTH(sth)); !bytes.Equal(got.Bytes(), want.Bytes()) {
 		t.Errorf("got %q, want %q", got.Bytes(), want.Bytes())
 	}
 }
 
 func TestCTRefusals(t *testing.T) {
 	logs, sth := ctLog(ctKey, 3)
-	checkpoint := string(must(logs.OpenSTH(sth)).Bytes())
+	checkpoint := string(must.Get(logs.OpenSTH(sth)).Bytes())
 	forged := []string{
 		strings.Replace(checkpoint, "\n\n", "\nunsigned tag\n\n", 1),
 		editSignature(checkpoint, func(b []byte) []byte { return append(b, 0) }),
@@ -126,9 +127,9 @@ func TestBrokenJSONIsNamedAsSuch(t *testing.T) {
 
 func FuzzCT(f *testing.F) {
 	logs, sth := ctLog(ctKey, 3)
-	want := must(logs.OpenSTH(sth))
+	want := must.Get(logs.OpenSTH(sth))
 	f.Add(want.Bytes())
-	f.Add(must(json.Marshal(sth)))
+	f.Add(must.Get(json.Marshal(sth)))
 	f.Fuzz(func(t *testing.T, raw []byte) {
 		if h, err := logs.OpenAny(raw); err == nil && h.ID() != want.ID() {
 			t.Fatalf("%q is a head that the log never signed", raw)

@@ -11,6 +11,7 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/head/headtest"
+	"keelstone.example/treepollen/internal/must"
 	"keelstone.example/treepollen/internal/procs"
 )
 
@@ -21,20 +22,9 @@ func TestMain(m *testing.M) {
 	if os.Getenv(asProgram) != "" {
 		main()
 	}
-	check(os.Setenv(asProgram, "1"))
-	check(os.Setenv("GORACE", "atexit_sleep_ms=0"))
+	must.Do(os.Setenv(asProgram, "1"))
+	must.Do(os.Setenv("GORACE", "atexit_sleep_ms=0"))
 	os.Exit(m.Run())
-}
-
-func must[T any](value T, err error) T {
-	check(err)
-	return value
-}
-
-func check(err error) {
-	if err != nil {
-		panic(err)
-	}
 }
 
 // user runs commands in a folder that holds a logs.toml.
@@ -46,17 +36,17 @@ type user struct {
 func newUser(t *testing.T) user {
 	t.Parallel()
 	u := user{t, t.TempDir()}
-	u.write("logs.toml", string(must(head.FormatLogs([]head.LogConfig{headtest.NewSigner("log.example/a").Config()}))))
+	u.write("logs.toml", string(must.Get(head.FormatLogs([]head.LogConfig{headtest.NewSigner("log.example/a").Config()}))))
 	return u
 }
 
 func (u user) path(name string) string { return filepath.Join(u.dir, name) }
-func (u user) read(name string) string { return string(must(os.ReadFile(u.path(name)))) }
-func (u user) write(name, text string) { check(os.WriteFile(u.path(name), []byte(text), 0o600)) }
+func (u user) read(name string) string { return string(must.Get(os.ReadFile(u.path(name)))) }
+func (u user) write(name, text string) { must.Do(os.WriteFile(u.path(name), []byte(text), 0o600)) }
 
 func (u user) try(line string) (stdout, stderr string, err error) {
 	var out, errOut bytes.Buffer
-	cmd := exec.Command(must(os.Executable()), strings.Fields(line)...)
+	cmd := exec.Command(must.Get(os.Executable()), strings.Fields(line)...)
 	cmd.Dir, cmd.Stdout, cmd.Stderr = u.dir, &out, &errOut
 	err = cmd.Run()
 	return out.String(), errOut.String(), err
@@ -80,8 +70,8 @@ func (u user) fails(line, cause string) {
 
 // start runs "treepollen command folder" with its output in folder.log.
 func (u user) start(command, folder string) *procs.Process {
-	p := must(procs.Start(procs.Command{
-		Path: must(os.Executable()), Args: []string{command, u.path(folder)}, LogFile: u.path(folder + ".log"),
+	p := must.Get(procs.Start(procs.Command{
+		Path: must.Get(os.Executable()), Args: []string{command, u.path(folder)}, LogFile: u.path(folder + ".log"),
 	}))
 	u.t.Cleanup(func() {
 		procs.StopAll(p)

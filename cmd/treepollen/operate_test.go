@@ -13,14 +13,15 @@ import (
 	"testing"
 
 	"keelstone.example/treepollen/internal/api"
+	"keelstone.example/treepollen/internal/must"
 	"keelstone.example/treepollen/internal/procs"
 )
 
 func TestInitAndUp(t *testing.T) {
 	u := newUser(t)
 	var nodes []map[string]string
-	line := fmt.Sprintf("init --dir net --relays 3 --auditors 1 --logs logs.toml --base-port %d --json", must(procs.FreePorts(12)))
-	check(json.Unmarshal([]byte(u.run(line)), &nodes))
+	line := fmt.Sprintf("init --dir net --relays 3 --auditors 1 --logs logs.toml --base-port %d --json", must.Get(procs.FreePorts(12)))
+	must.Do(json.Unmarshal([]byte(u.run(line)), &nodes))
 	if len(nodes) != 4 || nodes[0]["role"] != "relay" || nodes[3]["role"] != "auditor" || nodes[0]["name"] != "relay-1" {
 		t.Fatalf("init printed %v", nodes)
 	}
@@ -29,12 +30,12 @@ func TestInitAndUp(t *testing.T) {
 	up := u.start("up", "net")
 	output := func() string { return u.read("net.log") }
 	pidOf := func(name string) int {
-		return must(strconv.Atoi(regexp.MustCompile(`(?m)^` + name + ` +(\d+)`).FindStringSubmatch(output())[1]))
+		return must.Get(strconv.Atoi(regexp.MustCompile(`(?m)^` + name + ` +(\d+)`).FindStringSubmatch(output())[1]))
 	}
 	u.await("4 of 4 nodes are ready", output)
 	u.fails("serve "+nodes[0]["dir"], "already running")
 
-	check(syscall.Kill(pidOf("relay-2"), syscall.SIGKILL))
+	must.Do(syscall.Kill(pidOf("relay-2"), syscall.SIGKILL))
 	u.await("signal: killed. 3 still running", output)
 	u.awaitStatus(nodes[3]["url"], "auditor-1 (auditor): ready")
 
@@ -51,7 +52,7 @@ func TestInitAndUp(t *testing.T) {
 
 func TestOperatorsJoinWithTheirOwnKeys(t *testing.T) {
 	u := newUser(t)
-	keeper, base := strings.TrimSpace(u.run("directory init --dir keeper --logs logs.toml")), must(procs.FreePorts(8))
+	keeper, base := strings.TrimSpace(u.run("directory init --dir keeper --logs logs.toml")), must.Get(procs.FreePorts(8))
 	names := []string{"ash", "birch", "cedar", "dogwood"}
 	url := func(i int) string { return fmt.Sprintf("http://127.0.0.1:%d", base+2*i) }
 	join := func(i int, role string) {
@@ -125,7 +126,7 @@ func TestStatusKeepsOutsideTextAsText(t *testing.T) {
 	u := newUser(t)
 	const hostile = "a\x1b[2J\nb\u202e\tc"
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		check(json.NewEncoder(w).Encode(api.Status{
+		must.Do(json.NewEncoder(w).Encode(api.Status{
 			Name: hostile, Role: hostile, Forgers: []string{hostile},
 			Logs:  []api.LogStatus{{Origin: hostile, PollError: hostile, Forks: 1}},
 			Peers: []api.PeerStatus{{Name: hostile}},

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/mod/sumdb/note"
 
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/must"
 )
 
 // Signer is a log's Ed25519 key.
@@ -24,10 +25,10 @@ type Signer struct {
 func NewSigner(origin string) *Signer {
 	seed := sha256.Sum256([]byte("headtest\n" + origin))
 	private, public, err := note.GenerateKey(bytes.NewReader(seed[:]), origin)
-	check(err)
+	must.Do(err)
 	s := &Signer{config: head.LogConfig{Origin: origin, Key: public}}
 	s.signer, err = note.NewSigner(private)
-	check(err)
+	must.Do(err)
 	s.logs = Logs(s)
 	return s
 }
@@ -39,7 +40,7 @@ func Logs(signers ...*Signer) *head.Logs {
 		configs = append(configs, s.config)
 	}
 	logs, err := head.NewLogs(configs)
-	check(err)
+	must.Do(err)
 	return logs
 }
 
@@ -53,14 +54,14 @@ func (s *Signer) Sign(tree head.Tree, extensionLines ...string) []byte {
 		text += line + "\n"
 	}
 	signed, err := note.Sign(&note.Note{Text: text}, s.signer)
-	check(err)
+	must.Do(err)
 	return signed
 }
 
 // Head signs a checkpoint and opens it.
 func (s *Signer) Head(tree head.Tree, extensionLines ...string) head.Head {
 	h, err := s.logs.Open(s.Sign(tree, extensionLines...))
-	check(err)
+	must.Do(err)
 	return h
 }
 
@@ -69,10 +70,4 @@ func NewCosigner(name string) (*head.Cosigner, string) {
 	seed := sha256.Sum256([]byte("headtest cosigner\n" + name))
 	key := ed25519.NewKeyFromSeed(seed[:])
 	return head.NewCosigner(name, key), head.CosignerKey(name, ed25519.PublicKey(key[ed25519.SeedSize:]))
-}
-
-func check(err error) {
-	if err != nil {
-		panic("headtest: " + err.Error())
-	}
 }

@@ -26,6 +26,7 @@ import (
 	"keelstone.example/treepollen/internal/host"
 	"keelstone.example/treepollen/internal/host/hosttest"
 	"keelstone.example/treepollen/internal/kv"
+	"keelstone.example/treepollen/internal/must"
 	"keelstone.example/treepollen/internal/peer"
 )
 
@@ -48,7 +49,7 @@ func BenchmarkSeal(b *testing.B) {
 	b.Run("verifying-alone", func(b *testing.B) {
 		logs := headtest.Logs(signer)
 		for i := range b.N {
-			must(logs.Open(raw[i%benchHeads]))
+			must.Get(logs.Open(raw[i%benchHeads]))
 		}
 		b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "heads/s")
 	})
@@ -61,7 +62,7 @@ func BenchmarkSeal(b *testing.B) {
 			b.Run(fmt.Sprintf("relays=%d/%s", relays, mode.name), func(b *testing.B) {
 				bench, nearest := startBench(b, relays, signer.Config())
 				if mode.paused {
-					must(0, nearest.Signal(syscall.SIGSTOP))
+					must.Get(0, nearest.Signal(syscall.SIGSTOP))
 				}
 				bench.measure(b, raw, mode.rate)
 			})
@@ -75,8 +76,8 @@ func TestMain(m *testing.M) {
 	if name == "" {
 		os.Exit(m.Run())
 	}
-	d := must(directory.Open(must(os.ReadFile("directory")), hosttest.Node("keeper", directory.Relay).Key))
-	runRelay(context.Background(), d, name, ".", must(net.FileListener(os.NewFile(3, "listener"))), func(head.Head) bool { return true })
+	d := must.Get(directory.Open(must.Get(os.ReadFile("directory")), hosttest.Node("keeper", directory.Relay).Key))
+	runRelay(context.Background(), d, name, ".", must.Get(net.FileListener(os.NewFile(3, "listener"))), func(head.Head) bool { return true })
 	_, _ = io.Copy(io.Discard, os.Stdin) // Ends with the benchmark's process.
 }
 
@@ -91,19 +92,19 @@ func startBench(b *testing.B, relays int, log head.LogConfig) (bench *sealBench,
 	d := cluster.Amend(func(spec *directory.Spec) {
 		spec.Nodes = slices.Clone(spec.Nodes)
 		for i, node := range spec.Nodes {
-			ln := must(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+			ln := must.Get(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
 			b.Cleanup(func() { _ = ln.Close() })
 			listeners[node.Name], spec.Nodes[i].Addr = ln, ln.Addr().String()
 		}
 	})
-	must(0, os.WriteFile(filepath.Join(folder, "directory"), d.Bytes(), 0o600))
+	must.Get(0, os.WriteFile(filepath.Join(folder, "directory"), d.Bytes(), 0o600))
 	ring := names(d.After(first, directory.Relay))
 	for _, name := range slices.Backward(ring[:min(len(ring), 2*maxSlots)]) {
-		child := exec.CommandContext(b.Context(), must(os.Executable()))
+		child := exec.CommandContext(b.Context(), must.Get(os.Executable()))
 		child.Dir, child.Env = folder, []string{custodianVariable + "=" + name, "GOMAXPROCS=1"}
-		child.ExtraFiles = []*os.File{must(listeners[name].File())}
-		must(child.StdinPipe())
-		must(0, child.Start())
+		child.ExtraFiles = []*os.File{must.Get(listeners[name].File())}
+		must.Get(child.StdinPipe())
+		must.Get(0, child.Start())
 		b.Cleanup(func() { _ = child.Wait() })
 		nearest = child.Process
 	}
@@ -120,12 +121,12 @@ func startBench(b *testing.B, relays int, log head.LogConfig) (bench *sealBench,
 
 func runRelay(ctx context.Context, d *directory.Directory, name, folder string, ln net.Listener, safe func(head.Head) bool) (c *Custody, wait func()) {
 	quiet := slog.New(slog.DiscardHandler)
-	disk := must(kv.OpenDisk(filepath.Join(folder, name), quiet))
+	disk := must.Get(kv.OpenDisk(filepath.Join(folder, name), quiet))
 	env := host.Env{
 		Self: name, Key: hosttest.Key(name), Directory: directory.NewLive(d, nil, nil), Store: disk,
 		Mux: &peer.Mux{}, Bans: &peer.Bans{}, Log: quiet, Metrics: prometheus.NewRegistry(),
 	}
-	network := must(peer.NewTLS(peer.TLSConfig{Self: name, Key: env.Key, Directory: env.Directory, Bans: env.Bans, Log: quiet}))
+	network := must.Get(peer.NewTLS(peer.TLSConfig{Self: name, Key: env.Key, Directory: env.Directory, Bans: env.Bans, Log: quiet}))
 	env.Net = network
 	c = New(env, Hooks{Adopt: func([]head.Head) {}, Safe: safe})
 	var running sync.WaitGroup
@@ -152,7 +153,7 @@ func (s *sealBench) measure(b *testing.B, raw [][]byte, rate int) {
 					time.Sleep(time.Until(due))
 				}
 				s.handedIn[i%benchHeads].Store(due.UnixNano())
-				for h := must(s.logs.Open(raw[i%benchHeads])); s.owner.Seal(b.Context(), []head.Head{h}) != nil; {
+				for h := must.Get(s.logs.Open(raw[i%benchHeads])); s.owner.Seal(b.Context(), []head.Head{h}) != nil; {
 					retries.Add(1)
 				}
 				latencies[i] = time.Since(due)

@@ -11,6 +11,8 @@ import (
 
 	"github.com/cloudflare/circl/group"
 	"github.com/cloudflare/circl/secretsharing"
+
+	"keelstone.example/treepollen/internal/must"
 )
 
 // Name is the hash of a parcel. It looks random, and whoever knows it cannot be
@@ -94,13 +96,13 @@ func sealParcel(key ed25519.PrivateKey, threshold, slots int, contents []byte) (
 	header := make([]byte, hashesAt, p.boxAt())
 	header[0], header[1], header[2] = parcelVersion, byte(threshold), byte(slots)
 	copy(header[3:], p.owner[:])
-	must(rand.Read(header[hashesAt-saltSize:]))
+	must.Get(rand.Read(header[hashesAt-saltSize:]))
 
 	secret := secretOf(key, header)
 	shares := make([]Share, slots)
 	for slot, point := range secretsharing.New(rand.Reader, uint(threshold-1), secret).Share(uint(slots)) {
 		shares[slot][0] = byte(slot)
-		copy(shares[slot][1:], must(point.Value.MarshalBinary()))
+		copy(shares[slot][1:], must.Get(point.Value.MarshalBinary()))
 		hash := shortHash(shares[slot][:])
 		header = append(header, hash[:]...)
 	}
@@ -138,17 +140,9 @@ func (p parcel) open(secret group.Scalar) ([]byte, error) {
 }
 
 func cipherOf(secret group.Scalar) cipher.AEAD {
-	key := sha256.Sum256(must(secret.MarshalBinary()))
-	return must(cipher.NewGCM(must(aes.NewCipher(key[:]))))
+	key := sha256.Sum256(must.Get(secret.MarshalBinary()))
+	return must.Get(cipher.NewGCM(must.Get(aes.NewCipher(key[:]))))
 }
 
 // zeroNonce is safe because each key seals one parcel.
 func zeroNonce() []byte { return make([]byte, 12) }
-
-// must is for the library calls that cannot fail on arguments of a fixed size.
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}

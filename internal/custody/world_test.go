@@ -19,6 +19,7 @@ import (
 	"keelstone.example/treepollen/internal/host"
 	"keelstone.example/treepollen/internal/host/hosttest"
 	"keelstone.example/treepollen/internal/kv"
+	"keelstone.example/treepollen/internal/must"
 	"keelstone.example/treepollen/internal/peer"
 )
 
@@ -252,7 +253,7 @@ func parcelsOn(disk *kv.Memory, owner string) (parcels []parcel) {
 		if bytes.HasPrefix(key, heldPrefix) {
 			value = value[len(Share{}):]
 		}
-		if p := must(parseParcel(value)); p.owner == ownerKeyOf(hosttest.Key(owner)) {
+		if p := must.Get(parseParcel(value)); p.owner == ownerKeyOf(hosttest.Key(owner)) {
 			parcels = append(parcels, p)
 		}
 		return true
@@ -272,7 +273,7 @@ func (w *world) bytesAt(custodian, owner string) (size int) {
 func (w *world) copies(owner string, h head.Head) (list []string) {
 	for _, node := range w.Directory().Relays() {
 		if slices.ContainsFunc(parcelsOn(w.Disk(node.Name).CrashImage(), owner), func(p parcel) bool {
-			return bytes.Contains(must(p.openAsOwner(hosttest.Key(owner))), h.Bytes())
+			return bytes.Contains(must.Get(p.openAsOwner(hosttest.Key(owner))), h.Bytes())
 		}) {
 			list = append(list, node.Name)
 		}

@@ -20,20 +20,10 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/head/headtest"
 	"keelstone.example/treepollen/internal/api"
+	"keelstone.example/treepollen/internal/must"
 	"keelstone.example/treepollen/internal/nodedir"
 	"keelstone.example/treepollen/internal/procs"
 )
-
-func must[T any](value T, err error) T {
-	check(err)
-	return value
-}
-
-func check(err error) {
-	if err != nil {
-		panic(err)
-	}
-}
 
 // testNode is one of three relays and an auditor, run in this process.
 type testNode struct {
@@ -42,10 +32,10 @@ type testNode struct {
 }
 
 func newNetwork(t *testing.T) (relay, auditor testNode) {
-	members := must(nodedir.InitNetwork(nodedir.Network{
+	members := must.Get(nodedir.InitNetwork(nodedir.Network{
 		Dir:   t.TempDir(),
 		Logs:  []head.LogConfig{headtest.NewSigner("log.example/a").Config()},
-		Nodes: must(nodedir.Loopback(3, 1, must(procs.FreePorts(4*nodedir.PortsPerNode)))),
+		Nodes: must.Get(nodedir.Loopback(3, 1, must.Get(procs.FreePorts(4*nodedir.PortsPerNode)))),
 	}))
 	return testNode{members[0], t}, testNode{members[3], t}
 }
@@ -53,7 +43,7 @@ func newNetwork(t *testing.T) (relay, auditor testNode) {
 func (n testNode) path(name string) string { return filepath.Join(n.Dir, name) }
 
 func (n testNode) start() (stop func()) {
-	log := must(os.Create(n.path("log")))
+	log := must.Get(os.Create(n.path("log")))
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan error)
 	go func() { done <- Run(ctx, n.Dir, Options{Log: log}) }()
@@ -69,7 +59,7 @@ func (n testNode) start() (stop func()) {
 	return stop
 }
 
-func (n testNode) log() string { return string(must(os.ReadFile(n.path("log")))) }
+func (n testNode) log() string { return string(must.Get(os.ReadFile(n.path("log")))) }
 
 func (n testNode) awaitLog(text string) {
 	n.t.Helper()
@@ -81,16 +71,16 @@ func (n testNode) awaitLog(text string) {
 }
 
 func (n testNode) edit(old, replacement string) {
-	text := string(must(os.ReadFile(n.path(nodedir.ConfigFile))))
-	check(os.WriteFile(n.path(nodedir.ConfigFile), []byte(strings.Replace(text, old, replacement, 1)), 0o644))
+	text := string(must.Get(os.ReadFile(n.path(nodedir.ConfigFile))))
+	must.Do(os.WriteFile(n.path(nodedir.ConfigFile), []byte(strings.Replace(text, old, replacement, 1)), 0o644))
 }
 
 func get(url string, config *tls.Config) (int, string) {
 	client := &http.Client{Transport: &http.Transport{TLSClientConfig: config, DisableKeepAlives: true}}
 	response, err := client.Get(url)
-	check(err)
+	must.Do(err)
 	defer response.Body.Close()
-	return response.StatusCode, string(must(io.ReadAll(response.Body)))
+	return response.StatusCode, string(must.Get(io.ReadAll(response.Body)))
 }
 
 func (n testNode) expectSerial(want uint64) {
@@ -106,16 +96,16 @@ func TestDirectoryFileOnlyMovesANodeForward(t *testing.T) {
 	t.Parallel()
 	relay, _ := newNetwork(t)
 	keeper, file := nodedir.Keeper{Dir: filepath.Dir(relay.Dir)}, relay.path(nodedir.DirectoryFile)
-	first := must(os.ReadFile(file))
+	first := must.Get(os.ReadFile(file))
 	second, _, err := keeper.Sign(false)
-	check(err)
+	must.Do(err)
 	stop := relay.start()
 
-	check(os.WriteFile(file, second.Bytes(), 0o644))
+	must.Do(os.WriteFile(file, second.Bytes(), 0o644))
 	relay.awaitLog("took a newer directory")
-	check(os.WriteFile(file, []byte(strings.Replace(string(first), "serial = 1", "serial = 9", 1)), 0o644))
+	must.Do(os.WriteFile(file, []byte(strings.Replace(string(first), "serial = 1", "serial = 9", 1)), 0o644))
 	relay.awaitLog("bad signature")
-	check(os.WriteFile(file, first, 0o644))
+	must.Do(os.WriteFile(file, first, 0o644))
 	relay.awaitLog("not newer")
 	relay.expectSerial(2)
 
@@ -124,7 +114,7 @@ func TestDirectoryFileOnlyMovesANodeForward(t *testing.T) {
 	relay.expectSerial(2)
 
 	stop()
-	check(os.RemoveAll(relay.path(nodedir.DataDir)))
+	must.Do(os.RemoveAll(relay.path(nodedir.DataDir)))
 	relay.start()
 	relay.expectSerial(1)
 }
@@ -150,12 +140,12 @@ func TestMetricsAndProfilesArePrivate(t *testing.T) {
 func (n testNode) newCertificate() *tls.Config {
 	key := nodedir.NewKey()
 	template := &x509.Certificate{IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}, NotAfter: time.Now().Add(time.Hour)}
-	der := must(x509.CreateCertificate(rand.Reader, template, template, key.Public(), key))
-	check(os.RemoveAll(n.path("tls.key")))
-	check(nodedir.WriteKey(n.path("tls.key"), key))
-	check(os.WriteFile(n.path("tls.crt"), pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der}), 0o644))
+	der := must.Get(x509.CreateCertificate(rand.Reader, template, template, key.Public(), key))
+	must.Do(os.RemoveAll(n.path("tls.key")))
+	must.Do(nodedir.WriteKey(n.path("tls.key"), key))
+	must.Do(os.WriteFile(n.path("tls.crt"), pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der}), 0o644))
 	roots := x509.NewCertPool()
-	roots.AddCert(must(x509.ParseCertificate(der)))
+	roots.AddCert(must.Get(x509.ParseCertificate(der)))
 	return &tls.Config{RootCAs: roots}
 }
 
@@ -174,7 +164,7 @@ func TestHTTPSWithARenewal(t *testing.T) {
 		n.start()
 		expectHTTPS(config)
 
-		check(os.WriteFile(n.path("tls.crt"), []byte("half written"), 0o644))
+		must.Do(os.WriteFile(n.path("tls.crt"), []byte("half written"), 0o644))
 		n.awaitLog("keeping the old certificate")
 		expectHTTPS(config)
 
@@ -188,12 +178,12 @@ func TestStartErrorsNameTheCause(t *testing.T) {
 	t.Parallel()
 	for want, spoil := range map[string]func(testNode){
 		"another process is already running": func(n testNode) { n.start() },
-		"directory is missing":               func(n testNode) { check(os.Remove(n.path(nodedir.DirectoryFile))) },
+		"directory is missing":               func(n testNode) { must.Do(os.Remove(n.path(nodedir.DirectoryFile))) },
 		"stranger is not in directory 1":     func(n testNode) { n.edit("relay-1", "stranger") },
 		"lists another key for relay-2":      func(n testNode) { n.edit("relay-1", "relay-2") },
 		"only auditors send alerts":          func(n testNode) { n.edit("alert_command = []", `alert_command = ["true"]`) },
 		"node.toml:10: listen: ": func(n testNode) {
-			taken := must(net.Listen("tcp", strings.TrimPrefix(n.URL, "http://")))
+			taken := must.Get(net.Listen("tcp", strings.TrimPrefix(n.URL, "http://")))
 			t.Cleanup(func() { taken.Close() })
 		},
 	} {

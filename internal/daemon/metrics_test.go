@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"keelstone.example/treepollen/internal/must"
 )
 
 func metricNames(text string) []string {
@@ -31,12 +33,12 @@ func TestRulesAndManualNameTheRealMetrics(t *testing.T) {
 		scraped += body
 	}
 	served := metricNames(scraped)
-	for _, name := range metricNames(string(must(os.ReadFile("../../contrib/prometheus-rules.yml")))) {
+	for _, name := range metricNames(string(must.Get(os.ReadFile("../../contrib/prometheus-rules.yml")))) {
 		if !slices.Contains(served, name) {
 			t.Errorf("a rule names %s, which no node serves", name)
 		}
 	}
-	if documented := metricNames(string(must(os.ReadFile("../../docs/metrics.md")))); !slices.Equal(documented, served) {
+	if documented := metricNames(string(must.Get(os.ReadFile("../../docs/metrics.md")))); !slices.Equal(documented, served) {
 		t.Errorf("docs/metrics.md has\n%v\nbut the nodes serve\n%v", documented, served)
 	}
 }
@@ -48,7 +50,7 @@ func TestARelayWithNoCrowdSaysSo(t *testing.T) {
 	for deadline := time.Now().Add(time.Minute); ; time.Sleep(100 * time.Millisecond) {
 		_, body := get(relay.Metrics, nil)
 		_, rest, _ := strings.Cut(body, "\ntreepollen_mix_seconds_since_crowd ")
-		seconds := must(strconv.ParseFloat(strings.Fields(rest)[0], 64))
+		seconds := must.Get(strconv.ParseFloat(strings.Fields(rest)[0], 64))
 		if seconds >= 1 {
 			return
 		}

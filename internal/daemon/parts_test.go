@@ -13,6 +13,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"keelstone.example/treepollen/internal/must"
 )
 
 func TestAFailureStopsTheStagesInOrder(t *testing.T) {
@@ -38,7 +40,7 @@ func TestAFailureStopsTheStagesInOrder(t *testing.T) {
 }
 
 func TestAPanicIsLoggedWithoutTheClient(t *testing.T) {
-	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	var logged bytes.Buffer
 	ctx, cancel := context.WithCancel(t.Context())
 	done := make(chan error)
@@ -46,10 +48,10 @@ func TestAPanicIsLoggedWithoutTheClient(t *testing.T) {
 		handler := http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic("a bug") })
 		done <- serveHTTP(ctx, listener, nil, handler, slog.New(slog.NewTextHandler(&logged, nil)))
 	}()
-	conn := must(net.Dial("tcp", listener.Addr().String()))
+	conn := must.Get(net.Dial("tcp", listener.Addr().String()))
 	defer conn.Close()
-	must(io.WriteString(conn, "GET / HTTP/1.0\r\n\r\n"))
-	must(io.ReadAll(conn))
+	must.Get(io.WriteString(conn, "GET / HTTP/1.0\r\n\r\n"))
+	must.Get(io.ReadAll(conn))
 	cancel()
 	if err := <-done; err != nil || !strings.Contains(logged.String(), "a bug") || strings.Contains(logged.String(), "127.0.0.1") {
 		t.Errorf("got %v and the log %s", err, &logged)

@@ -8,16 +8,17 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/internal/api"
+	"keelstone.example/treepollen/internal/must"
 	"keelstone.example/treepollen/internal/simlog"
 )
 
-func named(log *simlog.Log) string { return string(must(json.Marshal(log.STH(log.Head())))) }
+func named(log *simlog.Log) string { return string(must.Get(json.Marshal(log.STH(log.Head())))) }
 
 // unnamed is a head as get-sth returns it.
 func unnamed(log *simlog.Log) string {
 	sth := log.STH(log.Head())
 	sth.LogID = nil
-	return string(must(json.Marshal(sth)))
+	return string(must.Get(json.Marshal(sth)))
 }
 
 func ctBody(member string, sths ...string) []byte {
@@ -30,7 +31,7 @@ func TestCTRefusalsAreStillStatus200(t *testing.T) {
 	altered := strings.Replace(named(ctLog), `"tree_size":1000`, `"tree_size":999`, 1)
 	got := r.post(honeybeePath, ctBody("sths", named(ctLog2), named(strangeCTLog), altered, "7")).
 		want(t, 200, api.Durable, api.UnknownKey, api.BadSignature, api.Malformed)
-	if len(got.STHs) != 1 || must(r.Logs().OpenSTH(got.STHs[0])).Origin() != ctLog.Origin() {
+	if len(got.STHs) != 1 || must.Get(r.Logs().OpenSTH(got.STHs[0])).Origin() != ctLog.Origin() {
 		t.Errorf("want the one CT head of the pollen: %s", got.body)
 	}
 	r.notReady.Store(true)

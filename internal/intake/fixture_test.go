@@ -16,6 +16,7 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/api"
+	"keelstone.example/treepollen/internal/must"
 	"keelstone.example/treepollen/internal/simlog"
 )
 
@@ -28,19 +29,12 @@ var (
 	strangeCTLog = simlog.New(simlog.Config{Origin: "strange.example/ct", Size: 1000, API: simlog.RFC6962})
 )
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 func logsOf(logs ...*simlog.Log) *head.Logs {
 	var configs []head.LogConfig
 	for _, log := range logs {
 		configs = append(configs, head.LogConfig{Origin: log.Origin(), Key: log.Key()})
 	}
-	return must(head.NewLogs(configs))
+	return must.Get(head.NewLogs(configs))
 }
 
 func note(size int64) []byte { return noteLog.Sign(size).Note }
@@ -79,14 +73,14 @@ func (b *fakeBackend) settle(notes ...[]byte) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for _, note := range notes {
-		b.settled[must(b.Logs().Open(note)).ID()] = true
+		b.settled[must.Get(b.Logs().Open(note)).ID()] = true
 	}
 }
 
 func (b *fakeBackend) setPollen(notes ...[]byte) {
 	pollen := new(Pollen)
 	for _, note := range notes {
-		pollen.Grains = append(pollen.Grains, Grain{must(b.Logs().Open(note)), note})
+		pollen.Grains = append(pollen.Grains, Grain{must.Get(b.Logs().Open(note)), note})
 	}
 	b.pollen.Store(pollen)
 }
@@ -158,7 +152,7 @@ type testRelay struct {
 
 func startRelay(t *testing.T, adjust ...func(*Config)) *testRelay {
 	t.Helper()
-	ln := must(net.Listen("tcp", "127.0.0.1:0"))
+	ln := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	r := &testRelay{fakeBackend: newFakeBackend(), t: t, addr: ln.Addr().String(), http: &http.Client{Transport: new(http.Transport)}}
 	config := Config{Backend: r.fakeBackend, TrustedProxies: []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32")}}
 	for _, f := range adjust {
@@ -226,7 +220,7 @@ func readReply(t *testing.T, response *http.Response, err error) reply {
 // do sends a request, with header names and values in turn.
 func (r *testRelay) do(method, path string, body io.Reader, header ...string) reply {
 	r.t.Helper()
-	request := must(http.NewRequest(method, "http://"+r.addr+path, body))
+	request := must.Get(http.NewRequest(method, "http://"+r.addr+path, body))
 	for pair := range slices.Chunk(header, 2) {
 		request.Header.Add(pair[0], pair[1])
 	}

@@ -21,15 +21,16 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/api"
+	"keelstone.example/treepollen/internal/must"
 )
 
 // raw sends bytes as they are, and returns the first answer.
 func (r *testRelay) raw(request string, thenClose bool) reply {
 	r.t.Helper()
-	conn := must(net.Dial("tcp", r.addr))
+	conn := must.Get(net.Dial("tcp", r.addr))
 	defer conn.Close()
 	_ = conn.SetDeadline(time.Now().Add(readTimeout / 2))
-	must(io.WriteString(conn, request))
+	must.Get(io.WriteString(conn, request))
 	if thenClose {
 		_ = conn.(*net.TCPConn).CloseWrite()
 	}
@@ -134,7 +135,7 @@ func TestNoAddressInLogsOrMetrics(t *testing.T) {
 	r.do("GET", "/panic", nil).want(t, 500)
 	r.handIn(note(1)).want(t, 200, api.Durable)
 	_ = r.stop()
-	fmt.Fprint(&written, must(registry.Gather()))
+	fmt.Fprint(&written, must.Get(registry.Gather()))
 	text := written.String()
 	if strings.Contains(text, "192.0.2") || strings.Contains(text, "127.0.0") || !strings.Contains(text, "panicked") || !strings.Contains(text, "bad-signature") {
 		t.Errorf("log and metrics:\n%s", text)
@@ -160,7 +161,7 @@ func TestTLSSessionsResume(t *testing.T) {
 
 func TestShutdownFinishesRequestsInFlight(t *testing.T) {
 	r := startRelay(t)
-	idle := must(net.Dial("tcp", r.addr))
+	idle := must.Get(net.Dial("tcp", r.addr))
 	defer idle.Close()
 	r.outcome = func(ctx context.Context, _ head.Head) Outcome {
 		go func() { _ = r.stop() }()
@@ -180,11 +181,11 @@ func TestServeStopsAtOnceOrReportsItsListener(t *testing.T) {
 	stopped, cancel := context.WithCancel(t.Context())
 	cancel()
 	for range 50 {
-		if err := Serve(stopped, must(net.Listen("tcp", "127.0.0.1:0")), Config{Backend: newFakeBackend()}); err != nil {
+		if err := Serve(stopped, must.Get(net.Listen("tcp", "127.0.0.1:0")), Config{Backend: newFakeBackend()}); err != nil {
 			t.Fatal(err)
 		}
 	}
-	closed := must(net.Listen("tcp", "127.0.0.1:0"))
+	closed := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	_ = closed.Close()
 	if Serve(t.Context(), closed, Config{}) == nil {
 		t.Error("no error for a closed listener")

@@ -17,6 +17,7 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/api"
+	"keelstone.example/treepollen/internal/must"
 	"keelstone.example/treepollen/internal/visitor"
 )
 
@@ -191,7 +192,7 @@ func TestQuotaLeavesRoomForNewcomers(t *testing.T) {
 func TestSlowConnectionsCrowdOutOnlyEachOther(t *testing.T) {
 	const limit = 64
 	evicted := 0
-	ln := newListener(must(net.Listen("tcp", "127.0.0.1:0")), limit, nil, func() { evicted++ })
+	ln := newListener(must.Get(net.Listen("tcp", "127.0.0.1:0")), limit, nil, func() { evicted++ })
 	defer ln.closeAll()
 	defer ln.Close()
 	connect := func(from byte) net.Conn {
@@ -201,7 +202,7 @@ func TestSlowConnectionsCrowdOutOnlyEachOther(t *testing.T) {
 			t.Skipf("this machine has only one loopback address: %v", err)
 		}
 		t.Cleanup(func() { _ = conn.Close() })
-		must(ln.Accept())
+		must.Get(ln.Accept())
 		return conn
 	}
 	early := connect(2)

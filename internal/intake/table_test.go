@@ -1,8 +1,12 @@
 package intake
 
-import "testing"
+import (
+	"testing"
 
-func (t *table) learn(raw []byte) { t.add(spellingOf(checkpoints, raw), must(t.logs.Open(raw))) }
+	"keelstone.example/treepollen/internal/must"
+)
+
+func (t *table) learn(raw []byte) { t.add(spellingOf(checkpoints, raw), must.Get(t.logs.Open(raw))) }
 
 func (t *table) has(raw []byte) bool {
 	_, ok := t.find(spellingOf(checkpoints, raw))

@@ -11,32 +11,22 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/head/headtest"
+	"keelstone.example/treepollen/internal/must"
 )
-
-func must[T any](value T, err error) T {
-	check(err)
-	return value
-}
-
-func check(err error) {
-	if err != nil {
-		panic(err)
-	}
-}
 
 func networkIn(dir string) Network {
 	logs := []head.LogConfig{headtest.NewSigner("log.example/a").Config()}
-	return Network{Dir: dir, Logs: logs, Nodes: must(Loopback(3, 1, 7000))}
+	return Network{Dir: dir, Logs: logs, Nodes: must.Get(Loopback(3, 1, 7000))}
 }
 
 func TestInitNetworkOverwritesNothing(t *testing.T) {
 	network := networkIn(t.TempDir())
-	members := must(InitNetwork(network))
-	before := must(Load(members[0].Dir))
+	members := must.Get(InitNetwork(network))
+	before := must.Get(Load(members[0].Dir))
 	if _, err := InitNetwork(network); !errors.Is(err, fs.ErrExist) {
 		t.Errorf("a second run gave %v", err)
 	}
-	if !must(Load(members[0].Dir)).Key.Equal(before.Key) || len(must(Find(network.Dir))) != 4 {
+	if !must.Get(Load(members[0].Dir)).Key.Equal(before.Key) || len(must.Get(Find(network.Dir))) != 4 {
 		t.Error("the second run changed the network")
 	}
 }
@@ -44,8 +34,8 @@ func TestInitNetworkOverwritesNothing(t *testing.T) {
 func TestFailedInitLeavesNothing(t *testing.T) {
 	network := networkIn(t.TempDir())
 	network.Nodes[3].MetricsListen = "nowhere"
-	if _, err := InitNetwork(network); err == nil || len(must(os.ReadDir(network.Dir))) != 0 {
-		t.Errorf("got %v, and %v was left", err, must(os.ReadDir(network.Dir)))
+	if _, err := InitNetwork(network); err == nil || len(must.Get(os.ReadDir(network.Dir))) != 0 {
+		t.Errorf("got %v, and %v was left", err, must.Get(os.ReadDir(network.Dir)))
 	}
 }
 
@@ -55,18 +45,18 @@ func TestLoopbackRefusesWhatDoesNotFit(t *testing.T) {
 			t.Errorf("placed %v", c)
 		}
 	}
-	if last := must(Loopback(3, 1, 65524))[3]; last.MetricsListen != "127.0.0.1:65535" {
+	if last := must.Get(Loopback(3, 1, 65524))[3]; last.MetricsListen != "127.0.0.1:65535" {
 		t.Errorf("the last node is %+v", last)
 	}
 }
 
 func TestKeyThatOthersCanReadIsRefused(t *testing.T) {
 	path, key := filepath.Join(t.TempDir(), KeyFile), NewKey()
-	check(WriteKey(path, key))
-	if !must(ReadKey(path)).Equal(key) {
+	must.Do(WriteKey(path, key))
+	if !must.Get(ReadKey(path)).Equal(key) {
 		t.Error("read another key")
 	}
-	check(os.Chmod(path, 0o640))
+	must.Do(os.Chmod(path, 0o640))
 	if _, err := ReadKey(path); err == nil || !strings.Contains(err.Error(), "chmod 600") {
 		t.Errorf("got %v", err)
 	}
@@ -74,11 +64,11 @@ func TestKeyThatOthersCanReadIsRefused(t *testing.T) {
 
 func TestStartsFromTheNewestGoodDirectory(t *testing.T) {
 	network := networkIn(t.TempDir())
-	folder := must(Load(must(InitNetwork(network))[0].Dir))
-	defer must(folder.Claim()).Close()
+	folder := must.Get(Load(must.Get(InitNetwork(network))[0].Dir))
+	defer must.Get(folder.Claim()).Close()
 	sign := func() []byte {
 		d, _, err := Keeper{network.Dir}.Sign(false)
-		check(err)
+		must.Do(err)
 		return d.Bytes()
 	}
 	second, third, damaged := sign(), sign(), []byte("damaged")
@@ -86,9 +76,9 @@ func TestStartsFromTheNewestGoodDirectory(t *testing.T) {
 		given, saved []byte
 		want         uint64
 	}{{second, third, 3}, {third, second, 3}, {damaged, second, 2}, {second, damaged, 2}} {
-		check(os.WriteFile(folder.Path(DirectoryFile), c.given, 0o644))
-		check(folder.SaveDirectory(c.saved))
-		if got := must(folder.Directory(slog.New(slog.DiscardHandler))).Serial(); got != c.want {
+		must.Do(os.WriteFile(folder.Path(DirectoryFile), c.given, 0o644))
+		must.Do(folder.SaveDirectory(c.saved))
+		if got := must.Get(folder.Directory(slog.New(slog.DiscardHandler))).Serial(); got != c.want {
 			t.Errorf("started from %d, want %d", got, c.want)
 		}
 	}
@@ -96,20 +86,20 @@ func TestStartsFromTheNewestGoodDirectory(t *testing.T) {
 
 func TestOneClaimAtATime(t *testing.T) {
 	folder := &Folder{Dir: t.TempDir()}
-	first := must(folder.Claim())
-	check(os.RemoveAll(folder.Path(DataDir)))
+	first := must.Get(folder.Claim())
+	must.Do(os.RemoveAll(folder.Path(DataDir)))
 	if _, err := folder.Claim(); err == nil || !strings.Contains(err.Error(), "already running") {
 		t.Errorf("a second claim gave %v", err)
 	}
 	first.Close()
-	must(folder.Claim()).Close()
+	must.Get(folder.Claim()).Close()
 }
 
 func TestKeeperSignsARiskyStepOnlyByForce(t *testing.T) {
 	keeper := Keeper{t.TempDir()}
-	must(InitNetwork(networkIn(keeper.Dir)))
-	source := must(os.ReadFile(keeper.path(SourceFile)))
-	check(os.WriteFile(keeper.path(SourceFile), append([]byte("salt = 'new'\n"), source...), 0o644))
+	must.Get(InitNetwork(networkIn(keeper.Dir)))
+	source := must.Get(os.ReadFile(keeper.path(SourceFile)))
+	must.Do(os.WriteFile(keeper.path(SourceFile), append([]byte("salt = 'new'\n"), source...), 0o644))
 	if _, _, err := keeper.Sign(false); err == nil || !strings.Contains(err.Error(), "--force") {
 		t.Errorf("without force: %v", err)
 	}

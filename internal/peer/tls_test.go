@@ -13,6 +13,7 @@ import (
 
 	"keelstone.example/treepollen/internal/directory"
 	"keelstone.example/treepollen/internal/host/hosttest"
+	"keelstone.example/treepollen/internal/must"
 	"keelstone.example/treepollen/internal/peer"
 )
 
@@ -29,29 +30,22 @@ type trio struct {
 	listeners map[string]net.Listener
 }
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 func newTrio(t *testing.T) *trio {
 	t.Parallel()
 	n := &trio{t: t, spec: directory.Spec{Serial: 1, Salt: "test"}, listeners: map[string]net.Listener{}}
 	for _, name := range []string{"a", "b", "c"} {
-		n.listeners[name] = must(net.Listen("tcp", "127.0.0.1:0"))
+		n.listeners[name] = must.Get(net.Listen("tcp", "127.0.0.1:0"))
 		t.Cleanup(func() { n.listeners[name].Close() })
 		node := hosttest.Node(name, directory.Relay)
 		node.Addr = n.listeners[name].Addr().String()
 		n.spec.Nodes = append(n.spec.Nodes, node)
 	}
-	n.live = directory.NewLive(must(directory.Sign(n.spec, hosttest.Key("keeper"))), hosttest.Node("keeper", "").Key, nil)
+	n.live = directory.NewLive(must.Get(directory.Sign(n.spec, hosttest.Key("keeper"))), hosttest.Node("keeper", "").Key, nil)
 	return n
 }
 
 func (n *trio) network(name string, key ed25519.PrivateKey, bans *peer.Bans) *peer.TLS {
-	return must(peer.NewTLS(peer.TLSConfig{Self: name, Key: key, Directory: n.live, Bans: bans, Log: slog.New(slog.DiscardHandler)}))
+	return must.Get(peer.NewTLS(peer.TLSConfig{Self: name, Key: key, Directory: n.live, Bans: bans, Log: slog.New(slog.DiscardHandler)}))
 }
 
 func (n *trio) caller(name string) *peer.TLS {
@@ -129,20 +123,20 @@ func TestOpenConnectionEndsWithItsWelcome(t *testing.T) {
 		"forging": func(_ *trio, bans *peer.Bans) { bans.Forged("a") },
 		"a new key": func(n *trio, _ *peer.Bans) {
 			n.spec.Serial, n.spec.Nodes[0].Key = 2, hosttest.Node("new", "").Key
-			must(0, n.live.Offer(must(directory.Sign(n.spec, hosttest.Key("keeper"))).Bytes()))
+			must.Get(0, n.live.Offer(must.Get(directory.Sign(n.spec, hosttest.Key("keeper"))).Bytes()))
 		},
 	} {
 		t.Run(what, func(t *testing.T) {
 			n := newTrio(t)
 			bans, a := n.serve("b", hosttest.Key("b")), n.caller("a")
-			must(echo.Call(t.Context(), a, "b", "hello"))
+			must.Get(echo.Call(t.Context(), a, "b", "hello"))
 			end(n, bans)
 			for range 2 {
 				if _, err := echo.Call(t.Context(), a, "b", "hello"); err == nil {
 					t.Fatal("the call got through")
 				}
 			}
-			must(echo.Call(t.Context(), n.caller("c"), "b", "hello"))
+			must.Get(echo.Call(t.Context(), n.caller("c"), "b", "hello"))
 		})
 	}
 }
@@ -154,7 +148,7 @@ func TestCallerComesBackAfterTheServerDoes(t *testing.T) {
 	if _, err := echo.Call(t.Context(), a, "b", "hello"); err == nil {
 		t.Fatal("a closed port answered")
 	}
-	n.listeners["b"] = must(net.Listen("tcp", address))
+	n.listeners["b"] = must.Get(net.Listen("tcp", address))
 	n.serve("b", hosttest.Key("b"))
 	for start := time.Now(); ; time.Sleep(10 * time.Millisecond) {
 		if _, err := echo.Call(t.Context(), a, "b", "hello"); err == nil {

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
+
+	"keelstone.example/treepollen/internal/must"
 )
 
 // answer is the reply to one request, while it is being made.
@@ -36,7 +38,7 @@ func (a *answer) route() {
 	case api == RFC6962 && a.path == "ct/v1/get-sth":
 		sth := a.log.STH(a.head())
 		sth.LogID = nil
-		a.send("application/json", must(json.Marshal(sth)))
+		a.send("application/json", must.Get(json.Marshal(sth)))
 	case api == RFC6962 && a.path == "ct/v1/get-sth-consistency":
 		a.sendProof()
 	default:
@@ -136,7 +138,7 @@ func (a *answer) sendProof() {
 	}
 	a.log.lastProof = proof
 	a.log.mu.Unlock()
-	a.send("application/json", must(json.Marshal(map[string][]Hash{"consistency": proof})))
+	a.send("application/json", must.Get(json.Marshal(map[string][]Hash{"consistency": proof})))
 }
 
 func (a *answer) send(contentType string, body []byte) {

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
+
+	"keelstone.example/treepollen/internal/must"
 )
 
 // Branch is one history of a log. It has a root at every size up to MaxSize,
@@ -82,7 +84,7 @@ func (b *Branch) Root(size int64) Hash {
 	if size == 0 {
 		return sha256.Sum256(nil)
 	}
-	return must(tlog.TreeHash(size, b))
+	return must.Get(tlog.TreeHash(size, b))
 }
 
 // Tree returns size together with its root.
@@ -93,7 +95,7 @@ func (b *Branch) Proof(from, to int64) tlog.TreeProof {
 	if from == 0 {
 		return tlog.TreeProof{}
 	}
-	return must(tlog.ProveTree(to, from, b))
+	return must.Get(tlog.ProveTree(to, from, b))
 }
 
 // ReadHashes makes a Branch a tlog.HashReader.
@@ -122,12 +124,4 @@ func (b *Branch) Node(level int, n int64) Hash {
 	default:
 		return tlog.NodeHash(b.Node(level-1, 2*n), b.Node(level-1, 2*n+1))
 	}
-}
-
-// must is for errors that only a caller's impossible arguments can cause.
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
 }

@@ -15,6 +15,8 @@ import (
 	"strings"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
+	"keelstone.example/treepollen/internal/must"
 )
 
 type signer interface {
@@ -27,8 +29,8 @@ func newSigner(config Config) signer {
 	secret := derive("key", config.KeyOf, config.Seed)
 	if config.API == RFC6962 || config.API == StaticCT {
 		secret[0] &= 0x7f // below the order of the curve
-		key := must(ecdsa.ParseRawPrivateKey(elliptic.P256(), secret[:]))
-		return &ctSigner{config.Origin, key, must(x509.MarshalPKIXPublicKey(key.Public()))}
+		key := must.Get(ecdsa.ParseRawPrivateKey(elliptic.P256(), secret[:]))
+		return &ctSigner{config.Origin, key, must.Get(x509.MarshalPKIXPublicKey(key.Public()))}
 	}
 	key := ed25519.NewKeyFromSeed(secret[:])
 	return &noteSigner{keyName(config), key, slices.Concat([]byte{1}, key[ed25519.SeedSize:])}
@@ -63,7 +65,7 @@ func (s *noteSigner) publicKey() string {
 }
 
 func (s *noteSigner) signatureLine(_ Head, text []byte, variant uint64) []byte {
-	signature := must(s.key.Sign(entropy(variant), text, &ed25519.Options{AddedRandomness: variant != 0}))
+	signature := must.Get(s.key.Sign(entropy(variant), text, &ed25519.Options{AddedRandomness: variant != 0}))
 	return signatureLine(s.name, keyID(s.name, s.typedKey), signature)
 }
 
@@ -81,7 +83,7 @@ func (s *ctSigner) signatureLine(h Head, _ []byte, variant uint64) []byte {
 	timestamp := binary.BigEndian.AppendUint64(nil, uint64(h.Time.UnixMilli()))
 	size := binary.BigEndian.AppendUint64(nil, uint64(h.Size))
 	digest := sha256.Sum256(slices.Concat([]byte{v1, treeHash}, timestamp, size, h.Root[:]))
-	signature := must(s.key.Sign(entropy(variant), digest[:], crypto.SHA256))
+	signature := must.Get(s.key.Sign(entropy(variant), digest[:], crypto.SHA256))
 	header := binary.BigEndian.AppendUint16([]byte{hashSHA256, signatureECDSA}, uint16(len(signature)))
 	logID := sha256.Sum256(s.spki)
 	return signatureLine(s.name, keyID(s.name, append([]byte{noteTypeCT}, logID[:]...)), timestamp, header, signature)
@@ -101,7 +103,7 @@ type STH struct {
 func (l *Log) STH(h Head) STH {
 	const keyIDAndTimestamp = 4 + 8
 	_, signatures, _ := strings.Cut(string(h.Note), "\n\n")
-	signature := must(base64.StdEncoding.DecodeString(strings.Fields(signatures)[2]))
-	logID := sha256.Sum256(must(base64.StdEncoding.DecodeString(l.Key())))
+	signature := must.Get(base64.StdEncoding.DecodeString(strings.Fields(signatures)[2]))
+	logID := sha256.Sum256(must.Get(base64.StdEncoding.DecodeString(l.Key())))
 	return STH{LogID: logID[:], Size: h.Size, Timestamp: h.Time.UnixMilli(), Root: h.Root[:], Signature: signature[keyIDAndTimestamp:]}
 }

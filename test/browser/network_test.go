@@ -16,6 +16,7 @@ import (
 	"keelstone.example/treepollen/internal/clock"
 	"keelstone.example/treepollen/internal/directory"
 	"keelstone.example/treepollen/internal/localnet"
+	"keelstone.example/treepollen/internal/must"
 	"keelstone.example/treepollen/internal/simlog"
 )
 
@@ -26,19 +27,8 @@ func TestMain(m *testing.M) {
 	if os.Getenv(asProgram) != "" {
 		os.Exit(cli.Main(os.Args[1:], os.Stdin, os.Stdout, os.Stderr))
 	}
-	check(os.Setenv(asProgram, "1"))
+	must.Do(os.Setenv(asProgram, "1"))
 	os.Exit(m.Run())
-}
-
-func must[T any](value T, err error) T {
-	check(err)
-	return value
-}
-
-func check(err error) {
-	if err != nil {
-		panic(err)
-	}
 }
 
 const (
@@ -62,8 +52,8 @@ func startNetwork(t *testing.T, longLine string) *localnet.Node {
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
-	network := must(localnet.Start(ctx, localnet.Config{
-		Binary: must(os.Executable()), Dir: t.TempDir(), Relays: 4, Auditors: 1, Logs: configs,
+	network := must.Get(localnet.Start(ctx, localnet.Config{
+		Binary: must.Get(os.Executable()), Dir: t.TempDir(), Relays: 4, Auditors: 1, Logs: configs,
 		Timing: directory.Timing{Tick: 250 * time.Millisecond, Poll: 500 * time.Millisecond, Grace: time.Second},
 	}))
 	t.Cleanup(network.Stop)

@@ -19,6 +19,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"keelstone.example/treepollen/internal/clock"
+	"keelstone.example/treepollen/internal/must"
 )
 
 // tab is Chromium with one page open.
@@ -44,7 +45,7 @@ func openTab(t *testing.T) *tab {
 	b := new(tab)
 	b.ctx, cancel = chromedp.NewContext(ctx)
 	t.Cleanup(cancel)
-	check(chromedp.Listen(b.ctx, func(event any) {
+	must.Do(chromedp.Listen(b.ctx, func(event any) {
 		if sent, ok := event.(*network.EventRequestWillBeSent); ok {
 			b.note(&b.requests, sent.Request.URL)
 		}
@@ -68,7 +69,7 @@ func (b *tab) note(list *[]string, item string) {
 }
 
 func eval[T any](b *tab, format string, args ...any) T {
-	return must(chromedp.Run(b.ctx, chromedp.Evaluate[T](fmt.Sprintf(format, args...))))
+	return must.Get(chromedp.Run(b.ctx, chromedp.Evaluate[T](fmt.Sprintf(format, args...))))
 }
 
 func (b *tab) texts(selector string) []string {
@@ -86,7 +87,7 @@ func (b *tab) expect(t *testing.T, selector string, wanted ...string) {
 }
 
 func (b *tab) open(url string) {
-	check(chromedp.Do(b.ctx, chromedp.Navigate(url)))
+	must.Do(chromedp.Do(b.ctx, chromedp.Navigate(url)))
 	eval[int](b, `[...document.querySelectorAll("details")].map(d => d.open = true).length`)
 }
 
@@ -145,7 +146,7 @@ func TestStatusPage(t *testing.T) {
 	t.Run("offers files that its command verifies", func(t *testing.T) {
 		command := strings.Fields(b.texts(".command")[0])
 		dir := b.download(t, map[string]string{".button.main": command[len(command)-1], ".button:not(.main)": "logs.toml"})
-		verify := exec.Command(must(os.Executable()), command[1:]...)
+		verify := exec.Command(must.Get(os.Executable()), command[1:]...)
 		verify.Dir = dir
 		if output, err := verify.CombinedOutput(); err != nil || !bytes.Contains(output, []byte("differ at size 1000000050")) {
 			t.Errorf("%q: %v\n%s", command, err, output)
@@ -153,7 +154,7 @@ func TestStatusPage(t *testing.T) {
 	})
 
 	t.Run("leads to the page of one log", func(t *testing.T) {
-		must(chromedp.RunResponse(b.ctx, chromedp.Click(chromedp.CSS("tbody tr:nth-child(3) a"))))
+		must.Get(chromedp.RunResponse(b.ctx, chromedp.Click(chromedp.CSS("tbody tr:nth-child(3) a"))))
 		b.expect(t, ".banner", "No fork is proven for this log")
 		if rows := b.texts("tbody tr"); len(rows) != 1 {
 			t.Errorf("rows: %q", rows)
@@ -162,14 +163,14 @@ func TestStatusPage(t *testing.T) {
 }
 
 func (b *tab) checkLayout(t *testing.T, scheme, background string, width int64) {
-	must(chromedp.Call(b.ctx, emulation.SetEmulatedMedia, emulation.SetEmulatedMediaParams{
+	must.Get(chromedp.Call(b.ctx, emulation.SetEmulatedMedia, emulation.SetEmulatedMediaParams{
 		Features: []*emulation.MediaFeature{{Name: "prefers-color-scheme", Value: scheme}},
 	}))
 	var phone []chromedp.EmulateViewportOption
 	if width < 500 {
 		phone = append(phone, chromedp.EmulateMobile)
 	}
-	check(chromedp.Do(b.ctx, chromedp.EmulateViewport(width, 800, phone...)))
+	must.Do(chromedp.Do(b.ctx, chromedp.EmulateViewport(width, 800, phone...)))
 	if got := eval[string](b, `getComputedStyle(document.body).backgroundColor`); got != background {
 		t.Errorf("%s: the background is %s", scheme, got)
 	}
@@ -181,19 +182,19 @@ func (b *tab) checkLayout(t *testing.T, scheme, background string, width int64) 
 		t.Errorf("%d pixels are too few for %q", width, wide)
 	}
 	if dir := os.Getenv("TREEPOLLEN_SCREENSHOTS"); dir != "" {
-		picture := must(chromedp.Run(b.ctx, chromedp.FullScreenshot(100)))
-		check(os.WriteFile(filepath.Join(dir, fmt.Sprintf("%s-%d.png", scheme, width)), picture, 0o644))
+		picture := must.Get(chromedp.Run(b.ctx, chromedp.FullScreenshot(100)))
+		must.Do(os.WriteFile(filepath.Join(dir, fmt.Sprintf("%s-%d.png", scheme, width)), picture, 0o644))
 	}
 }
 
 // download clicks each selector, and waits for its file.
 func (b *tab) download(t *testing.T, files map[string]string) (dir string) {
 	dir = t.TempDir()
-	must(chromedp.CallBrowser(b.ctx, browser.SetDownloadBehavior, browser.SetDownloadBehaviorParams{
+	must.Get(chromedp.CallBrowser(b.ctx, browser.SetDownloadBehavior, browser.SetDownloadBehaviorParams{
 		Behavior: browser.SetDownloadBehaviorBehaviorAllow, DownloadPath: dir,
 	}))
 	for selector, name := range files {
-		check(chromedp.Do(b.ctx, chromedp.Click(chromedp.CSS(selector))))
+		must.Do(chromedp.Do(b.ctx, chromedp.Click(chromedp.CSS(selector))))
 		for {
 			if file, err := os.Stat(filepath.Join(dir, name)); err == nil && file.Size() > 0 {
 				break

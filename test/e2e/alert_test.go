@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"keelstone.example/treepollen/internal/alert"
+	"keelstone.example/treepollen/internal/must"
 	"keelstone.example/treepollen/internal/nodedir"
 )
 
@@ -39,18 +40,18 @@ func TestAForkAlertSurvivesAKilledAuditor(t *testing.T) {
 	}
 	restart := func() {
 		auditor.Kill()
-		check(auditor.Start())
-		check(auditor.Ready(t.Context()))
+		must.Do(auditor.Start())
+		must.Do(auditor.Ready(t.Context()))
 	}
 
 	if output, err := w.command(nil, "alert", "test", auditor.Dir); err == nil || !strings.Contains(output, "sets neither") {
 		t.Errorf("a test alert with no sink: %v\n%s", err, output)
 	}
 	config := filepath.Join(auditor.Dir, nodedir.ConfigFile)
-	check(os.WriteFile(config, []byte(strings.NewReplacer(
+	must.Do(os.WriteFile(config, []byte(strings.NewReplacer(
 		`alert_command = []`, `alert_command = ["tee", "-a", "alerts.jsonl"]`,
 		`alert_webhook = ""`, `alert_webhook = `+strconv.Quote(webhook.URL),
-	).Replace(string(must(os.ReadFile(config))))), 0o600))
+	).Replace(string(must.Get(os.ReadFile(config))))), 0o600))
 	if output, err := w.command(nil, "alert", "test", auditor.Dir); err != nil || strings.Count(output, "took the test alert") != 2 {
 		t.Errorf("a test alert: %v\n%s", err, output)
 	}
@@ -73,7 +74,7 @@ func TestAForkAlertSurvivesAKilledAuditor(t *testing.T) {
 		t.Errorf("the alert's evidence: %v\n%s", err, output)
 	}
 	w.await("the command hears of the fork", func() bool {
-		lines := strings.Split(string(must(os.ReadFile(filepath.Join(auditor.Dir, "alerts.jsonl")))), "\n")
+		lines := strings.Split(string(must.Get(os.ReadFile(filepath.Join(auditor.Dir, "alerts.jsonl")))), "\n")
 		return slices.ContainsFunc(lines, func(line string) bool { return strings.Contains(line, first.ID) })
 	})
 }

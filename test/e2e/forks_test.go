@@ -10,18 +10,19 @@ import (
 
 	"keelstone.example/treepollen/client"
 	"keelstone.example/treepollen/internal/api"
+	"keelstone.example/treepollen/internal/must"
 	"keelstone.example/treepollen/internal/simlog"
 )
 
 func TestDemo(t *testing.T) {
 	temporary := t.TempDir()
-	command := exec.CommandContext(t.Context(), must(os.Executable()), "demo")
+	command := exec.CommandContext(t.Context(), must.Get(os.Executable()), "demo")
 	command.Dir, command.Env = t.TempDir(), append(os.Environ(), "TMPDIR="+temporary)
 	output, err := command.CombinedOutput()
 	if err != nil || strings.Count(string(output), "proves the fork") != 3 || !strings.Contains(string(output), "Exposure time") {
 		t.Fatalf("%v\n%s", err, output)
 	}
-	if left := must(filepath.Glob(filepath.Join(temporary, "*"))); len(left) > 0 {
+	if left := must.Get(filepath.Glob(filepath.Join(temporary, "*"))); len(left) > 0 {
 		t.Errorf("the demo left %v", left)
 	}
 }
@@ -78,9 +79,9 @@ func TestClientLetsGoOfHonestHeadsOnly(t *testing.T) {
 	config := client.Config{
 		Logs: w.Directory.Logs(), Relays: w.As(w.newClient(), w.Relays...), Auditors: w.Quorum, StateFile: filepath.Join(w.dir, "state"),
 	}
-	c := must(client.Open(config))
-	check(c.Add(honest))
-	check(c.Add(forked))
+	c := must.Get(client.Open(config))
+	must.Do(c.Add(honest))
+	must.Do(c.Add(forked))
 	w.await("the client lets the honest head go", func() bool {
 		_, _ = c.Pollinate(t.Context())
 		return len(c.Held()) < 2
@@ -89,8 +90,8 @@ func TestClientLetsGoOfHonestHeadsOnly(t *testing.T) {
 		_, _ = c.Pollinate(t.Context())
 		time.Sleep(timing.Tick)
 	}
-	check(c.Close())
-	c = must(client.Open(config))
+	must.Do(c.Close())
+	c = must.Get(client.Open(config))
 	defer c.Close()
 	if held := c.Held(); len(held) != 1 || held[0].Head.ID() != forked.ID() {
 		t.Errorf("the client holds %v, want the forked head alone", held)

@@ -18,6 +18,7 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/api"
 	"keelstone.example/treepollen/internal/localnet"
+	"keelstone.example/treepollen/internal/must"
 	"keelstone.example/treepollen/internal/nodedir"
 	"keelstone.example/treepollen/internal/simlog"
 )
@@ -26,11 +27,11 @@ import (
 func worldOf(t *testing.T, auditors int, log *simlog.Log, logs ...head.LogConfig) *world {
 	t.Helper()
 	w := &world{t: t, dir: t.TempDir(), log: log}
-	check(os.WriteFile(filepath.Join(w.dir, "logs.toml"), must(head.FormatLogs(logs)), 0o600))
+	must.Do(os.WriteFile(filepath.Join(w.dir, "logs.toml"), must.Get(head.FormatLogs(logs)), 0o600))
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
-	w.Network = must(localnet.Start(ctx, localnet.Config{
-		Binary: must(os.Executable()), Dir: filepath.Join(w.dir, "network"), Relays: 3, Auditors: auditors, Logs: logs, Timing: timing,
+	w.Network = must.Get(localnet.Start(ctx, localnet.Config{
+		Binary: must.Get(os.Executable()), Dir: filepath.Join(w.dir, "network"), Relays: 3, Auditors: auditors, Logs: logs, Timing: timing,
 	}))
 	t.Cleanup(w.stop)
 	return w
@@ -222,11 +223,11 @@ func (w *world) relist(entry head.LogConfig) {
 	w.t.Helper()
 	keeper, spec := nodedir.Keeper{Dir: filepath.Join(w.dir, "network")}, w.Directory.Spec()
 	spec.Logs = []head.LogConfig{entry}
-	check(os.WriteFile(filepath.Join(keeper.Dir, nodedir.SourceFile), must(spec.Source()), 0o600))
-	check(os.WriteFile(filepath.Join(w.dir, "logs.toml"), must(head.FormatLogs(spec.Logs)), 0o600))
+	must.Do(os.WriteFile(filepath.Join(keeper.Dir, nodedir.SourceFile), must.Get(spec.Source()), 0o600))
+	must.Do(os.WriteFile(filepath.Join(w.dir, "logs.toml"), must.Get(head.FormatLogs(spec.Logs)), 0o600))
 	var err error
 	w.Directory, _, err = keeper.Sign(false)
-	check(err)
+	must.Do(err)
 	if output, err := w.command(nil, "directory", "push", "--dir", keeper.Dir, w.Relays[0].URL); err != nil {
 		w.t.Fatalf("%v\n%s", err, output)
 	}

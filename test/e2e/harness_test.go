@@ -27,6 +27,7 @@ import (
 	"keelstone.example/treepollen/internal/clock"
 	"keelstone.example/treepollen/internal/directory"
 	"keelstone.example/treepollen/internal/localnet"
+	"keelstone.example/treepollen/internal/must"
 	"keelstone.example/treepollen/internal/simlog"
 )
 
@@ -38,20 +39,9 @@ func TestMain(m *testing.M) {
 	if os.Getenv(asProgram) != "" {
 		os.Exit(cli.Main(os.Args[1:], os.Stdin, os.Stdout, os.Stderr))
 	}
-	check(os.Setenv(asProgram, "1"))
-	check(os.Setenv("GORACE", "atexit_sleep_ms=0 halt_on_error=1"))
+	must.Do(os.Setenv(asProgram, "1"))
+	must.Do(os.Setenv("GORACE", "atexit_sleep_ms=0 halt_on_error=1"))
 	os.Exit(m.Run())
-}
-
-func must[T any](value T, err error) T {
-	check(err)
-	return value
-}
-
-func check(err error) {
-	if err != nil {
-		panic(err)
-	}
 }
 
 // The tests check what happens, not how fast, so they wait generously.
@@ -78,12 +68,12 @@ func newWorld(t *testing.T, relays, auditors int) *world {
 	server := httptest.NewServer(w.log)
 	t.Cleanup(server.Close)
 	logs := []head.LogConfig{{Origin: w.log.Origin(), Key: w.log.Key(), URL: server.URL + "/"}}
-	check(os.WriteFile(filepath.Join(w.dir, "logs.toml"), must(head.FormatLogs(logs)), 0o600))
+	must.Do(os.WriteFile(filepath.Join(w.dir, "logs.toml"), must.Get(head.FormatLogs(logs)), 0o600))
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
 	var err error
 	w.Network, err = localnet.Start(ctx, localnet.Config{
-		Binary: must(os.Executable()), Dir: filepath.Join(w.dir, "network"), Relays: relays, Auditors: auditors, Logs: logs, Timing: timing,
+		Binary: must.Get(os.Executable()), Dir: filepath.Join(w.dir, "network"), Relays: relays, Auditors: auditors, Logs: logs, Timing: timing,
 	})
 	if err != nil {
 		t.Fatal(err)
@@ -96,7 +86,7 @@ func newWorld(t *testing.T, relays, auditors int) *world {
 func (w *world) stop() {
 	w.Stop()
 	for _, node := range w.Nodes() {
-		output := must(os.ReadFile(filepath.Join(node.Dir, "output.log")))
+		output := must.Get(os.ReadFile(filepath.Join(node.Dir, "output.log")))
 		if bytes.Contains(output, []byte("DATA RACE")) || bytes.Contains(output, []byte("panic:")) || w.t.Failed() {
 			w.t.Errorf("%s said:\n%s", node.Name, output)
 		}
@@ -130,13 +120,13 @@ func (w *world) awaitMirrors() {
 }
 
 func (w *world) body(node *localnet.Node, target string) []byte {
-	response, err := http.DefaultClient.Do(must(http.NewRequestWithContext(w.t.Context(), http.MethodGet, node.URL+target, nil)))
-	check(err)
+	response, err := http.DefaultClient.Do(must.Get(http.NewRequestWithContext(w.t.Context(), http.MethodGet, node.URL+target, nil)))
+	must.Do(err)
 	defer response.Body.Close()
-	return must(io.ReadAll(response.Body))
+	return must.Get(io.ReadAll(response.Body))
 }
 
-func (w *world) open(h simlog.Head) head.Head { return must(w.Directory.Logs().Open(h.Note)) }
+func (w *world) open(h simlog.Head) head.Head { return must.Get(w.Directory.Logs().Open(h.Note)) }
 
 // handInAs has a client hand in one head at one relay.
 func (w *world) handInAs(number int, relay *localnet.Node, h simlog.Head) string {
@@ -206,7 +196,7 @@ func (w *world) awaitProof(h simlog.Head) {
 		w.await(auditor.Name+" proves the fork", func() bool {
 			e, err := auditor.EvidenceAgainst(w.t.Context(), w.Directory.Logs(), w.open(h))
 			if err == nil {
-				encoded = must(e.MarshalJSON())
+				encoded = must.Get(e.MarshalJSON())
 			}
 			return err == nil
 		})
@@ -217,7 +207,7 @@ func (w *world) awaitProof(h simlog.Head) {
 }
 
 func (w *world) command(input []byte, args ...string) (string, error) {
-	command := exec.CommandContext(w.t.Context(), must(os.Executable()), args...)
+	command := exec.CommandContext(w.t.Context(), must.Get(os.Executable()), args...)
 	command.Dir, command.Stdin = w.dir, bytes.NewReader(input)
 	output, err := command.CombinedOutput()
 	return string(output), err
@@ -226,7 +216,7 @@ func (w *world) command(input []byte, args ...string) (string, error) {
 // onDisk reports whether any file of a node has the head's root, raw or in base64.
 // The store's newest writes lie uncompressed in its write-ahead log.
 func onDisk(node *localnet.Node, h simlog.Head) (found bool) {
-	check(filepath.WalkDir(node.Dir, func(path string, _ fs.DirEntry, _ error) error {
+	must.Do(filepath.WalkDir(node.Dir, func(path string, _ fs.DirEntry, _ error) error {
 		content, _ := os.ReadFile(path) // Folders have none, and files come and go.
 		found = found || bytes.Contains(content, h.Root[:]) || bytes.Contains(content, []byte(h.Root.String()))
 		return nil
@@ -234,15 +224,15 @@ func onDisk(node *localnet.Node, h simlog.Head) (found bool) {
 	return found
 }
 
-func wipe(node *localnet.Node) { check(os.RemoveAll(filepath.Join(node.Dir, "data"))) }
+func wipe(node *localnet.Node) { must.Do(os.RemoveAll(filepath.Join(node.Dir, "data"))) }
 
 func (w *world) restart(nodes ...*localnet.Node) {
 	for _, node := range nodes {
-		check(node.Start())
+		must.Do(node.Start())
 	}
 	for _, node := range nodes {
 		ctx, cancel := context.WithTimeout(w.t.Context(), patience)
-		check(node.Ready(ctx))
+		must.Do(node.Ready(ctx))
 		cancel()
 	}
 }

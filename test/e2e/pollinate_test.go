@@ -8,19 +8,20 @@ import (
 	"testing"
 
 	"keelstone.example/treepollen/internal/directory"
+	"keelstone.example/treepollen/internal/must"
 	"keelstone.example/treepollen/internal/nodedir"
 )
 
 // pollinate runs the cron client once, and returns the checkpoints that it still holds.
 func (w *world) pollinate(args ...string) (held []string) {
 	w.t.Helper()
-	keeper := nodedir.Public(must(nodedir.Keeper{Dir: filepath.Join(w.dir, "network")}.Key()))
+	keeper := nodedir.Public(must.Get(nodedir.Keeper{Dir: filepath.Join(w.dir, "network")}.Key()))
 	flags := []string{"pollinate", "--state", "state.json", "--directory", "network/directory", "--keeper", directory.FormatKey(keeper)}
 	if output, err := w.command(nil, append(flags, args...)...); err != nil {
 		w.t.Fatalf("pollinate: %v\n%s", err, output)
 	}
 	var state struct{ Heads []struct{ Checkpoint string } }
-	check(json.Unmarshal(must(os.ReadFile(filepath.Join(w.dir, "state.json"))), &state))
+	must.Do(json.Unmarshal(must.Get(os.ReadFile(filepath.Join(w.dir, "state.json"))), &state))
 	for _, h := range state.Heads {
 		held = append(held, h.Checkpoint)
 	}
@@ -30,7 +31,7 @@ func (w *world) pollinate(args ...string) (held []string) {
 func TestPollinateKeepsHeadsUntilAQuorumHasCosigned(t *testing.T) {
 	w := newWorld(t, 3, 3)
 	victim := w.log.Fork("victim", w.log.Size()-5).Sign(w.log.Size())
-	check(os.WriteFile(filepath.Join(w.dir, "victim"), victim.Note, 0o600))
+	must.Do(os.WriteFile(filepath.Join(w.dir, "victim"), victim.Note, 0o600))
 
 	// One auditor is no quorum, so the pollen stays behind the log.
 	absent := w.Auditors[1:]

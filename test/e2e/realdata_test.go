@@ -13,6 +13,7 @@ import (
 	"keelstone.example/treepollen/head/headtest"
 	"keelstone.example/treepollen/internal/api"
 	"keelstone.example/treepollen/internal/localnet"
+	"keelstone.example/treepollen/internal/must"
 )
 
 // post hands in a body that has one head, as a new client, until it is durable.
@@ -20,13 +21,13 @@ func (w *world) post(relay *localnet.Node, path string, body []byte) {
 	w.t.Helper()
 	client := w.As(w.newClient(), relay)
 	w.await(relay.Name+" takes the head at "+path, func() bool {
-		request := must(http.NewRequestWithContext(w.t.Context(), http.MethodPost, relay.URL+path, bytes.NewReader(body)))
+		request := must.Get(http.NewRequestWithContext(w.t.Context(), http.MethodPost, relay.URL+path, bytes.NewReader(body)))
 		request.Header = client.Header
 		response, err := client.HTTP.Do(request)
-		check(err)
+		must.Do(err)
 		defer response.Body.Close()
 		var answer struct{ Heads []api.Result }
-		check(json.NewDecoder(response.Body).Decode(&answer))
+		must.Do(json.NewDecoder(response.Body).Decode(&answer))
 		if len(answer.Heads) != 1 || answer.Heads[0].Status == api.Refused {
 			w.t.Fatalf("%s answers %s %+v to\n%s", path, response.Status, answer, body)
 		}
@@ -39,7 +40,7 @@ func (w *world) copiesHeld(auditor *localnet.Node, h head.Head) int {
 	var page api.Heads
 	_ = auditor.Get(w.t.Context(), fmt.Sprintf("/v1/heads?origin=%s&size=%d", url.QueryEscape(h.Origin()), h.Size()), &page)
 	return len(slices.DeleteFunc(page.Heads, func(held api.HeldHead) bool {
-		return must(w.Directory.Logs().Open([]byte(held.Checkpoint))).ID() != h.ID()
+		return must.Get(w.Directory.Logs().Open([]byte(held.Checkpoint))).ID() != h.ID()
 	}))
 }
 
@@ -52,9 +53,9 @@ func TestRealHeadsReachTheAuditors(t *testing.T) {
 		raw, h := headtest.RealFile(t, listed.File), headtest.OpenReal(t, logs, listed.File)
 		heads[listed.File] = h
 		if sth, isCT := h.STH(); isCT {
-			w.post(w.Relays[0], "/.well-known/ct/v1/sth-pollination", fmt.Appendf(nil, `{"sths": [%s]}`, must(json.Marshal(sth))))
+			w.post(w.Relays[0], "/.well-known/ct/v1/sth-pollination", fmt.Appendf(nil, `{"sths": [%s]}`, must.Get(json.Marshal(sth))))
 			sth.LogID = nil
-			asServed := must(json.Marshal(sth))
+			asServed := must.Get(json.Marshal(sth))
 			if head.IsSTH(raw) {
 				asServed, raw = raw, h.Bytes()
 			}
@@ -84,7 +85,7 @@ func TestRealHeadsReachTheAuditors(t *testing.T) {
 			}
 		}
 		var status api.Status
-		check(auditor.Get(t.Context(), "/v1/status", &status))
+		must.Do(auditor.Get(t.Context(), "/v1/status", &status))
 		for _, log := range status.Logs {
 			if len(forked) == 0 || log.Forks > 0 != forked[log.Origin] || log.OverBudget {
 				t.Errorf("%s reports %+v; the forked logs are %v", auditor.Name, log, forked)

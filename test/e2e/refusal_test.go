@@ -8,6 +8,7 @@ import (
 
 	"keelstone.example/treepollen/client"
 	"keelstone.example/treepollen/internal/api"
+	"keelstone.example/treepollen/internal/must"
 	"keelstone.example/treepollen/internal/simlog"
 )
 
@@ -51,7 +52,7 @@ func TestBadHeadsAreRefusedBesideGoodOnes(t *testing.T) {
 	}
 	for _, auditor := range w.Auditors {
 		var page api.Forks
-		if check(auditor.Get(t.Context(), "/v1/forks", &page)); len(page.Forks) > 0 {
+		if must.Do(auditor.Get(t.Context(), "/v1/forks", &page)); len(page.Forks) > 0 {
 			t.Errorf("%s reports a fork of an honest log", auditor.Name)
 		}
 	}

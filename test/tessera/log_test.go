@@ -19,6 +19,7 @@ import (
 	"golang.org/x/mod/sumdb/note"
 
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/must"
 )
 
 const origin = "example.com/tessera"
@@ -33,8 +34,8 @@ type folder struct {
 
 func newLog(t *testing.T) *folder {
 	private, public, err := note.GenerateKey(rand.Reader, origin)
-	check(err)
-	return &folder{t: t, dir: t.TempDir(), signer: must(note.NewSigner(private)), config: head.LogConfig{Origin: origin, Key: public}}
+	must.Do(err)
+	return &folder{t: t, dir: t.TempDir(), signer: must.Get(note.NewSigner(private)), config: head.LogConfig{Origin: origin, Key: public}}
 }
 
 // serve puts the folder on the web, as the POSIX driver is meant to be used.
@@ -47,11 +48,13 @@ func (f *folder) serve() {
 // fork copies the folder, which no appender may have open.
 func (f *folder) fork() *folder {
 	copied := &folder{t: f.t, dir: f.t.TempDir(), signer: f.signer}
-	check(os.CopyFS(copied.dir, os.DirFS(f.dir)))
+	must.Do(os.CopyFS(copied.dir, os.DirFS(f.dir)))
 	return copied
 }
 
-func (f *folder) checkpoint() []byte { return must(os.ReadFile(filepath.Join(f.dir, "checkpoint"))) }
+func (f *folder) checkpoint() []byte {
+	return must.Get(os.ReadFile(filepath.Join(f.dir, "checkpoint")))
+}
 
 func quickly() *tessera.AppendOptions {
 	return tessera.NewAppendOptions().WithCheckpointInterval(100*time.Millisecond).WithBatching(256, 20*time.Millisecond)
@@ -60,7 +63,7 @@ func quickly() *tessera.AppendOptions {
 // open starts an appender and integrates count entries. It goes on publishing
 // until ctx ends, and drain waits until it has published them all.
 func (f *folder) open(ctx context.Context, client *http.Client, options *tessera.AppendOptions, count int) (drain func(context.Context) error) {
-	driver := must(posix.New(ctx, posix.Config{Path: f.dir, HTTPClient: client}))
+	driver := must.Get(posix.New(ctx, posix.Config{Path: f.dir, HTTPClient: client}))
 	appender, drain, _, err := tessera.NewAppender(ctx, driver, options.WithCheckpointSigner(f.signer))
 	if err != nil {
 		f.t.Fatal(err)
@@ -70,7 +73,7 @@ func (f *folder) open(ctx context.Context, client *http.Client, options *tessera
 		futures = append(futures, appender.Add(ctx, tessera.NewEntry(fmt.Appendf(nil, "entry %d in %s", i, f.dir))))
 	}
 	for _, future := range futures {
-		must(future())
+		must.Get(future())
 	}
 	return drain
 }
@@ -113,7 +116,7 @@ type callRecorder struct {
 }
 
 func (c *callRecorder) RoundTrip(r *http.Request) (*http.Response, error) {
-	_, checkpoint, _ := bytes.Cut(must(io.ReadAll(must(r.GetBody()))), []byte("\n\n"))
+	_, checkpoint, _ := bytes.Cut(must.Get(io.ReadAll(must.Get(r.GetBody()))), []byte("\n\n"))
 	response, err := http.DefaultTransport.RoundTrip(r)
 	if err == nil {
 		c.mu.Lock()

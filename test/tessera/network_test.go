@@ -19,6 +19,7 @@ import (
 	"keelstone.example/treepollen/internal/api"
 	"keelstone.example/treepollen/internal/directory"
 	"keelstone.example/treepollen/internal/localnet"
+	"keelstone.example/treepollen/internal/must"
 )
 
 // The tests check what happens, not how fast, so they wait generously.
@@ -28,24 +29,13 @@ var binary string
 
 // TestMain builds the product in its own module, with its own versions of libraries.
 func TestMain(m *testing.M) {
-	dir := must(os.MkdirTemp("", "treepollen"))
+	dir := must.Get(os.MkdirTemp("", "treepollen"))
 	defer os.RemoveAll(dir)
 	binary = filepath.Join(dir, "treepollen")
 	build := exec.Command("go", "build", "-C", "../..", "-o", binary, "./cmd/treepollen")
 	build.Stderr = os.Stderr
-	check(build.Run())
+	must.Do(build.Run())
 	m.Run()
-}
-
-func check(err error) {
-	if err != nil {
-		panic(err)
-	}
-}
-
-func must[T any](value T, err error) T {
-	check(err)
-	return value
 }
 
 func await(t *testing.T, what string, holds func() bool) {
@@ -69,14 +59,16 @@ func startNetwork(t *testing.T, log head.LogConfig) *network {
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
 	n, logs := &network{t: t, logs: filepath.Join(t.TempDir(), "logs.toml")}, []head.LogConfig{log}
-	check(os.WriteFile(n.logs, must(head.FormatLogs(logs)), 0o600))
+	must.Do(os.WriteFile(n.logs, must.Get(head.FormatLogs(logs)), 0o600))
 	timing := directory.Timing{Tick: 100 * time.Millisecond, Poll: 250 * time.Millisecond}
-	n.Network = must(localnet.Start(ctx, localnet.Config{Binary: binary, Dir: t.TempDir(), Relays: 3, Auditors: 3, Logs: logs, Timing: timing}))
+	n.Network = must.Get(localnet.Start(ctx, localnet.Config{Binary: binary, Dir: t.TempDir(), Relays: 3, Auditors: 3, Logs: logs, Timing: timing}))
 	t.Cleanup(n.Stop)
 	return n
 }
 
-func (n *network) open(checkpoint []byte) head.Head { return must(n.Directory.Logs().Open(checkpoint)) }
+func (n *network) open(checkpoint []byte) head.Head {
+	return must.Get(n.Directory.Logs().Open(checkpoint))
+}
 
 func (n *network) status(node *localnet.Node) api.LogStatus {
 	status := api.Status{Logs: []api.LogStatus{{}}}
@@ -110,7 +102,7 @@ func (n *network) awaitProof(checkpoint []byte) {
 		await(n.t, auditor.Name+" proves the fork", func() bool {
 			e, err := auditor.EvidenceAgainst(n.t.Context(), n.Directory.Logs(), n.open(checkpoint))
 			if err == nil {
-				verify.Stdin = bytes.NewReader(must(e.MarshalJSON()))
+				verify.Stdin = bytes.NewReader(must.Get(e.MarshalJSON()))
 			}
 			return err == nil
 		})
@@ -129,7 +121,7 @@ func (n *network) vkey(auditor *localnet.Node) string {
 func (n *network) witnessed(options *tessera.AppendOptions, auditors ...*localnet.Node) *tessera.AppendOptions {
 	group := tessera.WitnessGroup{N: len(auditors)}
 	for _, auditor := range auditors {
-		group.Components = append(group.Components, must(tessera.NewWitness(n.vkey(auditor), must(url.Parse(auditor.URL)))))
+		group.Components = append(group.Components, must.Get(tessera.NewWitness(n.vkey(auditor), must.Get(url.Parse(auditor.URL)))))
 	}
 	return options.WithWitnesses(group, nil)
 }

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/mod/sumdb/note"
 
 	"keelstone.example/treepollen/internal/localnet"
+	"keelstone.example/treepollen/internal/must"
 )
 
 func TestCopiesOfALogAreProvenForks(t *testing.T) {
@@ -56,11 +57,11 @@ func TestCopiesOfALogAreProvenForks(t *testing.T) {
 // expectCosignature checks a cosignature with code that shares nothing with the product.
 func expectCosignature(n *network, checkpoint []byte, auditor *localnet.Node) {
 	n.t.Helper()
-	opened, err := note.Open(checkpoint, note.VerifierList(must(formats.NewVerifierForCosignatureV1(n.vkey(auditor)))))
+	opened, err := note.Open(checkpoint, note.VerifierList(must.Get(formats.NewVerifierForCosignatureV1(n.vkey(auditor)))))
 	if err != nil {
 		n.t.Fatalf("no cosignature of %s: %v\n%s", auditor.Name, err, checkpoint)
 	}
-	if signed := must(formats.CoSigV1Timestamp(opened.Sigs[0])); time.Since(signed).Abs() > time.Hour {
+	if signed := must.Get(formats.CoSigV1Timestamp(opened.Sigs[0])); time.Since(signed).Abs() > time.Hour {
 		n.t.Errorf("the cosignature is dated %v", signed)
 	}
 }
@@ -104,8 +105,8 @@ func TestWitnessRefusesACopyAlsoOnAnEmptyDisk(t *testing.T) {
 			refuse(first, 100)
 
 			witness.Kill()
-			check(os.RemoveAll(filepath.Join(witness.Dir, "data")))
-			check(witness.Start())
+			must.Do(os.RemoveAll(filepath.Join(witness.Dir, "data")))
+			must.Do(witness.Start())
 			refuse(second, 200)
 			expectCosignature(n, log.grow(options(), 300), witness)
 			n.awaitSize(600)
