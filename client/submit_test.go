@@ -6,11 +6,11 @@ import (
 	"net/http/cookiejar"
 	"strings"
 	"testing"
-	"testing/synctest"
 
 	"keelstone.example/treepollen/client"
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/api"
+	"keelstone.example/treepollen/internal/bubble"
 	"keelstone.example/treepollen/internal/must"
 )
 
@@ -23,7 +23,7 @@ func answering(status int, body string) *relay {
 }
 
 func TestSubmitGoesPastRelaysThatFail(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		net := network{
 			"busy":      saying(api.Retry),
 			"stalled":   {broken: func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }},

@@ -4,18 +4,18 @@ import (
 	"context"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"keelstone.example/treepollen/evidence"
 	"keelstone.example/treepollen/internal/alert"
+	"keelstone.example/treepollen/internal/bubble"
 	"keelstone.example/treepollen/internal/sim"
 	"keelstone.example/treepollen/internal/simlog"
 )
 
 func TestARealAuditorRaisesEachKind(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 1000})
 		n := sim.New(t, 3, 1, sim.Log{Log: log, HeadsPerHour: 10})
 		n.BootAll()

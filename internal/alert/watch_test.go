@@ -7,11 +7,11 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"keelstone.example/treepollen/internal/alert"
 	"keelstone.example/treepollen/internal/api"
+	"keelstone.example/treepollen/internal/bubble"
 	"keelstone.example/treepollen/internal/host"
 	"keelstone.example/treepollen/internal/host/hosttest"
 )
@@ -76,7 +76,7 @@ type bench struct {
 
 func simulate(t *testing.T, test func(*testing.T, *bench)) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		test(t, &bench{cluster: hosttest.New(t, 3, 1), log: api.LogStatus{Origin: "example.com/log"}})
 	})
 }

@@ -4,11 +4,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/head/headtest"
+	"keelstone.example/treepollen/internal/bubble"
 	"keelstone.example/treepollen/internal/budget"
 	"keelstone.example/treepollen/internal/kv"
 )
@@ -38,7 +38,7 @@ func (l steadyLog) seen(_ *head.Log, size int64) (after, before time.Time) {
 func TestOnlyALogPastItsBudgetIsReported(t *testing.T) {
 	for interval, over := range map[time.Duration]bool{30 * time.Second: false, 28 * time.Second: true} {
 		for _, late := range []bool{false, true} {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				log := steadyLog{time.Now().Add(17 * time.Minute), interval}
 				b, reported := budget.New(kv.NewMemory(), log.seen), false
 				count := func(size int64) {
@@ -66,7 +66,7 @@ func TestOnlyALogPastItsBudgetIsReported(t *testing.T) {
 }
 
 func TestAReportOutlivesARestartAndEndsAfterAnHour(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		disk, log := kv.NewMemory(), steadyLog{time.Now().Add(-time.Hour), time.Minute}
 		b, tag := budget.New(disk, log.seen), signer.Head(head.Tree{N: log.size()})
 		for i := range 121 {
@@ -109,7 +109,7 @@ func TestARoomIsBoundedAndLosesNoAdmittedHead(t *testing.T) {
 }
 
 func TestASpentThrottleAnswersAlikeForPendingAndUnseenHeads(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var blind budget.Blind
 		size := int64(1)
 		for blind.Take(signer.Head(head.Tree{N: size})) {

@@ -2,12 +2,13 @@ package clock
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"keelstone.example/treepollen/internal/bubble"
 )
 
 func TestPacerSleepsOnlyAfterAWholeSlice(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var pacer Pacer
 		for i, step := range []struct{ work, want time.Duration }{
 			{time.Hour, 0}, {workSlice / 2, 0}, {workSlice / 2, breather}, {workSlice / 2, 0},

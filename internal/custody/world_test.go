@@ -9,11 +9,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/head/headtest"
+	"keelstone.example/treepollen/internal/bubble"
 	"keelstone.example/treepollen/internal/clock"
 	"keelstone.example/treepollen/internal/directory"
 	"keelstone.example/treepollen/internal/host"
@@ -59,7 +59,7 @@ type relay struct {
 // simulate runs a story on a network whose relays are all up and ready.
 func simulate(t *testing.T, relays int, story func(*world)) {
 	t.Helper()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		w := &world{t: t, signer: headtest.NewSigner(origin), relays: map[string]*relay{}, liars: map[string]bool{}, safe: map[head.ID]bool{}}
 		w.Cluster = hosttest.New(t, relays, 1, w.signer.Config())
 		w.Net.Tap = func(from, to, method string, request []byte) {

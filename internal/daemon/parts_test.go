@@ -11,14 +11,14 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"keelstone.example/treepollen/internal/bubble"
 	"keelstone.example/treepollen/internal/must"
 )
 
 func TestAFailureStopsTheStagesInOrder(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var stopped []string
 		lingering := func(name string, linger time.Duration) task {
 			return func(ctx context.Context) error {

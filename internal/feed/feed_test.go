@@ -8,9 +8,9 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"keelstone.example/treepollen/internal/bubble"
 	"keelstone.example/treepollen/internal/clock"
 	"keelstone.example/treepollen/internal/directory"
 	"keelstone.example/treepollen/internal/feed"
@@ -99,7 +99,7 @@ func (n *feeds) isReady(name string) bool {
 }
 
 func TestNewsReachesEveryNodeInAFewHops(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		n := newFeeds(t, 100, 20)
 		n.Net.Delay = 40 * time.Millisecond
 		n.bootAll()
@@ -116,7 +116,7 @@ func TestNewsReachesEveryNodeInAFewHops(t *testing.T) {
 func TestRestoredNodeCannotMakeFollowersSkip(t *testing.T) {
 	for _, disk := range []string{"old", "empty"} {
 		t.Run(disk, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				n := newFeeds(t, 3, 0)
 				n.bootAll()
 				n.add("relay-0", false, key(plain, 0))
@@ -144,7 +144,7 @@ func TestRestoredNodeCannotMakeFollowersSkip(t *testing.T) {
 }
 
 func TestEmptyNodeIsReadyWithVitalAndRecentEntriesAndThenGetsTheRest(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		n := newFeeds(t, 3, 0)
 		n.boot("relay-2")
 		if time.Sleep(time.Minute); n.isReady("relay-2") {
@@ -170,7 +170,7 @@ func TestEmptyNodeIsReadyWithVitalAndRecentEntriesAndThenGetsTheRest(t *testing.
 }
 
 func TestEntrySettlesOnlyOnEnoughNeighbours(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		n := newFeeds(t, 12, 0)
 		ring := n.Directory().After("relay-0", directory.Relay)
 		settled := func() bool {
@@ -194,7 +194,7 @@ func TestEntrySettlesOnlyOnEnoughNeighbours(t *testing.T) {
 }
 
 func TestForgerIsCutOffAndDirectorySpreads(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		n := newFeeds(t, 4, 0)
 		envs := map[string]host.Env{}
 		for _, name := range n.names {

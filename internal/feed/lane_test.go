@@ -4,9 +4,9 @@ import (
 	"context"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"keelstone.example/treepollen/internal/bubble"
 	"keelstone.example/treepollen/internal/feed"
 	"keelstone.example/treepollen/internal/host"
 	"keelstone.example/treepollen/internal/peer"
@@ -26,7 +26,7 @@ func (n *feeds) count(name string, keys []feed.Key) (held int) {
 }
 
 func TestOldEntriesTrickleAndHoldUpNoOthers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		n := newFeeds(t, 3, 0)
 		n.boot("relay-0")
 		n.boot("relay-1")
@@ -64,7 +64,7 @@ func TestLyingFeedGetsFewCalls(t *testing.T) {
 	padded := func() feed.Page {
 		return feed.Page{Entries: []feed.Entry{{Key: key(plain, 0), Body: make([]byte, peer.MaxMessage-1024)}}}
 	}
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		n := newFeeds(t, 3, 0)
 		var lists, streams atomic.Int64
 		n.boot("relay-0")

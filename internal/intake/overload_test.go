@@ -17,6 +17,7 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/api"
+	"keelstone.example/treepollen/internal/bubble"
 	"keelstone.example/treepollen/internal/must"
 	"keelstone.example/treepollen/internal/visitor"
 )
@@ -59,7 +60,7 @@ func TestFlooderGets429AndOthersGetThrough(t *testing.T) {
 }
 
 func TestFloodsAreOfBadHeadsAndPass(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		d := startDesk(t, newFakeBackend())
 		good, bad := bytes.Repeat(note(1), api.MaxHeads), bytes.Repeat(forged(1), api.MaxHeads)
 		for range floodBurst/api.MaxHeads + 1 {
@@ -95,7 +96,7 @@ func TestManyFloodersDoNotTaintOthers(t *testing.T) {
 }
 
 func TestStuckCustodyShedsNewHeadsOnly(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		backend := newFakeBackend()
 		backend.outcome = func(ctx context.Context, _ head.Head) Outcome {
 			<-ctx.Done()
@@ -131,7 +132,7 @@ func TestStuckCustodyShedsNewHeadsOnly(t *testing.T) {
 }
 
 func TestGateTakesSourcesInTurn(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		g := newGate()
 		var order []int
 		var jobs sync.WaitGroup
@@ -149,7 +150,7 @@ func TestGateTakesSourcesInTurn(t *testing.T) {
 
 func TestGateShortensAStandingQueue(t *testing.T) {
 	for busy, want := range map[time.Duration]int{0: gatePlaces, 2 * burstTime: gatePlaces / overloadFactor} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			g, steps := newGate(), 0
 			var jobs sync.WaitGroup
 			for n := range 2 * gatePlaces {
@@ -168,7 +169,7 @@ func TestGateShortensAStandingQueue(t *testing.T) {
 }
 
 func TestGateGivesUpOnSlowJobs(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		g, start := newGate(), time.Now()
 		go g.work(t.Context(), func() {})
 		g.run(source{}, 100, func(int) { time.Sleep(gatePatience / 10) })

@@ -5,9 +5,9 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"keelstone.example/treepollen/internal/bubble"
 	"keelstone.example/treepollen/internal/directory"
 	"keelstone.example/treepollen/internal/host"
 	"keelstone.example/treepollen/internal/kv"
@@ -57,7 +57,7 @@ func BenchmarkAnswers(b *testing.B) {
 func TestCostOfAKeptSize(t *testing.T) {
 	skipUnlessLong(t)
 	for distance, limit := range map[int64]int64{1: 40, 10: 200, 115: 300, 345: 400, 3450: 520} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			const sizes = 1000
 			w := newWorld(t, logURL, simlog.Config{Size: 1 << 30})
 			w.Amend(func(spec *directory.Spec) { spec.Timing.Poll = time.Hour })

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/bubble"
 	"keelstone.example/treepollen/internal/directory"
 	"keelstone.example/treepollen/internal/host"
 	"keelstone.example/treepollen/internal/host/hosttest"
@@ -36,7 +37,7 @@ func newWorld(t testing.TB, url string, config simlog.Config) *world {
 }
 
 func inWorld(t *testing.T, url string, config simlog.Config, test func(t *testing.T, w *world)) {
-	synctest.Test(t, func(t *testing.T) { test(t, newWorld(t, url, config)) })
+	bubble.Test(t, func(t *testing.T) { test(t, newWorld(t, url, config)) })
 }
 
 func (w *world) pollEvery(d time.Duration) {

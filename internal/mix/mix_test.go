@@ -5,12 +5,12 @@ import (
 	"fmt"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/bubble"
 	"keelstone.example/treepollen/internal/directory"
 	"keelstone.example/treepollen/internal/host"
 	"keelstone.example/treepollen/internal/host/hosttest"
@@ -73,7 +73,7 @@ func (n *network) secondsSinceCrowd(t *testing.T, relay int) float64 {
 
 func TestAQuietRelayGetsItsHeadOutWhileOthersAreBusy(t *testing.T) {
 	for _, relays := range []int{3, 6, 7, 39, 40, 60} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			n := newNetwork(t, relays)
 			h := n.log.head(1)
 			n.mixes[0].HandIn(address(0), []head.Head{h}, 0)
@@ -93,7 +93,7 @@ func TestAQuietRelayGetsItsHeadOutWhileOthersAreBusy(t *testing.T) {
 }
 
 func TestARelayAloneStillPublishesAfterItsCrowd(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		n := newNetwork(t, 3)
 		n.Crash("relay-1")
 		n.Endpoint("relay-2").Pause()
@@ -108,7 +108,7 @@ func TestARelayAloneStillPublishesAfterItsCrowd(t *testing.T) {
 }
 
 func TestShrinkingTheDirectoryReleasesNothing(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		n := newNetwork(t, 7)
 		h := n.log.head(1)
 		n.mixes[0].HandIn(address(0), []head.Head{h}, 0)
@@ -139,7 +139,7 @@ func TestShrinkingTheDirectoryReleasesNothing(t *testing.T) {
 }
 
 func TestAForgerIsBanned(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		n := newNetwork(t, 3)
 		if _, err := Pass.Call(t.Context(), n.envs[1].Net, "relay-0", Part{Heads: [][]byte{[]byte("junk")}}); err != nil {
 			t.Fatal(err)

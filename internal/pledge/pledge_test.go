@@ -3,10 +3,10 @@ package pledge_test
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/bubble"
 	"keelstone.example/treepollen/internal/directory"
 	"keelstone.example/treepollen/internal/host"
 	"keelstone.example/treepollen/internal/host/hosttest"
@@ -52,7 +52,7 @@ func pledgeSize(t *testing.T, book *pledge.Book, size int64) error {
 }
 
 func TestTwoProcessesWithOneKeyCannotPassEachOther(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		_, _, auditor := start(t)
 		first, _ := newLife(t, auditor)
 		second, _ := newLife(t, auditor)
@@ -77,7 +77,7 @@ func TestTwoProcessesWithOneKeyCannotPassEachOther(t *testing.T) {
 }
 
 func TestKeepersCanNeitherInventNorReviveAPledge(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		_, relays, auditor := start(t)
 		var oldest pledge.Pledge
 		for size := int64(1); size <= 3; size++ {
@@ -101,7 +101,7 @@ func TestKeepersCanNeitherInventNorReviveAPledge(t *testing.T) {
 }
 
 func TestNoPledgeUnderAnOldDirectory(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		cluster, relays, auditor := start(t)
 		book, _ := newLife(t, auditor)
 		next := cluster.Amend(func(*directory.Spec) {})

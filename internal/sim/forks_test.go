@@ -2,10 +2,10 @@ package sim_test
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"keelstone.example/treepollen/internal/api"
+	"keelstone.example/treepollen/internal/bubble"
 	"keelstone.example/treepollen/internal/directory"
 	"keelstone.example/treepollen/internal/kv"
 	"keelstone.example/treepollen/internal/sim"
@@ -24,7 +24,7 @@ func TestEveryShapeOfForkIsProvenOnEveryAPI(t *testing.T) {
 		for shape, fork := range shapes {
 			t.Run(string(kind)+"/"+shape, func(t *testing.T) {
 				t.Parallel()
-				synctest.Test(t, func(t *testing.T) {
+				bubble.Test(t, func(t *testing.T) {
 					log := simlog.New(simlog.Config{Origin: "example.com/log", API: kind, Size: 1e6, Rate: 10})
 					n := sim.New(t, 7, 3, sim.Log{Log: log, HeadsPerHour: 3600})
 					n.BootAll()
@@ -50,7 +50,7 @@ func TestEveryShapeOfForkIsProvenOnEveryAPI(t *testing.T) {
 func TestOldHonestHeadIsJudgedOnceAndSettles(t *testing.T) {
 	for _, kind := range []simlog.API{simlog.Tiles, simlog.RFC6962} {
 		t.Run(string(kind), func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				log := simlog.New(simlog.Config{Origin: "example.com/log", API: kind, Size: 1e9, Rate: 100, Interval: time.Minute})
 				n := sim.New(t, 7, 5, sim.Log{Log: log})
 				n.BootAll()

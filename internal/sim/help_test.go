@@ -5,11 +5,11 @@ import (
 	"os"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/api"
+	"keelstone.example/treepollen/internal/bubble"
 	"keelstone.example/treepollen/internal/budget"
 	"keelstone.example/treepollen/internal/directory"
 	"keelstone.example/treepollen/internal/sim"
@@ -18,9 +18,7 @@ import (
 
 const day = 24 * time.Hour
 
-var underRaceDetector bool
-
-func long() bool { return os.Getenv("TREEPOLLEN_LONG") == "1" && !underRaceDetector }
+func long() bool { return os.Getenv("TREEPOLLEN_LONG") == "1" && !bubble.UnderRaceDetector }
 
 func needLong(t *testing.T) {
 	t.Helper()
@@ -33,7 +31,7 @@ func needLong(t *testing.T) {
 func simulate(t *testing.T, test func(*testing.T)) {
 	t.Helper()
 	t.Parallel()
-	synctest.Test(t, test)
+	bubble.Test(t, test)
 }
 
 // world is a network with the names of its nodes at hand.

@@ -4,9 +4,9 @@ import (
 	"context"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"keelstone.example/treepollen/internal/bubble"
 	"keelstone.example/treepollen/internal/directory"
 	"keelstone.example/treepollen/internal/host"
 	"keelstone.example/treepollen/internal/peer"
@@ -89,7 +89,7 @@ func TestANodesLoadGrowsFarSlowerThanTheNetwork(t *testing.T) {
 	t.Parallel()
 	var smallest [2]load
 	for _, relays := range []int{50, 400, 900} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			relay, auditor := meanLoads(t, relays)
 			if relays == 50 {
 				smallest = [2]load{relay, auditor}

@@ -8,12 +8,12 @@ import (
 	"io"
 	"net/http"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"golang.org/x/mod/sumdb/note"
 	"golang.org/x/mod/sumdb/tlog"
 
+	"keelstone.example/treepollen/internal/bubble"
 	"keelstone.example/treepollen/internal/simlog"
 )
 
@@ -119,7 +119,7 @@ func TestTagsVerifyAndDiffer(t *testing.T) {
 }
 
 func TestGrowthAndViews(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		l := simlog.New(simlog.Config{Origin: "log.test", Size: 100, Rate: 2, Interval: 10 * time.Second})
 		time.Sleep(19 * time.Second)
 		l.Append(7)
@@ -144,7 +144,7 @@ func TestGrowthAndViews(t *testing.T) {
 
 func TestEveryQuirkShowsAndEnds(t *testing.T) {
 	for _, quirk := range append(simlog.HonestQuirks(), simlog.Dark, simlog.Withhold, simlog.FrozenTiles, simlog.CorruptTiles) {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			config := simlog.Config{Origin: "log.test", Size: 200, Rate: 100}
 			paths := []string{"checkpoint", "tile/0/000.p/200", "tile/0/001"}
 			if quirk == simlog.CachedProof {

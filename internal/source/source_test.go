@@ -11,12 +11,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
 
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/bubble"
 	"keelstone.example/treepollen/internal/simlog"
 )
 
@@ -113,7 +113,7 @@ func TestWiderTilesStandIn(t *testing.T) {
 
 func TestQuirksCostTimeAndNeverTruth(t *testing.T) {
 	for _, api := range allAPIs {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			log := newLog(api, 1e6)
 			s, _ := connect(t, log, log.Transport("test"))
 			log.Set(simlog.ShortTiles, simlog.CachedProof, simlog.RateLimit, simlog.HTML)
@@ -152,7 +152,7 @@ func TestPausesWhenAsked(t *testing.T) {
 		{429, "99999999999999", []time.Duration{0, 3600}},
 		{429, "", []time.Duration{0, 1, 3, 7, 15, 31, 63, 127, 247, 367}},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			start := time.Now()
 			var seconds []time.Duration
 			s, logs := connect(t, newLog(simlog.Tiles, 1), front(func(w http.ResponseWriter, _ *http.Request) {
@@ -205,7 +205,7 @@ func (e endless) RoundTrip(*http.Request) (*http.Response, error) {
 }
 
 func TestAnswersAreBoundedInSizeAndTime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		log, read := newLog(simlog.Tiles, 1), 0
 		s, logs := connect(t, log, endless{&read})
 		if _, err := s.Latest(t.Context(), logs); err == nil || read > maxHeadBytes+1 {
@@ -246,7 +246,7 @@ func FuzzAnswers(f *testing.F) {
 		if pause, ok := retryAfter(string(body), time.Now()); ok && (pause < minPause || pause > maxRetryAfter) {
 			t.Fatalf("a pause of %v", pause)
 		}
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			for _, log := range logs {
 				s, known := connect(t, log, front(func(w http.ResponseWriter, _ *http.Request) { _, _ = io.Copy(w, bytes.NewReader(body)) }))
 				if latest, err := s.Latest(t.Context(), known); err == nil && latest.Tree() != log.Tree(7) {

@@ -7,11 +7,11 @@ import (
 	"regexp"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"keelstone.example/treepollen/evidence"
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/bubble"
 	"keelstone.example/treepollen/internal/entry"
 	"keelstone.example/treepollen/internal/sim"
 	"keelstone.example/treepollen/internal/simlog"
@@ -36,7 +36,7 @@ func find(page, pattern string) (found []string) {
 }
 
 func TestThePageGivesNoAllClearThatItCannotKnow(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		n := sim.New(t, 3, 1, sim.Log{Log: simlog.New(simlog.Config{Origin: "example.com/log", Size: 100})})
 		expect := func(want string, unwanted ...string) {
 			t.Helper()
@@ -63,7 +63,7 @@ func TestThePageGivesNoAllClearThatItCannotKnow(t *testing.T) {
 }
 
 func TestAStormIsPagedAndBuriesNoOtherLog(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		stormy := simlog.New(simlog.Config{Origin: "example.com/stormy", Size: 1000})
 		quiet := simlog.New(simlog.Config{Origin: "example.com/quiet", Size: 1000})
 		n := sim.New(t, 3, 1, sim.Log{Log: stormy}, sim.Log{Log: quiet})
@@ -113,7 +113,7 @@ func TestAStormIsPagedAndBuriesNoOtherLog(t *testing.T) {
 }
 
 func TestBadRequestsAreRefused(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 100})
 		n := sim.New(t, 3, 1, sim.Log{Log: log})
 		n.BootAll()

@@ -5,9 +5,9 @@ import (
 	"net/http"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"keelstone.example/treepollen/internal/bubble"
 	"keelstone.example/treepollen/internal/directory"
 	"keelstone.example/treepollen/internal/host/hosttest"
 	"keelstone.example/treepollen/internal/kv"
@@ -60,7 +60,7 @@ func amend(n *sim.Network, change func(*directory.Spec)) {
 }
 
 func TestPledgeOutlivesTheLogsKey(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		n, _ := cosignedWorld(t, 4, true)
 		// Another seed gives another key, and another history.
 		successor := simlog.New(simlog.Config{Origin: "example.com/log", Size: 130, Seed: 1})
@@ -70,7 +70,7 @@ func TestPledgeOutlivesTheLogsKey(t *testing.T) {
 }
 
 func TestCosigningGoesOnUnderANewKey(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const origin = "example.com/log"
 		before := simlog.New(simlog.Config{Origin: origin, Size: 120, KeyOf: "example.com/old-key"})
 		after := simlog.New(simlog.Config{Origin: origin, Size: 100_000})
@@ -93,7 +93,7 @@ func mislead(log *simlog.Log) *simlog.Branch {
 }
 
 func TestPledgeIsFoundAfterAllKeepersHaveChanged(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		n, log := cosignedWorld(t, 5, false)
 		newcomers, fork := displacers(n), mislead(log)
 		amend(n, func(spec *directory.Spec) {
@@ -124,7 +124,7 @@ func displacers(n *sim.Network) (found []directory.Node) {
 }
 
 func TestWipedKeepersDoNotOutvoteASlowOne(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		n, log := cosignedWorld(t, 3, false)
 		fork := mislead(log)
 		n.Crash("relay-2")
@@ -140,7 +140,7 @@ func TestWipedKeepersDoNotOutvoteASlowOne(t *testing.T) {
 }
 
 func TestOldDiskDoesNotStopCosigning(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		log := simlog.New(simlog.Config{Origin: "example.com/log"})
 		n := sim.New(t, 3, 1, sim.Log{Log: log, NoURL: true})
 		n.BootAll()

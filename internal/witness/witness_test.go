@@ -6,10 +6,10 @@ import (
 	"net/http"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/bubble"
 	"keelstone.example/treepollen/internal/directory"
 	"keelstone.example/treepollen/internal/kv"
 	"keelstone.example/treepollen/internal/sim"
@@ -40,7 +40,7 @@ func addCheckpoint(n *sim.Network, old int64, proof head.Proof, note []byte) (in
 }
 
 func TestAddCheckpointFollowsTheSpecification(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 100})
 		stranger := simlog.New(simlog.Config{Origin: "example.com/other"})
 		impostor := simlog.New(simlog.Config{Origin: "example.com/log", Seed: 1})
@@ -99,7 +99,7 @@ func latestCosigned(n *sim.Network, log *simlog.Log) head.Head {
 func TestNoConflictingCosignatureAfterLosingTheDisk(t *testing.T) {
 	for _, disk := range []string{"empty", "old"} {
 		t.Run(disk, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 100})
 				n := sim.New(t, 4, 1, sim.Log{Log: log})
 				n.BootAll()
@@ -134,7 +134,7 @@ func TestNoConflictingCosignatureAfterLosingTheDisk(t *testing.T) {
 }
 
 func TestNoCosignatureWithoutKeepers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 100})
 		n := sim.New(t, 3, 1, sim.Log{Log: log, NoURL: true})
 		n.BootAll()
@@ -149,7 +149,7 @@ func TestNoCosignatureWithoutKeepers(t *testing.T) {
 func TestPollenCarriesAQuorumAndKeepsUp(t *testing.T) {
 	for name, quirks := range map[string][]simlog.Quirk{"growing": nil, "signed anew for each poll": {simlog.Frozen, simlog.ResignTimestamp}} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 1000, Rate: 5, Timestamped: true})
 				log.Set(quirks...)
 				n := sim.New(t, 4, 7, sim.Log{Log: log, HeadsPerHour: 3600})

@@ -12,13 +12,13 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"keelstone.example/treepollen/internal/api"
 	"keelstone.example/treepollen/internal/auditor"
+	"keelstone.example/treepollen/internal/bubble"
 	"keelstone.example/treepollen/internal/host"
 	"keelstone.example/treepollen/internal/intake"
 	"keelstone.example/treepollen/internal/kv"
@@ -45,7 +45,7 @@ type bench struct {
 func simulate(t *testing.T, name string, daysAgo int, measure func(context.Context, *bench)) {
 	needFolder(t)
 	start := time.Now().Truncate(step).Add(-time.Duration(daysAgo) * day)
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		time.Sleep(time.Until(start))
 		ctx, stop := context.WithCancel(t.Context())
 		b := &bench{world: newWorld(t), t: t, peers: newStandIns(ctx), name: name, start: start}

@@ -6,11 +6,11 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/api"
+	"keelstone.example/treepollen/internal/bubble"
 	"keelstone.example/treepollen/internal/custody"
 	"keelstone.example/treepollen/internal/directory"
 	"keelstone.example/treepollen/internal/entry"
@@ -122,7 +122,7 @@ func TestNoBehaviourHidesAForkAndOnlyForgersAreNamed(t *testing.T) {
 		"stall":                            false,
 	} {
 		t.Run(behave, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				s := newSiege(t, 1, strings.Fields(behave)...)
 				s.Traffic(s.honest, 60)
 				time.Sleep(10 * time.Second)
@@ -136,7 +136,7 @@ func TestNoBehaviourHidesAForkAndOnlyForgersAreNamed(t *testing.T) {
 }
 
 func TestHeirsOpenMadeUpParcels(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		s := newSiege(t, 1)
 		s.Traffic(s.honest, 60)
 		victim := s.Open(s.log.Fork("victim", 5).Sign(s.log.Size()).Note)
@@ -150,7 +150,7 @@ func TestHeirsOpenMadeUpParcels(t *testing.T) {
 
 func TestWhatRecordersCanRead(t *testing.T) {
 	t.Run("one custodian, nothing until it is an heir", func(t *testing.T) {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			s := newSiege(t, 1, "record", "lie-crowds")
 			victim := s.fork(t)
 			if time.Sleep(time.Minute); len(s.overheard(t, victim)) > 0 {
@@ -163,7 +163,7 @@ func TestWhatRecordersCanRead(t *testing.T) {
 		})
 	})
 	t.Run("too many custodians, the parcel", func(t *testing.T) {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			s := newSiege(t, 3, "record")
 			victim := s.fork(t)
 			if ways := s.overheard(t, victim); !slices.Equal(ways, []record.Via{record.ViaCollusion}) {
@@ -176,7 +176,7 @@ func TestWhatRecordersCanRead(t *testing.T) {
 }
 
 func TestDropperHoldsEvidenceAndServesNone(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		s := newSiege(t, 1, "drop")
 		s.Traffic(s.honest, 60)
 		victim := s.fork(t)
@@ -203,7 +203,7 @@ func TestUnknownBehaviourIsRefused(t *testing.T) {
 }
 
 func TestReplayAimedAtARelayDoesNotBuryAnOldForkThere(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		s := newSiege(t, 1, "replay", "drop")
 		s.Traffic(s.honest, 60)
 		flooder := s.NewClient()
