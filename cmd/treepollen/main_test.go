@@ -13,19 +13,10 @@ import (
 	"keelstone.example/treepollen/head/headtest"
 	"keelstone.example/treepollen/internal/must"
 	"keelstone.example/treepollen/internal/procs"
+	"keelstone.example/treepollen/test/harness"
 )
 
-// asProgram makes the test binary act as treepollen, which saves a build.
-const asProgram = "TREEPOLLEN_TEST_AS_PROGRAM"
-
-func TestMain(m *testing.M) {
-	if os.Getenv(asProgram) != "" {
-		main()
-	}
-	must.Do(os.Setenv(asProgram, "1"))
-	must.Do(os.Setenv("GORACE", "atexit_sleep_ms=0"))
-	os.Exit(m.Run())
-}
+func TestMain(m *testing.M) { harness.Main(m) }
 
 // user runs commands in a folder that holds a logs.toml.
 type user struct {

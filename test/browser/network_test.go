@@ -6,30 +6,19 @@ package browser
 import (
 	"context"
 	"net/http/httptest"
-	"os"
 	"testing"
 	"time"
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/api"
-	"keelstone.example/treepollen/internal/cli"
 	"keelstone.example/treepollen/internal/clock"
 	"keelstone.example/treepollen/internal/directory"
 	"keelstone.example/treepollen/internal/localnet"
-	"keelstone.example/treepollen/internal/must"
 	"keelstone.example/treepollen/internal/simlog"
+	"keelstone.example/treepollen/test/harness"
 )
 
-// asProgram makes the test binary act as treepollen.
-const asProgram = "TREEPOLLEN_TEST_AS_PROGRAM"
-
-func TestMain(m *testing.M) {
-	if os.Getenv(asProgram) != "" {
-		os.Exit(cli.Main(os.Args[1:], os.Stdin, os.Stdout, os.Stderr))
-	}
-	must.Do(os.Setenv(asProgram, "1"))
-	os.Exit(m.Run())
-}
+func TestMain(m *testing.M) { harness.Main(m) }
 
 const (
 	hostileOrigin = `evil.example/"'><script>document.title='taken'</script><img src=x onerror=alert(1)></svg>&amp;{{.}} $(id)`
@@ -52,11 +41,10 @@ func startNetwork(t *testing.T, longLine string) *localnet.Node {
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
-	network := must.Get(localnet.Start(ctx, localnet.Config{
-		Binary: must.Get(os.Executable()), Dir: t.TempDir(), Relays: 4, Auditors: 1, Logs: configs,
+	network := harness.Start(t, localnet.Config{
+		Relays: 4, Auditors: 1, Logs: configs,
 		Timing: directory.Timing{Tick: 250 * time.Millisecond, Poll: 500 * time.Millisecond, Grace: time.Second},
-	}))
-	t.Cleanup(network.Stop)
+	})
 
 	heads := [][]byte{
 		evil.Fork("victim", 1_000_000_000).Sign(1_000_000_050, hostileLine, reversedLine, longLine).Note,

@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -17,25 +16,10 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/api"
-	"keelstone.example/treepollen/internal/localnet"
 	"keelstone.example/treepollen/internal/must"
 	"keelstone.example/treepollen/internal/nodedir"
 	"keelstone.example/treepollen/internal/simlog"
 )
-
-// worldOf starts a network for any logs. Methods that need one log use log.
-func worldOf(t *testing.T, auditors int, log *simlog.Log, logs ...head.LogConfig) *world {
-	t.Helper()
-	w := &world{t: t, dir: t.TempDir(), log: log}
-	must.Do(os.WriteFile(filepath.Join(w.dir, "logs.toml"), must.Get(head.FormatLogs(logs)), 0o600))
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
-	defer cancel()
-	w.Network = must.Get(localnet.Start(ctx, localnet.Config{
-		Binary: must.Get(os.Executable()), Dir: filepath.Join(w.dir, "network"), Relays: 3, Auditors: auditors, Logs: logs, Timing: timing,
-	}))
-	t.Cleanup(w.stop)
-	return w
-}
 
 func served(t *testing.T, log *simlog.Log, handler http.Handler) head.LogConfig {
 	server := httptest.NewServer(handler)
@@ -63,7 +47,7 @@ func TestForksAreProvenThroughEveryKindOfLog(t *testing.T) {
 		t.Run(string(kind), func(t *testing.T) {
 			t.Parallel()
 			log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 70_000_100, API: kind})
-			w := worldOf(t, 2, log, served(t, log, log))
+			w := worldOf(t, 3, 2, log, served(t, log, log))
 			w.awaitPollen()
 			size := log.Grow(500).Size
 			w.awaitPollen()
@@ -128,7 +112,7 @@ func ctWorld(t *testing.T, auditors int) (*world, *proofDesk) {
 	t.Parallel()
 	log := simlog.New(simlog.Config{Origin: "ct.example/2027", Size: 70_000_100, API: simlog.RFC6962})
 	desk := &proofDesk{log: log, asked: map[string][]time.Time{}}
-	w := worldOf(t, auditors, log, served(t, log, desk))
+	w := worldOf(t, 3, auditors, log, served(t, log, desk))
 	w.awaitPollen()
 	w.traffic(w.Relays...)
 	return w, desk
@@ -188,7 +172,7 @@ func TestAForkAcrossAKeyRotationIsProven(t *testing.T) {
 	var serving atomic.Pointer[simlog.Log]
 	serving.Store(retiring)
 	entry := served(t, retiring, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { serving.Load().ServeHTTP(w, r) }))
-	w := worldOf(t, 2, retiring, entry)
+	w := worldOf(t, 3, 2, retiring, entry)
 	w.awaitMirrors()
 	if status := w.handInAs(w.newClient(), w.Relays[0], successor.Sign(4000)); status != api.Refused {
 		t.Fatalf("a head under a key that is not listed yet is %s", status)

@@ -47,7 +47,7 @@ func (w *world) copiesHeld(auditor *localnet.Node, h head.Head) int {
 func TestRealHeadsReachTheAuditors(t *testing.T) {
 	t.Parallel()
 	logs := headtest.RealLogs(t) // They have no url, so no real log is contacted.
-	w := worldOf(t, 2, nil, logs.Configs()...)
+	w := worldOf(t, 3, 2, nil, logs.Configs()...)
 	heads := map[string]head.Head{}
 	for _, listed := range headtest.RealList[headtest.RealHead](t, "index.json") {
 		raw, h := headtest.RealFile(t, listed.File), headtest.OpenReal(t, logs, listed.File)

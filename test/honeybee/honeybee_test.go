@@ -10,11 +10,20 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/api"
+	"keelstone.example/treepollen/internal/directory"
+	"keelstone.example/treepollen/internal/localnet"
+	"keelstone.example/treepollen/internal/must"
 	"keelstone.example/treepollen/internal/simlog"
-	"keelstone.example/treepollen/test/localnet"
+	"keelstone.example/treepollen/test/harness"
 )
+
+func TestMain(m *testing.M) { harness.Main(m) }
+
+var timing = directory.Timing{Tick: 100 * time.Millisecond, Poll: 200 * time.Millisecond, Grace: 500 * time.Millisecond}
 
 // sthJSON writes a head as Python's json.dumps does, with more members at the end.
 func sthJSON(sth simlog.STH, more string) string {
@@ -39,9 +48,9 @@ func pollinate(t *testing.T, url, member string, client int, sths ...string) []m
 	t.Helper()
 	body := fmt.Sprintf(`{%q: [%s]}`, member, strings.Join(sths, ", "))
 	request, err := http.NewRequest(http.MethodPost, url, strings.NewReader(body))
-	localnet.Check(t, err)
+	must.Do(err)
 	request.Header.Set("X-Forwarded-For", fmt.Sprintf("192.0.2.%d", client))
-	status, text := localnet.Do(t, http.DefaultClient, request)
+	status, text := harness.Do(http.DefaultClient, request)
 	var answer map[string][]map[string]any
 	if err := json.Unmarshal(text, &answer); err != nil || status != http.StatusOK || answer[member] == nil {
 		t.Fatalf("got %d %s", status, text)
@@ -57,9 +66,12 @@ func TestCTClientsExposeAForkAndGetPollen(t *testing.T) {
 			unlisted := simlog.New(simlog.Config{Origin: "ct.example/unlisted", Size: 9, API: simlog.RFC6962})
 			server := httptest.NewServer(log)
 			t.Cleanup(server.Close)
-			network := localnet.Start(t, head.LogConfig{Origin: log.Origin(), Key: log.Key(), URL: server.URL + "/", API: log.API()})
+			network := harness.Start(t, localnet.Config{
+				Relays: 3, Auditors: 1, Timing: timing,
+				Logs: []head.LogConfig{{Origin: log.Origin(), Key: log.Key(), URL: server.URL + "/", API: log.API()}},
+			})
 			handIn := func(client int, h simlog.Head) []map[string]any {
-				return pollinate(t, network.Relay+dialect.path, dialect.member, client,
+				return pollinate(t, network.Relays[0].URL+dialect.path, dialect.member, client,
 					dialect.write(unlisted.STH(unlisted.Head())), dialect.write(log.STH(h)))
 			}
 
@@ -67,12 +79,14 @@ func TestCTClientsExposeAForkAndGetPollen(t *testing.T) {
 			for client := 1; client < 50; client++ {
 				handIn(client, log.Head())
 			}
-			localnet.Eventually(t, "the auditor to prove the fork", func() bool {
-				return strings.Contains(string(network.AskAuditor("/v1/forks")), log.Origin())
+			harness.Await(t, "the auditor proves the fork", func() bool {
+				var page api.Forks
+				must.Do(network.Auditors[0].Get(t.Context(), "/v1/forks?origin="+log.Origin(), &page))
+				return len(page.Forks) > 0
 			})
 
 			var pollen []map[string]any
-			localnet.Eventually(t, "pollen", func() bool {
+			harness.Await(t, "pollen comes back", func() bool {
 				pollen = handIn(1, log.Head())
 				return len(pollen) > 0
 			})

@@ -9,15 +9,24 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/head/headtest"
 	"keelstone.example/treepollen/internal/api"
+	"keelstone.example/treepollen/internal/directory"
+	"keelstone.example/treepollen/internal/localnet"
+	"keelstone.example/treepollen/internal/must"
 	"keelstone.example/treepollen/internal/procs"
-	"keelstone.example/treepollen/test/localnet"
+	"keelstone.example/treepollen/test/harness"
 )
+
+func TestMain(m *testing.M) { harness.Main(m) }
+
+var timing = directory.Timing{Tick: 100 * time.Millisecond, Poll: 200 * time.Millisecond, Grace: 500 * time.Millisecond}
 
 func findNginx(t *testing.T) string {
 	for _, name := range []string{"nginx", "/usr/sbin/nginx"} {
@@ -32,18 +41,18 @@ func findNginx(t *testing.T) string {
 // startSite runs the example, with only its two ports changed.
 func startSite(t *testing.T, nginx, relayURL string) (siteURL, dir string) {
 	port, err := procs.FreePorts(1)
-	localnet.Check(t, err)
+	must.Do(err)
 	site, dir := fmt.Sprintf("127.0.0.1:%d", port), t.TempDir()
 	ports := strings.NewReplacer("127.0.0.1:8080", site, "127.0.0.1:7000", strings.TrimPrefix(relayURL, "http://"))
 	for _, name := range []string{"nginx.conf", "relay.conf"} {
 		config, err := os.ReadFile(filepath.Join("../../examples/nginx", name))
-		localnet.Check(t, err)
-		localnet.Check(t, os.WriteFile(filepath.Join(dir, name), []byte(ports.Replace(string(config))), 0o600))
+		must.Do(err)
+		must.Do(os.WriteFile(filepath.Join(dir, name), []byte(ports.Replace(string(config))), 0o600))
 	}
 	process, err := procs.Start(procs.Command{
 		Path: nginx, Args: []string{"-p", dir, "-c", "nginx.conf", "-e", "stderr"}, LogFile: filepath.Join(dir, "error.log"),
 	})
-	localnet.Check(t, err)
+	must.Do(err)
 	t.Cleanup(func() { _ = process.Stop() })
 	if err := process.WaitReady(t.Context(), "http://"+site); err != nil {
 		said, _ := os.ReadFile(filepath.Join(dir, "error.log"))
@@ -58,9 +67,9 @@ func handIn(t *testing.T, url string, visitor, forged int, body []byte) (int, st
 	dialer := &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 1, byte(visitor))}}
 	client := &http.Client{Transport: &http.Transport{DialContext: dialer.DialContext, DisableKeepAlives: true}}
 	request, err := http.NewRequest(http.MethodPost, url+api.PollinatePath, bytes.NewReader(body))
-	localnet.Check(t, err)
+	must.Do(err)
 	request.Header.Set("X-Forwarded-For", fmt.Sprintf("10.0.%d.%d", visitor, forged))
-	status, answer := localnet.Do(t, client, request)
+	status, answer := harness.Do(client, request)
 	return status, string(answer)
 }
 
@@ -68,25 +77,33 @@ func TestCrowdIsCountedByRealAddresses(t *testing.T) {
 	nginx := findNginx(t)
 	log := headtest.NewSigner("site.example/log")
 	h := log.Head(headtest.NewHistory(5).Tree(5))
-	network := localnet.Start(t, log.Config())
-	site, dir := startSite(t, nginx, network.Relay)
+	network := harness.Start(t, localnet.Config{
+		Relays: 3, Auditors: 1, Timing: timing,
+		Logs: []head.LogConfig{log.Config()},
+	})
+	site, dir := startSite(t, nginx, network.Relays[0].URL)
 	visit := func(url string, visitor, forged int) {
 		if status, answer := handIn(t, url, visitor, forged, h.Bytes()); status != http.StatusOK {
 			t.Fatalf("visitor %d got %d %s", visitor, status, answer)
 		}
 	}
+	public := func() bool {
+		var list api.Heads
+		must.Do(network.Auditors[0].Get(t.Context(), "/v1/heads?origin=site.example/log&size=5", &list))
+		return slices.ContainsFunc(list.Heads, func(held api.HeldHead) bool { return held.Checkpoint == string(h.Bytes()) })
+	}
 
 	for visitor := 1; visitor <= 49; visitor++ {
 		visit(site, visitor, 1)
 		visit(site, visitor, 2)
-		visit(network.Relay, visitor, 3) // past the proxy, the header is not believed either
+		visit(network.Relays[0].URL, visitor, 3) // past the proxy, the header is not believed either
 	}
-	time.Sleep(30 * localnet.Tick)
-	if network.AuditorHolds(h) {
+	time.Sleep(30 * timing.Tick)
+	if public() {
 		t.Fatal("49 visitors with forged addresses made a crowd")
 	}
 	visit(site, 50, 1)
-	localnet.Eventually(t, "the 50th visitor to release the head", func() bool { return network.AuditorHolds(h) })
+	harness.Await(t, "the 50th visitor releases the head", public)
 
 	if status, answer := handIn(t, site, 1, 1, make([]byte, api.MaxBody+1)); status != 413 || !strings.HasPrefix(answer, `{"error"`) {
 		t.Errorf("a large body got %d %s", status, answer)
@@ -96,7 +113,7 @@ func TestCrowdIsCountedByRealAddresses(t *testing.T) {
 	}
 	for _, name := range []string{"access.log", "error.log"} {
 		logged, err := os.ReadFile(filepath.Join(dir, name))
-		localnet.Check(t, err)
+		must.Do(err)
 		if bytes.Contains(logged, []byte("127.0.1.")) {
 			t.Errorf("%s names visitors:\n%s", name, logged)
 		}

@@ -6,7 +6,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"io"
 	"io/fs"
 	"net/http"
 	"net/http/httptest"
@@ -23,29 +22,15 @@ import (
 	"keelstone.example/treepollen/client"
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/api"
-	"keelstone.example/treepollen/internal/cli"
 	"keelstone.example/treepollen/internal/clock"
 	"keelstone.example/treepollen/internal/directory"
 	"keelstone.example/treepollen/internal/localnet"
 	"keelstone.example/treepollen/internal/must"
 	"keelstone.example/treepollen/internal/simlog"
+	"keelstone.example/treepollen/test/harness"
 )
 
-// asProgram makes the test binary act as treepollen, so that the nodes run
-// under the race detector when the tests do.
-const asProgram = "TREEPOLLEN_TEST_AS_PROGRAM"
-
-func TestMain(m *testing.M) {
-	if os.Getenv(asProgram) != "" {
-		os.Exit(cli.Main(os.Args[1:], os.Stdin, os.Stdout, os.Stderr))
-	}
-	must.Do(os.Setenv(asProgram, "1"))
-	must.Do(os.Setenv("GORACE", "atexit_sleep_ms=0 halt_on_error=1"))
-	os.Exit(m.Run())
-}
-
-// The tests check what happens, not how fast, so they wait generously.
-const patience = 90 * time.Second
+func TestMain(m *testing.M) { harness.Main(m) }
 
 // quiet is how long a test watches for something that must not happen: many
 // ticks, and longer than a lease.
@@ -64,42 +49,28 @@ type world struct {
 func newWorld(t *testing.T, relays, auditors int) *world {
 	t.Helper()
 	t.Parallel()
-	w := &world{t: t, dir: t.TempDir(), log: simlog.New(simlog.Config{Origin: "example.com/log", Size: 1_000_000_100})}
-	server := httptest.NewServer(w.log)
+	log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 1_000_000_100})
+	server := httptest.NewServer(log)
 	t.Cleanup(server.Close)
-	logs := []head.LogConfig{{Origin: w.log.Origin(), Key: w.log.Key(), URL: server.URL + "/"}}
-	must.Do(os.WriteFile(filepath.Join(w.dir, "logs.toml"), must.Get(head.FormatLogs(logs)), 0o600))
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
-	defer cancel()
-	var err error
-	w.Network, err = localnet.Start(ctx, localnet.Config{
-		Binary: must.Get(os.Executable()), Dir: filepath.Join(w.dir, "network"), Relays: relays, Auditors: auditors, Logs: logs, Timing: timing,
-	})
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(w.stop)
+	w := worldOf(t, relays, auditors, log, head.LogConfig{Origin: log.Origin(), Key: log.Key(), URL: server.URL + "/"})
 	w.awaitMirrors()
 	return w
 }
 
-func (w *world) stop() {
-	w.Stop()
-	for _, node := range w.Nodes() {
-		output := must.Get(os.ReadFile(filepath.Join(node.Dir, "output.log")))
-		if bytes.Contains(output, []byte("DATA RACE")) || bytes.Contains(output, []byte("panic:")) || w.t.Failed() {
-			w.t.Errorf("%s said:\n%s", node.Name, output)
-		}
-	}
+// worldOf starts a network for any logs. Methods that need one log use log.
+func worldOf(t *testing.T, relays, auditors int, log *simlog.Log, logs ...head.LogConfig) *world {
+	t.Helper()
+	w := &world{t: t, dir: t.TempDir(), log: log}
+	must.Do(os.WriteFile(filepath.Join(w.dir, "logs.toml"), must.Get(head.FormatLogs(logs)), 0o600))
+	w.Network = harness.Start(t, localnet.Config{
+		Dir: filepath.Join(w.dir, "network"), Relays: relays, Auditors: auditors, Logs: logs, Timing: timing,
+	})
+	return w
 }
 
 func (w *world) await(what string, holds func() bool) {
 	w.t.Helper()
-	for start := time.Now(); !holds(); time.Sleep(50 * time.Millisecond) {
-		if time.Since(start) > patience {
-			w.t.Fatalf("it never happened that %s", what)
-		}
-	}
+	harness.Await(w.t, what, holds)
 }
 
 // awaitMirrors waits until the log's present head is settled everywhere.
@@ -120,10 +91,8 @@ func (w *world) awaitMirrors() {
 }
 
 func (w *world) body(node *localnet.Node, target string) []byte {
-	response, err := http.DefaultClient.Do(must.Get(http.NewRequestWithContext(w.t.Context(), http.MethodGet, node.URL+target, nil)))
-	must.Do(err)
-	defer response.Body.Close()
-	return must.Get(io.ReadAll(response.Body))
+	_, answer := harness.Do(http.DefaultClient, must.Get(http.NewRequestWithContext(w.t.Context(), http.MethodGet, node.URL+target, nil)))
+	return answer
 }
 
 func (w *world) open(h simlog.Head) head.Head { return must.Get(w.Directory.Logs().Open(h.Note)) }
@@ -231,7 +200,7 @@ func (w *world) restart(nodes ...*localnet.Node) {
 		must.Do(node.Start())
 	}
 	for _, node := range nodes {
-		ctx, cancel := context.WithTimeout(w.t.Context(), patience)
+		ctx, cancel := context.WithTimeout(w.t.Context(), harness.Patience)
 		must.Do(node.Ready(ctx))
 		cancel()
 	}
