@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/internal/clock"
+	"keelstone.example/treepollen/internal/visitor"
 )
 
 const (
@@ -91,7 +92,7 @@ func (d *desk) readLeftovers(ctx context.Context) {
 	for {
 		taken := d.leftovers.take(leftoversATime)
 		for _, left := range taken {
-			x, t := &exchange{client: left.client, from: sourceOf(left.client), items: []item{left.item}}, d.table()
+			x, t := &exchange{client: left.client, from: visitor.Of(left.client), items: []item{left.item}}, d.table()
 			if t.lookUp(x.items) > 0 && !d.flood.flooding(x.from, true) {
 				d.verify(x, t, 0)
 				d.passOn(ctx, x)

@@ -10,10 +10,12 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/api"
+	"keelstone.example/treepollen/internal/bubble"
+	"keelstone.example/treepollen/internal/visitor"
 )
 
 func TestShedHeadReachesTheBackendAllTheSame(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var admitted sync.Map
 		backend := newFakeBackend()
 		backend.outcome = func(ctx context.Context, h head.Head) Outcome {
@@ -58,7 +60,7 @@ func TestLeftoversAreBounded(t *testing.T) {
 func TestFlooderWithANewConnectionEachTimeGets429(t *testing.T) {
 	d, bad := startDesk(t, newFakeBackend()), bytes.Repeat([]byte("junk\n\n"), api.MaxHeads)
 	for range 3 * floodBurst / api.MaxHeads {
-		x := &exchange{client: client(1), from: sourceOf(client(1)), body: bad}
+		x := &exchange{client: client(1), from: visitor.Of(client(1)), body: bad}
 		if d.pollinate(t.Context(), x, false); x.status == 429 {
 			return
 		}
