@@ -1,6 +1,6 @@
 # A load generator that offers 150,000 hand-ins a second
 
-## The design
+## How it works
 
 Each hand-in is a goroutine, started by a Poisson clock and timed from the moment at which it was due.
 The first attempt uses a small HTTP/1.1 client of the rig's own, on a bounded pool of connections to

@@ -41,7 +41,7 @@ No other way of dating was built, so there is no comparison.
 
 ## What was wrong
 
-Three faults came from reading the code against the design. Each got a failing test first.
+Three faults came from reading the code against the intended rules. Each got a failing test first.
 
 - A relay put its own copy in place of a client's only if the head was public. A head that the relay had polled,
   but that no auditor had published yet, left with the client's signature bytes. Now the polled copy stands in too.
