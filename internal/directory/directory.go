@@ -65,7 +65,6 @@ type Directory struct {
 	signed []byte
 	logs   *head.Logs
 	byName map[string]int
-	byKey  map[string]int
 	rings  map[Role]ring
 }
 
@@ -79,12 +78,10 @@ func build(spec Spec, signed []byte) (*Directory, error) {
 		signed: signed,
 		logs:   logs,
 		byName: make(map[string]int, len(spec.Nodes)),
-		byKey:  make(map[string]int, len(spec.Nodes)),
 		rings:  map[Role]ring{Relay: newRing(spec, Relay), Auditor: newRing(spec, Auditor)},
 	}
 	for i, node := range spec.Nodes {
 		d.byName[node.Name] = i
-		d.byKey[string(node.Key)] = i
 	}
 	return d, nil
 }
@@ -116,13 +113,8 @@ func (d *Directory) Timing() Timing { return d.spec.Timing }
 func (d *Directory) Quorum() int { return d.spec.Quorum }
 
 // Node finds a node by name.
-func (d *Directory) Node(name string) (Node, bool) { return d.lookUp(d.byName, name) }
-
-// ByKey finds a node by its public key.
-func (d *Directory) ByKey(key ed25519.PublicKey) (Node, bool) { return d.lookUp(d.byKey, string(key)) }
-
-func (d *Directory) lookUp(index map[string]int, key string) (Node, bool) {
-	i, ok := index[key]
+func (d *Directory) Node(name string) (Node, bool) {
+	i, ok := d.byName[name]
 	if !ok {
 		return Node{}, false
 	}
