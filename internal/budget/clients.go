@@ -11,6 +11,7 @@ import (
 
 const (
 	// OldPerClient is an hour's old heads for one client: an honest one has a head or two of each log.
+	// A small network's publishers have room for more.
 	OldPerClient  = 32
 	clientBuckets = 4096
 )
@@ -25,14 +26,15 @@ type OldByClient struct {
 }
 
 // Take reports whether a client is within its part.
-func (o *OldByClient) Take(client netip.Addr) bool {
+func (o *OldByClient) Take(client netip.Addr, relays int) bool {
+	part := min(max(OldPerClient, sharedQuota/4/(relays+4)), minBlindPerHour/2)
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.clearAt == nil {
 		o.seed, o.clearAt = maphash.MakeSeed(), map[uint64]time.Time{}
 	}
 	bucket, now := maphash.Comparable(o.seed, visitor.Of(client))%clientBuckets, time.Now()
-	debt := max(o.clearAt[bucket].Sub(now), 0) + time.Hour/OldPerClient
+	debt := max(o.clearAt[bucket].Sub(now), 0) + time.Hour/time.Duration(part)
 	if debt <= time.Hour {
 		o.clearAt[bucket] = now.Add(debt)
 	}

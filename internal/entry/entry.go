@@ -47,8 +47,12 @@ func EvidenceKey(accused head.Head) feed.Key {
 	return key(KindEvidence, accused.LogID(), accused.Size(), accused.ID())
 }
 
-// LinkKey names a link.
+// LinkKey names a link. Nodes that follow a log's tiles can use a link to any
+// recent tip, so for them all links from one tree are copies.
 func LinkKey(from head.Tree, to head.Head) feed.Key {
+	if log := to.Log(); log.URL != "" && log.API != head.APIRFC6962 {
+		return key(KindLink, to.LogID(), from.N, from.Hash)
+	}
 	root := to.Root()
 	return key(KindLink, to.LogID(), from.N, sha256.Sum256(slices.Concat(from.Hash[:], kv.Uint(to.Size()), root[:])))
 }

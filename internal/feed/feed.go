@@ -19,6 +19,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"keelstone.example/treepollen/internal/clock"
+	"keelstone.example/treepollen/internal/directory"
 	"keelstone.example/treepollen/internal/host"
 	"keelstone.example/treepollen/internal/peer"
 )
@@ -106,6 +107,8 @@ type Feed struct {
 	backlog                           *rate.Limiter
 
 	liveTurn chan struct{}
+	// declined is kept by the peer's role, since an auditor's word counts for more.
+	declined map[directory.Role]*recentKeys
 
 	mu       sync.Mutex
 	health   map[string]Health
@@ -124,6 +127,7 @@ func New(env host.Env, options Options) *Feed {
 		backlog: rate.NewLimiter(backlogPerSecond, 2*MaxKeys),
 		health:  map[string]Health{}, fetching: map[Key]bool{}, liveTurn: make(chan struct{}, 1),
 	}
+	f.declined = map[directory.Role]*recentKeys{directory.Relay: {size: maxDeclined}, directory.Auditor: {size: maxDeclined}}
 	f.serve()
 	return f
 }

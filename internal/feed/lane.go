@@ -4,11 +4,14 @@ import (
 	"context"
 	"slices"
 	"time"
+
+	"keelstone.example/treepollen/internal/clock"
 )
 
 // The narrow lane. Quotas bound how many old entries a liar can bring in an hour, but it can bring
 // them all at once, and every node would verify, store and pass on each of them.
 const (
+	maxDeclined          = 4 * MaxKeys
 	oldBurst             = 32
 	oldStreamedPerSecond = 1 // for each peer and publisher
 	oldSweptPerSecond    = 2 // for each peer
@@ -28,21 +31,47 @@ func (s *sweeper) sweepPage(ctx context.Context, request ListRequest) (page Page
 		return page, false, err
 	}
 	complete = true
-	if !s.options.Thorough && time.Now().After(s.hurryUntil) {
-		page.Keys = slices.DeleteFunc(page.Keys, func(key Key) bool {
-			if !s.lacks(key) {
-				return true
-			}
-			left := s.isOld(key) && !s.oldSwept.Take(s.name)
-			complete = complete && !left
-			return left
-		})
-	}
+	narrow := !s.options.Thorough && time.Now().After(s.hurryUntil)
+	page.Keys = slices.DeleteFunc(page.Keys, func(key Key) bool {
+		switch {
+		case s.recent.has(key):
+			return true
+		case !s.isOld(key):
+			return false
+		case s.wasDeclined(key), !s.lacks(key):
+			return true
+		}
+		left := narrow && !s.oldSwept.Take(s.name)
+		complete = complete && !left
+		return left
+	})
 	return page, complete, s.obtain(ctx, page.Keys)
+}
+
+// noteDeclined remembers the old entries that the sink did not keep. Each node
+// keeps another part of a flood, and would fetch the rest from every other.
+func (s *sweeper) noteDeclined(entries []Entry) {
+	var keys []Key
+	for _, e := range entries {
+		if s.isOld(e.Key) && s.lacks(e.Key) {
+			keys = append(keys, e.Key)
+		}
+	}
+	s.declined[s.role].add(keys)
+}
+
+// wasDeclined is false during a backlog, which the sink judges more kindly.
+func (s *sweeper) wasDeclined(key Key) bool {
+	return s.declined[s.role].has(key) && clock.Now().Sub(time.Unix(s.CaughtUp, 0)) < 2*tourTime
 }
 
 // collectOwed goes back for the old entries that were left out, as far as the lane has room.
 func (s *sweeper) collectOwed(ctx context.Context) error {
+	if time.Now().Before(s.nextOwed) {
+		return nil
+	}
+	// Each try lists a whole page again, so it waits until the lane has filled.
+	s.nextOwed = time.Now().Add(oldBurst * time.Second / oldSweptPerSecond)
 	for s.Owed != nil && s.oldSwept.Take(s.name) {
 		page, complete, err := s.sweepPage(ctx, *s.Owed)
 		if err != nil || !complete {

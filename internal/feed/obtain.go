@@ -19,10 +19,7 @@ const (
 // obtain offers the sink every one of keys that this node lacks.
 func (s *sweeper) obtain(ctx context.Context, keys []Key) error {
 	held := func(key Key) bool { return !s.lacks(key) }
-	for waits := 0; ; {
-		if keys = slices.DeleteFunc(keys, held); len(keys) == 0 {
-			return nil
-		}
+	for waits := 0; len(keys) > 0; {
 		var mine []Key
 		if mine, keys = s.claim(keys, waits >= sharingLimit); len(mine) == 0 {
 			if waits++; !clock.Sleep(ctx, sharingPause) {
@@ -30,7 +27,7 @@ func (s *sweeper) obtain(ctx context.Context, keys []Key) error {
 			}
 			continue
 		}
-		err := s.fetchAll(ctx, mine)
+		err := s.fetchAll(ctx, slices.DeleteFunc(slices.Clone(mine), held))
 		s.release(mine)
 		// The wait holds no claim, so other peers can give these keys meanwhile.
 		if err == nil {
@@ -40,6 +37,7 @@ func (s *sweeper) obtain(ctx context.Context, keys []Key) error {
 			return err
 		}
 	}
+	return nil
 }
 
 func (f *Feed) claim(keys []Key, insist bool) (mine, rest []Key) {
@@ -81,6 +79,7 @@ func (s *sweeper) fetchAll(ctx context.Context, keys []Key) error {
 		if err := s.deliver(delivery); err != nil {
 			return err
 		}
+		s.noteDeclined(page.Entries)
 		if !page.More || len(page.Entries) == 0 {
 			s.ungiven += max(len(keys)-len(page.Entries), 0)
 		}

@@ -2,9 +2,10 @@ package feed
 
 import "sync"
 
-// recentKeys remembers the keys that were listed last. Every peer lists them
-// again, and this answers for them without the disk.
+// recentKeys remembers at least the last size keys that were added.
 type recentKeys struct {
+	size int
+
 	mu           sync.RWMutex
 	newer, older map[Key]struct{}
 }
@@ -21,7 +22,7 @@ func (r *recentKeys) add(keys []Key) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, key := range keys {
-		if r.newer == nil || len(r.newer) == MaxKeys {
+		if r.newer == nil || len(r.newer) == r.size {
 			r.newer, r.older = map[Key]struct{}{}, r.newer
 		}
 		r.newer[key] = struct{}{}

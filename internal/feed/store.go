@@ -12,7 +12,8 @@ type Store struct {
 	disk    kv.Store
 	settles func(Key) bool
 	lives   []life
-	recent  recentKeys
+	// recent has the keys that every peer is listing, to answer for them without the disk.
+	recent recentKeys
 
 	mu        sync.Mutex
 	last      uint64 // The last position used.
@@ -24,7 +25,7 @@ type Store struct {
 }
 
 func openStore(disk kv.Store, settles func(Key) bool) *Store {
-	s := &Store{disk: disk, settles: settles, grew: make(chan struct{})}
+	s := &Store{disk: disk, recent: recentKeys{size: 2 * MaxKeys}, settles: settles, grew: make(chan struct{})}
 	if value, _ := disk.Get(tableKey(tableLast, nil)); len(value) == 8 {
 		s.last = binary.BigEndian.Uint64(value)
 	}

@@ -1,11 +1,13 @@
 package feed
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
 
 	"keelstone.example/treepollen/internal/clock"
+	"keelstone.example/treepollen/internal/directory"
 	"keelstone.example/treepollen/internal/kv"
 	"keelstone.example/treepollen/internal/peer"
 )
@@ -32,6 +34,7 @@ type progress struct {
 type sweeper struct {
 	*Feed
 	name string
+	role directory.Role
 	progress
 	// lastOverdue is when the peer last had an overdue entry that was kept.
 	lastOverdue time.Time
@@ -39,13 +42,15 @@ type sweeper struct {
 	ungiven int
 	// hurryUntil is when old entries must take the narrow lane, if the list has not ended by then.
 	hurryUntil time.Time
+	nextOwed   time.Time
 }
 
 func (f *Feed) sweeperOf(name string) *sweeper {
 	stored, _ := f.disk.Get(tableKey(tableCursors, []byte(name)))
 	p, _ := peer.Decode[progress](stored) // Without one the sweep starts over.
 	p.Behind = 0
-	return &sweeper{Feed: f, name: name, progress: p}
+	node, _ := f.env.Directory.Get().Node(name)
+	return &sweeper{Feed: f, name: name, role: cmp.Or(node.Role, directory.Relay), progress: p}
 }
 
 func (f *Feed) sweepSteadily(ctx context.Context, name string) {

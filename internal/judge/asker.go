@@ -25,6 +25,7 @@ const (
 	firstTurn    = 700 * time.Millisecond
 	laterTurns   = 4 * time.Second
 	laterTurn    = 500 * time.Millisecond
+	busyTurn     = 100 * time.Millisecond
 	minAskRetry  = 2 * time.Second
 	maxAskRetry  = 5 * time.Minute
 	maxQuestions = 4096
@@ -68,7 +69,8 @@ func (a *asker) schedule(log *head.Log, key feed.Key) {
 	if a.judge.Share == nil || log.URL == "" {
 		return
 	}
-	due := time.Now().Add(a.turn(log, key))
+	rank := a.rank(key)
+	due := time.Now().Add(a.turn(log, key, rank))
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	q := a.queueOf(log.ID())
@@ -81,6 +83,10 @@ func (a *asker) schedule(log *head.Log, key feed.Key) {
 			break
 		}
 	}
+	if rank >= firstAskers {
+		// With many heads open, the first askers are probably just busy.
+		due = due.Add(time.Duration(len(q.questions)) * busyTurn)
+	}
 	q.questions[key] = &question{due: due, retry: minAskRetry}
 	select {
 	case a.wake <- struct{}{}:
@@ -88,17 +94,21 @@ func (a *asker) schedule(log *head.Log, key feed.Key) {
 	}
 }
 
+// rank is this auditor's place in a head's order of auditors.
+func (a *asker) rank(key feed.Key) uint64 {
+	auditors := a.judge.env.Directory.Get().Auditors()
+	self := slices.IndexFunc(auditors, func(n directory.Node) bool { return n.Name == a.judge.env.Self })
+	return (uint64(self) + binary.BigEndian.Uint64(key[feed.KeySize-8:])) % uint64(max(len(auditors), 1))
+}
+
 // turn is how long this auditor leaves a head to others, and to its own mirror.
-func (a *asker) turn(log *head.Log, key feed.Key) (wait time.Duration) {
+func (a *asker) turn(log *head.Log, key feed.Key, rank uint64) (wait time.Duration) {
 	d := a.judge.env.Directory.Get()
 	if m := a.judge.Mirrors.Of(log.ID()); m != nil && log.API != head.APIRFC6962 {
 		if tip, _ := m.Tip(); tip.IsZero() || entry.SizeOf(key) > tip.Size() {
 			wait = d.Timing().Poll * 3 / 2
 		}
 	}
-	auditors := d.Auditors()
-	self := slices.IndexFunc(auditors, func(n directory.Node) bool { return n.Name == a.judge.env.Self })
-	rank := (uint64(self) + binary.BigEndian.Uint64(key[feed.KeySize-8:])) % uint64(max(len(auditors), 1))
 	if rank < firstAskers {
 		return wait + time.Duration(rank)*firstTurn
 	}

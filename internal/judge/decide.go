@@ -252,6 +252,8 @@ func (j *Judge) againstBranch(h head.Head, from head.Tree, proof head.Proof) (ev
 	if !ok {
 		return evidence.Evidence{}, false
 	}
+	// A node that gets another piece against h would otherwise never get this head.
+	j.Publish(other)
 	e, err := evidence.New([2]head.Head{h, other}, from.N, [2]head.Hash{from.Hash, root}, [2]head.Proof{proof, branchProof})
 	return e, err == nil
 }

@@ -14,11 +14,7 @@ func (l *Ledger) isOld(key feed.Key) bool {
 		return false
 	}
 	tip, ok := m.Tip()
-	if !ok || tip.Log().URL == "" || tip.Log().API == head.APIRFC6962 || entry.SizeOf(key) >= tip.Size() {
-		return false
-	}
-	_, known := m.RootAt(entry.SizeOf(key))
-	return !known
+	return ok && tip.Log().URL != "" && tip.Log().API != head.APIRFC6962 && m.Precedes(entry.SizeOf(key))
 }
 
 // publisherOf is the node that an entry's stamp names, if the directory has it.

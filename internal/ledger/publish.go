@@ -33,6 +33,13 @@ func (l *Ledger) PublishBatch(batch mix.Batch) {
 // PublishFromLog makes public a head that came from its log and not from a client.
 func (l *Ledger) PublishFromLog(h head.Head) { l.publish(h) }
 
+// publishTip does nothing while the judge is still loading.
+func (l *Ledger) publishTip(tip head.Head) {
+	if l.Judge != nil {
+		l.publish(tip)
+	}
+}
+
 func (l *Ledger) publish(heads ...head.Head) {
 	var public []judge.Public
 	var pacer clock.Pacer

@@ -118,7 +118,8 @@ func (in *intake) takeStamped(log *head.Log, e feed.Entry) error {
 	if e.Key[0] == entry.KindLink {
 		link, err := linkOf(e.Key, stamped.Link, h)
 		current := stamped.Stamp.Hour >= entry.HourOf(in.now.Add(-fold.LinkLife))
-		if err == nil && genuine && publisher.Role == directory.Auditor && current {
+		// A directory that gives the log another API names its links differently.
+		if err == nil && genuine && publisher.Role == directory.Auditor && current && entry.LinkKey(link.From, h) == e.Key {
 			in.links, in.entries = append(in.links, link), append(in.entries, addition)
 		}
 		return err
@@ -140,7 +141,7 @@ func linkOf(key feed.Key, proof *entry.Link, to head.Head) (mirror.Link, error) 
 		return mirror.Link{}, errWrongKey
 	}
 	link := mirror.Link{From: head.Tree{N: proof.Size, Hash: proof.Root}, To: to, Proof: proof.Proof}
-	if entry.LinkKey(link.From, to) != key {
+	if entry.LogOf(key) != to.LogID() || entry.SizeOf(key) != link.From.N {
 		return link, errWrongKey
 	}
 	return link, link.Check()

@@ -67,6 +67,15 @@ type Mirror struct {
 	clientOf head.LogConfig
 }
 
+// Precedes reports, without reading the store, whether size is from before the
+// tile at which the branch began.
+func (m *Mirror) Precedes(size int64) bool {
+	const tileWidth = 256
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return size < m.began/tileWidth*tileWidth
+}
+
 // Tip returns the largest head of the branch. It is durable, and every later
 // tip extends it, except where Epoch says otherwise.
 func (m *Mirror) Tip() (head.Head, bool) {

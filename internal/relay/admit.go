@@ -88,7 +88,8 @@ func (r *Relay) Admit(ctx context.Context, client netip.Addr, fresh []head.Head,
 			outcomes[i] = r.refuse(h)
 		case next == toWait && !r.held.Admit(h):
 			outcomes[i].Status = api.Retry
-		case next == toThrottle && r.isOld(h) && !r.oldByClient.Take(client):
+		case next == toThrottle && r.isOld(h) && !r.oldByClient.Take(client, len(r.env.Directory.Get().Relays())):
+			r.pastShare.Squeeze(h)
 			outcomes[i].Status = api.Retry
 		case next == toThrottle && !r.passesThrottle(h):
 			r.turnedAway.Squeeze(h)

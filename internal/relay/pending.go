@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/budget"
 	"keelstone.example/treepollen/internal/clock"
@@ -17,6 +19,9 @@ const (
 	// tagMemory outlasts custody's epochs, so that a dropped tag is freed even if
 	// its log is back within budget by then.
 	tagMemory = 15 * time.Minute
+	// Heads past their client's part go on slowly, in random order.
+	pastSharePause = time.Minute
+	pastShareBurst = 16
 	// A sender may use this part of a relay's quota. Any relay may ask any other
 	// to publish, so a stranger's part is small enough that the malicious relays,
 	// one in twenty, leave room for the rest.
@@ -82,7 +87,17 @@ func (r *Relay) acceptDealt(sender string, h head.Head) bool {
 
 // reviewRooms moves waiting heads on, once the mirror, the grace or the throttle allows.
 func (r *Relay) reviewRooms(ctx context.Context) {
+	trickle := rate.NewLimiter(rate.Every(pastSharePause), pastShareBurst)
 	for clock.Sleep(ctx, r.env.Directory.Get().Timing().Tick) {
+		if trickle.Tokens() >= 1 {
+			r.pastShare.Review(func(w budget.Waiting) bool {
+				if !trickle.Allow() {
+					return false
+				}
+				r.turnedAway.Squeeze(w.Head)
+				return true
+			})
+		}
 		var mixed []head.Head
 		grace := r.env.Directory.Get().Timing().Grace
 		// One head of a tree is enough: once it is public it covers the others.

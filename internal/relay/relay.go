@@ -39,7 +39,9 @@ type Relay struct {
 	// held waits for the mirror, under custody. turnedAway waits for the blind
 	// throttle, and was never acknowledged.
 	held, turnedAway budget.Room
-	dealt            budget.Accounts
+	// pastShare has the old heads of clients that sent more than their part.
+	pastShare budget.Room
+	dealt     budget.Accounts
 	// lastTag is when the relay last dropped a pending head as a tag, by log.
 	lastTag sync.Map
 }
