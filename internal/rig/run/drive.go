@@ -41,8 +41,9 @@ func (m *machine) drive(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	observer.Sweep(ctx)
+	// The sweep may take all the time that other machines keep their nodes up.
 	m.askForForgers(ctx, config.Nodes)
+	observer.Sweep(ctx)
 	m.part.Tallies, err = m.clients.Tallies()
 	return err
 }
