@@ -25,18 +25,21 @@ type blindLog struct {
 	taken  map[head.ID]time.Time
 }
 
-// Take reports whether h may go to the mix.
-func (b *Blind) Take(h head.Head) bool {
-	return b.take(h.LogID(), blindPerHour(h.Log()), h)
+// Take reports whether h may go to the mix. The second half of a throttle is
+// only for a head with priority.
+func (b *Blind) Take(h head.Head, priority bool) bool {
+	return b.take(h.LogID(), blindPerHour(h.Log()), h, priority)
 }
 
 func blindPerHour(log *head.Log) int { return max(minBlindPerHour, 2*log.HeadsPerHour) }
 
 // TakeOld is a second throttle, for the old lane of all logs together. A head
 // that was acknowledged past it would wait hours for a publisher.
-func (b *Blind) TakeOld(h head.Head, perHour int) bool { return b.take(head.LogID{}, perHour, h) }
+func (b *Blind) TakeOld(h head.Head, perHour int, priority bool) bool {
+	return b.take(head.LogID{}, perHour, h, priority)
+}
 
-func (b *Blind) take(log head.LogID, perHour int, h head.Head) bool {
+func (b *Blind) take(log head.LogID, perHour int, h head.Head, priority bool) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.logs == nil {
@@ -46,6 +49,9 @@ func (b *Blind) take(log head.LogID, perHour int, h head.Head) bool {
 	if l == nil || l.tokens.Burst() != perHour {
 		l = &blindLog{rate.NewLimiter(rate.Limit(perHour)/3600, perHour), map[head.ID]time.Time{}}
 		b.logs[log] = l
+	}
+	if !priority && l.tokens.Tokens() < float64(perHour/2) {
+		return false
 	}
 	if _, again := l.taken[h.ID()]; again {
 		return l.tokens.Tokens() >= 1

@@ -112,13 +112,13 @@ func TestASpentThrottleAnswersAlikeForPendingAndUnseenHeads(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		var blind budget.Blind
 		size := int64(1)
-		for blind.Take(signer.Head(head.Tree{N: size})) {
+		for blind.Take(signer.Head(head.Tree{N: size}), true) {
 			size++
 		}
-		if size != 257 || blind.Take(signer.Head(head.Tree{N: 1})) {
+		if size != 257 || blind.Take(signer.Head(head.Tree{N: 1}), true) {
 			t.Errorf("the throttle took %d heads, or takes a pending one again", size-1)
 		}
-		if time.Sleep(15 * time.Second); !blind.Take(signer.Head(head.Tree{N: size})) {
+		if time.Sleep(15 * time.Second); !blind.Take(signer.Head(head.Tree{N: size}), true) {
 			t.Error("the throttle does not refill")
 		}
 	})

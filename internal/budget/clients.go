@@ -10,9 +10,11 @@ import (
 )
 
 const (
-	// OldPerClient is an hour's old heads for one client: an honest one has a head or two of each log.
+	// oldPerClient is an hour's old heads for one client: an honest one has a head or two of each log.
 	// A small network's publishers have room for more.
-	OldPerClient  = 32
+	oldPerClient = 32
+	// FewOld is how many of those have priority.
+	FewOld        = 4
 	clientBuckets = 4096
 )
 
@@ -25,9 +27,9 @@ type OldByClient struct {
 	clearAt map[uint64]time.Time
 }
 
-// Take reports whether a client is within its part.
-func (o *OldByClient) Take(client netip.Addr, relays int) bool {
-	part := min(max(OldPerClient, sharedQuota/4/(relays+4)), minBlindPerHour/2)
+// Take reports whether a client is within its part, and whether it has sent only a few so far.
+func (o *OldByClient) Take(client netip.Addr, relays int) (within, few bool) {
+	part := min(max(oldPerClient, sharedQuota/4/(relays+4)), minBlindPerHour/2)
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.clearAt == nil {
@@ -38,5 +40,5 @@ func (o *OldByClient) Take(client netip.Addr, relays int) bool {
 	if debt <= time.Hour {
 		o.clearAt[bucket] = now.Add(debt)
 	}
-	return debt <= time.Hour
+	return debt <= time.Hour, debt <= FewOld*time.Hour/time.Duration(part)
 }

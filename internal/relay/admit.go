@@ -65,8 +65,27 @@ func (r *Relay) isOld(h head.Head) bool { return r.ledger.LaneOf(h) == budget.La
 
 func (r *Relay) oldPerHour() int { return budget.OldPerHour(r.env.Directory.Get()) }
 
-func (r *Relay) passesThrottle(h head.Head) bool {
-	return r.blind.Take(h) && (!r.isOld(h) || r.blind.TakeOld(h, r.oldPerHour()))
+func (r *Relay) passesThrottle(h head.Head, priority bool) bool {
+	return r.blind.Take(h, priority) && (!r.isOld(h) || r.blind.TakeOld(h, r.oldPerHour(), priority))
+}
+
+// throttle reports whether a client's head may go on now, and else keeps it
+// waiting. A client's first few old heads have priority, so that a score of
+// replaying addresses cannot shut a victim out.
+func (r *Relay) throttle(client netip.Addr, h head.Head) bool {
+	within, few := true, true
+	if r.isOld(h) {
+		within, few = r.oldByClient.Take(client, len(r.env.Directory.Get().Relays()))
+	}
+	switch {
+	case within && r.passesThrottle(h, few):
+		return true
+	case few:
+		r.turnedAway.Squeeze(h)
+	default:
+		r.pastShare.Squeeze(h)
+	}
+	return false
 }
 
 // Admit implements intake.Backend.
@@ -88,11 +107,7 @@ func (r *Relay) Admit(ctx context.Context, client netip.Addr, fresh []head.Head,
 			outcomes[i] = r.refuse(h)
 		case next == toWait && !r.held.Admit(h):
 			outcomes[i].Status = api.Retry
-		case next == toThrottle && r.isOld(h) && !r.oldByClient.Take(client, len(r.env.Directory.Get().Relays())):
-			r.pastShare.Squeeze(h)
-			outcomes[i].Status = api.Retry
-		case next == toThrottle && !r.passesThrottle(h):
-			r.turnedAway.Squeeze(h)
+		case next == toThrottle && !r.throttle(client, h):
 			outcomes[i].Status = api.Retry
 		case next == toWait:
 			sealed = append(sealed, h)

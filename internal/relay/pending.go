@@ -116,7 +116,7 @@ func (r *Relay) reviewRooms(ctx context.Context) {
 			if r.done(w.Head) || r.ledger.Listed(w.Head) {
 				return true
 			}
-			if next := r.courseOf(w.Head); next != toMix && (next != toThrottle || !r.passesThrottle(w.Head)) {
+			if next := r.courseOf(w.Head); next != toMix && (next != toThrottle || !r.passesThrottle(w.Head, true)) {
 				return false
 			}
 			mixed = append(mixed, w.Head)

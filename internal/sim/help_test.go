@@ -64,7 +64,7 @@ func (w *world) give(relay string, h simlog.Head) string {
 // giveAll hands many heads to a relay at once, from as many clients as it takes, and counts the answers.
 func (w *world) giveAll(relay string, heads []head.Head) map[string]int {
 	answers := map[string]int{}
-	for part := range slices.Chunk(heads, budget.OldPerClient) {
+	for part := range slices.Chunk(heads, budget.FewOld) {
 		for _, outcome := range w.Node(relay).Relay.Admit(w.t.Context(), w.NewClient(), part, 0) {
 			answers[outcome.Status]++
 		}

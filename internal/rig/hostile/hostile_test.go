@@ -219,3 +219,40 @@ func TestReplayAimedAtARelayDoesNotBuryAnOldForkThere(t *testing.T) {
 		s.Within(10*time.Second, "the fork is exposed", s.exposed(victim))
 	})
 }
+
+func TestTwentyReplayingClientsDoNotShutAVictimOut(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		s := newSiege(t, 1, "drop")
+		s.Traffic(s.honest, 60)
+		for i := range 20 {
+			flooder := s.NewClient()
+			for j := range 50 {
+				s.HandIn(s.target, flooder, s.Open(s.log.HeadAt(time.Now().Add(-time.Duration(2000+50*i+j)*time.Minute)).Note))
+			}
+		}
+		time.Sleep(15 * time.Second)
+		size := s.log.SizeAt(time.Now().AddDate(0, -1, 0))
+		victim := s.Open(s.log.Fork("victim", size-3).Sign(size).Note)
+		if outcome := s.HandIn(s.target, s.NewClient(), victim); outcome.Status != api.Durable {
+			t.Fatalf("the fork got %+v", outcome)
+		}
+		s.Within(10*time.Second, "the fork is exposed", s.exposed(victim))
+	})
+}
+
+func TestOldForkPastItsClientsPartStillGetsOut(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		s := newSiege(t, 1, "drop")
+		s.Traffic(s.honest, 60)
+		archivist, answer := s.NewClient(), api.Durable
+		for minutes := 2000; answer == api.Durable; minutes++ {
+			answer = s.HandIn(s.target, archivist, s.Open(s.log.HeadAt(time.Now().Add(-time.Duration(minutes)*time.Minute)).Note)).Status
+		}
+		size := s.log.SizeAt(time.Now().AddDate(0, -1, 0))
+		victim := s.Open(s.log.Fork("victim", size-3).Sign(size).Note)
+		if outcome := s.HandIn(s.target, archivist, victim); outcome.Status != api.Retry {
+			t.Fatalf("the fork got %+v", outcome)
+		}
+		s.Within(30*time.Second, "the fork is exposed", s.exposed(victim))
+	})
+}
