@@ -59,7 +59,19 @@ func (w *watcher) poll(ctx context.Context) {
 	w.polling.Lock()
 	defer w.polling.Unlock()
 	// Errors are expected: the rig kills nodes, and the next poll tries again.
-	w.feedCursor, _ = w.pages(ctx, "/v1/feed", url.Values{}, w.feedCursor, func(p page) { w.noteHeads(record.ViaFeed, p) })
+	// A feed that grows faster than a round trip has no end, so the other lists must not wait for it.
+	var reading sync.WaitGroup
+	defer reading.Wait()
+	reading.Go(func() {
+		turn, stop := context.WithCancel(ctx)
+		defer stop()
+		began := time.Now()
+		w.feedCursor, _ = w.pages(turn, "/v1/feed", url.Values{}, w.feedCursor, func(p page) {
+			if w.noteHeads(record.ViaFeed, p); time.Since(began) > w.every {
+				stop()
+			}
+		})
+	})
 	if w.node.Role == record.Relay {
 		w.pollPollen(ctx)
 		return
@@ -67,7 +79,7 @@ func (w *watcher) poll(ctx context.Context) {
 	w.pollStatus(ctx)
 	for _, log := range w.logs {
 		if log.status.Forks != log.forksRead && time.Now().After(log.restUntil) {
-			w.pollForks(ctx, log)
+			reading.Go(func() { w.pollForks(ctx, log) })
 		}
 	}
 	w.pollCosigned(ctx)
