@@ -1,0 +1,54 @@
+# What 480 nodes showed that 72 did not
+
+The runs used 400 relays, 20 of them flooding, replaying and dropping, and 80 auditors, at 11,000 hand-ins a second, on
+one-core machines in three regions 80 ms apart. Before them, every 60-relay scenario had passed at least once.
+
+| Run | Change before it | Median fork | Worst fork | Forks that never came out |
+|---|---|---|---|---|
+| 1 | | 81 s | 119 s | 9 at no auditor, and many at only some |
+| 2 | one link for each old head; sweeps remember what they declined; shed heads are read later; a core for each auditor | 3.5 s | 20.9 s | 1 |
+| 3 | half of each throttle kept for light clients; the observer fixed | 2.0 s | 7.9 s | 0 |
+
+Run 1 also had two or three auditors on a core, because fewer machines started than were asked for. So the step to run 2 mixes
+fixes with hardware, and I did not separate them.
+
+## A lagging network made more work for itself
+
+Run 1 had only 5,700 distinct heads, yet the median relay moved 5 MB/s. A profile of an auditor put 59% of its time in sweeps.
+
+- **Links multiplied.** A link's key included the tip that it led to. Three auditors ask first, and the rest only if no proof has
+  come in some seconds. Once the feeds lagged that long, up to 80 could ask, each for its own tip, and every node stored them
+  all, which made the feeds lag more. I inferred this from the code and the traffic, and did not count the links. For a log with
+  tiles, links from one tree are now copies, and the later askers wait longer when many heads are open.
+- **Declined heads were fetched for ever.** Each node keeps a different part of a flood. Every visit listed the other parts, and
+  fetched them, to decline them again. Nodes now remember those keys.
+- **The fetch loop was quadratic.** After each 256 keys it looked all the rest up again.
+- **The test for "old" read a tile from disk**, 118 µs, for each unknown key of each list. It now compares two numbers.
+
+## Overload lost forks
+
+An overloaded relay answered `retry` without reading the head. I had written that down as a limit: the client goes to its next
+relay. But the promise counts from the first honest relay, and on saturated machines it was not rare: a fork storm and a flood
+at 60 relays each lost forks this way, and it is the likely cause of the nine in run 1. Overload is mostly many copies of few
+heads, so keeping one copy of each shed head is cheap. They are read later, at 400 a second.
+
+## Twenty addresses shut a victim out
+
+The one fork lost in run 2 was weeks old, and handed in at an attacked relay. Each address could use 32 of the relay's 512 old
+heads an hour. That was tuned with 3 flooders, and 20 × 32 is more than 512. Now the second half of each throttle is only for
+an address's first four.
+
+## A wrong guess: the 20 s stall
+
+In run 2 all forks were held within 6 s, but forks 19 to 54 were all "proven" at one moment, up to 21 s late. It looked like a
+lock in the judge. The auditors' own logs showed evidence arriving steadily. The rig's observer read a node's feed to its end
+before it asked for evidence, and at 80 ms a round trip a growing feed has no end.
+
+## What is left
+
+- The hour's quota of replayed heads arrives in the first seconds of an attack, and costs every node about a fifth of a core
+  while it lasts. Spreading the quota over its hour is the next thing to try. I held back because a healed partition delivers
+  an honest publisher's hour at once.
+- At 110,000 hand-ins a second, 5% took over 2 s. The busiest relays' processes used under half their core. These machines
+  spend the same core on tunnelling their traffic, and clients that give up after 1 s reconnect, which costs more still. One
+  of the two later runs at 11,000 a second fell into that state too. I did not confirm this cause on those machines.
