@@ -9,3 +9,28 @@ It is a late baseline. The parts were built side by side against agreed
 interfaces, so by the time they first ran together, intake already had its fast
 path, and the mix its two hops. Comparisons with it show the tuning that came
 afterwards, not the worth of those designs; their own entries do that.
+
+## The comparison
+
+Commit `d8c4775` and the baseline ran in turn, three times each, on a 32-core
+AMD EPYC VM that ran nothing else. The newer tools drove both, and the malicious
+relays were left out, because they speak only the newer wire format. The figures
+are in [docs/performance.md](../docs/performance.md#against-the-baseline).
+
+The cost of a hand-in did not measurably change. The ranges overlap in all four
+rows, and one-second samples are noisy: the bare handler alone ran at 42,900 to
+55,900 a second. The tuning of new heads had looked like a gain against etcd
+(0.48-0.71 before, 0.63-0.95 after, measured at different times). These runs
+neither confirm that nor rule it out.
+
+With 480 processes there is no baseline figure. I allowed the rig 105 s, which
+was too little: all three baseline runs hit a limit before they reported, and the
+first lost its cost rows too. They kept about 24 cores busy over the whole
+command, against 19 for the newer version, which suggests that the baseline
+overloads the machine. I did not find the cause, and a mismatch between the newer
+rig and the older nodes is not excluded.
+
+The newer version finished every time, and passed once. Its worst exposures of
+5.7, 26.9 and 42.7 s came with 0.8, 18 and 203 s of CPU time that the host
+withheld from the VM. The nodes alone need about 25 of the 32 cores, so there is
+little room for that, but three runs do not prove that it is the whole reason.
