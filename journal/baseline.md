@@ -32,5 +32,10 @@ rig and the older nodes is not excluded.
 
 The newer version finished every time, and passed once. Its worst exposures of
 5.7, 26.9 and 42.7 s came with 0.8, 18 and 203 s of CPU time that the host
-withheld from the VM. The nodes alone need about 25 of the 32 cores, so there is
+withheld from the VM. The nodes alone need 22 to 29 of the 32 cores, so there is
 little room for that, but three runs do not prove that it is the whole reason.
+
+A later try of `full-hourly.toml` as it stands, with its 20 malicious relays and
+only the newer version, had not reported when I stopped it after 190 s. The host
+withheld 783 s of CPU time during it. The limit was too short again, for a
+scenario that may take 142 s besides starting and checking.
