@@ -15,6 +15,8 @@ import (
 const (
 	maxLeftovers     = 8192
 	maxLeftoverBytes = 4 << 20
+	// Once a quarter is taken, a client may hold one share in leftoverShares.
+	leftoverShares = 32
 	// Leftovers are read at 400 a second, which is little beside an overload.
 	leftoverPause  = 40 * time.Millisecond
 	leftoversATime = 16
@@ -30,6 +32,8 @@ type leftovers struct {
 	heads []leftover
 	kept  map[spelling]bool
 	bytes int
+	// places counts what each client holds.
+	places map[visitor.ID]int
 }
 
 type leftover struct {
@@ -37,8 +41,11 @@ type leftover struct {
 	item   item
 }
 
+// places counts a large head as several, so that one share bounds the bytes too.
+func (l leftover) places() int { return 1 + len(l.item.raw)/(maxLeftoverBytes/maxLeftovers) }
+
 func newLeftovers() *leftovers {
-	return &leftovers{added: make(chan struct{}, 1), kept: map[spelling]bool{}}
+	return &leftovers{added: make(chan struct{}, 1), kept: map[spelling]bool{}, places: map[visitor.ID]int{}}
 }
 
 func (l *leftovers) add(client netip.Addr, it *item) {
@@ -47,10 +54,17 @@ func (l *leftovers) add(client netip.Addr, it *item) {
 	if l.kept[it.spelling] || len(it.raw) > maxLeftoverBytes/256 {
 		return
 	}
+	from := visitor.Of(client)
+	crowded := len(l.heads) >= maxLeftovers/4 || l.bytes >= maxLeftoverBytes/4
+	if crowded && l.places[from] >= maxLeftovers/leftoverShares {
+		return
+	}
 	for len(l.heads) == maxLeftovers || l.bytes+len(it.raw) > maxLeftoverBytes {
 		l.removeAny()
 	}
-	l.heads = append(l.heads, leftover{client, item{format: it.format, raw: bytes.Clone(it.raw), spelling: it.spelling}})
+	left := leftover{client, item{format: it.format, raw: bytes.Clone(it.raw), spelling: it.spelling}}
+	l.heads = append(l.heads, left)
+	l.places[from] += left.places()
 	l.kept[it.spelling], l.bytes = true, l.bytes+len(it.raw)
 	select {
 	case l.added <- struct{}{}:
@@ -64,6 +78,10 @@ func (l *leftovers) removeAny() leftover {
 	l.heads[i], l.heads[last] = l.heads[last], leftover{}
 	l.heads, l.bytes = l.heads[:last], l.bytes-len(removed.item.raw)
 	delete(l.kept, removed.item.spelling)
+	from := visitor.Of(removed.client)
+	if l.places[from] -= removed.places(); l.places[from] == 0 {
+		delete(l.places, from)
+	}
 	return removed
 }
 

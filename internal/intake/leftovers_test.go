@@ -67,3 +67,28 @@ func TestFlooderWithANewConnectionEachTimeGets429(t *testing.T) {
 	}
 	t.Error("the flood was never refused")
 }
+
+func TestTwentyFloodersCannotPushOutALeftover(t *testing.T) {
+	for _, size := range []int{200, 16_000} {
+		l, sent := newLeftovers(), 0
+		send := func(from int) spelling {
+			sent++
+			raw := append(make([]byte, size), client(sent).AsSlice()...)
+			l.add(client(from), &item{raw: raw, spelling: spellingOf(checkpoints, raw)})
+			return spellingOf(checkpoints, raw)
+		}
+		flood := func() {
+			for n := range 10 * min(maxLeftovers, maxLeftoverBytes/size) {
+				send(n % 20)
+			}
+		}
+		flood()
+		fork := send(100)
+		if flood(); !l.kept[fork] {
+			t.Errorf("a flood of %d-byte heads pushed out another client's head", size)
+		}
+		if l.take(maxLeftovers); len(l.places) != 0 {
+			t.Errorf("%d clients hold places in an empty store", len(l.places))
+		}
+	}
+}
