@@ -171,6 +171,9 @@ type Standing struct {
 	// FarOver is set if the head's time has twice that. Nodes count a little
 	// differently, so only then do they stop passing on each other's heads.
 	FarOver bool
+	// Doubtful is set if only the undated heads make it Over, and this node has
+	// not watched the log long enough to know that the head is old.
+	Doubtful bool
 }
 
 // Standing says how h stands.
@@ -178,9 +181,8 @@ func (b *Budget) Standing(h head.Head) Standing {
 	now := clock.Now()
 	d, budget := b.date(h, now), h.Log().HeadsPerHour
 	b.mu.Lock()
-	defer b.mu.Unlock()
 	c := b.countOf(h.LogID(), now)
-	s := Standing{Current: d.fresh, Over: !d.fresh && len(c.undated) > budget}
+	s := Standing{Current: d.fresh}
 	weigh := func(heads, allowed int) {
 		s.Over, s.FarOver = s.Over || heads > allowed, s.FarOver || heads > 2*allowed
 	}
@@ -191,6 +193,12 @@ func (b *Budget) Standing(h head.Head) Standing {
 		if t := c.periods[p]; t != nil {
 			weigh(len(t.heads), budget*int(p.span))
 		}
+	}
+	undatedOver := !d.fresh && len(c.undated) > budget
+	b.mu.Unlock()
+	if undatedOver && !s.Over {
+		_, reached := b.seen(h.Log(), h.Size()-1)
+		s.Over, s.Doubtful = true, len(d.periods) == 0 && (reached.IsZero() || now.Sub(reached) < time.Hour)
 	}
 	return s
 }

@@ -103,6 +103,9 @@ func (r *Relay) Admit(ctx context.Context, client netip.Addr, fresh []head.Head,
 			next = r.courseOf(h)
 		}
 		switch {
+		case next == asTag && r.ledger.Budget.Standing(h).Doubtful:
+			// It may be the log's current head, which a replay must not get refused.
+			outcomes[i].Status = api.Retry
 		case next == asTag:
 			outcomes[i] = r.refuse(h)
 		case next == toWait && !r.held.Admit(h):

@@ -90,3 +90,26 @@ func TestALogThatSignsEverySecondAndSaysSoIsNotReported(t *testing.T) {
 		})
 	}
 }
+
+// A relay that has only begun to watch a log cannot tell the head before its first from a replay.
+func TestReplayCannotGetARecentHeadRefusedByANewRelay(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		const interval = 40 * time.Second
+		log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 1e6, Rate: 1, Interval: interval})
+		time.Sleep(4 * time.Hour)
+		recent := log.HeadAt(time.Now().Add(-interval))
+		w := newWorld(t, 3, 3, directory.Timing{}, sim.Log{Log: log}).startBusy()
+		var replayed []head.Head
+		for ago := time.Hour; ago < 3*time.Hour; ago += interval {
+			replayed = append(replayed, w.Open(log.HeadAt(time.Now().Add(-ago)).Note))
+		}
+		w.giveAll(w.relays[0], replayed)
+		time.Sleep(20 * time.Second)
+		for _, name := range w.relays {
+			if got := w.give(name, recent); got == api.Refused {
+				t.Errorf("%s refused a head from a minute ago", name)
+			}
+		}
+		w.inGoodStanding("after a replay", log.Head)
+	})
+}
