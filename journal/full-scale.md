@@ -44,11 +44,30 @@ In run 2 all forks were held within 6 s, but forks 19 to 54 were all "proven" at
 lock in the judge. The auditors' own logs showed evidence arriving steadily. The rig's observer read a node's feed to its end
 before it asked for evidence, and at 80 ms a round trip a growing feed has no end.
 
+## Two more, found by the last check
+
+| Scenario (seed) | Before | After, one run with the same seed |
+|---|---|---|
+| `full-lost-relay` (19) | 2 of 103 forks at no auditor | all out; the two within 5.1 s |
+| `full-random-faults` (20) | 2 honest heads refused as tags | none of 43,730 |
+
+Both causes were inferred from the code and then reproduced in a small test that fails without the fix. Timing differs from run
+to run, so one clean run supports a fix and does not prove it.
+
+- **The store of shed heads was the one queue without shares.** It evicted at random, and a head that is shed is never verified,
+  so twenty flooders turned it over without being charged. Once it is a quarter full, a client now holds a 32nd (`dffe475`).
+  About 25 addresses still overflow it.
+- **A relay on an empty disk can date nothing.** Replays had spent the budget that undated heads share, so it refused a head
+  that was minutes old. It now answers `retry` until it has watched the log for an hour (`b28079f`). Mixing such heads instead
+  would let backdated tags out of every new relay. My first test for this passed without the fix: its head lay before
+  the mirror's first tile, so it was throttled and never judged.
+
 ## What is left
 
 - The hour's quota of replayed heads arrives in the first seconds of an attack, and costs every node about a fifth of a core
   while it lasts. Spreading the quota over its hour is the next thing to try. I held back because a healed partition delivers
   an honest publisher's hour at once.
-- At 110,000 hand-ins a second, 5% took over 2 s. The busiest relays' processes used under half their core. These machines
+- Auditors that come back from an outage took up to 96 s to get a fork, in both runs with random faults. I did not find out why.
+- At the peak (94,000 of 110,000 hand-ins a second were offered), 5% took over 2 s. The busiest relays' processes used under half their core. These machines
   spend the same core on tunnelling their traffic, and clients that give up after 1 s reconnect, which costs more still. One
   of the two later runs at 11,000 a second fell into that state too. I did not confirm this cause on those machines.
