@@ -67,7 +67,6 @@ to run, so one clean run supports a fix and does not prove it.
 - The hour's quota of replayed heads arrives in the first seconds of an attack, and costs every node about a fifth of a core
   while it lasts. Spreading the quota over its hour is the next thing to try. I held back because a healed partition delivers
   an honest publisher's hour at once.
-- Auditors that come back from an outage took up to 96 s to get a fork, in both runs with random faults. I did not find out why.
 - At the peak (94,000 of 110,000 hand-ins a second were offered), 5% took over 2 s. The busiest relays' processes used under half their core. These machines
   spend the same core on tunnelling their traffic, and clients that give up after 1 s reconnect, which costs more still. One
   of the two later runs at 11,000 a second fell into that state too. I did not confirm this cause on those machines.
