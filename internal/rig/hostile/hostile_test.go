@@ -202,17 +202,25 @@ func TestUnknownBehaviourIsRefused(t *testing.T) {
 	}
 }
 
+func (s *siege) headFromMinutesAgo(minutes int) head.Head {
+	return s.Open(s.log.HeadAt(time.Now().Add(-time.Duration(minutes) * time.Minute)).Note)
+}
+
+func (s *siege) monthOldFork() head.Head {
+	size := s.log.SizeAt(time.Now().AddDate(0, -1, 0))
+	return s.Open(s.log.Fork("victim", size-3).Sign(size).Note)
+}
+
 func TestReplayAimedAtARelayDoesNotBuryAnOldForkThere(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		s := newSiege(t, 1, "replay", "drop")
 		s.Traffic(s.honest, 60)
 		flooder := s.NewClient()
 		for minutes := range 600 {
-			s.HandIn(s.target, flooder, s.Open(s.log.HeadAt(time.Now().Add(-time.Duration(2000+minutes)*time.Minute)).Note))
+			s.HandIn(s.target, flooder, s.headFromMinutesAgo(2000+minutes))
 		}
 		time.Sleep(15 * time.Second)
-		size := s.log.SizeAt(time.Now().AddDate(0, -1, 0))
-		victim := s.Open(s.log.Fork("victim", size-3).Sign(size).Note)
+		victim := s.monthOldFork()
 		if outcome := s.HandIn(s.target, s.NewClient(), victim); outcome.Status != api.Durable {
 			t.Fatalf("the fork got %+v", outcome)
 		}
@@ -227,12 +235,11 @@ func TestTwentyReplayingClientsDoNotShutAVictimOut(t *testing.T) {
 		for i := range 20 {
 			flooder := s.NewClient()
 			for j := range 50 {
-				s.HandIn(s.target, flooder, s.Open(s.log.HeadAt(time.Now().Add(-time.Duration(2000+50*i+j)*time.Minute)).Note))
+				s.HandIn(s.target, flooder, s.headFromMinutesAgo(2000+50*i+j))
 			}
 		}
 		time.Sleep(15 * time.Second)
-		size := s.log.SizeAt(time.Now().AddDate(0, -1, 0))
-		victim := s.Open(s.log.Fork("victim", size-3).Sign(size).Note)
+		victim := s.monthOldFork()
 		if outcome := s.HandIn(s.target, s.NewClient(), victim); outcome.Status != api.Durable {
 			t.Fatalf("the fork got %+v", outcome)
 		}
@@ -246,10 +253,9 @@ func TestOldForkPastItsClientsPartStillGetsOut(t *testing.T) {
 		s.Traffic(s.honest, 60)
 		archivist, answer := s.NewClient(), api.Durable
 		for minutes := 2000; answer == api.Durable; minutes++ {
-			answer = s.HandIn(s.target, archivist, s.Open(s.log.HeadAt(time.Now().Add(-time.Duration(minutes)*time.Minute)).Note)).Status
+			answer = s.HandIn(s.target, archivist, s.headFromMinutesAgo(minutes)).Status
 		}
-		size := s.log.SizeAt(time.Now().AddDate(0, -1, 0))
-		victim := s.Open(s.log.Fork("victim", size-3).Sign(size).Note)
+		victim := s.monthOldFork()
 		if outcome := s.HandIn(s.target, archivist, victim); outcome.Status != api.Retry {
 			t.Fatalf("the fork got %+v", outcome)
 		}
