@@ -1,6 +1,7 @@
 package observe
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -49,9 +50,9 @@ func (w *watcher) get(ctx context.Context, path string, query url.Values) ([]byt
 	return nil, fmt.Errorf("%s: %s", path, response.Status)
 }
 
-// pages visits a list from cursor to its end, and returns the last cursor that
-// the node gave. A refused cursor is forgotten: the node may have lost its disk.
-func (w *watcher) pages(ctx context.Context, path string, query url.Values, cursor string, visit func(page)) (string, error) {
+// pages visits a list from cursor until it ends or visit returns false, and returns the last cursor
+// that the node gave. A refused cursor is forgotten: the node may have lost its disk.
+func (w *watcher) pages(ctx context.Context, path string, query url.Values, cursor string, visit func(page) bool) (string, error) {
 	for {
 		if cursor != "" {
 			query.Set("after", cursor)
@@ -64,9 +65,8 @@ func (w *watcher) pages(ctx context.Context, path string, query url.Values, curs
 		if err = errors.Join(err, json.Unmarshal(body, &p)); err != nil {
 			return cursor, err
 		}
-		visit(p)
-		if p.Next == "" || p.Next == cursor {
-			return cursor, nil
+		if goOn := visit(p); !goOn || p.Next == "" || p.Next == cursor {
+			return cmp.Or(p.Next, cursor), nil
 		}
 		cursor = p.Next
 	}

@@ -85,8 +85,9 @@ func (o *Observer) Run(ctx context.Context) {
 	all.Wait()
 }
 
-// Sweep ends a run: it asks each auditor afresh for all that it holds, so that
-// the record shows what was kept, and not only what passed by.
+// Sweep ends a run, once Run has returned. It reads each relay's feed to its end, and asks each
+// auditor afresh for all that it holds, so that the record shows what was kept, and not only what
+// passed by.
 func (o *Observer) Sweep(ctx context.Context) {
 	o.mu.Lock()
 	watched := o.watched
@@ -94,9 +95,11 @@ func (o *Observer) Sweep(ctx context.Context) {
 	var all sync.WaitGroup
 	for _, w := range o.watchers {
 		all.Go(func() {
-			w.poll(ctx)
-			if w.node.Role == record.Auditor {
+			w.statusAsked = time.Time{}
+			if w.poll(ctx); w.node.Role == record.Auditor {
 				w.sweep(ctx, watched)
+			} else {
+				w.drain(ctx)
 			}
 		})
 	}

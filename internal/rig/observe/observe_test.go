@@ -21,17 +21,26 @@ import (
 	"keelstone.example/treepollen/internal/simlog"
 )
 
-// fakeNode serves its lists two items a page.
+const feedPage = 60
+
+// fakeNode serves its evidence two pieces a page.
 type fakeNode struct {
 	sync.Mutex
 	feed, folded []string
 	forks        []int
 	pollen       string
+	delay        time.Duration
+	requests     int
+	failAt       int // the number of the one request that fails
 }
 
 func (n *fakeNode) RoundTrip(r *http.Request) (*http.Response, error) {
+	time.Sleep(n.delay)
 	n.Lock()
 	defer n.Unlock()
+	if n.requests++; n.requests == n.failAt {
+		return nil, os.ErrDeadlineExceeded
+	}
 	after, _ := strconv.Atoi(r.FormValue("after"))
 	answer := map[string]any{}
 	list := func(notes []string) {
@@ -44,7 +53,7 @@ func (n *fakeNode) RoundTrip(r *http.Request) (*http.Response, error) {
 	w := httptest.NewRecorder()
 	switch r.URL.Path {
 	case "/v1/feed":
-		end := min(after+2, len(n.feed))
+		end := min(after+feedPage, len(n.feed))
 		list(n.feed[min(after, end):end])
 		answer["next"] = strconv.Itoa(end)
 	case "/v1/heads":
@@ -113,7 +122,9 @@ func TestObserverSeesEachThingOnceAndSoon(t *testing.T) {
 			go o.Run(ctx)
 			time.Sleep(1234 * time.Millisecond)
 			changed = node.change(func() {
-				node.feed = append(node.feed, note(2), note(3), note(4))
+				for size := range int64(2 * feedPage) {
+					node.feed = append(node.feed, note(size+2))
+				}
 				node.forks = []int{0, 1, 2, 3} // the new one is not on the last page
 			})
 			<-ctx.Done()
@@ -121,7 +132,7 @@ func TestObserverSeesEachThingOnceAndSoon(t *testing.T) {
 			o.Sweep(t.Context())
 		})
 
-		for via, data := range map[record.Via]string{record.ViaFeed: note(4), record.ViaForks: "0"} {
+		for via, data := range map[record.Via]string{record.ViaFeed: note(2*feedPage + 1), record.ViaForks: "0"} {
 			s := slices.DeleteFunc(sightingsOf(r, "auditor", via, data), func(s record.Sighting) bool { return s.Final })
 			if len(s) != 1 || s[0].At.Before(changed) || s[0].At.Sub(changed) > 100*time.Millisecond {
 				t.Errorf("%s changed at %v, sightings %v", via, changed, s)
@@ -136,6 +147,41 @@ func TestObserverSeesEachThingOnceAndSoon(t *testing.T) {
 				t.Errorf("head %d in the sweep: %v", size, final)
 			}
 		}
+	})
+}
+
+func observerOf(w *record.Writer, role string, node *fakeNode) *observe.Observer {
+	return observe.New(w, observe.Config{
+		Client: &http.Client{Transport: node}, CosignedEvery: time.Hour,
+		Nodes: []record.Node{{Name: role, Role: role, URL: "http://node.test"}},
+	})
+}
+
+func TestSweepReadsARelaysFeedToItsEnd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := &fakeNode{feed: append(slices.Repeat([]string{"honest"}, 20*feedPage), "forged"), delay: time.Second, failAt: 10}
+		r := recorded(t, func(w *record.Writer) { observerOf(w, record.Relay, node).Sweep(t.Context()) })
+		if s := sightingsOf(r, record.Relay, record.ViaFeed, "forged"); len(s) != 1 {
+			t.Errorf("sightings of the last head: %v", s)
+		}
+	})
+}
+
+func TestStillAuditorIsSparedYetHeard(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := &fakeNode{}
+		var changed time.Time
+		r := recorded(t, func(w *record.Writer) {
+			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+			defer cancel()
+			time.AfterFunc(5050*time.Millisecond, func() { changed = node.change(func() { node.forks = []int{7} }) })
+			observerOf(w, record.Auditor, node).Run(ctx)
+		})
+		node.change(func() {
+			if s := sightingsOf(r, record.Auditor, record.ViaForks, "7"); len(s) != 1 || s[0].At.Sub(changed) > time.Second || node.requests > 115 {
+				t.Errorf("changed at %v, sightings %v, after %d requests", changed, s, node.requests)
+			}
+		})
 	})
 }
 

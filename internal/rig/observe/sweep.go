@@ -15,6 +15,18 @@ import (
 // watched heads, and for as many others.
 const verdictsAsked = 100
 
+// drain reads a relay's feed to its end, since a head that must not be there may have come last.
+func (w *watcher) drain(ctx context.Context) {
+	w.polling.Lock()
+	defer w.polling.Unlock()
+	// One slow answer must not hide the rest. A relay that fails twice is taken to be down.
+	for range 2 {
+		if w.readFeed(ctx, func(page) bool { return true }) == nil {
+			return
+		}
+	}
+}
+
 // sweep lists all that an auditor holds. If any answer is missing it records
 // no final list, because a gap would look like a loss.
 func (w *watcher) sweep(ctx context.Context, watched []string) {
@@ -22,11 +34,12 @@ func (w *watcher) sweep(ctx context.Context, watched []string) {
 	defer w.polling.Unlock()
 	holds := map[record.Ref]bool{}
 	list := func(via record.Via, path string, query url.Values) bool {
-		_, err := w.pages(ctx, path, query, "", func(p page) {
+		_, err := w.pages(ctx, path, query, "", func(p page) bool {
 			w.noteHeads(via, p)
 			for _, h := range p.Heads {
 				holds[w.record.Ref([]byte(h.Checkpoint))] = true
 			}
+			return true
 		})
 		return err == nil
 	}
@@ -37,11 +50,12 @@ func (w *watcher) sweep(ctx context.Context, watched []string) {
 	}
 	var evidence []record.Ref
 	for origin, log := range w.logs {
-		_, err := w.pages(ctx, "/v1/forks", url.Values{"origin": {origin}}, "", func(p page) {
+		_, err := w.pages(ctx, "/v1/forks", url.Values{"origin": {origin}}, "", func(p page) bool {
 			w.noteForks(p)
 			for _, piece := range p.Forks {
 				evidence = append(evidence, w.record.Ref(piece))
 			}
+			return true
 		})
 		complete = complete && err == nil
 		if log.status.OverBudget {

@@ -11,6 +11,13 @@ import (
 	"keelstone.example/treepollen/internal/rig/record"
 )
 
+const (
+	// backlog is the length of a page after which a feed probably has more.
+	backlog = 50
+	// statusEvery is how often an auditor is asked for its status while its feed stands still.
+	statusEvery = time.Second
+)
+
 // watcher follows one node.
 type watcher struct {
 	*Observer
@@ -19,13 +26,15 @@ type watcher struct {
 
 	seen memory // guarded by the Observer's mu
 
-	polling    sync.Mutex // guards the rest
-	feedCursor string
-	lastStatus []byte
-	cosigned   map[record.Ref]bool
-	sampled    time.Time // up to when the allowance of cosigned notes is spent
-	turn       int       // picks the log to sample
-	logs       map[string]*logView
+	polling     sync.Mutex // guards the rest
+	feedCursor  string
+	feedStill   bool // at the last poll
+	statusAsked time.Time
+	lastStatus  []byte
+	cosigned    map[record.Ref]bool
+	sampled     time.Time // up to when the allowance of cosigned notes is spent
+	turn        int       // picks the log to sample
+	logs        map[string]*logView
 }
 
 // memory holds what has been recorded, for each way of showing it.
@@ -55,34 +64,49 @@ func newWatcher(o *Observer, node record.Node, every time.Duration) *watcher {
 	return w
 }
 
+// poll ignores errors: the rig kills nodes, and the next poll tries again.
 func (w *watcher) poll(ctx context.Context) {
 	w.polling.Lock()
 	defer w.polling.Unlock()
-	// Errors are expected: the rig kills nodes, and the next poll tries again.
-	// A feed that grows faster than a round trip has no end, so the other lists must not wait for it.
+	// A backlog on the feed must not hold up the other lists.
 	var reading sync.WaitGroup
 	defer reading.Wait()
+	wasStill, still := w.feedStill, make(chan bool, 1)
 	reading.Go(func() {
-		turn, stop := context.WithCancel(ctx)
-		defer stop()
-		began := time.Now()
-		w.feedCursor, _ = w.pages(turn, "/v1/feed", url.Values{}, w.feedCursor, func(p page) {
-			if w.noteHeads(record.ViaFeed, p); time.Since(began) > w.every {
-				stop()
-			}
-		})
+		w.feedStill = w.pollFeed(ctx)
+		still <- w.feedStill
 	})
 	if w.node.Role == record.Relay {
 		w.pollPollen(ctx)
 		return
 	}
-	w.pollStatus(ctx)
+	// New evidence and reports of a rate come with an entry on the feed. The status may follow
+	// a moment later, so the next poll asks for it too.
+	if !wasStill || time.Since(w.statusAsked) >= statusEvery || !<-still {
+		w.pollStatus(ctx)
+	}
 	for _, log := range w.logs {
 		if log.status.Forks != log.forksRead && time.Now().After(log.restUntil) {
 			reading.Go(func() { w.pollForks(ctx, log) })
 		}
 	}
 	w.pollCosigned(ctx)
+}
+
+// pollFeed reads one page, or a backlog until the next poll is due. It reports whether the node
+// answered that nothing is new.
+func (w *watcher) pollFeed(ctx context.Context) (still bool) {
+	began, before := time.Now(), w.feedCursor
+	err := w.readFeed(ctx, func(p page) bool { return len(p.Heads) >= backlog && time.Since(began) <= w.every })
+	return err == nil && w.feedCursor == before
+}
+
+func (w *watcher) readFeed(ctx context.Context, goOn func(page) bool) (err error) {
+	w.feedCursor, err = w.pages(ctx, "/v1/feed", url.Values{}, w.feedCursor, func(p page) bool {
+		w.noteHeads(record.ViaFeed, p)
+		return goOn(p)
+	})
+	return err
 }
 
 // note records those of items that the node has not shown in this way before,
@@ -137,6 +161,7 @@ func (w *watcher) pollStatus(ctx context.Context) {
 			Withholding bool
 		}
 	}
+	w.statusAsked = time.Now()
 	body, err := w.get(ctx, "/v1/status", nil)
 	if err != nil || bytes.Equal(body, w.lastStatus) || json.Unmarshal(body, &status) != nil {
 		return
@@ -171,7 +196,10 @@ func (w *watcher) pollForks(ctx context.Context, log *logView) {
 }
 
 func (w *watcher) readForks(ctx context.Context, origin, after string) (cursor string, fresh int, err error) {
-	cursor, err = w.pages(ctx, "/v1/forks", url.Values{"origin": {origin}}, after, func(p page) { fresh += w.noteForks(p) })
+	cursor, err = w.pages(ctx, "/v1/forks", url.Values{"origin": {origin}}, after, func(p page) bool {
+		fresh += w.noteForks(p)
+		return true
+	})
 	return cursor, fresh, err
 }
 

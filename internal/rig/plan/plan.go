@@ -197,5 +197,12 @@ func (p *Plan) checkExpectations() error {
 	return nil
 }
 
+// IsCalm reports whether the run has nothing but public heads on honest, undisturbed nodes. Then
+// it does not matter just when a node shows a head.
+func (p *Plan) IsCalm() bool {
+	s := p.Scenario
+	return len(p.Forks)+len(p.Tags)+len(p.Faults)+len(s.Malicious) == 0 && len(p.Editions) == 1 && s.Load.PrivateRate == 0
+}
+
 // Withholds reports whether the log's quirks keep proofs from the nodes.
 func (l *Log) Withholds() bool { return slices.ContainsFunc(l.Quirks, isDishonest) }

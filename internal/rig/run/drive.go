@@ -15,12 +15,19 @@ import (
 	"keelstone.example/treepollen/internal/rig/report"
 )
 
-// cosignedRate is how many cosigned notes a second the record takes, from all nodes together.
-const cosignedRate = 50
+const (
+	// cosignedRate is how many cosigned notes a second the record takes, from all nodes together.
+	cosignedRate = 50
+	// calmPolls is the time between polls in a run that times nothing. Feeds keep what they list.
+	calmPolls = 10 * time.Second
+)
 
 // drive plays the clients and watches this driver's share of the nodes, until the run has settled.
 func (m *machine) drive(ctx context.Context) (err error) {
 	config := observe.Config{OffBranch: m.offBranch, CosignedEvery: time.Duration(len(m.Plan.Nodes)) * time.Second / cosignedRate}
+	if m.Plan.IsCalm() {
+		config.AuditorEvery, config.RelayEvery = calmPolls, calmPolls
+	}
 	for i, n := range m.Plan.Nodes {
 		if n.Role == record.Auditor {
 			config.Auditors = append(config.Auditors, n.Name)
