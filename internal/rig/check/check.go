@@ -21,6 +21,10 @@ type Options struct {
 	Deadline time.Duration
 	// Lease is the custody lease in the directory; default 60 s.
 	Lease time.Duration
+	// Withholding is how long the directory lets a log leave a head unresolved; default 10 minutes.
+	Withholding time.Duration
+	// MayWithhold has the origins of logs that keep proofs back in ways that the record does not show.
+	MayWithhold []string
 	// Until is the end of the measured traffic. Later acknowledgements of
 	// ordinary heads need not be out yet, since the traffic that keeps crowds
 	// forming brings new heads without end. The default is 15 s before the
@@ -32,6 +36,7 @@ type Options struct {
 func Run(r *record.Record, options Options) *Report {
 	options.Deadline = cmp.Or(options.Deadline, 10*time.Minute)
 	options.Lease = cmp.Or(options.Lease, time.Minute)
+	options.Withholding = cmp.Or(options.Withholding, 10*time.Minute)
 	if options.Until.IsZero() {
 		options.Until = r.End.Add(-15 * time.Second)
 	}
@@ -44,7 +49,7 @@ func Run(r *record.Record, options Options) *Report {
 		Rules: []Verdict{
 			f.sound, proven, f.checkVerdicts(), f.checkAnswers(), f.checkRefusals(), f.checkNoFalseRate(),
 			f.checkRateReported(), f.checkPollen(), f.checkCopies(), f.checkAddresses(),
-			f.checkSpread(), f.checkReportsStand(), cosigned, oneBranch, f.checkLinks(),
+			f.checkSpread(), f.checkReportsStand(), cosigned, oneBranch, f.checkLinks(), f.checkWithholding(),
 		},
 		Forks:   exposures,
 		Tagging: f.tagging(),

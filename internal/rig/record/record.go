@@ -87,6 +87,9 @@ type Fork struct {
 	Common int64 `json:",omitempty"`
 	// Unprovable is set if no proof can be had during the run.
 	Unprovable bool `json:",omitempty"`
+	// AheadUntil is set if Victim is larger than the log's public tree. It is when the log signs a
+	// public head of at least that size, or the end of the run if it never does.
+	AheadUntil time.Time `json:",omitzero"`
 	// Served is set if the log showed the victim's branch to a node. Then the
 	// head may be public without any client, and auditors may follow that branch.
 	Served bool `json:",omitempty"`

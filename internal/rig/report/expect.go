@@ -69,11 +69,12 @@ type accusation struct {
 	made    func(record.Status) bool
 }
 
-func accusations(want scenario.Expect) []accusation {
-	return []accusation{
-		{"over its budget", want.OverBudget, func(s record.Status) bool { return s.OverBudget }},
-		{"withholding", want.Withholding, func(s record.Status) bool { return s.Withholding }},
-	}
+func overBudget(want scenario.Expect) accusation {
+	return accusation{"over its budget", want.OverBudget, func(s record.Status) bool { return s.OverBudget }}
+}
+
+func withholding(want scenario.Expect) accusation {
+	return accusation{"withholding", want.Withholding, func(s record.Status) bool { return s.Withholding }}
 }
 
 // accusers returns the nodes that have made an accusation, by origin.
@@ -88,7 +89,7 @@ func (a accusation) accusers(facts *record.Record) map[string][]string {
 }
 
 func missingReports(want scenario.Expect, facts *record.Record) (missed []string) {
-	for _, a := range accusations(want) {
+	for _, a := range []accusation{overBudget(want), withholding(want)} {
 		accusers := a.accusers(facts)
 		for _, log := range a.against {
 			var silent []string
@@ -105,16 +106,16 @@ func missingReports(want scenario.Expect, facts *record.Record) (missed []string
 	return missed
 }
 
+// unexpectedReports leaves those of withholding to the checker, which knows when a fork makes them true.
 func unexpectedReports(want scenario.Expect, facts *record.Record) (missed []string) {
-	for _, a := range accusations(want) {
-		accusers := a.accusers(facts)
-		for _, log := range slices.Concat(a.against, want.MayReport) {
-			delete(accusers, plan.OriginOf(log))
-		}
-		for _, origin := range slices.Sorted(maps.Keys(accusers)) {
-			nodes := sortedSet(accusers[origin])
-			missed = append(missed, fmt.Sprintf("%d nodes, such as %s, reported %s as %s", len(nodes), nodes[0], origin, a.what))
-		}
+	a := overBudget(want)
+	accusers := a.accusers(facts)
+	for _, log := range slices.Concat(a.against, want.MayReport) {
+		delete(accusers, plan.OriginOf(log))
+	}
+	for _, origin := range slices.Sorted(maps.Keys(accusers)) {
+		nodes := sortedSet(accusers[origin])
+		missed = append(missed, fmt.Sprintf("%d nodes, such as %s, reported %s as %s", len(nodes), nodes[0], origin, a.what))
 	}
 	return missed
 }

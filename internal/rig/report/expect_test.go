@@ -62,14 +62,30 @@ func TestEachExpectationCanBeMissed(t *testing.T) {
 		"MiB of memory":         func(o *outcome) { o.Nodes[0].Memory++ },
 		"relay-1: crashed":      func(o *outcome) { o.Nodes[0].Troubles = []string{"crashed"} },
 		"never reported tagger": func(o *outcome) { o.facts.Statuses = nil },
-		"tagger as withholding": func(o *outcome) { o.facts.Statuses[0].Withholding = true },
-		"which is honest":       func(o *outcome) { o.facts.Nodes[1].Malicious = false },
-		"names no forger":       func(o *outcome) { o.whole.Forgers["relay-1"] = nil },
+		"other as over its": func(o *outcome) {
+			o.facts.Statuses = append(o.facts.Statuses, record.Status{Origin: plan.OriginOf("other"), OverBudget: true})
+		},
+		"which is honest": func(o *outcome) { o.facts.Nodes[1].Malicious = false },
+		"names no forger": func(o *outcome) { o.whole.Forgers["relay-1"] = nil },
 	} {
 		o := justEnough()
 		spoil(o)
 		if missed := o.missed(); len(missed) != 1 || !strings.Contains(missed[0], want) {
 			t.Errorf("missed %q, want only %q", missed, want)
+		}
+	}
+}
+
+func TestOnlyTheScenarioExcusesAnUnfoundedReportOfWithholding(t *testing.T) {
+	for _, excused := range []bool{false, true} {
+		o := justEnough()
+		o.facts.Logs = []record.Log{{Origin: plan.OriginOf("tagger")}}
+		o.facts.Statuses = []record.Status{{Node: "auditor-1", At: time.Now(), Origin: plan.OriginOf("tagger"), Withholding: true}}
+		if excused {
+			o.whole.Scenario.Expect.MayReport = []string{"tagger"}
+		}
+		if verdicts := o.whole.check(&o.facts); verdicts.OK() != excused {
+			t.Errorf("excused: %v\n%v", excused, verdicts)
 		}
 	}
 }

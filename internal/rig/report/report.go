@@ -11,6 +11,7 @@ import (
 	"keelstone.example/treepollen/internal/rig/check"
 	"keelstone.example/treepollen/internal/rig/fleet"
 	"keelstone.example/treepollen/internal/rig/load"
+	"keelstone.example/treepollen/internal/rig/plan"
 	"keelstone.example/treepollen/internal/rig/record"
 )
 
@@ -74,7 +75,14 @@ func Waiting(part Part, dir string) (bool, error) {
 }
 
 func (p Part) check(facts *record.Record) *check.Report {
-	return check.Run(facts, check.Options{Deadline: p.Scenario.Expect.Deadline.Duration, Lease: p.Scenario.Network.Lease.Duration, Until: p.Until})
+	s := p.Scenario
+	options := check.Options{
+		Deadline: s.Expect.Deadline.Duration, Lease: s.Network.Lease.Duration, Withholding: s.Network.Withholding.Duration, Until: p.Until,
+	}
+	for _, log := range slices.Concat(s.Expect.Withholding, s.Expect.MayReport) {
+		options.MayWithhold = append(options.MayWithhold, plan.OriginOf(log))
+	}
+	return check.Run(facts, options)
 }
 
 func merge(parts map[int]Part) (whole Part, err error) {

@@ -3,6 +3,7 @@ package report
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -24,6 +25,10 @@ func (r *Report) Text(brief bool) string {
 	r.writeExposure(&b, brief)
 	r.writeLatencies(&b, "Hand-ins", r.HandIns)
 	r.writeLatencies(&b, "At attacked relays", r.Targeted)
+	for _, u := range r.Nodes {
+		writeFlood(&b, u.Name, "forged", u.Floods.Forged)
+		writeFlood(&b, u.Name, "replayed", u.Floods.Replayed)
+	}
 	r.writeNodes(&b, brief)
 	if len(r.Unfinished) > 0 {
 		fmt.Fprintf(&b, "\nNo figures from machines %v\n", r.Unfinished)
@@ -65,6 +70,16 @@ func (r *Report) writeLatencies(b *strings.Builder, title string, l load.Latenci
 		title, l.Offered, float64(l.Offered)/r.Duration.Seconds(), l.Acknowledged, l.InTime, l.Retried)
 	fmt.Fprintf(b, "  latency: p50 %v, p99 %v, p99.9 %v, max %v\n", l.P50, l.P99, l.P999, l.Max)
 	fmt.Fprintf(b, "  %d had no answer from their first relay; the rig shed %d, and was late by up to %v\n", l.Unanswered, l.Shed, l.Lag.Round(time.Millisecond))
+}
+
+func writeFlood(b *strings.Builder, relay, kind string, rates map[string]float64) {
+	total, channels := 0.0, []string{}
+	for _, channel := range slices.Sorted(maps.Keys(rates)) {
+		total, channels = total+rates[channel], append(channels, fmt.Sprintf("%s %.0f", channel, rates[channel]))
+	}
+	if total > 0 {
+		fmt.Fprintf(b, "%s delivered %.0f %s heads/s: %s\n", relay, total, kind, strings.Join(channels, ", "))
+	}
 }
 
 func (r *Report) writeNodes(b *strings.Builder, brief bool) {

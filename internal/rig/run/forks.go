@@ -120,6 +120,7 @@ func (m *machine) playVictim(ctx context.Context, c *crew, f plan.Fork) {
 		Name: f.Name, Shape: f.Shape, Victim: m.records[0].Ref(forged.victim.Note), Common: forged.branch.Common(),
 		Unprovable: f.Shape == scenario.Larger && lastPublic < forged.victim.Size || f.Log.Withholds(),
 		Served:     f.Shape == scenario.Rewritten || f.Shape == scenario.Split,
+		AheadUntil: m.aheadUntil(f, forged.victim.Size),
 	})
 	m.handInOnce(ctx, f, forged.victim.Note)
 	now := time.Now()
@@ -127,6 +128,17 @@ func (m *machine) playVictim(ctx context.Context, c *crew, f plan.Fork) {
 		c.start(func(ctx context.Context) { m.fleet.Strike(ctx, fault, now) })
 		c.start(func(ctx context.Context) { m.recordFault(ctx, fault, now) })
 	}
+}
+
+// aheadUntil returns the second at which the public tree reaches the size of a larger victim's head.
+func (m *machine) aheadUntil(f plan.Fork, size int64) (at time.Time) {
+	if f.Shape != scenario.Larger {
+		return at
+	}
+	for at = m.zero.Add(f.At); m.logs[f.Log].SizeAt(at) < size && at.Before(m.end().Add(Linger)); {
+		at = at.Add(time.Second)
+	}
+	return at
 }
 
 // handInOnce stops at the first answer, whatever it is. Only a relay that is down sends the victim

@@ -40,6 +40,8 @@ type Config struct {
 	Rig     string    // the pollenrig binary
 	Product string    // the treepollen binary, if nodes are to run that
 	Log     *slog.Logger
+
+	OwnCores bool // see fleet.Config
 }
 
 type machine struct {
@@ -70,7 +72,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	defer stopLogs()
 	m.declare()
-	m.fleet, err = fleet.Start(fleet.Config{Plan: m.Plan, Machine: m.Machine, Data: m.Data, Out: m.Out, Epoch: m.epoch, Rig: m.Rig, Product: m.Product})
+	m.fleet, err = fleet.Start(fleet.Config{Plan: m.Plan, Machine: m.Machine, Data: m.Data, Out: m.Out, Epoch: m.epoch, Rig: m.Rig, Product: m.Product, OwnCores: m.OwnCores})
 	if err != nil {
 		return err
 	}
