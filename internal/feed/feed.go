@@ -137,7 +137,7 @@ func (f *Feed) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	running.Go(func() { f.followSteadyPeers(ctx) })
 	running.Go(func() { f.visitOthers(ctx) })
-	running.Go(func() { f.ready.await(ctx) })
+	running.Go(func() { f.awaitReadiness(ctx) })
 	if f.options.Settles != nil {
 		running.Go(func() { newSettler(f).run(ctx) })
 	}

@@ -45,4 +45,6 @@ type Page struct {
 	Entries []Entry
 	Next    Cursor
 	More    bool
+	// Blank says, on a page of vital keys, that the node's disk has never caught up.
+	Blank bool
 }

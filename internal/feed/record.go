@@ -14,6 +14,7 @@ const (
 	tableLives     = 'l' // life number → life name, positions used before it
 	tableCursors   = 'c' // peer name → progress
 	tableLast      = 'n' // → the last position used
+	tableCaughtUp  = 'd' // → nothing, once this disk has caught up
 )
 
 func tableKey(table byte, rest []byte) []byte { return kv.Key(kv.SpaceFeed, []byte{table}, rest) }

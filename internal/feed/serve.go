@@ -87,6 +87,7 @@ func (f *Feed) list(_ context.Context, request ListRequest) (page Page) {
 }
 
 func (f *Feed) vitals(_ context.Context, after Key) (page Page) {
+	page.Blank = f.isBlank()
 	prefix := []byte{f.options.Vital}
 	f.Scan(slices.MaxFunc([][]byte{prefix, append(after[:], 0)}, bytes.Compare), kv.End(prefix), func(record Record) bool {
 		page.Keys = append(page.Keys, record.Key)

@@ -57,9 +57,8 @@ func (f *Feed) sweepSteadily(ctx context.Context, name string) {
 	s := f.sweeperOf(name)
 	s.hurryUntil = time.Now().Add(catchUpLimit)
 	for retry := minRetry; ; retry = min(2*retry, maxRetry) {
-		err := s.catchUp(ctx)
-		f.ready.report(name, err == nil)
-		if err == nil || !clock.Sleep(ctx, retry) {
+		got := s.catchUp(ctx)
+		if f.ready.report(name, got); got == served || got == servedBlank && f.ready.isDone() || !clock.Sleep(ctx, retry) {
 			break
 		}
 	}
@@ -70,20 +69,28 @@ func (f *Feed) sweepSteadily(ctx context.Context, name string) {
 }
 
 // catchUp fetches what a node needs before it answers anyone.
-func (s *sweeper) catchUp(ctx context.Context) error {
+func (s *sweeper) catchUp(ctx context.Context) outcome {
+	got := served
 	for after := (Key{}); ; {
 		page, err := read(ctx, s.Feed, s.name, Vitals, after)
-		if err == nil {
-			err = s.obtain(ctx, page.Keys)
+		if err != nil || s.obtain(ctx, page.Keys) != nil {
+			return failed
 		}
-		if err != nil {
-			return err
+		if page.Blank {
+			got = servedBlank
 		}
 		if !page.More || len(page.Keys) == 0 {
 			break
 		}
 		after = page.Keys[len(page.Keys)-1]
 	}
+	if s.fetchRecent(ctx) != nil {
+		return failed
+	}
+	return got
+}
+
+func (s *sweeper) fetchRecent(ctx context.Context) error {
 	if s.options.Thorough {
 		return s.sweep(ctx, true)
 	}

@@ -55,10 +55,10 @@ func (f *Feed) visitOthers(ctx context.Context) {
 func (f *Feed) visit(ctx context.Context, name string) {
 	s := f.sweeperOf(name)
 	if f.ready.isStranded() {
-		if s.catchUp(ctx) != nil {
+		got := s.catchUp(ctx)
+		if f.ready.report(name, got); got == failed {
 			return
 		}
-		f.ready.report(name, true)
 	}
 	if s.CaughtUp == 0 {
 		// What is older than this run comes from the steady peers.
