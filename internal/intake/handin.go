@@ -15,6 +15,9 @@ const (
 	// inFlightPlaces bounds the hand-ins that wait for the gate or for custodians.
 	inFlightPlaces = 1024
 	sealTimeout    = 5 * time.Second
+	// A hand-in with so few unknown heads is kept for later even from an address
+	// that floods: it may be from an honest client that shares the address.
+	fewHeads = 16
 )
 
 // A desk decides what becomes of each head of a hand-in.
@@ -66,23 +69,25 @@ func (t *table) lookUp(items []item) (misses int) {
 // misses. It reports false if it has refused the whole request.
 func (d *desk) decide(ctx context.Context, x *exchange, t *table, misses int) bool {
 	if misses > 0 {
-		if d.refuseFlooder(x) {
-			return false
-		}
 		// The places come first, so that no signature is checked in vain.
-		if places := placesFor(misses); d.inFlight.take(x.from, places) {
+		switch places := placesFor(misses); {
+		case d.flood.flooding(x.from, x.suspect):
+		case d.inFlight.take(x.from, places):
 			defer d.inFlight.give(x.from, places)
 			d.verifyMisses(x, t, misses)
-		} else {
+		default:
 			d.metrics.shed.Add(float64(misses))
 		}
 		if slices.ContainsFunc(x.items, func(it item) bool { return it.unread() }) {
-			if d.flood.flooding(x.from, x.suspect) {
+			flooding := d.flood.flooding(x.from, x.suspect)
+			if !flooding || misses <= fewHeads {
+				d.keepUnread(x)
+			}
+			if flooding {
 				d.passOn(ctx, x)
 				x.failFlooding()
 				return false
 			}
-			d.keepUnread(x)
 		}
 	}
 	if d.backend.Ready() {
@@ -124,8 +129,14 @@ func (d *desk) verifyMisses(x *exchange, t *table, misses int) {
 		for x.items[next].settled {
 			next++
 		}
-		if !d.flood.flooding(x.from, x.suspect) {
-			d.verify(x, t, next)
+		if it := &x.items[next]; !d.flood.flooding(x.from, x.suspect) {
+			guesses := d.verify(t, it)
+			// A CT client sends the head of every log that it knows, whether or not
+			// this network does. Those that cost no check count as one at most.
+			free := it.format != checkpoints && it.result.Reason == api.UnknownKey && guesses == 0 && next > 0
+			if !it.valid && !free {
+				d.blame(x, max(guesses, 1))
+			}
 			verified++
 		}
 		next++
@@ -134,18 +145,12 @@ func (d *desk) verifyMisses(x *exchange, t *table, misses int) {
 	d.metrics.shed.Add(float64(misses - verified))
 }
 
-func (d *desk) verify(x *exchange, t *table, index int) {
-	it := &x.items[index]
+// verify decides whether an item is valid, and says how often it guessed the log wrong.
+func (d *desk) verify(t *table, it *item) (guesses int) {
 	h, guesses, err := d.open(t.logs, it)
 	if err != nil {
 		it.result = resultOfRefusal(err)
-		// A CT client sends the head of every log that it knows, whether or not
-		// this network does. Those that cost no check count as one at most.
-		free := it.format != checkpoints && it.result.Reason == api.UnknownKey && guesses == 0
-		if !free || index == 0 {
-			d.blame(x, max(guesses, 1))
-		}
-		return
+		return guesses
 	}
 	it.logTree, it.valid = logTreeOf(h), true
 	if it.settled = d.backend.Settled(h); it.settled {
@@ -153,6 +158,7 @@ func (d *desk) verify(x *exchange, t *table, index int) {
 	} else {
 		it.fresh = h
 	}
+	return guesses
 }
 
 // open verifies an item, and says how often it guessed the log wrong.
@@ -227,7 +233,7 @@ func (o Outcome) result() api.Result {
 	return api.Result{
 		Status: api.Refused,
 		Reason: api.HeadRate,
-		Detail: "the log has signed too many heads this hour; hold the common head instead",
+		Detail: "this head does not fit in the log's budget of heads; hold the common head instead",
 		Common: string(o.Common),
 		Proof:  append(head.Proof{}, o.Proof...), // present even when empty
 	}

@@ -3,8 +3,9 @@ package intake
 import (
 	"bytes"
 	"context"
-	"math/rand/v2"
 	"net/netip"
+	"slices"
+	"sort"
 	"sync"
 	"time"
 
@@ -13,88 +14,121 @@ import (
 )
 
 const (
-	maxLeftovers     = 8192
-	maxLeftoverBytes = 4 << 20
-	// Once a quarter is taken, a client may hold one share in leftoverShares.
-	leftoverShares = 32
+	// A leftover takes a place for each placeBytes that it has begun.
+	leftoverPlaces = 8192
+	placeBytes     = 512
+	maxLeftover    = 32 * placeBytes
 	// Leftovers are read at 400 a second, which is little beside an overload.
 	leftoverPause  = 40 * time.Millisecond
 	leftoversATime = 16
+	// turnGap is how long a full store takes to read. So it never fills while
+	// each of leftoverPlaces clients keeps to one head in that time.
+	turnGap    = leftoverPause * leftoverPlaces / leftoversATime
+	maxSenders = 2 * leftoverPlaces
 )
 
-// leftovers keeps one copy of each head that an overloaded relay turned away
-// unread, because it may be a fork whose client never comes back. Honest
-// clients share few heads, so these fit. If they do not, a random one gives way.
+// leftovers keeps one copy of each head that a relay turned away unread,
+// because it may be a fork whose client never comes back.
+//
+// Each head gets a turn: turnGap after its client's last one, or after now if
+// that has passed. The earliest turn is read first, and the latest gives way
+// when the store is full. A flooder's turns run far into the future, so a client
+// that sends few heads passes all of them.
 type leftovers struct {
 	added chan struct{}
+	start time.Time
 
-	mu    sync.Mutex
-	heads []leftover
-	kept  map[spelling]bool
-	bytes int
-	// places counts what each client holds.
-	places map[visitor.ID]int
+	mu       sync.Mutex
+	queue    []*leftover // by turn
+	kept     map[spelling]*leftover
+	places   int
+	lastTurn map[source]turn // nil while the queue is empty
 }
+
+// A turn is in seconds since the start. A long flood would overflow a Duration.
+type turn = float64
 
 type leftover struct {
-	client netip.Addr
-	item   item
+	turn     turn
+	client   netip.Addr
+	format   format
+	raw      []byte
+	spelling spelling
 }
 
-// places counts a large head as several, so that one share bounds the bytes too.
-func (l leftover) places() int { return 1 + len(l.item.raw)/(maxLeftoverBytes/maxLeftovers) }
+func placesOf(raw []byte) int { return 1 + len(raw)/placeBytes }
 
 func newLeftovers() *leftovers {
-	return &leftovers{added: make(chan struct{}, 1), kept: map[spelling]bool{}, places: map[visitor.ID]int{}}
+	return &leftovers{added: make(chan struct{}, 1), start: time.Now(), kept: map[spelling]*leftover{}}
 }
 
 func (l *leftovers) add(client netip.Addr, it *item) {
+	if len(it.raw) > maxLeftover {
+		return
+	}
+	from, places, now := visitor.Of(client), placesOf(it.raw), time.Since(l.start).Seconds()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.kept[it.spelling] || len(it.raw) > maxLeftoverBytes/256 {
-		return
+	at := max(now, l.lastTurn[from]) + float64(places)*turnGap.Seconds()
+	if copied := l.kept[it.spelling]; copied != nil {
+		if copied.turn <= at {
+			return
+		}
+		// Or a flooder could bury a fork by sending it first.
+		first := sort.Search(len(l.queue), func(i int) bool { return l.queue[i].turn >= copied.turn })
+		l.remove(first + slices.Index(l.queue[first:], copied))
 	}
-	from := visitor.Of(client)
-	crowded := len(l.heads) >= maxLeftovers/4 || l.bytes >= maxLeftoverBytes/4
-	if crowded && l.places[from] >= maxLeftovers/leftoverShares {
-		return
+	l.remember(from, at)
+	for l.places+places > leftoverPlaces {
+		last := len(l.queue) - 1
+		if l.queue[last].turn <= at {
+			return
+		}
+		l.remove(last)
 	}
-	for len(l.heads) == maxLeftovers || l.bytes+len(it.raw) > maxLeftoverBytes {
-		l.removeAny()
-	}
-	left := leftover{client, item{format: it.format, raw: bytes.Clone(it.raw), spelling: it.spelling}}
-	l.heads = append(l.heads, left)
-	l.places[from] += left.places()
-	l.kept[it.spelling], l.bytes = true, l.bytes+len(it.raw)
+	left := &leftover{at, client, it.format, bytes.Clone(it.raw), it.spelling}
+	l.queue = slices.Insert(l.queue, sort.Search(len(l.queue), func(i int) bool { return l.queue[i].turn > at }), left)
+	l.kept[it.spelling], l.places = left, l.places+places
 	select {
 	case l.added <- struct{}{}:
 	default:
 	}
 }
 
-func (l *leftovers) removeAny() leftover {
-	i, last := rand.IntN(len(l.heads)), len(l.heads)-1
-	removed := l.heads[i]
-	l.heads[i], l.heads[last] = l.heads[last], leftover{}
-	l.heads, l.bytes = l.heads[:last], l.bytes-len(removed.item.raw)
-	delete(l.kept, removed.item.spelling)
-	from := visitor.Of(removed.client)
-	if l.places[from] -= removed.places(); l.places[from] == 0 {
-		delete(l.places, from)
+// remember notes a client's last turn. Past maxSenders it forgets a random one.
+func (l *leftovers) remember(from source, at turn) {
+	if l.lastTurn == nil {
+		l.lastTurn = map[source]turn{}
 	}
-	return removed
+	if l.lastTurn[from] = at; len(l.lastTurn) > maxSenders {
+		for other := range l.lastTurn {
+			delete(l.lastTurn, other)
+			break
+		}
+	}
 }
 
-func (l *leftovers) take(count int) (taken []leftover) {
+func (l *leftovers) remove(i int) {
+	delete(l.kept, l.queue[i].spelling)
+	l.places -= placesOf(l.queue[i].raw)
+	l.queue = slices.Delete(l.queue, i, i+1)
+}
+
+// take removes the leftovers with the earliest turns.
+func (l *leftovers) take(count int) []*leftover {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for len(taken) < count && len(l.heads) > 0 {
-		taken = append(taken, l.removeAny())
+	taken := slices.Clone(l.queue[:min(count, len(l.queue))])
+	for range taken {
+		l.remove(0)
+	}
+	if len(l.queue) == 0 {
+		l.lastTurn = nil
 	}
 	return taken
 }
 
-// keepUnread saves the items of x that were shed.
+// keepUnread saves the items of x that were turned away.
 func (d *desk) keepUnread(x *exchange) {
 	for i := range x.items {
 		if it := &x.items[i]; it.unread() {
@@ -106,13 +140,15 @@ func (d *desk) keepUnread(x *exchange) {
 func (it *item) unread() bool { return !it.valid && it.result.Status == "" }
 
 // readLeftovers passes the valid leftovers on to the backend until ctx ends.
+// Bad ones are not held against their address, which would keep a flooder's
+// neighbours shut out long after the flood.
 func (d *desk) readLeftovers(ctx context.Context) {
 	for {
 		taken := d.leftovers.take(leftoversATime)
 		for _, left := range taken {
-			x, t := &exchange{client: left.client, from: visitor.Of(left.client), items: []item{left.item}}, d.table()
-			if t.lookUp(x.items) > 0 && !d.flood.flooding(x.from, true) {
-				d.verify(x, t, 0)
+			x, t := &exchange{client: left.client, items: []item{{format: left.format, raw: left.raw}}}, d.table()
+			if t.lookUp(x.items) > 0 {
+				d.verify(t, &x.items[0])
 				d.passOn(ctx, x)
 			}
 		}

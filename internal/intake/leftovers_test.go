@@ -3,6 +3,7 @@ package intake
 import (
 	"bytes"
 	"context"
+	"net/netip"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -48,13 +49,27 @@ func TestShedHeadReachesTheBackendAllTheSame(t *testing.T) {
 
 func TestLeftoversAreBounded(t *testing.T) {
 	l := newLeftovers()
-	for n := range 3 * maxLeftovers {
-		raw := bytes.Repeat(client(n).AsSlice(), 1+n%500)
-		l.add(client(n), &item{raw: raw, spelling: spellingOf(checkpoints, raw)})
+	for n := range 2 * maxSenders {
+		leave(l, client(n), n, 4*(n%500))
 	}
-	if len(l.heads) > maxLeftovers || len(l.kept) != len(l.heads) || l.bytes > maxLeftoverBytes {
-		t.Errorf("%d heads, %d spellings and %d bytes are kept", len(l.heads), len(l.kept), l.bytes)
+	held := 0
+	for _, left := range l.queue {
+		held += len(left.raw)
 	}
+	if len(l.kept) != len(l.queue) || held > leftoverPlaces*placeBytes || len(l.lastTurn) > maxSenders {
+		t.Errorf("%d heads, %d spellings, %d bytes and %d clients are kept", len(l.queue), len(l.kept), held, len(l.lastTurn))
+	}
+	if l.take(leftoverPlaces); l.places != 0 || len(l.kept)+len(l.lastTurn) > 0 {
+		t.Errorf("an empty store has %d places taken and remembers %d clients", l.places, len(l.lastTurn))
+	}
+}
+
+// leave adds the head with that serial number, padded.
+func leave(l *leftovers, from netip.Addr, serial, padding int) spelling {
+	raw := append(make([]byte, padding), client(serial).AsSlice()...)
+	it := item{raw: raw, spelling: spellingOf(checkpoints, raw)}
+	l.add(from, &it)
+	return it.spelling
 }
 
 func TestFlooderWithANewConnectionEachTimeGets429(t *testing.T) {
@@ -68,27 +83,52 @@ func TestFlooderWithANewConnectionEachTimeGets429(t *testing.T) {
 	t.Error("the flood was never refused")
 }
 
-func TestTwentyFloodersCannotPushOutALeftover(t *testing.T) {
-	for _, size := range []int{200, 16_000} {
-		l, sent := newLeftovers(), 0
-		send := func(from int) spelling {
-			sent++
-			raw := append(make([]byte, size), client(sent).AsSlice()...)
-			l.add(client(from), &item{raw: raw, spelling: spellingOf(checkpoints, raw)})
-			return spellingOf(checkpoints, raw)
-		}
-		flood := func() {
-			for n := range 10 * min(maxLeftovers, maxLeftoverBytes/size) {
-				send(n % 20)
+func TestFloodersCannotPushOutALeftover(t *testing.T) {
+	for _, c := range []struct{ flooders, size int }{{20, 200}, {20, 16_000}, {100, 200}, {5000, 200}, {5000, 4000}} {
+		bubble.Test(t, func(t *testing.T) {
+			l, sent := newLeftovers(), 0
+			flood := func(heads int) {
+				for n := range heads {
+					sent++
+					leave(l, client(n%c.flooders), sent, c.size)
+				}
 			}
-		}
-		flood()
-		fork := send(100)
-		if flood(); !l.kept[fork] {
-			t.Errorf("a flood of %d-byte heads pushed out another client's head", size)
-		}
-		if l.take(maxLeftovers); len(l.places) != 0 {
-			t.Errorf("%d clients hold places in an empty store", len(l.places))
-		}
+			const victim, held = 1 << 20, 6
+			for range 10 {
+				flood(5000)
+				l.take(int(time.Second / leftoverPause * leftoversATime))
+				time.Sleep(time.Second)
+			}
+			want := map[spelling]bool{}
+			for n := range held {
+				leave(l, client(0), victim+n, 200) // a forking log knows what its victim holds
+				want[leave(l, client(victim), victim+n, 200)] = true
+			}
+			flood(3 * leftoverPlaces)
+			for _, left := range l.take(leftoversATime) {
+				if left.client == client(victim) {
+					delete(want, left.spelling)
+				}
+			}
+			if len(want) > 0 {
+				t.Errorf("%+v: %d of a light client's %d heads were not read first", c, len(want), held)
+			}
+		})
 	}
+}
+
+func TestForkFromAFloodersAddressIsReadLater(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		backend := newFakeBackend()
+		d, junk := startDesk(t, backend), bytes.Repeat([]byte("junk\n\n"), api.MaxHeads)
+		for d.statusOf(client(1), junk) != 429 {
+		}
+		if got := d.statusOf(client(1), note(1)); got != 429 {
+			t.Fatalf("the flooder's neighbour got %d", got)
+		}
+		ctx, stop := context.WithTimeout(t.Context(), leftoverPause/2)
+		defer stop()
+		d.readLeftovers(ctx)
+		backend.wantCalls(t, "Settled", "Admit 1+0")
+	})
 }
