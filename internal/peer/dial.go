@@ -136,6 +136,9 @@ func (r *route) readReplies() error {
 	}
 }
 
+// ErrRefused marks a call that the peer read, and answered with an error.
+var ErrRefused = errors.New("the peer refuses")
+
 func (r *route) call(ctx context.Context, method string, request []byte) ([]byte, error) {
 	select {
 	case <-r.dialed:
@@ -152,7 +155,7 @@ func (r *route) call(ctx context.Context, method string, request []byte) ([]byte
 			queue = nil
 		case f := <-waiter:
 			if f.kind != kindReply {
-				return nil, fmt.Errorf("the peer says %.200q", f.body)
+				return nil, fmt.Errorf("%w: %.200q", ErrRefused, f.body)
 			}
 			return f.body, nil
 		case <-ctx.Done():

@@ -31,6 +31,8 @@ type Config struct {
 	Epoch   time.Time // of the simulated logs
 	Rig     string    // the pollenrig binary
 	Product string    // if set, the treepollen binary, for every node that needs nothing rigged
+	// OwnCores keeps the targets of malicious relays, and this process, from sharing a core.
+	OwnCores bool
 }
 
 // A Fleet is the nodes of one machine.
@@ -56,6 +58,11 @@ func Start(config Config) (*Fleet, error) {
 			return nil, fmt.Errorf("%s: %w", n.Name, err)
 		}
 		f.nodes = append(f.nodes, n)
+	}
+	if config.OwnCores {
+		if err := f.dealCores(); err != nil {
+			return nil, err
+		}
 	}
 	f.each(func(n *node) { n.change(func() {}) })
 	return f, nil

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -30,6 +31,7 @@ type node struct {
 	command procs.Command
 	rigged  bool
 	random  *rand.Rand
+	cores   []int // nil leaves the choice to the kernel
 
 	mu      sync.Mutex
 	process *procs.Process // nil while down
@@ -111,7 +113,7 @@ func (n *node) start() error {
 	n.process, n.last = process, procstat.Sample{}
 	n.usage.Starts++
 	go n.watch(process)
-	return nil
+	return pin(process.Pid(), n.cores)
 }
 
 func (n *node) kill() {
@@ -155,6 +157,9 @@ func (n *node) stop(out string) {
 		if err := process.Stop(); err != nil && !n.mayExit && n.Malicious == nil {
 			n.report(fmt.Errorf("did not stop cleanly (%w): %s", err, n.lastWords()))
 		}
+	}
+	if floods, err := os.ReadFile(n.floodsFile()); err == nil {
+		n.report(json.Unmarshal(floods, &n.usage.Floods))
 	}
 	n.report(os.WriteFile(filepath.Join(out, n.Name+".log"), n.logTail(keptLog), 0o600))
 }

@@ -94,11 +94,13 @@ func (n *node) writeFolder(p *plan.Plan, settings nodedir.Config) error {
 	return err
 }
 
+func (n *node) floodsFile() string { return filepath.Join(n.dir, "floods.json") }
+
 func (n *node) writeMalice(config Config) (path string, err error) {
 	malice := rigged.Malice{
 		Behave: n.Malicious.Behave, Targets: n.Malicious.Targets,
 		ForgedRate: n.Malicious.ForgedRate, ReplayRate: n.Malicious.ReplayRate,
-		Record: config.Out, From: config.Epoch.Add(config.Plan.Scenario.Warmup.Duration),
+		Record: config.Out, Report: n.floodsFile(), From: config.Epoch.Add(config.Plan.Scenario.Warmup.Duration),
 	}
 	for _, ally := range config.Plan.Nodes {
 		if ally.Malicious != nil {

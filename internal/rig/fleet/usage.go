@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/internal/clock"
+	"keelstone.example/treepollen/internal/rig/hostile"
 	"keelstone.example/treepollen/internal/rig/procstat"
 )
 
@@ -19,6 +20,8 @@ type Usage struct {
 	Memory  int64   `json:"memory"`  // peak resident bytes, up to the end of the run
 	Sockets int     `json:"sockets"` // peak, up to the end of the run
 	Disk    int64   `json:"disk"`    // bytes at the end of the run
+
+	Floods hostile.Floods `json:"floods,omitzero"` // up to the end of the run
 
 	Starts   int      `json:"starts"`
 	Troubles []string `json:"troubles,omitempty"` // what no fault accounts for, such as a crash

@@ -3,15 +3,13 @@ package hostile
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
-	"maps"
 	"math/rand/v2"
 	"net/http"
 	"slices"
 	"sync"
 	"time"
-
-	"golang.org/x/time/rate"
 
 	"keelstone.example/treepollen/internal/api"
 	"keelstone.example/treepollen/internal/clock"
@@ -19,15 +17,16 @@ import (
 	"keelstone.example/treepollen/internal/directory"
 	"keelstone.example/treepollen/internal/feed"
 	"keelstone.example/treepollen/internal/mix"
+	"keelstone.example/treepollen/internal/peer"
 )
 
 const (
 	// A message has as many heads as every channel takes at once, or a tenth of a second's worth.
 	maxBatch        = 256
 	batchesInSecond = 10
-	// refusedPause leaves the rate of a channel that is shut to those that are open.
-	refusedPause = 250 * time.Millisecond
-	sendLimit    = 5 * time.Second
+	// shutPause is the time between two tries of a channel that is cut off.
+	shutPause = 250 * time.Millisecond
+	sendLimit = 5 * time.Second
 	// listedBatches is how much a flood adds to a page of a list.
 	listedBatches = 4
 )
@@ -38,21 +37,23 @@ type shot struct {
 	key  feed.Key
 }
 
-// A flood is one rate of heads, which all its channels and targets share.
+// A flood is one rate of heads, which all its channels and targets share. A head counts once a
+// node has answered for it, if only with a refusal, so a channel that is cut off leaves its part
+// to the others.
 type flood struct {
 	*Relay
-	kind  string
-	next  func() (shot, bool)
-	batch int
-	pace  *rate.Limiter
+	next      func() (shot, bool)
+	perSecond float64
+	batch     int
 
-	mu   sync.Mutex
-	sent map[string]int // by channel
+	mu        sync.Mutex
+	claimed   int            // heads that are delivered or on their way
+	delivered map[string]int // by channel
 }
 
-func (r *Relay) newFlood(kind string, perSecond float64, next func() (shot, bool)) *flood {
+func (r *Relay) newFlood(perSecond float64, next func() (shot, bool)) *flood {
 	batch := min(max(int(perSecond)/batchesInSecond, 1), maxBatch)
-	return &flood{Relay: r, kind: kind, next: next, batch: batch, pace: rate.NewLimiter(rate.Limit(perSecond), batch), sent: map[string]int{}}
+	return &flood{Relay: r, next: next, perSecond: perSecond, batch: batch, delivered: map[string]int{}}
 }
 
 func (f *flood) everywhere() {
@@ -64,11 +65,32 @@ func (f *flood) everywhere() {
 
 func (f *flood) begun() bool { return !time.Now().Before(f.config.From) }
 
-// draw waits for the flood's rate. It gives nothing if ctx ends first.
-func (f *flood) draw(ctx context.Context) (shots []shot) {
-	if f.pace.WaitN(ctx, f.batch) != nil {
-		return nil
+// awaitTurn waits until one more batch is due. The caller must settle it if it got its turn.
+func (f *flood) awaitTurn(ctx context.Context) bool {
+	if f.perSecond == 0 {
+		return false
 	}
+	f.mu.Lock()
+	due := f.config.From.Add(time.Duration(float64(f.claimed) / f.perSecond * float64(time.Second)))
+	f.claimed += f.batch
+	f.mu.Unlock()
+	if !clock.Sleep(ctx, time.Until(due)) {
+		f.settle("", 0)
+		return false
+	}
+	return true
+}
+
+// settle counts what a turn delivered, and leaves the rest of its batch to later turns.
+func (f *flood) settle(channel string, heads int) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.claimed -= f.batch - heads; heads > 0 {
+		f.delivered[channel] += heads
+	}
+}
+
+func (f *flood) load() (shots []shot) {
 	for range f.batch {
 		if s, ok := f.next(); ok {
 			shots = append(shots, s)
@@ -77,47 +99,59 @@ func (f *flood) draw(ctx context.Context) (shots []shot) {
 	return shots
 }
 
-func (f *flood) count(channel string, heads int) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.sent[channel] += heads
+// draw gives a batch for a page of the feed, or nothing if ctx ends first.
+func (f *flood) draw(ctx context.Context) []shot {
+	if !f.awaitTurn(ctx) {
+		return nil
+	}
+	shots := f.load()
+	f.settle("feed", len(shots))
+	return shots
 }
 
-// report says how much was really sent, which is less than the rate if the targets push back.
-func (f *flood) report() {
+// rates says how many heads a second each channel has delivered.
+func (f *flood) rates() map[string]float64 {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	for _, channel := range slices.Sorted(maps.Keys(f.sent)) {
-		f.env.Log.Info("flooded", "with", f.kind, "channel", channel, "heads", f.sent[channel], "in", time.Since(f.config.From).Round(time.Second))
+	rates := map[string]float64{}
+	for channel, heads := range f.delivered {
+		rates[channel] = float64(heads) / max(time.Since(f.config.From).Seconds(), 1)
 	}
+	return rates
 }
 
 // push keeps one message on its way to each target.
 func (f *flood) push(channel string, send func(context.Context, directory.Node, [][]byte) error) {
 	for _, name := range f.config.Targets {
 		f.jobs = append(f.jobs, func(ctx context.Context) {
-			for pause := time.Until(f.config.From); clock.Sleep(ctx, pause); {
-				pause = refusedPause
-				if target, listed := f.env.Directory.Get().Node(name); listed && f.sendBatch(ctx, channel, target, send) {
-					pause = 0
+			var notes [][]byte // kept until they arrive, since real heads are costly to make
+			for f.awaitTurn(ctx) {
+				if notes == nil {
+					for _, s := range f.load() {
+						notes = append(notes, s.note)
+					}
 				}
+				if len(notes) > 0 && f.reaches(ctx, name, notes, send) {
+					f.settle(channel, len(notes))
+					notes = nil
+					continue
+				}
+				f.settle(channel, 0)
+				clock.Sleep(ctx, shutPause)
 			}
 		})
 	}
 }
 
-func (f *flood) sendBatch(ctx context.Context, channel string, target directory.Node, send func(context.Context, directory.Node, [][]byte) error) bool {
-	var notes [][]byte
-	for _, s := range f.draw(ctx) {
-		notes = append(notes, s.note)
+func (f *flood) reaches(ctx context.Context, name string, notes [][]byte, send func(context.Context, directory.Node, [][]byte) error) bool {
+	target, listed := f.env.Directory.Get().Node(name)
+	if !listed {
+		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, sendLimit)
 	defer cancel()
-	if len(notes) == 0 || send(ctx, target, notes) != nil {
-		return false
-	}
-	f.count(channel, len(notes))
-	return true
+	err := send(ctx, target, notes)
+	return err == nil || errors.Is(err, peer.ErrRefused)
 }
 
 // inDeals sends as to a carrier where the ring allows it, and else as to a publisher.
@@ -137,9 +171,8 @@ func (f *flood) inHandovers() {
 	f.push("handovers", func(ctx context.Context, target directory.Node, notes [][]byte) error {
 		parcel, share := madeUpParcel(f.env.Directory.Get().Serial(), notes)
 		bequests := []custody.Bequest{{Name: nameOf(parcel), Share: share, Threshold: 1}}
-		if _, err := custody.Bequeath.Call(ctx, f.env.Net, target.Name, custody.BequeathRequest{Bequests: bequests}); err != nil {
-			return err
-		}
+		// If this fails, so does the delivery.
+		_, _ = custody.Bequeath.Call(ctx, f.env.Net, target.Name, custody.BequeathRequest{Bequests: bequests})
 		_, err := custody.Deliver.Call(ctx, f.env.Net, target.Name, custody.Parcels{Parcels: [][]byte{parcel}})
 		return err
 	})
@@ -218,6 +251,5 @@ func (f *flood) stamped(shots []shot) (entries []feed.Entry) {
 	for _, s := range shots {
 		entries = append(entries, f.entryOf(s, nil))
 	}
-	f.count("feed", len(entries))
 	return entries
 }

@@ -10,8 +10,11 @@ package hostile
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -19,6 +22,7 @@ import (
 
 	"keelstone.example/treepollen/internal/host"
 	"keelstone.example/treepollen/internal/intake"
+	"keelstone.example/treepollen/internal/must"
 	"keelstone.example/treepollen/internal/peer"
 	"keelstone.example/treepollen/internal/rig/record"
 	"keelstone.example/treepollen/internal/simlog"
@@ -36,6 +40,14 @@ type Config struct {
 	Logs []simlog.Config
 	// Record is the folder in which to record all that the relay can read.
 	Record string
+	// Report, if set, is the file in which the relay leaves its Floods when it ends.
+	Report string
+}
+
+// Floods is what a relay delivered, in heads a second by channel.
+type Floods struct {
+	Forged   map[string]float64 `json:"forged,omitempty"`
+	Replayed map[string]float64 `json:"replayed,omitempty"`
 }
 
 var behaviours = map[string]func(*Relay){
@@ -101,8 +113,8 @@ func New(config Config) (r *Relay, err error) {
 func (r *Relay) Wrap(env *host.Env, honest peer.Handler) peer.Handler {
 	defer close(r.wrapped)
 	r.env, r.handler = *env, honest
-	r.forged = r.newFlood("forged", r.config.ForgedRate, r.forger())
-	r.replayed = r.newFlood("replayed", r.config.ReplayRate, r.replay)
+	r.forged = r.newFlood(r.config.ForgedRate, r.forger())
+	r.replayed = r.newFlood(r.config.ReplayRate, r.replay)
 	for _, name := range r.config.Behave {
 		behaviours[name](r)
 	}
@@ -121,7 +133,7 @@ func (r *Relay) WrapBackend(backend intake.Backend) intake.Backend {
 }
 
 // Run sends what the relay sends unasked, until ctx ends.
-func (r *Relay) Run(ctx context.Context) error {
+func (r *Relay) Run(ctx context.Context) (err error) {
 	select {
 	case <-r.wrapped:
 		var running sync.WaitGroup
@@ -129,16 +141,19 @@ func (r *Relay) Run(ctx context.Context) error {
 			running.Go(func() { job(ctx) })
 		}
 		<-ctx.Done()
-		running.Wait()
-		r.forged.report()
-		r.replayed.report()
+		floods := r.floods()
+		if running.Wait(); r.config.Report != "" {
+			err = os.WriteFile(r.config.Report, must.Get(json.Marshal(floods)), 0o600)
+		}
 	case <-ctx.Done():
 	}
 	if r.record == nil {
-		return nil
+		return err
 	}
-	return r.record.Close()
+	return errors.Join(err, r.record.Close())
 }
+
+func (r *Relay) floods() Floods { return Floods{r.forged.rates(), r.replayed.rates()} }
 
 // A call is a peer's request, with the means to get the answer that it would otherwise have had.
 type call[Request, Reply any] struct {
