@@ -24,8 +24,12 @@ func NewCosigner(name string, key ed25519.PrivateKey) *Cosigner {
 
 // CosignerKey returns the verifier key of a cosigner.
 func CosignerKey(name string, public ed25519.PublicKey) string {
-	encoded := base64.StdEncoding.EncodeToString(append([]byte{typeCosignature}, public...))
-	return fmt.Sprintf("%s+%x+%s", name, noteKeyID(name, typeCosignature, public), encoded)
+	return verifierKey(name, typeCosignature, public)
+}
+
+func verifierKey(name string, kind byte, public []byte) string {
+	encoded := base64.StdEncoding.EncodeToString(append([]byte{kind}, public...))
+	return fmt.Sprintf("%s+%x+%s", name, noteKeyID(name, kind, public), encoded)
 }
 
 // Cosign returns a signature line, with its newline, to append to h.Bytes().

@@ -11,6 +11,7 @@ type Logs struct {
 	byOrigin  map[string]*Log
 	byID      map[LogID]*Log
 	byCTLogID map[[32]byte]*Log
+	tables    int
 }
 
 // NewLogs checks the configurations and parses their keys.
@@ -37,6 +38,10 @@ func (ls *Logs) add(c LogConfig) *fieldError {
 		return badField("origin", "%q is already listed; give a log's further keys in keys = [...]", other.Origin)
 	}
 	for _, k := range l.keys {
+		if e, ok := k.scheme.(*ed25519Scheme); ok && ls.tables < maxTables {
+			e.makeTable()
+			ls.tables++
+		}
 		if k.kind != typeRFC6962 {
 			continue
 		}

@@ -11,9 +11,6 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
-
-	"github.com/oasisprotocol/curve25519-voi/curve"
-	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 )
 
 // Algorithm numbers of TLS 1.2, which RFC 6962 signatures carry.
@@ -37,29 +34,6 @@ type scheme interface {
 	verify(message, sig []byte) (canonical []byte, ok bool)
 	tlsAlgorithm() byte
 }
-
-type ed25519Scheme struct{ key *ed25519.ExpandedPublicKey }
-
-func newEd25519(public []byte) (scheme, error) {
-	var point curve.EdwardsPoint
-	var compressed curve.CompressedEdwardsY
-	if _, err := compressed.SetBytes(public); err != nil {
-		return nil, fmt.Errorf("an Ed25519 key has %d bytes, not %d", ed25519.PublicKeySize, len(public))
-	}
-	if _, err := point.SetCompressedY(&compressed); err != nil || point.IsSmallOrder() {
-		return nil, errors.New("not a usable Ed25519 key")
-	}
-	expanded, err := ed25519.NewExpandedPublicKey(public)
-	return ed25519Scheme{expanded}, err
-}
-
-// verify accepts exactly what crypto/ed25519 accepts: evidence must convince everyone.
-func (s ed25519Scheme) verify(message, sig []byte) ([]byte, bool) {
-	options := ed25519.Options{Verify: ed25519.VerifyOptionsStdLib}
-	return sig, len(sig) == ed25519.SignatureSize && ed25519.VerifyExpandedWithOptions(s.key, message, sig, &options)
-}
-
-func (ed25519Scheme) tlsAlgorithm() byte { return tlsEd25519 }
 
 // parseSPKI allows each key one encoding only, so that equal keys have equal log IDs.
 func parseSPKI(der []byte) (scheme, error) {
