@@ -1,6 +1,7 @@
 package mix
 
 import (
+	"math"
 	"slices"
 
 	"keelstone.example/treepollen/head"
@@ -41,28 +42,45 @@ func (c *Core) deliver(deliveries []delivery, out *outbox) (forgers []string) {
 	return forgers
 }
 
-// offerDue offers the relay's own mixed heads whose time has come.
+// offerDue offers the relay's own mixed heads whose time has come. Those offered
+// before are looked at first, so that one that has arrived does not keep its
+// place in the pool while it queues behind a backlog.
 func (c *Core) offerDue(out *outbox) {
-	c.schedule.wake(c.pace.clock, c.now.step)
+	c.schedule.held.takeDue(c.pace.clock, math.MaxInt, c.schedule.makeReady)
+	c.schedule.offered.takeDue(float64(c.now.step), checksPerStep, func(e *entry) {
+		if !c.arrived(e) {
+			c.schedule.makeReady(e)
+		}
+	})
 	for checked, offered := 0, 0; checked < checksPerStep && offered < offersPerStep; checked++ {
 		e, ok := c.schedule.ready.pop()
-		switch {
-		case !ok:
+		if !ok {
 			return
-		case c.hooks.Done(e.head):
-			c.mu.Lock()
-			c.pool.forget(e)
-			c.mu.Unlock()
-		case !e.seenPublic && c.hooks.Public(e.head):
-			e.seenPublic = true
-			c.schedule.offered.add(e, float64(c.now.step+settleSteps))
-		default:
+		}
+		if !c.arrived(e) {
 			offer(e, out)
 			offered++
 			doublings := min(max(e.offers-publishAtOffer+1, 0), 8)
 			c.schedule.offered.add(e, float64(c.now.step+min(c.pace.patience()<<doublings, maxBackoffSteps)))
 		}
 	}
+}
+
+// arrived forgets e if it is done, and gives it time to settle if it has just
+// become public. It reports whether it did either.
+func (c *Core) arrived(e *entry) bool {
+	if c.hooks.Done(e.head) {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.pool.forget(e)
+		return true
+	}
+	if e.seenPublic || !c.hooks.Public(e.head) {
+		return false
+	}
+	e.seenPublic = true
+	c.schedule.offered.add(e, float64(c.now.step+settleSteps))
+	return true
 }
 
 // offer sends e, more widely each time.

@@ -45,6 +45,21 @@ func TestAHeadIsOfferedUntilDoneAndThenForgotten(t *testing.T) {
 	}
 }
 
+func TestPublishedHeadsLeaveThePoolAheadOfABacklog(t *testing.T) {
+	const heads, steps = 20 * offersPerStep, minPatienceSteps + 10
+	r := newRing(t, 3, 2, 1)
+	for size := range int64(heads) {
+		r.handIn(0, 0, size+1)
+	}
+	r.visit(0, 1, CrowdSize)
+	for range steps {
+		r.step()
+	}
+	if freed := heads - len(r.cores[0].pool.entries); freed < 8*offersPerStep {
+		t.Errorf("%d heads are public, and only %d have left the pool", len(r.published), freed)
+	}
+}
+
 func TestWaitingHeadsThatGotOutElsewhereAreForgotten(t *testing.T) {
 	r := newRing(t, 3, 2, 1)
 	var kept []head.Head

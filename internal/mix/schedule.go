@@ -20,11 +20,8 @@ type schedule struct {
 	ready   lanes[lane, *entry]
 }
 
-// wake makes the entries whose time has come ready.
-func (s *schedule) wake(rounds float64, step int64) {
-	ready := func(e *entry) { s.ready.push(lane{log: e.head.LogID(), stale: e.offers >= publishAtOffer}, e) }
-	s.held.takeDue(rounds, ready)
-	s.offered.takeDue(float64(step), ready)
+func (s *schedule) makeReady(e *entry) {
+	s.ready.push(lane{log: e.head.LogID(), stale: e.offers >= publishAtOffer}, e)
 }
 
 type appointment struct {
@@ -37,10 +34,10 @@ type agenda []appointment
 
 func (a *agenda) add(e *entry, due float64) { heap.Push(a, appointment{due, e}) }
 
-func (a *agenda) takeDue(now float64, take func(*entry)) {
-	for len(*a) > 0 && (*a)[0].due <= now {
-		take((*a)[0].entry)
-		heap.Pop(a)
+// takeDue removes up to limit entries whose time has come. take may add others.
+func (a *agenda) takeDue(now float64, limit int, take func(*entry)) {
+	for ; limit > 0 && len(*a) > 0 && (*a)[0].due <= now; limit-- {
+		take(heap.Pop(a).(appointment).entry)
 	}
 }
 
@@ -51,7 +48,8 @@ func (a *agenda) Push(item any)      { *a = append(*a, item.(appointment)) }
 
 func (a *agenda) Pop() any {
 	last := len(*a) - 1
+	item := (*a)[last]
 	(*a)[last] = appointment{}
 	*a = (*a)[:last]
-	return nil
+	return item
 }
