@@ -18,6 +18,8 @@ const (
 	toMix course = iota
 	// asTag: its log is over budget and a settled head covers it.
 	asTag
+	// asPossibleTag: the same, but it may be the log's current head, which a replay must not get refused.
+	asPossibleTag
 	// toWait: its log is over budget, and the mirror may soon tell a tag from a fork.
 	toWait
 	// toThrottle: this relay will not be able to judge it.
@@ -26,27 +28,27 @@ const (
 
 // courseOf looks only at public knowledge, so a pending head gets the course of
 // one never seen.
-func (r *Relay) courseOf(h head.Head) course {
-	verdict, standing := r.ledger.Judge.Check(h.LogID(), h.Tree()), r.ledger.Budget.Standing(h)
-	_, polled := r.ledger.JustPolled(h)
-	switch {
-	case verdict == judge.Conflicting, polled:
+func (r *Relay) courseOf(h head.Head) course { return r.courseAt(h, r.ledger.Budget.Standing(h)) }
+
+func (r *Relay) courseAt(h head.Head, standing budget.Standing) course {
+	if _, polled := r.ledger.JustPolled(h); polled || standing.Current && !standing.Over {
 		return toMix
-	case verdict == judge.Consistent && !standing.Over:
+	}
+	switch verdict := r.ledger.Judge.Check(h.LogID(), h.Tree()); {
+	case verdict == judge.Conflicting:
 		return toMix
-	case verdict == judge.Consistent:
-		if _, covered := r.ledger.Cover(h); covered {
-			return asTag
-		}
-		return toWait
-	case standing.Current && !standing.Over:
-		return toMix
-	case !r.isAhead(h):
+	case verdict == judge.Unresolved && !r.isAhead(h):
 		return toThrottle
-	case standing.Over:
-		return toWait
-	default:
+	case !standing.Over:
 		return toMix
+	}
+	switch _, covered := r.ledger.Cover(h); {
+	case !covered:
+		return toWait
+	case standing.Doubtful:
+		return asPossibleTag
+	default:
+		return asTag
 	}
 }
 
@@ -103,14 +105,9 @@ func (r *Relay) Admit(ctx context.Context, client netip.Addr, fresh []head.Head,
 			next = r.courseOf(h)
 		}
 		switch {
-		case next == asTag && r.ledger.Budget.Standing(h).Doubtful:
-			// It may be the log's current head, which a replay must not get refused.
-			outcomes[i].Status = api.Retry
 		case next == asTag:
 			outcomes[i] = r.refuse(h)
-		case next == toWait && !r.held.Admit(h):
-			outcomes[i].Status = api.Retry
-		case next == toThrottle && !r.throttle(client, h):
+		case next == asPossibleTag, next == toWait && !r.held.Admit(h), next == toThrottle && !r.throttle(client, h):
 			outcomes[i].Status = api.Retry
 		case next == toWait:
 			sealed = append(sealed, h)

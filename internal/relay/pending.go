@@ -34,7 +34,11 @@ func (r *Relay) done(h head.Head) bool {
 	if r.ledger.Settled(h) {
 		return true
 	}
-	if !r.ledger.Budget.Standing(h).Over || r.courseOf(h) != asTag {
+	standing := r.ledger.Budget.Standing(h)
+	if !standing.Over {
+		return false
+	}
+	if next := r.courseAt(h, standing); next != asTag && next != asPossibleTag {
 		return false
 	}
 	r.lastTag.Store(h.LogID(), time.Now())
