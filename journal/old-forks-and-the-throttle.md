@@ -1,0 +1,43 @@
+# An old fork among many old heads
+
+**Problem.** A check from outside handed one relay 250 real heads from before its mirror, and then an old fork, all from one
+address. The fork got `retry`, and was not out after 615 s. The second promise allows ten minutes.
+
+## Why no throttle can be right
+
+To a relay, an old fork, a replayed head and a backdated tag look the same: a good signature over a size whose root it does
+not know. Only the log knows that root, and asking names the size, which is all that a tag needs. So if a relay lets B such
+heads out in ten minutes, and gets N that it cannot tell apart, it misses a fork among them with probability at least 1 − B/N.
+Raising B lets that many more tags out. The only choice is who waits.
+
+## Options
+
+None but the last was built. The numbers are calculations.
+
+| Option | Gain | Why not |
+|---|---|---|
+| Relays keep every hash | complete | 32 GB for one large log. Even one bit of each root is 125 MB, and catches half of the forks. |
+| Fetch hashes in chunks of 65,536 entries, and throttle the chunks | large for heads that lie close together | An attacker spreads its heads. A chunk's number still tells 15,000 tags apart. |
+| Send turned-away heads to an auditor, who publishes only forks | B from 300 to 5,000 an hour | An auditor may tell anyone what it sees, so every one of those tags would be tied to its relay. |
+| The same, sealed to the auditor and sent through two blind relays | the same, with 0.25% of tags tied | A new channel that no hop can check, and so a new flood. An attacker needs 640 addresses in place of 32, and one IPv6 /32 has 65,536. |
+| Let one address use the whole throttle | its own limit from 58 heads to about 300 | Then one address shuts out all others, which is the [failure that we had](full-scale.md#twenty-addresses-shut-a-victim-out). |
+| Serve the newest first | passes that one check | The fork can be in the middle. |
+| **Share by address, say `retry`, and let the client go to its next relay** | | Kept. |
+
+I had planned the third option, and gave it up on reading our own threat model again. The fourth is the one to build if this
+limit ever matters: it is the only one that widens the lane without giving more away.
+
+## Where the limit lies
+
+One client hands in a run of old heads with a fork last, at one relay, in simulation, one run each. Times are rounded up to 5 s.
+
+| Relays | Heads | Fork proven after |
+|---|---|---|
+| 4 | 140 | 5 s |
+| 4 | 150 | 245 s |
+| 4 | 250 | not in 11 minutes |
+| 64 | 45, and 55 | 5 s |
+| 64 | 100 | not in 11 minutes |
+
+Heads past a client's part go on in random order, so the rows near the limit are a matter of chance. An honest client holds 2 to 6
+heads. One that follows the protocol and has 400 gets its fork out in 1.7 s, because each of its next relays takes another part.
