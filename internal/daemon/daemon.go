@@ -7,7 +7,6 @@
 package daemon
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -76,7 +75,7 @@ func Run(ctx context.Context, nodeDir string, options Options) (err error) {
 	}
 	defer n.ports.close()
 
-	store, err := kv.OpenDisk(folder.Path(nodedir.StoreDir), n.log, kv.WithFS(cmp.Or(options.FS, vfs.Default)))
+	store, err := kv.OpenDisk(folder.Path(nodedir.StoreDir), n.log, kv.WithFS(options.FS))
 	if err != nil {
 		return fmt.Errorf("%s: %w", folder.Path(nodedir.StoreDir), err)
 	}

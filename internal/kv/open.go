@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -22,8 +23,8 @@ const damageMarker = "DAMAGED"
 // Option changes how a Disk is opened.
 type Option func(*pebble.Options)
 
-// WithFS puts the store on another file system than the operating system's.
-func WithFS(fs vfs.FS) Option { return func(o *pebble.Options) { o.FS = fs } }
+// WithFS puts the store on another file system than the operating system's, unless fs is nil.
+func WithFS(fs vfs.FS) Option { return func(o *pebble.Options) { o.FS = cmp.Or(fs, o.FS) } }
 
 // OpenDisk opens or creates the store in dir. A damaged store is moved to
 // dir.damaged and replaced by an empty one, which the node fills from its peers.
