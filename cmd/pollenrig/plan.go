@@ -14,13 +14,15 @@ import (
 )
 
 type planFlags struct {
-	seed     uint64
-	machines string
+	seed      uint64
+	machines  string
+	firstPort int
 }
 
 func (f *planFlags) register(cmd *cobra.Command) {
 	cmd.Flags().Uint64Var(&f.seed, "seed", 0, "decides keys, placement, arrivals, forks and random faults (default: the scenario's)")
 	cmd.Flags().StringVar(&f.machines, "machines", "", "hosts and their jobs, such as 'driver=load[0-3],relay=r[0-59],auditor=a[0-11]'")
+	cmd.Flags().IntVar(&f.firstPort, "first-port", plan.FirstPort, "where the run's ports begin; runs that share machines need ranges of their own")
 }
 
 func (f *planFlags) plan(cmd *cobra.Command, path string) (*plan.Plan, error) {
@@ -36,6 +38,9 @@ func (f *planFlags) plan(cmd *cobra.Command, path string) (*plan.Plan, error) {
 		if machines, err = plan.ParseMachines(f.machines); err != nil {
 			return nil, err
 		}
+	}
+	for i := range machines {
+		machines[i].FirstPort = f.firstPort
 	}
 	return plan.New(s, machines)
 }
@@ -69,7 +74,8 @@ func printPlan(w io.Writer, p *plan.Plan) error {
 		}
 		fmt.Fprintf(table, "%s\t%d\t%s\t%s\n", n.Name, n.Machine, n.URL, strings.Join(custodians, " "))
 	}
-	fmt.Fprintf(table, "\nTimes count from the end of a warm-up of %v. Over many machines, the run ends at %v.\n",
+	fmt.Fprintf(table, "\nThe run takes %d ports from %d.\n", p.Ports(), p.Machines[0].FirstPort)
+	fmt.Fprintf(table, "Times count from the end of a warm-up of %v. Over many machines, the run ends by %v.\n",
 		s.Warmup, s.Duration.Duration+s.Settle.Duration+run.Linger)
 	for _, f := range p.Forks {
 		fmt.Fprintf(table, "%v\t%s: %s, of %s, at %s\n", f.At, f.Name, f.Shape, f.Log.Name, f.Relay.Name)

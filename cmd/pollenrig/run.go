@@ -19,10 +19,10 @@ import (
 type runFlags struct {
 	planFlags
 	reportFlags
-	index              int
-	start              int64
-	data, out, product string
-	ownCores           bool
+	index                 int
+	start                 int64
+	data, out, product    string
+	ownCores, wholeSettle bool
 }
 
 func newRunCommand() *cobra.Command {
@@ -52,6 +52,7 @@ A machine without clients may be stopped, and given the same command again.`,
 	flags.StringVar(&f.out, "out", "", "folder for the record (default: temporary, kept on failure)")
 	flags.StringVar(&f.product, "product", "", "a treepollen binary to run the nodes with (default: the daemon built into the rig)")
 	flags.BoolVar(&f.ownCores, "own-cores", false, "give each target of malicious relays, and the clients, cores that nothing else of the run uses")
+	flags.BoolVar(&f.wholeSettle, "whole-settle", false, "take all of the settling time, even if nothing is left to wait for")
 	cmd.MarkFlagsRequiredTogether("machines", "index", "start")
 	return cmd
 }
@@ -83,7 +84,10 @@ func (f *runFlags) run(cmd *cobra.Command, path string) error {
 }
 
 func (f *runFlags) configure(cmd *cobra.Command, path string) (config run.Config, err error) {
-	config = run.Config{Machine: f.index, Data: f.data, Out: f.out, OwnCores: f.ownCores, Log: slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))}
+	config = run.Config{
+		Machine: f.index, Data: f.data, Out: f.out, OwnCores: f.ownCores, WholeSettle: f.wholeSettle,
+		Log: slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)),
+	}
 	if config.Plan, err = f.plan(cmd, path); err != nil {
 		return config, err
 	}

@@ -10,7 +10,6 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 
 	"keelstone.example/treepollen/internal/nodedir"
@@ -73,10 +72,8 @@ func (n *node) prepare(config Config, proxies []netip.Prefix) error {
 		n.command = procs.Command{Path: config.Rig, Args: slices.Concat([]string{"node"}, flags, []string{"--", n.dir})}
 	}
 	n.command.LogFile = filepath.Join(n.dir, "node.log")
-	if runtime.NumCPU() > 1 {
-		n.command.Env = []string{"GOMAXPROCS=1"} // the design gives a node one core
-	}
-	n.usage = Usage{Name: n.Name, Role: string(n.Role), Malicious: n.Malicious != nil}
+	n.command.Env = []string{"GOMAXPROCS=1"} // the design gives a node one core
+	n.usage = Usage{Name: n.Name, Role: string(n.Role), Host: p.Machines[n.Machine].Host, Malicious: n.Malicious != nil}
 	n.random = p.Rand("damage " + n.Name)
 	return nil
 }

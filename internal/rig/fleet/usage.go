@@ -13,6 +13,7 @@ import (
 type Usage struct {
 	Name      string `json:"name"`
 	Role      string `json:"role"`
+	Host      string `json:"host"`
 	Malicious bool   `json:"malicious,omitempty"`
 
 	Cores   float64 `json:"cores"`   // mean

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"fmt"
 	"sync"
 	"time"
@@ -33,7 +34,9 @@ type Counts struct {
 type Tally struct {
 	Relay string `json:"relay"`
 	Counts
-	Lag       time.Duration `json:"lag"`
+	Lag time.Duration `json:"lag"`
+	// LateAt counts the late hand-ins by the second in which they were due.
+	LateAt    map[int]int64 `json:"late_at,omitempty"`
 	Histogram []byte        `json:"histogram"` // microseconds, in HdrHistogram's compressed form
 }
 
@@ -52,6 +55,7 @@ type meter struct {
 	mu sync.Mutex
 	Counts
 	lag       time.Duration
+	seconds   []Second
 	latencies *hdrhistogram.Histogram
 }
 
@@ -63,7 +67,8 @@ func newHistogram() *hdrhistogram.Histogram {
 
 func (c *Clients) measure(h *handIn, end ending) {
 	s, took := c.config.Plan.Scenario, time.Since(h.due)
-	if at := h.due.Sub(c.config.Zero); at < 0 || at >= s.Duration.Duration {
+	at := h.due.Sub(c.config.Zero)
+	if at < 0 || at >= s.Duration.Duration {
 		return
 	}
 	m := &h.relay.meter
@@ -74,6 +79,8 @@ func (c *Clients) measure(h *handIn, end ending) {
 		m.Unanswered++
 	}
 	m.lag = max(m.lag, h.lag)
+	late := end == shed || end == failed || took > cmp.Or(s.Expect.AckWithin.Duration, lateAfter)
+	m.seconds = countInSecond(m.seconds, at, took, h.lag, late)
 	switch end {
 	case shed:
 		m.Shed++
@@ -96,7 +103,7 @@ func (c *Clients) measure(h *handIn, end ending) {
 // Tallies returns what was measured. Call it after Run.
 func (c *Clients) Tallies() (tallies []Tally, err error) {
 	for _, r := range c.relays {
-		t := Tally{Relay: r.Name, Counts: r.meter.Counts, Lag: r.meter.lag}
+		t := Tally{Relay: r.Name, Counts: r.meter.Counts, Lag: r.meter.lag, LateAt: lateAt(r.meter.seconds)}
 		if r.meter.latencies != nil {
 			if t.Histogram, err = r.meter.latencies.Encode(hdrhistogram.V2CompressedEncodingCookieBase); err != nil {
 				return nil, err

@@ -28,13 +28,15 @@ var (
 type Machine struct {
 	Host string
 	Jobs []string
+	// FirstPort begins the range of ports that the run takes there.
+	FirstPort int
 }
 
 // ThisMachine returns a list of one machine that does everything, at a random loopback address so
 // that runs at the same time do not meet.
 func ThisMachine() []Machine {
 	host := netip.AddrFrom4([4]byte{127, byte(2 + rand.N(250)), byte(rand.N(256)), byte(1 + rand.N(250))})
-	return []Machine{{Host: host.String(), Jobs: allJobs}}
+	return []Machine{{Host: host.String(), Jobs: allJobs, FirstPort: FirstPort}}
 }
 
 // ParseMachines reads a list such as "driver=load[0-3],relay=small[0-399],auditor+driver=big".
@@ -59,7 +61,7 @@ func ParseMachines(list string) ([]Machine, error) {
 			if !hostPattern.MatchString(host) {
 				return nil, fmt.Errorf("machine %q is neither a host name nor an IPv4 address", host)
 			}
-			machines = append(machines, Machine{Host: host, Jobs: jobs})
+			machines = append(machines, Machine{Host: host, Jobs: jobs, FirstPort: FirstPort})
 		}
 		if len(machines) > maxMachines {
 			return nil, fmt.Errorf("more than %d machines", maxMachines)
@@ -92,21 +94,26 @@ func (m Machine) IsLoopback() bool {
 	return err == nil && addr.IsLoopback()
 }
 
-func (m Machine) address(port int) string { return m.Host + ":" + strconv.Itoa(port) }
+// at returns the address of the run's port with an offset, on some host.
+func (m Machine) at(host string, offset int) string {
+	return host + ":" + strconv.Itoa(m.FirstPort+offset)
+}
 
-func (m Machine) listen(port int) string {
+func (m Machine) address(offset int) string { return m.at(m.Host, offset) }
+
+func (m Machine) listen(offset int) string {
 	if m.IsLoopback() {
-		return m.address(port)
+		return m.address(offset)
 	}
-	return "0.0.0.0:" + strconv.Itoa(port)
+	return m.at("0.0.0.0", offset)
 }
 
 // private returns an address that other machines cannot reach.
-func (m Machine) private(port int) string {
+func (m Machine) private(offset int) string {
 	if m.IsLoopback() {
-		return m.address(port)
+		return m.address(offset)
 	}
-	return "127.0.0.1:" + strconv.Itoa(port)
+	return m.at("127.0.0.1", offset)
 }
 
 // doing lists the indexes of the machines that take a job.

@@ -20,7 +20,8 @@ import (
 	"keelstone.example/treepollen/internal/simlog"
 )
 
-// Ports run from FirstPort up, and stay below 16384.
+// A run takes one port for each driver, and then some for each node. From the default FirstPort,
+// they stay below 16384.
 const (
 	FirstPort    = 7000
 	portsPerNode = 4
@@ -92,7 +93,7 @@ func New(s *scenario.Scenario, machines []Machine) (*Plan, error) {
 	p.placeNodes(directory.Relay, s.Network.Relays)
 	p.placeNodes(directory.Auditor, s.Network.Auditors)
 	p.placeLogs()
-	for _, step := range []func() error{p.corruptRelays, p.signEditions, p.planTags, p.planForks, p.planFaults, p.checkExpectations} {
+	for _, step := range []func() error{p.checkPorts, p.corruptRelays, p.signEditions, p.planTags, p.planForks, p.planFaults, p.checkExpectations} {
 		if err := step(); err != nil {
 			return nil, fmt.Errorf("scenario %s: %w", s.Name, err)
 		}
@@ -131,7 +132,7 @@ func (p *Plan) placeNodes(role directory.Role, count int) {
 
 func (p *Plan) newNode(name string, role directory.Role, index int) *Node {
 	machine, serial := p.Machines[index], len(p.Nodes)
-	port := FirstPort + len(p.Drivers) + serial*portsPerNode
+	port := len(p.Drivers) + serial*portsPerNode
 	public, private := p.key(name)
 	n := &Node{
 		Node:    directory.Node{Name: name, Role: role, Key: public, URL: "http://" + machine.address(port), Addr: machine.address(port + 1)},
@@ -152,7 +153,7 @@ func (p *Plan) placeLogs() {
 		p.Logs = append(p.Logs, &Log{
 			Log: l, Tenure: Tenure{Always, Never}, Machine: p.Drivers[driver],
 			Origin:    OriginOf(l.Name),
-			URL:       fmt.Sprintf("http://%s/%s/", p.Machines[p.Drivers[driver]].address(FirstPort+driver), l.Name),
+			URL:       p.DriverURL(p.Drivers[driver]) + "/" + l.Name + "/",
 			Dedicated: l.Size < minForkable || slices.ContainsFunc(l.Quirks, isDishonest),
 		})
 	}
@@ -162,7 +163,24 @@ func isDishonest(q simlog.Quirk) bool { return !slices.Contains(simlog.HonestQui
 
 // LogListen returns the address at which a driver serves its logs.
 func (p *Plan) LogListen(machine int) string {
-	return p.Machines[machine].listen(FirstPort + slices.Index(p.Drivers, machine))
+	return p.Machines[machine].listen(slices.Index(p.Drivers, machine))
+}
+
+// DriverURL returns where others reach that address.
+func (p *Plan) DriverURL(machine int) string {
+	return "http://" + p.Machines[machine].address(slices.Index(p.Drivers, machine))
+}
+
+// Ports returns how many ports the run takes, from each machine's first.
+func (p *Plan) Ports() int { return len(p.Drivers) + len(p.Nodes)*portsPerNode }
+
+func (p *Plan) checkPorts() error {
+	for _, m := range p.Machines {
+		if m.FirstPort < 1 || m.FirstPort > math.MaxUint16+1-p.Ports() {
+			return fmt.Errorf("its %d ports cannot begin at %d", p.Ports(), m.FirstPort)
+		}
+	}
+	return nil
 }
 
 // Simulate returns a replica of a log. Replicas with the same epoch sign the same heads.

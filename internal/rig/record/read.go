@@ -45,11 +45,18 @@ func (r *Record) readFile(path string) error {
 		return err
 	}
 	defer file.Close()
-	err = r.decode(file)
-	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-		return nil
+	if err := r.Decode(file); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
 	}
-	return fmt.Errorf("%s: %w", path, err)
+	return nil
+}
+
+// Decode merges the contents of one file into r, up to its last whole line.
+func (r *Record) Decode(file io.Reader) error {
+	if err := r.decode(file); !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
+		return err
+	}
+	return nil
 }
 
 // decode merges lines until it meets an error, which may be the end of the file.

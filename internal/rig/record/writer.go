@@ -45,6 +45,9 @@ func Create(dir string) (*Writer, error) {
 	return w, nil
 }
 
+// Path names the file.
+func (w *Writer) Path() string { return w.file.Name() }
+
 func (w *Writer) flushSteadily() {
 	defer close(w.stopped)
 	for {

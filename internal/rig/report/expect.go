@@ -45,10 +45,14 @@ func ExposureOf(f check.Exposure) time.Duration {
 	return max(f.Held, f.Proven)
 }
 
+func timesForks(want scenario.Expect) bool {
+	return want.Exposure.Duration > 0 || want.AfterHeal.Duration > 0
+}
+
 func (r *Report) expectForks(want scenario.Expect, planned int) {
 	// The checker may excuse a fork, such as one that waits for a crowd. A goal for its time may not.
 	timed := len(r.Check.Forks)
-	if hasGoal := want.Exposure.Duration > 0 || want.AfterHeal.Duration > 0; timed < planned && (hasGoal || timed == 0) {
+	if timed < planned && (timesForks(want) || timed == 0) {
 		r.miss("only %d of %d forks could be timed", timed, planned)
 	}
 	over := func(what string, limit time.Duration, took func(check.Exposure) time.Duration) {

@@ -35,6 +35,7 @@ type Part struct {
 	Machine  int                 `json:"machine"`
 	Usage    []fleet.Usage       `json:"usage"`
 	Tallies  []load.Tally        `json:"tallies"`
+	Seconds  []load.Second       `json:"seconds"`
 	Forgers  map[string][]string `json:"forgers"` // whom each node's status named at the end
 	Troubles []string            `json:"troubles"`
 }

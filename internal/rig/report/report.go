@@ -25,6 +25,8 @@ type Report struct {
 	Check    *check.Report  `json:"check"`
 	HandIns  load.Latencies `json:"hand_ins"`
 	Targeted load.Latencies `json:"targeted,omitzero"` // the hand-ins at relays under attack
+	ByRelay  []RelayHandIns `json:"by_relay"`
+	BySecond []load.Second  `json:"by_second"`
 	Nodes    []fleet.Usage  `json:"nodes"`
 	// Missed lists the expectations that were not met, and anything else that went wrong.
 	Missed []string `json:"missed"`
@@ -51,6 +53,10 @@ func Judge(dirs ...string) (*Report, error) {
 	if r.HandIns, err = load.Sum(whole.Tallies); err != nil {
 		return nil, err
 	}
+	if r.ByRelay, err = byRelay(whole.Tallies); err != nil {
+		return nil, err
+	}
+	r.BySecond = whole.Seconds
 	targeted := slices.DeleteFunc(whole.Tallies, func(t load.Tally) bool { return !slices.Contains(whole.Targets, t.Relay) })
 	if r.Targeted, err = load.Sum(targeted); err != nil {
 		return nil, err
@@ -65,13 +71,13 @@ func Judge(dirs ...string) (*Report, error) {
 	return r, nil
 }
 
-// Waiting reports whether a run that is still going on in a folder has anything left to wait for.
-func Waiting(part Part, dir string) (bool, error) {
-	facts, err := record.Read(dir)
-	if err != nil {
-		return false, err
-	}
-	return part.check(facts).Undecided() || len(missingReports(part.Scenario.Expect, facts)) > 0, nil
+// Waiting reports whether a run that has recorded these facts so far has anything left to wait for.
+func Waiting(part Part, facts *record.Record) bool {
+	verdicts, want := part.check(facts), part.Scenario.Expect
+	// A fork that a machine without clients hands in is only in that machine's record.
+	unknown := len(facts.Forks) < part.Forks
+	untimed := len(verdicts.Forks) < part.Forks && timesForks(want)
+	return unknown || untimed || verdicts.Undecided() || len(missingReports(want, facts)) > 0
 }
 
 func (p Part) check(facts *record.Record) *check.Report {
@@ -96,6 +102,7 @@ func merge(parts map[int]Part) (whole Part, err error) {
 		}
 		whole.Usage = append(whole.Usage, part.Usage...)
 		whole.Tallies = append(whole.Tallies, part.Tallies...)
+		whole.Seconds = load.AddSeconds(whole.Seconds, part.Seconds)
 		whole.Troubles = append(whole.Troubles, part.Troubles...)
 		maps.Copy(whole.Forgers, part.Forgers)
 	}

@@ -3,6 +3,7 @@ package report
 import (
 	"cmp"
 	"fmt"
+	"io"
 	"maps"
 	"slices"
 	"strings"
@@ -29,7 +30,8 @@ func (r *Report) Text(brief bool) string {
 		writeFlood(&b, u.Name, "forged", u.Floods.Forged)
 		writeFlood(&b, u.Name, "replayed", u.Floods.Replayed)
 	}
-	r.writeNodes(&b, brief)
+	r.writeLateness(&b, brief)
+	writeTable(&b, "node\tCPU %\tmemory MiB\tdisk MiB\tsockets\ttraffic KiB/s\tstarts", func(row rowWriter) { r.writeNodes(row, brief) })
 	if len(r.Unfinished) > 0 {
 		fmt.Fprintf(&b, "\nNo figures from machines %v\n", r.Unfinished)
 	}
@@ -82,11 +84,19 @@ func writeFlood(b *strings.Builder, relay, kind string, rates map[string]float64
 	}
 }
 
-func (r *Report) writeNodes(b *strings.Builder, brief bool) {
-	table := tabwriter.NewWriter(b, 0, 0, 2, ' ', tabwriter.AlignRight)
-	fmt.Fprint(table, "\nnode\tCPU %\tmemory MiB\tdisk MiB\tsockets\ttraffic KiB/s\tstarts\t\n")
+type rowWriter func(format string, cells ...any)
+
+// writeTable aligns cells, which tabs separate.
+func writeTable(w io.Writer, heading string, fill func(rowWriter)) {
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', tabwriter.AlignRight)
+	fmt.Fprintf(table, "\n%s\t\n", heading)
+	fill(func(format string, cells ...any) { fmt.Fprintf(table, format+"\t\n", cells...) })
+	_ = table.Flush() // the report is built in memory
+}
+
+func (r *Report) writeNodes(write rowWriter, brief bool) {
 	row := func(name string, u fleet.Usage) {
-		fmt.Fprintf(table, "%s\t%.1f\t%.1f\t%.1f\t%d\t%.1f\t%d\t\n",
+		write("%s\t%.1f\t%.1f\t%.1f\t%d\t%.1f\t%d",
 			name, 100*u.Cores, float64(u.Memory)/(1<<20), float64(u.Disk)/(1<<20), u.Sockets, u.Traffic/(1<<10), u.Starts)
 	}
 	for _, u := range r.Nodes {
@@ -104,7 +114,6 @@ func (r *Report) writeNodes(b *strings.Builder, brief bool) {
 			row("highest "+role, quantile(honest, 1))
 		}
 	}
-	_ = table.Flush() // a strings.Builder does not fail
 }
 
 // quantile takes each column by itself.

@@ -8,11 +8,8 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/internal/api"
-	"keelstone.example/treepollen/internal/clock"
 	"keelstone.example/treepollen/internal/rig/observe"
-	"keelstone.example/treepollen/internal/rig/plan"
 	"keelstone.example/treepollen/internal/rig/record"
-	"keelstone.example/treepollen/internal/rig/report"
 )
 
 const (
@@ -51,6 +48,7 @@ func (m *machine) drive(ctx context.Context) (err error) {
 	// The sweep may take all the time that other machines keep their nodes up.
 	m.askForForgers(ctx, config.Nodes)
 	observer.Sweep(ctx)
+	m.part.Seconds = m.clients.Seconds()
 	m.part.Tallies, err = m.clients.Tallies()
 	return err
 }
@@ -62,42 +60,6 @@ func (m *machine) offBranch(origin string, size int64, root string) bool {
 		}
 	}
 	return false
-}
-
-// settle waits out the duration, and then the settling time or as much of it as is needed.
-func (m *machine) settle(ctx context.Context) error {
-	if m.until(ctx, 0) {
-		m.Log.Info("warmed up")
-	}
-	if m.until(ctx, m.lastEvent()) {
-		m.Log.Info("settling")
-	}
-	const shortestRest = 2 * time.Second
-	for rest := shortestRest; clock.Sleep(ctx, min(rest, time.Until(m.end()))) && time.Now().Before(m.end()); {
-		if !m.alone() {
-			continue
-		}
-		began := time.Now()
-		if err := m.flushRecords(); err != nil {
-			return err
-		}
-		if waiting, err := report.Waiting(m.part, m.Out); err != nil || !waiting {
-			return err
-		}
-		rest = max(shortestRest, 4*time.Since(began)) // checking must not starve the clients
-	}
-	return context.Cause(ctx)
-}
-
-// lastEvent is the end of the duration, or of the last fault that is undone within the run.
-func (m *machine) lastEvent() time.Duration {
-	last := m.Plan.Scenario.Duration.Duration
-	for _, f := range m.Plan.AllFaults() {
-		if f.For != plan.Never {
-			last = max(last, f.At+f.For)
-		}
-	}
-	return min(last, m.end().Sub(m.zero))
 }
 
 var nodeClient = &http.Client{Timeout: 2 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}

@@ -29,6 +29,7 @@ func (m *machine) serveLogs(ctx context.Context) (stop func(), err error) {
 	if !m.isDriver() {
 		return func() {}, nil
 	}
+	m.answerMachines(mux)
 	ln, err := new(net.ListenConfig).Listen(ctx, "tcp", m.Plan.LogListen(m.Machine))
 	if err != nil {
 		return nil, err

@@ -1,8 +1,7 @@
 // Package run carries out one machine's part of a plan, and leaves its record in a folder.
 //
-// A run on one machine is the case in which that machine has every job. It differs in two things
-// that need a view of the whole: it begins when the nodes are ready instead of at an agreed time,
-// and it ends as soon as nothing is left to wait for.
+// A run on one machine is the case in which that machine has every job. It differs in
+// that it begins when the nodes are ready, instead of at an agreed time.
 package run
 
 import (
@@ -13,6 +12,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"keelstone.example/treepollen/internal/clock"
@@ -39,7 +39,9 @@ type Config struct {
 	Out     string    // for the record
 	Rig     string    // the pollenrig binary
 	Product string    // the treepollen binary, if nodes are to run that
-	Log     *slog.Logger
+	// WholeSettle keeps the run going even if nothing is left to wait for.
+	WholeSettle bool
+	Log         *slog.Logger
 
 	OwnCores bool // see fleet.Config
 }
@@ -53,6 +55,8 @@ type machine struct {
 	fleet   *fleet.Fleet
 	clients *load.Clients
 	part    report.Part
+	// earlyEnd is set once it is known that the run needs less than its settling time.
+	earlyEnd atomic.Pointer[time.Time]
 }
 
 // Run returns an error only if the part could not be carried out. What the record shows is for
@@ -114,11 +118,6 @@ func (m *machine) fixZero(ctx context.Context) error {
 	return nil
 }
 
-func (m *machine) end() time.Time {
-	s := m.Plan.Scenario
-	return m.zero.Add(s.Duration.Duration + s.Settle.Duration)
-}
-
 // until waits for a moment of the plan, and reports whether the run is still on.
 func (m *machine) until(ctx context.Context, at time.Duration) bool {
 	return clock.Sleep(ctx, time.Until(m.zero.Add(at)))
@@ -157,10 +156,12 @@ func (m *machine) play(ctx context.Context) error {
 		m.startFaultRecords(stage)
 		stage.start(m.issueDirectories)
 	}
+	work := m.settle
 	if m.isDriver() {
-		if err := m.drive(ctx); err != nil {
-			return err
-		}
+		work = m.drive
+	}
+	if err := work(ctx); err != nil {
+		return err
 	}
 	if !m.alone() {
 		clock.Sleep(ctx, time.Until(m.end().Add(Linger)))

@@ -1,0 +1,172 @@
+package run
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"keelstone.example/treepollen/internal/clock"
+	"keelstone.example/treepollen/internal/must"
+	"keelstone.example/treepollen/internal/rig/plan"
+	"keelstone.example/treepollen/internal/rig/record"
+	"keelstone.example/treepollen/internal/rig/report"
+)
+
+const (
+	// shortestRest lies between two looks at whether the run can end.
+	shortestRest = 2 * time.Second
+	// notice is how far ahead the leading machine sets an early end, so that the others hear of it.
+	notice = shortestRest + time.Second
+
+	// No log's name has an underscore in front.
+	endPath    = "/_rig/end"
+	recordPath = "/_rig/record/"
+)
+
+var driverClient = &http.Client{Timeout: 20 * time.Second}
+
+// settle waits out the duration, and then the settling time or as much of it as is needed. The
+// leading machine decides that, and the others ask it. One that gets no answer waits it all out.
+func (m *machine) settle(ctx context.Context) error {
+	if m.until(ctx, 0) {
+		m.Log.Info("warmed up")
+	}
+	if m.until(ctx, m.lastEvent()) {
+		m.Log.Info("settling")
+	}
+	for rest := shortestRest; clock.Sleep(ctx, min(rest, time.Until(m.end()))) && time.Now().Before(m.end()); {
+		began := time.Now()
+		switch {
+		case m.WholeSettle || m.earlyEnd.Load() != nil:
+		case !m.leads():
+			m.askForEnd(ctx)
+		default:
+			if err := m.endIfSettled(ctx); err != nil {
+				return err
+			}
+			rest = max(shortestRest, 2*time.Since(began)) // checking must not starve the clients
+		}
+	}
+	return context.Cause(ctx)
+}
+
+// lastEvent is the end of the duration, or of the last fault that is undone within the run.
+func (m *machine) lastEvent() time.Duration {
+	last := m.Plan.Scenario.Duration.Duration
+	for _, f := range m.Plan.AllFaults() {
+		if f.For != plan.Never {
+			last = max(last, f.At+f.For)
+		}
+	}
+	return min(last, m.end().Sub(m.zero))
+}
+
+// end is when the clients stop.
+func (m *machine) end() time.Time {
+	if early := m.earlyEnd.Load(); early != nil {
+		return *early
+	}
+	s := m.Plan.Scenario
+	return m.zero.Add(s.Duration.Duration + s.Settle.Duration)
+}
+
+func (m *machine) endAt(at time.Time) {
+	if at.Before(m.end()) {
+		m.earlyEnd.Store(&at)
+		m.Log.Info("nothing is left to wait for", "ending", at.Format(time.TimeOnly))
+	}
+}
+
+// endIfSettled has the checker look at what all drivers have recorded so far.
+func (m *machine) endIfSettled(ctx context.Context) error {
+	if err := m.flushRecords(); err != nil {
+		return err
+	}
+	facts, err := record.Read(m.Out)
+	if err != nil {
+		return err
+	}
+	if err := m.mergeOtherDrivers(ctx, facts); err != nil {
+		m.Log.Warn("cannot tell whether the run has settled", "err", err)
+		return nil
+	}
+	switch {
+	case report.Waiting(m.part, facts):
+	case m.alone():
+		m.endAt(time.Now())
+	default:
+		m.endAt(time.Now().Add(notice))
+	}
+	return nil
+}
+
+func (m *machine) mergeOtherDrivers(ctx context.Context, facts *record.Record) error {
+	var fetches errgroup.Group
+	var parts []*record.Record
+	for _, driver := range m.Plan.Drivers[1:] {
+		for i := range m.records { // all drivers have as many
+			part := new(record.Record)
+			parts = append(parts, part)
+			fetches.Go(func() error { return m.ask(ctx, driver, recordPath+strconv.Itoa(i), part.Decode) })
+		}
+	}
+	if err := fetches.Wait(); err != nil {
+		return err
+	}
+	for _, part := range parts {
+		facts.Merge(part)
+	}
+	return nil
+}
+
+func (m *machine) askForEnd(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, shortestRest)
+	defer cancel()
+	var early *time.Time
+	err := m.ask(ctx, m.Plan.Drivers[0], endPath, func(body io.Reader) error { return json.NewDecoder(body).Decode(&early) })
+	if err == nil && early != nil {
+		m.endAt(*early)
+	}
+}
+
+func (m *machine) ask(ctx context.Context, driver int, path string, read func(io.Reader) error) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, m.Plan.DriverURL(driver)+path, nil)
+	if err != nil {
+		return err
+	}
+	response, err := driverClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	// All of it first: a record that is cut short would pass for one that is still being written.
+	body, err := io.ReadAll(response.Body)
+	if err != nil || response.StatusCode != http.StatusOK {
+		return errors.Join(fmt.Errorf("%s: %s", request.URL, response.Status), err)
+	}
+	return read(bytes.NewReader(body))
+}
+
+// answerMachines serves what settle asks of a driver.
+func (m *machine) answerMachines(mux *http.ServeMux) {
+	mux.HandleFunc("GET "+endPath, func(w http.ResponseWriter, _ *http.Request) {
+		_, _ = w.Write(must.Get(json.Marshal(m.earlyEnd.Load()))) // the other side asks again
+	})
+	for i, writer := range m.records {
+		mux.HandleFunc("GET "+recordPath+strconv.Itoa(i), func(w http.ResponseWriter, r *http.Request) {
+			if err := writer.Flush(); err != nil {
+				http.Error(w, err.Error(), http.StatusInternalServerError)
+				return
+			}
+			http.ServeFile(w, r, writer.Path())
+		})
+	}
+}
