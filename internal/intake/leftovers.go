@@ -15,7 +15,7 @@ import (
 
 const (
 	// A leftover takes a place for each placeBytes that it has begun.
-	leftoverPlaces = 8192
+	leftoverPlaces = 1 << 14
 	placeBytes     = 512
 	maxLeftover    = 32 * placeBytes
 	// Leftovers are read at 400 a second, which is little beside an overload.
@@ -32,8 +32,8 @@ const (
 //
 // Each head gets a turn: turnGap after its client's last one, or after now if
 // that has passed. The earliest turn is read first, and the latest gives way
-// when the store is full. A flooder's turns run far into the future, so a client
-// that sends few heads passes all of them.
+// when the store is full. So a client's n-th head waits for at most n of each
+// other client, and for none of one that has been flooding for a while.
 type leftovers struct {
 	added chan struct{}
 	start time.Time
@@ -76,7 +76,7 @@ func (l *leftovers) add(client netip.Addr, it *item) {
 		}
 		// Or a flooder could bury a fork by sending it first.
 		first := sort.Search(len(l.queue), func(i int) bool { return l.queue[i].turn >= copied.turn })
-		l.remove(first + slices.Index(l.queue[first:], copied))
+		l.remove(first+slices.Index(l.queue[first:], copied), 1)
 	}
 	l.remember(from, at)
 	for l.places+places > leftoverPlaces {
@@ -84,7 +84,7 @@ func (l *leftovers) add(client netip.Addr, it *item) {
 		if l.queue[last].turn <= at {
 			return
 		}
-		l.remove(last)
+		l.remove(last, 1)
 	}
 	left := &leftover{at, client, it.format, bytes.Clone(it.raw), it.spelling}
 	l.queue = slices.Insert(l.queue, sort.Search(len(l.queue), func(i int) bool { return l.queue[i].turn > at }), left)
@@ -108,10 +108,12 @@ func (l *leftovers) remember(from source, at turn) {
 	}
 }
 
-func (l *leftovers) remove(i int) {
-	delete(l.kept, l.queue[i].spelling)
-	l.places -= placesOf(l.queue[i].raw)
-	l.queue = slices.Delete(l.queue, i, i+1)
+func (l *leftovers) remove(first, count int) {
+	for _, left := range l.queue[first : first+count] {
+		delete(l.kept, left.spelling)
+		l.places -= placesOf(left.raw)
+	}
+	l.queue = slices.Delete(l.queue, first, first+count)
 }
 
 // take removes the leftovers with the earliest turns.
@@ -119,10 +121,7 @@ func (l *leftovers) take(count int) []*leftover {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	taken := slices.Clone(l.queue[:min(count, len(l.queue))])
-	for range taken {
-		l.remove(0)
-	}
-	if len(l.queue) == 0 {
+	if l.remove(0, len(taken)); len(l.queue) == 0 {
 		l.lastTurn = nil
 	}
 	return taken

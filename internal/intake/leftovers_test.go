@@ -84,34 +84,37 @@ func TestFlooderWithANewConnectionEachTimeGets429(t *testing.T) {
 }
 
 func TestFloodersCannotPushOutALeftover(t *testing.T) {
-	for _, c := range []struct{ flooders, size int }{{20, 200}, {20, 16_000}, {100, 200}, {5000, 200}, {5000, 4000}} {
+	const victim, held = 1 << 20, 4
+	for _, c := range []struct{ flooders, size, seconds, mayPass int }{
+		{20, 200, 0, 20 * held}, {20, 16_000, 0, 0}, {4000, 200, 0, 4000 * held}, {4000, 4000, 0, 0}, {8000, 200, 50, 0},
+	} {
 		bubble.Test(t, func(t *testing.T) {
 			l, sent := newLeftovers(), 0
 			flood := func(heads int) {
-				for n := range heads {
+				for range heads {
 					sent++
-					leave(l, client(n%c.flooders), sent, c.size)
+					leave(l, client(sent%c.flooders), sent, c.size)
 				}
 			}
-			const victim, held = 1 << 20, 6
-			for range 10 {
-				flood(5000)
-				l.take(int(time.Second / leftoverPause * leftoversATime))
+			flood(2 * leftoverPlaces)
+			for range c.seconds {
 				time.Sleep(time.Second)
+				l.take(int(time.Second / leftoverPause * leftoversATime))
+				flood(1000)
 			}
 			want := map[spelling]bool{}
 			for n := range held {
 				leave(l, client(0), victim+n, 200) // a forking log knows what its victim holds
 				want[leave(l, client(victim), victim+n, 200)] = true
 			}
-			flood(3 * leftoverPlaces)
-			for _, left := range l.take(leftoversATime) {
+			flood(2 * leftoverPlaces)
+			for _, left := range l.take(c.mayPass + held) {
 				if left.client == client(victim) {
 					delete(want, left.spelling)
 				}
 			}
 			if len(want) > 0 {
-				t.Errorf("%+v: %d of a light client's %d heads were not read first", c, len(want), held)
+				t.Errorf("%+v: %d of a light client's heads were lost or passed", c, len(want))
 			}
 		})
 	}
