@@ -133,11 +133,15 @@ func (j *Judge) loadEvidence() (missing []head.Head) {
 	logs := j.env.Directory.Get().Logs()
 	var damaged []feed.Key
 	j.Feed.Scan([]byte{entry.KindEvidence}, []byte{entry.KindEvidence + 1}, func(record feed.Record) bool {
+		digest, verified := sha256.Sum256(record.Body), false
+		if j.withDocket(entry.LogOf(record.Key), func(d *docket) { verified = d.evidence[record.Key] == digest }); verified {
+			return true
+		}
 		e, err := evidence.Parse(logs, record.Body)
 		if err == nil && entry.EvidenceKey(e.Heads()[0]) == record.Key {
 			j.withDocket(entry.LogOf(record.Key), func(d *docket) {
 				d.pin(e.Heads())
-				d.evidence[record.Key] = sha256.Sum256(record.Body)
+				d.evidence[record.Key] = digest
 			})
 			for _, h := range e.Heads() {
 				if _, held := j.Feed.Get(entry.HeadKey(h)); !held {

@@ -85,20 +85,36 @@ func New(env host.Env, options Options) *Judge {
 		j.docketOf(entry.LogOf(key)).unresolved++
 		return true
 	})
-	for _, log := range env.Directory.Get().Logs().All() {
+	j.load()
+	return j
+}
+
+// load takes in what is on disk, verifies under the directory, and is not in memory yet.
+func (j *Judge) load() {
+	for _, log := range j.env.Directory.Get().Logs().All() {
 		j.loadRecent(log.ID())
 	}
 	j.holdInvolved(j.loadEvidence())
-	return j
 }
 
 // Run finishes what a crash interrupted, and asks logs for proofs if it may.
 func (j *Judge) Run(ctx context.Context) {
-	for _, log := range j.env.Directory.Get().Logs().All() {
-		j.reopen(log.ID())
-	}
+	var asking sync.WaitGroup
+	defer asking.Wait()
 	if j.Share != nil {
-		j.asker.run(ctx)
+		asking.Go(func() { j.asker.run(ctx) })
+	}
+	// A new directory may bring back a log or a key that was missing at the start.
+	for ctx.Err() == nil {
+		changed := j.env.Directory.Changed()
+		j.load()
+		for _, log := range j.env.Directory.Get().Logs().All() {
+			j.reopen(log.ID())
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
 	}
 }
 
@@ -195,15 +211,23 @@ func (j *Judge) noteConsistent(h head.Head) {
 }
 
 func (j *Judge) loadRecent(log head.LogID) {
-	prefix := entry.Prefix(entry.KindHead, log)
-	logs, d := j.env.Directory.Get().Logs(), j.docketOf(log)
+	if len(j.Recent(log)) > 0 {
+		return
+	}
+	var recent []head.Head
+	prefix, logs := entry.Prefix(entry.KindHead, log), j.env.Directory.Get().Logs()
 	j.Feed.ScanBack(prefix, kv.End(prefix), func(record feed.Record) bool {
-		if VerdictOf(record) == Consistent && (len(d.recent) == 0 || entry.SizeOf(record.Key) < d.recent[0].Size()) {
+		if VerdictOf(record) == Consistent && (len(recent) == 0 || entry.SizeOf(record.Key) < recent[0].Size()) {
 			if h, ok := entry.OpenHead(logs, record); ok {
-				d.recent = slices.Insert(d.recent, 0, h)
+				recent = slices.Insert(recent, 0, h)
 			}
 		}
-		return len(d.recent) < recentHeads
+		return len(recent) < recentHeads
+	})
+	j.withDocket(log, func(d *docket) {
+		if len(d.recent) == 0 {
+			d.recent = recent
+		}
 	})
 }
 
