@@ -169,6 +169,28 @@ func TestUnreadableStateIsLeftAlone(t *testing.T) {
 	}
 }
 
+func TestLinkedStateFileStaysOneFile(t *testing.T) {
+	dir, relays := t.TempDir(), network{}.relays("relay")
+	target, link := filepath.Join(dir, "state"), filepath.Join(dir, "link")
+	must.Do(open(t, config(relays, target), public).Close())
+	must.Do(os.Symlink("state", link))
+	linked := open(t, config(relays, link), victim)
+	if _, err := client.Open(config(relays, target)); !errors.Is(err, client.ErrLocked) {
+		t.Errorf("a second client got %v", err)
+	}
+	must.Do(linked.Close())
+	if held := open(t, config(relays, target)).Held(); len(held) != 2 {
+		t.Errorf("the file behind the link holds %v", held)
+	}
+}
+
+// A save would put a plain file in the place of a device such as /dev/null.
+func TestStateFileMustBeAPlainFile(t *testing.T) {
+	if _, err := client.Open(config(network{}.relays("relay"), t.TempDir())); err == nil || !strings.Contains(err.Error(), "not a plain file") {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestFailedWriteIsReported(t *testing.T) {
 	dir := t.TempDir()
 	c := open(t, config(network{}.relays("relay"), filepath.Join(dir, "state")))

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 
 	"github.com/gofrs/flock"
 
@@ -40,6 +41,13 @@ type stateFile struct {
 }
 
 func lockStateFile(path string) (*stateFile, error) {
+	// A save replaces whatever has the name, be it a link or a device.
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		path = target
+	}
+	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
+		return nil, fmt.Errorf("%s: not a plain file, so it cannot keep a client's state", path)
+	}
 	lock := flock.New(path + ".lock")
 	switch ok, err := lock.TryLock(); {
 	case err != nil:

@@ -7,8 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
+	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/api"
 )
 
@@ -43,7 +45,8 @@ type Result struct {
 // and takes its word; a [Client] does not.
 //
 // There is always one result for each head. The error is nil if none is Retry,
-// and otherwise says what went wrong at each relay.
+// and otherwise says what went wrong at each relay. An item that cannot travel
+// as one head is refused here, so that it does not hold up the others.
 func (r Relays) Submit(ctx context.Context, heads [][]byte) ([]Result, error) {
 	return r.walk(ctx, heads, false, func(_ int, said api.Result, _ *api.Answer) bool { return said.Status != Retry })
 }
@@ -53,10 +56,14 @@ type doneFunc func(index int, said api.Result, whole *api.Answer) bool
 
 // walk offers each relay in turn the heads that are not done yet.
 func (r Relays) walk(ctx context.Context, heads [][]byte, wantPollen bool, done doneFunc) ([]Result, error) {
-	w := walker{relays: r, heads: heads, wantPollen: wantPollen, done: done, results: make([]Result, len(heads))}
-	open := make([]int, len(heads))
-	for i := range heads {
-		open[i], w.results[i].Status = i, Retry
+	w := walker{relays: r, heads: make([][]byte, len(heads)), wantPollen: wantPollen, done: done, results: make([]Result, len(heads))}
+	var open []int
+	for i, raw := range heads {
+		if w.heads[i] = onePiece(raw); w.heads[i] == nil {
+			w.results[i] = Result{Status: Refused, Reason: head.Malformed, Detail: "not one checkpoint of at most 128 KiB"}
+		} else {
+			open, w.results[i].Status = append(open, i), Retry
+		}
 	}
 	var failures []error
 	for _, url := range r.URLs {
@@ -72,6 +79,16 @@ func (r Relays) walk(ctx context.Context, heads [][]byte, wantPollen bool, done 
 		return w.results, nil
 	}
 	return w.results, cmp.Or(errors.Join(append(failures, ctx.Err())...), errNoRelay)
+}
+
+// onePiece returns raw in the form that a relay counts as one head, whatever
+// comes before and after it, or nil if there is none.
+func onePiece(raw []byte) []byte {
+	pieces := slices.Collect(head.Split(raw))
+	if len(pieces) != 1 || len(pieces[0]) > head.MaxRawSize || bytes.HasPrefix(pieces[0], []byte("— ")) {
+		return nil
+	}
+	return pieces[0]
 }
 
 var (

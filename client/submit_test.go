@@ -1,9 +1,11 @@
 package client_test
 
 import (
+	"bytes"
 	"io"
 	"net/http"
 	"net/http/cookiejar"
+	"slices"
 	"strings"
 	"testing"
 
@@ -92,5 +94,28 @@ func TestSubmitSendsHeadersButNoCookies(t *testing.T) {
 func TestSubmitWithoutRelaysFails(t *testing.T) {
 	if results, err := (client.Relays{}).Submit(t.Context(), [][]byte{public.Bytes()}); err == nil || results[0].Status != client.Retry {
 		t.Errorf("got %+v, %v", results, err)
+	}
+}
+
+func TestSubmitLetsNoItemSpoilItsNeighbours(t *testing.T) {
+	good := public.Bytes()
+	text, signature := public.Text(), good[len(public.Text())+1:]
+	net := network{"relay": saying(api.Durable)}
+	for name, bad := range map[string][][]byte{
+		"two heads, then none": {slices.Concat(good, good), nil},
+		"too large":            {slices.Concat(good, bytes.Repeat(signature, api.MaxBody/len(signature)))},
+		"a lone signature":     {signature},
+		"signature first":      {slices.Concat(signature, text)},
+	} {
+		results, err := net.relays("relay").Submit(t.Context(), slices.Concat([][]byte{good[:len(good)-1]}, bad, [][]byte{good}))
+		for i, result := range results {
+			want := client.Result{Status: client.Refused, Reason: head.Malformed, Detail: result.Detail}
+			if i == 0 || i > len(bad) {
+				want = client.Result{Status: client.Durable, Relay: "http://relay/"}
+			}
+			if result != want || err != nil {
+				t.Errorf("%s, item %d: got %+v, %v", name, i, result, err)
+			}
+		}
 	}
 }
