@@ -34,6 +34,10 @@ func TestInitAndUp(t *testing.T) {
 	}
 	u.await("4 of 4 nodes are ready", output)
 	u.fails("serve "+nodes[0]["dir"], "already running")
+	u.run(strings.Replace(line, "--dir net", "--dir twin", 1))
+	if stdout, _, err := u.try("up twin"); err == nil || strings.Contains(stdout, "ready") {
+		t.Errorf("a second network on the same ports ended with %v, and printed:\n%s", err, stdout)
+	}
 
 	must.Do(syscall.Kill(pidOf("relay-2"), syscall.SIGKILL))
 	u.await("signal: killed. 3 still running", output)
@@ -88,7 +92,9 @@ func TestOperatorsJoinWithTheirOwnKeys(t *testing.T) {
 		}
 	}
 
-	u.fails("directory push --dir ash "+url(1), "not newer")
+	u.write("keeper/directory", strings.ReplaceAll(u.read("keeper/directory"), "\n", "\r\n"))
+	u.run("directory push --dir keeper " + url(0))
+	u.fails("directory push --dir ash "+url(1), "not newer than the one in use: it is number 1, and the node has 2")
 	u.write("keeper/directory", u.read("keeper/directory.toml"))
 	u.fails("directory push --dir keeper "+url(1), "not a signed directory")
 	for i, p := range running {
@@ -108,6 +114,9 @@ func TestMistakesGetTheirCause(t *testing.T) {
 		"init --dir n --logs logs.toml --trusted-proxy x":     "--trusted-proxy",
 		"init --dir n --logs logs.toml --lease 1s":            "two ticks",
 		"keygen n --name A --role relay --addr a:1 --keeper=": "--name",
+		"init n": "takes no arguments",
+		"init --dir n --logs logs.toml --window 9999d":                                           "not between",
+		"keygen n --name a --role relay --addr a:7000 --keeper " + strings.Repeat("A", 43) + "=": "peer_listen: has the same port as listen",
 		"serve":            "takes a node's folder",
 		"serve .":          "not a node's folder",
 		"up .":             "no node folders",

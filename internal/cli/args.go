@@ -16,6 +16,8 @@ func wantArgs(least, most int, what string) cobra.PositionalArgs {
 	}
 }
 
+var noArgs = wantArgs(0, 0, "no arguments")
+
 func requireFlags(cmd *cobra.Command, names ...string) {
 	for _, name := range names {
 		cobra.CheckErr(cmd.MarkFlagRequired(name))

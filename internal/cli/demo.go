@@ -21,7 +21,7 @@ thousands of simulated clients. One log shows one client another history. The
 demo exits with 0 only if every auditor proves that fork, and leaves no files.`,
 		Example: `  treepollen demo
   treepollen demo --keep`,
-		Args: wantArgs(0, 0, "no arguments"),
+		Args: noArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			binary, err := os.Executable()
 			if err != nil {

@@ -1,9 +1,9 @@
 package cli
 
 import (
-	"bytes"
 	"context"
 	"crypto/ed25519"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -60,7 +60,7 @@ func newDirectoryInitCommand(keeper *nodedir.Keeper) *cobra.Command {
 		Long: `Init starts a network whose operators make their own keys. It prints the keeper's
 public key, which each of them gives to "treepollen keygen".`,
 		Example: `  treepollen directory init --dir keeper --logs logs.toml`,
-		Args:    cobra.NoArgs,
+		Args:    noArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			logs, err := loadLogConfigs(logsFile)
 			if err != nil {
@@ -88,7 +88,7 @@ func newDirectorySignCommand(keeper *nodedir.Keeper) *cobra.Command {
 changed. To its peers a removed relay is a crashed one, so sign refuses to remove
 more than two in one edition, or to reorder the ring.`,
 		Example: `  treepollen directory sign --dir net`,
-		Args:    cobra.NoArgs,
+		Args:    noArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			d, changes, err := keeper.Sign(force)
 			if err != nil {
@@ -160,14 +160,19 @@ enough, since nodes pass it on. Push needs no key: nodes check the signature.`,
 }
 
 func pushDirectory(ctx context.Context, url string, signed []byte) error {
-	_, err := askNode(ctx, http.MethodPost, url, directoryPath, signed)
+	answer, err := askNode(ctx, http.MethodPost, url, directoryPath, signed)
 	if err != nil {
 		// Its peers may have been quicker.
-		if held, _ := askNode(ctx, http.MethodGet, url, directoryPath, nil); held != nil && bytes.Equal(held, signed) {
+		if held, _ := askNode(ctx, http.MethodGet, url, directoryPath, nil); len(held) > 0 && directory.SameFile(held, signed) {
 			return nil
 		}
+		return err
 	}
-	return err
+	var taken struct{ Directory uint64 }
+	if json.Unmarshal(answer, &taken) != nil || taken.Directory == 0 {
+		return fmt.Errorf("%s did not answer as a node does", url)
+	}
+	return nil
 }
 
 func findKeeperKey(keeper nodedir.Keeper, text string) (ed25519.PublicKey, error) {

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -32,10 +33,11 @@ The keeper's key and the directory's editable source stay in D, for
 "treepollen directory". Init never overwrites a network.`,
 		Example: `  treepollen init --dir net --relays 5 --auditors 2 --logs logs.toml --base-port 7000
   treepollen init --dir net --logs logs.toml --trusted-proxy 127.0.0.1/32 --lease 10s --json`,
-		Args: cobra.NoArgs,
+		Args: noArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return f.run(cmd.OutOrStdout()) },
 	}
-	flags, timing, standard := cmd.Flags(), &f.network.Timing, directory.Timing{}.WithDefaults()
+	flags, timing := cmd.Flags(), &f.network.Timing
+	*timing = timing.WithDefaults()
 	flags.SortFlags = false
 	flags.StringVar(&f.network.Dir, "dir", "", "the `folder` to write to")
 	flags.StringVar(&f.logsFile, "logs", "", "the TOML `file` that lists the logs")
@@ -45,15 +47,27 @@ The keeper's key and the directory's editable source stay in D, for
 	addProxyFlag(cmd, &f.proxies)
 	flags.BoolVar(&f.asJSON, "json", false, "print the nodes as JSON")
 	flags.IntVar(&f.network.Quorum, "quorum", 0, "auditors that must vouch for a head (default a majority, at most 3)")
-	flags.DurationVar(&timing.Tick, "tick", standard.Tick, "the beat of the mix")
-	flags.DurationVar(&timing.Lease, "lease", standard.Lease, "silence after which a relay's heirs take over")
-	flags.DurationVar(&timing.Poll, "poll", standard.Poll, "time between polls of a log")
-	flags.DurationVar(&timing.Grace, "grace", standard.Grace, "how long a head that cannot be judged waits for the mirror")
-	flags.DurationVar(&timing.Window, "window", standard.Window, "how long a covered head is kept")
-	flags.DurationVar(&timing.Withholding, "withholding", standard.Withholding, "how long a log may leave a head unresolved")
+	flags.Var((*duration)(&timing.Tick), "tick", "the beat of the mix")
+	flags.Var((*duration)(&timing.Lease), "lease", "silence after which a relay's heirs take over")
+	flags.Var((*duration)(&timing.Poll), "poll", "time between polls of a log")
+	flags.Var((*duration)(&timing.Grace), "grace", "how long a head that cannot be judged waits for the mirror")
+	flags.Var((*duration)(&timing.Window), "window", "how long a covered head is kept")
+	flags.Var((*duration)(&timing.Withholding), "withholding", "how long a log may leave a head unresolved")
 	requireFlags(cmd, "dir", "logs")
 	return cmd
 }
+
+// duration is a flag that reads what the directory's source does.
+type duration time.Duration
+
+func (d *duration) Set(text string) error {
+	value, err := directory.ParseDuration(text)
+	*d = duration(value)
+	return err
+}
+
+func (d *duration) String() string { return directory.FormatDuration(time.Duration(*d)) }
+func (*duration) Type() string     { return "duration" }
 
 func addProxyFlag(cmd *cobra.Command, proxies *[]string) {
 	cmd.Flags().StringSliceVar(proxies, "trusted-proxy", nil, "believe X-Forwarded-For from front proxies in this `CIDR` (may be repeated)")

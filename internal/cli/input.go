@@ -2,22 +2,18 @@ package cli
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io"
-	"net/http"
-	"net/url"
 	"os"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/plaintext"
 )
 
-const (
-	maxInputFile = 16 << 20
-	logTimeout   = 30 * time.Second
-)
+const maxInputFile = 16 << 20
 
 // readInput reads a file, or standard input for "-".
 func readInput(cmd *cobra.Command, path string) ([]byte, error) {
@@ -30,16 +26,32 @@ func readInput(cmd *cobra.Command, path string) ([]byte, error) {
 		defer file.Close()
 		in = file
 	}
-	data, err := io.ReadAll(io.LimitReader(in, maxInputFile+1))
+	data, err := readUnlessInterrupted(cmd.Context(), io.LimitReader(in, maxInputFile+1))
 	switch {
 	case err != nil:
 		return nil, err
 	case len(data) > maxInputFile:
 		return nil, fmt.Errorf("%s: larger than %d MiB", path, maxInputFile>>20)
-	case bytes.HasPrefix(data, []byte("\xff\xfe")) || bytes.HasPrefix(data, []byte("\xfe\xff")):
+	case plaintext.IsUTF16(data):
 		return nil, fmt.Errorf("%s: is UTF-16; save it as UTF-8", path)
 	}
 	return data, nil
+}
+
+// readUnlessInterrupted lets Ctrl-C end a wait for a terminal or a pipe.
+func readUnlessInterrupted(ctx context.Context, in io.Reader) ([]byte, error) {
+	var data bytes.Buffer
+	read := make(chan error, 1)
+	go func() {
+		_, err := data.ReadFrom(in)
+		read <- err
+	}()
+	select {
+	case err := <-read:
+		return data.Bytes(), err
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
 }
 
 // rawHead is an unverified head, and where it came from.
@@ -80,21 +92,4 @@ func (r rawHead) open(logs *head.Logs) (head.Head, error) {
 		return head.Head{}, fmt.Errorf("%s: %w", r.name, err)
 	}
 	return h, nil
-}
-
-func checkRelayURLs(urls []string) error {
-	for _, text := range urls {
-		if u, err := url.Parse(text); err != nil || (u.Scheme != "http" && u.Scheme != "https") || u.Host == "" {
-			return fmt.Errorf("--relay %q: want a URL such as https://relay.example", text)
-		}
-	}
-	return nil
-}
-
-// newLogHTTPClient follows no redirect: a log must not steer us to other hosts.
-func newLogHTTPClient() *http.Client {
-	return &http.Client{
-		Timeout:       logTimeout,
-		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-	}
 }

@@ -152,7 +152,7 @@ func askForLink(ctx context.Context, smaller, larger head.Head) (evidence.Link, 
 	if larger.Log().URL == "" {
 		return evidence.Link{}, fmt.Errorf("the logs file gives no url for %q", larger.Origin())
 	}
-	tree, proof, err := source.New(larger.Log(), newLogHTTPClient()).Link(ctx, smaller.Tree(), larger.Tree())
+	tree, proof, err := source.New(larger.Log(), nil).Link(ctx, smaller.Tree(), larger.Tree())
 	if err != nil {
 		return evidence.Link{}, fmt.Errorf("the log gave no proof: %s", plaintext.Escape(err.Error()))
 	}

@@ -108,11 +108,12 @@ func (f *pollinateFlags) configure() (err error) {
 		return err
 	}
 	if f.directory != "" {
-		err = f.useDirectory()
-	} else {
-		f.config.Logs, err = head.LoadLogs(f.logs)
+		return f.useDirectory()
 	}
-	if err != nil {
+	if len(f.config.Relays.URLs) == 0 {
+		return errors.New("--logs needs at least one --relay")
+	}
+	if f.config.Logs, err = head.LoadLogs(f.logs); err != nil {
 		return err
 	}
 	f.config.Auditors, err = head.NewQuorum(f.auditors, f.quorum)
@@ -128,9 +129,9 @@ func (f *pollinateFlags) useDirectory() error {
 	if err != nil {
 		return err
 	}
-	f.config.Logs, f.quorum = d.Logs(), d.Quorum()
-	for _, node := range d.Auditors() {
-		f.auditors = append(f.auditors, head.CosignerKey(node.Name, node.Key))
+	f.config.Logs = d.Logs()
+	if f.config.Auditors, err = d.Cosigners(); err != nil {
+		return fmt.Errorf("%s lists no auditor, so no head could ever be proven: %w", f.directory, err)
 	}
 	if urls := &f.config.Relays.URLs; len(*urls) == 0 {
 		for _, i := range rand.Perm(len(d.Relays())) {
@@ -158,13 +159,12 @@ func (f *pollinateFlags) gather(ctx context.Context, files []rawHead) (heads []h
 		note(raw.open(f.config.Logs))
 	}
 	var fetches sync.WaitGroup
-	httpClient := newLogHTTPClient()
 	for _, log := range f.config.Logs.All() {
 		if log.URL == "" || f.noFetch {
 			continue
 		}
 		fetches.Go(func() {
-			h, err := source.New(log, httpClient).Latest(ctx, f.config.Logs)
+			h, err := source.New(log, nil).Latest(ctx, f.config.Logs)
 			if err != nil {
 				err = fmt.Errorf("fetching the head of %q: %w", log.Origin, err)
 			}

@@ -58,13 +58,19 @@ func runNetwork(ctx context.Context, dir string, out io.Writer) error {
 	return reportNodes(ctx, members, processes, out)
 }
 
+type member struct {
+	nodedir.Member
+	// portTaken means that whatever answers at the node's URL is another process.
+	portTaken bool
+}
+
 // findMembers checks every folder first, so that a mistake starts nothing.
-func findMembers(dir string) ([]nodedir.Member, error) {
+func findMembers(dir string) ([]member, error) {
 	dirs, err := nodedir.Find(dir)
 	if err != nil {
 		return nil, err
 	}
-	var members []nodedir.Member
+	var members []member
 	for _, nodeDir := range dirs {
 		folder, err := nodedir.Load(nodeDir)
 		if err != nil {
@@ -76,17 +82,19 @@ func findMembers(dir string) ([]nodedir.Member, error) {
 		}
 		// A node that has left the network says so itself, and stops no other.
 		node, _ := d.Node(folder.Config.Name)
-		members = append(members, nodedir.Member{Name: folder.Config.Name, URL: node.URL, Dir: nodeDir})
+		members = append(members, member{
+			Member: nodedir.Member{Name: folder.Config.Name, URL: node.URL, Dir: nodeDir}, portTaken: !procs.CanListen(folder.Config.Listen),
+		})
 	}
 	return members, nil
 }
 
 // reportNodes tells of nodes that get ready or end, until ctx ends or all have.
-func reportNodes(ctx context.Context, members []nodedir.Member, processes []*procs.Process, out io.Writer) error {
-	waited, ended := make(chan error, len(members)), make(chan int, len(members))
+func reportNodes(ctx context.Context, members []member, processes []*procs.Process, out io.Writer) error {
+	waited, ended := make(chan bool, len(members)), make(chan int, len(members))
 	for i, process := range processes {
 		go func() {
-			waited <- process.WaitReady(ctx, members[i].URL)
+			waited <- !members[i].portTaken && process.WaitReady(ctx, members[i].URL) == nil
 			<-process.Done()
 			ended <- i
 		}()
@@ -95,8 +103,8 @@ func reportNodes(ctx context.Context, members []nodedir.Member, processes []*pro
 		select {
 		case <-ctx.Done():
 			return nil
-		case err := <-waited:
-			if err == nil {
+		case isReady := <-waited:
+			if isReady {
 				ready++
 			}
 			if starting--; starting == 0 && ready > 0 {

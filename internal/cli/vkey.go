@@ -2,10 +2,12 @@ package cli
 
 import (
 	"fmt"
+	"log/slog"
 
 	"github.com/spf13/cobra"
 
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/directory"
 	"keelstone.example/treepollen/internal/nodedir"
 )
 
@@ -22,6 +24,12 @@ or a client needs in order to use the auditor as a witness.`,
 			folder, err := nodedir.Load(args[0])
 			if err != nil {
 				return err
+			}
+			// A node that has yet to join has no directory, and so no role.
+			if d, err := folder.Directory(slog.New(slog.DiscardHandler)); err == nil {
+				if self, _ := d.Node(folder.Config.Name); self.Role == directory.Relay {
+					return fmt.Errorf("%s is a relay, and only auditors cosign", self.Name)
+				}
 			}
 			_, err = fmt.Fprintln(cmd.OutOrStdout(), head.CosignerKey(folder.Config.Name, nodedir.Public(folder.Key)))
 			return err

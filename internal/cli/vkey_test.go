@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -29,4 +30,10 @@ func TestVkeyVerifiesTheAuditorsCosignature(t *testing.T) {
 	if name, ok := quorum.Verify(h, head.NewCosigner("acme", key).Cosign(h, time.Now())); !ok || name != "acme" {
 		t.Errorf("%s does not verify the cosignature", out.String())
 	}
+}
+
+func TestVkeyRefusesARelay(t *testing.T) {
+	dir := scratchNetwork(t)
+	expectRun(t, "", 0, "auditor-1+", "vkey", filepath.Join(dir, "auditor-1"))
+	expectRun(t, "", 1, "only auditors cosign", "vkey", filepath.Join(dir, "relay-1"))
 }

@@ -54,7 +54,7 @@ func (l *Live) Offer(data []byte) error {
 	defer l.writing.Unlock()
 	old := l.current.Load()
 	if next.Serial() <= old.directory.Serial() {
-		return ErrNotNewer
+		return fmt.Errorf("%w: it is number %d, and the node has %d", ErrNotNewer, next.Serial(), old.directory.Serial())
 	}
 	if l.save != nil {
 		if err := l.save(next.Bytes()); err != nil {

@@ -87,6 +87,9 @@ func signatureLine(signature []byte) []byte {
 	return []byte(signaturePrefix + base64.StdEncoding.EncodeToString(signature) + "\n")
 }
 
+// SameFile reports whether two files differ only in ways that a signature ignores.
+func SameFile(a, b []byte) bool { return bytes.Equal(tidy(a), tidy(b)) }
+
 // tidy undoes what editors and mail do to a text: it drops a byte-order mark,
 // carriage returns and space at line ends, and leaves one blank line before
 // each table and none elsewhere.

@@ -91,7 +91,7 @@ func parseTiming(texts map[string]string) (Timing, error) {
 		if fields[key] == nil {
 			return Timing{}, fieldError("timing", 0, key, "unknown field")
 		}
-		value, err := parseDuration(text)
+		value, err := ParseDuration(text)
 		if err != nil || value <= 0 {
 			return Timing{}, fieldError("timing", 0, key, `%q is not a duration such as "500ms", "90s" or "14d"`, text)
 		}
@@ -100,7 +100,8 @@ func parseTiming(texts map[string]string) (Timing, error) {
 	return timing, nil
 }
 
-func parseDuration(text string) (time.Duration, error) {
+// ParseDuration reads what time.ParseDuration does, or whole days such as "14d".
+func ParseDuration(text string) (time.Duration, error) {
 	if number, ok := strings.CutSuffix(text, "d"); ok {
 		days, err := strconv.ParseUint(number, 10, 16)
 		return time.Duration(days) * day, err
@@ -108,7 +109,8 @@ func parseDuration(text string) (time.Duration, error) {
 	return time.ParseDuration(text)
 }
 
-func formatDuration(d time.Duration) string {
+// FormatDuration is the inverse of ParseDuration.
+func FormatDuration(d time.Duration) string {
 	if d%day == 0 {
 		return fmt.Sprintf("%dd", d/day)
 	}
@@ -118,7 +120,7 @@ func formatDuration(d time.Duration) string {
 func (t Timing) String() string {
 	var parts []string
 	for _, field := range t.intervals() {
-		parts = append(parts, field.key+" "+formatDuration(*field.value))
+		parts = append(parts, field.key+" "+FormatDuration(*field.value))
 	}
 	return strings.Join(parts, ", ")
 }
@@ -129,7 +131,7 @@ func (s Spec) Source() ([]byte, error) {
 	doc.Timing = make(map[string]string)
 	for _, field := range s.Timing.intervals() {
 		if *field.value != 0 {
-			doc.Timing[field.key] = formatDuration(*field.value)
+			doc.Timing[field.key] = FormatDuration(*field.value)
 		}
 	}
 	for _, node := range s.Nodes {

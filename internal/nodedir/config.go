@@ -122,6 +122,10 @@ func (c Config) validate() error {
 		return inField("tls_cert", errors.New("needs tls_key too"))
 	case c.TLSCert == "" && c.TLSKey != "":
 		return inField("tls_key", errors.New("needs tls_cert too"))
+	case collide(c.PeerListen, c.Listen):
+		return inField("peer_listen", errors.New("has the same port as listen"))
+	case collide(c.MetricsListen, c.Listen) || collide(c.MetricsListen, c.PeerListen):
+		return inField("metrics_listen", errors.New("has the same port as listen or peer_listen"))
 	case c.LogFormat != "" && c.LogFormat != "text" && c.LogFormat != "json":
 		return inField("log_format", fmt.Errorf(`%q is neither "text" nor "json"`, c.LogFormat))
 	case c.DiskBudget != 0 && c.DiskBudget < 1<<20:
@@ -142,6 +146,13 @@ func (c Config) validate() error {
 func isWebhook(text string) bool {
 	u, err := url.Parse(text)
 	return err == nil && (u.Scheme == "http" || u.Scheme == "https") && u.Hostname() != ""
+}
+
+// collide reports whether a node could not listen at both addresses.
+func collide(a, b string) bool {
+	hostA, portA, err := net.SplitHostPort(a)
+	hostB, portB, _ := net.SplitHostPort(b)
+	return err == nil && portA == portB && portA != "0" && (hostA == hostB || hostA == "" || hostB == "")
 }
 
 func checkListen(addr string) error {

@@ -32,7 +32,7 @@ func TestConfigErrorsNameTheLine(t *testing.T) {
 		{`"acme"`, `"../acme"`, "lower-case"},
 		{`keeper = "A`, `keeper = "`, "32 bytes"},
 		{`":443"`, `"443"`, "not an address"},
-		{`":443"`, `443`, "integer"},
+		{`":443"`, `443`, "want text"},
 		{`"[::]:7001"`, `":70001"`, "not an address"},
 		{"metrics_listen", "metrics", `unknown field "metrics"`},
 		{"192.0.2.1", "eth0", "dial_from"},
@@ -43,7 +43,7 @@ func TestConfigErrorsNameTheLine(t *testing.T) {
 		{"version = 1", "version = 0", "must start with"},
 		{`"json"`, `"xml"`, "neither"},
 		{`"./page"`, `""`, "name a program"},
-		{`["./page","two words"]`, `"./page"`, "string"},
+		{`["./page","two words"]`, `"./page"`, "want a list"},
 		{"https://hooks", "hooks", "not an http"},
 	} {
 		before, after, found := strings.Cut(string(fullConfig.text()), c.old)

@@ -3,9 +3,15 @@
 package plaintext
 
 import (
+	"bytes"
 	"strconv"
 	"strings"
 )
+
+// IsUTF16 reports whether a file was saved as UTF-16, as some Windows shells do.
+func IsUTF16(data []byte) bool {
+	return bytes.HasPrefix(data, []byte("\xff\xfe")) || bytes.HasPrefix(data, []byte("\xfe\xff"))
+}
 
 // Escape spells out whatever is not printable: control characters, line ends,
 // and the marks that hide text or reverse it.

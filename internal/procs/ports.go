@@ -39,7 +39,7 @@ func reserve(first, count int) bool {
 		if err == nil {
 			locks = append(locks, lock)
 		}
-		if err != nil || !canListen(addr) {
+		if err != nil || !CanListen(addr) {
 			release()
 			return false
 		}
@@ -48,7 +48,8 @@ func reserve(first, count int) bool {
 	return true
 }
 
-func canListen(addr string) bool {
+// CanListen reports whether a TCP address is free now.
+func CanListen(addr string) bool {
 	listener, err := net.Listen("tcp", addr)
 	return err == nil && listener.Close() == nil
 }

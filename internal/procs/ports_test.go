@@ -13,7 +13,7 @@ func TestPortsAreReservedOnceAndStayUsable(t *testing.T) {
 	if reserve(first+2, 3) {
 		t.Error("an overlapping range was given out too")
 	}
-	if !canListen("127.0.0.1:" + strconv.Itoa(first)) {
+	if !CanListen("127.0.0.1:" + strconv.Itoa(first)) {
 		t.Error("the reservation keeps a node from listening")
 	}
 }

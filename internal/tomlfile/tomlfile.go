@@ -11,6 +11,8 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 	"github.com/pelletier/go-toml/v2/unstable"
+
+	"keelstone.example/treepollen/internal/plaintext"
 )
 
 // File is a TOML document and the name under which errors cite it.
@@ -19,13 +21,17 @@ type File struct {
 	data []byte
 }
 
-// New wraps the contents of the named file.
+// New wraps the contents of the named file. Any line may begin with a byte-order
+// mark, since one file is often appended to another.
 func New(name string, data []byte) File {
-	return File{name: name, data: bytes.TrimPrefix(data, []byte("\ufeff"))}
+	return File{name: name, data: bytes.ReplaceAll(bytes.TrimPrefix(data, []byte("\ufeff")), []byte("\n\ufeff"), []byte("\n"))}
 }
 
 // Decode fills v, and refuses fields that v does not have.
 func (f File) Decode(v any) error {
+	if plaintext.IsUTF16(f.data) {
+		return fmt.Errorf("%s: is UTF-16; save it as UTF-8", f.name)
+	}
 	err := toml.NewDecoder(bytes.NewReader(f.data)).DisallowUnknownFields().Decode(v)
 	if err == nil {
 		return nil
@@ -37,9 +43,26 @@ func (f File) Decode(v any) error {
 	}
 	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, _ := bad.Position()
-		return fmt.Errorf("%s:%d: %s", f.name, line, strings.TrimPrefix(bad.Error(), "toml: "))
+		return fmt.Errorf("%s:%d: %s", f.name, line, explain(bad))
 	}
 	return fmt.Errorf("%s: %w", f.name, err)
+}
+
+// wanted says in TOML's terms what fits a Go type.
+var wanted = map[string]string{
+	"string":   "text in quotes",
+	"int":      "a whole number, without quotes",
+	"uint64":   "a whole number, without quotes",
+	"[]string": `a list, such as ["a", "b"]`,
+}
+
+// explain replaces the decoder's talk of Go's types, where it can.
+func explain(bad *toml.DecodeError) string {
+	_, goType, _ := strings.Cut(bad.Error(), " of type ")
+	if want, ok := wanted[goType]; ok && len(bad.Key()) > 0 {
+		return strings.Join(bad.Key(), ".") + ": want " + want
+	}
+	return strings.TrimPrefix(bad.Error(), "toml: ")
 }
 
 // A FieldError is a value that decodes but makes no sense. Validation code

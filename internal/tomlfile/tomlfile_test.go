@@ -28,11 +28,22 @@ func TestLocateFindsTheLine(t *testing.T) {
 func TestDecodeNamesTheLine(t *testing.T) {
 	for text, want := range map[string]string{
 		"name = 'a'\nextra = 'b'": `f:2: unknown field "extra"`,
-		"\n\nname = 3":            "f:3: ",
-		"\nname = 'open":          "f:2: ",
-		"name = 'a'\nname = 'b'":  "f:2: ",
+		"\n\nname = 3":            "f:3: name: want text in quotes",
+		"size = '3'":              "f:1: size: want a whole number",
+		"keys = 'a'":              "f:1: keys: want a list",
+		"keys = [1]":              "f:1: keys: want text in quotes",
+		"[[log]]\nname = 1":       "f:2: log.name: want text in quotes",
+		"\xff\xfen\x00":           "f: is UTF-16",
+		"\ufeffname = 'a'\r\n\ufeff\r\nextra = 1": `f:3: unknown field "extra"`,
+		"\nname = 'open":         "f:2: ",
+		"name = 'a'\nname = 'b'": "f:2: ",
 	} {
-		var into struct{ Name string }
+		var into struct {
+			Name string
+			Size int
+			Keys []string
+			Log  []struct{ Name string }
+		}
 		if err := New("f", []byte(text)).Decode(&into); err == nil || !strings.HasPrefix(err.Error(), want) {
 			t.Errorf("%q: got %v, want %s...", text, err, want)
 		}
