@@ -6,6 +6,7 @@ import (
 	"math/bits"
 
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/clock"
 	"keelstone.example/treepollen/internal/directory"
 )
 
@@ -78,7 +79,9 @@ func entries(contents []byte) iter.Seq[[]byte] {
 func verifyContents(d *directory.Directory, steady bool, contents []byte) (heads []head.Head, complete bool) {
 	behind := d.Serial() < binary.BigEndian.Uint64(contents)
 	complete = true
+	var pacer clock.Pacer
 	for raw := range entries(contents) {
+		pacer.Pace()
 		if h, err := d.Logs().Open(raw); err == nil {
 			heads = append(heads, h)
 		} else if behind || !steady && !head.IsForged(err) {

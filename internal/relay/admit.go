@@ -7,6 +7,7 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/api"
 	"keelstone.example/treepollen/internal/budget"
+	"keelstone.example/treepollen/internal/clock"
 	"keelstone.example/treepollen/internal/intake"
 	"keelstone.example/treepollen/internal/judge"
 )
@@ -94,6 +95,7 @@ func (r *Relay) throttle(client netip.Addr, h head.Head) bool {
 func (r *Relay) Admit(ctx context.Context, client netip.Addr, fresh []head.Head, settled int) []intake.Outcome {
 	outcomes := make([]intake.Outcome, len(fresh))
 	var mixed, sealed []head.Head
+	var pacer clock.Pacer
 	for i, h := range fresh {
 		next := toMix
 		// The relay's own copy stands in, so that other signature bytes go no further.
@@ -103,6 +105,9 @@ func (r *Relay) Admit(ctx context.Context, client netip.Addr, fresh []head.Head,
 			h = polled
 		} else {
 			next = r.courseOf(h)
+		}
+		if next != toMix { // Tags and replays come by the hundred.
+			pacer.Pace()
 		}
 		switch {
 		case next == asTag:
