@@ -37,14 +37,16 @@ type shot struct {
 	key  feed.Key
 }
 
-// A flood is one rate of heads, which all its channels and targets share. A head counts once a
-// node has answered for it, if only with a refusal, so a channel that is cut off leaves its part
+// A flood is one rate of heads, which the channels to all its targets share. A head counts once a
+// target has answered for it, if only with a refusal, so a channel that is cut off leaves its part
 // to the others.
 type flood struct {
 	*Relay
 	next      func() (shot, bool)
 	perSecond float64
 	batch     int
+	// feed has the same rate again, for whoever reads the relay's feed: a feed cannot be aimed.
+	feed *flood
 
 	mu        sync.Mutex
 	claimed   int            // heads that are delivered or on their way
@@ -53,11 +55,16 @@ type flood struct {
 
 func (r *Relay) newFlood(perSecond float64, next func() (shot, bool)) *flood {
 	batch := min(max(int(perSecond)/batchesInSecond, 1), maxBatch)
-	return &flood{Relay: r, next: next, perSecond: perSecond, batch: batch, delivered: map[string]int{}}
+	empty := func() *flood {
+		return &flood{Relay: r, next: next, perSecond: perSecond, batch: batch, delivered: map[string]int{}}
+	}
+	f := empty()
+	f.feed = empty()
+	return f
 }
 
 func (f *flood) everywhere() {
-	f.onFeed()
+	f.feed.onFeed()
 	f.inDeals()
 	f.inHandovers()
 	f.inHandIns()
@@ -201,7 +208,6 @@ func (f *flood) inHandIns() {
 	})
 }
 
-// onFeed floods whoever reads the relay's feed, target or not: a feed cannot be pushed.
 func (f *flood) onFeed() {
 	intercept(f.Relay, feed.Stream, func(ctx context.Context, c call[feed.Cursor, feed.Page]) (feed.Page, error) {
 		if !f.begun() || rand.IntN(4) == 0 {

@@ -44,15 +44,12 @@ type Config struct {
 	Report string
 }
 
-// Floods is what a relay delivered, in heads a second by channel.
-type Floods struct {
-	Forged   map[string]float64 `json:"forged,omitempty"`
-	Replayed map[string]float64 `json:"replayed,omitempty"`
-}
+// Floods is what a relay delivered, in heads a second, by flood and channel.
+type Floods map[string]map[string]float64
 
 var behaviours = map[string]func(*Relay){
 	"flood-forged":    func(r *Relay) { r.forged.everywhere() },
-	"forge-feed":      func(r *Relay) { r.forged.onFeed() },
+	"forge-feed":      func(r *Relay) { r.forged.feed.onFeed() },
 	"forge-deals":     func(r *Relay) { r.forged.inDeals() },
 	"forge-handovers": func(r *Relay) { r.forged.inHandovers() },
 	"forge-hand-ins":  func(r *Relay) { r.forged.inHandIns() },
@@ -153,7 +150,12 @@ func (r *Relay) Run(ctx context.Context) (err error) {
 	return errors.Join(err, r.record.Close())
 }
 
-func (r *Relay) floods() Floods { return Floods{r.forged.rates(), r.replayed.rates()} }
+func (r *Relay) floods() Floods {
+	return Floods{
+		"forged heads/s to its targets": r.forged.rates(), "forged heads/s to its readers": r.forged.feed.rates(),
+		"replayed heads/s to its targets": r.replayed.rates(), "replayed heads/s to its readers": r.replayed.feed.rates(),
+	}
+}
 
 // A call is a peer's request, with the means to get the answer that it would otherwise have had.
 type call[Request, Reply any] struct {

@@ -27,8 +27,9 @@ func (r *Report) Text(brief bool) string {
 	r.writeLatencies(&b, "Hand-ins", r.HandIns)
 	r.writeLatencies(&b, "At attacked relays", r.Targeted)
 	for _, u := range r.Nodes {
-		writeFlood(&b, u.Name, "forged", u.Floods.Forged)
-		writeFlood(&b, u.Name, "replayed", u.Floods.Replayed)
+		for _, kind := range slices.Sorted(maps.Keys(u.Floods)) {
+			writeFlood(&b, u.Name, kind, u.Floods[kind])
+		}
 	}
 	r.writeLateness(&b, brief)
 	writeTable(&b, "node\tCPU %\tmemory MiB\tdisk MiB\tsockets\ttraffic KiB/s\tstarts", func(row rowWriter) { r.writeNodes(row, brief) })
@@ -80,7 +81,7 @@ func writeFlood(b *strings.Builder, relay, kind string, rates map[string]float64
 		total, channels = total+rates[channel], append(channels, fmt.Sprintf("%s %.0f", channel, rates[channel]))
 	}
 	if total > 0 {
-		fmt.Fprintf(b, "%s delivered %.0f %s heads/s: %s\n", relay, total, kind, strings.Join(channels, ", "))
+		fmt.Fprintf(b, "%s delivered %.0f %s: %s\n", relay, total, kind, strings.Join(channels, ", "))
 	}
 }
 
