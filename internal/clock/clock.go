@@ -24,11 +24,15 @@ func Now() time.Time {
 func SetSkew(d time.Duration) { skew.Store(int64(d)) }
 
 // Sleep waits for d and reports whether ctx is still alive.
-func Sleep(ctx context.Context, d time.Duration) bool {
+func Sleep(ctx context.Context, d time.Duration) bool { return SleepOrWake(ctx, d, nil) }
+
+// SleepOrWake is Sleep, but ends early if wake is ready.
+func SleepOrWake(ctx context.Context, d time.Duration, wake <-chan struct{}) bool {
 	timer := time.NewTimer(d)
 	defer timer.Stop()
 	select {
 	case <-timer.C:
+	case <-wake:
 	case <-ctx.Done():
 	}
 	return ctx.Err() == nil

@@ -110,17 +110,10 @@ func paceOf(env host.Env) pace {
 	return pace{lease: lease, epoch: lease / 6, beat: min(max(lease/60, 10*time.Millisecond), time.Second)}
 }
 
-func diskBudget(env host.Env) int64 {
-	if env.DiskBudget == 0 {
-		return host.DefaultDiskBudget
-	}
-	return env.DiskBudget
-}
-
 // diskShare is the most that one owner may store at this custodian. The owners
 // that normally use it get half of its disk budget between them.
 func diskShare(env host.Env) int64 {
-	return max(diskBudget(env)/int64(2*max(env.Directory.Get().Sizing().Asked, 4)), 8*maxContents)
+	return max(env.Budget()/int64(2*max(env.Directory.Get().Sizing().Asked, 4)), 8*maxContents)
 }
 
 func relayNamed(d *directory.Directory, name string) (directory.Node, bool) {
@@ -138,30 +131,6 @@ func ownKey(name Name) []byte { return kv.Key(kv.SpaceCustody, ownPrefix[1:], na
 
 func heldKey(owner string, name Name) []byte {
 	return kv.Key(kv.SpaceCustody, heldPrefix[1:], name[:], []byte(owner))
-}
-
-// signal wakes a goroutine. Signals that come while it is busy count as one.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) send() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}
-
-// wait waits for the signal or for d, and reports whether ctx is still alive.
-func (s signal) wait(ctx context.Context, d time.Duration) bool {
-	timer := time.NewTimer(d)
-	defer timer.Stop()
-	select {
-	case <-s:
-	case <-timer.C:
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }
 
 // recent is a set that remembers at least the last maxParcels names added.

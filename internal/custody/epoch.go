@@ -27,7 +27,7 @@ func (o *owner) runEpochs(ctx context.Context) {
 		o.epoch(ctx)
 		o.renewAll()
 		pace := paceOf(o.env)
-		if !clock.Sleep(ctx, pace.beat) || !o.epochDue.wait(ctx, pace.epoch-pace.beat) {
+		if !clock.Sleep(ctx, pace.beat) || !o.epochDue.Wait(ctx, pace.epoch-pace.beat) {
 			return
 		}
 	}

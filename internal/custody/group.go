@@ -29,7 +29,7 @@ type sealGroup struct {
 
 // grouper is the group commit in front of an owner.
 type grouper struct {
-	wake     signal
+	wake     clock.Signal
 	inFlight atomic.Int32
 
 	mu    sync.Mutex
@@ -41,7 +41,7 @@ func (g *grouper) seal(ctx context.Context, heads []head.Head) error {
 	if err != nil {
 		return err
 	}
-	g.wake.send()
+	g.wake.Raise()
 	timeout := time.NewTimer(sealTimeout)
 	defer timeout.Stop()
 	for _, group := range joined {
@@ -95,7 +95,7 @@ func (g *grouper) run(ctx context.Context, commit func(*load) error) {
 	for ctx.Err() == nil {
 		group := g.next()
 		if group == nil {
-			g.wake.wait(ctx, time.Hour)
+			g.wake.Wait(ctx, time.Hour)
 			continue
 		}
 		others := g.inFlight.Add(1) - 1

@@ -19,7 +19,7 @@ var errNotOwner = errors.New("custody: not a relay of this directory with that k
 // link is what an owner knows of one custodian. The owner's mutex guards it.
 type link struct {
 	name  string
-	renew signal
+	renew clock.Signal
 	asked chan struct{} // Closed after the first attempt to recover from it.
 
 	holds      []Name    // Its last report, and what it has confirmed since.
@@ -49,7 +49,7 @@ func (o *owner) markUp(l *link) {
 func (o *owner) hurry(l *link) {
 	if l.hurriedAt.IsZero() || time.Since(l.hurriedAt) >= paceOf(o.env).epoch {
 		l.hurriedAt = time.Now()
-		o.epochDue.send()
+		o.epochDue.Raise()
 	}
 }
 
@@ -57,7 +57,7 @@ func (o *owner) hurry(l *link) {
 func (o *owner) linkTo(name string) *link {
 	l := o.links[name]
 	if l == nil {
-		l = &link{name: name, renew: newSignal(), asked: make(chan struct{})}
+		l = &link{name: name, renew: clock.NewSignal(), asked: make(chan struct{})}
 		o.links[name] = l
 		if o.startLink != nil {
 			o.startLink(l)
@@ -87,7 +87,7 @@ func (o *owner) renewAll() (near []*link) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for _, l := range o.links {
-		l.renew.send()
+		l.renew.Raise()
 	}
 	for _, node := range o.nearby() {
 		near = append(near, o.linkTo(node.Name))
@@ -106,7 +106,7 @@ func (o *owner) serveRemind(_ context.Context, from string, request RemindReques
 	if o.startLink == nil {
 		return Empty{}, errNotRunning
 	}
-	o.linkTo(from).renew.send()
+	o.linkTo(from).renew.Raise()
 	return Empty{}, nil
 }
 
@@ -127,7 +127,7 @@ func (o *owner) tend(ctx context.Context, l *link) {
 		} else {
 			failures = 0
 		}
-		if !clock.Sleep(ctx, pace.beat) || o.dropIfUseless(l) || !l.renew.wait(ctx, wait-pace.beat) {
+		if !clock.Sleep(ctx, pace.beat) || o.dropIfUseless(l) || !l.renew.Wait(ctx, wait-pace.beat) {
 			return
 		}
 	}

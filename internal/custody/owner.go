@@ -25,7 +25,7 @@ type owner struct {
 	hooks    Hooks
 	groups   grouper
 	ready    chan struct{}
-	epochDue signal
+	epochDue clock.Signal
 	tasks    sync.WaitGroup
 	unread   []parcel // From disk, waiting for a newer directory. Only run uses it.
 
@@ -74,7 +74,7 @@ type holder struct {
 
 func newOwner(env host.Env, hooks Hooks) *owner {
 	o := &owner{
-		env: env, hooks: hooks, groups: grouper{wake: newSignal()}, ready: make(chan struct{}), epochDue: newSignal(),
+		env: env, hooks: hooks, groups: grouper{wake: clock.NewSignal()}, ready: make(chan struct{}), epochDue: clock.NewSignal(),
 		links: map[string]*link{}, records: map[Name]*record{},
 	}
 	Remind.Handle(env.Mux, o.serveRemind)
@@ -126,7 +126,7 @@ func (o *owner) commit(ctx context.Context, l *load) error {
 	o.fresh.parcels++
 	o.fresh.bytes += int64(padded(serialSize + l.size))
 	if o.fresh.bytes >= share/8 || o.fresh.parcels >= maxParcels/4 {
-		o.epochDue.send()
+		o.epochDue.Raise()
 	}
 	o.mu.Unlock()
 	if full {
@@ -152,7 +152,7 @@ func (o *owner) followDirectory(ctx context.Context) {
 	for {
 		select {
 		case <-o.env.Directory.Changed():
-			o.epochDue.send()
+			o.epochDue.Raise()
 		case <-ctx.Done():
 			return
 		}
@@ -207,7 +207,7 @@ func (o *owner) adopt(p parcel, contents []byte, from *giver) bool {
 		return false
 	}
 	r.heads, r.busy = heads, false
-	o.epochDue.send()
+	o.epochDue.Raise()
 	return true
 }
 

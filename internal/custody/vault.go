@@ -165,7 +165,7 @@ func (v *vault) hasRoom(a *account, size int64, reseal bool) bool {
 	isRegular := func(a *account) bool {
 		return slices.ContainsFunc(regulars, func(n directory.Node) bool { return n.Name == a.name })
 	}
-	pool := diskBudget(v.env) / 8
+	pool := v.env.Budget() / 8
 	if isRegular(a) || a.bytes+size <= pool/int64(len(v.env.Directory.Get().Relays())) {
 		return true
 	}

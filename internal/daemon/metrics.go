@@ -1,13 +1,10 @@
 package daemon
 
 import (
-	"cmp"
-
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
 	"keelstone.example/treepollen/internal/directory"
-	"keelstone.example/treepollen/internal/host"
 )
 
 // registerMetrics adds what only the process knows. Each mechanism has its own.
@@ -25,7 +22,7 @@ func (n *node) registerMetrics(ready func() bool) {
 	})
 	if n.self.Role == directory.Relay {
 		gauge("disk_budget_bytes", "The size of the store at which the relay folds heads early.", func() float64 {
-			return float64(cmp.Or(n.env.DiskBudget, host.DefaultDiskBudget))
+			return float64(n.env.Budget())
 		})
 	}
 	if c := n.ports.certificate; c != nil {

@@ -13,6 +13,7 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/feed"
 	"keelstone.example/treepollen/internal/kv"
+	"keelstone.example/treepollen/internal/source"
 )
 
 // The kinds of entry. A node skips a kind that it does not know.
@@ -50,7 +51,7 @@ func EvidenceKey(accused head.Head) feed.Key {
 // LinkKey names a link. Nodes that follow a log's tiles can use a link to any
 // recent tip, so for them all links from one tree are copies.
 func LinkKey(from head.Tree, to head.Head) feed.Key {
-	if log := to.Log(); log.URL != "" && log.API != head.APIRFC6962 {
+	if source.HasTiles(to.Log()) {
 		return key(KindLink, to.LogID(), from.N, from.Hash)
 	}
 	root := to.Root()

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"keelstone.example/treepollen/internal/clock"
 	"keelstone.example/treepollen/internal/kv"
 )
 
@@ -29,7 +30,7 @@ const (
 // feeds count if half of the steady peers have them and the rest have failed.
 type readiness struct {
 	done    chan struct{}
-	changed chan struct{}
+	changed clock.Signal
 
 	mu       sync.Mutex
 	expected []string
@@ -38,7 +39,7 @@ type readiness struct {
 }
 
 func newReadiness() *readiness {
-	return &readiness{done: make(chan struct{}), changed: make(chan struct{}, 1), outcomes: map[string]outcome{}}
+	return &readiness{done: make(chan struct{}), changed: clock.NewSignal(), outcomes: map[string]outcome{}}
 }
 
 func (r *readiness) expect(names []string) {
@@ -52,10 +53,7 @@ func (r *readiness) report(name string, got outcome) {
 	defer r.mu.Unlock()
 	r.outcomes[name] = max(r.outcomes[name], got)
 	r.served = r.served || got == served
-	select {
-	case r.changed <- struct{}{}:
-	default:
-	}
+	r.changed.Raise()
 }
 
 // state says whether the node has had enough feeds, and whether most or all of

@@ -71,17 +71,10 @@ func (f *Folder) Run(ctx context.Context) {
 			lastPass = time.Now()
 			f.pass(ctx, window, -1)
 		}
-		if f.role == directory.Relay && f.env.Store.Size() > f.diskBudget() {
+		if f.role == directory.Relay && f.env.Store.Size() > f.env.Budget() {
 			f.pass(ctx, min(minAge, window), f.listed()/earlyShare+1)
 		}
 	}
-}
-
-func (f *Folder) diskBudget() int64 {
-	if f.env.DiskBudget == 0 {
-		return host.DefaultDiskBudget
-	}
-	return f.env.DiskBudget
 }
 
 // pages visits the feed in order of arrival.

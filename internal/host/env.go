@@ -4,6 +4,7 @@
 package host
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"log/slog"
 	"net/http"
@@ -35,3 +36,6 @@ type Env struct {
 
 // DefaultDiskBudget leaves room under 1 GiB for compactions.
 const DefaultDiskBudget = 800 << 20
+
+// Budget is DiskBudget, or its default.
+func (e Env) Budget() int64 { return cmp.Or(e.DiskBudget, DefaultDiskBudget) }

@@ -35,7 +35,7 @@ const (
 // asker gets the proofs that the mirror lacks from the logs. Only auditors run it.
 type asker struct {
 	judge *Judge
-	wake  chan struct{}
+	wake  clock.Signal
 
 	mu     sync.Mutex
 	queues map[head.LogID]*queue
@@ -55,7 +55,7 @@ type question struct {
 }
 
 func newAsker(j *Judge) *asker {
-	return &asker{judge: j, wake: make(chan struct{}, 1), queues: map[head.LogID]*queue{}}
+	return &asker{judge: j, wake: clock.NewSignal(), queues: map[head.LogID]*queue{}}
 }
 
 func (a *asker) queueOf(log head.LogID) *queue {
@@ -88,10 +88,7 @@ func (a *asker) schedule(log *head.Log, key feed.Key) {
 		due = due.Add(time.Duration(len(q.questions)) * busyTurn)
 	}
 	q.questions[key] = &question{due: due, retry: minAskRetry}
-	select {
-	case a.wake <- struct{}{}:
-	default:
-	}
+	a.wake.Raise()
 }
 
 // rank is this auditor's place in a head's order of auditors.
@@ -137,10 +134,7 @@ func (a *asker) run(ctx context.Context) {
 			asking.Go(func() { a.finish(key, a.ask(ctx, key)) })
 		}
 		timer.Reset(max(next, askTick))
-		select {
-		case <-ctx.Done():
-		case <-time.After(askTick):
-		}
+		clock.Sleep(ctx, askTick)
 	}
 }
 
@@ -225,10 +219,7 @@ func (a *asker) finish(key feed.Key, resolved bool) {
 		question.failedSince = time.Now()
 	}
 	question.due, question.retry = time.Now().Add(question.retry), min(2*question.retry, maxAskRetry)
-	select {
-	case a.wake <- struct{}{}:
-	default:
-	}
+	a.wake.Raise()
 }
 
 // Withholding reports whether a log has long failed to prove some head, or to

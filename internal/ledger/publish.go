@@ -10,6 +10,7 @@ import (
 	"keelstone.example/treepollen/internal/judge"
 	"keelstone.example/treepollen/internal/mirror"
 	"keelstone.example/treepollen/internal/mix"
+	"keelstone.example/treepollen/internal/source"
 )
 
 // PublishBatch makes a mixed batch public, but for tags that a public head
@@ -90,7 +91,7 @@ func (l *Ledger) shareLink(link mirror.Link) {
 // is on this auditor's branch.
 func (l *Ledger) UseLinkFromLog(link mirror.Link) {
 	l.Judge.UseLink(link)
-	if log := link.To.Log(); link.From.N > 0 && link.From.N < link.To.Size() && (log.URL == "" || log.API == head.APIRFC6962) &&
+	if log := link.To.Log(); link.From.N > 0 && link.From.N < link.To.Size() && !source.HasTiles(log) &&
 		l.Judge.Check(log.ID(), link.To.Tree()) == judge.Consistent {
 		l.shareLink(link)
 	}

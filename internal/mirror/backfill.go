@@ -50,7 +50,7 @@ func (m *Mirror) backfill(ctx context.Context) {
 			wait = min(2*wait+m.set.timing().Poll, maxBackfillPause)
 			due = time.Now().Add(wait)
 		}
-		pause(ctx, time.Until(due), m.gapped)
+		m.gapped.Wait(ctx, time.Until(due))
 	}
 }
 

@@ -38,7 +38,7 @@ func (m *Mirror) noteStray(l Link) {
 		m.strays = slices.Delete(m.strays, 0, 1)
 	}
 	m.strays = append(m.strays, l)
-	m.strayed.raise()
+	m.strayed.Raise()
 }
 
 // chaser connects the branch to heads that the log cannot lead it to, with
@@ -60,7 +60,7 @@ func (m *Mirror) catchUp(ctx context.Context) {
 			wait = 24 * time.Hour
 		}
 		// Most strays have only overtaken the link before them, so give that a moment.
-		if !pause(ctx, wait, m.strayed) || !clock.Sleep(ctx, min(timing.Poll, time.Second)) {
+		if !m.strayed.Wait(ctx, wait) || !clock.Sleep(ctx, min(timing.Poll, time.Second)) {
 			return
 		}
 		c.round(ctx, timing)

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/clock"
 	"keelstone.example/treepollen/internal/source"
 )
 
@@ -39,7 +40,7 @@ type Mirror struct {
 	// polled carries heads from the poller to the callbacks.
 	polled chan head.Head
 	// These wake the goroutines of Run.
-	grew, gapped, strayed signal
+	grew, gapped, strayed clock.Signal
 
 	mu       sync.Mutex
 	branch   *branch
@@ -70,7 +71,6 @@ type Mirror struct {
 // Precedes reports, without reading the store, whether size is from before the
 // tile at which the branch began.
 func (m *Mirror) Precedes(size int64) bool {
-	const tileWidth = 256
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return size < m.began/tileWidth*tileWidth
@@ -157,7 +157,7 @@ func (m *Mirror) begin(tip head.Head, p patch) {
 func (m *Mirror) addGap(gap span) {
 	if m.set.options.Auditor {
 		m.gaps.add(gap)
-		m.gapped.raise()
+		m.gapped.Raise()
 	}
 }
 
@@ -175,7 +175,7 @@ func (m *Mirror) update(change func() bool) bool {
 		m.show()
 	}
 	if grown {
-		m.grew.raise()
+		m.grew.Raise()
 	}
 	return ok
 }

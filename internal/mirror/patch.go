@@ -2,7 +2,6 @@ package mirror
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"maps"
 	"math/bits"
 	"slices"
@@ -59,7 +58,7 @@ type tail struct {
 func subtreeHash(s span, end tail, tileAt func(place) *tile) (head.Hash, bool) {
 	switch {
 	case s.len() == 0:
-		return sha256.Sum256(nil), true
+		return head.EmptyRoot(), true
 	case s == end.Span:
 		return end.Hash, true
 	case s.perfect():

@@ -59,7 +59,7 @@ func (p *poller) run(ctx context.Context) {
 			// All nodes poll on the same boundaries, so they see the same heads.
 			wait = interval - time.Duration(clock.Now().UnixNano())%interval
 		}
-		if !pause(ctx, wait, changed) {
+		if !clock.SleepOrWake(ctx, wait, changed) {
 			return
 		}
 	}
@@ -88,7 +88,7 @@ func (p *poller) poll(ctx context.Context, log *head.Log, deadline time.Time) {
 	default:
 	}
 	for err == nil && source.HasTiles(log) && time.Now().Before(deadline) && p.fill(ctx, client) {
-		p.grew.raise()
+		p.grew.Raise()
 	}
 }
 

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"slices"
 
-	"golang.org/x/time/rate"
-
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/directory"
 	"keelstone.example/treepollen/internal/peer"
@@ -106,13 +104,7 @@ func (s *Set) serveTiles(_ context.Context, from string, request TilesRequest) (
 
 // admit charges a call to its caller's share, and finds the mirror that it is for.
 func (s *Set) admit(caller string, log head.LogID) (*Mirror, error) {
-	s.mu.Lock()
-	if s.callers[caller] == nil {
-		s.callers[caller] = rate.NewLimiter(callRate, callBurst)
-	}
-	allowed := s.callers[caller].Allow()
-	s.mu.Unlock()
-	if !allowed {
+	if !s.callers.Take(caller) {
 		return nil, errors.New("too many calls")
 	}
 	if m := s.Of(log); m != nil {

@@ -12,6 +12,7 @@ import (
 	"keelstone.example/treepollen/internal/clock"
 	"keelstone.example/treepollen/internal/directory"
 	"keelstone.example/treepollen/internal/host"
+	"keelstone.example/treepollen/internal/peer"
 	"keelstone.example/treepollen/internal/source"
 )
 
@@ -34,10 +35,10 @@ type Set struct {
 	syncer  *syncer
 	// backfill bounds the tiles that all mirrors together fetch from peers.
 	backfill *rate.Limiter
+	callers  *peer.Shares
 
 	mu      sync.RWMutex
 	mirrors map[head.LogID]*Mirror
-	callers map[string]*rate.Limiter
 }
 
 // NewSet returns the mirrors in env's store. They answer at once, and follow
@@ -49,7 +50,7 @@ func NewSet(env host.Env, options Options) *Set {
 		syncer:   newSyncer(env.Store),
 		backfill: rate.NewLimiter(backfillRate, pageTiles),
 		mirrors:  map[head.LogID]*Mirror{},
-		callers:  map[string]*rate.Limiter{},
+		callers:  peer.NewShares(callRate, callBurst),
 	}
 	if options.Auditor {
 		GetLink.Handle(env.Mux, s.serveLink)
@@ -86,9 +87,9 @@ func (s *Set) open(log *head.Log, logs *head.Logs) *Mirror {
 		shelf:    shelf,
 		logger:   s.env.Log.With("origin", log.Origin),
 		polled:   make(chan head.Head, waitingHeads),
-		grew:     newSignal(),
-		gapped:   newSignal(),
-		strayed:  newSignal(),
+		grew:     clock.NewSignal(),
+		gapped:   clock.NewSignal(),
+		strayed:  clock.NewSignal(),
 		branch:   newBranch(shelf),
 		timeline: timeline{shelf: shelf},
 		current:  time.Now(),
@@ -187,28 +188,4 @@ func (m *Mirror) source(log *head.Log) *source.Source {
 		m.client, m.clientOf = source.New(log, m.set.env.LogClient), config
 	}
 	return m.client
-}
-
-// signal wakes a goroutine, now or when it next waits.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) raise() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}
-
-// pause waits for d or for wake, and reports whether ctx is still alive.
-func pause(ctx context.Context, d time.Duration, wake <-chan struct{}) bool {
-	timer := time.NewTimer(d)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-	case <-wake:
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }
