@@ -71,9 +71,26 @@ func (s *Store) Resume(c Cursor) (position uint64, known bool) {
 type news struct {
 	position uint64
 	key      Key
+	// secondHand means that the entry came from a peer, or was made from one that did.
+	secondHand bool
 }
 
 const maxNews = 8192
+
+// subject is a key without its kind. Evidence has the subject of the head that it accuses.
+type subject [KeySize - 1]byte
+
+// countArriving counts the deliveries under way, for each subject.
+func (s *Store) countArriving(entries []Entry, change int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, e := range entries {
+		about := subject(e.Key[1:])
+		if s.arriving[about] += change; s.arriving[about] == 0 {
+			delete(s.arriving, about)
+		}
+	}
+}
 
 func (s *Store) addNews(n news) {
 	if len(s.news) == maxNews {

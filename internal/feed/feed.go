@@ -103,7 +103,7 @@ type Feed struct {
 
 	served, listed, streamed, fetched *peer.Shares
 	received, everListed, missing     *peer.Shares
-	oldStreamed, oldSwept             *peer.Shares
+	oldStreamed                       *peer.Shares
 	backlog                           *rate.Limiter
 
 	liveTurn chan struct{}
@@ -113,6 +113,8 @@ type Feed struct {
 	mu       sync.Mutex
 	health   map[string]Health
 	fetching map[Key]bool
+	// shown is when a visitor last showed keys that this node all had.
+	shown map[string]time.Time
 }
 
 // New opens the node's feed and serves it to peers.
@@ -123,9 +125,9 @@ func New(env host.Env, options Options) *Feed {
 		streamed: peer.NewShares(entriesPerSecond, 2*MaxKeys), fetched: peer.NewShares(entriesPerSecond, MaxKeys),
 		received:   peer.NewShares(bytesPerSecond, 2*peer.MaxMessage),
 		everListed: peer.NewShares(lastingKeysPerSecond, wholeFeed), missing: peer.NewShares(missingKeysPerSecond, MaxKeys),
-		oldStreamed: peer.NewShares(oldStreamedPerSecond, oldBurst), oldSwept: peer.NewShares(oldSweptPerSecond, oldBurst),
-		backlog: rate.NewLimiter(backlogPerSecond, 2*MaxKeys),
-		health:  map[string]Health{}, fetching: map[Key]bool{}, liveTurn: make(chan struct{}, 1),
+		oldStreamed: peer.NewShares(oldStreamedPerSecond, oldBurst),
+		backlog:     rate.NewLimiter(backlogPerSecond, 2*MaxKeys),
+		health:      map[string]Health{}, fetching: map[Key]bool{}, shown: map[string]time.Time{}, liveTurn: make(chan struct{}, 1),
 	}
 	f.declined = map[directory.Role]*recentKeys{directory.Relay: {size: maxDeclined}, directory.Auditor: {size: maxDeclined}}
 	f.serve()
@@ -151,13 +153,15 @@ func (f *Feed) Ready() <-chan struct{} { return f.ready.done }
 func (f *Feed) deliver(d Delivery) error {
 	var fresh []Entry
 	for _, e := range d.Entries {
-		if f.lacks(e.Key) && (!d.Live || f.fitsStream(d.From, e)) {
+		if f.lacks(e.Key) {
 			fresh = append(fresh, e)
 		}
 	}
 	if d.Entries = fresh; len(fresh) == 0 {
 		return nil
 	}
+	f.countArriving(fresh, 1)
+	defer f.countArriving(fresh, -1)
 	err := f.options.Sink(d)
 	if err != nil {
 		f.env.Log.Warn("cutting off a peer that forged", "peer", d.From, "err", err)

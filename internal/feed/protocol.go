@@ -20,6 +20,10 @@ const (
 	Vitals peer.Method[Key, Page] = "feed.vitals/1"
 	// Fetch gives the entries of keys. More means that it stopped after the last one given.
 	Fetch peer.Method[[]Key, Page] = "feed.fetch/1"
+	// Place gives the cursor up to which the node has swept the caller's feed, if it wants to be shown the rest.
+	Place peer.Method[struct{}, *Cursor] = "feed.place/1"
+	// Show gives the node the caller's keys.
+	Show peer.Method[Showing, struct{}] = "feed.show/1"
 	// Holds says for each key whether the node has synced it.
 	Holds peer.Method[[]Key, []bool] = "feed.holds/1"
 	// Directory gives the node's signed directory.
@@ -33,6 +37,14 @@ type ListRequest struct {
 	// Whole makes a cursor that the node does not know start at the beginning,
 	// and not MaxKeys from the end.
 	Whole bool
+}
+
+// Showing is the keys between two cursors of the caller's feed.
+type Showing struct {
+	_     struct{} `cbor:",toarray"`
+	After Cursor
+	Keys  []Key
+	Next  Cursor
 }
 
 // Page is a part of a feed.

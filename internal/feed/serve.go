@@ -6,11 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"keelstone.example/treepollen/internal/clock"
 	"keelstone.example/treepollen/internal/kv"
 )
-
-// streamWait is well under the time after which a silent peer counts as gone.
-const streamWait = 6 * time.Second
 
 // directoryWeight is what sending the directory costs a peer's share, in keys.
 const directoryWeight = MaxKeys
@@ -27,6 +25,8 @@ func (f *Feed) serve() {
 		page.Serial = f.env.Directory.Get().Serial()
 		return page, nil
 	})
+	Place.Handle(f.env.Mux, f.place)
+	Show.Handle(f.env.Mux, f.takeShowing)
 	Holds.Handle(f.env.Mux, f.holds)
 	Directory.Handle(f.env.Mux, func(ctx context.Context, from string, _ struct{}) ([]byte, error) {
 		return f.env.Directory.Get().Bytes(), f.served.Wait(ctx, from, directoryWeight)
@@ -42,44 +42,22 @@ func paged[Request any](f *Feed, read func(context.Context, Request) Page) func(
 	}
 }
 
-func (f *Feed) stream(ctx context.Context, after Cursor) Page {
-	position, known := f.Resume(after)
-	if !known {
-		end := f.End()
-		position = end - min(end, MaxEntries)
-	}
-	items, grew := f.newsAfter(position)
-	// A new follower is answered at once, so that it knows that it is connected.
-	if len(items) == 0 && known {
-		timeout := time.NewTimer(streamWait)
-		defer timeout.Stop()
-		select {
-		case <-grew:
-			items, _ = f.newsAfter(position)
-		case <-timeout.C:
-		case <-ctx.Done():
-		}
-	}
-	keys := make([]Key, len(items))
-	for i, item := range items {
-		keys[i] = item.key
-	}
-	page := f.fetch(keys)
-	for _, item := range items {
-		if position = item.position; page.More && item.key == page.Entries[len(page.Entries)-1].Key {
-			break
-		}
-	}
-	page.Next = f.CursorAt(position)
-	return page
+func (f *Feed) list(_ context.Context, request ListRequest) Page {
+	return f.listAged(request, 0)
 }
 
-func (f *Feed) list(_ context.Context, request ListRequest) (page Page) {
+// listAged stops at the first entry that is younger than minAge. One from the
+// future, by a clock that has been put right since, must not hold up the rest.
+func (f *Feed) listAged(request ListRequest, minAge time.Duration) (page Page) {
+	now := clock.Now()
 	position, known := f.Resume(request.After)
 	if end := f.End(); !known && !request.Whole {
 		position = end - min(end, MaxKeys)
 	}
 	for _, listing := range f.List(position, MaxKeys) {
+		if age := now.Sub(time.Unix(listing.Time, 0)); age >= 0 && age < minAge {
+			break
+		}
 		page.Keys, position = append(page.Keys, listing.Key), listing.Position
 	}
 	page.Next, page.More = f.CursorAt(position), len(page.Keys) == MaxKeys

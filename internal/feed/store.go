@@ -18,6 +18,7 @@ type Store struct {
 	mu        sync.Mutex
 	last      uint64 // The last position used.
 	news      []news
+	arriving  map[subject]int
 	unsettled []Key
 	grew      chan struct{}
 	syncing   int    // Appends that are written and not yet synced.
@@ -25,7 +26,7 @@ type Store struct {
 }
 
 func openStore(disk kv.Store, settles func(Key) bool) *Store {
-	s := &Store{disk: disk, recent: recentKeys{size: 2 * MaxKeys}, settles: settles, grew: make(chan struct{})}
+	s := &Store{disk: disk, recent: recentKeys{size: 2 * MaxKeys}, settles: settles, arriving: map[subject]int{}, grew: make(chan struct{})}
 	if value, _ := disk.Get(tableKey(tableLast, nil)); len(value) == 8 {
 		s.last = binary.BigEndian.Uint64(value)
 	}
@@ -120,7 +121,7 @@ func (s *Store) add(b *kv.Batch, a Addition) bool {
 		record.Position = s.last
 		b.Set(tableKey(tableOrder, kv.Uint(s.last)), append(a.Key[:], kv.Uint(a.Time)...))
 		if a.Live {
-			s.addNews(news{s.last, a.Key})
+			s.addNews(news{s.last, a.Key, s.arriving[subject(a.Key[1:])] > 0})
 		}
 	}
 	b.Set(tableKey(tableRecords, a.Key[:]), record.encode())

@@ -14,7 +14,7 @@ import (
 
 const (
 	// tourTime is how long a node takes to visit all others.
-	tourTime      = 200 * time.Second
+	tourTime      = 190 * time.Second
 	maxVisitPause = 2 * time.Second
 	// A visit goes on for visitExtension after each entry that the live streams
 	// should have brought by then, since that peer may be the only way to it.
@@ -34,9 +34,9 @@ func (f *Feed) visitOthers(ctx context.Context) {
 		others := slices.Concat(d.After(f.env.Self, directory.Relay), d.After(f.env.Self, directory.Auditor))
 		// The same order in every tour keeps the gap between visits at one tour.
 		rand.New(rand.NewPCG(seed, 0)).Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
-		pause := min(tourTime/time.Duration(len(others)), maxVisitPause)
+		tour := min(tourTime, maxVisitPause*time.Duration(len(others)))
 		for _, node := range others {
-			if !clock.Sleep(ctx, pause) {
+			if !clock.Sleep(ctx, tour/time.Duration(len(others))) {
 				return
 			}
 			if f.isSteady(node.Name) {
@@ -45,7 +45,9 @@ func (f *Feed) visitOthers(ctx context.Context) {
 			if _, busy := visiting.LoadOrStore(node.Name, true); !busy {
 				running.Go(func() {
 					defer visiting.Delete(node.Name)
-					f.visit(ctx, node.Name)
+					if f.awaitAbsence(ctx, node.Name, tour) {
+						f.visit(ctx, node.Name)
+					}
 				})
 			}
 		}
@@ -53,19 +55,28 @@ func (f *Feed) visitOthers(ctx context.Context) {
 }
 
 func (f *Feed) visit(ctx context.Context, name string) {
-	s := f.sweeperOf(name)
+	s, brief := f.visitorOf(name), peer.Brief(ctx)
 	if f.ready.isStranded() {
-		got := s.catchUp(ctx)
+		got := s.catchUp(brief)
 		if f.ready.report(name, got); got == failed {
 			return
 		}
 	}
+	err := s.sweep(brief, false)
+	if err == nil {
+		f.show(brief, name)
+	}
+	for err == nil && clock.Now().Sub(s.lastOverdue) < visitExtension && clock.Sleep(ctx, sweepPause) {
+		err = s.sweep(ctx, false)
+	}
+}
+
+// visitorOf is the sweeper of a peer that is not steady.
+func (f *Feed) visitorOf(name string) *sweeper {
+	s := f.sweeperOf(name)
 	if s.CaughtUp == 0 {
 		// What is older than this run comes from the steady peers.
 		s.CaughtUp = f.started.Unix()
 	}
-	err := s.sweep(peer.Brief(ctx), false)
-	for err == nil && clock.Now().Sub(s.lastOverdue) < visitExtension && clock.Sleep(ctx, sweepPause) {
-		err = s.sweep(ctx, false)
-	}
+	return s
 }

@@ -1,0 +1,88 @@
+package feed
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"keelstone.example/treepollen/internal/clock"
+	"keelstone.example/treepollen/internal/directory"
+)
+
+const (
+	// streamWait is well under the time after which a silent peer counts as gone.
+	streamWait = 6 * time.Second
+	// roundTime is how often a relay passes on what it has heard from others.
+	roundTime = 2 * time.Second
+)
+
+func (f *Feed) stream(ctx context.Context, after Cursor) Page {
+	position, known := f.Resume(after)
+	if known {
+		f.awaitNews(ctx, position)
+	} else {
+		// A new follower is answered at once, so that it knows that it is connected.
+		end := f.End()
+		position = end - min(end, MaxEntries)
+	}
+	items, _ := f.newsAfter(position)
+	keys := make([]Key, len(items))
+	for i, item := range items {
+		keys[i] = item.key
+	}
+	page := f.fetch(keys)
+	for _, item := range items {
+		if position = item.position; page.More && item.key == page.Entries[len(page.Entries)-1].Key {
+			break
+		}
+	}
+	page.Next = f.CursorAt(position)
+	return page
+}
+
+// awaitNews returns when a follower at position is due a reply.
+func (f *Feed) awaitNews(ctx context.Context, position uint64) {
+	deadline := time.Now().Add(streamWait)
+	timeout := time.NewTimer(streamWait)
+	defer timeout.Stop()
+	for {
+		items, grew := f.newsAfter(position)
+		if len(items) > 0 {
+			firstHand := slices.ContainsFunc(items, func(n news) bool { return !n.secondHand })
+			if firstHand || len(items) == MaxEntries || !f.auditorsSpreadNews() {
+				return
+			}
+			// All followers share one round, so that the node wakes once for them.
+			if round := time.Now().Add(roundTime - clock.Now().Sub(f.started)%roundTime); round.Before(deadline) {
+				deadline = round
+				timeout.Reset(time.Until(round))
+			}
+		}
+		select {
+		case <-grew:
+		case <-timeout.C:
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// auditorsSpreadNews reports whether this is a relay whose followers will have
+// heard from auditors whatever it hears: every relay is followed by its full
+// number of them, and this one is in touch with one.
+func (f *Feed) auditorsSpreadNews() bool {
+	d := f.env.Directory.Get()
+	self, _ := d.Node(f.env.Self)
+	if self.Role != directory.Relay || len(d.Auditors())*min(len(d.Relays()), maxRelaysPerAuditor) < auditorsPerRelay*len(d.Relays()) {
+		return false
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for name, health := range f.health {
+		if node, _ := d.Node(name); node.Role == directory.Auditor && health.Connected {
+			return true
+		}
+	}
+	return false
+}
