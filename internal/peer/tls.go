@@ -23,7 +23,7 @@ const (
 	handshakeLimit = 4 * time.Second
 	silenceLimit   = 10 * time.Second
 	idleLimit      = 2 * time.Minute
-	briefIdleLimit = 2 * time.Second
+	briefIdleLimit = 500 * time.Millisecond
 )
 
 // TLSConfig says who a node is and whom it may talk to.
@@ -89,8 +89,8 @@ func (t *TLS) stillWelcome(connected directory.Node) error {
 func (t *TLS) pinnedTo(node directory.Node) *tls.Config {
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13,
-		// Not the dearer hybrid: handshakes are much of an idle node's work, and no head is secret for long.
-		CurvePreferences:       []tls.CurveID{tls.X25519},
+		// The cheapest in Go, and not the hybrid: handshakes are much of an idle node's work, and no head is secret for long.
+		CurvePreferences:       []tls.CurveID{tls.CurveP256},
 		NextProtos:             []string{protocol},
 		Certificates:           []tls.Certificate{t.certificate},
 		ServerName:             t.config.Self,
