@@ -161,7 +161,10 @@ func (g *Gatherer) better(log head.LogID) (intake.Grain, bool) {
 	}
 	largestFirst := slices.SortedFunc(maps.Keys(lines), func(a, b feed.Key) int { return bytes.Compare(b[:], a[:]) })
 	for _, key := range largestFirst {
-		if record, _ := g.ledger.Feed.Get(key); len(lines[key]) < g.directory.Quorum() || record.Marks&feed.Settled == 0 {
+		if len(lines[key]) < g.directory.Quorum() {
+			continue
+		}
+		if record, _ := g.ledger.Feed.Get(key); record.Marks&feed.Settled == 0 {
 			continue
 		}
 		if h, verdict, ok := g.ledger.Judge.Lookup(key); ok && verdict != judge.Conflicting {

@@ -10,6 +10,7 @@
 package source
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -33,6 +34,15 @@ type Source struct {
 	// in for those of sizes that the log never published.
 	newest atomic.Int64
 	spare  spare
+	// last spares most polls a signature check.
+	last atomic.Pointer[answer]
+}
+
+// answer is a body from the log, and the head that it opened to under logs.
+type answer struct {
+	body []byte
+	logs *head.Logs
+	head head.Head
 }
 
 // New returns a Source that reaches log through client. A nil client means
@@ -56,11 +66,18 @@ func (s *Source) Latest(ctx context.Context, logs *head.Logs) (latest head.Head,
 		path, open = "ct/v1/get-sth", s.log.OpenSTH
 	}
 	err = s.server.get(ctx, path, maxHeadBytes, func(body []byte) (err error) {
-		latest, err = open(body)
-		if err == nil && latest.LogID() != s.log.ID() {
+		if last := s.last.Load(); last != nil && last.logs == logs && bytes.Equal(body, last.body) {
+			latest = last.head
+			return nil
+		}
+		if latest, err = open(body); err != nil {
+			return err
+		}
+		if latest.LogID() != s.log.ID() {
 			return fmt.Errorf("the head is of another log, %q", latest.Origin())
 		}
-		return err
+		s.last.Store(&answer{body, logs, latest})
+		return nil
 	})
 	if err != nil {
 		return head.Head{}, err
