@@ -14,10 +14,16 @@ type Disk struct {
 	db  *pebble.DB
 	dir string
 	log *slog.Logger
+
+	filter filter
 }
 
 // Close flushes and closes the store. Nothing may use it afterwards.
-func (d *Disk) Close() error { return d.db.Close() }
+func (d *Disk) Close() error {
+	d.filter.closing.Store(true)
+	d.filter.scans.Wait()
+	return d.db.Close()
+}
 
 // check ends the process on any error.
 func (d *Disk) check(err error) {
@@ -33,6 +39,9 @@ func (d *Disk) check(err error) {
 
 // Get implements Store.
 func (d *Disk) Get(key []byte) ([]byte, bool) {
+	if d.filter.lacks(key) {
+		return nil, false
+	}
 	value, closer, err := d.db.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, false
@@ -76,10 +85,13 @@ func (d *Disk) Write(b *Batch) { d.commit(b, pebble.NoSync) }
 func (d *Disk) WriteSync(b *Batch) { d.commit(b, pebble.Sync) }
 
 func (d *Disk) commit(b *Batch, durability *pebble.WriteOptions) {
+	d.filter.writing.RLock()
+	defer d.filter.writing.RUnlock()
 	batch := d.db.NewBatch()
 	for _, c := range b.changes {
 		switch c.kind {
 		case set:
+			d.note(c.key)
 			d.check(batch.Set(c.key, c.value, nil))
 		case remove:
 			d.check(batch.Delete(c.key, nil))

@@ -81,6 +81,9 @@ func (m *Memory) WriteSync(b *Batch) {
 	m.synced = m.current.Clone()
 }
 
+// ExpectMisses implements Store.
+func (*Memory) ExpectMisses([]byte) {}
+
 // Size implements Store.
 func (m *Memory) Size() (size int64) {
 	m.snapshot().Ascend(func(p pair) bool {
