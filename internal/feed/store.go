@@ -30,6 +30,7 @@ func openStore(disk kv.Store, settles func(Key) bool) *Store {
 	if value, _ := disk.Get(tableKey(tableLast, nil)); len(value) == 8 {
 		s.last = binary.BigEndian.Uint64(value)
 	}
+	disk.ExpectMisses(tableKey(tableRecords, nil))
 	s.beginLife()
 	s.durable = s.last
 	return s
