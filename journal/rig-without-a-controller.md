@@ -13,11 +13,13 @@ whole plan and does its share by its own clock. The records are merged afterward
 not built, so there is no comparison.
 
 A machine that comes back needs no state but its nodes' folders: it computes the plan again and
-joins at the present moment. `TestManyMachines` does that to one of five.
+joins at the present moment. `TestAMachineCarriesOnAfterACrash` does that to one of five.
 
 ## What it costs
 
-- A run on many machines cannot end early, since nobody sees the whole. One machine can, and does.
+- At first a run on many machines could not end early, since nobody saw the whole. A night run then spent 10 minutes
+  settling, though its last fork was out after 4. Now the first driver reads the other drivers' records and names an end.
+  The others only ask for that time, and one that gets no answer keeps to the plan, so a lost machine still stops nothing.
 - A fault at the instant of an acknowledgement needs the answer and the kill in one place. So the
   relay's own machine plays the victim. A custodian on another machine is struck 300 ms after the
   hand-in was due, which is near that instant but not at it.

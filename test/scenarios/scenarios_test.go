@@ -7,11 +7,8 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
-	"strconv"
 	"testing"
-	"time"
 
-	"keelstone.example/treepollen/internal/rig/plan"
 	"keelstone.example/treepollen/internal/rig/report"
 )
 
@@ -110,34 +107,4 @@ func TestSixtyRelaySet(t *testing.T) {
 		t.Skip("72 nodes under load need 16 cores")
 	}
 	runAll(t, sixtyRelaySet)
-}
-
-// Five copies of the rig stand in for five machines. One is killed in mid-run and started again.
-func TestManyMachines(t *testing.T) {
-	requireLong(t)
-	host, data, out := plan.ThisMachine()[0].Host, t.TempDir(), t.TempDir()
-	list := fmt.Sprintf("driver=%[1]s,driver=%[1]s,relay=%[1]s,relay=%[1]s,auditor=%[1]s", host)
-	start := time.Now().Add(4 * time.Second)
-	boot := func(index int) *exec.Cmd {
-		name := strconv.Itoa(index)
-		cmd := rig(t, "small", filepath.Join(out, name), "--data", filepath.Join(data, name),
-			"--machines", list, "--index", name, "--start", strconv.FormatInt(start.Unix(), 10))
-		if err := cmd.Start(); err != nil {
-			t.Fatal(err)
-		}
-		return cmd
-	}
-	machines := []*exec.Cmd{boot(0), boot(1), boot(2), boot(3), boot(4)}
-	time.Sleep(time.Until(start.Add(10 * time.Second)))
-	_, _ = machines[2].Process.Kill(), machines[2].Wait() // it fails, having been killed
-	time.Sleep(time.Second)
-	machines[2] = boot(2)
-	for i, machine := range machines {
-		if err := machine.Wait(); err != nil {
-			t.Errorf("machine %d: %v", i, err)
-		}
-	}
-	if r := passed(t, out); len(r.Nodes) != 7 {
-		t.Errorf("figures for %d nodes, want 7", len(r.Nodes))
-	}
 }

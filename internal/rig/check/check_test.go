@@ -75,26 +75,6 @@ func TestAForkUnderWayIsUndecided(t *testing.T) {
 	}
 }
 
-type story struct {
-	name     string
-	violates []string
-	tell     func(*run)
-}
-
-func tellAll(t *testing.T, stories []story) {
-	t.Helper()
-	for _, s := range stories {
-		t.Run(s.name, func(t *testing.T) {
-			r := newRun(t)
-			s.tell(r)
-			r.wait(pastDeadline)
-			report := r.check()
-			expect(t, report, check.Violated, s.violates...)
-			expect(t, report, check.Undecided)
-		})
-	}
-}
-
 func TestDurability(t *testing.T) {
 	tellAll(t, []story{
 		{"lost in a crash", []string{"1."}, func(r *run) {

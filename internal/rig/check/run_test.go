@@ -171,3 +171,23 @@ func expect(t *testing.T, report *check.Report, state check.State, prefixes ...s
 		t.Fatalf("%q name %d verdicts", prefixes, found)
 	}
 }
+
+type story struct {
+	name     string
+	violates []string
+	tell     func(*run)
+}
+
+func tellAll(t *testing.T, stories []story) {
+	t.Helper()
+	for _, s := range stories {
+		t.Run(s.name, func(t *testing.T) {
+			r := newRun(t)
+			s.tell(r)
+			r.wait(pastDeadline)
+			report := r.check()
+			expect(t, report, check.Violated, s.violates...)
+			expect(t, report, check.Undecided)
+		})
+	}
+}

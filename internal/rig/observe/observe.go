@@ -3,7 +3,7 @@
 // code with them.
 //
 // A sighting is dated when its answer arrives, so a measured exposure time is
-// never too short, and too long by about one polling interval at most.
+// never too short, and usually too long by about one polling interval.
 package observe
 
 import (
@@ -95,7 +95,6 @@ func (o *Observer) Sweep(ctx context.Context) {
 	var all sync.WaitGroup
 	for _, w := range o.watchers {
 		all.Go(func() {
-			w.statusAsked = time.Time{}
 			if w.poll(ctx); w.node.Role == record.Auditor {
 				w.sweep(ctx, watched)
 			} else {

@@ -32,6 +32,7 @@ func (w *watcher) drain(ctx context.Context) {
 func (w *watcher) sweep(ctx context.Context, watched []string) {
 	w.polling.Lock()
 	defer w.polling.Unlock()
+	w.pollStatus(ctx)
 	holds := map[record.Ref]bool{}
 	list := func(via record.Via, path string, query url.Values) bool {
 		_, err := w.pages(ctx, path, query, "", func(p page) bool {

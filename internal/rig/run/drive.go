@@ -62,8 +62,6 @@ func (m *machine) offBranch(origin string, size int64, root string) bool {
 	return false
 }
 
-var nodeClient = &http.Client{Timeout: 2 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
-
 // askForForgers asks all nodes at once, since each that hangs takes the whole timeout.
 func (m *machine) askForForgers(ctx context.Context, nodes []record.Node) {
 	named := make([][]string, len(nodes))
@@ -79,17 +77,8 @@ func (m *machine) askForForgers(ctx context.Context, nodes []record.Node) {
 
 // forgersNamedBy returns nothing for a node that is down.
 func forgersNamedBy(ctx context.Context, url string) []string {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url+"/v1/status", nil)
-	if err != nil {
-		return nil
-	}
-	response, err := nodeClient.Do(request)
-	if err != nil {
-		return nil
-	}
-	defer response.Body.Close()
 	var status api.Status
-	if json.NewDecoder(response.Body).Decode(&status) != nil {
+	if body, err := call(ctx, nodeClient, http.MethodGet, url+"/v1/status", nil); err != nil || json.Unmarshal(body, &status) != nil {
 		return nil
 	}
 	return status.Forgers

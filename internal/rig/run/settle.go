@@ -4,9 +4,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"errors"
-	"fmt"
-	"io"
 	"net/http"
 	"strconv"
 	"time"
@@ -30,8 +27,6 @@ const (
 	endPath    = "/_rig/end"
 	recordPath = "/_rig/record/"
 )
-
-var driverClient = &http.Client{Timeout: 20 * time.Second}
 
 // settle waits out the duration, and then the settling time or as much of it as is needed. The
 // leading machine decides that, and the others ask it. One that gets no answer waits it all out.
@@ -115,7 +110,13 @@ func (m *machine) mergeOtherDrivers(ctx context.Context, facts *record.Record) e
 		for i := range m.records { // all drivers have as many
 			part := new(record.Record)
 			parts = append(parts, part)
-			fetches.Go(func() error { return m.ask(ctx, driver, recordPath+strconv.Itoa(i), part.Decode) })
+			fetches.Go(func() error {
+				file, err := m.ask(ctx, driver, recordPath+strconv.Itoa(i))
+				if err != nil {
+					return err
+				}
+				return part.Decode(bytes.NewReader(file))
+			})
 		}
 	}
 	if err := fetches.Wait(); err != nil {
@@ -131,28 +132,13 @@ func (m *machine) askForEnd(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, shortestRest)
 	defer cancel()
 	var early *time.Time
-	err := m.ask(ctx, m.Plan.Drivers[0], endPath, func(body io.Reader) error { return json.NewDecoder(body).Decode(&early) })
-	if err == nil && early != nil {
+	if body, err := m.ask(ctx, m.Plan.Drivers[0], endPath); err == nil && json.Unmarshal(body, &early) == nil && early != nil {
 		m.endAt(*early)
 	}
 }
 
-func (m *machine) ask(ctx context.Context, driver int, path string, read func(io.Reader) error) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, m.Plan.DriverURL(driver)+path, nil)
-	if err != nil {
-		return err
-	}
-	response, err := driverClient.Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	// All of it first: a record that is cut short would pass for one that is still being written.
-	body, err := io.ReadAll(response.Body)
-	if err != nil || response.StatusCode != http.StatusOK {
-		return errors.Join(fmt.Errorf("%s: %s", request.URL, response.Status), err)
-	}
-	return read(bytes.NewReader(body))
+func (m *machine) ask(ctx context.Context, driver int, path string) ([]byte, error) {
+	return call(ctx, driverClient, http.MethodGet, m.Plan.DriverURL(driver)+path, nil)
 }
 
 // answerMachines serves what settle asks of a driver.
