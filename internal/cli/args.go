@@ -1,9 +1,13 @@
 package cli
 
 import (
+	"crypto/ed25519"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
+
+	"keelstone.example/treepollen/internal/directory"
 )
 
 // wantArgs checks the number of arguments, and says what they should have been.
@@ -26,4 +30,29 @@ func requireFlags(cmd *cobra.Command, names ...string) {
 
 func completeFolders(*cobra.Command, []string, string) ([]cobra.Completion, cobra.ShellCompDirective) {
 	return nil, cobra.ShellCompDirectiveFilterDirs
+}
+
+// duration is a flag that reads what the directory's source does.
+type duration time.Duration
+
+func (d *duration) Set(text string) error {
+	value, err := directory.ParseDuration(text)
+	*d = duration(value)
+	return err
+}
+
+func (d *duration) String() string { return directory.FormatDuration(time.Duration(*d)) }
+
+func (*duration) Type() string { return "duration" }
+
+func addProxyFlag(cmd *cobra.Command, proxies *[]string) {
+	cmd.Flags().StringSliceVar(proxies, "trusted-proxy", nil, "believe X-Forwarded-For from front proxies in this `CIDR` (may be repeated)")
+}
+
+func parseKeeperFlag(text string) (ed25519.PublicKey, error) {
+	key, err := directory.ParseKey(text)
+	if err != nil {
+		return nil, fmt.Errorf("--keeper: %w", err)
+	}
+	return key, nil
 }

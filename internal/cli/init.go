@@ -4,12 +4,9 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"time"
 
 	"github.com/spf13/cobra"
 
-	"keelstone.example/treepollen/head"
-	"keelstone.example/treepollen/internal/directory"
 	"keelstone.example/treepollen/internal/nodedir"
 )
 
@@ -57,22 +54,6 @@ The keeper's key and the directory's editable source stay in D, for
 	return cmd
 }
 
-// duration is a flag that reads what the directory's source does.
-type duration time.Duration
-
-func (d *duration) Set(text string) error {
-	value, err := directory.ParseDuration(text)
-	*d = duration(value)
-	return err
-}
-
-func (d *duration) String() string { return directory.FormatDuration(time.Duration(*d)) }
-func (*duration) Type() string     { return "duration" }
-
-func addProxyFlag(cmd *cobra.Command, proxies *[]string) {
-	cmd.Flags().StringSliceVar(proxies, "trusted-proxy", nil, "believe X-Forwarded-For from front proxies in this `CIDR` (may be repeated)")
-}
-
 func (f *initFlags) run(out io.Writer) (err error) {
 	if f.network.Logs, err = loadLogConfigs(f.logsFile); err != nil {
 		return err
@@ -99,12 +80,4 @@ func (f *initFlags) run(out io.Writer) (err error) {
 	printTable(out, "NODE\tURL\tFOLDER", rows)
 	fmt.Fprintf(out, "\nStart the network with: treepollen up %s\n", f.network.Dir)
 	return nil
-}
-
-func loadLogConfigs(path string) ([]head.LogConfig, error) {
-	logs, err := head.LoadLogs(path)
-	if err != nil {
-		return nil, err
-	}
-	return logs.Configs(), nil
 }

@@ -93,3 +93,11 @@ func (r rawHead) open(logs *head.Logs) (head.Head, error) {
 	}
 	return h, nil
 }
+
+func loadLogConfigs(path string) ([]head.LogConfig, error) {
+	logs, err := head.LoadLogs(path)
+	if err != nil {
+		return nil, err
+	}
+	return logs.Configs(), nil
+}

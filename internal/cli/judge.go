@@ -15,7 +15,6 @@ import (
 	"keelstone.example/treepollen/evidence"
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/plaintext"
-	"keelstone.example/treepollen/internal/safefile"
 	"keelstone.example/treepollen/internal/source"
 )
 
@@ -175,14 +174,4 @@ func (f *judgeFlags) writeEvidence(out io.Writer, e evidence.Evidence) error {
 		return err
 	}
 	return writeOutput(out, f.out, append(data, '\n'))
-}
-
-// writeOutput writes a new file, or to out if there is no path. It replaces
-// nothing: the old file could be other evidence, or edited by hand.
-func writeOutput(out io.Writer, path string, data []byte) error {
-	if path != "" {
-		return safefile.Create(path, data, 0o644)
-	}
-	_, err := out.Write(data)
-	return err
 }

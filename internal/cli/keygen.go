@@ -69,8 +69,8 @@ func (f *keygenFlags) write(dir string) (entry []byte, err error) {
 	if err := f.node.Check(); err != nil {
 		return nil, fmt.Errorf("--%w", err)
 	}
-	if f.config.Keeper, err = directory.ParseKey(f.keeper); err != nil {
-		return nil, fmt.Errorf("--keeper: %w", err)
+	if f.config.Keeper, err = parseKeeperFlag(f.keeper); err != nil {
+		return nil, err
 	}
 	if f.config.TrustedProxies, err = nodedir.ParseProxies(f.proxies); err != nil {
 		return nil, fmt.Errorf("--trusted-proxy: %w", err)

@@ -12,7 +12,6 @@ import (
 
 	"keelstone.example/treepollen/client"
 	"keelstone.example/treepollen/head"
-	"keelstone.example/treepollen/internal/directory"
 	"keelstone.example/treepollen/internal/nodedir"
 	"keelstone.example/treepollen/internal/plaintext"
 	"keelstone.example/treepollen/internal/source"
@@ -121,9 +120,9 @@ func (f *pollinateFlags) configure() (err error) {
 }
 
 func (f *pollinateFlags) useDirectory() error {
-	keeper, err := directory.ParseKey(f.keeper)
+	keeper, err := parseKeeperFlag(f.keeper)
 	if err != nil {
-		return fmt.Errorf("--keeper: %w", err)
+		return err
 	}
 	d, err := nodedir.ReadDirectory(f.directory, keeper)
 	if err != nil {

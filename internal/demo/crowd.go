@@ -58,7 +58,7 @@ func (c *crowd) run(ctx context.Context, perSecond int) {
 func (c *crowd) lookUp(ctx context.Context) {
 	logs := c.network.Directory.Logs()
 	for _, log := range logs.All() {
-		if h, err := fetchHead(ctx, logs, log.URL); err == nil {
+		if h, err := fetchHead(ctx, logs, log, ""); err == nil {
 			c.mu.Lock()
 			seen := c.heads[log.Origin]
 			c.heads[log.Origin] = append(seen[max(len(seen)+1-headsRemembered, 0):], h)

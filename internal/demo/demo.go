@@ -120,15 +120,18 @@ func (d *demo) awaitLogs(ctx context.Context, configs []head.LogConfig) error {
 		return err
 	}
 	logs, err := head.NewLogs(configs)
-	for _, config := range configs {
-		if err == nil {
-			err = await(ctx, func() error {
-				_, err := fetchHead(ctx, logs, config.URL)
-				return err
-			})
+	if err != nil {
+		return err
+	}
+	for _, log := range logs.All() {
+		if err := await(ctx, func() error {
+			_, err := fetchHead(ctx, logs, log, "")
+			return err
+		}); err != nil {
+			return err
 		}
 	}
-	return err
+	return nil
 }
 
 // await tries until there is no error, and gives the last one if ctx ends first.
@@ -157,7 +160,7 @@ func (d *demo) catchFork(ctx context.Context) error {
 
 	logs := d.network.Directory.Logs()
 	forker, _ := logs.ByOrigin(logConfigs[0].Origin)
-	forked, err := fetchHead(ctx, logs, forker.URL+"view/"+victimView+"/")
+	forked, err := fetchHead(ctx, logs, forker, "view/"+victimView)
 	if err != nil {
 		return err
 	}

@@ -4,13 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
 	"time"
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/simlog"
+	"keelstone.example/treepollen/internal/source"
 )
 
 // The demo's logs. The first is the one that forks.
@@ -52,20 +52,9 @@ func ServeLog(ctx context.Context, index int, epoch time.Time, address string) e
 	return nil
 }
 
-// fetchHead gets the head that a log serves under a URL prefix.
-func fetchHead(ctx context.Context, logs *head.Logs, prefix string) (head.Head, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, prefix+"checkpoint", nil)
-	if err != nil {
-		return head.Head{}, err
-	}
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return head.Head{}, err
-	}
-	defer response.Body.Close()
-	note, err := io.ReadAll(io.LimitReader(response.Body, head.MaxRawSize))
-	if err != nil {
-		return head.Head{}, err
-	}
-	return logs.Open(note)
+// fetchHead gets the head that a log serves, under a view's path or none.
+func fetchHead(ctx context.Context, logs *head.Logs, log *head.Log, view string) (head.Head, error) {
+	viewed := *log
+	viewed.URL += view
+	return source.New(&viewed, nil).Latest(ctx, logs)
 }

@@ -11,11 +11,8 @@
 package directory
 
 import (
-	"bytes"
 	"crypto/ed25519"
-	"crypto/sha256"
 	"slices"
-	"time"
 
 	"keelstone.example/treepollen/head"
 )
@@ -46,16 +43,6 @@ type Spec struct {
 	Timing Timing
 	Logs   []head.LogConfig
 	Nodes  []Node
-}
-
-// Timing holds the intervals on which all nodes must agree.
-type Timing struct {
-	Tick        time.Duration // the beat of the mix
-	Lease       time.Duration // silence after which a relay's heirs take over
-	Poll        time.Duration // between polls of a log
-	Grace       time.Duration // how long a head that cannot be judged waits for the mirror
-	Window      time.Duration // how long a covered head is kept
-	Withholding time.Duration // how long a log may leave a head unresolved
 }
 
 // Directory is a valid directory with a good signature. It never changes, and
@@ -153,48 +140,4 @@ func (d *Directory) Sizing() Sizing {
 	default:
 		return Sizing{F: 0, Copies: 2, Asked: min(4, relays-1), Carriers: relays - 1, Senders: 1}
 	}
-}
-
-type place [sha256.Size]byte
-
-func placeOf(salt, name string) place {
-	return sha256.Sum256([]byte("treepollen ring 1\n" + salt + "\n" + name))
-}
-
-func comparePlaces(a, b place) int { return bytes.Compare(a[:], b[:]) }
-
-// ring holds its nodes twice over, so that a lap from any place is a subslice.
-type ring struct {
-	places []place
-	twice  []Node
-}
-
-func newRing(spec Spec, role Role) ring {
-	var r ring
-	at := make(map[place]int)
-	for i, node := range spec.Nodes {
-		if node.Role == role {
-			p := placeOf(spec.Salt, node.Name)
-			at[p] = i
-			r.places = append(r.places, p)
-		}
-	}
-	slices.SortFunc(r.places, comparePlaces)
-	r.twice = make([]Node, 0, 2*len(r.places))
-	for _, p := range r.places {
-		r.twice = append(r.twice, spec.Nodes[at[p]])
-	}
-	r.twice = append(r.twice, r.twice...)
-	return r
-}
-
-func (r ring) all() []Node { return slices.Clip(r.twice[:len(r.places)]) }
-
-func (r ring) after(p place) []Node {
-	start, member := slices.BinarySearchFunc(r.places, p, comparePlaces)
-	end := start + len(r.places)
-	if member {
-		start++
-	}
-	return slices.Clip(r.twice[start:end])
 }

@@ -4,9 +4,6 @@ import (
 	"crypto/ed25519"
 	"encoding/base64"
 	"fmt"
-	"strconv"
-	"strings"
-	"time"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -79,50 +76,6 @@ func (doc document) spec() (Spec, error) {
 		spec.Nodes[i] = Node{Name: e.Name, Role: e.Role, Key: key, Addr: e.Addr, URL: e.URL}
 	}
 	return spec, nil
-}
-
-func parseTiming(texts map[string]string) (Timing, error) {
-	var timing Timing
-	fields := make(map[string]*time.Duration)
-	for _, field := range timing.intervals() {
-		fields[field.key] = field.value
-	}
-	for key, text := range texts {
-		if fields[key] == nil {
-			return Timing{}, fieldError("timing", 0, key, "unknown field")
-		}
-		value, err := ParseDuration(text)
-		if err != nil || value <= 0 {
-			return Timing{}, fieldError("timing", 0, key, `%q is not a duration such as "500ms", "90s" or "14d"`, text)
-		}
-		*fields[key] = value
-	}
-	return timing, nil
-}
-
-// ParseDuration reads what time.ParseDuration does, or whole days such as "14d".
-func ParseDuration(text string) (time.Duration, error) {
-	if number, ok := strings.CutSuffix(text, "d"); ok {
-		days, err := strconv.ParseUint(number, 10, 16)
-		return time.Duration(days) * day, err
-	}
-	return time.ParseDuration(text)
-}
-
-// FormatDuration is the inverse of ParseDuration.
-func FormatDuration(d time.Duration) string {
-	if d%day == 0 {
-		return fmt.Sprintf("%dd", d/day)
-	}
-	return d.String()
-}
-
-func (t Timing) String() string {
-	var parts []string
-	for _, field := range t.intervals() {
-		parts = append(parts, field.key+" "+FormatDuration(*field.value))
-	}
-	return strings.Join(parts, ", ")
 }
 
 // Source is the file that ParseSource reads back as s.

@@ -13,7 +13,6 @@ import (
 	"net/url"
 	"regexp"
 	"strconv"
-	"time"
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/tomlfile"
@@ -25,40 +24,11 @@ const MinRelays = 3
 // MaxNodes bounds the work that one directory can ask of a node.
 const MaxNodes = 5000
 
-const day = 24 * time.Hour
-
 var (
 	namePattern = regexp.MustCompile(`^[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?$`)
 	hostPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,252}$`)
 	saltPattern = regexp.MustCompile(`^[ -~]{0,128}$`)
 )
-
-// interval describes one field of Timing.
-type interval struct {
-	key                   string
-	value                 *time.Duration
-	standard, least, most time.Duration
-}
-
-func (t *Timing) intervals() []interval {
-	const ms = time.Millisecond
-	return []interval{
-		{"tick", &t.Tick, time.Second, 10 * ms, time.Minute},
-		{"lease", &t.Lease, time.Minute, 100 * ms, day},
-		{"poll", &t.Poll, 2 * time.Second, 10 * ms, time.Hour},
-		{"grace", &t.Grace, time.Minute, 100 * ms, time.Hour},
-		{"window", &t.Window, 14 * day, time.Second, 3650 * day},
-		{"withholding", &t.Withholding, 10 * time.Minute, 100 * ms, 30 * day},
-	}
-}
-
-// WithDefaults fills in the zero fields.
-func (t Timing) WithDefaults() Timing {
-	for _, field := range t.intervals() {
-		*field.value = cmp.Or(*field.value, field.standard)
-	}
-	return t
-}
 
 func (s Spec) withDefaults(keeper ed25519.PublicKey) Spec {
 	fingerprint := sha256.Sum256(keeper)
@@ -118,18 +88,6 @@ func (s Spec) validateSettings() error {
 		return fieldError("", 0, "quorum", "%d is not possible with %d auditors", s.Quorum, s.count(Auditor))
 	case s.count(Relay) < MinRelays:
 		return fmt.Errorf("a network needs at least %d relays, and this has %d", MinRelays, s.count(Relay))
-	}
-	return nil
-}
-
-func (t Timing) validate() error {
-	for _, field := range t.intervals() {
-		if *field.value < field.least || *field.value > field.most {
-			return fieldError("timing", 0, field.key, "%v is not between %v and %v", *field.value, field.least, field.most)
-		}
-	}
-	if t.Lease < 2*t.Tick {
-		return fieldError("timing", 0, "lease", "%v is shorter than two ticks of %v", t.Lease, t.Tick)
 	}
 	return nil
 }

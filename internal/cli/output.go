@@ -7,6 +7,7 @@ import (
 	"text/tabwriter"
 
 	"keelstone.example/treepollen/internal/plaintext"
+	"keelstone.example/treepollen/internal/safefile"
 )
 
 // printTable aligns rows under a tab-separated header, and escapes every cell.
@@ -21,4 +22,14 @@ func printTable(out io.Writer, header string, rows [][]any) {
 		fmt.Fprintln(table, strings.Join(cells, "\t"))
 	}
 	table.Flush()
+}
+
+// writeOutput writes a new file, or to out if there is no path. It replaces
+// nothing: the old file could be other evidence, or edited by hand.
+func writeOutput(out io.Writer, path string, data []byte) error {
+	if path != "" {
+		return safefile.Create(path, data, 0o644)
+	}
+	_, err := out.Write(data)
+	return err
 }
