@@ -44,7 +44,7 @@ func (f *Feed) follow(ctx context.Context, name string) {
 func (f *Feed) deliverLive(from string, entries []Entry) error {
 	f.liveTurn <- struct{}{}
 	defer func() { <-f.liveTurn }()
-	return f.deliver(Delivery{From: from, Entries: entries, Live: true, Since: clock.Now()})
+	return f.deliver(Delivery{From: from, Entries: f.narrowStream(from, entries), Live: true, Since: clock.Now()})
 }
 
 // callLimit bounds a call to a peer that answers other calls but not this one.

@@ -1,36 +1,64 @@
 package feed
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
 
 	"keelstone.example/treepollen/internal/clock"
+	"keelstone.example/treepollen/internal/directory"
 )
 
 // The narrow lane. Quotas bound how many old entries a liar can bring in an hour, but it can bring
-// them all at once, and every node would verify, store and pass on each of them.
+// them all at once, and every relay would verify, store and pass on each of them. A thorough node
+// has no clients to think of, and takes them all.
 const (
 	maxDeclined          = 4 * MaxKeys
 	oldBurst             = 32
 	oldStreamedPerSecond = 1 // for each peer and publisher
 	oldSweptPerSecond    = 2 // for each peer
+	oldSweptPause        = 15 * time.Second
+	// lateBy outlasts the offers that get a head published by an honest relay.
+	lateBy = 2 * time.Minute
 )
+
+// debt is the old entries that a sweep has passed.
+type debt struct {
+	_ struct{} `cbor:",toarray"`
+	// Rest is the first page that may have more of them than are Picked.
+	Rest *ListRequest
+	// Picked are next. PickedAt is in Unix seconds.
+	Picked   []Key
+	PickedAt int64
+}
 
 func (f *Feed) isOld(key Key) bool { return f.options.Old != nil && f.options.Old(key) }
 
-// fitsStream leaves a publisher's flood to the sweep, so that it holds up no other's old entries.
-func (f *Feed) fitsStream(from string, e Entry) bool {
-	return !f.isOld(e.Key) || f.oldStreamed.Take(from+" "+f.options.Publisher(e))
+// takesLate reports whether a peer's old entries must wait, because auditors will bring those that
+// they accept. A liar could otherwise stamp an old fork with a quota that it has spent only at the
+// auditors, and the relay that took the fork would see it settled, and stop offering it.
+func (f *Feed) takesLate(from string) bool {
+	node, _ := f.env.Directory.Get().Node(from)
+	return node.Role != directory.Auditor && f.auditorsSpreadNews()
 }
 
-// sweepPage obtains a page's entries, and reports whether the narrow lane had room for them all.
-// A thorough node has no clients to think of, and takes them all.
-func (s *sweeper) sweepPage(ctx context.Context, request ListRequest) (page Page, complete bool, err error) {
-	if page, err = read(ctx, s.Feed, s.name, List, request); err != nil {
-		return page, false, err
+// narrowStream leaves a publisher's flood to the sweep, so that it holds up no other's old entries.
+func (f *Feed) narrowStream(from string, entries []Entry) []Entry {
+	if f.options.Thorough {
+		return entries
 	}
-	complete = true
+	return slices.DeleteFunc(entries, func(e Entry) bool {
+		return f.isOld(e.Key) && (f.takesLate(from) || f.recent.has(e.Key) || !f.oldStreamed.Take(from+" "+f.options.Publisher(e)))
+	})
+}
+
+// sweepPage obtains a page's entries, but for the old ones that must take the narrow lane.
+func (s *sweeper) sweepPage(ctx context.Context, request ListRequest) (Page, error) {
+	page, err := read(ctx, s.Feed, s.name, List, request)
+	if err != nil {
+		return page, err
+	}
 	narrow := !s.options.Thorough && time.Now().After(s.hurryUntil)
 	page.Keys = slices.DeleteFunc(page.Keys, func(key Key) bool {
 		switch {
@@ -38,15 +66,19 @@ func (s *sweeper) sweepPage(ctx context.Context, request ListRequest) (page Page
 			return true
 		case !s.isOld(key):
 			return false
-		case s.wasDeclined(key), !s.lacks(key):
-			return true
+		case !narrow:
+			return !s.wants(key)
 		}
-		left := narrow && !s.oldSwept.Take(s.name)
-		complete = complete && !left
-		return left
+		if (s.Owed == nil || s.Owed.Rest == nil) && s.wants(key) {
+			s.Owed = cmp.Or(s.Owed, new(debt))
+			s.Owed.Rest = &request
+		}
+		return true
 	})
-	return page, complete, s.obtain(ctx, page.Keys)
+	return page, s.obtain(ctx, page.Keys)
 }
+
+func (s *sweeper) wants(key Key) bool { return !s.wasDeclined(key) && s.lacks(key) }
 
 // noteDeclined remembers the old entries that the sink did not keep. Each node
 // keeps another part of a flood, and would fetch the rest from every other.
@@ -65,22 +97,55 @@ func (s *sweeper) wasDeclined(key Key) bool {
 	return s.declined[s.role].has(key) && clock.Now().Sub(time.Unix(s.CaughtUp, 0)) < 2*tourTime
 }
 
-// collectOwed goes back for the old entries that were left out, as far as the lane has room.
+// collectOwed goes back for the old entries that were passed. It picks a pause's worth of keys, and
+// fetches them after the pause at the latest. So lateness goes by this node's clock, not the peer's word.
 func (s *sweeper) collectOwed(ctx context.Context) error {
-	if time.Now().Before(s.nextOwed) {
+	late, pause := s.takesLate(s.name), oldSweptPause
+	if late {
+		pause = lateBy
+	}
+	if s.Owed == nil || clock.Now().Sub(time.Unix(s.Owed.PickedAt, 0)).Abs() < pause {
 		return nil
 	}
-	// Each try lists a whole page again, so it waits until the lane has filled.
-	s.nextOwed = time.Now().Add(oldBurst * time.Second / oldSweptPerSecond)
-	for s.Owed != nil && s.oldSwept.Take(s.name) {
-		page, complete, err := s.sweepPage(ctx, *s.Owed)
-		if err != nil || !complete {
-			return err
-		}
-		if s.Owed = nil; page.More {
-			s.Owed = &ListRequest{After: page.Next, Whole: true}
-		}
-		s.save()
+	if err := s.obtain(ctx, s.Owed.Picked); err != nil {
+		return err
 	}
-	return nil
+	next, err := s.pick(ctx, *s.Owed, int(pause.Seconds())*oldSweptPerSecond)
+	if err != nil {
+		return err
+	}
+	if s.Owed = &next; len(next.Picked) == 0 {
+		s.Owed = nil
+	}
+	if s.save(); late {
+		return nil
+	}
+	return s.obtain(ctx, next.Picked)
+}
+
+// pick lists on from where the last pick ended, until it has count keys or the list ends.
+func (s *sweeper) pick(ctx context.Context, last debt, count int) (next debt, err error) {
+	for next.Rest = last.Rest; next.Rest != nil && len(next.Picked) < count; clock.Sleep(ctx, streamPause) {
+		page, err := read(ctx, s.Feed, s.name, List, *next.Rest)
+		if err != nil {
+			return next, err
+		}
+		keys := page.Keys
+		if len(last.Picked) > 0 && page.Next.Life == next.Rest.After.Life { // A restored feed has another order.
+			keys = keys[slices.Index(keys, last.Picked[len(last.Picked)-1])+1:]
+		}
+		for ; len(keys) > 0 && len(next.Picked) < count; keys = keys[1:] {
+			if s.wants(keys[0]) {
+				next.Picked = append(next.Picked, keys[0])
+			}
+		}
+		if len(keys) > 0 {
+			break
+		}
+		if next.Rest = nil; page.More {
+			next.Rest = &ListRequest{After: page.Next, Whole: true}
+		}
+	}
+	next.PickedAt = clock.Now().Unix()
+	return next, nil
 }

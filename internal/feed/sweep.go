@@ -26,8 +26,7 @@ type progress struct {
 	// CaughtUp is when the sweep last reached the end, and Behind when it first
 	// got a page after that. Both are Unix seconds, or zero.
 	CaughtUp, Behind int64
-	// Owed is the first page from which old entries were left out, if there is one.
-	Owed *ListRequest
+	Owed             *debt
 }
 
 // sweeper reads one peer's feed.
@@ -42,7 +41,6 @@ type sweeper struct {
 	ungiven int
 	// hurryUntil is when old entries must take the narrow lane, if the list has not ended by then.
 	hurryUntil time.Time
-	nextOwed   time.Time
 }
 
 func (f *Feed) sweeperOf(name string) *sweeper {
@@ -105,13 +103,9 @@ func (s *sweeper) fetchRecent(ctx context.Context) error {
 // sweep reads from the cursor to the end.
 func (s *sweeper) sweep(ctx context.Context, whole bool) error {
 	for {
-		request := ListRequest{After: s.Cursor, Whole: whole}
-		page, complete, err := s.sweepPage(ctx, request)
+		page, err := s.sweepPage(ctx, ListRequest{After: s.Cursor, Whole: whole})
 		if err != nil {
 			return err
-		}
-		if !complete && s.Owed == nil {
-			s.Owed = &request
 		}
 		if s.advance(page); !page.More {
 			err := s.collectOwed(ctx)

@@ -17,8 +17,12 @@ func (l *Ledger) isOld(key feed.Key) bool {
 	return ok && tip.Log().URL != "" && tip.Log().API != head.APIRFC6962 && m.Precedes(entry.SizeOf(key))
 }
 
-// publisherOf is the node that an entry's stamp names, if the directory has it.
+// publisherOf is the node that a head's stamp names, if the directory has it. All links share one
+// name: no fork needs them to reach a relay, so they can all wait.
 func (l *Ledger) publisherOf(e feed.Entry) string {
+	if e.Key[0] == entry.KindLink {
+		return ""
+	}
 	stamped, _ := entry.Decode(e.Body) // take finds the error too.
 	publisher, _ := l.env.Directory.Get().Node(stamped.Stamp.Publisher)
 	return publisher.Name

@@ -32,6 +32,7 @@ type intake struct {
 	feed.Delivery
 	directory *directory.Directory
 	now       time.Time
+	pacer     clock.Pacer
 
 	heads    []judge.Public
 	evidence []evidence.Evidence
@@ -42,11 +43,8 @@ type intake struct {
 // take verifies a peer's entries. One forgery voids the whole delivery.
 func (l *Ledger) take(d feed.Delivery) error {
 	in := intake{Ledger: l, Delivery: d, directory: l.env.Directory.Get(), now: clock.Now()}
-	var pacer clock.Pacer
 	for _, e := range d.Entries {
-		if d.Live && l.role == directory.Relay { // It has clients waiting.
-			pacer.Pace()
-		}
+		in.pace()
 		log, known := in.directory.Logs().ByID(entry.LogOf(e.Key))
 		if !known {
 			continue
@@ -66,9 +64,17 @@ func (l *Ledger) take(d feed.Delivery) error {
 	l.Judge.KeepEvidence(in.evidence)
 	l.Feed.Append(in.entries)
 	for _, link := range in.links {
+		in.pace()
 		l.Judge.UseLink(link)
 	}
 	return nil
+}
+
+// pace lets a relay's clients in, unless it has a backlog to get through.
+func (in *intake) pace() {
+	if in.role == directory.Relay && in.now.Sub(in.Since) <= absence {
+		in.pacer.Pace()
+	}
 }
 
 func (in *intake) takeEvidence(e feed.Entry) error {
