@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 )
 
 // Replace writes a file, whether or not it exists.
@@ -43,6 +44,9 @@ func write(path string, data []byte, mode fs.FileMode, install func(from, to str
 
 // SyncDir makes the names in a folder durable.
 func SyncDir(path string) error {
+	if runtime.GOOS == "windows" {
+		return nil // The client package runs there, and syncing an opened folder always fails.
+	}
 	dir, err := os.Open(path)
 	if err != nil {
 		return err
