@@ -27,7 +27,7 @@ func newDirectoryShowCommand(keeper *nodedir.Keeper) *cobra.Command {
 in ring order. It takes the keeper's key from --keeper, or else from --dir, which
 may be the keeper's folder or a node's.`,
 		Example: `  treepollen directory show --dir net
-  treepollen directory show --keeper "$KEEPER" https://relay.example`,
+  treepollen directory show --keeper "$KEEPER" https://auditor.example`,
 		Args: wantArgs(0, 1, "at most one file or URL"),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			key, err := findKeeperKey(*keeper, keyText)
