@@ -3,9 +3,11 @@ package nginx
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -38,12 +40,12 @@ func findNginx(t *testing.T) string {
 	return ""
 }
 
-// startSite runs the example, with only its two ports changed.
-func startSite(t *testing.T, nginx, relayURL string) (siteURL, dir string) {
+// startSite runs the example, with only its two ports and the given pairs of texts changed.
+func startSite(t *testing.T, nginx, relayURL string, changes ...string) (siteURL, dir string) {
 	port, err := procs.FreePorts(1)
 	must.Do(err)
 	site, dir := fmt.Sprintf("127.0.0.1:%d", port), t.TempDir()
-	ports := strings.NewReplacer("127.0.0.1:8080", site, "127.0.0.1:7000", strings.TrimPrefix(relayURL, "http://"))
+	ports := strings.NewReplacer(append(changes, "127.0.0.1:8080", site, "127.0.0.1:7000", strings.TrimPrefix(relayURL, "http://"))...)
 	for _, name := range []string{"nginx.conf", "relay.conf"} {
 		config, err := os.ReadFile(filepath.Join("../../examples/nginx", name))
 		must.Do(err)
@@ -117,5 +119,26 @@ func TestCrowdIsCountedByRealAddresses(t *testing.T) {
 		if bytes.Contains(logged, []byte("127.0.1.")) {
 			t.Errorf("%s names visitors:\n%s", name, logged)
 		}
+	}
+}
+
+func TestClientsPastTheBacklogAreSentOn(t *testing.T) {
+	waiting, leave := context.WithCancel(t.Context())
+	relay := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+		leave()
+		<-t.Context().Done()
+	}))
+	t.Cleanup(relay.Close)
+	site, _ := startSite(t, findNginx(t), relay.URL, "max_conns=1500", "max_conns=1")
+	first := must.Get(http.NewRequestWithContext(waiting, http.MethodPost, site+api.PollinatePath, nil))
+	if response, err := http.DefaultClient.Do(first); err == nil {
+		_ = response.Body.Close()
+		t.Fatalf("the first hand-in got %s", response.Status)
+	}
+
+	start := time.Now()
+	status, answer := handIn(t, site, 1, 1, nil)
+	if took := time.Since(start); status != 503 || !strings.HasPrefix(answer, `{"error"`) || took > 5*time.Second {
+		t.Errorf("behind a hand-in whose client has left, the next got %d %s after %v", status, answer, took)
 	}
 }

@@ -8,7 +8,9 @@ import (
 	"io"
 	"net"
 	"net/http/httputil"
+	"os"
 	"strconv"
+	"time"
 )
 
 const maxAnswer = 1 << 20
@@ -28,11 +30,18 @@ type response struct {
 	body       []byte
 }
 
-func (c *conn) roundTrip(request []byte, r *response) error {
-	if _, err := c.Write(request); err != nil {
-		return err
+// ask sends a request and waits for the first byte of its answer. It returns c if that came or is
+// only late, and closes it otherwise.
+func (c *conn) ask(request []byte, deadline time.Time) (*conn, error) {
+	_ = c.SetDeadline(deadline) // on a broken connection the write fails too
+	_, err := c.Write(request)
+	if err == nil {
+		if _, err = c.reader.Peek(1); err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
+			return c, err
+		}
 	}
-	return readResponse(c.reader, r)
+	_ = c.Close()
+	return nil, err
 }
 
 func readResponse(reader *bufio.Reader, r *response) error {

@@ -34,7 +34,9 @@ const (
 	connections    = 7000
 	minConnections = 8
 	maxConnections = 512
-	maxUnderWay    = 100_000
+	// siteConnections is what all drivers together open to one relay: max_conns in examples/nginx.
+	siteConnections = 1500
+	maxUnderWay     = 100_000
 	// ratePerClock is how many arrivals a second one goroutine schedules.
 	ratePerClock = 10_000
 	// membershipMargin keeps clients away from what has only just joined or is about to leave.
@@ -85,7 +87,7 @@ func New(config Config) *Clients {
 	c.retrying = semaphore.NewWeighted(connections)
 	for rank, n := range planned {
 		address := strings.TrimPrefix(n.URL, "http://")
-		limit := min(maxConnections, max(minConnections, int(connections*c.relayOdds.share(rank))))
+		limit := max(minConnections, min(maxConnections, siteConnections/len(config.Plan.Drivers), int(connections*c.relayOdds.share(rank))))
 		r := &relay{Node: n, pool: newPool(address, limit), record: config.Records[rank%len(config.Records)]}
 		c.relays, c.byAddress[address] = append(c.relays, r), r
 	}

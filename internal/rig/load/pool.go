@@ -14,52 +14,81 @@ import (
 	"golang.org/x/sync/semaphore"
 )
 
-// maxWaiting bounds the queue for one relay. Past it, clients go straight to their other relays.
-const maxWaiting = 2048
+const (
+	// maxQueueing is how long a request waits for a connection. It smooths a burst. In an overload
+	// a longer wait would only use up the time that the client has for its other relays.
+	maxQueueing = 100 * time.Millisecond
+	// proxyPatience is how long a connection waits for an answer whose client has given up.
+	proxyPatience = 10 * time.Second
+)
 
 // errNotSent marks a request that cannot have reached the relay.
 var errNotSent = errors.New("no connection to the relay")
 
 func neverSent(err error) bool { return errors.Is(err, errNotSent) }
 
-// A pool holds the connections to one relay, as a site's front proxy would.
+// A pool holds the connections to one relay, as a front proxy like examples/nginx does. Their number
+// bounds the relay's backlog, and so its latency. For that, a request keeps its connection until the
+// relay has answered, even if the client has left.
 type pool struct {
 	address string
 	turns   *semaphore.Weighted // one for each request under way
-	waiting atomic.Int32
 	refused atomic.Pointer[time.Time]
 
-	mu   sync.Mutex
-	idle []*conn
+	mu     sync.Mutex
+	idle   []*conn
+	closed bool
 }
 
 func newPool(address string, limit int) *pool {
 	return &pool{address: address, turns: semaphore.NewWeighted(int64(limit))}
 }
 
-// do sends a request on a kept-alive connection, or on one of its own if fresh is set. The relay gets
-// all of wait however long the queue was, or a backlog would end in every connection timing out.
+// do sends a request on a kept-alive connection, or on one of its own if fresh is set.
 func (p *pool) do(request []byte, fresh bool, wait time.Duration, r *response) error {
-	if !p.enter(wait) {
+	deadline := time.Now().Add(wait)
+	if !p.enter() {
 		return errNotSent
 	}
-	defer p.turns.Release(1)
-	deadline := time.Now().Add(wait)
+	c, err := p.send(request, fresh, deadline)
+	if err != nil && (c == nil || fresh) {
+		p.leave(c, false)
+		return err
+	}
+	if err != nil {
+		go func() {
+			var unwanted response
+			_ = c.SetDeadline(time.Now().Add(proxyPatience))
+			_ = p.finish(c, &unwanted)
+		}()
+		return err
+	}
+	return p.finish(c, r)
+}
+
+// send returns once the answer begins. With an error, it returns a connection only if that may yet happen.
+func (p *pool) send(request []byte, fresh bool, deadline time.Time) (*conn, error) {
 	kept := p.take(fresh)
 	if kept != nil {
 		// The relay may have closed an idle connection. That is no failure, so dial a new one.
-		if err := p.exchange(kept, request, deadline, r); err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
-			return err
+		if c, err := kept.ask(request, deadline); c != nil || errors.Is(err, os.ErrDeadlineExceeded) {
+			return c, err
 		}
 	}
 	c, err := p.dial(deadline)
 	if err != nil && kept == nil {
-		return errors.Join(errNotSent, err)
+		return nil, errors.Join(errNotSent, err)
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return p.exchange(c, request, deadline, r)
+	return c.ask(request, deadline)
+}
+
+func (p *pool) finish(c *conn, r *response) error {
+	err := readResponse(c.reader, r)
+	p.leave(c, err == nil && !r.closing)
+	return err
 }
 
 // dial remembers a refusal for a moment. Otherwise a dead relay costs the driver more than a live one.
@@ -80,15 +109,11 @@ func (p *pool) dial(deadline time.Time) (*conn, error) {
 
 // enter waits for a turn. The queue is a semaphore and not a channel, because the garbage collector
 // takes quadratic time over thousands of goroutines that wait on one channel.
-func (p *pool) enter(wait time.Duration) bool {
+func (p *pool) enter() bool {
 	if p.turns.TryAcquire(1) {
 		return true
 	}
-	defer p.waiting.Add(-1)
-	if p.waiting.Add(1) > maxWaiting {
-		return false
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), wait)
+	ctx, cancel := context.WithTimeout(context.Background(), maxQueueing)
 	defer cancel()
 	return p.turns.Acquire(ctx, 1) == nil
 }
@@ -102,20 +127,24 @@ func (p *pool) take(fresh bool) (c *conn) {
 	return c
 }
 
-func (p *pool) exchange(c *conn, request []byte, deadline time.Time, r *response) error {
-	err := errors.Join(c.SetDeadline(deadline), c.roundTrip(request, r))
-	if err != nil || r.closing {
-		_ = c.Close()
-		return err
-	}
+// leave ends a turn, and keeps or closes its connection, if it has one.
+func (p *pool) leave(c *conn, keep bool) {
+	defer p.turns.Release(1)
 	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.idle = append(p.idle, c)
-	return nil
+	if keep = keep && !p.closed; keep {
+		p.idle = append(p.idle, c)
+	}
+	p.mu.Unlock()
+	if c != nil && !keep {
+		_ = c.Close()
+	}
 }
 
 func (p *pool) close() {
-	for c := p.take(false); c != nil; c = p.take(false) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, c := range p.idle {
 		_ = c.Close()
 	}
+	p.idle, p.closed = nil, true
 }
