@@ -21,7 +21,7 @@ func newLogClient(dialFrom netip.Addr) *http.Client {
 			DialContext:       dialer.DialContext,
 			ForceAttemptHTTP2: true,
 			// All logs are polled at the same instant, and many may share a host.
-			MaxIdleConnsPerHost:    16,
+			MaxIdleConnsPerHost:    64,
 			MaxIdleConns:           64,
 			IdleConnTimeout:        time.Minute,
 			TLSHandshakeTimeout:    10 * time.Second,

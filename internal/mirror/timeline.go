@@ -20,6 +20,8 @@ type mark struct{ size, millis int64 }
 // to 5 bytes and needs at least one new entry, so it never has to be thinned.
 type timeline struct {
 	shelf shelf
+	// first is the oldest mark, if there is one. Replayed heads are mostly from before it.
+	first mark
 	// last is the block that is being filled.
 	last []mark
 	// unreached holds the polled sizes that the tip has not got to yet.
@@ -28,7 +30,13 @@ type timeline struct {
 
 func (t *timeline) key(size int64) []byte { return t.shelf.key(kindTimeline, kv.Uint(size)) }
 
-func (t *timeline) load() { t.last = t.blockBefore(math.MaxInt64) }
+func (t *timeline) load() {
+	t.last = t.blockBefore(math.MaxInt64)
+	t.scan(0, func(_ []byte, block []mark) bool {
+		t.first = block[0]
+		return false
+	})
+}
 
 // blockBefore returns the last block that begins below size.
 func (t *timeline) blockBefore(size int64) (block []mark) {
@@ -63,6 +71,9 @@ func (t *timeline) reach(batch *kv.Batch, tip int64) {
 		if len(t.last) > 0 && t.unreached[0].size <= t.last[len(t.last)-1].size {
 			continue
 		}
+		if t.first == (mark{}) {
+			t.first = t.unreached[0]
+		}
 		if len(t.last) >= marksPerBlock {
 			t.last = nil
 		}
@@ -73,6 +84,9 @@ func (t *timeline) reach(batch *kv.Batch, tip int64) {
 
 // around returns the times of the nearest marks below and above size.
 func (t *timeline) around(size int64) (after, before time.Time) {
+	if size < t.first.size {
+		return after, time.UnixMilli(t.first.millis)
+	}
 	block := t.last
 	if len(block) == 0 || size <= block[0].size {
 		block = t.blockBefore(size)
@@ -105,7 +119,7 @@ func (t *timeline) forget(batch *kv.Batch, before time.Time) {
 		if previous != nil {
 			batch.Delete(previous)
 		}
-		previous = slices.Clone(key)
+		previous, t.first = slices.Clone(key), block[0]
 		return true
 	})
 }
