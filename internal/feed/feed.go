@@ -56,6 +56,8 @@ type Delivery struct {
 	From    string
 	Entries []Entry
 	Live    bool
+	// Marks are for the entries that are kept.
+	Marks Marks
 	// Since is when this node last had all of the peer's feed. It is zero if never.
 	Since time.Time
 }

@@ -22,9 +22,13 @@ func tableKey(table byte, rest []byte) []byte { return kv.Key(kv.SpaceFeed, []by
 // Marks are facts about an entry that stay on this node.
 type Marks byte
 
-// Settled marks an entry that enough ring neighbours have synced. The other
-// bits are the caller's.
-const Settled Marks = 1
+// The feed's own marks. The other bits are the caller's.
+const (
+	// Settled marks an entry that enough ring neighbours have synced.
+	Settled Marks = 1
+	// Hearsay marks an entry that auditors may have refused. It settles only if one of them has it.
+	Hearsay Marks = 1 << 7
+)
 
 // Record is an entry as this node holds it.
 type Record struct {

@@ -157,6 +157,7 @@ func (s *settler) settle(ctx context.Context, keys []Key, spare int) (settled []
 			}
 		}
 	}
+	settled = s.confirmed(ctx, settled)
 	s.markSettled(settled)
 	return settled
 }

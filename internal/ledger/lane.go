@@ -1,9 +1,9 @@
 package ledger
 
 import (
-	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/entry"
 	"keelstone.example/treepollen/internal/feed"
+	"keelstone.example/treepollen/internal/source"
 )
 
 // isOld reports whether a head or link is from before this node's mirror of a log's tiles. It goes
@@ -14,7 +14,7 @@ func (l *Ledger) isOld(key feed.Key) bool {
 		return false
 	}
 	tip, ok := m.Tip()
-	return ok && tip.Log().URL != "" && tip.Log().API != head.APIRFC6962 && m.Precedes(entry.SizeOf(key))
+	return ok && source.HasTiles(tip.Log()) && m.Precedes(entry.SizeOf(key))
 }
 
 // publisherOf is the node that a head's stamp names, if the directory has it. All links share one

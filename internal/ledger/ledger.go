@@ -130,14 +130,23 @@ func (l *Ledger) recount() {
 
 // Public returns the stored copy of h, if h is public here.
 func (l *Ledger) Public(h head.Head) (head.Head, bool) {
-	stored, _, ok := l.Judge.Lookup(entry.HeadKey(h))
-	return stored, ok
+	record, held := l.Feed.Get(entry.HeadKey(h))
+	if !held || isHearsay(record) {
+		return head.Head{}, false
+	}
+	return entry.OpenHead(l.env.Directory.Get().Logs(), record)
 }
 
 // Listed reports whether h is on this node's feed.
 func (l *Ledger) Listed(h head.Head) bool {
 	record, _ := l.Feed.Get(entry.HeadKey(h))
-	return record.Position != 0
+	return record.Position != 0 && !isHearsay(record)
+}
+
+// isHearsay reports whether auditors may lack a head although this relay has it. It then counts as
+// never seen, so that it is published again, under an honest stamp, if a client brings it.
+func isHearsay(record feed.Record) bool {
+	return record.Marks&(feed.Hearsay|feed.Settled) == feed.Hearsay && judge.VerdictOf(record) == judge.Unresolved
 }
 
 // Settled reports whether h is on this relay's disk and its neighbours'.

@@ -53,6 +53,9 @@ func (l *Ledger) publish(heads ...head.Head) {
 		addition, paid := l.stamp(entry.HeadKey(h), h, nil, l.LaneOf(h))
 		// Without quota a fork still gets out, inside its evidence.
 		addition.Unlisted = !paid
+		if record, _ := l.Feed.Get(addition.Key); paid && isHearsay(record) {
+			l.Judge.Drop([]feed.Key{addition.Key})
+		}
 		if paid || verdict == judge.Conflicting && l.Judge.HasRoomForEvidence(h.LogID()) {
 			public = append(public, judge.Public{Head: h, Addition: addition})
 		}

@@ -119,7 +119,7 @@ func (in *intake) takeStamped(log *head.Log, e feed.Entry) error {
 		e.Time = in.now.Unix()
 	}
 	age := in.now.Sub(time.Unix(e.Time, 0))
-	addition := feed.Addition{Entry: feed.Entry{Key: e.Key, Time: e.Time, Body: stamped.Encode()}, Live: age < newsAge}
+	addition := feed.Addition{Entry: feed.Entry{Key: e.Key, Time: e.Time, Body: stamped.Encode()}, Marks: in.Marks, Live: age < newsAge}
 
 	if e.Key[0] == entry.KindLink {
 		link, err := linkOf(e.Key, stamped.Link, h)
