@@ -71,7 +71,7 @@ func (g *giver) paysFor(contents []byte) bool {
 // parcel, by when the first ones are safe.
 func (g *giver) ration(heads []head.Head, isOld func(head.Head) bool) []head.Head {
 	rand.Shuffle(len(heads), func(i, j int) { heads[i], heads[j] = heads[j], heads[i] })
-	return slices.DeleteFunc(heads, func(h head.Head) bool { return isOld != nil && isOld(h) && !g.old.Allow() })
+	return slices.DeleteFunc(heads, paced(func(h head.Head) bool { return isOld != nil && isOld(h) && !g.old.Allow() }))
 }
 
 // affords charges the trickle. A liar can make up an estate of replayed heads, and

@@ -190,7 +190,7 @@ func (o *owner) adopt(p parcel, contents []byte, from *giver) bool {
 	}
 	d, steady := o.directory()
 	heads, complete := verifyContents(d, steady, contents)
-	heads = slices.DeleteFunc(heads, o.hooks.Safe)
+	heads = slices.DeleteFunc(heads, paced(o.hooks.Safe))
 	if unsafe := len(heads); from != nil {
 		heads = from.ration(heads, o.hooks.Old)
 		complete = complete && len(heads) == unsafe
@@ -209,6 +209,15 @@ func (o *owner) adopt(p parcel, contents []byte, from *giver) bool {
 	r.heads, r.busy = heads, false
 	o.epochDue.Raise()
 	return true
+}
+
+// paced lets clients in between the calls of a test that is put to many heads.
+func paced(test func(head.Head) bool) func(head.Head) bool {
+	var pacer clock.Pacer
+	return func(h head.Head) bool {
+		pacer.Pace()
+		return test(h)
+	}
 }
 
 // track starts to answer for a parcel, unless it is already known.
