@@ -5,25 +5,25 @@ import (
 	"flag"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
-	"sync"
+	"reflect"
+	"runtime"
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"keelstone.example/treepollen/head"
-	"keelstone.example/treepollen/internal/custody"
 	"keelstone.example/treepollen/internal/directory"
 	"keelstone.example/treepollen/internal/entry"
 	"keelstone.example/treepollen/internal/feed"
-	"keelstone.example/treepollen/internal/fold"
 	"keelstone.example/treepollen/internal/host"
 	"keelstone.example/treepollen/internal/host/hosttest"
 	"keelstone.example/treepollen/internal/kv"
-	"keelstone.example/treepollen/internal/mix"
-	"keelstone.example/treepollen/internal/peer"
+	"keelstone.example/treepollen/internal/must"
 	"keelstone.example/treepollen/internal/simlog"
 )
 
@@ -97,9 +97,14 @@ func (w *world) envOnDisk(t *testing.T, name, subfolder string, empty bool) host
 	if empty {
 		check(t, os.RemoveAll(dir))
 	}
-	disk, err := kv.OpenDisk(dir, slog.Default())
+	var disk *kv.Disk
+	var err error
+	inRealTime(func() { disk, err = kv.OpenDisk(dir, slog.Default()) })
 	check(t, err)
-	t.Cleanup(func() { check(t, disk.Close()) })
+	t.Cleanup(func() {
+		inRealTime(func() { err = disk.Close() })
+		check(t, err)
+	})
 	env := w.Start(name, func(host.Env) func(context.Context) { return nil })
 	env.Store, env.LogClient = disk, &http.Client{Transport: w.hosts.Transport(name)}
 	return env
@@ -112,16 +117,22 @@ func check(t *testing.T, err error) {
 	}
 }
 
-func inParallel(count int, do func(i int)) {
-	var running sync.WaitGroup
-	for worker := range workers {
-		running.Go(func() {
-			for i := worker; i < count; i += workers {
-				do(i)
-			}
+type job func()
+
+func start(running *errgroup.Group, jobs []job) {
+	for _, do := range jobs {
+		running.Go(func() error {
+			do()
+			return nil
 		})
 	}
-	running.Wait()
+}
+
+func doAll(jobs []job) {
+	var running errgroup.Group
+	running.SetLimit(workers)
+	start(&running, jobs)
+	_ = running.Wait() // Jobs return no errors.
 }
 
 // signed is a head, and its entry as an auditor publishes it.
@@ -130,116 +141,72 @@ type signed struct {
 	entry feed.Entry
 }
 
-// signedBy gives every head that the logs sign in the step up to end.
-func (w *world) signedBy(end time.Time) []signed {
-	var logs []*simlog.Log
-	var times []time.Time
+// headsPerStep is how many heads the logs sign in a step.
+func (w *world) headsPerStep() (count int) {
 	for _, log := range w.logs {
-		for ago := step - log.Config().Interval; ago >= 0; ago -= log.Config().Interval {
-			logs, times = append(logs, log), append(times, end.Add(-ago))
+		count += int(step / log.Config().Interval)
+	}
+	return count
+}
+
+// signedBy gives every head that the logs sign in the step up to end, once its jobs are done.
+func (w *world) signedBy(end time.Time) (heads []signed, jobs []job) {
+	const perJob = 45 // divides each log's heads of a step
+	heads = make([]signed, w.headsPerStep())
+	rest := heads
+	for _, log := range w.logs {
+		interval := log.Config().Interval
+		for ago := step - interval; ago >= 0; ago -= perJob * interval {
+			part := rest[:perJob]
+			rest = rest[perJob:]
+			jobs = append(jobs, func() {
+				for i := range part {
+					part[i] = w.stamp(log.HeadAt(end.Add(time.Duration(i)*interval-ago)).Note, end)
+				}
+			})
 		}
 	}
-	heads, known, key := make([]signed, len(logs)), w.Directory().Logs(), hosttest.Key("auditor-1")
-	inParallel(len(heads), func(i int) {
-		h, err := known.Open(logs[i].HeadAt(times[i]).Note)
-		if err != nil {
-			panic(err)
-		}
-		stamp := entry.NewStamp("auditor-1", key, entry.HeadKey(h), entry.HourOf(end))
-		body := entry.Stamped{Checkpoint: h.Bytes(), Stamp: stamp}.Encode()
-		heads[i] = signed{h.Bytes(), feed.Entry{Key: entry.HeadKey(h), Time: end.Unix(), Body: body}}
-	})
-	return heads
+	return heads, jobs
 }
 
-// standIns plays all of a node's peers. A call that has nothing to bring waits
-// without a time limit, which saves millions of idle rounds.
-type standIns struct {
-	peer.Mux
-	life  context.Context
-	pages chan []feed.Entry
+var publisherKey = hosttest.Key("auditor-1")
+
+func (w *world) stamp(note []byte, at time.Time) signed {
+	h := must.Get(w.Directory().Logs().Open(note))
+	stamp := entry.NewStamp("auditor-1", publisherKey, entry.HeadKey(h), entry.HourOf(at))
+	body := entry.Stamped{Checkpoint: h.Bytes(), Stamp: stamp}.Encode()
+	return signed{h.Bytes(), feed.Entry{Key: entry.HeadKey(h), Time: at.Unix(), Body: body}}
 }
 
-func (s *standIns) Call(ctx context.Context, _, method string, request []byte) ([]byte, error) {
-	if method != string(feed.Stream) {
-		return s.ServePeer(s.life, "", method, request)
-	}
-	select {
-	case entries := <-s.pages:
-		if ctx.Err() != nil {
-			s.pages <- entries // The caller has given up, and will call again.
-			return nil, ctx.Err()
-		}
-		return peer.Encode(feed.Page{Entries: entries}), nil
-	case <-s.life.Done():
-		return nil, s.life.Err()
-	}
-}
-
-func newStandIns(life context.Context) *standIns {
-	s := &standIns{life: life, pages: make(chan []feed.Entry, 64)}
-	started := time.Now()
-	feed.List.Handle(&s.Mux, func(ctx context.Context, _ string, _ feed.ListRequest) (feed.Page, error) {
-		if time.Since(started) > time.Second {
-			<-ctx.Done()
-		}
-		return feed.Page{}, ctx.Err()
-	})
-	answerEmpty(&s.Mux, feed.Vitals)
-	answerCustody(&s.Mux)
-	answerEmpty(&s.Mux, mix.Deal)
-	answerEmpty(&s.Mux, mix.Pass)
-	answerYes(&s.Mux, feed.Holds)
-	answerYes(&s.Mux, fold.Vouch)
-	return s
-}
-
-func answerCustody(mux *peer.Mux) {
-	answerEmpty(mux, custody.Store)
-	answerEmpty(mux, custody.Lease)
-}
-
-func answerEmpty[Request, Reply any](mux *peer.Mux, method peer.Method[Request, Reply]) {
-	method.Handle(mux, func(context.Context, string, Request) (reply Reply, err error) { return reply, nil })
-}
-
-func answerYes[Item any](mux *peer.Mux, method peer.Method[[]Item, []bool]) {
-	method.Handle(mux, func(_ context.Context, _ string, items []Item) ([]bool, error) {
-		return slices.Repeat([]bool{true}, len(items)), nil
-	})
-}
-
-// stream spreads heads over the steady peers.
-func (s *standIns) stream(heads []signed) {
-	const steadyPeers = 6
-	for page := range slices.Chunk(heads, min(len(heads)/steadyPeers+1, feed.MaxEntries)) {
-		var entries []feed.Entry
-		for _, h := range page {
-			entries = append(entries, h.entry)
-		}
-		s.pages <- entries
-	}
-}
-
-// live lets the logs sign for some steps. During each delivery it calls
-// meanwhile with the heads of the step before, which are settled by then.
-func (w *world) live(s *standIns, steps int, meanwhile func(settled []signed)) {
+// live lets the logs sign for some steps. Before each delivery it calls clients with the heads of
+// the step before, which are settled by then, and does the jobs that it returns meanwhile.
+//
+// A node takes its streams' pages one at a time, and the clock moves only when all is idle. So each
+// page sets off its share of the jobs, or the two would take turns and leave most cores unused.
+func (w *world) live(s *standIns, steps int, clients func(settled []signed) []job, after func()) {
 	end := time.Now().Truncate(step).Add(step)
 	var settled []signed
-	heads := w.signedBy(end)
+	heads, jobs := w.signedBy(end)
+	doAll(jobs)
 	for range steps {
 		time.Sleep(time.Until(end) + time.Second)
 		end = end.Add(step)
-		s.stream(heads)
-		var running sync.WaitGroup
-		delivered := heads
-		running.Go(func() { heads = w.signedBy(end) })
-		meanwhile(settled)
-		running.Wait()
-		settled = delivered
+		next, jobs := w.signedBy(end)
+		if len(settled) > 0 {
+			jobs = append(jobs, clients(settled)...)
+		}
+		rand.Shuffle(len(jobs), reflect.Swapper(jobs))
+		var running errgroup.Group
+		running.SetLimit(max(1, runtime.GOMAXPROCS(0)-1))
+		for pages := s.stream(heads); pages > 0; pages-- {
+			<-s.taken
+			share := len(jobs) / pages
+			start(&running, jobs[:share])
+			jobs = jobs[share:]
+		}
+		_ = running.Wait() // Jobs return no errors.
+		settled, heads = heads, next
+		after()
 	}
 	time.Sleep(time.Minute) // The last delivery takes a moment.
 }
-
-// sample is a node's state at one time.
-type sample struct{ day, disk, memory float64 }
