@@ -47,3 +47,12 @@ which was verified when it was stored. So do the look-ups for other heads of the
   measurement now leaves that out.
 - Tags were first handed in by the hundred thousand in one simulated instant. None of them can be counted before
   the mix has run, so the relay took them all into custody. Now 200 come first, and the flood once they are public.
+- The first 45-day run seemed to hang in the tags, and was stopped after 10 minutes. It was only slow and silent. A tag costs
+  about 130 µs, of which 20 are the benchmark's signing, 50 the signature check, and the rest the proof and the answer. So 10^7
+  take over 20 minutes of CPU time. The flood now reports its progress, and memory is sampled during it.
+- Half of each simulated day ran on one core. A relay takes its streams' pages one at a time, and the clients had finished
+  before the clock moved on to the pages. Now each page sets off its share of the clients: day 4 took 27 s in place of 40.
+- The clock also waits for compactions. With the store outside the simulation (`473aaa8`), day 7 took 23 s in place of 35. But
+  compactions then lagged, so the disk read 10 to 37 MiB higher and unevenly, and scans lost their snapshots. It was taken out again.
+- A trial showed 276 MiB of memory on day 6, where the run before had 173. It had been built with cgo, as `go test` does when it finds a C
+  compiler. Pebble then takes its cache from malloc, which Go's memory limit does not count. Releases are built without.

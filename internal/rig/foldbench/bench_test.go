@@ -44,7 +44,7 @@ func simulate(t *testing.T, name string, daysAgo int, measure func(context.Conte
 		b := &bench{world: newWorld(t), t: t, peers: newStandIns(ctx), name: name, start: start}
 		b.slowTimers()
 		b.env = b.envOnDisk(t, name, name, true)
-		b.env.Net, b.env.Store = b.peers, &quietStore{Store: realTimeStore{b.env.Store}}
+		b.env.Net, b.env.Store = b.peers, &quietStore{Store: b.env.Store}
 		defer time.Sleep(time.Minute) // The HTTP server's cleaner sleeps through a shutdown.
 		defer b.running.Wait()
 		defer stop()

@@ -97,14 +97,9 @@ func (w *world) envOnDisk(t *testing.T, name, subfolder string, empty bool) host
 	if empty {
 		check(t, os.RemoveAll(dir))
 	}
-	var disk *kv.Disk
-	var err error
-	inRealTime(func() { disk, err = kv.OpenDisk(dir, slog.Default()) })
+	disk, err := kv.OpenDisk(dir, slog.Default())
 	check(t, err)
-	t.Cleanup(func() {
-		inRealTime(func() { err = disk.Close() })
-		check(t, err)
-	})
+	t.Cleanup(func() { check(t, disk.Close()) })
 	env := w.Start(name, func(host.Env) func(context.Context) { return nil })
 	env.Store, env.LogClient = disk, &http.Client{Transport: w.hosts.Transport(name)}
 	return env
