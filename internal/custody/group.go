@@ -11,12 +11,14 @@ import (
 )
 
 // A parcel costs about as much with one head as with a hundred, so the pause
-// after each grows with the load. The first head after a quiet spell leaves at once.
+// that each one owes grows with the load. Up to pauseCredit of idle time is set
+// against that, so that at a moderate load heads leave at once.
 const (
 	basePause      = 1500 * time.Microsecond
 	pausePerHead   = 50 * time.Microsecond
 	pausePerFlight = time.Millisecond
 	maxPause       = 10 * time.Millisecond
+	pauseCredit    = 4 * time.Millisecond
 	maxQueued      = 16
 )
 
@@ -92,6 +94,7 @@ func (g *grouper) next() *sealGroup {
 func (g *grouper) run(ctx context.Context, commit func(*load) error) {
 	var flights sync.WaitGroup
 	defer flights.Wait()
+	var paidAt time.Time
 	for ctx.Err() == nil {
 		group := g.next()
 		if group == nil {
@@ -104,6 +107,10 @@ func (g *grouper) run(ctx context.Context, commit func(*load) error) {
 			g.inFlight.Add(-1)
 			close(group.done)
 		})
-		clock.Sleep(ctx, min(maxPause, basePause+time.Duration(len(group.heads))*pausePerHead+time.Duration(others)*pausePerFlight))
+		if earliest := time.Now().Add(-pauseCredit); paidAt.Before(earliest) {
+			paidAt = earliest
+		}
+		paidAt = paidAt.Add(min(maxPause, basePause+time.Duration(len(group.heads))*pausePerHead+time.Duration(others)*pausePerFlight))
+		clock.Sleep(ctx, time.Until(paidAt))
 	}
 }
