@@ -56,8 +56,8 @@ type Delivery struct {
 	From    string
 	Entries []Entry
 	Live    bool
-	// Marks are for the entries that are kept.
-	Marks Marks
+	// Hearsay is set if the peer is a relay, and auditors are there to confirm what it brings.
+	Hearsay bool
 	// Since is when this node last had all of the peer's feed. It is zero if never.
 	Since time.Time
 }
@@ -162,6 +162,7 @@ func (f *Feed) deliver(d Delivery) error {
 	if d.Entries = fresh; len(fresh) == 0 {
 		return nil
 	}
+	d.Hearsay = f.isHearsay(d.From)
 	f.countArriving(fresh, 1)
 	defer f.countArriving(fresh, -1)
 	err := f.options.Sink(d)

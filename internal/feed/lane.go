@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/internal/clock"
-	"keelstone.example/treepollen/internal/directory"
 )
 
 // The narrow lane. Quotas bound how many old entries a liar can bring in an hour, but it can bring
@@ -19,6 +18,7 @@ const (
 	oldStreamedPerSecond = 1 // for each peer and publisher
 	oldSweptPerSecond    = 2 // for each peer
 	oldSweptPause        = 15 * time.Second
+	// lateBy is the pause for hearsay.
 	lateBy = 2 * time.Minute
 )
 
@@ -34,18 +34,13 @@ type debt struct {
 
 func (f *Feed) isOld(key Key) bool { return f.options.Old != nil && f.options.Old(key) }
 
-// takesLate reports whether a peer's old entries can wait, because auditors will bring those that
-// they accept. The rest are Hearsay: a liar can stamp an old fork with a quota that it has spent
-// only at the auditors, and that copy must not keep honest relays from publishing the fork.
-func (f *Feed) takesLate(from string) bool { return !f.isAuditor(from) && f.auditorsSpreadNews() }
-
 // narrowStream leaves a publisher's flood to the sweep, so that it holds up no other's old entries.
 func (f *Feed) narrowStream(from string, entries []Entry) []Entry {
 	if f.options.Thorough {
 		return entries
 	}
 	return slices.DeleteFunc(entries, func(e Entry) bool {
-		return f.isOld(e.Key) && (f.takesLate(from) || f.recent.has(e.Key) || !f.oldStreamed.Take(from+" "+f.options.Publisher(e)))
+		return f.isOld(e.Key) && (f.isHearsay(from) || f.recent.has(e.Key) || !f.oldStreamed.Take(from+" "+f.options.Publisher(e)))
 	})
 }
 
@@ -96,18 +91,14 @@ func (s *sweeper) wasDeclined(key Key) bool {
 // collectOwed goes back for the old entries that were passed. It picks a pause's worth of keys, and
 // fetches them after the pause at the latest. So lateness goes by this node's clock, not the peer's word.
 func (s *sweeper) collectOwed(ctx context.Context) error {
-	late, pause := s.takesLate(s.name), oldSweptPause
+	late, pause := s.isHearsay(s.name), oldSweptPause
 	if late {
 		pause = lateBy
 	}
 	if s.Owed == nil || clock.Now().Sub(time.Unix(s.Owed.PickedAt, 0)).Abs() < pause {
 		return nil
 	}
-	if late {
-		s.marks = Hearsay
-	}
-	err := s.obtain(ctx, s.Owed.Picked)
-	if s.marks = 0; err != nil {
+	if err := s.obtain(ctx, s.Owed.Picked); err != nil {
 		return err
 	}
 	next, err := s.pick(ctx, *s.Owed, int(pause.Seconds())*oldSweptPerSecond)
@@ -148,34 +139,4 @@ func (s *sweeper) pick(ctx context.Context, last debt, count int) (next debt, er
 	}
 	next.PickedAt = clock.Now().Unix()
 	return next, nil
-}
-
-// confirmed leaves out the keys of Hearsay that none of the steady auditors has.
-func (f *Feed) confirmed(ctx context.Context, keys []Key) (sure []Key) {
-	var doubted []Key
-	for _, key := range keys {
-		if record, _ := f.Get(key); record.Marks&Hearsay != 0 {
-			doubted = append(doubted, key)
-		} else {
-			sure = append(sure, key)
-		}
-	}
-	for name, health := range f.Health() {
-		if len(doubted) == 0 || !health.Connected || !f.isAuditor(name) {
-			continue
-		}
-		held, _ := Holds.Call(ctx, f.env.Net, name, doubted) // The next review asks again.
-		for i := min(len(held), len(doubted)) - 1; i >= 0; i-- {
-			if held[i] {
-				sure = append(sure, doubted[i])
-				doubted = slices.Delete(doubted, i, i+1)
-			}
-		}
-	}
-	return sure
-}
-
-func (f *Feed) isAuditor(name string) bool {
-	node, _ := f.env.Directory.Get().Node(name)
-	return node.Role == directory.Auditor
 }

@@ -52,6 +52,29 @@ func TestOldEntriesTrickleAndHoldUpNoOthers(t *testing.T) {
 	})
 }
 
+func TestOldEntriesComeAtOnceFromAuditorsAndLateFromRelays(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		n := newFeeds(t, 3, 3)
+		n.bootAll()
+		time.Sleep(10 * time.Second)
+		n.add("relay-0", true, key(old, 1))
+		if time.Sleep(time.Second); !n.has("relay-1", key(old, 1)) {
+			t.Fatal("an old entry did not come by way of the auditors")
+		}
+		// Now relay-0 reaches relay-1 alone.
+		n.Net.Partition(func(from, to string) bool {
+			return (from == "relay-0" || to == "relay-0") && from != "relay-1" && to != "relay-1"
+		})
+		n.add("relay-0", true, key(old, 2), key(plain, 2))
+		if time.Sleep(time.Minute); n.has("relay-1", key(old, 2)) || !n.has("relay-1", key(plain, 2)) {
+			t.Error("the old entry alone should wait")
+		}
+		if time.Sleep(90 * time.Second); !n.has("auditor-0", key(old, 2)) {
+			t.Error("a chain of relays did not carry the old entry")
+		}
+	})
+}
+
 func TestLyingFeedGetsFewCalls(t *testing.T) {
 	var number atomic.Int64
 	madeUp := func() (page feed.Page) {

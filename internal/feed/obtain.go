@@ -72,7 +72,7 @@ func (s *sweeper) fetchAll(ctx context.Context, keys []Key) error {
 		if err := errors.Join(s.fetched.Wait(ctx, s.name, cost), s.backlog.WaitN(ctx, len(page.Entries))); err != nil {
 			return err
 		}
-		delivery := Delivery{From: s.name, Entries: page.Entries, Marks: s.marks}
+		delivery := Delivery{From: s.name, Entries: page.Entries}
 		if s.CaughtUp != 0 {
 			delivery.Since = time.Unix(s.CaughtUp, 0)
 		}

@@ -41,8 +41,6 @@ type sweeper struct {
 	ungiven int
 	// hurryUntil is when old entries must take the narrow lane, if the list has not ended by then.
 	hurryUntil time.Time
-	// marks are for the entries of the present fetch.
-	marks Marks
 }
 
 func (f *Feed) sweeperOf(name string) *sweeper {

@@ -119,7 +119,7 @@ func (in *intake) takeStamped(log *head.Log, e feed.Entry) error {
 		e.Time = in.now.Unix()
 	}
 	age := in.now.Sub(time.Unix(e.Time, 0))
-	addition := feed.Addition{Entry: feed.Entry{Key: e.Key, Time: e.Time, Body: stamped.Encode()}, Marks: in.Marks, Live: age < newsAge}
+	addition := feed.Addition{Entry: feed.Entry{Key: e.Key, Time: e.Time, Body: stamped.Encode()}, Live: age < newsAge}
 
 	if e.Key[0] == entry.KindLink {
 		link, err := linkOf(e.Key, stamped.Link, h)
@@ -137,6 +137,9 @@ func (in *intake) takeStamped(log *head.Log, e feed.Entry) error {
 	if needless && in.Judge.Covered(h) || !in.pays(h, stamped.Stamp) {
 		in.metrics.skipped.Inc()
 		return nil
+	}
+	if in.Hearsay && (in.isOld(e.Key) || in.LaneOf(h) == budget.LaneOld) {
+		addition.Marks = feed.Hearsay
 	}
 	in.heads = append(in.heads, judge.Public{Head: h, Addition: addition})
 	return nil

@@ -36,7 +36,11 @@ type siege struct {
 }
 
 func newSiege(t *testing.T, allies int, behave ...string) *siege {
-	log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 1 << 24, Rate: 1, Interval: time.Minute})
+	return newSiegeWith(t, simlog.Tiles, allies, behave...)
+}
+
+func newSiegeWith(t *testing.T, logAPI simlog.API, allies int, behave ...string) *siege {
+	log := simlog.New(simlog.Config{Origin: "example.com/log", API: logAPI, Size: 1 << 24, Rate: 1, Interval: time.Minute})
 	s := &siege{Network: sim.New(t, 8, 3, sim.Log{Log: log}), log: log, relays: map[string]*Relay{}, folder: t.TempDir()}
 	ring := s.Names(directory.Relay)
 	s.target, s.allies, s.honest = ring[0], ring[1:1+allies], slices.Concat(ring[:1], ring[1+allies:])
@@ -209,8 +213,9 @@ func (s *siege) headFromMinutesAgo(minutes int) head.Head {
 }
 
 func (s *siege) monthOldFork() head.Head {
-	size := s.log.SizeAt(time.Now().AddDate(0, -1, 0))
-	return s.Open(s.log.Fork("victim", size-3).Sign(size).Note)
+	then := time.Now().AddDate(0, -1, 0)
+	size := s.log.SizeAt(then)
+	return s.Open(s.log.Fork("victim", size-3).SignAt(size, then).Note)
 }
 
 func (s *siege) mustExpose(t *testing.T, victim head.Head) {
@@ -249,10 +254,11 @@ func TestReplaysAtARelayDoNotShutAnOldForkOut(t *testing.T) {
 // The log gives its fork to a liar first. The liar spends its quota at the auditors alone, and then
 // shows the fork to the relays under its own stamp.
 func TestAnOldForkCannotBeBuriedUnderASpentQuota(t *testing.T) {
-	for _, headStart := range []time.Duration{10 * time.Second, 4 * time.Minute} {
-		t.Run(headStart.String(), func(t *testing.T) {
+	// Relays take the fork of a log with tiles only late.
+	for logAPI, headStart := range map[simlog.API]time.Duration{simlog.Tiles: 4 * time.Minute, simlog.RFC6962: 10 * time.Second} {
+		t.Run(string(logAPI), func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
-				s := newSiege(t, 1)
+				s := newSiegeWith(t, logAPI, 1)
 				s.Traffic(s.honest, 60)
 				victim, liar := s.monthOldFork(), s.allies[0]
 				var forAuditors []head.Head
