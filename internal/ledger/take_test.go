@@ -199,3 +199,22 @@ func TestCopiesOfAHeadSpendItsPublishersQuotaOnce(t *testing.T) {
 		t.Errorf("the publisher's next head was not taken: %v", err)
 	}
 }
+
+func TestHearsayCountsAsUnseenAndIsPublishedAgain(t *testing.T) {
+	f := newFixture(t)
+	f.Amend(func(spec *directory.Spec) { spec.Logs[0].URL, spec.Logs[0].API = "http://log.test/", head.APIRFC6962 })
+	l := f.emptyLedger()
+	h, err := f.Directory().Logs().Open(f.head(5).Bytes())
+	if err != nil {
+		t.Fatal(err)
+	}
+	err = l.take(feed.Delivery{From: "relay-1", Entries: []feed.Entry{headEntry("relay-1", h)}, Since: clock.Now(), Hearsay: true})
+	if _, public := l.Public(h); err != nil || public || l.Listed(h) || len(records(l)) != 1 {
+		t.Fatalf("the error is %v; want the head stored, and not counted as public", err)
+	}
+	l.publish(h)
+	body, _ := entry.Decode(records(l)[0].Body)
+	if _, open := l.Judge.Counts(h.LogID()); !l.Listed(h) || body.Stamp.Publisher != "auditor-0" || open != 1 {
+		t.Errorf("the head has the stamp of %q, and %d heads are open", body.Stamp.Publisher, open)
+	}
+}

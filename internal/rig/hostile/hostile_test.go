@@ -36,11 +36,7 @@ type siege struct {
 }
 
 func newSiege(t *testing.T, allies int, behave ...string) *siege {
-	return newSiegeWith(t, simlog.Tiles, allies, behave...)
-}
-
-func newSiegeWith(t *testing.T, logAPI simlog.API, allies int, behave ...string) *siege {
-	log := simlog.New(simlog.Config{Origin: "example.com/log", API: logAPI, Size: 1 << 24, Rate: 1, Interval: time.Minute})
+	log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 1 << 24, Rate: 1, Interval: time.Minute})
 	s := &siege{Network: sim.New(t, 8, 3, sim.Log{Log: log}), log: log, relays: map[string]*Relay{}, folder: t.TempDir()}
 	ring := s.Names(directory.Relay)
 	s.target, s.allies, s.honest = ring[0], ring[1:1+allies], slices.Concat(ring[:1], ring[1+allies:])
@@ -254,11 +250,10 @@ func TestReplaysAtARelayDoNotShutAnOldForkOut(t *testing.T) {
 // The log gives its fork to a liar first. The liar spends its quota at the auditors alone, and then
 // shows the fork to the relays under its own stamp.
 func TestAnOldForkCannotBeBuriedUnderASpentQuota(t *testing.T) {
-	// Relays take the fork of a log with tiles only late.
-	for logAPI, headStart := range map[simlog.API]time.Duration{simlog.Tiles: 4 * time.Minute, simlog.RFC6962: 10 * time.Second} {
-		t.Run(string(logAPI), func(t *testing.T) {
+	for _, headStart := range []time.Duration{10 * time.Second, 4 * time.Minute} {
+		t.Run(headStart.String(), func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
-				s := newSiegeWith(t, logAPI, 1)
+				s := newSiege(t, 1)
 				s.Traffic(s.honest, 60)
 				victim, liar := s.monthOldFork(), s.allies[0]
 				var forAuditors []head.Head
