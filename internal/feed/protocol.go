@@ -1,6 +1,10 @@
 package feed
 
-import "keelstone.example/treepollen/internal/peer"
+import (
+	"errors"
+
+	"keelstone.example/treepollen/internal/peer"
+)
 
 // The limits of one message.
 const (
@@ -30,6 +34,30 @@ const (
 	Directory peer.Method[struct{}, []byte] = "feed.directory/1"
 )
 
+// Keys travel as one string of bytes, since a node reads hundreds of them at each visit.
+type Keys []Key
+
+// MarshalBinary joins the keys.
+func (k Keys) MarshalBinary() ([]byte, error) {
+	data := make([]byte, 0, len(k)*KeySize)
+	for i := range k {
+		data = append(data, k[i][:]...)
+	}
+	return data, nil
+}
+
+// UnmarshalBinary is the inverse of MarshalBinary.
+func (k *Keys) UnmarshalBinary(data []byte) error {
+	if len(data)%KeySize != 0 {
+		return errors.New("a list of keys has the wrong length")
+	}
+	*k = make(Keys, len(data)/KeySize)
+	for i := range *k {
+		(*k)[i] = Key(data[i*KeySize:])
+	}
+	return nil
+}
+
 // ListRequest asks for the keys after a cursor.
 type ListRequest struct {
 	_     struct{} `cbor:",toarray"`
@@ -43,7 +71,7 @@ type ListRequest struct {
 type Showing struct {
 	_     struct{} `cbor:",toarray"`
 	After Cursor
-	Keys  []Key
+	Keys  Keys
 	Next  Cursor
 }
 
@@ -53,7 +81,7 @@ type Page struct {
 	// Serial is that of the node's directory. A reader with an older one
 	// updates it first, so that it never skips the heads of a new log.
 	Serial  uint64
-	Keys    []Key
+	Keys    Keys
 	Entries []Entry
 	Next    Cursor
 	More    bool

@@ -36,17 +36,31 @@ type Listing struct {
 
 // List returns up to limit durable entries after a position.
 func (s *Store) List(after uint64, limit int) (page []Listing) {
-	end := s.End()
-	if after >= end {
-		return nil
-	}
-	s.disk.Scan(tableKey(tableOrder, kv.Uint(after+1)), tableKey(tableOrder, kv.Uint(end+1)), func(key, value []byte) bool {
-		if len(key) == 10 && len(value) == KeySize+8 {
-			page = append(page, Listing{binary.BigEndian.Uint64(key[2:]), Key(value), int64(binary.BigEndian.Uint64(value[KeySize:]))})
-		}
+	s.walk(after, func(l Listing) bool {
+		page = append(page, l)
 		return len(page) < limit
 	})
 	return page
+}
+
+// walk visits the durable entries after a position until visit returns false. visit must not use the store.
+func (s *Store) walk(after uint64, visit func(Listing) bool) {
+	s.mu.Lock()
+	end := s.durable
+	if after >= s.tail.from {
+		defer s.mu.Unlock()
+		for _, l := range s.tail.between(min(after, end), end) {
+			if !visit(l) {
+				break
+			}
+		}
+		return
+	}
+	s.mu.Unlock()
+	s.disk.Scan(tableKey(tableOrder, kv.Uint(after+1)), tableKey(tableOrder, kv.Uint(end+1)), func(key, value []byte) bool {
+		return len(key) != 10 || len(value) != KeySize+8 ||
+			visit(Listing{binary.BigEndian.Uint64(key[2:]), Key(value), int64(binary.BigEndian.Uint64(value[KeySize:]))})
+	})
 }
 
 // End is the last durable position.

@@ -13,9 +13,11 @@ type recentKeys struct {
 func (r *recentKeys) has(key Key) bool {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	_, newer := r.newer[key]
-	_, older := r.older[key]
-	return newer || older
+	_, held := r.newer[key]
+	if !held {
+		_, held = r.older[key]
+	}
+	return held
 }
 
 func (r *recentKeys) add(keys []Key) {

@@ -49,17 +49,19 @@ func (f *Feed) list(_ context.Context, request ListRequest) Page {
 // listAged stops at the first entry that is younger than minAge. One from the
 // future, by a clock that has been put right since, must not hold up the rest.
 func (f *Feed) listAged(request ListRequest, minAge time.Duration) (page Page) {
-	now := clock.Now()
+	now, end := clock.Now().Unix(), f.End()
 	position, known := f.Resume(request.After)
-	if end := f.End(); !known && !request.Whole {
+	if !known && !request.Whole {
 		position = end - min(end, MaxKeys)
 	}
-	for _, listing := range f.List(position, MaxKeys) {
-		if age := now.Sub(time.Unix(listing.Time, 0)); age >= 0 && age < minAge {
-			break
+	page.Keys = make(Keys, 0, min(end-min(end, position), MaxKeys))
+	f.walk(position, func(l Listing) bool {
+		if l.Time <= now && l.Time > now-int64(minAge/time.Second) {
+			return false
 		}
-		page.Keys, position = append(page.Keys, listing.Key), listing.Position
-	}
+		page.Keys, position = append(page.Keys, l.Key), l.Position
+		return len(page.Keys) < MaxKeys
+	})
 	page.Next, page.More = f.CursorAt(position), len(page.Keys) == MaxKeys
 	return page
 }

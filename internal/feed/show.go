@@ -30,10 +30,11 @@ func (f *Feed) show(ctx context.Context, name string) {
 }
 
 func (f *Feed) place(_ context.Context, from string, _ struct{}) (*Cursor, error) {
-	if f.isSteady(from) || !f.ready.isDone() {
+	s := f.sweeperOf(from)
+	if f.isSteady(from) || !f.ready.isDone() || s.Owed != nil {
 		return nil, nil //nolint:nilnil // Having no use for the keys is an answer.
 	}
-	return &f.sweeperOf(from).Cursor, nil
+	return &s.Cursor, nil
 }
 
 // takeShowing counts as a visit only if that would have fetched nothing. So a peer

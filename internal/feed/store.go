@@ -17,6 +17,7 @@ type Store struct {
 
 	mu        sync.Mutex
 	last      uint64 // The last position used.
+	tail      tail
 	news      []news
 	arriving  map[subject]int
 	unsettled []Key
@@ -32,7 +33,7 @@ func openStore(disk kv.Store, settles func(Key) bool) *Store {
 	}
 	disk.ExpectMisses(tableKey(tableRecords, nil))
 	s.beginLife()
-	s.durable = s.last
+	s.durable, s.tail.from = s.last, s.last
 	return s
 }
 
@@ -121,6 +122,7 @@ func (s *Store) add(b *kv.Batch, a Addition) bool {
 		s.last++
 		record.Position = s.last
 		b.Set(tableKey(tableOrder, kv.Uint(s.last)), append(a.Key[:], kv.Uint(a.Time)...))
+		s.tail.add(Listing{s.last, a.Key, a.Time})
 		if a.Live {
 			s.addNews(news{s.last, a.Key, s.arriving[subject(a.Key[1:])] > 0})
 		}
@@ -160,6 +162,7 @@ func (s *Store) Remove(b *kv.Batch, keys ...Key) {
 	for _, key := range keys {
 		if record, ok := s.Get(key); ok {
 			s.recent.remove(key)
+			s.tail.remove(record.Position)
 			b.Delete(tableKey(tableRecords, key[:]))
 			b.Delete(tableKey(tableOrder, kv.Uint(record.Position)))
 			if record.Marks&Settled == 0 {

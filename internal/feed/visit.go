@@ -63,7 +63,8 @@ func (f *Feed) visit(ctx context.Context, name string) {
 		}
 	}
 	err := s.sweep(brief, false)
-	if err == nil {
+	// If this node is behind with old entries, the peer is too, and will come for them.
+	if err == nil && s.Owed == nil {
 		f.show(brief, name)
 	}
 	for err == nil && clock.Now().Sub(s.lastOverdue) < visitExtension && clock.Sleep(ctx, sweepPause) {
