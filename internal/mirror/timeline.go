@@ -109,8 +109,8 @@ func (t *timeline) around(size int64) (after, before time.Time) {
 }
 
 // forget drops the blocks that ended before a time, but not the newest of them:
-// it still dates the start of the next.
-func (t *timeline) forget(batch *kv.Batch, before time.Time) {
+// it still dates the start of the next. It returns that block's first mark, if any.
+func (t *timeline) forget(batch *kv.Batch, before time.Time) (first mark) {
 	var previous []byte
 	t.scan(0, func(key []byte, block []mark) bool {
 		if block[0].millis >= before.UnixMilli() {
@@ -119,9 +119,10 @@ func (t *timeline) forget(batch *kv.Batch, before time.Time) {
 		if previous != nil {
 			batch.Delete(previous)
 		}
-		previous, t.first = slices.Clone(key), block[0]
+		previous, first = slices.Clone(key), block[0]
 		return true
 	})
+	return first
 }
 
 func encodeMarks(block []mark) (data []byte) {

@@ -99,7 +99,11 @@ func (m *Mirror) trim(window time.Duration) {
 			}
 		}
 	}
-	m.timeline.forget(&done, now.Add(-window))
+	if first := m.timeline.forget(&done, now.Add(-window)); first != (mark{}) {
+		m.mu.Lock()
+		m.timeline.first = first
+		m.mu.Unlock()
+	}
 	if done.Len() > 0 {
 		m.shelf.store.Write(&done)
 	}
