@@ -75,7 +75,10 @@ type news struct {
 	secondHand bool
 }
 
-const maxNews = 8192
+const (
+	maxNews       = 8192
+	maxBodyAtHand = 4 << 10
+)
 
 // subject is a key without its kind. Evidence has the subject of the head that it accuses.
 type subject [KeySize - 1]byte
@@ -92,11 +95,29 @@ func (s *Store) countArriving(entries []Entry, change int) {
 	}
 }
 
-func (s *Store) addNews(n news) {
+func (s *Store) addNews(record Record) {
 	if len(s.news) == maxNews {
 		s.news = slices.Delete(s.news, 0, maxNews/4)
 	}
-	s.news = append(s.news, n)
+	s.news = append(s.news, news{record.Position, record.Key, s.arriving[subject(record.Key[1:])] > 0})
+	if len(s.news) > MaxEntries {
+		delete(s.newest, s.news[len(s.news)-1-MaxEntries].key)
+	}
+	if len(record.Body) <= maxBodyAtHand {
+		s.newest[record.Key] = record
+	}
+}
+
+// shownEntry gives an entry if peers may see it. The newest are at hand, since every follower wants them.
+func (s *Store) shownEntry(key Key) (Entry, bool) {
+	s.mu.Lock()
+	record, atHand := s.newest[key]
+	end := s.durable
+	s.mu.Unlock()
+	if !atHand {
+		record, _ = s.Get(key)
+	}
+	return record.Entry, record.Position != 0 && record.Position <= end
 }
 
 // newsAfter returns durable live entries, and a channel that is closed when

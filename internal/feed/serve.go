@@ -78,14 +78,14 @@ func (f *Feed) vitals(_ context.Context, after Key) (page Page) {
 }
 
 func (f *Feed) fetch(keys []Key) (page Page) {
-	size, end := 0, f.End()
+	size := 0
 	for _, key := range keys {
 		if page.More = size > maxBytes || len(page.Entries) == MaxEntries; page.More {
 			break
 		}
-		if record, _ := f.Get(key); record.Position != 0 && record.Position <= end {
-			page.Entries = append(page.Entries, record.Entry)
-			size += len(record.Body)
+		if e, ok := f.shownEntry(key); ok {
+			page.Entries = append(page.Entries, e)
+			size += len(e.Body)
 		}
 	}
 	return page

@@ -19,6 +19,7 @@ type Store struct {
 	last      uint64 // The last position used.
 	tail      tail
 	news      []news
+	newest    map[Key]Record
 	arriving  map[subject]int
 	unsettled []Key
 	grew      chan struct{}
@@ -27,7 +28,7 @@ type Store struct {
 }
 
 func openStore(disk kv.Store, settles func(Key) bool) *Store {
-	s := &Store{disk: disk, recent: recentKeys{size: 2 * MaxKeys}, settles: settles, arriving: map[subject]int{}, grew: make(chan struct{})}
+	s := &Store{disk: disk, recent: recentKeys{size: 2 * MaxKeys}, settles: settles, newest: map[Key]Record{}, arriving: map[subject]int{}, grew: make(chan struct{})}
 	if value, _ := disk.Get(tableKey(tableLast, nil)); len(value) == 8 {
 		s.last = binary.BigEndian.Uint64(value)
 	}
@@ -124,7 +125,7 @@ func (s *Store) add(b *kv.Batch, a Addition) bool {
 		b.Set(tableKey(tableOrder, kv.Uint(s.last)), append(a.Key[:], kv.Uint(a.Time)...))
 		s.tail.add(Listing{s.last, a.Key, a.Time})
 		if a.Live {
-			s.addNews(news{s.last, a.Key, s.arriving[subject(a.Key[1:])] > 0})
+			s.addNews(record)
 		}
 	}
 	b.Set(tableKey(tableRecords, a.Key[:]), record.encode())
@@ -162,6 +163,7 @@ func (s *Store) Remove(b *kv.Batch, keys ...Key) {
 	for _, key := range keys {
 		if record, ok := s.Get(key); ok {
 			s.recent.remove(key)
+			delete(s.newest, key)
 			s.tail.remove(record.Position)
 			b.Delete(tableKey(tableRecords, key[:]))
 			b.Delete(tableKey(tableOrder, kv.Uint(record.Position)))
