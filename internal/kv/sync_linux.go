@@ -29,6 +29,8 @@ func (fs yieldingFS) ReuseForWrite(oldName, newName string, category vfs.DiskWri
 	return yielding(fs.FS.ReuseForWrite(oldName, newName, category))
 }
 
+func (fs yieldingFS) OpenDir(name string) (vfs.File, error) { return yielding(fs.FS.OpenDir(name)) }
+
 func yielding(file vfs.File, err error) (vfs.File, error) {
 	if err != nil {
 		return nil, err
