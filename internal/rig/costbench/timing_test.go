@@ -57,7 +57,7 @@ func TestPendingHeadsTakeAsLongAsUnseenOnes(t *testing.T) {
 	}
 
 	const each = 1000
-	tags := b.world.signNew(2 * each)
+	tags := b.world.signNew(2*each, 1)
 	for _, note := range tags[:each] {
 		probe(note)
 	}

@@ -6,14 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
 	"strconv"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -52,23 +50,10 @@ func (b *bench) apart(trial func(*bench) error) error {
 }
 
 // unseenLoad hands in heads that no relay has seen, each once, until it runs
-// out, also over several runs. Their sizes lie all over the relay's mirror.
+// out, also over several runs.
 func (b *bench) unseenLoad(heads, perHandIn int) load {
-	bodies := make([][]byte, heads/perHandIn)
+	bodies := b.world.signNew(heads/perHandIn, perHandIn)
 	var next atomic.Int64
-	var signing sync.WaitGroup
-	for range b.loadCores {
-		signing.Go(func() {
-			for i := int(next.Add(1)) - 1; i < len(bodies); i = int(next.Add(1)) - 1 {
-				for range perHandIn {
-					log, size := b.world.notes[rand.N(len(b.world.notes))], startSize+1+rand.Int64N(finalSize-startSize)
-					bodies[i] = append(bodies[i], log.Sign(size, "Serial: "+strconv.FormatUint(rand.Uint64(), 10)).Note...)
-				}
-			}
-		})
-	}
-	signing.Wait()
-	next.Store(0)
 	body := func(int) []byte {
 		if i := int(next.Add(1)) - 1; i < len(bodies) {
 			return bodies[i]

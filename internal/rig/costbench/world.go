@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"runtime"
 	"strconv"
 	"sync"
@@ -25,7 +26,6 @@ const (
 type world struct {
 	epoch     time.Time
 	notes, ct []*simlog.Log // headsPerHandIn of each
-	newHeads  int           // how many signNew has made
 }
 
 func newWorld(epoch time.Time) *world {
@@ -57,18 +57,21 @@ func (w *world) held(log *simlog.Log, set int) simlog.Head {
 	return log.SignAt(startSize+1+int64(set)*301, w.epoch)
 }
 
-// signNew returns checkpoints that no relay has seen, and that its mirror covers.
-func (w *world) signNew(count int) [][]byte {
-	notes, first, workers := make([][]byte, count), w.newHeads, runtime.GOMAXPROCS(0)
-	w.newHeads += count
+// signNew returns hand-ins of checkpoints that no relay has seen. Their sizes lie
+// all over a relay's mirror.
+func (w *world) signNew(handIns, perHandIn int) [][]byte {
+	bodies, workers := make([][]byte, handIns), runtime.GOMAXPROCS(0)
 	var signing sync.WaitGroup
 	for worker := range workers {
 		signing.Go(func() {
-			for i := worker; i < count; i += workers {
-				notes[i] = w.notes[i%len(w.notes)].Sign(finalSize, "Serial: "+strconv.Itoa(first+i)).Note
+			for i := worker; i < handIns; i += workers {
+				for range perHandIn {
+					log, size := w.notes[rand.N(len(w.notes))], startSize+1+rand.Int64N(finalSize-startSize)
+					bodies[i] = append(bodies[i], log.Sign(size, "Serial: "+strconv.FormatUint(rand.Uint64(), 10)).Note...)
+				}
 			}
 		})
 	}
 	signing.Wait()
-	return notes
+	return bodies
 }
