@@ -96,7 +96,7 @@ func (m *Mix) step() time.Duration {
 // could be recognised by the times at which its heads come out.
 func (m *Mix) untilStep() time.Duration {
 	step := m.step()
-	return step - time.Duration(time.Now().UnixNano())%step
+	return step - time.Duration(clock.Now().UnixNano())%step
 }
 
 // send ignores failure: a receipt would prove nothing either. The core offers a
