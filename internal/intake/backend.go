@@ -21,9 +21,8 @@ type Backend interface {
 	// Visit counts a hand-in whose valid heads, at least one, are all settled.
 	Visit(client netip.Addr, settled int)
 	// Admit takes the heads of one hand-in that are not settled, and blocks until
-	// they are sealed or ctx ends. It returns one outcome for each, in order.
-	// Before Ready it is called with a ctx that has ended, and should still mix
-	// the heads; the client is told to retry.
+	// they are sealed or ctx ends, for a few seconds at most. It returns one
+	// outcome for each, in order. With a ctx that has ended it should still mix them.
 	Admit(ctx context.Context, client netip.Addr, fresh []head.Head, settled int) []Outcome
 	// Pollen returns the common heads: the same pointer until they change.
 	Pollen() *Pollen

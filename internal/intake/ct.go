@@ -33,7 +33,7 @@ func (d *desk) pollinateCT(ctx context.Context, x *exchange) {
 	var err error
 	draft05, scanned := x.scanSTHs()
 	if !scanned || t.lookUp(x.items) > 0 {
-		if len(x.body) > smallMessage && d.refuseFlooder(x) { // before the cost of decoding it
+		if len(x.body) > smallMessage && d.refuseFlooder(x) {
 			return
 		}
 		draft05, err = x.decodeSTHs()

@@ -64,6 +64,17 @@ type item struct {
 	proof    []byte // to the pollen, in JSON
 }
 
+func (it *item) isFresh() bool { return it.valid && !it.settled }
+
+func (x *exchange) freshItems() (count int) {
+	for i := range x.items {
+		if x.items[i].isFresh() {
+			count++
+		}
+	}
+	return count
+}
+
 var exchanges = sync.Pool{New: func() any { return new(exchange) }}
 
 func newExchange(client netip.Addr, memory *quota) *exchange {

@@ -43,10 +43,13 @@ func (m *floodMeter) charge(from source, heads int) {
 	*first, *second = max(*first, emptyAt), max(*second, emptyAt)
 }
 
-// flooding reports whether a source has used up its bad heads. A connection that
-// is not itself suspect has twice as many, which leaves room for honest clients
-// that share the flooder's address.
-func (m *floodMeter) flooding(from source, suspect bool) bool {
+// flooding reports whether a source has used up its bad heads.
+func (m *floodMeter) flooding(from source, suspect bool) bool { return m.lacks(from, suspect, 0) }
+
+// lacks reports whether a source has no room for so many more bad heads. A
+// connection that is not itself suspect has twice as many, which leaves room for
+// honest clients that share the flooder's address.
+func (m *floodMeter) lacks(from source, suspect bool, heads int) bool {
 	limit := floodBurst * floodInterval
 	if !suspect {
 		limit *= 2
@@ -55,5 +58,5 @@ func (m *floodMeter) flooding(from source, suspect bool) bool {
 	now := time.Since(m.start)
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return min(*first, *second)-now > limit
+	return min(*first, *second)-now+time.Duration(heads)*floodInterval > limit
 }

@@ -3,6 +3,7 @@ package intake
 import (
 	"context"
 	"errors"
+	"io"
 	"net"
 	"net/http"
 	"runtime/debug"
@@ -41,6 +42,7 @@ func (s *server) newFront(ctx context.Context) *front {
 		ReadBufferSize:  maxHeader,
 		WriteBufferSize: 2 * smallAnswer,
 		CloseOnShutdown: true,
+		LazyRequestTime: true,
 
 		// Every body is a stream, so that exchange.readBody decides how much
 		// memory it gets. The server itself reads only the first byte.
@@ -129,8 +131,12 @@ func (f *front) handIn(request *fasthttp.RequestCtx, x *exchange, native bool) {
 	c := connOf(request.Conn())
 	x.suspect = c.suspect
 	switch {
+	case request.Request.Header.ContentLength() > maxPooled && f.desk.refuseFlooder(x):
+		if _, err := io.Copy(io.Discard, request.RequestBodyStream()); err != nil {
+			hangUp(request)
+		}
 	case !readBody(request, x):
-	case len(x.body) > maxPooled && f.desk.refuseFlooder(x): // before the cost of parsing it
+	case len(x.body) > maxPooled && f.desk.refuseFlooder(x): // in chunks
 	case native:
 		f.desk.pollinate(f.ctx, x, string(request.QueryArgs().Peek("pollen")) == "1")
 	default:

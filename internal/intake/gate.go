@@ -5,15 +5,17 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"keelstone.example/treepollen/internal/clock"
 )
 
 const (
-	// gatePlaces bounds the queue during a burst.
-	gatePlaces = 1024
-	// A queue that has not been empty for burstTime is an overload. Waiting then
-	// gains nothing, so the queue is kept overloadFactor times shorter.
-	burstTime      = 500 * time.Millisecond
-	overloadFactor = 4
+	// gatePlaces bounds the steps that wait, a fraction of a second's work.
+	//
+	// That is four for each connection of the proxy in examples/nginx. So in an
+	// overload of ordinary hand-ins the proxy fills first, and turns the rest away.
+	// If the relay did, reading and answering them would take a third of its core.
+	gatePlaces = 6144
 	// gatePatience ends a job that too many large ones have kept waiting.
 	gatePatience = 2 * time.Second
 	// workSlice is how long a worker runs before the network gets its turn.
@@ -25,13 +27,12 @@ const (
 // that sends much delays mostly itself.
 type gate struct {
 	places *quota
-	wake   chan struct{}
+	wake   clock.Signal
 
-	mu        sync.Mutex
-	lanes     map[source]*lane
-	turns     list.List // of the lanes with a job that no worker holds
-	busySince time.Time // zero while the workers have nothing to do
-	closed    bool
+	mu     sync.Mutex
+	lanes  map[source]*lane
+	turns  list.List // of the lanes with a job that no worker holds
+	closed bool
 }
 
 // A lane is the queue of one source.
@@ -47,20 +48,16 @@ type job struct {
 }
 
 func newGate() *gate {
-	return &gate{places: newQuota(gatePlaces), wake: make(chan struct{}, 1), lanes: make(map[source]*lane)}
+	return &gate{places: newQuota(gatePlaces), wake: clock.NewSignal(), lanes: make(map[source]*lane)}
 }
 
 // run calls step(0) to step(steps-1) in order, and returns when they are done.
 // If the gate is overloaded or closed it leaves out the last ones, or all.
 func (g *gate) run(from source, steps int, step func(i int)) {
-	places := placesFor(steps)
-	if g.overloaded() {
-		places *= overloadFactor
-	}
-	if !g.places.take(from, places) {
+	if !g.places.take(from, steps) {
 		return
 	}
-	defer g.places.give(from, places)
+	defer g.places.give(from, steps)
 	next := 0
 	j := &job{deadline: time.Now().Add(gatePatience), done: make(chan struct{})}
 	j.step = func() bool {
@@ -73,20 +70,11 @@ func (g *gate) run(from source, steps int, step func(i int)) {
 	}
 }
 
-func (g *gate) overloaded() bool {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	return !g.busySince.IsZero() && time.Since(g.busySince) > burstTime
-}
-
 func (g *gate) enqueue(from source, j *job) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.closed {
 		return false
-	}
-	if g.busySince.IsZero() {
-		g.busySince = time.Now()
 	}
 	l, ok := g.lanes[from]
 	if !ok {
@@ -96,15 +84,8 @@ func (g *gate) enqueue(from source, j *job) bool {
 	if l.jobs.PushBack(j); l.jobs.Len() == 1 {
 		g.turns.PushBack(l)
 	}
-	g.wakeWorker()
+	g.wake.Raise()
 	return true
-}
-
-func (g *gate) wakeWorker() {
-	select {
-	case g.wake <- struct{}{}:
-	default:
-	}
 }
 
 // take removes the job whose turn it is. It returns nil if none waits, and
@@ -113,7 +94,7 @@ func (g *gate) take(stopping bool) (source, *job) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.turns.Len() == 0 {
-		g.closed, g.busySince = g.closed || stopping, time.Time{}
+		g.closed = g.closed || stopping
 		return source{}, nil
 	}
 	l := g.turns.Remove(g.turns.Front()).(*lane)
@@ -124,7 +105,7 @@ func (g *gate) take(stopping bool) (source, *job) {
 		delete(g.lanes, l.from)
 	}
 	if g.turns.Len() > 0 {
-		g.wakeWorker()
+		g.wake.Raise()
 	}
 	return l.from, j
 }

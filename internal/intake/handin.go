@@ -3,18 +3,17 @@ package intake
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync/atomic"
-	"time"
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/api"
 )
 
 const (
-	// inFlightPlaces bounds the hand-ins that wait for the gate or for custodians.
-	inFlightPlaces = 1024
-	sealTimeout    = 5 * time.Second
+	// sealingPlaces bounds the hand-ins that wait for custodians. If those are
+	// stuck, a front proxy must have connections left for settled heads.
+	sealingPlaces = 1024
+	headsPerPlace = 8
 	// A hand-in with so few unknown heads is kept for later even from an address
 	// that floods: it may be from an honest client that shares the address.
 	fewHeads = 16
@@ -26,7 +25,7 @@ type desk struct {
 	metrics   *metrics
 	gate      *gate
 	flood     *floodMeter
-	inFlight  *quota
+	sealing   *quota
 	leftovers *leftovers
 	settled   atomic.Pointer[table]
 	pollen    atomic.Pointer[snapshot]
@@ -36,7 +35,7 @@ type desk struct {
 func newDesk(backend Backend, m *metrics) *desk {
 	return &desk{
 		backend: backend, metrics: m, gate: newGate(), flood: newFloodMeter(),
-		inFlight: newQuota(inFlightPlaces), leftovers: newLeftovers(),
+		sealing: newQuota(sealingPlaces), leftovers: newLeftovers(),
 	}
 }
 
@@ -68,32 +67,28 @@ func (t *table) lookUp(items []item) (misses int) {
 // decide gives every item of x its result, after lookUp has left so many
 // misses. It reports false if it has refused the whole request.
 func (d *desk) decide(ctx context.Context, x *exchange, t *table, misses int) bool {
-	if misses > 0 {
-		// The places come first, so that no signature is checked in vain.
-		switch places := placesFor(misses); {
-		case d.flood.flooding(x.from, x.suspect):
-		case d.inFlight.take(x.from, places):
-			defer d.inFlight.give(x.from, places)
-			d.verifyMisses(x, t, misses)
-		default:
-			d.metrics.shed.Add(float64(misses))
+	if misses > 0 && !d.verifyMisses(x, t, misses) {
+		flooding := d.flood.flooding(x.from, x.suspect)
+		if !flooding || misses <= fewHeads {
+			d.keepUnread(x)
 		}
-		if slices.ContainsFunc(x.items, func(it item) bool { return it.unread() }) {
-			flooding := d.flood.flooding(x.from, x.suspect)
-			if !flooding || misses <= fewHeads {
-				d.keepUnread(x)
-			}
-			if flooding {
-				d.passOn(ctx, x)
-				x.failFlooding()
-				return false
-			}
+		if flooding {
+			d.passOn(ctx, x)
+			x.failFlooding()
+			return false
 		}
 	}
-	if d.backend.Ready() {
-		d.acknowledge(ctx, x)
-	} else {
+	places := (x.freshItems() + headsPerPlace - 1) / headsPerPlace
+	switch {
+	case !d.backend.Ready():
 		d.passOn(ctx, x)
+	case places == 0:
+		d.acknowledge(ctx, x)
+	case d.sealing.take(x.from, places):
+		defer d.sealing.give(x.from, places)
+		d.acknowledge(ctx, x)
+	default:
+		d.acknowledge(ended(ctx), x)
 	}
 	for i := range x.items {
 		if result := &x.items[i].result; result.Status == "" {
@@ -103,8 +98,10 @@ func (d *desk) decide(ctx context.Context, x *exchange, t *table, misses int) bo
 	return true
 }
 
+// refuseFlooder turns a large hand-in away before the cost of parsing it. It
+// asks for room for a full one, or each would be parsed for a single check.
 func (d *desk) refuseFlooder(x *exchange) bool {
-	if !d.flood.flooding(x.from, x.suspect) {
+	if !d.flood.lacks(x.from, x.suspect, api.MaxHeads) {
 		return false
 	}
 	x.failFlooding()
@@ -122,8 +119,11 @@ func (d *desk) refuseRequest(x *exchange, status int, cause string) {
 	x.fail(status, cause)
 }
 
-// verifyMisses checks the items that missed the table, as far as the gate lets it.
-func (d *desk) verifyMisses(x *exchange, t *table, misses int) {
+// verifyMisses checks the items that missed the table, and reports whether it got to all.
+func (d *desk) verifyMisses(x *exchange, t *table, misses int) bool {
+	if d.flood.flooding(x.from, x.suspect) {
+		return false
+	}
 	next, verified := 0, 0
 	d.gate.run(x.from, misses, func(int) {
 		for x.items[next].settled {
@@ -143,6 +143,7 @@ func (d *desk) verifyMisses(x *exchange, t *table, misses int) {
 	})
 	d.metrics.verified.Add(float64(verified))
 	d.metrics.shed.Add(float64(misses - verified))
+	return verified == misses
 }
 
 // verify decides whether an item is valid, and says how often it guessed the log wrong.
@@ -184,8 +185,7 @@ func resultOfRefusal(err error) api.Result {
 
 // acknowledge hands the valid heads to the backend and records its outcomes.
 func (d *desk) acknowledge(ctx context.Context, x *exchange) {
-	var fresh []head.Head
-	settled := 0
+	fresh, settled := make([]head.Head, 0, x.freshItems()), 0
 	for i := range x.items {
 		if it := &x.items[i]; it.settled {
 			it.result.Status = api.Durable
@@ -202,12 +202,10 @@ func (d *desk) acknowledge(ctx context.Context, x *exchange) {
 	}
 }
 
-// passOn gives the valid heads to a backend that is not ready, so that a fork
-// gets out all the same. It neither waits for the outcomes nor believes them.
+// passOn gives the valid heads to the backend when none may be acknowledged, so that
+// a fork gets out all the same. It neither waits for the outcomes nor believes them.
 func (d *desk) passOn(ctx context.Context, x *exchange) {
-	ended, cancel := context.WithCancel(ctx)
-	cancel()
-	d.acknowledge(ended, x)
+	d.acknowledge(ended(ctx), x)
 	for i := range x.items {
 		if it := &x.items[i]; it.valid {
 			it.result = api.Result{Status: api.Retry}
@@ -215,12 +213,17 @@ func (d *desk) passOn(ctx context.Context, x *exchange) {
 	}
 }
 
+// ended returns a ctx with which the backend mixes heads, and does not wait for their copies.
+func ended(ctx context.Context) context.Context {
+	ctx, cancel := context.WithCancel(ctx)
+	cancel()
+	return ctx
+}
+
 func (d *desk) admit(ctx context.Context, x *exchange, fresh []head.Head, settled int) {
-	ctx, cancel := context.WithTimeout(ctx, sealTimeout)
-	defer cancel()
 	outcomes := d.backend.Admit(ctx, x.client, fresh, settled)
 	for i := range x.items {
-		if it := &x.items[i]; it.valid && !it.settled && len(outcomes) > 0 {
+		if it := &x.items[i]; it.isFresh() && len(outcomes) > 0 {
 			it.result, outcomes = outcomes[0].result(), outcomes[1:]
 		}
 	}

@@ -35,7 +35,7 @@ const (
 // when the store is full. So a client's n-th head waits for at most n of each
 // other client, and for none of one that has been flooding for a while.
 type leftovers struct {
-	added chan struct{}
+	added clock.Signal
 	start time.Time
 
 	mu       sync.Mutex
@@ -59,7 +59,7 @@ type leftover struct {
 func placesOf(raw []byte) int { return 1 + len(raw)/placeBytes }
 
 func newLeftovers() *leftovers {
-	return &leftovers{added: make(chan struct{}, 1), start: time.Now(), kept: map[spelling]*leftover{}}
+	return &leftovers{added: clock.NewSignal(), start: time.Now(), kept: map[spelling]*leftover{}}
 }
 
 func (l *leftovers) add(client netip.Addr, it *item) {
@@ -89,10 +89,7 @@ func (l *leftovers) add(client netip.Addr, it *item) {
 	left := &leftover{at, client, it.format, bytes.Clone(it.raw), it.spelling}
 	l.queue = slices.Insert(l.queue, sort.Search(len(l.queue), func(i int) bool { return l.queue[i].turn > at }), left)
 	l.kept[it.spelling], l.places = left, l.places+places
-	select {
-	case l.added <- struct{}{}:
-	default:
-	}
+	l.added.Raise()
 }
 
 // remember notes a client's last turn. Past maxSenders it forgets a random one.

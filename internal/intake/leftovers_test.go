@@ -6,7 +6,6 @@ import (
 	"net/netip"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"keelstone.example/treepollen/head"
@@ -19,18 +18,15 @@ func TestShedHeadReachesTheBackendAllTheSame(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		var admitted sync.Map
 		backend := newFakeBackend()
-		backend.outcome = func(ctx context.Context, h head.Head) Outcome {
+		backend.outcome = func(_ context.Context, h head.Head) Outcome {
 			admitted.Store(string(h.Bytes()), true)
-			<-ctx.Done()
 			return Outcome{Status: api.Retry}
 		}
 		d, common, fork := startDesk(t, backend), note(1), note(2)
-		var clients sync.WaitGroup
-		defer clients.Wait()
-		for n := range 20 * inFlightPlaces {
-			clients.Go(func() { d.statusOf(client(n), common) })
+		d.gate.places.free = 0
+		for n := range 2 * leftoverPlaces {
+			d.statusOf(client(n), common)
 		}
-		synctest.Wait()
 		d.statusOf(client(1), fork)
 		d.statusOf(client(2), forged(3))
 		if _, early := admitted.Load(string(fork)); early {
@@ -56,7 +52,7 @@ func TestLeftoversAreBounded(t *testing.T) {
 	for _, left := range l.queue {
 		held += len(left.raw)
 	}
-	if len(l.kept) != len(l.queue) || held > leftoverPlaces*placeBytes || len(l.lastTurn) > maxSenders {
+	if len(l.queue) > leftoverPlaces || len(l.kept) != len(l.queue) || held > leftoverPlaces*placeBytes || len(l.lastTurn) > maxSenders {
 		t.Errorf("%d heads, %d spellings, %d bytes and %d clients are kept", len(l.queue), len(l.kept), held, len(l.lastTurn))
 	}
 	if l.take(leftoverPlaces); l.places != 0 || len(l.kept)+len(l.lastTurn) > 0 {
@@ -85,8 +81,10 @@ func TestFlooderWithANewConnectionEachTimeGets429(t *testing.T) {
 
 func TestFloodersCannotPushOutALeftover(t *testing.T) {
 	const victim, held = 1 << 20, 4
-	for _, c := range []struct{ flooders, size, seconds, mayPass int }{
-		{20, 200, 0, 20 * held}, {20, 16_000, 0, 0}, {4000, 200, 0, 4000 * held}, {4000, 4000, 0, 0}, {8000, 200, 50, 0},
+	for _, c := range []struct{ flooders, size, victimSize, seconds, mayPass int }{
+		{20, 200, 200, 0, 20 * held}, {20, 16_000, 200, 0, 0}, {20, 16_000, 16_000, 0, 20 * held},
+		{200, 200, 8000, 0, 200 * 16 * held}, // a large head counts as several
+		{4000, 200, 200, 0, 4000 * held}, {4000, 4000, 200, 0, 0}, {8000, 200, 200, 50, 0},
 	} {
 		bubble.Test(t, func(t *testing.T) {
 			l, sent := newLeftovers(), 0
@@ -104,8 +102,8 @@ func TestFloodersCannotPushOutALeftover(t *testing.T) {
 			}
 			want := map[spelling]bool{}
 			for n := range held {
-				leave(l, client(0), victim+n, 200) // a forking log knows what its victim holds
-				want[leave(l, client(victim), victim+n, 200)] = true
+				leave(l, client(0), victim+n, c.victimSize) // a forking log knows what its victim holds
+				want[leave(l, client(victim), victim+n, c.victimSize)] = true
 			}
 			flood(2 * leftoverPlaces)
 			for _, left := range l.take(c.mayPass + held) {

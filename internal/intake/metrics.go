@@ -12,8 +12,9 @@ import (
 // metrics have no label that a client can choose, or that tells clients apart.
 type metrics struct {
 	handIns, heads *prometheus.CounterVec
-	// The fast path's counters are looked up once.
+	// The counters of the fast path and of an overload are looked up once.
 	answeredOK, durable prometheus.Counter
+	answeredBusy, retry prometheus.Counter
 	verified, shed      prometheus.Counter
 	evicted             prometheus.Counter
 }
@@ -32,6 +33,8 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	}
 	m.answeredOK = m.handIns.WithLabelValues("200")
 	m.durable = m.heads.WithLabelValues(api.Durable)
+	m.answeredBusy = m.handIns.WithLabelValues("503")
+	m.retry = m.heads.WithLabelValues(api.Retry)
 	return m
 }
 
@@ -42,15 +45,18 @@ func (m *metrics) countHandIn(x *exchange) {
 		case api.Durable:
 			durable++
 		case api.Retry:
-			m.heads.WithLabelValues(api.Retry).Inc()
+			m.retry.Inc()
 		case api.Refused:
 			m.heads.WithLabelValues(result.Reason).Inc()
 		}
 	}
 	m.durable.Add(float64(durable))
-	if x.status == 200 {
+	switch x.status {
+	case 200:
 		m.answeredOK.Inc()
-	} else {
+	case 503:
+		m.answeredBusy.Inc()
+	default:
 		m.handIns.WithLabelValues(strconv.Itoa(x.status)).Inc()
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/api"
 	"keelstone.example/treepollen/internal/bubble"
+	"keelstone.example/treepollen/internal/clock"
 	"keelstone.example/treepollen/internal/must"
 	"keelstone.example/treepollen/internal/visitor"
 )
@@ -53,6 +54,7 @@ func TestFlooderGets429AndOthersGetThrough(t *testing.T) {
 			t.Fatal("the flood was never refused")
 		}
 	}
+	r.handInAs(flooder, bytes.Repeat(forged(1), api.MaxHeads)).want(t, 429)
 	r.handInAs(flooder, note(1)).want(t, 200, api.Durable)
 	r.handInAs(other, note(2)).want(t, 200, api.Durable)
 	r.http.CloseIdleConnections() // the next is the flooder's neighbour, behind the same address
@@ -99,7 +101,7 @@ func TestStuckCustodyShedsNewHeadsOnly(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		backend := newFakeBackend()
 		backend.outcome = func(ctx context.Context, _ head.Head) Outcome {
-			<-ctx.Done()
+			clock.Sleep(ctx, time.Second)
 			return Outcome{Status: api.Retry}
 		}
 		settled, fresh := note(1), note(2)
@@ -109,7 +111,7 @@ func TestStuckCustodyShedsNewHeadsOnly(t *testing.T) {
 
 		var clients sync.WaitGroup
 		var answered atomic.Int64
-		for n := range 3 * inFlightPlaces {
+		for n := range 3 * sealingPlaces {
 			clients.Go(func() {
 				if got := d.statusOf(client(n), fresh); got != 503 {
 					t.Errorf("a new head got %d", got)
@@ -118,14 +120,14 @@ func TestStuckCustodyShedsNewHeadsOnly(t *testing.T) {
 			})
 		}
 		synctest.Wait()
-		if waiting := 3*inFlightPlaces - answered.Load(); waiting == 0 || waiting > inFlightPlaces {
+		if waiting := 3*sealingPlaces - answered.Load(); waiting == 0 || waiting > sealingPlaces {
 			t.Errorf("%d hand-ins wait", waiting)
 		}
 		if got := d.statusOf(client(0), settled); got != 200 {
 			t.Errorf("a settled head got %d", got)
 		}
 		clients.Wait()
-		if d.inFlight.free != inFlightPlaces || len(d.inFlight.held) > 0 || len(d.gate.lanes) > 0 {
+		if d.sealing.free != sealingPlaces || len(d.sealing.held) > 0 || len(d.gate.lanes) > 0 {
 			t.Error("something of a client outlasts its request")
 		}
 	})
@@ -148,21 +150,18 @@ func TestGateTakesSourcesInTurn(t *testing.T) {
 	})
 }
 
-func TestGateShortensAStandingQueue(t *testing.T) {
-	for busy, want := range map[time.Duration]int{0: gatePlaces, 2 * burstTime: gatePlaces / overloadFactor} {
+func TestGateBoundsItsQueueBySteps(t *testing.T) {
+	for _, size := range []int{4, api.MaxHeads} {
 		bubble.Test(t, func(t *testing.T) {
 			g, steps := newGate(), 0
 			var jobs sync.WaitGroup
-			for n := range 2 * gatePlaces {
-				jobs.Go(func() { g.run(visitor.Of(client(n)), 1, func(int) { steps++ }) })
-				if n == 0 {
-					time.Sleep(busy)
-				}
+			for n := range 2 * gatePlaces / size {
+				jobs.Go(func() { g.run(visitor.Of(client(n)), size, func(int) { steps++ }) })
 			}
 			synctest.Wait()
 			go g.work(t.Context(), func() {})
-			if jobs.Wait(); steps > want || steps < want-1 {
-				t.Errorf("after %v of queueing, %d jobs were taken; want %d", busy, steps, want)
+			if jobs.Wait(); steps > gatePlaces || steps < gatePlaces-size {
+				t.Errorf("in jobs of %d, %d steps were taken; want %d", size, steps, gatePlaces)
 			}
 		})
 	}
@@ -231,4 +230,18 @@ func TestSlowBodiesCannotTakeAllMemory(t *testing.T) {
 	if held > messageMemory/2 || !read(2) {
 		t.Errorf("one source holds %d bytes and shuts out another", held)
 	}
+}
+
+func TestHeadThatFindsNoPlaceAtTheCustodiansIsStillPassedOn(t *testing.T) {
+	backend := newFakeBackend()
+	backend.outcome = func(ctx context.Context, _ head.Head) Outcome {
+		<-ctx.Done()
+		return Outcome{Status: api.Retry}
+	}
+	d := startDesk(t, backend)
+	d.sealing.free = 0
+	if got := d.statusOf(client(1), note(1)); got != 503 {
+		t.Errorf("the head got %d", got)
+	}
+	backend.wantCalls(t, "Settled", "Admit 1+0")
 }

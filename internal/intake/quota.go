@@ -35,9 +35,3 @@ func (q *quota) give(from source, amount int) {
 		delete(q.held, from)
 	}
 }
-
-// placesFor is what a hand-in of so many heads takes of a queue's quota.
-func placesFor(heads int) int {
-	const headsPerPlace = 8
-	return (heads + headsPerPlace - 1) / headsPerPlace
-}

@@ -29,12 +29,25 @@ type load struct {
 	visitors int
 	// tls, if not nil, gives each hand-in a TLS connection of its own.
 	tls *tls.Config
+	// proxy, if not nil, keeps the connections from one run to the next, and
+	// turns a hand-in away when they are all busy.
+	proxy *proxy
+}
+
+// A proxy is the idle connections to one server.
+type proxy struct{ idle []*client }
+
+func (p *proxy) close() {
+	for _, c := range p.idle {
+		c.close()
+	}
 }
 
 // A tally is the result of a load: how long each answer took.
 type tally struct {
 	elapsed               time.Duration
 	acknowledged, retried []time.Duration
+	turnedAway            int // by the proxy
 }
 
 func (t tally) rate() float64 { return float64(len(t.acknowledged)) / t.elapsed.Seconds() }
@@ -54,13 +67,17 @@ type loadRun struct {
 	addr string
 
 	mu    sync.Mutex
-	idle  []*client
+	pool  *proxy
 	total tally
 }
 
 // run offers the load to addr for the given time.
 func (l load) run(ctx context.Context, addr string, duration time.Duration) (tally, error) {
-	r, start := &loadRun{load: l, addr: addr}, time.Now()
+	r, start := &loadRun{load: l, addr: addr, pool: l.proxy}, time.Now()
+	if r.pool == nil {
+		r.pool = new(proxy)
+		defer r.pool.close()
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(l.connections)
 	if l.rate > 0 {
@@ -70,9 +87,6 @@ func (l load) run(ctx context.Context, addr string, duration time.Duration) (tal
 	}
 	err := group.Wait()
 	r.total.elapsed = time.Since(start)
-	for _, c := range r.idle {
-		c.close()
-	}
 	return r.total, err
 }
 
@@ -81,10 +95,15 @@ func (r *loadRun) openLoop(ctx context.Context, group *errgroup.Group, end time.
 	for i, next := 0, time.Now(); ctx.Err() == nil && next.Before(end) && time.Now().Before(end); i++ {
 		due := next
 		time.Sleep(time.Until(due))
-		group.Go(func() error {
+		send := func() error {
 			_, err := r.handIn(i, due)
 			return err
-		})
+		}
+		if r.proxy == nil {
+			group.Go(send)
+		} else if !group.TryGo(send) {
+			r.total.turnedAway++
+		}
 		next = next.Add(interval)
 	}
 }
@@ -119,7 +138,7 @@ func (r *loadRun) handIn(i int, due time.Time) (sent bool, err error) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.idle = append(r.idle, c)
+	r.pool.idle = append(r.pool.idle, c)
 	if acknowledged {
 		r.total.acknowledged = append(r.total.acknowledged, took)
 	} else {
@@ -132,12 +151,12 @@ func (r *loadRun) handIn(i int, due time.Time) (sent bool, err error) {
 func (r *loadRun) takeClient() *client {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if len(r.idle) == 0 {
+	if len(r.pool.idle) == 0 {
 		c := newClient(r.addr, r.tls)
 		c.visitors = cmp.Or(r.visitors, c.visitors)
 		return c
 	}
-	c := r.idle[len(r.idle)-1]
-	r.idle = r.idle[:len(r.idle)-1]
+	c := r.pool.idle[len(r.pool.idle)-1]
+	r.pool.idle = r.pool.idle[:len(r.pool.idle)-1]
 	return c
 }

@@ -63,8 +63,9 @@ var rows = []row{
 	{"sustained", "12,000 new heads a second, for longer than the pool lasts", measureSustained},
 	acknowledgementRow("acknowledgement", 100),
 	acknowledgementRow("acknowledgement-busy", 500),
-	overloadRow("overload", headsPerHandIn),
-	overloadRow("overload-single", 1),
+	overloadRow("overload", headsPerHandIn, 3000),
+	overloadRow("overload-single", 1, 3000),
+	overloadRow("overload-nginx", headsPerHandIn, 1500), // max_conns in examples/nginx
 }
 
 func plainLoad(b *bench) load {
