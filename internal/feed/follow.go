@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// streamPause lets a burst of entries share one reply and one sync.
+	// streamPause, the least time between requests, lets a burst of entries share one reply and one sync.
 	streamPause = 20 * time.Millisecond
 	minRetry    = 100 * time.Millisecond
 	maxRetry    = time.Second
@@ -21,6 +21,7 @@ func (f *Feed) follow(ctx context.Context, name string) {
 	var cursor Cursor
 	retry := minRetry
 	for ctx.Err() == nil {
+		asked := time.Now()
 		page, err := read(ctx, f, name, Stream, cursor)
 		if err == nil {
 			err = f.streamed.Wait(ctx, name, len(page.Entries))
@@ -35,7 +36,9 @@ func (f *Feed) follow(ctx context.Context, name string) {
 			continue
 		}
 		cursor, retry = page.Next, minRetry
-		clock.Sleep(ctx, streamPause)
+		if left := streamPause - time.Since(asked); left > 0 {
+			clock.Sleep(ctx, left)
+		}
 	}
 }
 

@@ -88,6 +88,8 @@ func (d *Disk) open(options []Option) (err error) {
 			},
 		},
 	}
+	// The usual scheduler wakes ten times a second, in case more compactions may run at once. Here that is always one.
+	o.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	for _, option := range options {
 		option(o)
