@@ -44,7 +44,8 @@ func (m *Mirror) backfill(ctx context.Context) {
 			}
 		}
 		switch left := m.openGaps(all).total(); {
-		case left < gaps.total() || left > 0 && !all:
+		// Links bring every auditor crumbs of old tiles all the time, which are no reason to hurry.
+		case left+tileWidth <= gaps.total() || left > 0 && !all:
 			wait, due = 0, time.Now().Add(min(time.Until(due), m.set.timing().Grace))
 		case all:
 			wait = min(2*wait+m.set.timing().Poll, maxBackfillPause)
