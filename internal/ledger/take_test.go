@@ -202,7 +202,7 @@ func TestCopiesOfAHeadSpendItsPublishersQuotaOnce(t *testing.T) {
 
 func TestHearsayCountsAsUnseenAndIsPublishedAgain(t *testing.T) {
 	f := newFixture(t)
-	f.Amend(func(spec *directory.Spec) { spec.Logs[0].URL, spec.Logs[0].API = "http://log.test/", head.APIRFC6962 })
+	f.Amend(func(spec *directory.Spec) { spec.Logs[0].URL = "http://log.test/" })
 	l := f.emptyLedger()
 	h, err := f.Directory().Logs().Open(f.head(5).Bytes())
 	if err != nil {
