@@ -25,3 +25,10 @@ The growing pause was kept. With the fixed one, the saturated core spent its tim
 The first benchmark ran the custodians in the owner's process, so on one core it measured nine relays' work. They are now
 processes of their own. In a profile of the owner alone, verifying signatures took 70% of the samples and writing to the
 custodians 7%, so more batching has little left to gain. It was not tried.
+
+## Later: the pause overslept
+
+At 500 heads a second, one every 2 ms, a pause of 1.5 ms should never have delayed a head. Timers in the real relay showed that
+a median head waited about 2 ms for it, of 3.1 ms in all. We think that the cause is Go's network poll, which sleeps in whole
+milliseconds. Since 4ef9439, up to 4 ms of idle time counts towards the pause. The median for sealing fell to 1.3 ms, in four
+runs on a shared machine. The p99 did not clearly change.
