@@ -7,10 +7,25 @@ import (
 	"keelstone.example/treepollen/internal/directory"
 )
 
-// isHearsay reports whether auditors will bring all that they accept of what a peer has. Its old
-// entries can then wait, and are not believed alone: a liar can stamp an old fork with a quota that
-// it has spent only at the auditors, and that copy must not keep honest relays from publishing it.
-func (f *Feed) isHearsay(from string) bool { return !f.isAuditor(from) && f.auditorsSpreadNews() }
+// isHearsay reports whether a peer's old entries need an auditor's word too. A liar can stamp an old
+// fork with a quota that it has spent only at the auditors, and that copy must not keep honest
+// relays from publishing the fork.
+func (f *Feed) isHearsay(from string) bool { return !f.isAuditor(from) && len(f.auditorsInTouch()) > 0 }
+
+// auditorsInTouch names the steady auditors that answer, if this node is a relay.
+func (f *Feed) auditorsInTouch() (names []string) {
+	if f.isAuditor(f.env.Self) {
+		return nil
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for name, health := range f.health {
+		if health.Connected && f.isAuditor(name) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
 
 // confirmed leaves out the keys of Hearsay that none of the steady auditors has.
 func (f *Feed) confirmed(ctx context.Context, keys []Key) (sure []Key) {
@@ -22,9 +37,9 @@ func (f *Feed) confirmed(ctx context.Context, keys []Key) (sure []Key) {
 			sure = append(sure, key)
 		}
 	}
-	for name, health := range f.Health() {
-		if len(doubted) == 0 || !health.Connected || !f.isAuditor(name) {
-			continue
+	for _, name := range f.auditorsInTouch() {
+		if len(doubted) == 0 {
+			break
 		}
 		held, _ := Holds.Call(ctx, f.env.Net, name, doubted) // The next review asks again.
 		for i := min(len(held), len(doubted)) - 1; i >= 0; i-- {

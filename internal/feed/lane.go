@@ -15,11 +15,14 @@ import (
 const (
 	maxDeclined          = 4 * MaxKeys
 	oldBurst             = 32
-	oldStreamedPerSecond = 1 // for each peer and publisher
+	oldStreamedPerSecond = 1 // for each publisher
 	oldSweptPerSecond    = 2 // for each peer
 	oldSweptPause        = 15 * time.Second
-	// lateBy is the pause for hearsay.
-	lateBy = 2 * time.Minute
+	// A larger network has more liars, and fewer old heads for each honest publisher. So an entry
+	// weighs one for each relaysPerWeight relays.
+	relaysPerWeight = 64
+	maxWeight       = 4
+	lateBy          = 2 * time.Minute
 )
 
 // debt is the old entries that a sweep has passed.
@@ -34,13 +37,23 @@ type debt struct {
 
 func (f *Feed) isOld(key Key) bool { return f.options.Old != nil && f.options.Old(key) }
 
+// takesLate reports whether a peer's old entries can wait, because the steady auditors will bring
+// all that they accept.
+func (f *Feed) takesLate(from string) bool {
+	return f.auditorsSpreadNews() && (!f.isAuditor(from) || !f.isSteady(from))
+}
+
 // narrowStream leaves a publisher's flood to the sweep, so that it holds up no other's old entries.
 func (f *Feed) narrowStream(from string, entries []Entry) []Entry {
 	if f.options.Thorough {
 		return entries
 	}
+	late, weight := f.takesLate(from), min(max(len(f.env.Directory.Get().Relays())/relaysPerWeight, 1), maxWeight)
+	if f.isAuditor(from) {
+		from = "" // They all bring the same entries, and have checked the stamps.
+	}
 	return slices.DeleteFunc(entries, func(e Entry) bool {
-		return f.isOld(e.Key) && (f.isHearsay(from) || f.recent.has(e.Key) || !f.oldStreamed.Take(from+" "+f.options.Publisher(e)))
+		return f.isOld(e.Key) && (late || f.recent.has(e.Key) || !f.oldStreamed.Take(from+" "+f.options.Publisher(e), weight))
 	})
 }
 
@@ -91,7 +104,7 @@ func (s *sweeper) wasDeclined(key Key) bool {
 // collectOwed goes back for the old entries that were passed. It picks a pause's worth of keys, and
 // fetches them after the pause at the latest. So lateness goes by this node's clock, not the peer's word.
 func (s *sweeper) collectOwed(ctx context.Context) error {
-	late, pause := s.isHearsay(s.name), oldSweptPause
+	late, pause := s.takesLate(s.name), oldSweptPause
 	if late {
 		pause = lateBy
 	}

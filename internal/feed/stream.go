@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/internal/clock"
-	"keelstone.example/treepollen/internal/directory"
 )
 
 const (
@@ -73,16 +72,5 @@ func (f *Feed) awaitNews(ctx context.Context, position uint64) {
 // number of them, and this one is in touch with one.
 func (f *Feed) auditorsSpreadNews() bool {
 	d := f.env.Directory.Get()
-	self, _ := d.Node(f.env.Self)
-	if self.Role != directory.Relay || len(d.Auditors())*min(len(d.Relays()), maxRelaysPerAuditor) < auditorsPerRelay*len(d.Relays()) {
-		return false
-	}
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	for name, health := range f.health {
-		if node, _ := d.Node(name); node.Role == directory.Auditor && health.Connected {
-			return true
-		}
-	}
-	return false
+	return len(d.Auditors())*min(len(d.Relays()), maxRelaysPerAuditor) >= auditorsPerRelay*len(d.Relays()) && len(f.auditorsInTouch()) > 0
 }

@@ -98,8 +98,9 @@ func (in *intake) takeStamped(log *head.Log, e feed.Entry) error {
 		return err
 	}
 	publisher, genuine := in.directory.Node(stamped.Stamp.Publisher)
-	// No honest relay spends its old lane, so a replay then costs no signature check.
-	if account, limit := in.quota(publisher, log, budget.LaneOld, stamped.Stamp); genuine && !in.accounts.Has(account, limit) {
+	// A replay past its quota costs no signature check. Its publisher's current heads must still
+	// pass: a relay that has counted fewer replays takes them, and calls them settled.
+	if account, limit := in.quota(publisher, log, budget.LaneOld, stamped.Stamp); genuine && in.isOld(e.Key) && !in.accounts.Has(account, limit) {
 		in.metrics.skipped.Inc()
 		return nil
 	}

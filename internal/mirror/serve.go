@@ -104,7 +104,7 @@ func (s *Set) serveTiles(_ context.Context, from string, request TilesRequest) (
 
 // admit charges a call to its caller's share, and finds the mirror that it is for.
 func (s *Set) admit(caller string, log head.LogID) (*Mirror, error) {
-	if !s.callers.Take(caller) {
+	if !s.callers.Take(caller, 1) {
 		return nil, errors.New("too many calls")
 	}
 	if m := s.Of(log); m != nil {

@@ -3,6 +3,7 @@ package peer
 import (
 	"context"
 	"sync"
+	"time"
 
 	"golang.org/x/time/rate"
 )
@@ -26,8 +27,8 @@ func (s *Shares) Wait(ctx context.Context, name string, units int) error {
 	return s.of(name).WaitN(ctx, units)
 }
 
-// Take uses one unit of the peer's share, if it has one to spare now.
-func (s *Shares) Take(name string) bool { return s.of(name).Allow() }
+// Take uses units of the peer's share, if it has them to spare now.
+func (s *Shares) Take(name string, units int) bool { return s.of(name).AllowN(time.Now(), units) }
 
 func (s *Shares) of(name string) *rate.Limiter {
 	s.mu.Lock()

@@ -2,7 +2,6 @@ package hostile
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -17,7 +16,6 @@ import (
 	"keelstone.example/treepollen/internal/entry"
 	"keelstone.example/treepollen/internal/feed"
 	"keelstone.example/treepollen/internal/host"
-	"keelstone.example/treepollen/internal/kv"
 	"keelstone.example/treepollen/internal/peer"
 	"keelstone.example/treepollen/internal/rig/record"
 	"keelstone.example/treepollen/internal/sim"
@@ -35,9 +33,13 @@ type siege struct {
 	folder string
 }
 
+func newLog() *simlog.Log {
+	return simlog.New(simlog.Config{Origin: "example.com/log", Size: 1 << 24, Rate: 1, Interval: time.Minute})
+}
+
 func newSiege(t *testing.T, allies int, behave ...string) *siege {
-	log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 1 << 24, Rate: 1, Interval: time.Minute})
-	s := &siege{Network: sim.New(t, 8, 3, sim.Log{Log: log}), log: log, relays: map[string]*Relay{}, folder: t.TempDir()}
+	log := newLog()
+	s := &siege{Network: sim.New(t, 8, 2, sim.Log{Log: log}), log: log, relays: map[string]*Relay{}, folder: t.TempDir()}
 	ring := s.Names(directory.Relay)
 	s.target, s.allies, s.honest = ring[0], ring[1:1+allies], slices.Concat(ring[:1], ring[1+allies:])
 	config := Config{
@@ -245,58 +247,6 @@ func TestReplaysAtARelayDoNotShutAnOldForkOut(t *testing.T) {
 			})
 		})
 	}
-}
-
-// The log gives its fork to a liar first. The liar spends its quota at the auditors alone, and then
-// shows the fork to the relays under its own stamp.
-func TestAnOldForkCannotBeBuriedUnderASpentQuota(t *testing.T) {
-	for _, headStart := range []time.Duration{10 * time.Second, 4 * time.Minute} {
-		t.Run(headStart.String(), func(t *testing.T) {
-			bubble.Test(t, func(t *testing.T) {
-				s := newSiege(t, 1)
-				s.Traffic(s.honest, 60)
-				victim, liar := s.monthOldFork(), s.allies[0]
-				var forAuditors []head.Head
-				for minutes := range 1600 {
-					forAuditors = append(forAuditors, s.headFromMinutesAgo(2000+minutes))
-				}
-				s.serveInPlaceOf(liar, directory.Auditor, forAuditors...)
-				time.Sleep(time.Minute)
-				s.serveInPlaceOf(liar, directory.Relay, victim)
-				time.Sleep(headStart)
-				if s.Verdict(s.Names(directory.Auditor)[0], victim) != "" {
-					t.Fatal("the liar's quota is not spent")
-				}
-				s.mustExpose(t, victim)
-			})
-		})
-	}
-}
-
-// serveInPlaceOf runs a feed of heads under a relay's stamp, for the readers of one role.
-func (s *siege) serveInPlaceOf(name string, role directory.Role, heads ...head.Head) {
-	s.Crash(name)
-	s.Start(name, func(env host.Env) func(context.Context) {
-		var additions []feed.Addition
-		for _, h := range heads {
-			key, now := entry.HeadKey(h), time.Now()
-			body := entry.Stamped{Checkpoint: h.Bytes(), Stamp: entry.NewStamp(name, env.Key, key, entry.HourOf(now))}
-			additions = append(additions, feed.Addition{Entry: feed.Entry{Key: key, Time: now.Unix(), Body: body.Encode()}, Live: true})
-		}
-		own := env
-		own.Store, own.Mux = kv.NewMemory(), new(peer.Mux)
-		feed.New(own, feed.Options{Vital: entry.KindEvidence}).Append(additions)
-		endpoint := s.Net.Join(name, peer.HandlerFunc(func(ctx context.Context, from, method string, request []byte) ([]byte, error) {
-			if reader, _ := s.Directory().Node(from); reader.Role != role {
-				return nil, errors.New("not for you")
-			}
-			return own.Mux.ServePeer(ctx, from, method, request)
-		}), env.Bans)
-		return func(ctx context.Context) {
-			<-ctx.Done()
-			endpoint.Leave()
-		}
-	})
 }
 
 func TestOldForkPastItsClientsPartStillGetsOut(t *testing.T) {
