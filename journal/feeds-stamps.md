@@ -54,9 +54,6 @@ passed on. It is stored unlisted, and a stamped copy replaces it.
 
 ## What is left
 
-- **Burying.** A flooder that is asked to publish an old fork can stamp it, send it towards the victim's neighbours, and
-  overspend towards the auditors. It must win a race against gossip at every auditor. The allowance for each peer was meant to
-  stop this, but the flooder orders its own entries, so it would not have. Forks that a relay can judge are safe, since any
-  holder makes evidence of them.
+- A flooder could stamp a fork with a quota that it had spent only at the auditors. That has [its own story](burying.md).
 - Hundreds of old heads at one relay of a large network drain slowly, because each publisher takes two.
 - A node on an empty disk has missed every hour, so its steady peers can each send it a window's worth.

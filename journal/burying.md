@@ -1,0 +1,30 @@
+# Burying a fork under a spent quota
+
+**Problem.** Every node counts a head against the relay that stamped it. A liar can spend its quota at the auditors alone, and
+then show relays a fork under its stamp. Relays take it and call it settled, the victim's relay lets go of it, and every auditor
+declines it for good. We had listed this as a race that the liar must win against gossip. It was no race: auditors take replays
+at full speed and relays through the narrow lane, so their counts stay apart. A simulated liar succeeded in every run.
+
+| Option | Outcome |
+|---|---|
+| Auditors take what honest relays hold, whatever the quota | Not built. A liar can give each relay other heads, so the flood would multiply by the number of relays. |
+| Relays take another relay's old heads only 2 minutes late (`7346e20`) | Stops a liar that learns of the fork from the mix. But the log can give it the fork first: with a head start of 10 minutes it was buried in three runs of three. Kept, since it also cuts the work of a replay. |
+| A relay puts its own stamp on what it takes late | Not built. A liar could spend every honest quota. |
+| **Hearsay** (`8749055`, `6116991`) | Chosen. An old head from a relay settles only once an auditor has it, and counts as never seen until then. So it gets the throttles and shares of any new head, and an honest stamp. |
+
+## Two holes in the first fix
+
+A review found both, and `hostile.TestAForkCannotBeBuriedUnderASpentQuota` now has them.
+
+- **Small networks.** I tied hearsay to the condition for taking heads late, which needs three auditors, and gave the test's
+  network a third. With two, as in the README's example, nothing had changed. Hearsay now needs one auditor that answers.
+- **Current heads.** To save signature checks, a node skipped every entry whose publisher had spent its old lane, since no honest
+  relay does. So a relay that only replayed also buried any current head that the mix asked it to publish. A run with random
+  faults lost three acknowledged heads this way. The shortcut now applies to old sizes only.
+
+## What is left
+
+- A relay that is out of touch with both its auditors believes other relays, and every relay believes auditors.
+- A liar can spend its current lane too, given 192 or more unseen heads of the last hour. That needs a colluding or very fast log.
+  It is a real race, except at relays whose mirror is under an hour old. Making hearsay of every head without a verdict would
+  close it, but a head that is stamped again is counted again, which could get an honest log reported.
