@@ -24,8 +24,6 @@ const (
 	Vitals peer.Method[Key, Page] = "feed.vitals/1"
 	// Fetch gives the entries of keys. More means that it stopped after the last one given.
 	Fetch peer.Method[[]Key, Page] = "feed.fetch/1"
-	// Place gives the cursor up to which the node has swept the caller's feed, if it wants to be shown the rest.
-	Place peer.Method[struct{}, *Cursor] = "feed.place/1"
 	// Show gives the node the caller's keys.
 	Show peer.Method[Showing, struct{}] = "feed.show/1"
 	// Holds says for each key whether the node has synced it.
@@ -87,4 +85,6 @@ type Page struct {
 	More    bool
 	// Blank says, on a page of vital keys, that the node's disk has never caught up.
 	Blank bool
+	// Wanted, on a visitor's page of keys, asks to be shown the visitor's own after that cursor.
+	Wanted *Cursor
 }

@@ -15,7 +15,13 @@ const directoryWeight = MaxKeys
 
 func (f *Feed) serve() {
 	Stream.Handle(f.env.Mux, paged(f, f.stream))
-	List.Handle(f.env.Mux, paged(f, f.list))
+	List.Handle(f.env.Mux, func(ctx context.Context, from string, request ListRequest) (Page, error) {
+		page, err := paged(f, f.list)(ctx, from, request)
+		if !request.Whole {
+			page.Wanted = f.wantedOf(from)
+		}
+		return page, err
+	})
 	Vitals.Handle(f.env.Mux, paged(f, f.vitals))
 	Fetch.Handle(f.env.Mux, func(ctx context.Context, from string, keys []Key) (Page, error) {
 		if err := f.served.Wait(ctx, from, len(keys)); err != nil {
@@ -25,7 +31,6 @@ func (f *Feed) serve() {
 		page.Serial = f.env.Directory.Get().Serial()
 		return page, nil
 	})
-	Place.Handle(f.env.Mux, f.place)
 	Show.Handle(f.env.Mux, f.takeShowing)
 	Holds.Handle(f.env.Mux, f.holds)
 	Directory.Handle(f.env.Mux, func(ctx context.Context, from string, _ struct{}) ([]byte, error) {

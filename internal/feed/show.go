@@ -17,24 +17,20 @@ const (
 	visitorLateness = 5 * time.Second
 )
 
-func (f *Feed) show(ctx context.Context, name string) {
-	ctx, cancel := context.WithTimeout(ctx, callLimit)
-	defer cancel()
-	after, err := Place.Call(ctx, f.env.Net, name, struct{}{})
-	if err != nil || after == nil {
-		return
+// wantedOf is the cursor after which this node would like to be shown a visitor's keys, if at all.
+func (f *Feed) wantedOf(visitor string) *Cursor {
+	if s := f.sweeperOf(visitor); !f.isSteady(visitor) && f.ready.isDone() && s.Owed == nil {
+		return &s.Cursor
 	}
-	if page := f.listAged(ListRequest{After: *after}, spreadTime); !page.More {
-		_, _ = Show.Call(ctx, f.env.Net, name, Showing{After: *after, Keys: page.Keys, Next: page.Next})
-	}
+	return nil
 }
 
-func (f *Feed) place(_ context.Context, from string, _ struct{}) (*Cursor, error) {
-	s := f.sweeperOf(from)
-	if f.isSteady(from) || !f.ready.isDone() || s.Owed != nil {
-		return nil, nil //nolint:nilnil // Having no use for the keys is an answer.
+func (f *Feed) show(ctx context.Context, name string, after Cursor) {
+	ctx, cancel := context.WithTimeout(ctx, callLimit)
+	defer cancel()
+	if page := f.listAged(ListRequest{After: after}, spreadTime); !page.More {
+		_, _ = Show.Call(ctx, f.env.Net, name, Showing{After: after, Keys: page.Keys, Next: page.Next})
 	}
-	return &s.Cursor, nil
 }
 
 // takeShowing counts as a visit only if that would have fetched nothing. So a peer
@@ -44,8 +40,7 @@ func (f *Feed) takeShowing(ctx context.Context, from string, shown Showing) (str
 		return struct{}{}, err
 	}
 	s := f.visitorOf(from)
-	wanted := func(key Key) bool { return s.lacks(key) && !s.wasDeclined(key) }
-	if f.ready.isDone() && s.Cursor == shown.After && s.Owed == nil && !slices.ContainsFunc(shown.Keys, wanted) {
+	if f.ready.isDone() && s.Cursor == shown.After && s.Owed == nil && !slices.ContainsFunc(shown.Keys, s.wants) {
 		s.advance(Page{Next: shown.Next})
 		f.mu.Lock()
 		defer f.mu.Unlock()

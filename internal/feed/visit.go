@@ -64,8 +64,8 @@ func (f *Feed) visit(ctx context.Context, name string) {
 	}
 	err := s.sweep(brief, false)
 	// If this node is behind with old entries, the peer is too, and will come for them.
-	if err == nil && s.Owed == nil {
-		f.show(brief, name)
+	if err == nil && s.Owed == nil && s.wanted != nil {
+		f.show(brief, name, *s.wanted)
 	}
 	for err == nil && clock.Now().Sub(s.lastOverdue) < visitExtension && clock.Sleep(ctx, sweepPause) {
 		err = s.sweep(ctx, false)
