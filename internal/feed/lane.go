@@ -63,6 +63,9 @@ func (s *sweeper) sweepPage(ctx context.Context, request ListRequest) (Page, err
 	if err != nil {
 		return page, err
 	}
+	if s.wanted = page.Wanted; s.wanted != nil {
+		s.theirs = slices.Clone(page.Keys)
+	}
 	narrow := !s.options.Thorough && time.Now().After(s.hurryUntil)
 	page.Keys = slices.DeleteFunc(page.Keys, func(key Key) bool {
 		switch {

@@ -65,7 +65,7 @@ type ListRequest struct {
 	Whole bool
 }
 
-// Showing is the keys between two cursors of the caller's feed.
+// Showing is the keys between two cursors of the caller's feed, but for some that the node has listed.
 type Showing struct {
 	_     struct{} `cbor:",toarray"`
 	After Cursor

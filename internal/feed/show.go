@@ -25,12 +25,20 @@ func (f *Feed) wantedOf(visitor string) *Cursor {
 	return nil
 }
 
-func (f *Feed) show(ctx context.Context, name string, after Cursor) {
+// show leaves out the keys that the peer has just listed, which are nearly all.
+func (s *sweeper) show(ctx context.Context) {
+	page := s.listAged(ListRequest{After: *s.wanted}, spreadTime)
+	if page.More {
+		return
+	}
+	theirs := make(map[Key]bool, len(s.theirs))
+	for _, key := range s.theirs {
+		theirs[key] = true
+	}
+	keys := slices.DeleteFunc(page.Keys, func(key Key) bool { return theirs[key] })
 	ctx, cancel := context.WithTimeout(ctx, callLimit)
 	defer cancel()
-	if page := f.listAged(ListRequest{After: after}, spreadTime); !page.More {
-		_, _ = Show.Call(ctx, f.env.Net, name, Showing{After: after, Keys: page.Keys, Next: page.Next})
-	}
+	_, _ = Show.Call(ctx, s.env.Net, s.name, Showing{After: *s.wanted, Keys: keys, Next: page.Next})
 }
 
 // takeShowing counts as a visit only if that would have fetched nothing. So a peer

@@ -37,8 +37,9 @@ type sweeper struct {
 	progress
 	// lastOverdue is when the peer last had an overdue entry that was kept.
 	lastOverdue time.Time
-	// wanted is the Wanted of the peer's last page.
+	// wanted and theirs are the Wanted and the keys of the last page of a visit.
 	wanted *Cursor
+	theirs Keys
 	// ungiven counts the keys of the present fetch that the peer listed and did not give.
 	ungiven int
 	// hurryUntil is when old entries must take the narrow lane, if the list has not ended by then.
@@ -123,7 +124,6 @@ func (s *sweeper) sweep(ctx context.Context, whole bool) error {
 // advance stores the cursor. The write follows those of the page's entries, so
 // a crash cannot keep it and lose them.
 func (s *sweeper) advance(page Page) {
-	s.wanted = page.Wanted
 	now := clock.Now().Unix()
 	if s.Behind == 0 {
 		s.Behind = now

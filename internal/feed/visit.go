@@ -65,7 +65,7 @@ func (f *Feed) visit(ctx context.Context, name string) {
 	err := s.sweep(brief, false)
 	// If this node is behind with old entries, the peer is too, and will come for them.
 	if err == nil && s.Owed == nil && s.wanted != nil {
-		f.show(brief, name, *s.wanted)
+		s.show(brief)
 	}
 	for err == nil && clock.Now().Sub(s.lastOverdue) < visitExtension && clock.Sleep(ctx, sweepPause) {
 		err = s.sweep(ctx, false)
