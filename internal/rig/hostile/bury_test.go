@@ -41,6 +41,9 @@ func TestAForkCannotBeBuriedUnderASpentQuota(t *testing.T) {
 		"current, of a log without tiles":        {3, 10 * time.Second, withoutTiles},
 	} {
 		t.Run(name, func(t *testing.T) {
+			if bubble.UnderRaceDetector && c.auditors > 2 {
+				t.Skip("each case takes 20 s with the race detector, and one is enough for it")
+			}
 			bubble.Test(t, func(t *testing.T) {
 				ct := simlog.New(simlog.Config{Origin: "example.com/ct", API: simlog.RFC6962, Size: 1 << 24, Rate: 1, Interval: time.Minute})
 				s := &siege{log: newLog()}
