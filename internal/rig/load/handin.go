@@ -52,13 +52,12 @@ func final(status int) bool {
 func (c *Clients) deliver(ctx context.Context, h *handIn) ending {
 	h.lag = time.Since(h.due)
 	a := attempts.Get().(*attempt)
+	defer attempts.Put(a)
 	h.unanswered = a.send(h, c.targetAt(h.due), patience) != nil
-	done := final(a.status)
-	attempts.Put(a)
-	if done {
+	if final(a.status) {
 		return firstTry
 	}
-	return c.retry(ctx, h)
+	return c.failOver(ctx, h, a)
 }
 
 func (c *Clients) targetAt(due time.Time) string {

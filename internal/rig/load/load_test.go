@@ -37,8 +37,14 @@ func TestZipfMatchesTheTarget(t *testing.T) {
 	}
 }
 
-// The busiest relay always says "retry", and is slow about it.
 func TestRetriesAreTimedFromTheScheduledMoment(t *testing.T) {
+	t.Run("retry", func(t *testing.T) { testRetries(t, false) })
+	t.Run("no answer", func(t *testing.T) { testRetries(t, true) })
+}
+
+// The busiest relay always says "retry" or hangs up, and is slow about it.
+func testRetries(t *testing.T, hangUp bool) {
+	t.Helper()
 	const slowness = 50 * time.Millisecond
 	var requests atomic.Int64
 	relay := func(rank int, w http.ResponseWriter, r *http.Request) {
@@ -49,7 +55,9 @@ func TestRetriesAreTimedFromTheScheduledMoment(t *testing.T) {
 		body, _ := io.ReadAll(r.Body)
 		status := "durable"
 		if rank == 0 {
-			time.Sleep(slowness)
+			if time.Sleep(slowness); hangUp {
+				panic(http.ErrAbortHandler)
+			}
 			w.WriteHeader(http.StatusServiceUnavailable)
 			status = "retry"
 		}

@@ -18,6 +18,8 @@ const (
 	// maxQueueing is how long a request waits for a connection. It smooths a burst. In an overload
 	// a longer wait would only use up the time that the client has for its other relays.
 	maxQueueing = 100 * time.Millisecond
+	// maxWaiting bounds that queue. Past it, clients go straight to their other relays.
+	maxWaiting = 512
 	// proxyPatience is how long a connection waits for an answer whose client has given up.
 	proxyPatience = 10 * time.Second
 )
@@ -33,6 +35,7 @@ func neverSent(err error) bool { return errors.Is(err, errNotSent) }
 type pool struct {
 	address string
 	turns   *semaphore.Weighted // one for each request under way
+	waiting atomic.Int32
 	refused atomic.Pointer[time.Time]
 
 	mu     sync.Mutex
@@ -112,6 +115,10 @@ func (p *pool) dial(deadline time.Time) (*conn, error) {
 func (p *pool) enter() bool {
 	if p.turns.TryAcquire(1) {
 		return true
+	}
+	defer p.waiting.Add(-1)
+	if p.waiting.Add(1) > maxWaiting {
+		return false
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), maxQueueing)
 	defer cancel()

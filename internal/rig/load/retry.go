@@ -11,6 +11,7 @@ import (
 
 	"keelstone.example/treepollen/client"
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/api"
 	"keelstone.example/treepollen/internal/clock"
 )
 
@@ -20,12 +21,45 @@ const (
 	giveUpAfter  = 30 * time.Second
 )
 
-// retry takes a hand-in to the client's other relays, through the client package.
-func (c *Clients) retry(ctx context.Context, h *handIn) ending {
-	// This also gives each a channel of its own to wait on, for the garbage collector's sake; see pool.enter.
-	waiting, stop := context.WithDeadline(ctx, h.due.Add(giveUpAfter))
+// failOver takes a hand-in round the client's other relays. While none has answered, it does without
+// the client package, which costs several times more: a dead relay's whole load comes this way, and
+// so does every hand-in when the driver itself falls behind.
+func (c *Clients) failOver(ctx context.Context, h *handIn, a *attempt) ending {
+	relays, next, backoff := c.fallbacksOf(h), *h, firstBackoff
+	for asked := 0; ctx.Err() == nil; asked++ {
+		turn := asked % len(relays)
+		if a.status != 0 {
+			return c.retry(ctx, h, slices.Concat(relays[turn:], relays[:turn]))
+		}
+		if asked > 0 && turn == 0 {
+			waiting, stop := h.untilGivenUp(ctx)
+			patient := clock.Sleep(waiting, backoff)
+			if stop(); !patient {
+				break
+			}
+			backoff *= 2
+		}
+		next.relay = relays[turn]
+		if _ = a.send(&next, api.PollinatePath, patience); final(a.status) {
+			return retried
+		}
+	}
+	return failed
+}
+
+// untilGivenUp also gives each a channel of its own to wait on, for the garbage collector's sake; see pool.enter.
+func (h *handIn) untilGivenUp(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithDeadline(ctx, h.due.Add(giveUpAfter))
+}
+
+// retry goes on through the client package, which sends only the heads that are still open.
+func (c *Clients) retry(ctx context.Context, h *handIn, to []*relay) ending {
+	waiting, stop := h.untilGivenUp(ctx)
 	defer stop()
-	relays := client.Relays{URLs: c.fallbacksOf(h), Timeout: patience, HTTP: &http.Client{Transport: recorded{c, h}}}
+	relays := client.Relays{Timeout: patience, HTTP: &http.Client{Transport: recorded{c, h}}}
+	for _, r := range to {
+		relays.URLs = append(relays.URLs, r.URL)
+	}
 	heads := h.heads
 	for backoff := firstBackoff; waiting.Err() == nil; backoff *= 2 {
 		if c.retrying.Acquire(waiting, 1) != nil {
@@ -50,14 +84,14 @@ func (c *Clients) retry(ctx context.Context, h *handIn) ending {
 }
 
 // fallbacksOf draws other relays by popularity, and ends with the one that was tried first.
-func (c *Clients) fallbacksOf(h *handIn) (urls []string) {
+func (c *Clients) fallbacksOf(h *handIn) (relays []*relay) {
 	random := rand.New(rand.NewPCG(h.seed, 0))
-	for tries := 0; len(urls) < fallbacks && tries < 10*fallbacks; tries++ {
-		if r := c.drawRelay(random, time.Since(c.config.Zero)); r != nil && r != h.relay && !slices.Contains(urls, r.URL) {
-			urls = append(urls, r.URL)
+	for tries := 0; len(relays) < fallbacks && tries < 10*fallbacks; tries++ {
+		if r := c.drawRelay(random, time.Since(c.config.Zero)); r != nil && r != h.relay && !slices.Contains(relays, r) {
+			relays = append(relays, r)
 		}
 	}
-	return append(urls, h.relay.URL)
+	return append(relays, h.relay)
 }
 
 // recorded carries the client package's requests over the relays' pools, and so into the record.
