@@ -15,7 +15,7 @@ import (
 // against that, so that at a moderate load heads leave at once.
 const (
 	basePause      = 1500 * time.Microsecond
-	pausePerHead   = 50 * time.Microsecond
+	pausePerHead   = 15 * time.Microsecond
 	pausePerFlight = time.Millisecond
 	maxPause       = 10 * time.Millisecond
 	pauseCredit    = 4 * time.Millisecond
