@@ -21,11 +21,10 @@ relays up. The first five rows are one or two short runs, on a host whose speed 
 | as it was (07d1ae1), three runs | 31 to 34 | |
 | **1 ms of sleep after each 0.5 ms, also in flushes; feeds take turns; a sync gives up the core** (8b0e469), three runs between those | 16 to 21 | At 100 a second: from 8.7 to 13.2, down to 4.0 to 5.4. |
 
-We measured the last row's changes together, and cannot say what each is worth. Giving up the core in a sync did nothing
-for the best rate alone: 5,200 to 7,500 a second, against 4,800 to 6,000. It uses two functions of Go's runtime by
-`go:linkname`. The sleeps leave paced work at most a third of a core, even on an idle node.
+We measured the last row's changes together. Two of them, we later found, never ran in a real node: see the second round.
+Giving up the core in a sync uses two functions of Go's runtime by `go:linkname`. The sleeps leave paced work at most a third of a core, even on an idle node.
 
-**The rate misses its goal**: 0.6 to 1.0 times etcd, and not 2. We had guessed that custody would be the cost, but
+**The rate missed its goal**: 0.6 to 1.0 times etcd, and not 2. We had guessed that custody would be the cost, but
 sealing and sending parcels take under 10% of the relay. In a profile of that load, signatures took 39%, look-ups of unknown
 heads in the store 10%, the mix and the feeds 13%, and roots from the mirror 6%. One core checks about 25,000 signatures
 a second when it does nothing else, and etcd made about 9,000 puts, so the goal would leave 15 µs for all the rest. Next
@@ -40,3 +39,50 @@ the pool of 200,000 heads, but with half of it the peak was still 258 MiB. Lower
 
 **A mistake.** One experiment showed a 45% gain from the change to syncs. The change had not been wired in, and the gain
 was the host. After that we kept only what won in alternating runs.
+
+## The second round
+
+**The same mistake, still there.** The daemon always replaced the store's file system by the default one. So the yielding sync and
+the paced flushes ran only in benchmarks of single packages. A reader of the code found that, not a measurement. With them wired in
+(4181b33), in two alternating runs on a shared machine at 500 heads a second, the p99 in ms was:
+
+| | all up | a custodian paused | a custodian killed |
+|---|---|---|---|
+| without | 11.6, 11.4 | 98, 19 | 57, 46 |
+| with | 9.1, 7.3 | 11, 9.1 | 12, 14 |
+
+**Signatures.** A log's key is fixed, so a table of its multiples saves the doublings. These are times for the curve arithmetic of
+one check, with eight keys in turn (three runs, shared machine).
+
+| | µs | table for a key |
+|---|---|---|
+| the library's check, as before | 27 | |
+| our own table of 6, 7 or 8 bits, with the library's addition | 20 to 22 | 220 to 660 KB |
+| **the library's fixed-base table** (9633dee) | 16 | 40 KiB |
+
+We had expected the wide table to win. It needs half as many additions, but the library's public addition is not vectorised.
+We did not try batch verification, which accepts signatures that `crypto/ed25519` refuses. Nor do we build a table at first use:
+the time of a check would then show whether the relay had seen a head under that key. The first 64 keys of a directory get one at once.
+ECDSA heads, which most CT logs sign, gained nothing and still take 87 µs.
+
+**Unknown heads.** Looking them up in Pebble then took 15% of the core, although its files have Bloom filters: each memtable and
+file is asked in turn. A filter of 1 MiB over the feed's keys (86a34ce) brought that to 2%. With 1.6 million keys it still answers
+90% of misses, and building it at start takes 1.7 s of CPU in the background. A cache of recent misses would have been
+simpler, but would have made a pending head faster than an unseen one.
+
+**What is left**, for one head a hand-in: signatures 29%, system calls 22%, the mix and the feeds 11%, compaction 3%, and a long
+tail. We saw nothing else worth more than 3%. The slowest acknowledgements fall in the 25 ms after a step of the mix, when all nodes
+verify, store and sync the same heads, on one machine also on the same disk.
+
+**The sustained rate.** With a full pool the relay acknowledged 155 heads a second while it published 1,000. A published head
+kept its place in the pool until its turn came again, behind the whole backlog. It is now looked at first (f0da158), which gave 958.
+
+We also raised the mix's bounds from 256 to 1,024 heads a step (one run each, shared machine).
+
+| heads a step | sustained heads/s | best rate, 1 and 4 a hand-in | peak memory |
+|---|---|---|---|
+| **256** | 958 | 13,700 and 13,100 | 224 MiB |
+| 1,024 | 2,054 | 5,000 and 9,000 | 252 MiB |
+
+We kept 256. Every node verifies and stores each public head, so the sustained rate is a cost to the whole network, and a feed
+takes only 2,000 entries a second from one peer. Honest logs sign a few heads a second between them.
