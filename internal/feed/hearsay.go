@@ -7,7 +7,7 @@ import (
 	"keelstone.example/treepollen/internal/directory"
 )
 
-// isHearsay reports whether a peer's old entries need an auditor's word too. A liar can stamp an old
+// isHearsay reports whether a peer's entries may need an auditor's word too. A liar can stamp a
 // fork with a quota that it has spent only at the auditors, and that copy must not keep honest
 // relays from publishing the fork.
 func (f *Feed) isHearsay(from string) bool { return !f.isAuditor(from) && len(f.auditorsInTouch()) > 0 }

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -201,10 +202,15 @@ func TestCopiesOfAHeadSpendItsPublishersQuotaOnce(t *testing.T) {
 }
 
 func TestHearsayCountsAsUnseenAndIsPublishedAgain(t *testing.T) {
+	t.Run("old", func(t *testing.T) { publishHearsayAgain(t) })
+	t.Run("current", func(t *testing.T) { publishHearsayAgain(t, fmt.Sprint("Timestamp: ", clock.Now().UnixNano())) })
+}
+
+func publishHearsayAgain(t *testing.T, extensions ...string) {
 	f := newFixture(t)
 	f.Amend(func(spec *directory.Spec) { spec.Logs[0].URL = "http://log.test/" })
 	l := f.emptyLedger()
-	h, err := f.Directory().Logs().Open(f.head(5).Bytes())
+	h, err := f.Directory().Logs().Open(f.signer.Sign(f.history.Tree(5), extensions...))
 	if err != nil {
 		t.Fatal(err)
 	}
