@@ -50,3 +50,20 @@ table and with an empty one.
 In a real relay the gap was still 41 to 45 µs against 27. The JSON answer carries the pollen, about 1 KiB,
 and the part that overflowed a 1 KiB write buffer stayed in it for a second system call. With a buffer of
 512 bytes the rest passes it by, and both JSON forms take 27 µs against 26.
+
+## Another try at 1.5
+
+The relay's core is 99% busy in the benchmark, so the load is not the limit. The write takes 48% and the reads 16%. I wrapped
+the socket to see what is left to gain (`costbench -alone`, a busy machine, two medians of nine runs each; not committed).
+
+| change | ratio to bare |
+|---|---|
+| none | 1.17, 1.16 |
+| no deadlines and no clock readings | 1.18, 1.19 |
+| raw system calls, past the scheduler | 1.18, 1.22 |
+| both, with `recvfrom` and `sendto` | 1.25, 1.22 |
+| and yield after an answer, so that the next read finds a request | 1.34, 1.36 |
+| instead, wait without trying that read | hangs, since Go can drop the wake-up |
+
+None reaches 1.5. The yield can only pay when a client sends its next request within a millisecond, as the benchmark does,
+and the rest needs `unsafe` for 5%. I kept none of them.

@@ -55,3 +55,42 @@ Each load now gets a network of its own. With four heads a hand-in, 0.64, 0.90 a
 (07d1ae1), and 0.60, 0.84 and 1.03 with a pause of 1 ms and paced background work (8b0e469). The runs alternated, and
 differ more among themselves than the versions do. With one head a hand-in the share is 0.56 (one run), for the reason
 given above: a "retry" costs too large a part of a head.
+
+## Back-pressure
+
+The runs below are on a busy machine, 2 s a load, three runs each. With 3,000 connections open a "retry" took 30 to
+45 µs, half of it in the kernel, against about 80 µs for a new head. For 80% it may cost 9% of a hand-in, and the write
+alone costs more. So a relay cannot both answer everything and reach the goal with single heads.
+
+| version | 4 heads, 3,000 connections | 1 head, 3,000 | 4 heads, 1,500 |
+|---|---|---|---|
+| before | 0.60 to 0.90 | 0.42 to 1.09 | |
+| at most 6,000 retries a second, and the rest wait for theirs (not committed) | 0.42 to 0.49 | 0.27 to 0.43 | |
+| before, with the benchmark's connections kept from its warm-up | 0.57 to 0.78 | 0.40 to 0.69 | |
+| a queue of 4,096 heads that is never shortened | 0.33 to 0.83 | 0.84 to 1.16 | |
+| 6,144 heads (b588e69) | 0.63 to 0.76 | 0.81 to 0.98 | 1.10 to 1.54 |
+
+I expected holding retries back to help. It made the load open all its connections, whose cold buffers made each
+answer dearer, and a request that waits anyway may as well wait to be served.
+
+Now the queue is longer than the example proxy's 1,500 connections can fill with ordinary hand-ins, and the proxy says
+"retry". A share above 1 shows that the 64 connections which measure the best rate do not quite reach it. The price:
+
+- An acknowledgement takes about 400 ms in an overload.
+- A full proxy turns settled heads away too. The benchmark sends those on connections of their own, so it does not show that.
+  `limit_conn` keeps one address from doing it.
+- With more connections than the queue holds, the relay says "retry" itself and misses the goal, as before.
+
+## Whose unread heads are kept
+
+A fixed share for each client let about 25 addresses fill the store. Evicting from whoever holds most fails too, on paper:
+thousands of flooders hold two heads each, and the victim holds four. What tells them apart is what they have sent. So each
+head gets a turn on its client's own clock, as in fair queueing, and the latest turn gives way. A copy with an earlier turn
+replaces the kept one, because a forking log can hand in its victim's head first.
+
+My first test expected a victim's six heads to pass 5,000 flooders ten seconds into their flood. They did not: the store was full
+of the flooders' first two. That is fair shares, so I doubled the store. To push out a client's n-th place now takes
+16,384/n addresses: 4,096 for four small heads, and about 1,000 for one of 8 KiB.
+
+A small hand-in that gets 429 is kept too, in case it is from the flooder's neighbour. Both have one clock, so a flood of
+small hand-ins from the victim's own address still buries it.
