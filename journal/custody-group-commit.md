@@ -32,3 +32,8 @@ At 500 heads a second, one every 2 ms, a pause of 1.5 ms should never have delay
 a median head waited about 2 ms for it, of 3.1 ms in all. We think that the cause is Go's network poll, which sleeps in whole
 milliseconds. Since 4ef9439, up to 4 ms of idle time counts towards the pause. The median for sealing fell to 1.3 ms, in four
 runs on a shared machine. The p99 did not clearly change.
+
+When a head came to cost about 50 µs, the pause of 50 µs a head left a saturated relay idle for up to a fifth of the time. With
+15 µs (c5d2eb0), `costbench -rows new` was faster in seven of eight alternating pairs on a shared machine: 14,300 to 16,500 heads a
+second against 10,900 to 14,600, at one head a hand-in. With eight custodians, the benchmark above gave 20,200 to 23,300 against
+21,800 to 23,300, so a large network may gain nothing, or lose a little.
