@@ -8,9 +8,6 @@ import (
 	"keelstone.example/treepollen/internal/rig/plan"
 )
 
-// driverCores are for this process. Its lateness counts as latency, so it must not wait for a core.
-const driverCores = 2
-
 // dealCores gives each target a core, as it would have on a machine of its own. Otherwise an attack
 // slows its targets just by keeping the machine busy. The other nodes share the cores that are left.
 func (f *Fleet) dealCores() error {
@@ -23,6 +20,8 @@ func (f *Fleet) dealCores() error {
 			return other.Malicious != nil && slices.Contains(other.Malicious.Targets, n.Name)
 		})
 	})
+	// This process also plays the logs, which get their polls in bursts, and its lateness counts as latency.
+	driverCores := max(len(cores)/3, 2)
 	own := driverCores + len(targets)
 	if len(cores) <= own {
 		return fmt.Errorf("cores of their own for the clients and %d targets take more than the %d that there are", len(targets), len(cores))
