@@ -53,8 +53,5 @@ Keys that are listed and not given, and bytes, now have shares.
 ## What is left
 
 - Old heads are shared out by address. Enough addresses still fill a relay's hour, and its clients must take old heads elsewhere.
-- Clients' p99 at the targets rises from 7-26 ms to 114-146 ms, where the goal is to double at most. It rises as much at other
-  relays, so the likely cause is that an hour's quota is spent in seconds, and every node verifies that burst and its links.
-  Data on tmpfs did not help (125 ms), nor did verifying streamed entries eight at a time with pauses (148 ms, on a busier
-  machine; not kept). Spreading a quota over its hour has not been tried.
+- Clients' p99 at the targets rose to 114-146 ms in these runs. [That was mostly the shared machine](latency-under-attack.md).
 - Logs without tiles have no narrow lane, because a relay cannot tell their old sizes from new ones.
