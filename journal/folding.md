@@ -47,9 +47,12 @@ which was verified when it was stored. So do the look-ups for other heads of the
   measurement now leaves that out.
 - Tags were first handed in by the hundred thousand in one simulated instant. None of them can be counted before
   the mix has run, so the relay took them all into custody. Now 200 come first, and the flood once they are public.
-- The first 45-day run seemed to hang in the tags, and was stopped after 10 minutes. It was only slow and silent. A tag costs
+- The first 45-day run seemed to hang in the tags, and was stopped after 10 minutes. It was slow and silent. A tag costs
   about 130 µs, of which 20 are the benchmark's signing, 50 the signature check, and the rest the proof and the answer. So 10^7
   take over 20 minutes of CPU time. The flood now reports its progress, and memory is sampled during it.
+- That was not all. In the first whole run, a million tags took 45 s at first and 90 s at the end, and memory rose from 172 to
+  213 MiB. A heap profile found the benchmark's closed pipes, each held by a deadline's timer that never fired, because the whole
+  flood comes in one simulated instant. The pipes now have no deadlines.
 - Half of each simulated day ran on one core. A relay takes its streams' pages one at a time, and the clients had finished
   before the clock moved on to the pages. Now each page sets off its share of the clients: day 4 took 27 s in place of 40.
 - The clock also waits for compactions. With the store outside the simulation (`473aaa8`), day 7 took 23 s in place of 35. But

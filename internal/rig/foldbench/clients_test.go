@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/valyala/fasthttp"
 
@@ -48,6 +49,12 @@ type addressed struct {
 }
 
 func (a addressed) RemoteAddr() net.Addr { return a.from }
+
+// A pipe has no deadlines here. Their timers would keep every closed pipe in memory, since
+// the clock stands still during a flood.
+func (addressed) SetDeadline(time.Time) error      { return nil }
+func (addressed) SetReadDeadline(time.Time) error  { return nil }
+func (addressed) SetWriteDeadline(time.Time) error { return nil }
 
 // requestOf makes a hand-in.
 func requestOf(notes [][]byte) []byte {
