@@ -17,7 +17,7 @@ var (
 	twoCoreSet = []string{
 		"two-cores/fork-shapes", "two-cores/honest-logs", "two-cores/partition", "two-cores/at-the-ack",
 		"two-cores/random-faults", "two-cores/changes-and-tags", "two-cores/tripwire", "two-cores/malicious",
-		"two-cores/lost-auditors", "no-crowd",
+		"two-cores/lost-auditors", "two-cores/three-relays", "two-cores/no-crowd-faults", "two-cores/dense-faults", "no-crowd",
 	}
 	sixtyRelaySet = []string{"honest-logs", "auditor-alone", "partition", "random-faults", "malicious-liars"}
 )
