@@ -22,9 +22,10 @@ A review found both, and `hostile.TestAForkCannotBeBuriedUnderASpentQuota` now h
   relay does. So a relay that only replayed also buried any current head that the mix asked it to publish. A run with random
   faults lost three acknowledged heads this way. The shortcut now applies to old sizes only.
 
+A liar could also spend its current lane, with the help of a colluding or very fast log. So every head that a relay cannot
+judge is now hearsay (`9519d45`). Only a unit test shows that: in a simulation, gossip spent the relays' accounts too, and the
+fork got out without the fix. The wider rule at first counted a head twice against its log when it was stamped again.
+
 ## What is left
 
-- A relay that is out of touch with both its auditors believes other relays, and every relay believes auditors.
-- A liar can spend its current lane too, given 192 or more unseen heads of the last hour. That needs a colluding or very fast log.
-  It is a real race, except at relays whose mirror is under an hour old. Making hearsay of every head without a verdict would
-  close it, but a head that is stamped again is counted again, which could get an honest log reported.
+A relay that is out of touch with both its auditors believes other relays, and every relay believes auditors.

@@ -40,6 +40,8 @@ type Ledger struct {
 	folder   *fold.Folder
 	accounts budget.Accounts
 	metrics  metrics
+	// restamped has the keys of hearsay that is being stored again, and was counted the first time.
+	restamped sync.Map
 
 	mu     sync.Mutex
 	polls  map[head.LogID]poll
@@ -101,6 +103,9 @@ func (l *Ledger) seen(log *head.Log, size int64) (after, before time.Time) {
 
 // held counts a new public head. One off the branch is a fork, not a rate.
 func (l *Ledger) held(h head.Head, verdict judge.Verdict, since int64) {
+	if _, again := l.restamped.LoadAndDelete(entry.HeadKey(h)); again {
+		return
+	}
 	l.metrics.heads.Inc()
 	if verdict != judge.Conflicting {
 		l.Budget.Count(h, time.Unix(since, 0))

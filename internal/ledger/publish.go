@@ -54,6 +54,7 @@ func (l *Ledger) publish(heads ...head.Head) {
 		// Without quota a fork still gets out, inside its evidence.
 		addition.Unlisted = !paid
 		if record, _ := l.Feed.Get(addition.Key); paid && isHearsay(record) {
+			l.restamped.Store(addition.Key, true)
 			l.Judge.Drop([]feed.Key{addition.Key})
 		}
 		if paid || verdict == judge.Conflicting && l.Judge.HasRoomForEvidence(h.LogID()) {

@@ -224,3 +224,19 @@ func publishHearsayAgain(t *testing.T, extensions ...string) {
 		t.Errorf("the head has the stamp of %q, and %d heads are open", body.Stamp.Publisher, open)
 	}
 }
+
+// Counting it twice could get an honest log's heads refused.
+func TestHearsayThatIsPublishedAgainCountsOnce(t *testing.T) {
+	f := newFixture(t)
+	l := f.emptyLedger()
+	l.Budget = budget.New(l.env.Store, func(*head.Log, int64) (after, before time.Time) { return clock.Now(), before })
+	h := f.head(5)
+	l.Judge.Share = nil // as on a relay, which begins no branch at a head
+	err := l.take(feed.Delivery{From: "relay-1", Entries: []feed.Entry{headEntry("relay-1", h)}, Since: clock.Now(), Hearsay: true})
+	if err != nil || l.Listed(h) {
+		t.Fatalf("the error is %v; want the head taken as hearsay", err)
+	}
+	if l.publish(h); !l.Listed(h) || l.Budget.State(h.Log()).LastHour != 1 {
+		t.Errorf("the head is counted %d times", l.Budget.State(h.Log()).LastHour)
+	}
+}
