@@ -86,3 +86,17 @@ We also raised the mix's bounds from 256 to 1,024 heads a step (one run each, sh
 
 We kept 256. Every node verifies and stores each public head, so the sustained rate is a cost to the whole network, and a feed
 takes only 2,000 entries a second from one peer. Honest logs sign a few heads a second between them.
+
+**Result.** Three runs of each commit, in turn, on a quiet VM. The rate about doubled, and still misses its goal.
+
+| | c46950b | 6f8717b |
+|---|---|---|
+| ratio to etcd, 1 head a hand-in | 0.71, 0.63, 0.58 | 1.19, 0.93, 1.44 |
+| ratio to etcd, 4 heads a hand-in | 0.70, 0.72, 0.69 | 1.51, 1.39, 1.98 |
+| p99 in ms at 500 a second, all up | 16, 55, 31 | 8.4, 8.8, 9.5 |
+| the same, a custodian paused | 47, 52, 43 | 12, 11, 12 |
+| the same, a custodian killed | 24, 25, 27 | 189, 23, 15 |
+
+**Not understood.** An earlier set of three also had one run with 188 ms after the kill. Two figures so close suggest one stall of
+about 200 ms with a fixed cause. The old commit never showed it in six runs, nor did the new code on the shared machine. The
+kill comes last in the row, so the cause may be the time since the start, such as a flush, and not the kill.
