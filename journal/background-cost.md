@@ -74,3 +74,9 @@ the machine. Lists then came from the store, and each key was a CBOR item. They 
 With 20 replaying relays, 480 nodes still do not fit on 32 cores. Without them the machine has a third to spare. The attackers
 take 4.5 cores themselves, and an auditor goes from about 5% to 16%, since each verifies and stores every replayed head and its
 link. A much narrower lane at the relays did not change that.
+
+Traffic between peers is not flat. The simulation's test measures the first 30 s, when lists are short. Measured after 200 s, a
+relay's bytes a second grow from 13,000 with 50 relays to 36,000 with 400. Before this work they grew from 15,000 to 44,000.
+
+Short runs also flatter memory. An idle relay has 49 MiB after two minutes in the full network. In a network of 11 nodes it had
+61 to 64 MiB after 21 minutes and up to 66 after 35, of which 25 MiB are pages of the binary. Shrinking the caches was not tried.
