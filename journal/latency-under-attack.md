@@ -35,7 +35,13 @@ Spreading a quota over its hour was not needed, and would delay an honest publis
 
 ## A pass that meant little
 
-The first runs on a quiet machine met the goal: 37-43 ms without the attack and 40-51 ms with it. But that control was ten times
+The first runs on a quiet machine met the goal: 37-45 ms without the attack and 40-51 ms with it. But that control was ten times
 too slow to show anything. I blamed the shared disk, and data on tmpfs changed nothing. The slow hand-ins came every 2 s, at all
 relays at once. All nodes poll on the same boundaries, and the rig served those thousand requests on the two cores that I had
-given its clients. It now gets a third of the cores. The figures are in [performance.md](../docs/performance.md#malicious-relays).
+given its clients. With a third of the cores the control fell to 4-5 ms, and five attacks of six stayed under twice that.
+The figures are in [performance.md](../docs/performance.md#malicious-relays).
+
+## What is left
+
+- One replay run reached 2.6 times its control, while the host was withholding CPU time. We have not shown that to be the cause.
+- Over all relays, most of which share cores, a replay still raises the p99 to 16-22 ms from 5-6.
