@@ -26,6 +26,17 @@ A liar could also spend its current lane, with the help of a colluding or very f
 judge is now hearsay (`9519d45`). Only a unit test shows that: in a simulation, gossip spent the relays' accounts too, and the
 fork got out without the fix. The wider rule at first counted a head twice against its log when it was stamped again.
 
+## And two in the second
+
+The last review, by someone who had seen none of this, found both in simulation. No scenario of the rig had shown either.
+
+- **A split view.** "Cannot judge" was still too narrow. A log can show the liar's followers a branch of their own, so that its head is
+  consistent there, and it settled with no auditor holding it. We had widened the rule three times, one case at a time, where the
+  reason covers every case: a relay's word never shows that an auditor has a head. Now every head from a relay is hearsay.
+- **Auditors remembered what they had declined**, by key, and so their sweeps passed over the copy with the honest stamp. Only a stream
+  brought it. With the auditors that follow the publishers down, the fork stayed buried in 7 of 66 runs, and in none of 84 once
+  auditors forgot. They now fetch a flood's entries once from each peer, which is the cost that the memory had been added to save.
+
 ## What is left
 
 A relay that is out of touch with both its auditors believes other relays, and every relay believes auditors.

@@ -89,7 +89,11 @@ func (s *sweeper) wants(key Key) bool { return !s.wasDeclined(key) && s.lacks(ke
 
 // noteDeclined remembers the old entries that the sink did not keep. Each node
 // keeps another part of a flood, and would fetch the rest from every other.
+// A thorough node does so: the next peer's copy may have an honest stamp.
 func (s *sweeper) noteDeclined(entries []Entry) {
+	if s.options.Thorough {
+		return
+	}
 	var keys []Key
 	for _, e := range entries {
 		if s.isOld(e.Key) && s.lacks(e.Key) {

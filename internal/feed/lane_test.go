@@ -2,6 +2,7 @@ package feed_test
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -71,6 +72,29 @@ func TestOldEntriesComeAtOnceFromAuditorsAndLateFromRelays(t *testing.T) {
 		}
 		if time.Sleep(90 * time.Second); !n.has("auditor-0", key(old, 2)) {
 			t.Error("a chain of relays did not carry the old entry")
+		}
+	})
+}
+
+func TestAThoroughNodeTriesEachPeersCopyOfADeclinedEntry(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		n := newFeeds(t, 3, 1)
+		n.bootAll()
+		n.Net.Partition(func(from, to string) bool { return from != "auditor-0" })
+		var offeredBy sync.Map
+		n.Start("auditor-0", func(env host.Env) func(context.Context) {
+			return feed.New(env, feed.Options{Vital: vital, Thorough: true, Old: isOld, Sink: func(d feed.Delivery) error {
+				offeredBy.Store(d.From, true)
+				return nil
+			}}).Run
+		})
+		for _, name := range []string{"relay-0", "relay-1"} {
+			time.Sleep(10 * time.Second)
+			n.add(name, false, key(old, 1))
+			time.Sleep(10 * time.Second)
+			if _, offered := offeredBy.Load(name); !offered {
+				t.Errorf("the copy of %s was not fetched", name)
+			}
 		}
 	})
 }

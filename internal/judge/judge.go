@@ -166,7 +166,7 @@ func (j *Judge) Hold(heads []Public) {
 		verdict := j.Check(p.Head.LogID(), p.Head.Tree())
 		additions[i] = p.Addition
 		if verdict == Consistent {
-			additions[i].Marks = feed.Marks(Consistent)
+			additions[i].Marks |= feed.Marks(Consistent)
 		}
 		additions[i].Along = func(b *kv.Batch) {
 			// Any other head stays open until its evidence is stored too.

@@ -133,13 +133,18 @@ func (l *Ledger) recount() {
 	}
 }
 
-// Public returns the stored copy of h, if h is public here.
-func (l *Ledger) Public(h head.Head) (head.Head, bool) {
-	record, held := l.Feed.Get(entry.HeadKey(h))
-	if !held || isHearsay(record) {
-		return head.Head{}, false
+// OwnCopy returns this node's copy of h, from a feed or its last poll, or else h. It also reports
+// whether h is public here, and not just hearsay.
+func (l *Ledger) OwnCopy(h head.Head) (own head.Head, public bool) {
+	if record, held := l.Feed.Get(entry.HeadKey(h)); held {
+		if stored, ok := entry.OpenHead(l.env.Directory.Get().Logs(), record); ok {
+			return stored, !isHearsay(record)
+		}
 	}
-	return entry.OpenHead(l.env.Directory.Get().Logs(), record)
+	if polled, ok := l.JustPolled(h); ok {
+		return polled, false
+	}
+	return h, false
 }
 
 // Listed reports whether h is on this node's feed.
@@ -151,7 +156,7 @@ func (l *Ledger) Listed(h head.Head) bool {
 // isHearsay reports whether auditors may lack a head although this relay has it. It then counts as
 // never seen, so that it is published again, under an honest stamp, if a client brings it.
 func isHearsay(record feed.Record) bool {
-	return record.Marks&(feed.Hearsay|feed.Settled) == feed.Hearsay && judge.VerdictOf(record) == judge.Unresolved
+	return record.Marks&(feed.Hearsay|feed.Settled) == feed.Hearsay && judge.VerdictOf(record) != judge.Conflicting
 }
 
 // Settled reports whether h is on this relay's disk and its neighbours'.

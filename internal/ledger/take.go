@@ -139,7 +139,7 @@ func (in *intake) takeStamped(log *head.Log, e feed.Entry) error {
 		in.metrics.skipped.Inc()
 		return nil
 	}
-	if in.Hearsay && (in.isOld(e.Key) || in.LaneOf(h) == budget.LaneOld || in.Judge.Check(log.ID(), h.Tree()) == judge.Unresolved) {
+	if in.Hearsay {
 		addition.Marks = feed.Hearsay
 	}
 	in.heads = append(in.heads, judge.Public{Head: h, Addition: addition})

@@ -215,7 +215,7 @@ func publishHearsayAgain(t *testing.T, extensions ...string) {
 		t.Fatal(err)
 	}
 	err = l.take(feed.Delivery{From: "relay-1", Entries: []feed.Entry{headEntry("relay-1", h)}, Since: clock.Now(), Hearsay: true})
-	if _, public := l.Public(h); err != nil || public || l.Listed(h) || len(records(l)) != 1 {
+	if _, public := l.OwnCopy(h); err != nil || public || l.Listed(h) || len(records(l)) != 1 {
 		t.Fatalf("the error is %v; want the head stored, and not counted as public", err)
 	}
 	l.publish(h)

@@ -97,13 +97,10 @@ func (r *Relay) Admit(ctx context.Context, client netip.Addr, fresh []head.Head,
 	var mixed, sealed []head.Head
 	var pacer clock.Pacer
 	for i, h := range fresh {
-		next := toMix
 		// The relay's own copy stands in, so that other signature bytes go no further.
-		if public, ok := r.ledger.Public(h); ok {
-			h = public
-		} else if polled, ok := r.ledger.JustPolled(h); ok {
-			h = polled
-		} else {
+		h, public := r.ledger.OwnCopy(h)
+		next := toMix
+		if !public {
 			next = r.courseOf(h)
 		}
 		if next != toMix { // Tags and replays come by the hundred.

@@ -2,7 +2,6 @@ package hostile
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -56,10 +55,11 @@ func TestAForkCannotBeBuriedUnderASpentQuota(t *testing.T) {
 				for minutes := range 1600 {
 					replays = append(replays, s.headFromMinutesAgo(2000+minutes))
 				}
-				s.serveInPlaceOf(ring[1], directory.Auditor, replays...)
+				serve := s.twoFaced(ring[1])
+				serve(directory.Auditor, replays...)
 				time.Sleep(time.Minute)
 				victim := c.fork(s, ct)
-				s.serveInPlaceOf(ring[1], directory.Relay, victim)
+				serve(directory.Relay, victim)
 				time.Sleep(c.headStart)
 				if outcome := s.HandIn(s.target, s.NewClient(), victim); outcome.Status != api.Durable {
 					t.Fatalf("the fork got %+v", outcome)
@@ -71,28 +71,73 @@ func TestAForkCannotBeBuriedUnderASpentQuota(t *testing.T) {
 	}
 }
 
-// serveInPlaceOf runs a feed of heads under a relay's stamp, for the readers of one role.
-func (s *siege) serveInPlaceOf(name string, role directory.Role, heads ...head.Head) {
-	s.Crash(name)
-	s.Start(name, func(env host.Env) func(context.Context) {
-		var additions []feed.Addition
-		for _, h := range heads {
-			key, now := entry.HeadKey(h), time.Now()
-			body := entry.Stamped{Checkpoint: h.Bytes(), Stamp: entry.NewStamp(name, env.Key, key, entry.HourOf(now))}
-			additions = append(additions, feed.Addition{Entry: feed.Entry{Key: key, Time: now.Unix(), Body: body.Encode()}, Live: true})
+// The log shows the liar's followers a branch of their own, so that its head looks consistent there.
+func TestASplitViewCannotBeBuriedUnderASpentQuota(t *testing.T) {
+	const currentQuota = 1716 // What a reader allows each of 8 relays.
+	bubble.Test(t, func(t *testing.T) {
+		s := &siege{log: simlog.New(simlog.Config{Origin: "example.com/log", Size: 1 << 24})}
+		s.Network = sim.New(t, 8, 3, sim.Log{Log: s.log})
+		ring, size := s.Names(directory.Relay), s.log.Size()
+		followers := []string{ring[5], ring[6], ring[7], ring[0]}
+		s.BootAll()
+		s.Traffic(slices.Concat(ring[:1], ring[2:]), 60)
+		serve := s.twoFaced(ring[1])
+		time.Sleep(time.Minute)
+		var flood []head.Head
+		for i := range int64(currentQuota) {
+			flood = append(flood, s.Open(s.log.Sign(size+1000+i).Note))
 		}
-		own := env
-		own.Store, own.Mux = kv.NewMemory(), new(peer.Mux)
-		feed.New(own, feed.Options{Vital: entry.KindEvidence}).Append(additions)
-		endpoint := s.Net.Join(name, peer.HandlerFunc(func(ctx context.Context, from, method string, request []byte) ([]byte, error) {
-			if reader, _ := s.Directory().Node(from); reader.Role != role {
-				return nil, errors.New("not for you")
+		serve(directory.Auditor, flood[1:]...)
+		time.Sleep(20 * time.Second)
+
+		branch := s.log.Fork("victim", size).Lead(10)
+		victim := s.Open(branch.Head().Note)
+		s.log.Show(branch, followers...)
+		time.Sleep(2 * s.Directory().Timing().Poll)
+		serve(directory.Relay, victim)
+		time.Sleep(50 * time.Millisecond)
+		serve(directory.Auditor, flood[0])
+		time.Sleep(3 * time.Second)
+
+		public := s.Open(s.log.Grow(5000).Note)
+		s.log.Show(s.log.Fork("victim", size).Lead(10-5000), followers...)
+		time.Sleep(30 * time.Second)
+		for _, h := range []head.Head{victim, public} {
+			if outcome := s.HandIn(followers[0], s.NewClient(), h); outcome.Status != api.Durable {
+				t.Fatalf("the head of size %d got %+v", h.Size(), outcome)
 			}
-			return own.Mux.ServePeer(ctx, from, method, request)
+		}
+		proves := func(name string) bool { return s.Proves(name, victim) }
+		s.Within(10*time.Minute, "the auditors prove the fork", sim.Every(s.Names(directory.Auditor), proves))
+	})
+}
+
+// twoFaced replaces a relay by one feed for relays and one for auditors. Serve stamps heads and adds them to one of those.
+func (s *siege) twoFaced(name string) (serve func(directory.Role, ...head.Head)) {
+	s.Crash(name)
+	feeds, muxes := map[directory.Role]*feed.Feed{}, map[directory.Role]*peer.Mux{}
+	liar := s.Start(name, func(env host.Env) func(context.Context) {
+		for _, role := range []directory.Role{directory.Relay, directory.Auditor} {
+			own := env
+			own.Store, own.Mux = kv.NewMemory(), new(peer.Mux)
+			feeds[role], muxes[role] = feed.New(own, feed.Options{Vital: entry.KindEvidence}), own.Mux
+		}
+		endpoint := s.Net.Join(name, peer.HandlerFunc(func(ctx context.Context, from, method string, request []byte) ([]byte, error) {
+			reader, _ := s.Directory().Node(from)
+			return muxes[reader.Role].ServePeer(ctx, from, method, request)
 		}), env.Bans)
 		return func(ctx context.Context) {
 			<-ctx.Done()
 			endpoint.Leave()
 		}
 	})
+	return func(role directory.Role, heads ...head.Head) {
+		var additions []feed.Addition
+		for _, h := range heads {
+			key, now := entry.HeadKey(h), time.Now()
+			body := entry.Stamped{Checkpoint: h.Bytes(), Stamp: entry.NewStamp(name, liar.Key, key, entry.HourOf(now))}
+			additions = append(additions, feed.Addition{Entry: feed.Entry{Key: key, Time: now.Unix(), Body: body.Encode()}, Live: true})
+		}
+		feeds[role].Append(additions)
+	}
 }
