@@ -2,6 +2,8 @@ package sim_test
 
 import (
 	"context"
+	"flag"
+	"strconv"
 	"sync"
 	"testing"
 	"time"
@@ -12,6 +14,13 @@ import (
 	"keelstone.example/treepollen/internal/peer"
 	"keelstone.example/treepollen/internal/sim"
 	"keelstone.example/treepollen/internal/simlog"
+)
+
+// The defaults measure a young network, whose lists of heads are still short. After a whole tour
+// of visits (200 s), a node's bytes grow faster with the network than the test allows.
+var (
+	loadWarmUp  = flag.Int("load-warm-up", 10, "simulated seconds before a node's load is measured")
+	loadSeconds = flag.Int("load-seconds", 20, "simulated seconds for which it is measured")
 )
 
 // load is what one node's calls come to, made and served.
@@ -65,15 +74,14 @@ func meanLoads(t *testing.T, relays int) (relay, auditor load) {
 	w.Prepare = func(env *host.Env) { env.Net = metered{env.Net, env.Self, m} }
 	w.BootAll()
 	w.Traffic(w.relays, 27)
-	const warmUp, seconds = 10, 20
-	for second := range warmUp + seconds {
-		if second == warmUp {
+	for second := range *loadWarmUp + *loadSeconds {
+		if second == *loadWarmUp {
 			m.take()
 		}
 		w.give(w.relays[second*7%relays], log.Head())
 		time.Sleep(time.Second)
 	}
-	loads := m.take()
+	loads, seconds := m.take(), float64(*loadSeconds)
 	mean := func(names []string) (sum load) {
 		for _, name := range names {
 			l, n := loads[name], float64(len(names))
@@ -89,17 +97,19 @@ func TestANodesLoadGrowsFarSlowerThanTheNetwork(t *testing.T) {
 	t.Parallel()
 	var smallest [2]load
 	for _, relays := range []int{50, 400, 900} {
-		bubble.Test(t, func(t *testing.T) {
-			relay, auditor := meanLoads(t, relays)
-			if relays == 50 {
-				smallest = [2]load{relay, auditor}
-			}
-			for i, l := range []load{relay, auditor} {
-				t.Logf("%d relays, the mean %s: %.1f calls/s, %.0f bytes/s, %.0f peers in 20 s", relays, []string{"relay", "auditor"}[i], l.calls, l.bytes, l.peers)
-				if l.calls > 2*smallest[i].calls || l.bytes > 2*smallest[i].bytes {
-					t.Error("that is more than twice the load with 50 relays")
+		t.Run(strconv.Itoa(relays), func(t *testing.T) { // so that a miss does not hide the larger sizes
+			bubble.Test(t, func(t *testing.T) {
+				relay, auditor := meanLoads(t, relays)
+				if relays == 50 {
+					smallest = [2]load{relay, auditor}
 				}
-			}
+				for i, l := range []load{relay, auditor} {
+					t.Logf("%d relays, the mean %s: %.1f calls/s, %.0f bytes/s, %.0f peers in %d s", relays, []string{"relay", "auditor"}[i], l.calls, l.bytes, l.peers, *loadSeconds)
+					if l.calls > 2*smallest[i].calls || l.bytes > 2*smallest[i].bytes {
+						t.Error("that is more than twice the load with 50 relays")
+					}
+				}
+			})
 		})
 	}
 }
