@@ -10,12 +10,11 @@ interfaces, so by the time they first ran together, intake already had its fast
 path, and the mix its two hops. Comparisons with it show the tuning that came
 afterwards, not the worth of those designs; their own entries do that.
 
-## The comparison
+## The first comparison
 
 Commit `d8c4775` and the baseline ran in turn, three times each, on a 32-core
 AMD EPYC VM that ran nothing else. The newer tools drove both, and the malicious
-relays were left out, because they speak only the newer wire format. The figures
-are in [docs/performance.md](../docs/performance.md#against-the-baseline).
+relays were left out, because they speak only the newer wire format.
 
 The cost of a hand-in did not measurably change. The ranges overlap in all four
 rows, and one-second samples are noisy: the bare handler alone ran at 42,900 to
@@ -39,3 +38,30 @@ A later try of `full-hourly.toml` as it stands, with its 20 malicious relays and
 only the newer version, had not reported when I stopped it after 190 s. The host
 withheld 783 s of CPU time during it. The limit was too short again, for a
 scenario that may take 142 s besides starting and checking.
+
+## The second comparison
+
+Commit `0d4d40c` and the baseline ran in turn in the same way, both built without
+cgo. The figures are in [docs/performance.md](../docs/performance.md#against-the-baseline).
+
+New heads now differ by more than the noise: 1.8 times with one head in a
+hand-in, and 2.7 times with four. The relay's CPU for a head fell from 119-215 µs
+to 74-96, and from 110-155 µs to 60-64. etcd ran in both turns, at 5,200 to
+11,300 puts a second, so a ratio to it is much noisier than the relay's own rate.
+
+Settled heads first looked like a regression: 1.39-1.54 times the bare handler
+for the baseline, against 1.16-1.36, in one-second samples. Nine two-second
+samples of each did not repeat that (0.95-1.58 against 1.09-1.34, with medians of
+1.26 and 1.23). A small loss is not excluded.
+
+With 480 processes, neither version holds `full-hourly.toml` on 32 cores, even
+without its malicious relays. The baseline acknowledged 0.6% of the hand-ins, and
+two of its five rig processes hit my limit of 215 s. The newer version
+acknowledged 14%. I had expected it to pass, since an earlier run with one rig
+process had left a third of the machine idle. The host withheld under 18 s of CPU
+time in each run, so it is not the cause this time. Nine hand-ins in ten got no
+answer from their first relay, and the clients' retries probably keep the machine
+overloaded once it is. I did not find what starts that. These runs used four
+drivers and gave the nodes a fixed 20 s to start, where one rig process waits
+until they are ready, so they do not compare with the run that passed above.
+A last run, with another seed, ended after 184 s with no output at all.
