@@ -108,3 +108,14 @@ func TestPartsMustMakeOneWholeRun(t *testing.T) {
 		t.Error("merged the parts of two runs")
 	}
 }
+
+func TestAForkThatAnAuditorLacksGivesNoMedian(t *testing.T) {
+	for holding, wantMedian := range map[int]bool{1: false, 2: true} {
+		o := justEnough()
+		o.Check.Forks[0].Auditors, o.Check.Forks[0].Holding = 2, holding
+		var text strings.Builder
+		if o.writeExposure(&text, true); strings.Contains(text.String(), "median 10.00 s") != wantMedian {
+			t.Errorf("with %d of 2 auditors holding:\n%s", holding, text.String())
+		}
+	}
+}

@@ -55,8 +55,12 @@ func (r *Report) writeExposure(b *strings.Builder, brief bool) {
 		return
 	}
 	_, _, afterHeal := r.Check.Worst()
-	fmt.Fprintf(b, "Exposure of %d forks: median %.2f s, worst %.2f s, worst after an outage %.2f s\n",
-		len(forks), ExposureOf(forks[len(forks)/2]).Seconds(), ExposureOf(forks[0]).Seconds(), afterHeal.Seconds())
+	if slices.ContainsFunc(forks, func(f check.Exposure) bool { return f.Holding < f.Auditors }) {
+		fmt.Fprintf(b, "Exposure of %d forks: no median or worst, since some did not reach every auditor\n", len(forks))
+	} else {
+		fmt.Fprintf(b, "Exposure of %d forks: median %.2f s, worst %.2f s, worst after an outage %.2f s\n",
+			len(forks), ExposureOf(forks[len(forks)/2]).Seconds(), ExposureOf(forks[0]).Seconds(), afterHeal.Seconds())
+	}
 	for i, f := range forks {
 		if !brief || i < slowest || f.Holding < f.Auditors {
 			fmt.Fprintf(b, "  %v\n", f)
