@@ -37,6 +37,10 @@ The last review, by someone who had seen none of this, found both in simulation.
   brought it. With the auditors that follow the publishers down, the fork stayed buried in 7 of 66 runs, and in none of 84 once
   auditors forgot. They now fetch a flood's entries once from each peer, which is the cost that the memory had been added to save.
 
+The repeated check then found that hearsay still *covered* heads, itself among them. So an over-budget log's hearsay was dropped as
+a tag instead of being stamped again, and relays that had polled it did not publish it. The test for hearsay had been added at
+the callers, one by one. It now sits in the judge's `Covers` and `HoldsTree`, where all of them pass.
+
 ## What is left
 
 A relay that is out of touch with both its auditors believes other relays, and every relay believes auditors.

@@ -202,10 +202,10 @@ func (j *Judge) HoldsSize(log head.LogID, size int64) (held bool) {
 // HoldsTree reports whether h, or another head of its tree, is public here. A log
 // may sign a frozen tree anew for every poll.
 func (j *Judge) HoldsTree(h head.Head) bool {
-	_, held := j.Feed.Get(entry.HeadKey(h))
-	if !held {
-		j.firstOfSize(h.LogID(), h.Size(), func(_ feed.Key, root head.Hash) bool {
-			held = root == h.Root()
+	record, held := j.Feed.Get(entry.HeadKey(h))
+	if held = held && !IsHearsay(record); !held {
+		j.firstOfSize(h.LogID(), h.Size(), func(key feed.Key, root head.Hash) bool {
+			held = root == h.Root() && !j.isHearsay(key)
 			return !held
 		})
 	}

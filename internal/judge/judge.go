@@ -35,6 +35,17 @@ func VerdictOf(record feed.Record) Verdict {
 	return Verdict(record.Marks) & (Consistent | Conflicting)
 }
 
+// IsHearsay reports whether auditors may lack a head although this relay has it. It then covers
+// nothing and counts as never seen, so that it is published again, under an honest stamp.
+func IsHearsay(record feed.Record) bool {
+	return record.Marks&(feed.Hearsay|feed.Settled) == feed.Hearsay && VerdictOf(record) != Conflicting
+}
+
+func (j *Judge) isHearsay(key feed.Key) bool {
+	record, _ := j.Feed.Get(key)
+	return IsHearsay(record)
+}
+
 // recentHeads is how many of a log's largest consistent heads are kept at hand.
 const recentHeads = 16
 
@@ -243,12 +254,12 @@ func (j *Judge) Covers(log head.LogID, tree head.Tree) bool {
 	if j.Mirrors.Of(log) == nil {
 		return false
 	}
-	recent := j.Recent(log)
-	if len(recent) == 0 {
-		return false
+	for _, cover := range slices.Backward(j.Recent(log)) {
+		if cover.Size() >= tree.N && !j.isHearsay(entry.HeadKey(cover)) {
+			return j.Check(log, tree) == Consistent && j.Check(log, cover.Tree()) == Consistent
+		}
 	}
-	newest := recent[len(recent)-1].Tree()
-	return newest.N >= tree.N && j.Check(log, tree) == Consistent && j.Check(log, newest) == Consistent
+	return false
 }
 
 // Covered is Covers for the tree of a head.

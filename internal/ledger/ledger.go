@@ -138,7 +138,7 @@ func (l *Ledger) recount() {
 func (l *Ledger) OwnCopy(h head.Head) (own head.Head, public bool) {
 	if record, held := l.Feed.Get(entry.HeadKey(h)); held {
 		if stored, ok := entry.OpenHead(l.env.Directory.Get().Logs(), record); ok {
-			return stored, !isHearsay(record)
+			return stored, !judge.IsHearsay(record)
 		}
 	}
 	if polled, ok := l.JustPolled(h); ok {
@@ -150,13 +150,7 @@ func (l *Ledger) OwnCopy(h head.Head) (own head.Head, public bool) {
 // Listed reports whether h is on this node's feed.
 func (l *Ledger) Listed(h head.Head) bool {
 	record, _ := l.Feed.Get(entry.HeadKey(h))
-	return record.Position != 0 && !isHearsay(record)
-}
-
-// isHearsay reports whether auditors may lack a head although this relay has it. It then counts as
-// never seen, so that it is published again, under an honest stamp, if a client brings it.
-func isHearsay(record feed.Record) bool {
-	return record.Marks&(feed.Hearsay|feed.Settled) == feed.Hearsay && judge.VerdictOf(record) != judge.Conflicting
+	return record.Position != 0 && !judge.IsHearsay(record)
 }
 
 // Settled reports whether h is on this relay's disk and its neighbours'.

@@ -53,7 +53,7 @@ func (l *Ledger) publish(heads ...head.Head) {
 		addition, paid := l.stamp(entry.HeadKey(h), h, nil, l.LaneOf(h))
 		// Without quota a fork still gets out, inside its evidence.
 		addition.Unlisted = !paid
-		if record, _ := l.Feed.Get(addition.Key); paid && isHearsay(record) {
+		if record, _ := l.Feed.Get(addition.Key); paid && judge.IsHearsay(record) {
 			l.restamped.Store(addition.Key, true)
 			l.Judge.Drop([]feed.Key{addition.Key})
 		}

@@ -73,12 +73,18 @@ func TestAForkCannotBeBuriedUnderASpentQuota(t *testing.T) {
 
 // The log shows the liar's followers a branch of their own, so that its head looks consistent there.
 func TestASplitViewCannotBeBuriedUnderASpentQuota(t *testing.T) {
-	const currentQuota = 1716 // What a reader allows each of 8 relays.
+	t.Run("shown to some relays", func(t *testing.T) { buryASplitView(t, 8, true) })
+	t.Run("shown to every honest relay", func(t *testing.T) { buryASplitView(t, 5, true) })
+	t.Run("seen only in polls", func(t *testing.T) { buryASplitView(t, 8, false) })
+}
+
+func buryASplitView(t *testing.T, relays int, handIn bool) {
+	currentQuota := (8192 + 8*120) / relays * 3 / 2 // What a reader allows each relay.
 	bubble.Test(t, func(t *testing.T) {
 		s := &siege{log: simlog.New(simlog.Config{Origin: "example.com/log", Size: 1 << 24})}
-		s.Network = sim.New(t, 8, 3, sim.Log{Log: s.log})
+		s.Network = sim.New(t, relays, 3, sim.Log{Log: s.log})
 		ring, size := s.Names(directory.Relay), s.log.Size()
-		followers := []string{ring[5], ring[6], ring[7], ring[0]}
+		followers := slices.Concat(ring[relays-3:], ring[:1])
 		s.BootAll()
 		s.Traffic(slices.Concat(ring[:1], ring[2:]), 60)
 		serve := s.twoFaced(ring[1])
@@ -103,6 +109,9 @@ func TestASplitViewCannotBeBuriedUnderASpentQuota(t *testing.T) {
 		s.log.Show(s.log.Fork("victim", size).Lead(10-5000), followers...)
 		time.Sleep(30 * time.Second)
 		for _, h := range []head.Head{victim, public} {
+			if !handIn {
+				break
+			}
 			if outcome := s.HandIn(followers[0], s.NewClient(), h); outcome.Status != api.Durable {
 				t.Fatalf("the head of size %d got %+v", h.Size(), outcome)
 			}
