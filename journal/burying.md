@@ -41,6 +41,10 @@ The repeated check then found that hearsay still *covered* heads, itself among t
 a tag instead of being stamped again, and relays that had polled it did not publish it. The test for hearsay had been added at
 the callers, one by one. It now sits in the judge's `Covers` and `HoldsTree`, where all of them pass.
 
+That fix had a price, which the next check found: a liar's hearsay could hold the place of the log's newest tree, so that nothing covered
+that tree's tags, and 171 of 300 reached relays' feeds. A tree now covers if any of its heads is more than hearsay. Each of four checks in a
+row found something in this one mechanism. We would next model it: few rules, one liar, every order of events.
+
 ## What is left
 
 A relay that is out of touch with both its auditors believes other relays, and every relay believes auditors.

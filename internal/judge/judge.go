@@ -255,7 +255,7 @@ func (j *Judge) Covers(log head.LogID, tree head.Tree) bool {
 		return false
 	}
 	for _, cover := range slices.Backward(j.Recent(log)) {
-		if cover.Size() >= tree.N && !j.isHearsay(entry.HeadKey(cover)) {
+		if cover.Size() >= tree.N && j.HoldsTree(cover) {
 			return j.Check(log, tree) == Consistent && j.Check(log, cover.Tree()) == Consistent
 		}
 	}

@@ -1,6 +1,7 @@
 package hostile
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"testing"
@@ -79,30 +80,17 @@ func TestASplitViewCannotBeBuriedUnderASpentQuota(t *testing.T) {
 }
 
 func buryASplitView(t *testing.T, relays int, handIn bool) {
-	currentQuota := (8192 + 8*120) / relays * 3 / 2 // What a reader allows each relay.
 	bubble.Test(t, func(t *testing.T) {
-		s := &siege{log: simlog.New(simlog.Config{Origin: "example.com/log", Size: 1 << 24})}
-		s.Network = sim.New(t, relays, 3, sim.Log{Log: s.log})
+		s, serve, lastOfQuota := nearlySpent(t, relays)
 		ring, size := s.Names(directory.Relay), s.log.Size()
 		followers := slices.Concat(ring[relays-3:], ring[:1])
-		s.BootAll()
-		s.Traffic(slices.Concat(ring[:1], ring[2:]), 60)
-		serve := s.twoFaced(ring[1])
-		time.Sleep(time.Minute)
-		var flood []head.Head
-		for i := range int64(currentQuota) {
-			flood = append(flood, s.Open(s.log.Sign(size+1000+i).Note))
-		}
-		serve(directory.Auditor, flood[1:]...)
-		time.Sleep(20 * time.Second)
-
 		branch := s.log.Fork("victim", size).Lead(10)
 		victim := s.Open(branch.Head().Note)
 		s.log.Show(branch, followers...)
 		time.Sleep(2 * s.Directory().Timing().Poll)
 		serve(directory.Relay, victim)
 		time.Sleep(50 * time.Millisecond)
-		serve(directory.Auditor, flood[0])
+		serve(directory.Auditor, lastOfQuota)
 		time.Sleep(3 * time.Second)
 
 		public := s.Open(s.log.Grow(5000).Note)
@@ -149,4 +137,52 @@ func (s *siege) twoFaced(name string) (serve func(directory.Role, ...head.Head))
 		}
 		feeds[role].Append(additions)
 	}
+}
+
+// The liar's head of the log's next tree comes first, and stays hearsay.
+func TestHearsayDoesNotUncoverTagsOfAPublicTree(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		s, serve, lastOfQuota := nearlySpent(t, 8)
+		ring := s.Names(directory.Relay)
+		serve(directory.Relay, s.Open(s.log.Tag(simlog.TagExtension, s.log.Sign(s.log.Size()+5000), 1000).Note))
+		time.Sleep(50 * time.Millisecond)
+		serve(directory.Auditor, lastOfQuota)
+		time.Sleep(3 * time.Second)
+		base := s.log.Grow(5000)
+		time.Sleep(time.Minute)
+		var tags []head.Head
+		for i := range 60 {
+			tags = append(tags, s.Open(s.log.Tag(simlog.TagExtension, base, int64(i+1)).Note))
+			s.HandIn(ring[2+i%6], s.NewClient(), tags[i])
+		}
+		time.Sleep(90 * time.Second)
+		for _, name := range ring[2:] {
+			s.Disk(name).Scan([]byte{kv.SpaceFeed}, []byte{kv.SpaceFeed + 1}, func(_, value []byte) bool {
+				if slices.ContainsFunc(tags, func(tag head.Head) bool { return bytes.Contains(value, tag.Bytes()) }) {
+					t.Errorf("%s has a tag on its feed", name)
+					return false
+				}
+				return true
+			})
+		}
+	})
+}
+
+// nearlySpent starts a network whose second relay has spent all but one head of its current quota at the auditors.
+func nearlySpent(t *testing.T, relays int) (s *siege, serve func(directory.Role, ...head.Head), last head.Head) {
+	currentQuota := (8192 + 8*120) / relays * 3 / 2 // What a reader allows each relay.
+	s = &siege{log: simlog.New(simlog.Config{Origin: "example.com/log", Size: 1 << 24})}
+	s.Network = sim.New(t, relays, 3, sim.Log{Log: s.log})
+	ring := s.Names(directory.Relay)
+	s.BootAll()
+	s.Traffic(slices.Concat(ring[:1], ring[2:]), 60)
+	serve = s.twoFaced(ring[1])
+	time.Sleep(time.Minute)
+	var flood []head.Head
+	for i := range int64(currentQuota) {
+		flood = append(flood, s.Open(s.log.Sign(s.log.Size()+1000+i).Note))
+	}
+	serve(directory.Auditor, flood[1:]...)
+	time.Sleep(20 * time.Second)
+	return s, serve, flood[0]
 }
