@@ -42,8 +42,11 @@ a tag instead of being stamped again, and relays that had polled it did not publ
 the callers, one by one. It now sits in the judge's `Covers` and `HoldsTree`, where all of them pass.
 
 That fix had a price, which the next check found: a liar's hearsay could hold the place of the log's newest tree, so that nothing covered
-that tree's tags, and 171 of 300 reached relays' feeds. A tree now covers if any of its heads is more than hearsay. Each of four checks in a
-row found something in this one mechanism. We would next model it: few rules, one liar, every order of events.
+that tree's tags, and 171 of 300 reached relays' feeds. Letting any of a tree's first four heads cover it stopped one liar's head, and
+five got 98 to 141 tags out. Now a confirmed head also takes the place of hearsay, and all 300 tags are refused in each of those cases.
+
+Each of five checks in a row found something in this one mechanism, and none has looked at the last change. We would next model it: few rules,
+one liar, every order of events.
 
 ## What is left
 

@@ -209,11 +209,14 @@ func (j *Judge) noteConsistent(h head.Head) {
 		m.Keep(h.Size())
 	}
 	j.withDocket(h.LogID(), func(d *docket) {
-		// The first head of a tree keeps its place: later ones may be tags.
+		// The first head of a tree keeps its place, since later ones may be tags. But hearsay may never settle.
 		at := slices.IndexFunc(d.recent, func(other head.Head) bool { return other.Size() >= h.Size() })
 		if at < 0 {
 			at = len(d.recent)
 		} else if d.recent[at].Size() == h.Size() {
+			if j.isHearsay(entry.HeadKey(d.recent[at])) && !j.isHearsay(entry.HeadKey(h)) {
+				d.recent = slices.Replace(slices.Clone(d.recent), at, at+1, h)
+			}
 			return
 		}
 		d.recent = slices.Insert(slices.Clone(d.recent), at, h)

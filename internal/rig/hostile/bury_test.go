@@ -153,7 +153,9 @@ func TestHearsayDoesNotUncoverTagsOfAPublicTree(t *testing.T) {
 		var tags []head.Head
 		for i := range 60 {
 			tags = append(tags, s.Open(s.log.Tag(simlog.TagExtension, base, int64(i+1)).Note))
-			s.HandIn(ring[2+i%6], s.NewClient(), tags[i])
+			if got := s.HandIn(ring[2+i%6], s.NewClient(), tags[i]).Status; got != api.Refused {
+				t.Fatalf("tag %d was answered %q", i, got)
+			}
 		}
 		time.Sleep(90 * time.Second)
 		for _, name := range ring[2:] {
