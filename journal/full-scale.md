@@ -62,11 +62,22 @@ to run, so one clean run supports a fix and does not prove it.
   would let backdated tags out of every new relay. My first test for this passed without the fix: its head lay before
   the mirror's first tile, so it was throttled and never judged.
 
-## What is left
+## The second round
 
-- The hour's quota of replayed heads arrives in the first seconds of an attack, and costs every node about a fifth of a core
-  while it lasts. Spreading the quota over its hour is the next thing to try. I held back because a healed partition delivers
-  an honest publisher's hour at once.
-- At the peak (94,000 of 110,000 hand-ins a second were offered), 5% took over 2 s. The busiest relays' processes used under half their core. These machines
-  spend the same core on tunnelling their traffic, and clients that give up after 1 s reconnect, which costs more still. One
-  of the two later runs at 11,000 a second fell into that state too. I did not confirm this cause on those machines.
+The two problems that were left are in [latency-under-attack.md](latency-under-attack.md) and
+[peak-and-front-proxies.md](peak-and-front-proxies.md). I had read the peak's report as 94,000 of 110,000 hand-ins a second offered. That was a mean
+over the step, and all had been offered.
+
+| | 450 small VMs, mostly a core for each node | 36 large VMs, two nodes a core, and the new code |
+|---|---|---|
+| `hourly`, worst fork | 7.9 s | 4.2, 4.9, 5.4 s |
+| `hourly`, hand-ins that needed a second try | a fifth | none |
+| `hourly`, the median relay's CPU | 18% | 4 to 6% |
+| `peak`, acknowledged within 2 s | 94.6% | all but one in 17.5 million |
+
+Code, load generator and machines all changed at once, and there was no budget to run the old code on the new machines. So I cannot say
+how much of this is the product's. I suspect that the machines did much: with over 256 of them, the tunnel delays the first packet to
+a peer that has been quiet, and a one-core VM pays for its tunnel from the relay's own core.
+
+One 32-core machine still does not hold the network. Once it falls behind, each late hand-in is tried at three more relays, and it never recovers.
+I would next cap the rig's retries, and then try a machine twice the size.
