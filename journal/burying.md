@@ -45,8 +45,8 @@ That fix had a price, which the next check found: a liar's hearsay could hold th
 that tree's tags, and 171 of 300 reached relays' feeds. Letting any of a tree's first four heads cover it stopped one liar's head, and
 five got 98 to 141 tags out. Now a confirmed head also takes the place of hearsay, and all 300 tags are refused in each of those cases.
 
-Each of five checks in a row found something in this one mechanism, and none has looked at the last change. We would next model it: few rules,
-one liar, every order of events.
+Each of five checks in a row found something in this one mechanism. A sixth found no buried fork and no leak, but that a liar now makes a public tag
+the common head a little more often (441 of 587 refusals, against 421). We would next model it: few rules, one liar, every order of events.
 
 ## What is left
 
