@@ -18,6 +18,9 @@ const (
 	renewal = time.Minute
 	// tiePolls is the pause between searches for loose chains.
 	tiePolls = 5
+	// keeperWait outlasts the pause after a failed dial, and ends before a log gives its call up.
+	keeperWait  = 2 * time.Second
+	keeperPause = 100 * time.Millisecond
 )
 
 // inTurn runs work alone, once the earlier pledges are known.
@@ -88,6 +91,17 @@ func (w *Witness) pledgeChains(ctx context.Context) error {
 	}
 	w.pledged, w.pledgedUnder = time.Now(), serial
 	return nil
+}
+
+// awaitKeepers waits briefly for keepers that have only just come up. Some logs cannot even start
+// unless their first call succeeds.
+func (w *Witness) awaitKeepers(ctx context.Context) {
+	deadline := time.Now().Add(keeperWait)
+	for w.inTurn(ctx, func() error { return w.pledgeChains(context.WithoutCancel(ctx)) }) != nil {
+		if time.Now().After(deadline) || !clock.Sleep(ctx, keeperPause) {
+			return
+		}
+	}
 }
 
 // tieChains asks logs where the pledged trees lie that the judge cannot ask

@@ -68,6 +68,7 @@ func (w *Witness) addCheckpoint(ctx context.Context, from io.Reader) (line []byt
 	if r.oldSize > h.Size() {
 		return nil, refusal{http.StatusBadRequest, "the old size is larger than the checkpoint"}
 	}
+	w.awaitKeepers(ctx)
 	err = w.inTurn(ctx, func() (err error) {
 		if err = w.vet(r, h); err == nil {
 			// The caller's leaving must not keep the pledge from slow keepers.

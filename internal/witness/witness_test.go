@@ -146,6 +146,21 @@ func TestNoCosignatureWithoutKeepers(t *testing.T) {
 	})
 }
 
+func TestACallWaitsForKeepersThatAreStarting(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 100})
+		n := sim.New(t, 3, 1, sim.Log{Log: log, NoURL: true})
+		n.BootAll()
+		n.Crash("relay-0")
+		n.Crash("relay-1")
+		time.Sleep(2 * time.Minute)
+		time.AfterFunc(time.Second, func() { n.Boot("relay-0") })
+		if code, body := addCheckpoint(n, 0, nil, log.Sign(100).Note); code != http.StatusOK {
+			t.Errorf("got %d %q", code, body)
+		}
+	})
+}
+
 func TestPollenCarriesAQuorumAndKeepsUp(t *testing.T) {
 	for name, quirks := range map[string][]simlog.Quirk{"growing": nil, "signed anew for each poll": {simlog.Frozen, simlog.ResignTimestamp}} {
 		t.Run(name, func(t *testing.T) {
