@@ -73,6 +73,8 @@ type Options struct {
 	// Settles, if set, says for which entries the node wants to know when its
 	// ring neighbours hold them too.
 	Settles func(Key) bool
+	// OnSettled is told of those entries when they settle.
+	OnSettled func([]Key)
 	// Thorough makes the node fetch the whole backlog before it is ready.
 	Thorough bool
 	// Old, if set, picks the entries that anyone can replay by the thousand. They take a narrow

@@ -41,7 +41,9 @@ func (f *Feed) confirmed(ctx context.Context, keys []Key) (sure []Key) {
 		if len(doubted) == 0 {
 			break
 		}
-		held, _ := Holds.Call(ctx, f.env.Net, name, doubted) // The next review asks again.
+		asking, cancel := context.WithTimeout(ctx, holdsLimit)
+		held, _ := Holds.Call(asking, f.env.Net, name, doubted) // The next review asks again.
+		cancel()
 		for i := min(len(held), len(doubted)) - 1; i >= 0; i-- {
 			if held[i] {
 				sure = append(sure, doubted[i])

@@ -133,11 +133,11 @@ func (s *settler) settle(ctx context.Context, keys []Key, spare int) (settled []
 		held []bool
 	}
 	answers := make(chan answer, len(neighbours))
-	ctx, cancel := context.WithTimeout(ctx, holdsLimit)
+	asking, cancel := context.WithTimeout(ctx, holdsLimit)
 	defer cancel()
 	for _, name := range neighbours {
 		go func() {
-			held, _ := Holds.Call(ctx, s.env.Net, name, keys)
+			held, _ := Holds.Call(asking, s.env.Net, name, keys)
 			answers <- answer{name, held}
 		}()
 	}
@@ -189,4 +189,7 @@ func (s *settler) markSettled(keys []Key) {
 	}
 	s.syncIfNeeded()
 	s.Mark(&b, Settled, keys...)
+	if s.options.OnSettled != nil {
+		s.options.OnSettled(keys)
+	}
 }

@@ -60,6 +60,8 @@ type Addition struct {
 	Live bool
 	// Unlisted keeps the entry from peers, until it is appended again.
 	Unlisted bool
+	// FirstHand lets the entry take the place of unsettled Hearsay, and be listed again.
+	FirstHand bool
 	// Along, if set, adds changes that are made only if the key is new.
 	Along func(*kv.Batch)
 }
@@ -103,7 +105,10 @@ func (s *Store) Append(additions []Addition) {
 
 func (s *Store) add(b *kv.Batch, a Addition) bool {
 	record, held := s.Get(a.Key)
-	if held && (record.Position != 0 || a.Unlisted) {
+	if a.FirstHand && record.Marks&(Hearsay|Settled) == Hearsay {
+		s.unlist(b, record)
+		record.Marks &^= Hearsay
+	} else if held && (record.Position != 0 || a.Unlisted) {
 		return false
 	}
 	record.Entry = a.Entry
@@ -130,6 +135,12 @@ func (s *Store) add(b *kv.Batch, a Addition) bool {
 	}
 	b.Set(tableKey(tableRecords, a.Key[:]), record.encode())
 	return true
+}
+
+func (s *Store) unlist(b *kv.Batch, record Record) {
+	delete(s.newest, record.Key)
+	s.tail.remove(record.Position)
+	b.Delete(tableKey(tableOrder, kv.Uint(record.Position)))
 }
 
 // syncIfNeeded makes sure that every record read so far is durable: one can be
@@ -163,10 +174,8 @@ func (s *Store) Remove(b *kv.Batch, keys ...Key) {
 	for _, key := range keys {
 		if record, ok := s.Get(key); ok {
 			s.recent.remove(key)
-			delete(s.newest, key)
-			s.tail.remove(record.Position)
+			s.unlist(b, record)
 			b.Delete(tableKey(tableRecords, key[:]))
-			b.Delete(tableKey(tableOrder, kv.Uint(record.Position)))
 			if record.Marks&Settled == 0 {
 				b.Delete(tableKey(tableUnsettled, key[:]))
 			}

@@ -8,7 +8,6 @@ package judge
 
 import (
 	"context"
-	"slices"
 	"sync"
 
 	"keelstone.example/treepollen/head"
@@ -46,9 +45,6 @@ func (j *Judge) isHearsay(key feed.Key) bool {
 	return IsHearsay(record)
 }
 
-// recentHeads is how many of a log's largest consistent heads are kept at hand.
-const recentHeads = 16
-
 // Options says what a Judge works with.
 type Options struct {
 	Feed    *feed.Store
@@ -67,6 +63,8 @@ type Judge struct {
 	env host.Env
 	Options
 	asker *asker
+	// loadedUnder is the serial of the directory at the last load.
+	loadedUnder uint64
 
 	// deciding orders the changes of verdicts and evidence.
 	deciding sync.Mutex
@@ -96,6 +94,7 @@ func New(env host.Env, options Options) *Judge {
 		j.docketOf(entry.LogOf(key)).unresolved++
 		return true
 	})
+	j.loadedUnder = env.Directory.Get().Serial()
 	j.load()
 	return j
 }
@@ -118,7 +117,10 @@ func (j *Judge) Run(ctx context.Context) {
 	// A new directory may bring back a log or a key that was missing at the start.
 	for ctx.Err() == nil {
 		changed := j.env.Directory.Changed()
-		j.load()
+		if serial := j.env.Directory.Get().Serial(); serial != j.loadedUnder {
+			j.loadedUnder = serial
+			j.load()
+		}
 		for _, log := range j.env.Directory.Get().Logs().All() {
 			j.reopen(log.ID())
 		}
@@ -193,6 +195,9 @@ func (j *Judge) Hold(heads []Public) {
 	for i, p := range heads {
 		verdict, isNew := verdicts[i]
 		if !isNew {
+			if p.FirstHand {
+				j.Confirmed([]feed.Key{p.Key})
+			}
 			continue
 		}
 		if j.Held(p.Head, verdict, p.Time); verdict == Consistent {
@@ -203,70 +208,6 @@ func (j *Judge) Hold(heads []Public) {
 	}
 	j.decide(open)
 }
-
-func (j *Judge) noteConsistent(h head.Head) {
-	if m := j.Mirrors.Of(h.LogID()); m != nil {
-		m.Keep(h.Size())
-	}
-	j.withDocket(h.LogID(), func(d *docket) {
-		// The first head of a tree keeps its place, since later ones may be tags. But hearsay may never settle.
-		at := slices.IndexFunc(d.recent, func(other head.Head) bool { return other.Size() >= h.Size() })
-		if at < 0 {
-			at = len(d.recent)
-		} else if d.recent[at].Size() == h.Size() {
-			if j.isHearsay(entry.HeadKey(d.recent[at])) && !j.isHearsay(entry.HeadKey(h)) {
-				d.recent = slices.Replace(slices.Clone(d.recent), at, at+1, h)
-			}
-			return
-		}
-		d.recent = slices.Insert(slices.Clone(d.recent), at, h)
-		d.recent = d.recent[max(len(d.recent)-recentHeads, 0):]
-	})
-}
-
-func (j *Judge) loadRecent(log head.LogID) {
-	if len(j.Recent(log)) > 0 {
-		return
-	}
-	var recent []head.Head
-	prefix, logs := entry.Prefix(entry.KindHead, log), j.env.Directory.Get().Logs()
-	j.Feed.ScanBack(prefix, kv.End(prefix), func(record feed.Record) bool {
-		if VerdictOf(record) == Consistent && (len(recent) == 0 || entry.SizeOf(record.Key) < recent[0].Size()) {
-			if h, ok := entry.OpenHead(logs, record); ok {
-				recent = slices.Insert(recent, 0, h)
-			}
-		}
-		return len(recent) < recentHeads
-	})
-	j.withDocket(log, func(d *docket) {
-		if len(d.recent) == 0 {
-			d.recent = recent
-		}
-	})
-}
-
-// Recent returns a log's largest public consistent heads, one for each size,
-// the largest last. The caller must not change the slice.
-func (j *Judge) Recent(log head.LogID) (recent []head.Head) {
-	j.withDocket(log, func(d *docket) { recent = d.recent })
-	return recent
-}
-
-// Covers reports whether a public head on this node's branch has tree as a prefix.
-func (j *Judge) Covers(log head.LogID, tree head.Tree) bool {
-	if j.Mirrors.Of(log) == nil {
-		return false
-	}
-	for _, cover := range slices.Backward(j.Recent(log)) {
-		if cover.Size() >= tree.N && j.HoldsTree(cover) {
-			return j.Check(log, tree) == Consistent && j.Check(log, cover.Tree()) == Consistent
-		}
-	}
-	return false
-}
-
-// Covered is Covers for the tree of a head.
-func (j *Judge) Covered(h head.Head) bool { return j.Covers(h.LogID(), h.Tree()) }
 
 // Counts returns how many pieces of evidence and unresolved heads a log has.
 func (j *Judge) Counts(log head.LogID) (forks, unresolved int) {

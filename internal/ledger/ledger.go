@@ -40,8 +40,6 @@ type Ledger struct {
 	folder   *fold.Folder
 	accounts budget.Accounts
 	metrics  metrics
-	// restamped has the keys of hearsay that is being stored again, and was counted the first time.
-	restamped sync.Map
 
 	mu     sync.Mutex
 	polls  map[head.LogID]poll
@@ -55,6 +53,7 @@ func New(env host.Env, role directory.Role) *Ledger {
 	feedOptions := feed.Options{Sink: l.take, Vital: entry.KindEvidence, Thorough: auditor, Old: l.isOld, Publisher: l.publisherOf}
 	if !auditor {
 		feedOptions.Settles = func(key feed.Key) bool { return key[0] == entry.KindHead }
+		feedOptions.OnSettled = func(keys []feed.Key) { l.Judge.Confirmed(keys) }
 	}
 	l.Feed = feed.New(env, feedOptions)
 	l.Mirrors = mirror.NewSet(env, mirror.Options{
@@ -103,9 +102,6 @@ func (l *Ledger) seen(log *head.Log, size int64) (after, before time.Time) {
 
 // held counts a new public head. One off the branch is a fork, not a rate.
 func (l *Ledger) held(h head.Head, verdict judge.Verdict, since int64) {
-	if _, again := l.restamped.LoadAndDelete(entry.HeadKey(h)); again {
-		return
-	}
 	l.metrics.heads.Inc()
 	if verdict != judge.Conflicting {
 		l.Budget.Count(h, time.Unix(since, 0))

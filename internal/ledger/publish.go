@@ -52,11 +52,7 @@ func (l *Ledger) publish(heads ...head.Head) {
 		verdict := l.Judge.Check(h.LogID(), h.Tree())
 		addition, paid := l.stamp(entry.HeadKey(h), h, nil, l.LaneOf(h))
 		// Without quota a fork still gets out, inside its evidence.
-		addition.Unlisted = !paid
-		if record, _ := l.Feed.Get(addition.Key); paid && judge.IsHearsay(record) {
-			l.restamped.Store(addition.Key, true)
-			l.Judge.Drop([]feed.Key{addition.Key})
-		}
+		addition.Unlisted, addition.FirstHand = !paid, paid
 		if paid || verdict == judge.Conflicting && l.Judge.HasRoomForEvidence(h.LogID()) {
 			public = append(public, judge.Public{Head: h, Addition: addition})
 		}

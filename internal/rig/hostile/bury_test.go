@@ -81,7 +81,7 @@ func TestASplitViewCannotBeBuriedUnderASpentQuota(t *testing.T) {
 
 func buryASplitView(t *testing.T, relays int, handIn bool) {
 	bubble.Test(t, func(t *testing.T) {
-		s, serve, lastOfQuota := nearlySpent(t, relays)
+		s, serve, lastOfQuota := nearlySpent(t, relays, 1)
 		ring, size := s.Names(directory.Relay), s.log.Size()
 		followers := slices.Concat(ring[relays-3:], ring[:1])
 		branch := s.log.Fork("victim", size).Lead(10)
@@ -90,7 +90,7 @@ func buryASplitView(t *testing.T, relays int, handIn bool) {
 		time.Sleep(2 * s.Directory().Timing().Poll)
 		serve(directory.Relay, victim)
 		time.Sleep(50 * time.Millisecond)
-		serve(directory.Auditor, lastOfQuota)
+		serve(directory.Auditor, lastOfQuota...)
 		time.Sleep(3 * time.Second)
 
 		public := s.Open(s.log.Grow(5000).Note)
@@ -139,39 +139,70 @@ func (s *siege) twoFaced(name string) (serve func(directory.Role, ...head.Head))
 	}
 }
 
-// The liar's head of the log's next tree comes first, and stays hearsay.
+// The liar's heads of the log's next tree come first, and stay hearsay.
 func TestHearsayDoesNotUncoverTagsOfAPublicTree(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		s, serve, lastOfQuota := nearlySpent(t, 8)
-		ring := s.Names(directory.Relay)
-		serve(directory.Relay, s.Open(s.log.Tag(simlog.TagExtension, s.log.Sign(s.log.Size()+5000), 1000).Note))
-		time.Sleep(50 * time.Millisecond)
-		serve(directory.Auditor, lastOfQuota)
-		time.Sleep(3 * time.Second)
-		base := s.log.Grow(5000)
-		time.Sleep(time.Minute)
-		var tags []head.Head
-		for i := range 60 {
-			tags = append(tags, s.Open(s.log.Tag(simlog.TagExtension, base, int64(i+1)).Note))
-			if got := s.HandIn(ring[2+i%6], s.NewClient(), tags[i]).Status; got != api.Refused {
-				t.Fatalf("tag %d was answered %q", i, got)
-			}
-		}
-		time.Sleep(90 * time.Second)
-		for _, name := range ring[2:] {
-			s.Disk(name).Scan([]byte{kv.SpaceFeed}, []byte{kv.SpaceFeed + 1}, func(_, value []byte) bool {
-				if slices.ContainsFunc(tags, func(tag head.Head) bool { return bytes.Contains(value, tag.Bytes()) }) {
-					t.Errorf("%s has a tag on its feed", name)
-					return false
+	for name, c := range map[string]struct {
+		lies    int
+		restart bool
+		// byRelays makes the true head reach the relays as hearsay too.
+		byRelays bool
+	}{
+		"one head":                    {lies: 1},
+		"many heads, then a restart":  {lies: 40, restart: true},
+		"the true head settles later": {lies: 40, byRelays: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				s, serve, restOfQuota := nearlySpent(t, 8, c.lies)
+				honest := s.Names(directory.Relay)[2:]
+				next := s.log.Sign(s.log.Size() + 5000)
+				for i := range int64(c.lies) {
+					serve(directory.Relay, s.Open(s.log.Tag(simlog.TagExtension, next, 1000+i).Note))
 				}
-				return true
+				time.Sleep(50 * time.Millisecond)
+				serve(directory.Auditor, restOfQuota...)
+				time.Sleep(3 * time.Second)
+				if c.byRelays {
+					serve(directory.Relay, s.Open(next.Note))
+				}
+				base := s.log.Grow(5000)
+				time.Sleep(time.Minute)
+				if c.restart {
+					for _, name := range honest {
+						s.Crash(name)
+						s.Boot(name)
+						time.Sleep(10 * time.Second)
+					}
+				}
+				s.expectTagsRefused(t, base, honest)
 			})
-		}
-	})
+		})
+	}
 }
 
-// nearlySpent starts a network whose second relay has spent all but one head of its current quota at the auditors.
-func nearlySpent(t *testing.T, relays int) (s *siege, serve func(directory.Role, ...head.Head), last head.Head) {
+func (s *siege) expectTagsRefused(t *testing.T, base simlog.Head, relays []string) {
+	t.Helper()
+	var tags []head.Head
+	for i := range 60 {
+		tags = append(tags, s.Open(s.log.Tag(simlog.TagExtension, base, int64(i+1)).Note))
+		if got := s.HandIn(relays[i%len(relays)], s.NewClient(), tags[i]).Status; got != api.Refused {
+			t.Fatalf("tag %d was answered %q", i, got)
+		}
+	}
+	time.Sleep(90 * time.Second)
+	for _, name := range relays {
+		s.Disk(name).Scan([]byte{kv.SpaceFeed}, []byte{kv.SpaceFeed + 1}, func(_, value []byte) bool {
+			if slices.ContainsFunc(tags, func(tag head.Head) bool { return bytes.Contains(value, tag.Bytes()) }) {
+				t.Errorf("%s has a tag on its feed", name)
+				return false
+			}
+			return true
+		})
+	}
+}
+
+// nearlySpent starts a network whose second relay has spent its current quota at the auditors, but for some heads.
+func nearlySpent(t *testing.T, relays, left int) (s *siege, serve func(directory.Role, ...head.Head), rest []head.Head) {
 	currentQuota := (8192 + 8*120) / relays * 3 / 2 // What a reader allows each relay.
 	s = &siege{log: simlog.New(simlog.Config{Origin: "example.com/log", Size: 1 << 24})}
 	s.Network = sim.New(t, relays, 3, sim.Log{Log: s.log})
@@ -184,7 +215,7 @@ func nearlySpent(t *testing.T, relays int) (s *siege, serve func(directory.Role,
 	for i := range int64(currentQuota) {
 		flood = append(flood, s.Open(s.log.Sign(s.log.Size()+1000+i).Note))
 	}
-	serve(directory.Auditor, flood[1:]...)
+	serve(directory.Auditor, flood[left:]...)
 	time.Sleep(20 * time.Second)
-	return s, serve, flood[0]
+	return s, serve, flood[:left]
 }
