@@ -12,10 +12,7 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"runtime"
-	"strconv"
 	"time"
 
 	"keelstone.example/treepollen/head"
@@ -34,6 +31,7 @@ type target struct {
 // A bench is the running servers, and what the rows need to load them.
 type bench struct {
 	options
+	cores         layout
 	dir           string
 	world         *world
 	logs          *head.Logs
@@ -47,11 +45,15 @@ type bench struct {
 }
 
 func newBench(o options) (*bench, error) {
+	cores, err := o.layOut()
+	if err != nil {
+		return nil, err
+	}
 	dir, err := os.MkdirTemp("", "costbench")
 	if err != nil {
 		return nil, err
 	}
-	b := &bench{options: o, dir: dir, world: newWorld(time.Now().Truncate(time.Second)), stopLogs: func() {}}
+	b := &bench{options: o, cores: cores, dir: dir, world: newWorld(time.Now().Truncate(time.Second)), stopLogs: func() {}}
 	b.logs, err = head.NewLogs(b.world.configs("http://127.0.0.1"))
 	if err = errors.Join(err, b.writeCertificate()); err != nil {
 		b.close()
@@ -80,13 +82,7 @@ func (b *bench) start(ctx context.Context) error {
 	if err := errors.Join(errs[:]...); err != nil {
 		return err
 	}
-	// The load stays off the servers' cores, if there are any others.
-	if first := b.firstCore + max(b.relays, spareRelays) + auditors; first < runtime.NumCPU() {
-		cores := fmt.Sprintf("%d-%d", first, min(first+b.loadCores, runtime.NumCPU())-1)
-		runtime.GOMAXPROCS(b.loadCores)
-		return exec.CommandContext(ctx, "taskset", "-a", "-p", "-c", cores, strconv.Itoa(os.Getpid())).Run()
-	}
-	return nil
+	return b.cores.moveLoad(ctx)
 }
 
 // startPinned runs a program on the n-th of the servers' cores, and waits until it listens.
@@ -94,7 +90,7 @@ func (b *bench) startPinned(ctx context.Context, n int, addr string, command ...
 	output := filepath.Join(b.dir, fmt.Sprintf("process-%d.log", len(b.processes)))
 	process, err := procs.Start(procs.Command{
 		Path:    "taskset",
-		Args:    append([]string{"-c", strconv.Itoa((b.firstCore + n) % runtime.NumCPU())}, command...),
+		Args:    append([]string{"-c", b.cores.coreOf(n)}, command...),
 		Env:     []string{"GOMAXPROCS=1"},
 		LogFile: output,
 	})
