@@ -1,17 +1,19 @@
 package intake
 
 import (
-	"bytes"
-	"crypto/tls"
 	"io"
 	"net"
 	"net/netip"
-	"sync"
 	"sync/atomic"
 	"time"
 )
 
-const lingerTime = 2 * time.Second
+const (
+	lingerTime = 2 * time.Second
+	// deadlineSlack is how much early a busy connection's deadlines may be, so
+	// that it need not move two timers for each request.
+	deadlineSlack = time.Second
+)
 
 // A conn is a client's connection, as the listener counts it.
 type conn struct {
@@ -20,48 +22,33 @@ type conn struct {
 	peer     netip.Addr
 	index    int          // in listener.open, or -1; guarded by listener.mu
 	active   atomic.Int64 // listener.accepted when this was last answered
-	// unread is set when the client may still be sending a refused request.
-	unread  atomic.Bool
-	suspect bool // see exchange
+	busy     atomic.Bool  // a request has begun and is not answered yet
 
-	writing  sync.Mutex    // a shutdown can write a TLS alert at any time
-	gathered *bytes.Buffer // not nil during gather
+	// The rest belongs to the goroutine that serves the connection.
+	stream  net.Conn  // the socket, or TLS over it
+	renewed time.Time // when the deadlines were last set for an answer
+	unread  bool      // the client may still be sending a refused request
+	suspect bool      // see exchange
 }
 
-func (c *conn) Write(p []byte) (int, error) {
+// allowRequest starts the time in which a request has to arrive.
+func (c *conn) allowRequest() {
+	_ = c.SetDeadline(time.Now().Add(readTimeout))
+	c.renewed = time.Time{}
+}
+
+// allowAnswer starts the time in which an answer has to leave, and the next request to begin.
+func (c *conn) allowAnswer(now time.Time) {
 	c.active.Store(c.listener.accepted.Load())
-	c.writing.Lock()
-	defer c.writing.Unlock()
-	if c.gathered != nil {
-		return c.gathered.Write(p)
+	if now.Sub(c.renewed) > deadlineSlack {
+		_ = c.SetWriteDeadline(now.Add(writeTimeout))
+		_ = c.SetReadDeadline(now.Add(idleTimeout))
+		c.renewed = now
 	}
-	return c.Conn.Write(p)
-}
-
-var gatherBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
-
-// gather sends all that write writes to c, in one piece.
-func (c *conn) gather(write func() error) error {
-	buffer := gatherBuffers.Get().(*bytes.Buffer)
-	defer gatherBuffers.Put(buffer)
-	buffer.Reset()
-	c.gatherInto(buffer)
-	err := write()
-	c.gatherInto(nil)
-	if err == nil && buffer.Len() > 0 {
-		_, err = c.Write(buffer.Bytes())
-	}
-	return err
-}
-
-func (c *conn) gatherInto(buffer *bytes.Buffer) {
-	c.writing.Lock()
-	defer c.writing.Unlock()
-	c.gathered = buffer
 }
 
 func (c *conn) Close() error {
-	if c.unread.Swap(false) {
+	if c.unread {
 		c.linger()
 	}
 	c.listener.mu.Lock()
@@ -78,12 +65,4 @@ func (c *conn) linger() {
 		_ = tcp.SetReadDeadline(time.Now().Add(lingerTime))
 		_, _ = io.CopyN(io.Discard, tcp, limit)
 	}
-}
-
-// connOf returns the listener's own connection under any TLS.
-func connOf(c net.Conn) *conn {
-	if secure, ok := c.(*tls.Conn); ok {
-		c = secure.NetConn()
-	}
-	return c.(*conn)
 }

@@ -45,6 +45,7 @@ type exchange struct {
 
 	status      int
 	contentType string
+	header      http.Header // any more of it
 	answer      []byte
 
 	memory *quota
@@ -83,7 +84,7 @@ func newExchange(client netip.Addr, memory *quota) *exchange {
 	return x
 }
 
-// release ends the exchange, once its answer has been sent or copied.
+// release ends the exchange, once its answer has been sent.
 func (x *exchange) release() {
 	if x.held > 0 {
 		x.memory.give(x.from, x.held)
@@ -159,8 +160,13 @@ func (x *exchange) dropItems() {
 // fail answers the whole request with an error.
 func (x *exchange) fail(status int, cause string) {
 	x.dropItems()
-	x.status, x.contentType = status, jsonType
+	x.status, x.contentType, x.header = status, jsonType, nil
 	x.answer = append(appendJSON(x.answer[:0], api.Error{Error: cause}), '\n')
+}
+
+func (x *exchange) failMethod(allowed string) {
+	x.fail(http.StatusMethodNotAllowed, "this address takes "+allowed)
+	x.header = http.Header{"Allow": {allowed}}
 }
 
 func (x *exchange) failTooLarge() {

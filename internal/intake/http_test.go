@@ -110,7 +110,7 @@ func TestOtherRoutes(t *testing.T) {
 		})
 	}
 	r := startRelay(t, echo)
-	for _, size := range []int{0, smallAnswer, smallAnswer + 1, 1500, 5000, maxPooled + 1, api.MaxBody} {
+	for _, size := range []int{0, 1, 1500, 5000, maxPooled + 1, api.MaxBody} {
 		body := bytes.Repeat([]byte("x"), size)
 		got := r.do("POST", "/v1/directory?q=a%20b", bytes.NewReader(body), "X-Forwarded-For", "192.0.2.1")
 		if got.code != http.StatusTeapot || !bytes.Equal(got.body, body) ||

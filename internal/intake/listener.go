@@ -38,11 +38,11 @@ func newListener(ln net.Listener, limit int, trusted proxies, evicted func()) *l
 	return &listener{Listener: ln, limit: limit, proxies: trusted, evicted: evicted, bySource: make(map[source]int)}
 }
 
-func (l *listener) Accept() (net.Conn, error) {
-	socket, err := l.Listener.Accept()
+func (l *listener) accept() (*conn, error) {
+	socket, err := l.Accept()
 	for err != nil && !errors.Is(err, net.ErrClosed) {
 		time.Sleep(acceptBackoff) // out of descriptors or memory, which passes
-		socket, err = l.Listener.Accept()
+		socket, err = l.Accept()
 	}
 	if err != nil {
 		return nil, err
@@ -53,7 +53,7 @@ func (l *listener) Accept() (net.Conn, error) {
 	}
 	c.active.Store(l.accepted.Add(1))
 	if victim := l.add(c); victim != nil {
-		_ = victim.Conn.Close()
+		go victim.Conn.Close() // which waits for a request in progress
 		l.evicted()
 	}
 	return c, nil
@@ -101,11 +101,22 @@ func (l *listener) forget(c *conn) {
 	}
 }
 
+// interruptIdle ends the wait of the connections that are between requests.
+func (l *listener) interruptIdle() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, c := range l.open {
+		if !c.busy.Load() {
+			_ = c.SetReadDeadline(time.Now())
+		}
+	}
+}
+
 // closeAll closes the connections that are still open.
 func (l *listener) closeAll() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, c := range l.open {
-		_ = c.Conn.Close()
+		go c.Conn.Close()
 	}
 }

@@ -11,7 +11,7 @@ import (
 
 // serveOther runs a net/http handler and keeps its answer in x. The handler
 // learns nothing of the client's address.
-func serveOther(ctx context.Context, handler http.Handler, request *fasthttp.RequestCtx, x *exchange) {
+func serveOther(ctx context.Context, handler http.Handler, request *fasthttp.RequestHeader, x *exchange) {
 	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
 	defer cancel()
 	r, err := http.NewRequestWithContext(ctx, string(request.Method()), "/", bytes.NewReader(x.body))
@@ -23,7 +23,7 @@ func serveOther(ctx context.Context, handler http.Handler, request *fasthttp.Req
 		x.fail(http.StatusBadRequest, "the request's method or address is not valid")
 		return
 	}
-	for name, value := range request.Request.Header.All() {
+	for name, value := range request.All() {
 		r.Header.Add(string(name), string(value))
 	}
 	r.Header.Del("X-Forwarded-For")
@@ -34,12 +34,7 @@ func serveOther(ctx context.Context, handler http.Handler, request *fasthttp.Req
 	if x.contentType = w.header.Get("Content-Type"); x.contentType == "" && len(x.answer) > 0 {
 		x.contentType = http.DetectContentType(x.answer)
 	}
-	w.header.Del("Content-Length") // the server counts for itself
-	for name, values := range w.header {
-		for _, value := range values {
-			request.Response.Header.Add(name, value)
-		}
-	}
+	x.header = w.header
 }
 
 type answerWriter struct {

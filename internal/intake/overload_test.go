@@ -202,7 +202,7 @@ func TestSlowConnectionsCrowdOutOnlyEachOther(t *testing.T) {
 			t.Skipf("this machine has only one loopback address: %v", err)
 		}
 		t.Cleanup(func() { _ = conn.Close() })
-		must.Get(ln.Accept())
+		must.Get(ln.accept())
 		return conn
 	}
 	early := connect(2)

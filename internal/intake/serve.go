@@ -3,7 +3,6 @@ package intake
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -83,30 +82,31 @@ func Serve(ctx context.Context, ln net.Listener, config Config) error {
 	}
 
 	bounded := newListener(ln, maxConnections, s.proxies, s.metrics.evicted.Inc)
-	var accepting net.Listener = bounded
+	f := &front{server: s, ctx: work}
 	if config.TLS != nil {
-		http1 := config.TLS.Clone()
-		http1.NextProtos = []string{"http/1.1"}
-		accepting = tls.NewListener(bounded, http1)
+		f.tls = config.TLS.Clone()
+		f.tls.NextProtos = []string{"http/1.1"}
 	}
-	front := s.newFront(work)
-	failed := make(chan error, 1)
-	workers.Go(func() { failed <- front.serve(accepting) })
+	defer context.AfterFunc(ctx, func() { _ = ln.Close() })()
+	var conns sync.WaitGroup
+	c, err := bounded.accept()
+	for ; err == nil; c, err = bounded.accept() {
+		accepted := c
+		conns.Go(func() { f.serveConn(accepted) })
+	}
 
-	var err error
-	select {
-	case <-ctx.Done():
-	case err = <-failed:
-		err = fmt.Errorf("serve clients: %w", errors.Join(net.ErrClosed, err))
-	}
-	_ = ln.Close()
+	f.stopping.Store(true)
+	bounded.interruptIdle()
 	cutOff := time.AfterFunc(drainTimeout, func() {
 		stopWork()
 		bounded.closeAll()
 	})
 	defer cutOff.Stop()
-	front.drain()
-	return err
+	conns.Wait()
+	if ctx.Err() != nil {
+		return nil
+	}
+	return fmt.Errorf("serve clients: %w", err)
 }
 
 // startWorkers gives the gate one worker for each core.

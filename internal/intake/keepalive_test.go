@@ -1,0 +1,190 @@
+package intake
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/api"
+	"keelstone.example/treepollen/internal/bubble"
+	"keelstone.example/treepollen/internal/must"
+)
+
+func handInOf(body []byte, headers ...string) string {
+	return fmt.Sprintf("%s%sContent-Length: %d\r\n\r\n%s", requestStart, strings.Join(headers, ""), len(body), body)
+}
+
+// A wire is a client's end of a connection.
+type wire struct {
+	net.Conn
+	t  *testing.T
+	in *bufio.Reader
+}
+
+// keptAlive returns a connection that is past its first request, and so on the fast path.
+func keptAlive(t *testing.T, conn net.Conn) wire {
+	t.Cleanup(func() { _ = conn.Close() })
+	_ = conn.SetDeadline(time.Now().Add(2 * idleTimeout))
+	w := wire{conn, t, bufio.NewReader(conn)}
+	w.send("GET /v1/pollen HTTP/1.1\r\nHost: relay\r\n\r\n").reply("GET").want(t, 200)
+	return w
+}
+
+func (r *testRelay) keptAlive() wire { return keptAlive(r.t, must.Get(net.Dial("tcp", r.addr))) }
+
+func (w wire) send(text string) wire {
+	_, _ = io.WriteString(w, text) // a failure shows in the reply
+	return w
+}
+
+func (w wire) reply(method string) reply {
+	w.t.Helper()
+	response, err := http.ReadResponse(w.in, &http.Request{Method: method})
+	return readReply(w.t, response, err)
+}
+
+func (w wire) wantEnd() {
+	w.t.Helper()
+	if rest, err := io.ReadAll(w.in); len(rest) > 0 || err != nil {
+		w.t.Errorf("the connection went on with %q, %v", rest, err)
+	}
+}
+
+func TestRequestsMayArriveInAnyPieces(t *testing.T) {
+	exactlyFull := handInOf(padded(maxHeader - len(handInOf(padded(1000))) + 1000))
+	kinds := []struct {
+		method, text string
+		code, heads  int
+	}{
+		{"POST", handInOf(note(1)), 200, 1},
+		{"POST", "\r\n" + handInOf(bytes.Repeat(note(2), 3)), 200, 3},
+		{"POST", exactlyFull, 200, 1},
+		{"POST", handInOf(padded(3 * maxHeader)), 200, 1},
+		{"POST", fmt.Sprintf("%sTransfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\nNote: x\r\n\r\n", requestStart, len(note(1)), note(1)), 200, 1},
+		{"POST", strings.Replace(handInOf(note(1), "Connection: keep-alive\r\n"), "1.1", "1.0", 1), 200, 1},
+		{"POST", strings.Replace(handInOf([]byte(handInOf(note(1)))), "pollinate", "pollen", 1), 405, 0},
+		{"HEAD", "HEAD /v1/pollen HTTP/1.1\r\nHost: relay\r\n\r\n", 200, 0},
+		{"GET", "GET /v1/pollen HTTP/1.1\r\nHost: relay\r\n\r\n", 200, 0},
+	}
+	r, random := startRelay(t), rand.New(rand.NewPCG(1, 2))
+	r.setPollen(note(1000))
+	w := r.keptAlive()
+	for range 500 {
+		var sent []int
+		text := ""
+		for range 1 + random.IntN(2)*random.IntN(4) {
+			sent = append(sent, random.IntN(len(kinds)))
+			text += kinds[sent[len(sent)-1]].text
+		}
+		for random.IntN(2) == 0 {
+			cut := random.IntN(len(text))
+			w.send(text[:cut])
+			text = text[cut:]
+			time.Sleep(100 * time.Microsecond) // so that the relay may read the piece alone
+		}
+		w.send(text)
+		for _, i := range sent {
+			w.reply(kinds[i].method).want(t, kinds[i].code, repeat(api.Durable, kinds[i].heads)...)
+		}
+	}
+}
+
+func TestWhatEndsAConnection(t *testing.T) {
+	r := startRelay(t)
+	for text, code := range map[string]int{
+		handInOf(note(1), "Connection: close\r\n"):                       200,
+		strings.Replace(handInOf(note(1)), "1.1", "1.0", 1):              200,
+		handInOf(note(1), "Content-Length: 1\r\n"):                       400,
+		requestStart + "Transfer-Encoding: chunked\r\n\r\nxyz\r\n":       400,
+		requestStart + "Transfer-Encoding: gzip\r\n\r\n":                 400,
+		requestStart + "Content-Length: 2000000\r\n\r\n":                 413,
+		handInOf(note(1), "Cookie: ", strings.Repeat("x", 9000), "\r\n"): 431,
+		"nonsense\r\n\r\n": 400,
+	} {
+		w := r.keptAlive().send(text)
+		if got := w.reply("POST"); got.code != code {
+			t.Errorf("%.80q got %d, want %d", text, got.code, code)
+		}
+		w.wantEnd()
+	}
+}
+
+func TestAnswerThatOutgrowsTheSocketArrivesWhole(t *testing.T) {
+	large := bytes.Repeat([]byte("0123456789"), 800_000)
+	r := startRelay(t, func(c *Config) {
+		c.Other = http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Write(large) })
+	})
+	if got := r.keptAlive().send("GET /large HTTP/1.1\r\nHost: relay\r\n\r\n").reply("GET"); !bytes.Equal(got.body, large) {
+		t.Errorf("got %d with %d bytes", got.code, len(got.body))
+	}
+}
+
+func TestShutdownEndsIdleConnectionsFirst(t *testing.T) {
+	r := startRelay(t)
+	idle, busy := r.keptAlive(), r.keptAlive()
+	r.outcome = func(ctx context.Context, _ head.Head) Outcome {
+		go func() { _ = r.stop() }()
+		if idle.wantEnd(); ctx.Err() != nil {
+			return Outcome{Status: api.Retry}
+		}
+		return Outcome{Status: api.Durable}
+	}
+	busy.send(handInOf(note(1))).reply("POST").want(t, 200, api.Durable)
+	busy.wantEnd()
+}
+
+func TestEvictingABusyConnectionDoesNotHoldUpTheNext(t *testing.T) {
+	ln := newListener(must.Get(net.Listen("tcp", "127.0.0.1:0")), 1, nil, func() {})
+	defer ln.Close()
+	defer ln.closeAll()
+	defer must.Get(net.Dial("tcp", ln.Addr().String())).Close()
+	raw := must.Get(must.Get(ln.accept()).Conn.(*net.TCPConn).SyscallConn())
+	_ = raw.Read(func(uintptr) bool { // where serveWhole answers
+		defer must.Get(net.Dial("tcp", ln.Addr().String())).Close()
+		must.Get(ln.accept())
+		return true
+	})
+}
+
+func TestSlowClientsAreCutOff(t *testing.T) {
+	for name, c := range map[string]struct {
+		text  string
+		code  int
+		after time.Duration
+	}{
+		"idle":   {"", 0, idleTimeout},
+		"header": {requestStart, 408, readTimeout},
+		"body":   {requestStart + "Content-Length: 10\r\n\r\n12345", 400, readTimeout},
+		"reader": {"GET /v1/pollen HTTP/1.1\r\nHost: relay\r\n\r\n", 0, writeTimeout},
+	} {
+		bubble.Test(t, func(t *testing.T) {
+			f := &front{server: newServer(Config{Backend: newFakeBackend()}), ctx: t.Context()}
+			near, far := net.Pipe()
+			ended := make(chan time.Time, 1)
+			go func() {
+				f.serveConn(&conn{Conn: far, listener: newListener(nil, 1, nil, nil), index: -1})
+				ended <- time.Now()
+			}()
+			w, start := keptAlive(t, near), time.Now()
+			if w.send(c.text); c.code != 0 {
+				w.reply("POST").want(t, c.code)
+			}
+			if took := (<-ended).Sub(start); took != c.after {
+				t.Errorf("a slow %s was cut off after %v, want %v", name, took, c.after)
+			}
+			if _, err := w.in.ReadByte(); !errors.Is(err, io.EOF) {
+				t.Errorf("a slow %s then read %v", name, err)
+			}
+		})
+	}
+}
