@@ -113,6 +113,7 @@ type Feed struct {
 	liveTurn chan struct{}
 	// declined is kept by the peer's role, since an auditor's word counts for more.
 	declined map[directory.Role]*recentKeys
+	widths   map[directory.Role]*sketchWidth
 
 	mu       sync.Mutex
 	health   map[string]Health
@@ -134,6 +135,7 @@ func New(env host.Env, options Options) *Feed {
 		health:      map[string]Health{}, fetching: map[Key]bool{}, shown: map[string]time.Time{}, liveTurn: make(chan struct{}, 1),
 	}
 	f.declined = map[directory.Role]*recentKeys{directory.Relay: {size: maxDeclined}, directory.Auditor: {size: maxDeclined}}
+	f.widths = map[directory.Role]*sketchWidth{directory.Relay: {}, directory.Auditor: {}}
 	f.serve()
 	return f
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -28,7 +29,8 @@ const (
 // feeds is a network of bare feeds, whose entries are valid if the body is "ok".
 type feeds struct {
 	*hosttest.Cluster
-	names []string
+	names  []string
+	listed atomic.Int64
 
 	mu    sync.Mutex
 	feeds map[string]*feed.Feed
@@ -44,6 +46,7 @@ func newFeeds(t *testing.T, relays, auditors int) *feeds {
 
 func (n *feeds) boot(name string) host.Env {
 	return n.Start(name, func(env host.Env) func(context.Context) {
+		env.Net = counted{env.Net, &n.listed}
 		var f *feed.Feed
 		f = feed.New(env, feed.Options{Vital: vital, Settles: func(k feed.Key) bool { return !isOld(k) }, Old: isOld, Publisher: func(feed.Entry) string { return "" }, Sink: func(d feed.Delivery) error {
 			var additions []feed.Addition
@@ -243,6 +246,7 @@ func FuzzRequests(f *testing.F) {
 	methods := []string{string(feed.Stream), string(feed.List), string(feed.Vitals), string(feed.Fetch)}
 	f.Add(uint8(0), peer.Encode(feed.Cursor{Life: 1, Position: 1 << 63}))
 	f.Add(uint8(1), peer.Encode(feed.ListRequest{Whole: true}))
+	f.Add(uint8(1), peer.Encode(feed.ListRequest{Sketch: &feed.SketchRequest{Width: 1}}))
 	f.Add(uint8(2), peer.Encode(key(0xff, -1)))
 	f.Add(uint8(3), peer.Encode([]feed.Key{key(plain, 1), key(plain, 2)}))
 	f.Fuzz(func(t *testing.T, method uint8, request []byte) {

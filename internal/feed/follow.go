@@ -3,6 +3,7 @@ package feed
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"keelstone.example/treepollen/internal/clock"
@@ -16,8 +17,8 @@ const (
 	maxRetry    = time.Second
 )
 
-// follow reads a peer's live stream.
-func (f *Feed) follow(ctx context.Context, name string) {
+// follow reads a peer's live stream. It raises missed if the peer may have more than came that way.
+func (f *Feed) follow(ctx context.Context, name string, missed clock.Signal) {
 	var cursor Cursor
 	retry := minRetry
 	for ctx.Err() == nil {
@@ -27,7 +28,10 @@ func (f *Feed) follow(ctx context.Context, name string) {
 			err = f.streamed.Wait(ctx, name, len(page.Entries))
 		}
 		if err == nil {
-			err = f.deliverLive(name, page.Entries)
+			err = f.deliverLive(name, slices.Clone(page.Entries))
+		}
+		if err != nil || !page.Gapless || slices.ContainsFunc(page.Entries, func(e Entry) bool { return f.lacks(e.Key) }) {
+			missed.Raise()
 		}
 		f.heard(name, err)
 		if err != nil {
@@ -61,7 +65,11 @@ func read[Request any](ctx context.Context, f *Feed, name string, method peer.Me
 	if err != nil {
 		return page, err
 	}
-	if len(page.Keys) > MaxKeys || len(page.Entries) > MaxEntries {
+	keys := len(page.Keys)
+	if page.Sketch != nil {
+		keys += max(int(page.Sketch.Count), len(page.Sketch.Bytes)/cellSize)
+	}
+	if keys > MaxKeys || len(page.Entries) > MaxEntries {
 		return page, errors.New("the page is too long")
 	}
 	size := 0
@@ -69,7 +77,7 @@ func read[Request any](ctx context.Context, f *Feed, name string, method peer.Me
 		size += len(e.Body)
 	}
 	if err := errors.Join(
-		f.received.Wait(ctx, name, size), f.listed.Wait(ctx, name, len(page.Keys)), f.everListed.Wait(ctx, name, len(page.Keys)),
+		f.received.Wait(ctx, name, size), f.listed.Wait(ctx, name, keys), f.everListed.Wait(ctx, name, keys),
 	); err != nil {
 		return page, err
 	}

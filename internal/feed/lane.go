@@ -58,14 +58,16 @@ func (f *Feed) narrowStream(from string, entries []Entry) []Entry {
 }
 
 // sweepPage obtains a page's entries, but for the old ones that must take the narrow lane.
-func (s *sweeper) sweepPage(ctx context.Context, request ListRequest) (Page, error) {
-	page, err := read(ctx, s.Feed, s.name, List, request)
+func (s *sweeper) sweepPage(ctx context.Context, request ListRequest) (page Page, err error) {
+	if request.Whole {
+		page, err = read(ctx, s.Feed, s.name, List, request)
+	} else {
+		page, err = s.listUnshared(ctx, request)
+	}
 	if err != nil {
 		return page, err
 	}
-	if s.wanted = page.Wanted; s.wanted != nil {
-		s.theirs = slices.Clone(page.Keys)
-	}
+	s.wanted = page.Wanted
 	narrow := !s.options.Thorough && time.Now().After(s.hurryUntil)
 	page.Keys = slices.DeleteFunc(page.Keys, func(key Key) bool {
 		switch {

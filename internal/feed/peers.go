@@ -101,8 +101,9 @@ func (f *Feed) followSteadyPeers(ctx context.Context) {
 				var ctxOfPeer context.Context
 				ctxOfPeer, stops[name] = context.WithCancel(ctx) //nolint:fatcontext // A child of ctx each time.
 				f.health[name] = Health{}
-				running.Go(func() { f.follow(ctxOfPeer, name) })
-				running.Go(func() { f.sweepSteadily(ctxOfPeer, name) })
+				missed := clock.NewSignal()
+				running.Go(func() { f.follow(ctxOfPeer, name, missed) })
+				running.Go(func() { f.sweepSteadily(ctxOfPeer, name, missed) })
 			}
 		}
 		f.mu.Unlock()

@@ -17,13 +17,13 @@ const (
 // The feed's methods.
 const (
 	// Stream waits a few seconds for live entries after a cursor.
-	Stream peer.Method[Cursor, Page] = "feed.stream/1"
+	Stream peer.Method[Cursor, Page] = "feed.stream/2"
 	// List gives the keys after a cursor.
-	List peer.Method[ListRequest, Page] = "feed.list/1"
+	List peer.Method[ListRequest, Page] = "feed.list/2"
 	// Vitals gives the vital keys after a key, in key order.
-	Vitals peer.Method[Key, Page] = "feed.vitals/1"
+	Vitals peer.Method[Key, Page] = "feed.vitals/2"
 	// Fetch gives the entries of keys. More means that it stopped after the last one given.
-	Fetch peer.Method[[]Key, Page] = "feed.fetch/1"
+	Fetch peer.Method[[]Key, Page] = "feed.fetch/2"
 	// Show gives the node the caller's keys.
 	Show peer.Method[Showing, struct{}] = "feed.show/1"
 	// Holds says for each key whether the node has synced it.
@@ -62,7 +62,8 @@ type ListRequest struct {
 	After Cursor
 	// Whole makes a cursor that the node does not know start at the beginning,
 	// and not MaxKeys from the end.
-	Whole bool
+	Whole  bool
+	Sketch *SketchRequest
 }
 
 // Showing is the keys between two cursors of the caller's feed, but for some that the node has listed.
@@ -87,4 +88,8 @@ type Page struct {
 	Blank bool
 	// Wanted, on a visitor's page of keys, asks to be shown the visitor's own after that cursor.
 	Wanted *Cursor
+	// Sketch stands for more keys, if the reader asked for one.
+	Sketch *Sketch
+	// Gapless says, on a page of the stream, that the feed has nothing else after the reader's cursor.
+	Gapless bool
 }

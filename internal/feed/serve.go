@@ -17,6 +17,9 @@ func (f *Feed) serve() {
 	Stream.Handle(f.env.Mux, paged(f, f.stream))
 	List.Handle(f.env.Mux, func(ctx context.Context, from string, request ListRequest) (Page, error) {
 		page, err := paged(f, f.list)(ctx, from, request)
+		if request.Sketch != nil {
+			page.shorten(*request.Sketch)
+		}
 		if !request.Whole {
 			page.Wanted = f.wantedOf(from)
 		}
@@ -48,26 +51,30 @@ func paged[Request any](f *Feed, read func(context.Context, Request) Page) func(
 }
 
 func (f *Feed) list(_ context.Context, request ListRequest) Page {
-	return f.listAged(request, 0)
+	return f.listAged(request, 0, func(Listing) bool { return false })
 }
 
-// listAged stops at the first entry that is younger than minAge. One from the
+// listAged stops at the first entry not omitted that is younger than minAge. One from the
 // future, by a clock that has been put right since, must not hold up the rest.
-func (f *Feed) listAged(request ListRequest, minAge time.Duration) (page Page) {
+func (f *Feed) listAged(request ListRequest, minAge time.Duration, omit func(Listing) bool) (page Page) {
 	now, end := clock.Now().Unix(), f.End()
 	position, known := f.Resume(request.After)
 	if !known && !request.Whole {
 		position = end - min(end, MaxKeys)
 	}
 	page.Keys = make(Keys, 0, min(end-min(end, position), MaxKeys))
+	room := MaxKeys
 	f.walk(position, func(l Listing) bool {
-		if l.Time <= now && l.Time > now-int64(minAge/time.Second) {
-			return false
+		if !omit(l) {
+			if l.Time <= now && l.Time > now-int64(minAge/time.Second) {
+				return false
+			}
+			page.Keys = append(page.Keys, l.Key)
 		}
-		page.Keys, position = append(page.Keys, l.Key), l.Position
-		return len(page.Keys) < MaxKeys
+		position, room = l.Position, room-1
+		return room > 0
 	})
-	page.Next, page.More = f.CursorAt(position), len(page.Keys) == MaxKeys
+	page.Next, page.More = f.CursorAt(position), room == 0 && position < end
 	return page
 }
 

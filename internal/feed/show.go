@@ -19,7 +19,10 @@ const (
 
 // wantedOf is the cursor after which this node would like to be shown a visitor's keys, if at all.
 func (f *Feed) wantedOf(visitor string) *Cursor {
-	if s := f.sweeperOf(visitor); !f.isSteady(visitor) && f.ready.isDone() && s.Owed == nil {
+	if f.isSteady(visitor) || !f.ready.isDone() {
+		return nil
+	}
+	if s := f.sweeperOf(visitor); s.Owed == nil {
 		return &s.Cursor
 	}
 	return nil
@@ -27,18 +30,13 @@ func (f *Feed) wantedOf(visitor string) *Cursor {
 
 // show leaves out the keys that the peer has just listed, which are nearly all.
 func (s *sweeper) show(ctx context.Context) {
-	page := s.listAged(ListRequest{After: *s.wanted}, spreadTime)
+	page := s.listAged(ListRequest{After: *s.wanted}, spreadTime, s.theirs.tester())
 	if page.More {
 		return
 	}
-	theirs := make(map[Key]bool, len(s.theirs))
-	for _, key := range s.theirs {
-		theirs[key] = true
-	}
-	keys := slices.DeleteFunc(page.Keys, func(key Key) bool { return theirs[key] })
 	ctx, cancel := context.WithTimeout(ctx, callLimit)
 	defer cancel()
-	_, _ = Show.Call(ctx, s.env.Net, s.name, Showing{After: *s.wanted, Keys: keys, Next: page.Next})
+	_, _ = Show.Call(ctx, s.env.Net, s.name, Showing{After: *s.wanted, Keys: page.Keys, Next: page.Next})
 }
 
 // takeShowing counts as a visit only if that would have fetched nothing. So a peer

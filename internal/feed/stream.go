@@ -30,6 +30,7 @@ func (f *Feed) stream(ctx context.Context, after Cursor) Page {
 		keys[i] = item.key
 	}
 	page := f.fetch(keys)
+	page.Gapless = known && position == after.Position && position+uint64(len(page.Entries)) == f.End()
 	for _, item := range items {
 		if position = item.position; page.More && item.key == page.Entries[len(page.Entries)-1].Key {
 			break

@@ -14,6 +14,8 @@ import (
 
 const (
 	sweepPause = 5 * time.Second
+	// restingSweepPause applies while a steady peer's stream brings its whole feed.
+	restingSweepPause = time.Minute
 	// catchUpLimit ends the time in which a peer may send old entries freely,
 	// even if its list never ends.
 	catchUpLimit = time.Hour
@@ -39,7 +41,7 @@ type sweeper struct {
 	lastOverdue time.Time
 	// wanted and theirs are the Wanted and the keys of the last page of a visit.
 	wanted *Cursor
-	theirs Keys
+	theirs peerKeys
 	// ungiven counts the keys of the present fetch that the peer listed and did not give.
 	ungiven int
 	// hurryUntil is when old entries must take the narrow lane, if the list has not ended by then.
@@ -48,13 +50,16 @@ type sweeper struct {
 
 func (f *Feed) sweeperOf(name string) *sweeper {
 	stored, _ := f.disk.Get(tableKey(tableCursors, []byte(name)))
-	p, _ := peer.Decode[progress](stored) // Without one the sweep starts over.
+	p, err := peer.Decode[progress](stored)
+	if err != nil {
+		p = progress{} // The sweep starts over.
+	}
 	p.Behind = 0
 	node, _ := f.env.Directory.Get().Node(name)
 	return &sweeper{Feed: f, name: name, role: cmp.Or(node.Role, directory.Relay), progress: p}
 }
 
-func (f *Feed) sweepSteadily(ctx context.Context, name string) {
+func (f *Feed) sweepSteadily(ctx context.Context, name string, missed clock.Signal) {
 	s := f.sweeperOf(name)
 	s.hurryUntil = time.Now().Add(catchUpLimit)
 	for retry := minRetry; ; retry = min(2*retry, maxRetry) {
@@ -64,8 +69,10 @@ func (f *Feed) sweepSteadily(ctx context.Context, name string) {
 		}
 	}
 	for ctx.Err() == nil {
-		_ = s.sweep(ctx, true) // The next round goes on from the cursor.
-		clock.Sleep(ctx, sweepPause)
+		err := s.sweep(ctx, true) // The next round goes on from the cursor.
+		if clock.Sleep(ctx, sweepPause); err == nil && s.Owed == nil {
+			clock.SleepOrWake(ctx, restingSweepPause-sweepPause, missed)
+		}
 	}
 }
 

@@ -16,11 +16,10 @@ import (
 	"keelstone.example/treepollen/internal/simlog"
 )
 
-// The defaults measure a young network, whose lists of heads are still short. After a whole tour
-// of visits (200 s), a node's bytes grow faster with the network than the test allows.
+// The defaults wait out a whole tour of visits, since until then the lists of heads are short.
 var (
-	loadWarmUp  = flag.Int("load-warm-up", 10, "simulated seconds before a node's load is measured")
-	loadSeconds = flag.Int("load-seconds", 20, "simulated seconds for which it is measured")
+	loadWarmUp  = flag.Int("load-warm-up", 200, "simulated seconds before a node's load is measured")
+	loadSeconds = flag.Int("load-seconds", 60, "simulated seconds for which it is measured")
 )
 
 // load is what one node's calls come to, made and served.
