@@ -22,11 +22,34 @@ const (
 	maxQueued      = 16
 )
 
+// Custodians that take longer than distance explains are overloaded. They get
+// fewer, larger parcels: about slowFlights in the time by which they are late.
+const (
+	longRoundTrip = 150 * time.Millisecond
+	slowFlights   = 4
+)
+
 // sealGroup is the heads that share one parcel and one outcome.
 type sealGroup struct {
 	load
-	done chan struct{}
-	err  error // Set before done is closed.
+	timeout *time.Timer
+	once    sync.Once
+	done    chan struct{}
+	err     error // Set before done is closed.
+}
+
+func newSealGroup() *sealGroup {
+	g := &sealGroup{done: make(chan struct{})}
+	g.timeout = time.AfterFunc(sealTimeout, func() { g.finish(ErrTooFewCopies) })
+	return g
+}
+
+// finish tells those who wait. Only the first outcome counts.
+func (g *sealGroup) finish(err error) {
+	g.once.Do(func() {
+		g.err = err
+		close(g.done)
+	})
 }
 
 // grouper is the group commit in front of an owner.
@@ -39,21 +62,17 @@ type grouper struct {
 }
 
 func (g *grouper) seal(ctx context.Context, heads []head.Head) error {
-	joined, err := g.join(heads)
+	joined, err := g.join(make([]*sealGroup, 0, 2), heads)
 	if err != nil {
 		return err
 	}
 	g.wake.Raise()
-	timeout := time.NewTimer(sealTimeout)
-	defer timeout.Stop()
 	for _, group := range joined {
 		select {
 		case <-group.done:
 			if group.err != nil {
 				return group.err
 			}
-		case <-timeout.C:
-			return ErrTooFewCopies
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -62,7 +81,8 @@ func (g *grouper) seal(ctx context.Context, heads []head.Head) error {
 }
 
 // join adds heads to the last group in the queue, and to new ones as it fills.
-func (g *grouper) join(heads []head.Head) (joined []*sealGroup, err error) {
+// It appends those groups to joined.
+func (g *grouper) join(joined []*sealGroup, heads []head.Head) ([]*sealGroup, error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for _, h := range heads {
@@ -70,7 +90,7 @@ func (g *grouper) join(heads []head.Head) (joined []*sealGroup, err error) {
 			if len(g.queue) == maxQueued {
 				return nil, ErrFull
 			}
-			g.queue = append(g.queue, &sealGroup{done: make(chan struct{})})
+			g.queue = append(g.queue, newSealGroup())
 		}
 		if last := g.queue[len(g.queue)-1]; len(joined) == 0 || joined[len(joined)-1] != last {
 			joined = append(joined, last)
@@ -91,7 +111,7 @@ func (g *grouper) next() *sealGroup {
 }
 
 // run commits each group without waiting for the ones before it.
-func (g *grouper) run(ctx context.Context, commit func(*load) error) {
+func (g *grouper) run(ctx context.Context, usualDelay func() time.Duration, commit func(*load) error) {
 	var flights sync.WaitGroup
 	defer flights.Wait()
 	var paidAt time.Time
@@ -103,14 +123,19 @@ func (g *grouper) run(ctx context.Context, commit func(*load) error) {
 		}
 		others := g.inFlight.Add(1) - 1
 		flights.Go(func() {
-			group.err = commit(&group.load)
+			err := commit(&group.load)
 			g.inFlight.Add(-1)
-			close(group.done)
+			group.timeout.Stop()
+			group.finish(err)
 		})
 		if earliest := time.Now().Add(-pauseCredit); paidAt.Before(earliest) {
 			paidAt = earliest
 		}
-		paidAt = paidAt.Add(min(maxPause, basePause+time.Duration(len(group.heads))*pausePerHead+time.Duration(others)*pausePerFlight))
+		pause := min(maxPause, basePause+time.Duration(len(group.heads))*pausePerHead+time.Duration(others)*pausePerFlight)
+		if group.size < maxContents/2 {
+			pause = max(pause, (usualDelay()-longRoundTrip)/slowFlights)
+		}
+		paidAt = paidAt.Add(pause)
 		clock.Sleep(ctx, time.Until(paidAt))
 	}
 }

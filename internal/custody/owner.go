@@ -24,6 +24,7 @@ type owner struct {
 	env      host.Env
 	hooks    Hooks
 	groups   grouper
+	delays   delays
 	ready    chan struct{}
 	epochDue clock.Signal
 	tasks    sync.WaitGroup
@@ -92,7 +93,7 @@ func (o *owner) run(ctx context.Context) {
 	defer o.tasks.Wait()
 	defer o.setStartLink(nil)
 
-	o.tasks.Go(func() { o.groups.run(ctx, func(l *load) error { return o.commit(ctx, l) }) })
+	o.tasks.Go(func() { o.groups.run(ctx, o.delays.usual, func(l *load) error { return o.commit(ctx, l) }) })
 	o.tasks.Go(func() { o.sendDummies(ctx) })
 	o.tasks.Go(func() { o.followDirectory(ctx) })
 	o.awaitCustodians(ctx)

@@ -13,6 +13,8 @@ const (
 	// hedgeAfter is how long a parcel that lacks copies waits for a silent
 	// custodian before it offers that slot to the next relay as well.
 	hedgeAfter = 300 * time.Millisecond
+	// A custodian is not blamed for a wait of less than so many usual delays.
+	delaysOfSilence = 4
 	// maxWalk times the number of slots bounds the relays that one parcel is sent to.
 	maxWalk = 4
 	// A custodian with this much unanswered is passed over, which bounds the
@@ -34,13 +36,13 @@ const (
 // walks on round the ring until some relay confirms it. No relay gets two slots.
 type placement struct {
 	*owner
-	parcel   parcel
-	shares   []Share
-	reseal   bool
-	record   *record
-	ring     []directory.Node
-	deadline time.Time
-	answers  chan answer
+	parcel  parcel
+	shares  []Share
+	reseal  bool
+	record  *record
+	ring    []directory.Node
+	began   time.Time
+	answers chan answer
 
 	tried     map[string]bool
 	open      [maxSlots][]*link // Unanswered attempts.
@@ -60,7 +62,7 @@ func (o *owner) place(ctx context.Context, l *load, reseal bool) outcome {
 	sizing := d.Sizing()
 	slots := max(sizing.Asked, sizing.Copies)
 	p := &placement{
-		owner: o, reseal: reseal, ring: d.After(o.env.Self, directory.Relay), deadline: time.Now().Add(sealTimeout),
+		owner: o, reseal: reseal, ring: d.After(o.env.Self, directory.Relay), began: time.Now(),
 		answers: make(chan answer, maxWalk*slots), tried: make(map[string]bool, slots),
 	}
 	p.parcel, p.shares = sealParcel(o.env.Key, sizing.F+1, slots, l.encode(d.Serial()))
@@ -109,18 +111,20 @@ func (p *placement) await(ctx context.Context, copies int, written <-chan struct
 		case a := <-p.answers:
 			p.note(ctx, a)
 		case <-timer.C:
-			if !time.Now().Before(p.deadline) {
+			if p.timeLeft() <= 0 {
 				return result
 			}
 			if confirmed < copies {
-				p.hedge(ctx)
+				p.hedge(ctx, confirmed)
 			}
-			timer.Reset(min(hedgeAfter, time.Until(p.deadline)))
+			timer.Reset(min(hedgeAfter, p.timeLeft()))
 		case <-ctx.Done():
 			return result
 		}
 	}
 }
+
+func (p *placement) timeLeft() time.Duration { return sealTimeout - time.Since(p.began) }
 
 // count returns how many slots are confirmed, and how many are or still may be.
 func (p *placement) count() (confirmed, possible int) {
@@ -144,7 +148,19 @@ func (p *placement) note(ctx context.Context, a answer) {
 	}
 }
 
-func (p *placement) hedge(ctx context.Context) {
+// isPlainSilence reports whether custodians that have not answered by now are to
+// blame. If all are slow, walking on would add connections, and make them slower.
+func (p *placement) isPlainSilence(othersAnswered bool) bool {
+	return othersAnswered && time.Since(p.began) >= delaysOfSilence*p.delays.usual()
+}
+
+func (p *placement) hedge(ctx context.Context, confirmed int) {
+	if confirmed == 0 {
+		p.offer(ctx, 0) // One scout is enough to learn whether anybody answers.
+	}
+	if !p.isPlainSilence(confirmed > 0) {
+		return
+	}
 	for slot := range p.shares {
 		if p.confirmed[slot] {
 			continue
@@ -167,7 +183,11 @@ func (p *placement) offer(ctx context.Context, slot int) {
 	p.open[slot] = append(p.open[slot], l)
 	p.tasks.Go(func() {
 		request := StoreRequest{Parcel: p.parcel.raw, Share: p.shares[slot], Reseal: p.reseal}
-		_, err := call(ctx, p.env, time.Until(p.deadline), Store, l.name, request)
+		sent := time.Now()
+		_, err := call(ctx, p.env, p.timeLeft(), Store, l.name, request)
+		if err == nil {
+			p.delays.add(time.Since(sent))
+		}
 		p.stored(l, slot, err)
 		p.answers <- answer{slot, l, err}
 	})
@@ -176,7 +196,7 @@ func (p *placement) offer(ctx context.Context, slot int) {
 // nextCustodian picks the nearest relay not yet tried, passing over those that
 // are down unless no other is left.
 func (p *placement) nextCustodian() *link {
-	if len(p.tried) == cap(p.answers) {
+	if len(p.tried) == cap(p.answers) || p.timeLeft() <= 0 {
 		return nil
 	}
 	p.mu.Lock()
@@ -205,7 +225,9 @@ func (p *placement) stored(l *link, slot int, err error) {
 	l.openStores--
 	l.openBytes -= p.record.size
 	if err != nil {
-		l.markDown()
+		if p.timeLeft() > 0 || p.isPlainSilence(p.record.holders != [maxSlots]holder{}) {
+			l.markDown()
+		}
 		return
 	}
 	p.markUp(l)

@@ -123,6 +123,42 @@ func TestParcelsWalkPastDeadAndSilentCustodians(t *testing.T) {
 	})
 }
 
+func TestParcelsWalkOnWhenAllUsualCustodiansAreSilent(t *testing.T) {
+	simulate(t, 20, func(w *world) {
+		w.isolate(w.ring(first)[:w.Directory().Sizing().Asked]...)
+		w.acknowledged(first, 1)
+	})
+}
+
+// Asking more relays, or more often, would only make a slow network slower.
+func TestASlowNetworkGetsFewParcelsAtFewCustodians(t *testing.T) {
+	for _, delay := range []time.Duration{800 * time.Millisecond, 2 * time.Second} {
+		simulate(t, 60, func(w *world) {
+			w.configure = func(env *host.Env) { env.Store = slowDisk{env.Store, delay} }
+			w.start(append(w.ring(first), first)...)
+			o := w.relay(first).owner
+			var clients sync.WaitGroup
+			for _, h := range w.newHeads(500) {
+				clients.Go(func() {
+					if err := w.handIn(w.relay(first), []head.Head{h}); err != nil && delay < sealTimeout {
+						w.t.Error(err)
+					}
+				})
+				time.Sleep(20 * time.Millisecond)
+			}
+			clients.Wait()
+			o.mu.Lock()
+			links := len(o.links)
+			o.mu.Unlock()
+			if parcels := o.sealed.Load(); links > 3*maxSlots || parcels > 120 {
+				w.t.Errorf("with syncs of %v, 500 heads took %d parcels and %d custodians", delay, parcels, links)
+			}
+			w.Close()
+			time.Sleep(2 * delay)
+		})
+	}
+}
+
 func TestTooFewCopiesFailsQuicklyAndRecovers(t *testing.T) {
 	simulate(t, 3, func(w *world) {
 		other := w.ring(first)[1]
