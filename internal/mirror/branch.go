@@ -6,7 +6,7 @@ import (
 	"keelstone.example/treepollen/head"
 )
 
-// cachedTiles is how many finished tiles of one log stay in memory, at 17 KiB each.
+// cachedTiles is how many finished tiles of one log stay in memory, at up to 17 KiB each.
 const cachedTiles = 24
 
 // branch is a tip and the subtree hashes that are known to hang from its root.
@@ -142,7 +142,7 @@ func (b *branch) extend(tip head.Head, p patch) bool {
 		}
 	}
 	for level, old := range b.edge {
-		if t := p.tiles[edgeAt(level, b.tail.Span.Lo)]; t != nil {
+		if t := p.tiles[edgeAt(level, b.tail.Span.Lo)]; t != nil && t != old {
 			t.refine(old)
 		}
 	}
@@ -174,18 +174,18 @@ func (b *branch) absorb(p patch) {
 func (b *branch) graft(p patch) {
 	for _, at := range p.topDown() {
 		old := b.tileAt(at)
-		if old == nil {
+		if old == nil || old == p.tiles[at] {
 			continue
 		}
-		t := *old
+		t := old.clone()
 		if !t.refine(p.tiles[at]) {
 			continue
 		}
-		b.noteGrowth(at, old, &t)
+		b.noteGrowth(at, old, t)
 		if b.isEdge(at) {
-			b.edge[at.level] = &t
+			b.edge[at.level] = t
 		} else {
-			b.dirty[at] = &t
+			b.dirty[at] = t
 			delete(b.cache, at)
 		}
 	}

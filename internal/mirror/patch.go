@@ -71,7 +71,10 @@ func subtreeHash(s span, end tail, tileAt func(place) *tile) (head.Hash, bool) {
 		return head.Hash{}, false
 	}
 	rightHash, ok := subtreeHash(right, end, tileAt)
-	return tlog.NodeHash(leftHash, rightHash), ok
+	if !ok {
+		return head.Hash{}, false
+	}
+	return tlog.NodeHash(leftHash, rightHash), true
 }
 
 // patch is a part of one tree, on its way into a branch.
@@ -109,13 +112,17 @@ func linkPatch(l Link) patch {
 	return p
 }
 
-// tilesPatch holds tiles that a log served for a tree of size entries.
-func tilesPatch(size int64, tiles source.Tiles) patch {
+// tilesPatch holds tiles that a log served for a tree of size entries. Most
+// of the upper ones are still as in edge, and need no hashing.
+func tilesPatch(size int64, tiles source.Tiles, edge [levels]*tile) patch {
 	p := newPatch(size)
 	for at, data := range tiles {
-		t := new(tile)
-		for slot := range at.W {
-			t.set(node(tileWidth+slot), head.Hash(data[slot*tlog.HashSize:]))
+		t := edge[at.L]
+		if !t.hasSlots(data) {
+			t = newTile(at.W)
+			for slot := range at.W {
+				t.set(node(tileWidth+slot), head.Hash(data[slot*tlog.HashSize:]))
+			}
 		}
 		p.tiles[place{at.L, at.N}] = t
 	}

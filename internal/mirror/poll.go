@@ -123,6 +123,7 @@ func (p *poller) base() (head.Tree, bool) {
 func (p *poller) advance(ctx context.Context, client *source.Source, h head.Head) error {
 	p.mu.Lock()
 	base, based := p.base()
+	edge := p.branch.edge
 	p.mu.Unlock()
 	if based && h.Size() <= base.N {
 		return nil
@@ -142,7 +143,7 @@ func (p *poller) advance(ctx context.Context, client *source.Source, h head.Head
 	if err != nil {
 		return err
 	}
-	if !p.commit(h, tilesPatch(h.Size(), tiles)) {
+	if !p.commit(h, tilesPatch(h.Size(), tiles, edge)) {
 		p.rejected = h.Tree()
 		return errDiverged
 	}
@@ -199,7 +200,7 @@ func (p *poller) fill(ctx context.Context, client *source.Source) bool {
 		return false
 	}
 	p.mu.Lock()
-	tip, leaves := p.branch.tip, p.allowed(p.gaps, p.began)
+	tip, edge, leaves := p.branch.tip, p.branch.edge, p.allowed(p.gaps, p.began)
 	p.mu.Unlock()
 	if len(leaves) == 0 {
 		return false
@@ -209,7 +210,7 @@ func (p *poller) fill(ctx context.Context, client *source.Source) bool {
 		p.fillAfter = time.Now().Add(p.set.timing().Grace / 4)
 		return false
 	}
-	fetched := tilesPatch(tip.Size(), tiles)
+	fetched := tilesPatch(tip.Size(), tiles, edge)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.branch.absorb(fetched)

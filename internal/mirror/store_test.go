@@ -3,6 +3,7 @@ package mirror
 import (
 	"bytes"
 	"context"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -214,10 +215,10 @@ func FuzzTile(f *testing.F) {
 			return
 		}
 		again := decodeTile(decoded.encode())
-		if again == nil || *again != *decoded {
+		if again == nil || !maps.Equal(knownNodes(again), knownNodes(decoded)) {
 			t.Fatal("the tile changes when it is stored")
 		}
-		if pruned := decodeTile(decoded.encodePruned(&cuts{77: true})); pruned == nil || pruned.hash[rootNode] != decoded.hash[rootNode] {
+		if pruned := decodeTile(decoded.encodePruned(&cuts{77: true})); pruned == nil || knownNodes(pruned)[rootNode] != knownNodes(decoded)[rootNode] {
 			t.Fatal("pruning changes the root")
 		}
 	})
@@ -266,4 +267,14 @@ func FuzzRecords(f *testing.F) {
 			}
 		}
 	})
+}
+
+func knownNodes(t *tile) map[node]head.Hash {
+	nodes := map[node]head.Hash{}
+	for n := rootNode; n < 2*tileWidth; n++ {
+		if hash, known := t.get(n); known {
+			nodes[n] = hash
+		}
+	}
+	return nodes
 }

@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"math/bits"
+	"slices"
 
 	"golang.org/x/mod/sumdb/tlog"
 
@@ -54,38 +55,60 @@ func (n node) end() int    { return n.first() + 1<<n.height() }
 // slot; a proof knows one path. Either way a parent of two known nodes is known
 // and is their hash, so that whoever trusts a node may trust all below it.
 type tile struct {
-	hash  [2 * tileWidth]head.Hash
-	known [2 * tileWidth]bool
+	// Most old tiles hold one path, so only known hashes take room.
+	hashes []head.Hash
+	index  [2 * tileWidth]uint16 // into hashes, from 1; zero for an unknown node
+}
+
+func (t *tile) known(n node) bool { return t.index[n] != 0 }
+
+// hash is for known nodes only.
+func (t *tile) hash(n node) head.Hash { return t.hashes[t.index[n]-1] }
+
+func (t *tile) put(n node, hash head.Hash) {
+	if t.known(n) {
+		t.hashes[t.index[n]-1] = hash
+		return
+	}
+	t.hashes = append(t.hashes, hash)
+	t.index[n] = uint16(len(t.hashes))
+}
+
+func (t *tile) clone() *tile { return &tile{hashes: slices.Clone(t.hashes), index: t.index} }
+
+// newTile has room for the given number of pieces and their ancestors.
+func newTile(pieces int) *tile {
+	return &tile{hashes: make([]head.Hash, 0, 2*min(pieces, tileWidth))}
 }
 
 // get may be called on a nil tile, which knows nothing.
 func (t *tile) get(n node) (head.Hash, bool) {
-	if t == nil {
+	if t == nil || !t.known(n) {
 		return head.Hash{}, false
 	}
-	return t.hash[n], t.known[n]
+	return t.hash(n), true
 }
 
 // set records a node, and the ancestors that it completes.
 func (t *tile) set(n node, hash head.Hash) {
-	t.hash[n], t.known[n] = hash, true
-	for ; n > rootNode && t.known[n^1]; n /= 2 {
-		t.hash[n/2], t.known[n/2] = tlog.NodeHash(t.hash[n&^1], t.hash[n|1]), true
+	t.put(n, hash)
+	for ; n > rootNode && t.known(n^1); n /= 2 {
+		t.put(n/2, tlog.NodeHash(t.hash(n&^1), t.hash(n|1)))
 	}
 }
 
 // opened reports whether both children of n are known.
 func (t *tile) opened(n node) bool {
-	return t != nil && n < tileWidth && t.known[2*n] && t.known[2*n+1]
+	return t != nil && n < tileWidth && t.known(2*n) && t.known(2*n+1)
 }
 
 // refine takes from other, which nobody has vouched for, whatever hangs below a
 // node on which the two agree. It reports whether that was anything new.
 func (t *tile) refine(other *tile) (changed bool) {
 	for n := rootNode; n < tileWidth; n++ {
-		if t.known[n] && !t.opened(n) && other.opened(n) && other.hash[n] == t.hash[n] {
+		if t.known(n) && !t.opened(n) && other.opened(n) && other.hash(n) == t.hash(n) {
 			for _, child := range [2]node{2 * n, 2*n + 1} {
-				t.hash[child], t.known[child] = other.hash[child], true
+				t.put(child, other.hash(child))
 			}
 			changed = true
 		}
@@ -96,7 +119,7 @@ func (t *tile) refine(other *tile) (changed bool) {
 // width is the number of slots that the known nodes cover.
 func (t *tile) width() (slots int) {
 	for n := rootNode; n < 2*tileWidth; n++ {
-		if t.known[n] {
+		if t.known(n) {
 			slots = max(slots, n.end())
 		}
 	}
@@ -105,10 +128,23 @@ func (t *tile) width() (slots int) {
 
 // denseWidth is the number of slots that are known, counting from the first.
 func (t *tile) denseWidth() (width int) {
-	for t != nil && width < tileWidth && t.known[tileWidth+width] {
+	for t != nil && width < tileWidth && t.known(node(tileWidth+width)) {
 		width++
 	}
 	return width
+}
+
+// hasSlots reports whether t knows the slots in data, and nothing beyond them.
+func (t *tile) hasSlots(data []byte) bool {
+	if width := len(data) / tlog.HashSize; t == nil || t.denseWidth() != width || t.width() != width {
+		return false
+	}
+	for n := node(tileWidth); len(data) > 0; n, data = n+1, data[tlog.HashSize:] {
+		if t.hash(n) != head.Hash(data) {
+			return false
+		}
+	}
+	return true
 }
 
 // cuts marks boundaries between slots: cuts[i] is the one before slot i.
@@ -146,12 +182,12 @@ func (t *tile) encodeOpening(wanted func(node) bool) (data []byte) {
 	lead := -1
 	var visit func(n node)
 	visit = func(n node) {
-		if n == rootNode || n < tileWidth && (!t.known[n] || t.opened(n) && wanted(n)) {
+		if n == rootNode || n < tileWidth && (!t.known(n) || t.opened(n) && wanted(n)) {
 			visit(2 * n)
 			visit(2*n + 1)
 			return
 		}
-		if !t.known[n] {
+		if !t.known(n) {
 			return
 		}
 		if lead >= 0 && int(data[lead]>>runBits) == n.height() && data[lead]%maxRun < maxRun-1 {
@@ -159,7 +195,7 @@ func (t *tile) encodeOpening(wanted func(node) bool) (data []byte) {
 		} else {
 			lead, data = len(data), append(data, byte(n.height()<<runBits))
 		}
-		data = append(data, t.hash[n][:]...)
+		data = append(data, t.hashes[t.index[n]-1][:]...)
 	}
 	visit(rootNode)
 	return data
@@ -168,7 +204,7 @@ func (t *tile) encodeOpening(wanted func(node) bool) (data []byte) {
 // decodeTile returns nil unless data is a row of aligned pieces. The hashes are
 // not authenticated yet.
 func decodeTile(data []byte) *tile {
-	t, slot := new(tile), 0
+	t, slot := newTile(len(data)/tlog.HashSize), 0
 	for len(data) > 0 {
 		height, run := int(data[0]>>runBits), int(data[0]%maxRun)+1
 		data = data[1:]
