@@ -46,7 +46,11 @@ func (s *Source) linkByTiles(ctx context.Context, size int64, to head.Tree) (fro
 		if proof, err = tlog.ProveTree(to.N, size, hashes); err != nil {
 			return err
 		}
-		from.Hash, err = tlog.TreeHash(size, hashes)
+		// A second read verifies all the tiles again, and only a power of two needs it.
+		var implied bool
+		if from.Hash, implied = head.ImpliedRoot(size, to, proof); !implied {
+			from.Hash, err = tlog.TreeHash(size, hashes)
+		}
 		return err
 	})
 	if err != nil {
