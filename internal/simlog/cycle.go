@@ -24,6 +24,9 @@ const (
 	// they do not compress.
 	periodTiles  = 1021
 	periodLeaves = periodTiles * tileWidth
+	// A tile's parts are kept too, so that a root at any size takes a few dozen hashes.
+	partHeight = 4
+	partWidth  = 1 << partHeight
 )
 
 // cycle is an endless sequence of entries that repeats after periodLeaves. A
@@ -31,6 +34,7 @@ const (
 // starts, and a small table holds them all.
 type cycle struct {
 	seed  Hash
+	parts [periodTiles]atomic.Pointer[[tileWidth / partWidth]Hash]
 	table [maxLevel - tileHeight + 1][periodTiles]atomic.Pointer[Hash]
 }
 
@@ -40,6 +44,9 @@ func (c *cycle) subtree(level int, start int64) Hash {
 	start %= periodLeaves
 	if level == 0 {
 		return leafHash(c.seed, start)
+	}
+	if level == partHeight {
+		return c.part(start)
 	}
 	if level < tileHeight {
 		return c.join(level, start)
@@ -51,6 +58,19 @@ func (c *cycle) subtree(level int, start int64) Hash {
 	hash := c.join(level, start)
 	slot.Store(&hash)
 	return hash
+}
+
+func (c *cycle) part(start int64) Hash {
+	slot, first := &c.parts[start/tileWidth], start-start%tileWidth
+	parts := slot.Load()
+	if parts == nil {
+		parts = new([tileWidth / partWidth]Hash)
+		for i := range parts {
+			parts[i] = c.join(partHeight, first+int64(i)*partWidth)
+		}
+		slot.Store(parts)
+	}
+	return parts[(start-first)/partWidth]
 }
 
 func (c *cycle) join(level int, start int64) Hash {

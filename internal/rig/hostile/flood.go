@@ -31,7 +31,7 @@ const (
 	listedBatches = 4
 )
 
-// A shot is a head, valid or not, and the feed key under which it is offered.
+// A shot is a head, valid or not, and the feed key under which it is offered. A real head has none until keyed.
 type shot struct {
 	note []byte
 	key  feed.Key
@@ -111,7 +111,7 @@ func (f *flood) draw(ctx context.Context) []shot {
 	if !f.awaitTurn(ctx) {
 		return nil
 	}
-	shots := f.load()
+	shots := f.keyed(f.load())
 	f.settle("feed", len(shots))
 	return shots
 }

@@ -18,6 +18,7 @@ import (
 
 const (
 	forgeriesOfLog = 512
+	maxRemembered  = 1 << 15
 	youngestReplay = time.Minute
 	oldestReplay   = 120 * 24 * time.Hour
 )
@@ -55,11 +56,21 @@ func (r *Relay) replay() (shot, bool) {
 		age = time.Duration(float64(youngestReplay) * math.Pow(float64(oldestReplay/youngestReplay), rand.Float64()))
 	}
 	log, _ := pick(r.logs)
-	h, ok := r.realHead(log, age)
-	if !ok {
-		return shot{}, false
+	_, listed := r.env.Directory.Get().Logs().ByOrigin(log.Origin())
+	return shot{note: log.HeadAt(log.Config().Epoch.Add(-age)).Note}, listed
+}
+
+// keyed gives real heads their keys. Only a feed needs them, and each costs a signature check.
+func (r *Relay) keyed(shots []shot) []shot {
+	for i, s := range shots {
+		if s.key != (feed.Key{}) {
+			continue
+		}
+		if h, err := r.env.Directory.Get().Logs().Open(s.note); err == nil {
+			shots[i].key = entry.HeadKey(h)
+		}
 	}
-	return shot{h.Bytes(), entry.HeadKey(h)}, true
+	return shots
 }
 
 // realHead returns what a log served some time before the run.
@@ -74,9 +85,20 @@ func (r *Relay) isFork(h head.Head) bool {
 	return i >= 0 && (h.Size() > simlog.MaxSize || r.logs[i].Root(h.Size()) != h.Root())
 }
 
+// isForkNote remembers its answers, since every reader of the feed is shown the same notes.
 func (r *Relay) isForkNote(note []byte) bool {
-	h, err := r.env.Directory.Get().Logs().Open(note)
-	return err == nil && r.isFork(h)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	fork, known := r.forks[string(note)]
+	if !known {
+		if r.forks == nil || len(r.forks) == maxRemembered {
+			r.forks = map[string]bool{}
+		}
+		h, err := r.env.Directory.Get().Logs().Open(note)
+		fork = err == nil && r.isFork(h)
+		r.forks[string(note)] = fork
+	}
+	return fork
 }
 
 // entryOf stamps a head with the relay's own key. It tries every hour for a quota that is

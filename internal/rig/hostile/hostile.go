@@ -89,6 +89,9 @@ type Relay struct {
 	backends         []func(intake.Backend) intake.Backend
 	jobs             []func(context.Context)
 	wrapped          chan struct{}
+
+	mu    sync.Mutex
+	forks map[string]bool // by note
 }
 
 // New returns a relay that does nothing until the daemon has called Wrap.
@@ -133,6 +136,10 @@ func (r *Relay) WrapBackend(backend intake.Backend) intake.Backend {
 func (r *Relay) Run(ctx context.Context) (err error) {
 	select {
 	case <-r.wrapped:
+		// The first head of a large log is slow, and should not hold up the start of a flood.
+		for _, log := range r.logs {
+			log.Head()
+		}
 		var running sync.WaitGroup
 		for _, job := range r.jobs {
 			running.Go(func() { job(ctx) })
