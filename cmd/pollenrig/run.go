@@ -19,7 +19,7 @@ import (
 type runFlags struct {
 	planFlags
 	reportFlags
-	index                 int
+	index, drivers        int
 	start                 int64
 	data, out, product    string
 	ownCores, wholeSettle bool
@@ -38,6 +38,7 @@ With --machines it does one machine's part and judges nothing. Give every machin
 the same command but for --index, and then their --out folders to "pollenrig check".
 A machine without clients may be stopped, and given the same command again.`,
 		Example: `  pollenrig run scenarios/random-faults.toml --seed 7
+  pollenrig run scenarios/full-hourly.toml --drivers 4 --brief
   pollenrig run scenarios/full-hourly.toml --machines 'driver=load[0-7],small[0-479]' \
       --index 12 --start 1800000000 --data /var/tmp/rig --out results`,
 		Args: cobra.ExactArgs(1),
@@ -47,6 +48,7 @@ A machine without clients may be stopped, and given the same command again.`,
 	f.reportFlags.register(cmd)
 	flags := cmd.Flags()
 	flags.IntVar(&f.index, "index", 0, "this machine's place in --machines, from 0")
+	flags.IntVar(&f.drivers, "drivers", 0, "play the clients and logs from this many processes of their own; a full network on one machine needs 4")
 	flags.Int64Var(&f.start, "start", 0, "Unix time at which the warm-up begins; leave the nodes time to start")
 	flags.StringVar(&f.data, "data", "", "folder for the nodes (default: temporary)")
 	flags.StringVar(&f.out, "out", "", "folder for the record (default: temporary, kept on failure)")
@@ -54,6 +56,8 @@ A machine without clients may be stopped, and given the same command again.`,
 	flags.BoolVar(&f.ownCores, "own-cores", false, "give each target of malicious relays, and the clients, cores that nothing else of the run uses")
 	flags.BoolVar(&f.wholeSettle, "whole-settle", false, "take all of the settling time, even if nothing is left to wait for")
 	cmd.MarkFlagsRequiredTogether("machines", "index", "start")
+	cmd.MarkFlagsMutuallyExclusive("drivers", "machines")
+	cmd.MarkFlagsMutuallyExclusive("drivers", "own-cores")
 	return cmd
 }
 
@@ -73,7 +77,12 @@ func (f *runFlags) run(cmd *cobra.Command, path string) error {
 	config.Data, config.Out = cmp.Or(f.data, filepath.Join(scratch, "data")), cmp.Or(f.out, filepath.Join(scratch, "out"))
 	defer os.Remove(scratch)                           // if nothing is kept in it
 	defer os.RemoveAll(filepath.Join(scratch, "data")) // large, and its logs are in out
-	if err = run.Run(cmd.Context(), config); err == nil {
+	if f.drivers > 0 {
+		err = f.runInParts(cmd, path, config)
+	} else {
+		err = run.Run(cmd.Context(), config)
+	}
+	if err == nil {
 		err = f.judge(cmd, config.Out)
 	}
 	if err != nil {
@@ -98,6 +107,9 @@ func (f *runFlags) configure(cmd *cobra.Command, path string) (config run.Config
 		if config.Product, err = exec.LookPath(f.product); err != nil {
 			return config, fmt.Errorf("--product: %w", err)
 		}
+	}
+	if f.drivers < 0 || f.drivers > maxDrivers {
+		return config, fmt.Errorf("--drivers is %d, want 0 to %d", f.drivers, maxDrivers)
 	}
 	if f.machines == "" {
 		return config, errors.Join(requireEmpty(f.data), requireEmpty(f.out))
