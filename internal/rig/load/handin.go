@@ -8,13 +8,21 @@ import (
 	"sync"
 	"time"
 
+	"keelstone.example/treepollen/client"
 	"keelstone.example/treepollen/internal/api"
 	"keelstone.example/treepollen/internal/rig/plan"
 	"keelstone.example/treepollen/internal/rig/record"
+	"keelstone.example/treepollen/internal/rig/scenario"
 )
 
-// patience is how long a client waits for one relay.
-const patience = time.Second
+// patienceOf is how long a client waits for one relay: the client package's default, unless the
+// scenario has a deadline that would leave no time for a second relay.
+func patienceOf(s *scenario.Scenario) time.Duration {
+	if within := s.Expect.AckWithin.Duration; within > 0 {
+		return min(within/2, client.DefaultTimeout)
+	}
+	return client.DefaultTimeout
+}
 
 const (
 	withPollen = api.PollinatePath + "?pollen=1"
@@ -53,7 +61,7 @@ func (c *Clients) deliver(ctx context.Context, h *handIn) ending {
 	h.lag = time.Since(h.due)
 	a := attempts.Get().(*attempt)
 	defer attempts.Put(a)
-	h.unanswered = a.send(h, c.targetAt(h.due), patience) != nil
+	h.unanswered = a.send(h, c.targetAt(h.due), c.patience) != nil
 	if final(a.status) {
 		return firstTry
 	}
@@ -70,10 +78,9 @@ func (c *Clients) targetAt(due time.Time) string {
 
 // Once hands one head to one relay, with no retry, and asks for its proof.
 // It returns the HTTP status, or zero if no answer came.
-func (c *Clients) Once(to *plan.Node, client netip.Addr, head []byte) int {
-	const longPatience = 5 * time.Second
+func (c *Clients) Once(to *plan.Node, from netip.Addr, head []byte) int {
 	var a attempt
-	_ = a.send(&handIn{relay: c.relayOf(to).route(), client: client, heads: [][]byte{head}, fresh: true}, withPollen, longPatience)
+	_ = a.send(&handIn{relay: c.relayOf(to).route(), client: from, heads: [][]byte{head}, fresh: true}, withPollen, client.DefaultTimeout)
 	return a.status
 }
 

@@ -64,6 +64,7 @@ type Clients struct {
 	stocks    []*stock
 	logOdds   zipf
 	bad       [][]byte
+	patience  time.Duration
 
 	nextPollen atomic.Int64 // when a hand-in may next ask for it, in Unix nanoseconds
 	underWay   atomic.Int64
@@ -84,7 +85,7 @@ type relay struct {
 func New(config Config) *Clients {
 	planned := config.Plan.Relays()
 	c := &Clients{config: config, byAddress: map[string]*relay{}, relayOdds: newZipf(len(planned)), logOdds: newZipf(len(config.Plan.Logs))}
-	c.retrying = semaphore.NewWeighted(connections)
+	c.retrying, c.patience = semaphore.NewWeighted(connections), patienceOf(config.Plan.Scenario)
 	for rank, n := range planned {
 		address := strings.TrimPrefix(n.URL, "http://")
 		limit := max(minConnections, min(maxConnections, siteConnections/len(config.Plan.Drivers), int(connections*c.relayOdds.share(rank))))

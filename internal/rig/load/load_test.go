@@ -20,6 +20,7 @@ import (
 
 	"github.com/valyala/fasthttp"
 
+	"keelstone.example/treepollen/client"
 	"keelstone.example/treepollen/internal/rig/plan"
 	"keelstone.example/treepollen/internal/rig/record"
 	"keelstone.example/treepollen/internal/rig/scenario"
@@ -40,6 +41,15 @@ func TestZipfMatchesTheTarget(t *testing.T) {
 func TestRetriesAreTimedFromTheScheduledMoment(t *testing.T) {
 	t.Run("retry", func(t *testing.T) { testRetries(t, false) })
 	t.Run("no answer", func(t *testing.T) { testRetries(t, true) })
+}
+
+func TestClientsWaitAsLongAsTheClientPackageUnlessTheyHaveADeadline(t *testing.T) {
+	for within, want := range map[time.Duration]time.Duration{0: client.DefaultTimeout, 2 * time.Second: time.Second, time.Minute: client.DefaultTimeout} {
+		var s scenario.Scenario
+		if s.Expect.AckWithin.Duration = within; patienceOf(&s) != want {
+			t.Errorf("with ack_within %v a client waits %v, want %v", within, patienceOf(&s), want)
+		}
+	}
 }
 
 // The busiest relay always says "retry" or hangs up, and is slow about it.

@@ -40,7 +40,7 @@ func (c *Clients) failOver(ctx context.Context, h *handIn, a *attempt) ending {
 			backoff *= 2
 		}
 		next.relay = relays[turn]
-		if _ = a.send(&next, api.PollinatePath, patience); final(a.status) {
+		if _ = a.send(&next, api.PollinatePath, c.patience); final(a.status) {
 			return retried
 		}
 	}
@@ -56,7 +56,7 @@ func (h *handIn) untilGivenUp(ctx context.Context) (context.Context, context.Can
 func (c *Clients) retry(ctx context.Context, h *handIn, to []*relay) ending {
 	waiting, stop := h.untilGivenUp(ctx)
 	defer stop()
-	relays := client.Relays{Timeout: patience, HTTP: &http.Client{Transport: recorded{c, h}}}
+	relays := client.Relays{Timeout: c.patience, HTTP: &http.Client{Transport: recorded{c, h}}}
 	for _, r := range to {
 		relays.URLs = append(relays.URLs, r.URL)
 	}
@@ -111,7 +111,7 @@ func (t recorded) RoundTrip(request *http.Request) (*http.Response, error) {
 		h.heads = append(h.heads, bytes.Clone(raw))
 	}
 	var a attempt
-	if err := a.send(h, request.URL.RequestURI(), patience); err != nil {
+	if err := a.send(h, request.URL.RequestURI(), t.clients.patience); err != nil {
 		return nil, err
 	}
 	return &http.Response{
