@@ -6,8 +6,12 @@ import (
 	"keelstone.example/treepollen/head"
 )
 
-// cachedTiles is how many finished tiles of one log stay in memory, at up to 17 KiB each.
-const cachedTiles = 24
+const (
+	// cachedTiles is how many finished tiles of one log stay in memory, at up to 17 KiB each.
+	cachedTiles = 24
+	// newestTiles of them are there unasked. Older ones come back when they are read.
+	newestTiles = 6
+)
 
 // branch is a tip and the subtree hashes that are known to hang from its root.
 // It is not safe for concurrent use.

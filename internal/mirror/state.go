@@ -100,6 +100,7 @@ func (m *Mirror) save() {
 	for at, t := range b.dirty {
 		batch.Set(m.shelf.tileKey(at), t.encode())
 		m.trimLater(&batch, at)
+		delete(b.cache, place{at.level, at.index - newestTiles})
 		b.remember(at, t)
 	}
 	clear(b.dirty)

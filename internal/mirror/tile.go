@@ -180,6 +180,7 @@ func (t *tile) encodeOpening(wanted func(node) bool) (data []byte) {
 		return nil
 	}
 	lead := -1
+	data = slices.Grow(data, len(t.hashes)*tlog.HashSize/2+tileWidth)
 	var visit func(n node)
 	visit = func(n node) {
 		if n == rootNode || n < tileWidth && (!t.known(n) || t.opened(n) && wanted(n)) {
