@@ -14,6 +14,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -109,6 +110,9 @@ type Feed struct {
 	received, everListed, missing     *peer.Shares
 	oldStreamed                       *peer.Shares
 	backlog                           *rate.Limiter
+
+	// auditorAnswered is how long after the start an auditor last did.
+	auditorAnswered atomic.Int64
 
 	liveTurn chan struct{}
 	// declined is kept by the peer's role, since an auditor's word counts for more.

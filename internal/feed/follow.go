@@ -65,6 +65,7 @@ func read[Request any](ctx context.Context, f *Feed, name string, method peer.Me
 	if err != nil {
 		return page, err
 	}
+	f.noteAnswer(name)
 	keys := len(page.Keys)
 	if page.Sketch != nil {
 		keys += max(int(page.Sketch.Count), len(page.Sketch.Bytes)/cellSize)

@@ -2,15 +2,35 @@ package feed
 
 import (
 	"context"
-	"slices"
+	"time"
 
+	"keelstone.example/treepollen/internal/clock"
 	"keelstone.example/treepollen/internal/directory"
 )
 
-// isHearsay reports whether a peer's entries may need an auditor's word too. A liar can stamp a
+const (
+	// auditorSilence is how long a relay waits for any auditor before it believes other relays. Or
+	// else each relay would stamp every head again, and run out of quota.
+	auditorSilence = 2 * time.Minute
+	// standIns is how many other auditors a relay asks at a time, in place of its steady ones.
+	standIns = 2
+)
+
+// isHearsay reports whether a peer's entries need an auditor's word too. A liar can stamp a
 // fork with a quota that it has spent only at the auditors, and that copy must not keep honest
 // relays from publishing the fork.
-func (f *Feed) isHearsay(from string) bool { return !f.isAuditor(from) && len(f.auditorsInTouch()) > 0 }
+func (f *Feed) isHearsay(from string) bool {
+	if f.isAuditor(from) || f.isAuditor(f.env.Self) || len(f.env.Directory.Get().Auditors()) == 0 {
+		return false
+	}
+	return clock.Now().Sub(f.started)-time.Duration(f.auditorAnswered.Load()) < auditorSilence
+}
+
+func (f *Feed) noteAnswer(from string) {
+	if f.isAuditor(from) {
+		f.auditorAnswered.Store(int64(clock.Now().Sub(f.started)))
+	}
+}
 
 // auditorsInTouch names the steady auditors that answer, if this node is a relay.
 func (f *Feed) auditorsInTouch() (names []string) {
@@ -27,31 +47,28 @@ func (f *Feed) auditorsInTouch() (names []string) {
 	return names
 }
 
-// confirmed leaves out the keys of Hearsay that none of the steady auditors has.
-func (f *Feed) confirmed(ctx context.Context, keys []Key) (sure []Key) {
-	var doubted []Key
+// splitHearsay parts the keys of Hearsay from the rest.
+func (f *Feed) splitHearsay(keys []Key) (hearsay, rest []Key) {
 	for _, key := range keys {
 		if record, _ := f.Get(key); record.Marks&Hearsay != 0 {
-			doubted = append(doubted, key)
+			hearsay = append(hearsay, key)
 		} else {
-			sure = append(sure, key)
+			rest = append(rest, key)
 		}
 	}
-	for _, name := range f.auditorsInTouch() {
-		if len(doubted) == 0 {
-			break
-		}
-		asking, cancel := context.WithTimeout(ctx, holdsLimit)
-		held, _ := Holds.Call(asking, f.env.Net, name, doubted) // The next review asks again.
-		cancel()
-		for i := min(len(held), len(doubted)) - 1; i >= 0; i-- {
-			if held[i] {
-				sure = append(sure, doubted[i])
-				doubted = slices.Delete(doubted, i, i+1)
-			}
-		}
+	return hearsay, rest
+}
+
+// confirmed returns the keys that an auditor has. What one auditor has, all the others take.
+func (s *settler) confirmed(ctx context.Context, keys []Key) []Key {
+	if len(keys) == 0 || len(s.env.Directory.Get().Auditors()) == 0 {
+		return keys
 	}
-	return sure
+	auditors := s.auditorsInTouch()
+	if len(auditors) == 0 {
+		auditors = s.liveAfter(directory.Auditor, standIns, 1)
+	}
+	return s.heldBy(ctx, auditors, 1, keys)
 }
 
 func (f *Feed) isAuditor(name string) bool {

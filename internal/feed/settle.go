@@ -124,49 +124,56 @@ func (s *settler) reviewSpare() int {
 }
 
 // settle marks and returns the keys that enough neighbours hold.
-func (s *settler) settle(ctx context.Context, keys []Key, spare int) (settled []Key) {
-	d := s.env.Directory.Get()
-	need := settleQuorum + d.Sizing().F
-	neighbours := s.liveNeighbours(d, min(need+spare, widelyAsked), need)
+func (s *settler) settle(ctx context.Context, keys []Key, spare int) []Key {
+	need := settleQuorum + s.env.Directory.Get().Sizing().F
+	neighbours := s.liveAfter(directory.Relay, min(need+spare, widelyAsked), need)
+	hearsay, sure := s.splitHearsay(s.heldBy(ctx, neighbours, need, keys))
+	s.markSettled(sure)
+	hearsay = s.confirmed(ctx, hearsay)
+	s.markSettled(hearsay)
+	return append(sure, hearsay...)
+}
+
+// heldBy asks nodes about keys, and returns those that at least need of them hold.
+func (s *settler) heldBy(ctx context.Context, nodes []string, need int, keys []Key) (enough []Key) {
 	type answer struct {
 		from string
 		held []bool
 	}
-	answers := make(chan answer, len(neighbours))
+	answers := make(chan answer, len(nodes))
 	asking, cancel := context.WithTimeout(ctx, holdsLimit)
 	defer cancel()
-	for _, name := range neighbours {
+	for _, name := range nodes {
 		go func() {
 			held, _ := Holds.Call(asking, s.env.Net, name, keys)
 			answers <- answer{name, held}
 		}()
 	}
 	counts := make([]int, len(keys))
-	for i := 0; i < len(neighbours) && len(settled) < len(keys); i++ {
+	for i := 0; i < len(nodes) && len(enough) < len(keys); i++ {
 		a := <-answers
 		if len(a.held) != len(keys) {
 			s.down[a.from] = time.Now()
 			continue
 		}
 		delete(s.down, a.from)
+		s.noteAnswer(a.from)
 		for i, held := range a.held {
 			if held {
 				if counts[i]++; counts[i] == need {
-					settled = append(settled, keys[i])
+					enough = append(enough, keys[i])
 				}
 			}
 		}
 	}
-	settled = s.confirmed(ctx, settled)
-	s.markSettled(settled)
-	return settled
+	return enough
 }
 
-// liveNeighbours walks the ring past relays that lately failed to answer, and
+// liveAfter walks the ring past nodes that lately failed to answer, and
 // falls back on those if the others are too few.
-func (s *settler) liveNeighbours(d *directory.Directory, count, need int) []string {
+func (s *settler) liveAfter(role directory.Role, count, need int) []string {
 	var live, down []string
-	for _, node := range d.After(s.env.Self, directory.Relay) {
+	for _, node := range s.env.Directory.Get().After(s.env.Self, role) {
 		if since, failed := s.down[node.Name]; failed && time.Since(since) < downtime {
 			down = append(down, node.Name)
 		} else if live = append(live, node.Name); len(live) == count {

@@ -75,6 +75,9 @@ func (j *Judge) KeepEvidence(pieces []evidence.Evidence) {
 			piece := feed.Entry{Key: entry.EvidenceKey(pair[0]), Time: clock.Now().Unix(), Body: body}
 			additions = append(additions, feed.Addition{Entry: piece, Live: true})
 			involved = append(involved, pair[:]...)
+			if j.Share != nil { // An auditor that has another piece with this key would never get the second head.
+				j.Publish(pair[1])
+			}
 			j.env.Log.Warn("a log has forked", "origin", e.Origin(), "size", e.Size())
 		}
 	}
@@ -95,6 +98,9 @@ func (j *Judge) holdInvolved(involved []head.Head) {
 	for i, h := range involved {
 		held := feed.Entry{Key: entry.HeadKey(h), Time: clock.Now().Unix(), Body: entry.Stamped{Checkpoint: h.Bytes()}.Encode()}
 		heads[i] = Public{h, feed.Addition{Entry: held, Live: true, Unlisted: true}}
+		if j.Share == nil { // A liar can give the auditors another piece with the same key.
+			heads[i].Marks = feed.Hearsay
+		}
 	}
 	j.Hold(heads)
 	j.decide(involved)

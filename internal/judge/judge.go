@@ -37,7 +37,7 @@ func VerdictOf(record feed.Record) Verdict {
 // IsHearsay reports whether auditors may lack a head although this relay has it. It then covers
 // nothing and counts as never seen, so that it is published again, under an honest stamp.
 func IsHearsay(record feed.Record) bool {
-	return record.Marks&(feed.Hearsay|feed.Settled) == feed.Hearsay && VerdictOf(record) != Conflicting
+	return record.Marks&(feed.Hearsay|feed.Settled) == feed.Hearsay
 }
 
 func (j *Judge) isHearsay(key feed.Key) bool {

@@ -100,7 +100,8 @@ func (in *intake) takeStamped(log *head.Log, e feed.Entry) error {
 	publisher, genuine := in.directory.Node(stamped.Stamp.Publisher)
 	// A replay past its quota costs no signature check. Its publisher's current heads must still
 	// pass: a relay that has counted fewer replays takes them, and calls them settled.
-	if account, limit := in.quota(publisher, log, budget.LaneOld, stamped.Stamp); genuine && in.isOld(e.Key) && !in.accounts.Has(account, limit) {
+	account, limit := in.quota(publisher, log, budget.LaneOld, stamped.Stamp)
+	if genuine && !in.amongAuditors() && in.isOld(e.Key) && !in.accounts.Has(account, limit) {
 		in.metrics.skipped.Inc()
 		return nil
 	}
@@ -157,18 +158,26 @@ func linkOf(key feed.Key, proof *entry.Link, to head.Head) (mirror.Link, error) 
 	return link, link.Check()
 }
 
+func (in *intake) fromAuditor() bool {
+	peer, _ := in.directory.Node(in.From)
+	return peer.Role == directory.Auditor
+}
+
+// amongAuditors reports whether no quota may stop the delivery. A relay lets go of a head once one
+// auditor has it, and a liar can spend its quota at all the others.
+func (in *intake) amongAuditors() bool { return in.role == directory.Auditor && in.fromAuditor() }
+
 // pays charges a head to its publisher, and reports whether the quota had room.
 // The stamp is genuine, or has no publisher.
 func (in *intake) pays(h head.Head, stamp entry.Stamp) bool {
-	peer, _ := in.directory.Node(in.From)
 	publisher, genuine := in.directory.Node(stamp.Publisher)
 	if !genuine {
 		// The publisher has left, or changed its key. An auditor once checked its stamp.
-		return peer.Role == directory.Auditor
+		return in.fromAuditor()
 	}
 	account, limit := in.quota(publisher, h.Log(), in.LaneOf(h), stamp)
-	return publisher.Role == directory.Auditor || account.Lane == budget.LaneMissed && peer.Role == directory.Auditor ||
-		in.accounts.TakeFor(account, limit, h.ID())
+	return publisher.Role == directory.Auditor || account.Lane == budget.LaneMissed && in.fromAuditor() ||
+		in.accounts.TakeFor(account, limit, h.ID()) || in.amongAuditors()
 }
 
 // quota picks the account that a stamp is counted against, and its limit. The

@@ -2,20 +2,20 @@ package hostile
 
 import (
 	"bytes"
-	"context"
 	"slices"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
+	"keelstone.example/treepollen/evidence"
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/api"
 	"keelstone.example/treepollen/internal/bubble"
 	"keelstone.example/treepollen/internal/directory"
-	"keelstone.example/treepollen/internal/entry"
 	"keelstone.example/treepollen/internal/feed"
-	"keelstone.example/treepollen/internal/host"
 	"keelstone.example/treepollen/internal/kv"
-	"keelstone.example/treepollen/internal/peer"
+	"keelstone.example/treepollen/internal/must"
 	"keelstone.example/treepollen/internal/sim"
 	"keelstone.example/treepollen/internal/simlog"
 )
@@ -109,34 +109,10 @@ func buryASplitView(t *testing.T, relays int, handIn bool) {
 	})
 }
 
-// twoFaced replaces a relay by one feed for relays and one for auditors. Serve stamps heads and adds them to one of those.
+// twoFaced replaces a relay by a liar. Serve stamps heads and shows them to the nodes of a role.
 func (s *siege) twoFaced(name string) (serve func(directory.Role, ...head.Head)) {
-	s.Crash(name)
-	feeds, muxes := map[directory.Role]*feed.Feed{}, map[directory.Role]*peer.Mux{}
-	liar := s.Start(name, func(env host.Env) func(context.Context) {
-		for _, role := range []directory.Role{directory.Relay, directory.Auditor} {
-			own := env
-			own.Store, own.Mux = kv.NewMemory(), new(peer.Mux)
-			feeds[role], muxes[role] = feed.New(own, feed.Options{Vital: entry.KindEvidence}), own.Mux
-		}
-		endpoint := s.Net.Join(name, peer.HandlerFunc(func(ctx context.Context, from, method string, request []byte) ([]byte, error) {
-			reader, _ := s.Directory().Node(from)
-			return muxes[reader.Role].ServePeer(ctx, from, method, request)
-		}), env.Bans)
-		return func(ctx context.Context) {
-			<-ctx.Done()
-			endpoint.Leave()
-		}
-	})
-	return func(role directory.Role, heads ...head.Head) {
-		var additions []feed.Addition
-		for _, h := range heads {
-			key, now := entry.HeadKey(h), time.Now()
-			body := entry.Stamped{Checkpoint: h.Bytes(), Stamp: entry.NewStamp(name, liar.Key, key, entry.HourOf(now))}
-			additions = append(additions, feed.Addition{Entry: feed.Entry{Key: key, Time: now.Unix(), Body: body.Encode()}, Live: true})
-		}
-		feeds[role].Append(additions)
-	}
+	liar := s.TwoFaced(name)
+	return func(role directory.Role, heads ...head.Head) { liar.Show(s.Names(role), liar.Stamp(heads...)...) }
 }
 
 // The liar's heads of the log's next tree come first, and stay hearsay.
@@ -156,15 +132,16 @@ func TestHearsayDoesNotUncoverTagsOfAPublicTree(t *testing.T) {
 				s, serve, restOfQuota := nearlySpent(t, 8, c.lies)
 				honest := s.Names(directory.Relay)[2:]
 				next := s.log.Sign(s.log.Size() + 5000)
-				for i := range int64(c.lies) {
-					serve(directory.Relay, s.Open(s.log.Tag(simlog.TagExtension, next, 1000+i).Note))
+				for i := range c.lies {
+					lie := s.log.Tag(simlog.TagExtension, next, int64(1000+i))
+					if c.byRelays && i == c.lies-1 { // Past the quota, relays would not take it.
+						lie = next
+					}
+					serve(directory.Relay, s.Open(lie.Note))
 				}
 				time.Sleep(50 * time.Millisecond)
 				serve(directory.Auditor, restOfQuota...)
 				time.Sleep(3 * time.Second)
-				if c.byRelays {
-					serve(directory.Relay, s.Open(next.Note))
-				}
 				base := s.log.Grow(5000)
 				time.Sleep(time.Minute)
 				if c.restart {
@@ -218,4 +195,83 @@ func nearlySpent(t *testing.T, relays, left int) (s *siege, serve func(directory
 	serve(directory.Auditor, flood[left:]...)
 	time.Sleep(20 * time.Second)
 	return s, serve, flood[:left]
+}
+
+// Each case shows the relays a fork that they cannot judge, and keeps it from some auditors.
+func TestEveryAuditorGetsAForkThatARelayLetsGoOf(t *testing.T) {
+	for name, show := range map[string]func(s *siege, liar *sim.Liar, victim head.Head){
+		"one auditor has quota left": func(s *siege, liar *sim.Liar, victim head.Head) {
+			auditors, rest := s.Names(directory.Auditor), s.spendOldLane(liar, 1)
+			liar.Show(auditors[:1], liar.Stamp(victim)...)
+			liar.Show(auditors[1:], rest...)
+		},
+		"the relays are just starting": func(s *siege, liar *sim.Liar, victim head.Head) {
+			s.spendOldLane(liar, 0)
+			s.Net.Partition(s.partsRelaysFrom(s.Names(directory.Auditor)))
+			liar.Show(s.honest, liar.Stamp(victim)...)
+			for _, name := range s.honest {
+				s.Boot(name)
+			}
+			time.Sleep(10 * time.Second)
+			s.Net.Partition(nil)
+		},
+		"the relays reach one auditor": func(s *siege, liar *sim.Liar, victim head.Head) {
+			s.spendOldLane(liar, 0)
+			s.Net.Partition(s.partsRelaysFrom(s.Names(directory.Auditor)[1:]))
+			time.Sleep(3 * time.Minute)
+			liar.Show(s.honest, liar.Stamp(victim)...)
+		},
+		"in evidence that no auditor has": func(s *siege, liar *sim.Liar, victim head.Head) { s.showInEvidence(liar, victim, 0) },
+		"in evidence that one has":        func(s *siege, liar *sim.Liar, victim head.Head) { s.showInEvidence(liar, victim, 1) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			if bubble.UnderRaceDetector && !strings.HasPrefix(name, "in evidence") {
+				t.Skip("spending a quota is slow with the race detector")
+			}
+			bubble.Test(t, func(t *testing.T) {
+				s := &siege{log: simlog.New(simlog.Config{Origin: "example.com/log", Size: 1 << 24})}
+				s.Network = sim.New(t, 8, 3, sim.Log{Log: s.log})
+				s.BootAll()
+				s.honest = s.Names(directory.Relay)[1:]
+				s.Traffic(s.honest, 20)
+				s.log.Set(simlog.Withhold)
+				victim := s.Open(s.log.Fork("victim", 5000).Sign(6000).Note)
+				show(s, s.TwoFaced(s.Names(directory.Relay)[0]), victim)
+				time.Sleep(3 * time.Minute)
+				settled := slices.IndexFunc(s.honest, func(name string) bool { return s.Node(name).Relay.Settled(victim) })
+				if outcome := s.HandIn(s.honest[max(settled, 0)], s.NewClient(), victim); outcome.Status != api.Durable {
+					t.Fatalf("the fork got %+v", outcome)
+				}
+				held := func(name string) bool { return s.Verdict(name, victim) != "" }
+				s.Within(time.Minute, "the auditors hold the fork", sim.Every(s.Names(directory.Auditor), held))
+			})
+		})
+	}
+}
+
+// spendOldLane uses up what auditors allow a liar among 8 relays, but for the entries that it returns.
+func (s *siege) spendOldLane(liar *sim.Liar, left int) []feed.Entry {
+	var flood []feed.Entry
+	for i := range 8192 / 8 * 3 / 2 {
+		flood = append(flood, liar.Stamp(s.Open(s.log.Sign(1000, strconv.Itoa(i)).Note))...)
+	}
+	liar.Show(s.Names(directory.Auditor), flood[left:]...)
+	time.Sleep(10 * time.Second)
+	return flood[:left]
+}
+
+func (s *siege) partsRelaysFrom(auditors []string) func(from, to string) bool {
+	return func(from, to string) bool {
+		return slices.Contains(s.honest, from) && slices.Contains(auditors, to) || slices.Contains(s.honest, to) && slices.Contains(auditors, from)
+	}
+}
+
+// showInEvidence gives the relays and some auditors a piece with victim as its second head, and the others another with that key.
+func (s *siege) showInEvidence(liar *sim.Liar, victim head.Head, told int) {
+	first, auditors := s.Open(s.log.Fork("first", 5000).Sign(victim.Size()).Note), s.Names(directory.Auditor)
+	against := func(second head.Head) evidence.Evidence {
+		return must.Get(evidence.New([2]head.Head{first, second}, first.Size(), [2]head.Hash{first.Root(), second.Root()}, [2]head.Proof{}))
+	}
+	liar.ShowEvidence(slices.Concat(s.honest, auditors[:told]), against(victim))
+	liar.ShowEvidence(auditors[told:], against(s.Open(s.log.Fork("second", 5000).Sign(victim.Size()).Note)))
 }
