@@ -48,6 +48,31 @@ five got 98 to 141 tags out. Now a confirmed head also takes the place of hearsa
 Each of five checks in a row found something in this one mechanism. A sixth found no buried fork and no leak, but that a liar now makes a public tag
 the common head a little more often (441 of 587 refusals, against 421). We would next model it: few rules, one liar, every order of events.
 
+## A search in place of reviews
+
+`sim.TestLiarsBuryNothing` lets a log and one or two liars make 20 random moves among restarts, lost disks and hand-ins. Its first version
+failed in 2 of 24 seeds. Once it ended by handing in every head that the log had signed, it failed in 10 of 36, after six reviews.
+
+| Hole | Fix |
+|---|---|
+| The liar spends its quota at all auditors but one. That one confirms the fork, and the others decline it even from that auditor. | Auditors take whatever another auditor has. |
+| Evidence is keyed by its first head. Relays get X against Y, auditors X against Z, and the relays settle Y. | A head from inside evidence is hearsay too, and so is one that conflicts with the mirror: one exception less. |
+| With that fixed, the same two pieces keep Y at a single auditor (2 of 48 seeds). | An auditor publishes the second head of each piece. |
+| A starting relay is out of touch until its first stream answers, so it believes a liar that answers first. | It believes relays only after 2 minutes with no answer from any auditor, and asks other auditors than its own. |
+
+For the first hole we weighed three ways, and built one.
+
+| Option | Why or why not |
+|---|---|
+| Unresolved hearsay never settles | The relay that took a head would end up publishing it, and so give away where a tag went. |
+| An auditor stamps what the log fails to prove | No larger flood while logs answer. But a liar can queue that question behind minutes of others, and one auditor has the fork meanwhile. |
+| **Auditors take all from auditors** | One condition. A liar that times it well gets its quota once for each auditor: by calculation 150,000 old heads an hour from 20 liars at 80 auditors, not 1,900. |
+
+Naming evidence by both heads would have closed the second and third. But then each node would fetch, from every peer, each piece that it has declined.
+
+Never believing relays would be simpler still. But with all auditors gone each relay would stamp every current head, and a log that signs
+each second would use up those quotas from 11 relays on.
+
 ## What is left
 
-A relay that is out of touch with both its auditors believes other relays, and every relay believes auditors.
+A relay that no auditor has answered for 2 minutes believes other relays. One auditor's word is enough, though it may lose its disk a moment later.
