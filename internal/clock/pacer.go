@@ -3,23 +3,26 @@ package clock
 import "time"
 
 const (
-	workSlice = 500 * time.Microsecond
-	breather  = time.Millisecond
+	minSlice = 150 * time.Microsecond
+	maxSlice = 500 * time.Microsecond
+	// breather is the pause where the network poller cannot end it.
+	breather = time.Millisecond
 )
 
-// Pacer cuts a long computation into slices. On one core Go looks at the
-// network only when nothing can run, or every 10 ms, and an acknowledgement
-// needs several such looks. The zero value is ready, for one goroutine.
-type Pacer struct{ sliceStart time.Time }
+// Pacer makes a long computation give way to clients and peers. On one core Go
+// looks at the network only when nothing can run, or every 10 ms, and an
+// acknowledgement needs several such looks. The zero value is ready, for one goroutine.
+type Pacer struct{ sliceEnd time.Time }
 
-// Pace sleeps for a moment if the slice is used up. Call it with no lock held.
+// Pace lets all other work go first if the slice is used up. Call it with no lock held.
 func (p *Pacer) Pace() {
-	switch {
-	case p.sliceStart.IsZero():
-	case time.Since(p.sliceStart) < workSlice:
+	now := time.Now()
+	if now.Before(p.sliceEnd) {
 		return
-	default:
+	}
+	if !p.sliceEnd.IsZero() && !awaitPoll() {
 		time.Sleep(breather)
 	}
-	p.sliceStart = time.Now()
+	// A longer wait earns a longer slice, so that a saturated node still gets on with it.
+	p.sliceEnd = time.Now().Add(min(max(time.Since(now)/4, minSlice), maxSlice))
 }
