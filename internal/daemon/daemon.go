@@ -95,7 +95,7 @@ func newLogger(config nodedir.Config, out io.Writer) *slog.Logger {
 	return slog.New(handler).With("node", config.Name)
 }
 
-func (n *node) serve(ctx context.Context, store kv.Store) error {
+func (n *node) serve(ctx context.Context, store *kv.Disk) error {
 	network, err := n.makeEnv(store)
 	if err != nil {
 		return err
@@ -114,7 +114,8 @@ func (n *node) serve(ctx context.Context, store kv.Store) error {
 	err = runStages(ctx,
 		stage{role.servePublic},
 		append(role.work, func(ctx context.Context) error { return network.Serve(ctx, n.ports.peer, peers) }),
-		stage{n.servePrivate, n.watchDirectoryFile, n.reportDirectoryChanges, n.watchCertificate},
+		stage{n.servePrivate, n.watchDirectoryFile, n.reportDirectoryChanges, n.watchCertificate,
+			func(ctx context.Context) error { return fitMemory(ctx, store) }},
 	)
 	n.log.Info("stopped")
 	return err

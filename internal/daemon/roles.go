@@ -3,8 +3,6 @@ package daemon
 import (
 	"context"
 	"errors"
-	"os"
-	"runtime/debug"
 
 	"keelstone.example/treepollen/internal/alert"
 	"keelstone.example/treepollen/internal/auditor"
@@ -12,10 +10,6 @@ import (
 	"keelstone.example/treepollen/internal/intake"
 	"keelstone.example/treepollen/internal/relay"
 )
-
-// relayMemoryLimit leaves room in 256 MiB for what the Go runtime does not
-// count, chiefly the pages of the binary itself.
-const relayMemoryLimit = 176 << 20
 
 // role is what differs between a relay's process and an auditor's.
 type role struct {
@@ -45,9 +39,7 @@ func (n *node) makeRole() role {
 }
 
 func (n *node) makeRelay() role {
-	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(relayMemoryLimit)
-	}
+	limitMemory()
 	r := relay.New(*n.env)
 	config := intake.Config{
 		Backend:        r,

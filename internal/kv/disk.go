@@ -16,6 +16,9 @@ type Disk struct {
 	log *slog.Logger
 
 	filter filter
+
+	cache        *pebble.Cache
+	releaseCache func()
 }
 
 // Close flushes and closes the store. Nothing may use it afterwards.

@@ -67,12 +67,15 @@ func markDamaged(dir string, log *slog.Logger) {
 }
 
 func (d *Disk) open(options []Option) (err error) {
+	// Two memtables are charged to the cache: the one in use, and a spare.
+	d.cache, d.releaseCache = pebble.NewCache(maxCache+2*memtableSize), func() {}
+	defer d.cache.Unref()
 	o := &pebble.Options{
 		// Not FormatNewest: a newer library would then change stores unasked.
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		FS:                 systemFS(),
-		CacheSize:          24 << 20, // Memtables are charged to it.
-		MemTableSize:       4 << 20,
+		Cache:              d.cache,
+		MemTableSize:       memtableSize,
 		Logger:             pebbleLog{d},
 		EventListener: &pebble.EventListener{
 			// Pebble would retry a flush to a full disk without pause.

@@ -1,0 +1,50 @@
+package daemon
+
+import (
+	"context"
+	"log/slog"
+	"runtime"
+	"runtime/debug"
+	"sync"
+	"testing"
+
+	"keelstone.example/treepollen/internal/kv"
+	"keelstone.example/treepollen/internal/must"
+)
+
+func TestTheHeapFollowsTheLoad(t *testing.T) {
+	const mib = 1 << 20
+	for _, c := range []struct {
+		name             string
+		live, rate, goal float64
+	}{
+		{"young and idle", 9, 0.5, 24},
+		{"just started", 5, 200, 26},
+		{"old and idle", 20, 0.5, 24},
+		{"idle with much to keep", 80, 0.5, 90},
+		{"lightly loaded", 20, 3, 35},
+		{"busy", 32, 100, 80},
+	} {
+		if goal := c.live * float64(100+gcPercent(c.live*mib, c.rate*mib)) / 100; goal > c.goal || goal < c.goal-1 {
+			t.Errorf("%s: the heap may grow to %.1f MiB, want %.0f", c.name, goal, c.goal)
+		}
+	}
+}
+
+func TestEveryCollectionAdjustsTheNext(t *testing.T) {
+	t.Setenv("GOGC", "")
+	store := must.Get(kv.OpenDisk(t.TempDir(), slog.New(slog.DiscardHandler)))
+	defer store.Close()
+	const untouched = 1 << 20
+	defer debug.SetGCPercent(debug.SetGCPercent(untouched))
+	ctx, stop := context.WithCancel(t.Context())
+	var fitting sync.WaitGroup
+	defer fitting.Wait()
+	defer stop()
+	fitting.Go(func() { _ = fitMemory(ctx, store) })
+	for range 3 {
+		for debug.SetGCPercent(untouched) == untouched {
+			runtime.GC()
+		}
+	}
+}

@@ -1,0 +1,15 @@
+package kv
+
+const (
+	memtableSize = 2 << 20
+	// The bounds of the cache of blocks. The system's page cache is behind it.
+	minCache = 2 << 20
+	maxCache = 16 << 20
+)
+
+// LimitCache lets the store cache about so many bytes, within its own bounds.
+// It starts at the upper one. Calls must not overlap.
+func (d *Disk) LimitCache(bytes int) {
+	d.releaseCache()
+	d.releaseCache = d.cache.Reserve(maxCache - min(max(bytes, minCache), maxCache))
+}
