@@ -2,14 +2,14 @@ package main
 
 import (
 	"bufio"
-	"bytes"
 	"crypto/tls"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"net"
-	"net/http"
+	"net/netip"
 	"time"
+
+	"github.com/valyala/fasthttp"
 )
 
 // A client is one connection of a front proxy. It does without http.Client,
@@ -18,19 +18,24 @@ type client struct {
 	addr string
 	// visitors is how many addresses the hand-ins come from.
 	visitors int
+	from     netip.Addr // the connection's own address, if it matters
 	tls      *tls.Config
 	conn     net.Conn
 	reader   *bufio.Reader
 	request  []byte
-	answer   bytes.Buffer
+	response fasthttp.Response
 }
 
 func newClient(addr string, config *tls.Config) *client {
-	return &client{addr: addr, visitors: 1 << 24, tls: config, reader: bufio.NewReader(nil)}
+	return &client{addr: addr, visitors: 1 << 24, tls: config, reader: bufio.NewReaderSize(nil, 8<<10)}
 }
 
 func (c *client) connect() error {
-	conn, err := net.DialTimeout("tcp", c.addr, 10*time.Second)
+	dialer := net.Dialer{Timeout: 10 * time.Second}
+	if c.from.IsValid() {
+		dialer.LocalAddr = &net.TCPAddr{IP: c.from.AsSlice()}
+	}
+	conn, err := dialer.Dial("tcp", c.addr)
 	if err != nil {
 		return err
 	}
@@ -72,12 +77,11 @@ func (c *client) post(path string, body []byte) (status int, answer []byte, err 
 	if _, err := c.conn.Write(c.request); err != nil {
 		return 0, nil, err
 	}
-	response, err := http.ReadResponse(c.reader, nil)
-	if err != nil {
+	if err := c.response.Read(c.reader); err != nil {
 		return 0, nil, err
 	}
-	defer response.Body.Close()
-	c.answer.Reset()
-	_, err = io.Copy(&c.answer, response.Body)
-	return response.StatusCode, c.answer.Bytes(), err
+	if c.response.ConnectionClose() {
+		c.close()
+	}
+	return c.response.StatusCode(), c.response.Body(), nil
 }

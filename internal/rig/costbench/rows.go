@@ -63,9 +63,12 @@ var rows = []row{
 	{"sustained", "12,000 new heads a second, for longer than the pool lasts", measureSustained},
 	acknowledgementRow("acknowledgement", 100),
 	acknowledgementRow("acknowledgement-busy", 500),
-	overloadRow("overload", headsPerHandIn, 3000),
-	overloadRow("overload-single", 1, 3000),
-	overloadRow("overload-nginx", headsPerHandIn, 1500), // max_conns in examples/nginx
+	overload{newHeads: headsPerHandIn}.row("overload"),
+	overload{newHeads: 1}.row("overload-single"),
+	overload{}.row("overload-settled"),
+	overload{newHeads: headsPerHandIn, nginx: true}.row("overload-nginx"),
+	overload{newHeads: 1, nginx: true}.row("overload-single-nginx"),
+	overload{nginx: true}.row("overload-settled-nginx"),
 }
 
 func plainLoad(b *bench) load {
