@@ -12,7 +12,6 @@ import (
 // call is half of what a hand-in costs.
 func (r *request) send(x *exchange) error {
 	now := time.Now()
-	r.conn.allowAnswer(now)
 	r.answerHeader = r.appendHeader(r.answerHeader[:0], x, now)
 	if r.header.IsHead() || !hasBody(x.status) {
 		x.answer = x.answer[:0]
@@ -24,7 +23,9 @@ func (r *request) send(x *exchange) error {
 			return nil
 		}
 	}
+	_ = r.conn.SetWriteDeadline(now.Add(writeTimeout))
 	_, err := r.conn.stream.Write(unsent)
+	_ = r.conn.SetDeadline(time.Time{})
 	return err
 }
 

@@ -2,18 +2,14 @@ package intake
 
 import (
 	"io"
+	"math"
 	"net"
 	"net/netip"
 	"sync/atomic"
 	"time"
 )
 
-const (
-	lingerTime = 2 * time.Second
-	// deadlineSlack is how much early a busy connection's deadlines may be, so
-	// that it need not move two timers for each request.
-	deadlineSlack = time.Second
-)
+const lingerTime = 2 * time.Second
 
 // A conn is a client's connection, as the listener counts it.
 type conn struct {
@@ -22,29 +18,23 @@ type conn struct {
 	peer     netip.Addr
 	index    int          // in listener.open, or -1; guarded by listener.mu
 	active   atomic.Int64 // listener.accepted when this was last answered
-	busy     atomic.Bool  // a request has begun and is not answered yet
+	// idleFrom is listener.sweeps when the connection began to wait for a request,
+	// or busy. That stands in for a deadline: thousands of those slow every timer down.
+	idleFrom atomic.Int64
 
 	// The rest belongs to the goroutine that serves the connection.
-	stream  net.Conn  // the socket, or TLS over it
-	renewed time.Time // when the deadlines were last set for an answer
-	unread  bool      // the client may still be sending a refused request
-	suspect bool      // see exchange
+	stream  net.Conn // the socket, or TLS over it
+	unread  bool     // the client may still be sending a refused request
+	suspect bool     // see exchange
 }
 
-// allowRequest starts the time in which a request has to arrive.
-func (c *conn) allowRequest() {
-	_ = c.SetDeadline(time.Now().Add(readTimeout))
-	c.renewed = time.Time{}
-}
+const busy = math.MaxInt64
 
-// allowAnswer starts the time in which an answer has to leave, and the next request to begin.
-func (c *conn) allowAnswer(now time.Time) {
+// rest marks c as between requests, and reports whether it may wait for another.
+func (c *conn) rest() bool {
 	c.active.Store(c.listener.accepted.Load())
-	if now.Sub(c.renewed) > deadlineSlack {
-		_ = c.SetWriteDeadline(now.Add(writeTimeout))
-		_ = c.SetReadDeadline(now.Add(idleTimeout))
-		c.renewed = now
-	}
+	c.idleFrom.Store(c.listener.sweeps.Load())
+	return !c.listener.stopping.Load()
 }
 
 func (c *conn) Close() error {

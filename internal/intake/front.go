@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/http"
 	"runtime/debug"
-	"sync/atomic"
 
 	"github.com/valyala/fasthttp"
 
@@ -21,8 +20,6 @@ type front struct {
 	// ctx ends when requests in flight have to give up.
 	ctx context.Context
 	tls *tls.Config // nil for plain HTTP
-	// stopping ends each connection after its answer.
-	stopping atomic.Bool
 }
 
 // answer serves a request that has begun to arrive, and reports whether its connection takes another.
@@ -38,7 +35,7 @@ func (f *front) answer(r *request) bool {
 	} else {
 		f.route(r, x)
 	}
-	r.hangUp = r.hangUp || f.stopping.Load()
+	r.hangUp = r.hangUp || r.conn.listener.stopping.Load()
 	return r.send(x) == nil && !r.hangUp
 }
 

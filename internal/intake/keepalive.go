@@ -3,6 +3,7 @@ package intake
 import (
 	"crypto/tls"
 	"net"
+	"time"
 )
 
 // serveConn answers the requests of one connection, until either side ends it.
@@ -12,7 +13,7 @@ func (f *front) serveConn(c *conn) {
 	}
 	defer func() { _ = c.stream.Close() }()
 	defer f.recoverPanic(nil)
-	c.allowRequest()
+	_ = c.SetDeadline(time.Now().Add(readTimeout)) // for any handshake, and the first byte
 	for r := newRequest(c); r != nil; {
 		if !f.serveNext(r) {
 			r.release()
@@ -28,16 +29,16 @@ func (f *front) serveConn(c *conn) {
 // serveNext waits for a request, however it arrives, and answers it. It reports
 // whether the connection takes another.
 func (f *front) serveNext(r *request) bool {
-	if !r.parsed {
-		if r.conn.busy.Store(r.in.Buffered() > 0); f.stopping.Load() && r.in.Buffered() == 0 {
+	if !r.parsed && r.in.Buffered() == 0 {
+		if !r.conn.rest() {
 			return false
 		}
 		if _, err := r.in.Peek(1); err != nil {
 			return false
 		}
 	}
-	r.conn.busy.Store(true)
-	r.conn.allowRequest()
+	r.conn.idleFrom.Store(busy)
+	_ = r.conn.SetDeadline(time.Now().Add(readTimeout))
 	return f.answer(r)
 }
 
@@ -55,7 +56,7 @@ func (f *front) serveWhole(c *conn, tcp *net.TCPConn) (rest *request) {
 		return nil
 	}
 	_ = raw.Read(func(fd uintptr) (done bool) {
-		c.busy.Store(true)
+		c.idleFrom.Store(busy)
 		r := newRequest(c)
 		switch got := r.readOnce(fd); {
 		case got == partOfOne:
@@ -65,8 +66,7 @@ func (f *front) serveWhole(c *conn, tcp *net.TCPConn) (rest *request) {
 			done = true
 		}
 		r.release()
-		c.busy.Store(false)
-		return done || f.stopping.Load()
+		return done || !c.rest()
 	})
 	return rest
 }

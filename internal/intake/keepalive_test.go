@@ -34,7 +34,7 @@ type wire struct {
 // keptAlive returns a connection that is past its first request, and so on the fast path.
 func keptAlive(t *testing.T, conn net.Conn) wire {
 	t.Cleanup(func() { _ = conn.Close() })
-	_ = conn.SetDeadline(time.Now().Add(2 * idleTimeout))
+	_ = conn.SetDeadline(time.Now().Add(2 * idleSweeps * sweepInterval))
 	w := wire{conn, t, bufio.NewReader(conn)}
 	w.send("GET /v1/pollen HTTP/1.1\r\nHost: relay\r\n\r\n").reply("GET").want(t, 200)
 	return w
@@ -162,7 +162,7 @@ func TestSlowClientsAreCutOff(t *testing.T) {
 		code  int
 		after time.Duration
 	}{
-		"idle":   {"", 0, idleTimeout},
+		"idle":   {"", 0, idleSweeps * sweepInterval},
 		"header": {requestStart, 408, readTimeout},
 		"body":   {requestStart + "Content-Length: 10\r\n\r\n12345", 400, readTimeout},
 		"reader": {"GET /v1/pollen HTTP/1.1\r\nHost: relay\r\n\r\n", 0, writeTimeout},
@@ -171,8 +171,11 @@ func TestSlowClientsAreCutOff(t *testing.T) {
 			f := &front{server: newServer(Config{Backend: newFakeBackend()}), ctx: t.Context()}
 			near, far := net.Pipe()
 			ended := make(chan time.Time, 1)
+			server := &conn{Conn: far, listener: newListener(nil, 1, nil, nil)}
+			server.listener.add(server)
+			go server.listener.sweep(t.Context())
 			go func() {
-				f.serveConn(&conn{Conn: far, listener: newListener(nil, 1, nil, nil), index: -1})
+				f.serveConn(server)
 				ended <- time.Now()
 			}()
 			w, start := keptAlive(t, near), time.Now()

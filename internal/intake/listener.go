@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"context"
 	"errors"
 	"math/rand/v2"
 	"net"
@@ -8,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"keelstone.example/treepollen/internal/clock"
 	"keelstone.example/treepollen/internal/visitor"
 )
 
@@ -15,7 +17,11 @@ const (
 	maxConnections = 4096
 	// evictionSample is how many connections are compared to choose one to close.
 	evictionSample = 32
-	acceptBackoff  = 50 * time.Millisecond
+	// An idle connection is closed by the idleSweeps-th sweep. That outlasts
+	// nginx's 60 s, so that the proxy is the one to hang up.
+	sweepInterval = 15 * time.Second
+	idleSweeps    = 6
+	acceptBackoff = 50 * time.Millisecond
 )
 
 // A listener bounds the open connections without ever turning a new one away:
@@ -28,6 +34,9 @@ type listener struct {
 	evicted func()
 	// accepted counts connections, and is the clock by which they go stale.
 	accepted atomic.Int64
+	sweeps   atomic.Int64
+	// stopping ends each connection after its answer.
+	stopping atomic.Bool
 
 	mu       sync.Mutex
 	open     []*conn
@@ -52,6 +61,7 @@ func (l *listener) accept() (*conn, error) {
 		c.peer = plain(addr.AddrPort().Addr())
 	}
 	c.active.Store(l.accepted.Add(1))
+	c.idleFrom.Store(busy)
 	if victim := l.add(c); victim != nil {
 		go victim.Conn.Close() // which waits for a request in progress
 		l.evicted()
@@ -101,13 +111,26 @@ func (l *listener) forget(c *conn) {
 	}
 }
 
-// interruptIdle ends the wait of the connections that are between requests.
-func (l *listener) interruptIdle() {
+// sweep ends idle connections until ctx ends.
+func (l *listener) sweep(ctx context.Context) {
+	for clock.Sleep(ctx, sweepInterval) {
+		l.interrupt(l.sweeps.Add(1) - idleSweeps)
+	}
+}
+
+// stop ends the idle connections now, and the others after their answers.
+func (l *listener) stop() {
+	l.stopping.Store(true)
+	l.interrupt(busy - 1)
+}
+
+// interrupt ends the wait of the connections that have been idle since a sweep.
+func (l *listener) interrupt(sweep int64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, c := range l.open {
-		if !c.busy.Load() {
-			_ = c.SetReadDeadline(time.Now())
+		if c.idleFrom.Load() <= sweep {
+			_ = c.SetDeadline(time.Now())
 		}
 	}
 }

@@ -18,7 +18,7 @@ const maxHeader = 8 << 10
 // from this connection or another.
 type request struct {
 	conn   *conn
-	in     *bufio.Reader
+	in     *bufio.Reader // nil once a whole request has been read
 	header fasthttp.RequestHeader
 	uri    fasthttp.URI
 	parsed bool // header is that of the request that comes next
@@ -35,18 +35,30 @@ type request struct {
 	date         dateLine
 }
 
-var requests = sync.Pool{New: func() any { return &request{in: bufio.NewReaderSize(nil, maxHeader)} }}
+var (
+	requests    = sync.Pool{New: func() any { return new(request) }}
+	readBuffers = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, maxHeader) }}
+)
 
 func newRequest(c *conn) *request {
 	r := requests.Get().(*request)
 	r.conn, r.parsed, r.hangUp, r.direct = c, false, false, false
+	r.in = readBuffers.Get().(*bufio.Reader)
 	r.in.Reset((*connReader)(r))
 	return r
 }
 
 func (r *request) release() {
+	r.releaseBuffer()
 	r.conn = nil
 	requests.Put(r)
+}
+
+func (r *request) releaseBuffer() {
+	if r.in != nil {
+		readBuffers.Put(r.in)
+		r.in, r.sized.R = nil, nil
+	}
 }
 
 var errWouldWait = errors.New("the socket has nothing to read yet")
@@ -122,6 +134,9 @@ func (r *request) body() io.Reader {
 func (r *request) finishBody() bool {
 	if r.chunked() {
 		return r.header.ReadTrailer(r.in) == nil
+	}
+	if r.direct { // the request may now wait for long
+		r.releaseBuffer()
 	}
 	return r.sized.N == 0
 }

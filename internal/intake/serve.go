@@ -18,8 +18,6 @@ import (
 const (
 	readTimeout  = 15 * time.Second // for a whole request
 	writeTimeout = 15 * time.Second
-	// idleTimeout outlasts nginx's 60 s, so that the proxy is the one to hang up.
-	idleTimeout = 75 * time.Second
 	// drainTimeout is how long requests may finish during a shutdown.
 	drainTimeout = 3 * time.Second
 )
@@ -82,6 +80,7 @@ func Serve(ctx context.Context, ln net.Listener, config Config) error {
 	}
 
 	bounded := newListener(ln, maxConnections, s.proxies, s.metrics.evicted.Inc)
+	workers.Go(func() { bounded.sweep(work) })
 	f := &front{server: s, ctx: work}
 	if config.TLS != nil {
 		f.tls = config.TLS.Clone()
@@ -95,8 +94,7 @@ func Serve(ctx context.Context, ln net.Listener, config Config) error {
 		conns.Go(func() { f.serveConn(accepted) })
 	}
 
-	f.stopping.Store(true)
-	bounded.interruptIdle()
+	bounded.stop()
 	cutOff := time.AfterFunc(drainTimeout, func() {
 		stopWork()
 		bounded.closeAll()
