@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"net/netip"
 	"slices"
+	"unsafe"
 
 	"keelstone.example/treepollen/internal/visitor"
 )
@@ -39,7 +40,8 @@ func (p proxies) client(peer netip.Addr, forwardedFor [][]byte) netip.Addr {
 
 // parseHop reads one address, with or without a port.
 func parseHop(text []byte) (netip.Addr, bool) {
-	hop := string(bytes.TrimSpace(text))
+	text = bytes.TrimSpace(text)
+	hop := unsafe.String(unsafe.SliceData(text), len(text)) // not kept; a copy would be the fast path's only allocation
 	if addr, err := netip.ParseAddr(hop); err == nil {
 		return plain(addr), true
 	}

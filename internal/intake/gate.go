@@ -12,10 +12,13 @@ import (
 const (
 	// gatePlaces bounds the steps that wait, a fraction of a second's work.
 	//
-	// That is four for each connection of the proxy in examples/nginx. So in an
-	// overload of ordinary hand-ins the proxy fills first, and turns the rest away.
-	// If the relay did, reading and answering them would take a third of its core.
-	gatePlaces = 6144
+	// That is a turn for each connection of the proxy in examples/nginx. So in an
+	// overload of ordinary hand-ins the proxy fills first, and turns the rest away,
+	// which spares the relay reading and answering them.
+	gatePlaces = 1536 * turnSteps
+	// turnSteps is what an ordinary hand-in needs, and the fewest places that a job
+	// takes. Or small jobs would hold all connections before any got a "retry".
+	turnSteps = 4
 	// gatePatience ends a job that too many large ones have kept waiting.
 	gatePatience = 2 * time.Second
 	// workSlice is how long a worker runs before the network gets its turn.
@@ -23,7 +26,7 @@ const (
 )
 
 // A gate runs the costly steps of hand-ins, such as signature checks, on its
-// own workers. They take one step for each waiting source in turn, so a source
+// own workers. They take a few steps for each waiting source in turn, so a source
 // that sends much delays mostly itself.
 type gate struct {
 	places *quota
@@ -42,29 +45,35 @@ type lane struct {
 }
 
 type job struct {
-	step     func() (more bool)
-	deadline time.Time
-	done     chan struct{}
+	step        func(i int)
+	next, steps int
+	deadline    time.Time
+	done        chan struct{}
+}
+
+// turn takes the job's next steps, and reports whether any are left.
+func (j *job) turn() (more bool) {
+	for end := min(j.next+turnSteps, j.steps); j.next < end; j.next++ {
+		j.step(j.next)
+	}
+	return j.next < j.steps
 }
 
 func newGate() *gate {
 	return &gate{places: newQuota(gatePlaces), wake: clock.NewSignal(), lanes: make(map[source]*lane)}
 }
 
-// run calls step(0) to step(steps-1) in order, and returns when they are done.
-// If the gate is overloaded or closed it leaves out the last ones, or all.
+// reserve takes the places for a run, unless the gate is overloaded. It is apart
+// from run so that a hand-in which is turned away allocates nothing.
+func (g *gate) reserve(from source, steps int) bool {
+	return g.places.take(from, max(steps, turnSteps))
+}
+
+// run calls step(0) to step(steps-1) in order, and frees the places reserved for
+// them. If the gate is too slow or closed it leaves out the last ones, or all.
 func (g *gate) run(from source, steps int, step func(i int)) {
-	if !g.places.take(from, steps) {
-		return
-	}
-	defer g.places.give(from, steps)
-	next := 0
-	j := &job{deadline: time.Now().Add(gatePatience), done: make(chan struct{})}
-	j.step = func() bool {
-		step(next)
-		next++
-		return next < steps
-	}
+	defer g.places.give(from, max(steps, turnSteps))
+	j := &job{step: step, steps: steps, deadline: time.Now().Add(gatePatience), done: make(chan struct{})}
 	if g.enqueue(from, j) {
 		<-j.done
 	}
@@ -127,7 +136,7 @@ func (g *gate) work(ctx context.Context, pause func()) {
 			continue
 		}
 		start := time.Now()
-		if stopping || start.After(j.deadline) || !j.step() || !g.enqueue(from, j) {
+		if stopping || start.After(j.deadline) || !j.turn() || !g.enqueue(from, j) {
 			close(j.done)
 		}
 		if worked += time.Since(start); worked >= workSlice {

@@ -70,7 +70,7 @@ func (d *desk) decide(ctx context.Context, x *exchange, t *table, misses int) bo
 	if misses > 0 && !d.verifyMisses(x, t, misses) {
 		flooding := d.flood.flooding(x.from, x.suspect)
 		if !flooding || misses <= fewHeads {
-			d.keepUnread(x)
+			d.leftovers.add(x.client, x.items)
 		}
 		if flooding {
 			d.passOn(ctx, x)
@@ -122,6 +122,10 @@ func (d *desk) refuseRequest(x *exchange, status int, cause string) {
 // verifyMisses checks the items that missed the table, and reports whether it got to all.
 func (d *desk) verifyMisses(x *exchange, t *table, misses int) bool {
 	if d.flood.flooding(x.from, x.suspect) {
+		return false
+	}
+	if !d.gate.reserve(x.from, misses) {
+		d.metrics.shed.Add(float64(misses))
 		return false
 	}
 	next, verified := 0, 0

@@ -62,23 +62,44 @@ func newLeftovers() *leftovers {
 	return &leftovers{added: clock.NewSignal(), start: time.Now(), kept: map[spelling]*leftover{}}
 }
 
-func (l *leftovers) add(client netip.Addr, it *item) {
-	if len(it.raw) > maxLeftover {
-		return
-	}
-	from, places, now := visitor.Of(client), placesOf(it.raw), time.Since(l.start).Seconds()
+// add offers the unread items of one hand-in.
+func (l *leftovers) add(client netip.Addr, items []item) {
+	from, now := visitor.Of(client), time.Since(l.start).Seconds()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	at := max(now, l.lastTurn[from]) + float64(places)*turnGap.Seconds()
-	if copied := l.kept[it.spelling]; copied != nil {
-		if copied.turn <= at {
-			return
+	first := max(now, l.lastTurn[from])
+	last := first
+	for i := range items {
+		it := &items[i]
+		if !it.unread() || len(it.raw) > maxLeftover {
+			continue
 		}
-		// Or a flooder could bury a fork by sending it first.
+		if at := last + float64(placesOf(it.raw))*turnGap.Seconds(); l.dropLaterCopy(it.spelling, at) {
+			l.insert(client, it, at)
+			last = at
+		}
+	}
+	if last > first {
+		l.remember(from, last)
+	}
+}
+
+// dropLaterCopy reports false if a copy is kept with a turn no later than at.
+// A later one has to go, or a flooder could bury a fork by sending it first.
+func (l *leftovers) dropLaterCopy(s spelling, at turn) bool {
+	if copied := l.kept[s]; copied != nil {
+		if copied.turn <= at {
+			return false
+		}
 		first := sort.Search(len(l.queue), func(i int) bool { return l.queue[i].turn >= copied.turn })
 		l.remove(first+slices.Index(l.queue[first:], copied), 1)
 	}
-	l.remember(from, at)
+	return true
+}
+
+// insert keeps an item, unless the store is full of earlier turns.
+func (l *leftovers) insert(client netip.Addr, it *item, at turn) {
+	places := placesOf(it.raw)
 	for l.places+places > leftoverPlaces {
 		last := len(l.queue) - 1
 		if l.queue[last].turn <= at {
@@ -122,15 +143,6 @@ func (l *leftovers) take(count int) []*leftover {
 		l.lastTurn = nil
 	}
 	return taken
-}
-
-// keepUnread saves the items of x that were turned away.
-func (d *desk) keepUnread(x *exchange) {
-	for i := range x.items {
-		if it := &x.items[i]; it.unread() {
-			d.leftovers.add(x.client, it)
-		}
-	}
 }
 
 func (it *item) unread() bool { return !it.valid && it.result.Status == "" }

@@ -64,7 +64,7 @@ func TestLeftoversAreBounded(t *testing.T) {
 func leave(l *leftovers, from netip.Addr, serial, padding int) spelling {
 	raw := append(make([]byte, padding), client(serial).AsSlice()...)
 	it := item{raw: raw, spelling: spellingOf(checkpoints, raw)}
-	l.add(from, &it)
+	l.add(from, []item{it})
 	return it.spelling
 }
 

@@ -133,13 +133,25 @@ func TestStuckCustodyShedsNewHeadsOnly(t *testing.T) {
 	})
 }
 
+func runAt(g *gate, from source, steps int, step func(int)) {
+	if g.reserve(from, steps) {
+		g.run(from, steps, step)
+	}
+}
+
 func TestGateTakesSourcesInTurn(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		g := newGate()
 		var order []int
 		var jobs sync.WaitGroup
 		for _, n := range []int{1, 1, 1, 2} {
-			jobs.Go(func() { g.run(visitor.Of(client(n)), 2, func(int) { order = append(order, n) }) })
+			jobs.Go(func() {
+				runAt(g, visitor.Of(client(n)), 2*turnSteps, func(i int) {
+					if i%turnSteps == 0 {
+						order = append(order, n)
+					}
+				})
+			})
 			synctest.Wait()
 		}
 		go g.work(t.Context(), func() {})
@@ -151,17 +163,17 @@ func TestGateTakesSourcesInTurn(t *testing.T) {
 }
 
 func TestGateBoundsItsQueueBySteps(t *testing.T) {
-	for _, size := range []int{4, api.MaxHeads} {
+	for size, want := range map[int]int{1: gatePlaces / turnSteps, 4: gatePlaces, api.MaxHeads: gatePlaces} {
 		bubble.Test(t, func(t *testing.T) {
 			g, steps := newGate(), 0
 			var jobs sync.WaitGroup
 			for n := range 2 * gatePlaces / size {
-				jobs.Go(func() { g.run(visitor.Of(client(n)), size, func(int) { steps++ }) })
+				jobs.Go(func() { runAt(g, visitor.Of(client(n)), size, func(int) { steps++ }) })
 			}
 			synctest.Wait()
 			go g.work(t.Context(), func() {})
-			if jobs.Wait(); steps > gatePlaces || steps < gatePlaces-size {
-				t.Errorf("in jobs of %d, %d steps were taken; want %d", size, steps, gatePlaces)
+			if jobs.Wait(); steps > want || steps < want-size {
+				t.Errorf("in jobs of %d, %d steps were taken; want %d", size, steps, want)
 			}
 		})
 	}
@@ -171,7 +183,7 @@ func TestGateGivesUpOnSlowJobs(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		g, start := newGate(), time.Now()
 		go g.work(t.Context(), func() {})
-		g.run(source{}, 100, func(int) { time.Sleep(gatePatience / 10) })
+		runAt(g, source{}, 100, func(int) { time.Sleep(gatePatience / 10) })
 		if took := time.Since(start); took < gatePatience || took > 2*gatePatience {
 			t.Errorf("the job ran for %v", took)
 		}

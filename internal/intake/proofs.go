@@ -83,7 +83,9 @@ func (d *desk) link(x *exchange, s *snapshot) {
 var emptyProof = []byte("[]")
 
 func (d *desk) proveAtGate(from source, items []*item, s *snapshot) {
-	d.gate.run(from, len(items), func(i int) { d.prove(items[i], s) })
+	if d.gate.reserve(from, len(items)) {
+		d.gate.run(from, len(items), func(i int) { d.prove(items[i], s) })
+	}
 }
 
 func (d *desk) prove(it *item, s *snapshot) {

@@ -7,7 +7,9 @@ import (
 	"time"
 )
 
-const maxPause = 2 * workSlice
+// maxPause leaves a worker a ninth of the core. Up to that point the network comes
+// first, so that a "retry" or a settled head does not wait in its socket.
+const maxPause = 8 * workSlice
 
 // A yielder lets a busy goroutine step aside for those that wait on sockets.
 // runtime.Gosched cannot: while anything is runnable, Go polls the network only
