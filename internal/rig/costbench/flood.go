@@ -6,21 +6,24 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 )
 
-// A flood is a load on connections that are open before it starts, and take
-// turns. A hand-in that finds them all busy is sent late, and its time still
-// runs from when it was due.
+// A flood is a load on connections that are open before it starts. A hand-in
+// that finds them all busy is sent late, and its time still runs from when it was due.
 type flood struct {
 	load
 	addr   string
 	length time.Duration
 	// ownAddresses gives each connection a loopback address of its own.
 	ownAddresses bool
+	// inTurn uses every connection in turn, so that none stays in a CPU's cache.
+	// Otherwise the one that was idle last goes next, as in a front proxy.
+	inTurn bool
 }
 
 // An answer is what became of one hand-in. Its times are from the flood's start.
@@ -30,20 +33,45 @@ type answer struct {
 }
 
 // open makes the connections.
-func (f flood) open() (*proxy, error) {
-	p := new(proxy)
+func (f flood) open() (clients []*client, err error) {
 	for i := range f.connections {
 		c := newClient(f.addr, nil)
 		if f.ownAddresses {
 			c.from = netip.AddrFrom4([4]byte{127, 1, byte(i >> 8), byte(i)})
 		}
 		if err := c.connect(); err != nil {
-			p.close()
+			closeAll(clients)
 			return nil, err
 		}
-		p.idle = append(p.idle, c)
+		clients = append(clients, c)
 	}
-	return p, nil
+	return clients, nil
+}
+
+func closeAll(clients []*client) {
+	for _, c := range clients {
+		c.close()
+	}
+}
+
+// A stack is the idle connections.
+type stack struct {
+	mu      sync.Mutex
+	clients []*client
+}
+
+func (s *stack) push(c *client) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.clients = append(s.clients, c)
+}
+
+func (s *stack) pop() (c *client) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	last := len(s.clients) - 1
+	c, s.clients = s.clients[last], s.clients[:last]
+	return c
 }
 
 // backlogTime is how long a flood goes on with hand-ins that are overdue.
@@ -53,6 +81,7 @@ const backlogTime = 2 * time.Second
 // backlogTime has shown that the server cannot keep up.
 func (f flood) run(ctx context.Context, clients []*client, start time.Time) ([]answer, error) {
 	var tickets atomic.Int64
+	idle := &stack{clients: slices.Clone(clients)}
 	answers := make([][]answer, len(clients))
 	group, ctx := errgroup.WithContext(ctx)
 	for n, c := range clients {
@@ -66,7 +95,13 @@ func (f flood) run(ctx context.Context, clients []*client, start time.Time) ([]a
 					break
 				}
 				time.Sleep(due - time.Since(start))
+				if !f.inTurn {
+					c = idle.pop()
+				}
 				acknowledged, err := f.handIn(c, i)
+				if !f.inTurn {
+					idle.push(c)
+				}
 				if err != nil {
 					return err
 				}

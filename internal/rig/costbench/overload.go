@@ -30,6 +30,7 @@ var saturating = []int{128, 512, 1400}
 type overload struct {
 	newHeads int // in a hand-in; with 0, it has four settled ones
 	nginx    bool
+	cold     bool // see flood.inTurn
 }
 
 func (o overload) row(name string) row {
@@ -40,6 +41,8 @@ func (o overload) row(name string) row {
 	about += fmt.Sprintf(" at %d times the best rate on %d connections", overloadFactor, overloadConnections)
 	if o.nginx {
 		about += " to nginx"
+	} else if o.cold {
+		about += ", used in turn"
 	}
 	return row{name, about, o.measure}
 }
@@ -102,10 +105,10 @@ func (o overload) trial(ctx context.Context, b *bench, connections int, rate flo
 		if err != nil {
 			return err
 		}
-		defer clients.close()
+		defer closeAll(clients)
 		var group errgroup.Group
 		start := time.Now()
-		group.Go(func() (err error) { got.answers, err = f.run(ctx, clients.idle, start); return })
+		group.Go(func() (err error) { got.answers, err = f.run(ctx, clients, start); return })
 		group.Go(func() (err error) { got.side, err = side.run(ctx, b.relay.addr, length); return })
 		group.Go(func() error { return got.watch(b, start, length) })
 		err = group.Wait()
@@ -117,7 +120,7 @@ func (o overload) trial(ctx context.Context, b *bench, connections int, rate flo
 }
 
 func (o overload) flood(ctx context.Context, b *bench, rate float64, length time.Duration) (f flood, err error) {
-	f = flood{load: plainLoad(b), addr: b.relay.addr, length: length, ownAddresses: o.nginx}
+	f = flood{load: plainLoad(b), addr: b.relay.addr, length: length, ownAddresses: o.nginx, inTurn: o.nginx || o.cold}
 	if o.newHeads > 0 {
 		f.load = b.unseenLoad(max(2*burstHeads, int(rate*length.Seconds()+1)*o.newHeads), o.newHeads)
 	} else if err := b.settle(ctx); err != nil {

@@ -64,6 +64,7 @@ var rows = []row{
 	acknowledgementRow("acknowledgement", 100),
 	acknowledgementRow("acknowledgement-busy", 500),
 	overload{newHeads: headsPerHandIn}.row("overload"),
+	overload{newHeads: headsPerHandIn, cold: true}.row("overload-cold"),
 	overload{newHeads: 1}.row("overload-single"),
 	overload{}.row("overload-settled"),
 	overload{newHeads: headsPerHandIn, nginx: true}.row("overload-nginx"),
