@@ -18,6 +18,8 @@ const (
 	// A rate is counted from stride to burst. Soon after, new heads fill the
 	// relay's pool, and it takes no more than the mix publishes.
 	stride, burst = time.Second, 3 * time.Second
+	// bestMargin is how far an overload may beat the best rate before it sets a new one.
+	bestMargin = 1.03
 	// sideRate is the settled hand-ins a second that go straight to the relay meanwhile.
 	sideRate = 500
 )
@@ -58,6 +60,10 @@ func (o overload) measure(ctx context.Context, b *bench) ([]figure, error) {
 	}
 	length := max(10*b.duration, 2*burst)
 	got, err := o.trial(ctx, b, overloadConnections, overloadFactor*best, length)
+	for err == nil && between(got.answers, stride, burst).rate() > bestMargin*best { // so that was not the best
+		best = between(got.answers, stride, burst).rate()
+		got, err = o.trial(ctx, b, overloadConnections, overloadFactor*best, length)
+	}
 	early, late, all := between(got.answers, stride, burst), between(got.answers, length/2, length), between(got.answers, 0, math.MaxInt64)
 	return []figure{
 		{"best /s", best},

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 
 	"keelstone.example/treepollen/internal/api"
 )
@@ -83,27 +82,3 @@ func staticCTLoad(b *bench) load {
 func honeybeeLoad(b *bench) load { return b.settledLoad(honeybeePath, b.sths("sths")) }
 
 func gossipLoad(b *bench) load { return b.settledLoad(gossipPath, b.sths("v1")) }
-
-// againstBare is a row that gives the same load to the yardstick and to a relay.
-func againstBare(name, about string, newLoad func(*bench) load) row {
-	return row{name, about, func(ctx context.Context, b *bench) ([]figure, error) {
-		l, relay, bare := newLoad(b), b.relay, b.bare
-		if l.tls != nil {
-			relay, bare = b.relayTLS, b.bareTLS
-		}
-		if err := errors.Join(b.settle(ctx), warmUp(ctx, relay, l)); err != nil {
-			return nil, err
-		}
-		base, baseErr := b.measure(ctx, bare, asBare(l))
-		got, err := b.measure(ctx, relay, l)
-		return []figure{
-			{"bare /s", base.rate()},
-			{"relay /s", got.rate()},
-			{"ratio", got.rate() / base.rate()},
-			{"p99 ms", quantile(got.acknowledged, 0.99)},
-			{"bare CPU µs", base.cpuEach()},
-			{"relay CPU µs", got.cpuEach()},
-			{"retries", float64(len(got.retried))},
-		}, errors.Join(baseErr, err)
-	}}
-}
