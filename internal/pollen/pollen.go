@@ -88,7 +88,7 @@ func (g *Gatherer) reset(d *directory.Directory) {
 	g.grains, g.staleSince = map[head.LogID]intake.Grain{}, map[head.LogID]time.Time{}
 }
 
-// auditors walks the ring past those that are resting, and further the longer
+// auditors walks on past those that are resting, and further the longer
 // some log has gone without a quorum.
 func (g *Gatherer) auditors() (names []string) {
 	want := g.directory.Quorum() + spareAuditors
@@ -96,7 +96,7 @@ func (g *Gatherer) auditors() (names []string) {
 		want = max(want, min(g.directory.Quorum()+spareAuditors+int(time.Since(since)/restTime), 3*g.directory.Quorum()))
 	}
 	var resting []string
-	for _, auditor := range g.directory.After(g.env.Self, directory.Auditor) {
+	for _, auditor := range inTurn(g.directory, g.env.Self) {
 		if s := g.sources[auditor.Name]; s != nil && time.Now().Before(s.restUntil) {
 			resting = append(resting, auditor.Name)
 		} else if names = append(names, auditor.Name); len(names) == want {
@@ -104,6 +104,15 @@ func (g *Gatherer) auditors() (names []string) {
 		}
 	}
 	return append(names, resting[:min(len(resting), want-len(names))]...)
+}
+
+// inTurn lists the auditors from those whose feeds the relay follows, so that one connection
+// serves for both. Going by rank gives all auditors as many relays, which the ring would not.
+func inTurn(d *directory.Directory, relay string) []directory.Node {
+	auditors, relays := d.Auditors(), d.Relays()
+	rank := slices.IndexFunc(relays, func(n directory.Node) bool { return n.Name == relay })
+	first := max(rank, 0) * len(auditors) / max(len(relays), 1)
+	return slices.Concat(auditors[first:], auditors[:first])
 }
 
 func (g *Gatherer) ask(ctx context.Context) {
