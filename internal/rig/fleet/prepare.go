@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"keelstone.example/treepollen/internal/nodedir"
 	"keelstone.example/treepollen/internal/procs"
@@ -18,6 +19,9 @@ import (
 	"keelstone.example/treepollen/internal/rig/rigged"
 	"keelstone.example/treepollen/internal/rig/scenario"
 )
+
+// maxStocked covers the start of a flood, when the machine is busiest. More would strain a relay's memory limit.
+const maxStocked = 30 * time.Second
 
 // trustedProxies lists the machines whose clients speak for many addresses: the drivers, and this
 // machine itself.
@@ -98,6 +102,7 @@ func (n *node) writeMalice(config Config) (path string, err error) {
 		Behave: n.Malicious.Behave, Targets: n.Malicious.Targets,
 		ForgedRate: n.Malicious.ForgedRate, ReplayRate: n.Malicious.ReplayRate,
 		Record: config.Out, Report: n.floodsFile(), From: config.Epoch.Add(config.Plan.Scenario.Warmup.Duration),
+		Stocked: min(config.Plan.Scenario.Duration.Duration, maxStocked),
 	}
 	for _, ally := range config.Plan.Nodes {
 		if ally.Malicious != nil {

@@ -2,9 +2,11 @@ package hostile
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strconv"
 	"sync"
@@ -48,9 +50,27 @@ func (r *Relay) forger() func() (shot, bool) {
 	return func() (shot, bool) { return pick(stock()) }
 }
 
-// replay picks a head that a log really signed. Half are of any day, and nearly all of those are
-// new to the network. The others lean to the last hours, where they could pass for a rate.
+func (r *Relay) stockUp(ctx context.Context) {
+	for i := 0; i < cap(r.stock) && ctx.Err() == nil && time.Now().Before(r.config.From); i++ {
+		if s, ok := r.drawReplay(); ok {
+			r.stock <- r.keyed([]shot{s})[0]
+		}
+		runtime.Gosched() // The relay has one thread, and peers to answer.
+	}
+}
+
 func (r *Relay) replay() (shot, bool) {
+	select {
+	case s := <-r.stock:
+		return s, true
+	default:
+		return r.drawReplay()
+	}
+}
+
+// drawReplay picks a head that a log really signed. Half are of any day, and nearly all of those are
+// new to the network. The others lean to the last hours, where they could pass for a rate.
+func (r *Relay) drawReplay() (shot, bool) {
 	age := youngestReplay + rand.N(oldestReplay)
 	if rand.IntN(2) == 0 {
 		age = time.Duration(float64(youngestReplay) * math.Pow(float64(oldestReplay/youngestReplay), rand.Float64()))

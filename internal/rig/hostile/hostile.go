@@ -36,6 +36,8 @@ type Config struct {
 	// From is when floods begin. Lies begin at once.
 	From                   time.Time
 	ForgedRate, ReplayRate float64 // heads a second
+	// Stocked is how much of its replays the relay makes before From, as one that had collected them.
+	Stocked time.Duration
 	// Logs rebuild the run's logs: the relay has every head that they ever signed, and knows a fork on sight.
 	Logs []simlog.Config
 	// Record is the folder in which to record all that the relay can read.
@@ -90,6 +92,8 @@ type Relay struct {
 	jobs             []func(context.Context)
 	wrapped          chan struct{}
 
+	stock chan shot // replays, each sent once
+
 	mu    sync.Mutex
 	forks map[string]bool // by note
 }
@@ -100,6 +104,9 @@ func New(config Config) (r *Relay, err error) {
 		return nil, err
 	}
 	r = &Relay{config: config, wrapped: make(chan struct{})}
+	if slices.Contains(config.Behave, "replay") {
+		r.stock = make(chan shot, int(2*config.ReplayRate*config.Stocked.Seconds())) // for targets and for readers
+	}
 	for _, log := range config.Logs {
 		r.logs = append(r.logs, simlog.New(log))
 	}
@@ -141,6 +148,7 @@ func (r *Relay) Run(ctx context.Context) (err error) {
 			log.Head()
 		}
 		var running sync.WaitGroup
+		running.Go(func() { r.stockUp(ctx) })
 		for _, job := range r.jobs {
 			running.Go(func() { job(ctx) })
 		}
