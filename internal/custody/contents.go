@@ -11,18 +11,25 @@ import (
 )
 
 // A parcel's contents are the serial of the owner's directory, each head behind
-// a two-byte length, and zeros up to a power of two.
+// a two-byte length, and zeros up to one of a few sizes.
 const (
 	serialSize  = 8
 	minContents = 2 << 10
 	maxContents = 256 << 10
+	// From manyHeads up, a parcel is no longer that of a few clients.
+	manyHeads = 16 << 10
 )
 
+// padded rounds up to a power of two, and past manyHeads to one of four sizes for each doubling.
 func padded(size int) int {
 	if size <= minContents {
 		return minContents
 	}
-	return 1 << bits.Len(uint(size-1))
+	step := 1 << bits.Len(uint(size-1))
+	if size > manyHeads {
+		step /= 8
+	}
+	return (size + step - 1) / step * step
 }
 
 func entrySize(h head.Head) int { return 2 + len(h.Bytes()) }

@@ -16,7 +16,7 @@ const (
 	// keepSize is the size from which a parcel that is still mostly needed stays
 	// where it is. Otherwise a long wait for a crowd would cost a full rewrite
 	// in every epoch.
-	keepSize = maxContents / 4
+	keepSize = manyHeads
 	// resealPause spaces an epoch's parcels, to leave room for those of clients.
 	resealPause = 40 * time.Millisecond
 )

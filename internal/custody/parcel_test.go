@@ -111,3 +111,17 @@ func FuzzContents(f *testing.F) {
 		}
 	})
 }
+
+func TestPaddingHidesAFewHeadsAndWastesLittleOnMany(t *testing.T) {
+	sizes := map[int]bool{}
+	for size := range maxContents + 1 {
+		got := padded(size)
+		sizes[got] = true
+		if got < size || padded(got) != got || size <= manyHeads && got&(got-1) != 0 || size > manyHeads && got > size*5/4 {
+			t.Fatalf("%d bytes are padded to %d", size, got)
+		}
+	}
+	if len(sizes) != 20 {
+		t.Errorf("there are %d sizes", len(sizes))
+	}
+}
