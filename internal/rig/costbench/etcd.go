@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -57,18 +58,37 @@ func (b *bench) startEtcd(ctx context.Context) (leader target, err error) {
 	})
 }
 
+// onFreshEtcd is the yardstick's side of a comparison. Its clients share one gRPC
+// connection, as with etcd's own client.
+func (b *bench) onFreshEtcd(ctx context.Context, trial func(writer) error) error {
+	return b.apart(func(b *bench) error {
+		leader, err := b.startEtcd(ctx)
+		if err != nil {
+			return err
+		}
+		transport := &http.Transport{Protocols: new(http.Protocols), MaxConnsPerHost: 1}
+		transport.Protocols.SetUnencryptedHTTP2(true)
+		defer transport.CloseIdleConnections()
+		var left atomic.Int64
+		left.Store(burstHeads)
+		return trial(func(inFlight int, duration time.Duration) (m measurement, err error) {
+			m.tally, err = putInto(ctx, transport, leader, inFlight, duration, &left)
+			return m, err
+		})
+	})
+}
+
 // putInto has so many clients write distinct keys, each waiting for its last
-// answer. They share one gRPC connection, as with etcd's own client.
-func putInto(ctx context.Context, etcd target, clients int, duration time.Duration) (total tally, err error) {
-	transport := &http.Transport{Protocols: new(http.Protocols), MaxConnsPerHost: 1}
-	transport.Protocols.SetUnencryptedHTTP2(true)
-	defer transport.CloseIdleConnections()
+// answer, until the time is up or no puts are left.
+func putInto(ctx context.Context, transport http.RoundTripper, etcd target, clients int, duration time.Duration,
+	left *atomic.Int64,
+) (total tally, err error) {
 	var mu sync.Mutex
 	start := time.Now()
 	group, ctx := errgroup.WithContext(ctx)
 	for range clients {
 		group.Go(func() error {
-			for sent := time.Now(); sent.Sub(start) < duration; sent = time.Now() {
+			for sent := time.Now(); sent.Sub(start) < duration && left.Add(-1) >= 0; sent = time.Now() {
 				if err := put(ctx, transport, etcd.addr); err != nil {
 					return err
 				}

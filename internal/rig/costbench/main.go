@@ -132,7 +132,7 @@ func (b *bench) report(ctx context.Context, r row) error {
 			values = append(values, figures[i].value)
 		}
 		slices.Sort(values)
-		fmt.Printf("  %-16s%9.2f", f.name, values[len(values)/2])
+		fmt.Printf("  %-18s%9.2f", f.name, values[len(values)/2])
 		if len(values) > 1 {
 			fmt.Printf("  (%.2f to %.2f)", values[0], values[len(values)-1])
 		}

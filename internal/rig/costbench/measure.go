@@ -39,12 +39,16 @@ func (m measurement) cpuEach() float64 {
 }
 
 func (b *bench) measure(ctx context.Context, server target, l load) (measurement, error) {
+	return b.measureFor(ctx, server, l, b.duration)
+}
+
+func (b *bench) measureFor(ctx context.Context, server target, l load, duration time.Duration) (measurement, error) {
 	before, beforeErr := procstat.Read(server.process.Pid())
 	var profiling errgroup.Group
 	if b.profiles != "" && server.profileURL != "" {
 		profiling.Go(func() error { return b.saveProfile(server) })
 	}
-	got, err := l.run(ctx, server.addr, b.duration)
+	got, err := l.run(ctx, server.addr, duration)
 	after, afterErr := procstat.Read(server.process.Pid())
 	return measurement{got, after.CPU - before.CPU, after.Memory}, errors.Join(err, beforeErr, afterErr, profiling.Wait())
 }

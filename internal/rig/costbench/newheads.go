@@ -8,8 +8,6 @@ import (
 )
 
 const (
-	// latencyLimit is the p99, in milliseconds, up to which a rate counts.
-	latencyLimit = 50
 	// tooFewForCrowd is a number of visitors that never lets the mix release a head.
 	tooFewForCrowd = 49
 	// In a network of spareRelays, all others are a relay's custodians, and it needs 4 of the 6.
@@ -17,102 +15,6 @@ const (
 	// burstHeads is as many as a relay keeps waiting for the mix.
 	burstHeads = 100_000
 )
-
-// ladder is the writes that are in flight in each step of a search for the best rate.
-var ladder = []int{32, 64, 128, 192, 256, 384, 512}
-
-// climb returns the best step whose p99 is under latencyLimit, with no write
-// turned away. It gives up after two others in a row, and may so find no rate.
-func climb(step func(inFlight int) (measurement, error)) (best measurement, err error) {
-	best.elapsed = time.Second
-	misses := 0
-	for _, inFlight := range ladder {
-		got, err := step(inFlight)
-		if err != nil {
-			return best, err
-		}
-		if quantile(got.acknowledged, 0.99) >= latencyLimit || len(got.retried) > 0 {
-			if misses++; misses == 2 {
-				break
-			}
-			continue
-		}
-		if misses = 0; got.rate() > best.rate() {
-			best = got
-		}
-	}
-	return best, nil
-}
-
-// bestOfRelay climbs with new heads from so many visitors (0: millions).
-func (b *bench) bestOfRelay(ctx context.Context, perHandIn, visitors int) (best measurement, published float64, err error) {
-	err = b.onFreshNetwork(ctx, func(b *bench) (err error) {
-		l := b.unseenLoad(burstHeads, perHandIn)
-		l.visitors = visitors
-		published, err = b.publishedDuring(func() (err error) {
-			best, err = climb(func(inFlight int) (measurement, error) {
-				l.connections = inFlight / perHandIn
-				got, err := b.measure(ctx, b.relay, l)
-				if got.elapsed < b.duration { // the heads ran out
-					got.acknowledged = nil
-				}
-				return got, err
-			})
-			return err
-		})
-		return err
-	})
-	return best, published, err
-}
-
-func (b *bench) bestOfEtcd(ctx context.Context) (best measurement, err error) {
-	err = b.apart(func(b *bench) error {
-		leader, err := b.startEtcd(ctx)
-		if err != nil {
-			return err
-		}
-		if _, err := putInto(ctx, leader, ladder[0], time.Second/2); err != nil {
-			return err
-		}
-		best, err = climb(func(inFlight int) (m measurement, err error) {
-			m.tally, err = putInto(ctx, leader, inFlight, b.duration)
-			return m, err
-		})
-		return err
-	})
-	return best, err
-}
-
-// againstEtcd is a row that finds the best rate of new heads, one and four to a hand-in.
-func againstEtcd(name, about string, visitors int) row {
-	return row{name, about, func(ctx context.Context, b *bench) (figures []figure, err error) {
-		var etcd measurement
-		if b.etcd != "" {
-			if etcd, err = b.bestOfEtcd(ctx); err != nil {
-				return nil, err
-			}
-			figures = []figure{{"etcd puts/s", etcd.rate()}, {"etcd p99 ms", quantile(etcd.acknowledged, 0.99)}}
-		}
-		for _, perHandIn := range []int{1, headsPerHandIn} {
-			best, published, err := b.bestOfRelay(ctx, perHandIn, visitors)
-			if err != nil {
-				return nil, err
-			}
-			add := func(name string, value float64) {
-				figures = append(figures, figure{fmt.Sprintf("%d: %s", perHandIn, name), value})
-			}
-			heads := best.rate() * float64(perHandIn)
-			add("heads/s", heads)
-			if b.etcd != "" {
-				add("ratio", heads/etcd.rate())
-			}
-			add("p99 ms", quantile(best.acknowledged, 0.99))
-			add("CPU µs", best.cpuEach()/float64(perHandIn))
-			add("public/s", published)
-		}
-		return figures, nil
-	}}
-}
 
 func acknowledgementRow(name string, rate float64) row {
 	about := fmt.Sprintf("%.0f new heads a second, with a custodian paused and one killed", rate)
