@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"context"
+	"math"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -16,11 +17,10 @@ const (
 	// relayMemoryLimit leaves room in 256 MiB for what the Go runtime does not
 	// count, chiefly the pages of the binary itself.
 	relayMemoryLimit = 176 << 20
-	// quietHeap, with those pages and the runtime's own, keeps an idle node under 64 MiB.
-	quietHeap = 24 << 20
-	// A busier node takes room for collectEvery of garbage, but at most
-	// extraRoom more than Go's default.
+	// A node has room for collectEvery of its garbage, but at least quietRoom,
+	// and at most extraRoom more than Go's default.
 	collectEvery = 5 * time.Second
+	quietRoom    = 8 << 20
 	extraRoom    = 16 << 20
 )
 
@@ -34,8 +34,8 @@ func limitMemory() {
 // gcPercent is the room for garbage, as a percentage of a live heap, for a node
 // that allocates so many bytes a second.
 func gcPercent(live, rate float64) int {
-	room := max(quietHeap-live, min(rate*collectEvery.Seconds(), live+extraRoom), live/8)
-	return int(100 * room / live)
+	room := min(max(rate*collectEvery.Seconds(), quietRoom), live+extraRoom)
+	return int(math.Ceil(100 * room / live))
 }
 
 // fitMemory makes a node's memory follow its work, measured by how fast it

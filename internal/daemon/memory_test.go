@@ -18,14 +18,14 @@ func TestTheHeapFollowsTheLoad(t *testing.T) {
 		name             string
 		live, rate, goal float64
 	}{
-		{"young and idle", 9, 0.5, 24},
+		{"young and idle", 9, 0.5, 17},
 		{"just started", 5, 200, 26},
-		{"old and idle", 20, 0.5, 24},
-		{"idle with much to keep", 80, 0.5, 90},
+		{"old and idle", 20, 0.5, 28},
+		{"idle with much to keep", 80, 0.5, 88},
 		{"lightly loaded", 20, 3, 35},
 		{"busy", 32, 100, 80},
 	} {
-		if goal := c.live * float64(100+gcPercent(c.live*mib, c.rate*mib)) / 100; goal > c.goal || goal < c.goal-1 {
+		if goal := c.live * float64(100+gcPercent(c.live*mib, c.rate*mib)) / 100; goal < c.goal || goal > c.goal+1 {
 			t.Errorf("%s: the heap may grow to %.1f MiB, want %.0f", c.name, goal, c.goal)
 		}
 	}
