@@ -96,7 +96,8 @@ func (t *TLS) run(r *route) {
 	r.mu.Unlock()
 	close(r.dialed)
 
-	context.AfterFunc(r.ctx, func() { _ = conn.Close() })
+	// Frames show their own ends, so TLS need not announce the close.
+	context.AfterFunc(r.ctx, func() { _ = conn.(*tls.Conn).NetConn().Close() })
 	go func() { r.fail(writeFrames(r.ctx, conn, r.queue)) }()
 	r.fail(r.readReplies())
 

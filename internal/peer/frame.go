@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"sync"
 	"time"
 )
 
@@ -66,22 +67,35 @@ func (f frame) writeTo(w *bufio.Writer) error {
 	return err
 }
 
-// writeFrames sends what arrives on queue, flushing whenever it runs dry.
+// writers each hold one TLS record. They are shared, since most connections are quiet or brief.
+var writers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 16<<10) }}
+
+// writeFrames sends what arrives on queue.
 func writeFrames(ctx context.Context, conn net.Conn, queue <-chan frame) error {
-	w := bufio.NewWriter(conn)
 	for {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
 		case f := <-queue:
-			if err := errors.Join(conn.SetWriteDeadline(time.Now().Add(silenceLimit)), f.writeTo(w)); err != nil {
+			if err := writeUntilDry(conn, f, queue); err != nil {
 				return err
 			}
-			if len(queue) == 0 {
-				if err := w.Flush(); err != nil {
-					return err
-				}
-			}
+		}
+	}
+}
+
+func writeUntilDry(conn net.Conn, f frame, queue <-chan frame) error {
+	w, _ := writers.Get().(*bufio.Writer)
+	defer writers.Put(w)
+	defer w.Reset(nil)
+	for w.Reset(conn); ; {
+		if err := errors.Join(conn.SetWriteDeadline(time.Now().Add(silenceLimit)), f.writeTo(w)); err != nil {
+			return err
+		}
+		select {
+		case f = <-queue:
+		default:
+			return w.Flush()
 		}
 	}
 }

@@ -41,14 +41,16 @@ type caller struct {
 // Serve answers peers on ln until ctx ends, and returns once no handler runs.
 func (t *TLS) Serve(ctx context.Context, ln net.Listener, handler Handler) error {
 	defer context.AfterFunc(ctx, func() { _ = ln.Close() })()
-	var running sync.WaitGroup
-	defer running.Wait()
+	serving, stop := context.WithCancel(ctx)
+	workers := &crew{ctx: serving, jobs: make(chan func())}
+	defer workers.running.Wait()
+	defer stop()
 	gate := handshakeGate{limiters: map[string]*rate.Limiter{}}
 	for {
 		conn, err := ln.Accept()
 		switch {
 		case err == nil:
-			running.Go(func() { t.serveConn(ctx, conn, &gate, handler) })
+			workers.start(func() { t.serveConn(ctx, conn, &gate, workers, handler) })
 		case ctx.Err() != nil:
 			return nil
 		case errors.Is(err, net.ErrClosed):
@@ -60,9 +62,7 @@ func (t *TLS) Serve(ctx context.Context, ln net.Listener, handler Handler) error
 	}
 }
 
-func (t *TLS) serveConn(ctx context.Context, raw net.Conn, gate *handshakeGate, handler Handler) {
-	var running sync.WaitGroup
-	defer running.Wait()
+func (t *TLS) serveConn(ctx context.Context, raw net.Conn, gate *handshakeGate, workers *crew, handler Handler) {
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
 	context.AfterFunc(ctx, func() { _ = raw.Close() })
@@ -74,7 +74,7 @@ func (t *TLS) serveConn(ctx context.Context, raw net.Conn, gate *handshakeGate, 
 	}
 	share := t.shareOf(node.Name, hangUp)
 	replies := make(chan frame)
-	running.Go(func() {
+	workers.start(func() {
 		defer hangUp()
 		_ = writeFrames(ctx, conn, replies)
 	})
@@ -95,7 +95,7 @@ func (t *TLS) serveConn(ctx context.Context, raw net.Conn, gate *handshakeGate, 
 			share.inHand.Release(held)
 			return
 		}
-		running.Go(func() {
+		workers.start(func() {
 			defer share.inHand.Release(held)
 			select {
 			case replies <- answer(ctx, handler, node.Name, request):

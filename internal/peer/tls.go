@@ -96,7 +96,9 @@ func (t *TLS) pinnedTo(node directory.Node) *tls.Config {
 		ServerName:             t.config.Self,
 		ClientAuth:             tls.RequireAnyClientCert,
 		SessionTicketsDisabled: true,
-		InsecureSkipVerify:     true, //nolint:gosec // VerifyConnection pins the key.
+		// Each record is a system call, and half a frame is of no use.
+		DynamicRecordSizingDisabled: true,
+		InsecureSkipVerify:          true, //nolint:gosec // VerifyConnection pins the key.
 		VerifyConnection: func(state tls.ConnectionState) error {
 			if !node.Key.Equal(state.PeerCertificates[0].PublicKey) {
 				return fmt.Errorf("the peer does not have the key of %s", node.Name)
