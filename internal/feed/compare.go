@@ -12,13 +12,15 @@ import (
 // asks for a sketch in place of the keys, and compares it with as many of its own newest.
 const (
 	minWidth = 4
+	// A sketch costs more CPU than a list unless it is this many times shorter.
+	shortening = 4
 	// maxWidth gets even a full page listed.
-	maxWidth = MaxKeys * KeySize / (2 * sketchParts * cellSize) * 5 / 4
+	maxWidth = MaxKeys * KeySize / (shortening * sketchParts * cellSize) * 5 / 4
 	// A sketch that proves too small is asked for once more, this many times as wide.
 	widening = 4
 )
 
-// SketchRequest asks for a sketch in place of a page's keys, if that halves them.
+// SketchRequest asks for a sketch in place of a page's keys, if that is much shorter.
 type SketchRequest struct {
 	_     struct{} `cbor:",toarray"`
 	Salt  Salt
@@ -35,7 +37,7 @@ type Sketch struct {
 // shorten leaves a backlog as it is, since the reader's newest keys are nothing like it.
 func (page *Page) shorten(request SketchRequest) {
 	width := int(request.Width)
-	if width > 0 && 2*sketchSize(width) <= len(page.Keys)*KeySize && !page.More {
+	if width > 0 && shortening*sketchSize(width) <= len(page.Keys)*KeySize && !page.More {
 		page.Sketch = &Sketch{Count: uint16(len(page.Keys)), Bytes: sketchOf(page.Keys, request.Salt, width)}
 		page.Keys = nil
 	}

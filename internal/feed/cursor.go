@@ -73,6 +73,7 @@ type news struct {
 	key      Key
 	// secondHand means that the entry came from a peer, or was made from one that did.
 	secondHand bool
+	flood      bool
 }
 
 const (
@@ -95,11 +96,11 @@ func (s *Store) countArriving(entries []Entry, change int) {
 	}
 }
 
-func (s *Store) addNews(record Record) {
+func (s *Store) addNews(record Record, flood bool) {
 	if len(s.news) == maxNews {
 		s.news = slices.Delete(s.news, 0, maxNews/4)
 	}
-	s.news = append(s.news, news{record.Position, record.Key, s.arriving[subject(record.Key[1:])] > 0})
+	s.news = append(s.news, news{record.Position, record.Key, s.arriving[subject(record.Key[1:])] > 0, flood})
 	if len(s.news) > MaxEntries {
 		delete(s.newest, s.news[len(s.news)-1-MaxEntries].key)
 	}
@@ -122,13 +123,20 @@ func (s *Store) shownEntry(key Key) (Entry, bool) {
 
 // newsAfter returns durable live entries, and a channel that is closed when
 // there may be more.
-func (s *Store) newsAfter(position uint64) ([]news, <-chan struct{}) {
+func (s *Store) newsAfter(position uint64, floods bool) (items []news, grew <-chan struct{}) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	past := func(position uint64) int {
 		i, _ := slices.BinarySearchFunc(s.news, position+1, func(n news, target uint64) int { return cmp.Compare(n.position, target) })
 		return i
 	}
-	from := past(position)
-	return slices.Clone(s.news[from:min(past(s.durable), from+MaxEntries)]), s.grew
+	for _, item := range s.news[past(min(position, s.durable)):past(s.durable)] {
+		if len(items) == MaxEntries {
+			break
+		}
+		if floods || !item.flood {
+			items = append(items, item)
+		}
+	}
+	return items, s.grew
 }

@@ -13,6 +13,7 @@ package feed
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -50,6 +51,14 @@ type Entry struct {
 	// Time is about when the entry became public, in Unix seconds.
 	Time int64
 	Body []byte
+}
+
+func keysOf(entries []Entry) []Key {
+	keys := make([]Key, len(entries))
+	for i, e := range entries {
+		keys[i] = e.Key
+	}
+	return keys
 }
 
 // Delivery is what one reply of one peer brought.
@@ -105,6 +114,7 @@ type Feed struct {
 	options Options
 	ready   *readiness
 	started time.Time
+	phase   time.Duration
 
 	served, listed, streamed, fetched *peer.Shares
 	received, everListed, missing     *peer.Shares
@@ -114,10 +124,14 @@ type Feed struct {
 	// auditorAnswered is how long after the start an auditor last did.
 	auditorAnswered atomic.Int64
 
-	liveTurn chan struct{}
+	liveTurn, oldTurn chan struct{}
+	// restUntil belongs to whoever has oldTurn.
+	restUntil time.Time
 	// declined is kept by the peer's role, since an auditor's word counts for more.
 	declined map[directory.Role]*recentKeys
-	widths   map[directory.Role]*sketchWidth
+	// audited has the last keys that auditors brought.
+	audited recentKeys
+	widths  map[directory.Role]*sketchWidth
 
 	mu       sync.Mutex
 	health   map[string]Health
@@ -135,11 +149,16 @@ func New(env host.Env, options Options) *Feed {
 		received:   peer.NewShares(bytesPerSecond, 2*peer.MaxMessage),
 		everListed: peer.NewShares(lastingKeysPerSecond, wholeFeed), missing: peer.NewShares(missingKeysPerSecond, MaxKeys),
 		oldStreamed: peer.NewShares(oldStreamedPerSecond, oldBurst),
-		backlog:     rate.NewLimiter(backlogPerSecond, 2*MaxKeys),
-		health:      map[string]Health{}, fetching: map[Key]bool{}, shown: map[string]time.Time{}, liveTurn: make(chan struct{}, 1),
+		phase:       rand.N(longRoundTime), audited: recentKeys{size: MaxEntries},
+		backlog: rate.NewLimiter(backlogPerSecond, 2*MaxKeys),
+		health:  map[string]Health{}, fetching: map[Key]bool{}, shown: map[string]time.Time{},
+		liveTurn: make(chan struct{}, 1), oldTurn: make(chan struct{}, 1),
 	}
 	f.declined = map[directory.Role]*recentKeys{directory.Relay: {size: maxDeclined}, directory.Auditor: {size: maxDeclined}}
 	f.widths = map[directory.Role]*sketchWidth{directory.Relay: {}, directory.Auditor: {}}
+	if options.Thorough {
+		f.floods = f.isFlood
+	}
 	f.serve()
 	return f
 }
@@ -169,6 +188,9 @@ func (f *Feed) deliver(d Delivery) error {
 	}
 	if d.Entries = fresh; len(fresh) == 0 {
 		return nil
+	}
+	if f.isAuditor(d.From) {
+		f.audited.add(keysOf(fresh))
 	}
 	d.Hearsay = f.isHearsay(d.From)
 	f.countArriving(fresh, 1)

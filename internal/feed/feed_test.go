@@ -48,7 +48,7 @@ func (n *feeds) boot(name string) host.Env {
 	return n.Start(name, func(env host.Env) func(context.Context) {
 		env.Net = counted{env.Net, &n.listed}
 		var f *feed.Feed
-		f = feed.New(env, feed.Options{Vital: vital, Settles: func(k feed.Key) bool { return !isOld(k) }, Old: isOld, Publisher: func(feed.Entry) string { return "" }, Sink: func(d feed.Delivery) error {
+		f = feed.New(env, feed.Options{Vital: vital, Settles: func(k feed.Key) bool { return !isOld(k) }, Old: isOld, Publisher: nobody, Sink: func(d feed.Delivery) error {
 			var additions []feed.Addition
 			for _, e := range d.Entries {
 				if string(e.Body) != "ok" {

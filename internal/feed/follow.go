@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"keelstone.example/treepollen/internal/clock"
@@ -12,13 +13,26 @@ import (
 
 const (
 	// streamPause, the least time between requests, lets a burst of entries share one reply and one sync.
-	streamPause = 20 * time.Millisecond
-	minRetry    = 100 * time.Millisecond
-	maxRetry    = time.Second
+	streamPause     = 20 * time.Millisecond
+	minRetry        = 100 * time.Millisecond
+	maxPagesWaiting = 2
+	maxRetry        = time.Second
 )
 
 // follow reads a peer's live stream. It raises missed if the peer may have more than came that way.
 func (f *Feed) follow(ctx context.Context, name string, missed clock.Signal) {
+	// A thorough node takes a flood beside the stream, and leaves to the sweep only what it has no time for.
+	flood := make(chan []Entry, maxPagesWaiting)
+	var taking sync.WaitGroup
+	defer taking.Wait()
+	defer close(flood)
+	taking.Go(func() {
+		for entries := range flood {
+			if ctx.Err() == nil && !f.env.Bans.Banned(name) {
+				_ = f.deliverYielding(Delivery{From: name, Entries: entries, Live: true, Since: clock.Now()}) // A forger is cut off.
+			}
+		}
+	})
 	var cursor Cursor
 	retry := minRetry
 	for ctx.Err() == nil {
@@ -28,7 +42,13 @@ func (f *Feed) follow(ctx context.Context, name string, missed clock.Signal) {
 			err = f.streamed.Wait(ctx, name, len(page.Entries))
 		}
 		if err == nil {
-			err = f.deliverLive(name, slices.Clone(page.Entries))
+			quick, excess := f.narrowStream(name, page.Entries)
+			if err = f.deliverLive(name, quick); err == nil && len(excess) > 0 && f.options.Thorough {
+				select {
+				case flood <- excess:
+				default:
+				}
+			}
 		}
 		if err != nil || !page.Gapless || slices.ContainsFunc(page.Entries, func(e Entry) bool { return f.lacks(e.Key) }) {
 			missed.Raise()
@@ -44,14 +64,6 @@ func (f *Feed) follow(ctx context.Context, name string, missed clock.Signal) {
 			clock.Sleep(ctx, left)
 		}
 	}
-}
-
-// deliverLive takes the streams in turn. They bring the same entries at about
-// the same moment, and side by side each would verify all of them.
-func (f *Feed) deliverLive(from string, entries []Entry) error {
-	f.liveTurn <- struct{}{}
-	defer func() { <-f.liveTurn }()
-	return f.deliver(Delivery{From: from, Entries: f.narrowStream(from, entries), Live: true, Since: clock.Now()})
 }
 
 // callLimit bounds a call to a peer that answers other calls but not this one.

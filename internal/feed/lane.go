@@ -1,7 +1,6 @@
 package feed
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -11,7 +10,7 @@ import (
 
 // The narrow lane. Quotas bound how many old entries a liar can bring in an hour, but it can bring
 // them all at once, and every relay would verify, store and pass on each of them. A thorough node
-// has no clients to think of, and takes them all.
+// has no clients to think of, and takes them all as soon as it has time.
 const (
 	maxDeclined          = 4 * MaxKeys
 	oldBurst             = 32
@@ -23,6 +22,7 @@ const (
 	relaysPerWeight = 64
 	maxWeight       = 4
 	lateBy          = 2 * time.Minute
+	pickedLate      = int(lateBy/time.Second) * oldSweptPerSecond
 )
 
 // debt is the old entries that a sweep has passed.
@@ -30,6 +30,8 @@ type debt struct {
 	_ struct{} `cbor:",toarray"`
 	// Rest is the first page that may have more of them than are Picked.
 	Rest *ListRequest
+	// Read is how many keys of that page were gone through.
+	Read int
 	// Picked are next. PickedAt is in Unix seconds.
 	Picked   []Key
 	PickedAt int64
@@ -43,19 +45,32 @@ func (f *Feed) takesLate(from string) bool {
 	return f.auditorsSpreadNews() && (!f.isAuditor(from) || !f.isSteady(from))
 }
 
-// narrowStream leaves a publisher's flood to the sweep, so that it holds up no other's old entries.
-func (f *Feed) narrowStream(from string, entries []Entry) []Entry {
-	if f.options.Thorough {
-		return entries
-	}
-	late, weight := f.takesLate(from), min(max(len(f.env.Directory.Get().Relays())/relaysPerWeight, 1), maxWeight)
+// narrowStream sets a publisher's flood aside, so that it holds up no other's entries.
+func (f *Feed) narrowStream(from string, entries []Entry) (quick, excess []Entry) {
+	late := f.takesLate(from)
 	if f.isAuditor(from) {
 		from = "" // They all bring the same entries, and have checked the stamps.
 	}
-	return slices.DeleteFunc(entries, func(e Entry) bool {
-		return f.isOld(e.Key) && (late || f.recent.has(e.Key) || !f.oldStreamed.Take(from+" "+f.options.Publisher(e), weight))
-	})
+	for _, e := range entries {
+		switch {
+		case f.recent.has(e.Key):
+		case f.isOld(e.Key) && (late || !f.fitsStream(from, e)):
+			excess = append(excess, e)
+		default:
+			quick = append(quick, e)
+		}
+	}
+	return quick, excess
 }
+
+// fitsStream charges an old entry to its publisher's share of a stream.
+func (f *Feed) fitsStream(stream string, e Entry) bool {
+	weight := min(max(len(f.env.Directory.Get().Relays())/relaysPerWeight, 1), maxWeight)
+	return f.oldStreamed.Take(stream+" "+f.options.Publisher(e), weight)
+}
+
+// isFlood reports whether relays would leave an entry to the sweep, so that a thorough node need not stream it to them.
+func (f *Feed) isFlood(e Entry) bool { return f.isOld(e.Key) && !f.fitsStream(f.env.Self, e) }
 
 // sweepPage obtains a page's entries, but for the old ones that must take the narrow lane.
 func (s *sweeper) sweepPage(ctx context.Context, request ListRequest) (page Page, err error) {
@@ -69,6 +84,7 @@ func (s *sweeper) sweepPage(ctx context.Context, request ListRequest) (page Page
 	}
 	s.wanted = page.Wanted
 	narrow := !s.options.Thorough && time.Now().After(s.hurryUntil)
+	var passed []Key
 	page.Keys = slices.DeleteFunc(page.Keys, func(key Key) bool {
 		switch {
 		case s.recent.has(key):
@@ -78,13 +94,32 @@ func (s *sweeper) sweepPage(ctx context.Context, request ListRequest) (page Page
 		case !narrow:
 			return !s.wants(key)
 		}
-		if (s.Owed == nil || s.Owed.Rest == nil) && s.wants(key) {
-			s.Owed = cmp.Or(s.Owed, new(debt))
-			s.Owed.Rest = &request
+		if (s.Owed == nil || s.Owed.Rest == nil) && len(passed) <= pickedLate && s.wants(key) {
+			passed = append(passed, key)
 		}
 		return true
 	})
+	s.owe(request, passed)
 	return page, s.obtain(ctx, page.Keys)
+}
+
+// owe notes the first old keys that a page has and this node wants.
+func (s *sweeper) owe(request ListRequest, passed []Key) {
+	if len(passed) == 0 {
+		return
+	}
+	if s.Owed != nil {
+		s.Owed.Rest = &request
+		return
+	}
+	s.Owed = &debt{Rest: &request}
+	// Picking them here spares a second list, which no sketch could shorten.
+	if s.takesLate(s.name) {
+		s.Owed.Picked, s.Owed.PickedAt = passed[:min(len(passed), pickedLate)], clock.Now().Unix()
+		if len(passed) <= pickedLate {
+			s.Owed.Rest = nil
+		}
+	}
 }
 
 func (s *sweeper) wants(key Key) bool { return !s.wasDeclined(key) && s.lacks(key) }
@@ -144,8 +179,9 @@ func (s *sweeper) pick(ctx context.Context, last debt, count int) (next debt, er
 			return next, err
 		}
 		keys := page.Keys
-		if len(last.Picked) > 0 && page.Next.Life == next.Rest.After.Life { // A restored feed has another order.
-			keys = keys[slices.Index(keys, last.Picked[len(last.Picked)-1])+1:]
+		// A restored feed has another order, and a key that was listed again has moved to the end.
+		if len(last.Picked) > 0 && next.Rest == last.Rest && page.Next.Life == next.Rest.After.Life {
+			keys = keys[slices.Index(keys[:min(len(keys), last.Read)], last.Picked[len(last.Picked)-1])+1:]
 		}
 		for ; len(keys) > 0 && len(next.Picked) < count; keys = keys[1:] {
 			if s.wants(keys[0]) {
@@ -153,6 +189,7 @@ func (s *sweeper) pick(ctx context.Context, last debt, count int) (next debt, er
 			}
 		}
 		if len(keys) > 0 {
+			next.Read = len(page.Keys) - len(keys)
 			break
 		}
 		if next.Rest = nil; page.More {

@@ -10,12 +10,16 @@ import (
 	"keelstone.example/treepollen/internal/bubble"
 	"keelstone.example/treepollen/internal/feed"
 	"keelstone.example/treepollen/internal/host"
+	"keelstone.example/treepollen/internal/kv"
+	"keelstone.example/treepollen/internal/must"
 	"keelstone.example/treepollen/internal/peer"
 )
 
 const old = 'o'
 
 func isOld(k feed.Key) bool { return k[0] == old }
+
+func nobody(feed.Entry) string { return "" }
 
 func (n *feeds) count(name string, keys []feed.Key) (held int) {
 	for _, k := range keys {
@@ -83,7 +87,7 @@ func TestAThoroughNodeTriesEachPeersCopyOfADeclinedEntry(t *testing.T) {
 		n.Net.Partition(func(from, to string) bool { return from != "auditor-0" })
 		var offeredBy sync.Map
 		n.Start("auditor-0", func(env host.Env) func(context.Context) {
-			return feed.New(env, feed.Options{Vital: vital, Thorough: true, Old: isOld, Sink: func(d feed.Delivery) error {
+			return feed.New(env, feed.Options{Vital: vital, Thorough: true, Old: isOld, Publisher: nobody, Sink: func(d feed.Delivery) error {
 				offeredBy.Store(d.From, true)
 				return nil
 			}}).Run
@@ -124,6 +128,79 @@ func TestLyingFeedGetsFewCalls(t *testing.T) {
 		})
 		if time.Sleep(30 * time.Second); lists.Load() > 3 || streams.Load() > 20 || lists.Load()*streams.Load() == 0 {
 			t.Errorf("in 30 s the reader took %d lists of made-up keys and %d padded pages", lists.Load(), streams.Load())
+		}
+	})
+}
+
+// startThorough runs an auditor that takes a millisecond to verify an entry.
+func (n *feeds) startThorough(name string) {
+	core := make(chan struct{}, 1)
+	n.Start(name, func(env host.Env) func(context.Context) {
+		var f *feed.Feed
+		f = feed.New(env, feed.Options{Vital: vital, Thorough: true, Old: isOld, Publisher: nobody, Sink: func(d feed.Delivery) error {
+			var additions []feed.Addition
+			for _, e := range d.Entries {
+				core <- struct{}{}
+				time.Sleep(time.Millisecond)
+				<-core
+				additions = append(additions, feed.Addition{Entry: e, Live: true})
+			}
+			f.Append(additions)
+			return nil
+		}})
+		n.feeds[name] = f
+		return f.Run
+	})
+}
+
+func floodOf(count int) (keys []feed.Key) {
+	for i := range count {
+		keys = append(keys, key(old, i))
+	}
+	return keys
+}
+
+func TestAFloodHoldsUpNoNewsAtAnAuditorAndIsNotStreamedToRelays(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		n := newFeeds(t, 3, 3)
+		n.bootAll()
+		n.startThorough("auditor-0")
+		time.Sleep(10 * time.Second)
+		flood := floodOf(4000)
+		n.add("relay-0", true, append(flood, key(plain, 1))...)
+		if time.Sleep(time.Second); !n.has("auditor-0", key(plain, 1)) {
+			t.Error("the news waits behind the flood")
+		}
+		if time.Sleep(20 * time.Second); n.count("auditor-0", flood) != len(flood) {
+			t.Error("the auditor lacks some of the flood")
+		}
+		for follower, want := range map[string]bool{"relay-1": false, "auditor-1": true} {
+			var page feed.Page
+			n.Start(follower, func(env host.Env) func(context.Context) {
+				page = must.Get(feed.Stream.Call(t.Context(), env.Net, "auditor-0", n.feeds["auditor-0"].CursorAt(0)))
+				return nil
+			})
+			if got := len(page.Entries) == feed.MaxEntries; got != want {
+				t.Errorf("%s is streamed %d entries", follower, len(page.Entries))
+			}
+		}
+	})
+}
+
+func TestAnOldKeyThatIsListedAgainHidesNoOthers(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		n := newFeeds(t, 3, 0)
+		n.boot("relay-0")
+		n.boot("relay-1")
+		time.Sleep(10 * time.Second)
+		flood := floodOf(100)
+		n.add("relay-0", false, flood...)
+		time.Sleep(10 * time.Second)
+		last := flood[n.count("relay-1", flood)-1]
+		n.feeds["relay-0"].Remove(&kv.Batch{}, last)
+		n.add("relay-0", false, last)
+		if time.Sleep(2 * time.Minute); n.count("relay-1", flood) != len(flood) {
+			t.Errorf("only %d old entries came", n.count("relay-1", flood))
 		}
 	})
 }

@@ -76,7 +76,7 @@ func (s *sweeper) fetchAll(ctx context.Context, keys []Key) error {
 		if s.CaughtUp != 0 {
 			delivery.Since = time.Unix(s.CaughtUp, 0)
 		}
-		if err := s.deliver(delivery); err != nil {
+		if err := s.deliverYielding(delivery); err != nil {
 			return err
 		}
 		s.noteDeclined(page.Entries)

@@ -42,15 +42,15 @@ func (f *Feed) serve() {
 }
 
 // paged charges a page to its reader's share, and adds the serial number.
-func paged[Request any](f *Feed, read func(context.Context, Request) Page) func(context.Context, string, Request) (Page, error) {
+func paged[Request any](f *Feed, read func(context.Context, string, Request) Page) func(context.Context, string, Request) (Page, error) {
 	return func(ctx context.Context, from string, request Request) (Page, error) {
-		page := read(ctx, request)
+		page := read(ctx, from, request)
 		page.Serial = f.env.Directory.Get().Serial()
 		return page, f.served.Wait(ctx, from, len(page.Keys)+len(page.Entries))
 	}
 }
 
-func (f *Feed) list(_ context.Context, request ListRequest) Page {
+func (f *Feed) list(_ context.Context, _ string, request ListRequest) Page {
 	return f.listAged(request, 0, func(Listing) bool { return false })
 }
 
@@ -78,7 +78,7 @@ func (f *Feed) listAged(request ListRequest, minAge time.Duration, omit func(Lis
 	return page
 }
 
-func (f *Feed) vitals(_ context.Context, after Key) (page Page) {
+func (f *Feed) vitals(_ context.Context, _ string, after Key) (page Page) {
 	page.Blank = f.isBlank()
 	prefix := []byte{f.options.Vital}
 	f.Scan(slices.MaxFunc([][]byte{prefix, append(after[:], 0)}, bytes.Compare), kv.End(prefix), func(record Record) bool {

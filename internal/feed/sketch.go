@@ -87,7 +87,8 @@ func (s *sketch) peel() map[Key]bool {
 	// Each key empties a cell, unless a liar made the table.
 	for ; len(due) > 0 && len(keys) < count; due = due[1:] {
 		cell := s.cells[due[0]*cellSize:][:cellSize]
-		if key := Key(cell); wordOrder.Uint64(cell[KeySize-1:]) == lastWord(&key, s.hash(&key)) && !keys[key] {
+		last := wordOrder.Uint64(cell[KeySize-1:])
+		if key := Key(cell); last != 0 && last == lastWord(&key, s.hash(&key)) && !keys[key] {
 			keys[key] = true
 			places := s.places(s.flip(&key))
 			due = append(due, places[:]...)

@@ -11,7 +11,9 @@ import (
 type Store struct {
 	disk    kv.Store
 	settles func(Key) bool
-	lives   []life
+	// floods, if set, picks the live entries that are not streamed to relays.
+	floods func(Entry) bool
+	lives  []life
 	// recent has the keys that every peer is listing, to answer for them without the disk.
 	recent recentKeys
 
@@ -64,12 +66,17 @@ type Addition struct {
 	FirstHand bool
 	// Along, if set, adds changes that are made only if the key is new.
 	Along func(*kv.Batch)
+
+	flood bool
 }
 
 // Append stores the entries that are new, and returns once they are durable.
 func (s *Store) Append(additions []Addition) {
 	if len(additions) == 0 {
 		return
+	}
+	for i, a := range additions {
+		additions[i].flood = a.Live && !a.Unlisted && s.floods != nil && s.floods(a.Entry)
 	}
 	var b kv.Batch
 	written := map[Key]bool{}
@@ -130,7 +137,7 @@ func (s *Store) add(b *kv.Batch, a Addition) bool {
 		b.Set(tableKey(tableOrder, kv.Uint(s.last)), append(a.Key[:], kv.Uint(a.Time)...))
 		s.tail.add(Listing{s.last, a.Key, a.Time})
 		if a.Live {
-			s.addNews(record)
+			s.addNews(record, a.flood)
 		}
 	}
 	b.Set(tableKey(tableRecords, a.Key[:]), record.encode())

@@ -13,18 +13,22 @@ const (
 	streamWait = 6 * time.Second
 	// roundTime is how often a relay passes on what it has heard from others.
 	roundTime = 2 * time.Second
+	// longRoundTime is how often it tells auditors what an auditor told it. One that is cut off from
+	// the others follows many relays, each with its own phase, and so still hears soon.
+	longRoundTime = 3 * roundTime
 )
 
-func (f *Feed) stream(ctx context.Context, after Cursor) Page {
+func (f *Feed) stream(ctx context.Context, follower string, after Cursor) Page {
+	toAuditor := f.isAuditor(follower)
 	position, known := f.Resume(after)
 	if known {
-		f.awaitNews(ctx, position)
+		f.awaitNews(ctx, position, toAuditor)
 	} else {
 		// A new follower is answered at once, so that it knows that it is connected.
 		end := f.End()
 		position = end - min(end, MaxEntries)
 	}
-	items, _ := f.newsAfter(position)
+	items, _ := f.newsAfter(position, toAuditor)
 	keys := make([]Key, len(items))
 	for i, item := range items {
 		keys[i] = item.key
@@ -41,19 +45,23 @@ func (f *Feed) stream(ctx context.Context, after Cursor) Page {
 }
 
 // awaitNews returns when a follower at position is due a reply.
-func (f *Feed) awaitNews(ctx context.Context, position uint64) {
+func (f *Feed) awaitNews(ctx context.Context, position uint64, toAuditor bool) {
 	deadline := time.Now().Add(streamWait)
 	timeout := time.NewTimer(streamWait)
 	defer timeout.Stop()
 	for {
-		items, grew := f.newsAfter(position)
+		items, grew := f.newsAfter(position, toAuditor)
 		if len(items) > 0 {
 			firstHand := slices.ContainsFunc(items, func(n news) bool { return !n.secondHand })
 			if firstHand || len(items) == MaxEntries || !f.auditorsSpreadNews() {
 				return
 			}
+			period := roundTime
+			if toAuditor && !slices.ContainsFunc(items, func(n news) bool { return !f.audited.has(n.key) }) {
+				period = longRoundTime
+			}
 			// All followers share one round, so that the node wakes once for them.
-			if round := time.Now().Add(roundTime - clock.Now().Sub(f.started)%roundTime); round.Before(deadline) {
+			if round := time.Now().Add(period - (clock.Now().Sub(f.started)+f.phase)%period); round.Before(deadline) {
 				deadline = round
 				timeout.Reset(time.Until(round))
 			}

@@ -35,8 +35,11 @@ func (f *Feed) visitOthers(ctx context.Context) {
 		// The same order in every tour keeps the gap between visits at one tour.
 		rand.New(rand.NewPCG(seed, 0)).Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 		tour := min(tourTime, maxVisitPause*time.Duration(len(others)))
-		for _, node := range others {
-			if !clock.Sleep(ctx, tour/time.Duration(len(others))) {
+		// Visits made together share their wake-ups.
+		step := tour / time.Duration(max(len(others), 1))
+		together := int(maxVisitPause / max(step, 1))
+		for i, node := range others {
+			if i%together == 0 && !clock.Sleep(ctx, step*time.Duration(min(together, len(others)-i))) {
 				return
 			}
 			if f.isSteady(node.Name) {
@@ -63,8 +66,8 @@ func (f *Feed) visit(ctx context.Context, name string) {
 		}
 	}
 	err := s.sweep(brief, false)
-	// If this node is behind with old entries, the peer is too, and will come for them.
-	if err == nil && s.Owed == nil && s.wanted != nil {
+	// If this node is far behind with old entries, another relay is too, and will come for them.
+	if err == nil && s.wanted != nil && (s.Owed == nil || s.Owed.Rest == nil || s.role == directory.Auditor) {
 		s.show(brief)
 	}
 	for err == nil && clock.Now().Sub(s.lastOverdue) < visitExtension && clock.Sleep(ctx, sweepPause) {

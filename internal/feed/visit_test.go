@@ -119,3 +119,24 @@ func TestRelaysPassOnHearsayInRoundsOnlyWhileAuditorsAnswer(t *testing.T) {
 		spread(100)
 	})
 }
+
+func TestAnAuditorCutOffFromTheOthersHearsSoonThoughRelaysTellItSeldom(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		n := newFeeds(t, 60, 8)
+		streams := n.countCalls(string(feed.Stream))
+		n.Net.Partition(func(from, to string) bool { return from == "auditor-0" && to[0] == 'a' })
+		n.bootAll()
+		streams()
+		for i := range 10 {
+			n.add("auditor-1", true, key(plain, i))
+			if time.Sleep(3 * time.Second); !n.has("auditor-0", key(plain, i)) {
+				t.Errorf("entry %d is late", i)
+			}
+		}
+		for pair, calls := range streams() {
+			if pair[0] == "auditor-0" && pair[1][0] == 'r' && calls > 7 {
+				t.Errorf("%s answered %d times in 30 s", pair[1], calls)
+			}
+		}
+	})
+}
