@@ -30,6 +30,9 @@ const (
 	maxAskRetry  = 5 * time.Minute
 	maxQuestions = 4096
 	refillPause  = time.Minute
+	// While links keep coming, the first askers are at work and the feeds are only slow.
+	// An auditor then asks out of its turn once in this time.
+	outOfTurnPause = time.Second
 )
 
 // asker gets the proofs that the mirror lacks from the logs. Only auditors run it.
@@ -39,6 +42,8 @@ type asker struct {
 
 	mu     sync.Mutex
 	queues map[head.LogID]*queue
+	// lastLink is when a link last came unasked, and lastOutOfTurn when a question last left so.
+	lastLink, lastOutOfTurn time.Time
 }
 
 // queue is a bounded part of a log's open heads. The rest wait on disk.
@@ -52,6 +57,7 @@ type question struct {
 	due         time.Time
 	retry       time.Duration
 	failedSince time.Time
+	outOfTurn   bool
 }
 
 func newAsker(j *Judge) *asker {
@@ -87,8 +93,21 @@ func (a *asker) schedule(log *head.Log, key feed.Key) {
 		// With many heads open, the first askers are probably just busy.
 		due = due.Add(time.Duration(len(q.questions)) * busyTurn)
 	}
-	q.questions[key] = &question{due: due, retry: minAskRetry}
+	q.questions[key] = &question{due: due, retry: minAskRetry, outOfTurn: rank >= firstAskers}
 	a.wake.Raise()
+}
+
+// forget drops the question about a head that has its verdict.
+func (a *asker) forget(key feed.Key) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	delete(a.queueOf(entry.LogOf(key)).questions, key)
+}
+
+func (a *asker) noteLink() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.lastLink = time.Now()
 }
 
 // rank is this auditor's place in a head's order of auditors.
@@ -161,23 +180,38 @@ func (a *asker) takeDue() (due []feed.Key, next time.Duration) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, q := range a.queues {
-		for _, again := range []bool{false, true} {
-			for key, question := range q.questions {
-				wait := question.due.Sub(now)
-				if next = min(next, wait); wait > 0 || q.inFlight == asksInFlight || question.failedSince.IsZero() == again {
-					continue
-				}
-				if !a.judge.isOpen(key) {
-					delete(q.questions, key)
-					continue
+		var fresh, again []feed.Key
+		for key, question := range q.questions {
+			wait := a.waitOf(question, now)
+			if next = min(next, wait); wait <= 0 && question.failedSince.IsZero() {
+				fresh = append(fresh, key)
+			} else if wait <= 0 {
+				again = append(again, key)
+			}
+		}
+		for _, key := range append(fresh, again...) {
+			question := q.questions[key]
+			switch {
+			case q.inFlight == asksInFlight || a.waitOf(question, now) > 0:
+			case !a.judge.isOpen(key):
+				delete(q.questions, key)
+			default:
+				if question.outOfTurn {
+					a.lastOutOfTurn = now
 				}
 				q.inFlight++
-				question.due = now.Add(2 * askLimit)
-				due = append(due, key)
+				question.due, question.outOfTurn, due = now.Add(2*askLimit), false, append(due, key)
 			}
 		}
 	}
 	return due, next
+}
+
+func (a *asker) waitOf(q *question, now time.Time) time.Duration {
+	if q.outOfTurn && now.Sub(a.lastLink) < laterTurns {
+		return max(q.due.Sub(now), outOfTurnPause-now.Sub(a.lastOutOfTurn))
+	}
+	return q.due.Sub(now)
 }
 
 // ask reports whether the head has a verdict afterwards.
@@ -197,7 +231,7 @@ func (a *asker) ask(ctx context.Context, key feed.Key) bool {
 	if err != nil {
 		return false
 	}
-	j.UseLink(link)
+	j.useLink(link)
 	// Nodes that poll a log's tiles find larger trees by themselves.
 	if j.Check(h.LogID(), h.Tree()) == Consistent && (link.From.N == h.Size() || h.Log().API == head.APIRFC6962) {
 		j.Share(link)

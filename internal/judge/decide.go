@@ -151,7 +151,7 @@ func (j *Judge) close(h head.Head, verdict Verdict) {
 		j.withDocket(h.LogID(), func(d *docket) { d.unresolved-- })
 	}
 	j.deciding.Unlock()
-	if !open || verdict != Consistent {
+	if j.asker.forget(key); !open || verdict != Consistent {
 		return
 	}
 	j.noteConsistent(h)

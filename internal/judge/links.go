@@ -23,6 +23,11 @@ type waitingLink struct {
 // UseLink learns from a verified link whose head is public or came from the
 // log. One that leads from off the branch is evidence.
 func (j *Judge) UseLink(link mirror.Link) {
+	j.asker.noteLink()
+	j.useLink(link)
+}
+
+func (j *Judge) useLink(link mirror.Link) {
 	log := link.To.LogID()
 	tip := j.tipSize(log)
 	if j.applyLink(link) {
@@ -52,9 +57,12 @@ func (j *Judge) applyLink(link mirror.Link) bool {
 	if m == nil {
 		return true
 	}
+	// Most links lead to a recent tip, whose heads were judged when the mirror got there.
+	_, reached := m.RootAt(link.To.Size())
 	if m.Learn(link) {
-		j.decideSizes(log, link.From.N, link.From.N)
-		j.decideSizes(log, link.To.Size(), link.To.Size())
+		if j.decideSizes(log, link.From.N, link.From.N); !reached {
+			j.decideSizes(log, link.To.Size(), link.To.Size())
+		}
 		return true
 	}
 	e, forked := j.againstBranch(link.To, link.From, link.Proof)
