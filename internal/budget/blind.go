@@ -10,7 +10,13 @@ import (
 	"keelstone.example/treepollen/head"
 )
 
-const minBlindPerHour = 256
+const (
+	minBlindPerHour = 256
+	// Old heads with priority may take a quarter of an hour's throttle at once, and as much again in
+	// rushTime. The others may take half of that.
+	rushShare = 4
+	rushTime  = 32 * time.Second
+)
 
 // Blind throttles the heads that a relay can neither judge nor date. It counts
 // distinct heads, but once it is spent it stops known ones too, so that its
@@ -22,7 +28,9 @@ type Blind struct {
 
 type blindLog struct {
 	tokens *rate.Limiter
-	taken  map[head.ID]time.Time
+	// rush paces the heads with and without priority. Only the old lane has it.
+	rush  map[bool]*rate.Limiter
+	taken map[head.ID]time.Time
 }
 
 // Take reports whether h may go to the mix. The second half of a throttle is
@@ -35,6 +43,10 @@ func blindPerHour(log *head.Log) int { return max(minBlindPerHour, 2*log.HeadsPe
 
 // TakeOld is a second throttle, for the old lane of all logs together. A head
 // that was acknowledged past it would wait hours for a publisher.
+//
+// It cannot be spent in a rush. In a new network clients bring every relay the same
+// old heads, and those that must wait a few seconds get out elsewhere, at no cost here.
+// And every node must verify and store a burst of replays that one relay takes.
 func (b *Blind) TakeOld(h head.Head, perHour int, priority bool) bool {
 	return b.take(head.LogID{}, perHour, h, priority)
 }
@@ -47,20 +59,30 @@ func (b *Blind) take(log head.LogID, perHour int, h head.Head, priority bool) bo
 	}
 	l := b.logs[log]
 	if l == nil || l.tokens.Burst() != perHour {
-		l = &blindLog{rate.NewLimiter(rate.Limit(perHour)/3600, perHour), map[head.ID]time.Time{}}
+		l = &blindLog{tokens: rate.NewLimiter(rate.Limit(perHour)/3600, perHour), taken: map[head.ID]time.Time{}}
+		if log == (head.LogID{}) {
+			l.rush = map[bool]*rate.Limiter{true: newRush(perHour / rushShare), false: newRush(perHour / rushShare / 2)}
+		}
 		b.logs[log] = l
 	}
 	if !priority && l.tokens.Tokens() < float64(perHour/2) {
 		return false
 	}
-	if _, again := l.taken[h.ID()]; again {
-		return l.tokens.Tokens() >= 1
-	}
-	if !l.tokens.Allow() {
+	rush := l.rush[priority]
+	if l.tokens.Tokens() < 1 || rush != nil && rush.Tokens() < 1 {
 		return false
 	}
-	l.taken[h.ID()] = time.Now()
+	if _, again := l.taken[h.ID()]; !again {
+		if l.tokens.Allow(); rush != nil {
+			rush.Allow()
+		}
+		l.taken[h.ID()] = time.Now()
+	}
 	return true
+}
+
+func newRush(heads int) *rate.Limiter {
+	return rate.NewLimiter(rate.Limit(float64(heads)/rushTime.Seconds()), heads)
 }
 
 // Expire forgets the heads that were taken more than age ago.

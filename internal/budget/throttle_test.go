@@ -26,6 +26,33 @@ func TestHalfOfAThrottleIsKeptForHeadsWithPriority(t *testing.T) {
 	})
 }
 
+func TestARushOfOldHeadsLeavesRoomForLaterOnes(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		var blind budget.Blind
+		size := int64(0)
+		offer := func(heads int, priority bool) (taken int) {
+			for range heads {
+				if size++; blind.TakeOld(signer.Head(head.Tree{N: size}), 512, priority) {
+					taken++
+				}
+			}
+			return taken
+		}
+		for range 10 {
+			offer(100, true)
+			time.Sleep(time.Second)
+		}
+		time.Sleep(30 * time.Second)
+		offer(20*budget.FewOld, true)
+		if taken := offer(1000, false); taken > 64 {
+			t.Errorf("%d replays were taken at once", taken)
+		}
+		if offer(1, true) != 1 {
+			t.Error("a new network's clients and twenty replaying addresses shut a victim out")
+		}
+	})
+}
+
 func TestAClientsPartOfOldHeadsIsBoundedAndComesBack(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		var parts budget.OldByClient
