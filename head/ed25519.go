@@ -9,11 +9,9 @@ import (
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
-
-	"keelstone.example/treepollen/head/internal/comb"
 )
 
-// maxTables bounds the keys of a set of logs that get a table of up to 40 KiB. Tables
+// maxTables bounds the keys of a set of logs that get a table of 40 KiB. Tables
 // are made at once: if use made them, the time of a check would tell of earlier ones.
 const maxTables = 64
 
@@ -25,8 +23,6 @@ type ed25519Scheme struct {
 	negated curve.EdwardsPoint
 	// multiples, if not nil, is a table for negated that saves about 40% of a check.
 	multiples *curve.EdwardsBasepointTable
-	// comb, on processors that have it, takes the place of multiples and saves about 80%.
-	comb *comb.Table
 }
 
 func newEd25519(public []byte) (*ed25519Scheme, error) {
@@ -40,12 +36,7 @@ func newEd25519(public []byte) (*ed25519Scheme, error) {
 	return &ed25519Scheme{public: bytes.Clone(public), negated: *point.Neg(point)}, nil
 }
 
-func (e *ed25519Scheme) makeTable() {
-	var encoded curve.CompressedEdwardsY
-	if e.comb = comb.New(encoded.SetEdwardsPoint(&e.negated)[:]); e.comb == nil {
-		e.multiples = curve.NewEdwardsBasepointTable(&e.negated)
-	}
-}
+func (e *ed25519Scheme) makeTable() { e.multiples = curve.NewEdwardsBasepointTable(&e.negated) }
 
 // verify checks that [s]B - [k]A is encoded as R (RFC 8032, section 5.1.7).
 func (e *ed25519Scheme) verify(message, sig []byte) ([]byte, bool) {
@@ -59,23 +50,14 @@ func (e *ed25519Scheme) verify(message, sig []byte) ([]byte, bool) {
 	if _, err := s.SetCanonicalBytes(sig[len(r):]); err != nil {
 		return nil, false
 	}
-	return sig, e.sum(&s, &k) == curve.CompressedEdwardsY(r)
-}
-
-// sum returns the encoding of [s]B - [k]A.
-func (e *ed25519Scheme) sum(s, k *scalar.Scalar) (encoded curve.CompressedEdwardsY) {
 	var sum, term curve.EdwardsPoint
-	switch {
-	case e.comb != nil:
-		var sBytes, kBytes [scalar.ScalarSize]byte
-		_, _ = s.ToBytes(sBytes[:]), k.ToBytes(kBytes[:]) // They fail only for another length.
-		return e.comb.Sum(&sBytes, &kBytes)
-	case e.multiples != nil:
-		sum.Add(sum.MulBasepoint(curve.ED25519_BASEPOINT_TABLE, s), term.MulBasepoint(e.multiples, k))
-	default:
-		sum.DoubleScalarMulBasepointVartime(k, &e.negated, s)
+	if e.multiples == nil {
+		sum.DoubleScalarMulBasepointVartime(&k, &e.negated, &s)
+	} else {
+		sum.Add(sum.MulBasepoint(curve.ED25519_BASEPOINT_TABLE, &s), term.MulBasepoint(e.multiples, &k))
 	}
-	return *encoded.SetEdwardsPoint(&sum)
+	var encoded curve.CompressedEdwardsY
+	return sig, bytes.Equal(encoded.SetEdwardsPoint(&sum)[:], r)
 }
 
 func (*ed25519Scheme) tlsAlgorithm() byte { return tlsEd25519 }

@@ -15,7 +15,7 @@ import (
 	"keelstone.example/treepollen/internal/must"
 )
 
-// agree fails unless all ways to verify give the standard library's answer, which it returns.
+// agree fails unless both ways to verify give the standard library's answer, which it returns.
 func agree(t *testing.T, public, message, sig []byte) bool {
 	t.Helper()
 	key, err := newEd25519(public)
@@ -24,12 +24,9 @@ func agree(t *testing.T, public, message, sig []byte) bool {
 	}
 	want := ed25519.Verify(public, message, sig)
 	_, plain := key.verify(message, sig)
-	key.multiples = curve.NewEdwardsBasepointTable(&key.negated)
-	_, portable := key.verify(message, sig)
 	key.makeTable()
-	if _, best := key.verify(message, sig); plain != want || portable != want || best != want {
-		t.Errorf("key %x, message %x, signature %x: got %v, %v with the portable table and %v with this processor's; want %v",
-			public, message, sig, plain, portable, best, want)
+	if _, tabled := key.verify(message, sig); plain != want || tabled != want {
+		t.Errorf("key %x, message %x, signature %x: got %v, and %v with a table; want %v", public, message, sig, plain, tabled, want)
 	}
 	return want
 }
@@ -112,8 +109,7 @@ func TestOnlyTheFirstKeysGetTables(t *testing.T) {
 		configs = append(configs, LogConfig{Origin: origin, Key: verifierKey(origin, typeEd25519, public)})
 	}
 	for i, log := range must.Get(NewLogs(configs)).All() {
-		key := log.keys[0].scheme.(*ed25519Scheme)
-		if has := key.multiples != nil || key.comb != nil; has != (i < maxTables) {
+		if has := log.keys[0].scheme.(*ed25519Scheme).multiples != nil; has != (i < maxTables) {
 			t.Errorf("log %d: has a table = %v", i, has)
 		}
 	}
