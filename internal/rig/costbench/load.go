@@ -29,8 +29,7 @@ type load struct {
 	visitors int
 	// tls, if not nil, gives each hand-in a TLS connection of its own.
 	tls *tls.Config
-	// proxy, if not nil, keeps the connections from one run to the next, and
-	// turns a hand-in away when they are all busy.
+	// proxy, if not nil, keeps the connections from one run to the next.
 	proxy *proxy
 }
 
@@ -47,7 +46,6 @@ func (p *proxy) close() {
 type tally struct {
 	elapsed               time.Duration
 	acknowledged, retried []time.Duration
-	turnedAway            int // by the proxy
 }
 
 func (t tally) rate() float64 { return float64(len(t.acknowledged)) / t.elapsed.Seconds() }
@@ -95,15 +93,10 @@ func (r *loadRun) openLoop(ctx context.Context, group *errgroup.Group, end time.
 	for i, next := 0, time.Now(); ctx.Err() == nil && next.Before(end) && time.Now().Before(end); i++ {
 		due := next
 		time.Sleep(time.Until(due))
-		send := func() error {
+		group.Go(func() error {
 			_, err := r.handIn(i, due)
 			return err
-		}
-		if r.proxy == nil {
-			group.Go(send)
-		} else if !group.TryGo(send) {
-			r.total.turnedAway++
-		}
+		})
 		next = next.Add(interval)
 	}
 }
