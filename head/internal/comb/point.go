@@ -84,8 +84,8 @@ func (p *point) set(e, f, g, h *field.Element) {
 }
 
 func (p *point) encode() [32]byte {
-	var x, y field.Element
-	overZ := invert(&p.z)
+	var overZ, x, y field.Element
+	overZ.Invert(&p.z)
 	encoded := [32]byte(y.Multiply(&p.y, &overZ).Bytes())
 	encoded[31] |= byte(x.Multiply(&p.x, &overZ).IsNegative() << 7)
 	return encoded
