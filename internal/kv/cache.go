@@ -10,6 +10,11 @@ const (
 // LimitCache lets the store cache about so many bytes, within its own bounds.
 // It starts at the upper one. Calls must not overlap.
 func (d *Disk) LimitCache(bytes int) {
+	bytes = min(max(bytes, minCache), maxCache)
 	d.releaseCache()
-	d.releaseCache = d.cache.Reserve(maxCache - min(max(bytes, minCache), maxCache))
+	if d.cache.Size() > int64(2*bytes) {
+		// The few blocks that would stay lie all over the heap, and would keep its pages in use.
+		d.cache.Reserve(int(d.cache.MaxSize()))()
+	}
+	d.releaseCache = d.cache.Reserve(maxCache - bytes)
 }

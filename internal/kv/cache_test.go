@@ -17,7 +17,9 @@ func TestTheCacheShrinksAndGrowsAgain(t *testing.T) {
 		d.Write(&b)
 	}
 	for _, limit := range []int{maxCache, 0, 1 << 40, 0} {
-		d.LimitCache(limit)
+		if d.LimitCache(limit); limit == 0 && d.cache.Size() > minCache/10 {
+			t.Errorf("%d bytes of scattered blocks stayed", d.cache.Size())
+		}
 		for i := range values {
 			if _, ok := d.Get(Key('t', Uint(i))); !ok {
 				t.Fatalf("key %d is gone", i)
