@@ -18,7 +18,7 @@ const (
 	// count, chiefly the pages of the binary itself.
 	relayMemoryLimit = 176 << 20
 	// A node has room for collectEvery of its garbage, but at least quietRoom,
-	// and at most extraRoom more than Go's default.
+	// and at most twice Go's default, or extraRoom more than that default.
 	collectEvery = 5 * time.Second
 	quietRoom    = 8 << 20
 	extraRoom    = 16 << 20
@@ -34,7 +34,7 @@ func limitMemory() {
 // gcPercent is the room for garbage, as a percentage of a live heap, for a node
 // that allocates so many bytes a second.
 func gcPercent(live, rate float64) int {
-	room := min(max(rate*collectEvery.Seconds(), quietRoom), live+extraRoom)
+	room := max(quietRoom, min(rate*collectEvery.Seconds(), 2*live, live+extraRoom))
 	return int(math.Ceil(100 * room / live))
 }
 

@@ -19,7 +19,7 @@ func TestTheHeapFollowsTheLoad(t *testing.T) {
 		live, rate, goal float64
 	}{
 		{"young and idle", 9, 0.5, 17},
-		{"just started", 5, 200, 26},
+		{"just started", 5, 200, 15},
 		{"old and idle", 20, 0.5, 28},
 		{"idle with much to keep", 80, 0.5, 88},
 		{"lightly loaded", 20, 3, 35},
