@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"syscall"
 	"time"
 )
 
@@ -29,6 +30,8 @@ func measureAcknowledgement(ctx context.Context, b *bench, rate float64) (figure
 	err = larger.onFreshNetwork(ctx, func(b *bench) error {
 		l := b.unseenLoad(int(rate*(3*b.duration.Seconds()+2)), 1)
 		l.rate, l.connections = rate, 1000
+		// Else the kernel writes the compiler's output when it likes, and stalls every sync meanwhile.
+		syscall.Sync()
 		if _, err := l.run(ctx, b.relay.addr, time.Second); err != nil {
 			return err
 		}
