@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"keelstone.example/treepollen/internal/clock"
@@ -124,9 +125,8 @@ type Feed struct {
 	// auditorAnswered is how long after the start an auditor last did.
 	auditorAnswered atomic.Int64
 
-	liveTurn, oldTurn chan struct{}
-	// restUntil belongs to whoever has oldTurn.
-	restUntil time.Time
+	liveTurn, oldTurn, floodTurn turn
+	extended                     *semaphore.Weighted
 	// declined is kept by the peer's role, since an auditor's word counts for more.
 	declined map[directory.Role]*recentKeys
 	// audited has the last keys that auditors brought.
@@ -152,7 +152,7 @@ func New(env host.Env, options Options) *Feed {
 		phase:       rand.N(longRoundTime), audited: recentKeys{size: MaxEntries},
 		backlog: rate.NewLimiter(backlogPerSecond, 2*MaxKeys),
 		health:  map[string]Health{}, fetching: map[Key]bool{}, shown: map[string]time.Time{},
-		liveTurn: make(chan struct{}, 1), oldTurn: make(chan struct{}, 1),
+		liveTurn: newTurn(), oldTurn: newTurn(), floodTurn: newTurn(), extended: semaphore.NewWeighted(maxExtended),
 	}
 	f.declined = map[directory.Role]*recentKeys{directory.Relay: {size: maxDeclined}, directory.Auditor: {size: maxDeclined}}
 	f.widths = map[directory.Role]*sketchWidth{directory.Relay: {}, directory.Auditor: {}}

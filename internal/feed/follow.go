@@ -13,26 +13,20 @@ import (
 
 const (
 	// streamPause, the least time between requests, lets a burst of entries share one reply and one sync.
-	streamPause     = 20 * time.Millisecond
-	minRetry        = 100 * time.Millisecond
-	maxPagesWaiting = 2
-	maxRetry        = time.Second
+	streamPause = 20 * time.Millisecond
+	minRetry    = 100 * time.Millisecond
+	maxRetry    = time.Second
 )
 
 // follow reads a peer's live stream. It raises missed if the peer may have more than came that way.
 func (f *Feed) follow(ctx context.Context, name string, missed clock.Signal) {
-	// A thorough node takes a flood beside the stream, and leaves to the sweep only what it has no time for.
-	flood := make(chan []Entry, maxPagesWaiting)
-	var taking sync.WaitGroup
-	defer taking.Wait()
-	defer close(flood)
-	taking.Go(func() {
-		for entries := range flood {
-			if ctx.Err() == nil && !f.env.Bans.Banned(name) {
-				_ = f.deliverYielding(Delivery{From: name, Entries: entries, Live: true, Since: clock.Now()}) // A forger is cut off.
-			}
-		}
-	})
+	oldSiding, floodSiding := newSiding(), newSiding()
+	if f.options.Thorough {
+		var clearing sync.WaitGroup
+		defer clearing.Wait()
+		clearing.Go(func() { f.clearSiding(ctx, name, oldSiding, f.oldTurn) })
+		clearing.Go(func() { f.clearSiding(ctx, name, floodSiding, f.floodTurn) })
+	}
 	var cursor Cursor
 	retry := minRetry
 	for ctx.Err() == nil {
@@ -42,13 +36,14 @@ func (f *Feed) follow(ctx context.Context, name string, missed clock.Signal) {
 			err = f.streamed.Wait(ctx, name, len(page.Entries))
 		}
 		if err == nil {
-			quick, excess := f.narrowStream(name, page.Entries)
-			if err = f.deliverLive(name, quick); err == nil && len(excess) > 0 && f.options.Thorough {
-				select {
-				case flood <- excess:
-				default:
-				}
+			current, old, flood := f.narrowStream(name, page.Entries)
+			if f.options.Thorough {
+				oldSiding.add(old)
+				floodSiding.add(flood)
+			} else {
+				current = append(current, old...)
 			}
+			err = f.deliverInTurn(f.liveTurn, liveDelivery(name, current))
 		}
 		if err != nil || !page.Gapless || slices.ContainsFunc(page.Entries, func(e Entry) bool { return f.lacks(e.Key) }) {
 			missed.Raise()

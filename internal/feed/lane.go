@@ -46,31 +46,41 @@ func (f *Feed) takesLate(from string) bool {
 }
 
 // narrowStream sets a publisher's flood aside, so that it holds up no other's entries.
-func (f *Feed) narrowStream(from string, entries []Entry) (quick, excess []Entry) {
-	late := f.takesLate(from)
+func (f *Feed) narrowStream(from string, entries []Entry) (current, old, flood []Entry) {
+	late, weight := f.takesLate(from), f.oldWeight()
+	if f.options.Thorough {
+		weight = 1
+	}
 	if f.isAuditor(from) {
 		from = "" // They all bring the same entries, and have checked the stamps.
 	}
 	for _, e := range entries {
 		switch {
 		case f.recent.has(e.Key):
-		case f.isOld(e.Key) && (late || !f.fitsStream(from, e)):
-			excess = append(excess, e)
+		case !f.isOld(e.Key):
+			current = append(current, e)
+		case !late && f.fitsStream(from, e, weight):
+			old = append(old, e)
 		default:
-			quick = append(quick, e)
+			flood = append(flood, e)
 		}
 	}
-	return quick, excess
+	return current, old, flood
+}
+
+func (f *Feed) oldWeight() int {
+	return min(max(len(f.env.Directory.Get().Relays())/relaysPerWeight, 1), maxWeight)
 }
 
 // fitsStream charges an old entry to its publisher's share of a stream.
-func (f *Feed) fitsStream(stream string, e Entry) bool {
-	weight := min(max(len(f.env.Directory.Get().Relays())/relaysPerWeight, 1), maxWeight)
+func (f *Feed) fitsStream(stream string, e Entry, weight int) bool {
 	return f.oldStreamed.Take(stream+" "+f.options.Publisher(e), weight)
 }
 
 // isFlood reports whether relays would leave an entry to the sweep, so that a thorough node need not stream it to them.
-func (f *Feed) isFlood(e Entry) bool { return f.isOld(e.Key) && !f.fitsStream(f.env.Self, e) }
+func (f *Feed) isFlood(e Entry) bool {
+	return f.isOld(e.Key) && !f.fitsStream(f.env.Self, e, f.oldWeight())
+}
 
 // sweepPage obtains a page's entries, but for the old ones that must take the narrow lane.
 func (s *sweeper) sweepPage(ctx context.Context, request ListRequest) (page Page, err error) {
@@ -84,23 +94,25 @@ func (s *sweeper) sweepPage(ctx context.Context, request ListRequest) (page Page
 	}
 	s.wanted = page.Wanted
 	narrow := !s.options.Thorough && time.Now().After(s.hurryUntil)
-	var passed []Key
-	page.Keys = slices.DeleteFunc(page.Keys, func(key Key) bool {
+	var current, old []Key
+	for _, key := range page.Keys {
 		switch {
 		case s.recent.has(key):
-			return true
 		case !s.isOld(key):
-			return false
-		case !narrow:
-			return !s.wants(key)
+			current = append(current, key)
+		case narrow && (len(old) > pickedLate || s.Owed != nil && s.Owed.Rest != nil):
+		case s.wants(key):
+			old = append(old, key)
 		}
-		if (s.Owed == nil || s.Owed.Rest == nil) && len(passed) <= pickedLate && s.wants(key) {
-			passed = append(passed, key)
-		}
-		return true
-	})
-	s.owe(request, passed)
-	return page, s.obtain(ctx, page.Keys)
+	}
+	if narrow {
+		s.owe(request, old)
+		old = nil
+	}
+	if err := s.obtain(ctx, current); err != nil {
+		return page, err
+	}
+	return page, s.obtain(ctx, old)
 }
 
 // owe notes the first old keys that a page has and this node wants.

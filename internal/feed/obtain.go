@@ -76,7 +76,13 @@ func (s *sweeper) fetchAll(ctx context.Context, keys []Key) error {
 		if s.CaughtUp != 0 {
 			delivery.Since = time.Unix(s.CaughtUp, 0)
 		}
-		if err := s.deliverYielding(delivery); err != nil {
+		old := s.isOld(keys[0])
+		if old {
+			err = s.deliverInTurn(s.floodTurn, delivery)
+		} else {
+			err = s.deliver(delivery)
+		}
+		if err != nil {
 			return err
 		}
 		s.noteDeclined(page.Entries)
@@ -87,7 +93,7 @@ func (s *sweeper) fetchAll(ctx context.Context, keys []Key) error {
 			return nil
 		}
 		last := page.Entries[len(page.Entries)-1]
-		if now := clock.Now(); now.Sub(time.Unix(last.Time, 0)) > overdue && !s.lacks(last.Key) {
+		if now := clock.Now(); !old && now.Sub(time.Unix(last.Time, 0)) > overdue && !s.lacks(last.Key) {
 			s.lastOverdue = now
 		}
 		i := slices.Index(keys, last.Key)

@@ -16,10 +16,12 @@ const (
 	// tourTime is how long a node takes to visit all others.
 	tourTime      = 190 * time.Second
 	maxVisitPause = 2 * time.Second
-	// A visit goes on for visitExtension after each entry that the live streams
+	// A visit goes on for visitExtension after each current entry that the live streams
 	// should have brought by then, since that peer may be the only way to it.
 	visitExtension = time.Minute
-	overdue        = 10 * time.Second
+	// In an overloaded network every peer has such entries, and more sweeps would add to the load.
+	maxExtended = 4
+	overdue     = 10 * time.Second
 )
 
 // visitOthers sweeps the peers that are not steady, each in turn, so that any
@@ -70,6 +72,10 @@ func (f *Feed) visit(ctx context.Context, name string) {
 	if err == nil && s.wanted != nil && (s.Owed == nil || s.Owed.Rest == nil || s.role == directory.Auditor) {
 		s.show(brief)
 	}
+	if !f.extended.TryAcquire(1) {
+		return
+	}
+	defer f.extended.Release(1)
 	for err == nil && clock.Now().Sub(s.lastOverdue) < visitExtension && clock.Sleep(ctx, sweepPause) {
 		err = s.sweep(ctx, false)
 	}

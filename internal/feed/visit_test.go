@@ -140,3 +140,27 @@ func TestAnAuditorCutOffFromTheOthersHearsSoonThoughRelaysTellItSeldom(t *testin
 		}
 	})
 }
+
+func TestFewVisitsGoOnWhenEveryPeerHasOverdueEntries(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		n := newFeeds(t, 30, 0)
+		lists := n.countCalls(string(feed.List))
+		n.bootAll()
+		n.Net.Partition(func(from, _ string) bool { return from != "relay-0" })
+		for i, name := range n.names {
+			n.feeds[name].Append([]feed.Addition{{Entry: feed.Entry{Key: key(plain, i), Time: 1, Body: []byte("ok")}}})
+		}
+		time.Sleep(50 * time.Second)
+		lists()
+		time.Sleep(10 * time.Second)
+		going := 0
+		for pair, calls := range lists() {
+			if calls > 1 && !slices.Contains(feed.SteadyPeers(n.Directory(), "relay-0"), pair[1]) {
+				going++
+			}
+		}
+		if going == 0 || going > 4 {
+			t.Errorf("%d visits go on", going)
+		}
+	})
+}
