@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -16,6 +17,12 @@ import (
 
 // startNginx puts examples/nginx in front of the relay, with only its two ports changed.
 func (b *bench) startNginx(ctx context.Context) (addr string, err error) {
+	nginx, err := exec.LookPath("nginx")
+	if err != nil {
+		if nginx, err = exec.LookPath("/usr/sbin/nginx"); err != nil {
+			return "", errors.New("this row needs nginx")
+		}
+	}
 	module, err := exec.CommandContext(ctx, "go", "list", "-m", "-f", "{{.Dir}}").Output()
 	if err != nil {
 		return "", fmt.Errorf("find examples/nginx: %w", err)
@@ -40,7 +47,7 @@ func (b *bench) startNginx(ctx context.Context) (addr string, err error) {
 		Path: "taskset",
 		Args: []string{
 			"-c", strings.Join(cores, ","),
-			"nginx", "-p", b.dir, "-c", "nginx.conf", "-e", "stderr", "-g", fmt.Sprintf("worker_processes %d;", len(cores)),
+			nginx, "-p", b.dir, "-c", "nginx.conf", "-e", "stderr", "-g", fmt.Sprintf("worker_processes %d;", len(cores)),
 		},
 		Output: os.Stderr,
 	})
