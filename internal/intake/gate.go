@@ -23,15 +23,11 @@ const (
 	gatePatience = 2 * time.Second
 	// workSlice is how long a worker runs before the network gets its turn.
 	workSlice = 500 * time.Microsecond
-	// gateCredit is how long jobs may run without queueing, before a worker has
-	// to find again that the relay keeps up.
-	gateCredit = 4 * time.Millisecond
 )
 
 // A gate runs the costly steps of hand-ins, such as signature checks, on its
 // own workers. They take a few steps for each waiting source in turn, so a source
-// that sends much delays mostly itself. While nothing waits, a small job runs
-// where it is, since the trip to a worker costs a tenth of a new head.
+// that sends much delays mostly itself.
 type gate struct {
 	places *quota
 	wake   clock.Signal
@@ -40,7 +36,6 @@ type gate struct {
 	lanes  map[source]*lane
 	turns  list.List // of the lanes with a job that no worker holds
 	closed bool
-	credit time.Duration // left of gateCredit
 }
 
 // A lane is the queue of one source.
@@ -78,36 +73,10 @@ func (g *gate) reserve(from source, steps int) bool {
 // them. If the gate is too slow or closed it leaves out the last ones, or all.
 func (g *gate) run(from source, steps int, step func(i int)) {
 	defer g.places.give(from, max(steps, turnSteps))
-	if steps <= turnSteps && g.isClear() {
-		start := time.Now()
-		for i := range steps {
-			step(i)
-		}
-		g.spend(time.Since(start))
-		return
-	}
 	j := &job{step: step, steps: steps, deadline: time.Now().Add(gatePatience), done: make(chan struct{})}
 	if g.enqueue(from, j) {
 		<-j.done
 	}
-}
-
-func (g *gate) isClear() bool {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	return g.credit > 0 && g.turns.Len() == 0 && !g.closed
-}
-
-func (g *gate) spend(took time.Duration) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.credit -= took
-}
-
-func (g *gate) renewCredit() {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.credit = gateCredit
 }
 
 func (g *gate) enqueue(from source, j *job) bool {
@@ -151,33 +120,28 @@ func (g *gate) take(stopping bool) (source, *job) {
 }
 
 // work takes steps until ctx ends, and calls pause after each workSlice of them.
-// An empty queue shows that the relay keeps up only after a pause: until then,
-// jobs may be waiting unread in their sockets.
 func (g *gate) work(ctx context.Context, pause func()) {
 	var worked time.Duration
-	for paused := false; ; {
+	for {
 		stopping := ctx.Err() != nil
-		switch from, j := g.take(stopping); {
-		case j != nil:
-			start := time.Now()
-			if stopping || start.After(j.deadline) || !j.turn() || !g.enqueue(from, j) {
-				close(j.done)
+		from, j := g.take(stopping)
+		if j == nil {
+			if stopping {
+				return
 			}
-			if worked += time.Since(start); worked < workSlice {
-				continue
-			}
-		case stopping:
-			return
-		case paused:
-			g.renewCredit()
 			select {
 			case <-g.wake:
 			case <-ctx.Done():
 			}
-			paused = false
 			continue
 		}
-		pause()
-		worked, paused = 0, true
+		start := time.Now()
+		if stopping || start.After(j.deadline) || !j.turn() || !g.enqueue(from, j) {
+			close(j.done)
+		}
+		if worked += time.Since(start); worked >= workSlice {
+			worked = 0
+			pause()
+		}
 	}
 }

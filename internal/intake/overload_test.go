@@ -179,32 +179,6 @@ func TestGateBoundsItsQueueBySteps(t *testing.T) {
 	}
 }
 
-func TestSmallJobsSkipTheQueueOnlyWhileTheRelayKeepsUp(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		g, resume := newGate(), make(chan struct{})
-		go g.work(t.Context(), func() { <-resume })
-		defer close(resume)
-		resume <- struct{}{}
-		synctest.Wait()
-
-		var done atomic.Int64
-		var jobs sync.WaitGroup
-		const skipping = 4
-		jobs.Go(func() {
-			for range skipping + 2 {
-				runAt(g, source{}, 1, func(int) { time.Sleep(gateCredit / skipping) })
-				done.Add(1)
-			}
-		})
-		time.Sleep(gatePatience / 2)
-		if got := done.Load(); got != skipping+1 { // the worker takes one before it pauses
-			t.Errorf("%d jobs ran before the network had its turn, want %d", got, skipping+1)
-		}
-		resume <- struct{}{}
-		jobs.Wait()
-	})
-}
-
 func TestGateGivesUpOnSlowJobs(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		g, start := newGate(), time.Now()
