@@ -1,7 +1,6 @@
 package intake
 
 import (
-	"container/list"
 	"context"
 	"sync"
 	"time"
@@ -32,23 +31,22 @@ type gate struct {
 	places *quota
 	wake   clock.Signal
 
-	mu     sync.Mutex
-	lanes  map[source]*lane
-	turns  list.List // of the lanes with a job that no worker holds
-	closed bool
-}
-
-// A lane is the queue of one source.
-type lane struct {
-	from source
-	jobs list.List
+	mu    sync.Mutex
+	lanes map[source]*job // the last waiting job of each source
+	// The first waiting job of each source, in the order of their turns.
+	first, last *job
+	closed      bool
 }
 
 type job struct {
+	from        source
 	step        func(i int)
 	next, steps int
 	deadline    time.Time
-	done        chan struct{}
+	done        sync.WaitGroup
+
+	behind *job // the next of the same source
+	after  *job // the next to have a turn
 }
 
 // turn takes the job's next steps, and reports whether any are left.
@@ -60,7 +58,7 @@ func (j *job) turn() (more bool) {
 }
 
 func newGate() *gate {
-	return &gate{places: newQuota(gatePlaces), wake: clock.NewSignal(), lanes: make(map[source]*lane)}
+	return &gate{places: newQuota(gatePlaces), wake: clock.NewSignal(), lanes: make(map[source]*job)}
 }
 
 // reserve takes the places for a run, unless the gate is overloaded. It is apart
@@ -73,50 +71,56 @@ func (g *gate) reserve(from source, steps int) bool {
 // them. If the gate is too slow or closed it leaves out the last ones, or all.
 func (g *gate) run(from source, steps int, step func(i int)) {
 	defer g.places.give(from, max(steps, turnSteps))
-	j := &job{step: step, steps: steps, deadline: time.Now().Add(gatePatience), done: make(chan struct{})}
-	if g.enqueue(from, j) {
-		<-j.done
+	j := &job{from: from, step: step, steps: steps, deadline: time.Now().Add(gatePatience)}
+	if j.done.Add(1); g.enqueue(j) {
+		j.done.Wait()
 	}
 }
 
-func (g *gate) enqueue(from source, j *job) bool {
+func (g *gate) enqueue(j *job) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.closed {
 		return false
 	}
-	l, ok := g.lanes[from]
-	if !ok {
-		l = &lane{from: from}
-		g.lanes[from] = l
+	if ahead := g.lanes[j.from]; ahead != nil {
+		ahead.behind = j
+	} else {
+		g.lineUp(j)
 	}
-	if l.jobs.PushBack(j); l.jobs.Len() == 1 {
-		g.turns.PushBack(l)
-	}
+	g.lanes[j.from] = j
 	g.wake.Raise()
 	return true
 }
 
+func (g *gate) lineUp(j *job) {
+	if g.first == nil {
+		g.first = j
+	} else {
+		g.last.after = j
+	}
+	g.last = j
+}
+
 // take removes the job whose turn it is. It returns nil if none waits, and
 // then closes the gate if stopping is set.
-func (g *gate) take(stopping bool) (source, *job) {
+func (g *gate) take(stopping bool) *job {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.turns.Len() == 0 {
-		g.closed = g.closed || stopping
-		return source{}, nil
+	j := g.first
+	if j == nil {
+		g.closed, g.last = g.closed || stopping, nil
+		return nil
 	}
-	l := g.turns.Remove(g.turns.Front()).(*lane)
-	j := l.jobs.Remove(l.jobs.Front()).(*job)
-	if l.jobs.Len() > 0 {
-		g.turns.PushBack(l)
+	if g.first = j.after; j.behind != nil {
+		g.lineUp(j.behind)
 	} else {
-		delete(g.lanes, l.from)
+		delete(g.lanes, j.from)
 	}
-	if g.turns.Len() > 0 {
+	if j.after, j.behind = nil, nil; g.first != nil {
 		g.wake.Raise()
 	}
-	return l.from, j
+	return j
 }
 
 // work takes steps until ctx ends, and calls pause after each workSlice of them.
@@ -124,7 +128,7 @@ func (g *gate) work(ctx context.Context, pause func()) {
 	var worked time.Duration
 	for {
 		stopping := ctx.Err() != nil
-		from, j := g.take(stopping)
+		j := g.take(stopping)
 		if j == nil {
 			if stopping {
 				return
@@ -136,8 +140,8 @@ func (g *gate) work(ctx context.Context, pause func()) {
 			continue
 		}
 		start := time.Now()
-		if stopping || start.After(j.deadline) || !j.turn() || !g.enqueue(from, j) {
-			close(j.done)
+		if stopping || start.After(j.deadline) || !j.turn() || !g.enqueue(j) {
+			j.done.Done()
 		}
 		if worked += time.Since(start); worked >= workSlice {
 			worked = 0
