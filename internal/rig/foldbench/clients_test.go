@@ -11,14 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/valyala/fasthttp"
-
 	"keelstone.example/treepollen/internal/api"
 )
-
-// The HTTP server starts a clock goroutine for good when it first writes a
-// header. That must not happen under the simulated clock.
-func init() { new(fasthttp.ResponseHeader).Header() }
 
 // clients hand heads to intake over in-memory connections. It is their listener.
 type clients struct {
