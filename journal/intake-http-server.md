@@ -1,4 +1,4 @@
-# Intake runs on fasthttp
+# Intake's HTTP server
 
 Nearly every hand-in is four settled heads, so a relay's capacity is its HTTP server's. The goal was
 1.5 times a bare net/http handler that only reads the body. Anything built on net/http stays below 1.
@@ -67,3 +67,33 @@ the socket to see what is left to gain (`costbench -alone`, a busy machine, two 
 
 None reaches 1.5. The yield can only pay when a client sends its next request within a millisecond, as the benchmark does,
 and the rest needs `unsafe` for 5%. I kept none of them.
+
+## A connection loop of its own
+
+The hang in that table had a cause. `RawConn.Read` forgets earlier wake-ups each time it is *called*, but not between the
+calls of its callback. So a connection that answers its requests inside one callback can wait without the read that ends in
+`EAGAIN`, on Go's own poller. fasthttp's server cannot be run that way, so intake now has the loop, and keeps fasthttp's header
+parser and `net/http`'s chunk reader. A request that does not come whole in one read leaves the callback, and is read as before.
+
+That also removed the deadlines and the buffers of a waiting connection, the trick that joined two writes, and the marker for
+oversize bodies. The price is about 250 more lines, two raw system calls on Linux, and a response header written here.
+
+An event loop from a library (gnet, nbio) was the other option, and was not built. After the change Go's scheduler and poller
+are 6% of the profile, and 4 of those points are `epoll_wait`, which any loop pays. A new head needs a goroutine anyway, and TLS a second path.
+
+A quiet machine, today's `costbench -duration 1s` for both, three runs each, every figure a median of three:
+
+| row | fasthttp's server, 3adac0b | own loop, b4bf41a |
+|---|---|---|
+| `settled` | 1.21, 1.24, 1.17 | 1.65, 1.69, 1.51 |
+| `pollen` | 0.93, 0.95, 0.87 | 1.34, 1.36, 1.38 |
+| `honeybee` | 1.17, 1.02, 1.11 | 1.53, 1.54, 1.48 |
+| `gossip` | 1.09, 1.17, 1.23 | 1.65, 1.46, 1.54 |
+| `cosigned` | 1.05, 1.12, 1.11 | 1.55, 1.36, 1.39 |
+| `tls` | 1.10, 1.10, 1.13 | 1.12, 1.14, 1.08 |
+
+The benchmark changed too. One run of the old one gave `honeybee` 1.55 and `settled` 0.95, since the machine's speed moves between
+one load and the next. The two servers now take turns every 200 ms, and the load parses answers more cheaply, for both.
+
+System calls are now two thirds of a hand-in. A GMAC under a secret key would look a head up in 107 ns against 233 ns for SHA-256,
+5% of a hand-in. I left it: the table would then be sound only while a secret stays secret.

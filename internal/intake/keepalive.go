@@ -50,6 +50,9 @@ func (f *front) serveNext(r *request) bool {
 // need to try another before waiting. That has to stay within one call of
 // RawConn.Read, which forgets earlier wake-ups when it starts. While it waits,
 // the connection has no buffers, and those in use stay in the CPU's cache.
+//
+// If a client's end of stream comes together with its request, only the sweep
+// of idle connections may notice.
 func (f *front) serveWhole(c *conn, tcp *net.TCPConn) (rest *request) {
 	raw, err := tcp.SyscallConn()
 	if err != nil {

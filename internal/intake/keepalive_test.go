@@ -7,9 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"net/netip"
 	"strings"
 	"testing"
 	"time"
@@ -190,4 +192,34 @@ func TestSlowClientsAreCutOff(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A recording is a client that has sent everything at once.
+type recording struct {
+	net.Conn
+	sent     io.Reader
+	received bytes.Buffer
+}
+
+func (r *recording) Read(p []byte) (int, error)  { return r.sent.Read(p) }
+func (r *recording) Write(p []byte) (int, error) { return r.received.Write(p) }
+
+func FuzzConnection(f *testing.F) {
+	f.Add(handInOf(note(1), "X-Forwarded-For: 192.0.2.1\r\n") + handInOf(note(2), "Expect: 100-continue\r\n"))
+	f.Add(requestStart + "Transfer-Encoding: chunked\r\n\r\n1\r\nx\r\n0\r\nA: b\r\n\r\nGET /v1/status?a=%20 HTTP/1.0\r\n\r\n")
+	f.Fuzz(func(t *testing.T, sent string) {
+		var logged bytes.Buffer
+		s := newServer(Config{Log: slog.New(slog.NewTextHandler(&logged, nil))})
+		s.desk, s.proxies = startDesk(t, newFakeBackend()), proxies{netip.MustParsePrefix("10.0.0.0/8")}
+		pipe, _ := net.Pipe()
+		r := &recording{Conn: pipe, sent: strings.NewReader(sent)}
+		(&front{server: s, ctx: t.Context()}).serveConn(&conn{Conn: r, peer: client(1), listener: newListener(nil, 1, nil, nil), index: -1})
+		if logged.Len() > 0 {
+			t.Fatal(&logged)
+		}
+		for in := bufio.NewReader(&r.received); in.Buffered()+r.received.Len() > 0 && !strings.Contains(sent, "HEAD"); {
+			response, err := http.ReadResponse(in, nil)
+			readReply(t, response, err)
+		}
+	})
 }
