@@ -64,8 +64,8 @@ func (j *Judge) UnlistedHeads(evidenceKey feed.Key) []feed.Key {
 	})
 }
 
-// KeepEvidence stores and publishes the pieces that say something new: those
-// with a head that is neither on this node's branch nor in other evidence.
+// KeepEvidence stores and publishes the pieces that say something new: those with a head off this
+// node's branch that is in no other evidence, or is set against this branch for the first time.
 func (j *Judge) KeepEvidence(pieces []evidence.Evidence) {
 	var additions []feed.Addition
 	var involved []head.Head
@@ -106,28 +106,38 @@ func (j *Judge) holdInvolved(involved []head.Head) {
 	j.decide(involved)
 }
 
+func (j *Judge) offBranch(pair [2]head.Head) (off [2]bool) {
+	for i, h := range pair {
+		off[i] = j.Check(h.LogID(), h.Tree()) != Consistent
+	}
+	return off
+}
+
 // reserve pins the heads of a piece of evidence, if that is worth keeping.
 func (j *Judge) reserve(pair [2]head.Head) (reserved bool) {
-	log := pair[0].LogID()
-	offBranch := [2]bool{j.Check(log, pair[0].Tree()) != Consistent, j.Check(log, pair[1].Tree()) != Consistent}
-	j.withDocket(log, func(d *docket) {
+	off := j.offBranch(pair)
+	j.withDocket(pair[0].LogID(), func(d *docket) {
 		_, taken := d.accused[entry.HeadKey(pair[0])]
 		for i, h := range pair {
 			_, pinned := d.opponents[entry.HeadKey(h)]
-			reserved = reserved || offBranch[i] && !pinned
+			reserved = reserved || off[i] && (!pinned || !off[1-i] && !d.refuted[entry.HeadKey(h)])
 		}
 		if reserved = reserved && !taken && len(d.accused) < MaxEvidence; reserved {
-			d.pin(pair)
+			d.pin(pair, off)
 		}
 	})
 	return reserved
 }
 
-func (d *docket) pin(pair [2]head.Head) {
+func (d *docket) pin(pair [2]head.Head, off [2]bool) {
 	d.accused[entry.HeadKey(pair[0])] = struct{}{}
 	for i, h := range pair {
-		if _, pinned := d.opponents[entry.HeadKey(h)]; !pinned || i == 0 {
-			d.opponents[entry.HeadKey(h)] = entry.HeadKey(pair[1-i])
+		key := entry.HeadKey(h)
+		if _, pinned := d.opponents[key]; !pinned || i == 0 {
+			d.opponents[key] = entry.HeadKey(pair[1-i])
+		}
+		if off[i] && !off[1-i] {
+			d.refuted[key] = true
 		}
 	}
 }
@@ -145,8 +155,9 @@ func (j *Judge) loadEvidence() (missing []head.Head) {
 		}
 		e, err := evidence.Parse(logs, record.Body)
 		if err == nil && entry.EvidenceKey(e.Heads()[0]) == record.Key {
+			off := j.offBranch(e.Heads())
 			j.withDocket(entry.LogOf(record.Key), func(d *docket) {
-				d.pin(e.Heads())
+				d.pin(e.Heads(), off)
 				d.evidence[record.Key] = digest
 			})
 			for _, h := range e.Heads() {

@@ -84,6 +84,8 @@ type docket struct {
 	accused map[feed.Key]struct{}
 	// opponents leads from each head in evidence to the other.
 	opponents map[feed.Key]feed.Key
+	// refuted has the heads that evidence sets against this node's branch.
+	refuted map[feed.Key]bool
 }
 
 // New loads what the store holds. It verifies all evidence again.
@@ -134,7 +136,10 @@ func (j *Judge) Run(ctx context.Context) {
 // docketOf needs j.mu, except before Run.
 func (j *Judge) docketOf(log head.LogID) *docket {
 	if j.logs[log] == nil {
-		j.logs[log] = &docket{evidence: map[feed.Key][32]byte{}, accused: map[feed.Key]struct{}{}, opponents: map[feed.Key]feed.Key{}}
+		j.logs[log] = &docket{
+			evidence: map[feed.Key][32]byte{}, accused: map[feed.Key]struct{}{},
+			opponents: map[feed.Key]feed.Key{}, refuted: map[feed.Key]bool{},
+		}
 	}
 	return j.logs[log]
 }

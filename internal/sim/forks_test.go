@@ -89,3 +89,17 @@ func TestAnAuditorOnAnEmptyDiskTakesItsPeersBranchOfALogWithoutURL(t *testing.T)
 		})
 	})
 }
+
+// The true head is pinned by the first piece, and the view's head is on the misled auditor's own branch.
+func TestAMisledAuditorKeepsTheEvidenceAgainstItsOwnBranch(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 1000})
+		w := newWorld(t, 4, 3, directory.Timing{}, sim.Log{Log: log}).startBusy()
+		view := log.Fork("view", 1000).Lead(-100)
+		log.Show(view, w.auditors[0])
+		other := log.Fork("other", 990).Sign(log.Grow(100).Size)
+		w.give(w.relays[0], other)
+		w.exposed(time.Minute, other)
+		w.exposed(time.Minute, view.Lead(-80).Head())
+	})
+}
