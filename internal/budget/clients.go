@@ -35,10 +35,14 @@ func (o *OldByClient) Take(client netip.Addr, relays int) (within, few bool) {
 	if o.clearAt == nil {
 		o.seed, o.clearAt = maphash.MakeSeed(), map[uint64]time.Time{}
 	}
-	bucket, now := maphash.Comparable(o.seed, visitor.Of(client))%clientBuckets, time.Now()
-	debt := max(o.clearAt[bucket].Sub(now), 0) + time.Hour/time.Duration(part)
-	if debt <= time.Hour {
-		o.clearAt[bucket] = now.Add(debt)
+	// A client has two buckets and goes by the emptier, so that it seldom shares a flooder's debt.
+	hash, now := maphash.Comparable(o.seed, visitor.Of(client)), time.Now()
+	buckets := [2]uint64{hash % clientBuckets, hash / clientBuckets % clientBuckets}
+	debt := max(min(o.clearAt[buckets[0]].Sub(now), o.clearAt[buckets[1]].Sub(now)), 0) + time.Hour/time.Duration(part)
+	for _, bucket := range buckets {
+		if clearAt := now.Add(debt); debt <= time.Hour && clearAt.After(o.clearAt[bucket]) {
+			o.clearAt[bucket] = clearAt
+		}
 	}
 	return debt <= time.Hour, debt <= FewOld*time.Hour/time.Duration(part)
 }

@@ -79,3 +79,21 @@ func TestAClientsPartOfOldHeadsIsBoundedAndComesBack(t *testing.T) {
 		}
 	})
 }
+
+// With one bucket for each client, about 100 of the newcomers would share a flooder's.
+func TestANewClientSeldomSharesAFloodersDebt(t *testing.T) {
+	var parts budget.OldByClient
+	client := func(i int) netip.Addr { return netip.AddrFrom4([4]byte{10, 0, byte(i >> 8), byte(i)}) }
+	for i := range 200 * 32 {
+		parts.Take(client(i%200), 400)
+	}
+	unlucky := 0
+	for i := range 2000 {
+		if within, _ := parts.Take(client(200+i), 400); !within {
+			unlucky++
+		}
+	}
+	if unlucky > 55 {
+		t.Errorf("%d of 2000 new clients had no part", unlucky)
+	}
+}
