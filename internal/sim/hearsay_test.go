@@ -31,9 +31,12 @@ func TestLiarsBuryNothingInManyPlots(t *testing.T) {
 // checkPlot ends within the hour, so a liar's quota stays spent.
 func checkPlot(t *testing.T, seed uint64) {
 	p := newPlot(t, seed)
-	for range 20 {
-		p.move()
+	// A later move often brings out what an earlier one buried, so some plots are short.
+	for number := range pickOf(p, 1, 1, 2, 4, 8, 12, 20) {
+		p.move(number)
 	}
+	p.tag()
+	pickOf(p, p.crash, p.cutOff, p.withhold)()
 	for _, s := range p.signed {
 		// Some views must get out by polls alone.
 		if s.kind != "view" || p.oneIn(2) {

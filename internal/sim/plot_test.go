@@ -38,6 +38,10 @@ type plot struct {
 	// anchor is an auditor that is shown the true branch, is never cut off, and is down only briefly.
 	anchor string
 	began  time.Time
+	// onlyViews keeps the log from other forks, whose evidence would give a view away.
+	onlyViews bool
+	// frail are the groups whose nodes may fail. An auditor's restart gives a liar some quota back, so some plots have none.
+	frail [][]string
 
 	signed       []signed
 	acknowledged []signed
@@ -97,13 +101,22 @@ func newPlot(t *testing.T, seed uint64) *plot {
 		p.liars = append(p.liars, &plotter{p.TwoFaced(name), name, map[budget.Lane][]feed.Entry{}})
 	}
 	p.all, p.anchor, p.began = slices.Concat(p.relays, p.auditors), pickOf(p, p.auditors...), time.Now()
+	p.onlyViews = config.API == simlog.Tiles && p.oneIn(3)
+	if p.frail = [][]string{p.relays}; !p.onlyViews && !p.oneIn(4) {
+		p.frail = append(p.frail, p.auditors)
+	}
 	for _, name := range p.all {
 		p.backups[name] = p.Disk(name).CrashImage()
 	}
 	p.Traffic(p.relays, 20)
 	p.tell("a %s log, honest relays %v, auditors %v, anchor %s", config.API, p.relays, p.auditors, p.anchor)
 	for _, liar := range p.liars {
-		p.spend(liar, pickOf(p, budget.LaneCurrent, budget.LaneCurrent, budget.LaneOld), p.auditors, lastOfQuota)
+		lane := budget.LaneCurrent
+		if !p.onlyViews && p.oneIn(2) {
+			lane = budget.LaneOld
+		}
+		p.spend(liar, lane, p.auditors, lastOfQuota)
+		liar.HoldsAll.Store(p.oneIn(2))
 	}
 	time.Sleep(20 * time.Second)
 	return p
@@ -122,17 +135,25 @@ func (p *plot) audience() []string {
 	return pickOf(p, p.relays, p.relays, p.relays, p.someOf(p.relays), p.someOf(p.all), append(p.someOf(p.auditors), p.relays...))
 }
 
-func (p *plot) move() {
-	pickOf(p, p.show, p.show, p.show, p.showTwins, p.showEvidence, p.boast, p.splitView, p.grow, p.withhold,
-		p.handIn, p.handIn, p.tag, p.restart, p.crash, p.loseDisk, p.cutOff, p.mend)()
-	time.Sleep(pickOf(p, 0, 50*time.Millisecond, time.Second, 3*time.Second, 3*time.Second, 15*time.Second, 15*time.Second, 150*time.Second))
+// move makes the liars take turns. Each opens with a race, while it has quota left at the relays.
+func (p *plot) move(number int) {
+	slices.Reverse(p.liars)
+	moves := []func(){p.show, p.showTwins, p.splitView}
+	if p.onlyViews && number == 0 {
+		moves = moves[2:]
+	} else if number >= len(p.liars) {
+		moves = append(moves, p.show, p.showEvidence, p.boast, p.grow, p.withhold,
+			p.handIn, p.handIn, p.tag, p.restart, p.crash, p.loseDisk, p.cutOff, p.mend)
+	}
+	pickOf(p, moves...)()
+	time.Sleep(pickOf(p, 0, 50*time.Millisecond, time.Second, 3*time.Second, 3*time.Second, 15*time.Second, 15*time.Second, 30*time.Second, 150*time.Second))
 }
 
 // spend shows readers as many heads as they allow a liar in a lane, but for some that are left.
 func (p *plot) spend(liar *plotter, lane budget.Lane, readers []string, left int) {
 	if liar.floods[lane] == nil {
 		_, quota := budget.Quota(p.Directory(), directory.Node{Role: directory.Relay}, p.Directory().Logs().All()[0], lane, 0)
-		first := int64(slices.Index(p.liars, liar) * 2 * quota)
+		first := int64(slices.Index(p.Names(directory.Relay), liar.name) * 2 * quota)
 		for i := first; i < first+int64(quota*3/2); i++ {
 			filler := p.log.SignRoot(beyondReach+i, simlog.Hash{}, time.Now())
 			if lane == budget.LaneOld {
@@ -147,10 +168,10 @@ func (p *plot) spend(liar *plotter, lane budget.Lane, readers []string, left int
 
 // race may let the rest of a quota overtake what the audience has just been shown.
 func (p *plot) race(liar *plotter, audience []string) {
-	if p.oneIn(3) {
+	if p.oneIn(12) {
 		return
 	}
-	time.Sleep(pickOf(p, 0, 0, 50*time.Millisecond))
+	time.Sleep(pickOf(p, 0, 0, 0, 0, 50*time.Millisecond))
 	for _, lane := range []budget.Lane{budget.LaneCurrent, budget.LaneOld} {
 		if liar.floods[lane] != nil {
 			p.spend(liar, lane, without(pickOf(p, p.auditors, p.auditors, p.all), audience...), 0)
@@ -174,7 +195,11 @@ func (p *plot) twinOf(size int64) signed {
 func (p *plot) newHead() signed {
 	size, old, then := p.log.Size(), 2000+p.random.Int64N(plotStart/2), time.Now().Add(-30*day)
 	fork, oldFork := p.newBranch(size-3), p.log.Fork(fmt.Sprint("old", len(p.signed)), old-3)
-	switch p.random.IntN(8) {
+	kind := p.random.IntN(8)
+	if p.onlyViews {
+		kind = 5 + p.random.IntN(3)
+	}
+	switch kind {
 	case 0:
 		return p.sign("fork", fork, fork.Sign(size-p.random.Int64N(2)))
 	case 1, 2:
@@ -198,10 +223,12 @@ func (p *plot) anyHead(fresh int) signed {
 	return pickOf(p, p.signed[max(len(p.signed)-4, 0):]...)
 }
 
-func (p *plot) show() { p.showHeads(p.anyHead(1), p.anyHead(2), p.anyHead(2)) }
+func (p *plot) show() { p.showHeads(p.audience()) }
 
-func (p *plot) showHeads(heads ...signed) {
-	liar, audience := pickOf(p, p.liars...), p.audience()
+// showHeads adds a few of any kind, since a liar may have only one race in each lane.
+func (p *plot) showHeads(audience []string, heads ...signed) {
+	liar := p.liars[0]
+	heads = append(heads, p.anyHead(1), p.anyHead(1), p.anyHead(2))
 	p.tell("%s shows %v to %v", liar.name, heads, audience)
 	for _, h := range heads {
 		liar.Show(audience, liar.Stamp(h.Head)...)
@@ -219,12 +246,15 @@ func (p *plot) showTwins() {
 	if p.oneIn(2) {
 		twins = append(twins, p.sign("next head", p.log.Branch, p.log.Sign(size)))
 	}
-	p.showHeads(twins...)
+	p.showHeads(p.audience(), twins...)
 }
 
 // showEvidence gives an audience one piece against a head, and all others another with the same key.
 func (p *plot) showEvidence() {
-	liar, audience, h := pickOf(p, p.liars...), p.audience(), p.anyHead(3)
+	if p.onlyViews {
+		return
+	}
+	liar, audience, h := p.liars[0], p.audience(), p.anyHead(3)
 	var others [2]signed
 	for i := range others {
 		branch := p.newBranch(h.Size() - 1)
@@ -239,9 +269,9 @@ func (p *plot) showEvidence() {
 }
 
 func (p *plot) boast() {
-	liar := pickOf(p, p.liars...)
-	p.tell("%s says that it holds everything", liar.name)
-	liar.HoldsAll.Store(true)
+	liar := p.liars[0]
+	liar.HoldsAll.Store(!liar.HoldsAll.Load())
+	p.tell("%s says that it holds everything: %v", liar.name, liar.HoldsAll.Load())
 }
 
 func (p *plot) viewOf(name string) *view {
@@ -254,8 +284,11 @@ func (p *plot) viewOf(name string) *view {
 func (p *plot) splitView() {
 	size, lead := p.log.Size(), int64(10+len(p.views))
 	branch := p.newBranch(size).Lead(lead)
-	v := &view{signed: p.sign("view", branch, branch.Head()), frozen: !p.oneIn(3)}
-	v.shown = slices.DeleteFunc(p.someOf(pickOf(p, p.relays, p.relays, p.all)), func(name string) bool {
+	v := &view{signed: p.sign("view", branch, branch.Head()), frozen: !p.oneIn(4)}
+	followers := slices.DeleteFunc(slices.Clone(p.relays), func(name string) bool {
+		return !slices.Contains(feed.SteadyPeers(p.Directory(), name), p.liars[0].name)
+	})
+	v.shown = slices.DeleteFunc(pickOf(p, followers, followers, p.someOf(followers), p.someOf(p.relays), p.someOf(p.all)), func(name string) bool {
 		return name == p.anchor || p.viewOf(name) != nil
 	})
 	if len(v.shown) == 0 {
@@ -266,9 +299,7 @@ func (p *plot) splitView() {
 	p.log.Show(branch, v.shown...)
 	time.Sleep(2 * p.Directory().Timing().Poll)
 	v.witnesses = slices.DeleteFunc(slices.Clone(v.shown), func(name string) bool { return p.down[name] || p.logStatus(name).Size != v.Size() })
-	if !p.oneIn(3) {
-		p.showHeads(v.signed)
-	}
+	p.showHeads(pickOf(p, v.shown, v.shown, v.shown, p.audience()), v.signed)
 }
 
 func (p *plot) grow() { p.growBy(plotGrowth) }
@@ -295,8 +326,13 @@ func (p *plot) handIn() {
 	}
 }
 
+// giveToAny leans to a relay that has settled h, and so will do no more for it.
 func (p *plot) giveToAny(h signed) (relay string) {
-	if relay = pickOf(p, p.relays...); p.down[relay] {
+	relay = pickOf(p, p.relays...)
+	if settled := slices.DeleteFunc(slices.Clone(p.relays), func(name string) bool { return !p.Node(name).Relay.Settled(h.Head) }); len(settled) > 0 {
+		relay = pickOf(p, relay, settled[0], settled[0], settled[0])
+	}
+	if p.down[relay] {
 		return relay
 	}
 	status := p.HandIn(relay, p.NewClient(), h.Head).Status
@@ -307,7 +343,11 @@ func (p *plot) giveToAny(h signed) (relay string) {
 }
 
 // tag hands in tags of a tree that has been public for a while, at the relays that know the log to be over budget.
+// Those of a log without tiles are only throttled.
 func (p *plot) tag() {
+	if p.log.Config().API != simlog.Tiles {
+		return
+	}
 	p.mend()
 	p.log.Set()
 	if time.Sleep(5 * time.Second); !p.dated || p.oneIn(2) {
@@ -322,13 +362,15 @@ func (p *plot) tag() {
 		if status := p.logStatus(relay); p.viewOf(relay) == nil && status.Size == p.log.Size() && status.HeadsLastHour > status.HeadsPerHour {
 			tag := p.Open(p.log.Tag(simlog.TagExtension, p.log.Head(), int64(10_000+len(p.tags))).Note)
 			p.tags = append(p.tags, tag)
-			p.tell("%s answers %q to tag %d", relay, p.HandIn(relay, p.NewClient(), tag).Status, len(p.tags)-1)
+			if got := p.HandIn(relay, p.NewClient(), tag).Status; got != api.Refused {
+				p.t.Errorf("%s does not refuse a tag, but answers %q", relay, got)
+			}
 		}
 	}
 }
 
 func (p *plot) restart() {
-	names := pickOf(p, []string{pickOf(p, p.all...)}, p.someOf(p.all), p.relays, p.auditors)
+	names := pickOf(p, pickOf(p, p.frail...), p.someOf(slices.Concat(p.frail...)))
 	p.tell("%v restart", names)
 	if p.oneIn(2) { // So that it is the first thing that they hear.
 		defer p.show()
@@ -340,14 +382,14 @@ func (p *plot) restart() {
 }
 
 func (p *plot) crash() {
-	if name := pickOf(p, without(pickOf(p, p.relays, p.auditors), p.anchor)...); len(p.down) < 2 {
+	if name := pickOf(p, without(pickOf(p, p.frail...), p.anchor)...); len(p.down) < 2 {
 		p.tell("%s is down", name)
 		p.Crash(name)
 		p.down[name] = true
 	}
 }
 
-func (p *plot) loseDisk() { p.replaceDisk(pickOf(p, pickOf(p, p.relays, p.auditors)...)) }
+func (p *plot) loseDisk() { p.replaceDisk(pickOf(p, pickOf(p, p.frail...)...)) }
 
 // replaceDisk hits two relays at most, and an auditor only once the others have had what it holds.
 func (p *plot) replaceDisk(name string) {
