@@ -6,26 +6,25 @@ import (
 	"time"
 )
 
-// delays is how long custodians took for their last few confirmations. It tells
+// delays is how long each slot took for its last confirmation. It tells
 // one silent custodian from a network, or an owner, that is slow altogether.
 type delays struct {
-	mu   sync.Mutex
-	last [2 * maxSlots]time.Duration
-	next int
+	mu    sync.Mutex
+	last  [maxSlots]time.Duration
+	slots int
 }
 
-func (d *delays) add(took time.Duration) {
+func (d *delays) add(slot, slots int, took time.Duration) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.last[d.next] = took
-	d.next = (d.next + 1) % len(d.last)
+	d.last[slot], d.slots = took, slots
 }
 
 // usual is the median, which a few custodians cannot raise by dawdling.
 func (d *delays) usual() time.Duration {
 	d.mu.Lock()
-	sorted := d.last
+	last, slots := d.last, max(d.slots, 1)
 	d.mu.Unlock()
-	slices.Sort(sorted[:])
-	return sorted[(len(sorted)-1)/2]
+	slices.Sort(last[:slots])
+	return last[(slots-1)/2]
 }

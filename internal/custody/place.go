@@ -186,7 +186,7 @@ func (p *placement) offer(ctx context.Context, slot int) {
 		sent := time.Now()
 		_, err := call(ctx, p.env, p.timeLeft(), Store, l.name, request)
 		if err == nil {
-			p.delays.add(time.Since(sent))
+			p.delays.add(slot, len(p.shares), time.Since(sent))
 		}
 		p.stored(l, slot, err)
 		p.answers <- answer{slot, l, err}

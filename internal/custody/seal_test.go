@@ -107,6 +107,20 @@ func TestPausedCustodiansCostNoTimeAndLittleMemory(t *testing.T) {
 	})
 }
 
+func TestACustodianThatResumesSlowsNobody(t *testing.T) {
+	simulate(t, 7, func(w *world) {
+		sleeper, heads := w.Endpoint(w.ring(first)[1]), w.newHeads(1)
+		sleeper.Pause()
+		time.AfterFunc(time.Second, sleeper.Resume)
+		for range 500 {
+			var err error
+			if took := timed(func() { err = w.handIn(w.relay(first), heads) }); err != nil || took > roundTrip+maxPause {
+				w.t.Fatalf("took %v, err = %v", took, err)
+			}
+		}
+	})
+}
+
 func TestParcelsWalkPastDeadAndSilentCustodians(t *testing.T) {
 	simulate(t, 20, func(w *world) {
 		ring := w.ring(first)
