@@ -77,6 +77,7 @@ link. A much narrower lane at the relays did not change that.
 
 Traffic between peers is not flat. The simulation's test measures the first 30 s, when lists are short. Measured after 200 s, a
 relay's bytes a second grow from 13,000 with 50 relays to 36,000 with 400. Before this work they grew from 15,000 to 44,000.
+[Sketches](visit-sketches.md) later removed most of that.
 
 Short runs also flatter memory. An idle relay has 49 MiB after two minutes in the full network. In a network of 11 nodes it had
 61 to 64 MiB after 21 minutes and up to 66 after 35, of which 25 MiB are pages of the binary. Shrinking the caches was not tried.

@@ -17,6 +17,7 @@ import (
 )
 
 // The defaults wait out a whole tour of visits, since until then the lists of heads are short.
+// That takes up to 20 minutes, so the test needs a -timeout.
 var (
 	loadWarmUp  = flag.Int("load-warm-up", 200, "simulated seconds before a node's load is measured")
 	loadSeconds = flag.Int("load-seconds", 60, "simulated seconds for which it is measured")
