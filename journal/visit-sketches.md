@@ -53,6 +53,11 @@ and 2% in visits' own work. So the aim was fewer calls.
 | A relay tells auditors every 6 s, not every 2, what an auditor told it | Each relay has its own phase, so an auditor that is cut off from the others hears from one of its 15 within about 0.4 s. The first version used the stream's timeout, whose phases can all agree. |
 | Visits start together every 2 s | The gap between two visits to a peer is still one tour. |
 
+Together with other work of the same hours, the median idle auditor among 480 nodes went from 2.3% of a core to 2.0%, and the relay
+from 1.6% to 1.5%, in one run each on a busy machine. On a quieter one, the first change alone gave 1.5% and 1.1%, with no run to compare.
+Reused goroutines and fewer writes (`9506272`) took stack growth from 3.3% of an auditor's time to 1.3%. Side by side in one network,
+they and the fewer wake-ups saved auditors 7%, and relays nothing.
+
 Session resumption was again not built: it would save the signatures, about a fifth of a connection's cost, and only from the second
 tour on. A visit by one datagram under a cached key would remove most of what still grows. It needs a second port and a protocol beside TLS.
 
