@@ -94,3 +94,39 @@ of the flooders' first two. That is fair shares, so I doubled the store. To push
 
 A small hand-in that gets 429 is kept too, in case it is from the flooder's neighbour. Both have one clock, so a flood of
 small hand-ins from the victim's own address still buries it.
+
+## A benchmark that answers everything
+
+The shares near 1 above did not measure the goal. The modelled proxy dropped the excess untimed and for free, 64 connections
+understated the best rate, and 2 s showed nothing of memory. Now:
+
+- The best rate is the highest on 128, 512 or 1,400 connections, however slow the answers. An overload that beats it runs again at three times its own rate.
+- Every hand-in is sent, to the relay or to a real nginx with the example's files, and timed from when it was due. What a server
+  has not caught up with 2 s after the end is reported as never answered.
+- Rates are those of seconds 1 to 3, before new heads fill the pool. The flood lasts ten times `-duration`, for memory and for the answers after that.
+
+Commit 45cf0eb, three runs. The first three rows ran side by side on a 32-core machine, with `-duration 2s`. The last had it alone, with `-load-cores 11 -duration 1s`.
+
+| row | share that gets through | p99 of "retry", seconds 1 to 3 | the same, whole flood | peak memory |
+|---|---|---|---|---|
+| `overload` | 0.34, 0.47, 0.48 | 29 to 61 ms | 42 to 729 ms | 196 MiB |
+| `overload-nginx` | 0.75, 0.82, 0.90 | 2 to 3 ms | 526 to 585 ms | 197 MiB |
+| `overload-single-nginx` | 0.66, 0.74, 0.98 | 4 to 50 ms | 6 to 209 ms | 196 MiB |
+| `overload-settled-nginx` | 0.59, 0.62, 0.52 | 2 to 4 ms | 8 to 12 ms | 66 MiB |
+
+So the goal is missed, but for the median of `overload-nginx`. On six shared cores, 3adac0b got 0.40 and 0.37 in `overload`, and
+53b5b18 got 0.66 between those runs. With single or settled heads and no proxy, a relay cannot even answer three times its best rate.
+
+For 80% a "retry" may cost 9% of a hand-in, 11 to 15 µs with four new heads. It fell from 30 to 45 µs to about 19, of which
+the read and the write are 11. Behind nginx the relay refuses nothing until its pool is full, and still loses: a settled hand-in takes 25 µs
+on 1,500 connections against 13 to 16 at best. I suspect cold sockets and the waking of idle nginx workers. Reconnecting was 3% with single new heads.
+Once the pool is full, a head waits for its check before it gets "retry", which is the slow tail above.
+
+| change | why |
+|---|---|
+| Idle connections are swept, and have no deadlines | With 6,000 timers, adjusting them took 4% of the core. |
+| The worker pauses for up to 4 ms, not 1 | Refusals queued in their sockets: a median of 158 ms at first and 2.9 s in all, against 17 and 60 ms (one run each). The share fell from 0.64 to 0.56. |
+| A job takes at least four places | Single heads held all connections, and none was ever told "retry". This too lowers the share without a proxy. |
+| Not kept: a small job skips an empty queue (6d0d6f5) | The gate costs 7% of a single head, but a saturated relay's queue is never empty. Skipping it anyway would put the backlog in front of settled heads. |
+| Not built: refusing before the body is parsed | Parsing and hashing are under 2 µs, and a fork has to get out whatever the answer. |
+| Not built: clients that remember `Retry-After` | The excess is many clients with one hand-in each, and each already goes to its next relay. |
