@@ -37,3 +37,13 @@ When a head came to cost about 50 µs, the pause of 50 µs a head left a saturat
 15 µs (c5d2eb0), `costbench -rows new` was faster in seven of eight alternating pairs on a shared machine: 14,300 to 16,500 heads a
 second against 10,900 to 14,600, at one head a hand-in. With eight custodians, the benchmark above gave 20,200 to 23,300 against
 21,800 to 23,300, so a large network may gain nothing, or lose a little.
+
+## When everybody is slow
+
+With 480 nodes on one overloaded machine, each parcel took its custodians for dead after 300 ms and walked on. That opened connections
+all round the ring, whose handshakes took 12 of 32 cores. Silence now counts only if another custodian has answered and the wait is
+four usual delays, and slow custodians get fewer parcels (7ff291c). In a simulated network with syncs of 800 ms, 500 heads went from
+503 parcels at 40 custodians to 101 at 10. The price: when all usual custodians fall silent at once, walking on starts 300 ms later.
+
+The usual delay was first the median of the last 16 answers. A custodian that resumed after a pause gave all 16 at once, and held up
+sealing for 90 ms. Now each share has one place in the median (0b3956a).

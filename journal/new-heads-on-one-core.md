@@ -100,3 +100,39 @@ takes only 2,000 entries a second from one peer. Honest logs sign a few heads a 
 **Not understood.** An earlier set of three also had one run with 188 ms after the kill. Two figures so close suggest one stall of
 about 200 ms with a fixed cause. The old commit never showed it in six runs, nor did the new code on the shared machine. The
 kill comes last in the row, so the cause may be the time since the start, such as a flush, and not the kill.
+
+## The third round
+
+**The yardstick got harder.** Debian's etcd 3.4.23 reached 11,000 puts a second where conda-forge's newest, 3.4.16, reached 7,300
+(one run each, in turn, shared machine). Eight connections made etcd slower than one in three pairs of three, so its clients still share one.
+
+**The search was uneven** (68d50be). Only etcd was warmed up, each of the relay's steps opened its connections anew, and the relay's search
+ended when its 100,000 heads ran out. Now both sides run the same code, and start afresh after 100,000 writes. The best of
+several one-second steps flatters both, so the row also reports a whole burst. Under `taskset`, the load could also share the relay's core (3adac0b).
+
+**Signatures: four tries, none kept.** Times are for all of `Open`. The last column is medians of twelve short runs, in turn, on a shared machine.
+
+| | commit | for a key | µs |
+|---|---|---|---|
+| **the library's fixed-base table** | | 40 KiB | 20.0 |
+| a signed comb in Go: 68 additions for 128 | 6ae2e80 | 45 KiB | 17.9 |
+| the same with nine rows: 62 additions | | 90 KiB | 16.2 |
+| eight rows, and inversion by division steps | c0a027f | 45 KiB | 15.4 |
+| one check spread over eight AVX-512 lanes, in assembly | 44c7714 | 15 KiB | 12 (one run, not in turn) |
+
+Only the assembly made a plain difference to the relay: signatures fell from 28% of its profile to 17%, and one run of the row gave 2.0 and 2.2
+times etcd. But the system is to be written in Go, so it was ruled out.
+
+We first took the comb for a third faster, from runs that were not in turn. Then a relay that changed between the three ways every 50 ms spent as long in each
+(two profiles, on a crowded machine), and four bursts of each commit on another machine gave 9,200 to 12,500 heads a second against 8,900 to 11,400.
+We suspect that cold tables and a busy sibling thread cost the comb more than they cost the library's vector code.
+
+**Parcels** (d7e66bb). The third second of a burst was always the slowest. An early epoch rewrote every parcel under 64 KiB, which was
+nearly all, and padding to a power of two added a third. With four sizes for each doubling above 16 KiB, and such parcels kept,
+compaction fell from 10% of the profile to 7% (one profile each). Custodians learn the size of a large parcel to within a fifth, and no longer a half.
+
+**No gain that we could measure:** a pause of 40 or 50 µs a head between parcels, and Pebble's value separation (about 1%). The repeated
+look-ups in `Admit` take under 1%, so they stay.
+
+**What is left**, for one head a hand-in: signatures 25 to 28%, the socket's system calls 14%, the rest of intake 14%, and publishing 1,000 heads
+a second about 20%. Custody and its writes are most of the remainder.
