@@ -102,7 +102,7 @@ func (n *node) writeMalice(config Config) (path string, err error) {
 		Behave: n.Malicious.Behave, Targets: n.Malicious.Targets,
 		ForgedRate: n.Malicious.ForgedRate, ReplayRate: n.Malicious.ReplayRate,
 		Record: config.Out, Report: n.floodsFile(), From: config.Epoch.Add(config.Plan.Scenario.Warmup.Duration),
-		Stocked: min(config.Plan.Scenario.Duration.Duration, maxStocked),
+		Stocked: min(config.Plan.Scenario.Duration.Duration, maxStocked), StockUntil: config.Epoch,
 	}
 	for _, ally := range config.Plan.Nodes {
 		if ally.Malicious != nil {

@@ -51,7 +51,7 @@ func (r *Relay) forger() func() (shot, bool) {
 }
 
 func (r *Relay) stockUp(ctx context.Context) {
-	for i := 0; i < cap(r.stock) && ctx.Err() == nil && time.Now().Before(r.config.From); i++ {
+	for i := 0; i < cap(r.stock) && ctx.Err() == nil && time.Now().Before(r.config.StockUntil); i++ {
 		if s, ok := r.drawReplay(); ok {
 			r.stock <- r.keyed([]shot{s})[0]
 		}

@@ -36,8 +36,9 @@ type Config struct {
 	// From is when floods begin. Lies begin at once.
 	From                   time.Time
 	ForgedRate, ReplayRate float64 // heads a second
-	// Stocked is how much of its replays the relay makes before From, as one that had collected them.
-	Stocked time.Duration
+	// Stocked is how much of its replays the relay makes before StockUntil, as one that had collected them.
+	Stocked    time.Duration
+	StockUntil time.Time
 	// Logs rebuild the run's logs: the relay has every head that they ever signed, and knows a fork on sight.
 	Logs []simlog.Config
 	// Record is the folder in which to record all that the relay can read.
