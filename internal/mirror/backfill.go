@@ -17,6 +17,8 @@ const (
 	callCost = 8
 	// maxBackfillPause is reached when the remaining gaps are older than every auditor.
 	maxBackfillPause = time.Hour
+	// A round that closed no gap earns this pause for each tile that it copied all the same.
+	crumbPause = 250 * time.Millisecond
 )
 
 // backfill copies the hashes that this auditor lacks from the others, one peer
@@ -35,20 +37,21 @@ func (m *Mirror) backfill(ctx context.Context) {
 		// A new gap is worth a try at once, but it is no reason to ask again for
 		// the time before the branch began.
 		all := !time.Now().Before(due)
-		gaps := m.openGaps(all)
+		gaps, copied := m.openGaps(all), 0
 		if auditor, ok := auditors.next(); ok {
 			for _, gap := range slices.Backward(gaps) {
-				if !m.copyGap(ctx, auditor, gap) {
+				tiles, behaved := m.copyGap(ctx, auditor, gap)
+				if copied += tiles; !behaved {
 					break
 				}
 			}
 		}
 		switch left := m.openGaps(all).total(); {
 		// Links bring every auditor crumbs of old tiles all the time, which are no reason to hurry.
-		case left+tileWidth <= gaps.total() || left > 0 && !all:
+		case gaps.total()-left >= int64(max(1, copied/pageTiles))*tileWidth || left > 0 && !all:
 			wait, due = 0, time.Now().Add(min(time.Until(due), m.set.timing().Grace))
 		case all:
-			wait = min(2*wait+m.set.timing().Poll, maxBackfillPause)
+			wait = min(max(2*wait+m.set.timing().Poll, time.Duration(copied)*crumbPause), maxBackfillPause)
 			due = time.Now().Add(wait)
 		}
 		m.gapped.Wait(ctx, time.Until(due))
@@ -68,7 +71,7 @@ func (m *Mirror) openGaps(beforeStart bool) spanSet {
 
 // copyGap fetches what auditor has of gap, and reports whether it behaved. Upper
 // levels come first, because they authenticate the lower.
-func (m *Mirror) copyGap(ctx context.Context, auditor string, gap span) bool {
+func (m *Mirror) copyGap(ctx context.Context, auditor string, gap span) (tiles int, behaved bool) {
 	m.mu.Lock()
 	size := m.branch.size()
 	m.mu.Unlock()
@@ -80,19 +83,22 @@ func (m *Mirror) copyGap(ctx context.Context, auditor string, gap span) bool {
 		for request.From < request.To {
 			page, last, ok := m.fetchPage(ctx, auditor, request)
 			if !ok {
-				return false
+				return tiles, false
 			}
 			fits := m.takePage(page, place{level, last})
+			if fits {
+				tiles += len(page.tiles)
+			}
 			if len(page.tiles) < pageTiles {
 				break
 			}
 			if !fits { // so that a peer cannot keep this node busy with rubbish
-				return false
+				return tiles, false
 			}
 			request.To = last
 		}
 	}
-	return true
+	return tiles, true
 }
 
 // fetchPage returns unverified tiles, and the lowest index among them.

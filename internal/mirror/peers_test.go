@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -178,6 +179,27 @@ func TestServingIsBounded(t *testing.T) {
 		}
 		if _, err := GetLink.Call(t.Context(), auditor.env.Net, "auditor-0", LinkRequest{log, 1000}); err != nil {
 			t.Errorf("one peer's flood shut out another: %v", err)
+		}
+	})
+}
+
+func TestTilesThatCloseNoGapAreNotCopiedAgainAndAgain(t *testing.T) {
+	inWorld(t, logURL, simlog.Config{Size: 1e9}, func(t *testing.T, w *world) {
+		const links = 200
+		keeper := w.start("auditor-0")
+		for i := range int64(links) {
+			keeper.Learn(w.link(w.log.Branch, 12345+i*1e6, w.log.Size()))
+		}
+		var copied atomic.Int64
+		GetTiles.Handle(keeper.env.Mux, func(ctx context.Context, from string, request TilesRequest) (TilesReply, error) {
+			reply, err := keeper.set.serveTiles(ctx, from, request)
+			copied.Add(int64(len(reply.Tiles)))
+			return reply, err
+		})
+		late := w.start("auditor-1")
+		wait(90 * time.Second)
+		if late.wantProvable(12345); copied.Load() > 3*links {
+			t.Errorf("%d tiles were copied for %d links", copied.Load(), links)
 		}
 	})
 }
