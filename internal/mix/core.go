@@ -59,7 +59,8 @@ type Core struct {
 	pace         pace
 	schedule     schedule
 	verified     verified
-	announce     bool // there was a crowd that the carriers have not heard of
+	publishers   []string // of this tick, once drawn
+	announce     bool     // there was a crowd that the carriers have not heard of
 	nextAnnounce int64
 }
 
@@ -85,7 +86,7 @@ func (c *Core) SetView(view View) {
 	if view.Senders != c.view.Senders || !slices.Equal(view.senders(), c.view.senders()) {
 		c.pooled = pooledCrowd{need: view.Senders}
 	}
-	c.view = view
+	c.view, c.publishers = view, nil
 	clear(c.verified)
 }
 
