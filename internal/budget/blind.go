@@ -12,8 +12,7 @@ import (
 
 const (
 	minBlindPerHour = 256
-	// Old heads with priority may take a quarter of an hour's throttle at once, and as much again in
-	// rushTime. The others may take half of that.
+	// A quarter of an hour's allowance may go at once, and as much again in rushTime.
 	rushShare = 4
 	rushTime  = 32 * time.Second
 )
@@ -61,7 +60,7 @@ func (b *Blind) take(log head.LogID, perHour int, h head.Head, priority bool) bo
 	if l == nil || l.tokens.Burst() != perHour {
 		l = &blindLog{tokens: rate.NewLimiter(rate.Limit(perHour)/3600, perHour), taken: map[head.ID]time.Time{}}
 		if log == (head.LogID{}) {
-			l.rush = map[bool]*rate.Limiter{true: newRush(perHour / rushShare), false: newRush(perHour / rushShare / 2)}
+			l.rush = map[bool]*rate.Limiter{true: NewRush(perHour), false: NewRush(perHour / 2)}
 		}
 		b.logs[log] = l
 	}
@@ -81,7 +80,9 @@ func (b *Blind) take(log head.LogID, perHour int, h head.Head, priority bool) bo
 	return true
 }
 
-func newRush(heads int) *rate.Limiter {
+// NewRush paces an hourly allowance, so that a few bad seconds cannot use it up.
+func NewRush(perHour int) *rate.Limiter {
+	heads := perHour / rushShare
 	return rate.NewLimiter(rate.Limit(float64(heads)/rushTime.Seconds()), heads)
 }
 

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/budget"
 	"keelstone.example/treepollen/internal/clock"
@@ -40,6 +42,9 @@ type Ledger struct {
 	folder   *fold.Folder
 	accounts budget.Accounts
 	metrics  metrics
+	// These belong to PublishBatch.
+	oldRush  *rate.Limiter
+	oldQuota int
 
 	mu     sync.Mutex
 	polls  map[head.LogID]poll

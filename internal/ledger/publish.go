@@ -20,7 +20,7 @@ func (l *Ledger) PublishBatch(batch mix.Batch) {
 	const part = 32
 	var heads []head.Head
 	for _, h := range batch.Heads() {
-		if l.Budget.Standing(h).Over && l.Judge.Covered(h) {
+		if l.Budget.Standing(h).Over && l.Judge.Covered(h) || !l.pacesOld(h) {
 			continue
 		}
 		if heads = append(heads, h); len(heads) >= max(part, h.Log().HeadsPerHour/part) {
@@ -29,6 +29,19 @@ func (l *Ledger) PublishBatch(batch mix.Batch) {
 		}
 	}
 	l.publish(heads...)
+}
+
+// pacesOld reports whether h may be published now. While feeds are slow, many relays are asked to
+// publish the same old heads, and would spend the hour's quota on copies. The mix offers h again.
+func (l *Ledger) pacesOld(h head.Head) bool {
+	if l.LaneOf(h) != budget.LaneOld || l.Listed(h) {
+		return true
+	}
+	_, quota := budget.Quota(l.env.Directory.Get(), directory.Node{Role: l.role}, h.Log(), budget.LaneOld, 0)
+	if l.oldRush == nil || l.oldQuota != quota {
+		l.oldRush, l.oldQuota = budget.NewRush(quota), quota
+	}
+	return l.oldRush.Allow()
 }
 
 // PublishFromLog makes public a head that came from its log and not from a client.
