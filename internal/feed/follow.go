@@ -24,8 +24,8 @@ func (f *Feed) follow(ctx context.Context, name string, missed clock.Signal) {
 	if f.options.Thorough {
 		var clearing sync.WaitGroup
 		defer clearing.Wait()
-		clearing.Go(func() { f.clearSiding(ctx, name, oldSiding, f.oldTurn) })
-		clearing.Go(func() { f.clearSiding(ctx, name, floodSiding, f.floodTurn) })
+		clearing.Go(func() { f.clearSiding(ctx, name, oldSiding, f.deliverLive) })
+		clearing.Go(func() { f.clearSiding(ctx, name, floodSiding, f.deliverFlood) })
 	}
 	var cursor Cursor
 	retry := minRetry
@@ -43,7 +43,7 @@ func (f *Feed) follow(ctx context.Context, name string, missed clock.Signal) {
 			} else {
 				current = append(current, old...)
 			}
-			err = f.deliverInTurn(f.liveTurn, liveDelivery(name, current))
+			err = f.deliverLive(liveDelivery(name, current))
 		}
 		if err != nil || !page.Gapless || slices.ContainsFunc(page.Entries, func(e Entry) bool { return f.lacks(e.Key) }) {
 			missed.Raise()

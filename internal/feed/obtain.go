@@ -78,7 +78,7 @@ func (s *sweeper) fetchAll(ctx context.Context, keys []Key) error {
 		}
 		old := s.isOld(keys[0])
 		if old {
-			err = s.deliverInTurn(s.floodTurn, delivery)
+			err = s.deliverFlood(delivery)
 		} else {
 			err = s.deliver(delivery)
 		}

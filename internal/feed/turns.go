@@ -7,20 +7,52 @@ import (
 	"keelstone.example/treepollen/internal/clock"
 )
 
-// A turn lets one peer's delivery through at a time. Peers bring the same entries at about the same
-// moment, and side by side each would verify all of them. Old entries have turns of their own, so
-// that they hold up no others.
-type turn chan struct{}
-
-func newTurn() turn { return make(turn, 1) }
-
-func (f *Feed) deliverInTurn(t turn, d Delivery) error {
+// deliverFlood lets one peer's delivery through at a time, so that floods hold up nothing else.
+func (f *Feed) deliverFlood(d Delivery) error {
 	if len(d.Entries) == 0 {
 		return nil
 	}
-	t <- struct{}{}
-	defer func() { <-t }()
+	f.floodTurn <- struct{}{}
+	defer func() { <-f.floodTurn }()
 	return f.deliver(d)
+}
+
+// deliverLive takes each key from one stream at a time. They bring the same entries at about the
+// same moment, and each would verify all of them. Other keys go side by side, and share their syncs.
+func (f *Feed) deliverLive(d Delivery) error {
+	for entries := d.Entries; len(entries) > 0; {
+		done := make(chan struct{})
+		mine, rest, other := f.claimLive(entries, done)
+		err := f.deliver(liveDelivery(d.From, mine))
+		f.mu.Lock()
+		for _, e := range mine {
+			delete(f.delivering, e.Key)
+		}
+		f.mu.Unlock()
+		if close(done); err != nil {
+			return err
+		}
+		// The other stream's copy may be forged, or declined.
+		if entries = rest; len(mine) == 0 {
+			<-other
+		}
+	}
+	return nil
+}
+
+// claimLive parts the entries that no other stream is delivering from the rest. Other is closed when
+// one of the rest is free.
+func (f *Feed) claimLive(entries []Entry, done chan struct{}) (mine, rest []Entry, other chan struct{}) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, e := range entries {
+		if claim := f.delivering[e.Key]; claim != nil && claim != done {
+			rest, other = append(rest, e), claim
+		} else {
+			mine, f.delivering[e.Key] = append(mine, e), done
+		}
+	}
+	return mine, rest, other
 }
 
 func liveDelivery(from string, entries []Entry) Delivery {
@@ -57,14 +89,14 @@ func (s *siding) take() (entries []Entry) {
 	return entries
 }
 
-func (f *Feed) clearSiding(ctx context.Context, from string, s *siding, t turn) {
+func (f *Feed) clearSiding(ctx context.Context, from string, s *siding, deliver func(Delivery) error) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-s.filled:
 			if entries := s.take(); !f.env.Bans.Banned(from) {
-				_ = f.deliverInTurn(t, liveDelivery(from, entries)) // A forger is cut off.
+				_ = deliver(liveDelivery(from, entries)) // A forger is cut off.
 			}
 		}
 	}
