@@ -1,0 +1,62 @@
+# Why 480 nodes collapse on one machine
+
+`scenarios/full-hourly.toml` passes on 240 cores, and on 32 it acknowledged a ninth of its hand-ins. The guess was a cold start that
+never ends. `perf record -a -g` over whole runs, summed by role, showed two such moments. **The scenario still fails on one machine.**
+
+Each figure is one run, and other work took 2 to 8 of the 32 cores in all but the first. So runs show causes, and do not rank fixes.
+
+## Where the cores go
+
+| Phase, at `d4aba88` | Relays | Auditors | Attackers | Drivers | Idle |
+|---|---|---|---|---|---|
+| no clients yet | 7 | 2.3 | 0.7 | 1.2 | 20 |
+| the first 24 s of clients | 22 | 4.4 | 1.7 | 2.3 | 0.5 |
+| calm, under full load | 10 | 2.5 | 1.0 | 2.2 | 14 |
+| the replay begins | 17 | 7.4 | 3.8 | 2.2 | 0.5 |
+| collapsed | 22.5 | 4.8 | 1.6 | 2.8 | 0 |
+
+The load itself fits twice. What fills the machine is old heads: 700 in the warm-up and about 3,000 in the replay, which all nodes
+verify and store at once. Then feeds lag, current heads stay unsettled, and hand-ins need custody instead of a table. The kernel
+takes 40% of a collapsed relay's time, much of it to clear fresh pages, which are slow in this VM.
+
+## What fed it
+
+| Loop | How it showed | Change |
+|---|---|---|
+| Custody took slow custodians for dead, and walked on round the ring. | Handshakes went from 1.4 to 4.8 cores. | `7ff291c` |
+| The rig's clients waited 1 s, and the `client` package waits 5 s. | Four hand-ins in ten got no first answer. | They wait 5 s, or half of `ack_within`. |
+| Once links were late, most auditors asked the log themselves. | Asking took 1.4 cores. | One question a second out of turn, while links come. |
+| Streams were delivered one at a time, each with its own syncs. | Up to 15 stood in line, and auditors had evidence 5 s after the relays. | They wait only for keys that they share. |
+| Auditors copied each other's paths to old heads again and again. | 11 of 16 mirrors were in a backfill at any moment. | A rest for each tile that closed no gap. |
+| A relay drew new publishers four times a tick. | Inferred from the handshakes. | Once a tick. Heads that one relay passes in a tick are now easier to link. |
+
+A tile also took 17 KiB even if it held one path, and an attacker spent 256 hashes and a signature check on each replay.
+
+## A slow start spent an hour's allowances
+
+Two runs lost forks that were weeks old. Both causes are inferred from the record and the code, and would hold on any hardware
+that is slow for a few seconds.
+
+- Honest clients spent a busy relay's 512 old heads in the warm-up. A fork then queued behind the attackers' heads, at one in 7 s.
+- While feeds lagged, publishers spent their quotas on copies of the same 700 heads. 13 of 30 old forks never got out.
+
+Both allowances now go at a pace: a quarter at once, and a quarter in each 32 s. A collapse of minutes still spends them.
+
+## Results
+
+| Code | Other work, in cores | Acknowledged | Their p99 | Exposure |
+|---|---|---|---|---|
+| `d4aba88`, with a 40 s duration | under 1, briefly 3 | 70% | 33 s | some never |
+| `2727ba2` | 0.4 to 5 | all | 3.2 s | 27 s, and one fork lost |
+| `b0ccc62` | 3 to 5 | all | 0.8 s | 75 s, and 13 lost |
+| all of the above, two runs | 4 to 8 | 59% and 90% | 60 and 44 s | 96 and 87 s, and one lost |
+
+The last two collapsed in the warm-up, before any attack. Whether the other work or the last changes did that is not known.
+With 110 relays, 22 auditors and 10 attackers on 8 cores, the streams, publishers and pace together took the median fork from 4.4 to
+2.6 s and the worst from 9.3 to 6.5 s. With later code and busier neighbouring cores, the same scenario gave 8.7 and 18 s at worst.
+
+## What did not help
+
+Pacing an auditor's intake of a flood at 100 entries a second gave a worst fork of 45 s against 18 s, in one pair of runs.
+
+Next would be a quiet machine, and then the warm-up: a relay seals every hand-in of a head that is public and not yet settled.
