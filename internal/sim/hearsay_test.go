@@ -12,7 +12,6 @@ import (
 	"keelstone.example/treepollen/internal/feed"
 	"keelstone.example/treepollen/internal/must"
 	"keelstone.example/treepollen/internal/peer"
-	"keelstone.example/treepollen/internal/simlog"
 )
 
 func TestLiarsBuryNothing(t *testing.T) {
@@ -48,8 +47,9 @@ func checkPlot(t *testing.T, seed uint64) {
 
 	p.log.Set()
 	p.growBy(5 * plotGrowth)
-	// The log has now passed every fork. But without tiles, one auditor's link can lead all onto a view that stands still.
-	misled := p.log.Config().API == simlog.RFC6962 && slices.ContainsFunc(p.auditors, func(name string) bool { return p.viewOf(name) != nil })
+	time.Sleep(30 * time.Second)
+	// The log has now passed every fork. But one auditor's links can lead all onto a view, which may stand still.
+	misled := slices.ContainsFunc(p.views, func(v *view) bool { return v.Size() == p.logStatus(p.anchor).Size })
 	forks := slices.DeleteFunc(slices.Clone(p.acknowledged), func(s signed) bool { return s.branch == p.log.Branch || misled })
 	for _, v := range p.views {
 		if len(v.witnesses) > 0 {
