@@ -73,6 +73,31 @@ Naming evidence by both heads would have closed the second and third. But then e
 Never believing relays would be simpler still. But with all auditors gone each relay would stamp every current head, and a log that signs
 each second would use up those quotas from 11 relays on.
 
+## Does the search find what we know?
+
+At first it did not: with hearsay switched off it failed in only 2 of 21 seeds, and it missed the split view in all of 60. More moves
+made it worse. Any other fork's evidence gives a view away, and an auditor's restart gives a liar a third of its quota back. So now some
+plots are short, some have no forks but views, and some spare the auditors. Clients lean to a relay that has settled their head.
+
+| Fix undone | Seeds that fail |
+|---|---|
+| No hearsay at all | 9 of 30 |
+| Hearsay only for old heads | 5 of 30 |
+| Hearsay only with three auditors | 4 of 30 |
+| Hearsay only for heads that the relay cannot judge | 2 of 45 |
+| Hearsay stands for its tree in `HoldsTree` | 2 of 45 |
+| Hearsay keeps the place of the newest tree | 6 of 45 |
+| A head that settles does not take that place | 2 of 45 |
+| Auditors hold each other to the quota | 1 of 30 |
+| Either rule for evidence | 0 of 30 each. An earlier mix of moves found both. `hostile.TestEveryAuditorGetsAForkThatARelayLetsGoOf` has them. |
+| Auditors remember what they declined | 0 of 30. In these small networks every auditor streams nearly every relay. |
+| A spent old lane stops current heads | 0 of 30. Such a head now stays hearsay, and is published again. |
+
+These runs had `sharedQuota` at 512, which makes a seed take about 2 s. Further seeds then found one more fault, outside hearsay. An auditor on a
+split view declined the evidence against its own branch, if the true head was already in another piece. It now keeps the first piece that sets a head
+against its branch. Two other findings became stated limits: all auditors can be led onto a view that stands still, and a liar can keep the newest
+head of a log without tiles from some relays.
+
 ## What is left
 
 A relay that no auditor has answered for 2 minutes believes other relays. One auditor's word is enough, though it may lose its disk a moment later.

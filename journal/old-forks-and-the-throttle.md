@@ -41,3 +41,17 @@ One client hands in a run of old heads with a fork last, at one relay, in simula
 
 Heads past a client's part go on in random order, so the rows near the limit are a matter of chance. An honest client holds 2 to 6
 heads. One that follows the protocol and has 400 gets its fork out in 1.7 s, because each of its next relays takes another part.
+
+## Why more backdated tags get out than at first
+
+`scenarios/tags-backdated.toml` once let about 420 of 600 tags out, and later about 575. No throttle changed: 600 tags over 60 relays reach none.
+The scenario's tags have consecutive sizes, so an auditor's link for one also gives the roots of some others. Relays then dropped those
+as covered while they were in the mix. Since `7346e20` links take the narrow lane, and come too late for that.
+
+| The scenario's tags in simulation, one run each | Dated log | Undated log |
+|---|---|---|
+| `e92c3f2` | 489 | 485 |
+| With the narrow lane | 517 | 560 |
+| The same, but links at full speed | 487 | 484 |
+
+We changed nothing. A log that spaces its sizes would lose none of its tags that way, and links at full speed are what made a replay costly.
