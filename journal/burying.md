@@ -101,3 +101,8 @@ head of a log without tiles from some relays.
 ## What is left
 
 A relay that no auditor has answered for 2 minutes believes other relays. One auditor's word is enough, though it may lose its disk a moment later.
+
+The search still fails in about one seed of 150 (420 and 452, with the small quota), on its strictest check: a tag is held where it should be refused.
+A liar's head of the newest tree reaches a relay through an auditor, so it is no hearsay, but too few neighbours have quota left for it to settle.
+The tag reached no feed in either. Letting a settled head take that head's place mended seed 420 and not 452, where no head of the tree settles, so we left
+it out. The likely fix is to settle a tree, whichever of its heads each neighbour holds.
