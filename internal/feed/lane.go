@@ -96,6 +96,7 @@ func (s *sweeper) sweepPage(ctx context.Context, request ListRequest) (page Page
 	narrow := !s.options.Thorough && time.Now().After(s.hurryUntil)
 	var current, old []Key
 	for _, key := range page.Keys {
+		s.pace()
 		switch {
 		case s.recent.has(key):
 		case !s.isOld(key):

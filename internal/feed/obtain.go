@@ -18,7 +18,10 @@ const (
 
 // obtain offers the sink every one of keys that this node lacks.
 func (s *sweeper) obtain(ctx context.Context, keys []Key) error {
-	held := func(key Key) bool { return !s.lacks(key) }
+	held := func(key Key) bool {
+		s.pace()
+		return !s.lacks(key)
+	}
 	for waits := 0; len(keys) > 0; {
 		var mine []Key
 		if mine, keys = s.claim(keys, waits >= sharingLimit); len(mine) == 0 {
@@ -38,6 +41,13 @@ func (s *sweeper) obtain(ctx context.Context, keys []Key) error {
 		}
 	}
 	return nil
+}
+
+// pace lets a relay's clients in between look-ups, unless it has a backlog to get through.
+func (s *sweeper) pace() {
+	if !s.options.Thorough && time.Now().After(s.hurryUntil) {
+		s.pacer.Pace()
+	}
 }
 
 func (f *Feed) claim(keys []Key, insist bool) (mine, rest []Key) {

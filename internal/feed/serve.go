@@ -90,8 +90,12 @@ func (f *Feed) vitals(_ context.Context, _ string, after Key) (page Page) {
 }
 
 func (f *Feed) fetch(keys []Key) (page Page) {
+	var pacer clock.Pacer
 	size := 0
 	for _, key := range keys {
+		if !f.options.Thorough {
+			pacer.Pace()
+		}
 		if page.More = size > maxBytes || len(page.Entries) == MaxEntries; page.More {
 			break
 		}

@@ -46,6 +46,7 @@ type sweeper struct {
 	ungiven int
 	// hurryUntil is when old entries must take the narrow lane, if the list has not ended by then.
 	hurryUntil time.Time
+	pacer      clock.Pacer
 }
 
 func (f *Feed) sweeperOf(name string) *sweeper {
