@@ -136,3 +136,41 @@ look-ups in `Admit` take under 1%, so they stay.
 
 **What is left**, for one head a hand-in: signatures 25 to 28%, the socket's system calls 14%, the rest of intake 14%, and publishing 1,000 heads
 a second about 20%. Custody and its writes are most of the remainder.
+
+## The slow acknowledgements
+
+We timed every seal, call, sync and flush in all seven relays, and took a trace of the runtime in the owner. The guess had been
+that custody waits for the feed in Pebble's one log. But a slow sync at the owner often took 5 ms while its custodians' took 1, on the same
+disk. In one of 8 ms, the call was over after 3.8, and the goroutine then waited 4.2 ms to run.
+
+Go resumes a goroutine that is back from a system call only when its local queue is empty, and polls the network after that. A
+timer goes straight into the local queue. After a step of the mix, several deliveries and perhaps a flush were each sleeping
+1 ms in turn, so that the queue never emptied. Each job was polite, and together they were not.
+
+A paced job now waits for the poller itself, on an `eventfd` that it has just written to (4cb706a). That puts it behind everything else, and
+costs microseconds, so its slices fell from 0.5 to 0.15 ms. It also yields the core to the thread that is back from the sync.
+Without that yield, the p99 of two runs on a shared machine was 8.4 to 15.3 ms, and with it 7.5 to 9.7, but for one phase with a 30 ms stall of the disk.
+
+Most of what was left fell on flushes and compactions, which all custodians make at once. These are the p99 in ms of three runs in
+turn on a quiet VM, at 500 heads a second and 4 s a phase. Rows after the first leave out the pause that is described under "A stall of our own".
+
+| | all up | a custodian paused | a custodian killed |
+|---|---|---|---|
+| before (d4aba88) | 7.7, 10.2, 8.8 | 9.9, 58, 7.8 | 8.6, 9.8, 7.0 |
+| **waiting for the poller** (1582d0c) | 7.9, 6.9, 7.2 | 7.5, 7.4, 8.2 | 7.4, 7.8, 6.1 |
+| and memtables of random sizes, and new files synced every 128 KiB | 8.3, 5.9, 5.8 | 8.5, 7.4, 7.9 | 6.7, 7.6, 6.1 |
+| and half as many compactions | 6.8, 6.7, 6.2 | 8.5, 10.3, 7.7 | 8.1, 7.4, 5.7 |
+| random sizes, and parcels in Pebble's blob files | 7.9, 6.5, 6.3 | 9.0, 8.1, 7.7 | 7.6, 7.1, 6.9 |
+
+None of the last three won by more than the noise, so the store stayed as it was. We did not build a separate log for parcels.
+
+**The stall of 188 ms.** We could not find it in the product. But a first build leaves 1.0 to 1.35 GB unwritten, and these VMs write such data ten
+minutes later, which can fall on the same phase of a scripted series. Forcing that write in the phase after the kill gave a p99 of 210 ms, and
+400 MB gave 179 and 90. That fits a stall that never showed on tmpfs, though we have no record of the disk from the first two. The
+row now has the kernel write everything before it begins (f8cbe2a).
+
+**A long pause.** With 30 s a phase, the p99 after the kill was 54, 33 and 37 ms. The kill was not the cause. The paused custodian had just resumed,
+and every relay looked up its 13,500 keys on disk without a break. With those look-ups paced it was 8.3, 9.5 and 8.5 ms, and 7.7 to 9.0 in the other phases.
+
+**A stall of our own.** The same traces caught a new one, of about 90 ms. Since 7ff291c an owner spaces its parcels by the median of the last
+16 confirmations. A custodian that resumed sent up to 64 late ones at once, and became the median. Each slot now counts once.
