@@ -174,3 +174,6 @@ and every relay looked up its 13,500 keys on disk without a break. With those lo
 
 **A stall of our own.** The same traces caught a new one, of about 90 ms. Since 7ff291c an owner spaces its parcels by the median of the last
 16 confirmations. A custodian that resumed sent up to 64 late ones at once, and became the median. Each slot now counts once.
+
+**Result: not shown.** Four runs on a crowded machine gave 0.95 to 1.40 times etcd with one head a hand-in. With four they gave 1.62, 2.06
+and 2.72, and once no step under 50 ms. Both sides ran at about half their usual speed. There is no quiet run yet.
