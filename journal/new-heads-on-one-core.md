@@ -137,6 +137,9 @@ look-ups in `Admit` take under 1%, so they stay.
 **What is left**, for one head a hand-in: signatures 25 to 28%, the socket's system calls 14%, the rest of intake 14%, and publishing 1,000 heads
 a second about 20%. Custody and its writes are most of the remainder.
 
+**Result: not shown.** Four runs on a crowded machine gave 0.95 to 1.40 times etcd with one head a hand-in. With four they gave 1.62, 2.06
+and 2.72, and once no step under 50 ms. Both sides ran at about half their usual speed. There is no quiet run yet.
+
 ## The slow acknowledgements
 
 We timed every seal, call, sync and flush in all seven relays, and took a trace of the runtime in the owner. The guess had been
@@ -174,6 +177,3 @@ and every relay looked up its 13,500 keys on disk without a break. With those lo
 
 **A stall of our own.** The same traces caught a new one, of about 90 ms. Since 7ff291c an owner spaces its parcels by the median of the last
 16 confirmations. A custodian that resumed sent up to 64 late ones at once, and became the median. Each slot now counts once.
-
-**Result: not shown.** Four runs on a crowded machine gave 0.95 to 1.40 times etcd with one head a hand-in. With four they gave 1.62, 2.06
-and 2.72, and once no step under 50 ms. Both sides ran at about half their usual speed. There is no quiet run yet.
