@@ -95,5 +95,9 @@ A quiet machine, today's `costbench -duration 1s` for both, three runs each, eve
 The benchmark changed too. One run of the old one gave `honeybee` 1.55 and `settled` 0.95, since the machine's speed moves between
 one load and the next. The two servers now take turns every 200 ms, and the load parses answers more cheaply, for both.
 
+Waiting without that read was wrong after all. A client's end of stream that came with its request brought no wake-up of its own, so
+37 of 50 such connections hung for 90 s. The read is back, as a raw call with no deadline around it. On a busy machine `settled` gave 1.76, 1.66
+and 1.66 with it, and 1.53, 1.90 and 1.91 without, in turn. `TCP_INQ` would show the end without a second call, but only on Linux, and was not built.
+
 System calls are now two thirds of a hand-in. A GMAC under a secret key would look a head up in 107 ns against 233 ns for SHA-256,
 5% of a hand-in. I left it: the table would then be sound only while a secret stays secret.

@@ -29,10 +29,10 @@ func (f *front) serveConn(c *conn) {
 // serveNext waits for a request, however it arrives, and answers it. It reports
 // whether the connection takes another.
 func (f *front) serveNext(r *request) bool {
-	if !r.parsed && r.in.Buffered() == 0 {
-		if !r.conn.rest() {
-			return false
-		}
+	if !r.begun() && !r.conn.rest() {
+		return false
+	}
+	for !r.begun() {
 		if _, err := r.in.Peek(1); err != nil {
 			return false
 		}
@@ -46,30 +46,25 @@ func (f *front) serveNext(r *request) bool {
 // requests for as long as each comes whole in one read. It returns the first
 // that does not, or nil if the connection is finished.
 //
-// A read that leaves room in the buffer has emptied the socket, so there is no
-// need to try another before waiting. That has to stay within one call of
-// RawConn.Read, which forgets earlier wake-ups when it starts. While it waits,
-// the connection has no buffers, and those in use stay in the CPU's cache.
-//
-// If a client's end of stream comes together with its request, only the sweep
-// of idle connections may notice.
+// While it waits, the connection has no buffers, and those in use stay in the CPU's cache.
 func (f *front) serveWhole(c *conn, tcp *net.TCPConn) (rest *request) {
 	raw, err := tcp.SyscallConn()
 	if err != nil {
 		return nil
 	}
 	_ = raw.Read(func(fd uintptr) (done bool) {
-		c.idleFrom.Store(busy)
-		r := newRequest(c)
-		switch got := r.readOnce(fd); {
-		case got == partOfOne:
-			rest = r
-			return true
-		case got == wholeOne && !f.answer(r):
-			done = true
+		// The end of the stream may have come with a request, and brings no wake-up of its own.
+		for got := wholeOne; got == wholeOne && !done; {
+			c.idleFrom.Store(busy)
+			r := newRequest(c)
+			if got = r.readOnce(fd); got == partOfOne {
+				rest = r
+				return true
+			}
+			done = got == wholeOne && !f.answer(r) || !c.rest()
+			r.release()
 		}
-		r.release()
-		return done || !c.rest()
+		return done
 	})
 	return rest
 }

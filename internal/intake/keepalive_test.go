@@ -121,6 +121,19 @@ func TestWhatEndsAConnection(t *testing.T) {
 	}
 }
 
+func TestEndOfStreamThatComesWithARequestIsNoticed(t *testing.T) {
+	r := startRelay(t)
+	for range 50 {
+		w := r.keptAlive().send(handInOf(note(1)))
+		must.Do(w.Conn.(*net.TCPConn).CloseWrite())
+		_ = w.SetDeadline(time.Now().Add(sweepInterval))
+		w.reply("POST").want(t, 200, api.Durable)
+		if w.wantEnd(); t.Failed() {
+			return
+		}
+	}
+}
+
 func TestAnswerThatOutgrowsTheSocketArrivesWhole(t *testing.T) {
 	large := bytes.Repeat([]byte("0123456789"), 800_000)
 	r := startRelay(t, func(c *Config) {
@@ -165,6 +178,7 @@ func TestSlowClientsAreCutOff(t *testing.T) {
 		after time.Duration
 	}{
 		"idle":   {"", 0, idleSweeps * sweepInterval},
+		"blank":  {"\r\n", 0, idleSweeps * sweepInterval},
 		"header": {requestStart, 408, readTimeout},
 		"body":   {requestStart + "Content-Length: 10\r\n\r\n12345", 400, readTimeout},
 		"reader": {"GET /v1/pollen HTTP/1.1\r\nHost: relay\r\n\r\n", 0, writeTimeout},

@@ -94,13 +94,22 @@ func (r *request) readOnce(fd uintptr) arrival {
 	if errors.Is(err, errWouldWait) {
 		return nothing
 	}
-	emptied := r.in.Buffered() < maxHeader
 	r.parsed = err == nil && r.header.Read(r.in) == nil
-	if r.parsed && emptied && !r.chunked() && r.in.Buffered() == r.declared() {
+	if r.parsed && !r.chunked() && r.in.Buffered() == r.declared() {
 		return wholeOne
 	}
 	r.direct = false
 	return partOfOne
+}
+
+// begun reports whether part of a request has been read. It drops the empty lines that some clients send between requests.
+func (r *request) begun() bool {
+	if r.parsed {
+		return true
+	}
+	buffered, _ := r.in.Peek(r.in.Buffered())
+	_, _ = r.in.Discard(len(buffered) - len(bytes.TrimLeft(buffered, "\r\n")))
+	return r.in.Buffered() > 0
 }
 
 // readHeader reads the next request up to its body.
