@@ -13,8 +13,9 @@ const (
 	// hedgeAfter is how long a parcel that lacks copies waits for a silent
 	// custodian before it offers that slot to the next relay as well.
 	hedgeAfter = 300 * time.Millisecond
-	// A custodian is not blamed for a wait of less than so many usual delays.
+	// A custodian is blamed for a wait of so many usual delays, or of one and longSilence.
 	delaysOfSilence = 4
+	longSilence     = 2 * hedgeAfter
 	// maxWalk times the number of slots bounds the relays that one parcel is sent to.
 	maxWalk = 4
 	// A custodian with this much unanswered is passed over, which bounds the
@@ -151,7 +152,8 @@ func (p *placement) note(ctx context.Context, a answer) {
 // isPlainSilence reports whether custodians that have not answered by now are to
 // blame. If all are slow, walking on would add connections, and make them slower.
 func (p *placement) isPlainSilence(othersAnswered bool) bool {
-	return othersAnswered && time.Since(p.began) >= delaysOfSilence*p.delays.usual()
+	usual := p.delays.usual()
+	return othersAnswered && time.Since(p.began) >= min(delaysOfSilence*usual, usual+longSilence)
 }
 
 func (p *placement) hedge(ctx context.Context, confirmed int) {

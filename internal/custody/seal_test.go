@@ -107,6 +107,24 @@ func TestPausedCustodiansCostNoTimeAndLittleMemory(t *testing.T) {
 	})
 }
 
+func TestSilentCustodiansArePassedAlsoWhenAllAreSlow(t *testing.T) {
+	const syncTime = 400 * time.Millisecond
+	simulate(t, 60, func(w *world) {
+		w.configure = func(env *host.Env) { env.Store = slowDisk{env.Store, syncTime} }
+		w.start(append(w.ring(first), first)...)
+		for range 5 {
+			_ = w.handIn(w.relay(first), w.newHeads(1)) // These teach the usual delay.
+		}
+		w.isolate(w.ring(first)[2:5]...)
+		_ = w.handIn(w.relay(first), w.newHeads(1)) // This one finds out.
+		if err := w.handIn(w.relay(first), w.newHeads(1)); err != nil {
+			w.t.Error(err)
+		}
+		w.Close()
+		time.Sleep(2 * syncTime)
+	})
+}
+
 func TestACustodianThatResumesSlowsNobody(t *testing.T) {
 	simulate(t, 7, func(w *world) {
 		sleeper, heads := w.Endpoint(w.ring(first)[1]), w.newHeads(1)
