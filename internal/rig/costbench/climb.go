@@ -41,13 +41,13 @@ func (s side) warmed(trial func(writer) error) error {
 }
 
 // climb returns the best step whose p99 is under latencyLimit, with no write
-// turned away. It gives up after two others in a row, and may so find no rate.
+// turned away. It climbs the whole ladder, since a disk may stall in any step.
 // A step in which the writes run out is made again, on a fresh server.
 func (s side) climb(stepTime time.Duration) (best measurement, inFlight int, err error) {
 	best.elapsed, inFlight = time.Second, ladder[0]
-	for steps, misses := ladder, 0; len(steps) > 0 && misses < 2 && err == nil; {
+	for steps := ladder; len(steps) > 0 && err == nil; {
 		err = s.warmed(func(write writer) error {
-			for first := true; len(steps) > 0 && misses < 2; first, steps = false, steps[1:] {
+			for first := true; len(steps) > 0; first, steps = false, steps[1:] {
 				got, err := write(steps[0], stepTime)
 				switch {
 				case err != nil:
@@ -56,12 +56,8 @@ func (s side) climb(stepTime time.Duration) (best measurement, inFlight int, err
 					return fmt.Errorf("%d writes do not last for a step of %v: give a shorter -duration", burstHeads, stepTime)
 				case got.elapsed < stepTime:
 					return nil
-				case quantile(got.acknowledged, 0.99) >= latencyLimit || len(got.retried) > 0:
-					misses++
-				case got.rate() > best.rate():
-					best, inFlight, misses = got, steps[0], 0
-				default:
-					misses = 0
+				case quantile(got.acknowledged, 0.99) < latencyLimit && len(got.retried) == 0 && got.rate() > best.rate():
+					best, inFlight = got, steps[0]
 				}
 			}
 			return nil
@@ -124,6 +120,9 @@ func againstEtcd(name, about string, visitors int) row {
 		if b.etcd != "" {
 			if etcd, err = measure(side{"etcd", 1, func(trial func(writer) error) error { return b.onFreshEtcd(ctx, trial) }}); err != nil {
 				return nil, err
+			}
+			if etcd.best.rate() == 0 {
+				return nil, fmt.Errorf("etcd had no step with a p99 under %d ms", latencyLimit)
 			}
 		}
 		for _, perHandIn := range []int{1, headsPerHandIn} {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -53,7 +54,7 @@ func (t tally) rate() float64 { return float64(len(t.acknowledged)) / t.elapsed.
 // quantile returns the q-th of the durations, in milliseconds.
 func quantile(durations []time.Duration, q float64) float64 {
 	if len(durations) == 0 {
-		return 0
+		return math.NaN()
 	}
 	slices.Sort(durations)
 	return durations[int(q*float64(len(durations)-1))].Seconds() * 1000
