@@ -59,8 +59,7 @@ type Core struct {
 	pace         pace
 	schedule     schedule
 	verified     verified
-	publishers   []string // of this tick, once drawn
-	announce     bool     // there was a crowd that the carriers have not heard of
+	announce     bool // there was a crowd that the carriers have not heard of
 	nextAnnounce int64
 }
 
@@ -86,7 +85,7 @@ func (c *Core) SetView(view View) {
 	if view.Senders != c.view.Senders || !slices.Equal(view.senders(), c.view.senders()) {
 		c.pooled = pooledCrowd{need: view.Senders}
 	}
-	c.view, c.publishers = view, nil
+	c.view = view
 	clear(c.verified)
 }
 

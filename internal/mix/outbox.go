@@ -8,9 +8,8 @@ import (
 	"keelstone.example/treepollen/head"
 )
 
-// publishersPerTick bounds the connections that a relay opens beyond the ring, and the
-// publishers' quotas that it can spend while feeds are slow.
-const publishersPerTick = 2
+// publishersPerStep bounds the connections that a step opens beyond the ring.
+const publishersPerStep = 2
 
 // Batch is a sorted set of heads that have had their crowd. Only a mix can
 // build one.
@@ -68,9 +67,9 @@ func (o *outbox) part(to string, dealt bool) *Part {
 	return &o.parts[i].Part
 }
 
-// drawPublishers returns this tick's publishers, drawn from all other relays.
+// drawPublishers returns this step's publishers, drawn from all other relays.
 func (o *outbox) drawPublishers() []string {
-	for len(o.publishers) < min(publishersPerTick, len(o.view.Others)) {
+	for len(o.publishers) < min(publishersPerStep, len(o.view.Others)) {
 		if name := o.view.Others[o.rand.IntN(len(o.view.Others))]; !slices.Contains(o.publishers, name) {
 			o.publishers = append(o.publishers, name)
 		}

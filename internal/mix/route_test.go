@@ -33,25 +33,6 @@ func TestPublishersAreDrawnFromTheWholeNetwork(t *testing.T) {
 	}
 }
 
-func TestARelayHasTwoPublishersInATick(t *testing.T) {
-	const ticks = 10
-	r := newRing(t, 60, 16, 4)
-	publishers := map[string]bool{}
-	for step := range int64(ticks*StepsPerTick - 1) {
-		var part Part
-		for i := range int64(8) {
-			part.Heads = append(part.Heads, r.log.head(1+8*step+i).Bytes())
-		}
-		_ = r.cores[0].Receive("relay-59", true, part)
-		for _, message := range r.cores[0].Step().Messages {
-			publishers[message.To] = true
-		}
-	}
-	if len(publishers) < ticks || len(publishers) > publishersPerTick*ticks {
-		t.Errorf("%d publishers in %d ticks", len(publishers), ticks)
-	}
-}
-
 func TestAHeadIsOfferedUntilDoneAndThenForgotten(t *testing.T) {
 	r := newRing(t, 7, 6, 2)
 	r.quota = 15

@@ -24,17 +24,13 @@ func (c *Core) Step() Output {
 	}
 	c.sweep(sample)
 
-	if c.now.step%StepsPerTick == 0 {
-		c.publishers = nil
-	}
-	out := outbox{view: c.view, rand: c.rand, publishers: c.publishers}
+	out := outbox{view: c.view, rand: c.rand}
 	forgers := c.deliver(deliveries, &out)
 	c.offerDue(&out)
 	if c.announce && c.now.step >= c.nextAnnounce {
 		c.announce, c.nextAnnounce = false, c.now.step+StepsPerTick
 		out.announce()
 	}
-	c.publishers = out.publishers
 	if batch := out.batch(); len(batch.heads) > 0 {
 		c.hooks.Publish(batch)
 	}
