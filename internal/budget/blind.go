@@ -17,80 +17,104 @@ const (
 	rushTime  = 32 * time.Second
 )
 
-// Blind throttles the heads that a relay can neither judge nor date. It counts
-// distinct heads, but once it is spent it stops known ones too, so that its
-// answer never tells whether a head is pending. The zero value is ready.
+// Blind throttles the heads that a relay can neither judge nor date. A head that
+// comes again pays again, or else the number of heads taken would tell whether it
+// is pending. The zero value is ready.
 type Blind struct {
-	mu   sync.Mutex
-	logs map[head.LogID]*blindLog
+	mu      sync.Mutex
+	buckets map[bucketName]*bucket
 }
 
-type blindLog struct {
+// bucketName is a log's throttle, or with no log that of all old heads or one of its two paces.
+type bucketName struct {
+	log            head.LogID
+	pace, priority bool
+}
+
+type bucket struct {
 	tokens *rate.Limiter
-	// rush paces the heads with and without priority. Only the old lane has it.
-	rush  map[bool]*rate.Limiter
-	taken map[head.ID]time.Time
+	// paid goes back only to when the bucket was last full. A refund of an earlier
+	// payment, which time has made good, would show that the head was here then.
+	paid map[head.ID]payment
+}
+
+type payment struct {
+	head  head.Head
+	times int
+	last  time.Time
 }
 
 // Take reports whether h may go to the mix. The second half of a throttle is
 // only for a head with priority.
-func (b *Blind) Take(h head.Head, priority bool) bool {
-	return b.take(h.LogID(), blindPerHour(h.Log()), h, priority)
-}
+func (b *Blind) Take(h head.Head, priority bool) bool { return b.TakeOld(h, 0, priority) }
 
-func blindPerHour(log *head.Log) int { return max(minBlindPerHour, 2*log.HeadsPerHour) }
-
-// TakeOld is a second throttle, for the old lane of all logs together. A head
-// that was acknowledged past it would wait hours for a publisher.
+// TakeOld is Take with a second throttle, of perHour for the old lane of all logs
+// together. A head that was acknowledged past it would wait hours for a publisher.
 //
 // It cannot be spent in a rush. In a new network clients bring every relay the same
 // old heads, and those that must wait a few seconds get out elsewhere, at no cost here.
 // And every node must verify and store a burst of replays that one relay takes.
 func (b *Blind) TakeOld(h head.Head, perHour int, priority bool) bool {
-	return b.take(head.LogID{}, perHour, h, priority)
-}
-
-func (b *Blind) take(log head.LogID, perHour int, h head.Head, priority bool) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.logs == nil {
-		b.logs = map[head.LogID]*blindLog{}
+	buckets := []*bucket{b.bucket(bucketName{log: h.LogID()}, max(minBlindPerHour, 2*h.Log().HeadsPerHour), time.Hour)}
+	if perHour > 0 {
+		buckets = append(buckets, b.bucket(bucketName{}, perHour, time.Hour))
 	}
-	l := b.logs[log]
-	if l == nil || l.tokens.Burst() != perHour {
-		l = &blindLog{tokens: rate.NewLimiter(rate.Limit(perHour)/3600, perHour), taken: map[head.ID]time.Time{}}
-		if log == (head.LogID{}) {
-			l.rush = map[bool]*rate.Limiter{true: NewRush(perHour), false: NewRush(perHour / 2)}
+	for _, k := range buckets {
+		if !priority && k.tokens.Tokens() < float64(k.tokens.Burst()/2) {
+			return false
 		}
-		b.logs[log] = l
 	}
-	if !priority && l.tokens.Tokens() < float64(perHour/2) {
-		return false
-	}
-	rush := l.rush[priority]
-	if l.tokens.Tokens() < 1 || rush != nil && rush.Tokens() < 1 {
-		return false
-	}
-	if _, again := l.taken[h.ID()]; !again {
-		if l.tokens.Allow(); rush != nil {
-			rush.Allow()
+	if rush := perHour / rushShare; rush > 0 {
+		if !priority {
+			rush /= 2
 		}
-		l.taken[h.ID()] = time.Now()
+		buckets = append(buckets, b.bucket(bucketName{pace: true, priority: priority}, rush, rushTime))
+	}
+	for _, k := range buckets {
+		if k.tokens.Tokens() < 1 {
+			return false
+		}
+	}
+	for _, k := range buckets {
+		if k.tokens.Tokens() >= float64(k.tokens.Burst()) {
+			clear(k.paid)
+		}
+		k.tokens.Allow()
+		k.paid[h.ID()] = payment{h, k.paid[h.ID()].times + 1, time.Now()}
 	}
 	return true
+}
+
+func (b *Blind) bucket(name bucketName, size int, refill time.Duration) *bucket {
+	if b.buckets == nil {
+		b.buckets = map[bucketName]*bucket{}
+	}
+	if k := b.buckets[name]; k == nil || k.tokens.Burst() != size {
+		b.buckets[name] = &bucket{rate.NewLimiter(rate.Limit(float64(size)/refill.Seconds()), size), map[head.ID]payment{}}
+	}
+	return b.buckets[name]
+}
+
+// Refund gives back all but one payment for each head that is no longer a secret.
+func (b *Blind) Refund(public func(head.Head) bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	now := time.Now()
+	for _, k := range b.buckets {
+		maps.DeleteFunc(k.paid, func(_ head.ID, p payment) bool {
+			if p.times > 1 && public(p.head) {
+				k.tokens.ReserveN(now, 1-p.times)
+				return true
+			}
+			return now.Sub(p.last) > time.Hour
+		})
+	}
 }
 
 // NewRush paces an hourly allowance, so that a few bad seconds cannot use it up.
 func NewRush(perHour int) *rate.Limiter {
 	heads := perHour / rushShare
 	return rate.NewLimiter(rate.Limit(float64(heads)/rushTime.Seconds()), heads)
-}
-
-// Expire forgets the heads that were taken more than age ago.
-func (b *Blind) Expire(age time.Duration) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	for _, l := range b.logs {
-		maps.DeleteFunc(l.taken, func(_ head.ID, at time.Time) bool { return time.Since(at) > age })
-	}
 }

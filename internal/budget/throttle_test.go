@@ -97,3 +97,39 @@ func TestANewClientSeldomSharesAFloodersDebt(t *testing.T) {
 		t.Errorf("%d of 2000 new clients had no part", unlucky)
 	}
 }
+
+func TestOnlyRepeatsOfAPublicHeadAreRefunded(t *testing.T) {
+	for name, c := range map[string]struct {
+		earlier, public bool
+		left            int
+	}{
+		"pending":                   {false, false, 246},
+		"public":                    {false, true, 255},
+		"pending, and here earlier": {true, false, 246},
+		"public, and here earlier":  {true, true, 255},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				var blind budget.Blind
+				h := signer.Head(head.Tree{N: 1})
+				if c.earlier {
+					blind.Take(h, true)
+					time.Sleep(time.Minute)
+				}
+				for range 10 {
+					blind.Take(h, true)
+				}
+				for range 2 {
+					blind.Refund(func(head.Head) bool { return c.public })
+				}
+				left := 0
+				for blind.Take(h, true) {
+					left++
+				}
+				if left != c.left {
+					t.Errorf("the throttle had room for %d heads, want %d", left, c.left)
+				}
+			})
+		})
+	}
+}

@@ -69,7 +69,10 @@ func (r *Relay) isOld(h head.Head) bool { return r.ledger.LaneOf(h) == budget.La
 func (r *Relay) oldPerHour() int { return budget.OldPerHour(r.env.Directory.Get()) }
 
 func (r *Relay) passesThrottle(h head.Head, priority bool) bool {
-	return r.blind.Take(h, priority) && (!r.isOld(h) || r.blind.TakeOld(h, r.oldPerHour(), priority))
+	if r.isOld(h) {
+		return r.blind.TakeOld(h, r.oldPerHour(), priority)
+	}
+	return r.blind.Take(h, priority)
 }
 
 // throttle reports whether a client's head may go on now, and else keeps it

@@ -116,8 +116,10 @@ func (r *Relay) reviewRooms(ctx context.Context) {
 			trees[w.Head.Tree()], mixed = true, append(mixed, w.Head)
 			return true
 		})
+		out := func(h head.Head) bool { return r.done(h) || r.ledger.Listed(h) }
+		r.blind.Refund(out)
 		r.turnedAway.Review(func(w budget.Waiting) bool {
-			if r.done(w.Head) || r.ledger.Listed(w.Head) {
+			if out(w.Head) {
 				return true
 			}
 			if next := r.courseOf(w.Head); next != toMix && (next != toThrottle || !r.passesThrottle(w.Head, true)) {

@@ -73,7 +73,6 @@ func (r *Relay) Run(ctx context.Context) {
 	r.ready.Store(true)
 	r.env.Log.Info("caught up; taking hand-ins")
 	for clock.Sleep(ctx, time.Minute) {
-		r.blind.Expire(time.Hour)
 		r.dealt.Expire()
 	}
 }

@@ -2,6 +2,7 @@ package sim_test
 
 import (
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
@@ -57,5 +58,36 @@ func TestAForkBehindHundredsOfOldHeadsGetsOutThroughTheNextRelays(t *testing.T) 
 			t.Errorf("no relay took %d of the heads", len(heads))
 		}
 		t.Log("exposed after", w.exposed(time.Minute, fork))
+	})
+}
+
+func TestTheThrottleDoesNotTellWhereAnOldHeadIsPending(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 1e7})
+		w := newWorld(t, 4, 3, directory.Timing{}, sim.Log{Log: log})
+		w.BootAll()
+		var probes []head.Head
+		for i := range int64(400) {
+			probes = append(probes, w.Open(log.Sign(1000*(i+1)).Note))
+		}
+		w.giveAll(w.relays[0], probes[:1])
+		time.Sleep(time.Minute) // The throttle refills, and with no crowd the head stays pending.
+		pending, unseen := w.giveAll(w.relays[0], probes), w.giveAll(w.relays[1], probes)
+		if pending[api.Durable] != unseen[api.Durable] || unseen[api.Retry] == 0 {
+			t.Errorf("the answers were %v where the head is pending, and %v elsewhere", pending, unseen)
+		}
+	})
+}
+
+func TestRepeatsOfAnOldHeadLeaveRoomForAFork(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, heads, fork := withOldHeads(t, 4, 2)
+		var clients sync.WaitGroup
+		for range 1000 {
+			clients.Go(func() { w.HandIn(w.relays[0], w.NewClient(), heads[0]) })
+		}
+		clients.Wait()
+		w.give(w.relays[0], fork)
+		w.exposed(10*time.Second, fork)
 	})
 }
