@@ -76,6 +76,11 @@ func Quota(d *directory.Directory, node directory.Node, log *head.Log, lane Lane
 	return account, quota
 }
 
+// Trickle is what a relay may publish on top of its old lane's quota, so far in the hour.
+// It stays within the readers' margin. Without it a fork would wait for the next hour
+// after a partition, in which every relay spends its quota on copies of the same heads.
+func Trickle(quota int, now time.Time) int { return quota * 3 * int(now.Unix()%3600) / (8 * 3600) }
+
 // OldPerHour is how many old heads a relay takes from clients, for all logs. It
 // is less than the publishers together will take from that relay.
 func OldPerHour(d *directory.Directory) int {

@@ -86,6 +86,9 @@ func (l *Ledger) stamp(key feed.Key, h head.Head, link *entry.Link, lane budget.
 	now := clock.Now()
 	body := entry.Stamped{Checkpoint: h.Bytes(), Link: link}
 	account, quota := budget.Quota(l.env.Directory.Get(), directory.Node{Name: l.env.Self, Role: l.role}, h.Log(), lane, entry.HourOf(now))
+	if lane == budget.LaneOld && l.role == directory.Relay {
+		quota += budget.Trickle(quota, now)
+	}
 	paid := l.accounts.Take(account, quota)
 	if paid {
 		body.Stamp = entry.NewStamp(l.env.Self, l.env.Key, key, account.Hour)

@@ -85,8 +85,14 @@ func (r *Relay) acceptDealt(sender string, h head.Head) bool {
 	if lane == budget.LaneOld && !slices.ContainsFunc(carriers, func(n directory.Node) bool { return n.Name == r.env.Self }) {
 		shares = max(shares, len(d.Relays())/relaysPerShare)
 	}
-	account, quota := budget.Quota(d, directory.Node{Name: sender, Role: directory.Relay}, h.Log(), lane, entry.HourOf(clock.Now()))
-	return r.dealt.Take(account, max(quota/shares, 2))
+	now := clock.Now()
+	account, quota := budget.Quota(d, directory.Node{Name: sender, Role: directory.Relay}, h.Log(), lane, entry.HourOf(now))
+	if r.dealt.Take(account, max(quota/shares, 2)) {
+		return true
+	}
+	// A partition spends the shares too. Half of the trickle is for all senders together, so liars cannot take the rest this way.
+	account.Node = ""
+	return lane == budget.LaneOld && r.dealt.Take(account, budget.Trickle(quota, now)/2)
 }
 
 // reviewRooms moves waiting heads on, once the mirror, the grace or the throttle allows.
