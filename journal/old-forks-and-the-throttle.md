@@ -42,6 +42,55 @@ One client hands in a run of old heads with a fork last, at one relay, in simula
 Heads past a client's part go on in random order, so the rows near the limit are a matter of chance. An honest client holds 2 to 6
 heads. One that follows the protocol and has 400 gets its fork out in 1.7 s, because each of its next relays takes another part.
 
+## After a stall
+
+[Overloaded runs](one-machine.md#a-slow-start-spent-an-hours-allowances) ended with old forks still in. A simulation showed that ten minutes were really missed.
+For 3 minutes the auditors were paused, or all links cut, while each relay got one of a pool of old heads a second, and one relay 21.
+A minute after the end came 12 old forks, half of them at the busy relay. Each figure is one run.
+
+| 128 relays, 16 auditors, a pool of 700 | Forks out in 11 minutes | Worst |
+|---|---|---|
+| Quotas by the clock hour, paused or cut | 0, though most were acknowledged | |
+| With the trickle, paused | 12 | 70 s |
+
+The wait depends on where the end falls between two drops, which are 150 s apart, and on the mix's backoff of up to 240 s. With 32 relays and the same quota the worst was 501 s.
+
+| Option | Result |
+|---|---|
+| Refund a head that is public under another's stamp | Not built. The mix publishes nearly every head that way, so backdated tags would have no throttle. |
+| Hold back part of the quota | Not built. Twenty liars' shares are 40 of the 64, so they could take all the rest. |
+| Stop while 16 heads are unsettled | Not built. Replays settle slowly on a healthy network too. |
+| A trickle for the publisher alone | With 32 relays, 4 of the busy relay's 6 forks stayed in: its shares at the others were spent. |
+| **A trickle, half of it open to all senders** | Kept. Six forks handed to one relay in the same instant share their publishers, and 3 still stayed in. |
+
+The relay's own throttle refills all the time, and needed no trickle. With 32 relays and a pool of 1,200, all forks were out in 3 s. With 20 replaying
+addresses at the busy relay as well, its forks got `retry` and took up to 669 s. That is the limit above, reached with fewer addresses.
+
+### Do the paces cost time?
+
+The flood has 128 relays and 16 auditors. Ten relays replay on feeds and in the mix, 20 addresses replay at three relays, and 40 old forks come in 16 s.
+The short stall is the one above for 20 s, with 32 relays that have a quota of 64, and 20 replaying addresses.
+
+| Code | Worst fork in the flood | After a short stall |
+|---|---|---|
+| `d4aba88`, no pace | one not out a minute after the flood, in both runs; the others 20 and 21 s | not run |
+| Neither pace, later code | one not out; the others 13 s | 6 of 12 not out in 11 minutes |
+| The relay's pace alone | 8.7, 9.9 and 12.5 s | 4 of 12 not out |
+| **Both** | 12.6, 11.6 and 11.6 s | all out in 36 s |
+
+Both paces stay. The publisher's may cost the slowest forks of a flood a second or two, and saves minutes after a stall. The median was 2.5 to 3.4 s in all.
+
+## A free repeat told where a tag was pending
+
+The throttle counted distinct heads. A burst with a tag in it got 77 acknowledgements where the tag was pending, and 76 elsewhere.
+
+| Option | Why not |
+|---|---|
+| Charge every time | A thousand honest clients with one new old head spend the hour. |
+| Free repeats for a few seconds | That is about as long as a head is pending. |
+| Answer by one count, and mix by another of distinct heads | The number of heads that get published tells the same. |
+| **Charge every time, and refund the repeats once the head is public** | Kept. Payments from before the throttle was last full are forgotten, or their refund would tell. |
+
 ## Why more backdated tags get out than at first
 
 `scenarios/tags-backdated.toml` once let about 420 of 600 tags out, and later about 575. No throttle changed: 600 tags over 60 relays reach none.

@@ -28,7 +28,7 @@ takes 40% of a collapsed relay's time, much of it to clear fresh pages, which ar
 | Once links were late, most auditors asked the log themselves. | Asking took 1.4 cores. | One question a second out of turn, while links come. |
 | Streams were delivered one at a time, each with its own syncs. | Up to 15 stood in line, and auditors had evidence 5 s after the relays. | They wait only for keys that they share. |
 | Auditors copied each other's paths to old heads again and again. | 11 of 16 mirrors were in a backfill at any moment. | A rest for each tile that closed no gap. |
-| A relay drew new publishers four times a tick. | Inferred from the handshakes. | Once a tick. Heads that one relay passes in a tick are now easier to link. |
+| A relay drew new publishers four times a tick. | Inferred from the handshakes. | Once a tick (`cf2af1d`), and reverted: it made heads easier to link, for a gain that nobody had measured. |
 
 A tile also took 17 KiB even if it held one path, and an attacker spent 256 hashes and a signature check on each replay.
 
@@ -40,7 +40,8 @@ that is slow for a few seconds.
 - Honest clients spent a busy relay's 512 old heads in the warm-up. A fork then queued behind the attackers' heads, at one in 7 s.
 - While feeds lagged, publishers spent their quotas on copies of the same 700 heads. 13 of 30 old forks never got out.
 
-Both allowances now go at a pace: a quarter at once, and a quarter in each 32 s. A collapse of minutes still spends them.
+Both allowances now go at a pace: a quarter at once, and a quarter in each 32 s. A collapse of minutes still spends them, and
+[a trickle follows](old-forks-and-the-throttle.md#after-a-stall).
 
 ## Results
 
