@@ -21,6 +21,8 @@ type conn struct {
 	// idleFrom is listener.sweeps when the connection began to wait for a request,
 	// or busy. That stands in for a deadline: thousands of those slow every timer down.
 	idleFrom atomic.Int64
+	// evicted ends the connection after its answer. The fast path would not notice a Close.
+	evicted atomic.Bool
 
 	// The rest belongs to the goroutine that serves the connection.
 	stream  net.Conn // the socket, or TLS over it
@@ -34,7 +36,7 @@ const busy = math.MaxInt64
 func (c *conn) rest() bool {
 	c.active.Store(c.listener.accepted.Load())
 	c.idleFrom.Store(c.listener.sweeps.Load())
-	return !c.listener.stopping.Load()
+	return !c.listener.stopping.Load() && !c.evicted.Load()
 }
 
 func (c *conn) Close() error {

@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"net/netip"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -236,4 +237,44 @@ func FuzzConnection(f *testing.F) {
 			readReply(t, response, err)
 		}
 	})
+}
+
+// The client sends its next request while the last one waits for its custodians.
+func TestAnEvictedConnectionEndsAfterItsAnswer(t *testing.T) {
+	backend, entered, leave := newFakeBackend(), make(chan bool), make(chan bool)
+	backend.outcome = func(context.Context, head.Head) Outcome {
+		entered <- true
+		<-leave
+		return Outcome{Status: api.Durable}
+	}
+	s := newServer(Config{Backend: backend})
+	var workers sync.WaitGroup
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	must.Do(s.startWorkers(ctx, &workers))
+	ln := newListener(must.Get(net.Listen("tcp", "127.0.0.1:0")), 1, nil, func() {})
+	defer ln.Close()
+	socket := must.Get(net.Dial("tcp", ln.Addr().String()))
+	go (&front{server: s, ctx: ctx}).serveConn(must.Get(ln.accept()))
+	w := keptAlive(t, socket).send(handInOf(note(1)))
+	<-entered
+	defer must.Get(net.Dial("tcp", ln.Addr().String())).Close()
+	must.Get(ln.accept()) // evicts the first
+	time.Sleep(100 * time.Millisecond)
+	served := 0
+	for ; served < 50; served++ {
+		w.send(handInOf(note(int64(2 + served))))
+		time.Sleep(5 * time.Millisecond)
+		leave <- true
+		select {
+		case <-entered:
+			continue
+		case <-time.After(time.Second):
+		}
+		break
+	}
+	close(leave)
+	if served > 0 {
+		t.Errorf("%d requests were begun after the eviction, on a connection that is no longer counted", served)
+	}
 }

@@ -63,6 +63,7 @@ func (l *listener) accept() (*conn, error) {
 	c.active.Store(l.accepted.Add(1))
 	c.idleFrom.Store(busy)
 	if victim := l.add(c); victim != nil {
+		victim.evicted.Store(true)
 		go victim.Conn.Close() // which waits for a request in progress
 		l.evicted()
 	}
