@@ -8,6 +8,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/entry"
+	"keelstone.example/treepollen/internal/feed"
 )
 
 const (
@@ -35,11 +37,10 @@ type bucket struct {
 	tokens *rate.Limiter
 	// paid goes back only to when the bucket was last full. A refund of an earlier
 	// payment, which time has made good, would show that the head was here then.
-	paid map[head.ID]payment
+	paid map[feed.Key]payment
 }
 
 type payment struct {
-	head  head.Head
 	times int
 	last  time.Time
 }
@@ -77,12 +78,13 @@ func (b *Blind) TakeOld(h head.Head, perHour int, priority bool) bool {
 			return false
 		}
 	}
+	key := entry.HeadKey(h)
 	for _, k := range buckets {
 		if k.tokens.Tokens() >= float64(k.tokens.Burst()) {
 			clear(k.paid)
 		}
 		k.tokens.Allow()
-		k.paid[h.ID()] = payment{h, k.paid[h.ID()].times + 1, time.Now()}
+		k.paid[key] = payment{k.paid[key].times + 1, time.Now()}
 	}
 	return true
 }
@@ -92,19 +94,19 @@ func (b *Blind) bucket(name bucketName, size int, refill time.Duration) *bucket 
 		b.buckets = map[bucketName]*bucket{}
 	}
 	if k := b.buckets[name]; k == nil || k.tokens.Burst() != size {
-		b.buckets[name] = &bucket{rate.NewLimiter(rate.Limit(float64(size)/refill.Seconds()), size), map[head.ID]payment{}}
+		b.buckets[name] = &bucket{rate.NewLimiter(rate.Limit(float64(size)/refill.Seconds()), size), map[feed.Key]payment{}}
 	}
 	return b.buckets[name]
 }
 
 // Refund gives back all but one payment for each head that is no longer a secret.
-func (b *Blind) Refund(public func(head.Head) bool) {
+func (b *Blind) Refund(public func(feed.Key) bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	now := time.Now()
 	for _, k := range b.buckets {
-		maps.DeleteFunc(k.paid, func(_ head.ID, p payment) bool {
-			if p.times > 1 && public(p.head) {
+		maps.DeleteFunc(k.paid, func(key feed.Key, p payment) bool {
+			if p.times > 1 && public(key) {
 				k.tokens.ReserveN(now, 1-p.times)
 				return true
 			}

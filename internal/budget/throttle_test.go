@@ -2,12 +2,17 @@ package budget_test
 
 import (
 	"net/netip"
+	"runtime"
+	"strings"
 	"testing"
 	"time"
 
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/head/headtest"
 	"keelstone.example/treepollen/internal/bubble"
 	"keelstone.example/treepollen/internal/budget"
+	"keelstone.example/treepollen/internal/feed"
+	"keelstone.example/treepollen/internal/must"
 )
 
 func TestHalfOfAThrottleIsKeptForHeadsWithPriority(t *testing.T) {
@@ -120,7 +125,7 @@ func TestOnlyRepeatsOfAPublicHeadAreRefunded(t *testing.T) {
 					blind.Take(h, true)
 				}
 				for range 2 {
-					blind.Refund(func(head.Head) bool { return c.public })
+					blind.Refund(func(feed.Key) bool { return c.public })
 				}
 				left := 0
 				for blind.Take(h, true) {
@@ -132,4 +137,25 @@ func TestOnlyRepeatsOfAPublicHeadAreRefunded(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestTheThrottleKeepsNoHeadThatCameOnce(t *testing.T) {
+	s := headtest.NewSigner("example.com/fast")
+	config := s.Config()
+	config.HeadsPerHour = 3600
+	logs := must.Get(head.NewLogs([]head.LogConfig{config}))
+	heap := func() int64 {
+		var m runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&m)
+		return int64(m.HeapAlloc)
+	}
+	var blind budget.Blind
+	before, n := heap(), int64(1)
+	for ; blind.Take(must.Get(logs.Open(s.Sign(head.Tree{N: n}, strings.Repeat("x", 7900)))), true); n++ {
+	}
+	if grown := (heap() - before) >> 20; grown > 4 {
+		t.Errorf("%d heads left %d MiB in the throttle", n-1, grown)
+	}
+	runtime.KeepAlive(&blind)
 }

@@ -149,8 +149,11 @@ func (l *Ledger) OwnCopy(h head.Head) (own head.Head, public bool) {
 }
 
 // Listed reports whether h is on this node's feed.
-func (l *Ledger) Listed(h head.Head) bool {
-	record, _ := l.Feed.Get(entry.HeadKey(h))
+func (l *Ledger) Listed(h head.Head) bool { return l.ListsKey(entry.HeadKey(h)) }
+
+// ListsKey is Listed for a caller that has kept only the head's key.
+func (l *Ledger) ListsKey(key feed.Key) bool {
+	record, _ := l.Feed.Get(key)
 	return record.Position != 0 && !judge.IsHearsay(record)
 }
 

@@ -122,10 +122,9 @@ func (r *Relay) reviewRooms(ctx context.Context) {
 			trees[w.Head.Tree()], mixed = true, append(mixed, w.Head)
 			return true
 		})
-		out := func(h head.Head) bool { return r.done(h) || r.ledger.Listed(h) }
-		r.blind.Refund(out)
+		r.blind.Refund(r.ledger.ListsKey)
 		r.turnedAway.Review(func(w budget.Waiting) bool {
-			if out(w.Head) {
+			if r.done(w.Head) || r.ledger.Listed(w.Head) {
 				return true
 			}
 			if next := r.courseOf(w.Head); next != toMix && (next != toThrottle || !r.passesThrottle(w.Head, true)) {
