@@ -11,8 +11,10 @@ import (
 	"keelstone.example/treepollen/internal/budget"
 	"keelstone.example/treepollen/internal/directory"
 	"keelstone.example/treepollen/internal/entry"
+	"keelstone.example/treepollen/internal/feed"
 	"keelstone.example/treepollen/internal/host"
 	"keelstone.example/treepollen/internal/host/hosttest"
+	"keelstone.example/treepollen/internal/must"
 )
 
 func TestABurstOfOldHeadsLeavesMostOfARelaysQuota(t *testing.T) {
@@ -68,6 +70,57 @@ func TestASpentOldLaneGetsRoomWithinMinutes(t *testing.T) {
 		}
 		if total >= 96 {
 			t.Errorf("%d stamps in an hour leave the readers no margin", total)
+		}
+	})
+}
+
+// A publisher uses all the room that it has, at its own pace. Its clock is 2 s ahead of the reader's.
+func TestAReaderTakesAllOfAnHonestOldLaneAtTheTurnOfTheHour(t *testing.T) {
+	signer := headtest.NewSigner("example.com/log")
+	config := signer.Config()
+	config.URL = "https://log.example"
+	start := func(t *testing.T, name string, role directory.Role) (l *Ledger) {
+		hosttest.New(t, 128, 1, config).Start(name, func(env host.Env) func(context.Context) {
+			l = New(env, role)
+			return nil
+		})
+		return l
+	}
+	const seconds, skew = 3660, 2
+	var bySecond [seconds + skew][]feed.Entry
+	bubble.Test(t, func(t *testing.T) {
+		l, size := start(t, "relay-0", directory.Relay), int64(1)
+		time.Sleep(10 * time.Second)
+		for s := 10; s < seconds; s++ {
+			for s < 600 || s > 3460 {
+				h := must.Get(l.env.Directory.Get().Logs().Open(signer.Sign(head.Tree{N: size})))
+				now := time.Now()
+				self := directory.Node{Name: "relay-0", Role: directory.Relay}
+				account, quota := budget.Quota(l.env.Directory.Get(), self, h.Log(), budget.LaneOld, entry.HourOf(now))
+				if !l.accounts.Has(account, quota+budget.Trickle(quota, now)) || !l.pacesOld(h) {
+					break
+				}
+				addition, _ := l.stamp(entry.HeadKey(h), h, nil, budget.LaneOld)
+				bySecond[s-skew], size = append(bySecond[s-skew], addition.Entry), size+1
+			}
+			time.Sleep(time.Second)
+		}
+	})
+	bubble.Test(t, func(t *testing.T) {
+		l, dropped, all := start(t, "auditor-0", directory.Auditor), 0, 0
+		for _, entries := range bySecond {
+			if err := l.take(feed.Delivery{From: "relay-0", Since: time.Now(), Live: true, Entries: entries}); err != nil {
+				t.Fatal(err)
+			}
+			for _, e := range entries {
+				if all++; !l.ListsKey(e.Key) {
+					dropped++
+				}
+			}
+			time.Sleep(time.Second)
+		}
+		if dropped > 0 || all <= 96 {
+			t.Errorf("the auditor dropped %d of %d honestly stamped heads", dropped, all)
 		}
 	})
 }

@@ -22,6 +22,8 @@ const (
 	newsAge = 10 * time.Minute
 	// A node that has not had all of a peer's feed for this long has missed something.
 	absence = 10 * time.Minute
+	// hourSlack allows for a publisher's clock, and for a feed's delay, at the turn of an hour.
+	hourSlack = time.Minute
 )
 
 var errWrongKey = errors.New("an entry is not what its key says")
@@ -181,13 +183,15 @@ func (in *intake) pays(h head.Head, stamp entry.Stamp) bool {
 }
 
 // quota picks the account that a stamp is counted against, and its limit. The
-// lane is this node's opinion, and the hour is its own unless it has missed the
-// stamp's: or else each false claim would bring a new quota.
+// lane is this node's opinion, and the hour is its own unless the stamp's is near
+// or was missed: or else each false claim would bring a new quota.
 func (in *intake) quota(publisher directory.Node, log *head.Log, lane budget.Lane, stamp entry.Stamp) (budget.Account, int) {
 	hour := entry.HourOf(in.now)
 	first := max(entry.HourOf(in.Since), entry.HourOf(in.now.Add(-in.directory.Timing().Window)))
 	if in.now.Sub(in.Since) > absence && first <= stamp.Hour && stamp.Hour < hour {
 		lane, hour = budget.LaneMissed, stamp.Hour
+	} else if entry.HourOf(in.now.Add(-hourSlack)) <= stamp.Hour && stamp.Hour <= entry.HourOf(in.now.Add(hourSlack)) {
+		hour = stamp.Hour
 	}
 	account, quota := budget.Quota(in.directory, publisher, log, lane, hour)
 	// The margin covers a publisher with another clock, directory or mirror.
