@@ -1,6 +1,6 @@
 # The baseline
 
-Commit `e4a198095e9254a354a2ac7854184279aa073c6c`, tagged `baseline`, is the first
+Commit `e4a198095e9254a354a2ac7854184279aa073c6c` is the first
 that does the whole job: in a fresh clone, `go run ./cmd/treepollen demo` starts
 logs, relays and auditors as processes, and every auditor proves the fork. Its
 first two runs exposed the fork in 0.8 s and 0.6 s, with 7 relays and 3 auditors.

@@ -80,6 +80,30 @@ The short stall is the one above for 20 s, with 32 relays that have a quota of 6
 
 Both paces stay. The publisher's may cost the slowest forks of a flood a second or two, and saves minutes after a stall. The median was 2.5 to 3.4 s in all.
 
+## A flood at every relay
+
+We had sized a relay's throttle against all publishers' lanes, and tested floods at up to three relays. A check from outside flooded all of them, with no
+node down or malicious. Together they acknowledge eight times what the lanes hold, so acknowledged old forks waited for the next clock hour.
+
+| Simulation, one run each unless it says more | Acknowledged old forks | Result |
+|---|---|---|
+| 4 relays, 9,408 replays from many addresses, five runs | 40 or 41 | the last was out 55 minutes after the flood |
+| 16 relays, 16,128 replays | 38 | 116 minutes |
+| 128 relays; one address gives each 64 heads, and then one every 2 minutes | 10, in minutes 1 to 6 | all out in 10 s |
+| The same from two addresses | 10 | 5 out in 10 s, and 5 not in 10 minutes |
+
+None of these options was built. The numbers are calculations for 400 relays.
+
+| Option | Why not |
+|---|---|
+| Acknowledge only what the lanes hold | The fork gets `retry`, is no longer durable, and comes out no sooner. |
+| A quarter of a lane for all heads past their clients' first four | The attacker needs about five addresses. With no attack at all, a client's 23rd old head would miss ten minutes. |
+| The same, but only while the relay's own lane is filling | It spares that client, and still needs only 5 to 11 addresses. |
+| A publisher with a spent lane shows the head to two auditors, chosen by its hash, who publish only forks | The one to build. The head has been through the mix, so it tells no more than publishing, and all throttles together pass only 57 heads a second. But auditors must then judge heads that they do not store, behind a fair queue that liars cannot fill. |
+
+The same check found that the trickle had used up the readers' margin: 64 + 23 + the next hour's first 16 is more than 96. With a publisher's clock 2 s ahead,
+an auditor dropped 7 honest heads. A stamp now counts for its own hour within a minute of the turn, which gives a liar no more in total.
+
 ## A free repeat told where a tag was pending
 
 The throttle counted distinct heads. A burst with a tag in it got 77 acknowledgements where the tag was pending, and 76 elsewhere.

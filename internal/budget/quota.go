@@ -82,7 +82,7 @@ func Quota(d *directory.Directory, node directory.Node, log *head.Log, lane Lane
 func Trickle(quota int, now time.Time) int { return quota * 3 * int(now.Unix()%3600) / (8 * 3600) }
 
 // OldPerHour is how many old heads a relay takes from clients, for all logs. It
-// is less than the publishers together will take from that relay.
+// is less than the publishers together will take from that relay, unless all relays are flooded.
 func OldPerHour(d *directory.Directory) int {
 	return max(minOldTaken, 2*sharedQuota/(len(d.Relays())+4))
 }
