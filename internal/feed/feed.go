@@ -125,8 +125,8 @@ type Feed struct {
 	// auditorAnswered is how long after the start an auditor last did.
 	auditorAnswered atomic.Int64
 
-	floodTurn chan struct{}
-	extended  *semaphore.Weighted
+	liveTurn, floodTurn turn
+	extended            *semaphore.Weighted
 	// declined is kept by the peer's role, since an auditor's word counts for more.
 	declined map[directory.Role]*recentKeys
 	// audited has the last keys that auditors brought.
@@ -154,7 +154,8 @@ func New(env host.Env, options Options) *Feed {
 		phase:       rand.N(longRoundTime), audited: recentKeys{size: MaxEntries},
 		backlog: rate.NewLimiter(backlogPerSecond, 2*MaxKeys),
 		health:  map[string]Health{}, fetching: map[Key]bool{}, shown: map[string]time.Time{},
-		delivering: map[Key]chan struct{}{}, floodTurn: make(chan struct{}, 1), extended: semaphore.NewWeighted(maxExtended),
+		delivering: map[Key]chan struct{}{}, liveTurn: make(turn, 1), floodTurn: make(turn, 1),
+		extended: semaphore.NewWeighted(maxExtended),
 	}
 	f.declined = map[directory.Role]*recentKeys{directory.Relay: {size: maxDeclined}, directory.Auditor: {size: maxDeclined}}
 	f.widths = map[directory.Role]*sketchWidth{directory.Relay: {}, directory.Auditor: {}}

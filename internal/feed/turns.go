@@ -7,19 +7,28 @@ import (
 	"keelstone.example/treepollen/internal/clock"
 )
 
-// deliverFlood lets one peer's delivery through at a time, so that floods hold up nothing else.
-func (f *Feed) deliverFlood(d Delivery) error {
+// A turn lets one peer's delivery through at a time.
+type turn chan struct{}
+
+func (f *Feed) deliverInTurn(t turn, d Delivery) error {
 	if len(d.Entries) == 0 {
 		return nil
 	}
-	f.floodTurn <- struct{}{}
-	defer func() { <-f.floodTurn }()
+	t <- struct{}{}
+	defer func() { <-t }()
 	return f.deliver(d)
 }
 
+// deliverFlood has a turn of its own, so that floods hold up nothing else.
+func (f *Feed) deliverFlood(d Delivery) error { return f.deliverInTurn(f.floodTurn, d) }
+
 // deliverLive takes each key from one stream at a time. They bring the same entries at about the
-// same moment, and each would verify all of them. Other keys go side by side, and share their syncs.
+// same moment, and each would verify all of them. At an auditor other keys go side by side, and share their syncs.
+// At a relay that would put several deliveries ahead of each client.
 func (f *Feed) deliverLive(d Delivery) error {
+	if !f.options.Thorough {
+		return f.deliverInTurn(f.liveTurn, d)
+	}
 	for entries := d.Entries; len(entries) > 0; {
 		done := make(chan struct{})
 		mine, rest, other := f.claimLive(entries, done)

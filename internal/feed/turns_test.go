@@ -12,7 +12,14 @@ import (
 	"keelstone.example/treepollen/internal/host/hosttest"
 )
 
-func TestStreamsWaitOnlyForTheKeysThatTheyShare(t *testing.T) {
+func TestAnAuditorsStreamsWaitOnlyForTheKeysThatTheyShare(t *testing.T) {
+	checkStreams(t, true, 2*time.Second)
+}
+
+func TestARelaysStreamsTakeTurns(t *testing.T) { checkStreams(t, false, 4*time.Second) }
+
+// checkStreams has five streams bring three keys, in simulated time. The first copy of one is forged.
+func checkStreams(t *testing.T, thorough bool, want time.Duration) {
 	bubble.Test(t, func(t *testing.T) {
 		var f *Feed
 		var mu sync.Mutex
@@ -30,7 +37,7 @@ func TestStreamsWaitOnlyForTheKeysThatTheyShare(t *testing.T) {
 			return nil
 		}
 		hosttest.New(t, 6, 0).Start("relay-0", func(env host.Env) func(context.Context) {
-			f = New(env, Options{Sink: slowSink})
+			f = New(env, Options{Sink: slowSink, Thorough: thorough})
 			return nil
 		})
 		shared, began := Key{1}, time.Now()
@@ -40,8 +47,8 @@ func TestStreamsWaitOnlyForTheKeysThatTheyShare(t *testing.T) {
 			time.Sleep(time.Millisecond)
 		}
 		streams.Wait()
-		if took := time.Since(began); took > 2100*time.Millisecond || f.lacks(shared) || checks[shared] != 2 {
-			t.Errorf("took %v, want 2 s; the shared key was checked %d times, want once forged and once kept", took, checks[shared])
+		if took := time.Since(began); (took-want).Abs() > 100*time.Millisecond || f.lacks(shared) || checks[shared] != 2 {
+			t.Errorf("took %v, want %v; the shared key was checked %d times, want once forged and once kept", took, want, checks[shared])
 		}
 	})
 }
