@@ -92,14 +92,28 @@ node down or malicious. Together they acknowledge eight times what the lanes hol
 | 128 relays; one address gives each 64 heads, and then one every 2 minutes | 10, in minutes 1 to 6 | all out in 10 s |
 | The same from two addresses | 10 | 5 out in 10 s, and 5 not in 10 minutes |
 
-None of these options was built. The numbers are calculations for 400 relays.
+Only the last option was built. The other numbers are calculations for 400 relays.
 
-| Option | Why not |
+| Option | Outcome |
 |---|---|
 | Acknowledge only what the lanes hold | The fork gets `retry`, is no longer durable, and comes out no sooner. |
 | A quarter of a lane for all heads past their clients' first four | The attacker needs about five addresses. With no attack at all, a client's 23rd old head would miss ten minutes. |
 | The same, but only while the relay's own lane is filling | It spares that client, and still needs only 5 to 11 addresses. |
-| A publisher with a spent lane shows the head to two auditors, chosen by its hash, who publish only forks | The one to build. The head has been through the mix, so it tells no more than publishing, and all throttles together pass only 57 heads a second. But auditors must then judge heads that they do not store, behind a fair queue that liars cannot fill. |
+| A publisher refers what it cannot publish to auditors, who ask the log | It would reach every fork. But the log would learn the size of each backdated tag, and liars could aim the auditors' questions. |
+| **The same, but auditors only look in their mirrors** | Kept. It needs no queue or store at the auditor. The head has been through the mix, so a referral places it no better than a stamp does. |
+
+I first wrote this down as a limit, since any bound can be flooded, and thought of an old fork as weeks old. But a relay keeps every hash for only an hour, so
+a client that was offline for an afternoon has an old head. Auditors keep all since they began, which in a grown network is nearly all that clients hold.
+
+| Forks within the auditors' mirrors, with the lanes spent | Without referrals | With them |
+|---|---|---|
+| 16 relays, 12,096 replays, three runs | the first not out in a minute | all nine in 1.3 to 3.3 s |
+| 128 relays, from 2 and from 16 addresses, one run each | not run | all 20 within 10 s |
+
+Forks from before the auditors still took 52 minutes in the first row. The price is that auditors see backdated tags up to the relays' throttles, where the lanes had stopped seven in eight.
+
+With 4 relays some forks still took over a minute. I blamed repeats in the queue of referrals, and made a publisher refer a head once a minute. That changed nothing:
+those forks had got `retry` from a spent throttle. The memory stayed, since a stuck head is offered six times in its first minute.
 
 The same check found that the trickle had used up the readers' margin: 64 + 23 + the next hour's first 16 is more than 96. With a publisher's clock 2 s ahead,
 an auditor dropped 7 honest heads. A stamp now counts for its own hour within a minute of the turn, which gives a liar no more in total.

@@ -12,6 +12,7 @@ import (
 	"keelstone.example/treepollen/internal/directory"
 	"keelstone.example/treepollen/internal/host"
 	"keelstone.example/treepollen/internal/ledger"
+	"keelstone.example/treepollen/internal/mix"
 	"keelstone.example/treepollen/internal/pledge"
 	"keelstone.example/treepollen/internal/statuspage"
 	"keelstone.example/treepollen/internal/witness"
@@ -30,6 +31,7 @@ func New(env host.Env) *Auditor {
 	l := ledger.New(env, directory.Auditor)
 	pledge.Keep(env)
 	custody.AnswerProbes(env)
+	mix.AnswerReferrals(env, l.PublishIfFork)
 	return &Auditor{Ledger: l, env: env, witness: witness.New(env, l)}
 }
 

@@ -33,6 +33,9 @@ type Hooks struct {
 	Accept func(sender string, h head.Head) bool
 	// Publish puts a batch on the feed. It may leave heads out: they come again.
 	Publish func(Batch)
+	// Stuck, if set, reports whether an auditor should see a head that another relay passed.
+	// It is asked after Publish.
+	Stuck func(head.Head) bool
 }
 
 // Core is one relay's mix, with no clock and no I/O. Step and SetView belong to
@@ -59,6 +62,8 @@ type Core struct {
 	pace         pace
 	schedule     schedule
 	verified     verified
+	referrals    inbox
+	referred     map[referral]bool
 	announce     bool // there was a crowd that the carriers have not heard of
 	nextAnnounce int64
 }
@@ -66,14 +71,16 @@ type Core struct {
 // NewCore returns an empty mix. Outside tests, seed must be secret and random.
 func NewCore(view View, hooks Hooks, seed [32]byte) *Core {
 	return &Core{
-		hooks:    hooks,
-		view:     view,
-		pool:     pool{entries: make(map[head.ID]*entry), logBytes: make(map[head.LogID]int)},
-		inbox:    inbox{bytes: make(map[string]int)},
-		own:      newCrowd(),
-		pooled:   pooledCrowd{need: view.Senders},
-		rand:     rand.New(rand.NewChaCha8(seed)), //nolint:gosec // ChaCha8 is a cryptographic generator.
-		verified: make(verified),
+		hooks:     hooks,
+		view:      view,
+		pool:      pool{entries: make(map[head.ID]*entry), logBytes: make(map[head.LogID]int)},
+		inbox:     newInbox(),
+		referrals: newInbox(),
+		referred:  make(map[referral]bool),
+		own:       newCrowd(),
+		pooled:    pooledCrowd{need: view.Senders},
+		rand:      rand.New(rand.NewChaCha8(seed)), //nolint:gosec // ChaCha8 is a cryptographic generator.
+		verified:  make(verified),
 	}
 }
 

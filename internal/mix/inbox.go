@@ -24,13 +24,17 @@ type delivery struct {
 type inbox struct {
 	queued lanes[string, delivery]
 	bytes  map[string]int
+	total  int
 }
+
+func newInbox() inbox { return inbox{bytes: make(map[string]int)} }
 
 func (in *inbox) push(d delivery) bool {
 	if len(in.queued.queues[d.sender]) >= maxQueuedHeads || in.bytes[d.sender]+len(d.raw) > maxQueuedBytes {
 		return false
 	}
 	in.bytes[d.sender] += len(d.raw)
+	in.total += len(d.raw)
 	in.queued.push(d.sender, d)
 	return true
 }
@@ -45,6 +49,7 @@ func (in *inbox) take(n int) (taken []delivery) {
 		if in.bytes[d.sender] -= len(d.raw); in.bytes[d.sender] == 0 {
 			delete(in.bytes, d.sender)
 		}
+		in.total -= len(d.raw)
 		taken = append(taken, d)
 	}
 	return taken

@@ -84,6 +84,9 @@ func (m *Mix) Run(ctx context.Context) {
 		for _, message := range out.Messages {
 			calls.Go(func() { m.send(ctx, message) })
 		}
+		if len(out.Referral.Heads) > 0 {
+			calls.Go(func() { m.sendReferral(ctx, out.Referral) })
+		}
 		timer.Reset(m.untilStep())
 	}
 }

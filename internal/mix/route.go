@@ -21,7 +21,7 @@ const (
 
 // deliver takes other relays' heads one hop further. It keeps none: the relay
 // that took a head from its client sees to it that it arrives.
-func (c *Core) deliver(deliveries []delivery, out *outbox) (forgers []string) {
+func (c *Core) deliver(deliveries []delivery, out *outbox) (passed []passing, forgers []string) {
 	for _, d := range deliveries {
 		if slices.Contains(forgers, d.sender) {
 			continue
@@ -32,14 +32,16 @@ func (c *Core) deliver(deliveries []delivery, out *outbox) (forgers []string) {
 			if head.IsForged(err) {
 				forgers = append(forgers, d.sender)
 			}
-		case c.hooks.Done(h) || !c.hooks.Accept(d.sender, h):
+		case c.hooks.Done(h):
 		case !d.dealt:
-			out.publish(h)
-		case !c.hooks.Public(h):
+			if passed = append(passed, passing{d.sender, h}); c.hooks.Accept(d.sender, h) {
+				out.publish(h)
+			}
+		case c.hooks.Accept(d.sender, h) && !c.hooks.Public(h):
 			out.pass(h)
 		}
 	}
-	return forgers
+	return passed, forgers
 }
 
 // offerDue offers the relay's own mixed heads whose time has come. Those offered

@@ -12,6 +12,8 @@ const (
 // Output is what a step leaves its driver to do.
 type Output struct {
 	Messages []Message
+	// Referral is for an auditor.
+	Referral Part
 	// Forgers sent a forged head.
 	Forgers []string
 }
@@ -25,7 +27,7 @@ func (c *Core) Step() Output {
 	c.sweep(sample)
 
 	out := outbox{view: c.view, rand: c.rand}
-	forgers := c.deliver(deliveries, &out)
+	passed, forgers := c.deliver(deliveries, &out)
 	c.offerDue(&out)
 	if c.announce && c.now.step >= c.nextAnnounce {
 		c.announce, c.nextAnnounce = false, c.now.step+StepsPerTick
@@ -34,7 +36,7 @@ func (c *Core) Step() Output {
 	if batch := out.batch(); len(batch.heads) > 0 {
 		c.hooks.Publish(batch)
 	}
-	return Output{Messages: out.messages(), Forgers: forgers}
+	return Output{Messages: out.messages(), Referral: c.refer(passed), Forgers: forgers}
 }
 
 // advance closes the crowds that are full, and collects the step's work. It is

@@ -7,6 +7,8 @@ var (
 	Deal = peer.Method[Part, Receipt]("mix.deal/1")
 	// Pass asks any relay to publish a part's heads. Part.Crowd is ignored.
 	Pass = peer.Method[Part, Receipt]("mix.pass/1")
+	// Refer shows an auditor heads that the sender could not publish. Part.Crowd is ignored.
+	Refer = peer.Method[Part, Receipt]("mix.refer/1")
 )
 
 // Part is what one relay sends another in one step.

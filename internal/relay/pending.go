@@ -95,6 +95,11 @@ func (r *Relay) acceptDealt(sender string, h head.Head) bool {
 	return lane == budget.LaneOld && r.dealt.Take(account, budget.Trickle(quota, now)/2)
 }
 
+// stuck reports whether h may be an old fork that the quotas have kept off this relay's feed.
+func (r *Relay) stuck(h head.Head) bool {
+	return r.isOld(h) && r.ledger.Judge.Check(h.LogID(), h.Tree()) == judge.Unresolved && !r.ledger.Listed(h)
+}
+
 // reviewRooms moves waiting heads on, once the mirror, the grace or the throttle allows.
 func (r *Relay) reviewRooms(ctx context.Context) {
 	trickle := rate.NewLimiter(rate.Every(pastSharePause), pastShareBurst)

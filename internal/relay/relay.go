@@ -51,7 +51,9 @@ func New(env host.Env) *Relay {
 	r := &Relay{env: env, ledger: ledger.New(env, directory.Relay)}
 	r.pollen = pollen.New(env, r.ledger)
 	pledge.Keep(env)
-	r.mix = mix.New(env, mix.Hooks{Public: r.ledger.Listed, Done: r.done, Accept: r.acceptDealt, Publish: r.ledger.PublishBatch})
+	r.mix = mix.New(env, mix.Hooks{
+		Public: r.ledger.Listed, Done: r.done, Accept: r.acceptDealt, Publish: r.ledger.PublishBatch, Stuck: r.stuck,
+	})
 	r.custody = custody.New(env, custody.Hooks{Safe: r.safe, Adopt: r.adopt, Old: r.isOld})
 	return r
 }

@@ -2,7 +2,6 @@ package sim_test
 
 import (
 	"fmt"
-	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -90,41 +89,5 @@ func TestRepeatsOfAnOldHeadLeaveRoomForAFork(t *testing.T) {
 		clients.Wait()
 		w.give(w.relays[0], fork)
 		w.exposed(10*time.Second, fork)
-	})
-}
-
-// The relays together take more than all old lanes hold, so the later forks wait for the next hours.
-func TestReplaysAtEveryRelayLoseNoOldForkAndDelayNoCurrentOne(t *testing.T) {
-	needLong(t)
-	simulate(t, func(t *testing.T) {
-		log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 1e7})
-		w := newWorld(t, 4, 3, directory.Timing{}, sim.Log{Log: log, HeadsPerHour: 3600}).startBusy()
-		time.Sleep(time.Minute)
-		var forks []simlog.Head
-		for step, size := int64(0), int64(0); step < 42; step++ {
-			if fork := log.Fork(fmt.Sprint("victim", step), 5e6+100*step).Sign(5e6 + 100*step + 7); w.give(w.relays[0], fork) == api.Durable {
-				forks = append(forks, fork)
-			}
-			for _, relay := range w.relays {
-				var heads []head.Head
-				for range 56 {
-					size += 37
-					heads = append(heads, w.Open(log.Sign(size).Note))
-				}
-				w.giveAll(relay, heads)
-			}
-			time.Sleep(10 * time.Second)
-		}
-		current := log.Fork("current", 1e7-1).Sign(1e7)
-		w.give(w.relays[0], current)
-		w.exposed(10*time.Second, current)
-		if !slices.ContainsFunc(forks, func(h simlog.Head) bool { return !w.Proves(w.auditors[0], w.Open(h.Note)) }) {
-			t.Error("the flood did not fill the lanes")
-		}
-		ended := time.Now()
-		for _, fork := range forks {
-			w.exposed(6*time.Hour-time.Since(ended), fork)
-		}
-		t.Log(len(forks), "acknowledged forks were out", time.Since(ended), "after the flood")
 	})
 }
