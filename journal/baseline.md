@@ -42,7 +42,7 @@ scenario that may take 142 s besides starting and checking.
 ## The second comparison
 
 Commit `0d4d40c` and the baseline ran in turn in the same way, both built without
-cgo. The figures are in [docs/performance.md](../docs/performance.md#against-the-baseline).
+cgo.
 
 New heads now differ by more than the noise: 1.8 times with one head in a
 hand-in, and 2.7 times with four. The relay's CPU for a head fell from 119-215 µs
@@ -65,3 +65,9 @@ overloaded once it is. I did not find what starts that. These runs used four
 drivers and gave the nodes a fixed 20 s to start, where one rig process waits
 until they are ready, so they do not compare with the run that passed above.
 A last run, with another seed, ended after 184 s with no output at all.
+
+## The third comparison
+
+Its figures are in [docs/performance.md](../docs/performance.md#against-the-baseline). Settled heads now gain a fifth, with no overlap
+between the runs, from intake's own connection loop. New heads gain 2.3 and 2.6 times. That is no more than in the second comparison,
+though the method differs: the baseline seldom has a step under 50 ms with 64 hand-ins in flight, so whole bursts are compared.

@@ -117,6 +117,9 @@ Commit 45cf0eb, three runs. The first three rows ran side by side on a 32-core m
 So the goal is missed, but for the median of `overload-nginx`. On six shared cores, 3adac0b got 0.40 and 0.37 in `overload`, and
 53b5b18 got 0.66 between those runs. With single or settled heads and no proxy, a relay cannot even answer three times its best rate.
 
+Six quiet runs on later code gave 0.20 to 0.83, 0.81 to 0.97, 0.66 to 0.94 and 0.52 to 0.64, in the table's order. In both sets of three the
+first row was worst in a machine's first run and best in its third, and we do not know why.
+
 For 80% a "retry" may cost 9% of a hand-in, 11 to 15 µs with four new heads. It fell from 30 to 45 µs to about 19, of which
 the read and the write are 11. Behind nginx the relay refuses nothing until its pool is full, and still loses: a settled hand-in takes 25 µs
 on 1,500 connections against 13 to 16 at best. I suspect cold sockets and the waking of idle nginx workers. Reconnecting was 3% with single new heads.

@@ -137,8 +137,9 @@ look-ups in `Admit` take under 1%, so they stay.
 **What is left**, for one head a hand-in: signatures 25 to 28%, the socket's system calls 14%, the rest of intake 14%, and publishing 1,000 heads
 a second about 20%. Custody and its writes are most of the remainder.
 
-**Result: not shown.** Four runs on a crowded machine gave 0.95 to 1.40 times etcd with one head a hand-in. With four they gave 1.62, 2.06
-and 2.72, and once no step under 50 ms. Both sides ran at about half their usual speed. There is no quiet run yet.
+**Result: missed.** Four runs on a crowded machine gave 0.95 to 1.40 times etcd with one head a hand-in. With four they gave 1.62, 2.06
+and 2.72, and once no step under 50 ms. Both sides ran at about half their usual speed. Six quiet runs, at b5eabc9 and 26c37c5, gave 1.01 to 1.32
+with one head and 1.34 to 2.04 with four. So the goal is missed, and the round's gain is no larger than the change of yardstick.
 
 ## The slow acknowledgements
 
@@ -177,3 +178,16 @@ and every relay looked up its 13,500 keys on disk without a break. With those lo
 
 **A stall of our own.** The same traces caught a new one, of about 90 ms. Since 7ff291c an owner spaces its parcels by the median of the last
 16 confirmations. A custodian that resumed sent up to 64 late ones at once, and became the median. Each slot now counts once.
+
+**A fix for auditors slowed the relays.** The last quiet runs had 10.3 to 13.2 ms again. Bisecting led to dd60995, which let streams deliver side by side,
+because busy auditors had stood in line for their syncs. At a relay that put several paced deliveries ahead of each client, the very thing found above. Each pair
+of rows ran in turn, seven times, at 500 heads a second with all relays up.
+
+| | median p99 | range |
+|---|---|---|
+| dd60995's parent | 7.3 | 7.2 to 8.6 |
+| dd60995 | 10.7 | 9.5 to 12.5 |
+| b5eabc9 | 11.7 | 8.9 to 14.0 |
+| **the same, with turns at relays only** (26c37c5) | 7.9 | 6.2 to 8.9 |
+
+The median fork among 480 nodes went from 1.6 to 1.9 s with it. Those runs were not in turn, and the auditors' CPU rose as well, so the host may be the cause.

@@ -110,7 +110,9 @@ a client that was offline for an afternoon has an old head. Auditors keep all si
 | 16 relays, 12,096 replays, three runs | the first not out in a minute | all nine in 1.3 to 3.3 s |
 | 128 relays, from 2 and from 16 addresses, one run each | not run | all 20 within 10 s |
 
-Forks from before the auditors still took 52 minutes in the first row. The price is that auditors see backdated tags up to the relays' throttles, where the lanes had stopped seven in eight.
+Forks from before the auditors still took 52 minutes in the first row. The price is that auditors see backdated tags up to the relays' throttles, where the lanes could stop seven in eight.
+A review found that referrals do little for RFC 6962 logs, whose mirrors have only the sizes that were asked about. It also found that in a small network
+the one relay that never refers a stuck head is its origin. Letting a relay draw itself as a publisher would end that, and was not built.
 
 With 4 relays some forks still took over a minute. I blamed repeats in the queue of referrals, and made a publisher refer a head once a minute. That changed nothing:
 those forks had got `retry` from a spent throttle. The memory stayed, since a stuck head is offered six times in its first minute.

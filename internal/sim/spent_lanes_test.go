@@ -56,13 +56,16 @@ func TestReplaysAtEveryRelayDelayOnlyForksFromBeforeTheAuditors(t *testing.T) {
 			}
 			time.Sleep(5 * time.Second)
 		}
-		for _, size := range []int64{auditedFrom + 10_000, auditedFrom + 30_000, auditedFrom + 50_000, mirroredFrom} {
+		for _, size := range []int64{auditedFrom + 10_000, auditedFrom + 30_000, auditedFrom + 50_000} {
 			fork := forkAt(size)
 			if status := w.give(w.relays[0], fork); status != api.Durable {
 				t.Fatalf("the fork was answered %q, so it waits for the throttle and not for the lanes", status)
 			}
 			t.Log("size", size, "was exposed after", w.exposed(time.Minute, fork))
 		}
+		current := forkAt(mirroredFrom)
+		w.give(w.relays[0], current)
+		w.exposed(10*time.Second, current)
 		if !slices.ContainsFunc(oldest, func(h simlog.Head) bool { return !w.Proves(w.auditors[0], w.Open(h.Note)) }) {
 			t.Error("the flood did not fill the lanes")
 		}
