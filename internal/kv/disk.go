@@ -3,6 +3,7 @@ package kv
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 
@@ -88,6 +89,13 @@ func (d *Disk) Write(b *Batch) { d.commit(b, pebble.NoSync) }
 func (d *Disk) WriteSync(b *Batch) { d.commit(b, pebble.Sync) }
 
 func (d *Disk) commit(b *Batch, durability *pebble.WriteOptions) {
+	// Once an unsynced write has failed, Pebble panics with its commit lock held. A caller that
+	// recovers, or waits in a defer, would keep the node alive with a store that never answers.
+	defer func() {
+		if cause := recover(); cause != nil {
+			d.check(fmt.Errorf("writing: %v", cause))
+		}
+	}()
 	d.filter.writing.RLock()
 	defer d.filter.writing.RUnlock()
 	batch := d.db.NewBatch()
