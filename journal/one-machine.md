@@ -1,9 +1,9 @@
 # Why 480 nodes collapse on one machine
 
 `scenarios/full-hourly.toml` passes on 240 cores, and on 32 it acknowledged a ninth of its hand-ins. The guess was a cold start that
-never ends. `perf record -a -g` over whole runs, summed by role, showed two such moments. **The scenario still fails on one machine.**
+never ends. `perf record -a -g` over whole runs, summed by role, showed two such moments. With the changes below it passes on a quiet machine, and still collapses on a busy one.
 
-Each figure is one run, and other work took 2 to 8 of the 32 cores in all but the first. So runs show causes, and do not rank fixes.
+Each figure is one run. Unless it is called quiet, other work took 2 to 8 of the 32 cores in all but the first. So runs show causes, and do not rank fixes.
 
 ## Where the cores go
 
@@ -52,7 +52,16 @@ Both allowances now go at a pace: a quarter at once, and a quarter in each 32 s.
 | `b0ccc62` | 3 to 5 | all | 0.8 s | 75 s, and 13 lost |
 | all of the above, two runs | 4 to 8 | 59% and 90% | 60 and 44 s | 96 and 87 s, and one lost |
 
-The last two collapsed in the warm-up, before any attack. Whether the other work or the last changes did that is not known.
+The last two collapsed in the warm-up, before any attack. It was the other work: on a quiet machine the same changes pass.
+
+| Quiet, three seeds each | Worst fork |
+|---|---|
+| `2727ba2` | 21.2, 15.2, 41.9 s |
+| `ce81149`, the same seeds | 6.9, 6.8, 6.8 s |
+| `870cac7` | 5.3, 5.9, 8.3 s |
+| `26c37c5` | 5.9, 5.5, 5.6 s |
+
+Not all of the gain since the first collapse is the product's: the rig's clients now wait longer, and its nodes run at nice 5.
 With 110 relays, 22 auditors and 10 attackers on 8 cores, the streams, publishers and pace together took the median fork from 4.4 to
 2.6 s and the worst from 9.3 to 6.5 s. With later code and busier neighbouring cores, the same scenario gave 8.7 and 18 s at worst.
 
@@ -60,4 +69,4 @@ With 110 relays, 22 auditors and 10 attackers on 8 cores, the streams, publisher
 
 Pacing an auditor's intake of a flood at 100 entries a second gave a worst fork of 45 s against 18 s, in one pair of runs.
 
-Next would be a quiet machine, and then the warm-up: a relay seals every hand-in of a head that is public and not yet settled.
+Next would be the warm-up: a relay seals every hand-in of a head that is public and not yet settled.

@@ -9,11 +9,14 @@ A read error that is taken for "absent" makes an auditor say "no forks". A faile
 "durable". Passing errors up through custody, feed, judge and mirror would give dozens of paths that no test runs. A node must
 survive being killed at any moment anyway, so every disk error kills it, and a damaged store is treated as a lost disk.
 
-Two things went wrong, both because Pebble does not stop by itself:
+Three things went wrong, all because Pebble does not stop by itself:
 
 - The rig's full-disk fault showed a node that stayed up and burnt a core: 15,000 log lines in 4.7 s. Pebble retries a failed
   flush without pause, and only tells an event listener. The listener now stops the process.
 - Pebble skips an empty batch, sync and all. "Sync what came before" needs a byte of log data in the batch.
+- In a run of 480 nodes that passed, one relay answered nobody after its disk had been full. At the store alone, about 68 KB of unsynced writes to a full disk make
+  Pebble panic with its commit lock held. A handler's `recover`, or a deferred wait for other goroutines, then keeps the process alive. The store now
+  turns that panic into its exit. The same seed then had no hang, but no log of the first run was kept, so the cause there is inferred.
 
 Telling damage from other trouble goes by the error: one from the operating system, other than a missing file, is the
 operator's to mend. A test that opened a store twice in one process showed the weak spot, since that error has no errno and so
