@@ -5,35 +5,52 @@ import (
 	"os"
 	"os/exec"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"keelstone.example/treepollen/internal/kv"
 	"keelstone.example/treepollen/internal/must"
-	"keelstone.example/treepollen/internal/rig/faultfs"
 )
 
 func TestUnsyncedWritesToAFullDiskEndTheProcess(t *testing.T) {
-	const dirVariable = "TREEPOLLEN_TEST_FULL_DISK"
-	if dir := os.Getenv(dirVariable); dir != "" {
-		fillAndRecover(dir)
-		return
-	}
-	child := exec.CommandContext(t.Context(), must.Get(os.Executable()), "-test.run=^"+t.Name()+"$")
-	child.Env = append(os.Environ(), dirVariable+"="+t.TempDir())
-	output, _ := child.CombinedOutput()
-	if child.ProcessState.ExitCode() != 1 || !strings.Contains(string(output), "the disk failed; stopping") {
-		t.Errorf("the process ended with %v:\n%s", child.ProcessState, output)
+	if status, output := failWrites(t, syscall.ENOSPC); status != 1 || !strings.Contains(output, "the disk failed; stopping") {
+		t.Errorf("the process ended with status %d:\n%s", status, output)
 	}
 }
 
-// fillAndRecover survives a panic, as a request's handler does.
-func fillAndRecover(dir string) {
+// If the error meets a change of Pebble's log file, the runtime ends the process first.
+func TestUnsyncedWritesToABrokenDiskEndTheProcess(t *testing.T) {
+	if status, output := failWrites(t, syscall.EIO); status == 0 || !strings.Contains(output, "the disk failed; stopping") && !strings.Contains(output, "rotateWAL") {
+		t.Errorf("the process ended with status %d:\n%s", status, output)
+	}
+}
+
+// failWrites runs the test again in a process that survives a panic, as a request's handler does.
+func failWrites(t *testing.T, cause syscall.Errno) (status int, output string) {
+	const dirVariable = "TREEPOLLEN_TEST_FAILING_DISK"
+	if dir := os.Getenv(dirVariable); dir != "" {
+		writeAndRecover(dir, cause)
+		t.Skip("the process is still running")
+	}
+	child := exec.CommandContext(t.Context(), must.Get(os.Executable()), "-test.run=^"+t.Name()+"$")
+	child.Env = append(os.Environ(), dirVariable+"="+t.TempDir())
+	printed, _ := child.CombinedOutput()
+	return child.ProcessState.ExitCode(), string(printed)
+}
+
+func writeAndRecover(dir string, cause syscall.Errno) {
 	defer func() { _ = recover() }()
-	fs := faultfs.New(vfs.Default)
-	disk := must.Get(kv.OpenDisk(dir, slog.Default(), kv.WithFS(fs)))
-	fs.SetFull(true)
+	failing := &errorfs.Toggle{Injector: errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			return cause
+		}
+		return nil
+	})}
+	disk := must.Get(kv.OpenDisk(dir, slog.Default(), kv.WithFS(errorfs.Wrap(vfs.Default, failing))))
+	failing.On()
 	for range 100_000 {
 		var b kv.Batch
 		b.Set([]byte("x"), make([]byte, 4000))

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -97,7 +98,15 @@ func (d *Disk) open(options []Option) (err error) {
 	for _, option := range options {
 		option(o)
 	}
+	// Pebble has several ways to crash on a full disk, so an open store stops before it hears of one.
+	var opened atomic.Bool
+	o.FS = vfs.OnDiskFull(o.FS, func() {
+		if opened.Load() {
+			d.check(syscall.ENOSPC)
+		}
+	})
 	d.db, err = pebble.Open(d.dir, o)
+	opened.Store(err == nil)
 	return err
 }
 
