@@ -17,7 +17,7 @@ Three things went wrong, all because Pebble does not stop by itself:
 - In a run of 480 nodes that passed, one relay answered nobody after its disk had been full. At the store alone, about 68 KB of unsynced writes to a full disk make
   Pebble panic with its commit lock held. A handler's `recover`, or a deferred wait for other goroutines, then keeps the process alive. The store now
   turns that panic into its exit. Our test of that then failed once under load: a panic while Pebble changes its log file is a fatal error of the runtime, which
-  stops the node but does not say why. So a full disk now stops it at the file system, before Pebble hears of it. The same seed then had no hang, but no log of the first run was kept, so the cause there is inferred.
+  stops the node but does not say why. So a write to a full disk now stops it at the file system. A failed sync of the log still reaches Pebble first. The same seed then had no hang, but no log of the first run was kept, so the cause there is inferred.
 
 Telling damage from other trouble goes by the error: one from the operating system, other than a missing file, is the
 operator's to mend. A test that opened a store twice in one process showed the weak spot, since that error has no errno and so

@@ -16,7 +16,8 @@ import (
 )
 
 func TestUnsyncedWritesToAFullDiskEndTheProcess(t *testing.T) {
-	if status, output := failWrites(t, syscall.ENOSPC); status != 1 || !strings.Contains(output, "the disk failed; stopping") {
+	status, output := failWrites(t, syscall.ENOSPC)
+	if panicked := strings.Contains(output, "writing:"); panicked || status != 1 || !strings.Contains(output, "the disk failed; stopping") {
 		t.Errorf("the process ended with status %d:\n%s", status, output)
 	}
 }

@@ -98,7 +98,7 @@ func (d *Disk) open(options []Option) (err error) {
 	for _, option := range options {
 		option(o)
 	}
-	// Pebble has several ways to crash on a full disk, so an open store stops before it hears of one.
+	// Pebble has several ways to crash on a full disk, so an open store stops at the first write that finds one.
 	var opened atomic.Bool
 	o.FS = vfs.OnDiskFull(o.FS, func() {
 		if opened.Load() {
