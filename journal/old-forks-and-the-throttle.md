@@ -100,7 +100,7 @@ Only the last option was built. The other numbers are calculations for 400 relay
 | A quarter of a lane for all heads past their clients' first four | The attacker needs about five addresses. With no attack at all, a client's 23rd old head would miss ten minutes. |
 | The same, but only while the relay's own lane is filling | It spares that client, and still needs only 5 to 11 addresses. |
 | A publisher refers what it cannot publish to auditors, who ask the log | It would reach every fork. But the log would learn the size of each backdated tag, and liars could aim the auditors' questions. |
-| **The same, but auditors only look in their mirrors** | Kept. It needs no queue or store at the auditor. The head has been through the mix, so a referral places it no better than a stamp does. |
+| **The same, but auditors only look in their mirrors** | Kept. It needs no queue or store at the auditor. The head has been through the mix, so one referral places it no better than a stamp does. Many can, as below. |
 
 I first wrote this down as a limit, since any bound can be flooded, and thought of an old fork as weeks old. But a relay keeps every hash for only an hour, so
 a client that was offline for an afternoon has an old head. Auditors keep all since they began, which in a grown network is nearly all that clients hold.
