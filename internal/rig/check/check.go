@@ -43,16 +43,19 @@ func Run(r *record.Record, options Options) *Report {
 	f := gather(r, options)
 	exposures, exposed, proven := f.checkForks()
 	cosigned, oneBranch := f.checkCosignatures()
+	durable, mayBeFolded := f.checkDurable()
 	return &Report{
 		HandIns: r.HandIns, Heads: len(f.heads), Faults: len(f.faults),
-		Promises: [5]Verdict{f.checkDurable(), exposed, f.checkEvidence(), f.checkMix(), f.checkBadHeads()},
+		Promises: [5]Verdict{durable, exposed, f.checkEvidence(), f.checkMix(), f.checkBadHeads()},
 		Rules: []Verdict{
 			f.sound, proven, f.checkVerdicts(), f.checkAnswers(), f.checkRefusals(), f.checkNoFalseRate(),
 			f.checkRateReported(), f.checkPollen(), f.checkCopies(), f.checkAddresses(),
 			f.checkSpread(), f.checkReportsStand(), cosigned, oneBranch, f.checkLinks(), f.checkWithholding(),
+			f.checkRecovery(),
 		},
-		Forks:   exposures,
-		Tagging: f.tagging(),
+		Forks:       exposures,
+		Tagging:     f.tagging(),
+		MayBeFolded: mayBeFolded,
 	}
 }
 

@@ -56,6 +56,7 @@ func TestAnOutageHasItsOwnClock(t *testing.T) {
 	cut.To = r.now
 	r.Fault(cut)
 	r.wait(7 * time.Second)
+	r.works("auditor-2")
 	r.see("auditor-2", record.ViaForks, evidence)
 
 	report := r.check()
@@ -96,6 +97,7 @@ func TestDurability(t *testing.T) {
 		{"not fetched again after a lost disk", []string{spreads}, func(r *run) {
 			r.visitors("relay-1", 1)
 			r.Fault(record.Fault{Node: "auditor-1", Kind: record.DiskLost, From: r.now})
+			r.works("auditor-1")
 			r.wait(time.Minute)
 			r.Sighting(record.Sighting{Node: "auditor-1", At: r.now, Via: record.ViaHeads, Final: true})
 			r.Sighting(record.Sighting{Node: "auditor-2", At: r.now, Via: record.ViaHeads, Final: true, Refs: []record.Ref{r.Ref(r.log.Head().Note)}})
@@ -108,6 +110,39 @@ func TestDurability(t *testing.T) {
 			r.private("relay-8", 1)
 			r.visitors("relay-8", 50)
 		}},
+	})
+}
+
+func TestOnlyAProofExcusesAnOldHeadThatNeverCameOut(t *testing.T) {
+	type missing struct {
+		size, proofFrom, proofTo, replays int64
+		prover                            string
+	}
+	tell := func(m missing) func(*run) {
+		return func(r *run) {
+			for size := range m.replays {
+				r.publish(r.log.Sign(1 + size).Note)
+			}
+			head, pollen := r.log.Sign(m.size).Note, cosign(r.log.Sign(m.proofTo).Note, auditors...)
+			r.handIn("relay-1", head)
+			r.visitors("relay-1", 49)
+			r.Sighting(record.Sighting{Node: "auditor-1", At: r.now, Via: record.ViaHeads, Final: true, Refs: []record.Ref{r.Ref(r.log.Head().Note)}})
+			r.HandIn(record.HandIn{
+				Relay: m.prover, Heads: [][]byte{head}, Sent: r.now, Answered: r.now, Code: 503, RetryAfter: true,
+				Body: toJSON(t, map[string]any{
+					"heads": []any{map[string]any{"status": record.Retry, "proof": r.log.Proof(m.proofFrom, m.proofTo)}}, "pollen": []string{string(pollen)},
+				}),
+			})
+		}
+	}
+	lost := []string{"1."}
+	tellAll(t, []story{
+		{"covered", nil, tell(missing{50, 50, logSize, budget + 1, "relay-1"})},
+		{"a wrong proof", []string{"1.", "a proof in"}, tell(missing{50, 51, logSize, budget + 1, "relay-1"})},
+		{"a proof to a head that no auditor keeps", lost, tell(missing{50, 50, 199, budget + 1, "relay-1"})},
+		{"a malicious relay's proof", lost, tell(missing{50, 50, logSize, budget + 1, "relay-8"})},
+		{"too few replays", lost, tell(missing{50, 50, logSize, budget, "relay-1"})},
+		{"a head of the run's own time", lost, tell(missing{150, 150, logSize, budget + 1, "relay-1"})},
 	})
 }
 
@@ -197,6 +232,7 @@ func TestMix(t *testing.T) {
 			r.visitors("relay-1", 49)
 			r.wait(time.Second)
 			r.Fault(record.Fault{Node: "relay-1", Kind: record.Down, From: r.now, To: r.now})
+			r.works("relay-1")
 			release(1, 0)(r)
 		}},
 		{"sent to a peer", []string{"4."}, leak("relay-8", record.ViaPeer, 0)},

@@ -106,9 +106,13 @@ func (f *facts) checkLinks() Verdict {
 	v := newVerdict("a proof in an answer leads to the pollen")
 	for _, link := range f.Links {
 		if from, to := f.open(link.Head), f.open(link.Pollen); f.honest(link.Relay) {
-			proven := from.err == nil && to.err == nil && reference.Consistent(from.Tree, to.Tree, strings.Fields(string(f.Blobs[link.Proof])))
-			v.require(proven, "%s gave a false proof for %q from size %d to %d", link.Relay, from.Origin, from.Size, to.Size)
+			v.require(f.isProven(link), "%s gave a false proof for %q from size %d to %d", link.Relay, from.Origin, from.Size, to.Size)
 		}
 	}
 	return v
+}
+
+func (f *facts) isProven(link record.Link) bool {
+	from, to := f.open(link.Head), f.open(link.Pollen)
+	return from.err == nil && to.err == nil && reference.Consistent(from.Tree, to.Tree, strings.Fields(string(f.Blobs[link.Proof])))
 }

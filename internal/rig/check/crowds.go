@@ -14,6 +14,7 @@ type crowds struct {
 	visits  map[string][]record.Visits // by relay, in order of time
 	firsts  []firstCrowd               // of honest relays, in order of time
 	senders int                        // how many make a pooled crowd
+	copies  int                        // how many custodians an acknowledgement needs
 	liars   int
 	first   time.Time // at any relay, malicious or not
 }
@@ -45,11 +46,11 @@ func countCrowds(visits []record.Visits, nodes map[string]record.Node) crowds {
 	slices.SortFunc(c.firsts, func(a, b firstCrowd) int { return a.at.Compare(b.at) })
 	switch {
 	case relays >= 40:
-		c.senders = 4
+		c.senders, c.copies = 4, 6
 	case relays >= 7:
-		c.senders = 2
+		c.senders, c.copies = 2, 4
 	default:
-		c.senders = 1
+		c.senders, c.copies = 1, 2
 	}
 	return c
 }

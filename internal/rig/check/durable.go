@@ -9,8 +9,9 @@ import (
 
 // checkDurable asks that every acknowledged head comes out, whatever was done
 // to its relay. Copies are sealed, so surviving is the only way to show them.
-func (f *facts) checkDurable() Verdict {
-	v := newVerdict("1. an acknowledged head survives")
+// It also lists the acknowledgements of missing heads for which a proof would settle the matter.
+func (f *facts) checkDurable() (v Verdict, mayBeFolded []record.Outcome) {
+	v = newVerdict("1. an acknowledged head survives")
 	overBudget := map[*logFacts]bool{}
 	for _, l := range f.logs {
 		overBudget[l] = l.overBudget()
@@ -32,11 +33,30 @@ func (f *facts) checkDurable() Verdict {
 			v.require(f.heldAfterSweep(h), "%v, acknowledged by %s, reached auditors, but none kept it", h, ack.Relay)
 		case !f.hadCrowd(h):
 			v.Excused["rightly waits for a crowd"]++
+		case !h.mayBeFolded():
+			f.awaitHead(&v, h, ack)
+		case f.isCovered(h):
+			v.Excused["old head that its relay proves to be a prefix of one that an auditor keeps"]++
 		default:
+			mayBeFolded = append(mayBeFolded, ack)
 			f.awaitHead(&v, h, ack)
 		}
 	}
-	return v
+	return v, mayBeFolded
+}
+
+// mayBeFolded reports whether replays can have spent the budget that the head shares with all
+// undated ones. Its relay then lets it go unpublished, if it is covered.
+func (h *head) mayBeFolded() bool {
+	undated := func(h *head) bool { return !h.offBranch && h.tag == "" && h.Size <= uint64(h.log.SizeAtStart) }
+	return undated(h) && h.log.exceeds(func(other *head) bool { return undated(other) && !other.public.IsZero() })
+}
+
+// isCovered reports whether an honest relay has proven the head a prefix of one in a last sweep.
+func (f *facts) isCovered(h *head) bool {
+	return slices.ContainsFunc(f.Links, func(link record.Link) bool {
+		return f.honest(link.Relay) && f.open(link.Head).head == h && f.isProven(link) && len(f.open(link.Pollen).head.kept) > 0
+	})
 }
 
 func (f *facts) awaitHead(v *Verdict, h *head, ack record.Outcome) {

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"keelstone.example/treepollen/internal/rig/record"
 )
 
 // State is the outcome of a check.
@@ -83,6 +85,8 @@ type Report struct {
 	Rules    []Verdict  `json:"rules"`
 	Forks    []Exposure `json:"forks,omitempty"`
 	Tagging  []Tagging  `json:"tagging,omitempty"`
+	// MayBeFolded has the acknowledgements of old heads that are not out, and whose relays should be asked for a proof.
+	MayBeFolded []record.Outcome `json:"-"`
 }
 
 func (r *Report) has(state State) bool {

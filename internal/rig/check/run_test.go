@@ -48,7 +48,7 @@ func newRun(t *testing.T) *run {
 		r.Node(record.Node{Name: name, Role: record.Auditor, Key: keyOf(name).Public().(ed25519.PublicKey)})
 		r.Status(record.Status{Node: name, At: r.now, Origin: origin})
 	}
-	r.Log(record.Log{Origin: origin, Keys: []string{r.log.Key()}, HeadsPerHour: budget, Quorum: 2, SizeHourAgo: 100})
+	r.Log(record.Log{Origin: origin, Keys: []string{r.log.Key()}, HeadsPerHour: budget, Quorum: 2, SizeHourAgo: 100, SizeAtStart: 120})
 	r.publish(r.log.Head().Note)
 	return r
 }

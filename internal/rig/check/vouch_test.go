@@ -90,6 +90,7 @@ func TestReportsStand(t *testing.T) {
 			r.Status(record.Status{Node: "auditor-1", At: r.now, Origin: origin, Forks: 1})
 			r.wait(after)
 			r.Fault(record.Fault{Node: "auditor-1", Kind: fault, From: r.now, To: r.now})
+			r.works("auditor-1")
 			r.wait(time.Second)
 			r.Status(record.Status{Node: "auditor-1", At: r.now, Origin: origin, CatchingUp: catchingUp})
 		}

@@ -99,5 +99,6 @@ func (r *Record) Merge(part *Record) {
 	r.Cosigned = append(r.Cosigned, part.Cosigned...)
 	r.Sightings = append(r.Sightings, part.Sightings...)
 	r.Statuses = append(r.Statuses, part.Statuses...)
+	r.Probes = append(r.Probes, part.Probes...)
 	r.Scans = append(r.Scans, part.Scans...)
 }

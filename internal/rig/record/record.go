@@ -44,6 +44,7 @@ type Record struct {
 	Sightings []Sighting `json:"sightings,omitempty"`
 	Cosigned  []Cosigned `json:"cosigned,omitempty"`
 	Statuses  []Status   `json:"statuses,omitempty"`
+	Probes    []Probe    `json:"probes,omitempty"`
 	Scans     []Scan     `json:"scans,omitempty"`
 }
 
@@ -71,6 +72,8 @@ type Log struct {
 	// SizeHourAgo is the log's size an hour before the run. Smaller heads,
 	// unless they are tags, are replays and do not count against its budget.
 	SizeHourAgo int64 `json:",omitempty"`
+	// SizeAtStart is its size before any node ran. Nodes cannot date a head that is no larger.
+	SizeAtStart int64 `json:",omitempty"`
 	// Transient is set if the log was in the directory for only part of the run.
 	Transient bool `json:",omitempty"`
 }
@@ -248,6 +251,13 @@ type Status struct {
 	Forks       int  `json:",omitempty"`
 	OverBudget  bool `json:",omitempty"`
 	Withholding bool `json:",omitempty"`
+}
+
+// Probe says that a node worked when asked: a relay acknowledged a head that nobody had seen, or an
+// auditor said that it was ready.
+type Probe struct {
+	Node           string
+	Sent, Answered time.Time
 }
 
 // Scan is a search of a node's files for client addresses.

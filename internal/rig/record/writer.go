@@ -135,6 +135,9 @@ func (w *Writer) Cosigned(c Cosigned) { queue(w, &w.queued.Cosigned, c) }
 // Status records a change in a node's status.
 func (w *Writer) Status(s Status) { queue(w, &w.queued.Statuses, s) }
 
+// Probe records that a node worked.
+func (w *Writer) Probe(p Probe) { queue(w, &w.queued.Probes, p) }
+
 // Scan records a search of a node's files.
 func (w *Writer) Scan(s Scan) { queue(w, &w.queued.Scans, s) }
 

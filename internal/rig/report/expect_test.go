@@ -84,7 +84,7 @@ func TestOnlyTheScenarioExcusesAnUnfoundedReportOfWithholding(t *testing.T) {
 		if excused {
 			o.whole.Scenario.Expect.MayReport = []string{"tagger"}
 		}
-		if verdicts := o.whole.check(&o.facts); verdicts.OK() != excused {
+		if verdicts := o.whole.Check(&o.facts); verdicts.OK() != excused {
 			t.Errorf("excused: %v\n%v", excused, verdicts)
 		}
 	}

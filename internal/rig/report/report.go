@@ -49,7 +49,7 @@ func Judge(dirs ...string) (*Report, error) {
 		return nil, err
 	}
 	s := whole.Scenario
-	r := &Report{Scenario: s.Name, Seed: s.Seed, Duration: s.Duration.Duration, Check: whole.check(facts), Nodes: whole.Usage, Missed: whole.Troubles}
+	r := &Report{Scenario: s.Name, Seed: s.Seed, Duration: s.Duration.Duration, Check: whole.Check(facts), Nodes: whole.Usage, Missed: whole.Troubles}
 	if r.HandIns, err = load.Sum(whole.Tallies); err != nil {
 		return nil, err
 	}
@@ -73,14 +73,15 @@ func Judge(dirs ...string) (*Report, error) {
 
 // Waiting reports whether a run that has recorded these facts so far has anything left to wait for.
 func Waiting(part Part, facts *record.Record) bool {
-	verdicts, want := part.check(facts), part.Scenario.Expect
+	verdicts, want := part.Check(facts), part.Scenario.Expect
 	// A fork that a machine without clients hands in is only in that machine's record.
 	unknown := len(facts.Forks) < part.Forks
 	untimed := len(verdicts.Forks) < part.Forks && timesForks(want)
 	return unknown || untimed || verdicts.Undecided() || len(missingReports(want, facts)) > 0
 }
 
-func (p Part) check(facts *record.Record) *check.Report {
+// Check has the checker judge facts by the scenario's settings.
+func (p Part) Check(facts *record.Record) *check.Report {
 	s := p.Scenario
 	options := check.Options{
 		Deadline: s.Expect.Deadline.Duration, Lease: s.Network.Lease.Duration, Withholding: s.Network.Withholding.Duration, Until: p.Until,

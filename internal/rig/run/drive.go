@@ -3,6 +3,7 @@ package run
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"net/http"
 	"sync"
 	"time"
@@ -50,7 +51,7 @@ func (m *machine) drive(ctx context.Context) (err error) {
 	observer.Sweep(ctx)
 	m.part.Seconds = m.clients.Seconds()
 	m.part.Tallies, err = m.clients.Tallies()
-	return err
+	return errors.Join(err, m.askForProofs(ctx))
 }
 
 func (m *machine) offBranch(origin string, size int64, root string) bool {

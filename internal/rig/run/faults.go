@@ -20,12 +20,18 @@ func (m *machine) startFaultRecords(c *crew) {
 	}
 	for _, n := range m.Plan.Nodes {
 		if n.Joins != plan.Always {
-			m.records[0].Fault(record.Fault{Node: n.Name, Kind: record.Down, From: m.epoch, To: m.zero.Add(n.Joins)})
+			m.noteFault(n, record.Down, m.epoch, m.zero.Add(n.Joins))
 		}
 		if n.Leaves != plan.Never {
-			m.records[0].Fault(record.Fault{Node: n.Name, Kind: record.Down, From: m.zero.Add(n.Leaves)})
+			m.noteFault(n, record.Down, m.zero.Add(n.Leaves), time.Time{})
 		}
 	}
+}
+
+// noteFault takes a zero to for a fault that is not over. Whoever notes its end sees to the probes.
+func (m *machine) noteFault(n *plan.Node, kind record.FaultKind, from, to time.Time) {
+	m.records[0].Fault(record.Fault{Node: n.Name, Kind: kind, From: from, To: to})
+	m.suspects.add(n, to)
 }
 
 func (m *machine) recordFault(ctx context.Context, f plan.Fault, from time.Time) {
@@ -37,7 +43,7 @@ func (m *machine) recordFault(ctx context.Context, f plan.Fault, from time.Time)
 		nodes, kinds := m.meaningOf(f)
 		for _, n := range nodes {
 			for _, kind := range kinds {
-				m.records[0].Fault(record.Fault{Node: n.Name, Kind: kind, From: from, To: to})
+				m.noteFault(n, kind, from, to)
 			}
 		}
 	}
@@ -74,7 +80,7 @@ func (m *machine) keepPulse(ctx context.Context) {
 		m.Log.Info("carrying on", "down_for", time.Since(last.ModTime()).Round(time.Second))
 		for _, n := range m.Plan.Nodes {
 			if n.Machine == m.Machine {
-				m.records[0].Fault(record.Fault{Node: n.Name, Kind: record.Down, From: last.ModTime(), To: time.Now()})
+				m.noteFault(n, record.Down, last.ModTime(), time.Now())
 			}
 		}
 	}

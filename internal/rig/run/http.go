@@ -11,6 +11,7 @@ import (
 
 var (
 	nodeClient   = &http.Client{Timeout: 2 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
+	probeClient  = &http.Client{Timeout: 5 * time.Second, Transport: nodeClient.Transport}
 	driverClient = &http.Client{Timeout: 20 * time.Second, Transport: &http.Transport{}}
 )
 

@@ -64,7 +64,7 @@ func (m *machine) declare() {
 		sim := m.logs[l]
 		m.records[0].Log(record.Log{
 			Origin: l.Origin, Keys: []string{sim.Key()}, HeadsPerHour: l.HeadsPerHour, Quorum: m.leastQuorum(),
-			SizeHourAgo: sim.SizeAt(m.epoch.Add(-time.Hour)), Transient: !l.Permanent(),
+			SizeHourAgo: sim.SizeAt(m.epoch.Add(-time.Hour)), SizeAtStart: sim.SizeAt(m.epoch), Transient: !l.Permanent(),
 		})
 	}
 }

@@ -48,13 +48,14 @@ type Config struct {
 
 type machine struct {
 	Config
-	epoch   time.Time // of the logs
-	zero    time.Time // the end of the warm-up
-	logs    map[*plan.Log]*simlog.Log
-	records []*record.Writer
-	fleet   *fleet.Fleet
-	clients *load.Clients
-	part    report.Part
+	epoch    time.Time // of the logs
+	zero     time.Time // the end of the warm-up
+	logs     map[*plan.Log]*simlog.Log
+	records  []*record.Writer
+	fleet    *fleet.Fleet
+	clients  *load.Clients
+	part     report.Part
+	suspects suspects
 	// earlyEnd is set once it is known that the run needs less than its settling time.
 	earlyEnd atomic.Pointer[time.Time]
 }
@@ -150,6 +151,7 @@ func (m *machine) play(ctx context.Context) error {
 	defer stage.stop()
 	stage.start(func(ctx context.Context) { m.fleet.Run(ctx, m.zero) })
 	stage.start(m.keepPulse)
+	stage.start(m.probeSuspects)
 	m.startForks(stage)
 	m.startQuirks(stage)
 	if m.leads() {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -22,6 +23,8 @@ const (
 	shortestRest = 2 * time.Second
 	// notice is how far ahead the leading machine sets an early end, so that the others hear of it.
 	notice = shortestRest + time.Second
+
+	proofsAtOnce = 32
 
 	// No log's name has an underscore in front.
 	endPath    = "/_rig/end"
@@ -82,18 +85,10 @@ func (m *machine) endAt(at time.Time) {
 
 // endIfSettled has the checker look at what all drivers have recorded so far.
 func (m *machine) endIfSettled(ctx context.Context) error {
-	if err := m.flushRecords(); err != nil {
-		return err
-	}
-	facts, err := record.Read(m.Out)
-	if err != nil {
-		return err
-	}
-	if err := m.mergeOtherDrivers(ctx, facts); err != nil {
-		m.Log.Warn("cannot tell whether the run has settled", "err", err)
-		return nil
-	}
+	facts, whole, err := m.readRecords(ctx)
 	switch {
+	case !whole:
+		return err
 	case report.Waiting(m.part, facts):
 	case m.alone():
 		m.endAt(time.Now())
@@ -101,6 +96,44 @@ func (m *machine) endIfSettled(ctx context.Context) error {
 		m.endAt(time.Now().Add(notice))
 	}
 	return nil
+}
+
+// askForProofs follows the last sweep, because a hand-in before it could put back a head that was lost.
+func (m *machine) askForProofs(ctx context.Context) error {
+	if !m.leads() || m.earlyEnd.Load() != nil {
+		return nil
+	}
+	facts, whole, err := m.readRecords(ctx)
+	if !whole {
+		return err
+	}
+	var all errgroup.Group
+	all.SetLimit(proofsAtOnce)
+	relays, random := m.Plan.Relays(), m.Plan.Rand("proofs")
+	for _, ack := range m.part.Check(facts).MayBeFolded {
+		relay := relays[slices.IndexFunc(relays, func(n *plan.Node) bool { return n.Name == ack.Relay })]
+		client := m.clients.Someone(random)
+		all.Go(func() error {
+			m.clients.Once(relay, client, facts.Blobs[ack.Head])
+			return nil
+		})
+	}
+	return all.Wait()
+}
+
+// readRecords returns what the drivers have recorded so far, and whether all of them answered.
+func (m *machine) readRecords(ctx context.Context) (facts *record.Record, whole bool, err error) {
+	if err := m.flushRecords(); err != nil {
+		return nil, false, err
+	}
+	if facts, err = record.Read(m.Out); err != nil {
+		return nil, false, err
+	}
+	if err := m.mergeOtherDrivers(ctx, facts); err != nil {
+		m.Log.Warn("cannot read the other drivers' records", "err", err)
+		return nil, false, nil
+	}
+	return facts, true, nil
 }
 
 func (m *machine) mergeOtherDrivers(ctx context.Context, facts *record.Record) error {

@@ -17,14 +17,19 @@ import (
 const private simlog.TagKind = "private"
 
 func (m *machine) startTags(c *crew) {
-	streams, s := slices.Clone(m.Plan.Tags), m.Plan.Scenario
-	if s.Load.PrivateRate > 0 {
-		roomiest := slices.MaxFunc(m.Plan.Logs, func(a, b *plan.Log) int { return cmp.Compare(a.HeadsPerHour, b.HeadsPerHour) })
-		streams = append(streams, plan.Tags{Of: roomiest, Tags: scenario.Tags{By: private, For: s.Duration, Rate: s.Load.PrivateRate}})
+	streams := slices.Clone(m.Plan.Tags)
+	if m.Plan.Scenario.Load.PrivateRate > 0 {
+		streams = append(streams, m.privateHeads())
 	}
 	for i, stream := range streams {
 		c.start(func(ctx context.Context) { m.handOutTags(ctx, c, stream, i) })
 	}
+}
+
+func (m *machine) privateHeads() plan.Tags {
+	s := m.Plan.Scenario
+	roomiest := slices.MaxFunc(m.Plan.Logs, func(a, b *plan.Log) int { return cmp.Compare(a.HeadsPerHour, b.HeadsPerHour) })
+	return plan.Tags{Of: roomiest, Tags: scenario.Tags{By: private, For: s.Duration, Rate: s.Load.PrivateRate}}
 }
 
 // handOutTags gives each tag to another client, who hands it in once.
