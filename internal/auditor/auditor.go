@@ -31,7 +31,7 @@ func New(env host.Env) *Auditor {
 	l := ledger.New(env, directory.Auditor)
 	pledge.Keep(env)
 	custody.AnswerProbes(env)
-	mix.AnswerReferrals(env, l.PublishIfFork)
+	mix.AnswerReferrals(env, l.Judge.Refer)
 	return &Auditor{Ledger: l, env: env, witness: witness.New(env, l)}
 }
 

@@ -51,6 +51,7 @@ type queue struct {
 	questions  map[feed.Key]*question
 	inFlight   int
 	refillFrom feed.Key
+	referred   referred
 }
 
 type question struct {
@@ -84,10 +85,7 @@ func (a *asker) schedule(log *head.Log, key feed.Key) {
 		return
 	}
 	if len(q.questions) == maxQuestions {
-		for other := range q.questions {
-			delete(q.questions, other)
-			break
-		}
+		deleteAny(q.questions)
 	}
 	if rank >= firstAskers {
 		// With many heads open, the first askers are probably just busy.
@@ -95,6 +93,13 @@ func (a *asker) schedule(log *head.Log, key feed.Key) {
 	}
 	q.questions[key] = &question{due: due, retry: minAskRetry, outOfTurn: rank >= firstAskers}
 	a.wake.Raise()
+}
+
+func deleteAny[K comparable, V any](m map[K]V) {
+	for key := range m {
+		delete(m, key)
+		return
+	}
 }
 
 // forget drops the question about a head that has its verdict.
@@ -151,6 +156,13 @@ func (a *asker) run(ctx context.Context) {
 		due, next := a.takeDue()
 		for _, key := range due {
 			asking.Go(func() { a.finish(key, a.ask(ctx, key)) })
+		}
+		referred, more := a.takeReferred()
+		for _, h := range referred {
+			asking.Go(func() { a.askReferred(ctx, h) })
+		}
+		if more {
+			next = 0
 		}
 		timer.Reset(max(next, askTick))
 		clock.Sleep(ctx, askTick)

@@ -52,7 +52,8 @@ type Options struct {
 	// Share, if set, lets the judge ask logs for proofs, and takes those that
 	// other nodes can use.
 	Share func(mirror.Link)
-	// Publish puts this node's tip on the feed, before evidence makes it public.
+	// Publish puts a head on the feed under this node's stamp: its tip, before evidence makes
+	// it public, or a referred head.
 	Publish func(head.Head)
 	// Held is told of each head when it first becomes public here.
 	Held func(h head.Head, verdict Verdict, since int64)

@@ -73,7 +73,7 @@ func New(env host.Env, role directory.Role) *Ledger {
 	l.Budget = budget.New(env.Store, l.seen)
 	l.metrics = newMetrics(l)
 	l.recount()
-	judgeOptions := judge.Options{Feed: l.Feed.Store, Mirrors: l.Mirrors, Held: l.held, Publish: l.publishTip}
+	judgeOptions := judge.Options{Feed: l.Feed.Store, Mirrors: l.Mirrors, Held: l.held, Publish: l.publishForJudge}
 	if auditor {
 		judgeOptions.Share = l.shareLink
 	}

@@ -47,18 +47,10 @@ func (l *Ledger) pacesOld(h head.Head) bool {
 // PublishFromLog makes public a head that came from its log and not from a client.
 func (l *Ledger) PublishFromLog(h head.Head) { l.publish(h) }
 
-// PublishIfFork makes a head public only if it conflicts with the mirror. The room for
-// evidence bounds those, so a log cannot spend this node's quota with them.
-func (l *Ledger) PublishIfFork(h head.Head) {
-	if l.Judge.Check(h.LogID(), h.Tree()) == judge.Conflicting && l.Judge.HasRoomForEvidence(h.LogID()) {
-		l.publish(h)
-	}
-}
-
-// publishTip does nothing while the judge is still loading.
-func (l *Ledger) publishTip(tip head.Head) {
+// publishForJudge does nothing while the judge is still loading.
+func (l *Ledger) publishForJudge(h head.Head) {
 	if l.Judge != nil {
-		l.publish(tip)
+		l.publish(h)
 	}
 }
 

@@ -17,16 +17,21 @@ import (
 	"keelstone.example/treepollen/internal/must"
 )
 
+// startLedger opens one node's ledger in a network of 128 relays, whose old lanes hold 64 heads.
+func startLedger(t *testing.T, signer *headtest.Signer, name string, role directory.Role) (l *Ledger) {
+	config := signer.Config()
+	config.URL = "https://log.example"
+	hosttest.New(t, 128, 1, config).Start(name, func(env host.Env) func(context.Context) {
+		l = New(env, role)
+		return nil
+	})
+	return l
+}
+
 func TestABurstOfOldHeadsLeavesMostOfARelaysQuota(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		signer := headtest.NewSigner("example.com/log")
-		config := signer.Config()
-		config.URL = "https://log.example"
-		var l *Ledger
-		hosttest.New(t, 128, 1, config).Start("relay-0", func(env host.Env) func(context.Context) {
-			l = New(env, directory.Relay)
-			return nil
-		})
+		l := startLedger(t, signer, "relay-0", directory.Relay)
 		for _, when := range []string{"at first", "half a minute later"} {
 			passed := 0
 			for size := range int64(64) {
@@ -49,11 +54,7 @@ func TestABurstOfOldHeadsLeavesMostOfARelaysQuota(t *testing.T) {
 func TestASpentOldLaneGetsRoomWithinMinutes(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		signer := headtest.NewSigner("example.com/log")
-		var l *Ledger
-		hosttest.New(t, 128, 1, signer.Config()).Start("relay-0", func(env host.Env) func(context.Context) {
-			l = New(env, directory.Relay)
-			return nil
-		})
+		l := startLedger(t, signer, "relay-0", directory.Relay)
 		h, total := signer.Head(head.Tree{N: 1}), 0
 		for minute := 0; minute < 60; minute += 3 {
 			before := total
@@ -77,19 +78,10 @@ func TestASpentOldLaneGetsRoomWithinMinutes(t *testing.T) {
 // A publisher uses all the room that it has, at its own pace. Its clock is 2 s ahead of the reader's.
 func TestAReaderTakesAllOfAnHonestOldLaneAtTheTurnOfTheHour(t *testing.T) {
 	signer := headtest.NewSigner("example.com/log")
-	config := signer.Config()
-	config.URL = "https://log.example"
-	start := func(t *testing.T, name string, role directory.Role) (l *Ledger) {
-		hosttest.New(t, 128, 1, config).Start(name, func(env host.Env) func(context.Context) {
-			l = New(env, role)
-			return nil
-		})
-		return l
-	}
 	const seconds, skew = 3660, 2
 	var bySecond [seconds + skew][]feed.Entry
 	bubble.Test(t, func(t *testing.T) {
-		l, size := start(t, "relay-0", directory.Relay), int64(1)
+		l, size := startLedger(t, signer, "relay-0", directory.Relay), int64(1)
 		time.Sleep(10 * time.Second)
 		for s := 10; s < seconds; s++ {
 			for s < 600 || s > 3460 {
@@ -107,7 +99,7 @@ func TestAReaderTakesAllOfAnHonestOldLaneAtTheTurnOfTheHour(t *testing.T) {
 		}
 	})
 	bubble.Test(t, func(t *testing.T) {
-		l, dropped, all := start(t, "auditor-0", directory.Auditor), 0, 0
+		l, dropped, all := startLedger(t, signer, "auditor-0", directory.Auditor), 0, 0
 		for _, entries := range bySecond {
 			if err := l.take(feed.Delivery{From: "relay-0", Since: time.Now(), Live: true, Entries: entries}); err != nil {
 				t.Fatal(err)

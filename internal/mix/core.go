@@ -20,6 +20,9 @@ var (
 	errNotRelay  = errors.New("mix: only relays may pass heads")
 	errOverShare = errors.New("mix: the sender's share of the inbox is full")
 	errBadLength = errors.New("mix: a head is empty or too long")
+
+	errNotReferee       = errors.New("mix: this auditor is not one of the sender's referees")
+	errTooManyReferrals = errors.New("mix: the sender's allowance of referrals is used up")
 )
 
 // Hooks connect the mix to its relay. They are called from one goroutine, with
@@ -33,8 +36,7 @@ type Hooks struct {
 	Accept func(sender string, h head.Head) bool
 	// Publish puts a batch on the feed. It may leave heads out: they come again.
 	Publish func(Batch)
-	// Stuck, if set, reports whether an auditor should see a head that another relay passed.
-	// It is asked after Publish.
+	// Stuck, if set, reports whether a head may be a fork that the quotas keep off the feeds.
 	Stuck func(head.Head) bool
 }
 
@@ -62,8 +64,7 @@ type Core struct {
 	pace         pace
 	schedule     schedule
 	verified     verified
-	referrals    inbox
-	referred     map[referral]bool
+	referrals    referrals
 	announce     bool // there was a crowd that the carriers have not heard of
 	nextAnnounce int64
 }
@@ -74,9 +75,7 @@ func NewCore(view View, hooks Hooks, seed [32]byte) *Core {
 		hooks:     hooks,
 		view:      view,
 		pool:      pool{entries: make(map[head.ID]*entry), logBytes: make(map[head.LogID]int)},
-		inbox:     newInbox(),
-		referrals: newInbox(),
-		referred:  make(map[referral]bool),
+		referrals: referrals{others: allowances{}},
 		own:       newCrowd(),
 		pooled:    pooledCrowd{need: view.Senders},
 		rand:      rand.New(rand.NewChaCha8(seed)), //nolint:gosec // ChaCha8 is a cryptographic generator.
@@ -154,15 +153,11 @@ func (c *Core) Receive(sender string, dealt bool, part Part) error {
 	} else if !slices.Contains(c.view.Others, sender) {
 		return errNotRelay
 	}
-	for _, raw := range part.Heads {
-		if len(raw) == 0 || len(raw) > head.MaxSize {
-			return errBadLength
-		}
-		if !c.inbox.push(delivery{sender: sender, dealt: dealt, raw: raw}) {
-			return errOverShare
-		}
+	// Stuck heads first: they come again less often.
+	if err := c.inbox.pushAll(delivery{sender: sender, stuck: true}, part.Stuck); err != nil {
+		return err
 	}
-	return nil
+	return c.inbox.pushAll(delivery{sender: sender, dealt: dealt}, part.Heads)
 }
 
 // StepsSinceCrowd returns the age of the latest crowd, own or pooled, or of the

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/fair"
 )
 
 // One sender's share of the inbox. What does not fit is dropped, and the relay
@@ -15,41 +16,36 @@ const (
 
 // delivery is a head from a peer, not yet verified.
 type delivery struct {
-	sender string
+	sender string // Empty for this relay itself.
 	dealt  bool
+	stuck  bool
 	raw    []byte
 }
 
 // inbox queues deliveries with a bounded share for each sender.
-type inbox struct {
-	queued lanes[string, delivery]
-	bytes  map[string]int
-	total  int
-}
+type inbox struct{ queued fair.Queue[string, delivery] }
 
-func newInbox() inbox { return inbox{bytes: make(map[string]int)} }
-
-func (in *inbox) push(d delivery) bool {
-	if len(in.queued.queues[d.sender]) >= maxQueuedHeads || in.bytes[d.sender]+len(d.raw) > maxQueuedBytes {
-		return false
+// pushAll queues a delivery like d for each head.
+func (in *inbox) pushAll(d delivery, heads [][]byte) error {
+	for _, d.raw = range heads {
+		if len(d.raw) == 0 || len(d.raw) > head.MaxSize {
+			return errBadLength
+		}
+		if count, bytes := in.queued.Of(d.sender); count >= maxQueuedHeads || bytes+len(d.raw) > maxQueuedBytes {
+			return errOverShare
+		}
+		in.queued.Push(d.sender, d, len(d.raw))
 	}
-	in.bytes[d.sender] += len(d.raw)
-	in.total += len(d.raw)
-	in.queued.push(d.sender, d)
-	return true
+	return nil
 }
 
 // take returns up to n deliveries, from the senders in turn.
 func (in *inbox) take(n int) (taken []delivery) {
 	for len(taken) < n {
-		d, ok := in.queued.pop()
+		d, ok := in.queued.Pop()
 		if !ok {
 			break
 		}
-		if in.bytes[d.sender] -= len(d.raw); in.bytes[d.sender] == 0 {
-			delete(in.bytes, d.sender)
-		}
-		in.total -= len(d.raw)
 		taken = append(taken, d)
 	}
 	return taken

@@ -11,6 +11,7 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/clock"
+	"keelstone.example/treepollen/internal/directory"
 	"keelstone.example/treepollen/internal/host"
 	"keelstone.example/treepollen/internal/peer"
 )
@@ -45,7 +46,7 @@ func New(env host.Env, hooks Hooks) *Mix {
 	env.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "treepollen_mix_seconds_since_crowd",
 		Help: "Seconds since this relay's latest crowd, own or pooled. Heads wait until the next.",
-	}, func() float64 { return float64(m.core.StepsSinceCrowd()) * m.step().Seconds() }))
+	}, func() float64 { return float64(m.core.StepsSinceCrowd()) * stepOf(env.Directory.Get()).Seconds() }))
 	return m
 }
 
@@ -91,14 +92,14 @@ func (m *Mix) Run(ctx context.Context) {
 	}
 }
 
-func (m *Mix) step() time.Duration {
-	return max(m.env.Directory.Get().Timing().Tick/StepsPerTick, time.Millisecond)
+func stepOf(d *directory.Directory) time.Duration {
+	return max(d.Timing().Tick/StepsPerTick, time.Millisecond)
 }
 
 // untilStep aligns steps to the wall clock. A relay with a phase of its own
 // could be recognised by the times at which its heads come out.
 func (m *Mix) untilStep() time.Duration {
-	step := m.step()
+	step := stepOf(m.env.Directory.Get())
 	return step - time.Duration(clock.Now().UnixNano())%step
 }
 

@@ -22,9 +22,11 @@ type entry struct {
 	byClient bool
 
 	// The rest belongs to Step.
-	ownCrowd   bool // released by this relay's crowd rather than a pooled one
-	offers     int
-	seenPublic bool
+	ownCrowd     bool // released by this relay's crowd rather than a pooled one
+	offers       int
+	seenPublic   bool
+	referrals    int
+	nextReferral int64
 }
 
 // pool holds a relay's own heads from hand-in until they are done.

@@ -2,89 +2,112 @@ package mix
 
 import (
 	"context"
+	"math"
 	"slices"
 	"testing"
 	"time"
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/bubble"
+	"keelstone.example/treepollen/internal/budget"
 	"keelstone.example/treepollen/internal/host"
 )
 
-// newReferrer returns a core that publishes only what relay-1 passes.
-func newReferrer(t *testing.T) (*Core, testLog) {
-	r := newRing(t, 48, 16, 4)
-	r.cores[0].hooks.Accept = func(sender string, _ head.Head) bool { return sender == "relay-1" }
-	r.cores[0].hooks.Stuck = func(h head.Head) bool { return !r.out(h) }
-	return r.cores[0], r.log
+// newStuckRing returns a ring that publishes nothing.
+func newStuckRing(t *testing.T, relays int) *ring {
+	r := newRing(t, relays, 3, 1)
+	r.quota = math.MaxInt
+	for _, c := range r.cores {
+		c.hooks.Stuck = func(head.Head) bool { return true }
+	}
+	return r
 }
 
-func receive(t *testing.T, c *Core, sender string, dealt bool, heads ...head.Head) {
-	t.Helper()
-	var part Part
-	for _, h := range heads {
-		part.Heads = append(part.Heads, h.Bytes())
+func (r *ring) handInWithCrowd(relay int, heads ...head.Head) {
+	r.cores[relay].HandIn(address(0), heads, 0)
+	r.visit(relay, 1, CrowdSize)
+}
+
+func (l testLog) heads(first, count int64) (heads []head.Head) {
+	for size := range count {
+		heads = append(heads, l.head(first+size))
 	}
-	if err := c.Receive(sender, dealt, part); err != nil {
-		t.Fatal(err)
+	return heads
+}
+
+func TestEveryRelayRefersAStuckHeadEquallyOftenAlsoItsOwn(t *testing.T) {
+	r := newStuckRing(t, 4)
+	r.handInWithCrowd(0, r.log.head(1))
+	r.ticks(24 * 3600)
+	var times [4]int
+	for _, relay := range r.referrers[string(r.log.head(1).Bytes())] {
+		times[relay]++
+	}
+	if slices.Min(times[:]) < 70 || slices.Max(times[:]) > 115 {
+		t.Errorf("in a day the relays referred the first one's head %v times, want about 90 each", times)
 	}
 }
 
-// An auditor could place a dealt head, or one of the relay's own, on the ring.
-func TestOnlyPassedHeadsThatStayUnpublishedAreReferred(t *testing.T) {
-	c, log := newReferrer(t)
-	for client := range CrowdSize {
-		c.HandIn(address(client), []head.Head{log.head(1)}, 0)
+func TestAHeadThatGetsOutAtOnceIsNotReferred(t *testing.T) {
+	r := newStuckRing(t, 4)
+	r.quota = 0
+	r.handInWithCrowd(0, r.log.head(1))
+	if r.wantOut(t, 60, r.log.head(1)); len(r.referrers) > 0 {
+		t.Error("the head was referred")
 	}
-	receive(t, c, "relay-47", true, log.head(2))
-	receive(t, c, "relay-1", false, log.head(3))
-	receive(t, c, "relay-2", false, log.head(4), log.head(4))
-	var referred []string
-	for range 100 * StepsPerTick {
-		for _, raw := range c.Step().Referral.Heads {
-			referred = append(referred, string(raw))
+}
+
+func TestABacklogStaysWithinTheAllowanceAndLeavesRoomForANewHead(t *testing.T) {
+	const hours = 3
+	r := newStuckRing(t, 4)
+	for hour := range int64(hours) {
+		r.handInWithCrowd(0, r.log.heads(100+hour*oldPerHour, oldPerHour)...)
+		r.ticks(3600)
+	}
+	all := 0
+	for _, referrers := range r.referrers {
+		all += len(referrers)
+	}
+	if len(r.referrers) != hours*oldPerHour || all > (referralBurst+hours*referralRate)*oldPerHour {
+		t.Errorf("%d heads were referred %d times", len(r.referrers), all)
+	}
+	r.handInWithCrowd(0, r.log.head(1))
+	if r.ticks(80); len(r.referrers[string(r.log.head(1).Bytes())]) < 3 {
+		t.Error("a new head was not referred three times in 80 ticks")
+	}
+}
+
+func TestALiarSpendsOnlyItsOwnAllowanceAtAGoBetween(t *testing.T) {
+	r := newStuckRing(t, 64)
+	refer := func(sender string, h head.Head, copies int) int {
+		if err := r.cores[0].Receive(sender, false, Part{Stuck: slices.Repeat([][]byte{h.Bytes()}, copies)}); err != nil {
+			t.Fatal(err)
 		}
+		return len(r.cores[0].Step().Referral.Heads)
 	}
-	if !slices.Equal(referred, []string{string(log.head(4).Bytes())}) {
-		t.Errorf("referred %q", referred)
+	const want = referralMargin*referralBurst*oldPerHour/64 + referralSlack
+	if got := refer("relay-1", r.log.head(1), maxQueuedHeads) + refer("relay-1", r.log.head(2), maxQueuedHeads); got != want {
+		t.Errorf("%d of the liar's heads were referred, want %d", got, want)
 	}
-}
-
-func TestFloodersDelayAReferralByOneTurnEach(t *testing.T) {
-	c, log := newReferrer(t)
-	var flood []head.Head
-	for size := range int64(maxQueuedHeads) {
-		flood = append(flood, log.head(100+size))
+	if refer("relay-2", r.log.head(3), 1) != 1 {
+		t.Error("another relay's head was not referred")
 	}
-	for _, liar := range c.view.Others[2:22] {
-		receive(t, c, liar, false, flood...)
-		c.Step()
-	}
-	fork := log.head(1).Bytes()
-	receive(t, c, "relay-2", false, log.head(1))
-	for range 3 {
-		if slices.ContainsFunc(c.Step().Referral.Heads, func(raw []byte) bool { return slices.Equal(raw, fork) }) {
-			return
-		}
-	}
-	t.Error("the head waits behind twenty flooders' queues")
 }
 
 func TestAnAuditorBoundsReferralsAndBansAForger(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		n, judged := newNetwork(t, 3), 0
 		auditor := n.Start("auditor-0", func(env host.Env) func(context.Context) {
-			AnswerReferrals(env, func(head.Head) { judged++ })
+			AnswerReferrals(env, func(string, head.Head) { judged++ })
 			return nil
 		})
 		refer := func(heads ...[]byte) { _, _ = Refer.Call(t.Context(), n.envs[0].Net, "auditor-0", Part{Heads: heads}) }
-		share := slices.Repeat([][]byte{n.log.head(1).Bytes()}, referralsPerSecond)
-		refer(share...)
-		if refer(share...); judged != len(share) {
-			t.Errorf("%d heads were judged at once, want %d", judged, len(share))
+		allowed := referralMargin*referralBurst*budget.OldPerHour(n.Directory()) + referralSlack
+		if refer(slices.Repeat([][]byte{n.log.head(1).Bytes()}, allowed+100)...); judged != allowed {
+			t.Errorf("%d heads were judged at once, want %d", judged, allowed)
 		}
 		time.Sleep(time.Second)
-		if refer([]byte("junk")); !auditor.Bans.Banned("relay-0") || judged != len(share) {
+		if refer([]byte("junk")); !auditor.Bans.Banned("relay-0") || judged != allowed {
 			t.Error("the forger is not banned, or its head was judged")
 		}
 	})

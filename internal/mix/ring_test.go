@@ -39,6 +39,8 @@ func address(n int) netip.Addr {
 	return netip.AddrFrom4([4]byte{10, byte(n >> 16), byte(n >> 8), byte(n)})
 }
 
+const oldPerHour = 64
+
 // ring is a network of cores in which a message takes one step, and a published
 // head is done everywhere at once.
 type ring struct {
@@ -50,19 +52,20 @@ type ring struct {
 	quota     int          // publications that are left out before one is made
 	left      map[head.ID]bool
 	published map[head.ID][]int
+	referrers map[string][]int // by checkpoint
 	forgers   []string
 }
 
 func newRing(t testing.TB, relays, carriers, senders int) *ring {
 	t.Helper()
-	r := &ring{log: newTestLog(t), drops: map[int]bool{}, left: map[head.ID]bool{}, published: map[head.ID][]int{}}
+	r := &ring{log: newTestLog(t), drops: map[int]bool{}, left: map[head.ID]bool{}, published: map[head.ID][]int{}, referrers: map[string][]int{}}
 	for i := range relays {
 		r.names = append(r.names, fmt.Sprint("relay-", i))
 	}
 	for i := range relays {
 		view := View{
 			Others: slices.Concat(r.names[i+1:], r.names[:i]), Carriers: carriers, Senders: senders,
-			MaxRound: StepsPerTick, Open: r.log.logs.Open,
+			MaxRound: StepsPerTick, OldPerHour: oldPerHour, Open: r.log.logs.Open,
 		}
 		r.views = append(r.views, view)
 		r.cores = append(r.cores, NewCore(view, Hooks{
@@ -113,8 +116,11 @@ func (r *ring) step() {
 	}
 	for from, out := range outputs {
 		r.forgers = append(r.forgers, out.Forgers...)
+		for _, raw := range out.Referral.Heads {
+			r.referrers[string(raw)] = append(r.referrers[string(raw)], from)
+		}
 		for _, m := range out.Messages {
-			for _, raw := range m.Part.Heads {
+			for _, raw := range slices.Concat(m.Part.Heads, m.Part.Stuck) {
 				if h, err := r.log.logs.Open(raw); err == nil {
 					r.left[h.ID()] = true
 				}

@@ -21,7 +21,7 @@ const (
 
 // deliver takes other relays' heads one hop further. It keeps none: the relay
 // that took a head from its client sees to it that it arrives.
-func (c *Core) deliver(deliveries []delivery, out *outbox) (passed []passing, forgers []string) {
+func (c *Core) deliver(deliveries []delivery, out *outbox) (referred []referral, forgers []string) {
 	for _, d := range deliveries {
 		if slices.Contains(forgers, d.sender) {
 			continue
@@ -33,15 +33,16 @@ func (c *Core) deliver(deliveries []delivery, out *outbox) (passed []passing, fo
 				forgers = append(forgers, d.sender)
 			}
 		case c.hooks.Done(h):
+		case d.stuck:
+			referred = append(referred, referral{d.sender, h})
+		case !c.hooks.Accept(d.sender, h):
 		case !d.dealt:
-			if passed = append(passed, passing{d.sender, h}); c.hooks.Accept(d.sender, h) {
-				out.publish(h)
-			}
-		case c.hooks.Accept(d.sender, h) && !c.hooks.Public(h):
+			out.publish(h)
+		case !c.hooks.Public(h):
 			out.pass(h)
 		}
 	}
-	return passed, forgers
+	return referred, forgers
 }
 
 // offerDue offers the relay's own mixed heads whose time has come. Those offered
@@ -55,12 +56,13 @@ func (c *Core) offerDue(out *outbox) {
 		}
 	})
 	for checked, offered := 0, 0; checked < checksPerStep && offered < offersPerStep; checked++ {
-		e, ok := c.schedule.ready.pop()
+		e, ok := c.schedule.ready.Pop()
 		if !ok {
 			return
 		}
 		if !c.arrived(e) {
 			offer(e, out)
+			c.considerReferral(e)
 			offered++
 			doublings := min(max(e.offers-publishAtOffer+1, 0), 8)
 			c.schedule.offered.add(e, float64(c.now.step+min(c.pace.patience()<<doublings, maxBackoffSteps)))

@@ -4,6 +4,7 @@ import (
 	"container/heap"
 
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/fair"
 )
 
 // lane keeps one log's flood from delaying another log, and heads that are
@@ -17,11 +18,11 @@ type lane struct {
 type schedule struct {
 	held    agenda // not yet offered; timed in rounds
 	offered agenda // timed in steps
-	ready   lanes[lane, *entry]
+	ready   fair.Queue[lane, *entry]
 }
 
 func (s *schedule) makeReady(e *entry) {
-	s.ready.push(lane{log: e.head.LogID(), stale: e.offers >= publishAtOffer}, e)
+	s.ready.Push(lane{log: e.head.LogID(), stale: e.offers >= publishAtOffer}, e, 0)
 }
 
 type appointment struct {

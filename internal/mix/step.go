@@ -27,8 +27,9 @@ func (c *Core) Step() Output {
 	c.sweep(sample)
 
 	out := outbox{view: c.view, rand: c.rand}
-	passed, forgers := c.deliver(deliveries, &out)
+	referred, forgers := c.deliver(deliveries, &out)
 	c.offerDue(&out)
+	c.referOwn(&out)
 	if c.announce && c.now.step >= c.nextAnnounce {
 		c.announce, c.nextAnnounce = false, c.now.step+StepsPerTick
 		out.announce()
@@ -36,7 +37,7 @@ func (c *Core) Step() Output {
 	if batch := out.batch(); len(batch.heads) > 0 {
 		c.hooks.Publish(batch)
 	}
-	return Output{Messages: out.messages(), Referral: c.refer(passed), Forgers: forgers}
+	return Output{Messages: out.messages(), Referral: c.referOn(referred), Forgers: forgers}
 }
 
 // advance closes the crowds that are full, and collects the step's work. It is

@@ -2,6 +2,7 @@ package mix
 
 import (
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/budget"
 	"keelstone.example/treepollen/internal/directory"
 )
 
@@ -23,6 +24,8 @@ type View struct {
 	Senders int
 	// MaxRound caps the round, and so the hold after a crowd, in steps.
 	MaxRound int64
+	// OldPerHour is how many old heads a relay takes from its clients.
+	OldPerHour int
 	// Open verifies a head.
 	Open func(raw []byte) (head.Head, error)
 }
@@ -35,10 +38,11 @@ func ViewOf(dir *directory.Directory, self string) View {
 	}
 	sizing := dir.Sizing()
 	view := View{
-		Others:   others,
-		Carriers: min(sizing.Carriers, len(others)),
-		Senders:  sizing.Senders,
-		Open:     dir.Logs().Open,
+		Others:     others,
+		Carriers:   min(sizing.Carriers, len(others)),
+		Senders:    sizing.Senders,
+		OldPerHour: budget.OldPerHour(dir),
+		Open:       dir.Logs().Open,
 	}
 	if len(dir.Relays()) >= minRelaysToHold {
 		view.MaxRound = maxRoundTicks * StepsPerTick

@@ -7,7 +7,7 @@ var (
 	Deal = peer.Method[Part, Receipt]("mix.deal/1")
 	// Pass asks any relay to publish a part's heads. Part.Crowd is ignored.
 	Pass = peer.Method[Part, Receipt]("mix.pass/1")
-	// Refer shows an auditor heads that the sender could not publish. Part.Crowd is ignored.
+	// Refer shows an auditor heads that could not be published. It has only Part.Heads.
 	Refer = peer.Method[Part, Receipt]("mix.refer/1")
 )
 
@@ -17,6 +17,8 @@ type Part struct {
 	Crowd bool `cbor:"1,keyasint,omitempty"`
 	// Heads have had their crowd. They are canonical and sorted.
 	Heads [][]byte `cbor:"2,keyasint,omitempty"`
+	// Stuck are the sender's own heads, for the receiver to refer to an auditor.
+	Stuck [][]byte `cbor:"3,keyasint,omitempty"`
 }
 
 // Receipt is empty: the answer must not tell what the receiver holds.

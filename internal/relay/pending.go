@@ -97,7 +97,8 @@ func (r *Relay) acceptDealt(sender string, h head.Head) bool {
 
 // stuck reports whether h may be an old fork that the quotas have kept off this relay's feed.
 func (r *Relay) stuck(h head.Head) bool {
-	return r.isOld(h) && r.ledger.Judge.Check(h.LogID(), h.Tree()) == judge.Unresolved && !r.ledger.Listed(h)
+	return !r.ledger.Listed(h) && r.ledger.Budget.Standing(h).Lane(h.Log()) == budget.LaneOld &&
+		r.ledger.Judge.Check(h.LogID(), h.Tree()) == judge.Unresolved
 }
 
 // reviewRooms moves waiting heads on, once the mirror, the grace or the throttle allows.

@@ -2,22 +2,25 @@ package sim_test
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/api"
+	"keelstone.example/treepollen/internal/budget"
 	"keelstone.example/treepollen/internal/directory"
+	"keelstone.example/treepollen/internal/entry"
+	"keelstone.example/treepollen/internal/must"
 	"keelstone.example/treepollen/internal/sim"
 	"keelstone.example/treepollen/internal/simlog"
 )
 
-// Auditors have a log's hashes from auditedFrom, and relays from mirroredFrom.
+// Auditors have a log's tiles from auditedFrom, and relays from mirroredFrom.
 const auditedFrom, mirroredFrom = 10_000_000, 10_100_000
 
-func withOlderAuditors(t *testing.T, relays, auditors int) (*world, *simlog.Log) {
-	log := simlog.New(simlog.Config{Origin: "example.com/log", Size: auditedFrom})
+// withOlderAuditors returns a network whose log has stood still for a day.
+func withOlderAuditors(t *testing.T, relays, auditors int, logAPI simlog.API) (*world, *simlog.Log) {
+	log := simlog.New(simlog.Config{Origin: "example.com/log", Size: auditedFrom, API: logAPI})
 	w := newWorld(t, relays, auditors, directory.Timing{}, sim.Log{Log: log, HeadsPerHour: 3600})
 	for _, name := range w.auditors {
 		w.Boot(name)
@@ -34,45 +37,91 @@ func withOlderAuditors(t *testing.T, relays, auditors int) (*world, *simlog.Log)
 	return w, log
 }
 
-// Each relay stays within its throttle, and together they take more old heads than all lanes hold.
-func TestReplaysAtEveryRelayDelayOnlyForksFromBeforeTheAuditors(t *testing.T) {
-	needLong(t)
-	simulate(t, func(t *testing.T) {
-		w, log := withOlderAuditors(t, 16, 3)
-		forkAt := func(size int64) simlog.Head { return log.Fork(fmt.Sprint("victim", size), size-7).Sign(size) }
-		var oldest []simlog.Head
-		for step, size := int64(0), int64(0); step < 42; step++ {
-			for _, relay := range w.relays {
-				var heads []head.Head
-				for range 18 {
-					size += 37
-					heads = append(heads, w.Open(log.Sign(size).Note))
-				}
-				w.giveAll(relay, heads)
+// signOld gives each size another hour, so that no timestamp puts the log over its budget.
+func signOld(b *simlog.Branch, size int64) simlog.Head {
+	return b.SignAt(size, time.Now().Add(-day-time.Duration(size%997)*time.Hour))
+}
+
+func oldFork(log *simlog.Log, size int64) simlog.Head {
+	return signOld(log.Fork(fmt.Sprint("victim", size), min(size, mirroredFrom)-7), size)
+}
+
+func (w *world) stampedByAnAuditor(h simlog.Head) bool {
+	for _, name := range w.auditors {
+		if record, held := w.Node(name).Auditor.Ledger.Feed.Get(entry.HeadKey(w.Open(h.Note))); held {
+			if publisher, _ := w.Directory().Node(must.Get(entry.Decode(record.Body)).Stamp.Publisher); publisher.Role == directory.Auditor {
+				return true
 			}
-			time.Sleep(5 * time.Second)
-			if fork := forkAt(auditedFrom/2 + 1000*step); w.give(w.relays[0], fork) == api.Durable {
-				oldest = append(oldest, fork)
-			}
-			time.Sleep(5 * time.Second)
 		}
-		for _, size := range []int64{auditedFrom + 10_000, auditedFrom + 30_000, auditedFrom + 50_000} {
-			fork := forkAt(size)
-			if status := w.give(w.relays[0], fork); status != api.Durable {
+	}
+	return false
+}
+
+// Each relay is given nearly all the old heads that it takes, at once and then as its throttle
+// refills. Together that is more than all lanes hold.
+func TestReplaysAtEveryRelayDelayNoAcknowledgedFork(t *testing.T) {
+	needLong(t)
+	for _, logAPI := range []simlog.API{simlog.Tiles, simlog.RFC6962} {
+		t.Run(string(logAPI), func(t *testing.T) {
+			simulate(t, func(t *testing.T) { forksInAFlood(t, 16, 3, logAPI) })
+		})
+	}
+}
+
+func forksInAFlood(t *testing.T, relays, auditors int, logAPI simlog.API) {
+	w, log := withOlderAuditors(t, relays, auditors, logAPI)
+	perHour, size := budget.OldPerHour(w.Directory()), int64(0)
+	flood := func(each int, pause time.Duration) {
+		for _, relay := range w.relays {
+			var heads []head.Head
+			for range each {
+				size += 37
+				heads = append(heads, w.Open(signOld(log.Branch, size).Note))
+			}
+			w.giveAll(relay, heads)
+		}
+		time.Sleep(pause)
+	}
+	for range 18 {
+		flood(perHour/20, 10*time.Second)
+	}
+
+	type fork struct {
+		simlog.Head
+		given time.Time
+	}
+	var waiting []fork
+	referred, given := 0, 0
+	for round := int64(0); round < 20 || len(waiting) > 0; round++ {
+		// From before the auditors, within their tiles, and past the tip.
+		if from := []int64{auditedFrom / 2, auditedFrom, auditedFrom / 3, mirroredFrom}[round%4]; round < 20 {
+			h := oldFork(log, from+1001*(round+1))
+			if status := w.give(w.relays[int(round)%relays], h); status != api.Durable {
 				t.Fatalf("the fork was answered %q, so it waits for the throttle and not for the lanes", status)
 			}
-			t.Log("size", size, "was exposed after", w.exposed(time.Minute, fork))
+			waiting, given = append(waiting, fork{h, time.Now()}), given+1
 		}
-		current := forkAt(mirroredFrom)
-		w.give(w.relays[0], current)
-		w.exposed(10*time.Second, current)
-		if !slices.ContainsFunc(oldest, func(h simlog.Head) bool { return !w.Proves(w.auditors[0], w.Open(h.Note)) }) {
-			t.Error("the flood did not fill the lanes")
+		flood(max(perHour/360, 1), 10*time.Second)
+		var left []fork
+		for _, f := range waiting {
+			h := w.Open(f.Note)
+			switch out := sim.Every(w.auditors, func(name string) bool {
+				return w.Proves(name, h) || h.Size() > mirroredFrom && w.Verdict(name, h) != ""
+			}); {
+			case out():
+				t.Log("size", h.Size(), "was out within", time.Since(f.given))
+				if w.stampedByAnAuditor(f.Head) {
+					referred++
+				}
+			case time.Since(f.given) >= 10*time.Minute:
+				t.Error("size", h.Size(), "is not out after ten minutes")
+			default:
+				left = append(left, f)
+			}
 		}
-		ended := time.Now()
-		for _, fork := range oldest {
-			w.exposed(6*time.Hour-time.Since(ended), fork)
-		}
-		t.Log(len(oldest), "forks from before the auditors were out after", time.Since(ended))
-	})
+		waiting = left
+	}
+	if referred < given/2 {
+		t.Errorf("%d of %d forks got out by referral", referred, given)
+	}
 }

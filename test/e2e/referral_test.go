@@ -59,35 +59,34 @@ func (w *world) stampedByAnAuditor(h simlog.Head) bool {
 	})
 }
 
+// No mirror has the forks' sizes, so only the log can show that they are forks.
 func TestAnOldForkThatPublishersTurnDownIsReferred(t *testing.T) {
 	w := newWorld(t, 4, 2)
-	audited, origin := w.log.Size(), w.Relays[0]
-	for _, relay := range w.Relays {
-		relay.Kill()
-		wipe(relay)
-	}
-	w.log.Grow(5000)
-	w.restart(w.Relays...)
-	w.awaitMirrors()
 	w.traffic(w.Relays...)
-
-	size := audited
+	origin, common := w.Relays[0], w.log.Size()/2
+	size := common
 	nextSize := func() int64 {
-		size += 2
-		return size + 1 // An odd size is no tile's edge, which the relays' mirrors would know.
+		size += 1001
+		return size
 	}
-	// A relay can still come first: by a new clock hour, by the trickle, or by the origin's fourth offer.
+	// A relay can still come first: by the trickle for a few forks, and by a new clock hour for all.
 	for attempt := range 4 {
 		origin.Kill()
 		w.spendShares(origin, func() simlog.Head { return w.log.Sign(nextSize()) })
 		w.restart(origin)
-		fork := w.log.Fork("victim", audited).Sign(nextSize())
-		w.acknowledged(w.newClient(), origin, fork)
-		w.awaitProof(fork)
-		if w.stampedByAnAuditor(fork) {
+		var forks []simlog.Head
+		for range 6 {
+			fork := w.log.Fork("victim", common).Sign(nextSize())
+			w.acknowledged(w.newClient(), origin, fork)
+			forks = append(forks, fork)
+		}
+		for _, fork := range forks {
+			w.awaitProof(fork)
+		}
+		if slices.ContainsFunc(forks, w.stampedByAnAuditor) {
 			return
 		}
-		t.Log("a relay published the fork of attempt", attempt)
+		t.Log("relays published the forks of attempt", attempt)
 	}
 	t.Error("no fork got out by referral")
 }

@@ -43,6 +43,7 @@ func (r *Relay) swallow(fromClient func(head.Head) bool, fromRelay func([]byte) 
 	for _, method := range mixMethods {
 		intercept(r, method, func(ctx context.Context, c call[mix.Part, mix.Receipt]) (mix.Receipt, error) {
 			c.request.Heads = slices.DeleteFunc(c.request.Heads, fromRelay)
+			c.request.Stuck = slices.DeleteFunc(c.request.Stuck, fromRelay)
 			return c.honest(ctx, c.request)
 		})
 	}

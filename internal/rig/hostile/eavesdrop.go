@@ -30,7 +30,9 @@ type eavesdropper struct {
 func (r *Relay) eavesdrop() peer.Network {
 	e := &eavesdropper{Relay: r}
 	for _, method := range mixMethods {
-		listen(r, method, func(from string, part mix.Part) { e.overheard(record.ViaPeer, from, part.Heads) })
+		listen(r, method, func(from string, part mix.Part) {
+			e.overheard(record.ViaPeer, from, slices.Concat(part.Heads, part.Stuck))
+		})
 	}
 	listen(r, custody.Bequeath, func(from string, request custody.BequeathRequest) {
 		for _, bequest := range request.Bequests {
