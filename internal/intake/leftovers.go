@@ -4,10 +4,10 @@ import (
 	"bytes"
 	"context"
 	"net/netip"
-	"slices"
-	"sort"
 	"sync"
 	"time"
+
+	"github.com/google/btree"
 
 	"keelstone.example/treepollen/internal/clock"
 	"keelstone.example/treepollen/internal/visitor"
@@ -39,8 +39,9 @@ type leftovers struct {
 	start time.Time
 
 	mu       sync.Mutex
-	queue    []*leftover // by turn
-	kept     map[spelling]*leftover
+	queue    *btree.BTreeG[ticket]
+	issued   uint64
+	kept     map[spelling]ticket
 	places   int
 	lastTurn map[source]turn // nil while the queue is empty
 }
@@ -48,8 +49,18 @@ type leftovers struct {
 // A turn is in seconds since the start. A long flood would overflow a Duration.
 type turn = float64
 
+// A ticket is a leftover's place in the queue. Comparing two reads neither leftover.
+type ticket struct {
+	turn   turn
+	serial uint64
+	*leftover
+}
+
+func (a ticket) before(b ticket) bool {
+	return a.turn < b.turn || a.turn == b.turn && a.serial < b.serial
+}
+
 type leftover struct {
-	turn     turn
 	client   netip.Addr
 	format   format
 	raw      []byte
@@ -59,7 +70,8 @@ type leftover struct {
 func placesOf(raw []byte) int { return 1 + len(raw)/placeBytes }
 
 func newLeftovers() *leftovers {
-	return &leftovers{added: clock.NewSignal(), start: time.Now(), kept: map[spelling]*leftover{}}
+	const degree = 16
+	return &leftovers{added: clock.NewSignal(), start: time.Now(), queue: btree.NewG(degree, ticket.before), kept: map[spelling]ticket{}}
 }
 
 // add offers the unread items of one hand-in.
@@ -87,12 +99,11 @@ func (l *leftovers) add(client netip.Addr, items []item) {
 // dropLaterCopy reports false if a copy is kept with a turn no later than at.
 // A later one has to go, or a flooder could bury a fork by sending it first.
 func (l *leftovers) dropLaterCopy(s spelling, at turn) bool {
-	if copied := l.kept[s]; copied != nil {
+	if copied, ok := l.kept[s]; ok {
 		if copied.turn <= at {
 			return false
 		}
-		first := sort.Search(len(l.queue), func(i int) bool { return l.queue[i].turn >= copied.turn })
-		l.remove(first+slices.Index(l.queue[first:], copied), 1)
+		l.remove(copied)
 	}
 	return true
 }
@@ -101,15 +112,16 @@ func (l *leftovers) dropLaterCopy(s spelling, at turn) bool {
 func (l *leftovers) insert(client netip.Addr, it *item, at turn) {
 	places := placesOf(it.raw)
 	for l.places+places > leftoverPlaces {
-		last := len(l.queue) - 1
-		if l.queue[last].turn <= at {
+		last, _ := l.queue.Max()
+		if last.turn <= at {
 			return
 		}
-		l.remove(last, 1)
+		l.remove(last)
 	}
-	left := &leftover{at, client, it.format, bytes.Clone(it.raw), it.spelling}
-	l.queue = slices.Insert(l.queue, sort.Search(len(l.queue), func(i int) bool { return l.queue[i].turn > at }), left)
-	l.kept[it.spelling], l.places = left, l.places+places
+	l.issued++
+	t := ticket{at, l.issued, &leftover{client, it.format, bytes.Clone(it.raw), it.spelling}}
+	l.queue.ReplaceOrInsert(t)
+	l.kept[it.spelling], l.places = t, l.places+places
 	l.added.Raise()
 }
 
@@ -126,20 +138,22 @@ func (l *leftovers) remember(from source, at turn) {
 	}
 }
 
-func (l *leftovers) remove(first, count int) {
-	for _, left := range l.queue[first : first+count] {
-		delete(l.kept, left.spelling)
-		l.places -= placesOf(left.raw)
-	}
-	l.queue = slices.Delete(l.queue, first, first+count)
+func (l *leftovers) remove(t ticket) {
+	l.queue.Delete(t)
+	delete(l.kept, t.spelling)
+	l.places -= placesOf(t.raw)
 }
 
 // take removes the leftovers with the earliest turns.
-func (l *leftovers) take(count int) []*leftover {
+func (l *leftovers) take(count int) (taken []*leftover) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	taken := slices.Clone(l.queue[:min(count, len(l.queue))])
-	if l.remove(0, len(taken)); len(l.queue) == 0 {
+	for range min(count, l.queue.Len()) {
+		first, _ := l.queue.Min()
+		l.remove(first)
+		taken = append(taken, first.leftover)
+	}
+	if l.queue.Len() == 0 {
 		l.lastTurn = nil
 	}
 	return taken

@@ -49,11 +49,11 @@ func TestLeftoversAreBounded(t *testing.T) {
 		leave(l, client(n), n, 4*(n%500))
 	}
 	held := 0
-	for _, left := range l.queue {
+	for _, left := range l.kept {
 		held += len(left.raw)
 	}
-	if len(l.queue) > leftoverPlaces || len(l.kept) != len(l.queue) || held > leftoverPlaces*placeBytes || len(l.lastTurn) > maxSenders {
-		t.Errorf("%d heads, %d spellings, %d bytes and %d clients are kept", len(l.queue), len(l.kept), held, len(l.lastTurn))
+	if l.queue.Len() > leftoverPlaces || len(l.kept) != l.queue.Len() || held > leftoverPlaces*placeBytes || len(l.lastTurn) > maxSenders {
+		t.Errorf("%d heads, %d spellings, %d bytes and %d clients are kept", l.queue.Len(), len(l.kept), held, len(l.lastTurn))
 	}
 	if l.take(leftoverPlaces); l.places != 0 || len(l.kept)+len(l.lastTurn) > 0 {
 		t.Errorf("an empty store has %d places taken and remembers %d clients", l.places, len(l.lastTurn))
