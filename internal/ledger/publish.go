@@ -75,10 +75,11 @@ func (l *Ledger) publish(heads ...head.Head) {
 
 // LaneOf says which of its publisher's quotas a head is counted against.
 func (l *Ledger) LaneOf(h head.Head) budget.Lane {
-	if l.Judge.Check(h.LogID(), h.Tree()) == judge.Conflicting {
+	lane := l.Budget.Standing(h).Lane(h.Log())
+	if lane != budget.LaneCurrent && l.Judge.Check(h.LogID(), h.Tree()) == judge.Conflicting {
 		return budget.LaneCurrent
 	}
-	return l.Budget.Standing(h).Lane(h.Log())
+	return lane
 }
 
 // stamp makes an entry, and reports whether this node's quota paid for a stamp on it.
