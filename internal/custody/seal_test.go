@@ -79,8 +79,19 @@ func TestConcurrentHandInsShareParcels(t *testing.T) {
 			time.Sleep(time.Second / 12000)
 		}
 		clients.Wait()
-		if parcels := r.owner.sealed.Load() - before; parcels > 20 {
+		if parcels := r.owner.sealed.Load() - before; parcels > 10 {
 			w.t.Errorf("600 heads in 50 ms took %d parcels", parcels)
+		}
+	})
+}
+
+func TestAParcelLeavesOnceHeadsStopComing(t *testing.T) {
+	simulate(t, 4, func(w *world) {
+		w.acknowledged(first, 2*busyHeads)
+		for range 5 {
+			if took := timed(func() { w.acknowledged(first, 2*busyHeads) }); took > roundTrip+2*lull {
+				w.t.Errorf("a lone client of a relay that was busy waited %v", took)
+			}
 		}
 	})
 }
