@@ -10,7 +10,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"syscall"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -21,8 +20,6 @@ import (
 const format = "1"
 
 const damageMarker = "DAMAGED"
-
-const largeValue = 16 << 10
 
 // Option changes how a Disk is opened.
 type Option func(*pebble.Options)
@@ -97,7 +94,6 @@ func (d *Disk) open(options []Option) (err error) {
 	}
 	// The usual scheduler wakes ten times a second, in case more compactions may run at once. Here that is always one.
 	o.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
-	o.Experimental.ValueSeparationPolicy = largeValuesApart
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	for _, option := range options {
 		option(o)
@@ -112,14 +108,6 @@ func (d *Disk) open(options []Option) (err error) {
 	d.db, err = pebble.Open(d.dir, o)
 	opened.Store(err == nil)
 	return err
-}
-
-// largeValuesApart keeps large values, chiefly a busy relay's parcels, in files that
-// compactions do not copy. Most are deleted within a minute.
-func largeValuesApart() pebble.ValueSeparationPolicy {
-	return pebble.ValueSeparationPolicy{
-		Enabled: true, MinimumSize: largeValue, MaxBlobReferenceDepth: 100, RewriteMinimumAge: time.Minute, TargetGarbageRatio: 0.2,
-	}
 }
 
 func (d *Disk) checkFormat() (*Disk, error) {

@@ -19,7 +19,7 @@ type yieldingFS struct{ vfs.FS }
 
 func (fs yieldingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := yielding(fs.FS.Create(name, category))
-	if err == nil && (strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, ".blob")) {
+	if err == nil && strings.HasSuffix(name, ".sst") {
 		file = &pacedFile{File: file}
 	}
 	return file, err
