@@ -49,14 +49,22 @@ func (o overload) row(name string) row {
 	return row{name, about, o.measure}
 }
 
-func (o overload) measure(ctx context.Context, b *bench) ([]figure, error) {
-	best := 0.0
+// bestRate is the highest rate of clients that each wait for their last answer.
+func (o overload) bestRate(ctx context.Context, b *bench) (best float64, err error) {
 	for _, connections := range saturating {
-		got, err := overload{newHeads: o.newHeads}.trial(ctx, b, connections, 0, burst)
+		got, err := o.trial(ctx, b, connections, 0, burst)
 		if err != nil {
-			return nil, err
+			return 0, err
 		}
 		best = max(best, between(got.answers, stride, burst).rate())
+	}
+	return best, nil
+}
+
+func (o overload) measure(ctx context.Context, b *bench) ([]figure, error) {
+	best, err := overload{newHeads: o.newHeads}.bestRate(ctx, b)
+	if err != nil {
+		return nil, err
 	}
 	length := max(10*b.duration, 2*burst)
 	got, err := o.trial(ctx, b, overloadConnections, overloadFactor*best, length)
@@ -64,8 +72,11 @@ func (o overload) measure(ctx context.Context, b *bench) ([]figure, error) {
 		best = between(got.answers, stride, burst).rate()
 		got, err = o.trial(ctx, b, overloadConnections, overloadFactor*best, length)
 	}
+	if err != nil {
+		return nil, err
+	}
 	early, late, all := between(got.answers, stride, burst), between(got.answers, length/2, length), between(got.answers, 0, math.MaxInt64)
-	return []figure{
+	figures := []figure{
 		{"best /s", best},
 		{"answered / best", float64(len(early.acknowledged)+len(early.retried)) / early.elapsed.Seconds() / best},
 		{"through /s", early.rate()},
@@ -83,7 +94,12 @@ func (o overload) measure(ctx context.Context, b *bench) ([]figure, error) {
 		{"settled retries", float64(len(got.side.retried))},
 		{"halfway MiB", got.halfwayMiB},
 		{"peak MiB", got.peakMiB},
-	}, err
+	}
+	if o.nginx { // to tell what the proxy costs from what the overload does
+		best, err = o.bestRate(ctx, b)
+		figures = append(figures, figure{"best by nginx /s", best}, figure{"ratio to that", early.rate() / best})
+	}
+	return figures, err
 }
 
 // An overloadResult is what one flood did.
