@@ -100,7 +100,7 @@ Only the last option was built. The other numbers are calculations for 400 relay
 | A quarter of a lane for all heads past their clients' first four | The attacker needs about five addresses. With no attack at all, a client's 23rd old head would miss ten minutes. |
 | The same, but only while the relay's own lane is filling | It spares that client, and still needs only 5 to 11 addresses. |
 | A publisher refers what it cannot publish to auditors, who ask the log | It would reach every fork. But the log would learn the size of each backdated tag, and liars could aim the auditors' questions. |
-| **The same, but auditors only look in their mirrors** | Kept. It needs no queue or store at the auditor. The head has been through the mix, so one referral places it no better than a stamp does. Many can, as below. |
+| **The same, but auditors only look in their mirrors** | Kept at first, and [later replaced](#asking-the-log-after-all). It needs no queue or store at the auditor. The head has been through the mix, so one referral places it no better than a stamp does. Many can, as below. |
 
 I first wrote this down as a limit, since any bound can be flooded, and thought of an old fork as weeks old. But a relay keeps every hash for only an hour, so
 a client that was offline for an afternoon has an old head. Auditors keep all since they began, which in a grown network is nearly all that clients hold.
@@ -112,13 +112,52 @@ a client that was offline for an afternoon has an old head. Auditors keep all si
 
 Forks from before the auditors still took 52 minutes in the first row. The price is that auditors see backdated tags up to the relays' throttles, where the lanes could stop seven in eight.
 A review found that referrals do little for RFC 6962 logs, whose mirrors have only the sizes that were asked about. It also found that in a small network
-the one relay that never refers a stuck head is its origin. Letting a relay draw itself as a publisher would end that, and was not built.
+the one relay that never refers a stuck head is its origin. The next design ended both.
 
 With 4 relays some forks still took over a minute. I blamed repeats in the queue of referrals, and made a publisher refer a head once a minute. That changed nothing:
-those forks had got `retry` from a spent throttle. The memory stayed, since a stuck head is offered six times in its first minute.
+those forks had got `retry` from a spent throttle. That memory went with the next design.
 
 The same check found that the trickle had used up the readers' margin: 64 + 23 + the next hour's first 16 is more than 96. With a publisher's clock 2 s ahead,
 an auditor dropped 7 honest heads. A stamp now counts for its own hour within a minute of the turn, which gives a liar no more in total.
+
+## Asking the log after all
+
+Forks whose size no mirror has still broke the second promise. The test gives every relay nine tenths of its hourly old heads in 3 minutes, and then as many as its
+throttle refills. Twenty forks come 10 s apart: from before the auditors, from their time, and past the tip. With 16 relays and 3 auditors, 8 of the 20 missed ten minutes
+with a tiled log, and 15 with an RFC 6962 log.
+
+The plan was to keep the publishers' referrals, and give the auditor a queue and a memory. The arithmetic ruled that out. A replayed head never becomes public, so its
+relay offers it for ever, to two new publishers every 240 s. The numbers are calculations for 400 relays and 80 auditors.
+
+| Option | Outcome |
+|---|---|
+| Publishers refer, and auditors remember what they have asked | 57 new heads a second make 970 referrals, and each hour of flood adds 1,500 a second. In time every auditor asks about every head. |
+| The head's hash picks its auditors, so that the memory works | A log can grind its flood onto the auditors of its victim's head. |
+| Publish the link for a consistent head, so that its relay lets go | Every node stores a proof for each replay, which is what the lanes are there to prevent. |
+| Fair turns at the auditor alone | Twenty liars pass their heads through 380 honest publishers, and so get every turn. |
+| **The head's own relay decides when to refer, and each hop has an allowance** | Kept. At most 171 questions a second in all, however long the flood lasts. Liars add 68. |
+
+Only the origin knows whether a head is new or has been referred ten times. Moving the choice there also removed the publisher's queue and its one-minute memory.
+The origin draws its go-between from all relays, itself included, which ends the leak in small networks. The auditor's memory of proven trees stayed, since with
+few auditors the repeats meet. The first referral now leaves with the second offer, 2 s or more later than before. `mixstudy` has no stuck heads, and its figures did not change.
+
+| Relays, auditors | Log, and its time to answer | Worst of 20 forks, 2 places for these questions | 3 places |
+|---|---|---|---|
+| 4, 2 | tiles, at once | 20 s | 10 s |
+| 16, 3 | tiles, at once | 70 s | 40 s |
+| 16, 3 | RFC 6962, at once | 40 s | 10 s |
+| 128, 16 | RFC 6962, at once | 179 s | not run |
+| 16, 3 | RFC 6962, 0.25 s | 403 s | 211 s |
+| 80, 16 | RFC 6962, 0.25 s | 547 s | 299 s |
+
+Each figure is one run, looked at every 10 s. The last row has the target's five relays to an auditor, and asked 2.4 questions for each replayed head. I first gave these
+questions two of an auditor's four places with a log, which looked ample while the simulated log answered at once. With 4 relays, one auditor and 0.25 s, relays published
+all 20 forks themselves, and the worst took 331 s: the auditor was busy with 8,000 public heads.
+
+A log could refuse the proof for just the forked head, so a head without a proof is published too, within a bound. Without the bound, replays during an honest log's outage
+would reach every disk. A log can spend that bound with decoys, and no rule can tell those from the fork.
+
+The price is privacy: the log now learns which of its backdated tags were handed in. Any colluding auditor could tell it that before.
 
 ## A free repeat told where a tag was pending
 

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// referredInFlight leaves the other places of asksInFlight to public heads.
-	referredInFlight = 2
+	// referredInFlight keeps a place free for public heads, which also get each freed place first.
+	referredInFlight = asksInFlight - 1
 	// Past maxReferredBytes for a log, a relay may queue only its even part of them.
 	maxReferredBytes = 4 << 20
 	// maxCleared is all the old heads that a small network takes in an hour.

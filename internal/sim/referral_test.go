@@ -67,7 +67,7 @@ func TestAReferredReplayCostsOneQuestionAndNoDisk(t *testing.T) {
 		w.refer(w.relays[0], heads...)
 		w.refer(w.relays[1], heads[:100]...)
 		time.Sleep(5 * time.Second)
-		if got := questionsTo(log) - asked; got > 2+20*5 {
+		if got := questionsTo(log) - asked; got > 3+30*5 {
 			t.Errorf("%d questions in 5 s", got)
 		}
 		time.Sleep(time.Minute)

@@ -93,7 +93,7 @@ func (s *Source) Latest(ctx context.Context, logs *head.Logs) (latest head.Head,
 // claim is only a guess that can save a request: if the result differs from
 // claim, then claim and to are on different branches.
 //
-// The log learns both sizes, so they must be public.
+// The log learns both sizes, so they must be public, or have been through the mix.
 func (s *Source) Link(ctx context.Context, claim, to head.Tree) (head.Tree, head.Proof, error) {
 	switch {
 	case claim.N < 0 || claim.N > to.N:
