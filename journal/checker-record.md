@@ -30,6 +30,43 @@ From outside, a pooled crowd can explain any release once a few relays have had 
 each crowd through the carriers would need the product's own account of its batches, and then the checker
 would be trusting what it checks. The mix promise is therefore refutable in quiet networks only.
 
+## Nodes that never come back
+
+A relay hung after a full disk in a run of 480 nodes, and the run passed: its clients went on to the next relay.
+
+| evidence that a relay works again | drawback |
+|---|---|
+| any acknowledgement of the load | Settled heads are acknowledged from memory, also with a hung store. A quiet relay may get no hand-in. |
+| a private head for each relay | A partition at full size leaves about 160 nodes to ask. That many new heads at once are some 45 s of the usual supply, and each goes to every node. |
+| one unseen head a second, for all relays that are due (chosen) | It cannot count as private, since the record lists only 8 relays for a head. |
+
+The limit of 60 s was chosen from earlier records of `full-random-faults`. In three, auditors were ready within 4.6 s of a fault's end. In six, a restarted or
+resumed relay's last failure before its first recorded acknowledgement came within 14.2 s. With the probes, 72 nodes on 4 cores took at most 3.7 s.
+A build whose restarted relay acknowledges only settled heads passed the old checker, and fails this one.
+
+The stress run below breaks the rule on 4 cores. Its slowest relay took 58, 65 and 86 s in three runs. It said `retry` all that time, while 28 relays fetched thousands
+of old heads at once, with a ninth of a core each and no core idle. The relays really were out, so the limit stayed.
+
+## An undecided promise 1
+
+A stress run had 30 relays, filled the disks of 14 at a time, and had 400 old heads of each log and a relay that replayed more. It ended with promise 1 undecided.
+The full disks were the wrong suspect: a run of 10 relays with replays and no fault ends the same way. Of 4,004 acknowledged heads, 13 were at no auditor. All were honest and old.
+Opening every parcel and mirror on the run's disks showed why.
+
+| heads | where they were |
+|---|---|
+| 2 | In parcels on 7 and 10 disks, waiting for room in the old lanes. The run had only 20 s to settle. |
+| 11 | Let go: ten were on no disk. For each, the mirror of the relay that had acknowledged it had the same root, and a proof to its tip. |
+
+Replays had spent the budget of undated heads, and links for other sizes happened to prove these too. A relay drops such a head as a possible tag, which the design allows.
+With logging in that path, a repeat showed it for all five heads that were on no disk. After ten minutes the checker would have called them lost.
+
+Excusing every old head of a replayed log would have hidden real losses, so the checker wants the relay's proof. The rig asks for it only after the last sweep,
+because the question is a hand-in, and could put a lost head back. Heads that wait in parcels are not excused: one that never gets out should still fail.
+With ten minutes to settle, promise 1 then held, with four heads proven covered. In the run before, the slowest other head took over 9 minutes.
+
+The first version asked for proofs only if the run had not ended early. But a run also ends early once the deadline has passed, so two covered heads were called lost.
+
 ## Mistakes on the way
 
 - The first rule for heirs counted a malicious relay as a crowd. With one such relay in the network, a dead

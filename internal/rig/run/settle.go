@@ -100,7 +100,7 @@ func (m *machine) endIfSettled(ctx context.Context) error {
 
 // askForProofs follows the last sweep, because a hand-in before it could put back a head that was lost.
 func (m *machine) askForProofs(ctx context.Context) error {
-	if !m.leads() || m.earlyEnd.Load() != nil {
+	if !m.leads() {
 		return nil
 	}
 	facts, whole, err := m.readRecords(ctx)
