@@ -44,7 +44,7 @@ The limit of 60 s was chosen from earlier records of `full-random-faults`. In th
 resumed relay's last failure before its first recorded acknowledgement came within 14.2 s. With the probes, 72 nodes on 4 cores took at most 3.7 s.
 A build whose restarted relay acknowledges only settled heads passed the old checker, and fails this one.
 
-The stress run below breaks the rule on 4 cores. Its slowest relay took 58, 65 and 86 s in three runs. It said `retry` all that time, while 28 relays fetched thousands
+The stress run below, at half its load, can break the rule on 4 cores. Its slowest relay took 58, 65 and 86 s in three runs. It said `retry` all that time, while 28 relays fetched thousands
 of old heads at once, with a ninth of a core each and no core idle. The relays really were out, so the limit stayed.
 
 ## An undecided promise 1
