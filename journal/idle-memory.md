@@ -32,8 +32,37 @@ We started three relays and an auditor on copies of `foldbench`'s store, 640 MiB
 their keys, and peak at 140 MiB. Once idle they had 57 to 60 MiB. Before ffd5904 one stayed at 63.7, where 1.9 MiB of cached blocks lay
 scattered over 7.5 MiB of pages. So a cache that shrinks a lot is now emptied.
 
-Two things still pass 64 MiB there. The pass that folds heads, every six hours, took a relay to 121 MiB, and it stayed above for two
-minutes, until Go's next collection. And in half an hour, two of the relays each spent about 80 s at up to 68.5, for a reason that we did not find.
+## Work that looked like load
+
+Two things still passed 64 MiB there: the pass that folds heads, with 121 MiB for two minutes, and spells of 68 MiB. `foldbench`'s `TestIdle` now runs
+the real program on the full store, and its trace of collections showed one cause for both. Nothing held that memory: the live heap is 13 MiB.
+The node took its own work for load, and gave itself room and cache.
+
+- The pass allocated about 500 MiB in 5 s.
+- The spells began with two collections 20 ms apart, probably in a flush of the store. Those 7 MiB counted as 350 MiB a second.
+- An idle node then needs minutes to fill the room, and only a collection takes it back.
+
+| Option | Outcome |
+|---|---|
+| Judge load over minutes | Not built. A relay under sudden load would have its small cache and room for as long. |
+| Skip the part of the feed that is too young | Not built. Times are not in order after a catch-up, and links expire all over it. The heads' own garbage would remain. |
+| **The rate is a mean over 10 s** | Kept. A second at 100 MiB/s still earns the full room. |
+| **The pass rests**: 0.25 s a page of 256 and 20 ms a head | At most 59 MiB, but up to 2.4% of a core in a minute, on a busy machine. |
+| **0.5 s and 50 ms** | Kept. The pass takes about 75 minutes of its six hours. |
+| **A node with extra room collects after 10 s without a collection** | Kept. After a start, memory is back within the first minute, not the third. |
+
+The runs had 1.6 million heads, 28,600 of them due, and a build that begins the pass after 150 s in place of 10 minutes.
+
+| | Peak of the pass, MiB | Later spell, MiB | Worst minute's CPU |
+|---|---|---|---|
+| before, three runs | 122, 118, 116 | 76, 76, 71 | 6.8%, 5.4%, 5.4% |
+| after, four runs of 25 to 29 minutes | 58, 58, 58, 57 | none | 1.8%, 1.8%, 1.9%, 1.9% |
+
+Those four saw about all the heads folded, but not the end of the pass. Three of them lacked the last option, so their figures begin with the fourth minute.
+The run with the shorter rests lasted for a whole pass.
+
+A start still takes about 120 MiB for some seconds, while the store reads all its keys, and so does a fold for the disk budget, which does not rest.
+Links lie at the feed's end, so a node that is restarted every hour keeps them until it runs longer or passes its budget.
 
 ## What the smaller memtables cost
 

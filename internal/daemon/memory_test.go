@@ -7,6 +7,7 @@ import (
 	"runtime/debug"
 	"sync"
 	"testing"
+	"time"
 
 	"keelstone.example/treepollen/internal/kv"
 	"keelstone.example/treepollen/internal/must"
@@ -28,6 +29,23 @@ func TestTheHeapFollowsTheLoad(t *testing.T) {
 		if goal := c.live * float64(100+gcPercent(c.live*mib, c.rate*mib)) / 100; goal < c.goal || goal > c.goal+1 {
 			t.Errorf("%s: the heap may grow to %.1f MiB, want %.0f", c.name, goal, c.goal)
 		}
+	}
+}
+
+func TestOnlyLastingWorkCountsAsLoad(t *testing.T) {
+	const mib = 1 << 20
+	if rate := nextRate(0.3*mib, 8*mib, 20*time.Millisecond); gcPercent(16*mib, rate) != 50 {
+		t.Errorf("one flush counts as %.1f MiB a second", rate/mib)
+	}
+	rate := 0.0
+	for range 10 {
+		rate = nextRate(rate, 10*mib, 100*time.Millisecond)
+	}
+	if gcPercent(16*mib, rate) != 200 {
+		t.Errorf("a second of load counts as %.1f MiB a second", rate/mib)
+	}
+	if rate = nextRate(rate, 8*mib, 16*time.Second); rate != 0.5*mib {
+		t.Errorf("the quiet after it counts as %.1f MiB a second", rate/mib)
 	}
 }
 

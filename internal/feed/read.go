@@ -35,7 +35,9 @@ type Listing struct {
 }
 
 // List returns up to limit durable entries after a position.
-func (s *Store) List(after uint64, limit int) (page []Listing) {
+func (s *Store) List(after uint64, limit int) []Listing {
+	end := s.End()
+	page := make([]Listing, 0, min(uint64(limit), end-min(end, after)))
 	s.walk(after, func(l Listing) bool {
 		page = append(page, l)
 		return len(page) < limit

@@ -36,6 +36,12 @@ const (
 	// An early fold drops one head in earlyShare, but none that a budget still counts.
 	earlyShare = 10
 	minAge     = time.Hour
+	// A pass rests after each page, and for each head in it that is due. At full speed it would look
+	// like load, for which the node takes more memory. It hurries after one part in restShare of its period.
+	pageSize  = 256
+	pageRest  = 500 * time.Millisecond
+	headRest  = 50 * time.Millisecond
+	restShare = 2
 )
 
 // Folder folds one node's heads.
@@ -69,18 +75,22 @@ func (f *Folder) Run(ctx context.Context) {
 		}
 		if time.Since(lastPass) >= window/passesPerWindow {
 			lastPass = time.Now()
-			f.pass(ctx, window, -1)
+			f.pass(ctx, window, -1, lastPass.Add(window/passesPerWindow/restShare))
 		}
-		if f.role == directory.Relay && f.env.Store.Size() > f.env.Budget() {
-			f.pass(ctx, min(minAge, window), f.listed()/earlyShare+1)
+		if f.overBudget() {
+			f.pass(ctx, min(minAge, window), f.listed()/earlyShare+1, time.Time{})
 		}
 	}
+}
+
+func (f *Folder) overBudget() bool {
+	return f.role == directory.Relay && f.env.Store.Size() > f.env.Budget()
 }
 
 // pages visits the feed in order of arrival.
 func (f *Folder) pages(visit func([]feed.Listing) bool) {
 	for position := uint64(0); ; {
-		page := f.judge.Feed.List(position, maxTrees)
+		page := f.judge.Feed.List(position, pageSize)
 		if len(page) == 0 || !visit(page) {
 			return
 		}
@@ -97,9 +107,9 @@ func (f *Folder) listed() (count int) {
 }
 
 // pass drops expired links, and the heads older than age that may go. It stops
-// after about limit heads, unless that is negative.
-func (f *Folder) pass(ctx context.Context, age time.Duration, limit int) {
-	now, dropped := clock.Now(), 0
+// after about limit heads, unless that is negative, and takes no rest after hurry.
+func (f *Folder) pass(ctx context.Context, age time.Duration, limit int, hurry time.Time) {
+	now, dropped, checked := clock.Now(), 0, time.Now()
 	f.pages(func(page []feed.Listing) bool {
 		var links, heads []feed.Key
 		for _, listing := range page {
@@ -113,8 +123,17 @@ func (f *Folder) pass(ctx context.Context, age time.Duration, limit int) {
 		if len(links) > 0 {
 			f.judge.Feed.Remove(&kv.Batch{}, links...)
 		}
+		rest := pageRest + time.Duration(len(heads))*headRest
 		if len(heads) > 0 {
 			dropped += f.drop(f.covered(ctx, heads))
+		}
+		if time.Since(checked) >= checkPause {
+			if checked = time.Now(); f.overBudget() {
+				hurry = checked
+			}
+		}
+		if len(page) == pageSize && time.Until(hurry) > rest {
+			clock.Sleep(ctx, rest)
 		}
 		return ctx.Err() == nil && (limit < 0 || dropped < limit)
 	})

@@ -6,6 +6,7 @@
 //	go test ./internal/rig/foldbench -timeout 2h -v -run Relay -dir /tmp/fold
 //	go test ./internal/rig/foldbench -timeout 2h -v -run Auditor -dir /tmp/fold
 //	go test ./internal/rig/foldbench -timeout 2h -v -run CatchUp -dir /tmp/fold
+//	go test ./internal/rig/foldbench -timeout 2h -v -run Idle -dir /tmp/fold -product $PWD/bin/treepollen
 //
 // The measured node is whole, on a real store. Its peers are stand-ins, which
 // stream the logs' heads, and confirm and vouch for everything.
