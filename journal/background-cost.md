@@ -56,7 +56,7 @@ made small.
 | Option | Outcome |
 |---|---|
 | Keep all connections | Not built: a thousand sockets and their buffers. |
-| Session resumption | Not built. It keeps the key exchange, and would need a ticket for every peer. |
+| Session resumption | It keeps the key exchange, and needs a ticket for every peer. [Tried later](visit-sketches.md#what-a-visit-costs), it saved nothing. |
 | P-256 for X25519 | Kept: 66 against 103 µs in Go's benchmark. |
 | Calls in both directions on one connection | Not built. A reader that waits for a peer's share would hold up replies. |
 | The visitor shows its keys too | Kept. From the second tour on, a pair needs one handshake for two. |

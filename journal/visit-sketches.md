@@ -32,7 +32,7 @@ where the table XORs, since a damaged disk can list a key twice, and XOR would d
 | 400 | 35.9 | 13.8 | 42.5 | 20.4 |
 | 900 | 68.0 | 17.8 | 74.5 | 24.4 |
 
-What still grows is the number of visits, at about 0.8 KB each. The simulation does not count their handshakes.
+What still grew was the number of visits, at about 0.8 KB each, until they were [made cheaper](#what-a-visit-costs). The simulation does not count their handshakes.
 
 ## Wrong guesses
 
@@ -58,8 +58,55 @@ from 1.6% to 1.5%, in one run each on a busy machine. On a quieter one, the firs
 Reused goroutines and fewer writes (`9506272`) took stack growth from 3.3% of an auditor's time to 1.3%. Side by side in one network,
 they and the fewer wake-ups saved auditors 7%, and relays nothing.
 
-Session resumption was again not built: it would save the signatures, about a fifth of a connection's cost, and only from the second
-tour on. A visit by one datagram under a cached key would remove most of what still grows. It needs a second port and a protocol beside TLS.
+A visit by one datagram under a cached key would remove most of what still grows. It needs a second port and a protocol beside TLS.
+
+## What a visit costs
+
+An idle node's CPU grew by half from 60 nodes to 480. To see how much of that is a crowded machine, we ran controls on seven cores. Figures are
+a mean relay's milliseconds of CPU a second, from one run each, and the machine drifted by about 10% within a quarter of an hour.
+
+| Nodes | With visits | Built without them |
+|---|---|---|
+| 60, beside two such networks | 7.8 | 7.3 |
+| eight networks of 60, side by side | 8.3 to 9.6, median 8.4 | |
+| 60, with a tour so short that visits come as often as among 480 | 10.1 | 7.9 |
+| 240 | 9.4 to 10.7 (three runs) | 7.7 |
+
+One network of 480 did not fit on those cores. So sharing the machine is the smaller part. The growth is visits, at about 1 ms for each end.
+`perf`, on nodes with one frozen log, put a third of that in the handshake and only a twelfth in its signatures. Most of the rest is sockets and waking up.
+
+| Option | Outcome |
+|---|---|
+| **The showing as a last request, with no reply and no timer to close** | Kept. |
+| **Accepting only when the first bytes are there**, without keep-alive or multipath | Kept. |
+| **One loop over all waits**, in place of a sleeping goroutine for each peer that visits | Kept. These three together took a third of a visit's context switches, and 14% of its CPU. Each alone was within the noise. |
+| Session resumption | Built at last, and thrown away: 6.48 against 6.53 ms a second. Tickets cost about what the signatures did. |
+| Visits together every 8 s | 6.11 against 6.53 with one log, and 10.30 against 10.36 with 14. Dropped: a burst of handshakes would hold up acknowledgements. |
+| List and showing in one call | Not built. It wakes the nodes as often as a last request does, and the visitor could no longer leave out what was listed. |
+| A tour of 230 s | Not built. It saves a sixth, and every hop of an only path would take that much longer. |
+| **A least width of 1 for 4** | Kept: 176 bytes for 656. Among 60 idle nodes, 1.6% of first sketches failed, against 1.3%. The width still grows where more do. With one retry only, the test of bytes sometimes saw a whole list, so a narrow first sketch gets two. |
+
+**Visits came in waves.** Each node drew its own order, and of a pair's two turns the earlier became the visit for good. So after a common start, every
+tour began at twice the mean rate and ended at none. The simulation measures early in the second tour, and read 1.5 times the mean. A hash of the two names now
+gives the pair one turn. That halves the peak, and leaves the mean as it was. The turn is no secret, but whoever can block one visit can block them all.
+
+| Simulated relays | Relay's calls a second: before | after | Its KB/s: before | after |
+|---|---|---|---|---|
+| 50 | 36 | 36 | 11.2 | 11.3 |
+| 400 | 42 | 39 | 13.8 | 11.6 |
+| 900 | 53 | 46 | 17.8 | 12.9 |
+
+The fall in calls, and about half of that in bytes, comes from the waves. With real processes, in the order old, new, new, old, old, new:
+
+| 240 idle nodes, ms a second | Before | After |
+|---|---|---|
+| relay | 10.7, 9.9, 9.4 | 9.5, 9.3, 8.7 |
+| auditor | 13.9, 12.9, 12.4 | 12.6, 12.2, 11.6 |
+
+Among 60 nodes the new build first looked 3% dearer, 8.1 against 7.8. That minute lies in the old build's trough. Over a whole tour, side by side,
+it had 8.8 and 8.9 against 8.8 and 9.1.
+
+Idle CPU is still not flat. What is left is TCP and TLS themselves, once a tour for each pair.
 
 ## Floods at an auditor
 

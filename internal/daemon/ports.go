@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/internal/nodedir"
+	"keelstone.example/treepollen/internal/peer"
 )
 
 // drainTime is how long requests under way may take once a server stops.
@@ -31,20 +32,20 @@ func openPorts(folder *nodedir.Folder) (*ports, error) {
 	if err != nil {
 		return nil, err
 	}
-	listen := func(key, addr string) net.Listener {
+	listen := func(open func(network, addr string) (net.Listener, error), key, addr string) net.Listener {
 		if err != nil || addr == "" {
 			return nil
 		}
-		listener, cause := net.Listen("tcp", addr)
+		listener, cause := open("tcp", addr)
 		if cause != nil {
 			err = folder.Blame(key, cause)
 		}
 		return listener
 	}
 	p := &ports{
-		public:      listen("listen", folder.Config.Listen),
-		peer:        listen("peer_listen", folder.Config.PeerListen),
-		private:     listen("metrics_listen", loopbackByDefault(folder.Config.MetricsListen)),
+		public:      listen(net.Listen, "listen", folder.Config.Listen),
+		peer:        listen(peer.Listen, "peer_listen", folder.Config.PeerListen),
+		private:     listen(net.Listen, "metrics_listen", loopbackByDefault(folder.Config.MetricsListen)),
 		certificate: certificate,
 	}
 	if err != nil {

@@ -11,7 +11,7 @@ import (
 // What a peer has listed since the last visit is nearly what this node listed last. So a visitor
 // asks for a sketch in place of the keys, and compares it with as many of its own newest.
 const (
-	minWidth = 4
+	minWidth = 1
 	// A sketch costs more CPU than a list unless it is this many times shorter.
 	shortening = 4
 	// maxWidth gets even a full page listed.
@@ -89,7 +89,12 @@ func (p peerKeys) tester() func(Listing) bool {
 func (s *sweeper) listUnshared(ctx context.Context, request ListRequest) (Page, error) {
 	usual := s.widths[s.role]
 	first := usual.get()
-	for try, width := range []int{first, first * widening, 0} {
+	widths := []int{first, first * widening}
+	if first < widening {
+		// Even two keys may share all their cells in so narrow a table.
+		widths = append(widths, first*widening*widening)
+	}
+	for try, width := range append(widths, 0) {
 		request.Sketch = &SketchRequest{Width: uint16(width)}
 		_, _ = rand.Read(request.Sketch.Salt[:])
 		page, err := read(ctx, s.Feed, s.name, List, request)

@@ -116,6 +116,7 @@ type Feed struct {
 	ready   *readiness
 	started time.Time
 	phase   time.Duration
+	tour    tour
 
 	served, listed, streamed, fetched *peer.Shares
 	received, everListed, missing     *peer.Shares
@@ -138,8 +139,6 @@ type Feed struct {
 	fetching map[Key]bool
 	// delivering has the keys that streams are delivering, each with a channel that is closed afterwards.
 	delivering map[Key]chan struct{}
-	// shown is when a visitor last showed keys that this node all had.
-	shown map[string]time.Time
 }
 
 // New opens the node's feed and serves it to peers.
@@ -153,7 +152,7 @@ func New(env host.Env, options Options) *Feed {
 		oldStreamed: peer.NewShares(oldStreamedPerSecond, oldBurst),
 		phase:       rand.N(longRoundTime), audited: recentKeys{size: MaxEntries},
 		backlog: rate.NewLimiter(backlogPerSecond, 2*MaxKeys),
-		health:  map[string]Health{}, fetching: map[Key]bool{}, shown: map[string]time.Time{},
+		health:  map[string]Health{}, fetching: map[Key]bool{}, tour: tour{self: env.Self},
 		delivering: map[Key]chan struct{}{}, liveTurn: make(turn, 1), floodTurn: make(turn, 1),
 		extended: semaphore.NewWeighted(maxExtended),
 	}

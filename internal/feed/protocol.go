@@ -24,8 +24,8 @@ const (
 	Vitals peer.Method[Key, Page] = "feed.vitals/2"
 	// Fetch gives the entries of keys. More means that it stopped after the last one given.
 	Fetch peer.Method[[]Key, Page] = "feed.fetch/2"
-	// Show gives the node the caller's keys.
-	Show peer.Method[Showing, struct{}] = "feed.show/1"
+	// Show gives the node the caller's keys. The caller need not wait for a reply.
+	Show peer.Method[Showing, struct{}] = "feed.show/2"
 	// Holds says for each key whether the node has synced it.
 	Holds peer.Method[[]Key, []bool] = "feed.holds/1"
 	// Directory gives the node's signed directory.

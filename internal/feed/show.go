@@ -4,18 +4,13 @@ import (
 	"context"
 	"slices"
 	"time"
-
-	"keelstone.example/treepollen/internal/clock"
 )
 
 // Most of a visit's cost is its handshake. So a visitor also shows its own keys,
 // and a node that has them all need not make the visit in return.
-const (
-	// spreadTime leaves the newest entries for the next visit. They are still on their way to the peer.
-	spreadTime = 3 * time.Second
-	// visitorLateness is how much more than a tour a node waits for a peer to come again.
-	visitorLateness = 5 * time.Second
-)
+//
+// spreadTime leaves the newest entries for the next visit. They are still on their way to the peer.
+const spreadTime = 3 * time.Second
 
 // wantedOf is the cursor after which this node would like to be shown a visitor's keys, if at all.
 func (f *Feed) wantedOf(visitor string) *Cursor {
@@ -36,7 +31,7 @@ func (s *sweeper) show(ctx context.Context) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, callLimit)
 	defer cancel()
-	_, _ = Show.Call(ctx, s.env.Net, s.name, Showing{After: *s.wanted, Keys: page.Keys, Next: page.Next})
+	Show.Leave(ctx, s.env.Net, s.name, Showing{After: *s.wanted, Keys: page.Keys, Next: page.Next})
 }
 
 // takeShowing counts as a visit only if that would have fetched nothing. So a peer
@@ -48,21 +43,7 @@ func (f *Feed) takeShowing(ctx context.Context, from string, shown Showing) (str
 	s := f.visitorOf(from)
 	if f.ready.isDone() && s.Cursor == shown.After && s.Owed == nil && !slices.ContainsFunc(shown.Keys, s.wants) {
 		s.advance(Page{Next: shown.Next})
-		f.mu.Lock()
-		defer f.mu.Unlock()
-		f.shown[from] = time.Now()
+		f.tour.putOff(from)
 	}
 	return struct{}{}, nil
-}
-
-// awaitAbsence waits until a peer has not shown its keys for a tour, and reports whether ctx is still alive.
-func (f *Feed) awaitAbsence(ctx context.Context, name string, tour time.Duration) bool {
-	for {
-		f.mu.Lock()
-		wait := time.Until(f.shown[name].Add(tour + visitorLateness))
-		f.mu.Unlock()
-		if wait <= 0 || !clock.Sleep(ctx, wait) {
-			return ctx.Err() == nil
-		}
-	}
 }

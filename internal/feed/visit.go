@@ -2,8 +2,6 @@ package feed
 
 import (
 	"context"
-	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
@@ -13,9 +11,6 @@ import (
 )
 
 const (
-	// tourTime is how long a node takes to visit all others.
-	tourTime      = 190 * time.Second
-	maxVisitPause = 2 * time.Second
 	// A visit goes on for visitExtension after each current entry that the live streams
 	// should have brought by then, since that peer may be the only way to it.
 	visitExtension = time.Minute
@@ -30,29 +25,22 @@ func (f *Feed) visitOthers(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	var visiting sync.Map
-	seed := rand.Uint64()
-	for ctx.Err() == nil {
-		d := f.env.Directory.Get()
-		others := slices.Concat(d.After(f.env.Self, directory.Relay), d.After(f.env.Self, directory.Auditor))
-		// The same order in every tour keeps the gap between visits at one tour.
-		rand.New(rand.NewPCG(seed, 0)).Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
-		tour := min(tourTime, maxVisitPause*time.Duration(len(others)))
-		// Visits made together share their wake-ups.
-		step := tour / time.Duration(max(len(others), 1))
-		together := int(maxVisitPause / max(step, 1))
-		for i, node := range others {
-			if i%together == 0 && !clock.Sleep(ctx, step*time.Duration(min(together, len(others)-i))) {
-				return
-			}
-			if f.isSteady(node.Name) {
+	steps := time.NewTicker(stepTime)
+	defer steps.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-steps.C:
+		}
+		for _, name := range f.tour.step(f.env.Directory.Get()) {
+			if f.isSteady(name) {
 				continue
 			}
-			if _, busy := visiting.LoadOrStore(node.Name, true); !busy {
+			if _, busy := visiting.LoadOrStore(name, true); !busy {
 				running.Go(func() {
-					defer visiting.Delete(node.Name)
-					if f.awaitAbsence(ctx, node.Name, tour) {
-						f.visit(ctx, node.Name)
-					}
+					defer visiting.Delete(name)
+					f.visit(ctx, name)
 				})
 			}
 		}

@@ -32,6 +32,7 @@ type route struct {
 	retryAt  time.Time
 	idle     time.Duration
 	lastCall uint32
+	left     bool // The last request is queued.
 	open     map[uint32]chan frame
 }
 
@@ -45,6 +46,9 @@ func (t *TLS) Call(ctx context.Context, to, method string, request []byte) ([]by
 		return nil, err
 	}
 	reply, err := t.routeTo(node).call(ctx, method, request)
+	for errors.Is(err, errLeft) { // The request was not sent.
+		reply, err = t.routeTo(node).call(ctx, method, request)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%s on %s: %w", method, to, err)
 	}
@@ -122,10 +126,14 @@ func (r *route) setDeadline() {
 func (r *route) readReplies() error {
 	for {
 		f, err := readFrame(r.conn, func(int) error { return nil })
+		r.mu.Lock()
+		if r.left {
+			err = errLeft
+		}
 		if err != nil {
+			r.mu.Unlock()
 			return err
 		}
-		r.mu.Lock()
 		waiter, asked := r.open[f.call]
 		delete(r.open, f.call)
 		r.setDeadline()
@@ -148,7 +156,18 @@ func (r *route) call(ctx context.Context, method string, request []byte) ([]byte
 	case <-r.ctx.Done():
 		return nil, context.Cause(r.ctx)
 	}
+	if ctx.Value(lastKey{}) != nil && r.leave(frame{0, kindLast, method, request}) {
+		return nil, nil
+	}
 	number, waiter := r.begin(ctx.Value(briefKey{}) != nil)
+	if waiter == nil {
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-r.ctx.Done():
+			return nil, errLeft
+		}
+	}
 	queue := r.queue
 	for {
 		select {
@@ -170,9 +189,28 @@ func (r *route) call(ctx context.Context, method string, request []byte) ([]byte
 	}
 }
 
+// leave queues a last request, unless others have a use for the connection.
+func (r *route) leave(f frame) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.left || r.idle != briefIdleLimit || len(r.open) > 0 {
+		return false
+	}
+	select {
+	case r.queue <- f:
+		r.left = true
+	default:
+	}
+	return r.left
+}
+
+// begin gives no channel after the last request.
 func (r *route) begin(brief bool) (uint32, chan frame) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if r.left {
+		return 0, nil
+	}
 	if !brief {
 		r.idle = idleLimit
 	}

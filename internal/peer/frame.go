@@ -2,6 +2,7 @@ package peer
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -22,6 +23,8 @@ const (
 	kindRequest frameKind = iota + 1
 	kindReply
 	kindError
+	// kindLast is a request that gets no reply, and ends the connection.
+	kindLast
 )
 
 type frame struct {
@@ -31,7 +34,10 @@ type frame struct {
 	body   []byte
 }
 
-var errTooLarge = fmt.Errorf("a message is over %d bytes", MaxMessage)
+var (
+	errTooLarge = fmt.Errorf("a message is over %d bytes", MaxMessage)
+	errLeft     = errors.New("the connection has had its last request")
+)
 
 // readFrame calls admit with the body's size before it allocates the body.
 func readFrame(r io.Reader, admit func(size int) error) (frame, error) {
@@ -43,7 +49,7 @@ func readFrame(r io.Reader, admit func(size int) error) (frame, error) {
 	if size > MaxMessage {
 		return frame{}, errTooLarge
 	}
-	if kind < kindRequest || kind > kindError {
+	if kind < kindRequest || kind > kindLast {
 		return frame{}, errors.New("unknown kind of frame")
 	}
 	if err := admit(int(size)); err != nil {
@@ -70,7 +76,7 @@ func (f frame) writeTo(w *bufio.Writer) error {
 // writers each hold one TLS record. They are shared, since most connections are quiet or brief.
 var writers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 16<<10) }}
 
-// writeFrames sends what arrives on queue.
+// writeFrames sends what arrives on queue, up to a last request.
 func writeFrames(ctx context.Context, conn net.Conn, queue <-chan frame) error {
 	for {
 		select {
@@ -91,6 +97,9 @@ func writeUntilDry(conn net.Conn, f frame, queue <-chan frame) error {
 	for w.Reset(conn); ; {
 		if err := errors.Join(conn.SetWriteDeadline(time.Now().Add(silenceLimit)), f.writeTo(w)); err != nil {
 			return err
+		}
+		if f.kind == kindLast {
+			return cmp.Or(w.Flush(), errLeft)
 		}
 		select {
 		case f = <-queue:

@@ -61,6 +61,12 @@ func (m Method[Request, Reply]) Call(ctx context.Context, net Network, to string
 	return reply, err
 }
 
+// Leave is the last of some Brief calls, for a request that may get lost. If nothing else
+// needs the connection, that ends with the request, and neither node wakes for it again.
+func (m Method[Request, Reply]) Leave(ctx context.Context, net Network, to string, request Request) {
+	_, _ = net.Call(context.WithValue(Brief(ctx), lastKey{}, true), to, string(m), Encode(request))
+}
+
 // Handle makes serve answer the method on mux, in place of any earlier handler.
 func (m Method[Request, Reply]) Handle(mux *Mux, serve func(ctx context.Context, from string, request Request) (Reply, error)) {
 	mux.handlers.Store(string(m), HandlerFunc(func(ctx context.Context, from, _ string, encoded []byte) ([]byte, error) {
@@ -96,7 +102,10 @@ func Decode[Message any](encoded []byte) (message Message, err error) {
 	return message, err
 }
 
-type briefKey struct{}
+type (
+	briefKey struct{}
+	lastKey  struct{}
+)
 
 // Brief marks calls to a node that will not be called again soon, so that a
 // connection made only for them is closed early.

@@ -95,6 +95,11 @@ func (t *TLS) serveConn(ctx context.Context, raw net.Conn, gate *handshakeGate, 
 			share.inHand.Release(held)
 			return
 		}
+		if request.kind == kindLast {
+			defer share.inHand.Release(held)
+			answer(ctx, handler, node.Name, request)
+			return
+		}
 		workers.start(func() {
 			defer share.inHand.Release(held)
 			select {

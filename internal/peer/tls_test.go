@@ -8,6 +8,7 @@ import (
 	"net"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -20,6 +21,7 @@ import (
 const (
 	echo  peer.Method[string, string]   = "test.echo/1"
 	block peer.Method[struct{}, string] = "test.block/1"
+	note  peer.Method[string, struct{}] = "test.note/1"
 )
 
 // trio is a directory of the relays a, b and c, with a listener for each.
@@ -28,13 +30,14 @@ type trio struct {
 	spec      directory.Spec
 	live      *directory.Live
 	listeners map[string]net.Listener
+	notes     chan string
 }
 
 func newTrio(t *testing.T) *trio {
 	t.Parallel()
-	n := &trio{t: t, spec: directory.Spec{Serial: 1, Salt: "test"}, listeners: map[string]net.Listener{}}
+	n := &trio{t: t, spec: directory.Spec{Serial: 1, Salt: "test"}, listeners: map[string]net.Listener{}, notes: make(chan string, 64)}
 	for _, name := range []string{"a", "b", "c"} {
-		n.listeners[name] = must.Get(net.Listen("tcp", "127.0.0.1:0"))
+		n.listeners[name] = must.Get(peer.Listen("tcp", "127.0.0.1:0"))
 		t.Cleanup(func() { n.listeners[name].Close() })
 		node := hosttest.Node(name, directory.Relay)
 		node.Addr = n.listeners[name].Addr().String()
@@ -58,6 +61,12 @@ func (n *trio) serve(name string, key ed25519.PrivateKey) *peer.Bans {
 	block.Handle(mux, func(ctx context.Context, _ string, _ struct{}) (string, error) {
 		<-ctx.Done()
 		return "", ctx.Err()
+	})
+	note.Handle(mux, func(ctx context.Context, from, text string) (struct{}, error) {
+		if ctx.Err() == nil {
+			n.notes <- from + ":" + text
+		}
+		return struct{}{}, nil
 	})
 	var serving sync.WaitGroup
 	serving.Go(func() {
@@ -97,6 +106,59 @@ func TestCallsShareAConnectionAndDoNotWaitForEachOther(t *testing.T) {
 	}
 	if _, err := a.Call(t.Context(), "b", "test.echo/2", nil); err == nil || !strings.Contains(err.Error(), "unknown method") {
 		t.Errorf("a later version of a method: %v", err)
+	}
+}
+
+// counting counts the connections that it accepts.
+type counting struct {
+	net.Listener
+	accepted atomic.Int32
+}
+
+func (c *counting) Accept() (net.Conn, error) {
+	conn, err := c.Listener.Accept()
+	c.accepted.Add(1)
+	return conn, err
+}
+
+func TestALastRequestArrivesAndEndsOnlyABriefConnection(t *testing.T) {
+	for what, c := range map[string]struct {
+		brief       bool
+		connections int32
+	}{"brief": {true, 2}, "lasting": {false, 1}} {
+		t.Run(what, func(t *testing.T) {
+			n := newTrio(t)
+			listener := &counting{Listener: n.listeners["b"]}
+			n.listeners["b"] = listener
+			n.serve("b", hosttest.Key("b"))
+			a := n.caller("a")
+			if !c.brief {
+				must.Get(echo.Call(t.Context(), a, "b", "hello"))
+			}
+			note.Leave(t.Context(), a, "b", "bye")
+			if got := <-n.notes; got != "a:bye" {
+				t.Errorf("got %q", got)
+			}
+			must.Get(echo.Call(t.Context(), a, "b", "again"))
+			if got := listener.accepted.Load(); got != c.connections {
+				t.Errorf("%d connections, want %d", got, c.connections)
+			}
+		})
+	}
+}
+
+func TestNoCallIsLostToALastRequest(t *testing.T) {
+	n := newTrio(t)
+	n.serve("b", hosttest.Key("b"))
+	a := n.caller("a")
+	for range 8 {
+		must.Get(echo.Call(peer.Brief(t.Context()), a, "b", "hello"))
+		var calls sync.WaitGroup
+		calls.Go(func() { note.Leave(t.Context(), a, "b", "bye") })
+		if _, err := echo.Call(peer.Brief(t.Context()), a, "b", "hello"); err != nil {
+			t.Error(err)
+		}
+		calls.Wait()
 	}
 }
 

@@ -1,0 +1,67 @@
+package feed
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"keelstone.example/treepollen/internal/bubble"
+	"keelstone.example/treepollen/internal/directory"
+	"keelstone.example/treepollen/internal/host/hosttest"
+)
+
+func TestEachPairMeetsOnceATourAndVisitsAreSpreadFromTheStart(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const nodes, steps = 120, int(tourTime / stepTime)
+		d, tours := hosttest.New(t, nodes, 0).Directory(), map[string]*tour{}
+		for _, node := range d.Relays() {
+			tours[node.Name] = &tour{self: node.Name}
+		}
+		const mean = nodes * (nodes - 1) / 2 / steps
+		for step := range 3 * steps {
+			var visits [][2]string
+			for name, own := range tours {
+				for _, other := range own.step(d) {
+					visits = append(visits, [2]string{name, other})
+				}
+			}
+			for _, visit := range visits {
+				tours[visit[1]].putOff(visit[0])
+			}
+			if len(visits) < mean/2 || len(visits) > 3*mean/2 {
+				t.Errorf("step %d has %d visits, want about %d", step, len(visits), mean)
+			}
+			time.Sleep(stepTime)
+		}
+	})
+}
+
+func TestEveryNodeIsDueWithinFourMinutesWhateverTheDirectoryDoes(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := hosttest.New(t, 100, 10)
+		own, last := &tour{self: "relay-0"}, map[string]time.Time{}
+		for step := range 400 {
+			if step%20 == 0 {
+				c.Amend(func(spec *directory.Spec) {
+					spec.Salt += "."
+					spec.Nodes = append(slices.Delete(spec.Nodes, 1, 2), hosttest.Node("new-"+string(rune('a'+step/20)), directory.Relay))
+				})
+			}
+			for _, name := range own.step(c.Directory()) {
+				last[name] = time.Now()
+			}
+			if step%150 == 0 {
+				own.putOff("auditor-0")
+				last["auditor-0"] = time.Now()
+			}
+			for _, node := range c.Directory().Spec().Nodes[1:] {
+				if last[node.Name].IsZero() {
+					last[node.Name] = time.Now()
+				} else if gap := time.Since(last[node.Name]); gap >= 197*time.Second {
+					t.Fatalf("%s has waited for %v", node.Name, gap)
+				}
+			}
+			time.Sleep(stepTime)
+		}
+	})
+}
