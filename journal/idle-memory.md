@@ -47,7 +47,7 @@ The node took its own work for load, and gave itself room and cache.
 | Judge load over minutes | Not built. A relay under sudden load would have its small cache and room for as long. |
 | Skip the part of the feed that is too young | Not built. Times are not in order after a catch-up, and links expire all over it. The heads' own garbage would remain. |
 | **The rate is a mean over 10 s** | Kept. A second at 100 MiB/s still earns the full room. |
-| **The pass rests**: 0.25 s a page of 256 and 20 ms a head | At most 59 MiB, but up to 2.4% of a core in a minute, on a busy machine. |
+| **The pass rests**: 0.25 s a page of 256 and 20 ms a head | At most 60 MiB, but up to 2.4% of a core in a minute, on a busy machine. |
 | **0.5 s and 50 ms** | Kept. The pass takes about 75 minutes of its six hours. |
 | **A node with extra room collects after 10 s without a collection** | Kept. After a start, memory is back within the first minute, not the third. |
 
@@ -56,7 +56,7 @@ The runs had 1.6 million heads, 28,600 of them due, and a build that begins the 
 | | Peak of the pass, MiB | Later spell, MiB | Worst minute's CPU |
 |---|---|---|---|
 | before, three runs | 122, 118, 116 | 76, 76, 71 | 6.8%, 5.4%, 5.4% |
-| after, four runs of 25 to 29 minutes | 58, 58, 58, 57 | none | 1.8%, 1.8%, 1.9%, 1.9% |
+| after, four runs of 30 to 33 minutes | 59, 58, 58, 61 | none | 1.8%, 1.8%, 1.9%, 1.9% |
 
 Those four saw about all the heads folded, but not the end of the pass. Three of them lacked the last option, so their figures begin with the fourth minute.
 The run with the shorter rests lasted for a whole pass.
