@@ -87,6 +87,9 @@ func (c *Custody) Seal(ctx context.Context, heads []head.Head) error {
 	return c.owner.groups.seal(ctx, heads)
 }
 
+// Backlog says how many heads still wait for their checks. With many, parcels are fewer and larger.
+func (c *Custody) Backlog(heads int) { c.owner.groups.backlog.Store(int64(heads)) }
+
 const (
 	// sealTimeout bounds the making of a parcel's copies.
 	sealTimeout = 1500 * time.Millisecond

@@ -10,22 +10,24 @@ import (
 	"keelstone.example/treepollen/internal/clock"
 )
 
-// A parcel costs about as much with one head as with a hundred, so each one owes
-// a pause. Up to pauseCredit of idle time is set against that, so that at a
-// moderate load heads leave at once.
+// A parcel costs about as much with one head as with a hundred, so the pause
+// that each one owes grows with the load. Up to pauseCredit of idle time is set
+// against that, so that at a moderate load heads leave at once.
 const (
 	basePause      = 1500 * time.Microsecond
+	pausePerHead   = 15 * time.Microsecond
 	pausePerFlight = time.Millisecond
 	maxPause       = 10 * time.Millisecond
 	pauseCredit    = 4 * time.Millisecond
 	maxQueued      = 16
 )
 
-// After a parcel of busyHeads, the pause goes on until fewer than lullHeads come in a lull.
+// After a parcel of busyHeads, the next gathers for up to maxPause, as long as the
+// heads that still wait for their checks would keep the core busy during its flight.
 const (
-	busyHeads = 16
-	lullHeads = 4
-	lull      = time.Millisecond
+	busyHeads   = 16
+	flightHeads = 64
+	gatherStep  = 500 * time.Microsecond
 )
 
 // Custodians that take longer than distance explains are overloaded. They get
@@ -62,7 +64,7 @@ func (g *sealGroup) finish(err error) {
 type grouper struct {
 	wake     clock.Signal
 	inFlight atomic.Int32
-	arrived  atomic.Int64 // Counts heads.
+	backlog  atomic.Int64
 
 	mu    sync.Mutex
 	queue []*sealGroup
@@ -73,7 +75,6 @@ func (g *grouper) seal(ctx context.Context, heads []head.Head) error {
 	if err != nil {
 		return err
 	}
-	g.arrived.Add(int64(len(heads)))
 	g.wake.Raise()
 	for _, group := range joined {
 		select {
@@ -139,26 +140,15 @@ func (g *grouper) run(ctx context.Context, usualDelay func() time.Duration, comm
 		if earliest := time.Now().Add(-pauseCredit); paidAt.Before(earliest) {
 			paidAt = earliest
 		}
-		pause := min(maxPause, basePause+time.Duration(others)*pausePerFlight)
+		pause := min(maxPause, basePause+time.Duration(len(group.heads))*pausePerHead+time.Duration(others)*pausePerFlight)
 		if group.size < maxContents/2 {
 			pause = max(pause, (usualDelay()-longRoundTrip)/slowFlights)
 		}
 		paidAt = paidAt.Add(pause)
 		latest := time.Now().Add(maxPause)
 		clock.Sleep(ctx, time.Until(paidAt))
-		if len(group.heads) >= busyHeads {
-			g.awaitLull(ctx, latest)
-		}
-	}
-}
-
-// awaitLull waits for as long as heads stream in. A busy core then makes few
-// parcels, and one whose clients all wait for it does not sit idle.
-func (g *grouper) awaitLull(ctx context.Context, latest time.Time) {
-	for time.Now().Before(latest) {
-		before := g.arrived.Load()
-		if !clock.Sleep(ctx, lull) || g.arrived.Load()-before < lullHeads {
-			return
+		for len(group.heads) >= busyHeads && g.backlog.Load() > flightHeads && time.Now().Before(latest) {
+			time.Sleep(gatherStep)
 		}
 	}
 }

@@ -66,31 +66,35 @@ func TestAcknowledgementWaitsForTheSyncs(t *testing.T) {
 }
 
 func TestConcurrentHandInsShareParcels(t *testing.T) {
-	simulate(t, 4, func(w *world) {
-		r := w.relay(first)
-		before := r.owner.sealed.Load()
-		var clients sync.WaitGroup
-		for _, h := range w.newHeads(600) {
-			clients.Go(func() {
-				if err := w.handIn(r, []head.Head{h}); err != nil {
-					w.t.Error(err)
-				}
-			})
-			time.Sleep(time.Second / 12000)
-		}
-		clients.Wait()
-		if parcels := r.owner.sealed.Load() - before; parcels > 10 {
-			w.t.Errorf("600 heads in 50 ms took %d parcels", parcels)
-		}
-	})
+	for backlog, most := range map[int]int64{0: 20, 1000: 10} {
+		simulate(t, 4, func(w *world) {
+			r := w.relay(first)
+			r.Backlog(backlog)
+			before := r.owner.sealed.Load()
+			var clients sync.WaitGroup
+			for _, h := range w.newHeads(600) {
+				clients.Go(func() {
+					var err error
+					if took := timed(func() { err = w.handIn(r, []head.Head{h}) }); err != nil || took > roundTrip+maxPause+gatherStep {
+						w.t.Errorf("a hand-in took %v: %v", took, err)
+					}
+				})
+				time.Sleep(time.Second / 12000)
+			}
+			clients.Wait()
+			if parcels := r.owner.sealed.Load() - before; parcels > most {
+				w.t.Errorf("with a backlog of %d, 600 heads in 50 ms took %d parcels", backlog, parcels)
+			}
+		})
+	}
 }
 
-func TestAParcelLeavesOnceHeadsStopComing(t *testing.T) {
+func TestABacklogOfForgeriesDelaysNoLoneClient(t *testing.T) {
 	simulate(t, 4, func(w *world) {
-		w.acknowledged(first, 2*busyHeads)
+		w.relay(first).Backlog(1000)
 		for range 5 {
-			if took := timed(func() { w.acknowledged(first, 2*busyHeads) }); took > roundTrip+2*lull {
-				w.t.Errorf("a lone client of a relay that was busy waited %v", took)
+			if took := timed(func() { w.acknowledged(first, 4) }); took > roundTrip+basePause {
+				w.t.Errorf("a hand-in took %v", took)
 			}
 		}
 	})

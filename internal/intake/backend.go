@@ -24,6 +24,8 @@ type Backend interface {
 	// they are sealed or ctx ends, for a few seconds at most. It returns one
 	// outcome for each, in order. With a ctx that has ended it should still mix them.
 	Admit(ctx context.Context, client netip.Addr, fresh []head.Head, settled int) []Outcome
+	// Backlog says, before each Admit, how many heads still wait for their checks.
+	Backlog(heads int)
 	// Pollen returns the common heads: the same pointer until they change.
 	Pollen() *Pollen
 	// Prove returns the consistency proof between two trees of a log, from local

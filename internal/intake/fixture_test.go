@@ -52,6 +52,7 @@ func withJunk(note []byte, n int) []byte {
 
 // A fakeBackend records what intake asks of it.
 type fakeBackend struct {
+	backlog  atomic.Int64
 	notReady atomic.Bool
 	logs     atomic.Pointer[head.Logs]
 	pollen   atomic.Pointer[Pollen]
@@ -116,6 +117,8 @@ func (b *fakeBackend) Settled(h head.Head) bool {
 	defer b.mu.Unlock()
 	return b.settled[h.ID()]
 }
+
+func (b *fakeBackend) Backlog(heads int) { b.backlog.Store(int64(heads)) }
 
 func (b *fakeBackend) Visit(client netip.Addr, settled int) {
 	b.record(fmt.Sprint("Visit ", settled), client)

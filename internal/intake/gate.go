@@ -3,6 +3,7 @@ package intake
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"keelstone.example/treepollen/internal/clock"
@@ -30,6 +31,8 @@ const (
 type gate struct {
 	places *quota
 	wake   clock.Signal
+	// backlog is the steps of the jobs that have not ended.
+	backlog atomic.Int64
 
 	mu    sync.Mutex
 	lanes map[source]*job // the last waiting job of each source
@@ -71,6 +74,8 @@ func (g *gate) reserve(from source, steps int) bool {
 // them. If the gate is too slow or closed it leaves out the last ones, or all.
 func (g *gate) run(from source, steps int, step func(i int)) {
 	defer g.places.give(from, max(steps, turnSteps))
+	g.backlog.Add(int64(steps))
+	defer g.backlog.Add(-int64(steps))
 	j := &job{from: from, step: step, steps: steps, deadline: time.Now().Add(gatePatience)}
 	if j.done.Add(1); g.enqueue(j) {
 		j.done.Wait()

@@ -225,6 +225,7 @@ func ended(ctx context.Context) context.Context {
 }
 
 func (d *desk) admit(ctx context.Context, x *exchange, fresh []head.Head, settled int) {
+	d.backend.Backlog(int(d.gate.backlog.Load()))
 	outcomes := d.backend.Admit(ctx, x.client, fresh, settled)
 	for i := range x.items {
 		if it := &x.items[i]; it.isFresh() && len(outcomes) > 0 {

@@ -97,6 +97,9 @@ func (r *Relay) Settled(h head.Head) bool { return r.ledger.Settled(h) }
 // Visit implements intake.Backend.
 func (r *Relay) Visit(client netip.Addr, settled int) { r.mix.HandIn(client, nil, settled) }
 
+// Backlog implements intake.Backend.
+func (r *Relay) Backlog(heads int) { r.custody.Backlog(heads) }
+
 // Pollen implements intake.Backend.
 func (r *Relay) Pollen() *intake.Pollen { return r.pollen.Pollen() }
 

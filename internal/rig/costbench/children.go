@@ -93,6 +93,7 @@ func newMemoryBackend(w *world) (*memoryBackend, error) {
 
 func (b *memoryBackend) Ready() bool            { return true }
 func (b *memoryBackend) Logs() *head.Logs       { return b.logs }
+func (b *memoryBackend) Backlog(int)            {}
 func (b *memoryBackend) Visit(netip.Addr, int)  {}
 func (b *memoryBackend) Pollen() *intake.Pollen { return &b.pollen }
 
