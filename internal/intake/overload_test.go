@@ -257,3 +257,28 @@ func TestHeadThatFindsNoPlaceAtTheCustodiansIsStillPassedOn(t *testing.T) {
 	}
 	backend.wantCalls(t, "Settled", "Admit 1+0")
 }
+
+func TestTheBackendIsToldHowManyHeadsWaitForTheirChecks(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		backend := newFakeBackend()
+		d, waiting := startDesk(t, backend), make(chan struct{})
+		// The job's first turn lets the hand-in in, and its second lasts until the end.
+		go d.gate.run(visitor.Of(client(1)), 100, func(i int) {
+			if i == 0 || i == turnSteps {
+				<-waiting
+			}
+		})
+		synctest.Wait()
+		go d.statusOf(client(2), note(1))
+		synctest.Wait()
+		waiting <- struct{}{}
+		if synctest.Wait(); backend.backlog.Load() != 100 {
+			t.Errorf("behind a job of 100 the backlog is %d", backend.backlog.Load())
+		}
+		close(waiting)
+		synctest.Wait()
+		if d.statusOf(client(2), note(2)); backend.backlog.Load() != 0 {
+			t.Errorf("with nothing waiting the backlog is %d", backend.backlog.Load())
+		}
+	})
+}
