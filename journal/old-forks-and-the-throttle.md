@@ -183,3 +183,17 @@ as covered while they were in the mix. Since `7346e20` links take the narrow lan
 | The same, but links at full speed | 487 | 484 |
 
 We changed nothing. A log that spaces its sizes would lose none of its tags that way, and links at full speed are what made a replay costly.
+
+## An honest log with a rate limit
+
+A check from outside gave the log a limit of 10 requests a second for each node, and `Retry-After: 60` past it. During a pause every question failed at once.
+So referred heads were published as unproven, their questions tripped the limit again after each pause, and some never got a turn. Public replays alone had always done the same.
+Each figure is one simulation of 18 minutes, with 16 relays, 3 auditors, an RFC 6962 log and 11 current forks.
+
+| | The honest log | Worst fork, one liar refers | Replays at every relay |
+|---|---|---|---|
+| 72c60bd | reported as withholding | 257 s | 6 not proven in 10 minutes |
+| **no questions in a pause, and fewer after it** | not reported | 59 s | 59 s |
+
+The 59 s are the first pause. The price is that 2,352 old heads were still open at the end of the last column. Not counting a pause as a failure would have been simpler, but then a log
+could answer a fork's question with 429 for ever. My first version tried four questions a minute however long the pause, and so let a pause of an hour keep a referred fork from being held. Now only a pause's last 2 minutes are waited out.

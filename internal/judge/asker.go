@@ -52,6 +52,7 @@ type queue struct {
 	inFlight   int
 	refillFrom feed.Key
 	referred   referred
+	pace       pace
 }
 
 type question struct {
@@ -59,6 +60,8 @@ type question struct {
 	retry       time.Duration
 	failedSince time.Time
 	outOfTurn   bool
+	// cutOff is set if it last failed in a pause.
+	cutOff bool
 }
 
 func newAsker(j *Judge) *asker {
@@ -186,28 +189,36 @@ func (a *asker) refill() {
 }
 
 // takeDue picks questions to ask now, and says how soon there may be more.
-// Questions that were never asked go first.
 func (a *asker) takeDue() (due []feed.Key, next time.Duration) {
 	now, next := time.Now(), refillPause
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, q := range a.queues {
-		var fresh, again []feed.Key
+		// Those that a pause cut off go first, then those that were never asked.
+		var cutOff, fresh, again []feed.Key
 		for key, question := range q.questions {
 			wait := a.waitOf(question, now)
-			if next = min(next, wait); wait <= 0 && question.failedSince.IsZero() {
-				fresh = append(fresh, key)
-			} else if wait <= 0 {
+			switch next = min(next, wait); {
+			case wait > 0:
+			case question.cutOff:
+				cutOff = append(cutOff, key)
+			case question.failedSince.IsZero():
+				// The largest leads, so that no backlog of replays delays a current head.
+				if fresh = append(fresh, key); entry.SizeOf(key) > entry.SizeOf(fresh[0]) {
+					fresh[0], fresh[len(fresh)-1] = key, fresh[0]
+				}
+			default:
 				again = append(again, key)
 			}
 		}
-		for _, key := range append(fresh, again...) {
+		for _, key := range slices.Concat(cutOff, fresh, again) {
 			question := q.questions[key]
 			switch {
-			case q.inFlight == asksInFlight || a.waitOf(question, now) > 0:
+			case q.inFlight == asksInFlight || a.waitOf(question, now) > 0 || !q.pace.allows(now):
 			case !a.judge.isOpen(key):
 				delete(q.questions, key)
 			default:
+				q.pace.count(now)
 				if question.outOfTurn {
 					a.lastOutOfTurn = now
 				}
@@ -251,7 +262,23 @@ func (a *asker) ask(ctx context.Context, key feed.Key) bool {
 	return !j.isOpen(key)
 }
 
+// notePause slows the questions to a log if one has just failed in a pause, and reports whether it has.
+func (a *asker) notePause(log head.LogID) bool {
+	m := a.judge.Mirrors.Of(log)
+	if m == nil {
+		return false
+	}
+	left := time.Until(m.PausedUntil())
+	if left > 0 {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		a.queueOf(log).pace.pause(time.Now(), left)
+	}
+	return left > 0
+}
+
 func (a *asker) finish(key feed.Key, resolved bool) {
+	cutOff := !resolved && a.notePause(entry.LogOf(key))
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	q := a.queueOf(entry.LogOf(key))
@@ -261,7 +288,7 @@ func (a *asker) finish(key feed.Key, resolved bool) {
 		delete(q.questions, key)
 		return
 	}
-	if question.failedSince.IsZero() {
+	if question.cutOff = cutOff; question.failedSince.IsZero() {
 		question.failedSince = time.Now()
 	}
 	question.due, question.retry = time.Now().Add(question.retry), min(2*question.retry, maxAskRetry)

@@ -35,7 +35,7 @@ type referred struct {
 // Refer takes a head that a relay could not publish. It becomes public if it is a fork, or
 // if the log does not prove that it is none.
 func (j *Judge) Refer(relay string, h head.Head) {
-	if !j.publishIfFork(h) || h.Log().URL == "" {
+	if !j.publishIfFork(h) {
 		return
 	}
 	a := j.asker
@@ -85,16 +85,18 @@ func (r *referred) clear(h head.Head) {
 
 // takeReferred fills the places that takeDue has left, and reports whether more heads wait.
 func (a *asker) takeReferred() (due []head.Head, more bool) {
+	now := time.Now()
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, q := range a.queues {
 		r := &q.referred
-		for q.inFlight < asksInFlight && r.inFlight < referredInFlight {
+		for q.inFlight < asksInFlight && r.inFlight < referredInFlight && q.pace.allows(now) {
 			h, ok := r.waiting.Pop()
 			if !ok {
 				break
 			}
 			if !r.isCleared(h) && !a.judge.holds(h) {
+				q.pace.count(now)
 				q.inFlight, r.inFlight, due = q.inFlight+1, r.inFlight+1, append(due, h)
 			}
 		}
@@ -108,6 +110,9 @@ func (a *asker) askReferred(ctx context.Context, h head.Head) {
 	j := a.judge
 	cleared := j.publishIfFork(h) && j.provenOnBranch(ctx, h)
 	unproven := !cleared && j.publishIfFork(h) && ctx.Err() == nil
+	if unproven {
+		a.notePause(h.LogID())
+	}
 
 	a.mu.Lock()
 	q := a.queueOf(h.LogID())

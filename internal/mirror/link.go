@@ -3,6 +3,7 @@ package mirror
 import (
 	"context"
 	"errors"
+	"time"
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/source"
@@ -44,6 +45,14 @@ func (m *Mirror) AskPrefix(ctx context.Context, tree head.Tree) (Link, error) {
 		return Link{}, errors.New("the mirror has no tip of that size yet")
 	}
 	return m.askBetween(ctx, tree, tip)
+}
+
+// PausedUntil is the end of the last pause that the log asked for.
+func (m *Mirror) PausedUntil() time.Time {
+	if log, listed := m.log(); listed {
+		return m.source(log).PausedUntil()
+	}
+	return time.Time{}
 }
 
 func (m *Mirror) askBetween(ctx context.Context, smaller head.Tree, larger head.Head) (Link, error) {

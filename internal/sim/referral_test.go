@@ -125,3 +125,14 @@ func TestADarkLogGetsABoundedNumberOfReferredHeadsPublished(t *testing.T) {
 		}
 	})
 }
+
+func TestAReferredHeadOfALogWithoutAURLIsHeld(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		log := simlog.New(simlog.Config{Origin: "example.com/log", Size: mirroredFrom})
+		w, fork := newWorld(t, 4, 2, directory.Timing{}, sim.Log{Log: log, NoURL: true}).startBusy(), oldFork(log, 500_001)
+		w.refer(w.relays[0], fork)
+		w.Within(time.Minute, "every auditor holds the head", sim.Every(w.auditors, func(name string) bool {
+			return w.Verdict(name, w.Open(fork.Note)) != ""
+		}))
+	})
+}

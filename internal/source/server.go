@@ -150,6 +150,13 @@ func (s *server) notePause(response *http.Response) bool {
 	return true
 }
 
+// PausedUntil is the end of the last pause that the log asked for.
+func (s *Source) PausedUntil() time.Time {
+	s.server.mu.Lock()
+	defer s.server.mu.Unlock()
+	return s.server.resume
+}
+
 func (s *server) awaitResume(ctx context.Context) error {
 	for {
 		s.mu.Lock()
