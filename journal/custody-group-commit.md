@@ -47,3 +47,7 @@ four usual delays, and slow custodians get fewer parcels (7ff291c). In a simulat
 
 The usual delay was first the median of the last 16 answers. A custodian that resumed after a pause gave all 16 at once, and held up
 sealing for 90 ms. Now each share has one place in the median (0b3956a).
+
+## A saturated core
+
+While many heads wait for their checks, a parcel now gathers for up to 10 ms. [The fourth round on new heads](new-heads-on-one-core.md#the-fourth-round) has the options and their rates.

@@ -133,3 +133,14 @@ Once the pool is full, a head waits for its check before it gets "retry", which 
 | Not kept: a small job skips an empty queue (6d0d6f5) | The gate costs 7% of a single head, but a saturated relay's queue is never empty. Skipping it anyway would put the backlog in front of settled heads. |
 | Not built: refusing before the body is parsed | Parsing and hashing are under 2 µs, and a fork has to get out whatever the answer. |
 | Not built: clients that remember `Retry-After` | The excess is many clients with one hand-in each, and each already goes to its next relay. |
+
+## The spread without a proxy
+
+The share is a small difference of large numbers. If a hand-in costs c and a "retry" t, then (1 − 3t/c) ÷ (1 − t/c) gets through: 0.84 for 250 and 19 µs. But the best rate and the
+overload are measured at different times, and the host's speed [changes by up to a half](new-heads-on-one-core.md#the-fourth-round). If all work takes a fifth longer in the overload, the same sum gives 0.66, and publishing,
+whose rate is fixed, takes more away. Four runs in a row had best rates of 5,224, 4,196, 3,652 and 4,162 a second, and the first had by far the worst share, 0.33. I had suspected the first use of
+a VM's memory, but a page fault costs 2.5 µs, or 0.1 s for all that the relay takes.
+
+Keeping unread heads in a tree, and not a sorted slice, took that work from 4.4 to 3.7% of the core (one profile each). Over half of a "retry" is the kernel, which on loopback also runs the client's end of the connection.
+
+Behind nginx, 70% of a settled hand-in is the kernel. To tell the proxy's cost from the overload's, those rows now also measure the best rate through nginx. The goal is still judged against the rate without it.

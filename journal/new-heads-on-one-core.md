@@ -191,3 +191,31 @@ of rows ran in turn, seven times, at 500 heads a second with all relays up.
 | **the same, with turns at relays only** (26c37c5) | 7.9 | 6.2 to 8.9 |
 
 The median fork among 480 nodes went from 1.6 to 1.9 s with it. Those runs were not in turn, and the auditors' CPU rose as well, so the host may be the cause.
+
+## The fourth round
+
+**What the noise is.** The same check of `crypto/ed25519` took 79 µs while other cores were busy, where it takes about 50, and the comb took 12 or 23 µs within one minute. We take the cores for
+threads that share a physical core with others, and the host moves them. So three runs tell little, and a crowded machine misleads: there the comb and the library's vector code both take
+34 to 35% of the relay. That is why we had dropped the comb. This time all versions were built side by side on a quiet VM, and each ran six bursts in turn, with four heads a hand-in.
+
+| Thousand heads a second: median and range | 128 in flight | 256 | 384 |
+|---|---|---|---|
+| as it was | 14.0 (10.1 to 15.6) | 13.9 (13.0 to 16.8) | 15.9 (10.2 to 18.0) |
+| the comb (4b9f756) | 15.4 (14.8 to 18.1) | 17.2 (13.6 to 18.8) | 16.7 (12.6 to 19.6) |
+| and a parcel gathers until heads stop coming (62ad60e) | 12.7 (11.0 to 14.9) | 15.8 (11.7 to 17.0) | 16.9 (15.5 to 20.3) |
+| **and a parcel gathers while over 64 heads wait for their checks** (415587f) | 15.8 (13.7 to 18.1) | 15.0 (13.8 to 20.9) | 21.0 (14.8 to 23.7) |
+
+A parcel costs about 400 µs, and a saturated relay made nearly 300 a second. Waiting for a lull cut that, but with few clients all of them ended up waiting for one parcel, and the core
+was idle a sixth of the time. We had committed it on runs with 384 in flight, and saw the loss only in the real row. Only intake knows whether there is other work, so it now tells custody.
+
+The comb's inversion is `math/big`'s. In a profile it takes 2% more of the relay than our own division steps did, and it saves 100 lines of arithmetic.
+
+| Not kept | Why |
+|---|---|
+| Large parcels in Pebble's blob files (80257a2) | Up to 8% faster with 384 in flight, and no faster with 192. But a missing or short blob file makes Pebble 2.1.7 panic at each start, so the store would never be set aside. |
+| Fetching all of a check's points first; parcels up to 16 ms apart; memtables of 4 MiB | Medians of 18.5, 17.1 and 18.5 thousand against 16.4, in six bursts that ranged from 11.6 to 21.3. None is clear of the noise. |
+| Batch verification with a test for points of small order | By calculation 14 µs a head, no less than the comb. |
+| A library with AVX-512 (`narya-ed25519`) | It calls itself alpha, and we could not get the module. |
+
+**Why one head a hand-in cannot reach the goal.** Twice etcd leaves about 45 µs. The check takes 15, reading and answering a request 13 to 16, and publishing 1,000 heads a second
+a fifth of the core, or 9. That leaves 5 to 8 µs for admission, the parcel, its three syncs and the store, which take about 25. Publishing less would flatter the burst, and lower the rate that a relay can keep up.
