@@ -218,4 +218,4 @@ The comb's inversion is `math/big`'s. In a profile it takes 2% more of the relay
 | A library with AVX-512 (`narya-ed25519`) | It calls itself alpha, and we could not get the module. |
 
 **Why one head a hand-in cannot reach the goal.** Twice etcd leaves about 45 µs. The check takes 15, reading and answering a request 13 to 16, and publishing 1,000 heads a second
-a fifth of the core, or 9. That leaves 5 to 8 µs for admission, the parcel, its three syncs and the store, which take about 25. Publishing less would flatter the burst, and lower the rate that a relay can keep up.
+a fifth of the core, or 9. That leaves 5 to 8 µs for admission, the parcel, its sync and the store, which take about 25. Publishing less would flatter the burst, and lower the rate that a relay can keep up.
