@@ -144,3 +144,5 @@ a VM's memory, but a page fault costs 2.5 µs, or 0.1 s for all that the relay t
 Keeping unread heads in a tree, and not a sorted slice, took that work from 4.4 to 3.7% of the core (one profile each). Over half of a "retry" is the kernel, which on loopback also runs the client's end of the connection.
 
 Behind nginx, 70% of a settled hand-in is the kernel. To tell the proxy's cost from the overload's, those rows now also measure the best rate through nginx. The goal is still judged against the rate without it.
+
+Cheaper heads made the goal harder. With one new head behind nginx, 11,300 to 12,200 a second now get through, where 8,800 to 10,200 did. But the best rate rose further, and the share fell from 0.87 to 0.75 (medians of three, not in turn).
