@@ -70,3 +70,16 @@ With 110 relays, 22 auditors and 10 attackers on 8 cores, the streams, publisher
 Pacing an auditor's intake of a flood at 100 entries a second gave a worst fork of 45 s against 18 s, in one pair of runs.
 
 Next would be the warm-up: a relay seals every hand-in of a head that is public and not yet settled.
+
+## A slower host, or slower code?
+
+After visits were spread evenly over the tour (7660652), `full-hourly` missed 10 s in every run. The profiles had no new hot spot, and the nodes took 4% more CPU.
+I suspected the new tour: the old one made more than its share of visits in the warm-up, and so fewer during the attack. These are the worst forks, in seconds.
+
+| | 1cf7aa1 | 5bd519f without 7660652 | 5bd519f |
+|---|---|---|---|
+| The usual VM, not strictly in turn | 12.5, 12.7 | 11.7, 14.9 | 17.9, 13.4, 34.7, 14.0 |
+| A VM with the highest priority at its host, in turn | not run | 14.6, 6.9, 6.4 | 8.0, 7.2, 6.0 |
+
+Hours earlier the usual VM had given 6.1 to 8.1 s, with nearly the code of the first column. So the host decides more than the change does, and the change stayed. A small loss is
+not excluded: in the second row the host withheld less time with every run, and 5bd519f always ran second.
