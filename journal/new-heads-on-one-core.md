@@ -217,7 +217,7 @@ The comb's inversion is `math/big`'s. In a profile it takes 2% more of the relay
 | Batch verification with a test for points of small order | By calculation 14 µs a head, no less than the comb. |
 | A library with AVX-512 (`narya-ed25519`) | It calls itself alpha, and we could not get the module. |
 
-**Result: still missed.** Eight quiet runs of the row gave medians of 1.34 times etcd with one head a hand-in and 1.85 with four, where three runs had given 1.09 and 1.49. Those sets were not in turn, and
+**Result: still missed.** Eight quiet runs of the row gave medians of 1.33 times etcd with one head a hand-in and 1.85 with four, where three runs had given 1.09 and 1.49. Those sets were not in turn, and
 etcd was 9% slower in the new one. Three more runs of the old code, on the same day, gave 1.23 to 1.58 and 1.05 to 1.98. So the row cannot show the gain, and the bursts above are the evidence for it.
 
 **Why one head a hand-in cannot reach the goal.** Twice etcd leaves about 45 µs. The check takes 15, reading and answering a request 13 to 16, and publishing 1,000 heads a second
