@@ -85,6 +85,19 @@ func forksInAFlood(t *testing.T, relays, auditors int, logAPI simlog.API) {
 	for range 18 {
 		flood(perHour/20, 10*time.Second)
 	}
+	// These need no question to the log, so the flood's questions may not delay them.
+	if logAPI == simlog.Tiles {
+		for _, size := range []int64{auditedFrom + 10_000, auditedFrom + 30_000, auditedFrom + 50_000} {
+			mirrored := oldFork(log, size)
+			if status := w.give(w.relays[0], mirrored); status != api.Durable {
+				t.Fatalf("a fork within the auditors' tiles was answered %q", status)
+			}
+			w.exposed(time.Minute, mirrored)
+		}
+	}
+	current := log.Fork("current victim", mirroredFrom-7).Sign(mirroredFrom)
+	w.give(w.relays[0], current)
+	w.exposed(10*time.Second, current)
 
 	type fork struct {
 		simlog.Head
