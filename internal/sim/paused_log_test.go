@@ -7,9 +7,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"keelstone.example/treepollen/internal/directory"
-	"keelstone.example/treepollen/internal/host"
-	"keelstone.example/treepollen/internal/sim"
 	"keelstone.example/treepollen/internal/simlog"
 )
 
@@ -29,10 +26,7 @@ func (p pauser) RoundTrip(r *http.Request) (*http.Response, error) {
 
 // pausingWorld has an RFC 6962 log, and calls newRule for each node.
 func pausingWorld(t *testing.T, retryAfter string, newRule func() func(*http.Request) bool) (*world, *simlog.Log) {
-	log := simlog.New(simlog.Config{Origin: "example.com/log", Size: mirroredFrom, API: simlog.RFC6962})
-	w := newWorld(t, 4, 2, directory.Timing{}, sim.Log{Log: log})
-	w.Prepare = func(env *host.Env) { env.LogClient.Transport = pauser{env.LogClient.Transport, newRule(), retryAfter} }
-	return w.startBusy(), log
+	return referralWorldBehind(t, func(next http.RoundTripper) http.RoundTripper { return pauser{next, newRule(), retryAfter} })
 }
 
 func TestReplaysDoNotGetALogWithARateLimitReported(t *testing.T) {
@@ -65,9 +59,7 @@ func TestALogThatAnswersEveryQuestionWithAPauseIsReported(t *testing.T) {
 		})
 		fork := oldFork(log, 500_001)
 		w.refer(w.relays[0], append(oldHeads(log, 5), fork)...)
-		w.Within(5*time.Minute, "every auditor holds the fork", sim.Every(w.auditors, func(name string) bool {
-			return w.Verdict(name, w.Open(fork.Note)) != ""
-		}))
+		w.heldEverywhere(5*time.Minute, fork)
 		w.Within(12*time.Minute, "the log is reported", func() bool { return w.logStatus(w.auditors[0]).Withholding })
 	})
 }

@@ -27,9 +27,14 @@ func (w withholder) RoundTrip(r *http.Request) (*http.Response, error) {
 
 // referralWorld has an RFC 6962 log, so that each question is one request.
 func referralWorld(t *testing.T) (*world, *simlog.Log) {
+	return referralWorldBehind(t, func(next http.RoundTripper) http.RoundTripper { return withholder{next} })
+}
+
+// referralWorldBehind calls wrap for each node's way to the log.
+func referralWorldBehind(t *testing.T, wrap func(http.RoundTripper) http.RoundTripper) (*world, *simlog.Log) {
 	log := simlog.New(simlog.Config{Origin: "example.com/log", Size: mirroredFrom, API: simlog.RFC6962})
 	w := newWorld(t, 4, 2, directory.Timing{}, sim.Log{Log: log})
-	w.Prepare = func(env *host.Env) { env.LogClient.Transport = withholder{env.LogClient.Transport} }
+	w.Prepare = func(env *host.Env) { env.LogClient.Transport = wrap(env.LogClient.Transport) }
 	return w.startBusy(), log
 }
 
@@ -42,6 +47,13 @@ func (w *world) refer(relay string, heads ...simlog.Head) {
 	if _, err := mix.Refer.Call(w.t.Context(), w.Node(relay).Env.Net, w.auditors[0], part); err != nil {
 		w.t.Fatal(err)
 	}
+}
+
+func (w *world) heldEverywhere(limit time.Duration, h simlog.Head) {
+	w.t.Helper()
+	w.Within(limit, "every auditor holds the head", sim.Every(w.auditors, func(name string) bool {
+		return w.Verdict(name, w.Open(h.Note)) != ""
+	}))
 }
 
 func oldHeads(log *simlog.Log, count int64) (heads []simlog.Head) {
@@ -105,9 +117,7 @@ func TestAReferredHeadWithoutAProofIsHeldByEveryAuditor(t *testing.T) {
 		forks := []simlog.Head{oldFork(log, withheldSize), oldFork(log, mirroredFrom+5)}
 		w.refer(w.relays[0], append(oldHeads(log, 100), forks...)...)
 		for _, fork := range forks {
-			w.Within(time.Minute, "every auditor holds the fork", sim.Every(w.auditors, func(name string) bool {
-				return w.Verdict(name, w.Open(fork.Note)) != ""
-			}))
+			w.heldEverywhere(time.Minute, fork)
 		}
 		w.Within(12*time.Minute, "the log is reported", func() bool { return w.logStatus(w.auditors[1]).Withholding })
 	})
@@ -131,8 +141,6 @@ func TestAReferredHeadOfALogWithoutAURLIsHeld(t *testing.T) {
 		log := simlog.New(simlog.Config{Origin: "example.com/log", Size: mirroredFrom})
 		w, fork := newWorld(t, 4, 2, directory.Timing{}, sim.Log{Log: log, NoURL: true}).startBusy(), oldFork(log, 500_001)
 		w.refer(w.relays[0], fork)
-		w.Within(time.Minute, "every auditor holds the head", sim.Every(w.auditors, func(name string) bool {
-			return w.Verdict(name, w.Open(fork.Note)) != ""
-		}))
+		w.heldEverywhere(time.Minute, fork)
 	})
 }
