@@ -112,7 +112,7 @@ func decodeSignature(encoded []byte) (id keyID, signature []byte, ok bool) {
 func appendSignatureLine(b []byte, name string, id keyID, signature []byte) []byte {
 	b = append(b, signaturePrefix...)
 	b = append(append(b, name...), ' ')
-	b = base64.StdEncoding.AppendEncode(b, append(id[:], signature...))
+	b = base64.StdEncoding.AppendEncode(b, append(append(make([]byte, 0, 128), id[:]...), signature...))
 	return append(b, '\n')
 }
 

@@ -12,7 +12,7 @@ import (
 	"keelstone.example/treepollen/head/internal/comb"
 )
 
-// maxTables bounds the keys of a set of logs that get a table of 45 KiB. Tables
+// maxTables bounds the keys of a set of logs that get a table of 36 KiB. Tables
 // are made at once: if use made them, the time of a check would tell of earlier ones.
 const maxTables = 64
 
@@ -41,19 +41,27 @@ func newEd25519(public []byte) (*ed25519Scheme, error) {
 
 func (e *ed25519Scheme) makeTable() { e.multiples = comb.New(e.negated) }
 
-// verify checks that [s]B - [k]A is encoded as R (RFC 8032, section 5.1.7).
 func (e *ed25519Scheme) verify(message, sig []byte) ([]byte, bool) {
-	if e.multiples == nil || len(sig) != ed25519.SignatureSize {
+	if e.multiples == nil {
 		return sig, ed25519.VerifyWithOptions(e.public, message, sig, standardRule)
 	}
-	r := [32]byte(sig)
-	digest := sha512.Sum512(append(append(append(make([]byte, 0, 512), r[:]...), e.public...), message...))
+	sign, ok := e.begin(message, sig)
+	return sig, ok && sign.Holds()
+}
+
+// begin checks that [s]B - [k]A is encoded as R (RFC 8032, section 5.1.7), but for one sign. It needs the table.
+func (e *ed25519Scheme) begin(message, sig []byte) (comb.Sign, bool) {
 	var k, s edwards25519.Scalar
-	_, _ = k.SetUniformBytes(digest[:]) // It fails only for another length.
-	if _, err := s.SetCanonicalBytes(sig[len(r):]); err != nil {
-		return nil, false
+	if len(sig) != ed25519.SignatureSize {
+		return comb.Sign{}, false
 	}
-	return sig, e.multiples.Sum(&s, &k) == r
+	r := [32]byte(sig)
+	if _, err := s.SetCanonicalBytes(sig[len(r):]); err != nil {
+		return comb.Sign{}, false
+	}
+	digest := sha512.Sum512(append(append(append(make([]byte, 0, 512), r[:]...), e.public...), message...))
+	_, _ = k.SetUniformBytes(digest[:]) // It fails only for another length.
+	return e.multiples.Check(&s, &k, r)
 }
 
 func (*ed25519Scheme) tlsAlgorithm() byte { return tlsEd25519 }

@@ -19,23 +19,26 @@ type signature struct {
 // one of the log's keys must verify. An error is a [*Refusal]. The Head keeps no
 // reference to raw.
 func (ls *Logs) Open(raw []byte) (Head, error) {
-	raw, err := onlyHead(raw)
-	if err != nil {
-		return Head{}, err
-	}
-	c, err := parseCheckpoint(raw)
-	if err != nil {
-		return Head{}, err
-	}
-	log, ok := ls.byOrigin[string(c.origin)]
-	if !ok {
-		return Head{}, refuse(UnknownKey, "no known log has this origin")
-	}
-	signatures, err := log.ownSignatures(c.signatures)
+	log, c, signatures, err := ls.parse(raw)
 	if err != nil {
 		return Head{}, err
 	}
 	return log.verify(c, signatures)
+}
+
+func (ls *Logs) parse(raw []byte) (log *Log, c checkpoint, own []signature, err error) {
+	if raw, err = onlyHead(raw); err != nil {
+		return nil, c, nil, err
+	}
+	if c, err = parseCheckpoint(raw); err != nil {
+		return nil, c, nil, err
+	}
+	log, ok := ls.byOrigin[string(c.origin)]
+	if !ok {
+		return nil, c, nil, refuse(UnknownKey, "no known log has this origin")
+	}
+	own, err = log.ownSignatures(c.signatures)
+	return log, c, own, err
 }
 
 // ownSignatures picks the distinct lines that name one of the log's keys.
@@ -91,19 +94,27 @@ func (l *Log) verify(c checkpoint, signatures []signature) (Head, error) {
 	for _, s := range signatures {
 		message, canonical, ok := s.key.verify(c, s.bytes)
 		if !ok {
-			return Head{}, refuse(BadSignature, "the signature of key %s+%x does not verify", s.key.name, s.key.id)
+			return Head{}, s.key.badSignature()
 		}
 		if kept.key == nil || slices.Index(l.keys, s.key) < slices.Index(l.keys, kept.key) {
 			kept, keptMessage = signature{s.key, canonical}, message
 		}
 	}
+	return l.headOf(c, kept, keptMessage)
+}
+
+func (k *key) badSignature() error {
+	return refuse(BadSignature, "the signature of key %s+%x does not verify", k.name, k.id)
+}
+
+func (l *Log) headOf(c checkpoint, kept signature, message []byte) (Head, error) {
 	line := appendSignatureLine(make([]byte, 0, 256), kept.key.name, kept.key.id, kept.bytes)
 	canonical := slices.Concat(c.text, []byte("\n"), line)
 	if len(canonical) > MaxSize {
 		return Head{}, refuse(Malformed, "a head with the log's signature alone may have at most %d bytes", MaxSize)
 	}
 	return Head{&verified{
-		id:        newID(l.Origin, keptMessage),
+		id:        newID(l.Origin, message),
 		tree:      c.tree,
 		key:       kept.key,
 		log:       l,

@@ -34,6 +34,21 @@ func reasonOf(err error) string {
 	return fmt.Sprint(err)
 }
 
+// open is logs.Open, and fails the test unless a batch has the same result.
+func open(t *testing.T, raw []byte) (head.Head, error) {
+	t.Helper()
+	var inBatch head.Head
+	opening, batchErr := new(head.Batch).Begin(logs, raw)
+	if batchErr == nil {
+		inBatch, batchErr = opening.Finish()
+	}
+	h, err := logs.Open(raw)
+	if fmt.Sprint(err) != fmt.Sprint(batchErr) || h.ID() != inBatch.ID() || !bytes.Equal(h.Bytes(), inBatch.Bytes()) {
+		t.Errorf("got %q, %v alone, and %q, %v in a batch", h.Bytes(), err, inBatch.Bytes(), batchErr)
+	}
+	return h, err
+}
+
 func lastLine(note string) string { return note[strings.LastIndex(note, "— "):] }
 
 // editSignature changes the decoded bytes of a note's last line, key ID included.
@@ -62,7 +77,7 @@ func TestSpellingsAreOneHead(t *testing.T) {
 		"other line first":       strings.Replace(good, "\n\n", "\n\n— other AAAAAAAA\n", 1),
 		"16 post-quantum others": good + strings.Repeat(postQuantum, 16),
 	} {
-		got, err := logs.Open([]byte(spelling))
+		got, err := open(t, []byte(spelling))
 		if err != nil || got.ID() != want.ID() || string(got.Bytes()) != good {
 			t.Errorf("%s: got %q, %v", name, got.Bytes(), err)
 		}
@@ -99,11 +114,31 @@ func TestRefusals(t *testing.T) {
 		{"changed size", strings.Replace(good, "\n42\n", "\n43\n", 1), head.BadSignature},
 		{"changed signature", editSignature(good, flipLastBit), head.BadSignature},
 		{"short signature", editSignature(good, func(b []byte) []byte { return b[:4] }), head.BadSignature},
+		{"wrong sign", string(signer.SignAlmost(history.Tree(42))), head.BadSignature},
+		{"good line, then wrong sign", good + lastLine(string(signer.SignAlmost(history.Tree(42)))), head.BadSignature},
 		{"good line, then bad", good + lastLine(editSignature(good, flipLastBit)), head.BadSignature},
 	} {
-		h, err := logs.Open([]byte(c.raw))
+		h, err := open(t, []byte(c.raw))
 		if reasonOf(err) != c.reason || !h.IsZero() || head.IsForged(err) != (c.reason != head.UnknownKey) {
 			t.Errorf("%s: got %v, want %s", c.name, err, c.reason)
+		}
+	}
+}
+
+func TestOnlyTheWrongSignsOfABatchFailItsSecondStep(t *testing.T) {
+	var batch head.Batch
+	var openings []head.Opening
+	for size := int64(1); size < 30; size++ {
+		raw := signer.Sign(history.Tree(size))
+		if size%3 == 0 {
+			raw = signer.SignAlmost(history.Tree(size))
+		}
+		openings = append(openings, must.Get(batch.Begin(logs, raw)))
+	}
+	for i, opening := range openings {
+		h, err := opening.Finish()
+		if size := int64(i + 1); size%3 == 0 && (reasonOf(err) != head.BadSignature || !h.IsZero()) || size%3 != 0 && h.Size() != size {
+			t.Errorf("size %d: got %v, %v", size, h, err)
 		}
 	}
 }
@@ -150,6 +185,7 @@ func FuzzOpen(f *testing.F) {
 	f.Add(signer.Sign(history.Tree(0), "Timestamp: 1", "— like a signature"))
 	verifiers := note.VerifierList(must.Get(note.NewVerifier(signer.Config().Key)))
 	f.Fuzz(func(t *testing.T, raw []byte) {
+		_, _ = open(t, raw)
 		h, err := logs.OpenAny(raw)
 		if err != nil {
 			if _, ok := errors.AsType[*head.Refusal](err); !ok {

@@ -6,8 +6,13 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"crypto/sha256"
+	"crypto/sha512"
+	"encoding/base64"
+	"encoding/binary"
 	"fmt"
+	"slices"
 
+	"filippo.io/edwards25519"
 	"golang.org/x/mod/sumdb/note"
 
 	"keelstone.example/treepollen/head"
@@ -21,9 +26,11 @@ type Signer struct {
 	logs   *head.Logs
 }
 
+func seedOf(origin string) [32]byte { return sha256.Sum256([]byte("headtest\n" + origin)) }
+
 // NewSigner returns the signer for an origin, which must be a valid key name.
 func NewSigner(origin string) *Signer {
-	seed := sha256.Sum256([]byte("headtest\n" + origin))
+	seed := seedOf(origin)
 	private, public, err := note.GenerateKey(bytes.NewReader(seed[:]), origin)
 	must.Do(err)
 	s := &Signer{config: head.LogConfig{Origin: origin, Key: public}}
@@ -56,6 +63,20 @@ func (s *Signer) Sign(tree head.Tree, extensionLines ...string) []byte {
 	signed, err := note.Sign(&note.Note{Text: text}, s.signer)
 	must.Do(err)
 	return signed
+}
+
+// SignAlmost returns a checkpoint whose signature is wrong only in the sign of its point R.
+func (s *Signer) SignAlmost(tree head.Tree) []byte {
+	signed, seed := s.Sign(tree), seedOf(s.config.Origin)
+	expanded, at := sha512.Sum512(seed[:]), bytes.LastIndexByte(signed, ' ')+1
+	secret := must.Get(edwards25519.NewScalar().SetBytesWithClamping(expanded[:32]))
+	public := new(edwards25519.Point).ScalarBaseMult(secret).Bytes()
+	r := slices.Clone(public) // The nonce is the secret itself.
+	r[31] ^= 0x80
+	digest := sha512.Sum512(slices.Concat(r, public, s.Head(tree).Text()))
+	k := must.Get(edwards25519.NewScalar().SetUniformBytes(digest[:]))
+	line := slices.Concat(binary.BigEndian.AppendUint32(nil, s.signer.KeyHash()), r, k.MultiplyAdd(k, secret, secret).Bytes())
+	return append(base64.StdEncoding.AppendEncode(signed[:at], line), '\n')
 }
 
 // Head signs a checkpoint and opens it.

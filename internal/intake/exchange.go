@@ -57,6 +57,7 @@ type item struct {
 	format   format
 	raw      []byte
 	spelling spelling
+	opening  head.Opening
 	logTree  // set if valid
 	valid    bool
 	settled  bool

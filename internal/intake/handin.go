@@ -7,6 +7,7 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/api"
+	"keelstone.example/treepollen/internal/clock"
 )
 
 const (
@@ -30,6 +31,7 @@ type desk struct {
 	settled   atomic.Pointer[table]
 	pollen    atomic.Pointer[snapshot]
 	proofs    proofCache
+	batch     head.Batch
 }
 
 func newDesk(backend Backend, m *metrics) *desk {
@@ -134,28 +136,56 @@ func (d *desk) verifyMisses(x *exchange, t *table, misses int) bool {
 			next++
 		}
 		if it := &x.items[next]; !d.flood.flooding(x.from, x.suspect) {
-			guesses := d.verify(t, it)
+			guesses := d.begin(t, it)
 			// A CT client sends the head of every log that it knows, whether or not
 			// this network does. Those that cost no check count as one at most.
 			free := it.format != checkpoints && it.result.Reason == api.UnknownKey && guesses == 0 && next > 0
-			if !it.valid && !free {
+			if it.result.Status == api.Refused && !free {
 				d.blame(x, max(guesses, 1))
 			}
 			verified++
 		}
 		next++
 	})
+	// By now the gate has begun the heads of other hand-ins too.
+	var pacer clock.Pacer
+	for i := range x.items {
+		if pacer.Pace(); !d.finish(t, &x.items[i]) {
+			d.blame(x, 1)
+		}
+	}
 	d.metrics.verified.Add(float64(verified))
 	d.metrics.shed.Add(float64(misses - verified))
 	return verified == misses
 }
 
-// verify decides whether an item is valid, and says how often it guessed the log wrong.
-func (d *desk) verify(t *table, it *item) (guesses int) {
-	h, guesses, err := d.open(t.logs, it)
+// begin does the costly part of an item's check, and says how often it guessed the log wrong.
+func (d *desk) begin(t *table, it *item) (guesses int) {
+	var err error
+	switch it.format {
+	case ctJSON:
+		var h head.Head
+		h, guesses, err = d.openSTH(t.logs, it.raw)
+		it.opening = head.Opened(h)
+	case ctV2JSON:
+		err = &head.Refusal{Reason: api.UnknownKey, Detail: "this network has no CT version 2 logs"}
+	default:
+		it.opening, err = d.batch.Begin(t.logs, it.raw)
+	}
 	if err != nil {
 		it.result = resultOfRefusal(err)
-		return guesses
+	}
+	return guesses
+}
+
+// finish decides an item whose check has begun well. It reports false if it refuses one.
+func (d *desk) finish(t *table, it *item) bool {
+	h, err := it.opening.Finish()
+	if err != nil {
+		it.result = resultOfRefusal(err)
+	}
+	if h.IsZero() {
+		return err == nil
 	}
 	it.logTree, it.valid = logTreeOf(h), true
 	if it.settled = d.backend.Settled(h); it.settled {
@@ -163,20 +193,7 @@ func (d *desk) verify(t *table, it *item) (guesses int) {
 	} else {
 		it.fresh = h
 	}
-	return guesses
-}
-
-// open verifies an item, and says how often it guessed the log wrong.
-func (d *desk) open(logs *head.Logs, it *item) (h head.Head, guesses int, err error) {
-	switch it.format {
-	case ctJSON:
-		return d.openSTH(logs, it.raw)
-	case ctV2JSON:
-		return h, 0, &head.Refusal{Reason: api.UnknownKey, Detail: "this network has no CT version 2 logs"}
-	default:
-		h, err = logs.Open(it.raw)
-		return h, 0, err
-	}
+	return true
 }
 
 func resultOfRefusal(err error) api.Result {

@@ -170,7 +170,8 @@ func (d *desk) readLeftovers(ctx context.Context) {
 		for _, left := range taken {
 			x, t := &exchange{client: left.client, items: []item{{format: left.format, raw: left.raw}}}, d.table()
 			if t.lookUp(x.items) > 0 {
-				d.verify(t, &x.items[0])
+				d.begin(t, &x.items[0])
+				d.finish(t, &x.items[0])
 				d.passOn(ctx, x)
 			}
 		}

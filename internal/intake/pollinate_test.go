@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/head/headtest"
 	"keelstone.example/treepollen/internal/api"
 )
 
@@ -24,6 +25,20 @@ func TestEachHeadGetsItsOwnResult(t *testing.T) {
 
 	r.handIn(forged(2)).want(t, 422, api.BadSignature)
 	r.wantCalls(t) // a visitor without a valid head is no part of a crowd
+}
+
+func TestAHeadThatFailsTheLastStepOfItsCheckIsRefusedAndCounted(t *testing.T) {
+	r, signer := startRelay(t), headtest.NewSigner("notes.example/almost")
+	r.logs.Store(headtest.Logs(signer))
+	almost := signer.SignAlmost(head.Tree{N: 2})
+	r.handIn(signer.Sign(head.Tree{N: 1}), almost, signer.Sign(head.Tree{N: 3})).want(t, 422, api.Durable, api.BadSignature, api.Durable)
+	r.wantCalls(t, "Settled", "Settled", "Admit 2+0")
+	for sent := 0; r.handIn(bytes.Repeat(almost, api.MaxHeads)).code != 429; sent += api.MaxHeads {
+		if sent > 20*floodBurst {
+			t.Fatal("the flood was never refused")
+		}
+	}
+	r.wantCalls(t)
 }
 
 func TestUntidyBodiesWorkLikeCleanOnes(t *testing.T) {

@@ -1,26 +1,23 @@
 package comb
 
 import (
-	"math/big"
-	"slices"
-
 	"filippo.io/edwards25519"
 	"filippo.io/edwards25519/field"
+	fp "github.com/cloudflare/circl/math/fp25519"
 )
 
 // A point is in extended coordinates. Unlike the library's, it can add an addend,
 // in seven products and not nine. The formulas are those of RFC 8032, section 5.1.4,
 // and hold for all points.
-type point struct{ x, y, z, t field.Element }
+type point struct{ x, y, z, t fp.Elt }
 
-// An addend is a point as y+x, y-x and 2dxy.
-type addend struct{ sum, difference, product field.Element }
-
-func identity() (p point) {
-	p.y.One()
-	p.z.One()
-	return p
+// An addend is a point as y+x and y-x, and 2dxy.
+type addend struct {
+	pair    [2]fp.Elt
+	product fp.Elt
 }
+
+func identity() point { return point{y: fp.Elt{1}, z: fp.Elt{1}} }
 
 // addendsOf converts points with a single inversion between them.
 func addendsOf(points []edwards25519.Point) []addend {
@@ -42,67 +39,44 @@ func addendsOf(points []edwards25519.Point) []addend {
 		x, y, z, _ := points[i].ExtendedCoordinates()
 		overZ, a := before[i].Multiply(&before[i], &inverse), &addends[i]
 		inverse.Multiply(&inverse, z)
-		a.sum.Add(y.Multiply(y, overZ), x.Multiply(x, overZ))
-		a.difference.Subtract(y, x)
-		a.product.Multiply(x.Multiply(x, y), &twiceD)
+		a.pair = [2]fp.Elt{fp.Elt(y.Multiply(y, overZ).Bytes()), fp.Elt(x.Multiply(x, overZ).Bytes())}
+		fp.AddSub(&a.pair[0], &a.pair[1])
+		a.product = fp.Elt(x.Multiply(x.Multiply(x, y), &twiceD).Bytes())
 	}
 	return addends
 }
 
-// add adds q to p, or subtracts it.
-func (p *point) add(q *addend, negative bool) {
-	var a, b, c, d, e, h field.Element
-	sum, difference, f, g := &q.sum, &q.difference, new(field.Element), new(field.Element)
-	minus, plus := f, g
-	if negative {
-		sum, difference, minus, plus = difference, sum, g, f
-	}
-	a.Subtract(&p.y, &p.x)
-	b.Add(&p.y, &p.x)
-	d.Add(&p.z, &p.z)
-	c.Multiply(&p.t, &q.product)
-	a.Multiply(&a, difference)
-	b.Multiply(&b, sum)
-	minus.Subtract(&d, &c)
-	plus.Add(&d, &c)
-	p.set(e.Subtract(&b, &a), f, g, h.Add(&b, &a))
+// add adds q to p, or subtracts it if minus is 1. A branch on that would often be guessed wrong.
+func (p *point) add(q *addend, minus uint8) {
+	var gf [2]fp.Elt
+	same, other := minus&1, ^minus&1
+	fp.Mul(&p.t, &p.t, &q.product)
+	fp.AddSub(&p.y, &p.x)
+	fp.Mul(&p.x, &p.x, &q.pair[other])
+	fp.Mul(&p.y, &p.y, &q.pair[same])
+	fp.Add(&p.z, &p.z, &p.z)
+	fp.Add(&gf[same], &p.z, &p.t)
+	fp.Sub(&gf[other], &p.z, &p.t)
+	fp.AddSub(&p.y, &p.x)
+	fp.Mul(&p.z, &gf[0], &gf[1])
+	fp.Mul(&p.t, &p.x, &p.y)
+	fp.Mul(&p.x, &p.x, &gf[1])
+	fp.Mul(&p.y, &p.y, &gf[0])
 }
 
 func (p *point) double() {
-	var a, b, c, e, f, g, h field.Element
-	a.Square(&p.x)
-	b.Square(&p.y)
-	c.Square(&p.z)
-	e.Square(e.Add(&p.x, &p.y))
-	h.Add(&a, &b)
-	g.Subtract(&a, &b)
-	p.set(e.Subtract(&h, &e), f.Add(c.Add(&c, &c), &g), &g, &h)
-}
-
-func (p *point) set(e, f, g, h *field.Element) {
-	p.x.Multiply(e, f)
-	p.y.Multiply(g, h)
-	p.z.Multiply(f, g)
-	p.t.Multiply(e, h)
-}
-
-func (p *point) encode() [32]byte {
-	var x, y field.Element
-	overZ := inverseOf(&p.z)
-	encoded := [32]byte(y.Multiply(&p.y, &overZ).Bytes())
-	encoded[31] |= byte(x.Multiply(&p.x, &overZ).IsNegative() << 7)
-	return encoded
-}
-
-var prime = new(big.Int).Sub(new(big.Int).Lsh(big.NewInt(1), 255), big.NewInt(19))
-
-// inverseOf is faster than the field's own inversion, which takes constant time.
-// The z of a point is never zero.
-func inverseOf(z *field.Element) (inverse field.Element) {
-	var n big.Int
-	encoded := z.Bytes()
-	slices.Reverse(encoded)
-	slices.Reverse(n.ModInverse(n.SetBytes(encoded), prime).FillBytes(encoded))
-	_, _ = inverse.SetBytes(encoded) // It fails only for another length.
-	return inverse
+	var e, f, g, h fp.Elt
+	fp.Add(&e, &p.x, &p.y)
+	fp.Sqr(&h, &p.x)
+	fp.Sqr(&g, &p.y)
+	fp.Sqr(&f, &p.z)
+	fp.Sqr(&e, &e)
+	fp.AddSub(&h, &g)
+	fp.Add(&f, &f, &f)
+	fp.Sub(&e, &h, &e)
+	fp.Add(&f, &f, &g)
+	fp.Mul(&p.t, &e, &h)
+	fp.Mul(&p.x, &e, &f)
+	fp.Mul(&p.y, &g, &h)
+	fp.Mul(&p.z, &f, &g)
 }
