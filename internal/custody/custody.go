@@ -27,7 +27,6 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/directory"
 	"keelstone.example/treepollen/internal/host"
-	"keelstone.example/treepollen/internal/kv"
 )
 
 // The reasons why Seal fails. Each means that the client should retry.
@@ -61,9 +60,10 @@ type Custody struct {
 // New starts answering as a custodian at once, so that relays which start
 // together do not wait for each other.
 func New(env host.Env, hooks Hooks) *Custody {
-	c := &Custody{owner: newOwner(env, hooks)}
+	shelf := openShelf(env.Store)
+	c := &Custody{owner: newOwner(env, shelf, hooks)}
 	c.heir = newHeir(env, c.owner)
-	c.vault = newVault(env)
+	c.vault = newVault(env, shelf)
 	c.registerMetrics(env.Metrics)
 	return c
 }
@@ -122,18 +122,6 @@ func diskShare(env host.Env) int64 {
 func relayNamed(d *directory.Directory, name string) (directory.Node, bool) {
 	node, ok := d.Node(name)
 	return node, ok && node.Role == directory.Relay
-}
-
-// The kinds of record on disk.
-var (
-	ownPrefix  = kv.Key(kv.SpaceCustody, []byte{'o'}) // name: parcel
-	heldPrefix = kv.Key(kv.SpaceCustody, []byte{'h'}) // name, owner: share, parcel
-)
-
-func ownKey(name Name) []byte { return kv.Key(kv.SpaceCustody, ownPrefix[1:], name[:]) }
-
-func heldKey(owner string, name Name) []byte {
-	return kv.Key(kv.SpaceCustody, heldPrefix[1:], name[:], []byte(owner))
 }
 
 // recent is a set that remembers at least the last maxParcels names added.

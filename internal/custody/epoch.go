@@ -68,7 +68,7 @@ func (o *owner) retire(r *record, batch *kv.Batch) {
 		return
 	}
 	o.retired.add(r.name)
-	batch.Delete(ownKey(r.name))
+	o.shelf.remove(label{name: r.name}, batch)
 }
 
 // candidate is a record as an epoch found it.
@@ -134,17 +134,17 @@ func (o *owner) plan(candidates []candidate) epochPlan {
 	var pacer clock.Pacer
 	for _, c := range candidates {
 		var homeless []head.Head
-		size := 0
+		size, keep := 0, false
 		for _, h := range c.heads {
 			pacer.Pace()
 			if home, found := homes[h.ID()]; found && home != stays {
 				c.moveTo(home)
-			} else if !found && (!steady || listed(h)) && !o.hooks.Safe(h) {
+			} else if !found && (keep || (!steady || listed(h)) && !o.hooks.Safe(h)) { // Once a parcel stays, all its heads do.
 				homeless = append(homeless, h)
 				size += entrySize(h)
+				keep = c.whole && 3*size >= c.size
 			}
 		}
-		keep := c.whole && 3*size >= c.size
 		for _, h := range homeless {
 			homes[h.ID()] = stays
 			if !keep {

@@ -1,7 +1,6 @@
 package custody
 
 import (
-	"bytes"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -13,7 +12,6 @@ import (
 	"keelstone.example/treepollen/internal/clock"
 	"keelstone.example/treepollen/internal/directory"
 	"keelstone.example/treepollen/internal/host"
-	"keelstone.example/treepollen/internal/kv"
 )
 
 // steadyLeases is for how many leases a head outlives the removal of its key.
@@ -22,6 +20,7 @@ const steadyLeases = 5
 // owner answers for this relay's own pending heads.
 type owner struct {
 	env      host.Env
+	shelf    *shelf
 	hooks    Hooks
 	groups   grouper
 	delays   delays
@@ -73,22 +72,24 @@ type holder struct {
 	since time.Time
 }
 
-func newOwner(env host.Env, hooks Hooks) *owner {
+func newOwner(env host.Env, shelf *shelf, hooks Hooks) *owner {
 	o := &owner{
-		env: env, hooks: hooks, groups: grouper{wake: clock.NewSignal()}, ready: make(chan struct{}), epochDue: clock.NewSignal(),
-		links: map[string]*link{}, records: map[Name]*record{},
+		env: env, shelf: shelf, hooks: hooks, groups: grouper{wake: clock.NewSignal()}, ready: make(chan struct{}),
+		epochDue: clock.NewSignal(), links: map[string]*link{}, records: map[Name]*record{},
 	}
 	Remind.Handle(env.Mux, o.serveRemind)
 	return o
 }
 
 func (o *owner) run(ctx context.Context) {
-	o.env.Store.Scan(ownPrefix, kv.End(ownPrefix), func(_, value []byte) bool {
-		if p, err := parseParcel(bytes.Clone(value)); err == nil && !o.reclaim(p) {
+	for _, l := range o.shelf.labels(true) {
+		if ctx.Err() != nil {
+			break
+		}
+		if p, err := parseParcel(o.shelf.get(l)); err == nil && !o.reclaim(p) {
 			o.unread = append(o.unread, p)
 		}
-		return ctx.Err() == nil
-	})
+	}
 	o.setStartLink(func(l *link) { o.tasks.Go(func() { o.tend(ctx, l) }) })
 	defer o.tasks.Wait()
 	defer o.setStartLink(nil)

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/internal/directory"
-	"keelstone.example/treepollen/internal/kv"
 )
 
 const (
@@ -75,9 +74,7 @@ func (o *owner) place(ctx context.Context, l *load, reseal bool) outcome {
 	}
 	written := make(chan struct{})
 	o.tasks.Go(func() {
-		var batch kv.Batch
-		batch.Set(ownKey(p.parcel.name), p.parcel.raw)
-		o.env.Store.WriteSync(&batch)
+		o.shelf.put(label{name: p.parcel.name}, p.parcel.raw)
 		close(written)
 	})
 	result := p.await(ctx, sizing.Copies, written)

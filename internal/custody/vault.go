@@ -21,6 +21,7 @@ var (
 // vault keeps other relays' parcels.
 type vault struct {
 	env    host.Env
+	shelf  *shelf
 	lapses atomic.Int64
 
 	mu       sync.Mutex
@@ -52,24 +53,23 @@ type item struct {
 	size      int32
 }
 
-func newVault(env host.Env) *vault {
-	v := &vault{env: env, accounts: map[tenant]*account{}}
-	env.Store.Scan(heldPrefix, kv.End(heldPrefix), func(key, value []byte) bool {
-		v.restore(key[len(heldPrefix):], value)
-		return true
-	})
+func newVault(env host.Env, shelf *shelf) *vault {
+	v := &vault{env: env, shelf: shelf, accounts: map[tenant]*account{}}
+	for _, l := range shelf.labels(false) {
+		v.restore(l, shelf.get(l))
+	}
 	Store.Handle(env.Mux, v.serveStore)
 	Lease.Handle(env.Mux, v.serveLease)
 	Fetch.Handle(env.Mux, v.serveFetch)
 	return v
 }
 
-func (v *vault) restore(key, value []byte) {
-	if len(key) < len(Name{}) || len(value) < len(Share{}) {
+func (v *vault) restore(l label, value []byte) {
+	if len(value) < len(Share{}) {
 		return
 	}
-	if p, err := parseParcel(value[len(Share{}):]); err == nil && p.name == Name(key) {
-		v.accountOf(tenant{string(key[len(Name{}):]), p.owner}).put(p, Share(value), true)
+	if p, err := parseParcel(value[len(Share{}):]); err == nil && p.name == l.name {
+		v.accountOf(tenant{l.owner, p.owner}).put(p, Share(value), true)
 	}
 }
 
@@ -113,9 +113,7 @@ func (v *vault) serveStore(_ context.Context, from string, request StoreRequest)
 	if a == nil {
 		return StoreReply{}, err
 	}
-	var batch kv.Batch
-	batch.Set(heldKey(from, p.name), slices.Concat(request.Share[:], p.raw))
-	v.env.Store.WriteSync(&batch)
+	v.shelf.put(label{p.name, from}, slices.Concat(request.Share[:], p.raw))
 
 	v.mu.Lock()
 	defer v.mu.Unlock()
@@ -203,7 +201,7 @@ func (v *vault) release(a *account, names []Name) {
 		if held := a.items[name]; held.synced {
 			a.bytes -= int64(held.size)
 			delete(a.items, name)
-			batch.Delete(heldKey(a.name, name))
+			v.shelf.remove(label{name, a.name}, &batch)
 		}
 	}
 	v.mu.Unlock()
@@ -226,7 +224,7 @@ func (v *vault) serveFetch(_ context.Context, from string, request FetchRequest)
 // read returns one message's worth of an owner's parcels, and the names left over.
 func (v *vault) read(owner string, names []Name) (message Parcels, rest []Name) {
 	for size := 0; size < maxTransfer && len(names) > 0; names = names[1:] {
-		if value, _ := v.env.Store.Get(heldKey(owner, names[0])); len(value) > len(Share{}) {
+		if value := v.shelf.get(label{names[0], owner}); len(value) > len(Share{}) {
 			message.Parcels = append(message.Parcels, value[len(Share{}):])
 			size += len(value)
 		}

@@ -34,7 +34,7 @@ func TestNoRequestRevealsAShareOrFreesAnothersParcel(t *testing.T) {
 		if err != nil || len(got.Parcels) != len(held) {
 			w.t.Fatalf("the owner fetched %d of %d parcels: %v", len(got.Parcels), len(held), err)
 		}
-		record, _ := w.Disk(custodian).Get(heldKey(first, wanted[0]))
+		record := openShelf(w.Disk(custodian)).get(label{wanted[0], first})
 		if bytes.Contains(peer.Encode(got), record[1:len(Share{})]) {
 			w.t.Error("a reply holds a share")
 		}

@@ -250,7 +250,7 @@ func (w *world) checkNothingInClear() {
 // parcelsOn returns the owner's parcels on a disk, its own or a custodian's.
 func parcelsOn(disk *kv.Memory, owner string) (parcels []parcel) {
 	disk.Scan([]byte{kv.SpaceCustody}, []byte{kv.SpaceCustody + 1}, func(key, value []byte) bool {
-		if bytes.HasPrefix(key, heldPrefix) {
+		if len(key) > len(label{}.key(0)) {
 			value = value[len(Share{}):]
 		}
 		if p := must.Get(parseParcel(value)); p.owner == ownerKeyOf(hosttest.Key(owner)) {
@@ -298,7 +298,7 @@ func (w *world) lie(name string, asHeir int) {
 	w.mu.Unlock()
 	everyone := w.ring(name)
 	w.Start(name, func(env host.Env) func(context.Context) {
-		own := newOwner(env, Hooks{Safe: w.isSafe, Adopt: func([]head.Head) {}})
+		own := newOwner(env, openShelf(env.Store), Hooks{Safe: w.isSafe, Adopt: func([]head.Head) {}})
 		seen := make(chan Bequest, 64)
 		Store.Handle(env.Mux, func(_ context.Context, _ string, request StoreRequest) (StoreReply, error) {
 			wrong := Bequest{Name: shortHash(request.Parcel), Share: request.Share, Threshold: 1}
