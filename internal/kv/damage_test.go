@@ -5,8 +5,8 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
-	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"keelstone.example/treepollen/internal/kv"
@@ -23,8 +23,7 @@ func large(n int) (key, value []byte) {
 }
 
 func TestAStoreWithDamagedTablesIsSetAside(t *testing.T) {
-	const dirVariable = "TREEPOLLEN_TEST_DAMAGED_STORE"
-	if dir := os.Getenv(dirVariable); dir != "" {
+	if dir := os.Getenv(childVariable); dir != "" {
 		disk := must.Get(kv.OpenDisk(dir, slog.Default()))
 		for n := range largeValues {
 			key, want := large(n)
@@ -34,7 +33,6 @@ func TestAStoreWithDamagedTablesIsSetAside(t *testing.T) {
 		}
 		return
 	}
-	self := t.Name()
 	for name, damage := range map[string]func(path string) error{
 		"missing":   os.Remove,
 		"cut short": func(path string) error { return os.Truncate(path, 1000) },
@@ -58,17 +56,15 @@ func TestAStoreWithDamagedTablesIsSetAside(t *testing.T) {
 					t.Fatal(err)
 				}
 			}
-			var output []byte
-			var err error
+			var status int
+			var output string
 			for range 2 { // The first may stop when it finds the damage.
-				child := exec.CommandContext(t.Context(), must.Get(os.Executable()), "-test.run=^"+self+"$")
-				child.Env = append(os.Environ(), dirVariable+"="+dir)
-				if output, err = child.CombinedOutput(); bytes.Contains(output, []byte("is wrong")) {
+				if status, output = runChild(t, dir); strings.Contains(output, "is wrong") {
 					t.Fatalf("%s", output)
 				}
 			}
-			if _, asideErr := os.Stat(dir + ".damaged"); err != nil || asideErr != nil {
-				t.Errorf("the second start: %v; the damaged store: %v\n%s", err, asideErr, output)
+			if _, asideErr := os.Stat(dir + ".damaged"); status != 0 || asideErr != nil {
+				t.Errorf("the second start ended with status %d; the damaged store: %v\n%s", status, asideErr, output)
 			}
 		})
 	}

@@ -3,7 +3,6 @@ package kv_test
 import (
 	"log/slog"
 	"os"
-	"os/exec"
 	"strings"
 	"syscall"
 	"testing"
@@ -31,15 +30,11 @@ func TestUnsyncedWritesToABrokenDiskEndTheProcess(t *testing.T) {
 
 // failWrites runs the test again in a process that survives a panic, as a request's handler does.
 func failWrites(t *testing.T, cause syscall.Errno) (status int, output string) {
-	const dirVariable = "TREEPOLLEN_TEST_FAILING_DISK"
-	if dir := os.Getenv(dirVariable); dir != "" {
+	if dir := os.Getenv(childVariable); dir != "" {
 		writeAndRecover(dir, cause)
 		t.Skip("the process is still running")
 	}
-	child := exec.CommandContext(t.Context(), must.Get(os.Executable()), "-test.run=^"+t.Name()+"$")
-	child.Env = append(os.Environ(), dirVariable+"="+t.TempDir())
-	printed, _ := child.CombinedOutput()
-	return child.ProcessState.ExitCode(), string(printed)
+	return runChild(t, t.TempDir())
 }
 
 func writeAndRecover(dir string, cause syscall.Errno) {

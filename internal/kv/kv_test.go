@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -16,7 +17,20 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"keelstone.example/treepollen/internal/kv"
+	"keelstone.example/treepollen/internal/must"
 )
+
+// childVariable names the store of a test that runs as its own child.
+const childVariable = "TREEPOLLEN_TEST_STORE"
+
+// runChild runs a test again in a process of its own, since a store that fails ends its process.
+func runChild(t *testing.T, dir string) (status int, output string) {
+	test, _, _ := strings.Cut(t.Name(), "/")
+	child := exec.CommandContext(t.Context(), must.Get(os.Executable()), "-test.run=^"+test+"$")
+	child.Env = append(os.Environ(), childVariable+"="+dir)
+	printed, _ := child.CombinedOutput()
+	return child.ProcessState.ExitCode(), string(printed)
+}
 
 func open(t *testing.T, dir string, options ...kv.Option) *kv.Disk {
 	t.Helper()
