@@ -121,7 +121,7 @@ func (m *Mirror) fetchPage(ctx context.Context, auditor string, request TilesReq
 
 // takePage keeps what verifies in page, and reports whether the tile at probe did.
 func (m *Mirror) takePage(page patch, probe place) (fits bool) {
-	m.update(func() bool {
+	m.update(0, func() bool {
 		m.branch.graft(page)
 		for at := range page.tiles {
 			if at.level == 0 {

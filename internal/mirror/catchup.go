@@ -113,7 +113,7 @@ func (c *chaser) startAgain(ctx context.Context) {
 	}
 	for range chaseAuditors {
 		l, ok := c.fetchLink(ctx, 0)
-		if ok && c.update(func() bool {
+		if ok && c.update(l.To.Size(), func() bool {
 			if c.followed || c.branch.size() != c.stuckAt || l.To.LogID() != c.shelf.log || l.To.Size() <= c.stuckAt {
 				return false
 			}

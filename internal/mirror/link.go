@@ -91,7 +91,7 @@ func (m *Mirror) learn(l Link, chase bool) bool {
 	if !listed || l.Check() != nil || l.To.LogID() != log.ID() {
 		return false
 	}
-	return m.update(func() bool {
+	return m.update(l.To.Size(), func() bool {
 		if m.branch.tip.IsZero() {
 			if m.set.polls(log) {
 				return false
@@ -134,7 +134,7 @@ func (m *Mirror) Adopt(h head.Head) bool {
 	if h.IsZero() || h.LogID() != m.shelf.log {
 		return false
 	}
-	return m.update(func() bool {
+	return m.update(h.Size(), func() bool {
 		if !m.branch.tip.IsZero() {
 			return false
 		}

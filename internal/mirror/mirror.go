@@ -162,16 +162,17 @@ func (m *Mirror) addGap(gap span) {
 }
 
 // update runs change under the lock. If that reports success, update stores the
-// result, and returns once it shows.
-func (m *Mirror) update(change func() bool) bool {
+// result, and returns once the tip shows as far as size. A poll may have moved it
+// further, and to wait for that sync too would hold up every link of a backlog.
+func (m *Mirror) update(size int64, change func() bool) bool {
 	m.mu.Lock()
 	ok := change()
 	if ok {
 		m.save()
 	}
-	grown := len(m.branch.grown) > 0
+	grown, shown := len(m.branch.grown) > 0, m.shows(size)
 	m.mu.Unlock()
-	if ok {
+	if ok && !shown {
 		m.show()
 	}
 	if grown {

@@ -189,6 +189,28 @@ func TestLogsShareOneSyncAndIdleLogsWriteNothing(t *testing.T) {
 	})
 }
 
+func TestAnOldLinkDoesNotWaitForTheSyncOfAPoll(t *testing.T) {
+	inWorld(t, logURL, simlog.Config{Size: 1e6, Rate: 20}, func(t *testing.T, w *world) {
+		disk, n := &meter{Store: kv.NewMemory()}, &member{w: w}
+		w.Logs = w.log.Transport("auditor-0")
+		w.Start("auditor-0", func(env host.Env) func(context.Context) {
+			env.Store = disk
+			set := NewSet(env, Options{Auditor: true})
+			n.Mirror = set.Of(env.Directory.Get().Logs().All()[0].ID())
+			return set.Run
+		})
+		// The second poll has moved the tip, and lingers before its sync.
+		time.Sleep(poll + maxLinger/2)
+		shown, before := n.size(), disk.syncs.Load()
+		if !n.Learn(w.link(w.log.Branch, 1234, shown)) || !n.knows(1234) || disk.syncs.Load() != before {
+			t.Errorf("a link to the tip that shows: %d syncs, known = %v", disk.syncs.Load()-before, n.knows(1234))
+		}
+		if !n.Learn(w.link(w.log.Branch, 1234, shown+1)) || n.size() <= shown || disk.syncs.Load() == before {
+			t.Error("a link past the tip that shows must make the new tip durable, and show it")
+		}
+	})
+}
+
 // manyLogs replaces the world's log by n others.
 func (w *world) manyLogs(n int, configure func(i int) simlog.Config) simlog.Hosts {
 	hosts := simlog.Hosts{}
