@@ -34,7 +34,7 @@ const (
 // fewer, larger parcels: about slowFlights in the time by which they are late.
 const (
 	longRoundTrip = 150 * time.Millisecond
-	slowFlights   = 4
+	slowFlights   = 2
 )
 
 // sealGroup is the heads that share one parcel and one outcome.
@@ -64,6 +64,8 @@ func (g *sealGroup) finish(err error) {
 type grouper struct {
 	wake     clock.Signal
 	inFlight atomic.Int32
+	// timedOut is set if the last parcel to end used up all its time.
+	timedOut atomic.Bool
 	backlog  atomic.Int64
 
 	mu    sync.Mutex
@@ -132,7 +134,9 @@ func (g *grouper) run(ctx context.Context, usualDelay func() time.Duration, comm
 		}
 		others := g.inFlight.Add(1) - 1
 		flights.Go(func() {
+			began := time.Now()
 			err := commit(&group.load)
+			g.timedOut.Store(time.Since(began) >= sealTimeout)
 			g.inFlight.Add(-1)
 			group.timeout.Stop()
 			group.finish(err)
@@ -142,7 +146,11 @@ func (g *grouper) run(ctx context.Context, usualDelay func() time.Duration, comm
 		}
 		pause := min(maxPause, basePause+time.Duration(len(group.heads))*pausePerHead+time.Duration(others)*pausePerFlight)
 		if group.size < maxContents/2 {
-			pause = max(pause, (usualDelay()-longRoundTrip)/slowFlights)
+			delay := usualDelay()
+			if g.timedOut.Load() {
+				delay = sealTimeout
+			}
+			pause = max(pause, (delay-longRoundTrip)/slowFlights)
 		}
 		paidAt = paidAt.Add(pause)
 		latest := time.Now().Add(maxPause)

@@ -12,6 +12,8 @@ const (
 	// hedgeAfter is how long a parcel that lacks copies waits for a silent
 	// custodian before it offers that slot to the next relay as well.
 	hedgeAfter = 300 * time.Millisecond
+	// All custodians are in doubt after so many usual delays.
+	delaysOfDoubt = 2
 	// A custodian is blamed for a wait of so many usual delays, or of one and longSilence.
 	delaysOfSilence = 4
 	longSilence     = 2 * hedgeAfter
@@ -154,7 +156,7 @@ func (p *placement) isPlainSilence(othersAnswered bool) bool {
 }
 
 func (p *placement) hedge(ctx context.Context, confirmed int) {
-	if confirmed == 0 {
+	if confirmed == 0 && time.Since(p.began) >= delaysOfDoubt*p.delays.usual() {
 		p.offer(ctx, 0) // One scout is enough to learn whether anybody answers.
 	}
 	if !p.isPlainSilence(confirmed > 0) {

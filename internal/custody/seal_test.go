@@ -197,7 +197,7 @@ func TestASlowNetworkGetsFewParcelsAtFewCustodians(t *testing.T) {
 			o.mu.Lock()
 			links := len(o.links)
 			o.mu.Unlock()
-			if parcels := o.sealed.Load(); links > 3*maxSlots || parcels > 120 {
+			if parcels := o.sealed.Load() + o.failed.Load(); links > 3*maxSlots || parcels > 120 {
 				w.t.Errorf("with syncs of %v, 500 heads took %d parcels and %d custodians", delay, parcels, links)
 			}
 			w.Close()
