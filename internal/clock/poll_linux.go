@@ -18,6 +18,7 @@ type bell struct {
 
 var (
 	bells [16]bell
+	core  courtesy
 	one   = binary.NativeEndian.AppendUint64(nil, 1)
 )
 
@@ -48,8 +49,7 @@ func (b *bell) ring() (rung bool) {
 		if rung {
 			return true
 		}
-		// A thread that is back from a sync may be waiting for this core.
-		_, _, _ = syscall.RawSyscall(syscall.SYS_SCHED_YIELD, 0, 0, 0)
+		core.offer(func() { _, _, _ = syscall.RawSyscall(syscall.SYS_SCHED_YIELD, 0, 0, 0) })
 		_, err := syscall.Write(int(fd), one)
 		rung = err == nil
 		return !rung
