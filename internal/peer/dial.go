@@ -30,7 +30,7 @@ type route struct {
 	conn     net.Conn
 	pause    time.Duration // How long calls fail at once after a failed dial.
 	retryAt  time.Time
-	idle     time.Duration
+	idle     time.Duration // How long the connection may go unused.
 	lastCall uint32
 	left     bool // The last request is queued.
 	open     map[uint32]chan frame
@@ -73,7 +73,7 @@ func (t *TLS) routeTo(node directory.Node) *route {
 		}
 	}
 	r := &route{
-		node: node, pause: pause, idle: briefIdleLimit,
+		node: node, pause: pause,
 		queue: make(chan frame, 16), dialed: make(chan struct{}), open: map[uint32]chan frame{},
 	}
 	r.ctx, r.fail = context.WithCancelCause(context.Background())
@@ -87,6 +87,7 @@ func (t *TLS) run(r *route) {
 	if from := t.config.DialFrom; from.IsValid() {
 		dialer.NetDialer.LocalAddr = &net.TCPAddr{IP: from.AsSlice()}
 	}
+	began := time.Now()
 	conn, err := dialer.DialContext(r.ctx, "tcp", r.node.Addr)
 	r.mu.Lock()
 	if err != nil {
@@ -95,7 +96,8 @@ func (t *TLS) run(r *route) {
 		r.fail(err)
 		return
 	}
-	r.conn = conn
+	// A node that is slow to connect is slow between its calls too, and would connect again for each.
+	r.conn, r.idle = conn, min(max(briefIdleLimit, briefIdleDials*time.Since(began)), silenceLimit)
 	r.setDeadline()
 	r.mu.Unlock()
 	close(r.dialed)
@@ -193,7 +195,7 @@ func (r *route) call(ctx context.Context, method string, request []byte) ([]byte
 func (r *route) leave(f frame) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.left || r.idle != briefIdleLimit || len(r.open) > 0 {
+	if r.left || r.idle == idleLimit || len(r.open) > 0 {
 		return false
 	}
 	select {

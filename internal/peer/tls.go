@@ -24,6 +24,7 @@ const (
 	silenceLimit   = 10 * time.Second
 	idleLimit      = 2 * time.Minute
 	briefIdleLimit = 500 * time.Millisecond
+	briefIdleDials = 4
 )
 
 // TLSConfig says who a node is and whom it may talk to.

@@ -147,6 +147,31 @@ func TestALastRequestArrivesAndEndsOnlyABriefConnection(t *testing.T) {
 	}
 }
 
+// dawdling takes its time over each new connection.
+type dawdling struct {
+	counting
+	delay time.Duration
+}
+
+func (d *dawdling) Accept() (net.Conn, error) {
+	defer time.Sleep(d.delay)
+	return d.counting.Accept()
+}
+
+func TestABriefConnectionThatWasSlowToMakeLastsLonger(t *testing.T) {
+	n := newTrio(t)
+	listener := &dawdling{counting{Listener: n.listeners["b"]}, time.Second}
+	n.listeners["b"] = listener
+	n.serve("b", hosttest.Key("b"))
+	a := n.caller("a")
+	must.Get(echo.Call(peer.Brief(t.Context()), a, "b", "hello"))
+	time.Sleep(listener.delay)
+	must.Get(echo.Call(peer.Brief(t.Context()), a, "b", "again"))
+	if got := listener.accepted.Load(); got != 1 {
+		t.Errorf("%d connections, want 1", got)
+	}
+}
+
 func TestNoCallIsLostToALastRequest(t *testing.T) {
 	n := newTrio(t)
 	n.serve("b", hosttest.Key("b"))
