@@ -108,8 +108,10 @@ func (a *asker) takeReferred() (due []head.Head, more bool) {
 
 func (a *asker) askReferred(ctx context.Context, h head.Head) {
 	j := a.judge
-	cleared := j.publishIfFork(h) && j.provenOnBranch(ctx, h)
-	unproven := !cleared && j.publishIfFork(h) && ctx.Err() == nil
+	inDoubt := j.publishIfFork(h)
+	cleared := inDoubt && j.provenOnBranch(ctx, h)
+	// The log's answer may have shown a fork.
+	unproven := inDoubt && !cleared && j.publishIfFork(h) && ctx.Err() == nil
 	if unproven {
 		a.notePause(h.LogID())
 	}

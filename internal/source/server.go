@@ -151,18 +151,17 @@ func (s *server) notePause(response *http.Response) bool {
 }
 
 // PausedUntil is the end of the last pause that the log asked for.
-func (s *Source) PausedUntil() time.Time {
-	s.server.mu.Lock()
-	defer s.server.mu.Unlock()
-	return s.server.resume
+func (s *Source) PausedUntil() time.Time { return s.server.pausedUntil() }
+
+func (s *server) pausedUntil() time.Time {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.resume
 }
 
 func (s *server) awaitResume(ctx context.Context) error {
 	for {
-		s.mu.Lock()
-		left := time.Until(s.resume)
-		s.mu.Unlock()
-		switch {
+		switch left := time.Until(s.pausedUntil()); {
 		case left <= 0:
 			return nil
 		case left > maxWait:
