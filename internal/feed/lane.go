@@ -13,6 +13,7 @@ import (
 // has no clients to think of, and takes them all as soon as it has time.
 const (
 	maxDeclined          = 4 * MaxKeys
+	keysPerPace          = 16
 	oldBurst             = 32
 	oldStreamedPerSecond = 1 // for each publisher
 	oldSweptPerSecond    = 2 // for each peer
@@ -95,13 +96,14 @@ func (s *sweeper) sweepPage(ctx context.Context, request ListRequest) (page Page
 	s.wanted = page.Wanted
 	narrow := !s.options.Thorough && time.Now().After(s.hurryUntil)
 	var current, old []Key
-	for _, key := range page.Keys {
-		s.pace()
-		switch {
-		case s.recent.has(key):
+	for i, key := range page.Keys {
+		if i%keysPerPace == 0 {
+			s.pace()
+		}
+		switch enough := narrow && (len(old) > pickedLate || s.Owed != nil && s.Owed.Rest != nil); {
+		case enough && s.isOld(key), s.recent.has(key):
 		case !s.isOld(key):
 			current = append(current, key)
-		case narrow && (len(old) > pickedLate || s.Owed != nil && s.Owed.Rest != nil):
 		case s.wants(key):
 			old = append(old, key)
 		}

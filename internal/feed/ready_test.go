@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/internal/bubble"
+	"keelstone.example/treepollen/internal/feed"
 	"keelstone.example/treepollen/internal/kv"
 )
 
@@ -55,4 +56,33 @@ func TestANewNetworkStartsWithAThirdOfItsNodesMissing(t *testing.T) {
 			t.Errorf("not ready: %v", waiting)
 		}
 	})
+}
+
+func TestOnlyARelayWithABlankDiskWaitsForOldEntries(t *testing.T) {
+	for _, blank := range []bool{false, true} {
+		bubble.Test(t, func(t *testing.T) {
+			n := newFeeds(t, 3, 0)
+			n.Net.Delay = 40 * time.Millisecond
+			n.bootAll()
+			time.Sleep(10 * time.Second)
+			n.Crash("relay-1")
+			if n.Crash("relay-2"); blank {
+				n.SetDisk("relay-2", kv.NewMemory())
+			}
+			var flood []feed.Key
+			for i := range feed.MaxKeys - 2 {
+				flood = append(flood, key(old, i))
+			}
+			needed := []feed.Key{key(vital, 1), key(plain, 1)}
+			n.add("relay-0", false, slices.Concat(needed, flood)...)
+			n.boot("relay-2")
+			<-n.feeds["relay-2"].Ready()
+			if got := n.count("relay-2", flood); n.count("relay-2", needed) != len(needed) || (got == len(flood)) != blank {
+				t.Errorf("blank = %v: ready with %d needed entries and %d old ones", blank, n.count("relay-2", needed), got)
+			}
+			if time.Sleep(30 * time.Second); n.count("relay-2", flood) != len(flood) {
+				t.Errorf("blank = %v: some old entries never came", blank)
+			}
+		})
+	}
 }

@@ -37,7 +37,17 @@ func openStore(disk kv.Store, settles func(Key) bool) *Store {
 	disk.ExpectMisses(tableKey(tableRecords, nil))
 	s.beginLife()
 	s.durable, s.tail.from = s.last, s.last
+	s.loadTail()
 	return s
+}
+
+// loadTail spares a node that has just started a read of the disk for each key of each visit.
+func (s *Store) loadTail() {
+	from := s.last - min(s.last, maxTail)
+	s.tail = tail{from: from, listings: s.List(from, maxTail)}
+	for _, l := range s.tail.listings {
+		s.recent.add([]Key{l.Key})
+	}
 }
 
 // Get returns the record of a key.

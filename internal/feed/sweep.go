@@ -107,6 +107,11 @@ func (s *sweeper) fetchRecent(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// A running relay is in no hurry for old entries either, and a replay can fill the page with them.
+	// To a blank disk, even the last hour's heads are old.
+	if !s.isBlank() {
+		recent.Keys = slices.DeleteFunc(recent.Keys, s.isOld)
+	}
 	slices.Reverse(recent.Keys)
 	return s.obtain(ctx, recent.Keys)
 }

@@ -19,10 +19,18 @@ func TestTheListInMemoryIsTheListOnDisk(t *testing.T) {
 			s.Remove(&kv.Batch{}, keyOf(random.IntN(i+1)))
 		}
 	}
-	reopened := openStore(disk, nil)
+	reopened, onDisk := openStore(disk, nil), openStore(disk, nil)
+	onDisk.tail = tail{from: s.last}
+	for i := maxTail; i < maxTail*3/2; i++ {
+		if record, _ := s.Get(keyOf(i)); reopened.recent.has(keyOf(i)) != (record.Position != 0) {
+			t.Fatalf("after a restart, the memory is wrong about entry %d at position %d", i, record.Position)
+		}
+	}
 	for _, after := range []uint64{0, s.tail.from - 1, s.tail.from, s.tail.from + 1, s.last - 100, s.last - 1, s.last, s.last + 1, 1<<64 - 1} {
-		if got, want := s.List(after, MaxKeys), reopened.List(after, MaxKeys); !slices.Equal(got, want) {
-			t.Errorf("after %d: %d listings differ from the %d on disk", after, len(got), len(want))
+		for _, store := range []*Store{s, reopened} {
+			if got, want := store.List(after, MaxKeys), onDisk.List(after, MaxKeys); !slices.Equal(got, want) {
+				t.Errorf("after %d: %d listings differ from the %d on disk", after, len(got), len(want))
+			}
 		}
 	}
 }

@@ -93,3 +93,26 @@ func (t *tour) putOff(name string) {
 		t.stops[place].wait = t.length() + lateSteps + 1 // Part of this step has passed.
 	}
 }
+
+const (
+	// A timer is this late only if the machine has no core for the node. No load on the node itself does that.
+	starvedDelay = 25 * time.Millisecond
+	// For starvedTicks after that, the tour takes one step in starvedPace.
+	starvedTicks = 8
+	starvedPace  = 4
+)
+
+// tourPace slows the tour of a node that lacks CPU. Visits would take the time that the
+// streams need, and they cost more the further those fall behind.
+type tourPace struct{ starved, rested int }
+
+// rests reports whether to leave out the step of a tick that came so late.
+func (p *tourPace) rests(delay time.Duration) bool {
+	if p.starved = max(p.starved-1, 0); delay > starvedDelay {
+		p.starved = starvedTicks
+	}
+	if p.rested = (p.rested + 1) % starvedPace; p.starved == 0 {
+		p.rested = 0
+	}
+	return p.rested != 0
+}

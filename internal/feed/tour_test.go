@@ -65,3 +65,24 @@ func TestEveryNodeIsDueWithinFourMinutesWhateverTheDirectoryDoes(t *testing.T) {
 		}
 	})
 }
+
+func TestAStarvedNodeToursSlowlyButNeverStops(t *testing.T) {
+	var pace tourPace
+	steps := func(ticks int, delay time.Duration) (taken int) {
+		for range ticks {
+			if !pace.rests(delay) {
+				taken++
+			}
+		}
+		return taken
+	}
+	if got := steps(100, starvedDelay); got != 100 {
+		t.Errorf("a node with a core took %d steps in 100 ticks", got)
+	}
+	if got := steps(1, time.Hour) + steps(99, 0); got != 94 {
+		t.Errorf("after one pause it took %d steps in 100 ticks, want 94", got)
+	}
+	if got := steps(100, time.Second); got != 25 {
+		t.Errorf("a starved node took %d steps in 100 ticks, want 25", got)
+	}
+}

@@ -27,11 +27,15 @@ func (f *Feed) visitOthers(ctx context.Context) {
 	var visiting sync.Map
 	steps := time.NewTicker(stepTime)
 	defer steps.Stop()
+	var pace tourPace
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-steps.C:
+		case due := <-steps.C:
+			if pace.rests(time.Since(due)) {
+				continue
+			}
 		}
 		for _, name := range f.tour.step(f.env.Directory.Get()) {
 			if f.isSteady(name) {
