@@ -17,6 +17,11 @@ const (
 	stepTime = 2 * time.Second
 	// lateSteps is how long a node waits for a peer's visit before it makes its own.
 	lateSteps = 2
+	// A tick is this late only if the machine has no core for the node. For starvedTicks
+	// after that, the tour takes one step in starvedPace.
+	starvedDelay = 25 * time.Millisecond
+	starvedTicks = 8
+	starvedPace  = 4
 )
 
 // A tour says when each other node is due for a visit. It counts steps, not time, so that a
@@ -28,6 +33,8 @@ type tour struct {
 	directory *directory.Directory
 	stops     []stop
 	places    map[string]int
+	// starved counts ticks down, and rested counts them since the last step.
+	starved, rested int
 }
 
 // A stop is a peer, and the steps until its visit.
@@ -38,6 +45,21 @@ type stop struct {
 
 // length is in steps. A small network is toured sooner.
 func (t *tour) length() int { return min(int(tourTime/stepTime), len(t.stops)) }
+
+// rests reports whether to leave out the step of a tick that came so late. On a node that lacks CPU,
+// visits would take the time that the streams need, and cost more the further those fall behind.
+// A small network has too few visits for that.
+func (t *tour) rests(delay time.Duration) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.starved = max(t.starved-1, 0); delay > starvedDelay && len(t.stops) > t.length() {
+		t.starved = starvedTicks
+	}
+	if t.rested = (t.rested + 1) % starvedPace; t.starved == 0 {
+		t.rested = 0
+	}
+	return t.rested != 0
+}
 
 // step returns the peers that are due.
 func (t *tour) step(d *directory.Directory) (due []string) {
@@ -92,27 +114,4 @@ func (t *tour) putOff(name string) {
 	if place, known := t.places[name]; known {
 		t.stops[place].wait = t.length() + lateSteps + 1 // Part of this step has passed.
 	}
-}
-
-const (
-	// A timer is this late only if the machine has no core for the node. No load on the node itself does that.
-	starvedDelay = 25 * time.Millisecond
-	// For starvedTicks after that, the tour takes one step in starvedPace.
-	starvedTicks = 8
-	starvedPace  = 4
-)
-
-// tourPace slows the tour of a node that lacks CPU. Visits would take the time that the
-// streams need, and they cost more the further those fall behind.
-type tourPace struct{ starved, rested int }
-
-// rests reports whether to leave out the step of a tick that came so late.
-func (p *tourPace) rests(delay time.Duration) bool {
-	if p.starved = max(p.starved-1, 0); delay > starvedDelay {
-		p.starved = starvedTicks
-	}
-	if p.rested = (p.rested + 1) % starvedPace; p.starved == 0 {
-		p.rested = 0
-	}
-	return p.rested != 0
 }

@@ -67,10 +67,10 @@ func TestEveryNodeIsDueWithinFourMinutesWhateverTheDirectoryDoes(t *testing.T) {
 }
 
 func TestAStarvedNodeToursSlowlyButNeverStops(t *testing.T) {
-	var pace tourPace
+	own := &tour{stops: make([]stop, tourTime/stepTime+1)}
 	steps := func(ticks int, delay time.Duration) (taken int) {
 		for range ticks {
-			if !pace.rests(delay) {
+			if !own.rests(delay) {
 				taken++
 			}
 		}
@@ -84,5 +84,9 @@ func TestAStarvedNodeToursSlowlyButNeverStops(t *testing.T) {
 	}
 	if got := steps(100, time.Second); got != 25 {
 		t.Errorf("a starved node took %d steps in 100 ticks, want 25", got)
+	}
+	own = &tour{stops: own.stops[1:]}
+	if got := steps(100, time.Second); got != 100 {
+		t.Errorf("with one visit a step it took %d steps in 100 ticks", got)
 	}
 }

@@ -27,13 +27,12 @@ func (f *Feed) visitOthers(ctx context.Context) {
 	var visiting sync.Map
 	steps := time.NewTicker(stepTime)
 	defer steps.Stop()
-	var pace tourPace
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case due := <-steps.C:
-			if pace.rests(time.Since(due)) {
+			if f.tour.rests(time.Since(due)) {
 				continue
 			}
 		}
