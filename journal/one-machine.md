@@ -85,4 +85,4 @@ Hours earlier the usual VM had given 6.1 to 8.1 s, with nearly the code of the f
 not excluded: in the second row the host withheld less time with every run, and 5bd519f always ran second.
 
 One run of `full-random-faults` on the usual VM stayed saturated to its end, and the busiest relay never caught up. With the same seed 1cf7aa1 did far worse, and acknowledged 13% of the hand-ins
-against 99.98% (one run each, an hour apart). So that is not new. We have not found what keeps 480 nodes on 32 cores from recovering once they are behind.
+against 99.98% (one run each, an hour apart). So that is not new. [The causes](recovery-from-saturation.md) were found later.
