@@ -56,6 +56,7 @@ The 163 s are the observer's: by their own logs all auditors had those forks abo
 | Leaving out a step for each late tick | Only a third of the ticks were late, so the tour hardly slowed. |
 | **A quarter of the pace for 16 s after a tick over 25 ms late** | Kept. Go runs timers before other goroutines, so we expect no flood at a node to cause that, only a machine that lacks cores. |
 
-The price is the rule that a node tries all others within 4 minutes. On a starved machine that can take 13, and one hiccup adds 12 s. Networks of up to 96 nodes make one visit a step, and are never slowed.
+The price is the rule that a node tries all others within 4 minutes. As first built a tour could take 13, and the independent check pointed out that one hop would then break promise 2.
+Now two steps make up for each rest, and at most a tour's steps are owed. So the quarter pace lasts 150 s, and no tour takes over 380 s. The runs above are from before that. One hiccup adds 12 s. Networks of up to 96 nodes make one visit a step, and are never slowed.
 
 Longer slices for the pacer were dropped as well. Each paced goroutine counts the others' slices as its wait, so by calculation more than five would drive each other to the limit, in front of every client.

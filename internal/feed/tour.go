@@ -22,6 +22,8 @@ const (
 	starvedDelay = 25 * time.Millisecond
 	starvedTicks = 8
 	starvedPace  = 4
+	// With a tour's steps as the most that is owed, no tour takes over twice its time.
+	stepsPerRest = 2
 )
 
 // A tour says when each other node is due for a visit. It counts steps, not time, so that a
@@ -35,6 +37,8 @@ type tour struct {
 	places    map[string]int
 	// starved counts ticks down, and rested counts them since the last step.
 	starved, rested int
+	// owed is the steps that must make up for rests.
+	owed int
 }
 
 // A stop is a peer, and the steps until its visit.
@@ -55,10 +59,12 @@ func (t *tour) rests(delay time.Duration) bool {
 	if t.starved = max(t.starved-1, 0); delay > starvedDelay && len(t.stops) > t.length() {
 		t.starved = starvedTicks
 	}
-	if t.rested = (t.rested + 1) % starvedPace; t.starved == 0 {
-		t.rested = 0
+	if t.starved > 0 && t.rested+1 < starvedPace && t.owed+stepsPerRest <= t.length() {
+		t.rested, t.owed = t.rested+1, t.owed+stepsPerRest
+		return true
 	}
-	return t.rested != 0
+	t.rested, t.owed = 0, max(t.owed-1, 0)
+	return false
 }
 
 // step returns the peers that are due.

@@ -66,7 +66,7 @@ func TestEveryNodeIsDueWithinFourMinutesWhateverTheDirectoryDoes(t *testing.T) {
 	})
 }
 
-func TestAStarvedNodeToursSlowlyButNeverStops(t *testing.T) {
+func TestAStarvedNodeToursSlowlyButWithinTwiceTheTime(t *testing.T) {
 	own := &tour{stops: make([]stop, tourTime/stepTime+1)}
 	steps := func(ticks int, delay time.Duration) (taken int) {
 		for range ticks {
@@ -82,8 +82,14 @@ func TestAStarvedNodeToursSlowlyButNeverStops(t *testing.T) {
 	if got := steps(1, time.Hour) + steps(99, 0); got != 94 {
 		t.Errorf("after one pause it took %d steps in 100 ticks, want 94", got)
 	}
-	if got := steps(100, time.Second); got != 25 {
-		t.Errorf("a starved node took %d steps in 100 ticks, want 25", got)
+	if got := steps(60, time.Second); got != 15 {
+		t.Errorf("a starved node took %d steps in 60 ticks, want 15", got)
+	}
+	// Promise 2 needs one hop of a tour to fit in ten minutes, whenever it begins.
+	for calm := range 200 {
+		if steps(calm, 0); steps(2*own.length(), time.Second) < own.length() {
+			t.Fatalf("after %d calm ticks, a tour took over twice its time", calm)
+		}
 	}
 	own = &tour{stops: own.stops[1:]}
 	if got := steps(100, time.Second); got != 100 {
