@@ -128,14 +128,16 @@ func TestDamagedStoreIsSetAside(t *testing.T) {
 	}
 }
 
-func TestLaterFormatIsRefusedAndLeftAlone(t *testing.T) {
-	dir := t.TempDir()
-	disk := open(t, dir)
-	disk.WriteSync(setting(string(kv.Key(kv.SpaceFormat)), "2"))
-	shut(t, disk)
-	for range 2 {
-		if _, err := kv.OpenDisk(dir, slog.New(slog.DiscardHandler)); err == nil || !strings.Contains(err.Error(), `format "2"`) {
-			t.Fatalf("got %v", err)
+func TestAnotherFormatIsRefusedAndLeftAlone(t *testing.T) {
+	for _, other := range []string{"1", "3"} {
+		dir := t.TempDir()
+		disk := open(t, dir)
+		disk.WriteSync(setting(string(kv.Key(kv.SpaceFormat)), other))
+		shut(t, disk)
+		for range 2 {
+			if _, err := kv.OpenDisk(dir, slog.New(slog.DiscardHandler)); err == nil || !strings.Contains(err.Error(), `format "`+other+`"`) {
+				t.Fatalf("got %v", err)
+			}
 		}
 	}
 }

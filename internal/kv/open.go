@@ -17,7 +17,7 @@ import (
 )
 
 // format is the version of everything in the store.
-const format = "1"
+const format = "2"
 
 const damageMarker = "DAMAGED"
 
