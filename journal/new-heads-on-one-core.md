@@ -222,3 +222,50 @@ etcd was 9% slower in the new one. Three more runs of the old code, on the same 
 
 **Why one head a hand-in cannot reach the goal.** Twice etcd leaves about 45 µs. The check takes 15, reading and answering a request 13 to 16, and publishing 1,000 heads a second
 a fifth of the core, or 9. That leaves 5 to 8 µs for admission, the parcel, its sync and the store, which take about 25. Publishing less would flatter the burst, and lower the rate that a relay can keep up.
+
+## The fifth round
+
+**The check.** The gate's worker took 42% of a relay. Of that, 16 points were products in the field, 4 sums, 6 the inversion, and 7 picking and fetching points, mostly from cold memory. Each had a remedy (755083b).
+
+- `circl`, which we already had for the shares, has a field of four words that uses the processor's MULX and ADX. With it and a cheaper pick of points, a sum took 11.6 to 13.9 µs where it had taken 15.0 to 21.1 (three runs in turn, shared machine).
+- All keys share the base point's table, so it can be wide: twelve rows in 384 KiB save 11 of 66 additions. A key's table shrank to 36 KiB.
+- A tight loop reads all 55 points first. That took the picking from about 5% of the profile to 2.6%.
+- Only the sign of x needs the inversion: y can be compared without it, and a signature that gets y right and the sign wrong needs the private key. So the gate still stops a flood at once, and the
+  signs wait. The first hand-in that resumes inverts for all that the gate has begun, whoever sent them. That took the inversion from 5.7% to 0.6%, also with one head a hand-in.
+
+**Parcels** (8218421). Their keys were their names, which are hashes, so each compaction wrote all older parcels again. Now the keys begin with a running number. An epoch also stops asking about a parcel's heads
+once it knows that the parcel stays, which took its plan from 2.5% to 1.8%. We left the store's format number as it was, since nothing is released. An independent check then lost four acknowledged
+forks of four by upgrading all relays at once, because the new code did not see the old keys. The number is now 2 (3b311b2).
+
+Each version ran nine bursts in turn on a quiet VM, with four heads a hand-in and 256 in flight. The figures are the middle of three medians, and the range.
+
+| | thousand heads a second | CPU for a head, µs |
+|---|---|---|
+| as it was (70aa481) | 18.9 (16.4 to 20.7) | 51 (47 to 60) |
+| the new check, without the tight loop | 24.9 (20.9 to 27.6) | 39 (34 to 46) |
+| and parcels in order | 26.3 (20.5 to 28.2) | 36 (33 to 47) |
+| and parcels in files of their own | 25.7 (22.4 to 29.3) | 37 (32 to 43) |
+| and the tight loop, the shorter plan and fewer allocations | 25.8 (19.5 to 27.6) | 37 (33 to 50) |
+
+Only the first step is clear of the noise. The others that we kept rest on their shares of profiles: with the new check, compacting and writing tables took 11% with random keys and 7% with ordered ones (one profile each, on tmpfs).
+
+| Not kept | Why |
+|---|---|
+| Our own inversion, 62 division steps at a time | 2.1 to 2.5 µs, against 2.0 to 2.8 for `math/big` and 3.3 to 3.6 for `circl`'s. Sharing makes the choice unimportant. |
+| Parcels in files of their own (Pebble's span policy) | We had hoped that they would never be compacted. Pebble still takes them along once, so it saved 1.5% of a profile, for one more file and sync in each flush. |
+| No allocation when a head's size is dated | 0.6% of a profile, for two more functions. |
+| Using the relay's own pending copy of a head that comes back by the mix or a feed | It would save 2%, and the time of a delivery would show which heads are pending. Not built. |
+| Memtables of 4 MiB | The one option that won each of three sets with one head a hand-in, by 6, 6 and 18%. But there are two of them, and an idle relay with a full store is within 3 to 6 MiB of its 64. Pebble cannot resize them while open. |
+| Half as many compactions; parcels that gather for 14 ms while 24 heads wait; slices of 1.5 ms at the gate | In the same sets: +8, +3 and −2%; +2, −6 and +2%; −2, +11 and −2%. |
+
+**Result: met with four heads a hand-in, missed with one.** These are medians and ranges of six runs of the row for each commit, in turn, on a quiet VM.
+
+| | 70aa481 | 01fc67a |
+|---|---|---|
+| ratio to etcd, 4 heads a hand-in | 1.67 (1.50 to 2.11) | 2.51 (2.14 to 3.00) |
+| CPU for a head in its burst, µs | 54 (48 to 75) | 36 (31 to 43) |
+| ratio to etcd, 1 head a hand-in | 1.31 (0.97 to 1.56) | 1.50 (1.24 to 2.05) |
+| CPU for a head in its burst, µs | 77 (68 to 107) | 63 (56 to 78) |
+
+Three earlier runs of the new commit gave 0.62, 2.89 and 2.31 with four heads. In the first of those the host withheld 56 s of CPU time, and under 0.3 s in all others.
+With one head a hand-in, the check is now a fifth of the relay, and so is the kernel's work to read the request and send the answer. The p99 at 500 heads a second was 6.6 to 9.5 ms in four runs, against 6.2 to 9.7 before.
