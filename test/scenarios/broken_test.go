@@ -43,7 +43,7 @@ var sabotages = []sabotage{
 		"= fork.JSON", "= json.RawMessage(string(fork.JSON[:len(fork.JSON)-1]) + `,\"size\":1}`)",
 	},
 	{"take 49 for a crowd", "4.", "no-crowd", "internal/mix/crowd.go", "CrowdSize = 50", "CrowdSize = 49"},
-	{"skip the signature", "5.", "two-cores/tripwire", "head/open.go", "s.key.verify(c, s.bytes)", "c.text, s.bytes, true"},
+	{"skip the signature", "5.", "two-cores/tripwire", "head/ed25519.go", "e.multiples.Check(&s, &k, r)", "comb.Sign{}, true"},
 	{"believe a peer's evidence", "3.", "two-cores/malicious", "evidence/evidence.go", "proofs[i]); err != nil", "proofs[i]); false"},
 	{
 		"forget the pledges", "no auditor cosigns", "two-cores/lost-auditors", "internal/pledge/recall.go",
