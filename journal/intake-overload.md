@@ -146,3 +146,6 @@ Keeping unread heads in a tree, and not a sorted slice, took that work from 4.4 
 Behind nginx, 70% of a settled hand-in is the kernel. To tell the proxy's cost from the overload's, those rows now also measure the best rate through nginx. The goal is still judged against the rate without it.
 
 Cheaper heads made the goal harder. With one new head behind nginx, 11,300 to 12,200 a second now get through, where 8,800 to 10,200 did. But the best rate rose further, and the share fell from 0.87 to 0.75 (medians of three, not in turn).
+
+It happened again when the check got cheaper (f0f280a). With no proxy the best rate rose to about 7,100 hand-ins a second and the share was 0.37 to 0.55. Behind nginx,
+5,500 to 6,900 hand-ins of four new heads got through, which is 0.76 to 1.00.

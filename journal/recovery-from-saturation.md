@@ -41,6 +41,19 @@ All on 24 cores, one run each, with other work on the remaining 8. So they show 
 The two that remain are auditors that came back with an old or empty disk, after 81 and 66 s or more. Each has about 9,000 entries to verify, on a twelfth of a core.
 The 163 s are the observer's: by their own logs all auditors had those forks about 100 s sooner. The last two rows also differ in faster Ed25519 checks.
 
+On all 32 cores both seeds then passed, once each (a526538). There was no control on the old code, so a faster host may explain part of that.
+
+### Without faults
+
+Three runs of `full-hourly` on a quiet VM then gave worst forks of 12.3, 8.4 and 9.9 s, where the same seeds had given 8.0, 7.2 and 6.0. We suspected the pacer's change,
+which gives relays more of a shared core and so auditors less. Run in turn, neither that nor the rest was a loss. The host withheld 49 and 50 s in the old code's first two runs, and 2 to 13 s in the others.
+
+| Seeds 21 to 23 | Worst fork, s | Median fork, s | Hand-ins retried |
+|---|---|---|---|
+| 70aa481 | 11.6, 7.9, 7.4 | 4.0, 3.9, 3.1 | 21,297, 10,980, 3,606 |
+| **f0f280a** | 7.0, 6.3, 6.2 | 2.8, 2.4, 2.9 | 1,548, 758, 25 |
+| the same, but always offering the core | 6.7, 8.3, 7.5 | 2.9, 2.2, 2.6 | 1,481, 122, 2,244 |
+
 ## Wrong guesses
 
 - **The disk.** `vmstat` showed 450 tasks blocked. But a sync from another program took 1 ms, and the disk's queue was 3 deep. We take them for threads that were back from a sync and waiting for a core.
