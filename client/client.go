@@ -5,51 +5,66 @@
 // acknowledge a head and drop it, or refuse it falsely, so neither answer makes
 // the client let go. It keeps a head, and starts each round at another relay,
 // until it has verified a proof from that head to one that a quorum of auditors
-// cosigned. No such proof exists for a head of a hidden fork.
+// cosigned. No such proof exists for a head of a hidden fork. For that the network
+// returns evidence, which the client verifies, saves and reports as [ErrConflict].
 //
-// The client talks to relays only. It hands in canonical bytes, in an order that
-// says nothing of when it got them, and never a head that a relay gave it, so a
-// relay cannot plant a mark on it.
+// The client hands in canonical bytes, in an order that says nothing of when it
+// got them, and never a head that a relay gave it, so a relay cannot plant a mark
+// on it. No other request names a head or a log.
 //
 // [Relays.Submit] is the stateless part, for callers that keep their own heads.
 package client
 
 import (
 	"bytes"
-	"cmp"
-	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"keelstone.example/treepollen/head"
-	"keelstone.example/treepollen/internal/api"
 )
 
-// DefaultHeadsPerLog is how many heads of one log a client holds at most.
-const DefaultHeadsPerLog = 256
+const (
+	// DefaultHeadsPerLog is how many unproven heads of one log are too many.
+	DefaultHeadsPerLog = 256
+	// DefaultWait is how long a round waits for the auditors' verdicts.
+	DefaultWait = 40 * time.Second
+)
 
 // Errors of a [Client].
 var (
-	ErrFull   = errors.New("the client holds too many unproven heads of this log")
-	ErrLocked = errors.New("another client is using this state file")
-	ErrClosed = errors.New("the client is closed")
+	ErrConflict = errors.New("your head conflicts with another that its log signed")
+	ErrForked   = errors.New("a log that you use has forked")
+	ErrFull     = errors.New("the client holds too many unproven heads of this log")
+	ErrLocked   = errors.New("another client is using this state file")
+	ErrClosed   = errors.New("the client is closed")
 )
 
-// Config configures a [Client].
+// Config configures a [Client]. It needs a Keeper and an address, or else Logs,
+// Auditors and Relays.URLs. Any of those three overrides the directory.
 type Config struct {
-	Logs        *head.Logs
-	Relays      Relays
-	Auditors    *head.Quorum // who must vouch before a head is let go
-	StateFile   string       // empty keeps the heads in memory only
-	HeadsPerLog int          // zero means DefaultHeadsPerLog
+	Keeper    string // the public key that signs the network's directory, in base64
+	Directory string // the URL of any node, or of a copy of the directory that ends in "/directory"
+
+	Logs     *head.Logs
+	Relays   Relays
+	Auditors *head.Quorum // who must vouch before a head is let go
+
+	StateFile   string        // empty keeps everything in memory only
+	HeadsPerLog int           // above this, rounds report ErrFull; zero means DefaultHeadsPerLog
+	Wait        time.Duration // zero means DefaultWait; negative does not wait
 }
 
 // Client holds heads until they are proven to be part of the public history.
 // It is safe for concurrent use.
 type Client struct {
-	config Config
+	config    Config
+	seed      uint64      // lets a round and the refresh before it draw the same relays
+	refreshed atomic.Bool // since the last round
 
 	mu     sync.Mutex
 	file   *stateFile // nil in memory-only mode
@@ -63,29 +78,23 @@ type Held struct {
 	Rounds int // in which it was offered to relays
 }
 
-// Outcome is what one round did for one head.
-type Outcome struct {
-	Held
-	Result
-	// CoveredBy is the cosigned head that this one was proven a prefix of, upon
-	// which the client let it go. It is zero if the client still holds the head.
-	CoveredBy head.Head
-}
-
-// Open locks and reads the state file, which need not exist yet.
+// Open locks and reads the state file, which need not exist yet. It makes no request.
 func Open(config Config) (*Client, error) {
-	if config.Logs == nil || config.Auditors == nil || len(config.Relays.URLs) == 0 {
-		return nil, errors.New("a client needs logs, a quorum of auditors and at least one relay")
+	if config.Keeper == "" && (config.Logs == nil || config.Auditors == nil || len(config.Relays.URLs) == 0) {
+		return nil, errors.New("a client needs a keeper's key, or else logs, a quorum of auditors and at least one relay")
 	}
-	c := &Client{config: config}
+	c := &Client{config: config, seed: rand.Uint64()}
+	var err error
+	if c.state, err = config.restore(storedState{}); err != nil {
+		return nil, err
+	}
 	if config.StateFile == "" {
 		return c, nil
 	}
-	var err error
 	if c.file, err = lockStateFile(config.StateFile); err != nil {
 		return nil, err
 	}
-	if c.state, err = c.file.load(config.Logs); err != nil {
+	if c.state, err = c.file.load(config); err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
 	return c, nil
@@ -103,92 +112,40 @@ func (c *Client) Close() error {
 }
 
 // Add holds a head. When it returns nil, the head is synced to the state file.
-// A full client returns [ErrFull]: any head that it dropped could be the evidence.
+// The client never drops or refuses a head to save room: any could be the evidence.
 func (c *Client) Add(h head.Head) error {
-	if _, ok := c.config.Logs.ByOrigin(h.Origin()); !ok {
-		return fmt.Errorf("the client does not know the log %q", h.Origin())
-	}
 	return c.update(func(s *state) error {
-		sameLog := 0
-		for _, held := range s.held {
-			if held.Head.ID() == h.ID() {
-				return nil
-			}
-			if held.Head.LogID() == h.LogID() {
-				sameLog++
-			}
+		if _, ok := s.logs.ByOrigin(h.Origin()); !ok {
+			return fmt.Errorf("the client does not know the log %q", h.Origin())
 		}
-		if sameLog >= cmp.Or(c.config.HeadsPerLog, DefaultHeadsPerLog) {
-			return ErrFull
+		if !slices.ContainsFunc(s.held, func(held Held) bool { return held.Head.ID() == h.ID() }) {
+			s.hold(Held{Head: h})
 		}
-		s.held = append(s.held, Held{Head: h})
-		slices.SortFunc(s.held, func(a, b Held) int { return bytes.Compare(a.Head.Bytes(), b.Head.Bytes()) })
 		return nil
 	})
 }
 
 // Held returns the heads that the client holds.
-func (c *Client) Held() []Held {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return slices.Clone(c.state.held)
-}
+func (c *Client) Held() []Held { return slices.Clone(c.current().held) }
 
-// SetAside counts the heads in the state file that the configured logs do not
+// SetAside counts the heads in the state file that the known logs do not
 // verify. They stay in the file, and are used again once their key is back.
-func (c *Client) SetAside() int {
+func (c *Client) SetAside() int { return len(c.current().headsAside) }
+
+// hold keeps the heads sorted, so that their order tells nothing.
+func (s *state) hold(h Held) {
+	at, _ := slices.BinarySearchFunc(s.held, h, func(a, b Held) int { return bytes.Compare(a.Head.Bytes(), b.Head.Bytes()) })
+	s.held = slices.Insert(s.held, at, h)
+	if at, known := slices.BinarySearch(s.used, h.Head.Origin()); !known {
+		s.used = slices.Insert(s.used, at, h.Head.Origin())
+	}
+}
+
+// current returns the state, which the caller must not modify.
+func (c *Client) current() state {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return len(c.state.setAside)
-}
-
-// Pollinate runs one round: it hands each head to one relay after another, until
-// one acknowledges it or proves it covered. The error is nil if that happened for
-// every head; the outcomes are valid either way.
-func (c *Client) Pollinate(ctx context.Context) ([]Outcome, error) {
-	held, relays, err := c.startRound()
-	if err != nil {
-		return nil, err
-	}
-	outcomes, raw := make([]Outcome, len(held)), make([][]byte, len(held))
-	for i, h := range held {
-		outcomes[i].Held, raw[i] = h, h.Head.Bytes()
-	}
-	vouch := voucher{logs: c.config.Logs, auditors: c.config.Auditors, checked: map[string]head.Head{}}
-	covered := map[head.ID]bool{}
-	results, walkErr := relays.walk(ctx, raw, true, func(i int, said api.Result, whole *api.Answer) bool {
-		h := held[i].Head
-		outcomes[i].CoveredBy = vouch.cover(h, said, whole.Pollen)
-		covered[h.ID()] = !outcomes[i].CoveredBy.IsZero()
-		return covered[h.ID()] || said.Status == Durable
-	})
-	for i := range outcomes {
-		outcomes[i].Result = results[i]
-	}
-	return outcomes, errors.Join(walkErr, c.update(func(s *state) error {
-		s.held = slices.DeleteFunc(s.held, func(h Held) bool { return covered[h.Head.ID()] })
-		return nil
-	}))
-}
-
-// startRound moves on to the next first relay before any is asked, so that
-// neither an answer nor a crash can pin the client to one relay.
-func (c *Client) startRound() (held []Held, relays Relays, err error) {
-	relays = c.config.Relays
-	err = c.update(func(s *state) error {
-		if len(s.held) == 0 {
-			return nil
-		}
-		first := s.rounds % uint64(len(relays.URLs))
-		relays.URLs = slices.Concat(relays.URLs[first:], relays.URLs[:first])
-		s.rounds++
-		for i := range s.held {
-			s.held[i].Rounds++
-		}
-		held = slices.Clone(s.held)
-		return nil
-	})
-	return held, relays, err
+	return c.state
 }
 
 // update changes a copy of the state, and adopts the copy once it is on disk.
@@ -198,12 +155,11 @@ func (c *Client) update(change func(*state) error) error {
 	if c.closed {
 		return ErrClosed
 	}
-	next := c.state
-	next.held = slices.Clone(next.held)
+	next := c.state.clone()
 	if err := change(&next); err != nil {
 		return err
 	}
-	if c.file != nil && !slices.Equal(next.held, c.state.held) {
+	if c.file != nil {
 		if err := c.file.save(next); err != nil {
 			return err
 		}

@@ -12,8 +12,8 @@ import (
 	"keelstone.example/treepollen/client"
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/head/headtest"
-	"keelstone.example/treepollen/internal/api"
-	"keelstone.example/treepollen/internal/must"
+	"keelstone.example/treepollen/internal/machine/must"
+	"keelstone.example/treepollen/internal/shared/api"
 )
 
 var victim = signer.Head(fork.Tree(10))
@@ -69,11 +69,14 @@ func TestLyingRelayCannotTakeTheEvidence(t *testing.T) {
 				return api.Result{Status: status, Reason: api.HeadRate, Common: lie.note, Proof: lie.proof}
 			}}}
 			c := open(t, config(net.relays("liar", "honest"), ""), victim)
-			must.Get(c.Pollinate(t.Context()))
+			// The public proof leads from another root, which is evidence.
+			if _, err := c.Pollinate(t.Context()); errors.Is(err, client.ErrConflict) != (name == "the public proof") || err != nil && name != "the public proof" {
+				t.Errorf("%s, %s: %v", name, status, err)
+			}
 			if passedOn := len(net["honest"].got) > 0; passedOn != (status != api.Durable) {
 				t.Errorf("%s, %s: passed on in the first round = %v", name, status, passedOn)
 			}
-			must.Get(c.Pollinate(t.Context()))
+			_, _ = c.Pollinate(t.Context())
 			if len(c.Held()) != 1 || !slices.Contains(net["honest"].got, string(victim.Bytes())) {
 				t.Errorf("%s, %s: the evidence was lost", name, status)
 			}
@@ -150,12 +153,27 @@ func TestHeadsOutliveTheirKeysAbsence(t *testing.T) {
 	}
 }
 
-func TestFullClientDropsNothing(t *testing.T) {
-	cfg := config(network{}.relays("relay"), "")
-	cfg.HeadsPerLog = 1
-	c := open(t, cfg, victim, other.Head(history.Tree(1)))
-	if err := c.Add(public); !errors.Is(err, client.ErrFull) || c.Held()[0].Head != victim {
-		t.Errorf("got %v, held: %v", err, c.Held())
+func TestFullClientDropsAndRefusesNothing(t *testing.T) {
+	net := network{"relay": saying(api.Durable)}
+	c := open(t, config(net.relays("relay"), ""))
+	for size := range int64(client.DefaultHeadsPerLog) {
+		must.Do(c.Add(signer.Head(history.Tree(30 + size))))
+	}
+	must.Get(c.Pollinate(t.Context()))
+	must.Do(c.Add(victim))
+	_, err := c.Pollinate(t.Context())
+	if !errors.Is(err, client.ErrFull) || len(c.Held()) != client.DefaultHeadsPerLog+1 || !slices.Contains(net["relay"].got, string(victim.Bytes())) {
+		t.Errorf("got %v with %d heads held", err, len(c.Held()))
+	}
+}
+
+// The file is as the first release wrote it.
+func TestReleasedStateOpensWhole(t *testing.T) {
+	cfg := config(network{"relay": honestRelay()}.relays("relay"), filepath.Join(t.TempDir(), "state"))
+	checkpoint := must.Get(json.Marshal(string(victim.Bytes())))
+	must.Do(os.WriteFile(cfg.StateFile, []byte(`{"version": 1, "rounds": 12, "heads": [{"checkpoint": `+string(checkpoint)+`, "rounds": 2}]}`), 0o600))
+	if o := must.Get(open(t, cfg).Pollinate(t.Context())); len(o) != 1 || o[0].Head.ID() != victim.ID() || o[0].Rounds != 3 {
+		t.Errorf("got %+v", o)
 	}
 }
 

@@ -13,27 +13,26 @@ import (
 	"net/url"
 	"strings"
 
-	"keelstone.example/treepollen/internal/api"
+	"keelstone.example/treepollen/internal/shared/api"
 )
 
 // maxAnswer bounds what a relay can make a client read.
 const maxAnswer = 8 << 20
 
-// post makes one hand-in.
-func (r Relays) post(ctx context.Context, relay string, body []byte, wantPollen bool) (*api.Answer, error) {
-	timeout := cmp.Or(r.Timeout, DefaultTimeout)
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+// request makes one request to a node: a POST if there is a body. After an error the status is 0.
+func (r Relays) request(ctx context.Context, node, path string, body []byte) (status int, data []byte, err error) {
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(r.Timeout, DefaultTimeout))
 	defer cancel()
 
-	address := strings.TrimRight(relay, "/") + api.PollinatePath
-	if wantPollen {
-		address += "?pollen=1"
-	}
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, address, bytes.NewReader(body))
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, strings.TrimRight(node, "/")+path, bytes.NewReader(body))
 	if err != nil {
-		return nil, err
+		return 0, nil, err
 	}
-	req.Header.Set("Content-Type", "text/plain; charset=utf-8")
+	if body == nil {
+		req.Method = http.MethodGet
+	} else {
+		req.Header.Set("Content-Type", "text/plain; charset=utf-8")
+	}
 	req.Header.Set("User-Agent", "treepollen")
 	maps.Copy(req.Header, r.Header)
 
@@ -44,30 +43,42 @@ func (r Relays) post(ctx context.Context, relay string, body []byte, wantPollen 
 
 	resp, err := direct.Do(req)
 	if failed, ok := errors.AsType[*url.Error](err); ok {
-		err = failed.Err // the caller names the relay
+		err = failed.Err // the caller names the node
 	}
 	if err != nil {
-		return nil, fmt.Errorf("no answer: %w", err)
+		return 0, nil, fmt.Errorf("no answer: %w", err)
 	}
 	defer resp.Body.Close()
-	return readAnswer(resp.StatusCode, resp.Body)
+	if data, err = io.ReadAll(io.LimitReader(resp.Body, maxAnswer)); err != nil {
+		return 0, nil, fmt.Errorf("the answer broke off: %w", err)
+	}
+	return resp.StatusCode, data, nil
 }
 
-func readAnswer(status int, body io.Reader) (*api.Answer, error) {
-	data, err := io.ReadAll(io.LimitReader(body, maxAnswer))
+// post makes one hand-in.
+func (r Relays) post(ctx context.Context, relay string, body []byte, wantPollen bool) (*api.Answer, error) {
+	path := api.PollinatePath
+	if wantPollen {
+		path += "?pollen=1"
+	}
+	status, data, err := r.request(ctx, relay, path, body)
 	if err != nil {
-		return nil, fmt.Errorf("the answer broke off: %w", err)
+		return nil, err
 	}
 	var answer api.Answer
 	hasResults := status == http.StatusOK || status == http.StatusUnprocessableEntity || status == http.StatusServiceUnavailable
 	if hasResults && json.Unmarshal(data, &answer) == nil && len(answer.Heads) > 0 {
 		return &answer, nil
 	}
-	var rejection api.Error
-	if json.Unmarshal(data, &rejection) == nil && rejection.Error != "" {
-		return nil, fmt.Errorf("HTTP %d: %.200q", status, rejection.Error)
+	return nil, rejection(status, data)
+}
+
+func rejection(status int, data []byte) error {
+	var said api.Error
+	if json.Unmarshal(data, &said) == nil && said.Error != "" {
+		return fmt.Errorf("HTTP %d: %.200q", status, said.Error)
 	}
-	return nil, fmt.Errorf("HTTP %d, and not a relay's answer", status)
+	return fmt.Errorf("HTTP %d, and not the answer of a node", status)
 }
 
 func checkAnswer(answer *api.Answer, heads int) error {

@@ -11,8 +11,8 @@ import (
 	"keelstone.example/treepollen/client"
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/head/headtest"
-	"keelstone.example/treepollen/internal/api"
-	"keelstone.example/treepollen/internal/must"
+	"keelstone.example/treepollen/internal/machine/must"
+	"keelstone.example/treepollen/internal/shared/api"
 )
 
 var (
@@ -41,6 +41,11 @@ type relay struct {
 	pollen []string
 	broken http.HandlerFunc // replaces the answer
 	got    []string
+
+	forked []string
+	ticket string
+	routes map[string]http.HandlerFunc // by path, beside hand-ins
+	asked  []string                    // the URLs of those
 }
 
 func saying(status string) *relay {
@@ -58,6 +63,15 @@ func honestRelay() *relay {
 }
 
 func (r *relay) ServeHTTP(w http.ResponseWriter, req *http.Request) {
+	if req.URL.Path != api.PollinatePath {
+		r.asked = append(r.asked, req.URL.RequestURI())
+		if route := r.routes[req.URL.Path]; route != nil {
+			route(w, req)
+		} else {
+			http.NotFound(w, req)
+		}
+		return
+	}
 	body := must.Get(io.ReadAll(req.Body))
 	var answer api.Answer
 	for raw := range head.Split(body) {
@@ -67,16 +81,20 @@ func (r *relay) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 		}
 	}
 	if req.URL.RawQuery == "pollen=1" {
-		answer.Pollen = r.pollen
+		answer.Pollen, answer.Forked, answer.Ticket = r.pollen, r.forked, r.ticket
 	}
 	switch {
 	case r.broken != nil:
 		r.broken(w, req)
-	case req.URL.Path != api.PollinatePath || len(answer.Heads) > api.MaxHeads || len(body) > api.MaxBody:
+	case len(answer.Heads) > api.MaxHeads || len(body) > api.MaxBody:
 		w.WriteHeader(http.StatusRequestEntityTooLarge)
 	default:
 		must.Get(w.Write(must.Get(json.Marshal(answer))))
 	}
+}
+
+func serving(answer any) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) { must.Do(json.NewEncoder(w).Encode(answer)) }
 }
 
 // network reaches relays by host name, without sockets.

@@ -8,36 +8,98 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/gofrs/flock"
 
-	"keelstone.example/treepollen/head"
-	"keelstone.example/treepollen/internal/safefile"
+	"keelstone.example/treepollen/evidence"
+	"keelstone.example/treepollen/internal/machine/safefile"
 )
 
 const stateVersion = 1
 
+// state is all that a client knows, verified.
 type state struct {
-	rounds   uint64
-	held     []Held
-	setAside []storedHead
+	network
+	rounds uint64
+	held   []Held
+	used   []string // the origins of all heads ever added, sorted
+	forks  []Fork
+
+	// What the known keys do not verify is kept as it was stored.
+	headsAside []storedHead
+	forksAside []storedFork
 }
 
+func (s state) clone() state {
+	s.held, s.used, s.forks = slices.Clone(s.held), slices.Clone(s.used), slices.Clone(s.forks)
+	return s
+}
+
+// storedState has no time in it, which would make the file a history of look-ups.
 type storedState struct {
-	Version int          `json:"version"`
-	Rounds  uint64       `json:"rounds"`
-	Heads   []storedHead `json:"heads"`
+	Version   int             `json:"version"`
+	Rounds    uint64          `json:"rounds"`
+	Heads     []storedHead    `json:"heads"`
+	Logs      []string        `json:"logs,omitempty"`
+	Forks     []storedFork    `json:"forks,omitempty"`
+	Directory storedDirectory `json:"directory,omitzero"`
 }
 
-// storedHead has no time in it, which would make the file a history of look-ups.
 type storedHead struct {
 	Checkpoint string `json:"checkpoint"`
 	Rounds     int    `json:"rounds"`
 }
 
+type storedFork struct {
+	Own      string          `json:"own,omitempty"` // a checkpoint
+	Evidence json.RawMessage `json:"evidence"`
+}
+
+// restore verifies everything in stored again, under the keys that hold now.
+func (config Config) restore(stored storedState) (s state, err error) {
+	if s.network, err = config.network(stored.Directory); err != nil {
+		return state{}, err
+	}
+	s.rounds, s.used = stored.Rounds, slices.Sorted(slices.Values(stored.Logs))
+	for _, entry := range stored.Heads {
+		if h, err := s.logs.Open([]byte(entry.Checkpoint)); err == nil {
+			s.hold(Held{Head: h, Rounds: entry.Rounds})
+		} else {
+			s.headsAside = append(s.headsAside, entry)
+		}
+	}
+	for _, entry := range stored.Forks {
+		if e, err := evidence.Parse(s.logs, entry.Evidence); err == nil {
+			own, _ := s.logs.Open([]byte(entry.Own))
+			s.forks = append(s.forks, Fork{Evidence: e, Own: own})
+		} else {
+			s.forksAside = append(s.forksAside, entry)
+		}
+	}
+	return s, nil
+}
+
+func (s *state) store() (storedState, error) {
+	stored := storedState{Version: stateVersion, Rounds: s.rounds, Heads: []storedHead{}, Logs: s.used, Directory: s.stored}
+	for _, h := range s.held {
+		stored.Heads = append(stored.Heads, storedHead{Checkpoint: string(h.Head.Bytes()), Rounds: h.Rounds})
+	}
+	for _, fork := range s.forks {
+		data, err := fork.Evidence.MarshalJSON()
+		if err != nil {
+			return storedState{}, err
+		}
+		stored.Forks = append(stored.Forks, storedFork{Own: string(fork.Own.Bytes()), Evidence: data})
+	}
+	stored.Heads, stored.Forks = append(stored.Heads, s.headsAside...), append(stored.Forks, s.forksAside...)
+	return stored, nil
+}
+
 type stateFile struct {
-	path string
-	lock *flock.Flock // on a file of its own, since each save replaces the state file
+	path  string
+	lock  *flock.Flock // on a file of its own, since each save replaces the state file
+	saved []byte
 }
 
 func lockStateFile(path string) (*stateFile, error) {
@@ -58,51 +120,48 @@ func lockStateFile(path string) (*stateFile, error) {
 	return &stateFile{path: path, lock: lock}, nil
 }
 
-func (f *stateFile) load(logs *head.Logs) (state, error) {
-	data, err := os.ReadFile(f.path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return state{}, nil
-	} else if err != nil {
+func (f *stateFile) load(config Config) (s state, err error) {
+	if f.saved, err = os.ReadFile(f.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return state{}, err
 	}
-	s, err := parseState(data, logs)
+	stored, err := parseState(f.saved)
+	if err == nil {
+		s, err = config.restore(stored)
+	}
 	if err != nil {
 		return state{}, fmt.Errorf("%s: %w", f.path, err)
 	}
 	return s, nil
 }
 
-func parseState(data []byte, logs *head.Logs) (state, error) {
+var errDamaged = errors.New("damaged, or not a client's state file; it may hold evidence, so move it aside to start afresh")
+
+func parseState(data []byte) (stored storedState, err error) {
 	if data = bytes.TrimSpace(bytes.TrimPrefix(data, []byte("\ufeff"))); len(data) == 0 {
-		return state{}, nil
+		return stored, nil
 	}
-	var stored storedState
 	switch err := json.Unmarshal(data, &stored); {
 	case stored.Version > stateVersion:
-		return state{}, fmt.Errorf("has version %d, but this program reads version %d", stored.Version, stateVersion)
+		return stored, fmt.Errorf("has version %d, but this program reads version %d", stored.Version, stateVersion)
 	case err != nil || stored.Version != stateVersion || stored.Heads == nil:
-		return state{}, errors.New("damaged, or not a client's state file; it may hold evidence, so move it aside to start afresh")
+		return stored, errDamaged
 	}
-	s := state{rounds: stored.Rounds}
-	for _, entry := range stored.Heads {
-		if h, err := logs.Open([]byte(entry.Checkpoint)); err == nil {
-			s.held = append(s.held, Held{Head: h, Rounds: entry.Rounds})
-		} else {
-			s.setAside = append(s.setAside, entry)
-		}
-	}
-	return s, nil
+	return stored, nil
 }
 
 func (f *stateFile) save(s state) error {
-	heads := []storedHead{}
-	for _, h := range s.held {
-		heads = append(heads, storedHead{Checkpoint: string(h.Head.Bytes()), Rounds: h.Rounds})
-	}
-	heads = append(heads, s.setAside...)
-	data, err := json.MarshalIndent(storedState{Version: stateVersion, Rounds: s.rounds, Heads: heads}, "", "  ")
+	stored, err := s.store()
 	if err != nil {
 		return err
 	}
-	return safefile.Replace(f.path, append(data, '\n'), 0o600)
+	data, err := json.MarshalIndent(stored, "", "  ")
+	if data = append(data, '\n'); err != nil || bytes.Equal(data, f.saved) {
+		return err
+	}
+	f.saved = nil // A write that fails may still have replaced the file.
+	if err := safefile.Replace(f.path, data, 0o600); err != nil {
+		return err
+	}
+	f.saved = data
+	return nil
 }

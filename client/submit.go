@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/head"
-	"keelstone.example/treepollen/internal/api"
+	"keelstone.example/treepollen/internal/shared/api"
 )
 
 // What a relay says about a head.
@@ -38,6 +38,9 @@ type Result struct {
 	Reason string // why it was refused
 	Detail string // the relay's own text, for people: quote it before you print it
 	Relay  string // the URL that answered; empty if none did
+
+	OverBudget bool // the log is reported for tagging, so this head may be a tag
+	Alleged    bool // the relay says that the head conflicts; only a [Client] verifies that
 }
 
 // Submit hands raw checkpoints to the first relay, and those that it does not
@@ -48,15 +51,20 @@ type Result struct {
 // and otherwise says what went wrong at each relay. An item that cannot travel
 // as one head is refused here, so that it does not hold up the others.
 func (r Relays) Submit(ctx context.Context, heads [][]byte) ([]Result, error) {
-	return r.walk(ctx, heads, false, func(_ int, said api.Result, _ *api.Answer) bool { return said.Status != Retry })
+	return r.walk(ctx, heads, nil)
 }
 
-// doneFunc reports whether an answer about heads[index] ends that head's walk.
-type doneFunc func(index int, said api.Result, whole *api.Answer) bool
+// Submit hands in a head once, and takes the relays' word. It is the last resort
+// for a head that [Client.Add] could not write.
+func (c *Client) Submit(ctx context.Context, h head.Head) Result {
+	results, _ := c.relays(c.current()).Submit(ctx, [][]byte{head.InSeries(h.Bytes())})
+	return results[0]
+}
 
-// walk offers each relay in turn the heads that are not done yet.
-func (r Relays) walk(ctx context.Context, heads [][]byte, wantPollen bool, done doneFunc) ([]Result, error) {
-	w := walker{relays: r, heads: make([][]byte, len(heads)), wantPollen: wantPollen, done: done, results: make([]Result, len(heads))}
+// walk offers each relay in turn the heads that are not done yet. In a round it
+// asks for pollen, and takes no refusal without a proof.
+func (r Relays) walk(ctx context.Context, heads [][]byte, round *round) ([]Result, error) {
+	w := walker{relays: r, heads: make([][]byte, len(heads)), round: round, results: make([]Result, len(heads))}
 	var open []int
 	for i, raw := range heads {
 		if w.heads[i] = onePiece(raw); w.heads[i] == nil {
@@ -97,11 +105,10 @@ var (
 )
 
 type walker struct {
-	relays     Relays
-	heads      [][]byte
-	wantPollen bool
-	done       doneFunc
-	results    []Result
+	relays  Relays
+	heads   [][]byte
+	round   *round // nil for Submit
+	results []Result
 }
 
 // visit hands the open heads to one relay, and returns those that stay open.
@@ -109,22 +116,35 @@ func (w *walker) visit(ctx context.Context, url string, open []int) ([]int, erro
 	var left []int
 	for len(open) > 0 {
 		body, n := w.pack(open)
-		answer, err := w.relays.post(ctx, url, body, w.wantPollen)
+		answer, err := w.relays.post(ctx, url, body, w.round != nil)
 		if err == nil {
 			err = checkAnswer(answer, n)
 		}
 		if err != nil {
 			return append(left, open...), err
 		}
+		if w.round != nil {
+			w.round.hear(url, open[:n], answer)
+		}
 		for i, said := range answer.Heads {
-			w.results[open[i]] = Result{Status: said.Status, Reason: said.Reason, Detail: said.Detail, Relay: url}
-			if !w.done(open[i], said, answer) {
+			w.results[open[i]] = Result{
+				Status: said.Status, Reason: said.Reason, Detail: said.Detail, Relay: url,
+				OverBudget: said.OverBudget || said.Reason == api.HeadRate, Alleged: said.Evidence != nil,
+			}
+			if !w.done(open[i], said.Status) {
 				left = append(left, open[i])
 			}
 		}
 		open = open[n:]
 	}
 	return left, nil
+}
+
+func (w *walker) done(index int, status string) bool {
+	if w.round == nil {
+		return status != Retry
+	}
+	return status == Durable || w.round.proven(index)
 }
 
 // pack returns a body with the first n open heads: as many as one hand-in may hold.

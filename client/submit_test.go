@@ -11,9 +11,9 @@ import (
 
 	"keelstone.example/treepollen/client"
 	"keelstone.example/treepollen/head"
-	"keelstone.example/treepollen/internal/api"
-	"keelstone.example/treepollen/internal/bubble"
-	"keelstone.example/treepollen/internal/must"
+	"keelstone.example/treepollen/internal/machine/bubble"
+	"keelstone.example/treepollen/internal/machine/must"
+	"keelstone.example/treepollen/internal/shared/api"
 )
 
 func answering(status int, body string) *relay {

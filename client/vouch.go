@@ -1,45 +1,27 @@
 package client
 
-import (
-	"slices"
-	"strings"
+import "keelstone.example/treepollen/head"
 
-	"keelstone.example/treepollen/head"
-	"keelstone.example/treepollen/internal/api"
-)
-
-// voucher decides, within one round, whether a relay's answer lets a head go.
+// voucher opens the public heads that relays show, each once a round.
 type voucher struct {
-	logs     *head.Logs
-	auditors *head.Quorum
-	checked  map[string]head.Head // by note; zero if the note fell short
+	network
+	checked map[string]vouched // by note
 }
 
-// cover returns the cosigned head that the answer proves h a prefix of, or zero.
-func (v voucher) cover(h head.Head, said api.Result, pollen []string) head.Head {
-	notes := []string{said.Common}
-	prefix := h.Origin() + "\n"
-	if i := slices.IndexFunc(pollen, func(note string) bool { return strings.HasPrefix(note, prefix) }); i >= 0 {
-		notes = append(notes, pollen[i])
-	}
-	for _, note := range notes {
-		public := v.vouched(note)
-		if public.Origin() == h.Origin() && head.CheckConsistency(h.Tree(), public.Tree(), said.Proof) == nil {
-			return public
-		}
-	}
-	return head.Head{}
+type vouched struct {
+	head     head.Head
+	cosigned bool
 }
 
-// vouched returns the head in a note that its log and the quorum signed, or zero.
-func (v voucher) vouched(note string) head.Head {
-	public, ok := v.checked[note]
+func newVoucher(n network) voucher { return voucher{network: n, checked: map[string]vouched{}} }
+
+// open returns the head in a note, or zero, and whether a quorum cosigned it.
+func (v voucher) open(note string) (h head.Head, cosigned bool) {
+	known, ok := v.checked[note]
 	if !ok {
-		raw := []byte(note)
-		if h, err := v.logs.Open(raw); err == nil && v.auditors.Met(h, raw) {
-			public = h
-		}
-		v.checked[note] = public
+		h, err := v.logs.Open([]byte(note))
+		known = vouched{h, err == nil && v.auditors != nil && v.auditors.Met(h, []byte(note))}
+		v.checked[note] = known
 	}
-	return public
+	return known.head, known.cosigned
 }

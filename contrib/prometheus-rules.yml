@@ -33,12 +33,21 @@ groups:
         expr: treepollen_ready == 0
         for: 10m
         labels: {severity: warning}
-        annotations: {summary: "{{ $labels.instance }} has not caught up with its peers"}
+        annotations: {summary: "{{ $labels.instance }} cannot do its job; its status has the cause"}
       - alert: NodeLosesPeers
         expr: treepollen_steady_peers_connected < treepollen_steady_peers / 2
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} reaches fewer than half of its steady peers"}
+      - alert: TooLittleTraffic
+        expr: treepollen_quiet == 1
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} sees too little traffic to expose a fork within ten minutes"}
+      - alert: NetworkLosesNodes
+        expr: max by (role) (treepollen_nodes_heard / treepollen_nodes) < 0.9
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "Over a tenth of the network's {{ $labels.role }}s are silent"}
       - alert: PeerForges
         expr: delta(treepollen_forgers[1h]) > 0
         labels: {severity: info}

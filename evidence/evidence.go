@@ -17,18 +17,26 @@ import (
 	"keelstone.example/treepollen/head"
 )
 
-// Evidence is a checked proof of a fork. Only [New] and [Parse] make one.
+// Evidence is a checked proof of a fork. Only [New], [Judge] and [Parse] make one.
 type Evidence struct {
 	heads  [2]head.Head
-	size   int64
+	size   uint64
 	roots  [2]head.Hash
 	proofs [2]head.Proof
 }
 
 // New checks that proofs[i] leads from roots[i], at the given size, to heads[i],
 // and that the roots differ. Where size is a head's own, the proof is empty.
+// Only Go's standard library decides whether the signatures hold.
 func New(heads [2]head.Head, size int64, roots [2]head.Hash, proofs [2]head.Proof) (Evidence, error) {
-	switch smaller := min(heads[0].Size(), heads[1].Size()); {
+	if size < 0 || size > head.MaxTreeSize {
+		return Evidence{}, fmt.Errorf("size is %d, but must be from 1 to 2^62-1", size)
+	}
+	return check(heads, uint64(size), roots, proofs)
+}
+
+func check(heads [2]head.Head, size uint64, roots [2]head.Hash, proofs [2]head.Proof) (Evidence, error) {
+	switch smaller := min(heads[0].FullSize(), heads[1].FullSize()); {
 	case heads[0].IsZero() || heads[1].IsZero():
 		return Evidence{}, errors.New("evidence needs two heads")
 	case heads[0].Origin() != heads[1].Origin():
@@ -39,7 +47,10 @@ func New(heads [2]head.Head, size int64, roots [2]head.Hash, proofs [2]head.Proo
 		return Evidence{}, fmt.Errorf("the two roots at size %d are the same", size)
 	}
 	for i, h := range heads {
-		if err := head.CheckConsistency(head.Tree{N: size, Hash: roots[i]}, h.Tree(), proofs[i]); err != nil {
+		if err := h.Confirm(); err != nil {
+			return Evidence{}, fmt.Errorf("heads[%d]: %w", i, err)
+		}
+		if err := h.Extends(size, roots[i], proofs[i]); err != nil {
 			return Evidence{}, fmt.Errorf("roots[%d] is not shown to be part of heads[%d]: %w", i, i, err)
 		}
 	}
@@ -52,8 +63,14 @@ func (e Evidence) Origin() string { return e.heads[0].Origin() }
 // Heads returns the two conflicting heads.
 func (e Evidence) Heads() [2]head.Head { return e.heads }
 
-// Size returns a size at which the two histories differ.
-func (e Evidence) Size() int64 { return e.size }
+// IsOutsized reports whether one of the heads is outsized.
+func (e Evidence) IsOutsized() bool { return e.heads[0].IsOutsized() || e.heads[1].IsOutsized() }
+
+// Size returns a size at which the two histories differ, capped as by [head.Head.Size].
+func (e Evidence) Size() int64 { return int64(min(e.size, head.MaxTreeSize+1)) }
+
+// FullSize returns that size, however large.
+func (e Evidence) FullSize() uint64 { return e.size }
 
 // Roots returns each history's root at [Evidence.Size].
 func (e Evidence) Roots() [2]head.Hash { return e.roots }

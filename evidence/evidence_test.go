@@ -151,7 +151,7 @@ func TestJSON(t *testing.T) {
 		{`"proofs":[[],`, `"proofs":[`, "two each"},
 		{`"proofs":[[]`, `"proofs":[["AAAA"]`, "proofs[0]: hash 0 has 3 bytes"},
 		{`]]}`, `]]}{}`, "not the JSON"},
-		{`]]}`, `]]}` + strings.Repeat(" ", evidence.MaxSize), "at most"},
+		{`]]}`, `]]}` + strings.Repeat(" ", 16*head.MaxLongSize), "at most"},
 	} {
 		_, err := evidence.Parse(logs, bytes.Replace(data, []byte(c.old), []byte(c.new), 1))
 		if err == nil || !strings.Contains(err.Error(), c.want) {

@@ -9,8 +9,12 @@ import (
 	"keelstone.example/treepollen/head"
 )
 
-// MaxSize bounds the JSON of one piece of evidence.
-const MaxSize = 1 << 20
+// MaxSize bounds the evidence that nodes take, as [Evidence.MarshalJSON] writes it: with
+// at most two bytes for one. Any long head fits beside any other that is not long.
+const MaxSize = 2 * (head.MaxLongSize + head.MaxRawSize)
+
+// maxFileSize allows for two long heads, in JSON that spells a byte with six.
+const maxFileSize = 16 * head.MaxLongSize
 
 // formatVersion is what a document without a "version" field has.
 const formatVersion = 1
@@ -19,7 +23,7 @@ type document struct {
 	Version int        `json:"version,omitempty"`
 	Origin  string     `json:"origin"`
 	Heads   []string   `json:"heads"`
-	Size    int64      `json:"size"`
+	Size    uint64     `json:"size"`
 	Roots   [][]byte   `json:"roots"`
 	Proofs  [][][]byte `json:"proofs"`
 }
@@ -29,17 +33,21 @@ func (e Evidence) MarshalJSON() ([]byte, error) {
 	if e.size == 0 {
 		return nil, errors.New("the zero Evidence proves nothing")
 	}
-	return json.Marshal(document{
+	var out bytes.Buffer
+	encoder := json.NewEncoder(&out)
+	encoder.SetEscapeHTML(false)
+	err := encoder.Encode(document{
 		Origin: e.Origin(),
 		Heads:  []string{string(e.heads[0].Bytes()), string(e.heads[1].Bytes())},
 		Size:   e.size,
 		Roots:  fromHashes(e.roots[:]),
 		Proofs: [][][]byte{fromHashes(e.proofs[0]), fromHashes(e.proofs[1])},
 	})
+	return bytes.TrimSpace(out.Bytes()), err
 }
 
 // Parse reads one evidence object and checks all of it: both signatures and both
-// proofs. If a head is refused, the error wraps its [*head.Refusal].
+// proofs. Its heads may be outsized. If a head is refused, the error wraps its [*head.Refusal].
 func Parse(logs *head.Logs, data []byte) (Evidence, error) {
 	doc, err := decode(data)
 	if err != nil {
@@ -52,7 +60,7 @@ func Parse(logs *head.Logs, data []byte) (Evidence, error) {
 	var heads [2]head.Head
 	var proofs [2]head.Proof
 	for i := range heads {
-		if heads[i], err = logs.Open([]byte(doc.Heads[i])); err != nil {
+		if heads[i], err = logs.WithOutsized().Open([]byte(doc.Heads[i])); err != nil {
 			return Evidence{}, fmt.Errorf("heads[%d]: %w", i, err)
 		}
 		if proofs[i], err = toHashes(doc.Proofs[i]); err != nil {
@@ -62,12 +70,12 @@ func Parse(logs *head.Logs, data []byte) (Evidence, error) {
 	if doc.Origin != heads[0].Origin() {
 		return Evidence{}, fmt.Errorf("origin is %.80q, but heads[0] is of %q", doc.Origin, heads[0].Origin())
 	}
-	return New(heads, doc.Size, [2]head.Hash(roots), proofs)
+	return check(heads, doc.Size, [2]head.Hash(roots), proofs)
 }
 
 func decode(data []byte) (document, error) {
-	if len(data) > MaxSize {
-		return document{}, fmt.Errorf("evidence may have at most %d bytes", MaxSize)
+	if len(data) > maxFileSize {
+		return document{}, fmt.Errorf("evidence may have at most %d bytes", maxFileSize)
 	}
 	var doc document
 	var wrongType *json.UnmarshalTypeError

@@ -28,19 +28,19 @@ func Judge(a, b head.Head, link Link) (Verdict, Evidence) {
 	if a.Origin() != b.Origin() {
 		return DifferentLogs, Evidence{}
 	}
-	if a.Size() > b.Size() {
+	if a.FullSize() > b.FullSize() {
 		a, b = b, a
 	}
-	if a.Size() == 0 || a.Size() == b.Size() {
+	if a.FullSize() == 0 || a.FullSize() == b.FullSize() {
 		link = Link{}
 	}
-	if head.CheckConsistency(a.Tree(), b.Tree(), link.Proof) == nil {
+	if b.Extends(a.FullSize(), a.Root(), link.Proof) == nil {
 		return Consistent, Evidence{}
 	}
-	if root, ok := head.ImpliedRoot(a.Size(), b.Tree(), link.Proof); ok {
+	if root, ok := b.RootAt(a.FullSize(), link.Proof); ok {
 		link.Root = root
 	}
-	e, err := New([2]head.Head{a, b}, a.Size(), [2]head.Hash{a.Root(), link.Root}, [2]head.Proof{nil, link.Proof})
+	e, err := check([2]head.Head{a, b}, a.FullSize(), [2]head.Hash{a.Root(), link.Root}, [2]head.Proof{nil, link.Proof})
 	if err != nil {
 		return Unproven, Evidence{}
 	}

@@ -3,6 +3,7 @@ package head
 import (
 	"bytes"
 	"encoding/base64"
+	"fmt"
 	"strconv"
 	"time"
 	"unicode/utf8"
@@ -16,38 +17,51 @@ const encodedHashLen = 44
 // checkpoint is a c2sp.org/tlog-checkpoint that is parsed but not verified.
 // Its slices point into the input.
 type checkpoint struct {
-	text       []byte // up to the blank line
+	text       []byte // up to the last blank line
 	origin     []byte
-	tree       Tree
+	tree       fullTree
 	extensions []byte
 	signatures []byte // after the blank line
 }
 
-func parseCheckpoint(raw []byte) (checkpoint, error) {
-	if !isNoteText(raw) {
-		return checkpoint{}, refuse(Malformed, "a head must be UTF-8 text without control characters")
-	}
-	end := bytes.Index(raw, []byte("\n\n"))
+// parseCheckpoint takes every spelling that the go command or transparency-dev/formats
+// takes. A log could fork their users with any that it refused.
+func parseCheckpoint(raw []byte, outsized bool) (checkpoint, error) {
+	end := bytes.LastIndex(raw, []byte(blankLine))
 	if end < 0 {
 		return checkpoint{}, refuse(Malformed, "a head needs its text, a blank line and a signature line")
 	}
 	c := checkpoint{text: raw[:end+1], signatures: raw[end+2:]}
+	if bytes.IndexByte(c.text, '\t') >= 0 {
+		c.text = replaceLines(c.text, escapedLine, blankLine)
+	}
+	if !isNoteText(c.text) || !isNoteText(c.signatures) {
+		return checkpoint{}, refuse(Malformed, "a head must be UTF-8 text without control characters")
+	}
 	origin, rest := cutLine(c.text)
 	size, rest := cutLine(rest)
 	root, rest := cutLine(rest)
 	c.origin, c.extensions = origin, rest
 
-	var ok bool
-	if c.tree.N, ok = parseDecimal(size); !ok || c.tree.N > MaxTreeSize {
-		return checkpoint{}, refuse(Malformed, "line 2 must be a size from 0 to 2^62, with no sign, space or leading zero")
+	var err error
+	if c.tree.size, err = strconv.ParseUint(string(size), 10, 64); err != nil {
+		return checkpoint{}, refuse(Malformed, "line 2 must be a size from 0 to 2^64-1, with no sign or space")
 	}
-	if c.tree.Hash, ok = parseHash(root); !ok {
+	if c.tree.size > MaxTreeSize && !outsized {
+		return checkpoint{}, refuse(Malformed, "a size of 2^62 or more is taken only within evidence")
+	}
+	var ok bool
+	if c.tree.root, ok = parseHash(root); !ok {
 		return checkpoint{}, refuse(Malformed, "line 3 must be a root hash of 32 bytes in standard base64")
 	}
-	if c.tree.N == 0 && c.tree.Hash != EmptyRoot() {
+	if c.tree.size == 0 && c.tree.root != EmptyRoot() {
 		return checkpoint{}, refuse(Malformed, "a tree of size 0 must have the root of the empty tree")
 	}
 	return c, nil
+}
+
+func checkpointText(origin string, tree fullTree) []byte {
+	return fmt.Appendf(nil, "%s\n%d\n%s\n", origin, tree.size, tree.root)
 }
 
 func isNoteText(b []byte) bool {
@@ -77,7 +91,7 @@ func isDigits(b []byte) bool {
 }
 
 func parseDecimal(b []byte) (int64, bool) {
-	if !isDigits(b) || (b[0] == '0' && len(b) > 1) {
+	if !isDigits(b) {
 		return 0, false
 	}
 	n, err := strconv.ParseInt(string(b), 10, 64)
@@ -89,7 +103,7 @@ func parseHash(b []byte) (Hash, bool) {
 		return Hash{}, false
 	}
 	var buf [len(Hash{}) + 1]byte
-	n, err := base64.StdEncoding.Strict().Decode(buf[:], b)
+	n, err := base64.StdEncoding.Decode(buf[:], b)
 	return Hash(buf[:len(Hash{})]), err == nil && n == len(Hash{})
 }
 

@@ -2,66 +2,64 @@ package head
 
 import (
 	"bytes"
-	"crypto/sha512"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
-
-	"filippo.io/edwards25519"
-	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
-
-	"keelstone.example/treepollen/head/internal/comb"
+	"math/big"
+	"slices"
 )
 
-// maxTables bounds the keys of a set of logs that get a table of 36 KiB. Tables
-// are made at once: if use made them, the time of a check would tell of earlier ones.
-const maxTables = 64
+// An Ed25519Verifier prepares a key for many checks. The function that it returns
+// must accept exactly what crypto/ed25519 accepts. It may return nil for a key
+// that it cannot use.
+type Ed25519Verifier func(ed25519.PublicKey) func(message, sig []byte) bool
 
-var standardRule = &ed25519.Options{Verify: ed25519.VerifyOptionsStdLib}
-
-// ed25519Scheme accepts exactly what crypto/ed25519 accepts: evidence must convince everyone.
 type ed25519Scheme struct {
-	public []byte
-	// The point is negated and not its factor, which would give another result
-	// for a key with a component of small order.
-	negated *edwards25519.Point
-	// multiples, if not nil, is a table for negated that saves about half of a check.
-	multiples *comb.Table
+	public ed25519.PublicKey
+	quick  func(message, sig []byte) bool // if not nil, it stands in for crypto/ed25519
 }
 
 func newEd25519(public []byte) (*ed25519Scheme, error) {
 	if len(public) != ed25519.PublicKeySize {
 		return nil, fmt.Errorf("an Ed25519 key has %d bytes, not %d", ed25519.PublicKeySize, len(public))
 	}
-	point, err := new(edwards25519.Point).SetBytes(public)
-	if err != nil || new(edwards25519.Point).MultByCofactor(point).Equal(edwards25519.NewIdentityPoint()) == 1 {
-		return nil, errors.New("not a usable Ed25519 key")
+	if hasSmallOrder(public) {
+		return nil, errors.New("not a usable Ed25519 key: anyone can sign for it")
 	}
-	return &ed25519Scheme{public: bytes.Clone(public), negated: point.Negate(point)}, nil
+	return &ed25519Scheme{public: bytes.Clone(public)}, nil
 }
 
-func (e *ed25519Scheme) makeTable() { e.multiples = comb.New(e.negated) }
+// hasSmallOrder knows the eight such points by their y, in any encoding.
+func hasSmallOrder(public []byte) bool {
+	prime, _ := new(big.Int).SetString("7fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffed", 16)
+	order8, _ := new(big.Int).SetString("05fc536d880238b13933c6d305acdfd5f098eff289f4c345b027b2c28f95e826", 16)
+	digits := slices.Clone(public)
+	slices.Reverse(digits)
+	digits[0] &= 0x7f // the sign of x
+	y := new(big.Int).SetBytes(digits)
+	y.Mod(y, prime)
+	return slices.ContainsFunc([]*big.Int{big.NewInt(0), big.NewInt(1), order8}, func(known *big.Int) bool {
+		return y.Cmp(known) == 0 || new(big.Int).Add(y, known).Cmp(prime) == 0
+	})
+}
 
 func (e *ed25519Scheme) verify(message, sig []byte) ([]byte, bool) {
-	if e.multiples == nil {
-		return sig, ed25519.VerifyWithOptions(e.public, message, sig, standardRule)
+	if e.quick != nil {
+		return sig, e.quick(message, sig)
 	}
-	sign, ok := e.begin(message, sig)
-	return sig, ok && sign.Holds()
-}
-
-// begin checks that [s]B - [k]A is encoded as R (RFC 8032, section 5.1.7), but for one sign. It needs the table.
-func (e *ed25519Scheme) begin(message, sig []byte) (comb.Sign, bool) {
-	var k, s edwards25519.Scalar
-	if len(sig) != ed25519.SignatureSize {
-		return comb.Sign{}, false
-	}
-	r := [32]byte(sig)
-	if _, err := s.SetCanonicalBytes(sig[len(r):]); err != nil {
-		return comb.Sign{}, false
-	}
-	digest := sha512.Sum512(append(append(append(make([]byte, 0, 512), r[:]...), e.public...), message...))
-	_, _ = k.SetUniformBytes(digest[:]) // It fails only for another length.
-	return e.multiples.Check(&s, &k, r)
+	return sig, ed25519.Verify(e.public, message, sig)
 }
 
 func (*ed25519Scheme) tlsAlgorithm() byte { return tlsEd25519 }
+
+// Confirm checks h's signature with Go's standard library, unless that has opened
+// it. It can fail only if the verifier given to [Logs.WithVerifier] is wrong.
+func (h Head) Confirm() error {
+	if h.IsZero() {
+		return errors.New("no head")
+	}
+	if e, ok := h.v.key.scheme.(*ed25519Scheme); ok && e.quick != nil && !ed25519.Verify(e.public, h.Text(), h.signature()) {
+		return h.v.key.badSignature()
+	}
+	return nil
+}

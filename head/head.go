@@ -32,12 +32,15 @@ type (
 
 const (
 	// MaxSize bounds a head in canonical form.
-	MaxSize = 8 << 10
+	MaxSize = 64 << 10
+	// MaxLongSize is that bound under [Logs.WithOutsized]. The go command takes a
+	// text of a million bytes.
+	MaxLongSize = 1 << 20
 	// MaxRawSize bounds a head with all its signature lines. Sixteen
-	// post-quantum cosignatures fit.
+	// post-quantum cosignatures fit beside an ordinary text.
 	MaxRawSize = 128 << 10
-	// MaxTreeSize is the largest tree. Proof arithmetic overflows above it.
-	MaxTreeSize = 1 << 62
+	// MaxTreeSize is the largest tree that is not outsized. The arithmetic of tiles overflows above it.
+	MaxTreeSize = 1<<62 - 1
 )
 
 // ID identifies a head by its log and the message that the log signed.
@@ -58,7 +61,7 @@ type Head struct{ v *verified }
 
 type verified struct {
 	id        ID
-	tree      Tree
+	tree      fullTree
 	key       *key
 	log       *Log
 	canonical []byte
@@ -97,23 +100,38 @@ func (h Head) LogID() LogID {
 // ID returns the identity of h, which all its spellings share.
 func (h Head) ID() ID { return h.fields().id }
 
-// Tree returns the signed size and root.
-func (h Head) Tree() Tree { return h.fields().tree }
+// Tree returns [Head.Size] and the signed root.
+func (h Head) Tree() Tree { return Tree{N: h.Size(), Hash: h.Root()} }
 
-// Size returns the signed number of entries.
-func (h Head) Size() int64 { return h.fields().tree.N }
+// Size returns the signed number of entries. Any number above [MaxTreeSize], which only an
+// outsized head has, gives MaxTreeSize+1, a size that [CheckConsistency] refuses.
+func (h Head) Size() int64 { return int64(min(h.FullSize(), MaxTreeSize+1)) }
+
+// FullSize returns the signed number of entries, however large.
+func (h Head) FullSize() uint64 { return h.fields().tree.size }
 
 // Root returns the signed root hash.
-func (h Head) Root() Hash { return h.fields().tree.Hash }
+func (h Head) Root() Hash { return h.fields().tree.root }
 
 // Bytes returns the canonical checkpoint. The caller must not modify it.
 func (h Head) Bytes() []byte { return h.fields().canonical }
+
+// IsOutsized reports whether h is above [MaxSize] or [MaxTreeSize], so that nodes take it only within evidence.
+func (h Head) IsOutsized() bool { return len(h.Bytes()) > MaxSize || h.FullSize() > MaxTreeSize }
 
 // Text returns the checkpoint without its signature: the part that witnesses
 // cosign. The caller must not modify it.
 func (h Head) Text() []byte {
 	v := h.fields()
 	return v.canonical[:v.textLen:v.textLen]
+}
+
+// signature returns the log's signature, without the key ID.
+func (h Head) signature() []byte {
+	line, _ := cutLine(h.v.canonical[h.v.textLen+1:])
+	_, encoded, _ := cutSignatureLine(line)
+	_, sig, _ := decodeSignature(encoded)
+	return sig
 }
 
 // Timestamp returns the time that the log signed, if it signed one: that of an
@@ -126,5 +144,5 @@ func (h Head) Timestamp() (time.Time, bool) {
 }
 
 func (h Head) String() string {
-	return fmt.Sprintf("%q at size %d with root %s", h.Origin(), h.Size(), h.Root())
+	return fmt.Sprintf("%q at size %d with root %s", h.Origin(), h.FullSize(), h.Root())
 }

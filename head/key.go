@@ -1,8 +1,11 @@
 package head
 
 import (
+	"crypto/ed25519"
 	"crypto/sha256"
+	"crypto/x509"
 	"encoding/base64"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"slices"
@@ -35,17 +38,37 @@ func noteKeyID(name string, kind byte, material []byte) keyID {
 	return keyID(sum[:])
 }
 
-// parseLogKey reads a note verifier key, or the base64 SPKI of a CT log.
-func parseLogKey(origin, text string) (*key, error) {
+// parseLogKey reads a note verifier key, or a DER public key in base64 or PEM.
+func parseLogKey(log *Log, text string) (*key, error) {
+	if block, _ := pem.Decode([]byte(text)); block != nil {
+		if block.Type != "PUBLIC KEY" {
+			return nil, errors.New("a PEM key must be a PUBLIC KEY")
+		}
+		return keyOfDER(log, block.Bytes)
+	}
 	// Base64 may contain '+', so only decoding tells the two forms apart.
 	if der, err := base64.StdEncoding.DecodeString(text); err == nil && len(der) > 0 && der[0] == asn1Sequence {
-		return newKey(origin, typeRFC6962, der)
+		return keyOfDER(log, der)
 	}
 	k, err := parseVerifierKey(text)
 	if err == nil && k.kind == typeCosignature {
 		return nil, errors.New("this is a witness's cosigning key, not a log's key")
 	}
 	return k, err
+}
+
+// keyOfDER gives a bare key the name and the kind of signature that its log uses.
+// Rekor v1's origins are "host - tree ID", which no CT log's can be.
+func keyOfDER(log *Log, der []byte) (*key, error) {
+	host, _, isShard := strings.Cut(log.Origin, " - ")
+	public, _ := x509.ParsePKIXPublicKey(der)
+	if public, ok := public.(ed25519.PublicKey); ok {
+		return newKey(host, typeEd25519, public)
+	}
+	if isShard || log.API == APIRekor {
+		return newKey(host, typeECDSA, der)
+	}
+	return newKey(log.Origin, typeRFC6962, der)
 }
 
 // parseVerifierKey reads "name+hex ID+base64(type, key)".
@@ -57,7 +80,7 @@ func parseVerifierKey(text string) (*key, error) {
 	id, encoded, _ := strings.Cut(rest, "+")
 	material, err := base64.StdEncoding.DecodeString(encoded)
 	if err != nil || len(material) == 0 || len(id) != 2*len(keyID{}) {
-		return nil, errors.New("want a note verifier key (name+id+base64), or the base64 DER public key of a CT log")
+		return nil, errors.New("want a note verifier key (name+id+base64), or a DER public key in base64 or PEM")
 	}
 	k, err := newKey(name, material[0], material[1:])
 	if err == nil && !strings.EqualFold(id, fmt.Sprintf("%x", k.id)) {

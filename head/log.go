@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"time"
 	"unicode"
 	"unicode/utf8"
 )
@@ -17,7 +18,11 @@ const (
 	APITiles   = "tiles"   // c2sp.org/tlog-tiles and c2sp.org/static-ct-api
 	APIRFC6962 = "rfc6962" // get-sth and get-sth-consistency
 	APISumDB   = "sumdb"   // the Go checksum database
+	APIRekor   = "rekor"   // Sigstore's Rekor v1; v2 has tiles
+	APISigsum  = "sigsum"  // get-tree-head and get-consistency-proof
 )
+
+var apis = []string{APITiles, APIRFC6962, APISumDB, APIRekor, APISigsum}
 
 // DefaultHeadsPerHour is the head budget of a log that declares none.
 const DefaultHeadsPerHour = 120
@@ -26,6 +31,8 @@ const (
 	maxHeadsPerHour = 100_000_000
 	maxOriginLen    = 1024
 	maxKeysPerLog   = 16
+	minPoll         = 10 * time.Millisecond
+	maxPoll         = time.Hour
 )
 
 // LogConfig is one [[log]] table of a logs file.
@@ -36,6 +43,9 @@ type LogConfig struct {
 	URL          string   `toml:"url,omitempty" json:"url,omitempty"`
 	API          string   `toml:"api,omitempty" json:"api,omitempty"`
 	HeadsPerHour int      `toml:"heads_per_hour,omitempty" json:"heads_per_hour,omitempty"`
+	Poll         string   `toml:"poll,omitempty" json:"poll,omitempty"` // a duration, such as "2s"
+	Retired      bool     `toml:"retired,omitempty" json:"retired,omitempty"`
+	MinIndex     int64    `toml:"min_index,omitempty" json:"min_index,omitempty"`
 }
 
 // LogID is a short name for a log: the start of the hash of its origin.
@@ -49,6 +59,9 @@ type Log struct {
 	URL          string // empty if the log is never contacted
 	API          string
 	HeadsPerHour int
+	Poll         time.Duration // the log's own interval between polls, or 0 for the network's
+	Retired      bool          // its heads are taken and compared, but it is not polled or blamed
+	MinIndex     int64         // entries below this are pruned, and their tiles are not owed
 
 	id     LogID
 	keys   []*key // in order of preference
@@ -89,7 +102,16 @@ func newLog(c LogConfig) (*Log, *fieldError) {
 		return nil, err
 	}
 	sum := sha256.Sum256([]byte(c.Origin))
-	l := &Log{Origin: c.Origin, URL: c.URL, API: c.API, HeadsPerHour: c.HeadsPerHour, id: LogID(sum[:]), config: c}
+	l := &Log{
+		Origin: c.Origin, URL: c.URL, API: c.API, HeadsPerHour: c.HeadsPerHour, Retired: c.Retired, MinIndex: c.MinIndex,
+		id: LogID(sum[:]), config: c,
+	}
+	if c.Poll != "" {
+		var err error
+		if l.Poll, err = time.ParseDuration(c.Poll); err != nil || l.Poll < minPoll || l.Poll > maxPoll {
+			return nil, badField("poll", `want a duration from %v to %v, such as "2s", not %.40q`, minPoll, maxPoll, c.Poll)
+		}
+	}
 	if c.Key != "" {
 		if err := l.addKey(c.Key); err != nil {
 			return nil, &fieldError{"key", err}
@@ -102,6 +124,9 @@ func newLog(c LogConfig) (*Log, *fieldError) {
 	}
 	if l.API == APIRFC6962 && l.keys[0].kind != typeRFC6962 {
 		return nil, badField("api", "%q needs the key of a CT log", l.API)
+	}
+	if l.API == APISigsum && l.keys[0].kind != typeEd25519 {
+		return nil, badField("api", "%q needs an Ed25519 key", l.API)
 	}
 	return l, nil
 }
@@ -119,10 +144,12 @@ func checkConfig(c LogConfig) *fieldError {
 		return badField("keys", "at most %d are allowed", maxKeysPerLog)
 	case c.URL != "" && !isWebURL(c.URL):
 		return badField("url", "want an http:// or https:// address with a host, and no password, query or fragment")
-	case !slices.Contains([]string{APITiles, APIRFC6962, APISumDB}, c.API):
-		return badField("api", "want %q, %q or %q, not %q", APITiles, APIRFC6962, APISumDB, c.API)
+	case !slices.Contains(apis, c.API):
+		return badField("api", "want one of %s, not %.40q", strings.Join(apis, ", "), c.API)
 	case c.HeadsPerHour < 1 || c.HeadsPerHour > maxHeadsPerHour:
 		return badField("heads_per_hour", "must be from 1 to %d, not %d", maxHeadsPerHour, c.HeadsPerHour)
+	case c.MinIndex < 0 || c.MinIndex > MaxTreeSize:
+		return badField("min_index", "must be from 0 to 2^62-1, not %d", c.MinIndex)
 	}
 	return nil
 }
@@ -130,7 +157,7 @@ func checkConfig(c LogConfig) *fieldError {
 // addKey puts RFC 6962 keys first, so that a checkpoint with both kinds of
 // signature is the same head as its JSON form.
 func (l *Log) addKey(text string) error {
-	k, err := parseLogKey(l.Origin, strings.TrimSpace(text))
+	k, err := parseLogKey(l, strings.TrimSpace(text))
 	if err != nil {
 		return err
 	}

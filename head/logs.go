@@ -11,7 +11,8 @@ type Logs struct {
 	byOrigin  map[string]*Log
 	byID      map[LogID]*Log
 	byCTLogID map[[32]byte]*Log
-	tables    int
+	outsized  bool
+	verifier  Ed25519Verifier
 }
 
 // NewLogs checks the configurations and parses their keys.
@@ -23,6 +24,32 @@ func NewLogs(configs []LogConfig) (*Logs, error) {
 		}
 	}
 	return ls, nil
+}
+
+// WithVerifier returns the same logs, with v in place of crypto/ed25519. Package
+// evidence checks the heads that it is given again, with [Head.Confirm].
+func (ls *Logs) WithVerifier(v Ed25519Verifier) *Logs {
+	again := emptyLogs()
+	again.verifier, again.outsized = v, ls.outsized
+	for _, l := range ls.all {
+		_ = again.add(l.config) // It has passed before.
+	}
+	return again
+}
+
+// WithOutsized returns the same logs, with room for heads of up to [MaxLongSize] and trees of
+// any size. No relay takes such a head, but it can be part of evidence, which auditors take.
+func (ls *Logs) WithOutsized() *Logs {
+	roomy := *ls
+	roomy.outsized = true
+	return &roomy
+}
+
+func (ls *Logs) maxSize() int {
+	if ls.outsized {
+		return MaxLongSize
+	}
+	return MaxSize
 }
 
 func emptyLogs() *Logs {
@@ -38,9 +65,8 @@ func (ls *Logs) add(c LogConfig) *fieldError {
 		return badField("origin", "%q is already listed; give a log's further keys in keys = [...]", other.Origin)
 	}
 	for _, k := range l.keys {
-		if e, ok := k.scheme.(*ed25519Scheme); ok && ls.tables < maxTables {
-			e.makeTable()
-			ls.tables++
+		if e, ok := k.scheme.(*ed25519Scheme); ok && ls.verifier != nil {
+			e.quick = ls.verifier(e.public)
 		}
 		if k.kind != typeRFC6962 {
 			continue

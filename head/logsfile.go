@@ -7,7 +7,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
-	"keelstone.example/treepollen/internal/tomlfile"
+	"keelstone.example/treepollen/internal/machine/tomlfile"
 )
 
 const (

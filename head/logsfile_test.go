@@ -8,7 +8,7 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/head/headtest"
-	"keelstone.example/treepollen/internal/must"
+	"keelstone.example/treepollen/internal/machine/must"
 )
 
 func table(origin, key string) string {
@@ -18,11 +18,11 @@ func table(origin, key string) string {
 func TestLogsFile(t *testing.T) {
 	key := signer.Config().Key
 	text := table("shard 1", key) + table("shard 2", key) + table("ct.example", spki(ctKey)) +
-		"url = 'http://127.0.0.1:9000/'\napi = 'rfc6962'\nheads_per_hour = 7200\n"
+		"url = 'http://127.0.0.1:9000/'\napi = 'rfc6962'\nheads_per_hour = 7200\npoll = '5m'\nretired = true\nmin_index = 512\n"
 	want := []head.LogConfig{
 		{Origin: "shard 1", Key: key, API: "tiles", HeadsPerHour: 120},
 		{Origin: "shard 2", Key: key, API: "tiles", HeadsPerHour: 120},
-		{Origin: "ct.example", Key: spki(ctKey), URL: "http://127.0.0.1:9000/", API: "rfc6962", HeadsPerHour: 7200},
+		{Origin: "ct.example", Key: spki(ctKey), URL: "http://127.0.0.1:9000/", API: "rfc6962", HeadsPerHour: 7200, Poll: "5m", Retired: true, MinIndex: 512},
 	}
 	for _, text := range []string{text, "\ufeff" + strings.ReplaceAll(text, "\n", "\r\n\r\n"), string(must.Get(head.FormatLogs(want)))} {
 		if got := must.Get(head.ParseLogs("logs.toml", []byte(text))).Configs(); !reflect.DeepEqual(got, want) {
@@ -42,6 +42,9 @@ func TestLogsFileErrorsNameLineAndCause(t *testing.T) {
 		first + "url = \n":                 "f:4: ",
 		first + "heads_per_hour = 'a'\n":   "f:4: ",
 		first + "heads_per_hour = -1\n":    "f:4: log.heads_per_hour: must be from 1",
+		first + "poll = '2'\n":             "f:4: log.poll: want a duration",
+		first + "poll = '0s'\n":            "f:4: log.poll: want a duration",
+		first + "min_index = -1\n":         "f:4: log.min_index: must be from 0",
 		first + "api = 'ftp'\n":            "f:4: log.api: want",
 		first + "api = 'rfc6962'\n":        "f:4: log.api: \"rfc6962\" needs the key of a CT log",
 		first + "url = 'log.example'\n":    "f:4: log.url: want",

@@ -19,26 +19,51 @@ type signature struct {
 // one of the log's keys must verify. An error is a [*Refusal]. The Head keeps no
 // reference to raw.
 func (ls *Logs) Open(raw []byte) (Head, error) {
-	log, c, signatures, err := ls.parse(raw)
+	if limit := ls.maxSize() + (MaxRawSize - MaxSize); len(raw) > limit {
+		return Head{}, refuse(Malformed, "a head with its signature lines may have at most %d bytes", limit)
+	}
+	h, err := ls.open(raw)
+	// Only the signature tells two heads from one whose text looks like two.
+	if err != nil && IsForged(err) {
+		if raw = tidy(raw); firstHeadLen(raw) < len(raw) {
+			return Head{}, refuse(Malformed, "expected one checkpoint and no other text")
+		}
+	}
+	return h, err
+}
+
+func (ls *Logs) open(raw []byte) (Head, error) {
+	log, c, err := ls.parse(raw)
 	if err != nil {
 		return Head{}, err
 	}
-	return log.verify(c, signatures)
+	signatures, err := log.ownSignatures(c.signatures)
+	if err != nil {
+		return Head{}, err
+	}
+	return ls.bounded(log.verify(c, signatures))
 }
 
-func (ls *Logs) parse(raw []byte) (log *Log, c checkpoint, own []signature, err error) {
-	if raw, err = onlyHead(raw); err != nil {
-		return nil, c, nil, err
+func (ls *Logs) bounded(h Head, err error) (Head, error) {
+	if len(h.Bytes()) > ls.maxSize() {
+		return Head{}, refuse(Malformed, "a head with the log's signature alone may have at most %d bytes", ls.maxSize())
 	}
-	if c, err = parseCheckpoint(raw); err != nil {
-		return nil, c, nil, err
+	return h, err
+}
+
+func (ls *Logs) parse(raw []byte) (*Log, checkpoint, error) {
+	if raw = tidy(raw); len(raw) == 0 {
+		return nil, checkpoint{}, refuse(Malformed, "the input is empty")
+	}
+	c, err := parseCheckpoint(raw, ls.outsized)
+	if err != nil {
+		return nil, c, err
 	}
 	log, ok := ls.byOrigin[string(c.origin)]
 	if !ok {
-		return nil, c, nil, refuse(UnknownKey, "no known log has this origin")
+		return nil, c, refuse(UnknownKey, "no known log has this origin")
 	}
-	own, err = log.ownSignatures(c.signatures)
-	return log, c, own, err
+	return log, c, nil
 }
 
 // ownSignatures picks the distinct lines that name one of the log's keys.
@@ -100,19 +125,19 @@ func (l *Log) verify(c checkpoint, signatures []signature) (Head, error) {
 			kept, keptMessage = signature{s.key, canonical}, message
 		}
 	}
-	return l.headOf(c, kept, keptMessage)
+	return l.headOf(c, kept, keptMessage), nil
 }
 
 func (k *key) badSignature() error {
 	return refuse(BadSignature, "the signature of key %s+%x does not verify", k.name, k.id)
 }
 
-func (l *Log) headOf(c checkpoint, kept signature, message []byte) (Head, error) {
+func (l *Log) headOf(c checkpoint, kept signature, message []byte) Head {
+	if kept.key.kind == typeRFC6962 {
+		c.text = checkpointText(l.Origin, c.tree) // Its spelling is not signed, so anyone could mark it.
+	}
 	line := appendSignatureLine(make([]byte, 0, 256), kept.key.name, kept.key.id, kept.bytes)
 	canonical := slices.Concat(c.text, []byte("\n"), line)
-	if len(canonical) > MaxSize {
-		return Head{}, refuse(Malformed, "a head with the log's signature alone may have at most %d bytes", MaxSize)
-	}
 	return Head{&verified{
 		id:        newID(l.Origin, message),
 		tree:      c.tree,
@@ -120,5 +145,5 @@ func (l *Log) headOf(c checkpoint, kept signature, message []byte) (Head, error)
 		log:       l,
 		canonical: slices.Clip(canonical),
 		textLen:   len(c.text),
-	}}, nil
+	}}
 }

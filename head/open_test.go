@@ -15,7 +15,7 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/head/headtest"
-	"keelstone.example/treepollen/internal/must"
+	"keelstone.example/treepollen/internal/machine/must"
 )
 
 const origin = "log.example/a"
@@ -32,21 +32,6 @@ func reasonOf(err error) string {
 		return r.Reason
 	}
 	return fmt.Sprint(err)
-}
-
-// open is logs.Open, and fails the test unless a batch has the same result.
-func open(t *testing.T, raw []byte) (head.Head, error) {
-	t.Helper()
-	var inBatch head.Head
-	opening, batchErr := new(head.Batch).Begin(logs, raw)
-	if batchErr == nil {
-		inBatch, batchErr = opening.Finish()
-	}
-	h, err := logs.Open(raw)
-	if fmt.Sprint(err) != fmt.Sprint(batchErr) || h.ID() != inBatch.ID() || !bytes.Equal(h.Bytes(), inBatch.Bytes()) {
-		t.Errorf("got %q, %v alone, and %q, %v in a batch", h.Bytes(), err, inBatch.Bytes(), batchErr)
-	}
-	return h, err
 }
 
 func lastLine(note string) string { return note[strings.LastIndex(note, "— "):] }
@@ -77,7 +62,7 @@ func TestSpellingsAreOneHead(t *testing.T) {
 		"other line first":       strings.Replace(good, "\n\n", "\n\n— other AAAAAAAA\n", 1),
 		"16 post-quantum others": good + strings.Repeat(postQuantum, 16),
 	} {
-		got, err := open(t, []byte(spelling))
+		got, err := logs.Open([]byte(spelling))
 		if err != nil || got.ID() != want.ID() || string(got.Bytes()) != good {
 			t.Errorf("%s: got %q, %v", name, got.Bytes(), err)
 		}
@@ -97,11 +82,11 @@ func TestRefusals(t *testing.T) {
 		{"empty", "", head.Malformed},
 		{"no signature", strings.TrimSuffix(good, lastLine(good)), head.Malformed},
 		{"two heads", good + good, head.Malformed},
-		{"leading zero", strings.Replace(good, "\n42\n", "\n042\n", 1), head.Malformed},
+		{"unsigned leading zero", strings.Replace(good, "\n42\n", "\n042\n", 1), head.BadSignature},
 		{"negative size", strings.Replace(good, "\n42\n", "\n-42\n", 1), head.Malformed},
 		{"short root", strings.Replace(good, root, root[:40], 1), head.Malformed},
 		{"root of 33 bytes", strings.Replace(good, root, root[:43]+"A", 1), head.Malformed},
-		{"size above 2^62", string(signer.Sign(head.Tree{N: head.MaxTreeSize + 1})), head.Malformed},
+		{"size 2^62", string(signer.Sign(head.Tree{N: 1 << 62})), head.Malformed},
 		{"size 0 with a root", string(signer.Sign(head.Tree{N: 0})), head.Malformed},
 		{"control character", good + "— a\x1b AAAAAAAA\n", head.Malformed},
 		{"not UTF-8", good + "— a\xff AAAAAAAA\n", head.Malformed},
@@ -118,27 +103,9 @@ func TestRefusals(t *testing.T) {
 		{"good line, then wrong sign", good + lastLine(string(signer.SignAlmost(history.Tree(42)))), head.BadSignature},
 		{"good line, then bad", good + lastLine(editSignature(good, flipLastBit)), head.BadSignature},
 	} {
-		h, err := open(t, []byte(c.raw))
+		h, err := logs.Open([]byte(c.raw))
 		if reasonOf(err) != c.reason || !h.IsZero() || head.IsForged(err) != (c.reason != head.UnknownKey) {
 			t.Errorf("%s: got %v, want %s", c.name, err, c.reason)
-		}
-	}
-}
-
-func TestOnlyTheWrongSignsOfABatchFailItsSecondStep(t *testing.T) {
-	var batch head.Batch
-	var openings []head.Opening
-	for size := int64(1); size < 30; size++ {
-		raw := signer.Sign(history.Tree(size))
-		if size%3 == 0 {
-			raw = signer.SignAlmost(history.Tree(size))
-		}
-		openings = append(openings, must.Get(batch.Begin(logs, raw)))
-	}
-	for i, opening := range openings {
-		h, err := opening.Finish()
-		if size := int64(i + 1); size%3 == 0 && (reasonOf(err) != head.BadSignature || !h.IsZero()) || size%3 != 0 && h.Size() != size {
-			t.Errorf("size %d: got %v, %v", size, h, err)
 		}
 	}
 }
@@ -185,7 +152,6 @@ func FuzzOpen(f *testing.F) {
 	f.Add(signer.Sign(history.Tree(0), "Timestamp: 1", "— like a signature"))
 	verifiers := note.VerifierList(must.Get(note.NewVerifier(signer.Config().Key)))
 	f.Fuzz(func(t *testing.T, raw []byte) {
-		_, _ = open(t, raw)
 		h, err := logs.OpenAny(raw)
 		if err != nil {
 			if _, ok := errors.AsType[*head.Refusal](err); !ok {

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 
+	"golang.org/x/mod/sumdb/tlog"
+
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/head/headtest"
 )
@@ -47,6 +49,21 @@ func TestExtremeSizesEnd(t *testing.T) {
 			_, ok := head.ImpliedRoot(m, head.Tree{N: n}, proof)
 			if ok || head.CheckConsistency(head.Tree{N: m}, head.Tree{N: n}, proof) == nil {
 				t.Errorf("%d to %d passed", m, n)
+			}
+		}
+	}
+}
+
+func TestProofsAreJudgedAsTlogDoes(t *testing.T) {
+	for n := int64(2); n < 24; n++ {
+		for m := int64(1); m < n; m++ {
+			proof := history.Proof(m, n)
+			// The same hashes, claimed for other sizes.
+			for claim := range int64(32 * 32) {
+				from, to := head.Tree{N: claim/32 + 1, Hash: history.Tree(m).Hash}, head.Tree{N: claim%32 + 1, Hash: history.Tree(n).Hash}
+				if got, want := head.CheckConsistency(from, to, proof), tlog.CheckTree(proof, to.N, to.Hash, from.N, from.Hash); (got == nil) != (want == nil) {
+					t.Fatalf("%d to %d, claimed as %d to %d: got %v, want %v", m, n, from.N, to.N, got, want)
+				}
 			}
 		}
 	}

@@ -3,9 +3,18 @@ package head
 import (
 	"bytes"
 	"iter"
+	"slices"
 )
 
 const byteOrderMark = "\ufeff"
+
+// A log may sign blank lines, and after them whatever looks like the end of one
+// head and the start of the next. No head has a tab, so in a series of heads a
+// line with one tab stands for a blank line that was signed.
+const (
+	blankLine   = "\n\n"
+	escapedLine = "\n\t\n"
+)
 
 // Split cuts a series of checkpoints into raw heads for [Logs.Open]. CRLF,
 // byte-order marks, blank lines between heads and a missing last newline make no
@@ -25,6 +34,22 @@ func Split(body []byte) iter.Seq[[]byte] {
 			rest = rest[n:]
 		}
 	}
+}
+
+// InSeries returns one checkpoint, such as [Head.Bytes], as it must stand in a
+// series of heads so that [Split] gives it back whole. That is the checkpoint
+// itself, unless the log has signed a blank line.
+func InSeries(checkpoint []byte) []byte {
+	end := bytes.LastIndex(checkpoint, []byte(blankLine)) + 1
+	if !bytes.Contains(checkpoint[:end], []byte(blankLine)) {
+		return checkpoint
+	}
+	return slices.Concat(replaceLines(checkpoint[:end], blankLine, escapedLine), checkpoint[end:])
+}
+
+// replaceLines takes two passes, because neighbouring lines share a newline.
+func replaceLines(text []byte, old, with string) []byte {
+	return bytes.ReplaceAll(bytes.ReplaceAll(text, []byte(old), []byte(with)), []byte(old), []byte(with))
 }
 
 // withUnixNewlines ends every line in a bare newline. It copies only if it must.
@@ -64,12 +89,30 @@ func firstHeadLen(b []byte) int {
 		}
 	}
 	end := len(b) - len(rest)
-	for rest = skipBlank(rest); bytes.HasPrefix(rest, []byte(signaturePrefix)); {
+	if rest = skipBlank(rest); !junk {
+		rest = skipExtensions(rest)
+	}
+	for isSignatureLine(rest) {
 		_, rest = cutLine(rest)
 		end = len(b) - len(rest)
 	}
 	return end
 }
+
+// skipExtensions goes from after a blank line to the signatures, or to the next
+// head if none come before it.
+func skipExtensions(b []byte) []byte {
+	for afterBlank := true; len(b) > 0; {
+		if signs := isSignatureLine(b); signs && afterBlank || !signs && startsLikeCheckpoint(b) {
+			break
+		}
+		afterBlank = b[0] == '\n'
+		_, b = cutLine(b)
+	}
+	return b
+}
+
+func isSignatureLine(b []byte) bool { return bytes.HasPrefix(b, []byte(signaturePrefix)) }
 
 func startsLikeCheckpoint(b []byte) bool {
 	origin, b := cutLine(b)
@@ -78,18 +121,9 @@ func startsLikeCheckpoint(b []byte) bool {
 	return len(origin) > 0 && isDigits(size) && len(root) == encodedHashLen
 }
 
-// onlyHead returns the one raw head in b, cleaned as by Split.
-func onlyHead(b []byte) ([]byte, error) {
-	if len(b) > MaxRawSize {
-		return nil, refuse(Malformed, "a head with its signature lines may have at most %d bytes", MaxRawSize)
-	}
+// tidy returns b with bare newlines, and without the blank lines around it.
+func tidy(b []byte) []byte {
 	b = skipBlank(withUnixNewlines(b))
-	if len(b) == 0 {
-		return nil, refuse(Malformed, "the input is empty")
-	}
-	n := firstHeadLen(b)
-	if len(skipBlank(b[n:])) > 0 {
-		return nil, refuse(Malformed, "expected one checkpoint and no other text")
-	}
-	return b[:n], nil
+	last := len(bytes.TrimRight(b, " \t\n"+byteOrderMark))
+	return b[:last+bytes.IndexByte(b[last:], '\n')+1]
 }

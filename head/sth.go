@@ -5,8 +5,8 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"slices"
+	"strings"
 )
 
 // STH is a CT log's signed tree head in JSON: the answer to get-sth (RFC 6962,
@@ -37,8 +37,8 @@ func (k *key) verifyRFC6962(c checkpoint, sig []byte) (message, canonical []byte
 		return nil, nil, false
 	}
 	const version, treeHash = 0, 1
-	size := binary.BigEndian.AppendUint64(nil, uint64(c.tree.N))
-	message = slices.Concat([]byte{version, treeHash}, timestamp, size, c.tree.Hash[:])
+	size := binary.BigEndian.AppendUint64(nil, c.tree.size)
+	message = slices.Concat([]byte{version, treeHash}, timestamp, size, c.tree.root[:])
 	proper, ok = k.scheme.verify(message, proper)
 	return message, slices.Concat(timestamp, k.tlsHeader(proper), proper), ok
 }
@@ -49,17 +49,32 @@ func (k *key) tlsHeader(sig []byte) []byte {
 
 // ParseSTH reads JSON without verifying it. An error is a [*Refusal].
 func ParseSTH(data []byte) (STH, error) {
-	var sth STH
+	var sth struct {
+		STH
+		// These hide the members of STH, to tell a missing number from 0.
+		TreeSize  *uint64 `json:"tree_size"`
+		Timestamp *uint64 `json:"timestamp"`
+	}
 	if len(data) > MaxRawSize {
 		return STH{}, refuse(Malformed, "a CT head in JSON may have at most %d bytes", MaxRawSize)
 	}
 	err := json.Unmarshal(bytes.TrimPrefix(data, []byte(byteOrderMark)), &sth)
 	if wrong, ok := errors.AsType[*json.UnmarshalTypeError](err); ok && wrong.Field != "" {
-		return STH{}, refuse(Malformed, "%s has the wrong JSON type or range", wrong.Field)
+		return STH{}, refuse(Malformed, "%s has the wrong JSON type or range", strings.TrimPrefix(wrong.Field, "STH."))
 	} else if err != nil {
 		return STH{}, refuse(Malformed, "a CT head must be one valid JSON object, with hashes and signature in base64")
 	}
-	return sth, nil
+	switch empty := EmptyRoot(); {
+	case sth.TreeSize != nil:
+		sth.STH.TreeSize = *sth.TreeSize
+	case !bytes.Equal(sth.Root, empty[:]): // some encoders leave out a 0
+		return STH{}, refuse(Malformed, "tree_size is missing")
+	}
+	if sth.Timestamp == nil {
+		return STH{}, refuse(Malformed, "timestamp is missing")
+	}
+	sth.STH.Timestamp = *sth.Timestamp
+	return sth.STH, nil
 }
 
 // OpenSTH verifies a CT head of the log that its LogID names. An error is a [*Refusal].
@@ -71,7 +86,7 @@ func (ls *Logs) OpenSTH(sth STH) (Head, error) {
 	if !ok {
 		return Head{}, refuse(UnknownKey, "no known log has this log_id")
 	}
-	return log.openSTH(sth)
+	return log.openSTH(sth, ls.outsized)
 }
 
 // OpenSTH verifies the log's answer to get-sth. An error is a [*Refusal].
@@ -80,7 +95,7 @@ func (l *Log) OpenSTH(data []byte) (Head, error) {
 	if err != nil {
 		return Head{}, err
 	}
-	return l.openSTH(sth)
+	return l.openSTH(sth, false)
 }
 
 // IsSTH reports whether a file's content is JSON rather than a checkpoint.
@@ -89,12 +104,12 @@ func IsSTH(data []byte) bool {
 	return bytes.HasPrefix(data, []byte("{")) && !bytes.Contains(data, []byte("\n"+signaturePrefix))
 }
 
-// OpenAny verifies a file that holds a checkpoint or a CT head in JSON. JSON
+// OpenAny verifies a file that holds a checkpoint, as [Logs.OpenHeld] does, or a CT head in JSON. JSON
 // without a log_id costs a signature check for every CT key, so this is not for
 // input from the network. An error is a [*Refusal].
 func (ls *Logs) OpenAny(data []byte) (Head, error) {
 	if !IsSTH(data) {
-		return ls.Open(data)
+		return ls.OpenHeld(data)
 	}
 	sth, err := ParseSTH(data)
 	if err != nil {
@@ -104,7 +119,7 @@ func (ls *Logs) OpenAny(data []byte) (Head, error) {
 		return ls.OpenSTH(sth)
 	}
 	for _, log := range ls.all {
-		h, err := log.openSTH(sth)
+		h, err := log.openSTH(sth, ls.outsized)
 		if refusal, _ := errors.AsType[*Refusal](err); refusal == nil || refusal.Reason == Malformed {
 			return h, err
 		}
@@ -112,27 +127,21 @@ func (ls *Logs) OpenAny(data []byte) (Head, error) {
 	return Head{}, refuse(UnknownKey, "the signature verifies under the key of no known CT log")
 }
 
-// openSTH goes by way of the checkpoint form, so that both forms obey one set of rules.
-func (l *Log) openSTH(sth STH) (Head, error) {
-	if sth.Version != 0 || len(sth.Root) != len(Hash{}) || len(sth.Signature) < tlsHeaderLen || sth.TreeSize > MaxTreeSize {
-		return Head{}, refuse(Malformed, "want sth_version 0, a tree_size up to 2^62, a root of 32 bytes and a signature")
-	}
-	c, err := parseCheckpoint(fmt.Appendf(nil, "%s\n%d\n%s\n\n", l.Origin, sth.TreeSize, Hash(sth.Root)))
-	if err != nil {
-		return Head{}, err
+func (l *Log) openSTH(sth STH, outsized bool) (Head, error) {
+	switch {
+	case sth.Version != 0:
+		return Head{}, refuse(Malformed, "sth_version must be 0")
+	case sth.TreeSize > MaxTreeSize && !outsized:
+		return Head{}, refuse(Malformed, "tree_size must be below 2^62")
+	case len(sth.Root) != len(Hash{}):
+		return Head{}, refuse(Malformed, "sha256_root_hash is missing, or does not have 32 bytes")
+	case len(sth.Signature) < tlsHeaderLen:
+		return Head{}, refuse(Malformed, "tree_head_signature is missing or cut short")
 	}
 	sig := append(binary.BigEndian.AppendUint64(nil, sth.Timestamp), sth.Signature...)
-	err = refuse(UnknownKey, "the log has no such RFC 6962 key")
-	for _, k := range l.keys {
-		if k.kind != typeRFC6962 || (len(sth.LogID) > 0 && !bytes.Equal(sth.LogID, k.ctLogID[:])) {
-			continue
-		}
-		var h Head
-		if h, err = l.verify(c, []signature{{k, sig}}); err == nil {
-			return h, nil
-		}
-	}
-	return Head{}, err
+	return l.openDetached(fullTree{sth.TreeSize, Hash(sth.Root)}, outsized, sig, func(k *key) bool {
+		return k.kind == typeRFC6962 && (len(sth.LogID) == 0 || bytes.Equal(sth.LogID, k.ctLogID[:]))
+	})
 }
 
 // STH returns h in JSON form, if it has an RFC 6962 signature.
@@ -140,12 +149,9 @@ func (h Head) STH() (STH, bool) {
 	if h.IsZero() || h.v.key.kind != typeRFC6962 {
 		return STH{}, false
 	}
-	line, _ := cutLine(h.v.canonical[h.v.textLen+1:])
-	_, encoded, _ := cutSignatureLine(line)
-	_, sig, _ := decodeSignature(encoded)
-	root, logID := h.Root(), h.v.key.ctLogID
+	sig, root, logID := h.signature(), h.Root(), h.v.key.ctLogID
 	return STH{
-		TreeSize:  uint64(h.Size()),
+		TreeSize:  h.FullSize(),
 		Timestamp: binary.BigEndian.Uint64(sig),
 		Root:      root[:],
 		Signature: sig[timestampLen:],

@@ -19,7 +19,7 @@ import (
 	"testing"
 
 	"keelstone.example/treepollen/head"
-	"keelstone.example/treepollen/internal/must"
+	"keelstone.example/treepollen/internal/machine/must"
 )
 
 const ctMillis = 1488320541206

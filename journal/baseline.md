@@ -68,6 +68,12 @@ A last run, with another seed, ended after 184 s with no output at all.
 
 ## The third comparison
 
-Its figures are in [docs/performance.md](../docs/performance.md#against-the-baseline). Settled heads now gain a fifth, with no overlap
+Its figures are in `docs/performance.md` at b7e22d2. Settled heads now gain a fifth, with no overlap
 between the runs, from intake's own connection loop. New heads gain 2.3 and 2.6 times. That is no more than in the second comparison,
 though the method differs: the baseline seldom has a step under 50 ms with 64 hand-ins in flight, so whole bursts are compared.
+
+## The first commit with homes at full size
+
+1cecbaf is the first to hold `full-hourly.toml` for 15 minutes on honest traffic, with every promise kept and a worst fork of 4.3 s.
+Compare later speed work with it. It does not do all that the redesign asked: under faults at full load it misses its limits
+([homes and receipts](homes-and-receipts.md#what-failed-at-full-size)).

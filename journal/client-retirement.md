@@ -26,8 +26,3 @@ log, and the combination is a cookie that any colluding relay can read. For a CT
 cosignature does not cover the timestamp either. So pollen serves only to let heads go. This was
 reasoned, not measured. The cost is that a client with no new head makes no hand-in, and adds to no
 crowd.
-
-## A full client refuses
-
-Dropping the oldest head would let a log push its victim's head out by withholding proofs for later
-ones. So `Add` fails at 256 heads of a log, and `pollinate` hands the surplus in once without keeping it.

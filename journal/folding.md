@@ -59,3 +59,13 @@ which was verified when it was stored. So do the look-ups for other heads of the
   compactions then lagged, so the disk read 10 to 37 MiB higher and unevenly, and scans lost their snapshots. It was taken out again.
 - A trial showed 276 MiB of memory on day 6, where the run before had 173. It had been built with cgo, as `go test` does when it finds a C
   compiler. Pebble then takes its cache from malloc, which Go's memory limit does not count. Releases are built without.
+
+## A home that is lost after folding
+
+Homes replace each other's copies of heads, but a folded head has no copy: only its hashes, in its homes' mirrors. Nothing replaced
+those unless the same auditor came back with an empty disk. Now an auditor repeats that walk through the others' old tiles whenever its ranges
+change, by a new directory or because a home has been out of reach for ten minutes. The 15 s after which heads are copied
+would set it off at every slow restart. For a log without tiles the walk must reach the tip, since even sizes after an auditor
+began are known only to their homes.
+
+A home that is away for longer than the window, and returns with its disk, does not fetch what was folded meanwhile. Its stand-in keeps that.

@@ -15,11 +15,7 @@ The first row is a trap: the further behind, the more tiles must all succeed tog
 looked more thorough than one slot, but it walked through every old head and paid for the partial tiles of each. It
 also had a double removal that crashed the process. The first version is commit 293e5f2.
 
-**A relay's tip moves only by its own polls.** Links from auditors could move it too, which would help while the log
-is slow. But the next poll would then fetch other tiles, and the log could see which public heads the relay had. A second
-cursor for the poller would fix that, at the price of two tips to reconcile. I chose the rule that fits in one line. For
-the same reason the disk sync and the callbacks run in another goroutine than the requests. A test compares the requests
-of two relays, one of which is fed links and pins, and wants the same paths at the same instants.
+Relays polled too at that time; [they now follow auditors](relays-follow-auditors.md).
 
 **Only polls date a size.** At first every new tip got a time stamp. Reading how the budget uses those, I saw that an
 auditor which catches up through a day of old links would date all of them to the present hour, and could report an

@@ -81,3 +81,21 @@ a peer that has been quiet, and a one-core VM pays for its tunnel from the relay
 
 One 32-core machine still does not hold the network. Once it falls behind, each late hand-in is tried at three more relays, and it never recovers.
 I would next cap the rig's retries, and then try a machine twice the size.
+
+## With homes and rounds
+
+174 VMs with 708 cores in three regions. The figures that stand are in [performance](../docs/performance.md#exposure-at-full-scale).
+
+| Try | Result | Cause | Change |
+|---|---|---|---|
+| 1. Too few cores | collapse; relays with 29,000 goroutines and 700 MB | readers of the mirror queued behind a lock held across the disk | readers take a snapshot |
+| 2. More cores | a storm of retries | one machine played the busiest log for everybody, and clients gave up after 0.5 s | every driver plays every log; a 1 s timeout |
+| 3. One core for each node | 83.8% within 1 s; 7 forks never out | the six busiest relays were saturated, with 45% of their time in the collector at a 176 MiB limit | refuse early, drop served tickets, a 200 MiB limit |
+| 4. Whole machines for the eight busiest | 100% within 1 s; worst fork 5.4 s | | |
+
+One of these cores takes 600 to 1,100 hand-ins a second, and the busiest relay gets 1,650. I had expected one core to do, from
+figures on a faster machine without attackers, and never repeated try 3 after its changes. For the same reason the peak fails:
+ten times the traffic now means ten times the old heads to mix and judge, where the old rig's peak was nearly all settled heads.
+
+One run of each kind was all that the time allowed, and the low rates shared their machines with other runs. I lost the first partition run's records to
+my own script, and a profile of the second by looking too late. Schedule the profile with the run.

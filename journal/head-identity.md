@@ -56,3 +56,5 @@ victim's head would be cut in two at every relay.
 
 A CT log with a note key as well has two identities for one checkpoint, with and without its
 RFC 6962 line. Merging them would lose the timestamp from the identity.
+
+Later changes: [which spellings pass](odd-heads.md), and [who checks a signature](head-verifier.md).

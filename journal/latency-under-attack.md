@@ -39,7 +39,7 @@ The first runs on a quiet machine met the goal: 37-45 ms without the attack and 
 too slow to show anything. I blamed the shared disk, and data on tmpfs changed nothing. The slow hand-ins came every 2 s, at all
 relays at once. All nodes poll on the same boundaries, and the rig served those thousand requests on the two cores that I had
 given its clients. With a third of the cores the control fell to 4-5 ms, and five attacks of six stayed under twice that.
-The figures are in [performance.md](../docs/performance.md#malicious-relays).
+The figures are in `docs/performance.md` at b7e22d2.
 
 ## What is left
 

@@ -17,7 +17,7 @@ A proof is a tree with one path opened, and a tile is a tree with all paths open
 both, merging is a union, and trimming closes paths. Proofs compose without any code for it. The one thing that
 does not fit is the ragged right end of a tree that came by proof: it is a single hash beside the tip.
 
-Measured with `TREEPOLLEN_LONG=1 go test -v -run 'CostOf|Under40' ./internal/mirror`, as keys plus values:
+Measured with `TREEPOLLEN_LONG=1 go test -v -run 'CostOf|Under40' ./internal/shared/mirror`, as keys plus values:
 
 | entries between kept sizes | 1 | 10 | 115 | 345 | 3,450 |
 |---|---|---|---|---|---|

@@ -1,5 +1,7 @@
 # The hold, and how patience follows the traffic
 
+This is the first design, and its study, as of b7e22d2. [Rounds](mix-rounds.md) and [the grid](mix-grid.md) replaced it.
+
 **Problem.** A random publisher says nothing, but the time of publication does. Over half of all relays have a colluding
 carrier, which hears of each of their crowds. At 140 hand-ins/s the whole network has under three crowds a second, so a
 head that comes out just after one is placed. All figures are from `internal/rig/mixstudy` (see [mix-road.md](mix-road.md)):

@@ -1,5 +1,7 @@
 # What makes a pooled crowd
 
+This is the first design, and its study, as of b7e22d2. [Rounds](mix-rounds.md) and [the grid](mix-grid.md) replaced it.
+
 **Problem.** At 140 hand-ins/s the quietest of 400 relays sees 50 clients in about 940 s, so it must borrow other
 relays' crowds. The starting plan had each part carry a count of its clients, and added the counts up to 50.
 

@@ -1,5 +1,7 @@
 # The road from a crowd to a feed
 
+This is the first design, and its study, as of b7e22d2. [Rounds](mix-rounds.md) and [the grid](mix-grid.md) replaced it.
+
 **Problem.** An auditor sees who published a head. If a relay's 16 fixed carriers publish its heads, a log that tags
 a victim can guess the busiest relay upstream of the publisher. We expected that to be right half the time, and
 measured about 60%.

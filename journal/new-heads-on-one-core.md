@@ -269,3 +269,5 @@ Only the first step is clear of the noise. The others that we kept rest on their
 
 Three earlier runs of the new commit gave 0.62, 2.89 and 2.31 with four heads. In the first of those the host withheld 56 s of CPU time, and under 0.3 s in all others.
 With one head a hand-in, the check is now a fifth of the relay, and so is the kernel's work to read the request and send the answer. The p99 at 500 heads a second was 6.6 to 9.5 ms in four runs, against 6.2 to 9.7 before.
+
+The comb has since been removed: see [Who checks a signature](head-verifier.md).

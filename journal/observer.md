@@ -29,3 +29,10 @@ Naming the log under `may_report` would have depended on the seed, and would hav
 when each such head is ahead, and the checker requires a cause for every moment of a report. That time comes from the simulated
 log. Taking it from the heads that nodes showed would have excused a network that stopped polling. With the times added to the old
 record afterwards, all 80 reports were true.
+
+## Forks that seemed to wait for the log
+
+In `log-quota`, two forks of 18 were held only when they were proven, after 12 and 22 s. We suspected the mix's patience and the
+homes' windows. But the record had no sighting of either victim's bytes at all, only of the same head with the other ECDSA `s`:
+nodes pass on the low one. The observer samples unresolved heads and spares the victims', which it knew by their bytes. So it
+dropped these two until evidence showed them. It now goes by what the log signed, and the same two forks are held in 2.2 s.

@@ -11,18 +11,10 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
-
-	"keelstone.example/treepollen/internal/daemon"
 )
 
 // errFailed is a run that was carried out, and broke a promise or missed an expectation.
 var errFailed = errors.New("the scenario failed")
-
-func init() {
-	if len(os.Args) > 1 && os.Args[1] == "node" {
-		daemon.RelaxTimers()
-	}
-}
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)

@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"keelstone.example/treepollen/internal/procs"
+	"keelstone.example/treepollen/internal/machine/procs"
 	"keelstone.example/treepollen/internal/rig/run"
 )
 

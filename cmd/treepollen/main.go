@@ -5,15 +5,8 @@ package main
 import (
 	"os"
 
-	"keelstone.example/treepollen/internal/cli"
-	"keelstone.example/treepollen/internal/daemon"
+	"keelstone.example/treepollen/internal/command/cli"
 )
-
-func init() {
-	if len(os.Args) > 1 && os.Args[1] == "serve" {
-		daemon.RelaxTimers()
-	}
-}
 
 func main() {
 	os.Exit(cli.Main(os.Args[1:], os.Stdin, os.Stdout, os.Stderr))

@@ -11,8 +11,8 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/head/headtest"
-	"keelstone.example/treepollen/internal/must"
-	"keelstone.example/treepollen/internal/procs"
+	"keelstone.example/treepollen/internal/machine/must"
+	"keelstone.example/treepollen/internal/machine/procs"
 	"keelstone.example/treepollen/test/harness"
 )
 

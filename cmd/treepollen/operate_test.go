@@ -12,9 +12,9 @@ import (
 	"syscall"
 	"testing"
 
-	"keelstone.example/treepollen/internal/api"
-	"keelstone.example/treepollen/internal/must"
-	"keelstone.example/treepollen/internal/procs"
+	"keelstone.example/treepollen/internal/machine/must"
+	"keelstone.example/treepollen/internal/machine/procs"
+	"keelstone.example/treepollen/internal/shared/api"
 )
 
 func TestInitAndUp(t *testing.T) {

@@ -16,7 +16,7 @@ import (
 	"golang.org/x/mod/sumdb/note"
 
 	"keelstone.example/treepollen/head"
-	"keelstone.example/treepollen/internal/must"
+	"keelstone.example/treepollen/internal/machine/must"
 )
 
 // Signer is a log's Ed25519 key.
@@ -60,6 +60,11 @@ func (s *Signer) Sign(tree head.Tree, extensionLines ...string) []byte {
 	for _, line := range extensionLines {
 		text += line + "\n"
 	}
+	return s.SignText(text)
+}
+
+// SignText signs any text that ends in a newline.
+func (s *Signer) SignText(text string) []byte {
 	signed, err := note.Sign(&note.Note{Text: text}, s.signer)
 	must.Do(err)
 	return signed

@@ -1,62 +1,95 @@
-// Package auditor wires up an auditor: a ledger that keeps every hash, asks logs
-// for the proofs that it lacks, and shows its verdicts and evidence to anyone.
+// Package auditor wires up an auditor: it takes heads from relays, keeps old ones as a home,
+// judges and publishes, cosigns, and shows its verdicts and evidence to anyone.
 package auditor
 
 import (
 	"context"
 	"net/http"
 	"sync"
+	"time"
 
-	"keelstone.example/treepollen/internal/api"
-	"keelstone.example/treepollen/internal/custody"
-	"keelstone.example/treepollen/internal/directory"
-	"keelstone.example/treepollen/internal/host"
-	"keelstone.example/treepollen/internal/ledger"
-	"keelstone.example/treepollen/internal/mix"
-	"keelstone.example/treepollen/internal/pledge"
-	"keelstone.example/treepollen/internal/statuspage"
-	"keelstone.example/treepollen/internal/witness"
+	"keelstone.example/treepollen/internal/auditor/judge"
+	"keelstone.example/treepollen/internal/auditor/road"
+	"keelstone.example/treepollen/internal/auditor/statuspage"
+	"keelstone.example/treepollen/internal/auditor/witness"
+	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/relay/custody"
+	"keelstone.example/treepollen/internal/shared/api"
+	"keelstone.example/treepollen/internal/shared/directory"
+	"keelstone.example/treepollen/internal/shared/fold"
+	"keelstone.example/treepollen/internal/shared/ledger"
+	"keelstone.example/treepollen/internal/shared/pledge"
+	"keelstone.example/treepollen/internal/shared/round"
 )
+
+// quietAfter is promise 2's time. With no head from clients for that long, a fork would miss it.
+const quietAfter = 10 * time.Minute
 
 // Auditor is one auditor.
 type Auditor struct {
-	// Ledger is what the auditor knows.
-	Ledger  *ledger.Ledger
-	env     host.Env
-	witness *witness.Witness
+	// Judge is what the auditor knows.
+	Judge *judge.Judge
+
+	env      host.Env
+	started  time.Time
+	road     *road.Road
+	witness  *witness.Witness
+	folder   *fold.Folder
+	gatherer *round.Gatherer
 }
 
 // New makes an auditor from what env's store holds.
 func New(env host.Env) *Auditor {
-	l := ledger.New(env, directory.Auditor)
+	j := judge.New(env)
 	pledge.Keep(env)
 	custody.AnswerProbes(env)
-	mix.AnswerReferrals(env, l.Judge.Refer)
-	return &Auditor{Ledger: l, env: env, witness: witness.New(env, l)}
+	a := &Auditor{
+		Judge: j, env: env, started: clock.Now(), road: road.New(env, j), witness: witness.New(env, j),
+		folder: fold.New(env, directory.Auditor, j.Ledger), gatherer: round.NewGatherer(env),
+	}
+	j.ShowAsMetrics(a.Status)
+	return a
 }
 
 // Run works until ctx ends.
 func (a *Auditor) Run(ctx context.Context) {
 	var running sync.WaitGroup
-	running.Go(func() { a.witness.Run(ctx) })
-	a.Ledger.Run(ctx)
-	running.Wait()
+	defer running.Wait()
+	for _, run := range []func(context.Context){a.Judge.Run, a.road.Run, a.witness.Run, a.folder.Run, a.gatherer.Run} {
+		running.Go(func() { run(ctx) })
+	}
 }
 
-// Ready reports whether the auditor has caught up with its peers.
-func (a *Auditor) Ready() bool { return a.Ledger.CaughtUp() }
+// Ready reports whether the auditor has caught up with its peers. Its copies as a home take as
+// long as they are many, so forks do not wait for them: until then, other homes answer look-ups.
+func (a *Auditor) Ready() bool { return a.Judge.CaughtUp() }
 
 // Status describes the auditor.
-func (a *Auditor) Status() api.Status { return a.Ledger.Status(a.Ready()) }
+func (a *Auditor) Status() api.Status {
+	status, d := a.Judge.Status(a.Ready()), a.env.Directory.Get()
+	for i := range status.Logs {
+		if log, known := d.Logs().ByOrigin(status.Logs[i].Origin); known {
+			a.Judge.Describe(log, &status.Logs[i])
+			status.Logs[i].FromClients, status.LastFromClients = a.road.FromClients(log.ID())
+		}
+	}
+	status.Quiet = clock.Now().Sub(a.started) > quietAfter && clock.Now().Sub(status.LastFromClients) > quietAfter
+	for _, node := range a.Judge.Feed.Roll() {
+		listed, _ := d.Node(node.Name)
+		status.Nodes = append(status.Nodes, api.NodeStatus{Name: node.Name, Role: string(listed.Role), Version: node.Version, LastHeard: node.LastHeard})
+	}
+	return status
+}
 
 // Handler serves the auditor's public routes.
 func (a *Auditor) Handler() http.Handler {
-	mux := a.Ledger.Routes(a.Ready)
-	mux.HandleFunc("GET /v1/heads", a.query(true, a.heads))
-	mux.HandleFunc("GET /v1/unresolved", a.query(true, a.unresolved))
-	mux.HandleFunc("GET /v1/rate", a.query(true, a.rate))
-	mux.HandleFunc("GET /v1/forks", a.query(false, a.forks))
+	mux := a.Judge.Routes(a.Ready, a.Status)
+	mux.HandleFunc("GET /v1/heads", ledger.WhenReady(a.Ready, a.Judge.Query(true, a.heads)))
+	mux.HandleFunc("GET /v1/unresolved", ledger.WhenReady(a.Ready, a.Judge.Query(true, a.unresolved)))
+	mux.HandleFunc("GET /v1/rate", ledger.WhenReady(a.Ready, a.Judge.Query(true, a.rate)))
+	mux.HandleFunc("POST /v1/evidence", a.Judge.FewAtOnce(a.takeEvidence))
 	a.witness.Register(mux)
-	statuspage.Register(mux, a.env, a.Ledger)
+	statuspage.Register(mux, a.env, a.Judge, a.Status)
 	return mux
 }

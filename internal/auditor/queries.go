@@ -2,101 +2,125 @@ package auditor
 
 import (
 	"bytes"
+	"context"
 	"encoding/hex"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"net/http"
 	"slices"
 	"strconv"
 
+	"golang.org/x/sync/errgroup"
+
 	"keelstone.example/treepollen/head"
-	"keelstone.example/treepollen/internal/api"
-	"keelstone.example/treepollen/internal/entry"
-	"keelstone.example/treepollen/internal/feed"
-	"keelstone.example/treepollen/internal/kv"
-	"keelstone.example/treepollen/internal/ledger"
+	"keelstone.example/treepollen/internal/machine/kv"
+	"keelstone.example/treepollen/internal/shared/api"
+	"keelstone.example/treepollen/internal/shared/entry"
+	"keelstone.example/treepollen/internal/shared/feed"
+	"keelstone.example/treepollen/internal/shared/home"
+	"keelstone.example/treepollen/internal/shared/ledger"
 )
 
-// question is a query's parameters.
-type question struct {
-	logs  []*head.Log
-	after feed.Key
-	size  string
+// judged is a stored head with this auditor's verdict.
+type judged struct {
+	feed.Entry
+	verdict ledger.Verdict
 }
 
-func (a *Auditor) query(needsOrigin bool, answer func(question) (any, error)) http.HandlerFunc {
-	return ledger.WhenReady(a.Ready, func(w http.ResponseWriter, r *http.Request) {
-		logs := a.env.Directory.Get().Logs()
-		q := question{logs: logs.All(), size: r.FormValue("size")}
-		if origin := r.FormValue("origin"); origin != "" {
-			log, known := logs.ByOrigin(origin)
-			if !known {
-				ledger.WriteError(w, http.StatusNotFound, fmt.Sprintf("no log has the origin %.200q", origin))
-				return
-			}
-			q.logs = []*head.Log{log}
-		} else if needsOrigin {
-			ledger.WriteError(w, http.StatusBadRequest, "the origin parameter is missing")
-			return
+func pageOf(heads []judged) api.Heads {
+	page := ledger.NewHeadsPage()
+	for _, h := range heads {
+		if !page.Add(h.Entry, h.verdict.String()) {
+			break
 		}
-		after, err := hex.DecodeString(r.FormValue("after"))
-		if err != nil || len(after) != 0 && len(after) != feed.KeySize {
-			ledger.WriteError(w, http.StatusBadRequest, `after must be the "next" of an earlier answer`)
-			return
-		}
-		copy(q.after[:], after)
-		result, err := answer(q)
-		if err != nil {
-			ledger.WriteError(w, http.StatusBadRequest, err.Error())
-			return
-		}
-		ledger.WriteJSON(w, http.StatusOK, result)
-	})
-}
-
-func (a *Auditor) page(keys []feed.Key) api.Heads {
-	page := api.Heads{Heads: a.Ledger.Describe(keys)}
-	if len(keys) == ledger.PageSize {
-		page.Next = hex.EncodeToString(keys[len(keys)-1][:])
 	}
-	return page
+	return page.Heads
 }
 
-func (a *Auditor) heads(q question) (any, error) {
-	size, err := strconv.ParseInt(q.size, 10, 64)
+// heads lists the public heads of a size, and those that its homes keep.
+func (a *Auditor) heads(ctx context.Context, q ledger.Question) (any, error) {
+	size, err := strconv.ParseInt(q.Values.Get("size"), 10, 64)
 	if err != nil || size < 0 {
 		return nil, errors.New("size must be a whole number that is not negative")
 	}
-	prefix := entry.SizePrefix(entry.KindHead, q.logs[0].ID(), size)
-	var keys []feed.Key
-	a.Ledger.Feed.Scan(slices.MaxFunc([][]byte{prefix, append(q.after[:], 0)}, bytes.Compare), kv.End(prefix), func(record feed.Record) bool {
-		keys = append(keys, record.Key)
-		return len(keys) < ledger.PageSize
-	})
-	return a.page(keys), nil
-}
-
-func (a *Auditor) unresolved(q question) (any, error) {
-	return a.page(a.Ledger.Judge.Unresolved(q.logs[0].ID(), q.after, ledger.PageSize)), nil
-}
-
-func (a *Auditor) rate(q question) (any, error) {
-	keys := slices.DeleteFunc(slices.Clone(a.Ledger.Budget.State(q.logs[0]).Report.Heads), func(key feed.Key) bool {
-		return bytes.Compare(key[:], q.after[:]) <= 0
-	})
-	slices.SortFunc(keys, func(a, b feed.Key) int { return bytes.Compare(a[:], b[:]) })
-	return a.page(keys[:min(len(keys), ledger.PageSize)]), nil
-}
-
-func (a *Auditor) forks(q question) (any, error) {
-	forks := a.Ledger.Judge.Forks(q.logs, q.after, ledger.PageSize)
-	page := api.Forks{Forks: make([]json.RawMessage, len(forks))}
-	for i, fork := range forks {
-		page.Forks[i] = fork.JSON
+	log := q.Logs[0].ID()
+	// Public heads are read before and after, since one may leave for its homes meanwhile.
+	found := a.public(log, size, q.After)
+	copies, complete := a.Judge.Homes.Find(ctx, log, size, q.After)
+	found = append(a.public(log, size, q.After), found...)
+	for _, e := range copies {
+		found = append(found, judged{e, a.Judge.VerdictOnCopy(e)})
 	}
-	if len(forks) == ledger.PageSize {
-		page.Next = hex.EncodeToString(forks[len(forks)-1].Key[:])
+	slices.SortStableFunc(found, func(x, y judged) int { return ledger.CompareKeys(x.Key, y.Key) })
+	found = slices.CompactFunc(found, func(x, y judged) bool { return x.Key == y.Key })
+	if len(found) == 0 && !complete {
+		return nil, fmt.Errorf("no home of that size answers; %w", ledger.ErrUnavailable)
+	}
+	page := pageOf(found[:min(len(found), home.FoundAtOnce)])
+	if page.Partial = !complete; page.Next == "" && len(found) >= home.FoundAtOnce {
+		page.Next = hex.EncodeToString(found[home.FoundAtOnce-1].Key[:])
 	}
 	return page, nil
+}
+
+func (a *Auditor) public(log head.LogID, size int64, after feed.Key) (found []judged) {
+	prefix := entry.SizePrefix(entry.KindHead, log, size)
+	if first := slices.MaxFunc([][]byte{prefix, append(after[:], 0)}, bytes.Compare); bytes.HasPrefix(first, prefix) {
+		a.Judge.Feed.Scan(first, kv.End(prefix), func(record feed.Record) bool {
+			record.Body = slices.Clone(record.Body)
+			found = append(found, judged{record.Entry, ledger.VerdictOf(record)})
+			return len(found) < home.FoundAtOnce
+		})
+	}
+	return found
+}
+
+func (a *Auditor) unresolved(_ context.Context, q ledger.Question) (any, error) {
+	page, keys := ledger.NewHeadsPage(), a.Judge.Unresolved(q.Logs[0].ID(), q.After, ledger.PageSize)
+	for _, key := range keys {
+		record, _ := a.Judge.Feed.Get(key)
+		if !page.Add(record.Entry, api.Unresolved) {
+			return page.Heads, nil
+		}
+	}
+	if len(keys) == ledger.PageSize {
+		page.Next = hex.EncodeToString(keys[len(keys)-1][:])
+	}
+	return page.Heads, nil
+}
+
+// rateAtOnce bounds the heads that one answer fetches from their homes.
+const rateAtOnce = 256
+
+func (a *Auditor) rate(ctx context.Context, q ledger.Question) (any, error) {
+	keys := slices.DeleteFunc(a.Judge.ReportedHeads(q.Logs[0].ID()), func(key feed.Key) bool { return ledger.CompareKeys(key, q.After) <= 0 })
+	found, err := a.gather(ctx, keys[:min(len(keys), rateAtOnce)])
+	page := pageOf(found)
+	if page.Next == "" && len(keys) > rateAtOnce {
+		page.Next = hex.EncodeToString(keys[rateAtOnce-1][:])
+	}
+	return page, err
+}
+
+// gather finds the heads of keys, here or at their homes. It leaves out those that were folded.
+func (a *Auditor) gather(ctx context.Context, keys []feed.Key) ([]judged, error) {
+	found := make([]judged, len(keys))
+	var finding errgroup.Group
+	finding.SetLimit(32)
+	for i, key := range keys {
+		if record, public := a.Judge.Feed.Get(key); public {
+			found[i] = judged{record.Entry, ledger.VerdictOf(record)}
+			continue
+		}
+		finding.Go(func() error {
+			e, kept, complete := a.Judge.Homes.FindOne(ctx, key)
+			if kept {
+				found[i] = judged{e, a.Judge.VerdictOnCopy(e)}
+			} else if !complete {
+				return fmt.Errorf("no home of some head answers; %w", ledger.ErrUnavailable)
+			}
+			return nil
+		})
+	}
+	err := finding.Wait()
+	return slices.DeleteFunc(found, func(h judged) bool { return h.Body == nil }), err
 }

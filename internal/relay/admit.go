@@ -2,153 +2,152 @@ package relay
 
 import (
 	"context"
-	"net/netip"
+	"encoding/json"
+	"time"
 
 	"keelstone.example/treepollen/head"
-	"keelstone.example/treepollen/internal/api"
-	"keelstone.example/treepollen/internal/budget"
-	"keelstone.example/treepollen/internal/clock"
-	"keelstone.example/treepollen/internal/intake"
-	"keelstone.example/treepollen/internal/judge"
+	"keelstone.example/treepollen/internal/machine/visitor"
+	"keelstone.example/treepollen/internal/relay/intake"
+	"keelstone.example/treepollen/internal/relay/mix"
+	"keelstone.example/treepollen/internal/shared/api"
+	"keelstone.example/treepollen/internal/shared/receipt"
 )
 
-// course is what a head that is not public needs next.
-type course int
-
-const (
-	toMix course = iota
-	// asTag: its log is over budget and a settled head covers it.
-	asTag
-	// asPossibleTag: the same, but it may be the log's current head, which a replay must not get refused.
-	asPossibleTag
-	// toWait: its log is over budget, and the mirror may soon tell a tag from a fork.
-	toWait
-	// toThrottle: this relay will not be able to judge it.
-	toThrottle
-)
-
-// courseOf looks only at public knowledge, so a pending head gets the course of
-// one never seen.
-func (r *Relay) courseOf(h head.Head) course { return r.courseAt(h, r.ledger.Budget.Standing(h)) }
-
-func (r *Relay) courseAt(h head.Head, standing budget.Standing) course {
-	if _, polled := r.ledger.JustPolled(h); polled || standing.Current && !standing.Over {
-		return toMix
-	}
-	switch verdict := r.ledger.Judge.Check(h.LogID(), h.Tree()); {
-	case verdict == judge.Conflicting:
-		return toMix
-	case verdict == judge.Unresolved && !r.isAhead(h):
-		return toThrottle
-	case !standing.Over:
-		return toMix
-	}
-	switch _, covered := r.ledger.Cover(h); {
-	case !covered:
-		return toWait
-	case standing.Doubtful:
-		return asPossibleTag
-	default:
-		return asTag
-	}
+// A climber is a head of a hand-in that goes up.
+type climber struct {
+	index int // in the hand-in
+	course
+	stay *stay
 }
 
-// isAhead reports whether h is larger than a mirror that follows the log's tiles.
-func (r *Relay) isAhead(h head.Head) bool {
-	m := r.ledger.Mirrors.Of(h.LogID())
-	if m == nil || h.Log().URL == "" || h.Log().API == head.APIRFC6962 {
-		return false
+// Admit implements intake.Backend. It carries out the course of each head.
+func (r *Relay) Admit(ctx context.Context, in intake.HandIn) (results []api.Result, ticketID string) {
+	ready := r.Ready()
+	if in.Pollen != nil {
+		r.public.prover.askers.Add(1)
 	}
-	tip, ok := m.Tip()
-	return ok && h.Size() > tip.Size()
-}
-
-// isOld reports whether h could be a replay, and so needs room in the publishers' old lane.
-func (r *Relay) isOld(h head.Head) bool { return r.ledger.LaneOf(h) == budget.LaneOld }
-
-func (r *Relay) oldPerHour() int { return budget.OldPerHour(r.env.Directory.Get()) }
-
-func (r *Relay) passesThrottle(h head.Head, priority bool) bool {
-	if r.isOld(h) {
-		return r.blind.TakeOld(h, r.oldPerHour(), priority)
-	}
-	return r.blind.Take(h, priority)
-}
-
-// throttle reports whether a client's head may go on now, and else keeps it
-// waiting. A client's first few old heads have priority, so that a score of
-// replaying addresses cannot shut a victim out.
-func (r *Relay) throttle(client netip.Addr, h head.Head) bool {
-	within, few := true, true
-	if r.isOld(h) {
-		within, few = r.oldByClient.Take(client, len(r.env.Directory.Get().Relays()))
-	}
-	switch {
-	case within && r.passesThrottle(h, few):
-		return true
-	case few:
-		r.turnedAway.Squeeze(h)
-	default:
-		r.pastShare.Squeeze(h)
-	}
-	return false
-}
-
-// Admit implements intake.Backend.
-func (r *Relay) Admit(ctx context.Context, client netip.Addr, fresh []head.Head, settled int) []intake.Outcome {
-	outcomes := make([]intake.Outcome, len(fresh))
-	var mixed, sealed []head.Head
-	var pacer clock.Pacer
-	for i, h := range fresh {
-		// The relay's own copy stands in, so that other signature bytes go no further.
-		h, public := r.ledger.OwnCopy(h)
-		next := toMix
-		if !public {
-			next = r.courseOf(h)
+	results = make([]api.Result, len(in.Heads))
+	climbers := make([]climber, 0, 8) // on the stack
+	needsTicket := false
+	for i, h := range in.Heads {
+		if h.IsZero() {
+			continue
 		}
-		if next != toMix { // Tags and replays come by the hundred.
-			pacer.Pace()
+		var next course
+		var toPollen link
+		if results[i], next, toPollen = r.answer(h, in.Pollen); next.up {
+			climbers = append(climbers, climber{index: i, course: next})
 		}
-		switch {
-		case next == asTag:
-			outcomes[i] = r.refuse(h)
-		case next == asPossibleTag, next == toWait && !r.held.Admit(h), next == toThrottle && !r.throttle(client, h):
-			outcomes[i].Status = api.Retry
-		case next == toWait:
-			sealed = append(sealed, h)
-		default:
-			sealed, mixed = append(sealed, h), append(mixed, h)
-		}
+		needsTicket = needsTicket || toPollen == unproven
 	}
+	var t *ticket
+	if needsTicket && ready {
+		t = newTicket(in, results, r.public)
+	}
+
 	// The mix comes first: a fork gets out even if no copies can be made.
-	status := api.Retry
-	if r.mix.HandIn(client, mixed, settled+len(fresh)-len(mixed)) && (len(sealed) == 0 || r.custody.Seal(ctx, sealed) == nil) {
-		status = api.Durable
+	entries := make([]mix.Entry, len(climbers))
+	for i := range climbers {
+		entries[i] = r.entryOf(in.Heads[climbers[i].index], &climbers[i], t)
 	}
-	for i := range outcomes {
-		if outcomes[i].Status == "" {
-			outcomes[i].Status = status
+	taken := r.mix.HandIn(in.Client, entries)
+	stays := make([]*stay, 0, len(climbers))
+	for i, c := range climbers {
+		if c.seal && taken[i] {
+			stays = append(stays, c.stay)
 		}
 	}
-	return outcomes
+	if ready && len(stays) > 0 && ctx.Err() == nil {
+		r.lodging.seal(ctx, visitor.Of(in.Client), stays)
+	}
+	for _, c := range climbers {
+		if c.seal && !c.stay.sealed {
+			results[c.index].Status = api.Retry
+		}
+	}
+	if !ready {
+		for i := range results {
+			results[i] = api.Result{Status: api.Retry, OverBudget: results[i].OverBudget}
+		}
+	}
+	if t != nil {
+		ticketID = r.tickets.issue(t)
+	}
+	return results, ticketID
 }
 
-// refuse gives the client a common head to hold in place of its tag: the pollen
-// if that is large enough, since it is cosigned.
-func (r *Relay) refuse(tag head.Head) intake.Outcome {
-	var candidates []intake.Grain
-	for _, grain := range r.Pollen().Grains {
-		if grain.Head.LogID() == tag.LogID() {
-			candidates = append(candidates, grain)
+// answer returns a head's course, and its result if that course goes well.
+func (r *Relay) answer(h head.Head, pollen *intake.Pollen) (result api.Result, next course, toPollen link) {
+	result.Status = api.Durable
+	if grain, ok := pollen.Of(h.LogID()); ok {
+		result.Proof, _ = r.public.prover.prove(h.Tree(), nil, grain)
+	}
+	if result.Proof != nil {
+		toPollen = proven
+	} else if pollen != nil {
+		toPollen = unproven
+	}
+	if next = courseOf(h, r.public, toPollen); next.refuse {
+		if refusal, ok := r.refusal(h); ok {
+			return refusal, next, toPollen
+		}
+		next = course{seal: true, up: true} // The mirror has just lost the hashes.
+	}
+	if next.accuse {
+		if e, ok := r.public.Accuse(h); ok {
+			result.Evidence, _ = json.Marshal(e) // Only the zero Evidence fails.
 		}
 	}
-	if cover, ok := r.ledger.Cover(tag); ok {
-		candidates = append(candidates, intake.Grain{Head: cover, Note: cover.Bytes()})
+	result.OverBudget = r.public.OverBudget(h.LogID())
+	return result, next, toPollen
+}
+
+// refusal gives the client a common head to hold in place of its tag: the pollen
+// if that extends the tag, since it is cosigned.
+func (r *Relay) refusal(tag head.Head) (api.Result, bool) {
+	common, _ := r.Pollen().Of(tag.LogID())
+	var proof head.Proof
+	var ok bool
+	if !common.Head.IsZero() {
+		proof, ok = r.public.prover.prove(tag.Tree(), nil, common)
 	}
-	for _, common := range candidates {
-		if proof, ok := r.Prove(tag.LogID(), tag.Tree(), common.Head.Tree()); ok {
-			return intake.Outcome{Status: api.Refused, Common: common.Note, Proof: proof}
+	if !ok {
+		cover, _ := r.public.Cover(tag)
+		common = intake.Grain{Head: cover, Note: cover.Bytes()}
+		proof, ok = r.public.prover.prove(tag.Tree(), nil, common)
+	}
+	return api.Result{
+		Status: api.Refused, Reason: api.HeadRate, Common: string(common.Note), Proof: proof,
+		Detail: "this head does not fit in the log's budget of heads; hold the common head instead",
+	}, ok
+}
+
+// entryOf prepares a head for the mix, and has its receipt taken to custody's accounts and to the ticket, if any.
+func (r *Relay) entryOf(h head.Head, c *climber, t *ticket) mix.Entry {
+	// The relay's own copy stands in, so that other signature bytes go no further.
+	h, _ = r.public.OwnCopy(h)
+	s, index := &stay{head: h, urgent: c.urgent}, c.index
+	c.stay = s
+	e := mix.Entry{Head: h, Urgent: c.urgent, Result: func(got receipt.Receipt) {
+		r.lodging.leave(s)
+		if t != nil {
+			r.tickets.note(t, index, findingOf(h, got, r.Logs()))
+		}
+	}}
+	if c.wait {
+		end := time.Now().Add(r.env.Directory.Get().Timing().Grace)
+		e.Wait = func() bool { return time.Now().Before(end) && courseOf(h, r.public, unasked).wait }
+	}
+	return e
+}
+
+// adopt takes the heads that custody has recovered or inherited, or still holds after an epoch.
+func (r *Relay) adopt(heads []head.Head) {
+	var unsafe []head.Head
+	for _, h := range heads {
+		if !r.lodging.isSafe(h) {
+			unsafe = append(unsafe, h)
 		}
 	}
-	return intake.Outcome{Status: api.Retry}
+	r.mix.Add(unsafe)
 }

@@ -1,60 +1,62 @@
-// Package relay wires up a relay: heads from intake go into custody and the
-// mix, and from the mix into the ledger.
+// Package relay is the door of the network. It takes heads from clients, makes them
+// durable in custody, sends them up through the mix, and tells each client what came
+// of its own. It judges nothing for others and publishes nothing.
+//
+// course.go shows a head's whole course, and admit.go carries it out. What a client
+// is told depends only on public knowledge and on the receipts of its own hand-in.
 package relay
 
 import (
 	"context"
 	"net/http"
-	"net/netip"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"keelstone.example/treepollen/head"
-	"keelstone.example/treepollen/internal/api"
-	"keelstone.example/treepollen/internal/budget"
-	"keelstone.example/treepollen/internal/clock"
-	"keelstone.example/treepollen/internal/custody"
-	"keelstone.example/treepollen/internal/directory"
-	"keelstone.example/treepollen/internal/host"
-	"keelstone.example/treepollen/internal/intake"
-	"keelstone.example/treepollen/internal/judge"
-	"keelstone.example/treepollen/internal/ledger"
-	"keelstone.example/treepollen/internal/mix"
-	"keelstone.example/treepollen/internal/pledge"
-	"keelstone.example/treepollen/internal/pollen"
+	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/relay/custody"
+	"keelstone.example/treepollen/internal/relay/intake"
+	"keelstone.example/treepollen/internal/relay/mix"
+	"keelstone.example/treepollen/internal/relay/pollen"
+	"keelstone.example/treepollen/internal/shared/api"
+	"keelstone.example/treepollen/internal/shared/directory"
+	"keelstone.example/treepollen/internal/shared/fold"
+	"keelstone.example/treepollen/internal/shared/home"
+	"keelstone.example/treepollen/internal/shared/ledger"
+	"keelstone.example/treepollen/internal/shared/pledge"
 )
 
 // Relay is one relay. It is the intake.Backend of its client routes.
 type Relay struct {
 	env     host.Env
-	ledger  *ledger.Ledger
+	public  *public
 	custody *custody.Custody
+	lodging *lodging
 	mix     *mix.Mix
 	pollen  *pollen.Gatherer
-	ready   atomic.Bool
-
-	blind       budget.Blind
-	oldByClient budget.OldByClient
-	// held waits for the mirror, under custody. turnedAway waits for the blind
-	// throttle, and was never acknowledged.
-	held, turnedAway budget.Room
-	// pastShare has the old heads of clients that sent more than their part.
-	pastShare budget.Room
-	dealt     budget.Accounts
-	// lastTag is when the relay last dropped a pending head as a tag, by log.
-	lastTag sync.Map
+	tickets *tickets
+	// copies makes up for missing auditors. The door never reads it.
+	copies *home.Keeper
+	folder *fold.Folder
+	ready  atomic.Bool
 }
 
 // New makes a relay from what env's store holds.
 func New(env host.Env) *Relay {
-	r := &Relay{env: env, ledger: ledger.New(env, directory.Relay)}
-	r.pollen = pollen.New(env, r.ledger)
-	pledge.Keep(env)
+	p := &public{Ledger: ledger.New(env, ledger.Options{}), directory: env.Directory}
+	p.prover = prover{mirrors: p.Mirrors, logs: map[head.LogID]provenLog{}}
+	r := &Relay{env: env, public: p, lodging: newLodging(p), tickets: newTickets(ticketBytes)}
+	r.pollen = pollen.New(env, pollen.Public{Common: p.common, Largest: p.largest, Forked: p.Forked, Proofs: p.prover.ahead})
 	r.mix = mix.New(env, mix.Hooks{
-		Public: r.ledger.Listed, Done: r.done, Accept: r.acceptDealt, Publish: r.ledger.PublishBatch, Stuck: r.stuck,
+		Done:      func(h head.Head) bool { return isDone(h, p) },
+		Conflicts: r.Conflicts, Upstream: p.Feed.Upstream, Receipted: r.lodging.noteReceipt,
 	})
-	r.custody = custody.New(env, custody.Hooks{Safe: r.safe, Adopt: r.adopt, Old: r.isOld})
+	r.custody = custody.New(env, custody.Hooks{Safe: r.lodging.isSafe, Adopt: r.adopt})
+	r.lodging.open(r.custody)
+	r.copies, r.folder = home.NewKeeper(env, nil), fold.New(env, directory.Relay, p.Ledger)
+	pledge.Keep(env)
+	p.ShowAsMetrics(r.Status)
 	return r
 }
 
@@ -62,10 +64,12 @@ func New(env host.Env) *Relay {
 func (r *Relay) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
-	for _, run := range []func(context.Context){r.ledger.Run, r.custody.Run, r.mix.Run, r.pollen.Run, r.reviewRooms} {
+	for _, run := range []func(context.Context){
+		r.public.Run, r.public.fillTable, r.public.HandOverLegacy, r.custody.Run, r.mix.Run, r.pollen.Run, r.copies.Run, r.folder.Run,
+	} {
 		running.Go(func() { run(ctx) })
 	}
-	for _, ready := range []<-chan struct{}{r.ledger.Feed.Ready(), r.custody.Ready()} {
+	for _, ready := range []<-chan struct{}{r.public.Feed.Ready(), r.custody.Ready()} {
 		select {
 		case <-ready:
 		case <-ctx.Done():
@@ -74,16 +78,24 @@ func (r *Relay) Run(ctx context.Context) {
 	}
 	r.ready.Store(true)
 	r.env.Log.Info("caught up; taking hand-ins")
-	for clock.Sleep(ctx, time.Minute) {
-		r.dealt.Expire()
+	for clock.Sleep(ctx, r.env.Directory.Get().Timing().Tick) {
+		r.lodging.review()
+		r.tickets.expire()
 	}
 }
 
 // Handler serves the routes that are not intake's.
-func (r *Relay) Handler() http.Handler { return r.ledger.Routes(r.Ready) }
+func (r *Relay) Handler() http.Handler { return r.public.Routes(r.Ready, r.Status) }
 
 // Status describes the relay.
-func (r *Relay) Status() api.Status { return r.ledger.Status(r.Ready()) }
+func (r *Relay) Status() api.Status {
+	status := r.public.Status(r.Ready())
+	status.Quiet, status.ShortOfCopies = r.mix.Quiet(), r.custody.ShortOfCopies()
+	return status
+}
+
+// Settled reports whether h is public, and on the disks of this relay and its neighbours.
+func (r *Relay) Settled(h head.Head) bool { return r.public.Settled(h) }
 
 // Ready implements intake.Backend.
 func (r *Relay) Ready() bool { return r.ready.Load() }
@@ -91,27 +103,16 @@ func (r *Relay) Ready() bool { return r.ready.Load() }
 // Logs implements intake.Backend.
 func (r *Relay) Logs() *head.Logs { return r.env.Directory.Get().Logs() }
 
-// Settled implements intake.Backend.
-func (r *Relay) Settled(h head.Head) bool { return r.ledger.Settled(h) }
+// Table implements intake.Backend.
+func (r *Relay) Table() *intake.Table { return r.public.table.Load() }
 
-// Visit implements intake.Backend.
-func (r *Relay) Visit(client netip.Addr, settled int) { r.mix.HandIn(client, nil, settled) }
+// Conflicts implements intake.Backend.
+func (r *Relay) Conflicts(log head.LogID, tree head.Tree) bool {
+	return r.public.Check(log, tree) == ledger.Conflicting
+}
 
 // Backlog implements intake.Backend.
 func (r *Relay) Backlog(heads int) { r.custody.Backlog(heads) }
 
 // Pollen implements intake.Backend.
 func (r *Relay) Pollen() *intake.Pollen { return r.pollen.Pollen() }
-
-// Prove implements intake.Backend.
-func (r *Relay) Prove(log head.LogID, from, to head.Tree) (head.Proof, bool) {
-	if from == to || from.N == 0 {
-		return head.Proof{}, head.CheckConsistency(from, to, nil) == nil
-	}
-	m := r.ledger.Mirrors.Of(log)
-	if m == nil || from.N > to.N || r.ledger.Judge.Check(log, from) != judge.Consistent {
-		return nil, false
-	}
-	proof, ok := m.Prove(from.N, to.N)
-	return proof, ok && head.CheckConsistency(from, to, proof) == nil
-}

@@ -18,8 +18,9 @@ import (
 	"github.com/chromedp/cdproto/network"
 	"github.com/chromedp/chromedp"
 
-	"keelstone.example/treepollen/internal/clock"
-	"keelstone.example/treepollen/internal/must"
+	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/must"
+	"keelstone.example/treepollen/test/harness"
 )
 
 // tab is Chromium with one page open.
@@ -86,28 +87,49 @@ func (b *tab) expect(t *testing.T, selector string, wanted ...string) {
 	}
 }
 
+// open loads a page, which stays still for ten seconds.
 func (b *tab) open(url string) {
-	must.Do(chromedp.Do(b.ctx, chromedp.Navigate(url)))
+	must.Do(chromedp.Do(b.ctx, chromedp.Navigate("about:blank"), chromedp.Navigate(url)))
 	eval[int](b, `[...document.querySelectorAll("details")].map(d => d.open = true).length`)
 }
 
 func TestStatusPage(t *testing.T) {
 	b := openTab(t)
 	longLine := strings.Repeat("W", 600)
-	page := startNetwork(t, longLine).URL + "/"
-	b.open(page)
+	nodes, spoil := startNetwork(t, longLine)
+	page := nodes.Auditors[0].URL + "/"
+	b.open(page + "#logs")
+	b.expect(t, ".banner.good", "No fork is proven")
+	b.expect(t, "#pulse", "4 of 4")
+	b.screenshot("calm")
+	spoil()
 
-	t.Run("shows each log, the fork and the peers", func(t *testing.T) {
-		b.expect(t, ".banner", "1 log has signed two histories", "1 log needs attention")
+	t.Run("turns red by itself", func(t *testing.T) {
+		harness.Await(t, "the page reloaded", func() bool {
+			// It fails while the page reloads.
+			text, _ := chromedp.Run(b.ctx, chromedp.Evaluate[string](`document.body.innerText`))
+			return strings.Contains(text, "3 of 4") && strings.Contains(text, "two histories")
+		})
+		b.open(page)
+		if green := b.texts(".good"); len(green) > 0 {
+			t.Errorf("still green: %q", green)
+		}
+	})
+
+	t.Run("shows each log, the fork and the nodes", func(t *testing.T) {
+		b.expect(t, ".banner.bad", hostileOrigin+" has signed two histories. First seen 20")
+		b.expect(t, ".banner.warn", "example.com/tagger signs enough heads", "Some relays are silent")
 		b.expect(t, "tbody tr:nth-child(1)", "1,000,000,100", "forked", "1 unresolved")
 		b.expect(t, "tbody tr:nth-child(2)", "example.com/tagger", "of 10", "over budget")
-		b.expect(t, "tbody tr:nth-child(3)", "example.com/honest", "300", "no conflict seen")
+		b.expect(t, "tbody tr:nth-child(3)", "example.com/honest", "300", " heads", "1 from polls", "no conflict seen")
 		b.expect(t, ".fork svg", "last common head", "below size 1,000,000,050")
-		b.expect(t, ".branch.bad", "size 1,000,000,050", "off the followed branch")
-		b.expect(t, ".branch.good", "size 1,000,000,100", "on the followed branch")
+		b.expect(t, ".branch", "size 1,000,000,050", "as someone else saw it", "size 1,000,000,100", "as this auditor saw it")
+		if colours := eval[[]string](b, `[...document.querySelectorAll(".branch circle")].map(e => getComputedStyle(e).fill)`); len(slices.Compact(colours)) != 1 {
+			t.Errorf("the branches have the colours %q", colours)
+		}
 		b.expect(t, "#unresolved", "size 2,000,000,000")
-		b.expect(t, "#peers h2", "3 of 4 connected")
-		b.expect(t, "#peers li:has(.warn)", "relay-4", "no answer")
+		b.expect(t, "#nodes h2", "3 of 4 heard", "1 of 1 heard")
+		b.expect(t, "#nodes li:has(.warn)", "relay-4", "silent")
 	})
 
 	t.Run("keeps hostile text as text", func(t *testing.T) {
@@ -124,7 +146,7 @@ func TestStatusPage(t *testing.T) {
 	t.Run("loads nothing else", func(t *testing.T) {
 		b.mu.Lock()
 		defer b.mu.Unlock()
-		if !slices.Equal(b.requests, []string{page}) || len(b.complaints) > 0 {
+		if !slices.Equal(slices.Compact(b.requests), []string{page}) || len(b.complaints) > 0 {
 			t.Errorf("requests %q, complaints %q", b.requests, b.complaints)
 		}
 	})
@@ -138,12 +160,14 @@ func TestStatusPage(t *testing.T) {
 	t.Run("fits phones and desks, light and dark", func(t *testing.T) {
 		for scheme, background := range map[string]string{"light": "rgb(246, 245, 241)", "dark": "rgb(20, 23, 20)"} {
 			for _, width := range []int64{320, 390, 800, 1280} {
-				b.checkLayout(t, scheme, background, width)
+				b.open(page)
+				b.checkLayout(t, "auditor", scheme, background, width)
 			}
 		}
 	})
 
 	t.Run("offers files that its command verifies", func(t *testing.T) {
+		b.open(page)
 		command := strings.Fields(b.texts(".command")[0])
 		dir := b.download(t, map[string]string{".button.main": command[len(command)-1], ".button:not(.main)": "logs.toml"})
 		verify := exec.Command(must.Get(os.Executable()), command[1:]...)
@@ -154,15 +178,30 @@ func TestStatusPage(t *testing.T) {
 	})
 
 	t.Run("leads to the page of one log", func(t *testing.T) {
+		b.open(page)
 		must.Get(chromedp.RunResponse(b.ctx, chromedp.Click(chromedp.CSS("tbody tr:nth-child(3) a"))))
-		b.expect(t, ".banner", "No fork is proven for this log")
-		if rows := b.texts("tbody tr"); len(rows) != 1 {
+		if rows := b.texts("tbody tr, .bad"); len(rows) != 1 || !strings.Contains(rows[0], "example.com/honest") {
 			t.Errorf("rows: %q", rows)
+		}
+	})
+
+	t.Run("a relay shows its traffic only on the private port", func(t *testing.T) {
+		relay := nodes.Relays[0]
+		for name, url := range map[string]string{"relay": relay.URL, "relay-private": strings.TrimSuffix(relay.Metrics, "metrics")} {
+			b.open(url)
+			b.expect(t, ".banner", hostileOrigin+" has signed two histories", "This relay takes heads")
+			b.expect(t, "#nodes", "auditor-1", "answers")
+			if text := b.texts("body")[0]; strings.Contains(text, "Hand-ins") != (name == "relay-private") || len(b.texts("script, img")) > 0 {
+				t.Errorf("%s:\n%s", name, text)
+			}
+			for _, width := range []int64{320, 1280} {
+				b.checkLayout(t, name, "light", "rgb(246, 245, 241)", width)
+			}
 		}
 	})
 }
 
-func (b *tab) checkLayout(t *testing.T, scheme, background string, width int64) {
+func (b *tab) checkLayout(t *testing.T, name, scheme, background string, width int64) {
 	must.Get(chromedp.Call(b.ctx, emulation.SetEmulatedMedia, emulation.SetEmulatedMediaParams{
 		Features: []*emulation.MediaFeature{{Name: "prefers-color-scheme", Value: scheme}},
 	}))
@@ -181,9 +220,13 @@ func (b *tab) checkLayout(t *testing.T, scheme, background string, width int64) 
 	}).map(e => e.outerHTML.slice(0, 60))`, width); len(wide) > 0 {
 		t.Errorf("%d pixels are too few for %q", width, wide)
 	}
+	b.screenshot(fmt.Sprintf("%s-%s-%d", name, scheme, width))
+}
+
+func (b *tab) screenshot(name string) {
 	if dir := os.Getenv("TREEPOLLEN_SCREENSHOTS"); dir != "" {
 		picture := must.Get(chromedp.Run(b.ctx, chromedp.FullScreenshot(100)))
-		must.Do(os.WriteFile(filepath.Join(dir, fmt.Sprintf("%s-%d.png", scheme, width)), picture, 0o644))
+		must.Do(os.WriteFile(filepath.Join(dir, name+".png"), picture, 0o644))
 	}
 }
 

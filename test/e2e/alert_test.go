@@ -13,9 +13,9 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"keelstone.example/treepollen/internal/alert"
-	"keelstone.example/treepollen/internal/must"
-	"keelstone.example/treepollen/internal/nodedir"
+	"keelstone.example/treepollen/internal/auditor/alert"
+	"keelstone.example/treepollen/internal/command/nodedir"
+	"keelstone.example/treepollen/internal/machine/must"
 )
 
 func TestAForkAlertSurvivesAKilledAuditor(t *testing.T) {

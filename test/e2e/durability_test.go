@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"keelstone.example/treepollen/client"
-	"keelstone.example/treepollen/internal/api"
-	"keelstone.example/treepollen/internal/localnet"
+	"keelstone.example/treepollen/internal/command/localnet"
+	"keelstone.example/treepollen/internal/shared/api"
 )
 
 func TestAcknowledgedHeadSurvivesTwoLostDisks(t *testing.T) {

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/client"
-	"keelstone.example/treepollen/internal/api"
-	"keelstone.example/treepollen/internal/must"
-	"keelstone.example/treepollen/internal/simlog"
+	"keelstone.example/treepollen/internal/machine/must"
+	"keelstone.example/treepollen/internal/rig/simlog"
+	"keelstone.example/treepollen/internal/shared/api"
 )
 
 func TestDemo(t *testing.T) {
@@ -49,6 +49,36 @@ func TestForksOfEverySizeAreProven(t *testing.T) {
 	w.awaitVerdict(larger, api.Unresolved)
 	w.log.Grow(100)
 	w.awaitProof(larger)
+}
+
+// No mirror has the forks' sizes, so only the log can show that they are forks.
+func TestOldForksAreProvenBehindAFloodOfOldHeadsAndARestart(t *testing.T) {
+	w := newWorld(t, 4, 2)
+	w.traffic(w.Relays...)
+	origin, common := w.Relays[0], w.log.Size()/2
+	size := common
+	nextSize := func() int64 {
+		size += 1001
+		return size
+	}
+	for _, relay := range w.Relays {
+		var replays [][]byte
+		for range api.MaxHeads {
+			replays = append(replays, w.log.Sign(nextSize()).Note)
+		}
+		w.await(relay.Name+" takes the replays", func() bool {
+			_, err := w.As(w.newClient(), relay).Submit(t.Context(), replays)
+			return err == nil
+		})
+	}
+	origin.Kill()
+	w.restart(origin)
+	var forks []simlog.Head
+	for range 6 {
+		forks = append(forks, w.log.Fork("victim", common).Sign(nextSize()))
+		w.acknowledged(w.newClient(), origin, forks[len(forks)-1])
+	}
+	w.awaitProofs(forks)
 }
 
 func TestForkIsProvenAfterItsLogGoesDark(t *testing.T) {

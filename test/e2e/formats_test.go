@@ -15,10 +15,10 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/head"
-	"keelstone.example/treepollen/internal/api"
-	"keelstone.example/treepollen/internal/must"
-	"keelstone.example/treepollen/internal/nodedir"
-	"keelstone.example/treepollen/internal/simlog"
+	"keelstone.example/treepollen/internal/command/nodedir"
+	"keelstone.example/treepollen/internal/machine/must"
+	"keelstone.example/treepollen/internal/rig/simlog"
+	"keelstone.example/treepollen/internal/shared/api"
 )
 
 func served(t *testing.T, log *simlog.Log, handler http.Handler) head.LogConfig {
@@ -135,15 +135,15 @@ func TestOnlyAFewAuditorsAskALogWithoutTiles(t *testing.T) {
 	for _, auditor := range w.Auditors {
 		auditor.Kill()
 	}
+	time.Sleep(timing.Poll) // Their last requests may still be on their way.
 	before, unseen := len(w.log.Requests()), w.canonical(w.log.Sign(777))
 	w.acknowledged(w.newClient(), w.Relays[0], unseen)
-	w.await("the head is public", func() bool { return w.lists(w.Relays[1], unseen) })
 	time.Sleep(quiet)
 	for _, request := range w.log.Requests()[before:] {
-		if request.URI != "/ct/v1/get-sth" {
-			t.Errorf("a relay asked the log for %s", request.URI)
-		}
+		t.Errorf("a relay asked the log for %s", request.URI)
 	}
+	w.restart(w.Auditors...)
+	w.awaitVerdict(unseen, api.Consistent)
 }
 
 func TestRetryAfterIsHonoured(t *testing.T) {

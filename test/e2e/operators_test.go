@@ -9,12 +9,12 @@ import (
 	"testing"
 	"time"
 
-	"keelstone.example/treepollen/internal/api"
-	"keelstone.example/treepollen/internal/directory"
-	"keelstone.example/treepollen/internal/localnet"
-	"keelstone.example/treepollen/internal/must"
-	"keelstone.example/treepollen/internal/nodedir"
-	"keelstone.example/treepollen/internal/simlog"
+	"keelstone.example/treepollen/internal/command/localnet"
+	"keelstone.example/treepollen/internal/command/nodedir"
+	"keelstone.example/treepollen/internal/machine/must"
+	"keelstone.example/treepollen/internal/rig/simlog"
+	"keelstone.example/treepollen/internal/shared/api"
+	"keelstone.example/treepollen/internal/shared/directory"
 )
 
 // backUp copies a node's data while it is stopped. The result puts the copy back.
@@ -101,21 +101,12 @@ func TestPendingHeadsOutliveAnUpgradeAndOldBackups(t *testing.T) {
 	w.awaitProofs(victims)
 }
 
-func TestAPublicHeadSurvivesTwoLostRelaysWhileAuditorsAreAway(t *testing.T) {
+func TestAHeadThatHasBeenOfferedSurvivesTwoLostRelaysWhileAuditorsAreAway(t *testing.T) {
 	w := newWorld(t, 5, 1)
 	kill(w.Auditors...)
 	w.traffic(w.Relays...)
-	victim := w.fork("victim", w.Relays[0])
-	w.await("the head is public", func() bool { return w.lists(w.Relays[0], victim) })
-	// With no custodian left, only a settled head is acknowledged.
-	others := w.ring(w.Relays[0])
-	w.await("the head is settled", func() bool {
-		for _, other := range others {
-			other.Pause()
-			defer other.Resume()
-		}
-		return w.handInAs(w.newClient(), w.Relays[0], victim) == api.Durable
-	})
+	victim, others := w.fork("victim", w.Relays[0]), w.ring(w.Relays[0])
+	time.Sleep(quiet) // It has many crowds, and gets no receipt.
 	kill(w.Relays[0], others[0])
 	wipe(w.Auditors[0])
 	w.restart(w.Auditors...)

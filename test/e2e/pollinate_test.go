@@ -5,19 +5,20 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
-	"keelstone.example/treepollen/internal/directory"
-	"keelstone.example/treepollen/internal/must"
-	"keelstone.example/treepollen/internal/nodedir"
+	"keelstone.example/treepollen/internal/command/nodedir"
+	"keelstone.example/treepollen/internal/machine/must"
+	"keelstone.example/treepollen/internal/shared/directory"
 )
 
 // pollinate runs the cron client once, and returns the checkpoints that it still holds.
 func (w *world) pollinate(args ...string) (held []string) {
 	w.t.Helper()
 	keeper := nodedir.Public(must.Get(nodedir.Keeper{Dir: filepath.Join(w.dir, "network")}.Key()))
-	flags := []string{"pollinate", "--state", "state.json", "--directory", "network/directory", "--keeper", directory.FormatKey(keeper)}
-	if output, err := w.command(nil, append(flags, args...)...); err != nil {
+	flags := []string{"pollinate", "--state", "state.json", "--directory", "network/directory", "--wait", "0", "--keeper", directory.FormatKey(keeper)}
+	if output, err := w.command(nil, append(flags, args...)...); err != nil && !strings.Contains(output, "your head conflicts") {
 		w.t.Fatalf("pollinate: %v\n%s", err, output)
 	}
 	var state struct{ Heads []struct{ Checkpoint string } }

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"keelstone.example/treepollen/internal/api"
-	"keelstone.example/treepollen/internal/simlog"
+	"keelstone.example/treepollen/internal/rig/simlog"
+	"keelstone.example/treepollen/internal/shared/api"
 )
 
 func TestNothingLeavesBeforeTheFiftiethClient(t *testing.T) {

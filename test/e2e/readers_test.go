@@ -12,10 +12,10 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/client"
-	"keelstone.example/treepollen/internal/api"
-	"keelstone.example/treepollen/internal/localnet"
-	"keelstone.example/treepollen/internal/must"
-	"keelstone.example/treepollen/internal/simlog"
+	"keelstone.example/treepollen/internal/command/localnet"
+	"keelstone.example/treepollen/internal/machine/must"
+	"keelstone.example/treepollen/internal/rig/simlog"
+	"keelstone.example/treepollen/internal/shared/api"
 )
 
 type answer struct {

@@ -7,9 +7,9 @@ import (
 	"testing"
 
 	"keelstone.example/treepollen/client"
-	"keelstone.example/treepollen/internal/api"
-	"keelstone.example/treepollen/internal/must"
-	"keelstone.example/treepollen/internal/simlog"
+	"keelstone.example/treepollen/internal/machine/must"
+	"keelstone.example/treepollen/internal/rig/simlog"
+	"keelstone.example/treepollen/internal/shared/api"
 )
 
 func TestBadHeadsAreRefusedBesideGoodOnes(t *testing.T) {
@@ -22,7 +22,7 @@ func TestBadHeadsAreRefusedBesideGoodOnes(t *testing.T) {
 	forged.Note = slices.Concat(text, []byte("\n\n"), signature)
 	stranger := simlog.New(simlog.Config{Origin: w.log.Origin(), Seed: 1}).Fork("stranger", 0).Sign(size)
 	malformed := w.log.Fork("malformed", 5).Sign(42)
-	malformed.Note = bytes.Replace(malformed.Note, []byte("\n42\n"), []byte("\n042\n"), 1)
+	malformed.Note = bytes.Replace(malformed.Note, []byte("\n42\n"), []byte("\n+42\n"), 1)
 
 	notes := [][]byte{forged.Note, good.Note, stranger.Note, malformed.Note, alsoGood.Note}
 	var results []client.Result

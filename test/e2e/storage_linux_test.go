@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"keelstone.example/treepollen/client"
-	"keelstone.example/treepollen/internal/must"
+	"keelstone.example/treepollen/internal/machine/must"
 )
 
 func TestARelayThatCannotWriteStopsAndLosesNothing(t *testing.T) {

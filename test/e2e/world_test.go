@@ -5,6 +5,7 @@ package e2e
 import (
 	"bytes"
 	"context"
+	"flag"
 	"fmt"
 	"io/fs"
 	"net/http"
@@ -21,16 +22,21 @@ import (
 
 	"keelstone.example/treepollen/client"
 	"keelstone.example/treepollen/head"
-	"keelstone.example/treepollen/internal/api"
-	"keelstone.example/treepollen/internal/clock"
-	"keelstone.example/treepollen/internal/directory"
-	"keelstone.example/treepollen/internal/localnet"
-	"keelstone.example/treepollen/internal/must"
-	"keelstone.example/treepollen/internal/simlog"
+	"keelstone.example/treepollen/internal/command/localnet"
+	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/must"
+	"keelstone.example/treepollen/internal/rig/simlog"
+	"keelstone.example/treepollen/internal/shared/api"
+	"keelstone.example/treepollen/internal/shared/directory"
 	"keelstone.example/treepollen/test/harness"
 )
 
-func TestMain(m *testing.M) { harness.Main(m) }
+func TestMain(m *testing.M) {
+	// These tests mostly wait, so two cores can run several. The command line still overrides this.
+	testing.Init()
+	must.Do(flag.Set("test.parallel", "6"))
+	harness.Main(m)
+}
 
 // quiet is how long a test watches for something that must not happen: many
 // ticks, and longer than a lease.

@@ -12,9 +12,9 @@ import (
 	"testing"
 	"time"
 
-	"keelstone.example/treepollen/internal/cli"
-	"keelstone.example/treepollen/internal/localnet"
-	"keelstone.example/treepollen/internal/must"
+	"keelstone.example/treepollen/internal/command/cli"
+	"keelstone.example/treepollen/internal/command/localnet"
+	"keelstone.example/treepollen/internal/machine/must"
 )
 
 // Patience is generous, since the tests check what happens and not how fast.
@@ -73,4 +73,14 @@ func Do(client *http.Client, request *http.Request) (status int, answer []byte) 
 	must.Do(err)
 	defer response.Body.Close()
 	return response.StatusCode, must.Get(io.ReadAll(response.Body))
+}
+
+// Never fails the test if holds comes true within d.
+func Never(t *testing.T, what string, d time.Duration, holds func() bool) {
+	t.Helper()
+	for start := time.Now(); time.Since(start) < d; time.Sleep(50 * time.Millisecond) {
+		if holds() {
+			t.Fatalf("it happened that %s", what)
+		}
+	}
 }

@@ -13,11 +13,11 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/head"
-	"keelstone.example/treepollen/internal/api"
-	"keelstone.example/treepollen/internal/directory"
-	"keelstone.example/treepollen/internal/localnet"
-	"keelstone.example/treepollen/internal/must"
-	"keelstone.example/treepollen/internal/simlog"
+	"keelstone.example/treepollen/internal/command/localnet"
+	"keelstone.example/treepollen/internal/machine/must"
+	"keelstone.example/treepollen/internal/rig/simlog"
+	"keelstone.example/treepollen/internal/shared/api"
+	"keelstone.example/treepollen/internal/shared/directory"
 	"keelstone.example/treepollen/test/harness"
 )
 

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -18,11 +19,11 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/head/headtest"
-	"keelstone.example/treepollen/internal/api"
-	"keelstone.example/treepollen/internal/directory"
-	"keelstone.example/treepollen/internal/localnet"
-	"keelstone.example/treepollen/internal/must"
-	"keelstone.example/treepollen/internal/procs"
+	"keelstone.example/treepollen/internal/command/localnet"
+	"keelstone.example/treepollen/internal/machine/must"
+	"keelstone.example/treepollen/internal/machine/procs"
+	"keelstone.example/treepollen/internal/shared/api"
+	"keelstone.example/treepollen/internal/shared/directory"
 	"keelstone.example/treepollen/test/harness"
 )
 
@@ -107,6 +108,7 @@ func TestCrowdIsCountedByRealAddresses(t *testing.T) {
 	visit(site, 50, 1)
 	harness.Await(t, "the 50th visitor releases the head", public)
 
+	checkRoutes(t, site)
 	if status, answer := handIn(t, site, 1, 1, make([]byte, api.MaxBody+1)); status != 413 || !strings.HasPrefix(answer, `{"error"`) {
 		t.Errorf("a large body got %d %s", status, answer)
 	}
@@ -122,6 +124,30 @@ func TestCrowdIsCountedByRealAddresses(t *testing.T) {
 	}
 }
 
+// checkRoutes wants each client route to reach the relay, and a web page to be allowed to read the answer.
+func checkRoutes(t *testing.T, site string) {
+	for _, c := range []struct {
+		method, path, body string
+		status             int
+		says               string
+	}{
+		{"POST", api.CollectPath, "forgotten", 404, `"error"`},
+		{"GET", api.PollenPath, "", 200, ""},
+		{"GET", "/v1/forks?brief=1", "", 200, `"forks"`},
+		{"GET", "/v1/directory", "", 200, "site.example/log"},
+		{"GET", "/v1/directory?after=1", "", 204, ""},
+		{"OPTIONS", api.PollinatePath, "", 204, ""},
+		{"POST", api.PollinatePath, strings.Repeat("x", api.MaxBody+1), 413, `"error"`},
+	} {
+		response, err := http.DefaultClient.Do(must.Get(http.NewRequest(c.method, site+c.path, strings.NewReader(c.body))))
+		must.Do(err)
+		answer, origins := must.Get(io.ReadAll(response.Body)), response.Header["Access-Control-Allow-Origin"]
+		if _ = response.Body.Close(); response.StatusCode != c.status || !bytes.Contains(answer, []byte(c.says)) || !slices.Equal(origins, []string{"*"}) {
+			t.Errorf("%s %s got %s for the origins %q: %.200s", c.method, c.path, response.Status, origins, answer)
+		}
+	}
+}
+
 func TestClientsPastTheBacklogAreSentOn(t *testing.T) {
 	waiting, leave := context.WithCancel(t.Context())
 	relay := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
@@ -129,7 +155,7 @@ func TestClientsPastTheBacklogAreSentOn(t *testing.T) {
 		<-t.Context().Done()
 	}))
 	t.Cleanup(relay.Close)
-	site, _ := startSite(t, findNginx(t), relay.URL, "max_conns=1500", "max_conns=1")
+	site, _ := startSite(t, findNginx(t), relay.URL, "max_conns=850", "max_conns=1")
 	first := must.Get(http.NewRequestWithContext(waiting, http.MethodPost, site+api.PollinatePath, nil))
 	if response, err := http.DefaultClient.Do(first); err == nil {
 		_ = response.Body.Close()

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -25,28 +26,26 @@ type sabotage struct {
 
 var sabotages = []sabotage{
 	{
-		"acknowledge without copies", "1.", "two-cores/tripwire", "internal/custody/custody.go",
+		"acknowledge without copies", "1.", "two-cores/at-the-door", "internal/relay/custody/custody.go",
 		"func (c *Custody) Seal(", "func (c *Custody) Seal(context.Context, []head.Head) error { return nil }\nfunc (c *Custody) unused(",
 	},
 	{
-		"turn forks away", "2.", "two-cores/tripwire", "internal/relay/admit.go",
-		"func (r *Relay) Admit(", `func (r *Relay) Admit(ctx context.Context, client netip.Addr, fresh []head.Head, settled int) []intake.Outcome {
-			if len(fresh) == 1 && r.ledger.Judge.Check(fresh[0].LogID(), fresh[0].Tree()) == judge.Conflicting {
-				return []intake.Outcome{{Status: api.Retry}}
-			}
-			return r.admitAll(ctx, client, fresh, settled)
-		}
-		func (r *Relay) admitAll(`,
+		"keep forks at the door", "2.", "two-cores/at-the-door", "internal/relay/course.go",
+		"course{accuse: true, seal: true, up: true, urgent: true}", "course{accuse: true}",
 	},
 	{
-		"report evidence for another size", "3.", "two-cores/tripwire", "internal/auditor/queries.go",
-		"= fork.JSON", "= json.RawMessage(string(fork.JSON[:len(fork.JSON)-1]) + `,\"size\":1}`)",
+		"report evidence for another size", "3.", "two-cores/tripwire", "internal/shared/ledger/forks.go",
+		`,"first_seen":%q}`, `,"first_seen":%q,"size":1}`,
 	},
-	{"take 49 for a crowd", "4.", "no-crowd", "internal/mix/crowd.go", "CrowdSize = 50", "CrowdSize = 49"},
-	{"skip the signature", "5.", "two-cores/tripwire", "head/ed25519.go", "e.multiples.Check(&s, &k, r)", "comb.Sign{}, true"},
+	{
+		"search only its own copies", "an acknowledged head is found", "two-cores/let-go", "internal/auditor/queries.go",
+		"a.Judge.Homes.Find(ctx, log, size, q.After)", "a.Judge.Homes.OfSize(log, size, q.After, home.FoundAtOnce), ctx != nil",
+	},
+	{"take 49 for a crowd", "4.", "no-crowd", "internal/relay/mix/crowd.go", "CrowdSize = 50", "CrowdSize = 49"},
+	{"skip the signature", "5.", "two-cores/tripwire", "head/ed25519.go", "	if e.quick != nil {\n", "	if e.public != nil {\n return sig, true\n}\nif e.quick != nil {\n"},
 	{"believe a peer's evidence", "3.", "two-cores/malicious", "evidence/evidence.go", "proofs[i]); err != nil", "proofs[i]); false"},
 	{
-		"forget the pledges", "no auditor cosigns", "two-cores/lost-auditors", "internal/pledge/recall.go",
+		"forget the pledges", "no auditor cosigns", "two-cores/lost-auditors", "internal/shared/pledge/recall.go",
 		"func (b *Book) Recall(", `func (b *Book) Recall(ctx context.Context) ([]Claim, error) {
 			_, err := b.recallAll(ctx)
 			return nil, err
@@ -54,18 +53,23 @@ var sabotages = []sabotage{
 		func (b *Book) recallAll(`,
 	},
 	{
-		"cut proofs short", "a proof in an answer", "two-cores/tripwire", "internal/relay/relay.go",
-		"return proof, ok && head.CheckConsistency(", "return proof[:len(proof)/2], ok && head.CheckConsistency(",
+		"cut proofs short", "a proof in an answer", "two-cores/tripwire", "internal/relay/admit.go",
+		"	if result.Proof != nil {\n", "	result.Proof = result.Proof[:len(result.Proof)/2]\n	if result.Proof != nil {\n",
 	},
 }
 
 func TestTheCheckerNamesEachBrokenPromise(t *testing.T) {
 	requireLong(t)
+	// On too few cores even a sound product misses deadlines, which would pass for a sabotage's doing.
+	const coresPerRun = 8
+	turns := make(chan struct{}, max(1, runtime.NumCPU()/coresPerRun))
 	for _, s := range sabotages {
 		t.Run(s.name, func(t *testing.T) {
 			t.Parallel()
-			out := t.TempDir()
-			err := rig(t, s.scenario, out, "--product", s.build(t)).Run()
+			turns <- struct{}{}
+			defer func() { <-turns }()
+			out := recordDir(t)
+			err := rig(t, s.scenario, out, "--product", s.compile(t, "../../cmd/treepollen")).Run()
 			if exit, ok := errors.AsType[*exec.ExitError](err); !ok || exit.ExitCode() != 1 {
 				t.Fatalf("the rig ended with %v, want exit status 1", err)
 			}
@@ -82,16 +86,23 @@ func TestTheCheckerNamesEachBrokenPromise(t *testing.T) {
 	}
 }
 
-// build returns a treepollen binary with the edit in it.
-func (s sabotage) build(t *testing.T) string {
+// A change to the product that leaves a sabotage behind should not have to wait for the long tests.
+func TestEverySabotageStillApplies(t *testing.T) {
+	for _, s := range sabotages {
+		t.Run(s.name, func(t *testing.T) { s.compile(t, "../../"+filepath.Dir(s.file)) })
+	}
+}
+
+// compile builds a package with the edit in the product, and returns the file that this makes.
+func (s sabotage) compile(t *testing.T, pkg string) string {
 	t.Helper()
 	path, err := filepath.Abs("../../" + s.file)
 	if err != nil {
 		t.Fatal(err)
 	}
 	source, err := os.ReadFile(path)
-	if err != nil || !strings.Contains(string(source), s.old) {
-		t.Fatalf("%s no longer has %q (%v); move the sabotage with the code", s.file, s.old, err)
+	if err != nil || strings.Count(string(source), s.old) != 1 {
+		t.Fatalf("%s does not have %q exactly once (%v); move the sabotage with the code", s.file, s.old, err)
 	}
 	dir := t.TempDir()
 	edited, overlay, binary := filepath.Join(dir, "edited.go"), filepath.Join(dir, "overlay.json"), filepath.Join(dir, "treepollen")
@@ -100,7 +111,7 @@ func (s sabotage) build(t *testing.T) string {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if output, err := exec.CommandContext(t.Context(), "go", "build", "-overlay", overlay, "-o", binary, "../../cmd/treepollen").CombinedOutput(); err != nil {
+	if output, err := exec.CommandContext(t.Context(), "go", "build", "-overlay", overlay, "-o", binary, pkg).CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, output)
 	}
 	return binary

@@ -25,7 +25,7 @@ type cluster struct {
 
 func startCluster(t *testing.T, scenario, host string, flags ...string) *cluster {
 	t.Helper()
-	c := &cluster{t: t, scenario: scenario, data: t.TempDir(), out: t.TempDir(), start: time.Now().Add(4 * time.Second)}
+	c := &cluster{t: t, scenario: scenario, data: t.TempDir(), out: recordDir(t), start: time.Now().Add(4 * time.Second)}
 	list := strings.ReplaceAll("driver=H,driver=H,relay=H,relay=H,auditor=H", "H", host)
 	c.flags = slices.Concat(flags, []string{"--machines", list, "--start", strconv.FormatInt(c.start.Unix(), 10)})
 	for index := range 5 {

@@ -18,8 +18,12 @@ var (
 		"two-cores/fork-shapes", "two-cores/honest-logs", "two-cores/partition", "two-cores/at-the-ack",
 		"two-cores/random-faults", "two-cores/changes-and-tags", "two-cores/tripwire", "two-cores/malicious",
 		"two-cores/lost-auditors", "two-cores/three-relays", "two-cores/no-crowd-faults", "two-cores/dense-faults", "no-crowd",
+		"two-cores/old-heads", "two-cores/let-go", "two-cores/log-apis", "two-cores/log-quota", "two-cores/log-dark",
+		"two-cores/log-no-url", "two-cores/log-idle", "two-cores/lost-homes", "two-cores/one-auditor", "two-cores/replay-faults",
+		"two-cores/flood-replay", "two-cores/flood-large-tags", "two-cores/flood-witness", "two-cores/tags-known-hour",
+		"two-cores/at-the-door",
 	}
-	sixtyRelaySet = []string{"honest-logs", "auditor-alone", "partition", "random-faults", "malicious-liars"}
+	sixtyRelaySet = []string{"honest-logs", "auditor-alone", "partition", "random-faults", "malicious-liars", "young-forks"}
 )
 
 var bin string
@@ -49,6 +53,23 @@ func requireLong(t *testing.T) {
 	}
 }
 
+// recordDir returns a folder for a run's record and logs, which stays if the test fails.
+func recordDir(t *testing.T) string {
+	t.Helper()
+	dir, err := os.MkdirTemp("", "scenario-record-")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Logf("the record is kept in %s", dir)
+		} else if err := os.RemoveAll(dir); err != nil {
+			t.Error(err)
+		}
+	})
+	return dir
+}
+
 // rig returns the command that runs a scenario with the product's own binary.
 func rig(t *testing.T, name, out string, flags ...string) *exec.Cmd {
 	t.Helper()
@@ -73,7 +94,7 @@ func passed(t *testing.T, out string) *report.Report {
 
 func runAlone(t *testing.T, name string) *report.Report {
 	t.Helper()
-	out := t.TempDir()
+	out := recordDir(t)
 	if err := rig(t, name, out).Run(); err != nil {
 		t.Fatal(err)
 	}

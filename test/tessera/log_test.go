@@ -19,7 +19,7 @@ import (
 	"golang.org/x/mod/sumdb/note"
 
 	"keelstone.example/treepollen/head"
-	"keelstone.example/treepollen/internal/must"
+	"keelstone.example/treepollen/internal/machine/must"
 )
 
 const origin = "example.com/tessera"

@@ -16,10 +16,10 @@ import (
 
 	"keelstone.example/treepollen/client"
 	"keelstone.example/treepollen/head"
-	"keelstone.example/treepollen/internal/api"
-	"keelstone.example/treepollen/internal/directory"
-	"keelstone.example/treepollen/internal/localnet"
-	"keelstone.example/treepollen/internal/must"
+	"keelstone.example/treepollen/internal/command/localnet"
+	"keelstone.example/treepollen/internal/machine/must"
+	"keelstone.example/treepollen/internal/shared/api"
+	"keelstone.example/treepollen/internal/shared/directory"
 )
 
 // The tests check what happens, not how fast, so they wait generously.

@@ -11,8 +11,8 @@ import (
 	"github.com/transparency-dev/tessera"
 	"golang.org/x/mod/sumdb/note"
 
-	"keelstone.example/treepollen/internal/localnet"
-	"keelstone.example/treepollen/internal/must"
+	"keelstone.example/treepollen/internal/command/localnet"
+	"keelstone.example/treepollen/internal/machine/must"
 )
 
 func TestCopiesOfALogAreProvenForks(t *testing.T) {

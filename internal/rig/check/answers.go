@@ -92,7 +92,6 @@ func (f *facts) checkRefusals() Verdict {
 }
 
 func (f *facts) checkRefusalsOf(v *Verdict, l *logFacts) {
-	overBudget := l.overBudget()
 	for _, h := range l.heads {
 		for _, o := range h.outcomes {
 			switch {
@@ -101,7 +100,7 @@ func (f *facts) checkRefusalsOf(v *Verdict, l *logFacts) {
 				v.pass()
 			case o.Reason != record.HeadRate:
 				v.fail("%s refused %v as %q", o.Relay, h, o.Reason)
-			case !overBudget:
+			case !l.overBudget:
 				v.fail("%s refused %v for its rate, but the log kept its budget", o.Relay, h)
 			default:
 				common := f.open(o.Common)

@@ -7,7 +7,7 @@ import (
 
 	"keelstone.example/treepollen/internal/rig/check"
 	"keelstone.example/treepollen/internal/rig/record"
-	"keelstone.example/treepollen/internal/simlog"
+	"keelstone.example/treepollen/internal/rig/simlog"
 )
 
 // BenchmarkFullSize checks 400 relays and 80 auditors that all list 5,000

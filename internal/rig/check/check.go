@@ -19,12 +19,14 @@ import (
 type Options struct {
 	// Deadline is how long a head may take to reach the auditors; default 10 minutes.
 	Deadline time.Duration
-	// Lease is the custody lease in the directory; default 60 s.
+	// Lease is the custody lease in the directory; default 12 s.
 	Lease time.Duration
 	// Withholding is how long the directory lets a log leave a head unresolved; default 10 minutes.
 	Withholding time.Duration
 	// MayWithhold has the origins of logs that keep proofs back in ways that the record does not show.
 	MayWithhold []string
+	// Replays is set if malicious relays send old heads of their own.
+	Replays bool
 	// Until is the end of the measured traffic. Later acknowledgements of
 	// ordinary heads need not be out yet, since the traffic that keeps crowds
 	// forming brings new heads without end. The default is 15 s before the
@@ -35,7 +37,7 @@ type Options struct {
 // Run checks a record. It may be called while the run goes on.
 func Run(r *record.Record, options Options) *Report {
 	options.Deadline = cmp.Or(options.Deadline, 10*time.Minute)
-	options.Lease = cmp.Or(options.Lease, time.Minute)
+	options.Lease = cmp.Or(options.Lease, 12*time.Second)
 	options.Withholding = cmp.Or(options.Withholding, 10*time.Minute)
 	if options.Until.IsZero() {
 		options.Until = r.End.Add(-15 * time.Second)
@@ -43,20 +45,28 @@ func Run(r *record.Record, options Options) *Report {
 	f := gather(r, options)
 	exposures, exposed, proven := f.checkForks()
 	cosigned, oneBranch := f.checkCosignatures()
-	durable, mayBeFolded := f.checkDurable()
-	return &Report{
+	told, victims := f.checkTold()
+	relays, ranges := f.checkAskers()
+	report := &Report{
 		HandIns: r.HandIns, Heads: len(f.heads), Faults: len(f.faults),
-		Promises: [5]Verdict{durable, exposed, f.checkEvidence(), f.checkMix(), f.checkBadHeads()},
+		Promises: [5]Verdict{f.checkDurable(), exposed, f.checkEvidence(), f.checkMix(), f.checkBadHeads()},
 		Rules: []Verdict{
 			f.sound, proven, f.checkVerdicts(), f.checkAnswers(), f.checkRefusals(), f.checkNoFalseRate(),
 			f.checkRateReported(), f.checkPollen(), f.checkCopies(), f.checkAddresses(),
 			f.checkSpread(), f.checkReportsStand(), cosigned, oneBranch, f.checkLinks(), f.checkWithholding(),
-			f.checkRecovery(),
+			f.checkRecovery(), f.checkFound(), told, f.checkMarks(), relays, ranges,
 		},
 		Forks:       exposures,
 		Tagging:     f.tagging(),
-		MayBeFolded: mayBeFolded,
+		VictimsTold: victims,
 	}
+	for _, a := range r.Asked {
+		report.OldLogRequests += a.OldRequests
+		for _, n := range a.Requests {
+			report.LogRequests += n
+		}
+	}
+	return report
 }
 
 // overdue fails v if the deadline for something that began at start has

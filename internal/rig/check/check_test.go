@@ -9,7 +9,7 @@ import (
 
 	"keelstone.example/treepollen/internal/rig/check"
 	"keelstone.example/treepollen/internal/rig/record"
-	"keelstone.example/treepollen/internal/simlog"
+	"keelstone.example/treepollen/internal/rig/simlog"
 )
 
 const (
@@ -65,6 +65,34 @@ func TestAnOutageHasItsOwnClock(t *testing.T) {
 	}
 }
 
+func TestOnlyTheWaitForTheLogIsLeftOutOfTheTimeAfterAnOutage(t *testing.T) {
+	const s = time.Second
+	for name, c := range map[string]struct{ grown, held, proven, want time.Duration }{
+		"a late log":   {60 * s, s, 62 * s, 2 * s},
+		"a late proof": {5 * s, s, 62 * s, 57 * s},
+		"a late head":  {60 * s, 50 * s, 62 * s, 50 * s},
+	} {
+		r := newRun(t)
+		cut := record.Fault{Node: "auditor-2", Kind: record.Cut, From: r.now, To: r.now.Add(10 * s)}
+		r.Fault(cut)
+		victim := r.log.Fork("victim", 120).Sign(150)
+		r.Fork(record.Fork{Name: "victim", Victim: r.Ref(victim.Note), Common: 120, AheadUntil: cut.To.Add(c.grown)})
+		r.handIn("relay-1", victim.Note)
+		r.visitors("relay-1", 49)
+		evidence := r.evidence(victim, r.log.Root(150))
+		r.see("auditor-1", record.ViaForks, evidence)
+		r.wait(cut.To.Add(c.held).Sub(r.now))
+		r.works("auditor-2")
+		r.see("auditor-2", record.ViaFeed, victim.Note)
+		r.see("auditor-2", record.ViaFeed, r.log.Head().Note)
+		r.wait(c.proven - c.held)
+		r.see("auditor-2", record.ViaForks, evidence)
+		if _, _, afterHeal := r.check().Worst(); afterHeal.Round(s) != c.want {
+			t.Errorf("%s: %v after the outage", name, afterHeal)
+		}
+	}
+}
+
 func TestAForkUnderWayIsUndecided(t *testing.T) {
 	r := newRun(t)
 	r.fork()
@@ -92,7 +120,9 @@ func TestDurability(t *testing.T) {
 		}},
 		{"at one auditor only", []string{spreads}, func(r *run) {
 			r.visitors("relay-1", 49)
-			r.see("auditor-1", record.ViaFeed, r.private("relay-1", 1))
+			head := r.private("relay-1", 1)
+			r.see("auditor-1", record.ViaFeed, head)
+			r.see("relay-2", record.ViaFeed, head)
 		}},
 		{"not fetched again after a lost disk", []string{spreads}, func(r *run) {
 			r.visitors("relay-1", 1)
@@ -113,36 +143,91 @@ func TestDurability(t *testing.T) {
 	})
 }
 
-func TestOnlyAProofExcusesAnOldHeadThatNeverCameOut(t *testing.T) {
-	type missing struct {
-		size, proofFrom, proofTo, replays int64
-		prover                            string
-	}
-	tell := func(m missing) func(*run) {
+func TestOldHeadsAreFoundThroughAnyAuditor(t *testing.T) {
+	const finds = "an acknowledged head is found"
+	// The head is at its homes and on no feed. Each auditor is then asked for it in the last sweep.
+	tell := func(atHomes bool, found ...bool) func(*run) {
 		return func(r *run) {
-			for size := range m.replays {
-				r.publish(r.log.Sign(1 + size).Note)
-			}
-			head, pollen := r.log.Sign(m.size).Note, cosign(r.log.Sign(m.proofTo).Note, auditors...)
+			head := r.log.Sign(50).Note
 			r.handIn("relay-1", head)
 			r.visitors("relay-1", 49)
-			r.Sighting(record.Sighting{Node: "auditor-1", At: r.now, Via: record.ViaHeads, Final: true, Refs: []record.Ref{r.Ref(r.log.Head().Note)}})
-			r.HandIn(record.HandIn{
-				Relay: m.prover, Heads: [][]byte{head}, Sent: r.now, Answered: r.now, Code: 503, RetryAfter: true,
-				Body: toJSON(t, map[string]any{
-					"heads": []any{map[string]any{"status": record.Retry, "proof": r.log.Proof(m.proofFrom, m.proofTo)}}, "pollen": []string{string(pollen)},
-				}),
-			})
+			if atHomes {
+				r.see("auditor-1", record.ViaHeads, head)
+			}
+			r.wait(time.Minute)
+			for i, auditor := range auditors {
+				r.Lookup(record.Lookup{Node: auditor, Head: r.Ref(head), Asked: r.now, Found: found[i]})
+				r.Sighting(record.Sighting{Node: auditor, At: r.now, Via: record.ViaHeads, Final: true, Refs: []record.Ref{r.Ref(r.log.Head().Note)}})
+			}
 		}
 	}
-	lost := []string{"1."}
 	tellAll(t, []story{
-		{"covered", nil, tell(missing{50, 50, logSize, budget + 1, "relay-1"})},
-		{"a wrong proof", []string{"1.", "a proof in"}, tell(missing{50, 51, logSize, budget + 1, "relay-1"})},
-		{"a proof to a head that no auditor keeps", lost, tell(missing{50, 50, 199, budget + 1, "relay-1"})},
-		{"a malicious relay's proof", lost, tell(missing{50, 50, logSize, budget + 1, "relay-8"})},
-		{"too few replays", lost, tell(missing{50, 50, logSize, budget, "relay-1"})},
-		{"a head of the run's own time", lost, tell(missing{150, 150, logSize, budget + 1, "relay-1"})},
+		{"through both", nil, tell(true, true, true)},
+		{"through its home only", []string{finds}, tell(true, true, false)},
+		{"lost by its homes", []string{"1.", finds}, tell(true, false, false)},
+		{"never went up", []string{"1."}, tell(false, false, false)},
+	})
+}
+
+func TestWhoAsksALog(t *testing.T) {
+	ask := func(clients int, a record.Asked) func(*run) {
+		return func(r *run) {
+			r.visitors("relay-1", clients)
+			a.Origin, a.FirstOld = origin, r.now.Add(time.Second)
+			r.Asked(a)
+		}
+	}
+	tellAll(t, []story{
+		{"the homes", nil, ask(50, record.Asked{Requests: map[string]int{"auditor-1": 9}, RangesByAskers: map[int]int{1: 50, 3: 50}})},
+		{"a relay", []string{"no relay contacts"}, ask(50, record.Asked{Requests: map[string]int{"relay-1": 1}})},
+		{"more than the homes", []string{"only its three homes"}, ask(50, record.Asked{RangesByAskers: map[int]int{1: 98, 4: 2}})},
+		{"before a crowd", []string{"4."}, ask(49, record.Asked{})},
+	})
+}
+
+func TestWhatClientsAreTold(t *testing.T) {
+	const evidenceRule, marks = "evidence in an answer", "the heads of a tagging log"
+	told := func(ofVictim bool) func(*run) {
+		return func(r *run) {
+			head, evidence := r.fork()
+			for _, auditor := range auditors {
+				r.see(auditor, record.ViaForks, evidence)
+			}
+			if !ofVictim {
+				head = r.log.Sign(7).Note
+			}
+			r.Collected("relay-1", [][]byte{head}, []record.Result{{State: "conflicting", Evidence: evidence}}, false)
+		}
+	}
+	tagged := func(marked bool) func(*run) {
+		return func(r *run) {
+			r.flood()
+			r.report()
+			r.wait(time.Minute)
+			tag := r.log.Sign(logSize + 1).Note
+			r.Tag(tag, record.TagSize)
+			r.answer("relay-1", tag, 200, record.Result{Status: record.Durable, OverBudget: marked})
+		}
+	}
+	tellAll(t, []story{
+		{"a victim's evidence", nil, told(true)},
+		{"somebody else's evidence", []string{evidenceRule}, told(false)},
+		{"a ticket's false proof", []string{"a proof in"}, func(r *run) {
+			result := r.headRate(151)
+			result.State, result.Common = "consistent", string(cosign(r.log.Head().Note, auditors...))
+			r.Collected("relay-1", [][]byte{r.log.Sign(150).Note}, []record.Result{result}, true)
+		}},
+		{"a marked tag", nil, tagged(true)},
+		{"an unmarked tag", []string{marks}, tagged(false)},
+		{"a mark on an honest log", []string{marks}, func(r *run) {
+			r.answer("relay-1", r.log.Head().Note, 200, record.Result{Status: record.Durable, OverBudget: true})
+		}},
+		{"a client's head as pollen", []string{"pollen"}, func(r *run) {
+			head := r.private("relay-1", 1)
+			r.visitors("relay-1", 49)
+			r.publish(head)
+			r.see("relay-1", record.ViaPollen, head)
+		}},
 	})
 }
 
@@ -239,7 +324,7 @@ func TestMix(t *testing.T) {
 		{"on a custodian's disk", []string{"4."}, leak("relay-2", record.ViaDisk, 0)},
 		{"on its own relay's disk", nil, leak("relay-1", record.ViaDisk, 0)},
 		{"at an heir after the lease", nil, leak("relay-8", record.ViaShares, time.Minute)},
-		{"published by an heir without a crowd", []string{"4.", spreads}, leak("auditor-1", record.ViaFeed, time.Minute)},
+		{"published by an heir without a crowd", []string{"4."}, leak("auditor-1", record.ViaFeed, time.Minute)},
 	})
 }
 

@@ -103,7 +103,7 @@ func (f *facts) knownHonest(t reference.Tree) bool {
 }
 
 func (f *facts) checkLinks() Verdict {
-	v := newVerdict("a proof in an answer leads to the pollen")
+	v := newVerdict("a proof in an answer or for a ticket leads to a cosigned head")
 	for _, link := range f.Links {
 		if from, to := f.open(link.Head), f.open(link.Pollen); f.honest(link.Relay) {
 			v.require(f.isProven(link), "%s gave a false proof for %q from size %d to %d", link.Relay, from.Origin, from.Size, to.Size)

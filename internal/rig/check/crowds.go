@@ -46,9 +46,11 @@ func countCrowds(visits []record.Visits, nodes map[string]record.Node) crowds {
 	slices.SortFunc(c.firsts, func(a, b firstCrowd) int { return a.at.Compare(b.at) })
 	switch {
 	case relays >= 40:
-		c.senders, c.copies = 4, 6
+		c.senders, c.copies = max(4, relays/16+1), 6
 	case relays >= 7:
 		c.senders, c.copies = 2, 4
+	case relays >= 4:
+		c.senders, c.copies = 2, 2
 	default:
 		c.senders, c.copies = 1, 2
 	}
@@ -108,11 +110,11 @@ func (f *facts) ownCrowd(o record.Outcome, t time.Time, usedUp func(*head) time.
 	return !at.IsZero() && !at.After(t)
 }
 
-// hadCrowd reports whether the head has had the company that it needs to come
+// hadCrowdBy reports whether the head had, by t, the company that it needs to come
 // out. If not, it is right for it to wait.
-func (f *facts) hadCrowd(h *head) bool {
+func (f *facts) hadCrowdBy(h *head, t time.Time) bool {
 	return slices.ContainsFunc(h.outcomes, func(o record.Outcome) bool {
-		return f.honest(o.Relay) && (f.crowds.elsewhere(o.Relay, f.End) >= f.crowds.senders ||
-			f.ownCrowd(o, f.End, func(earlier *head) time.Time { return earlier.public }))
+		return f.honest(o.Relay) && (f.crowds.elsewhere(o.Relay, t) >= f.crowds.senders ||
+			f.ownCrowd(o, t, func(earlier *head) time.Time { return earlier.public }))
 	})
 }

@@ -9,54 +9,36 @@ import (
 
 // checkDurable asks that every acknowledged head comes out, whatever was done
 // to its relay. Copies are sealed, so surviving is the only way to show them.
-// It also lists the acknowledgements of missing heads for which a proof would settle the matter.
-func (f *facts) checkDurable() (v Verdict, mayBeFolded []record.Outcome) {
-	v = newVerdict("1. an acknowledged head survives")
-	overBudget := map[*logFacts]bool{}
-	for _, l := range f.logs {
-		overBudget[l] = l.overBudget()
-	}
+func (f *facts) checkDurable() Verdict {
+	v := newVerdict("1. an acknowledged head survives")
 	for _, h := range f.heads {
 		ack, acknowledged := f.firstOutcome(h, record.Durable)
 		declared := h.offBranch || h.tag != ""
 		switch {
 		case !acknowledged:
-		case len(h.kept) > 0, len(h.held) > 0 && len(f.swept) == 0:
+		case len(h.kept) > 0, len(h.held) > 0 && len(f.swept)+len(f.Lookups) == 0:
 			v.pass()
 		case h.log.Transient:
 			v.Excused["its log left the directory"]++
-		case overBudget[h.log] && !h.offBranch:
+		case h.mayBeFolded():
 			v.Excused["honest head of a log over its budget, which may be folded unseen"]++
 		case !declared && ack.Answered.After(f.Until):
 			v.Excused["acknowledged as the run ended"]++
+		case f.lostWithItsHomes(h):
+			v.Excused[homesLost]++
+		case len(h.held) > 0 && !h.published && f.onlyBeyondACut(h):
+			v.Excused["shown only by an auditor that is cut off from those asked last"]++
+		case len(h.held) > 0 && !h.published && !h.missed:
+			v.wait("%v reached an auditor, and no auditor answered for it in the last sweep", h)
 		case len(h.held) > 0:
 			v.require(f.heldAfterSweep(h), "%v, acknowledged by %s, reached auditors, but none kept it", h, ack.Relay)
-		case !f.hadCrowd(h):
+		case !f.hadCrowdBy(h, f.End):
 			v.Excused["rightly waits for a crowd"]++
-		case !h.mayBeFolded():
-			f.awaitHead(&v, h, ack)
-		case f.isCovered(h):
-			v.Excused["old head that its relay proves to be a prefix of one that an auditor keeps"]++
 		default:
-			mayBeFolded = append(mayBeFolded, ack)
 			f.awaitHead(&v, h, ack)
 		}
 	}
-	return v, mayBeFolded
-}
-
-// mayBeFolded reports whether replays can have spent the budget that the head shares with all
-// undated ones. Its relay then lets it go unpublished, if it is covered.
-func (h *head) mayBeFolded() bool {
-	undated := func(h *head) bool { return !h.offBranch && h.tag == "" && h.Size <= uint64(h.log.SizeAtStart) }
-	return undated(h) && h.log.exceeds(func(other *head) bool { return undated(other) && !other.public.IsZero() })
-}
-
-// isCovered reports whether an honest relay has proven the head a prefix of one in a last sweep.
-func (f *facts) isCovered(h *head) bool {
-	return slices.ContainsFunc(f.Links, func(link record.Link) bool {
-		return f.honest(link.Relay) && f.open(link.Head).head == h && f.isProven(link) && len(f.open(link.Pollen).head.kept) > 0
-	})
+	return v
 }
 
 func (f *facts) awaitHead(v *Verdict, h *head, ack record.Outcome) {

@@ -16,10 +16,11 @@ const maxEvidence = 4096
 // Exposure is how one fork spread. The clock starts when the second of its
 // heads reaches an honest relay.
 type Exposure struct {
-	Name  string    `json:"name"`
-	Shape string    `json:"shape,omitempty"`
-	Relay string    `json:"relay"`
-	Start time.Time `json:"start"`
+	Name  string        `json:"name"`
+	Shape string        `json:"shape,omitempty"`
+	Age   time.Duration `json:"age_ns"`
+	Relay string        `json:"relay"`
+	Start time.Time     `json:"start"`
 	// Held and Proven are the times of the last auditor to hold both heads, and
 	// to serve evidence. Auditors that an outage delayed count in AfterHeal
 	// instead: the time from the end of the outage until they had all they got.
@@ -34,7 +35,7 @@ type Exposure struct {
 }
 
 func (e Exposure) String() string {
-	text := fmt.Sprintf("%-20s %-12s at %-10s held %7.2f s (%d/%d)  proven %7.2f s (%d/%d)", e.Name, e.Shape, e.Relay,
+	text := fmt.Sprintf("%-10s %-9s %12v old, at %-10s held %7.2f s (%d/%d)  proven %7.2f s (%d/%d)", e.Name, e.Shape, e.Age.Round(time.Second), e.Relay,
 		e.Held.Seconds(), e.Holding, e.Auditors, e.Proven.Seconds(), e.Proving, e.Auditors)
 	if e.AfterHeal > 0 {
 		text += fmt.Sprintf("  %.2f s after an outage", e.AfterHeal.Seconds())
@@ -51,6 +52,8 @@ type forkCase struct {
 	exact    *head
 	minSize  uint64
 	provable bool
+	// possible is when the log signed a tree as large as the victim's, if that was ahead.
+	possible time.Time
 	cuts     faults // of the relays that took the two heads
 }
 
@@ -100,17 +103,18 @@ func (c *forkCheck) begin(fork record.Fork) (fc *forkCase, excuse string) {
 		return nil, "the victim's head reached no honest relay"
 	}
 	fc = &forkCase{
-		Exposure: Exposure{Name: fork.Name, Shape: fork.Shape, Relay: first.Relay, Start: first.Sent},
+		Exposure: Exposure{Name: fork.Name, Shape: fork.Shape, Age: fork.Age, Relay: first.Relay, Start: first.Sent},
 		victim:   victim, minSize: uint64(fork.Common) + 1,
 		provable: !fork.Unprovable && victim.log.forks <= maxEvidence,
+		possible: fork.AheadUntil,
 		cuts:     c.faults.of(first.Relay, first.Sent, c.End, record.Cut),
 	}
 	if victim.public.IsZero() {
 		_, acknowledged := c.firstOutcome(victim, record.Durable)
-		if !acknowledged && len(c.faults.of(first.Relay, first.Sent, c.End, record.Down, record.DiskLost)) > 0 {
+		if !acknowledged && len(c.faults.of(first.Relay, first.Sent, c.End, record.Down, record.DiskLost, record.Stopping)) > 0 {
 			return nil, "never acknowledged, and its relay crashed"
 		}
-		if !c.hadCrowd(victim) {
+		if !c.hadCrowdBy(victim, c.End) {
 			return nil, "rightly waits for a crowd"
 		}
 	}
@@ -137,7 +141,7 @@ func (c *forkCheck) otherHalf(fc *forkCase, fork record.Fork) time.Time {
 		fc.minSize = public.Size
 		if o, arrived := c.arrival(public); arrived {
 			fc.cuts = append(fc.cuts, c.faults.of(o.Relay, o.Sent, c.End, record.Cut)...)
-			if _, acknowledged := c.firstOutcome(public, record.Durable); acknowledged && !public.log.overBudget() {
+			if _, acknowledged := c.firstOutcome(public, record.Durable); acknowledged && !public.log.overBudget {
 				fc.exact = public
 			}
 			return o.Sent
@@ -191,26 +195,27 @@ func (c *forkCheck) follow(fc *forkCase, auditor string) {
 		return
 	}
 	fc.Auditors++
-	if c.clock(&c.held, fc, delays, held, &fc.Held, fmt.Sprintf("%s lacks a head of fork %q", auditor, fc.Name)) {
+	if c.clock(&c.held, fc, delays, time.Time{}, held, &fc.Held, fmt.Sprintf("%s lacks a head of fork %q", auditor, fc.Name)) {
 		fc.Holding++
 	}
-	if (fc.provable || !proven.IsZero()) && c.clock(&c.proven, fc, delays, proven, &fc.Proven, fmt.Sprintf("%s has not proven fork %q", auditor, fc.Name)) {
+	if (fc.provable || !proven.IsZero()) && c.clock(&c.proven, fc, delays, fc.possible, proven, &fc.Proven, fmt.Sprintf("%s has not proven fork %q", auditor, fc.Name)) {
 		fc.Proving++
 	}
 }
 
-// clock judges something that happened at the given time, or never, and reports which.
-func (c *forkCheck) clock(v *Verdict, fc *forkCase, delays faults, at time.Time, worst *time.Duration, lack string) bool {
-	start := fc.Start
+// clock judges something that happened at the given time, or never, and reports which. The time
+// after an outage does not include a wait until it was possible.
+func (c *forkCheck) clock(v *Verdict, fc *forkCase, delays faults, possible, at time.Time, worst *time.Duration, lack string) bool {
+	start, waited := fc.Start, time.Duration(0)
 	if healed := delays.lastEnd(earliest(at, c.End)); healed.After(start) {
-		start, worst = healed, &fc.AfterHeal
+		start, worst, waited = healed, &fc.AfterHeal, latest(possible, healed).Sub(healed)
 	}
 	if at.IsZero() {
 		c.overdue(v, start, lack)
 		return false
 	}
 	took := at.Sub(start)
-	*worst = max(*worst, took)
+	*worst = max(*worst, took-waited)
 	v.require(took <= c.Deadline, "%s for %v", lack, took.Round(time.Millisecond))
 	return true
 }

@@ -21,6 +21,7 @@ type facts struct {
 
 	nodes    map[string]record.Node
 	auditors []string             // the honest ones
+	ring     []string             // all auditors by rank, if the record has their ranks
 	swept    map[string]time.Time // when each auditor's final sweep ended
 	keys     reference.Logs
 	logs     map[string]*logFacts
@@ -36,10 +37,16 @@ type facts struct {
 
 type logFacts struct {
 	record.Log
-	heads  []*head
-	forks  int
-	split  bool                                    // nodes were shown more than one branch
-	proofs map[string]map[reference.Tree]time.Time // auditor, tree in its evidence: since when
+	heads     []*head
+	forks     int
+	forkSizes []uint64
+	// overBudget is set if the log can have passed its budget. All tags and forks count as of one
+	// hour, which can only excuse the product.
+	overBudget bool
+	// firstPollen is the size of the first common head that a relay handed out, or zero.
+	firstPollen uint64
+	split       bool                                    // nodes were shown more than one branch
+	proofs      map[string]map[reference.Tree]time.Time // auditor, tree in its evidence: since when
 }
 
 // headCopy is some bytes that were sent or served as a head.
@@ -62,9 +69,17 @@ type head struct {
 
 	outcomes []record.Outcome // in order of sending
 	public   time.Time        // first served by an honest node
-	held     map[string]time.Time
-	kept     map[string]bool   // the auditors whose final sweep lists it
-	leaks    []record.Sighting // the first public sighting, and all others in the clear
+	// A published head is one that all auditors must get: a fork's, or one on a relay's feed. Others
+	// pass over auditors' feeds only until their homes have a proof.
+	published bool
+	// A head is widespread if it had to be on more disks than its homes'.
+	widespread bool
+	unresolved bool      // at some time, on a feed
+	proven     time.Time // when a lookup last found it consistent
+	missed     bool      // by a lookup of the last sweep
+	held       map[string]time.Time
+	kept       map[string]bool   // the auditors whose final sweep lists it
+	leaks      []record.Sighting // the first public sighting, and all others in the clear
 }
 
 func (h *head) String() string {
@@ -94,6 +109,10 @@ func gather(r *record.Record, options Options) *facts {
 	f.gatherDeclarations()
 	f.gatherOutcomes()
 	f.gatherSightings()
+	f.gatherLookups()
+	for _, l := range f.logs {
+		l.overBudget = l.exceeds((*head).counts)
+	}
 	f.crowds = countCrowds(r.Visits, f.nodes)
 	return f
 }
@@ -101,13 +120,18 @@ func gather(r *record.Record, options Options) *facts {
 func (f *facts) gatherNodes() {
 	for _, n := range f.Nodes {
 		n.Malicious = n.Malicious || f.nodes[n.Name].Malicious
+		n.Rank = cmp.Or(n.Rank, f.nodes[n.Name].Rank)
 		f.nodes[n.Name] = n
 	}
 	for _, name := range slices.Sorted(maps.Keys(f.nodes)) {
 		if f.nodes[name].Role == record.Auditor && f.honest(name) {
 			f.auditors = append(f.auditors, name)
 		}
+		if f.nodes[name].Rank > 0 {
+			f.ring = append(f.ring, name)
+		}
 	}
+	slices.SortFunc(f.ring, func(a, b string) int { return cmp.Compare(f.nodes[a].Rank, f.nodes[b].Rank) })
 	f.sound.require(len(f.auditors) > 0 && len(f.Logs) > 0, "no honest auditor or no log is declared")
 }
 
@@ -157,6 +181,10 @@ func (f *facts) gatherDeclarations() {
 		if valid {
 			h.offBranch, h.private = true, !fork.Served
 			h.log.forks++
+			h.log.forkSizes = append(h.log.forkSizes, h.Size)
+			if fork.Public != 0 {
+				f.open(fork.Public).head.widespread = true
+			}
 			h.log.split = h.log.split || fork.Served
 		}
 	}

@@ -49,6 +49,13 @@ func (all faults) lasting() bool {
 	return slices.ContainsFunc(all, func(fault record.Fault) bool { return fault.To.IsZero() })
 }
 
+// spare reports whether no fault, of any node, lies between from and to.
+func (all faults) spare(from, to time.Time) bool {
+	return !slices.ContainsFunc(all, func(fault record.Fault) bool {
+		return fault.From.Before(to) && (fault.To.IsZero() || fault.To.After(from))
+	})
+}
+
 // lastEnd returns when the last of the faults that were over by t ended.
 func (all faults) lastEnd(t time.Time) (end time.Time) {
 	for _, fault := range all {

@@ -23,6 +23,7 @@ func (f *facts) checkMix() Verdict {
 		v.require(!released || f.mayRelease(h, leak), "%v, handed to %s, was at %s (%s) %v later, before any crowd",
 			h, h.outcomes[0].Relay, leak.Node, leak.Via, leak.At.Sub(h.outcomes[0].Sent).Round(time.Millisecond))
 	}
+	f.checkLogsLearnNothing(&v)
 	return v
 }
 

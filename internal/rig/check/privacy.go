@@ -11,18 +11,27 @@ import (
 const spreadTime = 10 * time.Second
 
 func (f *facts) checkPollen() Verdict {
-	v := newVerdict("pollen is a head that auditors list")
+	v := newVerdict("pollen is a head that auditors list, and got from its log")
 	for _, s := range f.served {
 		switch {
 		case s.via != record.ViaPollen || s.err != nil:
+		case s.head.log.Unpolled:
+			v.Excused["head of a log without a URL"]++
+		case s.head.private:
+			v.fail("%s handed out %v, which only a client had", s.node, s.head)
 		case len(s.head.held) > 0:
 			v.pass()
 		case f.End.Sub(s.head.public) < spreadTime:
 			v.Excused["seen as the run ended"]++
-		case len(f.faults) > 0 && !s.head.private:
+		case len(f.faults) > 0:
 			v.Excused["an auditor may have listed it while out of the observer's reach"]++
 		default:
 			v.fail("%s handed out %v, which no auditor lists", s.node, s.head)
+		}
+	}
+	for _, link := range f.Links {
+		if h := f.open(link.Pollen).head; h != nil && f.honest(link.Relay) && !h.log.Unpolled {
+			v.require(!h.private, "%s gave a proof to %v, which only a client had", link.Relay, h)
 		}
 	}
 	return v

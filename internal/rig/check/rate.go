@@ -10,21 +10,18 @@ import (
 	"keelstone.example/treepollen/internal/rig/record"
 )
 
-// counts reports whether a head counts against its log's budget. Replays do not.
-func (h *head) counts() bool {
-	return h.tag != "" || h.offBranch || h.Size >= uint64(h.log.SizeHourAgo)
-}
+// counts reports whether a head counts against its log's budget, on top of what the log signs anyway.
+func (h *head) counts() bool { return h.tag != "" || h.offBranch }
 
-// overBudget reports whether the log can have passed its budget. It counts the
-// whole record as one hour, which can only excuse the product.
-func (l *logFacts) overBudget() bool { return l.exceeds((*head).counts) }
+// mayBeFolded reports whether nodes are free to drop a head for one that covers it.
+func (h *head) mayBeFolded() bool { return h.log.overBudget && !h.offBranch }
 
 // accuses reports whether a head can get its log reported. A backdated tag
 // without a signed time cannot be told from a replay.
 func (h *head) accuses() bool { return h.counts() && (h.dated || h.tag != record.TagBackdated) }
 
 func (l *logFacts) exceeds(counts func(*head) bool) bool {
-	n := 0
+	n := l.SignsPerHour
 	for _, h := range l.heads {
 		if counts(h) {
 			n++
@@ -49,7 +46,7 @@ type Tagging struct {
 	Budget  int    `json:"budget"`
 	Handed  int    `json:"handed"` // distinct tags
 	Refused int    `json:"refused"`
-	Out     int    `json:"out"` // became public
+	Out     int    `json:"out"` // reached an auditor
 	// Passed is when more heads than the budget were public, or when a relay
 	// first refused one of a known hour for its rate; zero if neither happened.
 	Passed time.Time `json:"passed,omitzero"`
@@ -60,11 +57,11 @@ type Tagging struct {
 }
 
 func (t Tagging) String() string {
-	text := fmt.Sprintf("Tags of %q (budget %d): %d handed in, %d refused, %d got out", t.Origin, t.Budget, t.Handed, t.Refused, t.Out)
+	text := fmt.Sprintf("Tags of %q (budget %d): %d handed in, %d refused, %d reached an auditor", t.Origin, t.Budget, t.Handed, t.Refused, t.Out)
 	if t.Passed.IsZero() {
 		return text
 	}
-	return text + fmt.Sprintf("\n  after the budget was passed: last tag let out %.2f s, last auditor's report %.2f s",
+	return text + fmt.Sprintf("\n  after the budget was passed: last such tag handed in %.2f s, last auditor's report %.2f s",
 		t.LastOut.Seconds(), t.Reported.Seconds())
 }
 
@@ -80,7 +77,7 @@ func (f *facts) tagging() (all []Tagging) {
 				t.Reported = max(t.Reported, at.Sub(t.Passed))
 			}
 		}
-		if !t.Passed.IsZero() || t.Handed > 0 && l.overBudget() {
+		if !t.Passed.IsZero() || t.Handed > 0 && l.overBudget {
 			all = append(all, t)
 		}
 	}
@@ -105,7 +102,7 @@ func (f *facts) countTag(t *Tagging, h *head) {
 }
 
 // passedBudget returns when the network had surely seen the log pass its
-// budget. Only heads as large as a current tag are surely of this hour.
+// budget. Published heads as large as a current tag are surely of one hour, and so are backdated tags with a signed time.
 func (f *facts) passedBudget(l *logFacts) (passed time.Time) {
 	current := uint64(math.MaxUint64)
 	for _, h := range l.heads {
@@ -118,7 +115,7 @@ func (f *facts) passedBudget(l *logFacts) (passed time.Time) {
 		if o, refused := f.firstOutcome(h, record.Refused); refused && o.Reason == record.HeadRate && h.accuses() {
 			passed = earliest(passed, o.Answered)
 		}
-		if h.Size >= current && !h.public.IsZero() {
+		if (h.Size >= current && h.published || h.dated && h.tag == record.TagBackdated) && !h.public.IsZero() {
 			public = append(public, h.public)
 		}
 	}

@@ -7,8 +7,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-
-	"keelstone.example/treepollen/internal/rig/record"
 )
 
 // State is the outcome of a check.
@@ -78,15 +76,16 @@ func (v *Verdict) example(format string, args ...any) {
 
 // Report is the checker's whole answer.
 type Report struct {
-	HandIns  int64      `json:"hand_ins"`
-	Heads    int        `json:"heads"` // distinct and valid
-	Faults   int        `json:"faults"`
-	Promises [5]Verdict `json:"promises"`
-	Rules    []Verdict  `json:"rules"`
-	Forks    []Exposure `json:"forks,omitempty"`
-	Tagging  []Tagging  `json:"tagging,omitempty"`
-	// MayBeFolded has the acknowledgements of old heads that are not out, and whose relays should be asked for a proof.
-	MayBeFolded []record.Outcome `json:"-"`
+	HandIns        int64      `json:"hand_ins"`
+	Heads          int        `json:"heads"` // distinct and valid
+	Faults         int        `json:"faults"`
+	Promises       [5]Verdict `json:"promises"`
+	Rules          []Verdict  `json:"rules"`
+	Forks          []Exposure `json:"forks,omitempty"`
+	Tagging        []Tagging  `json:"tagging,omitempty"`
+	VictimsTold    int        `json:"victims_told"` // got evidence that verifies
+	LogRequests    int        `json:"log_requests"`
+	OldLogRequests int        `json:"old_log_requests"`
 }
 
 func (r *Report) has(state State) bool {

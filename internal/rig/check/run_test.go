@@ -12,7 +12,7 @@ import (
 
 	"keelstone.example/treepollen/internal/rig/check"
 	"keelstone.example/treepollen/internal/rig/record"
-	"keelstone.example/treepollen/internal/simlog"
+	"keelstone.example/treepollen/internal/rig/simlog"
 )
 
 const (
@@ -48,7 +48,7 @@ func newRun(t *testing.T) *run {
 		r.Node(record.Node{Name: name, Role: record.Auditor, Key: keyOf(name).Public().(ed25519.PublicKey)})
 		r.Status(record.Status{Node: name, At: r.now, Origin: origin})
 	}
-	r.Log(record.Log{Origin: origin, Keys: []string{r.log.Key()}, HeadsPerHour: budget, Quorum: 2, SizeHourAgo: 100, SizeAtStart: 120})
+	r.Log(record.Log{Origin: origin, Keys: []string{r.log.Key()}, HeadsPerHour: budget, Quorum: 2, SignsPerHour: 1})
 	r.publish(r.log.Head().Note)
 	return r
 }
@@ -60,7 +60,7 @@ func (r *run) answer(relay string, head []byte, code int, result record.Result) 
 	r.clients++
 	r.HandIn(record.HandIn{
 		Relay: relay, Client: netip.AddrFrom4([4]byte{10, 0, byte(r.clients >> 8), byte(r.clients)}),
-		Heads: [][]byte{head}, Sent: r.now, Answered: r.now, Code: code, Results: []record.Result{result},
+		Heads: [][]byte{head}, Sent: r.now, Answered: r.now, Code: code, Answer: record.Answer{Heads: []record.Result{result}},
 	})
 }
 
@@ -82,6 +82,7 @@ func (r *run) publish(head []byte) {
 	for _, auditor := range auditors {
 		r.see(auditor, record.ViaFeed, head)
 	}
+	r.see("relay-7", record.ViaFeed, head)
 }
 
 // private hands in an honest head that no node can get from the log.
@@ -129,6 +130,7 @@ func (r *run) headRate(size int64) record.Result {
 func (r *run) flood() (heads [][]byte) {
 	for n := range int64(budget) {
 		heads = append(heads, r.log.Sign(logSize-1-n).Note)
+		r.Tag(heads[n], record.TagSize)
 		r.publish(heads[n])
 	}
 	return heads

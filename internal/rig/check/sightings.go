@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -50,6 +51,16 @@ func (f *facts) gatherSightings() {
 	}
 }
 
+func (f *facts) gatherLookups() {
+	for _, l := range f.Lookups {
+		if h := f.open(l.Head).head; h != nil && l.Found {
+			h.kept[l.Node] = true
+		} else if h != nil {
+			h.missed = true
+		}
+	}
+}
+
 func (f *facts) openEvidence(ref record.Ref) (heads []*headCopy) {
 	c := &claim{}
 	c.Evidence, c.err = f.keys.Verify(f.Blobs[ref])
@@ -77,6 +88,23 @@ func (f *facts) see(s record.Sighting, h *head) {
 	}
 	if f.nodes[s.Node].Role == record.Auditor && h.held[s.Node].IsZero() {
 		h.held[s.Node] = s.At
+	}
+	if f.nodes[s.Node].Role == record.Auditor && h.offBranch || f.nodes[s.Node].Role == record.Relay && s.Via == record.ViaFeed {
+		h.published = true
+	}
+	if s.Via == record.ViaPollen {
+		h.log.firstPollen = cmp.Or(h.log.firstPollen, h.Size)
+	}
+	switch {
+	case s.Via == record.ViaHeads:
+		// An auditor on another branch has other verdicts for a head that it only finds at its homes.
+		if s.Verdict == "consistent" {
+			h.proven = s.At
+		}
+	case s.Verdict == "unresolved": // It leaves the feeds once its homes have a proof.
+		h.unresolved = true
+	default:
+		h.widespread = true
 	}
 	if s.Final {
 		h.kept[s.Node] = true

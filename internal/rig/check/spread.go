@@ -9,17 +9,18 @@ import (
 	"keelstone.example/treepollen/internal/rig/record"
 )
 
-// checkSpread asks more than promise 1: once an acknowledged head is public,
+// checkSpread asks more than promise 1: once an acknowledged head is published,
 // each connected auditor gets it, and still has it in the end.
 func (f *facts) checkSpread() Verdict {
-	v := newVerdict("every connected auditor gets and keeps each acknowledged head")
+	v := newVerdict("every connected auditor gets and keeps each published head")
 	for _, l := range f.logs {
-		overBudget := l.overBudget()
 		for _, h := range l.heads {
 			ack, acknowledged := f.firstOutcome(h, record.Durable)
 			switch {
-			case !acknowledged || len(h.held) == 0 || l.Transient: // promise 1 judges these
-			case overBudget && !h.offBranch:
+			case !acknowledged || !h.published || l.Transient: // promise 1 judges these
+			case l.Withholds && !h.offBranch:
+				v.Excused["honest head that may be unresolved, of which the observer keeps a sample"]++
+			case h.mayBeFolded():
 				v.Excused["honest head of a log over its budget"]++
 			default:
 				for _, auditor := range f.auditors {

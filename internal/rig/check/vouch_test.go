@@ -67,8 +67,8 @@ func TestProofsInAnswers(t *testing.T) {
 			if withPollen {
 				pollen = append(pollen, string(cosign(r.log.Head().Note, auditors...)))
 			}
-			body := toJSON(r.t, map[string]any{"pollen": pollen, "heads": []any{map[string]any{"status": "durable", "proof": r.log.Proof(from, logSize)}}})
-			r.HandIn(record.HandIn{Relay: "relay-1", Client: netip.IPv6Loopback(), Heads: [][]byte{r.log.Sign(150).Note}, Sent: r.now, Code: 200, Body: body})
+			answer := record.Answer{Pollen: pollen, Heads: []record.Result{{Status: record.Durable, Proof: r.headRate(from).Proof}}}
+			r.HandIn(record.HandIn{Relay: "relay-1", Client: netip.IPv6Loopback(), Heads: [][]byte{r.log.Sign(150).Note}, Sent: r.now, Code: 200, Answer: answer, Audited: true})
 		}
 	}
 	tellAll(t, []story{

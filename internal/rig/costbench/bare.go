@@ -3,56 +3,42 @@ package main
 import (
 	"context"
 	"errors"
-	"time"
+	"io"
+	"net/http"
+	"os"
 )
 
-// spell is how long a server has the load before the other's turn. A shared
-// machine's speed moves by a third from one second to the next.
-const spell = 200 * time.Millisecond
+// bareCommand makes a copy of costbench the yardstick for settled heads.
+const bareCommand, bareAnswer = "bare", "ok\n"
 
-// againstBare is a row that gives the same load to the yardstick and to a relay.
-func againstBare(name, about string, newLoad func(*bench) load) row {
-	return row{name, about, func(ctx context.Context, b *bench) ([]figure, error) {
-		l, relay, bare := newLoad(b), b.relay, b.bare
-		if l.tls != nil {
-			relay, bare = b.relayTLS, b.bareTLS
-		}
-		if err := errors.Join(b.settle(ctx), warmUp(ctx, relay, l)); err != nil {
-			return nil, err
-		}
-		base, got, err := b.alternate(ctx, bare, relay, l)
-		return []figure{
-			{"bare /s", base.rate()},
-			{"relay /s", got.rate()},
-			{"ratio", got.rate() / base.rate()},
-			{"p99 ms", quantile(got.acknowledged, 0.99)},
-			{"bare CPU µs", base.cpuEach()},
-			{"relay CPU µs", got.cpuEach()},
-			{"retries", float64(len(got.retried))},
-		}, err
-	}}
+// serveBare has net/http read the body and answer a constant.
+func serveBare(ctx context.Context, addr string) error {
+	answer := []byte(bareAnswer)
+	server := &http.Server{Addr: addr, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_, _ = io.Copy(io.Discard, r.Body)
+		_, _ = w.Write(answer)
+	})}
+	context.AfterFunc(ctx, func() { _ = server.Close() })
+	if err := server.ListenAndServe(); ctx.Err() == nil {
+		return err
+	}
+	return nil
 }
 
-// alternate gives each server the load for b.duration, in spells.
-func (b *bench) alternate(ctx context.Context, bare, relay target, l load) (base, got measurement, err error) {
-	brief, forBare := *b, asBare(l)
-	if b.profiles == "" { // a profile needs the load in one piece
-		brief.duration = min(spell, b.duration)
+// startBare runs the yardstick on the measured relay's core.
+func (b *bench) startBare(ctx context.Context) (*node, error) {
+	self, selfErr := os.Executable()
+	port, err := b.ports(1)
+	bare := &node{addr: loopback(port)}
+	if err = errors.Join(selfErr, err); err == nil {
+		bare.process, err = b.start(ctx, b.cores.pinned[0], bare.addr, "env", "GOMAXPROCS=1", self, bareCommand, bare.addr)
 	}
-	forBare.proxy, l.proxy = new(proxy), new(proxy)
-	defer forBare.proxy.close()
-	defer l.proxy.close()
-	for err == nil && got.elapsed < b.duration {
-		first, firstErr := brief.measure(ctx, bare, forBare)
-		second, secondErr := brief.measure(ctx, relay, l)
-		base, got, err = base.plus(first), got.plus(second), errors.Join(firstErr, secondErr)
-	}
-	b.profilesSaved = brief.profilesSaved
-	return base, got, err
+	return bare, err
 }
 
-func (m measurement) plus(more measurement) measurement {
-	m.elapsed, m.cpu = m.elapsed+more.elapsed, m.cpu+more.cpu
-	m.acknowledged, m.retried = append(m.acknowledged, more.acknowledged...), append(m.retried, more.retried...)
-	return m
+func checkBare(status int, answer []byte) (int, error) {
+	if status != http.StatusOK || string(answer) != bareAnswer {
+		return 0, errors.New("not the bare handler's answer")
+	}
+	return headsPerHandIn, nil
 }

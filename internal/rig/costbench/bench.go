@@ -1,104 +1,85 @@
 package main
 
 import (
+	"bytes"
 	"context"
-	"crypto/ecdsa"
-	"crypto/elliptic"
-	"crypto/rand"
-	"crypto/tls"
-	"crypto/x509"
-	"encoding/pem"
 	"errors"
 	"fmt"
+	"io"
 	"net"
+	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"regexp"
+	"strconv"
 	"time"
 
-	"keelstone.example/treepollen/head"
-	"keelstone.example/treepollen/internal/procs"
+	"keelstone.example/treepollen/internal/machine/procs"
 )
 
-const certFile, keyFile = "cert.pem", "key.pem"
-
-// A target is a server process that is measured.
-type target struct {
-	addr       string
-	process    *procs.Process
-	profileURL string // of a real node
-}
-
-// A bench is the running servers, and what the rows need to load them.
+// A bench is the processes of one row, and the figures that it has so far.
 type bench struct {
 	options
-	cores         layout
-	dir           string
-	world         *world
-	logs          *head.Logs
-	roots         *x509.CertPool
-	processes     []*procs.Process
-	stopLogs      func()
-	profilesSaved int
-	settled       bool
+	row       string
+	cores     layout
+	dir       string
+	world     *world
+	processes []*procs.Process
+	figures   []string
 
-	relay, relayTLS, bare, bareTLS target
+	relays, auditors []*node
 }
 
-func newBench(o options) (*bench, error) {
-	cores, err := o.layOut()
-	if err != nil {
+func newBench(ctx context.Context, o options) (b *bench, err error) {
+	b = &bench{options: o}
+	if b.cores, err = layOut(ctx, o.firstCore); err != nil {
 		return nil, err
 	}
-	dir, err := os.MkdirTemp("", "costbench")
-	if err != nil {
+	if b.dir, err = os.MkdirTemp("", "costbench"); err != nil {
 		return nil, err
 	}
-	b := &bench{options: o, cores: cores, dir: dir, world: newWorld(time.Now().Truncate(time.Second)), stopLogs: func() {}}
-	b.logs, err = head.NewLogs(b.world.configs("http://127.0.0.1"))
-	if err = errors.Join(err, b.writeCertificate()); err != nil {
-		b.close()
-		return nil, err
-	}
+	b.world = newWorld(o.spacing)
 	return b, nil
 }
 
 func (b *bench) close() {
 	procs.StopAll(b.processes...)
-	b.stopLogs()
+	b.world.server.Close()
 	_ = os.RemoveAll(b.dir)
 }
 
-// start runs the servers. A relay and its yardstick take turns on one core.
-func (b *bench) start(ctx context.Context) error {
-	var errs [4]error
-	b.bare, errs[0] = b.startChild(ctx, 0, bareChild, "")
-	b.bareTLS, errs[1] = b.startChild(ctx, 1, bareChild, b.dir)
-	if b.alone {
-		b.relay, errs[2] = b.startChild(ctx, 0, aloneChild, "")
-		b.relayTLS, errs[3] = b.startChild(ctx, 1, aloneChild, b.dir)
-	} else {
-		errs[2] = b.startNetwork(ctx)
-	}
-	if err := errors.Join(errs[:]...); err != nil {
-		return err
-	}
-	return b.cores.moveLoad(ctx)
+func (b *bench) note(format string, values ...any) {
+	b.figures = append(b.figures, fmt.Sprintf(format, values...))
 }
 
-// startPinned runs a program on the n-th of the servers' cores, and waits until it listens.
-func (b *bench) startPinned(ctx context.Context, n int, addr string, command ...string) (target, error) {
-	output := filepath.Join(b.dir, fmt.Sprintf("process-%d.log", len(b.processes)))
-	process, err := procs.Start(procs.Command{
-		Path:    "taskset",
-		Args:    append([]string{"-c", b.cores.coreOf(n)}, command...),
-		Env:     []string{"GOMAXPROCS=1"},
-		LogFile: output,
-	})
+// ports returns the first of some ports in a row.
+func (b *bench) ports(count int) (int, error) {
+	if b.firstPort == 0 {
+		return procs.FreePorts(count)
+	}
+	b.firstPort += count
+	return b.firstPort - count, nil
+}
+
+func loopback(port int) string { return fmt.Sprintf("127.0.0.1:%d", port) }
+
+// start runs a program on some cores, and waits until it listens.
+func (b *bench) start(ctx context.Context, cores, addr string, command ...string) (*procs.Process, error) {
+	output := filepath.Join(b.dir, addr+".log")
+	c := procs.Command{Path: "taskset", Args: append([]string{"-c", cores}, command...), LogFile: output}
+	if cores == b.cores.shared {
+		c.Env = []string{"GOMAXPROCS=4"} // With more threads, a peer spends more on looking for work than on the work.
+	}
+	if _, err := exec.LookPath(command[0]); err != nil {
+		return nil, err
+	}
+	process, err := procs.Start(c)
 	if err != nil {
-		return target{}, err
+		return nil, err
 	}
 	b.processes = append(b.processes, process)
-	err = eventually(ctx, func() error {
+	return process, eventually(ctx, func() error {
 		conn, err := net.Dial("tcp", addr)
 		if err != nil {
 			said, _ := os.ReadFile(output)
@@ -106,54 +87,37 @@ func (b *bench) startPinned(ctx context.Context, n int, addr string, command ...
 		}
 		return conn.Close()
 	})
-	return target{addr: addr, process: process}, err
 }
 
-func (b *bench) startChild(ctx context.Context, core int, kind, certDir string) (target, error) {
-	self, err := os.Executable()
-	if err != nil {
-		return target{}, err
-	}
-	port, err := procs.FreePorts(1)
-	if err != nil {
-		return target{}, err
-	}
-	addr := fmt.Sprintf("127.0.0.1:%d", port)
-	return b.startPinned(ctx, core, addr, self, "child", kind, addr, certDir, b.world.epoch.Format(time.RFC3339))
-}
-
-// eventually retries try for up to a minute, and returns its last error.
+// eventually retries try for up to two minutes, and returns its last error.
 func eventually(ctx context.Context, try func() error) error {
-	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
 	defer cancel()
 	for {
 		if err := try(); err == nil || ctx.Err() != nil {
 			return err
 		}
-		time.Sleep(50 * time.Millisecond)
+		time.Sleep(25 * time.Millisecond)
 	}
 }
 
-func (b *bench) writeCertificate() error {
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+func get(url string) ([]byte, error) {
+	response, err := http.Get(url)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	template := &x509.Certificate{DNSNames: []string{"relay"}, NotAfter: time.Now().Add(24 * time.Hour)}
-	certificate, certErr := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
-	private, keyErr := x509.MarshalPKCS8PrivateKey(key)
-	certPEM := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate})
-	b.roots = x509.NewCertPool()
-	b.roots.AppendCertsFromPEM(certPEM)
-	return errors.Join(certErr, keyErr,
-		os.WriteFile(filepath.Join(b.dir, certFile), certPEM, 0o600),
-		os.WriteFile(filepath.Join(b.dir, keyFile), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: private}), 0o600))
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if response.StatusCode != http.StatusOK {
+		err = errors.Join(fmt.Errorf("%s: %s", url, response.Status), err)
+	}
+	return body, err
 }
 
-func (b *bench) tlsConfig(resume bool) *tls.Config {
-	config := &tls.Config{ServerName: "relay", RootCAs: b.roots}
-	if resume {
-		config.ClientSessionCache = tls.NewLRUClientSessionCache(1)
-	}
-	return config
+// metric reads one unlabelled value from the Prometheus page at addr. One that is absent is 0.
+func metric(addr, name string) float64 {
+	page, _ := get("http://" + addr + "/metrics")
+	found := regexp.MustCompile(`(?m)^` + name + ` .*$`).Find(page)
+	value, _ := strconv.ParseFloat(string(bytes.TrimPrefix(found, []byte(name+" "))), 64)
+	return value
 }

@@ -2,7 +2,6 @@ package main
 
 import (
 	"bufio"
-	"crypto/tls"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -19,15 +18,15 @@ type client struct {
 	// visitors is how many addresses the hand-ins come from.
 	visitors int
 	from     netip.Addr // the connection's own address, if it matters
-	tls      *tls.Config
+	once     bool       // each request has a connection of its own
 	conn     net.Conn
 	reader   *bufio.Reader
 	request  []byte
 	response fasthttp.Response
 }
 
-func newClient(addr string, config *tls.Config) *client {
-	return &client{addr: addr, visitors: 1 << 24, tls: config, reader: bufio.NewReaderSize(nil, 8<<10)}
+func newClient(addr string) *client {
+	return &client{addr: addr, visitors: 1 << 24, reader: bufio.NewReaderSize(nil, 8<<10)}
 }
 
 func (c *client) connect() error {
@@ -43,9 +42,7 @@ func (c *client) connect() error {
 	if err := conn.(*net.TCPConn).SetLinger(0); err != nil {
 		return err
 	}
-	if c.conn = conn; c.tls != nil {
-		c.conn = tls.Client(conn, c.tls)
-	}
+	c.conn = conn
 	c.reader.Reset(c.conn)
 	return nil
 }
@@ -64,13 +61,13 @@ func (c *client) post(path string, body []byte) (status int, answer []byte, err 
 			return 0, nil, err
 		}
 	}
-	if c.tls != nil {
-		defer c.close()
+	visitor, closing := rand.N(c.visitors), ""
+	if c.once {
+		closing = "Connection: close\r\n"
 	}
-	visitor := rand.N(c.visitors)
 	c.request = fmt.Appendf(c.request[:0],
-		"POST %s HTTP/1.1\r\nHost: relay\r\nX-Forwarded-For: 10.%d.%d.%d\r\nContent-Length: %d\r\n\r\n%s",
-		path, byte(visitor>>16), byte(visitor>>8), byte(visitor), len(body), body)
+		"POST %s HTTP/1.1\r\nHost: relay\r\n%sX-Forwarded-For: 10.%d.%d.%d\r\nContent-Length: %d\r\n\r\n%s",
+		path, closing, byte(visitor>>16), byte(visitor>>8), byte(visitor), len(body), body)
 	if err := c.conn.SetDeadline(time.Now().Add(30 * time.Second)); err != nil {
 		return 0, nil, err
 	}

@@ -3,7 +3,7 @@ package main
 import (
 	"bytes"
 	"context"
-	"crypto/rand"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -11,106 +11,69 @@ import (
 	"net/http"
 	"path/filepath"
 	"strings"
-	"sync"
-	"sync/atomic"
-	"time"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/encoding/protowire"
-
-	"keelstone.example/treepollen/internal/procs"
 )
 
-const (
-	etcdMembers   = 3
-	etcdValueSize = 800
-)
+const etcdMembers = 3
 
-// startEtcd runs the yardstick for new heads, each member on a core of its own,
-// and returns its leader.
-func (b *bench) startEtcd(ctx context.Context) (leader target, err error) {
-	port, err := procs.FreePorts(2 * etcdMembers)
+// measureEtcd is the yardstick for new heads: each is put, unverified, into a three-member etcd.
+// The clients share one gRPC connection, as with etcd's own client.
+func measureEtcd(ctx context.Context, b *bench) error {
+	leader, err := b.startEtcd(ctx)
 	if err != nil {
-		return leader, err
+		return err
 	}
-	addr := func(n int) string { return fmt.Sprintf("127.0.0.1:%d", port+n) }
+	transport := &http.Transport{Protocols: new(http.Protocols), MaxConnsPerHost: 1}
+	transport.Protocols.SetUnencryptedHTTP2(true)
+	defer transport.CloseIdleConnections()
+	l := &load{each: 1, next: b.world.unseen(b.world.notes[:1]), dial: func(int) sender {
+		return func(value []byte) (int, error) { return 1, put(ctx, transport, leader, value) }
+	}}
+	inFlight, err := l.climb(ctx, b)
+	if err != nil {
+		return err
+	}
+	got, err := l.run(ctx, inFlight, 0, b.duration)
+	b.note("%.0f puts/s, p99 %.0f ms, %d in flight", got.rate(), got.p99(), inFlight)
+	return err
+}
+
+// startEtcd gives each member a core of its own, and returns the leader's address.
+func (b *bench) startEtcd(ctx context.Context) (leader string, err error) {
+	port, err := b.ports(2 * etcdMembers)
+	if err != nil {
+		return "", err
+	}
 	var cluster []string
 	for i := range etcdMembers {
-		cluster = append(cluster, fmt.Sprintf("member-%d=http://%s", i, addr(etcdMembers+i)))
+		cluster = append(cluster, fmt.Sprintf("member-%d=http://%s", i, loopback(port+etcdMembers+i)))
 	}
-	members := make([]target, etcdMembers)
-	for i := range members {
-		name, clientURL, peerURL := fmt.Sprintf("member-%d", i), "http://"+addr(i), "http://"+addr(etcdMembers+i)
-		members[i], err = b.startPinned(ctx, i, addr(i), b.etcd, "--name", name, "--data-dir", filepath.Join(b.dir, name),
+	for i := range etcdMembers {
+		name, peerURL, _ := strings.Cut(cluster[i], "=")
+		clientURL := "http://" + loopback(port+i)
+		if _, err := b.start(ctx, b.cores.pinned[i], loopback(port+i), "etcd", "--name", name, "--data-dir", filepath.Join(b.dir, name),
 			"--listen-client-urls", clientURL, "--advertise-client-urls", clientURL, "--listen-peer-urls", peerURL,
-			"--initial-advertise-peer-urls", peerURL, "--initial-cluster", strings.Join(cluster, ","))
-		if err != nil {
-			return leader, err
+			"--initial-advertise-peer-urls", peerURL, "--initial-cluster", strings.Join(cluster, ",")); err != nil {
+			return "", err
 		}
 	}
-	return leader, eventually(ctx, func() error {
-		for _, leader = range members {
-			if leads, _ := metric("http://"+leader.addr+"/metrics", "etcd_server_is_leader"); leads == 1 {
+	err = eventually(ctx, func() error {
+		for i := range etcdMembers {
+			if leader = loopback(port + i); metric(leader, "etcd_server_is_leader") == 1 {
 				return nil
 			}
 		}
 		return errors.New("etcd has no leader")
 	})
-}
-
-// onFreshEtcd is the yardstick's side of a comparison. Its clients share one gRPC
-// connection, as with etcd's own client.
-func (b *bench) onFreshEtcd(ctx context.Context, trial func(writer) error) error {
-	return b.apart(func(b *bench) error {
-		leader, err := b.startEtcd(ctx)
-		if err != nil {
-			return err
-		}
-		transport := &http.Transport{Protocols: new(http.Protocols), MaxConnsPerHost: 1}
-		transport.Protocols.SetUnencryptedHTTP2(true)
-		defer transport.CloseIdleConnections()
-		var left atomic.Int64
-		left.Store(burstHeads)
-		return trial(func(inFlight int, duration time.Duration) (m measurement, err error) {
-			m.tally, err = putInto(ctx, transport, leader, inFlight, duration, &left)
-			return m, err
-		})
-	})
-}
-
-// putInto has so many clients write distinct keys, each waiting for its last
-// answer, until the time is up or no puts are left.
-func putInto(ctx context.Context, transport http.RoundTripper, etcd target, clients int, duration time.Duration,
-	left *atomic.Int64,
-) (total tally, err error) {
-	var mu sync.Mutex
-	start := time.Now()
-	group, ctx := errgroup.WithContext(ctx)
-	for range clients {
-		group.Go(func() error {
-			for sent := time.Now(); sent.Sub(start) < duration && left.Add(-1) >= 0; sent = time.Now() {
-				if err := put(ctx, transport, etcd.addr); err != nil {
-					return err
-				}
-				took := time.Since(sent)
-				mu.Lock()
-				total.acknowledged = append(total.acknowledged, took)
-				mu.Unlock()
-			}
-			return nil
-		})
-	}
-	err = group.Wait()
-	total.elapsed = time.Since(start)
-	return total, err
+	return leader, err
 }
 
 // put speaks gRPC by hand, because etcd's JSON gateway would slow it down.
-func put(ctx context.Context, transport http.RoundTripper, addr string) error {
+func put(ctx context.Context, transport http.RoundTripper, addr string, value []byte) error {
 	const keyField, valueField = 1, 2
-	value := make([]byte, etcdValueSize)
-	_, _ = rand.Read(value) // it never fails
-	message := protowire.AppendBytes(protowire.AppendTag(nil, keyField, protowire.BytesType), value[:16])
+	key := sha256.Sum256(value)
+	message := protowire.AppendBytes(protowire.AppendTag(nil, keyField, protowire.BytesType), key[:16])
 	message = protowire.AppendBytes(protowire.AppendTag(message, valueField, protowire.BytesType), value)
 	frame := append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(message))), message...)
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+addr+"/etcdserverpb.KV/Put", bytes.NewReader(frame))

@@ -1,10 +1,7 @@
 package main
 
 import (
-	"cmp"
 	"context"
-	"crypto/tls"
-	"fmt"
 	"math"
 	"slices"
 	"sync"
@@ -14,42 +11,45 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// A load is a stream of hand-ins.
+const (
+	// latencyLimit is the p99, in milliseconds, up to which a rate counts.
+	latencyLimit = 50
+	// A search first fills every queue for warmTime, so that its steps show what lasts.
+	warmTime, stepTime = 5 * time.Second, 2 * time.Second
+	// backOff is how long a client that waits for its answers rests after a "retry".
+	backOff = 100 * time.Millisecond
+)
+
+// ladder is the heads in flight in each step of a search for the best rate.
+var ladder = []int{64, 128, 192, 256, 384}
+
+// A sender is one connection. It says how many of a body's heads were acknowledged, and fails
+// for any answer that is neither that nor a "retry".
+type sender func(body []byte) (taken int, err error)
+
+// A load is a stream of requests, whose connections last from one run to the next.
 type load struct {
-	path string
-	// body returns the i-th hand-in, or nil when there are no more.
-	body func(i int) []byte
-	// check says whether an answer acknowledges its hand-in. It returns an
-	// error for one that is neither that nor a "retry".
-	check       func(i, status int, answer []byte) (acknowledged bool, err error)
-	connections int // at most
-	// rate is the hand-ins offered each second, each timed from its scheduled
-	// moment. With 0, a connection sends as soon as it has its last answer.
-	rate float64
-	// visitors, if not 0, is how many addresses the hand-ins come from.
-	visitors int
-	// tls, if not nil, gives each hand-in a TLS connection of its own.
-	tls *tls.Config
-	// proxy, if not nil, keeps the connections from one run to the next.
-	proxy *proxy
+	each int // heads in a body
+	next func() []byte
+	dial func(connection int) sender
+
+	senders []sender
 }
 
-// A proxy is the idle connections to one server.
-type proxy struct{ idle []*client }
-
-func (p *proxy) close() {
-	for _, c := range p.idle {
-		c.close()
-	}
-}
-
-// A tally is the result of a load: how long each answer took.
+// A tally counts heads, and has the time of each answer.
 type tally struct {
-	elapsed               time.Duration
-	acknowledged, retried []time.Duration
+	elapsed        time.Duration
+	offered, taken int
+	took           []time.Duration
 }
 
-func (t tally) rate() float64 { return float64(len(t.acknowledged)) / t.elapsed.Seconds() }
+func (t tally) rate() float64    { return float64(t.taken) / t.elapsed.Seconds() }
+func (t tally) p99() float64     { return quantile(t.took, 0.99) }
+func (t tally) retried() float64 { return 100 * float64(t.offered-t.taken) / float64(t.offered) }
+
+func (t *tally) add(more tally) {
+	t.elapsed, t.offered, t.taken, t.took = t.elapsed+more.elapsed, t.offered+more.offered, t.taken+more.taken, append(t.took, more.took...)
+}
 
 // quantile returns the q-th of the durations, in milliseconds.
 func quantile(durations []time.Duration, q float64) float64 {
@@ -60,97 +60,66 @@ func quantile(durations []time.Duration, q float64) float64 {
 	return durations[int(q*float64(len(durations)-1))].Seconds() * 1000
 }
 
-// A loadRun is one load in progress.
-type loadRun struct {
-	load
-	addr string
-
-	mu    sync.Mutex
-	pool  *proxy
-	total tally
-}
-
-// run offers the load to addr for the given time.
-func (l load) run(ctx context.Context, addr string, duration time.Duration) (tally, error) {
-	r, start := &loadRun{load: l, addr: addr, pool: l.proxy}, time.Now()
-	if r.pool == nil {
-		r.pool = new(proxy)
-		defer r.pool.close()
+// run has up to inFlight heads under way. With a rate, in heads a second, each request is timed
+// from when it was due. With 0, a connection sends as soon as it has its last answer.
+func (l *load) run(ctx context.Context, inFlight int, rate float64, length time.Duration) (total tally, err error) {
+	for len(l.senders) < inFlight/l.each {
+		l.senders = append(l.senders, l.dial(len(l.senders)))
 	}
+	var mu sync.Mutex
+	var scheduled atomic.Int64
+	start := time.Now()
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(l.connections)
-	if l.rate > 0 {
-		r.openLoop(ctx, group, start.Add(duration))
-	} else {
-		r.closedLoop(ctx, group, start.Add(duration))
-	}
-	err := group.Wait()
-	r.total.elapsed = time.Since(start)
-	return r.total, err
-}
-
-func (r *loadRun) openLoop(ctx context.Context, group *errgroup.Group, end time.Time) {
-	interval := time.Duration(float64(time.Second) / r.rate)
-	for i, next := 0, time.Now(); ctx.Err() == nil && next.Before(end) && time.Now().Before(end); i++ {
-		due := next
-		time.Sleep(time.Until(due))
+	for _, send := range l.senders[:inFlight/l.each] {
 		group.Go(func() error {
-			_, err := r.handIn(i, due)
-			return err
-		})
-		next = next.Add(interval)
-	}
-}
-
-func (r *loadRun) closedLoop(ctx context.Context, group *errgroup.Group, end time.Time) {
-	var tickets atomic.Int64
-	for range r.connections {
-		group.Go(func() error {
-			for now := time.Now(); now.Before(end) && ctx.Err() == nil; now = time.Now() {
-				if sent, err := r.handIn(int(tickets.Add(1)-1), now); !sent || err != nil {
+			var own tally
+			for ctx.Err() == nil && time.Since(start) < length {
+				body, due := l.next(), time.Now()
+				if rate > 0 {
+					due = start.Add(time.Duration(float64(scheduled.Add(int64(l.each))) / rate * float64(time.Second)))
+					if due.Sub(start) >= length {
+						break
+					}
+					time.Sleep(time.Until(due))
+				}
+				taken, err := send(body)
+				if err != nil {
 					return err
 				}
+				own.offered, own.taken, own.took = own.offered+l.each, own.taken+taken, append(own.took, time.Since(due))
+				if taken < l.each && rate == 0 {
+					time.Sleep(backOff)
+				}
 			}
+			mu.Lock()
+			defer mu.Unlock()
+			total.add(own)
 			return ctx.Err()
 		})
 	}
+	err = group.Wait()
+	total.elapsed = time.Since(start)
+	return total, err
 }
 
-// handIn sends the i-th hand-in, unless there is none, and checks its answer.
-func (r *loadRun) handIn(i int, due time.Time) (sent bool, err error) {
-	body := r.body(i)
-	if body == nil {
-		return false, nil
+// climb returns the step of the ladder that has the best rate with room under latencyLimit.
+// etcd and a relay go through the same search.
+func (l *load) climb(ctx context.Context, b *bench) (inFlight int, err error) {
+	if _, err := l.run(ctx, ladder[1], 0, warmTime); err != nil {
+		return 0, err
 	}
-	c := r.takeClient()
-	status, answer, err := c.post(r.path, body)
-	took, acknowledged := time.Since(due), false
-	if err == nil {
-		if acknowledged, err = r.check(i, status, answer); err != nil {
-			err = fmt.Errorf("wrong answer %d %.300q: %w", status, answer, err)
+	inFlight, best := ladder[0], 0.0
+	for _, step := range ladder {
+		got, err := l.run(ctx, step, 0, stepTime)
+		if err != nil {
+			return 0, err
+		}
+		if b.verbose {
+			b.note("(%d: %.0f/s, p50 %.0f p99 %.0f ms)", step, got.rate(), quantile(got.took, 0.5), got.p99())
+		}
+		if got.p99() < 0.85*latencyLimit && got.rate() > best {
+			inFlight, best = step, got.rate()
 		}
 	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.pool.idle = append(r.pool.idle, c)
-	if acknowledged {
-		r.total.acknowledged = append(r.total.acknowledged, took)
-	} else {
-		r.total.retried = append(r.total.retried, took)
-	}
-	return true, err
-}
-
-// takeClient reuses the connection that was idle last, as a front proxy does.
-func (r *loadRun) takeClient() *client {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if len(r.pool.idle) == 0 {
-		c := newClient(r.addr, r.tls)
-		c.visitors = cmp.Or(r.visitors, c.visitors)
-		return c
-	}
-	c := r.pool.idle[len(r.pool.idle)-1]
-	r.pool.idle = r.pool.idle[:len(r.pool.idle)-1]
-	return c
+	return inFlight, nil
 }

@@ -1,12 +1,11 @@
-// Costbench measures what hand-ins cost one relay on one core.
+// Costbench measures the rates that one node sustains on one core.
 //
 //	go run ./internal/rig/costbench
-//	go run ./internal/rig/costbench -rows settled,tls -repeats 5
+//	go run ./internal/rig/costbench -rows new,etcd -duration 10m
 //
-// It starts simulated logs and a real network, pins each node to a core with
-// taskset, and checks every answer. Machines are noisy, so each row runs its
-// yardstick and the relay in turn, and prints the median and range of each
-// figure. To measure something new, add a row in rows.go.
+// Each row starts simulated logs and a real network of its own, pins the measured node to a core
+// with taskset, leaves the other cores to its peers and the load, and checks every answer.
+// Machines are noisy, so compare only rows that ran in turn.
 package main
 
 import (
@@ -22,12 +21,32 @@ import (
 	"time"
 )
 
+// A row is one line of the cost table.
+type row struct {
+	name    string
+	measure func(context.Context, *bench) error
+}
+
+var rows = []row{
+	{"etcd", measureEtcd},
+	{"new", newHeads{}.measure},
+	{"new-ecdsa", newHeads{ecdsa: true}.measure},
+	{"auditor", newHeads{atAuditors: true}.measure},
+	{"settled", measureSettled},
+	{"target", measureTarget},
+	{"overload", overload{}.measure},
+	{"overload-nginx", overload{nginx: true}.measure},
+	{"empty-disk", measureEmptyDisk},
+}
+
 type options struct {
-	rows, profiles, etcd string
+	product, profiles    string
 	duration             time.Duration
-	repeats, relays      int
-	firstCore, loadCores int
-	alone                bool
+	relayCount, window   int
+	rate                 int
+	firstCore, firstPort int
+	verbose              bool
+	spacing              int64
 }
 
 func main() {
@@ -41,27 +60,22 @@ func main() {
 }
 
 func run(ctx context.Context, args []string) error {
-	if len(args) == 5 && args[0] == "child" {
-		epoch, err := time.Parse(time.RFC3339, args[4])
-		if err != nil {
-			return err
-		}
-		return runChild(ctx, args[1], args[2], args[3], epoch)
+	if len(args) == 2 && args[0] == bareCommand {
+		return serveBare(ctx, args[1])
 	}
 	o, chosen, err := parseFlags(args)
 	if err != nil {
 		return err
 	}
-	b, err := newBench(o)
-	if err != nil {
-		return err
-	}
-	defer b.close()
-	if err := b.start(ctx); err != nil {
-		return err
-	}
 	for _, r := range chosen {
-		if err := b.report(ctx, r); err != nil {
+		b, err := newBench(ctx, o)
+		if err != nil {
+			return err
+		}
+		b.row = r.name
+		err = r.measure(ctx, b)
+		fmt.Printf("%s: %s\n", r.name, strings.Join(b.figures, ", "))
+		if b.close(); err != nil {
 			return fmt.Errorf("%s: %w", r.name, err)
 		}
 	}
@@ -74,20 +88,22 @@ func parseFlags(args []string) (o options, chosen []row, err error) {
 		names = append(names, r.name)
 	}
 	flags := flag.NewFlagSet("costbench", flag.ExitOnError)
-	flags.StringVar(&o.rows, "rows", strings.Join(names, ","), "the rows to measure")
-	flags.DurationVar(&o.duration, "duration", 3*time.Second, "how long each load runs")
-	flags.IntVar(&o.repeats, "repeats", 3, "how often each row runs")
-	flags.IntVar(&o.relays, "relays", 3, "the size of the network")
-	flags.IntVar(&o.firstCore, "first-core", 0, "the nodes get the cores from this one up, and the load the next ones")
-	flags.IntVar(&o.loadCores, "load-cores", 4, "how many cores make the load")
-	flags.StringVar(&o.profiles, "profiles", "", "a folder for the relay's CPU profile of each load")
-	flags.StringVar(&o.etcd, "etcd", "", "an etcd binary, the yardstick for new heads")
-	flags.BoolVar(&o.alone, "alone", false, "measure intake alone, with no network, disk or custody behind it")
-	_ = flags.Parse(args) // it exits on an error
-	if o.duration <= 0 || o.repeats < 1 || o.loadCores < 1 || o.firstCore < 0 {
-		return o, nil, errors.New("-duration, -repeats and -load-cores must be positive, and -first-core not negative")
+	wanted := flags.String("rows", strings.Join(names, ","), "the rows to measure, in this order")
+	flags.StringVar(&o.product, "product", "", "the treepollen binary to measure (default: build this module's)")
+	flags.StringVar(&o.profiles, "profiles", "", "a folder for the measured node's CPU profile of each row")
+	flags.DurationVar(&o.duration, "duration", 30*time.Second, "how long a load is measured, after its warm-up")
+	flags.IntVar(&o.relayCount, "relays", 12, "the relays in the network")
+	flags.IntVar(&o.rate, "rate", 1650, "the hand-ins a second of the row target")
+	flags.IntVar(&o.window, "window", 6_000_000, "the public heads in a full window")
+	flags.Int64Var(&o.spacing, "spacing", 1, "entries from one old head to the next; from 256 up, each costs its log a tile")
+	flags.IntVar(&o.firstCore, "first-core", 0, "use no core below this one")
+	flags.IntVar(&o.firstPort, "first-port", 0, "listen on ports from this one up (default: any free ones)")
+	flags.BoolVar(&o.verbose, "verbose", false, "show each step of the search for the best rate")
+	_ = flags.Parse(args) // It exits on an error.
+	if o.duration < time.Second || o.relayCount < 3 || o.rate < 1 || o.window < 1 || o.spacing < 1 {
+		return o, nil, errors.New("-duration must be a second or more, -relays 3 or more, and -rate, -window and -spacing positive")
 	}
-	for name := range strings.SplitSeq(o.rows, ",") {
+	for name := range strings.SplitSeq(*wanted, ",") {
 		i := slices.Index(names, name)
 		if i < 0 {
 			return o, nil, fmt.Errorf("no row %q; there are %s", name, strings.Join(names, ", "))
@@ -95,48 +111,4 @@ func parseFlags(args []string) (o options, chosen []row, err error) {
 		chosen = append(chosen, rows[i])
 	}
 	return o, chosen, nil
-}
-
-// settle hands in the held sets, from crowds of clients, for long enough that
-// they pass the mix and come back on the feeds. It does so once.
-func (b *bench) settle(ctx context.Context) error {
-	if b.settled {
-		return nil
-	}
-	b.settled = true
-	mixing := 6 * time.Second
-	if b.alone {
-		mixing = 100 * time.Millisecond
-	}
-	l := b.settledLoad(plainLoad(b).path, func(set int) []byte {
-		return append(b.checkpoints(b.world.notes, 0)(set), b.checkpoints(b.world.ct, 0)(set)...)
-	})
-	l.check, l.rate = checkResults(2*headsPerHandIn), 200
-	_, err := l.run(ctx, b.relay.addr, mixing)
-	return err
-}
-
-func (b *bench) report(ctx context.Context, r row) error {
-	var repeats [][]figure
-	for range b.repeats {
-		figures, err := r.measure(ctx, b)
-		if err != nil {
-			return err
-		}
-		repeats = append(repeats, figures)
-	}
-	fmt.Printf("%s: %s\n", r.name, r.about)
-	for i, f := range repeats[0] {
-		var values []float64
-		for _, figures := range repeats {
-			values = append(values, figures[i].value)
-		}
-		slices.Sort(values)
-		fmt.Printf("  %-18s%9.2f", f.name, values[len(values)/2])
-		if len(values) > 1 {
-			fmt.Printf("  (%.2f to %.2f)", values[0], values[len(values)-1])
-		}
-		fmt.Println()
-	}
-	return nil
 }

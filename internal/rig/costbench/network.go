@@ -4,107 +4,121 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"net/http"
-	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
+	"slices"
+	"strconv"
+	"strings"
 
-	"keelstone.example/treepollen/internal/api"
-	"keelstone.example/treepollen/internal/nodedir"
-	"keelstone.example/treepollen/internal/procs"
+	"golang.org/x/sync/errgroup"
+
+	"keelstone.example/treepollen/internal/command/nodedir"
+	"keelstone.example/treepollen/internal/machine/procs"
+	"keelstone.example/treepollen/internal/shared/api"
 )
 
-const auditors = 3
+const auditorCount = 3
 
-// startNetwork runs real nodes, each on a core of its own. The second relay has TLS.
-func (b *bench) startNetwork(ctx context.Context) error {
-	binary := filepath.Join(b.dir, "treepollen")
-	build := exec.CommandContext(ctx, "go", "build", "-o", binary, "keelstone.example/treepollen/cmd/treepollen")
-	if output, err := build.CombinedOutput(); err != nil {
-		return fmt.Errorf("build treepollen: %w\n%s", err, output)
+// A node is a relay or an auditor.
+type node struct {
+	nodedir.Member
+	addr, metrics, cores string
+	process              *procs.Process
+}
+
+// initNetwork goes through the product's own commands, so that -product may be another release.
+// All nodes are on the shared cores until a row says otherwise.
+func (b *bench) initNetwork(ctx context.Context) error {
+	if b.product == "" {
+		b.product = filepath.Join(b.dir, "treepollen")
+		build := exec.CommandContext(ctx, "go", "build", "-o", b.product, "keelstone.example/treepollen/cmd/treepollen")
+		if output, err := build.CombinedOutput(); err != nil {
+			return fmt.Errorf("build treepollen: %w\n%s", err, output)
+		}
 	}
-	places, members, err := b.initNetwork(b.serveLogs())
+	port, err := b.ports((b.relayCount + auditorCount) * nodedir.PortsPerNode)
 	if err != nil {
 		return err
 	}
-	const secure = 1
-	if err := b.turnOnTLS(members[secure].Dir); err != nil {
+	logsFile := filepath.Join(b.dir, "logs.toml")
+	if err := os.WriteFile(logsFile, b.world.logsFile(), 0o600); err != nil {
 		return err
 	}
-	targets := make([]target, len(members))
+	output, err := exec.CommandContext(ctx, b.product, "init", "--json", "--dir", filepath.Join(b.dir, "network"), "--logs", logsFile,
+		"--relays", strconv.Itoa(b.relayCount), "--auditors", strconv.Itoa(auditorCount), "--base-port", strconv.Itoa(port),
+		"--trusted-proxy", "127.0.0.1/32").Output()
+	if err != nil {
+		return fmt.Errorf("treepollen init: %w", err)
+	}
+	var members []nodedir.Member
+	if err := json.Unmarshal(output, &members); err != nil {
+		return err
+	}
+	places, err := nodedir.Loopback(b.relayCount, auditorCount, port)
+	if err != nil {
+		return err
+	}
 	for i, member := range members {
-		if targets[i], err = b.startPinned(ctx, i, places[i].Listen, binary, "serve", member.Dir); err != nil {
+		n := &node{Member: member, addr: strings.TrimPrefix(member.URL, "http://"), metrics: places[i].MetricsListen, cores: b.cores.shared}
+		if i < b.relayCount {
+			b.relays = append(b.relays, n)
+		} else {
+			b.auditors = append(b.auditors, n)
+		}
+	}
+	return nil
+}
+
+// startAtRelay runs a whole network, with its first relay on a core of its own.
+func (b *bench) startAtRelay(ctx context.Context) (*node, error) {
+	if err := b.initNetwork(ctx); err != nil {
+		return nil, err
+	}
+	b.relays[0].cores = b.cores.pinned[0]
+	return b.relays[0], b.startNodes(ctx, slices.Concat(b.relays, b.auditors))
+}
+
+func (b *bench) serve(ctx context.Context, n *node) (err error) {
+	n.process, err = b.start(ctx, n.cores, n.addr, b.product, "serve", n.Dir)
+	return err
+}
+
+// startNodes returns once they are ready and follow every log.
+func (b *bench) startNodes(ctx context.Context, nodes []*node) error {
+	for _, n := range nodes {
+		if err := b.serve(ctx, n); err != nil {
 			return err
 		}
-		targets[i].profileURL = "http://" + places[i].MetricsListen + "/debug/pprof/profile"
 	}
-	b.relay, b.relayTLS = targets[0], targets[secure]
-	if err := b.waitForSize(ctx, members[0], startSize); err != nil {
-		return err
+	var waiting errgroup.Group
+	for _, n := range nodes {
+		waiting.Go(func() error { return eventually(ctx, n.follows) })
 	}
-	for _, log := range b.world.all() {
-		log.Grow(finalSize - startSize)
-	}
-	return b.waitForSize(ctx, members[0], finalSize)
+	return waiting.Wait()
 }
 
-func (b *bench) serveLogs() (baseURL string) {
-	mux := http.NewServeMux()
-	for _, log := range b.world.all() {
-		mux.Handle("/"+log.Origin()+"/", http.StripPrefix("/"+log.Origin(), log))
-	}
-	server := httptest.NewServer(mux)
-	b.stopLogs = server.Close
-	return server.URL
-}
-
-func (b *bench) initNetwork(logsURL string) ([]nodedir.Placement, []nodedir.Member, error) {
-	port, err := procs.FreePorts((b.relays + auditors) * nodedir.PortsPerNode)
-	if err != nil {
-		return nil, nil, err
-	}
-	places, err := nodedir.Loopback(b.relays, auditors, port)
-	if err != nil {
-		return nil, nil, err
-	}
-	members, err := nodedir.InitNetwork(nodedir.Network{
-		Dir: filepath.Join(b.dir, "network"), Logs: b.world.configs(logsURL), TrustedProxies: loopback, Nodes: places,
-	})
-	return places, members, err
-}
-
-func (b *bench) turnOnTLS(nodeDir string) error {
-	path := filepath.Join(nodeDir, nodedir.ConfigFile)
-	config, err := os.ReadFile(path)
+func (n *node) getJSON(path string, answer any) error {
+	body, err := get(n.URL + path)
 	if err != nil {
 		return err
 	}
-	config = regexp.MustCompile(`(?m)^tls_.*$`).ReplaceAll(config, nil)
-	config = fmt.Appendf(config, "\ntls_cert = %q\ntls_key = %q\n", filepath.Join(b.dir, certFile), filepath.Join(b.dir, keyFile))
-	return os.WriteFile(path, config, 0o600)
+	return json.Unmarshal(body, answer)
 }
 
-// waitForSize waits until a node is ready and follows every log at that size.
-func (b *bench) waitForSize(ctx context.Context, node nodedir.Member, size int64) error {
-	return eventually(ctx, func() error {
-		response, err := http.Get(node.URL + "/v1/status")
-		if err != nil {
-			return err
-		}
-		defer response.Body.Close()
-		var status api.Status
-		if err := json.NewDecoder(response.Body).Decode(&status); err != nil {
-			return err
-		}
-		caughtUp := status.Ready && len(status.Logs) == len(b.logs.All())
-		for _, log := range status.Logs {
-			caughtUp = caughtUp && log.Size == size
-		}
-		if !caughtUp {
-			return fmt.Errorf("%s has not reached size %d: %+v", node.Name, size, status)
-		}
-		return nil
-	})
+func (n *node) follows() error {
+	var status api.Status
+	err := n.getJSON("/v1/status", &status)
+	if err == nil && (!status.Ready || slices.ContainsFunc(status.Logs, func(log api.LogStatus) bool { return log.Size < logSize })) {
+		err = fmt.Errorf("%s does not follow the logs: %+v", n.Name, status)
+	}
+	return err
+}
+
+// sum adds up a metric.
+func sum(nodes []*node, name string) (total float64) {
+	for _, n := range nodes {
+		total += metric(n.metrics, "treepollen_"+name)
+	}
+	return total
 }

@@ -7,10 +7,11 @@ import (
 	"os"
 	"os/exec"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
-	"keelstone.example/treepollen/internal/api"
+	"keelstone.example/treepollen/internal/shared/api"
 )
 
 // advantage returns how often a random value of a is smaller than one of b, less
@@ -36,15 +37,16 @@ func TestPendingHeadsTakeAsLongAsUnseenOnes(t *testing.T) {
 	if _, err := exec.LookPath("taskset"); err != nil {
 		t.Skip("taskset is not installed")
 	}
-	b, err := newBench(options{relays: 3})
+	b, err := newBench(t.Context(), options{relayCount: 3, spacing: 1})
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer b.close()
-	if err := b.startNetwork(t.Context()); err != nil {
+	relay, err := b.startAtRelay(t.Context())
+	if err != nil {
 		t.Fatal(err)
 	}
-	prober := newClient(b.relay.addr, nil)
+	prober := newClient(relay.addr)
 	defer prober.close()
 	prober.visitors = 1 // no crowd, so what is handed in stays pending
 	probe := func(note []byte) time.Duration {
@@ -57,7 +59,10 @@ func TestPendingHeadsTakeAsLongAsUnseenOnes(t *testing.T) {
 	}
 
 	const each = 1000
-	tags := b.world.signNew(2*each, 1)
+	tags := make([][]byte, 2*each)
+	for i := range tags {
+		tags[i] = b.world.notes[0].Sign(logSize, "Tag: "+strconv.Itoa(i)).Note
+	}
 	for _, note := range tags[:each] {
 		probe(note)
 	}

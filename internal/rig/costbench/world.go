@@ -2,76 +2,76 @@ package main
 
 import (
 	"fmt"
-	"math/rand/v2"
-	"runtime"
-	"strconv"
-	"sync"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"keelstone.example/treepollen/head"
-	"keelstone.example/treepollen/internal/simlog"
+	"keelstone.example/treepollen/internal/machine/must"
+	"keelstone.example/treepollen/internal/rig/simlog"
+	"keelstone.example/treepollen/internal/shared/quickverify"
 )
 
 const (
 	headsPerHandIn = 4
-	// The logs start at startSize, and grow to finalSize once the relays follow
-	// them. The heads in between are the ones that clients hold.
-	startSize = 100_000_007
-	finalSize = startSize + 5000
-	// heldSets is how many different sets of heads the clients hold.
-	heldSets = 16
+	// logSize is each log's size at the start. It then gains an entry and signs a head each second.
+	logSize = 1_000_000_007
+	// shuffled is how many heads of a log come in no order.
+	shuffled = 1 << 12
 )
 
-// A world is the simulated logs. Processes with the same epoch have the same.
+// A world is the simulated logs: headsPerHandIn that sign with Ed25519, and as many with ECDSA.
 type world struct {
 	epoch     time.Time
-	notes, ct []*simlog.Log // headsPerHandIn of each
+	spacing   int64
+	notes, ct []*simlog.Log
+	logs      *head.Logs
+	server    *httptest.Server
+	drawn     atomic.Int64
 }
 
-func newWorld(epoch time.Time) *world {
-	w := &world{epoch: epoch}
+func newWorld(spacing int64) *world {
+	w, mux := &world{epoch: time.Now().Truncate(time.Second), spacing: spacing}, http.NewServeMux()
 	for i := range headsPerHandIn {
-		config := simlog.Config{Origin: fmt.Sprintf("notes.example/log-%d", i), Size: startSize, Epoch: epoch}
+		config := simlog.Config{Origin: fmt.Sprintf("notes.example/log-%d", i), Size: logSize, Rate: 1, Epoch: w.epoch, KeepRequests: 1}
 		w.notes = append(w.notes, simlog.New(config))
 		config.Origin, config.API = fmt.Sprintf("ct.example/log-%d", i), simlog.StaticCT
 		w.ct = append(w.ct, simlog.New(config))
 	}
+	var configs []head.LogConfig
+	for _, log := range w.all() {
+		configs = append(configs, head.LogConfig{Origin: log.Origin(), Key: log.Key()})
+		mux.Handle("/"+log.Origin()+"/", http.StripPrefix("/"+log.Origin(), log))
+	}
+	w.logs = must.Get(head.NewLogs(configs)).WithVerifier(quickverify.Ed25519)
+	w.server = httptest.NewServer(mux)
 	return w
 }
 
-func (w *world) all() []*simlog.Log { return append(w.notes[:len(w.notes):len(w.notes)], w.ct...) }
+func (w *world) all() []*simlog.Log { return slices.Concat(w.notes, w.ct) }
 
-// configs lists the logs as served under baseURL, with budgets that no row reaches.
-func (w *world) configs(baseURL string) []head.LogConfig {
-	var configs []head.LogConfig
+func (w *world) logsFile() (file []byte) {
 	for _, log := range w.all() {
-		configs = append(configs, head.LogConfig{
-			Origin: log.Origin(), Key: log.Key(), URL: baseURL + "/" + log.Origin() + "/", HeadsPerHour: 1_000_000,
-		})
+		file = append(file, log.TOML(w.server.URL+"/"+log.Origin()+"/", 36_000)+"\n"...)
 	}
-	return configs
+	return file
 }
 
-// held returns the head of a log in one of the sets that clients hold.
-func (w *world) held(log *simlog.Log, set int) simlog.Head {
-	return log.SignAt(startSize+1+int64(set)*301, w.epoch)
+// old returns the n-th old head of a log. All differ, and all were signed before the network began.
+func (w *world) old(log *simlog.Log, n int64) simlog.Head {
+	age := 7200 + n - n%shuffled + n*2531%shuffled
+	return log.SignAt(logSize-age*w.spacing, w.epoch.Add(-time.Duration(age)*time.Second))
 }
 
-// signNew returns hand-ins of checkpoints that no relay has seen. Their sizes lie
-// all over a relay's mirror.
-func (w *world) signNew(handIns, perHandIn int) [][]byte {
-	bodies, workers := make([][]byte, handIns), runtime.GOMAXPROCS(0)
-	var signing sync.WaitGroup
-	for worker := range workers {
-		signing.Go(func() {
-			for i := worker; i < handIns; i += workers {
-				for range perHandIn {
-					log, size := w.notes[rand.N(len(w.notes))], startSize+1+rand.Int64N(finalSize-startSize)
-					bodies[i] = append(bodies[i], log.Sign(size, "Serial: "+strconv.FormatUint(rand.Uint64(), 10)).Note...)
-				}
-			}
-		})
+// unseen returns a maker of hand-ins, each with an old head of every log, that no node has seen.
+func (w *world) unseen(logs []*simlog.Log) func() []byte {
+	return func() (body []byte) {
+		n := w.drawn.Add(1)
+		for _, log := range logs {
+			body = append(body, w.old(log, n).Note...)
+		}
+		return body
 	}
-	signing.Wait()
-	return bodies
 }

@@ -8,8 +8,8 @@ import (
 	"path/filepath"
 	"time"
 
-	"keelstone.example/treepollen/internal/clock"
-	"keelstone.example/treepollen/internal/nodedir"
+	"keelstone.example/treepollen/internal/command/nodedir"
+	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/rig/scenario"
 )
 

@@ -13,8 +13,8 @@ import (
 	"sync"
 	"time"
 
-	"keelstone.example/treepollen/internal/clock"
-	"keelstone.example/treepollen/internal/procs"
+	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/procs"
 	"keelstone.example/treepollen/internal/rig/plan"
 	"keelstone.example/treepollen/internal/rig/scenario"
 )
@@ -93,6 +93,7 @@ func (f *Fleet) WaitReady(ctx context.Context) error {
 func (f *Fleet) Run(ctx context.Context, zero time.Time) {
 	var all sync.WaitGroup
 	all.Go(func() { f.measure(ctx, zero) })
+	all.Go(func() { f.plot(ctx, zero) })
 	for _, n := range f.nodes {
 		all.Go(func() { n.serveTenure(ctx, zero) })
 		if struckBy(f.config.Plan, n.Node, scenario.OldDisk) {

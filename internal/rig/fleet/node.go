@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"keelstone.example/treepollen/internal/procs"
+	"keelstone.example/treepollen/internal/machine/procs"
 	"keelstone.example/treepollen/internal/rig/plan"
 	"keelstone.example/treepollen/internal/rig/procstat"
 	"keelstone.example/treepollen/internal/rig/rigged"
@@ -19,7 +19,7 @@ import (
 
 const (
 	restartDelay = time.Second // what a service manager would wait
-	keptLog      = 16 << 10
+	keptLog      = 8 << 10
 	maxTroubles  = 5
 )
 

@@ -10,18 +10,16 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"time"
 
-	"keelstone.example/treepollen/internal/nodedir"
-	"keelstone.example/treepollen/internal/procs"
+	"keelstone.example/treepollen/internal/command/nodedir"
+	"keelstone.example/treepollen/internal/machine/procs"
 	"keelstone.example/treepollen/internal/rig/plan"
 	"keelstone.example/treepollen/internal/rig/rigged"
 	"keelstone.example/treepollen/internal/rig/scenario"
 )
-
-// maxStocked covers the start of a flood, when the machine is busiest. More would strain a relay's memory limit.
-const maxStocked = 30 * time.Second
 
 // trustedProxies lists the machines whose clients speak for many addresses: the drivers, and this
 // machine itself.
@@ -76,7 +74,10 @@ func (n *node) prepare(config Config, proxies []netip.Prefix) error {
 		n.command = procs.Command{Path: config.Rig, Args: slices.Concat([]string{"node"}, flags, []string{"--", n.dir})}
 	}
 	n.command.LogFile = filepath.Join(n.dir, "node.log")
-	n.command.Env = []string{"GOMAXPROCS=1"} // the design gives a node one core
+	n.command.TimerSlack = time.Millisecond // as in contrib/treepollen@.service
+	if runtime.NumCPU() > 1 && !n.Large {   // The design gives a node one core. One that has only that decides for itself.
+		n.command.Env = []string{"GOMAXPROCS=1"}
+	}
 	n.usage = Usage{Name: n.Name, Role: string(n.Role), Host: p.Machines[n.Machine].Host, Malicious: n.Malicious != nil}
 	n.random = p.Rand("damage " + n.Name)
 	return nil
@@ -102,7 +103,6 @@ func (n *node) writeMalice(config Config) (path string, err error) {
 		Behave: n.Malicious.Behave, Targets: n.Malicious.Targets,
 		ForgedRate: n.Malicious.ForgedRate, ReplayRate: n.Malicious.ReplayRate,
 		Record: config.Out, Report: n.floodsFile(), From: config.Epoch.Add(config.Plan.Scenario.Warmup.Duration),
-		Stocked: min(config.Plan.Scenario.Duration.Duration, maxStocked), StockUntil: config.Epoch,
 	}
 	for _, ally := range config.Plan.Nodes {
 		if ally.Malicious != nil {

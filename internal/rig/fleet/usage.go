@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"keelstone.example/treepollen/internal/clock"
+	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/rig/hostile"
 	"keelstone.example/treepollen/internal/rig/procstat"
 )
@@ -22,10 +22,44 @@ type Usage struct {
 	Sockets int     `json:"sockets"` // peak, up to the end of the run
 	Disk    int64   `json:"disk"`    // bytes at the end of the run
 
+	Timeline [Points]Point `json:"timeline"`
+
 	Floods hostile.Floods `json:"floods,omitzero"` // up to the end of the run
 
 	Starts   int      `json:"starts"`
 	Troubles []string `json:"troubles,omitempty"` // what no fault accounts for, such as a crash
+}
+
+// Points is how many times in the duration each node's size is taken.
+const Points = 10
+
+// A Point is a node's resident memory and its disk at one moment, in bytes. It is zero if the node was down.
+type Point struct {
+	Memory int64 `json:"memory"`
+	Disk   int64 `json:"disk"`
+}
+
+// PeakDisk is the largest size at which the node's data was seen.
+func (u Usage) PeakDisk() int64 {
+	peak := u.Disk
+	for _, p := range u.Timeline {
+		peak = max(peak, p.Disk)
+	}
+	return peak
+}
+
+func (f *Fleet) plot(ctx context.Context, zero time.Time) {
+	step := f.config.Plan.Scenario.Duration.Duration / Points
+	for i := 0; i < Points && clock.Sleep(ctx, time.Until(zero.Add(time.Duration(i+1)*step))); i++ {
+		for _, n := range f.nodes {
+			disk := procstat.FolderSize(n.dataDir())
+			n.mu.Lock()
+			if n.process != nil {
+				n.usage.Timeline[i] = Point{n.last.Memory, disk}
+			}
+			n.mu.Unlock()
+		}
+	}
 }
 
 func (f *Fleet) measure(ctx context.Context, zero time.Time) {

@@ -4,85 +4,91 @@ import (
 	"context"
 	"maps"
 	"math/rand/v2"
-	"net/netip"
 	"slices"
 	"sync"
 	"time"
 
 	"keelstone.example/treepollen/head"
-	"keelstone.example/treepollen/internal/api"
-	"keelstone.example/treepollen/internal/clock"
-	"keelstone.example/treepollen/internal/custody"
-	"keelstone.example/treepollen/internal/entry"
-	"keelstone.example/treepollen/internal/feed"
-	"keelstone.example/treepollen/internal/intake"
-	"keelstone.example/treepollen/internal/mix"
-	"keelstone.example/treepollen/internal/peer"
-	"keelstone.example/treepollen/internal/pledge"
+	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/relay/custody"
+	"keelstone.example/treepollen/internal/relay/intake"
+	"keelstone.example/treepollen/internal/shared/api"
+	"keelstone.example/treepollen/internal/shared/entry"
+	"keelstone.example/treepollen/internal/shared/feed"
+	"keelstone.example/treepollen/internal/shared/hop"
+	"keelstone.example/treepollen/internal/shared/pledge"
 )
 
-// mixMethods are the calls that bring heads which no feed has yet.
-var mixMethods = []peer.Method[mix.Part, mix.Receipt]{mix.Deal, mix.Pass}
+// relayHops are the steps of the road on which relays take heads.
+var relayHops = []hop.Method{hop.Deal, hop.Pass}
 
-// dropForks handles honest heads well, and lets no fork or evidence through.
+// dropForks handles honest heads well, and lets no fork or evidence through. It says nothing of a
+// fork that a peer offers, which costs that peer the most time.
 func (r *Relay) dropForks() {
-	r.swallow(r.isFork, r.isForkNote)
-	hideForks(r, feed.Stream)
-	hideForks(r, feed.Fetch)
-}
-
-// dropAll acknowledges every head, from a client or a relay, and forgets it.
-func (r *Relay) dropAll() {
-	r.swallow(func(head.Head) bool { return true }, func([]byte) bool { return true })
-}
-
-func (r *Relay) swallow(fromClient func(head.Head) bool, fromRelay func([]byte) bool) {
-	r.answerClients(func(_ context.Context, h head.Head) (intake.Outcome, bool) {
-		return intake.Outcome{Status: api.Durable}, fromClient(h)
+	r.answerClients(func(_ context.Context, h head.Head) (api.Result, bool) {
+		return api.Result{Status: api.Durable}, r.isFork(h)
 	})
-	for _, method := range mixMethods {
-		intercept(r, method, func(ctx context.Context, c call[mix.Part, mix.Receipt]) (mix.Receipt, error) {
-			c.request.Heads = slices.DeleteFunc(c.request.Heads, fromRelay)
-			c.request.Stuck = slices.DeleteFunc(c.request.Stuck, fromRelay)
+	for _, method := range relayHops {
+		intercept(r, method, func(ctx context.Context, c call[hop.Part, hop.Reply]) (hop.Reply, error) {
+			c.request.Offers = slices.DeleteFunc(c.request.Offers, func(o hop.Offer) bool { return r.isForkNote(o.Head) })
 			return c.honest(ctx, c.request)
+		})
+	}
+	showsFork := func(e feed.Entry) bool {
+		return e.Key[0] == entry.KindEvidence || slices.ContainsFunc(notesIn(e), r.isForkNote)
+	}
+	intercept(r, feed.Pull, func(ctx context.Context, c call[feed.Want, feed.Page]) (feed.Page, error) {
+		page, err := c.honest(ctx, c.request)
+		page.Blocks = slices.DeleteFunc(page.Blocks, func(block []byte) bool { return slices.ContainsFunc(entriesIn(block), showsFork) })
+		return page, err
+	})
+	intercept(r, feed.Fetch, func(ctx context.Context, c call[[]feed.Key, feed.Fetched]) (feed.Fetched, error) {
+		fetched, err := c.honest(ctx, c.request)
+		fetched.Entries = slices.DeleteFunc(fetched.Entries, showsFork)
+		return fetched, err
+	})
+}
+
+// dropAll acknowledges every head and forgets it. A relay gets a receipt of its own making.
+func (r *Relay) dropAll() {
+	r.answerClients(func(context.Context, head.Head) (api.Result, bool) { return api.Result{Status: api.Durable}, true })
+	for _, method := range relayHops {
+		pretend(r, method, func(_ string, part hop.Part) (reply hop.Reply) {
+			for _, offer := range part.Offers {
+				reply.Results = append(reply.Results, hop.Result{Token: offer.Token, Receipt: r.ownReceipt(offer.Head)})
+			}
+			return reply
 		})
 	}
 }
 
-func hideForks[Request any](r *Relay, method peer.Method[Request, feed.Page]) {
-	intercept(r, method, func(ctx context.Context, c call[Request, feed.Page]) (feed.Page, error) {
-		page, err := c.honest(ctx, c.request)
-		page.Entries = slices.DeleteFunc(page.Entries, func(e feed.Entry) bool {
-			return e.Key[0] != entry.KindHead || slices.ContainsFunc(notesIn(e), r.isForkNote)
-		})
-		return page, err
-	})
-}
-
 // answerClients lets lie answer for the heads of a hand-in. Those that it leaves are handled honestly.
-func (r *Relay) answerClients(lie func(context.Context, head.Head) (intake.Outcome, bool)) {
+func (r *Relay) answerClients(lie func(context.Context, head.Head) (api.Result, bool)) {
 	r.backends = append(r.backends, func(next intake.Backend) intake.Backend { return lyingBackend{next, lie} })
 }
 
 type lyingBackend struct {
 	intake.Backend
-	lie func(context.Context, head.Head) (intake.Outcome, bool)
+	lie func(context.Context, head.Head) (api.Result, bool)
 }
 
-func (b lyingBackend) Admit(ctx context.Context, client netip.Addr, fresh []head.Head, settled int) []intake.Outcome {
-	outcomes := make([]intake.Outcome, len(fresh))
-	var kept []head.Head
-	var places []int
-	for i, h := range fresh {
-		var lied bool
-		if outcomes[i], lied = b.lie(ctx, h); !lied {
-			kept, places = append(kept, h), append(places, i)
+func (b lyingBackend) Admit(ctx context.Context, in intake.HandIn) ([]api.Result, string) {
+	lies := map[int]api.Result{}
+	in.Heads = slices.Clone(in.Heads)
+	for i, h := range in.Heads {
+		if h.IsZero() {
+			continue
+		}
+		if result, lied := b.lie(ctx, h); lied {
+			lies[i], in.Heads[i] = result, head.Head{}
 		}
 	}
-	for i, outcome := range b.Backend.Admit(ctx, client, kept, settled) {
-		outcomes[places[i]] = outcome
+	results, ticket := b.Backend.Admit(ctx, in)
+	for i, lie := range lies {
+		results[i] = lie
 	}
-	return outcomes
+	return results, ticket
 }
 
 // keepNothing confirms all storage. It remembers the names of parcels, so no owner finds out.
@@ -123,8 +129,8 @@ func (r *Relay) stall() {
 		}
 		return next.ServePeer(ctx, from, method, request)
 	})
-	r.answerClients(func(ctx context.Context, _ head.Head) (intake.Outcome, bool) {
+	r.answerClients(func(ctx context.Context, _ head.Head) (api.Result, bool) {
 		clock.Sleep(ctx, longestStall)
-		return intake.Outcome{Status: api.Retry}, true
+		return api.Result{Status: api.Retry}, true
 	})
 }

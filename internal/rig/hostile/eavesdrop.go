@@ -6,13 +6,13 @@ import (
 	"slices"
 	"sync"
 
-	"keelstone.example/treepollen/internal/custody"
-	"keelstone.example/treepollen/internal/directory"
-	"keelstone.example/treepollen/internal/entry"
-	"keelstone.example/treepollen/internal/feed"
-	"keelstone.example/treepollen/internal/mix"
-	"keelstone.example/treepollen/internal/peer"
+	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/relay/custody"
 	"keelstone.example/treepollen/internal/rig/record"
+	"keelstone.example/treepollen/internal/shared/directory"
+	"keelstone.example/treepollen/internal/shared/entry"
+	"keelstone.example/treepollen/internal/shared/feed"
+	"keelstone.example/treepollen/internal/shared/hop"
 )
 
 // confide gives an ally a parcel and one share of it.
@@ -29,9 +29,11 @@ type eavesdropper struct {
 // eavesdrop returns the network on which the relay is to make its calls.
 func (r *Relay) eavesdrop() peer.Network {
 	e := &eavesdropper{Relay: r}
-	for _, method := range mixMethods {
-		listen(r, method, func(from string, part mix.Part) {
-			e.overheard(record.ViaPeer, from, slices.Concat(part.Heads, part.Stuck))
+	for _, method := range relayHops {
+		listen(r, method, func(from string, part hop.Part) {
+			for _, offer := range part.Offers {
+				e.overheard(record.ViaPeer, from, [][]byte{offer.Head})
+			}
 		})
 	}
 	listen(r, custody.Bequeath, func(from string, request custody.BequeathRequest) {
@@ -97,19 +99,28 @@ func (e *eavesdropper) tellAllies(owner string, request custody.StoreRequest) {
 // Call implements peer.Network.
 func (e *eavesdropper) Call(ctx context.Context, to, method string, request []byte) ([]byte, error) {
 	reply, err := e.env.Net.Call(ctx, to, method, request)
-	if err == nil && (method == string(feed.Stream) || method == string(feed.Fetch)) {
+	if err == nil && method == string(feed.Pull) {
 		page, _ := peer.Decode[feed.Page](reply) // The caller finds the error too.
-		for _, item := range page.Entries {
-			e.overheard(record.ViaPeer, to, notesIn(item))
+		for _, block := range page.Blocks {
+			for _, item := range entriesIn(block) {
+				e.overheard(record.ViaPeer, to, notesIn(item))
+			}
 		}
 	}
 	return reply, err
 }
 
+// entriesIn returns nothing for a block that is malformed.
+func entriesIn(encoded []byte) []feed.Entry {
+	block, _ := peer.Decode[feed.Block](encoded)
+	entries, _ := peer.Decode[[]feed.Entry](block.Entries)
+	return entries
+}
+
 // notesIn returns the heads in an entry, valid or not.
 func notesIn(e feed.Entry) (notes [][]byte) {
-	if stamped, err := entry.Decode(e.Body); err == nil {
-		return [][]byte{stamped.Checkpoint}
+	if body, err := entry.Decode(e.Body); err == nil {
+		return [][]byte{body.Checkpoint}
 	}
 	var evidence struct{ Heads []string }
 	if json.Unmarshal(e.Body, &evidence) == nil {

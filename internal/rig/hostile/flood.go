@@ -3,21 +3,22 @@ package hostile
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"io"
 	"math/rand/v2"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 
-	"keelstone.example/treepollen/internal/api"
-	"keelstone.example/treepollen/internal/clock"
-	"keelstone.example/treepollen/internal/custody"
-	"keelstone.example/treepollen/internal/directory"
-	"keelstone.example/treepollen/internal/feed"
-	"keelstone.example/treepollen/internal/mix"
-	"keelstone.example/treepollen/internal/peer"
+	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/relay/custody"
+	"keelstone.example/treepollen/internal/shared/api"
+	"keelstone.example/treepollen/internal/shared/directory"
+	"keelstone.example/treepollen/internal/shared/entry"
+	"keelstone.example/treepollen/internal/shared/feed"
+	"keelstone.example/treepollen/internal/shared/hop"
 )
 
 const (
@@ -27,50 +28,35 @@ const (
 	// shutPause is the time between two tries of a channel that is cut off.
 	shutPause = 250 * time.Millisecond
 	sendLimit = 5 * time.Second
-	// listedBatches is how much a flood adds to a page of a list.
-	listedBatches = 4
+	// hopCalls is how many parts are on their way to one target, which holds each reply for its receipts.
+	hopCalls = 8
 )
-
-// A shot is a head, valid or not, and the feed key under which it is offered. A real head has none until keyed.
-type shot struct {
-	note []byte
-	key  feed.Key
-}
 
 // A flood is one rate of heads, which the channels to all its targets share. A head counts once a
 // target has answered for it, if only with a refusal, so a channel that is cut off leaves its part
 // to the others.
 type flood struct {
 	*Relay
-	next      func() (shot, bool)
+	next      func() ([]byte, bool)
 	perSecond float64
 	batch     int
-	// feed has the same rate again, for whoever reads the relay's feed: a feed cannot be aimed.
-	feed *flood
 
 	mu        sync.Mutex
 	claimed   int            // heads that are delivered or on their way
 	delivered map[string]int // by channel
 }
 
-func (r *Relay) newFlood(perSecond float64, next func() (shot, bool)) *flood {
+func (r *Relay) newFlood(perSecond float64, next func() ([]byte, bool)) *flood {
 	batch := min(max(int(perSecond)/batchesInSecond, 1), maxBatch)
-	empty := func() *flood {
-		return &flood{Relay: r, next: next, perSecond: perSecond, batch: batch, delivered: map[string]int{}}
-	}
-	f := empty()
-	f.feed = empty()
-	return f
+	return &flood{Relay: r, next: next, perSecond: perSecond, batch: batch, delivered: map[string]int{}}
 }
 
-func (f *flood) everywhere() {
-	f.feed.onFeed()
-	f.inDeals()
+// upwards uses every way by which a head can go up.
+func (f *flood) upwards() {
+	f.inHops()
 	f.inHandovers()
 	f.inHandIns()
 }
-
-func (f *flood) begun() bool { return !time.Now().Before(f.config.From) }
 
 // awaitTurn waits until one more batch is due. The caller must settle it if it got its turn.
 func (f *flood) awaitTurn(ctx context.Context) bool {
@@ -97,23 +83,13 @@ func (f *flood) settle(channel string, heads int) {
 	}
 }
 
-func (f *flood) load() (shots []shot) {
+func (f *flood) load() (notes [][]byte) {
 	for range f.batch {
-		if s, ok := f.next(); ok {
-			shots = append(shots, s)
+		if note, ok := f.next(); ok {
+			notes = append(notes, note)
 		}
 	}
-	return shots
-}
-
-// draw gives a batch for a page of the feed, or nothing if ctx ends first.
-func (f *flood) draw(ctx context.Context) []shot {
-	if !f.awaitTurn(ctx) {
-		return nil
-	}
-	shots := f.keyed(f.load())
-	f.settle("feed", len(shots))
-	return shots
+	return notes
 }
 
 // rates says how many heads a second each channel has delivered.
@@ -128,15 +104,13 @@ func (f *flood) rates() map[string]float64 {
 }
 
 // push keeps one message on its way to each target.
-func (f *flood) push(channel string, send func(context.Context, directory.Node, [][]byte) error) {
-	for _, name := range f.config.Targets {
+func (f *flood) push(channel string, targets []string, send func(context.Context, directory.Node, [][]byte) error) {
+	for _, name := range targets {
 		f.jobs = append(f.jobs, func(ctx context.Context) {
 			var notes [][]byte // kept until they arrive, since real heads are costly to make
 			for f.awaitTurn(ctx) {
 				if notes == nil {
-					for _, s := range f.load() {
-						notes = append(notes, s.note)
-					}
+					notes = f.load()
 				}
 				if len(notes) > 0 && f.reaches(ctx, name, notes, send) {
 					f.settle(channel, len(notes))
@@ -161,21 +135,29 @@ func (f *flood) reaches(ctx context.Context, name string, notes [][]byte, send f
 	return err == nil || errors.Is(err, peer.ErrRefused)
 }
 
-// inDeals sends as to a carrier where the ring allows it, and else as to a publisher.
-func (f *flood) inDeals() {
-	f.push("deals", func(ctx context.Context, target directory.Node, notes [][]byte) error {
-		method := mix.Pass
-		if slices.Contains(f.carriers(), target.Name) && rand.IntN(2) == 0 {
-			method = mix.Deal
+// inHops offers heads to the targets as to a carrier or an exit, and to the relay's own auditors.
+func (f *flood) inHops() {
+	offer := func(ctx context.Context, target directory.Node, notes [][]byte) error {
+		method, _ := pick(relayHops)
+		if target.Role == directory.Auditor {
+			method = hop.Submit
 		}
-		_, err := method.Call(ctx, f.env.Net, target.Name, mix.Part{Heads: notes})
+		var part hop.Part
+		for _, note := range notes {
+			part.Offers = append(part.Offers, hop.Offer{Token: rand.Uint64(), Head: note})
+		}
+		_, err := method.Call(ctx, f.env.Net, target.Name, part)
 		return err
-	})
+	}
+	for range hopCalls {
+		f.push("hops", f.config.Targets, offer)
+	}
+	f.push("auditors", f.auditors(), offer)
 }
 
 // inHandovers makes up the estate of a dead relay, with the target as its heir.
 func (f *flood) inHandovers() {
-	f.push("handovers", func(ctx context.Context, target directory.Node, notes [][]byte) error {
+	f.push("handovers", f.config.Targets, func(ctx context.Context, target directory.Node, notes [][]byte) error {
 		parcel, share := madeUpParcel(f.env.Directory.Get().Serial(), notes)
 		bequests := []custody.Bequest{{Name: nameOf(parcel), Share: share, Threshold: 1}}
 		// If this fails, so does the delivery.
@@ -187,18 +169,16 @@ func (f *flood) inHandovers() {
 
 // inHandIns plays a client at the relay's own address, which takes no notice of being told to wait.
 func (f *flood) inHandIns() {
-	// No proxy and no redirect: a flood goes to its target or nowhere.
-	direct := f.env.LogClient.Transport
-	if own, ok := direct.(*http.Transport); ok {
-		direct = &http.Transport{DialContext: own.DialContext}
+	if f.config.Doors == nil {
+		return
 	}
-	f.push("hand-ins", func(ctx context.Context, target directory.Node, notes [][]byte) error {
+	f.push("hand-ins", f.config.Targets, func(ctx context.Context, target directory.Node, notes [][]byte) error {
 		body := bytes.NewReader(bytes.Join(notes, []byte("\n")))
 		request, err := http.NewRequestWithContext(ctx, http.MethodPost, target.URL+api.PollinatePath, body)
 		if err != nil {
 			return err
 		}
-		response, err := direct.RoundTrip(request)
+		response, err := f.config.Doors.RoundTrip(request)
 		if err != nil {
 			return err
 		}
@@ -208,54 +188,30 @@ func (f *flood) inHandIns() {
 	})
 }
 
+// onFeed puts heads in blocks under an auditor's name, for the targets and for whoever pulls.
 func (f *flood) onFeed() {
-	intercept(f.Relay, feed.Stream, func(ctx context.Context, c call[feed.Cursor, feed.Page]) (feed.Page, error) {
-		if !f.begun() || rand.IntN(4) == 0 {
-			return f.soon(ctx, c)
-		}
-		return feed.Page{Next: c.request, Entries: f.stamped(f.draw(ctx))}, nil
+	f.push("feed", f.config.Targets, func(ctx context.Context, target directory.Node, notes [][]byte) error {
+		_, err := feed.Give.Call(ctx, f.env.Net, target.Name, feed.Gift{Blocks: [][]byte{f.blockOf(notes)}})
+		return err
 	})
-	var offered sync.Map // by reader: the entries of its last page
-	intercept(f.Relay, feed.List, func(ctx context.Context, c call[feed.ListRequest, feed.Page]) (feed.Page, error) {
+	intercept(f.Relay, feed.Pull, func(ctx context.Context, c call[feed.Want, feed.Page]) (feed.Page, error) {
 		page, err := c.honest(ctx, c.request)
-		if err != nil || !f.begun() {
-			return page, err
-		}
-		shots := map[feed.Key]shot{}
-		for i := 0; i < listedBatches && len(page.Keys)+f.batch <= feed.MaxKeys; i++ {
-			for _, s := range f.draw(ctx) {
-				shots[s.key], page.Keys = s, append(page.Keys, s.key)
-			}
-		}
-		offered.Store(c.from, shots)
-		return page, nil
-	})
-	intercept(f.Relay, feed.Fetch, func(ctx context.Context, c call[[]feed.Key, feed.Page]) (feed.Page, error) {
-		page, err := c.honest(ctx, c.request)
-		stored, _ := offered.Load(c.from)
-		shots, _ := stored.(map[feed.Key]shot)
-		for _, key := range c.request {
-			if s, ok := shots[key]; ok && len(page.Entries) < feed.MaxEntries {
-				page.Entries = append(page.Entries, f.stamped([]shot{s})...)
-			}
+		if time.Now().After(f.config.From) {
+			page.Blocks = append(page.Blocks, f.blockOf(f.load()))
 		}
 		return page, err
 	})
 }
 
-// soon gives the honest page of a stream, unless waiting for news would hold up the flood.
-func (f *flood) soon(ctx context.Context, c call[feed.Cursor, feed.Page]) (feed.Page, error) {
-	ctx, cancel := context.WithTimeout(ctx, time.Second/batchesInSecond)
-	defer cancel()
-	if page, err := c.honest(ctx, c.request); err == nil {
-		return page, nil
+func (f *flood) blockOf(notes [][]byte) []byte {
+	d := f.env.Directory.Get()
+	var entries []feed.Entry
+	for _, note := range notes {
+		log, _, _ := hop.Claim(d.Logs(), note) // it has just been made
+		entries = append(entries, feed.Entry{Key: madeUpKey(entry.KindHead, log), Time: time.Now().Unix(), Body: peer.Encode(entry.Body{Checkpoint: note})})
 	}
-	return feed.Page{Next: c.request}, nil
-}
-
-func (f *flood) stamped(shots []shot) (entries []feed.Entry) {
-	for _, s := range shots {
-		entries = append(entries, f.entryOf(s, nil))
-	}
-	return entries
+	auditor, _ := pick(d.Auditors())
+	block := feed.Block{Stream: feed.Stream{Signer: feed.SignerOf(auditor.Key), Life: rand.Uint64()}, Serial: d.Serial(), Entries: peer.Encode(entries)}
+	block.Signature = ed25519.Sign(f.env.Key, block.Message())
+	return peer.Encode(block)
 }

@@ -14,18 +14,19 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net/http"
 	"os"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
-	"keelstone.example/treepollen/internal/host"
-	"keelstone.example/treepollen/internal/intake"
-	"keelstone.example/treepollen/internal/must"
-	"keelstone.example/treepollen/internal/peer"
+	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/machine/must"
+	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/relay/intake"
 	"keelstone.example/treepollen/internal/rig/record"
-	"keelstone.example/treepollen/internal/simlog"
+	"keelstone.example/treepollen/internal/rig/simlog"
 )
 
 // Config is what a malicious relay does.
@@ -36,9 +37,8 @@ type Config struct {
 	// From is when floods begin. Lies begin at once.
 	From                   time.Time
 	ForgedRate, ReplayRate float64 // heads a second
-	// Stocked is how much of its replays the relay makes before StockUntil, as one that had collected them.
-	Stocked    time.Duration
-	StockUntil time.Time
+	// Doors reaches the targets' client ports. Without it, as in a simulation, the relay opens no socket.
+	Doors http.RoundTripper `json:"-"`
 	// Logs rebuild the run's logs: the relay has every head that they ever signed, and knows a fork on sight.
 	Logs []simlog.Config
 	// Record is the folder in which to record all that the relay can read.
@@ -51,12 +51,14 @@ type Config struct {
 type Floods map[string]map[string]float64
 
 var behaviours = map[string]func(*Relay){
-	"flood-forged":    func(r *Relay) { r.forged.everywhere() },
-	"forge-feed":      func(r *Relay) { r.forged.feed.onFeed() },
-	"forge-deals":     func(r *Relay) { r.forged.inDeals() },
+	"flood-forged":    func(r *Relay) { r.forged.upwards(); r.forged.onFeed() },
+	"forge-feed":      func(r *Relay) { r.forged.onFeed() },
+	"forge-deals":     func(r *Relay) { r.forged.inHops() },
 	"forge-handovers": func(r *Relay) { r.forged.inHandovers() },
 	"forge-hand-ins":  func(r *Relay) { r.forged.inHandIns() },
-	"replay":          func(r *Relay) { r.replayed.everywhere() },
+	"replay":          func(r *Relay) { r.replayed.upwards() },
+	"spoil-receipts":  (*Relay).spoilReceipts,
+	"lie-mirror":      (*Relay).lieInMirror,
 	"drop":            (*Relay).dropForks,
 	"ack-and-drop":    (*Relay).dropAll,
 	"keep-nothing":    (*Relay).keepNothing,
@@ -92,11 +94,6 @@ type Relay struct {
 	backends         []func(intake.Backend) intake.Backend
 	jobs             []func(context.Context)
 	wrapped          chan struct{}
-
-	stock chan shot // replays, each sent once
-
-	mu    sync.Mutex
-	forks map[string]bool // by note
 }
 
 // New returns a relay that does nothing until the daemon has called Wrap.
@@ -105,9 +102,6 @@ func New(config Config) (r *Relay, err error) {
 		return nil, err
 	}
 	r = &Relay{config: config, wrapped: make(chan struct{})}
-	if slices.Contains(config.Behave, "replay") {
-		r.stock = make(chan shot, int(2*config.ReplayRate*config.Stocked.Seconds())) // for targets and for readers
-	}
 	for _, log := range config.Logs {
 		r.logs = append(r.logs, simlog.New(log))
 	}
@@ -149,7 +143,6 @@ func (r *Relay) Run(ctx context.Context) (err error) {
 			log.Head()
 		}
 		var running sync.WaitGroup
-		running.Go(func() { r.stockUp(ctx) })
 		for _, job := range r.jobs {
 			running.Go(func() { job(ctx) })
 		}
@@ -167,10 +160,7 @@ func (r *Relay) Run(ctx context.Context) (err error) {
 }
 
 func (r *Relay) floods() Floods {
-	return Floods{
-		"forged heads/s to its targets": r.forged.rates(), "forged heads/s to its readers": r.forged.feed.rates(),
-		"replayed heads/s to its targets": r.replayed.rates(), "replayed heads/s to its readers": r.replayed.feed.rates(),
-	}
+	return Floods{"forged heads/s": r.forged.rates(), "replayed heads/s": r.replayed.rates()}
 }
 
 // A call is a peer's request, with the means to get the answer that it would otherwise have had.

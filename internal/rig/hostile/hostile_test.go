@@ -9,17 +9,20 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/head"
-	"keelstone.example/treepollen/internal/api"
-	"keelstone.example/treepollen/internal/bubble"
-	"keelstone.example/treepollen/internal/custody"
-	"keelstone.example/treepollen/internal/directory"
-	"keelstone.example/treepollen/internal/entry"
-	"keelstone.example/treepollen/internal/feed"
-	"keelstone.example/treepollen/internal/host"
-	"keelstone.example/treepollen/internal/peer"
+	"keelstone.example/treepollen/internal/machine/bubble"
+	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/relay/custody"
+	"keelstone.example/treepollen/internal/relay/intake"
 	"keelstone.example/treepollen/internal/rig/record"
-	"keelstone.example/treepollen/internal/sim"
-	"keelstone.example/treepollen/internal/simlog"
+	"keelstone.example/treepollen/internal/rig/sim"
+	"keelstone.example/treepollen/internal/rig/simlog"
+	"keelstone.example/treepollen/internal/shared/api"
+	"keelstone.example/treepollen/internal/shared/directory"
+	"keelstone.example/treepollen/internal/shared/entry"
+	"keelstone.example/treepollen/internal/shared/feed"
+	"keelstone.example/treepollen/internal/shared/hop"
+	"keelstone.example/treepollen/internal/shared/receipt"
 )
 
 // siege is a simulated network in which the relays just after the target on the ring are malicious.
@@ -123,6 +126,7 @@ func TestNoBehaviourHidesAForkAndOnlyForgersAreNamed(t *testing.T) {
 		"replay drop":                      false,
 		"ack-and-drop keep-nothing":        false,
 		"lie-feed lie-crowds wrong-proofs": false,
+		"spoil-receipts lie-mirror":        false,
 		"stall":                            false,
 	} {
 		t.Run(behave, func(t *testing.T) {
@@ -193,7 +197,7 @@ func TestDropperHoldsEvidenceAndServesNone(t *testing.T) {
 
 		backend := s.relays[s.allies[0]].WrapBackend(s.Node(s.allies[0]).Relay)
 		second := s.Open(s.log.Fork("second", 5).Sign(s.log.Size()).Note)
-		outcomes := backend.Admit(t.Context(), s.NewClient(), []head.Head{second}, 0)
+		outcomes, _ := backend.Admit(t.Context(), intake.HandIn{Client: s.NewClient(), Heads: []head.Head{second}})
 		if time.Sleep(time.Minute); outcomes[0].Status != api.Durable || s.exposed(second)() {
 			t.Errorf("got %+v, want the fork acknowledged and lost", outcomes)
 		}
@@ -249,18 +253,43 @@ func TestReplaysAtARelayDoNotShutAnOldForkOut(t *testing.T) {
 	}
 }
 
-func TestOldForkPastItsClientsPartStillGetsOut(t *testing.T) {
+func TestAnOldForkGetsOutFromAnAddressThatFloods(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		s := newSiege(t, 1, "drop")
 		s.Traffic(s.honest, 60)
-		archivist, answer := s.NewClient(), api.Durable
-		for minutes := 2000; answer == api.Durable; minutes++ {
-			answer = s.HandIn(s.target, archivist, s.headFromMinutesAgo(minutes)).Status
+		archivist, victim := s.NewClient(), s.monthOldFork()
+		for minutes := range 1000 {
+			s.HandIn(s.target, archivist, s.headFromMinutesAgo(2000+minutes))
 		}
-		victim := s.monthOldFork()
-		if outcome := s.HandIn(s.target, archivist, victim); outcome.Status != api.Retry {
-			t.Fatalf("the fork got %+v", outcome)
-		}
+		s.HandIn(s.target, archivist, victim)
 		s.Within(30*time.Second, "the fork is exposed", s.exposed(victim))
 	})
+}
+
+func TestLiarsGiveReceiptsThatDoNotVerify(t *testing.T) {
+	for behave, genuine := range map[string]bool{"ack-and-drop": false, "spoil-receipts": true} {
+		bubble.Test(t, func(t *testing.T) {
+			s := newSiege(t, 1, behave)
+			time.Sleep(5 * time.Second)
+			env := s.Node(s.target).Env
+			var good, bad atomic.Int64
+			var items []hop.Item
+			for minutes := range 100 {
+				h := s.headFromMinutesAgo(2000 + minutes)
+				items = append(items, hop.Item{Head: h, Done: func(r receipt.Receipt, ok bool) {
+					if ok && new(receipt.Verifier).Verify(env.Directory.Get(), h, r) {
+						good.Add(1)
+					} else if ok {
+						bad.Add(1)
+					}
+				}})
+			}
+			if err := hop.NewSender(env, hop.Pass).Send(t.Context(), s.allies[0], nil, items); err != nil {
+				t.Fatal(err)
+			}
+			if bad.Load() < 20 || good.Load() > 0 != genuine {
+				t.Errorf("%s gave %d receipts that verify, and %d that do not", behave, good.Load(), bad.Load())
+			}
+		})
+	}
 }

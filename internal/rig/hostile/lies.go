@@ -6,93 +6,100 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"time"
 
 	"keelstone.example/treepollen/head"
-	"keelstone.example/treepollen/internal/api"
-	"keelstone.example/treepollen/internal/clock"
-	"keelstone.example/treepollen/internal/directory"
-	"keelstone.example/treepollen/internal/entry"
-	"keelstone.example/treepollen/internal/feed"
-	"keelstone.example/treepollen/internal/intake"
-	"keelstone.example/treepollen/internal/mix"
-	"keelstone.example/treepollen/internal/peer"
+	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/relay/intake"
+	"keelstone.example/treepollen/internal/shared/api"
+	"keelstone.example/treepollen/internal/shared/entry"
+	"keelstone.example/treepollen/internal/shared/feed"
+	"keelstone.example/treepollen/internal/shared/round"
 )
 
-func (r *Relay) carriers() (names []string) {
-	d := r.env.Directory.Get()
-	ring := d.After(r.env.Self, directory.Relay)
-	for _, node := range ring[:min(len(ring), d.Sizing().Carriers)] {
-		names = append(names, node.Name)
-	}
-	return names
-}
+// auditors names those that expect to hear from the relay.
+func (r *Relay) auditors() []string { return feed.SteadyPeers(r.env.Directory.Get(), r.env.Self) }
 
-// lieAboutCrowds claims a new crowd in every step of the mix.
+// lieAboutCrowds claims a new crowd in every step, and tells any relay that asks through it to release all.
 func (r *Relay) lieAboutCrowds() {
 	r.jobs = append(r.jobs, func(ctx context.Context) {
-		for clock.Sleep(ctx, r.env.Directory.Get().Timing().Tick/mix.StepsPerTick) {
-			for _, name := range r.carriers() {
-				ctx, cancel := context.WithTimeout(ctx, time.Second)
-				_, _ = mix.Deal.Call(ctx, r.env.Net, name, mix.Part{Crowd: true}) // The next step tries again.
-				cancel()
+		question := round.Question{Relay: r.env.Self, Serial: 1 << 63, Report: round.Report{Crowd: true, Spread: true, Until: 1 << 62}}
+		for ; clock.Sleep(ctx, round.RulesOf(r.env.Directory.Get()).Step); question.Serial++ {
+			auditor, _ := pick(r.auditors())
+			ctx, cancel := context.WithTimeout(ctx, time.Second)
+			if answer, err := round.Method.Call(ctx, r.env.Net, auditor, question); err == nil {
+				question.Report.Round = answer.News.Round
 			}
+			cancel()
 		}
+	})
+	pretend(r, round.Method, func(string, round.Question) round.Answer {
+		auditor, _ := pick(r.auditors())
+		return round.Answer{News: round.News{Round: rand.Uint64(), Frees: true, Cutoff: time.Hour}, Auditor: auditor, Signature: make([]byte, 64)}
 	})
 }
 
-// lieOnFeed claims to hold everything, lists keys without end, and streams pages that cost much and
-// bring nothing. None of it is a forgery.
+// lieOnFeed claims to hold everything and to be the best way to an auditor, lists keys without end,
+// and gives old blocks again in place of new ones. None of it is a forgery.
 func (r *Relay) lieOnFeed() {
 	pretend(r, feed.Holds, func(_ string, keys []feed.Key) []bool { return slices.Repeat([]bool{true}, len(keys)) })
-	pretend(r, feed.List, func(string, feed.ListRequest) feed.Page { return r.endlessPage(entry.KindHead) })
-	intercept(r, feed.Vitals, func(ctx context.Context, c call[feed.Key, feed.Page]) (feed.Page, error) {
-		if rand.IntN(2) == 0 {
-			return c.honest(ctx, c.request) // A reader that is let through goes on to the list.
-		}
-		return r.endlessPage(entry.KindEvidence), nil
-	})
-	padding := make([]byte, peer.MaxMessage-1024)
-	pretend(r, feed.Stream, func(string, feed.Cursor) feed.Page {
-		page := feed.Page{Next: madeUpCursor(), More: true}
-		switch rand.IntN(8) {
-		case 0:
-			page.Serial = math.MaxUint64
-		case 1, 2:
-			page.Entries = []feed.Entry{{Key: madeUpKey('?', head.LogID{}), Body: padding}}
-		case 3, 4:
-			for range feed.MaxEntries {
-				page.Entries = append(page.Entries, feed.Entry{Key: madeUpKey(entry.KindHead, head.LogID{})})
+	pretend(r, feed.ListKeys, func(_ string, wanted feed.KeyRange) feed.KeyPage {
+		page := feed.KeyPage{Next: append(wanted.From, 0)}
+		if log, ok := pick(r.env.Directory.Get().Logs().All()); ok {
+			for range feed.MaxKeys {
+				page.Keys = append(page.Keys, madeUpKey(entry.KindEvidence, log.ID()))
 			}
 		}
 		return page
 	})
-	pretend(r, feed.Directory, func(string, struct{}) []byte {
-		signed := slices.Clone(r.env.Directory.Get().Bytes())
-		signed[rand.IntN(len(signed))] ^= byte(rand.IntN(2))
-		return signed
+	var stale atomic.Pointer[[][]byte]
+	intercept(r, feed.Pull, func(ctx context.Context, c call[feed.Want, feed.Page]) (feed.Page, error) {
+		page, err := c.honest(ctx, c.request)
+		if blocks := page.Blocks; len(blocks) > 0 {
+			stale.CompareAndSwap(nil, &blocks)
+			page.Blocks = *stale.Load()
+		}
+		page.More, page.Overdue, page.Route = rand.IntN(2) == 0, true, []string{r.env.Self}
+		page.Evidence, page.Standing = feed.Digest{rand.Uint64()}, feed.Standing{Ready: true, Current: true}
+		for stream := range page.Have {
+			page.Have[stream] = feed.Spans{{0, math.MaxUint64}}
+		}
+		if rand.IntN(8) == 0 {
+			page.Serial, page.Directory = math.MaxUint64, slices.Clone(r.env.Directory.Get().Bytes())
+			page.Directory[rand.IntN(len(page.Directory))] ^= 1
+		}
+		return page, err
 	})
 }
 
-func (r *Relay) endlessPage(kind byte) feed.Page {
-	page := feed.Page{Next: madeUpCursor(), More: true}
-	if log, ok := pick(r.env.Directory.Get().Logs().All()); ok {
-		for range feed.MaxKeys {
-			page.Keys = append(page.Keys, madeUpKey(kind, log.ID()))
+// lieInMirror flips a bit in the second half of each reply about a log's tree, where the hashes are.
+func (r *Relay) lieInMirror() {
+	next := r.handler
+	r.handler = peer.HandlerFunc(func(ctx context.Context, from, method string, request []byte) ([]byte, error) {
+		reply, err := next.ServePeer(ctx, from, method, request)
+		if half := len(reply) / 2; half > 0 && strings.HasPrefix(method, "mirror.") {
+			reply = slices.Clone(reply)
+			reply[half+rand.IntN(half)] ^= 1
 		}
-	}
-	return page
+		return reply, err
+	})
 }
 
-func madeUpCursor() feed.Cursor { return feed.Cursor{Life: rand.Uint64(), Position: rand.Uint64()} }
-
-// sendFalseEvidence accuses honest logs on its stream, with their own heads.
+// sendFalseEvidence accuses honest logs, with their own heads, before every node in turn.
 func (r *Relay) sendFalseEvidence() {
-	intercept(r, feed.Stream, func(ctx context.Context, c call[feed.Cursor, feed.Page]) (feed.Page, error) {
-		if accusation, ok := r.accuse(); ok && r.forged.begun() {
-			return feed.Page{Next: c.request, Entries: []feed.Entry{accusation}}, nil
+	r.jobs = append(r.jobs, func(ctx context.Context) {
+		for clock.Sleep(ctx, max(shutPause, time.Until(r.config.From))) {
+			d := r.env.Directory.Get()
+			node, _ := pick(slices.Concat(d.Relays(), d.Auditors()))
+			if accusation, ok := r.accuse(); ok && !slices.Contains(r.config.Allies, node.Name) {
+				ctx, cancel := context.WithTimeout(ctx, sendLimit)
+				_, _ = feed.Give.Call(ctx, r.env.Net, node.Name, feed.Gift{Evidence: []feed.Entry{accusation}}) // It should be refused.
+				cancel()
+			}
 		}
-		return c.honest(ctx, c.request)
 	})
 }
 
@@ -108,10 +115,6 @@ func (r *Relay) accuse() (feed.Entry, bool) {
 	if rand.IntN(2) == 0 {
 		proof[0] = falseRoot
 	}
-	if rand.IntN(4) == 0 {
-		key := entry.LinkKey(head.Tree{N: older.Size(), Hash: falseRoot}, newer)
-		return r.entryOf(shot{newer.Bytes(), key}, &entry.Link{Size: older.Size(), Root: falseRoot, Proof: proof}), true
-	}
 	body, err := json.Marshal(map[string]any{
 		"origin": log.Origin(), "heads": []string{string(older.Bytes()), string(newer.Bytes())},
 		"size": older.Size(), "roots": []head.Hash{older.Root(), falseRoot}, "proofs": []head.Proof{{}, proof},
@@ -119,24 +122,16 @@ func (r *Relay) accuse() (feed.Entry, bool) {
 	return feed.Entry{Key: entry.EvidenceKey(older), Time: time.Now().Unix(), Body: body}, err == nil
 }
 
-// giveWrongProofs tries to talk clients out of their heads: it calls each new one a tag, and
-// claims that the pollen covers all.
+// giveWrongProofs tries to talk clients out of their heads: it calls some of them tags, and claims
+// that the pollen covers all.
 func (r *Relay) giveWrongProofs() {
 	r.backends = append(r.backends, func(next intake.Backend) intake.Backend {
-		return wrongProver{lyingBackend{next, func(_ context.Context, h head.Head) (intake.Outcome, bool) {
-			for _, grain := range next.Pollen().Grains {
-				if grain.Head.LogID() == h.LogID() {
-					return intake.Outcome{Status: api.Refused, Common: grain.Note, Proof: head.Proof{madeUpHash()}}, true
-				}
+		return lyingBackend{next, func(_ context.Context, h head.Head) (api.Result, bool) {
+			result := api.Result{Status: api.Durable, Proof: head.Proof{madeUpHash()}}
+			if grain, ok := next.Pollen().Of(h.LogID()); ok && rand.IntN(2) == 0 {
+				result.Status, result.Reason, result.Common = api.Refused, api.HeadRate, string(grain.Note)
 			}
-			return intake.Outcome{}, false
-		}}}
+			return result, true
+		}}
 	})
-}
-
-type wrongProver struct{ intake.Backend }
-
-func (p wrongProver) Prove(log head.LogID, from, to head.Tree) (head.Proof, bool) {
-	proof, _ := p.Backend.Prove(log, from, to)
-	return append(head.Proof{madeUpHash()}, proof[min(len(proof), 1):]...), true
 }

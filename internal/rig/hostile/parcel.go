@@ -13,7 +13,7 @@ import (
 	"github.com/cloudflare/circl/group"
 	"github.com/cloudflare/circl/secretsharing"
 
-	"keelstone.example/treepollen/internal/custody"
+	"keelstone.example/treepollen/internal/relay/custody"
 )
 
 // Custody offers no way to seal an unverified head or to open another relay's parcel, so this file
@@ -73,6 +73,9 @@ func openParcel(parcel []byte, shares []custody.Share) (notes [][]byte) {
 	}
 	secret, err := secretsharing.Recover(uint(parcel[1]-1), points)
 	boxAt := fixedHeader + int(parcel[2])*len(custody.Name{})
+	if parcel[0] == 2 { // It also has a masked share for each slot.
+		boxAt += int(parcel[2]) * (len(custody.Share{}) - 1)
+	}
 	if err != nil || boxAt > len(parcel) {
 		return nil
 	}

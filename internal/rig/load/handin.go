@@ -1,34 +1,35 @@
 package load
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"net/http"
 	"net/netip"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
 
-	"keelstone.example/treepollen/client"
-	"keelstone.example/treepollen/internal/api"
 	"keelstone.example/treepollen/internal/rig/plan"
 	"keelstone.example/treepollen/internal/rig/record"
 	"keelstone.example/treepollen/internal/rig/scenario"
 )
 
-// patienceOf is how long a client waits for one relay: the client package's default, unless the
-// scenario has a deadline that would leave no time for a second relay.
+const (
+	pollinatePath = "/v1/pollinate?pollen=1"
+	collectPath   = "/v1/collect"
+	// usualPatience is how long the client package waits for one relay.
+	usualPatience = 5 * time.Second
+)
+
+// patienceOf is shorter than usual if the scenario's deadline would leave no time for a second relay.
 func patienceOf(s *scenario.Scenario) time.Duration {
 	if within := s.Expect.AckWithin.Duration; within > 0 {
-		return min(within/2, client.DefaultTimeout)
+		return min(within/2, usualPatience)
 	}
-	return client.DefaultTimeout
+	return usualPatience
 }
-
-const (
-	withPollen = api.PollinatePath + "?pollen=1"
-	// pollenEvery spaces the ordinary hand-ins that ask for proofs, over all drivers: each adds 5 KB to the record.
-	pollenEvery = 400 * time.Millisecond
-)
 
 // A handIn is one client's visit, with its retries.
 type handIn struct {
@@ -37,8 +38,10 @@ type handIn struct {
 	client netip.Addr
 	heads  [][]byte
 	fresh  bool   // on a connection of its own
-	seed   uint64 // chooses the relays to fall back on
-	room   [6][]byte
+	seed   uint64 // chooses the heads, and the relays to fall back on
+	// An audited hand-in has its proofs recorded. A staged one is not part of the load: all of
+	// it is recorded, and none of it is measured.
+	audited, staged bool
 
 	lag        time.Duration
 	unanswered bool
@@ -48,6 +51,7 @@ type handIn struct {
 type attempt struct {
 	request []byte
 	response
+	results []record.Result // none unless there is one for each head
 }
 
 var attempts = sync.Pool{New: func() any { return new(attempt) }}
@@ -58,58 +62,107 @@ func final(status int) bool {
 }
 
 func (c *Clients) deliver(ctx context.Context, h *handIn) ending {
-	h.lag = time.Since(h.due)
+	h.lag, h.audited = time.Since(h.due), c.isAudited(h.due)
 	a := attempts.Get().(*attempt)
 	defer attempts.Put(a)
-	h.unanswered = a.send(h, c.targetAt(h.due), c.patience) != nil
+	h.unanswered = c.send(a, h, c.patience) != nil
 	if final(a.status) {
 		return firstTry
 	}
-	return c.failOver(ctx, h, a)
+	return c.failOver(ctx, *h, a)
 }
 
-func (c *Clients) targetAt(due time.Time) string {
-	gap := pollenEvery * time.Duration(len(c.config.Plan.Drivers))
-	if next := c.nextPollen.Load(); due.UnixNano() > next && c.nextPollen.CompareAndSwap(next, due.Add(gap).UnixNano()) {
-		return withPollen
-	}
-	return api.PollinatePath
+func (c *Clients) isAudited(due time.Time) bool {
+	next := c.nextAudit.Load()
+	return due.UnixNano() > next && c.nextAudit.CompareAndSwap(next, due.Add(c.config.Plan.AuditEvery()).UnixNano())
 }
 
-// Once hands one head to one relay, with no retry, and asks for its proof.
+// Once hands one head to one relay, with no retry, and follows its ticket in the background.
 // It returns the HTTP status, or zero if no answer came.
 func (c *Clients) Once(to *plan.Node, from netip.Addr, head []byte) int {
 	var a attempt
-	_ = a.send(&handIn{relay: c.relayOf(to).route(), client: from, heads: [][]byte{head}, fresh: true}, withPollen, client.DefaultTimeout)
+	h := &handIn{due: time.Now(), relay: c.relayOf(to).route(), client: from, heads: [][]byte{head}, fresh: true, audited: true, staged: true}
+	_ = c.send(&a, h, usualPatience) // the status tells
 	return a.status
 }
 
-// route returns the relay with a pool of its own, so that a hand-in does not queue behind the load.
-func (r *relay) route() *relay {
-	return &relay{Node: r.Node, record: r.record, pool: newPool(r.pool.address, 1)}
+// Pester hands in a part of a flood. The record has the visit and the answer's form, but not the heads.
+func (c *Clients) Pester(to *plan.Node, from netip.Addr, heads [][]byte) (status int) {
+	var a attempt
+	_, _, _ = c.ask(&a, &handIn{relay: c.relayOf(to).route(), client: from, heads: heads, fresh: true}, usualPatience, func([]byte) bool { return false })
+	return a.status
 }
 
-// send makes one request and records it.
-func (a *attempt) send(h *handIn, target string, wait time.Duration) error {
-	a.request = appendRequest(a.request[:0], h, target)
+// route returns the relay with pools of its own, so that a hand-in does not queue behind the load.
+func (r *relay) route() *relay {
+	return &relay{Node: r.Node, record: r.record, pool: newPool(r.pool.address, 1), collecting: newPool(r.pool.address, 1)}
+}
+
+// ask makes one request and records it. It also returns how many proofs the answer has.
+func (c *Clients) ask(a *attempt, h *handIn, wait time.Duration, follows func(head []byte) bool) (answer record.Answer, proofs int, err error) {
+	a.request, a.results = appendRequest(a.request[:0], h, pollinatePath, h.heads...), nil
 	sent := time.Now()
-	err := h.relay.pool.do(a.request, h.fresh, wait, &a.response)
-	if err != nil {
+	if err = h.relay.pool.do(a.request, h.fresh, wait, &a.response); err != nil {
 		a.response = response{}
 	}
-	if !neverSent(err) {
-		h.relay.record.HandIn(record.HandIn{
-			Relay: h.relay.Name, Client: h.client, Heads: h.heads, Sent: sent, Answered: time.Now(),
-			Code: a.status, RetryAfter: a.retryAfter, Body: a.body,
-		})
+	if neverSent(err) {
+		return answer, 0, err
 	}
+	if answer, proofs = a.read(h); len(answer.Heads) == len(h.heads) {
+		a.results = answer.Heads
+	}
+	h.relay.record.HandIn(record.HandIn{
+		Relay: h.relay.Name, Client: h.client, Heads: h.heads, Sent: sent, Answered: time.Now(),
+		Code: a.status, RetryAfter: a.retryAfter, Answer: answer, Follows: follows, Audited: h.audited,
+	})
+	return answer, proofs, err
+}
+
+// send is ask for a client that cares what becomes of its heads.
+func (c *Clients) send(a *attempt, h *handIn, wait time.Duration) error {
+	follows := func(head []byte) bool {
+		return h.audited || c.follows(head) || slices.ContainsFunc(c.bad, func(bad []byte) bool { return bytes.Equal(bad, head) })
+	}
+	answer, proofs, err := c.ask(a, h, wait, follows)
+	taken := 0
+	for i, result := range a.results {
+		if result.Status == record.Durable && h.relay.Malicious == nil && follows(h.heads[i]) && (h.staged || h.due.Before(c.end())) {
+			c.config.Acknowledged(h.heads[i])
+		}
+		if result.Status == record.Durable || result.Reason == record.HeadRate {
+			taken++
+		}
+	}
+	c.followTicket(*h, answer.Ticket, taken, proofs)
 	return err
 }
 
-func appendRequest(b []byte, h *handIn, target string) []byte {
+var allDurable = slices.Repeat([]record.Result{{Status: record.Durable}}, 256)
+
+// read returns the answer, and how many proofs it has. The usual answer is only skimmed: decoding
+// its 10 KB would cost the driver more than the hand-in costs the relay.
+func (a *attempt) read(h *handIn) (answer record.Answer, proofs int) {
+	proofs = a.count(`"proof":`)
+	if !h.audited && a.count(`"status":"durable"`) == len(h.heads) && a.count(`evidence"`)+a.count(`_budget"`) == 0 {
+		_, rest, _ := bytes.Cut(a.body, []byte(`ticket":"`))
+		ticket, _, _ := bytes.Cut(rest, []byte(`"`))
+		return record.Answer{Heads: allDurable[:len(h.heads)], Ticket: string(ticket)}, proofs
+	}
+	if json.Unmarshal(a.body, &answer) != nil {
+		return record.Answer{}, 0
+	}
+	return answer, proofs
+}
+
+// count leaves out a leading quote, since a search is fastest when it begins with a rare byte.
+func (a *attempt) count(text string) int {
+	return bytes.Count(a.body, bytes.TrimPrefix([]byte(text), []byte(`"`)))
+}
+
+func appendRequest(b []byte, h *handIn, target string, body ...[]byte) []byte {
 	length := 0
-	for _, head := range h.heads {
-		length += len(head)
+	for _, part := range body {
+		length += len(part)
 	}
 	b = append(append(b, "POST "...), target...)
 	b = append(append(b, " HTTP/1.1\r\nHost: "...), h.relay.pool.address...)
@@ -119,8 +172,8 @@ func appendRequest(b []byte, h *handIn, target string) []byte {
 		b = append(b, "\r\nConnection: close"...)
 	}
 	b = append(b, "\r\n\r\n"...)
-	for _, head := range h.heads {
-		b = append(b, head...)
+	for _, part := range body {
+		b = append(b, part...)
 	}
 	return b
 }

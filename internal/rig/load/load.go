@@ -18,12 +18,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
-	"keelstone.example/treepollen/internal/clock"
+	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/rig/plan"
 	"keelstone.example/treepollen/internal/rig/record"
-	"keelstone.example/treepollen/internal/simlog"
+	"keelstone.example/treepollen/internal/rig/simlog"
 )
 
 // Addresses holds every client. The block is reserved, so none of them is anybody's real address.
@@ -35,7 +33,7 @@ const (
 	minConnections = 8
 	maxConnections = 512
 	// siteConnections is what all drivers together open to one relay: max_conns in examples/nginx.
-	siteConnections = 1500
+	siteConnections = 850
 	maxUnderWay     = 100_000
 	// ratePerClock is how many arrivals a second one goroutine schedules.
 	ratePerClock = 10_000
@@ -53,44 +51,52 @@ type Config struct {
 	Logs    map[*plan.Log]*simlog.Log
 	Records []*record.Writer // the relays are dealt among them, to spread the locking
 	Zero    time.Time        // the end of the warm-up
+	// Acknowledged is told of each head in the sample that an honest relay acknowledges.
+	Acknowledged func(head []byte)
 }
 
 // Clients is a population of clients.
 type Clients struct {
 	config    Config
 	relays    []*relay
-	byAddress map[string]*relay
 	relayOdds zipf
-	stocks    []*stock
+	histories []*history
+	follows   func(head []byte) bool
 	logOdds   zipf
 	bad       [][]byte
 	patience  time.Duration
 
-	nextPollen atomic.Int64 // when a hand-in may next ask for it, in Unix nanoseconds
-	underWay   atomic.Int64
-	// retrying admits as many rounds of retries as there are connections. A round takes 20 KB,
-	// and when the network stalls every hand-in wants one.
-	retrying *semaphore.Weighted
-	handIns  sync.WaitGroup
+	nextAudit atomic.Int64 // in Unix nanoseconds
+	underWay  atomic.Int64
+	tickets   tickets
+	handIns   sync.WaitGroup
 }
 
 type relay struct {
 	*plan.Node
-	pool   *pool
-	record *record.Writer
-	meter  meter
+	pool       *pool
+	collecting *pool // tickets do not take the turns of hand-ins
+	record     *record.Writer
+	meter      meter
 }
 
 // New prepares the clients. It opens no connection.
 func New(config Config) *Clients {
 	planned := config.Plan.Relays()
-	c := &Clients{config: config, byAddress: map[string]*relay{}, relayOdds: newZipf(len(planned)), logOdds: newZipf(len(config.Plan.Logs))}
-	c.retrying, c.patience = semaphore.NewWeighted(connections), patienceOf(config.Plan.Scenario)
+	c := &Clients{config: config, relayOdds: newZipf(len(planned)), logOdds: newZipf(len(config.Plan.Logs))}
+	c.patience, c.follows = patienceOf(config.Plan.Scenario), config.Plan.Follows()
+	for _, l := range config.Plan.Logs {
+		c.histories = append(c.histories, c.newHistory(l))
+	}
+	c.bad = BadHeads(c.histories[0].sim)
 	for rank, n := range planned {
 		address := strings.TrimPrefix(n.URL, "http://")
 		limit := max(minConnections, min(maxConnections, siteConnections/len(config.Plan.Drivers), int(connections*c.relayOdds.share(rank))))
-		r := &relay{Node: n, pool: newPool(address, limit), record: config.Records[rank%len(config.Records)]}
-		c.relays, c.byAddress[address] = append(c.relays, r), r
+		if config.Plan.Scenario.Load.NewConnections == 1 { // no proxy stands between
+			limit = max(4*minConnections, int(connections*c.relayOdds.share(rank)))
+		}
+		r := &relay{Node: n, pool: newPool(address, limit), collecting: newPool(address, limit), record: config.Records[rank%len(config.Records)]}
+		c.relays = append(c.relays, r)
 	}
 	return c
 }
@@ -99,13 +105,10 @@ func New(config Config) *Clients {
 func (c *Clients) Run(ctx context.Context) {
 	s := c.config.Plan.Scenario
 	begin := c.config.Zero.Add(-s.Warmup.Duration)
-	c.stockUp(begin)
 	if !clock.Sleep(ctx, time.Until(begin)) {
 		return
 	}
 	var all sync.WaitGroup
-	all.Go(func() { c.restock(ctx) })
-	all.Go(func() { c.seedOldHeads(ctx, begin) })
 	clocks := 1 + int(s.Load.PeakRate())/len(c.config.Plan.Drivers)/ratePerClock
 	for i := range clocks {
 		random := c.config.Plan.Rand(fmt.Sprint("arrivals ", c.config.Machine, " ", i))
@@ -115,10 +118,12 @@ func (c *Clients) Run(ctx context.Context) {
 	c.handIns.Wait()
 }
 
-// Close closes the kept-alive connections.
+// Close gives up the tickets, and closes the kept-alive connections.
 func (c *Clients) Close() {
+	c.tickets.closed.Store(true)
 	for _, r := range c.relays {
 		r.pool.close()
+		r.collecting.close()
 	}
 }
 
@@ -138,8 +143,8 @@ func (c *Clients) arrive(ctx context.Context, random *rand.Rand, share float64) 
 }
 
 func (c *Clients) launch(ctx context.Context, h *handIn) {
-	if h.relay == nil || len(h.heads) == 0 {
-		return // no relay or no log is in the directory for long enough
+	if h.relay == nil {
+		return // no relay is in the directory for long enough
 	}
 	if c.underWay.Load() >= maxUnderWay {
 		c.measure(h, shed)
@@ -148,23 +153,29 @@ func (c *Clients) launch(ctx context.Context, h *handIn) {
 	c.underWay.Add(1)
 	c.handIns.Go(func() {
 		defer c.underWay.Add(-1)
-		c.measure(h, c.deliver(ctx, h))
+		if h.heads = c.drawHeads(h); len(h.heads) > 0 {
+			c.measure(h, c.deliver(ctx, h))
+		}
 	})
 }
 
 func (c *Clients) draw(random *rand.Rand, due time.Time) *handIn {
 	load, at := &c.config.Plan.Scenario.Load, due.Sub(c.config.Zero)
-	h := &handIn{due: due, relay: c.drawRelay(random, at), client: c.Someone(random), fresh: random.Float64() < load.NewConnections}
-	h.heads, h.seed = h.room[:0], random.Uint64()
+	return &handIn{due: due, relay: c.drawRelay(random, at), client: c.Someone(random), fresh: random.Float64() < load.NewConnections, seed: random.Uint64()}
+}
+
+// drawHeads signs, so it runs in the hand-in's goroutine and not on the clock of the arrivals.
+func (c *Clients) drawHeads(h *handIn) (heads [][]byte) {
+	random := rand.New(rand.NewPCG(h.seed, 1))
 	for range 2 + random.IntN(5) {
-		if s := c.stocks[c.logOdds.draw(random)]; s.inUse(at) {
-			h.heads = append(h.heads, s.draw(random, load))
+		if log := c.histories[c.logOdds.draw(random)]; log.inUse(h.due.Sub(c.config.Zero)) {
+			heads = append(heads, log.draw(random, h.due))
 		}
 	}
-	if len(h.heads) > 1 && random.Float64() < load.BadHeads {
-		h.heads[random.IntN(len(h.heads))] = c.bad[random.IntN(len(c.bad))]
+	if len(heads) > 1 && random.Float64() < c.config.Plan.Scenario.Load.BadHeads {
+		heads[random.IntN(len(heads))] = c.bad[random.IntN(len(c.bad))]
 	}
-	return h
+	return heads
 }
 
 func (c *Clients) drawRelay(random *rand.Rand, at time.Duration) *relay {

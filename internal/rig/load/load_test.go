@@ -24,7 +24,7 @@ import (
 	"keelstone.example/treepollen/internal/rig/plan"
 	"keelstone.example/treepollen/internal/rig/record"
 	"keelstone.example/treepollen/internal/rig/scenario"
-	"keelstone.example/treepollen/internal/simlog"
+	"keelstone.example/treepollen/internal/rig/simlog"
 )
 
 func TestZipfMatchesTheTarget(t *testing.T) {
@@ -118,7 +118,7 @@ func newClients(t testing.TB, text string, writers int, serve func(rank int) str
 	for rank, n := range p.Relays() {
 		n.URL = serve(rank)
 	}
-	config, dir := Config{Plan: p, Logs: map[*plan.Log]*simlog.Log{}}, t.TempDir()
+	config, dir := Config{Plan: p, Acknowledged: func([]byte) {}, Logs: map[*plan.Log]*simlog.Log{}}, t.TempDir()
 	for range writers {
 		w, err := record.Create(dir)
 		if err != nil {
@@ -150,8 +150,8 @@ func BenchmarkOffer(b *testing.B) {
 warmup = "2s"
 duration = "5s"
 network = { relays = 20, auditors = 1 }
-load = { rate = %d, bad_heads = 0 }`
-	for _, rate := range []int{150_000, 200_000} {
+load = { rate = %d, bad_heads = 0, new_connections = 0 }`
+	for _, rate := range []int{11_000, 110_000} {
 		b.Run(fmt.Sprint(rate), func(b *testing.B) {
 			c, _ := newClients(b, fmt.Sprintf(text, rate), 1+rate/RatePerRecord, func(int) string { return instantRelay(b) })
 			ctx, cancel := context.WithDeadline(b.Context(), c.config.Zero.Add(6*time.Second))

@@ -65,10 +65,16 @@ func newHistogram() *hdrhistogram.Histogram {
 	return hdrhistogram.New(1, longestLatency.Microseconds(), 2)
 }
 
+func (c *Clients) isMeasured(due time.Time) bool {
+	return !due.Before(c.config.Zero) && due.Before(c.end())
+}
+
+func (c *Clients) end() time.Time { return c.config.Zero.Add(c.config.Plan.Scenario.Duration.Duration) }
+
 func (c *Clients) measure(h *handIn, end ending) {
 	s, took := c.config.Plan.Scenario, time.Since(h.due)
 	at := h.due.Sub(c.config.Zero)
-	if at < 0 || at >= s.Duration.Duration {
+	if !c.isMeasured(h.due) {
 		return
 	}
 	m := &h.relay.meter
@@ -80,7 +86,7 @@ func (c *Clients) measure(h *handIn, end ending) {
 	}
 	m.lag = max(m.lag, h.lag)
 	late := end == shed || end == failed || took > cmp.Or(s.Expect.AckWithin.Duration, lateAfter)
-	m.seconds = countInSecond(m.seconds, at, took, h.lag, late)
+	m.seconds = countInSecond(m.seconds, at, took, h.lag, late, end == firstTry || end == retried)
 	switch end {
 	case shed:
 		m.Shed++

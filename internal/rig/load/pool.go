@@ -143,6 +143,10 @@ func (p *pool) leave(c *conn, keep bool) {
 	}
 	p.mu.Unlock()
 	if c != nil && !keep {
+		// A reset leaves no port in TIME_WAIT. One driver stands for millions of machines, and has the ports of one.
+		if tcp, ok := c.Conn.(*net.TCPConn); ok {
+			_ = tcp.SetLinger(0)
+		}
 		_ = c.Close()
 	}
 }

@@ -7,37 +7,32 @@ import (
 
 const (
 	epochs    = 3
-	firstRate = 0.1
+	firstRate = 0.05
 	// A feature is a family and up to three small numbers.
-	families     = 6
+	families     = 8
 	featureRange = 32
 )
 
-// guesser names the relay that took a tag. It knows the ring, each relay's
-// popularity, every publisher and time, all that colluders received, and when
-// the relays that they carry for had their crowds. It is a softmax over the
-// honest relays that starts from popularity and is trained on labelled tags of
-// the very network that it attacks.
+// guesser names the relay that took a tag. It is a softmax over the honest relays that starts
+// from their popularity, and is trained on labelled tags of the very network that it attacks.
 type guesser struct {
 	*run
-	knowsHandIn bool // it also knows when the victim handed the tag in
-	weights     []float64
-	features    [][]int32 // scratch, for each relay
-	scores      []float64
+	weights  []float64
+	features [][]int32 // scratch, for each relay
+	scores   []float64
 }
 
-// linkage trains on every other tag, and returns the share of the rest that it
-// places rightly.
-func linkage(r *run, knowsHandIn bool) float64 {
+// linkage trains on every other tag, and returns the share of the rest that it places rightly.
+func linkage(r *run) float64 {
 	g := &guesser{
-		run: r, knowsHandIn: knowsHandIn,
-		weights:  make([]float64, families*featureRange*featureRange*featureRange),
+		run: r, weights: make([]float64, families*featureRange*featureRange*featureRange),
 		features: make([][]int32, len(r.cores)), scores: make([]float64, len(r.cores)),
 	}
-	tags := r.tracesOf(tag)
+	tags := slices.DeleteFunc(slices.Clone(r.traces), func(t *trace) bool { return !t.isTag })
+	r.rand.Shuffle(len(tags), func(i, j int) { tags[i], tags[j] = tags[j], tags[i] })
 	for epoch := range epochs {
 		for i := 0; i < len(tags); i += 2 {
-			g.learn(tags[i], firstRate/float64(1+2*epoch))
+			g.learn(tags[i], firstRate/math.Pow(4, float64(epoch)))
 		}
 	}
 	right := 0
@@ -51,8 +46,8 @@ func linkage(r *run, knowsHandIn bool) float64 {
 
 func (g *guesser) guess(t *trace) (best int) {
 	for relay := range g.scores {
-		if g.colludes[relay] {
-			g.scores[relay] = math.Inf(-1)
+		if g.scores[relay] = math.Inf(-1); !g.possible(t, relay) {
+			g.features[relay] = g.features[relay][:0]
 			continue
 		}
 		g.features[relay] = g.describe(g.features[relay][:0], t, relay)
@@ -65,6 +60,16 @@ func (g *guesser) guess(t *trace) (best int) {
 		}
 	}
 	return best
+}
+
+// possible rules out what needs no training.
+func (g *guesser) possible(t *trace, relay int) bool {
+	for _, s := range t.sightings {
+		if s.where == atCarrier && s.from != relay || s.where == atExit && g.road != "blind" && g.relation(s.from, relay) == 0 {
+			return false
+		}
+	}
+	return !g.colludes[relay]
 }
 
 // learn takes one step of gradient ascent on the likelihood of the truth.
@@ -90,62 +95,64 @@ func (g *guesser) describe(features []int32, t *trace, relay int) []int32 {
 	add := func(family, a, b, c int) {
 		features = append(features, int32(((family*featureRange+a)*featureRange+b)*featureRange+c))
 	}
-	rank, retried := band(relay), min(len(t.publishers), 3)
-	for _, publisher := range t.publishers {
-		add(0, g.relation(publisher, relay), retried, 0)
-		add(1, g.relation(publisher, relay), rank, 0)
-	}
-	first := t.published
-	for _, s := range t.sightings {
-		how := g.relation(s.from, relay)
-		if s.dealt {
-			how += 3
-		}
-		add(2, how, 0, 0)
-		add(2, how, 1+rank, 0)
-		add(3, how, retried, band(max(t.published-s.step, 0)))
+	rank, first, handedIn := band(g.rank[relay]), t.step, int(t.handedIn/g.rules.Step)
+	for i, s := range t.sightings {
 		first = min(first, s.step)
+		add(0, s.where, g.relation(s.from, relay), min(i, 2))
+		add(1, s.where, g.relation(s.from, relay), rank)
+		same, near := 0, 0
+		for _, marked := range s.company {
+			if marked == relay {
+				same++
+			} else if g.neighbours(marked, relay) {
+				near++
+			}
+		}
+		add(2, s.where, min(same, 3), band(near))
+		if slices.Contains(s.sealedFrom, relay) {
+			add(3, rank, 0, 0)
+			add(3, 0, 1, 0)
+		}
 	}
-	if !g.knowsHandIn {
-		add(4, rank, g.sinceCrowd(relay, first), 0)
-		return features
-	}
-	add(4, rank, g.sinceNextCrowd(relay, int(t.handedIn)+1, first), 0)
-	add(5, rank, band(first-int(t.handedIn)), 0)
+	last, next := g.releasesAround(relay, handedIn, first)
+	add(4, last, 0, 0)
+	add(4, last, 1+rank, 0)
+	add(5, next, 0, 0)
+	add(5, next, 1+rank, 0)
+	add(6, rank, band(first-handedIn), 0)
 	return features
 }
 
+// relation is 2 if seen is the relay, 1 if it is one of its carriers, and else 0.
 func (g *guesser) relation(seen, relay int) int {
+	columns := g.roads[0].Columns()
 	switch {
 	case seen == relay:
 		return 2
-	case g.carries(seen, relay):
+	case g.road == "ring" && g.distance(relay, seen) <= ringCarriers:
 		return 1
+	case g.road == "ring":
+		return 0
+	case seen/columns == relay/columns, seen < columns && relay/columns*columns+seen >= len(g.cores):
+		return 1 // The first row stands in where the last is short.
 	}
 	return 0
 }
 
-// sinceCrowd is the band of the time from relay's last crowd to step; 0 if unknown.
-func (g *guesser) sinceCrowd(relay, step int) int {
-	i, _ := slices.BinarySearch(g.crowds[relay], step+1)
-	if i == 0 {
-		return 0
-	}
-	return 1 + band(step-g.crowds[relay][i-1])
-}
+// neighbours reports whether two relays share a carrier.
+func (g *guesser) neighbours(a, b int) bool { return g.relation(a, b)+g.relation(b, a) > 0 }
 
-// sinceNextCrowd is the band of the time from relay's first crowd after from to
-// step; 0 if unknown, and 1 if there was none in between.
-func (g *guesser) sinceNextCrowd(relay, from, step int) int {
-	crowds := g.crowds[relay]
-	i, _ := slices.BinarySearch(crowds, from)
-	switch {
-	case len(crowds) == 0:
-		return 0
-	case i == len(crowds) || crowds[i] > step:
-		return 1
+// releasesAround gives the bands of the time to out, from relay's last crowd before that and from
+// its first crowd after in. Each is 0 if unknown, and the second is 1 if there was none in between.
+func (g *guesser) releasesAround(relay, in, out int) (last, next int) {
+	steps := g.releases[relay]
+	if i, _ := slices.BinarySearch(steps, out+1); i > 0 {
+		last = 1 + band(out-steps[i-1])
 	}
-	return 2 + band(step-crowds[i])
+	if i, _ := slices.BinarySearch(steps, in+1); i < len(steps) && steps[i] <= out {
+		return last, 2 + band(out-steps[i])
+	}
+	return last, min(len(steps), 1)
 }
 
 var bandStarts = []int{1, 2, 3, 4, 5, 6, 8, 11, 15, 20, 26, 34, 44, 56, 70, 86, 110, 140, 180, 240, 320, 450, 640, 900}

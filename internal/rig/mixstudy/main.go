@@ -1,13 +1,13 @@
 // Mixstudy measures what the mix costs in time and what it hides.
 //
-// It runs the real mix core at every relay of a simulated network with Zipf
-// traffic, in which some relays collude. It times forks from hand-in to
-// exposure, and lets a trained guesser name the relay of each tag.
+// It runs the real core, roads and tally at every relay of a simulated network with Zipf traffic,
+// in which some relays and auditors collude with a log. It times forks from hand-in to exposure,
+// and lets a trained guesser name the relay of each tag. No relay can judge a tag, so each goes up.
 //
-//	go run ./internal/rig/mixstudy                       # the product at four rates
-//	go run ./internal/rig/mixstudy -roads all -hold=false
-//	go run ./internal/rig/mixstudy -rates 100,60,40      # the floor for ten minutes
-//	go run ./internal/rig/mixstudy -fakeable 1000
+//	go run ./internal/rig/mixstudy -attacks watch,sweep,flood
+//	go run ./internal/rig/mixstudy -crowds local -roads ring -tellers 80   # the first design
+//	go run ./internal/rig/mixstudy -roads grid,blind -drop=false
+//	go run ./internal/rig/mixstudy -cpu
 package main
 
 import (
@@ -18,29 +18,39 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
+
+	"keelstone.example/treepollen/internal/relay/mix"
 )
 
 type options struct {
+	// setting has lists for its crowds, road and attack.
 	setting
-	rates, roads                        string
-	relays, colluders, worlds, fakeable int
+	rates                           string
+	relays, colluders, worlds, need int
+	cpu                             bool
 }
 
 func main() {
 	var o options
-	flag.StringVar(&o.rates, "rates", "110000,11000,460,140", "hand-ins a second")
-	flag.StringVar(&o.roads, "roads", string(product), fmt.Sprintf("all, or some of %v", roads))
-	flag.Float64Var(&o.feed, "feed", 1.5, "seconds from publication until every auditor has a head")
-	flag.BoolVar(&o.hold, "hold", true, "hold each head for a random while after its crowd")
-	flag.BoolVar(&o.cold, "cold", false, "measure the first moments of traffic after an idle spell")
-	flag.BoolVar(&o.lie, "lie", false, "colluders report crowds all the time")
-	flag.BoolVar(&o.watch, "watch", false, "colluders follow the protocol instead of dropping everything")
+	flag.StringVar(&o.rates, "rates", "11000,460,140", "hand-ins a second")
+	flag.StringVar(&o.crowds, "crowds", "rounds", "some of rounds, local")
+	flag.StringVar(&o.road, "roads", "grid", "some of grid, ring, blind")
+	flag.StringVar(&o.attack, "attacks", "watch", "some of watch, sweep, flood")
+	flag.IntVar(&o.columns, "columns", mix.MaxColumns, "the longest row of the grid")
+	flag.IntVar(&o.need, "need", 0, "relays whose crowds make a round (default: as the product)")
+	flag.IntVar(&o.tellers, "tellers", 1, "auditors, of 80, that tell the log what they see")
+	flag.DurationVar(&o.stall, "stall", 3*time.Second, "how long the log keeps an auditor waiting over a tag")
+	flag.DurationVar(&o.feed, "feed", time.Second, "from the first auditor until all have a fork")
+	flag.BoolVar(&o.notices, "notices", true, "auditors send notices for slow heads")
+	flag.BoolVar(&o.twice, "twice", false, "first offers go by two roads")
+	flag.BoolVar(&o.drop, "drop", true, "colluders drop every head")
 	flag.IntVar(&o.relays, "relays", 400, "relays")
 	flag.IntVar(&o.colluders, "colluders", 20, "colluding relays")
 	flag.IntVar(&o.worlds, "worlds", 8, "draws of the ring and the colluders")
 	flag.IntVar(&o.tags, "tags", 20_000, "tags in each world, half of them for training")
 	flag.IntVar(&o.forks, "forks", 4_000, "forks in each world")
-	flag.IntVar(&o.fakeable, "fakeable", 0, "only count, in this many worlds, the relays whose pooled crowd can be faked")
+	flag.BoolVar(&o.cpu, "cpu", false, "only time the blind hop's cryptography")
 	flag.Parse()
 	if err := o.study(); err != nil {
 		fmt.Fprintln(os.Stderr, "mixstudy:", err)
@@ -49,11 +59,8 @@ func main() {
 }
 
 func (o options) study() error {
-	if o.colluders < 0 || o.relays < o.colluders+3 || o.worlds < 1 || o.tags < 100 || o.forks < 100 {
-		return errors.New("need at least 3 honest relays, 1 world, 100 tags and 100 forks")
-	}
-	if o.fakeable > 0 {
-		return o.countFakeable()
+	if o.colluders < 0 || o.relays < o.colluders+3 || o.worlds < 1 || o.columns < 1 || o.need < 0 || o.tags < 100 || o.forks < 100 {
+		return errors.New("need at least 3 honest relays, 1 world, 1 column, 100 tags and 100 forks")
 	}
 	settings, err := o.settings()
 	if err != nil {
@@ -63,6 +70,9 @@ func (o options) study() error {
 	if err != nil {
 		return err
 	}
+	if o.cpu {
+		return timeBlindHop(os.Stdout, heads, o.relays)
+	}
 	fmt.Println(tableHead)
 	for _, s := range settings {
 		fmt.Println(measure(s, worlds, heads))
@@ -71,60 +81,51 @@ func (o options) study() error {
 }
 
 func (o options) build() (worlds []*world, heads *stock, err error) {
-	if heads, err = newStock((o.tags + 2*o.forks) * 11 / 10); err != nil {
+	if heads, err = newStock((o.tags + o.forks) * 11 / 10); err != nil {
 		return nil, nil, err
 	}
 	for seed := range o.worlds {
-		w, err := newWorld(o.relays, o.colluders, uint64(seed), heads)
+		w, err := newWorld(o.relays, o.colluders, uint64(seed), heads.log)
 		if err != nil {
 			return nil, nil, err
 		}
-		worlds = append(worlds, w)
+		if worlds = append(worlds, w); o.need > 0 {
+			w.rules.Need = o.need
+		}
 	}
 	return worlds, heads, nil
 }
 
+// settings returns every combination of the listed values.
 func (o options) settings() (settings []setting, err error) {
-	chosen := roads
-	if o.roads != "all" {
-		chosen = nil
-		for name := range strings.SplitSeq(o.roads, ",") {
-			if !slices.Contains(roads, road(name)) {
-				return nil, fmt.Errorf("road %q is not one of %v", name, roads)
-			}
-			chosen = append(chosen, road(name))
-		}
+	crowds, crowdsErr := someOf(o.crowds, "rounds", "local")
+	roads, roadsErr := someOf(o.road, "grid", "ring", "blind")
+	attacks, attacksErr := someOf(o.attack, "watch", "sweep", "flood")
+	if err := errors.Join(crowdsErr, roadsErr, attacksErr); err != nil {
+		return nil, err
 	}
+	s := o.setting
 	for field := range strings.SplitSeq(o.rates, ",") {
-		s := o.setting
 		if s.rate, err = strconv.ParseFloat(field, 64); err != nil || !(s.rate >= 1 && s.rate <= 1e6) {
 			return nil, fmt.Errorf("rate %q is not a number from 1 to 1000000", field)
 		}
-		for _, s.road = range chosen {
-			settings = append(settings, s)
+		for _, s.crowds = range crowds {
+			for _, s.road = range roads {
+				for _, s.attack = range attacks {
+					settings = append(settings, s)
+				}
+			}
 		}
 	}
 	return settings, nil
 }
 
-func (o options) countFakeable() error {
-	heads, err := newStock(0)
-	if err != nil {
-		return err
-	}
-	total, most, clean := 0, 0, 0
-	for seed := range o.fakeable {
-		w, err := newWorld(o.relays, o.colluders, uint64(seed), heads)
-		if err != nil {
-			return err
-		}
-		count := w.fakeable()
-		total, most = total+count, max(most, count)
-		if count == 0 {
-			clean++
+func someOf(list string, known ...string) ([]string, error) {
+	names := strings.Split(list, ",")
+	for _, name := range names {
+		if !slices.Contains(known, name) {
+			return nil, fmt.Errorf("%q is not one of %v", name, known)
 		}
 	}
-	fmt.Printf("honest relays whose pooled crowd can be faked: mean %.2f, most %d, none in %d of %d worlds\n",
-		float64(total)/float64(o.fakeable), most, clean, o.fakeable)
-	return nil
+	return names, nil
 }

@@ -1,50 +1,90 @@
 package main
 
-import "keelstone.example/treepollen/internal/mix"
+import (
+	"math/rand/v2"
+	"time"
 
-// road is the way from a crowd to a feed. Every road uses the real core's
-// crowds, holds and retries; the rejected ones readdress what it sends.
-type road string
-
-const (
-	direct        road = "direct"         // the relay publishes
-	fixedCarriers road = "fixed-carriers" // a carrier publishes; after a pooled crowd or a loss, the relay
-	randomRelay   road = "random-relay"   // the whole batch goes to one random relay, which publishes
-	twoCarriers   road = "two-carriers"   // as the product, but each head is dealt twice
-	product       road = "product"        // a carrier passes the head to a random relay, which publishes
+	"keelstone.example/treepollen/internal/relay/mix"
+	"keelstone.example/treepollen/internal/shared/hop"
+	"keelstone.example/treepollen/internal/shared/receipt"
 )
 
-var roads = []road{direct, fixedCarriers, randomRelay, twoCarriers, product}
+const (
+	// judging is how long auditors take over a head if the log is prompt.
+	judging = 300 * time.Millisecond
+	// wayBack is three hops, each of which lingers a little.
+	wayBack = 3*latency + 30*time.Millisecond
+)
 
-func (way road) send(r *run, from int, messages []mix.Message) {
-	if len(messages) == 0 {
-		return
-	}
-	view := r.views[from]
-	anyRelay := view.Others[r.rand.IntN(len(view.Others))]
-	fly := func(to string, dealt bool, part mix.Part) {
-		r.inFlight = append(r.inFlight, flight{from: from, to: r.number[to], dealt: dealt, part: part})
-	}
-	for _, m := range messages {
-		if m.Part.Crowd {
-			fly(m.To, true, mix.Part{Crowd: true})
+// draw returns the relays on one road of a head. The carrier is the head's own relay if it has none.
+//
+//   - grid is the product's.
+//   - ring is the first design's: one of 16 carriers, which draws two exits for each step. A
+//     head that is offered again, or was released by a pooled crowd, has no carrier.
+//   - blind is the grid with each head sealed to its exit, which is then never its carrier.
+func (r *run) draw(relay int, direct bool, not int) (carrier, exit int) {
+	if r.road == "ring" {
+		if carrier = relay; !direct {
+			carrier = r.after(relay, 1+r.rand.IntN(min(ringCarriers, len(r.names)-1)))
 		}
-		heads := mix.Part{Heads: m.Part.Heads}
-		switch {
-		case len(heads.Heads) == 0:
-		case way == direct, way == fixedCarriers && !m.Dealt:
-			for _, raw := range heads.Heads {
-				r.publish(from, r.traceOf(raw))
-			}
-		case way == fixedCarriers:
-			fly(m.To, false, heads)
-		case way == randomRelay && m.Dealt:
-			fly(anyRelay, false, heads)
-		case way == twoCarriers && m.Dealt:
-			fly(m.To, true, heads)
-			fly(view.Others[r.rand.IntN(view.Carriers)], true, heads)
-		default:
-			fly(m.To, m.Dealt, heads)
+		draws := rand.NewPCG(uint64(r.step), uint64(2*carrier+r.rand.IntN(2)))
+		return carrier, int(draws.Uint64() % uint64(len(r.names)))
+	}
+	name := ""
+	if not >= 0 {
+		name = r.names[not]
+	}
+	carrier = r.number[r.roads[relay].Carrier(name)]
+	exit = r.number[r.roads[carrier].Exit()]
+	for r.road == "blind" && carrier == exit && !r.roads[relay].OneRow() {
+		carrier = r.number[r.roads[exit].Exit()]
+	}
+	return carrier, exit
+}
+
+// fly takes a flight along its roads, and brings its answers back in time.
+func (r *run) fly(relay int, f *mix.Flight) {
+	t, core, roads := r.traces[f.Head.Size()-1], r.cores[relay], f.Roads
+	if t.offers++; r.twice {
+		roads = 2
+	}
+	toAuditor, wait := time.Duration(mix.ExitAt*float64(r.rules.Step))+latency, judging
+	if t.isTag {
+		wait += r.stall
+	}
+	first := -1
+	for range roads {
+		carrier, exit := r.draw(relay, t.pooled || t.offers > 1, first)
+		if first = carrier; !r.pass(t, carrier, exit) {
+			continue
+		}
+		if t.arrived == 0 {
+			t.arrived, t.step = r.now()+toAuditor, r.step
+			r.open--
+		}
+		if r.notices && wait > hop.NoticeAfter {
+			r.later(toAuditor+hop.NoticeAfter+wayBack, func(now time.Time) { core.Noticed(f, now, func() bool { return true }) })
+		}
+		r.later(toAuditor+wait+wayBack, func(now time.Time) { core.Receipted(f, receipt.Receipt{}, now) })
+	}
+}
+
+// pass shows a head to those on its road who collude, and reports whether it reaches an auditor.
+func (r *run) pass(t *trace, carrier, exit int) bool {
+	if r.colludes[carrier] {
+		if r.road != "blind" || r.colludes[exit] && !r.drop {
+			r.see(t, sighting{where: atCarrier, from: t.relay})
+		}
+		if r.drop {
+			return false
 		}
 	}
+	if r.colludes[exit] {
+		if r.see(t, sighting{where: atExit, from: carrier, exit: exit}); r.drop {
+			return false
+		}
+	} else if r.tells(exit) {
+		r.see(t, sighting{where: atAuditor, from: exit, exit: exit, sealedSeen: r.road == "blind" && r.colludes[carrier]})
+	}
+	return true
 }

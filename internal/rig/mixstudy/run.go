@@ -4,210 +4,184 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 	"net/netip"
+	"time"
 
 	"keelstone.example/treepollen/head"
-	"keelstone.example/treepollen/internal/mix"
+	"keelstone.example/treepollen/internal/relay/mix"
+	"keelstone.example/treepollen/internal/shared/round"
 )
-
-const stepsPerSecond = mix.StepsPerTick
-
-// kind says how a traced head comes in.
-type kind int
 
 const (
-	tag       kind = iota // with any client, so mostly at popular relays
-	fork                  // with a client, equally often at every honest relay
-	inherited             // with no client, equally often at every honest relay
+	stepsPerSecond = round.StepsPerTick
+	// latency is one way between any two nodes.
+	latency = 40 * time.Millisecond
+	// headsPerHandIn is how many of a client's heads go up, on average.
+	headsPerHandIn = 2.3
 )
 
-// sighting is a head arriving at a colluder.
-type sighting struct {
-	from  int
-	dealt bool
-	step  int
+// setting is one experiment.
+type setting struct {
+	rate    float64 // hand-ins a second in the whole network
+	crowds  string
+	road    string
+	attack  string
+	columns int
+	tellers int           // auditors, of 80, that tell the log what they see
+	stall   time.Duration // how long the log keeps an auditor waiting over a tag
+	feed    time.Duration // from the first auditor to all
+	notices bool
+	twice   bool // every first offer goes by two roads
+	drop    bool // colluders drop every head
+	tags    int  // about how many to trace
+	forks   int
 }
 
 // trace is the life of one head.
 type trace struct {
-	kind       kind
-	relay      int
-	handedIn   float64 // in steps
-	published  int     // the step; 0 until then
-	known      int     // the step at which relays see it on the feeds
-	publishers []int
-	sightings  []sighting
+	// A tag comes with any client, so mostly at popular relays. A fork comes equally often at
+	// every honest relay.
+	isTag    bool
+	relay    int
+	handedIn time.Duration
+	offers   int
+	// pooled is set if other relays' crowds released it, under local crowds.
+	pooled bool
+	// arrived is when it first reached an auditor, and step the step of that; 0 until then.
+	arrived   time.Duration
+	step      int
+	sightings []sighting
 }
 
-// setting is one experiment.
-type setting struct {
-	rate float64 // hand-ins a second in the whole network
-	// feed is the seconds that network, disk and feeds take after publication. A
-	// relay learns of a publication after between a third of that and all of it.
-	feed  float64
-	road  road
-	hold  bool
-	cold  bool // the network is idle until tracing starts, and tracing is short
-	watch bool // colluders follow the protocol and only watch; otherwise they drop all
-	lie   bool // colluders report a crowd in every step
-	tags  int  // about how many to trace
-	forks int  // likewise, and as many inherited heads
+// crowdRule decides when heads leave.
+type crowdRule interface {
+	handIn(relay int, client netip.Addr, t *trace, h head.Head, at time.Duration)
+	// beforeStep is called half a step before the relays step.
+	beforeStep()
 }
 
-// run is a network of real cores under one setting. A message takes one step.
+// run is a network of real cores under one setting. Only traced heads go through them.
 type run struct {
 	*world
 	setting
-	stock    *stock
-	rand     *rand.Rand
-	cores    []*mix.Core
-	step     int
-	arrival  []float64 // each relay's next client, in steps
-	traces   []*trace
-	open     int     // traces not yet published
-	crowds   [][]int // for each relay, the steps at which a colluder heard of its crowds
-	inFlight []flight
+	stock *stock
+	rand  *rand.Rand
+	cores []*mix.Core
+	roads []*mix.Roads
+	rule  crowdRule
+	step  int
+
+	arrival []time.Duration // of each relay's next client
+	// clients counts those whose heads each relay holds, and leaving those that go in this step.
+	clients, leaving      []int
+	tagChance, forkWeight float64
+	traces                []*trace
+	open                  int // traces that no auditor has yet
+	answers               map[int][]func()
+	attacker
 }
 
-type flight struct {
-	from, to int
-	dealt    bool
-	part     mix.Part
-}
+var epoch = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 
 func newRun(w *world, s setting, heads *stock, seed uint64) *run {
-	r := &run{world: w, setting: s, stock: heads, rand: rand.New(rand.NewPCG(seed, 2))}
-	r.crowds = make([][]int, len(w.views))
-	known := func(h head.Head) bool {
-		t := r.traces[h.Size()-1]
-		return t.published > 0 && r.step >= t.known
+	n := len(w.names)
+	r := &run{
+		world: w, setting: s, stock: heads, rand: rand.New(rand.NewPCG(seed, 2)),
+		clients: make([]int, n), leaving: make([]int, n), answers: map[int][]func(){}, attacker: newAttacker(n),
 	}
-	for relay, view := range w.views {
-		if !s.hold {
-			view.MaxRound = 0
-		}
-		var coreSeed [32]byte
-		binary.BigEndian.PutUint64(coreSeed[:], r.rand.Uint64())
-		r.cores = append(r.cores, mix.NewCore(view, mix.Hooks{
-			Public: known, Done: known,
-			Accept: func(string, head.Head) bool { return true },
-			Publish: func(batch mix.Batch) {
-				for _, h := range batch.Heads() {
-					r.publish(relay, r.traces[h.Size()-1])
-				}
-			},
-		}, coreSeed))
+	for relay := range n {
+		var roadSeed [32]byte
+		binary.BigEndian.PutUint64(roadSeed[:], r.rand.Uint64())
+		r.cores = append(r.cores, mix.NewCore(func(head.Head) bool { return false }, epoch))
+		r.roads = append(r.roads, mix.NewRoads(w.names, relay, s.columns, roadSeed))
 		r.arrival = append(r.arrival, r.gap(relay))
+	}
+	if r.rule = newRounds(r); s.crowds == "local" {
+		r.rule = newLocal(r)
 	}
 	return r
 }
 
-// play warms the network up, traces heads for a while, and goes on until all
-// are out, or for an hour.
+func (r *run) now() time.Duration { return time.Duration(r.step) * r.rules.Step }
+
+// play warms the network up, traces heads for some dozens of rounds, and goes on until all are
+// out, or for an hour.
 func (r *run) play() {
-	warmUp := int(max(20, 100_000/r.rate) * stepsPerSecond)
-	tracing := int(max(100, 1_000_000/r.rate) * stepsPerSecond)
-	if r.cold {
-		warmUp, tracing = 120*stepsPerSecond, tracing/10
-		for relay := range r.arrival {
-			r.arrival[relay] += float64(warmUp)
-		}
-	}
+	warmUp := int(max(10, 40_000/r.rate) * stepsPerSecond)
+	tracing := int(max(30, 300_000/r.rate) * stepsPerSecond)
 	handIns := float64(tracing) / stepsPerSecond * r.rate
 	for r.step < warmUp+tracing || r.open > 0 && r.step < warmUp+tracing+3600*stepsPerSecond {
 		r.step++
+		r.tagChance, r.forkWeight = 0, 0
 		if r.step > warmUp && r.step <= warmUp+tracing {
-			r.clientsCome(float64(r.tags)/handIns, float64(r.forks)/handIns/float64(len(r.cores)))
-		} else {
-			r.clientsCome(0, 0)
+			r.tagChance, r.forkWeight = float64(r.tags)/handIns, float64(r.forks)/handIns/float64(len(r.cores))
 		}
+		r.fillCrowds()
+		r.clientsCome(r.reportsLeave())
+		r.rule.beforeStep()
+		r.clientsCome(r.now())
 		r.stepRelays()
 	}
 }
 
-func (r *run) gap(relay int) float64 {
-	return r.rand.ExpFloat64() / (r.rate * r.share[relay]) * stepsPerSecond
+// reportsLeave is the last moment at which a report reaches the gatherer before this step's round.
+func (r *run) reportsLeave() time.Duration { return r.now() - r.rules.Step/2 - 2*latency }
+
+func (r *run) gap(relay int) time.Duration {
+	return time.Duration(r.rand.ExpFloat64() / (r.rate * r.share[relay]) * float64(time.Second))
 }
 
-func (r *run) silent(relay int) bool { return r.colludes[relay] && !r.watch }
-
-// clientsCome makes this step's hand-ins. Traced heads ride on the ordinary
-// Poisson arrivals, so that tracing adds no traffic.
-func (r *run) clientsCome(tagChance, forkWeight float64) {
-	for relay, core := range r.cores {
-		forkChance := forkWeight / r.share[relay]
-		for ; !r.silent(relay) && r.arrival[relay] < float64(r.step); r.arrival[relay] += r.gap(relay) {
-			var fresh []head.Head
-			switch draw := r.rand.Float64(); {
-			case r.colludes[relay]:
-			case draw < tagChance:
-				fresh = r.trace(tag, relay)
-			case draw < tagChance+forkChance:
-				fresh = r.trace(fork, relay)
-			case draw < tagChance+2*forkChance:
-				core.Add(r.trace(inherited, relay))
+// clientsCome makes the hand-ins until a given time. Traced heads ride on the ordinary Poisson
+// arrivals, so that tracing adds no traffic.
+func (r *run) clientsCome(until time.Duration) {
+	for relay := range r.cores {
+		for ; !r.colludes[relay] && r.arrival[relay] <= until; r.arrival[relay] += r.gap(relay) {
+			var (
+				t *trace
+				h head.Head
+			)
+			if draw := r.rand.Float64(); draw < r.tagChance+r.forkWeight/r.share[relay] && len(r.traces) < len(r.stock.heads) {
+				t, h = &trace{isTag: draw < r.tagChance, relay: relay, handedIn: r.arrival[relay]}, r.stock.heads[len(r.traces)]
+				r.traces = append(r.traces, t)
+				r.open++
 			}
-			var address [4]byte
-			binary.BigEndian.PutUint32(address[:], r.rand.Uint32())
-			core.HandIn(netip.AddrFrom4(address), fresh, 3)
+			r.clients[relay]++
+			r.rule.handIn(relay, address(r.rand.Uint32()), t, h, r.arrival[relay])
 		}
 	}
 }
 
-func (r *run) trace(k kind, relay int) []head.Head {
-	n := len(r.traces)
-	if n == len(r.stock.heads) {
-		return nil
-	}
-	r.traces = append(r.traces, &trace{kind: k, relay: relay, handedIn: r.arrival[relay]})
-	r.open++
-	return r.stock.heads[n : n+1]
+func address(n uint32) netip.Addr {
+	return netip.AddrFrom4([4]byte(binary.BigEndian.AppendUint32(make([]byte, 0, 4), n)))
 }
+
+// released notes that a relay lets its clients' heads go.
+func (r *run) released(relay int) { r.leaving[relay], r.clients[relay] = r.clients[relay], 0 }
 
 func (r *run) stepRelays() {
+	for _, answer := range r.answers[r.step] {
+		answer()
+	}
+	delete(r.answers, r.step)
+	now := epoch.Add(r.now())
 	for relay, core := range r.cores {
-		if !r.silent(relay) {
-			r.road.send(r, relay, core.Step().Messages)
+		if r.colludes[relay] {
+			continue
 		}
-		if r.lie && r.colludes[relay] {
-			r.reportFalseCrowd(relay)
+		flights, alone := core.Step(r.rules, now)
+		if alone {
+			r.released(relay)
+			r.mark(relay, func() int { return r.step })
 		}
-	}
-	for _, f := range r.inFlight {
-		if r.colludes[f.to] && !r.colludes[f.from] {
-			r.record(f)
-		}
-		if !r.silent(f.to) {
-			// A refusal is a loss like any other, and shows in the exposure times.
-			_ = r.cores[f.to].Receive(r.names[f.from], f.dealt, f.part)
+		for _, f := range flights {
+			r.fly(relay, f)
 		}
 	}
-	r.inFlight = r.inFlight[:0]
+	r.compareNotes()
+	clear(r.leaving)
 }
 
-func (r *run) reportFalseCrowd(liar int) {
-	view := r.views[liar]
-	for _, name := range view.Others[:view.Carriers] {
-		r.inFlight = append(r.inFlight, flight{from: liar, to: r.number[name], dealt: true, part: mix.Part{Crowd: true}})
-	}
-}
-
-func (r *run) record(f flight) {
-	if heard := r.crowds[f.from]; f.part.Crowd && (len(heard) == 0 || heard[len(heard)-1] != r.step) {
-		r.crowds[f.from] = append(heard, r.step)
-	}
-	for _, raw := range f.part.Heads {
-		t := r.traceOf(raw)
-		t.sightings = append(t.sightings, sighting{from: f.from, dealt: f.dealt, step: r.step})
-	}
-}
-
-func (r *run) traceOf(raw []byte) *trace { return r.traces[r.stock.number[string(raw)]] }
-
-func (r *run) publish(relay int, t *trace) {
-	if t.published == 0 {
-		t.published = r.step
-		t.known = r.step + int(r.feed*stepsPerSecond*(1+2*r.rand.Float64())/3+0.5)
-		r.open--
-	}
-	t.publishers = append(t.publishers, relay)
+// later calls answer before the first step after a given delay.
+func (r *run) later(delay time.Duration, answer func(now time.Time)) {
+	step, at := r.step+1+int(delay/r.rules.Step), epoch.Add(r.now()+delay)
+	r.answers[step] = append(r.answers[step], func() { answer(at) })
 }

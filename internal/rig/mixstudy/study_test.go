@@ -1,33 +1,61 @@
 package main
 
 import (
+	"bytes"
 	"os"
 	"testing"
+	"time"
+
+	"keelstone.example/treepollen/internal/relay/mix"
 )
 
-func TestTheProductMeetsItsGoalAndHidesMoreThanFixedCarriers(t *testing.T) {
+func TestTheProductHidesFromAnAttackerThatBeatsLocalCrowds(t *testing.T) {
 	if os.Getenv("TREEPOLLEN_LONG") == "" {
 		t.Skip("set TREEPOLLEN_LONG=1 to run 400 relays")
 	}
-	o := options{
-		setting: setting{rate: 11_000, feed: 1.5, hold: true, tags: 1500, forks: 500},
-		relays:  400, colluders: 20, worlds: 1,
+	s := setting{
+		rate: 2000, crowds: "rounds", road: "grid", attack: "flood", columns: mix.MaxColumns, tellers: auditors,
+		stall: 3 * time.Second, feed: time.Second, notices: true, drop: true, tags: 6000, forks: 500,
 	}
-	worlds, heads, err := o.build()
+	worlds, heads, err := options{setting: s, relays: 400, colluders: 20, worlds: 1}.build()
 	if err != nil {
 		t.Fatal(err)
 	}
-	o.road = product
-	got := measure(o.setting, worlds, heads)
-	if worst := max(got.forks.quantile(1), got.inherited.quantile(1)); worst > goalSeconds(o.rate) {
-		t.Errorf("the worst head took %.1f s", worst)
+	got := measure(s, worlds, heads)
+	if worst := got.quantile(1); worst > 10 {
+		t.Errorf("the worst fork took %.1f s", worst)
 	}
-	if got.linkedTimed > 0.27 {
-		t.Errorf("the guesser places %.0f%% of tags", 100*got.linkedTimed)
+	if got.linked > 0.23 {
+		t.Errorf("the guesser places %.0f%% of tags", 100*got.linked)
 	}
 	// A guesser that found nothing here would make the figure above worthless.
-	o.road = fixedCarriers
-	if weak := measure(o.setting, worlds, heads); weak.linked < 0.45 {
-		t.Errorf("with fixed carriers the guesser places only %.0f%% of tags", 100*weak.linked)
+	s.crowds, s.road = "local", "ring"
+	if weak := measure(s, worlds, heads); weak.linked < got.linked+0.08 {
+		t.Errorf("in the first design the guesser places only %.0f%% of tags", 100*weak.linked)
+	}
+}
+
+func TestOnlyItsExitOpensAnEnvelope(t *testing.T) {
+	heads, err := newStock(3)
+	if err != nil {
+		t.Fatal(err)
+	}
+	exit, _ := newExitKey()
+	carrier, _ := newExitKey()
+	e, err := seal(exit.PublicKey(), heads.heads)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := e.open(carrier); err == nil {
+		t.Error("the carrier opened it")
+	}
+	checkpoints, err := e.open(exit)
+	if err != nil || len(checkpoints) != 3 {
+		t.Fatalf("the exit got %d heads: %v", len(checkpoints), err)
+	}
+	for i, h := range heads.heads {
+		if !bytes.Equal(checkpoints[i], h.Bytes()) {
+			t.Errorf("head %d came out as %q", i, checkpoints[i])
+		}
 	}
 }

@@ -20,11 +20,14 @@ const (
 
 var errRefused = errors.New("the node refused the request")
 
+type listed struct{ Checkpoint, Verdict string }
+
 // page is any of the lists that a node serves.
 type page struct {
-	Heads []struct{ Checkpoint, Verdict string }
-	Forks []json.RawMessage
-	Next  string
+	Heads   []listed
+	Forks   []json.RawMessage
+	Next    string
+	Partial bool // some home did not answer
 }
 
 func (w *watcher) get(ctx context.Context, path string, query url.Values) ([]byte, error) {

@@ -28,6 +28,12 @@ type Config struct {
 	OffBranch func(origin string, size int64, root string) bool
 	// Auditors names all auditors of the network, whoever watches them.
 	Auditors []string
+	// Lookups are the auditors through which Find looks.
+	Lookups []record.Node
+	// AwaitsVerdicts has Find go on while a head is unresolved, since no feed tells when that ends.
+	AwaitsVerdicts bool
+	// Follows samples the unresolved heads on feeds, of which a dark log has thousands a second. Optional.
+	Follows func(origin string, size int64, note []byte) bool
 }
 
 // Observer polls nodes. A node that does not answer is simply asked again.
@@ -36,9 +42,11 @@ type Observer struct {
 	record   *record.Writer
 	client   *http.Client
 	watchers []*watcher
+	finder   finder
 
 	mu      sync.Mutex
 	watched []string
+	victims map[string]bool // by signedPart
 	// Of a head at relays only the first sighting matters, so their watchers share a memory.
 	atRelays memory
 	places   map[record.Ref]string // the origin and size lines of the heads on auditors' feeds
@@ -47,9 +55,9 @@ type Observer struct {
 // New returns an Observer that writes to w.
 func New(w *record.Writer, config Config) *Observer {
 	config.CosignedEvery = cmp.Or(config.CosignedEvery, 100*time.Millisecond)
-	o := &Observer{config: config, record: w, client: config.Client, atRelays: memory{}, places: map[record.Ref]string{}}
+	o := &Observer{config: config, record: w, client: config.Client, victims: map[string]bool{}, atRelays: memory{}, places: map[record.Ref]string{}}
 	if o.client == nil {
-		o.client = &http.Client{Transport: &http.Transport{DisableCompression: true, IdleConnTimeout: time.Minute}}
+		o.client = &http.Client{Transport: &http.Transport{DisableCompression: true, MaxIdleConnsPerHost: lookupsAtOnce, IdleConnTimeout: time.Minute}}
 	}
 	for _, node := range config.Nodes {
 		every := cmp.Or(config.RelayEvery, 2*time.Second)
@@ -60,19 +68,24 @@ func New(w *record.Writer, config Config) *Observer {
 			o.watchers = append(o.watchers, newWatcher(o, node, every))
 		}
 	}
+	o.finder.sought, o.finder.awaitsVerdicts = map[string]*quarry{}, config.AwaitsVerdicts
+	for _, node := range config.Lookups {
+		o.finder.auditors = append(o.finder.auditors, newWatcher(o, node, 0))
+	}
 	return o
 }
 
-// Watch makes Sweep ask each auditor for its verdict on head.
+// Watch keeps a fork's head in the sample, and makes Sweep ask each auditor for its verdict on it.
 func (o *Observer) Watch(head []byte) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.watched = append(o.watched, placeOf(head))
+	o.watched, o.victims[signedPart(string(head))] = append(o.watched, placeOf(head)), true
 }
 
 // Run polls until ctx ends.
 func (o *Observer) Run(ctx context.Context) {
 	var all sync.WaitGroup
+	all.Go(func() { o.finder.run(ctx) })
 	for i, w := range o.watchers {
 		offset := w.every * time.Duration(i) / time.Duration(len(o.watchers))
 		all.Go(func() {
@@ -93,6 +106,7 @@ func (o *Observer) Sweep(ctx context.Context) {
 	watched := o.watched
 	o.mu.Unlock()
 	var all sync.WaitGroup
+	all.Go(func() { o.finder.sweep(ctx) })
 	for _, w := range o.watchers {
 		all.Go(func() {
 			if w.poll(ctx); w.node.Role == record.Auditor {

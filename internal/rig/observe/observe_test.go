@@ -13,12 +13,12 @@ import (
 	"strconv"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"keelstone.example/treepollen/internal/machine/bubble"
 	"keelstone.example/treepollen/internal/rig/observe"
 	"keelstone.example/treepollen/internal/rig/record"
-	"keelstone.example/treepollen/internal/simlog"
+	"keelstone.example/treepollen/internal/rig/simlog"
 )
 
 const feedPage = 60
@@ -108,7 +108,7 @@ func sightingsOf(r *record.Record, node string, via record.Via, data string) (fo
 }
 
 func TestObserverSeesEachThingOnceAndSoon(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		log := simlog.New(simlog.Config{Origin: "log.test"})
 		note := func(size int64) string { return string(log.Sign(size).Note) }
 		node := &fakeNode{feed: []string{note(1)}, forks: []int{1, 2, 3}, pollen: note(1) + note(2)}
@@ -158,7 +158,7 @@ func observerOf(w *record.Writer, role string, node *fakeNode) *observe.Observer
 }
 
 func TestSweepReadsARelaysFeedToItsEnd(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		node := &fakeNode{feed: append(slices.Repeat([]string{"honest"}, 20*feedPage), "forged"), delay: time.Second, failAt: 10}
 		r := recorded(t, func(w *record.Writer) { observerOf(w, record.Relay, node).Sweep(t.Context()) })
 		if s := sightingsOf(r, record.Relay, record.ViaFeed, "forged"); len(s) != 1 {
@@ -168,13 +168,13 @@ func TestSweepReadsARelaysFeedToItsEnd(t *testing.T) {
 }
 
 func TestStillAuditorIsSparedYetHeard(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		node := &fakeNode{}
 		var changed time.Time
 		r := recorded(t, func(w *record.Writer) {
 			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 			defer cancel()
-			time.AfterFunc(5050*time.Millisecond, func() { changed = node.change(func() { node.forks = []int{7} }) })
+			time.AfterFunc(5050*time.Millisecond, func() { node.change(func() { node.forks, changed = []int{7}, time.Now() }) })
 			observerOf(w, record.Auditor, node).Run(ctx)
 		})
 		node.change(func() {
@@ -186,7 +186,7 @@ func TestStillAuditorIsSparedYetHeard(t *testing.T) {
 }
 
 func TestPollenIsRecordedBareAndSampledWhole(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		log := simlog.New(simlog.Config{Origin: "log.test"})
 		const cosignature, mark = "— auditor AAAA\n", "— stranger AAAA\n"
 		first, second := string(log.Sign(1).Note), string(log.Sign(2).Note)

@@ -6,6 +6,8 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"keelstone.example/treepollen/internal/rig/record"
@@ -33,10 +35,16 @@ func (w *watcher) sweep(ctx context.Context, watched []string) {
 	w.polling.Lock()
 	defer w.polling.Unlock()
 	w.pollStatus(ctx)
+	var adding sync.Mutex
 	holds := map[record.Ref]bool{}
 	list := func(via record.Via, path string, query url.Values) bool {
 		_, err := w.pages(ctx, path, query, "", func(p page) bool {
+			if via != record.ViaRate {
+				p = w.thinned(p)
+			}
 			w.noteHeads(via, p)
+			adding.Lock()
+			defer adding.Unlock()
 			for _, h := range p.Heads {
 				holds[w.record.Ref([]byte(h.Checkpoint))] = true
 			}
@@ -45,10 +53,9 @@ func (w *watcher) sweep(ctx context.Context, watched []string) {
 		return err == nil
 	}
 	complete := list(record.ViaFeed, "/v1/feed", url.Values{})
-	for _, place := range w.toAskAbout(watched, holds) {
-		origin, size, _ := strings.Cut(place, "\n")
-		complete = complete && list(record.ViaHeads, "/v1/heads", url.Values{"origin": {origin}, "size": {size}})
-	}
+	complete = complete && eachPlace(w.toAskAbout(watched, holds), func(origin, size string) bool {
+		return list(record.ViaHeads, "/v1/heads", url.Values{"origin": {origin}, "size": {size}})
+	})
 	var evidence []record.Ref
 	for origin, log := range w.logs {
 		_, err := w.pages(ctx, "/v1/forks", url.Values{"origin": {origin}}, "", func(p page) bool {
@@ -68,6 +75,21 @@ func (w *watcher) sweep(ctx context.Context, watched []string) {
 		w.record.Sighting(record.Sighting{Node: w.node.Name, At: now, Via: record.ViaHeads, Refs: slices.Collect(maps.Keys(holds)), Final: true})
 		w.record.Sighting(record.Sighting{Node: w.node.Name, At: now, Via: record.ViaForks, Refs: evidence, Final: true})
 	}
+}
+
+// eachPlace asks about a few places at once, since each question may go on to other auditors.
+func eachPlace(places []string, ask func(origin, size string) bool) bool {
+	var failed atomic.Bool
+	all := newPool(8)
+	for _, place := range places {
+		all.start(func() {
+			if origin, size, _ := strings.Cut(place, "\n"); !failed.Load() && !ask(origin, size) {
+				failed.Store(true)
+			}
+		})
+	}
+	all.Wait()
+	return !failed.Load()
 }
 
 // toAskAbout picks the watched heads, a sample of the others, and every head

@@ -4,6 +4,9 @@ import (
 	"bytes"
 	"context"
 	"net/url"
+	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -23,7 +26,10 @@ type watcher struct {
 	node  record.Node
 	every time.Duration
 
-	seen memory // guarded by the Observer's mu
+	// These are guarded by the Observer's mu.
+	seen    memory
+	largest map[string]int64 // by origin
+	records map[string]bool  // the notes that were the largest when they came
 
 	polling     sync.Mutex // guards the rest
 	feedCursor  string
@@ -54,7 +60,7 @@ type logView struct {
 
 func newWatcher(o *Observer, node record.Node, every time.Duration) *watcher {
 	w := &watcher{
-		Observer: o, node: node, every: every, seen: memory{}, logs: map[string]*logView{},
+		Observer: o, node: node, every: every, seen: memory{}, largest: map[string]int64{}, records: map[string]bool{}, logs: map[string]*logView{},
 		cosigned: map[record.Ref]bool{}, sampled: time.Now(), turn: len(o.watchers),
 	}
 	if node.Role == record.Relay {
@@ -102,10 +108,30 @@ func (w *watcher) pollFeed(ctx context.Context) (still bool) {
 
 func (w *watcher) readFeed(ctx context.Context, goOn func(page) bool) (err error) {
 	w.feedCursor, err = w.pages(ctx, "/v1/feed", url.Values{}, w.feedCursor, func(p page) bool {
-		w.noteHeads(record.ViaFeed, p)
+		w.noteHeads(record.ViaFeed, w.thinned(p))
 		return goOn(p)
 	})
 	return err
+}
+
+// thinned leaves out the unresolved heads that are not in the sample. The largest so far stays,
+// since it may be the other half of a fork.
+func (w *watcher) thinned(p page) page {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	p.Heads = slices.DeleteFunc(slices.Clone(p.Heads), func(h listed) bool {
+		if h.Verdict != "unresolved" || w.config.Follows == nil || w.victims[signedPart(h.Checkpoint)] {
+			return false
+		}
+		note := []byte(h.Checkpoint)
+		origin, digits, _ := strings.Cut(placeOf(note), "\n")
+		size, err := strconv.ParseInt(digits, 10, 64)
+		if err != nil || size > w.largest[origin] {
+			w.largest[origin], w.records[h.Checkpoint] = size, true
+		}
+		return !w.records[h.Checkpoint] && !w.config.Follows(origin, size, note)
+	})
+	return p
 }
 
 // note records those of items that the node has not shown in this way before,

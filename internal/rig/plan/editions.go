@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/head"
-	"keelstone.example/treepollen/internal/directory"
+	"keelstone.example/treepollen/internal/shared/directory"
 )
 
 // An Edition is a directory and the moment at which the keeper issues it.

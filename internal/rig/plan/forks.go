@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"keelstone.example/treepollen/internal/directory"
 	"keelstone.example/treepollen/internal/rig/scenario"
+	"keelstone.example/treepollen/internal/shared/directory"
 )
 
 // minForkable is the smallest log that has room for every shape of fork.
@@ -17,13 +17,15 @@ const minForkable = 64
 
 // A Fork is one conflicting head, and where and when its victim hands it in.
 type Fork struct {
-	Name  string
-	Shape string
-	At    time.Duration
-	Log   *Log
-	Relay *Node
-	Side  []*Node // the nodes that a split log shows the fork
-	OnAck []Fault
+	Name        string
+	Shape       string
+	At          time.Duration
+	Age         time.Duration // of the victim's head
+	Log         *Log
+	Relay       *Node
+	Side        []*Node // the nodes that a split log shows the fork
+	OnAck       []Fault
+	FromFlooder bool
 	// Machine plays the victim. For faults at the acknowledgement it is the relay's own, so that
 	// no message has to travel between the answer and the blow.
 	Machine int
@@ -34,6 +36,13 @@ type Tags struct {
 	scenario.Tags
 	Of    *Log
 	Relay *Node
+}
+
+// Flood is a scenario's flood with its log and nodes chosen.
+type Flood struct {
+	scenario.Flood
+	Of      *Log
+	Targets []*Node
 }
 
 // ChangesLog reports whether a shape of fork alters what its log serves.
@@ -58,6 +67,27 @@ func (p *Plan) planTags() error {
 		}
 		log.Dedicated = true
 		p.Tags = append(p.Tags, Tags{t, log, relay})
+	}
+	return nil
+}
+
+func (p *Plan) planFloods() error {
+	for _, spec := range p.Scenario.Floods {
+		log, err := p.log(spec.Log)
+		if err != nil {
+			return fmt.Errorf("flood.log: %w", err)
+		}
+		targets, err := p.selectNodes(spec.Nodes, nil)
+		if err != nil {
+			return fmt.Errorf("flood.nodes: %w", err)
+		}
+		for _, n := range targets {
+			if (n.Role == directory.Auditor) != (spec.Kind == scenario.Witness) {
+				return fmt.Errorf("flood.nodes: %s takes no flood of the kind %q", n.Name, spec.Kind)
+			}
+		}
+		log.Dedicated = log.Dedicated || spec.Kind != scenario.Replay
+		p.Floods = append(p.Floods, Flood{spec, log, targets})
 	}
 	return nil
 }
@@ -111,11 +141,13 @@ func (p *Plan) dedicateLogs() error {
 func (p *Plan) planFork(series scenario.Fork, i int) (f Fork, err error) {
 	serial := len(p.Forks)
 	f = Fork{
-		Name:    fmt.Sprintf("fork-%d", serial+1),
-		Shape:   series.Shapes[i%len(series.Shapes)],
-		At:      series.At.Duration + time.Duration(i)*series.Every.Duration,
-		Machine: p.Drivers[serial%len(p.Drivers)],
+		Name:        fmt.Sprintf("fork-%d", serial+1),
+		Shape:       series.Shapes[i%len(series.Shapes)],
+		At:          series.At.Duration + time.Duration(i)*series.Every.Duration,
+		FromFlooder: series.FromFlooder,
+		Machine:     p.Drivers[serial%len(p.Drivers)],
 	}
+	f.Age = cmp.Or(series.Age.Duration, p.ageOf(f.Shape, serial))
 	if f.Log, err = p.forkedLog(series.Log, f.Name); err != nil {
 		return f, err
 	}
@@ -137,6 +169,19 @@ func (p *Plan) planFork(series scenario.Fork, i int) (f Fork, err error) {
 		f.OnAck, f.Machine = append(f.OnAck, fault), f.Relay.Machine
 	}
 	return f, nil
+}
+
+// ageOf steps through the ages that clients' heads have by the golden ratio, so that any few forks
+// of one shape lie far apart. The other shapes are of the present by their nature.
+func (p *Plan) ageOf(shape string, serial int) time.Duration {
+	_, share := math.Modf(p.Rand("ages").Float64() + float64(serial)*math.Phi)
+	switch shape {
+	case scenario.SameSize, scenario.Smaller, scenario.Rival:
+		return scenario.AgeAt(scenario.Youngest, share)
+	case scenario.Old:
+		return scenario.AgeAt(14*24*time.Hour, share)
+	}
+	return 0
 }
 
 func (p *Plan) forkedLog(name, fork string) (*Log, error) {

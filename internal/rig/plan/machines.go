@@ -10,7 +10,7 @@ import (
 	"strconv"
 	"strings"
 
-	"keelstone.example/treepollen/internal/directory"
+	"keelstone.example/treepollen/internal/shared/directory"
 )
 
 // Driver is the job of running logs, clients and the observer. The other jobs are the nodes' roles.

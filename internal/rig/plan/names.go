@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"keelstone.example/treepollen/internal/directory"
+	"keelstone.example/treepollen/internal/shared/directory"
 )
 
 // Relays lists the relays, the busiest first.

@@ -15,9 +15,9 @@ import (
 	"slices"
 	"time"
 
-	"keelstone.example/treepollen/internal/directory"
 	"keelstone.example/treepollen/internal/rig/scenario"
-	"keelstone.example/treepollen/internal/simlog"
+	"keelstone.example/treepollen/internal/rig/simlog"
+	"keelstone.example/treepollen/internal/shared/directory"
 )
 
 // A run takes one port for each driver, and then some for each node. From the default FirstPort,
@@ -44,6 +44,7 @@ type Plan struct {
 	Editions []Edition
 	Forks    []Fork
 	Tags     []Tags
+	Floods   []Flood
 	Faults   []Fault
 }
 
@@ -62,6 +63,8 @@ func (t Tenure) Permanent() bool { return t == Tenure{Always, Never} }
 type Node struct {
 	directory.Node
 	Tenure
+	// Large is set if the node may use all the cores of its machine.
+	Large     bool
 	Private   ed25519.PrivateKey
 	Machine   int
 	Malicious *scenario.Malicious // nil for an honest node; its targets are plain names
@@ -80,6 +83,8 @@ type Log struct {
 	Machine int
 	// Dedicated logs misbehave or come and go, so that forks land on them only when told to.
 	Dedicated bool
+	// Everywhere is set for a log that every driver serves.
+	Everywhere bool
 }
 
 // New plans a run with the scenario's seed.
@@ -93,7 +98,7 @@ func New(s *scenario.Scenario, machines []Machine) (*Plan, error) {
 	p.placeNodes(directory.Relay, s.Network.Relays)
 	p.placeNodes(directory.Auditor, s.Network.Auditors)
 	p.placeLogs()
-	for _, step := range []func() error{p.checkPorts, p.corruptRelays, p.signEditions, p.planTags, p.planForks, p.planFaults, p.checkExpectations} {
+	for _, step := range []func() error{p.checkPorts, p.corruptRelays, p.signEditions, p.planTags, p.planFloods, p.planForks, p.planFaults, p.checkExpectations} {
 		if err := step(); err != nil {
 			return nil, fmt.Errorf("scenario %s: %w", s.Name, err)
 		}
@@ -118,6 +123,10 @@ func (p *Plan) Rand(purpose string) *rand.Rand { return rand.New(rand.NewChaCha8
 // would all be in the region that is listed first.
 func (p *Plan) placeNodes(role directory.Role, count int) {
 	hosts := doing(p.Machines, string(role))
+	var own []int
+	if large := p.Scenario.Network.Large; role == directory.Relay && len(hosts) > large {
+		own, hosts = hosts[:large], hosts[large:]
+	}
 	p.Rand("placement").Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })
 	load := make([]int, len(p.Machines))
 	for _, n := range p.Nodes {
@@ -125,8 +134,13 @@ func (p *Plan) placeNodes(role directory.Role, count int) {
 	}
 	for rank := 1; rank <= count; rank++ {
 		index := slices.MinFunc(hosts, func(a, b int) int { return load[a] - load[b] })
+		if rank <= len(own) {
+			index = own[rank-1]
+		}
 		load[index]++
-		p.Nodes = append(p.Nodes, p.newNode(fmt.Sprintf("%s-%d", role, rank), role, index))
+		n := p.newNode(fmt.Sprintf("%s-%d", role, rank), role, index)
+		n.Large = role == directory.Relay && rank <= p.Scenario.Network.Large
+		p.Nodes = append(p.Nodes, n)
 	}
 }
 
@@ -150,20 +164,32 @@ func (p *Plan) newNode(name string, role directory.Role, index int) *Node {
 func (p *Plan) placeLogs() {
 	for i, l := range p.Scenario.AllLogs() {
 		driver := i % len(p.Drivers)
-		p.Logs = append(p.Logs, &Log{
+		log := &Log{
 			Log: l, Tenure: Tenure{Always, Never}, Machine: p.Drivers[driver],
-			Origin:    OriginOf(l.Name),
-			URL:       p.DriverURL(p.Drivers[driver]) + "/" + l.Name + "/",
-			Dedicated: l.Size < minForkable || slices.ContainsFunc(l.Quirks, isDishonest),
-		})
+			Origin: OriginOf(l.Name),
+		}
+		if !l.NoURL {
+			log.URL = p.DriverURL(p.Drivers[driver]) + "/" + l.Name + "/"
+		}
+		if host := p.Scenario.Network.LogHost; host != "" && i < p.Scenario.Network.StandardLogs {
+			log.Everywhere, log.URL = true, "http://"+p.Machines[0].at(host, p.Ports()-1)+"/"+l.Name+"/"
+		}
+		log.Dedicated = l.Size < minForkable || log.Withholds()
+		p.Logs = append(p.Logs, log)
 	}
 }
 
-func isDishonest(q simlog.Quirk) bool { return !slices.Contains(simlog.HonestQuirks(), q) }
+func isDishonest(q simlog.Quirk) bool {
+	return slices.Contains([]simlog.Quirk{simlog.Dark, simlog.Hang, simlog.Withhold, simlog.FrozenTiles, simlog.CorruptTiles}, q)
+}
 
-// LogListen returns the address at which a driver serves its logs.
-func (p *Plan) LogListen(machine int) string {
-	return p.Machines[machine].listen(slices.Index(p.Drivers, machine))
+// LogListen returns the addresses at which a driver serves its logs.
+func (p *Plan) LogListen(machine int) []string {
+	addresses := []string{p.Machines[machine].listen(slices.Index(p.Drivers, machine))}
+	if p.Scenario.Network.LogHost != "" {
+		addresses = append(addresses, p.Machines[machine].listen(p.Ports()-1))
+	}
+	return addresses
 }
 
 // DriverURL returns where others reach that address.
@@ -172,7 +198,7 @@ func (p *Plan) DriverURL(machine int) string {
 }
 
 // Ports returns how many ports the run takes, from each machine's first.
-func (p *Plan) Ports() int { return len(p.Drivers) + len(p.Nodes)*portsPerNode }
+func (p *Plan) Ports() int { return len(p.Drivers) + len(p.Nodes)*portsPerNode + 1 }
 
 func (p *Plan) checkPorts() error {
 	for _, m := range p.Machines {
@@ -186,7 +212,7 @@ func (p *Plan) checkPorts() error {
 // Simulate returns a replica of a log. Replicas with the same epoch sign the same heads.
 func (p *Plan) Simulate(l *Log, epoch time.Time) *simlog.Log {
 	return simlog.New(simlog.Config{
-		Origin: l.Origin, Seed: p.Scenario.Seed, API: l.API,
+		Origin: l.Origin, Seed: p.Scenario.Seed, API: l.API, Timestamped: l.Timestamped,
 		Size: l.Size, Epoch: epoch, Rate: l.Growth, Interval: l.SignEvery.Duration, KeepRequests: 1,
 	})
 }
@@ -219,8 +245,8 @@ func (p *Plan) checkExpectations() error {
 // it does not matter just when a node shows a head.
 func (p *Plan) IsCalm() bool {
 	s := p.Scenario
-	return len(p.Forks)+len(p.Tags)+len(p.Faults)+len(s.Malicious) == 0 && len(p.Editions) == 1 && s.Load.PrivateRate == 0
+	return len(p.Forks)+len(p.Tags)+len(p.Floods)+len(p.Faults)+len(s.Malicious) == 0 && len(p.Editions) == 1 && s.Load.PrivateRate == 0
 }
 
-// Withholds reports whether the log's quirks keep proofs from the nodes.
-func (l *Log) Withholds() bool { return slices.ContainsFunc(l.Quirks, isDishonest) }
+// Withholds reports whether nodes cannot get the log's proofs.
+func (l *Log) Withholds() bool { return l.NoURL || slices.ContainsFunc(l.Quirks, isDishonest) }

@@ -2,7 +2,6 @@ package record
 
 import (
 	"encoding/binary"
-	"encoding/json"
 	"maps"
 	"net/netip"
 	"slices"
@@ -10,11 +9,12 @@ import (
 	"time"
 )
 
-// Nearly all hand-ins repeat a few heads, so these bounds keep a record small
-// however many there are.
+// With the sample that the caller takes, these bounds keep a record small however many hand-ins there are.
 const (
 	// MaxRelays is how many relays a Writer lists for one head, status and reason.
-	MaxRelays = 8
+	MaxRelays = 4
+	// maxRefusals is how many refusals a Writer lists of heads outside the sample, for each log and reason.
+	maxRefusals = 100
 	// BusyAfter is how many distinct clients a Writer lists for one relay.
 	BusyAfter = 500
 
@@ -34,15 +34,10 @@ type HandIn struct {
 	Sent, Answered time.Time  // when it really left, not when it was due
 	Code           int        // zero if no answer came
 	RetryAfter     bool       // the answer had that header
-	// Body is the answer. A caller that has parsed it may give Results instead.
-	Body    []byte
-	Results []Result
-}
-
-type answer struct {
-	Heads  []Result `json:"heads"`
-	Pollen []string `json:"pollen"`
-	Error  string   `json:"error"`
+	Answer         Answer
+	// Follows says which heads' outcomes to keep; nil keeps all. Evidence is always kept.
+	Follows func(head []byte) bool
+	Audited bool // keep the proofs
 }
 
 // tally remembers what a Writer has already said.
@@ -51,6 +46,8 @@ type tally struct {
 	shapes    map[Shape]bool
 	visitors  map[string]*visitors
 	overheard map[overheard]bool
+	refusals  map[[2]string]int // by origin and reason
+	told      map[Told]bool
 	crowds    int       // relays that have had one
 	crowded   time.Time // when those became enough
 }
@@ -58,6 +55,7 @@ type tally struct {
 type outcomeKey struct {
 	head           Ref
 	status, reason string
+	overBudget     bool
 }
 
 type overheard struct {
@@ -72,12 +70,14 @@ type visitors struct {
 }
 
 func newTally() tally {
-	return tally{outcomes: map[outcomeKey][]string{}, shapes: map[Shape]bool{}, visitors: map[string]*visitors{}, overheard: map[overheard]bool{}}
+	return tally{refusals: map[[2]string]int{}, told: map[Told]bool{},
+		outcomes: map[outcomeKey][]string{}, shapes: map[Shape]bool{}, visitors: map[string]*visitors{}, overheard: map[overheard]bool{},
+	}
 }
 
 // HandIn records a hand-in and its answer. Call it for every attempt.
 func (w *Writer) HandIn(h HandIn) {
-	got := h.parse()
+	got := h.Answer
 	shape := h.shape(got)
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -92,10 +92,13 @@ func (w *Writer) HandIn(h HandIn) {
 		if shape.Complete {
 			result = got.Heads[i]
 		}
-		w.outcome(&h, w.intern(head), result)
-		if result.Proof != nil && result.Reason != HeadRate {
+		if h.Follows == nil || h.Follows(head) || w.isRareRefusal(head, result) {
+			w.outcome(&h, w.intern(head), result)
+		}
+		if h.Audited && result.Proof != nil && result.Reason != HeadRate {
 			w.link(h.Relay, head, result.Proof, got.Pollen)
 		}
+		w.tell(h.Relay, head, result.Evidence)
 		mayCount = mayCount || result.Status != Refused || result.Reason == HeadRate
 	}
 	if mayCount && (w.tally.crowds < enoughCrowds || h.Sent.Before(w.tally.crowded)) {
@@ -103,40 +106,47 @@ func (w *Writer) HandIn(h HandIn) {
 	}
 }
 
-var allDurable = slices.Repeat([]Result{{Status: Durable}}, 256)
-
-func (h *HandIn) parse() answer {
-	if h.Body == nil {
-		// The caller read the body, so take its word that an error had a cause.
-		return answer{Heads: h.Results, Error: "not recorded"}
+// Collected records the last answer to a ticket: its evidence, and if it is audited its proofs.
+func (w *Writer) Collected(relay string, heads [][]byte, results []Result, audited bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if len(results) != len(heads) {
+		w.queued.Shapes = append(w.queued.Shapes, Shape{Relay: relay, Code: 200})
+		return
 	}
-	if n := len(h.Heads); n <= len(allDurable) && saysAllDurable(h.Body, n) {
-		return answer{Heads: allDurable[:n]}
+	for i, result := range results {
+		if audited && result.State == "consistent" {
+			w.link(relay, heads[i], result.Proof, []string{result.Common})
+		}
+		if result.State == "conflicting" && result.Evidence == nil {
+			result.Evidence = []byte("null") // which the checker finds false
+		}
+		w.tell(relay, heads[i], result.Evidence)
 	}
-	var got answer
-	if json.Unmarshal(h.Body, &got) != nil {
-		return answer{}
-	}
-	return got
 }
 
-// saysAllDurable recognises the usual answer, which is too frequent to decode.
-func saysAllDurable(body []byte, heads int) bool {
-	const opening, next = `{"heads":[{"status":"durable"}`, `,{"status":"durable"}`
-	for i := range heads {
-		want := next
-		if i == 0 {
-			want = opening
-		}
-		if len(body) < len(want) || string(body[:len(want)]) != want {
-			return false
-		}
-		body = body[len(want):]
+func (w *Writer) tell(relay string, head, evidence []byte) {
+	if evidence == nil {
+		return
 	}
-	return heads > 0 && (string(body) == "]}" || string(body) == "]}\n")
+	if told := (Told{relay, w.intern(head), w.intern(evidence)}); !w.tally.told[told] {
+		w.tally.told[told] = true
+		w.queued.Told = append(w.queued.Told, told)
+	}
 }
 
-func (h *HandIn) shape(got answer) Shape {
+// isRareRefusal makes sure that a wrong refusal is in the record, whichever head it meets.
+func (w *Writer) isRareRefusal(head []byte, result Result) bool {
+	if result.Status != Refused {
+		return false
+	}
+	origin, _, _ := strings.Cut(string(head), "\n")
+	key := [2]string{origin, result.Reason}
+	w.tally.refusals[key]++
+	return w.tally.refusals[key] <= maxRefusals
+}
+
+func (h *HandIn) shape(got Answer) Shape {
 	size := 0
 	for _, head := range h.Heads {
 		size += len(head)
@@ -155,14 +165,14 @@ func (h *HandIn) shape(got answer) Shape {
 }
 
 func (w *Writer) outcome(h *HandIn, head Ref, result Result) {
-	key := outcomeKey{head, result.Status, result.Reason}
+	key := outcomeKey{head, result.Status, result.Reason, result.OverBudget}
 	relays := w.tally.outcomes[key]
 	if len(relays) >= MaxRelays || slices.Contains(relays, h.Relay) {
 		return
 	}
 	w.tally.outcomes[key] = append(relays, h.Relay)
 	w.queued.Outcomes = append(w.queued.Outcomes, Outcome{
-		Relay: h.Relay, Head: head, Sent: h.Sent, Answered: h.Answered, Status: result.Status, Reason: result.Reason,
+		Relay: h.Relay, Head: head, Sent: h.Sent, Answered: h.Answered, Status: result.Status, Reason: result.Reason, OverBudget: result.OverBudget,
 		Common: w.intern([]byte(result.Common)), Proof: w.internProof(result.Proof),
 	})
 }

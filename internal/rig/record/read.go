@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	version = 1
+	version = 2
 	suffix  = ".record.gz"
 )
 
@@ -101,4 +101,7 @@ func (r *Record) Merge(part *Record) {
 	r.Statuses = append(r.Statuses, part.Statuses...)
 	r.Probes = append(r.Probes, part.Probes...)
 	r.Scans = append(r.Scans, part.Scans...)
+	r.Told = append(r.Told, part.Told...)
+	r.Lookups = append(r.Lookups, part.Lookups...)
+	r.Asked = append(r.Asked, part.Asked...)
 }

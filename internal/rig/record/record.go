@@ -11,6 +11,7 @@ package record
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"encoding/json"
 	"time"
 )
 
@@ -40,12 +41,15 @@ type Record struct {
 	Shapes   []Shape   `json:"shapes,omitempty"`
 	Visits   []Visits  `json:"visits,omitempty"`
 	Links    []Link    `json:"links,omitempty"`
+	Told     []Told    `json:"told,omitempty"`
 
 	Sightings []Sighting `json:"sightings,omitempty"`
 	Cosigned  []Cosigned `json:"cosigned,omitempty"`
 	Statuses  []Status   `json:"statuses,omitempty"`
 	Probes    []Probe    `json:"probes,omitempty"`
 	Scans     []Scan     `json:"scans,omitempty"`
+	Lookups   []Lookup   `json:"lookups,omitempty"`
+	Asked     []Asked    `json:"asked,omitempty"`
 }
 
 // The roles of nodes.
@@ -61,6 +65,8 @@ type Node struct {
 	URL       string `json:",omitempty"`
 	Key       []byte `json:",omitempty"` // an auditor's Ed25519 key
 	Malicious bool   `json:",omitempty"`
+	// Rank is an auditor's place on the ring, from 1. It is zero if the ring changes during the run.
+	Rank int `json:",omitempty"`
 }
 
 // Log is a log as the directory lists it, and what the rig knows of it.
@@ -69,11 +75,10 @@ type Log struct {
 	Keys         []string // as in a logs file
 	HeadsPerHour int      // zero means the default
 	Quorum       int      `json:",omitempty"` // the cosignatures that its pollen needs
-	// SizeHourAgo is the log's size an hour before the run. Smaller heads,
-	// unless they are tags, are replays and do not count against its budget.
-	SizeHourAgo int64 `json:",omitempty"`
-	// SizeAtStart is its size before any node ran. Nodes cannot date a head that is no larger.
-	SizeAtStart int64 `json:",omitempty"`
+	// SignsPerHour is how many heads it signs in an hour, besides its tags and forks.
+	SignsPerHour int `json:",omitempty"`
+	// Unpolled is set if it has no URL, and Withholds if nodes cannot get its proofs for that or another reason.
+	Unpolled, Withholds bool `json:",omitempty"`
 	// Transient is set if the log was in the directory for only part of the run.
 	Transient bool `json:",omitempty"`
 }
@@ -82,7 +87,8 @@ type Log struct {
 // hands in must be declared: all others count as honest.
 type Fork struct {
 	Name   string
-	Shape  string `json:",omitempty"` // for people
+	Shape  string        `json:",omitempty"` // for people
+	Age    time.Duration `json:",omitempty"` // likewise
 	Victim Ref
 	// Public is an honest head that conflicts with Victim. If it is zero, any
 	// honest head of more than Common entries is the other half of the fork.
@@ -125,6 +131,8 @@ const (
 	// Hindered is a relay that lost some of its links but is still connected.
 	Hindered FaultKind = "hindered"
 	DiskLost FaultKind = "disk-lost" // wiped, damaged or put back to an old state
+	// Stopping is a time in which a node may have ended by itself, or may not.
+	Stopping FaultKind = "stopping"
 	// ClockWrong excuses only the end of a report, which a node times by its own clock.
 	ClockWrong FaultKind = "clock-step"
 )
@@ -140,10 +148,21 @@ type Fault struct {
 
 // Result is a relay's answer about one head.
 type Result struct {
-	Status string   `json:"status"`
-	Reason string   `json:"reason,omitempty"`
-	Common string   `json:"common,omitempty"`
-	Proof  []string `json:"proof,omitempty"`
+	Status     string          `json:"status"`
+	Reason     string          `json:"reason,omitempty"`
+	Common     string          `json:"common,omitempty"`
+	Proof      []string        `json:"proof,omitempty"`
+	State      string          `json:"state,omitempty"` // in place of Status, for a ticket
+	Evidence   json.RawMessage `json:"evidence,omitempty"`
+	OverBudget bool            `json:"over_budget,omitempty"`
+}
+
+// Answer is a relay's answer to a hand-in or a ticket.
+type Answer struct {
+	Heads  []Result `json:"heads"`
+	Pollen []string `json:"pollen"`
+	Ticket string   `json:"ticket"`
+	Error  string   `json:"error"`
 }
 
 // The statuses of a Result. NoAnswer stands for an answer that never came, or
@@ -166,11 +185,36 @@ type Outcome struct {
 	Sent, Answered time.Time
 	Status         string
 	Reason         string `json:",omitempty"`
+	OverBudget     bool   `json:",omitempty"`
 	Common         Ref    `json:",omitempty"`
 	Proof          Ref    `json:",omitempty"` // base64 hashes, separated by spaces
 }
 
-// Link is a proof that a relay gave from a client's head to the pollen.
+// Told is evidence that a relay gave to the client of a head.
+type Told struct {
+	Relay          string
+	Head, Evidence Ref
+}
+
+// Lookup is an auditor's answer, in the last sweep, to the question whether it finds a head.
+type Lookup struct {
+	Node  string
+	Head  Ref
+	Asked time.Time
+	Found bool `json:",omitempty"`
+}
+
+// Asked is what nodes asked of one log in the whole run. A range is old if no mirror has it.
+type Asked struct {
+	Origin      string
+	Requests    map[string]int // by node
+	OldRequests int
+	FirstOld    time.Time `json:",omitzero"`
+	// RangesByAskers counts a sample of the old ranges by how many nodes asked for their tile, or a proof from them.
+	RangesByAskers map[int]int
+}
+
+// Link is a proof that a relay gave from a client's head to the pollen, or to a ticket's common head.
 type Link struct {
 	Relay  string
 	Head   Ref

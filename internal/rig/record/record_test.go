@@ -2,9 +2,11 @@ package record
 
 import (
 	"bytes"
+	"encoding/json"
 	"fmt"
 	"net/netip"
 	"os"
+	"slices"
 	"testing"
 	"time"
 )
@@ -39,13 +41,13 @@ func read(t *testing.T, dir string, writers ...*Writer) *Record {
 
 var (
 	fourHeads   = bytes.Fields(bytes.Repeat([]byte(fmt.Sprintf("%0200d %0200d ", 1, 2)), 2))
-	fourDurable = []byte(`{"heads":[{"status":"durable"},{"status":"durable"},{"status":"durable"},{"status":"durable"}]}`)
+	fourDurable = Answer{Heads: slices.Repeat([]Result{{Status: Durable}}, 4)}
 )
 
 func usual(relay string, client int) HandIn {
 	return HandIn{
 		Relay: relay, Client: netip.AddrFrom4([4]byte{10, byte(client >> 16), byte(client >> 8), byte(client)}),
-		Heads: fourHeads, Sent: time.Now(), Code: 200, Body: fourDurable,
+		Heads: fourHeads, Sent: time.Now(), Code: 200, Answer: fourDurable,
 	}
 }
 
@@ -78,7 +80,9 @@ func TestWhoCountsAsAClient(t *testing.T) {
 		"2001:db8:1:2::2": ``,
 		"10.0.0.2":        `{"heads": [{"status": "refused", "reason": "bad-signature"}]}`,
 	} {
-		w.HandIn(HandIn{Relay: "relay", Client: netip.MustParseAddr(client), Heads: fourHeads[:1], Sent: now, Body: []byte(body)})
+		var answer Answer
+		_ = json.Unmarshal([]byte(body), &answer) // one is no answer
+		w.HandIn(HandIn{Relay: "relay", Client: netip.MustParseAddr(client), Heads: fourHeads[:1], Sent: now, Answer: answer})
 	}
 	clients := map[uint64]bool{}
 	for _, v := range read(t, dir, w).Visits {
@@ -116,16 +120,19 @@ func TestFilesMergeAndMayBeTorn(t *testing.T) {
 	}
 }
 
-func FuzzAnswer(f *testing.F) {
-	f.Add(fourDurable)
-	f.Fuzz(func(t *testing.T, body []byte) {
-		h := HandIn{Heads: fourHeads, Body: body}
-		quick := h.shape(h.parse())
-		h.Body = append([]byte(" "), body...) // defeats the short cut
-		if slow := h.shape(h.parse()); body != nil && quick != slow {
-			t.Errorf("%+v, but %+v when decoded", quick, slow)
-		}
-	})
+func TestOutsideTheSampleOnlyRefusalsAndEvidenceAreKept(t *testing.T) {
+	dir := t.TempDir()
+	w := create(t, dir)
+	for i := range 1000 {
+		w.HandIn(HandIn{
+			Heads:   [][]byte{fmt.Appendf(nil, "log\n%d", i), fmt.Appendf(nil, "log\n-%d", i), []byte("victim")},
+			Answer:  Answer{Heads: []Result{{Status: Durable, Proof: []string{}}, {Status: Refused}, {Status: Durable, Evidence: []byte("{}")}}},
+			Follows: func([]byte) bool { return false },
+		})
+	}
+	if r := read(t, dir, w); len(r.Outcomes) != maxRefusals || len(r.Told) != 1 || len(r.Links) != 0 {
+		t.Errorf("%d outcomes, %d pieces of evidence, %d proofs", len(r.Outcomes), len(r.Told), len(r.Links))
+	}
 }
 
 func BenchmarkHandIn(b *testing.B) {

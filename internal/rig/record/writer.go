@@ -138,6 +138,12 @@ func (w *Writer) Status(s Status) { queue(w, &w.queued.Statuses, s) }
 // Probe records that a node worked.
 func (w *Writer) Probe(p Probe) { queue(w, &w.queued.Probes, p) }
 
+// Lookup records whether an auditor found a head in the last sweep.
+func (w *Writer) Lookup(l Lookup) { queue(w, &w.queued.Lookups, l) }
+
+// Asked records what a log was asked.
+func (w *Writer) Asked(a Asked) { queue(w, &w.queued.Asked, a) }
+
 // Scan records a search of a node's files.
 func (w *Writer) Scan(s Scan) { queue(w, &w.queued.Scans, s) }
 

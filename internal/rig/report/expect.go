@@ -9,6 +9,7 @@ import (
 
 	"keelstone.example/treepollen/internal/rig/check"
 	"keelstone.example/treepollen/internal/rig/fleet"
+	"keelstone.example/treepollen/internal/rig/load"
 	"keelstone.example/treepollen/internal/rig/record"
 	"keelstone.example/treepollen/internal/rig/scenario"
 )
@@ -23,9 +24,23 @@ func (r *Report) expect(whole Part, facts *record.Record) {
 	if h := r.HandIns; float64(h.InTime) < want.AckShare*float64(h.Offered) {
 		r.miss("%.3f%% of hand-ins were acknowledged in time, want %.3f%%", 100*float64(h.InTime)/float64(h.Offered), 100*want.AckShare)
 	}
+	if least, from := worstMinute(r.BySecond, func(s load.Second) int64 { return s.Offered - s.Late }); want.AckWithin.Duration > 0 && least < 100*want.AckShare {
+		r.miss("in the minute from second %d, %.3f%% of hand-ins were acknowledged in time, want %.3f%%", from, least, 100*want.AckShare)
+	}
+	if share := percent(r.Fates.Released(), r.Fates.Taken); share < 100*want.LetGo {
+		r.miss("%.3f%% of heads were let go, want %.3f%%", share, 100*want.LetGo)
+	}
+	provable := slices.DeleteFunc(slices.Clone(r.Check.Forks), func(f check.Exposure) bool { return f.Shape == scenario.Larger || f.Proving == 0 })
+	if want.VictimsTold && r.Check.VictimsTold < len(provable) {
+		r.miss("%d victims got evidence, want at least %d", r.Check.VictimsTold, len(provable))
+	}
 	for _, n := range r.Nodes {
-		if limit := want.MemoryMiB << 20; limit > 0 && n.Memory > limit && !n.Malicious {
-			r.miss("%s took %d MiB of memory, want at most %d", n.Name, n.Memory>>20, want.MemoryMiB)
+		if n.Role == record.Relay && !n.Malicious {
+			r.expectSize(n.Name, "memory", n.Memory, want.RelayMemoryMiB)
+			r.expectSize(n.Name, "disk", n.PeakDisk(), want.RelayDiskMiB)
+		}
+		if !n.Malicious {
+			r.expectSize(n.Name, "memory", n.Memory, want.MemoryMiB)
 		}
 		for _, trouble := range n.Troubles {
 			r.miss("%s: %s", n.Name, trouble)
@@ -33,6 +48,12 @@ func (r *Report) expect(whole Part, facts *record.Record) {
 	}
 	r.Missed = slices.Concat(r.Missed, missingReports(want, facts), unexpectedReports(want, facts))
 	r.expectForgers(whole, facts)
+}
+
+func (r *Report) expectSize(node, of string, bytes, limitMiB int64) {
+	if limitMiB > 0 && bytes > limitMiB<<20 {
+		r.miss("%s took %d MiB of %s, want at most %d", node, bytes>>20, of, limitMiB)
+	}
 }
 
 // ExposureOf is the time that counts for a fork: until it was proven everywhere, or held everywhere
@@ -45,7 +66,7 @@ func ExposureOf(f check.Exposure) time.Duration {
 }
 
 func timesForks(want scenario.Expect) bool {
-	return want.Exposure.Duration > 0 || want.AfterHeal.Duration > 0
+	return want.Exposure.Duration > 0 || want.Held.Duration > 0 || want.AfterHeal.Duration > 0
 }
 
 func (r *Report) expectForks(want scenario.Expect, planned int) {
@@ -62,6 +83,7 @@ func (r *Report) expectForks(want scenario.Expect, planned int) {
 		}
 	}
 	over("the exposure", want.Exposure.Duration, ExposureOf)
+	over("the time until held", want.Held.Duration, func(f check.Exposure) time.Duration { return f.Held })
 	over("the time after healing", want.AfterHeal.Duration, func(f check.Exposure) time.Duration { return f.AfterHeal })
 }
 

@@ -92,7 +92,7 @@ func TestOnlyTheScenarioExcusesAnUnfoundedReportOfWithholding(t *testing.T) {
 
 func TestARunWaitsForForksThatItHasNotHeardOf(t *testing.T) {
 	for planned, want := range []bool{false, true} {
-		if got := Waiting(Part{Scenario: new(scenario.Scenario), Forks: planned}, &record.Record{}); got != want {
+		if got := Awaited(Part{Scenario: new(scenario.Scenario), Forks: planned}, &record.Record{}) != ""; got != want {
 			t.Errorf("with %d forks planned and none recorded, waiting is %v", planned, got)
 		}
 	}

@@ -58,10 +58,13 @@ func (r *Report) writeLateness(w io.Writer, brief bool) {
 	if len(late) == 0 {
 		return
 	}
+	const firstSeconds = 20
+	rows := 0
 	writeTable(w, "second\toffered\tlate\tat relays\tmost at\tthere\tslowest\trig late by", func(row rowWriter) {
 		for second, s := range r.BySecond {
 			hit := slices.DeleteFunc(slices.Clone(late), func(h RelayHandIns) bool { return h.LateAt[second] == 0 })
-			if len(hit) > 0 {
+			if len(hit) > 0 && (!brief || rows < firstSeconds) {
+				rows++
 				worst := slices.MaxFunc(hit, func(a, b RelayHandIns) int { return cmp.Compare(a.LateAt[second], b.LateAt[second]) })
 				row("%d\t%d\t%d\t%d\t%s\t%d\t%v\t%v", second, s.Offered, s.Late, len(hit), worst.Relay, worst.LateAt[second],
 					s.Slowest.Round(time.Millisecond), s.Lag.Round(time.Millisecond))

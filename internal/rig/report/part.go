@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	partVersion = 1
+	partVersion = 2
 	partSuffix  = ".part.json"
 )
 
@@ -31,20 +31,22 @@ type Part struct {
 	Forks    int                `json:"forks"`   // planned
 	Targets  []string           `json:"targets"` // of malicious relays
 
-	Until    time.Time           `json:"until"` // the end of the duration
-	Machine  int                 `json:"machine"`
-	Usage    []fleet.Usage       `json:"usage"`
-	Tallies  []load.Tally        `json:"tallies"`
-	Seconds  []load.Second       `json:"seconds"`
-	Forgers  map[string][]string `json:"forgers"` // whom each node's status named at the end
-	Troubles []string            `json:"troubles"`
+	FollowOneIn uint32              `json:"follow_one_in"`
+	Fates       load.Fates          `json:"fates"`
+	Until       time.Time           `json:"until"` // the end of the duration
+	Machine     int                 `json:"machine"`
+	Usage       []fleet.Usage       `json:"usage"`
+	Tallies     []load.Tally        `json:"tallies"`
+	Seconds     []load.Second       `json:"seconds"`
+	Forgers     map[string][]string `json:"forgers"` // whom each node's status named at the end
+	Troubles    []string            `json:"troubles"`
 }
 
 // NewPart returns a part with nothing measured yet.
 func NewPart(p *plan.Plan, machine int) Part {
 	part := Part{
 		Version: partVersion, Scenario: p.Scenario, Machines: len(p.Machines), Drivers: p.Drivers, Forks: len(p.Forks),
-		Machine: machine, Forgers: map[string][]string{},
+		FollowOneIn: p.FollowOneIn(), Machine: machine, Forgers: map[string][]string{},
 	}
 	for _, n := range p.Nodes {
 		if n.Malicious != nil {

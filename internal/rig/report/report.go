@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"keelstone.example/treepollen/internal/rig/check"
@@ -22,12 +23,14 @@ type Report struct {
 	Duration time.Duration `json:"duration"`
 	Passed   bool          `json:"passed"`
 
-	Check    *check.Report  `json:"check"`
-	HandIns  load.Latencies `json:"hand_ins"`
-	Targeted load.Latencies `json:"targeted,omitzero"` // the hand-ins at relays under attack
-	ByRelay  []RelayHandIns `json:"by_relay"`
-	BySecond []load.Second  `json:"by_second"`
-	Nodes    []fleet.Usage  `json:"nodes"`
+	Check       *check.Report  `json:"check"`
+	HandIns     load.Latencies `json:"hand_ins"`
+	Targeted    load.Latencies `json:"targeted,omitzero"` // the hand-ins at relays under attack
+	ByRelay     []RelayHandIns `json:"by_relay"`
+	BySecond    []load.Second  `json:"by_second"`
+	Fates       load.Fates     `json:"fates"`
+	FollowOneIn uint32         `json:"follow_one_in"`
+	Nodes       []fleet.Usage  `json:"nodes"`
 	// Missed lists the expectations that were not met, and anything else that went wrong.
 	Missed []string `json:"missed"`
 	// Unfinished lists the machines without clients that did not see the run out.
@@ -56,7 +59,7 @@ func Judge(dirs ...string) (*Report, error) {
 	if r.ByRelay, err = byRelay(whole.Tallies); err != nil {
 		return nil, err
 	}
-	r.BySecond = whole.Seconds
+	r.BySecond, r.Fates, r.FollowOneIn = whole.Seconds, whole.Fates, whole.FollowOneIn
 	targeted := slices.DeleteFunc(whole.Tallies, func(t load.Tally) bool { return !slices.Contains(whole.Targets, t.Relay) })
 	if r.Targeted, err = load.Sum(targeted); err != nil {
 		return nil, err
@@ -71,13 +74,19 @@ func Judge(dirs ...string) (*Report, error) {
 	return r, nil
 }
 
-// Waiting reports whether a run that has recorded these facts so far has anything left to wait for.
-func Waiting(part Part, facts *record.Record) bool {
+// Awaited says what a run that has recorded these facts so far still waits for, if anything.
+func Awaited(part Part, facts *record.Record) string {
 	verdicts, want := part.Check(facts), part.Scenario.Expect
+	for _, v := range slices.Concat(verdicts.Promises[:], verdicts.Rules) {
+		if v.State == check.Undecided {
+			return v.Examples[0]
+		}
+	}
 	// A fork that a machine without clients hands in is only in that machine's record.
-	unknown := len(facts.Forks) < part.Forks
-	untimed := len(verdicts.Forks) < part.Forks && timesForks(want)
-	return unknown || untimed || verdicts.Undecided() || len(missingReports(want, facts)) > 0
+	if len(facts.Forks) < part.Forks || len(verdicts.Forks) < part.Forks && timesForks(want) {
+		return "forks that cannot be timed yet"
+	}
+	return strings.Join(missingReports(want, facts), "; ")
 }
 
 // Check has the checker judge facts by the scenario's settings.
@@ -85,6 +94,9 @@ func (p Part) Check(facts *record.Record) *check.Report {
 	s := p.Scenario
 	options := check.Options{
 		Deadline: s.Expect.Deadline.Duration, Lease: s.Network.Lease.Duration, Withholding: s.Network.Withholding.Duration, Until: p.Until,
+	}
+	for _, m := range s.Malicious {
+		options.Replays = options.Replays || m.ReplayRate > 0
 	}
 	for _, log := range slices.Concat(s.Expect.Withholding, s.Expect.MayReport) {
 		options.MayWithhold = append(options.MayWithhold, plan.OriginOf(log))
@@ -104,6 +116,7 @@ func merge(parts map[int]Part) (whole Part, err error) {
 		whole.Usage = append(whole.Usage, part.Usage...)
 		whole.Tallies = append(whole.Tallies, part.Tallies...)
 		whole.Seconds = load.AddSeconds(whole.Seconds, part.Seconds)
+		whole.Fates.Add(part.Fates)
 		whole.Troubles = append(whole.Troubles, part.Troubles...)
 		maps.Copy(whole.Forgers, part.Forgers)
 	}

@@ -25,13 +25,16 @@ func (r *Report) Text(brief bool) string {
 	fmt.Fprintf(&b, "Scenario %s, seed %d\n\n%s\n", r.Scenario, r.Seed, &verdicts)
 	r.writeExposure(&b, brief)
 	r.writeLatencies(&b, "Hand-ins", r.HandIns)
+	r.writeShares(&b)
 	r.writeLatencies(&b, "At attacked relays", r.Targeted)
+	r.writeFates(&b)
 	for _, u := range r.Nodes {
 		for _, kind := range slices.Sorted(maps.Keys(u.Floods)) {
 			writeFlood(&b, u.Name, kind, u.Floods[kind])
 		}
 	}
 	r.writeLateness(&b, brief)
+	r.writeTimeline(&b)
 	writeTable(&b, "node\tCPU %\tmemory MiB\tdisk MiB\tsockets\ttraffic KiB/s\tstarts", func(row rowWriter) { r.writeNodes(row, brief) })
 	if len(r.Unfinished) > 0 {
 		fmt.Fprintf(&b, "\nNo figures from machines %v\n", r.Unfinished)

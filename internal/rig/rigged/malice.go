@@ -3,8 +3,11 @@ package rigged
 import (
 	"context"
 	"errors"
+	"net"
+	"net/http"
 
-	"keelstone.example/treepollen/internal/daemon"
+	"keelstone.example/treepollen/internal/command/daemon"
+	"keelstone.example/treepollen/internal/command/nodedir"
 	"keelstone.example/treepollen/internal/rig/hostile"
 )
 
@@ -15,6 +18,16 @@ func runDaemon(ctx context.Context, config Config, options daemon.Options) error
 	if len(config.Malice.Behave) == 0 {
 		return daemon.Run(ctx, config.Dir, options)
 	}
+	node, err := nodedir.LoadConfig(config.Dir)
+	if err != nil {
+		return err
+	}
+	var dialer net.Dialer
+	if node.DialFrom.IsValid() {
+		dialer.LocalAddr = &net.TCPAddr{IP: node.DialFrom.AsSlice()}
+	}
+	// No proxy and no redirect: a flood goes to its target or nowhere.
+	config.Malice.Doors = &http.Transport{DialContext: dialer.DialContext}
 	relay, err := hostile.New(config.Malice)
 	if err != nil {
 		return err

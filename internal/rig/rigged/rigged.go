@@ -13,9 +13,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"keelstone.example/treepollen/internal/clock"
-	"keelstone.example/treepollen/internal/daemon"
-	"keelstone.example/treepollen/internal/nodedir"
+	"keelstone.example/treepollen/internal/command/daemon"
+	"keelstone.example/treepollen/internal/command/nodedir"
+	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/rig/faultfs"
 	"keelstone.example/treepollen/internal/rig/gate"
 )

@@ -3,43 +3,65 @@ package run
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"net/http"
 	"sync"
 	"time"
 
-	"keelstone.example/treepollen/internal/api"
 	"keelstone.example/treepollen/internal/rig/observe"
 	"keelstone.example/treepollen/internal/rig/record"
+	"keelstone.example/treepollen/internal/shared/api"
 )
 
-const (
-	// cosignedRate is how many cosigned notes a second the record takes, from all nodes together.
-	cosignedRate = 50
-	// calmPolls is the time between polls in a run that times nothing. Feeds keep what they list.
-	calmPolls = 10 * time.Second
-)
+// calmPolls is the time between polls in a run that times nothing. Feeds keep what they list.
+const calmPolls = 10 * time.Second
 
-// drive plays the clients and watches this driver's share of the nodes, until the run has settled.
-func (m *machine) drive(ctx context.Context) (err error) {
-	config := observe.Config{OffBranch: m.offBranch, CosignedEvery: time.Duration(len(m.Plan.Nodes)) * time.Second / cosignedRate}
+// watching says what this machine's observer is to watch, if it is a driver.
+func (m *machine) watching() observe.Config {
+	forged, follows := map[string]bool{}, m.Plan.Follows()
+	for _, note := range m.invalidHeads() {
+		forged[string(note)] = true
+	}
+	// A current head may be unresolved for a moment when an auditor lists it, and every auditor must.
+	current := map[string]int64{}
+	for l, sim := range m.logs {
+		if !m.withholds(l) {
+			current[l.Origin] = sim.SizeAt(m.epoch.Add(-2 * time.Hour))
+		}
+	}
+	config := observe.Config{
+		OffBranch: m.offBranch, CosignedEvery: m.Plan.CosignedEvery(),
+		Follows: func(origin string, size int64, note []byte) bool {
+			least, known := current[origin]
+			return known && size >= least || follows(note) || forged[string(note)]
+		},
+	}
+	// The checker excuses the loss of a head with its three homes only once it has seen it resolved.
+	config.AwaitsVerdicts = m.auditorsThatLoseDisks() >= 3
 	if m.Plan.IsCalm() {
 		config.AuditorEvery, config.RelayEvery = calmPolls, calmPolls
 	}
 	for i, n := range m.Plan.Nodes {
 		if n.Role == record.Auditor {
-			config.Auditors = append(config.Auditors, n.Name)
+			config.Auditors, config.Lookups = append(config.Auditors, n.Name), append(config.Lookups, recordOf(n))
 		}
 		if n.Malicious == nil && m.clients.IsMine(i) {
 			config.Nodes = append(config.Nodes, recordOf(n))
 		}
 	}
+	return config
+}
+
+// drive plays the clients and watches this driver's share of the nodes, until the run has settled.
+func (m *machine) drive(ctx context.Context) (err error) {
+	config := m.watching()
 	observer := observe.New(m.records[0], config)
+	m.observer.Store(observer)
 	watchers, visitors := newCrew(ctx), newCrew(ctx)
 	watchers.start(func(ctx context.Context) { observer.Run(ctx) })
 	watchers.start(func(ctx context.Context) { m.watchForks(ctx, observer) })
 	visitors.start(m.clients.Run)
 	m.startTags(visitors)
+	m.startFloods(visitors)
 	err = m.settle(ctx)
 	visitors.stop()
 	watchers.stop()
@@ -47,11 +69,22 @@ func (m *machine) drive(ctx context.Context) (err error) {
 		return err
 	}
 	// The sweep may take all the time that other machines keep their nodes up.
+	m.part.Fates = m.clients.Fates()
+	for _, a := range m.askers {
+		m.records[0].Asked(a.summary())
+	}
 	m.askForForgers(ctx, config.Nodes)
 	observer.Sweep(ctx)
 	m.part.Seconds = m.clients.Seconds()
 	m.part.Tallies, err = m.clients.Tallies()
-	return errors.Join(err, m.askForProofs(ctx))
+	return err
+}
+
+// acknowledged has the observer look for a head, if this machine has one.
+func (m *machine) acknowledged(head []byte) {
+	if observer := m.observer.Load(); observer != nil {
+		observer.Find(head)
+	}
 }
 
 func (m *machine) offBranch(origin string, size int64, root string) bool {

@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"keelstone.example/treepollen/internal/clock"
+	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/rig/plan"
 	"keelstone.example/treepollen/internal/rig/record"
 	"keelstone.example/treepollen/internal/rig/scenario"
@@ -26,6 +26,18 @@ func (m *machine) startFaultRecords(c *crew) {
 			m.noteFault(n, record.Down, m.zero.Add(n.Leaves), time.Time{})
 		}
 	}
+}
+
+func (m *machine) auditorsThatLoseDisks() int {
+	losers := map[string]bool{}
+	for _, f := range m.Plan.Faults {
+		for _, n := range f.Nodes {
+			if n.Role == record.Auditor && plan.LosesData(f.Kind) {
+				losers[n.Name] = true
+			}
+		}
+	}
+	return len(losers)
 }
 
 // noteFault takes a zero to for a fault that is not over. Whoever notes its end sees to the probes.
@@ -64,8 +76,10 @@ func (m *machine) meaningOf(f plan.Fault) ([]*plan.Node, []record.FaultKind) {
 		return f.Nodes, []record.FaultKind{record.Cut}
 	case plan.LosesData(f.Kind):
 		return f.Nodes, []record.FaultKind{record.Down, record.DiskLost}
-	case f.Kind == scenario.Pause || f.Kind == scenario.FullDisk:
+	case f.Kind == scenario.Pause:
 		return f.Nodes, []record.FaultKind{record.Paused}
+	case f.Kind == scenario.FullDisk: // a node may stop, and so forget what it has not acknowledged
+		return f.Nodes, []record.FaultKind{record.Paused, record.Stopping}
 	case f.Kind == scenario.ClockStep:
 		return f.Nodes, []record.FaultKind{record.ClockWrong}
 	}

@@ -8,16 +8,15 @@ import (
 	"slices"
 	"time"
 
-	"keelstone.example/treepollen/internal/clock"
+	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/rig/observe"
 	"keelstone.example/treepollen/internal/rig/plan"
 	"keelstone.example/treepollen/internal/rig/record"
 	"keelstone.example/treepollen/internal/rig/scenario"
-	"keelstone.example/treepollen/internal/simlog"
+	"keelstone.example/treepollen/internal/rig/simlog"
 )
 
 const (
-	week = 7 * 24 * time.Hour
 	// ackLag is when other machines strike, after a hand-in whose acknowledgement they cannot see.
 	ackLag = 300 * time.Millisecond
 	// mirrored is an age at which nodes have polled a head.
@@ -29,32 +28,41 @@ const (
 type forgery struct {
 	branch *simlog.Branch
 	victim simlog.Head
+	rival  []byte // the honest head that another client hands in, if one does
 }
 
 func (m *machine) forge(f plan.Fork) forgery {
 	sim, at, random := m.logs[f.Log], m.zero.Add(f.At), m.Plan.Rand("shape of "+f.Name)
+	for age := f.Age; age > 0; age /= 2 { // a young log's oldest forks are less old
+		if then := at.Add(-age); sim.SizeAt(then) >= sim.SizeAt(at)/100 {
+			at = then
+			break
+		}
+	}
 	size := sim.SizeAt(at)
 	few := func(of int64) int64 { return 1 + random.Int64N(max(1, min(of/4, max(20, int64(5*f.Log.Growth))))) }
 	forkedAt := func(common, size int64) forgery {
 		branch := sim.Fork(f.Name, common)
-		return forgery{branch, branch.SignAt(size, at)}
+		return forgery{branch: branch, victim: branch.SignAt(size, at)}
 	}
 	switch f.Shape {
 	case scenario.Larger:
 		return forkedAt(sim.SizeAt(at.Add(-mirrored))-few(size), size+few(size))
 	case scenario.Rewritten:
 		branch := sim.Rewrite(f.Name, size/2).Lead(1)
-		return forgery{branch, branch.HeadAt(at)}
+		return forgery{branch: branch, victim: branch.HeadAt(at)}
 	case scenario.Split:
 		common := sim.SizeAt(at.Add(-f.Log.SignEvery.Duration))
 		return forkedAt(common, max(size, common+1))
-	case scenario.Smaller:
+	case scenario.Smaller, scenario.Old:
 		size -= few(size)
 	case scenario.Dark:
 		size = sim.SizeAt(at.Add(-mirrored)) - 1
-	case scenario.Old:
-		at = at.Add(-2*week - time.Duration(random.Int64N(int64(10*week))))
-		size = max(size/8, sim.SizeAt(at)) - few(size/8)
+	case scenario.Rival:
+		honest := sim.HeadAt(at.Add(-f.At - mirrored)) // signed before its client comes
+		forged := forkedAt(honest.Size-few(honest.Size), honest.Size)
+		forged.rival = honest.Note
+		return forged
 	}
 	// The branches part before the public head that nodes already have, so that the victim's head
 	// is the second of the two to arrive.
@@ -91,11 +99,10 @@ func (m *machine) changeLog(ctx context.Context, f plan.Fork) {
 	}
 }
 
-// sourceAddresses lists the addresses from which a log sees these nodes call.
+// sourceAddresses lists the names and addresses by which a log knows these nodes.
 func (m *machine) sourceAddresses(ctx context.Context, nodes []*plan.Node) (addresses []string) {
 	for _, n := range nodes {
-		if n.DialFrom.IsValid() {
-			addresses = append(addresses, n.DialFrom.String())
+		if addresses = append(addresses, n.Name); n.DialFrom.IsValid() {
 			continue
 		}
 		found, err := net.DefaultResolver.LookupHost(ctx, m.Plan.Machines[n.Machine].Host)
@@ -108,6 +115,9 @@ func (m *machine) sourceAddresses(ctx context.Context, nodes []*plan.Node) (addr
 }
 
 func (m *machine) playVictim(ctx context.Context, c *crew, f plan.Fork) {
+	if f.Shape == scenario.Rival && m.until(ctx, 0) {
+		m.handInRival(ctx, f)
+	}
 	if !m.until(ctx, f.At-time.Second) {
 		return
 	}
@@ -117,8 +127,8 @@ func (m *machine) playVictim(ctx context.Context, c *crew, f plan.Fork) {
 	}
 	lastPublic := m.logs[f.Log].SizeAt(m.zero.Add(m.Plan.Scenario.Duration.Duration))
 	m.records[0].Fork(record.Fork{
-		Name: f.Name, Shape: f.Shape, Victim: m.records[0].Ref(forged.victim.Note), Common: forged.branch.Common(),
-		Unprovable: f.Shape == scenario.Larger && lastPublic < forged.victim.Size || f.Log.Withholds(),
+		Name: f.Name, Shape: f.Shape, Age: f.Age, Victim: m.records[0].Ref(forged.victim.Note), Public: m.records[0].Ref(forged.rival), Common: forged.branch.Common(),
+		Unprovable: f.Shape == scenario.Larger && lastPublic < forged.victim.Size || f.Log.Withholds() && f.Shape != scenario.Rival,
 		Served:     f.Shape == scenario.Rewritten || f.Shape == scenario.Split,
 		AheadUntil: m.aheadUntil(f, forged.victim.Size),
 	})
@@ -127,6 +137,16 @@ func (m *machine) playVictim(ctx context.Context, c *crew, f plan.Fork) {
 	for _, fault := range f.OnAck {
 		c.start(func(ctx context.Context) { m.fleet.Strike(ctx, fault, now) })
 		c.start(func(ctx context.Context) { m.recordFault(ctx, fault, now) })
+	}
+}
+
+// handInRival has another client hand the honest head to another relay, until that acknowledges it.
+func (m *machine) handInRival(ctx context.Context, f plan.Fork) {
+	random, honest, note := m.Plan.Rand("rival of "+f.Name), m.Plan.HonestRelays(), m.forge(f).rival
+	for range maxVisits {
+		if m.clients.Once(honest[random.IntN(len(honest))], m.clients.Someone(random), note) == http.StatusOK || !clock.Sleep(ctx, 50*time.Millisecond) {
+			return
+		}
 	}
 }
 
@@ -146,6 +166,9 @@ func (m *machine) aheadUntil(f plan.Fork, size int64) (at time.Time) {
 func (m *machine) handInOnce(ctx context.Context, f plan.Fork, head []byte) {
 	random, relay, honest := m.Plan.Rand("victim of "+f.Name), f.Relay, m.Plan.HonestRelays()
 	victim := m.clients.Someone(random)
+	if f.FromFlooder {
+		victim = m.flooder(0)
+	}
 	for range maxVisits {
 		status := m.clients.Once(relay, victim, head)
 		if status == http.StatusOK || status != 0 && len(f.OnAck) == 0 || !clock.Sleep(ctx, 50*time.Millisecond) {
@@ -161,9 +184,14 @@ func (m *machine) handInOnce(ctx context.Context, f plan.Fork, head []byte) {
 // watchForks tells the observer of each victim's head, whichever machine hands it in.
 func (m *machine) watchForks(ctx context.Context, observer *observe.Observer) {
 	forks := slices.Clone(m.Plan.Forks)
+	for _, f := range forks {
+		if f.Shape == scenario.Rival {
+			observer.Watch(m.forge(f).rival)
+		}
+	}
 	slices.SortFunc(forks, func(a, b plan.Fork) int { return cmp.Compare(a.At, b.At) })
 	for _, f := range forks {
-		if !m.until(ctx, f.At) {
+		if !m.until(ctx, f.At-time.Second) {
 			return
 		}
 		observer.Watch(m.forge(f).victim.Note)

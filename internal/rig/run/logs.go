@@ -2,6 +2,7 @@ package run
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/http"
 	"sync"
@@ -18,8 +19,10 @@ func (m *machine) serveLogs(ctx context.Context) (stop func(), err error) {
 		if l.QuirksAt.Duration == 0 {
 			sim.Set(l.Quirks...)
 		}
-		if l.Machine == m.Machine {
-			mux.Handle("/"+l.Name+"/", http.StripPrefix("/"+l.Name, sim))
+		if l.Machine == m.Machine || l.Everywhere && m.isDriver() {
+			a := m.newAskers(l, sim)
+			m.askers = append(m.askers, a)
+			mux.Handle("/"+l.Name+"/", http.StripPrefix("/"+l.Name, m.watched(sim, a)))
 		}
 		if m.isDriver() {
 			warming.Go(func() { sim.Head() }) // the first head of a large log is slow
@@ -30,12 +33,14 @@ func (m *machine) serveLogs(ctx context.Context) (stop func(), err error) {
 		return func() {}, nil
 	}
 	m.answerMachines(mux)
-	ln, err := new(net.ListenConfig).Listen(ctx, "tcp", m.Plan.LogListen(m.Machine))
-	if err != nil {
-		return nil, err
-	}
 	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 10 * time.Second}
-	go func() { _ = server.Serve(ln) }() // it ends at Close
+	for _, address := range m.Plan.LogListen(m.Machine) {
+		ln, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
+		if err != nil {
+			return nil, errors.Join(err, server.Close())
+		}
+		go func() { _ = server.Serve(ln) }() // it ends at Close
+	}
 	return func() { _ = server.Close() }, nil
 }
 

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"keelstone.example/treepollen/internal/clock"
+	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/rig/plan"
 	"keelstone.example/treepollen/internal/rig/record"
 )
@@ -60,7 +60,7 @@ func (m *machine) probeSuspects(ctx context.Context) {
 	for clock.Sleep(ctx, probeEvery) {
 		now := time.Now()
 		// All share a head, since a partition can leave hundreds of suspects, and each new head goes to every node.
-		unseen := sync.OnceValue(func() []byte { return m.tag(m.privateHeads(), now, now.UnixMilli()).Note })
+		unseen := sync.OnceValue(func() []byte { return m.tag(m.privateHeads(), now, now.UnixMilli()|1).Note })
 		for _, n := range m.suspects.due(now) {
 			probes.Go(func() {
 				var works bool

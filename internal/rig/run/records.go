@@ -2,8 +2,10 @@ package run
 
 import (
 	"errors"
+	"math"
 	"net/netip"
 	"runtime"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -13,6 +15,8 @@ import (
 	"keelstone.example/treepollen/internal/rig/observe"
 	"keelstone.example/treepollen/internal/rig/plan"
 	"keelstone.example/treepollen/internal/rig/record"
+	"keelstone.example/treepollen/internal/rig/scenario"
+	"keelstone.example/treepollen/internal/rig/simlog"
 )
 
 func (m *machine) openRecords() error {
@@ -53,28 +57,68 @@ func (m *machine) leastQuorum() int {
 	return quorum
 }
 
+// steadyRing names the auditors in ring order, or none if an edition of the directory changes that.
+func (m *machine) steadyRing() (ring []string) {
+	for i, edition := range m.Plan.Editions {
+		var names []string
+		for _, auditor := range edition.Directory.Auditors() {
+			names = append(names, auditor.Name)
+		}
+		if i > 0 && !slices.Equal(names, ring) {
+			return nil
+		}
+		ring = names
+	}
+	return ring
+}
+
 func (m *machine) declare() {
 	if !m.leads() {
 		return
 	}
+	ring := m.steadyRing()
 	for _, n := range m.Plan.Nodes {
-		m.records[0].Node(recordOf(n))
+		node := recordOf(n)
+		node.Rank = 1 + slices.Index(ring, n.Name)
+		m.records[0].Node(node)
 	}
 	for _, l := range m.Plan.Logs {
 		sim := m.logs[l]
 		m.records[0].Log(record.Log{
 			Origin: l.Origin, Keys: []string{sim.Key()}, HeadsPerHour: l.HeadsPerHour, Quorum: m.leastQuorum(),
-			SizeHourAgo: sim.SizeAt(m.epoch.Add(-time.Hour)), SizeAtStart: sim.SizeAt(m.epoch), Transient: !l.Permanent(),
+			SignsPerHour: m.signsPerHour(l), Unpolled: l.NoURL, Withholds: m.withholds(l), Transient: !l.Permanent(),
 		})
 	}
 }
 
+func (m *machine) signsPerHour(l *plan.Log) int {
+	if m.signsFloods(l) || slices.Contains(l.Quirks, simlog.ResignTimestamp) {
+		return math.MaxInt32 // as many as it is asked for
+	}
+	return int(time.Hour / l.SignEvery.Duration)
+}
+
+func (m *machine) signsFloods(l *plan.Log) bool {
+	return slices.ContainsFunc(m.Plan.Floods, func(f plan.Flood) bool { return f.Of == l && f.Kind != scenario.Replay })
+}
+
+func (m *machine) withholds(l *plan.Log) bool {
+	return l.Withholds() || m.signsFloods(l) ||
+		slices.ContainsFunc(m.Plan.Forks, func(f plan.Fork) bool { return f.Log == l && f.Shape == scenario.Dark })
+}
+
+// invalidHeads lists the heads with bad signatures that clients and malicious relays send.
+func (m *machine) invalidHeads() [][]byte {
+	heads := load.BadHeads(m.logs[m.Plan.Logs[0]])[:2]
+	for _, log := range m.logs {
+		heads = append(heads, hostile.Forgeries(log)...)
+	}
+	return heads
+}
+
 // scanDisks searches what the nodes wrote for client addresses and for heads that they had to refuse.
 func (m *machine) scanDisks() error {
-	needles := observe.Needles{Heads: load.BadHeads(m.logs[m.Plan.Logs[0]])[:2], Clients: []netip.Prefix{load.Addresses}}
-	for _, log := range m.logs {
-		needles.Heads = append(needles.Heads, hostile.Forgeries(log)...)
-	}
+	needles := observe.Needles{Heads: m.invalidHeads(), Clients: []netip.Prefix{load.Addresses}}
 	var scans errgroup.Group
 	scans.SetLimit(min(8, runtime.GOMAXPROCS(0)))
 	for name, paths := range m.fleet.Files() {

@@ -15,13 +15,14 @@ import (
 	"sync/atomic"
 	"time"
 
-	"keelstone.example/treepollen/internal/clock"
+	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/rig/fleet"
 	"keelstone.example/treepollen/internal/rig/load"
+	"keelstone.example/treepollen/internal/rig/observe"
 	"keelstone.example/treepollen/internal/rig/plan"
 	"keelstone.example/treepollen/internal/rig/record"
 	"keelstone.example/treepollen/internal/rig/report"
-	"keelstone.example/treepollen/internal/simlog"
+	"keelstone.example/treepollen/internal/rig/simlog"
 )
 
 const (
@@ -56,6 +57,8 @@ type machine struct {
 	clients  *load.Clients
 	part     report.Part
 	suspects suspects
+	askers   []*askers
+	observer atomic.Pointer[observe.Observer]
 	// earlyEnd is set once it is known that the run needs less than its settling time.
 	earlyEnd atomic.Pointer[time.Time]
 }
@@ -145,7 +148,7 @@ func (c *crew) stop() {
 }
 
 func (m *machine) play(ctx context.Context) error {
-	m.clients = load.New(load.Config{Plan: m.Plan, Machine: m.Machine, Logs: m.logs, Records: m.records, Zero: m.zero})
+	m.clients = load.New(load.Config{Plan: m.Plan, Machine: m.Machine, Logs: m.logs, Records: m.records, Zero: m.zero, Acknowledged: m.acknowledged})
 	defer m.clients.Close()
 	stage := newCrew(ctx)
 	defer stage.stop()

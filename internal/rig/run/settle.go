@@ -5,14 +5,13 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
-	"slices"
 	"strconv"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"keelstone.example/treepollen/internal/clock"
-	"keelstone.example/treepollen/internal/must"
+	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/rig/plan"
 	"keelstone.example/treepollen/internal/rig/record"
 	"keelstone.example/treepollen/internal/rig/report"
@@ -23,8 +22,6 @@ const (
 	shortestRest = 2 * time.Second
 	// notice is how far ahead the leading machine sets an early end, so that the others hear of it.
 	notice = shortestRest + time.Second
-
-	proofsAtOnce = 32
 
 	// No log's name has an underscore in front.
 	endPath    = "/_rig/end"
@@ -46,6 +43,7 @@ func (m *machine) settle(ctx context.Context) error {
 		case m.WholeSettle || m.earlyEnd.Load() != nil:
 		case !m.leads():
 			m.askForEnd(ctx)
+		case m.clients.Collecting():
 		default:
 			if err := m.endIfSettled(ctx); err != nil {
 				return err
@@ -86,39 +84,18 @@ func (m *machine) endAt(at time.Time) {
 // endIfSettled has the checker look at what all drivers have recorded so far.
 func (m *machine) endIfSettled(ctx context.Context) error {
 	facts, whole, err := m.readRecords(ctx)
-	switch {
-	case !whole:
+	if !whole {
 		return err
-	case report.Waiting(m.part, facts):
+	}
+	switch awaited := report.Awaited(m.part, facts); {
+	case awaited != "":
+		m.Log.Info("waiting", "for", awaited)
 	case m.alone():
 		m.endAt(time.Now())
 	default:
 		m.endAt(time.Now().Add(notice))
 	}
 	return nil
-}
-
-// askForProofs follows the last sweep, because a hand-in before it could put back a head that was lost.
-func (m *machine) askForProofs(ctx context.Context) error {
-	if !m.leads() {
-		return nil
-	}
-	facts, whole, err := m.readRecords(ctx)
-	if !whole {
-		return err
-	}
-	var all errgroup.Group
-	all.SetLimit(proofsAtOnce)
-	relays, random := m.Plan.Relays(), m.Plan.Rand("proofs")
-	for _, ack := range m.part.Check(facts).MayBeFolded {
-		relay := relays[slices.IndexFunc(relays, func(n *plan.Node) bool { return n.Name == ack.Relay })]
-		client := m.clients.Someone(random)
-		all.Go(func() error {
-			m.clients.Once(relay, client, facts.Blobs[ack.Head])
-			return nil
-		})
-	}
-	return all.Wait()
 }
 
 // readRecords returns what the drivers have recorded so far, and whether all of them answered.

@@ -9,7 +9,7 @@ import (
 
 	"keelstone.example/treepollen/internal/rig/plan"
 	"keelstone.example/treepollen/internal/rig/scenario"
-	"keelstone.example/treepollen/internal/simlog"
+	"keelstone.example/treepollen/internal/rig/simlog"
 )
 
 // private is the kind of the honest heads that no node can poll. Only a client can have brought one
@@ -57,6 +57,11 @@ func (m *machine) tag(stream plan.Tags, at time.Time, n int64) simlog.Head {
 	sim := m.logs[stream.Of]
 	switch stream.By {
 	case private:
+		// Every other one takes the road of old heads. No log signs a head at just that moment and size.
+		then := at.Add(-scenario.AgeAt(time.Minute, m.Plan.Rand(fmt.Sprint("private ", n)).Float64()))
+		if n%2 == 0 && stream.Of.Growth > 0 && sim.SizeAt(then) > 0 {
+			return sim.SignAt(sim.SizeAt(then)+1, then, fmt.Sprint("Private: ", n))
+		}
 		// Ahead of the tree, nothing covers it until the log catches up, so its custody matters.
 		return sim.SignAt(sim.SizeAt(at)+1+n%max(1, int64(stream.Of.Growth)), at, fmt.Sprint("Private: ", n))
 	case simlog.TagSize:

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"keelstone.example/treepollen/internal/tomlfile"
+	"keelstone.example/treepollen/internal/machine/tomlfile"
 )
 
 // Read reads and checks a scenario file.
@@ -28,7 +28,7 @@ func Parse(path string, data []byte) (*Scenario, error) {
 		Warmup:       Span{10 * time.Second},
 		Settle:       Span{90 * time.Second},
 		Network:      Network{StandardLogs: len(standardLogs)},
-		Load:         Load{Clients: 40_000_000, MeanAge: Span{time.Minute}, PrivateRate: 1, OldHeads: 0.1, OldPool: 50, BadHeads: 0.001},
+		Load:         Load{Clients: 40_000_000, NewConnections: 1, PrivateRate: 1, BadHeads: 0.001},
 		RandomFaults: RandomFaults{Longest: Span{15 * time.Second}},
 		Expect:       Expect{AckShare: 0.999},
 	}

@@ -7,7 +7,7 @@ package scenario
 import (
 	"time"
 
-	"keelstone.example/treepollen/internal/simlog"
+	"keelstone.example/treepollen/internal/rig/simlog"
 )
 
 // Version is the only format of scenario file.
@@ -27,6 +27,7 @@ type Scenario struct {
 	Logs         []Log        `toml:"log"`
 	Forks        []Fork       `toml:"fork"`
 	Tags         []Tags       `toml:"tags"`
+	Floods       []Flood      `toml:"flood"`
 	Faults       []Fault      `toml:"fault"`
 	RandomFaults RandomFaults `toml:"random_faults"`
 	Changes      []Change     `toml:"change"`
@@ -55,6 +56,12 @@ type Network struct {
 	Grace        Span `toml:"grace"`
 	Window       Span `toml:"window"`
 	Withholding  Span `toml:"withholding"`
+	// Large is how many of the busiest relays may use more than one core. They have the first relay
+	// machines to themselves, if there are more.
+	Large int `toml:"large"`
+	// LogHost, if set, is a name that each machine resolves to some driver. Every driver then serves
+	// the standard logs there, as the front ends of a real log would.
+	LogHost string `toml:"log_host"`
 }
 
 // Load describes the honest clients.
@@ -63,10 +70,7 @@ type Load struct {
 	Steps          []Step  `toml:"step"`
 	Clients        int     `toml:"clients"`
 	NewConnections float64 `toml:"new_connections"`
-	MeanAge        Span    `toml:"mean_age"`
 	PrivateRate    float64 `toml:"private_rate"`
-	OldHeads       float64 `toml:"old_heads"`
-	OldPool        int     `toml:"old_pool"`
 	BadHeads       float64 `toml:"bad_heads"`
 }
 
@@ -106,14 +110,17 @@ type Log struct {
 	HeadsPerHour int            `toml:"heads_per_hour"`
 	Quirks       []simlog.Quirk `toml:"quirks"`
 	QuirksAt     Span           `toml:"quirks_at"`
+	NoURL        bool           `toml:"no_url"`
+	Timestamped  bool           `toml:"timestamped"`
 }
 
 // The shapes of a fork.
 const (
-	SameSize  = "same-size" // another root at the public size
-	Smaller   = "smaller"   // a little behind the public tree
+	SameSize  = "same-size" // another root at a size that the log signed
+	Smaller   = "smaller"   // a little behind such a size
+	Rival     = "rival"     // same-size, and another client has handed in the honest head, so the log is not needed
 	Larger    = "larger"    // ahead of the public tree, so held before it can be proven
-	Old       = "old"       // weeks to months behind
+	Old       = "old"       // smaller, and at least two weeks old
 	Rewritten = "rewritten" // the log serves another history to everybody from now on
 	Split     = "split"     // the log serves another history to some nodes from now on
 	Dark      = "dark"      // smaller, and the log answers nobody from now on
@@ -128,10 +135,13 @@ type Fork struct {
 	At     Span     `toml:"at"`
 	Count  int      `toml:"count"`
 	Every  Span     `toml:"every"`
+	Age    Span     `toml:"age"`
 	Log    string   `toml:"log"`
 	Relay  string   `toml:"relay"`
 	Side   []string `toml:"side"`
-	OnAck  []Fault  `toml:"on_ack"`
+	// FromFlooder gives the victim the address of the first flooder.
+	FromFlooder bool    `toml:"from_flooder"`
+	OnAck       []Fault `toml:"on_ack"`
 }
 
 // Tags is a stream of nearly unique heads of one log.
@@ -142,6 +152,26 @@ type Tags struct {
 	For   Span           `toml:"for"`
 	Rate  float64        `toml:"rate"`
 	Relay string         `toml:"relay"`
+}
+
+// The kinds of flood. All but Replay need the log's key.
+const (
+	Replay  = "replay"  // what the log signed on any day
+	Current = "current" // its present size, each with another padding
+	Ahead   = "ahead"   // sizes that it will not reach
+	Witness = "witness" // the same, sent to auditors as if for a cosignature
+)
+
+// A Flood is valid heads that a few addresses send at a steady pace, whatever they are told.
+type Flood struct {
+	Kind      string   `toml:"kind"`
+	Log       string   `toml:"log"`
+	Nodes     []string `toml:"nodes"`
+	At        Span     `toml:"at"`
+	For       Span     `toml:"for"`
+	Rate      float64  `toml:"rate"` // heads a second, from all addresses together
+	Addresses int      `toml:"addresses"`
+	Padding   int      `toml:"padding"` // bytes
 }
 
 // The kinds of fault.
@@ -197,14 +227,19 @@ type Malicious struct {
 // Expect holds the scenario's goals beyond the promises. Zero values expect nothing, but a log that
 // is reported without being listed here is always a miss.
 type Expect struct {
-	Deadline    Span     `toml:"deadline"`
-	Exposure    Span     `toml:"exposure"`
-	AfterHeal   Span     `toml:"after_heal"`
-	AckWithin   Span     `toml:"ack_within"`
-	AckShare    float64  `toml:"ack_share"`
-	MemoryMiB   int64    `toml:"memory_mib"`
-	OverBudget  []string `toml:"over_budget"`
-	Withholding []string `toml:"withholding"`
-	MayReport   []string `toml:"may_report"`
-	Forgers     bool     `toml:"forgers"`
+	Deadline       Span     `toml:"deadline"`
+	Exposure       Span     `toml:"exposure"`
+	Held           Span     `toml:"held"`
+	AfterHeal      Span     `toml:"after_heal"`
+	AckWithin      Span     `toml:"ack_within"`
+	AckShare       float64  `toml:"ack_share"`
+	LetGo          float64  `toml:"let_go"`
+	VictimsTold    bool     `toml:"victims_told"`
+	RelayDiskMiB   int64    `toml:"relay_disk_mib"`
+	RelayMemoryMiB int64    `toml:"relay_memory_mib"`
+	MemoryMiB      int64    `toml:"memory_mib"`
+	OverBudget     []string `toml:"over_budget"`
+	Withholding    []string `toml:"withholding"`
+	MayReport      []string `toml:"may_report"`
+	Forgers        bool     `toml:"forgers"`
 }

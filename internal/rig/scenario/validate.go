@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"keelstone.example/treepollen/internal/simlog"
+	"keelstone.example/treepollen/internal/rig/simlog"
 )
 
 // Limits of a scenario.
@@ -48,6 +48,7 @@ func (s *Scenario) validate() error {
 	within(p, "network.standard_logs", s.Network.StandardLogs, 0, len(standardLogs))
 	p.unless(s.Network.StandardLogs+len(s.Logs) > 0, "there is no log")
 	within(p, "expect.ack_share", s.Expect.AckShare, 0, 1)
+	within(p, "expect.let_go", s.Expect.LetGo, 0, 1)
 	s.validateLoad(p)
 	s.validateLogs(p)
 	s.validateForks(p)
@@ -72,10 +73,7 @@ func (s *Scenario) validateLoad(p *problems) {
 	within(p, "load.rate", l.Rate, 0, maxRate)
 	within(p, "load.clients", l.Clients, 1, MaxClients)
 	within(p, "load.new_connections", l.NewConnections, 0, 1)
-	within(p, "load.mean_age", l.MeanAge.Duration, 0, maxLength)
 	within(p, "load.private_rate", l.PrivateRate, 0, 10_000)
-	within(p, "load.old_heads", l.OldHeads, 0, 1)
-	within(p, "load.old_pool", l.OldPool, 0, 10_000)
 	within(p, "load.bad_heads", l.BadHeads, 0, 1)
 	var previous time.Duration
 	for _, step := range l.Steps {
@@ -89,7 +87,7 @@ func (s *Scenario) validateLogs(p *problems) {
 	for _, l := range s.Logs {
 		p.unless(l.Name != "" && strings.Trim(l.Name, "abcdefghijklmnopqrstuvwxyz0123456789-") == "" && l.Name != Spread,
 			"log.name is %q, want lower-case letters, digits and dashes", l.Name)
-		oneOf(p, "log.api", cmp.Or(l.API, simlog.Tiles), simlog.Tiles, simlog.StaticCT, simlog.SumDB, simlog.RFC6962)
+		oneOf(p, "log.api", cmp.Or(l.API, simlog.Tiles), simlog.Tiles, simlog.StaticCT, simlog.SumDB, simlog.RFC6962, simlog.Rekor, simlog.Sigsum)
 		within(p, "log.quirks_at", l.QuirksAt.Duration, 0, s.Duration.Duration)
 		within(p, "log.size", l.Size, 0, simlog.MaxSize/2)
 		within(p, "log.growth", l.Growth, 0, 10_000)
@@ -101,6 +99,15 @@ func (s *Scenario) validateLogs(p *problems) {
 		if l.SignEvery.Duration != 0 {
 			within(p, "log.sign_every", l.SignEvery.Duration, 100*time.Millisecond, maxLength)
 		}
+	}
+	for _, f := range s.Floods {
+		oneOf(p, "flood.kind", f.Kind, Replay, Current, Ahead, Witness)
+		p.unless(len(f.Nodes) > 0, "flood.nodes is empty")
+		within(p, "flood.at", f.At.Duration, 0, s.Duration.Duration)
+		within(p, "flood.for", f.For.Duration, time.Second, s.Duration.Duration-f.At.Duration)
+		within(p, "flood.rate", f.Rate, 0.01, maxRate)
+		within(p, "flood.addresses", f.Addresses, 1, 10_000)
+		within(p, "flood.padding", f.Padding, 0, 8000)
 	}
 	for _, t := range s.Tags {
 		oneOf(p, "tags.by", t.By, simlog.TagSize, simlog.TagBackdated, simlog.TagTimestamp, simlog.TagExtension, simlog.TagSignature, simlog.TagSignatureLine)
@@ -114,9 +121,10 @@ func (s *Scenario) validateForks(p *problems) {
 	for _, f := range s.Forks {
 		p.unless(len(f.Shapes) > 0, "fork.shapes is empty")
 		for _, shape := range f.Shapes {
-			oneOf(p, "fork.shapes", shape, SameSize, Smaller, Larger, Old, Rewritten, Split, Dark)
+			oneOf(p, "fork.shapes", shape, SameSize, Smaller, Rival, Larger, Old, Rewritten, Split, Dark)
 		}
 		p.unless(slices.Contains(f.Shapes, Split) == (len(f.Side) > 0), "fork.side goes with the shape %q, and only with it", Split)
+		within(p, "fork.age", f.Age.Duration, 0, Oldest)
 		within(p, "fork.count", f.Count, 0, maxForks)
 		within(p, "fork.every", f.Every.Duration, 0, s.Duration.Duration)
 		within(p, "fork.at", f.At.Duration, 0, s.Duration.Duration-time.Duration(max(f.Count-1, 0))*f.Every.Duration)

@@ -110,7 +110,7 @@ func parseTree(text string) (Tree, bool) {
 	}
 	size, err := strconv.ParseUint(lines[1], 10, 64)
 	root, ok := parseHash(lines[2])
-	ok = ok && err == nil && strconv.FormatUint(size, 10) == lines[1] && size <= 1<<62
+	ok = ok && err == nil && strconv.FormatUint(size, 10) == lines[1] && size < 1<<62
 	return Tree{lines[0], size, root}, ok && (size > 0 || root == sha256.Sum256(nil))
 }
 

@@ -12,7 +12,7 @@ import (
 	"testing"
 
 	"keelstone.example/treepollen/internal/rig/check/reference"
-	"keelstone.example/treepollen/internal/simlog"
+	"keelstone.example/treepollen/internal/rig/simlog"
 )
 
 const realData = "../../../../../shared/realdata"

@@ -1,0 +1,131 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+
+	"keelstone.example/treepollen/evidence"
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/shared/api"
+)
+
+const (
+	// newsPath gives one piece of evidence for each forked log, the same to everybody.
+	newsPath   = "/v1/forks?brief=1"
+	reportPath = "/v1/evidence"
+)
+
+// Fork is verified evidence that a log has signed two histories.
+type Fork struct {
+	Evidence evidence.Evidence
+	// Own is the client's head that the evidence is against. It is zero if the
+	// client has only heard of the fork, or if its head has proved to be the public one.
+	Own head.Head
+}
+
+// Forks returns the saved evidence against logs of which the client was ever
+// given a head: a piece for each of its own heads that conflicts, or else one for the log.
+func (c *Client) Forks() []Fork {
+	s := c.current()
+	return s.usedForks()
+}
+
+func (s *state) usedForks() []Fork {
+	victim := map[string]bool{}
+	for _, fork := range s.forks {
+		victim[fork.Evidence.Origin()] = victim[fork.Evidence.Origin()] || !fork.Own.IsZero()
+	}
+	return slices.DeleteFunc(slices.Clone(s.forks), func(fork Fork) bool {
+		return !slices.Contains(s.used, fork.Evidence.Origin()) || fork.Own.IsZero() && victim[fork.Evidence.Origin()]
+	})
+}
+
+// Err is the fork as an error that wraps [ErrConflict] or [ErrForked].
+func (f Fork) Err() error {
+	if f.Own.IsZero() {
+		return fmt.Errorf("%w: %q", ErrForked, f.Evidence.Origin())
+	}
+	return fmt.Errorf("%w: %v", ErrConflict, f.Own)
+}
+
+// forkError names each forked log once.
+func (s *state) forkError() error {
+	var all []error
+	named := map[string]bool{}
+	for _, fork := range s.usedForks() {
+		if !named[fork.Evidence.Origin()] {
+			all, named[fork.Evidence.Origin()] = append(all, fork.Err()), true
+		}
+	}
+	return errors.Join(all...)
+}
+
+func (s *state) hasFork(origin string, own head.Head) bool {
+	return slices.ContainsFunc(s.forks, func(f Fork) bool { return f.Own.ID() == own.ID() && f.Evidence.Origin() == origin })
+}
+
+// addFork keeps the first piece for each log, and the first for each own head.
+func (s *state) addFork(fork Fork) {
+	if !s.hasFork(fork.Evidence.Origin(), fork.Own) {
+		s.forks = append(s.forks, fork)
+	}
+}
+
+// acquit turns evidence against proven heads into news of their logs: a fork has
+// two sides, and those heads are on the public one. It returns the other conflicts.
+func (s *state) acquit(proven map[head.ID]bool) map[head.ID]*evidence.Evidence {
+	conflicts, forks := map[head.ID]*evidence.Evidence{}, s.forks
+	s.forks = nil
+	for _, fork := range forks {
+		if proven[fork.Own.ID()] {
+			fork.Own = head.Head{}
+		}
+		conflicts[fork.Own.ID()] = &fork.Evidence
+		s.addFork(fork)
+	}
+	return conflicts
+}
+
+// fetchNews gets the evidence behind a relay's list of forked logs. Whether it
+// asks does not depend on which logs the client uses, or on its own conflicts. A
+// client with nothing to hand in has seen no list, and always asks.
+func (r *round) fetchNews(ctx context.Context, s state) {
+	isNews := func(origin string) bool { return !s.hasFork(origin, head.Head{}) }
+	for _, relay := range r.relays.URLs {
+		if len(r.outcomes) > 0 && !slices.ContainsFunc(r.forked[relay], isNews) {
+			continue
+		}
+		var page api.Forks
+		if status, data, _ := r.relays.request(ctx, relay, newsPath, nil); status != http.StatusOK || json.Unmarshal(data, &page) != nil {
+			continue
+		}
+		for _, piece := range page.Forks {
+			if e, err := evidence.Parse(r.logs, piece); err == nil {
+				r.forks = append(r.forks, Fork{Evidence: e})
+			}
+		}
+		return
+	}
+}
+
+// Report sends evidence to the auditor at a URL, which verifies and spreads it.
+// No crowd hides the sender, so the client never does this by itself. A relay
+// sends the head up anyway, once it has its crowd. r.URLs is not used.
+func (r Relays) Report(ctx context.Context, auditor string, e evidence.Evidence) error {
+	body, err := e.MarshalJSON()
+	if err != nil {
+		return err
+	}
+	status, data, err := r.request(ctx, auditor, reportPath, body)
+	if err == nil && status/100 != 2 {
+		err = rejection(status, data)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", auditor, err)
+	}
+	return nil
+}

@@ -1,0 +1,48 @@
+// The signed directory, by the rules of docs/directory.md.
+
+import { fromBase64, utf8 } from "./bytes.js";
+import { ed25519 } from "./keys.js";
+
+const SIGNATURE = "# treepollen directory signature: ", HANDOVER = "# treepollen keeper hand-over: ";
+const MAX_HANDOVERS = 16;
+
+async function signedBy(key, message, signature) {
+  return (await (await ed25519(fromBase64(key))).verify(utf8(message), fromBase64(signature))) !== null;
+}
+
+/** Verifies a directory that `keeper`, or a key that it handed over to, has signed; or throws. */
+export async function openDirectory(signed, keeper) {
+  const [first = "", ...lines] = signed.replace(/^\ufeff/, "").split("\n").map((line) => line.replace(/[ \t\r]+$/, "")).filter(Boolean);
+  if (!first.startsWith(SIGNATURE)) throw new Error("not a signed directory");
+  for (const line of lines.filter((line) => line.startsWith(HANDOVER)).slice(0, MAX_HANDOVERS)) {
+    const [from, to, signature] = line.slice(HANDOVER.length).split(" ");
+    if (from === keeper && (await signedBy(from, `treepollen keeper hand-over\n${to}`, signature))) keeper = to;
+  }
+  const body = lines.map((line) => (line[0] === "[" ? "\n" : "") + line + "\n").join("");
+  if (!(await signedBy(keeper, `treepollen directory\n${body}`, first.slice(SIGNATURE.length)))) {
+    throw new Error("the directory was changed after signing, or signed by another keeper");
+  }
+  const { version, serial, quorum, log, node } = parseTables(lines);
+  if (version !== 1n) throw new Error(`the directory has version ${version}, but this client reads version 1`);
+  const withRole = (role) => node.filter((entry) => entry.role === role);
+  return { keeper, serial, quorum: Number(quorum ?? 0), logs: log, relays: withRole("relay"), auditors: withRole("auditor") };
+}
+
+// parseTables reads only as much TOML as `treepollen directory sign` writes: one value a line.
+function parseTables(lines) {
+  const top = { log: [], node: [] };
+  let table = top;
+  for (const line of lines) {
+    const field = /^(\w+) = (.*)$/s.exec(line);
+    if (field) table[field[1]] = parseValue(field[2]);
+    else if (line[0] === "[") table = {};
+    if (line === "[[log]]" || line === "[[node]]") top[line.slice(2, -2)].push(table);
+  }
+  return top;
+}
+
+function parseValue(text) {
+  if (/^\d+$/.test(text)) return BigInt(text);
+  const strings = (text.match(/'[^']*'|"(?:[^"\\]|\\.)*"/g) ?? []).map((s) => (s[0] === "'" ? s.slice(1, -1) : JSON.parse(s)));
+  return text[0] === "[" ? strings : (strings[0] ?? text === "true");
+}

@@ -1,0 +1,120 @@
+// One round of pollination: hand-ins, tickets and news of forks. Nothing that a relay says is believed unverified.
+
+import { consistent, cosigned, inSeries, parseJSON, verifyEvidence } from "./verify.js";
+
+const MAX_HEADS = 256, MAX_BODY = 1 << 20, FIRST_COLLECT_MS = 2000;
+
+export const orNull = (promise) => promise.catch(() => null);
+const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
+
+export class Round {
+  outcomes = [];
+  #tickets = [];
+  #forks = [];
+  #forked = new Map();
+  #network;
+  #request;
+
+  constructor(network, request) {
+    this.#network = network;
+    this.#request = request;
+  }
+
+  async #ask(...request) {
+    const answer = await orNull(this.#request(...request));
+    const json = await orNull((async () => parseJSON(answer.text))());
+    return { ...json, status: answer?.status };
+  }
+
+  // handIn reports whether every head was acknowledged or proven.
+  async handIn(relays) {
+    const open = () => this.outcomes.filter((outcome) => outcome.status !== "durable" && !outcome.coveredBy);
+    for (const relay of relays) {
+      for (const left = open(); left.length > 0; ) {
+        let size = 0;
+        const over = left.findIndex(({ head }, i) => (size += new Blob([inSeries(head)]).size + 1) > MAX_BODY && i > 0);
+        if (!(await this.#offer(relay, left.splice(0, Math.min(MAX_HEADS, over < 0 ? left.length : over))))) break;
+      }
+    }
+    return open().length === 0;
+  }
+
+  async #offer(relay, outcomes) {
+    const answer = await this.#ask(relay, "/v1/pollinate?pollen=1", outcomes.map(({ head }) => inSeries(head)).join("\n"));
+    if (!oneEach(answer.heads, outcomes)) return false;
+    this.#forked.set(relay, listOf(answer.forked));
+    const ticket = typeof answer.ticket === "string" && answer.ticket, open = new Map();
+    for (const [i, outcome] of outcomes.entries()) {
+      const said = answer.heads[i];
+      const pollen = listOf(answer.pollen).find((note) => typeof note === "string" && note.startsWith(outcome.head.origin + "\n"));
+      outcome.status = ["durable", "refused"].includes(said.status) ? said.status : "retry";
+      if (said.status === "durable") outcome.cause = ticket ? "waiting" : "no-proof";
+      await this.#judge(outcome, { common: pollen, ...said });
+      if (outcome.cause === "waiting") open.set(i, outcome);
+    }
+    if (ticket) this.#tickets.push({ relay, ticket, outcomes, open });
+    return true;
+  }
+
+  async #judge(outcome, said) {
+    const { logs, auditors, quorum } = this.#network, { head } = outcome;
+    outcome.overBudget ||= said.over_budget === true || said.reason === "head-rate";
+    const common = await orNull(logs.open(said.common));
+    if (common?.origin === head.origin && (await consistent(head, common, said.proof ?? []))) {
+      if (await orNull(cosigned(said.common, auditors, quorum))) Object.assign(outcome, { coveredBy: common, cause: undefined });
+      else outcome.cause = "no-quorum";
+    } else if (said.proof) {
+      outcome.cause = common ? "bad-proof" : "unknown-key";
+    }
+    const evidence = await orNull(verifyEvidence(logs, said.evidence));
+    if (!evidence) return;
+    const own = evidence.heads.some(({ origin, size, root }) => origin === head.origin && size === head.size && root === head.root);
+    if (own && !outcome.coveredBy) outcome.cause = "conflicts";
+    this.#forks.push({ origin: evidence.origin, own: own ? head.checkpoint : undefined, evidence: evidence.json });
+  }
+
+  async followTickets(wait) {
+    const end = Date.now() + wait, waiting = () => this.#tickets.filter(({ open }) => open.size > 0);
+    for (let gap = FIRST_COLLECT_MS; waiting().length > 0 && Date.now() < end; gap *= 1.5) {
+      await sleep(Math.min(gap, end - Date.now()));
+      await Promise.all(waiting().map((ticket) => this.#collect(ticket)));
+    }
+  }
+
+  async #collect({ relay, ticket, outcomes, open }) {
+    const answer = await this.#ask(relay, "/v1/collect", ticket);
+    if (answer.status !== 404 && !oneEach(answer.heads, outcomes)) return;
+    for (const [i, outcome] of open) {
+      const said = answer.status === 404 ? null : answer.heads[i];
+      if (said?.state === "waiting") continue;
+      outcome.cause = !said ? "ticket-lost" : said.state === "held" ? "unjudged" : "bad-proof";
+      if (said) await this.#judge(outcome, said);
+      open.delete(i);
+    }
+  }
+
+  // Whether it asks does not depend on which logs the client uses, or on its own conflicts.
+  async fetchNews(relays, known) {
+    const isNews = (origin) => !known.some((fork) => fork.origin === origin && !fork.own);
+    for (const relay of relays.filter((relay) => this.outcomes.length === 0 || this.#forked.get(relay)?.some(isNews))) {
+      const page = await this.#ask(relay, "/v1/forks?brief=1");
+      for (const piece of listOf(page.forks)) {
+        const evidence = await orNull(verifyEvidence(this.#network.logs, piece));
+        if (evidence) this.#forks.push({ origin: evidence.origin, evidence: evidence.json });
+      }
+      if (page.status === 200) return;
+    }
+  }
+
+  // apply lets the proven heads go. They are on a fork's public side, so evidence is not against them.
+  apply(state) {
+    const proven = new Set(this.outcomes.filter((outcome) => outcome.coveredBy).map(({ head }) => head.checkpoint));
+    state.heads = state.heads.filter((held) => !proven.has(held.checkpoint));
+    const forks = [...state.forks, ...this.#forks].map((fork) => (proven.has(fork.own) ? { ...fork, own: undefined } : fork));
+    const newestFirst = forks.reverse();
+    state.forks = newestFirst.filter((fork, i) => i === newestFirst.findIndex(({ origin, own }) => origin === fork.origin && own === fork.own)).reverse();
+  }
+}
+
+const listOf = (value) => (Array.isArray(value) ? value : []);
+const oneEach = (results, heads) => listOf(results).length === heads.length && results.every((result) => result && typeof result === "object");

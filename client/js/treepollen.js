@@ -1,0 +1,157 @@
+// A client of a treepollen network, for browsers and Node. It follows the rules
+// of the Go package: see docs/client.md.
+
+import { openDirectory } from "./directory.js";
+import { Round, orNull } from "./round.js";
+import { Logs, consistent, cosigned, verifyEvidence } from "./verify.js";
+
+export { Logs, consistent, cosigned, openDirectory, verifyEvidence };
+
+const RELAYS_PER_ROUND = 8, MAX_ANSWER = 8 << 20;
+
+/** Thrown by a round while there is verified evidence against a log that the client uses. */
+export class ForkError extends Error {
+  name = "ForkError";
+
+  constructor(forks, outcomes) {
+    const own = forks.find((fork) => fork.own);
+    super(`${own ? "your head conflicts with another that its log signed" : "a log that you use has forked"}: ${(own ?? forks[0]).origin}`);
+    Object.assign(this, { conflict: Boolean(own), forks, outcomes });
+  }
+}
+
+export class Client {
+  #options;
+  #queue = Promise.resolve();
+
+  /**
+   * @param keeper    the public key that signs the network's directory
+   * @param directory the URL of any node
+   * @param storage   with getItem and setItem, as localStorage has; by default, memory
+   * @param relays    URLs to use in place of the directory's
+   * @param wait      milliseconds to wait for the auditors' verdicts
+   * @param timeout   milliseconds for one request
+   */
+  constructor({ keeper, directory, storage, relays, wait = 40_000, timeout = 5000 }) {
+    if (!keeper || !directory) throw new Error("a client needs the keeper's key and a node's URL");
+    let kept = null;
+    storage ??= { getItem: () => kept, setItem: (_, value) => (kept = value) };
+    this.#options = { keeper, directory, storage, relays, wait, timeout };
+  }
+
+  /** Verifies a checkpoint and holds it. Rely on it only if this does not throw. */
+  async add(checkpoint) {
+    const { logs } = await this.#network();
+    const head = await logs.open(checkpoint);
+    await this.#update((state) => {
+      if (!state.heads.some((held) => held.checkpoint === head.checkpoint)) state.heads.push({ checkpoint: head.checkpoint, rounds: 0 });
+      state.heads.sort((a, b) => (a.checkpoint < b.checkpoint ? -1 : 1));
+      state.logs = [...new Set([...state.logs, head.origin])].sort();
+    });
+    return head;
+  }
+
+  /** Runs one round, and gives {head, rounds, status, coveredBy, cause, overBudget} for each head. */
+  async pollinate() {
+    const before = await this.#network();
+    const rounds = await this.#update((state) => state.rounds++);
+    const tried = this.#relays(before, rounds);
+    const refreshed = await orNull(this.refresh(tried));
+    const network = await this.#network();
+    const relays = network.serial === before.serial ? tried : this.#relays(network, rounds);
+
+    const round = new Round(network, (...request) => this.#request(...request));
+    for (const held of await this.#update((state) => state.heads.map((held) => (held.rounds++, held)))) {
+      const head = await orNull(network.logs.open(held.checkpoint)); // One under a removed key waits for it.
+      if (head) round.outcomes.push({ head, rounds: held.rounds, status: "retry", cause: "not-taken", overBudget: false });
+    }
+    // Relays that have left the network may still run, and serve their last directory.
+    if (!(await round.handIn(relays)) && refreshed) await orNull(this.refresh([]));
+    await round.fetchNews(relays, await this.#forks(network));
+    await this.#update((state) => round.apply(state));
+    await round.followTickets(this.#options.wait);
+    const used = await this.#update((state) => (round.apply(state), state.logs));
+
+    const forks = (await this.#forks(network)).filter((fork) => used.includes(fork.origin));
+    for (const outcome of round.outcomes) {
+      if (forks.some((fork) => fork.own === outcome.head.checkpoint)) outcome.cause = "conflicts";
+    }
+    if (forks.length > 0) throw new ForkError(forks, round.outcomes);
+    return round.outcomes;
+  }
+
+  /** Looks for a newer directory, as each round does, and gives true or throws. */
+  async refresh(relays = []) {
+    const failures = [];
+    for (const node of [...relays, this.#options.directory]) {
+      try {
+        await this.#update(async (state) => {
+          const old = await this.#directory(state);
+          const { status, text } = await this.#request(node, "/v1/directory" + (old ? `?after=${old.serial}` : ""));
+          if (status === 204 && old) return;
+          if (status !== 200) throw new Error(`HTTP ${status}`);
+          const next = await openDirectory(text, old?.keeper ?? this.#options.keeper);
+          if (!old || next.serial > old.serial) state.directory = { pinned: this.#options.keeper, keeper: next.keeper, signed: text };
+        });
+        return true;
+      } catch (error) {
+        failures.push(`${node}: ${error.message}`);
+      }
+    }
+    throw new Error(`fetching the directory: ${failures.join("; ")}`);
+  }
+
+  // With another pinned key, the stored directory counts only if that key leads to it.
+  async #directory({ directory: stored }) {
+    if (!stored) return null;
+    return stored.pinned === this.#options.keeper ? openDirectory(stored.signed, stored.keeper) : orNull(openDirectory(stored.signed, this.#options.keeper));
+  }
+
+  async #network() {
+    const stored = () => this.#update((state) => this.#directory(state));
+    const directory = (await stored()) ?? (await this.refresh().then(stored));
+    return { ...directory, logs: new Logs(directory.logs) };
+  }
+
+  #relays(network, round) {
+    const own = this.#options.relays;
+    if (own) return own.map((_, i) => own[(round + i) % own.length]);
+    const drawn = network.relays.filter((relay) => relay.url).map((relay) => [Math.random(), relay.url]);
+    return drawn.sort(([a], [b]) => a - b).slice(0, RELAYS_PER_ROUND).map(([, url]) => url);
+  }
+
+  async #forks(network) {
+    const verified = async ({ own, evidence }) => ({ own, ...(await verifyEvidence(network.logs, evidence)) });
+    const stored = await this.#update((state) => state.forks);
+    return (await Promise.all(stored.map((fork) => orNull(verified(fork))))).filter(Boolean);
+  }
+
+  // Each change reads the storage afresh, under a lock, since other tabs may share it.
+  #update(change) {
+    const { storage } = this.#options;
+    const run = async () => {
+      const saved = await storage.getItem("treepollen");
+      const state = saved ? JSON.parse(saved) : { version: 1, rounds: 0, heads: [], logs: [], forks: [] };
+      if (state.version !== 1) throw new Error("the stored state is damaged, or of another version; it may hold evidence");
+      const result = await change(state), changed = JSON.stringify(state);
+      if (changed !== saved) await storage.setItem("treepollen", changed);
+      return result;
+    };
+    const locks = globalThis.navigator?.locks;
+    return (this.#queue = orNull(this.#queue).then(() => (locks ? locks.request("treepollen", run) : run())));
+  }
+
+  // A redirect could lead to the log, and a cookie or a cached ETag is a tag.
+  async #request(node, path, body) {
+    const response = await fetch(node.replace(/\/+$/, "") + path, {
+      method: body ? "POST" : "GET", body, signal: AbortSignal.timeout(this.#options.timeout),
+      redirect: "error", credentials: "omit", cache: "no-store", referrerPolicy: "no-referrer",
+    });
+    const reader = response.body?.pipeThrough(new TextDecoderStream()).getReader();
+    let text = "";
+    for (let part; reader && !(part = await reader.read()).done; ) {
+      if ((text += part.value).length > MAX_ANSWER) throw (await reader.cancel(), new Error("the answer is too long"));
+    }
+    return { status: response.status, text };
+  }
+}

@@ -1,0 +1,146 @@
+// Heads, cosignatures, proofs and evidence, by the rules of docs/formats.md.
+// Sizes are BigInt. Hashes are base64, in its one standard spelling.
+
+import { bigEndian, concat, equal, fromBase64, sha256, toBase64, toBigInt, utf8 } from "./bytes.js";
+import { COSIGNATURE, RFC6962, newKey, parseLogKey } from "./keys.js";
+
+const EMPTY_ROOT = "47DEQpj8HBSa+/TImW+5JCeuQeRkm5NMpJWZG3hSuFU=";
+const MAX_SIGNATURES = 4, MAX_PROOF = 128, SIGNATURE_BYTES = 64 << 10;
+// An outsized head is taken only within evidence.
+const ORDINARY = { bits: 62n, bytes: 64 << 10 }, OUTSIZED = { bits: 64n, bytes: 1 << 20 };
+
+function hashOf(text) {
+  const bytes = fromBase64(text);
+  if (bytes.length !== 32) throw new Error("a hash must have 32 bytes");
+  return toBase64(bytes);
+}
+
+function splitNote(raw, limits = ORDINARY) {
+  const note = raw.replace(/^\ufeff/, "").replaceAll("\r\n", "\n").trim() + "\n";
+  const end = note.lastIndexOf("\n\n");
+  if (end < 0 || note.length > limits.bytes + SIGNATURE_BYTES || /[\0-\t\v-\x1f\p{Cs}]/u.test(note)) throw new Error("not a signed checkpoint");
+  return { text: note.slice(0, end + 1), lines: note.slice(end + 2, -1).split("\n") };
+}
+
+// signaturesBy gives the distinct signatures in lines that name the key.
+function signaturesBy(key, lines) {
+  const prefix = `— ${key.name} `;
+  return [...new Set(lines)].filter((line) => line.startsWith(prefix)).map((line) => fromBase64(line.slice(prefix.length)))
+    .filter((bytes) => equal(bytes.subarray(0, 4), key.id)).map((bytes) => bytes.subarray(4));
+}
+
+async function verifyHead(key, head, signature) {
+  if (key.kind !== RFC6962) return key.verify(utf8(head.text), signature);
+  // Such a signature covers a time, the size and the root, so nothing else may be in the text.
+  const header = (proper) => concat([4, key.tlsAlgorithm], bigEndian(proper.length, 2));
+  const time = signature.subarray(0, 8), proper = signature.subarray(12);
+  if (head.text.split("\n").length > 4 || !equal(signature.subarray(8, 12), header(proper))) return null;
+  const canonical = await key.verify(concat([0, 1], time, bigEndian(head.size, 8), fromBase64(head.root)), proper);
+  return canonical && concat(time, header(canonical), canonical);
+}
+
+/** A set of logs, each given as in a logs file: {origin, key, keys, api}. */
+export class Logs {
+  #configs;
+  #keys = new Map();
+
+  constructor(configs) {
+    this.#configs = new Map(configs.map((log) => [log.origin, log]));
+  }
+
+  async #keysOf(origin) {
+    const log = this.#configs.get(origin);
+    if (!log) throw new Error("no known log has this origin");
+    if (!this.#keys.has(origin)) {
+      const keys = await Promise.all([log.key, ...(log.keys ?? [])].filter(Boolean).map((text) => parseLogKey(log, text)));
+      this.#keys.set(origin, keys.sort((a, b) => (b.kind === RFC6962) - (a.kind === RFC6962)));
+    }
+    return this.#keys.get(origin);
+  }
+
+  /** Verifies a checkpoint, or throws. The result's `checkpoint` is its canonical form. */
+  async open(note, { outsized = false } = {}) {
+    const limits = outsized ? OUTSIZED : ORDINARY, { text, lines } = splitNote(note, limits);
+    const [origin, size, root] = text.split("\n");
+    if (!/^\d+$/.test(size) || BigInt(size) >= 2n ** limits.bits) throw new Error(`line 2 must be a size below 2^${limits.bits}`);
+    const head = { origin, size: BigInt(size), root: hashOf(root), text };
+    if (head.size === 0n && head.root !== EMPTY_ROOT) throw new Error("a tree of size 0 must have the root of the empty tree");
+    const own = (await this.#keysOf(origin)).flatMap((key) => signaturesBy(key, lines).map((signature) => ({ key, signature })));
+    if (own.length === 0 || own.length > MAX_SIGNATURES) throw new Error(`want 1 to ${MAX_SIGNATURES} signatures by known keys of this log`);
+    for (const { key, signature } of own) {
+      const canonical = await verifyHead(key, head, signature);
+      if (!canonical) throw new Error("the log's signature does not verify");
+      // An RFC 6962 signature does not cover the text's spelling, in which anyone could hide a mark.
+      head.checkpoint ??= `${key.kind === RFC6962 ? `${origin}\n${head.size}\n${head.root}\n` : text}\n— ${key.name} ${toBase64(concat(key.id, canonical))}\n`;
+    }
+    if (utf8(head.checkpoint).length > limits.bytes) throw new Error("the head is too large for the network to carry");
+    return head;
+  }
+}
+
+/** Spells a head for a hand-in, where a line with one tab stands for a blank line that the log signed. */
+export const inSeries = ({ checkpoint }) => {
+  const end = checkpoint.lastIndexOf("\n\n") + 1;
+  return checkpoint.slice(0, end).replace(/\n(?=\n)/g, "\n\t") + checkpoint.slice(end);
+};
+
+/** Reports whether `need` of the auditors, each {name, key}, have cosigned the head in a note. */
+export async function cosigned(note, auditors, need) {
+  const { text, lines } = splitNote(note);
+  const valid = new Set(); // of keys, since a cosignature does not cover its name
+  for (const auditor of auditors) {
+    if (valid.size >= need || !note.includes(`— ${auditor.name} `)) continue;
+    const key = await newKey(auditor.name, COSIGNATURE, fromBase64(auditor.key));
+    const [signature] = signaturesBy(key, lines);
+    const message = signature && utf8(`cosignature/v1\ntime ${toBigInt(signature.subarray(0, 8))}\n${text}`);
+    if (signature && (await key.verify(message, signature.subarray(8)))) valid.add(auditor.key);
+  }
+  return need > 0 && valid.size >= need;
+}
+
+/** Reports whether an RFC 6962 proof makes one tree, {size, root}, a prefix of another. */
+export async function consistent(from, to, proof) {
+  if (!Array.isArray(proof) || proof.length > MAX_PROOF || from.size > to.size) return false;
+  if (from.size === 0n && from.root !== EMPTY_ROOT) return false;
+  if (from.size === to.size) return proof.length === 0 && from.root === to.root;
+  if (from.size === 0n) return proof.length === 0;
+  const parent = async (left, right) => toBase64(await sha256([1], fromBase64(left), fromBase64(right)));
+  let rest;
+  try {
+    rest = proof.map(hashOf);
+  } catch {
+    return false;
+  }
+  // Climb from the old tree's last complete subtree, which a proof leaves out if it is the whole tree.
+  let node = from.size - 1n, last = to.size - 1n;
+  for (; node & 1n; node >>= 1n) last >>= 1n;
+  let oldRoot = node === 0n ? from.root : rest.shift(), newRoot = oldRoot;
+  for (; last > 0n; node >>= 1n, last >>= 1n) {
+    if (node === last && !(node & 1n)) continue; // no sibling at this level
+    const sibling = rest.shift();
+    if (!sibling) return false;
+    if (node & 1n) oldRoot = await parent(sibling, oldRoot);
+    newRoot = await (node & 1n ? parent(sibling, newRoot) : parent(newRoot, sibling));
+  }
+  return rest.length === 0 && oldRoot === from.root && newRoot === to.root;
+}
+
+/** Is JSON.parse, but leaves a size that a Number would round as a string. */
+export const parseJSON = (text) => JSON.parse(text.replace(/^\ufeff/, "").replace(/("size"\s*:\s*)(\d{16,})/g, '$1"$2"'));
+
+/** Verifies one evidence object, or its JSON, or throws. The result's `json` is for `treepollen verify`. */
+export async function verifyEvidence(logs, input) {
+  const claim = typeof input === "string" ? parseJSON(input) : input;
+  if ((claim.version || 1) !== 1 || ![claim.heads, claim.roots, claim.proofs].every((pair) => Array.isArray(pair) && pair.length === 2)) {
+    throw new Error("not an evidence object of version 1");
+  }
+  const heads = await Promise.all(claim.heads.map((note) => logs.open(note, { outsized: true })));
+  const size = BigInt(claim.size), roots = claim.roots.map(hashOf), proofs = claim.proofs.map((proof) => (proof ?? []).map(hashOf));
+  if (size < 1n || roots[0] === roots[1]) throw new Error("the roots do not differ");
+  for (const [i, head] of heads.entries()) {
+    if (head.origin !== claim.origin) throw new Error(`heads[${i}] is of another log`);
+    if (!(await consistent({ size, root: roots[i] }, head, proofs[i]))) throw new Error(`roots[${i}] is not shown to be part of heads[${i}]`);
+  }
+  const rest = JSON.stringify({ origin: claim.origin, heads: heads.map((head) => head.checkpoint), roots, proofs });
+  return { origin: claim.origin, size, heads, json: `{"size":${size},${rest.slice(1)}` };
+}

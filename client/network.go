@@ -1,0 +1,168 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strings"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/shared/directory"
+)
+
+const (
+	directoryPath = "/v1/directory"
+	// relaysPerRound bounds a round when a large network is out of reach.
+	relaysPerRound = 8
+)
+
+// network is whom the client knows: its configuration, filled in from the directory.
+type network struct {
+	logs     *head.Logs
+	auditors *head.Quorum // nil if there are none
+
+	keeper    ed25519.PublicKey    // who may sign the next directory
+	directory *directory.Directory // nil until there is one
+	stored    storedDirectory
+}
+
+type storedDirectory struct {
+	Pinned string `json:"pinned"` // Config.Keeper at the time
+	Keeper string `json:"keeper"` // the key that it has handed over to, or the same
+	Signed string `json:"signed"`
+}
+
+func (config Config) network(stored storedDirectory) (n network, err error) {
+	n = network{logs: config.Logs, auditors: config.Auditors, stored: stored}
+	if config.Keeper == "" {
+		return n, nil
+	}
+	if n.keeper, err = directory.ParseKey(config.Keeper); err != nil {
+		return n, fmt.Errorf("the keeper's key: %w", err)
+	}
+	// With another pinned key, the stored directory counts only if that key leads to it.
+	samePin := stored.Pinned == config.Keeper
+	if samePin {
+		n.keeper, _ = directory.ParseKey(stored.Keeper)
+	}
+	if n.directory, err = directory.Open([]byte(stored.Signed), n.keeper); err == nil {
+		n.keeper, n.logs = n.directory.Keeper(), cmp.Or(n.logs, n.directory.Logs())
+		if n.auditors == nil {
+			n.auditors, _ = n.directory.Cosigners()
+		}
+	} else if samePin {
+		return n, fmt.Errorf("%w (%w)", errDamaged, err)
+	}
+	if n.logs == nil {
+		n.logs, _ = head.NewLogs(nil)
+	}
+	return n, nil
+}
+
+// relays gives the relays to try in a round: the configured ones, starting one
+// further on each time, or else some of the directory's at random.
+func (c *Client) relays(s state) Relays {
+	relays := c.config.Relays
+	if len(relays.URLs) > 0 {
+		first := s.rounds % uint64(len(relays.URLs))
+		relays.URLs = slices.Concat(relays.URLs[first:], relays.URLs[:first])
+	} else if s.directory != nil {
+		listed := s.directory.Relays()
+		relays.URLs = nil
+		for _, i := range rand.New(rand.NewPCG(c.seed, s.rounds)).Perm(len(listed)) {
+			if listed[i].URL != "" && len(relays.URLs) < relaysPerRound {
+				relays.URLs = append(relays.URLs, listed[i].URL)
+			}
+		}
+	}
+	return relays
+}
+
+// Logs returns the logs that the client knows now. A new client that relies on
+// the directory knows none until [Client.Refresh] has succeeded.
+func (c *Client) Logs() *head.Logs { return c.current().logs }
+
+// Serial returns the number of the directory in use, or 0.
+func (c *Client) Serial() uint64 {
+	if d := c.current().directory; d != nil {
+		return d.Serial()
+	}
+	return 0
+}
+
+// Refresh looks for a newer directory. Each round does so too, unless Refresh was
+// called since the last. It asks a relay, and Config.Directory only if none answers,
+// so that no one server sees every client. After an error the old directory stays in use.
+func (c *Client) Refresh(ctx context.Context) error {
+	if c.config.Keeper == "" {
+		return nil
+	}
+	c.refreshed.Store(true)
+	return c.refreshFrom(ctx, append(c.relays(c.current()).URLs, c.config.Directory)...)
+}
+
+func (c *Client) refreshFrom(ctx context.Context, addresses ...string) error {
+	var failures []error
+	for _, address := range addresses {
+		if address == "" {
+			continue
+		}
+		err := c.fetchDirectory(ctx, address)
+		if err == nil {
+			return nil
+		}
+		failures = append(failures, fmt.Errorf("%s: %w", address, err))
+	}
+	return fmt.Errorf("fetching the directory: %w", cmp.Or(errors.Join(failures...), errors.New("no relay with a URL is known, and no address for the directory is given")))
+}
+
+func (c *Client) fetchDirectory(ctx context.Context, address string) error {
+	serial, path := c.Serial(), directoryPath
+	if strings.HasSuffix(address, "/directory") {
+		path = ""
+	}
+	if serial > 0 {
+		path += fmt.Sprintf("?after=%d", serial)
+	}
+	status, data, err := c.config.Relays.request(ctx, address, path, nil)
+	switch {
+	case err != nil:
+		return err
+	case status == http.StatusNoContent && serial > 0:
+		return nil
+	case status != http.StatusOK:
+		return rejection(status, data)
+	}
+	return c.UseDirectory(data)
+}
+
+// UseDirectory switches to a signed directory, such as a copy that came with the
+// application. One that is not newer than the client's changes nothing.
+func (c *Client) UseDirectory(signed []byte) error {
+	return c.update(func(s *state) error {
+		d, err := directory.Open(signed, s.keeper)
+		if err != nil {
+			// An edition from before a hand-over is old, not forged.
+			pinned, _ := directory.ParseKey(c.config.Keeper)
+			if old, _ := directory.Open(signed, pinned); old != nil && s.directory != nil && old.Serial() < s.directory.Serial() {
+				return nil
+			}
+			return err
+		}
+		if s.directory != nil && d.Serial() <= s.directory.Serial() {
+			return nil
+		}
+		stored, err := s.store()
+		if err != nil {
+			return err
+		}
+		stored.Directory = storedDirectory{Pinned: c.config.Keeper, Keeper: directory.FormatKey(d.Keeper()), Signed: string(d.Bytes())}
+		*s, err = c.config.restore(stored)
+		return err
+	})
+}

@@ -1,0 +1,224 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"keelstone.example/treepollen/evidence"
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/shared/api"
+)
+
+// Outcome is what one round did for one head.
+type Outcome struct {
+	Held
+	Result
+	// CoveredBy is the cosigned head that this one was proven a prefix of, upon
+	// which the client let it go. It is zero if the client still holds the head.
+	CoveredBy head.Head
+	// Cause says why the client still holds the head.
+	Cause Cause
+	// Conflict is the verified evidence against the head, if Cause is Conflicts.
+	Conflict *evidence.Evidence
+}
+
+// Cause is why a head is unproven, in words for people. Only Conflicts is verified:
+// the others rest on what one relay said.
+type Cause string
+
+// The causes.
+const (
+	Conflicts  Cause = "it conflicts with another head that the log signed"
+	NotTaken   Cause = "no relay took it"
+	NoProof    Cause = "the relay gave neither a proof nor a ticket"
+	Waiting    Cause = "no verdict came in time; the relay may be waiting for a crowd, or for an auditor"
+	TicketLost Cause = "the relay lost its ticket"
+	Unjudged   Cause = "auditors hold it and cannot judge it yet; the log may be withholding its proof"
+	NoQuorum   Cause = "too few auditors that this client knows have cosigned; they may be down, or their keys have changed"
+	UnknownKey Cause = "the public head verifies under no key that this client knows; the log's key may have changed"
+	BadProof   Cause = "the relay's proof does not verify"
+)
+
+// round is one call of Pollinate. It works on a copy of the state.
+type round struct {
+	voucher
+	relays   Relays
+	outcomes []Outcome
+	tickets  []ticket
+	forks    []Fork              // verified in this round
+	forked   map[string][]string // by relay: the logs that it says have forked
+}
+
+// Pollinate runs one round. It hands each head to one relay after another, until
+// one acknowledges it or proves it covered, and then waits up to Config.Wait for
+// the verdicts on the rest.
+//
+// The error wraps [ErrConflict] or [ErrForked] while [Client.Forks] has evidence,
+// and [ErrFull] while a log's heads pile up. Any other error means that some head
+// was not taken, or that the directory is out of date. The outcomes are valid either way.
+func (c *Client) Pollinate(ctx context.Context) ([]Outcome, error) {
+	var refreshErr error
+	if !c.refreshed.Load() {
+		refreshErr = c.Refresh(ctx)
+	}
+	c.refreshed.Store(false)
+	r, err := c.startRound()
+	if err != nil {
+		return nil, err
+	}
+	handInErr := r.handIn(ctx)
+	if handInErr != nil && c.config.Keeper != "" && c.config.Directory != "" {
+		// Relays that have left the network may still run, and serve their last directory.
+		refreshErr = c.refreshFrom(ctx, c.config.Directory)
+	}
+	r.fetchNews(ctx, c.current())
+	// Evidence goes to the disk before the wait.
+	if err = c.update(r.apply); err == nil && len(r.tickets) > 0 {
+		r.followTickets(ctx, cmp.Or(c.config.Wait, DefaultWait))
+		err = c.update(r.apply)
+	}
+	lacksKeys := func(o Outcome) bool { return o.Cause == NoQuorum || o.Cause == UnknownKey }
+	if handInErr == nil && len(r.relays.URLs) > 0 && !slices.ContainsFunc(r.outcomes, lacksKeys) {
+		refreshErr = nil // The directory in use did its job.
+	}
+	s := c.current().clone()
+	if err != nil {
+		_ = r.apply(&s) // A full disk must not hide a fork.
+	}
+	return r.outcomes, errors.Join(s.forkError(), refreshErr, handInErr, err, s.fullError(cmp.Or(c.config.HeadsPerLog, DefaultHeadsPerLog)))
+}
+
+// startRound moves on to the next first relay before any is asked, so that
+// neither an answer nor a crash can pin the client to one relay.
+func (c *Client) startRound() (*round, error) {
+	r := &round{forked: map[string][]string{}}
+	return r, c.update(func(s *state) error {
+		r.voucher, r.relays = newVoucher(s.network), c.relays(*s)
+		s.rounds++
+		for i := range s.held {
+			s.held[i].Rounds++
+			r.outcomes = append(r.outcomes, Outcome{Held: s.held[i], Cause: NotTaken})
+		}
+		return nil
+	})
+}
+
+func (r *round) handIn(ctx context.Context) error {
+	raw := make([][]byte, len(r.outcomes))
+	for i, o := range r.outcomes {
+		raw[i] = head.InSeries(o.Head.Bytes())
+		// Heads of one size are neighbours, and need no proof to be compared.
+		if i > 0 && r.outcomes[i-1].Head.Size() == o.Head.Size() {
+			r.compare(i, r.outcomes[i-1].Head, nil)
+			r.compare(i-1, o.Head, nil)
+		}
+	}
+	results, err := r.relays.walk(ctx, raw, r)
+	for i, result := range results {
+		r.outcomes[i].Result = result
+	}
+	return err
+}
+
+// hear takes in a relay's answer about the heads with these indexes.
+func (r *round) hear(relay string, indexes []int, answer *api.Answer) {
+	r.forked[relay] = answer.Forked
+	for i, said := range answer.Heads {
+		at := indexes[i]
+		prefix := r.outcomes[at].Head.Origin() + "\n"
+		if p := slices.IndexFunc(answer.Pollen, func(note string) bool { return strings.HasPrefix(note, prefix) }); p >= 0 && said.Common == "" {
+			said.Common = answer.Pollen[p]
+		}
+		if said.Status == Durable && answer.Ticket != "" {
+			r.explain(at, Waiting)
+		} else if said.Status == Durable {
+			r.explain(at, NoProof)
+		}
+		r.judge(at, said.Common, said.Proof, said.Evidence)
+	}
+	if answer.Ticket != "" && len(answer.Ticket) <= maxTicket {
+		r.tickets = append(r.tickets, newTicket(relay, answer, indexes))
+	}
+}
+
+// judge verifies what a relay offers for one head: evidence, or a proof to the head in note.
+func (r *round) judge(at int, note string, proof head.Proof, alleged []byte) {
+	o := &r.outcomes[at]
+	if e, err := evidence.Parse(r.logs, alleged); err == nil {
+		r.record(at, e)
+	}
+	public, cosigned := r.open(note)
+	consistent := !public.IsZero() && r.compare(at, public, proof) && public.Size() >= o.Head.Size()
+	switch {
+	case consistent && cosigned:
+		o.CoveredBy, o.Cause = public, ""
+	case proof == nil && !consistent: // "Not yet" needs no other explanation.
+	case public.IsZero():
+		r.explain(at, UnknownKey)
+	case !consistent:
+		r.explain(at, BadProof)
+	default:
+		r.explain(at, NoQuorum)
+	}
+}
+
+// compare reports whether the proof links a held head to another. It records a fork between them.
+func (r *round) compare(at int, other head.Head, proof head.Proof) bool {
+	verdict, e := evidence.Judge(r.outcomes[at].Head, other, evidence.Link{Proof: proof})
+	if verdict == evidence.Fork {
+		r.record(at, e)
+	}
+	return verdict == evidence.Consistent
+}
+
+// record keeps evidence that came up for a held head, which need not be part of it.
+func (r *round) record(at int, e evidence.Evidence) {
+	h, fork := r.outcomes[at].Head, Fork{Evidence: e}
+	if pair := e.Heads(); e.Origin() == h.Origin() && (pair[0].Tree() == h.Tree() || pair[1].Tree() == h.Tree()) {
+		fork.Own = h
+	}
+	r.forks = append(r.forks, fork)
+}
+
+func (r *round) explain(at int, cause Cause) {
+	if !r.proven(at) {
+		r.outcomes[at].Cause = cause
+	}
+}
+
+func (r *round) proven(at int) bool { return !r.outcomes[at].CoveredBy.IsZero() }
+
+// apply lets the proven heads go, and keeps the evidence.
+func (r *round) apply(s *state) error {
+	for _, fork := range r.forks {
+		s.addFork(fork)
+	}
+	proven := map[head.ID]bool{}
+	for i, o := range r.outcomes {
+		proven[o.Head.ID()] = r.proven(i)
+	}
+	s.held = slices.DeleteFunc(s.held, func(h Held) bool { return proven[h.Head.ID()] })
+	conflicts := s.acquit(proven)
+	for i := range r.outcomes {
+		o := &r.outcomes[i]
+		if o.Conflict = conflicts[o.Head.ID()]; o.Conflict != nil {
+			o.Cause = Conflicts
+		}
+	}
+	return nil
+}
+
+func (s *state) fullError(limit int) error {
+	counts := map[string]int{}
+	var full []error
+	for _, h := range s.held {
+		if counts[h.Head.Origin()]++; counts[h.Head.Origin()] == limit+1 {
+			full = append(full, fmt.Errorf("%q: %w", h.Head.Origin(), ErrFull))
+		}
+	}
+	return errors.Join(full...)
+}

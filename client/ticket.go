@@ -1,0 +1,91 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"slices"
+	"time"
+
+	"keelstone.example/treepollen/internal/shared/api"
+)
+
+const (
+	// firstCollect is about how long a head takes to go up and come back in a busy network.
+	firstCollect = 2 * time.Second
+	maxTicket    = 4 << 10
+)
+
+// ticket is a relay's promise of verdicts on one hand-in. It does not outlive
+// the round: showing it later would link two rounds.
+type ticket struct {
+	relay, text string
+	heads       int
+	open        map[int]int // from a place in the hand-in to a place in the round
+}
+
+func newTicket(relay string, answer *api.Answer, indexes []int) ticket {
+	t := ticket{relay: relay, text: answer.Ticket, heads: len(indexes), open: map[int]int{}}
+	for i, said := range answer.Heads {
+		if said.Status == Durable && said.Proof == nil {
+			t.open[i] = indexes[i]
+		}
+	}
+	return t
+}
+
+// followTickets asks at growing gaps, until every head has its verdict or the time is up.
+func (r *round) followTickets(ctx context.Context, wait time.Duration) {
+	end := time.Now().Add(wait)
+	for gap := firstCollect; r.awaitsVerdict() && time.Until(end) > 0; gap += gap / 2 {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(min(gap, time.Until(end))):
+		}
+		for _, t := range r.tickets {
+			r.collect(ctx, t)
+		}
+	}
+}
+
+// awaitsVerdict drops the tickets that can bring nothing new, and reports whether any is left.
+func (r *round) awaitsVerdict() bool {
+	r.tickets = slices.DeleteFunc(r.tickets, func(t ticket) bool {
+		for _, at := range t.open {
+			if !r.proven(at) && r.outcomes[at].Conflict == nil {
+				return false
+			}
+		}
+		return true
+	})
+	return len(r.tickets) > 0
+}
+
+func (r *round) collect(ctx context.Context, t ticket) {
+	status, data, _ := r.relays.request(ctx, t.relay, api.CollectPath, []byte(t.text))
+	var collection api.Collection
+	if status == http.StatusNotFound {
+		for _, at := range t.open {
+			r.explain(at, TicketLost)
+		}
+		clear(t.open)
+	}
+	if status != http.StatusOK || json.Unmarshal(data, &collection) != nil || len(collection.Heads) != t.heads {
+		return
+	}
+	for i, at := range t.open {
+		said := collection.Heads[i]
+		switch said.State {
+		case api.Waiting:
+			continue
+		case api.Held:
+			r.explain(at, Unjudged)
+		default:
+			r.explain(at, BadProof)
+			r.judge(at, said.Common, said.Proof, said.Evidence)
+		}
+		r.outcomes[at].OverBudget = r.outcomes[at].OverBudget || said.Reason == api.HeadRate
+		delete(t.open, i)
+	}
+}

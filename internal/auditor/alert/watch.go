@@ -1,0 +1,137 @@
+package alert
+
+import (
+	"context"
+	"encoding/json"
+	"sync"
+	"time"
+
+	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/machine/kv"
+	"keelstone.example/treepollen/internal/shared/api"
+)
+
+const (
+	lookPause = time.Second
+	// calm is how long a log must show no sign before its episode is over.
+	calm = time.Hour
+	// notePause is how often an episode that goes on is written down.
+	notePause = time.Minute
+)
+
+// The tables of the alerts' key space.
+const (
+	tableEpisodes = 'e' // kind and origin → episode
+	tableOutbox   = 'o' // time and ID → letter
+)
+
+// Proofs is an auditor's means to back up what it says of a log.
+type Proofs interface {
+	// NewestEvidence is the latest proof that the log has forked.
+	NewestEvidence(origin string) json.RawMessage
+	// RateHeads and WithheldHeads are checkpoints that show its other faults.
+	RateHeads(origin string) []string
+	WithheldHeads(origin string) []string
+}
+
+// Watcher turns a node's findings into alerts, and delivers them.
+type Watcher struct {
+	env    host.Env
+	status func() api.Status
+	proofs Proofs
+	outbox *outbox
+}
+
+// episode is the latest of one kind for one log.
+type episode struct {
+	LastSign time.Time `json:"last_sign"`
+	// Forks is how many pieces of evidence there were by then.
+	Forks int `json:"forks"`
+}
+
+// New makes a Watcher, with the alerts that an earlier run did not deliver.
+// A relay has no proofs, and raises alerts only about itself.
+func New(env host.Env, status func() api.Status, proofs Proofs, sinks []Sink) *Watcher {
+	return &Watcher{env: env, status: status, proofs: proofs, outbox: openOutbox(env, sinks)}
+}
+
+// Run watches and delivers until ctx ends. Without sinks it notes nothing, so
+// that an operator who adds one later still hears of a fork.
+func (w *Watcher) Run(ctx context.Context) {
+	if len(w.outbox.sinks) == 0 {
+		return
+	}
+	var running sync.WaitGroup
+	defer running.Wait()
+	for _, sink := range w.outbox.sinks {
+		running.Go(func() { w.outbox.deliverTo(ctx, sink) })
+	}
+	for clock.Sleep(ctx, lookPause) {
+		status := w.status()
+		w.lookAtNode(status)
+		for _, log := range status.Logs {
+			if w.proofs != nil {
+				w.lookAtLog(log)
+			}
+		}
+	}
+}
+
+func (w *Watcher) lookAtNode(status api.Status) {
+	if status.Quiet {
+		warning := status.QuietWarning()
+		w.note(Quiet, api.LogStatus{}, calm, func(a *Alert) { a.Summary = warning.Title + " " + warning.Detail })
+	}
+	if status.Problem != "" {
+		w.note(Problem, api.LogStatus{}, calm, func(a *Alert) { a.Summary = "The node cannot do its job: " + status.Problem + "." })
+	}
+}
+
+func (w *Watcher) lookAtLog(log api.LogStatus) {
+	if log.Forks > 0 {
+		w.note(Fork, log, calm, func(a *Alert) { a.Evidence = w.proofs.NewestEvidence(log.Origin) })
+	}
+	if log.OverBudget {
+		w.note(OverBudget, log, calm, func(a *Alert) { a.Heads = w.proofs.RateHeads(log.Origin) })
+	}
+	if log.Withholding {
+		// A log that relents for a moment needs that long to be withholding again.
+		gap := calm + w.env.Directory.Get().Timing().Withholding
+		w.note(Withholding, log, gap, func(a *Alert) { a.Heads = w.proofs.WithheldHeads(log.Origin) })
+	}
+}
+
+// note records a sign, and raises an alert if the last was longer ago than gap.
+func (w *Watcher) note(kind Kind, log api.LogStatus, gap time.Duration, complete func(*Alert)) {
+	key := kv.Key(kv.SpaceAlert, []byte{tableEpisodes}, []byte(kind+" "), []byte(log.Origin))
+	var last episode
+	stored, _ := w.env.Store.Get(key)
+	_ = json.Unmarshal(stored, &last) // With none, this is the first.
+
+	now := clock.Now()
+	since := now.Sub(last.LastSign).Abs()
+	// A fork stays proven for good, so only more evidence is a new sign.
+	if kind == Fork && log.Forks <= last.Forks || kind != Fork && since < notePause {
+		return
+	}
+	var batch kv.Batch
+	batch.Set(key, encode(episode{LastSign: now, Forks: log.Forks}))
+	if since < gap {
+		w.env.Store.WriteSync(&batch)
+		return
+	}
+	raised := newAlert(kind, w.env.Self, log, now)
+	self, _ := w.env.Directory.Get().Node(w.env.Self)
+	raised.URL = self.URL
+	complete(&raised)
+	w.outbox.add(&batch, raised)
+}
+
+func encode(value any) []byte {
+	encoded, err := json.Marshal(value)
+	if err != nil {
+		panic(err) // Only this package's own types come here.
+	}
+	return encoded
+}

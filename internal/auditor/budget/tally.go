@@ -1,0 +1,91 @@
+package budget
+
+import (
+	"encoding/binary"
+	"strconv"
+	"time"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/kv"
+	"keelstone.example/treepollen/internal/shared/entry"
+	"keelstone.example/treepollen/internal/shared/feed"
+)
+
+// Mark says that the head of a key was signed in a period.
+type Mark struct {
+	_      struct{} `cbor:",toarray"`
+	Period Period
+	Key    feed.Key
+}
+
+// Name identifies p among a log's periods.
+func (p Period) Name() []byte {
+	return strconv.AppendBool(append(kv.Uint(uint64(p.First)), kv.Uint(uint64(p.Span))...), p.Signed)[:17]
+}
+
+type hourOfLog struct {
+	log    head.LogID
+	period Period
+}
+
+// A mark's key is the log, the period and the head. Its value is when it came.
+func (h hourOfLog) prefix() []byte { return kv.Key(kv.SpaceBudget, h.log[:], h.period.Name()) }
+
+// maxTallies bounds the counts in memory, since a log can date each head in another hour.
+const maxTallies = 1 << 16
+
+const markKeySize = 1 + len(head.LogID{}) + 17 + feed.KeySize
+
+func (b *Budget) marked(hour hourOfLog, limit int) (keys []feed.Key) {
+	prefix := hour.prefix()
+	b.disk.Scan(prefix, kv.End(prefix), func(key, _ []byte) bool {
+		if len(key) == markKeySize {
+			keys = append(keys, feed.Key(key[len(prefix):]))
+		}
+		return len(keys) < limit
+	})
+	return keys
+}
+
+// Tally counts a mark, unless it was counted before. With show, it returns the heads of a period
+// that this takes further past its budget.
+func (b *Budget) Tally(log *head.Log, m Mark, show bool) (excess []feed.Key) {
+	hour := hourOfLog{entry.LogOf(m.Key), m.Period}
+	key, allowed := append(hour.prefix(), m.Key[:]...), log.HeadsPerHour*int(min(max(m.Period.Span, 1), 1<<20))
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if _, counted := b.disk.Get(key); counted {
+		return nil
+	}
+	if _, known := b.tallies[hour]; !known {
+		if len(b.tallies) >= maxTallies {
+			clear(b.tallies)
+		}
+		b.tallies[hour] = len(b.marked(hour, allowed+1))
+	}
+	if b.tallies[hour]++; b.tallies[hour] <= allowed+1 {
+		var batch kv.Batch
+		batch.Set(key, kv.Uint(clock.Now().Unix()))
+		b.disk.Write(&batch)
+	}
+	if b.tallies[hour] <= allowed || !show {
+		return nil
+	}
+	return b.marked(hour, min(allowed+1, maxShown))
+}
+
+// Forget drops the marks that came before a time, as the homes drop their heads.
+func (b *Budget) Forget(before time.Time) {
+	var batch kv.Batch
+	b.disk.Scan(kv.Key(kv.SpaceBudget), kv.End(kv.Key(kv.SpaceBudget)), func(key, value []byte) bool {
+		if len(key) == markKeySize && len(value) == 8 && int64(binary.BigEndian.Uint64(value)) < before.Unix() {
+			batch.Delete(append([]byte(nil), key...))
+		}
+		return true
+	})
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.disk.Write(&batch)
+	clear(b.tallies)
+}

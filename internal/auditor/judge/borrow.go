@@ -1,0 +1,60 @@
+package judge
+
+import (
+	"context"
+	"errors"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/shared/directory"
+	"keelstone.example/treepollen/internal/shared/entry"
+	"keelstone.example/treepollen/internal/shared/feed"
+	"keelstone.example/treepollen/internal/shared/home"
+	"keelstone.example/treepollen/internal/shared/mirror"
+)
+
+// lend asks the auditor that leads a head what it has learned from the log.
+const lend peer.Method[feed.Key, loan] = "judge.lend/1"
+
+type loan struct {
+	_ struct{} `cbor:",toarray"`
+	// Bridge leads from the head's size on the lender's branch, if it knows that.
+	Bridge *mirror.Bridge
+	// Open is set while the lender goes on asking the log.
+	Open bool
+}
+
+func (j *Judge) serveLend(_ context.Context, from string, key feed.Key) (loan, error) {
+	m := j.Mirrors.Of(entry.LogOf(key))
+	if caller, _ := j.env.Directory.Get().Node(from); caller.Role != directory.Auditor || m == nil {
+		return loan{}, errors.New("only auditors borrow proofs, and only of listed logs")
+	}
+	j.recall(key)
+	if bridge, ok := m.BridgeFrom(max(entry.SizeOf(key), 0)); ok {
+		return loan{Bridge: &bridge}, nil
+	}
+	return loan{Open: !j.CaughtUp() || j.IsOpen(key) && j.leads(home.SpotOf(entry.LogOf(key), entry.SizeOf(key)))}, nil
+}
+
+// borrow takes an open head's proof from its lead. It asks the log only if the lead does not,
+// or has a proof that hangs from nothing here, as happens near the tip of a log without tiles.
+func (j *Judge) borrow(ctx context.Context, key feed.Key) error {
+	lead := home.Of(j.env.Directory.Get(), home.SpotOf(entry.LogOf(key), entry.SizeOf(key)), 1, j.Homes.Up)
+	if len(lead) == 0 || lead[0] == j.env.Self {
+		return j.ask(ctx, key)
+	}
+	call, cancel := context.WithTimeout(ctx, callLimit)
+	defer cancel()
+	got, err := lend.Call(call, j.env.Net, lead[0], key)
+	switch {
+	case err != nil:
+		j.Homes.Failed(lead[0])
+	case j.graft(entry.LogOf(key), got.Bridge):
+		if h, ok := j.Lookup(key); ok {
+			j.decide([]head.Head{h})
+		}
+	case !got.Open:
+		return j.ask(ctx, key)
+	}
+	return errNotAsked
+}

@@ -1,0 +1,150 @@
+package judge
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/shared/entry"
+	"keelstone.example/treepollen/internal/shared/feed"
+	"keelstone.example/treepollen/internal/shared/ledger"
+	"keelstone.example/treepollen/internal/shared/mirror"
+)
+
+const (
+	chorePause = 500 * time.Millisecond
+	// doubtWait is how long a home leaves it to the lead home to publish a head that has no proof.
+	doubtWait = 4 * time.Second
+	// A pass over the copies starts this often in a window, and rests after each page.
+	passesPerWindow = 56
+	pageRest        = 20 * time.Millisecond
+)
+
+// doubt is a copy that came from another home.
+type doubt struct {
+	key  feed.Key
+	came time.Time
+}
+
+// kept looks at a copy from another home, which may follow another branch, or be lost before
+// it has published what it could not judge.
+func (j *Judge) kept(h head.Head, bridged bool) {
+	switch verdict := j.Check(h.LogID(), h.Tree()); {
+	case verdict == ledger.Conflicting:
+		j.Publish(h)
+	case verdict == ledger.Unresolved && !bridged:
+		j.with(h.LogID(), func(*docket) { j.doubtful = append(j.doubtful, doubt{entry.HeadKey(h), time.Now()}) })
+	}
+}
+
+// publishUnproven makes sure that a copy without a proof is public.
+func (j *Judge) publishUnproven(e feed.Entry) {
+	if _, public := j.Feed.Get(e.Key); public {
+		return
+	}
+	if h, bridge, err := entry.Open(j.env.Directory.Get().Logs(), e); err == nil && bridge == nil {
+		j.Publish(h)
+	}
+}
+
+func (j *Judge) doChores(ctx context.Context) {
+	var working sync.WaitGroup
+	defer working.Wait()
+	for clock.Sleep(ctx, chorePause) {
+		j.reportExcesses()
+		j.sendMarks(ctx, &working)
+		j.mu.Lock()
+		resolved, due := j.resolved, 0
+		for due < len(j.doubtful) && time.Since(j.doubtful[due].came) > doubtWait {
+			due++
+		}
+		doubts := j.doubtful[:due]
+		j.resolved, j.doubtful = nil, j.doubtful[due:]
+		j.mu.Unlock()
+		if len(resolved) > 0 {
+			working.Go(func() { j.clear(ctx, resolved) })
+		}
+		for _, d := range doubts {
+			if e, held := j.Homes.Get(d.key); held {
+				j.publishUnproven(e)
+			}
+		}
+	}
+}
+
+// BridgeOf returns the proof from a consistent head to a recent tree, or nil.
+func (j *Judge) BridgeOf(h head.Head) *mirror.Bridge {
+	if m := j.Mirrors.Of(h.LogID()); m != nil {
+		if bridge, ok := m.BridgeFrom(h.Size()); ok && bridge.From == h.Tree() {
+			return &bridge
+		}
+	}
+	return nil
+}
+
+// clear gives the homes the proofs of heads that were unresolved, and then lets the other auditors drop them.
+func (j *Judge) clear(ctx context.Context, heads []head.Head) {
+	var copies, notices []feed.Entry
+	var keys []feed.Key
+	for _, h := range heads {
+		if bridge := j.BridgeOf(h); bridge != nil {
+			key, at := entry.HeadKey(h), clock.Now().Unix()
+			copies, keys = append(copies, feed.Entry{Key: key, Time: at, Body: entry.Encode(h, bridge)}), append(keys, key)
+			notices = append(notices, feed.Entry{Key: entry.As(entry.KindCleared, key), Time: at, Body: peer.Encode(bridge.To)})
+		}
+	}
+	if _, err := j.Homes.Store(ctx, copies); err == nil {
+		j.Feed.Publish(feed.Unresolved, notices)
+		j.dismiss(keys, false)
+	}
+}
+
+// Recall teaches the mirror the proof in this auditor's copy of h, if it has one.
+func (j *Judge) Recall(h head.Head) bool { return j.recall(entry.HeadKey(h)) }
+
+func (j *Judge) recall(key feed.Key) bool {
+	e, held := j.Homes.Get(key)
+	if !held {
+		return false
+	}
+	body, _ := entry.Decode(e.Body)
+	return j.graft(entry.LogOf(key), body.Bridge)
+}
+
+// tendCopies folds the copies that are older than the window: their hashes go into the mirror,
+// which keeps them for good.
+func (j *Judge) tendCopies(ctx context.Context) {
+	select {
+	case <-j.Feed.Ready():
+	case <-ctx.Done():
+	}
+	for ctx.Err() == nil {
+		window := j.env.Directory.Get().Timing().Window
+		oldest := clock.Now().Add(-window)
+		j.budget.Forget(oldest)
+		j.Homes.Fold(func(e feed.Entry) bool {
+			body, _ := entry.Decode(e.Body)
+			if body.Bridge == nil {
+				j.publishUnproven(e)
+			}
+			tree, ok := entry.TreeOf(e)
+			log := entry.LogOf(e.Key)
+			return ok && e.Time < oldest.Unix() && (j.Covers(log, tree) || j.graft(log, body.Bridge) && j.Covers(log, tree))
+		}, func() bool { return clock.Sleep(ctx, pageRest) })
+		clock.Sleep(ctx, max(window/passesPerWindow, time.Second))
+	}
+}
+
+// VerdictOnCopy is this auditor's verdict on a copy from any home.
+func (j *Judge) VerdictOnCopy(e feed.Entry) ledger.Verdict {
+	log := entry.LogOf(e.Key)
+	tree, _ := entry.TreeOf(e)
+	verdict := j.Check(log, tree)
+	if body, _ := entry.Decode(e.Body); verdict == ledger.Unresolved && body.Bridge != nil && j.vouches(log, body.Bridge.To) {
+		return ledger.Consistent
+	}
+	return verdict
+}

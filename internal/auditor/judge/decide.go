@@ -1,0 +1,272 @@
+package judge
+
+import (
+	"bytes"
+	"slices"
+
+	"keelstone.example/treepollen/evidence"
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/kv"
+	"keelstone.example/treepollen/internal/shared/entry"
+	"keelstone.example/treepollen/internal/shared/feed"
+	"keelstone.example/treepollen/internal/shared/home"
+	"keelstone.example/treepollen/internal/shared/ledger"
+	"keelstone.example/treepollen/internal/shared/mirror"
+)
+
+// The judge's key space lists the heads that are open: public, with no verdict. A value is the
+// state of the questions about its head.
+func openKey(key feed.Key) []byte { return kv.Key(kv.SpaceJudge, key[:]) }
+
+// IsOpen reports whether the head of a key is public and unresolved.
+func (j *Judge) IsOpen(key feed.Key) bool {
+	_, open := j.env.Store.Get(openKey(key))
+	return open
+}
+
+// IsStuck reports whether h is open, and not just because another auditor's poll came first.
+func (j *Judge) IsStuck(h head.Head) bool {
+	record, held := j.Feed.Get(entry.HeadKey(h))
+	return held && record.Marks&polled == 0 && j.IsOpen(record.Key)
+}
+
+// scanOpen visits the open heads with keys in [lo, hi). Nil means no bound.
+func (j *Judge) scanOpen(lo, hi []byte, visit func(key feed.Key, value []byte) bool) {
+	end := kv.End(kv.Key(kv.SpaceJudge))
+	if hi != nil {
+		end = kv.Key(kv.SpaceJudge, hi)
+	}
+	j.env.Store.Scan(kv.Key(kv.SpaceJudge, lo), end, func(key, value []byte) bool {
+		return len(key) != 1+feed.KeySize || visit(feed.Key(key[1:]), value)
+	})
+}
+
+// scanOpenAfter visits a log's open heads after a key.
+func (j *Judge) scanOpenAfter(log head.LogID, after feed.Key, visit func(key feed.Key, value []byte) bool) {
+	prefix := entry.Prefix(entry.KindHead, log)
+	if lo := slices.MaxFunc([][]byte{prefix, append(after[:], 0)}, bytes.Compare); bytes.Compare(lo, kv.End(prefix)) < 0 {
+		j.scanOpen(lo, kv.End(prefix), visit)
+	}
+}
+
+// Unresolved lists up to limit of a log's unresolved heads after a key.
+func (j *Judge) Unresolved(log head.LogID, after feed.Key, limit int) (keys []feed.Key) {
+	j.scanOpenAfter(log, after, func(key feed.Key, _ []byte) bool {
+		keys = append(keys, key)
+		return len(keys) < limit
+	})
+	return keys
+}
+
+// Grew implements ledger.Judge.
+func (j *Judge) Grew(log head.LogID, first, last int64) {
+	m, anyOpen := j.Mirrors.Of(log), false
+	j.with(log, func(d *docket) {
+		close(d.grown)
+		d.grown, anyOpen = make(chan struct{}), d.unresolved > 0
+	})
+	if m == nil || !anyOpen {
+		return
+	}
+	j.decideWhere(entry.SizePrefix(entry.KindHead, log, first), entry.SizePrefix(entry.KindHead, log, last+1), func(key feed.Key) bool {
+		_, known := m.RootAt(entry.SizeOf(key))
+		return known
+	})
+}
+
+// Grown is closed when a log's mirror next learns something.
+func (j *Judge) Grown(log head.LogID) (grown <-chan struct{}) {
+	j.with(log, func(d *docket) { grown = d.grown })
+	return grown
+}
+
+// reopen judges the open heads that a crash may have kept from their verdict.
+func (j *Judge) reopen(log head.LogID) {
+	m, prefix := j.Mirrors.Of(log), entry.Prefix(entry.KindHead, log)
+	if m == nil {
+		return
+	}
+	previous := int64(-1)
+	j.decideWhere(prefix, kv.End(prefix), func(key feed.Key) bool {
+		size := entry.SizeOf(key)
+		_, known := m.RootAt(size)
+		_, opposed := j.Opponent(key)
+		twin := size == previous
+		previous = size
+		return known || opposed || twin
+	})
+}
+
+func (j *Judge) decideWhere(lo, hi []byte, worthOpening func(feed.Key) bool) {
+	const atOnce = 256
+	var heads []head.Head
+	j.scanOpen(lo, hi, func(key feed.Key, _ []byte) bool {
+		if worthOpening(key) {
+			if h, ok := j.Lookup(key); ok {
+				heads = append(heads, h)
+			}
+		}
+		if len(heads) == atOnce {
+			j.decide(heads)
+			heads = nil
+		}
+		return true
+	})
+	j.decide(heads)
+}
+
+// decide gives open heads the verdicts that the mirror and the evidence allow.
+func (j *Judge) decide(heads []head.Head) {
+	var found []ledger.Piece
+	verdicts := make([]ledger.Verdict, len(heads))
+	for i, h := range heads {
+		verdicts[i] = j.verdictOn(h)
+		if _, pinned := j.Opponent(entry.HeadKey(h)); verdicts[i] == ledger.Consistent || pinned || !j.HasRoomForEvidence(h.LogID()) {
+			continue
+		}
+		if e, ok := j.accuse(h, verdicts[i]); ok {
+			seen := clock.Now().Unix()
+			// On an empty disk a head can overtake its evidence. The fork is not new for that.
+			if record, held := j.Feed.Get(entry.HeadKey(h)); held && !j.Feed.HasVitals() {
+				seen = record.Time
+			}
+			found = append(found, ledger.Piece{Evidence: e, Time: seen})
+		}
+	}
+	j.prove(found, true)
+	for i, h := range heads {
+		if verdicts[i] != ledger.Unresolved {
+			j.close(h, verdicts[i])
+		}
+	}
+}
+
+func (j *Judge) verdictOn(h head.Head) ledger.Verdict {
+	if verdict := j.Check(h.LogID(), h.Tree()); verdict != ledger.Unresolved {
+		return verdict
+	}
+	if opponent, ok := j.Opponent(entry.HeadKey(h)); ok {
+		if record, _ := j.Feed.Get(opponent); ledger.VerdictOf(record) == ledger.Consistent {
+			return ledger.Conflicting
+		}
+	}
+	return ledger.Unresolved
+}
+
+// close gives an open head its verdict.
+func (j *Judge) close(h head.Head, verdict ledger.Verdict) {
+	key := entry.HeadKey(h)
+	if _, pinned := j.Opponent(key); pinned && j.EvidenceOn(key) == nil {
+		return // Whoever is storing the evidence closes it. A crash before that must find it open.
+	}
+	j.deciding.Lock()
+	open := j.IsOpen(key)
+	if open {
+		var b kv.Batch
+		b.Delete(openKey(key))
+		j.Feed.Mark(&b, feed.Marks(verdict), key)
+		j.with(h.LogID(), func(d *docket) { d.unresolved-- })
+	}
+	j.deciding.Unlock()
+	if !open || verdict != ledger.Consistent {
+		return
+	}
+	if j.leads(home.SpotOf(h.LogID(), h.Size())) {
+		j.with(h.LogID(), func(*docket) { j.resolved = append(j.resolved, h) })
+	}
+	for _, opponent := range j.Opponents(key) {
+		if other, ok := j.Lookup(opponent); ok {
+			j.close(other, ledger.Conflicting)
+		}
+	}
+}
+
+// dismiss drops public heads that their homes keep with proofs, unless somebody has a use for
+// them. With onlyOpen it leaves those that have a verdict.
+func (j *Judge) dismiss(keys []feed.Key, onlyOpen bool) {
+	if len(keys) == 0 {
+		return
+	}
+	j.deciding.Lock()
+	defer j.deciding.Unlock()
+	var b kv.Batch
+	var dropped []feed.Key
+	for _, key := range keys {
+		record, held := j.Feed.Get(key)
+		switch open := j.IsOpen(key); {
+		case !held || j.staysPublic(record):
+		case open:
+			b.Delete(openKey(key))
+			j.with(entry.LogOf(key), func(d *docket) { d.unresolved-- })
+			dropped = append(dropped, key)
+		case !onlyOpen && record.Marks&atRelays == 0 && !j.isRecent(key):
+			dropped = append(dropped, key)
+		}
+	}
+	j.Feed.Remove(&b, dropped...)
+}
+
+// staysPublic reports whether every auditor keeps a head, though its homes have its proof.
+func (j *Judge) staysPublic(record feed.Record) bool {
+	_, pinned := j.Opponent(record.Key)
+	return pinned || record.Marks&polled != 0
+}
+
+func (j *Judge) isRecent(key feed.Key) bool {
+	return slices.ContainsFunc(j.Recent(entry.LogOf(key)), func(h head.Head) bool { return entry.HeadKey(h) == key })
+}
+
+// twinsCompared is enough: every head is compared with the first few of its size when it
+// arrives, so two roots at one size cannot stay apart.
+const twinsCompared = 4
+
+// firstOfSize visits the first few public heads of a size, until visit returns false.
+func (j *Judge) firstOfSize(h head.Head, visit func(record feed.Record, root head.Hash) bool) {
+	prefix, visited := entry.SizePrefix(entry.KindHead, h.LogID(), h.Size()), 0
+	j.Feed.Scan(prefix, kv.End(prefix), func(record feed.Record) bool {
+		tree, ok := entry.TreeOf(record.Entry)
+		visited++
+		return (!ok || visit(record, tree.Hash)) && visited < twinsCompared
+	})
+}
+
+// accuse builds evidence against h from the mirror, or from a head of its size.
+func (j *Judge) accuse(h head.Head, verdict ledger.Verdict) (evidence.Evidence, bool) {
+	if verdict == ledger.Conflicting {
+		if e, ok := j.Accuse(h); ok {
+			return e, true
+		}
+	}
+	twins := j.copiesOfSize(h)
+	if j.doubted.add(entry.HeadKey(h)) {
+		j.firstOfSize(h, func(record feed.Record, root head.Hash) bool {
+			if root == h.Root() {
+				return true
+			}
+			twin, ok := j.Lookup(record.Key)
+			if ok {
+				twins = append(twins, twin)
+			}
+			return !ok
+		})
+	}
+	for _, twin := range twins {
+		if verdict, e := evidence.Judge(h, twin, evidence.Link{}); verdict == evidence.Fork {
+			return e, true
+		}
+	}
+	return evidence.Evidence{}, false
+}
+
+// UseLink learns from a checked link that a log gave. One that leads from off the branch is
+// evidence. Only with extend may it move the tip, since no client may choose an auditor's branch.
+func (j *Judge) UseLink(link mirror.Link, extend bool) {
+	if e, forked := j.AccuseAt(link.To, link.From, link.Proof); forked {
+		j.Report(e)
+	} else if m := j.Mirrors.Of(link.To.LogID()); m != nil && extend {
+		m.Learn(link)
+	} else {
+		j.graft(link.To.LogID(), &mirror.Bridge{From: link.From, To: link.To.Tree(), Proof: link.Proof})
+	}
+}

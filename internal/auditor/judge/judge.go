@@ -1,0 +1,139 @@
+// Package judge gives an auditor's verdicts on public heads, and publishes.
+//
+// A head is consistent if the mirror has its root at its size, conflicting if evidence sets it
+// against the mirror's branch, and unresolved otherwise. A proof that fails or never comes leaves
+// a head unresolved: only two signed heads and proofs that verify make a fork.
+package judge
+
+import (
+	"context"
+	"hash/maphash"
+	"sync"
+	"time"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/auditor/budget"
+	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/shared/api"
+	"keelstone.example/treepollen/internal/shared/entry"
+	"keelstone.example/treepollen/internal/shared/feed"
+	"keelstone.example/treepollen/internal/shared/home"
+	"keelstone.example/treepollen/internal/shared/ledger"
+)
+
+// An auditor's marks on a head's record, beside its verdict.
+const (
+	// polled is for a head that its log served to some auditor.
+	polled feed.Marks = 8
+	// atRelays is for a head that is in the main lane.
+	atRelays feed.Marks = 16
+)
+
+// Judge is an auditor's ledger, its copies as a home, and what it makes of both.
+type Judge struct {
+	*ledger.Ledger
+	Homes *home.Keeper
+
+	env     host.Env
+	budget  *budget.Budget
+	doubted doubtedSizes
+	// deciding orders the changes of verdicts.
+	deciding sync.Mutex
+
+	mu   sync.Mutex
+	logs map[head.LogID]*docket
+	// absences counts the last looks at which each auditor was out of reach.
+	absences map[string]int
+	// The chores wait for Run.
+	marks    []budget.Mark
+	resolved []head.Head
+	doubtful []doubt
+}
+
+// docket is what is kept in memory about one log.
+type docket struct {
+	unresolved int
+	// grown is closed, and replaced, when the mirror's tip may have moved.
+	grown chan struct{}
+	// undated has the main lane's heads of the last hour that nothing dates.
+	undated []arrival
+	// excess is a report that this auditor makes at excessDue, unless another has by then.
+	excess    []feed.Key
+	excessDue time.Time
+	// lastPoll is the last head that the log served here, and uncoveredSince when no public head covered that.
+	lastPoll       head.ID
+	uncoveredSince time.Time
+	fromPolls      int
+	// answered is when the log last answered a question.
+	answered time.Time
+	// suspect is an open head whose question has failed.
+	suspect   feed.Key
+	reviewing bool
+}
+
+// New opens what env's store holds.
+func New(env host.Env) *Judge {
+	j := &Judge{env: env, budget: budget.New(env.Store), logs: map[head.LogID]*docket{}}
+	j.doubted.seed = maphash.MakeSeed()
+	j.Homes = home.NewKeeper(env, j.kept)
+	j.Ledger = ledger.New(env, ledger.Options{Judge: j, DownFor: j.Homes.DownFor})
+	j.scanOpen(nil, nil, func(key feed.Key, _ []byte) bool {
+		j.with(entry.LogOf(key), func(d *docket) { d.unresolved++ })
+		j.doubted.add(key)
+		return true
+	})
+	j.loadDoubted()
+	j.convertReports()
+	j.recount()
+	tally.Handle(env.Mux, j.serveTally)
+	lend.Handle(env.Mux, j.serveLend)
+	ledger.HandOver.Handle(env.Mux, j.serveHandOver)
+	return j
+}
+
+// Run works until ctx ends.
+func (j *Judge) Run(ctx context.Context) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	for _, run := range []func(context.Context){j.Ledger.Run, j.Homes.Run, j.review, j.doChores, j.tendCopies, j.tendRanges} {
+		running.Go(func() { run(ctx) })
+	}
+	// A crash may have kept heads from their verdicts, and a new directory may bring back a log.
+	for ctx.Err() == nil {
+		changed := j.env.Directory.Changed()
+		for _, log := range j.env.Directory.Get().Logs().All() {
+			j.reopen(log.ID())
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (j *Judge) with(log head.LogID, use func(*docket)) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if j.logs[log] == nil {
+		j.logs[log] = &docket{grown: make(chan struct{}), answered: time.Now()}
+	}
+	use(j.logs[log])
+}
+
+// leads reports whether this auditor is the first of a spot's that is up.
+func (j *Judge) leads(spot home.Spot) bool {
+	first := home.Of(j.env.Directory.Get(), spot, 1, j.Homes.Up)
+	return len(first) == 1 && first[0] == j.env.Self
+}
+
+// IsAsked reports whether auditors poll a log and ask it for proofs.
+func IsAsked(log *head.Log) bool { return log.URL != "" && !log.Retired }
+
+// Describe adds what only an auditor knows to a log's status.
+func (j *Judge) Describe(log *head.Log, s *api.LogStatus) {
+	j.with(log.ID(), func(d *docket) { s.Unresolved, s.FromPolls = max(d.unresolved, 0), d.fromPolls })
+	s.HeadsLastHour, s.Withholding = j.budget.LastHour(log.ID()), j.Withholding(log)
+	if m := j.Mirrors.Of(log.ID()); m != nil {
+		s.Throttled = m.Health().Throttled
+	}
+}

@@ -1,0 +1,58 @@
+package judge
+
+import (
+	"time"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/shared/feed"
+	"keelstone.example/treepollen/internal/shared/ledger"
+	"keelstone.example/treepollen/internal/shared/source"
+)
+
+// coverPolls is how many polls of a tagging log may go uncovered. It can show each auditor
+// another head, so they publish only enough to cover each other's.
+const coverPolls = 5
+
+func hasTiles(log *head.Log) bool { return source.HasTiles(log) && IsAsked(log) }
+
+// Polled implements ledger.Judge.
+func (j *Judge) Polled(h head.Head) {
+	j.with(h.LogID(), func(d *docket) {
+		if d.lastPoll != h.ID() {
+			d.lastPoll, d.fromPolls = h.ID(), d.fromPolls+1
+		}
+	})
+	switch {
+	case j.Check(h.LogID(), h.Tree()) != ledger.Consistent:
+		if !j.holdsTree(h, 0) {
+			j.publish(feed.Unresolved, now(h))
+		}
+	case j.holdsTree(h, polled): // A log may sign a frozen tree anew for every poll.
+	case !j.isOver(h.Log(), 0) || j.longUncovered(h):
+		p := j.bridged(h)
+		p.Polled = true
+		j.publish(feed.Main, p)
+	}
+}
+
+// holdsTree reports whether a public head with those marks has h's tree.
+func (j *Judge) holdsTree(h head.Head, marks feed.Marks) (held bool) {
+	_, held = j.firstOfTree(h, marks)
+	return held
+}
+
+func (j *Judge) longUncovered(h head.Head) (long bool) {
+	common := j.Common(h.Log(), 1)
+	covered := len(common) > 0 && common[0].Size() >= h.Size()
+	j.with(h.LogID(), func(d *docket) {
+		switch {
+		case covered:
+			d.uncoveredSince = time.Time{}
+		case d.uncoveredSince.IsZero():
+			d.uncoveredSince = time.Now()
+		case time.Since(d.uncoveredSince) >= coverPolls*j.env.Directory.Get().Timing().Poll:
+			long, d.uncoveredSince = true, time.Time{}
+		}
+	})
+	return long || len(common) == 0
+}

@@ -1,0 +1,261 @@
+package judge
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"keelstone.example/treepollen/evidence"
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/kv"
+	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/shared/entry"
+	"keelstone.example/treepollen/internal/shared/feed"
+	"keelstone.example/treepollen/internal/shared/home"
+	"keelstone.example/treepollen/internal/shared/ledger"
+	"keelstone.example/treepollen/internal/shared/mirror"
+)
+
+// Take implements ledger.Judge.
+func (j *Judge) Take(news ledger.News) {
+	j.prove(news.Evidence, news.Author == "")
+	open, _ := j.hold(news.Lane, news.Heads)
+	j.decide(open)
+	j.KeepReports(news.Notices)
+	var cleared []feed.Key
+	for _, e := range news.Notices {
+		switch e.Key[0] {
+		case entry.KindWithheld:
+			j.Feed.Append([]feed.Addition{{Entry: e}})
+		case entry.KindCleared:
+			// A proof to another branch than this auditor's says nothing here.
+			if to, err := peer.Decode[head.Tree](e.Body); err == nil && j.vouches(entry.LogOf(e.Key), to) {
+				cleared = append(cleared, entry.As(entry.KindHead, e.Key))
+			}
+		}
+	}
+	j.dismiss(cleared, true)
+}
+
+// vouches reports whether another auditor's proof to a tree counts here. While no fork is known,
+// all auditors are on one branch.
+func (j *Judge) vouches(log head.LogID, tree head.Tree) bool {
+	forks, _ := j.ForkCount(log)
+	verdict := j.Check(log, tree)
+	return verdict == ledger.Consistent || verdict == ledger.Unresolved && forks == 0
+}
+
+// hold stores public heads, durably. It returns those that still need a verdict, and those that are new.
+func (j *Judge) hold(lane feed.Lane, heads []ledger.Public) (open []head.Head, isNew []bool) {
+	for i := range heads {
+		p := &heads[i]
+		j.extendBranch(*p, lane == feed.Main)
+		if p.Polled {
+			p.Marks |= polled
+		}
+		if lane == feed.Main {
+			p.Marks |= atRelays
+		}
+		if j.Check(p.Head.LogID(), p.Head.Tree()) == ledger.Consistent {
+			p.Marks |= feed.Marks(ledger.Consistent)
+		} else { // A conflicting head stays open until its evidence is stored too.
+			p.Along = func(b *kv.Batch) { b.Set(openKey(entry.HeadKey(p.Head)), nil) }
+		}
+	}
+	isNew = j.KeepHeads(heads)
+	for i, p := range heads {
+		if marks := p.Marks & (polled | atRelays); !isNew[i] && marks != 0 {
+			j.Feed.Mark(&kv.Batch{}, marks, entry.HeadKey(p.Head))
+		}
+		if !isNew[i] {
+			continue
+		}
+		if p.Along != nil {
+			j.with(p.Head.LogID(), func(d *docket) { d.unresolved++ })
+			open = append(open, p.Head)
+		}
+		j.count(p, lane)
+	}
+	return open, isNew
+}
+
+// extendBranch follows the proofs that a log which nobody polls gave witnesses. With adopt, its
+// first head begins its branch. A head of the other lane never does: it may be a known fork.
+func (j *Judge) extendBranch(p ledger.Public, adopt bool) {
+	m := j.Mirrors.Of(p.Head.LogID())
+	if m == nil || IsAsked(p.Head.Log()) || p.Head.Size() == 0 {
+		return
+	}
+	if adopt {
+		m.Adopt(p.Head)
+	} else if _, begun := m.Tip(); !begun {
+		return
+	}
+	if b := p.Bridge; b != nil && b.To == p.Head.Tree() {
+		m.Learn(mirror.Link{From: b.From, To: p.Head, Proof: b.Proof})
+	}
+}
+
+// publish holds heads and passes on those that the lane has not had. Evidence that they bring goes first.
+func (j *Judge) publish(lane feed.Lane, heads ...ledger.Public) {
+	heads = slices.DeleteFunc(heads, func(p ledger.Public) bool {
+		record, held := j.Feed.Get(entry.HeadKey(p.Head))
+		return held && (lane != feed.Main || record.Marks&atRelays != 0) && (!p.Polled || record.Marks&polled != 0)
+	})
+	if len(heads) == 0 {
+		return
+	}
+	open, _ := j.hold(lane, heads)
+	j.decide(open)
+	entries := make([]feed.Entry, len(heads))
+	for i, p := range heads {
+		entries[i] = p.Entry()
+	}
+	j.Feed.Publish(lane, entries)
+}
+
+func now(h head.Head) ledger.Public { return ledger.Public{Head: h, Time: clock.Now().Unix()} }
+
+// Publish makes heads public as far as they need to be. One that is not shown to be on the
+// branch goes to every auditor. One that is current goes to every relay too, within its log's
+// budget. The rest stay with their homes.
+func (j *Judge) Publish(heads ...head.Head) {
+	var main, unresolved []ledger.Public
+	uncounted := map[head.LogID]int{}
+	for _, h := range heads {
+		switch verdict := j.Check(h.LogID(), h.Tree()); {
+		case verdict != ledger.Conflicting && j.isForRelays(h, verdict, uncounted[h.LogID()]):
+			if record, _ := j.Feed.Get(entry.HeadKey(h)); record.Marks&atRelays == 0 {
+				main, uncounted[h.LogID()] = append(main, j.bridged(h)), uncounted[h.LogID()]+1
+			}
+		case verdict != ledger.Consistent:
+			unresolved = append(unresolved, now(h))
+		}
+	}
+	j.publish(feed.Main, main...)
+	j.publish(feed.Unresolved, unresolved...)
+}
+
+// bridged adds the proof that nodes need where they get no tiles, or keep none so old.
+func (j *Judge) bridged(h head.Head) ledger.Public {
+	p := now(h)
+	if m := j.Mirrors.Of(h.LogID()); m != nil {
+		if after, _ := m.Seen(h.Size()); hasTiles(h.Log()) && clock.Now().Sub(after) < time.Hour {
+			return p
+		}
+		if bridge, ok := m.BridgeFrom(h.Size()); ok && bridge.From == h.Tree() && bridge.To != h.Tree() {
+			p.Bridge = &bridge
+		}
+	}
+	return p
+}
+
+// Witnessed makes public a head that its log has asked this auditor to cosign. The link is checked.
+func (j *Judge) Witnessed(link mirror.Link) {
+	h, lane := link.To, feed.Unresolved
+	if link.From.N > 0 {
+		j.UseLink(link, true)
+	}
+	p := now(h)
+	if link.From.N > 0 && !hasTiles(h.Log()) {
+		p.Bridge = &mirror.Bridge{From: link.From, To: h.Tree(), Proof: link.Proof}
+	}
+	if verdict := j.Check(h.LogID(), h.Tree()); verdict != ledger.Conflicting && j.isForRelays(h, verdict, 0) {
+		lane = feed.Main
+	}
+	j.publish(lane, p)
+}
+
+// Report takes evidence from anyone.
+func (j *Judge) Report(e evidence.Evidence) {
+	j.prove([]ledger.Piece{{Evidence: e, Time: clock.Now().Unix()}}, true)
+}
+
+func (j *Judge) serveHandOver(_ context.Context, _ string, body []byte) (struct{}, error) {
+	e, err := evidence.Parse(j.env.Directory.Get().Logs(), body)
+	if err == nil {
+		j.Report(e)
+	}
+	return struct{}{}, err
+}
+
+// prove keeps evidence and its heads. What no auditor has published yet, this one does.
+func (j *Judge) prove(pieces []ledger.Piece, firstHand bool) {
+	if len(pieces) == 0 {
+		return
+	}
+	var involved []ledger.Public
+	var heads []head.Head
+	for _, p := range pieces {
+		if p.IsOutsized() {
+			continue // Its heads stay within it.
+		}
+		j.extendBranch(ledger.Public{Head: p.Heads()[1]}, true)
+		for _, h := range p.Heads() {
+			involved, heads = append(involved, ledger.Public{Head: h, Time: p.Time}), append(heads, h)
+		}
+	}
+	_, isNew := j.hold(feed.Unresolved, involved)
+	for _, h := range heads {
+		j.doubted.add(entry.HeadKey(h))
+	}
+	kept := j.KeepEvidence(pieces)
+	if firstHand {
+		var main, unresolved []feed.Entry
+		for _, p := range kept {
+			main = append(main, p.Entry())
+		}
+		// An auditor that has another piece with the same key would never get these heads.
+		for i, p := range involved {
+			if isNew[i] {
+				unresolved = append(unresolved, j.bridged(p.Head).Entry())
+			}
+		}
+		j.Feed.Publish(feed.Main, main)
+		j.Feed.Publish(feed.Unresolved, unresolved)
+	}
+	for _, h := range heads {
+		if verdict := j.verdictOn(h); verdict != ledger.Unresolved {
+			j.close(h, verdict)
+		}
+	}
+	for _, p := range kept {
+		j.publishRivals(p.Heads()[0])
+	}
+}
+
+// publishRivals brings out the heads that this auditor keeps as a home, and that have the size of a fork.
+func (j *Judge) publishRivals(fork head.Head) {
+	var rivals []ledger.Public
+	for _, h := range j.copiesOfSize(fork) {
+		if h.Root() != fork.Root() {
+			rivals = append(rivals, now(h))
+		}
+	}
+	j.publish(feed.Unresolved, rivals...)
+}
+
+// copiesOfSize returns the first few heads of h's size that this auditor keeps as a home, and
+// learns their proofs.
+func (j *Judge) copiesOfSize(h head.Head) (copies []head.Head) {
+	d := j.env.Directory.Get()
+	if !slices.Contains(home.Of(d, home.SpotOf(h.LogID(), h.Size()), home.Searched, j.Homes.Up), j.env.Self) {
+		return nil
+	}
+	for _, e := range j.Homes.OfSize(h.LogID(), h.Size(), feed.Key{}, twinsCompared) {
+		if e.Key == entry.HeadKey(h) {
+			continue
+		}
+		if twin, bridge, err := entry.Open(d.Logs(), e); err == nil {
+			copies = append(copies, twin)
+			j.graft(h.LogID(), bridge)
+		}
+	}
+	return copies
+}
+
+func (j *Judge) graft(log head.LogID, bridge *mirror.Bridge) bool {
+	m := j.Mirrors.Of(log)
+	return m != nil && bridge != nil && m.Graft(*bridge)
+}

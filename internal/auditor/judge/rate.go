@@ -1,0 +1,209 @@
+package judge
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/auditor/budget"
+	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/kv"
+	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/shared/directory"
+	"keelstone.example/treepollen/internal/shared/entry"
+	"keelstone.example/treepollen/internal/shared/feed"
+	"keelstone.example/treepollen/internal/shared/home"
+	"keelstone.example/treepollen/internal/shared/ledger"
+)
+
+// tally gives marks to the auditor that counts their periods.
+const tally peer.Method[[]budget.Mark, struct{}] = "judge.tally/1"
+
+const (
+	// reportRenewal is how often a report is made again while the excess lasts.
+	reportRenewal = 5 * time.Minute
+	// reportDelay is how long other auditors leave a report to the first. They all see the excess at once.
+	reportDelay = 4 * time.Second
+	maxMarks    = 1 << 15
+	callLimit   = 3 * time.Second
+)
+
+type arrival struct {
+	at   time.Time
+	size int64
+}
+
+// date goes only by this auditor's own polls, and by the log's timestamp.
+func (j *Judge) date(h head.Head) budget.Dating {
+	var after, before time.Time
+	if m := j.Mirrors.Of(h.LogID()); m != nil && IsAsked(h.Log()) {
+		after, before = m.Seen(h.Size())
+	}
+	return budget.Date(h, after, before, clock.Now())
+}
+
+func (j *Judge) isOver(log *head.Log, uncounted int) bool {
+	return j.OverBudget(log.ID()) || j.budget.LastHour(log.ID())+uncounted > log.HeadsPerHour
+}
+
+// isForRelays bounds what every relay stores by what the log signs in an hour. A log that is not
+// polled has no verdicts and few dates, so its largest heads stand for its current ones.
+// uncounted is how many of the log's heads are ahead of h in its batch.
+func (j *Judge) isForRelays(h head.Head, verdict ledger.Verdict, uncounted int) (fits bool) {
+	if IsAsked(h.Log()) && verdict != ledger.Consistent || j.isOver(h.Log(), uncounted) {
+		return false
+	}
+	if current := j.date(h).Current; current || IsAsked(h.Log()) {
+		return current
+	}
+	j.with(h.LogID(), func(d *docket) {
+		d.undated = slices.DeleteFunc(d.undated, func(a arrival) bool { return clock.Now().Sub(a.at) > time.Hour })
+		fits = len(d.undated)+uncounted < h.Log().HeadsPerHour && !slices.ContainsFunc(d.undated, func(a arrival) bool { return a.size > h.Size() })
+	})
+	return fits
+}
+
+// count counts a new public head. One off the branch is a fork, not a rate.
+func (j *Judge) count(p ledger.Public, lane feed.Lane) {
+	h, dating := p.Head, j.date(p.Head)
+	if !dating.Current {
+		if lane == feed.Main && !IsAsked(h.Log()) && clock.Now().Unix()-p.Time < 3600 {
+			j.with(h.LogID(), func(d *docket) {
+				d.undated = append(d.undated[max(len(d.undated)-h.Log().HeadsPerHour, 0):], arrival{time.Unix(p.Time, 0), h.Size()})
+			})
+		}
+		return
+	}
+	if j.Check(h.LogID(), h.Tree()) != ledger.Conflicting {
+		delay := time.Duration(0)
+		if !j.leads(home.SpotNamed(h.LogID(), nil)) {
+			delay = reportDelay/4 + rand.N(reportDelay)
+		}
+		j.noteExcess(h.LogID(), j.budget.Count(h, dating, j.needsReport(h.LogID())), delay)
+	}
+}
+
+// recount restores the last hour's counts.
+func (j *Judge) recount() {
+	for _, log := range j.env.Directory.Get().Logs().All() {
+		m := j.Mirrors.Of(log.ID())
+		if m == nil {
+			continue
+		}
+		tip, _ := m.Tip()
+		left := 2 * log.HeadsPerHour
+		j.Feed.ScanBack(entry.Prefix(entry.KindHead, log.ID()), entry.SizePrefix(entry.KindHead, log.ID(), tip.Size()+1), func(record feed.Record) bool {
+			if left--; clock.Now().Unix()-record.Time < 3600 && ledger.VerdictOf(record) == ledger.Consistent {
+				if h, ok := j.Lookup(record.Key); ok {
+					j.budget.Count(h, j.date(h), false)
+				}
+			}
+			return left > 0
+		})
+	}
+}
+
+func (j *Judge) needsReport(log head.LogID) (needed bool) {
+	j.with(log, func(d *docket) { needed = d.excess == nil })
+	return needed && j.ReportAge(log) > reportRenewal
+}
+
+func (j *Judge) noteExcess(log head.LogID, heads []feed.Key, delay time.Duration) {
+	if heads != nil {
+		j.with(log, func(d *docket) { d.excess, d.excessDue = heads, time.Now().Add(delay) })
+	}
+}
+
+func (j *Judge) reportExcesses() {
+	for _, log := range j.env.Directory.Get().Logs().All() {
+		var heads []feed.Key
+		j.with(log.ID(), func(d *docket) {
+			if !time.Now().Before(d.excessDue) {
+				heads, d.excess = d.excess, nil
+			}
+		})
+		if heads != nil && j.ReportAge(log.ID()) > reportRenewal {
+			j.env.Log.Warn("a log has signed more heads than its budget", "origin", log.Origin)
+			report := []feed.Entry{ledger.NewReport(log.ID(), clock.Now(), heads)}
+			j.KeepReports(report)
+			j.Feed.Publish(feed.Main, report)
+		}
+	}
+}
+
+// Tally has a head that is new at its homes counted for the time in which its log signed it.
+func (j *Judge) Tally(h head.Head) {
+	periods := j.date(h).Periods
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	for _, period := range periods {
+		if len(j.marks) < maxMarks {
+			j.marks = append(j.marks, budget.Mark{Period: period, Key: entry.HeadKey(h)})
+		}
+	}
+}
+
+// sendMarks gives each counter its marks. Those that fail go to the next one next time.
+func (j *Judge) sendMarks(ctx context.Context, sending *sync.WaitGroup) {
+	j.mu.Lock()
+	marks := j.marks
+	j.marks = nil
+	j.mu.Unlock()
+	d, byCounter := j.env.Directory.Get(), map[string][]budget.Mark{}
+	for _, m := range marks {
+		for _, counter := range home.Of(d, home.SpotNamed(entry.LogOf(m.Key), m.Period.Name()), 1, j.Homes.Up) {
+			byCounter[counter] = append(byCounter[counter], m)
+		}
+	}
+	for counter, marks := range byCounter {
+		sending.Go(func() {
+			call, cancel := context.WithTimeout(ctx, callLimit)
+			defer cancel()
+			if counter == j.env.Self {
+				_, _ = j.serveTally(call, counter, marks)
+			} else if _, err := tally.Call(call, j.env.Net, counter, marks); err != nil {
+				j.Homes.Failed(counter)
+				j.mu.Lock()
+				defer j.mu.Unlock()
+				j.marks = append(j.marks, marks[:min(len(marks), maxMarks-len(j.marks))]...)
+			}
+		})
+	}
+}
+
+func (j *Judge) serveTally(_ context.Context, from string, marks []budget.Mark) (struct{}, error) {
+	d := j.env.Directory.Get()
+	if caller, _ := d.Node(from); caller.Role != directory.Auditor {
+		return struct{}{}, errors.New("only auditors count heads")
+	}
+	for _, m := range marks {
+		if log, known := d.Logs().ByID(entry.LogOf(m.Key)); known {
+			j.noteExcess(log.ID(), j.budget.Tally(log, m, j.needsReport(log.ID())), 0)
+		}
+	}
+	return struct{}{}, nil
+}
+
+// convertReports moves the reports of a store of format 2 into the ledger.
+func (j *Judge) convertReports() {
+	type report struct {
+		_     struct{} `cbor:",toarray"`
+		Time  int64
+		Heads []feed.Key
+	}
+	for _, log := range j.env.Directory.Get().Logs().All() {
+		id := log.ID()
+		key := kv.Key(kv.SpaceBudget, id[:])
+		stored, _ := j.env.Store.Get(key)
+		if old, err := peer.Decode[report](stored); err == nil {
+			j.KeepReports([]feed.Entry{ledger.NewReport(id, time.Unix(old.Time, 0), old.Heads)})
+			var b kv.Batch
+			b.Delete(key)
+			j.env.Store.Write(&b)
+		}
+	}
+}

@@ -1,0 +1,166 @@
+package judge
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"keelstone.example/treepollen/evidence"
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/kv"
+	"keelstone.example/treepollen/internal/shared/entry"
+	"keelstone.example/treepollen/internal/shared/feed"
+	"keelstone.example/treepollen/internal/shared/home"
+	"keelstone.example/treepollen/internal/shared/mirror"
+	"keelstone.example/treepollen/internal/shared/source"
+)
+
+const (
+	reviewPause = 250 * time.Millisecond
+	// A round looks at so many open heads of a log, and asks about so many of them.
+	scannedAtOnce, askedAtOnce = 2048, 16
+	askLimit                   = 20 * time.Second
+	// homesTime is how long other auditors wait for the word that a head is cleared.
+	homesTime = 30 * time.Second
+)
+
+// review goes through each log's open heads again and again, until ctx ends.
+func (j *Judge) review(ctx context.Context) {
+	var reviewing sync.WaitGroup
+	defer reviewing.Wait()
+	for clock.Sleep(ctx, reviewPause) {
+		for _, log := range j.env.Directory.Get().Logs().All() {
+			start := false
+			j.with(log.ID(), func(d *docket) {
+				start = d.unresolved > 0 && !d.reviewing && IsAsked(log)
+				d.reviewing = d.reviewing || start
+			})
+			if start {
+				reviewing.Go(func() {
+					defer j.with(log.ID(), func(d *docket) { d.reviewing = false })
+					for after, more := (feed.Key{}), true; more && ctx.Err() == nil; {
+						j.pressSuspect(ctx, log)
+						after, more = j.reviewSome(ctx, log, after)
+					}
+				})
+			}
+		}
+	}
+}
+
+// reviewSome asks the log about the next open heads that are due and that this auditor leads. It
+// asks their leads about those that are never cleared, and about one more, in case it has missed the word.
+func (j *Judge) reviewSome(ctx context.Context, log *head.Log, after feed.Key) (last feed.Key, more bool) {
+	var asking sync.WaitGroup
+	var answered atomic.Bool
+	scanned, asked, borrowed, start := 0, 0, false, clock.Now()
+	j.scanOpenAfter(log.ID(), after, func(key feed.Key, value []byte) bool {
+		if q := decodeQuestion(value); q.isDue() {
+			var ask func(context.Context, feed.Key) error
+			if j.leads(home.SpotOf(log.ID(), entry.SizeOf(key))) {
+				ask = j.ask
+			} else if record, _ := j.Feed.Get(key); j.staysPublic(record) {
+				ask = j.borrow
+			} else if !borrowed && start.Sub(time.Unix(record.Time, 0)) > homesTime {
+				ask, borrowed = j.borrow, true
+			}
+			if ask != nil {
+				asked++
+				asking.Go(func() {
+					err := ask(ctx, key)
+					if j.note(log, key, q, err); !j.IsOpen(key) {
+						answered.Store(true)
+					}
+				})
+			}
+		}
+		last, scanned = key, scanned+1
+		more = scanned == scannedAtOnce || asked == askedAtOnce
+		return !more
+	})
+	if asking.Wait(); more && !answered.Load() {
+		clock.Sleep(ctx, reviewPause*time.Duration(1+asked/4))
+	}
+	return last, more
+}
+
+// errNotAsked is for a head about which the log was not asked.
+var errNotAsked = errors.New("the log was not asked")
+
+// ask asks the log how an open head stands to the tip, and failing that to other heads: no log
+// can turn a fork into mere withholding by refusing one link.
+func (j *Judge) ask(ctx context.Context, key feed.Key) error {
+	h, ok := j.Lookup(key)
+	m := j.Mirrors.Of(entry.LogOf(key))
+	if !ok || m == nil {
+		return errNotAsked
+	}
+	ctx, cancel := context.WithTimeout(ctx, askLimit)
+	defer cancel()
+	var err error
+	switch tip, begun := m.Tip(); {
+	case j.Recall(h):
+		err = errNotAsked
+	case begun && h.Size() <= tip.Size():
+		err = m.Fetch(ctx, h.Tree())
+	case begun:
+		var link mirror.Link
+		if link, err = m.AskBetween(ctx, tip.Tree(), h); err == nil {
+			j.UseLink(link, false)
+		}
+	default:
+		err = errors.New("the log has served no head that could be followed")
+	}
+	j.decide([]head.Head{h})
+	if _, pinned := j.Opponent(key); j.IsOpen(key) && !pinned && !source.IsThrottled(err) {
+		for _, other := range j.neighbours(h) {
+			j.compare(ctx, m, h, other)
+		}
+	}
+	return err
+}
+
+// neighbours picks a few public heads to compare h with: the next smaller, the next larger, and
+// any two of the larger ones. Over the retries, each of those gets its turn.
+func (j *Judge) neighbours(h head.Head) (heads []head.Head) {
+	const considered = 64
+	var keys, larger []feed.Key
+	log := h.LogID()
+	j.Feed.ScanBack(entry.Prefix(entry.KindHead, log), entry.SizePrefix(entry.KindHead, log, h.Size()), func(record feed.Record) bool {
+		keys = append(keys, record.Key)
+		return false
+	})
+	j.Feed.Scan(entry.SizePrefix(entry.KindHead, log, h.Size()+1), kv.End(entry.Prefix(entry.KindHead, log)), func(record feed.Record) bool {
+		larger = append(larger, record.Key)
+		return len(larger) < considered
+	})
+	if len(larger) > 0 {
+		rest := larger[1:]
+		rand.Shuffle(len(rest), func(a, b int) { rest[a], rest[b] = rest[b], rest[a] })
+		keys = append(keys, larger[:min(len(larger), 3)]...)
+	}
+	for _, key := range keys {
+		if other, ok := j.Lookup(key); ok {
+			heads = append(heads, other)
+		}
+	}
+	return heads
+}
+
+func (j *Judge) compare(ctx context.Context, m *mirror.Mirror, a, b head.Head) {
+	if a.Size() > b.Size() {
+		a, b = b, a
+	}
+	link, err := m.AskBetween(ctx, a.Tree(), b)
+	if err != nil {
+		return
+	}
+	if verdict, e := evidence.Judge(a, b, evidence.Link{Proof: link.Proof, Root: link.From.Hash}); verdict == evidence.Fork {
+		j.Report(e)
+	}
+	j.UseLink(link, false)
+}

@@ -1,0 +1,147 @@
+package judge
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/kv"
+	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/shared/entry"
+	"keelstone.example/treepollen/internal/shared/feed"
+	"keelstone.example/treepollen/internal/shared/home"
+	"keelstone.example/treepollen/internal/shared/ledger"
+	"keelstone.example/treepollen/internal/shared/source"
+)
+
+const (
+	// A question is asked again after half the time for which it has waited, within these bounds.
+	minRetry, maxRetry = 2 * time.Second, 5 * time.Minute
+	// A log that turns one question away so often is not just busy: a rate limit picks no favourites.
+	maxTurnedAway = 16
+)
+
+// question is the state of the questions about an open head.
+type question struct {
+	_ struct{} `cbor:",toarray"`
+	// Last is when it was last asked, in Unix milliseconds, and Pause how long the next must wait.
+	Last  int64
+	Pause time.Duration
+	// Waited and Failed count only time in which this auditor kept asking, so that neither its
+	// absence nor a step of its clock is held against the log.
+	Waited, Failed time.Duration
+	TurnedAway     int
+}
+
+func decodeQuestion(value []byte) (q question) {
+	if len(value) > 0 {
+		q, _ = peer.Decode[question](value) // Any other state starts anew.
+	}
+	return q
+}
+
+func (q question) sinceLast() time.Duration { return clock.Now().Sub(time.UnixMilli(q.Last)) }
+
+func (q question) isDue() bool { return q.sinceLast() >= q.Pause || q.sinceLast() < 0 }
+
+// after returns the state once a question has ended in err, and whether the log has withheld
+// for limit by now. Only a question that failed counts. A log that throttles is owed patience,
+// unless it has been silent on all questions, or picks on this one.
+func (q question) after(err error, gap, silence, limit time.Duration) (next question, withheld bool) {
+	gap = min(max(gap, 0), 2*q.Pause)
+	q.Waited += gap
+	q.Pause = min(max(minRetry, q.Waited/2), maxRetry, limit/6)
+	switch {
+	case err == nil, errors.Is(err, errNotAsked), errors.Is(err, context.Canceled), source.IsPruned(err):
+		return q, false
+	case source.IsThrottled(err):
+		if source.WasTurnedAway(err) {
+			q.TurnedAway++
+		}
+		return q, q.Waited >= limit && (silence >= limit || q.TurnedAway >= maxTurnedAway)
+	default:
+		q.Failed += gap
+		return q, q.Failed >= limit
+	}
+}
+
+// note records how a question went, and reports a log that withholds.
+func (j *Judge) note(log *head.Log, key feed.Key, q question, err error) {
+	if err == nil {
+		j.Answered(log.ID())
+	}
+	var silence time.Duration
+	j.with(log.ID(), func(d *docket) {
+		if silence = time.Since(d.answered); d.suspect == (feed.Key{}) && err != nil && !errors.Is(err, errNotAsked) && !source.IsPruned(err) {
+			d.suspect = key
+		}
+	})
+	q, withheld := q.after(err, q.sinceLast(), silence, j.env.Directory.Get().Timing().Withholding)
+	q.Last = clock.Now().UnixMilli()
+	j.deciding.Lock()
+	open := j.IsOpen(key)
+	if open {
+		var b kv.Batch
+		b.Set(openKey(key), peer.Encode(q))
+		j.env.Store.Write(&b)
+	}
+	j.deciding.Unlock()
+	if open && withheld && len(j.Withheld(log.ID())) < shownWithheld {
+		notice := feed.Entry{Key: entry.As(entry.KindWithheld, key), Time: clock.Now().Unix()}
+		if _, known := j.Feed.Get(notice.Key); !known {
+			j.Feed.Append([]feed.Addition{{Entry: notice}})
+			j.Feed.Publish(feed.Unresolved, []feed.Entry{notice})
+		}
+	}
+}
+
+// pressSuspect keeps one failed question on time. Behind a long line of open heads, no question
+// would be asked often enough to show that the log withholds.
+func (j *Judge) pressSuspect(ctx context.Context, log *head.Log) {
+	var key feed.Key
+	j.with(log.ID(), func(d *docket) { key = d.suspect })
+	value, open := j.env.Store.Get(openKey(key))
+	if q := decodeQuestion(value); !open || !j.leads(home.SpotOf(log.ID(), entry.SizeOf(key))) {
+		j.with(log.ID(), func(d *docket) { d.suspect = feed.Key{} })
+	} else if q.isDue() {
+		j.note(log, key, q, j.ask(ctx, key))
+	}
+}
+
+// Answered notes that a log has answered a question.
+func (j *Judge) Answered(log head.LogID) { j.with(log, func(d *docket) { d.answered = time.Now() }) }
+
+// shownWithheld is about how many heads show that a log withholds.
+const shownWithheld = 4
+
+// Withheld names heads that a log has long failed to prove, and that are still unresolved.
+func (j *Judge) Withheld(log head.LogID) (keys []feed.Key) {
+	var over []feed.Key
+	prefix := entry.Prefix(entry.KindWithheld, log)
+	j.Feed.Scan(prefix, kv.End(prefix), func(notice feed.Record) bool {
+		key := entry.As(entry.KindHead, notice.Key)
+		if record, held := j.Feed.Get(key); held && ledger.VerdictOf(record) == ledger.Unresolved {
+			keys = append(keys, key)
+		} else if held || clock.Now().Sub(time.Unix(notice.Time, 0)) > time.Hour { // The head may be on its way.
+			over = append(over, notice.Key)
+		}
+		return len(keys) < shownWithheld
+	})
+	if len(over) > 0 {
+		j.Feed.Remove(&kv.Batch{}, over...)
+	}
+	return keys
+}
+
+// Withholding reports whether a log has long failed to prove some head, or to serve the hashes
+// of its own checkpoint.
+func (j *Judge) Withholding(log *head.Log) bool {
+	m := j.Mirrors.Of(log.ID())
+	if m == nil || !IsAsked(log) {
+		return false
+	}
+	since := m.Health().StalledSince
+	return !since.IsZero() && clock.Now().Sub(since) > j.env.Directory.Get().Timing().Withholding || len(j.Withheld(log.ID())) > 0
+}

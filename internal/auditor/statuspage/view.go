@@ -1,0 +1,127 @@
+package statuspage
+
+import (
+	"slices"
+	"time"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/shared/api"
+	"keelstone.example/treepollen/internal/shared/entry"
+	"keelstone.example/treepollen/internal/shared/feed"
+	"keelstone.example/treepollen/internal/shared/page"
+)
+
+// The overview shows a few items of each log, so that a storm from one log
+// cannot bury another's fork. A log's own page shows more at a time.
+const (
+	overviewItems = 2
+	pageItems     = 20
+)
+
+// selection is what a request asks for. With no log it is the overview.
+type selection struct {
+	log                  string
+	afterFork, afterOpen feed.Key
+}
+
+// view is all that the template shows.
+type view struct {
+	page.Summary
+	Cosigner string
+	// Rows has every log, or only the selected one.
+	Rows       []logView
+	Selected   bool
+	Unresolved int
+	Roll       []roleView
+	AllNodes   bool
+}
+
+// roleView is the roll of the relays, or of the auditors.
+type roleView struct {
+	Role          string
+	Heard, Silent []api.NodeStatus
+}
+
+// All counts the nodes.
+func (r roleView) All() int { return len(r.Heard) + len(r.Silent) }
+
+type logView struct {
+	api.LogStatus
+	ID     string
+	Polled bool
+
+	Evidence  []forkView
+	Open      []openView
+	NextForks string
+	NextOpen  string
+}
+
+// openView is an unresolved head.
+type openView struct {
+	Size       int64
+	Since      time.Time
+	Checkpoint string
+}
+
+// Load is the share of the head budget in use, from 0 to 100.
+func (l logView) Load() int { return min(100, (100*l.HeadsLastHour+l.HeadsPerHour-1)/l.HeadsPerHour) }
+
+func (p *site) view(s selection) (v view, found bool) {
+	d := p.env.Directory.Get()
+	status := p.status()
+	if s.log != "" {
+		status.Logs = slices.DeleteFunc(status.Logs, func(l api.LogStatus) bool {
+			log, known := d.Logs().ByOrigin(l.Origin)
+			return !known || log.ID().String() != s.log
+		})
+	}
+	v = view{Summary: page.Summarize(status), Selected: s.log != "", Roll: []roleView{{Role: "relay"}, {Role: "auditor"}}}
+	v.Still = v.Selected && len(v.Forked) > 0 // It cannot get worse, and a reload would close what the reader has opened.
+	if self, listed := d.Node(p.env.Self); listed {
+		v.Cosigner = head.CosignerKey(self.Name, self.Key)
+	}
+	for _, node := range v.Nodes {
+		for i := range v.Roll {
+			if role := &v.Roll[i]; role.Role == node.Role && node.Silent(v.Now) {
+				role.Silent = append(role.Silent, node)
+			} else if role.Role == node.Role {
+				role.Heard = append(role.Heard, node)
+			}
+		}
+	}
+	for _, status := range v.Logs {
+		if log, known := d.Logs().ByOrigin(status.Origin); known {
+			v.Rows = append(v.Rows, p.logView(log, status, s))
+			v.Unresolved += status.Unresolved
+		}
+	}
+	return v, !v.Selected || len(v.Rows) > 0
+}
+
+func (p *site) logView(log *head.Log, status api.LogStatus, s selection) logView {
+	row, limit := logView{LogStatus: status, ID: log.ID().String(), Polled: log.URL != ""}, overviewItems
+	if s.log != "" {
+		limit = pageItems
+	}
+	// One more than is shown tells whether there is a next page.
+	forks := p.judge.Forks([]*head.Log{log}, s.afterFork, limit+1)
+	if len(forks) > limit {
+		forks, row.NextForks = forks[:limit], formatKey(forks[limit-1].Key)
+	}
+	for _, fork := range forks {
+		if e, ok := p.verify(fork.JSON); ok {
+			row.Evidence = append(row.Evidence, p.forkView(fork.Key, e))
+		}
+	}
+	open := p.judge.Unresolved(log.ID(), s.afterOpen, limit+1)
+	if len(open) > limit {
+		open, row.NextOpen = open[:limit], formatKey(open[limit-1])
+	}
+	for _, key := range open {
+		record, _ := p.judge.Feed.Get(key)
+		if stamped, err := entry.Decode(record.Body); err == nil {
+			row.Open = append(row.Open, openView{entry.SizeOf(key), time.Unix(record.Time, 0), string(stamped.Checkpoint)})
+		}
+	}
+	return row
+}

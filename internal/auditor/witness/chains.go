@@ -1,0 +1,130 @@
+package witness
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/shared/ledger"
+	"keelstone.example/treepollen/internal/shared/mirror"
+	"keelstone.example/treepollen/internal/shared/pledge"
+)
+
+const (
+	// renewal replaces the copies of a pledge that keepers have lost.
+	renewal = time.Minute
+	// tiePolls is the pause between searches for loose chains.
+	tiePolls = 5
+	// keeperWait outlasts the pause after a failed dial, and ends before a log gives its call up.
+	keeperWait  = 2 * time.Second
+	keeperPause = 100 * time.Millisecond
+)
+
+// inTurn runs work alone, once the earlier pledges are known.
+func (w *Witness) inTurn(ctx context.Context, work func() error) error {
+	select {
+	case w.turn <- struct{}{}:
+		defer func() { <-w.turn }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	claims, err := w.book.Recall(ctx)
+	if err != nil {
+		return err
+	}
+	for _, claim := range claims {
+		w.chains[claim.Log], w.pledged = append(w.chains[claim.Log], claim), time.Time{}
+		// Once it is public, the judge works out its place on the branch.
+		if h, err := w.env.Directory.Get().Logs().Open(claim.Checkpoint); err == nil {
+			w.judge.Witnessed(mirror.Link{To: h})
+		}
+	}
+	return work()
+}
+
+// branchOf tests trees against one mirror, even if the log leaves the directory
+// and returns meanwhile. Two trees that pass cannot conflict.
+func (w *Witness) branchOf(log head.LogID) func(head.Tree) bool {
+	m := w.judge.Mirrors.Of(log)
+	return func(tree head.Tree) bool {
+		if tree.N == 0 || m == nil {
+			return tree.N == 0
+		}
+		root, known := m.RootAt(tree.N)
+		return known && root == tree.Hash
+	}
+}
+
+// latest returns the one tree that all of a log's cosignatures are prefixes of,
+// which is the empty tree if there are none. It fails if that is not known.
+func (w *Witness) latest(log head.LogID) (head.Tree, bool) {
+	chain, onBranch := w.chains[log], w.branchOf(log)
+	if len(chain) == 0 {
+		return head.Tree{Hash: head.EmptyRoot()}, true
+	}
+	largest := slices.MaxFunc(chain, func(a, b pledge.Claim) int { return cmp.Compare(a.Tree.N, b.Tree.N) })
+	for _, claim := range chain {
+		if claim.Tree != largest.Tree && (!onBranch(claim.Tree) || !onBranch(largest.Tree)) {
+			return head.Tree{}, false
+		}
+	}
+	w.chains[log] = []pledge.Claim{largest}
+	return largest.Tree, true
+}
+
+func (w *Witness) claims() []pledge.Claim {
+	return slices.Concat(slices.Collect(maps.Values(w.chains))...)
+}
+
+// pledgeChains returns nil once a quorum of today's keepers has the chains. Anyone
+// may repeat a witness call, so a call that moves nothing must cost no pledge.
+func (w *Witness) pledgeChains(ctx context.Context) error {
+	serial := w.env.Directory.Get().Serial()
+	if time.Since(w.pledged) < renewal && w.pledgedUnder == serial {
+		return nil
+	}
+	if err := w.book.Make(ctx, w.claims()); err != nil {
+		return err
+	}
+	w.pledged, w.pledgedUnder = time.Now(), serial
+	return nil
+}
+
+// awaitKeepers waits briefly for keepers that have only just come up. Some logs cannot even start
+// unless their first call succeeds.
+func (w *Witness) awaitKeepers(ctx context.Context) {
+	deadline := time.Now().Add(keeperWait)
+	for w.inTurn(ctx, func() error { return w.pledgeChains(context.WithoutCancel(ctx)) }) != nil {
+		if time.Now().After(deadline) || !clock.Sleep(ctx, keeperPause) {
+			return
+		}
+	}
+}
+
+// tieChains asks logs where the pledged trees lie that the judge cannot ask
+// about, because the key that signed them has left the directory.
+func (w *Witness) tieChains(ctx context.Context) {
+	for clock.Sleep(ctx, tiePolls*w.env.Directory.Get().Timing().Poll) {
+		var claims []pledge.Claim
+		_ = w.inTurn(ctx, func() error { // Run reports what fails.
+			claims = w.claims()
+			return nil
+		})
+		for _, claim := range claims {
+			m := w.judge.Mirrors.Of(claim.Log)
+			if m == nil || w.judge.Check(claim.Log, claim.Tree) != ledger.Unresolved {
+				continue
+			}
+			if _, err := w.env.Directory.Get().Logs().Open(claim.Checkpoint); err == nil {
+				continue
+			}
+			if link, err := m.AskPrefix(ctx, claim.Tree); err == nil {
+				w.judge.UseLink(link, false)
+			}
+		}
+	}
+}

@@ -1,0 +1,152 @@
+// Package witness makes an auditor cosign the public heads on its branch, on its
+// own for the relays' pollen, and on request as c2sp.org/tlog-witness describes.
+//
+// The safety rule is in Witness.advance: a log's cosigned head only ever moves
+// to one that provably extends it, and the move is pledged to other nodes before
+// any cosignature shows.
+package witness
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/auditor/judge"
+	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/shared/pledge"
+)
+
+const (
+	// Auditors see heads at slightly different times. Each cosigns the last few
+	// sizes, so that several agree on one.
+	sizesCosigned = 3
+	keptPerLog    = 8
+)
+
+// Witness is one auditor's cosigner.
+type Witness struct {
+	env      host.Env
+	judge    *judge.Judge
+	cosigner *head.Cosigner
+
+	// turn is held from reading the chains until the pledge is made.
+	turn chan struct{}
+	book *pledge.Book
+	// chains has each log's largest cosigned tree. After a restart there may be
+	// several, until they are shown to be on one branch.
+	chains map[head.LogID][]pledge.Claim
+	// pledged is when a quorum last took the chains, and zero if they have moved
+	// since. The keepers were those of the directory pledgedUnder.
+	pledged      time.Time
+	pledgedUnder uint64
+	// lastRound is when the newest public heads were last all cosigned.
+	lastRound time.Time
+
+	mu     sync.Mutex
+	recent map[head.LogID][]cosigned
+	serial int64
+}
+
+type cosigned struct {
+	head head.Head
+	line []byte
+	// serial is zero unless the head may become pollen. Anyone can have a tag cosigned.
+	serial int64
+}
+
+// New makes the witness of env's auditor.
+func New(env host.Env, j *judge.Judge) *Witness {
+	w := &Witness{
+		env: env, judge: j, cosigner: head.NewCosigner(env.Self, env.Key), book: pledge.NewBook(env),
+		turn: make(chan struct{}, 1), chains: map[head.LogID][]pledge.Claim{},
+		recent: map[head.LogID][]cosigned{}, serial: clock.Now().UnixMicro(),
+	}
+	Cosignatures.Handle(env.Mux, w.serveCosignatures)
+	return w
+}
+
+// Run cosigns the newest public heads until ctx ends.
+func (w *Witness) Run(ctx context.Context) {
+	select {
+	case <-w.judge.Feed.Ready():
+	case <-ctx.Done():
+	}
+	var tying sync.WaitGroup
+	defer tying.Wait()
+	tying.Go(func() { w.tieChains(ctx) })
+	for ctx.Err() == nil {
+		if err := w.inTurn(ctx, func() error { return w.cosignNewest(ctx) }); err != nil && ctx.Err() == nil {
+			w.env.Log.Debug("not cosigning", "err", err)
+		}
+		clock.Sleep(ctx, w.env.Directory.Get().Timing().Poll)
+	}
+}
+
+func (w *Witness) cosignNewest(ctx context.Context) error {
+	d := w.env.Directory.Get()
+	// A cosignature says that its head is the largest known. That may lag by a
+	// round, but never goes back, and never revives a head from before a pause.
+	sizes := sizesCosigned
+	if time.Since(w.lastRound) > 3*d.Timing().Poll {
+		sizes = 1
+	}
+	var heads []head.Head
+	for _, log := range d.Logs().All() {
+		onBranch := w.branchOf(log.ID())
+		latest, known := w.latest(log.ID())
+		if !known || !onBranch(latest) {
+			continue
+		}
+		for _, h := range w.judge.Common(log, sizes) {
+			if !w.offerAgain(h) && h.Size() >= latest.N && onBranch(h.Tree()) {
+				heads = append(heads, h)
+			}
+		}
+	}
+	_, err := w.advance(ctx, heads...)
+	for _, h := range heads {
+		w.offerAgain(h)
+	}
+	if err == nil {
+		w.lastRound = time.Now()
+	}
+	return err
+}
+
+// offerAgain reports whether h is cosigned already, and if so lets relays have that cosignature.
+func (w *Witness) offerAgain(h head.Head) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	recent := w.recent[h.LogID()]
+	at := slices.IndexFunc(recent, func(c cosigned) bool { return c.head.ID() == h.ID() })
+	if at >= 0 && recent[at].serial == 0 {
+		w.serial++
+		recent[at].serial = w.serial
+	}
+	return at >= 0
+}
+
+// advance pledges and cosigns heads, and returns the last signature line. The
+// caller holds the turn, and has shown that each head extends its log's latest.
+func (w *Witness) advance(ctx context.Context, heads ...head.Head) (line []byte, err error) {
+	for _, h := range heads {
+		// The chain moves even if the pledge fails, since some keepers may have it.
+		if latest, _ := w.latest(h.LogID()); h.Size() > latest.N {
+			w.chains[h.LogID()], w.pledged = []pledge.Claim{pledge.ClaimOf(h)}, time.Time{}
+		}
+	}
+	if err := w.pledgeChains(ctx); err != nil {
+		return nil, err
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, h := range heads {
+		line = w.cosigner.Cosign(h, clock.Now())
+		recent := slices.DeleteFunc(w.recent[h.LogID()], func(c cosigned) bool { return c.head.ID() == h.ID() })
+		w.recent[h.LogID()] = append(recent[max(len(recent)+1-keptPerLog, 0):], cosigned{head: h, line: line})
+	}
+	return line, nil
+}

@@ -1,0 +1,96 @@
+package cli
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"keelstone.example/treepollen/internal/command/nodedir"
+	"keelstone.example/treepollen/internal/machine/plaintext"
+	"keelstone.example/treepollen/internal/shared/directory"
+)
+
+const directoryPath = "/v1/directory"
+
+func newDirectoryCommand() *cobra.Command {
+	var keeper nodedir.Keeper
+	cmd := &cobra.Command{
+		Use:   "directory",
+		Short: "Keep the signed list of a network's logs and nodes",
+		Long: `The keeper of a network's directory works in a folder with three files:
+
+  keeper.key       the private key that every node trusts
+  directory.toml   the source, to edit by hand
+  directory        the latest signed edition
+
+"treepollen init" makes such a folder, and so does "treepollen directory init".`,
+		Example: `  cat entry.toml >> net/directory.toml
+  treepollen directory sign --dir net
+  treepollen directory push --dir net http://127.0.0.1:7000`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+	}
+	cmd.PersistentFlags().StringVar(&keeper.Dir, "dir", ".", "the keeper's `folder`")
+	cmd.AddCommand(
+		newDirectoryInitCommand(&keeper),
+		newDirectorySignCommand(&keeper),
+		newDirectoryShowCommand(&keeper),
+		newDirectoryPushCommand(&keeper),
+		newDirectoryHandoverCommand(&keeper),
+	)
+	return cmd
+}
+
+func newDirectoryInitCommand(keeper *nodedir.Keeper) *cobra.Command {
+	var logsFile string
+	cmd := &cobra.Command{
+		Use:   "init --logs FILE",
+		Short: "Make the keeper's key, and a source without nodes",
+		Long: `Init starts a network whose operators make their own keys. It prints the keeper's
+public key, which each of them gives to "treepollen keygen".`,
+		Example: `  treepollen directory init --dir keeper --logs logs.toml`,
+		Args:    noArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			logs, err := loadLogConfigs(logsFile)
+			if err != nil {
+				return err
+			}
+			key := nodedir.NewKey()
+			if err := keeper.Create(key, directory.Spec{Logs: logs}); err != nil {
+				return err
+			}
+			fmt.Fprintln(cmd.OutOrStdout(), directory.FormatKey(nodedir.Public(key)))
+			return nil
+		},
+	}
+	cmd.Flags().StringVar(&logsFile, "logs", "", "the TOML `file` that lists the logs")
+	requireFlags(cmd, "logs")
+	return cmd
+}
+
+func newDirectorySignCommand(keeper *nodedir.Keeper) *cobra.Command {
+	var force bool
+	cmd := &cobra.Command{
+		Use:   "sign",
+		Short: "Sign the source as the next edition",
+		Long: `Sign checks directory.toml, signs it under the next serial number, and lists what
+changed. To its peers a removed relay is a crashed one, so sign refuses to remove
+more than two in one edition, or to reorder the ring.`,
+		Example: `  treepollen directory sign --dir net`,
+		Args:    noArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			d, changes, err := keeper.Sign(force)
+			if err != nil {
+				return err
+			}
+			for _, change := range changes {
+				fmt.Fprintln(cmd.OutOrStdout(), plaintext.Escape(change))
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "Signed %s.\n", describeDirectory(d))
+			warnOfFewRelays(cmd.ErrOrStderr(), len(d.Relays()))
+			return nil
+		},
+	}
+	cmd.Flags().BoolVar(&force, "force", false, "sign a change that may lose acknowledged heads")
+	return cmd
+}

@@ -1,0 +1,53 @@
+package cli
+
+import (
+	"fmt"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"keelstone.example/treepollen/internal/command/nodedir"
+	"keelstone.example/treepollen/internal/shared/directory"
+)
+
+func newDirectoryHandoverCommand(keeper *nodedir.Keeper) *cobra.Command {
+	var to string
+	cmd := &cobra.Command{
+		Use:   "handover --to KEY",
+		Short: "Name the next keeper, so that nodes and clients follow by themselves",
+		Long: `Handover prints the source of the next edition, with a signed line that names the
+next keeper's public key. That keeper signs and pushes it. A node or client that
+has taken it no longer believes the old key.`,
+		Example: `  NEW=$(treepollen directory init --dir new --logs logs.toml)
+  treepollen directory handover --dir old --to "$NEW" > new/directory.toml
+  treepollen directory sign --dir new
+  treepollen directory push --dir new https://auditor.example`,
+		Args: noArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			next, err := directory.ParseKey(to)
+			if err != nil {
+				return fmt.Errorf("--to: %w", err)
+			}
+			key, err := keeper.Key()
+			if err != nil {
+				return err
+			}
+			d, err := nodedir.ReadDirectory(filepath.Join(keeper.Dir, nodedir.DirectoryFile), nodedir.Public(key))
+			if err != nil {
+				return err
+			}
+			spec, err := d.HandOver(key, next)
+			if err != nil {
+				return err
+			}
+			source, err := spec.Source()
+			if err != nil {
+				return err
+			}
+			return writeOutput(cmd.OutOrStdout(), "", source)
+		},
+	}
+	cmd.Flags().StringVar(&to, "to", "", "the next keeper's public `key`")
+	requireFlags(cmd, "to")
+	return cmd
+}

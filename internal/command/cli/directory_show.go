@@ -1,0 +1,113 @@
+package cli
+
+import (
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"keelstone.example/treepollen/internal/command/nodedir"
+	"keelstone.example/treepollen/internal/relay/custody"
+	"keelstone.example/treepollen/internal/shared/directory"
+)
+
+func newDirectoryShowCommand(keeper *nodedir.Keeper) *cobra.Command {
+	var keyText string
+	cmd := &cobra.Command{
+		Use:   "show [FILE | URL]",
+		Short: "Verify a signed directory and list what it holds",
+		Long: `Show lists the directory in --dir, in a file, or in use at a node, with the nodes
+in ring order. It takes the keeper's key from --keeper, or else from --dir, which
+may be the keeper's folder or a node's.`,
+		Example: `  treepollen directory show --dir net
+  treepollen directory show --keeper "$KEEPER" https://auditor.example`,
+		Args: wantArgs(0, 1, "at most one file or URL"),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			key, err := findKeeperKey(*keeper, keyText)
+			if err != nil {
+				return err
+			}
+			d, err := findDirectory(cmd.Context(), keeper.Dir, args, key)
+			if err != nil {
+				return err
+			}
+			printDirectory(cmd.OutOrStdout(), d, key)
+			return nil
+		},
+	}
+	cmd.Flags().StringVar(&keyText, "keeper", "", "the keeper's public `key`")
+	return cmd
+}
+
+func findKeeperKey(keeper nodedir.Keeper, text string) (ed25519.PublicKey, error) {
+	if text != "" {
+		return parseKeeperFlag(text)
+	}
+	if isNodeFolder(keeper.Dir) {
+		config, err := nodedir.LoadConfig(keeper.Dir)
+		return config.Keeper, err
+	}
+	key, err := keeper.Key()
+	if err != nil {
+		return nil, err
+	}
+	return nodedir.Public(key), nil
+}
+
+func isNodeFolder(dir string) bool {
+	_, err := os.Stat(filepath.Join(dir, nodedir.ConfigFile))
+	return err == nil
+}
+
+func findDirectory(ctx context.Context, dir string, args []string, keeper ed25519.PublicKey) (*directory.Directory, error) {
+	switch {
+	case len(args) == 0 && !isNodeFolder(dir):
+		return nodedir.ReadDirectory(filepath.Join(dir, nodedir.DirectoryFile), keeper)
+	case len(args) == 0:
+		folder := nodedir.Folder{Dir: dir, Config: nodedir.Config{Keeper: keeper}}
+		return folder.Directory(slog.Default())
+	case strings.Contains(args[0], "://"):
+		signed, err := askNode(ctx, http.MethodGet, args[0], directoryPath, nil)
+		if err != nil {
+			return nil, err
+		}
+		return directory.OpenNamed(args[0], signed, keeper)
+	default:
+		return nodedir.ReadDirectory(args[0], keeper)
+	}
+}
+
+func describeDirectory(d *directory.Directory) string {
+	return fmt.Sprintf("directory %d (logs: %d, relays: %d, auditors: %d)", d.Serial(), len(d.Logs().All()), len(d.Relays()), len(d.Auditors()))
+}
+
+// warnOfFewRelays names the one promise that the smallest network cannot keep.
+func warnOfFewRelays(out io.Writer, relays int) {
+	if relays < 4 {
+		fmt.Fprintln(out, "Warning: with three relays, each can read the others' pending heads, though no client's address. From four on, none can alone.")
+	}
+}
+
+func printDirectory(out io.Writer, d *directory.Directory, keeper ed25519.PublicKey) {
+	sizing := d.Sizing()
+	fmt.Fprintf(out, "%s\nkeeper:  %s\nquorum:  %d\ntiming:  %v\n", describeDirectory(d), directory.FormatKey(keeper), d.Quorum(), d.Timing())
+	fmt.Fprintf(out, "custody: %d copies beside the relay's own; it takes %d to open one\n\n", sizing.Copies, custody.Threshold(d))
+	var logs, nodes [][]any
+	for _, log := range d.Logs().All() {
+		logs = append(logs, []any{log.Origin, log.API, log.HeadsPerHour, log.URL})
+	}
+	printTable(out, "LOG\tAPI\tHEADS/HOUR\tURL", logs)
+	for _, node := range slices.Concat(d.Relays(), d.Auditors()) {
+		nodes = append(nodes, []any{node.Name, node.Role, node.Addr, node.URL})
+	}
+	fmt.Fprintln(out)
+	printTable(out, "NODE\tROLE\tADDR\tURL", nodes)
+}

@@ -1,0 +1,102 @@
+package cli
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"keelstone.example/treepollen/head"
+)
+
+// rawHead is an unverified head, and where it came from.
+type rawHead struct {
+	name string
+	data []byte
+}
+
+func (r rawHead) open(logs *head.Logs) (head.Head, error) {
+	h, err := logs.OpenAny(r.data)
+	if err != nil {
+		return head.Head{}, fmt.Errorf("%s: %w", r.name, err)
+	}
+	return h, nil
+}
+
+// readRawHeads reads files with heads in them, as other programs leave them. logs may be nil.
+func readRawHeads(cmd *cobra.Command, logs *head.Logs, paths []string) ([]rawHead, error) {
+	var heads []rawHead
+	for _, path := range paths {
+		data, err := readInput(cmd, path)
+		if err != nil {
+			return nil, err
+		}
+		pieces, err := headsIn(logs, data)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		for i, piece := range pieces {
+			name := path
+			if len(pieces) > 1 {
+				name = fmt.Sprintf("%s, head %d", path, i+1)
+			}
+			heads = append(heads, rawHead{name, piece})
+		}
+	}
+	return heads, nil
+}
+
+// goLookup matches what comes before the head in the go command's cached
+// look-ups: a record's number and its go.sum lines, which must not be sent.
+var goLookup = regexp.MustCompile(`^\d+\r?\n(\S+ \S+ h1:\S+\r?\n)+\r?\n`)
+
+func headsIn(logs *head.Logs, data []byte) ([][]byte, error) {
+	text := bytes.TrimSpace(trimMark(data))
+	if isList := bytes.HasPrefix(text, []byte("[")) && json.Valid(text); isList || head.IsSTH(text) {
+		return headsInJSON(text)
+	}
+	data = goLookup.ReplaceAll(trimMark(data), nil)
+	// Only its signature shows that a text which looks like several heads is one.
+	if logs != nil {
+		if h, err := logs.OpenHeld(data); err == nil {
+			return [][]byte{h.Bytes()}, nil
+		}
+	}
+	pieces := slices.Collect(head.Split(data))
+	if len(pieces) == 0 {
+		return nil, errors.New("holds no head")
+	}
+	return pieces, nil
+}
+
+// headsInJSON takes every string that is a checkpoint, wherever it is. That reads
+// Sigstore's bundles, the attestations that wrap them, and Rekor's answers.
+func headsInJSON(data []byte) (pieces [][]byte, err error) {
+	isBundle, seen := false, map[string]bool{}
+	for decoder := json.NewDecoder(bytes.NewReader(data)); err == nil; {
+		var token json.Token
+		token, err = decoder.Token()
+		text, _ := token.(string)
+		isBundle = isBundle || text == "verificationMaterial" || text == "rekorBundle"
+		if strings.Contains(text, "\n\n— ") && !seen[text] {
+			pieces, seen[text] = append(pieces, head.InSeries([]byte(text))), true
+		}
+	}
+	switch {
+	case !errors.Is(err, io.EOF):
+		return nil, fmt.Errorf("not valid JSON: %w", err)
+	case len(pieces) > 0:
+		return pieces, nil
+	case isBundle:
+		return nil, errors.New("this Sigstore bundle has no inclusion proof with a checkpoint, and so no head")
+	case !head.IsSTH(data):
+		return nil, errors.New("holds no head")
+	}
+	return [][]byte{data}, nil
+}

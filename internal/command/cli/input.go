@@ -1,0 +1,82 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/command/loglist"
+	"keelstone.example/treepollen/internal/machine/plaintext"
+)
+
+const maxInputFile = 16 << 20
+
+// readInput reads a file, or standard input for "-".
+func readInput(cmd *cobra.Command, path string) ([]byte, error) {
+	in := cmd.InOrStdin()
+	if path != "-" {
+		file, err := os.Open(path)
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+		in = file
+	}
+	data, err := readUnlessInterrupted(cmd.Context(), io.LimitReader(in, maxInputFile+1))
+	switch {
+	case err != nil:
+		return nil, err
+	case len(data) > maxInputFile:
+		return nil, fmt.Errorf("%s: larger than %d MiB", path, maxInputFile>>20)
+	case plaintext.IsUTF16(data):
+		return nil, fmt.Errorf("%s: is UTF-16; save it as UTF-8", path)
+	}
+	return data, nil
+}
+
+// readUnlessInterrupted lets Ctrl-C end a wait for a terminal or a pipe.
+func readUnlessInterrupted(ctx context.Context, in io.Reader) ([]byte, error) {
+	var data bytes.Buffer
+	read := make(chan error, 1)
+	go func() {
+		_, err := data.ReadFrom(in)
+		read <- err
+	}()
+	select {
+	case err := <-read:
+		return data.Bytes(), err
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+}
+
+func trimMark(data []byte) []byte { return bytes.TrimPrefix(data, []byte("\ufeff")) }
+
+// readLogs reads a logs file, or a list in JSON such as Sigstore's trusted_root.json.
+func readLogs(cmd *cobra.Command, path string) (*head.Logs, error) {
+	data, err := readInput(cmd, path)
+	if err != nil {
+		return nil, err
+	}
+	if !bytes.HasPrefix(bytes.TrimSpace(trimMark(data)), []byte("{")) {
+		return head.ParseLogs(path, data)
+	}
+	list, err := loglist.Parse(path, data)
+	if err != nil {
+		return nil, err
+	}
+	return head.NewLogs(list.Logs)
+}
+
+func loadLogConfigs(path string) ([]head.LogConfig, error) {
+	logs, err := head.LoadLogs(path)
+	if err != nil {
+		return nil, err
+	}
+	return logs.Configs(), nil
+}

@@ -1,0 +1,98 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"net"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"keelstone.example/treepollen/internal/command/nodedir"
+	"keelstone.example/treepollen/internal/machine/safefile"
+	"keelstone.example/treepollen/internal/shared/directory"
+)
+
+const entryFile = "entry.toml"
+
+type keygenFlags struct {
+	node    directory.Node
+	config  nodedir.Config
+	keeper  string
+	proxies []string
+}
+
+func newKeygenCommand() *cobra.Command {
+	var f keygenFlags
+	cmd := &cobra.Command{
+		Use:   "keygen NODE_DIR --name NAME --role ROLE --addr HOST:PORT --keeper KEY",
+		Short: "Make a node's folder and key, to join a network",
+		Long: `Keygen makes a node's folder with a new private key, which never has to leave
+this machine. It prints the node's public entry, and keeps a copy of that in
+NODE_DIR/entry.toml.
+
+Send the entry to the keeper of the network's directory. Save the signed
+directory that comes back as NODE_DIR/directory, and run "treepollen serve".`,
+		Example: `  treepollen keygen node --name acme --role relay --keeper "$KEEPER" \
+      --addr relay.acme.example:7001 --url https://acme.example --trusted-proxy 127.0.0.1`,
+		Args:              wantArgs(1, 1, "a folder for the new node"),
+		ValidArgsFunction: completeFolders,
+		RunE: func(cmd *cobra.Command, args []string) error {
+			entry, err := f.write(args[0])
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.ErrOrStderr(), "Send this entry to the keeper, and save the signed directory as %s.\n",
+				filepath.Join(args[0], nodedir.DirectoryFile))
+			_, err = cmd.OutOrStdout().Write(entry)
+			return err
+		},
+	}
+	flags := cmd.Flags()
+	flags.SortFlags = false
+	flags.StringVar(&f.node.Name, "name", "", "the node's name: lower-case letters, digits and hyphens")
+	flags.StringVar((*string)(&f.node.Role), "role", "", "relay or auditor")
+	flags.StringVar(&f.node.Addr, "addr", "", "the `host:port` at which other nodes reach it")
+	flags.StringVar(&f.keeper, "keeper", "", "the keeper's public `key`")
+	flags.StringVar(&f.node.URL, "url", "", "the `URL` at which clients reach it")
+	flags.StringVar(&f.config.Listen, "listen", "127.0.0.1:7000", "the `address` on which it serves clients, or their front proxy")
+	flags.StringVar(&f.config.PeerListen, "peer-listen", "", "the `address` on which it serves other nodes (default the port of --addr)")
+	flags.StringVar(&f.config.MetricsListen, "metrics-listen", "127.0.0.1:7002", "the private `address` for metrics; empty for none")
+	addProxyFlag(cmd, &f.proxies)
+	requireFlags(cmd, "name", "role", "addr", "keeper")
+	return cmd
+}
+
+func (f *keygenFlags) write(dir string) (entry []byte, err error) {
+	key := nodedir.NewKey()
+	f.node.Key = nodedir.Public(key)
+	if err := f.node.Check(); err != nil {
+		return nil, fmt.Errorf("--%w", err)
+	}
+	if f.config.Keeper, err = parseKeeperFlag(f.keeper); err != nil {
+		return nil, err
+	}
+	if f.config.TrustedProxies, err = nodedir.ParseProxies(f.proxies); err != nil {
+		return nil, fmt.Errorf("--trusted-proxy: %w", err)
+	}
+	f.config.Name = f.node.Name
+	f.config.PeerListen = cmp.Or(f.config.PeerListen, listenAddrFor(f.node.Addr))
+	if entry, err = f.node.Source(); err != nil {
+		return nil, err
+	}
+	entry = append([]byte("\n"), entry...) // so that it can be appended to any file
+	if err := nodedir.Write(dir, f.config, key, nil); err != nil {
+		return nil, err
+	}
+	return entry, safefile.Replace(filepath.Join(dir, entryFile), entry, 0o644)
+}
+
+// listenAddrFor takes all interfaces, since the address that peers dial may be
+// a router's. A node that is listed on loopback stays there.
+func listenAddrFor(addr string) string {
+	host, port, _ := net.SplitHostPort(addr)
+	if host == "localhost" || net.ParseIP(host).IsLoopback() {
+		return addr
+	}
+	return ":" + port
+}

@@ -1,0 +1,242 @@
+package cli
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+
+	"github.com/spf13/cobra"
+
+	"keelstone.example/treepollen/client"
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/plaintext"
+	"keelstone.example/treepollen/internal/machine/safefile"
+	"keelstone.example/treepollen/internal/shared/source"
+)
+
+// worryingRounds is when a head that is still unproven deserves a warning.
+const worryingRounds = 5
+
+// The exit statuses of pollinate, beside 0 and 1.
+const (
+	exitConflict = 3
+	exitForked   = 4
+)
+
+type pollinateFlags struct {
+	config          client.Config
+	directory, logs string
+	auditors        []string
+	quorum          int
+	noFetch         bool
+}
+
+func newPollinateCommand() *cobra.Command {
+	var f pollinateFlags
+	cmd := &cobra.Command{
+		Use:   "pollinate --state FILE --keeper KEY --directory URL [HEAD...]",
+		Short: "Fetch each log's head, hand it to relays, and keep it until it is proven",
+		Long: `Pollinate is a client for cron. It fetches the current head of each log that has a url,
+adds the heads in any files given, and hands in all that it holds. It keeps a head
+in the state file, and offers it to other relays in later runs, until it has
+verified a proof from that head to one that a quorum of auditors cosigned.
+
+A file may hold checkpoints, a CT head in JSON, a Sigstore bundle, or a head that
+the go command stored. Logs, relays and auditors come from the signed directory,
+which every run refreshes. --logs, --relay and --auditor replace parts of it, or all.
+
+Exit status:
+  0  every log answered, and every head was acknowledged or proven
+  1  any other trouble
+  3  one of your heads conflicts with another that its log signed
+  4  a log that you use has forked
+With 3 and 4, the verified evidence is saved beside the state file.`,
+		Example: `  treepollen pollinate --state heads.json --keeper "$KEEPER" --directory https://relay.example
+  treepollen pollinate --state heads.json --logs logs.toml --relay https://relay.example \
+      --auditor "$VKEY1" --auditor "$VKEY2" --quorum 2 --no-fetch release.sigstore.json`,
+		RunE: f.run,
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&f.config.StateFile, "state", "", "the `file` that keeps heads between runs")
+	flags.StringVar(&f.directory, "directory", "", "where to get the first directory: any node's `URL`, or a file")
+	flags.StringVar(&f.config.Keeper, "keeper", "", "the public `key` that signs the directory")
+	flags.StringArrayVar(&f.config.Relays.URLs, "relay", nil, "a relay's `URL` (repeatable)")
+	flags.StringVar(&f.logs, "logs", "", "the `file` that lists the logs")
+	flags.StringArrayVar(&f.auditors, "auditor", nil, "an auditor's cosigning `vkey` (repeatable)")
+	flags.IntVar(&f.quorum, "quorum", 0, "how many auditors must vouch for a head")
+	flags.BoolVar(&f.noFetch, "no-fetch", false, "ask no log for its head")
+	flags.DurationVar(&f.config.Relays.Timeout, "timeout", client.DefaultTimeout, "how long to wait for each relay")
+	flags.DurationVar(&f.config.Wait, "wait", client.DefaultWait, "how long to wait for the auditors' verdicts; 0 does not wait")
+	requireFlags(cmd, "state")
+	cmd.MarkFlagsRequiredTogether("auditor", "quorum")
+	return cmd
+}
+
+func (f *pollinateFlags) run(cmd *cobra.Command, paths []string) error {
+	if err := f.configure(cmd); err != nil {
+		return err
+	}
+	c, err := client.Open(f.config)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	if err := f.refresh(cmd, c); err != nil {
+		return err
+	}
+	files, err := readRawHeads(cmd, c.Logs(), paths)
+	if err != nil {
+		return err
+	}
+
+	// One log that is down, or one bad file, must not keep the other heads back.
+	heads, problems := f.gather(cmd.Context(), c.Logs(), files)
+	for _, h := range heads {
+		if err := c.Add(h); err != nil {
+			result := c.Submit(cmd.Context(), h)
+			problems = append(problems, fmt.Errorf("%v is not kept, and was handed in once (%s): %w", h, describeResult(result), err))
+		}
+	}
+	outcomes, err := c.Pollinate(cmd.Context())
+	printOutcomes(cmd.OutOrStdout(), cmd.ErrOrStderr(), outcomes)
+	if n := c.SetAside(); n > 0 {
+		fmt.Fprintf(cmd.ErrOrStderr(), "warning: %d heads in the state file verify under no known key; they stay there\n", n)
+	}
+	err = errors.Join(err, errors.Join(problems...), f.saveEvidence(cmd.ErrOrStderr(), c.Forks()))
+	switch {
+	case errors.Is(err, client.ErrConflict):
+		return exitError{err, exitConflict}
+	case errors.Is(err, client.ErrForked):
+		return exitError{err, exitForked}
+	}
+	return err
+}
+
+func (f *pollinateFlags) configure(cmd *cobra.Command) (err error) {
+	switch {
+	case f.config.StateFile == "":
+		return errors.New("--state needs a file name")
+	case f.config.Keeper != "":
+		_, err = parseKeeperFlag(f.config.Keeper)
+	case f.directory != "":
+		return errors.New("--directory needs --keeper, the key that signs it")
+	case f.logs == "" || len(f.config.Relays.URLs) == 0 || len(f.auditors) == 0:
+		return errors.New("give --keeper and --directory, or else --logs, --relay, --auditor and --quorum")
+	}
+	if err = errors.Join(err, checkRelayURLs(f.config.Relays.URLs)); err != nil {
+		return err
+	}
+	if f.config.Wait == 0 {
+		f.config.Wait = -1
+	}
+	if isNodeURL(f.directory) {
+		f.config.Directory = f.directory
+	}
+	if f.logs != "" {
+		if f.config.Logs, err = readLogs(cmd, f.logs); err != nil {
+			return err
+		}
+	}
+	if len(f.auditors) > 0 {
+		f.config.Auditors, err = head.NewQuorum(f.auditors, f.quorum)
+	}
+	return err
+}
+
+// refresh comes before the heads are opened, since a log or its key may be new.
+func (f *pollinateFlags) refresh(cmd *cobra.Command, c *client.Client) error {
+	if f.directory != f.config.Directory {
+		signed, err := readInput(cmd, f.directory)
+		if err != nil {
+			return fmt.Errorf("--directory wants a URL such as https://relay.example, or a file: %w", err)
+		}
+		if err := c.UseDirectory(signed); err != nil {
+			return fmt.Errorf("%s: %w", f.directory, err)
+		}
+	}
+	err := c.Refresh(cmd.Context())
+	if err != nil && c.Serial() > 0 {
+		fmt.Fprintf(cmd.ErrOrStderr(), "warning: going on with directory %d: %.300s\n", c.Serial(), plaintext.Escape(err.Error()))
+		return nil
+	}
+	return err
+}
+
+// gather returns the heads in the files and at the logs, and what went wrong with the others.
+func (f *pollinateFlags) gather(ctx context.Context, logs *head.Logs, files []rawHead) (heads []head.Head, problems []error) {
+	var mu sync.Mutex
+	note := func(h head.Head, err error) {
+		mu.Lock()
+		defer mu.Unlock()
+		if err != nil {
+			problems = append(problems, errors.New(plaintext.Escape(err.Error())))
+		} else {
+			heads = append(heads, h)
+		}
+	}
+	for _, raw := range files {
+		note(raw.open(logs))
+	}
+	var fetches sync.WaitGroup
+	for _, log := range logs.All() {
+		if log.URL == "" || log.Retired || f.noFetch {
+			continue
+		}
+		fetches.Go(func() {
+			// The default client does not name itself, so the log cannot show pollinators an honest face.
+			h, err := source.New(log, nil).Latest(ctx, logs)
+			if err != nil {
+				err = fmt.Errorf("fetching the head of %q: %w", log.Origin, err)
+			}
+			note(h, err)
+		})
+	}
+	fetches.Wait()
+	return heads, problems
+}
+
+// saveEvidence gives each piece a file of its own, whose name follows from its content.
+func (f *pollinateFlags) saveEvidence(out io.Writer, forks []client.Fork) error {
+	for _, fork := range forks {
+		data, err := fork.Evidence.MarshalJSON()
+		if err != nil {
+			return err
+		}
+		sum := sha256.Sum256(data)
+		path := fmt.Sprintf("%s.fork-%x.json", f.config.StateFile, sum[:8])
+		if err := safefile.Replace(path, append(data, '\n'), 0o600); err != nil {
+			return fmt.Errorf("the evidence is only in the state file: %w", err)
+		}
+		printFork(out, fork.Evidence)
+		fmt.Fprintf(out, "  the evidence is saved as %s\n", plaintext.Escape(path))
+		if !fork.Own.IsZero() {
+			fmt.Fprintf(out, "  Distrust whatever you checked against your head of size %d.\n", fork.Own.Size())
+			fmt.Fprintln(out, `  Relays pass it on in a crowd; "treepollen report" tells an auditor now, and shows it your address.`)
+		}
+	}
+	return nil
+}
+
+func printOutcomes(out, warnings io.Writer, outcomes []client.Outcome) {
+	var rows [][]any
+	for _, o := range outcomes {
+		fate := "kept"
+		switch {
+		case !o.CoveredBy.IsZero():
+			fate = "proven, let go"
+		case o.Conflict != nil:
+			fate = "CONFLICTS, kept"
+		case o.Rounds >= worryingRounds:
+			fmt.Fprintf(warnings, "warning: %v is still unproven after %d rounds: %s\n", o.Head, o.Rounds, o.Cause)
+		}
+		if o.OverBudget {
+			fmt.Fprintf(warnings, "warning: the relay says that the log signs too many heads, so %v may be a tag that marks you\n", o.Head)
+		}
+		o.Alleged, o.OverBudget = false, false // Both are told above.
+		rows = append(rows, []any{o.Head.Origin(), o.Head.Size(), fate, o.Relay, describeResult(o.Result), o.Cause})
+	}
+	printTable(out, "LOG\tSIZE\tHEAD\tRELAY\tANSWER\tWHY KEPT", rows)
+}

@@ -1,0 +1,85 @@
+package cli
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"keelstone.example/treepollen/evidence"
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/plaintext"
+)
+
+type verifyFlags struct {
+	logsFile string
+	keys     []string
+}
+
+func newVerifyCommand() *cobra.Command {
+	var f verifyFlags
+	cmd := &cobra.Command{
+		Use:   "verify (--logs FILE | --key KEY) EVIDENCE.json",
+		Short: "Check evidence of a fork, offline",
+		Long: `Verify checks both signatures and both proofs of each piece of evidence in a file
+("-" is standard input). The file may be one evidence object, an alert, a page of
+/v1/forks, a relay's answer or a client's state.
+
+It trusts only the keys that you give. It exits with 0 only if some piece proves a
+fork, and every other piece does too or is signed by a key that you did not give.`,
+		Example: `  treepollen verify --logs logs.toml evidence.json
+  curl -s https://auditor.example/v1/forks | treepollen verify --key "$LOG_KEY" -`,
+		Args: wantArgs(1, 1, "one evidence file"),
+		RunE: f.run,
+	}
+	cmd.Flags().StringVar(&f.logsFile, "logs", "", "the `file` with the log's key: a logs file, or a list that \"logs import\" reads")
+	cmd.Flags().StringArrayVar(&f.keys, "key", nil, "the log's `key`: a note verifier key, or DER in base64 or PEM (repeat it after a rotation)")
+	cmd.MarkFlagsOneRequired("logs", "key")
+	cmd.MarkFlagsMutuallyExclusive("logs", "key")
+	return cmd
+}
+
+func (f *verifyFlags) run(cmd *cobra.Command, args []string) (err error) {
+	var logs *head.Logs
+	if len(f.keys) == 0 {
+		if logs, err = readLogs(cmd, f.logsFile); err != nil {
+			return err
+		}
+	}
+	pieces, err := readEvidence(cmd, args[0])
+	if err != nil {
+		return err
+	}
+	var failed, foreign []error
+	for _, piece := range pieces {
+		e, err := f.verify(logs, piece)
+		if refusal, ok := errors.AsType[*head.Refusal](err); ok && refusal.Reason == head.UnknownKey {
+			foreign = append(foreign, fmt.Errorf("%s proves no fork under the keys given: %w", piece.name, err))
+		} else if err != nil {
+			failed = append(failed, fmt.Errorf("%s proves no fork: %w", piece.name, err))
+		} else {
+			printFork(cmd.OutOrStdout(), e)
+		}
+	}
+	if len(failed) > 0 || len(foreign) == len(pieces) {
+		return errors.Join(append(failed, foreign...)...)
+	}
+	for _, err := range foreign {
+		fmt.Fprintln(cmd.ErrOrStderr(), "warning:", plaintext.Escape(err.Error()))
+	}
+	return nil
+}
+
+// verify takes a bare key to be that of the log which the evidence names. A CT
+// log does not sign its origin, so there the key alone says who has forked.
+func (f *verifyFlags) verify(logs *head.Logs, piece rawEvidence) (e evidence.Evidence, err error) {
+	if logs == nil {
+		var claim struct{ Origin string }
+		_ = json.Unmarshal(piece.data, &claim) // NewLogs names what is missing.
+		if logs, err = head.NewLogs([]head.LogConfig{{Origin: claim.Origin, Keys: f.keys}}); err != nil {
+			return e, fmt.Errorf("--key: %w", err)
+		}
+	}
+	return evidence.Parse(logs, piece.data)
+}

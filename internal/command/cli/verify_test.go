@@ -1,0 +1,88 @@
+package cli
+
+import (
+	"encoding/json"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"keelstone.example/treepollen/evidence"
+	"keelstone.example/treepollen/head/headtest"
+	"keelstone.example/treepollen/internal/machine/must"
+)
+
+func forkOf(signer *headtest.Signer) string {
+	history := headtest.NewHistory(5)
+	_, e := evidence.Judge(signer.Head(history.Tree(5)), signer.Head(history.Fork(1, 5, "fork").Tree(5)), evidence.Link{})
+	return string(must.Get(json.Marshal(e)))
+}
+
+func TestVerifyReadsEveryFileThatCarriesEvidence(t *testing.T) {
+	signer := headtest.NewSigner("log.example")
+	good, foreign := forkOf(signer), forkOf(headtest.NewSigner("other.example"))
+	damaged := strings.Replace(good, `"size":5`, `"size":4`, 1)
+	for _, test := range []struct {
+		file   string
+		status int
+		want   string
+	}{
+		{"\ufeff" + good + "\r\n", 0, "differ at size 5"},
+		{`{"version": 1, "kind": "fork", "log": {"forks": 1}, "evidence": ` + good + `}`, 0, "differ at size 5"},
+		{`{"forks": [` + foreign + "," + good + `], "next": "x"}`, 0, "piece 1, proves no fork under the keys given"},
+		{`{"heads": [{"status": "durable"}, {"evidence": ` + good + `}]}`, 0, "differ at size 5"},
+		{"[" + good + "]\n" + good, 0, "differ at size 5"},
+		{`{"forks": [` + good + "," + damaged + `]}`, 1, "piece 2, proves no fork"},
+		{foreign, 1, "under the keys given"},
+		{`{"forks": []}`, 1, "holds no evidence"},
+		{`{"kind": "withholding", "heads": ["x"]}`, 1, "holds no evidence"},
+		{good[:40], 1, "not JSON"},
+		{good + "junk", 1, "not JSON"},
+	} {
+		expectRun(t, test.file, test.status, test.want, "verify", "--key", signer.Config().Key, "-")
+		expectRun(t, test.file, test.status, test.want, "verify", "--logs", scratchLogsFile(t, signer.Config()), "-")
+	}
+	expectRun(t, good, 1, "--key", "verify", "--key", "nonsense", "-")
+}
+
+func TestReportSendsEachPieceAndNamesRefusals(t *testing.T) {
+	piece := forkOf(headtest.NewSigner("log.example"))
+	auditor := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if string(must.Get(io.ReadAll(r.Body))) != piece || r.URL.Path != "/v1/evidence" {
+			http.Error(w, `{"error": "no fork"}`, http.StatusUnprocessableEntity)
+		}
+	}))
+	defer auditor.Close()
+	expectRun(t, `{"evidence":`+piece+`}`, 0, "is with", "report", "--auditor", auditor.URL, "-")
+	expectRun(t, `{"roots": []}`, 1, "422: no fork", "report", "--auditor", auditor.URL, "-")
+}
+
+func TestHeadsAreFoundInOtherProgramsFiles(t *testing.T) {
+	note := string(headtest.NewSigner("log.example").Sign(headtest.NewHistory(5).Tree(5)))
+	quoted := string(must.Get(json.Marshal(note)))
+	bundle := `{"verificationMaterial": {"tlogEntries": [{"logIndex": "1", "inclusionProof": {"checkpoint": {"envelope": ` + quoted + `}}}]}}`
+	lookup := "42\nexample.com/m v1.0.0 h1:AAAA=\nexample.com/m v1.0.0/go.mod h1:BBBB=\n\n" + note
+	for _, file := range []string{note, bundle, bundle + "\n" + bundle, "[" + bundle + "]", `{"signedTreeHead": ` + quoted + `}`, lookup, strings.ReplaceAll(lookup, "\n", "\r\n")} {
+		if pieces, err := headsIn(nil, []byte(file)); err != nil || len(pieces) != 1 || string(pieces[0]) != note {
+			t.Errorf("%s\ngave %q, %v", file, pieces, err)
+		}
+	}
+	if _, err := headsIn(nil, []byte(`{"verificationMaterial": {}}`)); err == nil || !strings.Contains(err.Error(), "no inclusion proof") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func FuzzFiles(f *testing.F) {
+	f.Add([]byte(`[{"forks": [{"evidence": {"roots": "a\n\n— b"}}]}]`))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if pieces, err := headsIn(nil, data); (err == nil) == (len(pieces) == 0) {
+			t.Errorf("got %q, %v", pieces, err)
+		}
+		for _, piece := range evidenceIn(data, 0) {
+			if !json.Valid(piece) {
+				t.Errorf("found %q", piece)
+			}
+		}
+	})
+}

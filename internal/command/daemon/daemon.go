@@ -1,0 +1,162 @@
+// Package daemon turns a node's folder into a running process. It gives the
+// node's role a real disk, network and log, serves its three ports (public,
+// peer and private), and takes it all down again in order.
+//
+// Nothing about the protocol lives here: the same relay and auditor run in
+// simulations, with another host.Env.
+package daemon
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"os"
+	"runtime"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"keelstone.example/treepollen/internal/command/nodedir"
+	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/machine/kv"
+	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/relay/intake"
+	"keelstone.example/treepollen/internal/shared/directory"
+)
+
+// Options are for programs that embed a node. The zero value runs a normal one.
+type Options struct {
+	// Wrap replaces the handler that answers peers. It is called before the
+	// role is made, so changes that it makes to the Env reach the role.
+	Wrap func(*host.Env, peer.Handler) peer.Handler
+	// WrapBackend replaces what a relay's intake talks to.
+	WrapBackend func(intake.Backend) intake.Backend
+	// Version is the release that the node says it runs.
+	Version string
+	// FS holds the store. Nil means the real disk.
+	FS vfs.FS
+	// Log gets the log lines. Nil means standard error.
+	Log io.Writer
+}
+
+// node holds what Run has opened so far.
+type node struct {
+	options  Options
+	folder   *nodedir.Folder
+	log      *slog.Logger
+	self     directory.Node
+	live     *directory.Live
+	ports    *ports
+	registry *prometheus.Registry
+	env      *host.Env
+}
+
+// Run runs the node in nodeDir. It returns nil once ctx has ended and the node
+// has shut down, or an error if the node cannot start or go on.
+func Run(ctx context.Context, nodeDir string, options Options) (err error) {
+	folder, err := nodedir.Load(nodeDir)
+	if err != nil {
+		return err
+	}
+	claim, err := folder.Claim()
+	if err != nil {
+		return err
+	}
+	defer claim.Close()
+
+	n := &node{options: options, folder: folder, log: newLogger(folder.Config, options.Log)}
+	if err := n.loadDirectory(); err != nil {
+		return err
+	}
+	if n.ports, err = openPorts(folder); err != nil {
+		return err
+	}
+	defer n.ports.close()
+
+	keepASpareThread()
+	store, err := kv.OpenDisk(folder.Path(nodedir.StoreDir), n.log, kv.WithFS(options.FS),
+		kv.WithPassingWrites(n.self.Role == directory.Relay), kv.WithLargeCache(n.self.Role == directory.Auditor))
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, store.Close()) }()
+	return n.serve(ctx, store)
+}
+
+// keepASpareThread lets a one-core node work while it syncs. With one thread, Go may
+// leave the core idle for 10 ms before it notices that a system call is slow.
+func keepASpareThread() {
+	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) == 1 {
+		runtime.GOMAXPROCS(2)
+	}
+}
+
+func newLogger(config nodedir.Config, out io.Writer) *slog.Logger {
+	if out == nil {
+		out = os.Stderr
+	}
+	options := &slog.HandlerOptions{Level: config.LogLevel}
+	var handler slog.Handler = slog.NewTextHandler(out, options)
+	if config.LogFormat == "json" {
+		handler = slog.NewJSONHandler(out, options)
+	}
+	return slog.New(handler).With("node", config.Name)
+}
+
+func (n *node) serve(ctx context.Context, store *kv.Disk) error {
+	network, err := n.makeEnv(store)
+	if err != nil {
+		return err
+	}
+	defer n.env.LogClient.CloseIdleConnections()
+	var peers peer.Handler = n.env.Mux
+	if n.options.Wrap != nil {
+		peers = n.options.Wrap(n.env, peers)
+	}
+	role := n.makeRole()
+	n.registerMetrics(func() bool { return role.status().Ready })
+
+	n.log.Info("started", "role", n.self.Role, "directory", n.live.Get().Serial(),
+		"listen", n.ports.public.Addr().String(), "peer_listen", n.ports.peer.Addr().String())
+	// Clients are let go first: hand-ins under way still need the role and its peers.
+	// The peers go after the role, so that a relay can take leave of its custodians.
+	err = runStages(ctx,
+		stage{role.servePublic},
+		role.work,
+		stage{func(ctx context.Context) error { return network.Serve(ctx, n.ports.peer, peers) }},
+		stage{n.watchDirectoryFile, n.reportDirectoryChanges, n.watchCertificate,
+			func(ctx context.Context) error { return n.servePrivate(ctx, role.privatePage) },
+			untilDone(func(ctx context.Context) { n.logHealth(ctx, role.status) }),
+			func(ctx context.Context) error { return fitMemory(ctx, store) }},
+	)
+	n.log.Info("stopped")
+	return err
+}
+
+func (n *node) makeEnv(store kv.Store) (*peer.TLS, error) {
+	config, bans := n.folder.Config, new(peer.Bans)
+	network, err := peer.NewTLS(peer.TLSConfig{
+		Self: config.Name, Key: n.folder.Key, Directory: n.live, Bans: bans, DialFrom: config.DialFrom, Log: n.log,
+	})
+	if err != nil {
+		return nil, err
+	}
+	n.registry = prometheus.NewRegistry()
+	n.env = &host.Env{
+		Self:       config.Name,
+		Version:    n.options.Version,
+		Key:        n.folder.Key,
+		Directory:  n.live,
+		Store:      store,
+		Net:        network,
+		Mux:        new(peer.Mux),
+		Bans:       bans,
+		LogClient:  n.newLogClient(),
+		Log:        n.log,
+		Metrics:    n.registry,
+		DiskBudget: config.DiskBudget, FillWithHashes: config.FillWithHashes, KeepHeads: time.Duration(config.KeepHeadsHours) * time.Hour,
+	}
+	return network, nil
+}

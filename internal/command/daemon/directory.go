@@ -1,0 +1,61 @@
+package daemon
+
+import (
+	"bytes"
+	"context"
+	"errors"
+
+	"keelstone.example/treepollen/internal/command/nodedir"
+	"keelstone.example/treepollen/internal/shared/directory"
+	"keelstone.example/treepollen/internal/shared/quickverify"
+)
+
+func (n *node) loadDirectory() error {
+	d, err := n.folder.Directory(n.log)
+	if err != nil {
+		return err
+	}
+	if n.self, err = n.folder.Self(d); err != nil {
+		return err
+	}
+	n.live = directory.NewLive(d.WithVerifier(quickverify.Ed25519), n.folder.SaveDirectory)
+	// Saved now, or an older file put in its place would win at the next start.
+	return n.folder.SaveDirectory(d.Bytes())
+}
+
+// watchDirectoryFile takes a newer directory that the operator drops in.
+func (n *node) watchDirectoryFile(ctx context.Context) error {
+	path, first := n.folder.Path(nodedir.DirectoryFile), true
+	watchFiles(ctx, func() {
+		data, err := nodedir.ReadFile(path)
+		if err == nil && !bytes.Equal(data, n.live.Get().Bytes()) {
+			err = n.live.Offer(data)
+		}
+		// The file that a node started with is often behind what its peers sent.
+		leftBehind := first && errors.Is(err, directory.ErrNotNewer)
+		if err != nil && !leftBehind {
+			n.log.Warn("refused the directory file", "file", path, "err", err)
+		}
+		first = false
+	}, path)
+	return nil
+}
+
+func (n *node) reportDirectoryChanges(ctx context.Context) error {
+	for changed := n.live.Changed(); ; {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-changed:
+		}
+		changed = n.live.Changed()
+		d := n.live.Get()
+		n.log.Info("took a newer directory", "directory", d.Serial(),
+			"logs", len(d.Logs().All()), "relays", len(d.Relays()), "auditors", len(d.Auditors()))
+		if self, err := n.folder.Self(d); err != nil {
+			n.log.Warn("peers no longer accept this node", "err", err)
+		} else if self.Role != n.self.Role {
+			n.log.Warn("the directory gives this node another role: restart it with an empty data folder", "role", self.Role)
+		}
+	}
+}

@@ -1,0 +1,107 @@
+package loglist
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"keelstone.example/treepollen/head"
+)
+
+// A Merger adds lists to a set of logs. Whoever can add a key to a log can forge
+// its forks, so a list changes no log that is already there, unless Update names it.
+type Merger struct {
+	// Update names the logs that take a list's keys, its larger budget, and its URL if they have none.
+	Update []string
+	// Notes tells people what was not taken, and what was changed.
+	Notes []string
+
+	logs     []head.LogConfig
+	byOrigin map[string]int
+	byKey    map[string]int
+}
+
+// Logs returns the set so far.
+func (m *Merger) Logs() []head.LogConfig { return m.logs }
+
+// Add takes the new logs of a list.
+func (m *Merger) Add(list List) {
+	if m.byOrigin == nil {
+		m.byOrigin, m.byKey = map[string]int{}, map[string]int{}
+	}
+	for _, c := range list.Logs {
+		if i, ok := m.byOrigin[c.Origin]; ok {
+			m.revisit(&m.logs[i], c)
+		} else {
+			m.append(c)
+		}
+	}
+	for _, s := range list.Skipped {
+		if _, ok := m.byOrigin[s.Origin]; ok {
+			m.notef("kept as it was, though %s", s.Why)
+		} else {
+			m.notef("left out: %s", s.Why)
+		}
+	}
+}
+
+func (m *Merger) notef(format string, args ...any) {
+	m.Notes = append(m.Notes, fmt.Sprintf(format, args...))
+}
+
+func (m *Merger) append(c head.LogConfig) {
+	// Some kinds of key may be shared, and some not.
+	if i, ok := m.byKey[c.Key]; ok {
+		if _, err := head.NewLogs([]head.LogConfig{m.logs[i], c}); err != nil {
+			m.notef("left out: %q has the key of %q", c.Origin, m.logs[i].Origin)
+			return
+		}
+	}
+	for _, key := range keysOf(c) {
+		m.byKey[key] = len(m.logs)
+	}
+	m.byOrigin[c.Origin], m.logs = len(m.logs), append(m.logs, c)
+}
+
+func (m *Merger) revisit(old *head.LogConfig, listed head.LogConfig) {
+	updated := withKeysOf(*old, listed)
+	updated.HeadsPerHour = max(cmp.Or(old.HeadsPerHour, head.DefaultHeadsPerHour), listed.HeadsPerHour)
+	if old.URL == "" && listed.URL != "" {
+		updated.URL, updated.API = listed.URL, listed.API
+	}
+	var changes []string
+	if len(updated.Keys) > len(old.Keys) {
+		changes = append(changes, "another key")
+	}
+	if listed.HeadsPerHour > cmp.Or(old.HeadsPerHour, head.DefaultHeadsPerHour) {
+		changes = append(changes, "a larger budget")
+	}
+	if updated.URL != old.URL {
+		changes = append(changes, "a url")
+	}
+	switch what := strings.Join(changes, " and "); {
+	case what == "":
+	case slices.Contains(m.Update, old.Origin):
+		*old = updated
+		m.notef("updated: %q has %s", old.Origin, what)
+	default:
+		m.notef("kept as it was: %q is listed with %s; take that with --update", old.Origin, what)
+	}
+}
+
+func keysOf(c head.LogConfig) []string {
+	return slices.DeleteFunc(append([]string{c.Key}, c.Keys...), func(key string) bool { return key == "" })
+}
+
+// withKeysOf adds the keys that c does not have yet, in any spelling.
+func withKeysOf(c, other head.LogConfig) head.LogConfig {
+	for _, key := range keysOf(other) {
+		more := c
+		more.Keys = append(slices.Clip(c.Keys), key)
+		if _, err := head.NewLogs([]head.LogConfig{more}); err == nil {
+			c = more
+		}
+	}
+	return c
+}

@@ -1,0 +1,67 @@
+package nodedir
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"path/filepath"
+
+	"keelstone.example/treepollen/internal/machine/safefile"
+	"keelstone.example/treepollen/internal/shared/directory"
+)
+
+// Directory returns the newer of the operator's directory file and the one
+// that the node last saved. One bad copy beside a good one is only logged.
+func (f *Folder) Directory(log *slog.Logger) (*directory.Directory, error) {
+	given, givenErr := ReadDirectory(f.Path(DirectoryFile), f.Config.Keeper)
+	saved, savedErr := ReadDirectory(f.savedDirectory(), f.Config.Keeper)
+	switch {
+	case givenErr != nil && savedErr != nil:
+		if errors.Is(givenErr, fs.ErrNotExist) {
+			return nil, fmt.Errorf("%s is missing: copy the signed directory from the network's keeper there", f.Path(DirectoryFile))
+		}
+		return nil, givenErr
+	case givenErr != nil:
+		log.Warn("ignoring the directory file", "err", givenErr)
+		return saved, nil
+	case savedErr != nil:
+		if !errors.Is(savedErr, fs.ErrNotExist) {
+			log.Warn("ignoring the saved directory", "err", savedErr)
+		}
+		return given, nil
+	case given.Serial() > saved.Serial():
+		return given, nil
+	default:
+		return saved, nil
+	}
+}
+
+// SaveDirectory keeps a signed directory for the next start.
+func (f *Folder) SaveDirectory(signed []byte) error {
+	return safefile.Replace(f.savedDirectory(), signed, 0o644)
+}
+
+func (f *Folder) savedDirectory() string { return filepath.Join(f.Dir, DataDir, DirectoryFile) }
+
+// Self finds this node's entry in d.
+func (f *Folder) Self(d *directory.Directory) (directory.Node, error) {
+	node, ok := d.Node(f.Config.Name)
+	if !ok {
+		return node, fmt.Errorf("%s: %s is not in directory %d: ask the keeper for one that lists it", f.Dir, f.Config.Name, d.Serial())
+	}
+	if !node.Key.Equal(f.Key.Public()) {
+		return node, fmt.Errorf("%s: directory %d lists another key for %s", f.Path(KeyFile), d.Serial(), f.Config.Name)
+	}
+	return node, nil
+}
+
+// ReadDirectory opens a signed directory file.
+func ReadDirectory(path string, keeper ed25519.PublicKey) (*directory.Directory, error) {
+	data, err := ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	return directory.OpenNamed(path, data, keeper)
+}

@@ -1,0 +1,54 @@
+// Package host holds what a node's mechanisms get from the machine that runs
+// them. They do no other I/O, so the same code runs in a process and, by the
+// hundred, in a simulation.
+package host
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"keelstone.example/treepollen/internal/machine/kv"
+	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/shared/directory"
+)
+
+// Env is one node's identity, disk and network.
+type Env struct {
+	Self string
+	// Version is the release that the node runs.
+	Version   string
+	Key       ed25519.PrivateKey
+	Directory *directory.Live
+	Store     kv.Store
+	Net       peer.Network
+	Mux       *peer.Mux
+	Bans      *peer.Bans
+	// LogClient makes the requests to logs.
+	LogClient *http.Client
+	Log       *slog.Logger
+	Metrics   prometheus.Registerer
+	// DiskBudget is the size in bytes past which a relay folds heads early.
+	// Zero means DefaultDiskBudget.
+	DiskBudget int64
+	// FillWithHashes has a relay keep every hash while its disk budget has room, and not for an
+	// hour only. More heads then get their proof, and more backdated tags their refusal, at the
+	// door. It is off because no fewer heads go up, and the hashes cost memory. Turn it on at a
+	// relay with memory to spare, where logs backdate tags. See journal/relay-retention.md.
+	FillWithHashes bool
+	// KeepHeads, if not zero, has a relay fold settled heads at this age, before the window ends.
+	// A day spares most of its disk. It is off because 44% more heads then go up, each
+	// past a carrier that may collude. Turn it on at a quiet relay with a small disk.
+	// See journal/relay-retention.md.
+	KeepHeads time.Duration
+}
+
+// DefaultDiskBudget leaves room under 1 GiB for compactions.
+const DefaultDiskBudget = 800 << 20
+
+// Budget is DiskBudget, or its default.
+func (e Env) Budget() int64 { return cmp.Or(e.DiskBudget, DefaultDiskBudget) }

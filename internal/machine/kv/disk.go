@@ -1,0 +1,123 @@
+package kv
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// Disk is the Store of a real node, on Pebble.
+type Disk struct {
+	db  *pebble.DB
+	dir string
+	log *slog.Logger
+
+	filter filter
+
+	cache        *pebble.Cache
+	releaseCache func()
+	cacheBound   int
+}
+
+// Close flushes and closes the store. Nothing may use it afterwards.
+func (d *Disk) Close() error {
+	d.filter.closing.Store(true)
+	d.filter.scans.Wait()
+	return d.db.Close()
+}
+
+// check ends the process on any error.
+func (d *Disk) check(err error) {
+	if err == nil {
+		return
+	}
+	if pebble.IsCorruptionError(err) {
+		markDamaged(d.dir, d.log)
+	}
+	d.log.Error("the disk failed; stopping", "dir", d.dir, "err", err)
+	os.Exit(1)
+}
+
+// Get implements Store.
+func (d *Disk) Get(key []byte) ([]byte, bool) {
+	if d.filter.lacks(key) {
+		return nil, false
+	}
+	value, closer, err := d.db.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, false
+	}
+	d.check(err)
+	value = bytes.Clone(value)
+	d.check(closer.Close())
+	return value, true
+}
+
+// Scan implements Store.
+func (d *Disk) Scan(lo, hi []byte, visit func(key, value []byte) bool) {
+	d.scan(lo, hi, (*pebble.Iterator).First, (*pebble.Iterator).Next, visit)
+}
+
+// ScanBack implements Store.
+func (d *Disk) ScanBack(lo, hi []byte, visit func(key, value []byte) bool) {
+	d.scan(lo, hi, (*pebble.Iterator).Last, (*pebble.Iterator).Prev, visit)
+}
+
+func (d *Disk) scan(lo, hi []byte, start, step func(*pebble.Iterator) bool, visit func(key, value []byte) bool) {
+	if bytes.Compare(lo, hi) >= 0 {
+		return
+	}
+	it, err := d.db.NewIter(&pebble.IterOptions{LowerBound: lo, UpperBound: hi})
+	d.check(err)
+	for more := start(it); more; more = step(it) {
+		value, err := it.ValueAndErr()
+		d.check(err)
+		if !visit(it.Key(), value) {
+			break
+		}
+	}
+	d.check(it.Close())
+}
+
+// Write implements Store.
+func (d *Disk) Write(b *Batch) { d.commit(b, pebble.NoSync) }
+
+// WriteSync implements Store.
+func (d *Disk) WriteSync(b *Batch) { d.commit(b, pebble.Sync) }
+
+func (d *Disk) commit(b *Batch, durability *pebble.WriteOptions) {
+	// Once an unsynced write has failed, Pebble panics with its commit lock held. A caller that
+	// recovers, or waits in a defer, would keep the node alive with a store that never answers.
+	defer func() {
+		if cause := recover(); cause != nil {
+			d.check(fmt.Errorf("writing: %v", cause))
+		}
+	}()
+	d.filter.writing.RLock()
+	defer d.filter.writing.RUnlock()
+	batch := d.db.NewBatch()
+	for _, c := range b.changes {
+		switch c.kind {
+		case set:
+			d.note(c.key)
+			d.check(batch.Set(c.key, c.value, nil))
+		case remove:
+			d.check(batch.Delete(c.key, nil))
+		case removeRange:
+			d.check(batch.DeleteRange(c.key, c.value, nil))
+		}
+	}
+	if b.Len() == 0 && durability.Sync {
+		// Pebble skips an empty batch, sync and all.
+		d.check(batch.LogData([]byte{0}, nil))
+	}
+	d.check(batch.Commit(durability))
+	d.check(batch.Close())
+}
+
+// Size implements Store.
+func (d *Disk) Size() int64 { return int64(d.db.Metrics().DiskSpaceUsage()) }

@@ -1,0 +1,178 @@
+package kv
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// format is the version of everything in the store. It only added key spaces to
+// formerFormat, so such a store opens as it is. The new mark keeps out the former
+// release, which would not know that it holds heads there.
+const (
+	format       = "3"
+	formerFormat = "2"
+)
+
+const damageMarker = "DAMAGED"
+
+var errNoManifest = errors.New("the store has tables, but no list of them")
+
+// Option changes how a Disk is opened.
+type Option func(*pebble.Options)
+
+// WithFS puts the store on another file system than the operating system's, unless fs is nil.
+func WithFS(fs vfs.FS) Option { return func(o *pebble.Options) { o.FS = cmp.Or(fs, o.FS) } }
+
+// WithPassingWrites suits a store in which most writes are deleted within seconds, as a
+// relay's parcels are. It merges files less often, which makes look-ups a third slower.
+func WithPassingWrites(on bool) Option {
+	return func(o *pebble.Options) {
+		if on {
+			o.L0CompactionThreshold *= 2
+		}
+	}
+}
+
+// WithLargeCache suits a store of gigabytes that is read at random, as an auditor's is: the
+// files' indexes and filters alone are more than the usual cache.
+func WithLargeCache(on bool) Option {
+	return func(o *pebble.Options) {
+		if on {
+			o.CacheSize = largeCache
+		}
+	}
+}
+
+// OpenDisk opens or creates the store in dir. A damaged store is moved to
+// dir.damaged and replaced by an empty one, which the node fills from its peers.
+func OpenDisk(dir string, log *slog.Logger, options ...Option) (*Disk, error) {
+	d := &Disk{dir: dir, log: log}
+	if _, err := os.Stat(filepath.Join(dir, damageMarker)); err != nil {
+		if err = d.open(options); err == nil {
+			return d.checkFormat()
+		}
+		if !isDamage(err) {
+			return nil, fmt.Errorf("the store in %s does not open, and is left as it is: %w\n"+
+				"Mend the cause and start again. If that cannot be done, move the folder away, and the node fills a new one from its peers", dir, err)
+		}
+		log.Error("the store does not open", "dir", dir, "err", err)
+	}
+	aside := filepath.Clean(dir) + ".damaged"
+	log.Error("the store is damaged; starting on an empty one", "moved_to", aside)
+	if err := errors.Join(os.RemoveAll(aside), os.Rename(dir, aside)); err != nil {
+		return nil, fmt.Errorf("moving the damaged store aside: %w", err)
+	}
+	if err := d.open(options); err != nil {
+		return nil, fmt.Errorf("creating the store in %s: %w", dir, err)
+	}
+	return d.checkFormat()
+}
+
+// isDamage reports whether err shows that the store's files are bad. Any other error
+// leaves the store alone: it may be a full disk, a second process, or a later release's store.
+func isDamage(err error) bool {
+	if errno, ok := errors.AsType[syscall.Errno](err); ok && errno != syscall.ENOENT {
+		return false
+	}
+	if lost, ok := errors.AsType[*os.PathError](err); ok && errors.Is(lost, os.ErrNotExist) {
+		name := filepath.Base(lost.Path)
+		return strings.HasPrefix(name, "MANIFEST-") || strings.HasSuffix(name, ".sst")
+	}
+	// Pebble has no error values for a table that is missing or cut short.
+	return pebble.IsCorruptionError(err) || errors.Is(err, errNoManifest) ||
+		strings.Contains(err.Error(), "unknown to the objstorage provider") || strings.Contains(err.Error(), "object size mismatch")
+}
+
+func markDamaged(dir string, log *slog.Logger) {
+	if err := os.WriteFile(filepath.Join(dir, damageMarker), nil, 0o600); err != nil {
+		log.Error("cannot mark the store as damaged; delete it by hand", "dir", dir, "err", err)
+	}
+}
+
+func (d *Disk) open(options []Option) (err error) {
+	o := &pebble.Options{
+		// Not FormatNewest: a newer library would then change stores unasked.
+		FormatMajorVersion: pebble.FormatValueSeparation,
+		FS:                 vfs.Default,
+		MemTableSize:       memtableSize,
+		// Each merge rewrites most of the level below, so they are rarer than by default. See journal/store-tuning.md.
+		L0CompactionThreshold: 8,
+		L0StopWritesThreshold: 48,
+		Logger:                pebbleLog{d},
+		EventListener: &pebble.EventListener{
+			// Pebble would retry a flush to a full disk without pause.
+			BackgroundError: func(err error) {
+				if isDamage(err) {
+					markDamaged(d.dir, d.log)
+				}
+				d.check(err)
+			},
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				markDamaged(d.dir, d.log)
+				d.check(info.Details)
+			},
+		},
+	}
+	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	for _, option := range options {
+		option(o)
+	}
+	d.cacheBound = cmp.Or(int(o.CacheSize), maxCache)
+	// Two memtables are charged to the cache: the one in use, and a spare.
+	d.cache, d.releaseCache = pebble.NewCache(int64(d.cacheBound)+2*int64(o.MemTableSize)), func() {}
+	defer d.cache.Unref()
+	o.Cache = d.cache
+	// Pebble would take such a store for a new one, and delete the tables.
+	if tables, _ := o.FS.List(d.dir); slices.ContainsFunc(tables, func(name string) bool { return strings.HasSuffix(name, ".sst") }) {
+		if found, err := pebble.Peek(d.dir, o.FS); err == nil && !found.Exists {
+			return errNoManifest
+		}
+	}
+	// Pebble has several ways to crash on a full disk, so an open store stops at the first write that finds one.
+	var opened atomic.Bool
+	o.FS = vfs.OnDiskFull(o.FS, func() {
+		if opened.Load() {
+			d.check(syscall.ENOSPC)
+		}
+	})
+	d.db, err = pebble.Open(d.dir, o)
+	opened.Store(err == nil)
+	return err
+}
+
+func (d *Disk) checkFormat() (*Disk, error) {
+	key := Key(SpaceFormat)
+	found, ok := d.Get(key)
+	if !ok || string(found) == formerFormat {
+		var b Batch
+		b.Set(key, []byte(format))
+		d.WriteSync(&b)
+	} else if string(found) != format {
+		err := fmt.Errorf("the store in %s has format %q, and this release reads formats %s and %s: run the release that wrote it, "+
+			"or move the folder away, and the node fills a new one from its peers", d.dir, found, formerFormat, format)
+		return nil, errors.Join(err, d.Close())
+	}
+	return d, nil
+}
+
+type pebbleLog struct{ disk *Disk }
+
+func (pebbleLog) Infof(string, ...any) {}
+
+func (l pebbleLog) Errorf(format string, args ...any) {
+	l.disk.log.Error("store", "err", fmt.Sprintf(format, args...))
+}
+
+func (l pebbleLog) Fatalf(format string, args ...any) { l.disk.check(fmt.Errorf(format, args...)) }

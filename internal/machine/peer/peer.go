@@ -1,0 +1,103 @@
+// Package peer carries requests and replies between the nodes of a directory.
+//
+// A Method names one kind of call and its two message types. Callers use it
+// with a Network, servers with a Mux. The name of a method ends in its version.
+package peer
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"github.com/fxamacker/cbor/v2"
+)
+
+// MaxMessage bounds an encoded request or reply.
+const MaxMessage = 4 << 20
+
+// Network sends a request to a node and waits for the reply. After an error the
+// request may or may not have been handled. A node that stays silent for 10 s
+// with calls open counts as gone.
+type Network interface {
+	Call(ctx context.Context, to, method string, request []byte) ([]byte, error)
+}
+
+// Handler answers a request from the authenticated node called from.
+type Handler interface {
+	ServePeer(ctx context.Context, from, method string, request []byte) ([]byte, error)
+}
+
+// HandlerFunc makes a function a Handler.
+type HandlerFunc func(ctx context.Context, from, method string, request []byte) ([]byte, error)
+
+// ServePeer implements Handler.
+func (f HandlerFunc) ServePeer(ctx context.Context, from, method string, request []byte) ([]byte, error) {
+	return f(ctx, from, method, request)
+}
+
+// Mux is a Handler that picks another by method. The zero value is ready.
+type Mux struct{ handlers sync.Map }
+
+// ServePeer implements Handler.
+func (m *Mux) ServePeer(ctx context.Context, from, method string, request []byte) ([]byte, error) {
+	found, _ := m.handlers.Load(method)
+	handler, ok := found.(HandlerFunc)
+	if !ok {
+		return nil, fmt.Errorf("unknown method %q", method)
+	}
+	return handler(ctx, from, method, request)
+}
+
+// Method is the name of a call that takes a Request and gives a Reply.
+type Method[Request, Reply any] string
+
+// Call calls the method on the node called to.
+func (m Method[Request, Reply]) Call(ctx context.Context, net Network, to string, request Request) (reply Reply, err error) {
+	encoded, err := net.Call(ctx, to, string(m), Encode(request))
+	if err != nil {
+		return reply, err
+	}
+	err = fromPeer.Unmarshal(encoded, &reply)
+	return reply, err
+}
+
+// Handle makes serve answer the method on mux, in place of any earlier handler.
+func (m Method[Request, Reply]) Handle(mux *Mux, serve func(ctx context.Context, from string, request Request) (Reply, error)) {
+	mux.handlers.Store(string(m), HandlerFunc(func(ctx context.Context, from, _ string, encoded []byte) ([]byte, error) {
+		var request Request
+		if err := fromPeer.Unmarshal(encoded, &request); err != nil {
+			return nil, err
+		}
+		reply, err := serve(ctx, from, request)
+		if err != nil {
+			return nil, err
+		}
+		return Encode(reply), nil
+	}))
+}
+
+// fromPeer bounds lists, since one byte of a message can decode to a whole struct.
+var fromPeer, _ = cbor.DecOptions{
+	MaxArrayElements: 1 << 15, MaxMapPairs: 1 << 15, IndefLength: cbor.IndefLengthForbidden, TagsMd: cbor.TagsForbidden,
+}.DecMode()
+
+// Encode gives the CBOR form of a message. It panics on a type that has none.
+func Encode(message any) []byte {
+	encoded, err := cbor.Marshal(message)
+	if err != nil {
+		panic(err)
+	}
+	return encoded
+}
+
+// Decode is the inverse of Encode.
+func Decode[Message any](encoded []byte) (message Message, err error) {
+	err = cbor.Unmarshal(encoded, &message)
+	return message, err
+}
+
+type briefKey struct{}
+
+// Brief marks calls to a node that will not be called again soon, so that a
+// connection made only for them is closed early.
+func Brief(ctx context.Context) context.Context { return context.WithValue(ctx, briefKey{}, true) }

@@ -1,0 +1,172 @@
+// Package peertest is an in-memory network of peers with delays, pauses and
+// partitions. It is meant to run under testing/synctest.
+package peertest
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/peer"
+)
+
+// timeout is how long a lost message keeps its caller waiting, as with peer.TLS.
+const timeout = 10 * time.Second
+
+var errDown = errors.New("peertest: the node is down")
+
+// Network joins endpoints by name. The zero value is ready.
+type Network struct {
+	// Delay is how long a message takes each way. Set it before any call.
+	Delay time.Duration
+	// Tap, if set before any call, sees every request that is delivered.
+	Tap func(from, to, method string, request []byte)
+	// TapReply likewise sees every reply that arrives.
+	TapReply func(method string, reply []byte)
+
+	mu        sync.RWMutex
+	endpoints map[string]*Endpoint
+	cut       func(from, to string) bool
+}
+
+// Endpoint is one life of one node. It is that node's peer.Network.
+type Endpoint struct {
+	network *Network
+	name    string
+	handler peer.Handler
+	bans    *peer.Bans
+	life    context.Context
+	end     context.CancelFunc
+
+	mu      sync.Mutex
+	resumed chan struct{} // Set while paused.
+}
+
+// Join attaches a node, in place of any earlier one of that name.
+func (n *Network) Join(name string, handler peer.Handler, bans *peer.Bans) *Endpoint {
+	e := &Endpoint{network: n, name: name, handler: handler, bans: bans}
+	e.life, e.end = context.WithCancel(context.Background())
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.endpoints == nil {
+		n.endpoints = map[string]*Endpoint{}
+	}
+	n.endpoints[name] = e
+	return e
+}
+
+// Partition silently loses the calls for which cut is true. Nil heals.
+func (n *Network) Partition(cut func(from, to string) bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.cut = cut
+}
+
+func (n *Network) reach(from, to string) (target *Endpoint, lost bool) {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	return n.endpoints[to], n.cut != nil && n.cut(from, to)
+}
+
+// Leave detaches the endpoint for good: nothing more gets in or out.
+func (e *Endpoint) Leave() { e.end() }
+
+// Pause holds every message to and from the endpoint until Resume.
+func (e *Endpoint) Pause() {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.resumed == nil {
+		e.resumed = make(chan struct{})
+	}
+}
+
+// Resume ends a Pause.
+func (e *Endpoint) Resume() {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.resumed != nil {
+		close(e.resumed)
+		e.resumed = nil
+	}
+}
+
+// awake waits out a pause, and reports whether the endpoint is still attached.
+func (e *Endpoint) awake() bool {
+	e.mu.Lock()
+	resumed := e.resumed
+	e.mu.Unlock()
+	if resumed != nil {
+		select {
+		case <-resumed:
+		case <-e.life.Done():
+		}
+	}
+	return e.life.Err() == nil
+}
+
+type outcome struct {
+	reply []byte
+	err   error
+}
+
+// Call implements peer.Network.
+func (e *Endpoint) Call(ctx context.Context, to, method string, request []byte) ([]byte, error) {
+	if e.bans.Banned(to) {
+		return nil, peer.ErrBanned
+	}
+	if len(request) > peer.MaxMessage {
+		return nil, errors.New("peertest: the request is too large")
+	}
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	done := make(chan outcome, 1)
+	go func(request []byte) {
+		if result, arrives := e.deliver(to, method, request); arrives {
+			done <- result
+		}
+	}(bytes.Clone(request))
+	silence := time.NewTimer(timeout)
+	defer silence.Stop()
+	select {
+	case result := <-done:
+		return result.reply, result.err
+	case <-silence.C:
+		return nil, errors.New("peertest: no answer")
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (e *Endpoint) deliver(to, method string, request []byte) (result outcome, arrives bool) {
+	n := e.network
+	if !e.awake() || !e.travel() {
+		return outcome{err: errDown}, true
+	}
+	target, lost := n.reach(e.name, to)
+	if lost {
+		return result, false
+	}
+	if target == nil || !target.awake() || target.bans.Banned(e.name) {
+		return outcome{err: errDown}, true
+	}
+	if n.Tap != nil {
+		n.Tap(e.name, to, method, request)
+	}
+	result.reply, result.err = target.handler.ServePeer(target.life, e.name, method, request)
+	if !target.awake() || !e.travel() || !e.awake() {
+		return outcome{err: errDown}, true
+	}
+	if len(result.reply) > peer.MaxMessage {
+		return outcome{err: errors.New("peertest: the reply is too large")}, true
+	}
+	if _, lost = n.reach(e.name, to); !lost && n.TapReply != nil {
+		n.TapReply(method, result.reply)
+	}
+	return result, !lost
+}
+
+func (e *Endpoint) travel() bool { return e.network.Delay == 0 || clock.Sleep(e.life, e.network.Delay) }

@@ -1,0 +1,174 @@
+package peer
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/shared/directory"
+)
+
+// Each peer's share of a server. A peer past it is slowed, never refused.
+const (
+	// callWeight is what a call costs in bytes beside its body: the share
+	// allows 1,000 small calls a second, 256 at a time.
+	callWeight     = 16 << 10
+	bytesPerSecond = 16 << 20
+	bytesInHand    = MaxMessage + callWeight
+)
+
+// Each source address may start this many handshakes under one name.
+const (
+	handshakesPerSecond = 5
+	handshakeBurst      = 20
+	maxHandshakers      = 8192
+)
+
+// caller is a peer's share, which outlives its connections.
+type caller struct {
+	rate   *rate.Limiter
+	inHand *semaphore.Weighted
+	hangUp context.CancelFunc
+}
+
+// Serve answers peers on ln until ctx ends, and returns once no handler runs.
+func (t *TLS) Serve(ctx context.Context, ln net.Listener, handler Handler) error {
+	defer context.AfterFunc(ctx, func() { _ = ln.Close() })()
+	serving, stop := context.WithCancel(ctx)
+	workers := &crew{ctx: serving, jobs: make(chan func())}
+	defer workers.running.Wait()
+	defer stop()
+	gate := handshakeGate{limiters: map[string]*rate.Limiter{}}
+	for {
+		conn, err := ln.Accept()
+		switch {
+		case err == nil:
+			workers.start(func() { t.serveConn(ctx, conn, &gate, workers, handler) })
+		case ctx.Err() != nil:
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default:
+			t.config.Log.Warn("cannot accept a peer", "err", err)
+			clock.Sleep(ctx, time.Second)
+		}
+	}
+}
+
+func (t *TLS) serveConn(ctx context.Context, raw net.Conn, gate *handshakeGate, workers *crew, handler Handler) {
+	ctx, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	context.AfterFunc(ctx, func() { _ = raw.Close() })
+
+	conn, node, err := t.handshake(ctx, raw, gate)
+	if err != nil {
+		t.config.Log.Debug("a peer's handshake failed", "err", err)
+		return
+	}
+	share := t.shareOf(node.Name, hangUp)
+	replies := make(chan frame)
+	workers.start(func() {
+		defer hangUp()
+		_ = writeFrames(ctx, conn, replies)
+	})
+	for conn.SetReadDeadline(time.Now().Add(idleLimit+silenceLimit)) == nil {
+		var held int64
+		request, err := readFrame(conn, func(size int) error {
+			weight := size + callWeight
+			if err := errors.Join(share.rate.WaitN(ctx, weight), t.stillWelcome(node)); err != nil {
+				return err
+			}
+			if err := share.inHand.Acquire(ctx, int64(weight)); err != nil {
+				return err
+			}
+			held = int64(weight)
+			return nil
+		})
+		if err != nil {
+			share.inHand.Release(held)
+			return
+		}
+		workers.start(func() {
+			defer share.inHand.Release(held)
+			select {
+			case replies <- answer(ctx, handler, node.Name, request):
+			case <-ctx.Done():
+			}
+		})
+	}
+}
+
+func answer(ctx context.Context, handler Handler, from string, request frame) frame {
+	reply, err := handler.ServePeer(ctx, from, request.method, request.body)
+	if err == nil && len(reply) > MaxMessage {
+		err = errTooLarge
+	}
+	if err != nil {
+		return frame{call: request.call, kind: kindError, body: []byte(err.Error())}
+	}
+	return frame{call: request.call, kind: kindReply, body: reply}
+}
+
+func (t *TLS) handshake(ctx context.Context, raw net.Conn, gate *handshakeGate) (conn *tls.Conn, node directory.Node, err error) {
+	conn = tls.Server(raw, &tls.Config{
+		MinVersion: tls.VersionTLS13,
+		GetConfigForClient: func(hello *tls.ClientHelloInfo) (_ *tls.Config, err error) {
+			if node, err = t.welcome(hello.ServerName); err != nil {
+				return nil, err
+			}
+			if !gate.allow(raw.RemoteAddr(), node.Name) {
+				return nil, errors.New("too many handshakes")
+			}
+			return t.pinnedTo(node), nil
+		},
+	})
+	ctx, cancel := context.WithTimeout(ctx, handshakeLimit)
+	defer cancel()
+	if err = conn.HandshakeContext(ctx); err == nil {
+		err = t.checkProtocol(node.Name, conn)
+	}
+	return conn, node, err
+}
+
+// shareOf returns a peer's share, and hangs up on its earlier connection.
+func (t *TLS) shareOf(name string, hangUp context.CancelFunc) *caller {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	share := t.callers[name]
+	if share == nil {
+		share = &caller{rate: rate.NewLimiter(bytesPerSecond, 2*bytesInHand), inHand: semaphore.NewWeighted(bytesInHand)}
+		t.callers[name] = share
+	} else {
+		share.hangUp()
+	}
+	share.hangUp = hangUp
+	return share
+}
+
+// handshakeGate bounds the signatures that callers can cause before they have
+// proved who they are. It counts by address too, since anyone can claim a name.
+type handshakeGate struct {
+	mu       sync.Mutex
+	limiters map[string]*rate.Limiter
+}
+
+func (g *handshakeGate) allow(from net.Addr, name string) bool {
+	address, _, _ := net.SplitHostPort(from.String())
+	key := address + " " + name
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.limiters[key] == nil {
+		if len(g.limiters) >= maxHandshakers {
+			clear(g.limiters)
+		}
+		g.limiters[key] = rate.NewLimiter(handshakesPerSecond, handshakeBurst)
+	}
+	return g.limiters[key].Allow()
+}

@@ -1,0 +1,110 @@
+package peer
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/big"
+	"net/netip"
+	"sync"
+	"time"
+
+	"keelstone.example/treepollen/internal/shared/directory"
+)
+
+const (
+	handshakeLimit = 4 * time.Second
+	silenceLimit   = 10 * time.Second
+	idleLimit      = 2 * time.Minute
+	briefIdleLimit = 500 * time.Millisecond
+	briefIdleDials = 4
+)
+
+// TLSConfig says who a node is and whom it may talk to.
+type TLSConfig struct {
+	Self      string
+	Key       ed25519.PrivateKey
+	Directory *directory.Live
+	Bans      *Bans
+	// DialFrom, if set, is the source address of outgoing connections.
+	DialFrom netip.Addr
+	Log      *slog.Logger
+}
+
+// TLS is the real Network: TLS 1.3 with both ends pinned to the directory's keys.
+type TLS struct {
+	config      TLSConfig
+	certificate tls.Certificate
+
+	mu      sync.Mutex
+	routes  map[string]*route
+	callers map[string]*caller
+	// foreign says when each peer last spoke another protocol.
+	foreign map[string]time.Time
+}
+
+// NewTLS makes a node's Network. It connects to a peer at the first call.
+func NewTLS(config TLSConfig) (*TLS, error) {
+	// Only the key matters: no peer looks at names or dates.
+	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
+	der, err := x509.CreateCertificate(rand.Reader, template, template, config.Key.Public(), config.Key)
+	if err != nil {
+		return nil, fmt.Errorf("making the node's certificate: %w", err)
+	}
+	return &TLS{
+		config:      config,
+		certificate: tls.Certificate{Certificate: [][]byte{der}, PrivateKey: config.Key},
+		routes:      map[string]*route{},
+		callers:     map[string]*caller{},
+		foreign:     map[string]time.Time{},
+	}, nil
+}
+
+// welcome returns the directory's entry for a peer that may be talked to now.
+func (t *TLS) welcome(name string) (directory.Node, error) {
+	node, ok := t.config.Directory.Get().Node(name)
+	if !ok {
+		return node, fmt.Errorf("%q is not in the directory", name)
+	}
+	if t.config.Bans.Banned(name) {
+		return node, ErrBanned
+	}
+	return node, nil
+}
+
+// stillWelcome fails once a connected peer is banned, removed or has a new key.
+func (t *TLS) stillWelcome(connected directory.Node) error {
+	node, err := t.welcome(connected.Name)
+	if err == nil && !node.Key.Equal(connected.Key) {
+		return errors.New("the peer's key has changed")
+	}
+	return err
+}
+
+// pinnedTo configures either end of a connection with node. The server name is
+// the caller's, so that a server can turn a stranger away before any signature.
+func (t *TLS) pinnedTo(node directory.Node) *tls.Config {
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13,
+		// The cheapest in Go, and not the hybrid: handshakes are much of an idle node's work, and no head is secret for long.
+		CurvePreferences:       []tls.CurveID{tls.CurveP256},
+		NextProtos:             []string{protocol, formerProtocol},
+		Certificates:           []tls.Certificate{t.certificate},
+		ServerName:             t.config.Self,
+		ClientAuth:             tls.RequireAnyClientCert,
+		SessionTicketsDisabled: true,
+		// Each record is a system call, and half a frame is of no use.
+		DynamicRecordSizingDisabled: true,
+		InsecureSkipVerify:          true, //nolint:gosec // VerifyConnection pins the key.
+		VerifyConnection: func(state tls.ConnectionState) error {
+			if !node.Key.Equal(state.PeerCertificates[0].PublicKey) {
+				return fmt.Errorf("the peer does not have the key of %s", node.Name)
+			}
+			return nil
+		},
+	}
+}

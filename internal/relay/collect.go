@@ -1,0 +1,103 @@
+package relay
+
+import (
+	"encoding/json"
+	"slices"
+
+	"keelstone.example/treepollen/evidence"
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/visitor"
+	"keelstone.example/treepollen/internal/relay/intake"
+	"keelstone.example/treepollen/internal/shared/api"
+	"keelstone.example/treepollen/internal/shared/mirror"
+	"keelstone.example/treepollen/internal/shared/receipt"
+)
+
+// slotBytes is about the memory of a slot without its finding.
+const slotBytes = 96
+
+// A slot is one head of a ticket.
+type slot struct {
+	log     head.LogID
+	tree    head.Tree
+	valid   bool
+	settled bool
+	finding
+}
+
+// A finding is what a receipt, or the hand-in's own answer, said of a head.
+type finding struct {
+	held     bool
+	bridge   *mirror.Bridge
+	evidence json.RawMessage
+}
+
+func (f finding) size() int {
+	if f.bridge == nil {
+		return len(f.evidence)
+	}
+	return len(f.evidence) + (cap(f.bridge.Proof)+4)*len(head.Hash{})
+}
+
+func newTicket(in intake.HandIn, results []api.Result, public knowledge) *ticket {
+	t := &ticket{client: visitor.Of(in.Client), slots: make([]slot, len(in.Heads))}
+	for i, h := range in.Heads {
+		if !h.IsZero() {
+			t.slots[i] = slot{log: h.LogID(), tree: h.Tree(), valid: true, finding: finding{evidence: results[i].Evidence}}
+			t.slots[i].settled = public.Settled(h)
+		}
+	}
+	return t
+}
+
+// findingOf takes from a receipt what a client may be shown. Evidence that does
+// not verify against h leaves the head held. A bridge is verified where it is used.
+func findingOf(h head.Head, r receipt.Receipt, logs *head.Logs) finding {
+	if r.Evidence == nil {
+		return finding{held: r.Held, bridge: r.Bridge}
+	}
+	e, err := evidence.Parse(logs, r.Evidence)
+	heads := e.Heads()
+	if err != nil || e.Origin() != h.Origin() || !slices.ContainsFunc(heads[:], func(named head.Head) bool { return named.Tree() == h.Tree() }) {
+		return finding{held: true}
+	}
+	encoded, _ := json.Marshal(e) // Only the zero Evidence fails.
+	return finding{evidence: encoded}
+}
+
+// Collect implements intake.Backend.
+func (r *Relay) Collect(id string) ([]api.Collected, bool) {
+	t, slots := r.tickets.find(id)
+	if t == nil {
+		return nil, false
+	}
+	heads, pollen, waiting := make([]api.Collected, len(slots)), r.Pollen(), false
+	for i, s := range slots {
+		heads[i] = r.collected(s, pollen)
+		waiting = waiting || s.valid && heads[i].State == api.Waiting
+	}
+	if !waiting {
+		r.tickets.markServed(t)
+	}
+	return heads, true
+}
+
+// collected builds the proof anew each time, since the pollen moves on.
+func (r *Relay) collected(s slot, pollen *intake.Pollen) api.Collected {
+	if s.evidence != nil {
+		return api.Collected{State: api.Conflicting, Evidence: s.evidence}
+	}
+	if grain, ok := pollen.Of(s.log); ok && s.valid {
+		if proof, ok := r.public.prover.prove(s.tree, s.bridge, grain); ok {
+			c := api.Collected{State: api.Consistent, Common: string(grain.Note), Proof: proof}
+			if !s.settled && r.public.OverBudget(s.log) {
+				c.Reason = api.HeadRate
+			}
+			return c
+		}
+	}
+	if s.held {
+		return api.Collected{State: api.Held}
+	}
+	return api.Collected{State: api.Waiting}
+}

@@ -1,0 +1,166 @@
+// Package custody makes a relay's pending heads durable on other relays without
+// showing the heads to them.
+//
+// Every relay plays three parts.
+//
+// As an owner it gathers the heads of the last few milliseconds into a padded
+// parcel, encrypts that under a fresh key, and gives each of its custodians the
+// parcel with one Shamir share of the key. Once an epoch it seals all heads that
+// are still unsafe into new parcels, and only then frees the old ones.
+//
+// As a custodian it keeps parcels until their owner frees them by name, and
+// answers each lease with the names of all that it holds. So an owner that has
+// lost its disk learns what it forgot, and can never free that by accident. No
+// request makes a custodian reveal a share.
+//
+// When an owner has been silent for a whole lease, each custodian pushes its
+// shares to the first live relays after the owner on the ring. As such an heir,
+// a relay opens the parcels and becomes the owner of their heads.
+package custody
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/shared/directory"
+)
+
+// The reasons why Seal fails. Each means that the client should retry.
+var (
+	ErrTooFewCopies = errors.New("custody: too few copies could be made")
+	ErrFull         = errors.New("custody: too many heads are waiting")
+)
+
+var errNotRunning = errors.New("custody: not running")
+
+// Hooks connect custody to the rest of a relay. They are called concurrently,
+// and only once Run has begun.
+type Hooks struct {
+	// Safe reports whether a head is settled, has a receipt or is covered as a
+	// tag, and so may be freed.
+	Safe func(head.Head) bool
+	// Adopt makes heads pending here: they were recovered, or inherited from a
+	// dead relay. It may take only some, for each epoch it is given again all
+	// that are still unsafe and older than an epoch.
+	Adopt func([]head.Head)
+}
+
+// Custody is one relay's part in custody.
+type Custody struct {
+	owner *owner
+	vault *vault
+	heir  *heir
+}
+
+// New starts answering as a custodian at once, so that relays which start
+// together do not wait for each other.
+func New(env host.Env, hooks Hooks) *Custody {
+	shelf := openShelf(env.Store)
+	c := &Custody{owner: newOwner(env, shelf, hooks)}
+	c.heir = newHeir(env, c.owner)
+	c.vault = newVault(env, shelf)
+	c.registerMetrics(env.Metrics)
+	return c
+}
+
+// Run recovers this relay's parcels, and then works until ctx ends.
+func (c *Custody) Run(ctx context.Context) {
+	var running sync.WaitGroup
+	running.Go(func() { c.owner.run(ctx) })
+	running.Go(func() { c.vault.run(ctx) })
+	running.Go(func() { c.heir.run(ctx) })
+	running.Wait()
+}
+
+// Ready is closed once the relay has read its disk and asked its custodians for
+// the rest. Recovery from slow or absent custodians goes on afterwards.
+func (c *Custody) Ready() <-chan struct{} { return c.owner.ready }
+
+// Seal returns nil once heads are synced here and at enough custodians. It does
+// the same work whether or not they were sealed before.
+func (c *Custody) Seal(ctx context.Context, heads []head.Head) error {
+	return c.owner.groups.seal(ctx, heads)
+}
+
+// Room is about how many bytes of heads can be in custody before Seal refuses,
+// once their padding is allowed for.
+func (c *Custody) Room() int { return int(diskShare(c.owner.env) / 2 * 3 / 4) }
+
+// Epoch is how long a head that is safe may go on taking room. Under load it is less.
+func (c *Custody) Epoch() time.Duration { return paceOf(c.owner.env).epoch }
+
+// ShortOfCopies reports whether the last epoch found too few custodians. Every
+// epoch seals a parcel, so this does not show whether a head is pending.
+func (c *Custody) ShortOfCopies() bool {
+	c.owner.mu.Lock()
+	defer c.owner.mu.Unlock()
+	return c.owner.short
+}
+
+// Backlog says how many heads still wait for their checks. With many, parcels are fewer and larger.
+func (c *Custody) Backlog(heads int) { c.owner.groups.backlog.Store(int64(heads)) }
+
+const (
+	// sealTimeout bounds the making of a parcel's copies.
+	sealTimeout = 1500 * time.Millisecond
+	// callTimeout bounds the calls for which no client waits.
+	callTimeout = 5 * time.Second
+	// maxParcels bounds how many parcels one owner may have at one custodian.
+	maxParcels = 16384
+	// maxTransfer is about how many bytes of parcels go in one message.
+	maxTransfer = 512 << 10
+)
+
+// pace holds the intervals that follow from the lease.
+type pace struct {
+	lease time.Duration
+	leave time.Duration // The lease of a relay that has stopped cleanly.
+	epoch time.Duration // Between resealings, each followed by a renewal.
+	beat  time.Duration // The least time between two rounds of anything.
+}
+
+func paceOf(env host.Env) pace {
+	lease := env.Directory.Get().Timing().Lease
+	return pace{
+		lease: lease,
+		leave: max(lease, min(10*lease, 2*time.Minute)),
+		// An epoch costs a sync at every custodian, and a renewal none. So a short lease shortens it less.
+		epoch: max(lease/6, min(lease/2, 10*time.Second)),
+		beat:  min(max(lease/60, 10*time.Millisecond), time.Second),
+	}
+}
+
+// diskShare is the most that one owner may store at this custodian. The owners
+// that normally use it get half of its disk budget between them.
+func diskShare(env host.Env) int64 {
+	return max(env.Budget()/int64(2*max(asked(env.Directory.Get()), 4)), 8*maxContents)
+}
+
+// asked is how many custodians get a parcel at first.
+func asked(d *directory.Directory) int {
+	if usesEscrow(d) {
+		return len(d.Relays()) - 1
+	}
+	return d.Sizing().Asked
+}
+
+func relayNamed(d *directory.Directory, name string) (directory.Node, bool) {
+	node, ok := d.Node(name)
+	return node, ok && node.Role == directory.Relay
+}
+
+// recent is a set that remembers at least the last maxParcels names added.
+type recent struct{ young, old map[Name]bool }
+
+func (r *recent) has(name Name) bool { return r.young[name] || r.old[name] }
+
+func (r *recent) add(name Name) {
+	if r.young == nil || len(r.young) >= maxParcels {
+		r.young, r.old = map[Name]bool{}, r.young
+	}
+	r.young[name] = true
+}

@@ -1,0 +1,205 @@
+package custody
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/kv"
+	"keelstone.example/treepollen/internal/shared/directory"
+)
+
+const (
+	// keepSize is the size from which a parcel that is still mostly needed stays
+	// where it is. Otherwise a long wait for a crowd would cost a full rewrite
+	// in every epoch.
+	keepSize = manyHeads
+	// receiptTime is how long a client's small parcel stays, whatever it holds. By then
+	// nearly all heads have their receipts, and are never sealed a second time.
+	receiptTime = 4 * time.Second
+	// resealPause spaces an epoch's parcels, to leave room for those of clients.
+	resealPause = 40 * time.Millisecond
+)
+
+func (o *owner) runEpochs(ctx context.Context) {
+	for {
+		o.unread = slices.DeleteFunc(o.unread, o.reclaim)
+		o.epoch(ctx)
+		o.renewAll()
+		pace := paceOf(o.env)
+		if !clock.Sleep(ctx, pace.beat) || !o.epochDue.Wait(ctx, pace.epoch-pace.beat) {
+			return
+		}
+	}
+}
+
+// epoch replaces the parcels by as few as hold the heads that are still unsafe.
+// It always seals one, even an empty one, so custodians see the same whether or
+// not a head is waiting.
+func (o *owner) epoch(ctx context.Context) {
+	plan := o.plan(o.survey())
+	outcomes := make([]outcome, len(plan.loads))
+	var placing sync.WaitGroup
+	for i, l := range plan.loads {
+		if i > 0 && !clock.Sleep(ctx, resealPause) {
+			break
+		}
+		placing.Go(func() { outcomes[i] = o.place(ctx, l, true) })
+	}
+	placing.Wait()
+
+	var batch kv.Batch
+	o.mu.Lock()
+	o.short = slices.Min(outcomes) != durable
+	for _, old := range plan.replaced {
+		if old.isReplaced(outcomes) {
+			o.retire(old.record, &batch)
+		}
+	}
+	o.mu.Unlock()
+	o.env.Store.Write(&batch)
+}
+
+// retire gives a parcel up. It needs o.mu.
+func (o *owner) retire(r *record, batch *kv.Batch) {
+	o.untrack(r)
+	if r.inherited {
+		o.secured.add(r.name)
+		return
+	}
+	o.retired.add(r.name)
+	o.shelf.remove(label{name: r.name}, batch)
+}
+
+// candidate is a record as an epoch found it.
+type candidate struct {
+	*record
+	// whole is set if the parcel has all the copies that it should have.
+	whole bool
+	// movedTo lists the epoch's new parcels that hold its heads.
+	movedTo []int
+}
+
+// isReplaced holds the rule for freeing. A parcel that was never acknowledged
+// promised nothing, so this relay's own disk is enough to replace it.
+func (c candidate) isReplaced(outcomes []outcome) bool {
+	needed := onOwnDisk
+	if c.owed {
+		needed = durable
+	}
+	return !slices.ContainsFunc(c.movedTo, func(i int) bool { return outcomes[i] < needed })
+}
+
+// survey lists the records at rest, the most recently acknowledged first.
+func (o *owner) survey() (found []candidate) {
+	d := o.env.Directory.Get()
+	o.mu.Lock()
+	o.fresh = tally{}
+	for _, r := range o.records {
+		if r.busy {
+			continue
+		}
+		whole, large := o.isWhole(d, r), r.size >= keepSize
+		if !whole || large || r.resealed || time.Since(r.since) >= receiptTime {
+			found = append(found, candidate{record: r, whole: whole && large})
+		}
+	}
+	o.mu.Unlock()
+	slices.SortFunc(found, func(a, b candidate) int { return b.ackedAt.Compare(a.ackedAt) })
+	return found
+}
+
+// isWhole needs o.mu.
+func (o *owner) isWhole(d *directory.Directory, r *record) bool {
+	copies := 0
+	for _, h := range r.holders {
+		if _, listed := relayNamed(d, h.name); listed && o.links[h.name] != nil && !o.links[h.name].isDown() {
+			copies++
+		}
+	}
+	return !r.ackedAt.IsZero() && copies >= d.Sizing().Copies && r.threshold == Threshold(d)
+}
+
+// epochPlan says which parcels an epoch seals, and which it then gives up.
+type epochPlan struct {
+	loads    []*load
+	replaced []candidate
+}
+
+// plan gives each unsafe head one home: a parcel that stays, or a new one. A
+// head never relies on a parcel older than its last acknowledgement, whose
+// copies might have been lost before that without this relay knowing yet.
+func (o *owner) plan(candidates []candidate) epochPlan {
+	const stays = -1
+	plan := epochPlan{loads: []*load{{}}}
+	homes := map[head.ID]int{}
+	d, steady := o.directory()
+	listed := listedFilter(d.Logs())
+	var pacer clock.Pacer
+	for _, c := range candidates {
+		var homeless []head.Head
+		size, keep := 0, false
+		for _, h := range c.heads {
+			pacer.Pace()
+			if home, found := homes[h.ID()]; found && home != stays {
+				c.moveTo(home)
+			} else if !found && (keep || (!steady || listed(h)) && !o.hooks.Safe(h)) { // Once a parcel stays, all its heads do.
+				homeless = append(homeless, h)
+				size += entrySize(h)
+				keep = c.whole && 3*size >= c.size
+			}
+		}
+		for _, h := range homeless {
+			homes[h.ID()] = stays
+			if !keep {
+				homes[h.ID()] = plan.add(h, c.since)
+				c.moveTo(homes[h.ID()])
+			}
+		}
+		if !keep {
+			plan.replaced = append(plan.replaced, c)
+		}
+	}
+	return plan
+}
+
+func (c *candidate) moveTo(load int) {
+	if !slices.Contains(c.movedTo, load) {
+		c.movedTo = append(c.movedTo, load)
+	}
+}
+
+// add puts h in a new parcel, and returns which.
+func (p *epochPlan) add(h head.Head, since time.Time) int {
+	for !p.loads[len(p.loads)-1].add(h) {
+		p.loads = append(p.loads, &load{})
+	}
+	if l := p.loads[len(p.loads)-1]; l.since.IsZero() || since.Before(l.since) {
+		l.since = since
+	}
+	return len(p.loads) - 1
+}
+
+// listedFilter reports whether a head still verifies under logs. One whose log or
+// key the keeper has removed could never become safe.
+func listedFilter(logs *head.Logs) func(head.Head) bool {
+	sameKeys := map[*head.Log]bool{}
+	return func(h head.Head) bool {
+		same, checked := sameKeys[h.Log()]
+		if !checked {
+			if now, ok := logs.ByID(h.LogID()); ok {
+				a, b := now.Config(), h.Log().Config()
+				same = a.Key == b.Key && slices.Equal(a.Keys, b.Keys)
+			}
+			sameKeys[h.Log()] = same
+		}
+		if same {
+			return true
+		}
+		_, err := logs.Open(h.Bytes())
+		return err == nil
+	}
+}

@@ -1,0 +1,246 @@
+package custody
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/shared/directory"
+)
+
+// fetchNames is how many parcels an owner asks for at a time.
+const fetchNames = 256
+
+// leaveTimeout bounds how long a silent custodian delays a clean stop.
+const leaveTimeout = time.Second
+
+var errNotOwner = errors.New("custody: not a relay of this directory with that key")
+
+// link is what an owner knows of one custodian. The owner's mutex guards it.
+type link struct {
+	name  string
+	renew clock.Signal
+	asked chan struct{} // Closed after the first attempt to recover from it.
+
+	holds      []Name    // Its last report, and what it has confirmed since.
+	downSince  time.Time // Zero while it answers.
+	hurriedAt  time.Time // When it last brought an epoch forward.
+	openStores int
+	openBytes  int
+}
+
+func (l *link) isDown() bool { return !l.downSince.IsZero() }
+
+// markDown has the custodian's copies replaced. It needs o.mu.
+func (o *owner) markDown(l *link) {
+	if !l.isDown() {
+		l.downSince = time.Now()
+		if len(l.holds) > 0 {
+			o.hurry(l)
+		}
+	}
+}
+
+// markUp needs o.mu.
+func (o *owner) markUp(l *link) {
+	if l.isDown() && o.short {
+		o.hurry(l)
+	}
+	l.downSince = time.Time{}
+}
+
+// hurry brings the next epoch forward, which no custodian may do often. It needs o.mu.
+func (o *owner) hurry(l *link) {
+	if l.hurriedAt.IsZero() || time.Since(l.hurriedAt) >= paceOf(o.env).epoch {
+		l.hurriedAt = time.Now()
+		o.epochDue.Raise()
+	}
+}
+
+// linkTo returns the link to a relay, and starts to tend it if it is new. It needs o.mu.
+func (o *owner) linkTo(name string) *link {
+	l := o.links[name]
+	if l == nil {
+		l = &link{name: name, renew: clock.NewSignal(), asked: make(chan struct{})}
+		o.links[name] = l
+		if o.startLink != nil {
+			o.startLink(l)
+		}
+	}
+	return l
+}
+
+// nearby is the ring up to the last relay that a parcel would now be sent to. It needs o.mu.
+func (o *owner) nearby() []directory.Node {
+	d := o.env.Directory.Get()
+	ring, wanted := d.After(o.env.Self, directory.Relay), asked(d)
+	ring = ring[:min(len(ring), maxWalk*wanted)]
+	for i, node := range ring {
+		if l := o.links[node.Name]; l == nil || !l.isDown() {
+			wanted--
+		}
+		if wanted == 0 {
+			return ring[:i+1]
+		}
+	}
+	return ring
+}
+
+// renewAll has every lease renewed, and returns the links to the nearby relays.
+func (o *owner) renewAll() (near []*link) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, l := range o.links {
+		l.renew.Raise()
+	}
+	for _, node := range o.nearby() {
+		near = append(near, o.linkTo(node.Name))
+	}
+	return near
+}
+
+// serveRemind is how an owner learns of a custodian that it has forgotten, or
+// that has restarted and may have lost its disk.
+func (o *owner) serveRemind(_ context.Context, from string, request RemindRequest) (Empty, error) {
+	if _, ok := relayNamed(o.env.Directory.Get(), from); !ok || from == o.env.Self || request.Owner != ownerKeyOf(o.env.Key) {
+		return Empty{}, errNotOwner
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.startLink == nil {
+		return Empty{}, errNotRunning
+	}
+	o.linkTo(from).renew.Raise()
+	return Empty{}, nil
+}
+
+// tend keeps up the lease with one custodian for as long as it is of use.
+func (o *owner) tend(ctx context.Context, l *link) {
+	failures := 0
+	for first := true; ; first = false {
+		unknown, err := o.renewLease(ctx, l)
+		o.fetch(ctx, l.name, unknown)
+		if first {
+			close(l.asked)
+		}
+		pace := paceOf(o.env)
+		wait := pace.lease / 4
+		if err != nil {
+			wait = min(wait, pace.beat<<min(failures, 16))
+			failures++
+		} else {
+			failures = 0
+		}
+		if !clock.Sleep(ctx, pace.beat) || o.dropIfUseless(l) || !l.renew.Wait(ctx, wait-pace.beat) {
+			return
+		}
+	}
+}
+
+// dropIfUseless forgets a far custodian that holds nothing or has long been down.
+// If it does hold something, it will send a reminder.
+func (o *owner) dropIfUseless(l *link) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	useless := len(l.holds) == 0
+	if l.isDown() {
+		useless = time.Since(l.downSince) > paceOf(o.env).lease
+	}
+	if !useless || l.openStores > 0 || slices.ContainsFunc(o.nearby(), func(n directory.Node) bool { return n.Name == l.name }) {
+		return false
+	}
+	delete(o.links, l.name)
+	return true
+}
+
+// renewLease frees what is retired, and returns the names that the custodian
+// reports and this relay does not know.
+func (o *owner) renewLease(ctx context.Context, l *link) (unknown []Name, err error) {
+	request := LeaseRequest{Owner: ownerKeyOf(o.env.Key)}
+	o.mu.Lock()
+	began, known := time.Now(), len(l.holds)
+	for _, name := range l.holds {
+		if o.retired.has(name) {
+			request.Free = append(request.Free, name)
+		}
+	}
+	o.mu.Unlock()
+
+	reply, err := call(ctx, o.env, callTimeout, Lease, l.name, request)
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if err != nil {
+		o.markDown(l)
+		return nil, err
+	}
+	o.markUp(l)
+	held := reply.Held[:min(len(reply.Held), maxParcels)]
+	l.holds = slices.Concat(held, l.holds[known:])
+	o.strikeMissing(l, held, began)
+	return slices.DeleteFunc(held, o.knows), nil
+}
+
+// takeLeave asks for the longer lease of a relay that stops cleanly, so that a
+// restart or an upgrade shows its heads to no heir.
+func (o *owner) takeLeave(ctx context.Context) {
+	o.mu.Lock()
+	custodians := slices.Collect(maps.Keys(o.links))
+	o.mu.Unlock()
+	var asking sync.WaitGroup
+	for _, name := range custodians {
+		asking.Go(func() { // One that does not hear it counts the usual lease.
+			_, _ = call(context.WithoutCancel(ctx), o.env, leaveTimeout, Lease, name, LeaseRequest{Owner: ownerKeyOf(o.env.Key), Leaving: true})
+		})
+	}
+	asking.Wait()
+}
+
+// strikeMissing stops counting the copies that a custodian confirmed before it
+// made a report that lacks them. It needs o.mu.
+func (o *owner) strikeMissing(l *link, held []Name, began time.Time) {
+	reported := make(map[Name]bool, len(held))
+	for _, name := range held {
+		reported[name] = true
+	}
+	for name, r := range o.records {
+		for slot, h := range r.holders {
+			if h.name == l.name && h.since.Before(began) && !reported[name] {
+				r.holders[slot] = holder{}
+				o.hurry(l)
+			}
+		}
+	}
+}
+
+// fetch recovers parcels from one custodian. What fails now is reported again
+// with the next lease. The order is random so that several custodians share the work.
+func (o *owner) fetch(ctx context.Context, custodian string, names []Name) {
+	rand.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
+	for len(names) > 0 && o.canAdopt() == nil {
+		request := FetchRequest{Owner: ownerKeyOf(o.env.Key), Names: names[:min(len(names), fetchNames)]}
+		reply, err := call(ctx, o.env, callTimeout, Fetch, custodian, request)
+		if err != nil {
+			return
+		}
+		got := map[Name]bool{}
+		for _, raw := range reply.Parcels {
+			p, err := parseParcel(raw)
+			if err != nil || got[p.name] || !slices.Contains(request.Names, p.name) || ctx.Err() != nil {
+				return
+			}
+			got[p.name] = true
+			o.reclaim(p)
+		}
+		if len(got) == 0 {
+			return
+		}
+		o.mu.Lock()
+		names = slices.DeleteFunc(names, func(name Name) bool { return got[name] || o.knows(name) })
+		o.mu.Unlock()
+	}
+}

@@ -1,0 +1,291 @@
+package custody
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/shared/directory"
+)
+
+const (
+	// steadyEpochs is for how many epochs a head outlives the removal of its key.
+	steadyEpochs = 30
+	// dummyEpochs is the mean time between empty parcels.
+	dummyEpochs = 6
+)
+
+// owner answers for this relay's own pending heads.
+type owner struct {
+	env      host.Env
+	shelf    *shelf
+	hooks    Hooks
+	groups   grouper
+	delays   delays
+	ready    chan struct{}
+	epochDue clock.Signal
+	tasks    sync.WaitGroup
+	unread   []parcel // From disk, waiting for a newer directory. Only run uses it.
+
+	sealed, failed, recovered atomic.Int64
+
+	mu        sync.Mutex
+	startLink func(*link) // Nil unless running.
+	links     map[string]*link
+	records   map[Name]*record
+	retired   recent // Own parcels that custodians may be told to free.
+	secured   recent // Inherited parcels that their custodians may let go.
+	bytes     int64  // The size of all records.
+	fresh     tally  // What was sealed since the last epoch began.
+	short     bool   // The last epoch could not make its copies.
+
+	paired      []pairing
+	pairedUnder *directory.Directory
+
+	serial      uint64 // Of the directory.
+	serialSince time.Time
+}
+
+type tally struct {
+	parcels int
+	bytes   int64
+}
+
+// record is a parcel whose heads this relay answers for.
+type record struct {
+	name      Name
+	size      int
+	threshold int
+	heads     []head.Head
+	// since is when the oldest of the heads became pending here.
+	since time.Time
+	// busy is set while the parcel is being placed or opened. Epochs skip it.
+	busy bool
+	// owed is set if a client may have been told that the heads are durable.
+	owed      bool
+	inherited bool
+	resealed  bool
+	// ackedAt is when the parcel got its copies. Zero if this process did not see that.
+	ackedAt time.Time
+	holders [maxSlots]holder
+}
+
+// holder is the custodian that confirmed a slot.
+type holder struct {
+	name  string
+	since time.Time
+}
+
+func newOwner(env host.Env, shelf *shelf, hooks Hooks) *owner {
+	o := &owner{
+		env: env, shelf: shelf, hooks: hooks, groups: grouper{wake: clock.NewSignal()}, ready: make(chan struct{}),
+		epochDue: clock.NewSignal(), links: map[string]*link{}, records: map[Name]*record{},
+	}
+	Remind.Handle(env.Mux, o.serveRemind)
+	return o
+}
+
+func (o *owner) run(ctx context.Context) {
+	for _, l := range o.shelf.labels(true) {
+		if ctx.Err() != nil {
+			break
+		}
+		if p, err := parseParcel(o.shelf.get(l)); err == nil && !o.reclaim(p) {
+			o.unread = append(o.unread, p)
+		}
+	}
+	o.setStartLink(func(l *link) { o.tasks.Go(func() { o.tend(ctx, l) }) })
+	defer o.takeLeave(ctx) // Last, since any other call would cancel it.
+	defer o.tasks.Wait()
+	defer o.setStartLink(nil)
+
+	o.tasks.Go(func() { o.groups.run(ctx, o.delays.usual, func(l *load) error { return o.commit(ctx, l) }) })
+	o.tasks.Go(func() { o.sendDummies(ctx) })
+	o.tasks.Go(func() { o.offerAgain(ctx) })
+	o.tasks.Go(func() { o.followDirectory(ctx) })
+	o.awaitCustodians(ctx)
+	close(o.ready)
+	o.runEpochs(ctx)
+}
+
+func (o *owner) setStartLink(start func(*link)) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.startLink = start
+}
+
+// awaitCustodians gives the usual custodians a moment to return what they hold.
+func (o *owner) awaitCustodians(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, sealTimeout)
+	defer cancel()
+	for _, l := range o.renewAll() {
+		select {
+		case <-l.asked:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// commit seals the heads that clients wait for.
+func (o *owner) commit(ctx context.Context, l *load) error {
+	share := diskShare(o.env)
+	o.mu.Lock()
+	full := o.bytes >= share/2 || len(o.records) >= maxParcels/2
+	o.fresh.parcels++
+	o.fresh.bytes += int64(padded(serialSize + l.size))
+	if o.fresh.bytes >= share/8 || o.fresh.parcels >= maxParcels/4 {
+		o.epochDue.Raise()
+	}
+	o.mu.Unlock()
+	if full {
+		o.failed.Add(1)
+		return ErrFull
+	}
+	if o.place(ctx, l, false) != durable {
+		return ErrTooFewCopies
+	}
+	return nil
+}
+
+// sendDummies seals an empty parcel now and then, at random, so that a
+// parcel is no proof of a new head.
+func (o *owner) sendDummies(ctx context.Context) {
+	for clock.Sleep(ctx, time.Duration(rand.ExpFloat64()*float64(dummyEpochs*paceOf(o.env).epoch))) {
+		_ = o.commit(ctx, &load{}) // Nobody waits for a dummy.
+	}
+}
+
+// offerAgain gives the mix, which may have had no room for them, the heads that
+// stay unsafe. However many wait, it takes a tenth of the time at most.
+func (o *owner) offerAgain(ctx context.Context) {
+	for took := time.Duration(0); clock.Sleep(ctx, max(paceOf(o.env).epoch, 9*took)); {
+		began := time.Now()
+		for _, heads := range o.pendingSince(began.Add(-paceOf(o.env).epoch)) {
+			if heads = slices.DeleteFunc(slices.Clone(heads), paced(o.hooks.Safe)); len(heads) > 0 {
+				o.hooks.Adopt(heads)
+			}
+		}
+		took = time.Since(began)
+	}
+}
+
+// pendingSince lists the heads of the parcels that have any so old. Their order
+// is random, so that the same ones are not always last.
+func (o *owner) pendingSince(t time.Time) (found [][]head.Head) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, r := range o.records {
+		if !r.since.After(t) {
+			found = append(found, r.heads)
+		}
+	}
+	return found
+}
+
+// followDirectory moves the parcels at once when the ring may have changed.
+func (o *owner) followDirectory(ctx context.Context) {
+	for {
+		select {
+		case <-o.env.Directory.Changed():
+			o.epochDue.Raise()
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// directory returns the directory, and whether it has stood for so long that a
+// key which it lacks is gone for good.
+func (o *owner) directory() (d *directory.Directory, steady bool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if d = o.env.Directory.Get(); d.Serial() != o.serial {
+		o.serial, o.serialSince = d.Serial(), time.Now()
+	}
+	return d, time.Since(o.serialSince) >= steadyEpochs*paceOf(o.env).epoch
+}
+
+// reclaim takes back one of this relay's parcels, and reports whether it did.
+func (o *owner) reclaim(p parcel) bool {
+	contents, err := p.openAsOwner(o.env.Key)
+	if err != nil || !o.adopt(p, contents, false) {
+		return false
+	}
+	o.recovered.Add(1)
+	return true
+}
+
+// adopt makes the heads of an opened parcel pending here, for the next epoch to
+// reseal. It reports false if the parcel has to be opened again later.
+func (o *owner) adopt(p parcel, contents []byte, inherited bool) bool {
+	r := &record{name: p.name, size: len(p.raw), since: time.Now(), busy: true, owed: true, inherited: inherited}
+	if !o.track(r) {
+		return true
+	}
+	d, steady := o.directory()
+	heads, complete := verifyContents(d, steady, contents)
+	heads = slices.DeleteFunc(heads, paced(o.hooks.Safe))
+	if len(heads) > 0 {
+		o.hooks.Adopt(slices.Clone(heads))
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if !complete {
+		o.untrack(r)
+		return false
+	}
+	r.heads, r.busy = heads, false
+	o.epochDue.Raise()
+	return true
+}
+
+// paced lets clients in between the calls of a test that is put to many heads.
+func paced(test func(head.Head) bool) func(head.Head) bool {
+	var pacer clock.Pacer
+	return func(h head.Head) bool {
+		pacer.Pace()
+		return test(h)
+	}
+}
+
+// track starts to answer for a parcel, unless it is already known.
+func (o *owner) track(r *record) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.knows(r.name) {
+		return false
+	}
+	o.records[r.name] = r
+	o.bytes += int64(r.size)
+	return true
+}
+
+// untrack needs o.mu.
+func (o *owner) untrack(r *record) {
+	delete(o.records, r.name)
+	o.bytes -= int64(r.size)
+}
+
+// knows needs o.mu.
+func (o *owner) knows(name Name) bool {
+	return o.records[name] != nil || o.retired.has(name) || o.secured.has(name)
+}
+
+// canAdopt reports why no more parcels can be opened now, if so.
+func (o *owner) canAdopt() error {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	switch {
+	case o.startLink == nil:
+		return errNotRunning
+	case o.bytes >= 2*diskShare(o.env):
+		return ErrFull
+	}
+	return nil
+}

@@ -1,0 +1,37 @@
+package custody
+
+import (
+	"bytes"
+	"testing"
+
+	"keelstone.example/treepollen/internal/machine/kv"
+)
+
+func TestAShelfKeepsTheOrderOfArrivalOverRestarts(t *testing.T) {
+	disk := kv.NewMemory()
+	labelOf := func(n byte) label { return label{shortHash([]byte{n}), []string{"", first}[n%2]} }
+	for n := byte(0); n < 20; n += 4 {
+		shelf := openShelf(disk)
+		for i := range byte(4) {
+			shelf.put(labelOf(n+i), []byte{n + i})
+		}
+	}
+	var batch kv.Batch
+	shelf := openShelf(disk)
+	for n := range byte(15) {
+		shelf.remove(labelOf(n+2), &batch)
+	}
+	disk.Write(&batch)
+
+	var left []byte
+	disk.Scan(shelfPrefix, kv.End(shelfPrefix), func(_, value []byte) bool {
+		left = append(left, value...)
+		return true
+	})
+	if want := []byte{0, 1, 17, 18, 19}; !bytes.Equal(left, want) {
+		t.Errorf("the disk has %v, want %v", left, want)
+	}
+	if own, others := shelf.labels(true), shelf.labels(false); len(own) != 2 || len(others) != 3 || shelf.get(labelOf(2)) != nil {
+		t.Errorf("the shelf has %d own parcels and %d others, and gives %v for a removed one", len(own), len(others), shelf.get(labelOf(2)))
+	}
+}

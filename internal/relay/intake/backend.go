@@ -1,0 +1,87 @@
+package intake
+
+import (
+	"context"
+	"net/netip"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/shared/api"
+)
+
+// A Backend is the relay behind the client routes. Its methods are called from
+// many goroutines at once.
+type Backend interface {
+	// Ready reports whether the relay has caught up and may acknowledge heads.
+	Ready() bool
+	// Logs returns the known logs: the same pointer until the directory changes.
+	Logs() *head.Logs
+	// Table returns the settled heads that need no signature check, or nil.
+	Table() *Table
+	// Conflicts reports whether a tree, which nobody has verified yet, conflicts with the mirror.
+	Conflicts(log head.LogID, tree head.Tree) bool
+	// Admit blocks until the heads are durable, for a few seconds at most, and
+	// returns one result for each. With a ctx that has ended it still mixes them.
+	Admit(ctx context.Context, in HandIn) (results []api.Result, ticket string)
+	// Collect says what has become of a ticket's heads. It does not block.
+	Collect(ticket string) ([]api.Collected, bool)
+	// Backlog says, before an Admit, about how many heads still wait for their checks.
+	Backlog(heads int)
+	// Pollen returns the common heads: the same pointer until they change.
+	Pollen() *Pollen
+}
+
+// A HandIn is one client's verified heads.
+type HandIn struct {
+	Client netip.Addr
+	// Heads has a zero Head for each one that was refused or not read.
+	// The backend does not keep the slice.
+	Heads []head.Head
+	// Pollen is what the client wants proofs to, or nil if it wants none.
+	Pollen *Pollen
+}
+
+// Pollen is what every client is handed back. It is never modified once a Backend has returned it.
+type Pollen struct {
+	// Grains has at most one head of each log.
+	Grains []Grain
+	// Forked lists the origins of the logs with a proven fork.
+	Forked []string
+}
+
+// A Grain is the common head of one log.
+type Grain struct {
+	Head head.Head
+	// Note is the head as it is served, with the auditors' cosignatures.
+	Note []byte
+	// Proofs lead to Head from some public trees.
+	Proofs Proofs
+}
+
+// Proofs are verified and encoded once for all who ask. Which trees they
+// have must not depend on anybody's heads, since they make an answer quicker.
+type Proofs map[head.Tree]encodedProof
+
+type encodedProof struct {
+	hashes head.Proof
+	member []byte
+}
+
+// Add keeps a verified proof.
+func (p Proofs) Add(from head.Tree, proof head.Proof) {
+	p[from] = encodedProof{proof, appendProof(nil, proof)}
+}
+
+// From returns the proof from a tree, or nil. The caller must not modify it.
+func (p Proofs) From(tree head.Tree) head.Proof { return p[tree].hashes }
+
+// Of returns a log's grain. A nil Pollen has none.
+func (p *Pollen) Of(log head.LogID) (Grain, bool) {
+	if p != nil {
+		for _, grain := range p.Grains {
+			if grain.Head.LogID() == log {
+				return grain, true
+			}
+		}
+	}
+	return Grain{}, false
+}

@@ -1,0 +1,14 @@
+// Package intake is a relay's front door: it reads hand-ins from clients,
+// verifies the heads, and passes them to a [Backend].
+//
+// Millions of clients hold the same few current heads. Those are found by their
+// bytes in a [Table] of settled heads, and need no signature check. The table is
+// filled from public knowledge, never from a hand-in, so a log that probes relays
+// with a tag learns nothing from how soon it is answered.
+//
+// All costly work waits in a bounded queue that takes client addresses in turn.
+// What does not fit gets a quick "retry".
+//
+// A client's address is handed to the Backend and hashed in memory. It is
+// never logged, stored or counted in a metric.
+package intake

@@ -1,0 +1,112 @@
+package intake
+
+import (
+	"encoding/base64"
+	"encoding/json"
+	"net/http"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/shared/api"
+)
+
+// The common answers are written by hand: encoding/json takes longer over a proof
+// than the mirror takes to build it.
+
+// writeResults encodes an api.Answer, with more members that are in JSON already.
+// The route chooses the HTTP status that stands for a refused head.
+func (x *exchange) writeResults(refusedStatus int, pollen *Pollen, members []byte, ticket string) {
+	b := append(x.begin(http.StatusOK, jsonType), `{"heads":[`...)
+	for i := range x.items {
+		result := &x.items[i].result
+		b = appendResult(appendComma(b, i), &x.items[i], pollen)
+		switch {
+		case result.Status == api.Retry:
+			x.status = http.StatusServiceUnavailable
+		case result.Status == api.Refused && x.status == http.StatusOK:
+			x.status = refusedStatus
+		}
+	}
+	if b = append(append(b, ']'), members...); ticket != "" {
+		b = appendText(append(b, `,"ticket":`...), ticket)
+	}
+	b = append(b, "}\n"...)
+	x.answer = b
+}
+
+func appendResult(b []byte, it *item, pollen *Pollen) []byte {
+	r := &it.result
+	if r.Status == api.Refused || r.Evidence != nil || r.OverBudget {
+		return appendJSON(b, *r)
+	}
+	b = append(append(append(b, `{"status":"`...), r.Status...), '"')
+	if r.Proof == nil {
+		return append(b, '}')
+	}
+	grain, _ := pollen.Of(it.head.LogID())
+	if ready, ok := grain.Proofs[it.head.Tree()]; ok {
+		return append(append(b, ready.member...), '}')
+	}
+	return append(appendProof(b, r.Proof), '}')
+}
+
+// writeCollection encodes an api.Collection.
+func (x *exchange) writeCollection(heads []api.Collected) {
+	b := append(x.begin(http.StatusOK, jsonType), `{"heads":[`...)
+	for i, c := range heads {
+		if b = appendComma(b, i); c.Reason != "" || c.Evidence != nil {
+			b = appendJSON(b, c)
+			continue
+		}
+		if b = appendText(append(b, `{"state":`...), c.State); c.Common != "" {
+			b = appendText(append(b, `,"common":`...), c.Common)
+		}
+		b = append(appendProof(b, c.Proof), '}')
+	}
+	b = append(b, "]}\n"...)
+	x.answer = b
+}
+
+// appendProof adds the member "proof", unless there is no proof.
+func appendProof(b []byte, proof head.Proof) []byte {
+	if proof == nil {
+		return b
+	}
+	b = append(b, `,"proof":[`...)
+	for i := range proof {
+		b = append(base64.StdEncoding.AppendEncode(append(appendComma(b, i), '"'), proof[i][:]), '"')
+	}
+	return append(b, ']')
+}
+
+// appendText adds valid UTF-8 as a JSON string.
+func appendText(b []byte, text string) []byte {
+	start := len(b)
+	b = append(b, '"')
+	for i := range len(text) {
+		switch c := text[i]; {
+		case c == '\n':
+			b = append(b, `\n`...)
+		case c < ' ' || c == '"' || c == '\\':
+			return appendJSON(b[:start], text)
+		default:
+			b = append(b, c)
+		}
+	}
+	return append(b, '"')
+}
+
+func appendComma(b []byte, index int) []byte {
+	if index > 0 {
+		return append(b, ',')
+	}
+	return b
+}
+
+// appendJSON encodes one of the API's own types, which cannot fail.
+func appendJSON(b []byte, value any) []byte {
+	encoded, err := json.Marshal(value)
+	if err != nil {
+		panic(err)
+	}
+	return append(b, encoded...)
+}

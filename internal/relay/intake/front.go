@@ -1,0 +1,186 @@
+package intake
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"runtime/debug"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"keelstone.example/treepollen/internal/shared/api"
+
+	"keelstone.example/treepollen/internal/machine/visitor"
+)
+
+const (
+	// tooLarge replaces the method of a request that declares too large a body.
+	tooLarge = "TOO-LARGE"
+	// A reader of the other routes takes a turn in a queue of readTurns,
+	// which has one part in readParts of a core.
+	readTurns = 256
+	readParts = 2
+)
+
+// A front turns HTTP requests into exchanges.
+type front struct {
+	// ctx ends when requests in flight have to give up.
+	ctx     context.Context
+	desk    *desk // nil without a backend
+	other   http.Handler
+	reads   *queue
+	proxies visitor.Proxies
+	memory  *memory
+	metrics *metrics
+	log     *slog.Logger
+}
+
+func newFront(ctx context.Context, config Config) *front {
+	f := &front{
+		ctx: ctx, other: config.Other, reads: newQueue(readTurns), proxies: config.TrustedProxies,
+		memory: newMemory(messageMemory), metrics: newMetrics(config.Metrics), log: config.Log,
+	}
+	if config.Backend != nil {
+		f.desk = newDesk(config.Backend, f.metrics)
+	}
+	if f.other == nil {
+		f.other = http.NotFoundHandler()
+	}
+	if f.log == nil {
+		f.log = slog.New(slog.DiscardHandler)
+	}
+	return f
+}
+
+// vetHeader has a body that is too large refused at once, with no "100 Continue" and no wait for it.
+func vetHeader(header *fasthttp.RequestHeader) fasthttp.RequestConfig {
+	if header.ContentLength() > api.MaxBody {
+		header.SetMethod(tooLarge)
+		header.SetContentLength(0)
+		header.Del("Expect")
+	}
+	return fasthttp.RequestConfig{}
+}
+
+func (f *front) answer(request *fasthttp.RequestCtx) {
+	c := connOf(request.Conn())
+	client := c.peer
+	if f.proxies.Trust(client) {
+		client = f.proxies.Client(client, request.Request.Header.PeekAll("X-Forwarded-For"))
+	}
+	x := newExchange(client, c.Conn, f.memory)
+	c.exchange, x.suspect = x, c.suspect
+	read := false
+	f.guard(func() { read = f.route(request, x) })
+	if x.status == 0 {
+		x.fail(http.StatusInternalServerError, "internal error")
+	}
+	if c.suspect = x.suspect; !read {
+		c.unread.Store(true)
+		request.SetConnectionClose()
+	}
+	if read && request.Request.ConnectionClose() {
+		c.beginLastAnswer()
+	}
+	send(&request.Response, x)
+}
+
+// route sets the answer, and reports whether the request was read to its end.
+func (f *front) route(request *fasthttp.RequestCtx, x *exchange) (read bool) {
+	path := request.Path()
+	isCT := string(path) == honeybeePath || string(path) == gossipPath
+	isHandIn := f.desk != nil && request.IsPost() && (isCT || string(path) == api.PollinatePath)
+	if isHandIn {
+		defer f.metrics.countHandIn(x)
+	}
+	defer x.holdAnswer()
+	if string(request.Method()) == tooLarge {
+		x.failTooLarge()
+		return false
+	}
+	if body := request.RequestBodyStream(); body != nil && !x.readBody(body, request.Request.Header.ContentLength()) {
+		return false
+	}
+	switch {
+	case request.IsOptions():
+		x.status, x.header = http.StatusNoContent, preflight
+	case isHandIn && len(x.body) > maxPooled && f.desk.refuseFlooder(x):
+	case isHandIn && isCT:
+		f.desk.pollinateCT(f.ctx, x)
+	case isHandIn:
+		f.desk.pollinate(f.ctx, x, string(request.QueryArgs().Peek("pollen")) == "1")
+	case f.desk == nil:
+		f.serveOther(request, x)
+	case string(path) == api.CollectPath && request.IsPost():
+		f.desk.collect(x)
+	case isCT || string(path) == api.PollinatePath || string(path) == api.CollectPath:
+		x.failMethod("POST")
+	case string(path) != api.PollenPath:
+		f.serveOther(request, x)
+	case request.IsGet() || request.IsHead():
+		x.answer = append(x.begin(http.StatusOK, "text/plain; charset=utf-8"), f.desk.snapshot().checkpoints...)
+	default:
+		x.failMethod("GET, HEAD")
+	}
+	return true
+}
+
+// Nothing that a relay serves is private or takes credentials, so a web page of any origin may call it.
+var preflight = http.Header{
+	"Access-Control-Allow-Methods": {"GET, POST"},
+	"Access-Control-Allow-Headers": {"Content-Type"},
+	"Access-Control-Max-Age":       {"86400"},
+}
+
+var allowOrigin, anyOrigin = []byte("Access-Control-Allow-Origin"), []byte("*")
+
+func send(response *fasthttp.Response, x *exchange) {
+	header := &response.Header
+	for name, values := range x.header {
+		for _, value := range values {
+			header.Add(name, value)
+		}
+	}
+	header.SetStatusCode(x.status)
+	header.SetContentType(x.contentType)
+	header.SetCanonical(allowOrigin, anyOrigin)
+	if x.status == http.StatusServiceUnavailable || x.status == http.StatusTooManyRequests {
+		header.Set("Retry-After", "1")
+		header.Set("Access-Control-Expose-Headers", "Retry-After")
+	}
+	// A slow reader must not keep a pooled buffer that nobody has accounted for.
+	if len(x.answer) <= smallMessage {
+		response.SetBody(x.answer)
+		x.releaseAnswer()
+	} else {
+		response.SetBodyRaw(x.answer)
+	}
+}
+
+func failBadHTTP(request *fasthttp.RequestCtx, err error) {
+	status, cause := http.StatusBadRequest, "the request is not valid HTTP/1.1"
+	if _, ok := errors.AsType[*fasthttp.ErrSmallBuffer](err); ok {
+		status, cause = http.StatusRequestHeaderFieldsTooLarge, "the request's header is larger than 8 KiB"
+	} else if timeout, ok := errors.AsType[net.Error](err); ok && timeout.Timeout() {
+		status, cause = http.StatusRequestTimeout, "the request came too slowly"
+	}
+	var x exchange
+	x.fail(status, cause)
+	connOf(request.Conn()).unread.Store(true)
+	_ = request.Conn().SetWriteDeadline(time.Now().Add(writeTimeout)) // The server leaves that of the last answer.
+	send(&request.Response, &x)
+}
+
+// guard keeps a bug that one request finds from ending the relay. It
+// logs the stack alone: the panic's value could hold a client's data.
+func (f *front) guard(run func()) {
+	defer func() {
+		if recover() != nil {
+			f.log.Error("a request handler panicked", "stack", string(debug.Stack()))
+		}
+	}()
+	run()
+}

@@ -1,0 +1,233 @@
+package intake
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/shared/api"
+	"keelstone.example/treepollen/internal/shared/hop"
+)
+
+const (
+	// queueBytes is a third of a second of one core's signature checks. It has a turn for
+	// each connection of the proxy in examples/nginx, so that in an overload the proxy fills
+	// first, and spares the relay the cost of saying "retry".
+	queueBytes = 10 << 20
+	// A head takes checkBytes of the queue beside its own, for the work that it is.
+	checkBytes = 512
+	// turnHeads is how many heads a source has checked in one turn.
+	turnHeads = 8
+	// turnBytes is the least that a turn takes, or small ones would hold all connections.
+	turnBytes = 8 << 10
+	// Heads that were turned away unread are read with one part in lateParts of a core.
+	lateParts = 16
+)
+
+// A desk verifies the heads of hand-ins, and takes them to the backend.
+type desk struct {
+	backend Backend
+	metrics *metrics
+	flood   *floodMeter
+	// checks has the work that clients wait for. late has heads that got "retry" or 429
+	// unread: each may be a fork whose client never comes back.
+	checks, late *queue
+	pollen       atomic.Pointer[snapshot]
+}
+
+func newDesk(backend Backend, m *metrics) *desk {
+	return &desk{backend: backend, metrics: m, flood: newFloodMeter(), checks: newQueue(queueBytes), late: newQueue(queueBytes / 2)}
+}
+
+// decide gives every item of x its result. It reports false if it has refused the whole request.
+func (d *desk) decide(ctx context.Context, x *exchange, pollen *Pollen) (ticket string, ok bool) {
+	if len(x.items) > turnHeads && !x.hold(len(x.items)*itemBytes) {
+		x.failBusy()
+		return "", false
+	}
+	logs := d.backend.Logs()
+	// Proofs are built outside the queue, so a client that wants many takes its turns for them here.
+	if table := d.backend.Table(); table.IsFor(logs) && (pollen == nil || len(x.items) <= turnHeads) {
+		for i := range x.items {
+			x.items[i].lookUp(table)
+		}
+	}
+	if unread := x.unread(); len(unread) > 0 {
+		d.check(x, logs, unread)
+		d.backend.Backlog(d.checks.backlog() * turnHeads / 2 / turnBytes)
+	}
+	if unread := x.unread(); len(unread) > 0 {
+		d.metrics.shed.Add(float64(len(unread)))
+		flooding := d.flood.flooding(x.from, x.suspect)
+		// A few heads may be from an honest client that shares the flooder's address.
+		if !flooding || len(unread) <= 2*turnHeads {
+			d.readLater(ctx, x, logs, unread)
+		}
+		if flooding {
+			d.admit(ended, x, nil)
+			x.failFlooding()
+			return "", false
+		}
+		// The client must go to another relay anyway, so this one spares itself the proofs and the pollen.
+		x.shed, pollen = true, nil
+	}
+	return d.admit(ctx, x, pollen), true
+}
+
+// ended is a ctx with which the backend mixes heads, and makes no copies.
+var ended = func() context.Context {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	return ctx
+}()
+
+// admit has the backend decide the valid heads. Those that were not read get "retry".
+func (d *desk) admit(ctx context.Context, x *exchange, pollen *Pollen) (ticket string) {
+	for i := range x.items {
+		x.heads = append(x.heads, x.items[i].head)
+	}
+	var results []api.Result
+	// A visitor without a valid head is no part of a crowd.
+	if slices.ContainsFunc(x.heads, func(h head.Head) bool { return !h.IsZero() }) {
+		results, ticket = d.backend.Admit(ctx, HandIn{Client: x.client, Heads: x.heads, Pollen: pollen})
+	}
+	for i := range x.items {
+		switch it := &x.items[i]; {
+		case !it.head.IsZero():
+			it.result = results[i]
+		case it.result.Status == "":
+			it.result.Status = api.Retry
+		}
+	}
+	return ticket
+}
+
+// check verifies as many items as the queue has room for.
+func (d *desk) check(x *exchange, logs *head.Logs, items []*item) {
+	if d.flood.flooding(x.from, x.suspect) {
+		return
+	}
+	var done sync.WaitGroup
+	var blamed atomic.Bool
+	add := func(at place, turn []*item) bool {
+		return d.checks.add(job{at: at, bytes: max(bytesOf(turn), turnBytes), done: &done, run: func() {
+			for _, it := range turn {
+				if d.flood.flooding(x.from, x.suspect || blamed.Load()) {
+					return
+				}
+				if bad := d.open(logs, it, it == items[0]); bad > 0 {
+					blamed.Store(true)
+					d.flood.charge(x.from, bad)
+				}
+			}
+		}})
+	}
+	rest := items
+	// The look at the mirror costs, and gains nothing while the queue is short.
+	if d.checks.backlog() > queueBytes/16 {
+		rest = slices.DeleteFunc(slices.Clone(items), func(it *item) bool {
+			return d.claimsConflict(logs, it) && add(place{Urgent: true, Sender: x.from}, []*item{it})
+		})
+	}
+	for turn := range slices.Chunk(rest, turnHeads) {
+		add(place{Sender: x.from}, turn)
+	}
+	done.Wait()
+	x.suspect = x.suspect || blamed.Load()
+}
+
+func bytesOf(items []*item) (total int) {
+	for _, it := range items {
+		total += len(it.raw) + checkBytes
+	}
+	return total
+}
+
+// readLater passes the items on, if they prove valid, with nobody waiting. Bad ones are not
+// held against their address, which would shut a flooder's neighbours out long after the flood.
+func (d *desk) readLater(ctx context.Context, x *exchange, logs *head.Logs, items []*item) {
+	client := x.client
+	anyConflicts := slices.ContainsFunc(items, func(it *item) bool { return it.conflicts })
+	for _, it := range items {
+		kept := &item{format: it.format, raw: bytes.Clone(it.raw)}
+		at := place{Urgent: it.conflicts, Sender: x.from}
+		fits := d.late.add(job{at: at, bytes: len(kept.raw) + checkBytes, run: func() {
+			if ctx.Err() != nil {
+				return
+			}
+			if d.open(logs, kept, false); !kept.head.IsZero() {
+				d.backend.Admit(ended, HandIn{Client: client, Heads: []head.Head{kept.head}})
+			}
+		}})
+		if !fits && !anyConflicts {
+			return
+		}
+	}
+}
+
+// claimsConflict reports whether an item, if it proves valid, conflicts with the mirror.
+func (d *desk) claimsConflict(logs *head.Logs, it *item) bool {
+	var log head.LogID
+	var tree head.Tree
+	var ok bool
+	if it.format == checkpoints {
+		log, tree, ok = hop.Claim(logs, it.raw)
+	} else {
+		log, tree, ok = d.claimOfSTH(it.raw)
+	}
+	it.conflicts = ok && d.backend.Conflicts(log, tree)
+	return it.conflicts
+}
+
+// open verifies an item, and returns how many bad heads it counts as.
+func (d *desk) open(logs *head.Logs, it *item, first bool) (bad int) {
+	d.metrics.verified.Inc()
+	var err error
+	switch it.format {
+	case ctJSON:
+		it.head, bad, err = d.openSTH(logs, it.raw)
+	case ctV2JSON:
+		err = &head.Refusal{Reason: api.UnknownKey, Detail: "this network has no CT version 2 logs"}
+	default:
+		it.head, err = logs.Open(it.raw)
+	}
+	if err == nil {
+		return 0
+	}
+	it.result = resultOfRefusal(err)
+	// A CT client sends the head of every log that it knows, whether or not this
+	// network does. Those that cost no check count as one at most.
+	if it.format != checkpoints && it.result.Reason == api.UnknownKey && !first {
+		return bad
+	}
+	return max(bad, 1)
+}
+
+func resultOfRefusal(err error) api.Result {
+	refusal, ok := errors.AsType[*head.Refusal](err)
+	if !ok {
+		refusal = &head.Refusal{Reason: api.Malformed, Detail: err.Error()}
+	}
+	return api.Result{Status: api.Refused, Reason: refusal.Reason, Detail: refusal.Detail}
+}
+
+// refuseFlooder turns a large hand-in away before the cost of parsing it. It
+// asks for room for a full one, or each would be parsed for a single check.
+func (d *desk) refuseFlooder(x *exchange) bool {
+	if !d.flood.lacks(x.from, x.suspect, api.MaxHeads) {
+		return false
+	}
+	x.failFlooding()
+	return true
+}
+
+// refuseRequest answers a request that is no hand-in at all.
+func (d *desk) refuseRequest(x *exchange, status int, cause string) {
+	x.suspect = true
+	d.flood.charge(x.from, 1)
+	x.fail(status, cause)
+}

@@ -1,0 +1,203 @@
+package intake
+
+import (
+	"crypto/tls"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"keelstone.example/treepollen/internal/machine/visitor"
+)
+
+const (
+	// A connection takes some 37 KiB. maxLeaving bounds those that were closed and are still being served.
+	maxConnections = 2048
+	maxLeaving     = 128
+	// A source keeps fewConnections until they have gone staleAfter without an answer.
+	fewConnections = 4
+	staleAfter     = time.Second
+	roomPause      = 2 * time.Millisecond
+	// evictionSample is how many connections are compared to choose one to close.
+	evictionSample = 32
+	acceptBackoff  = 50 * time.Millisecond
+	lingerTime     = 2 * time.Second
+)
+
+// A listener bounds the connections in hand. It makes room by closing one that is stale, or
+// of a source that has many, so slow connections crowd out only each other. If there is none
+// it waits, and new ones queue in the kernel: a starved relay must finish what it has begun.
+type listener struct {
+	net.Listener
+	limit   int
+	proxies visitor.Proxies
+	evicted func()
+	start   time.Time
+	serving sync.WaitGroup
+	failure error // of the last Accept
+
+	mu       sync.Mutex
+	open     []*conn
+	bySource map[source]int
+	leaving  int
+}
+
+// A conn is a client's connection, as the listener counts it.
+type conn struct {
+	net.Conn
+	listener *listener
+	peer     netip.Addr
+	index    int          // in listener.open, or -1; guarded by listener.mu
+	active   atomic.Int64 // when it was accepted or last answered, since listener.start
+	unread   atomic.Bool  // the client may still be sending a refused request
+	corked   atomic.Bool  // the end of the answer may not have been sent
+
+	// The rest belongs to the goroutine that serves the connection.
+	exchange *exchange // until its answer has been written
+	suspect  bool      // see exchange
+}
+
+func newListener(ln net.Listener, limit int, trusted visitor.Proxies, evicted func()) *listener {
+	return &listener{Listener: ln, limit: limit, proxies: trusted, evicted: evicted, start: time.Now(), bySource: make(map[source]int)}
+}
+
+func (l *listener) Accept() (net.Conn, error) {
+	socket, err := l.Listener.Accept()
+	for err != nil && !errors.Is(err, net.ErrClosed) {
+		time.Sleep(acceptBackoff) // out of descriptors or memory, which passes
+		socket, err = l.Listener.Accept()
+	}
+	if l.failure = err; err != nil {
+		return nil, err
+	}
+	c := &conn{Conn: socket, listener: l}
+	if addr, ok := socket.RemoteAddr().(*net.TCPAddr); ok {
+		c.peer = visitor.Plain(addr.AddrPort().Addr())
+	}
+	for !l.add(c) {
+		time.Sleep(roomPause)
+	}
+	l.serving.Add(1)
+	return c, nil
+}
+
+// add counts c, if there is room or some can be made.
+func (l *listener) add(c *conn) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.open) >= l.limit {
+		victim := l.victim()
+		if victim == nil || l.leaving >= maxLeaving {
+			return false
+		}
+		l.forget(victim)
+		l.leaving++
+		_ = victim.Conn.Close()
+		l.evicted()
+	}
+	c.touch()
+	c.index = len(l.open)
+	l.open = append(l.open, c)
+	if !l.proxies.Trust(c.peer) { // a proxy's connections carry many clients
+		l.bySource[visitor.Of(c.peer)]++
+	}
+	return true
+}
+
+// victim returns the connection that should make room, or nil if all seem to be in honest use.
+func (l *listener) victim() (worst *conn) {
+	for range evictionSample {
+		if c := l.open[rand.IntN(len(l.open))]; worst == nil || l.goesBefore(c, worst) {
+			worst = c
+		}
+	}
+	if l.bySource[visitor.Of(worst.peer)] <= fewConnections && time.Since(l.start)-time.Duration(worst.active.Load()) < staleAfter {
+		return nil
+	}
+	return worst
+}
+
+func (c *conn) touch() { c.active.Store(int64(time.Since(c.listener.start))) }
+
+func (l *listener) goesBefore(a, b *conn) bool {
+	if ofA, ofB := l.bySource[visitor.Of(a.peer)], l.bySource[visitor.Of(b.peer)]; ofA != ofB {
+		return ofA > ofB
+	}
+	return a.active.Load() < b.active.Load()
+}
+
+// forget stops counting c. The caller holds l.mu.
+func (l *listener) forget(c *conn) {
+	last := len(l.open) - 1
+	l.open[c.index], l.open[last].index = l.open[last], c.index
+	l.open[last], l.open, c.index = nil, l.open[:last], -1
+	if from := visitor.Of(c.peer); !l.proxies.Trust(c.peer) {
+		if l.bySource[from]--; l.bySource[from] == 0 {
+			delete(l.bySource, from)
+		}
+	}
+}
+
+// closeAll closes the connections that are still open.
+func (l *listener) closeAll() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, c := range l.open {
+		_ = c.Conn.Close()
+	}
+}
+
+func connOf(stream net.Conn) *conn {
+	if secure, ok := stream.(*tls.Conn); ok {
+		stream = secure.NetConn()
+	}
+	return stream.(*conn)
+}
+
+// noteState gives back what a connection holds, once its answer is written or it has ended.
+func noteState(stream net.Conn, state fasthttp.ConnState) {
+	if state != fasthttp.StateIdle && state != fasthttp.StateClosed {
+		return
+	}
+	c := connOf(stream)
+	if c.exchange != nil {
+		c.exchange.release()
+		c.exchange = nil
+	}
+	l := c.listener
+	if c.touch(); state == fasthttp.StateClosed {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		if c.index < 0 {
+			l.leaving--
+		} else {
+			l.forget(c)
+		}
+		l.serving.Done()
+	}
+}
+
+// beginLastAnswer saves a packet on a connection that is closed after the next answer.
+func (c *conn) beginLastAnswer() {
+	if tcp, ok := c.Conn.(*net.TCPConn); ok {
+		raw, err := tcp.SyscallConn()
+		c.corked.Store(err == nil && raw.Control(cork) == nil)
+	}
+}
+
+// Close first discards what the client of a refused request still sends. Closing on
+// unread bytes resets the connection, and the client would lose the answer that says why.
+func (c *conn) Close() error {
+	const limit = 16 << 20
+	if tcp, ok := c.Conn.(*net.TCPConn); ok && (c.unread.Load() || c.corked.Load()) && tcp.CloseWrite() == nil && c.unread.Load() {
+		_ = tcp.SetReadDeadline(time.Now().Add(lingerTime))
+		_, _ = io.CopyN(io.Discard, tcp, limit)
+	}
+	return c.Conn.Close()
+}

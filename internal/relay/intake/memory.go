@@ -1,0 +1,85 @@
+package intake
+
+import (
+	"io"
+	"sync"
+)
+
+// messageMemory is for all large requests and answers together.
+const messageMemory = 16 << 20
+
+// A memory shares the bytes of large messages among sources. A slow client gives nothing
+// back, so a share of what is free would not do: a dozen sources, one after the other,
+// would leave none. When it is full, the source that holds the most loses a connection.
+type memory struct {
+	size int
+
+	mu      sync.Mutex
+	holders map[*holder]struct{}
+	held    map[source]int
+	// leaving is what closed connections have not given back yet. It has a bound of its own.
+	used, leaving int
+}
+
+// A holder is one exchange's part of a memory.
+type holder struct {
+	from   source
+	conn   io.Closer
+	bytes  int
+	closed bool
+}
+
+func newMemory(size int) *memory {
+	return &memory{size: size, holders: map[*holder]struct{}{}, held: map[source]int{}}
+}
+
+// take reports false if no other source holds more than h's would.
+func (m *memory) take(h *holder, bytes int) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if h.closed {
+		return false
+	}
+	for m.used+bytes > m.size {
+		victim := m.heaviest()
+		if victim == nil || m.held[victim.from] <= m.held[h.from]+bytes || m.leaving > m.size {
+			return false
+		}
+		m.remove(victim)
+		victim.closed, m.leaving = true, m.leaving+victim.bytes
+		_ = victim.conn.Close()
+	}
+	m.holders[h] = struct{}{}
+	h.bytes, m.used = h.bytes+bytes, m.used+bytes
+	m.held[h.from] += bytes
+	return true
+}
+
+func (m *memory) heaviest() (found *holder) {
+	most := 0
+	for h := range m.holders {
+		if held := m.held[h.from]; held > most {
+			found, most = h, held
+		}
+	}
+	return found
+}
+
+// give returns all that h has taken.
+func (m *memory) give(h *holder) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if h.closed {
+		m.leaving -= h.bytes
+	} else {
+		m.remove(h)
+	}
+}
+
+func (m *memory) remove(h *holder) {
+	delete(m.holders, h)
+	m.used -= h.bytes
+	if m.held[h.from] -= h.bytes; m.held[h.from] == 0 {
+		delete(m.held, h.from)
+	}
+}

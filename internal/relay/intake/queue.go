@@ -1,0 +1,143 @@
+package intake
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/fair"
+)
+
+// restAfter is the least work after which a resting worker rests: a timer costs too.
+const restAfter = time.Millisecond
+
+// maxRound is how long a source's first job may wait for its turn. Past that there are more clients
+// than the core can serve, and a quick "retry" gets each to its next relay sooner.
+const maxRound = 150 * time.Millisecond
+
+// minSources are always let wait, so that neither a pause nor a few flooders turn anybody away.
+const minSources = 128
+
+type place = fair.Place[source]
+
+// A queue runs costly work on its own workers, a job of each source in turn.
+//
+// Urgent jobs have room of their own and every second turn. They do not have all
+// turns, because a head is urgent by its own word, before its signature is checked.
+type queue struct {
+	wake clock.Signal
+
+	mu           sync.Mutex
+	room         *fair.Bound[source]
+	urgent, rest fair.Queue[source, job]
+	urgentsTurn  bool
+	closed       bool
+	// late is set while first jobs wait for longer than maxRound.
+	late bool
+}
+
+type job struct {
+	at    place
+	bytes int
+	run   func()
+	done  *sync.WaitGroup // may be nil
+	// first is when the job came, if its source had none waiting and somebody waits for it.
+	first time.Time
+}
+
+func newQueue(bytes int) *queue {
+	return &queue{wake: clock.NewSignal(), room: fair.NewBound[source](bytes)}
+}
+
+// add reports whether the job fits. If so it will run, and then be done.
+func (q *queue) add(j job) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.closed || q.late && !j.at.Urgent || !q.room.Take(j.at, j.bytes) {
+		return false
+	}
+	if j.done != nil {
+		if waiting, _ := q.rest.Of(j.at.Sender); waiting == 0 && !j.at.Urgent {
+			j.first = time.Now()
+		}
+		j.done.Add(1)
+	}
+	if j.at.Urgent {
+		q.urgent.Push(j.at.Sender, j, 0)
+	} else {
+		q.rest.Push(j.at.Sender, j, 0)
+	}
+	q.wake.Raise()
+	return true
+}
+
+// do waits for a source's turn to run something, unless there is no room.
+func (q *queue) do(from source, bytes int, run func()) bool {
+	var done sync.WaitGroup
+	defer done.Wait()
+	return q.add(job{at: place{Sender: from}, bytes: bytes, run: run, done: &done})
+}
+
+// backlog is the bytes of the jobs that wait.
+func (q *queue) backlog() int {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.room.Used()
+}
+
+// next removes the job whose turn it is. If there is none, it may close the queue.
+func (q *queue) next(closing bool) (job, bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	first, second := &q.rest, &q.urgent
+	if q.urgentsTurn {
+		first, second = second, first
+	}
+	j, ok := first.Pop()
+	if !ok {
+		j, ok = second.Pop()
+	}
+	if !ok {
+		q.closed = q.closed || closing
+		return j, false
+	}
+	q.urgentsTurn = !j.at.Urgent
+	if sources, _ := q.rest.All(); sources < minSources {
+		q.late = false
+	} else if !j.first.IsZero() {
+		q.late = time.Since(j.first) > maxRound
+	}
+	if q.room.Give(j.at, j.bytes); q.room.Used() > 0 {
+		q.wake.Raise()
+	}
+	return j, true
+}
+
+// work runs jobs until ctx has ended and none is left. It uses one part in parts of a core at most.
+func (q *queue) work(ctx context.Context, parts int, guard func(run func())) {
+	var worked time.Duration
+	for {
+		closing := ctx.Err() != nil
+		j, ok := q.next(closing)
+		switch {
+		case ok:
+		case closing:
+			return
+		default:
+			select {
+			case <-q.wake:
+			case <-ctx.Done():
+			}
+			continue
+		}
+		start := time.Now()
+		if guard(j.run); j.done != nil {
+			j.done.Done()
+		}
+		if worked += time.Since(start); parts > 1 && worked >= restAfter {
+			clock.Sleep(ctx, time.Duration(parts-1)*worked)
+			worked = 0
+		}
+	}
+}

@@ -1,0 +1,104 @@
+package intake
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"log"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/netip"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/valyala/fasthttp"
+)
+
+const (
+	maxHeader = 8 << 10
+	// oneWrite has room for an answer with the pollen and a few proofs. A second write costs as much as the first.
+	oneWrite     = 16 << 10
+	readTimeout  = 15 * time.Second // for a whole request
+	writeTimeout = 15 * time.Second
+	// idleTimeout outlasts nginx's 60 s, so that the proxy is the one to hang up.
+	idleTimeout = 90 * time.Second
+	// drainTimeout is how long requests may finish during a shutdown.
+	drainTimeout = 3 * time.Second
+)
+
+// Config says what Serve serves.
+type Config struct {
+	// Backend takes the hand-ins. Without one, every route goes to Other.
+	Backend Backend
+	// Other serves the remaining routes, one request at a time, so it must not
+	// wait for anything but the disk. It is not told who asks.
+	Other http.Handler
+	// TrustedProxies are the front proxies whose X-Forwarded-For is believed.
+	TrustedProxies []netip.Prefix
+	// TLS, if not nil, turns on HTTPS, with session resumption.
+	TLS     *tls.Config
+	Log     *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// Serve answers clients on ln until ctx ends, lets the requests in flight
+// finish, and returns nil. It closes ln. No call to the Backend outlasts it.
+func Serve(ctx context.Context, ln net.Listener, config Config) error {
+	defer ln.Close()
+	defer context.AfterFunc(ctx, func() { _ = ln.Close() })()
+	work, stopWork := context.WithCancel(context.WithoutCancel(ctx))
+	f := newFront(work, config)
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	f.startWorkers(&workers)
+
+	bounded, server := newListener(ln, maxConnections, f.proxies, f.metrics.evicted.Inc), f.newServer()
+	var streams net.Listener = bounded
+	if config.TLS != nil {
+		secure := config.TLS.Clone()
+		secure.NextProtos = []string{"http/1.1"}
+		streams = tls.NewListener(bounded, secure)
+	}
+	_ = server.Serve(streams) // It hides the listener's failure.
+
+	drain, cancel := context.WithTimeout(work, drainTimeout)
+	defer cancel()
+	_ = server.ShutdownWithContext(drain) // What is left is cut off.
+	stopWork()
+	bounded.closeAll()
+	bounded.serving.Wait()
+	if ctx.Err() != nil {
+		return nil
+	}
+	return fmt.Errorf("serve clients: %w", bounded.failure)
+}
+
+func (f *front) newServer() *fasthttp.Server {
+	return &fasthttp.Server{
+		Handler: f.answer, HeaderReceived: vetHeader, ErrorHandler: failBadHTTP, ConnState: noteState,
+		ReadBufferSize: maxHeader, WriteBufferSize: oneWrite,
+		ReadTimeout: readTimeout, WriteTimeout: writeTimeout, IdleTimeout: idleTimeout,
+		// The server would allocate a body by its declared length. The exchange reads all but the first byte.
+		StreamRequestBody: true, MaxRequestBodySize: 1, DisablePreParseMultipartForm: true,
+		// The collector scans the stack of each idle worker.
+		MaxIdleWorkerDuration: time.Second,
+		LazyRequestTime:       true, NoDefaultServerHeader: true, NoDefaultContentType: true, CloseOnShutdown: true,
+		Logger: log.New(io.Discard, "", 0), // Its lines name clients.
+	}
+}
+
+func (f *front) startWorkers(workers *sync.WaitGroup) {
+	workers.Go(func() { f.reads.work(f.ctx, readParts, f.guard) })
+	if f.desk == nil {
+		return
+	}
+	workers.Go(func() { f.desk.late.work(f.ctx, lateParts, f.guard) })
+	const maxWorkers = 8
+	for range min(runtime.GOMAXPROCS(0), maxWorkers) {
+		workers.Go(func() { f.desk.checks.work(f.ctx, 1, f.guard) })
+	}
+}

@@ -1,0 +1,71 @@
+package mix
+
+import (
+	"time"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/shared/hop"
+)
+
+const (
+	// roadTime is the longest that a receipt should take. It leaves a slow log its time, and is
+	// well short of hop.Patience, after which the work done for a head is wasted.
+	roadTime = 3500 * time.Millisecond
+	// narrowest is the least room that a log is left with.
+	narrowest = 32
+	// fade is the weight that an outcome keeps from one step to the next.
+	fade = 7.0 / 8
+)
+
+// brakes keep each log's flights to as many as the road answers within roadTime. More would only
+// be dropped on the way, in no order, so they wait at their relay in theirs.
+type brakes map[head.LogID]*brake
+
+type brake struct {
+	// limit is zero while the brake is off, and pressed is when it was last set.
+	limit   float64
+	pressed time.Time
+	// Only a majority of late flights presses the brake, and liars spoil fewer.
+	timely, late float64
+	// fits sums the limits that would have suited the misfits, which are this step's late flights.
+	fits, misfits float64
+}
+
+func (b brakes) isOn(log head.LogID) bool { return b[log] != nil && b[log].limit > 0 }
+
+func (b brakes) allows(log head.LogID, open int) bool {
+	return !b.isOn(log) || float64(open) < b[log].limit
+}
+
+// observe notes how long a flight took that left as one of so many open ones. One that got no
+// receipt took hop.Patience.
+func (b brakes) observe(log head.LogID, among int, took time.Duration) {
+	if b[log] == nil {
+		b[log] = new(brake)
+	}
+	switch k := b[log]; {
+	case took <= roadTime:
+		if k.timely++; k.limit > 0 {
+			k.limit += min(float64(roadTime-took)/float64(roadTime-minPatience), 1)
+		}
+	case among > narrowest:
+		k.late, k.misfits = k.late+1, k.misfits+1
+		k.fits += float64(among) * max(float64(roadTime)/float64(took), 0.5)
+	}
+}
+
+// step presses the brakes that are needed, and lifts those that have long held nothing back.
+func (b brakes) step(open map[head.LogID]int, now time.Time) {
+	for log, k := range b {
+		switch {
+		case k.misfits > 0 && k.late > k.timely:
+			if fit := max(k.fits/k.misfits, narrowest); k.limit == 0 || fit < k.limit {
+				k.limit = fit
+			}
+			k.pressed = now
+		case now.Sub(k.pressed) > hop.Patience && float64(open[log]) < k.limit/4:
+			k.limit = 0
+		}
+		k.timely, k.late, k.fits, k.misfits = k.timely*fade, k.late*fade, 0, 0
+	}
+}

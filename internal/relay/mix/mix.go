@@ -1,0 +1,217 @@
+package mix
+
+import (
+	"context"
+	"crypto/rand"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/shared/directory"
+	"keelstone.example/treepollen/internal/shared/hop"
+	"keelstone.example/treepollen/internal/shared/receipt"
+	"keelstone.example/treepollen/internal/shared/round"
+)
+
+const (
+	// Probe asks whether a relay answers.
+	Probe      peer.Method[struct{}, struct{}] = "mix.probe/1"
+	probeLimit                                 = 2 * time.Second
+)
+
+// Hooks connect the mix to its relay. They are called from any goroutine, with no lock held.
+type Hooks struct {
+	// Done reports whether a head is settled or covered as a tag, and needs no receipt.
+	Done func(head.Head) bool
+	// Conflicts reports whether a tree is off this relay's branch.
+	Conflicts func(head.LogID, head.Tree) bool
+	// Upstream names the auditors in touch or, if there are none, relays that are nearer to one.
+	Upstream func() (auditors, relays []string)
+	// Receipted is told of each head of this relay that has a verified receipt.
+	Receipted func(head.Head)
+}
+
+// Mix runs a Core on the directory's beat and the peer network, and carries other relays' heads.
+type Mix struct {
+	env        host.Env
+	hooks      Hooks
+	core       *Core
+	follower   *round.Follower
+	roads      atomic.Pointer[Roads]
+	verifier   receipt.Verifier
+	deal, pass *hop.Sender
+	carrier    *stage
+	exit       *exit
+	calls      sync.WaitGroup
+	// pacer belongs to the goroutine that steps the core.
+	pacer clock.Pacer
+}
+
+// New returns a relay's mix, and registers its peer methods and its metric.
+func New(env host.Env, hooks Hooks) *Mix {
+	env.Net = loopback{env.Net, env.Self, env.Mux}
+	m := &Mix{env: env, hooks: hooks, deal: hop.NewSender(env, hop.Deal), pass: hop.NewSender(env, hop.Pass)}
+	m.core = NewCore(func(h head.Head) bool {
+		m.pacer.Pace()
+		return hooks.Done(h)
+	}, time.Now())
+	m.follower = round.NewFollower(env, m.core, hooks.Upstream)
+	m.carrier, m.exit = newStage(m, hop.Deal), newExit(m)
+	m.follow(env.Directory.Get())
+	Probe.Handle(env.Mux, func(context.Context, string, struct{}) (struct{}, error) { return struct{}{}, nil })
+	env.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "treepollen_mix_seconds_since_crowd",
+		Help: "Seconds since the latest round, or crowd of this relay's own. Heads wait until the next.",
+	}, func() float64 { return m.core.SinceCrowd(time.Now()).Seconds() }))
+	return m
+}
+
+// HandIn counts a client that brought a valid head, even if it left no entries, and says which
+// entries the pool had room for. That never depends on whether a head is pending.
+func (m *Mix) HandIn(client netip.Addr, entries []Entry) (taken []bool) {
+	taken, filled := m.core.HandIn(client, entries, time.Now())
+	if filled {
+		m.follower.Changed.Raise()
+	}
+	return taken
+}
+
+// Add keeps heads that came without a client, if they are not in the pool and fit.
+func (m *Mix) Add(heads []head.Head) {
+	entries := make([]Entry, len(heads))
+	for i, h := range heads {
+		entries[i] = Entry{Head: h, Urgent: m.hooks.Conflicts(h.LogID(), h.Tree())}
+	}
+	m.core.Add(entries, time.Now())
+}
+
+// Quiet reports whether crowds are too rare for heads to get out within ten minutes. It depends
+// on the number of clients alone.
+func (m *Mix) Quiet() bool { return m.core.SinceCrowd(time.Now()) > quietSteps*m.rules().Step }
+
+func (m *Mix) rules() round.Rules { return round.RulesOf(m.env.Directory.Get()) }
+
+// Run mixes until ctx ends.
+func (m *Mix) Run(ctx context.Context) {
+	defer m.calls.Wait()
+	m.calls.Go(func() { m.follower.Run(ctx) })
+	m.calls.Go(func() { m.carrier.run(ctx, CarryAt, m.carry) })
+	m.calls.Go(func() { m.exit.run(ctx, ExitAt, m.exit.handOver) })
+	for clock.Sleep(ctx, m.rules().Until(0)) {
+		m.follow(m.env.Directory.Get())
+		m.pacer = clock.Pacer{}
+		flights, alone := m.core.Step(m.rules(), time.Now())
+		if alone {
+			m.follower.Changed.Raise()
+		}
+		m.offer(ctx, flights)
+		for _, name := range m.roads.Load().Probes(time.Now()) {
+			m.calls.Go(func() { m.probe(ctx, name) })
+		}
+	}
+}
+
+// follow lays new roads if the relays have changed.
+func (m *Mix) follow(d *directory.Directory) {
+	same := func(node directory.Node, name string) bool { return node.Name == name }
+	if old := m.roads.Load(); old != nil && slices.EqualFunc(d.Relays(), old.relays, same) {
+		return
+	}
+	var names []string
+	for _, node := range d.Relays() {
+		names = append(names, node.Name)
+	}
+	if !slices.Contains(names, m.env.Self) { // It has been removed, and has yet to stop.
+		names = append(names, m.env.Self)
+	}
+	var seed [32]byte
+	_, _ = rand.Read(seed[:]) // It never fails.
+	roads := NewRoads(names, slices.Index(names, m.env.Self), MaxColumns, seed)
+	m.roads.Store(roads)
+	m.core.SetCarriers(roads.Columns())
+}
+
+// offer sends this relay's own heads, each by roads of its own.
+func (m *Mix) offer(ctx context.Context, flights []*Flight) {
+	roads, parts, sender := m.roads.Load(), map[string][]hop.Item{}, m.deal
+	if roads.OneRow() {
+		sender = m.pass
+	}
+	for _, f := range flights {
+		item := hop.Item{
+			Head: f.Head, Urgent: f.Urgent,
+			Done:    func(r receipt.Receipt, ok bool) { m.settle(f, r, ok) },
+			Noticed: func(notice receipt.Receipt) { m.notice(f, notice) },
+		}
+		to := ""
+		for range f.Roads {
+			to = roads.Carrier(to)
+			parts[to] = append(parts[to], item)
+		}
+	}
+	m.sendAll(ctx, sender, parts)
+}
+
+// settle ends one road of a flight. A bad receipt bans nobody: honest hops pass it on unread.
+func (m *Mix) settle(f *Flight, r receipt.Receipt, ok bool) {
+	if !ok || !m.verifier.Verify(m.env.Directory.Get(), f.Head, r) {
+		m.core.Lost(f)
+	} else if m.core.Receipted(f, r, time.Now()) {
+		m.hooks.Receipted(f.Head)
+	}
+}
+
+func (m *Mix) notice(f *Flight, notice receipt.Receipt) {
+	m.core.Noticed(f, time.Now(), func() bool {
+		m.pacer.Pace()
+		return m.verifier.VerifyID(m.env.Directory.Get(), hop.NoticeID(f.Head.Bytes()), notice)
+	})
+}
+
+// carry passes other relays' heads to their exits.
+func (m *Mix) carry(ctx context.Context, items []hop.Item) {
+	roads, parts := m.roads.Load(), map[string][]hop.Item{}
+	for _, item := range items {
+		to := roads.Exit()
+		parts[to] = append(parts[to], item)
+	}
+	m.sendAll(ctx, m.pass, parts)
+}
+
+func (m *Mix) sendAll(ctx context.Context, sender *hop.Sender, parts map[string][]hop.Item) {
+	for to, items := range parts {
+		m.calls.Go(func() {
+			err := send(ctx, sender, to, items)
+			m.roads.Load().Heard(to, err == nil, time.Now())
+		})
+	}
+}
+
+func (m *Mix) probe(ctx context.Context, name string) {
+	ctx, cancel := context.WithTimeout(peer.Brief(ctx), probeLimit)
+	defer cancel()
+	_, err := Probe.Call(ctx, m.env.Net, name, struct{}{})
+	m.roads.Load().Heard(name, err == nil, time.Now())
+}
+
+// loopback lets a relay be a hop of its own heads in just the way that any other is.
+type loopback struct {
+	peer.Network
+	self string
+	mux  *peer.Mux
+}
+
+func (l loopback) Call(ctx context.Context, to, method string, request []byte) ([]byte, error) {
+	if to == l.self {
+		return l.mux.ServePeer(ctx, to, method, request)
+	}
+	return l.Network.Call(ctx, to, method, request)
+}

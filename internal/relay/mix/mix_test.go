@@ -1,0 +1,217 @@
+package mix
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/bubble"
+	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/shared/hop"
+	"keelstone.example/treepollen/internal/shared/receipt"
+)
+
+// twoRows is the smallest network with carriers.
+const twoRows = MaxColumns + 1
+
+func TestTheFiftiethClientReleasesAndTheReceiptComesBack(t *testing.T) {
+	for _, relays := range []int{3, 4, twoRows} {
+		bubble.Test(t, func(t *testing.T) {
+			n := newNetwork(t, relays, 2)
+			heads := n.handIn(0, 20)
+			for relay := range relays {
+				n.visit(CrowdSize-1, address, relay)
+			}
+			n.wantHeld(10*time.Second, heads)
+			n.crowdAt(0)
+			n.wantReceipts(time.Second, heads)
+			n.wantHeld(10*time.Second, n.handIn(0, 1))
+		})
+	}
+}
+
+func TestEveryRelayIsTheExitEquallyOften(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		n := newNetwork(t, 5, 1)
+		heads := n.handIn(0, 1000)
+		n.crowdAt(0)
+		n.wantReceipts(time.Second, heads)
+		counts := map[string]int{}
+		for _, exits := range n.exits {
+			counts[exits[0]]++
+		}
+		for i := range 5 {
+			if got := counts[relayName(i)]; got < 130 || got > 270 {
+				t.Errorf("relay %d was the exit of %d heads in 1000", i, got)
+			}
+		}
+	})
+}
+
+func TestLiarsOnTheRoadOnlyCostTime(t *testing.T) {
+	lies := map[string]func(hop.Part) (reply hop.Reply){
+		"silence": func(hop.Part) (reply hop.Reply) { return reply },
+		"refusal": func(part hop.Part) (reply hop.Reply) {
+			for _, offer := range part.Offers {
+				reply.Results = append(reply.Results, hop.Result{Token: offer.Token})
+			}
+			return reply
+		},
+		"false notice": func(part hop.Part) (reply hop.Reply) {
+			for _, offer := range part.Offers {
+				forged := &receipt.Receipt{Auditor: "auditor-0", Signature: make([]byte, 64)}
+				reply.Results = append(reply.Results, hop.Result{Token: offer.Token, Receipt: forged, Interim: true})
+			}
+			return reply
+		},
+		"forgery": func(part hop.Part) (reply hop.Reply) {
+			for _, offer := range part.Offers {
+				forged := &receipt.Receipt{Auditor: "auditor-0", Signature: make([]byte, 64)}
+				reply.Results = append(reply.Results, hop.Result{Token: offer.Token, Receipt: forged})
+			}
+			return reply
+		},
+	}
+	for name, lie := range lies {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				n := newNetwork(t, 8, 1)
+				hop.Pass.Handle(n.envs[1].Mux, func(_ context.Context, _ string, part hop.Part) (hop.Reply, error) { return lie(part), nil })
+				heads := n.handIn(0, 200)
+				n.crowdAt(0)
+				n.wantReceipts(3*time.Second, heads)
+				if len(n.exits) != len(heads) {
+					t.Errorf("only %d of %d heads reached an auditor", len(n.exits), len(heads))
+				}
+			})
+		})
+	}
+}
+
+func TestASlowLogShowsAHeadToNoSecondCarrier(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		n := newNetwork(t, twoRows, 1)
+		n.locked(func() { n.judging = 5 * time.Second })
+		heads := n.handIn(0, 50)
+		n.crowdAt(0)
+		time.Sleep(4 * time.Second)
+		n.locked(func() {
+			if len(n.receipts) > 0 {
+				t.Error("a notice was taken for a receipt")
+			}
+		})
+		n.wantReceipts(2*time.Second, heads)
+		for _, exits := range n.exits {
+			if len(exits) != 1 {
+				t.Fatalf("a head came by %v", exits)
+			}
+		}
+	})
+}
+
+func TestARelayCutOffFromAllOthersFindsItsWayAndRecovers(t *testing.T) {
+	for name, friend := range map[string]string{"an auditor": "auditor-0", "one relay": relayName(77)} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				n := newNetwork(t, twoRows, 1)
+				n.Net.Partition(func(from, to string) bool {
+					return from == relayName(0) && to != friend || to == relayName(0) && from != friend
+				})
+				n.locked(func() {
+					n.upstream = func(relay string) (auditors, relays []string) {
+						if relay == relayName(0) && strings.HasPrefix(friend, "relay") {
+							return nil, []string{friend}
+						}
+						return []string{"auditor-0"}, nil
+					}
+				})
+				heads := n.handIn(0, 1)
+				n.crowdAt(0)
+				n.wantReceipts(40*time.Second, heads)
+
+				n.Net.Partition(nil)
+				time.Sleep(10 * time.Second)
+				heads = n.handIn(0, 100)
+				n.crowdAt(0)
+				n.wantReceipts(time.Second, heads)
+				var exits []string
+				for _, h := range heads {
+					exits = append(exits, n.exits[h.ID()]...)
+				}
+				if slices.Sort(exits); len(slices.Compact(exits)) < 45 {
+					t.Errorf("after the heal, 100 heads have only %d exits", len(slices.Compact(exits)))
+				}
+			})
+		})
+	}
+}
+
+func TestHeadsDoNotCircleAmongUpstreamRelays(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		n := newNetwork(t, 4, 1)
+		n.Crash(relayName(3))
+		outsider := n.Start(relayName(3), func(host.Env) func(context.Context) { return nil })
+		next := map[string]string{relayName(0): relayName(1), relayName(1): relayName(2), relayName(2): relayName(0)}
+		n.locked(func() { n.upstream = func(relay string) (_, _ []string) { return nil, []string{next[relay]} } })
+		ended := make(chan bool, 1)
+		item := hop.Item{Head: n.log.head(1), Done: func(_ receipt.Receipt, ok bool) { ended <- ok }}
+		began := time.Now()
+		if err := hop.NewSender(outsider, hop.Pass).Send(t.Context(), relayName(1), nil, []hop.Item{item}); err != nil {
+			t.Fatal(err)
+		}
+		if <-ended || time.Since(began) > 2*time.Second {
+			t.Errorf("the head was given a receipt, or went round for %v", time.Since(began))
+		}
+	})
+}
+
+func TestHeadsOutlastAnOutageOfAllAuditors(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		n := newNetwork(t, 4, 1)
+		n.Crash("auditor-0")
+		heads := n.handIn(0, 50)
+		n.crowdAt(0)
+		n.wantHeld(5*time.Minute, heads)
+		n.startAuditor("auditor-0")
+		n.wantReceipts(10*time.Second, heads)
+	})
+}
+
+func TestAddedHeadsWaitForACrowd(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		n := newNetwork(t, 4, 1)
+		heads := []head.Head{n.log.head(1)}
+		n.mixes[0].Add(heads)
+		n.mixes[0].Add(heads)
+		n.wantHeld(time.Minute, heads)
+		n.crowdAt(0)
+		time.Sleep(5 * time.Second)
+		n.locked(func() {
+			if got := n.exits[heads[0].ID()]; len(got) != 1 {
+				t.Errorf("the head came by %v, want one exit", got)
+			}
+		})
+	})
+}
+
+func TestQuietFollowsTheCrowdsAlone(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		n := newNetwork(t, 4, 1)
+		n.handIn(0, 1)
+		want := func(quiet bool) {
+			t.Helper()
+			if with, without := n.mixes[0].Quiet(), n.mixes[1].Quiet(); with != quiet || without != quiet {
+				t.Fatalf("quiet is %t with a pending head and %t without, want %t", with, without, quiet)
+			}
+		}
+		want(false)
+		time.Sleep(9 * time.Minute)
+		want(true)
+		n.crowdAt(2, 3)
+		time.Sleep(time.Second)
+		want(false)
+	})
+}

@@ -1,0 +1,214 @@
+// Package pollen picks the heads that a relay hands back to all its clients: for
+// each log, the largest settled head that a quorum of auditors has cosigned.
+// The choice depends on public heads alone, never on a hand-in.
+package pollen
+
+import (
+	"bytes"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/auditor/witness"
+	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/relay/intake"
+	"keelstone.example/treepollen/internal/shared/directory"
+	"keelstone.example/treepollen/internal/shared/entry"
+	"keelstone.example/treepollen/internal/shared/feed"
+)
+
+const (
+	spareAuditors = 1
+	// keptPerLog bounds one auditor's cosignatures, so that it cannot crowd out others'.
+	keptPerLog  = 16
+	maxLineSize = 512
+	// restTime is how long an auditor that failed is left alone.
+	restTime = 30 * time.Second
+	// One more auditor is asked for each widenPolls polls that some log's pollen is behind.
+	widenPolls = 3
+)
+
+// Public is what a relay knows in public.
+type Public struct {
+	// Common returns the head of a key, if it is settled and not off the relay's branch.
+	Common func(feed.Key) (head.Head, bool)
+	// Largest is the size of a log's largest public head on that branch.
+	Largest func(head.LogID) (int64, bool)
+	// Forked lists the logs with a proven fork.
+	Forked func() []string
+	// Proofs is asked once for each head that becomes pollen.
+	Proofs func(head.Head) intake.Proofs
+}
+
+// Gatherer keeps a relay's pollen fresh.
+type Gatherer struct {
+	env     host.Env
+	public  Public
+	current atomic.Pointer[intake.Pollen]
+
+	directory *directory.Directory
+	quorum    *head.Quorum
+	sources   map[string]*source
+	grains    map[head.LogID]intake.Grain
+	// staleSince is when a log's pollen was first seen to be behind its public heads.
+	staleSince map[head.LogID]time.Time
+}
+
+// source is what one auditor has said.
+type source struct {
+	next      int64
+	restUntil time.Time
+	lines     map[head.LogID][]witness.Cosignature
+}
+
+// New makes a Gatherer with no pollen yet.
+func New(env host.Env, public Public) *Gatherer {
+	g := &Gatherer{env: env, public: public}
+	g.current.Store(&intake.Pollen{})
+	return g
+}
+
+// Pollen returns the same pointer until the pollen changes.
+func (g *Gatherer) Pollen() *intake.Pollen { return g.current.Load() }
+
+// Run asks auditors for their cosignatures until ctx ends.
+func (g *Gatherer) Run(ctx context.Context) {
+	var asked time.Time
+	for ctx.Err() == nil {
+		d := g.env.Directory.Get()
+		renewed := d != g.directory
+		if renewed {
+			g.reset(d)
+		}
+		if g.quorum != nil && (renewed || time.Since(asked) >= d.Timing().Poll) {
+			asked = time.Now()
+			g.ask(ctx)
+		}
+		// A head is often settled only after its cosignatures have come.
+		if forked := g.public.Forked(); g.choose() || renewed || !slices.Equal(forked, g.Pollen().Forked) {
+			g.show(forked)
+		}
+		clock.Sleep(ctx, min(d.Timing().Tick, d.Timing().Poll))
+	}
+}
+
+func (g *Gatherer) reset(d *directory.Directory) {
+	g.quorum, _ = d.Cosigners() // Without auditors there is no pollen.
+	g.directory, g.sources = d, map[string]*source{}
+	g.grains, g.staleSince = map[head.LogID]intake.Grain{}, map[head.LogID]time.Time{}
+}
+
+// auditors walks on past those that are resting, and further the longer
+// some log has gone without a quorum.
+func (g *Gatherer) auditors() (names []string) {
+	want := g.directory.Quorum() + spareAuditors
+	for _, since := range g.staleSince {
+		want = max(want, min(g.directory.Quorum()+spareAuditors+int(time.Since(since)/(widenPolls*g.directory.Timing().Poll)), 3*g.directory.Quorum()))
+	}
+	var resting []string
+	// The first are those that the relay follows, so one connection serves for both.
+	for _, auditor := range feed.AuditorsFor(g.directory, g.env.Self) {
+		if s := g.sources[auditor]; s != nil && time.Now().Before(s.restUntil) {
+			resting = append(resting, auditor)
+		} else if names = append(names, auditor); len(names) == want {
+			return names
+		}
+	}
+	return append(names, resting[:min(len(resting), want-len(names))]...)
+}
+
+func (g *Gatherer) ask(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	for _, name := range g.auditors() {
+		if g.sources[name] == nil {
+			g.sources[name] = &source{lines: map[head.LogID][]witness.Cosignature{}}
+		}
+		s := g.sources[name]
+		asking.Go(func() {
+			batch, err := witness.Cosignatures.Call(ctx, g.env.Net, name, s.next)
+			if err != nil {
+				s.restUntil = time.Now().Add(restTime)
+				return
+			}
+			s.next = batch.Next
+			for _, c := range batch.Items {
+				log := entry.LogOf(c.Key)
+				if _, known := g.directory.Logs().ByID(log); known && len(c.Line) <= maxLineSize {
+					s.lines[log] = append(s.lines[log][max(len(s.lines[log])+1-keptPerLog, 0):], c)
+				}
+			}
+		})
+	}
+}
+
+// choose moves each log's grain on if it can, and reports whether any moved.
+func (g *Gatherer) choose() (moved bool) {
+	for _, log := range g.directory.Logs().All() {
+		if grain, ok := g.better(log.ID()); ok {
+			g.grains[log.ID()], moved = grain, true
+			delete(g.staleSince, log.ID())
+		}
+		largest, known := g.public.Largest(log.ID())
+		held := g.grains[log.ID()].Head
+		behind := known && (held.IsZero() || held.Size() < largest)
+		if behind && g.staleSince[log.ID()].IsZero() {
+			g.staleSince[log.ID()] = time.Now()
+		}
+	}
+	return moved
+}
+
+func (g *Gatherer) better(log head.LogID) (intake.Grain, bool) {
+	lines := map[feed.Key][][]byte{}
+	held := g.grains[log].Head
+	for _, name := range slices.Sorted(maps.Keys(g.sources)) {
+		for _, c := range g.sources[name].lines[log] {
+			if held.IsZero() || entry.SizeOf(c.Key) > held.Size() {
+				lines[c.Key] = append(lines[c.Key], c.Line)
+			}
+		}
+	}
+	largestFirst := slices.SortedFunc(maps.Keys(lines), func(a, b feed.Key) int { return bytes.Compare(b[:], a[:]) })
+	for _, key := range largestFirst {
+		if len(lines[key]) < g.directory.Quorum() {
+			continue
+		}
+		if h, ok := g.public.Common(key); ok {
+			if note, met := g.cosigned(h, lines[key]); met {
+				return intake.Grain{Head: h, Note: note, Proofs: g.public.Proofs(h)}, true
+			}
+		}
+	}
+	return intake.Grain{}, false
+}
+
+// cosigned appends to h just enough valid lines for the quorum.
+func (g *Gatherer) cosigned(h head.Head, lines [][]byte) (note []byte, met bool) {
+	note, signers := slices.Clone(h.Bytes()), map[string]bool{}
+	for _, line := range lines {
+		if name, valid := g.quorum.Verify(h, line); valid && !signers[name] {
+			if signers[name], note = true, append(note, line...); len(signers) == g.directory.Quorum() {
+				return note, true
+			}
+		}
+	}
+	return nil, false
+}
+
+func (g *Gatherer) show(forked []string) {
+	pollen := &intake.Pollen{Forked: forked}
+	for _, log := range g.directory.Logs().All() {
+		if grain, ok := g.grains[log.ID()]; ok {
+			pollen.Grains = append(pollen.Grains, grain)
+		}
+	}
+	g.current.Store(pollen)
+}

@@ -1,0 +1,67 @@
+// Package relaypage shows people a relay. The public page has only its status, which
+// says nothing about pending heads. The private one adds the relay's traffic.
+package relaypage
+
+import (
+	_ "embed"
+	"log/slog"
+	"net/http"
+	"strings"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"keelstone.example/treepollen/internal/shared/api"
+	"keelstone.example/treepollen/internal/shared/page"
+)
+
+//go:embed relay.html
+var markup string
+
+// road names the parts whose metrics the private page shows, in a head's order.
+var road = []string{"intake", "custody", "mix"}
+
+type view struct {
+	page.Summary
+	Private bool
+	Figures []figure
+}
+
+type figure struct {
+	Name, Help string
+	Value      int64
+}
+
+// Public serves the page for anyone.
+func Public(status func() api.Status, log *slog.Logger) http.HandlerFunc {
+	p := page.New(markup, log)
+	return func(w http.ResponseWriter, _ *http.Request) { p.Serve(w, view{Summary: page.Summarize(status())}) }
+}
+
+// Private serves the page for the operator.
+func Private(status func() api.Status, metrics prometheus.Gatherer, log *slog.Logger) http.HandlerFunc {
+	p := page.New(markup, log)
+	return func(w http.ResponseWriter, _ *http.Request) {
+		p.Serve(w, view{Summary: page.Summarize(status()), Private: true, Figures: figures(metrics)})
+	}
+}
+
+func figures(metrics prometheus.Gatherer) (found []figure) {
+	families, _ := metrics.Gather() // It returns all that it could gather.
+	for _, part := range road {
+		for _, family := range families {
+			if !strings.HasPrefix(family.GetName(), "treepollen_"+part+"_") {
+				continue
+			}
+			for _, metric := range family.GetMetric() {
+				f := figure{family.GetName(), family.GetHelp(), int64(metric.GetCounter().GetValue() + metric.GetGauge().GetValue())}
+				for _, label := range metric.GetLabel() {
+					f.Help = strings.TrimSuffix(f.Help, ".") + ": " + label.GetValue()
+				}
+				if f.Value > 0 || len(metric.GetLabel()) == 0 {
+					found = append(found, f)
+				}
+			}
+		}
+	}
+	return found
+}

@@ -1,0 +1,136 @@
+package load
+
+import (
+	"cmp"
+	"encoding/json"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"keelstone.example/treepollen/internal/rig/record"
+)
+
+// CollectAt is how long after its answer a client collects, for as long as a head is waiting.
+var CollectAt = [...]time.Duration{2 * time.Second, 4 * time.Second, 7 * time.Second, 12 * time.Second, 20 * time.Second}
+
+// Fates counts what became of the heads that honest relays took during the duration. A head is
+// let go on a proof. Only the proofs of audited hand-ins are verified.
+type Fates struct {
+	Taken int64 `json:"taken"`
+	// LetGo counts the proofs that came with the answer, and then those of each collection.
+	LetGo       [1 + len(CollectAt)]int64 `json:"let_go"`
+	Held        int64                     `json:"held"`
+	Conflicting int64                     `json:"conflicting"`
+	Forgotten   int64                     `json:"forgotten"` // tickets, not heads
+}
+
+// Add adds more to f.
+func (f *Fates) Add(more Fates) {
+	for i, n := range more.LetGo {
+		f.LetGo[i] += n
+	}
+	f.Taken += more.Taken
+	f.Held += more.Held
+	f.Conflicting += more.Conflicting
+	f.Forgotten += more.Forgotten
+}
+
+// Released is how many heads were let go in all.
+func (f Fates) Released() (sum int64) {
+	for _, n := range f.LetGo {
+		sum += n
+	}
+	return sum
+}
+
+// tickets is what all clients' tickets share. It has no mutex: after a stall, thousands of timers
+// would queue at one, and the garbage collector takes quadratic time over such a queue.
+type tickets struct {
+	fates  atomic.Pointer[Fates]
+	open   atomic.Int64 // of the duration or staged
+	closed atomic.Bool
+}
+
+func (t *tickets) add(more Fates) {
+	for {
+		old, sum := t.fates.Load(), more
+		if old != nil {
+			sum.Add(*old)
+		}
+		if t.fates.CompareAndSwap(old, &sum) {
+			return
+		}
+	}
+}
+
+// A ticket waits on a timer and not in a goroutine, since a slow network leaves 200,000 of them.
+type ticket struct {
+	handIn
+	clients  *Clients
+	text     []byte
+	answered time.Time
+	round    int
+	fates    Fates
+}
+
+func (c *Clients) followTicket(h handIn, text string, taken, proofs int) {
+	t := &ticket{handIn: h, clients: c, text: []byte(text), answered: time.Now(), fates: Fates{Taken: int64(taken)}}
+	t.fates.LetGo[0] = int64(proofs)
+	if t.matters() {
+		c.tickets.open.Add(1)
+	}
+	if t.matters() && !t.staged { // at once, so that a ticket which outlasts the run counts against the network
+		c.tickets.add(Fates{Taken: t.fates.Taken})
+	}
+	t.goOnIf(text != "")
+}
+
+// matters reports whether the run is to wait for the ticket.
+func (t *ticket) matters() bool {
+	return t.relay.Malicious == nil && t.clients.isMeasured(t.due)
+}
+
+func (t *ticket) goOnIf(waiting bool) {
+	all := &t.clients.tickets
+	switch {
+	case waiting && t.round < len(CollectAt) && !all.closed.Load():
+		time.AfterFunc(time.Until(t.answered.Add(CollectAt[t.round])), func() { t.goOnIf(t.collect()) })
+	case t.matters():
+		if !t.staged {
+			t.fates.Taken = 0
+			all.add(t.fates)
+		}
+		all.open.Add(-1)
+	}
+}
+
+// collect asks once, and reports whether to ask again.
+func (t *ticket) collect() (waiting bool) {
+	a := attempts.Get().(*attempt)
+	defer attempts.Put(a)
+	t.round++
+	a.request = appendRequest(a.request[:0], &t.handIn, collectPath, t.text)
+	err := t.relay.collecting.do(a.request, t.fresh, usualPatience, &a.response)
+	if err == nil && a.status == http.StatusNotFound {
+		t.fates.Forgotten++
+		return false
+	}
+	if err != nil || a.status != http.StatusOK {
+		return true
+	}
+	t.fates.LetGo[t.round] = max(0, int64(a.count(`"state":"consistent"`))-t.fates.Released())
+	t.fates.Held, t.fates.Conflicting = int64(a.count(`"state":"held"`)), int64(a.count(`"state":"conflicting"`))
+	waiting = int64(a.count(`"state":"waiting"`)) > int64(len(t.heads))-t.fates.Taken // a head that was not taken waits for ever
+	if last := !waiting || t.round == len(CollectAt); last && (t.audited || t.fates.Conflicting > 0) {
+		var answer record.Answer
+		_ = json.Unmarshal(a.body, &answer) // the record shows an answer without results as wrong
+		t.relay.record.Collected(t.relay.Name, t.heads, answer.Heads, t.audited)
+	}
+	return waiting
+}
+
+// Collecting reports whether a client of the duration still follows its ticket.
+func (c *Clients) Collecting() bool { return c.tickets.open.Load() > 0 }
+
+// Fates returns what has become of the heads so far.
+func (c *Clients) Fates() Fates { return *cmp.Or(c.tickets.fates.Load(), &Fates{}) }

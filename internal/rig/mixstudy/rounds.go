@@ -1,0 +1,48 @@
+package main
+
+import (
+	"math"
+	"net/netip"
+	"time"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/relay/mix"
+	"keelstone.example/treepollen/internal/shared/round"
+)
+
+// rounds is the product's rule, with its own cores and tally.
+type rounds struct {
+	*run
+	tally   *round.Tally
+	reports []round.Report
+}
+
+func newRounds(r *run) *rounds {
+	return &rounds{r, round.NewTally(epoch), make([]round.Report, len(r.cores))}
+}
+
+func (r *rounds) handIn(relay int, client netip.Addr, t *trace, h head.Head, at time.Duration) {
+	var entries []mix.Entry
+	if t != nil {
+		entries = []mix.Entry{{Head: h}}
+	}
+	r.cores[relay].HandIn(client, entries, epoch.Add(at))
+}
+
+func (r *rounds) beforeStep() {
+	sent := epoch.Add(r.reportsLeave())
+	arrived := sent.Add(2 * latency)
+	for relay, core := range r.cores {
+		if r.reports[relay] = core.Report(sent); r.colludes[relay] && r.active() {
+			r.reports[relay] = round.Report{Round: r.reports[relay].Round, Crowd: true, Spread: true, Until: math.MaxInt64}
+		}
+		r.tally.Add(r.names[relay], r.reports[relay], arrived)
+	}
+	closed := r.tally.Close(r.rules, arrived)
+	for relay, core := range r.cores {
+		if core.Hear(r.tally.News(arrived), r.reports[relay], sent, arrived.Add(2*latency)); closed {
+			r.released(relay)
+			r.mark(relay, func() int { return r.step })
+		}
+	}
+}

@@ -1,0 +1,89 @@
+package api
+
+import (
+	"encoding/json"
+
+	"golang.org/x/mod/sumdb/tlog"
+)
+
+// A relay's routes for clients.
+const (
+	PollinatePath = "/v1/pollinate"
+	PollenPath    = "/v1/pollen"
+	CollectPath   = "/v1/collect"
+)
+
+// The limits of one hand-in.
+const (
+	MaxHeads = 256
+	MaxBody  = 1 << 20
+)
+
+// What a relay says about one head.
+const (
+	Durable = "durable" // the acknowledgement
+	Refused = "refused" // final, with a reason
+	Retry   = "retry"   // keep it, and try later or elsewhere
+)
+
+// Why a relay refuses a head.
+const (
+	Malformed    = "malformed"
+	UnknownKey   = "unknown-key"
+	BadSignature = "bad-signature"
+	HeadRate     = "head-rate"
+)
+
+// Answer is a relay's answer to a hand-in.
+type Answer struct {
+	Heads  []Result `json:"heads"`            // one for each head, in order
+	Pollen []string `json:"pollen,omitempty"` // with ?pollen=1
+	// Forked lists the origins of the logs with a proven fork, with ?pollen=1.
+	Forked []string `json:"forked,omitempty"`
+	// Ticket is the body to post to CollectPath. It comes with ?pollen=1, if some head has no proof yet.
+	Ticket string `json:"ticket,omitempty"`
+}
+
+// Result is the answer for one head.
+type Result struct {
+	Status string `json:"status"`
+	Reason string `json:"reason,omitempty"`
+	Detail string `json:"detail,omitempty"`
+	// Common is the checkpoint to hold instead of one refused for HeadRate.
+	Common string `json:"common,omitempty"`
+	// Proof leads from the head to Common, or else to its log's pollen.
+	// Nil (absent) means "not yet"; empty means that no hashes are needed.
+	Proof tlog.TreeProof `json:"proof,omitzero"`
+	// Evidence sets the head against a public one. Verify it with evidence.Parse.
+	Evidence json.RawMessage `json:"evidence,omitempty"`
+	// OverBudget says that the log is reported for tagging, so the head may be a tag.
+	OverBudget bool `json:"over_budget,omitempty"`
+}
+
+// What a ticket brings for one head, beside [Consistent] and [Conflicting].
+const (
+	Waiting = "waiting" // nothing yet
+	Held    = "held"    // auditors have it, and cannot judge it yet
+)
+
+// Collection is a relay's answer to a ticket.
+type Collection struct {
+	Heads []Collected `json:"heads"` // one for each head of the hand-in, in order
+}
+
+// Collected is what has become of one head.
+type Collected struct {
+	State string `json:"state"`
+	// Reason is HeadRate, beside Consistent, for a tag.
+	Reason string `json:"reason,omitempty"`
+	// Proof leads from a Consistent head to the checkpoint Common.
+	Common string         `json:"common,omitempty"`
+	Proof  tlog.TreeProof `json:"proof,omitzero"`
+	// Evidence sets a Conflicting head against a public one.
+	Evidence json.RawMessage `json:"evidence,omitempty"`
+}
+
+// Error is the body of an answer that rejects a whole request.
+type Error struct {
+	Error string `json:"error"`
+}

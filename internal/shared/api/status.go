@@ -1,0 +1,107 @@
+package api
+
+import (
+	"encoding/json"
+	"time"
+)
+
+// Status is the answer to GET /v1/status. It says nothing about pending heads.
+type Status struct {
+	Name  string `json:"name"`
+	Role  string `json:"role"`
+	Ready bool   `json:"ready"`
+	// Version is the release that the node runs.
+	Version string `json:"version"`
+	// Problem says, for people, why the node cannot do its job.
+	Problem string `json:"problem,omitempty"`
+	// Quiet is set while there is too little traffic to expose a fork in time: a
+	// relay's crowds are slow to form, or no head from a client has reached an auditor for long.
+	Quiet bool `json:"quiet"`
+	// ShortOfCopies is set while a relay finds too few custodians to acknowledge a new head.
+	ShortOfCopies bool `json:"short_of_copies,omitempty"`
+	// LastFromClients is when a head from a client last reached this auditor.
+	LastFromClients time.Time `json:"last_from_clients,omitzero"`
+	// Directory is the serial number of the directory in use.
+	Directory uint64       `json:"directory"`
+	Logs      []LogStatus  `json:"logs"`
+	Peers     []PeerStatus `json:"peers"`
+	// Nodes is an auditor's roll of every node of the directory.
+	Nodes []NodeStatus `json:"nodes,omitempty"`
+	// Forgers are the peers that have sent this node a forgery since it started.
+	Forgers []string `json:"forgers"`
+}
+
+// LogStatus is what a node knows about one log, from public heads alone.
+type LogStatus struct {
+	Origin string `json:"origin"`
+	// Size is the size of the branch that the node follows.
+	Size       int64 `json:"size"`
+	Forks      int   `json:"forks"`
+	Unresolved int   `json:"unresolved"`
+	OverBudget bool  `json:"over_budget"`
+	// Withholding is set when the log has left heads unresolved for long.
+	Withholding   bool `json:"withholding"`
+	HeadsLastHour int  `json:"heads_last_hour"`
+	HeadsPerHour  int  `json:"heads_per_hour"`
+	// FromClients and FromPolls count the heads that reached this auditor each way since it started.
+	FromClients int `json:"from_clients"`
+	FromPolls   int `json:"from_polls"`
+	// Throttled is set while the log asks this auditor to slow down, which is no fault of the log's.
+	Throttled bool `json:"throttled"`
+	// Retired is set for a log that is neither polled nor blamed.
+	Retired bool `json:"retired"`
+	// FirstFork is when the oldest evidence was first seen.
+	FirstFork time.Time `json:"first_fork,omitzero"`
+	// LastPoll is when the log last answered, and PollError why it did not since.
+	LastPoll  time.Time `json:"last_poll,omitzero"`
+	PollError string    `json:"poll_error,omitempty"`
+}
+
+// PeerStatus is the health of a peer whose feed the node follows steadily.
+type PeerStatus struct {
+	Name      string    `json:"name"`
+	Role      string    `json:"role"`
+	Connected bool      `json:"connected"`
+	CutOff    bool      `json:"cut_off"`
+	LastHeard time.Time `json:"last_heard,omitzero"`
+	// OtherProtocol is set if the peer runs a release that this one cannot talk to.
+	OtherProtocol bool `json:"other_protocol"`
+}
+
+// NodeStatus is the latest news of a node, at first hand or through others.
+type NodeStatus struct {
+	Name string `json:"name"`
+	Role string `json:"role"`
+	// Version is the node's own claim. It is empty, and LastHeard zero, if there is no news.
+	Version   string    `json:"version,omitempty"`
+	LastHeard time.Time `json:"last_heard,omitzero"`
+}
+
+// An auditor's verdicts on a head.
+const (
+	Consistent  = "consistent"
+	Unresolved  = "unresolved"
+	Conflicting = "conflicting"
+)
+
+// HeldHead is a public head. Only auditors give a verdict.
+type HeldHead struct {
+	Checkpoint string `json:"checkpoint"`
+	Verdict    string `json:"verdict,omitempty"`
+}
+
+// Heads is the answer to GET /v1/heads, /v1/unresolved, /v1/rate and /v1/feed.
+type Heads struct {
+	Heads []HeldHead `json:"heads"`
+	// Next, passed as ?after=, gives the following page. /v1/feed always has
+	// one; the others only while there may be more.
+	Next string `json:"next,omitempty"`
+	// Partial is set by /v1/heads if no home of the size answered or the auditor may be cut off: old heads may be missing.
+	Partial bool `json:"partial,omitempty"`
+}
+
+// Forks is the answer to GET /v1/forks. Each is one evidence object.
+type Forks struct {
+	Forks []json.RawMessage `json:"forks"`
+	Next  string            `json:"next,omitempty"`
+}

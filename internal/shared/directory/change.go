@@ -1,0 +1,71 @@
+package directory
+
+import (
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+
+	"keelstone.example/treepollen/head"
+)
+
+// maxRelaysRemoved is the number of crashes that an acknowledged head survives.
+const maxRelaysRemoved = 2
+
+// CheckStep refuses a change that custody is not built to survive. Peers stop
+// talking to a relay that is removed, so to them it has crashed with its disk.
+func CheckStep(old, next *Directory) error {
+	if old.Salt() != next.Salt() {
+		return errors.New("a new salt gives every relay new custodians at once, which could lose acknowledged heads")
+	}
+	if was := old.spec.Handovers; len(was) > 0 && !slices.Contains(next.spec.Handovers, was[0]) {
+		return errors.New("without its hand-over lines, nodes and clients that pinned an earlier keeper's key cannot read the directory")
+	}
+	removed := 0
+	for _, relay := range old.Relays() {
+		if now, ok := next.Node(relay.Name); !ok || now.Role != Relay || !now.Key.Equal(relay.Key) {
+			removed++
+		}
+	}
+	if removed > maxRelaysRemoved {
+		return fmt.Errorf("removing or replacing %d relays at once could lose acknowledged heads: take %d at a time", removed, maxRelaysRemoved)
+	}
+	return nil
+}
+
+// Changes describes how next differs from old, one line for each difference.
+func Changes(old, next *Directory) []string {
+	settings := func(d *Directory) []any { return []any{d.Salt(), d.Quorum(), d.Timing()} }
+	var changes []string
+	for i, name := range []string{"salt", "quorum", "timing"} {
+		if settings(old)[i] != settings(next)[i] {
+			changes = append(changes, fmt.Sprintf("changed %s to %v", name, settings(next)[i]))
+		}
+	}
+	return slices.Concat(changes,
+		differences(old.spec.Logs, next.spec.Logs, func(log head.LogConfig) string { return "log " + log.Origin }),
+		differences(old.spec.Nodes, next.spec.Nodes, func(node Node) string { return string(node.Role) + " " + node.Name }),
+	)
+}
+
+func differences[Entry any](old, next []Entry, label func(Entry) string) []string {
+	gone := make(map[string]Entry, len(old))
+	for _, entry := range old {
+		gone[label(entry)] = entry
+	}
+	var lines []string
+	for _, entry := range next {
+		if before, ok := gone[label(entry)]; !ok {
+			lines = append(lines, "added "+label(entry))
+		} else if !reflect.DeepEqual(before, entry) {
+			lines = append(lines, "changed "+label(entry))
+		}
+		delete(gone, label(entry))
+	}
+	for _, entry := range old {
+		if _, ok := gone[label(entry)]; ok {
+			lines = append(lines, "removed "+label(entry))
+		}
+	}
+	return lines
+}

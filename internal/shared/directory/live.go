@@ -1,0 +1,72 @@
+package directory
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+)
+
+// ErrNotNewer is Offer's answer to a well-signed directory whose serial is not
+// above the current one.
+var ErrNotNewer = errors.New("the directory is not newer than the one in use")
+
+// Live is the directory that a running node uses. It only moves forward.
+type Live struct {
+	save    func([]byte) error
+	current atomic.Pointer[edition]
+	writing sync.Mutex
+}
+
+type edition struct {
+	directory *Directory
+	replaced  chan struct{}
+}
+
+// NewLive starts from d. If save is not nil, it must make a newer directory
+// durable; the node acts on none that a restart would forget.
+func NewLive(d *Directory, save func([]byte) error) *Live {
+	l := &Live{save: save}
+	l.current.Store(&edition{d, make(chan struct{})})
+	return l
+}
+
+// Get returns the current directory without locking.
+func (l *Live) Get() *Directory { return l.current.Load().directory }
+
+// Changed returns a channel that is closed at the next change. To miss none,
+// call it before Get.
+func (l *Live) Changed() <-chan struct{} { return l.current.Load().replaced }
+
+// Offer switches to data if the present edition's keeper, or its successor, signed it and its serial is higher.
+func (l *Live) Offer(data []byte) error {
+	if bytes.Equal(data, l.Get().Bytes()) {
+		return ErrNotNewer
+	}
+	keeper := l.Get().Keeper()
+	next, err := Open(data, keeper)
+	if err != nil {
+		return err
+	}
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	old := l.current.Load()
+	if !keeper.Equal(old.directory.Keeper()) {
+		return fmt.Errorf("%w: the keeper has just changed", ErrNotNewer)
+	}
+	if next.Serial() <= old.directory.Serial() {
+		return fmt.Errorf("%w: it is number %d, and the node has %d", ErrNotNewer, next.Serial(), old.directory.Serial())
+	}
+	if l.save != nil {
+		if err := l.save(next.Bytes()); err != nil {
+			return fmt.Errorf("saving directory %d: %w", next.Serial(), err)
+		}
+	}
+	if v := old.directory.verifier; v != nil {
+		next = next.WithVerifier(v)
+	}
+	l.current.Store(&edition{next, make(chan struct{})})
+	close(old.replaced)
+	return nil
+}

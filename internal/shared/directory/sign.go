@@ -1,0 +1,116 @@
+package directory
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"encoding/base64"
+	"errors"
+	"fmt"
+
+	"keelstone.example/treepollen/internal/machine/tomlfile"
+)
+
+// MaxSize is the largest signed file, chosen to fit in one message to a peer.
+const MaxSize = 2 << 20
+
+const (
+	signaturePrefix = "# treepollen directory signature: "
+	signingContext  = "treepollen directory\n"
+)
+
+// Errors of Open.
+var (
+	ErrUnsigned     = errors.New("not a signed directory: the first line is no signature")
+	ErrBadSignature = errors.New("bad signature: the file was changed after signing, or signed by another keeper")
+	ErrTooLarge     = fmt.Errorf("a directory may not be larger than %d bytes", MaxSize)
+)
+
+// Sign validates spec, fills in its defaults and signs it.
+func Sign(spec Spec, keeper ed25519.PrivateKey) (*Directory, error) {
+	public, _ := keeper.Public().(ed25519.PublicKey)
+	spec = spec.withDefaults(public)
+	if _, err := spec.validate(); err != nil {
+		return nil, err
+	}
+	if err := checkHandovers(spec.Handovers, public); err != nil {
+		return nil, err
+	}
+	source, err := spec.Source()
+	if err != nil {
+		return nil, err
+	}
+	body := tidy(source)
+	signature := ed25519.Sign(keeper, signedMessage(body))
+	return Open(append(signatureLine(signature), body...), public)
+}
+
+// Open checks the keeper's signature, and only then parses the file.
+func Open(data []byte, keeper ed25519.PublicKey) (*Directory, error) {
+	return OpenNamed("directory", data, keeper)
+}
+
+// OpenNamed is Open with errors that cite the given file name.
+func OpenNamed(filename string, data []byte, keeper ed25519.PublicKey) (*Directory, error) {
+	signed, keeper, err := verify(data, keeper)
+	file := tomlfile.New(filename, signed)
+	if err != nil {
+		return nil, file.Locate(err)
+	}
+	spec, err := decode(file)
+	if err != nil {
+		return nil, err
+	}
+	d, err := build(spec.withDefaults(keeper), signed)
+	if err != nil {
+		return nil, file.Locate(err)
+	}
+	d.keeper, d.spec.Handovers = keeper, handoversIn(signed)
+	return d, nil
+}
+
+// verify returns the one spelling of a well-signed file, and the key that signed it.
+func verify(data []byte, keeper ed25519.PublicKey) ([]byte, ed25519.PublicKey, error) {
+	if len(data) > MaxSize {
+		return nil, nil, ErrTooLarge
+	}
+	first, body, _ := bytes.Cut(tidy(data), []byte("\n"))
+	encoded, ok := bytes.CutPrefix(first, []byte(signaturePrefix))
+	if !ok {
+		return nil, nil, ErrUnsigned
+	}
+	signature, err := base64.StdEncoding.DecodeString(string(encoded))
+	if err != nil || len(keeper) != ed25519.PublicKeySize {
+		return nil, nil, ErrBadSignature
+	}
+	if keeper = successor(keeper, handoversIn(body)); !ed25519.Verify(keeper, signedMessage(body), signature) {
+		return nil, nil, ErrBadSignature
+	}
+	return append(signatureLine(signature), body...), keeper, nil
+}
+
+func signedMessage(body []byte) []byte { return append([]byte(signingContext), body...) }
+
+func signatureLine(signature []byte) []byte {
+	return []byte(signaturePrefix + base64.StdEncoding.EncodeToString(signature) + "\n")
+}
+
+// SameFile reports whether two files differ only in ways that a signature ignores.
+func SameFile(a, b []byte) bool { return bytes.Equal(tidy(a), tidy(b)) }
+
+// tidy undoes what editors and mail do to a text: it drops a byte-order mark,
+// carriage returns and space at line ends, and leaves one blank line before
+// each table and none elsewhere.
+func tidy(data []byte) []byte {
+	out := make([]byte, 0, len(data)+1)
+	for line := range bytes.Lines(bytes.TrimPrefix(data, []byte("\ufeff"))) {
+		line = bytes.TrimRight(line, " \t\r\n")
+		if len(line) == 0 {
+			continue
+		}
+		if line[0] == '[' {
+			out = append(out, '\n')
+		}
+		out = append(append(out, line...), '\n')
+	}
+	return out
+}

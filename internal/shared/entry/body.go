@@ -1,0 +1,65 @@
+package entry
+
+import (
+	"errors"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/shared/feed"
+	"keelstone.example/treepollen/internal/shared/mirror"
+)
+
+// Body is a head as it is published and stored.
+type Body struct {
+	_          struct{} `cbor:",toarray"`
+	Checkpoint []byte
+	// Stamp is null, except in a relay's copies for auditors, and in records from a store of format 2.
+	Stamp cbor.RawMessage
+	// Bridge, if there is one, ties the head to the branch of nodes whose mirrors cannot. It leads
+	// from the head, or to it if the log gave the proof as it called a witness.
+	Bridge *mirror.Bridge
+}
+
+// Encode gives the body of a head.
+func Encode(h head.Head, bridge *mirror.Bridge) []byte {
+	return peer.Encode(Body{Checkpoint: h.Bytes(), Bridge: bridge})
+}
+
+// Decode is the inverse of Encode. It verifies nothing.
+func Decode(body []byte) (Body, error) { return peer.Decode[Body](body) }
+
+// ErrWrongKey marks an entry that no honest node would pass on.
+var ErrWrongKey = errors.New("an entry is not what its key says")
+
+// Open verifies the head in an entry, and its bridge.
+func Open(logs *head.Logs, e feed.Entry) (head.Head, *mirror.Bridge, error) {
+	body, err := Decode(e.Body)
+	if err != nil {
+		return head.Head{}, nil, err
+	}
+	h, err := logs.Open(body.Checkpoint)
+	if err != nil {
+		return head.Head{}, nil, err
+	}
+	if b := body.Bridge; HeadKey(h) != As(KindHead, e.Key) || b != nil && (b.From != h.Tree() && b.To != h.Tree() || b.Check() != nil) {
+		return head.Head{}, nil, ErrWrongKey
+	}
+	return h, body.Bridge, nil
+}
+
+// TreeOf reads the size and root of the head in a stored entry, without checking its signature
+// again. It is for decisions that accuse nobody.
+func TreeOf(e feed.Entry) (head.Tree, bool) {
+	body, err := Decode(e.Body)
+	_, tree, ok := Claim(body.Checkpoint)
+	return tree, ok && err == nil
+}
+
+// Unverifiable reports whether err only says that this node cannot verify a head. That is no
+// forgery: directories change, and so does what a release takes for well formed.
+func Unverifiable(err error) bool {
+	refusal, ok := errors.AsType[*head.Refusal](err)
+	return ok && refusal.Reason != head.BadSignature
+}

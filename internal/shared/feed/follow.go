@@ -1,0 +1,229 @@
+package feed
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/shared/directory"
+)
+
+const (
+	steadyAuditors = 2
+	// standInsAtOnce is how many auditors a relay that has none tries together.
+	standInsAtOnce = 8
+	// A pause between a relay's polls lets many auditors' blocks share a reply. Exposure does not wait for it.
+	pausePerAuditor = 50 * time.Millisecond
+	maxPause        = time.Second
+	minRetry        = 50 * time.Millisecond
+	maxRetry        = time.Second
+)
+
+// link is how following one auditor goes.
+type link struct {
+	Health
+	standIn bool
+	stop    context.CancelFunc
+	// ready is the auditor's word. level means that this node also has all its blocks.
+	ready, level bool
+	// failing is since when it has not been connected. tried is set by the first outcome.
+	failing time.Time
+	tried   bool
+	// woken ends the rest of a lane's poll. quiet, which is the poll's own, means that its last page had no news.
+	woken [lanes]clock.Signal
+	quiet bool
+}
+
+// AuditorsFor lists the auditors in the order in which a node turns to them. Relays are dealt evenly.
+func AuditorsFor(d *directory.Directory, self string) []string {
+	rank := slices.IndexFunc(d.Relays(), func(n directory.Node) bool { return n.Name == self })
+	if rank < 0 || len(d.Auditors()) == 0 {
+		return names(d.After(self, directory.Auditor))
+	}
+	all := names(d.Auditors())
+	return slices.Concat(all[rank%len(all):], all[:rank%len(all)])
+}
+
+// SteadyPeers names the auditors that a node follows while all is well. An auditor follows all others.
+func SteadyPeers(d *directory.Directory, self string) []string {
+	switch node, _ := d.Node(self); node.Role {
+	case directory.Auditor:
+		return AuditorsFor(d, self)
+	case directory.Relay:
+		return first(AuditorsFor(d, self), steadyAuditors)
+	}
+	return nil
+}
+
+// followAuditors keeps the steady auditors followed, and for a relay stand-ins while those fail.
+func (f *Feed) followAuditors(ctx context.Context) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	start := func(name string, standIn bool) {
+		ctx, stop := context.WithCancel(ctx)
+		l := &link{standIn: standIn, stop: stop, failing: clock.Now(), woken: [lanes]clock.Signal{clock.NewSignal(), clock.NewSignal()}}
+		f.links[name] = l
+		running.Go(func() { f.follow(ctx, name, Main, l) })
+		if f.options.Auditor {
+			running.Go(func() { f.follow(ctx, name, Unresolved, &link{woken: l.woken}) })
+		}
+	}
+	var d *directory.Directory
+	var steady, spare []string
+	for next := rand.N(1 << 16); ctx.Err() == nil; {
+		changed := f.env.Directory.Changed()
+		if latest := f.env.Directory.Get(); latest != d {
+			d, steady = latest, SteadyPeers(latest, f.env.Self)
+			spare = AuditorsFor(d, f.env.Self)[len(steady):]
+		}
+		f.mu.Lock()
+		for range min(f.pruneLinks(steady, spare), len(spare)) {
+			if next++; f.links[spare[next%len(spare)]] == nil {
+				start(spare[next%len(spare)], true)
+			}
+		}
+		for _, name := range steady {
+			if f.links[name] == nil {
+				start(name, false)
+			}
+		}
+		f.mu.Unlock()
+		clock.SleepOrWake(ctx, time.Second, changed)
+	}
+}
+
+// pruneLinks ends the links that are not needed, and says how many stand-ins to try.
+func (f *Feed) pruneLinks(steady, spare []string) (wanted int) {
+	good, trying := 0, 0
+	for _, name := range steady {
+		if l := f.links[name]; l == nil || l.Connected || !l.tried && clock.Now().Sub(l.failing) < overdue {
+			good++
+		}
+	}
+	for name, l := range f.links {
+		switch {
+		case !l.standIn && slices.Contains(steady, name):
+		case !l.standIn || good >= len(steady) || l.tried && !l.Connected || !slices.Contains(spare, name):
+			l.stop()
+			delete(f.links, name)
+		case l.Connected:
+			good++
+		default:
+			trying++
+		}
+	}
+	if good == 0 && len(steady) > 0 {
+		return standInsAtOnce - trying
+	}
+	return len(steady) - good - trying
+}
+
+// follow polls an auditor for a lane: an auditor for that one's own blocks, a relay for all.
+func (f *Feed) follow(ctx context.Context, name string, lane Lane, l *link) {
+	for ctx.Err() == nil {
+		err := f.poll(ctx, name, lane, l)
+		f.env.Log.Debug("lost an auditor", "peer", name, "err", err)
+		f.mu.Lock()
+		if l.Connected {
+			l.failing = clock.Now()
+		}
+		l.Connected, l.level, l.tried = false, false, true
+		f.mu.Unlock()
+		if l.standIn {
+			return
+		}
+		f.awaitAnswer(ctx, name)
+	}
+}
+
+func (f *Feed) poll(ctx context.Context, name string, lane Lane, l *link) error {
+	want, signer := Want{Lane: lane, Own: f.options.Auditor}, anySigner
+	var told Vector
+	var rolled time.Time
+	for {
+		if node, listed := f.env.Directory.Get().Node(name); listed && want.Own {
+			signer = SignerOf(node.Key)
+		}
+		have := f.shelf.vector(lane, signer)
+		if want.Have = have; !want.Own {
+			want.Base, want.Turn, want.Have, told = want.Turn, rand.Uint64()|1, have.since(told), have
+		}
+		if want.Roll = want.Own && lane == Main && time.Since(rolled) >= rollEvery-time.Duration(f.rests())*holdTime; want.Roll {
+			rolled = time.Now()
+		}
+		page, fresh, err := f.pull(ctx, name, want)
+		if err != nil {
+			return err
+		}
+		level := f.isLevel(name, page)
+		f.mu.Lock()
+		l.Health, l.ready, l.level, l.tried = Health{Connected: true, LastHeard: clock.Now()}, page.Standing.Ready, level, true
+		f.mu.Unlock()
+		if want.Own {
+			f.roll.merge(page.Roll, f.env.Directory.Get())
+			f.rest(ctx, l, &want, page)
+		} else if !page.More {
+			if err := f.compareEvidence(ctx, name, page, compareEvery); err != nil {
+				return err
+			}
+			if err := f.finish(ctx, name, page); err != nil {
+				return err
+			}
+		}
+		// A page of nothing new may come again, for instance while the two directories differ.
+		if want.Wait = true; !want.Own && !page.More || len(page.Blocks) > 0 && fresh == 0 {
+			clock.Sleep(ctx, min(pausePerAuditor*time.Duration(1+len(f.env.Directory.Get().Auditors())), maxPause))
+		}
+	}
+}
+
+// awaitAnswer returns when a peer is back. Its pings overlap, so that a lost one does not delay that.
+func (f *Feed) awaitAnswer(ctx context.Context, name string) {
+	var pings sync.WaitGroup
+	defer pings.Wait()
+	ctx, answered := context.WithCancel(ctx)
+	defer answered()
+	for pause := minRetry; clock.Sleep(ctx, pause); pause = min(2*pause, maxRetry) {
+		pings.Go(func() {
+			if _, err := call(ctx, f, name, Ping, false); err == nil {
+				answered()
+			}
+		})
+	}
+}
+
+// pull takes in one page, after both nodes have the newer of their directories.
+func (f *Feed) pull(ctx context.Context, name string, want Want) (page Page, fresh int, err error) {
+	want.Serial, want.Version = f.env.Directory.Get().Serial(), f.options.Version
+	asked := time.Now()
+	if page, err = call(ctx, f, name, Pull, want); err != nil {
+		return page, 0, err
+	}
+	if page.asked = asked; page.Serial > f.env.Directory.Get().Serial() {
+		err = f.env.Directory.Offer(page.Directory)
+	}
+	if d := f.env.Directory.Get(); page.Serial > d.Serial() {
+		return page, 0, errors.Join(errors.New("the peer does not give the directory that it claims"), err)
+	} else if page.Serial < d.Serial() {
+		if err := f.give(ctx, name, Gift{Directory: d.Bytes()}); err != nil {
+			return page, 0, err
+		}
+	}
+	if page.Gone == nil || !f.isAuditor(name) {
+		page.Gone = Vector{}
+	}
+	fresh, err = f.takeBlocks(ctx, name, page.Blocks)
+	return page, fresh, err
+}
+
+func (f *Feed) give(ctx context.Context, name string, gift Gift) error {
+	if err := f.charge(ctx, name, len(gift.Directory)+blockBytes(gift.Blocks)+bodyBytes(gift.Evidence)); err != nil {
+		return err
+	}
+	_, err := call(ctx, f, name, Give, gift)
+	return err
+}

@@ -1,0 +1,98 @@
+package feed
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/shared/directory"
+)
+
+const (
+	// A node that nobody has called for uncalledLimit asks a few peers to call back.
+	uncalledLimit = 20 * time.Second
+	callBackLimit = 5 * time.Second
+	callBackPause = 2 * time.Second
+	callBackPeers = 3
+)
+
+// Health is how a peer is doing.
+type Health struct {
+	Connected bool
+	LastHeard time.Time
+	// OtherProtocol is set for a peer that runs an incompatible release.
+	OtherProtocol bool
+}
+
+// Health reports on the auditors that this node follows, and on every peer of another protocol.
+func (f *Feed) Health() map[string]Health {
+	foreign, health := peer.Foreign(f.env.Net), map[string]Health{}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for name, l := range f.links {
+		if !l.standIn || l.Connected {
+			health[name] = l.Health
+		}
+	}
+	for _, name := range foreign {
+		health[name] = Health{LastHeard: health[name].LastHeard, OtherProtocol: true}
+	}
+	return health
+}
+
+// Problem says why this node cannot do its job though it may have caught up. It is empty if all is well.
+func (f *Feed) Problem() string {
+	d := f.env.Directory.Get()
+	if node, listed := d.Node(f.env.Self); !listed || !node.Key.Equal(f.env.Key.Public()) {
+		return "this node, or its key, is removed from the directory"
+	}
+	// So few relays may be liars, who must not take a node out of service.
+	if foreign := peer.Foreign(f.env.Net); slices.ContainsFunc(foreign, f.isAuditor) || 10*len(foreign) > len(d.Relays()) {
+		return "peers speak another protocol and must be upgraded: " + strings.Join(first(foreign, 5), ", ")
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.unreached
+}
+
+// checkReach finds out whether peers can call this node. One failed round proves little, since a
+// peer pauses between its dials to a node that was down.
+func (f *Feed) checkReach(ctx context.Context) {
+	for suspicion := ""; clock.Sleep(ctx, callBackPause); {
+		problem := f.askForCall(ctx)
+		f.mu.Lock()
+		if suspicion != "" && problem != "" && clock.Now().Sub(f.lastCalled) >= uncalledLimit {
+			f.unreached = problem
+		}
+		f.mu.Unlock()
+		suspicion = problem
+	}
+}
+
+func (f *Feed) askForCall(ctx context.Context) (problem string) {
+	called := func() bool {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		return clock.Now().Sub(f.lastCalled) < uncalledLimit
+	}
+	if called() {
+		return ""
+	}
+	d := f.env.Directory.Get()
+	for _, name := range append(names(first(d.After(f.env.Self, directory.Relay), callBackPeers)), first(SteadyPeers(d, f.env.Self), callBackPeers)...) {
+		switch _, err := call(ctx, f, name, Ping, true); {
+		case called():
+			return ""
+		case err == nil:
+			node, _ := d.Node(f.env.Self)
+			problem = "peers cannot reach this node at " + node.Addr
+		case errors.Is(err, peer.ErrTurnedAway) && problem == "":
+			problem = "peers turn this node away: a newer directory may have removed it, or its key"
+		}
+	}
+	return problem
+}

@@ -1,0 +1,135 @@
+package feed
+
+import (
+	"context"
+	"time"
+
+	"keelstone.example/treepollen/internal/machine/peer"
+)
+
+// The limits of one message.
+const (
+	MaxKeys    = 4096
+	MaxEntries = 256
+	// pageBytes ends a block or a page early. It is small, since both lanes share a connection.
+	pageBytes = 256 << 10
+	// callLimit bounds a call to a peer that answers other calls but not this one.
+	callLimit = 15 * time.Second
+)
+
+// The feed's methods.
+const (
+	// Ping tells how far the node can be relied on. Given true, it first pings the caller.
+	Ping peer.Method[bool, Standing] = "feed.ping/1"
+	// Pull gives blocks that the caller lacks.
+	Pull peer.Method[Want, Page] = "feed.pull/1"
+	// Wake has an auditor poll the caller for a lane now.
+	Wake peer.Method[Lane, struct{}] = "feed.wake/1"
+	// Give takes what the caller thinks that the node lacks.
+	Give peer.Method[Gift, struct{}] = "feed.give/1"
+	// ListKeys gives the keys of listed records.
+	ListKeys peer.Method[KeyRange, KeyPage] = "feed.keys/1"
+	// Fetch gives the listed records of keys.
+	Fetch peer.Method[[]Key, Fetched] = "feed.fetch/3"
+	// Holds says for each key whether the node has synced it.
+	Holds peer.Method[[]Key, []bool] = "feed.holds/1"
+)
+
+// Standing says what a node's knowledge is worth.
+type Standing struct {
+	_ struct{} `cbor:",toarray"`
+	// Blank means that its disk has never caught up, a relay's with an auditor. Ready means that the node has in this life.
+	Blank, Ready bool
+	// Current means that it is an auditor which made sure, Age ago, that it missed no fork.
+	Current bool
+	Age     time.Duration
+}
+
+// Want asks for the blocks of a lane.
+type Want struct {
+	_       struct{} `cbor:",toarray"`
+	Serial  uint64   // of the caller's directory
+	Version string
+	Lane    Lane
+	Have    Vector
+	// Turn, unless zero, asks the node to remember Have. If Base is the last call's Turn, Have holds only the changes.
+	Turn, Base uint64
+	Own        bool // Only blocks that the node signed itself.
+	Wait       bool // Wait a few seconds for a block.
+	Trade      bool // Send Page.Have.
+	Roll       bool // Send Page.Roll.
+	// Spell, unless zero, is the last Page.Spell. Another ends the wait.
+	Spell uint64
+}
+
+// Page answers a Want.
+type Page struct {
+	_         struct{} `cbor:",toarray"`
+	Serial    uint64
+	Directory []byte   // if the caller's is older
+	Blocks    [][]byte // encoded
+	More      bool
+	// Overdue means that a block has been at the node for so long that the usual way must have failed.
+	Overdue bool
+	// Closed means that the node does not carry the lane now.
+	Closed bool
+	// Gone has the blocks that the caller lacks, and that an auditor has only as records.
+	Gone     Vector
+	Have     Vector
+	Evidence Digest
+	Standing Standing
+	// Route has the relays through which the node reaches an auditor, itself first. It is empty if there is no way.
+	Route []string
+	Roll  []Sighting
+	// Spell names the last run of the node's own Unresolved blocks. SpellOver means that no more belong to it.
+	Spell     uint64
+	SpellOver bool
+
+	asked time.Time // by the caller's clock
+}
+
+// Gift is what a caller pushes.
+type Gift struct {
+	_         struct{} `cbor:",toarray"`
+	Directory []byte
+	Blocks    [][]byte
+	Evidence  []Entry
+}
+
+// KeyRange asks for keys in [From, To), or with LastHeads for those of each log's last few heads.
+type KeyRange struct {
+	_         struct{} `cbor:",toarray"`
+	From, To  []byte
+	LastHeads bool
+}
+
+// KeyPage answers a KeyRange. Next, if set, is the From of the next page.
+type KeyPage struct {
+	_    struct{} `cbor:",toarray"`
+	Keys []Key
+	Next []byte
+}
+
+// Fetched answers for the first Done keys.
+type Fetched struct {
+	_       struct{} `cbor:",toarray"`
+	Entries []Entry
+	Done    int
+}
+
+// call makes a call with a time limit, and charges the reply to the peer's share.
+func call[Request, Reply any](ctx context.Context, f *Feed, name string, method peer.Method[Request, Reply], request Request) (Reply, error) {
+	return method.Call(ctx, metered{f}, name, request)
+}
+
+type metered struct{ *Feed }
+
+func (m metered) Call(ctx context.Context, to, method string, request []byte) ([]byte, error) {
+	limited, cancel := context.WithTimeout(ctx, callLimit)
+	defer cancel()
+	reply, err := m.env.Net.Call(limited, to, method, request)
+	if err != nil {
+		return nil, err
+	}
+	return reply, m.charge(ctx, to, len(reply))
+}

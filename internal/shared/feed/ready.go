@@ -1,0 +1,195 @@
+package feed
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/kv"
+	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/shared/directory"
+)
+
+const (
+	// relaySample is how many relays a starting node asks, if auditors cannot vouch for it.
+	relaySample = 15
+	// stragglerWait is how long it waits for peers that have neither answered nor failed.
+	stragglerWait = 3 * time.Second
+	// relaysAfter gives the auditors a head start, which spares most restarts any call to relays.
+	relaysAfter    = 500 * time.Millisecond
+	auditorsAtOnce = 8
+)
+
+// readiness collects what a node has heard in its latest inquiry.
+type readiness struct {
+	done             chan struct{}
+	changed          clock.Signal
+	blank, hasVitals atomic.Bool
+
+	mu sync.Mutex
+	// began is when the latest inquiry did, and confirmed when the last that succeeded did.
+	began, confirmed time.Time
+	// heard has the peers of which this node has everything, and vitals those of which it has the evidence.
+	heard, vitals map[string]Standing
+	// tried is true for a peer that answered a ping, and false for one that failed.
+	tried map[string]bool
+}
+
+func newReadiness(disk kv.Store) *readiness {
+	r := &readiness{
+		done: make(chan struct{}), changed: clock.NewSignal(), began: time.Now(),
+		heard: map[string]Standing{}, vitals: map[string]Standing{}, tried: map[string]bool{},
+	}
+	_, caughtUp := disk.Get(tableKey(tableCaughtUp, nil))
+	r.blank.Store(!caughtUp)
+	return r
+}
+
+// Ready is closed once the node has caught up with the network.
+func (f *Feed) Ready() <-chan struct{} { return f.ready.done }
+
+// HasVitals reports whether the node has caught up with the evidence, which comes before the rest.
+func (f *Feed) HasVitals() bool { return f.ready.hasVitals.Load() }
+
+func (r *readiness) isDone() bool {
+	select {
+	case <-r.done:
+		return true
+	default:
+		return false
+	}
+}
+
+func (r *readiness) beginAgain() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.began = time.Now()
+	clear(r.heard)
+	clear(r.vitals)
+	clear(r.tried)
+}
+
+// weigh leaves a peer Current only if it has made sure since this inquiry began. It needs r.mu.
+func (r *readiness) weigh(s Standing, asked time.Time) Standing {
+	s.Current, s.Age = s.Current && asked.Add(-s.Age).After(r.began), 0
+	return s
+}
+
+func (r *readiness) hear(heard map[string]Standing, name string, page Page) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !page.asked.Before(r.began) {
+		heard[name] = r.weigh(page.Standing, page.asked)
+		r.changed.Raise()
+	}
+}
+
+// try notes a ping's outcome, and reports whether the peer has more to give than it has given.
+func (r *readiness) try(name string, standing Standing, asked time.Time, err error) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.tried[name] = err == nil
+	r.changed.Raise()
+	last, heard := r.heard[name]
+	return err == nil && (!heard || last != r.weigh(standing, asked))
+}
+
+// markDisk notes that the disk has caught up once, so that its word counts from now on.
+func (f *Feed) markDisk() {
+	if f.ready.blank.Load() {
+		var b kv.Batch
+		b.Set(tableKey(tableCaughtUp, nil), nil)
+		f.disk.WriteSync(&b)
+		f.ready.blank.Store(false)
+	}
+}
+
+// catchUp makes the node ready. An auditor then inquires again whenever others need its word.
+func (f *Feed) catchUp(ctx context.Context) {
+	if !f.inquire(ctx, func() bool { return true }) || !f.options.Auditor {
+		return
+	}
+	for clock.Sleep(ctx, stragglerWait) {
+		if f.mustVouch() {
+			f.ready.beginAgain()
+			f.inquire(ctx, f.mustVouch)
+		}
+	}
+}
+
+// inquire visits peers while it is wanted, and reports whether this node has heard enough of them.
+func (f *Feed) inquire(ctx context.Context, wanted func() bool) bool {
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	began, asked, turns := time.Now(), map[string]bool{}, semaphore.NewWeighted(auditorsAtOnce)
+	for ; ctx.Err() == nil && wanted(); f.ready.changed.Wait(ctx, relaysAfter/2) {
+		d := f.env.Directory.Get()
+		auditors := append(SteadyPeers(d, f.env.Self), f.inTouch()...)
+		auditors = slices.Compact(slices.Sorted(slices.Values(auditors)))
+		relays := names(first(d.After(f.env.Self, directory.Relay), relaySample))
+		waited := time.Since(began)
+		for i, name := range slices.Concat(auditors, relays) {
+			if !asked[name] && (i < len(auditors) || waited >= relaysAfter || len(d.Auditors()) < copies || f.ready.blank.Load()) {
+				asked[name] = true
+				asking.Go(func() { f.ask(ctx, name, turns) })
+			}
+		}
+		enough := func(heard map[string]Standing) bool {
+			a, r := f.tally(auditors, heard, waited < stragglerWait), f.tally(relays, heard, waited < stragglerWait)
+			if _, listed := d.Node(f.env.Self); !listed {
+				return false
+			}
+			if f.options.Auditor {
+				return auditorCaughtUp(a, r, f.ready.blank.Load())
+			}
+			return relayCaughtUp(a, r, d.Sizing().F)
+		}
+		done := enough(f.ready.heard)
+		if done || enough(f.ready.vitals) {
+			f.ready.hasVitals.Store(true)
+		}
+		if done {
+			f.confirm(f.tally(auditors, f.ready.heard, false).heard > 0)
+			return true
+		}
+	}
+	return false
+}
+
+func (f *Feed) confirm(heardAuditor bool) {
+	f.ready.mu.Lock()
+	f.ready.confirmed = f.ready.began
+	f.ready.mu.Unlock()
+	if f.ready.isDone() {
+		return
+	}
+	if f.options.Auditor {
+		f.markDisk()
+	}
+	f.mu.Lock()
+	f.scanned = f.scanned || f.options.Auditor || heardAuditor // Those were blank, or it would be set.
+	f.mu.Unlock()
+	close(f.ready.done)
+}
+
+func (f *Feed) ask(ctx context.Context, name string, turns *semaphore.Weighted) {
+	if !f.isAuditor(name) {
+		ctx, turns = peer.Brief(ctx), semaphore.NewWeighted(1)
+	}
+	for pause := minRetry; ctx.Err() == nil; pause = min(2*pause, maxRetry) {
+		asked := time.Now()
+		standing, err := call(ctx, f, name, Ping, false)
+		if f.ready.try(name, standing, asked, err) && turns.Acquire(ctx, 1) == nil {
+			f.visit(ctx, name)
+			turns.Release(1)
+		}
+		clock.Sleep(ctx, pause)
+	}
+}

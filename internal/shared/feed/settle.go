@@ -1,0 +1,191 @@
+package feed
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/kv"
+	"keelstone.example/treepollen/internal/shared/directory"
+)
+
+const (
+	// settlePause is time for news to reach the neighbours, and keeps an idle relay's calls few.
+	settlePause     = time.Second
+	settleTries     = 8
+	holdsLimit      = 3 * time.Second
+	spareAsked      = 1
+	widelyAsked     = 16
+	downtime        = 30 * time.Second
+	minReviewPause  = 5 * time.Second
+	maxReviewPause  = 30 * time.Second
+	wideReviewEvery = 8
+	settleQuorum    = 2 // Plus f, for neighbours that lie.
+)
+
+// settler finds out which entries the ring neighbours have synced. It asks
+// about news a few times in quick succession, and reviews the rest from disk.
+type settler struct {
+	*Feed
+	tries       map[Key]int
+	down        map[string]time.Time
+	reviewFrom  []byte
+	idleReviews int
+}
+
+func newSettler(f *Feed) *settler {
+	return &settler{Feed: f, tries: map[Key]int{}, down: map[string]time.Time{}}
+}
+
+func (s *settler) run(ctx context.Context) {
+	review := time.NewTimer(0)
+	defer review.Stop()
+	for ctx.Err() == nil {
+		grew := s.Grew()
+		if s.takeNews(); len(s.tries) == 0 {
+			select {
+			case <-grew:
+			case <-review.C:
+				review.Reset(s.review(ctx))
+			case <-ctx.Done():
+			}
+			continue
+		}
+		clock.Sleep(ctx, settlePause)
+		s.takeNews()
+		s.settleNews(ctx)
+		select {
+		case <-review.C:
+			review.Reset(s.review(ctx))
+		default:
+		}
+	}
+}
+
+func (s *settler) takeNews() {
+	s.Store.mu.Lock()
+	defer s.Store.mu.Unlock()
+	for _, key := range s.unsettled {
+		if len(s.tries) < MaxKeys {
+			s.tries[key] = 0
+		}
+	}
+	s.unsettled = nil
+}
+
+func (s *settler) settleNews(ctx context.Context) {
+	var keys []Key
+	spare := spareAsked
+	for key, tries := range s.tries {
+		keys = append(keys, key)
+		spare = max(spare, spareAsked+tries/2)
+		if s.tries[key]++; tries+1 == settleTries {
+			delete(s.tries, key)
+		}
+	}
+	for _, key := range s.settle(ctx, keys, spare) {
+		delete(s.tries, key)
+	}
+}
+
+// review asks about one page of the unsettled entries, and says when to go on.
+func (s *settler) review(ctx context.Context) time.Duration {
+	prefix := tableKey(tableUnsettled, nil)
+	var keys []Key
+	s.disk.Scan(tableKey(tableUnsettled, s.reviewFrom), kv.End(prefix), func(key, _ []byte) bool {
+		if len(key) == len(prefix)+KeySize {
+			keys = append(keys, Key(key[len(prefix):]))
+		}
+		return len(keys) < MaxKeys
+	})
+	full := len(keys) == MaxKeys
+	if s.reviewFrom = nil; full {
+		s.reviewFrom = slices.Clone(keys[len(keys)-1][:])
+	}
+	keys = slices.DeleteFunc(keys, func(key Key) bool { _, news := s.tries[key]; return news })
+	if len(keys) > 0 && len(s.settle(ctx, keys, s.reviewSpare())) == 0 {
+		// Neighbours that started later have only the last few heads.
+		s.idleReviews++
+		return min(minReviewPause*time.Duration(s.idleReviews), maxReviewPause)
+	}
+	if s.idleReviews = 0; full {
+		return settlePause
+	}
+	return minReviewPause
+}
+
+// reviewSpare asks widely only now and then, in case the nearest neighbours lie.
+func (s *settler) reviewSpare() int {
+	if s.idleReviews%wideReviewEvery == 1 {
+		return widelyAsked
+	}
+	return spareAsked + 1
+}
+
+// settle marks and returns the keys that enough neighbours hold.
+func (s *settler) settle(ctx context.Context, keys []Key, spare int) []Key {
+	need := settleQuorum + s.env.Directory.Get().Sizing().F
+	neighbours := s.liveAfter(min(need+spare, widelyAsked), need)
+	keys = s.heldBy(ctx, neighbours, need, keys)
+	if len(keys) > 0 {
+		var b kv.Batch
+		for _, key := range keys {
+			b.Delete(tableKey(tableUnsettled, key[:]))
+		}
+		s.syncIfNeeded()
+		s.Mark(&b, Settled, keys...)
+	}
+	return keys
+}
+
+// heldBy asks nodes about keys, and returns those that at least need of them hold.
+func (s *settler) heldBy(ctx context.Context, nodes []string, need int, keys []Key) (enough []Key) {
+	type answer struct {
+		from string
+		held []bool
+	}
+	answers := make(chan answer, len(nodes))
+	asking, cancel := context.WithTimeout(ctx, holdsLimit)
+	defer cancel()
+	for _, name := range nodes {
+		go func() {
+			held, _ := Holds.Call(asking, s.env.Net, name, keys)
+			answers <- answer{name, held}
+		}()
+	}
+	counts := make([]int, len(keys))
+	for i := 0; i < len(nodes) && len(enough) < len(keys); i++ {
+		a := <-answers
+		if len(a.held) != len(keys) {
+			s.down[a.from] = time.Now()
+			continue
+		}
+		delete(s.down, a.from)
+		for i, held := range a.held {
+			if held {
+				if counts[i]++; counts[i] == need {
+					enough = append(enough, keys[i])
+				}
+			}
+		}
+	}
+	return enough
+}
+
+// liveAfter walks the ring past nodes that lately failed to answer, and
+// falls back on those if the others are too few.
+func (s *settler) liveAfter(count, need int) []string {
+	var live, down []string
+	for _, node := range s.env.Directory.Get().After(s.env.Self, directory.Relay) {
+		if since, failed := s.down[node.Name]; failed && time.Since(since) < downtime {
+			down = append(down, node.Name)
+		} else if live = append(live, node.Name); len(live) == count {
+			break
+		}
+	}
+	if len(live) < need {
+		live = append(live, down[:min(len(down), widelyAsked)]...)
+	}
+	return live
+}

@@ -1,0 +1,183 @@
+package feed
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"sync"
+
+	"keelstone.example/treepollen/internal/machine/kv"
+)
+
+// Store holds a node's entries, by key and in order of arrival.
+type Store struct {
+	disk    kv.Store
+	settles func(Key) bool
+	lives   []life
+
+	mu        sync.Mutex
+	last      uint64 // The last position used.
+	evidence  Digest
+	unsettled []Key // New, and not yet taken by the settler.
+	grew      chan struct{}
+	syncing   int    // Appends that are written and not yet synced.
+	durable   uint64 // Only positions up to here are shown to peers.
+}
+
+// Digest stands for a set of keys, so that two nodes see at a glance whether they list the same evidence.
+type Digest [2]uint64
+
+func (d *Digest) flip(key Key) {
+	if key[0] == kindEvidence {
+		hash := sha256.Sum256(key[:])
+		d[0] ^= binary.BigEndian.Uint64(hash[:])
+		d[1] ^= binary.BigEndian.Uint64(hash[8:])
+	}
+}
+
+func openStore(disk kv.Store, settles func(Key) bool) *Store {
+	s := &Store{disk: disk, settles: settles, grew: make(chan struct{})}
+	if value, _ := disk.Get(tableKey(tableLast, nil)); len(value) == 8 {
+		s.last = binary.BigEndian.Uint64(value)
+	}
+	disk.ExpectMisses(tableKey(tableRecords, nil))
+	s.beginLife()
+	s.durable = s.last
+	s.Scan([]byte{kindEvidence}, []byte{kindEvidence + 1}, func(r Record) bool {
+		if r.Position != 0 {
+			s.evidence.flip(r.Key)
+		}
+		return true
+	})
+	return s
+}
+
+func (s *Store) evidenceDigest() Digest {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.evidence
+}
+
+// Get returns the record of a key.
+func (s *Store) Get(key Key) (Record, bool) {
+	value, _ := s.disk.Get(tableKey(tableRecords, key[:]))
+	return decodeRecord(key, value)
+}
+
+func (s *Store) lists(key Key) bool {
+	record, _ := s.Get(key)
+	return record.Position != 0
+}
+
+// Addition is an entry to Append.
+type Addition struct {
+	Entry
+	Marks Marks
+	// Unlisted keeps the entry from peers, until it is appended again.
+	Unlisted bool
+	// Along, if set, adds changes that are made only if the key is new.
+	Along func(*kv.Batch)
+}
+
+// Append stores the entries that are new, and returns once they are durable.
+func (s *Store) Append(additions []Addition) {
+	if len(additions) == 0 {
+		return
+	}
+	var b kv.Batch
+	written := map[Key]bool{}
+	s.mu.Lock()
+	for _, a := range additions {
+		written[a.Key] = written[a.Key] || s.add(&b, a)
+	}
+	last, changed := s.last, b.Len() > 0
+	if changed {
+		b.Set(tableKey(tableLast, nil), kv.Uint(last))
+		s.disk.Write(&b)
+		s.syncing++
+	}
+	s.mu.Unlock()
+	if !changed {
+		s.syncIfNeeded()
+		return
+	}
+
+	s.disk.WriteSync(&kv.Batch{})
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.durable = max(s.durable, last)
+	s.syncing--
+	close(s.grew)
+	s.grew = make(chan struct{})
+}
+
+func (s *Store) add(b *kv.Batch, a Addition) bool {
+	record, held := s.Get(a.Key)
+	if held && (record.Position != 0 || a.Unlisted) {
+		return false
+	}
+	record.Entry = a.Entry
+	if !held {
+		record.Marks = a.Marks
+		if a.Along != nil {
+			a.Along(b)
+		}
+	}
+	if record.Marks&Settled == 0 && s.settles != nil && s.settles(a.Key) {
+		b.Set(tableKey(tableUnsettled, a.Key[:]), nil)
+		if len(s.unsettled) < MaxKeys {
+			s.unsettled = append(s.unsettled, a.Key)
+		}
+	}
+	if !a.Unlisted {
+		s.last++
+		record.Position = s.last
+		b.Set(tableKey(tableOrder, kv.Uint(s.last)), append(a.Key[:], kv.Uint(a.Time)...))
+		s.evidence.flip(a.Key)
+	}
+	b.Set(tableKey(tableRecords, a.Key[:]), record.encode())
+	return true
+}
+
+// syncIfNeeded makes sure that every record read so far is durable: one can be
+// read a moment before it is.
+func (s *Store) syncIfNeeded() {
+	s.mu.Lock()
+	needed := s.syncing > 0
+	s.mu.Unlock()
+	if needed {
+		s.disk.WriteSync(&kv.Batch{})
+	}
+}
+
+// Mark sets marks on the records of keys, in one write with b.
+func (s *Store) Mark(b *kv.Batch, marks Marks, keys ...Key) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, key := range keys {
+		if record, ok := s.Get(key); ok {
+			record.Marks |= marks
+			b.Set(tableKey(tableRecords, key[:]), record.encode())
+		}
+	}
+	s.disk.Write(b)
+}
+
+// Remove deletes the records of keys, in one write with b.
+func (s *Store) Remove(b *kv.Batch, keys ...Key) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	removed := map[Key]bool{}
+	for _, key := range keys {
+		if record, ok := s.Get(key); ok && !removed[key] {
+			if removed[key] = true; record.Position != 0 {
+				s.evidence.flip(key)
+				b.Delete(tableKey(tableOrder, kv.Uint(record.Position)))
+			}
+			b.Delete(tableKey(tableRecords, key[:]))
+			if record.Marks&Settled == 0 {
+				b.Delete(tableKey(tableUnsettled, key[:]))
+			}
+		}
+	}
+	s.disk.Write(b)
+}

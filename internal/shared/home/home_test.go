@@ -1,0 +1,352 @@
+package home
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/head/headtest"
+	"keelstone.example/treepollen/internal/machine/bubble"
+	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/machine/host/hosttest"
+	"keelstone.example/treepollen/internal/machine/kv"
+	"keelstone.example/treepollen/internal/shared/directory"
+	"keelstone.example/treepollen/internal/shared/entry"
+	"keelstone.example/treepollen/internal/shared/feed"
+	"keelstone.example/treepollen/internal/shared/mirror"
+)
+
+var log = headtest.NewSigner("example.com/log")
+
+type homes struct {
+	*hosttest.Cluster
+	t       *testing.T
+	keepers map[string]*Keeper
+	keys    []feed.Key
+}
+
+func newHomes(t *testing.T, relays, auditors int) *homes {
+	return newDistantHomes(t, relays, auditors, 0)
+}
+
+func newDistantHomes(t *testing.T, relays, auditors int, delay time.Duration) *homes {
+	h := &homes{Cluster: hosttest.New(t, relays, auditors, log.Config()), t: t, keepers: map[string]*Keeper{}}
+	h.Net.Delay = delay
+	for _, node := range slices.Concat(h.Directory().Relays(), h.Directory().Auditors()) {
+		h.boot(node.Name)
+	}
+	time.Sleep(3 * time.Second)
+	return h
+}
+
+func (h *homes) boot(name string) {
+	h.Start(name, func(env host.Env) func(context.Context) {
+		h.keepers[name] = NewKeeper(env, nil)
+		return h.keepers[name].Run
+	})
+}
+
+func (h *homes) lose(name string) {
+	h.SetDisk(name, kv.NewMemory())
+	delete(h.keepers, name)
+}
+
+// store has the first live home of a new head keep it.
+func (h *homes) store() error {
+	signed := log.Head(head.Tree{N: int64(1 + 300*len(h.keys))})
+	key := entry.HeadKey(signed)
+	lead := Of(h.Directory(), spotOfKey(key), 1, func(name string) bool { return h.keepers[name] != nil })[0]
+	_, err := h.keepers[lead].Store(h.t.Context(), []feed.Entry{{Key: key, Body: entry.Encode(signed, nil)}})
+	if err == nil {
+		h.keys = append(h.keys, key)
+	}
+	return err
+}
+
+func (h *homes) expectCopies() {
+	h.t.Helper()
+	for _, key := range h.keys {
+		copies := 0
+		for name, k := range h.keepers {
+			if _, held := k.Get(key); held {
+				copies++
+			}
+			if isAuditor(h.Directory(), name) {
+				if _, found, _ := k.FindOne(h.t.Context(), key); !found {
+					h.t.Fatalf("%s does not find size %d", name, entry.SizeOf(key))
+				}
+			}
+		}
+		if copies < Copies {
+			h.t.Fatalf("size %d has %d copies", entry.SizeOf(key), copies)
+		}
+	}
+}
+
+func TestLosingTwoKeepersAgainAndAgainLosesNoHead(t *testing.T) {
+	for _, auditors := range []int{1, 2, 3, 9} {
+		bubble.Test(t, func(t *testing.T) {
+			h, random := newHomes(t, 4, auditors), rand.New(rand.NewPCG(uint64(auditors), 0))
+			names := append(auditorsFrom(h.Directory(), 0, auditors, anyone), spareRelays(h.Directory(), Copies-auditors, anyone)...)
+			for range 6 {
+				for range 10 {
+					if err := h.store(); err != nil {
+						t.Fatal(err)
+					}
+				}
+				first := random.IntN(len(names))
+				pair := []string{names[first], names[(first+1)%len(names)]}
+				for _, name := range pair {
+					h.lose(name)
+				}
+				for _, name := range pair {
+					h.boot(name)
+				}
+				time.Sleep(3 * mendPause)
+				h.expectCopies()
+			}
+		})
+	}
+}
+
+func TestTheCopiesOfHomesThatStayAwayAreMadeAgain(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		h := newHomes(t, 3, 9)
+		for _, lost := range h.Directory().Auditors()[:4] {
+			for range 20 {
+				if err := h.store(); err != nil {
+					t.Fatal(err)
+				}
+			}
+			h.lose(lost.Name)
+			time.Sleep(lostAfter + 3*mendPause)
+			h.expectCopies()
+		}
+	})
+}
+
+func TestAnAuditorIsRestoredOnlyWithItsCopies(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		h := newHomes(t, 3, 3)
+		for range 50 {
+			if err := h.store(); err != nil {
+				t.Fatal(err)
+			}
+		}
+		h.lose("auditor-0")
+		for h.boot("auditor-0"); !h.keepers["auditor-0"].Restored(); {
+			time.Sleep(time.Millisecond)
+		}
+		for _, key := range h.keys {
+			if _, held := h.keepers["auditor-0"].Get(key); !held {
+				t.Fatalf("size %d is missing", entry.SizeOf(key))
+			}
+		}
+	})
+}
+
+// After an absence its peers wait a moment before they dial it again, though it can call them.
+func TestAnAuditorWaitsForKeepersThatCannotCallItYet(t *testing.T) {
+	for _, auditors := range []int{1, 3} {
+		for _, mute := range []time.Duration{time.Second, time.Hour} {
+			bubble.Test(t, func(t *testing.T) {
+				h := newHomes(t, 3, auditors)
+				if err := h.store(); err != nil {
+					t.Fatal(err)
+				}
+				h.lose("auditor-0")
+				time.Sleep(2 * lostAfter)
+				h.Net.Partition(func(_, to string) bool { return to == "auditor-0" })
+				defer time.AfterFunc(mute, func() { h.Net.Partition(nil) }).Stop()
+				h.boot("auditor-0")
+				for began := time.Now(); !h.keepers["auditor-0"].Restored(); time.Sleep(time.Millisecond) {
+					if time.Since(began) > 2*lostAfter {
+						t.Fatal("it waits without end")
+					}
+				}
+				if _, held := h.keepers["auditor-0"].Get(h.keys[0]); !held && mute < lostAfter {
+					t.Errorf("one of %d auditors is restored without its copy", auditors)
+				}
+			})
+		}
+	}
+}
+
+func TestTooFewDisksIsAFailure(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		h := newHomes(t, 3, 3)
+		for _, name := range []string{"auditor-0", "relay-0", "relay-1", "relay-2"} {
+			h.lose(name)
+		}
+		if h.store() == nil {
+			t.Error("two disks were enough")
+		}
+	})
+}
+
+func TestRelaysMakeUpForAuditorsOutOfReachAndPassTheCopiesOn(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		h := newHomes(t, 7, 3)
+		d := h.Directory()
+		h.Net.Partition(func(from, to string) bool {
+			return isAuditor(d, from) && isAuditor(d, to) && (from == "auditor-0") != (to == "auditor-0")
+		})
+		for range 30 {
+			if err := h.store(); err != nil {
+				t.Fatal(err)
+			}
+		}
+		time.Sleep(lostAfter + 3*mendPause)
+		for name, k := range h.keepers {
+			for _, key := range h.keys {
+				if _, held := k.Get(key); held != isAuditor(d, name) {
+					t.Fatalf("%s has size %d: %v", name, entry.SizeOf(key), held)
+				}
+			}
+		}
+	})
+}
+
+func TestARelayCannotVouchForABridge(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		h := newHomes(t, 3, 1)
+		signed, auditor := log.Head(head.Tree{N: 4}), h.keepers["auditor-0"]
+		claim := []feed.Entry{{Key: entry.HeadKey(signed), Body: entry.Encode(signed, &mirror.Bridge{From: signed.Tree(), To: signed.Tree()})}}
+		for _, stamped := range []bool{false, true} {
+			if stamped {
+				claim = auditor.stamp(claim)
+			}
+			if err := h.keepers["relay-0"].send(t.Context(), "auditor-0", claim, callLimit); err != nil {
+				t.Fatal(err)
+			}
+			if e, held := auditor.Get(claim[0].Key); !held || nameOf(e).Bridged != stamped {
+				t.Errorf("with a stamp %v, the auditor has the head %v and its bridge %v", stamped, held, nameOf(e).Bridged)
+			}
+		}
+	})
+}
+
+func TestCopiesFollowAChangeOfAuditors(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		h := newHomes(t, 3, 4)
+		for range 60 {
+			if err := h.store(); err != nil {
+				t.Fatal(err)
+			}
+		}
+		added := []string{"new-0", "new-1", "new-2", "new-3", "new-4", "new-5"}
+		next := h.Amend(func(spec *directory.Spec) {
+			for _, name := range added {
+				spec.Nodes = append(spec.Nodes, hosttest.Node(name, directory.Auditor))
+			}
+		})
+		for _, k := range h.keepers {
+			if err := k.env.Directory.Offer(next.Bytes()); err != nil {
+				t.Fatal(err)
+			}
+		}
+		for _, name := range added {
+			h.boot(name)
+		}
+		time.Sleep(3 * mendPause)
+		h.expectCopies()
+	})
+}
+
+func TestArcsShareTheCircleWithoutAGap(t *testing.T) {
+	for _, auditors := range []int{2, 3, 7, 80, 100} {
+		for arc := 1; arc < auditors; arc++ {
+			if start := arcStart(arc, auditors); arcOf(start, auditors) != arc || arcOf(start-1, auditors) != arc-1 {
+				t.Errorf("arc %d of %d does not start at %d", arc, auditors, start)
+			}
+		}
+	}
+}
+
+func TestAStandInPutsCopiesWhereTheyAreLookedFor(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		h := newHomes(t, 3, 12)
+		for size := int64(1); size < 30_000; size += 300 {
+			signed := log.Head(head.Tree{N: size})
+			h.keys = append(h.keys, entry.HeadKey(signed))
+			if _, err := h.keepers["auditor-0"].Store(t.Context(), []feed.Entry{{Key: entry.HeadKey(signed), Body: entry.Encode(signed, nil)}}); err != nil {
+				t.Fatal(err)
+			}
+			h.expectCopies()
+			time.Sleep(mendPause / 10)
+		}
+		time.Sleep(2 * mendPause)
+		h.expectAtHomes()
+	})
+}
+
+func (h *homes) expectAtHomes() {
+	h.t.Helper()
+	for _, key := range h.keys {
+		for _, name := range Of(h.Directory(), spotOfKey(key), Copies, anyone) {
+			if _, held := h.keepers[name].Get(key); !held {
+				h.t.Fatalf("%s lacks size %d", name, entry.SizeOf(key))
+			}
+		}
+	}
+}
+
+func TestAHomeThatWasOutOfReachIsOfferedOnlyWhatItMissed(t *testing.T) {
+	for _, away := range []time.Duration{mendPause, 3 * lostAfter} {
+		bubble.Test(t, func(t *testing.T) {
+			h := newHomes(t, 3, 4)
+			storeAt := func(name string, n int) {
+				for range n {
+					signed := log.Head(head.Tree{N: int64(1 + 300*len(h.keys))})
+					h.keys = append(h.keys, entry.HeadKey(signed))
+					if _, err := h.keepers[name].Store(t.Context(), []feed.Entry{{Key: entry.HeadKey(signed), Body: entry.Encode(signed, nil)}}); err != nil {
+						t.Fatal(err)
+					}
+				}
+			}
+			storeAt("auditor-1", 40)
+			time.Sleep(2 * mendPause)
+			h.Net.Partition(func(from, to string) bool { return from == "auditor-0" || to == "auditor-0" })
+			storeAt("auditor-1", 10)
+			time.Sleep(away)
+			missed, k := h.keys[40:], h.keepers["auditor-0"]
+			lacks.Handle(k.env.Mux, func(ctx context.Context, from string, names []name) (lack, error) {
+				for _, n := range names {
+					if away < lostAfter && !slices.Contains(missed, n.Key) { // Later a stand-in has the whole arc, and offers that.
+						t.Errorf("%s offers size %d, which came before the absence", from, entry.SizeOf(n.Key))
+					}
+				}
+				return k.serveLacks(ctx, from, names)
+			})
+			h.Net.Partition(nil)
+			time.Sleep(3 * mendPause)
+			h.expectAtHomes()
+		})
+	}
+}
+
+func TestAWipedAuditorThatReachesNoOtherNeverSaysThatAHeadIsUnknown(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		h := newHomes(t, 3, 3)
+		if err := h.store(); err != nil {
+			t.Fatal(err)
+		}
+		h.lose("auditor-0")
+		h.Net.Partition(func(from, to string) bool {
+			return isAuditor(h.Directory(), from) && isAuditor(h.Directory(), to) && (from == "auditor-0" || to == "auditor-0")
+		})
+		h.boot("auditor-0")
+		time.Sleep(10 * lostAfter)
+		if _, kept, complete := h.keepers["auditor-0"].FindOne(t.Context(), h.keys[0]); complete && !kept {
+			t.Error("it says that no home has the head")
+		}
+		h.Net.Partition(nil)
+		time.Sleep(3 * mendPause)
+		if _, kept, complete := h.keepers["auditor-0"].FindOne(t.Context(), h.keys[0]); !complete || !kept || !h.keepers["auditor-0"].Restored() {
+			t.Errorf("after the heal: kept %v, complete %v", kept, complete)
+		}
+	})
+}

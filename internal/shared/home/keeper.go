@@ -1,0 +1,212 @@
+package home
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/machine/kv"
+	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/shared/entry"
+	"keelstone.example/treepollen/internal/shared/feed"
+	"keelstone.example/treepollen/internal/shared/receipt"
+)
+
+const (
+	// keep stores copies, and gives the keeper's life once they are synced.
+	keep peer.Method[[]feed.Entry, uint64] = "home.keep/1"
+	// lacks says which of the copies the keeper wants.
+	lacks peer.Method[[]name, lack] = "home.lacks/1"
+	// mended asks whether the keeper has given the caller, in that life, all that it should have.
+	mended peer.Method[uint64, bool] = "home.mended/1"
+
+	callLimit = 3 * time.Second
+	// storeLimit ends the search for disks when the relay has given up on its receipt.
+	storeLimit = 8 * time.Second
+	// A message has at most so many copies, in about so many bytes.
+	copiesAtOnce, maxTransfer = 256, 512 << 10
+	// unstampedRate is how many copies a second a relay may bring that no listed auditor has stamped.
+	unstampedRate = 100
+)
+
+// Keeper is one node's copies.
+type Keeper struct {
+	env host.Env
+	// kept is told of each head that another node has brought.
+	kept func(h head.Head, bridged bool)
+	// life names this run, since the disk may be another than in the last.
+	life  uint64
+	peers peers
+	// writing keeps a copy without a bridge from replacing one that has it.
+	writing sync.Mutex
+
+	changed  clock.Signal
+	restored atomic.Bool
+	mu       sync.Mutex
+	// mendedFor has the lives of the keepers that the last complete pass has served.
+	mendedFor map[string]uint64
+	debts     debts
+	// turn is held while many copies are offered.
+	turn chan struct{}
+
+	stamps    receipt.Verifier
+	unstamped *peer.Shares
+}
+
+// NewKeeper answers other keepers. kept may be nil. A relay's door never reads these copies.
+func NewKeeper(env host.Env, kept func(h head.Head, bridged bool)) *Keeper {
+	k := &Keeper{
+		env: env, kept: kept, life: rand.Uint64() | 1, changed: clock.NewSignal(), turn: make(chan struct{}, 1),
+		unstamped: peer.NewShares(unstampedRate, copiesAtOnce),
+		peers:     peers{down: map[string]time.Time{}, lives: map[string]uint64{}, born: map[string]time.Time{}, back: map[string]time.Time{}},
+	}
+	keep.Handle(env.Mux, guarded(k, k.serveKeep))
+	lacks.Handle(env.Mux, guarded(k, k.serveLacks))
+	mended.Handle(env.Mux, guarded(k, k.serveMended))
+	find.Handle(env.Mux, guarded(k, k.serveFind))
+	return k
+}
+
+// guarded lets in auditors, and relays where they make up copies for an auditor.
+func guarded[Request, Reply any](k *Keeper, serve func(context.Context, string, Request) (Reply, error)) func(context.Context, string, Request) (Reply, error) {
+	return func(ctx context.Context, from string, request Request) (reply Reply, err error) {
+		if d := k.env.Directory.Get(); !isAuditor(d, from) && (!isAuditor(d, k.env.Self) || !slices.Contains(spareRelays(d, maxSpare, anyone), from)) {
+			return reply, errors.New("the caller keeps no copies")
+		}
+		return serve(ctx, from, request)
+	}
+}
+
+// Run replaces lost copies until ctx ends.
+func (k *Keeper) Run(ctx context.Context) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	running.Go(func() { k.probeDown(ctx) })
+	running.Go(func() { k.awaitRestoring(ctx) })
+	k.mend(ctx)
+}
+
+func (k *Keeper) serveKeep(ctx context.Context, from string, copies []feed.Entry) (uint64, error) {
+	d := k.env.Directory.Get()
+	atRelay := !isAuditor(d, k.env.Self)
+	if atRelay && k.env.Store.Size() > k.env.Budget() {
+		return 0, errors.New("the relay's disk budget is spent")
+	}
+	var heads []head.Head
+	copies = slices.DeleteFunc(copies, func(e feed.Entry) bool { return !k.wants(nameOf(e)) })
+	for i, e := range copies {
+		h, bridge, err := entry.Open(d.Logs(), e)
+		if err != nil {
+			if !entry.Unverifiable(err) {
+				k.env.Bans.Forged(from)
+			}
+			return 0, fmt.Errorf("a copy does not verify: %w", err)
+		}
+		// A bridge to a tree that this node does not know is worth only the word of its maker.
+		if !isAuditor(d, from) && !k.isStamped(d, e) {
+			if bridge, err = nil, k.unstamped.Wait(ctx, from, 1); err != nil {
+				return 0, err
+			}
+		}
+		if heads = append(heads, h); !atRelay {
+			e.Body = entry.Encode(h, bridge)
+		}
+		copies[i] = feed.Entry{Key: entry.HeadKey(h), Time: min(e.Time, clock.Now().Unix()), Body: e.Body}
+	}
+	k.write(copies, false)
+	k.env.Store.WriteSync(&kv.Batch{})
+	if k.noteStrays(d, from, copies); atRelay {
+		k.changed.Raise()
+	}
+	for i, h := range heads {
+		if k.kept != nil {
+			k.kept(h, nameOf(copies[i]).Bridged)
+		}
+	}
+	return k.life, nil
+}
+
+// Store puts copies on this auditor's disk and on two more: their homes', or the next that answer.
+// It says which were new here, and fails if there are too few disks.
+func (k *Keeper) Store(ctx context.Context, copies []feed.Entry) (isNew []bool, err error) {
+	isNew = k.write(copies, true)
+	var syncing sync.WaitGroup
+	defer syncing.Wait()
+	syncing.Go(func() { k.env.Store.WriteSync(&kv.Batch{}) })
+
+	d := k.env.Directory.Get()
+	if !isAuditor(d, k.env.Self) {
+		return isNew, errors.New("this node is no auditor")
+	}
+	ctx, cancel := context.WithTimeout(ctx, storeLimit)
+	defer cancel()
+	defer k.noteStrays(d, k.env.Self, copies)
+	// Arcs whose homes are down share their stand-ins, and so their messages.
+	arcs, groups := map[string]int{}, map[string][]feed.Entry{}
+	for _, e := range copies {
+		arc := arcOf(spotOfKey(e.Key), len(d.Auditors()))
+		first := strings.Join(auditorsFrom(d, arc, 1, k.Up), "")
+		arcs[first], groups[first] = arc, append(groups[first], e)
+	}
+	var spreading errgroup.Group
+	for first, copies := range groups {
+		spreading.Go(func() error {
+			missing := k.spread(ctx, copies, Copies-1, func(n int, up func(string) bool) []string { return auditorsFrom(d, arcs[first], n, up) })
+			if k.spread(ctx, copies, relaysFor(d, missing), func(n int, up func(string) bool) []string { return spareRelays(d, n, up) }) > 0 {
+				return errors.New("too few copies could be made")
+			}
+			return nil
+		})
+	}
+	return isNew, spreading.Wait()
+}
+
+// spread sends copies to the first nodes that pick names and that take them. It returns how many more it wanted.
+func (k *Keeper) spread(ctx context.Context, copies []feed.Entry, wanted int, pick func(n int, up func(string) bool) []string) int {
+	tried, results := []string{k.env.Self}, make(chan error)
+	for calls := 0; ; calls-- {
+		for _, to := range pick(wanted-calls, func(name string) bool { return ctx.Err() == nil && k.Up(name) && !slices.Contains(tried, name) }) {
+			tried, calls = append(tried, to), calls+1
+			go func() { results <- k.send(ctx, to, copies, callLimit) }()
+		}
+		if calls == 0 {
+			return wanted
+		}
+		if <-results == nil {
+			wanted--
+		}
+	}
+}
+
+func (k *Keeper) send(ctx context.Context, to string, copies []feed.Entry, limit time.Duration) error {
+	if !isAuditor(k.env.Directory.Get(), to) {
+		copies = k.stamp(copies)
+	}
+	for len(copies) > 0 {
+		n := 0
+		for size := 0; n < min(len(copies), copiesAtOnce) && size < maxTransfer; n++ {
+			size += len(copies[n].Body)
+		}
+		call, cancel := context.WithTimeout(ctx, limit)
+		life, err := keep.Call(call, k.env.Net, to, copies[:n])
+		if cancel(); ctx.Err() == nil {
+			k.note(to, life, err)
+		}
+		if err != nil {
+			return err
+		}
+		copies = copies[n:]
+	}
+	return nil
+}

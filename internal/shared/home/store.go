@@ -1,0 +1,139 @@
+package home
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/kv"
+	"keelstone.example/treepollen/internal/shared/entry"
+	"keelstone.example/treepollen/internal/shared/feed"
+)
+
+// A copy's key is its spot and then the head's key, so that an arc is one run of the store. Its
+// value is the time at which it came, and an entry.Body.
+const spotSize, timeSize = 8, 8
+
+func spotKey(spot Spot, rest []byte) []byte { return kv.Key(kv.SpaceHome, kv.Uint(spot), rest) }
+
+func spotOfKey(key feed.Key) Spot { return SpotOf(entry.LogOf(key), entry.SizeOf(key)) }
+
+// name identifies a copy, and says whether it has its proof.
+type name struct {
+	_       struct{} `cbor:",toarray"`
+	Key     feed.Key
+	Bridged bool
+}
+
+// nameOf need not decode the body: with no bridge, its last item is CBOR's null. A bridge ends in
+// a hash, whose last byte can be the same.
+func nameOf(e feed.Entry) name {
+	if !bytes.HasSuffix(e.Body, []byte{0xf6}) {
+		return name{Key: e.Key, Bridged: true}
+	}
+	body, _ := entry.Decode(e.Body)
+	return name{Key: e.Key, Bridged: body.Bridge != nil}
+}
+
+func decodeCopy(key feed.Key, value []byte) (feed.Entry, bool) {
+	if len(value) < timeSize {
+		return feed.Entry{}, false
+	}
+	return feed.Entry{Key: key, Time: int64(binary.BigEndian.Uint64(value)), Body: value[timeSize:]}, true
+}
+
+// Get returns this node's copy of a head.
+func (k *Keeper) Get(key feed.Key) (feed.Entry, bool) {
+	value, _ := k.env.Store.Get(spotKey(spotOfKey(key), key[:]))
+	return decodeCopy(key, value)
+}
+
+func (k *Keeper) wants(n name) bool {
+	own, held := k.Get(n.Key)
+	return !held || n.Bridged && !nameOf(own).Bridged
+}
+
+// write stores the copies that are new or have gained a bridge, without a sync. Without compare,
+// the caller has just found them wanted, and one that has its bridge is spared a second look-up.
+func (k *Keeper) write(copies []feed.Entry, compare bool) (isNew []bool) {
+	isNew = make([]bool, len(copies))
+	k.writing.Lock()
+	defer k.writing.Unlock()
+	var b kv.Batch
+	for i, e := range copies {
+		var own feed.Entry
+		var held bool
+		if compare || !nameOf(e).Bridged {
+			own, held = k.Get(e.Key)
+		}
+		if isNew[i] = !held; !held || nameOf(e).Bridged && !nameOf(own).Bridged {
+			b.Set(spotKey(spotOfKey(e.Key), e.Key[:]), append(kv.Uint(max(e.Time, 0)), e.Body...))
+		}
+	}
+	if b.Len() > 0 {
+		k.env.Store.Write(&b)
+	}
+	return isNew
+}
+
+// drop deletes copies, but not one that has gained its bridge meanwhile.
+func (k *Keeper) drop(copies []feed.Entry) {
+	k.writing.Lock()
+	defer k.writing.Unlock()
+	var b kv.Batch
+	for _, e := range copies {
+		if own, _ := k.Get(e.Key); bytes.Equal(own.Body, e.Body) {
+			b.Delete(spotKey(spotOfKey(e.Key), e.Key[:]))
+		}
+	}
+	k.env.Store.Write(&b)
+}
+
+// scan visits the copies with store keys in [lo, hi). A body is valid only during its visit.
+func (k *Keeper) scan(lo, hi []byte, visit func(feed.Entry) bool) {
+	k.env.Store.Scan(lo, hi, func(key, value []byte) bool {
+		if len(key) != 1+spotSize+feed.KeySize {
+			return true
+		}
+		e, ok := decodeCopy(feed.Key(key[1+spotSize:]), value)
+		return !ok || visit(e)
+	})
+}
+
+func keyAfter(key feed.Key) []byte { return spotKey(spotOfKey(key), append(key[:], 0)) }
+
+// OfSize returns up to limit of this node's copies of one size, after a key.
+func (k *Keeper) OfSize(log head.LogID, size int64, after feed.Key, limit int) (copies []feed.Entry) {
+	spot, prefix := SpotOf(log, size), entry.SizePrefix(entry.KindHead, log, size)
+	first := slices.MaxFunc([][]byte{prefix, append(after[:], 0)}, bytes.Compare)
+	if bytes.Compare(first, kv.End(prefix)) >= 0 {
+		return nil
+	}
+	k.scan(spotKey(spot, first), spotKey(spot, kv.End(prefix)), func(e feed.Entry) bool {
+		e.Body = slices.Clone(e.Body)
+		copies = append(copies, e)
+		return len(copies) < limit
+	})
+	return copies
+}
+
+// Fold shows folds each copy in turn, a page at a time, and deletes those for which it returns true.
+// It calls rest after each page, and stops if that returns false.
+func (k *Keeper) Fold(folds func(feed.Entry) bool, rest func() bool) {
+	const pageSize = 256
+	for from := kv.Key(kv.SpaceHome); ; {
+		var b kv.Batch
+		seen := 0
+		k.scan(from, kv.End(kv.Key(kv.SpaceHome)), func(e feed.Entry) bool {
+			if from = keyAfter(e.Key); folds(e) {
+				b.Delete(spotKey(spotOfKey(e.Key), e.Key[:]))
+			}
+			seen++
+			return seen < pageSize
+		})
+		if k.env.Store.Write(&b); seen < pageSize || !rest() {
+			return
+		}
+	}
+}

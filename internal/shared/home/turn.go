@@ -1,0 +1,55 @@
+package home
+
+import (
+	"context"
+	"time"
+
+	"keelstone.example/treepollen/internal/machine/clock"
+)
+
+const (
+	// fewCopies cost so little that they need no turn.
+	fewCopies = namesAtOnce / 4
+	// restShare is how much longer than an offer the rest after it is. Busy keepers answer late, and so get more rest.
+	restShare = 4
+	restStep  = 100 * time.Millisecond
+)
+
+// takeTurn keeps mending from crowding out the heads that wait for receipts. Large offers go one
+// at a time, and with rests unless copies are lost.
+func (k *Keeper) takeTurn(ctx context.Context, copies int) (leave func()) {
+	if copies <= fewCopies {
+		return func() {}
+	}
+	select {
+	case k.turn <- struct{}{}:
+	case <-ctx.Done():
+		return func() {}
+	}
+	began := time.Now()
+	return func() {
+		for rest := restShare * time.Since(began); rest > 0 && !k.mayLackCopies() && clock.Sleep(ctx, min(rest, restStep)); {
+			rest -= restStep
+		}
+		<-k.turn
+	}
+}
+
+// mayLackCopies reports whether a keeper is lost, or has started and not been served yet.
+func (k *Keeper) mayLackCopies() bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.peers.mu.Lock()
+	defer k.peers.mu.Unlock()
+	for _, since := range k.peers.down {
+		if time.Since(since) >= lostAfter {
+			return true
+		}
+	}
+	for name, life := range k.peers.lives {
+		if k.mendedFor[name] != life {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,299 @@
+package ledger
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"time"
+
+	"keelstone.example/treepollen/evidence"
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/kv"
+	"keelstone.example/treepollen/internal/shared/entry"
+	"keelstone.example/treepollen/internal/shared/feed"
+)
+
+const (
+	// MaxEvidence bounds the pieces kept for one log, beside one with an outsized head.
+	MaxEvidence = 4096
+	// lightBytes is more than a piece of two ordinary heads takes.
+	lightBytes = 5 * head.MaxSize
+)
+
+// Piece is evidence, and when it was first seen, in Unix seconds.
+type Piece struct {
+	evidence.Evidence
+	Time int64
+}
+
+// Entry gives p as it travels and is stored.
+func (p Piece) Entry() feed.Entry {
+	body, _ := p.MarshalJSON() // Checked evidence always has a JSON form.
+	return feed.Entry{Key: keyOf(p.Evidence), Time: p.Time, Body: body}
+}
+
+func keyOf(e evidence.Evidence) feed.Key {
+	if e.IsOutsized() {
+		return entry.OutsizedEvidenceKey(e.Heads()[0].LogID())
+	}
+	return entry.EvidenceKey(e.Heads()[0])
+}
+
+// Fits reports whether nodes can pass a piece on. One with two long heads may be too large.
+func Fits(e evidence.Evidence) bool {
+	return !e.IsOutsized() || len(Piece{Evidence: e}.Entry().Body) <= evidence.MaxSize
+}
+
+// forks is what is known of one log's evidence.
+type forks struct {
+	// verified has the hash of each piece that is on disk, and was verified in this run.
+	verified map[feed.Key][32]byte
+	first    int64
+	// accused has the first head of each piece, from before it is stored.
+	accused map[feed.Key]struct{}
+	// hasOutsized is set for the piece with an outsized head, likewise. That pins no head, since no receipt could carry it.
+	hasOutsized bool
+	// hasHeavy means that this piece is above lightBytes.
+	hasHeavy bool
+	// opponents leads from each head in evidence to the other.
+	opponents map[feed.Key]feed.Key
+	// refuted has the heads that evidence sets against this node's branch.
+	refuted map[feed.Key]bool
+}
+
+func newForks() forks {
+	return forks{
+		verified: map[feed.Key][32]byte{}, accused: map[feed.Key]struct{}{},
+		opponents: map[feed.Key]feed.Key{}, refuted: map[feed.Key]bool{},
+	}
+}
+
+func (f *forks) pin(e evidence.Evidence, off [2]bool) {
+	if e.IsOutsized() {
+		f.hasOutsized = true
+		return
+	}
+	pair := e.Heads()
+	f.accused[entry.HeadKey(pair[0])] = struct{}{}
+	for i, h := range pair {
+		key := entry.HeadKey(h)
+		if _, pinned := f.opponents[key]; !pinned || i == 0 {
+			f.opponents[key] = entry.HeadKey(pair[1-i])
+		}
+		if off[i] && !off[1-i] {
+			f.refuted[key] = true
+		}
+	}
+}
+
+// isNews reports whether a piece has a head off the branch that is in no other piece, or is set
+// against the branch for the first time.
+func (f *forks) isNews(e evidence.Evidence, off [2]bool) (news bool) {
+	if e.IsOutsized() {
+		return !f.hasOutsized
+	}
+	pair := e.Heads()
+	for i, h := range pair {
+		_, pinned := f.opponents[entry.HeadKey(h)]
+		news = news || off[i] && (!pinned || !off[1-i] && !f.refuted[entry.HeadKey(h)])
+	}
+	_, taken := f.accused[entry.HeadKey(pair[0])]
+	return news && !taken && len(f.accused) < MaxEvidence
+}
+
+func (f *forks) show(e feed.Entry) {
+	if len(f.verified) == 0 || e.Time < f.first {
+		f.first = e.Time
+	}
+	f.verified[e.Key] = sha256.Sum256(e.Body)
+	if e.Key == entry.OutsizedEvidenceKey(entry.LogOf(e.Key)) {
+		f.hasHeavy = len(e.Body) > lightBytes
+	}
+}
+
+func (l *Ledger) offBranch(pair [2]head.Head) (off [2]bool) {
+	for i, h := range pair {
+		off[i] = l.Check(h.LogID(), h.Tree()) != Consistent
+	}
+	return off
+}
+
+// KeepEvidence stores the pieces that say something new, durably, and returns them.
+func (l *Ledger) KeepEvidence(pieces []Piece) (kept []Piece) {
+	var additions []feed.Addition
+	for _, p := range pieces {
+		if !Fits(p.Evidence) {
+			continue
+		}
+		pair, news := p.Heads(), false
+		off := l.offBranch(pair)
+		l.with(pair[0].LogID(), func(page *page) {
+			if news = page.forks.isNews(p.Evidence, off); news {
+				page.forks.pin(p.Evidence, off)
+			}
+		})
+		if news {
+			kept, additions = append(kept, p), append(additions, feed.Addition{Entry: p.Entry()})
+			l.env.Log.Warn("a log has forked", "origin", p.Origin(), "size", p.FullSize())
+		}
+	}
+	l.Feed.Append(additions)
+	for _, a := range additions {
+		l.with(entry.LogOf(a.Key), func(p *page) { p.forks.show(a.Entry) })
+	}
+	return kept
+}
+
+// loadEvidence verifies what is on disk. A damaged piece is removed, so that the node fetches it
+// again. One of a log that has left the directory stays. An outsized one may need a new key:
+// store format 2 took the size 2^62 like any other.
+func (l *Ledger) loadEvidence() {
+	logs := l.env.Directory.Get().Logs()
+	var damaged []feed.Key
+	var moved []Piece
+	l.Feed.Scan([]byte{entry.KindEvidence}, []byte{entry.KindEvidence + 1}, func(record feed.Record) bool {
+		if l.isVerified(record) {
+			return true
+		}
+		e, err := evidence.Parse(logs, record.Body)
+		if err == nil && keyOf(e) == record.Key {
+			off := l.offBranch(e.Heads())
+			l.with(entry.LogOf(record.Key), func(p *page) {
+				p.forks.pin(e, off)
+				p.forks.show(record.Entry)
+			})
+		} else if !entry.Unverifiable(err) {
+			if damaged = append(damaged, record.Key); err == nil && e.IsOutsized() {
+				moved = append(moved, Piece{e, record.Time})
+			}
+		}
+		return true
+	})
+	if len(moved) > 0 {
+		l.KeepEvidence(moved)
+	}
+	l.Feed.Remove(&kv.Batch{}, damaged...)
+}
+
+func (l *Ledger) isVerified(record feed.Record) (verified bool) {
+	digest := sha256.Sum256(record.Body)
+	l.with(entry.LogOf(record.Key), func(p *page) { verified = p.forks.verified[record.Key] == digest })
+	return verified
+}
+
+// HasRoomForEvidence reports whether a log is below MaxEvidence.
+func (l *Ledger) HasRoomForEvidence(log head.LogID) (room bool) {
+	l.with(log, func(p *page) { room = len(p.forks.accused) < MaxEvidence })
+	return room
+}
+
+// Opponent returns the head that kept evidence sets against the head of a key.
+func (l *Ledger) Opponent(key feed.Key) (opponent feed.Key, pinned bool) {
+	l.with(entry.LogOf(key), func(p *page) { opponent, pinned = p.forks.opponents[key] })
+	return opponent, pinned
+}
+
+// Opponents returns all such heads.
+func (l *Ledger) Opponents(key feed.Key) (keys []feed.Key) {
+	l.with(entry.LogOf(key), func(p *page) {
+		first, pinned := p.forks.opponents[key]
+		if !pinned {
+			return
+		}
+		keys = append(keys, first)
+		for other, opponent := range p.forks.opponents {
+			if opponent == key && other != first {
+				keys = append(keys, other)
+			}
+		}
+	})
+	return keys
+}
+
+// EvidenceOn returns the JSON of a kept piece that has the head of a key, or nil.
+func (l *Ledger) EvidenceOn(key feed.Key) []byte {
+	opponent, pinned := l.Opponent(key)
+	if !pinned {
+		return nil
+	}
+	record, held := l.Feed.Get(entry.As(entry.KindEvidence, key))
+	if !held {
+		record, _ = l.Feed.Get(entry.As(entry.KindEvidence, opponent))
+	}
+	return record.Body
+}
+
+// ForkCount returns how many pieces of evidence a log has, and when the first was seen.
+func (l *Ledger) ForkCount(log head.LogID) (count int, first time.Time) {
+	l.with(log, func(p *page) {
+		if count = len(p.forks.verified); count > 0 {
+			first = time.Unix(p.forks.first, 0).UTC()
+		}
+	})
+	return count, first
+}
+
+// Forked names the logs with a proven fork.
+func (l *Ledger) Forked() (origins []string) {
+	for _, log := range l.env.Directory.Get().Logs().All() {
+		if count, _ := l.ForkCount(log.ID()); count > 0 {
+			origins = append(origins, log.Origin)
+		}
+	}
+	return origins
+}
+
+// Fork is a piece of evidence, as JSON that was verified in this run.
+type Fork struct {
+	Key       feed.Key
+	JSON      []byte
+	FirstSeen time.Time
+}
+
+// Dated is the JSON with its "first_seen".
+func (f Fork) Dated() []byte {
+	return fmt.Appendf(nil, `%s,"first_seen":%q}`, f.JSON[:bytes.LastIndexByte(f.JSON, '}')], f.FirstSeen.Format(time.RFC3339))
+}
+
+// Forks lists up to limit pieces of evidence of the given logs after a key.
+func (l *Ledger) Forks(logs []*head.Log, after feed.Key, limit int) (forks []Fork) {
+	l.walkForks(logs, after, func(f Fork) bool {
+		forks = append(forks, f)
+		return len(forks) < limit
+	})
+	return forks
+}
+
+// LightForks lists a log's pieces for clients and alerts, which a log must not be able to drown in megabytes.
+func (l *Ledger) LightForks(log *head.Log, limit int) []Fork {
+	var after feed.Key
+	l.with(log.ID(), func(p *page) {
+		if p.forks.hasHeavy {
+			after = entry.OutsizedEvidenceKey(log.ID())
+		}
+	})
+	return l.Forks([]*head.Log{log}, after, limit)
+}
+
+func (l *Ledger) walkForks(logs []*head.Log, after feed.Key, visit func(Fork) bool) {
+	var keys []feed.Key
+	for _, log := range logs {
+		l.with(log.ID(), func(p *page) {
+			for key := range p.forks.verified {
+				if CompareKeys(key, after) > 0 {
+					keys = append(keys, key)
+				}
+			}
+		})
+	}
+	slices.SortFunc(keys, CompareKeys)
+	for _, key := range keys {
+		if record, held := l.Feed.Get(key); held && l.isVerified(record) && !visit(Fork{key, record.Body, time.Unix(record.Time, 0).UTC()}) {
+			return
+		}
+	}
+}
+
+// CompareKeys orders keys as the store does.
+func CompareKeys(a, b feed.Key) int { return bytes.Compare(a[:], b[:]) }

@@ -1,0 +1,178 @@
+// Package ledger is a node's public knowledge: the heads, evidence and reports that auditors
+// have published, and the mirrors to hold them against. Nothing here is a secret, and nothing
+// here publishes. A relay keeps what comes; an auditor puts its judge in between.
+package ledger
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/shared/entry"
+	"keelstone.example/treepollen/internal/shared/feed"
+	"keelstone.example/treepollen/internal/shared/mirror"
+)
+
+// Judge is the part of an auditor that stands between the feed and the store.
+type Judge interface {
+	// Take stores verified news, durably.
+	Take(News)
+	// Polled is told of each head that a log served.
+	Polled(head.Head)
+	// Grew says that the mirror may have learned the roots for sizes from first to last.
+	Grew(log head.LogID, first, last int64)
+	// LastHeads names the heads that a relay begins with.
+	LastHeads() []feed.Key
+	// IsHome reports whether this auditor keeps the old heads of a size.
+	IsHome(log head.LogID, size int64) bool
+}
+
+// Options are a relay's if they are zero.
+type Options struct {
+	Judge Judge
+	// DownFor is for the feed.
+	DownFor func(name string) time.Duration
+}
+
+// Ledger is one node's public heads, evidence and reports.
+type Ledger struct {
+	Feed    *feed.Feed
+	Mirrors *mirror.Set
+
+	env     host.Env
+	metrics metrics
+	// judged is set if records have verdicts.
+	judged        bool
+	evidenceTurns chan struct{}
+
+	mu   sync.Mutex
+	logs map[head.LogID]*page
+}
+
+// page is what is kept in memory about one log.
+type page struct {
+	recent []head.Head // by size
+	// latest has the heads that were stored last, which spares their first readers a second check.
+	latest  [8]head.Head
+	cover   head.Head
+	bridges []waitingBridge
+	forks   forks
+	report  feed.Key
+}
+
+// New opens the ledger in env's store.
+func New(env host.Env, options Options) *Ledger {
+	l := &Ledger{env: env, judged: options.Judge != nil, evidenceTurns: make(chan struct{}, evidenceAtOnce), logs: map[head.LogID]*page{}}
+	feeds := feed.Options{
+		Sink:    l.sinkFor(l.keep),
+		Version: env.Version,
+		DownFor: options.DownFor,
+		Vital:   []byte{entry.KindEvidence, entry.KindRate},
+		Settles: func(key feed.Key) bool { return key[0] == entry.KindHead },
+	}
+	grew := l.grew
+	mirrors := mirror.Options{
+		Upstream: func() (auditors, relays []string) { return l.Feed.Upstream() },
+		OnGrow: func(m *mirror.Mirror, first, last int64) {
+			if tip, ok := m.Tip(); ok {
+				grew(tip.LogID(), first, last)
+			}
+		},
+	}
+	if judge := options.Judge; judge != nil {
+		feeds.Sink, feeds.Auditor, feeds.Settles = l.sinkFor(judge.Take), true, nil
+		feeds.LastHeads = judge.LastHeads
+		mirrors.Auditor, mirrors.Home = true, judge.IsHome
+		mirrors.OnPoll = func(_ *mirror.Mirror, polled head.Head) { judge.Polled(polled) }
+		grew = func(log head.LogID, first, last int64) {
+			l.grew(log, first, last)
+			judge.Grew(log, first, last)
+		}
+	}
+	l.Feed, l.Mirrors = feed.New(env, feeds), mirror.NewSet(env, mirrors)
+	l.metrics = newMetrics(env)
+	l.Load()
+	return l
+}
+
+// Load takes in what is on disk, verifies under the directory, and is not in memory yet.
+func (l *Ledger) Load() {
+	for _, log := range l.env.Directory.Get().Logs().All() {
+		l.findRecent(log.ID(), 0, head.MaxTreeSize)
+		l.loadReport(log.ID())
+	}
+	l.loadEvidence()
+}
+
+// Run keeps the ledger up to date until ctx ends.
+func (l *Ledger) Run(ctx context.Context) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	running.Go(func() { l.Feed.Run(ctx) })
+	running.Go(func() { l.Mirrors.Run(ctx) })
+	// A new directory may bring back a log or a key that was missing.
+	for changed := l.env.Directory.Changed(); ; l.Load() {
+		select {
+		case <-changed:
+			changed = l.env.Directory.Changed()
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (l *Ledger) with(log head.LogID, use func(*page)) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.logs[log] == nil {
+		l.logs[log] = &page{forks: newForks()}
+	}
+	use(l.logs[log])
+}
+
+// CaughtUp reports whether the feed has fetched what the node must know to answer.
+func (l *Ledger) CaughtUp() bool {
+	select {
+	case <-l.Feed.Ready():
+		return true
+	default:
+		return false
+	}
+}
+
+// Lookup returns the public head of a key.
+func (l *Ledger) Lookup(key feed.Key) (head.Head, bool) {
+	record, ok := l.Feed.Get(key)
+	if !ok {
+		return head.Head{}, false
+	}
+	logs, h := l.env.Directory.Get().Logs(), head.Head{}
+	l.with(entry.LogOf(key), func(p *page) {
+		if at := slices.IndexFunc(p.latest[:], func(h head.Head) bool { return !h.IsZero() && entry.HeadKey(h) == key }); at >= 0 {
+			h = p.latest[at]
+		}
+	})
+	// A new directory has new logs, and may lack the key.
+	if log, _ := logs.ByID(entry.LogOf(key)); !h.IsZero() && h.Log() == log {
+		return h, true
+	}
+	h, _, err := entry.Open(logs, record.Entry)
+	return h, err == nil
+}
+
+// OwnCopy returns this node's copy of h if h is public here, and else h.
+func (l *Ledger) OwnCopy(h head.Head) (own head.Head, public bool) {
+	if own, public = l.Lookup(entry.HeadKey(h)); public {
+		return own, true
+	}
+	return h, false
+}
+
+// Settled reports whether h is on this relay's disk and its neighbours'.
+func (l *Ledger) Settled(h head.Head) bool {
+	record, _ := l.Feed.Get(entry.HeadKey(h))
+	return record.Marks&feed.Settled != 0
+}

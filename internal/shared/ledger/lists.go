@@ -1,0 +1,139 @@
+package ledger
+
+import (
+	"context"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/shared/api"
+	"keelstone.example/treepollen/internal/shared/entry"
+	"keelstone.example/treepollen/internal/shared/feed"
+)
+
+// An answer lists at most PageSize items, and ends once it has passed pageBytes.
+const (
+	PageSize  = 1000
+	pageBytes = 192 << 10
+)
+
+const badAfter = `after must be the "next" of an earlier answer`
+
+// Question is the parameters of a request for a list.
+type Question struct {
+	Logs   []*head.Log
+	After  feed.Key
+	Values url.Values
+}
+
+// ErrUnavailable marks the failure of a Question that may succeed later.
+var ErrUnavailable = errors.New("try again")
+
+// Query serves a list.
+func (l *Ledger) Query(needsOrigin bool, answer func(context.Context, Question) (any, error)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		logs := l.env.Directory.Get().Logs()
+		q := Question{Logs: logs.All(), Values: r.URL.Query()}
+		if origin := q.Values.Get("origin"); origin != "" {
+			log, known := logs.ByOrigin(origin)
+			if !known {
+				WriteError(w, http.StatusNotFound, fmt.Sprintf("no log has the origin %.200q", origin))
+				return
+			}
+			q.Logs = []*head.Log{log}
+		} else if needsOrigin {
+			WriteError(w, http.StatusBadRequest, "the origin parameter is missing")
+			return
+		}
+		after, err := hex.DecodeString(q.Values.Get("after"))
+		if err != nil || len(after) != 0 && len(after) != feed.KeySize {
+			WriteError(w, http.StatusBadRequest, badAfter)
+			return
+		}
+		copy(q.After[:], after)
+		switch result, err := answer(r.Context(), q); {
+		case errors.Is(err, ErrUnavailable):
+			w.Header().Set("Retry-After", "1")
+			WriteError(w, http.StatusServiceUnavailable, err.Error())
+		case err != nil:
+			WriteError(w, http.StatusBadRequest, err.Error())
+		default:
+			WriteJSON(w, http.StatusOK, result)
+		}
+	}
+}
+
+// HeadsPage builds an answer that lists heads.
+type HeadsPage struct {
+	api.Heads
+	bytes int
+}
+
+// NewHeadsPage returns an empty page.
+func NewHeadsPage() *HeadsPage { return &HeadsPage{Heads: api.Heads{Heads: []api.HeldHead{}}} }
+
+// Add lists a stored head, and reports whether there is room for another. If not, Next is set.
+func (p *HeadsPage) Add(e feed.Entry, verdict string) (room bool) {
+	// A head was verified when it was stored, and the store has checksums.
+	if body, err := entry.Decode(e.Body); err == nil {
+		p.Heads.Heads = append(p.Heads.Heads, api.HeldHead{Checkpoint: string(body.Checkpoint), Verdict: verdict})
+		p.bytes += len(body.Checkpoint)
+	}
+	if room = len(p.Heads.Heads) < PageSize && p.bytes < pageBytes; !room {
+		p.Next = hex.EncodeToString(e.Key[:])
+	}
+	return room
+}
+
+func (l *Ledger) serveFeed(w http.ResponseWriter, r *http.Request) {
+	var cursor feed.Cursor
+	if after := r.FormValue("after"); after != "" {
+		if _, err := fmt.Sscanf(after, "%x.%x", &cursor.Life, &cursor.Position); err != nil {
+			WriteError(w, http.StatusBadRequest, badAfter)
+			return
+		}
+	}
+	position, _ := l.Feed.Resume(cursor)
+	page := NewHeadsPage()
+	for _, listing := range l.Feed.List(position, PageSize) {
+		if position = listing.Position; listing.Key[0] != entry.KindHead {
+			continue
+		}
+		record, _ := l.Feed.Get(listing.Key)
+		verdict := ""
+		if l.judged {
+			verdict = VerdictOf(record).String()
+		}
+		if !page.Add(record.Entry, verdict) {
+			break
+		}
+	}
+	cursor = l.Feed.CursorAt(position)
+	page.Next = fmt.Sprintf("%x.%x", cursor.Life, cursor.Position)
+	WriteJSON(w, http.StatusOK, page.Heads)
+}
+
+func (l *Ledger) forks(_ context.Context, q Question) (any, error) {
+	page, size := api.Forks{Forks: []json.RawMessage{}}, 0
+	// One piece for each log lets a client check the news without naming the logs that it uses.
+	if q.Values.Get("brief") == "1" {
+		for _, log := range q.Logs {
+			for _, fork := range l.LightForks(log, 1) {
+				page.Forks = append(page.Forks, fork.Dated())
+			}
+		}
+		return page, nil
+	}
+	l.walkForks(q.Logs, q.After, func(fork Fork) bool {
+		page.Forks, size = append(page.Forks, fork.Dated()), size+len(fork.JSON)
+		if size >= pageBytes {
+			page.Next = hex.EncodeToString(fork.Key[:])
+		}
+		return page.Next == ""
+	})
+	return page, nil
+}

@@ -1,0 +1,135 @@
+package ledger
+
+import (
+	"bytes"
+	"fmt"
+
+	"keelstone.example/treepollen/evidence"
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/kv"
+	"keelstone.example/treepollen/internal/shared/entry"
+	"keelstone.example/treepollen/internal/shared/feed"
+	"keelstone.example/treepollen/internal/shared/mirror"
+)
+
+// News is what one delivery brought, verified.
+type News struct {
+	// Author is the auditor that vouches for it. With none, it has only evidence.
+	Author   string
+	Lane     feed.Lane
+	Heads    []Public
+	Evidence []Piece
+	Notices  []feed.Entry
+}
+
+// Public is a head that an auditor has published.
+type Public struct {
+	Head head.Head
+	// Time is about when, in Unix seconds.
+	Time   int64
+	Polled bool
+	Bridge *mirror.Bridge
+	// Marks and Along go into the record of a head that is new here.
+	Marks feed.Marks
+	Along func(*kv.Batch)
+}
+
+// Entry gives p as it travels.
+func (p Public) Entry() feed.Entry {
+	e := feed.Entry{Key: entry.HeadKey(p.Head), Time: p.Time, Body: entry.Encode(p.Head, p.Bridge)}
+	if p.Polled {
+		e.Key = entry.As(entry.KindPolled, e.Key)
+	}
+	return e
+}
+
+// sinkFor verifies deliveries for take. One forgery voids the whole delivery.
+func (l *Ledger) sinkFor(take func(News)) func(feed.Delivery) error {
+	return func(d feed.Delivery) error {
+		logs, news := l.env.Directory.Get().Logs(), News{Author: d.Author, Lane: d.Lane}
+		for _, e := range d.Entries {
+			log, known := logs.ByID(entry.LogOf(e.Key))
+			if !known || d.Author == "" && e.Key[0] != entry.KindEvidence {
+				continue
+			}
+			// A relay's word on the time counts only when it restores what this node has lost.
+			if now := clock.Now().Unix(); e.Time > now || d.Author == "" && l.CaughtUp() {
+				e.Time = now
+			}
+			if err := l.verify(&news, logs, e); err != nil && !entry.Unverifiable(err) {
+				return fmt.Errorf("an entry for %s: %w", log.Origin, err)
+			}
+		}
+		take(news)
+		return nil
+	}
+}
+
+func (l *Ledger) verify(news *News, logs *head.Logs, e feed.Entry) error {
+	switch e.Key[0] {
+	case entry.KindHead, entry.KindPolled:
+		if news.Lane == feed.Unresolved && l.holdsExactly(e) {
+			return nil
+		}
+		h, bridge, err := entry.Open(logs, e)
+		if err == nil {
+			news.Heads = append(news.Heads, Public{Head: h, Time: e.Time, Polled: e.Key[0] == entry.KindPolled, Bridge: bridge})
+		}
+		return err
+	case entry.KindEvidence:
+		if l.holdsExactly(e) {
+			return nil
+		}
+		piece, err := evidence.Parse(logs, e.Body)
+		if err != nil {
+			return err
+		}
+		if keyOf(piece) != e.Key {
+			return entry.ErrWrongKey
+		}
+		news.Evidence = append(news.Evidence, Piece{piece, e.Time})
+	case entry.KindRate, entry.KindWithheld, entry.KindCleared:
+		news.Notices = append(news.Notices, e)
+	}
+	return nil
+}
+
+func (l *Ledger) holdsExactly(e feed.Entry) bool {
+	record, held := l.Feed.Get(e.Key)
+	return held && bytes.Equal(record.Body, e.Body)
+}
+
+// keep is what a relay does with news. It only carries the other lane.
+func (l *Ledger) keep(news News) {
+	if news.Lane == feed.Main {
+		l.KeepHeads(news.Heads)
+		l.KeepEvidence(news.Evidence)
+		l.KeepReports(news.Notices)
+	}
+}
+
+// KeepHeads stores public heads, durably, and says which were new.
+func (l *Ledger) KeepHeads(heads []Public) (isNew []bool) {
+	additions, isNew := make([]feed.Addition, len(heads)), make([]bool, len(heads))
+	for i, p := range heads {
+		p.Polled = false
+		additions[i] = feed.Addition{Entry: p.Entry(), Marks: p.Marks, Along: func(b *kv.Batch) {
+			if isNew[i] = true; p.Along != nil {
+				p.Along(b)
+			}
+		}}
+	}
+	l.Feed.Append(additions)
+	for i, p := range heads {
+		if isNew[i] {
+			l.metrics.heads.Inc()
+			l.with(p.Head.LogID(), func(page *page) {
+				copy(page.latest[1:], page.latest[:])
+				page.latest[0] = p.Head
+			})
+		}
+		l.notePublic(p)
+	}
+	return isNew
+}

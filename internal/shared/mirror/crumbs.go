@@ -1,0 +1,152 @@
+package mirror
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/kv"
+	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/shared/source"
+)
+
+// Crumbs are the tiles and paths that were fetched for old heads. Only their homes
+// keep them. An auditor whose branch is new, as after a lost disk, or whose ranges
+// have changed, goes once through what each of the others has, and copies those of
+// its own ranges.
+
+// crumbsPerCall fit in a page together with their paths.
+const crumbsPerCall = pageHashes / (tileWidth + pathHashes)
+
+// oweVisits records that every other auditor is still to be asked for crumbs.
+func (m *Mirror) oweVisits() {
+	if !m.set.options.Auditor || m.set.options.Home == nil {
+		return
+	}
+	var batch kv.Batch
+	for _, name := range m.set.otherAuditors() {
+		batch.Set(m.shelf.key(kindVisit, []byte(name)), nil)
+	}
+	m.shelf.store.Write(&batch)
+	m.set.begun.Raise()
+}
+
+// SetRanges names the ranges for which Options.Home is true from now on.
+func (s *Set) SetRanges(name string) {
+	if last := s.ranges.Swap(&name); last == nil || *last != name {
+		s.begun.Raise()
+	}
+}
+
+// followRanges owes the visits again if they were made for other ranges.
+func (m *Mirror) followRanges(ranges string) {
+	key := m.shelf.key(kindRanges)
+	last, known := m.shelf.store.Get(key)
+	if known && string(last) == ranges {
+		return
+	}
+	if known {
+		m.oweVisits()
+	}
+	var batch kv.Batch
+	batch.Set(key, []byte(ranges))
+	m.shelf.store.Write(&batch)
+}
+
+// reclaim makes the visits that are owed, and tries ever more rarely those that fail.
+func (s *Set) reclaim(ctx context.Context) {
+	for pause := time.Duration(0); ; {
+		if ranges := s.ranges.Load(); ranges != nil {
+			for _, m := range s.all() {
+				m.followRanges(*ranges)
+			}
+		}
+		for _, name := range s.otherAuditors() {
+			if s.visit(peer.Brief(ctx), name) && !clock.Sleep(ctx, s.timing().Poll) {
+				return
+			}
+		}
+		pause = min(2*pause+s.timing().Grace/4, maxBackfillPause)
+		if !s.begun.Wait(ctx, pause) {
+			return
+		}
+	}
+}
+
+// visit asks one auditor about each log that is owed, and reports whether any was.
+func (s *Set) visit(ctx context.Context, name string) (owed bool) {
+	for _, m := range s.all() {
+		key := m.shelf.key(kindVisit, []byte(name))
+		if _, ok := m.shelf.store.Get(key); !ok {
+			continue
+		}
+		if owed = true; m.copyCrumbs(ctx, name) != nil {
+			break
+		}
+		var done kv.Batch
+		done.Delete(key)
+		m.shelf.store.Write(&done)
+	}
+	return owed
+}
+
+func (m *Mirror) copyCrumbs(ctx context.Context, from string) error {
+	end := m.Began()
+	// Since then an auditor has every hash, unless the log gives only proofs.
+	if tip, begun := m.Tip(); begun && !source.HasTiles(tip.Log()) {
+		end = tip.Size()
+	}
+	for below := end/tileWidth + 1; below > 0; {
+		indexes, err := m.listCrumbs(ctx, from, below)
+		if err != nil {
+			return err
+		}
+		if below = 0; len(indexes) == crumbsPage {
+			below = indexes[crumbsPage-1]
+		}
+		for chunk := range slices.Chunk(slices.DeleteFunc(indexes, m.needsNoCrumb), crumbsPerCall) {
+			request := HashesRequest{Log: m.shelf.log, Crumbs: true}
+			for _, index := range chunk {
+				request.Spans.add(place{0, index}.entries())
+			}
+			row, err := m.getHashes(ctx, from, request)
+			if err != nil {
+				return err
+			}
+			m.update(0, func() bool {
+				p, ok := row.patch(m.branch)
+				return ok && m.branch.graft(p)
+			})
+		}
+	}
+	return nil
+}
+
+// listCrumbs returns indexes that fall from below.
+func (m *Mirror) listCrumbs(ctx context.Context, from string, below int64) ([]int64, error) {
+	callCtx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	began := time.Now()
+	indexes, err := ListCrumbs.Call(callCtx, m.set.env.Net, from, CrumbsRequest{Log: m.shelf.log, Below: below})
+	if err != nil {
+		return nil, err
+	}
+	for i, index := range indexes {
+		if index < 0 || index >= below || i >= crumbsPage {
+			return nil, errBadRequest
+		}
+		below = index
+	}
+	return indexes, pace(ctx, began, len(indexes)/lookupsPerTile)
+}
+
+func (m *Mirror) needsNoCrumb(index int64) bool {
+	at := place{0, index}
+	if !m.set.options.Home(m.shelf.log, at.offset(1)) {
+		return true
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.branch.tileAt(at).denseWidth() == tileWidth
+}

@@ -1,0 +1,124 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/kv"
+	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/shared/source"
+)
+
+const (
+	// A log that only ever asks for pauses is stalled after this many times the directory's Withholding.
+	throttlePatience = 6
+	// A stall is stored this many times in each Withholding.
+	stallSaves = 10
+)
+
+// Health says how following a log is going.
+type Health struct {
+	// LastPoll is when the log last served a valid head. At a relay, it is when
+	// an auditor last agreed with the branch.
+	LastPoll time.Time
+	// StalledSince is when the log began to serve a head without its hashes,
+	// not counting the time in which this auditor did not run.
+	StalledSince time.Time
+	// Throttled says that the log asks this node to slow down: our problem, not
+	// the log's. If that keeps the tip back for long, it becomes a stall.
+	Throttled bool
+	// Err is what went wrong in the last poll, if anything.
+	Err string
+}
+
+// stall is a polled size that the tip has not reached.
+type stall struct {
+	_    struct{} `cbor:",toarray"`
+	Size int64
+	// Lasted counts only what polls have seen, so that a node which was away blames no log for that.
+	Lasted time.Duration
+	// Failed is set once the log has done worse than ask for a pause.
+	Failed bool
+}
+
+// Health reports on the polls of the log.
+func (m *Mirror) Health() Health {
+	log, listed := m.log()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.set.options.Auditor && (!listed || !m.set.polls(log)) {
+		return Health{LastPoll: m.health.LastPoll}
+	}
+	health := m.health
+	if m.stall.Size > m.branch.size() && (m.stall.Failed || m.stall.Lasted >= throttlePatience*m.set.timing().Withholding) {
+		health.StalledSince = clock.Now().Add(-m.stall.Lasted)
+	}
+	return health
+}
+
+func (m *Mirror) loadStall() {
+	if data, ok := m.shelf.store.Get(m.shelf.key(kindStall)); ok {
+		if saved, err := peer.Decode[stall](data); err == nil && saved.Lasted > 0 {
+			m.stall = saved
+		}
+	}
+}
+
+// report records the outcome of a poll. polled is zero if no head came.
+func (p *poller) report(ctx context.Context, polled head.Head, err error) {
+	log, listed := p.log()
+	if ctx.Err() != nil || !listed {
+		return
+	}
+	p.mu.Lock()
+	old, size, now := p.stall, p.branch.size(), time.Now()
+	p.mu.Unlock()
+
+	next := old
+	// A stale answer does not end a stall: only reaching its head does.
+	if size >= old.Size || errors.Is(err, errDiverged) || source.IsPruned(err) {
+		next = stall{}
+	} else if !p.reported.IsZero() {
+		next.Lasted += min(now.Sub(p.reported), p.set.interval(log)+maxBackoff)
+	}
+	p.reported = now
+	if !polled.IsZero() && polled.Size() > size && unserved(err) && !source.IsPruned(err) {
+		if next.Size == 0 {
+			next.Size = polled.Size()
+		}
+		next.Failed = next.Failed || !source.IsThrottled(err)
+	}
+	p.storeStall(old, next)
+
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.stall, p.health.Throttled, p.health.Err = next, source.IsThrottled(err), ""
+	if !polled.IsZero() {
+		p.health.LastPoll = clock.Now()
+		if err == nil && polled.Size() <= size {
+			p.current = now
+		}
+	}
+	if err != nil {
+		p.health.Err = err.Error()
+		p.logger.Debug("poll failed", "err", err)
+	}
+}
+
+// storeStall makes a stall durable before it shows as withholding. A brief one costs no write.
+func (m *Mirror) storeStall(old, next stall) {
+	step := m.set.timing().Withholding / stallSaves
+	var batch kv.Batch
+	switch {
+	case old.Lasted/step == next.Lasted/step && (old.Failed == next.Failed || next.Lasted < step):
+		return
+	case next.Lasted < step:
+		batch.Delete(m.shelf.key(kindStall))
+	default:
+		batch.Set(m.shelf.key(kindStall), peer.Encode(next))
+	}
+	m.shelf.store.WriteSync(&batch)
+}

@@ -1,0 +1,252 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/shared/source"
+)
+
+const (
+	// waitingHeads bounds the polled heads that wait for a slow OnPoll.
+	waitingHeads = 32
+	// maxBackoff is the longest pause that failures add between requests.
+	maxBackoff = 5 * time.Minute
+	// slowPoll is how long a poll may take and still tell when the log had its size.
+	slowPoll = 20 * time.Second
+)
+
+var errDiverged = errors.New("the log serves a head that is not on the branch that this node follows")
+
+// backoff pauses for a quarter of the time that something has been failing. So a
+// blip costs nothing, and the end of an outage is noticed in proportion to it.
+type backoff struct{ since, until time.Time }
+
+func (b *backoff) note(failed bool) {
+	now := time.Now()
+	if !failed {
+		*b = backoff{}
+		return
+	}
+	if b.since.IsZero() {
+		b.since = now
+	}
+	b.until = now.Add(min(now.Sub(b.since)/4, maxBackoff))
+}
+
+func (b *backoff) left() time.Duration { return max(time.Until(b.until), 0) }
+
+// poller follows one log for an auditor.
+type poller struct {
+	*Mirror
+	// heads and hashes back off apart: a log that withholds its hashes still has its heads compared.
+	heads, hashes backoff
+	// unlinked is why the last try to move the tip failed.
+	unlinked error
+	// early is a head that came before its tiles, and is tried again. Without it,
+	// a log whose tiles always lag behind its head could never be followed.
+	early      head.Head
+	earlySince time.Time
+	// rejected is the last polled tree that did not extend the tip.
+	rejected head.Tree
+	// linked is when this process last had the tip at the log's head.
+	linked time.Time
+	// reported is when the last poll ended.
+	reported time.Time
+}
+
+// Hurry makes an auditor poll now, because a head is ahead of the tip. That adds
+// at most one poll to an interval, and none while polls fail. A relay ignores it.
+func (m *Mirror) Hurry() { m.hurried.Raise() }
+
+func (p *poller) run(ctx context.Context) {
+	for hurried := false; ctx.Err() == nil; {
+		changed := p.set.env.Directory.Changed()
+		log, listed := p.log()
+		if !listed || !p.set.polls(log) {
+			clock.SleepOrWake(ctx, 24*time.Hour, changed)
+			continue
+		}
+		select {
+		case <-p.hurried:
+		default:
+		}
+		p.poll(ctx, log)
+		interval := p.set.interval(log)
+		var hurry <-chan time.Time
+		if !hurried && p.heads.since.IsZero() && p.hashes.since.IsZero() {
+			hurry = time.After(interval / 4)
+		}
+		hurried = p.rest(ctx, time.After(p.set.untilTurn(interval, p.heads.left())), hurry, changed)
+	}
+}
+
+// rest waits for the next poll, and reports whether Hurry caused it. That is heeded once hurry has fired.
+func (p *poller) rest(ctx context.Context, turn, hurry <-chan time.Time, changed <-chan struct{}) bool {
+	var hurried clock.Signal
+	for {
+		select {
+		case <-hurry:
+			hurried = p.hurried
+			continue
+		case <-hurried:
+			return true
+		case <-changed: // which may have mended the log's URL or key
+			p.heads, p.hashes = backoff{}, backoff{}
+		case <-turn:
+		case <-ctx.Done():
+		}
+		return false
+	}
+}
+
+// poll moves the tip to the log's latest head.
+func (p *poller) poll(ctx context.Context, log *head.Log) {
+	began := time.Now()
+	polled, err := p.source(log).Latest(ctx, p.set.env.Directory.Get().Logs())
+	if p.heads.note(err != nil && !source.IsThrottled(err)); err != nil {
+		p.report(ctx, head.Head{}, err)
+		return
+	}
+	p.mu.Lock()
+	// After a pause of this process, the head would date the sizes since then too late.
+	if time.Since(began) < slowPoll {
+		p.timeline.notePoll(polled.Size())
+		p.save()
+	}
+	size, behind := p.branch.size(), p.branch.tip.IsZero() || polled.Size() > p.branch.size()
+	// A tip that was adopted, or whose tiles were damaged, needs its edge even if the log stands still.
+	bare := source.HasTiles(log) && !behind && polled.Tree() == p.branch.tip.Tree() && p.branch.frontier() < size
+	p.mu.Unlock()
+
+	if bare && p.hashes.left() == 0 {
+		p.hashes.note(p.openTip(ctx, log, polled) != nil)
+	}
+	if behind && p.hashes.left() == 0 {
+		p.unlinked = p.follow(source.Urgent(ctx), log, polled)
+		p.hashes.note(unserved(p.unlinked) && !source.IsThrottled(p.unlinked) && p.reached() == size)
+	}
+	if behind {
+		err = p.unlinked
+	} else if polled.Size() == size && !bare {
+		p.hashes, p.linked = backoff{}, time.Now()
+	}
+	p.report(ctx, polled, err)
+	select {
+	case p.polled <- polled:
+	default:
+	}
+}
+
+func (m *Mirror) reached() int64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.branch.size()
+}
+
+func (p *poller) openTip(ctx context.Context, log *head.Log, tip head.Head) error {
+	fetched, err := p.link(source.Urgent(ctx), log, tip.Tree(), tip.Tree(), [levels]*tile{})
+	if err == nil {
+		p.update(0, func() bool {
+			p.branch.absorb(fetched)
+			p.closeGaps(fetched, nil)
+			return true
+		})
+		p.unfilled.Raise()
+		p.set.gapped.Raise()
+	}
+	return err
+}
+
+// follow moves the tip to polled, or else as far as the log has hashes for.
+func (p *poller) follow(ctx context.Context, log *head.Log, polled head.Head) error {
+	if !p.early.IsZero() && p.early.Tree() != polled.Tree() {
+		if !unserved(p.advance(ctx, log, p.early)) || time.Since(p.earlySince) >= p.set.timing().Grace {
+			p.early = head.Head{}
+		}
+	}
+	err := p.advance(ctx, log, polled)
+	if unserved(err) && p.early.IsZero() {
+		p.early, p.earlySince = polled, time.Now()
+	}
+	return err
+}
+
+// unserved reports whether advance failed for want of hashes.
+func unserved(err error) bool { return err != nil && !errors.Is(err, errDiverged) }
+
+// advance fetches just the hashes that link the tip to h, and moves there if they
+// show that h extends it. No other tile can hold the tip back.
+func (p *poller) advance(ctx context.Context, log *head.Log, h head.Head) error {
+	p.mu.Lock()
+	tip, edge := p.branch.tip, p.branch.edge
+	p.mu.Unlock()
+	var base head.Tree
+	if !tip.IsZero() {
+		if base = tip.Tree(); h.Size() <= base.N {
+			return nil
+		}
+	}
+	if h.Tree() == p.rejected {
+		return errDiverged
+	}
+	fetched, err := p.link(ctx, log, base, h.Tree(), edge)
+	if err != nil {
+		return err
+	}
+	// Between two polls in a row, a log without tiles has nothing more to give.
+	missed := source.HasTiles(log) || time.Since(p.linked) > spreadPolls*p.set.interval(log)
+	if err := p.commit(base, h, fetched, missed); err != nil {
+		return err
+	}
+	p.rejected, p.linked = head.Tree{}, time.Now()
+	if grown := (span{base.N, h.Size()}); missed && !tip.IsZero() {
+		// The usual few tiles are there before the tip shows. Others can wait.
+		if source.HasTiles(log) {
+			p.fill(ctx, log, grown)
+		}
+		if p.lacks(grown) {
+			p.unfilled.Raise()
+			p.set.gapped.Raise()
+		}
+	}
+	return nil
+}
+
+// link returns the verified hashes of to that give its root at the size of from.
+func (p *poller) link(ctx context.Context, log *head.Log, from, to head.Tree, edge [levels]*tile) (patch, error) {
+	if source.HasTiles(log) {
+		tiles, err := p.source(log).ProofTiles(ctx, from.N, to)
+		return tilesPatch(to.N, tiles, edge), err
+	}
+	from, proof, err := p.source(log).Link(ctx, from, to)
+	if err != nil {
+		return patch{}, err
+	}
+	return Bridge{From: from, To: to, Proof: proof}.patch(), nil
+}
+
+// commit moves the branch from base to h, unless h is off it.
+func (p *poller) commit(base head.Tree, h head.Head, fetched patch, missed bool) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	switch b, from := p.branch, p.branch.size(); {
+	case b.tip.IsZero():
+		p.begin(h, fetched)
+	case h.Size() > from && b.extend(h, fetched):
+		if missed {
+			p.gaps.add(span{from, h.Size()})
+		}
+	case b.tip.Tree() != base: // a peer or a witness has moved the tip meanwhile
+		b.absorb(fetched)
+	default:
+		p.rejected = h.Tree()
+		return errDiverged
+	}
+	p.closeGaps(fetched, nil)
+	p.save()
+	return nil
+}

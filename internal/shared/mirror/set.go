@@ -1,0 +1,281 @@
+package mirror
+
+import (
+	"cmp"
+	"context"
+	"reflect"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/shared/directory"
+	"keelstone.example/treepollen/internal/shared/source"
+)
+
+// Options says what a node does with its mirrors. The callbacks may be nil.
+// Those of one mirror come one at a time from a goroutine of Run, with no lock
+// held, so they may call the mirror. They never delay a poll.
+type Options struct {
+	Auditor bool
+	// OnPoll gets each head that the log served an auditor, once the mirror has tried to
+	// move to it. The head need not be on the branch.
+	OnPoll func(m *Mirror, polled head.Head)
+	// OnGrow says that roots for sizes in [from, to] may have become known.
+	OnGrow func(m *Mirror, from, to int64)
+	// Upstream names the auditors that a relay follows, or else relays that are nearer to one.
+	Upstream func() (auditors, relays []string)
+	// Home reports whether this auditor keeps the old hashes around a size.
+	Home func(log head.LogID, size int64) bool
+}
+
+// Set is a node's mirrors, one for each log in the directory.
+type Set struct {
+	env     host.Env
+	options Options
+	syncer  *syncer
+	cache   tileCache
+	// followers and copiers are the peers' shares. They are apart so that a
+	// relay's first hour does not hold up its tips.
+	followers, copiers *peer.Shares
+	// changes wakes the calls that wait for news.
+	changes broadcast
+	// gapped and begun wake the goroutines of Run.
+	gapped, begun clock.Signal
+	ranges        atomic.Pointer[string]
+
+	mu      sync.RWMutex
+	mirrors map[head.LogID]*Mirror
+}
+
+// NewSet returns the mirrors in env's store. They answer at once, and follow
+// their logs while Run runs.
+func NewSet(env host.Env, options Options) *Set {
+	s := &Set{
+		env:       env,
+		options:   options,
+		syncer:    newSyncer(env.Store),
+		mirrors:   map[head.LogID]*Mirror{},
+		followers: peer.NewShares(shareRate, shareBurst),
+		copiers:   peer.NewShares(shareRate, shareBurst),
+		gapped:    clock.NewSignal(),
+		begun:     clock.NewSignal(),
+	}
+	Follow.Handle(env.Mux, s.serveFollow)
+	GetHashes.Handle(env.Mux, s.serveHashes)
+	if options.Auditor {
+		ListCrumbs.Handle(env.Mux, s.serveCrumbs)
+	}
+	return s
+}
+
+// Of returns the mirror of a log, or nil if the log is not in the directory.
+func (s *Set) Of(id head.LogID) *Mirror {
+	logs := s.env.Directory.Get().Logs()
+	log, ok := logs.ByID(id)
+	if !ok {
+		return nil
+	}
+	s.mu.RLock()
+	m := s.mirrors[id]
+	s.mu.RUnlock()
+	if m != nil {
+		return m
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.mirrors[id] == nil {
+		s.mirrors[id] = s.open(log, logs)
+	}
+	return s.mirrors[id]
+}
+
+// all returns the mirrors of the logs in the directory.
+func (s *Set) all() (mirrors []*Mirror) {
+	for _, log := range s.env.Directory.Get().Logs().All() {
+		if m := s.Of(log.ID()); m != nil {
+			mirrors = append(mirrors, m)
+		}
+	}
+	return mirrors
+}
+
+func (s *Set) open(log *head.Log, logs *head.Logs) *Mirror {
+	shelf := shelf{store: s.env.Store, log: log.ID()}
+	var memory memory = newResident()
+	if s.options.Auditor {
+		memory = &cached{tileCache: &s.cache}
+	}
+	m := &Mirror{
+		set:       s,
+		shelf:     shelf,
+		logger:    s.env.Log.With("origin", log.Origin),
+		polled:    make(chan head.Head, waitingHeads),
+		grew:      clock.NewSignal(),
+		hurried:   clock.NewSignal(),
+		unfilled:  clock.NewSignal(),
+		strangers: make(chan head.Tree, 1),
+		intake:    rate.NewLimiter(intakeRate, intakeBurst),
+		tips:      new(agedTips),
+		wanted:    map[int64]time.Time{},
+		flights:   map[place]*flight{},
+		branch:    newBranch(shelf, memory),
+		timeline:  timeline{shelf: shelf},
+		current:   time.Now(),
+	}
+	m.load(logs)
+	m.branch.grown = nil
+	m.publish()
+	return m
+}
+
+// Run follows the logs of the directory until ctx ends. The mirror of a log
+// that leaves the directory idles, and carries on if the log comes back.
+func (s *Set) Run(ctx context.Context) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	group.Go(func() { s.backfill(ctx) })
+	if s.options.Auditor {
+		group.Go(func() { s.catchUp(ctx) })
+	} else {
+		group.Go(func() { s.follow(ctx) })
+	}
+	if s.options.Auditor && s.options.Home != nil {
+		group.Go(func() { s.reclaim(ctx) })
+	}
+	running := map[*Mirror]bool{}
+	for {
+		changed := s.env.Directory.Changed()
+		for _, m := range s.all() {
+			if !running[m] {
+				running[m] = true
+				m.start(ctx, &group)
+			}
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (m *Mirror) start(ctx context.Context, group *sync.WaitGroup) {
+	group.Go(func() { m.announce(ctx) })
+	group.Go(func() { m.branch.catalog.read(ctx, m.shelf) })
+	if m.set.options.Auditor {
+		group.Go(func() { (&poller{Mirror: m}).run(ctx) })
+		group.Go(func() { m.fillGaps(ctx) })
+		group.Go(func() { m.meetStrangers(ctx) })
+		return
+	}
+	group.Go(func() {
+		for clock.Sleep(ctx, trimEvery) {
+			m.trim()
+		}
+	})
+}
+
+func (s *Set) timing() directory.Timing { return s.env.Directory.Get().Timing() }
+
+func (s *Set) interval(log *head.Log) time.Duration { return cmp.Or(log.Poll, s.timing().Poll) }
+
+// polls reports whether this node makes requests to log on a timer.
+func (s *Set) polls(log *head.Log) bool { return s.options.Auditor && log.URL != "" && !log.Retired }
+
+// untilTurn is the time to this auditor's first poll after a pause. The auditors'
+// turns are spread evenly over the interval, and each polls all logs together.
+func (s *Set) untilTurn(interval, pause time.Duration) time.Duration {
+	auditors := s.env.Directory.Get().Auditors()
+	rank := 0
+	for _, node := range auditors {
+		if node.Name < s.env.Self {
+			rank++
+		}
+	}
+	phase := interval / time.Duration(max(len(auditors), 1)) * time.Duration(rank)
+	return pause + interval - time.Duration(clock.Now().Add(pause-phase).UnixNano())%interval
+}
+
+func (s *Set) otherAuditors() (names []string) {
+	for _, node := range s.env.Directory.Get().After(s.env.Self, directory.Auditor) {
+		names = append(names, node.Name)
+	}
+	return names
+}
+
+// maxLinger is how long a new tip waits for those of the other logs, which were
+// polled at the same moment, so that one disk sync serves them all.
+const maxLinger = 100 * time.Millisecond
+
+// announce shows what the poller has found, and makes the callbacks. It is apart
+// from the poller so that neither the disk nor a callback delays a poll.
+func (m *Mirror) announce(ctx context.Context) {
+	for {
+		var polled head.Head
+		select {
+		case polled = <-m.polled:
+		case <-m.grew:
+		case <-ctx.Done():
+			return
+		}
+		m.mu.Lock()
+		linger := m.hidden() && !m.shown.IsZero()
+		grown := m.branch.grown
+		m.branch.grown = nil
+		m.mu.Unlock()
+		if linger && !clock.Sleep(ctx, min(m.set.timing().Poll/20, maxLinger)) {
+			return
+		}
+		m.show()
+		m.set.changes.raise()
+
+		if onGrow := m.set.options.OnGrow; onGrow != nil {
+			for _, sizes := range grown {
+				onGrow(m, sizes.Lo, sizes.Hi-1)
+			}
+		}
+		if onPoll := m.set.options.OnPoll; onPoll != nil && !polled.IsZero() {
+			onPoll(m, polled)
+		}
+	}
+}
+
+// source returns the client of log, a new one if the directory has changed it.
+func (m *Mirror) source(log *head.Log) *source.Source {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if config := log.Config(); m.client == nil || !reflect.DeepEqual(config, m.clientOf) {
+		m.client, m.clientOf = source.New(log, m.set.env.LogClient), config
+	}
+	return m.client
+}
+
+// broadcast wakes every goroutine that waits. The zero value is ready.
+type broadcast struct {
+	mu      sync.Mutex
+	waiting chan struct{}
+}
+
+func (b *broadcast) next() <-chan struct{} {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.waiting == nil {
+		b.waiting = make(chan struct{})
+	}
+	return b.waiting
+}
+
+func (b *broadcast) raise() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.waiting != nil {
+		close(b.waiting)
+		b.waiting = nil
+	}
+}

@@ -1,0 +1,135 @@
+package mirror
+
+import (
+	"bytes"
+	"slices"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/kv"
+	"keelstone.example/treepollen/internal/machine/peer"
+)
+
+// state is the record from which a mirror restarts.
+type state struct {
+	_      struct{} `cbor:",toarray"`
+	Tip    []byte
+	Tail   tail
+	Began  int64
+	Unused bool // holds its place in the stored form
+	Gaps   spanSet
+}
+
+func (s state) equal(t state) bool {
+	return s.Tail == t.Tail && s.Began == t.Began && slices.Equal(s.Gaps, t.Gaps) && bytes.Equal(s.Tip, t.Tip)
+}
+
+// stored remembers what is in the store, so that only changes are written.
+type stored struct {
+	state state
+	edge  [levels][]byte
+	tiles [levels]*tile
+}
+
+// load restores the mirror. It trusts the log's signature and nothing else.
+func (m *Mirror) load(logs *head.Logs) {
+	if m.set.options.Auditor {
+		m.timeline.load()
+		m.loadStall()
+	} else {
+		m.timeline.drop()
+	}
+	for level := range levels {
+		m.stored.edge[level] = m.shelf.edge(level)
+	}
+	data, ok := m.shelf.store.Get(m.shelf.key(kindState))
+	if !ok {
+		return
+	}
+	saved, err := peer.Decode[state](data)
+	tip, tipErr := logs.Open(saved.Tip)
+	if err != nil || tipErr != nil || tip.LogID() != m.shelf.log {
+		m.logger.Warn("the mirror's tip does not verify; starting again")
+		return
+	}
+	m.began = min(max(saved.Began, 0), tip.Size())
+	m.gaps = saved.Gaps.within(span{0, tip.Size()})
+	p, ok := m.storedEdge(tip.Tree(), saved.Tail)
+	if !ok {
+		m.logger.Warn("the mirror's newest hashes are damaged; keeping only its tip")
+		p = rootPatch(tip.Tree())
+		m.gaps.add(span{0, tip.Size()})
+	}
+	m.branch.start(tip, p)
+	m.stored.state, m.shown = saved, tip
+	m.boundGaps()
+	m.warm()
+}
+
+// storedEdge returns the stored right edge of tree, if it adds up to the root.
+func (m *Mirror) storedEdge(tree head.Tree, end tail) (patch, bool) {
+	if !end.fits(tree.N) {
+		return patch{}, false
+	}
+	p := patch{tiles: map[place]*tile{}, tail: end}
+	for level, data := range m.stored.edge {
+		t := decodeTile(data)
+		if t == nil || t.width() != int(end.Span.Lo>>(tileHeight*level)%tileWidth) {
+			return patch{}, false
+		}
+		if len(data) > 0 {
+			p.tiles[edgeAt(level, end.Span.Lo)] = t
+		}
+	}
+	return p, p.contains(tree)
+}
+
+// fits reports whether a tree of size entries can end in t.
+func (t tail) fits(size int64) bool {
+	rest := span{0, size}
+	for rest.len() > 0 && !rest.perfect() {
+		if rest == t.Span {
+			return true
+		}
+		_, rest = rest.split()
+	}
+	return t.Span == span{size, size}
+}
+
+// save writes what has changed, without waiting for the disk.
+func (m *Mirror) save() {
+	b := m.branch
+	if b.tip.IsZero() {
+		return
+	}
+	for _, lost := range b.catalog.takeDamage() {
+		m.addGap(lost)
+	}
+
+	var batch kv.Batch
+	for at, t := range b.dirty {
+		batch.Set(m.shelf.tileKey(at), t.encode())
+		m.trimLater(&batch, at)
+		b.catalog.note(at, true)
+	}
+	for level, t := range b.edge {
+		if t != m.stored.tiles[level] || t == nil && len(m.stored.edge[level]) > 0 {
+			data := t.encode()
+			m.shelf.putEdge(&batch, level, m.stored.edge[level], data)
+			m.stored.edge[level], m.stored.tiles[level] = data, t
+		}
+	}
+	if now := (state{Tip: b.tip.Bytes(), Tail: b.tail, Began: m.began, Gaps: m.gaps}); !now.equal(m.stored.state) {
+		batch.Set(m.shelf.key(kindState), peer.Encode(now))
+		m.stored.state, m.stored.state.Gaps = now, slices.Clone(now.Gaps)
+	}
+	m.timeline.reach(&batch, b.size())
+	if batch.Len() == 0 {
+		return
+	}
+	m.written = m.set.syncer.write(&batch)
+	for at, t := range b.dirty {
+		b.memory.wrote(at, t, b.edgeOf(at.level))
+	}
+	clear(b.dirty)
+	m.publish()
+}

@@ -1,0 +1,128 @@
+// Package pledge lets an auditor remember what it cosigned, even after losing
+// its disk.
+//
+// Before a cosignature leaves the auditor, two thirds of its keepers have synced
+// a signed pledge that names the tree. At start it reads two thirds of them, so
+// some keeper that it hears has the last pledge. A keeper can stay silent or
+// forget, but cannot make a pledge up.
+//
+// Each run of the auditor is a life with a random name, and a pledge lists the
+// pledges of other lives that it has taken in. A keeper replaces a pledge only by
+// one that has taken it in, so no life can get past one that it never heard of.
+package pledge
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"slices"
+	"sync"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/machine/kv"
+	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/shared/directory"
+)
+
+// A keeper's methods.
+const (
+	// Put stores the caller's pledge and gives zero, or gives the number of the
+	// pledge that it would have lost by that.
+	Put peer.Method[Pledge, uint64] = "pledge.put/1"
+	// Get gives the caller's pledge back.
+	Get peer.Method[struct{}, Pledge] = "pledge.get/1"
+)
+
+// Pledge names the trees that all of an auditor's cosignatures are prefixes of.
+type Pledge struct {
+	_    struct{} `cbor:",toarray"`
+	Mark Mark
+	// Earlier has the last pledge taken in from each other life.
+	Earlier []Mark
+	// Serial is that of the directory that chose Keepers.
+	Serial    uint64
+	Keepers   []string
+	Claims    []Claim
+	Signature []byte
+}
+
+// Mark names a pledge. Each life numbers its pledges from 1.
+type Mark struct {
+	_            struct{} `cbor:",toarray"`
+	Life, Number uint64
+}
+
+// Claim is a pledged tree. It binds the auditor even once the key that signed
+// Checkpoint has left the directory.
+type Claim struct {
+	_          struct{} `cbor:",toarray"`
+	Log        head.LogID
+	Tree       head.Tree
+	Checkpoint []byte
+}
+
+// ClaimOf is the claim for a head.
+func ClaimOf(h head.Head) Claim { return Claim{Log: h.LogID(), Tree: h.Tree(), Checkpoint: h.Bytes()} }
+
+func (p Pledge) message() []byte {
+	p.Signature = nil
+	return append([]byte("treepollen pledge 1\n"), peer.Encode(p)...)
+}
+
+// covers reports whether p has taken in the pledge of a mark.
+func (p Pledge) covers(m Mark) bool {
+	reaches := func(own Mark) bool { return own.Life == m.Life && own.Number >= m.Number }
+	return m.Number == 0 || reaches(p.Mark) || slices.ContainsFunc(p.Earlier, reaches)
+}
+
+// Pledges go by key, since a cosignature does not cover the auditor's name.
+func storeKey(auditor ed25519.PublicKey) []byte { return kv.Key(kv.SpaceWitness, auditor) }
+
+func load(disk kv.Store, auditor ed25519.PublicKey) Pledge {
+	stored, _ := disk.Get(storeKey(auditor))
+	p, _ := peer.Decode[Pledge](stored) // Having none is normal.
+	return p
+}
+
+func storing(auditor ed25519.PublicKey, p Pledge) *kv.Batch {
+	var b kv.Batch
+	b.Set(storeKey(auditor), peer.Encode(p))
+	return &b
+}
+
+var (
+	errNoAuditor    = errors.New("only auditors pledge")
+	errOldDirectory = errors.New("the auditor's directory is out of date")
+)
+
+// Keep makes the node a keeper for the auditors that choose it.
+func Keep(env host.Env) {
+	var mu sync.Mutex
+	Put.Handle(env.Mux, func(_ context.Context, from string, p Pledge) (uint64, error) {
+		auditor, _ := env.Directory.Get().Node(from)
+		if auditor.Role != directory.Auditor {
+			return 0, errNoAuditor
+		}
+		// A restored auditor must not win a quorum among keepers that it once left.
+		if p.Serial < env.Directory.Get().Serial() {
+			return 0, errOldDirectory
+		}
+		mu.Lock()
+		if held := load(env.Store, auditor.Key).Mark; !p.covers(held) {
+			mu.Unlock()
+			return held.Number, nil
+		}
+		env.Store.Write(storing(auditor.Key, p))
+		mu.Unlock()
+		env.Store.WriteSync(&kv.Batch{})
+		return 0, nil
+	})
+	Get.Handle(env.Mux, func(_ context.Context, from string, _ struct{}) (Pledge, error) {
+		auditor, _ := env.Directory.Get().Node(from)
+		if auditor.Role != directory.Auditor {
+			return Pledge{}, errNoAuditor
+		}
+		return load(env.Store, auditor.Key), nil
+	})
+}

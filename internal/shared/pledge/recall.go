@@ -1,0 +1,133 @@
+package pledge
+
+import (
+	"context"
+	"crypto/ed25519"
+	"maps"
+	"slices"
+	"time"
+
+	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/shared/directory"
+)
+
+// doubtPolls is how long a starting auditor waits for its last keepers when too
+// few have a pledge: those that answered may have lost their disks as well.
+const doubtPolls = 10
+
+// search gathers pledges over as many attempts as it takes.
+type search struct {
+	began time.Time
+	// heard has each node that answered, with its pledge if it has a genuine one.
+	heard map[string]Pledge
+}
+
+// Recall returns the claims of other lives that this one has not taken in yet.
+// It asks the network at first and after a keeper has refused a pledge, and
+// otherwise returns at once.
+func (b *Book) Recall(ctx context.Context) ([]Claim, error) {
+	s, d := b.search, b.env.Directory.Get()
+	if s == nil {
+		return nil, nil
+	}
+	if s.heard == nil {
+		s.began, s.heard = time.Now(), map[string]Pledge{b.env.Self: b.genuine(load(b.env.Store, b.public))}
+	}
+	asked := keepersOf(d, b.env.Self)
+	b.ask(ctx, asked)
+	if !b.established && s.keepersMayHaveMoved(d) {
+		asked = everyone(d)
+		b.ask(peer.Brief(ctx), asked)
+	}
+	newest := s.newest()
+	if slices.ContainsFunc(newest, func(p Pledge) bool { return p.Serial > d.Serial() }) {
+		return nil, errOldDirectory
+	}
+	if !b.established && !s.suffices(d, keepersOf(d, b.env.Self), asked) {
+		return nil, ErrTooFewKeepers
+	}
+	b.search, b.recalled, b.recalledUnder = nil, time.Now(), d.Serial()
+	return b.takeIn(newest), nil
+}
+
+func (b *Book) genuine(p Pledge) Pledge {
+	if !ed25519.Verify(b.public, p.message(), p.Signature) {
+		return Pledge{}
+	}
+	return p
+}
+
+func (b *Book) ask(ctx context.Context, nodes []string) {
+	unheard := b.search.unheard(nodes)
+	answers := callAll(ctx, b, unheard, Get, struct{}{})
+	for range unheard {
+		if a := <-answers; a.err == nil {
+			b.search.heard[a.from] = b.genuine(a.reply)
+		}
+	}
+}
+
+func (b *Book) takeIn(pledges []Pledge) (claims []Claim) {
+	for _, p := range pledges {
+		if b.last.covers(p.Mark) {
+			continue
+		}
+		claims = append(claims, p.Claims...)
+		for _, m := range append(p.Earlier, p.Mark) {
+			if !b.last.covers(m) {
+				marks := append(slices.DeleteFunc(b.last.Earlier, func(old Mark) bool { return old.Life == m.Life }), m)
+				b.last.Earlier = marks[max(len(marks)-maxLives, 0):]
+			}
+		}
+	}
+	return claims
+}
+
+func everyone(d *directory.Directory) (names []string) {
+	for _, node := range slices.Concat(d.Auditors(), d.Relays()) {
+		names = append(names, node.Name)
+	}
+	return names
+}
+
+func (s *search) unheard(nodes []string) []string {
+	return slices.DeleteFunc(slices.Clone(nodes), func(name string) bool {
+		_, heard := s.heard[name]
+		return heard
+	})
+}
+
+func (s *search) hasQuorumOf(nodes []string) bool {
+	return len(nodes)-len(s.unheard(nodes)) >= quorumOf(nodes)
+}
+
+// keepersMayHaveMoved reports whether the last pledge may have gone to other
+// nodes than today's keepers.
+func (s *search) keepersMayHaveMoved(d *directory.Directory) bool {
+	return d.Serial() > 1 && !slices.ContainsFunc(s.newest(), func(p Pledge) bool { return p.Serial == d.Serial() })
+}
+
+// newest returns the pledges that no other has taken in.
+func (s *search) newest() (newest []Pledge) {
+	for p := range maps.Values(s.heard) {
+		if p.Mark.Number > 0 && !slices.ContainsFunc(newest, func(q Pledge) bool { return q.covers(p.Mark) }) {
+			newest = append(slices.DeleteFunc(newest, func(q Pledge) bool { return p.covers(q.Mark) }), p)
+		}
+	}
+	return newest
+}
+
+// suffices reports whether the answers must include the last pledge that had a quorum.
+func (s *search) suffices(d *directory.Directory, keepers, asked []string) bool {
+	if !s.hasQuorumOf(keepers) || !s.hasQuorumOf(asked) {
+		return false
+	}
+	for _, p := range s.newest() {
+		listed := slices.DeleteFunc(slices.Clone(p.Keepers), func(name string) bool { return !slices.Contains(asked, name) })
+		if !s.hasQuorumOf(listed) {
+			return false
+		}
+	}
+	holders := slices.DeleteFunc(slices.Clone(keepers), func(name string) bool { return s.heard[name].Mark.Number == 0 })
+	return len(holders) >= quorumOf(keepers) || len(s.unheard(asked)) == 0 || time.Since(s.began) >= doubtPolls*d.Timing().Poll
+}

@@ -1,0 +1,169 @@
+// Package receipt is an auditor's signed word that a head is on three auditors' disks. It is
+// what frees a head at the relay that took it.
+//
+// An auditor signs the root of a small Merkle tree of findings, and each receipt has the path to
+// its own leaf. So a batch costs one signature, yet every hop can regroup its receipts, and none
+// shows another head of the batch.
+package receipt
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/sha256"
+	"slices"
+	"strconv"
+	"sync"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/kv"
+	"keelstone.example/treepollen/internal/shared/directory"
+	"keelstone.example/treepollen/internal/shared/mirror"
+)
+
+const (
+	// maxEvidence leaves room for two of the largest heads, escaped, and their proofs.
+	maxEvidence = 12*head.MaxSize + 16<<10
+	maxHashes   = 128
+	// maxRemembered is some seconds of all auditors' batches.
+	maxRemembered = 8192
+)
+
+// Finding is what an auditor has to say about a head.
+type Finding struct {
+	Head head.ID
+	// Held is set if the auditor cannot judge the head yet.
+	Held bool
+	// Bridge leads from a consistent head to a recent tree of the auditor's branch.
+	Bridge *mirror.Bridge
+	// Evidence sets a conflicting head against a public one, as JSON.
+	Evidence []byte
+}
+
+// Receipt is a Finding with its signature. Only Verifier.Verify makes it worth anything.
+type Receipt struct {
+	_         struct{} `cbor:",toarray"`
+	Auditor   string
+	Signature []byte
+	// Salt keeps the hashes in other receipts from confirming a guess at this head.
+	Salt     [16]byte
+	Index    int64
+	Path     mirror.Hashes
+	Held     bool
+	Bridge   *mirror.Bridge
+	Evidence []byte
+}
+
+// Size is about how many bytes r takes.
+func (r Receipt) Size() int {
+	size := 128 + len(r.Auditor) + len(r.Signature) + len(r.Evidence) + len(r.Path)*tlog.HashSize
+	if r.Bridge != nil {
+		size += (len(r.Bridge.Proof) + 3) * tlog.HashSize
+	}
+	return size
+}
+
+// Plausible reports whether r is no larger than an honest receipt can be.
+func (r Receipt) Plausible() bool {
+	return len(r.Signature) == ed25519.SignatureSize && len(r.Auditor) < 256 && len(r.Evidence) <= maxEvidence &&
+		len(r.Path) <= maxHashes && (r.Bridge == nil || len(r.Bridge.Proof) <= maxHashes)
+}
+
+func (r Receipt) leaf(id head.ID) head.Hash {
+	evidence := sha256.Sum256(r.Evidence)
+	data := append(append(append(append(make([]byte, 0, 2048), 0), r.Salt[:]...), id[:]...), evidence[:]...)
+	if data = strconv.AppendBool(data, r.Held); r.Bridge != nil {
+		b := r.Bridge
+		for _, tree := range [2]head.Tree{b.From, b.To} {
+			data = append(append(data, kv.Uint(tree.N)...), tree.Hash[:]...)
+		}
+		for i := range b.Proof {
+			data = append(data, b.Proof[i][:]...)
+		}
+	}
+	return sha256.Sum256(data)
+}
+
+// root climbs a tree that is padded to a power of two, so an index's bits give the turns.
+func (r Receipt) root(id head.ID) head.Hash {
+	hash := r.leaf(id)
+	for level, sibling := range r.Path {
+		if r.Index>>level&1 == 0 {
+			hash = tlog.NodeHash(hash, sibling)
+		} else {
+			hash = tlog.NodeHash(sibling, hash)
+		}
+	}
+	return hash
+}
+
+func message(root head.Hash) []byte { return append([]byte("treepollen receipt 1\n"), root[:]...) }
+
+// Issue signs findings together, and returns a receipt for each.
+func Issue(auditor string, key ed25519.PrivateKey, findings []Finding) []Receipt {
+	if len(findings) == 0 {
+		return nil
+	}
+	receipts, row := make([]Receipt, len(findings)), make([]head.Hash, 0, len(findings)+1)
+	for i, f := range findings {
+		receipts[i] = Receipt{Auditor: auditor, Index: int64(i), Held: f.Held, Bridge: f.Bridge, Evidence: f.Evidence}
+		_, _ = rand.Read(receipts[i].Salt[:]) // It never fails.
+		row = append(row, receipts[i].leaf(f.Head))
+	}
+	for level := 0; len(row) > 1; level++ {
+		if len(row)%2 == 1 {
+			row = append(row, head.Hash{})
+		}
+		for i := range receipts {
+			receipts[i].Path = append(receipts[i].Path, row[i>>level^1])
+		}
+		for i := range len(row) / 2 {
+			row[i] = tlog.NodeHash(row[2*i], row[2*i+1])
+		}
+		row = row[:len(row)/2]
+	}
+	signature := ed25519.Sign(key, message(row[0]))
+	for i := range receipts {
+		receipts[i].Signature = signature
+	}
+	return receipts
+}
+
+// Verifier checks receipts, and each batch's signature once. The zero value is ready.
+type Verifier struct {
+	mu           sync.Mutex
+	newer, older map[signed]struct{}
+}
+
+type signed struct {
+	key  [ed25519.PublicKeySize]byte
+	root head.Hash
+}
+
+// Verify reports whether an auditor of d has signed r for h.
+func (v *Verifier) Verify(d *directory.Directory, h head.Head, r Receipt) bool {
+	return v.VerifyID(d, h.ID(), r)
+}
+
+// VerifyID is Verify for whatever a Finding named.
+func (v *Verifier) VerifyID(d *directory.Directory, id head.ID, r Receipt) bool {
+	auditor, _ := d.Node(r.Auditor)
+	if auditor.Role != directory.Auditor || !r.Plausible() {
+		return false
+	}
+	batch := signed{[ed25519.PublicKeySize]byte(auditor.Key), r.root(id)}
+	v.mu.Lock()
+	known := slices.ContainsFunc([]map[signed]struct{}{v.newer, v.older}, func(m map[signed]struct{}) bool { _, ok := m[batch]; return ok })
+	v.mu.Unlock()
+	if known || !ed25519.Verify(auditor.Key, message(batch.root), r.Signature) {
+		return known
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.newer == nil || len(v.newer) == maxRemembered {
+		v.newer, v.older = map[signed]struct{}{}, v.newer
+	}
+	v.newer[batch] = struct{}{}
+	return true
+}

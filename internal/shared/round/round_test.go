@@ -1,0 +1,20 @@
+package round
+
+import (
+	"testing"
+	"time"
+
+	"keelstone.example/treepollen/internal/machine/host/hosttest"
+)
+
+func TestARoundNeedsMoreCrowdsThanThereMayBeLiars(t *testing.T) {
+	for relays, want := range map[int]Rules{
+		3: {Need: 1, Lull: 1500 * time.Millisecond}, 4: {Need: 2, Lull: 2 * time.Second}, 39: {Need: 2, Lull: 19500 * time.Millisecond},
+		40: {Need: 4, Lull: 3 * time.Minute}, 400: {Need: 22, Lull: 6 * time.Minute},
+	} {
+		want.Step = time.Second / StepsPerTick
+		if got := RulesOf(hosttest.New(t, relays, 1).Directory()); got != want {
+			t.Errorf("%d relays: %+v, want %+v", relays, got, want)
+		}
+	}
+}

@@ -1,0 +1,129 @@
+package round
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"sync"
+	"time"
+
+	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/shared/directory"
+)
+
+const (
+	// Method carries a relay's question to an auditor.
+	Method peer.Method[Question, Answer] = "round.ask/1"
+	// gather carries an auditor's batch to the gatherer.
+	gather peer.Method[batch, News] = "round.gather/1"
+	// ping asks an auditor whether it can be the gatherer.
+	ping peer.Method[struct{}, struct{}] = "round.ping/1"
+
+	// maxHold is how long an auditor keeps a question that waits for news.
+	maxHold = 2 * time.Second
+	// slack is how much longer a node may take.
+	slack = 1500 * time.Millisecond
+	// maxOpen and perSecond bound one relay's questions at a node.
+	maxOpen, perSecond = 4, 100
+	// maxCarried keeps others' questions from filling a relay's own connection upstream.
+	maxCarried = 128
+)
+
+var (
+	errNoRelay   = errors.New("round: only a relay of the directory may ask")
+	errSignature = errors.New("round: bad signature")
+	errBusy      = errors.New("round: the relay has too many questions open")
+	errNoAuditor = errors.New("round: only an auditor may bring a batch")
+	errNoNews    = errors.New("round: this auditor has not reached the gatherer yet")
+	errNoWay     = errors.New("round: no auditor is in reach")
+)
+
+// Question is a relay's report, and its request for news.
+type Question struct {
+	_     struct{} `cbor:",toarray"`
+	Relay string
+	// Serial grows with each question, so that its answer cannot be replayed.
+	Serial uint64
+	Report Report
+	// Wait asks to be answered when the next round closes.
+	Wait bool
+	// Signature is there if the question goes through other relays.
+	Signature []byte
+}
+
+// Answer is the news, signed by an auditor if the question was signed.
+type Answer struct {
+	_         struct{} `cbor:",toarray"`
+	News      News
+	Auditor   string
+	Signature []byte
+}
+
+// batch is an auditor's one question for all its relays.
+type batch struct {
+	_         struct{} `cbor:",toarray"`
+	Round     uint64
+	Wait      bool
+	Questions []Question
+}
+
+func (q Question) message() []byte {
+	q.Signature = nil
+	return append([]byte("treepollen crowd 1\n"), peer.Encode(q)...)
+}
+
+func (a Answer) message(q Question) []byte {
+	return append(append([]byte("treepollen round 1\n"), peer.Encode(a.News)...), q.message()...)
+}
+
+func signedBy(d *directory.Directory, name string, role directory.Role, message, signature []byte) bool {
+	node, _ := d.Node(name)
+	return node.Role == role && ed25519.Verify(node.Key, message, signature)
+}
+
+// gate admits the questions that relays bring, their own or others'.
+type gate struct {
+	env    host.Env
+	shares *peer.Shares
+
+	mu   sync.Mutex
+	open map[asker]int
+}
+
+// asker keeps replays of a relay's questions from using up its room for direct ones.
+type asker struct {
+	relay  string
+	direct bool
+}
+
+func newGate(env host.Env) *gate {
+	return &gate{env: env, shares: peer.NewShares(perSecond, perSecond), open: map[asker]int{}}
+}
+
+// pass calls serve if q is its relay's, and within that relay's bounds. The bound on open
+// questions also ends one that goes round in a circle.
+func (g *gate) pass(ctx context.Context, from string, q Question, serve func() (Answer, error)) (Answer, error) {
+	d, who := g.env.Directory.Get(), asker{q.Relay, from == q.Relay}
+	if node, _ := d.Node(q.Relay); node.Role != directory.Relay {
+		return Answer{}, errNoRelay
+	}
+	if !who.direct && !signedBy(d, q.Relay, directory.Relay, q.message(), q.Signature) {
+		return Answer{}, errSignature
+	}
+	defer g.count(who, -1)
+	if g.count(who, 1) > maxOpen {
+		return Answer{}, errBusy
+	}
+	if err := g.shares.Wait(ctx, q.Relay, 1); err != nil {
+		return Answer{}, err
+	}
+	return serve()
+}
+
+func (g *gate) count(who asker, change int) int {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.open[who] += change
+	return g.open[who]
+}

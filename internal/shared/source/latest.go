@@ -1,0 +1,84 @@
+package source
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"net/http"
+	"time"
+
+	"keelstone.example/treepollen/head"
+)
+
+// poll is the log's last good answer, which spares most polls a body or a signature check.
+type poll struct {
+	body       []byte
+	conditions http.Header
+	logs       *head.Logs
+	head       head.Head
+}
+
+// Latest returns the head that the log serves now. The log must be one of logs.
+func (s *Source) Latest(ctx context.Context, logs *head.Logs) (latest head.Head, err error) {
+	path, open := s.latestRoute(logs)
+	r := request{path: path, limit: head.MaxRawSize, retries: &s.server.headRetries}
+	last := s.last.Load()
+	known := last != nil && last.logs == logs
+	if known {
+		r.conditions = last.conditions
+	}
+	err = s.server.get(Urgent(ctx), r, func(a answer) (err error) {
+		switch {
+		case a.unchanged:
+			latest = last.head
+			return nil
+		case known && bytes.Equal(a.body, last.body):
+			latest = last.head
+		default:
+			if latest, err = open(a.body); err != nil {
+				return err
+			}
+		}
+		if latest.LogID() != s.log.ID() {
+			return fmt.Errorf("the head is of another log, %q", latest.Origin())
+		}
+		s.last.Store(&poll{a.body, conditionsOf(a.header), logs, latest})
+		return nil
+	})
+	if err != nil {
+		return head.Head{}, err
+	}
+	s.signed.note(latest.Tree())
+	return latest, nil
+}
+
+func (s *Source) latestRoute(logs *head.Logs) (path string, open func([]byte) (head.Head, error)) {
+	switch s.log.API {
+	case head.APISumDB:
+		return "latest", logs.Open
+	case head.APIRFC6962:
+		return "ct/v1/get-sth", s.log.OpenSTH
+	case head.APISigsum:
+		return "get-tree-head", s.log.OpenSigsum
+	case head.APIRekor:
+		return "api/v1/log", func(body []byte) (head.Head, error) { return openRekor(logs, s.log.Origin, body) }
+	}
+	return "checkpoint", logs.Open
+}
+
+// conditionsOf returns the headers that ask whether an answer has changed. File
+// servers make both validators from whole seconds, so those of a file that has
+// only just been written could hide its next version.
+func conditionsOf(answer http.Header) http.Header {
+	conditions := http.Header{}
+	if modified, ok := parseDate(answer.Get("Last-Modified")); ok {
+		if dateOf(answer).Sub(modified) < 2*time.Second {
+			return nil
+		}
+		conditions.Set("If-Modified-Since", answer.Get("Last-Modified"))
+	}
+	if tag := answer.Get("ETag"); tag != "" {
+		conditions.Set("If-None-Match", tag)
+	}
+	return conditions
+}

@@ -1,0 +1,64 @@
+package source
+
+import (
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+)
+
+const (
+	minRetryAfter = time.Second
+	// maxRetryAfter stops one odd header from silencing a log for good.
+	maxRetryAfter = time.Hour
+)
+
+// dateLayouts are HTTP's three and those that servers send by mistake. RFC1123
+// also reads a date that ends in UTC.
+var dateLayouts = []string{time.RFC1123, time.RFC1123Z, time.RFC850, time.ANSIC, time.RFC3339}
+
+// asksForPause reports whether an answer is a refusal for the rate, and the
+// pause that it states, or 0.
+func asksForPause(status int, header http.Header) (time.Duration, bool) {
+	if status != http.StatusTooManyRequests && status != http.StatusServiceUnavailable && status != http.StatusForbidden {
+		return 0, false
+	}
+	pause, stated := retryAfter(header.Get("Retry-After"), dateOf(header))
+	return pause, stated || status == http.StatusTooManyRequests
+}
+
+// retryAfter parses a Retry-After header: seconds, a date, or a Unix time.
+func retryAfter(header string, now time.Time) (time.Duration, bool) {
+	header = strings.TrimSpace(header)
+	first, _, _ := strings.Cut(header, ",") // a proxy may have joined two headers
+	seconds, err := strconv.ParseFloat(first, 64)
+	if date, ok := parseDate(header); ok {
+		seconds = date.Sub(now).Seconds()
+	} else if err != nil || !(seconds >= 0) {
+		return 0, false
+	} else if dayAgo := float64(now.Add(-24 * time.Hour).Unix()); seconds > dayAgo {
+		seconds -= float64(now.Unix())
+	}
+	seconds = min(max(seconds, minRetryAfter.Seconds()), maxRetryAfter.Seconds())
+	return time.Duration(seconds * float64(time.Second)), true
+}
+
+func parseDate(text string) (time.Time, bool) {
+	if text == "" {
+		return time.Time{}, false
+	}
+	for _, layout := range dateLayouts {
+		if date, err := time.Parse(layout, text); err == nil {
+			return date, true
+		}
+	}
+	return time.Time{}, false
+}
+
+// dateOf is the time of an answer by the server's clock, which its other dates refer to.
+func dateOf(answer http.Header) time.Time {
+	if date, ok := parseDate(answer.Get("Date")); ok {
+		return date
+	}
+	return time.Now()
+}

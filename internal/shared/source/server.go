@@ -1,0 +1,161 @@
+package source
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"sync"
+	"time"
+
+	"keelstone.example/treepollen/internal/machine/clock"
+)
+
+const (
+	requestTimeout = 15 * time.Second
+	// One resource is requested up to attempts times, at doubling distances.
+	attempts   = 6
+	firstRetry = 20 * time.Millisecond
+)
+
+// statusError is an answer other than 200 that asks for no pause.
+type statusError int
+
+func (e statusError) Error() string { return fmt.Sprintf("HTTP status %d", int(e)) }
+
+// isMissing reports whether the log said that it has no such thing. Object stores
+// say that with 403 or 400 as well as 404.
+func isMissing(err error) bool {
+	status, ok := errors.AsType[statusError](err)
+	return ok && (status/100 == 4 || status == http.StatusNotImplemented)
+}
+
+// server makes bounded, polite requests to one log.
+type server struct {
+	prefix string
+	client http.Client
+	pace   pace
+	// Apart, so that good heads do not pay for retries of bad hashes.
+	headRetries, hashRetries retryBudget
+}
+
+type request struct {
+	path       string
+	limit      int64 // of the body
+	conditions http.Header
+	retries    *retryBudget
+}
+
+type answer struct {
+	body      []byte
+	header    http.Header
+	unchanged bool // since the request's conditions
+}
+
+func newServer(prefix string, client *http.Client) *server {
+	s := &server{prefix: prefix, client: *client}
+	_, guarded := client.Transport.(*transport)
+	s.client.CheckRedirect = redirectRule(guarded)
+	return s
+}
+
+// getHashes is get for a tile or a proof.
+func (s *server) getHashes(ctx context.Context, path string, limit int64, accept func(body []byte) error) error {
+	return s.get(ctx, request{path: path, limit: limit, retries: &s.hashRetries}, func(a answer) error { return accept(a.body) })
+}
+
+// get fetches r until accept takes the answer. It tries again after a short
+// pause, and after a body that makes no sense, but not after other failures.
+func (s *server) get(ctx context.Context, r request, accept func(answer) error) (err error) {
+	if s.prefix == "" {
+		return errNoURL
+	}
+	for attempt := range attempts {
+		if attempt > 0 && (!r.retries.spend() || !clock.Sleep(ctx, firstRetry<<(attempt-1))) {
+			break
+		}
+		var a answer
+		if a, err = s.sendInTurn(ctx, r); err != nil {
+			break
+		}
+		if err = accept(a); err == nil {
+			r.retries.earn()
+			return nil
+		}
+		if IsThrottled(err) { // accept has asked something else
+			break
+		}
+	}
+	return fmt.Errorf("%s: %w", r.path, err)
+}
+
+func (s *server) sendInTurn(ctx context.Context, r request) (answer, error) {
+	for attempt := range attempts {
+		turn, err := s.pace.await(ctx)
+		if attempt > 0 && IsThrottled(err) {
+			break
+		} else if err != nil {
+			return answer{}, err
+		}
+		status, a, err := s.send(ctx, r)
+		if err != nil {
+			return answer{}, err
+		}
+		if pause, refused := asksForPause(status, a.header); refused {
+			s.pace.refused(turn, pause)
+			continue
+		}
+		s.pace.served()
+		switch a.unchanged = status == http.StatusNotModified && len(r.conditions) > 0; {
+		case status != http.StatusOK && !a.unchanged:
+			return answer{}, statusError(status)
+		case int64(len(a.body)) > r.limit:
+			return answer{}, fmt.Errorf("the answer is longer than %d bytes", r.limit)
+		}
+		return a, nil
+	}
+	return answer{}, errTurnedAway
+}
+
+func (s *server) send(ctx context.Context, r request) (status int, a answer, err error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, s.prefix+"/"+r.path, nil)
+	if err != nil {
+		return 0, answer{}, err
+	}
+	maps.Copy(request.Header, r.conditions)
+	response, err := s.client.Do(request)
+	if err != nil {
+		return 0, answer{}, err
+	}
+	defer response.Body.Close()
+	// Reading error pages too keeps the connection reusable.
+	body, err := io.ReadAll(io.LimitReader(response.Body, r.limit+1))
+	return response.StatusCode, answer{body: body, header: response.Header}, err
+}
+
+// retryBudget lets good answers pay for the retries of senseless ones. A flaky
+// log gets its retries, and one that is broken for good gets each request once.
+type retryBudget struct {
+	mu    sync.Mutex
+	spent int
+}
+
+func (b *retryBudget) spend() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.spent >= 2*attempts {
+		return false
+	}
+	b.spent++
+	return true
+}
+
+func (b *retryBudget) earn() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.spent = max(0, b.spent-2)
+}

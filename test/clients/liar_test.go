@@ -1,0 +1,74 @@
+package clients
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/head/headtest"
+	"keelstone.example/treepollen/internal/command/nodedir"
+	"keelstone.example/treepollen/internal/machine/must"
+	"keelstone.example/treepollen/internal/shared/api"
+	"keelstone.example/treepollen/internal/shared/directory"
+)
+
+// The relay works with the log, so it has valid heads and proofs of the hidden branch.
+func TestLyingRelayCannotTakeTheEvidenceFromJavaScript(t *testing.T) {
+	keeper, auditorKey, other := nodedir.NewKey(), nodedir.NewKey(), headtest.NewSigner("other.example")
+	var signed, answer atomic.Value
+	relay := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Access-Control-Allow-Origin", "*")
+		if r.URL.Path == "/v1/directory" {
+			w.Write(signed.Load().([]byte))
+		} else {
+			w.Write(answer.Load().([]byte))
+		}
+	}))
+	defer relay.Close()
+	spec := directory.Spec{
+		Logs:  []head.LogConfig{signer.Config(), other.Config()},
+		Nodes: []directory.Node{{Name: "auditor", Role: directory.Auditor, Key: nodedir.Public(auditorKey), Addr: "auditor:1"}},
+	}
+	for _, name := range []string{"a", "b", "c"} {
+		spec.Nodes = append(spec.Nodes, directory.Node{Name: name, Role: directory.Relay, Key: nodedir.Public(nodedir.NewKey()), Addr: name + ":1", URL: relay.URL})
+	}
+	signed.Store(must.Get(directory.Sign(spec, keeper)).Bytes())
+
+	fork := history.Fork(3, 20, "fork")
+	cosigned := func(h head.Head) string {
+		return string(h.Bytes()) + string(head.NewCosigner("auditor", auditorKey).Cosign(h, time.Now()))
+	}
+	saying := func(common string, proof head.Proof) []byte {
+		said := api.Result{Status: api.Durable, Common: common, Proof: proof, Evidence: json.RawMessage(`{"heads": []}`)}
+		return must.Get(json.Marshal(api.Answer{Heads: []api.Result{said}, Forked: []string{signer.Config().Origin}}))
+	}
+	inEachEngine(t, func(t *testing.T, js engine) {
+		add := []string{string(signer.Sign(fork.Tree(10)))}
+		for i, step := range []struct {
+			answer []byte
+			cause  string
+		}{
+			{[]byte("<html>"), "not-taken"},
+			{[]byte(`{"heads": [null], "forked": 1}`), "not-taken"},
+			{[]byte(`{"heads": [{"status": "durable", "proof": [7]}], "pollen": [{}], "ticket": {}}`), "unknown-key"},
+			{saying("", nil), "no-proof"},
+			{saying(string(signer.Sign(fork.Tree(20))), fork.Proof(10, 20)), "no-quorum"},
+			{saying(cosigned(other.Head(fork.Tree(20))), fork.Proof(10, 20)), "bad-proof"},
+			{saying(cosigned(signer.Head(history.Tree(20))), history.Proof(10, 20)), "bad-proof"},
+			{saying(cosigned(signer.Head(history.Tree(3))), fork.Proof(3, 10)), "bad-proof"},
+			{saying(cosigned(signer.Head(fork.Tree(20))), fork.Proof(10, 20)), ""}, // Only the auditor's word lets it go.
+		} {
+			answer.Store(step.answer)
+			options := map[string]any{"keeper": directory.FormatKey(nodedir.Public(keeper)), "directory": relay.URL}
+			got := call[struct{ Causes, Evidence []string }](t, js, "round", map[string]any{"options": options, "storage": "victim", "add": add})
+			if add = nil; !slices.Equal(got.Causes, []string{step.cause}) || len(got.Evidence) > 0 {
+				t.Errorf("answer %d: got %+v, want %q", i, got, step.cause)
+			}
+		}
+	})
+}

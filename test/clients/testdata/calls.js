@@ -1,0 +1,25 @@
+// What the Go tests call, in Node and in Chromium. Each takes and gives JSON.
+
+import { Client, ForkError, Logs, consistent, cosigned, openDirectory, verifyEvidence } from "../../../client/js/treepollen.js";
+
+const each = (cases, check) => Promise.all(cases.map((one) => check(one).catch(() => "")));
+const tree = ({ N, Hash }) => ({ size: BigInt(N), root: Hash });
+
+export const heads = ({ logs, cases }) => ((logs = new Logs(logs)), each(cases, async (note) => (await logs.open(note)).checkpoint));
+export const evidence = ({ logs, cases }) => ((logs = new Logs(logs)), each(cases, async (text) => (await verifyEvidence(logs, text)).json));
+export const proofs = (cases) => Promise.all(cases.map(({ From, To, Proof }) => consistent(tree(From), tree(To), Proof)));
+export const quorums = ({ auditors, cases }) => Promise.all(cases.map((note) => cosigned(note, auditors, 2)));
+
+export const directories = (cases) => each(cases, async ([signed, keeper]) => {
+  const d = await openDirectory(signed, keeper);
+  return [d.serial, d.keeper, d.quorum, d.logs[0].origin, d.logs[0].keys, d.relays.length].join("|");
+});
+
+// round is one visit of a page, or one run of a program.
+export async function round({ options, add, storage: name }) {
+  const storage = { getItem: (key) => localStorage.getItem(name + key), setItem: (key, value) => localStorage.setItem(name + key, value) };
+  const client = new Client({ ...options, storage });
+  for (const note of add ?? []) await client.add(note);
+  const end = await client.pollinate().then((outcomes) => ({ outcomes, forks: [] }), (error) => (error instanceof ForkError ? error : Promise.reject(error)));
+  return { conflict: end.conflict, causes: end.outcomes.map((outcome) => outcome.cause ?? ""), evidence: end.forks.map((fork) => fork.json) };
+}
