@@ -36,7 +36,7 @@ func (d *desk) pollinateCT(ctx context.Context, x *exchange) {
 	var err error
 	if decode := func() { draft05, err = x.decodeSTHs() }; len(x.body) <= maxPooled {
 		decode()
-	} else if !d.checks.do(x.from, len(x.body), decode) {
+	} else if !d.checks.do(x.from, turnBytes, decode) {
 		x.failBusy()
 		return
 	}

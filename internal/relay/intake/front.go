@@ -33,15 +33,17 @@ type front struct {
 	other   http.Handler
 	reads   *queue
 	proxies visitor.Proxies
-	memory  *memory
-	metrics *metrics
-	log     *slog.Logger
+	// No other route can use up the memory of hand-ins.
+	memory, handInMemory *memory
+	metrics              *metrics
+	log                  *slog.Logger
 }
 
 func newFront(ctx context.Context, config Config) *front {
 	f := &front{
 		ctx: ctx, other: config.Other, reads: newQueue(readTurns), proxies: config.TrustedProxies,
-		memory: newMemory(messageMemory), metrics: newMetrics(config.Metrics), log: config.Log,
+		memory: newMemory(otherMemory), handInMemory: newMemory(messageMemory),
+		metrics: newMetrics(config.Metrics), log: config.Log,
 	}
 	if config.Backend != nil {
 		f.desk = newDesk(config.Backend, f.metrics)
@@ -94,6 +96,7 @@ func (f *front) route(request *fasthttp.RequestCtx, x *exchange) (read bool) {
 	isCT := string(path) == honeybeePath || string(path) == gossipPath
 	isHandIn := f.desk != nil && request.IsPost() && (isCT || string(path) == api.PollinatePath)
 	if isHandIn {
+		x.memory = f.handInMemory
 		defer f.metrics.countHandIn(x)
 	}
 	defer x.holdAnswer()

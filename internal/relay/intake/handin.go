@@ -18,11 +18,11 @@ const (
 	// each connection of the proxy in examples/nginx, so that in an overload the proxy fills
 	// first, and spares the relay the cost of saying "retry".
 	queueBytes = 10 << 20
-	// A head takes checkBytes of the queue beside its own, for the work that it is.
+	// A head takes checkBytes of the late queue beside its own, for the work that it is.
 	checkBytes = 512
 	// turnHeads is how many heads a source has checked in one turn.
 	turnHeads = 8
-	// turnBytes is the least that a turn takes, or small ones would hold all connections.
+	// turnBytes is what a turn takes, however long its heads: the memory of hand-ins has counted those.
 	turnBytes = 8 << 10
 	// Heads that were turned away unread are read with one part in lateParts of a core.
 	lateParts = 16
@@ -36,11 +36,13 @@ type desk struct {
 	// checks has the work that clients wait for. late has heads that got "retry" or 429
 	// unread: each may be a fork whose client never comes back.
 	checks, late *queue
-	pollen       atomic.Pointer[snapshot]
+	// collects has the tickets, so that they take no room from hand-ins.
+	collects *queue
+	pollen   atomic.Pointer[snapshot]
 }
 
 func newDesk(backend Backend, m *metrics) *desk {
-	return &desk{backend: backend, metrics: m, flood: newFloodMeter(), checks: newQueue(queueBytes), late: newQueue(queueBytes / 2)}
+	return &desk{backend: backend, metrics: m, flood: newFloodMeter(), checks: newQueue(queueBytes), late: newQueue(queueBytes / 2), collects: newQueue(queueBytes)}
 }
 
 // decide gives every item of x its result. It reports false if it has refused the whole request.
@@ -114,7 +116,7 @@ func (d *desk) check(x *exchange, logs *head.Logs, items []*item) {
 	var done sync.WaitGroup
 	var blamed atomic.Bool
 	add := func(at place, turn []*item) bool {
-		return d.checks.add(job{at: at, bytes: max(bytesOf(turn), turnBytes), done: &done, run: func() {
+		return d.checks.add(job{at: at, bytes: turnBytes, done: &done, run: func() {
 			for _, it := range turn {
 				if d.flood.flooding(x.from, x.suspect || blamed.Load()) {
 					return
@@ -138,13 +140,6 @@ func (d *desk) check(x *exchange, logs *head.Logs, items []*item) {
 	}
 	done.Wait()
 	x.suspect = x.suspect || blamed.Load()
-}
-
-func bytesOf(items []*item) (total int) {
-	for _, it := range items {
-		total += len(it.raw) + checkBytes
-	}
-	return total
 }
 
 // readLater passes the items on, if they prove valid, with nobody waiting. Bad ones are not

@@ -5,8 +5,12 @@ import (
 	"sync"
 )
 
-// messageMemory is for all large requests and answers together.
-const messageMemory = 16 << 20
+const (
+	// messageMemory is for the large requests and answers of hand-ins, and otherMemory for those of all other routes.
+	messageMemory, otherMemory = 16 << 20, 8 << 20
+	// A source is light while it holds no more than an ordinary hand-in with its answer.
+	lightSource = 4 * maxPooled
+)
 
 // A memory shares the bytes of large messages among sources. A slow client gives nothing
 // back, so a share of what is free would not do: a dozen sources, one after the other,
@@ -17,7 +21,7 @@ type memory struct {
 	mu      sync.Mutex
 	holders map[*holder]struct{}
 	held    map[source]int
-	// leaving is what closed connections have not given back yet. It has a bound of its own.
+	// leaving is what closed connections have not given back yet.
 	used, leaving int
 }
 
@@ -33,16 +37,22 @@ func newMemory(size int) *memory {
 	return &memory{size: size, holders: map[*holder]struct{}{}, held: map[source]int{}}
 }
 
-// take reports false if no other source holds more than h's would.
+// take reports false if there is no room, and none can be made at a heavier source's cost.
 func (m *memory) take(h *holder, bytes int) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if h.closed {
+	// Flooders push each other out faster than a starved relay frees what they held. They stop
+	// short of a reserve, or they would stop everybody.
+	limit := 2 * m.size
+	if m.held[h.from]+bytes <= lightSource {
+		limit += m.size / 2
+	}
+	if h.closed || m.used+m.leaving+bytes > limit {
 		return false
 	}
 	for m.used+bytes > m.size {
 		victim := m.heaviest()
-		if victim == nil || m.held[victim.from] <= m.held[h.from]+bytes || m.leaving > m.size {
+		if victim == nil || m.held[victim.from] <= m.held[h.from]+bytes {
 			return false
 		}
 		m.remove(victim)

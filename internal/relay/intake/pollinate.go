@@ -44,7 +44,7 @@ func (d *desk) collect(x *exchange) {
 	switch {
 	case ticket == "":
 		x.fail(http.StatusBadRequest, `the body must be the "ticket" of a hand-in's answer`)
-	case !d.checks.do(x.from, turnBytes+len(ticket), func() { heads, known = d.backend.Collect(ticket) }):
+	case !d.collects.do(x.from, turnBytes, func() { heads, known = d.backend.Collect(ticket) }):
 		x.failBusy()
 	case !known:
 		x.fail(http.StatusNotFound, "the ticket is unknown or forgotten; hand the heads in again")

@@ -100,5 +100,6 @@ func (f *front) startWorkers(workers *sync.WaitGroup) {
 	const maxWorkers = 8
 	for range min(runtime.GOMAXPROCS(0), maxWorkers) {
 		workers.Go(func() { f.desk.checks.work(f.ctx, 1, f.guard) })
+		workers.Go(func() { f.desk.collects.work(f.ctx, 1, f.guard) })
 	}
 }
