@@ -6,9 +6,14 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 )
+
+// lastWords is how long a failed store has to say why it stops.
+const lastWords = 5 * time.Second
 
 // Disk is the Store of a real node, on Pebble.
 type Disk struct {
@@ -17,6 +22,11 @@ type Disk struct {
 	log *slog.Logger
 
 	filter filter
+	chain  chain
+
+	opened       atomic.Bool
+	watchdog     watchdog
+	stopWatchdog func()
 
 	cache        *pebble.Cache
 	releaseCache func()
@@ -25,6 +35,7 @@ type Disk struct {
 
 // Close flushes and closes the store. Nothing may use it afterwards.
 func (d *Disk) Close() error {
+	defer d.stopWatchdog()
 	d.filter.closing.Store(true)
 	d.filter.scans.Wait()
 	return d.db.Close()
@@ -35,6 +46,8 @@ func (d *Disk) check(err error) {
 	if err == nil {
 		return
 	}
+	// The log may be on the same disk, or go to a full pipe.
+	time.AfterFunc(lastWords, func() { os.Exit(1) })
 	if pebble.IsCorruptionError(err) {
 		markDamaged(d.dir, d.log)
 	}
@@ -97,6 +110,8 @@ func (d *Disk) commit(b *Batch, durability *pebble.WriteOptions) {
 			d.check(fmt.Errorf("writing: %v", cause))
 		}
 	}()
+	d.link()
+	defer d.link() // This commit may be the one that begins a log.
 	d.filter.writing.RLock()
 	defer d.filter.writing.RUnlock()
 	batch := d.db.NewBatch()

@@ -21,9 +21,8 @@ func TestUnsyncedWritesToAFullDiskEndTheProcess(t *testing.T) {
 	}
 }
 
-// If the error meets a change of Pebble's log file, the runtime ends the process first.
 func TestUnsyncedWritesToABrokenDiskEndTheProcess(t *testing.T) {
-	if status, output := failWrites(t, syscall.EIO); status == 0 || !strings.Contains(output, "the disk failed; stopping") && !strings.Contains(output, "rotateWAL") {
+	if status, output := failWrites(t, syscall.EIO); status != 1 || !strings.Contains(output, "the disk failed; stopping") {
 		t.Errorf("the process ended with status %d:\n%s", status, output)
 	}
 }

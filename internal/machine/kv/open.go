@@ -2,6 +2,7 @@ package kv
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -9,7 +10,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -58,13 +58,24 @@ func WithLargeCache(on bool) Option {
 // OpenDisk opens or creates the store in dir. A damaged store is moved to
 // dir.damaged and replaced by an empty one, which the node fills from its peers.
 func OpenDisk(dir string, log *slog.Logger, options ...Option) (*Disk, error) {
-	d := &Disk{dir: dir, log: log}
+	ctx, stop := context.WithCancel(context.Background())
+	d := &Disk{dir: dir, log: log, stopWatchdog: stop}
+	go func() { d.check(d.watchdog.run(ctx)) }()
+	if err := d.openOrReplace(options); err != nil {
+		stop()
+		return nil, err
+	}
+	return d.checkFormat()
+}
+
+func (d *Disk) openOrReplace(options []Option) error {
+	dir, log := d.dir, d.log
 	if _, err := os.Stat(filepath.Join(dir, damageMarker)); err != nil {
 		if err = d.open(options); err == nil {
-			return d.checkFormat()
+			return nil
 		}
 		if !isDamage(err) {
-			return nil, fmt.Errorf("the store in %s does not open, and is left as it is: %w\n"+
+			return fmt.Errorf("the store in %s does not open, and is left as it is: %w\n"+
 				"Mend the cause and start again. If that cannot be done, move the folder away, and the node fills a new one from its peers", dir, err)
 		}
 		log.Error("the store does not open", "dir", dir, "err", err)
@@ -72,12 +83,12 @@ func OpenDisk(dir string, log *slog.Logger, options ...Option) (*Disk, error) {
 	aside := filepath.Clean(dir) + ".damaged"
 	log.Error("the store is damaged; starting on an empty one", "moved_to", aside)
 	if err := errors.Join(os.RemoveAll(aside), os.Rename(dir, aside)); err != nil {
-		return nil, fmt.Errorf("moving the damaged store aside: %w", err)
+		return fmt.Errorf("moving the damaged store aside: %w", err)
 	}
 	if err := d.open(options); err != nil {
-		return nil, fmt.Errorf("creating the store in %s: %w", dir, err)
+		return fmt.Errorf("creating the store in %s: %w", dir, err)
 	}
-	return d.checkFormat()
+	return nil
 }
 
 // isDamage reports whether err shows that the store's files are bad. Any other error
@@ -91,7 +102,7 @@ func isDamage(err error) bool {
 		return strings.HasPrefix(name, "MANIFEST-") || strings.HasSuffix(name, ".sst")
 	}
 	// Pebble has no error values for a table that is missing or cut short.
-	return pebble.IsCorruptionError(err) || errors.Is(err, errNoManifest) ||
+	return pebble.IsCorruptionError(err) || errors.Is(err, errNoManifest) || errors.Is(err, errGap) ||
 		strings.Contains(err.Error(), "unknown to the objstorage provider") || strings.Contains(err.Error(), "object size mismatch")
 }
 
@@ -119,6 +130,7 @@ func (d *Disk) open(options []Option) (err error) {
 				}
 				d.check(err)
 			},
+			WALCreated: func(pebble.WALCreateInfo) { d.chain.due.Store(true) },
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				markDamaged(d.dir, d.log)
 				d.check(info.Details)
@@ -140,16 +152,25 @@ func (d *Disk) open(options []Option) (err error) {
 			return errNoManifest
 		}
 	}
-	// Pebble has several ways to crash on a full disk, so an open store stops at the first write that finds one.
-	var opened atomic.Bool
-	o.FS = vfs.OnDiskFull(o.FS, func() {
-		if opened.Load() {
-			d.check(syscall.ENOSPC)
+	o.FS = failStopFS{o.FS, d}
+	if d.db, err = pebble.Open(d.dir, o); err != nil {
+		return err
+	}
+	if err := d.checkChain(); err != nil {
+		return errors.Join(err, d.db.Close())
+	}
+	d.opened.Store(true)
+	d.link()
+	if _, older := d.Get(Key(SpaceFormat)); older && d.chain.last == 1 {
+		// Its records are older than any link. Opening it again moves the first link from
+		// its log into a table after theirs, so that it is lost if they are.
+		d.opened.Store(false)
+		if err := d.db.Close(); err != nil {
+			return err
 		}
-	})
-	d.db, err = pebble.Open(d.dir, o)
-	opened.Store(err == nil)
-	return err
+		return d.open(options)
+	}
+	return nil
 }
 
 func (d *Disk) checkFormat() (*Disk, error) {
