@@ -20,6 +20,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -100,27 +101,44 @@ func Open(config Config) (*Client, error) {
 	return c, nil
 }
 
+// Salvage is for when [Open] fails on a state file that is locked, damaged or out of reach. Its
+// client has what can be read of the file, and offers that to relays. It never writes, so
+// whatever would save returns the cause.
+func Salvage(config Config, cause error) (*Client, error) {
+	path := config.StateFile
+	config.StateFile = ""
+	c, err := Open(config)
+	if err != nil {
+		return nil, err
+	}
+	c.file = &stateFile{unusable: cause}
+	if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() {
+		data, _ := os.ReadFile(path)
+		c.state = config.salvage(data)
+	}
+	return c, nil
+}
+
 // Close releases the state file.
 func (c *Client) Close() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.closed = true
-	if c.file == nil {
+	if c.file == nil || c.file.unusable != nil {
 		return nil
 	}
 	return c.file.lock.Unlock()
 }
 
 // Add holds a head. When it returns nil, the head is synced to the state file.
+// If only the write fails, the head is held in memory, and the next round offers it.
 // The client never drops or refuses a head to save room: any could be the evidence.
 func (c *Client) Add(h head.Head) error {
 	return c.update(func(s *state) error {
 		if _, ok := s.logs.ByOrigin(h.Origin()); !ok {
 			return fmt.Errorf("the client does not know the log %q", h.Origin())
 		}
-		if !slices.ContainsFunc(s.held, func(held Held) bool { return held.Head.ID() == h.ID() }) {
-			s.hold(Held{Head: h})
-		}
+		s.hold(Held{Head: h})
 		return nil
 	})
 }
@@ -134,6 +152,9 @@ func (c *Client) SetAside() int { return len(c.current().headsAside) }
 
 // hold keeps the heads sorted, so that their order tells nothing.
 func (s *state) hold(h Held) {
+	if slices.ContainsFunc(s.held, func(held Held) bool { return held.Head.ID() == h.Head.ID() }) {
+		return
+	}
 	at, _ := slices.BinarySearchFunc(s.held, h, func(a, b Held) int { return bytes.Compare(a.Head.Bytes(), b.Head.Bytes()) })
 	s.held = slices.Insert(s.held, at, h)
 	if at, known := slices.BinarySearch(s.used, h.Head.Origin()); !known {
@@ -148,7 +169,8 @@ func (c *Client) current() state {
 	return c.state
 }
 
-// update changes a copy of the state, and adopts the copy once it is on disk.
+// update changes the state and saves it. The change holds even if the save fails: a
+// full disk must not keep a head from relays, or hide a fork.
 func (c *Client) update(change func(*state) error) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -159,11 +181,8 @@ func (c *Client) update(change func(*state) error) error {
 	if err := change(&next); err != nil {
 		return err
 	}
-	if c.file != nil {
-		if err := c.file.save(next); err != nil {
-			return err
-		}
+	if c.state = next; c.file == nil {
+		return nil
 	}
-	c.state = next
-	return nil
+	return c.file.save(next)
 }

@@ -213,8 +213,15 @@ func TestFailedWriteIsReported(t *testing.T) {
 	dir := t.TempDir()
 	c := open(t, config(network{}.relays("relay"), filepath.Join(dir, "state")))
 	must.Get(0, os.RemoveAll(dir))
-	if err := c.Add(victim); err == nil || len(c.Held()) > 0 {
-		t.Errorf("got %v, held: %v", err, c.Held())
+	for range 2 {
+		if err := c.Add(victim); err == nil {
+			t.Error("a head that is not on disk was said to be")
+		}
+	}
+	must.Do(os.Mkdir(dir, 0o700))
+	must.Do(errors.Join(c.Add(victim), c.Close()))
+	if held := open(t, config(network{}.relays("relay"), filepath.Join(dir, "state"))).Held(); len(held) != 1 {
+		t.Errorf("once it could be written, the file holds %v", held)
 	}
 }
 

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -10,6 +9,7 @@ import (
 
 	"keelstone.example/treepollen/evidence"
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/strictjson"
 	"keelstone.example/treepollen/internal/shared/api"
 )
 
@@ -100,7 +100,7 @@ func (r *round) fetchNews(ctx context.Context, s state) {
 			continue
 		}
 		var page api.Forks
-		if status, data, _ := r.relays.request(ctx, relay, newsPath, nil); status != http.StatusOK || json.Unmarshal(data, &page) != nil {
+		if status, data, _ := r.relays.request(ctx, relay, newsPath, nil); status != http.StatusOK || strictjson.Unmarshal(data, &page) != nil {
 			continue
 		}
 		for _, piece := range page.Forks {

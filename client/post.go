@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +12,7 @@ import (
 	"net/url"
 	"strings"
 
+	"keelstone.example/treepollen/internal/machine/strictjson"
 	"keelstone.example/treepollen/internal/shared/api"
 )
 
@@ -67,7 +67,7 @@ func (r Relays) post(ctx context.Context, relay string, body []byte, wantPollen 
 	}
 	var answer api.Answer
 	hasResults := status == http.StatusOK || status == http.StatusUnprocessableEntity || status == http.StatusServiceUnavailable
-	if hasResults && json.Unmarshal(data, &answer) == nil && len(answer.Heads) > 0 {
+	if hasResults && strictjson.Unmarshal(data, &answer) == nil && len(answer.Heads) > 0 {
 		return &answer, nil
 	}
 	return nil, rejection(status, data)
@@ -75,7 +75,7 @@ func (r Relays) post(ctx context.Context, relay string, body []byte, wantPollen 
 
 func rejection(status int, data []byte) error {
 	var said api.Error
-	if json.Unmarshal(data, &said) == nil && said.Error != "" {
+	if strictjson.Unmarshal(data, &said) == nil && said.Error != "" {
 		return fmt.Errorf("HTTP %d: %.200q", status, said.Error)
 	}
 	return fmt.Errorf("HTTP %d, and not the answer of a node", status)

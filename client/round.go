@@ -51,6 +51,9 @@ type round struct {
 	tickets  []ticket
 	forks    []Fork              // verified in this round
 	forked   map[string][]string // by relay: the logs that it says have forked
+	// lastChance is set if the state cannot be saved. No later round may then make up
+	// for a relay that acknowledges a head and drops it, so unproven heads go to all.
+	lastChance bool
 }
 
 // Pollinate runs one round. It hands each head to one relay after another, until
@@ -59,7 +62,8 @@ type round struct {
 //
 // The error wraps [ErrConflict] or [ErrForked] while [Client.Forks] has evidence,
 // and [ErrFull] while a log's heads pile up. Any other error means that some head
-// was not taken, or that the directory is out of date. The outcomes are valid either way.
+// was not taken, that the state is not saved, or that the directory is out of date. The
+// outcomes are valid either way.
 func (c *Client) Pollinate(ctx context.Context) ([]Outcome, error) {
 	var refreshErr error
 	if !c.refreshed.Load() {
@@ -67,9 +71,10 @@ func (c *Client) Pollinate(ctx context.Context) ([]Outcome, error) {
 	}
 	c.refreshed.Store(false)
 	r, err := c.startRound()
-	if err != nil {
+	if errors.Is(err, ErrClosed) {
 		return nil, err
 	}
+	r.lastChance = err != nil
 	handInErr := r.handIn(ctx)
 	if handInErr != nil && c.config.Keeper != "" && c.config.Directory != "" {
 		// Relays that have left the network may still run, and serve their last directory.
@@ -77,7 +82,7 @@ func (c *Client) Pollinate(ctx context.Context) ([]Outcome, error) {
 	}
 	r.fetchNews(ctx, c.current())
 	// Evidence goes to the disk before the wait.
-	if err = c.update(r.apply); err == nil && len(r.tickets) > 0 {
+	if err = c.update(r.apply); !errors.Is(err, ErrClosed) && len(r.tickets) > 0 {
 		r.followTickets(ctx, cmp.Or(c.config.Wait, DefaultWait))
 		err = c.update(r.apply)
 	}
@@ -85,10 +90,7 @@ func (c *Client) Pollinate(ctx context.Context) ([]Outcome, error) {
 	if handInErr == nil && len(r.relays.URLs) > 0 && !slices.ContainsFunc(r.outcomes, lacksKeys) {
 		refreshErr = nil // The directory in use did its job.
 	}
-	s := c.current().clone()
-	if err != nil {
-		_ = r.apply(&s) // A full disk must not hide a fork.
-	}
+	s := c.current()
 	return r.outcomes, errors.Join(s.forkError(), refreshErr, handInErr, err, s.fullError(cmp.Or(c.config.HeadsPerLog, DefaultHeadsPerLog)))
 }
 

@@ -2,13 +2,16 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/gofrs/flock"
 
@@ -100,9 +103,15 @@ type stateFile struct {
 	path  string
 	lock  *flock.Flock // on a file of its own, since each save replaces the state file
 	saved []byte
+	// unusable is why a salvaged client cannot save.
+	unusable error
 }
 
 func lockStateFile(path string) (*stateFile, error) {
+	path, err := filepath.Abs(path) // The program may change its folder.
+	if err != nil {
+		return nil, err
+	}
 	// A save replaces whatever has the name, be it a link or a device.
 	if target, err := filepath.EvalSymlinks(path); err == nil {
 		path = target
@@ -117,6 +126,7 @@ func lockStateFile(path string) (*stateFile, error) {
 	case !ok:
 		return nil, fmt.Errorf("%s: %w", path, ErrLocked)
 	}
+	safefile.RemoveDrafts(path)
 	return &stateFile{path: path, lock: lock}, nil
 }
 
@@ -143,15 +153,58 @@ func parseState(data []byte) (stored storedState, err error) {
 	switch err := json.Unmarshal(data, &stored); {
 	case stored.Version > stateVersion:
 		return stored, fmt.Errorf("has version %d, but this program reads version %d", stored.Version, stateVersion)
-	case err != nil || stored.Version != stateVersion || stored.Heads == nil:
+	case err != nil || stored.Version != stateVersion || stored.Heads == nil || !stored.isAllOf(data):
 		return stored, errDamaged
 	}
 	return stored, nil
 }
 
+// isAllOf reports whether a save would keep everything in data. Decoding passes over
+// a member whose name is damaged, or comes twice.
+func (stored storedState) isAllOf(data []byte) bool {
+	strict := json.NewDecoder(bytes.NewReader(data))
+	strict.DisallowUnknownFields()
+	read := map[string]bool{}
+	for _, h := range stored.Heads {
+		read[h.Checkpoint] = true
+	}
+	for _, fork := range stored.Forks {
+		read[fork.Own] = true
+	}
+	return strict.Decode(new(storedState)) == nil && !slices.ContainsFunc(headsIn(data), func(h storedHead) bool { return !read[h.Checkpoint] })
+}
+
+// memberText matches a string that is a member's value. The heads in evidence, which may be a relay's, are not.
+var memberText = regexp.MustCompile(`[^\\]":\s*("(?:[^"\\\n]|\\.)*")`)
+
+// headsIn finds the client's own heads in a file that need not be valid JSON.
+func headsIn(data []byte) (heads []storedHead) {
+	for _, match := range memberText.FindAllSubmatch(data, -1) {
+		var text string
+		if json.Unmarshal(match[1], &text) == nil && strings.Contains(text, "\n\n— ") {
+			heads = append(heads, storedHead{Checkpoint: text})
+		}
+	}
+	return heads
+}
+
+// salvage returns as much of a state file as verifies.
+func (config Config) salvage(data []byte) state {
+	stored, err := parseState(data)
+	if err != nil {
+		stored.Heads = headsIn(data)
+	}
+	s, err := config.restore(stored)
+	if err != nil {
+		stored.Directory = storedDirectory{}
+		s, _ = config.restore(stored) // Only a directory can fail.
+	}
+	return s
+}
+
 func (f *stateFile) save(s state) error {
 	stored, err := s.store()
-	if err != nil {
+	if err := cmp.Or(f.unusable, err); err != nil {
 		return err
 	}
 	data, err := json.MarshalIndent(stored, "", "  ")

@@ -54,13 +54,6 @@ func (r Relays) Submit(ctx context.Context, heads [][]byte) ([]Result, error) {
 	return r.walk(ctx, heads, nil)
 }
 
-// Submit hands in a head once, and takes the relays' word. It is the last resort
-// for a head that [Client.Add] could not write.
-func (c *Client) Submit(ctx context.Context, h head.Head) Result {
-	results, _ := c.relays(c.current()).Submit(ctx, [][]byte{head.InSeries(h.Bytes())})
-	return results[0]
-}
-
 // walk offers each relay in turn the heads that are not done yet. In a round it
 // asks for pollen, and takes no refusal without a proof.
 func (r Relays) walk(ctx context.Context, heads [][]byte, round *round) ([]Result, error) {
@@ -83,7 +76,7 @@ func (r Relays) walk(ctx context.Context, heads [][]byte, round *round) ([]Resul
 			failures = append(failures, fmt.Errorf("%s: %w", url, cmp.Or(err, errNotTaken)))
 		}
 	}
-	if len(open) == 0 {
+	if !slices.ContainsFunc(open, func(i int) bool { return w.results[i].Status != Durable }) {
 		return w.results, nil
 	}
 	return w.results, cmp.Or(errors.Join(append(failures, ctx.Err())...), errNoRelay)
@@ -127,9 +120,11 @@ func (w *walker) visit(ctx context.Context, url string, open []int) ([]int, erro
 			w.round.hear(url, open[:n], answer)
 		}
 		for i, said := range answer.Heads {
-			w.results[open[i]] = Result{
-				Status: said.Status, Reason: said.Reason, Detail: said.Detail, Relay: url,
-				OverBudget: said.OverBudget || said.Reason == api.HeadRate, Alleged: said.Evidence != nil,
+			if w.results[open[i]].Status != Durable {
+				w.results[open[i]] = Result{
+					Status: said.Status, Reason: said.Reason, Detail: said.Detail, Relay: url,
+					OverBudget: said.OverBudget || said.Reason == api.HeadRate, Alleged: said.Evidence != nil,
+				}
 			}
 			if !w.done(open[i], said.Status) {
 				left = append(left, open[i])
@@ -144,7 +139,7 @@ func (w *walker) done(index int, status string) bool {
 	if w.round == nil {
 		return status != Retry
 	}
-	return status == Durable || w.round.proven(index)
+	return status == Durable && !w.round.lastChance || w.round.proven(index)
 }
 
 // pack returns a body with the first n open heads: as many as one hand-in may hold.

@@ -2,11 +2,11 @@ package client
 
 import (
 	"context"
-	"encoding/json"
 	"net/http"
 	"slices"
 	"time"
 
+	"keelstone.example/treepollen/internal/machine/strictjson"
 	"keelstone.example/treepollen/internal/shared/api"
 )
 
@@ -71,7 +71,7 @@ func (r *round) collect(ctx context.Context, t ticket) {
 		}
 		clear(t.open)
 	}
-	if status != http.StatusOK || json.Unmarshal(data, &collection) != nil || len(collection.Heads) != t.heads {
+	if status != http.StatusOK || strictjson.Unmarshal(data, &collection) != nil || len(collection.Heads) != t.heads {
 		return
 	}
 	for i, at := range t.open {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/strictjson"
 )
 
 // MaxSize bounds the evidence that nodes take, as [Evidence.MarshalJSON] writes it: with
@@ -78,13 +79,12 @@ func decode(data []byte) (document, error) {
 		return document{}, fmt.Errorf("evidence may have at most %d bytes", maxFileSize)
 	}
 	var doc document
-	var wrongType *json.UnmarshalTypeError
-	switch err := json.Unmarshal(bytes.TrimPrefix(data, []byte("\ufeff")), &doc); {
+	switch err := strictjson.Members(bytes.TrimPrefix(data, []byte("\ufeff")), map[string]any{
+		"version": &doc.Version, "origin": &doc.Origin, "heads": &doc.Heads, "size": &doc.Size, "roots": &doc.Roots, "proofs": &doc.Proofs,
+	}); {
 	case doc.Version != 0 && doc.Version != formatVersion:
 		return document{}, fmt.Errorf("the evidence has version %d, but this program reads version %d", doc.Version, formatVersion)
-	case errors.As(err, &wrongType) && wrongType.Field != "":
-		return document{}, fmt.Errorf("%s: unexpected JSON %.40s", wrongType.Field, wrongType.Value)
-	case err != nil && wrongType == nil:
+	case err != nil:
 		return document{}, fmt.Errorf("not the JSON of one evidence object: %w", err)
 	case len(doc.Heads) != 2 || len(doc.Roots) != 2 || len(doc.Proofs) != 2:
 		return document{}, errors.New(`want one evidence object, with two each of "heads", "roots" and "proofs"`)

@@ -26,11 +26,12 @@ export class Round {
     return { ...json, status: answer?.status };
   }
 
-  // handIn reports whether every head was acknowledged or proven.
-  async handIn(relays) {
-    const open = () => this.outcomes.filter((outcome) => outcome.status !== "durable" && !outcome.coveredBy);
+  // handIn reports whether every head was acknowledged or proven. If rounds cannot be counted, the
+  // same relay may come first each time and drop the heads, so toAll goes on after an acknowledgement.
+  async handIn(relays, toAll) {
+    const open = (orTaken) => this.outcomes.filter((outcome) => (orTaken || outcome.status !== "durable") && !outcome.coveredBy);
     for (const relay of relays) {
-      for (const left = open(); left.length > 0; ) {
+      for (const left = open(toAll); left.length > 0; ) {
         let size = 0;
         const over = left.findIndex(({ head }, i) => (size += new Blob([inSeries(head)]).size + 1) > MAX_BODY && i > 0);
         if (!(await this.#offer(relay, left.splice(0, Math.min(MAX_HEADS, over < 0 ? left.length : over))))) break;

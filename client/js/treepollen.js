@@ -7,7 +7,18 @@ import { Logs, consistent, cosigned, verifyEvidence } from "./verify.js";
 
 export { Logs, consistent, cosigned, openDirectory, verifyEvidence };
 
-const RELAYS_PER_ROUND = 8, MAX_ANSWER = 8 << 20;
+const RELAYS_PER_ROUND = 8, MAX_ANSWER = 8 << 20, MAX_VALUES = 1 << 17;
+
+// Parsed, a value of three bytes can take a hundred.
+function valuesIn(json) {
+  let values = 0;
+  for (let i = 0, quoted = false; i < json.length; i++) {
+    if (json[i] === '"') quoted = !quoted;
+    else if (quoted && json[i] === "\\") i++;
+    else if (!quoted && ",[{".includes(json[i])) values++;
+  }
+  return values;
+}
 
 /** Thrown by a round while there is verified evidence against a log that the client uses. */
 export class ForkError extends Error {
@@ -53,30 +64,34 @@ export class Client {
 
   /** Runs one round, and gives {head, rounds, status, coveredBy, cause, overBudget} for each head. */
   async pollinate() {
+    // A full storage must not keep the heads from relays, or hide a fork.
+    let unsaved;
+    const update = (change) => this.#update(change, (error) => (unsaved = error));
     const before = await this.#network();
-    const rounds = await this.#update((state) => state.rounds++);
+    const rounds = await update((state) => state.rounds++);
     const tried = this.#relays(before, rounds);
     const refreshed = await orNull(this.refresh(tried));
     const network = await this.#network();
     const relays = network.serial === before.serial ? tried : this.#relays(network, rounds);
 
     const round = new Round(network, (...request) => this.#request(...request));
-    for (const held of await this.#update((state) => state.heads.map((held) => (held.rounds++, held)))) {
+    for (const held of await update((state) => state.heads.map((held) => (held.rounds++, held)))) {
       const head = await orNull(network.logs.open(held.checkpoint)); // One under a removed key waits for it.
       if (head) round.outcomes.push({ head, rounds: held.rounds, status: "retry", cause: "not-taken", overBudget: false });
     }
     // Relays that have left the network may still run, and serve their last directory.
-    if (!(await round.handIn(relays)) && refreshed) await orNull(this.refresh([]));
-    await round.fetchNews(relays, await this.#forks(network));
-    await this.#update((state) => round.apply(state));
+    if (!(await round.handIn(relays, Boolean(unsaved))) && refreshed) await orNull(this.refresh([]));
+    await round.fetchNews(relays, await this.#forks(network, await update((state) => state.forks)));
+    await update((state) => round.apply(state));
     await round.followTickets(this.#options.wait);
-    const used = await this.#update((state) => (round.apply(state), state.logs));
+    const state = await update((state) => (round.apply(state), state));
 
-    const forks = (await this.#forks(network)).filter((fork) => used.includes(fork.origin));
+    const forks = (await this.#forks(network, state.forks)).filter((fork) => state.logs.includes(fork.origin));
     for (const outcome of round.outcomes) {
       if (forks.some((fork) => fork.own === outcome.head.checkpoint)) outcome.cause = "conflicts";
     }
     if (forks.length > 0) throw new ForkError(forks, round.outcomes);
+    if (unsaved) throw unsaved;
     return round.outcomes;
   }
 
@@ -120,21 +135,24 @@ export class Client {
     return drawn.sort(([a], [b]) => a - b).slice(0, RELAYS_PER_ROUND).map(([, url]) => url);
   }
 
-  async #forks(network) {
+  async #forks(network, stored) {
     const verified = async ({ own, evidence }) => ({ own, ...(await verifyEvidence(network.logs, evidence)) });
-    const stored = await this.#update((state) => state.forks);
     return (await Promise.all(stored.map((fork) => orNull(verified(fork))))).filter(Boolean);
   }
 
   // Each change reads the storage afresh, under a lock, since other tabs may share it.
-  #update(change) {
+  #update(change, onUnsaved = (error) => Promise.reject(error)) {
     const { storage } = this.#options;
     const run = async () => {
       const saved = await storage.getItem("treepollen");
       const state = saved ? JSON.parse(saved) : { version: 1, rounds: 0, heads: [], logs: [], forks: [] };
       if (state.version !== 1) throw new Error("the stored state is damaged, or of another version; it may hold evidence");
       const result = await change(state), changed = JSON.stringify(state);
-      if (changed !== saved) await storage.setItem("treepollen", changed);
+      try {
+        if (changed !== saved) await storage.setItem("treepollen", changed);
+      } catch (error) {
+        await onUnsaved(error);
+      }
       return result;
     };
     const locks = globalThis.navigator?.locks;
@@ -152,6 +170,7 @@ export class Client {
     for (let part; reader && !(part = await reader.read()).done; ) {
       if ((text += part.value).length > MAX_ANSWER) throw (await reader.cancel(), new Error("the answer is too long"));
     }
+    if (valuesIn(text) > MAX_VALUES) throw new Error("the answer has too many values");
     return { status: response.status, text };
   }
 }

@@ -10,9 +10,9 @@ const MAX_SIGNATURES = 4, MAX_PROOF = 128, SIGNATURE_BYTES = 64 << 10;
 const ORDINARY = { bits: 62n, bytes: 64 << 10 }, OUTSIZED = { bits: 64n, bytes: 1 << 20 };
 
 function hashOf(text) {
-  const bytes = fromBase64(text);
-  if (bytes.length !== 32) throw new Error("a hash must have 32 bytes");
-  return toBase64(bytes);
+  // atob takes more spellings than relays do, and a log could hide a fork in one.
+  if (!/^[A-Za-z0-9+/]{43}=$/.test(text)) throw new Error("a hash must be 32 bytes in standard base64");
+  return toBase64(fromBase64(text));
 }
 
 function splitNote(raw, limits = ORDINARY) {

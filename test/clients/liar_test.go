@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -21,8 +22,12 @@ import (
 func TestLyingRelayCannotTakeTheEvidenceFromJavaScript(t *testing.T) {
 	keeper, auditorKey, other := nodedir.NewKey(), nodedir.NewKey(), headtest.NewSigner("other.example")
 	var signed, answer atomic.Value
+	var handIns atomic.Int64
 	relay := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Access-Control-Allow-Origin", "*")
+		if r.URL.Path == api.PollinatePath {
+			handIns.Add(1)
+		}
 		if r.URL.Path == "/v1/directory" {
 			w.Write(signed.Load().([]byte))
 		} else {
@@ -56,6 +61,7 @@ func TestLyingRelayCannotTakeTheEvidenceFromJavaScript(t *testing.T) {
 			{[]byte("<html>"), "not-taken"},
 			{[]byte(`{"heads": [null], "forked": 1}`), "not-taken"},
 			{[]byte(`{"heads": [{"status": "durable", "proof": [7]}], "pollen": [{}], "ticket": {}}`), "unknown-key"},
+			{[]byte(`{"heads": [{"status": "durable"}], "more": [` + strings.Repeat("{},", 1<<20) + `{}]}`), "not-taken"},
 			{saying("", nil), "no-proof"},
 			{saying(string(signer.Sign(fork.Tree(20))), fork.Proof(10, 20)), "no-quorum"},
 			{saying(cosigned(other.Head(fork.Tree(20))), fork.Proof(10, 20)), "bad-proof"},
@@ -69,6 +75,16 @@ func TestLyingRelayCannotTakeTheEvidenceFromJavaScript(t *testing.T) {
 			if add = nil; !slices.Equal(got.Causes, []string{step.cause}) || len(got.Evidence) > 0 {
 				t.Errorf("answer %d: got %+v, want %q", i, got, step.cause)
 			}
+		}
+
+		// With a full storage the head goes to every relay, though the first acknowledges it.
+		answer.Store(saying("", nil))
+		options := map[string]any{"keeper": directory.FormatKey(nodedir.Public(keeper)), "directory": relay.URL}
+		call[any](t, js, "round", map[string]any{"options": options, "storage": "full", "add": []string{string(signer.Sign(fork.Tree(10)))}})
+		handIns.Store(0)
+		got := call[struct{ Causes []string }](t, js, "round", map[string]any{"options": options, "storage": "full", "full": true})
+		if !slices.Equal(got.Causes, []string{"full"}) || handIns.Load() != 3 {
+			t.Errorf("with a full storage: %+v after %d hand-ins", got, handIns.Load())
 		}
 	})
 }

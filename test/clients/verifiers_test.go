@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -84,6 +85,9 @@ func checkHeads(t *testing.T, js engine) {
 		string(signer.Sign(head.Tree{N: head.MaxTreeSize + 1})), string(signer.Sign(history.Tree(7), strings.Repeat("x", head.MaxSize-200))),
 		string(signer.Sign(history.Tree(7), strings.Repeat("x", head.MaxSize))), string(signer.Sign(history.Tree(7), "one", "", "two")),
 		strings.Replace(string(ct.Head().Note), "\n", "\n0", 1))
+	for _, root := range []string{"$1", "$1 =", " $1=", "$1= "} { // A CT log does not sign the spelling.
+		cases = append(cases, regexp.MustCompile(`(?m)^(\S{43})=$`).ReplaceAllString(string(ct.Head().Note), root))
+	}
 	compareHeads(t, js, must.Get(head.NewLogs([]head.LogConfig{signer.Config(), {Origin: ct.Origin(), Key: ct.Key()}})), cases)
 }
 

@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 
 	"github.com/spf13/cobra"
 
 	"keelstone.example/treepollen/evidence"
+	"keelstone.example/treepollen/internal/machine/strictjson"
 )
 
 // rawEvidence is an unverified evidence object, and where it came from.
@@ -18,13 +20,8 @@ type rawEvidence struct {
 	data json.RawMessage
 }
 
-// wrapper has the members under which our other formats carry evidence.
-type wrapper struct {
-	Roots, Proofs json.RawMessage   // evidence itself
-	Evidence      json.RawMessage   // an alert, or an item of the lists below
-	Forks         []json.RawMessage // a page of /v1/forks, or a client's state
-	Heads         []json.RawMessage // a relay's answer
-}
+// verdictLines matches what printFork writes, which comes before the evidence in judge's output.
+var verdictLines = regexp.MustCompile(`(?m)^fork: .*\n(  its head .*\n){2}`)
 
 // readEvidence finds the evidence in a file of one or more JSON values.
 func readEvidence(cmd *cobra.Command, path string) ([]rawEvidence, error) {
@@ -33,7 +30,7 @@ func readEvidence(cmd *cobra.Command, path string) ([]rawEvidence, error) {
 		return nil, err
 	}
 	var pieces []rawEvidence
-	for decoder := json.NewDecoder(bytes.NewReader(trimMark(data))); ; {
+	for decoder := json.NewDecoder(bytes.NewReader(verdictLines.ReplaceAll(trimMark(data), nil))); ; {
 		var value json.RawMessage
 		if err := decoder.Decode(&value); errors.Is(err, io.EOF) {
 			break
@@ -55,14 +52,24 @@ func readEvidence(cmd *cobra.Command, path string) ([]rawEvidence, error) {
 
 func evidenceIn(value json.RawMessage, depth int) (pieces []json.RawMessage) {
 	const deepest = 3 // a list of state files
+	var quoted string // as the JavaScript client stores it
+	if json.Unmarshal(value, &quoted) == nil {
+		value = []byte(quoted)
+	}
+	if !json.Valid(value) {
+		return nil
+	}
 	var inner []json.RawMessage
 	if json.Unmarshal(value, &inner) != nil {
-		var w wrapper
-		_ = json.Unmarshal(value, &w) // A member of another type is left out.
-		if w.Roots != nil || w.Proofs != nil {
+		// Alerts have "evidence", pages and clients' states "forks", and relays' answers "heads".
+		var roots, proofs, one, forks, heads json.RawMessage
+		err := strictjson.Members(value, map[string]any{"roots": &roots, "proofs": &proofs, "evidence": &one, "forks": &forks, "heads": &heads})
+		if roots != nil || proofs != nil || errors.Is(err, strictjson.ErrRepeated) {
 			return []json.RawMessage{value}
 		}
-		inner = append(append(w.Forks, w.Evidence), w.Heads...)
+		var listed, results []json.RawMessage
+		_, _ = json.Unmarshal(forks, &listed), json.Unmarshal(heads, &results) // A member of another type is left out.
+		inner = append(append(listed, one), results...)
 	}
 	for _, item := range inner {
 		if item != nil && depth < deepest {

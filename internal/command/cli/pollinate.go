@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -19,6 +20,9 @@ import (
 
 // worryingRounds is when a head that is still unproven deserves a warning.
 const worryingRounds = 5
+
+// fetchTime is how long a log can keep the round waiting, with all its retries.
+const fetchTime = 20 * time.Second
 
 // The exit statuses of pollinate, beside 0 and 1.
 const (
@@ -79,26 +83,36 @@ func (f *pollinateFlags) run(cmd *cobra.Command, paths []string) error {
 	if err := f.configure(cmd); err != nil {
 		return err
 	}
+	// Nothing that fails from here on may keep the other heads from the relays.
 	c, err := client.Open(f.config)
 	if err != nil {
-		return err
+		if c, err = client.Salvage(f.config, err); err != nil {
+			return err
+		}
 	}
 	defer c.Close()
-	if err := f.refresh(cmd, c); err != nil {
-		return err
+	problems := f.refresh(cmd, c)
+	if len(problems) > 0 && len(c.Logs().All()) == 0 {
+		return errors.Join(problems...)
 	}
-	files, err := readRawHeads(cmd, c.Logs(), paths)
-	if err != nil {
-		return err
-	}
-
-	// One log that is down, or one bad file, must not keep the other heads back.
-	heads, problems := f.gather(cmd.Context(), c.Logs(), files)
-	for _, h := range heads {
-		if err := c.Add(h); err != nil {
-			result := c.Submit(cmd.Context(), h)
-			problems = append(problems, fmt.Errorf("%v is not kept, and was handed in once (%s): %w", h, describeResult(result), err))
+	keep := func(h head.Head, err error) {
+		if err != nil {
+			problems = append(problems, errors.New(plaintext.Escape(err.Error())))
+		} else if err := c.Add(h); err != nil {
+			problems = append(problems, fmt.Errorf("%v is not kept, so only this run offers it: %w", h, err))
 		}
+	}
+	for _, path := range paths {
+		files, err := readRawHeads(cmd, c.Logs(), []string{path})
+		if err != nil {
+			keep(head.Head{}, err)
+		}
+		for _, raw := range files {
+			keep(raw.open(c.Logs()))
+		}
+	}
+	if !f.noFetch {
+		fetchHeads(cmd.Context(), c.Logs(), keep)
 	}
 	outcomes, err := c.Pollinate(cmd.Context())
 	printOutcomes(cmd.OutOrStdout(), cmd.ErrOrStderr(), outcomes)
@@ -147,42 +161,30 @@ func (f *pollinateFlags) configure(cmd *cobra.Command) (err error) {
 }
 
 // refresh comes before the heads are opened, since a log or its key may be new.
-func (f *pollinateFlags) refresh(cmd *cobra.Command, c *client.Client) error {
+func (f *pollinateFlags) refresh(cmd *cobra.Command, c *client.Client) (problems []error) {
 	if f.directory != f.config.Directory {
-		signed, err := readInput(cmd, f.directory)
-		if err != nil {
-			return fmt.Errorf("--directory wants a URL such as https://relay.example, or a file: %w", err)
-		}
-		if err := c.UseDirectory(signed); err != nil {
-			return fmt.Errorf("%s: %w", f.directory, err)
+		if signed, err := readInput(cmd, f.directory); err != nil {
+			problems = append(problems, fmt.Errorf("--directory wants a URL such as https://relay.example, or a file: %w", err))
+		} else if err := c.UseDirectory(signed); err != nil {
+			problems = append(problems, fmt.Errorf("%s: %w", f.directory, err))
 		}
 	}
-	err := c.Refresh(cmd.Context())
-	if err != nil && c.Serial() > 0 {
+	if err := c.Refresh(cmd.Context()); err != nil && c.Serial() > 0 {
 		fmt.Fprintf(cmd.ErrOrStderr(), "warning: going on with directory %d: %.300s\n", c.Serial(), plaintext.Escape(err.Error()))
-		return nil
+	} else if err != nil && len(problems) == 0 {
+		problems = append(problems, err)
 	}
-	return err
+	return problems
 }
 
-// gather returns the heads in the files and at the logs, and what went wrong with the others.
-func (f *pollinateFlags) gather(ctx context.Context, logs *head.Logs, files []rawHead) (heads []head.Head, problems []error) {
+// fetchHeads asks all logs at once, and calls got for one at a time.
+func fetchHeads(ctx context.Context, logs *head.Logs, got func(head.Head, error)) {
+	ctx, cancel := context.WithTimeout(ctx, fetchTime)
+	defer cancel()
 	var mu sync.Mutex
-	note := func(h head.Head, err error) {
-		mu.Lock()
-		defer mu.Unlock()
-		if err != nil {
-			problems = append(problems, errors.New(plaintext.Escape(err.Error())))
-		} else {
-			heads = append(heads, h)
-		}
-	}
-	for _, raw := range files {
-		note(raw.open(logs))
-	}
 	var fetches sync.WaitGroup
 	for _, log := range logs.All() {
-		if log.URL == "" || log.Retired || f.noFetch {
+		if log.URL == "" || log.Retired {
 			continue
 		}
 		fetches.Go(func() {
@@ -191,15 +193,16 @@ func (f *pollinateFlags) gather(ctx context.Context, logs *head.Logs, files []ra
 			if err != nil {
 				err = fmt.Errorf("fetching the head of %q: %w", log.Origin, err)
 			}
-			note(h, err)
+			mu.Lock()
+			defer mu.Unlock()
+			got(h, err)
 		})
 	}
 	fetches.Wait()
-	return heads, problems
 }
 
 // saveEvidence gives each piece a file of its own, whose name follows from its content.
-func (f *pollinateFlags) saveEvidence(out io.Writer, forks []client.Fork) error {
+func (f *pollinateFlags) saveEvidence(out io.Writer, forks []client.Fork) (failure error) {
 	for _, fork := range forks {
 		data, err := fork.Evidence.MarshalJSON()
 		if err != nil {
@@ -207,17 +210,20 @@ func (f *pollinateFlags) saveEvidence(out io.Writer, forks []client.Fork) error 
 		}
 		sum := sha256.Sum256(data)
 		path := fmt.Sprintf("%s.fork-%x.json", f.config.StateFile, sum[:8])
-		if err := safefile.Replace(path, append(data, '\n'), 0o600); err != nil {
-			return fmt.Errorf("the evidence is only in the state file: %w", err)
-		}
 		printFork(out, fork.Evidence)
-		fmt.Fprintf(out, "  the evidence is saved as %s\n", plaintext.Escape(path))
+		safefile.RemoveDrafts(path)
+		if err := safefile.Replace(path, append(data, '\n'), 0o600); err != nil {
+			failure = fmt.Errorf("the evidence has no file of its own: %w", err)
+			fmt.Fprintf(out, "  the evidence is %s\n", plaintext.Escape(string(data)))
+		} else {
+			fmt.Fprintf(out, "  the evidence is saved as %s\n", plaintext.Escape(path))
+		}
 		if !fork.Own.IsZero() {
 			fmt.Fprintf(out, "  Distrust whatever you checked against your head of size %d.\n", fork.Own.Size())
 			fmt.Fprintln(out, `  Relays pass it on in a crowd; "treepollen report" tells an auditor now, and shows it your address.`)
 		}
 	}
-	return nil
+	return failure
 }
 
 func printOutcomes(out, warnings io.Writer, outcomes []client.Outcome) {

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 
@@ -10,6 +9,7 @@ import (
 	"keelstone.example/treepollen/evidence"
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/plaintext"
+	"keelstone.example/treepollen/internal/machine/strictjson"
 )
 
 type verifyFlags struct {
@@ -23,8 +23,8 @@ func newVerifyCommand() *cobra.Command {
 		Use:   "verify (--logs FILE | --key KEY) EVIDENCE.json",
 		Short: "Check evidence of a fork, offline",
 		Long: `Verify checks both signatures and both proofs of each piece of evidence in a file
-("-" is standard input). The file may be one evidence object, an alert, a page of
-/v1/forks, a relay's answer or a client's state.
+("-" is standard input). The file may be one evidence object, what judge printed,
+an alert, a page of /v1/forks, a relay's answer or a client's state.
 
 It trusts only the keys that you give. It exits with 0 only if some piece proves a
 fork, and every other piece does too or is signed by a key that you did not give.`,
@@ -75,9 +75,9 @@ func (f *verifyFlags) run(cmd *cobra.Command, args []string) (err error) {
 // log does not sign its origin, so there the key alone says who has forked.
 func (f *verifyFlags) verify(logs *head.Logs, piece rawEvidence) (e evidence.Evidence, err error) {
 	if logs == nil {
-		var claim struct{ Origin string }
-		_ = json.Unmarshal(piece.data, &claim) // NewLogs names what is missing.
-		if logs, err = head.NewLogs([]head.LogConfig{{Origin: claim.Origin, Keys: f.keys}}); err != nil {
+		var origin string
+		_ = strictjson.Members(piece.data, map[string]any{"origin": &origin}) // NewLogs names what is missing.
+		if logs, err = head.NewLogs([]head.LogConfig{{Origin: origin, Keys: f.keys}}); err != nil {
 			return e, fmt.Errorf("--key: %w", err)
 		}
 	}

@@ -32,6 +32,7 @@ func TestVerifyReadsEveryFileThatCarriesEvidence(t *testing.T) {
 		{`{"version": 1, "kind": "fork", "log": {"forks": 1}, "evidence": ` + good + `}`, 0, "differ at size 5"},
 		{`{"forks": [` + foreign + "," + good + `], "next": "x"}`, 0, "piece 1, proves no fork under the keys given"},
 		{`{"heads": [{"status": "durable"}, {"evidence": ` + good + `}]}`, 0, "differ at size 5"},
+		{`{"forks": [{"evidence": ` + string(must.Get(json.Marshal(good))) + `}]}`, 0, "differ at size 5"},
 		{"[" + good + "]\n" + good, 0, "differ at size 5"},
 		{`{"forks": [` + good + "," + damaged + `]}`, 1, "piece 2, proves no fork"},
 		{foreign, 1, "under the keys given"},
@@ -85,4 +86,30 @@ func FuzzFiles(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestVerifyReadsOnlyTheDocumentedNames(t *testing.T) {
+	signer := headtest.NewSigner("log.example")
+	members := strings.Trim(forkOf(signer), "{}")
+	lie := strings.Replace(members, `"size":5`, `"size":4`, 1)
+	for file, status := range map[string]int{
+		`{` + members + `, "Origin": "mail", "HEADS": 1, "Version": 7, "x": 1, "x": 2}`: 0,
+		`{"evidence": {` + members + `}, "Evidence": 1, "Roots": []}`:                   0,
+		`{` + lie + `, "Size": 5}`:                                   1,
+		`{` + lie + `, "ſize": 5}`:                                   1,
+		`{` + lie + `, "size": 5}`:                                   1,
+		`{"evidence": {` + lie + `}, "Evidence": {` + members + `}}`: 1,
+		`{"evidence": {` + members + `}, "evidence": {` + lie + `}}`: 1,
+	} {
+		expectRun(t, file, status, "fork", "verify", "--key", signer.Config().Key, "-")
+	}
+}
+
+func TestVerifyReadsWhatJudgePrinted(t *testing.T) {
+	signer, history := headtest.NewSigner("log.example"), headtest.NewHistory(5)
+	logs := scratchLogsFile(t, signer.Config())
+	printed := expectRun(t, string(signer.Sign(history.Tree(5))), 0, "fork: ", "judge", "--logs", logs, "-", scratchFile(t, signer.Sign(history.Fork(1, 5, "fork").Tree(5))))
+	for _, file := range []string{printed, strings.ReplaceAll(printed, "\n", "\r\n"), printed + printed} {
+		expectRun(t, file, 0, "differ at size 5", "verify", "--logs", logs, "-")
+	}
 }

@@ -16,10 +16,12 @@ export const directories = (cases) => each(cases, async ([signed, keeper]) => {
 });
 
 // round is one visit of a page, or one run of a program.
-export async function round({ options, add, storage: name }) {
+export async function round({ options, add, storage: name, full }) {
   const storage = { getItem: (key) => localStorage.getItem(name + key), setItem: (key, value) => localStorage.setItem(name + key, value) };
+  if (full) storage.setItem = () => Promise.reject(new RangeError("full"));
   const client = new Client({ ...options, storage });
   for (const note of add ?? []) await client.add(note);
+  if (full) return client.pollinate().catch((error) => ({ causes: [error.message] }));
   const end = await client.pollinate().then((outcomes) => ({ outcomes, forks: [] }), (error) => (error instanceof ForkError ? error : Promise.reject(error)));
   return { conflict: end.conflict, causes: end.outcomes.map((outcome) => outcome.cause ?? ""), evidence: end.forks.map((fork) => fork.json) };
 }
