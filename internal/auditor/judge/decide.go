@@ -222,8 +222,8 @@ func (j *Judge) isRecent(key feed.Key) bool {
 const twinsCompared = 4
 
 // firstOfSize visits the first few public heads of a size, until visit returns false.
-func (j *Judge) firstOfSize(h head.Head, visit func(record feed.Record, root head.Hash) bool) {
-	prefix, visited := entry.SizePrefix(entry.KindHead, h.LogID(), h.Size()), 0
+func (j *Judge) firstOfSize(log head.LogID, size int64, visit func(record feed.Record, root head.Hash) bool) {
+	prefix, visited := entry.SizePrefix(entry.KindHead, log, size), 0
 	j.Feed.Scan(prefix, kv.End(prefix), func(record feed.Record) bool {
 		tree, ok := entry.TreeOf(record.Entry)
 		visited++
@@ -240,7 +240,7 @@ func (j *Judge) accuse(h head.Head, verdict ledger.Verdict) (evidence.Evidence, 
 	}
 	twins := j.copiesOfSize(h)
 	if j.doubted.add(entry.HeadKey(h)) {
-		j.firstOfSize(h, func(record feed.Record, root head.Hash) bool {
+		j.firstOfSize(h.LogID(), h.Size(), func(record feed.Record, root head.Hash) bool {
 			if root == h.Root() {
 				return true
 			}

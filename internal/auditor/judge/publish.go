@@ -22,6 +22,11 @@ func (j *Judge) Take(news ledger.News) {
 	j.prove(news.Evidence, news.Author == "")
 	open, _ := j.hold(news.Lane, news.Heads)
 	j.decide(open)
+	for _, p := range news.Heads {
+		if link, given := witnessLink(p.Head.Tree(), p.Bridge); given {
+			j.crossExamine(p.Head, link)
+		}
+	}
 	j.KeepReports(news.Notices)
 	var cleared []feed.Key
 	for _, e := range news.Notices {
@@ -66,7 +71,10 @@ func (j *Judge) hold(lane feed.Lane, heads []ledger.Public) (open []head.Head, i
 	isNew = j.KeepHeads(heads)
 	for i, p := range heads {
 		if marks := p.Marks & (polled | atRelays); !isNew[i] && marks != 0 {
-			j.Feed.Mark(&kv.Batch{}, marks, entry.HeadKey(p.Head))
+			record, _ := j.Feed.Get(entry.HeadKey(p.Head))
+			if j.Feed.Mark(&kv.Batch{}, marks, entry.HeadKey(p.Head)); marks&^record.Marks&atRelays != 0 {
+				j.count(p, lane)
+			}
 		}
 		if !isNew[i] {
 			continue
@@ -92,8 +100,8 @@ func (j *Judge) extendBranch(p ledger.Public, adopt bool) {
 	} else if _, begun := m.Tip(); !begun {
 		return
 	}
-	if b := p.Bridge; b != nil && b.To == p.Head.Tree() {
-		m.Learn(mirror.Link{From: b.From, To: p.Head, Proof: b.Proof})
+	if link, given := witnessLink(p.Head.Tree(), p.Bridge); given {
+		m.Learn(mirror.Link{From: link.From, To: p.Head, Proof: link.Proof})
 	}
 }
 
@@ -103,6 +111,11 @@ func (j *Judge) publish(lane feed.Lane, heads ...ledger.Public) {
 		record, held := j.Feed.Get(entry.HeadKey(p.Head))
 		return held && (lane != feed.Main || record.Marks&atRelays != 0) && (!p.Polled || record.Marks&polled != 0)
 	})
+	j.announce(lane, heads...)
+}
+
+// announce is publish even for heads that the lane has had.
+func (j *Judge) announce(lane feed.Lane, heads ...ledger.Public) {
 	if len(heads) == 0 {
 		return
 	}
@@ -149,22 +162,6 @@ func (j *Judge) bridged(h head.Head) ledger.Public {
 		}
 	}
 	return p
-}
-
-// Witnessed makes public a head that its log has asked this auditor to cosign. The link is checked.
-func (j *Judge) Witnessed(link mirror.Link) {
-	h, lane := link.To, feed.Unresolved
-	if link.From.N > 0 {
-		j.UseLink(link, true)
-	}
-	p := now(h)
-	if link.From.N > 0 && !hasTiles(h.Log()) {
-		p.Bridge = &mirror.Bridge{From: link.From, To: h.Tree(), Proof: link.Proof}
-	}
-	if verdict := j.Check(h.LogID(), h.Tree()); verdict != ledger.Conflicting && j.isForRelays(h, verdict, 0) {
-		lane = feed.Main
-	}
-	j.publish(lane, p)
 }
 
 // Report takes evidence from anyone.

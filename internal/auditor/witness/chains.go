@@ -20,6 +20,7 @@ const (
 	// tiePolls is the pause between searches for loose chains.
 	tiePolls = 5
 	// keeperWait outlasts the pause after a failed dial, and ends before a log gives its call up.
+	// Some logs cannot even start unless their first call succeeds.
 	keeperWait  = 2 * time.Second
 	keeperPause = 100 * time.Millisecond
 )
@@ -30,12 +31,13 @@ func (w *Witness) inTurn(ctx context.Context, work func() error) error {
 	case w.turn <- struct{}{}:
 		defer func() { <-w.turn }()
 	case <-ctx.Done():
-		return ctx.Err()
+		return pledge.ErrTooFewKeepers // Only they make a turn long.
 	}
 	claims, err := w.book.Recall(ctx)
 	if err != nil {
 		return err
 	}
+	w.noteRecalled(claims)
 	for _, claim := range claims {
 		w.chains[claim.Log], w.pledged = append(w.chains[claim.Log], claim), time.Time{}
 		// Once it is public, the judge works out its place on the branch.
@@ -44,6 +46,25 @@ func (w *Witness) inTurn(ctx context.Context, work func() error) error {
 		}
 	}
 	return work()
+}
+
+func (w *Witness) noteRecalled(claims []pledge.Claim) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.recalled = true
+	for _, claim := range claims {
+		w.inherited[claim.Log] = true
+	}
+}
+
+// pledgedHead returns the largest pledged head of a log whose key is still listed.
+func (w *Witness) pledgedHead(log head.LogID) (largest head.Head, found bool) {
+	for _, claim := range w.chains[log] {
+		if h, err := w.env.Directory.Get().Logs().Open(claim.Checkpoint); err == nil && h.Size() > largest.Size() {
+			largest, found = h, true
+		}
+	}
+	return largest, found
 }
 
 // branchOf tests trees against one mirror, even if the log leaves the directory
@@ -80,35 +101,40 @@ func (w *Witness) claims() []pledge.Claim {
 	return slices.Concat(slices.Collect(maps.Values(w.chains))...)
 }
 
-// pledgeChains returns nil once a quorum of today's keepers has the chains. Anyone
-// may repeat a witness call, so a call that moves nothing must cost no pledge.
-func (w *Witness) pledgeChains(ctx context.Context) error {
+// pledgeChains returns nil once a quorum of today's keepers has the chains, and has shown in a
+// later round than after that no other process has passed them. Anyone may repeat a witness
+// call, so calls that move nothing cost no write, and those that wait together share a round.
+func (w *Witness) pledgeChains(ctx context.Context, after int64) error {
 	serial := w.env.Directory.Get().Serial()
-	if time.Since(w.pledged) < renewal && w.pledgedUnder == serial {
+	stands := time.Since(w.pledged) < renewal && w.pledgedUnder == serial
+	if stands && w.lastGoodRound > after {
 		return nil
 	}
-	if err := w.book.Make(ctx, w.claims()); err != nil {
-		return err
+	round, began := w.rounds.Add(1), clock.Now()
+	if stands {
+		if err := w.book.Confirm(ctx); err != nil {
+			return err
+		}
+	} else {
+		if err := w.book.Make(ctx, w.claims()); err != nil {
+			return err
+		}
+		w.pledged, w.pledgedUnder = time.Now(), serial
 	}
-	w.pledged, w.pledgedUnder = time.Now(), serial
+	w.lastGoodRound, w.lastGoodAt = round, began
 	return nil
 }
 
-// awaitKeepers waits briefly for keepers that have only just come up. Some logs cannot even start
-// unless their first call succeeds.
-func (w *Witness) awaitKeepers(ctx context.Context) {
-	deadline := time.Now().Add(keeperWait)
-	for w.inTurn(ctx, func() error { return w.pledgeChains(context.WithoutCancel(ctx)) }) != nil {
-		if time.Now().After(deadline) || !clock.Sleep(ctx, keeperPause) {
-			return
-		}
-	}
+// rest waits for some polls, or for a new directory, which may have a shorter poll.
+func (w *Witness) rest(ctx context.Context, polls int) bool {
+	changed := w.env.Directory.Changed()
+	return clock.SleepOrWake(ctx, time.Duration(polls)*w.env.Directory.Get().Timing().Poll, changed)
 }
 
 // tieChains asks logs where the pledged trees lie that the judge cannot ask
 // about, because the key that signed them has left the directory.
 func (w *Witness) tieChains(ctx context.Context) {
-	for clock.Sleep(ctx, tiePolls*w.env.Directory.Get().Timing().Poll) {
+	for w.rest(ctx, tiePolls) {
 		var claims []pledge.Claim
 		_ = w.inTurn(ctx, func() error { // Run reports what fails.
 			claims = w.claims()

@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/shared/ledger"
 )
 
@@ -31,11 +32,15 @@ func (r refusal) Error() string { return r.text }
 
 func (w *Witness) serveAddCheckpoint(rw http.ResponseWriter, r *http.Request) {
 	line, err := w.addCheckpoint(r.Context(), http.MaxBytesReader(rw, r.Body, maxRequestSize))
+	answer(rw, line, err)
+}
+
+func answer(rw http.ResponseWriter, body []byte, err error) {
 	refused, isRefusal := errors.AsType[refusal](err)
 	switch {
 	case err == nil:
 		rw.Header().Set("Content-Type", "text/plain; charset=utf-8")
-		_, _ = rw.Write(line)
+		_, _ = rw.Write(body)
 	case !isRefusal:
 		rw.Header().Set("Retry-After", "1")
 		http.Error(rw, err.Error(), http.StatusServiceUnavailable)
@@ -61,21 +66,33 @@ func (w *Witness) addCheckpoint(ctx context.Context, from io.Reader) (line []byt
 	if err != nil {
 		return nil, err
 	}
-	if w.judge.Check(h.LogID(), h.Tree()) == ledger.Conflicting {
-		w.judge.Publish(h)
+	if line, err = w.cosignOnRequest(ctx, r, h); err != nil {
+		// Whatever the answer, the log has signed the head, and the proof may show a fork.
+		w.examining <- struct{}{}
+		defer func() { <-w.examining }()
+		w.judge.Refused(h, r.oldSize, r.proof)
 	}
+	return line, err
+}
+
+func (w *Witness) cosignOnRequest(ctx context.Context, r request, h head.Head) (line []byte, err error) {
 	if r.oldSize > h.Size() {
 		return nil, refusal{http.StatusBadRequest, "the old size is larger than the checkpoint"}
 	}
-	w.awaitKeepers(ctx)
-	err = w.inTurn(ctx, func() (err error) {
-		if err = w.vet(r, h); err == nil {
-			// The caller's leaving must not keep the pledge from slow keepers.
-			line, err = w.advance(context.WithoutCancel(ctx), h)
+	ctx, cancel := context.WithTimeout(ctx, keeperWait)
+	defer cancel()
+	for after := w.rounds.Load(); ; {
+		err = w.inTurn(ctx, func() (err error) {
+			if err = w.vet(r, h); err == nil {
+				r = request{oldSize: h.Size()} // The chain is at h now, even if this try fails.
+				line, err = w.advance(ctx, after, h)
+			}
+			return err
+		})
+		if _, refused := errors.AsType[refusal](err); err == nil || refused || !clock.Sleep(ctx, keeperPause) {
+			return line, err
 		}
-		return err
-	})
-	return line, err
+	}
 }
 
 func (w *Witness) open(checkpoint []byte) (head.Head, error) {
@@ -87,31 +104,69 @@ func (w *Witness) open(checkpoint []byte) (head.Head, error) {
 	}
 	lines := strings.SplitN(string(checkpoint), "\n", 3)
 	switch _, known := logs.ByOrigin(lines[0]); {
-	case refused.Reason == head.Malformed && len(lines) == 3 && lines[1] == "0":
-		return h, refusal{http.StatusUnprocessableEntity, refused.Detail}
-	case refused.Reason == head.Malformed:
+	case refused.Reason == head.Malformed && (len(lines) < 3 || lines[1] != "0"):
 		return h, refusal{http.StatusBadRequest, refused.Detail}
 	case !known:
 		return h, refusal{http.StatusNotFound, refused.Detail}
+	case refused.Reason == head.Malformed && namesListedKey(logs, lines):
+		return h, refusal{http.StatusUnprocessableEntity, refused.Detail}
 	default:
 		return h, refusal{http.StatusForbidden, refused.Detail}
 	}
 }
 
+// namesListedKey is for the lines of a checkpoint of size 0 whose root is refused before its signatures are read.
+func namesListedKey(logs *head.Logs, lines []string) bool {
+	_, rest, _ := strings.Cut(lines[2], "\n")
+	_, err := logs.Open([]byte(strings.Join([]string{lines[0], lines[1], head.EmptyRoot().String(), rest}, "\n")))
+	refused, ok := errors.AsType[*head.Refusal](err)
+	return !ok || refused.Reason != head.UnknownKey
+}
+
+var (
+	errNeverCosigned = refusal{http.StatusNotFound, "this auditor has cosigned no checkpoint of that log"}
+	errNotRecalled   = errors.New("this auditor has not yet heard from its peers what it cosigned before it started")
+	errLooseChain    = errors.New("the heads that this auditor cosigned earlier are not yet shown to be on one branch")
+)
+
 func (w *Witness) serveCheckpoint(rw http.ResponseWriter, r *http.Request) {
 	for _, log := range w.env.Directory.Get().Logs().All() {
-		if hash := sha256.Sum256([]byte(log.Origin)); hex.EncodeToString(hash[:]) != r.PathValue("origin") {
-			continue
-		}
-		w.mu.Lock()
-		recent := slices.Clone(w.recent[log.ID()])
-		w.mu.Unlock()
-		if len(recent) > 0 {
-			c := recent[len(recent)-1]
-			rw.Header().Set("Content-Type", "text/plain; charset=utf-8")
-			_, _ = rw.Write(slices.Concat(c.head.Bytes(), c.line))
+		if hash := sha256.Sum256([]byte(log.Origin)); hex.EncodeToString(hash[:]) == r.PathValue("origin") {
+			note, err := w.latestNote(r.Context(), log.ID())
+			answer(rw, note, err)
 			return
 		}
 	}
-	http.Error(rw, "this auditor has cosigned no checkpoint of that log", http.StatusNotFound)
+	answer(rw, nil, errNeverCosigned)
+}
+
+// latestNote returns a log's latest cosigned head. A pledge has no cosignature, so one from before the start is made again.
+func (w *Witness) latestNote(ctx context.Context, log head.LogID) (note []byte, err error) {
+	w.mu.Lock()
+	recent, recalled, inherited := slices.Clone(w.recent[log]), w.recalled, w.inherited[log]
+	w.mu.Unlock()
+	switch {
+	case len(recent) > 0:
+		return slices.Concat(recent[len(recent)-1].head.Bytes(), recent[len(recent)-1].line), nil
+	case !recalled:
+		return nil, errNotRecalled
+	case !inherited:
+		return nil, errNeverCosigned
+	}
+	ctx, cancel := context.WithTimeout(ctx, keeperWait)
+	defer cancel()
+	after := w.rounds.Load()
+	err = w.inTurn(ctx, func() error {
+		latest, known := w.latest(log)
+		h, listed := w.pledgedHead(log)
+		if !known {
+			return errLooseChain
+		} else if !listed || h.Tree() != latest {
+			return errors.New("the key that signed the last cosigned head has left the directory")
+		}
+		line, err := w.advance(ctx, after, h)
+		note = slices.Concat(h.Bytes(), line)
+		return err
+	})
+	return note, err
 }

@@ -1,7 +1,6 @@
 package witness
 
 import (
-	"errors"
 	"net/http"
 	"strconv"
 
@@ -15,7 +14,7 @@ import (
 func (w *Witness) vet(r request, h head.Head) error {
 	base, known := w.latest(h.LogID())
 	if !known {
-		return errors.New("the heads that this auditor cosigned earlier are not yet shown to be on one branch")
+		return errLooseChain
 	}
 	if recent := w.judge.Recent(h.LogID()); base.N == 0 && len(recent) > 0 && !w.branchOf(h.LogID())(h.Tree()) {
 		// A chain that began anywhere else could never be tied to the branch.
@@ -26,7 +25,6 @@ func (w *Witness) vet(r request, h head.Head) error {
 	}
 	link := mirror.Link{From: base, To: h, Proof: r.proof}
 	if err := link.Check(); err != nil {
-		w.expose(link)
 		return refusal{http.StatusUnprocessableEntity, "the checkpoint is not shown to extend the old one"}
 	}
 	// A cosignature on a head that nobody else sees would make a perfect tag.
@@ -35,19 +33,4 @@ func (w *Witness) vet(r request, h head.Head) error {
 		return refusal{http.StatusUnprocessableEntity, "the checkpoint conflicts with the branch that this auditor follows"}
 	}
 	return nil
-}
-
-// expose publishes a head whose link failed, since the log has signed it after
-// the one that it should extend. If the proof leads to it from another old root,
-// that is evidence at once.
-func (w *Witness) expose(failed mirror.Link) {
-	h := failed.To
-	if h.Tree() == failed.From || failed.From.N == 0 {
-		return
-	}
-	w.judge.Publish(h)
-	if root, ok := head.ImpliedRoot(failed.From.N, h.Tree(), failed.Proof); ok {
-		failed.From.Hash = root
-		w.judge.UseLink(failed, false)
-	}
 }

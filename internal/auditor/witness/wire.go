@@ -1,7 +1,9 @@
 package witness
 
 import (
+	"cmp"
 	"context"
+	"slices"
 
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/entry"
@@ -11,6 +13,9 @@ import (
 // Cosignatures gives an auditor's recent cosignatures that are newer than the
 // caller's. The request is the Next of the last reply.
 const Cosignatures peer.Method[int64, Batch] = "witness.cosignatures/1"
+
+// batchItems fit a message whatever the auditor's name.
+const batchItems = 12_000
 
 // Batch is the reply to Cosignatures.
 type Batch struct {
@@ -32,13 +37,21 @@ func (w *Witness) serveCosignatures(_ context.Context, _ string, after int64) (B
 	if after > w.serial {
 		after = 0 // From a life with another clock.
 	}
-	batch := Batch{Next: w.serial}
+	var newer []cosigned
 	for _, recent := range w.recent {
 		for _, c := range recent {
 			if c.serial > after {
-				batch.Items = append(batch.Items, Cosignature{Key: entry.HeadKey(c.head), Line: c.line})
+				newer = append(newer, c)
 			}
 		}
+	}
+	batch := Batch{Next: w.serial}
+	if len(newer) > batchItems {
+		slices.SortFunc(newer, func(a, b cosigned) int { return cmp.Compare(a.serial, b.serial) })
+		newer, batch.Next = newer[:batchItems], newer[batchItems-1].serial
+	}
+	for _, c := range newer {
+		batch.Items = append(batch.Items, Cosignature{Key: entry.HeadKey(c.head), Line: c.line})
 	}
 	return batch, nil
 }

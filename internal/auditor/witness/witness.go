@@ -10,6 +10,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"keelstone.example/treepollen/head"
@@ -22,8 +23,9 @@ import (
 const (
 	// Auditors see heads at slightly different times. Each cosigns the last few
 	// sizes, so that several agree on one.
-	sizesCosigned = 3
-	keptPerLog    = 8
+	sizesCosigned  = 3
+	keptPerLog     = 8
+	examinedAtOnce = 4
 )
 
 // Witness is one auditor's cosigner.
@@ -42,12 +44,21 @@ type Witness struct {
 	// since. The keepers were those of the directory pledgedUnder.
 	pledged      time.Time
 	pledgedUnder uint64
-	// lastRound is when the newest public heads were last all cosigned.
-	lastRound time.Time
+	// rounds counts the times that the keepers were asked. The last round in which they agreed began at lastGoodAt.
+	rounds        atomic.Int64
+	lastGoodRound int64
+	lastGoodAt    time.Time
+	// lastSweep is when the newest public heads were last all cosigned.
+	lastSweep time.Time
+	// examining bounds the work for calls that are refused.
+	examining chan struct{}
 
 	mu     sync.Mutex
 	recent map[head.LogID][]cosigned
 	serial int64
+	// inherited has the logs that other lives have cosigned. It is complete once recalled is set.
+	inherited map[head.LogID]bool
+	recalled  bool
 }
 
 type cosigned struct {
@@ -62,6 +73,7 @@ func New(env host.Env, j *judge.Judge) *Witness {
 	w := &Witness{
 		env: env, judge: j, cosigner: head.NewCosigner(env.Self, env.Key), book: pledge.NewBook(env),
 		turn: make(chan struct{}, 1), chains: map[head.LogID][]pledge.Claim{},
+		examining: make(chan struct{}, examinedAtOnce), inherited: map[head.LogID]bool{},
 		recent: map[head.LogID][]cosigned{}, serial: clock.Now().UnixMicro(),
 	}
 	Cosignatures.Handle(env.Mux, w.serveCosignatures)
@@ -81,7 +93,7 @@ func (w *Witness) Run(ctx context.Context) {
 		if err := w.inTurn(ctx, func() error { return w.cosignNewest(ctx) }); err != nil && ctx.Err() == nil {
 			w.env.Log.Debug("not cosigning", "err", err)
 		}
-		clock.Sleep(ctx, w.env.Directory.Get().Timing().Poll)
+		w.rest(ctx, 1)
 	}
 }
 
@@ -90,7 +102,7 @@ func (w *Witness) cosignNewest(ctx context.Context) error {
 	// A cosignature says that its head is the largest known. That may lag by a
 	// round, but never goes back, and never revives a head from before a pause.
 	sizes := sizesCosigned
-	if time.Since(w.lastRound) > 3*d.Timing().Poll {
+	if time.Since(w.lastSweep) > 3*d.Timing().Poll {
 		sizes = 1
 	}
 	var heads []head.Head
@@ -106,12 +118,16 @@ func (w *Witness) cosignNewest(ctx context.Context) error {
 			}
 		}
 	}
-	_, err := w.advance(ctx, heads...)
+	after := w.rounds.Load()
+	if len(heads) == 0 { // The pledge may still be due for renewal.
+		after = 0
+	}
+	_, err := w.advance(ctx, after, heads...)
 	for _, h := range heads {
 		w.offerAgain(h)
 	}
 	if err == nil {
-		w.lastRound = time.Now()
+		w.lastSweep = time.Now()
 	}
 	return err
 }
@@ -131,20 +147,22 @@ func (w *Witness) offerAgain(h head.Head) bool {
 
 // advance pledges and cosigns heads, and returns the last signature line. The
 // caller holds the turn, and has shown that each head extends its log's latest.
-func (w *Witness) advance(ctx context.Context, heads ...head.Head) (line []byte, err error) {
+// after is the count of rounds when the heads were asked for.
+func (w *Witness) advance(ctx context.Context, after int64, heads ...head.Head) (line []byte, err error) {
 	for _, h := range heads {
 		// The chain moves even if the pledge fails, since some keepers may have it.
 		if latest, _ := w.latest(h.LogID()); h.Size() > latest.N {
 			w.chains[h.LogID()], w.pledged = []pledge.Claim{pledge.ClaimOf(h)}, time.Time{}
 		}
 	}
-	if err := w.pledgeChains(ctx); err != nil {
+	if err := w.pledgeChains(ctx, after); err != nil {
 		return nil, err
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, h := range heads {
-		line = w.cosigner.Cosign(h, clock.Now())
+		// Another process may have cosigned a larger head since then.
+		line = w.cosigner.Cosign(h, w.lastGoodAt)
 		recent := slices.DeleteFunc(w.recent[h.LogID()], func(c cosigned) bool { return c.head.ID() == h.ID() })
 		w.recent[h.LogID()] = append(recent[max(len(recent)+1-keptPerLog, 0):], cosigned{head: h, line: line})
 	}

@@ -121,3 +121,16 @@ func (m *Mirror) ProveVia(b Bridge, to int64) (head.Proof, bool) {
 	}
 	return proof, true
 }
+
+// Prefixes returns a bridge to b.To from each size whose root the proof gives. b must have passed Check.
+func (b Bridge) Prefixes() (prefixes []Bridge) {
+	spans, _, _ := b.pieces()
+	p := b.patch()
+	for _, s := range spans {
+		root, known := p.hash(span{0, s.Hi})
+		if proof, proven := makeProof(s.Hi, b.To.N, p.hash); known && proven {
+			prefixes = append(prefixes, Bridge{From: head.Tree{N: s.Hi, Hash: root}, To: b.To, Proof: proof})
+		}
+	}
+	return prefixes
+}

@@ -159,8 +159,12 @@ func (p *patch) add(s span, hash head.Hash) {
 
 // contains reports whether p alone shows that tree is a prefix of its own.
 func (p patch) contains(tree head.Tree) bool {
-	root, ok := subtreeHash(span{0, tree.N}, p.tail, func(at place, n node) (head.Hash, bool) { return p.tiles[at].get(n) })
+	root, ok := p.hash(span{0, tree.N})
 	return ok && root == tree.Hash
+}
+
+func (p patch) hash(s span) (head.Hash, bool) {
+	return subtreeHash(s, p.tail, func(at place, n node) (head.Hash, bool) { return p.tiles[at].get(n) })
 }
 
 // topDown lists the places of p with parents before their children.

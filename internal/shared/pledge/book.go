@@ -36,11 +36,14 @@ type Book struct {
 	last Pledge
 
 	// search is the recall that is under way, or nil.
-	search        *search
-	recalled      time.Time
-	recalledUnder uint64 // A directory's serial.
-	// established is set once a quorum has taken a pledge of this life.
+	search   *search
+	recalled time.Time
+	// serial is that of the last directory under which this life has searched in full, or pledged.
+	serial uint64
+	// established is set once a quorum has taken a pledge of this life since that search.
 	established bool
+	// former has the keepers of the last pledges. Another process may still be pledging to them.
+	former [][]string
 }
 
 // NewBook makes the Book of a new life of env's auditor.
@@ -75,7 +78,7 @@ func callAll[Request, Reply any](ctx context.Context, b *Book, keepers []string,
 	answers := make(chan answer[Reply], len(keepers))
 	for _, keeper := range keepers {
 		go func() {
-			ctx, cancel := context.WithTimeout(ctx, callLimit)
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), callLimit)
 			defer cancel()
 			reply, err := method.Call(ctx, b.env.Net, keeper, request)
 			answers <- answer[Reply]{keeper, reply, err}
@@ -84,37 +87,78 @@ func callAll[Request, Reply any](ctx context.Context, b *Book, keepers []string,
 	return answers
 }
 
+// keepers returns today's keepers, and what is left of each former set.
+func (b *Book) keepers(d *directory.Directory) (sets [][]string, all []string) {
+	sets = [][]string{keepersOf(d, b.env.Self)}
+	for _, former := range b.former {
+		sets = append(sets, slices.DeleteFunc(slices.Clone(former), func(name string) bool {
+			_, listed := d.Node(name)
+			return !listed
+		}))
+	}
+	return sets, slices.Compact(slices.Sorted(slices.Values(slices.Concat(sets...))))
+}
+
+func hasQuorum(keepers []string, counts func(name string) bool) bool {
+	missing := quorumOf(keepers)
+	for _, name := range keepers {
+		if counts(name) {
+			missing--
+		}
+	}
+	return missing <= 0
+}
+
 // Make replaces the pledge, and returns nil once a quorum has synced it. Recall
 // must have succeeded just before, and claims must cover all that it ever gave.
 func (b *Book) Make(ctx context.Context, claims []Claim) error {
 	d := b.env.Directory.Get()
-	if !b.established && b.recalledUnder != d.Serial() {
-		b.search = &search{} // The last one may have asked the wrong keepers.
+	// Under an edition that this life never saw, another may have pledged to any node.
+	if d.Serial() != b.serial && (!b.established || d.Serial() != b.serial+1) {
+		b.search, b.established = &search{}, false
 		return errOldDirectory
 	}
+	sets, all := b.keepers(d)
 	b.last.Mark.Number++
-	p := Pledge{Mark: b.last.Mark, Earlier: slices.Clone(b.last.Earlier), Serial: d.Serial(), Keepers: keepersOf(d, b.env.Self), Claims: claims}
+	p := Pledge{Mark: b.last.Mark, Earlier: slices.Clone(b.last.Earlier), Serial: d.Serial(), DirectoryKey: d.Keeper(), Keepers: sets[0], Claims: claims}
 	p.Signature = ed25519.Sign(b.env.Key, p.message())
-	answers := callAll(ctx, b, p.Keepers, Put, p)
+	answers := callAll(ctx, b, all, Put, p)
 	b.env.Store.WriteSync(storing(b.public, p))
+	if err := awaitQuorums(ctx, b, sets, answers, func(lost uint64) bool { return lost == 0 }); err != nil {
+		return err
+	}
+	b.serial, b.established, b.former = d.Serial(), true, [][]string{p.Keepers}
+	return nil
+}
 
-	missing, refused := quorumOf(p.Keepers), false
-	for range p.Keepers {
-		if a := <-answers; a.err == nil && a.reply != 0 {
-			refused = true
-		} else if a.err == nil {
-			missing--
-		}
-		if missing == 0 {
-			break
+// Confirm returns nil if no other process has pledged since the last Make, which must have
+// succeeded under today's directory. It costs no write.
+func (b *Book) Confirm(ctx context.Context) error {
+	sets, all := b.keepers(b.env.Directory.Get())
+	return awaitQuorums(ctx, b, sets, callAll(ctx, b, all, GetMark, struct{}{}), b.last.covers)
+}
+
+// awaitQuorums waits until a quorum of each set agrees. A keeper that does not may know of another life.
+func awaitQuorums[Reply any](ctx context.Context, b *Book, sets [][]string, answers <-chan answer[Reply], agrees func(Reply) bool) error {
+	agreed, refused := map[string]bool{}, false
+	short := func() bool {
+		return slices.ContainsFunc(sets, func(set []string) bool {
+			return !hasQuorum(set, func(name string) bool { return agreed[name] })
+		})
+	}
+	for left := cap(answers); left > 0 && short() && ctx.Err() == nil; left-- {
+		select {
+		case a := <-answers:
+			agreed[a.from] = a.err == nil && agrees(a.reply)
+			refused = refused || a.err == nil && !agreed[a.from]
+		case <-ctx.Done():
 		}
 	}
-	if refused && (missing > 0 || time.Since(b.recalled) > recallPause) {
+	if refused && (short() || time.Since(b.recalled) > recallPause) {
 		b.search = &search{}
 	}
-	if missing > 0 {
+	if short() {
 		return ErrTooFewKeepers
 	}
-	b.established = true
 	return nil
 }

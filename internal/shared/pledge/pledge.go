@@ -9,9 +9,11 @@
 // Each run of the auditor is a life with a random name, and a pledge lists the
 // pledges of other lives that it has taken in. A keeper replaces a pledge only by
 // one that has taken it in, so no life can get past one that it never heard of.
+// When the keepers change, the next pledge needs a quorum of the former ones too.
 package pledge
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -32,6 +34,8 @@ const (
 	Put peer.Method[Pledge, uint64] = "pledge.put/1"
 	// Get gives the caller's pledge back.
 	Get peer.Method[struct{}, Pledge] = "pledge.get/1"
+	// GetMark gives just its mark.
+	GetMark peer.Method[struct{}, Mark] = "pledge.mark/1"
 )
 
 // Pledge names the trees that all of an auditor's cosignatures are prefixes of.
@@ -41,6 +45,19 @@ type Pledge struct {
 	// Earlier has the last pledge taken in from each other life.
 	Earlier []Mark
 	// Serial is that of the directory that chose Keepers.
+	Serial    uint64
+	Keepers   []string
+	Claims    []Claim
+	Signature []byte
+	// DirectoryKey signed that directory. A pledge from a store of format 2 has none.
+	DirectoryKey []byte
+}
+
+// oldPledge is a Pledge in a store of format 2.
+type oldPledge struct {
+	_         struct{} `cbor:",toarray"`
+	Mark      Mark
+	Earlier   []Mark
 	Serial    uint64
 	Keepers   []string
 	Claims    []Claim
@@ -66,8 +83,13 @@ type Claim struct {
 func ClaimOf(h head.Head) Claim { return Claim{Log: h.LogID(), Tree: h.Tree(), Checkpoint: h.Bytes()} }
 
 func (p Pledge) message() []byte {
-	p.Signature = nil
-	return append([]byte("treepollen pledge 1\n"), peer.Encode(p)...)
+	fields := oldPledge{Mark: p.Mark, Earlier: p.Earlier, Serial: p.Serial, Keepers: p.Keepers, Claims: p.Claims}
+	return slices.Concat([]byte("treepollen pledge 1\n"), peer.Encode(fields), p.DirectoryKey)
+}
+
+// sharesSerials reports whether p's serial can be compared with d's. Under a new key they may start again.
+func (p Pledge) sharesSerials(d *directory.Directory) bool {
+	return len(p.DirectoryKey) == 0 || bytes.Equal(p.DirectoryKey, d.Keeper())
 }
 
 // covers reports whether p has taken in the pledge of a mark.
@@ -81,8 +103,11 @@ func storeKey(auditor ed25519.PublicKey) []byte { return kv.Key(kv.SpaceWitness,
 
 func load(disk kv.Store, auditor ed25519.PublicKey) Pledge {
 	stored, _ := disk.Get(storeKey(auditor))
-	p, _ := peer.Decode[Pledge](stored) // Having none is normal.
-	return p
+	if p, err := peer.Decode[Pledge](stored); err == nil {
+		return p
+	}
+	old, _ := peer.Decode[oldPledge](stored) // Having none is normal.
+	return Pledge{Mark: old.Mark, Earlier: old.Earlier, Serial: old.Serial, Keepers: old.Keepers, Claims: old.Claims, Signature: old.Signature}
 }
 
 func storing(auditor ed25519.PublicKey, p Pledge) *kv.Batch {
@@ -118,11 +143,16 @@ func Keep(env host.Env) {
 		env.Store.WriteSync(&kv.Batch{})
 		return 0, nil
 	})
-	Get.Handle(env.Mux, func(_ context.Context, from string, _ struct{}) (Pledge, error) {
+	pledgeOf := func(_ context.Context, from string, _ struct{}) (Pledge, error) {
 		auditor, _ := env.Directory.Get().Node(from)
 		if auditor.Role != directory.Auditor {
 			return Pledge{}, errNoAuditor
 		}
 		return load(env.Store, auditor.Key), nil
+	}
+	Get.Handle(env.Mux, pledgeOf)
+	GetMark.Handle(env.Mux, func(ctx context.Context, from string, _ struct{}) (Mark, error) {
+		p, err := pledgeOf(ctx, from, struct{}{})
+		return p.Mark, err
 	})
 }

@@ -17,7 +17,8 @@ const doubtPolls = 10
 
 // search gathers pledges over as many attempts as it takes.
 type search struct {
-	began time.Time
+	// doubted is when only the wait for the last keepers was left.
+	doubted time.Time
 	// heard has each node that answered, with its pledge if it has a genuine one.
 	heard map[string]Pledge
 }
@@ -31,22 +32,24 @@ func (b *Book) Recall(ctx context.Context) ([]Claim, error) {
 		return nil, nil
 	}
 	if s.heard == nil {
-		s.began, s.heard = time.Now(), map[string]Pledge{b.env.Self: b.genuine(load(b.env.Store, b.public))}
+		s.heard = map[string]Pledge{b.env.Self: b.genuine(load(b.env.Store, b.public))}
 	}
-	asked := keepersOf(d, b.env.Self)
+	_, asked := b.keepers(d)
 	b.ask(ctx, asked)
 	if !b.established && s.keepersMayHaveMoved(d) {
 		asked = everyone(d)
 		b.ask(peer.Brief(ctx), asked)
 	}
 	newest := s.newest()
-	if slices.ContainsFunc(newest, func(p Pledge) bool { return p.Serial > d.Serial() }) {
+	if slices.ContainsFunc(newest, func(p Pledge) bool { return p.sharesSerials(d) && p.Serial > d.Serial() }) {
 		return nil, errOldDirectory
 	}
-	if !b.established && !s.suffices(d, keepersOf(d, b.env.Self), asked) {
+	if ctx.Err() != nil || !b.established && !s.suffices(d, keepersOf(d, b.env.Self), asked) {
 		return nil, ErrTooFewKeepers
 	}
-	b.search, b.recalled, b.recalledUnder = nil, time.Now(), d.Serial()
+	if b.search, b.recalled = nil, time.Now(); !b.established {
+		b.serial = d.Serial()
+	}
 	return b.takeIn(newest), nil
 }
 
@@ -61,8 +64,13 @@ func (b *Book) ask(ctx context.Context, nodes []string) {
 	unheard := b.search.unheard(nodes)
 	answers := callAll(ctx, b, unheard, Get, struct{}{})
 	for range unheard {
-		if a := <-answers; a.err == nil {
-			b.search.heard[a.from] = b.genuine(a.reply)
+		select {
+		case a := <-answers:
+			if a.err == nil {
+				b.search.heard[a.from] = b.genuine(a.reply)
+			}
+		case <-ctx.Done():
+			return
 		}
 	}
 }
@@ -73,6 +81,9 @@ func (b *Book) takeIn(pledges []Pledge) (claims []Claim) {
 			continue
 		}
 		claims = append(claims, p.Claims...)
+		if !slices.ContainsFunc(b.former, func(set []string) bool { return slices.Equal(set, p.Keepers) }) {
+			b.former = append(b.former, p.Keepers)
+		}
 		for _, m := range append(p.Earlier, p.Mark) {
 			if !b.last.covers(m) {
 				marks := append(slices.DeleteFunc(b.last.Earlier, func(old Mark) bool { return old.Life == m.Life }), m)
@@ -98,13 +109,17 @@ func (s *search) unheard(nodes []string) []string {
 }
 
 func (s *search) hasQuorumOf(nodes []string) bool {
-	return len(nodes)-len(s.unheard(nodes)) >= quorumOf(nodes)
+	return hasQuorum(nodes, func(name string) bool {
+		_, heard := s.heard[name]
+		return heard
+	})
 }
 
 // keepersMayHaveMoved reports whether the last pledge may have gone to other
 // nodes than today's keepers.
 func (s *search) keepersMayHaveMoved(d *directory.Directory) bool {
-	return d.Serial() > 1 && !slices.ContainsFunc(s.newest(), func(p Pledge) bool { return p.Serial == d.Serial() })
+	newest := s.newest()
+	return (d.Serial() > 1 || len(newest) > 0) && !slices.ContainsFunc(newest, func(p Pledge) bool { return p.sharesSerials(d) && p.Serial == d.Serial() })
 }
 
 // newest returns the pledges that no other has taken in.
@@ -128,6 +143,9 @@ func (s *search) suffices(d *directory.Directory, keepers, asked []string) bool 
 			return false
 		}
 	}
+	if s.doubted.IsZero() {
+		s.doubted = time.Now()
+	}
 	holders := slices.DeleteFunc(slices.Clone(keepers), func(name string) bool { return s.heard[name].Mark.Number == 0 })
-	return len(holders) >= quorumOf(keepers) || len(s.unheard(asked)) == 0 || time.Since(s.began) >= doubtPolls*d.Timing().Poll
+	return len(holders) >= quorumOf(keepers) || len(s.unheard(asked)) == 0 || time.Since(s.doubted) >= doubtPolls*d.Timing().Poll
 }

@@ -1,0 +1,132 @@
+package judge
+
+import (
+	"keelstone.example/treepollen/evidence"
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/kv"
+	"keelstone.example/treepollen/internal/shared/entry"
+	"keelstone.example/treepollen/internal/shared/feed"
+	"keelstone.example/treepollen/internal/shared/ledger"
+	"keelstone.example/treepollen/internal/shared/mirror"
+)
+
+// linksCompared bounds the public heads that a witness call is held against, beside the mirror.
+const linksCompared = 32
+
+// Witnessed makes public a head that its log has asked this auditor to cosign. The link is checked.
+func (j *Judge) Witnessed(link mirror.Link) {
+	h, lane := link.To, feed.Unresolved
+	bridge := mirror.Bridge{From: link.From, To: h.Tree(), Proof: link.Proof}
+	grows := link.From.N > 0 && link.From.N < h.Size()
+	record, held := j.Feed.Get(entry.HeadKey(h))
+	// A head may have come before its link did, which other auditors need too.
+	isNews := grows && held && j.Check(h.LogID(), h.Tree()) == ledger.Unresolved && linkIn(record).From != link.From
+	if link.From.N > 0 {
+		j.UseLink(link, true)
+	}
+	p, verdict := now(h), j.Check(h.LogID(), h.Tree())
+	if grows && (!hasTiles(h.Log()) || verdict == ledger.Unresolved) {
+		p.Bridge = &bridge
+	}
+	if record.Marks&atRelays == 0 && verdict != ledger.Conflicting && j.isForRelays(h, verdict, 0) {
+		lane = feed.Main
+	}
+	if isNews && p.Bridge != nil {
+		j.announce(lane, p)
+	} else {
+		j.publish(lane, p)
+	}
+	if grows {
+		j.crossExamine(h, bridge)
+	}
+}
+
+// Refused takes a witness call that got no cosignature. The proof need not be valid. It never moves the branch.
+func (j *Judge) Refused(h head.Head, oldSize int64, proof head.Proof) {
+	if j.Check(h.LogID(), h.Tree()) == ledger.Consistent {
+		return
+	}
+	j.publish(feed.Unresolved, now(h))
+	if oldSize < 1 || oldSize >= h.Size() {
+		return
+	}
+	for _, root := range j.oldRoots(h, oldSize, proof) {
+		if link := (mirror.Bridge{From: head.Tree{N: oldSize, Hash: root}, To: h.Tree(), Proof: proof}); link.Check() == nil {
+			j.crossExamine(h, link)
+			return
+		}
+	}
+}
+
+// oldRoots lists the roots that a proof may lead from. One from a power of two does not hold its own.
+func (j *Judge) oldRoots(h head.Head, size int64, proof head.Proof) (roots []head.Hash) {
+	if root, implied := head.ImpliedRoot(size, h.Tree(), proof); implied {
+		return []head.Hash{root}
+	}
+	if m := j.Mirrors.Of(h.LogID()); m != nil {
+		if root, known := m.RootAt(size); known {
+			roots = append(roots, root)
+		}
+	}
+	j.firstOfSize(h.LogID(), size, func(_ feed.Record, root head.Hash) bool {
+		roots = append(roots, root)
+		return true
+	})
+	return roots
+}
+
+// witnessLink returns a tree's bridge if that leads to the tree, as the proof of a witness call does.
+func witnessLink(tree head.Tree, bridge *mirror.Bridge) (mirror.Bridge, bool) {
+	if bridge == nil || bridge.To != tree {
+		return mirror.Bridge{}, false
+	}
+	return *bridge, true
+}
+
+// linkIn returns the witness link in a public head's record, or else the empty one from its own tree.
+func linkIn(record feed.Record) mirror.Bridge {
+	tree, _ := entry.TreeOf(record.Entry)
+	body, _ := entry.Decode(record.Body)
+	if link, given := witnessLink(tree, body.Bridge); given {
+		return link
+	}
+	return mirror.Bridge{From: tree, To: tree}
+}
+
+// crossExamine looks for a fork in a checked link to h. A proof gives the roots of many sizes
+// between its two, so two histories can be told apart though they share no signed size.
+func (j *Judge) crossExamine(h head.Head, link mirror.Bridge) {
+	log, anyOpen := h.LogID(), false
+	j.with(log, func(d *docket) { anyOpen = d.unresolved > 0 })
+	if _, pinned := j.Opponent(entry.HeadKey(h)); !anyOpen || pinned || !j.HasRoomForEvidence(log) {
+		return
+	}
+	own := map[int64]mirror.Bridge{}
+	for _, prefix := range link.Prefixes() {
+		if e, forked := j.AccuseAt(h, prefix.From, prefix.Proof); forked {
+			j.Report(e)
+			return
+		}
+		own[prefix.From.N] = prefix
+	}
+	// The mirror knows nothing of a log that does not answer, nor of the heads that are off it.
+	var found []ledger.Piece
+	compared := 0
+	j.Feed.Scan(entry.SizePrefix(entry.KindHead, log, link.From.N), kv.End(entry.Prefix(entry.KindHead, log)), func(record feed.Record) bool {
+		for _, theirs := range linkIn(record).Prefixes() {
+			ours, shared := own[theirs.From.N]
+			if !shared || ours.From == theirs.From {
+				continue
+			}
+			rival, _ := j.Lookup(record.Key) // If that fails, so does the evidence.
+			e, err := evidence.New([2]head.Head{h, rival}, ours.From.N, [2]head.Hash{ours.From.Hash, theirs.From.Hash}, [2]head.Proof{ours.Proof, theirs.Proof})
+			if err == nil {
+				found = append(found, ledger.Piece{Evidence: e, Time: now(h).Time})
+				return false
+			}
+		}
+		compared++
+		return compared < linksCompared
+	})
+	j.prove(found, true)
+}
