@@ -3,7 +3,8 @@
 //
 // A log decides how often it misbehaves, so it must not decide how often a
 // phone rings. Signs of one kind from one log that are less than an hour apart
-// form an episode, and only the start of an episode makes an alert.
+// form an episode, and only the start of an episode makes an alert. New evidence of
+// a fork always makes one, but waits until the last is an hour old.
 //
 // The episode and its alert reach the disk in one write, and the alert leaves
 // the disk only after every sink has taken it. So a crash can repeat an alert,

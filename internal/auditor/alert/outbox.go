@@ -18,9 +18,6 @@ import (
 const (
 	firstRetry = time.Second
 	maxRetry   = 15 * time.Minute
-	// maxAttempts lasts about three days. A sink may act on an alert and still
-	// report failure, so after that the alert waits for the next start.
-	maxAttempts = 300
 )
 
 // outbox holds the alerts that some sink has yet to take.
@@ -104,9 +101,8 @@ func (o *outbox) markTaken(l *letter, by Sink) {
 
 // retry is one letter's backoff at one sink.
 type retry struct {
-	attempts int
-	pause    time.Duration
-	due      time.Time
+	pause time.Duration
+	due   time.Time
 }
 
 // deliverTo serves one sink. Each letter has its own backoff, so one that the
@@ -116,7 +112,7 @@ func (o *outbox) deliverTo(ctx context.Context, sink Sink) {
 	for clock.Sleep(ctx, lookPause) {
 		for _, l := range o.waitingFor(sink) {
 			r := retries[l]
-			if r.attempts == maxAttempts || time.Now().Before(r.due) {
+			if time.Now().Before(r.due) {
 				continue
 			}
 			err := Send(ctx, sink, l.Alert)
@@ -131,10 +127,9 @@ func (o *outbox) deliverTo(ctx context.Context, sink Sink) {
 				return
 			}
 			pause := min(max(2*r.pause, firstRetry), maxRetry)
-			retries[l] = retry{attempts: r.attempts + 1, pause: pause, due: time.Now().Add(pause)}
+			retries[l] = retry{pause: pause, due: time.Now().Add(pause)}
 			o.deliveries.WithLabelValues(sink.Name(), "failed").Inc()
-			o.env.Log.Error("could not deliver an alert", "id", l.Alert.ID, "sink", sink.Name(),
-				"attempts_left", maxAttempts-retries[l].attempts, "err", err)
+			o.env.Log.Error("could not deliver an alert", "id", l.Alert.ID, "sink", sink.Name(), "next_in", pause, "err", err)
 		}
 	}
 }

@@ -41,19 +41,23 @@ type Watcher struct {
 	status func() api.Status
 	proofs Proofs
 	outbox *outbox
+	// told has, by origin, the last view of which the operator has heard all.
+	told map[string]forkView
 }
 
 // episode is the latest of one kind for one log.
 type episode struct {
+	// LastSign is, for a fork, the time of the last alert.
 	LastSign time.Time `json:"last_sign"`
-	// Forks is how many pieces of evidence there were by then.
-	Forks int `json:"forks"`
+	// Forks is how many pieces of evidence there were by then, and Newest the digest of the last.
+	Forks  int    `json:"forks"`
+	Newest string `json:"newest,omitempty"`
 }
 
 // New makes a Watcher, with the alerts that an earlier run did not deliver.
 // A relay has no proofs, and raises alerts only about itself.
 func New(env host.Env, status func() api.Status, proofs Proofs, sinks []Sink) *Watcher {
-	return &Watcher{env: env, status: status, proofs: proofs, outbox: openOutbox(env, sinks)}
+	return &Watcher{env: env, status: status, proofs: proofs, outbox: openOutbox(env, sinks), told: map[string]forkView{}}
 }
 
 // Run watches and delivers until ctx ends. Without sinks it notes nothing, so
@@ -90,7 +94,7 @@ func (w *Watcher) lookAtNode(status api.Status) {
 
 func (w *Watcher) lookAtLog(log api.LogStatus) {
 	if log.Forks > 0 {
-		w.note(Fork, log, calm, func(a *Alert) { a.Evidence = w.proofs.NewestEvidence(log.Origin) })
+		w.lookAtForks(log)
 	}
 	if log.OverBudget {
 		w.note(OverBudget, log, calm, func(a *Alert) { a.Heads = w.proofs.RateHeads(log.Origin) })
@@ -104,28 +108,37 @@ func (w *Watcher) lookAtLog(log api.LogStatus) {
 
 // note records a sign, and raises an alert if the last was longer ago than gap.
 func (w *Watcher) note(kind Kind, log api.LogStatus, gap time.Duration, complete func(*Alert)) {
-	key := kv.Key(kv.SpaceAlert, []byte{tableEpisodes}, []byte(kind+" "), []byte(log.Origin))
-	var last episode
-	stored, _ := w.env.Store.Get(key)
-	_ = json.Unmarshal(stored, &last) // With none, this is the first.
+	sign := episode{LastSign: clock.Now()}
+	switch since := sign.LastSign.Sub(w.lastEpisode(kind, log.Origin).LastSign).Abs(); {
+	case since >= gap:
+		w.raise(kind, log, sign, complete)
+	case since >= notePause:
+		w.env.Store.WriteSync(noting(kind, log.Origin, sign))
+	}
+}
 
-	now := clock.Now()
-	since := now.Sub(last.LastSign).Abs()
-	// A fork stays proven for good, so only more evidence is a new sign.
-	if kind == Fork && log.Forks <= last.Forks || kind != Fork && since < notePause {
-		return
-	}
-	var batch kv.Batch
-	batch.Set(key, encode(episode{LastSign: now, Forks: log.Forks}))
-	if since < gap {
-		w.env.Store.WriteSync(&batch)
-		return
-	}
-	raised := newAlert(kind, w.env.Self, log, now)
+func (w *Watcher) raise(kind Kind, log api.LogStatus, e episode, complete func(*Alert)) {
+	raised := newAlert(kind, w.env.Self, log, e.LastSign)
 	self, _ := w.env.Directory.Get().Node(w.env.Self)
 	raised.URL = self.URL
 	complete(&raised)
-	w.outbox.add(&batch, raised)
+	w.outbox.add(noting(kind, log.Origin, e), raised)
+}
+
+func episodeKey(kind Kind, origin string) []byte {
+	return kv.Key(kv.SpaceAlert, []byte{tableEpisodes}, []byte(kind+" "), []byte(origin))
+}
+
+func (w *Watcher) lastEpisode(kind Kind, origin string) (last episode) {
+	stored, _ := w.env.Store.Get(episodeKey(kind, origin))
+	_ = json.Unmarshal(stored, &last) // With none, this is the first.
+	return last
+}
+
+func noting(kind Kind, origin string, e episode) *kv.Batch {
+	var batch kv.Batch
+	batch.Set(episodeKey(kind, origin), encode(e))
+	return &batch
 }
 
 func encode(value any) []byte {

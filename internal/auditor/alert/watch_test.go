@@ -1,12 +1,14 @@
 package alert_test
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -74,6 +76,8 @@ type bench struct {
 	mu      sync.Mutex
 	log     api.LogStatus
 	node    api.Status
+	// evidence is a string of JSON, if it is set.
+	evidence atomic.Value
 }
 
 func simulate(t *testing.T, test func(*testing.T, *bench)) {
@@ -89,7 +93,10 @@ func (b *bench) Status() api.Status {
 	return api.Status{Role: "relay", Quiet: b.node.Quiet, Problem: b.node.Problem, Logs: []api.LogStatus{b.log}}
 }
 
-func (b *bench) NewestEvidence(string) json.RawMessage { return json.RawMessage(`{}`) }
+func (b *bench) NewestEvidence(string) json.RawMessage {
+	evidence, _ := b.evidence.Load().(string)
+	return json.RawMessage(cmp.Or(evidence, `{}`))
+}
 
 func (b *bench) RateHeads(string) []string     { return []string{"tag"} }
 func (b *bench) WithheldHeads(string) []string { return []string{"withheld"} }
@@ -107,11 +114,11 @@ func (b *bench) hold(status api.LogStatus, d time.Duration) {
 	time.Sleep(d + 100*time.Millisecond)
 }
 
-func TestAStormOfForksIsOneAlertAndALaterForkAnother(t *testing.T) {
+func TestAStormOfForksIsOneAlertAnHourAndLeavesNoForkUntold(t *testing.T) {
 	simulate(t, func(t *testing.T, b *bench) {
 		sink := &inbox{name: "a"}
 		b.boot(sink)
-		for forks := 1; forks < 4096; forks++ {
+		for forks := 1; forks < 4096; forks++ { // for 2.4 hours
 			b.hold(api.LogStatus{Forks: forks}, 2*time.Second)
 			if forks%1000 == 0 {
 				b.boot(sink)
@@ -119,12 +126,34 @@ func TestAStormOfForksIsOneAlertAndALaterForkAnother(t *testing.T) {
 		}
 		b.hold(api.LogStatus{Forks: 4095}, 2*time.Hour)
 		b.boot(sink)
-		b.hold(api.LogStatus{Forks: 4095}, time.Minute)
-		sink.expect(t, alert.Fork)
-
+		b.hold(api.LogStatus{Forks: 4095}, 2*time.Hour)
 		b.hold(api.LogStatus{Forks: 4096}, 3*time.Second)
-		if got := sink.expect(t, alert.Fork, alert.Fork); got[0].ID == got[1].ID || got[1].Log.Forks != 4096 {
+		got := sink.expect(t, slices.Repeat([]alert.Kind{alert.Fork}, 5)...)
+		for i, a := range got[1:] {
+			if a.ID == got[i].ID || a.Time.Sub(got[i].Time) < time.Hour {
+				t.Errorf("%+v follows %+v", a, got[i])
+			}
+		}
+		if got[3].Log.Forks != 4095 || got[4].Log.Forks != 4096 {
 			t.Errorf("got %+v", got)
+		}
+	})
+}
+
+func TestAForkUnderALogsNewKeyRaisesAnAlert(t *testing.T) {
+	simulate(t, func(t *testing.T, b *bench) {
+		sink := &inbox{name: "a"}
+		b.boot(sink)
+		b.hold(api.LogStatus{Forks: 2}, 2*time.Hour)
+		// The evidence goes with the old key, so each new fork is the only one.
+		for _, evidence := range []string{`"second key"`, `"third key"`} {
+			b.hold(api.LogStatus{}, time.Second)
+			b.evidence.Store(evidence)
+			b.boot(sink)
+			b.hold(api.LogStatus{Forks: 1}, 2*time.Hour)
+		}
+		if got := sink.expect(t, alert.Fork, alert.Fork, alert.Fork); string(got[2].Evidence) != `"third key"` {
+			t.Errorf("got %s", got[2].Evidence)
 		}
 	})
 }
@@ -169,7 +198,7 @@ func TestAnAlertOutlastsPowerCutsUntilEachSinkHasIt(t *testing.T) {
 	})
 }
 
-func TestARefusedAlertHoldsUpNoOtherAndRestsUntilTheNextStart(t *testing.T) {
+func TestARefusedAlertHoldsUpNoOtherAndIsNeverGivenUp(t *testing.T) {
 	simulate(t, func(t *testing.T, b *bench) {
 		sink := &inbox{name: "a", refuses: func(a alert.Alert) bool { return a.Kind == alert.OverBudget }}
 		b.boot(sink)
@@ -177,14 +206,12 @@ func TestARefusedAlertHoldsUpNoOtherAndRestsUntilTheNextStart(t *testing.T) {
 		b.hold(api.LogStatus{Withholding: true}, 3*time.Second)
 		sink.expect(t, alert.Withholding)
 
-		b.hold(api.LogStatus{}, 74*time.Hour)
-		before := len(sink.attempts())
-		if b.hold(api.LogStatus{}, time.Hour); len(sink.attempts()) != before {
-			t.Errorf("still trying after %d attempts", before)
+		b.hold(api.LogStatus{}, 75*time.Hour)
+		if attempts := len(sink.attempts()); attempts > 320 {
+			t.Errorf("%d attempts in 75 hours", attempts)
 		}
 		sink.refuse(nil)
-		b.boot(sink)
-		b.hold(api.LogStatus{}, 3*time.Second)
+		b.hold(api.LogStatus{}, 16*time.Minute)
 		sink.expect(t, alert.Withholding, alert.OverBudget)
 	})
 }

@@ -63,13 +63,13 @@ func (n *node) watchCertificate(ctx context.Context) error {
 	if c == nil {
 		return nil
 	}
-	watchFiles(ctx, func() {
+	watchFiles(ctx, func() error {
 		old := c.current.Load()
-		if err := c.load(); err != nil {
-			n.log.Warn("keeping the old certificate", "err", err)
-		} else if !bytes.Equal(old.Certificate[0], c.current.Load().Certificate[0]) {
+		err := c.load()
+		if !bytes.Equal(old.Certificate[0], c.current.Load().Certificate[0]) {
 			n.log.Info("took a renewed certificate")
 		}
-	}, c.paths()...)
+		return err
+	}, func(err error) { n.log.Warn("keeping the old certificate", "err", err) }, c.paths()...)
 	return nil
 }

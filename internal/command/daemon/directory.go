@@ -26,18 +26,18 @@ func (n *node) loadDirectory() error {
 // watchDirectoryFile takes a newer directory that the operator drops in.
 func (n *node) watchDirectoryFile(ctx context.Context) error {
 	path, first := n.folder.Path(nodedir.DirectoryFile), true
-	watchFiles(ctx, func() {
+	watchFiles(ctx, func() error {
 		data, err := nodedir.ReadFile(path)
 		if err == nil && !bytes.Equal(data, n.live.Get().Bytes()) {
 			err = n.live.Offer(data)
 		}
 		// The file that a node started with is often behind what its peers sent.
-		leftBehind := first && errors.Is(err, directory.ErrNotNewer)
-		if err != nil && !leftBehind {
-			n.log.Warn("refused the directory file", "file", path, "err", err)
+		if first && errors.Is(err, directory.ErrNotNewer) {
+			err = nil
 		}
 		first = false
-	}, path)
+		return err
+	}, func(err error) { n.log.Warn("refused the directory file", "file", path, "err", err) }, path)
 	return nil
 }
 

@@ -29,7 +29,7 @@ const (
 // limitMemory sets a relay's limit, unless the operator has set one.
 func limitMemory() {
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(relayMemoryLimit)
+		debug.SetMemoryLimit(relayMemoryLimit - kv.OutsideGoHeap)
 	}
 }
 

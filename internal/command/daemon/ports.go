@@ -17,8 +17,11 @@ import (
 	"keelstone.example/treepollen/internal/machine/peer"
 )
 
-// drainTime is how long requests under way may take once a server stops.
-const drainTime = 2 * time.Second
+const (
+	readTime = 30 * time.Second
+	// drainTime is how long requests under way may take once a server stops.
+	drainTime = readTime + 5*time.Second
+)
 
 // ports are opened before the store, so that a wrong setting fails at once.
 type ports struct {
@@ -78,7 +81,7 @@ func serveHTTP(ctx context.Context, listener net.Listener, config *tls.Config, g
 		Handler:           logPanics(g.wrap(handler), log),
 		ConnContext:       g.open,
 		ReadHeaderTimeout: 10 * time.Second,
-		ReadTimeout:       30 * time.Second,
+		ReadTimeout:       readTime,
 		WriteTimeout:      time.Minute,
 		IdleTimeout:       2 * time.Minute,
 		MaxHeaderBytes:    16 << 10,

@@ -2,19 +2,23 @@ package daemon
 
 import (
 	"context"
+	"errors"
 	"os"
+	"syscall"
 	"time"
 )
 
 const watchInterval = time.Second
 
-// watchFiles calls changed whenever one of the files has been written or
-// replaced. It also calls it once at the first look, for a change since the
-// caller read them.
-func watchFiles(ctx context.Context, changed func(), paths ...string) {
+// watchFiles calls take whenever one of the files has been written or replaced, and at the
+// first look, for a change since the caller read them. An error of the system, such as a file
+// that is not yet the node's, can end with no trace in the file, so take is then called at each
+// look. refused hears of each failure once.
+func watchFiles(ctx context.Context, take func() error, refused func(error), paths ...string) {
 	ticker := time.NewTicker(watchInterval)
 	defer ticker.Stop()
 	seen := make([]os.FileInfo, len(paths))
+	var failure syscall.Errno
 	for {
 		select {
 		case <-ctx.Done():
@@ -27,8 +31,13 @@ func watchFiles(ctx context.Context, changed func(), paths ...string) {
 				seen[i], differs = info, true
 			}
 		}
-		if differs {
-			changed()
+		if !differs && failure == 0 {
+			continue
+		}
+		err, before := take(), failure
+		failure, _ = errors.AsType[syscall.Errno](err)
+		if err != nil && (differs || failure != before) {
+			refused(err)
 		}
 	}
 }

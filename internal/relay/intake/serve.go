@@ -27,7 +27,7 @@ const (
 	// idleTimeout outlasts nginx's 60 s, so that the proxy is the one to hang up.
 	idleTimeout = 90 * time.Second
 	// drainTimeout is how long requests may finish during a shutdown.
-	drainTimeout = 3 * time.Second
+	drainTimeout = readTimeout + 5*time.Second
 )
 
 // Config says what Serve serves.
