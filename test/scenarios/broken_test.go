@@ -6,7 +6,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -60,14 +59,10 @@ var sabotages = []sabotage{
 
 func TestTheCheckerNamesEachBrokenPromise(t *testing.T) {
 	requireLong(t)
-	// On too few cores even a sound product misses deadlines, which would pass for a sabotage's doing.
-	const coresPerRun = 8
-	turns := make(chan struct{}, max(1, runtime.NumCPU()/coresPerRun))
+	t.Parallel()
 	for _, s := range sabotages {
 		t.Run(s.name, func(t *testing.T) {
-			t.Parallel()
-			turns <- struct{}{}
-			defer func() { <-turns }()
+			besideOthers(t)
 			out := recordDir(t)
 			err := rig(t, s.scenario, out, "--product", s.compile(t, "../../cmd/treepollen")).Run()
 			if exit, ok := errors.AsType[*exec.ExitError](err); !ok || exit.ExitCode() != 1 {

@@ -54,6 +54,7 @@ func (c *cluster) wait() {
 
 func TestAMachineCarriesOnAfterACrash(t *testing.T) {
 	requireLong(t)
+	besideOthers(t)
 	c := startCluster(t, "small", plan.ThisMachine()[0].Host)
 	time.Sleep(time.Until(c.start.Add(10 * time.Second)))
 	_, _ = c.machines[2].Process.Kill(), c.machines[2].Wait() // it fails, having been killed
@@ -67,6 +68,7 @@ func TestAMachineCarriesOnAfterACrash(t *testing.T) {
 
 func TestTwoRunsShareMachinesAndEndEarly(t *testing.T) {
 	requireLong(t)
+	besideOthers(t)
 	const scenario, settle = "two-cores/slow-log", 5 * time.Minute
 	host := plan.ThisMachine()[0].Host
 	for _, c := range []*cluster{startCluster(t, scenario, host), startCluster(t, scenario, host, "--first-port", "9000")} {

@@ -53,6 +53,19 @@ func requireLong(t *testing.T) {
 	}
 }
 
+// On too few cores even a sound product misses deadlines, which would also pass for a sabotage's doing.
+const coresPerRun = 8
+
+var turns = make(chan struct{}, max(1, runtime.NumCPU()/coresPerRun))
+
+// besideOthers lets a small run share the machine. Tests that do not call it have ended by then.
+// Each run has a loopback address of its own.
+func besideOthers(t *testing.T) {
+	t.Parallel()
+	turns <- struct{}{}
+	t.Cleanup(func() { <-turns })
+}
+
 // recordDir returns a folder for a run's record and logs, which stays if the test fails.
 func recordDir(t *testing.T) string {
 	t.Helper()
@@ -92,7 +105,7 @@ func passed(t *testing.T, out string) *report.Report {
 	return r
 }
 
-func runAlone(t *testing.T, name string) *report.Report {
+func mustPass(t *testing.T, name string) *report.Report {
 	t.Helper()
 	out := recordDir(t)
 	if err := rig(t, name, out).Run(); err != nil {
@@ -102,7 +115,7 @@ func runAlone(t *testing.T, name string) *report.Report {
 }
 
 func TestSmall(t *testing.T) {
-	r := runAlone(t, "small")
+	r := mustPass(t, "small")
 	for _, f := range r.Check.Forks {
 		if f.Holding != 2 {
 			t.Errorf("%v: want it held at both auditors", f)
@@ -113,19 +126,23 @@ func TestSmall(t *testing.T) {
 	}
 }
 
-func runAll(t *testing.T, names []string) {
-	t.Helper()
+func TestTwoCoreSet(t *testing.T) {
 	requireLong(t)
-	for _, name := range names {
-		t.Run(name, func(t *testing.T) { runAlone(t, name) })
+	t.Parallel()
+	for _, name := range twoCoreSet {
+		t.Run(name, func(t *testing.T) {
+			besideOthers(t)
+			mustPass(t, name)
+		})
 	}
 }
 
-func TestTwoCoreSet(t *testing.T) { runAll(t, twoCoreSet) }
-
 func TestSixtyRelaySet(t *testing.T) {
+	requireLong(t)
 	if runtime.NumCPU() < 16 {
 		t.Skip("72 nodes under load need 16 cores")
 	}
-	runAll(t, sixtyRelaySet)
+	for _, name := range sixtyRelaySet {
+		t.Run(name, func(t *testing.T) { mustPass(t, name) })
+	}
 }

@@ -40,13 +40,23 @@ func (r *Report) Text(brief bool) string {
 		fmt.Fprintf(&b, "\nNo figures from machines %v\n", r.Unfinished)
 	}
 	b.WriteString("\n")
-	for _, missed := range r.Missed {
-		fmt.Fprintf(&b, "MISSED: %s\n", missed)
+	for _, failure := range r.failures() {
+		fmt.Fprintf(&b, "FAILED %s, seed %d: %s\n", r.Scenario, r.Seed, failure)
 	}
 	if r.Passed {
 		return b.String() + "PASS\n"
 	}
 	return b.String() + "FAIL\n"
+}
+
+// failures has a line for each verdict and expectation that keeps the run from passing.
+func (r *Report) failures() (lines []string) {
+	for _, v := range slices.Concat(r.Check.Promises[:], r.Check.Rules) {
+		if v.State == check.Violated || v.State == check.Undecided {
+			lines = append(lines, fmt.Sprintf("%s: %s: %s", v.State, v.Name, v.Examples[0]))
+		}
+	}
+	return append(lines, r.Missed...)
 }
 
 func (r *Report) writeExposure(b *strings.Builder, brief bool) {
