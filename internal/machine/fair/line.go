@@ -57,6 +57,14 @@ func (l *Line[S, V]) PopWhere(hasRoom func(head.LogID) bool) (value V, ok bool) 
 // Len is the number of values.
 func (l *Line[S, V]) Len() int { return l.len }
 
+// Senders is how many wait for a turn with values of a log that are not urgent.
+func (l *Line[S, V]) Senders(log head.LogID) (senders int) {
+	if q := l.rest.senders[log]; q != nil {
+		senders, _ = q.All()
+	}
+	return senders
+}
+
 func (b *byLog[S, V]) pop(hasRoom func(head.LogID) bool) (value V, ok bool) {
 	for range b.turns {
 		log := b.turns[0]

@@ -11,8 +11,12 @@ const (
 	// roadTime is the longest that a receipt should take. It leaves a slow log its time, and is
 	// well short of hop.Patience, after which the work done for a head is wasted.
 	roadTime = 3500 * time.Millisecond
-	// narrowest is the least room that a log is left with.
-	narrowest = 32
+	// Flights with a long line behind them may take up to spareTime more, and half of that if the
+	// line is halfLine times their number. Relays with short lines brake first, so a crowded road is
+	// shared among clients, and not among relays.
+	spareTime, halfLine = 1500 * time.Millisecond, 4
+	// narrowest is the least room that a log is left with. All relays' together must not fill the road.
+	narrowest = 8
 	// fade is the weight that an outcome keeps from one step to the next.
 	fade = 7.0 / 8
 )
@@ -37,16 +41,17 @@ func (b brakes) allows(log head.LogID, open int) bool {
 	return !b.isOn(log) || float64(open) < b[log].limit
 }
 
-// observe notes how long a flight took that left as one of so many open ones. One that got no
-// receipt took hop.Patience.
-func (b brakes) observe(log head.LogID, among int, took time.Duration) {
+// observe notes how long a flight took that left as one of so many open ones, and how many seats
+// wait behind it. One that got no receipt took hop.Patience.
+func (b brakes) observe(log head.LogID, among, waiting int, took time.Duration) {
 	if b[log] == nil {
 		b[log] = new(brake)
 	}
+	allowed := roadTime + spareTime*time.Duration(waiting)/time.Duration(waiting+halfLine*among)
 	switch k := b[log]; {
-	case took <= roadTime:
+	case took <= allowed:
 		if k.timely++; k.limit > 0 {
-			k.limit += min(float64(roadTime-took)/float64(roadTime-minPatience), 1)
+			k.limit += min(float64(allowed-took)/float64(allowed-minPatience), 1)
 		}
 	case among > narrowest:
 		k.late, k.misfits = k.late+1, k.misfits+1

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/shared/hop"
 	"keelstone.example/treepollen/internal/shared/receipt"
 )
@@ -42,5 +43,52 @@ func TestLiarsWhoDropAQuarterDoNotPressTheBrake(t *testing.T) {
 	l := newLone(t)
 	if _, receipts := overRoad(l, 1<<30, 4); l.brakes.isOn(l.log.head(1).LogID()) || receipts < 80*60*9/10 {
 		t.Errorf("%d receipts, with the brake at %+v", receipts, l.brakes)
+	}
+}
+
+// Twenty relays share a road that carries three quarters of their heads. A minute's shortage is a
+// backlog of 20 s, and no relay's clients may bear much more of it than that.
+func TestACrowdedRoadStarvesNoRelay(t *testing.T) {
+	const minute, after, busiest, perHandIn = 240, 140, 10, 4 // times are in steps
+	type trip struct {
+		relay  *lone
+		flight *Flight
+	}
+	var relays []*lone
+	var road []trip
+	waiting, heads, offered := map[*head.Head]bool{}, make([]head.Head, 1024), 0
+	for range 20 {
+		relays = append(relays, newLone(t))
+		relays[len(relays)-1].SetCarriers(16)
+	}
+	for i := range heads {
+		heads[i] = relays[0].log.head(int64(i + 1))
+	}
+	for step := range minute + after {
+		for rank, l := range relays {
+			for client := busiest * step / (rank + 1); client < busiest*(step+1)/(rank+1); client++ {
+				entries := make([]Entry, perHandIn)
+				for i := range entries {
+					h := heads[(client*perHandIn+i)%len(heads)]
+					entries[i] = Entry{Head: h, Result: func(receipt.Receipt) { delete(waiting, &h) }}
+					if offered++; step < minute {
+						waiting[&h] = true
+					}
+				}
+				l.HandIn(address(client), entries, l.now)
+			}
+			for _, f := range l.crowdAndStep() {
+				l.Noticed(f, l.now, func() bool { return true })
+				road = append(road, trip{l, f})
+			}
+		}
+		n := min(offered/(step+1)*3/4, len(road))
+		for _, arrived := range road[:n] {
+			arrived.relay.Receipted(arrived.flight, receipt.Receipt{}, arrived.relay.now)
+		}
+		road = road[n:]
+	}
+	if len(waiting) > 0 {
+		t.Errorf("%d heads of the first minute have no receipt 35 s after it", len(waiting))
 	}
 }

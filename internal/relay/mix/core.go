@@ -69,7 +69,7 @@ func (c *Core) HandIn(addr netip.Addr, entries []Entry, now time.Time) (taken []
 	}
 	taken = make([]bool, len(entries))
 	for i, e := range entries {
-		taken[i] = c.pool.add(&entry{Entry: e, client: who, came: c.after(now)})
+		taken[i] = c.pool.add(&entry{Entry: e, client: who, index: i, came: c.after(now)})
 	}
 	return taken, filled
 }
@@ -80,7 +80,7 @@ func (c *Core) Add(entries []Entry, now time.Time) {
 	defer c.mu.Unlock()
 	for i, e := range entries {
 		if c.pool.copies[e.Head.ID()] == 0 {
-			c.pool.add(&entry{Entry: e, client: client(i % adoptedPlaces), came: c.after(now)})
+			c.pool.add(&entry{Entry: e, client: client(i % adoptedPlaces), index: i / adoptedPlaces, came: c.after(now)})
 		}
 	}
 }

@@ -36,6 +36,8 @@ type client uint64
 type entry struct {
 	Entry
 	client client
+	// index is its place in the hand-in.
+	index  int
 	came   time.Time
 	offers int
 	// gone is set once the entry has left the pool. Queues skip it when its turn comes.
