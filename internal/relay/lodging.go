@@ -9,6 +9,7 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/fair"
 	"keelstone.example/treepollen/internal/machine/visitor"
+	"keelstone.example/treepollen/internal/relay/listed"
 )
 
 const (
@@ -133,8 +134,8 @@ func (l *lodging) isSafeSince(h head.Head, review uint32) bool {
 }
 
 // review gives back the room of the stays that are over. Most end with their receipt; the
-// others' heads have become safe without one, or were offered again by custody.
-func (l *lodging) review() {
+// others' heads have become safe without one, were offered again by custody, or have lost their keys.
+func (l *lodging) review(logs *head.Logs) {
 	epoch, now := l.custody.Epoch(), time.Now()
 	var overdue []*stay
 	l.mu.Lock()
@@ -152,7 +153,7 @@ func (l *lodging) review() {
 	l.mu.Unlock()
 	for _, s := range overdue {
 		// A receipt from before the stay began is another client's business.
-		if l.isSafeSince(s.head, s.since) || now.Sub(s.began) > maxStay {
+		if l.isSafeSince(s.head, s.since) || !listed.In(logs, s.head) || now.Sub(s.began) > maxStay {
 			l.leave(s)
 		}
 	}

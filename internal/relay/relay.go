@@ -79,18 +79,33 @@ func (r *Relay) Run(ctx context.Context) {
 	r.ready.Store(true)
 	r.env.Log.Info("caught up; taking hand-ins")
 	for clock.Sleep(ctx, r.env.Directory.Get().Timing().Tick) {
-		r.lodging.review()
+		r.lodging.review(r.Logs())
 		r.tickets.expire()
 	}
 }
 
 // Handler serves the routes that are not intake's.
-func (r *Relay) Handler() http.Handler { return r.public.Routes(r.Ready, r.Status) }
+func (r *Relay) Handler() http.Handler {
+	mux, shared := http.NewServeMux(), r.public.Routes(r.Ready, r.Status)
+	mux.Handle("/", shared)
+	// Operators wait for this before they replace the next relay.
+	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, request *http.Request) {
+		if problem := r.custody.Problem(); problem != "" {
+			ledger.WriteError(w, http.StatusServiceUnavailable, problem)
+			return
+		}
+		shared.ServeHTTP(w, request)
+	})
+	return mux
+}
 
 // Status describes the relay.
 func (r *Relay) Status() api.Status {
 	status := r.public.Status(r.Ready())
 	status.Quiet, status.ShortOfCopies = r.mix.Quiet(), r.custody.ShortOfCopies()
+	if problem := r.custody.Problem(); problem != "" && status.Problem == "" {
+		status.Ready, status.Problem = false, problem
+	}
 	return status
 }
 

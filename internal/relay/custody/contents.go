@@ -1,13 +1,17 @@
 package custody
 
 import (
+	"bytes"
 	"encoding/binary"
+	"hash/maphash"
 	"iter"
 	"math/bits"
+	"slices"
 	"time"
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/relay/listed"
 	"keelstone.example/treepollen/internal/shared/directory"
 )
 
@@ -42,40 +46,77 @@ func appendLength(contents []byte, length int) []byte {
 	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(contents, longLength), uint32(length))
 }
 
-func entrySize(h head.Head) int {
+func entrySize(raw []byte) int {
 	var length [6]byte
-	return len(appendLength(length[:0], len(h.Bytes()))) + len(h.Bytes())
+	return len(appendLength(length[:0], len(raw))) + len(raw)
+}
+
+// A copyID names the bytes of a head. Copies that different keys signed are kept apart, since
+// the keeper may remove either key.
+type copyID [2]uint64
+
+var copySeeds = [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}
+
+func copyOf(raw []byte) copyID {
+	return copyID{maphash.Bytes(copySeeds[0], raw), maphash.Bytes(copySeeds[1], raw)}
+}
+
+// cargo is what a parcel holds.
+type cargo struct {
+	heads []head.Head
+	// dormant has the heads whose log or key the directory lacks. They wake if it is listed again.
+	dormant [][]byte
 }
 
 // load is the distinct heads that will go in one parcel. The zero value is empty.
 type load struct {
-	heads []head.Head
-	ids   map[head.ID]bool
+	cargo
+	ids   map[copyID]bool
 	size  int
 	since time.Time // When the oldest became pending. Zero for now.
 }
 
 // add reports false if there is no room for h.
-func (l *load) add(h head.Head) bool {
-	if l.ids[h.ID()] {
+func (l *load) add(h head.Head) bool { return l.put(h, h.Bytes()) }
+
+// put is add for a head that is dormant if h is zero.
+func (l *load) put(h head.Head, raw []byte) bool {
+	id := copyOf(raw)
+	if l.ids[id] {
 		return true
 	}
-	if serialSize+l.size+entrySize(h) > maxContents {
+	if serialSize+l.size+entrySize(raw) > maxContents {
 		return false
 	}
 	if l.ids == nil {
-		l.ids = map[head.ID]bool{}
+		l.ids = map[copyID]bool{}
 	}
-	l.ids[h.ID()] = true
-	l.heads = append(l.heads, h)
-	l.size += entrySize(h)
+	if l.ids[id] = true; h.IsZero() {
+		l.dormant = append(l.dormant, raw)
+	} else {
+		l.heads = append(l.heads, h)
+	}
+	l.size += entrySize(raw)
 	return true
+}
+
+// all visits each head with its bytes. A dormant one has only those.
+func (c cargo) all(yield func(head.Head, []byte) bool) {
+	for _, h := range c.heads {
+		if !yield(h, h.Bytes()) {
+			return
+		}
+	}
+	for _, raw := range c.dormant {
+		if !yield(head.Head{}, raw) {
+			return
+		}
+	}
 }
 
 func (l *load) encode(serial uint64) []byte {
 	contents := binary.BigEndian.AppendUint64(make([]byte, 0, padded(serialSize+l.size)), serial)
-	for _, h := range l.heads {
-		raw := h.Bytes()
+	for _, raw := range l.all {
 		contents = append(appendLength(contents, len(raw)), raw...)
 	}
 	return contents[:cap(contents)]
@@ -96,21 +137,31 @@ func entries(contents []byte) iter.Seq[[]byte] {
 	}
 }
 
-// verifyContents returns the heads that verify under d. They are not complete if
-// one was refused that a later directory may accept, because d is older than the
-// owner's was or is not yet steady. Then the parcel has to be opened again.
-// Otherwise the keeper has removed that head's key, or the owner lied.
-func verifyContents(d *directory.Directory, steady bool, contents []byte) (heads []head.Head, complete bool) {
-	behind := d.Serial() < binary.BigEndian.Uint64(contents)
-	complete = true
+// under sorts the heads anew by whether they verify under logs, and drops forgeries.
+func (c cargo) under(logs *head.Logs) (sorted cargo) {
+	if len(c.dormant) == 0 && !slices.ContainsFunc(c.heads, func(h head.Head) bool { return !listed.In(logs, h) }) {
+		return c
+	}
 	var pacer clock.Pacer
-	for raw := range entries(contents) {
+	for h, raw := range c.all {
 		pacer.Pace()
-		if h, err := d.Logs().Open(raw); err == nil {
-			heads = append(heads, h)
-		} else if behind || !steady && !head.IsForged(err) {
-			complete = false
+		var err error
+		if h.IsZero() || !listed.In(logs, h) {
+			h, err = logs.Open(raw)
+		}
+		if err == nil {
+			sorted.heads = append(sorted.heads, h)
+		} else if !head.IsForged(err) {
+			sorted.dormant = append(sorted.dormant, bytes.Clone(raw))
 		}
 	}
-	return heads, complete
+	return sorted
+}
+
+// verifyContents opens a parcel's heads under d. They are not complete if d is older than the
+// owner's directory was, and refuses one. Then the parcel has to be opened again.
+func verifyContents(d *directory.Directory, contents []byte) (c cargo, complete bool) {
+	raws := slices.Collect(entries(contents))
+	c = cargo{dormant: raws}.under(d.Logs())
+	return c, len(c.heads) == len(raws) || d.Serial() >= binary.BigEndian.Uint64(contents)
 }

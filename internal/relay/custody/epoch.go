@@ -40,7 +40,9 @@ func (o *owner) runEpochs(ctx context.Context) {
 // It always seals one, even an empty one, so custodians see the same whether or
 // not a head is waiting.
 func (o *owner) epoch(ctx context.Context) {
-	plan := o.plan(o.survey())
+	candidates := o.survey()
+	d := o.env.Directory.Get() // No older than the one that any of their heads was verified under.
+	plan := o.plan(d, candidates)
 	outcomes := make([]outcome, len(plan.loads))
 	var placing sync.WaitGroup
 	for i, l := range plan.loads {
@@ -53,9 +55,11 @@ func (o *owner) epoch(ctx context.Context) {
 
 	var batch kv.Batch
 	o.mu.Lock()
-	o.short = slices.Min(outcomes) != durable
+	if o.short = slices.Min(outcomes) != durable; !o.short {
+		o.placedUnder = d
+	}
 	for _, old := range plan.replaced {
-		if old.isReplaced(outcomes) {
+		if old.reclaimed = false; old.isReplaced(outcomes) {
 			o.retire(old.record, &batch)
 		}
 	}
@@ -132,31 +136,38 @@ type epochPlan struct {
 // plan gives each unsafe head one home: a parcel that stays, or a new one. A
 // head never relies on a parcel older than its last acknowledgement, whose
 // copies might have been lost before that without this relay knowing yet.
-func (o *owner) plan(candidates []candidate) epochPlan {
+func (o *owner) plan(d *directory.Directory, candidates []candidate) epochPlan {
 	const stays = -1
 	plan := epochPlan{loads: []*load{{}}}
-	homes := map[head.ID]int{}
-	d, steady := o.directory()
-	listed := listedFilter(d.Logs())
+	homes, dormantRoom := map[copyID]int{}, o.dormantRoom(d)
+	isNeeded := func(h head.Head, raw []byte) bool {
+		if !h.IsZero() {
+			return !o.hooks.Safe(h)
+		}
+		dormantRoom -= int64(len(raw))
+		return dormantRoom >= 0
+	}
 	var pacer clock.Pacer
 	for _, c := range candidates {
-		var homeless []head.Head
+		o.sort(c.record, d.Logs())
+		var homeless []waiting
 		size, keep := 0, false
-		for _, h := range c.heads {
+		for h, raw := range c.all {
 			pacer.Pace()
-			if home, found := homes[h.ID()]; found && home != stays {
+			id := copyOf(raw)
+			if home, found := homes[id]; found && home != stays {
 				c.moveTo(home)
-			} else if !found && (keep || (!steady || listed(h)) && !o.hooks.Safe(h)) { // Once a parcel stays, all its heads do.
-				homeless = append(homeless, h)
-				size += entrySize(h)
+			} else if !found && (keep && !h.IsZero() || isNeeded(h, raw)) { // Once a parcel stays, all its heads do.
+				homeless = append(homeless, waiting{h, raw, id})
+				size += entrySize(raw)
 				keep = c.whole && 3*size >= c.size
 			}
 		}
 		for _, h := range homeless {
-			homes[h.ID()] = stays
+			homes[h.id] = stays
 			if !keep {
-				homes[h.ID()] = plan.add(h, c.since)
-				c.moveTo(homes[h.ID()])
+				homes[h.id] = plan.add(h, c.since)
+				c.moveTo(homes[h.id])
 			}
 		}
 		if !keep {
@@ -166,6 +177,23 @@ func (o *owner) plan(candidates []candidate) epochPlan {
 	return plan
 }
 
+// waiting is a head that needs a home. A dormant one has only its bytes.
+type waiting struct {
+	head head.Head
+	raw  []byte
+	id   copyID
+}
+
+// sort lets a record's heads sleep or wake as the directory has changed.
+func (o *owner) sort(r *record, logs *head.Logs) {
+	if r.sortedUnder != logs {
+		sorted := r.under(logs)
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		r.cargo, r.sortedUnder = sorted, logs
+	}
+}
+
 func (c *candidate) moveTo(load int) {
 	if !slices.Contains(c.movedTo, load) {
 		c.movedTo = append(c.movedTo, load)
@@ -173,33 +201,12 @@ func (c *candidate) moveTo(load int) {
 }
 
 // add puts h in a new parcel, and returns which.
-func (p *epochPlan) add(h head.Head, since time.Time) int {
-	for !p.loads[len(p.loads)-1].add(h) {
+func (p *epochPlan) add(h waiting, since time.Time) int {
+	for !p.loads[len(p.loads)-1].put(h.head, h.raw) {
 		p.loads = append(p.loads, &load{})
 	}
 	if l := p.loads[len(p.loads)-1]; l.since.IsZero() || since.Before(l.since) {
 		l.since = since
 	}
 	return len(p.loads) - 1
-}
-
-// listedFilter reports whether a head still verifies under logs. One whose log or
-// key the keeper has removed could never become safe.
-func listedFilter(logs *head.Logs) func(head.Head) bool {
-	sameKeys := map[*head.Log]bool{}
-	return func(h head.Head) bool {
-		same, checked := sameKeys[h.Log()]
-		if !checked {
-			if now, ok := logs.ByID(h.LogID()); ok {
-				a, b := now.Config(), h.Log().Config()
-				same = a.Key == b.Key && slices.Equal(a.Keys, b.Keys)
-			}
-			sameKeys[h.Log()] = same
-		}
-		if same {
-			return true
-		}
-		_, err := logs.Open(h.Bytes())
-		return err == nil
-	}
 }

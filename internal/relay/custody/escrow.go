@@ -154,5 +154,8 @@ func (v *vault) takeOn(t tenant) (*account, error) {
 	if v.accounts[t] == nil && !v.isListed(t) && unlisted >= maxUnlisted {
 		return nil, errNoRoom
 	}
-	return v.accountOf(t), nil
+	isNew := v.accounts[t] == nil
+	a := v.accountOf(t)
+	a.entrusted = a.entrusted || isNew
+	return a, nil
 }

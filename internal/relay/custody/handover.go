@@ -84,6 +84,8 @@ func (p *pursuit) handOver(ctx context.Context, heirs []string) {
 	giving.Wait()
 
 	var secured, stuck []Name
+	f := p.env.Directory.Get().Sizing().F
+	unusable := p.rounds >= widenAfter
 	for i, bequest := range bequests {
 		votes := map[State]int{}
 		for _, reply := range states {
@@ -91,14 +93,17 @@ func (p *pursuit) handOver(ctx context.Context, heirs []string) {
 				votes[reply[i]]++
 			}
 		}
-		if votes[Secured] > p.env.Directory.Get().Sizing().F {
+		if votes[Secured] > f {
 			secured = append(secured, bequest.Name)
-		} else if votes[Waiting] > 0 && p.rounds >= entrustAfter {
+			continue
+		}
+		if unusable = unusable && votes[Waiting] > f; votes[Waiting] > 0 && p.rounds >= entrustAfter {
 			stuck = append(stuck, bequest.Name)
 		}
 	}
 	p.release(p.account, secured)
 	p.mu.Lock()
+	p.account.unusable = unusable
 	stuck = slices.DeleteFunc(stuck, func(name Name) bool { return !p.account.items[name].escrow })
 	p.mu.Unlock()
 	p.entrust(ctx, stuck)

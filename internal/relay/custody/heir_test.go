@@ -173,7 +173,7 @@ func TestOneLateBeatCountsForLittle(t *testing.T) {
 	})
 }
 
-func TestARemovedOwnerLapses(t *testing.T) {
+func TestARemovedOwnerLapsesAtOnce(t *testing.T) {
 	for _, canConnect := range []bool{false, true} {
 		simulate(t, 7, func(w *world) { // The threshold drops from 2 to 1.
 			heir := w.ring(first)[0]
@@ -181,8 +181,6 @@ func TestARemovedOwnerLapses(t *testing.T) {
 			if w.remove(first); canConnect {
 				w.Net.Partition(nil)
 			}
-			time.Sleep(lease - roundTrip)
-			w.checkPendingAt(heads, first)
 			time.Sleep(handover)
 			w.checkPendingAt(heads, first, heir)
 		})
@@ -242,8 +240,11 @@ func TestHeadsOutliveDirectoriesThatDiffer(t *testing.T) {
 	t.Run("the log is removed for good", func(t *testing.T) {
 		simulate(t, 4, func(w *world) {
 			begin(w)
-			w.offer(w.Amend(dropLog), append(w.ring(first), first)...)
-			time.Sleep(steadyEpochs*epoch + lease)
+			w.offer(w.Amend(func(spec *directory.Spec) {
+				dropLog(spec)
+				spec.Timing.Window = time.Hour
+			}), append(w.ring(first), first)...)
+			time.Sleep(time.Hour + lease)
 			if got := w.copies(first, heads[0]); len(got) > 0 {
 				w.t.Errorf("a head that can never be safe is kept at %v", got)
 			}

@@ -53,11 +53,20 @@ func (v *vault) age(elapsed time.Duration) (overdue []*account) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	for t, a := range v.accounts {
-		a.silence += min(elapsed, 2*pace.beat, time.Since(a.heardAt))
+		if v.isForfeit(a) {
+			a.silence += min(elapsed, 2*pace.beat)
+		} else {
+			a.silence += min(elapsed, 2*pace.beat, time.Since(a.heardAt))
+		}
+		if !v.isListed(t) { // It cannot renew, so waiting would only risk the copies.
+			a.silence = max(a.silence, pace.lease)
+		}
 		switch {
 		case a.chased || a.silence < pace.lease/2:
 		case len(a.items) == 0:
-			delete(v.accounts, t)
+			if time.Since(a.heardAt) >= pace.lease/2 || !v.isListed(t) {
+				delete(v.accounts, t)
+			}
 		default:
 			a.chased = true
 			overdue = append(overdue, a)
@@ -132,8 +141,15 @@ func (p *pursuit) attemptHandover(ctx context.Context, lease time.Duration) bool
 		p.rewind(0)
 		return false
 	}
+	byDetour := make(chan bool, 1)
+	go func() { byDetour <- p.hearsByDetour(ctx) }()
+	answered := p.remind(ctx, p.account.tenant, p.probeTimeout())
+	if <-byDetour {
+		p.rewind(0)
+		return false
+	}
 	// An owner that answers but never renews cannot recover, so it lapses in the end.
-	if p.remind(ctx, p.account.tenant, p.probeTimeout()) && !p.pardoned {
+	if answered && !p.pardoned {
 		p.pardoned = true
 		p.rewind(lease / 2)
 		return false

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -12,9 +11,6 @@ import (
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/shared/directory"
 )
-
-// fetchNames is how many parcels an owner asks for at a time.
-const fetchNames = 256
 
 // leaveTimeout bounds how long a silent custodian delays a clean stop.
 const leaveTimeout = time.Second
@@ -28,6 +24,8 @@ type link struct {
 	asked chan struct{} // Closed after the first attempt to recover from it.
 
 	holds      []Name    // Its last report, and what it has confirmed since.
+	lacked     []Name    // What that report had and this relay did not.
+	recovering bool      // A goroutine fetches those.
 	downSince  time.Time // Zero while it answers.
 	hurriedAt  time.Time // When it last brought an epoch forward.
 	openStores int
@@ -123,11 +121,8 @@ func (o *owner) serveRemind(_ context.Context, from string, request RemindReques
 func (o *owner) tend(ctx context.Context, l *link) {
 	failures := 0
 	for first := true; ; first = false {
-		unknown, err := o.renewLease(ctx, l)
-		o.fetch(ctx, l.name, unknown)
-		if first {
-			close(l.asked)
-		}
+		err := o.renewLease(ctx, l)
+		o.startRecovery(ctx, l, first)
 		pace := paceOf(o.env)
 		wait := pace.lease / 4
 		if err != nil {
@@ -158,11 +153,12 @@ func (o *owner) dropIfUseless(l *link) bool {
 	return true
 }
 
-// renewLease frees what is retired, and returns the names that the custodian
+// renewLease frees what is retired, and notes the names that the custodian
 // reports and this relay does not know.
-func (o *owner) renewLease(ctx context.Context, l *link) (unknown []Name, err error) {
+func (o *owner) renewLease(ctx context.Context, l *link) error {
 	request := LeaseRequest{Owner: ownerKeyOf(o.env.Key)}
 	o.mu.Lock()
+	request.Stalled = o.isStalled(l)
 	began, known := time.Now(), len(l.holds)
 	for _, name := range l.holds {
 		if o.retired.has(name) {
@@ -176,13 +172,14 @@ func (o *owner) renewLease(ctx context.Context, l *link) (unknown []Name, err er
 	defer o.mu.Unlock()
 	if err != nil {
 		o.markDown(l)
-		return nil, err
+		return err
 	}
 	o.markUp(l)
 	held := reply.Held[:min(len(reply.Held), maxParcels)]
 	l.holds = slices.Concat(held, l.holds[known:])
 	o.strikeMissing(l, held, began)
-	return slices.DeleteFunc(held, o.knows), nil
+	l.lacked = slices.DeleteFunc(held, o.knows)
+	return nil
 }
 
 // takeLeave asks for the longer lease of a relay that stops cleanly, so that a
@@ -194,7 +191,7 @@ func (o *owner) takeLeave(ctx context.Context) {
 	var asking sync.WaitGroup
 	for _, name := range custodians {
 		asking.Go(func() { // One that does not hear it counts the usual lease.
-			_, _ = call(context.WithoutCancel(ctx), o.env, leaveTimeout, Lease, name, LeaseRequest{Owner: ownerKeyOf(o.env.Key), Leaving: true})
+			_, _ = call(context.WithoutCancel(ctx), o.env, leaveTimeout, Lease, name, LeaseRequest{Owner: ownerKeyOf(o.env.Key), Leaving: true, Stalled: true})
 		})
 	}
 	asking.Wait()
@@ -214,33 +211,5 @@ func (o *owner) strikeMissing(l *link, held []Name, began time.Time) {
 				o.hurry(l)
 			}
 		}
-	}
-}
-
-// fetch recovers parcels from one custodian. What fails now is reported again
-// with the next lease. The order is random so that several custodians share the work.
-func (o *owner) fetch(ctx context.Context, custodian string, names []Name) {
-	rand.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
-	for len(names) > 0 && o.canAdopt() == nil {
-		request := FetchRequest{Owner: ownerKeyOf(o.env.Key), Names: names[:min(len(names), fetchNames)]}
-		reply, err := call(ctx, o.env, callTimeout, Fetch, custodian, request)
-		if err != nil {
-			return
-		}
-		got := map[Name]bool{}
-		for _, raw := range reply.Parcels {
-			p, err := parseParcel(raw)
-			if err != nil || got[p.name] || !slices.Contains(request.Names, p.name) || ctx.Err() != nil {
-				return
-			}
-			got[p.name] = true
-			o.reclaim(p)
-		}
-		if len(got) == 0 {
-			return
-		}
-		o.mu.Lock()
-		names = slices.DeleteFunc(names, func(name Name) bool { return got[name] || o.knows(name) })
-		o.mu.Unlock()
 	}
 }

@@ -50,6 +50,8 @@ type LeaseRequest struct {
 	Free  []Name
 	// Leaving asks for the longer lease of a relay that is stopping.
 	Leaving bool
+	// Stalled is set unless the owner is getting its work done. It loses the lease if that lasts.
+	Stalled bool
 }
 
 // LeaseReply names every parcel of the owner that the custodian still holds.

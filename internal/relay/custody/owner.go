@@ -2,6 +2,7 @@ package custody
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -11,12 +12,15 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/directory"
 )
 
 const (
-	// steadyEpochs is for how many epochs a head outlives the removal of its key.
+	// Every head outlives the removal of its key by steadyEpochs. After that, dormant heads
+	// may take one part in dormantShare of the disk share, for the directory's window.
 	steadyEpochs = 30
+	dormantShare = 16
 	// dummyEpochs is the mean time between empty parcels.
 	dummyEpochs = 6
 )
@@ -30,6 +34,8 @@ type owner struct {
 	delays   delays
 	ready    chan struct{}
 	epochDue clock.Signal
+	fetching chan struct{} // Held by the one link that fetches.
+	detours  *peer.Shares
 	tasks    sync.WaitGroup
 	unread   []parcel // From disk, waiting for a newer directory. Only run uses it.
 
@@ -45,10 +51,15 @@ type owner struct {
 	fresh     tally  // What was sealed since the last epoch began.
 	short     bool   // The last epoch could not make its copies.
 
+	began, syncedAt time.Time
+	caughtUp        bool
+	// placedUnder is the directory of the last epoch that made its copies.
+	placedUnder *directory.Directory
+
 	paired      []pairing
 	pairedUnder *directory.Directory
 
-	serial      uint64 // Of the directory.
+	serial      uint64 // Of the directory. Only epochs use these two.
 	serialSince time.Time
 }
 
@@ -62,7 +73,9 @@ type record struct {
 	name      Name
 	size      int
 	threshold int
-	heads     []head.Head
+	cargo
+	// sortedUnder is the logs by which an epoch last told the dormant heads from the others.
+	sortedUnder *head.Logs
 	// since is when the oldest of the heads became pending here.
 	since time.Time
 	// busy is set while the parcel is being placed or opened. Epochs skip it.
@@ -71,6 +84,8 @@ type record struct {
 	owed      bool
 	inherited bool
 	resealed  bool
+	// reclaimed is set for a parcel from an earlier life, until an epoch has dealt with it.
+	reclaimed bool
 	// ackedAt is when the parcel got its copies. Zero if this process did not see that.
 	ackedAt time.Time
 	holders [maxSlots]holder
@@ -85,9 +100,11 @@ type holder struct {
 func newOwner(env host.Env, shelf *shelf, hooks Hooks) *owner {
 	o := &owner{
 		env: env, shelf: shelf, hooks: hooks, groups: grouper{wake: clock.NewSignal()}, ready: make(chan struct{}),
-		epochDue: clock.NewSignal(), links: map[string]*link{}, records: map[Name]*record{},
+		epochDue: clock.NewSignal(), fetching: make(chan struct{}, 1), began: time.Now(), links: map[string]*link{}, records: map[Name]*record{},
 	}
+	o.placedUnder, o.detours = env.Directory.Get(), peer.NewShares(detoursPerSecond, detoursPerSecond)
 	Remind.Handle(env.Mux, o.serveRemind)
+	Detour.Handle(env.Mux, o.serveDetour)
 	return o
 }
 
@@ -200,15 +217,18 @@ func (o *owner) followDirectory(ctx context.Context) {
 	}
 }
 
-// directory returns the directory, and whether it has stood for so long that a
-// key which it lacks is gone for good.
-func (o *owner) directory() (d *directory.Directory, steady bool) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	if d = o.env.Directory.Get(); d.Serial() != o.serial {
+// dormantRoom is how many bytes of dormant heads may be kept under d.
+func (o *owner) dormantRoom(d *directory.Directory) int64 {
+	if d.Serial() != o.serial {
 		o.serial, o.serialSince = d.Serial(), time.Now()
 	}
-	return d, time.Since(o.serialSince) >= steadyEpochs*paceOf(o.env).epoch
+	switch stood := time.Since(o.serialSince); {
+	case stood < steadyEpochs*paceOf(o.env).epoch:
+		return math.MaxInt64
+	case stood < d.Timing().Window:
+		return diskShare(o.env) / dormantShare
+	}
+	return 0
 }
 
 // reclaim takes back one of this relay's parcels, and reports whether it did.
@@ -224,15 +244,13 @@ func (o *owner) reclaim(p parcel) bool {
 // adopt makes the heads of an opened parcel pending here, for the next epoch to
 // reseal. It reports false if the parcel has to be opened again later.
 func (o *owner) adopt(p parcel, contents []byte, inherited bool) bool {
-	r := &record{name: p.name, size: len(p.raw), since: time.Now(), busy: true, owed: true, inherited: inherited}
+	r := &record{name: p.name, size: len(p.raw), since: time.Now(), busy: true, owed: true, inherited: inherited, reclaimed: !inherited}
 	if !o.track(r) {
 		return true
 	}
-	d, steady := o.directory()
-	heads, complete := verifyContents(d, steady, contents)
-	heads = slices.DeleteFunc(heads, paced(o.hooks.Safe))
-	if len(heads) > 0 {
-		o.hooks.Adopt(slices.Clone(heads))
+	opened, complete := verifyContents(o.env.Directory.Get(), contents)
+	if opened.heads = slices.DeleteFunc(opened.heads, paced(o.hooks.Safe)); len(opened.heads) > 0 {
+		o.hooks.Adopt(slices.Clone(opened.heads))
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -240,7 +258,7 @@ func (o *owner) adopt(p parcel, contents []byte, inherited bool) bool {
 		o.untrack(r)
 		return false
 	}
-	r.heads, r.busy = heads, false
+	r.cargo, r.busy = opened, false
 	o.epochDue.Raise()
 	return true
 }

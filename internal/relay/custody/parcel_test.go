@@ -105,7 +105,8 @@ func FuzzContents(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		contents := make([]byte, padded(len(data)))
 		copy(contents, data)
-		heads, _ := verifyContents(d, true, contents)
+		opened, _ := verifyContents(d, contents)
+		heads := opened.heads
 		for _, h := range heads {
 			if h.Size() < 1 || h.Size() > 2 {
 				t.Fatalf("a head of size %d was never signed", h.Size())

@@ -71,7 +71,7 @@ func (o *owner) place(ctx context.Context, l *load, reseal bool) outcome {
 	}
 	p.parcel, p.shares = sealParcel(o.env.Key, Threshold(d), slots, l.encode(d.Serial()), escrow...)
 	p.record = &record{
-		name: p.parcel.name, size: len(p.parcel.raw), threshold: p.parcel.threshold, heads: l.heads, since: cmp.Or(l.since, p.began),
+		name: p.parcel.name, size: len(p.parcel.raw), threshold: p.parcel.threshold, cargo: l.cargo, since: cmp.Or(l.since, p.began),
 		resealed: reseal, busy: true,
 	}
 	o.track(p.record)
@@ -82,6 +82,7 @@ func (o *owner) place(ctx context.Context, l *load, reseal bool) outcome {
 	written := make(chan struct{})
 	o.tasks.Go(func() {
 		o.shelf.put(label{name: p.parcel.name}, p.parcel.raw)
+		o.noteSync()
 		close(written)
 	})
 	result := p.await(ctx, sizing.Copies, written)

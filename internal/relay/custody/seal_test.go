@@ -119,10 +119,10 @@ func TestFarCustodiansGetAParcelAFlightUnlessItIsLarge(t *testing.T) {
 			parcels, worst := int(r.owner.sealed.Load()-before), took[len(took)-1]
 			w.t.Logf("%d hand-ins, %d a second: %d parcels, median %v, worst %v", len(heads), rate, parcels, took[len(took)/2], worst)
 			const unasked = 3 // An epoch's parcel, and dummies.
-			if parcels > unasked+int(all/flight)+len(heads)*entrySize(heads[0])/manyHeads {
+			if parcels > unasked+int(all/flight)+len(heads)*entrySize(heads[0].Bytes())/manyHeads {
 				w.t.Error("too many parcels")
 			}
-			toFill := time.Duration(manyHeads/entrySize(heads[0])) * time.Second / time.Duration(rate)
+			toFill := time.Duration(manyHeads/entrySize(heads[0].Bytes())) * time.Second / time.Duration(rate)
 			if worst > 2*flight || took[len(took)/2] > flight+toFill {
 				w.t.Error("a hand-in waited too long")
 			}
@@ -314,7 +314,7 @@ func TestOrdinaryTrafficTakesFlatRoomAndIsSeldomResealed(t *testing.T) {
 			var clients sync.WaitGroup
 			for step := range 40 * 200 {
 				heads := w.newHeads(rate / 200)
-				handedIn += int64(len(heads) * entrySize(heads[0]))
+				handedIn += int64(len(heads) * entrySize(heads[0].Bytes()))
 				clients.Go(func() {
 					if err := r.Seal(w.t.Context(), heads); err != nil {
 						w.t.Error(err)

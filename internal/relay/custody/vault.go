@@ -15,6 +15,7 @@ import (
 
 var (
 	errNoRoom    = errors.New("custody: the owner's share of this disk is full")
+	errStalled   = errors.New("custody: the owner has lost its lease")
 	errDuplicate = errors.New("custody: the parcel is still being written")
 )
 
@@ -45,6 +46,12 @@ type account struct {
 	heardAt  time.Time
 	renewals uint64
 	chased   bool
+	// stalled is for how long the owner has kept calling without getting its work done.
+	stalled time.Duration
+	// entrusted is set if the account was opened on another custodian's word.
+	entrusted bool
+	// unusable is set if the heirs lack the shares for all that is left.
+	unusable bool
 }
 
 type item struct {
@@ -96,23 +103,38 @@ func (v *vault) isListed(t tenant) bool {
 }
 
 // renew returns a caller's account with its lease renewed. An owner that the
-// directory no longer lists cannot renew, and so lapses. It needs v.mu.
+// directory no longer lists cannot renew, and neither can one that has long been stalled. It needs v.mu.
 func (v *vault) renew(t tenant) (*account, error) {
 	if !v.isListed(t) {
 		return nil, errNotOwner
 	}
 	a := v.accountOf(t)
-	a.silence, a.heardAt = 0, time.Now()
-	a.renewals++
+	a.stalled += min(time.Since(a.heardAt), paceOf(v.env).lease)
+	if a.heardAt = time.Now(); v.isForfeit(a) {
+		a.silence = max(a.silence, 0) // Its leave ends too.
+	} else {
+		a.silence, a.entrusted, a.unusable = 0, false, false
+		a.renewals++
+	}
 	return a, nil
 }
+
+// isForfeit needs v.mu.
+func (v *vault) isForfeit(a *account) bool { return a.stalled >= stalledLeases*paceOf(v.env).lease }
 
 func (v *vault) serveStore(_ context.Context, from string, request StoreRequest) (StoreReply, error) {
 	p, err := parseParcel(request.Parcel)
 	if err != nil || !p.fits(request.Share) {
 		return StoreReply{}, errMalformed
 	}
-	return StoreReply{}, v.keep(tenant{from, p.owner}, v.renew, p, request.Share, request.Reseal)
+	open := func(t tenant) (*account, error) {
+		a, err := v.renew(t)
+		if err == nil && !request.Reseal && v.isForfeit(a) { // A client's heads would go straight to the heirs.
+			return nil, errStalled
+		}
+		return a, err
+	}
+	return StoreReply{}, v.keep(tenant{from, p.owner}, open, p, request.Share, request.Reseal)
 }
 
 // opener returns a tenant's account, with v.mu held.
@@ -188,8 +210,11 @@ func (v *vault) hasRoom(a *account, size int64, reseal bool) bool {
 
 func (v *vault) serveLease(_ context.Context, from string, request LeaseRequest) (reply LeaseReply, err error) {
 	v.mu.Lock()
+	if a := v.accounts[tenant{from, request.Owner}]; a != nil && !request.Stalled {
+		a.stalled, a.heardAt = 0, time.Now()
+	}
 	a, err := v.renew(tenant{from, request.Owner})
-	if pace := paceOf(v.env); err == nil && request.Leaving {
+	if pace := paceOf(v.env); err == nil && request.Leaving && !v.isForfeit(a) {
 		a.silence = pace.lease - pace.leave
 	}
 	v.mu.Unlock()

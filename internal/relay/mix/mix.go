@@ -15,6 +15,7 @@ import (
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/relay/listed"
 	"keelstone.example/treepollen/internal/shared/directory"
 	"keelstone.example/treepollen/internal/shared/hop"
 	"keelstone.example/treepollen/internal/shared/receipt"
@@ -61,7 +62,7 @@ func New(env host.Env, hooks Hooks) *Mix {
 	m := &Mix{env: env, hooks: hooks, deal: hop.NewSender(env, hop.Deal), pass: hop.NewSender(env, hop.Pass)}
 	m.core = NewCore(func(h head.Head) bool {
 		m.pacer.Pace()
-		return hooks.Done(h)
+		return !m.isListed(h) || hooks.Done(h)
 	}, time.Now())
 	m.follower = round.NewFollower(env, m.core, hooks.Upstream)
 	m.carrier, m.exit = newStage(m, hop.Deal), newExit(m)
@@ -86,12 +87,18 @@ func (m *Mix) HandIn(client netip.Addr, entries []Entry) (taken []bool) {
 
 // Add keeps heads that came without a client, if they are not in the pool and fit.
 func (m *Mix) Add(heads []head.Head) {
-	entries := make([]Entry, len(heads))
-	for i, h := range heads {
-		entries[i] = Entry{Head: h, Urgent: m.hooks.Conflicts(h.LogID(), h.Tree())}
+	entries := make([]Entry, 0, len(heads))
+	for _, h := range heads {
+		if m.isListed(h) {
+			entries = append(entries, Entry{Head: h, Urgent: m.hooks.Conflicts(h.LogID(), h.Tree())})
+		}
 	}
 	m.core.Add(entries, time.Now())
 }
+
+// isListed is false for a head whose key the keeper has removed. It must not be passed on, nor
+// stand for a copy that a listed key signed. Custody keeps it in case the key comes back.
+func (m *Mix) isListed(h head.Head) bool { return listed.In(m.env.Directory.Get().Logs(), h) }
 
 // Quiet reports whether crowds are too rare for heads to get out within ten minutes. It depends
 // on the number of clients alone.
@@ -146,6 +153,12 @@ func (m *Mix) offer(ctx context.Context, flights []*Flight) {
 		sender = m.pass
 	}
 	for _, f := range flights {
+		if !m.isListed(f.Head) {
+			for range f.Roads {
+				m.core.Lost(f)
+			}
+			continue
+		}
 		item := hop.Item{
 			Head: f.Head, Urgent: f.Urgent,
 			Done:    func(r receipt.Receipt, ok bool) { m.settle(f, r, ok) },

@@ -1,0 +1,97 @@
+package custody
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/shared/directory"
+)
+
+// A custodian that alone cannot reach a living owner must not give its shares away: they could
+// complete those of colluders. So it first asks through other relays. The owner signs the answer,
+// so one honest path is enough, and no liar can keep a dead owner's heads from its heirs.
+
+// Detour carries a custodian's question to an owner, through one other relay.
+const Detour peer.Method[DetourRequest, DetourReply] = "custody.detour/1"
+
+// detoursPerSecond bounds the questions that one relay may bring.
+const detoursPerSecond = 20
+
+var errNoWord = errors.New("custody: the owner cannot answer for those parcels")
+
+// DetourRequest names what a custodian holds.
+type DetourRequest struct {
+	Owner string
+	Nonce [16]byte
+	Held  []Name
+}
+
+// DetourReply is the owner's word that it is at work, and knows all of those parcels.
+type DetourReply struct {
+	Free      []Name
+	Signature []byte
+}
+
+func (r DetourReply) message(to DetourRequest) []byte {
+	return slices.Concat([]byte("treepollen detour 1\n"), peer.Encode(to), peer.Encode(r.Free))
+}
+
+func (o *owner) serveDetour(ctx context.Context, from string, request DetourRequest) (reply DetourReply, err error) {
+	d := o.env.Directory.Get()
+	if _, ok := relayNamed(d, from); !ok || len(request.Held) > maxParcels {
+		return reply, errNotRelay
+	}
+	if err := o.detours.Wait(ctx, from, 1); err != nil {
+		return reply, err
+	}
+	if request.Owner != o.env.Self {
+		if _, ok := relayNamed(d, request.Owner); !ok || from == request.Owner {
+			return reply, errNotOwner
+		}
+		return call(peer.Brief(ctx), o.env, callTimeout, Detour, request.Owner, request)
+	}
+	o.mu.Lock()
+	working := o.startLink != nil && !o.isStalled(&link{lacked: slices.Clone(request.Held)})
+	reply.Free = slices.DeleteFunc(slices.Clone(request.Held), func(name Name) bool { return !o.retired.has(name) })
+	o.mu.Unlock()
+	if !working {
+		return DetourReply{}, errNoWord
+	}
+	reply.Signature = ed25519.Sign(o.env.Key, reply.message(request))
+	return reply, nil
+}
+
+// hearsByDetour reports whether the owner answers through another relay, and frees what it says.
+func (p *pursuit) hearsByDetour(ctx context.Context) bool {
+	if !p.isListed(p.account.tenant) {
+		return false
+	}
+	request := DetourRequest{Owner: p.account.name}
+	_, _ = rand.Read(request.Nonce[:]) // It never fails.
+	p.mu.Lock()
+	request.Held = slices.Collect(maps.Keys(p.account.items))
+	p.mu.Unlock()
+
+	d := p.env.Directory.Get()
+	ways := slices.DeleteFunc(slices.Clone(d.After(p.account.name, directory.Relay)), func(n directory.Node) bool { return n.Name == p.env.Self })
+	var heard atomic.Bool
+	var asking sync.WaitGroup
+	for _, way := range ways[:min(len(ways), d.Sizing().Copies)] {
+		asking.Go(func() {
+			reply, err := call(peer.Brief(ctx), p.env, p.probeTimeout(), Detour, way.Name, request)
+			if err == nil && ed25519.Verify(p.account.key[:], reply.message(request), reply.Signature) {
+				p.release(p.account, reply.Free)
+				heard.Store(true)
+			}
+		})
+	}
+	asking.Wait()
+	return heard.Load()
+}

@@ -1,0 +1,91 @@
+package custody
+
+import (
+	"slices"
+	"time"
+
+	"keelstone.example/treepollen/internal/shared/directory"
+)
+
+// stalledLeases is for how many leases the calls of a stalled owner still renew its lease.
+const stalledLeases = 5
+
+func (o *owner) noteSync() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.syncedAt = time.Now()
+}
+
+// isStalled reports whether this relay has yet to show that it does its work for the parcels at a
+// custodian: it may be crashing at every start, its disk may hang, or it cannot get them back.
+// Only that custodian is told, so a liar that reports made-up names ends no other lease. It needs o.mu.
+func (o *owner) isStalled(l *link) bool {
+	lease := paceOf(o.env).lease
+	return time.Since(o.began) < lease || time.Since(o.syncedAt) > lease || len(o.stillLacked(l)) > 0
+}
+
+// Problem says why it is not yet safe to take another relay away. It is empty if it is.
+func (c *Custody) Problem() string {
+	switch {
+	case c.owner.isRecovering():
+		return "the relay is getting its parcels back from its custodians"
+	case c.owner.isMoving():
+		return "the relay is replacing the copies that a removed relay had"
+	case c.vault.isHandingOver():
+		return "the relay is handing a removed relay's parcels to its heirs"
+	}
+	return ""
+}
+
+// isRecovering reports whether parcels of an earlier life are yet to be fetched or sealed again.
+func (o *owner) isRecovering() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.caughtUp {
+		return false
+	}
+	lacking := 0
+	for _, l := range o.links {
+		if len(o.stillLacked(l)) > 0 && (!l.isDown() || time.Since(l.downSince) < paceOf(o.env).lease) {
+			lacking++
+		}
+	}
+	for _, r := range o.records {
+		if r.reclaimed {
+			return true
+		}
+	}
+	if lacking > o.env.Directory.Get().Sizing().F {
+		return true
+	}
+	select {
+	case <-o.ready:
+		o.caughtUp = true
+	default:
+	}
+	return false
+}
+
+// isMoving reports whether a relay has been removed since the last epoch that made its copies.
+func (o *owner) isMoving() bool {
+	d := o.env.Directory.Get()
+	o.mu.Lock()
+	before := o.placedUnder
+	o.mu.Unlock()
+	return before != d && slices.ContainsFunc(before.Relays(), func(old directory.Node) bool {
+		now, listed := relayNamed(d, old.Name)
+		return !listed || !now.Key.Equal(old.Key)
+	})
+}
+
+// isHandingOver reports whether a removed relay's heads may depend on this disk.
+func (v *vault) isHandingOver() bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for t, a := range v.accounts {
+		if len(a.items) > 0 && !a.unusable && !a.entrusted && !v.isListed(t) {
+			return true
+		}
+	}
+	return false
+}
