@@ -74,8 +74,8 @@ func newDirectorySignCommand(keeper *nodedir.Keeper) *cobra.Command {
 		Use:   "sign",
 		Short: "Sign the source as the next edition",
 		Long: `Sign checks directory.toml, signs it under the next serial number, and lists what
-changed. To its peers a removed relay is a crashed one, so sign refuses to remove
-more than two in one edition, or to reorder the ring.`,
+changed. To its peers a removed node is a crashed one, so sign refuses to remove
+more than two relays or two auditors in one edition, or to reorder the ring.`,
 		Example: `  treepollen directory sign --dir net`,
 		Args:    noArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

@@ -2,7 +2,9 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"io/fs"
 	"net"
 	"path/filepath"
 
@@ -32,7 +34,10 @@ this machine. It prints the node's public entry, and keeps a copy of that in
 NODE_DIR/entry.toml.
 
 Send the entry to the keeper of the network's directory. Save the signed
-directory that comes back as NODE_DIR/directory, and run "treepollen serve".`,
+directory that comes back as NODE_DIR/directory, and run "treepollen serve".
+
+In a folder that has lost node.key or node.toml, keygen writes that file, and
+leaves the other as it is.`,
 		Example: `  treepollen keygen node --name acme --role relay --keeper "$KEEPER" \
       --addr relay.acme.example:7001 --url https://acme.example --trusted-proxy 127.0.0.1`,
 		Args:              wantArgs(1, 1, "a folder for the new node"),
@@ -64,7 +69,12 @@ directory that comes back as NODE_DIR/directory, and run "treepollen serve".`,
 }
 
 func (f *keygenFlags) write(dir string) (entry []byte, err error) {
-	key := nodedir.NewKey()
+	key, err := nodedir.ReadKey(filepath.Join(dir, nodedir.KeyFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		key = nodedir.NewKey()
+	} else if err != nil {
+		return nil, err
+	}
 	f.node.Key = nodedir.Public(key)
 	if err := f.node.Check(); err != nil {
 		return nil, fmt.Errorf("--%w", err)
@@ -81,7 +91,7 @@ func (f *keygenFlags) write(dir string) (entry []byte, err error) {
 		return nil, err
 	}
 	entry = append([]byte("\n"), entry...) // so that it can be appended to any file
-	if err := nodedir.Write(dir, f.config, key, nil); err != nil {
+	if err := nodedir.Complete(dir, f.config, key); err != nil {
 		return nil, err
 	}
 	return entry, safefile.Replace(filepath.Join(dir, entryFile), entry, 0o644)

@@ -10,6 +10,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -23,6 +24,7 @@ import (
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/machine/procs"
 	"keelstone.example/treepollen/internal/shared/api"
+	"keelstone.example/treepollen/internal/shared/directory"
 )
 
 // testNode is one of three relays and an auditor, run in this process.
@@ -194,4 +196,50 @@ func TestStartErrorsNameTheCause(t *testing.T) {
 		}
 		cancel()
 	}
+}
+
+func TestANewKeeperMustNumberOn(t *testing.T) {
+	t.Parallel()
+	_, auditor := newNetwork(t)
+	old, next := nodedir.Keeper{Dir: filepath.Dir(auditor.Dir)}, nodedir.Keeper{Dir: t.TempDir()}
+	sign := func(keeper nodedir.Keeper) *directory.Directory {
+		d, _, err := keeper.Sign(false)
+		must.Do(err)
+		must.Do(os.WriteFile(auditor.path(nodedir.DirectoryFile), d.Bytes(), 0o644))
+		return d
+	}
+	second := sign(old)
+	auditor.start()()
+
+	key, spec := nodedir.NewKey(), second.Spec()
+	spec.Serial = 0
+	must.Do(next.Create(key, spec))
+	auditor.edit(directory.FormatKey(second.Keeper()), directory.FormatKey(nodedir.Public(key)))
+	for range 2 {
+		serial := sign(next).Serial()
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		if err := Run(ctx, auditor.Dir, Options{Log: io.Discard}); err == nil || !strings.Contains(err.Error(), "serial = 3") {
+			t.Errorf("with number %d: %v", serial, err)
+		}
+		cancel()
+	}
+	sign(next)
+	auditor.start()
+	auditor.expectSerial(3)
+}
+
+func TestARelayUsesTheSinksThatAlertTestTries(t *testing.T) {
+	t.Parallel()
+	relay, _ := newNetwork(t)
+	webhook := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	t.Cleanup(webhook.Close)
+	relay.edit(`alert_webhook = ""`, `alert_webhook = "`+webhook.URL+`"`)
+	relay.start()
+	keeper := nodedir.Keeper{Dir: filepath.Dir(relay.Dir)}
+	source := filepath.Join(keeper.Dir, nodedir.SourceFile)
+	must.Do(os.WriteFile(source, []byte(strings.Replace(string(must.Get(os.ReadFile(source))), relay.Name, "other", 1)), 0o644))
+	without, _, err := keeper.Sign(false)
+	must.Do(err)
+	must.Do(os.WriteFile(relay.path(nodedir.DirectoryFile), without.Bytes(), 0o644))
+	relay.awaitLog("delivered an alert")
 }

@@ -27,6 +27,11 @@ func (f *Folder) Directory(log *slog.Logger) (*directory.Directory, error) {
 		log.Warn("ignoring the directory file", "err", givenErr)
 		return saved, nil
 	case savedErr != nil:
+		if former := f.formerKeepersDirectory(); former != nil && given.Serial() <= former.Serial() {
+			// Pledges, feeds and parcels name the edition that they were made under, and would wait for it.
+			return nil, fmt.Errorf("%s: the new keeper's directory is number %d, but this node has used number %d: "+
+				"the keeper must set serial = %d in %s and sign again", f.Path(DirectoryFile), given.Serial(), former.Serial(), former.Serial()+1, SourceFile)
+		}
 		if !errors.Is(savedErr, fs.ErrNotExist) {
 			log.Warn("ignoring the saved directory", "err", savedErr)
 		}
@@ -42,6 +47,21 @@ func (f *Folder) Directory(log *slog.Logger) (*directory.Directory, error) {
 func (f *Folder) SaveDirectory(signed []byte) error {
 	return safefile.Replace(f.savedDirectory(), signed, 0o644)
 }
+
+// SaveKeeper notes the key that the saved directory verifies under.
+func (f *Folder) SaveKeeper() error {
+	return safefile.Replace(f.savedKeeper(), []byte(directory.FormatKey(f.Config.Keeper)), 0o644)
+}
+
+// formerKeepersDirectory is the saved directory, if it is sound under the key that was pinned then.
+func (f *Folder) formerKeepersDirectory() *directory.Directory {
+	text, _ := ReadFile(f.savedKeeper())
+	key, _ := directory.ParseKey(string(text)) // With none, nothing verifies.
+	former, _ := ReadDirectory(f.savedDirectory(), key)
+	return former
+}
+
+func (f *Folder) savedKeeper() string { return filepath.Join(f.Dir, DataDir, "keeper") }
 
 func (f *Folder) savedDirectory() string { return filepath.Join(f.Dir, DataDir, DirectoryFile) }
 

@@ -75,6 +75,35 @@ func Write(dir string, config Config, key ed25519.PrivateKey, d *directory.Direc
 	return safefile.Create(filepath.Join(dir, ConfigFile), config.text(), 0o644)
 }
 
+// Complete gives a folder the key and the settings, or the one of them that it has lost.
+func Complete(dir string, config Config, key ed25519.PrivateKey) error {
+	hasKey, hasConfig := refuseExisting(dir, KeyFile) != nil, refuseExisting(dir, ConfigFile) != nil
+	if err := config.validate(); err != nil {
+		return err
+	}
+	switch {
+	case hasKey && hasConfig:
+		return refuseExisting(dir, KeyFile)
+	case hasConfig:
+		kept, err := LoadConfig(dir)
+		if err != nil {
+			return err
+		}
+		if kept.Name != config.Name || !kept.Keeper.Equal(config.Keeper) {
+			return fmt.Errorf("%s is for %s under the keeper %s", filepath.Join(dir, ConfigFile), kept.Name, directory.FormatKey(kept.Keeper))
+		}
+		return WriteKey(filepath.Join(dir, KeyFile), key)
+	case !hasKey:
+		if err := makeDir(dir); err != nil {
+			return err
+		}
+		if err := WriteKey(filepath.Join(dir, KeyFile), key); err != nil {
+			return err
+		}
+	}
+	return safefile.Create(filepath.Join(dir, ConfigFile), config.text(), 0o644)
+}
+
 func refuseExisting(dir string, names ...string) error {
 	for _, name := range names {
 		path := filepath.Join(dir, name)

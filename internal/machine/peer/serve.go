@@ -46,11 +46,13 @@ func (t *TLS) Serve(ctx context.Context, ln net.Listener, handler Handler) error
 	defer workers.running.Wait()
 	defer stop()
 	gate := handshakeGate{limiters: map[string]*rate.Limiter{}}
+	strangers := newLobby()
 	for {
 		conn, err := ln.Accept()
 		switch {
 		case err == nil:
-			workers.start(func() { t.serveConn(ctx, conn, &gate, workers, handler) })
+			raw := strangers.enter(conn)
+			workers.start(func() { t.serveConn(ctx, raw, strangers, &gate, workers, handler) })
 		case ctx.Err() != nil:
 			return nil
 		case errors.Is(err, net.ErrClosed):
@@ -62,13 +64,13 @@ func (t *TLS) Serve(ctx context.Context, ln net.Listener, handler Handler) error
 	}
 }
 
-func (t *TLS) serveConn(ctx context.Context, raw net.Conn, gate *handshakeGate, workers *crew, handler Handler) {
+func (t *TLS) serveConn(ctx context.Context, raw *stranger, strangers *lobby, gate *handshakeGate, workers *crew, handler Handler) {
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
 	context.AfterFunc(ctx, func() { _ = raw.Close() })
 
 	conn, node, err := t.handshake(ctx, raw, gate)
-	if err != nil {
+	if strangers.leave(raw); err != nil {
 		t.config.Log.Debug("a peer's handshake failed", "err", err)
 		return
 	}

@@ -9,11 +9,11 @@ import (
 	"keelstone.example/treepollen/head"
 )
 
-// maxRelaysRemoved is the number of crashes that an acknowledged head survives.
-const maxRelaysRemoved = 2
+// maxRemoved is the number of crashes that an acknowledged head survives.
+const maxRemoved = 2
 
-// CheckStep refuses a change that custody is not built to survive. Peers stop
-// talking to a relay that is removed, so to them it has crashed with its disk.
+// CheckStep refuses a change that relays and homes are not built to survive. Peers stop
+// talking to a node that is removed, so to them it has crashed with its disk.
 func CheckStep(old, next *Directory) error {
 	if old.Salt() != next.Salt() {
 		return errors.New("a new salt gives every relay new custodians at once, which could lose acknowledged heads")
@@ -21,16 +21,21 @@ func CheckStep(old, next *Directory) error {
 	if was := old.spec.Handovers; len(was) > 0 && !slices.Contains(next.spec.Handovers, was[0]) {
 		return errors.New("without its hand-over lines, nodes and clients that pinned an earlier keeper's key cannot read the directory")
 	}
-	removed := 0
-	for _, relay := range old.Relays() {
-		if now, ok := next.Node(relay.Name); !ok || now.Role != Relay || !now.Key.Equal(relay.Key) {
+	for _, role := range []Role{Relay, Auditor} {
+		if removed := countRemoved(old, next, role); removed > maxRemoved {
+			return fmt.Errorf("removing or replacing %d %ss at once could lose acknowledged heads: take %d at a time", removed, role, maxRemoved)
+		}
+	}
+	return nil
+}
+
+func countRemoved(old, next *Directory, role Role) (removed int) {
+	for _, node := range old.spec.Nodes {
+		if now, ok := next.Node(node.Name); node.Role == role && (!ok || now.Role != role || !now.Key.Equal(node.Key)) {
 			removed++
 		}
 	}
-	if removed > maxRelaysRemoved {
-		return fmt.Errorf("removing or replacing %d relays at once could lose acknowledged heads: take %d at a time", removed, maxRelaysRemoved)
-	}
-	return nil
+	return removed
 }
 
 // Changes describes how next differs from old, one line for each difference.

@@ -29,7 +29,7 @@ func (d *Directory) HandOver(keeper ed25519.PrivateKey, next ed25519.PublicKey) 
 		return Spec{}, errors.New("that key has kept the directory already; the next keeper needs a new one")
 	}
 	signature := ed25519.Sign(keeper, []byte(handoverContext+FormatKey(next)))
-	spec := d.Spec()
+	spec := d.Spec().withoutDefaultQuorum(d.signed)
 	spec.Serial++
 	spec.Handovers = append(spec.Handovers, FormatKey(d.keeper)+" "+FormatKey(next)+" "+base64.StdEncoding.EncodeToString(signature))
 	return spec, nil

@@ -28,6 +28,7 @@ var (
 // Sign validates spec, fills in its defaults and signs it.
 func Sign(spec Spec, keeper ed25519.PrivateKey) (*Directory, error) {
 	public, _ := keeper.Public().(ed25519.PublicKey)
+	chosen := spec.Quorum != 0
 	spec = spec.withDefaults(public)
 	if _, err := spec.validate(); err != nil {
 		return nil, err
@@ -38,6 +39,9 @@ func Sign(spec Spec, keeper ed25519.PrivateKey) (*Directory, error) {
 	source, err := spec.Source()
 	if err != nil {
 		return nil, err
+	}
+	if !chosen && spec.Quorum > 0 {
+		source = append(defaultQuorumNote(spec.Quorum), source...)
 	}
 	body := tidy(source)
 	signature := ed25519.Sign(keeper, signedMessage(body))

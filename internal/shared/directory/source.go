@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"encoding/base64"
 	"fmt"
@@ -44,7 +45,20 @@ func ParseSource(filename string, data []byte) (Spec, error) {
 		return Spec{}, file.Locate(err)
 	}
 	spec.Handovers = handoversIn(tidy(data))
-	return spec, nil
+	return spec.withoutDefaultQuorum(tidy(data)), nil
+}
+
+// defaultQuorumNote marks a quorum that a signed file only spells out. An edition that becomes
+// a source, as when the keeper changes, must not fix it while the auditors grow.
+func defaultQuorumNote(quorum int) []byte {
+	return fmt.Appendf(nil, "# A quorum of %d is the default here, and follows the number of auditors.\n", quorum)
+}
+
+func (s Spec) withoutDefaultQuorum(file []byte) Spec {
+	if bytes.Contains(file, defaultQuorumNote(s.Quorum)) {
+		s.Quorum = 0
+	}
+	return s
 }
 
 func decode(file tomlfile.File) (Spec, error) {
