@@ -18,7 +18,9 @@ import (
 	"keelstone.example/treepollen/internal/shared/api"
 	"keelstone.example/treepollen/internal/shared/directory"
 	"keelstone.example/treepollen/internal/shared/fold"
+	"keelstone.example/treepollen/internal/shared/home"
 	"keelstone.example/treepollen/internal/shared/ledger"
+	"keelstone.example/treepollen/internal/shared/mirror"
 	"keelstone.example/treepollen/internal/shared/pledge"
 	"keelstone.example/treepollen/internal/shared/round"
 )
@@ -42,6 +44,7 @@ type Auditor struct {
 // New makes an auditor from what env's store holds.
 func New(env host.Env) *Auditor {
 	j := judge.New(env)
+	j.Homes.Restoring = home.Restoring{CopyHashes: mirror.NewRefiller(j.Mirrors).From, Founder: j.Feed.IsFounder}
 	pledge.Keep(env)
 	custody.AnswerProbes(env)
 	a := &Auditor{
@@ -61,13 +64,16 @@ func (a *Auditor) Run(ctx context.Context) {
 	}
 }
 
-// Ready reports whether the auditor has caught up with its peers. Its copies as a home take as
-// long as they are many, so forks do not wait for them: until then, other homes answer look-ups.
-func (a *Auditor) Ready() bool { return a.Judge.CaughtUp() }
+// Ready reports whether the auditor has all that others count on it for, so that the next one may
+// be replaced. Old heads and hashes take as long as they are many, so the lists do not wait for them.
+func (a *Auditor) Ready() bool { return a.Judge.CaughtUp() && a.Judge.Homes.Restored() }
 
 // Status describes the auditor.
 func (a *Auditor) Status() api.Status {
 	status, d := a.Judge.Status(a.Ready()), a.env.Directory.Get()
+	if status.Problem == "" && a.Judge.CaughtUp() {
+		status.Problem = a.Judge.Homes.Problem()
+	}
 	for i := range status.Logs {
 		if log, known := d.Logs().ByOrigin(status.Logs[i].Origin); known {
 			a.Judge.Describe(log, &status.Logs[i])
@@ -85,9 +91,9 @@ func (a *Auditor) Status() api.Status {
 // Handler serves the auditor's public routes.
 func (a *Auditor) Handler() http.Handler {
 	mux := a.Judge.Routes(a.Ready, a.Status)
-	mux.HandleFunc("GET /v1/heads", ledger.WhenReady(a.Ready, a.Judge.Query(true, a.heads)))
-	mux.HandleFunc("GET /v1/unresolved", ledger.WhenReady(a.Ready, a.Judge.Query(true, a.unresolved)))
-	mux.HandleFunc("GET /v1/rate", ledger.WhenReady(a.Ready, a.Judge.Query(true, a.rate)))
+	mux.HandleFunc("GET /v1/heads", ledger.WhenReady(a.Judge.CaughtUp, a.Judge.Query(true, a.heads)))
+	mux.HandleFunc("GET /v1/unresolved", ledger.WhenReady(a.Judge.CaughtUp, a.Judge.Query(true, a.unresolved)))
+	mux.HandleFunc("GET /v1/rate", ledger.WhenReady(a.Judge.CaughtUp, a.Judge.Query(true, a.rate)))
 	mux.HandleFunc("POST /v1/evidence", a.Judge.FewAtOnce(a.takeEvidence))
 	a.witness.Register(mux)
 	statuspage.Register(mux, a.env, a.Judge, a.Status)

@@ -53,7 +53,7 @@ func (a *Auditor) heads(ctx context.Context, q ledger.Question) (any, error) {
 	slices.SortStableFunc(found, func(x, y judged) int { return ledger.CompareKeys(x.Key, y.Key) })
 	found = slices.CompactFunc(found, func(x, y judged) bool { return x.Key == y.Key })
 	if len(found) == 0 && !complete {
-		return nil, fmt.Errorf("no home of that size answers; %w", ledger.ErrUnavailable)
+		return nil, fmt.Errorf("too many nodes that may have a head of that size are away; %w", ledger.ErrUnavailable)
 	}
 	page := pageOf(found[:min(len(found), home.FoundAtOnce)])
 	if page.Partial = !complete; page.Next == "" && len(found) >= home.FoundAtOnce {
@@ -116,7 +116,7 @@ func (a *Auditor) gather(ctx context.Context, keys []feed.Key) ([]judged, error)
 			if kept {
 				found[i] = judged{e, a.Judge.VerdictOnCopy(e)}
 			} else if !complete {
-				return fmt.Errorf("no home of some head answers; %w", ledger.ErrUnavailable)
+				return fmt.Errorf("too many nodes that may have some head are away; %w", ledger.ErrUnavailable)
 			}
 			return nil
 		})

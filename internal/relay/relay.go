@@ -86,7 +86,7 @@ func (r *Relay) Run(ctx context.Context) {
 
 // Handler serves the routes that are not intake's.
 func (r *Relay) Handler() http.Handler {
-	mux, shared := http.NewServeMux(), r.public.Routes(r.Ready, r.Status)
+	mux, shared := http.NewServeMux(), r.public.Routes(r.restored, r.Status)
 	mux.Handle("/", shared)
 	// Operators wait for this before they replace the next relay.
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, request *http.Request) {
@@ -99,9 +99,12 @@ func (r *Relay) Handler() http.Handler {
 	return mux
 }
 
+// restored also waits for the copies that make up for missing auditors. Hand-ins need not.
+func (r *Relay) restored() bool { return r.Ready() && r.copies.Restored() }
+
 // Status describes the relay.
 func (r *Relay) Status() api.Status {
-	status := r.public.Status(r.Ready())
+	status := r.public.Status(r.restored())
 	status.Quiet, status.ShortOfCopies = r.mix.Quiet(), r.custody.ShortOfCopies()
 	if problem := r.custody.Problem(); problem != "" && status.Problem == "" {
 		status.Ready, status.Problem = false, problem

@@ -103,6 +103,7 @@ func (f *Feed) upgradeStore() {
 	}
 	if f.options.Auditor && f.End() > 0 {
 		f.shelf.markGone(Vector{f.newStream(Main, 0): {{0, 1}}})
+		f.ready.founder.Store(true)
 	}
 	var b kv.Batch
 	b.DeleteRange(tableKey(tableCursors, nil), kv.End(tableKey(tableCursors, nil)))

@@ -27,9 +27,9 @@ const (
 
 // readiness collects what a node has heard in its latest inquiry.
 type readiness struct {
-	done             chan struct{}
-	changed          clock.Signal
-	blank, hasVitals atomic.Bool
+	done                      chan struct{}
+	changed                   clock.Signal
+	blank, hasVitals, founder atomic.Bool
 
 	mu sync.Mutex
 	// began is when the latest inquiry did, and confirmed when the last that succeeded did.
@@ -55,6 +55,9 @@ func (f *Feed) Ready() <-chan struct{} { return f.ready.done }
 
 // HasVitals reports whether the node has caught up with the evidence, which comes before the rest.
 func (f *Feed) HasVitals() bool { return f.ready.hasVitals.Load() }
+
+// IsFounder reports whether this auditor found the network new, or brought a store from before homes.
+func (f *Feed) IsFounder() bool { return f.ready.founder.Load() }
 
 func (r *readiness) isDone() bool {
 	select {
@@ -166,11 +169,16 @@ func (f *Feed) inquire(ctx context.Context, wanted func() bool) bool {
 func (f *Feed) confirm(heardAuditor bool) {
 	f.ready.mu.Lock()
 	f.ready.confirmed = f.ready.began
+	allNew := f.ready.blank.Load()
+	for _, standing := range f.ready.vitals {
+		allNew = allNew && standing.Blank
+	}
 	f.ready.mu.Unlock()
 	if f.ready.isDone() {
 		return
 	}
 	if f.options.Auditor {
+		f.ready.founder.CompareAndSwap(false, allNew)
 		f.markDisk()
 	}
 	f.mu.Lock()

@@ -10,7 +10,6 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/peer"
-	"keelstone.example/treepollen/internal/shared/directory"
 	"keelstone.example/treepollen/internal/shared/entry"
 	"keelstone.example/treepollen/internal/shared/feed"
 )
@@ -41,7 +40,7 @@ type found struct {
 }
 
 func (k *Keeper) search(s search) found {
-	restored := k.Restored()
+	restored := k.sure.Load() == rosterOf(k.env.Directory.Get())
 	return found{Copies: k.OfSize(s.Log, max(s.Size, 0), s.After, FoundAtOnce), Restored: restored}
 }
 
@@ -49,35 +48,16 @@ func (k *Keeper) serveFind(_ context.Context, _ string, s search) (found, error)
 	return k.search(s), nil
 }
 
-// Find returns the first copies of one size after a key, wherever they are kept. The list is
-// complete if one of their homes has answered, and is restored, unless so few answer that this node may be cut off.
+// Find returns the first copies of one size after a key, wherever they are kept. Any auditor may
+// have stood in for the homes, so all are asked. The list is complete unless the keepers that
+// cannot tell are enough to have made a receipt among themselves, as beyond a partition.
 func (k *Keeper) Find(ctx context.Context, log head.LogID, size int64, after feed.Key) (copies []feed.Entry, complete bool) {
-	ctx, cancel := context.WithTimeout(ctx, findLimit)
-	defer cancel()
-	d, spot, s := k.env.Directory.Get(), SpotOf(log, size), search{Log: log, Size: size, After: after}
-	own := k.search(s)
-	copies, complete = own.Copies, own.Restored && Among(d, spot, Copies, k.env.Self)
-	answers := 1
-	var mu sync.Mutex
-	var asking sync.WaitGroup
-	for _, name := range k.searched(d, spot) {
-		if name == k.env.Self {
-			continue
-		}
-		asking.Go(func() {
-			theirs, err := find.Call(ctx, k.env.Net, name, s)
-			if err != nil && !errors.Is(err, peer.ErrRefused) && !errors.Is(err, context.Canceled) {
-				k.Failed(name)
-			}
-			mu.Lock()
-			defer mu.Unlock()
-			if err == nil {
-				answers++
-			}
-			copies, complete = append(copies, theirs.Copies...), complete || theirs.Restored && Among(d, spot, Copies, name)
-		})
+	d, s := k.env.Directory.Get(), search{Log: log, Size: size, After: after}
+	copies, unsure := k.ask(ctx, auditorsFrom(d, 0, len(d.Auditors()), anyone), s)
+	if 0 < unsure && unsure < Copies {
+		spare, unsureRelays := k.ask(ctx, spareRelays(d, maxSpare, anyone), s)
+		copies, unsure = append(copies, spare...), unsure+unsureRelays
 	}
-	asking.Wait()
 	// Of two copies, the one with a bridge is longer.
 	slices.SortFunc(copies, func(a, b feed.Entry) int {
 		if order := bytes.Compare(a.Key[:], b.Key[:]); order != 0 {
@@ -86,18 +66,56 @@ func (k *Keeper) Find(ctx context.Context, log head.LogID, size int64, after fee
 		return len(b.Body) - len(a.Body)
 	})
 	copies = slices.CompactFunc(copies, func(a, b feed.Entry) bool { return a.Key == b.Key })
-	return copies[:min(len(copies), FoundAtOnce)], complete && answers >= min(Copies, (len(d.Auditors())+1)/2)
+	return copies[:min(len(copies), FoundAtOnce)], unsure < Copies
 }
 
-// searched names the auditors that may have a spot's copies. Enough of them to make a receipt
-// may have been on the other side of a partition, and then all of those are asked.
-func (k *Keeper) searched(d *directory.Directory, spot Spot) []string {
-	names := Of(d, spot, Searched, k.Up)
-	if back := Of(d, spot, len(d.Auditors()), func(name string) bool { return k.Up(name) && k.isBack(name) }); len(back) >= Copies {
-		names = append(names, back...)
+// ask gathers some keepers' copies, and counts the keepers that are silent or not restored.
+func (k *Keeper) ask(ctx context.Context, names []string, s search) (copies []feed.Entry, unsure int) {
+	ctx, cancel := context.WithTimeout(ctx, findLimit)
+	defer cancel()
+	answers := make([]found, len(names))
+	var asking sync.WaitGroup
+	for i, name := range names {
+		if name == k.env.Self {
+			answers[i] = k.search(s)
+		} else if k.Up(name) {
+			asking.Go(func() { answers[i] = k.askOne(ctx, name, s) })
+		}
 	}
-	slices.Sort(names)
-	return slices.Compact(names)
+	asking.Wait()
+	for _, answer := range answers {
+		if copies = append(copies, answer.Copies...); !answer.Restored {
+			unsure++
+		}
+	}
+	return copies, unsure
+}
+
+// askOne believes a relay only as far as serveKeep does.
+func (k *Keeper) askOne(ctx context.Context, name string, s search) found {
+	answer, err := find.Call(ctx, k.env.Net, name, s)
+	if err != nil {
+		if !errors.Is(err, peer.ErrRefused) && !errors.Is(err, context.Canceled) {
+			k.Failed(name)
+		}
+		return found{}
+	}
+	d := k.env.Directory.Get()
+	if isAuditor(d, name) {
+		return answer
+	}
+	var verified []feed.Entry
+	for _, e := range answer.Copies[:min(len(answer.Copies), FoundAtOnce)] {
+		h, bridge, err := entry.Open(d.Logs(), e)
+		if err != nil || h.LogID() != s.Log || h.Size() != s.Size || e.Key != entry.HeadKey(h) || bytes.Compare(e.Key[:], s.After[:]) <= 0 {
+			continue
+		}
+		if !k.isStamped(d, e) {
+			bridge = nil
+		}
+		verified = append(verified, feed.Entry{Key: e.Key, Time: e.Time, Body: entry.Encode(h, bridge)})
+	}
+	return found{Copies: verified, Restored: answer.Restored}
 }
 
 // FindOne is Find for one head.

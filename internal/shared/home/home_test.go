@@ -151,7 +151,7 @@ func TestAnAuditorIsRestoredOnlyWithItsCopies(t *testing.T) {
 // After an absence its peers wait a moment before they dial it again, though it can call them.
 func TestAnAuditorWaitsForKeepersThatCannotCallItYet(t *testing.T) {
 	for _, auditors := range []int{1, 3} {
-		for _, mute := range []time.Duration{time.Second, time.Hour} {
+		for _, mute := range []time.Duration{time.Second, goneAfter / 2} {
 			bubble.Test(t, func(t *testing.T) {
 				h := newHomes(t, 3, auditors)
 				if err := h.store(); err != nil {
@@ -162,12 +162,13 @@ func TestAnAuditorWaitsForKeepersThatCannotCallItYet(t *testing.T) {
 				h.Net.Partition(func(_, to string) bool { return to == "auditor-0" })
 				defer time.AfterFunc(mute, func() { h.Net.Partition(nil) }).Stop()
 				h.boot("auditor-0")
-				for began := time.Now(); !h.keepers["auditor-0"].Restored(); time.Sleep(time.Millisecond) {
-					if time.Since(began) > 2*lostAfter {
-						t.Fatal("it waits without end")
+				k := h.keepers["auditor-0"]
+				for began := time.Now(); !k.Restored(); time.Sleep(10 * time.Millisecond) {
+					if waited := time.Since(began); waited > 2*lostAfter && k.Problem() == "" || waited > mute+lostAfter {
+						t.Fatalf("after %v it still waits, and says %q", waited, k.Problem())
 					}
 				}
-				if _, held := h.keepers["auditor-0"].Get(h.keys[0]); !held && mute < lostAfter {
+				if _, held := k.Get(h.keys[0]); !held {
 					t.Errorf("one of %d auditors is restored without its copy", auditors)
 				}
 			})

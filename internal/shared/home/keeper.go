@@ -28,8 +28,8 @@ const (
 	keep peer.Method[[]feed.Entry, uint64] = "home.keep/1"
 	// lacks says which of the copies the keeper wants.
 	lacks peer.Method[[]name, lack] = "home.lacks/1"
-	// mended asks whether the keeper has given the caller, in that life, all that it should have.
-	mended peer.Method[uint64, bool] = "home.mended/1"
+	// mended asks whether the keeper has given the caller all that it should have.
+	mended peer.Method[newcomer, mending] = "home.mended/2"
 
 	callLimit = 3 * time.Second
 	// storeLimit ends the search for disks when the relay has given up on its receipt.
@@ -42,6 +42,8 @@ const (
 
 // Keeper is one node's copies.
 type Keeper struct {
+	Restoring Restoring
+
 	env host.Env
 	// kept is told of each head that another node has brought.
 	kept func(h head.Head, bridged bool)
@@ -51,12 +53,16 @@ type Keeper struct {
 	// writing keeps a copy without a bridge from replacing one that has it.
 	writing sync.Mutex
 
-	changed  clock.Signal
-	restored atomic.Bool
-	mu       sync.Mutex
+	changed clock.Signal
+	// restored is the roster for which this node has all that it can get, and sure that for which it lacks nothing.
+	restored, sure atomic.Uint64
+	mu             sync.Mutex
 	// mendedFor has the lives of the keepers that the last complete pass has served.
 	mendedFor map[string]uint64
-	debts     debts
+	lastPass  pass
+	// needed names the keepers without which this one cannot be restored.
+	needed []string
+	debts  debts
 	// turn is held while many copies are offered.
 	turn chan struct{}
 
@@ -69,7 +75,7 @@ func NewKeeper(env host.Env, kept func(h head.Head, bridged bool)) *Keeper {
 	k := &Keeper{
 		env: env, kept: kept, life: rand.Uint64() | 1, changed: clock.NewSignal(), turn: make(chan struct{}, 1),
 		unstamped: peer.NewShares(unstampedRate, copiesAtOnce),
-		peers:     peers{down: map[string]time.Time{}, lives: map[string]uint64{}, born: map[string]time.Time{}, back: map[string]time.Time{}},
+		peers:     peers{down: map[string]time.Time{}, lives: map[string]uint64{}, born: map[string]time.Time{}},
 	}
 	keep.Handle(env.Mux, guarded(k, k.serveKeep))
 	lacks.Handle(env.Mux, guarded(k, k.serveLacks))
@@ -93,7 +99,7 @@ func (k *Keeper) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	running.Go(func() { k.probeDown(ctx) })
-	running.Go(func() { k.awaitRestoring(ctx) })
+	running.Go(func() { k.stayRestored(ctx) })
 	k.mend(ctx)
 }
 

@@ -63,15 +63,53 @@ func (k *Keeper) lacking(ctx context.Context, peer string, names []name) ([]bool
 	return answer.Wanted, err
 }
 
+// newcomer is a keeper that waits for its copies.
+type newcomer struct {
+	_            struct{} `cbor:",toarray"`
+	Life, Roster uint64
+}
+
+// mending answers a newcomer.
+type mending struct {
+	_ struct{} `cbor:",toarray"`
+	// Blank means that the keeper's own disk was not restored when it gave. Unable means that it has tried in vain.
+	Done, Blank, Unable bool
+}
+
+// pass is what the last complete pass of mend went by, and whom it could not serve.
+type pass struct {
+	roster   uint64
+	blank    bool
+	unserved map[string]uint64
+}
+
+func (k *Keeper) serveMended(_ context.Context, from string, n newcomer) (mending, error) {
+	// Only at first is a call a sign that the caller can be called too.
+	if k.ageOf(from, n.Life) < callLimit {
+		k.note(from, n.Life, nil)
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	answer := mending{Done: k.mendedFor[from] == n.Life && k.lastPass.roster == n.Roster, Blank: k.lastPass.blank}
+	if !answer.Done {
+		answer.Unable = k.lastPass.unserved[from] == n.Life || rosterOf(k.env.Directory.Get()) != n.Roster
+		k.changed.Raise()
+	}
+	return answer, nil
+}
+
 // mend gives each holder the copies that it is owed: all of an arc if it is new to that or has
 // started again, and else the strays.
 func (k *Keeper) mend(ctx context.Context) {
 	var reviewed time.Time
-	var auditors int
+	var last *directory.Directory
+	var wasBlank bool
 	for ; ctx.Err() == nil; k.changed.Wait(ctx, mendPause) {
-		d := k.env.Directory.Get()
-		if time.Since(reviewed) > reviewPause || len(d.Auditors()) != auditors {
-			reviewed, auditors = time.Now(), len(d.Auditors())
+		d, blank := k.env.Directory.Get(), k.lastMark().Roster == 0
+		auditors := len(d.Auditors())
+		// A new directory may also bring back the log or key of copies that could not be sent.
+		if time.Since(reviewed) > reviewPause || d != last || blank != wasBlank {
+			reviewed, last, wasBlank = time.Now(), d, blank
 			k.debts.reset(auditors)
 		}
 		// Whoever is passed by has not been served, and must not hear so when it has just started.
@@ -112,10 +150,10 @@ func (k *Keeper) mend(ctx context.Context) {
 			})
 		}
 		_ = giving.Wait()
-		// A node that has just started may be down only because it has not been dialled again yet.
-		maps.DeleteFunc(mendedFor, func(name string, life uint64) bool { return passed[name] && k.ageOf(name, life) < lostAfter })
+		maps.DeleteFunc(mendedFor, func(name string, _ uint64) bool { return passed[name] })
+		maps.DeleteFunc(lives, func(name string, _ uint64) bool { return mendedFor[name] != 0 })
 		k.mu.Lock()
-		k.mendedFor = mendedFor
+		k.mendedFor, k.lastPass = mendedFor, pass{rosterOf(d), blank, lives}
 		k.mu.Unlock()
 		clock.Sleep(ctx, 200*time.Millisecond)
 	}

@@ -8,12 +8,8 @@ import (
 	"keelstone.example/treepollen/internal/machine/clock"
 )
 
-const (
-	// probePause is how often a peer that is down is tried again.
-	probePause = time.Second
-	// strayTime is ample for the copies made during a partition to reach their homes.
-	strayTime = 5 * time.Minute
-)
+// probePause is how often a peer that is down is tried again.
+const probePause = time.Second
 
 // peers is what this node has seen of the other keepers.
 type peers struct {
@@ -22,8 +18,6 @@ type peers struct {
 	lives map[string]uint64
 	// born is when each peer's present life was first seen.
 	born map[string]time.Time
-	// back is when each peer that was down answered again.
-	back map[string]time.Time
 	// upsets counts the peers that went down or were seen to have started.
 	upsets uint64
 }
@@ -65,21 +59,11 @@ func (k *Keeper) note(name string, life uint64, err error) {
 	}
 	k.peers.mu.Lock()
 	defer k.peers.mu.Unlock()
-	if _, down := k.peers.down[name]; down {
-		delete(k.peers.down, name)
-		k.peers.back[name] = time.Now()
-	}
+	delete(k.peers.down, name)
 	if k.peers.lives[name] != life {
 		k.peers.lives[name], k.peers.born[name] = life, time.Now()
 		k.peers.upsets++
 	}
-}
-
-// isBack reports whether a node was out of reach so lately that it may have copies which no home has.
-func (k *Keeper) isBack(name string) bool {
-	k.peers.mu.Lock()
-	defer k.peers.mu.Unlock()
-	return time.Since(k.peers.back[name]) < strayTime
 }
 
 // ageOf is for how long a node's life has been known.

@@ -2,65 +2,250 @@ package home
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"maps"
+	"slices"
+	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/kv"
+	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/directory"
 )
 
-func (k *Keeper) serveMended(_ context.Context, from string, life uint64) (bool, error) {
-	// Only at first is a call a sign that the caller can be called too.
-	if k.ageOf(from, life) < callLimit {
-		k.note(from, life, nil)
+const (
+	// near is how many auditors on each side may share an arc with this one, as homes or stand-ins.
+	near = 2 * (Copies - 1)
+	// goneAfter is how long an empty disk waits for the other holders of an arc, if none of them answers.
+	goneAfter = 10 * time.Minute
+)
+
+// markKey has the last mark. It is no key of a copy.
+var markKey = kv.Key(kv.SpaceHome)
+
+// mark says for which auditors a disk had all its copies, and when it last ran. An empty disk has none.
+type mark struct {
+	_      struct{} `cbor:",toarray"`
+	Roster uint64
+	Time   int64
+}
+
+// rosterOf names the list of auditors, which decides where each copy belongs.
+func rosterOf(d *directory.Directory) uint64 {
+	hash := sha256.New()
+	for _, auditor := range d.Auditors() {
+		_, _ = hash.Write(auditor.Key)
 	}
+	return binary.BigEndian.Uint64(hash.Sum(nil)) | 1
+}
+
+// Restoring is what an auditor adds to the restoring of its copies. Set it before Run.
+type Restoring struct {
+	// CopyHashes takes the hashes of folded heads from a neighbour. With anew, this disk may lack any of them.
+	CopyHashes func(ctx context.Context, from string, anew bool) error
+	// Founder reports whether the network had no homes before this auditor started.
+	Founder func() bool
+}
+
+// progress is how far one keeper has got with restoring this one.
+type progress int
+
+const (
+	awaited progress = iota
+	// passedBy is for one that is silent, or cannot give.
+	passedBy
+	// gaveLittle is for one that has given what it has, on a disk that is not restored itself.
+	gaveLittle
+	gaveAll
+)
+
+// Restored reports whether this node has the copies that others count on it for.
+func (k *Keeper) Restored() bool { return k.restored.Load() == rosterOf(k.env.Directory.Get()) }
+
+// Problem says why the restoring cannot end. It is empty while it goes on, and afterwards.
+func (k *Keeper) Problem() string {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.mendedFor[from] != life {
-		k.changed.Raise()
+	if len(k.needed) == 0 {
+		return ""
 	}
-	return k.mendedFor[from] == life, nil
+	return "this disk is new, and the nodes that have its old heads do not give them: " + strings.Join(k.needed, ", ")
 }
 
-// awaitRestoring waits until the keepers near this auditor have given it what its disk may
-// lack. One that is silent for lostAfter counts as lost, but only once another has answered:
-// else it may be this node that is cut off.
-func (k *Keeper) awaitRestoring(ctx context.Context) {
-	d := k.env.Directory.Get()
-	const near = 2 * (Copies - 1)
-	names, others := spareRelays(d, maxSpare, anyone), d.After(k.env.Self, directory.Auditor)
-	for i, auditor := range others {
-		if i < near || i >= len(others)-near {
-			names = append(names, auditor.Name)
+func (k *Keeper) lastMark() (m mark) {
+	value, _ := k.env.Store.Get(markKey)
+	m, _ = peer.Decode[mark](value) // Anything else is no mark.
+	return m
+}
+
+// stayRestored restores the disk at the start, and after each change of the auditors.
+func (k *Keeper) stayRestored(ctx context.Context) {
+	for roster := uint64(0); ctx.Err() == nil; {
+		changed, d := k.env.Directory.Changed(), k.env.Directory.Get()
+		if roster != rosterOf(d) && !k.restore(ctx, d, changed) {
+			continue
 		}
+		roster = rosterOf(d)
+		var b kv.Batch
+		b.Set(markKey, peer.Encode(mark{Roster: roster, Time: clock.Now().Unix()}))
+		k.env.Store.WriteSync(&b)
+		k.sure.Store(roster)
+		k.restored.Store(roster)
+		clock.SleepOrWake(ctx, d.Timing().Window/4, changed)
 	}
-	if !isAuditor(d, k.env.Self) {
-		names = nil
-	}
-	var waiting sync.WaitGroup
-	var answered atomic.Bool
-	for _, name := range names {
-		waiting.Go(func() {
-			// A relay may lie, and never be done.
-			for began, heard := time.Now(), time.Now(); isAuditor(d, name) || time.Since(began) < time.Minute; {
-				call, cancel := context.WithTimeout(ctx, callLimit)
-				done, err := mended.Call(call, k.env.Net, name, k.life)
-				if cancel(); err == nil && (isAuditor(d, name) || len(d.Auditors()) < Copies) {
-					answered.Store(true)
-				}
-				if err == nil || !answered.Load() {
-					heard = time.Now()
-				}
-				if done || time.Since(heard) > lostAfter || !clock.Sleep(ctx, 200*time.Millisecond) {
-					return
-				}
-			}
+}
+
+// restore waits until the other keepers have given this one what its disk may lack. It gives up if the directory changes.
+func (k *Keeper) restore(ctx context.Context, d *directory.Directory, changed <-chan struct{}) bool {
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	defer k.setNeeded(nil)
+
+	last, began, moved := k.lastMark(), time.Now(), clock.NewSignal()
+	// Only after a window can heads have come and been folded without this disk.
+	anew := last.Roster != rosterOf(d) || clock.Now().Sub(time.Unix(last.Time, 0)) > d.Timing().Window
+	var mu sync.Mutex
+	givers := k.givers(d, anew)
+	for _, name := range slices.Collect(maps.Keys(givers)) {
+		asking.Go(func() {
+			k.awaitGiver(ctx, d, name, anew, func(p progress) {
+				mu.Lock()
+				defer mu.Unlock()
+				givers[name] = p
+				moved.Raise()
+			})
 		})
 	}
-	waiting.Wait()
-	k.restored.Store(ctx.Err() == nil)
+	for ; ctx.Err() == nil; moved.Wait(ctx, time.Second/4) {
+		select {
+		case <-changed:
+			return false
+		default:
+		}
+		mu.Lock()
+		now := maps.Clone(givers)
+		mu.Unlock()
+		if k.judgeRestoring(d, now, last.Roster == 0, time.Since(began)) {
+			return true
+		}
+	}
+	return false
 }
 
-// Restored reports whether this auditor has the copies that it should.
-func (k *Keeper) Restored() bool { return k.restored.Load() }
+// judgeRestoring reports whether the restoring is over. The node may count as restored sooner, if
+// those that it still needs are away and its disk is not new.
+func (k *Keeper) judgeRestoring(d *directory.Directory, givers map[string]progress, blank bool, waited time.Duration) (over bool) {
+	lateRelays, auditors := 0, 1
+	for name, p := range givers {
+		switch auditor := isAuditor(d, name); {
+		case p == awaited && auditor:
+			return false
+		case p == awaited:
+			lateRelays++
+		case p >= gaveLittle && auditor:
+			auditors++
+		}
+	}
+	// So few relays may be liars that are never done. The others have the same copies.
+	if lateRelays > d.Sizing().F || lateRelays > 0 && waited < lostAfter {
+		return false
+	}
+	needed := k.stillNeeded(d, givers)
+	switch {
+	case len(needed) == 0, blank && k.Restoring.Founder != nil && k.Restoring.Founder(), waited > goneAfter && 2*auditors > len(d.Auditors()):
+		return true
+	case !blank || !isAuditor(d, k.env.Self): // A relay must take hand-ins while no auditor can be reached.
+		k.restored.Store(rosterOf(d))
+	case waited > lostAfter:
+		k.setNeeded(needed)
+	}
+	return false
+}
+
+func (k *Keeper) setNeeded(names []string) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.needed = names
+}
+
+// givers names the keepers to wait for. A disk that is new, or has new arcs, may have its copies anywhere.
+func (k *Keeper) givers(d *directory.Directory, anew bool) map[string]progress {
+	self, givers := k.env.Self, map[string]progress{}
+	if isAuditor(d, self) {
+		for _, name := range spareRelays(d, maxSpare, anyone) {
+			givers[name] = awaited
+		}
+	} else if !slices.Contains(holders(d, 0, anyone), self) {
+		return givers
+	}
+	for _, auditor := range d.After(self, directory.Auditor) {
+		if anew || k.isNear(d, auditor.Name) {
+			givers[auditor.Name] = awaited
+		}
+	}
+	return givers
+}
+
+func (k *Keeper) isNear(d *directory.Directory, auditor string) bool {
+	others := d.After(k.env.Self, directory.Auditor)
+	i := slices.IndexFunc(others, func(n directory.Node) bool { return n.Name == auditor })
+	return i >= 0 && (i < near || i >= len(others)-near)
+}
+
+// stillNeeded names the holders that this node has yet to hear. For each of its arcs it needs one
+// that has all. For an auditor, all of them will do too.
+func (k *Keeper) stillNeeded(d *directory.Directory, givers map[string]progress) (needed []string) {
+	for arc := range d.Auditors() {
+		others := holders(d, arc, anyone)
+		if !slices.Contains(others, k.env.Self) || slices.ContainsFunc(others, func(name string) bool { return givers[name] == gaveAll }) {
+			continue
+		}
+		needed = append(needed, slices.DeleteFunc(others, func(name string) bool {
+			p, asked := givers[name]
+			return !asked || p == gaveLittle && isAuditor(d, k.env.Self)
+		})...)
+	}
+	slices.Sort(needed)
+	return slices.Compact(needed)
+}
+
+// awaitGiver reports one keeper's progress, until that has given all.
+func (k *Keeper) awaitGiver(ctx context.Context, d *directory.Directory, name string, anew bool, report func(progress)) {
+	if !isAuditor(d, name) {
+		ctx = peer.Brief(ctx)
+	}
+	for state, worked := awaited, time.Now(); ; {
+		call, cancel := context.WithTimeout(ctx, callLimit)
+		answer, err := mended.Call(call, k.env.Net, name, newcomer{Life: k.life, Roster: rosterOf(d)})
+		cancel()
+		given, patience := gaveAll, lostAfter
+		if answer.Blank {
+			given = gaveLittle
+		}
+		switch {
+		case err != nil:
+			patience = callLimit
+		case answer.Unable: // It may not have dialled this node again yet.
+		case !answer.Done:
+			state, worked = awaited, time.Now()
+		case state == given:
+		default:
+			report(awaited)
+			if k.Restoring.CopyHashes == nil || !k.isNear(d, name) || k.Restoring.CopyHashes(ctx, name, anew) == nil {
+				state = given
+			}
+		}
+		pause := 200 * time.Millisecond
+		if state <= passedBy && time.Since(worked) >= patience {
+			state, pause = passedBy, probePause
+		}
+		if report(state); state == gaveAll || !clock.Sleep(ctx, pause) {
+			return
+		}
+	}
+}

@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/clock"
@@ -53,7 +54,7 @@ func (s *Set) copyFrom(ctx context.Context, source string) (gained bool) {
 	for mirrors, began := s.all(), time.Now(); len(mirrors) > 0 && time.Since(began) < maxVisit; {
 		m := mirrors[0]
 		more, err := m.copyPage(ctx, source)
-		if err != nil {
+		if err != nil && !errors.Is(err, errUnlinked) {
 			break
 		}
 		if mirrors = mirrors[1:]; more {
@@ -63,7 +64,8 @@ func (s *Set) copyFrom(ctx context.Context, source string) (gained bool) {
 	return gained
 }
 
-// copyPage asks source about the gaps once, and reports whether they shrank.
+// copyPage asks source about the gaps once, and reports whether they shrank, by whatever means.
+// errUnlinked means that the source's hashes hang from none that this node has.
 func (m *Mirror) copyPage(ctx context.Context, source string) (shrank bool, err error) {
 	m.mu.Lock()
 	m.save()                                            // which turns damage into gaps
@@ -83,14 +85,15 @@ func (m *Mirror) copyPage(ctx context.Context, source string) (shrank bool, err 
 		m.intake.AllowN(time.Now(), row.hashes())
 	}
 	m.update(0, func() bool {
-		before := m.gaps.total()
 		if p, ok := row.patch(m.branch); ok && m.branch.graft(p) {
 			m.closeGaps(p, row.Held)
+		} else if len(row.Held) > 0 {
+			err = errUnlinked
 		}
-		shrank = m.gaps.total() < before
+		shrank = gaps.without(m.gaps).total() > 0
 		return true
 	})
-	return shrank, nil
+	return shrank, err
 }
 
 // getHashes returns an unverified row of bounded size, at the pace that peers allow.

@@ -1,0 +1,86 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/kv"
+)
+
+// linkWait is how long a peer's hashes may fail to hang from this node's. Two tips of one branch
+// share hashes within a few polls, and those of two branches may never.
+const linkWait = 10 * time.Second
+
+// Refiller lets a starting auditor take at once, and know that it has, what Run copies at leisure.
+type Refiller struct {
+	set *Set
+	// turns keeps two peers from sending the same hashes.
+	turns sync.Map // *Mirror → chan struct{}
+}
+
+// NewRefiller makes the Refiller of an auditor's mirrors.
+func NewRefiller(s *Set) *Refiller { return &Refiller{set: s} }
+
+// From returns once this auditor has the hashes that another can give it. With anew it asks for
+// crumbs even if no visit is owed. It never waits for a log.
+func (r *Refiller) From(ctx context.Context, source string, anew bool) error {
+	s := r.set
+	for behind := s.all(); len(behind) > 0; {
+		moved, err := s.ask(ctx, source, behind, false)
+		if err != nil && !errors.Is(err, errUnlinked) {
+			return err
+		}
+		// One reply may not have room for every log.
+		if behind = slices.DeleteFunc(behind, func(m *Mirror) bool { _, begun := m.Tip(); return begun }); !moved {
+			break
+		}
+	}
+	for left, until := s.all(), time.Now().Add(linkWait); len(left) > 0; {
+		var unlinked []*Mirror
+		for _, m := range left {
+			if err := r.refill(ctx, m, source, anew); errors.Is(err, errUnlinked) {
+				unlinked = append(unlinked, m)
+			} else if err != nil {
+				return err
+			}
+		}
+		if left = unlinked; len(left) > 0 && (time.Now().After(until) || !clock.Sleep(ctx, followEvery)) {
+			break
+		}
+	}
+	return ctx.Err()
+}
+
+func (r *Refiller) refill(ctx context.Context, m *Mirror, source string, anew bool) error {
+	stored, _ := r.turns.LoadOrStore(m, make(chan struct{}, 1))
+	turn, _ := stored.(chan struct{})
+	select {
+	case turn <- struct{}{}:
+		defer func() { <-turn }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	for shrank := true; shrank; {
+		var err error
+		if shrank, err = m.copyPage(ctx, source); err != nil {
+			return err
+		}
+	}
+	visit := m.shelf.key(kindVisit, []byte(source))
+	if _, begun := m.Tip(); !begun {
+		return nil
+	} else if _, owed := m.shelf.store.Get(visit); !owed && !anew {
+		return nil
+	}
+	if err := m.copyCrumbs(ctx, source); err != nil {
+		return err
+	}
+	var done kv.Batch
+	done.Delete(visit)
+	m.shelf.store.Write(&done)
+	return nil
+}
