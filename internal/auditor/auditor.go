@@ -45,6 +45,9 @@ type Auditor struct {
 func New(env host.Env) *Auditor {
 	j := judge.New(env)
 	j.Homes.Restoring = home.Restoring{CopyHashes: mirror.NewRefiller(j.Mirrors).From, Founder: j.Feed.IsFounder}
+	if j.Feed.Upgraded() {
+		j.Homes.NoteFolded()
+	}
 	pledge.Keep(env)
 	custody.AnswerProbes(env)
 	a := &Auditor{

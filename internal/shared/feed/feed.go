@@ -80,13 +80,14 @@ const (
 // Feed is one node's store of entries, and its dealings with other nodes' feeds.
 type Feed struct {
 	*Store
-	env     host.Env
-	options Options
-	shelf   *shelf
-	outbox  [lanes]*outbox
-	spells  *spells
-	ready   *readiness
-	roll    roll
+	env      host.Env
+	options  Options
+	shelf    *shelf
+	outbox   [lanes]*outbox
+	spells   *spells
+	ready    *readiness
+	roll     roll
+	upgraded bool
 
 	relayBytes, auditorBytes, carried, callBacks *peer.Shares
 	unresolvedTurn, snapshotTurn                 *semaphore.Weighted

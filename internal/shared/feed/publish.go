@@ -95,6 +95,9 @@ func blockLength(entries []Entry) (count int) {
 	return count
 }
 
+// Upgraded reports whether this run found an auditor's store from before blocks and homes.
+func (f *Feed) Upgraded() bool { return f.upgraded }
+
 // upgradeStore gives the records of a store from before blocks one block that is already gone.
 // Every other node thus has a gap, which only a snapshot fills.
 func (f *Feed) upgradeStore() {
@@ -103,7 +106,7 @@ func (f *Feed) upgradeStore() {
 	}
 	if f.options.Auditor && f.End() > 0 {
 		f.shelf.markGone(Vector{f.newStream(Main, 0): {{0, 1}}})
-		f.ready.founder.Store(true)
+		f.upgraded = true
 	}
 	var b kv.Batch
 	b.DeleteRange(tableKey(tableCursors, nil), kv.End(tableKey(tableCursors, nil)))

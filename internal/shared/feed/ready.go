@@ -57,7 +57,7 @@ func (f *Feed) Ready() <-chan struct{} { return f.ready.done }
 func (f *Feed) HasVitals() bool { return f.ready.hasVitals.Load() }
 
 // IsFounder reports whether this auditor found the network new, or brought a store from before homes.
-func (f *Feed) IsFounder() bool { return f.ready.founder.Load() }
+func (f *Feed) IsFounder() bool { return f.ready.founder.Load() || f.upgraded }
 
 func (r *readiness) isDone() bool {
 	select {
@@ -178,7 +178,7 @@ func (f *Feed) confirm(heardAuditor bool) {
 		return
 	}
 	if f.options.Auditor {
-		f.ready.founder.CompareAndSwap(false, allNew)
+		f.ready.founder.Store(allNew)
 		f.markDisk()
 	}
 	f.mu.Lock()

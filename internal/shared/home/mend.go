@@ -74,6 +74,8 @@ type mending struct {
 	_ struct{} `cbor:",toarray"`
 	// Blank means that the keeper's own disk was not restored when it gave. Unable means that it has tried in vain.
 	Done, Blank, Unable bool
+	// Folded means that of some old heads only the hashes are left.
+	Folded bool
 }
 
 // pass is what the last complete pass of mend went by, and whom it could not serve.
@@ -90,7 +92,8 @@ func (k *Keeper) serveMended(_ context.Context, from string, n newcomer) (mendin
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	answer := mending{Done: k.mendedFor[from] == n.Life && k.lastPass.roster == n.Roster, Blank: k.lastPass.blank}
+	_, folded := k.env.Store.Get(foldedKey)
+	answer := mending{Folded: folded, Done: k.mendedFor[from] == n.Life && k.lastPass.roster == n.Roster, Blank: k.lastPass.blank}
 	if !answer.Done {
 		answer.Unable = k.lastPass.unserved[from] == n.Life || rosterOf(k.env.Directory.Get()) != n.Roster
 		k.changed.Raise()

@@ -23,8 +23,8 @@ const (
 	goneAfter = 10 * time.Minute
 )
 
-// markKey has the last mark. It is no key of a copy.
-var markKey = kv.Key(kv.SpaceHome)
+// These are no keys of copies. markKey has the last mark, and foldedKey is there once any home has folded a head.
+var markKey, foldedKey = kv.Key(kv.SpaceHome), kv.Key(kv.SpaceHome, []byte{0})
 
 // mark says for which auditors a disk had all its copies, and when it last ran. An empty disk has none.
 type mark struct {
@@ -44,8 +44,9 @@ func rosterOf(d *directory.Directory) uint64 {
 
 // Restoring is what an auditor adds to the restoring of its copies. Set it before Run.
 type Restoring struct {
-	// CopyHashes takes the hashes of folded heads from a neighbour. With anew, this disk may lack any of them.
-	CopyHashes func(ctx context.Context, from string, anew bool) error
+	// CopyHashes takes a neighbour's hashes. Those of old heads are many, and are needed only if
+	// heads were folded without this disk: until then each copy has its proof.
+	CopyHashes func(ctx context.Context, from string, ofOldHeads bool) error
 	// Founder reports whether the network had no homes before this auditor started.
 	Founder func() bool
 }
@@ -73,6 +74,13 @@ func (k *Keeper) Problem() string {
 		return ""
 	}
 	return "this disk is new, and the nodes that have its old heads do not give them: " + strings.Join(k.needed, ", ")
+}
+
+// NoteFolded records that of some old heads only the hashes are left.
+func (k *Keeper) NoteFolded() {
+	var b kv.Batch
+	b.Set(foldedKey, nil)
+	k.env.Store.Write(&b)
 }
 
 func (k *Keeper) lastMark() (m mark) {
@@ -235,8 +243,10 @@ func (k *Keeper) awaitGiver(ctx context.Context, d *directory.Directory, name st
 			state, worked = awaited, time.Now()
 		case state == given:
 		default:
-			report(awaited)
-			if k.Restoring.CopyHashes == nil || !k.isNear(d, name) || k.Restoring.CopyHashes(ctx, name, anew) == nil {
+			if report(awaited); answer.Folded {
+				k.NoteFolded()
+			}
+			if k.Restoring.CopyHashes == nil || !k.isNear(d, name) || k.Restoring.CopyHashes(ctx, name, anew && answer.Folded) == nil {
 				state = given
 			}
 		}

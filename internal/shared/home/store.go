@@ -132,6 +132,9 @@ func (k *Keeper) Fold(folds func(feed.Entry) bool, rest func() bool) {
 			seen++
 			return seen < pageSize
 		})
+		if b.Len() > 0 {
+			k.NoteFolded()
+		}
 		if k.env.Store.Write(&b); seen < pageSize || !rest() {
 			return
 		}

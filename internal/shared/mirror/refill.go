@@ -25,9 +25,9 @@ type Refiller struct {
 // NewRefiller makes the Refiller of an auditor's mirrors.
 func NewRefiller(s *Set) *Refiller { return &Refiller{set: s} }
 
-// From returns once this auditor has the hashes that another can give it. With anew it asks for
-// crumbs even if no visit is owed. It never waits for a log.
-func (r *Refiller) From(ctx context.Context, source string, anew bool) error {
+// From returns once this auditor has the hashes that another can give it, with or without the
+// crumbs. It never waits for a log.
+func (r *Refiller) From(ctx context.Context, source string, crumbs bool) error {
 	s := r.set
 	for behind := s.all(); len(behind) > 0; {
 		moved, err := s.ask(ctx, source, behind, false)
@@ -42,7 +42,7 @@ func (r *Refiller) From(ctx context.Context, source string, anew bool) error {
 	for left, until := s.all(), time.Now().Add(linkWait); len(left) > 0; {
 		var unlinked []*Mirror
 		for _, m := range left {
-			if err := r.refill(ctx, m, source, anew); errors.Is(err, errUnlinked) {
+			if err := r.refill(ctx, m, source, crumbs); errors.Is(err, errUnlinked) {
 				unlinked = append(unlinked, m)
 			} else if err != nil {
 				return err
@@ -55,7 +55,7 @@ func (r *Refiller) From(ctx context.Context, source string, anew bool) error {
 	return ctx.Err()
 }
 
-func (r *Refiller) refill(ctx context.Context, m *Mirror, source string, anew bool) error {
+func (r *Refiller) refill(ctx context.Context, m *Mirror, source string, crumbs bool) error {
 	stored, _ := r.turns.LoadOrStore(m, make(chan struct{}, 1))
 	turn, _ := stored.(chan struct{})
 	select {
@@ -70,17 +70,14 @@ func (r *Refiller) refill(ctx context.Context, m *Mirror, source string, anew bo
 			return err
 		}
 	}
-	visit := m.shelf.key(kindVisit, []byte(source))
-	if _, begun := m.Tip(); !begun {
-		return nil
-	} else if _, owed := m.shelf.store.Get(visit); !owed && !anew {
+	if _, begun := m.Tip(); !begun || !crumbs {
 		return nil
 	}
 	if err := m.copyCrumbs(ctx, source); err != nil {
 		return err
 	}
 	var done kv.Batch
-	done.Delete(visit)
+	done.Delete(m.shelf.key(kindVisit, []byte(source)))
 	m.shelf.store.Write(&done)
 	return nil
 }
