@@ -9,7 +9,7 @@
 // Transparency (CT) head from JSON into a checkpoint, and the log can sign twice.
 // Each spelling could mark the client that holds it. So a head's [ID] covers
 // only its log and the message that the log signed, and [Head.Bytes] is a
-// checkpoint with one signature of the log and nothing else.
+// checkpoint with one signature for each of the log's keys, and nothing else.
 package head
 
 import (
@@ -126,7 +126,7 @@ func (h Head) Text() []byte {
 	return v.canonical[:v.textLen:v.textLen]
 }
 
-// signature returns the log's signature, without the key ID.
+// signature returns the log's first signature, without the key ID.
 func (h Head) signature() []byte {
 	line, _ := cutLine(h.v.canonical[h.v.textLen+1:])
 	_, encoded, _ := cutSignatureLine(line)

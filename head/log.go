@@ -181,3 +181,13 @@ func isWebURL(s string) bool {
 	return err == nil && (u.Scheme == "http" || u.Scheme == "https") && u.Hostname() != "" &&
 		u.User == nil && !strings.ContainsAny(s, "?# ")
 }
+
+// CTLogIDs returns the log_id of each RFC 6962 key. No other log may have such a key.
+func (l *Log) CTLogIDs() (ids [][32]byte) {
+	for _, k := range l.keys {
+		if k.kind == typeRFC6962 {
+			ids = append(ids, k.ctLogID)
+		}
+	}
+	return ids
+}

@@ -111,21 +111,26 @@ func (l *Log) parseSignature(line []byte) (signature, error) {
 	return signature{}, nil
 }
 
-// verify checks all signatures, and keeps the one of the log's preferred key, so
-// that the order of the lines does not matter.
+// verify checks all signatures, and keeps one for each key, in the log's order of
+// keys, so that the order of the lines does not matter. The first gives the identity.
 func (l *Log) verify(c checkpoint, signatures []signature) (Head, error) {
-	var kept signature
-	var keptMessage []byte
-	for _, s := range signatures {
+	slices.SortStableFunc(signatures, func(a, b signature) int { return slices.Index(l.keys, a.key) - slices.Index(l.keys, b.key) })
+	var h Head
+	for i, s := range signatures {
 		message, canonical, ok := s.key.verify(c, s.bytes)
-		if !ok {
+		switch {
+		case !ok:
 			return Head{}, s.key.badSignature()
-		}
-		if kept.key == nil || slices.Index(l.keys, s.key) < slices.Index(l.keys, kept.key) {
-			kept, keptMessage = signature{s.key, canonical}, message
+		case i == 0:
+			h = l.headOf(c, signature{s.key, canonical}, message)
+		case s.key != signatures[i-1].key && (s.key.kind == typeRFC6962 || bytes.Equal(message, h.Text())):
+			// A reader may know only this key. But its line must not make the head too long to take.
+			if more := appendSignatureLine(h.v.canonical, s.key.name, s.key.id, canonical); len(more) <= MaxSize {
+				h.v.canonical = slices.Clip(more)
+			}
 		}
 	}
-	return l.headOf(c, kept, keptMessage), nil
+	return h, nil
 }
 
 func (k *key) badSignature() error {

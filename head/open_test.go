@@ -129,8 +129,8 @@ func TestRotatedKeySignsTheSameHead(t *testing.T) {
 	if h := must.Get(both.Open(resigned)); h.ID() != old.ID() {
 		t.Error("another key made another head")
 	}
-	if h := must.Get(both.Open(append(resigned, lastLine(good)...))); string(h.Bytes()) != good {
-		t.Errorf("with both lines, got %q, want the first key's", h.Bytes())
+	if h := must.Get(both.Open(append(resigned, lastLine(good)...))); string(h.Bytes()) != good+lastLine(string(resigned)) {
+		t.Errorf("with both lines, got %q, want the first key's first", h.Bytes())
 	}
 }
 

@@ -74,6 +74,9 @@ func ParseSTH(data []byte) (STH, error) {
 		return STH{}, refuse(Malformed, "timestamp is missing")
 	}
 	sth.STH.Timestamp = *sth.Timestamp
+	if bytes.Equal(sth.LogID, make([]byte, len(Hash{}))) { // Google's library writes that for none.
+		sth.LogID = nil
+	}
 	return sth.STH, nil
 }
 
@@ -95,6 +98,7 @@ func (l *Log) OpenSTH(data []byte) (Head, error) {
 	if err != nil {
 		return Head{}, err
 	}
+	sth.LogID = nil // It is no part of that answer, and other clients ignore it.
 	return l.openSTH(sth, false)
 }
 
@@ -105,7 +109,7 @@ func IsSTH(data []byte) bool {
 }
 
 // OpenAny verifies a file that holds a checkpoint, as [Logs.OpenHeld] does, or a CT head in JSON. JSON
-// without a log_id costs a signature check for every CT key, so this is not for
+// without a true log_id costs a signature check for every CT key, so this is not for
 // input from the network. An error is a [*Refusal].
 func (ls *Logs) OpenAny(data []byte) (Head, error) {
 	if !IsSTH(data) {
@@ -115,14 +119,20 @@ func (ls *Logs) OpenAny(data []byte) (Head, error) {
 	if err != nil {
 		return Head{}, err
 	}
-	if len(sth.LogID) > 0 {
-		return ls.OpenSTH(sth)
+	// The signature does not cover log_id, so a log could put anything there.
+	h, err := ls.OpenSTH(sth)
+	if err == nil {
+		return h, nil
 	}
+	sth.LogID = nil
 	for _, log := range ls.all {
 		h, err := log.openSTH(sth, ls.outsized)
 		if refusal, _ := errors.AsType[*Refusal](err); refusal == nil || refusal.Reason == Malformed {
 			return h, err
 		}
+	}
+	if refusal, _ := errors.AsType[*Refusal](err); refusal.Reason == BadSignature {
+		return Head{}, refusal
 	}
 	return Head{}, refuse(UnknownKey, "the signature verifies under the key of no known CT log")
 }

@@ -67,11 +67,15 @@ export class Logs {
     if (head.size === 0n && head.root !== EMPTY_ROOT) throw new Error("a tree of size 0 must have the root of the empty tree");
     const own = (await this.#keysOf(origin)).flatMap((key) => signaturesBy(key, lines).map((signature) => ({ key, signature })));
     if (own.length === 0 || own.length > MAX_SIGNATURES) throw new Error(`want 1 to ${MAX_SIGNATURES} signatures by known keys of this log`);
-    for (const { key, signature } of own) {
+    let kept;
+    for (const [i, { key, signature }] of own.entries()) {
       const canonical = await verifyHead(key, head, signature);
       if (!canonical) throw new Error("the log's signature does not verify");
       // An RFC 6962 signature does not cover the text's spelling, in which anyone could hide a mark.
-      head.checkpoint ??= `${key.kind === RFC6962 ? `${origin}\n${head.size}\n${head.root}\n` : text}\n— ${key.name} ${toBase64(concat(key.id, canonical))}\n`;
+      const signed = key.kind === RFC6962 ? `${origin}\n${head.size}\n${head.root}\n` : text;
+      const line = `— ${key.name} ${toBase64(concat(key.id, canonical))}\n`;
+      if (i === 0) [kept, head.checkpoint] = [signed, `${signed}\n${line}`];
+      else if (key !== own[i - 1].key && signed === kept && utf8(head.checkpoint + line).length <= ORDINARY.bytes) head.checkpoint += line;
     }
     if (utf8(head.checkpoint).length > limits.bytes) throw new Error("the head is too large for the network to carry");
     return head;

@@ -2,7 +2,6 @@ package relay
 
 import (
 	"context"
-	"encoding/json"
 	"time"
 
 	"keelstone.example/treepollen/head"
@@ -28,6 +27,8 @@ func (r *Relay) Admit(ctx context.Context, in intake.HandIn) (results []api.Resu
 	}
 	results = make([]api.Result, len(in.Heads))
 	climbers := make([]climber, 0, 8) // on the stack
+	var accused []int
+	var room extras
 	needsTicket := false
 	for i, h := range in.Heads {
 		if h.IsZero() {
@@ -38,11 +39,19 @@ func (r *Relay) Admit(ctx context.Context, in intake.HandIn) (results []api.Resu
 		if results[i], next, toPollen = r.answer(h, in.Pollen); next.up {
 			climbers = append(climbers, climber{index: i, course: next})
 		}
+		if next.accuse {
+			accused = append(accused, i)
+		}
+		if common := results[i].Common; common != "" && room.admits(h.LogID()) {
+			room.bytes += len(common)
+		} else if common != "" {
+			results[i] = api.Result{Status: api.Retry, OverBudget: true}
+		}
 		needsTicket = needsTicket || toPollen == unproven
 	}
 	var t *ticket
 	if needsTicket && ready {
-		t = newTicket(in, results, r.public)
+		t = newTicket(in, r.public)
 	}
 
 	// The mix comes first: a fork gets out even if no copies can be made.
@@ -63,6 +72,18 @@ func (r *Relay) Admit(ctx context.Context, in intake.HandIn) (results []api.Resu
 	for _, c := range climbers {
 		if c.seal && !c.stay.sealed {
 			results[c.index].Status = api.Retry
+		}
+	}
+	// Evidence comes last, so that a hand-in which waits holds none.
+	for _, i := range accused {
+		if !room.admits(in.Heads[i].LogID()) {
+			continue
+		}
+		if e, ok := r.public.Accuse(in.Heads[i]); ok {
+			results[i].Evidence, _ = e.MarshalJSON() // Only the zero Evidence fails.
+			if room.bytes += len(results[i].Evidence); t != nil {
+				r.tickets.note(t, i, finding{evidence: results[i].Evidence})
+			}
 		}
 	}
 	if !ready {
@@ -92,11 +113,6 @@ func (r *Relay) answer(h head.Head, pollen *intake.Pollen) (result api.Result, n
 			return refusal, next, toPollen
 		}
 		next = course{seal: true, up: true} // The mirror has just lost the hashes.
-	}
-	if next.accuse {
-		if e, ok := r.public.Accuse(h); ok {
-			result.Evidence, _ = json.Marshal(e) // Only the zero Evidence fails.
-		}
 	}
 	result.OverBudget = r.public.OverBudget(h.LogID())
 	return result, next, toPollen

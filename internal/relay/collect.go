@@ -39,11 +39,11 @@ func (f finding) size() int {
 	return len(f.evidence) + (cap(f.bridge.Proof)+4)*len(head.Hash{})
 }
 
-func newTicket(in intake.HandIn, results []api.Result, public knowledge) *ticket {
+func newTicket(in intake.HandIn, public knowledge) *ticket {
 	t := &ticket{client: visitor.Of(in.Client), slots: make([]slot, len(in.Heads))}
 	for i, h := range in.Heads {
 		if !h.IsZero() {
-			t.slots[i] = slot{log: h.LogID(), tree: h.Tree(), valid: true, finding: finding{evidence: results[i].Evidence}}
+			t.slots[i] = slot{log: h.LogID(), tree: h.Tree(), valid: true}
 			t.slots[i].settled = public.Settled(h)
 		}
 	}
@@ -61,7 +61,7 @@ func findingOf(h head.Head, r receipt.Receipt, logs *head.Logs) finding {
 	if err != nil || e.Origin() != h.Origin() || !slices.ContainsFunc(heads[:], func(named head.Head) bool { return named.Tree() == h.Tree() }) {
 		return finding{held: true}
 	}
-	encoded, _ := json.Marshal(e) // Only the zero Evidence fails.
+	encoded, _ := e.MarshalJSON() // Only the zero Evidence fails.
 	return finding{evidence: encoded}
 }
 
@@ -72,8 +72,14 @@ func (r *Relay) Collect(id string) ([]api.Collected, bool) {
 		return nil, false
 	}
 	heads, pollen, waiting := make([]api.Collected, len(slots)), r.Pollen(), false
+	var room extras
 	for i, s := range slots {
-		heads[i] = r.collected(s, pollen)
+		got := r.collected(s, pollen)
+		if extra := len(got.Evidence) + len(got.Common); extra == 0 || room.admits(s.log) {
+			heads[i], room.bytes = got, room.bytes+extra
+		} else {
+			heads[i].State = api.Waiting // until the client hands it in among fewer
+		}
 		waiting = waiting || s.valid && heads[i].State == api.Waiting
 	}
 	if !waiting {

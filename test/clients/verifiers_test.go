@@ -89,6 +89,12 @@ func checkHeads(t *testing.T, js engine) {
 		cases = append(cases, regexp.MustCompile(`(?m)^(\S{43})=$`).ReplaceAllString(string(ct.Head().Note), root))
 	}
 	compareHeads(t, js, must.Get(head.NewLogs([]head.LogConfig{signer.Config(), {Origin: ct.Origin(), Key: ct.Key()}})), cases)
+
+	second := headtest.NewSigner(ct.Origin())
+	text, line, _ := strings.Cut(string(ct.Head().Note), "\n\n")
+	twice := string(second.SignText(text+"\n")) + line
+	compareHeads(t, js, must.Get(head.NewLogs([]head.LogConfig{{Origin: ct.Origin(), Key: second.Config().Key, Keys: []string{ct.Key()}}})),
+		append(withDamage(20, twice), twice+line, string(second.SignText(strings.Replace(text, "\n", "\n0", 1)+"\n"))+line))
 }
 
 func checkRealHeads(t *testing.T, js engine) {

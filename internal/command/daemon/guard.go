@@ -13,6 +13,7 @@ import (
 
 	"keelstone.example/treepollen/evidence"
 	"keelstone.example/treepollen/internal/machine/fair"
+	"keelstone.example/treepollen/internal/machine/openfiles"
 	"keelstone.example/treepollen/internal/machine/visitor"
 	"keelstone.example/treepollen/internal/shared/directory"
 )
@@ -35,7 +36,8 @@ const (
 // newcomer always gets in. A handler never waits for a client: it runs once the body is
 // complete, in its visitor's turn, and writes to memory.
 type guard struct {
-	proxies visitor.Proxies
+	proxies   visitor.Proxies
+	maxVisits int
 
 	mu       sync.Mutex
 	used     int
@@ -64,7 +66,7 @@ type visit struct {
 type visitKey struct{}
 
 func newGuard(proxies visitor.Proxies) *guard {
-	return &guard{proxies: proxies, visits: map[net.Conn]*visit{}, accounts: map[visitor.ID]*account{}}
+	return &guard{proxies: proxies, maxVisits: openfiles.ForClients(), visits: map[net.Conn]*visit{}, accounts: map[visitor.ID]*account{}}
 }
 
 // open is the server's ConnContext.
@@ -101,7 +103,7 @@ func (g *guard) charge(v *visit, client netip.Addr, bytes int) {
 	}
 	a := g.accounts[v.from]
 	a.bytes, a.visits = a.bytes+v.bytes, append(a.visits, v)
-	for g.used += v.bytes; g.used > guardBytes; {
+	for g.used += v.bytes; g.used > guardBytes || len(g.visits) > g.maxVisits; {
 		g.evict()
 	}
 }

@@ -187,3 +187,19 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestACTKeyOfAnotherLogIsLeftOutInAnySpelling(t *testing.T) {
+	der := must.Get(base64.StdEncoding.DecodeString(ctKey("a")))
+	logID := sha256.Sum256(der)
+	id := sha256.Sum256(append([]byte("a\n\x05"), logID[:]...))
+	vkey := fmt.Sprintf("a+%x+%s", id[:4], base64.StdEncoding.EncodeToString(append([]byte{5}, der...)))
+	for _, key := range []string{vkey, ctKey("a")} {
+		base := []head.LogConfig{{Origin: "a", Key: key}, {Origin: "b", Key: keyB}}
+		m, fresh := Merger{Update: []string{"b"}}, head.LogConfig{Origin: "c", Key: ctKey("c")}
+		m.Add(List{Logs: base})
+		m.Add(List{Logs: []head.LogConfig{{Origin: "a", Key: ctKey("a")}, {Origin: "moved", Key: ctKey("a")}, {Origin: "b", Key: ctKey("a")}, fresh}})
+		if !reflect.DeepEqual(m.Logs(), append(base, fresh)) || len(m.Notes) != 2 {
+			t.Errorf("got %+v, %q", m.Logs(), m.Notes)
+		}
+	}
+}

@@ -19,7 +19,7 @@ type Merger struct {
 
 	logs     []head.LogConfig
 	byOrigin map[string]int
-	byKey    map[string]int
+	ctOwners map[[32]byte]string
 }
 
 // Logs returns the set so far.
@@ -28,7 +28,7 @@ func (m *Merger) Logs() []head.LogConfig { return m.logs }
 // Add takes the new logs of a list.
 func (m *Merger) Add(list List) {
 	if m.byOrigin == nil {
-		m.byOrigin, m.byKey = map[string]int{}, map[string]int{}
+		m.byOrigin, m.ctOwners = map[string]int{}, map[[32]byte]string{}
 	}
 	for _, c := range list.Logs {
 		if i, ok := m.byOrigin[c.Origin]; ok {
@@ -51,17 +51,29 @@ func (m *Merger) notef(format string, args ...any) {
 }
 
 func (m *Merger) append(c head.LogConfig) {
-	// Some kinds of key may be shared, and some not.
-	if i, ok := m.byKey[c.Key]; ok {
-		if _, err := head.NewLogs([]head.LogConfig{m.logs[i], c}); err != nil {
-			m.notef("left out: %q has the key of %q", c.Origin, m.logs[i].Origin)
-			return
-		}
-	}
-	for _, key := range keysOf(c) {
-		m.byKey[key] = len(m.logs)
+	if owner := m.claimKeys(c); owner != "" {
+		m.notef("left out: %q has the key of %q", c.Origin, owner)
+		return
 	}
 	m.byOrigin[c.Origin], m.logs = len(m.logs), append(m.logs, c)
+}
+
+// claimKeys records the CT keys of c, in whatever spelling, unless it returns another log that has one.
+func (m *Merger) claimKeys(c head.LogConfig) (owner string) {
+	logs, err := head.NewLogs([]head.LogConfig{c})
+	if err != nil {
+		return "" // The caller checks the whole set.
+	}
+	ids := logs.All()[0].CTLogIDs()
+	for _, id := range ids {
+		if owner, taken := m.ctOwners[id]; taken && owner != c.Origin {
+			return owner
+		}
+	}
+	for _, id := range ids {
+		m.ctOwners[id] = c.Origin
+	}
+	return ""
 }
 
 func (m *Merger) revisit(old *head.LogConfig, listed head.LogConfig) {
@@ -83,6 +95,10 @@ func (m *Merger) revisit(old *head.LogConfig, listed head.LogConfig) {
 	switch what := strings.Join(changes, " and "); {
 	case what == "":
 	case slices.Contains(m.Update, old.Origin):
+		if owner := m.claimKeys(updated); owner != "" {
+			m.notef("kept as it was: %q is listed with the key of %q", old.Origin, owner)
+			return
+		}
 		*old = updated
 		m.notef("updated: %q has %s", old.Origin, what)
 	default:

@@ -94,3 +94,21 @@ func TestForgeriesThatNameNoLogAreAFlood(t *testing.T) {
 		t.Errorf("a failed signature check went uncounted: %s", x.answer)
 	}
 }
+
+func TestALogIDOfZerosNamesNoLog(t *testing.T) {
+	sth := ctLog.STH(ctLog.Head())
+	sth.LogID = make([]byte, 32)
+	startRelay(t).post(honeybeePath, ctBody("sths", string(must.Get(json.Marshal(sth))))).want(t, 200, api.Durable)
+}
+
+func TestHeadsOfAnUnlistedLogDoNotHideTheLast(t *testing.T) {
+	r, listed := startRelay(t), []*simlog.Log{ctLog}
+	for i := range 39 {
+		listed = append(listed, simlog.New(simlog.Config{Origin: fmt.Sprint("ct.example/", i), API: simlog.RFC6962}))
+	}
+	r.logs.Store(logsOf(listed...))
+	body := ctBody("v1", append(repeat(unnamed(strangeCTLog), 72), unnamed(ctLog))...)
+	for range 2 {
+		r.post(gossipPath, body).want(t, 200, append(repeat(api.UnknownKey, 72), api.Durable)...)
+	}
+}

@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"bytes"
 	"encoding/base64"
 	"encoding/json"
 	"net/http"
@@ -104,9 +105,11 @@ func appendComma(b []byte, index int) []byte {
 
 // appendJSON encodes one of the API's own types, which cannot fail.
 func appendJSON(b []byte, value any) []byte {
-	encoded, err := json.Marshal(value)
-	if err != nil {
+	out := bytes.NewBuffer(b)
+	encoder := json.NewEncoder(out)
+	encoder.SetEscapeHTML(false) // A log could make six bytes of each one in its heads.
+	if err := encoder.Encode(value); err != nil {
 		panic(err)
 	}
-	return append(b, encoded...)
+	return bytes.TrimSuffix(out.Bytes(), []byte("\n"))
 }

@@ -115,15 +115,20 @@ func (d *desk) check(x *exchange, logs *head.Logs, items []*item) {
 	}
 	var done sync.WaitGroup
 	var blamed atomic.Bool
+	// A CT head that names no log may take a check for each, so it is a turn by itself.
+	perTurn := turnHeads
+	if items[0].format != checkpoints {
+		perTurn = 1
+	}
 	add := func(at place, turn []*item) bool {
-		return d.checks.add(job{at: at, bytes: turnBytes, done: &done, run: func() {
+		return d.checks.add(job{at: at, bytes: turnBytes * perTurn / turnHeads, done: &done, run: func() {
 			for _, it := range turn {
 				if d.flood.flooding(x.from, x.suspect || blamed.Load()) {
 					return
 				}
-				if bad := d.open(logs, it, it == items[0]); bad > 0 {
+				if d.open(logs, it, it == items[0]) {
 					blamed.Store(true)
-					d.flood.charge(x.from, bad)
+					d.flood.charge(x.from, 1)
 				}
 			}
 		}})
@@ -135,7 +140,7 @@ func (d *desk) check(x *exchange, logs *head.Logs, items []*item) {
 			return d.claimsConflict(logs, it) && add(place{Urgent: true, Sender: x.from}, []*item{it})
 		})
 	}
-	for turn := range slices.Chunk(rest, turnHeads) {
+	for turn := range slices.Chunk(rest, perTurn) {
 		add(place{Sender: x.from}, turn)
 	}
 	done.Wait()
@@ -178,28 +183,26 @@ func (d *desk) claimsConflict(logs *head.Logs, it *item) bool {
 	return it.conflicts
 }
 
-// open verifies an item, and returns how many bad heads it counts as.
-func (d *desk) open(logs *head.Logs, it *item, first bool) (bad int) {
+// open verifies an item, and reports whether it counts as a bad head.
+func (d *desk) open(logs *head.Logs, it *item, first bool) (bad bool) {
 	d.metrics.verified.Inc()
 	var err error
+	guesses := 0
 	switch it.format {
 	case ctJSON:
-		it.head, bad, err = d.openSTH(logs, it.raw)
+		it.head, guesses, err = d.openSTH(logs, it.raw)
 	case ctV2JSON:
 		err = &head.Refusal{Reason: api.UnknownKey, Detail: "this network has no CT version 2 logs"}
 	default:
 		it.head, err = logs.Open(it.raw)
 	}
 	if err == nil {
-		return 0
+		return false
 	}
 	it.result = resultOfRefusal(err)
 	// A CT client sends the head of every log that it knows, whether or not this
 	// network does. Those that cost no check count as one at most.
-	if it.format != checkpoints && it.result.Reason == api.UnknownKey && !first {
-		return bad
-	}
-	return max(bad, 1)
+	return it.format == checkpoints || it.result.Reason != api.UnknownKey || first || guesses > 0
 }
 
 func resultOfRefusal(err error) api.Result {

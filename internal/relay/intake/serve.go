@@ -16,6 +16,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/valyala/fasthttp"
+
+	"keelstone.example/treepollen/internal/machine/openfiles"
 )
 
 const (
@@ -56,7 +58,7 @@ func Serve(ctx context.Context, ln net.Listener, config Config) error {
 	defer workers.Wait()
 	f.startWorkers(&workers)
 
-	bounded, server := newListener(ln, maxConnections, f.proxies, f.metrics.evicted.Inc), f.newServer()
+	bounded, server := newListener(ln, min(maxConnections, openfiles.ForClients()), f.proxies, f.metrics.evicted.Inc), f.newServer()
 	var streams net.Listener = bounded
 	if config.TLS != nil {
 		secure := config.TLS.Clone()

@@ -2,6 +2,7 @@ package pollen
 
 import (
 	"context"
+	"crypto/ed25519"
 	"fmt"
 	"slices"
 	"sync"
@@ -14,6 +15,7 @@ import (
 	"keelstone.example/treepollen/internal/machine/bubble"
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/host/hosttest"
+	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/relay/intake"
 	"keelstone.example/treepollen/internal/shared/entry"
@@ -35,9 +37,11 @@ type garden struct {
 	forked   []string
 }
 
-func inGarden(t *testing.T, test func(*garden)) {
+func inGarden(t *testing.T, test func(*garden)) { inGardenOf(t, 8, test) }
+
+func inGardenOf(t *testing.T, auditors int, test func(*garden)) {
 	bubble.Test(t, func(t *testing.T) {
-		g := &garden{Cluster: hosttest.New(t, 3, 8, signer.Config()), t: t, cosigned: map[string][]witness.Cosignature{}}
+		g := &garden{Cluster: hosttest.New(t, 3, auditors, signer.Config()), t: t, cosigned: map[string][]witness.Cosignature{}}
 		g.auditors = feed.AuditorsFor(g.Directory(), "relay-0")
 		for _, auditor := range g.auditors {
 			g.Start(auditor, func(env host.Env) func(context.Context) {
@@ -166,4 +170,28 @@ func TestNewsOfAForkComesWithThePollen(t *testing.T) {
 			t.Errorf("the forked logs are %q", g.Pollen().Forked)
 		}
 	})
+}
+
+// A client may trust only some of the auditors, or want more of them than the directory does.
+func TestPollenServesAClientsOwnChoiceOfAuditors(t *testing.T) {
+	for _, auditors := range []int{3, 5, 8} {
+		inGardenOf(t, auditors, func(g *garden) {
+			g.settle(5)
+			g.cosign(5, g.auditors[:auditors-1]...)
+			g.wantAfter(time.Minute, 5, "a quorum has cosigned")
+			last := g.auditors[auditors-1]
+			g.cosign(5, last)
+			g.wantAfter(time.Minute, 5, "all have cosigned")
+			own := must.Get(head.NewQuorum([]string{head.CosignerKey(last, hosttest.Key(last).Public().(ed25519.PublicKey))}, 1))
+			var lack error
+			if grain := g.Pollen().Grains[0]; !own.Met(grain.Head, grain.Note) {
+				lack = fmt.Errorf("of %d auditors, the pollen lacks %s", auditors, last)
+			}
+			if auditors == 8 {
+				knownbug.Expect(g.t, "K21", lack)
+			} else if lack != nil {
+				g.t.Error(lack)
+			}
+		})
+	}
 }

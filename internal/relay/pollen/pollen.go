@@ -24,6 +24,8 @@ import (
 
 const (
 	spareAuditors = 1
+	// With up to fewAuditors, the pollen has the line of each, since a client may trust only some.
+	fewAuditors = 5
 	// keptPerLog bounds one auditor's cosignatures, so that it cannot crowd out others'.
 	keptPerLog  = 16
 	maxLineSize = 512
@@ -55,6 +57,8 @@ type Gatherer struct {
 	quorum    *head.Quorum
 	sources   map[string]*source
 	grains    map[head.LogID]intake.Grain
+	// offered is how many lines there were for each grain's head when it was made.
+	offered map[head.LogID]int
 	// staleSince is when a log's pollen was first seen to be behind its public heads.
 	staleSince map[head.LogID]time.Time
 }
@@ -100,6 +104,7 @@ func (g *Gatherer) Run(ctx context.Context) {
 func (g *Gatherer) reset(d *directory.Directory) {
 	g.quorum, _ = d.Cosigners() // Without auditors there is no pollen.
 	g.directory, g.sources = d, map[string]*source{}
+	g.offered = map[head.LogID]int{}
 	g.grains, g.staleSince = map[head.LogID]intake.Grain{}, map[head.LogID]time.Time{}
 }
 
@@ -115,12 +120,14 @@ func (g *Gatherer) auditors() (names []string) {
 	for _, auditor := range feed.AuditorsFor(g.directory, g.env.Self) {
 		if s := g.sources[auditor]; s != nil && time.Now().Before(s.restUntil) {
 			resting = append(resting, auditor)
-		} else if names = append(names, auditor); len(names) == want {
+		} else if names = append(names, auditor); len(names) == want && !g.wantsAll() {
 			return names
 		}
 	}
-	return append(names, resting[:min(len(resting), want-len(names))]...)
+	return append(names, resting[:min(len(resting), max(want-len(names), 0))]...)
 }
+
+func (g *Gatherer) wantsAll() bool { return len(g.directory.Auditors()) <= fewAuditors }
 
 func (g *Gatherer) ask(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
@@ -169,20 +176,28 @@ func (g *Gatherer) choose() (moved bool) {
 func (g *Gatherer) better(log head.LogID) (intake.Grain, bool) {
 	lines := map[feed.Key][][]byte{}
 	held := g.grains[log].Head
+	heldKey := entry.HeadKey(held)
 	for _, name := range slices.Sorted(maps.Keys(g.sources)) {
 		for _, c := range g.sources[name].lines[log] {
-			if held.IsZero() || entry.SizeOf(c.Key) > held.Size() {
+			if held.IsZero() || entry.SizeOf(c.Key) > held.Size() || c.Key == heldKey && g.wantsAll() {
 				lines[c.Key] = append(lines[c.Key], c.Line)
 			}
 		}
 	}
 	largestFirst := slices.SortedFunc(maps.Keys(lines), func(a, b feed.Key) int { return bytes.Compare(b[:], a[:]) })
 	for _, key := range largestFirst {
-		if len(lines[key]) < g.directory.Quorum() {
+		if len(lines[key]) < g.directory.Quorum() || key == heldKey && len(lines[key]) <= g.offered[log] {
 			continue
+		}
+		if key == heldKey {
+			grain := g.grains[log]
+			note, _ := g.cosigned(held, append(slices.Collect(bytes.Lines(grain.Note[len(held.Bytes()):])), lines[key]...))
+			g.offered[log] = len(lines[key])
+			return intake.Grain{Head: held, Note: note, Proofs: grain.Proofs}, len(note) > len(grain.Note)
 		}
 		if h, ok := g.public.Common(key); ok {
 			if note, met := g.cosigned(h, lines[key]); met {
+				g.offered[log] = len(lines[key])
 				return intake.Grain{Head: h, Note: note, Proofs: g.public.Proofs(h)}, true
 			}
 		}
@@ -190,17 +205,17 @@ func (g *Gatherer) better(log head.LogID) (intake.Grain, bool) {
 	return intake.Grain{}, false
 }
 
-// cosigned appends to h just enough valid lines for the quorum.
+// cosigned appends to h just enough valid lines for the quorum, or all if the auditors are few.
 func (g *Gatherer) cosigned(h head.Head, lines [][]byte) (note []byte, met bool) {
 	note, signers := slices.Clone(h.Bytes()), map[string]bool{}
 	for _, line := range lines {
 		if name, valid := g.quorum.Verify(h, line); valid && !signers[name] {
-			if signers[name], note = true, append(note, line...); len(signers) == g.directory.Quorum() {
-				return note, true
+			if signers[name], note = true, append(note, line...); len(signers) == g.directory.Quorum() && !g.wantsAll() {
+				break
 			}
 		}
 	}
-	return nil, false
+	return note, len(signers) >= g.directory.Quorum()
 }
 
 func (g *Gatherer) show(forked []string) {

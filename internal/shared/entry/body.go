@@ -33,6 +33,15 @@ func Decode(body []byte) (Body, error) { return peer.Decode[Body](body) }
 // ErrWrongKey marks an entry that no honest node would pass on.
 var ErrWrongKey = errors.New("an entry is not what its key says")
 
+// Misnamed is the error for an entry whose content gives another key. That is no forgery if it
+// has signatures that this node leaves out: a head's identity may follow one of those.
+func Misnamed(sent, verified []byte) error {
+	if len(sent) > len(verified) {
+		return &head.Refusal{Reason: head.UnknownKey, Detail: "the entry is named by a key that this node does not know"}
+	}
+	return ErrWrongKey
+}
+
 // Open verifies the head in an entry, and its bridge.
 func Open(logs *head.Logs, e feed.Entry) (head.Head, *mirror.Bridge, error) {
 	body, err := Decode(e.Body)
@@ -43,7 +52,10 @@ func Open(logs *head.Logs, e feed.Entry) (head.Head, *mirror.Bridge, error) {
 	if err != nil {
 		return head.Head{}, nil, err
 	}
-	if b := body.Bridge; HeadKey(h) != As(KindHead, e.Key) || b != nil && (b.From != h.Tree() && b.To != h.Tree() || b.Check() != nil) {
+	if HeadKey(h) != As(KindHead, e.Key) {
+		return head.Head{}, nil, Misnamed(body.Checkpoint, h.Bytes())
+	}
+	if b := body.Bridge; b != nil && (b.From != h.Tree() && b.To != h.Tree() || b.Check() != nil) {
 		return head.Head{}, nil, ErrWrongKey
 	}
 	return h, body.Bridge, nil

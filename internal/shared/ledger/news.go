@@ -86,7 +86,8 @@ func (l *Ledger) verify(news *News, logs *head.Logs, e feed.Entry) error {
 			return err
 		}
 		if keyOf(piece) != e.Key {
-			return entry.ErrWrongKey
+			verified, _ := piece.MarshalJSON() // Only the zero Evidence fails.
+			return entry.Misnamed(e.Body, verified)
 		}
 		news.Evidence = append(news.Evidence, Piece{piece, e.Time})
 	case entry.KindRate, entry.KindWithheld, entry.KindCleared:

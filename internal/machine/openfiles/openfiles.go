@@ -1,0 +1,8 @@
+// Package openfiles divides the process's limit of open files. Strangers' connections get
+// only a part, since a store that cannot open a file ends the node.
+package openfiles
+
+// ForClients is how many connections the public port may have.
+func ForClients() int { return limit() / 2 }
+
+const plenty = 1 << 20
