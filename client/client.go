@@ -32,7 +32,8 @@ import (
 const (
 	// DefaultHeadsPerLog is how many unproven heads of one log are too many.
 	DefaultHeadsPerLog = 256
-	// DefaultWait is how long a round waits for the auditors' verdicts.
+	// DefaultWait is how long a round waits for the auditors' verdicts. For a head
+	// that stays unproven, later rounds wait longer, up to eight minutes.
 	DefaultWait = 40 * time.Second
 )
 
@@ -57,7 +58,7 @@ type Config struct {
 
 	StateFile   string        // empty keeps everything in memory only
 	HeadsPerLog int           // above this, rounds report ErrFull; zero means DefaultHeadsPerLog
-	Wait        time.Duration // zero means DefaultWait; negative does not wait
+	Wait        time.Duration // zero means DefaultWait or longer; negative does not wait
 }
 
 // Client holds heads until they are proven to be part of the public history.

@@ -83,7 +83,7 @@ func (c *Client) Pollinate(ctx context.Context) ([]Outcome, error) {
 	r.fetchNews(ctx, c.current())
 	// Evidence goes to the disk before the wait.
 	if err = c.update(r.apply); !errors.Is(err, ErrClosed) && len(r.tickets) > 0 {
-		r.followTickets(ctx, cmp.Or(c.config.Wait, DefaultWait))
+		r.followTickets(ctx, cmp.Or(c.config.Wait, r.patience()))
 		err = c.update(r.apply)
 	}
 	lacksKeys := func(o Outcome) bool { return o.Cause == NoQuorum || o.Cause == UnknownKey }

@@ -13,7 +13,9 @@ import (
 const (
 	// firstCollect is about how long a head takes to go up and come back in a busy network.
 	firstCollect = 2 * time.Second
-	maxTicket    = 4 << 10
+	// longestWait outlasts the slowest crowd with which a network keeps its promises.
+	longestWait = 8 * time.Minute
+	maxTicket   = 4 << 10
 )
 
 // ticket is a relay's promise of verdicts on one hand-in. It does not outlive
@@ -32,6 +34,20 @@ func newTicket(relay string, answer *api.Answer, indexes []int) ticket {
 		}
 	}
 	return t
+}
+
+// patience doubles with each round in which a head has gone unproven, from its third on. Only a
+// ticket can prove an old head, so a fixed wait would never do where crowds are slower than that.
+func (r *round) patience() time.Duration {
+	rounds := 0
+	for _, t := range r.tickets {
+		for _, at := range t.open {
+			if o := r.outcomes[at]; o.Conflict == nil && !r.proven(at) && !r.lastChance {
+				rounds = max(rounds, o.Rounds)
+			}
+		}
+	}
+	return min(DefaultWait<<min(max(rounds-2, 0), 4), longestWait)
 }
 
 // followTickets asks at growing gaps, until every head has its verdict or the time is up.

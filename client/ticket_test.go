@@ -111,3 +111,27 @@ func TestVerdictsReachTheRightHeads(t *testing.T) {
 		}
 	})
 }
+
+// At night a crowd takes 400 s, and a ticket does not outlive its round.
+func TestAHeadIsProvenWhereCrowdsAreSlow(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		var start time.Time
+		net := network{"relay": ticketing(func(w http.ResponseWriter, r *http.Request) {
+			got := api.Collected{State: api.Waiting}
+			if time.Since(start) > 400*time.Second {
+				got = api.Collected{State: api.Consistent, Common: cosigned(public, auditorA, auditorB), Proof: history.Proof(7, 20)}
+			}
+			collected(got)(w, r)
+		})}
+		c := open(t, config(net.relays("relay"), ""), signer.Head(history.Tree(7)))
+		for range 6 {
+			start = time.Now()
+			if must.Get(c.Pollinate(t.Context())); time.Since(start) > 8*time.Minute {
+				t.Errorf("a round took %v", time.Since(start))
+			}
+		}
+		if len(c.Held()) > 0 {
+			t.Error("after six rounds the head is still unproven")
+		}
+	})
+}

@@ -2,7 +2,7 @@
 
 import { consistent, cosigned, inSeries, parseJSON, verifyEvidence } from "./verify.js";
 
-const MAX_HEADS = 256, MAX_BODY = 1 << 20, FIRST_COLLECT_MS = 2000;
+const MAX_HEADS = 256, MAX_BODY = 1 << 20, FIRST_COLLECT_MS = 2000, FIRST_WAIT_MS = 40_000, LONGEST_WAIT_MS = 480_000;
 
 export const orNull = (promise) => promise.catch(() => null);
 const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
@@ -72,6 +72,12 @@ export class Round {
     const own = evidence.heads.some(({ origin, size, root }) => origin === head.origin && size === head.size && root === head.root);
     if (own && !outcome.coveredBy) outcome.cause = "conflicts";
     this.#forks.push({ origin: evidence.origin, own: own ? head.checkpoint : undefined, evidence: evidence.json });
+  }
+
+  // Only a ticket can prove an old head, so a fixed wait would never do where crowds are slower than that.
+  patience() {
+    const rounds = this.#tickets.flatMap(({ open }) => [...open.values()]).reduce((most, { rounds }) => Math.max(most, rounds), 2);
+    return Math.min(FIRST_WAIT_MS * 2 ** (rounds - 2), LONGEST_WAIT_MS);
   }
 
   async followTickets(wait) {

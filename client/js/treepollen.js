@@ -40,10 +40,10 @@ export class Client {
    * @param directory the URL of any node
    * @param storage   with getItem and setItem, as localStorage has; by default, memory
    * @param relays    URLs to use in place of the directory's
-   * @param wait      milliseconds to wait for the auditors' verdicts
+   * @param wait      milliseconds to wait for the auditors' verdicts; by default 40 s, and longer while a head stays unproven
    * @param timeout   milliseconds for one request
    */
-  constructor({ keeper, directory, storage, relays, wait = 40_000, timeout = 5000 }) {
+  constructor({ keeper, directory, storage, relays, wait, timeout = 5000 }) {
     if (!keeper || !directory) throw new Error("a client needs the keeper's key and a node's URL");
     let kept = null;
     storage ??= { getItem: () => kept, setItem: (_, value) => (kept = value) };
@@ -83,7 +83,7 @@ export class Client {
     if (!(await round.handIn(relays, Boolean(unsaved))) && refreshed) await orNull(this.refresh([]));
     await round.fetchNews(relays, await this.#forks(network, await update((state) => state.forks)));
     await update((state) => round.apply(state));
-    await round.followTickets(this.#options.wait);
+    await round.followTickets(this.#options.wait ?? round.patience());
     const state = await update((state) => (round.apply(state), state));
 
     const forks = (await this.#forks(network, state.forks)).filter((fork) => state.logs.includes(fork.origin));

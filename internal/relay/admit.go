@@ -76,14 +76,8 @@ func (r *Relay) Admit(ctx context.Context, in intake.HandIn) (results []api.Resu
 	}
 	// Evidence comes last, so that a hand-in which waits holds none.
 	for _, i := range accused {
-		if !room.admits(in.Heads[i].LogID()) {
-			continue
-		}
-		if e, ok := r.public.Accuse(in.Heads[i]); ok {
-			results[i].Evidence, _ = e.MarshalJSON() // Only the zero Evidence fails.
-			if room.bytes += len(results[i].Evidence); t != nil {
-				r.tickets.note(t, i, finding{evidence: results[i].Evidence})
-			}
+		if results[i].Evidence = r.evidenceAgainst(in.Heads[i], &room); results[i].Evidence != nil && t != nil {
+			r.tickets.note(t, i, finding{evidence: results[i].Evidence})
 		}
 	}
 	if !ready {
@@ -116,6 +110,18 @@ func (r *Relay) answer(h head.Head, pollen *intake.Pollen) (result api.Result, n
 	}
 	result.OverBudget = r.public.OverBudget(h.LogID())
 	return result, next, toPollen
+}
+
+// evidenceAgainst returns nil if there is none, or no room for it.
+func (r *Relay) evidenceAgainst(h head.Head, room *extras) (encoded []byte) {
+	if !room.admits(h.LogID()) {
+		return nil
+	}
+	if e, ok := r.public.Accuse(h); ok {
+		encoded, _ = e.MarshalJSON() // Only the zero Evidence fails.
+	}
+	room.bytes += len(encoded)
+	return encoded
 }
 
 // refusal gives the client a common head to hold in place of its tag: the pollen

@@ -73,7 +73,7 @@ With 3 and 4, the verified evidence is saved beside the state file.`,
 	flags.IntVar(&f.quorum, "quorum", 0, "how many auditors must vouch for a head")
 	flags.BoolVar(&f.noFetch, "no-fetch", false, "ask no log for its head")
 	flags.DurationVar(&f.config.Relays.Timeout, "timeout", client.DefaultTimeout, "how long to wait for each relay")
-	flags.DurationVar(&f.config.Wait, "wait", client.DefaultWait, "how long to wait for the auditors' verdicts; 0 does not wait")
+	flags.DurationVar(&f.config.Wait, "wait", client.DefaultWait, "how long to wait for the auditors' verdicts; 0 does not wait, and the default grows while a head stays unproven")
 	requireFlags(cmd, "state")
 	cmd.MarkFlagsRequiredTogether("auditor", "quorum")
 	return cmd
@@ -143,7 +143,9 @@ func (f *pollinateFlags) configure(cmd *cobra.Command) (err error) {
 	if err = errors.Join(err, checkRelayURLs(f.config.Relays.URLs)); err != nil {
 		return err
 	}
-	if f.config.Wait == 0 {
+	if !cmd.Flags().Changed("wait") {
+		f.config.Wait = 0
+	} else if f.config.Wait == 0 {
 		f.config.Wait = -1
 	}
 	if isNodeURL(f.directory) {
