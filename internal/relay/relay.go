@@ -38,6 +38,7 @@ type Relay struct {
 	tickets *tickets
 	// copies makes up for missing auditors. The door never reads it.
 	copies *home.Keeper
+	safe   *home.Safe
 	folder *fold.Folder
 	ready  atomic.Bool
 }
@@ -55,6 +56,7 @@ func New(env host.Env) *Relay {
 	r.custody = custody.New(env, custody.Hooks{Safe: r.lodging.isSafe, Adopt: r.adopt})
 	r.lodging.open(r.custody)
 	r.copies, r.folder = home.NewKeeper(env, nil), fold.New(env, directory.Relay, p.Ledger)
+	r.safe = home.NewSafe(env)
 	pledge.Keep(env)
 	p.ShowAsMetrics(r.Status)
 	return r
@@ -65,7 +67,7 @@ func (r *Relay) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	for _, run := range []func(context.Context){
-		r.public.Run, r.public.fillTable, r.public.HandOverLegacy, r.custody.Run, r.mix.Run, r.pollen.Run, r.copies.Run, r.folder.Run,
+		r.public.Run, r.public.fillTable, r.public.HandOverLegacy, r.custody.Run, r.mix.Run, r.pollen.Run, r.copies.Run, r.safe.Run, r.folder.Run,
 	} {
 		running.Go(func() { run(ctx) })
 	}

@@ -13,6 +13,7 @@ import (
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/shared/entry"
 	"keelstone.example/treepollen/internal/shared/feed"
+	"keelstone.example/treepollen/internal/shared/home"
 	"keelstone.example/treepollen/internal/shared/hop"
 	"keelstone.example/treepollen/internal/shared/ledger"
 	"keelstone.example/treepollen/internal/shared/receipt"
@@ -66,6 +67,7 @@ type desk struct {
 	window   *window
 	judged   *gathering[finding]
 	receipts prometheus.Counter
+	deposits *home.Depositor
 }
 
 // finding is a head that waits for its copies and its receipt.
@@ -156,9 +158,26 @@ func (d *desk) sign(ctx context.Context, batch []finding) {
 		}
 		return
 	}
-	d.receipts.Add(float64(len(batch)))
+	var unproven []head.Head
+	var waiting []func(deposited bool)
 	for i, r := range receipt.Issue(d.env.Self, d.env.Key, findings) {
-		batch[i].end(r, true)
+		give := func(ok bool) {
+			if !ok {
+				batch[i].end(receipt.Receipt{}, false)
+				return
+			}
+			d.receipts.Inc()
+			batch[i].end(r, true)
+		}
+		if r.Bridge != nil {
+			give(true)
+		} else {
+			unproven, waiting = append(unproven, heads[i]), append(waiting, give)
+		}
+	}
+	// A receipt frees the head at its relay, so one that cannot be folded goes to other relays first.
+	for i, deposited := range d.deposits.Deposit(ctx, unproven) {
+		waiting[i](deposited)
 	}
 }
 

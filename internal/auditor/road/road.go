@@ -17,6 +17,8 @@ import (
 	"keelstone.example/treepollen/internal/auditor/judge"
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/shared/directory"
+	"keelstone.example/treepollen/internal/shared/feed"
+	"keelstone.example/treepollen/internal/shared/home"
 	"keelstone.example/treepollen/internal/shared/hop"
 	"keelstone.example/treepollen/internal/shared/ledger"
 	"keelstone.example/treepollen/internal/shared/receipt"
@@ -47,6 +49,10 @@ func New(env host.Env, j *judge.Judge) *Road {
 		})
 	}
 	d := &desk{env: env, judge: j, window: newWindow(inbox(hop.Refer, directory.Auditor), deskWindow), judged: newGathering[finding]()}
+	d.deposits = home.NewDepositor(j.Homes, home.Public{CaughtUp: j.CaughtUp, Holds: func(key feed.Key) (public, open bool) {
+		record, public := j.Feed.Get(key)
+		return public, public && ledger.VerdictOf(record) != ledger.Consistent
+	}})
 	d.receipts = promauto.With(env.Metrics).NewCounter(prometheus.CounterOpts{
 		Name: "treepollen_receipts_total", Help: "Receipts that this auditor has signed.",
 	})

@@ -15,6 +15,7 @@ const (
 	SpaceHome     = 'h'
 	SpaceJudge    = 'j'
 	SpaceMirror   = 'm'
+	SpaceSafe     = 'r'
 	SpaceSequence = 's'
 	SpaceWitness  = 'w'
 )

@@ -1,5 +1,5 @@
-// Package receipt is an auditor's signed word that a head is on three auditors' disks. It is
-// what frees a head at the relay that took it.
+// Package receipt is an auditor's signed word that a head is on three auditors' disks, and
+// either has its proof there or is on three relays too. It frees the head at the relay that took it.
 //
 // An auditor signs the root of a small Merkle tree of findings, and each receipt has the path to
 // its own leaf. So a batch costs one signature, yet every hop can regroup its receipts, and none

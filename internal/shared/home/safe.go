@@ -1,0 +1,226 @@
+package home
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/machine/kv"
+	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/shared/directory"
+	"keelstone.example/treepollen/internal/shared/entry"
+	"keelstone.example/treepollen/internal/shared/feed"
+	"keelstone.example/treepollen/internal/shared/hop"
+	"keelstone.example/treepollen/internal/shared/receipt"
+)
+
+const (
+	// A Safe takes one part in safeShare of its relay's disk budget.
+	safeShare = 4
+	// safePause is the time between two reviews of a Safe, and pagePause that between their full pages.
+	safePause, pagePause = 15 * time.Second, time.Second
+	// givenBackAtOnce keeps the heads that auditors have lost from crowding out new ones.
+	givenBackAtOnce = 256
+)
+
+// Safe is a relay's store of the heads that auditors have deposited. It drops one only when a home
+// has its proof, and gives it back if the auditors have lost it. The relay's door never reads it.
+type Safe struct {
+	env    host.Env
+	submit *hop.Sender
+
+	mu    sync.Mutex
+	used  int64
+	byLog map[head.LogID]int64
+}
+
+func safeKey(key feed.Key) []byte { return kv.Key(kv.SpaceSafe, kv.Uint(spotOfKey(key)), key[:]) }
+
+// NewSafe takes deposits.
+func NewSafe(env host.Env) *Safe {
+	s := &Safe{env: env, submit: hop.NewSender(env, hop.Submit), byLog: map[head.LogID]int64{}}
+	s.scan(kv.Key(kv.SpaceSafe), func(key feed.Key, raw []byte) bool {
+		s.charge(key, len(raw))
+		return true
+	})
+	deposit.Handle(env.Mux, func(_ context.Context, from string, heads [][]byte) ([]bool, error) {
+		if !isAuditor(env.Directory.Get(), from) {
+			return nil, errors.New("home: only auditors deposit")
+		}
+		return s.take(heads)
+	})
+	return s
+}
+
+func (s *Safe) scan(from []byte, visit func(key feed.Key, raw []byte) bool) {
+	s.env.Store.Scan(from, kv.End(kv.Key(kv.SpaceSafe)), func(key, raw []byte) bool {
+		return len(key) != 1+spotSize+feed.KeySize || visit(feed.Key(key[1+spotSize:]), raw)
+	})
+}
+
+// charge needs s.mu.
+func (s *Safe) charge(key feed.Key, size int) {
+	s.used += int64(size)
+	s.byLog[entry.LogOf(key)] += int64(size)
+}
+
+// take stores the heads that verify, durably, while their log has less than the room that is left.
+// It fails if one does not verify, as when this relay's directory is behind.
+func (s *Safe) take(raws [][]byte) (taken []bool, failure error) {
+	logs, taken := s.env.Directory.Get().Logs(), make([]bool, len(raws))
+	var pacer clock.Pacer
+	for i, raw := range raws {
+		pacer.Pace()
+		h, err := logs.Open(raw)
+		if err != nil {
+			failure = err
+			continue
+		}
+		taken[i] = s.put(entry.HeadKey(h), h.Bytes())
+	}
+	if len(raws) > 0 {
+		s.env.Store.WriteSync(&kv.Batch{})
+	}
+	return taken, failure
+}
+
+func (s *Safe) put(key feed.Key, raw []byte) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	old, held := s.env.Store.Get(safeKey(key))
+	if !held && s.byLog[entry.LogOf(key)]+int64(len(raw)) > s.env.Budget()/safeShare-s.used {
+		return false
+	}
+	if !bytes.Equal(old, raw) { // The later copy has a key that is listed now.
+		var b kv.Batch
+		b.Set(safeKey(key), raw)
+		s.env.Store.Write(&b)
+		s.charge(key, len(raw)-len(old))
+	}
+	return true
+}
+
+func (s *Safe) drop(key feed.Key) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	old, _ := s.env.Store.Get(safeKey(key))
+	var b kv.Batch
+	b.Delete(safeKey(key))
+	s.env.Store.Write(&b)
+	s.charge(key, -len(old))
+}
+
+// Run refills the Safe after each start and each new directory, and reviews it, until ctx ends.
+func (s *Safe) Run(ctx context.Context) {
+	var filledUnder *directory.Directory
+	for clock.Sleep(ctx, safePause/2+rand.N(safePause/2)) {
+		if d := s.env.Directory.Get(); d != filledUnder && s.refill(ctx, d) {
+			filledUnder = d
+		}
+		for from := kv.Key(kv.SpaceSafe); from != nil && ctx.Err() == nil; {
+			from = s.review(ctx, from)
+		}
+	}
+}
+
+// askHomes tries the homes of an arc, and then their stand-ins, until one answers.
+func askHomes[Request, Reply any](ctx context.Context, s *Safe, d *directory.Directory, arc int,
+	method peer.Method[Request, Reply], request Request,
+) (reply Reply, from string, ok bool) {
+	for _, name := range auditorsFrom(d, arc, Searched, anyone) {
+		call, cancel := context.WithTimeout(peer.Brief(ctx), callLimit)
+		reply, err := method.Call(call, s.env.Net, name, request)
+		if cancel(); err == nil {
+			return reply, name, true
+		}
+	}
+	return reply, "", false
+}
+
+// refill fetches the deposits that are this relay's to keep, and reports whether it got all.
+func (s *Safe) refill(ctx context.Context, d *directory.Directory) bool {
+	relays, auditors := len(d.Relays()), len(d.Auditors())
+	self, all := slices.IndexFunc(d.Relays(), func(n directory.Node) bool { return n.Name == s.env.Self }), true
+	for back := 0; back < safesFor(d) && self >= 0; back++ {
+		own := (self + relays - back) % relays
+		first, last := arcStart(own, relays), lastSpot(own, relays)
+		for arc := arcOf(first, auditors); arc <= arcOf(last, auditors); arc++ {
+			rest := span{From: kv.Uint(max(first, arcStart(arc, auditors)))}
+			if end := min(last, lastSpot(arc, auditors)) + 1; end != 0 {
+				rest.To = kv.Uint(end)
+			}
+			for rest.From != nil {
+				page, _, ok := askHomes(ctx, s, d, arc, unproven, rest)
+				_, _ = s.take(page.Heads) // One whose key is unlisted comes with a later directory.
+				if rest.From, all = page.Next, all && ok; len(page.Next) > 0 && !clock.Sleep(ctx, pagePause) {
+					return false
+				}
+			}
+		}
+	}
+	return all
+}
+
+func lastSpot(arc, arcs int) Spot {
+	if arc+1 == arcs {
+		return ^Spot(0)
+	}
+	return arcStart(arc+1, arcs) - 1
+}
+
+// review asks a home about one page of one arc, and returns where the next page starts, if any.
+func (s *Safe) review(ctx context.Context, from []byte) (next []byte) {
+	d := s.env.Directory.Get()
+	arcOfKey := func(key feed.Key) int { return arcOf(spotOfKey(key), len(d.Auditors())) }
+	var keys []feed.Key
+	s.scan(from, func(key feed.Key, _ []byte) bool {
+		if len(keys) == namesAtOnce || len(keys) > 0 && arcOfKey(key) != arcOfKey(keys[0]) {
+			next = safeKey(key)
+			return false
+		}
+		keys = append(keys, key)
+		return true
+	})
+	if len(keys) == 0 {
+		return nil
+	}
+	answers, home, _ := askHomes(ctx, s, d, arcOfKey(keys[0]), fates, keys)
+	var lost []feed.Key
+	for i, answer := range answers[:min(len(answers), len(keys))] {
+		switch answer {
+		case proven:
+			s.drop(keys[i])
+		case missing:
+			lost = append(lost, keys[i])
+		case stillOpen:
+		}
+	}
+	s.giveBack(ctx, home, lost)
+	if len(keys) == namesAtOnce {
+		clock.Sleep(ctx, pagePause)
+	}
+	return next
+}
+
+// giveBack needs no mix: auditors have published these heads. The next review shows what came of it.
+func (s *Safe) giveBack(ctx context.Context, auditor string, keys []feed.Key) {
+	for keys := range slices.Chunk(keys, givenBackAtOnce) {
+		var items []hop.Item
+		for _, key := range keys {
+			raw, _ := s.env.Store.Get(safeKey(key))
+			if h, err := s.env.Directory.Get().Logs().Open(raw); err == nil {
+				items = append(items, hop.Item{Head: h, Done: func(receipt.Receipt, bool) {}})
+			}
+		}
+		if len(items) > 0 && s.submit.Send(ctx, auditor, nil, items) != nil {
+			return
+		}
+	}
+}
