@@ -42,7 +42,7 @@ func NewGatherer(env host.Env) *Gatherer {
 		reported: clock.NewSignal(), lost: clock.NewSignal(), switched: clock.NewSignal(),
 	}
 	g.follow(env.Directory.Get().Auditors()[0].Name)
-	ping.Handle(env.Mux, func(context.Context, string, struct{}) (struct{}, error) { return struct{}{}, nil })
+	ping.Handle(env.Mux, func(context.Context, string, struct{}) (string, error) { return g.leader(), nil })
 	Method.Handle(env.Mux, g.serveRelay)
 	gather.Handle(env.Mux, g.serveAuditor)
 	return g
@@ -131,6 +131,10 @@ func (g *Gatherer) serveRelay(ctx context.Context, from string, q Question) (Ans
 func (g *Gatherer) serveAuditor(ctx context.Context, from string, b batch) (News, error) {
 	if node, _ := g.env.Directory.Get().Node(from); node.Role != directory.Auditor {
 		return News{}, errNoAuditor
+	}
+	if from == g.leader() { // It has lost the gatherer that this auditor reached through it.
+		g.lost.Raise()
+		return News{}, errCircle
 	}
 	return g.answer(ctx, b)
 }

@@ -1,7 +1,9 @@
 package round
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -9,8 +11,12 @@ import (
 	"keelstone.example/treepollen/internal/shared/directory"
 )
 
-// lookAgain is how often an auditor looks for a gatherer earlier on the ring.
-const lookAgain = 5 * time.Second
+const (
+	// lookAgain is how often an auditor looks for a gatherer earlier on the ring.
+	lookAgain = 5 * time.Second
+	// detours is how many later auditors it asks for a way to one.
+	detours = 8
+)
 
 // follow makes an auditor the gatherer. One that takes over starts afresh, and so frees nothing.
 func (g *Gatherer) follow(chosen string) {
@@ -27,32 +33,41 @@ func (g *Gatherer) follow(chosen string) {
 	g.switched.Raise()
 }
 
-// earlier lists the auditors that this one may follow. So no report goes round in a circle.
-func (g *Gatherer) earlier() []directory.Node {
-	auditors := g.env.Directory.Get().Auditors()
-	for i, node := range auditors {
-		if node.Name == g.env.Self {
-			return auditors[:i]
-		}
-	}
-	return auditors
+func (g *Gatherer) leader() string {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.chosen
 }
 
-// choose finds the first auditor that answers. It asks them in groups that grow fast, so that
-// the usual case costs one call and a partition a few seconds.
+// choose follows the first earlier auditor that answers, or else a later one that follows an earlier
+// one. So a failed link splits no count, and no report goes round in a circle.
 func (g *Gatherer) choose(ctx context.Context) {
-	chosen := g.env.Self
-	for rest, n := g.earlier(), 1; len(rest) > 0 && chosen == g.env.Self; n *= 8 {
+	earlier, later := g.env.Directory.Get().Auditors(), []directory.Node(nil)
+	if i := slices.IndexFunc(earlier, func(n directory.Node) bool { return n.Name == g.env.Self }); i >= 0 {
+		earlier, later = earlier[:i], earlier[i+1:]
+	}
+	chosen, ok := g.search(ctx, earlier, 1, func(string) bool { return true })
+	if !ok && len(earlier) > 0 {
+		chosen, _ = g.search(ctx, later[:min(len(later), detours)], detours, func(leader string) bool {
+			return slices.ContainsFunc(earlier, func(n directory.Node) bool { return n.Name == leader })
+		})
+	}
+	g.follow(cmp.Or(chosen, g.env.Self))
+}
+
+// search asks in groups that grow fast, so that the usual case costs one call and a partition a few seconds.
+func (g *Gatherer) search(ctx context.Context, rest []directory.Node, n int, suits func(leader string) bool) (string, bool) {
+	for ; len(rest) > 0; n *= 8 {
 		group := rest[:min(n, len(rest))]
 		rest = rest[len(group):]
-		if name, ok := g.firstToAnswer(ctx, group); ok {
-			chosen = name
+		if name, ok := g.firstToAnswer(ctx, group, suits); ok {
+			return name, true
 		}
 	}
-	g.follow(chosen)
+	return "", false
 }
 
-func (g *Gatherer) firstToAnswer(ctx context.Context, group []directory.Node) (string, bool) {
+func (g *Gatherer) firstToAnswer(ctx context.Context, group []directory.Node, suits func(leader string) bool) (string, bool) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	ctx, cancel := context.WithTimeout(peer.Brief(ctx), slack)
@@ -61,8 +76,8 @@ func (g *Gatherer) firstToAnswer(ctx context.Context, group []directory.Node) (s
 	for i, node := range group {
 		answered[i] = make(chan bool, 1)
 		wg.Go(func() {
-			_, err := ping.Call(ctx, g.env.Net, node.Name, struct{}{})
-			answered[i] <- err == nil
+			leader, err := ping.Call(ctx, g.env.Net, node.Name, struct{}{})
+			answered[i] <- err == nil && suits(leader)
 		})
 	}
 	for i, node := range group {

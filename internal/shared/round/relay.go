@@ -12,6 +12,10 @@ import (
 	"keelstone.example/treepollen/internal/shared/directory"
 )
 
+// tryAnother is how long a relay stays with an auditor that has no round for it. That one may be cut
+// off from the gatherer, and count too few relays of its own.
+const tryAnother = 10 * time.Second
+
 // Crowds is what a Follower needs of its relay's mix.
 type Crowds interface {
 	Report(now time.Time) Report
@@ -59,11 +63,17 @@ func (f *Follower) Run(ctx context.Context) {
 			f.ask(ctx, false)
 		}
 	})
-	for ctx.Err() == nil {
+	for moved := time.Now(); ctx.Err() == nil; {
 		began := time.Now()
-		if !f.ask(ctx, true) {
-			clock.Sleep(ctx, maxHold/8-time.Since(began))
+		if f.ask(ctx, true) {
+			moved = time.Now()
+			continue
 		}
+		if time.Since(moved) >= tryAnother {
+			moved = time.Now()
+			f.failures.Add(1)
+		}
+		clock.Sleep(ctx, maxHold/8-time.Since(began))
 	}
 }
 

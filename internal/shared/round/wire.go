@@ -17,8 +17,8 @@ const (
 	Method peer.Method[Question, Answer] = "round.ask/1"
 	// gather carries an auditor's batch to the gatherer.
 	gather peer.Method[batch, News] = "round.gather/1"
-	// ping asks an auditor whether it can be the gatherer.
-	ping peer.Method[struct{}, struct{}] = "round.ping/1"
+	// ping asks an auditor whom it follows.
+	ping peer.Method[struct{}, string] = "round.ping/1"
 
 	// maxHold is how long an auditor keeps a question that waits for news.
 	maxHold = 2 * time.Second
@@ -35,6 +35,7 @@ var (
 	errSignature = errors.New("round: bad signature")
 	errBusy      = errors.New("round: the relay has too many questions open")
 	errNoAuditor = errors.New("round: only an auditor may bring a batch")
+	errCircle    = errors.New("round: this auditor follows the caller")
 	errNoNews    = errors.New("round: this auditor has not reached the gatherer yet")
 	errNoWay     = errors.New("round: no auditor is in reach")
 )
