@@ -25,11 +25,10 @@ func NewBound[S comparable](bytes int) *Bound[S] {
 // Take charges bytes to a place, and reports whether they fit.
 func (b *Bound[S]) Take(at Place[S], bytes int) bool {
 	free := b.size - b.used
-	heavy := free
 	if !at.Urgent {
 		free -= b.size / urgentShare
-		heavy = free - b.size/lightShare
 	}
+	heavy := free - b.size/lightShare // For urgent heads too, since anyone can replay a fork.
 	if held := b.places[at]; placeShare*held+bytes > heavy && lightPlaces*held+bytes > free {
 		return false
 	}
