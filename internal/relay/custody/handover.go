@@ -15,6 +15,8 @@ const (
 	// widenAfter is the round from which a custodian uses 2f+1 heirs, because f
 	// of the first f+1 may take their shares and never confirm.
 	widenAfter = 5
+	// A crowded heir takes little, so each round that leaves parcels untaken adds an heir, up to so many times f+1.
+	maxExtraHeirs = 2
 	// entrustAfter is the round by which the other custodians should have given their shares.
 	entrustAfter = 1
 	// roundTimeout keeps a stalling heir from holding up the next round.
@@ -33,7 +35,7 @@ func (p *pursuit) findHeirs(ctx context.Context) (heirs []string, connected bool
 	d := p.env.Directory.Get()
 	wanted := d.Sizing().F + 1
 	if p.rounds >= widenAfter {
-		wanted += d.Sizing().F
+		wanted += d.Sizing().F + min(p.refusals, maxExtraHeirs*wanted)
 	}
 	for nodes := range slices.Chunk(d.After(p.account.name, directory.Relay), probesAtOnce) {
 		for _, name := range p.probe(ctx, nodes, p.probeTimeout()) {
@@ -85,7 +87,7 @@ func (p *pursuit) handOver(ctx context.Context, heirs []string) {
 
 	var secured, stuck []Name
 	f := p.env.Directory.Get().Sizing().F
-	unusable := p.rounds >= widenAfter
+	unusable, refused := p.rounds >= widenAfter, false
 	for i, bequest := range bequests {
 		votes := map[State]int{}
 		for _, reply := range states {
@@ -97,9 +99,13 @@ func (p *pursuit) handOver(ctx context.Context, heirs []string) {
 			secured = append(secured, bequest.Name)
 			continue
 		}
+		refused = refused || votes[Wanted] > f && votes[Adopted] == 0
 		if unusable = unusable && votes[Waiting] > f; votes[Waiting] > 0 && p.rounds >= entrustAfter {
 			stuck = append(stuck, bequest.Name)
 		}
+	}
+	if refused && p.rounds >= widenAfter {
+		p.refusals++
 	}
 	p.release(p.account, secured)
 	p.mu.Lock()

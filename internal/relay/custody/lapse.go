@@ -89,6 +89,7 @@ type pursuit struct {
 	account  *account
 	renewals uint64 // The account's count when the silence began.
 	rounds   int
+	refusals int // Rounds in which heirs could have opened a parcel, and none had.
 	lonely   int
 	pardoned bool
 }

@@ -339,3 +339,20 @@ func TestACopyUnderARemovedKeyReplacesNoneUnderAListedKey(t *testing.T) {
 		w.checkNotLost(good)
 	})
 }
+
+func TestAnEstateTooLargeForItsHeirGoesToFurtherOnes(t *testing.T) {
+	simulate(t, 6, func(w *world) {
+		w.configure = func(env *host.Env) { env.DiskBudget = 128 << 20 }
+		w.start(names(w.Directory().Relays())...)
+		var heads []head.Head
+		for range 18 {
+			heads = append(heads, w.acknowledged(first, 60, bulky)...)
+		}
+		for range 13 {
+			w.acknowledged(w.ring(first)[0], 60, bulky)
+		}
+		w.wipe(first)
+		time.Sleep(5 * lease)
+		w.checkNotLost(heads)
+	})
+}
