@@ -6,10 +6,11 @@
 
 **Cause.** Urgent places could take all of a `fair.Bound`, and anyone can make urgent heads once a log has forked. From 29 addresses on, they took the reserve for newcomers.
 
-**Fix.** Urgent places that hold much stop short of that reserve, as the others do.
+**Fix.** Urgent places that hold much stop short of both reserves, as the others do. Each may hold twice as much as another.
 
-**What was tried.** Taking the urgency from a log that has already forked would take the reserve from its second victim too, and would not help before the first fork is public.
+**What was tried.** At first they stopped short of the newcomers' reserve alone. That left each other client room for nine heads, and the script still failed.
+Taking the urgency from a log that has already forked would take the reserve from its second victim too, and would not help before the first fork is public.
 
-**Cost.** One address has less room for urgent heads: 15% of a bound, where it had 20%.
+**Cost.** Many addresses together have less room for urgent heads. One has as much as before.
 
 **Tests.** `TestAFloodOfUrgentHeadsKeepsNoCrowdOut` (fair).

@@ -5,8 +5,8 @@ const (
 	// places that hold little.
 	urgentShare, lightShare = 8, 4
 	// A place may hold one part in placeShare of the free room, or one in lightPlaces of the
-	// light reserve.
-	placeShare, lightPlaces = 4, 1024
+	// light reserve. An urgent one may hold more.
+	placeShare, urgentPlaceShare, lightPlaces = 4, 2, 1024
 )
 
 // Bound limits the bytes that a hop holds. A place may grow only while it is small beside the
@@ -25,11 +25,12 @@ func NewBound[S comparable](bytes int) *Bound[S] {
 // Take charges bytes to a place, and reports whether they fit.
 func (b *Bound[S]) Take(at Place[S], bytes int) bool {
 	free := b.size - b.used
+	heavy := free - b.size/urgentShare - b.size/lightShare // For urgent heads too, since anyone can replay a fork.
+	share := urgentPlaceShare
 	if !at.Urgent {
-		free -= b.size / urgentShare
+		free, share = free-b.size/urgentShare, placeShare
 	}
-	heavy := free - b.size/lightShare // For urgent heads too, since anyone can replay a fork.
-	if held := b.places[at]; placeShare*held+bytes > heavy && lightPlaces*held+bytes > free {
+	if held := b.places[at]; share*held+bytes > heavy && lightPlaces*held+bytes > free {
 		return false
 	}
 	b.places[at] += bytes

@@ -13,6 +13,11 @@ func TestAFloodOfUrgentHeadsKeepsNoCrowdOut(t *testing.T) {
 				took = b.Take(Place[int]{Urgent: true, Sender: sender}, each) || took
 			}
 		}
+		for heads := range 30 {
+			if !b.Take(Place[int]{Sender: flooders}, each) {
+				t.Fatalf("behind %d flooders, a client finds room for %d heads", flooders, heads)
+			}
+		}
 		for client := range 1000 {
 			if !b.Take(Place[int]{Sender: -1 - client}, each) || !b.Take(Place[int]{Urgent: true, Sender: -1 - client}, each) {
 				t.Fatalf("behind %d flooders, client %d finds no room", flooders, client)
