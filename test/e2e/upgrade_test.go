@@ -38,7 +38,7 @@ type upgrade struct {
 	members  []nodedir.Member
 }
 
-func newUpgrade(t *testing.T) *upgrade {
+func newUpgrade(t *testing.T, auditors int, flags ...string) *upgrade {
 	if os.Getenv("TREEPOLLEN_LONG") != "1" {
 		t.Skip("set TREEPOLLEN_LONG=1 to build the release and run this")
 	}
@@ -68,9 +68,9 @@ func newUpgrade(t *testing.T) *upgrade {
 	}
 	logsFile := filepath.Join(u.dir, "logs.toml")
 	must.Do(os.WriteFile(logsFile, must.Get(head.FormatLogs(logs)), 0o600))
-	must.Do(json.Unmarshal(run(nil, u.released, "init", "--json", "--dir", filepath.Join(u.dir, "network"), "--logs", logsFile,
-		"--relays", "5", "--auditors", "3", "--trusted-proxy", "127.0.0.1/32",
-		"--base-port", fmt.Sprint(must.Get(procs.FreePorts(8*nodedir.PortsPerNode)))), &u.members))
+	must.Do(json.Unmarshal(run(nil, append([]string{u.released, "init", "--json", "--dir", filepath.Join(u.dir, "network"), "--logs", logsFile,
+		"--relays", "5", "--auditors", strconv.Itoa(auditors), "--trusted-proxy", "127.0.0.1/32",
+		"--base-port", fmt.Sprint(must.Get(procs.FreePorts(8 * nodedir.PortsPerNode)))}, flags...)...), &u.members))
 	u.use(u.released)
 	return u
 }
@@ -123,23 +123,44 @@ func (u *upgrade) witnessedSize(auditor *localnet.Node, h simlog.Head) string {
 	return ""
 }
 
-func TestAnUpgradeFromTheReleaseLosesNothing(t *testing.T) {
-	u := newUpgrade(t)
-	var working atomic.Bool
-	var alerts [2]sync.Map // refused and taken, by kind
-	webhook := httptest.NewServer(http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) {
-		var a alert.Alert
-		must.Do(json.NewDecoder(r.Body).Decode(&a))
-		if working.Load() {
-			alerts[1].LoadOrStore(a.Kind, a.ID)
-			return
-		}
-		alerts[0].LoadOrStore(a.Kind, a.ID)
-		rw.WriteHeader(http.StatusBadGateway)
-	}))
-	defer webhook.Close()
+// webhook refuses alerts until it is working. It notes the ID of the first of each kind.
+type webhook struct {
+	working        atomic.Bool
+	refused, taken sync.Map
+}
+
+func (h *webhook) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	var a alert.Alert
+	if json.NewDecoder(r.Body).Decode(&a) != nil {
+		return // Its sender was stopped.
+	}
+	if h.working.Load() {
+		h.taken.LoadOrStore(a.Kind, a.ID)
+		return
+	}
+	h.refused.LoadOrStore(a.Kind, a.ID)
+	w.WriteHeader(http.StatusBadGateway)
+}
+
+func (h *webhook) tookTheForkThatItRefused() bool {
+	refused, _ := h.refused.Load(alert.Fork)
+	taken, _ := h.taken.Load(alert.Fork)
+	return taken == refused
+}
+
+// brokenWebhook gives the first auditor one.
+func (u *upgrade) brokenWebhook() *webhook {
+	h := new(webhook)
+	server := httptest.NewServer(h)
+	u.t.Cleanup(server.Close)
 	config := filepath.Join(u.Auditors[0].Dir, nodedir.ConfigFile)
-	must.Do(os.WriteFile(config, bytes.Replace(must.Get(os.ReadFile(config)), []byte(`alert_webhook = ""`), []byte("alert_webhook = "+strconv.Quote(webhook.URL)), 1), 0o600))
+	must.Do(os.WriteFile(config, bytes.Replace(must.Get(os.ReadFile(config)), []byte(`alert_webhook = ""`), []byte("alert_webhook = "+strconv.Quote(server.URL)), 1), 0o600))
+	return h
+}
+
+func TestAnUpgradeFromTheReleaseLosesNothing(t *testing.T) {
+	u := newUpgrade(t, 3)
+	webhook := u.brokenWebhook()
 	u.restart(u.Nodes()...)
 	u.awaitMirrors()
 
@@ -152,7 +173,7 @@ func TestAnUpgradeFromTheReleaseLosesNothing(t *testing.T) {
 		u.handInAs(u.newClient(), u.Relays[i%5], u.tagging.Tag(simlog.TagTimestamp, u.tagging.Head(), int64(1+i)))
 	}
 	u.crowdUntil("the released auditors have evidence, verdicts, a report and two alerts that wait", common, func() bool {
-		_, forked := alerts[0].Load(alert.Fork)
+		_, forked := webhook.refused.Load(alert.Fork)
 		return forked && !slices.ContainsFunc(u.Auditors, func(a *localnet.Node) bool {
 			return u.verdict(a, proven) != api.Conflicting || u.verdict(a, old) != api.Consistent || u.verdict(a, ahead) == "" || !u.statusOf(a).Logs[1].OverBudget
 		})
@@ -172,7 +193,7 @@ func TestAnUpgradeFromTheReleaseLosesNothing(t *testing.T) {
 
 	// Only the keepers of the release have this auditor's pledge, and only its peers its heads.
 	wipe(u.Auditors[2])
-	working.Store(true)
+	webhook.working.Store(true)
 	u.use(must.Get(os.Executable()))
 	u.restart(u.Nodes()...)
 	for _, auditor := range u.Auditors {
@@ -192,12 +213,11 @@ func TestAnUpgradeFromTheReleaseLosesNothing(t *testing.T) {
 	}
 	u.traffic(u.Relays...)
 	u.awaitProof(pending)
-	raised, _ := alerts[0].Load(alert.Fork)
-	u.await("the alert that waited is delivered", func() bool { taken, _ := alerts[1].Load(alert.Fork); return taken == raised })
+	u.await("the alert that waited is delivered", webhook.tookTheForkThatItRefused)
 }
 
 func TestANewAuditorAmongReleasedOnesGivesNoAllClear(t *testing.T) {
-	u := newUpgrade(t)
+	u := newUpgrade(t, 3)
 	u.restart(u.Nodes()...)
 	u.awaitMirrors()
 	fork := u.log.Fork("victim", u.log.Size()-5).Sign(u.log.Size())

@@ -1,11 +1,15 @@
 package directory_test
 
 import (
+	"bytes"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
+	"strings"
 	"testing"
 
 	"keelstone.example/treepollen/internal/machine/host/hosttest"
+	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/shared/directory"
 )
@@ -43,5 +47,27 @@ func TestAChangeOfKeeperKeepsOnlyAChosenQuorum(t *testing.T) {
 				t.Errorf("after %s, five auditors have a quorum of %d, want %d", how, got, want)
 			}
 		}
+	}
+}
+
+func TestTwoEditionsUnderOneSerial(t *testing.T) {
+	sign := func(serial uint64, auditors int) *directory.Directory {
+		return must.Get(directory.Sign(withAuditors(directory.Spec{Serial: serial}, 1, auditors), hosttest.Key("keeper")))
+	}
+	a, b := directory.NewLive(sign(2, 1), nil), directory.NewLive(sign(2, 2), nil)
+	agree := func() error {
+		err := errors.Join(a.Offer(b.Get().Bytes()), b.Offer(a.Get().Bytes()))
+		if bytes.Equal(a.Get().Bytes(), b.Get().Bytes()) {
+			return nil
+		}
+		if !strings.Contains(err.Error(), "sign again") {
+			t.Errorf("no remedy in: %v", err)
+		}
+		return errors.New("two nodes that meet keep different editions")
+	}
+	knownbug.Expect(t, "K54", agree())
+	must.Do(a.Offer(sign(3, 2).Bytes()))
+	if err := agree(); err != nil {
+		t.Errorf("after the next edition: %v", err)
 	}
 }

@@ -55,6 +55,9 @@ func (l *Live) Offer(data []byte) error {
 	if !keeper.Equal(old.directory.Keeper()) {
 		return fmt.Errorf("%w: the keeper has just changed", ErrNotNewer)
 	}
+	if next.Serial() == old.directory.Serial() && !bytes.Equal(next.Bytes(), old.directory.Bytes()) {
+		return fmt.Errorf("%w: the node has another edition with the number %d; the keeper must compare the two, and sign again", ErrNotNewer, next.Serial())
+	}
 	if next.Serial() <= old.directory.Serial() {
 		return fmt.Errorf("%w: it is number %d, and the node has %d", ErrNotNewer, next.Serial(), old.directory.Serial())
 	}

@@ -1,0 +1,89 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"keelstone.example/treepollen/client"
+	"keelstone.example/treepollen/internal/auditor/alert"
+	"keelstone.example/treepollen/internal/command/localnet"
+	"keelstone.example/treepollen/internal/machine/must"
+	"keelstone.example/treepollen/internal/rig/simlog"
+	"keelstone.example/treepollen/internal/shared/api"
+)
+
+func TestAnUpgradeNodeByNodeLosesNothing(t *testing.T) {
+	// The relays are 0 to 4, and the auditors 5 to 7.
+	for name, order := range map[string][]int{
+		"auditors first": {5, 6, 7, 0, 1, 2, 3, 4},
+		"relays first":   {0, 1, 2, 3, 4, 5, 6, 7},
+		"in turn":        {0, 5, 1, 2, 6, 3, 7, 4},
+	} {
+		t.Run(name, func(t *testing.T) { upgradeInOrder(newUpgrade(t, 3), order, 0) })
+	}
+	// Each side then takes the relays of the other for dead, and inherits from them.
+	t.Run("leases apart", func(t *testing.T) {
+		upgradeInOrder(newUpgrade(t, 3, "--lease", "4s"), []int{5, 0, 1, 2, 6, 3, 4, 7}, quiet)
+	})
+}
+
+func upgradeInOrder(u *upgrade, order []int, pause time.Duration) {
+	webhook := u.brokenWebhook()
+	u.restart(u.Nodes()...)
+	u.awaitMirrors()
+	common, size := u.log.Head(), u.log.Size()
+	proven, old, ahead := u.log.Fork("proven", size-5).Sign(size), u.log.Sign(size/3), u.log.Sign(size+1000)
+	for _, h := range []simlog.Head{proven, old, ahead} {
+		u.acknowledged(u.newClient(), u.Relays[0], h)
+	}
+	u.crowdUntil("the released auditors have evidence, verdicts and an alert that waits", common, func() bool {
+		_, forked := webhook.refused.Load(alert.Fork)
+		return forked && !slices.ContainsFunc(u.Auditors, func(a *localnet.Node) bool {
+			return u.verdict(a, proven) != api.Conflicting || u.verdict(a, old) != api.Consistent || u.verdict(a, ahead) == ""
+		})
+	})
+
+	released := slices.Concat(u.Relays, u.Auditors)
+	u.use(must.Get(os.Executable()))
+	upgraded, forks := slices.Concat(u.Relays, u.Auditors), []simlog.Head{proven}
+	for step, i := range order {
+		// Each relay that can acknowledges a fork, which then has a crowd or is still pending.
+		for number, relay := range u.Relays {
+			at := size/2 + int64(100_000*step+1000*number)
+			if fork := u.log.Fork(fmt.Sprint(at), at-1).Sign(at); u.handInAs(u.newClient(), relay, fork) == client.Durable {
+				forks = append(forks, fork)
+			}
+			for range 60 * (step % 2) {
+				u.handInAs(u.newClient(), relay, common)
+			}
+		}
+		time.Sleep(pause)
+		u.stop(released[i])
+		node := upgraded[i]
+		must.Do(node.Start())
+		u.await(node.Name+" runs", func() bool { return node.Get(u.t.Context(), "/v1/status", new(api.Status)) == nil })
+		var shown api.Forks
+		if node.Get(u.t.Context(), "/v1/forks", &shown) == nil && len(shown.Forks) == 0 {
+			u.t.Errorf("%s says that it has no forks", node.Name)
+		}
+	}
+	u.t.Logf("%d forks were acknowledged", len(forks))
+	if len(forks) <= len(u.Relays) {
+		u.t.Error("too few to test anything")
+	}
+
+	webhook.working.Store(true)
+	u.traffic(u.Relays...)
+	for _, fork := range forks {
+		u.awaitProof(fork)
+	}
+	u.awaitVerdict(old, api.Consistent)
+	u.awaitVerdict(ahead, api.Unresolved)
+	for _, auditor := range u.Auditors {
+		u.await(auditor.Name+" stands by its pledge", func() bool { return u.witnessedSize(auditor, u.log.Sign(size-1)) == fmt.Sprint(size) })
+	}
+	u.await("the alert that waited is delivered", webhook.tookTheForkThatItRefused)
+}
