@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"time"
@@ -108,6 +109,9 @@ type walker struct {
 func (w *walker) visit(ctx context.Context, url string, open []int) ([]int, error) {
 	var left []int
 	for len(open) > 0 {
+		if w.round != nil && len(open) > api.MaxHeads {
+			w.takeTurns(url, open)
+		}
 		body, n := w.pack(open)
 		answer, err := w.relays.post(ctx, url, body, w.round != nil)
 		if err == nil {
@@ -133,6 +137,25 @@ func (w *walker) visit(ctx context.Context, url string, open []int) ([]int, erro
 		open = open[n:]
 	}
 	return left, nil
+}
+
+// takeTurns moves the next hand-in to the front of open: heads of every log, and last those of logs
+// that this relay does not know. Enough of those make it refuse the client whatever comes after.
+func (w *walker) takeTurns(url string, open []int) {
+	logOf := func(i int) head.LogID { return w.round.outcomes[i].Head.LogID() }
+	next, turn := map[head.LogID]int{}, make([]int, len(w.heads))
+	for i, result := range w.results {
+		if result.Relay == url && result.Reason == api.UnknownKey {
+			next[logOf(i)] = len(w.heads)
+		}
+	}
+	rand.Shuffle(len(open), func(a, b int) { open[a], open[b] = open[b], open[a] })
+	for _, i := range open {
+		turn[i] = next[logOf(i)]
+		next[logOf(i)]++
+	}
+	slices.SortFunc(open, func(a, b int) int { return turn[a] - turn[b] })
+	slices.Sort(open[:api.MaxHeads])
 }
 
 func (w *walker) done(index int, status string) bool {

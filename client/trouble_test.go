@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/client"
+	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/shared/api"
 )
@@ -100,6 +101,32 @@ func TestAnAnswerOfTinyValuesTakesLittleMemory(t *testing.T) {
 		_, _ = c.Pollinate(t.Context())
 		if runtime.ReadMemStats(&after); after.TotalAlloc-before.TotalAlloc > 128<<20 {
 			t.Errorf("the answer to a %s took %d MiB", name, (after.TotalAlloc-before.TotalAlloc)>>20)
+		}
+	}
+}
+
+func TestHeadsOfAnUnlistedLogDoNotUseUpTheRelaysPatience(t *testing.T) {
+	const patience = 2 * api.MaxHeads // bad heads
+	refused, r := 0, new(relay)
+	r.say = func(h head.Head) api.Result {
+		if h.Origin() == other.Config().Origin {
+			return api.Result{Status: api.Durable}
+		}
+		if refused++; refused == patience {
+			r.broken = answering(http.StatusTooManyRequests, "").broken
+		}
+		return api.Result{Status: api.Refused, Reason: api.UnknownKey}
+	}
+	c := open(t, config(network{"relay": r}.relays("relay"), ""))
+	for n := range int64(4 * api.MaxHeads) {
+		if must.Do(c.Add(signer.Head(head.Tree{N: 1 + n}))); n < 200 {
+			must.Do(c.Add(other.Head(head.Tree{N: 1 + n})))
+		}
+	}
+	outcomes, _ := c.Pollinate(t.Context())
+	for _, o := range outcomes {
+		if o.Head.Origin() == other.Config().Origin && o.Status != client.Durable {
+			t.Fatalf("%v was not handed in", o.Head)
 		}
 	}
 }

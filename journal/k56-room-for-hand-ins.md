@@ -13,9 +13,13 @@ The other shared budgets had two more holes. Tickets waited in the queue of sign
 that queue was charged by its bytes, so some twenty addresses with long heads filled its reserve for newcomers; a turn now
 has one price. Connections were already taken from the address with the most.
 
-**What would not do.** Separate memories alone: hand-ins held open cause the same pile-up. Waiting for the leaving bytes can
+A later run, on a machine with ten times more work than cores, failed among large valid hand-ins: custody missed its 1.5 s. Each of 200 connections
+parsed its body at once, was refused and came back, and each step of custody queued behind them all. A large body is now parsed in its sender's turn.
+In three alternating runs of that flood, an honest head's median wait for custody fell from 69 to 309 ms to 31 to 43 ms. A relay that is starved for long enough still says `retry`.
+
+**What would not do.** Resting the checker between a flooder's turns made that wait longer. Separate memories alone: hand-ins held open cause the same pile-up. Waiting for the leaving bytes can
 deadlock, since the waiter may be the worker that their requests are queued for.
 
-**Cost.** Large messages can take 60 MiB under floods of both kinds at once, where they took 33. Speed is unmeasured; a hand-in does no more work.
+**Cost.** Large messages can take 60 MiB under floods of both kinds at once, where they took 33. The flood of large hand-ins peaks some 25 MiB higher. An ordinary hand-in does no more work.
 
-**Tests.** `TestUploadsHeldOpenLeaveRoomForAHandIn` and `TestWaitingTicketsAndLongHeadsLeaveRoomForAHandIn` (internal/relay/intake).
+**Tests.** `TestUploadsHeldOpenLeaveRoomForAHandIn`, `TestALargeBodyIsParsedInItsSendersTurn` and `TestWaitingTicketsAndLongHeadsLeaveRoomForAHandIn` (internal/relay/intake).

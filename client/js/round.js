@@ -30,6 +30,12 @@ export class Round {
   // same relay may come first each time and drop the heads, so toAll goes on after an acknowledgement.
   async handIn(relays, toAll) {
     const open = (orTaken) => this.outcomes.filter((outcome) => (orTaken || outcome.status !== "durable") && !outcome.coveredBy);
+    const bySize = new Map();
+    for (const outcome of this.outcomes) {
+      const size = `${outcome.head.size} ${outcome.head.origin}`, rival = bySize.get(size);
+      if (rival) await Promise.all([this.#compare(outcome, rival.head), this.#compare(rival, outcome.head)]);
+      else bySize.set(size, outcome);
+    }
     for (const relay of relays) {
       for (const left = open(toAll); left.length > 0; ) {
         let size = 0;
@@ -67,7 +73,19 @@ export class Round {
     } else if (said.proof) {
       outcome.cause = common ? "bad-proof" : "unknown-key";
     }
-    const evidence = await orNull(verifyEvidence(logs, said.evidence));
+    if (common) await this.#compare(outcome, common);
+    await this.#record(outcome, said.evidence);
+  }
+
+  // Heads of one size need no proof to be compared.
+  async #compare(outcome, other) {
+    const { origin, size, root, checkpoint } = outcome.head;
+    if (other.origin !== origin || other.size !== size || other.root === root) return;
+    await this.#record(outcome, { origin, size, heads: [checkpoint, other.checkpoint], roots: [root, other.root], proofs: [[], []] });
+  }
+
+  async #record(outcome, alleged) {
+    const { head } = outcome, evidence = await orNull(verifyEvidence(this.#network.logs, alleged));
     if (!evidence) return;
     const own = evidence.heads.some(({ origin, size, root }) => origin === head.origin && size === head.size && root === head.root);
     if (own && !outcome.coveredBy) outcome.cause = "conflicts";

@@ -77,6 +77,20 @@ func TestLyingRelayCannotTakeTheEvidenceFromJavaScript(t *testing.T) {
 			}
 		}
 
+		// Two heads of one size need nobody's help to be evidence.
+		public, hidden := string(signer.Sign(history.Tree(10))), string(signer.Sign(fork.Tree(10)))
+		for storage, c := range map[string]struct {
+			add    []string
+			common string
+		}{"both": {[]string{public, hidden}, ""}, "pollen": {[]string{hidden}, public}} {
+			answer.Store(saying(c.common, nil))
+			options := map[string]any{"keeper": directory.FormatKey(nodedir.Public(keeper)), "directory": relay.URL}
+			got := call[struct{ Causes, Evidence []string }](t, js, "round", map[string]any{"options": options, "storage": storage, "add": c.add})
+			if len(got.Evidence) == 0 || got.Causes[0] != "conflicts" {
+				t.Errorf("%s: got %+v", storage, got)
+			}
+		}
+
 		// With a full storage the head goes to every relay, though the first acknowledges it.
 		answer.Store(saying("", nil))
 		options := map[string]any{"keeper": directory.FormatKey(nodedir.Public(keeper)), "directory": relay.URL}

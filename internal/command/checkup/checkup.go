@@ -15,6 +15,7 @@ import (
 	"slices"
 	"time"
 
+	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/visitor"
 	"keelstone.example/treepollen/internal/shared/api"
 	"keelstone.example/treepollen/internal/shared/directory"
@@ -127,7 +128,7 @@ func isPublic(ctx context.Context, host string) bool {
 	return slices.ContainsFunc(addrs, func(a netip.Addr) bool { return a.IsGlobalUnicast() && !a.IsPrivate() })
 }
 
-// handIn hands the relay's common heads back to it, which tells nobody anything.
+// handIn hands some of the relay's common heads back to it, which tells nobody anything.
 func (c *checkup) handIn(ctx context.Context) {
 	pollen, err := c.ask(ctx, http.MethodGet, c.url, api.PollenPath, nil)
 	if err == nil && len(pollen) == 0 {
@@ -135,7 +136,8 @@ func (c *checkup) handIn(ctx context.Context) {
 		return
 	}
 	if err == nil {
-		_, err = c.ask(ctx, http.MethodPost, c.url, api.PollinatePath, pollen)
+		heads := slices.Collect(head.Split(pollen))
+		_, err = c.ask(ctx, http.MethodPost, c.url, api.PollinatePath, slices.Concat(heads[:min(len(heads), api.MaxBody/head.MaxRawSize)]...))
 	}
 	if err != nil {
 		c.say(Fail, "hand-in", "%v", err)

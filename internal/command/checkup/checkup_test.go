@@ -1,11 +1,19 @@
 package checkup
 
 import (
+	"bytes"
+	"context"
+	"fmt"
+	"net/http"
 	"net/netip"
+	"slices"
 	"strings"
 	"testing"
 
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/head/headtest"
 	"keelstone.example/treepollen/internal/machine/visitor"
+	"keelstone.example/treepollen/internal/shared/api"
 )
 
 // These set-ups need a client on the internet, so no request is made: the node's own code says how each would arrive.
@@ -38,5 +46,18 @@ func TestProxySetUpsSeenFromOutside(t *testing.T) {
 		if got, text := judgeProxy(arrive(""), arrive(visitor.Probe.String()), true); got != c.want {
 			t.Errorf("%s: %s, %s", name, got, text)
 		}
+	}
+}
+
+func TestTheHandInFitsHoweverManyLogsThereAre(t *testing.T) {
+	pollen := bytes.Repeat(headtest.NewSigner("log.example").Sign(head.Tree{N: 1}), 2*api.MaxHeads)
+	c := &checkup{ask: func(_ context.Context, method, _, _ string, body []byte, _ ...string) ([]byte, error) {
+		if heads := len(slices.Collect(head.Split(body))); method == http.MethodPost && (heads == 0 || heads > api.MaxHeads) {
+			return nil, fmt.Errorf("%d heads", heads)
+		}
+		return pollen, nil
+	}}
+	if c.handIn(t.Context()); c.findings[0].Grade != OK {
+		t.Error(c.findings)
 	}
 }

@@ -13,12 +13,14 @@ const tooManyHeads = "a hand-in holds at most 256 heads"
 
 // pollinate answers a hand-in of checkpoints.
 func (d *desk) pollinate(ctx context.Context, x *exchange, withPollen bool) {
-	for raw := range head.Split(x.body) {
-		if len(x.items) == api.MaxHeads {
-			d.refuseRequest(x, http.StatusRequestEntityTooLarge, tooManyHeads)
-			return
-		}
-		x.items = append(x.items, item{format: checkpoints, raw: raw})
+	// A large body waits for its turn, or a flooder's connections would all be busy at once, and
+	// custody's every step would queue behind them. If there is no room it may still hold a fork.
+	if len(x.body) <= maxPooled || !d.checks.do(x.from, turnBytes, x.split) {
+		x.split()
+	}
+	if len(x.items) > api.MaxHeads {
+		d.refuseRequest(x, http.StatusRequestEntityTooLarge, tooManyHeads)
+		return
 	}
 	if len(x.items) == 0 {
 		d.refuseRequest(x, http.StatusBadRequest, "the body holds no checkpoint")
@@ -33,6 +35,15 @@ func (d *desk) pollinate(ctx context.Context, x *exchange, withPollen bool) {
 			s = &noPollen
 		}
 		x.writeResults(http.StatusUnprocessableEntity, s.pollen, s.checkpointMembers, ticket)
+	}
+}
+
+// split fills x.items from the body, up to one more than a hand-in may hold.
+func (x *exchange) split() {
+	for raw := range head.Split(x.body) {
+		if x.items = append(x.items, item{format: checkpoints, raw: raw}); len(x.items) > api.MaxHeads {
+			return
+		}
 	}
 }
 

@@ -88,3 +88,17 @@ func TestWaitingTicketsAndLongHeadsLeaveRoomForAHandIn(t *testing.T) {
 		})
 	}
 }
+
+func TestALargeBodyIsParsedInItsSendersTurn(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		d, x := newDesk(newFakeBackend(), newMetrics(nil)), exchangeOf(client(1), bytes.Repeat(note(1), api.MaxHeads))
+		go d.pollinate(t.Context(), x, false)
+		if synctest.Wait(); len(x.items) > 0 {
+			t.Error("the body was parsed before its turn")
+		}
+		startWorker(t, d.checks, 1)
+		if synctest.Wait(); x.status != http.StatusOK {
+			t.Errorf("it got %d", x.status)
+		}
+	})
+}
