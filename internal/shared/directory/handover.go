@@ -66,7 +66,8 @@ func checkHandovers(handovers []string, signer ed25519.PublicKey) error {
 	for i, line := range handovers {
 		from, _, _ := strings.Cut(line, " ")
 		if key, err := ParseKey(from); err != nil || !successor(key, handovers[i:]).Equal(signer) {
-			return fmt.Errorf("hand-over %d is damaged, or does not lead to the key that signs, %s", i+1, FormatKey(signer))
+			return fmt.Errorf("hand-over %d is damaged, or does not lead to the key that signs, %s. "+
+				"If the last keeper's key is lost, delete the hand-over lines", i+1, FormatKey(signer))
 		}
 	}
 	return nil

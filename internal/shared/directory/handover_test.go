@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 
 	"keelstone.example/treepollen/internal/machine/must"
@@ -40,8 +41,8 @@ func TestReadersFollowHandOversAndDropTheOldKey(t *testing.T) {
 		}
 	}
 
-	if _, err := directory.Sign(last.Spec(), private[3]); err == nil {
-		t.Error("a key that nobody named signed an edition with hand-overs")
+	if _, err := directory.Sign(last.Spec(), private[3]); err == nil || !strings.Contains(err.Error(), "delete the hand-over lines") {
+		t.Errorf("a key that nobody named signed an edition with hand-overs, or got no remedy: %v", err)
 	}
 	if _, err := last.HandOver(private[2], public[0]); err == nil {
 		t.Error("a retired key came back")
