@@ -10,6 +10,7 @@ import (
 	"keelstone.example/treepollen/internal/shared/entry"
 	"keelstone.example/treepollen/internal/shared/feed"
 	"keelstone.example/treepollen/internal/shared/home"
+	"keelstone.example/treepollen/internal/shared/ledger"
 	"keelstone.example/treepollen/internal/shared/mirror"
 )
 
@@ -20,7 +21,7 @@ type loan struct {
 	_ struct{} `cbor:",toarray"`
 	// Bridge leads from the head's size on the lender's branch, if it knows that.
 	Bridge *mirror.Bridge
-	// Open is set while the lender goes on asking the log.
+	// Open is set while the lender goes on asking the log, and has not been failed. It may be the only one that is.
 	Open bool
 }
 
@@ -33,11 +34,12 @@ func (j *Judge) serveLend(_ context.Context, from string, key feed.Key) (loan, e
 	if bridge, ok := m.BridgeFrom(max(entry.SizeOf(key), 0)); ok {
 		return loan{Bridge: &bridge}, nil
 	}
-	return loan{Open: !j.CaughtUp() || j.IsOpen(key) && j.leads(home.SpotOf(entry.LogOf(key), entry.SizeOf(key)))}, nil
+	state, open := j.env.Store.Get(openKey(key))
+	return loan{Open: !j.CaughtUp() || open && decodeQuestion(state).Failed == 0 && j.leads(home.SpotOf(entry.LogOf(key), entry.SizeOf(key)))}, nil
 }
 
 // borrow takes an open head's proof from its lead. It asks the log only if the lead does not,
-// or has a proof that hangs from nothing here, as happens near the tip of a log without tiles.
+// asks in vain, or has a proof that hangs from nothing here, as happens near the tip of a log without tiles.
 func (j *Judge) borrow(ctx context.Context, key feed.Key) error {
 	lead := home.Of(j.env.Directory.Get(), home.SpotOf(entry.LogOf(key), entry.SizeOf(key)), 1, j.Homes.Up)
 	if len(lead) == 0 || lead[0] == j.env.Self {
@@ -54,7 +56,11 @@ func (j *Judge) borrow(ctx context.Context, key feed.Key) error {
 			j.decide([]head.Head{h})
 		}
 	case !got.Open:
-		return j.ask(ctx, key)
+		err := j.ask(ctx, key)
+		if h, ok := j.Lookup(key); ok && got.Bridge == nil && j.Check(h.LogID(), h.Tree()) == ledger.Consistent {
+			j.clearLater(h)
+		}
+		return err
 	}
 	return errNotAsked
 }

@@ -2,11 +2,21 @@ package judge
 
 import (
 	"slices"
+	"time"
 
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/shared/entry"
 	"keelstone.example/treepollen/internal/shared/feed"
+	"keelstone.example/treepollen/internal/shared/ledger"
+)
+
+const (
+	// maxLag bounds the search for a polled head.
+	maxLag = 4096
+	// eraLength is well within the 14 days for which CT gossip takes a head.
+	eraLength = 4 * 24 * time.Hour
 )
 
 // Common returns up to n heads that may become a log's pollen, the largest last. They are its
@@ -17,16 +27,29 @@ func (j *Judge) Common(log *head.Log, n int) (heads []head.Head) {
 	if IsAsked(log) {
 		marks = polled
 	}
-	for _, sample := range slices.Backward(j.Recent(log.ID())) {
-		key, ok := j.firstOfTree(sample, marks)
-		if ok && key != entry.HeadKey(sample) {
-			sample, ok = j.Lookup(key)
+	wantsMore := func(sample head.Head) bool {
+		if h, ok := j.commonOfTree(sample, marks); ok {
+			heads = append(heads, h)
 		}
-		if ok {
-			if heads = append(heads, sample); len(heads) == n {
-				break
+		return len(heads) < n
+	}
+	recent := j.Recent(log.ID())
+	for i := len(recent) - 1; i >= 0 && wantsMore(recent[i]); {
+		i--
+	}
+	// Witness calls may have run far ahead of what the log serves.
+	if len(heads) == 0 && len(recent) > 0 && marks == polled {
+		below, left := recent[0].Size(), maxLag
+		j.Feed.ScanBack(entry.Prefix(entry.KindHead, log.ID()), entry.SizePrefix(entry.KindHead, log.ID(), below), func(record feed.Record) bool {
+			if record.Marks&polled != 0 && ledger.VerdictOf(record) == ledger.Consistent && entry.SizeOf(record.Key) < below {
+				if sample, ok := j.Lookup(record.Key); ok {
+					below = sample.Size()
+					return wantsMore(sample)
+				}
 			}
-		}
+			left--
+			return left > 0
+		})
 	}
 	slices.Reverse(heads)
 	return heads
@@ -50,15 +73,40 @@ func (j *Judge) LastHeads() (keys []feed.Key) {
 	return keys
 }
 
-// firstOfTree finds the first public head, by key, that has h's tree and those marks.
-func (j *Judge) firstOfTree(h head.Head, marks feed.Marks) (key feed.Key, found bool) {
+// eraOf numbers the time at which a CT head was signed, so that an idle log's pollen is renewed now and then.
+func eraOf(h head.Head) int64 {
+	signed, _ := h.Timestamp()
+	if _, isCT := h.STH(); !isCT || signed.After(clock.Now().Add(time.Hour)) {
+		return 0
+	}
+	return signed.Unix() / int64(eraLength/time.Second)
+}
+
+// commonOfTree picks among the public heads with sample's tree and those marks: the first by key,
+// and of polled heads the first in the latest era.
+func (j *Judge) commonOfTree(sample head.Head, marks feed.Marks) (common head.Head, found bool) {
+	_, isCT := sample.STH()
+	j.scanTree(sample, marks, func(key feed.Key) bool {
+		h, ok := sample, true
+		if key != entry.HeadKey(sample) {
+			h, ok = j.Lookup(key)
+		}
+		if ok && (!found || eraOf(h) > eraOf(common)) {
+			common, found = h, true
+		}
+		return !found || isCT && marks == polled
+	})
+	return common, found
+}
+
+// scanTree visits the public heads that have h's tree and those marks, until visit returns false.
+func (j *Judge) scanTree(h head.Head, marks feed.Marks, visit func(feed.Key) bool) {
 	prefix := entry.SizePrefix(entry.KindHead, h.LogID(), h.Size())
 	j.Feed.Scan(prefix, kv.End(prefix), func(record feed.Record) bool {
-		if record.Marks&marks == marks {
-			tree, _ := entry.TreeOf(record.Entry)
-			key, found = record.Key, tree == h.Tree()
+		if record.Marks&marks != marks {
+			return true
 		}
-		return !found
+		tree, _ := entry.TreeOf(record.Entry)
+		return tree != h.Tree() || visit(record.Key)
 	})
-	return key, found
 }

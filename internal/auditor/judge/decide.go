@@ -172,14 +172,19 @@ func (j *Judge) close(h head.Head, verdict ledger.Verdict) {
 	if !open || verdict != ledger.Consistent {
 		return
 	}
+	j.extendBack(h)
 	if j.leads(home.SpotOf(h.LogID(), h.Size())) {
-		j.with(h.LogID(), func(*docket) { j.resolved = append(j.resolved, h) })
+		j.clearLater(h)
 	}
 	for _, opponent := range j.Opponents(key) {
 		if other, ok := j.Lookup(opponent); ok {
 			j.close(other, ledger.Conflicting)
 		}
 	}
+}
+
+func (j *Judge) clearLater(h head.Head) {
+	j.with(h.LogID(), func(*docket) { j.resolved = append(j.resolved, h) })
 }
 
 // dismiss drops public heads that their homes keep with proofs, unless somebody has a use for

@@ -69,6 +69,8 @@ type docket struct {
 	// suspect is an open head whose question has failed.
 	suspect   feed.Key
 	reviewing bool
+	// sought is set once the pledges and other auditors have been asked for the log's branch.
+	sought bool
 }
 
 // New opens what env's store holds.
@@ -95,7 +97,7 @@ func New(env host.Env) *Judge {
 func (j *Judge) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
-	for _, run := range []func(context.Context){j.Ledger.Run, j.Homes.Run, j.review, j.doChores, j.tendCopies, j.tendRanges} {
+	for _, run := range []func(context.Context){j.Ledger.Run, j.Homes.Run, j.review, j.doChores, j.tendCopies, j.tendRanges, j.seekBranches} {
 		running.Go(func() { run(ctx) })
 	}
 	// A crash may have kept heads from their verdicts, and a new directory may bring back a log.

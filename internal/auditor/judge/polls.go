@@ -24,10 +24,10 @@ func (j *Judge) Polled(h head.Head) {
 	})
 	switch {
 	case j.Check(h.LogID(), h.Tree()) != ledger.Consistent:
-		if !j.holdsTree(h, 0) {
+		if !j.holdsTree(h) {
 			j.publish(feed.Unresolved, now(h))
 		}
-	case j.holdsTree(h, polled): // A log may sign a frozen tree anew for every poll.
+	case !j.isNewlyPolled(h): // A log may sign a frozen tree anew for every poll.
 	case !j.isOver(h.Log(), 0) || j.longUncovered(h):
 		p := j.bridged(h)
 		p.Polled = true
@@ -35,10 +35,19 @@ func (j *Judge) Polled(h head.Head) {
 	}
 }
 
-// holdsTree reports whether a public head with those marks has h's tree.
-func (j *Judge) holdsTree(h head.Head, marks feed.Marks) (held bool) {
-	_, held = j.firstOfTree(h, marks)
+// holdsTree reports whether a public head has h's tree.
+func (j *Judge) holdsTree(h head.Head) (held bool) {
+	j.scanTree(h, 0, func(feed.Key) bool {
+		held = true
+		return false
+	})
 	return held
+}
+
+// isNewlyPolled reports whether h has a tree, or an era, that no polled head has had.
+func (j *Judge) isNewlyPolled(h head.Head) bool {
+	common, held := j.commonOfTree(h, polled)
+	return !held || eraOf(h) > eraOf(common)
 }
 
 func (j *Judge) longUncovered(h head.Head) (long bool) {

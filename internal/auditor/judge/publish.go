@@ -88,23 +88,6 @@ func (j *Judge) hold(lane feed.Lane, heads []ledger.Public) (open []head.Head, i
 	return open, isNew
 }
 
-// extendBranch follows the proofs that a log which nobody polls gave witnesses. With adopt, its
-// first head begins its branch. A head of the other lane never does: it may be a known fork.
-func (j *Judge) extendBranch(p ledger.Public, adopt bool) {
-	m := j.Mirrors.Of(p.Head.LogID())
-	if m == nil || IsAsked(p.Head.Log()) || p.Head.Size() == 0 {
-		return
-	}
-	if adopt {
-		m.Adopt(p.Head)
-	} else if _, begun := m.Tip(); !begun {
-		return
-	}
-	if link, given := witnessLink(p.Head.Tree(), p.Bridge); given {
-		m.Learn(mirror.Link{From: link.From, To: p.Head, Proof: link.Proof})
-	}
-}
-
 // publish holds heads and passes on those that the lane has not had. Evidence that they bring goes first.
 func (j *Judge) publish(lane feed.Lane, heads ...ledger.Public) {
 	heads = slices.DeleteFunc(heads, func(p ledger.Public) bool {

@@ -24,6 +24,8 @@ const (
 	// A round looks at so many open heads of a log, and asks about so many of them.
 	scannedAtOnce, askedAtOnce = 2048, 16
 	askLimit                   = 20 * time.Second
+	// leadsTime is how long the other homes leave a head to its lead, which may be unable to reach the log.
+	leadsTime = 10 * time.Second
 	// homesTime is how long other auditors wait for the word that a head is cleared.
 	homesTime = 30 * time.Second
 )
@@ -53,7 +55,7 @@ func (j *Judge) review(ctx context.Context) {
 }
 
 // reviewSome asks the log about the next open heads that are due and that this auditor leads. It
-// asks their leads about those that are never cleared, and about one more, in case it has missed the word.
+// asks their leads about those that are never cleared or that it is a home to, and about one more, in case it has missed the word.
 func (j *Judge) reviewSome(ctx context.Context, log *head.Log, after feed.Key) (last feed.Key, more bool) {
 	var asking sync.WaitGroup
 	var answered atomic.Bool
@@ -65,7 +67,9 @@ func (j *Judge) reviewSome(ctx context.Context, log *head.Log, after feed.Key) (
 				ask = j.ask
 			} else if record, _ := j.Feed.Get(key); j.staysPublic(record) {
 				ask = j.borrow
-			} else if !borrowed && start.Sub(time.Unix(record.Time, 0)) > homesTime {
+			} else if age := start.Sub(time.Unix(record.Time, 0)); age > leadsTime && j.IsHome(log.ID(), entry.SizeOf(key)) {
+				ask = j.borrow
+			} else if !borrowed && age > homesTime {
 				ask, borrowed = j.borrow, true
 			}
 			if ask != nil {

@@ -35,17 +35,56 @@ func (w *Witness) inTurn(ctx context.Context, work func() error) error {
 	}
 	claims, err := w.book.Recall(ctx)
 	if err != nil {
+		if w.judge.CaughtUp() && ctx.Err() == nil { // Judging goes on without the keepers.
+			w.resumeMirrors()
+		}
 		return err
 	}
 	w.noteRecalled(claims)
 	for _, claim := range claims {
 		w.chains[claim.Log], w.pledged = append(w.chains[claim.Log], claim), time.Time{}
+	}
+	w.unplaced = append(w.unplaced, claims...)
+	w.resumeMirrors()
+	if w.judge.CaughtUp() {
 		// Once it is public, the judge works out its place on the branch.
-		if h, err := w.env.Directory.Get().Logs().Open(claim.Checkpoint); err == nil {
-			w.judge.Witnessed(mirror.Link{To: h})
+		for _, claim := range w.unplaced {
+			if h, err := w.env.Directory.Get().Logs().Open(claim.Checkpoint); err == nil {
+				w.judge.Witnessed(mirror.Link{To: h})
+			}
 		}
+		w.unplaced = nil
 	}
 	return work()
+}
+
+// resumeMirrors begins each mirror that has no branch at the head that this auditor has cosigned, if any.
+func (w *Witness) resumeMirrors() {
+	d := w.env.Directory.Get()
+	if d == w.resumedUnder {
+		return
+	}
+	for _, log := range d.Logs().All() {
+		if m := w.judge.Mirrors.Of(log.ID()); m != nil && m.AwaitsPledge() {
+			pledged, _ := w.pledgedHead(log.ID())
+			m.Resume(pledged)
+		}
+	}
+	w.resumedUnder = d
+}
+
+// recallEarly looks for the pledges while the auditor catches up, since its mirrors may wait for them.
+func (w *Witness) recallEarly(ctx context.Context) {
+	awaits := func(log *head.Log) bool {
+		m := w.judge.Mirrors.Of(log.ID())
+		return m != nil && m.AwaitsPledge()
+	}
+	for pause := keeperPause; !w.judge.CaughtUp() && ctx.Err() == nil; pause = min(2*pause, keeperWait) {
+		if slices.ContainsFunc(w.env.Directory.Get().Logs().All(), awaits) {
+			_ = w.inTurn(ctx, func() error { return nil }) // Run reports what fails.
+		}
+		clock.SleepOrWake(ctx, pause, w.judge.Feed.Ready())
+	}
 }
 
 func (w *Witness) noteRecalled(claims []pledge.Claim) {
@@ -125,16 +164,15 @@ func (w *Witness) pledgeChains(ctx context.Context, after int64) error {
 	return nil
 }
 
-// rest waits for some polls, or for a new directory, which may have a shorter poll.
-func (w *Witness) rest(ctx context.Context, polls int) bool {
-	changed := w.env.Directory.Changed()
+// rest waits for some polls, or for a new directory, which may have a shorter poll or more logs.
+func (w *Witness) rest(ctx context.Context, polls int, changed <-chan struct{}) bool {
 	return clock.SleepOrWake(ctx, time.Duration(polls)*w.env.Directory.Get().Timing().Poll, changed)
 }
 
 // tieChains asks logs where the pledged trees lie that the judge cannot ask
 // about, because the key that signed them has left the directory.
 func (w *Witness) tieChains(ctx context.Context) {
-	for w.rest(ctx, tiePolls) {
+	for w.rest(ctx, tiePolls, w.env.Directory.Changed()) {
 		var claims []pledge.Claim
 		_ = w.inTurn(ctx, func() error { // Run reports what fails.
 			claims = w.claims()

@@ -143,11 +143,11 @@ func (w *Witness) serveCheckpoint(rw http.ResponseWriter, r *http.Request) {
 // latestNote returns a log's latest cosigned head. A pledge has no cosignature, so one from before the start is made again.
 func (w *Witness) latestNote(ctx context.Context, log head.LogID) (note []byte, err error) {
 	w.mu.Lock()
-	recent, recalled, inherited := slices.Clone(w.recent[log]), w.recalled, w.inherited[log]
+	last, recalled, inherited := w.last[log], w.recalled, w.inherited[log]
 	w.mu.Unlock()
 	switch {
-	case len(recent) > 0:
-		return slices.Concat(recent[len(recent)-1].head.Bytes(), recent[len(recent)-1].line), nil
+	case last != nil:
+		return last, nil
 	case !recalled:
 		return nil, errNotRecalled
 	case !inherited:

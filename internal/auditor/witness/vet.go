@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"errors"
 	"net/http"
 	"strconv"
 
@@ -12,6 +13,9 @@ import (
 
 // vet makes sure that h extends the log's latest cosigned head, and is public.
 func (w *Witness) vet(r request, h head.Head) error {
+	if w.judge.SeeksBranch(h.Log()) {
+		return errors.New("this auditor is asking the others which branch they follow")
+	}
 	base, known := w.latest(h.LogID())
 	if !known {
 		return errLooseChain

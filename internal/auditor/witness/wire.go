@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"keelstone.example/treepollen/internal/machine/peer"
-	"keelstone.example/treepollen/internal/shared/entry"
 	"keelstone.example/treepollen/internal/shared/feed"
 )
 
@@ -38,7 +37,7 @@ func (w *Witness) serveCosignatures(_ context.Context, _ string, after int64) (B
 		after = 0 // From a life with another clock.
 	}
 	var newer []cosigned
-	for _, recent := range w.recent {
+	for _, recent := range w.offered {
 		for _, c := range recent {
 			if c.serial > after {
 				newer = append(newer, c)
@@ -51,7 +50,7 @@ func (w *Witness) serveCosignatures(_ context.Context, _ string, after int64) (B
 		newer, batch.Next = newer[:batchItems], newer[batchItems-1].serial
 	}
 	for _, c := range newer {
-		batch.Items = append(batch.Items, Cosignature{Key: entry.HeadKey(c.head), Line: c.line})
+		batch.Items = append(batch.Items, Cosignature{Key: c.key, Line: c.line})
 	}
 	return batch, nil
 }

@@ -9,6 +9,7 @@ import (
 	"keelstone.example/treepollen/head/headtest"
 	"keelstone.example/treepollen/internal/machine/host/hosttest"
 	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/shared/entry"
 )
 
 func TestTheCosignaturesOfThousandsOfLogsComeInPages(t *testing.T) {
@@ -16,11 +17,11 @@ func TestTheCosignaturesOfThousandsOfLogsComeInPages(t *testing.T) {
 	h := headtest.NewSigner("example.com/log").Head(head.Tree{N: 1})
 	name := fmt.Sprintf("%063d", 0)
 	line := head.NewCosigner(name, hosttest.Key(name)).Cosign(h, time.Now())
-	w := &Witness{recent: map[head.LogID][]cosigned{}}
+	w := &Witness{offered: map[head.LogID][]cosigned{}}
 	for i := range logs * keptPerLog {
 		log := head.LogID{byte(i % logs), byte(i % logs >> 8)}
 		w.serial++
-		w.recent[log] = append(w.recent[log], cosigned{h, line, w.serial})
+		w.offered[log] = append(w.offered[log], cosigned{entry.HeadKey(h), line, w.serial})
 	}
 	got := 0
 	for after := int64(0); after < w.serial; {

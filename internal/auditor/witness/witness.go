@@ -17,6 +17,9 @@ import (
 	"keelstone.example/treepollen/internal/auditor/judge"
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/shared/directory"
+	"keelstone.example/treepollen/internal/shared/entry"
+	"keelstone.example/treepollen/internal/shared/feed"
 	"keelstone.example/treepollen/internal/shared/pledge"
 )
 
@@ -26,6 +29,7 @@ const (
 	sizesCosigned  = 3
 	keptPerLog     = 8
 	examinedAtOnce = 4
+	maxWaiting     = 4096
 )
 
 // Witness is one auditor's cosigner.
@@ -40,6 +44,10 @@ type Witness struct {
 	// chains has each log's largest cosigned tree. After a restart there may be
 	// several, until they are shown to be on one branch.
 	chains map[head.LogID][]pledge.Claim
+	// unplaced has the recalled claims that the judge has not seen yet.
+	unplaced []pledge.Claim
+	// resumedUnder is the last directory whose mirrors were all given their pledges.
+	resumedUnder *directory.Directory
 	// pledged is when a quorum last took the chains, and zero if they have moved
 	// since. The keepers were those of the directory pledgedUnder.
 	pledged      time.Time
@@ -53,18 +61,21 @@ type Witness struct {
 	// examining bounds the work for calls that are refused.
 	examining chan struct{}
 
-	mu     sync.Mutex
-	recent map[head.LogID][]cosigned
-	serial int64
+	mu sync.Mutex
+	// last has each log's latest cosigned head, with the cosignature.
+	last map[head.LogID][]byte
+	// A cosignature is waiting until its head may become pollen: anyone can have a tag cosigned,
+	// and a log's url may lag far behind its witness calls. Relays get those that are offered.
+	waiting, offered map[head.LogID][]cosigned
+	serial           int64
 	// inherited has the logs that other lives have cosigned. It is complete once recalled is set.
 	inherited map[head.LogID]bool
 	recalled  bool
 }
 
 type cosigned struct {
-	head head.Head
-	line []byte
-	// serial is zero unless the head may become pollen. Anyone can have a tag cosigned.
+	key    feed.Key
+	line   []byte
 	serial int64
 }
 
@@ -74,26 +85,27 @@ func New(env host.Env, j *judge.Judge) *Witness {
 		env: env, judge: j, cosigner: head.NewCosigner(env.Self, env.Key), book: pledge.NewBook(env),
 		turn: make(chan struct{}, 1), chains: map[head.LogID][]pledge.Claim{},
 		examining: make(chan struct{}, examinedAtOnce), inherited: map[head.LogID]bool{},
-		recent: map[head.LogID][]cosigned{}, serial: clock.Now().UnixMicro(),
+		last: map[head.LogID][]byte{}, waiting: map[head.LogID][]cosigned{}, offered: map[head.LogID][]cosigned{},
+		serial: clock.Now().UnixMicro(),
 	}
+	j.Mirrors.ExpectPledges()
 	Cosignatures.Handle(env.Mux, w.serveCosignatures)
 	return w
 }
 
 // Run cosigns the newest public heads until ctx ends.
 func (w *Witness) Run(ctx context.Context) {
-	select {
-	case <-w.judge.Feed.Ready():
-	case <-ctx.Done():
-	}
+	defer w.book.Close()
+	w.recallEarly(ctx)
 	var tying sync.WaitGroup
 	defer tying.Wait()
 	tying.Go(func() { w.tieChains(ctx) })
 	for ctx.Err() == nil {
+		changed := w.env.Directory.Changed()
 		if err := w.inTurn(ctx, func() error { return w.cosignNewest(ctx) }); err != nil && ctx.Err() == nil {
 			w.env.Log.Debug("not cosigning", "err", err)
 		}
-		w.rest(ctx, 1)
+		w.rest(ctx, 1, changed)
 	}
 }
 
@@ -136,13 +148,19 @@ func (w *Witness) cosignNewest(ctx context.Context) error {
 func (w *Witness) offerAgain(h head.Head) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	recent := w.recent[h.LogID()]
-	at := slices.IndexFunc(recent, func(c cosigned) bool { return c.head.ID() == h.ID() })
-	if at >= 0 && recent[at].serial == 0 {
+	log, key := h.LogID(), entry.HeadKey(h)
+	if at := indexOf(w.waiting[log], key); at >= 0 {
+		c, offered := w.waiting[log][at], w.offered[log]
 		w.serial++
-		recent[at].serial = w.serial
+		c.serial = w.serial
+		w.offered[log] = append(offered[max(len(offered)+1-keptPerLog, 0):], c)
+		w.waiting[log] = slices.DeleteFunc(w.waiting[log], func(c cosigned) bool { return c.key == key || entry.SizeOf(c.key) < h.Size() })
 	}
-	return at >= 0
+	return indexOf(w.offered[log], key) >= 0
+}
+
+func indexOf(among []cosigned, key feed.Key) int {
+	return slices.IndexFunc(among, func(c cosigned) bool { return c.key == key })
 }
 
 // advance pledges and cosigns heads, and returns the last signature line. The
@@ -163,8 +181,12 @@ func (w *Witness) advance(ctx context.Context, after int64, heads ...head.Head) 
 	for _, h := range heads {
 		// Another process may have cosigned a larger head since then.
 		line = w.cosigner.Cosign(h, w.lastGoodAt)
-		recent := slices.DeleteFunc(w.recent[h.LogID()], func(c cosigned) bool { return c.head.ID() == h.ID() })
-		w.recent[h.LogID()] = append(recent[max(len(recent)+1-keptPerLog, 0):], cosigned{head: h, line: line})
+		log, key := h.LogID(), entry.HeadKey(h)
+		w.last[log] = slices.Concat(h.Bytes(), line)
+		if waiting := w.waiting[log]; indexOf(waiting, key) < 0 && indexOf(w.offered[log], key) < 0 {
+			room := min(max(h.Log().HeadsPerHour, keptPerLog), maxWaiting)
+			w.waiting[log] = append(waiting[max(len(waiting)+1-room, 0):], cosigned{key: key, line: line})
+		}
 	}
 	return line, nil
 }

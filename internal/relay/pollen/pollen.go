@@ -179,7 +179,7 @@ func (g *Gatherer) better(log head.LogID) (intake.Grain, bool) {
 	heldKey := entry.HeadKey(held)
 	for _, name := range slices.Sorted(maps.Keys(g.sources)) {
 		for _, c := range g.sources[name].lines[log] {
-			if held.IsZero() || entry.SizeOf(c.Key) > held.Size() || c.Key == heldKey && g.wantsAll() {
+			if held.IsZero() || entry.SizeOf(c.Key) >= held.Size() && (c.Key != heldKey || g.wantsAll()) {
 				lines[c.Key] = append(lines[c.Key], c.Line)
 			}
 		}
@@ -195,7 +195,7 @@ func (g *Gatherer) better(log head.LogID) (intake.Grain, bool) {
 			g.offered[log] = len(lines[key])
 			return intake.Grain{Head: held, Note: note, Proofs: grain.Proofs}, len(note) > len(grain.Note)
 		}
-		if h, ok := g.public.Common(key); ok {
+		if h, ok := g.public.Common(key); ok && succeeds(h, held) {
 			if note, met := g.cosigned(h, lines[key]); met {
 				g.offered[log] = len(lines[key])
 				return intake.Grain{Head: h, Note: note, Proofs: g.public.Proofs(h)}, true
@@ -203,6 +203,13 @@ func (g *Gatherer) better(log head.LogID) (intake.Grain, bool) {
 		}
 	}
 	return intake.Grain{}, false
+}
+
+// succeeds reports whether h is a larger tree than held, or the same one signed later.
+func succeeds(h, held head.Head) bool {
+	signed, _ := h.Timestamp()
+	heldSigned, _ := held.Timestamp()
+	return held.IsZero() || h.Size() > held.Size() || signed.After(heldSigned)
 }
 
 // cosigned appends to h just enough valid lines for the quorum, or all if the auditors are few.

@@ -75,7 +75,8 @@ func after(names []string, last string) string {
 
 // catchUp lets an auditor follow the others on the logs that it cannot follow itself.
 func (s *Set) catchUp(ctx context.Context) {
-	for source := ""; clock.Sleep(ctx, spreadPolls*s.timing().Poll); {
+	// A new directory may have a shorter poll.
+	for source := ""; clock.SleepOrWake(ctx, spreadPolls*s.timing().Poll, s.env.Directory.Changed()); {
 		behind := slices.DeleteFunc(s.all(), (*Mirror).isCurrent)
 		if names := s.otherAuditors(); len(names) > 0 && len(behind) > 0 {
 			source = after(names, source)
@@ -97,6 +98,9 @@ func (s *Set) ask(ctx context.Context, source string, mirrors []*Mirror, wait bo
 	request, open, room := FollowRequest{Wait: wait}, map[head.LogID]Position{}, maxWants
 	// In any order, so that every log's wants get their turn.
 	for _, i := range rand.Perm(len(mirrors)) {
+		if !mirrors[i].awaitPledge(ctx) {
+			return false, ctx.Err()
+		}
 		p := mirrors[i].position(trusted, room)
 		request.Positions, open[p.Log], room = append(request.Positions, p), p, room-len(p.Want)
 	}

@@ -67,6 +67,13 @@ func (m *Mirror) loadStall() {
 	}
 }
 
+// stallIsDue reports whether the stall is about to become withholding. The log gets a try then,
+// however long this node meant to pause.
+func (p *poller) stallIsDue() bool {
+	left := p.set.timing().Withholding - p.stall.Lasted
+	return p.stall.Failed && left >= 0 && left < time.Since(p.reported)+time.Second
+}
+
 // report records the outcome of a poll. polled is zero if no head came.
 func (p *poller) report(ctx context.Context, polled head.Head, err error) {
 	log, listed := p.log()

@@ -37,6 +37,8 @@ type Mirror struct {
 	polled chan head.Head
 	// These wake the goroutines of Run.
 	grew, hurried, unfilled clock.Signal
+	// resumed is closed once an auditor has looked for its pledge.
+	resumed chan struct{}
 	// strangers carries followers' tips that an auditor could not place.
 	strangers chan head.Tree
 	// intake counts the hashes that the log's growth makes this node store.

@@ -17,6 +17,8 @@ const (
 	maxBackoff = 5 * time.Minute
 	// slowPoll is how long a poll may take and still tell when the log had its size.
 	slowPoll = 20 * time.Second
+	// staleAge is a long silence of the log, or the age of a head that may come from a cache.
+	staleAge = 10 * time.Minute
 )
 
 var errDiverged = errors.New("the log serves a head that is not on the branch that this node follows")
@@ -54,6 +56,10 @@ type poller struct {
 	rejected head.Tree
 	// linked is when this process last had the tip at the log's head.
 	linked time.Time
+	// answered is when the log last served a head.
+	answered time.Time
+	// untried is the mark of an answer that came after a long silence, until a later one shows whether it was stale.
+	untried mark
 	// reported is when the last poll ended.
 	reported time.Time
 }
@@ -63,7 +69,7 @@ type poller struct {
 func (m *Mirror) Hurry() { m.hurried.Raise() }
 
 func (p *poller) run(ctx context.Context) {
-	for hurried := false; ctx.Err() == nil; {
+	for hurried := false; p.awaitPledge(ctx); {
 		changed := p.set.env.Directory.Changed()
 		log, listed := p.log()
 		if !listed || !p.set.polls(log) {
@@ -114,8 +120,7 @@ func (p *poller) poll(ctx context.Context, log *head.Log) {
 	p.mu.Lock()
 	// After a pause of this process, the head would date the sizes since then too late.
 	if time.Since(began) < slowPoll {
-		p.timeline.notePoll(polled.Size())
-		p.save()
+		p.date(log, polled)
 	}
 	size, behind := p.branch.size(), p.branch.tip.IsZero() || polled.Size() > p.branch.size()
 	// A tip that was adopted, or whose tiles were damaged, needs its edge even if the log stands still.
@@ -125,7 +130,7 @@ func (p *poller) poll(ctx context.Context, log *head.Log) {
 	if bare && p.hashes.left() == 0 {
 		p.hashes.note(p.openTip(ctx, log, polled) != nil)
 	}
-	if behind && p.hashes.left() == 0 {
+	if behind && (p.hashes.left() == 0 || p.stallIsDue()) {
 		p.unlinked = p.follow(source.Urgent(ctx), log, polled)
 		p.hashes.note(unserved(p.unlinked) && !source.IsThrottled(p.unlinked) && p.reached() == size)
 	}
@@ -139,6 +144,27 @@ func (p *poller) poll(ctx context.Context, log *head.Log) {
 	case p.polled <- polled:
 	default:
 	}
+}
+
+// date puts a polled head on the timeline. A stale answer does harm only if it is the first for
+// long: the log's past would seem to have been signed since. It needs the lock.
+func (p *poller) date(log *head.Log, polled head.Head) {
+	isFirst := time.Since(p.answered) > staleAge+2*p.set.interval(log)
+	if signed, dated := polled.Timestamp(); dated && !isFirst && polled.Size() == p.untried.size && clock.Now().Sub(signed) > staleAge {
+		p.answered = time.Now() // The cache may still be stale.
+		return
+	}
+	if !isFirst && p.untried != (mark{}) && polled.Size()-p.untried.size > int64(log.HeadsPerHour) {
+		p.timeline.retract(p.untried)
+	}
+	p.answered, p.untried = time.Now(), mark{}
+	if isFirst && polled.Size() < p.branch.size() {
+		return
+	}
+	if noted := p.timeline.notePoll(polled.Size()); isFirst {
+		p.untried = noted
+	}
+	p.save()
 }
 
 func (m *Mirror) reached() int64 {

@@ -46,8 +46,9 @@ type Set struct {
 	// changes wakes the calls that wait for news.
 	changes broadcast
 	// gapped and begun wake the goroutines of Run.
-	gapped, begun clock.Signal
-	ranges        atomic.Pointer[string]
+	gapped, begun  clock.Signal
+	ranges         atomic.Pointer[string]
+	expectsPledges atomic.Bool
 
 	mu      sync.RWMutex
 	mirrors map[head.LogID]*Mirror
@@ -119,6 +120,7 @@ func (s *Set) open(log *head.Log, logs *head.Logs) *Mirror {
 		grew:      clock.NewSignal(),
 		hurried:   clock.NewSignal(),
 		unfilled:  clock.NewSignal(),
+		resumed:   make(chan struct{}),
 		strangers: make(chan head.Tree, 1),
 		intake:    rate.NewLimiter(intakeRate, intakeBurst),
 		tips:      new(agedTips),

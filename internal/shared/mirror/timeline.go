@@ -57,12 +57,32 @@ func (t *timeline) scan(size int64, visit func(key []byte, block []mark) bool) {
 
 // notePoll records that the log has just served a head of size. Only polls can
 // date a size: a tip that came from another node may be of any age.
-func (t *timeline) notePoll(size int64) {
+func (t *timeline) notePoll(size int64) mark {
+	noted := mark{size, clock.Now().UnixMilli()}
 	// A size that the log no longer shows must not hold up the real ones.
 	t.unreached = slices.DeleteFunc(t.unreached, func(m mark) bool { return m.size > size })
 	if n := len(t.unreached); n == 0 || n < marksPerBlock && t.unreached[n-1].size < size {
-		t.unreached = append(t.unreached, mark{size, clock.Now().UnixMilli()})
+		t.unreached = append(t.unreached, noted)
 	}
+	return noted
+}
+
+// retract takes back the last mark, if it is that one.
+func (t *timeline) retract(wrong mark) {
+	t.unreached = slices.DeleteFunc(t.unreached, func(m mark) bool { return m == wrong })
+	n := len(t.last)
+	if n == 0 || t.last[n-1] != wrong {
+		return
+	}
+	var batch kv.Batch
+	if n == 1 {
+		batch.Delete(t.key(wrong.size))
+	} else {
+		batch.Set(t.key(t.last[0].size), encodeMarks(t.last[:n-1]))
+	}
+	t.shelf.store.Write(&batch)
+	t.first = mark{}
+	t.load()
 }
 
 // reach stores the marks of the polled sizes up to the tip.

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/host"
@@ -32,6 +33,8 @@ var ErrTooFewKeepers = errors.New("too few of the auditor's peers answer")
 type Book struct {
 	env    host.Env
 	public ed25519.PublicKey
+	// closed ends the calls that have outlived their readers.
+	closed chan struct{}
 	// last has the marks of this life's last pledge.
 	last Pledge
 
@@ -51,10 +54,13 @@ func NewBook(env host.Env) *Book {
 	var life [8]byte
 	_, _ = rand.Read(life[:]) // It never fails.
 	return &Book{
-		env: env, public: ed25519.PublicKey(env.Key[ed25519.SeedSize:]),
+		env: env, closed: make(chan struct{}), public: ed25519.PublicKey(env.Key[ed25519.SeedSize:]),
 		last: Pledge{Mark: Mark{Life: binary.BigEndian.Uint64(life[:])}}, search: &search{},
 	}
 }
+
+// Close ends the calls that are still under way.
+func (b *Book) Close() { close(b.closed) }
 
 func keepersOf(d *directory.Directory, auditor string) (names []string) {
 	auditors, relays := d.After(auditor, directory.Auditor), d.After(auditor, directory.Relay)
@@ -76,14 +82,25 @@ type answer[Reply any] struct {
 // so that slow keepers get the pledge too.
 func callAll[Request, Reply any](ctx context.Context, b *Book, keepers []string, method peer.Method[Request, Reply], request Request) <-chan answer[Reply] {
 	answers := make(chan answer[Reply], len(keepers))
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), callLimit)
+	var calling sync.WaitGroup
 	for _, keeper := range keepers {
-		go func() {
-			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), callLimit)
-			defer cancel()
+		calling.Go(func() {
 			reply, err := method.Call(ctx, b.env.Net, keeper, request)
 			answers <- answer[Reply]{keeper, reply, err}
-		}()
+		})
 	}
+	go func() {
+		defer cancel()
+		calling.Wait()
+	}()
+	go func() {
+		select {
+		case <-b.closed:
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
 	return answers
 }
 

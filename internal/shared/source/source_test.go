@@ -269,3 +269,14 @@ func FuzzAnswers(f *testing.F) {
 		})
 	})
 }
+
+func TestAPartialTilesAddressMayGiveTheFullTile(t *testing.T) {
+	log := newLog(simlog.Tiles, 1000)
+	s, _ := connect(t, log, front(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasPrefix(r.URL.Path, "/tile/0/") {
+			r.URL.Path, _, _ = strings.Cut(r.URL.Path, ".p/")
+		}
+		log.ServeHTTP(w, r)
+	}))
+	wantLink(t, s, log, log.Tree(7), 300)
+}

@@ -162,7 +162,8 @@ func (s *Source) fetchAnyWidth(ctx context.Context, tile tlog.Tile) (data []byte
 		version := tile
 		version.W = width
 		err := s.server.getHashes(ctx, s.tilePath(version), 2*TileWidth*tlog.HashSize, func(body []byte) error {
-			if len(body) != width*tlog.HashSize {
+			// Some servers answer at a partial tile's address with the tile as it is now.
+			if len(body) < width*tlog.HashSize || len(body) > TileWidth*tlog.HashSize || len(body)%tlog.HashSize != 0 {
 				return fmt.Errorf("the tile has %d bytes, not %d", len(body), width*tlog.HashSize)
 			}
 			data = body[:tile.W*tlog.HashSize]

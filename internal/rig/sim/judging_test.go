@@ -1,0 +1,222 @@
+package sim_test
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/rig/sim"
+	"keelstone.example/treepollen/internal/rig/simlog"
+	"keelstone.example/treepollen/internal/shared/api"
+	"keelstone.example/treepollen/internal/shared/directory"
+)
+
+// cosign has an auditor witness a size of a branch, and answers a 409 as a log does.
+func (w *world) cosign(auditor string, branch *simlog.Branch, size int64) bool {
+	var old int64
+	for range 2 {
+		body := fmt.Appendf(nil, "old %d\n", old)
+		for _, hash := range branch.Proof(old, size) {
+			body = fmt.Appendln(body, hash)
+		}
+		answer := w.Request(auditor, http.MethodPost, "/add-checkpoint", fmt.Appendf(body, "\n%s", branch.Sign(size).Note))
+		if _, _ = fmt.Sscan(answer.Body.String(), &old); answer.Code != http.StatusConflict || old > size {
+			return answer.Code == http.StatusOK
+		}
+	}
+	return false
+}
+
+func (w *world) mustCosign(auditor string, branch *simlog.Branch, size int64) {
+	w.t.Helper()
+	if !w.cosign(auditor, branch, size) {
+		w.t.Fatalf("%s does not cosign size %d", auditor, size)
+	}
+}
+
+func (w *world) pollenOfFirstLog(relay string) head.Head {
+	grain, _ := w.Node(relay).Relay.Pollen().Of(w.Directory().Logs().All()[0].ID())
+	return grain.Head
+}
+
+func TestAnAuditorOnAnEmptyDiskTakesNoClientsHeadForItsBranch(t *testing.T) {
+	for name, hasPledged := range map[string]bool{"a lost disk": true, "a new auditor": false} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 1000})
+				w := newWorld(t, 3, 6, directory.Timing{}, sim.Log{Log: log, NoURL: true})
+				subject := w.auditors[5]
+				for _, name := range w.all {
+					if w.Boot(name); name == subject && !hasPledged {
+						w.Crash(name)
+					}
+				}
+				w.Traffic(w.relays, 60)
+				time.Sleep(30 * time.Second)
+				for size := int64(1000); size <= 1300; size += 100 {
+					w.mustCosign(w.auditors[0], log.Branch, size)
+				}
+				fork := log.Fork("victim", 700).Sign(777)
+				w.mustGive(w.relays[0], fork)
+				w.mustGive(w.relays[0], log.Sign(777))
+				time.Sleep(10 * time.Second)
+				w.wipe(subject)
+				w.Within(30*time.Second, "the auditor has the verdicts of the others", func() bool {
+					if w.Verdict(subject, w.Open(fork.Note)) == api.Consistent {
+						t.Fatal("the fork is consistent")
+					}
+					return w.Verdict(subject, w.Open(log.Sign(1000).Note)) == api.Consistent && w.logStatus(subject).Size == 1300
+				})
+				w.mustCosign(subject, log.Branch, 1400)
+			})
+		})
+	}
+}
+
+func TestALieAtTheFirstPollAfterALostDiskIsTheFork(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 1000})
+		w := newWorld(t, 3, 3, directory.Timing{}, sim.Log{Log: log})
+		w.BootAll()
+		time.Sleep(5 * time.Second)
+		cosigned, view := w.Open(log.Head().Note), log.Fork("view", 900).Lead(50)
+		log.Show(view, w.auditors[0])
+		w.wipe(w.auditors[0])
+		w.exposed(30*time.Second, view.Head())
+		time.Sleep(5 * time.Second)
+		if own, lie := w.Verdict(w.auditors[0], cosigned), w.Verdict(w.auditors[0], w.Open(view.Head().Note)); own != api.Consistent || lie != api.Conflicting {
+			t.Errorf("the head that it cosigned is %q, and the lie %q", own, lie)
+		}
+	})
+}
+
+// frontOf gives one auditor a front.
+func (w *world) frontOf(auditor string, f front) *world {
+	w.Prepare = func(env *host.Env) {
+		if env.Self == auditor {
+			env.LogClient.Transport = fronted{f, env.LogClient.Transport}
+		}
+	}
+	return w
+}
+
+func TestAHomeThatCannotReachTheLogHidesNoForkAndGetsNoLogBlamed(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, log := oldWorld(t, 3, 3, simlog.Tiles)
+		w.Amend(func(spec *directory.Spec) { spec.Timing.Withholding = time.Minute })
+		w.frontOf(w.auditors[0], refusing(http.StatusForbidden, "", func(*http.Request) bool { return true })()).startBusy()
+		time.Sleep(15 * time.Second)
+		var forks []simlog.Head
+		for i := range int64(20) {
+			forks = append(forks, oldFork(log, 100_001+i*10_007))
+			w.mustGive(w.relays[0], forks[i])
+			w.mustGive(w.relays[0], signOld(log.Branch, 1_000_001+i*10_007))
+		}
+		time.Sleep(30 * time.Second)
+		for _, fork := range forks {
+			w.exposed(0, fork)
+		}
+		w.everyAuditor(0, "has a verdict on each head", func(name string) bool { return w.logStatus(name).Unresolved == 0 })
+		w.notReported(time.Minute)
+	})
+}
+
+func TestPollenFollowsACheckpointThatLagsBehindTheWitnessCalls(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		const lag = 40
+		log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 100})
+		w := newWorld(t, 3, 3, directory.Timing{}, sim.Log{Log: log, HeadsPerHour: 36000})
+		// The log serves the tiles of heads that its checkpoint has not reached.
+		var served atomic.Int64
+		served.Store(100)
+		w.behind(func() front { return servingHead(func() []byte { return log.Sign(served.Load()).Note }) }).BootAll()
+		for range 2 * lag {
+			size := log.Grow(1).Size
+			for _, auditor := range w.auditors {
+				w.mustCosign(auditor, log.Branch, size)
+			}
+			served.Store(max(size-lag, 100))
+			time.Sleep(250 * time.Millisecond)
+		}
+		w.Within(10*time.Second, "the pollen is the head that the log serves", func() bool { return w.pollenOfFirstLog(w.relays[0]).Size() == served.Load() })
+	})
+}
+
+// servingHead answers polls with the given checkpoint, unless that is nil.
+func servingHead(note func() []byte) front {
+	return func(r *http.Request) *http.Response {
+		if !strings.HasSuffix(r.URL.Path, "/checkpoint") {
+			return nil
+		}
+		body := note()
+		if body == nil {
+			return nil
+		}
+		return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(bytes.NewReader(body))}
+	}
+}
+
+func TestThePollenOfAnIdleCTLogIsRenewed(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		log := simlog.New(simlog.Config{Origin: "example.com/log", API: simlog.StaticCT, Size: 100})
+		w := newWorld(t, 3, 3, directory.Timing{}, sim.Log{Log: log})
+		var served atomic.Pointer[simlog.Head]
+		served.Store(new(log.SignAt(100, time.Now().Add(-13*day))))
+		w.behind(func() front { return servingHead(func() []byte { return served.Load().Note }) }).BootAll()
+		for range 2 {
+			w.Within(20*time.Second, "the pollen is the head that the log serves", sim.Every(w.relays, func(name string) bool {
+				return w.pollenOfFirstLog(name).ID() == w.Open(served.Load().Note).ID()
+			}))
+			served.Store(new(log.SignAt(100, time.Now())))
+		}
+	})
+}
+
+func TestAStaleFirstAnswerDatesNoHead(t *testing.T) {
+	for name, c := range map[string]struct {
+		api   simlog.API
+		polls int64
+	}{"once": {simlog.Tiles, 1}, "for a while, with its signed time": {simlog.StaticCT, 5}} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				const interval = 10 * time.Minute
+				log := simlog.New(simlog.Config{Origin: "example.com/log", API: c.api, Size: 1e6, Rate: 0.02, Interval: interval})
+				w := newWorld(t, 3, 1, directory.Timing{}, sim.Log{Log: log})
+				var polls atomic.Int64
+				w.frontOf(w.auditors[0], servingHead(func() []byte {
+					if polls.Add(1) > c.polls {
+						return nil
+					}
+					return log.HeadAt(time.Now().Add(-201 * interval)).Note
+				})).startBusy()
+				time.Sleep(20 * time.Second)
+				var history []head.Head
+				for i := range 200 {
+					history = append(history, w.Open(log.HeadAt(time.Now().Add(-time.Duration(i)*interval)).Note))
+				}
+				w.giveAll(w.relays[0], history)
+				w.notReported(30 * time.Second)
+			})
+		})
+	}
+}
+
+func TestTilesThatComeBackInTimeAreNotWithheld(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 1000})
+		w := newWorld(t, 3, 1, directory.Timing{Withholding: 110 * time.Second}, sim.Log{Log: log})
+		w.BootAll()
+		log.Set(simlog.Withhold)
+		log.Grow(1000)
+		w.notReported(104 * time.Second)
+		log.Set()
+		w.notReported(40 * time.Second)
+	})
+}

@@ -1,0 +1,72 @@
+package mirror
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"keelstone.example/treepollen/head"
+)
+
+// inheritLimit is how long Inherit waits for one auditor.
+const inheritLimit = 2 * time.Second
+
+// An auditor never changes branch, so one that has lost its disk must not take the first that it
+// is shown. Its mirrors wait until it has looked for the heads that it cosigned.
+
+// ExpectPledges makes each mirror without a tip wait for Resume. Call it before Run.
+func (s *Set) ExpectPledges() { s.expectsPledges.Store(true) }
+
+// AwaitsPledge reports whether the mirror waits for Resume.
+func (m *Mirror) AwaitsPledge() bool {
+	select {
+	case <-m.resumed:
+		return false
+	default:
+		_, begun := m.Tip()
+		return !begun && m.set.expectsPledges.Load()
+	}
+}
+
+// Resume ends the wait. The branch begins at the pledged head, unless that is zero. Call it only while AwaitsPledge.
+func (m *Mirror) Resume(pledged head.Head) {
+	m.Adopt(pledged)
+	close(m.resumed)
+}
+
+// awaitPledge reports whether ctx is still alive.
+func (m *Mirror) awaitPledge(ctx context.Context) bool {
+	if m.AwaitsPledge() {
+		select {
+		case <-m.resumed:
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err() == nil
+}
+
+// Inherit begins the mirrors that have no pledge either at the tips of other auditors. It reports
+// whether one of those has answered, if there are any.
+func (s *Set) Inherit(ctx context.Context, auditors []string, mirrors []*Mirror) bool {
+	for _, m := range mirrors {
+		m.awaitPledge(ctx)
+	}
+	answered := make([]bool, len(auditors))
+	var asking sync.WaitGroup
+	for i, name := range auditors {
+		asking.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, inheritLimit)
+			defer cancel()
+			var err error
+			// One reply may not have room for every log.
+			for left, moved := slices.Clone(mirrors), true; moved && err == nil; {
+				left = slices.DeleteFunc(left, func(m *Mirror) bool { return !m.view.Load().shown.IsZero() })
+				moved, err = s.ask(ctx, name, left, false)
+			}
+			answered[i] = err == nil
+		})
+	}
+	asking.Wait()
+	return ctx.Err() == nil && (len(auditors) == 0 || slices.Contains(answered, true))
+}
