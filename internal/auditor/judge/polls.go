@@ -27,6 +27,10 @@ func (j *Judge) Polled(h head.Head) {
 		if !j.holdsTree(h) {
 			j.publish(feed.Unresolved, now(h))
 		}
+	case j.IsOutdated(h):
+		p := now(h)
+		p.Polled = true
+		j.announce(feed.Main, p)
 	case !j.isNewlyPolled(h): // A log may sign a frozen tree anew for every poll.
 	case !j.isOver(h.Log(), 0) || j.longUncovered(h):
 		p := j.bridged(h)

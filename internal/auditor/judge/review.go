@@ -121,11 +121,28 @@ func (j *Judge) ask(ctx context.Context, key feed.Key) error {
 	}
 	j.decide([]head.Head{h})
 	if _, pinned := j.Opponent(key); j.IsOpen(key) && !pinned && !source.IsThrottled(err) {
+		j.linkFromBelow(ctx, m, h)
 		for _, other := range j.neighbours(h) {
 			j.compare(ctx, m, h, other)
 		}
 	}
 	return err
+}
+
+// linkFromBelow asks for the link to h from the nearest round size whose root the mirror has. A log
+// that has gone back has no hashes of the tip any more, but may have those of h.
+func (j *Judge) linkFromBelow(ctx context.Context, m *mirror.Mirror, h head.Head) {
+	if tip, _ := m.Tip(); h.Size() >= tip.Size() {
+		return
+	}
+	for size := h.Size() & (h.Size() - 1); size > 0; size &= size - 1 {
+		if root, known := m.RootAt(size); known {
+			if link, err := m.AskBetween(ctx, head.Tree{N: size, Hash: root}, h); err == nil {
+				j.UseLink(link, false)
+			}
+			return
+		}
+	}
 }
 
 // neighbours picks a few public heads to compare h with: the next smaller, the next larger, and

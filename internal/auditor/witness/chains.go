@@ -58,7 +58,7 @@ func (w *Witness) inTurn(ctx context.Context, work func() error) error {
 	return work()
 }
 
-// resumeMirrors begins each mirror that has no branch at the head that this auditor has cosigned, if any.
+// resumeMirrors gives each mirror that waits the head that this auditor has cosigned, if any.
 func (w *Witness) resumeMirrors() {
 	d := w.env.Directory.Get()
 	if d == w.resumedUnder {

@@ -2,6 +2,7 @@ package sim_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -12,6 +13,7 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/api"
@@ -219,4 +221,158 @@ func TestTilesThatComeBackInTimeAreNotWithheld(t *testing.T) {
 		log.Set()
 		w.notReported(40 * time.Second)
 	})
+}
+
+func TestALieAtTheFirstPollAfterARestoreIsTheFork(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 1000})
+		w := newWorld(t, 3, 3, directory.Timing{}, sim.Log{Log: log})
+		w.BootAll()
+		backup := w.Disk(w.auditors[0]).CrashImage()
+		cosigned, view := w.Open(log.Grow(500).Note), log.Fork("view", 1200).Lead(50)
+		time.Sleep(10 * time.Second)
+		log.Show(view, w.auditors[0])
+		w.SetDisk(w.auditors[0], backup)
+		w.Boot(w.auditors[0])
+		w.exposed(30*time.Second, view.Head())
+		time.Sleep(15 * time.Second)
+		if own, lie := w.Verdict(w.auditors[0], cosigned), w.Verdict(w.auditors[0], w.Open(view.Head().Note)); own != api.Consistent || lie != api.Conflicting {
+			t.Errorf("the head that it cosigned is %q, and the lie %q", own, lie)
+		}
+	})
+}
+
+func TestALogThatGoesBackOnAnotherBranchIsProvenToHaveForked(t *testing.T) {
+	for _, kind := range []simlog.API{simlog.Tiles, simlog.RFC6962} {
+		t.Run(string(kind), func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				log := simlog.New(simlog.Config{Origin: "example.com/log", API: kind, Size: 2000})
+				w := newWorld(t, 3, 3, directory.Timing{}, sim.Log{Log: log})
+				w.BootAll()
+				log.Grow(10)
+				time.Sleep(5 * time.Second)
+				back := log.Fork("back", 900).Lead(-510)
+				log.Show(back)
+				w.exposed(30*time.Second, back.Head())
+			})
+		})
+	}
+}
+
+func TestTwoHeadsAboveABranchThatStandsStillAreProvenToConflict(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 2000})
+		w := newWorld(t, 3, 3, directory.Timing{}, sim.Log{Log: log})
+		w.behind(func() front { return servingHead(func() []byte { return log.Sign(1000).Note }) }).startBusy()
+		fork := log.Fork("victim", 1200).Sign(1500)
+		w.mustGive(w.relays[0], fork)
+		w.mustGive(w.relays[0], log.Sign(1600))
+		w.exposed(30*time.Second, fork)
+	})
+}
+
+func TestHeadsOfTheLargestSizesStopNoAuditor(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, log := oldWorld(t, 3, 3, simlog.Tiles)
+		w.startBusy()
+		w.mustGive(w.relays[0], log.SignRoot(1<<62-1, simlog.Hash{1}, time.Now()))
+		body := fmt.Appendf(nil, "old %d\n\n%s", firstSize, log.SignRoot(1<<62, simlog.Hash{1}, time.Now()).Note)
+		if got := w.Request(w.auditors[0], http.MethodPost, "/add-checkpoint", body).Code; got != http.StatusBadRequest {
+			t.Errorf("size 2^62 got %d", got)
+		}
+		time.Sleep(time.Minute) // The simulated clock stands still while anything spins.
+		fork := oldFork(log, 777_777)
+		w.mustGive(w.relays[0], fork)
+		w.exposed(10*time.Second, fork)
+	})
+}
+
+func TestReplaysOfFoldedHeadsCountOnce(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 1000})
+		w := newWorld(t, 3, 3, directory.Timing{Window: 10 * time.Second}, sim.Log{Log: log}).startBusy()
+		time.Sleep(5 * time.Second)
+		var heads []head.Head
+		for range 50 {
+			heads = append(heads, w.Open(log.Grow(1).Note))
+		}
+		log.Grow(100)
+		for i := range 4 {
+			w.notReported(25 * time.Second)
+			if w.Verdict(w.auditors[0], heads[0]) != "" {
+				t.Fatal("the heads are not folded")
+			}
+			w.giveAll(w.relays[i%3], heads)
+		}
+		if w.notReported(5 * time.Second); w.logStatus(w.auditors[0]).HeadsLastHour < len(heads) {
+			t.Error("the heads were not counted at all")
+		}
+	})
+}
+
+func TestAReportOfTaggingOutlivesALostDisk(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		log := taggingLog(simlog.Tiles)
+		g := newTagger(watching(t, 3, log), log, simlog.TagExtension)
+		g.giveAll(g.relays[0], g.many(2*defaultBudget))
+		g.everyAuditor(10*time.Second, "shows the rate", g.showsRate)
+		g.wipe(g.auditors[0])
+		g.Within(time.Minute, "the auditor is ready", func() bool { return g.Status(g.auditors[0]).Ready })
+		g.everyAuditor(0, "shows the rate", g.showsRate)
+	})
+}
+
+func TestPollenComesBackWhenALogSignsItsStandingTreeWithANewKey(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		const origin = "example.com/log"
+		before := simlog.New(simlog.Config{Origin: origin, Size: 1000, KeyOf: "example.com/old-key"})
+		after := simlog.New(simlog.Config{Origin: origin, Size: 1000})
+		var signer atomic.Pointer[simlog.Log]
+		signer.Store(before)
+		w := newWorld(t, 3, 3, directory.Timing{}, sim.Log{Log: before})
+		w.behind(func() front { return servingHead(func() []byte { return signer.Load().Head().Note }) }).BootAll()
+		hasPollen := sim.Every(w.relays, func(name string) bool {
+			h := w.pollenOfFirstLog(name)
+			_, err := w.Directory().Logs().Open(h.Bytes())
+			return err == nil && w.logStatus(name).Size == 1000
+		})
+		w.Within(10*time.Second, "there is pollen", hasPollen)
+		signer.Store(after)
+		d := w.Amend(func(spec *directory.Spec) { spec.Logs[0].Key = after.Key() })
+		for _, name := range w.all {
+			_ = w.Node(name).Env.Directory.Offer(d.Bytes()) // Another node may have been faster.
+		}
+		w.Within(20*time.Second, "there is pollen under the new key", hasPollen)
+		w.wipe(w.relays[0])
+		w.Within(20*time.Second, "also at a new relay", hasPollen)
+	})
+}
+
+// The calls have no signed time, and anyone can replay a log's past as the same calls.
+func TestTooManyWitnessCallsGetALogWithoutAURLReported(t *testing.T) {
+	for name, timestamped := range map[string]bool{"with signed times": true, "without": false} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 1000, Timestamped: timestamped})
+				w := newWorld(t, 3, 1, directory.Timing{}, sim.Log{Log: log, NoURL: true})
+				w.BootAll()
+				for range 2 * defaultBudget {
+					w.mustCosign(w.auditors[0], log.Branch, log.Grow(1).Size)
+				}
+				time.Sleep(10 * time.Second)
+				if stored := len(w.public(w.relays[0])); stored > defaultBudget+1 {
+					t.Errorf("a relay stores %d of its heads", stored)
+				}
+				var symptom error
+				if !w.logStatus(w.auditors[0]).OverBudget {
+					symptom = errors.New("the log is not reported")
+				}
+				if !timestamped {
+					knownbug.Expect(t, "K30", symptom)
+				} else if symptom != nil {
+					t.Error(symptom)
+				}
+			})
+		})
+	}
 }

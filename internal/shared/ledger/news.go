@@ -112,6 +112,7 @@ func (l *Ledger) keep(news News) {
 
 // KeepHeads stores public heads, durably, and says which were new.
 func (l *Ledger) KeepHeads(heads []Public) (isNew []bool) {
+	l.makeWayForRekeyed(heads)
 	additions, isNew := make([]feed.Addition, len(heads)), make([]bool, len(heads))
 	for i, p := range heads {
 		p.Polled = false

@@ -9,13 +9,17 @@ import (
 	"keelstone.example/treepollen/head"
 )
 
-// inheritLimit is how long Inherit waits for one auditor.
-const inheritLimit = 2 * time.Second
+const (
+	// inheritLimit is how long Inherit waits for one auditor.
+	inheritLimit = 2 * time.Second
+	// pledgeWait is how long the first poll waits if the mirror has a tip.
+	pledgeWait = 3 * time.Second
+)
 
-// An auditor never changes branch, so one that has lost its disk must not take the first that it
+// An auditor never changes branch, so one on an empty or old disk must not take the first that it
 // is shown. Its mirrors wait until it has looked for the heads that it cosigned.
 
-// ExpectPledges makes each mirror without a tip wait for Resume. Call it before Run.
+// ExpectPledges makes each mirror wait for Resume. Call it before Run.
 func (s *Set) ExpectPledges() { s.expectsPledges.Store(true) }
 
 // AwaitsPledge reports whether the mirror waits for Resume.
@@ -24,20 +28,22 @@ func (m *Mirror) AwaitsPledge() bool {
 	case <-m.resumed:
 		return false
 	default:
-		_, begun := m.Tip()
-		return !begun && m.set.expectsPledges.Load()
+		return m.set.expectsPledges.Load()
 	}
 }
 
-// Resume ends the wait. The branch begins at the pledged head, unless that is zero. Call it only while AwaitsPledge.
+// Resume ends the wait. The branch begins at the pledged head or goes through it, unless that is zero.
+// Call it only while AwaitsPledge.
 func (m *Mirror) Resume(pledged head.Head) {
-	m.Adopt(pledged)
+	if !pledged.IsZero() && !m.Adopt(pledged) {
+		m.pledged.Store(&pledged)
+	}
 	close(m.resumed)
 }
 
-// awaitPledge reports whether ctx is still alive.
+// awaitPledge holds back a mirror without a tip. It reports whether ctx is still alive.
 func (m *Mirror) awaitPledge(ctx context.Context) bool {
-	if m.AwaitsPledge() {
+	if _, begun := m.Tip(); !begun && m.AwaitsPledge() {
 		select {
 		case <-m.resumed:
 		case <-ctx.Done():

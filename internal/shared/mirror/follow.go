@@ -123,9 +123,9 @@ func (s *Set) ask(ctx context.Context, source string, mirrors []*Mirror, wait bo
 		tip, err := s.env.Directory.Get().Logs().Open(news.Tip)
 		if head.IsForged(err) {
 			s.env.Bans.Forged(source)
-		}
-		if err != nil {
 			return false, err
+		} else if err != nil { // Its key may have left the directory, which must not hold up other logs.
+			continue
 		}
 		asked, ok := open[tip.LogID()]
 		m := s.Of(tip.LogID())

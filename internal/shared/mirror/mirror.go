@@ -39,6 +39,8 @@ type Mirror struct {
 	grew, hurried, unfilled clock.Signal
 	// resumed is closed once an auditor has looked for its pledge.
 	resumed chan struct{}
+	// pledged is that head, until the poller has gone by it.
+	pledged atomic.Pointer[head.Head]
 	// strangers carries followers' tips that an auditor could not place.
 	strangers chan head.Tree
 	// intake counts the hashes that the log's growth makes this node store.

@@ -69,6 +69,9 @@ type poller struct {
 func (m *Mirror) Hurry() { m.hurried.Raise() }
 
 func (p *poller) run(ctx context.Context) {
+	if p.AwaitsPledge() {
+		clock.SleepOrWake(ctx, pledgeWait, p.resumed)
+	}
 	for hurried := false; p.awaitPledge(ctx); {
 		changed := p.set.env.Directory.Changed()
 		log, listed := p.log()
@@ -122,6 +125,7 @@ func (p *poller) poll(ctx context.Context, log *head.Log) {
 	if time.Since(began) < slowPoll {
 		p.date(log, polled)
 	}
+	p.renewTip(polled)
 	size, behind := p.branch.size(), p.branch.tip.IsZero() || polled.Size() > p.branch.size()
 	// A tip that was adopted, or whose tiles were damaged, needs its edge even if the log stands still.
 	bare := source.HasTiles(log) && !behind && polled.Tree() == p.branch.tip.Tree() && p.branch.frontier() < size
@@ -167,6 +171,17 @@ func (p *poller) date(log *head.Log, polled head.Head) {
 	p.save()
 }
 
+// renewTip replaces a tip from an earlier directory, whose key may have left, by a head of the same tree. It needs the lock.
+func (p *poller) renewTip(polled head.Head) {
+	tip := p.branch.tip
+	if tip.IsZero() || tip.Log() == polled.Log() || tip.Tree() != polled.Tree() || p.hidden() {
+		return
+	}
+	p.branch.tip, p.shown = polled, polled
+	p.save()
+	p.publish()
+}
+
 func (m *Mirror) reached() int64 {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -189,6 +204,13 @@ func (p *poller) openTip(ctx context.Context, log *head.Log, tip head.Head) erro
 
 // follow moves the tip to polled, or else as far as the log has hashes for.
 func (p *poller) follow(ctx context.Context, log *head.Log, polled head.Head) error {
+	// An old disk must not go past what this auditor has cosigned since, on another branch.
+	if pledged := p.pledged.Load(); pledged != nil {
+		if err := p.advance(ctx, log, *pledged); unserved(err) {
+			return err
+		}
+		p.pledged.Store(nil)
+	}
 	if !p.early.IsZero() && p.early.Tree() != polled.Tree() {
 		if !unserved(p.advance(ctx, log, p.early)) || time.Since(p.earlySince) >= p.set.timing().Grace {
 			p.early = head.Head{}
