@@ -2,6 +2,7 @@ package witness_test
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -11,6 +12,7 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/bubble"
+	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
@@ -219,5 +221,26 @@ func TestNoSmallerTreeIsCosignedAfterAnotherProcessHasPledgedALargerOne(t *testi
 		if call(n, subject, log.Branch, 1000, 1000) == http.StatusOK {
 			t.Error("cosigned size 1000 after size 2000")
 		}
+	})
+}
+
+// To the auditor this looks like its first start, with one keeper down.
+func TestAPledgeBindsThoughItsLastCopyIsOutOfReach(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		n, log := cosignedWorld(t, 5, false)
+		fork := mislead(log)
+		n.Crash("relay-4")
+		for _, name := range []string{"relay-0", "relay-1", "relay-2", "relay-3"} {
+			n.SetDisk(name, kv.NewMemory())
+			n.Boot(name)
+		}
+		n.Boot(subject)
+		expectRefused(t, n, fork, 10*time.Second)
+		time.Sleep(time.Minute)
+		var symptom error
+		if offer(n, fork, 130) {
+			symptom = errors.New("the auditor has cosigned a second branch")
+		}
+		knownbug.Expect(t, "K25", symptom)
 	})
 }

@@ -181,6 +181,27 @@ func TestThePollenOfAnIdleCTLogIsRenewed(t *testing.T) {
 	})
 }
 
+// replayedAfterStalePolls hands in the past of a slow log, whose first answers to a new auditor were a day old.
+func replayedAfterStalePolls(t *testing.T, kind simlog.API, stale int64) *world {
+	const interval = 10 * time.Minute
+	log := simlog.New(simlog.Config{Origin: "example.com/log", API: kind, Size: 1e6, Rate: 0.02, Interval: interval})
+	w := newWorld(t, 3, 1, directory.Timing{}, sim.Log{Log: log})
+	var polls atomic.Int64
+	w.frontOf(w.auditors[0], servingHead(func() []byte {
+		if polls.Add(1) > stale {
+			return nil
+		}
+		return log.HeadAt(time.Now().Add(-201 * interval)).Note
+	})).startBusy()
+	time.Sleep(20 * time.Second)
+	var history []head.Head
+	for i := range 200 {
+		history = append(history, w.Open(log.HeadAt(time.Now().Add(-time.Duration(i)*interval)).Note))
+	}
+	w.giveAll(w.relays[0], history)
+	return w
+}
+
 func TestAStaleFirstAnswerDatesNoHead(t *testing.T) {
 	for name, c := range map[string]struct {
 		api   simlog.API
@@ -188,23 +209,7 @@ func TestAStaleFirstAnswerDatesNoHead(t *testing.T) {
 	}{"once": {simlog.Tiles, 1}, "for a while, with its signed time": {simlog.StaticCT, 5}} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(t *testing.T) {
-				const interval = 10 * time.Minute
-				log := simlog.New(simlog.Config{Origin: "example.com/log", API: c.api, Size: 1e6, Rate: 0.02, Interval: interval})
-				w := newWorld(t, 3, 1, directory.Timing{}, sim.Log{Log: log})
-				var polls atomic.Int64
-				w.frontOf(w.auditors[0], servingHead(func() []byte {
-					if polls.Add(1) > c.polls {
-						return nil
-					}
-					return log.HeadAt(time.Now().Add(-201 * interval)).Note
-				})).startBusy()
-				time.Sleep(20 * time.Second)
-				var history []head.Head
-				for i := range 200 {
-					history = append(history, w.Open(log.HeadAt(time.Now().Add(-time.Duration(i)*interval)).Note))
-				}
-				w.giveAll(w.relays[0], history)
-				w.notReported(30 * time.Second)
+				replayedAfterStalePolls(t, c.api, c.polls).notReported(30 * time.Second)
 			})
 		})
 	}
@@ -375,4 +380,30 @@ func TestTooManyWitnessCallsGetALogWithoutAURLReported(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Without signed times, this looks like a log that stood still and then signed a burst of tags.
+func TestACacheThatStaysStaleGetsNoLogReported(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w := replayedAfterStalePolls(t, simlog.Tiles, 5)
+		time.Sleep(30 * time.Second)
+		var symptom error
+		if w.logStatus(w.auditors[0]).OverBudget {
+			symptom = errors.New("an honest log is reported")
+		}
+		knownbug.Expect(t, "K28", symptom)
+	})
+}
+
+func TestALogWhoseURLIsRemovedHasNoFailingPoll(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, log := oldWorld(t, 3, 1, simlog.Tiles)
+		w.BootAll()
+		log.Set(simlog.Dark)
+		w.everyAuditor(10*time.Second, "shows the failure", func(name string) bool { return w.logStatus(name).PollError != "" })
+		if err := w.Node(w.auditors[0]).Env.Directory.Offer(w.Amend(func(spec *directory.Spec) { spec.Logs[0].URL = "" }).Bytes()); err != nil {
+			t.Fatal(err)
+		}
+		w.everyAuditor(10*time.Second, "shows none", func(name string) bool { return w.logStatus(name).PollError == "" })
+	})
 }
