@@ -30,7 +30,7 @@ func (a *Auditor) takeEvidence(w http.ResponseWriter, r *http.Request) {
 		ledger.WriteError(w, http.StatusRequestEntityTooLarge, "the evidence is too large: set one of its heads against the log's public checkpoint")
 		return
 	}
-	a.Judge.Report(e)
+	a.Judge.Report(a.Judge.TurnIfTaken(e))
 	ledger.WriteJSON(w, http.StatusOK, map[string]string{"forked": e.Origin()})
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
@@ -91,6 +92,35 @@ func TestWipingAuditorsInTurnLosesNoHash(t *testing.T) {
 							t.Errorf("%s has lost the root at %d", name, size)
 						}
 					}
+				}
+			})
+		})
+	}
+}
+
+func TestAnAuditorIsReadyOnlyWithTheHashesOfHeadsThatWereFoldedWithoutIt(t *testing.T) {
+	for _, how := range []string{"a backup", "an empty disk and a retired log"} {
+		t.Run(how, func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 100_000})
+				w := newWorld(t, 3, 3, directory.Timing{Window: shortWindow, Poll: 10 * time.Second}, sim.Log{Log: log})
+				w.BootAll()
+				time.Sleep(5 * time.Minute)
+				name, signed := w.auditors[0], signOld(log.Branch, 12_345)
+				disk, old := w.Disk(name).CrashImage(), w.Open(signed.Note)
+				w.mustGive(w.relays[0], signed)
+				w.Crowd(w.relays[0], 200)
+				w.Within(time.Minute, "the homes have the head", func() bool { return w.copies(old) == len(w.auditors) })
+				w.Within(2*shortWindow, "they fold it", func() bool { return w.copies(old) == 0 })
+				if log.Set(simlog.Dark); how != "a backup" {
+					w.amend(name, func(spec *directory.Spec) { spec.Logs[0].Retired = true })
+					disk = kv.NewMemory()
+				}
+				w.SetDisk(name, disk)
+				w.Boot(name)
+				w.Within(time.Minute, "the auditor is ready", func() bool { return w.answersReady(name) })
+				if _, known := w.Node(name).Auditor.Judge.Mirrors.Of(old.LogID()).RootAt(old.Size()); !known {
+					t.Error("it lacks the root of the folded head")
 				}
 			})
 		})

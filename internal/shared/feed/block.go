@@ -34,7 +34,7 @@ type Block struct {
 	_      struct{} `cbor:",toarray"`
 	Stream Stream
 	Number uint64
-	// Serial is that of the author's directory. A node with an older one would skip the heads of a new log.
+	// Serial is that of the author's directory. A node with an older one may have to skip entries.
 	Serial uint64
 	// Missing, in the Main lane, has the auditors that the author cannot reach.
 	Missing []Signer
@@ -80,9 +80,6 @@ func (f *Feed) takeRun(ctx context.Context, from string, run []Block) (taken int
 		return 0, nil
 	}
 	author := d.Auditors()[i]
-	if serial > d.Serial() {
-		return 0, errors.New("the peer withholds the directory of a block")
-	}
 	done, err := f.awaitTurn(ctx, run)
 	if err != nil {
 		return 0, err
@@ -99,6 +96,11 @@ func (f *Feed) takeRun(ctx context.Context, from string, run []Block) (taken int
 	}
 	if len(delivery.Entries) > 0 {
 		err = errors.Join(err, f.options.Sink(delivery))
+	}
+	if f.noteNewLogs(d, serial, delivery.Entries); err != nil && serial != d.Serial() {
+		for _, e := range delivery.Entries {
+			f.Skipped(d, e.Key)
+		}
 	}
 	// The carrier is not to blame, nor is an author who had other keys for the logs. The stream goes on.
 	if err != nil && serial == f.env.Directory.Get().Serial() && author.Name != f.env.Self {

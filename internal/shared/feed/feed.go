@@ -40,15 +40,15 @@ const (
 // Delivery is some blocks of one stream, or a part of a snapshot. A snapshot's lane is Main, whatever its records are.
 type Delivery struct {
 	From string
-	// Author is the auditor that signed the block or gave the snapshot. It is empty for evidence
-	// that a relay gave unsigned.
+	// Author is the auditor that signed the block or gave the snapshot. It is empty for what a
+	// relay gave unsigned: evidence, or heads to an auditor that has lost them. Their lane is Unresolved.
 	Author  string
 	Lane    Lane
 	Entries []Entry
 }
 
 // Sink verifies entries and stores them durably. It may get one many times, and must skip those of
-// unknown logs. An error means a forgery.
+// unknown logs and keys, and call Skipped. An error means a forgery.
 type Sink func(Delivery) error
 
 // Options says what a feed serves.
@@ -87,6 +87,7 @@ type Feed struct {
 	spells   *spells
 	ready    *readiness
 	roll     roll
+	skips    skips
 	upgraded bool
 
 	relayBytes, auditorBytes, carried, callBacks *peer.Shares
@@ -106,6 +107,8 @@ type Feed struct {
 	scanned    bool
 	lastCalled time.Time
 	unreached  string
+	missed     missedEdition
+	warned     time.Time
 }
 
 // New opens the node's feed and serves it to peers.
@@ -125,6 +128,7 @@ func New(env host.Env, options Options) *Feed {
 		reports: map[Signer]report{}, sessions: map[string]session{}, compared: map[string]comparison{},
 	}
 	f.scanned = options.Auditor && !f.ready.blank.Load()
+	f.skips.load(env.Store)
 	f.upgradeStore()
 	f.serve()
 	return f
@@ -136,7 +140,7 @@ func (f *Feed) Run(ctx context.Context) {
 	defer running.Wait()
 	jobs := []func(context.Context){f.followAuditors, f.tour, f.catchUp, f.checkReach}
 	if f.options.Auditor {
-		jobs = append(jobs, f.compareWithAuditors)
+		jobs = append(jobs, f.compareWithAuditors, f.watchDepartures)
 		for lane := range lanes {
 			running.Go(func() { f.sealBlocks(ctx, lane) })
 			running.Go(func() { f.keepAwake(ctx, lane) })

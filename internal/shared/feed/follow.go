@@ -2,7 +2,6 @@ package feed
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -30,6 +29,8 @@ type link struct {
 	stop    context.CancelFunc
 	// ready is the auditor's word. level means that this node also has all its blocks.
 	ready, level bool
+	// outdated counts its last pages that came under an older directory than this node's.
+	outdated int
 	// failing is since when it has not been connected. tried is set by the first outcome.
 	failing time.Time
 	tried   bool
@@ -162,6 +163,10 @@ func (f *Feed) poll(ctx context.Context, name string, lane Lane, l *link) error 
 		level := f.isLevel(name, page)
 		f.mu.Lock()
 		l.Health, l.ready, l.level, l.tried = Health{Connected: true, LastHeard: clock.Now()}, page.Standing.Ready, level, true
+		serial := f.env.Directory.Get().Serial()
+		if l.outdated++; page.Serial >= serial {
+			l.outdated = 0
+		}
 		f.mu.Unlock()
 		if want.Own {
 			f.roll.merge(page.Roll, f.env.Directory.Get())
@@ -175,7 +180,9 @@ func (f *Feed) poll(ctx context.Context, name string, lane Lane, l *link) error 
 			}
 		}
 		// A page of nothing new may come again, for instance while the two directories differ.
-		if want.Wait = true; !want.Own && !page.More || len(page.Blocks) > 0 && fresh == 0 {
+		if want.Wait = true; page.Serial > serial { // No poll is held then.
+			clock.Sleep(ctx, maxPause)
+		} else if !want.Own && !page.More || len(page.Blocks) > 0 && fresh == 0 {
 			clock.Sleep(ctx, min(pausePerAuditor*time.Duration(1+len(f.env.Directory.Get().Auditors())), maxPause))
 		}
 	}
@@ -196,7 +203,7 @@ func (f *Feed) awaitAnswer(ctx context.Context, name string) {
 	}
 }
 
-// pull takes in one page, after both nodes have the newer of their directories.
+// pull takes in one page, after both nodes have been offered the newer of their directories.
 func (f *Feed) pull(ctx context.Context, name string, want Want) (page Page, fresh int, err error) {
 	want.Serial, want.Version = f.env.Directory.Get().Serial(), f.options.Version
 	asked := time.Now()
@@ -204,15 +211,14 @@ func (f *Feed) pull(ctx context.Context, name string, want Want) (page Page, fre
 		return page, 0, err
 	}
 	if page.asked = asked; page.Serial > f.env.Directory.Get().Serial() {
-		err = f.env.Directory.Offer(page.Directory)
+		f.takeDirectory(name, page.Directory)
 	}
-	if d := f.env.Directory.Get(); page.Serial > d.Serial() {
-		return page, 0, errors.Join(errors.New("the peer does not give the directory that it claims"), err)
-	} else if page.Serial < d.Serial() {
+	if d := f.env.Directory.Get(); page.Serial < d.Serial() {
 		if err := f.give(ctx, name, Gift{Directory: d.Bytes()}); err != nil {
 			return page, 0, err
 		}
 	}
+	page.ahead = f.options.Auditor && !f.isAuditor(name) && (f.upgraded || f.isBlank() || f.shelf.lacksAny(page.Gone))
 	if page.Gone == nil || !f.isAuditor(name) {
 		page.Gone = Vector{}
 	}

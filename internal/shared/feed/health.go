@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -56,7 +57,7 @@ func (f *Feed) Problem() string {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.unreached
+	return cmp.Or(f.editionProblem(d), f.unreached)
 }
 
 // checkReach finds out whether peers can call this node. One failed round proves little, since a
@@ -93,6 +94,9 @@ func (f *Feed) askForCall(ctx context.Context) (problem string) {
 		case errors.Is(err, peer.ErrTurnedAway) && problem == "":
 			problem = "peers turn this node away: a newer directory may have removed it, or its key"
 		}
+	}
+	if problem == "" && f.ready.isDone() && len(f.inTouch()) == 0 {
+		return "this node reaches no peer, and none has called it"
 	}
 	return problem
 }

@@ -91,7 +91,8 @@ func (n *testNet) start(names ...string) {
 					if key := makeEntry(e.Key[0], string(e.Body)).Key; !slices.Equal(key[logPrefix:], e.Key[logPrefix:]) {
 						return errors.New("forged")
 					}
-					if d.Author == "" && e.Key[0] != kindEvidence {
+					recovered := options.Auditor && d.Lane == Unresolved && e.Key[0] == kindHead
+					if d.Author == "" && e.Key[0] != kindEvidence && !recovered {
 						n.t.Errorf("%s took a relay's word for %q", name, e.Body)
 					}
 					additions = append(additions, Addition{Entry: e})

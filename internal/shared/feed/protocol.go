@@ -38,7 +38,8 @@ const (
 // Standing says what a node's knowledge is worth.
 type Standing struct {
 	_ struct{} `cbor:",toarray"`
-	// Blank means that its disk has never caught up, a relay's with an auditor. Ready means that the node has in this life.
+	// Blank means that its disk has never caught up, a relay's with an auditor, or lacks what it has skipped.
+	// Ready means that the node has in this life.
 	Blank, Ready bool
 	// Current means that it is an auditor which made sure, Age ago, that it missed no fork.
 	Current bool
@@ -73,7 +74,7 @@ type Page struct {
 	Overdue bool
 	// Closed means that the node does not carry the lane now.
 	Closed bool
-	// Gone has the blocks that the caller lacks, and that an auditor has only as records.
+	// Gone has the blocks that the caller lacks, and that the node has only as records.
 	Gone     Vector
 	Have     Vector
 	Evidence Digest
@@ -86,6 +87,8 @@ type Page struct {
 	SpellOver bool
 
 	asked time.Time // by the caller's clock
+	// ahead means that the node is a relay, and may have heads for which the caller can get no block.
+	ahead bool
 }
 
 // Gift is what a caller pushes.

@@ -98,14 +98,19 @@ func blockLength(entries []Entry) (count int) {
 // Upgraded reports whether this run found an auditor's store from before blocks and homes.
 func (f *Feed) Upgraded() bool { return f.upgraded }
 
-// upgradeStore gives the records of a store from before blocks one block that is already gone.
-// Every other node thus has a gap, which only a snapshot fills.
+// offerSnapshot spreads records that came in no block. It makes one block that is already gone,
+// so every other node has a gap, which only a snapshot fills.
+func (f *Feed) offerSnapshot() {
+	f.shelf.markGone(Vector{f.newStream(Main, f.shelf.latestLife(f.signer(), Main)): {{0, 1}}})
+}
+
+// upgradeStore spreads the records of a store from before blocks.
 func (f *Feed) upgradeStore() {
 	if _, done := f.disk.Get(tableKey(tableHasBlocks, nil)); done {
 		return
 	}
 	if f.options.Auditor && f.End() > 0 {
-		f.shelf.markGone(Vector{f.newStream(Main, 0): {{0, 1}}})
+		f.offerSnapshot()
 		f.upgraded = true
 	}
 	var b kv.Batch

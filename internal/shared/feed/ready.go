@@ -38,12 +38,14 @@ type readiness struct {
 	heard, vitals map[string]Standing
 	// tried is true for a peer that answered a ping, and false for one that failed.
 	tried map[string]bool
+	// ahead has the relays that may have heads for which this node can get no block.
+	ahead map[string]bool
 }
 
 func newReadiness(disk kv.Store) *readiness {
 	r := &readiness{
 		done: make(chan struct{}), changed: clock.NewSignal(), began: time.Now(),
-		heard: map[string]Standing{}, vitals: map[string]Standing{}, tried: map[string]bool{},
+		heard: map[string]Standing{}, vitals: map[string]Standing{}, tried: map[string]bool{}, ahead: map[string]bool{},
 	}
 	_, caughtUp := disk.Get(tableKey(tableCaughtUp, nil))
 	r.blank.Store(!caughtUp)
@@ -54,7 +56,9 @@ func newReadiness(disk kv.Store) *readiness {
 func (f *Feed) Ready() <-chan struct{} { return f.ready.done }
 
 // HasVitals reports whether the node has caught up with the evidence, which comes before the rest.
-func (f *Feed) HasVitals() bool { return f.ready.hasVitals.Load() }
+func (f *Feed) HasVitals() bool { return f.ready.hasVitals.Load() && !f.Lags() }
+
+func (f *Feed) isBlank() bool { return f.ready.blank.Load() || f.Lags() }
 
 // IsFounder reports whether this auditor found the network new, or brought a store from before homes.
 func (f *Feed) IsFounder() bool { return f.ready.founder.Load() || f.upgraded }
@@ -75,6 +79,7 @@ func (r *readiness) beginAgain() {
 	clear(r.heard)
 	clear(r.vitals)
 	clear(r.tried)
+	clear(r.ahead)
 }
 
 // weigh leaves a peer Current only if it has made sure since this inquiry began. It needs r.mu.
@@ -87,7 +92,9 @@ func (r *readiness) hear(heard map[string]Standing, name string, page Page) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if !page.asked.Before(r.began) {
-		heard[name] = r.weigh(page.Standing, page.asked)
+		if heard[name] = r.weigh(page.Standing, page.asked); page.ahead {
+			r.ahead[name] = true
+		}
 		r.changed.Raise()
 	}
 }
@@ -112,15 +119,17 @@ func (f *Feed) markDisk() {
 	}
 }
 
-// catchUp makes the node ready. An auditor then inquires again whenever others need its word.
+// catchUp makes the node ready. It inquires again when it lags, and an auditor whenever others need its word.
 func (f *Feed) catchUp(ctx context.Context) {
-	if !f.inquire(ctx, func() bool { return true }) || !f.options.Auditor {
-		return
-	}
-	for clock.Sleep(ctx, stragglerWait) {
-		if f.mustVouch() {
+	f.inquire(ctx, func() bool { return true })
+	vouching := func() bool { return f.options.Auditor && f.mustVouch() && !f.Lags() }
+	for ctx.Err() == nil {
+		changed := f.env.Directory.Changed()
+		if f.Lags() {
+			f.retake(ctx)
+		} else if clock.SleepOrWake(ctx, stragglerWait, changed) && vouching() {
 			f.ready.beginAgain()
-			f.inquire(ctx, f.mustVouch)
+			f.inquire(ctx, vouching)
 		}
 	}
 }
@@ -139,7 +148,7 @@ func (f *Feed) inquire(ctx context.Context, wanted func() bool) bool {
 		relays := names(first(d.After(f.env.Self, directory.Relay), relaySample))
 		waited := time.Since(began)
 		for i, name := range slices.Concat(auditors, relays) {
-			if !asked[name] && (i < len(auditors) || waited >= relaysAfter || len(d.Auditors()) < copies || f.ready.blank.Load()) {
+			if !asked[name] && (i < len(auditors) || waited >= relaysAfter || len(d.Auditors()) < copies || f.isBlank()) {
 				asked[name] = true
 				asking.Go(func() { f.ask(ctx, name, turns) })
 			}
@@ -150,7 +159,7 @@ func (f *Feed) inquire(ctx context.Context, wanted func() bool) bool {
 				return false
 			}
 			if f.options.Auditor {
-				return auditorCaughtUp(a, r, f.ready.blank.Load())
+				return auditorCaughtUp(a, r, f.isBlank())
 			}
 			return relayCaughtUp(a, r, d.Sizing().F)
 		}
@@ -158,7 +167,9 @@ func (f *Feed) inquire(ctx context.Context, wanted func() bool) bool {
 		if done || enough(f.ready.vitals) {
 			f.ready.hasVitals.Store(true)
 		}
-		if done {
+		if done && (!f.ready.isDone() || f.Lags()) && !f.recoverHeads(ctx, d.Sizing().F) {
+			f.ready.beginAgain()
+		} else if done {
 			f.confirm(f.tally(auditors, f.ready.heard, false).heard > 0)
 			return true
 		}
@@ -174,6 +185,9 @@ func (f *Feed) confirm(heardAuditor bool) {
 		allNew = allNew && standing.Blank
 	}
 	f.ready.mu.Unlock()
+	f.mu.Lock()
+	f.scanned = f.scanned || f.options.Auditor || heardAuditor && !f.ready.isDone() // Those were blank, or it would be set.
+	f.mu.Unlock()
 	if f.ready.isDone() {
 		return
 	}
@@ -181,9 +195,6 @@ func (f *Feed) confirm(heardAuditor bool) {
 		f.ready.founder.Store(allNew)
 		f.markDisk()
 	}
-	f.mu.Lock()
-	f.scanned = f.scanned || f.options.Auditor || heardAuditor // Those were blank, or it would be set.
-	f.mu.Unlock()
 	close(f.ready.done)
 }
 

@@ -18,6 +18,7 @@ const (
 	tableGone      = 'g' // stream → the numbers that were taken in and are not kept
 	tableHasBlocks = 'v' // → nothing, once this disk has run with blocks
 	tableLast      = 'n' // → the last position used
+	tableSkipped   = 's' // first byte of a log's ID → the digest of the keys under which entries were skipped
 	tableCaughtUp  = 'd' // → nothing, once this disk has caught up
 )
 

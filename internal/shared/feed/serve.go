@@ -115,7 +115,9 @@ func (f *Feed) servePull(ctx context.Context, from string, want Want) (page Page
 	}
 	page.Evidence, page.Standing = f.evidenceDigest(), f.standing()
 	if !f.options.Auditor {
-		page.Gone, page.Route = nil, f.route()
+		if page.Route = f.route(); !f.isAuditor(from) {
+			page.Gone = nil
+		}
 	}
 	if want.Trade && !page.Closed {
 		page.Have = f.shelf.vector(want.Lane, anySigner)
@@ -152,12 +154,12 @@ func (f *Feed) serveGive(ctx context.Context, from string, gift Gift) (none stru
 		return none, err
 	}
 	if len(gift.Directory) > 0 {
-		_ = f.env.Directory.Offer(gift.Directory) // Another peer may have been quicker.
+		f.takeDirectory(from, gift.Directory)
 	}
 	if _, err := f.takeBlocks(ctx, from, gift.Blocks); err != nil {
 		return none, err
 	}
-	return none, f.takeRecords(from, gift.Evidence)
+	return none, f.takeRecords(from, Main, gift.Evidence)
 }
 
 func (f *Feed) serveHolds(ctx context.Context, from string, keys []Key) ([]bool, error) {

@@ -133,7 +133,7 @@ func (s *settler) settle(ctx context.Context, keys []Key, spare int) []Key {
 		for _, key := range keys {
 			b.Delete(tableKey(tableUnsettled, key[:]))
 		}
-		s.syncIfNeeded()
+		s.disk.WriteSync(&kv.Batch{}) // Their blocks too, which show an auditor with an old disk what it lacks.
 		s.Mark(&b, Settled, keys...)
 	}
 	return keys

@@ -26,6 +26,8 @@ func kindRange(kind byte) KeyRange { return KeyRange{From: []byte{kind}, To: []b
 type comparison struct {
 	ours, theirs Digest
 	at           time.Time
+	// serial is that of this node's directory. Under another, either node may take what it skipped.
+	serial uint64
 }
 
 // finish gets what a peer has beyond its blocks and evidence, given the page that ended those. Then the peer counts as heard.
@@ -35,7 +37,7 @@ func (f *Feed) finish(ctx context.Context, name string, page Page) error {
 			return err
 		}
 		// A relay may be ready on other relays' word, which is too little to vouch for an auditor.
-		if !f.options.Auditor && page.Standing.Ready {
+		if !f.options.Auditor && page.Standing.Ready && !page.Standing.Blank {
 			f.markDisk()
 		}
 	}
@@ -51,11 +53,14 @@ func (f *Feed) compareEvidence(ctx context.Context, name string, page Page, paus
 			f.ready.hear(f.ready.vitals, name, page)
 		}
 	}()
-	ours, theirs := f.evidenceDigest(), page.Evidence
+	ours, theirs, serial := f.evidenceDigest(), page.Evidence, f.env.Directory.Get().Serial()
 	f.mu.Lock()
 	last := f.compared[name]
+	if last.serial != serial {
+		last = comparison{}
+	}
 	if ours == theirs {
-		f.compared[name] = comparison{at: last.at}
+		f.compared[name] = comparison{at: last.at, serial: serial}
 	}
 	f.mu.Unlock()
 	if ours == theirs || last.ours == ours && last.theirs == theirs || time.Since(last.at) < pause && f.ready.isDone() {
@@ -85,7 +90,7 @@ func (f *Feed) compareEvidence(ctx context.Context, name string, page Page, paus
 	if err == nil {
 		f.mu.Lock()
 		defer f.mu.Unlock()
-		f.compared[name] = comparison{ours, theirs, time.Now()}
+		f.compared[name] = comparison{ours, theirs, time.Now(), serial}
 	}
 	return err
 }
@@ -99,7 +104,8 @@ func (f *Feed) snapshot(ctx context.Context, name string, page Page) error {
 		f.mu.Lock()
 		scanned := f.scanned
 		f.mu.Unlock()
-		return !scanned && !page.Standing.Blank || f.shelf.lacksAny(page.Gone)
+		// Of auditors that all lag, one may have what another has skipped.
+		return !scanned && (!page.Standing.Blank || f.options.Auditor && f.Lags()) || f.shelf.lacksAny(page.Gone)
 	}
 	if !needed() {
 		return nil
@@ -130,12 +136,16 @@ func (f *Feed) snapshot(ctx context.Context, name string, page Page) error {
 	f.shelf.markGone(page.Gone)
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.scanned = true
+	f.scanned = f.scanned || !page.Standing.Blank
 	return nil
 }
 
 // copyRange reads a peer's keys, shows them to seen, and fetches the records that this node does not list.
 func (f *Feed) copyRange(ctx context.Context, name string, r KeyRange, seen func([]Key)) error {
+	lane := Main
+	if r.From[0] == kindHead && !f.isAuditor(name) {
+		lane = Unresolved
+	}
 	for len(r.From) > 0 {
 		page, err := call(ctx, f, name, ListKeys, r)
 		if err != nil {
@@ -156,7 +166,7 @@ func (f *Feed) copyRange(ctx context.Context, name string, r KeyRange, seen func
 				err = errors.New("the peer's records do not match the keys")
 			}
 			if err == nil {
-				err = errors.Join(f.takeRecords(name, fetched.Entries), f.charge(ctx, name, pageBytes))
+				err = errors.Join(f.takeRecords(name, lane, fetched.Entries), f.charge(ctx, name, pageBytes))
 			}
 			if err != nil {
 				return err
@@ -168,13 +178,14 @@ func (f *Feed) copyRange(ctx context.Context, name string, r KeyRange, seen func
 	return nil
 }
 
-// takeRecords delivers unsigned entries. A relay's word counts only for evidence, which proves itself.
-func (f *Feed) takeRecords(from string, entries []Entry) error {
-	d := Delivery{From: from, Author: from}
+// takeRecords delivers unsigned entries. A relay's word counts only for evidence, which proves itself,
+// and for heads that an auditor has asked it for, which that judges anew.
+func (f *Feed) takeRecords(from string, lane Lane, entries []Entry) error {
+	d, unsigned := Delivery{From: from, Author: from, Lane: lane}, [lanes]byte{Main: kindEvidence, Unresolved: kindHead}[lane]
 	if !f.isAuditor(from) {
 		d.Author = ""
 	}
-	entries = slices.DeleteFunc(entries, func(e Entry) bool { return d.Author == "" && e.Key[0] != kindEvidence || f.lists(e.Key) })
+	entries = slices.DeleteFunc(entries, func(e Entry) bool { return d.Author == "" && e.Key[0] != unsigned || f.lists(e.Key) })
 	for d.Entries = range slices.Chunk(entries, MaxEntries) {
 		if err := f.options.Sink(d); err != nil {
 			return f.cutOff(from, err)

@@ -39,7 +39,8 @@ func (f *Feed) tour(ctx context.Context) {
 	defer visits.Wait()
 	for step, next := 0, rand.N(1<<16); clock.Sleep(ctx, time.Second); step++ {
 		auditors := f.inTouch()
-		whole := len(auditors) > 0 && !f.troubled()
+		// An auditor that cannot take a directory cannot pass it on either.
+		whole := len(auditors) > 0 && !f.troubled() && len(f.followed(func(l *link) bool { return l.Connected && l.outdated > 1 })) == 0
 		f.mu.Lock()
 		maps.DeleteFunc(f.contacts, func(_ string, c *contact) bool { return whole || clock.Now().Sub(c.useful) > contactLife })
 		if step%parentSteps == 0 {

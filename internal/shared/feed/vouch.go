@@ -14,8 +14,8 @@ const copies = 3
 
 // standing is this node's word on its own knowledge.
 func (f *Feed) standing() Standing {
-	s := Standing{Blank: f.ready.blank.Load(), Ready: f.ready.isDone()}
-	if s.Current = s.Ready && f.options.Auditor; !s.Current {
+	s := Standing{Blank: f.isBlank(), Ready: f.ready.isDone()}
+	if s.Current = s.Ready && !s.Blank && f.options.Auditor; !s.Current {
 		return s
 	}
 	f.ready.mu.Lock()
@@ -49,7 +49,7 @@ func (f *Feed) isLevel(name string, page Page) bool {
 	if !f.HasVitals() { // The visits may all be busy with a snapshot.
 		f.ready.hear(f.ready.vitals, name, page)
 	}
-	return !page.More && page.Standing.Ready && !f.shelf.lacksAny(page.Gone)
+	return !page.More && page.Standing.Ready && !page.Standing.Blank && !f.shelf.lacksAny(page.Gone)
 }
 
 // mustVouch reports whether another auditor is starting, and no majority is ready to speak for it.
@@ -84,7 +84,7 @@ func (f *Feed) tally(group []string, heard map[string]Standing, patient bool) (t
 		t.all++
 		count(&t.heard, isHeard)
 		count(&t.withDisk, isHeard && !standing.Blank)
-		count(&t.ready, standing.Ready)
+		count(&t.ready, standing.Ready && (!standing.Blank || !f.isAuditor(name)))
 		count(&t.current, standing.Current)
 		count(&t.foreign, slices.Contains(foreign, name))
 		// An auditor that answers is waited for. A relay may be stalling on purpose.

@@ -2,8 +2,10 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -49,7 +51,12 @@ func Fits(e evidence.Evidence) bool {
 type forks struct {
 	// verified has the hash of each piece that is on disk, and was verified in this run.
 	verified map[feed.Key][32]byte
-	first    int64
+	// seen is when each of those was first seen.
+	seen map[feed.Key]int64
+	// brief is the piece for clients, as chosen under briefLogs.
+	brief     feed.Key
+	briefLogs *head.Logs
+	first     int64
 	// accused has the first head of each piece, from before it is stored.
 	accused map[feed.Key]struct{}
 	// hasOutsized is set for the piece with an outsized head, likewise. That pins no head, since no receipt could carry it.
@@ -64,7 +71,7 @@ type forks struct {
 
 func newForks() forks {
 	return forks{
-		verified: map[feed.Key][32]byte{}, accused: map[feed.Key]struct{}{},
+		verified: map[feed.Key][32]byte{}, seen: map[feed.Key]int64{}, accused: map[feed.Key]struct{}{},
 		opponents: map[feed.Key]feed.Key{}, refuted: map[feed.Key]bool{},
 	}
 }
@@ -93,20 +100,46 @@ func (f *forks) isNews(e evidence.Evidence, off [2]bool) (news bool) {
 	if e.IsOutsized() {
 		return !f.hasOutsized
 	}
-	pair := e.Heads()
+	pair, known, refutes := e.Heads(), false, false
 	for i, h := range pair {
 		_, pinned := f.opponents[entry.HeadKey(h)]
-		news = news || off[i] && (!pinned || !off[1-i] && !f.refuted[entry.HeadKey(h)])
+		refutes = refutes || off[i] && !off[1-i] && !f.refuted[entry.HeadKey(h)]
+		news, known = news || off[i] && !pinned, known || off[i] && pinned
 	}
-	_, taken := f.accused[entry.HeadKey(pair[0])]
-	return news && !taken && len(f.accused) < MaxEvidence
+	// Anyone can pair one known fork with honest old heads without end. Those must leave room for the next fork.
+	room := MaxEvidence
+	if known && !refutes {
+		room /= 2
+	}
+	return (news || refutes) && !f.isTaken(pair[0]) && len(f.accused) < room
+}
+
+func (f *forks) isTaken(first head.Head) bool {
+	_, taken := f.accused[entry.HeadKey(first)]
+	return taken
+}
+
+// TurnIfTaken turns a piece round if another has its first head, and so its key, unless that
+// head is known to be the forked one.
+func (l *Ledger) TurnIfTaken(e evidence.Evidence) evidence.Evidence {
+	pair, roots, proofs, taken := e.Heads(), e.Roots(), e.Proofs(), false
+	log := pair[0].LogID()
+	l.with(log, func(p *page) { taken = p.forks.isTaken(pair[0]) && !p.forks.isTaken(pair[1]) })
+	if !taken || e.IsOutsized() || l.Check(log, pair[0].Tree()) == Conflicting || l.Check(log, pair[1].Tree()) == Consistent {
+		return e
+	}
+	turned, err := evidence.New([2]head.Head{pair[1], pair[0]}, e.Size(), [2]head.Hash{roots[1], roots[0]}, [2]head.Proof{proofs[1], proofs[0]})
+	if err != nil {
+		return e
+	}
+	return turned
 }
 
 func (f *forks) show(e feed.Entry) {
 	if len(f.verified) == 0 || e.Time < f.first {
 		f.first = e.Time
 	}
-	f.verified[e.Key] = sha256.Sum256(e.Body)
+	f.verified[e.Key], f.seen[e.Key], f.briefLogs = sha256.Sum256(e.Body), e.Time, nil
 	if e.Key == entry.OutsizedEvidenceKey(entry.LogOf(e.Key)) {
 		f.hasHeavy = len(e.Body) > lightBytes
 	}
@@ -126,6 +159,11 @@ func (l *Ledger) KeepEvidence(pieces []Piece) (kept []Piece) {
 		if !Fits(p.Evidence) {
 			continue
 		}
+		l.placing.Lock()
+		// Auditors put the forked head first. Anyone else may begin with a head of the branch.
+		if first := p.Heads()[0]; l.Check(first.LogID(), first.Tree()) == Consistent {
+			p.Evidence = l.TurnIfTaken(p.Evidence)
+		}
 		pair, news := p.Heads(), false
 		off := l.offBranch(pair)
 		l.with(pair[0].LogID(), func(page *page) {
@@ -133,7 +171,7 @@ func (l *Ledger) KeepEvidence(pieces []Piece) (kept []Piece) {
 				page.forks.pin(p.Evidence, off)
 			}
 		})
-		if news {
+		if l.placing.Unlock(); news {
 			kept, additions = append(kept, p), append(additions, feed.Addition{Entry: p.Entry()})
 			l.env.Log.Warn("a log has forked", "origin", p.Origin(), "size", p.FullSize())
 		}
@@ -265,7 +303,7 @@ func (l *Ledger) Forks(logs []*head.Log, after feed.Key, limit int) (forks []For
 	return forks
 }
 
-// LightForks lists a log's pieces for clients and alerts, which a log must not be able to drown in megabytes.
+// LightForks lists a log's pieces for alerts, which a log must not be able to drown in megabytes.
 func (l *Ledger) LightForks(log *head.Log, limit int) []Fork {
 	var after feed.Key
 	l.with(log.ID(), func(p *page) {
@@ -274,6 +312,39 @@ func (l *Ledger) LightForks(log *head.Log, limit int) []Fork {
 		}
 	})
 	return l.Forks([]*head.Log{log}, after, limit)
+}
+
+// briefFork picks a log's piece for clients, who may know only its latest key: the newest that
+// verifies under the directory.
+func (l *Ledger) briefFork(log head.LogID) (Fork, bool) {
+	logs := l.env.Directory.Get().Logs()
+	var seen map[feed.Key]int64
+	var brief feed.Key
+	var count int
+	l.with(log, func(p *page) {
+		if brief, count = p.forks.brief, len(p.forks.seen); p.forks.briefLogs != logs {
+			if seen = maps.Clone(p.forks.seen); p.forks.hasHeavy {
+				delete(seen, entry.OutsizedEvidenceKey(log))
+			}
+		}
+	})
+	if seen != nil {
+		brief = feed.Key{}
+		for _, key := range slices.SortedFunc(maps.Keys(seen), func(a, b feed.Key) int { return cmp.Or(cmp.Compare(seen[b], seen[a]), CompareKeys(a, b)) }) {
+			record, _ := l.Feed.Get(key)
+			if _, err := evidence.Parse(logs, record.Body); err == nil {
+				brief = key
+				break
+			}
+		}
+		l.with(log, func(p *page) {
+			if len(p.forks.seen) == count {
+				p.forks.brief, p.forks.briefLogs = brief, logs
+			}
+		})
+	}
+	record, held := l.Feed.Get(brief)
+	return Fork{brief, record.Body, time.Unix(record.Time, 0).UTC()}, held && l.isVerified(record)
 }
 
 func (l *Ledger) walkForks(logs []*head.Log, after feed.Key, visit func(Fork) bool) {

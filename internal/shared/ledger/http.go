@@ -16,7 +16,7 @@ const evidenceAtOnce = 4
 // Routes returns the routes that relays and auditors share, for a node with that status.
 func (l *Ledger) Routes(ready func() bool, status func() api.Status) *http.ServeMux {
 	mux := http.NewServeMux()
-	mux.HandleFunc("GET /readyz", WhenReady(ready, func(w http.ResponseWriter, _ *http.Request) {
+	mux.HandleFunc("GET /readyz", WhenReady(func() bool { return ready() && !l.Feed.Lags() }, func(w http.ResponseWriter, _ *http.Request) {
 		if problem := l.Feed.Problem(); problem != "" {
 			WriteError(w, http.StatusServiceUnavailable, problem)
 			return

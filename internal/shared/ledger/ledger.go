@@ -47,6 +47,8 @@ type Ledger struct {
 	// judged is set if records have verdicts.
 	judged        bool
 	evidenceTurns chan struct{}
+	// placing keeps two pieces of evidence from being given one key.
+	placing sync.Mutex
 
 	mu   sync.Mutex
 	logs map[head.LogID]*page
@@ -137,7 +139,7 @@ func (l *Ledger) with(log head.LogID, use func(*page)) {
 func (l *Ledger) CaughtUp() bool {
 	select {
 	case <-l.Feed.Ready():
-		return true
+		return !l.Feed.Lags()
 	default:
 		return false
 	}

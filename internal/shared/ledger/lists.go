@@ -122,7 +122,7 @@ func (l *Ledger) forks(_ context.Context, q Question) (any, error) {
 	// One piece for each log lets a client check the news without naming the logs that it uses.
 	if q.Values.Get("brief") == "1" {
 		for _, log := range q.Logs {
-			for _, fork := range l.LightForks(log, 1) {
+			if fork, ok := l.briefFork(log.ID()); ok {
 				page.Forks = append(page.Forks, fork.Dated())
 			}
 		}

@@ -15,7 +15,7 @@ import (
 
 // News is what one delivery brought, verified.
 type News struct {
-	// Author is the auditor that vouches for it. With none, it has only evidence.
+	// Author is the auditor that vouches for it. With none, it has only evidence, or heads to be judged anew.
 	Author   string
 	Lane     feed.Lane
 	Heads    []Public
@@ -47,17 +47,23 @@ func (p Public) Entry() feed.Entry {
 // sinkFor verifies deliveries for take. One forgery voids the whole delivery.
 func (l *Ledger) sinkFor(take func(News)) func(feed.Delivery) error {
 	return func(d feed.Delivery) error {
-		logs, news := l.env.Directory.Get().Logs(), News{Author: d.Author, Lane: d.Lane}
+		edition, news := l.env.Directory.Get(), News{Author: d.Author, Lane: d.Lane}
 		for _, e := range d.Entries {
-			log, known := logs.ByID(entry.LogOf(e.Key))
-			if !known || d.Author == "" && e.Key[0] != entry.KindEvidence {
+			if d.Author == "" && e.Key[0] != entry.KindEvidence && (d.Lane != feed.Unresolved || e.Key[0] != entry.KindHead) {
+				continue
+			}
+			log, known := edition.Logs().ByID(entry.LogOf(e.Key))
+			if !known {
+				l.Feed.Skipped(edition, e.Key)
 				continue
 			}
 			// A relay's word on the time counts only when it restores what this node has lost.
 			if now := clock.Now().Unix(); e.Time > now || d.Author == "" && l.CaughtUp() {
 				e.Time = now
 			}
-			if err := l.verify(&news, logs, e); err != nil && !entry.Unverifiable(err) {
+			if err := l.verify(&news, edition.Logs(), e); entry.Unverifiable(err) {
+				l.Feed.Skipped(edition, e.Key)
+			} else if err != nil {
 				return fmt.Errorf("an entry for %s: %w", log.Origin, err)
 			}
 		}
@@ -73,6 +79,9 @@ func (l *Ledger) verify(news *News, logs *head.Logs, e feed.Entry) error {
 			return nil
 		}
 		h, bridge, err := entry.Open(logs, e)
+		if news.Author == "" && bridge != nil && bridge.From != h.Tree() {
+			bridge = nil // It would let a relay choose the branch.
+		}
 		if err == nil {
 			news.Heads = append(news.Heads, Public{Head: h, Time: e.Time, Polled: e.Key[0] == entry.KindPolled, Bridge: bridge})
 		}

@@ -12,7 +12,7 @@ func (l *Ledger) Status(ready bool) api.Status {
 	d, problem := l.env.Directory.Get(), l.Feed.Problem()
 	self, _ := d.Node(l.env.Self)
 	status := api.Status{
-		Name: l.env.Self, Version: l.env.Version, Role: string(self.Role), Ready: ready && problem == "", Problem: problem, Directory: d.Serial(),
+		Name: l.env.Self, Version: l.env.Version, Role: string(self.Role), Ready: ready && problem == "" && !l.Feed.Lags(), Problem: problem, Directory: d.Serial(),
 		Logs: []api.LogStatus{}, Peers: []api.PeerStatus{}, Forgers: append([]string{}, l.env.Bans.Forgers()...),
 	}
 	for _, log := range d.Logs().All() {

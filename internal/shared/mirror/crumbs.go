@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -81,7 +82,10 @@ func (s *Set) visit(ctx context.Context, name string) (owed bool) {
 		if _, ok := m.shelf.store.Get(key); !ok {
 			continue
 		}
-		if owed = true; m.copyCrumbs(ctx, name) != nil {
+		owed = true
+		if err := m.copyCrumbs(ctx, name); errors.Is(err, errUnlinked) {
+			continue
+		} else if err != nil {
 			break
 		}
 		var done kv.Batch
@@ -114,10 +118,12 @@ func (m *Mirror) copyCrumbs(ctx context.Context, from string) error {
 			if err != nil {
 				return err
 			}
-			m.update(0, func() bool {
+			if !m.update(0, func() bool {
 				p, ok := row.patch(m.branch)
 				return ok && m.branch.graft(p)
-			})
+			}) {
+				return errUnlinked
+			}
 		}
 	}
 	return nil

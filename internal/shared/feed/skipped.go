@@ -1,0 +1,108 @@
+package feed
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"sync"
+
+	"keelstone.example/treepollen/internal/machine/kv"
+	"keelstone.example/treepollen/internal/shared/directory"
+)
+
+// skips remembers of which logs this node has moved past entries that it could not verify. Logs
+// are grouped by the first byte of their ID, since a liar can make up IDs without end.
+type skips struct {
+	mu sync.Mutex
+	// keys has, for each such group, the digest of the keys that the node had for it then.
+	keys map[byte]uint64
+	// lags is the answer for the directory checked.
+	checked *directory.Directory
+	lags    bool
+}
+
+// severalKeys is no digest. It stands for entries that were skipped under more than one set of keys.
+const severalKeys = 1
+
+func (s *skips) load(disk kv.Store) {
+	s.keys = map[byte]uint64{}
+	disk.Scan(tableKey(tableSkipped, nil), kv.End(tableKey(tableSkipped, nil)), func(key, value []byte) bool {
+		if len(key) == 3 && len(value) == 8 {
+			s.keys[key[2]] = binary.BigEndian.Uint64(value)
+		}
+		return true
+	})
+}
+
+// set needs s.mu.
+func (s *skips) set(disk kv.Store, group byte, digest uint64) {
+	var b kv.Batch
+	b.Set(tableKey(tableSkipped, []byte{group}), kv.Uint(digest))
+	disk.Write(&b)
+	s.keys[group], s.checked = digest, nil
+}
+
+// keysOf is the digest of a group's keys, or zero if none of its logs is listed.
+func keysOf(d *directory.Directory, group byte) (digest uint64) {
+	for _, log := range d.Logs().All() {
+		if log.ID()[0] == group {
+			config := log.Config()
+			sum := sha256.Sum256(fmt.Appendf(nil, "%q %q %q", config.Origin, config.Key, config.Keys))
+			digest ^= binary.BigEndian.Uint64(sum[:]) &^ severalKeys
+		}
+	}
+	return digest
+}
+
+// Skipped notes that the Sink could not verify an entry under a directory. When a later one lists
+// its log, or other keys for that, the node catches up again.
+func (f *Feed) Skipped(d *directory.Directory, key Key) {
+	s, group, digest := &f.skips, key[1], keysOf(d, key[1])
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if last, noted := s.keys[group]; !noted {
+		s.set(f.disk, group, digest)
+	} else if last != digest && last != severalKeys {
+		s.set(f.disk, group, severalKeys)
+	}
+}
+
+// Lags reports whether the node may lack entries that it once skipped, and could verify now.
+func (f *Feed) Lags() bool {
+	s, d := &f.skips, f.env.Directory.Get()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.checked != d {
+		s.checked, s.lags = d, false
+		for group, then := range s.keys {
+			now := keysOf(d, group)
+			s.lags = s.lags || now != 0 && now != then
+		}
+	}
+	return s.lags
+}
+
+// retake catches up as if the disk were empty.
+func (f *Feed) retake(ctx context.Context) {
+	d := f.env.Directory.Get()
+	// A snapshot that began under the last directory must not count.
+	if f.snapshotTurn.Acquire(ctx, 1) != nil {
+		return
+	}
+	f.mu.Lock()
+	f.scanned = false
+	f.mu.Unlock()
+	f.ready.beginAgain()
+	f.snapshotTurn.Release(1)
+	unchanged := func() bool { return f.env.Directory.Get() == d }
+	if !f.inquire(ctx, unchanged) || !unchanged() {
+		return
+	}
+	f.skips.mu.Lock()
+	defer f.skips.mu.Unlock()
+	for group := range maps.Clone(f.skips.keys) {
+		f.skips.set(f.disk, group, keysOf(d, group))
+	}
+}

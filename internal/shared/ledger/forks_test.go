@@ -1,0 +1,85 @@
+package ledger
+
+import (
+	"encoding/json"
+	"errors"
+	"net/url"
+	"testing"
+	"time"
+
+	"keelstone.example/treepollen/evidence"
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/bubble"
+	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/knownbug"
+	"keelstone.example/treepollen/internal/machine/must"
+	"keelstone.example/treepollen/internal/rig/simlog"
+	"keelstone.example/treepollen/internal/shared/api"
+	"keelstone.example/treepollen/internal/shared/directory"
+	"keelstone.example/treepollen/internal/shared/feed"
+)
+
+func pieceOf(a, b head.Head) Piece {
+	_, e := evidence.Judge(a, b, evidence.Link{})
+	return Piece{e, clock.Now().Unix()}
+}
+
+func numbered(size int64, n int) head.Head {
+	return signer.Head(head.Tree{N: size, Hash: head.Hash{1, byte(n), byte(n >> 8)}})
+}
+
+func TestPairingOneForkWithManyHeadsLeavesRoomForTheNextFork(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r, known := newRelay(t), signed(7, 0)
+		for n := range MaxEvidence {
+			r.KeepEvidence([]Piece{pieceOf(numbered(7, n), known)})
+		}
+		if len(r.KeepEvidence([]Piece{pieceOf(signed(9, 1), signed(9, 2))})) != 1 {
+			t.Error("the next fork is not kept")
+		}
+	})
+}
+
+func TestEveryForkOfAStormHasItsEvidence(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r := newRelay(t)
+		for size := int64(1); size <= MaxEvidence; size++ {
+			if len(r.KeepEvidence([]Piece{pieceOf(signed(size, 1), signed(size, 2))})) != 1 {
+				t.Fatalf("fork %d is not kept", size)
+			}
+		}
+		var symptom error
+		if len(r.KeepEvidence([]Piece{pieceOf(signed(MaxEvidence+1, 1), signed(MaxEvidence+1, 2))})) == 0 {
+			symptom = errors.New("a log's forks past the bound have no stored evidence")
+		}
+		knownbug.Expect(t, "K67", symptom)
+	})
+}
+
+func TestTheBriefListHasAForkUnderTheLogsPresentKey(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r, origin := newRelay(t), signer.Config().Origin
+		next := simlog.New(simlog.Config{Origin: origin, KeyOf: "another"})
+		underNext := func(root byte) head.Head {
+			return must.Get(r.env.Directory.Get().Logs().Open(next.SignRoot(9, head.Hash{root}, clock.Now()).Note))
+		}
+		list := func(key string, more ...string) {
+			must.Do(r.env.Directory.Offer(r.cluster.Amend(func(spec *directory.Spec) { spec.Logs[0].Key, spec.Logs[0].Keys = key, more }).Bytes()))
+		}
+		brief := func() []json.RawMessage {
+			page, _ := must.Get(r.forks(t.Context(), Question{Logs: r.env.Directory.Get().Logs().All(), Values: url.Values{"brief": {"1"}}})).(api.Forks)
+			return page.Forks
+		}
+		list(next.Key(), signer.Config().Key)
+		must.Do(r.deliver("", feed.Main, pieceOf(underNext(1), underNext(2)).Entry()))
+		time.Sleep(time.Minute)
+		must.Do(r.deliver("", feed.Main, fork(7, 1, 2)))
+		brief()
+		list(next.Key())
+		if got := brief(); len(got) != 1 {
+			t.Errorf("%d pieces are listed", len(got))
+		} else if _, err := evidence.Parse(r.env.Directory.Get().Logs(), got[0]); err != nil {
+			t.Errorf("clients cannot verify the piece: %v", err)
+		}
+	})
+}
