@@ -44,10 +44,7 @@ type Auditor struct {
 // New makes an auditor from what env's store holds.
 func New(env host.Env) *Auditor {
 	j := judge.New(env)
-	j.Homes.Restoring = home.Restoring{CopyHashes: mirror.NewRefiller(j.Mirrors).From, Founder: j.Feed.IsFounder}
-	if j.Feed.Upgraded() {
-		j.Homes.NoteFolded()
-	}
+	j.Homes.Restoring = home.Restoring{CopyHashes: mirror.NewRefiller(j.Mirrors).From, Founder: j.Feed.IsFounder, Upgraded: j.Feed.Upgraded()}
 	pledge.Keep(env)
 	custody.AnswerProbes(env)
 	a := &Auditor{

@@ -109,7 +109,12 @@ func TestAHeadThatHasBeenOfferedSurvivesTwoLostRelaysWhileAuditorsAreAway(t *tes
 	time.Sleep(quiet) // It has many crowds, and gets no receipt.
 	kill(w.Relays[0], others[0])
 	wipe(w.Auditors[0])
-	w.restart(w.Auditors...)
+	// The first two relays keep a sole auditor's copies. With both gone it must not say ready, and still proves forks.
+	if w.Relays[0].Name == w.Directory.Relays()[0].Name {
+		must.Do(w.Auditors[0].Start())
+	} else {
+		w.restart(w.Auditors...)
+	}
 	w.awaitProof(victim)
 }
 

@@ -60,8 +60,8 @@ func (f *Feed) HasVitals() bool { return f.ready.hasVitals.Load() && !f.Lags() }
 
 func (f *Feed) isBlank() bool { return f.ready.blank.Load() || f.Lags() }
 
-// IsFounder reports whether this auditor found the network new, or brought a store from before homes.
-func (f *Feed) IsFounder() bool { return f.ready.founder.Load() || f.upgraded }
+// IsFounder reports whether this auditor found the network new.
+func (f *Feed) IsFounder() bool { return f.ready.founder.Load() }
 
 func (r *readiness) isDone() bool {
 	select {

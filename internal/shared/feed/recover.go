@@ -24,7 +24,7 @@ func (f *Feed) recoverHeads(ctx context.Context, liars int) bool {
 		}
 	}
 	defer func(end uint64) {
-		if len(ahead) > 0 && f.End() > end {
+		if len(ahead) > 0 && f.End() > end && len(f.env.Directory.Get().Auditors()) > 1 {
 			f.offerSnapshot()
 		}
 	}(f.End())
@@ -37,9 +37,9 @@ func (f *Feed) recoverHeads(ctx context.Context, liars int) bool {
 		copying.Go(func() { results <- f.copyRange(ctx, name, kindRange(kindHead), func([]Key) {}) })
 	}
 	var patience <-chan time.Time
-	lacking := len(ahead)
+	lacking, few := len(ahead), max(liars, (len(ahead)-1)/2)
 	for range len(ahead) {
-		if lacking <= liars && patience == nil {
+		if lacking <= few && patience == nil {
 			patience = time.After(visitLimit)
 		}
 		select {
@@ -51,7 +51,7 @@ func (f *Feed) recoverHeads(ctx context.Context, liars int) bool {
 			return true
 		}
 	}
-	return lacking <= liars
+	return lacking <= few
 }
 
 // watchDepartures recovers the heads of each auditor that leaves the directory or changes its key.

@@ -164,7 +164,7 @@ func TestAnAuditorWaitsForKeepersThatCannotCallItYet(t *testing.T) {
 				h.boot("auditor-0")
 				k := h.keepers["auditor-0"]
 				for began := time.Now(); !k.Restored(); time.Sleep(10 * time.Millisecond) {
-					if waited := time.Since(began); waited > 2*lostAfter && k.Problem() == "" || waited > mute+lostAfter {
+					if waited := time.Since(began); waited > 2*lostAfter && k.Problem() == "" && !k.Restored() || waited > mute+lostAfter {
 						t.Fatalf("after %v it still waits, and says %q", waited, k.Problem())
 					}
 				}

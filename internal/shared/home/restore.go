@@ -47,8 +47,10 @@ type Restoring struct {
 	// CopyHashes takes a neighbour's hashes. Those of old heads are many, and are needed only if
 	// heads were folded without this disk: until then each copy has its proof.
 	CopyHashes func(ctx context.Context, from string, ofOldHeads bool) error
-	// Founder reports whether the network had no homes before this auditor started.
+	// Founder reports whether this auditor found the network new.
 	Founder func() bool
+	// Upgraded is set for a store from before homes. It is not empty, but may be an old backup.
+	Upgraded bool
 }
 
 // progress is how far one keeper has got with restoring this one.
@@ -70,14 +72,14 @@ func (k *Keeper) Restored() bool { return k.restored.Load() == rosterOf(k.env.Di
 func (k *Keeper) Problem() string {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if len(k.needed) == 0 {
+	if len(k.needed) == 0 || k.Restored() {
 		return ""
 	}
 	return "this disk is new, and the nodes that have its old heads do not give them: " + strings.Join(k.needed, ", ")
 }
 
-// NoteFolded records that of some old heads only the hashes are left.
-func (k *Keeper) NoteFolded() {
+// noteFolded records that of some old heads only the hashes are left.
+func (k *Keeper) noteFolded() {
 	var b kv.Batch
 	b.Set(foldedKey, nil)
 	k.env.Store.Write(&b)
@@ -91,6 +93,9 @@ func (k *Keeper) lastMark() (m mark) {
 
 // stayRestored restores the disk at the start, and after each change of the auditors.
 func (k *Keeper) stayRestored(ctx context.Context) {
+	if k.Restoring.Upgraded {
+		k.noteFolded()
+	}
 	for roster := uint64(0); ctx.Err() == nil; {
 		changed, d := k.env.Directory.Changed(), k.env.Directory.Get()
 		if roster != rosterOf(d) && !k.restore(ctx, d, changed) {
@@ -102,6 +107,7 @@ func (k *Keeper) stayRestored(ctx context.Context) {
 		k.env.Store.WriteSync(&b)
 		k.sure.Store(roster)
 		k.restored.Store(roster)
+		k.changed.Raise()
 		clock.SleepOrWake(ctx, d.Timing().Window/4, changed)
 	}
 }
@@ -112,7 +118,7 @@ func (k *Keeper) restore(ctx context.Context, d *directory.Directory, changed <-
 	defer asking.Wait()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	defer k.setNeeded(nil)
+	k.setNeeded(nil)
 
 	last, began, moved := k.lastMark(), time.Now(), clock.NewSignal()
 	// Only after a window can heads have come and been folded without this disk.
@@ -138,7 +144,7 @@ func (k *Keeper) restore(ctx context.Context, d *directory.Directory, changed <-
 		mu.Lock()
 		now := maps.Clone(givers)
 		mu.Unlock()
-		if k.judgeRestoring(d, now, last.Roster == 0, time.Since(began)) {
+		if k.judgeRestoring(d, now, last.Roster == 0 && !k.Restoring.Upgraded, time.Since(began)) {
 			return true
 		}
 	}
@@ -167,7 +173,7 @@ func (k *Keeper) judgeRestoring(d *directory.Directory, givers map[string]progre
 	switch {
 	case len(needed) == 0, blank && k.Restoring.Founder != nil && k.Restoring.Founder(), waited > goneAfter && 2*auditors > len(d.Auditors()):
 		return true
-	case !blank || !isAuditor(d, k.env.Self): // A relay must take hand-ins while no auditor can be reached.
+	case !blank, !isAuditor(d, k.env.Self) && (auditors == 1 || waited > lostAfter): // A relay must work without auditors.
 		k.restored.Store(rosterOf(d))
 	case waited > lostAfter:
 		k.setNeeded(needed)
@@ -244,7 +250,7 @@ func (k *Keeper) awaitGiver(ctx context.Context, d *directory.Directory, name st
 		case state == given:
 		default:
 			if report(awaited); answer.Folded {
-				k.NoteFolded()
+				k.noteFolded()
 			}
 			if k.Restoring.CopyHashes == nil || !k.isNear(d, name) || k.Restoring.CopyHashes(ctx, name, anew && answer.Folded) == nil {
 				state = given

@@ -1,12 +1,14 @@
 package home
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/bubble"
+	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/host/hosttest"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/shared/directory"
@@ -130,6 +132,26 @@ func TestAuditorsAreNotRestoredUntilTheCopiesHaveFollowedANewDirectory(t *testin
 			amend(func(spec *directory.Spec) {
 				spec.Nodes = slices.DeleteFunc(spec.Nodes, func(n directory.Node) bool { return n.Name == leaver })
 			})
+		}
+	})
+}
+
+func TestABackupFromBeforeHomesDeniesNoHead(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		h := newHomes(t, 3, 5)
+		ring := h.ring(5)
+		key := must.Get(h.put(ring[0], 1))
+		h.Crash(ring[1])
+		h.Crash(ring[2])
+		h.lose(ring[0])
+		h.Start(ring[0], func(env host.Env) func(context.Context) {
+			h.keepers[ring[0]] = NewKeeper(env, nil)
+			h.keepers[ring[0]].Restoring.Upgraded = true
+			return h.keepers[ring[0]].Run
+		})
+		h.awaitRestored(2*lostAfter, ring[0])
+		if _, kept, complete := h.keepers[ring[4]].FindOne(t.Context(), key); complete && !kept {
+			t.Error("the head is denied")
 		}
 	})
 }

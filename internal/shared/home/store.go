@@ -133,7 +133,7 @@ func (k *Keeper) Fold(folds func(feed.Entry) bool, rest func() bool) {
 			return seen < pageSize
 		})
 		if b.Len() > 0 {
-			k.NoteFolded()
+			k.noteFolded()
 		}
 		if k.env.Store.Write(&b); seen < pageSize || !rest() {
 			return
