@@ -62,7 +62,7 @@ func TestTheCheckerNamesEachBrokenPromise(t *testing.T) {
 	t.Parallel()
 	for _, s := range sabotages {
 		t.Run(s.name, func(t *testing.T) {
-			besideOthers(t)
+			besideOthers(t, s.scenario)
 			out := recordDir(t)
 			err := rig(t, s.scenario, out, "--product", s.compile(t, "../../cmd/treepollen")).Run()
 			if exit, ok := errors.AsType[*exec.ExitError](err); !ok || exit.ExitCode() != 1 {

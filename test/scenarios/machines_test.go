@@ -54,7 +54,7 @@ func (c *cluster) wait() {
 
 func TestAMachineCarriesOnAfterACrash(t *testing.T) {
 	requireLong(t)
-	besideOthers(t)
+	besideOthers(t, "small")
 	c := startCluster(t, "small", plan.ThisMachine()[0].Host)
 	time.Sleep(time.Until(c.start.Add(10 * time.Second)))
 	_, _ = c.machines[2].Process.Kill(), c.machines[2].Wait() // it fails, having been killed
@@ -68,8 +68,8 @@ func TestAMachineCarriesOnAfterACrash(t *testing.T) {
 
 func TestTwoRunsShareMachinesAndEndEarly(t *testing.T) {
 	requireLong(t)
-	besideOthers(t)
 	const scenario, settle = "two-cores/slow-log", 5 * time.Minute
+	besideOthers(t, scenario)
 	host := plan.ThisMachine()[0].Host
 	for _, c := range []*cluster{startCluster(t, scenario, host), startCluster(t, scenario, host, "--first-port", "9000")} {
 		if c.wait(); time.Since(c.start) > settle {

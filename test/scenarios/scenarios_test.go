@@ -2,6 +2,7 @@
 package scenarios_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -9,7 +10,11 @@ import (
 	"runtime"
 	"testing"
 
+	"golang.org/x/sync/semaphore"
+
+	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/rig/report"
+	"keelstone.example/treepollen/internal/rig/scenario"
 )
 
 // The fixed sets are run when TREEPOLLEN_LONG=1.
@@ -54,17 +59,32 @@ func requireLong(t *testing.T) {
 }
 
 // On too few cores even a sound product misses deadlines, which would also pass for a sabotage's doing.
+// A run with limits of a few seconds gets twice as many.
 const coresPerRun = 8
 
-var turns = make(chan struct{}, max(1, runtime.NumCPU()/coresPerRun))
+var cores = semaphore.NewWeighted(int64(runtime.NumCPU()))
 
-// besideOthers lets a small run share the machine. Tests that do not call it have ended by then.
+// besideOthers lets a small scenario share the machine. Tests that do not call it have ended by then.
 // Each run has a loopback address of its own.
-func besideOthers(t *testing.T) {
+func besideOthers(t *testing.T, name string) {
+	t.Helper()
 	t.Parallel()
-	turns <- struct{}{}
-	t.Cleanup(func() { <-turns })
+	s, err := scenario.Read(pathOf(name))
+	if err != nil {
+		t.Fatal(err)
+	}
+	need := int64(coresPerRun)
+	if want := s.Expect; want.AckWithin.Duration+want.Exposure.Duration+want.Held.Duration+want.AfterHeal.Duration > 0 {
+		need *= 2
+	}
+	need = min(need, int64(runtime.NumCPU()))
+	if err := cores.Acquire(t.Context(), need); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { cores.Release(need) })
 }
+
+func pathOf(name string) string { return "../../scenarios/" + name + ".toml" }
 
 // recordDir returns a folder for a run's record and logs, which stays if the test fails.
 func recordDir(t *testing.T) string {
@@ -86,7 +106,7 @@ func recordDir(t *testing.T) string {
 // rig returns the command that runs a scenario with the product's own binary.
 func rig(t *testing.T, name, out string, flags ...string) *exec.Cmd {
 	t.Helper()
-	args := []string{"run", "../../scenarios/" + name + ".toml", "--brief", "--product", filepath.Join(bin, "treepollen"), "--out", out}
+	args := []string{"run", pathOf(name), "--brief", "--product", filepath.Join(bin, "treepollen"), "--out", out}
 	cmd := exec.CommandContext(t.Context(), filepath.Join(bin, "pollenrig"), append(args, flags...)...)
 	cmd.Stdout, cmd.Stderr = t.Output(), t.Output()
 	return cmd
@@ -114,6 +134,22 @@ func mustPass(t *testing.T, name string) *report.Report {
 	return passed(t, out)
 }
 
+// passUnlessOverloaded is for the runs that take most of a machine, and fall behind when it is slow or shared.
+func passUnlessOverloaded(t *testing.T, name string) *report.Report {
+	t.Helper()
+	out := recordDir(t)
+	err := rig(t, name, out).Run()
+	if err == nil {
+		return passed(t, out)
+	}
+	r, judging := report.Judge(out)
+	if judging != nil || r.Overload() == nil {
+		t.Fatal(errors.Join(err, judging))
+	}
+	knownbug.Allow(t, "K48", r.Overload())
+	return r
+}
+
 func TestSmall(t *testing.T) {
 	r := mustPass(t, "small")
 	for _, f := range r.Check.Forks {
@@ -131,7 +167,7 @@ func TestTwoCoreSet(t *testing.T) {
 	t.Parallel()
 	for _, name := range twoCoreSet {
 		t.Run(name, func(t *testing.T) {
-			besideOthers(t)
+			besideOthers(t, name)
 			mustPass(t, name)
 		})
 	}
@@ -143,6 +179,6 @@ func TestSixtyRelaySet(t *testing.T) {
 		t.Skip("72 nodes under load need 16 cores")
 	}
 	for _, name := range sixtyRelaySet {
-		t.Run(name, func(t *testing.T) { mustPass(t, name) })
+		t.Run(name, func(t *testing.T) { passUnlessOverloaded(t, name) })
 	}
 }

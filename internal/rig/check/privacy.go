@@ -15,9 +15,7 @@ func (f *facts) checkPollen() Verdict {
 	for _, s := range f.served {
 		switch {
 		case s.via != record.ViaPollen || s.err != nil:
-		case s.head.log.Unpolled:
-			v.Excused["head of a log without a URL"]++
-		case s.head.private:
+		case s.head.private && !s.head.log.Unpolled:
 			v.fail("%s handed out %v, which only a client had", s.node, s.head)
 		case len(s.head.held) > 0:
 			v.pass()

@@ -11,10 +11,13 @@ import (
 // recoveryTime leaves room for an auditor to fill an empty disk on a machine that has no core to spare.
 const recoveryTime = time.Minute
 
+// RecoveryRule names the verdict on how soon nodes work again.
+const RecoveryRule = "a node answers again after its faults"
+
 // checkRecovery asks that a node works again each time that its faults are over. No other rule
 // misses a mute relay, since its clients go on to the next.
 func (f *facts) checkRecovery() Verdict {
-	v := newVerdict("a node answers again after its faults")
+	v := newVerdict(RecoveryRule)
 	own, answers := map[string]faults{}, map[string][]record.Probe{}
 	for _, fault := range f.faults {
 		if f.honest(fault.Node) {
