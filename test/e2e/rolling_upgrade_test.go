@@ -87,3 +87,25 @@ func upgradeInOrder(u *upgrade, order []int, pause time.Duration) {
 	}
 	u.await("the alert that waited is delivered", webhook.tookTheForkThatItRefused)
 }
+
+func TestWhatTheReleaseAcknowledgedOutlivesTheOnlyAuditorsDisk(t *testing.T) {
+	u := newUpgrade(t, 1)
+	u.restart(u.Nodes()...)
+	u.awaitMirrors()
+	old, ahead := u.log.Sign(u.log.Size()/3), u.log.Sign(u.log.Size()+1000)
+	for _, h := range []simlog.Head{old, ahead} {
+		u.acknowledged(u.newClient(), u.Relays[0], h)
+		u.crowdUntil("every node has the head", u.log.Head(), func() bool {
+			return !slices.ContainsFunc(u.Nodes(), func(node *localnet.Node) bool { return !u.lists(node, h) })
+		})
+	}
+	u.stop(u.Nodes()...)
+	u.use(must.Get(os.Executable()))
+	u.restart(u.Nodes()...)
+	time.Sleep(quiet) // The relays find that the auditor has all.
+	u.stop(u.Auditors...)
+	wipe(u.Auditors[0])
+	u.restart(u.Auditors...)
+	u.awaitVerdict(old, api.Consistent)
+	u.awaitVerdict(ahead, api.Unresolved)
+}
