@@ -28,7 +28,7 @@ type storm struct {
 func TestRandomFaultsLoseNothing(t *testing.T) {
 	seeds, sizes := 12, []int{3, 5, 7, 10}
 	if os.Getenv("TREEPOLLEN_LONG") == "1" {
-		seeds, sizes = 100, append(sizes, 41)
+		seeds, sizes = 200, append(sizes, 41)
 	}
 	for seed := range seeds {
 		sizes[1] = []int{5, 4, 6}[seed/len(sizes)%3]

@@ -86,7 +86,7 @@ func (h *history) event() {
 }
 
 func TestFoldingLosesNoFork(t *testing.T) {
-	seeds := 2
+	seeds := 4
 	if long() {
 		seeds = 60
 	}

@@ -19,7 +19,11 @@ func TestLiarsBuryNothing(t *testing.T) {
 
 func TestLiarsBuryNothingInManyPlots(t *testing.T) {
 	needLong(t)
+	seeds := []uint64{420, 452} // These have buried a fork before.
 	for seed := range uint64(40) {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			simulate(t, func(t *testing.T) { checkPlot(t, seed) })
 		})
