@@ -41,10 +41,15 @@ func TestLogsAreGivenAContact(t *testing.T) {
 	t.Parallel()
 	log := simlog.New(simlog.Config{Origin: "log.example", Size: 5})
 	var agents sync.Map
-	auditor := networkOf(t, served(t, log, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	nodes := networkOf(t, served(t, log, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		agents.Store(r.UserAgent(), true)
 		log.ServeHTTP(w, r)
-	})))[3]
+	})))
+	// An auditor on an empty disk polls only once it has asked the relays what it has cosigned.
+	for _, relay := range nodes[:3] {
+		relay.start()
+	}
+	auditor := nodes[3]
 	for _, contact := range []string{auditor.URL, "ops@acme.example"} {
 		stop := auditor.start()
 		eventually(t, "a request with "+contact, func() bool {
