@@ -171,7 +171,6 @@ func (j *Judge) prove(pieces []ledger.Piece, firstHand bool) {
 		if p.IsOutsized() {
 			continue // Its heads stay within it.
 		}
-		j.extendBranch(ledger.Public{Head: p.Heads()[1]}, true)
 		for _, h := range p.Heads() {
 			involved, heads = append(involved, ledger.Public{Head: h, Time: p.Time}), append(heads, h)
 		}

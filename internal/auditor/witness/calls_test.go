@@ -17,6 +17,7 @@ import (
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/directory"
+	"keelstone.example/treepollen/internal/shared/mirror"
 	"keelstone.example/treepollen/internal/shared/pledge"
 )
 
@@ -242,5 +243,22 @@ func TestAPledgeBindsThoughItsLastCopyIsOutOfReach(t *testing.T) {
 			symptom = errors.New("the auditor has cosigned a second branch")
 		}
 		knownbug.Expect(t, "K25", symptom)
+	})
+}
+
+func TestACrashBeforeThePledgeDoesNotFreezeTheBranch(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		log := simlog.New(simlog.Config{Origin: "example.com/log"})
+		n := sim.New(t, 3, 1, sim.Log{Log: log, NoURL: true})
+		n.BootAll()
+		expectCosigned(t, n, log.Branch, 100)
+		// This is all that the call for size 111 had done.
+		h := n.Open(log.Sign(111).Note)
+		n.Node(subject).Auditor.Judge.UseLink(mirror.Link{From: log.Tree(100), To: h, Proof: log.Proof(100, 111)}, true)
+		n.Boot(subject)
+		expectCosigned(t, n, log.Branch, 150)
+		if size := n.Status(subject).Logs[0].Size; size != 150 {
+			t.Errorf("size 150 is cosigned, and the branch has size %d", size)
+		}
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"strconv"
 
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/auditor/judge"
 	"keelstone.example/treepollen/internal/shared/entry"
 	"keelstone.example/treepollen/internal/shared/ledger"
 	"keelstone.example/treepollen/internal/shared/mirror"
@@ -23,6 +24,12 @@ func (w *Witness) vet(r request, h head.Head) error {
 	if recent := w.judge.Recent(h.LogID()); base.N == 0 && len(recent) > 0 && !w.branchOf(h.LogID())(h.Tree()) {
 		// A chain that began anywhere else could never be tied to the branch.
 		base = recent[len(recent)-1].Tree()
+	}
+	if m := w.judge.Mirrors.Of(h.LogID()); m != nil && !judge.IsAsked(h.Log()) {
+		// Only proofs move such a branch, and one that starts below its tip passes it by.
+		if tip, _ := m.Tip(); base.N < tip.Size() && tip.Size() < h.Size() && w.branchOf(h.LogID())(base) {
+			base = tip.Tree()
+		}
 	}
 	if r.oldSize != base.N {
 		return refusal{http.StatusConflict, strconv.FormatInt(base.N, 10)}

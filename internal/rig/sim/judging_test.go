@@ -407,3 +407,34 @@ func TestALogWhoseURLIsRemovedHasNoFailingPoll(t *testing.T) {
 		w.everyAuditor(10*time.Second, "shows none", func(name string) bool { return w.logStatus(name).PollError == "" })
 	})
 }
+
+func TestAnAuditorOnAnEmptyDiskKeepsTheBranchOfARetiredLog(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 3000})
+		w := newWorld(t, 3, 3, directory.Timing{}, sim.Log{Log: log})
+		w.BootAll()
+		fork := log.Fork("victim", 70).Sign(77)
+		w.mustGive(w.relays[0], log.Sign(77))
+		w.mustGive(w.relays[0], fork)
+		for range 10 {
+			w.Crowd(w.relays[0], 60)
+			time.Sleep(time.Second)
+		}
+		w.exposed(10*time.Second, fork)
+		time.Sleep(5 * time.Second)
+		for _, name := range w.all {
+			w.Crash(name)
+		}
+		time.Sleep(150 * time.Minute) // The blocks leave the feeds, so records come by size.
+		w.Amend(func(spec *directory.Spec) { spec.Logs[0].Retired = true })
+		w.BootAll()
+		time.Sleep(2 * time.Minute)
+		for _, name := range w.auditors {
+			w.wipe(name)
+			time.Sleep(20 * time.Second)
+			if size, verdict := w.logStatus(name).Size, w.Verdict(name, w.Open(fork.Note)); size != 3000 || verdict != api.Conflicting {
+				t.Errorf("%s follows size %d, and finds the fork %q", name, size, verdict)
+			}
+		}
+	})
+}
