@@ -45,7 +45,7 @@ func (f *Feed) Health() map[string]Health {
 	return health
 }
 
-// Problem says why this node cannot do its job though it may have caught up. It is empty if all is well.
+// Problem says why this node cannot do its job, or cannot catch up. It is empty if all is well.
 func (f *Feed) Problem() string {
 	d := f.env.Directory.Get()
 	if node, listed := d.Node(f.env.Self); !listed || !node.Key.Equal(f.env.Key.Public()) {
@@ -54,6 +54,12 @@ func (f *Feed) Problem() string {
 	// So few relays may be liars, who must not take a node out of service.
 	if foreign := peer.Foreign(f.env.Net); slices.ContainsFunc(foreign, f.isAuditor) || 10*len(foreign) > len(d.Relays()) {
 		return "peers speak another protocol and must be upgraded: " + strings.Join(first(foreign, 5), ", ")
+	}
+	f.ready.mu.Lock()
+	silent := f.ready.silent
+	f.ready.mu.Unlock()
+	if len(silent) > 0 && (!f.ready.isDone() || f.Lags()) {
+		return "this node cannot know what it has missed until more of these answer or leave the directory: " + strings.Join(first(silent, 5), ", ")
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()

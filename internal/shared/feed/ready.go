@@ -38,6 +38,8 @@ type readiness struct {
 	heard, vitals map[string]Standing
 	// tried is true for a peer that answered a ping, and false for one that failed.
 	tried map[string]bool
+	// silent names the peers for lack of which the inquiry cannot end.
+	silent []string
 	// ahead has the relays that may have heads for which this node can get no block.
 	ahead map[string]bool
 }
@@ -80,6 +82,7 @@ func (r *readiness) beginAgain() {
 	clear(r.vitals)
 	clear(r.tried)
 	clear(r.ahead)
+	r.silent = nil
 }
 
 // weigh leaves a peer Current only if it has made sure since this inquiry began. It needs r.mu.
@@ -107,6 +110,16 @@ func (r *readiness) try(name string, standing Standing, asked time.Time, err err
 	r.changed.Raise()
 	last, heard := r.heard[name]
 	return err == nil && (!heard || last != r.weigh(standing, asked))
+}
+
+// noteSilent keeps the names that have failed, once some peer has been heard and no other is still giving.
+func (r *readiness) noteSilent(asked []string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.silent = slices.DeleteFunc(asked, func(name string) bool { _, heard := r.heard[name]; return heard })
+	if len(r.heard) == 0 || slices.ContainsFunc(r.silent, func(name string) bool { return r.tried[name] }) {
+		r.silent = nil
+	}
 }
 
 // markDisk notes that the disk has caught up once, so that its word counts from now on.
@@ -164,6 +177,9 @@ func (f *Feed) inquire(ctx context.Context, wanted func() bool) bool {
 			return relayCaughtUp(a, r, d.Sizing().F)
 		}
 		done := enough(f.ready.heard)
+		if waited > uncalledLimit {
+			f.ready.noteSilent(slices.Concat(auditors, relays))
+		}
 		if done || enough(f.ready.vitals) {
 			f.ready.hasVitals.Store(true)
 		}

@@ -271,3 +271,25 @@ func TestARestoredAuditorCannotMakeFollowersSkip(t *testing.T) {
 		})
 	}
 }
+
+func TestHalfOfTheRelaysDisksAreEnoughAndWithFewerTheAuditorNamesTheSilent(t *testing.T) {
+	for relays, dead := range map[int][]string{4: {relay(0)}, 5: {relay(0), relay(1)}} {
+		simulate(t, relays, 1, func(n *testNet) {
+			n.boot()
+			time.Sleep(2 * holdTime)
+			for _, name := range n.all() {
+				n.Crash(name)
+			}
+			n.SetDisk(relay(3), kv.NewMemory())
+			n.start(without(n.all(), dead...)...)
+			if len(dead) == 1 {
+				n.awaitReady(10*time.Second, auditor(0))
+				return
+			}
+			n.staysUnready(auditor(0))
+			if problem := n.feed(auditor(0)).Problem(); !strings.Contains(problem, dead[0]) || !strings.Contains(problem, dead[1]) {
+				t.Errorf("it says %q", problem)
+			}
+		})
+	}
+}

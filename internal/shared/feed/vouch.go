@@ -113,9 +113,9 @@ func auditorCaughtUp(auditors, relays tally, blank bool) bool {
 }
 
 // relaysVouch reports whether a fork that most relays had was at one that is heard, or is nowhere.
-// An empty relay makes up no majority with stale ones. Where most are empty, the network is new.
+// Any half meets any majority, but an empty relay is no part of one. Where most are empty, the network is new.
 func relaysVouch(relays tally) bool {
-	return 2*relays.withDisk > relays.all || relays.heard == relays.all || 2*(relays.heard-relays.withDisk) > relays.all
+	return 2*relays.withDisk >= relays.all || relays.heard == relays.all || 2*(relays.heard-relays.withDisk) > relays.all
 }
 
 // relayCaughtUp asks less, since a relay must take hand-ins while no auditor can be reached.
