@@ -3,6 +3,7 @@ package e2e
 import (
 	"encoding/json"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -112,9 +113,13 @@ func TestAHeadThatHasBeenOfferedSurvivesTwoLostRelaysWhileAuditorsAreAway(t *tes
 	// The first two relays keep a sole auditor's copies. With both gone it must not say ready, and still proves forks.
 	if w.Relays[0].Name == w.Directory.Relays()[0].Name {
 		must.Do(w.Auditors[0].Start())
-	} else {
-		w.restart(w.Auditors...)
+		w.awaitProof(victim)
+		if got := w.get(w.Auditors[0].URL + "/readyz"); got.status == http.StatusOK {
+			t.Error("the auditor is ready without its copies")
+		}
+		return
 	}
+	w.restart(w.Auditors...)
 	w.awaitProof(victim)
 }
 

@@ -91,7 +91,7 @@ func (n *testNet) start(names ...string) {
 					if key := makeEntry(e.Key[0], string(e.Body)).Key; !slices.Equal(key[logPrefix:], e.Key[logPrefix:]) {
 						return errors.New("forged")
 					}
-					recovered := options.Auditor && d.Lane == Unresolved && e.Key[0] == kindHead
+					recovered := options.Auditor && d.Lane == Unresolved && e.Key[0] == kindHead && (!f.ready.isDone() || f.Lags())
 					if d.Author == "" && e.Key[0] != kindEvidence && !recovered {
 						n.t.Errorf("%s took a relay's word for %q", name, e.Body)
 					}

@@ -155,3 +155,19 @@ func TestABackupFromBeforeHomesDeniesNoHead(t *testing.T) {
 		}
 	})
 }
+
+func TestAnEmptyDiskStopsWaitingForHomesThatAreGoneUnlessItMayBeCutOff(t *testing.T) {
+	for auditors, restored := range map[int]bool{3: false, 5: true} {
+		bubble.Test(t, func(t *testing.T) {
+			h := newHomes(t, 3, auditors)
+			ring := h.ring(auditors)
+			for _, name := range ring[:Copies] {
+				h.lose(name)
+			}
+			h.boot(ring[0])
+			if time.Sleep(goneAfter + lostAfter); h.keepers[ring[0]].Restored() != restored {
+				t.Errorf("of %d auditors, it is restored: %v", auditors, !restored)
+			}
+		})
+	}
+}
