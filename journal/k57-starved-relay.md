@@ -3,7 +3,7 @@
 **Found by** `TestSixtyRelaySet` in CI, twice. In the second run `honest-logs` (seed 1) and `random-faults` failed. Only the first one's verdict
 was printed: heads that `relay-1` had acknowledged were at no auditor after 3 minutes.
 
-**How it showed.** On an idle 32-core VM the scenario passes, with a quarter of the machine to spare. With 26 or 22 cores it fails just as in CI,
+**How it showed.** On an idle 32-core VM the scenario passes, with little to spare. With 26 or 22 cores it fails just as in CI,
 and the nodes' CPU shares match CI's. A VM whose host is busy loses up to a third of its time, so we take it that CI's was. We could not measure that there.
 Nothing points to what ran before it; CI now syncs the disk first anyway.
 

@@ -143,7 +143,7 @@ func passUnlessOverloaded(t *testing.T, name string) *report.Report {
 		return passed(t, out)
 	}
 	r, judging := report.Judge(out)
-	if judging != nil || r.Overload() == nil {
+	if exit, ran := errors.AsType[*exec.ExitError](err); !ran || exit.ExitCode() != 1 || judging != nil || r.Overload() == nil {
 		t.Fatal(errors.Join(err, judging))
 	}
 	knownbug.Allow(t, "K48", r.Overload())

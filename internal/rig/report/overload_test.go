@@ -19,11 +19,13 @@ func TestOnlyLatenessOnACrowdedRoadIsOverload(t *testing.T) {
 		"a fork was slow":      {func(r *Report) { r.missTime("too slow") }, true},
 		"the road kept up":     {func(r *Report) { r.Fates.LetGo[1] = 70 }, false},
 		"no proof ever came":   {func(r *Report) { r.Fates.LetGo = load.Fates{}.LetGo }, false},
+		"clients gave up":      {func(r *Report) { r.HandIns.Acknowledged = 98 }, false},
 		"a promise was broken": {func(r *Report) { r.Check.Promises[2] = verdict(check.Violated) }, false},
 		"a rule was broken":    {func(r *Report) { r.Check.Rules = []check.Verdict{verdict(check.Violated)} }, false},
 		"a node crashed":       {func(r *Report) { r.miss("ended by itself") }, false},
 	} {
 		r := &Report{Check: &check.Report{Promises: [5]check.Verdict{verdict(check.Undecided)}}, Fates: load.Fates{Taken: 100}}
+		r.HandIns.Offered, r.HandIns.Acknowledged = 100, 100
 		r.Fates.LetGo[0], r.Fates.LetGo[4] = 20, 10
 		if c.change(r); (r.Overload() != nil) != c.overload {
 			t.Errorf("%s: Overload gives %v", name, r.Overload())
