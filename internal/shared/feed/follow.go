@@ -99,16 +99,21 @@ func (f *Feed) followAuditors(ctx context.Context) {
 
 // pruneLinks ends the links that are not needed, and says how many stand-ins to try.
 func (f *Feed) pruneLinks(steady, spare []string) (wanted int) {
-	good, trying := 0, 0
+	good, trying, needed := 0, 0, len(steady)
+	stranded := !f.options.Auditor
 	for _, name := range steady {
 		if l := f.links[name]; l == nil || l.Connected || !l.tried && clock.Now().Sub(l.failing) < overdue {
-			good++
+			good, stranded = good+1, stranded && f.missesMost(name)
 		}
+	}
+	// Auditors on the small side of a partition have too few relays for rounds, so one more is needed that is not.
+	if stranded = stranded && good > 0; stranded {
+		needed = good + 1
 	}
 	for name, l := range f.links {
 		switch {
 		case !l.standIn && slices.Contains(steady, name):
-		case !l.standIn || good >= len(steady) || l.tried && !l.Connected || !slices.Contains(spare, name):
+		case !l.standIn || good >= needed || l.tried && !l.Connected || !slices.Contains(spare, name) || stranded && f.missesMost(name):
 			l.stop()
 			delete(f.links, name)
 		case l.Connected:
@@ -120,7 +125,7 @@ func (f *Feed) pruneLinks(steady, spare []string) (wanted int) {
 	if good == 0 && len(steady) > 0 {
 		return standInsAtOnce - trying
 	}
-	return len(steady) - good - trying
+	return needed - good - trying
 }
 
 // follow polls an auditor for a lane: an auditor for that one's own blocks, a relay for all.

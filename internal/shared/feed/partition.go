@@ -122,7 +122,10 @@ func (f *Feed) Upstream() (auditors, relays []string) {
 		auditors = f.inTouch()
 	}
 	// The small side of a partition has too few relays for frequent rounds.
-	if most := slices.DeleteFunc(slices.Clone(auditors), f.missesMost); len(most) > 0 {
+	f.mu.Lock()
+	most := slices.DeleteFunc(slices.Clone(auditors), f.missesMost)
+	f.mu.Unlock()
+	if len(most) > 0 {
 		return most, nil
 	} else if len(auditors) > 0 {
 		return auditors, nil
@@ -133,11 +136,10 @@ func (f *Feed) Upstream() (auditors, relays []string) {
 	return nil, relays
 }
 
+// missesMost needs f.mu.
 func (f *Feed) missesMost(auditor string) bool {
 	d := f.env.Directory.Get()
 	node, listed := d.Node(auditor)
-	f.mu.Lock()
-	defer f.mu.Unlock()
 	return listed && f.reports[SignerOf(node.Key)].troubled() && 2*len(f.reports[SignerOf(node.Key)].missing) > len(d.Auditors())
 }
 

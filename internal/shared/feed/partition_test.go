@@ -129,3 +129,15 @@ func TestUpstreamLeadsToAnAuditorDespiteALiar(t *testing.T) {
 		})
 	})
 }
+
+func TestARelayWhoseAuditorsAreBothCutOffFromTheOthersTakesAStandIn(t *testing.T) {
+	simulate(t, 5, 5, func(n *testNet) {
+		n.boot()
+		pair := SteadyPeers(n.Directory(), relay(0))
+		n.connect([][]string{without(n.all(), pair...), slices.Concat(n.relays, pair)})
+		upstream := func(f *Feed) []string { auditors, _ := f.Upstream(); return auditors }
+		n.await("led to the larger side", time.Minute, []string{relay(0)}, func(f *Feed) bool { return len(without(upstream(f), pair...)) > 0 })
+		n.Net.Partition(nil)
+		n.await("back with its own", time.Minute, []string{relay(0)}, func(f *Feed) bool { return len(upstream(f)) == 2 && len(without(upstream(f), pair...)) == 0 })
+	})
+}
