@@ -104,6 +104,8 @@ func TestPendingHeadsOutliveAnUpgradeAndOldBackups(t *testing.T) {
 
 func TestAHeadThatHasBeenOfferedSurvivesTwoLostRelaysWhileAuditorsAreAway(t *testing.T) {
 	w := newWorld(t, 5, 1)
+	w.log.Grow(1) // Relays that have heard no ready auditor would pass for a new network.
+	w.awaitMirrors()
 	kill(w.Auditors...)
 	w.traffic(w.Relays...)
 	victim, others := w.fork("victim", w.Relays[0]), w.ring(w.Relays[0])
