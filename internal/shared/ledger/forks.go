@@ -101,6 +101,10 @@ func (f *forks) isNews(e evidence.Evidence, off [2]bool) (news bool) {
 		return !f.hasOutsized
 	}
 	pair, known, refutes := e.Heads(), false, false
+	// Rivals of one size that met before the mirror knew either prove no more the other way round.
+	if pair[0].Size() == pair[1].Size() && f.isTaken(pair[1]) && f.opponents[entry.HeadKey(pair[1])] == entry.HeadKey(pair[0]) {
+		return false
+	}
 	for i, h := range pair {
 		_, pinned := f.opponents[entry.HeadKey(h)]
 		refutes = refutes || off[i] && !off[1-i] && !f.refuted[entry.HeadKey(h)]
