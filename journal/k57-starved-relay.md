@@ -12,9 +12,9 @@ Most pairs need less than their share, and the whole shortage fell on the few th
 and `relay-1`, with a fifth of all clients and 38,000 heads waiting, got 75. Also, a client with three heads of one log waited for the whole backlog three times.
 
 **Fix.** The longer its line of clients is beside its open flights, the more delay a relay allows, up to 5 s in place of 3.5. Relays with short lines
-brake first, and the floor is 8. The line counts clients and not heads, so a flood from a few addresses gains little. Up to eight heads of a hand-in share a turn.
+brake first. The line counts clients and not heads, so a flood from a few addresses gains little. Up to eight heads of a hand-in share a turn.
 
-One run each of `honest-logs`, the old and new code in turn, on a VM that ran nothing else. "Stolen" is the share of all 32 cores' time that the host took during the load.
+One run each of `honest-logs`, the old and new code in turn, on a VM that ran nothing else. The new code still had the lower floor that is described below. "Stolen" is the share of all 32 cores' time that the host took during the load.
 
 | Cores | Before: stolen, proven within 7 s, result | After |
 |---|---|---|
@@ -31,8 +31,10 @@ Only the first was run to its end, and failed. On 16 busy cores the nodes' fixed
 
 - That a stall or a full disk queue held the auditors at 54% of a core. That is simply what 5,500 heads a second cost.
 - A floor that grows with the backlog. It bounds each client's wait, but under lasting overload the floors together overfill the road, which was the collapse that the brake ended. Rejected by reasoning.
+- A floor of 8, so that quiet relays would bear their part. `TestTheProductHidesFromAnAttackerThatBeatsLocalCrowds` caught it: a log that stalls for 3 s then pressed their brakes,
+  and the worst fork took 10.7 s in place of 2.7, with 23% of tags placed in place of 21%. A floor of 16 gave 28%.
 - Allowing 6 s, and braking back only to what is allowed. The delay then swung up to 7.8 s, next to the 8 s at which work is wasted, and two of the brake's tests failed.
 
-**Cost.** Under overload, receipts may take 1.5 s longer, and quiet relays now bear their part of the wait. After an outage, a window reopens from 8, which is two round trips more.
+**Cost.** Under overload, receipts may take 1.5 s longer, and more relays share the wait.
 
 **Tests.** `TestACrowdedRoadStarvesNoRelay` (mix) leaves 652 heads waiting without the fix. `TestSixtyRelaySet` (test/scenarios) is unchanged.

@@ -15,8 +15,9 @@ const (
 	// line is halfLine times their number. Relays with short lines brake first, so a crowded road is
 	// shared among clients, and not among relays.
 	spareTime, halfLine = 1500 * time.Millisecond, 4
-	// narrowest is the least room that a log is left with. All relays' together must not fill the road.
-	narrowest = 8
+	// narrowest is the least room that a log is left with. With less, a log that stalls could hold back
+	// its heads at ordinary relays, and tell those apart by the delay.
+	narrowest = 32
 	// fade is the weight that an outcome keeps from one step to the next.
 	fade = 7.0 / 8
 )
