@@ -12,4 +12,4 @@ Still as they were: the plots ask no proof of auditors on a frozen view, and the
 - Published honest heads of a withholding log. The observer records only a sample of unresolved heads, and the checker does not know which.
 - A head that was lost with its three homes before any look-up found it. We took that excuse out, and put it back: look-ups lag behind receipts, so the checker cannot tell such a head from one that was never proven.
 
-**K63, faults: open.** The rig still slows no link, hangs no disk, and folds nothing during faults. Each bug that lay in those gaps has a test of its own: [K5](README.md), [K10](k10-hung-disk.md), [K11](k11-slow-link.md).
+**K63, faults: open.** The rig still slows no link, hangs no disk, and folds nothing during faults. Each bug that lay in those gaps has a test of its own: [K5](k5-hashes-lost.md), [K10](k10-hung-disk.md), [K11](k11-slow-link.md).
