@@ -97,6 +97,9 @@ func TestANodesLoadGrowsFarSlowerThanTheNetwork(t *testing.T) {
 	var smallest [2]load
 	for _, relays := range []int{50, 400, 900} {
 		t.Run(strconv.Itoa(relays), func(t *testing.T) { // so that a miss does not hide the larger sizes
+			if relays > 50 {
+				t.Parallel()
+			}
 			bubble.Test(t, func(t *testing.T) {
 				relay, auditor := meanLoads(t, relays)
 				if relays == 50 {
