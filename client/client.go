@@ -59,6 +59,10 @@ type Config struct {
 	StateFile   string        // empty keeps everything in memory only
 	HeadsPerLog int           // above this, rounds report ErrFull; zero means DefaultHeadsPerLog
 	Wait        time.Duration // zero means DefaultWait or longer; negative does not wait
+
+	// ShareStateFile unlocks the state file while a round waits for verdicts, so that the
+	// next run can keep its heads. It is for a program that runs one round and exits.
+	ShareStateFile bool
 }
 
 // Client holds heads until they are proven to be part of the public history.
@@ -93,7 +97,7 @@ func Open(config Config) (*Client, error) {
 	if config.StateFile == "" {
 		return c, nil
 	}
-	if c.file, err = lockStateFile(config.StateFile); err != nil {
+	if c.file, err = lockStateFile(config); err != nil {
 		return nil, err
 	}
 	if c.state, err = c.file.load(config); err != nil {
@@ -151,9 +155,13 @@ func (c *Client) Held() []Held { return slices.Clone(c.current().held) }
 // verify. They stay in the file, and are used again once their key is back.
 func (c *Client) SetAside() int { return len(c.current().headsAside) }
 
+func (s *state) holds(h head.Head) bool {
+	return slices.ContainsFunc(s.held, func(held Held) bool { return held.Head.ID() == h.ID() })
+}
+
 // hold keeps the heads sorted, so that their order tells nothing.
 func (s *state) hold(h Held) {
-	if slices.ContainsFunc(s.held, func(held Held) bool { return held.Head.ID() == h.Head.ID() }) {
+	if s.holds(h.Head) {
 		return
 	}
 	at, _ := slices.BinarySearchFunc(s.held, h, func(a, b Held) int { return bytes.Compare(a.Head.Bytes(), b.Head.Bytes()) })
@@ -178,6 +186,7 @@ func (c *Client) update(change func(*state) error) error {
 	if c.closed {
 		return ErrClosed
 	}
+	c.reclaim()
 	next := c.state.clone()
 	if err := change(&next); err != nil {
 		return err

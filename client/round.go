@@ -83,6 +83,7 @@ func (c *Client) Pollinate(ctx context.Context) ([]Outcome, error) {
 	r.fetchNews(ctx, c.current())
 	// Evidence goes to the disk before the wait.
 	if err = c.update(r.apply); !errors.Is(err, ErrClosed) && len(r.tickets) > 0 {
+		c.release()
 		r.followTickets(ctx, cmp.Or(c.config.Wait, r.patience()))
 		err = c.update(r.apply)
 	}
@@ -197,6 +198,9 @@ func (r *round) proven(at int) bool { return !r.outcomes[at].CoveredBy.IsZero() 
 // apply lets the proven heads go, and keeps the evidence.
 func (r *round) apply(s *state) error {
 	for _, fork := range r.forks {
+		if !s.holds(fork.Own) {
+			fork.Own = head.Head{} // Another round has proven it meanwhile.
+		}
 		s.addFork(fork)
 	}
 	proven := map[head.ID]bool{}

@@ -12,6 +12,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/gofrs/flock"
 
@@ -103,12 +104,14 @@ type stateFile struct {
 	path  string
 	lock  *flock.Flock // on a file of its own, since each save replaces the state file
 	saved []byte
+	// released is set while other clients may use the file.
+	released bool
 	// unusable is why a salvaged client cannot save.
 	unusable error
 }
 
-func lockStateFile(path string) (*stateFile, error) {
-	path, err := filepath.Abs(path) // The program may change its folder.
+func lockStateFile(config Config) (*stateFile, error) {
+	path, err := filepath.Abs(config.StateFile) // The program may change its folder.
 	if err != nil {
 		return nil, err
 	}
@@ -119,15 +122,16 @@ func lockStateFile(path string) (*stateFile, error) {
 	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
 		return nil, fmt.Errorf("%s: not a plain file, so it cannot keep a client's state", path)
 	}
-	lock := flock.New(path + ".lock")
-	switch ok, err := lock.TryLock(); {
-	case err != nil:
-		return nil, fmt.Errorf("locking the state file: %w", err)
-	case !ok:
-		return nil, fmt.Errorf("%s: %w", path, ErrLocked)
+	var wait time.Duration
+	if config.ShareStateFile {
+		wait = lockWaitAtOpen
+	}
+	f := &stateFile{path: path, lock: flock.New(path + ".lock")}
+	if err := f.acquire(wait); err != nil {
+		return nil, err
 	}
 	safefile.RemoveDrafts(path)
-	return &stateFile{path: path, lock: lock}, nil
+	return f, nil
 }
 
 func (f *stateFile) load(config Config) (s state, err error) {

@@ -17,6 +17,6 @@ for 14 logs are over 100 KB an answer, and auditors poll at different moments, s
 
 A log without a `url` has its witnessed heads proven. Of its other heads nobody is given a proof, so clients rightly keep them.
 
-**Cost.** A round can take eight minutes, with the state file locked, and its length tells the relay that a head has waited before. In a network of three to five auditors, the pollen has one or two more lines for each log.
+**Cost.** A round can take eight minutes (at first with the state file locked: [M2](m2-long-lock.md)), and its length tells the relay that a head has waited before. In a network of three to five auditors, the pollen has one or two more lines for each log.
 
 **Tests.** `TestAHeadIsProvenWhereCrowdsAreSlow`, `TestFullClientDropsAndRefusesNothing` (client), `TestATicketBringsWhatBecameOfEachHead` (internal/relay), `TestTheWitnessedHeadsOfALogWithoutAURLAreProvenToClients` (internal/rig/sim), `TestPollenServesAClientsOwnChoiceOfAuditors` (internal/relay/pollen), whose case of eight auditors is expected to fail.

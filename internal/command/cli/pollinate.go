@@ -39,7 +39,7 @@ type pollinateFlags struct {
 }
 
 func newPollinateCommand() *cobra.Command {
-	var f pollinateFlags
+	f := pollinateFlags{config: client.Config{ShareStateFile: true}}
 	cmd := &cobra.Command{
 		Use:   "pollinate --state FILE --keeper KEY --directory URL [HEAD...]",
 		Short: "Fetch each log's head, hand it to relays, and keep it until it is proven",
