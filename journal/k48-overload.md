@@ -10,6 +10,9 @@ When the load ends the backlog drains by itself: in one run on a loaded machine,
 however slowly the road takes them. Delay also makes work. A head that waits for its log for 2 s, be it only for want of CPU, goes to every auditor: 27% of a starved auditor's time in one profile.
 Nearly every head gets a notice, and many a second offer.
 
+A relay with a full pool has a live heap of 100 to 130 MiB, beside thousands of connections, under a limit of 200. In `random-faults` on 29 shared cores, the busiest relay then collected
+garbage about once a second, one step of its mix took up to 39 s, and it got no receipt for 110 s, until the clients stopped. A smaller pool, or a truer count of what an entry costs, is the next thing to try.
+
 **Tried.** The [brake](braking-the-road.md) ended the collapse, and [sharing it among clients](k57-starved-relay.md) lets the scenario pass on 22 cores. It still failed when the host took a third of 32.
 The profiles of both roles are flat, so no single saving would do.
 

@@ -25,6 +25,9 @@ One run each of `honest-logs`, the old and new code in turn, on a VM that ran no
 On the machine that the tests of this round shared, four more runs fell far behind: two before the fix, on 32 and 16 busy cores, and two after it, on 16.
 Only the first was run to its end, and failed. On 16 busy cores the nodes' fixed work leaves too little for any head.
 
+**A second cause** showed in `random-faults` on 29 shared cores. A brake was lifted once few flights were open, even with 40,000 heads in line. A starved relay steps seldom, and finds
+all its flights ended, so it sent bursts of up to 13,000 heads, which were all lost. A brake now stays on while heads wait for it. `TestALongPauseLiftsNoBrakeThatHoldsHeadsBack` (mix) shows that.
+
 **What is left** is [K48](k48-overload.md): when the machine is far too slow, sharing does not help.
 
 **Wrong guesses.**

@@ -61,7 +61,7 @@ func (b brakes) observe(log head.LogID, among, waiting int, took time.Duration) 
 }
 
 // step presses the brakes that are needed, and lifts those that have long held nothing back.
-func (b brakes) step(open map[head.LogID]int, now time.Time) {
+func (b brakes) step(open map[head.LogID]int, line *backlog, now time.Time) {
 	for log, k := range b {
 		switch {
 		case k.misfits > 0 && k.late > k.timely:
@@ -69,7 +69,7 @@ func (b brakes) step(open map[head.LogID]int, now time.Time) {
 				k.limit = fit
 			}
 			k.pressed = now
-		case now.Sub(k.pressed) > hop.Patience && float64(open[log]) < k.limit/4:
+		case now.Sub(k.pressed) > hop.Patience && float64(open[log]+line.seats(log)) < k.limit/4:
 			k.limit = 0
 		}
 		k.timely, k.late, k.fits, k.misfits = k.timely*fade, k.late*fade, 0, 0

@@ -92,3 +92,22 @@ func TestACrowdedRoadStarvesNoRelay(t *testing.T) {
 		t.Errorf("%d heads of the first minute have no receipt 35 s after it", len(waiting))
 	}
 }
+
+// A relay that is short of CPU steps seldom, and finds all its flights ended each time.
+func TestALongPauseLiftsNoBrakeThatHoldsHeadsBack(t *testing.T) {
+	l := newLone(t)
+	l.SetCarriers(2)
+	l.handInMany(0, 5000)
+	for _, f := range l.crowdAndStep() {
+		l.Lost(f)
+	}
+	braked := l.step()
+	l.now = l.now.Add(roadTime)
+	for _, f := range braked {
+		l.Receipted(f, receipt.Receipt{}, l.now)
+	}
+	l.now = l.now.Add(hop.Patience)
+	if after := l.step(); len(after) > len(braked)*3/2 {
+		t.Errorf("%d offers before the pause, and %d after it", len(braked), len(after))
+	}
+}

@@ -47,7 +47,7 @@ func (c *Core) SetCarriers(n int) {
 
 // launch takes entries from the line while the window has room.
 func (c *Core) launch(now time.Time) (flights []*Flight) {
-	if c.brakes.step(c.window.open, now); c.line.len() == 0 {
+	if c.brakes.step(c.window.open, &c.line, now); c.line.len() == 0 {
 		return nil
 	}
 	byHead := make(map[head.ID]*Flight, min(c.line.len(), ownWindow))
