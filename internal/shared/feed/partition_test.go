@@ -105,7 +105,8 @@ func TestUpstreamLeadsToAnAuditorDespiteALiar(t *testing.T) {
 		n.connect([][]string{{auditor(0), auditor(1), relay(0), relay(4)}, {relay(0), relay(1)}, {relay(1), relay(2), relay(3), liar}})
 		time.Sleep(time.Minute)
 		arrived := 0
-		for range 200 {
+		// Ways are drawn only every few seconds, so a short run can be unlucky throughout.
+		for range 1000 {
 			time.Sleep(time.Second + time.Second/7)
 			for at, hops := relay(3), 0; at != liar && hops < maxRoute; hops++ {
 				auditors, relays := n.feed(at).Upstream()
@@ -118,7 +119,7 @@ func TestUpstreamLeadsToAnAuditorDespiteALiar(t *testing.T) {
 				at = relays[0]
 			}
 		}
-		if t.Log(arrived, "of 200 walks arrived"); arrived < 5 {
+		if t.Log(arrived, "of 1000 walks arrived"); arrived < 25 {
 			t.Error("the liar has captured the way up")
 		}
 		n.Crash(liar)
