@@ -2,14 +2,13 @@
 
 **Found by** reading the docs, which admitted all three.
 
-## A node read the clock only at its start
+## A node reads the clock only at its start: open
 
-A node that started before its machine had the time, or whose machine slept, stayed wrong until a restart. That was by design, so that a
-clock that jumps about cannot squeeze two hours of a log's heads into one. Now it follows a difference of over 5 s that has stayed the same for
-five minutes (`clock/follow.go`). Ending the node instead was rejected: nothing restarts the nodes of `treepollen up`.
+A node that started before its machine had the time, or whose machine slept, stays wrong until a restart. That is by design, so that a
+clock that jumps about cannot squeeze two hours of a log's heads into one. Following a step that had lasted for five minutes was built, and [undone](m4-following-the-clock.md).
+Ending the node instead was rejected: nothing restarts the nodes of `treepollen up`.
 
-**Cost.** A wrong step that lasts is followed too. The rig's `clock-step` fault is such a step in a running node.
-**Test.** `TestAStepIsFollowedOnlyIfItLasts` (clock).
+**Test.** `TestAClockThatIsCorrectedAfterTheStartIsFollowed` (clock) is marked as a known bug.
 
 ## Built with cgo, a relay could pass 256 MiB
 

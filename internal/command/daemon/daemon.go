@@ -19,7 +19,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"keelstone.example/treepollen/internal/command/nodedir"
-	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/machine/peer"
@@ -129,16 +128,11 @@ func (n *node) serve(ctx context.Context, store *kv.Disk) error {
 		stage{func(ctx context.Context) error { return network.Serve(ctx, n.ports.peer, peers) }},
 		stage{n.watchDirectoryFile, n.reportDirectoryChanges, n.watchCertificate,
 			func(ctx context.Context) error { return n.servePrivate(ctx, role.privatePage) },
-			untilDone(n.followClock),
 			untilDone(func(ctx context.Context) { n.logHealth(ctx, role.status) }),
 			func(ctx context.Context) error { return fitMemory(ctx, store) }},
 	)
 	n.log.Info("stopped")
 	return err
-}
-
-func (n *node) followClock(ctx context.Context) {
-	clock.Follow(ctx, time.Now, func(step time.Duration) { n.log.Warn("following a step of the system's clock", "by", step) })
 }
 
 func (n *node) makeEnv(store kv.Store) (*peer.TLS, error) {

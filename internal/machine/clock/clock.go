@@ -1,7 +1,7 @@
 // Package clock is the source of the times that a node stores or sends.
 //
-// It reads the wall clock at start, and counts on from there, so that a clock that
-// jumps about cannot squeeze two hours of a log's heads into one. Follow takes a step that lasts.
+// It reads the wall clock once, at start, and counts on from there, so that a
+// stepped clock cannot squeeze two hours of a log's heads into one.
 package clock
 
 import (
@@ -11,13 +11,14 @@ import (
 )
 
 var (
-	start            = time.Now()
-	skew, correction atomic.Int64
+	start       = time.Now()
+	wallAtStart = start.Round(0)
+	skew        atomic.Int64
 )
 
-// Now is the wall time at start plus the time that has passed since, with the steps that Follow has taken.
+// Now is the wall time at start plus the time that has passed since.
 func Now() time.Time {
-	return start.Add(time.Since(start) + time.Duration(skew.Load()+correction.Load())).Round(0)
+	return wallAtStart.Add(time.Since(start) + time.Duration(skew.Load()))
 }
 
 // SetSkew makes Now wrong by d, as on a machine whose clock was set wrongly.
