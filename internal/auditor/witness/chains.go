@@ -66,8 +66,12 @@ func (w *Witness) resumeMirrors() {
 	}
 	for _, log := range d.Logs().All() {
 		if m := w.judge.Mirrors.Of(log.ID()); m != nil && m.AwaitsPledge() {
-			pledged, _ := w.pledgedHead(log.ID())
-			m.Resume(pledged)
+			pledged, opens := w.pledgedHead(log.ID())
+			if tree := largestClaim(w.chains[log.ID()]).Tree; !opens && tree.N > 0 {
+				m.ResumeAt(tree)
+			} else {
+				m.Resume(pledged)
+			}
 		}
 	}
 	w.resumedUnder = d
@@ -126,7 +130,7 @@ func (w *Witness) latest(log head.LogID) (head.Tree, bool) {
 	if len(chain) == 0 {
 		return head.Tree{Hash: head.EmptyRoot()}, true
 	}
-	largest := slices.MaxFunc(chain, func(a, b pledge.Claim) int { return cmp.Compare(a.Tree.N, b.Tree.N) })
+	largest := largestClaim(chain)
 	for _, claim := range chain {
 		if claim.Tree != largest.Tree && (!onBranch(claim.Tree) || !onBranch(largest.Tree)) {
 			return head.Tree{}, false
@@ -134,6 +138,13 @@ func (w *Witness) latest(log head.LogID) (head.Tree, bool) {
 	}
 	w.chains[log] = []pledge.Claim{largest}
 	return largest.Tree, true
+}
+
+func largestClaim(chain []pledge.Claim) pledge.Claim {
+	if len(chain) == 0 {
+		return pledge.Claim{}
+	}
+	return slices.MaxFunc(chain, func(a, b pledge.Claim) int { return cmp.Compare(a.Tree.N, b.Tree.N) })
 }
 
 func (w *Witness) claims() []pledge.Claim {

@@ -41,6 +41,12 @@ func (m *Mirror) Resume(pledged head.Head) {
 	close(m.resumed)
 }
 
+// ResumeAt is Resume for a pledged tree whose head no longer verifies. Adopt then takes no head of another tree.
+func (m *Mirror) ResumeAt(pledged head.Tree) {
+	m.unsigned.Store(&pledged)
+	m.Resume(head.Head{})
+}
+
 // awaitPledge holds back a mirror without a tip. It reports whether ctx is still alive.
 func (m *Mirror) awaitPledge(ctx context.Context) bool {
 	if _, begun := m.Tip(); !begun && m.AwaitsPledge() {

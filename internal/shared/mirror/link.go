@@ -123,9 +123,9 @@ func (m *Mirror) Learn(l Link) bool {
 	})
 }
 
-// Adopt begins the branch at h, which must be public, unless there is a branch.
+// Adopt begins the branch at h, which must be public, unless there is a branch or ResumeAt named another tree.
 func (m *Mirror) Adopt(h head.Head) bool {
-	if h.IsZero() || h.LogID() != m.shelf.log {
+	if pledged := m.unsigned.Load(); h.IsZero() || h.LogID() != m.shelf.log || pledged != nil && *pledged != h.Tree() {
 		return false
 	}
 	return m.update(h.Size(), func() bool {

@@ -41,6 +41,8 @@ type Mirror struct {
 	resumed chan struct{}
 	// pledged is that head, until the poller has gone by it.
 	pledged atomic.Pointer[head.Head]
+	// unsigned is the pledged tree, if the key that signed it has left the directory.
+	unsigned atomic.Pointer[head.Tree]
 	// strangers carries followers' tips that an auditor could not place.
 	strangers chan head.Tree
 	// intake counts the hashes that the log's growth makes this node store.
