@@ -17,7 +17,7 @@ A test's package is in brackets. The tests of open bugs are marked with `interna
 | K38 | Other relays could read pending heads | partly fixed: not with three relays, or for a relay cut off from all others | `TestACustodianThatAloneCannotReachAnOwnerKeepsItsShare`; open: `TestNoneOfThreeRelaysOpensAnothersParcel`, `TestNoOtherRelayReadsTheHeadsOfOneThatIsOnlyCutOff` (custody) | [k38](k38-reading-parcels.md) |
 | K44 | The mix's pool and a relay's disk grew without bound | partly fixed: with under three auditors relays never fold | `TestAFloodOfWitnessCallsNeverReachesARelaysDisk`; open: `TestARelayOfANetworkWithTwoAuditorsFoldsItsHeads` (sim) | [k44](k44-relay-growth.md) |
 | K48 | With too few cores the network falls behind, and forks wait | open | `TestSixtyRelaySet` (scenarios) | [k48](k48-overload.md) |
-| K54 | The clock was read once; cgo builds could pass 256 MiB; two editions under one serial split the network | partly fixed: the two editions | `TestAStepIsFollowedOnlyIfItLasts` (clock), `TestWhatAFullStoreTakesFromMallocIsAllowedFor` (kv), `TestTwoEditionsUnderOneSerial` (directory) | [k54](k54-editions-clock-cgo.md) |
+| K54 | The clock was read once; cgo builds could pass 256 MiB; two editions under one serial split the network | partly fixed: the clock and the two editions are left | `TestAClockThatIsCorrectedAfterTheStartIsFollowed` (clock), `TestWhatAFullStoreTakesFromMallocIsAllowedFor` (kv), `TestTwoEditionsUnderOneSerial` (directory) | [k54](k54-editions-clock-cgo.md) |
 | K55 | The docs of the release contradicted each other in 16 places | open: the pages were rewritten, and not yet checked against that list | none | none |
 | K58 | Nobody independent had checked that the tests are as strict as before | compared; the journal lists what became looser | by reading | [k58](k58-strictness.md) |
 | K61 | The checker excuses some broken promises | open | none | [k61 to k63](k62-seeds.md) |
@@ -27,6 +27,10 @@ A test's package is in brackets. The tests of open bugs are marked with `interna
 | K65 | With too few clients, forks miss ten minutes | open: promise 4 requires it; the floor fell from 80 to about 20 hand-ins/s | `TestAHeadGetsOutInTenMinutesHoweverFewClientsCome` (mix) | [k65](k65-too-few-clients.md) |
 | K66 | A malicious relay can acknowledge and drop | open: no fix can exist; it costs one round | `TestLyingRelayCannotTakeTheEvidence`, `TestRoundsRotateAcrossRestarts` (client) | [k66](k66-acknowledge-and-drop.md) |
 | K67, L10 | Evidence stops at 4,096 pieces a log | partly fixed: a stranger can no longer use up the room, but the log can | `TestEveryForkOfAStormHasItsEvidence` (ledger) | [k67](k67-evidence-bound.md) |
+| M1 | Clients of the last release never get an old head proven by upgraded relays, fill up, and can then miss a fork | open: the changelog says to upgrade all clients first | `TestAnOldHeadIsProvenToAClientThatIgnoresTickets` (relay), expected to fail | [m1](m1-old-clients.md) |
+| D1 | A backup or lost disk just after a witness call freezes the branch of a log without a url | open | `TestABackupFromBeforeTheLastWitnessCallDoesNotFreezeTheBranch` (sim) | [d1](d1-branch-behind-its-pledge.md) |
+| D2 | After a log's key was replaced, an auditor on an empty disk took a fork for its branch | partly fixed: an auditor with no pledge | `TestAnEmptyDiskTakesNoForkForItsBranchAfterALogsKeyIsReplaced` (sim) | [d2](d2-branch-after-a-new-key.md) |
+| D3 | An auditor that joins leaves honest heads of a retired log unresolved | open | `TestAnAuditorThatJoinsHasTheVerdictsOnARetiredLog` (sim) | [d3](d3-joiner-and-a-retired-log.md) |
 
 [K58](k58-strictness.md) also lists the limits that the redesign added to the docs. Each counts as a bug. Those that no row here names have no test yet.
 
@@ -110,7 +114,11 @@ A test's package is in brackets. The tests of open bugs are marked with `interna
 | P1 | After an upgrade with one or two auditors, their lost disks lost what the release had acknowledged | fixed | `TestWhatTheReleaseAcknowledgedOutlivesTheOnlyAuditorsDisk` (e2e) | [p1](p1-upgrade-few-auditors.md) |
 | P8 | With one of four relays dead and one new, auditors were never ready | fixed | `TestHalfOfTheRelaysDisksAreEnoughAndWithFewerTheAuditorNamesTheSilent` (feed) | [p8](p8-never-ready.md) |
 | P9 | The steps for a lost keeper key failed after an earlier hand-over | fixed | `TestReadersFollowHandOversAndDropTheOldKey` (directory) | [p9](p9-lost-keeper-key.md) |
+| M2 | A waiting cron client locked its next run out, so a forked head was not kept | fixed | `TestPollinateKeepsItsHeadWhileAnEarlierRunWaits` (cli), `TestAWaitingRoundAndTheNextRunBothKeepTheirResults` (client) | [m2](m2-long-lock.md) |
+| M3 | The nginx example hid the site's own requests from its log | fixed | `TestTheSitesOwnRequestsAreLogged` (nginx) | [m3](m3-nginx-site-log.md) |
+| M4 | Following a step of the clock raised a false `quiet` alert | fixed, by undoing that part of K54 | `TestAClockThatIsCorrectedAfterTheStartIsFollowed` (clock) | [m4](m4-following-the-clock.md) |
 | rivals-twice | Two rivals of one size were sometimes listed as two forks | fixed | `TestRivalsOfOneSizeAreOnePieceInEitherOrder` (ledger) | [rivals-twice](rivals-twice.md) |
+| unlucky-walks | A test of the way up failed by chance | fixed | `TestUpstreamLeadsToAnAuditorDespiteALiar` (feed) | [unlucky-walks](unlucky-walks.md) |
 
 ## The scripts of the known bugs, before these fixes
 
@@ -118,7 +126,7 @@ Each script that shows a known bug was run once on the redesign (731bd34), with 
 
 | Result | Scripts |
 |---|---|
-| showed the bug | `auditor/adopt-fork`, `auditor/keepers`, `auditor/two-branches`, `auditor/two-processes`, `auditor/witness-tags`, `clients/answer-memory`, `clients/bad-file`, `clients/chdir`, `clients/ct-idle-pollen`, `clients/ct-neighbours`, `clients/full-disk`, `clients/judge-output`, `clients/never-proven`, `clients/no-state`, `clients/once-refused`, `clients/own-auditors`, `clients/slow-log`, `clients/state-damage`, `clients/verify-fields`, `operator/alert_after_new_key`, `operator/cert_after_chown`, `operator/keeper_serial_restarts`, `operator/relisted_log`, `operator/restored_auditor_loses_heads`, `operator/sigterm_cuts_request`, `operator/slow_poll_sticks`, `record/hashes-lost`, `relay/heir-loss`, `relay/removed-key-shadow` |
+| showed the bug | `auditor/adopt-fork`, `auditor/keepers`, `auditor/two-branches`, `auditor/two-processes`, `auditor/witness-tags`, `clients/answer-memory`, `clients/bad-file`, `clients/chdir`, `clients/ct-idle-pollen`, `clients/ct-neighbours`, `clients/full-disk`, `clients/judge-output`, `clients/never-proven`, `clients/never-proven-hour`, `clients/no-state`, `clients/once-refused`, `clients/own-auditors`, `clients/slow-log`, `clients/state-damage`, `clients/verify-fields`, `operator/alert_after_new_key`, `operator/cert_after_chown`, `operator/keeper_serial_restarts`, `operator/relisted_log`, `operator/restored_auditor_loses_heads`, `operator/sigterm_cuts_request`, `operator/slow_poll_sticks`, `record/hashes-lost`, `relay/heir-loss`, `relay/removed-key-shadow` |
 | could not run | `operator/deaf_on_failed_save`, `operator/hung_disk_looks_healthy`, `relay/stale-crowd` |
 | `OK` | `auditor/adopt`, `auditor/adopt-folded`, `auditor/outage`, `auditor/refold`, `auditor/relist`, `auditor/retired`, `auditor/rolling`, `auditor/split`, `auditor/stale`, `clients/never-proven-new-relays`, `operator/damaged_store_hides_heads`, `operator/departed_publisher`, `operator/keeper_key_rolling`, `operator/one_lease_is_too_short`, `operator/url_removed_report_sticks`, `record/folded-replay`, `record/heir-ration`, `record/never-proven`, `record/outage-over`, `record/relisted-log`, `record/removed-relay`, `record/rolling-wipe`, `record/sole-auditor`, `record/witness-branch`, `relay/descriptors`, `relay/heir-ration`, `relay/left-publisher`, `relay/removed-key`, `relay/removed-key-pool`, `relay/slow-link`, `relay/stalled-disk` |
 

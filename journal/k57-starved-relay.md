@@ -22,7 +22,7 @@ One run each of `honest-logs`, the old and new code in turn, on a VM that ran no
 | 26 | 9%, 85%, **failed** | 11%, 91%, passed |
 | 22 | 2%, 71%, **failed** | 1%, 79%, passed |
 
-On the machine that the tests of this round shared, four more runs fell far behind: two before the fix, on 32 and 16 busy cores, and two after it, on 16.
+On a machine that was busy with other tests, four more runs of it fell far behind: two before the fix, on 32 and 16 busy cores, and two after it, on 16.
 Only the first was run to its end, and failed. On 16 busy cores the nodes' fixed work leaves too little for any head.
 
 **A second cause** showed in `random-faults` on 29 shared cores. A brake was lifted once few flights were open, even with 40,000 heads in line. A starved relay steps seldom, and finds
