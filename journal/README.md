@@ -1,7 +1,7 @@
 # The journal
 
 One file for each bug, and one for each key decision of the design, with what failed. This page lists the bugs.
-Ids with K were known of the release b7e22d2, and those with N of the redesign. Independent tests found the others: of the core (C, D), the clients (L, M) and the operator's tools (P).
+Ids with K were known of the release b7e22d2, and those with N of the redesign and its fixes. Independent tests found the others: of the core (C, D), the clients (L, M) and the operator's tools (P).
 A test's package is in brackets. The tests of open bugs are marked with `internal/machine/knownbug`.
 
 ## Open, wholly or in part
@@ -16,7 +16,7 @@ A test's package is in brackets. The tests of open bugs are marked with `interna
 | K31 | A restart, a lost disk or a clock step ended a report | partly fixed: a clock that is an hour off; the count of forks after a lost disk was not examined | `TestAReportOfTaggingOutlivesALostDisk`, `TestAWithheldProofIsReportedAlsoAfterRestartsAndUntilItComes` (sim); expected to fail: `TestAReportOfTaggingOutlivesARestartAndAStepOfTheClock` (judge) | [k31](k31-reports-that-end.md) |
 | K38 | Other relays could read pending heads | partly fixed: not with three relays, or for a relay cut off from all others | `TestACustodianThatAloneCannotReachAnOwnerKeepsItsShare`; open: `TestNoneOfThreeRelaysOpensAnothersParcel`, `TestNoOtherRelayReadsTheHeadsOfOneThatIsOnlyCutOff` (custody) | [k38](k38-reading-parcels.md) |
 | K44 | The mix's pool and a relay's disk grew without bound | partly fixed: with under three auditors relays never fold | `TestAFloodOfWitnessCallsNeverReachesARelaysDisk`; open: `TestARelayOfANetworkWithTwoAuditorsFoldsItsHeads` (sim) | [k44](k44-relay-growth.md) |
-| K48 | With too few cores the network falls behind, and forks wait | open | `TestSixtyRelaySet` (scenarios) | [k48](k48-overload.md) |
+| K48 | With too few cores the network falls behind, and forks wait | open | `TestSixtyRelaySet`, `TestSmall` (scenarios) | [k48](k48-overload.md) |
 | K54 | The clock was read once; cgo builds could pass 256 MiB; two editions under one serial split the network | partly fixed: the clock and the two editions are left | `TestAClockThatIsCorrectedAfterTheStartIsFollowed` (clock), `TestWhatAFullStoreTakesFromMallocIsAllowedFor` (kv), `TestTwoEditionsUnderOneSerial` (directory) | [k54](k54-editions-clock-cgo.md) |
 | K55 | The docs of the release contradicted each other in 16 places | open: the pages were rewritten, and not yet checked against that list | none | none |
 | K58 | Nobody independent had checked that the tests are as strict as before | compared; the journal lists what became looser | by reading | [k58](k58-strictness.md) |
@@ -27,6 +27,7 @@ A test's package is in brackets. The tests of open bugs are marked with `interna
 | K65 | With too few clients, forks miss ten minutes | open: promise 4 requires it; the floor fell from 80 to about 20 hand-ins/s | `TestAHeadGetsOutInTenMinutesHoweverFewClientsCome` (mix) | [k65](k65-too-few-clients.md) |
 | K66 | A malicious relay can acknowledge and drop | open: no fix can exist; it costs one round | `TestLyingRelayCannotTakeTheEvidence`, `TestRoundsRotateAcrossRestarts` (client) | [k66](k66-acknowledge-and-drop.md) |
 | K67, L10 | Evidence stops at 4,096 pieces a log | partly fixed: a stranger can no longer use up the room, but the log can | `TestEveryForkOfAStormHasItsEvidence` (ledger) | [k67](k67-evidence-bound.md) |
+| N3 | A restarted auditor under load takes over a minute to be ready | open | `TestTwoCoreSet`, `TestSixtyRelaySet` (scenarios) | [n3](n3-slow-to-be-ready.md) |
 | M1 | Clients of the last release never get an old head proven by upgraded relays, fill up, and can then miss a fork | open: the changelog says to upgrade all clients first | `TestAnOldHeadIsProvenToAClientThatIgnoresTickets` (relay), expected to fail | [m1](m1-old-clients.md) |
 | D1 | A backup or lost disk just after a witness call freezes the branch of a log without a url | open | `TestABackupFromBeforeTheLastWitnessCallDoesNotFreezeTheBranch` (sim) | [d1](d1-branch-behind-its-pledge.md) |
 | D2 | After a log's key was replaced, an auditor on an empty disk took a fork for its branch | partly fixed: an auditor with no pledge | `TestAnEmptyDiskTakesNoForkForItsBranchAfterALogsKeyIsReplaced` (sim) | [d2](d2-branch-after-a-new-key.md) |

@@ -19,8 +19,8 @@ The profiles of both roles are flat, so no single saving would do.
 **Not tried.** Saying `retry` once the backlog would take longer than some seconds. That keeps the promise for acknowledged heads, but a fork that is turned away has reached an honest relay too.
 
 **Test.** `TestSixtyRelaySet` (test/scenarios) runs unchanged, and is marked. `Report.Overload` excuses a run only if under 90% of its proofs came within 4 s, 99% of its hand-ins were acknowledged, and it missed nothing but limits on time.
-Any other violation, a crash or a false report fails it. `TestOnlyLatenessOnACrowdedRoadIsOverload` (report) checks that. `TestSmall` has the same mark, since it fills the two cores that `go test ./...` may have. The other small scenarios have none.
+Any other violation, a crash or a false report fails it. `TestOnlyLatenessOnACrowdedRoadIsOverload` (report) checks that. `TestSmall` has the same mark, since it fills the two cores that `go test ./...` may have. `TestTwoCoreSet` has no such mark.
 
 A second reader found that the mark is still wider than the bug. In a run that has fallen behind, a lost head cannot be told from a late one, nor a node that never
 returns from a slow one, since the run ends before the ten minutes. And a slower product falls behind like a slower machine. We looked for a sign of starvation in the kernel's counters,
-but a run that passes leaves only 6% of the machine idle, beside its waits for the disk. The simulation, which counts no processor time, and the small scenarios must catch those cases.
+but a run that passes leaves only 6% of the machine idle, beside its waits for the disk. The simulation, which counts no processor time, and `TestTwoCoreSet` must catch those cases.

@@ -6,6 +6,6 @@
 
 **Cause.** The test was wrong. A relay draws its way up at random every five seconds, so 200 walks a second apart are only some forty draws, of which about one in six succeeds.
 
-**Fix.** It makes 1,000 walks and wants 25, the same share. In 100 runs the fewest were 90, so the 0 was no lasting capture, which had been the other guess.
+**Fix.** It makes 1,000 walks and wants 50, twice the share. In 100 runs the fewest were 90, so the 0 was no lasting capture, which had been the other guess.
 
 **Cost.** A second of test time.

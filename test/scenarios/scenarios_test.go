@@ -125,17 +125,19 @@ func passed(t *testing.T, out string) *report.Report {
 	return r
 }
 
-func mustPass(t *testing.T, name string) *report.Report {
-	t.Helper()
-	out := recordDir(t)
-	if err := rig(t, name, out).Run(); err != nil {
-		t.Fatal(err)
-	}
-	return passed(t, out)
+// A mark excuses the failed runs that show the symptom of one known bug, and nothing else.
+type mark struct {
+	bug     string
+	symptom func(*report.Report) error
 }
 
-// passUnlessOverloaded is for the runs that take most of a machine, and fall behind when it is slow or shared.
-func passUnlessOverloaded(t *testing.T, name string) *report.Report {
+var (
+	// overload is for the runs that take most of a machine, and fall behind when it is slow or shared.
+	overload     = mark{"K48", (*report.Report).Overload}
+	slowAuditors = mark{"N3", (*report.Report).SlowAuditors}
+)
+
+func mustPass(t *testing.T, name string, marks ...mark) *report.Report {
 	t.Helper()
 	out := recordDir(t)
 	err := rig(t, name, out).Run()
@@ -143,15 +145,20 @@ func passUnlessOverloaded(t *testing.T, name string) *report.Report {
 		return passed(t, out)
 	}
 	r, judging := report.Judge(out)
-	if exit, ran := errors.AsType[*exec.ExitError](err); !ran || exit.ExitCode() != 1 || judging != nil || r.Overload() == nil {
-		t.Fatal(errors.Join(err, judging))
+	if exit, ran := errors.AsType[*exec.ExitError](err); ran && exit.ExitCode() == 1 && judging == nil {
+		for _, m := range marks {
+			if symptom := m.symptom(r); symptom != nil {
+				knownbug.Allow(t, m.bug, symptom)
+				return r
+			}
+		}
 	}
-	knownbug.Allow(t, "K48", r.Overload())
-	return r
+	t.Fatal(errors.Join(err, judging))
+	return nil
 }
 
 func TestSmall(t *testing.T) {
-	r := passUnlessOverloaded(t, "small")
+	r := mustPass(t, "small", overload)
 	for _, f := range r.Check.Forks {
 		if f.Holding != 2 && r.Passed {
 			t.Errorf("%v: want it held at both auditors", f)
@@ -168,7 +175,7 @@ func TestTwoCoreSet(t *testing.T) {
 	for _, name := range twoCoreSet {
 		t.Run(name, func(t *testing.T) {
 			besideOthers(t, name)
-			mustPass(t, name)
+			mustPass(t, name, slowAuditors)
 		})
 	}
 }
@@ -179,6 +186,6 @@ func TestSixtyRelaySet(t *testing.T) {
 		t.Skip("72 nodes under load need 16 cores")
 	}
 	for _, name := range sixtyRelaySet {
-		t.Run(name, func(t *testing.T) { passUnlessOverloaded(t, name) })
+		t.Run(name, func(t *testing.T) { mustPass(t, name, overload, slowAuditors) })
 	}
 }

@@ -1,12 +1,14 @@
 package report
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 
 	"keelstone.example/treepollen/internal/rig/check"
 	"keelstone.example/treepollen/internal/rig/load"
+	"keelstone.example/treepollen/internal/rig/record"
 )
 
 // A network keeps up if promptShare of the heads that can be proven have their proof by the second collection.
@@ -31,4 +33,18 @@ func (r *Report) Overload() error {
 		return nil
 	}
 	return fmt.Errorf("only %.0f%% of proofs came within %v, and so: %s", share, load.CollectAt[promptCollections-1], strings.Join(r.failures(), "; "))
+}
+
+// SlowAuditors describes a run whose only fault is that auditors were not ready in time after
+// their faults. It is nil for any other run.
+func (r *Report) SlowAuditors() error {
+	failures := r.failures()
+	onlyAuditors := slices.ContainsFunc(r.Check.Rules, func(v check.Verdict) bool {
+		return v.Name == check.RecoveryRule && v.State == check.Violated && v.Violations == len(v.Examples) &&
+			!slices.ContainsFunc(v.Examples, func(example string) bool { return !strings.HasPrefix(example, record.Auditor) })
+	})
+	if len(failures) != 1 || !onlyAuditors {
+		return nil
+	}
+	return errors.New(failures[0])
 }

@@ -32,3 +32,22 @@ func TestOnlyLatenessOnACrowdedRoadIsOverload(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyUnreadyAuditorsAreSlowAuditors(t *testing.T) {
+	unready := func(nodes ...string) *Report {
+		v := check.Verdict{Name: check.RecoveryRule, State: check.Violated, Violations: len(nodes), Examples: nodes}
+		return &Report{Check: &check.Report{Rules: []check.Verdict{v}}}
+	}
+	if unready("auditor-1", "auditor-2").SlowAuditors() == nil {
+		t.Error("two unready auditors are not named")
+	}
+	waiting, crashed, more := unready("auditor-1"), unready("auditor-1"), unready("auditor-1")
+	waiting.Check.Promises[0] = check.Verdict{State: check.Undecided, Examples: []string{"a head"}}
+	crashed.miss("ended by itself")
+	more.Check.Rules[0].Violations++
+	for i, r := range []*Report{unready("auditor-1", "relay-1"), waiting, crashed, more} {
+		if err := r.SlowAuditors(); err != nil {
+			t.Errorf("case %d is excused: %v", i, err)
+		}
+	}
+}

@@ -119,7 +119,7 @@ func TestUpstreamLeadsToAnAuditorDespiteALiar(t *testing.T) {
 				at = relays[0]
 			}
 		}
-		if t.Log(arrived, "of 1000 walks arrived"); arrived < 25 {
+		if t.Log(arrived, "of 1000 walks arrived"); arrived < 50 {
 			t.Error("the liar has captured the way up")
 		}
 		n.Crash(liar)
