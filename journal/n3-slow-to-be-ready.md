@@ -11,4 +11,4 @@ The time grows with the copies, and the peers do it on the core that also takes 
 **Not tried.** Comparing digests of ranges in place of names. `offer` also verifies each copy again before it sends it, which is about half of its work.
 
 **Test.** The scenarios run unchanged, and are marked. `Report.SlowAuditors` excuses a run only if that rule is its one failure, and names no relay; `TestOnlyUnreadyAuditorsAreSlowAuditors` (report) checks that.
-A run ends once the rule is broken, so the mark cannot tell a slow auditor from one that would never be ready. The simulation's tests of wiped and restarted auditors wait for readiness, with no mark.
+A run ends once the rule is broken, so the mark cannot tell a slow auditor from one that would never be ready, nor see a relay that is still mute by then. The simulation's tests of wiped and restarted auditors wait for readiness, with no mark.

@@ -126,12 +126,7 @@ func (j *Judge) decide(heads []head.Head) {
 			continue
 		}
 		if e, ok := j.accuse(h, verdicts[i]); ok {
-			seen := clock.Now().Unix()
-			// On an empty disk a head can overtake its evidence. The fork is not new for that.
-			if record, held := j.Feed.Get(entry.HeadKey(h)); held && !j.Feed.HasVitals() {
-				seen = record.Time
-			}
-			found = append(found, ledger.Piece{Evidence: e, Time: seen})
+			found = append(found, ledger.Piece{Evidence: e, Time: j.firstSeen(h, e)})
 		}
 	}
 	j.prove(found, true)
@@ -140,6 +135,20 @@ func (j *Judge) decide(heads []head.Head) {
 			j.close(h, verdicts[i])
 		}
 	}
+}
+
+// firstSeen dates evidence against h. On an empty disk a head can overtake its evidence, and the
+// fork is not new for that. Of two rivals, h may be the earlier, which showed no fork yet.
+func (j *Judge) firstSeen(h head.Head, e evidence.Evidence) (seen int64) {
+	if _, held := j.Feed.Get(entry.HeadKey(h)); !held || j.Feed.HasVitals() {
+		return clock.Now().Unix()
+	}
+	for _, rival := range e.Heads() {
+		if record, held := j.Feed.Get(entry.HeadKey(rival)); held && rival.Size() == h.Size() {
+			seen = max(seen, record.Time)
+		}
+	}
+	return seen
 }
 
 func (j *Judge) verdictOn(h head.Head) ledger.Verdict {
