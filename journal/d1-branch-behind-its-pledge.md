@@ -1,11 +1,15 @@
-# D1: the branch of a log without a url stands still behind its pledge (open)
+# D1: the branch of a log without a url stood still behind its pledge
 
 **Found by** an independent test of the fixes to witnessing.
 
-**How it shows.** An auditor stops just after a witness call, and gets a backup. It cosigns on, but its size never moves, and later heads stay unresolved. If it loses its disk instead, the other auditors can stand still.
+**How it showed.** An auditor stopped just after a witness call, and got a backup. It cosigned on, but its size never moved, and later heads stayed unresolved. If it lost its disk instead, the other auditors stood still.
 
 **Cause.** The pledge reaches the keepers before the answer, and the call's proof reaches other nodes later. If that proof is lost, no later one passes through the tip. [C8](c8-frozen-branch.md) mended only a tip ahead of the pledge.
 
-**Not tried.** Beginning again at the pledge would let an auditor change branch, and would not help the others. The proof must be safe before the answer, which changes the pledge's format or slows every call.
+**Fix.** The log still has the proof, so the auditor asks for it. After a valid call whose head is not linked to its own tip, or to one that another auditor has named, it answers 409 with that tip's size. The log repeats the call from there, and every auditor gets the link. It counts only for the same checkpoint, which is known to extend the pledge.
 
-**Test.** `TestABackupFromBeforeTheLastWitnessCallDoesNotFreezeTheBranch` (sim) is marked as a known bug. It shows the first case, by making the pledge without the call.
+**Rejected.** Putting the last proofs into the pledge would not mend a backup that is hours old. Beginning again at the pledge would let an auditor change branch.
+
+**Cost.** One more call by the log, at most three times for each such tip. The branch moves only once the log grows, and only if it repeats a call with the same checkpoint after a 409, as Tessera does.
+
+**Tests.** In sim: `TestABackupFromBeforeTheLastWitnessCallDoesNotFreezeTheBranch`, `TestADiskThatIsLostAfterAWitnessCallDoesNotFreezeTheOtherAuditors`, `TestTheProofThatARestoredAuditorAsksForCannotLeadItOntoAFork`.

@@ -8,8 +8,10 @@
 
 **Fix.** The pledge still names its tree. Such a branch now begins only at a head of that tree, at one proven from it, or at another auditor's tip.
 
-**Still open** for an auditor that has no pledge. It could read the tree from a peer's tip without verifying it. That was rejected: one lying auditor could then keep a new log from ever getting a branch.
+An auditor without a pledge takes that tree from the other auditors, who now name their tip or pledged tree beside the signed head. Its first witness call must be proven from there.
 
-**Cost.** Until one of those heads comes, the log's heads stay unresolved at that auditor. For a retired log that may be for good.
+**Wrong guess.** The second part was first rejected, since an auditor that names a false tree keeps a new log from getting a branch. But auditors are trusted to be truthful, and that harm is a missing answer, not a wrong one.
 
-**Test.** `TestAnEmptyDiskTakesNoForkForItsBranchAfterALogsKeyIsReplaced` (sim). Its case of a new auditor is marked as a known bug.
+**Cost.** Until one of those heads comes, the log's heads stay unresolved at that auditor. For a retired log that may be for good. The reply to `mirror.follow/1` has a new field. Older auditors ignore it and do not send it, so upgrade before adding an auditor.
+
+**Test.** `TestAnEmptyDiskTakesNoForkForItsBranchAfterALogsKeyIsReplaced` (sim).

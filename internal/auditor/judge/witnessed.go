@@ -41,6 +41,15 @@ func (j *Judge) Witnessed(link mirror.Link) {
 	}
 }
 
+// Tied takes a checked link from an auditor's tip to a head that was witnessed already. Every
+// auditor gets it, since any may stand at that tip.
+func (j *Judge) Tied(link mirror.Link) {
+	j.UseLink(link, true)
+	p := now(link.To)
+	p.Bridge = &mirror.Bridge{From: link.From, To: link.To.Tree(), Proof: link.Proof}
+	j.announce(feed.Unresolved, p)
+}
+
 // Refused takes a witness call that got no cosignature. The proof need not be valid. It never moves the branch.
 func (j *Judge) Refused(h head.Head, oldSize int64, proof head.Proof) {
 	if j.Check(h.LogID(), h.Tree()) == ledger.Consistent {

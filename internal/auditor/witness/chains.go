@@ -140,6 +140,13 @@ func (w *Witness) latest(log head.LogID) (head.Tree, bool) {
 	return largest.Tree, true
 }
 
+// moveChain makes h the latest, if it is larger. The caller has shown that it extends the chain.
+func (w *Witness) moveChain(h head.Head) {
+	if latest, _ := w.latest(h.LogID()); h.Size() > latest.N {
+		w.chains[h.LogID()], w.pledged = []pledge.Claim{pledge.ClaimOf(h)}, time.Time{}
+	}
+}
+
 func largestClaim(chain []pledge.Claim) pledge.Claim {
 	if len(chain) == 0 {
 		return pledge.Claim{}

@@ -21,18 +21,31 @@ func (w *Witness) vet(r request, h head.Head) error {
 	if !known {
 		return errLooseChain
 	}
+	m := w.judge.Mirrors.Of(h.LogID())
+	unpolled := m != nil && !judge.IsAsked(h.Log())
+	if loose, asked := w.tying[h.LogID()]; unpolled && asked && h.Tree() == base {
+		if link := (mirror.Link{From: loose, To: h, Proof: r.proof}); r.oldSize == loose.N && link.Check() == nil {
+			delete(w.tying, h.LogID())
+			m.Repledge(h)
+			w.judge.Tied(link)
+			return nil
+		}
+	}
 	if recent := w.judge.Recent(h.LogID()); base.N == 0 && len(recent) > 0 && !w.branchOf(h.LogID())(h.Tree()) {
 		// A chain that began anywhere else could never be tied to the branch.
 		base = recent[len(recent)-1].Tree()
 	}
-	if m := w.judge.Mirrors.Of(h.LogID()); m != nil && !judge.IsAsked(h.Log()) {
-		// Only proofs move such a branch, and one that starts below its tip passes it by.
-		if tip, _ := m.Tip(); base.N < tip.Size() && tip.Size() < h.Size() && w.branchOf(h.LogID())(base) {
+	if unpolled {
+		switch tip, begun := m.Tip(); {
+		case !begun && base.N == 0 && m.Anchor().N > 0:
+			base = m.Anchor()
+		case base.N < tip.Size() && tip.Size() < h.Size() && w.branchOf(h.LogID())(base):
+			// Only proofs move such a branch, and one that starts below its tip passes it by.
 			base = tip.Tree()
 		}
 	}
 	if r.oldSize != base.N {
-		return refusal{http.StatusConflict, strconv.FormatInt(base.N, 10)}
+		return proveFrom(base)
 	}
 	link := mirror.Link{From: base, To: h, Proof: r.proof}
 	if err := link.Check(); err != nil {
@@ -43,5 +56,17 @@ func (w *Witness) vet(r request, h head.Head) error {
 	if record, _ := w.judge.Feed.Get(entry.HeadKey(h)); ledger.VerdictOf(record) == ledger.Conflicting {
 		return refusal{http.StatusUnprocessableEntity, "the checkpoint conflicts with the branch that this auditor follows"}
 	}
+	if unpolled && h.Size() > base.N {
+		if loose, found := m.TakeLooseEnd(h); found {
+			// The second proof counts only for h, which is known to extend the pledge.
+			w.moveChain(h)
+			w.tying[h.LogID()] = loose
+			return proveFrom(loose)
+		}
+	}
 	return nil
+}
+
+func proveFrom(old head.Tree) error {
+	return refusal{http.StatusConflict, strconv.FormatInt(old.N, 10)}
 }

@@ -46,6 +46,8 @@ type Witness struct {
 	chains map[head.LogID][]pledge.Claim
 	// unplaced has the recalled claims that the judge has not seen yet.
 	unplaced []pledge.Claim
+	// tying has the loose end that a log was last asked to prove its latest tree from.
+	tying map[head.LogID]head.Tree
 	// resumedUnder is the last directory whose mirrors were all given their pledges.
 	resumedUnder *directory.Directory
 	// pledged is when a quorum last took the chains, and zero if they have moved
@@ -83,7 +85,7 @@ type cosigned struct {
 func New(env host.Env, j *judge.Judge) *Witness {
 	w := &Witness{
 		env: env, judge: j, cosigner: head.NewCosigner(env.Self, env.Key), book: pledge.NewBook(env),
-		turn: make(chan struct{}, 1), chains: map[head.LogID][]pledge.Claim{},
+		turn: make(chan struct{}, 1), chains: map[head.LogID][]pledge.Claim{}, tying: map[head.LogID]head.Tree{},
 		examining: make(chan struct{}, examinedAtOnce), inherited: map[head.LogID]bool{},
 		last: map[head.LogID][]byte{}, waiting: map[head.LogID][]cosigned{}, offered: map[head.LogID][]cosigned{},
 		serial: clock.Now().UnixMicro(),
@@ -169,9 +171,7 @@ func indexOf(among []cosigned, key feed.Key) int {
 func (w *Witness) advance(ctx context.Context, after int64, heads ...head.Head) (line []byte, err error) {
 	for _, h := range heads {
 		// The chain moves even if the pledge fails, since some keepers may have it.
-		if latest, _ := w.latest(h.LogID()); h.Size() > latest.N {
-			w.chains[h.LogID()], w.pledged = []pledge.Claim{pledge.ClaimOf(h)}, time.Time{}
-		}
+		w.moveChain(h)
 	}
 	if err := w.pledgeChains(ctx, after); err != nil {
 		return nil, err

@@ -23,17 +23,24 @@ import (
 // cosign has an auditor witness a size of a branch, and answers a 409 as a log does.
 func (w *world) cosign(auditor string, branch *simlog.Branch, size int64) bool {
 	var old int64
-	for range 2 {
-		body := fmt.Appendf(nil, "old %d\n", old)
-		for _, hash := range branch.Proof(old, size) {
-			body = fmt.Appendln(body, hash)
-		}
-		answer := w.Request(auditor, http.MethodPost, "/add-checkpoint", fmt.Appendf(body, "\n%s", branch.Sign(size).Note))
-		if _, _ = fmt.Sscan(answer.Body.String(), &old); answer.Code != http.StatusConflict || old > size {
-			return answer.Code == http.StatusOK
+	for range 3 {
+		code, next := w.call(auditor, branch, old, size)
+		if old = next; code != http.StatusConflict || old > size {
+			return code == http.StatusOK
 		}
 	}
 	return false
+}
+
+// call makes one witness call, and returns its status with the size that a 409 names.
+func (w *world) call(auditor string, branch *simlog.Branch, old, size int64) (code int, named int64) {
+	body := fmt.Appendf(nil, "old %d\n", old)
+	for _, hash := range branch.Proof(old, size) {
+		body = fmt.Appendln(body, hash)
+	}
+	answer := w.Request(auditor, http.MethodPost, "/add-checkpoint", fmt.Appendf(body, "\n%s", branch.Sign(size).Note))
+	_, _ = fmt.Sscan(answer.Body.String(), &named)
+	return answer.Code, named
 }
 
 func (w *world) mustCosign(auditor string, branch *simlog.Branch, size int64) {

@@ -3,6 +3,7 @@ package sim_test
 import (
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"testing"
 	"time"
@@ -17,7 +18,9 @@ import (
 )
 
 func TestAnEmptyDiskTakesNoForkForItsBranchAfterALogsKeyIsReplaced(t *testing.T) {
-	for name, hasPledged := range map[string]bool{"a lost disk": true, "a new auditor": false} {
+	for name, c := range map[string]struct{ hasPledged, othersRestart bool }{
+		"a lost disk": {hasPledged: true}, "a new auditor": {}, "a new auditor among restarted ones": {othersRestart: true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(t *testing.T) {
 				const origin = "example.com/log"
@@ -26,7 +29,7 @@ func TestAnEmptyDiskTakesNoForkForItsBranchAfterALogsKeyIsReplaced(t *testing.T)
 				w := newWorld(t, 3, 3, directory.Timing{}, sim.Log{Log: before, NoURL: true})
 				subject := w.auditors[2]
 				for _, name := range w.all {
-					if w.Boot(name); name == subject && !hasPledged {
+					if w.Boot(name); name == subject && !c.hasPledged {
 						w.Crash(name)
 					}
 				}
@@ -38,30 +41,41 @@ func TestAnEmptyDiskTakesNoForkForItsBranchAfterALogsKeyIsReplaced(t *testing.T)
 				for _, name := range append(w.auditors[:2:2], w.relays...) {
 					_ = w.Node(name).Env.Directory.Offer(d.Bytes()) // Another node may have been faster.
 				}
+				if c.othersRestart { // They then have no tip, but only their pledges.
+					w.Boot(w.auditors[0])
+					w.Boot(w.auditors[1])
+				}
 				w.wipe(subject)
 				time.Sleep(20 * time.Second)
 
 				// Some of these sizes have their home at the subject.
-				var symptom error
 				for size := int64(500); size < 512; size++ {
 					fork := after.Fork(fmt.Sprint("victim-", size), 400).Sign(size)
 					w.mustGive(w.relays[0], fork)
 					if time.Sleep(10 * time.Second); w.Verdict(subject, w.Open(fork.Note)) == api.Consistent {
-						symptom = errors.New("a fork is consistent")
+						t.Fatal("a fork is consistent")
 					}
 				}
-				if !hasPledged {
-					knownbug.Expect(t, "D2", symptom)
-					return
-				}
-				if symptom != nil {
-					t.Fatal(symptom)
+				if w.cosign(subject, after.Fork("caller", 400), 550) {
+					t.Fatal("a fork is cosigned")
 				}
 				w.mustCosign(subject, after.Branch, 600)
 				w.Within(10*time.Second, "the branch goes on", func() bool { return w.logStatus(subject).Size == 600 })
 			})
 		})
 	}
+}
+
+// pledgeOnly leaves what other nodes have of a witness call whose block has not left yet, and restarts the auditor.
+func (w *world) pledgeOnly(auditor string, signed simlog.Head) {
+	w.t.Helper()
+	book := pledge.NewBook(w.Node(auditor).Env)
+	_, err := book.Recall(w.t.Context())
+	err = errors.Join(err, book.Make(w.t.Context(), []pledge.Claim{pledge.ClaimOf(w.Open(signed.Note))}))
+	if book.Close(); err != nil {
+		w.t.Fatal(err)
+	}
+	w.Boot(auditor)
 }
 
 func TestABackupFromBeforeTheLastWitnessCallDoesNotFreezeTheBranch(t *testing.T) {
@@ -72,25 +86,92 @@ func TestABackupFromBeforeTheLastWitnessCallDoesNotFreezeTheBranch(t *testing.T)
 		auditor := w.auditors[0]
 		w.mustCosign(auditor, log.Branch, 149)
 		time.Sleep(5 * time.Second)
-		// This is all that other nodes had of the call for size 156: its block had not left yet.
-		book := pledge.NewBook(w.Node(auditor).Env)
-		_, err := book.Recall(t.Context())
-		err = errors.Join(err, book.Make(t.Context(), []pledge.Claim{pledge.ClaimOf(w.Open(log.Sign(156).Note))}))
-		if book.Close(); err != nil {
-			t.Fatal(err)
-		}
-		w.Boot(auditor)
+		w.pledgeOnly(auditor, log.Sign(156))
 		w.Within(time.Minute, "the auditor cosigns again", func() bool { return w.cosign(auditor, log.Branch, 300) })
-		time.Sleep(30 * time.Second)
-		var symptom error
-		switch size := w.logStatus(auditor).Size; size {
-		case 300:
-		case 149:
-			symptom = errors.New("size 300 is cosigned, and the branch stands at the backup's size")
-		default:
-			t.Fatalf("the branch has size %d", size)
+		w.Within(30*time.Second, "every branch goes on", sim.Every(w.all, func(name string) bool { return w.logStatus(name).Size == 300 }))
+		if verdict := w.Verdict(auditor, w.Open(log.Sign(156).Note)); verdict != api.Consistent {
+			t.Errorf("the pledged head is %q", verdict)
 		}
-		knownbug.Expect(t, "D1", symptom)
+	})
+}
+
+func TestADiskThatIsLostAfterAWitnessCallDoesNotFreezeTheOtherAuditors(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 149})
+		w := newWorld(t, 3, 3, directory.Timing{}, sim.Log{Log: log, NoURL: true})
+		w.BootAll()
+		called := w.auditors[0]
+		w.mustCosign(called, log.Branch, 149)
+		time.Sleep(5 * time.Second)
+		w.pledgeOnly(called, log.Sign(156))
+		w.wipe(called)
+		time.Sleep(30 * time.Second)
+		w.mustCosign(called, log.Branch, 300)
+		w.Within(30*time.Second, "every branch goes on", sim.Every(w.all, func(name string) bool { return w.logStatus(name).Size == 300 }))
+	})
+}
+
+func TestTheProofThatARestoredAuditorAsksForCannotLeadItOntoAFork(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 149})
+		w := newWorld(t, 3, 1, directory.Timing{}, sim.Log{Log: log, NoURL: true})
+		w.BootAll()
+		auditor, fork := w.auditors[0], log.Fork("fork", 150)
+		w.mustCosign(auditor, log.Branch, 149)
+		w.pledgeOnly(auditor, log.Sign(156))
+		time.Sleep(10 * time.Second)
+		if code, size := w.call(auditor, log.Branch, 156, 300); code != http.StatusConflict || size != 149 {
+			t.Fatalf("got %d, and size %d", code, size)
+		}
+		for _, size := range []int64{300, 310} {
+			if code, _ := w.call(auditor, fork, 149, size); code == http.StatusOK || w.logStatus(auditor).Size != 149 {
+				t.Fatalf("a fork of size %d got %d, and the branch has size %d", size, code, w.logStatus(auditor).Size)
+			}
+		}
+		w.mustCosign(auditor, log.Branch, 320)
+		w.Within(10*time.Second, "the branch goes on", func() bool { return w.logStatus(auditor).Size == 320 })
+	})
+}
+
+func TestARestoredAuditorFollowsNoOtherPastItsPledgeOntoAFork(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 149})
+		w := newWorld(t, 3, 2, directory.Timing{}, sim.Log{Log: log, NoURL: true})
+		w.BootAll()
+		restored, misled := w.auditors[0], w.auditors[1]
+		w.mustCosign(restored, log.Branch, 149)
+		time.Sleep(5 * time.Second)
+		w.pledgeOnly(restored, log.Sign(156))
+		w.Crash(restored)
+		w.mustCosign(misled, log.Fork("fork", 150), 200)
+		w.Boot(restored)
+		time.Sleep(30 * time.Second)
+		if size := w.logStatus(restored).Size; size != 149 {
+			t.Fatalf("the branch has moved to size %d", size)
+		}
+		w.mustCosign(restored, log.Branch, 300)
+		w.Within(10*time.Second, "the branch goes on", func() bool { return w.logStatus(restored).Size == 300 })
+	})
+}
+
+func TestARestoredAuditorFollowsOthersThroughItsPledge(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 149})
+		w := newWorld(t, 3, 2, directory.Timing{}, sim.Log{Log: log, NoURL: true})
+		w.BootAll()
+		restored, other := w.auditors[0], w.auditors[1]
+		w.mustCosign(other, log.Branch, 149)
+		time.Sleep(5 * time.Second)
+		backup := w.Disk(restored).CrashImage()
+		for _, size := range []int64{152, 156, 170} {
+			w.mustCosign(other, log.Branch, size)
+			time.Sleep(5 * time.Second)
+		}
+		w.SetDisk(restored, backup)
+		w.mustCosign(other, log.Branch, 300)
+		w.Boot(restored)
+		w.Within(30*time.Second, "the branch goes on", func() bool { return w.logStatus(restored).Size == 300 })
+		w.Within(10*time.Second, "no head stays open", func() bool { return w.logStatus(restored).Unresolved == 0 })
 	})
 }
 

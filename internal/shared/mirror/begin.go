@@ -43,9 +43,46 @@ func (m *Mirror) Resume(pledged head.Head) {
 
 // ResumeAt is Resume for a pledged tree whose head no longer verifies. Adopt then takes no head of another tree.
 func (m *Mirror) ResumeAt(pledged head.Tree) {
-	m.unsigned.Store(&pledged)
+	m.anchorAt(pledged)
 	m.Resume(head.Head{})
 }
+
+// anchorAt notes a tree that this auditor has pledged, or that another follows. The largest counts.
+func (m *Mirror) anchorAt(tree head.Tree) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if tree.N > m.anchor.N && tree.N <= head.MaxTreeSize {
+		m.anchor = tree
+	}
+}
+
+// Anchor returns the tree that the branch must go through, even if no listed key has signed it.
+// Its size is 0 if this node knows of no branch.
+func (m *Mirror) Anchor() head.Tree {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if !m.shown.IsZero() {
+		return m.shown.Tree()
+	}
+	return m.anchor
+}
+
+// pledgeAhead returns the pledged head, if an old disk has left the tip below it. It needs the lock.
+func (m *Mirror) pledgeAhead() (head.Head, bool) {
+	if pledged := m.pledged.Load(); pledged != nil && pledged.Size() > m.branch.size() {
+		return *pledged, true
+	}
+	return head.Head{}, false
+}
+
+// keepsPledge reports whether the tip may move by p, which may come from an auditor on another branch. It needs the lock.
+func (m *Mirror) keepsPledge(p patch) bool {
+	pledged, ahead := m.pledgeAhead()
+	return !m.AwaitsPledge() && (!ahead || p.contains(pledged.Tree())) || len(m.set.env.Directory.Get().Auditors()) == 1
+}
+
+// Repledge replaces the pledged head by one that is known to extend it.
+func (m *Mirror) Repledge(h head.Head) { m.pledged.Store(&h) }
 
 // awaitPledge holds back a mirror without a tip. It reports whether ctx is still alive.
 func (m *Mirror) awaitPledge(ctx context.Context) bool {

@@ -110,6 +110,11 @@ func (s *Set) ask(ctx context.Context, source string, mirrors []*Mirror, wait bo
 	if err != nil {
 		return false, err
 	}
+	for _, anchor := range reply.Anchors {
+		if m := s.Of(anchor.Log); m != nil && trusted && open[anchor.Log].Tip.N < 0 {
+			m.anchorAt(anchor.Tree)
+		}
+	}
 	// Tips show after all have been written, so that they share a sync.
 	var changed []*Mirror
 	defer func() {
@@ -172,6 +177,8 @@ func (m *Mirror) position(toAuditor bool, room int) Position {
 	})
 	if len(m.wanted) > 0 {
 		p.Want = slices.Collect(maps.Keys(m.wanted))[:min(room, len(m.wanted))]
+	} else if pledged, ahead := m.pledgeAhead(); ahead && room > 0 {
+		p.Want = []int64{pledged.Size()}
 	}
 	return p
 }
@@ -197,7 +204,7 @@ func (m *Mirror) take(asked Position, tip head.Head, row Row) error {
 	case asked.Tip.N < 0 && !m.stuckSince.IsZero():
 		m.logger.Warn("no auditor could extend the mirror, so it starts again at an auditor's head")
 		m.begin(tip, p)
-	case tip.Size() > b.size() && b.extend(tip, p):
+	case tip.Size() > b.size() && m.keepsPledge(p) && b.extend(tip, p):
 		m.gaps.add(span{from, tip.Size()})
 		m.closeGaps(p, row.Held)
 		if m.gaps.overlaps(span{from, tip.Size()}) {

@@ -107,7 +107,7 @@ func (m *Mirror) Learn(l Link) bool {
 			}
 			m.begin(l.To, linkPatch(l))
 		case l.To.Size() > from:
-			if !b.extend(l.To, linkPatch(l)) {
+			if p := linkPatch(l); !m.keepsPledge(p) || !b.extend(l.To, p) {
 				return false
 			}
 			if source.HasTiles(log) {
@@ -123,13 +123,13 @@ func (m *Mirror) Learn(l Link) bool {
 	})
 }
 
-// Adopt begins the branch at h, which must be public, unless there is a branch or ResumeAt named another tree.
+// Adopt begins the branch at h, which must be public, unless there is a branch or the anchor is another tree.
 func (m *Mirror) Adopt(h head.Head) bool {
-	if pledged := m.unsigned.Load(); h.IsZero() || h.LogID() != m.shelf.log || pledged != nil && *pledged != h.Tree() {
+	if h.IsZero() || h.LogID() != m.shelf.log {
 		return false
 	}
 	return m.update(h.Size(), func() bool {
-		if !m.branch.tip.IsZero() {
+		if !m.branch.tip.IsZero() || m.anchor.N > 0 && m.anchor != h.Tree() {
 			return false
 		}
 		m.begin(h, rootPatch(h.Tree()))

@@ -39,10 +39,8 @@ type Mirror struct {
 	grew, hurried, unfilled clock.Signal
 	// resumed is closed once an auditor has looked for its pledge.
 	resumed chan struct{}
-	// pledged is that head, until the poller has gone by it.
+	// pledged is that head, which the branch must go through.
 	pledged atomic.Pointer[head.Head]
-	// unsigned is the pledged tree, if the key that signed it has left the directory.
-	unsigned atomic.Pointer[head.Tree]
 	// strangers carries followers' tips that an auditor could not place.
 	strangers chan head.Tree
 	// intake counts the hashes that the log's growth makes this node store.
@@ -63,6 +61,10 @@ type Mirror struct {
 	// hashes are still to be fetched.
 	began int64
 	gaps  spanSet
+	// anchor is a tree of a branch that has yet to begin, for want of a head that verifies.
+	anchor head.Tree
+	// looseEnds has the auditors' last tips, if nobody polls the log.
+	looseEnds map[string]looseEnd
 	// epoch counts the times that a branch began.
 	epoch int
 	// current is when a poll last showed that the tip is not behind.

@@ -69,7 +69,18 @@ type Position struct {
 }
 
 // FollowReply leaves out the logs on which the two nodes agree.
-type FollowReply struct{ News []News }
+type FollowReply struct {
+	News []News
+	// Anchors are for an auditor that wants to begin. It cannot verify a tip whose key has left the directory.
+	Anchors []Anchor `cbor:",omitempty"`
+}
+
+// Anchor is an auditor's word on which branch it follows.
+type Anchor struct {
+	_    struct{} `cbor:",toarray"`
+	Log  head.LogID
+	Tree head.Tree
+}
 
 // News is a tip, and the hashes that lead there from the caller's. It has no Row
 // if the sender knows of no such way.
@@ -104,9 +115,14 @@ func (s *Set) serveFollow(ctx context.Context, from string, request FollowReques
 	if !s.followers.Take(from, callCost) {
 		return FollowReply{}, errBusy
 	}
+	var anchors []Anchor
+	if s.options.Auditor && s.isAuditor(from) {
+		anchors = s.meetAuditor(ctx, from, request.Positions)
+	}
 	for deadline := time.Now().Add(longPoll); ; {
 		changed := s.changes.next()
 		reply, useful, cost := s.news(request.Positions)
+		reply.Anchors = anchors
 		if err := s.followers.Wait(ctx, from, min(cost, shareBurst)); err != nil {
 			return FollowReply{}, err
 		}
@@ -117,6 +133,28 @@ func (s *Set) serveFollow(ctx context.Context, from string, request FollowReques
 			return FollowReply{}, ctx.Err()
 		}
 	}
+}
+
+// meetAuditor notes where another auditor is on the logs that nobody polls, and names their branches if it has none.
+func (s *Set) meetAuditor(ctx context.Context, name string, positions []Position) (anchors []Anchor) {
+	for _, p := range positions {
+		m := s.Of(p.Log)
+		if m == nil {
+			continue
+		}
+		switch log, listed := m.log(); {
+		case !listed || s.polls(log):
+		case p.Tip.N >= 0:
+			m.mu.Lock()
+			m.noteLooseEnd(name, p.Tip)
+			m.mu.Unlock()
+		case m.awaitPledge(ctx): // Until then, "no branch" may be untrue.
+			if tree := m.Anchor(); tree.N > 0 {
+				anchors = append(anchors, Anchor{Log: p.Log, Tree: tree})
+			}
+		}
+	}
+	return anchors
 }
 
 func (s *Set) news(positions []Position) (reply FollowReply, useful bool, cost int) {

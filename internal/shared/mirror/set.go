@@ -125,6 +125,7 @@ func (s *Set) open(log *head.Log, logs *head.Logs) *Mirror {
 		intake:    rate.NewLimiter(intakeRate, intakeBurst),
 		tips:      new(agedTips),
 		wanted:    map[int64]time.Time{},
+		looseEnds: map[string]looseEnd{},
 		flights:   map[place]*flight{},
 		branch:    newBranch(shelf, memory),
 		timeline:  timeline{shelf: shelf},
