@@ -8,8 +8,10 @@
 
 **Fix.** A pledge needs a quorum of the last pledge's keepers too. A process that has missed an edition searches every node, as at a start. A call that moves nothing reads a quorum's marks (`pledge.mark/1`), and the cosignature has the time at which that round began.
 
-**What failed.** Still open: if the auditor and every keeper that answers have lost their disks, it cosigns after 20 s without its pledge. It hears just what a new auditor hears that has one keeper down. Waiting for all keepers would let one silent relay stop a new auditor for good.
+An auditor that had lost its disk, together with every keeper that answered, still cosigned after 20 s. Now only keepers that hold a pledge count as remembering, and if those are too few to meet every quorum, it waits for the rest. Its 503 and its log name them. One silent relay would then stop a new auditor for good, so `init` and `keygen` leave `data/new-key`, which excuses the key's first run.
 
-**Cost.** A round trip to the keepers for each repeated call; calls that wait together share one. After a change of keepers, two thirds of the former ones that are still listed must answer once.
+**What failed.** Still open: if every copy is lost, the auditor cosigns afresh. Refusing whenever the mark is missing would stop every auditor whose folder an earlier release made, or that restarted before its first pledge. Cosignatures cannot stand in for a pledge: no node stores them. Old backups at over a third of the keepers can also hide a newer pledge.
 
-**Tests.** `TestNewKeepersDoNotHideAnotherProcessesPledge`, `TestAProcessThatMissedAnEditionSearchesEveryNode` (pledge), `TestNoSmallerTreeIsCosignedAfterAnotherProcessHasPledgedALargerOne` (witness). `TestAPledgeBindsThoughItsLastCopyIsOutOfReach` (witness) is expected to fail.
+**Cost.** A round trip to the keepers for each repeated call; calls that wait together share one. After a change of keepers, two thirds of the former ones that are still listed must answer once. An auditor without the mark that finds too few pledges cosigns nothing until all its keepers have answered or left the directory.
+
+**Tests.** `TestNewKeepersDoNotHideAnotherProcessesPledge`, `TestAProcessThatMissedAnEditionSearchesEveryNode` (pledge), `TestNoSmallerTreeIsCosignedAfterAnotherProcessHasPledgedALargerOne` (witness). Also in witness: `TestAPledgeBindsThoughItsLastCopyIsOutOfReach`, `TestAnOldPledgeDoesNotStandInForOneThatIsOutOfReach`, `TestANewAuditorCosignsThoughAKeeperNeverAnswers`. `TestAPledgeBindsThoughEveryCopyIsLost` is expected to fail.

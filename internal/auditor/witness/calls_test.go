@@ -225,18 +225,58 @@ func TestNoSmallerTreeIsCosignedAfterAnotherProcessHasPledgedALargerOne(t *testi
 	})
 }
 
-// To the auditor this looks like its first start, with one keeper down.
 func TestAPledgeBindsThoughItsLastCopyIsOutOfReach(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		n, log := cosignedWorld(t, 5, false)
 		fork := mislead(log)
 		n.Crash("relay-4")
-		for _, name := range []string{"relay-0", "relay-1", "relay-2", "relay-3"} {
-			n.SetDisk(name, kv.NewMemory())
+		wipe(n, "relay-0", "relay-1", "relay-2", "relay-3", subject)
+		expectRefused(t, n, fork, 2*time.Minute)
+		if code, text := addCheckpoint(n, 0, nil, fork.Sign(130).Note); code != http.StatusServiceUnavailable || !strings.Contains(text, "relay-4") {
+			t.Errorf("got %d %q, which does not name the keeper", code, text)
+		}
+		n.Boot("relay-4")
+		expectRefused(t, n, fork, 30*time.Second)
+	})
+}
+
+func TestAnOldPledgeDoesNotStandInForOneThatIsOutOfReach(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		log := simlog.New(simlog.Config{Origin: "example.com/log"})
+		n := sim.New(t, 5, 1, sim.Log{Log: log, NoURL: true})
+		n.BootAll()
+		expectCosigned(t, n, log.Branch, 100)
+		backup := n.Disk(subject).CrashImage()
+		expectCosigned(t, n, log.Branch, 120)
+		n.SetDisk(subject, backup)
+		n.Crash("relay-4")
+		wipe(n, "relay-0", "relay-1", "relay-2", "relay-3")
+		n.Boot(subject)
+		expectRefused(t, n, log.Fork("fork", 110), 2*time.Minute)
+		n.Boot("relay-4")
+		expectCosigned(t, n, log.Branch, 140)
+	})
+}
+
+func TestANewAuditorCosignsThoughAKeeperNeverAnswers(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		log := simlog.New(simlog.Config{Origin: "example.com/log"})
+		n := sim.New(t, 5, 1, sim.Log{Log: log, NoURL: true})
+		for _, name := range []string{"relay-0", "relay-1", "relay-2", "relay-3", subject} {
 			n.Boot(name)
 		}
-		n.Boot(subject)
-		expectRefused(t, n, fork, 10*time.Second)
+		expectCosigned(t, n, log.Branch, 100)
+		wipe(n, subject)
+		expectCosigned(t, n, log.Branch, 120)
+	})
+}
+
+// This looks like an auditor that was restarted before its first pledge, or whose folder came without data.
+func TestAPledgeBindsThoughEveryCopyIsLost(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		n, log := cosignedWorld(t, 3, false)
+		fork := mislead(log)
+		wipe(n, "relay-0", "relay-1", "relay-2", subject)
 		time.Sleep(time.Minute)
 		var symptom error
 		if offer(n, fork, 130) {
@@ -244,6 +284,15 @@ func TestAPledgeBindsThoughItsLastCopyIsOutOfReach(t *testing.T) {
 		}
 		knownbug.Expect(t, "K25", symptom)
 	})
+}
+
+func wipe(n *sim.Network, names ...string) {
+	for _, name := range names {
+		n.SetDisk(name, kv.NewMemory())
+	}
+	for _, name := range names {
+		n.Boot(name)
+	}
 }
 
 func TestACrashBeforeThePledgeDoesNotFreezeTheBranch(t *testing.T) {

@@ -70,7 +70,8 @@ leaves the other as it is.`,
 
 func (f *keygenFlags) write(dir string) (entry []byte, err error) {
 	key, err := nodedir.ReadKey(filepath.Join(dir, nodedir.KeyFile))
-	if errors.Is(err, fs.ErrNotExist) {
+	isNew := errors.Is(err, fs.ErrNotExist)
+	if isNew {
 		key = nodedir.NewKey()
 	} else if err != nil {
 		return nil, err
@@ -93,6 +94,11 @@ func (f *keygenFlags) write(dir string) (entry []byte, err error) {
 	entry = append([]byte("\n"), entry...) // so that it can be appended to any file
 	if err := nodedir.Complete(dir, f.config, key); err != nil {
 		return nil, err
+	}
+	if isNew && f.node.Role == directory.Auditor {
+		if err := nodedir.MarkNewKey(dir); err != nil {
+			return nil, err
+		}
 	}
 	return entry, safefile.Replace(filepath.Join(dir, entryFile), entry, 0o644)
 }

@@ -148,6 +148,7 @@ func (n *node) makeEnv(store kv.Store) (*peer.TLS, error) {
 		Self:       config.Name,
 		Version:    n.options.Version,
 		Key:        n.folder.Key,
+		KeyIsNew:   n.folder.TakeNewKeyMark(),
 		Directory:  n.live,
 		Store:      store,
 		Net:        network,

@@ -52,7 +52,7 @@ func Load(dir string) (*Folder, error) {
 	return &Folder{Dir: dir, Config: config, Key: key}, nil
 }
 
-// Write makes a node's folder, and never overwrites one. The directory is nil
+// Write makes the folder of a node with a new key, and never overwrites one. The directory is nil
 // for a node that has yet to join.
 func Write(dir string, config Config, key ed25519.PrivateKey, d *directory.Directory) error {
 	if err := config.validate(); err != nil {
@@ -70,6 +70,11 @@ func Write(dir string, config Config, key ed25519.PrivateKey, d *directory.Direc
 	if d != nil {
 		if err := safefile.Create(filepath.Join(dir, DirectoryFile), d.Bytes(), 0o644); err != nil {
 			return err
+		}
+		if node, _ := d.Node(config.Name); node.Role == directory.Auditor {
+			if err := MarkNewKey(dir); err != nil {
+				return err
+			}
 		}
 	}
 	return safefile.Create(filepath.Join(dir, ConfigFile), config.text(), 0o644)

@@ -28,6 +28,8 @@ type Env struct {
 	Net       peer.Network
 	Mux       *peer.Mux
 	Bans      *peer.Bans
+	// KeyIsNew is set only in the first run of an auditor's key, which has then signed nothing.
+	KeyIsNew bool
 	// LogClient makes the requests to logs.
 	LogClient *http.Client
 	Log       *slog.Logger

@@ -108,12 +108,16 @@ func callAll[Request, Reply any](ctx context.Context, b *Book, keepers []string,
 func (b *Book) keepers(d *directory.Directory) (sets [][]string, all []string) {
 	sets = [][]string{keepersOf(d, b.env.Self)}
 	for _, former := range b.former {
-		sets = append(sets, slices.DeleteFunc(slices.Clone(former), func(name string) bool {
-			_, listed := d.Node(name)
-			return !listed
-		}))
+		sets = append(sets, listedOf(d, former))
 	}
 	return sets, slices.Compact(slices.Sorted(slices.Values(slices.Concat(sets...))))
+}
+
+func listedOf(d *directory.Directory, names []string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+		_, listed := d.Node(name)
+		return !listed
+	})
 }
 
 func hasQuorum(keepers []string, counts func(name string) bool) bool {

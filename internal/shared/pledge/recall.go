@@ -3,10 +3,13 @@ package pledge
 import (
 	"context"
 	"crypto/ed25519"
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
+	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/directory"
 )
@@ -20,7 +23,8 @@ type search struct {
 	// doubted is when only the wait for the last keepers was left.
 	doubted time.Time
 	// heard has each node that answered, with its pledge if it has a genuine one.
-	heard map[string]Pledge
+	heard  map[string]Pledge
+	warned bool
 }
 
 // Recall returns the claims of other lives that this one has not taken in yet.
@@ -46,6 +50,13 @@ func (b *Book) Recall(ctx context.Context) ([]Claim, error) {
 	}
 	if ctx.Err() != nil || !b.established && !s.suffices(d, keepersOf(d, b.env.Self), asked) {
 		return nil, ErrTooFewKeepers
+	}
+	if silent := s.decisive(d, b.env); !b.established && len(silent) > 0 {
+		if !s.warned {
+			s.warned = true
+			b.env.Log.Warn("not cosigning until these nodes answer or leave the directory, since they may have this auditor's last pledge", "nodes", silent)
+		}
+		return nil, fmt.Errorf("%w: its last pledge may be at %s alone", ErrTooFewKeepers, strings.Join(silent, ", "))
 	}
 	if b.search, b.recalled = nil, time.Now(); !b.established {
 		b.serial = d.Serial()
@@ -146,6 +157,32 @@ func (s *search) suffices(d *directory.Directory, keepers, asked []string) bool 
 	if s.doubted.IsZero() {
 		s.doubted = time.Now()
 	}
-	holders := slices.DeleteFunc(slices.Clone(keepers), func(name string) bool { return s.heard[name].Mark.Number == 0 })
-	return len(holders) >= quorumOf(keepers) || len(s.unheard(asked)) == 0 || time.Since(s.doubted) >= doubtPolls*d.Timing().Poll
+	return s.holders(keepers) >= quorumOf(keepers) || len(s.unheard(asked)) == 0 || time.Since(s.doubted) >= doubtPolls*d.Timing().Poll
+}
+
+func (s *search) holders(keepers []string) (count int) {
+	for _, name := range keepers {
+		if s.heard[name].Mark.Number > 0 {
+			count++
+		}
+	}
+	return count
+}
+
+// decisive names the silent keepers that may have the only copy of the last pledge. One that
+// answers with none may have lost its disk, so only holders show that every quorum has been heard.
+func (s *search) decisive(d *directory.Directory, env host.Env) (silent []string) {
+	var sets [][]string
+	for _, p := range s.newest() {
+		sets = append(sets, listedOf(d, p.Keepers))
+	}
+	if len(sets) == 0 && !env.KeyIsNew {
+		sets = append(sets, keepersOf(d, env.Self))
+	}
+	for _, keepers := range sets {
+		if s.holders(keepers) <= len(keepers)-quorumOf(keepers) {
+			silent = append(silent, s.unheard(keepers)...)
+		}
+	}
+	return silent
 }

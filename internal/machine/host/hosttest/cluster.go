@@ -36,6 +36,7 @@ type Cluster struct {
 	directory *directory.Directory
 	disks     map[string]*kv.Memory
 	running   map[string]*process
+	hasRun    sync.Map
 	stopped   sync.WaitGroup
 }
 
@@ -106,8 +107,9 @@ func (c *Cluster) Amend(change func(*directory.Spec)) *directory.Directory {
 // Env, and returns the function that runs it, or nil.
 func (c *Cluster) Start(name string, build func(host.Env) func(context.Context)) host.Env {
 	c.Crash(name)
+	_, hasRun := c.hasRun.LoadOrStore(name, true)
 	env := host.Env{
-		Self: name, Key: Key(name), Directory: directory.NewLive(c.Directory(), nil),
+		Self: name, Key: Key(name), KeyIsNew: !hasRun, Directory: directory.NewLive(c.Directory(), nil),
 		Store: c.Disk(name), Mux: &peer.Mux{}, Bans: &peer.Bans{}, LogClient: &http.Client{Transport: c.Logs},
 		Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
 	}
