@@ -57,9 +57,7 @@ type Keeper struct {
 	// restored is the roster for which this node has all that it can get, and sure that for which it lacks nothing.
 	restored, sure atomic.Uint64
 	mu             sync.Mutex
-	// mendedFor has the lives of the keepers that the last complete pass has served.
-	mendedFor map[string]uint64
-	lastPass  pass
+	passes         map[string]pass
 	// needed names the keepers without which this one cannot be restored.
 	needed []string
 	debts  debts
@@ -73,7 +71,7 @@ type Keeper struct {
 // NewKeeper answers other keepers. kept may be nil. A relay's door never reads these copies.
 func NewKeeper(env host.Env, kept func(h head.Head, bridged bool)) *Keeper {
 	k := &Keeper{
-		env: env, kept: kept, life: rand.Uint64() | 1, changed: clock.NewSignal(), turn: make(chan struct{}, 1),
+		env: env, kept: kept, life: rand.Uint64() | 1, changed: clock.NewSignal(), turn: make(chan struct{}, 1), passes: map[string]pass{},
 		unstamped: peer.NewShares(unstampedRate, copiesAtOnce),
 		peers:     peers{down: map[string]time.Time{}, lives: map[string]uint64{}, born: map[string]time.Time{}},
 	}

@@ -3,7 +3,6 @@ package home
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -13,7 +12,6 @@ import (
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/shared/directory"
-	"keelstone.example/treepollen/internal/shared/entry"
 	"keelstone.example/treepollen/internal/shared/feed"
 )
 
@@ -28,6 +26,8 @@ const (
 	// arcsAtOnce hides round trips: after a partition, a stand-in has copies of every arc.
 	arcsAtOnce  = 16
 	namesAtOnce = 1024
+	// siftedAtOnce names are a little more than one transfer.
+	siftedAtOnce = 16 * namesAtOnce
 )
 
 // lack is the answer to a list of names.
@@ -37,12 +37,9 @@ type lack struct {
 	Wanted []bool
 }
 
-func (k *Keeper) serveLacks(_ context.Context, _ string, names []name) (lack, error) {
-	answer := lack{Life: k.life, Wanted: make([]bool, len(names))}
-	for i, n := range names {
-		answer.Wanted[i] = k.wants(n)
-	}
-	if len(names) > 0 { // The caller may drop what this node has.
+func (k *Keeper) serveLacks(_ context.Context, from string, names []name) (lack, error) {
+	answer := lack{Life: k.life, Wanted: k.wantsEach(names)}
+	if len(names) > 0 && !isAuditor(k.env.Directory.Get(), from) { // A relay may drop what this node has.
 		k.env.Store.WriteSync(&kv.Batch{})
 	}
 	return answer, nil
@@ -78,11 +75,10 @@ type mending struct {
 	Folded bool
 }
 
-// pass is what the last complete pass of mend went by, and whom it could not serve.
+// pass is what the last pass for one keeper went by, and whether that got all that it was owed.
 type pass struct {
-	roster   uint64
-	blank    bool
-	unserved map[string]uint64
+	life, roster  uint64
+	blank, served bool
 }
 
 func (k *Keeper) serveMended(_ context.Context, from string, n newcomer) (mending, error) {
@@ -93,73 +89,101 @@ func (k *Keeper) serveMended(_ context.Context, from string, n newcomer) (mendin
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	_, folded := k.env.Store.Get(foldedKey)
-	answer := mending{Folded: folded, Done: k.mendedFor[from] == n.Life && k.lastPass.roster == n.Roster, Blank: k.lastPass.blank}
+	last := k.passes[from]
+	answer := mending{Folded: folded, Done: last.served && last.life == n.Life && last.roster == n.Roster, Blank: last.blank}
 	if !answer.Done {
-		answer.Unable = k.lastPass.unserved[from] == n.Life || rosterOf(k.env.Directory.Get()) != n.Roster
+		answer.Unable = !last.served && last.life == n.Life || rosterOf(k.env.Directory.Get()) != n.Roster
 		k.changed.Raise()
 	}
 	return answer, nil
 }
 
 // mend gives each holder the copies that it is owed: all of an arc if it is new to that or has
-// started again, and else the strays.
+// started again, and else the strays. No holder waits for the pass of another.
 func (k *Keeper) mend(ctx context.Context) {
+	var serving sync.WaitGroup
+	defer serving.Wait()
+	var busy sync.Map
 	var reviewed time.Time
 	var last *directory.Directory
 	var wasBlank bool
 	for ; ctx.Err() == nil; k.changed.Wait(ctx, mendPause) {
 		d, blank := k.env.Directory.Get(), k.lastMark().Roster == 0
-		auditors := len(d.Auditors())
 		// A new directory may also bring back the log or key of copies that could not be sent.
 		if time.Since(reviewed) > reviewPause || d != last || blank != wasBlank {
+			serving.Wait()
 			reviewed, last, wasBlank = time.Now(), d, blank
-			k.debts.reset(auditors)
+			k.debts.reset(len(d.Auditors()))
 		}
 		// Whoever is passed by has not been served, and must not hear so when it has just started.
-		passed := map[string]bool{}
-		include := func(name string, kept bool) bool {
-			passed[name] = passed[name] || !kept
-			return kept
-		}
-		plan := k.plan(d, func(name string) bool { return include(name, k.DownFor(name) < lostAfter) })
-		names := slices.Concat(slices.Collect(maps.Values(plan))...)
-		slices.Sort(names)
-		k.probe(ctx, slices.Compact(names))
-
-		k.peers.mu.Lock()
-		lives := maps.Clone(k.peers.lives)
-		k.peers.mu.Unlock()
-		mendedFor := maps.Clone(lives)
-		var mu sync.Mutex
-		var giving errgroup.Group
-		giving.SetLimit(arcsAtOnce)
+		lives, passed := k.lives(), map[string]bool{}
+		plan := k.plan(d, func(name string) bool {
+			passed[name] = passed[name] || k.DownFor(name) >= lostAfter
+			return !passed[name]
+		})
+		var names []string
 		for arc, holders := range plan {
 			k.debts.keepOnly(arc, append(auditorsFrom(d, arc, Copies, anyone), holders...))
-			holders = slices.DeleteFunc(holders, func(name string) bool { return !include(name, k.Up(name)) })
-			giving.Go(func() error {
-				var failed []string
-				if strays, all := k.debts.take(arc, holders, lives); all {
-					failed = k.giveArc(ctx, holders, arc, auditors)
-				} else {
-					failed = k.give(ctx, holders, strays)
-				}
-				k.debts.oweAll(arc, failed)
-				mu.Lock()
-				defer mu.Unlock()
-				for _, name := range failed {
-					delete(mendedFor, name)
-				}
-				return nil
-			})
+			names = append(names, holders...)
 		}
-		_ = giving.Wait()
-		maps.DeleteFunc(mendedFor, func(name string, _ uint64) bool { return passed[name] })
-		maps.DeleteFunc(lives, func(name string, _ uint64) bool { return mendedFor[name] != 0 })
-		k.mu.Lock()
-		k.mendedFor, k.lastPass = mendedFor, pass{rosterOf(d), blank, lives}
-		k.mu.Unlock()
+		names = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(names))), func(name string) bool { return passed[name] })
+		for name, life := range lives {
+			if !slices.Contains(names, name) {
+				k.notePass(name, pass{life: life, roster: rosterOf(d), blank: blank, served: !passed[name]})
+			}
+		}
+		if !isAuditor(d, k.env.Self) { // A relay drops what all holders have taken, so it serves them together.
+			k.serve(ctx, d, blank, plan, names)
+			names = nil
+		}
+		for _, name := range names {
+			if _, taken := busy.LoadOrStore(name, true); !taken {
+				serving.Go(func() {
+					defer busy.Delete(name)
+					k.serve(ctx, d, blank, plan, []string{name})
+				})
+			}
+		}
 		clock.Sleep(ctx, 200*time.Millisecond)
 	}
+}
+
+// serve makes one pass for some of a plan's holders.
+func (k *Keeper) serve(ctx context.Context, d *directory.Directory, blank bool, plan map[int][]string, names []string) {
+	k.probe(ctx, names)
+	lives, up := k.lives(), slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !k.Up(name) })
+	var unserved sync.Map
+	var giving errgroup.Group
+	giving.SetLimit(arcsAtOnce)
+	for arc, holders := range plan {
+		if holders = slices.DeleteFunc(slices.Clone(holders), func(name string) bool { return !slices.Contains(up, name) }); len(holders) == 0 {
+			continue
+		}
+		giving.Go(func() error {
+			var failed []string
+			if strays, all := k.debts.take(arc, holders, lives); all {
+				failed = k.giveArc(ctx, holders, arc, len(d.Auditors()))
+			} else {
+				failed = k.give(ctx, holders, strays)
+			}
+			k.debts.oweAll(arc, failed)
+			for _, name := range failed {
+				unserved.Store(name, true)
+			}
+			return nil
+		})
+	}
+	_ = giving.Wait()
+	for _, name := range names {
+		_, failed := unserved.Load(name)
+		k.notePass(name, pass{life: lives[name], roster: rosterOf(d), blank: blank, served: !failed && slices.Contains(up, name)})
+	}
+}
+
+func (k *Keeper) notePass(name string, p pass) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.passes[name] = p
 }
 
 // noteStrays notes the copies that one of their homes may lack, because this node or their sender is no
@@ -190,78 +214,4 @@ func (k *Keeper) plan(d *directory.Directory, present func(name string) bool) ma
 		}
 	}
 	return plan
-}
-
-// giveArc is give for all the copies of an arc.
-func (k *Keeper) giveArc(ctx context.Context, holders []string, arc, auditors int) (failed []string) {
-	from, end := spotKey(arcStart(arc, auditors), nil), kv.End(kv.Key(kv.SpaceHome))
-	if arc+1 < auditors {
-		end = spotKey(arcStart(arc+1, auditors), nil)
-	}
-	for len(holders) > 0 {
-		var keys []feed.Key
-		k.scan(from, end, func(e feed.Entry) bool {
-			keys, from = append(keys, e.Key), keyAfter(e.Key)
-			return len(keys) < namesAtOnce
-		})
-		if len(keys) == 0 {
-			break
-		}
-		failed = append(failed, k.give(ctx, holders, keys)...)
-		holders = slices.DeleteFunc(holders, func(name string) bool { return slices.Contains(failed, name) })
-	}
-	return failed
-}
-
-// give sends each holder the copies that it lacks, and names those for which that failed. A relay
-// then drops what three auditors have.
-func (k *Keeper) give(ctx context.Context, holders []string, keys []feed.Key) (failed []string) {
-	d := k.env.Directory.Get()
-	for keys := range slices.Chunk(keys, namesAtOnce) {
-		leave := k.takeTurn(ctx, len(keys))
-		var copies []feed.Entry
-		for _, key := range keys {
-			if e, held := k.Get(key); held {
-				copies = append(copies, e)
-			}
-		}
-		unsent := map[feed.Key]bool{}
-		for _, to := range holders {
-			if slices.Contains(failed, to) {
-				continue
-			}
-			if err := k.offer(ctx, to, copies, unsent); err != nil {
-				failed = append(failed, to)
-			}
-		}
-		if len(holders) == Copies && len(failed) == 0 && !isAuditor(d, k.env.Self) {
-			k.drop(slices.DeleteFunc(copies, func(e feed.Entry) bool { return unsent[e.Key] }))
-		}
-		leave()
-	}
-	return failed
-}
-
-// offer leaves unsent the copies whose keys have left the directory.
-func (k *Keeper) offer(ctx context.Context, to string, copies []feed.Entry, unsent map[feed.Key]bool) error {
-	names := make([]name, len(copies))
-	for i, e := range copies {
-		names[i] = nameOf(e)
-	}
-	wanted, err := k.lacking(ctx, to, names)
-	if err != nil {
-		return err
-	}
-	var lacking []feed.Entry
-	for i, e := range copies {
-		if !wanted[i] {
-			continue
-		}
-		if _, _, err := entry.Open(k.env.Directory.Get().Logs(), e); err == nil {
-			lacking = append(lacking, e)
-		} else {
-			unsent[e.Key] = true
-		}
-	}
-	return k.send(ctx, to, lacking, mendLimit)
 }

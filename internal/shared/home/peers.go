@@ -2,6 +2,7 @@ package home
 
 import (
 	"context"
+	"maps"
 	"sync"
 	"time"
 
@@ -64,6 +65,12 @@ func (k *Keeper) note(name string, life uint64, err error) {
 		k.peers.lives[name], k.peers.born[name] = life, time.Now()
 		k.peers.upsets++
 	}
+}
+
+func (k *Keeper) lives() map[string]uint64 {
+	k.peers.mu.Lock()
+	defer k.peers.mu.Unlock()
+	return maps.Clone(k.peers.lives)
 }
 
 // ageOf is for how long a node's life has been known.

@@ -19,6 +19,8 @@ func spotKey(spot Spot, rest []byte) []byte { return kv.Key(kv.SpaceHome, kv.Uin
 
 func spotOfKey(key feed.Key) Spot { return SpotOf(entry.LogOf(key), entry.SizeOf(key)) }
 
+func storeKey(key feed.Key) []byte { return spotKey(spotOfKey(key), key[:]) }
+
 // name identifies a copy, and says whether it has its proof.
 type name struct {
 	_       struct{} `cbor:",toarray"`
@@ -45,13 +47,41 @@ func decodeCopy(key feed.Key, value []byte) (feed.Entry, bool) {
 
 // Get returns this node's copy of a head.
 func (k *Keeper) Get(key feed.Key) (feed.Entry, bool) {
-	value, _ := k.env.Store.Get(spotKey(spotOfKey(key), key[:]))
+	value, _ := k.env.Store.Get(storeKey(key))
 	return decodeCopy(key, value)
 }
 
 func (k *Keeper) wants(n name) bool {
 	own, held := k.Get(n.Key)
 	return !held || n.Bridged && !nameOf(own).Bridged
+}
+
+// wantsEach is wants for many names. As far as they are in the store's order, and close together
+// there, it reads along the store, which costs a small part of a look-up for each.
+func (k *Keeper) wantsEach(names []name) []bool {
+	const readsPerName = 4
+	wanted := make([]bool, 0, len(names))
+	if len(names) > fewCopies {
+		next, reads := storeKey(names[0].Key), 0
+		k.env.Store.Scan(next, kv.End(kv.Key(kv.SpaceHome)), func(key, value []byte) bool {
+			for order := bytes.Compare(next, key); order <= 0; order = bytes.Compare(next, key) {
+				n, last := names[len(wanted)], next
+				own, held := decodeCopy(n.Key, value)
+				if wanted = append(wanted, order < 0 || !held || n.Bridged && !nameOf(own).Bridged); len(wanted) == len(names) {
+					return false
+				}
+				if next = storeKey(names[len(wanted)].Key); bytes.Compare(next, last) < 0 {
+					return false
+				}
+			}
+			reads++
+			return reads < readsPerName*len(names)
+		})
+	}
+	for _, n := range names[len(wanted):] {
+		wanted = append(wanted, k.wants(n))
+	}
+	return wanted
 }
 
 // write stores the copies that are new or have gained a bridge, without a sync. Without compare,
@@ -68,7 +98,7 @@ func (k *Keeper) write(copies []feed.Entry, compare bool) (isNew []bool) {
 			own, held = k.Get(e.Key)
 		}
 		if isNew[i] = !held; !held || nameOf(e).Bridged && !nameOf(own).Bridged {
-			b.Set(spotKey(spotOfKey(e.Key), e.Key[:]), append(kv.Uint(max(e.Time, 0)), e.Body...))
+			b.Set(storeKey(e.Key), append(kv.Uint(max(e.Time, 0)), e.Body...))
 		}
 	}
 	if b.Len() > 0 {
@@ -84,7 +114,7 @@ func (k *Keeper) drop(copies []feed.Entry) {
 	var b kv.Batch
 	for _, e := range copies {
 		if own, _ := k.Get(e.Key); bytes.Equal(own.Body, e.Body) {
-			b.Delete(spotKey(spotOfKey(e.Key), e.Key[:]))
+			b.Delete(storeKey(e.Key))
 		}
 	}
 	k.env.Store.Write(&b)
@@ -127,7 +157,7 @@ func (k *Keeper) Fold(folds func(feed.Entry) bool, rest func() bool) {
 		seen := 0
 		k.scan(from, kv.End(kv.Key(kv.SpaceHome)), func(e feed.Entry) bool {
 			if from = keyAfter(e.Key); folds(e) {
-				b.Delete(spotKey(spotOfKey(e.Key), e.Key[:]))
+				b.Delete(storeKey(e.Key))
 			}
 			seen++
 			return seen < pageSize

@@ -37,8 +37,11 @@ func (k *Keeper) takeTurn(ctx context.Context, copies int) (leave func()) {
 
 // mayLackCopies reports whether a keeper is lost, or has started and not been served yet.
 func (k *Keeper) mayLackCopies() bool {
-	k.mu.Lock()
-	defer k.mu.Unlock()
+	for name := range k.lives() {
+		if !k.isServed(name) {
+			return true
+		}
+	}
 	k.peers.mu.Lock()
 	defer k.peers.mu.Unlock()
 	for _, since := range k.peers.down {
@@ -46,10 +49,14 @@ func (k *Keeper) mayLackCopies() bool {
 			return true
 		}
 	}
-	for name, life := range k.peers.lives {
-		if k.mendedFor[name] != life {
-			return true
-		}
-	}
 	return false
+}
+
+// isServed reports whether the last pass for a keeper worked, and was in its present life.
+func (k *Keeper) isServed(name string) bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.peers.mu.Lock()
+	defer k.peers.mu.Unlock()
+	return k.passes[name].served && k.passes[name].life == k.peers.lives[name]
 }
