@@ -18,8 +18,8 @@ import (
 // other auditors. Only if there is neither does a public head begin it: that may be anyone's.
 
 const (
-	peersAsked   = 4
-	inheritPause = 250 * time.Millisecond
+	peersAsked                    = 4
+	inheritPause, maxInheritPause = 250 * time.Millisecond, time.Second
 )
 
 // SeeksBranch reports whether this auditor has yet to learn if a log that nobody polls has a branch.
@@ -32,18 +32,54 @@ func (j *Judge) SeeksBranch(log *head.Log) (seeks bool) {
 	return seeks
 }
 
+// Both marks stay over restarts. A store from before them has neither, and is no newcomer's.
+var (
+	newcomerKey    = kv.Key(kv.SpaceJudge, []byte("newcomer"))
+	establishedKey = kv.Key(kv.SpaceJudge, []byte("established"))
+)
+
+// isNewcomer reports whether this disk has yet to learn which logs have branches.
+func (j *Judge) isNewcomer() bool {
+	_, began := j.env.Store.Get(newcomerKey)
+	_, ended := j.env.Store.Get(establishedKey)
+	return began && !ended
+}
+
+// mark needs no sync: a crash that loses it loses all later writes too.
+func (j *Judge) mark(key []byte) {
+	if _, marked := j.env.Store.Get(key); !marked {
+		var b kv.Batch
+		b.Set(key, nil)
+		j.env.Store.Write(&b)
+	}
+	j.Mirrors.SetNewcomer(j.isNewcomer())
+}
+
+func (j *Judge) noteEmptyDisk() {
+	if j.Feed.End() == 0 {
+		j.mark(newcomerKey)
+	}
+	j.Mirrors.SetNewcomer(j.isNewcomer())
+}
+
 func (j *Judge) seekBranches(ctx context.Context) {
 	select {
 	case <-j.Feed.Ready():
 	case <-ctx.Done():
 	}
-	for ctx.Err() == nil {
+	if j.Feed.IsFounder() {
+		j.mark(establishedKey)
+	}
+	for pause := inheritPause; ctx.Err() == nil; {
 		changed := j.env.Directory.Changed()
 		logs := slices.DeleteFunc(slices.Clone(j.env.Directory.Get().Logs().All()), func(log *head.Log) bool { return !j.SeeksBranch(log) })
 		if len(logs) > 0 && !j.seek(ctx, logs) {
-			clock.Sleep(ctx, inheritPause)
+			clock.Sleep(ctx, pause)
+			pause = min(2*pause, maxInheritPause)
 			continue
 		}
+		j.mark(establishedKey)
+		pause = inheritPause
 		select {
 		case <-changed:
 		case <-ctx.Done():
@@ -59,10 +95,17 @@ func (j *Judge) seek(ctx context.Context, logs []*head.Log) bool {
 		}
 	}
 	auditors, _ := j.Feed.Upstream()
-	if !j.Mirrors.Inherit(ctx, auditors[:min(len(auditors), peersAsked)], mirrors) {
-		return false
+	auditors = auditors[:min(len(auditors), peersAsked)]
+	if j.isNewcomer() { // Those that it is in touch with may be none, or newcomers too.
+		auditors = j.Mirrors.OtherAuditors()
 	}
+	sure := j.Mirrors.Inherit(ctx, auditors, mirrors)
+	done := true
 	for _, log := range logs {
+		if m := j.Mirrors.Of(log.ID()); !sure && (m == nil || m.Anchor().N == 0) {
+			done = false
+			continue
+		}
 		j.with(log.ID(), func(d *docket) { d.sought = true })
 		// Heads that came meanwhile do not come again.
 		prefix := entry.Prefix(entry.KindHead, log.ID())
@@ -77,7 +120,7 @@ func (j *Judge) seek(ctx context.Context, logs []*head.Log) bool {
 			j.extendBranch(ledger.Public{Head: h}, true)
 		}
 	}
-	return true
+	return done
 }
 
 // extendBranch follows the proofs that a log which nobody polls gave witnesses. With adopt, its

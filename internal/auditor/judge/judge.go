@@ -84,6 +84,7 @@ func New(env host.Env) *Judge {
 		j.doubted.add(key)
 		return true
 	})
+	j.noteEmptyDisk()
 	j.loadDoubted()
 	j.convertReports()
 	j.recount()

@@ -71,6 +71,9 @@ func (q question) after(err error, gap, silence, limit time.Duration) (next ques
 func (j *Judge) note(log *head.Log, key feed.Key, q question, err error) {
 	if err == nil {
 		j.Answered(log.ID())
+	} else if m := j.Mirrors.Of(log.ID()); m != nil && m.Offline() {
+		// The last failures came before this was known.
+		err, q.Failed = errNotAsked, 0
 	}
 	var silence time.Duration
 	j.with(log.ID(), func(d *docket) {

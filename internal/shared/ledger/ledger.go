@@ -88,6 +88,7 @@ func New(env host.Env, options Options) *Ledger {
 		feeds.Sink, feeds.Auditor, feeds.Settles = l.sinkFor(judge.Take), true, nil
 		feeds.LastHeads = judge.LastHeads
 		mirrors.Auditor, mirrors.Home = true, judge.IsHome
+		mirrors.CutOff = func() bool { return l.Feed.CutOff() }
 		mirrors.OnPoll = func(_ *mirror.Mirror, polled head.Head) { judge.Polled(polled) }
 		grew = func(log head.LogID, first, last int64) {
 			l.grew(log, first, last)

@@ -95,27 +95,38 @@ func (m *Mirror) awaitPledge(ctx context.Context) bool {
 	return ctx.Err() == nil
 }
 
+// SetNewcomer says whether this auditor is on an empty disk, and has yet to learn the others' branches.
+func (s *Set) SetNewcomer(is bool) { s.newcomer.Store(is) }
+
 // Inherit begins the mirrors that have no pledge either at the tips of other auditors. It reports
-// whether one of those has answered, if there are any.
+// whether those that are left have no branch there: all have answered, or one that is no newcomer.
 func (s *Set) Inherit(ctx context.Context, auditors []string, mirrors []*Mirror) bool {
 	for _, m := range mirrors {
 		m.awaitPledge(ctx)
 	}
-	answered := make([]bool, len(auditors))
+	answered, knows := make([]bool, len(auditors)), make([]bool, len(auditors))
 	var asking sync.WaitGroup
 	for i, name := range auditors {
-		asking.Go(func() {
-			ctx, cancel := context.WithTimeout(ctx, inheritLimit)
-			defer cancel()
-			var err error
-			// One reply may not have room for every log.
-			for left, moved := slices.Clone(mirrors), true; moved && err == nil; {
-				left = slices.DeleteFunc(left, func(m *Mirror) bool { return !m.view.Load().shown.IsZero() })
-				moved, err = s.ask(ctx, name, left, false)
-			}
-			answered[i] = err == nil
-		})
+		asking.Go(func() { answered[i], knows[i] = s.inheritFrom(ctx, name, slices.Clone(mirrors)) })
 	}
 	asking.Wait()
-	return ctx.Err() == nil && (len(auditors) == 0 || slices.Contains(answered, true))
+	return ctx.Err() == nil && (slices.Contains(knows, true) || !slices.Contains(answered, false))
+}
+
+func (s *Set) inheritFrom(ctx context.Context, auditor string, left []*Mirror) (answered, knows bool) {
+	ctx, cancel := context.WithTimeout(ctx, inheritLimit)
+	defer cancel()
+	// One reply may not have room for every log.
+	for moved := true; moved; {
+		left = slices.DeleteFunc(left, func(m *Mirror) bool { return !m.view.Load().shown.IsZero() })
+		open, reply, err := s.call(ctx, auditor, left, false)
+		if err == nil {
+			moved, err = s.takeReply(auditor, left, open, reply)
+		}
+		if err != nil {
+			return false, false
+		}
+		knows = !reply.Newcomer
+	}
+	return true, knows
 }

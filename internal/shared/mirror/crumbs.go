@@ -26,7 +26,7 @@ func (m *Mirror) oweVisits() {
 		return
 	}
 	var batch kv.Batch
-	for _, name := range m.set.otherAuditors() {
+	for _, name := range m.set.OtherAuditors() {
 		batch.Set(m.shelf.key(kindVisit, []byte(name)), nil)
 	}
 	m.shelf.store.Write(&batch)
@@ -63,7 +63,7 @@ func (s *Set) reclaim(ctx context.Context) {
 				m.followRanges(*ranges)
 			}
 		}
-		for _, name := range s.otherAuditors() {
+		for _, name := range s.OtherAuditors() {
 			if s.visit(peer.Brief(ctx), name) && !clock.Sleep(ctx, s.timing().Poll) {
 				return
 			}

@@ -56,7 +56,7 @@ func (s *Set) follow(ctx context.Context) {
 // upstream names the nodes to take hashes from, and reports whether they are auditors.
 func (s *Set) upstream() (names []string, auditors bool) {
 	if s.options.Auditor {
-		return s.otherAuditors(), true
+		return s.OtherAuditors(), true
 	}
 	if s.options.Upstream == nil {
 		return nil, false
@@ -78,7 +78,7 @@ func (s *Set) catchUp(ctx context.Context) {
 	// A new directory may have a shorter poll.
 	for source := ""; clock.SleepOrWake(ctx, spreadPolls*s.timing().Poll, s.env.Directory.Changed()); {
 		behind := slices.DeleteFunc(s.all(), (*Mirror).isCurrent)
-		if names := s.otherAuditors(); len(names) > 0 && len(behind) > 0 {
+		if names := s.OtherAuditors(); len(names) > 0 && len(behind) > 0 {
 			source = after(names, source)
 			_, _ = s.ask(peer.Brief(ctx), source, behind, false) // the next round asks another
 		}
@@ -94,12 +94,21 @@ func (m *Mirror) isCurrent() bool {
 
 // ask makes one Follow call for some mirrors, and reports whether any moved.
 func (s *Set) ask(ctx context.Context, source string, mirrors []*Mirror, wait bool) (moved bool, err error) {
+	open, reply, err := s.call(ctx, source, mirrors, wait)
+	if err != nil {
+		return false, err
+	}
+	return s.takeReply(source, mirrors, open, reply)
+}
+
+// call tells source where some mirrors are, and returns those positions with its reply.
+func (s *Set) call(ctx context.Context, source string, mirrors []*Mirror, wait bool) (map[head.LogID]Position, FollowReply, error) {
 	trusted := s.isAuditor(source)
 	request, open, room := FollowRequest{Wait: wait}, map[head.LogID]Position{}, maxWants
 	// In any order, so that every log's wants get their turn.
 	for _, i := range rand.Perm(len(mirrors)) {
 		if !mirrors[i].awaitPledge(ctx) {
-			return false, ctx.Err()
+			return nil, FollowReply{}, ctx.Err()
 		}
 		p := mirrors[i].position(trusted, room)
 		request.Positions, open[p.Log], room = append(request.Positions, p), p, room-len(p.Want)
@@ -107,9 +116,11 @@ func (s *Set) ask(ctx context.Context, source string, mirrors []*Mirror, wait bo
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	reply, err := Follow.Call(ctx, s.env.Net, source, request)
-	if err != nil {
-		return false, err
-	}
+	return open, reply, err
+}
+
+func (s *Set) takeReply(source string, mirrors []*Mirror, open map[head.LogID]Position, reply FollowReply) (moved bool, err error) {
+	trusted := s.isAuditor(source)
 	for _, anchor := range reply.Anchors {
 		if m := s.Of(anchor.Log); m != nil && trusted && open[anchor.Log].Tip.N < 0 {
 			m.anchorAt(anchor.Tree)

@@ -59,6 +59,14 @@ func (m *Mirror) Health() Health {
 	return health
 }
 
+// Offline reports whether this auditor hears neither the log nor any peer. The fault is then likely its own.
+func (m *Mirror) Offline() bool {
+	m.mu.Lock()
+	silent := clock.Now().Sub(m.health.LastPoll) >= slowPoll
+	m.mu.Unlock()
+	return silent && m.set.options.CutOff != nil && m.set.options.CutOff()
+}
+
 func (m *Mirror) loadStall() {
 	if data, ok := m.shelf.store.Get(m.shelf.key(kindStall)); ok {
 		if saved, err := peer.Decode[stall](data); err == nil && saved.Lasted > 0 {
@@ -88,7 +96,7 @@ func (p *poller) report(ctx context.Context, polled head.Head, err error) {
 	// A stale answer does not end a stall: only reaching its head does.
 	if size >= old.Size || errors.Is(err, errDiverged) || source.IsPruned(err) {
 		next = stall{}
-	} else if !p.reported.IsZero() {
+	} else if !p.reported.IsZero() && (!polled.IsZero() || !p.Offline()) {
 		next.Lasted += min(now.Sub(p.reported), p.set.interval(log)+maxBackoff)
 	}
 	p.reported = now

@@ -30,6 +30,8 @@ type Options struct {
 	OnGrow func(m *Mirror, from, to int64)
 	// Upstream names the auditors that a relay follows, or else relays that are nearer to one.
 	Upstream func() (auditors, relays []string)
+	// CutOff reports whether this auditor has lost all its peers.
+	CutOff func() bool
 	// Home reports whether this auditor keeps the old hashes around a size.
 	Home func(log head.LogID, size int64) bool
 }
@@ -49,6 +51,7 @@ type Set struct {
 	gapped, begun  clock.Signal
 	ranges         atomic.Pointer[string]
 	expectsPledges atomic.Bool
+	newcomer       atomic.Bool
 
 	mu      sync.RWMutex
 	mirrors map[head.LogID]*Mirror
@@ -205,7 +208,8 @@ func (s *Set) untilTurn(interval, pause time.Duration) time.Duration {
 	return pause + interval - time.Duration(clock.Now().Add(pause-phase).UnixNano())%interval
 }
 
-func (s *Set) otherAuditors() (names []string) {
+// OtherAuditors names them in ring order.
+func (s *Set) OtherAuditors() (names []string) {
 	for _, node := range s.env.Directory.Get().After(s.env.Self, directory.Auditor) {
 		names = append(names, node.Name)
 	}
