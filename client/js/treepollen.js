@@ -20,13 +20,29 @@ function valuesIn(json) {
   return values;
 }
 
+function parseState(saved) {
+  const state = saved ? JSON.parse(saved) : { version: 1, rounds: 0, heads: [], logs: [], forks: [] };
+  if (state.version !== 1) throw new Error("the stored state is damaged, or of another version; it may hold evidence");
+  return state;
+}
+
+// merge adds what state lacks.
+function merge(state, more) {
+  const held = new Set(state.heads.map(({ checkpoint }) => checkpoint));
+  state.heads.push(...more.heads.filter(({ checkpoint }) => !held.has(checkpoint)));
+  state.heads.sort((a, b) => (a.checkpoint < b.checkpoint ? -1 : 1));
+  state.logs = [...new Set([...state.logs, ...more.logs])].sort();
+  state.forks.push(...more.forks.filter((fork) => !state.forks.some(({ origin, own }) => origin === fork.origin && own === fork.own)));
+  state.directory ??= more.directory;
+}
+
 /** Thrown by a round while there is verified evidence against a log that the client uses. */
 export class ForkError extends Error {
   name = "ForkError";
 
-  constructor(forks, outcomes) {
+  constructor(forks, outcomes, cause) {
     const own = forks.find((fork) => fork.own);
-    super(`${own ? "your head conflicts with another that its log signed" : "a log that you use has forked"}: ${(own ?? forks[0]).origin}`);
+    super(`${own ? "your head conflicts with another that its log signed" : "a log that you use has forked"}: ${(own ?? forks[0]).origin}`, cause && { cause });
     Object.assign(this, { conflict: Boolean(own), forks, outcomes });
   }
 }
@@ -34,6 +50,8 @@ export class ForkError extends Error {
 export class Client {
   #options;
   #queue = Promise.resolve();
+  #last; // the state after the last change, as JSON
+  #unsaved = false;
 
   /**
    * @param keeper    the public key that signs the network's directory
@@ -50,21 +68,17 @@ export class Client {
     this.#options = { keeper, directory, storage, relays, wait, timeout };
   }
 
-  /** Verifies a checkpoint and holds it. Rely on it only if this does not throw. */
+  /** Verifies a checkpoint and holds it. Rely on it only if this does not throw. If only the storage fails, the next round still offers it. */
   async add(checkpoint) {
     const { logs } = await this.#network();
     const head = await logs.open(checkpoint);
-    await this.#update((state) => {
-      if (!state.heads.some((held) => held.checkpoint === head.checkpoint)) state.heads.push({ checkpoint: head.checkpoint, rounds: 0 });
-      state.heads.sort((a, b) => (a.checkpoint < b.checkpoint ? -1 : 1));
-      state.logs = [...new Set([...state.logs, head.origin])].sort();
-    });
+    await this.#update((state) => merge(state, { heads: [{ checkpoint: head.checkpoint, rounds: 0 }], logs: [head.origin], forks: [] }));
     return head;
   }
 
   /** Runs one round, and gives {head, rounds, status, coveredBy, cause, overBudget} for each head. */
   async pollinate() {
-    // A full storage must not keep the heads from relays, or hide a fork.
+    // A storage that fails must not keep the heads from relays, or hide a fork.
     let unsaved;
     const update = (change) => this.#update(change, (error) => (unsaved = error));
     const before = await this.#network();
@@ -90,7 +104,7 @@ export class Client {
     for (const outcome of round.outcomes) {
       if (forks.some((fork) => fork.own === outcome.head.checkpoint)) outcome.cause = "conflicts";
     }
-    if (forks.length > 0) throw new ForkError(forks, round.outcomes);
+    if (forks.length > 0) throw new ForkError(forks, round.outcomes, unsaved);
     if (unsaved) throw unsaved;
     return round.outcomes;
   }
@@ -123,7 +137,7 @@ export class Client {
   }
 
   async #network() {
-    const stored = () => this.#update((state) => this.#directory(state));
+    const stored = () => this.#update((state) => this.#directory(state), () => {});
     const directory = (await stored()) ?? (await this.refresh().then(stored));
     return { ...directory, logs: new Logs(directory.logs) };
   }
@@ -140,16 +154,25 @@ export class Client {
     return (await Promise.all(stored.map((fork) => orNull(verified(fork))))).filter(Boolean);
   }
 
-  // Each change reads the storage afresh, under a lock, since other tabs may share it.
+  // Each change reads the storage afresh, under a lock, since other tabs may share it. A change
+  // holds in memory even if the storage fails, and a storage that cannot be read is not written.
   #update(change, onUnsaved = (error) => Promise.reject(error)) {
     const { storage } = this.#options;
     const run = async () => {
-      const saved = await storage.getItem("treepollen");
-      const state = saved ? JSON.parse(saved) : { version: 1, rounds: 0, heads: [], logs: [], forks: [] };
-      if (state.version !== 1) throw new Error("the stored state is damaged, or of another version; it may hold evidence");
-      const result = await change(state), changed = JSON.stringify(state);
+      let saved, state, unread;
       try {
-        if (changed !== saved) await storage.setItem("treepollen", changed);
+        state = parseState((saved = await storage.getItem("treepollen")));
+        if (this.#unsaved) merge(state, parseState(this.#last));
+      } catch (error) {
+        if (!this.#last) throw error;
+        [state, unread] = [parseState(this.#last), { error }];
+      }
+      const result = await change(state);
+      [this.#last, this.#unsaved] = [JSON.stringify(state), true];
+      try {
+        if (unread) throw unread.error;
+        if (this.#last !== saved) await storage.setItem("treepollen", this.#last);
+        this.#unsaved = false;
       } catch (error) {
         await onUnsaved(error);
       }

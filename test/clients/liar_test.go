@@ -91,6 +91,17 @@ func TestLyingRelayCannotTakeTheEvidenceFromJavaScript(t *testing.T) {
 			}
 		}
 
+		// A storage that fails, at whichever step, hides no conflict.
+		answer.Store(saying(public, nil))
+		for _, fails := range []string{"getItem", "setItem"} {
+			for _, after := range []int{0, 2, 5, 7, 9} {
+				options := map[string]any{"keeper": directory.FormatKey(nodedir.Public(keeper)), "directory": relay.URL}
+				if got := call[string](t, js, "brokenRound", map[string]any{"options": options, "add": []string{hidden}, "fails": fails, "after": after}); got != "conflict" {
+					t.Errorf("%s fails after %d calls: the round throws %s", fails, after, got)
+				}
+			}
+		}
+
 		// With a full storage the head goes to every relay, though the first acknowledges it.
 		answer.Store(saying("", nil))
 		options := map[string]any{"keeper": directory.FormatKey(nodedir.Public(keeper)), "directory": relay.URL}

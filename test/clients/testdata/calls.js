@@ -15,6 +15,18 @@ export const directories = (cases) => each(cases, async ([signed, keeper]) => {
   return [d.serial, d.keeper, d.quorum, d.logs[0].origin, d.logs[0].keys, d.relays.length].join("|");
 });
 
+// brokenRound adds heads and runs a round, with a storage that fails after so many calls.
+export async function brokenRound({ options, add, fails, after }) {
+  let kept = null, calls = -Infinity;
+  const storage = { getItem: () => kept, setItem: (_, value) => (kept = value) }, sound = storage[fails];
+  storage[fails] = (...args) => (++calls > after ? Promise.reject(new RangeError("broken")) : sound(...args));
+  const client = new Client({ ...options, storage });
+  await client.refresh();
+  calls = 0;
+  for (const note of add) await client.add(note).catch(() => {});
+  return client.pollinate().then(() => "nothing", (error) => (error instanceof ForkError && error.conflict ? "conflict" : error.message));
+}
+
 // round is one visit of a page, or one run of a program.
 export async function round({ options, add, storage: name, full }) {
   const storage = { getItem: (key) => localStorage.getItem(name + key), setItem: (key, value) => localStorage.setItem(name + key, value) };
