@@ -97,6 +97,7 @@ func (r *round) collect(ctx context.Context, t ticket) {
 			continue
 		case api.Held:
 			r.explain(at, Unjudged)
+			r.judge(at, "", nil, said.Evidence)
 		default:
 			r.explain(at, BadProof)
 			r.judge(at, said.Common, said.Proof, said.Evidence)

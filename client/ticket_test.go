@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/client"
+	"keelstone.example/treepollen/evidence"
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/head/headtest"
 	"keelstone.example/treepollen/internal/machine/bubble"
@@ -132,6 +133,17 @@ func TestAHeadIsProvenWhereCrowdsAreSlow(t *testing.T) {
 		}
 		if len(c.Held()) > 0 {
 			t.Error("after six rounds the head is still unproven")
+		}
+	})
+}
+
+func TestEvidenceBesideAHeldHeadIsAConflict(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		own := signer.Head(history.Tree(7))
+		_, e := evidence.Judge(own, signer.Head(history.Fork(3, 7, "rival").Tree(7)), evidence.Link{})
+		net := network{"relay": ticketing(collected(api.Collected{State: api.Held, Evidence: must.Get(json.Marshal(e))}))}
+		if _, err := open(t, config(net.relays("relay"), ""), own).Pollinate(t.Context()); !errors.Is(err, client.ErrConflict) {
+			t.Errorf("got %v", err)
 		}
 	})
 }

@@ -47,11 +47,14 @@ func (r *Relay) Admit(ctx context.Context, in intake.HandIn) (results []api.Resu
 		} else if common != "" {
 			results[i] = api.Result{Status: api.Retry, OverBudget: true}
 		}
-		needsTicket = needsTicket || toPollen == unproven
+		if toPollen == unproven && !next.refuse {
+			results[i].Proof = r.earlierProof(in, h)
+		}
+		needsTicket = needsTicket || toPollen == unproven && (next.refuse || results[i].Proof == nil)
 	}
 	var t *ticket
 	if needsTicket && ready {
-		t = newTicket(in, r.public)
+		t = newTicket(in, results, r.public)
 	}
 
 	// The mix comes first: a fork gets out even if no copies can be made.

@@ -22,15 +22,19 @@ type slot struct {
 	tree    head.Tree
 	valid   bool
 	settled bool
+	proven  bool // in the hand-in's own answer
 	finding
 }
 
-// A finding is what a receipt, or the hand-in's own answer, said of a head.
+// A finding is what a receipt, or the hand-in's own answer, said of a head. One that is held and has
+// evidence is a side of a fork, and nobody knows yet which side is the public one.
 type finding struct {
 	held     bool
 	bridge   *mirror.Bridge
 	evidence json.RawMessage
 }
+
+func (f finding) conflicts() bool { return f.evidence != nil && !f.held }
 
 func (f finding) size() int {
 	if f.bridge == nil {
@@ -39,11 +43,11 @@ func (f finding) size() int {
 	return len(f.evidence) + (cap(f.bridge.Proof)+4)*len(head.Hash{})
 }
 
-func newTicket(in intake.HandIn, public knowledge) *ticket {
+func newTicket(in intake.HandIn, results []api.Result, public knowledge) *ticket {
 	t := &ticket{client: visitor.Of(in.Client), slots: make([]slot, len(in.Heads))}
 	for i, h := range in.Heads {
 		if !h.IsZero() {
-			t.slots[i] = slot{log: h.LogID(), tree: h.Tree(), valid: true}
+			t.slots[i] = slot{log: h.LogID(), tree: h.Tree(), valid: true, proven: results[i].Proof != nil}
 			t.slots[i].settled = public.Settled(h)
 		}
 	}
@@ -62,7 +66,7 @@ func findingOf(h head.Head, r receipt.Receipt, logs *head.Logs) finding {
 		return finding{held: true}
 	}
 	encoded, _ := e.MarshalJSON() // Only the zero Evidence fails.
-	return finding{evidence: encoded}
+	return finding{held: r.Held, evidence: encoded}
 }
 
 // Collect implements intake.Backend.
@@ -90,7 +94,7 @@ func (r *Relay) Collect(id string) ([]api.Collected, bool) {
 
 // collected builds the proof anew each time, since the pollen moves on.
 func (r *Relay) collected(s slot, pollen *intake.Pollen) api.Collected {
-	if s.evidence != nil {
+	if s.conflicts() {
 		return api.Collected{State: api.Conflicting, Evidence: s.evidence}
 	}
 	if grain, ok := pollen.Of(s.log); ok && s.valid {
@@ -103,7 +107,7 @@ func (r *Relay) collected(s slot, pollen *intake.Pollen) api.Collected {
 		}
 	}
 	if s.held {
-		return api.Collected{State: api.Held}
+		return api.Collected{State: api.Held, Evidence: s.evidence}
 	}
 	return api.Collected{State: api.Waiting}
 }

@@ -3,7 +3,7 @@
 // of its own. It judges nothing for others and publishes nothing.
 //
 // course.go shows a head's whole course, and admit.go carries it out. What a client
-// is told depends only on public knowledge and on the receipts of its own hand-in.
+// is told depends only on public knowledge and on the receipts of its own hand-ins.
 package relay
 
 import (

@@ -2,31 +2,106 @@ package relay
 
 import (
 	"errors"
+	"net/netip"
 	"testing"
 	"time"
 
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/bubble"
 	"keelstone.example/treepollen/internal/machine/knownbug"
+	"keelstone.example/treepollen/internal/machine/visitor"
+	"keelstone.example/treepollen/internal/relay/intake"
 	"keelstone.example/treepollen/internal/shared/api"
 )
 
+// isProvenTo hands h in, and checks any proof in the answer as a client of treepollen/1 does.
+func (w *world) isProvenTo(client netip.Addr, h head.Head) (proven bool, ticket string) {
+	w.t.Helper()
+	pollen := w.door.Pollen()
+	results, ticket := w.door.Admit(w.t.Context(), intake.HandIn{Client: client, Heads: []head.Head{h}, Pollen: pollen})
+	if results[0].Status != api.Durable {
+		w.t.Errorf("the hand-in got %+v", results[0])
+	}
+	if results[0].Proof != nil {
+		w.wantProof(h, api.Collected{State: api.Consistent, Common: string(pollen.Grains[0].Note), Proof: results[0].Proof}, "")
+	}
+	return results[0].Proof != nil, ticket
+}
+
 // A client of treepollen/1 knows no tickets. It hands a head in until the answer has a proof.
 func TestAnOldHeadIsProvenToAClientThatIgnoresTickets(t *testing.T) {
+	for _, round := range []struct{ untilCrowd, untilNext time.Duration }{{0, time.Minute}, {time.Minute, ticketLife}} {
+		inWorld(t, roomyBudget, func(t *testing.T, w *world) {
+			old, client, prober := w.old(oldSize), netip.MustParseAddr("192.0.2.1"), netip.MustParseAddr("192.0.2.2")
+			if proven, _ := w.isProvenTo(client, old); proven {
+				t.Fatal("the relay's own hashes prove the head")
+			}
+			time.Sleep(round.untilCrowd)
+			w.crowd()
+			time.Sleep(round.untilNext)
+			if proven, _ := w.isProvenTo(prober, old); proven {
+				t.Error("another client learns that the head was handed in")
+			}
+			if proven, _ := w.isProvenTo(client, old); !proven {
+				t.Errorf("%v later, the second hand-in of a judged head gets no proof", round.untilNext)
+			}
+			w.crowd()
+			time.Sleep(time.Minute)
+			if proven, _ := w.isProvenTo(client, old); proven {
+				t.Error("the address is known by the head even after it has had its proof")
+			}
+		})
+	}
+}
+
+func TestAClientThatIgnoresTicketsAndMovesGetsItsProof(t *testing.T) {
 	inWorld(t, roomyBudget, func(t *testing.T, w *world) {
 		old := w.old(oldSize)
-		w.traffic()
-		_, ticket := w.handIn(old)
-		got, _ := w.await(ticket, 0)
-		w.wantProof(old, got, "")
+		w.isProvenTo(netip.MustParseAddr("192.0.2.1"), old)
+		w.crowd()
 		time.Sleep(time.Minute)
-
-		results, _ := w.handIn(old)
-		if results[0].Status != api.Durable {
-			t.Errorf("the second hand-in got %+v", results[0])
-		}
 		var symptom error
-		if results[0].Proof == nil {
-			symptom = errors.New("the second hand-in of a judged head gets no proof")
+		if proven, _ := w.isProvenTo(netip.MustParseAddr("192.0.2.2"), old); !proven {
+			symptom = errors.New("from its new address, the client gets no proof")
 		}
 		knownbug.Expect(t, "M1", symptom)
+	})
+}
+
+// Others may share the address of a client that follows tickets.
+func TestACollectedTicketServesNoLaterHandIn(t *testing.T) {
+	for _, delay := range []time.Duration{0, time.Minute} {
+		inWorld(t, roomyBudget, func(t *testing.T, w *world) {
+			old, client := w.old(oldSize), netip.MustParseAddr("192.0.2.1")
+			_, ticket := w.isProvenTo(client, old)
+			w.crowd()
+			time.Sleep(delay)
+			w.collect(ticket)
+			time.Sleep(time.Minute)
+			if proven, _ := w.isProvenTo(client, old); proven {
+				t.Errorf("collected after %v: the answer shows the earlier hand-in", delay)
+			}
+		})
+	}
+}
+
+func TestUnclaimedTicketsStayInBoundsAndGiveWayToNewOnes(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		ts := newTickets(1 << 20)
+		for client := range 2000 {
+			held := &ticket{client: visitor.Of(address(client)), slots: []slot{{tree: head.Tree{N: 1}}, {tree: head.Tree{N: 2}}, {tree: head.Tree{N: 2}}}}
+			ts.issue(held)
+			for i := range held.slots {
+				ts.note(held, i, bridged)
+			}
+			time.Sleep(time.Minute)
+			if ts.expire(); !held.kept || ts.used > ts.size || len(ts.unclaimed) != 2*len(ts.byID) {
+				t.Fatalf("client %d: kept %v; %d bytes, %d claims of %d tickets", client, held.kept, ts.used, len(ts.unclaimed), len(ts.byID))
+			}
+		}
+		time.Sleep(unclaimedLife)
+		if ts.expire(); ts.used+len(ts.unclaimed)+len(ts.byClient) > 0 {
+			t.Errorf("%d bytes and %d claims are left", ts.used, len(ts.unclaimed))
+		}
 	})
 }

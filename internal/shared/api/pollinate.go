@@ -79,7 +79,7 @@ type Collected struct {
 	// Proof leads from a Consistent head to the checkpoint Common.
 	Common string         `json:"common,omitempty"`
 	Proof  tlog.TreeProof `json:"proof,omitzero"`
-	// Evidence sets a Conflicting head against a public one.
+	// Evidence sets a Conflicting head against a public one, or a Held one against another that is held.
 	Evidence json.RawMessage `json:"evidence,omitempty"`
 }
 
