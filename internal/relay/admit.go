@@ -47,10 +47,7 @@ func (r *Relay) Admit(ctx context.Context, in intake.HandIn) (results []api.Resu
 		} else if common != "" {
 			results[i] = api.Result{Status: api.Retry, OverBudget: true}
 		}
-		if toPollen == unproven && !next.refuse {
-			results[i].Proof = r.earlierProof(in, h)
-		}
-		needsTicket = needsTicket || toPollen == unproven && (next.refuse || results[i].Proof == nil)
+		needsTicket = toPollen == unproven && !r.proveFromEarlier(&results[i], in, h) || needsTicket
 	}
 	var t *ticket
 	if needsTicket && ready {

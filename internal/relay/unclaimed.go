@@ -6,6 +6,7 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/visitor"
 	"keelstone.example/treepollen/internal/relay/intake"
+	"keelstone.example/treepollen/internal/shared/api"
 	"keelstone.example/treepollen/internal/shared/mirror"
 )
 
@@ -34,18 +35,18 @@ type shelved struct {
 
 func (t *ticket) claimOf(s slot) claim { return claim{t.client, s.log, s.tree} }
 
-// earlierProof proves h by what came of the client's own last hand-in of it, or returns nil.
-func (r *Relay) earlierProof(in intake.HandIn, h head.Head) head.Proof {
+// proveFromEarlier reports whether the client's own last hand-in of h has given the result its proof.
+func (r *Relay) proveFromEarlier(result *api.Result, in intake.HandIn, h head.Head) bool {
 	grain, ok := in.Pollen.Of(h.LogID())
-	if !ok {
-		return nil
+	if !ok || result.Status != api.Durable {
+		return false
 	}
 	bridge := r.tickets.redeem(claim{visitor.Of(in.Client), h.LogID(), h.Tree()})
 	if bridge == nil {
-		return nil
+		return false
 	}
-	proof, _ := r.public.prover.prove(h.Tree(), bridge, grain)
-	return proof
+	result.Proof, ok = r.public.prover.prove(h.Tree(), bridge, grain)
+	return ok
 }
 
 func (ts *tickets) redeem(c claim) *mirror.Bridge {
