@@ -10,9 +10,16 @@ async function signedBy(key, message, signature) {
   return (await (await ed25519(fromBase64(key))).verify(utf8(message), fromBase64(signature))) !== null;
 }
 
+// A regular expression would take hours over a stranger's long run of spaces.
+function trimEnd(line) {
+  let end = line.length;
+  while (end > 0 && " \t\r".includes(line[end - 1])) end--;
+  return line.slice(0, end);
+}
+
 /** Verifies a directory that `keeper`, or a key that it handed over to, has signed; or throws. */
 export async function openDirectory(signed, keeper) {
-  const [first = "", ...lines] = signed.replace(/^\ufeff/, "").split("\n").map((line) => line.replace(/[ \t\r]+$/, "")).filter(Boolean);
+  const [first = "", ...lines] = signed.replace(/^\ufeff/, "").split("\n").map(trimEnd).filter(Boolean);
   if (!first.startsWith(SIGNATURE)) throw new Error("not a signed directory");
   for (const line of lines.filter((line) => line.startsWith(HANDOVER)).slice(0, MAX_HANDOVERS)) {
     const [from, to, signature] = line.slice(HANDOVER.length).split(" ");

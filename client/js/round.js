@@ -131,15 +131,19 @@ export class Round {
     }
   }
 
-  // apply lets the proven heads go. They are on a fork's public side, so evidence is not against them.
+  // apply lets the proven heads go. They are on a fork's public side, so evidence is not against them,
+  // nor against one that another round has let go.
   apply(state) {
-    const proven = new Set(this.outcomes.filter((outcome) => outcome.coveredBy).map(({ head }) => head.checkpoint));
-    state.heads = state.heads.filter((held) => !proven.has(held.checkpoint));
-    const forks = [...state.forks, ...this.#forks].map((fork) => (proven.has(fork.own) ? { ...fork, own: undefined } : fork));
+    const proven = new Set(this.outcomes.filter((outcome) => outcome.coveredBy).map(({ head }) => textOf(head.checkpoint)));
+    state.heads = state.heads.filter((held) => !proven.has(textOf(held.checkpoint)));
+    const held = new Set(state.heads.map(({ checkpoint }) => textOf(checkpoint)));
+    const forks = [...state.forks, ...this.#forks].map((fork) => (fork.own && !held.has(textOf(fork.own)) ? { ...fork, own: undefined } : fork));
     const newestFirst = forks.reverse();
     state.forks = newestFirst.filter((fork, i) => i === newestFirst.findIndex(({ origin, own }) => origin === fork.origin && own === fork.own)).reverse();
   }
 }
 
+// The signature lines of a head's canonical form change with its log's keys.
+const textOf = (checkpoint) => checkpoint.slice(0, checkpoint.lastIndexOf("\n\n"));
 const listOf = (value) => (Array.isArray(value) ? value : []);
 const oneEach = (results, heads) => listOf(results).length === heads.length && results.every((result) => result && typeof result === "object");

@@ -139,6 +139,7 @@ export async function verifyEvidence(logs, input) {
     throw new Error("not an evidence object of version 1");
   }
   const heads = await Promise.all(claim.heads.map((note) => logs.open(note, { outsized: true })));
+  if (String(claim.size).length > 20) throw new Error("the size is too large");
   const size = BigInt(claim.size), roots = claim.roots.map(hashOf), proofs = claim.proofs.map((proof) => (proof ?? []).map(hashOf));
   if (size < 1n || roots[0] === roots[1]) throw new Error("the roots do not differ");
   for (const [i, head] of heads.entries()) {

@@ -1,6 +1,7 @@
 // What the Go tests call, in Node and in Chromium. Each takes and gives JSON.
 
 import { Client, ForkError, Logs, consistent, cosigned, openDirectory, verifyEvidence } from "../../../client/js/treepollen.js";
+import { Round } from "../../../client/js/round.js";
 
 const each = (cases, check) => Promise.all(cases.map((one) => check(one).catch(() => "")));
 const tree = ({ N, Hash }) => ({ size: BigInt(N), root: Hash });
@@ -14,6 +15,21 @@ export const directories = (cases) => each(cases, async ([signed, keeper]) => {
   const d = await openDirectory(signed, keeper);
   return [d.serial, d.keeper, d.quorum, d.logs[0].origin, d.logs[0].keys, d.relays.length].join("|");
 });
+
+// longDirectory gives the milliseconds that it takes to refuse a stranger's run of spaces.
+export async function longDirectory(spaces) {
+  const start = Date.now();
+  await openDirectory(" ".repeat(spaces) + "x", "").catch(() => {});
+  return Date.now() - start;
+}
+
+// applyRound ends a round that has proven some heads, on a stored state.
+export async function applyRound({ state, proven }) {
+  const round = new Round();
+  round.outcomes = proven.map((checkpoint) => ({ head: { checkpoint }, coveredBy: {} }));
+  round.apply(state);
+  return { heads: state.heads.length, own: state.forks.filter((fork) => fork.own).length };
+}
 
 // brokenRound adds heads and runs a round, with a storage that fails after so many calls.
 export async function brokenRound({ options, add, fails, after }) {
