@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -48,8 +49,27 @@ func (c *Client) reclaim() {
 		return
 	}
 	if s, err := f.load(c.config); err == nil {
+		s.keepFrom(c.state)
 		c.state = s
 	} else {
 		f.unusable = errors.Join(err, f.lock.Unlock())
+	}
+}
+
+// keepFrom takes back what s lacks of the state that was released, in case the file has been moved
+// or replaced. Only a later round can have let a head go.
+func (s *state) keepFrom(released state) {
+	s.used = slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.used, released.used))))
+	if s.rounds > released.rounds {
+		return
+	}
+	if s.rounds = released.rounds; s.directory == nil {
+		s.network = released.network
+	}
+	for _, h := range released.held {
+		s.hold(h)
+	}
+	for _, fork := range released.forks {
+		s.addFork(fork)
 	}
 }

@@ -94,3 +94,22 @@ func TestARoundThatCannotGetItsFileBackReportsItsForkAndWritesNothing(t *testing
 		})
 	}
 }
+
+func TestARoundWhoseFileIsMovedOrRestoredKeepsItsHeadAndReportsItsFork(t *testing.T) {
+	for name, meanwhile := range map[string]func(path string) error{
+		"moved": os.Remove,
+		"restored": func(path string) error {
+			return os.WriteFile(path, []byte(`{"version": 1, "rounds": 0, "heads": []}`), 0o600)
+		},
+	} {
+		bubble.Test(t, func(t *testing.T) {
+			slow := verdictAfter(400*time.Second, api.Collected{State: api.Conflicting, Evidence: accusation})
+			cfg := sharing(slow, filepath.Join(t.TempDir(), "state"))
+			done := pollinateAside(t, open(t, cfg, victim))
+			must.Do(meanwhile(cfg.StateFile))
+			if err := <-done; !errors.Is(err, client.ErrConflict) || len(open(t, cfg).Held()) != 1 {
+				t.Errorf("%s: got %v", name, err)
+			}
+		})
+	}
+}
