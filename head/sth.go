@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"errors"
+	"maps"
 	"slices"
 	"strings"
 )
@@ -58,7 +59,7 @@ func ParseSTH(data []byte) (STH, error) {
 	if len(data) > MaxRawSize {
 		return STH{}, refuse(Malformed, "a CT head in JSON may have at most %d bytes", MaxRawSize)
 	}
-	err := json.Unmarshal(bytes.TrimPrefix(data, []byte(byteOrderMark)), &sth)
+	err := json.Unmarshal(withoutLookalikes(bytes.TrimPrefix(data, []byte(byteOrderMark))), &sth)
 	if wrong, ok := errors.AsType[*json.UnmarshalTypeError](err); ok && wrong.Field != "" {
 		return STH{}, refuse(Malformed, "%s has the wrong JSON type or range", strings.TrimPrefix(wrong.Field, "STH."))
 	} else if err != nil {
@@ -78,6 +79,25 @@ func ParseSTH(data []byte) (STH, error) {
 		sth.LogID = nil
 	}
 	return sth.STH, nil
+}
+
+// withoutLookalikes drops members that differ only in case from one with an RFC 6962 name. Package
+// json would let them replace it, and so read another head than most clients do.
+func withoutLookalikes(object []byte) []byte {
+	var members map[string]json.RawMessage
+	if json.Unmarshal(object, &members) != nil {
+		return object
+	}
+	all := len(members)
+	for _, name := range []string{"tree_size", "timestamp", "sha256_root_hash", "tree_head_signature", "sth_version", "log_id"} {
+		if members[name] != nil {
+			maps.DeleteFunc(members, func(other string, _ json.RawMessage) bool { return other != name && strings.EqualFold(other, name) })
+		}
+	}
+	if len(members) < all {
+		object, _ = json.Marshal(members) // They have just been read.
+	}
+	return object
 }
 
 // OpenSTH verifies a CT head of the log that its LogID names. An error is a [*Refusal].

@@ -75,6 +75,25 @@ func headsIn(logs *head.Logs, data []byte) ([][]byte, error) {
 	return pieces, nil
 }
 
+// readingsOfSTH returns a signed CT head, and the one that a Go program sees in the same JSON if that
+// is another: Go matches names in any case. The log may have hidden a fork in either.
+func readingsOfSTH(data []byte) (pieces [][]byte) {
+	var loose head.STH
+	exact, _ := head.ParseSTH(data)
+	if len(exact.Signature) > 0 {
+		pieces = append(pieces, data)
+	}
+	if json.Unmarshal(data, &loose) == nil && len(loose.Signature) > 0 && loose.Timestamp > 0 && loose.TreeSize > 0 && !sameSTH(loose, exact) {
+		encoded, _ := json.Marshal(loose) // It has only numbers and bytes.
+		pieces = append(pieces, encoded)
+	}
+	return pieces
+}
+
+func sameSTH(a, b head.STH) bool {
+	return a.TreeSize == b.TreeSize && a.Timestamp == b.Timestamp && bytes.Equal(a.Root, b.Root) && bytes.Equal(a.Signature, b.Signature)
+}
+
 // headsInJSON takes every string that is a checkpoint, wherever it is. That reads
 // Sigstore's bundles, the attestations that wrap them, and Rekor's answers.
 func headsInJSON(data []byte) (pieces [][]byte, err error) {
@@ -88,6 +107,7 @@ func headsInJSON(data []byte) (pieces [][]byte, err error) {
 			pieces, seen[text] = append(pieces, head.InSeries([]byte(text))), true
 		}
 	}
+	pieces = append(readingsOfSTH(data), pieces...)
 	switch {
 	case !errors.Is(err, io.EOF):
 		return nil, fmt.Errorf("not valid JSON: %w", err)
