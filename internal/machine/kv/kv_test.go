@@ -134,10 +134,20 @@ func TestAnotherFormatIsRefusedAndLeftAlone(t *testing.T) {
 		disk := open(t, dir)
 		disk.WriteSync(setting(string(kv.Key(kv.SpaceFormat)), other))
 		shut(t, disk)
+		files := func() (all []string) {
+			for _, file := range must.Get(os.ReadDir(dir)) {
+				all = append(all, file.Name(), string(must.Get(os.ReadFile(filepath.Join(dir, file.Name())))))
+			}
+			return all
+		}
+		before := files()
 		for range 2 {
 			if _, err := kv.OpenDisk(dir, slog.New(slog.DiscardHandler)); err == nil || !strings.Contains(err.Error(), `format "`+other+`"`) {
 				t.Fatalf("got %v", err)
 			}
+		}
+		if !slices.Equal(files(), before) {
+			t.Errorf("the files of format %s have changed", other)
 		}
 	}
 }

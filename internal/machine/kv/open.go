@@ -27,7 +27,10 @@ const (
 
 const damageMarker = "DAMAGED"
 
-var errNoManifest = errors.New("the store has tables, but no list of them")
+var (
+	errNoManifest = errors.New("the store has tables, but no list of them")
+	errFormat     = errors.New("run the release that wrote it, or move the folder away, and the node fills a new one from its peers")
+)
 
 // Option changes how a Disk is opened.
 type Option func(*pebble.Options)
@@ -65,7 +68,8 @@ func OpenDisk(dir string, log *slog.Logger, options ...Option) (*Disk, error) {
 		stop()
 		return nil, err
 	}
-	return d.checkFormat()
+	d.markFormat()
+	return d, nil
 }
 
 func (d *Disk) openOrReplace(options []Option) error {
@@ -73,6 +77,9 @@ func (d *Disk) openOrReplace(options []Option) error {
 	if _, err := os.Stat(filepath.Join(dir, damageMarker)); err != nil {
 		if err = d.open(options); err == nil {
 			return nil
+		}
+		if errors.Is(err, errFormat) {
+			return err
 		}
 		if !isDamage(err) {
 			return fmt.Errorf("the store in %s does not open, and is left as it is: %w\n"+
@@ -153,10 +160,16 @@ func (d *Disk) open(options []Option) (err error) {
 		}
 	}
 	o.FS = failStopFS{o.FS, d}
+	if err := d.peekAtFormat(*o); err != nil {
+		return err
+	}
 	if d.db, err = pebble.Open(d.dir, o); err != nil {
 		return err
 	}
-	if err := d.checkChain(); err != nil {
+	if found, marked := d.Get(Key(SpaceFormat)); marked {
+		err = d.checkFormat(found) // The peek may have failed.
+	}
+	if err := cmp.Or(err, d.checkChain()); err != nil {
 		return errors.Join(err, d.db.Close())
 	}
 	d.opened.Store(true)
@@ -173,19 +186,36 @@ func (d *Disk) open(options []Option) (err error) {
 	return nil
 }
 
-func (d *Disk) checkFormat() (*Disk, error) {
-	key := Key(SpaceFormat)
-	found, ok := d.Get(key)
-	if !ok || string(found) == formerFormat {
-		var b Batch
-		b.Set(key, []byte(format))
-		d.WriteSync(&b)
-	} else if string(found) != format {
-		err := fmt.Errorf("the store in %s has format %q, and this release reads formats %s and %s: run the release that wrote it, "+
-			"or move the folder away, and the node fills a new one from its peers", d.dir, found, formerFormat, format)
-		return nil, errors.Join(err, d.Close())
+// peekAtFormat refuses a store of another format before anything changes it, or judges it damaged
+// by this format's rules. Any other trouble is left to the opening that follows.
+func (d *Disk) peekAtFormat(o pebble.Options) error {
+	o.ReadOnly, o.EventListener = true, &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}}
+	db, err := pebble.Open(d.dir, &o)
+	if err != nil {
+		return nil
 	}
-	return d, nil
+	defer db.Close()
+	found, value, err := db.Get(Key(SpaceFormat))
+	if err != nil {
+		return nil
+	}
+	defer value.Close()
+	return d.checkFormat(found)
+}
+
+func (d *Disk) checkFormat(found []byte) error {
+	if string(found) == format || string(found) == formerFormat {
+		return nil
+	}
+	return fmt.Errorf("the store in %s has format %q, and this release reads formats %s and %s: %w", d.dir, found, formerFormat, format, errFormat)
+}
+
+func (d *Disk) markFormat() {
+	if found, _ := d.Get(Key(SpaceFormat)); string(found) != format {
+		var b Batch
+		b.Set(Key(SpaceFormat), []byte(format))
+		d.WriteSync(&b)
+	}
 }
 
 type pebbleLog struct{ disk *Disk }
