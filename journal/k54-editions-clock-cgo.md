@@ -18,15 +18,19 @@ The excess itself was not reproduced, so the fix rests on reading. `TestFloodsNe
 **Cost.** Such a relay collects garbage more often near its limit; unmeasured.
 **Test.** `TestWhatAFullStoreTakesFromMallocIsAllowedFor` (kv) checks the allowance, not the process's size.
 
-## Two editions under one serial: open
+## Two editions under one serial: partly fixed
 
-It takes a keeper who signs from two copies of the folder, or from an old backup. Nodes that took different editions keep them until the next.
+It takes a keeper who signs from two copies of the folder, or from an old backup. Peers compared only serials, so nodes that took different editions kept them until the next.
 
-Letting the edition with the greater signature win would make them agree, and was rejected without being built. A keeper with an old backup is now
-refused by every node that has the first edition. With a tie-break, half of such editions would silently undo the first, and pass by the limit on
-removed nodes. Any relay that was once shown an abandoned edition could do the same. Serials from the clock would prevent the case, but break
-whatever expects 1, 2, 3. A real fix has each edition name its predecessor, which changes the format.
+**Fix.** `sign` writes its time into the edition, as a signed comment. Every 30 s a node compares a digest of its edition with its auditors' (`editions.compare/1`), and they trade two that differ.
+The order is total: more hand-overs, then the later time, then the greater signature. So no replay leads back. A node of an earlier release refuses the new call, and keeps its edition.
 
-The refusal now says that two editions exist, and that the keeper must sign again. Nodes do not notice the split among themselves.
+A tie-break for every way in was rejected: a keeper with an old backup would silently undo the edition in use. So a push, or a file, with the node's own serial is still refused.
 
-**Test.** `TestTwoEditionsUnderOneSerial` (directory) is marked as a known bug, and checks that the next edition mends the split.
+**Open.** A node does not take the later edition if that would remove more than two relays or auditors at once, or change the salt, since that can lose heads. It logs that the keeper must sign again.
+Taking the earlier one instead would make the order depend on the pair, and three editions could then chase each other.
+
+**Cost.** One small call to each followed auditor every 30 s. A relay that was shown a later edition, which honest nodes refused, can spread it; the keeper did sign it.
+What nodes note by serial does not see the switch: an auditor pledges to changed keepers only with its next pledge. Clients keep their edition until the next serial.
+
+**Tests.** `TestNodesWithTwoEditionsUnderOneSerialComeTogether` (editions) and `TestTwoEditionsUnderOneSerial` (directory), whose last case is expected to fail.

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"fmt"
-	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -28,19 +27,7 @@ has taken it no longer believes the old key.`,
 			if err != nil {
 				return fmt.Errorf("--to: %w", err)
 			}
-			key, err := keeper.Key()
-			if err != nil {
-				return err
-			}
-			d, err := nodedir.ReadDirectory(filepath.Join(keeper.Dir, nodedir.DirectoryFile), nodedir.Public(key))
-			if err != nil {
-				return err
-			}
-			spec, err := d.HandOver(key, next)
-			if err != nil {
-				return err
-			}
-			source, err := spec.Source()
+			source, err := keeper.HandOver(next)
 			if err != nil {
 				return err
 			}

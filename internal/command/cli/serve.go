@@ -24,8 +24,8 @@ that folder is lost, the node fills a new one from its peers.`,
 		Args:              wantArgs(1, 1, "a node's folder"),
 		ValidArgsFunction: completeFolders,
 		RunE: func(cmd *cobra.Command, args []string) error {
-			// Not Ignore, which an alert's command would inherit.
-			signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP)
+			// Not Ignore, which an alert's command would inherit. SIGPIPE comes when the log's reader has gone.
+			signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP, syscall.SIGPIPE)
 			return daemon.Run(cmd.Context(), args[0], daemon.Options{Log: cmd.ErrOrStderr(), Version: version()})
 		},
 	}

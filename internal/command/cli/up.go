@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"keelstone.example/treepollen/internal/command/daemon"
 	"keelstone.example/treepollen/internal/command/nodedir"
 	"keelstone.example/treepollen/internal/machine/procs"
 )
@@ -46,7 +47,7 @@ func runNetwork(ctx context.Context, dir string, out io.Writer) error {
 	var rows [][]any
 	for _, member := range members {
 		command := procs.Serve(binary, member.Dir)
-		command.Output = os.Stderr
+		command.Output, command.StopGrace = os.Stderr, daemon.StopTime
 		process, err := procs.Start(command)
 		if err != nil {
 			return err

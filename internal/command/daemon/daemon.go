@@ -7,6 +7,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -24,6 +25,7 @@ import (
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/relay/intake"
 	"keelstone.example/treepollen/internal/shared/directory"
+	"keelstone.example/treepollen/internal/shared/editions"
 )
 
 // Options are for programs that embed a node. The zero value runs a normal one.
@@ -65,8 +67,14 @@ func Run(ctx context.Context, nodeDir string, options Options) (err error) {
 		return err
 	}
 	defer claim.Close()
+	folder.RemoveDrafts()
 
-	n := &node{options: options, folder: folder, log: newLogger(folder.Config, options.Log)}
+	out := cmp.Or(options.Log, io.Writer(os.Stderr))
+	lines := newLogQueue(out, func(dropped int64) {
+		newLogger(folder.Config, out).Warn("dropped log lines while nobody read them", "lines", dropped)
+	})
+	defer lines.close()
+	n := &node{options: options, folder: folder, log: newLogger(folder.Config, lines)}
 	if err := n.loadDirectory(); err != nil {
 		return err
 	}
@@ -94,9 +102,6 @@ func keepASpareThread() {
 }
 
 func newLogger(config nodedir.Config, out io.Writer) *slog.Logger {
-	if out == nil {
-		out = os.Stderr
-	}
 	options := &slog.HandlerOptions{Level: config.LogLevel}
 	var handler slog.Handler = slog.NewTextHandler(out, options)
 	if config.LogFormat == "json" {
@@ -115,7 +120,7 @@ func (n *node) serve(ctx context.Context, store *kv.Disk) error {
 	if n.options.Wrap != nil {
 		peers = n.options.Wrap(n.env, peers)
 	}
-	role := n.makeRole()
+	role, settler := n.makeRole(), editions.New(*n.env)
 	n.registerMetrics(func() bool { return role.status().Ready })
 
 	n.log.Info("started", "role", n.self.Role, "directory", n.live.Get().Serial(),
@@ -126,7 +131,7 @@ func (n *node) serve(ctx context.Context, store *kv.Disk) error {
 		stage{role.servePublic},
 		role.work,
 		stage{func(ctx context.Context) error { return network.Serve(ctx, n.ports.peer, peers) }},
-		stage{n.watchDirectoryFile, n.reportDirectoryChanges, n.watchCertificate,
+		stage{n.watchDirectoryFile, n.reportDirectoryChanges, untilDone(settler.Run), n.watchCertificate,
 			func(ctx context.Context) error { return n.servePrivate(ctx, role.privatePage) },
 			untilDone(func(ctx context.Context) { n.logHealth(ctx, role.status) }),
 			func(ctx context.Context) error { return fitMemory(ctx, store) }},

@@ -21,6 +21,8 @@ const (
 	readTime = 30 * time.Second
 	// drainTime is how long requests under way may take once a server stops.
 	drainTime = readTime + 5*time.Second
+	// StopTime is how long a supervisor must let a node take to stop.
+	StopTime = drainTime + 25*time.Second
 )
 
 // ports are opened before the store, so that a wrong setting fails at once.

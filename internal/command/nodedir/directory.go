@@ -43,6 +43,12 @@ func (f *Folder) Directory(log *slog.Logger) (*directory.Directory, error) {
 	}
 }
 
+// RemoveDrafts deletes what a killed node left of its saves. The folder must be claimed.
+func (f *Folder) RemoveDrafts() {
+	safefile.RemoveDrafts(f.savedDirectory())
+	safefile.RemoveDrafts(f.savedKeeper())
+}
+
 // SaveDirectory keeps a signed directory for the next start.
 func (f *Folder) SaveDirectory(signed []byte) error {
 	return safefile.Replace(f.savedDirectory(), signed, 0o644)

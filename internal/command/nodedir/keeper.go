@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"keelstone.example/treepollen/internal/machine/safefile"
 	"keelstone.example/treepollen/internal/shared/directory"
@@ -63,13 +64,18 @@ func (k Keeper) Sign(force bool) (*directory.Directory, []string, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	// Two editions under one serial would split the network for good.
+	// Two editions under one serial would split the network.
 	held, err := lock(k.Dir, "another process is signing")
 	if err != nil {
 		return nil, nil, err
 	}
 	defer held.Close()
-	spec, err := k.source()
+	safefile.RemoveDrafts(k.path(DirectoryFile))
+	source, err := ReadFile(k.path(SourceFile))
+	if err != nil {
+		return nil, nil, err
+	}
+	spec, err := directory.ParseSource(k.path(SourceFile), source)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -79,24 +85,36 @@ func (k Keeper) Sign(force bool) (*directory.Directory, []string, error) {
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return nil, nil, err
 	}
-	next, err := directory.Sign(spec, key)
+	next, err := directory.SignAt(spec, key, time.Now())
 	if err != nil {
 		return nil, nil, err
 	}
 	var changes []string
 	if old != nil {
-		if err := directory.CheckStep(old, next); err != nil && !force {
-			return nil, nil, fmt.Errorf("%w (--force signs it all the same)", err)
-		}
-		changes = directory.Changes(old, next)
+		changes, err = directory.Changes(old, next), directory.CheckStep(old, next)
+	} else {
+		err = directory.CheckFirstStep(source, next)
+	}
+	if err != nil && !force {
+		return nil, nil, fmt.Errorf("%w (--force signs it all the same)", err)
 	}
 	return next, changes, safefile.Replace(k.path(DirectoryFile), next.Bytes(), 0o644)
 }
 
-func (k Keeper) source() (directory.Spec, error) {
-	data, err := ReadFile(k.path(SourceFile))
+// HandOver returns the source of the next edition, for the keeper with the key next to sign.
+func (k Keeper) HandOver(next ed25519.PublicKey) ([]byte, error) {
+	key, err := k.Key()
 	if err != nil {
-		return directory.Spec{}, err
+		return nil, err
 	}
-	return directory.ParseSource(k.path(SourceFile), data)
+	d, err := ReadDirectory(k.path(DirectoryFile), Public(key))
+	if err != nil {
+		return nil, err
+	}
+	spec, err := d.HandOver(key, next)
+	if err != nil {
+		return nil, err
+	}
+	source, err := spec.Source()
+	return append(d.StepNotes(), source...), err
 }

@@ -6,6 +6,7 @@
 package procs
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"os"
@@ -16,7 +17,7 @@ import (
 	"time"
 )
 
-// stopGrace is how long a process gets between SIGTERM and SIGKILL.
+// stopGrace is the usual StopGrace.
 const stopGrace = 10 * time.Second
 
 // Command describes a process. It can be started again after each end.
@@ -28,6 +29,8 @@ type Command struct {
 	LogFile string    // if set, the output is appended here instead
 	// TimerSlack is how late Linux may fire the process's timers, to save wake-ups.
 	TimerSlack time.Duration
+	// StopGrace is how long the process gets between SIGTERM and SIGKILL.
+	StopGrace time.Duration
 }
 
 // Serve is the command that runs the node in nodeDir with a treepollen binary.
@@ -38,9 +41,10 @@ func Serve(binary, nodeDir string) Command {
 // Process is a started Command. Its methods may be called at any time, also
 // after it has ended.
 type Process struct {
-	cmd  *exec.Cmd
-	done chan struct{}
-	err  error
+	cmd   *exec.Cmd
+	grace time.Duration
+	done  chan struct{}
+	err   error
 }
 
 // Start starts a process.
@@ -59,7 +63,7 @@ func Start(c Command) (*Process, error) {
 	}
 	cmd.Stderr = cmd.Stdout
 
-	p := &Process{cmd: cmd, done: make(chan struct{})}
+	p := &Process{cmd: cmd, grace: cmp.Or(c.StopGrace, stopGrace), done: make(chan struct{})}
 	started := make(chan error)
 	go func() {
 		// Linux ties a child to the thread that started it, so keep that thread.
@@ -91,14 +95,14 @@ func (p *Process) Wait() error {
 	return p.err
 }
 
-// Stop asks the process to end, kills it if it has not after ten seconds, and
+// Stop asks the process to end, kills it if it has not after its grace, and
 // returns what Wait does.
 func (p *Process) Stop() error {
 	p.Signal(syscall.SIGTERM)
 	p.Resume()
 	select {
 	case <-p.done:
-	case <-time.After(stopGrace):
+	case <-time.After(p.grace):
 		p.Kill()
 	}
 	return p.err

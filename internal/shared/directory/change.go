@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"strconv"
+	"strings"
 
 	"keelstone.example/treepollen/head"
 )
@@ -27,6 +29,38 @@ func CheckStep(old, next *Directory) error {
 		}
 	}
 	return nil
+}
+
+// A new keeper's folder has no last edition, so the source that it is handed says what that had.
+const (
+	lastSaltPrefix = "# last edition's salt: "
+	lastNodePrefix = "# last edition's node: "
+)
+
+// StepNotes are comments from which [CheckFirstStep] learns of d.
+func (d *Directory) StepNotes() []byte {
+	notes := fmt.Appendf(nil, "%s%q\n", lastSaltPrefix, d.Salt())
+	for _, node := range d.spec.Nodes {
+		notes = fmt.Appendf(notes, "%s%s %s %s\n", lastNodePrefix, node.Role, node.Name, FormatKey(node.Key))
+	}
+	return notes
+}
+
+// CheckFirstStep is CheckStep from the edition of the notes in a source, if it has any.
+func CheckFirstStep(source []byte, next *Directory) error {
+	old := Spec{Salt: next.Salt()}
+	for line := range strings.Lines(string(tidy(source))) {
+		var node Node
+		var key string
+		if rest, ok := strings.CutPrefix(line, lastSaltPrefix); ok {
+			old.Salt, _ = strconv.Unquote(strings.TrimSpace(rest)) // A damaged note counts as a change.
+		} else if rest, ok := strings.CutPrefix(line, lastNodePrefix); ok {
+			_, _ = fmt.Sscan(rest, &node.Role, &node.Name, &key)
+			node.Key, _ = ParseKey(key)
+			old.Nodes = append(old.Nodes, node)
+		}
+	}
+	return CheckStep(&Directory{spec: old}, next)
 }
 
 func countRemoved(old, next *Directory, role Role) (removed int) {

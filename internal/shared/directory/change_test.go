@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"keelstone.example/treepollen/internal/machine/host/hosttest"
 	"keelstone.example/treepollen/internal/machine/knownbug"
@@ -51,12 +52,11 @@ func TestAChangeOfKeeperKeepsOnlyAChosenQuorum(t *testing.T) {
 }
 
 func TestTwoEditionsUnderOneSerial(t *testing.T) {
-	sign := func(serial uint64, auditors int) *directory.Directory {
-		return must.Get(directory.Sign(withAuditors(directory.Spec{Serial: serial}, 1, auditors), hosttest.Key("keeper")))
+	sign := func(serial uint64, auditors int, at time.Time) *directory.Directory {
+		return must.Get(directory.SignAt(withAuditors(directory.Spec{Serial: serial}, 1, auditors), hosttest.Key("keeper"), at))
 	}
-	a, b := directory.NewLive(sign(2, 1), nil), directory.NewLive(sign(2, 2), nil)
-	agree := func() error {
-		err := errors.Join(a.Offer(b.Get().Bytes()), b.Offer(a.Get().Bytes()))
+	agree := func(a, b *directory.Live) error {
+		err := errors.Join(a.Settle(b.Get().Bytes()), b.Settle(a.Get().Bytes()))
 		if bytes.Equal(a.Get().Bytes(), b.Get().Bytes()) {
 			return nil
 		}
@@ -65,9 +65,26 @@ func TestTwoEditionsUnderOneSerial(t *testing.T) {
 		}
 		return errors.New("two nodes that meet keep different editions")
 	}
-	knownbug.Expect(t, "K54", agree())
-	must.Do(a.Offer(sign(3, 2).Bytes()))
-	if err := agree(); err != nil {
+	early, late := time.Unix(1e9, 0), time.Unix(2e9, 0)
+	for _, times := range [][2]time.Time{{early, late}, {late, early}, {{}, late}, {early, early}, {}} {
+		first, second := sign(2, 1, times[0]), sign(2, 2, times[1])
+		a, b := directory.NewLive(first, nil), directory.NewLive(second, nil)
+		if err := a.Offer(second.Bytes()); !errors.Is(err, directory.ErrRival) || !strings.Contains(err.Error(), "sign again") {
+			t.Errorf("a push of the other edition gives %v", err)
+		}
+		if err := agree(a, b); err != nil || !times[0].Equal(times[1]) && len(a.Get().Auditors()) == 2 != times[1].After(times[0]) {
+			t.Errorf("signed at %v: %v; %d auditors", times, err, len(a.Get().Auditors()))
+		}
+		if a.Settle(first.Bytes()) == nil || a.Settle(second.Bytes()) == nil {
+			t.Errorf("signed at %v: a replay moves the node", times)
+		}
+	}
+
+	// To take the later one would drop three auditors at once.
+	a, b := directory.NewLive(sign(2, 4, early), nil), directory.NewLive(sign(2, 1, late), nil)
+	knownbug.Expect(t, "K54", agree(a, b))
+	must.Do(a.Offer(sign(3, 2, early).Bytes()))
+	if err := agree(a, b); err != nil {
 		t.Errorf("after the next edition: %v", err)
 	}
 }

@@ -39,7 +39,7 @@ type Node struct {
 type Spec struct {
 	Serial uint64
 	Salt   string // orders the ring; by default it follows from the keeper's key
-	Quorum int    // auditors that must vouch for a head; by default a majority, at most 3
+	Quorum int    // auditors that must cosign a head; by default a majority, at most 3
 	Timing Timing
 	Logs   []head.LogConfig
 	Nodes  []Node
@@ -112,7 +112,7 @@ func (d *Directory) Logs() *head.Logs { return d.logs }
 // Timing has no zero fields.
 func (d *Directory) Timing() Timing { return d.spec.Timing }
 
-// Quorum is the number of auditors that must vouch for a head.
+// Quorum is the number of auditors that must cosign a head.
 func (d *Directory) Quorum() int { return d.spec.Quorum }
 
 // Node finds a node by name.

@@ -41,6 +41,16 @@ func (l *Live) Changed() <-chan struct{} { return l.current.Load().replaced }
 
 // Offer switches to data if the present edition's keeper, or its successor, signed it and its serial is higher.
 func (l *Live) Offer(data []byte) error {
+	// A keeper who has signed from a backup must hear of it, and not undo the edition in use.
+	return l.take(data, func(_, next *Directory) error {
+		return fmt.Errorf("%w, %d; the keeper must compare the two, and sign again", ErrRival, next.Serial())
+	})
+}
+
+// Settle is Offer for the edition that a peer uses. Of two under one serial, the later signed wins.
+func (l *Live) Settle(data []byte) error { return l.take(data, checkRival) }
+
+func (l *Live) take(data []byte, onRival func(old, next *Directory) error) error {
 	if bytes.Equal(data, l.Get().Bytes()) {
 		return ErrNotNewer
 	}
@@ -56,9 +66,10 @@ func (l *Live) Offer(data []byte) error {
 		return fmt.Errorf("%w: the keeper has just changed", ErrNotNewer)
 	}
 	if next.Serial() == old.directory.Serial() && !bytes.Equal(next.Bytes(), old.directory.Bytes()) {
-		return fmt.Errorf("%w: the node has another edition with the number %d; the keeper must compare the two, and sign again", ErrNotNewer, next.Serial())
-	}
-	if next.Serial() <= old.directory.Serial() {
+		if err := onRival(old.directory, next); err != nil {
+			return err
+		}
+	} else if next.Serial() <= old.directory.Serial() {
 		return fmt.Errorf("%w: it is number %d, and the node has %d", ErrNotNewer, next.Serial(), old.directory.Serial())
 	}
 	if l.save != nil {

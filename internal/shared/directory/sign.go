@@ -6,6 +6,9 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
 
 	"keelstone.example/treepollen/internal/machine/tomlfile"
 )
@@ -25,8 +28,22 @@ var (
 	ErrTooLarge     = fmt.Errorf("a directory may not be larger than %d bytes", MaxSize)
 )
 
+// An UnreadableError is an edition that the keeper has signed, but that this release cannot use.
+type UnreadableError struct {
+	Serial uint64
+	Err    error
+}
+
+func (e *UnreadableError) Error() string { return e.Err.Error() }
+func (e *UnreadableError) Unwrap() error { return e.Err }
+
 // Sign validates spec, fills in its defaults and signs it.
 func Sign(spec Spec, keeper ed25519.PrivateKey) (*Directory, error) {
+	return SignAt(spec, keeper, time.Time{})
+}
+
+// SignAt is Sign with a time, by which nodes choose between two editions under one serial.
+func SignAt(spec Spec, keeper ed25519.PrivateKey, now time.Time) (*Directory, error) {
 	public, _ := keeper.Public().(ed25519.PublicKey)
 	chosen := spec.Quorum != 0
 	spec = spec.withDefaults(public)
@@ -42,6 +59,9 @@ func Sign(spec Spec, keeper ed25519.PrivateKey) (*Directory, error) {
 	}
 	if !chosen && spec.Quorum > 0 {
 		source = append(defaultQuorumNote(spec.Quorum), source...)
+	}
+	if !now.IsZero() {
+		source = append(signedNote(now), source...)
 	}
 	body := tidy(source)
 	signature := ed25519.Sign(keeper, signedMessage(body))
@@ -60,13 +80,30 @@ func OpenNamed(filename string, data []byte, keeper ed25519.PublicKey) (*Directo
 	if err != nil {
 		return nil, file.Locate(err)
 	}
-	spec, err := decode(file)
+	d, err := read(signed, keeper)
+	if err != nil {
+		var numbered struct{ Serial uint64 }
+		_ = toml.Unmarshal(signed, &numbered) // Zero is newer than nothing.
+		return nil, &UnreadableError{numbered.Serial, file.Locate(err)}
+	}
+	return d, nil
+}
+
+// read passes over unknown fields, which only a later release can have signed. One
+// that must not be passed over needs a new version.
+func read(signed []byte, keeper ed25519.PublicKey) (*Directory, error) {
+	var doc document
+	if err := toml.Unmarshal(signed, &doc); err != nil {
+		return nil, err
+	}
+	doc.Timing = knownIntervals(doc.Timing)
+	spec, err := doc.spec()
 	if err != nil {
 		return nil, err
 	}
 	d, err := build(spec.withDefaults(keeper), signed)
 	if err != nil {
-		return nil, file.Locate(err)
+		return nil, err
 	}
 	d.keeper, d.spec.Handovers = keeper, handoversIn(signed)
 	return d, nil

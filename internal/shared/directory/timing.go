@@ -78,6 +78,16 @@ func parseTiming(texts map[string]string) (Timing, error) {
 	return timing, nil
 }
 
+func knownIntervals(texts map[string]string) map[string]string {
+	known := map[string]string{}
+	for _, field := range new(Timing).intervals() {
+		if text, ok := texts[field.key]; ok {
+			known[field.key] = text
+		}
+	}
+	return known
+}
+
 // ParseDuration reads what time.ParseDuration does, or whole days such as "14d".
 func ParseDuration(text string) (time.Duration, error) {
 	if number, ok := strings.CutSuffix(text, "d"); ok {

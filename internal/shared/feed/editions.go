@@ -31,6 +31,8 @@ func (f *Feed) takeDirectory(from string, data []byte) {
 	defer f.mu.Unlock()
 	if unsigned == nil {
 		f.missed = missedEdition{next.Serial(), fmt.Sprintf("this node cannot save directory %d", next.Serial())}
+	} else if later, ok := errors.AsType[*directory.UnreadableError](err); ok && later.Serial > f.missed.serial {
+		f.missed = missedEdition{later.Serial, fmt.Sprintf("this release cannot read directory %d: upgrade the node", later.Serial)}
 	}
 	if time.Since(f.warned) >= warnEvery {
 		f.warned = time.Now()

@@ -1,0 +1,36 @@
+package nodedir
+
+import (
+	"os"
+	"regexp"
+	"strings"
+	"testing"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/head/headtest"
+	"keelstone.example/treepollen/internal/machine/must"
+	"keelstone.example/treepollen/internal/shared/directory"
+)
+
+func TestANewKeepersFirstEditionIsCheckedLikeAnyOther(t *testing.T) {
+	old, logs := Keeper{Dir: t.TempDir()}, []head.LogConfig{headtest.NewSigner("log.example/a").Config()}
+	must.Get(InitNetwork(Network{Dir: old.Dir, Logs: logs, Nodes: must.Get(Loopback(3, 6, 7000))}))
+	without := func(auditors string) string { return `\[\[node]]\nname = 'auditor-[` + auditors + `]'\n(\w.*\n)*` }
+	for _, c := range []struct{ pattern, edit, refusal string }{
+		{without("12"), "", ""},
+		{without("123"), "", "3 auditors at once"},
+		{`(?m)^salt = .*`, "salt = 'new'", "a new salt"},
+	} {
+		next, key := Keeper{Dir: t.TempDir()}, NewKey()
+		must.Do(next.Create(key, directory.Spec{Logs: logs}))
+		source := regexp.MustCompile(c.pattern).ReplaceAll(must.Get(old.HandOver(Public(key))), []byte(c.edit))
+		must.Do(os.WriteFile(next.path(SourceFile), source, 0o644))
+		if _, _, err := next.Sign(false); (err == nil) != (c.refusal == "") || err != nil && !strings.Contains(err.Error(), c.refusal) {
+			t.Errorf("want the refusal %q, got %v", c.refusal, err)
+		}
+		must.Do(func() error { _, _, err := next.Sign(true); return err }())
+		if _, _, err := next.Sign(false); err != nil {
+			t.Errorf("the edition after the first: %v", err)
+		}
+	}
+}
