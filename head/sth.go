@@ -2,10 +2,12 @@ package head
 
 import (
 	"bytes"
+	"encoding/asn1"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"maps"
+	"math/big"
 	"slices"
 	"strings"
 )
@@ -112,6 +114,18 @@ func (ls *Logs) OpenSTH(sth STH) (Head, error) {
 	return log.openSTH(sth, ls.outsized)
 }
 
+// withoutSpareBytes cuts what follows the two numbers of an ECDSA signature. Google's library ignores
+// that, so a log could hide a fork behind it.
+func withoutSpareBytes(signed []byte) []byte {
+	var pair struct{ R, S *big.Int }
+	header, proper := signed[:tlsHeaderLen], signed[tlsHeaderLen:]
+	if _, err := asn1.Unmarshal(proper, &pair); err != nil || header[1] != tlsECDSA || int(binary.BigEndian.Uint16(header[2:])) != len(proper) {
+		return signed
+	}
+	proper, _ = asn1.Marshal(pair) // They have just been read.
+	return append(binary.BigEndian.AppendUint16(slices.Clone(header[:2]), uint16(len(proper))), proper...)
+}
+
 // OpenSTH verifies the log's answer to get-sth. An error is a [*Refusal].
 func (l *Log) OpenSTH(data []byte) (Head, error) {
 	sth, err := ParseSTH(data)
@@ -168,7 +182,7 @@ func (l *Log) openSTH(sth STH, outsized bool) (Head, error) {
 	case len(sth.Signature) < tlsHeaderLen:
 		return Head{}, refuse(Malformed, "tree_head_signature is missing or cut short")
 	}
-	sig := append(binary.BigEndian.AppendUint64(nil, sth.Timestamp), sth.Signature...)
+	sig := append(binary.BigEndian.AppendUint64(nil, sth.Timestamp), withoutSpareBytes(sth.Signature)...)
 	return l.openDetached(fullTree{sth.TreeSize, Hash(sth.Root)}, outsized, sig, func(k *key) bool {
 		return k.kind == typeRFC6962 && (len(sth.LogID) == 0 || bytes.Equal(sth.LogID, k.ctLogID[:]))
 	})
