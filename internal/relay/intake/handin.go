@@ -48,6 +48,9 @@ func newDesk(backend Backend, m *metrics) *desk {
 // decide gives every item of x its result. It reports false if it has refused the whole request.
 func (d *desk) decide(ctx context.Context, x *exchange, pollen *Pollen) (ticket string, ok bool) {
 	if len(x.items) > turnHeads && !x.hold(len(x.items)*itemBytes) {
+		if !d.flood.flooding(x.from, x.suspect) {
+			d.readLater(ctx, x, d.backend.Logs(), x.unread())
+		}
 		x.failBusy()
 		return "", false
 	}

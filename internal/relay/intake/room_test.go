@@ -102,3 +102,20 @@ func TestALargeBodyIsParsedInItsSendersTurn(t *testing.T) {
 		}
 	})
 }
+
+func TestAHandInThatFindsNoMemoryIsStillMixed(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		backend := newFakeBackend()
+		f := newFront(t.Context(), Config{Backend: backend})
+		startWorker(t, f.desk.checks, 1)
+		startWorker(t, f.desk.late, 1)
+		for from := range 40 {
+			routed(f, 1+from, api.PollinatePath, make([]byte, 270<<10))
+		}
+		x := routed(f, 0, api.PollinatePath, bytes.Repeat(note(1), api.MaxHeads))
+		time.Sleep(time.Minute)
+		if calls, _ := backend.takeCalls(); x.status != http.StatusServiceUnavailable || len(calls) != api.MaxHeads {
+			t.Errorf("the hand-in got %d, and %d of its heads reached the mix", x.status, len(calls))
+		}
+	})
+}
