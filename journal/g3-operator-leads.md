@@ -10,3 +10,6 @@
 | G6 | A node refused a signed directory with a field from a later release, and went on saying ready without its new members. | Signed editions were read as strictly as the keeper's source. | Unknown fields of a signed edition are passed over; one that matters needs a new `version`. A node that still cannot read a newer edition is not ready, and says why. | `TestASignedDirectoryMayHaveFieldsOfALaterRelease` (directory), `TestANodeThatCannotReadTheKeepersNewEditionSaysSo` (sim) |
 
 **Cost.** Each start replays the store's log twice; unmeasured. Errors in a signed edition's syntax no longer name a line.
+
+**Not a fault.** A node on an empty disk cannot see that a new keeper has begun again at serial 1. On real processes such a node warned of its peers' directory and still heard a fork, and such an auditor cosigned nothing.
+Every node with a disk refused to start and named the serial to use. With that edition all went on.
