@@ -2,7 +2,9 @@ package e2e
 
 import (
 	"encoding/json"
+	"errors"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -13,13 +15,24 @@ import (
 	"keelstone.example/treepollen/internal/shared/directory"
 )
 
+// exitConflict is the status of a client that has evidence against one of its own heads.
+const exitConflict = 3
+
 // pollinate runs the cron client once, and returns the checkpoints that it still holds.
-func (w *world) pollinate(args ...string) (held []string) {
+// It must end with the status that is wanted.
+func (w *world) pollinate(want int, args ...string) (held []string) {
 	w.t.Helper()
 	keeper := nodedir.Public(must.Get(nodedir.Keeper{Dir: filepath.Join(w.dir, "network")}.Key()))
 	flags := []string{"pollinate", "--state", "state.json", "--directory", "network/directory", "--wait", "0", "--keeper", directory.FormatKey(keeper)}
-	if output, err := w.command(nil, append(flags, args...)...); err != nil && !strings.Contains(output, "your head conflicts") {
-		w.t.Fatalf("pollinate: %v\n%s", err, output)
+	output, err := w.command(nil, append(flags, args...)...)
+	status := 0
+	if exit, ran := errors.AsType[*exec.ExitError](err); ran {
+		status = exit.ExitCode()
+	} else if err != nil {
+		w.t.Fatal(err)
+	}
+	if status != want || strings.Contains(output, "your head conflicts") != (status == exitConflict) {
+		w.t.Fatalf("pollinate ended with %d, want %d\n%s", status, want, output)
 	}
 	var state struct{ Heads []struct{ Checkpoint string } }
 	must.Do(json.Unmarshal(must.Get(os.ReadFile(filepath.Join(w.dir, "state.json"))), &state))
@@ -40,16 +53,16 @@ func TestPollinateKeepsHeadsUntilAQuorumHasCosigned(t *testing.T) {
 		auditor.Kill()
 	}
 	fetched := w.log.Grow(10)
-	w.pollinate("victim")
+	w.pollinate(exitConflict, "victim")
 	w.await("the fetched head is public", func() bool { return w.lists(w.Relays[0], fetched) })
-	if held := w.pollinate("--no-fetch"); len(held) != 2 || !slices.Contains(held, string(fetched.Note)) {
+	if held := w.pollinate(exitConflict, "--no-fetch"); len(held) != 2 || !slices.Contains(held, string(fetched.Note)) {
 		t.Fatalf("without a quorum the client holds %q", held)
 	}
 
 	w.restart(absent...)
 	w.log.Grow(10)
 	w.awaitMirrors()
-	if held := w.pollinate("--no-fetch"); !slices.Equal(held, []string{string(victim.Note)}) {
+	if held := w.pollinate(exitConflict, "--no-fetch"); !slices.Equal(held, []string{string(victim.Note)}) {
 		t.Errorf("the client holds %q, want the forked head alone", held)
 	}
 	w.traffic(w.Relays...)

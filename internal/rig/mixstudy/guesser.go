@@ -129,9 +129,9 @@ func (g *guesser) relation(seen, relay int) int {
 	switch {
 	case seen == relay:
 		return 2
-	case g.road == "ring" && g.distance(relay, seen) <= ringCarriers:
+	case g.onRing() && g.distance(relay, seen) <= ringCarriers:
 		return 1
-	case g.road == "ring":
+	case g.onRing():
 		return 0
 	case seen/columns == relay/columns, seen < columns && relay/columns*columns+seen >= len(g.cores):
 		return 1 // The first row stands in where the last is short.

@@ -35,7 +35,7 @@ func main() {
 	var o options
 	flag.StringVar(&o.rates, "rates", "11000,460,140", "hand-ins a second")
 	flag.StringVar(&o.crowds, "crowds", "rounds", "some of rounds, local")
-	flag.StringVar(&o.road, "roads", "grid", "some of grid, ring, blind")
+	flag.StringVar(&o.road, "roads", "grid", "some of grid, ring, fixed, blind")
 	flag.StringVar(&o.attack, "attacks", "watch", "some of watch, sweep, flood")
 	flag.IntVar(&o.columns, "columns", mix.MaxColumns, "the longest row of the grid")
 	flag.IntVar(&o.need, "need", 0, "relays whose crowds make a round (default: as the product)")
@@ -99,7 +99,7 @@ func (o options) build() (worlds []*world, heads *stock, err error) {
 // settings returns every combination of the listed values.
 func (o options) settings() (settings []setting, err error) {
 	crowds, crowdsErr := someOf(o.crowds, "rounds", "local")
-	roads, roadsErr := someOf(o.road, "grid", "ring", "blind")
+	roads, roadsErr := someOf(o.road, "grid", "ring", "fixed", "blind")
 	attacks, attacksErr := someOf(o.attack, "watch", "sweep", "flood")
 	if err := errors.Join(crowdsErr, roadsErr, attacksErr); err != nil {
 		return nil, err

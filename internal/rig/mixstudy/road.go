@@ -21,11 +21,15 @@ const (
 //   - grid is the product's.
 //   - ring is the first design's: one of 16 carriers, which draws two exits for each step. A
 //     head that is offered again, or was released by a pooled crowd, has no carrier.
+//   - fixed is the ring without its second hop.
 //   - blind is the grid with each head sealed to its exit, which is then never its carrier.
 func (r *run) draw(relay int, direct bool, not int) (carrier, exit int) {
-	if r.road == "ring" {
+	if r.onRing() {
 		if carrier = relay; !direct {
 			carrier = r.after(relay, 1+r.rand.IntN(min(ringCarriers, len(r.names)-1)))
+		}
+		if r.road == "fixed" {
+			return carrier, carrier
 		}
 		draws := rand.NewPCG(uint64(r.step), uint64(2*carrier+r.rand.IntN(2)))
 		return carrier, int(draws.Uint64() % uint64(len(r.names)))
@@ -41,6 +45,8 @@ func (r *run) draw(relay int, direct bool, not int) (carrier, exit int) {
 	}
 	return carrier, exit
 }
+
+func (s setting) onRing() bool { return s.road == "ring" || s.road == "fixed" }
 
 // fly takes a flight along its roads, and brings its answers back in time.
 func (r *run) fly(relay int, f *mix.Flight) {

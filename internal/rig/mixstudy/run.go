@@ -34,6 +34,8 @@ type setting struct {
 	drop    bool // colluders drop every head
 	tags    int  // about how many to trace
 	forks   int
+	// inherited has every other fork come from custody, with no client.
+	inherited bool
 }
 
 // trace is the life of one head.
@@ -143,6 +145,10 @@ func (r *run) clientsCome(until time.Duration) {
 				t, h = &trace{isTag: draw < r.tagChance, relay: relay, handedIn: r.arrival[relay]}, r.stock.heads[len(r.traces)]
 				r.traces = append(r.traces, t)
 				r.open++
+			}
+			if r.inherited && t != nil && !t.isTag && len(r.traces)%2 == 0 {
+				r.cores[relay].Add([]mix.Entry{{Head: h}}, epoch.Add(t.handedIn))
+				t = nil
 			}
 			r.clients[relay]++
 			r.rule.handIn(relay, address(r.rand.Uint32()), t, h, r.arrival[relay])

@@ -2,10 +2,13 @@ package main
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"os"
 	"testing"
 	"time"
 
+	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/relay/mix"
 )
 
@@ -32,6 +35,43 @@ func TestTheProductHidesFromAnAttackerThatBeatsLocalCrowds(t *testing.T) {
 	s.crowds, s.road = "local", "ring"
 	if weak := measure(s, worlds, heads); weak.linked < got.linked+0.08 {
 		t.Errorf("in the first design the guesser places only %.0f%% of tags", 100*weak.linked)
+	}
+}
+
+func TestAtHourlyTrafficTheProductMeetsItsGoalAndHidesMoreThanFixedCarriers(t *testing.T) {
+	if os.Getenv("TREEPOLLEN_LONG") == "" {
+		t.Skip("set TREEPOLLEN_LONG=1 to run 400 relays")
+	}
+	s := setting{
+		rate: 11_000, crowds: "rounds", road: "grid", attack: "flood", columns: mix.MaxColumns, tellers: auditors,
+		feed: 1500 * time.Millisecond, notices: true, drop: true, tags: 6000, forks: 1000, inherited: true,
+	}
+	worlds, heads, err := options{setting: s, relays: 400, colluders: 20, worlds: 1}.build()
+	if err != nil {
+		t.Fatal(err)
+	}
+	missed := func(s setting) (err error) {
+		got := measure(s, worlds, heads)
+		t.Log(got)
+		if worst := got.quantile(1); worst > 10 {
+			err = fmt.Errorf("the worst head took %.1f s", worst)
+		}
+		if got.linked > 0.27 {
+			err = errors.Join(err, fmt.Errorf("the guesser places %.0f%% of tags", 100*got.linked))
+		}
+		return err
+	}
+	if err := missed(s); err != nil {
+		t.Error(err)
+	}
+	stalling := s
+	stalling.stall = 3 * time.Second
+	knownbug.Expect(t, "R1", missed(stalling))
+
+	// A guesser that found nothing here would make the figures above worthless.
+	s.crowds, s.road, s.inherited = "local", "fixed", false
+	if weak := measure(s, worlds, heads); weak.linked < 0.45 {
+		t.Errorf("with fixed carriers the guesser places only %.0f%% of tags", 100*weak.linked)
 	}
 }
 
