@@ -50,9 +50,8 @@ func checkPlot(t *testing.T, seed uint64) {
 	p.log.Set()
 	p.growBy(5 * plotGrowth)
 	time.Sleep(30 * time.Second)
-	// The log has now passed every fork. But one auditor's links can lead all onto a view, which may stand still.
-	misled := slices.ContainsFunc(p.views, func(v *view) bool { return v.Size() == p.logStatus(p.anchor).Size })
-	forks := slices.DeleteFunc(slices.Clone(p.acknowledged), func(s signed) bool { return s.branch == p.log.Branch || misled })
+	// The log has now passed every fork.
+	forks := slices.DeleteFunc(slices.Clone(p.acknowledged), func(s signed) bool { return s.branch == p.log.Branch })
 	for _, v := range p.views {
 		if len(v.witnesses) > 0 {
 			forks = append(forks, v.signed)
