@@ -8,7 +8,7 @@
 
 **Fix.** The redesign also dates by signed times, counts past hours at homes, and takes pollen only from polled heads.
 
-**What failed.** Still open, and `auditor/witness-tags` still fails: a log with no url and no signed times. Witness calls are not authenticated. Anyone who has an honest log's past heads and proofs can send the very same calls, so counting them would let anyone get that log reported. Relays store at most the budget of its heads an hour, and one of those can become its pollen. Likewise nothing dates a tag without a signed time at a size from before the first poll.
+**What failed.** Still open, and `auditor/witness-tags` still fails: a log with no url and no signed times. Witness calls are not authenticated. Anyone who has an honest log's past heads and proofs can send the very same calls, so counting them lets anyone get that log reported. That was built: it caught the tagging log, and failed `TestAnHonestLogsPastReplayedAsWitnessCallsGetsItNotReported`, so it was not kept. Relays store at most the budget of its heads an hour, and one of those can become its pollen. Likewise nothing dates a tag without a signed time at a size from before the first poll.
 
 **Cost.** None beyond the redesign's.
 

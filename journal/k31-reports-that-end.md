@@ -8,8 +8,10 @@
 
 **Fix.** The redesign stores stalls and questions, and publishes both kinds of report, so a new disk gets them back.
 
-**What failed.** Still open: a node whose clock is off by an hour takes a report for lapsed. Alone it cannot tell that from an hour's absence; it would have to ask its peers for the report's age. That an auditor may count fewer forks after a lost disk was not examined.
+A node whose clock was off by an hour still took a report for lapsed, and so did all if the author's was. Now a node asks auditors for the age of any report that it did not get fresh (`ledger.report-ages/1`). They count that without the date.
 
-**Cost.** None beyond the redesign's.
+**What failed.** Still open if every auditor restarts with a wrong clock, as a sole one can: nothing tells that from an hour's absence. That an auditor may count fewer forks after a lost disk was not examined.
 
-**Tests.** `TestAWithheldProofIsReportedAlsoAfterRestartsAndUntilItComes`, `TestAStalledMirrorIsReportedAlsoAfterARestart`, `TestAReportOfTaggingOutlivesALostDisk` (sim). `TestAReportOfTaggingOutlivesARestartAndAStepOfTheClock` (judge) is expected to fail.
+**Cost.** Three calls to each auditor in touch, after a start with a stored report or when a report comes late. Older auditors refuse the call, and the date then stands.
+
+**Tests.** `TestAWithheldProofIsReportedAlsoAfterRestartsAndUntilItComes`, `TestAStalledMirrorIsReportedAlsoAfterARestart`, `TestAReportOfTaggingOutlivesALostDisk`, `TestAReportOfTaggingStandsForAnHourWhateverTheClocksSay` (sim). `TestAReportOfTaggingOutlivesARestartAndAStepOfTheClock` (judge) is expected to fail.

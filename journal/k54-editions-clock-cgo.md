@@ -2,13 +2,15 @@
 
 **Found by** reading the docs, which admitted all three.
 
-## A node reads the clock only at its start: open
+## A node read the clock only at its start: partly fixed
 
-A node that started before its machine had the time, or whose machine slept, stays wrong until a restart. That is by design, so that a
-clock that jumps about cannot squeeze two hours of a log's heads into one. Following a step that had lasted for five minutes was built, and [undone](m4-following-the-clock.md).
+A node that started before its machine had the time, or whose machine slept, stayed wrong until a restart. Following a step at once was built, and [undone](m4-following-the-clock.md).
+Now the node's clock runs 5% fast or 1% slow until it agrees with the wall clock. It never steps, so no wait ends at once and no two hours of a log's heads fall into one.
+
+**Cost.** Meanwhile, times that are measured by that clock are off by as much. An hour takes 20 hours to make up, or 100 to lose, so a clock that was off by days still needs a restart.
 Ending the node instead was rejected: nothing restarts the nodes of `treepollen up`.
 
-**Test.** `TestAClockThatIsCorrectedAfterTheStartIsFollowed` (clock) is marked as a known bug.
+**Tests.** `TestAClockThatIsCorrectedAfterTheStartIsFollowed`, `TestAWildClockThatIsSoonMendedLeavesNoTrace` (clock). `TestAClockThatWasAYearBehindAtTheStartIsFollowed` is marked as a known bug.
 
 ## Built with cgo, a relay could pass 256 MiB
 

@@ -8,6 +8,6 @@
 
 **Fix.** Following is removed. It was never released.
 
-**Cost.** The clock part of K54 is open again.
+**Cost.** K54's second fix follows a step only slowly.
 
-**Test.** `TestAClockThatIsCorrectedAfterTheStartIsFollowed` (clock) is marked as K54, and shows that the clock takes no step. No test repeats the alert.
+**Test.** `TestAClockThatIsCorrectedAfterTheStartIsFollowed` (clock) shows that the clock takes no step. No test repeats the alert.

@@ -128,9 +128,9 @@ func (j *Judge) reportExcesses() {
 		})
 		if heads != nil && j.ReportAge(log.ID()) > reportRenewal {
 			j.env.Log.Warn("a log has signed more heads than its budget", "origin", log.Origin)
-			report := []feed.Entry{ledger.NewReport(log.ID(), clock.Now(), heads)}
-			j.KeepReports(report)
-			j.Feed.Publish(feed.Main, report)
+			report := ledger.NewReport(log.ID(), clock.Now(), heads)
+			j.KeepOwnReport(log.ID(), report)
+			j.Feed.Publish(feed.Main, []feed.Entry{report})
 		}
 	}
 }

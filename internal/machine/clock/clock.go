@@ -1,7 +1,8 @@
 // Package clock is the source of the times that a node stores or sends.
 //
-// It reads the wall clock once, at start, and counts on from there, so that a
-// stepped clock cannot squeeze two hours of a log's heads into one.
+// It counts on from the wall time at start, and never steps: that would squeeze two hours
+// of a log's heads into one, or end every wait at once. When the wall clock has
+// stepped, it runs a little fast or slow until the two agree.
 package clock
 
 import (
@@ -14,11 +15,20 @@ var (
 	start       = time.Now()
 	wallAtStart = start.Round(0)
 	skew        atomic.Int64
+	slewing     atomic.Pointer[slew]
 )
 
-// Now is the wall time at start plus the time that has passed since.
+// Now is the wall time, or on its way there.
 func Now() time.Time {
-	return wallAtStart.Add(time.Since(start) + time.Duration(skew.Load()))
+	now := time.Now()
+	elapsed := now.Sub(start)
+	steady := wallAtStart.Add(elapsed)
+	was := slewing.Load()
+	s := was.towards(now.Sub(steady), elapsed)
+	if s != was {
+		slewing.CompareAndSwap(was, s) // Whoever was faster has seen the same step.
+	}
+	return steady.Add(s.at(elapsed) + time.Duration(skew.Load()))
 }
 
 // SetSkew makes Now wrong by d, as on a machine whose clock was set wrongly.

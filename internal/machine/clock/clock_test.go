@@ -9,19 +9,52 @@ import (
 	"keelstone.example/treepollen/internal/machine/knownbug"
 )
 
-func TestAClockThatIsCorrectedAfterTheStartIsFollowed(t *testing.T) {
+// startedWrong runs a test as if the wall clock had been wrong at the start.
+func startedWrong(t *testing.T, by time.Duration, test func(*testing.T)) {
 	right := wallAtStart
-	t.Cleanup(func() { wallAtStart = right })
-	wallAtStart = right.Add(-time.Hour)
-	bubble.Test(t, func(t *testing.T) {
-		time.Sleep(24 * time.Hour)
+	defer func() {
+		wallAtStart = right
+		slewing.Store(nil)
+	}()
+	wallAtStart = right.Add(by)
+	bubble.Test(t, test)
+}
+
+// pass lets time go by, and checks that the clock keeps its pace meanwhile.
+func pass(t *testing.T, span time.Duration) {
+	t.Helper()
+	for range span / (100 * time.Second) {
+		before := Now()
+		time.Sleep(100 * time.Second)
+		if passed := Now().Sub(before); passed < 99*time.Second || passed > 105*time.Second {
+			t.Fatalf("100 s took %v", passed)
+		}
+	}
+}
+
+func TestAClockThatIsCorrectedAfterTheStartIsFollowed(t *testing.T) {
+	for by, within := range map[time.Duration]time.Duration{-time.Hour: 24 * time.Hour, time.Hour: 101 * time.Hour} {
+		startedWrong(t, by, func(t *testing.T) {
+			if pass(t, within); time.Since(Now()) != 0 {
+				t.Errorf("after %v, the node is %v behind", within, time.Since(Now()))
+			}
+		})
+	}
+}
+
+func TestAWildClockThatIsSoonMendedLeavesNoTrace(t *testing.T) {
+	s := (*slew)(nil).towards(365*24*time.Hour, 0).towards(0, 10*time.Minute)
+	if worst, left := s.at(10*time.Minute), s.at(time.Hour); worst != 30*time.Second || left != 0 {
+		t.Errorf("the node was %v ahead, and is %v an hour later", worst, left)
+	}
+}
+
+func TestAClockThatWasAYearBehindAtTheStartIsFollowed(t *testing.T) {
+	startedWrong(t, -365*24*time.Hour, func(t *testing.T) {
+		pass(t, 24*time.Hour)
 		var symptom error
-		switch behind := time.Since(Now()); behind {
-		case 0:
-		case time.Hour:
+		if behind := time.Since(Now()); behind != 0 {
 			symptom = fmt.Errorf("a day later the node is still %v behind", behind)
-		default:
-			t.Fatalf("the node is %v behind", behind)
 		}
 		knownbug.Expect(t, "K54", symptom)
 	})

@@ -189,17 +189,24 @@ func TestThePollenOfAnIdleCTLogIsRenewed(t *testing.T) {
 }
 
 // replayedAfterStalePolls hands in the past of a slow log, whose first answers to a new auditor were a day old.
-func replayedAfterStalePolls(t *testing.T, kind simlog.API, stale int64) *world {
+func replayedAfterStalePolls(t *testing.T, kind simlog.API, stale int64, header http.Header) *world {
 	const interval = 10 * time.Minute
 	log := simlog.New(simlog.Config{Origin: "example.com/log", API: kind, Size: 1e6, Rate: 0.02, Interval: interval})
 	w := newWorld(t, 3, 1, directory.Timing{}, sim.Log{Log: log})
 	var polls atomic.Int64
-	w.frontOf(w.auditors[0], servingHead(func() []byte {
+	cache := servingHead(func() []byte {
 		if polls.Add(1) > stale {
 			return nil
 		}
 		return log.HeadAt(time.Now().Add(-201 * interval)).Note
-	})).startBusy()
+	})
+	w.frontOf(w.auditors[0], func(r *http.Request) *http.Response {
+		answer := cache(r)
+		if answer != nil {
+			answer.Header = header
+		}
+		return answer
+	}).startBusy()
 	time.Sleep(20 * time.Second)
 	var history []head.Head
 	for i := range 200 {
@@ -211,12 +218,19 @@ func replayedAfterStalePolls(t *testing.T, kind simlog.API, stale int64) *world 
 
 func TestAStaleFirstAnswerDatesNoHead(t *testing.T) {
 	for name, c := range map[string]struct {
-		api   simlog.API
-		polls int64
-	}{"once": {simlog.Tiles, 1}, "for a while, with its signed time": {simlog.StaticCT, 5}} {
+		api    simlog.API
+		polls  int64
+		header http.Header
+	}{
+		"once":                              {simlog.Tiles, 1, nil},
+		"for a while, with its signed time": {simlog.StaticCT, 5, nil},
+		"for a while, with its age":         {simlog.Tiles, 5, http.Header{"Age": {"120000"}}},
+		"for a while, with its date":        {simlog.Tiles, 5, http.Header{"Date": {"Thu, 30 Dec 1999 14:30:00 GMT"}}},
+		"for a while, with its file's date": {simlog.Tiles, 5, http.Header{"Last-Modified": {"Thu, 30 Dec 1999 14:30:00 GMT"}}},
+	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(t *testing.T) {
-				replayedAfterStalePolls(t, c.api, c.polls).notReported(30 * time.Second)
+				replayedAfterStalePolls(t, c.api, c.polls, c.header).notReported(30 * time.Second)
 			})
 		})
 	}
@@ -389,10 +403,10 @@ func TestTooManyWitnessCallsGetALogWithoutAURLReported(t *testing.T) {
 	}
 }
 
-// Without signed times, this looks like a log that stood still and then signed a burst of tags.
+// Without signed times or dates in its headers, this looks like a log that stood still and then signed a burst of tags.
 func TestACacheThatStaysStaleGetsNoLogReported(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		w := replayedAfterStalePolls(t, simlog.Tiles, 5)
+		w := replayedAfterStalePolls(t, simlog.Tiles, 5, nil)
 		time.Sleep(30 * time.Second)
 		var symptom error
 		if w.logStatus(w.auditors[0]).OverBudget {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/shared/entry"
 	"keelstone.example/treepollen/internal/shared/feed"
@@ -47,6 +48,7 @@ type Ledger struct {
 	// judged is set if records have verdicts.
 	judged        bool
 	evidenceTurns chan struct{}
+	doubtsAge     clock.Signal
 	// placing keeps two pieces of evidence from being given one key.
 	placing sync.Mutex
 
@@ -63,11 +65,13 @@ type page struct {
 	bridges []waitingBridge
 	forks   forks
 	report  feed.Key
+	// reported is when the latest report was made, if that is known whatever the date.
+	reported time.Time
 }
 
 // New opens the ledger in env's store.
 func New(env host.Env, options Options) *Ledger {
-	l := &Ledger{env: env, judged: options.Judge != nil, evidenceTurns: make(chan struct{}, evidenceAtOnce), logs: map[head.LogID]*page{}}
+	l := &Ledger{env: env, judged: options.Judge != nil, evidenceTurns: make(chan struct{}, evidenceAtOnce), doubtsAge: clock.NewSignal(), logs: map[head.LogID]*page{}}
 	feeds := feed.Options{
 		Sink:    l.sinkFor(l.keep),
 		Version: env.Version,
@@ -86,6 +90,7 @@ func New(env host.Env, options Options) *Ledger {
 	}
 	if judge := options.Judge; judge != nil {
 		feeds.Sink, feeds.Auditor, feeds.Settles = l.sinkFor(judge.Take), true, nil
+		reportAges.Handle(env.Mux, l.serveReportAges)
 		feeds.LastHeads = judge.LastHeads
 		mirrors.Auditor, mirrors.Home = true, judge.IsHome
 		mirrors.CutOff = func() bool { return l.Feed.CutOff() }
@@ -116,6 +121,7 @@ func (l *Ledger) Run(ctx context.Context) {
 	defer running.Wait()
 	running.Go(func() { l.Feed.Run(ctx) })
 	running.Go(func() { l.Mirrors.Run(ctx) })
+	running.Go(func() { l.checkReportAges(ctx) })
 	// A new directory may bring back a log or a key that was missing.
 	for changed := l.env.Directory.Changed(); ; l.Load() {
 		select {

@@ -27,7 +27,15 @@ func NewReport(log head.LogID, at time.Time, heads []feed.Key) feed.Entry {
 func (l *Ledger) KeepReports(notices []feed.Entry) {
 	for _, e := range notices {
 		log := entry.LogOf(e.Key)
-		if e.Key[0] == entry.KindRate && CompareKeys(e.Key, l.reportKey(log)) > 0 {
+		if e.Key[0] != entry.KindRate {
+			continue
+		}
+		if age := ageByDate(e.Key); age < freshReport && l.CaughtUp() {
+			l.noteAge(log, age)
+		} else {
+			l.doubtsAge.Raise()
+		}
+		if CompareKeys(e.Key, l.reportKey(log)) > 0 {
 			l.Feed.Append([]feed.Addition{{Entry: e}})
 			l.loadReport(log)
 		}
@@ -54,8 +62,13 @@ func (l *Ledger) reportKey(log head.LogID) (key feed.Key) {
 }
 
 // ReportAge is how long ago a log was last reported for tagging. It is decades if never.
-func (l *Ledger) ReportAge(log head.LogID) time.Duration {
-	return clock.Now().Sub(time.Unix(entry.SizeOf(l.reportKey(log)), 0)).Abs()
+func (l *Ledger) ReportAge(log head.LogID) (age time.Duration) {
+	l.with(log, func(p *page) { age = min(ageByDate(p.report), time.Since(p.reported)) })
+	return age
+}
+
+func ageByDate(report feed.Key) time.Duration {
+	return clock.Now().Sub(time.Unix(entry.SizeOf(report), 0)).Abs()
 }
 
 // OverBudget reports whether a log stands reported for tagging.

@@ -115,7 +115,8 @@ func (p *poller) rest(ctx context.Context, turn, hurry <-chan time.Time, changed
 // poll moves the tip to the log's latest head.
 func (p *poller) poll(ctx context.Context, log *head.Log) {
 	began := time.Now()
-	polled, err := p.source(log).Latest(ctx, p.set.env.Directory.Get().Logs())
+	from := p.source(log)
+	polled, err := from.Latest(ctx, p.set.env.Directory.Get().Logs())
 	if p.heads.note(err != nil && !source.IsThrottled(err)); err != nil {
 		p.report(ctx, head.Head{}, err)
 		return
@@ -123,7 +124,7 @@ func (p *poller) poll(ctx context.Context, log *head.Log) {
 	p.mu.Lock()
 	// After a pause of this process, the head would date the sizes since then too late.
 	if time.Since(began) < slowPoll {
-		p.date(log, polled)
+		p.date(log, polled, from.Staleness())
 	}
 	p.renewTip(polled)
 	size, behind := p.branch.size(), p.branch.tip.IsZero() || polled.Size() > p.branch.size()
@@ -152,9 +153,12 @@ func (p *poller) poll(ctx context.Context, log *head.Log) {
 
 // date puts a polled head on the timeline. A stale answer does harm only if it is the first for
 // long: the log's past would seem to have been signed since. It needs the lock.
-func (p *poller) date(log *head.Log, polled head.Head) {
+func (p *poller) date(log *head.Log, polled head.Head, age time.Duration) {
 	isFirst := time.Since(p.answered) > staleAge+2*p.set.interval(log)
-	if signed, dated := polled.Timestamp(); dated && !isFirst && polled.Size() == p.untried.size && clock.Now().Sub(signed) > staleAge {
+	if signed, dated := polled.Timestamp(); dated {
+		age = clock.Now().Sub(signed)
+	}
+	if !isFirst && polled.Size() == p.untried.size && age > staleAge {
 		p.answered = time.Now() // The cache may still be stale.
 		return
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"strconv"
 	"time"
 
 	"keelstone.example/treepollen/head"
@@ -28,6 +29,7 @@ func (s *Source) Latest(ctx context.Context, logs *head.Logs) (latest head.Head,
 		r.conditions = last.conditions
 	}
 	err = s.server.get(Urgent(ctx), r, func(a answer) (err error) {
+		s.stale.Store(int64(staleness(a.header, r.conditions, a.unchanged)))
 		switch {
 		case a.unchanged:
 			latest = last.head
@@ -50,6 +52,22 @@ func (s *Source) Latest(ctx context.Context, logs *head.Logs) (latest head.Head,
 	}
 	s.signed.note(latest.Tree())
 	return latest, nil
+}
+
+// Staleness is how old the last answer of Latest may have been, by its unsigned headers.
+func (s *Source) Staleness() time.Duration { return time.Duration(s.stale.Load()) }
+
+func staleness(answer, conditions http.Header, unchanged bool) time.Duration {
+	seconds, _ := strconv.ParseUint(answer.Get("Age"), 10, 32) // Most answers have none.
+	age := max(time.Duration(seconds)*time.Second, time.Since(dateOf(answer)))
+	modified, known := parseDate(answer.Get("Last-Modified"))
+	if !known && unchanged {
+		modified, known = parseDate(conditions.Get("If-Modified-Since"))
+	}
+	if known {
+		age = max(age, time.Since(modified))
+	}
+	return age
 }
 
 func (s *Source) latestRoute(logs *head.Logs) (path string, open func([]byte) (head.Head, error)) {

@@ -58,6 +58,7 @@ type Source struct {
 	cache  tileCache
 	signed signedSizes
 	pruned prunedRange
+	stale  atomic.Int64
 	last   atomic.Pointer[poll]
 }
 
