@@ -1,9 +1,14 @@
-# D3: an auditor that joins leaves honest heads of a retired log unresolved (open)
+# D3: an auditor that joined left honest heads of a retired log unresolved
 
 **Found by** an independent test of the fixes to witnessing.
 
-**How it shows.** Of 40 honest heads that each had a fork of their size, one or two stayed `unresolved` at a new auditor. In one run an old auditor lost verdicts too. No verdict was wrong, and no fork lost.
+**How it showed.** Of 40 honest heads that each had a fork of their size, one or two stayed `unresolved` at a new auditor. In one run an old auditor lost verdicts too. No verdict was wrong, and no fork lost.
 
-**Cause,** by reading only: open heads are reviewed only for a log that is asked, so their proofs are never borrowed. The old auditor's loss is not explained. No fix was tried.
+**Cause.** A fork makes its rivals public, without the proofs that their homes keep. Open heads were reviewed only for a log that is asked, so those proofs were never borrowed.
+By reading, an old auditor lost a verdict in the same way, when a joiner published a head that it had only shown from a home's copy.
 
-**Test.** `TestAnAuditorThatJoinsHasTheVerdictsOnARetiredLog` (sim) is marked as a known bug. It showed in 7 of 8 runs.
+**Fix.** The open heads of a forked log are reviewed even if nobody asks it. The question then goes to the head's three homes.
+
+**Cost.** At most about 40 calls a second from each auditor for such a log, by calculation.
+
+**Test.** `TestAnAuditorThatJoinsHasTheVerdictsOnARetiredLog` (sim) failed in 7 of 8 runs. It now checks the old auditors too.

@@ -64,3 +64,19 @@ func (j *Judge) borrow(ctx context.Context, key feed.Key) error {
 	}
 	return errNotAsked
 }
+
+// askHomes takes the place of a question to a log that nobody asks. Its lead may be new, and lack the proof.
+func (j *Judge) askHomes(ctx context.Context, h head.Head) {
+	found := j.Recall(h)
+	for _, name := range home.Of(j.env.Directory.Get(), home.SpotOf(h.LogID(), h.Size()), home.Copies, j.Homes.Up) {
+		if !found && name != j.env.Self {
+			call, cancel := context.WithTimeout(ctx, callLimit)
+			got, _ := lend.Call(call, j.env.Net, name, entry.HeadKey(h)) // The next review asks again.
+			cancel()
+			found = j.graft(h.LogID(), got.Bridge)
+		}
+	}
+	if found {
+		j.decide([]head.Head{h})
+	}
+}

@@ -36,9 +36,11 @@ func (j *Judge) review(ctx context.Context) {
 	defer reviewing.Wait()
 	for clock.Sleep(ctx, reviewPause) {
 		for _, log := range j.env.Directory.Get().Logs().All() {
+			// A fork makes heads public whose proofs only their homes have, even of a log that nobody asks.
 			start := false
+			forks, _ := j.ForkCount(log.ID())
 			j.with(log.ID(), func(d *docket) {
-				start = d.unresolved > 0 && !d.reviewing && IsAsked(log)
+				start = d.unresolved > 0 && !d.reviewing && (IsAsked(log) || forks > 0)
 				d.reviewing = d.reviewing || start
 			})
 			if start {
@@ -105,6 +107,10 @@ func (j *Judge) ask(ctx context.Context, key feed.Key) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, askLimit)
 	defer cancel()
+	if !IsAsked(h.Log()) {
+		j.askHomes(ctx, h)
+		return errNotAsked
+	}
 	var err error
 	switch tip, begun := m.Tip(); {
 	case j.Recall(h):

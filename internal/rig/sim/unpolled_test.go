@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/head"
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/api"
@@ -217,9 +216,9 @@ func TestAnAuditorThatJoinsHasTheVerdictsOnARetiredLog(t *testing.T) {
 			w.Boot(name)
 		}
 		time.Sleep(time.Minute)
-		for _, name := range joiners {
+		for _, name := range w.auditors {
 			if count := open(name); count > 0 {
-				knownbug.Allow(t, "D3", fmt.Errorf("%s leaves %d honest heads open", name, count))
+				t.Errorf("%s leaves %d honest heads open", name, count)
 			}
 		}
 	})
