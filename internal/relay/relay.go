@@ -37,10 +37,11 @@ type Relay struct {
 	pollen  *pollen.Gatherer
 	tickets *tickets
 	// copies makes up for missing auditors. The door never reads it.
-	copies *home.Keeper
-	safe   *home.Safe
-	folder *fold.Folder
-	ready  atomic.Bool
+	copies  *home.Keeper
+	safe    *home.Safe
+	pledges *pledge.Keeper
+	folder  *fold.Folder
+	ready   atomic.Bool
 }
 
 // New makes a relay from what env's store holds.
@@ -57,7 +58,7 @@ func New(env host.Env) *Relay {
 	r.lodging.open(r.custody)
 	r.copies, r.folder = home.NewKeeper(env, nil), fold.New(env, directory.Relay, p.Ledger)
 	r.safe = home.NewSafe(env)
-	pledge.Keep(env)
+	r.pledges = pledge.Keep(env)
 	p.ShowAsMetrics(r.Status)
 	return r
 }
@@ -67,7 +68,7 @@ func (r *Relay) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	for _, run := range []func(context.Context){
-		r.public.Run, r.public.fillTable, r.public.HandOverLegacy, r.custody.Run, r.mix.Run, r.pollen.Run, r.copies.Run, r.safe.Run, r.folder.Run,
+		r.public.Run, r.public.fillTable, r.public.HandOverLegacy, r.custody.Run, r.mix.Run, r.pollen.Run, r.copies.Run, r.safe.Run, r.folder.Run, r.pledges.Run,
 	} {
 		running.Go(func() { run(ctx) })
 	}
@@ -101,8 +102,8 @@ func (r *Relay) Handler() http.Handler {
 	return mux
 }
 
-// restored also waits for the copies that make up for missing auditors. Hand-ins need not.
-func (r *Relay) restored() bool { return r.Ready() && r.copies.Restored() }
+// restored also waits for auditors' pledges, and the copies that make up for missing auditors. Hand-ins need not.
+func (r *Relay) restored() bool { return r.Ready() && r.copies.Restored() && r.pledges.Restored() }
 
 // Status describes the relay.
 func (r *Relay) Status() api.Status {

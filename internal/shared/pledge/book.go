@@ -8,6 +8,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/host"
@@ -37,6 +38,8 @@ type Book struct {
 	closed chan struct{}
 	// last has the marks of this life's last pledge.
 	last Pledge
+	// sent is that pledge in full.
+	sent atomic.Pointer[Pledge]
 
 	// search is the recall that is under way, or nil.
 	search   *search
@@ -53,10 +56,17 @@ type Book struct {
 func NewBook(env host.Env) *Book {
 	var life [8]byte
 	_, _ = rand.Read(life[:]) // It never fails.
-	return &Book{
+	b := &Book{
 		env: env, closed: make(chan struct{}), public: ed25519.PublicKey(env.Key[ed25519.SeedSize:]),
 		last: Pledge{Mark: Mark{Life: binary.BigEndian.Uint64(life[:])}}, search: &search{},
 	}
+	getLast.Handle(env.Mux, func(_ context.Context, from string, _ struct{}) (Pledge, error) {
+		if p := b.sent.Load(); p != nil && slices.Contains(p.Keepers, from) {
+			return *p, nil
+		}
+		return Pledge{}, nil
+	})
+	return b
 }
 
 // Close ends the calls that are still under way.
@@ -143,6 +153,7 @@ func (b *Book) Make(ctx context.Context, claims []Claim) error {
 	b.last.Mark.Number++
 	p := Pledge{Mark: b.last.Mark, Earlier: slices.Clone(b.last.Earlier), Serial: d.Serial(), DirectoryKey: d.Keeper(), Keepers: sets[0], Claims: claims}
 	p.Signature = ed25519.Sign(b.env.Key, p.message())
+	b.sent.Store(&p)
 	answers := callAll(ctx, b, all, Put, p)
 	b.env.Store.WriteSync(storing(b.public, p))
 	if err := awaitQuorums(ctx, b, sets, answers, func(lost uint64) bool { return lost == 0 }); err != nil {

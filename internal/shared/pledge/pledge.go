@@ -14,14 +14,10 @@ package pledge
 
 import (
 	"bytes"
-	"context"
 	"crypto/ed25519"
-	"errors"
 	"slices"
-	"sync"
 
 	"keelstone.example/treepollen/head"
-	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/directory"
@@ -37,6 +33,9 @@ const (
 	// GetMark gives just its mark.
 	GetMark peer.Method[struct{}, Mark] = "pledge.mark/1"
 )
+
+// getLast gives a keeper the last pledge that the auditor has sent out in this life, if any.
+const getLast peer.Method[struct{}, Pledge] = "pledge.last/1"
 
 // Pledge names the trees that all of an auditor's cosignatures are prefixes of.
 type Pledge struct {
@@ -114,45 +113,4 @@ func storing(auditor ed25519.PublicKey, p Pledge) *kv.Batch {
 	var b kv.Batch
 	b.Set(storeKey(auditor), peer.Encode(p))
 	return &b
-}
-
-var (
-	errNoAuditor    = errors.New("only auditors pledge")
-	errOldDirectory = errors.New("the auditor's directory is out of date")
-)
-
-// Keep makes the node a keeper for the auditors that choose it.
-func Keep(env host.Env) {
-	var mu sync.Mutex
-	Put.Handle(env.Mux, func(_ context.Context, from string, p Pledge) (uint64, error) {
-		auditor, _ := env.Directory.Get().Node(from)
-		if auditor.Role != directory.Auditor {
-			return 0, errNoAuditor
-		}
-		// A restored auditor must not win a quorum among keepers that it once left.
-		if p.Serial < env.Directory.Get().Serial() {
-			return 0, errOldDirectory
-		}
-		mu.Lock()
-		if held := load(env.Store, auditor.Key).Mark; !p.covers(held) {
-			mu.Unlock()
-			return held.Number, nil
-		}
-		env.Store.Write(storing(auditor.Key, p))
-		mu.Unlock()
-		env.Store.WriteSync(&kv.Batch{})
-		return 0, nil
-	})
-	pledgeOf := func(_ context.Context, from string, _ struct{}) (Pledge, error) {
-		auditor, _ := env.Directory.Get().Node(from)
-		if auditor.Role != directory.Auditor {
-			return Pledge{}, errNoAuditor
-		}
-		return load(env.Store, auditor.Key), nil
-	}
-	Get.Handle(env.Mux, pledgeOf)
-	GetMark.Handle(env.Mux, func(ctx context.Context, from string, _ struct{}) (Mark, error) {
-		p, err := pledgeOf(ctx, from, struct{}{})
-		return p.Mark, err
-	})
 }
