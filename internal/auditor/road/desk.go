@@ -142,7 +142,7 @@ func (d *desk) sign(ctx context.Context, batch []finding) {
 		f := receipt.Finding{Head: h.ID(), Bridge: d.judge.BridgeOf(h)}
 		if f.Bridge == nil {
 			f.Evidence = d.evidenceAgainst(h)
-			f.Held = f.Evidence == nil
+			f.Held = f.Evidence == nil || !d.isOffBranch(h)
 		}
 		findings[i], copies[i] = f, feed.Entry{Key: entry.HeadKey(h), Time: now, Body: entry.Encode(h, f.Bridge)}
 	}
@@ -179,6 +179,12 @@ func (d *desk) sign(ctx context.Context, batch []finding) {
 	for i, deposited := range d.deposits.Deposit(ctx, unproven) {
 		waiting[i](deposited)
 	}
+}
+
+// isOffBranch is false for both sides of a fork that the mirror reaches on neither.
+func (d *desk) isOffBranch(h head.Head) bool {
+	record, _ := d.judge.Feed.Get(entry.HeadKey(h))
+	return d.judge.Check(h.LogID(), h.Tree()) == ledger.Conflicting || ledger.VerdictOf(record) == ledger.Conflicting
 }
 
 // evidenceAgainst also serves a head for which a storm of forks has left no room.

@@ -1,0 +1,13 @@
+# G1: a ticket called the honest head of a forked log without a url conflicting
+
+**Found by** a lead of the tests of the clients, and shown on real processes.
+
+**How it showed.** An honest and a forked head of one size, which no witness call had linked to the branch. Every auditor listed both as `unresolved`, yet both tickets said `conflicting`.
+
+**Cause.** A receipt has any evidence that names its head, and the relay took evidence for a verdict. But evidence has two sides, and does not say which is public.
+
+**Fix.** The auditor marks such a receipt as held, and the ticket says `held`, with the evidence. The clients still verify it and report a conflict to the holders of both heads, since either may be the victim.
+
+**Cost.** Relays and auditors of the last release answer as before. Its Go client reads no evidence beside `held`, and reports this case as a fork of a log that it uses, not as its own conflict.
+
+**Tests.** `TestATicketCallsNeitherOfTwoUnresolvedRivalsConflicting` (internal/relay), `TestEvidenceBesideAHeldHeadIsAConflict` (client).
