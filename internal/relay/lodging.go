@@ -10,6 +10,7 @@ import (
 	"keelstone.example/treepollen/internal/machine/fair"
 	"keelstone.example/treepollen/internal/machine/visitor"
 	"keelstone.example/treepollen/internal/relay/listed"
+	"keelstone.example/treepollen/internal/shared/receipt"
 )
 
 const (
@@ -105,7 +106,7 @@ func (l *lodging) leave(s *stay) {
 	s.ended = true
 }
 
-func (l *lodging) noteReceipt(h head.Head) {
+func (l *lodging) noteReceipt(h head.Head, _ receipt.Receipt) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.newer[h.ID()] = l.reviews; len(l.newer) >= maxReceipts {

@@ -57,8 +57,8 @@ func New(env host.Env) *Relay {
 	r.custody = custody.New(env, custody.Hooks{Safe: r.lodging.isSafe, Adopt: r.adopt})
 	r.lodging.open(r.custody)
 	r.copies, r.folder = home.NewKeeper(env, nil), fold.New(env, directory.Relay, p.Ledger)
-	r.safe = home.NewSafe(env)
 	r.pledges = pledge.Keep(env)
+	r.safe = home.NewSafe(env, mix.Probe)
 	p.ShowAsMetrics(r.Status)
 	return r
 }

@@ -37,7 +37,7 @@ type Hooks struct {
 	// Upstream names the auditors in touch or, if there are none, relays that are nearer to one.
 	Upstream func() (auditors, relays []string)
 	// Receipted is told of each head of this relay that has a verified receipt.
-	Receipted func(head.Head)
+	Receipted func(head.Head, receipt.Receipt)
 }
 
 // Mix runs a Core on the directory's beat and the peer network, and carries other relays' heads.
@@ -48,6 +48,7 @@ type Mix struct {
 	follower   *round.Follower
 	roads      atomic.Pointer[Roads]
 	verifier   receipt.Verifier
+	freshness  receipt.Freshness
 	deal, pass *hop.Sender
 	carrier    *stage
 	exit       *exit
@@ -176,9 +177,12 @@ func (m *Mix) offer(ctx context.Context, flights []*Flight) {
 // settle ends one road of a flight. A bad receipt bans nobody: honest hops pass it on unread.
 func (m *Mix) settle(f *Flight, r receipt.Receipt, ok bool) {
 	if !ok || !m.verifier.Verify(m.env.Directory.Get(), f.Head, r) {
+		m.freshness.Missed(f.Head.ID())
+		m.core.Lost(f)
+	} else if !m.freshness.Admit(f.Head.ID(), r, clock.Now()) {
 		m.core.Lost(f)
 	} else if m.core.Receipted(f, r, time.Now()) {
-		m.hooks.Receipted(f.Head)
+		m.hooks.Receipted(f.Head, r)
 	}
 }
 

@@ -100,7 +100,7 @@ func (n *network) startRelay(i int) {
 		n.mixes[i] = New(env, Hooks{
 			Done:      func(head.Head) bool { return false },
 			Conflicts: func(head.LogID, head.Tree) bool { return false },
-			Receipted: func(head.Head) {},
+			Receipted: func(head.Head, receipt.Receipt) {},
 			Upstream: func() (auditors, relays []string) {
 				n.locked(func() {
 					if auditors = all; n.upstream != nil {

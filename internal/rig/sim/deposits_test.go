@@ -28,16 +28,18 @@ func darkWorld(t *testing.T, relays, auditors int) (w *world, log *simlog.Log, d
 }
 
 // safes counts the relays that would have h in the clear after a power cut.
-func (w *world) safes(h head.Head) (count int) {
+func (w *world) safes(h head.Head) int { return len(w.keepers(h)) }
+
+func (w *world) keepers(h head.Head) (names []string) {
 	for _, name := range w.relays {
 		w.Disk(name).CrashImage().Scan(kv.Key(kv.SpaceSafe), kv.End(kv.Key(kv.SpaceSafe)), func(_, value []byte) bool {
 			if string(value) == string(h.Bytes()) {
-				count++
+				names = append(names, name)
 			}
 			return true
 		})
 	}
-	return count
+	return names
 }
 
 func TestAHeldHeadOutlivesAllAuditorsAndTwoRelays(t *testing.T) {
@@ -133,4 +135,32 @@ func TestALogThatOverflowsTheSafesShutsOutNoOtherLog(t *testing.T) {
 		}
 		knownbug.Expect(t, "K15", symptom)
 	})
+}
+
+func TestTheDepositsOfADeadRelayAreCopiedAgain(t *testing.T) {
+	for _, skipped := range []bool{false, true} {
+		t.Run(fmt.Sprint("one was passed by: ", skipped), func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				w, log, dark := darkWorld(t, 6, 3)
+				w.startBusy()
+				time.Sleep(time.Minute)
+				dark.Store(true)
+				h := w.Open(oldFork(log, 1_000_001).Note)
+				w.follow(w.relays[0], h, 30*time.Second)
+				usual := w.keepers(h)
+				if skipped { // A rival has the same spot.
+					h = w.Open(signOld(log.Fork("another", 1_000_000), h.Size()).Note)
+					w.Net.Partition(func(from, to string) bool { return strings.HasPrefix(from, "auditor") && to == usual[0] })
+					w.follow(w.relays[0], h, 30*time.Second)
+					w.Net.Partition(nil)
+					usual = usual[1:]
+				}
+				for range 3 {
+					dead := append(without(w.keepers(h), usual...), w.keepers(h)...)[0] // A stand-in goes first.
+					w.SetDisk(dead, kv.NewMemory())
+					w.Within(2*time.Minute, "the head is at three relays again", func() bool { return w.safes(h) >= 3 })
+				}
+			})
+		})
+	}
 }

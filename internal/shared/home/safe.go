@@ -35,6 +35,7 @@ const (
 type Safe struct {
 	env    host.Env
 	submit *hop.Sender
+	probe  Probe
 
 	mu    sync.Mutex
 	used  int64
@@ -44,8 +45,8 @@ type Safe struct {
 func safeKey(key feed.Key) []byte { return kv.Key(kv.SpaceSafe, kv.Uint(spotOfKey(key)), key[:]) }
 
 // NewSafe takes deposits.
-func NewSafe(env host.Env) *Safe {
-	s := &Safe{env: env, submit: hop.NewSender(env, hop.Submit), byLog: map[head.LogID]int64{}}
+func NewSafe(env host.Env, probe Probe) *Safe {
+	s := &Safe{env: env, probe: probe, submit: hop.NewSender(env, hop.Submit), byLog: map[head.LogID]int64{}}
 	s.scan(kv.Key(kv.SpaceSafe), func(key feed.Key, raw []byte) bool {
 		s.charge(key, len(raw))
 		return true
@@ -117,13 +118,12 @@ func (s *Safe) drop(key feed.Key) {
 	s.charge(key, -len(old))
 }
 
-// Run refills the Safe after each start and each new directory, and reviews it, until ctx ends.
+// Run keeps the Safe filled, and reviews it, until ctx ends.
 func (s *Safe) Run(ctx context.Context) {
-	var filledUnder *directory.Directory
+	var filling sync.WaitGroup
+	defer filling.Wait()
+	filling.Go(func() { s.stayFilled(ctx) })
 	for clock.Sleep(ctx, safePause/2+rand.N(safePause/2)) {
-		if d := s.env.Directory.Get(); d != filledUnder && s.refill(ctx, d) {
-			filledUnder = d
-		}
 		for from := kv.Key(kv.SpaceSafe); from != nil && ctx.Err() == nil; {
 			from = s.review(ctx, from)
 		}
@@ -142,37 +142,6 @@ func askHomes[Request, Reply any](ctx context.Context, s *Safe, d *directory.Dir
 		}
 	}
 	return reply, "", false
-}
-
-// refill fetches the deposits that are this relay's to keep, and reports whether it got all.
-func (s *Safe) refill(ctx context.Context, d *directory.Directory) bool {
-	relays, auditors := len(d.Relays()), len(d.Auditors())
-	self, all := slices.IndexFunc(d.Relays(), func(n directory.Node) bool { return n.Name == s.env.Self }), true
-	for back := 0; back < safesFor(d) && self >= 0; back++ {
-		own := (self + relays - back) % relays
-		first, last := arcStart(own, relays), lastSpot(own, relays)
-		for arc := arcOf(first, auditors); arc <= arcOf(last, auditors); arc++ {
-			rest := span{From: kv.Uint(max(first, arcStart(arc, auditors)))}
-			if end := min(last, lastSpot(arc, auditors)) + 1; end != 0 {
-				rest.To = kv.Uint(end)
-			}
-			for rest.From != nil {
-				page, _, ok := askHomes(ctx, s, d, arc, unproven, rest)
-				_, _ = s.take(page.Heads) // One whose key is unlisted comes with a later directory.
-				if rest.From, all = page.Next, all && ok; len(page.Next) > 0 && !clock.Sleep(ctx, pagePause) {
-					return false
-				}
-			}
-		}
-	}
-	return all
-}
-
-func lastSpot(arc, arcs int) Spot {
-	if arc+1 == arcs {
-		return ^Spot(0)
-	}
-	return arcStart(arc+1, arcs) - 1
 }
 
 // review asks a home about one page of one arc, and returns where the next page starts, if any.

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/shared/directory"
 	"keelstone.example/treepollen/internal/shared/mirror"
@@ -46,7 +47,7 @@ type Receipt struct {
 	_         struct{} `cbor:",toarray"`
 	Auditor   string
 	Signature []byte
-	// Salt keeps the hashes in other receipts from confirming a guess at this head.
+	// Salt keeps the hashes in other receipts from confirming a guess at this head. It also has the date.
 	Salt     [16]byte
 	Index    int64
 	Path     mirror.Hashes
@@ -106,9 +107,11 @@ func Issue(auditor string, key ed25519.PrivateKey, findings []Finding) []Receipt
 		return nil
 	}
 	receipts, row := make([]Receipt, len(findings)), make([]head.Hash, 0, len(findings)+1)
+	now := clock.Now()
 	for i, f := range findings {
 		receipts[i] = Receipt{Auditor: auditor, Index: int64(i), Held: f.Held, Bridge: f.Bridge, Evidence: f.Evidence}
 		_, _ = rand.Read(receipts[i].Salt[:]) // It never fails.
+		receipts[i].date(now)
 		row = append(row, receipts[i].leaf(f.Head))
 	}
 	for level := 0; len(row) > 1; level++ {
