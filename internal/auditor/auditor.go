@@ -46,7 +46,7 @@ func New(env host.Env) *Auditor {
 	j := judge.New(env)
 	j.Homes.Restoring = home.Restoring{CopyHashes: mirror.NewRefiller(j.Mirrors).From, Founder: j.Feed.IsFounder, Upgraded: j.Feed.Upgraded()}
 	pledge.Keep(env)
-	custody.AnswerProbes(env)
+	custody.AnswerCustodians(env)
 	a := &Auditor{
 		Judge: j, env: env, started: clock.Now(), road: road.New(env, j), witness: witness.New(env, j),
 		folder: fold.New(env, directory.Auditor, j.Ledger), gatherer: round.NewGatherer(env),

@@ -90,6 +90,18 @@ func (c *Custody) Seal(ctx context.Context, heads []head.Head) error {
 // once their padding is allowed for.
 func (c *Custody) Room() int { return int(diskShare(c.owner.env) / 2 * 3 / 4) }
 
+// Admits reports whether a log may add a head. Its heads may stay for good, so it must leave room for
+// other logs, and for its own urgent heads.
+func (c *Custody) Admits(log head.LogID, urgent bool) bool {
+	limit, times := diskShare(c.owner.env)/2, int64(4)
+	if urgent {
+		times = 8
+	}
+	c.owner.mu.Lock()
+	defer c.owner.mu.Unlock()
+	return c.owner.byLog[log] <= times*(limit-c.owner.bytes)
+}
+
 // Epoch is how long a head that is safe may go on taking room. Under load it is less.
 func (c *Custody) Epoch() time.Duration { return paceOf(c.owner.env).epoch }
 

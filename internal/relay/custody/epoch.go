@@ -58,6 +58,7 @@ func (o *owner) epoch(ctx context.Context) {
 	if o.short = slices.Min(outcomes) != durable; !o.short {
 		o.placedUnder = d
 	}
+	o.noteEpoch(d)
 	for _, old := range plan.replaced {
 		if old.reclaimed = false; old.isReplaced(outcomes) {
 			o.retire(old.record, &batch)
@@ -124,7 +125,8 @@ func (o *owner) isWhole(d *directory.Directory, r *record) bool {
 			copies++
 		}
 	}
-	return !r.ackedAt.IsZero() && copies >= d.Sizing().Copies && r.threshold == Threshold(d)
+	return !r.ackedAt.IsZero() && copies >= d.Sizing().Copies && r.threshold == Threshold(d) &&
+		(r.sealedUnder == d || len(trustees(d)) == 0) // The trustees may be others now.
 }
 
 // epochPlan says which parcels an epoch seals, and which it then gives up.
@@ -190,7 +192,8 @@ func (o *owner) sort(r *record, logs *head.Logs) {
 		sorted := r.under(logs)
 		o.mu.Lock()
 		defer o.mu.Unlock()
-		r.cargo, r.sortedUnder = sorted, logs
+		o.reload(r, sorted)
+		r.sortedUnder = logs
 	}
 }
 

@@ -27,6 +27,7 @@ type link struct {
 	lacked     []Name    // What that report had and this relay did not.
 	recovering bool      // A goroutine fetches those.
 	downSince  time.Time // Zero while it answers.
+	answeredAt time.Time // When it last renewed the lease, or asked for that.
 	hurriedAt  time.Time // When it last brought an epoch forward.
 	openStores int
 	openBytes  int
@@ -113,7 +114,9 @@ func (o *owner) serveRemind(_ context.Context, from string, request RemindReques
 	if o.startLink == nil {
 		return Empty{}, errNotRunning
 	}
-	o.linkTo(from).renew.Raise()
+	l := o.linkTo(from)
+	l.answeredAt = time.Now()
+	l.renew.Raise()
 	return Empty{}, nil
 }
 
@@ -175,6 +178,7 @@ func (o *owner) renewLease(ctx context.Context, l *link) error {
 		return err
 	}
 	o.markUp(l)
+	l.answeredAt = time.Now()
 	held := reply.Held[:min(len(reply.Held), maxParcels)]
 	l.holds = slices.Concat(held, l.holds[known:])
 	o.strikeMissing(l, held, began)

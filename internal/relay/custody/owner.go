@@ -45,14 +45,16 @@ type owner struct {
 	startLink func(*link) // Nil unless running.
 	links     map[string]*link
 	records   map[Name]*record
-	retired   recent // Own parcels that custodians may be told to free.
-	secured   recent // Inherited parcels that their custodians may let go.
-	bytes     int64  // The size of all records.
-	fresh     tally  // What was sealed since the last epoch began.
-	short     bool   // The last epoch could not make its copies.
+	retired   recent               // Own parcels that custodians may be told to free.
+	secured   recent               // Inherited parcels that their custodians may let go.
+	bytes     int64                // The size of all records.
+	byLog     map[head.LogID]int64 // The size of their heads.
+	fresh     tally                // What was sealed since the last epoch began.
+	short     bool                 // The last epoch could not make its copies.
 
-	began, syncedAt time.Time
-	caughtUp        bool
+	began, syncedAt, epochAt time.Time
+	choked                   time.Duration
+	caughtUp                 bool
 	// placedUnder is the directory of the last epoch that made its copies.
 	placedUnder *directory.Directory
 
@@ -74,6 +76,8 @@ type record struct {
 	size      int
 	threshold int
 	cargo
+	// sealedUnder is nil if this process did not seal it.
+	sealedUnder *directory.Directory
 	// sortedUnder is the logs by which an epoch last told the dormant heads from the others.
 	sortedUnder *head.Logs
 	// since is when the oldest of the heads became pending here.
@@ -101,9 +105,11 @@ func newOwner(env host.Env, shelf *shelf, hooks Hooks) *owner {
 	o := &owner{
 		env: env, shelf: shelf, hooks: hooks, groups: grouper{wake: clock.NewSignal()}, ready: make(chan struct{}),
 		epochDue: clock.NewSignal(), fetching: make(chan struct{}, 1), began: time.Now(), links: map[string]*link{}, records: map[Name]*record{},
+		byLog: map[head.LogID]int64{},
 	}
 	o.placedUnder, o.detours = env.Directory.Get(), peer.NewShares(detoursPerSecond, detoursPerSecond)
 	Remind.Handle(env.Mux, o.serveRemind)
+	Working.Handle(env.Mux, o.serveWorking)
 	Detour.Handle(env.Mux, o.serveDetour)
 	return o
 }
@@ -258,7 +264,8 @@ func (o *owner) adopt(p parcel, contents []byte, inherited bool) bool {
 		o.untrack(r)
 		return false
 	}
-	r.cargo, r.busy = opened, false
+	o.reload(r, opened)
+	r.busy = false
 	o.epochDue.Raise()
 	return true
 }
@@ -281,6 +288,7 @@ func (o *owner) track(r *record) bool {
 	}
 	o.records[r.name] = r
 	o.bytes += int64(r.size)
+	o.count(r.heads, 1)
 	return true
 }
 
@@ -288,6 +296,21 @@ func (o *owner) track(r *record) bool {
 func (o *owner) untrack(r *record) {
 	delete(o.records, r.name)
 	o.bytes -= int64(r.size)
+	o.count(r.heads, -1)
+}
+
+// reload gives a record another cargo. It needs o.mu.
+func (o *owner) reload(r *record, c cargo) {
+	o.count(r.heads, -1)
+	r.cargo = c
+	o.count(r.heads, 1)
+}
+
+// count needs o.mu.
+func (o *owner) count(heads []head.Head, sign int64) {
+	for _, h := range heads {
+		o.byLog[h.LogID()] += sign * int64(len(h.Bytes()))
+	}
 }
 
 // knows needs o.mu.

@@ -70,13 +70,16 @@ func (o *owner) place(ctx context.Context, l *load, reseal bool) outcome {
 		answers: make(chan answer, maxWalk*slots), tried: make(map[string]bool, slots),
 	}
 	p.parcel, p.shares = sealParcel(o.env.Key, Threshold(d), slots, l.encode(d.Serial()), escrow...)
+	if len(escrow) > 0 { // Trustees get no copy.
+		p.shares = p.shares[:len(p.ring)]
+	}
 	p.record = &record{
 		name: p.parcel.name, size: len(p.parcel.raw), threshold: p.parcel.threshold, cargo: l.cargo, since: cmp.Or(l.since, p.began),
-		resealed: reseal, busy: true,
+		resealed: reseal, busy: true, sealedUnder: d,
 	}
 	o.track(p.record)
 
-	for slot := range slots {
+	for slot := range p.shares {
 		p.offer(ctx, slot)
 	}
 	written := make(chan struct{})

@@ -7,8 +7,29 @@ import (
 	"keelstone.example/treepollen/internal/shared/directory"
 )
 
-// stalledLeases is for how many leases the calls of a stalled owner still renew its lease.
-const stalledLeases = 5
+const (
+	// stalledLeases is for how many leases the calls of a stalled owner still renew its lease.
+	stalledLeases = 5
+	// chokeLimit outlasts a spell of overload, in which heirs would only add work, and leaves them
+	// time within the ten minutes. chokeSlack keeps one lucky epoch from renewing the lease.
+	chokeLimit, chokeSlack = 3 * time.Minute, 30 * time.Second
+)
+
+// noteEpoch adds up the time in which enough custodians answer, and yet get no copies, as on a
+// slow uplink. Time without that is set against it. It needs o.mu.
+func (o *owner) noteEpoch(d *directory.Directory) {
+	answering := 0
+	for _, l := range o.links {
+		if time.Since(l.answeredAt) < chokeLimit/2 {
+			answering++
+		}
+	}
+	took := min(time.Since(o.epochAt), chokeSlack)
+	if !o.short || answering < d.Sizing().Copies {
+		took = -took
+	}
+	o.choked, o.epochAt = min(max(o.choked+took, 0), chokeLimit+chokeSlack), time.Now()
+}
 
 func (o *owner) noteSync() {
 	o.mu.Lock()
@@ -17,11 +38,11 @@ func (o *owner) noteSync() {
 }
 
 // isStalled reports whether this relay has yet to show that it does its work for the parcels at a
-// custodian: it may be crashing at every start, its disk may hang, or it cannot get them back.
+// custodian: it may be crashing at every start, its disk may hang, or it cannot send them or get them back.
 // Only that custodian is told, so a liar that reports made-up names ends no other lease. It needs o.mu.
 func (o *owner) isStalled(l *link) bool {
 	lease := paceOf(o.env).lease
-	return time.Since(o.began) < lease || time.Since(o.syncedAt) > lease || len(o.stillLacked(l)) > 0
+	return time.Since(o.began) < lease || time.Since(o.syncedAt) > lease || o.choked >= chokeLimit || len(o.stillLacked(l)) > 0
 }
 
 // Problem says why it is not yet safe to take another relay away. It is empty if it is.

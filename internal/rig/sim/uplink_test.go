@@ -1,0 +1,64 @@
+package sim_test
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/rig/simlog"
+)
+
+// uplink is shared by all the requests of one relay, a packet at a time. It is fast while perSecond is zero.
+type uplink struct {
+	peer.Network
+	perSecond *atomic.Int64
+	mu        sync.Mutex
+	free      time.Time
+}
+
+func (u *uplink) Call(ctx context.Context, to, method string, request []byte) ([]byte, error) {
+	for packet := range slices.Chunk(request, 1400) {
+		rate := u.perSecond.Load()
+		if rate == 0 {
+			break
+		}
+		u.mu.Lock()
+		wait := max(time.Until(u.free), 0) + time.Duration(len(packet))*time.Second/time.Duration(rate)
+		u.free = time.Now().Add(wait)
+		u.mu.Unlock()
+		if !clock.Sleep(ctx, wait) {
+			return nil, ctx.Err()
+		}
+	}
+	return u.Network.Call(ctx, to, method, request)
+}
+
+func TestASlowUplinkKeepsNoForkFromTheAuditors(t *testing.T) {
+	needLong(t)
+	simulate(t, func(t *testing.T) {
+		w, log := oldWorld(t, 8, 3, simlog.Tiles)
+		var perSecond atomic.Int64
+		w.Prepare = func(env *host.Env) {
+			if env.Self == w.relays[0] {
+				env.Net = &uplink{Network: env.Net, perSecond: &perSecond}
+			}
+		}
+		w.BootAll()
+		time.Sleep(15 * time.Second)
+		for part := range slices.Chunk(w.oldHeads(log, 2_000_001, 1, 8000), 250) {
+			w.HandInAll(w.relays[0], w.NewClient(), part...)
+		}
+		fork := oldFork(log, 1_000_001)
+		w.mustGive(w.relays[0], fork)
+		time.Sleep(10 * time.Second)
+		perSecond.Store(5000)
+		w.Traffic(w.relays, 15)
+		t.Log(w.exposed(10*time.Minute, fork))
+	})
+}
