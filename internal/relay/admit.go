@@ -151,7 +151,7 @@ func (r *Relay) entryOf(h head.Head, c *climber, t *ticket) mix.Entry {
 	s, index := &stay{head: h, urgent: c.urgent}, c.index
 	c.stay = s
 	e := mix.Entry{Head: h, Urgent: c.urgent, Result: func(got receipt.Receipt) {
-		r.lodging.leave(s)
+		r.lodging.leaveWith(s, got)
 		if t != nil {
 			r.tickets.note(t, index, findingOf(h, got, r.Logs()))
 		}
@@ -167,7 +167,7 @@ func (r *Relay) entryOf(h head.Head, c *climber, t *ticket) mix.Entry {
 func (r *Relay) adopt(heads []head.Head) {
 	var unsafe []head.Head
 	for _, h := range heads {
-		if !r.lodging.isSafe(h) {
+		if !r.lodging.isSafe(h) && !r.lodging.parking.rests(h) {
 			unsafe = append(unsafe, h)
 		}
 	}

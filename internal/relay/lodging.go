@@ -31,6 +31,7 @@ type place = fair.Place[visitor.ID]
 type sealer interface {
 	Seal(context.Context, []head.Head) error
 	Room() int
+	Admits(log head.LogID, urgent bool) bool
 	Epoch() time.Duration
 }
 
@@ -38,6 +39,7 @@ type sealer interface {
 type lodging struct {
 	custody sealer
 	public  knowledge
+	parking *parking
 
 	mu            sync.Mutex
 	room, sealing *fair.Bound[visitor.ID]
@@ -63,7 +65,10 @@ type stay struct {
 }
 
 func newLodging(public knowledge) *lodging {
-	return &lodging{public: public, sealing: fair.NewBound[visitor.ID](sealingBytes), newer: map[head.ID]uint32{}, newerSince: time.Now()}
+	return &lodging{
+		public: public, parking: newParking(), sealing: fair.NewBound[visitor.ID](sealingBytes),
+		newer: map[head.ID]uint32{}, newerSince: time.Now(),
+	}
 }
 
 // open gives the lodging its custody, which needs the lodging to be made.
@@ -75,6 +80,10 @@ func (l *lodging) open(custody sealer) {
 func (l *lodging) seal(ctx context.Context, client visitor.ID, stays []*stay) {
 	extra, now := handInBytes/len(stays), time.Now()
 	var heads []head.Head
+	room := l.custody.Room()
+	stays = slices.DeleteFunc(stays, func(s *stay) bool {
+		return !l.parking.admits(s.head.LogID(), s.urgent, room) || !l.custody.Admits(s.head.LogID(), s.urgent)
+	})
 	l.mu.Lock()
 	stays = slices.DeleteFunc(stays, func(s *stay) bool {
 		s.at, s.since, s.began, s.looked = place{Urgent: s.urgent, Sender: client}, l.reviews, now, now
@@ -106,7 +115,21 @@ func (l *lodging) leave(s *stay) {
 	s.ended = true
 }
 
-func (l *lodging) noteReceipt(h head.Head, _ receipt.Receipt) {
+// leaveWith ends a stay with its own receipt.
+func (l *lodging) leaveWith(s *stay, r receipt.Receipt) {
+	l.mu.Lock()
+	inCustody := s.charged > 0
+	s.ended = true
+	l.mu.Unlock()
+	if inCustody && r.Undeposited() {
+		l.parking.note(s.head, r, true)
+	}
+}
+
+func (l *lodging) noteReceipt(h head.Head, r receipt.Receipt) {
+	if l.parking.note(h, r, false); r.Undeposited() {
+		return
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.newer[h.ID()] = l.reviews; len(l.newer) >= maxReceipts {
@@ -143,6 +166,7 @@ func (l *lodging) review(logs *head.Logs) {
 	if l.reviews++; now.Sub(l.newerSince) >= receiptEpochs*epoch {
 		l.forgetOlder()
 	}
+	sweep := l.reviews%receiptEpochs == 0
 	l.stays = slices.DeleteFunc(l.stays, func(s *stay) bool {
 		if s.ended {
 			l.room.Give(s.at, s.charged)
@@ -152,6 +176,9 @@ func (l *lodging) review(logs *head.Logs) {
 		return s.ended
 	})
 	l.mu.Unlock()
+	if sweep {
+		l.parking.forgetUnseen(now.Add(-receiptEpochs * epoch))
+	}
 	for _, s := range overdue {
 		// A receipt from before the stay began is another client's business.
 		if l.isSafeSince(s.head, s.since) || !listed.In(logs, s.head) || now.Sub(s.began) > maxStay {

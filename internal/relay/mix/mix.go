@@ -176,12 +176,13 @@ func (m *Mix) offer(ctx context.Context, flights []*Flight) {
 
 // settle ends one road of a flight. A bad receipt bans nobody: honest hops pass it on unread.
 func (m *Mix) settle(f *Flight, r receipt.Receipt, ok bool) {
-	if !ok || !m.verifier.Verify(m.env.Directory.Get(), f.Head, r) {
+	switch {
+	case !ok || !m.verifier.Verify(m.env.Directory.Get(), f.Head, r):
 		m.freshness.Missed(f.Head.ID())
 		m.core.Lost(f)
-	} else if !m.freshness.Admit(f.Head.ID(), r, clock.Now()) {
+	case !m.freshness.Admit(f.Head.ID(), r, clock.Now()):
 		m.core.Lost(f)
-	} else if m.core.Receipted(f, r, time.Now()) {
+	case m.core.Receipted(f, r, time.Now()):
 		m.hooks.Receipted(f.Head, r)
 	}
 }

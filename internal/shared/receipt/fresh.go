@@ -11,8 +11,8 @@ import (
 // A receipt speaks of the moment at which it was signed, and a relay on the road can keep it until
 // the copies are gone. So its salt begins with a mark and that time. A nonce would let every hop link a head's offers.
 const (
-	datedMark = 0xd7ed
-	timeAt    = 2
+	datedMark, undepositedMark = 0xd7ed, 0xd7ee
+	timeAt                     = 2
 
 	// shelfLife outlasts an honest receipt's wait at its home, at the entry and on the way back.
 	shelfLife = 30 * time.Second
@@ -23,17 +23,22 @@ const (
 	maxDoubts, doubtTime = 4096, 2 * time.Minute
 )
 
-func (r *Receipt) date(now time.Time) {
-	binary.BigEndian.PutUint16(r.Salt[:], datedMark)
+func (r *Receipt) date(now time.Time, undeposited bool) {
+	mark := uint16(datedMark)
+	if undeposited {
+		mark = undepositedMark
+	}
+	binary.BigEndian.PutUint16(r.Salt[:], mark)
 	binary.BigEndian.PutUint32(r.Salt[timeAt:], uint32(now.Unix()))
 }
 
-func (r Receipt) isDated() bool { return binary.BigEndian.Uint16(r.Salt[:]) == datedMark }
+// Undeposited is the Finding's. It is in the salt, which earlier releases pass on and verify.
+func (r Receipt) Undeposited() bool { return binary.BigEndian.Uint16(r.Salt[:]) == undepositedMark }
 
 // age takes a receipt of an earlier release, which has no date, for as old as can be.
 func (r Receipt) age(now time.Time) time.Duration {
 	var signed int64
-	if r.isDated() {
+	if binary.BigEndian.Uint16(r.Salt[:]) == datedMark || r.Undeposited() {
 		signed = int64(binary.BigEndian.Uint32(r.Salt[timeAt:]))
 	}
 	return now.Sub(time.Unix(signed, 0))

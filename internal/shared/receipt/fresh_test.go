@@ -9,7 +9,7 @@ import (
 
 func signedAt(at time.Time) Receipt {
 	r := Receipt{Auditor: "auditor-0"}
-	r.date(at)
+	r.date(at, false)
 	return r
 }
 

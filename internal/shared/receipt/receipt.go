@@ -40,6 +40,9 @@ type Finding struct {
 	Bridge *mirror.Bridge
 	// Evidence sets a conflicting head against a public one, as JSON.
 	Evidence []byte
+	// Undeposited is set if the head has no proof, and the relays' safes had no room for it.
+	// Such a receipt ends the offer, but frees nothing.
+	Undeposited bool
 }
 
 // Receipt is a Finding with its signature. Only Verifier.Verify makes it worth anything.
@@ -111,7 +114,7 @@ func Issue(auditor string, key ed25519.PrivateKey, findings []Finding) []Receipt
 	for i, f := range findings {
 		receipts[i] = Receipt{Auditor: auditor, Index: int64(i), Held: f.Held, Bridge: f.Bridge, Evidence: f.Evidence}
 		_, _ = rand.Read(receipts[i].Salt[:]) // It never fails.
-		receipts[i].date(now)
+		receipts[i].date(now, f.Undeposited)
 		row = append(row, receipts[i].leaf(f.Head))
 	}
 	for level := 0; len(row) > 1; level++ {
