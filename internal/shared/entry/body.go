@@ -1,6 +1,7 @@
 package entry
 
 import (
+	"bytes"
 	"errors"
 
 	"github.com/fxamacker/cbor/v2"
@@ -33,10 +34,12 @@ func Decode(body []byte) (Body, error) { return peer.Decode[Body](body) }
 // ErrWrongKey marks an entry that no honest node would pass on.
 var ErrWrongKey = errors.New("an entry is not what its key says")
 
-// Misnamed is the error for an entry whose content gives another key. That is no forgery if it
-// has signatures that this node leaves out: a head's identity may follow one of those.
-func Misnamed(sent, verified []byte) error {
-	if len(sent) > len(verified) {
+// Misnamed is the error for an entry whose content gives the key own. That is no forgery if it has
+// signatures that this node leaves out: a head's identity may follow one of those. Its log and size cannot.
+func Misnamed(key, own feed.Key, sent, verified []byte) error {
+	signatures := func(text []byte) int { return bytes.Count(text, []byte("\u2014 ")) }
+	outsized := key == OutsizedEvidenceKey(LogOf(own)) || own == OutsizedEvidenceKey(LogOf(key))
+	if signatures(sent) > signatures(verified) && LogOf(key) == LogOf(own) && (SizeOf(key) == SizeOf(own) || outsized) {
 		return &head.Refusal{Reason: head.UnknownKey, Detail: "the entry is named by a key that this node does not know"}
 	}
 	return ErrWrongKey
@@ -53,7 +56,7 @@ func Open(logs *head.Logs, e feed.Entry) (head.Head, *mirror.Bridge, error) {
 		return head.Head{}, nil, err
 	}
 	if HeadKey(h) != As(KindHead, e.Key) {
-		return head.Head{}, nil, Misnamed(body.Checkpoint, h.Bytes())
+		return head.Head{}, nil, Misnamed(e.Key, HeadKey(h), body.Checkpoint, h.Bytes())
 	}
 	if b := body.Bridge; b != nil && (b.From != h.Tree() && b.To != h.Tree() || b.Check() != nil) {
 		return head.Head{}, nil, ErrWrongKey

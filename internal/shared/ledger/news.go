@@ -96,7 +96,7 @@ func (l *Ledger) verify(news *News, logs *head.Logs, e feed.Entry) error {
 		}
 		if keyOf(piece) != e.Key {
 			verified, _ := piece.MarshalJSON() // Only the zero Evidence fails.
-			return entry.Misnamed(e.Body, verified)
+			return entry.Misnamed(e.Key, keyOf(piece), e.Body, verified)
 		}
 		news.Evidence = append(news.Evidence, Piece{piece, e.Time})
 	case entry.KindRate, entry.KindWithheld, entry.KindCleared:
