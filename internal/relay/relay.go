@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/clock"
@@ -27,6 +28,9 @@ import (
 	"keelstone.example/treepollen/internal/shared/pledge"
 )
 
+// mendingTime is how long custody may take to mend itself before the operator is alerted.
+const mendingTime = 5 * time.Minute
+
 // Relay is one relay. It is the intake.Backend of its client routes.
 type Relay struct {
 	env     host.Env
@@ -42,6 +46,8 @@ type Relay struct {
 	pledges *pledge.Keeper
 	folder  *fold.Folder
 	ready   atomic.Bool
+	// mending is for how long custody has had a problem.
+	mending atomic.Int64
 }
 
 // New makes a relay from what env's store holds.
@@ -81,7 +87,11 @@ func (r *Relay) Run(ctx context.Context) {
 	}
 	r.ready.Store(true)
 	r.env.Log.Info("caught up; taking hand-ins")
-	for clock.Sleep(ctx, r.env.Directory.Get().Timing().Tick) {
+	for sound := time.Now(); clock.Sleep(ctx, r.env.Directory.Get().Timing().Tick); {
+		if r.custody.Problem() == "" {
+			sound = time.Now()
+		}
+		r.mending.Store(int64(time.Since(sound)))
 		r.lodging.review(r.Logs())
 		r.tickets.expire()
 	}
@@ -110,7 +120,9 @@ func (r *Relay) Status() api.Status {
 	status := r.public.Status(r.restored())
 	status.Quiet, status.ShortOfCopies = r.mix.Quiet(), r.custody.ShortOfCopies()
 	if problem := r.custody.Problem(); problem != "" && status.Problem == "" {
-		status.Ready, status.Problem = false, problem
+		if status.Ready = false; r.mending.Load() >= int64(mendingTime) {
+			status.Problem = problem
+		}
 	}
 	return status
 }

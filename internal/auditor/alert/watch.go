@@ -3,6 +3,7 @@ package alert
 import (
 	"context"
 	"encoding/json"
+	"strings"
 	"sync"
 	"time"
 
@@ -88,7 +89,11 @@ func (w *Watcher) lookAtNode(status api.Status) {
 		w.note(Quiet, api.LogStatus{}, calm, func(a *Alert) { a.Summary = warning.Title + " " + warning.Detail })
 	}
 	if status.Problem != "" {
-		w.note(Problem, api.LogStatus{}, calm, func(a *Alert) { a.Summary = "The node cannot do its job: " + status.Problem + "." })
+		// Each cause has its own episode. What follows a colon is names, which come and go.
+		cause, _, _ := strings.Cut(status.Problem, ":")
+		w.note(Problem, api.LogStatus{Origin: cause}, calm, func(a *Alert) {
+			a.Log, a.Summary = api.LogStatus{}, "The node cannot do its job: "+status.Problem+"."
+		})
 	}
 }
 
