@@ -12,6 +12,6 @@ or lacks parcels that this custodian has. After five leases of only such calls, 
 **What was tried.** One flag for all custodians would let a liar that reports made-up names end the lease everywhere, and so show the heads to the heirs. Each custodian hears only of its own parcels.
 The first version failed for a loop of clean stops, whose two minutes of leave outlasted the forfeit.
 
-**Cost.** One field in a renewal. Heirs see the heads of a relay that is stalled for over a minute, though it lives. A relay with an uplink too slow to reseal its parcels still counts as working.
+**Cost.** One field in a renewal. Heirs see the heads of a relay that is stalled for over a minute, though it lives. [U3](u3-slow-uplink.md) adds a relay that cannot send its parcels.
 
 **Tests.** `TestARelayThatLivesButDoesNoWorkLosesItsLease`, `TestARelayThatWorksAgainHasItsLeaseBack` and `TestMadeUpNamesCostAnOwnerNeitherItsLeaseNorItsReadiness` (custody).

@@ -16,7 +16,6 @@ Copies in the clear at the relay's own neighbours would name the relay. The few 
 **What is left.** A safe has a quarter of the disk budget, and one log at most half of that. Past it the home signs without the deposit, so the head is at every auditor and on no relay.
 Withholding the receipt would fill every relay's custody, and let one log stop them all. This is the overflow of K67.
 A head that was acknowledged as settled, of a log with no URL, and that only ever came as a witness call, leaves the relays after the window.
-Deposits of a relay that is dead but still listed are not copied again.
 
 **Cost.** Three peer methods and a space in the store. Each unproven head costs 3+f more signature checks and a share of their syncs, and its receipt a round trip, or 2 s behind a silent relay; unmeasured. With fewer than 3+f relays in reach it gets no receipt. Proven heads cost nothing more.
 

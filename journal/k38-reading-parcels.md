@@ -11,10 +11,17 @@ The owner signs that it is at work and knows each of those parcels, and says whi
 
 **What was tried.** A vote of the other custodians would let liars keep a dead owner's heads from its heirs. It would also keep the lease of a wiped owner that cannot reach its last copy. The signature has neither fault.
 
-**What is left.** Nobody can tell a relay that is cut off from all others from a dead one. Heirs that waited for proof of death would lose a dead relay's forks, so they read both, though no address, and release them only with a crowd.
-With three relays, the one that survives two crashes must be able to open the parcel, so it can do so at any time. Shares at auditors would avoid that, but make the first promise depend on auditors, which may all be down.
+**Three relays.** It seemed that the one relay which survives two crashes must be able to open the parcel. It need not do so alone: no head can leave without an auditor anyway.
+So up to five auditors have shares in escrow, as trustees. An acknowledgement needs none of them, and they store nothing, so one with an empty disk will do. A trustee sees only headers, and finds the owner gone by itself.
+The first version called a parcel unusable while a trustee was still counting, so a relay said ready too early and the next replacement lost a head.
 
-**Cost.** One peer method, used only after a lease of silence, at the same time as the last call to the owner.
+**What is left.** Heirs read the heads of a relay that is cut off from all others, though no address, and release them only with a crowd. No fix can exist. Take two runs in which a relay acknowledges a fork and then falls silent:
+in one it has crashed for good, and in the other it is cut off. All other nodes see the same in both. Promises 1 and 2 make them bring the fork out in the first, and promise 5 makes a relay read it before passing it on. So they read it in the second too.
 
-**Tests.** `TestACustodianThatAloneCannotReachAnOwnerKeepsItsShare`, `TestALiarCannotSpeakForADeadOwner`, `TestNoDetourKeepsTheLeaseOfAnOwnerThatLacksTheParcels` and `TestFromFourRelaysOnItTakesTwoToOpenAParcel` (custody).
-`TestNoOtherRelayReadsTheHeadsOfOneThatIsOnlyCutOff` and `TestNoneOfThreeRelaysOpensAnothersParcel` show what is left.
+A network of three bears no liar: one that claims a false crowd closes a round. A relay that colludes with a trustee opens parcels.
+
+**Cost.** One peer method for the detour, and two for trustees, used only when an owner is silent. With three relays a parcel is 48 bytes longer for each trustee, and 64 more; the time is unmeasured.
+After two of three relays are lost, their heads wait for an upgraded trustee or a second relay, and are lost if the keys of all those are.
+
+**Tests.** `TestACustodianThatAloneCannotReachAnOwnerKeepsItsShare`, `TestALiarCannotSpeakForADeadOwner`, `TestNoDetourKeepsTheLeaseOfAnOwnerThatLacksTheParcels`, `TestFromFourRelaysOnItTakesTwoToOpenAParcel`,
+`TestNoneOfThreeRelaysOpensAnothersParcel`, `TestTheLastOfThreeRelaysInheritsOnceAnyAuditorIsUp` and `TestATrusteeGivesNoShareOfAnOwnerThatLives` (custody). `TestNoOtherRelayReadsTheHeadsOfOneThatIsOnlyCutOff` shows what is left.

@@ -6,6 +6,7 @@
 
 **What was tried.** [Rounds](mix-rounds.md) raised the price of the first: while a large network has rounds, a filled crowd flushes nothing, and a round hides the relay. It cannot be ended. A relay sees only requests, and 49 from one party
 can be the same, byte for byte, as 49 from strangers. Telling them apart takes accounts, which would be a tracking feed themselves.
+Any rule that releases for the strangers, as promise 2 requires, therefore releases for the party. A build that asked for 50 networks in place of ten failed the marked test just the same: it only raises the rent.
 
 The [blind hop](mix-blind-hop.md) was built in the study, and takes the share of tags placed from 20.6% to 15.8%. But its carrier passes on heads that it cannot verify, which breaks the fifth promise.
 

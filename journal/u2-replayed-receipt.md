@@ -1,0 +1,20 @@
+# U2: a replayed receipt freed a head
+
+**Found by** reading the design beside the code, and shown in the mix's simulation.
+
+**How it showed.** A lying relay kept receipts, and gave them back when the same heads were offered again. The heads left custody, and reached no auditor. If their earlier copies were gone by then, they were lost.
+
+**Cause.** A receipt named its head, but no offer and no time.
+
+**Fix.** The signed salt now begins with the time, and a relay treats a receipt that is over 30 s old as a lost road. Clocks may be wrong, so it learns how far each auditor's lags.
+Any receipt can lower that figure. Only five roads of one head in a row, all with old receipts, can raise it.
+
+**What was tried.** A nonce needs a new form of every hop's message, lets hops link a head's offers, and ends the sharing of one receipt among relays.
+Asking the auditor for the time would show it which relay has the head. Accepting an old receipt after some offers fails in an outage, when only liars answer. So a road without a receipt begins the count anew.
+
+**What is left.** A replay within 30 s, which is no worse than losing the copies 30 s later. A relay whose clock is behind takes older ones, until it has had one new receipt from that auditor.
+
+**Cost.** The salt has 80 random bits in place of 128. The format is the same, and 83d7ee1 verifies and passes on such receipts. Its own have no date, and count as a wrong clock: replays of them pass until the auditor is upgraded.
+After a clock step, an auditor's heads are offered again until one has had five roads, which takes three offers.
+
+**Tests.** `TestAReplayedReceiptEndsNoOffer` (mix); `TestWrongClocksCostOneHeadAFewRoads` and `TestReplaysAmongLostRoadsNeverPass` (receipt).
