@@ -21,7 +21,8 @@ in one it has crashed for good, and in the other it is cut off. All other nodes 
 A network of three bears no liar: one that claims a false crowd closes a round. A relay that colludes with a trustee opens parcels.
 
 **Cost.** One peer method for the detour, and two for trustees, used only when an owner is silent. With three relays a parcel is 48 bytes longer for each trustee, and 64 more; the time is unmeasured.
-After two of three relays are lost, their heads wait for an upgraded trustee or a second relay, and are lost if the keys of all those are.
+After two of three relays are lost, their heads wait for a trustee or a second relay, and are lost if the keys of all those are.
+With real 83d7ee1 nodes, two old custodians opened a new parcel. A lone old one did so only once it and an auditor were upgraded.
 
 **Tests.** `TestACustodianThatAloneCannotReachAnOwnerKeepsItsShare`, `TestALiarCannotSpeakForADeadOwner`, `TestNoDetourKeepsTheLeaseOfAnOwnerThatLacksTheParcels`, `TestFromFourRelaysOnItTakesTwoToOpenAParcel`,
 `TestNoneOfThreeRelaysOpensAnothersParcel`, `TestTheLastOfThreeRelaysInheritsOnceAnyAuditorIsUp` and `TestATrusteeGivesNoShareOfAnOwnerThatLives` (custody). `TestNoOtherRelayReadsTheHeadsOfOneThatIsOnlyCutOff` shows what is left.
