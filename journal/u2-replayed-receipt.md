@@ -11,10 +11,11 @@ Any receipt can lower that figure. Only five roads of one head in a row, all wit
 
 **What was tried.** A nonce needs a new form of every hop's message, lets hops link a head's offers, and ends the sharing of one receipt among relays.
 Asking the auditor for the time would show it which relay has the head. Accepting an old receipt after some offers fails in an outage, when only liars answer. So a road without a receipt begins the count anew.
+At first a head waited in line for each of its five roads. With a long line that took minutes, in which no receipt counted. Now a few heads take their next road at once.
 
-**What is left.** A replay within 30 s, which is no worse than losing the copies 30 s later. A relay whose clock is behind takes older ones, until it has had one new receipt from that auditor.
+**What is left.** A replay within 30 s, which is no worse than losing the copies 30 s later. Liars on five roads in a row, about one offer in 100,000 at 400 relays. A relay whose clock is behind takes older ones, until it has had one new receipt from that auditor.
 
 **Cost.** The salt has 80 random bits in place of 128. The format is the same, and 83d7ee1 verifies and passes on such receipts. Its own have no date, and count as a wrong clock: replays of them pass until the auditor is upgraded.
-After a clock step, an auditor's heads are offered again until one has had five roads, which takes three offers.
+After a clock step, an auditor's receipts count for nothing until one head has had its five roads, one after the other.
 
-**Tests.** `TestAReplayedReceiptEndsNoOffer` (mix); `TestWrongClocksCostOneHeadAFewRoads` and `TestReplaysAmongLostRoadsNeverPass` (receipt).
+**Tests.** `TestAReplayedReceiptEndsNoOffer` and `TestAnAuditorsWrongClockHoldsUpNoLongLine` (mix); `TestWrongClocksCostOneHeadAFewRoads` and `TestReplaysAmongLostRoadsNeverPass` (receipt).

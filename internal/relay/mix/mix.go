@@ -53,6 +53,9 @@ type Mix struct {
 	carrier    *stage
 	exit       *exit
 	calls      sync.WaitGroup
+	// doubted has the roads that are to be replaced at the next step.
+	doubting sync.Mutex
+	doubted  []road
 	// pacer belongs to the goroutine that steps the core.
 	pacer clock.Pacer
 }
@@ -153,37 +156,59 @@ func (m *Mix) offer(ctx context.Context, flights []*Flight) {
 	if roads.OneRow() {
 		sender = m.pass
 	}
-	for _, f := range flights {
+	take := func(f *Flight, avoid string) string {
+		way := road{f, roads.Carrier(avoid)}
 		if !m.isListed(f.Head) {
-			for range f.Roads {
-				m.core.Lost(f)
-			}
-			continue
+			m.settle(way, receipt.Receipt{}, false)
+			return avoid
 		}
-		item := hop.Item{
+		parts[way.carrier] = append(parts[way.carrier], hop.Item{
 			Head: f.Head, Urgent: f.Urgent,
-			Done:    func(r receipt.Receipt, ok bool) { m.settle(f, r, ok) },
+			Done:    func(r receipt.Receipt, ok bool) { m.settle(way, r, ok) },
 			Noticed: func(notice receipt.Receipt) { m.notice(f, notice) },
-		}
+		})
+		return way.carrier
+	}
+	m.doubting.Lock()
+	doubted := m.doubted
+	m.doubted = nil
+	m.doubting.Unlock()
+	for _, old := range doubted {
+		take(old.flight, old.carrier)
+	}
+	for _, f := range flights {
 		to := ""
 		for range f.Roads {
-			to = roads.Carrier(to)
-			parts[to] = append(parts[to], item)
+			to = take(f, to)
 		}
 	}
 	m.sendAll(ctx, sender, parts)
 }
 
+type road struct {
+	flight  *Flight
+	carrier string
+}
+
 // settle ends one road of a flight. A bad receipt bans nobody: honest hops pass it on unread.
-func (m *Mix) settle(f *Flight, r receipt.Receipt, ok bool) {
-	switch {
-	case !ok || !m.verifier.Verify(m.env.Directory.Get(), f.Head, r):
+func (m *Mix) settle(way road, r receipt.Receipt, ok bool) {
+	f := way.flight
+	if !ok || !m.verifier.Verify(m.env.Directory.Get(), f.Head, r) {
 		m.freshness.Missed(f.Head.ID())
 		m.core.Lost(f)
-	case !m.freshness.Admit(f.Head.ID(), r, clock.Now()):
+		return
+	}
+	switch m.freshness.Judge(f.Head.ID(), r, clock.Now()) {
+	case receipt.Fresh:
+		if m.core.Receipted(f, r, time.Now()) {
+			m.hooks.Receipted(f.Head, r)
+		}
+	case receipt.Stale:
 		m.core.Lost(f)
-	case m.core.Receipted(f, r, time.Now()):
-		m.hooks.Receipted(f.Head, r)
+	case receipt.Doubtful:
+		m.doubting.Lock()
+		defer m.doubting.Unlock()
+		m.doubted = append(m.doubted, way)
 	}
 }
 

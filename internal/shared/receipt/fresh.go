@@ -19,8 +19,8 @@ const (
 	// roadsOfDoubt is how many roads of one head, in a row, must bring old receipts before the
 	// clocks are taken to differ. Liars are on too few roads for that.
 	roadsOfDoubt = 5
-	// At most maxDoubts heads are followed, each for doubtTime at most.
-	maxDoubts, doubtTime = 4096, 2 * time.Minute
+	// maxDoubts bounds the heads that are followed at a time.
+	maxDoubts = 64
 )
 
 func (r *Receipt) date(now time.Time, undeposited bool) {
@@ -48,9 +48,8 @@ func (r Receipt) age(now time.Time) time.Duration {
 type Freshness struct {
 	mu sync.Mutex
 	// lags is how old each auditor's receipts look when they are new.
-	lags    map[string]time.Duration
-	doubts  map[head.ID]doubt
-	cleared time.Time
+	lags   map[string]time.Duration
+	doubts map[head.ID]doubt
 }
 
 // doubt is the old receipts that a head has had in a row, and the youngest of them.
@@ -60,39 +59,41 @@ type doubt struct {
 	age     time.Duration
 }
 
-// Admit takes the verified receipt that one road of a head has brought, and reports whether it is new.
-func (f *Freshness) Admit(id head.ID, r Receipt, now time.Time) bool {
+// Verdict is what a relay should make of a receipt.
+type Verdict int
+
+// The verdicts.
+const (
+	Fresh    Verdict = iota
+	Stale            // The road is lost.
+	Doubtful         // The head must take another road at once. In a long line, its turn would come too seldom.
+)
+
+// Judge takes the verified receipt that one road of a head has brought.
+func (f *Freshness) Judge(id head.ID, r Receipt, now time.Time) Verdict {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.lags == nil {
-		f.lags = map[string]time.Duration{}
+		f.lags, f.doubts = map[string]time.Duration{}, map[head.ID]doubt{}
 	}
 	age := r.age(now)
-	if age > f.lags[r.Auditor]+shelfLife {
-		if f.doubt(id, doubt{1, r.Auditor, age}, now); age > f.lags[r.Auditor]+shelfLife {
-			return false
+	isOld := func() bool { return age > f.lags[r.Auditor]+shelfLife }
+	d, followed := f.doubts[id]
+	if delete(f.doubts, id); isOld() && len(f.doubts) < maxDoubts {
+		if !followed || age < d.age {
+			d.auditor, d.age = r.Auditor, age
 		}
+		if d.roads++; d.roads < roadsOfDoubt {
+			f.doubts[id] = d
+			return Doubtful
+		}
+		f.lags[d.auditor] = d.age
+	}
+	if isOld() {
+		return Stale
 	}
 	f.lags[r.Auditor] = min(f.lags[r.Auditor], age)
-	delete(f.doubts, id)
-	return true
-}
-
-// doubt needs f.mu.
-func (f *Freshness) doubt(id head.ID, d doubt, now time.Time) {
-	if f.doubts == nil || now.Sub(f.cleared).Abs() > doubtTime {
-		f.doubts, f.cleared = map[head.ID]doubt{}, now
-	}
-	before, followed := f.doubts[id]
-	if followed && before.age < d.age {
-		d = before
-	}
-	if d.roads = before.roads + 1; d.roads == roadsOfDoubt {
-		f.lags[d.auditor] = d.age
-		delete(f.doubts, id)
-	} else if followed || len(f.doubts) < maxDoubts {
-		f.doubts[id] = d
-	}
+	return Fresh
 }
 
 // Missed says that a road of a head has brought no receipt. While no auditor answers, only liars do.
