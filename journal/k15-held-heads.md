@@ -13,10 +13,17 @@ After a start or a new directory it fetches its deposits from the homes.
 **What was tried.** Keeping the parcel in custody needs no new store. But the relay would have to offer the head again to learn its fate, and each offer may show its relay to a colluder. A dark log would also fill the busiest relay's custody in minutes.
 Copies in the clear at the relay's own neighbours would name the relay. The few relays that make up for missing auditors would get all of a dark log's heads.
 
-**What is left.** A safe has a quarter of the disk budget, and one log at most half of that. Past it the home signs without the deposit, so the head is at every auditor and on no relay.
-Withholding the receipt would fill every relay's custody, and let one log stop them all. This is the overflow of K67.
+**Full safes.** A safe has a quarter of the disk budget, and one log at most half of that. Past it the home at first signed without the deposit, so the head was on no relay.
+Now the receipt says so. It ends the offer and answers the ticket, but the relay parks the head: it stays in custody, and is offered again after four minutes, and then ever more seldom.
+A log whose parked heads have an eighth of the room left for them gets `retry`, and its heads are still mixed. Heads that conflict with the mirror have an account of their own.
+A restart forgets what is parked, so custody itself also stops any log at four fifths of the room that the others leave.
+
+Withholding the receipt would have filled the mix's pool, and let one log stop them all. Closing a log at its first such receipt would have let it find its tag's relay by probing.
+
+**What is left.** 83d7ee1 relays free such a head, and its auditors do not mark the receipt.
 A head that was acknowledged as settled, of a log with no URL, and that only ever came as a witness call, leaves the relays after the window.
 
 **Cost.** Three peer methods and a space in the store. Each unproven head costs 3+f more signature checks and a share of their syncs, and its receipt a round trip, or 2 s behind a silent relay; unmeasured. With fewer than 3+f relays in reach it gets no receipt. Proven heads cost nothing more.
+Each new offer of a parked head may show its relay to a colluder. If all auditors lose it, it can take an hour to return. An honest log that is dark for long enough gets `retry` too.
 
-**Tests.** `TestAHeldHeadOutlivesAllAuditorsAndTwoRelays` and `TestAHeadThatTooFewRelaysTakeGetsNoReceipt` (sim). `TestALogThatOverflowsTheSafesShutsOutNoOtherLog` shows what is left.
+**Tests.** `TestAHeldHeadOutlivesAllAuditorsAndTwoRelays` and `TestAHeadThatTooFewRelaysTakeGetsNoReceipt` (sim). `TestALogThatOverflowsTheSafesLosesNoHeadAndShutsOutNoOtherLog` (sim) has the full safes.

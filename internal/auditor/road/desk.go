@@ -158,26 +158,36 @@ func (d *desk) sign(ctx context.Context, batch []finding) {
 		}
 		return
 	}
+	give := func(i int, r receipt.Receipt) {
+		d.receipts.Inc()
+		batch[i].end(r, true)
+	}
 	var unproven []head.Head
-	var waiting []func(deposited bool)
-	for i, r := range receipt.Issue(d.env.Self, d.env.Key, findings) {
-		give := func(ok bool) {
-			if !ok {
-				batch[i].end(receipt.Receipt{}, false)
-				return
-			}
-			d.receipts.Inc()
-			batch[i].end(r, true)
-		}
+	var waiting []int
+	receipts := receipt.Issue(d.env.Self, d.env.Key, findings)
+	for i, r := range receipts {
 		if r.Bridge != nil {
-			give(true)
+			give(i, r)
 		} else {
-			unproven, waiting = append(unproven, heads[i]), append(waiting, give)
+			unproven, waiting = append(unproven, heads[i]), append(waiting, i)
 		}
 	}
 	// A receipt frees the head at its relay, so one that cannot be folded goes to other relays first.
-	for i, deposited := range d.deposits.Deposit(ctx, unproven) {
-		waiting[i](deposited)
+	var left []receipt.Finding
+	var leftAt []int
+	for k, outcome := range d.deposits.Deposit(ctx, unproven) {
+		switch i := waiting[k]; outcome {
+		case home.Deposited:
+			give(i, receipts[i])
+		case home.NoRoom:
+			findings[i].Undeposited = true
+			left, leftAt = append(left, findings[i]), append(leftAt, i)
+		case home.Unanswered:
+			batch[i].end(receipt.Receipt{}, false)
+		}
+	}
+	for k, r := range receipt.Issue(d.env.Self, d.env.Key, left) {
+		give(leftAt[k], r)
 	}
 }
 

@@ -10,7 +10,6 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/host"
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/relay/intake"
 	"keelstone.example/treepollen/internal/rig/sim"
@@ -113,27 +112,46 @@ func TestAHeadThatTooFewRelaysTakeGetsNoReceipt(t *testing.T) {
 }
 
 // A log that withholds its hashes and signs without end fills its room in the relays' safes.
-func TestALogThatOverflowsTheSafesShutsOutNoOtherLog(t *testing.T) {
+func TestALogThatOverflowsTheSafesLosesNoHeadAndShutsOutNoOtherLog(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		const budget = 4 << 20
 		flooder, other := simlog.New(simlog.Config{Origin: "example.com/log", Size: firstSize}), simlog.New(simlog.Config{Origin: "example.com/other", Size: firstSize})
 		w := newWorld(t, 3, 3, directory.Timing{}, sim.Log{Log: flooder}, sim.Log{Log: other})
 		w.Prepare = func(env *host.Env) { env.DiskBudget = budget }
 		w.startBusy()
-		var last head.Head
-		for i := range int64(15) {
-			last = w.Open(flooder.Fork(fmt.Sprint(i), firstSize).Sign(2*firstSize+i, strings.Repeat("x", 60_000)).Note)
-			w.follow(w.relays[0], last, 30*time.Second)
+		var acknowledged []simlog.Head
+		for i := range int64(24) {
+			h := flooder.Fork(fmt.Sprint(i), firstSize).Sign(2*firstSize+i, strings.Repeat("x", 60_000))
+			if w.give(w.relays[0], h) == api.Durable {
+				acknowledged = append(acknowledged, h)
+			}
+			if w.held(30*time.Second, h); i == 12 { // A restart forgets which heads are parked.
+				w.Boot(w.relays[0])
+			}
+			time.Sleep(2 * time.Second)
+		}
+		last := w.Open(acknowledged[len(acknowledged)-1].Note)
+		if w.safes(last) > 0 {
+			t.Fatal("the safes did not overflow")
 		}
 		held := w.Open(other.SignRoot(2*firstSize, simlog.Hash{1}, time.Now()).Note)
 		if w.follow(w.relays[0], held, 30*time.Second); w.safes(held) < 3 {
 			t.Errorf("another log's head is at %d relays", w.safes(held))
 		}
-		var symptom error
-		if got := w.safes(last); got < 3 {
-			symptom = fmt.Errorf("a head that overflowed has its receipt, and is at %d relays", got)
+		fork := flooder.Fork("victim", firstSize-7).Sign(firstSize)
+		w.mustGive(w.relays[0], fork)
+		w.exposed(time.Minute, fork)
+
+		time.Sleep(time.Minute)
+		for _, name := range append(w.relays[:2:2], w.auditors...) {
+			w.SetDisk(name, kv.NewMemory())
 		}
-		knownbug.Expect(t, "K15", symptom)
+		for _, name := range append(w.relays[:2:2], w.auditors...) {
+			w.Boot(name)
+		}
+		for _, h := range acknowledged {
+			w.held(5*time.Minute, h)
+		}
 	})
 }
 

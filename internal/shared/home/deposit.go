@@ -94,9 +94,18 @@ type walk struct {
 	kept, full int
 }
 
-// Deposit reports for each head whether enough relays have synced it. It also gives up, with true, on
-// a head whose log has filled its room at honest relays: left in custody, such heads would shut out all logs.
-func (p *Depositor) Deposit(ctx context.Context, heads []head.Head) (done []bool) {
+// Outcome is what came of a deposit.
+type Outcome int
+
+// The outcomes.
+const (
+	Unanswered Outcome = iota // Too few relays were within reach.
+	Deposited                 // Enough relays have synced the head.
+	NoRoom                    // Its log has filled its room at honest relays.
+)
+
+// Deposit puts heads in the Safes at their spots.
+func (p *Depositor) Deposit(ctx context.Context, heads []head.Head) []Outcome {
 	ctx, cancel := context.WithTimeout(ctx, storeLimit)
 	defer cancel()
 	d, walks := p.homes.env.Directory.Get(), make([]*walk, len(heads))
@@ -127,10 +136,15 @@ func (p *Depositor) Deposit(ctx context.Context, heads []head.Head) (done []bool
 		}
 		sending.Wait()
 	}
-	for _, w := range walks {
-		done = append(done, wanted(w) == 0)
+	outcomes := make([]Outcome, len(walks))
+	for i, w := range walks {
+		if w.kept >= safesFor(d) {
+			outcomes[i] = Deposited
+		} else if wanted(w) == 0 {
+			outcomes[i] = NoRoom
+		}
 	}
-	return done
+	return outcomes
 }
 
 // relaysAt lists the relays from a spot's own on, and those that have lately failed last.
