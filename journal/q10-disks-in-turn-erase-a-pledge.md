@@ -10,4 +10,4 @@
 
 **Cost.** One call at each start. An auditor that does not answer delays `/readyz` by 6 s, and is then passed over. Older auditors refuse the call, so wait a minute between disks until they are upgraded.
 
-**Test.** `TestAPledgeOutlivesNewDisksInTurn` (witness).
+**Tests.** `TestAPledgeOutlivesNewDisksInTurn`, `TestAnAuditorOnANewDiskHasTheOthersPledgesWhenItIsReady` (witness).

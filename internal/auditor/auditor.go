@@ -37,6 +37,7 @@ type Auditor struct {
 	started  time.Time
 	road     *road.Road
 	witness  *witness.Witness
+	pledges  *pledge.Keeper
 	folder   *fold.Folder
 	gatherer *round.Gatherer
 }
@@ -45,10 +46,9 @@ type Auditor struct {
 func New(env host.Env) *Auditor {
 	j := judge.New(env)
 	j.Homes.Restoring = home.Restoring{CopyHashes: mirror.NewRefiller(j.Mirrors).From, Founder: j.Feed.IsFounder, Upgraded: j.Feed.Upgraded()}
-	pledge.Keep(env)
 	custody.AnswerCustodians(env)
 	a := &Auditor{
-		Judge: j, env: env, started: clock.Now(), road: road.New(env, j), witness: witness.New(env, j),
+		Judge: j, env: env, started: clock.Now(), road: road.New(env, j), witness: witness.New(env, j), pledges: pledge.Keep(env),
 		folder: fold.New(env, directory.Auditor, j.Ledger), gatherer: round.NewGatherer(env),
 	}
 	j.ShowAsMetrics(a.Status)
@@ -59,14 +59,16 @@ func New(env host.Env) *Auditor {
 func (a *Auditor) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
-	for _, run := range []func(context.Context){a.Judge.Run, a.road.Run, a.witness.Run, a.folder.Run, a.gatherer.Run} {
+	for _, run := range []func(context.Context){a.Judge.Run, a.road.Run, a.witness.Run, a.pledges.Run, a.folder.Run, a.gatherer.Run} {
 		running.Go(func() { run(ctx) })
 	}
 }
 
 // Ready reports whether the auditor has all that others count on it for, so that the next one may
 // be replaced. Old heads and hashes take as long as they are many, so the lists do not wait for them.
-func (a *Auditor) Ready() bool { return a.Judge.CaughtUp() && a.Judge.Homes.Restored() }
+func (a *Auditor) Ready() bool {
+	return a.Judge.CaughtUp() && a.Judge.Homes.Restored() && a.pledges.Restored()
+}
 
 // Status describes the auditor.
 func (a *Auditor) Status() api.Status {

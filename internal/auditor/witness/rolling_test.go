@@ -9,6 +9,7 @@ import (
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/directory"
+	"keelstone.example/treepollen/internal/shared/pledge"
 )
 
 func TestAPledgeOutlivesNewDisksInTurn(t *testing.T) {
@@ -26,5 +27,21 @@ func TestAPledgeOutlivesNewDisksInTurn(t *testing.T) {
 			n.Within(time.Minute, name+" is ready", func() bool { return n.Request(name, http.MethodGet, "/readyz", nil).Code == http.StatusOK })
 		}
 		expectRefused(t, n, fork, 30*time.Second)
+	})
+}
+
+func TestAnAuditorOnANewDiskHasTheOthersPledgesWhenItIsReady(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const keeper = "auditor-1"
+		log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 120})
+		n := sim.New(t, 3, 2, sim.Log{Log: log})
+		n.BootAll()
+		expectCosigned(t, n, log.Branch, 120)
+		time.Sleep(5 * time.Second)
+		wipe(n, keeper)
+		n.Within(30*time.Second, "the keeper is ready", func() bool { return n.Status(keeper).Ready })
+		if p, err := pledge.Get.Call(t.Context(), n.Node(subject).Env.Net, keeper, struct{}{}); len(p.Claims) != 1 {
+			t.Errorf("it has %+v: %v", p, err)
+		}
 	})
 }
