@@ -56,12 +56,8 @@ func (r Relays) request(ctx context.Context, node, path string, body []byte) (st
 }
 
 // post makes one hand-in.
-func (r Relays) post(ctx context.Context, relay string, body []byte, wantPollen bool) (*api.Answer, error) {
-	path := api.PollinatePath
-	if wantPollen {
-		path += "?pollen=1"
-	}
-	status, data, err := r.request(ctx, relay, path, body)
+func (r Relays) post(ctx context.Context, relay string, body []byte, query string) (*api.Answer, error) {
+	status, data, err := r.request(ctx, relay, api.PollinatePath+query, body)
 	if err != nil {
 		return nil, err
 	}

@@ -42,6 +42,8 @@ type relay struct {
 	broken http.HandlerFunc // replaces the answer
 	got    []string
 
+	fullPollen []string
+
 	forked []string
 	ticket string
 	routes map[string]http.HandlerFunc // by path, beside hand-ins
@@ -82,6 +84,8 @@ func (r *relay) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 	}
 	if req.URL.RawQuery == "pollen=1" {
 		answer.Pollen, answer.Forked, answer.Ticket = r.pollen, r.forked, r.ticket
+	} else if req.URL.RawQuery == "pollen=1&cosigners=all" {
+		answer.Pollen, answer.Forked, answer.Ticket = append(r.fullPollen, r.pollen...), r.forked, r.ticket
 	}
 	switch {
 	case r.broken != nil:

@@ -54,6 +54,8 @@ type round struct {
 	// lastChance is set if the state cannot be saved. No later round may then make up
 	// for a relay that acknowledges a head and drops it, so unproven heads go to all.
 	lastChance bool
+	// allCosigners asks for an older pollen that has every auditor's line.
+	allCosigners bool
 }
 
 // Pollinate runs one round. It hands each head to one relay after another, until
@@ -106,8 +108,21 @@ func (c *Client) startRound() (*round, error) {
 			s.held[i].Rounds++
 			r.outcomes = append(r.outcomes, Outcome{Held: s.held[i], Cause: NotTaken})
 		}
+		// The usual pollen may lack the auditors that this client has chosen, but it is fresher.
+		r.allCosigners = c.config.Auditors != nil && s.rounds%2 == 0 && slices.ContainsFunc(s.held, func(h Held) bool { return h.Rounds > 1 })
 		return nil
 	})
+}
+
+// query is what follows the path of a hand-in. Submit has no round, and wants no pollen.
+func (r *round) query() string {
+	switch {
+	case r == nil:
+		return ""
+	case r.allCosigners:
+		return "?pollen=1&cosigners=all"
+	}
+	return "?pollen=1"
 }
 
 func (r *round) handIn(ctx context.Context) error {

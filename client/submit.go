@@ -113,7 +113,7 @@ func (w *walker) visit(ctx context.Context, url string, open []int) ([]int, erro
 			w.takeTurns(url, open)
 		}
 		body, n := w.pack(open)
-		answer, err := w.relays.post(ctx, url, body, w.round != nil)
+		answer, err := w.relays.post(ctx, url, body, w.round.query())
 		if err == nil {
 			err = checkAnswer(answer, n)
 		}

@@ -147,3 +147,14 @@ func TestEvidenceBesideAHeldHeadIsAConflict(t *testing.T) {
 		}
 	})
 }
+
+func TestAClientWithItsOwnAuditorsAsksForAllCosignatures(t *testing.T) {
+	r := honestRelay()
+	r.pollen, r.fullPollen = []string{cosigned(public, auditorA)}, r.pollen
+	c := open(t, config(network{"relay": r}.relays("relay"), ""), signer.Head(history.Tree(7)))
+	for _, want := range []client.Cause{client.NoQuorum, ""} {
+		if got := must.Get(c.Pollinate(t.Context()))[0]; got.Cause != want {
+			t.Errorf("got %+v, want %q", got, want)
+		}
+	}
+}

@@ -11,12 +11,18 @@
 
 **Not done.** Keeping a ticket for the next round would let one relay link a client's addresses. So `clients/never-proven`, whose crowds come only while no client runs, cannot pass as written;
 with crowds that come 50 s into each run it passes.
+With a crowd every five seconds, that script and `never-proven-new-relays` let all 256 heads go in the first round, and both still fail at b7e22d2.
 
-**Open.** With more auditors, a client that trusts only some, or wants more than the directory's quorum, may never let a head go. It loses nothing, and warns. The lines of 80 auditors
-for 14 logs are over 100 KB an answer, and auditors poll at different moments, so they need not cosign one head. That takes a new exchange with a proof to each auditor's head.
+**More than five auditors.** The lines of 80 auditors for 14 logs are over 100 KB, too many for every answer. So relays keep a second, **full** pollen: for each log, the settled head that most auditors have cosigned,
+with all their lines. A relay renews it once in five seconds for each auditor. A client with its own auditors asks for it in every other round, while a head is left over from an earlier one.
+Fetching the lines only on demand was rejected: auditors would see at which relay such a client has just been, and could link it to the head that then comes up.
+
+**Open.** Clients of earlier releases do not ask for it. There is none above 4,096 lines or 256 auditors. A log that signed twice a second had only six of eight auditors on any one head, so the other two served nobody;
+auditors cosign three heads in a poll.
 
 A log without a `url` has its witnessed heads proven. Of its other heads nobody is given a proof, so clients rightly keep them.
 
 **Cost.** A round can take eight minutes (at first with the state file locked: [M2](m2-long-lock.md)), and its length tells the relay that a head has waited before. In a network of three to five auditors, the pollen has one or two more lines for each log.
+In a larger one, each relay makes one more call to an auditor in five seconds, on a brief connection, for up to 20 KB at 14 logs. The full pollen is up to 400 s old at 80 auditors.
 
-**Tests.** `TestAHeadIsProvenWhereCrowdsAreSlow`, `TestFullClientDropsAndRefusesNothing` (client), `TestATicketBringsWhatBecameOfEachHead` (internal/relay), `TestTheWitnessedHeadsOfALogWithoutAURLAreProvenToClients` (internal/rig/sim), `TestPollenServesAClientsOwnChoiceOfAuditors` (internal/relay/pollen), whose case of eight auditors is expected to fail.
+**Tests.** `TestAHeadIsProvenWhereCrowdsAreSlow`, `TestFullClientDropsAndRefusesNothing` (client), `TestATicketBringsWhatBecameOfEachHead` (internal/relay), `TestTheWitnessedHeadsOfALogWithoutAURLAreProvenToClients` (internal/rig/sim), `TestPollenServesAClientsOwnChoiceOfAuditors` (internal/relay/pollen), whose check of earlier clients is expected to fail, `TestAClientWithItsOwnAuditorsAsksForAllCosignatures` (client), `TestOnlyAClientThatAsksGetsTheFullPollen` (intake).

@@ -44,7 +44,7 @@ func (f finding) size() int {
 }
 
 func newTicket(in intake.HandIn, results []api.Result, public knowledge) *ticket {
-	t := &ticket{client: visitor.Of(in.Client), slots: make([]slot, len(in.Heads))}
+	t := &ticket{client: visitor.Of(in.Client), full: in.Pollen.IsFull, slots: make([]slot, len(in.Heads))}
 	for i, h := range in.Heads {
 		if !h.IsZero() {
 			t.slots[i] = slot{log: h.LogID(), tree: h.Tree(), valid: true, proven: results[i].Proof != nil}
@@ -76,6 +76,9 @@ func (r *Relay) Collect(id string) ([]api.Collected, bool) {
 		return nil, false
 	}
 	heads, pollen, waiting := make([]api.Collected, len(slots)), r.Pollen(), false
+	if t.full {
+		pollen = pollen.Full()
+	}
 	var room extras
 	for i, s := range slots {
 		got := r.collected(s, pollen)

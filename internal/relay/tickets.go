@@ -27,6 +27,7 @@ const (
 type ticket struct {
 	id     string
 	client visitor.ID
+	full   bool // its proofs lead to the full pollen
 
 	// The rest is guarded by tickets.mu.
 	slots  []slot

@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"cmp"
 	"context"
 	"net/netip"
 
@@ -46,6 +47,17 @@ type Pollen struct {
 	Grains []Grain
 	// Forked lists the origins of the logs with a proven fork.
 	Forked []string
+	// Fuller, if set, may give a pollen that IsFull: one of older heads, with the lines of all auditors.
+	Fuller func() *Pollen
+	IsFull bool
+}
+
+// Full returns the full pollen, or p if there is none.
+func (p *Pollen) Full() *Pollen {
+	if p.Fuller == nil {
+		return p
+	}
+	return cmp.Or(p.Fuller(), p)
 }
 
 // A Grain is the common head of one log.

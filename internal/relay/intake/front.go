@@ -114,6 +114,7 @@ func (f *front) route(request *fasthttp.RequestCtx, x *exchange) (read bool) {
 	case isHandIn && isCT:
 		f.desk.pollinateCT(f.ctx, x)
 	case isHandIn:
+		x.allCosigners = string(request.QueryArgs().Peek("cosigners")) == "all"
 		f.desk.pollinate(f.ctx, x, string(request.QueryArgs().Peek("pollen")) == "1")
 	case f.desk == nil:
 		f.serveOther(request, x)

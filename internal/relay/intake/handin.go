@@ -38,7 +38,8 @@ type desk struct {
 	checks, late *queue
 	// collects has the tickets, so that they take no room from hand-ins.
 	collects *queue
-	pollen   atomic.Pointer[snapshot]
+
+	pollen, fullPollen atomic.Pointer[snapshot]
 }
 
 func newDesk(backend Backend, m *metrics) *desk {

@@ -2,6 +2,7 @@ package intake
 
 import (
 	"cmp"
+	"sync/atomic"
 	"time"
 
 	"keelstone.example/treepollen/head"
@@ -33,10 +34,18 @@ var (
 )
 
 func (d *desk) snapshot() *snapshot {
-	s := d.pollen.Load()
-	if pollen := cmp.Or(d.backend.Pollen(), &emptyPollen); s == nil || s.pollen != pollen || time.Since(s.built) > snapshotLife {
+	return cached(&d.pollen, cmp.Or(d.backend.Pollen(), &emptyPollen))
+}
+
+func (d *desk) fullSnapshot() *snapshot {
+	return cached(&d.fullPollen, cmp.Or(d.backend.Pollen(), &emptyPollen).Full())
+}
+
+func cached(last *atomic.Pointer[snapshot], pollen *Pollen) *snapshot {
+	s := last.Load()
+	if s == nil || s.pollen != pollen || time.Since(s.built) > snapshotLife {
 		s = newSnapshot(pollen, time.Now())
-		d.pollen.Store(s)
+		last.Store(s)
 	}
 	return s
 }

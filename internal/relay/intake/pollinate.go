@@ -27,7 +27,9 @@ func (d *desk) pollinate(ctx context.Context, x *exchange, withPollen bool) {
 		return
 	}
 	s := &noPollen
-	if withPollen {
+	if withPollen && x.allCosigners {
+		s = d.fullSnapshot()
+	} else if withPollen {
 		s = d.snapshot()
 	}
 	if ticket, ok := d.decide(ctx, x, s.pollen); ok {

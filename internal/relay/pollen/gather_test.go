@@ -3,6 +3,7 @@ package pollen
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -174,7 +175,7 @@ func TestNewsOfAForkComesWithThePollen(t *testing.T) {
 
 // A client may trust only some of the auditors, or want more of them than the directory does.
 func TestPollenServesAClientsOwnChoiceOfAuditors(t *testing.T) {
-	for _, auditors := range []int{3, 5, 8} {
+	for _, auditors := range []int{3, 5, 8, 80} {
 		inGardenOf(t, auditors, func(g *garden) {
 			g.settle(5)
 			g.cosign(5, g.auditors[:auditors-1]...)
@@ -182,15 +183,25 @@ func TestPollenServesAClientsOwnChoiceOfAuditors(t *testing.T) {
 			last := g.auditors[auditors-1]
 			g.cosign(5, last)
 			g.wantAfter(time.Minute, 5, "all have cosigned")
-			own := must.Get(head.NewQuorum([]string{head.CosignerKey(last, hosttest.Key(last).Public().(ed25519.PublicKey))}, 1))
-			var lack error
-			if grain := g.Pollen().Grains[0]; !own.Met(grain.Head, grain.Note) {
-				lack = fmt.Errorf("of %d auditors, the pollen lacks %s", auditors, last)
+			var keys []string
+			for _, name := range g.auditors {
+				keys = append(keys, head.CosignerKey(name, hosttest.Key(name).Public().(ed25519.PublicKey)))
 			}
-			if auditors == 8 {
+			all, pollen := must.Get(head.NewQuorum(keys, auditors)), g.Pollen()
+			if auditors > fewAuditors {
+				var lack error
+				if grain := pollen.Grains[0]; !all.Met(grain.Head, grain.Note) {
+					lack = errors.New("a client of an earlier release cannot ask for the full pollen")
+				}
 				knownbug.Expect(g.t, "K21", lack)
-			} else if lack != nil {
-				g.t.Error(lack)
+				g.settle(7)
+				g.cosign(7, g.auditors[:3]...)
+				g.wantAfter(time.Duration(auditors+1)*pausePerAuditor, 7, "a quorum has gone ahead")
+				pollen = g.Pollen().Full()
+			}
+			grain, _ := pollen.Of(signer.Head(history.Tree(1)).LogID())
+			if h, err := headtest.Logs(signer).Open(grain.Note); err != nil || !all.Met(h, grain.Note) {
+				g.t.Errorf("of %d auditors, some are not in %q: %v", auditors, grain.Note, err)
 			}
 		})
 	}

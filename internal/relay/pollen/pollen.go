@@ -52,6 +52,7 @@ type Gatherer struct {
 	env     host.Env
 	public  Public
 	current atomic.Pointer[intake.Pollen]
+	full    fullPollen
 
 	directory *directory.Directory
 	quorum    *head.Quorum
@@ -82,6 +83,9 @@ func (g *Gatherer) Pollen() *intake.Pollen { return g.current.Load() }
 
 // Run asks auditors for their cosignatures until ctx ends.
 func (g *Gatherer) Run(ctx context.Context) {
+	var gathering sync.WaitGroup
+	defer gathering.Wait()
+	gathering.Go(func() { g.gatherFull(ctx) })
 	var asked time.Time
 	for ctx.Err() == nil {
 		d := g.env.Directory.Get()
@@ -97,6 +101,7 @@ func (g *Gatherer) Run(ctx context.Context) {
 		if forked := g.public.Forked(); g.choose() || renewed || !slices.Equal(forked, g.Pollen().Forked) {
 			g.show(forked)
 		}
+		g.showFull()
 		clock.Sleep(ctx, min(d.Timing().Tick, d.Timing().Poll))
 	}
 }
@@ -226,7 +231,7 @@ func (g *Gatherer) cosigned(h head.Head, lines [][]byte) (note []byte, met bool)
 }
 
 func (g *Gatherer) show(forked []string) {
-	pollen := &intake.Pollen{Forked: forked}
+	pollen := &intake.Pollen{Forked: forked, Fuller: g.full.shown.Load}
 	for _, log := range g.directory.Logs().All() {
 		if grain, ok := g.grains[log.ID()]; ok {
 			pollen.Grains = append(pollen.Grains, grain)

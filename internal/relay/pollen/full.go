@@ -1,0 +1,138 @@
+package pollen
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"hash/crc32"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/auditor/witness"
+	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/relay/intake"
+	"keelstone.example/treepollen/internal/shared/directory"
+	"keelstone.example/treepollen/internal/shared/entry"
+	"keelstone.example/treepollen/internal/shared/feed"
+)
+
+// A client with its own choice of auditors needs the lines of all. Among many auditors those
+// make a pollen of their own, which is renewed seldom. It is gathered whether or not anybody
+// wants it, or auditors would learn at which relay such a client has just been.
+const (
+	// pausePerAuditor keeps a relay's rate of calls the same in a network of any size.
+	pausePerAuditor = 5 * time.Second
+	fullPatience    = 5 * time.Second
+	// maxFullLines keeps an answer within a megabyte, and maxFullAuditors a note within what clients read.
+	maxFullLines, maxFullAuditors = 4096, 256
+)
+
+type fullPollen struct {
+	gathered atomic.Pointer[fullGrains]
+	shown    atomic.Pointer[intake.Pollen]
+	// shown is made of these two.
+	grains *fullGrains
+	usual  *intake.Pollen
+}
+
+type fullGrains struct {
+	under  *directory.Directory
+	grains map[head.LogID]intake.Grain
+}
+
+func (g *Gatherer) gatherFull(ctx context.Context) {
+	phase := time.Duration(crc32.ChecksumIEEE([]byte(g.env.Self))) * time.Millisecond
+	for {
+		pause := pausePerAuditor * time.Duration(max(len(g.env.Directory.Get().Auditors()), fewAuditors))
+		if !clock.Sleep(ctx, pause-(time.Duration(time.Now().UnixNano())+phase)%pause) {
+			return
+		}
+		d := g.env.Directory.Get()
+		if auditors := len(d.Auditors()); auditors <= fewAuditors || auditors > maxFullAuditors || auditors*len(d.Logs().All()) > maxFullLines {
+			continue
+		}
+		full := &fullGrains{d, map[head.LogID]intake.Grain{}}
+		for log, lines := range g.askAll(ctx, d) {
+			if grain, ok := g.fullest(d, lines); ok {
+				full.grains[log] = grain
+			}
+		}
+		g.full.gathered.Store(full)
+	}
+}
+
+// askAll returns each auditor's latest lines, by log, head and auditor.
+func (g *Gatherer) askAll(ctx context.Context, d *directory.Directory) map[head.LogID]map[feed.Key]map[string][]byte {
+	ctx, cancel := context.WithTimeout(peer.Brief(ctx), fullPatience)
+	defer cancel()
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	all := map[head.LogID]map[feed.Key]map[string][]byte{}
+	for _, auditor := range d.Auditors() {
+		asking.Go(func() {
+			batch, _ := witness.Cosignatures.Call(ctx, g.env.Net, auditor.Name, 0) // One that fails has no line.
+			mu.Lock()
+			defer mu.Unlock()
+			taken := map[head.LogID]int{}
+			for _, c := range slices.Backward(batch.Items) {
+				log := entry.LogOf(c.Key)
+				if _, known := d.Logs().ByID(log); !known || len(c.Line) > maxLineSize || taken[log] == keptPerLog {
+					continue
+				}
+				if taken[log]++; all[log] == nil {
+					all[log] = map[feed.Key]map[string][]byte{}
+				}
+				if all[log][c.Key] == nil {
+					all[log][c.Key] = map[string][]byte{}
+				}
+				all[log][c.Key][auditor.Name] = c.Line
+			}
+		})
+	}
+	asking.Wait()
+	return all
+}
+
+// fullest picks the largest of the settled heads that most auditors have cosigned.
+func (g *Gatherer) fullest(d *directory.Directory, lines map[feed.Key]map[string][]byte) (intake.Grain, bool) {
+	quorum, _ := d.Cosigners() // There are auditors.
+	best := slices.SortedFunc(maps.Keys(lines), func(a, b feed.Key) int {
+		return cmp.Or(len(lines[b])-len(lines[a]), bytes.Compare(b[:], a[:]))
+	})
+	for _, key := range best {
+		if h, ok := g.public.Common(key); ok {
+			note := slices.Clone(h.Bytes())
+			for _, auditor := range slices.Sorted(maps.Keys(lines[key])) {
+				if name, valid := quorum.Verify(h, lines[key][auditor]); valid && name == auditor {
+					note = append(note, lines[key][auditor]...)
+				}
+			}
+			return intake.Grain{Head: h, Note: note}, len(lines[key]) >= d.Quorum()
+		}
+	}
+	return intake.Grain{}, false
+}
+
+// showFull puts the full grains in the place of the usual ones.
+func (g *Gatherer) showFull() {
+	f, gathered, usual := &g.full, g.full.gathered.Load(), g.Pollen()
+	if gathered == f.grains && usual == f.usual {
+		return
+	}
+	if f.grains, f.usual = gathered, usual; gathered == nil || gathered.under != g.directory {
+		f.shown.Store(nil)
+		return
+	}
+	full := &intake.Pollen{Forked: usual.Forked, Grains: slices.Clone(usual.Grains), IsFull: true}
+	for i, grain := range full.Grains {
+		if fuller, ok := gathered.grains[grain.Head.LogID()]; ok {
+			full.Grains[i] = fuller
+		}
+	}
+	f.shown.Store(full)
+}
