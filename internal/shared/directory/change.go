@@ -28,6 +28,11 @@ func CheckStep(old, next *Directory) error {
 			return fmt.Errorf("removing or replacing %d %ss at once could lose acknowledged heads: take %d at a time", removed, role, maxRemoved)
 		}
 	}
+	// Relays make up for missing auditors, so one head's three disks may be of both roles.
+	auditors := len(slices.DeleteFunc(slices.Clone(old.spec.Nodes), func(node Node) bool { return node.Role != Auditor }))
+	if removed := countRemoved(old, next, Relay) + countRemoved(old, next, Auditor); auditors <= maxRemoved && removed > maxRemoved {
+		return fmt.Errorf("with under three auditors, removing or replacing %d nodes at once could lose acknowledged heads: take %d at a time", removed, maxRemoved)
+	}
 	return nil
 }
 

@@ -35,6 +35,22 @@ func TestAStepRemovesAtMostTwoAuditors(t *testing.T) {
 	}
 }
 
+func TestBelowThreeAuditorsAStepRemovesAtMostTwoNodes(t *testing.T) {
+	for _, c := range []struct {
+		auditors, relays int
+		safe             bool
+	}{{1, 1, true}, {1, 2, false}, {2, 0, true}, {2, 1, false}} {
+		old, next := withAuditors(directory.Spec{}, 1, c.auditors), withAuditors(directory.Spec{}, 5, 7)
+		for i := range c.relays {
+			next.Nodes[i] = hosttest.Node(fmt.Sprint("new-", i), directory.Relay)
+		}
+		err := directory.CheckStep(must.Get(directory.Sign(old, hosttest.Key("keeper"))), must.Get(directory.Sign(next, hosttest.Key("keeper"))))
+		if (err == nil) != c.safe {
+			t.Errorf("replacing %+v: %v", c, err)
+		}
+	}
+}
+
 func TestAChangeOfKeeperKeepsOnlyAChosenQuorum(t *testing.T) {
 	old, next := hosttest.Key("old"), hosttest.Key("next")
 	for chosen, want := range map[int]int{0: 3, 1: 1} {
