@@ -78,6 +78,9 @@ func (f *verifyFlags) verify(logs *head.Logs, piece rawEvidence) (e evidence.Evi
 		var origin string
 		_ = strictjson.Members(piece.data, map[string]any{"origin": &origin}) // NewLogs names what is missing.
 		if logs, err = head.NewLogs([]head.LogConfig{{Origin: origin, Keys: f.keys}}); err != nil {
+			if _, unusable := head.NewLogs([]head.LogConfig{{Origin: "any.example", Keys: f.keys}}); unusable == nil && origin != "" {
+				return e, &head.Refusal{Reason: head.UnknownKey, Detail: err.Error()}
+			}
 			return e, fmt.Errorf("--key: %w", err)
 		}
 	}

@@ -1,6 +1,11 @@
 package cli
 
 import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/x509"
+	"encoding/base64"
 	"encoding/json"
 	"io"
 	"net/http"
@@ -45,6 +50,13 @@ func TestVerifyReadsEveryFileThatCarriesEvidence(t *testing.T) {
 		expectRun(t, test.file, test.status, test.want, "verify", "--logs", scratchLogsFile(t, signer.Config()), "-")
 	}
 	expectRun(t, good, 1, "--key", "verify", "--key", "nonsense", "-")
+}
+
+func TestABareKeyPassesOverALogThatItCannotName(t *testing.T) {
+	key := must.Get(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
+	der := base64.StdEncoding.EncodeToString(must.Get(x509.MarshalPKIXPublicKey(key.Public())))
+	piece := strings.ReplaceAll(forkOf(headtest.NewSigner("log.example")), "log.example", "go.sum database tree")
+	expectRun(t, piece, 1, "under the keys given", "verify", "--key", der, "-")
 }
 
 func TestReportSendsEachPieceAndNamesRefusals(t *testing.T) {

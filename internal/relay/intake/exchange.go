@@ -2,6 +2,7 @@ package intake
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/netip"
@@ -140,17 +141,17 @@ func (x *exchange) hold(bytes int) bool {
 
 // readBody reads the whole request, or sets an error as the answer. Memory is
 // taken as bytes arrive, so a declared length alone reserves nothing.
-func (x *exchange) readBody(body io.Reader, declared int) bool {
+func (x *exchange) readBody(body io.Reader, declared, limit int) bool {
 	for {
-		if len(x.body) == cap(x.body) && !x.growBody() {
+		if len(x.body) == cap(x.body) && !x.growBody(limit) {
 			x.failBusy()
 			return false
 		}
 		n, err := body.Read(x.body[len(x.body):cap(x.body)])
 		x.body = x.body[:len(x.body)+n]
 		switch {
-		case len(x.body) > api.MaxBody:
-			x.failTooLarge()
+		case len(x.body) > limit:
+			x.failTooLarge(limit)
 			return false
 		case errors.Is(err, io.EOF) && len(x.body) >= declared:
 			return true
@@ -161,11 +162,11 @@ func (x *exchange) readBody(body io.Reader, declared int) bool {
 	}
 }
 
-func (x *exchange) growBody() bool {
+func (x *exchange) growBody(limit int) bool {
 	const firstSize = smallMessage / 2
 	size := max(firstSize, 2*cap(x.body))
-	if size >= api.MaxBody {
-		size = api.MaxBody + 1 // one more, to notice a body that is too large
+	if size >= limit {
+		size = limit + 1 // one more, to notice a body that is too large
 	}
 	if size > smallMessage && !x.hold(size-cap(x.body)) {
 		return false
@@ -196,8 +197,8 @@ func (x *exchange) failMethod(allowed string) {
 	x.header = http.Header{"Allow": {allowed}}
 }
 
-func (x *exchange) failTooLarge() {
-	x.fail(http.StatusRequestEntityTooLarge, "the body is larger than 1 MiB")
+func (x *exchange) failTooLarge(limit int) {
+	x.fail(http.StatusRequestEntityTooLarge, fmt.Sprintf("the body is larger than %d MiB", limit>>20))
 }
 
 func (x *exchange) failFlooding() {

@@ -12,6 +12,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"keelstone.example/treepollen/internal/shared/api"
+	"keelstone.example/treepollen/internal/shared/directory"
 
 	"keelstone.example/treepollen/internal/machine/visitor"
 )
@@ -59,12 +60,19 @@ func newFront(ctx context.Context, config Config) *front {
 
 // vetHeader has a body that is too large refused at once, with no "100 Continue" and no wait for it.
 func vetHeader(header *fasthttp.RequestHeader) fasthttp.RequestConfig {
-	if header.ContentLength() > api.MaxBody {
+	if length := header.ContentLength(); length > api.MaxBody && length > maxBodyOf(header) {
 		header.SetMethod(tooLarge)
 		header.SetContentLength(0)
 		header.Del("Expect")
 	}
 	return fasthttp.RequestConfig{}
+}
+
+func maxBodyOf(header *fasthttp.RequestHeader) int {
+	if string(header.RequestURI()) == "/v1/directory" {
+		return directory.MaxSize
+	}
+	return api.MaxBody
 }
 
 func (f *front) answer(request *fasthttp.RequestCtx) {
@@ -101,10 +109,10 @@ func (f *front) route(request *fasthttp.RequestCtx, x *exchange) (read bool) {
 	}
 	defer x.holdAnswer()
 	if string(request.Method()) == tooLarge {
-		x.failTooLarge()
+		x.failTooLarge(maxBodyOf(&request.Request.Header))
 		return false
 	}
-	if body := request.RequestBodyStream(); body != nil && !x.readBody(body, request.Request.Header.ContentLength()) {
+	if body := request.RequestBodyStream(); body != nil && !x.readBody(body, request.Request.Header.ContentLength(), maxBodyOf(&request.Request.Header)) {
 		return false
 	}
 	switch {

@@ -22,6 +22,7 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/shared/api"
+	"keelstone.example/treepollen/internal/shared/directory"
 )
 
 // raw sends bytes as they are, and returns the first answer.
@@ -213,5 +214,13 @@ func TestAPageOfAnyOriginMayCallTheRoutes(t *testing.T) {
 		if !slices.Equal(got.header["Access-Control-Allow-Origin"], []string{"*"}) || got.header["Access-Control-Allow-Credentials"] != nil {
 			t.Errorf("%d came with %v", got.code, got.header)
 		}
+	}
+}
+
+func TestTheLargestDirectoryReachesItsHandler(t *testing.T) {
+	r := startRelay(t, func(c *Config) { c.Other = http.NotFoundHandler() })
+	for size, want := range map[int]int{directory.MaxSize: 404, directory.MaxSize + 1: 413} {
+		r.post("/v1/directory", make([]byte, size)).want(t, want)
+		r.do("POST", "/v1/directory", chunked(make([]byte, size))).want(t, want)
 	}
 }
