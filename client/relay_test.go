@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"testing"
 	"time"
 
@@ -82,10 +83,11 @@ func (r *relay) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 			answer.Heads = append(answer.Heads, r.say(must.Get(logs.Open(raw))))
 		}
 	}
-	if req.URL.RawQuery == "pollen=1" {
+	switch req.URL.RawQuery {
+	case "pollen=1":
 		answer.Pollen, answer.Forked, answer.Ticket = r.pollen, r.forked, r.ticket
-	} else if req.URL.RawQuery == "pollen=1&cosigners=all" {
-		answer.Pollen, answer.Forked, answer.Ticket = append(r.fullPollen, r.pollen...), r.forked, r.ticket
+	case "pollen=1&cosigners=all":
+		answer.Pollen, answer.Forked, answer.Ticket = slices.Concat(r.fullPollen, r.pollen), r.forked, r.ticket
 	}
 	switch {
 	case r.broken != nil:

@@ -218,8 +218,10 @@ func TestAPageOfAnyOriginMayCallTheRoutes(t *testing.T) {
 }
 
 func TestTheLargestDirectoryReachesItsHandler(t *testing.T) {
-	r := startRelay(t, func(c *Config) { c.Other = http.NotFoundHandler() })
-	for size, want := range map[int]int{directory.MaxSize: 404, directory.MaxSize + 1: 413} {
+	r := startRelay(t, func(c *Config) {
+		c.Other = http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Write([]byte("{}")) })
+	})
+	for size, want := range map[int]int{directory.MaxSize: 200, directory.MaxSize + 1: 413} {
 		r.post("/v1/directory", make([]byte, size)).want(t, want)
 		r.do("POST", "/v1/directory", chunked(make([]byte, size))).want(t, want)
 	}
