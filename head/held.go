@@ -27,6 +27,9 @@ func (ls *Logs) OpenHeld(raw []byte) (Head, error) {
 		var line []byte
 		line, lines = cutLine(lines)
 		s, _ := log.parseSignature(line)
+		if s.key == nil {
+			s = log.parseRenamedSignature(line)
+		}
 		if i := slices.Index(log.keys, s.key); i >= 0 && first[i].key == nil {
 			first[i] = s
 		}
@@ -41,4 +44,14 @@ func (ls *Logs) OpenHeld(raw []byte) (Head, error) {
 		}
 	}
 	return Head{}, refusal
+}
+
+// parseRenamedSignature finds an ECDSA key by its ID alone. That does not cover the name, and Rekor's library ignores it.
+func (l *Log) parseRenamedSignature(line []byte) signature {
+	_, encoded, _ := cutSignatureLine(line)
+	id, sig, ok := decodeSignature(encoded)
+	if i := slices.IndexFunc(l.keys, func(k *key) bool { return k.kind == typeECDSA && k.id == id }); ok && i >= 0 {
+		return signature{l.keys[i], sig}
+	}
+	return signature{}
 }

@@ -4,11 +4,15 @@ import (
 	"bytes"
 	"crypto"
 	"crypto/rand"
+	"crypto/sha256"
 	"crypto/sha512"
+	"encoding/base64"
 	"encoding/binary"
+	"fmt"
 	"slices"
 	"testing"
 
+	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/must"
 )
@@ -36,4 +40,16 @@ func TestACTHeadSignedWithAnotherHashIsTaken(t *testing.T) {
 	sth.Signature[0] = 6
 	_, err := logs.OpenSTH(sth)
 	knownbug.Expect(t, "F8", err)
+}
+
+// Rekor's library ignores the name in a signature line, and nothing signs it.
+func TestAHeldRekorHeadMayHaveAnyKeyName(t *testing.T) {
+	logs := must.Get(head.NewLogs([]head.LogConfig{{Origin: "rekor.example - 1", Key: spki(ctKey)}}))
+	text := fmt.Sprintf("rekor.example - 1\n5\n%s\n", history.Tree(5).Hash)
+	digest, id := sha256.Sum256([]byte(text)), sha256.Sum256(must.Get(base64.StdEncoding.DecodeString(spki(ctKey))))
+	signature := base64.StdEncoding.EncodeToString(append(id[:4], must.Get(ctKey.Sign(rand.Reader, digest[:], crypto.SHA256))...))
+	want := must.Get(logs.Open([]byte(text + "\n— rekor.example " + signature + "\n")))
+	if got, err := logs.OpenHeld([]byte(text + "\n— Rekor.example " + signature + "\n")); err != nil || !bytes.Equal(got.Bytes(), want.Bytes()) {
+		t.Errorf("got %q, %v", got.Bytes(), err)
+	}
 }

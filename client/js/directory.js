@@ -1,6 +1,6 @@
 // The signed directory, by the rules of docs/directory.md.
 
-import { fromBase64, utf8 } from "./bytes.js";
+import { fromBase64, toBase64, utf8 } from "./bytes.js";
 import { ed25519 } from "./keys.js";
 
 const SIGNATURE = "# treepollen directory signature: ", HANDOVER = "# treepollen keeper hand-over: ";
@@ -17,7 +17,7 @@ function trimEnd(line) {
   return line.slice(0, end);
 }
 
-/** Verifies a directory that `keeper`, or a key that it handed over to, has signed; or throws. */
+/** Verifies a directory that `keeper`, or a key that it handed over to, has signed; or throws. The result's `signed` has nothing that a carrier added. */
 export async function openDirectory(signed, keeper) {
   const [first = "", ...lines] = signed.replace(/^\ufeff/, "").split("\n").map(trimEnd).filter(Boolean);
   if (!first.startsWith(SIGNATURE)) throw new Error("not a signed directory");
@@ -32,7 +32,8 @@ export async function openDirectory(signed, keeper) {
   const { version, serial, quorum, log, node } = parseTables(lines);
   if (version !== 1n) throw new Error(`the directory has version ${version}, but this client reads version 1`);
   const withRole = (role) => node.filter((entry) => entry.role === role);
-  return { keeper, serial, quorum: Number(quorum ?? 0), logs: log, relays: withRole("relay"), auditors: withRole("auditor") };
+  const tidy = `${SIGNATURE}${toBase64(fromBase64(first.slice(SIGNATURE.length)))}\n${body}`;
+  return { signed: tidy, keeper, serial, quorum: Number(quorum ?? 0), logs: log, relays: withRole("relay"), auditors: withRole("auditor") };
 }
 
 // parseTables reads only as much TOML as `treepollen directory sign` writes: one value a line.

@@ -71,7 +71,7 @@ export class Client {
   /** Verifies a checkpoint and holds it. Rely on it only if this does not throw. If only the storage fails, the next round still offers it. */
   async add(checkpoint) {
     const { logs } = await this.#network();
-    const head = await logs.open(checkpoint);
+    const head = await logs.openHeld(checkpoint);
     await this.#update((state) => merge(state, { heads: [{ checkpoint: head.checkpoint, rounds: 0 }], logs: [head.origin], forks: [] }));
     return head;
   }
@@ -116,11 +116,12 @@ export class Client {
       try {
         await this.#update(async (state) => {
           const old = await this.#directory(state);
+          if (old) state.directory.signed = old.signed; // An earlier release may have stored a relay's padding.
           const { status, text } = await this.#request(node, "/v1/directory" + (old ? `?after=${old.serial}` : ""));
           if (status === 204 && old) return;
           if (status !== 200) throw new Error(`HTTP ${status}`);
           const next = await openDirectory(text, old?.keeper ?? this.#options.keeper);
-          if (!old || next.serial > old.serial) state.directory = { pinned: this.#options.keeper, keeper: next.keeper, signed: text };
+          if (!old || next.serial > old.serial) state.directory = { pinned: this.#options.keeper, keeper: next.keeper, signed: next.signed };
         });
         return true;
       } catch (error) {

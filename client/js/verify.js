@@ -2,7 +2,7 @@
 // Sizes are BigInt. Hashes are base64, in its one standard spelling.
 
 import { bigEndian, concat, equal, fromBase64, sha256, toBase64, toBigInt, utf8 } from "./bytes.js";
-import { COSIGNATURE, RFC6962, newKey, parseLogKey } from "./keys.js";
+import { COSIGNATURE, ECDSA, RFC6962, newKey, parseLogKey } from "./keys.js";
 
 const EMPTY_ROOT = "47DEQpj8HBSa+/TImW+5JCeuQeRkm5NMpJWZG3hSuFU=";
 const MAX_SIGNATURES = 4, MAX_PROOF = 128, SIGNATURE_BYTES = 64 << 10;
@@ -56,6 +56,21 @@ export class Logs {
       this.#keys.set(origin, keys.sort((a, b) => (b.kind === RFC6962) - (a.kind === RFC6962)));
     }
     return this.#keys.get(origin);
+  }
+
+  /** Is open for a head that you hold. Rekor's library ignores a signature line's name, which nothing signs. */
+  async openHeld(note) {
+    try {
+      return await this.open(note);
+    } catch (refusal) {
+      const { text, lines } = splitNote(note);
+      for (const key of (await this.#keysOf(text.split("\n", 1)[0])).filter(({ kind }) => kind === ECDSA)) {
+        const renamed = lines.map((line) => line.replace(/^— \S+ /, () => `— ${key.name} `));
+        const head = await this.open(`${text}\n${renamed.join("\n")}\n`).catch(() => null);
+        if (head) return head;
+      }
+      throw refusal;
+    }
   }
 
   /** Verifies a checkpoint, or throws. The result's `checkpoint` is its canonical form. */

@@ -31,6 +31,14 @@ export async function applyRound({ state, proven }) {
   return { heads: state.heads.length, own: state.forks.filter((fork) => fork.own).length };
 }
 
+// stored gives what the storage has after one add.
+export async function stored({ options, note }) {
+  let kept = null;
+  await new Client({ ...options, storage: { getItem: () => kept, setItem: (_, value) => (kept = value) } }).add(note).catch(() => {});
+  const state = JSON.parse(kept);
+  return { directory: state.directory.signed, head: state.heads[0]?.checkpoint };
+}
+
 // brokenRound adds heads and runs a round, with a storage that fails after so many calls.
 export async function brokenRound({ options, add, fails, after }) {
   let kept = null, calls = -Infinity;
