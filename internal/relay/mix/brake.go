@@ -10,11 +10,11 @@ import (
 const (
 	// roadTime is the longest that a receipt should take. It leaves a slow log its time, and is
 	// well short of hop.Patience, after which the work done for a head is wasted.
-	roadTime = 3500 * time.Millisecond
+	roadTime = 4 * time.Second
 	// Flights with a long line behind them may take up to spareTime more, and half of that if the
 	// line is halfLine times their number. Relays with short lines brake first, so a crowded road is
 	// shared among clients, and not among relays.
-	spareTime, halfLine = 1500 * time.Millisecond, 4
+	spareTime, halfLine = time.Second, 4
 	// narrowest is the least room that a log is left with. With less, a log that stalls could hold back
 	// its heads at ordinary relays, and tell those apart by the delay.
 	narrowest = 32
@@ -30,10 +30,23 @@ type brake struct {
 	// limit is zero while the brake is off, and pressed is when it was last set.
 	limit   float64
 	pressed time.Time
-	// Only a majority of late flights presses the brake, and liars spoil fewer.
-	timely, late float64
+	// Only a majority of late flights presses the brake, and liars spoil fewer. slow are those
+	// of them that got a receipt.
+	timely, late, slow float64
+	// noticed counts notices. When a log begins to stall, no receipt comes for a while, and
+	// the few flights that liars drop must not pass for a majority.
+	noticed float64
 	// fits sums the limits that would have suited the misfits, which are this step's late flights.
 	fits, misfits float64
+}
+
+func (k *brake) mostAreLate() bool { return k.slow > k.timely || k.late > max(k.timely, k.noticed/2) }
+
+func (b brakes) of(log head.LogID) *brake {
+	if b[log] == nil {
+		b[log] = new(brake)
+	}
+	return b[log]
 }
 
 func (b brakes) isOn(log head.LogID) bool { return b[log] != nil && b[log].limit > 0 }
@@ -45,17 +58,16 @@ func (b brakes) allows(log head.LogID, open int) bool {
 // observe notes how long a flight took that left as one of so many open ones, and how many seats
 // wait behind it. One that got no receipt took hop.Patience.
 func (b brakes) observe(log head.LogID, among, waiting int, took time.Duration) {
-	if b[log] == nil {
-		b[log] = new(brake)
-	}
 	allowed := roadTime + spareTime*time.Duration(waiting)/time.Duration(waiting+halfLine*among)
-	switch k := b[log]; {
+	switch k := b.of(log); {
 	case took <= allowed:
 		if k.timely++; k.limit > 0 {
 			k.limit += min(float64(allowed-took)/float64(allowed-minPatience), 1)
 		}
 	case among > narrowest:
-		k.late, k.misfits = k.late+1, k.misfits+1
+		if k.late, k.misfits = k.late+1, k.misfits+1; took < hop.Patience {
+			k.slow++
+		}
 		k.fits += float64(among) * max(float64(roadTime)/float64(took), 0.5)
 	}
 }
@@ -64,7 +76,7 @@ func (b brakes) observe(log head.LogID, among, waiting int, took time.Duration) 
 func (b brakes) step(open map[head.LogID]int, line *backlog, now time.Time) {
 	for log, k := range b {
 		switch {
-		case k.misfits > 0 && k.late > k.timely:
+		case k.misfits > 0 && k.mostAreLate():
 			if fit := max(k.fits/k.misfits, narrowest); k.limit == 0 || fit < k.limit {
 				k.limit = fit
 			}
@@ -72,6 +84,7 @@ func (b brakes) step(open map[head.LogID]int, line *backlog, now time.Time) {
 		case now.Sub(k.pressed) > hop.Patience && float64(open[log]+line.seats(log)) < k.limit/4:
 			k.limit = 0
 		}
-		k.timely, k.late, k.fits, k.misfits = k.timely*fade, k.late*fade, 0, 0
+		k.timely, k.late, k.slow, k.noticed = k.timely*fade, k.late*fade, k.slow*fade, k.noticed*fade
+		k.fits, k.misfits = 0, 0
 	}
 }

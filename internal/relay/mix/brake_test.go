@@ -111,3 +111,26 @@ func TestALongPauseLiftsNoBrakeThatHoldsHeadsBack(t *testing.T) {
 		t.Errorf("%d offers before the pause, and %d after it", len(braked), len(after))
 	}
 }
+
+// When a log begins to stall, the flights that liars drop end seconds before any receipt comes.
+func TestALogThatBeginsToStallDoesNotPressTheBrake(t *testing.T) {
+	const stall = 2500 * time.Millisecond
+	l := newLone(t)
+	l.SetCarriers(16)
+	var road []*Flight
+	for step, offered := 0, 0; step < 40; step++ {
+		l.handInMany(step*60, 60)
+		for _, f := range l.crowdAndStep() {
+			if offered++; offered%10 != 0 {
+				l.Noticed(f, l.now, func() bool { return true })
+				road = append(road, f)
+			}
+		}
+		for ; l.now.Sub(road[0].sent) >= stall; road = road[1:] {
+			l.Receipted(road[0], receipt.Receipt{}, l.now)
+		}
+		if l.brakes.isOn(l.log.head(1).LogID()) {
+			t.Fatalf("the brake is on at step %d", step)
+		}
+	}
+}

@@ -158,6 +158,9 @@ func (c *Core) Lost(f *Flight) {
 func (c *Core) Noticed(f *Flight, now time.Time, check func() bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if !f.answered {
+		c.brakes.of(f.Head.LogID()).noticed++
+	}
 	c.answered(f, now)
 	f.checks = append(f.checks, check)
 }

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/relay/mix"
 )
 
@@ -66,7 +65,9 @@ func TestAtHourlyTrafficTheProductMeetsItsGoalAndHidesMoreThanFixedCarriers(t *t
 	}
 	stalling := s
 	stalling.stall = 3 * time.Second
-	knownbug.Expect(t, "R1", missed(stalling))
+	if err := missed(stalling); err != nil {
+		t.Errorf("with a log that stalls: %v", err)
+	}
 
 	// A guesser that found nothing here would make the figures above worthless.
 	s.crowds, s.road, s.inherited = "local", "fixed", false
