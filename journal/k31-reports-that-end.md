@@ -10,7 +10,10 @@
 
 A node whose clock was off by an hour still took a report for lapsed, and so did all if the author's was. Now a node asks auditors for the age of any report that it did not get fresh (`ledger.report-ages/1`). They count that without the date.
 
-**What failed.** Still open if every auditor restarts with a wrong clock, as a sole one can: nothing tells that from an hour's absence. That an auditor may count fewer forks after a lost disk was not examined.
+**What failed.** Still open if every auditor restarts with a wrong clock, as a sole one can: nothing tells that from an hour's absence.
+
+**The count of forks** counts pieces of evidence. It did not fall after a lost disk in a simulation with 18 forks, proven while the log was dark (`TestALostDiskLowersNoCountOfForks`, sim).
+By reading, a new disk can skip a piece only if each of its heads off the branch is in another piece, so no forked head loses its evidence. It can [count more](f10-forks-listed-again.md).
 
 **Cost.** Three calls to each auditor in touch, after a start with a stored report or when a report comes late. Older auditors refuse the call, and the date then stands.
 

@@ -1,14 +1,21 @@
-# N3: a busy auditor takes over a minute to be ready
+# N3: a busy auditor took over a minute to be ready
 
-**Found by** `two-cores/replay-faults`, in a run of CI on a machine that was busy with a second one. **Open.** The fix of [N2](n2-ready-before-copies.md) caused it, and stays, since N2 lost heads.
+**Found by** `two-cores/replay-faults`, in a run of CI on a machine that was busy with a second one. The fix of [N2](n2-ready-before-copies.md) caused it.
 
-**How it shows.** Two auditors that had been killed were not ready 68 and 81 s after their faults ended, where the checker allows 60. Nothing else failed.
-On a less busy machine, the wiped auditors of `two-cores/lost-auditors` took 25 s.
+**How it showed.** Two auditors that had been killed were not ready 68 and 81 s after their faults ended, where the checker allows 60. A repeat on a machine with three times more load than cores took 91 and 97 s.
 
-**Cause,** from reading. A node cannot know how old its disk is, so after any start each of its peers offers it the names of all the copies that they share, and `/readyz` waits for that.
-The time grows with the copies, and the peers do it on the core that also takes new heads.
+**Cause,** from timings in that repeat. After any start, each peer offered the names of all shared copies, 1,024 at a time. Each page cost a look-up for every name at both ends, and a sync, and
+one page went at a time: 1 to 4 s each under load. A peer also said "done" only after its whole pass, which served all other keepers too.
 
-**Not tried.** Comparing digests of ranges in place of names. `offer` also verifies each copy again before it sends it, which is about half of its work.
+**Fix** (`home/give.go`, `mend.go`). A page has 16,384 names, both ends read along their stores, and an auditor's page needs no sync. Only the copies that are lacking are looked up.
+Each keeper has its own pass, and one that waits takes no turn for its pages. The parts of an offer go together, and share a sync. A giver verifies one copy for each key of a log, not each copy.
+No message changed, so either release serves the other, the older one at its old pace.
 
-**Test.** The scenarios run unchanged, and are marked. `Report.SlowAuditors` excuses a run only if that rule is its one failure, and names no relay; `TestOnlyUnreadyAuditorsAreSlowAuditors` (report) checks that.
-A run ends once the rule is broken, so the mark cannot tell a slow auditor from one that would never be ready, nor see a relay that is still mute by then. The simulation's tests of wiped and restarted auditors wait for readiness, with no mark.
+**Not done.** Digests of ranges. Heads that a node missed fall all over the ring, so nearly every range would differ. Digests that save the reading would have to be kept up at every write.
+
+**What is left.** The time still grows with the copies: MEASURED. An empty disk must also verify and store each one.
+
+**Cost.** Up to four transfers at once to a keeper that lacks many copies.
+
+**Tests.** `TestARestartCostsNoLookUpForEachCopy` and `TestAKeeperThatTakesItsCopiesSlowlyDelaysNoOther` fail without the fix. `TestReadingAlongTheStoreWantsWhatLookUpsWant` and
+`TestCopiesUnderARemovedKeyKeepNoOthersFromANewDisk` guard it (home).

@@ -172,7 +172,7 @@ func (f *Feed) inquire(ctx context.Context, wanted func() bool) bool {
 				return false
 			}
 			if f.options.Auditor {
-				return auditorCaughtUp(a, r, f.isBlank())
+				return auditorCaughtUp(a, r)
 			}
 			return relayCaughtUp(a, r, d.Sizing().F)
 		}

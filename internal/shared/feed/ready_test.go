@@ -138,10 +138,16 @@ func TestAnAuditorAsksItsRelaysAgainToVouchForOthers(t *testing.T) {
 	})
 }
 
-func TestAuditorsWithAllTheirDisksNeedNoRelay(t *testing.T) {
+func TestAuditorsThatAllStartAgainNeedTheirRelays(t *testing.T) {
 	simulate(t, 3, 3, func(n *testNet) {
 		n.boot()
 		n.connect([][]string{n.auditors})
+		n.start(n.auditors...)
+		n.staysUnready(auditor(0))
+		if problem := n.feed(auditor(0)).Problem(); !strings.Contains(problem, relay(0)) {
+			n.t.Errorf("it says %q", problem)
+		}
+		n.connect([][]string{n.all()})
 		n.start(n.auditors...)
 		n.awaitReady(time.Second, n.auditors...)
 	})

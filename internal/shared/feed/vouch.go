@@ -94,7 +94,8 @@ func (f *Feed) tally(group []string, heard map[string]Standing, patient bool) (t
 }
 
 // auditorCaughtUp decides from the other auditors and a sample of relays whether no fork can be missing.
-func auditorCaughtUp(auditors, relays tally, blank bool) bool {
+// The auditors alone cannot tell: all their disks may be backups.
+func auditorCaughtUp(auditors, relays tally) bool {
 	all, heard := auditors.all+1, auditors.heard+1
 	switch {
 	case auditors.foreign > 0:
@@ -103,8 +104,6 @@ func auditorCaughtUp(auditors, relays tally, blank bool) bool {
 		return true
 	case auditors.pending > 0:
 		return false
-	case !blank && auditors.withDisk == auditors.all && all >= copies:
-		return true // Any disk may be stale, but whoever proved a fork is among them.
 	case relays.pending > 0 || relays.foreign > 0 && (all < copies || 2*relays.foreign > relays.all):
 		return false
 	default:

@@ -151,7 +151,7 @@ func TestAnAuditorIsRestoredOnlyWithItsCopies(t *testing.T) {
 // After an absence its peers wait a moment before they dial it again, though it can call them.
 func TestAnAuditorWaitsForKeepersThatCannotCallItYet(t *testing.T) {
 	for _, auditors := range []int{1, 3} {
-		for _, mute := range []time.Duration{time.Second, goneAfter / 2} {
+		for _, mute := range []time.Duration{time.Second, 5 * time.Minute} {
 			bubble.Test(t, func(t *testing.T) {
 				h := newHomes(t, 3, auditors)
 				if err := h.store(); err != nil {

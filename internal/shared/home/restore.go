@@ -16,21 +16,22 @@ import (
 	"keelstone.example/treepollen/internal/shared/directory"
 )
 
-const (
-	// near is how many auditors on each side may share an arc with this one, as homes or stand-ins.
-	near = 2 * (Copies - 1)
-	// goneAfter is how long an empty disk waits for the other holders of an arc, if none of them answers.
-	goneAfter = 10 * time.Minute
-)
+// near is how many auditors on each side may share an arc with this one, as homes or stand-ins.
+const near = 2 * (Copies - 1)
 
 // These are no keys of copies. markKey has the last mark, and foldedKey is there once any home has folded a head.
 var markKey, foldedKey = kv.Key(kv.SpaceHome), kv.Key(kv.SpaceHome, []byte{0})
 
-// mark says for which auditors a disk had all its copies, and when it last ran. An empty disk has none.
+// mark says for which auditors a disk had all its copies, and when it last ran in touch with them. An empty disk has none.
 type mark struct {
 	_      struct{} `cbor:",toarray"`
 	Roster uint64
 	Time   int64
+}
+
+// isStale reports whether heads can have come, and been folded, without this disk.
+func (m mark) isStale(d *directory.Directory) bool {
+	return clock.Now().Sub(time.Unix(m.Time, 0)) > d.Timing().Window
 }
 
 // rosterOf names the list of auditors, which decides where each copy belongs.
@@ -75,7 +76,7 @@ func (k *Keeper) Problem() string {
 	if len(k.needed) == 0 || k.Restored() {
 		return ""
 	}
-	return "this disk is new, and the nodes that have its old heads do not give them: " + strings.Join(k.needed, ", ")
+	return "this disk is new, and cannot know that it has its old heads until these nodes answer or leave the directory: " + strings.Join(k.needed[:min(len(k.needed), 8)], ", ")
 }
 
 // noteFolded records that of some old heads only the hashes are left.
@@ -91,13 +92,23 @@ func (k *Keeper) lastMark() (m mark) {
 	return m
 }
 
-// stayRestored restores the disk at the start, and after each change of the auditors.
+// stayRestored restores the disk at the start, after each change of the auditors, and after a window away.
 func (k *Keeper) stayRestored(ctx context.Context) {
 	if k.Restoring.Upgraded {
 		k.noteFolded()
 	}
 	for roster := uint64(0); ctx.Err() == nil; {
 		changed, d := k.env.Directory.Changed(), k.env.Directory.Get()
+		if roster == rosterOf(d) && isAuditor(d, k.env.Self) {
+			if k.isCutOff(ctx, d) {
+				clock.SleepOrWake(ctx, mendPause, changed)
+				continue
+			}
+			if k.lastMark().isStale(d) {
+				roster = 0
+				k.restored.Store(0)
+			}
+		}
 		if roster != rosterOf(d) && !k.restore(ctx, d, changed) {
 			continue
 		}
@@ -112,6 +123,15 @@ func (k *Keeper) stayRestored(ctx context.Context) {
 	}
 }
 
+// isCutOff reports whether some arc of this auditor has other homes, and none of them answers.
+func (k *Keeper) isCutOff(ctx context.Context, d *directory.Directory) bool {
+	return slices.ContainsFunc(ArcsOf(d, k.env.Self, anyone), func(arc int) bool {
+		others := slices.DeleteFunc(auditorsFrom(d, arc, Copies, anyone), func(name string) bool { return name == k.env.Self })
+		k.probe(ctx, slices.DeleteFunc(slices.Clone(others), func(name string) bool { return !k.Up(name) }))
+		return len(others) > 0 && !slices.ContainsFunc(others, k.Up)
+	})
+}
+
 // restore waits until the other keepers have given this one what its disk may lack. It gives up if the directory changes.
 func (k *Keeper) restore(ctx context.Context, d *directory.Directory, changed <-chan struct{}) bool {
 	var asking sync.WaitGroup
@@ -121,8 +141,7 @@ func (k *Keeper) restore(ctx context.Context, d *directory.Directory, changed <-
 	k.setNeeded(nil)
 
 	last, began, moved := k.lastMark(), time.Now(), clock.NewSignal()
-	// Only after a window can heads have come and been folded without this disk.
-	anew := last.Roster != rosterOf(d) || clock.Now().Sub(time.Unix(last.Time, 0)) > d.Timing().Window
+	anew := last.Roster != rosterOf(d) || last.isStale(d)
 	var mu sync.Mutex
 	givers := k.givers(d, anew)
 	for _, name := range slices.Collect(maps.Keys(givers)) {
@@ -171,7 +190,7 @@ func (k *Keeper) judgeRestoring(d *directory.Directory, givers map[string]progre
 	}
 	needed := k.stillNeeded(d, givers)
 	switch {
-	case len(needed) == 0, blank && k.Restoring.Founder != nil && k.Restoring.Founder(), waited > goneAfter && 2*auditors > len(d.Auditors()):
+	case len(needed) == 0, blank && k.Restoring.Founder != nil && k.Restoring.Founder():
 		return true
 	case !blank, !isAuditor(d, k.env.Self) && (auditors == 1 || waited > lostAfter): // A relay must work without auditors.
 		k.restored.Store(rosterOf(d))
@@ -212,8 +231,9 @@ func (k *Keeper) isNear(d *directory.Directory, auditor string) bool {
 }
 
 // stillNeeded names the holders that this node has yet to hear. For each of its arcs it needs one
-// that has all. For an auditor, all of them will do too.
+// that has all. For an auditor, all of them will do too, unless the homes of an earlier directory may all be silent.
 func (k *Keeper) stillNeeded(d *directory.Directory, givers map[string]progress) (needed []string) {
+	silent := auditorsFrom(d, 0, len(d.Auditors()), func(name string) bool { return givers[name] == passedBy })
 	for arc := range d.Auditors() {
 		others := holders(d, arc, anyone)
 		if !slices.Contains(others, k.env.Self) || slices.ContainsFunc(others, func(name string) bool { return givers[name] == gaveAll }) {
@@ -223,6 +243,9 @@ func (k *Keeper) stillNeeded(d *directory.Directory, givers map[string]progress)
 			p, asked := givers[name]
 			return !asked || p == gaveLittle && isAuditor(d, k.env.Self)
 		})...)
+		if len(silent) >= Copies {
+			needed = append(needed, silent...)
+		}
 	}
 	slices.Sort(needed)
 	return slices.Compact(needed)

@@ -3,6 +3,7 @@ package home
 import (
 	"context"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -76,7 +77,7 @@ func TestEmptyDisksDoNotRestoreEachOther(t *testing.T) {
 			for _, name := range ring[:2] {
 				h.boot(name)
 			}
-			time.Sleep(goneAfter / 2)
+			time.Sleep(5 * time.Minute)
 			for _, name := range ring[:2] {
 				if k := h.keepers[name]; k.Restored() || k.Problem() == "" {
 					t.Errorf("of %d, %s is restored: %v, and says %q", auditors, name, k.Restored(), k.Problem())
@@ -156,18 +157,29 @@ func TestABackupFromBeforeHomesDeniesNoHead(t *testing.T) {
 	})
 }
 
-func TestAnEmptyDiskStopsWaitingForHomesThatAreGoneUnlessItMayBeCutOff(t *testing.T) {
-	for auditors, restored := range map[int]bool{3: false, 5: true} {
+func TestAnEmptyDiskWaitsForItsHomesUntilTheyLeaveTheDirectory(t *testing.T) {
+	for _, auditors := range []int{3, 5} {
 		bubble.Test(t, func(t *testing.T) {
 			h := newHomes(t, 3, auditors)
 			ring := h.ring(auditors)
+			key := must.Get(h.put(ring[0], 1))
 			for _, name := range ring[:Copies] {
 				h.lose(name)
 			}
 			h.boot(ring[0])
-			if time.Sleep(goneAfter + lostAfter); h.keepers[ring[0]].Restored() != restored {
-				t.Errorf("of %d auditors, it is restored: %v", auditors, !restored)
+			time.Sleep(11 * time.Minute)
+			k := h.keepers[ring[0]]
+			if _, _, complete := k.FindOne(t.Context(), key); complete || k.Restored() || !strings.Contains(k.Problem(), ring[1]) {
+				t.Errorf("of %d auditors, it denies the head: %v, is restored: %v, and says %q", auditors, complete, k.Restored(), k.Problem())
 			}
+			next := h.Amend(func(spec *directory.Spec) {
+				spec.Quorum = 1 + (auditors-2)/2
+				spec.Nodes = slices.DeleteFunc(spec.Nodes, func(n directory.Node) bool { return slices.Contains(ring[1:Copies], n.Name) })
+			})
+			for _, other := range h.keepers {
+				must.Do(other.env.Directory.Offer(next.Bytes()))
+			}
+			h.awaitRestored(2*lostAfter, ring[0])
 		})
 	}
 }

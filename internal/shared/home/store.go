@@ -149,14 +149,15 @@ func (k *Keeper) OfSize(log head.LogID, size int64, after feed.Key, limit int) (
 }
 
 // Fold shows folds each copy in turn, a page at a time, and deletes those for which it returns true.
-// It calls rest after each page, and stops if that returns false.
+// It calls rest after each page, and stops if that returns false. Relays keep no hashes of old
+// heads, so with under three auditors it deletes none: a relay's new disk needs them from here.
 func (k *Keeper) Fold(folds func(feed.Entry) bool, rest func() bool) {
 	const pageSize = 256
 	for from := kv.Key(kv.SpaceHome); ; {
 		var b kv.Batch
 		seen := 0
 		k.scan(from, kv.End(kv.Key(kv.SpaceHome)), func(e feed.Entry) bool {
-			if from = keyAfter(e.Key); folds(e) {
+			if from = keyAfter(e.Key); folds(e) && len(k.env.Directory.Get().Auditors()) >= Copies {
 				b.Delete(storeKey(e.Key))
 			}
 			seen++

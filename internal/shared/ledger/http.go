@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"io"
@@ -13,16 +14,21 @@ import (
 
 const evidenceAtOnce = 4
 
+const catchingUp = "the node is catching up with its peers"
+
 // Routes returns the routes that relays and auditors share, for a node with that status.
 func (l *Ledger) Routes(ready func() bool, status func() api.Status) *http.ServeMux {
 	mux := http.NewServeMux()
-	mux.HandleFunc("GET /readyz", WhenReady(func() bool { return ready() && !l.Feed.Lags() }, func(w http.ResponseWriter, _ *http.Request) {
-		if problem := l.Feed.Problem(); problem != "" {
+	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
+		if !ready() || l.Feed.Lags() {
+			w.Header().Set("Retry-After", "1")
+			WriteError(w, http.StatusServiceUnavailable, cmp.Or(status().Problem, catchingUp))
+		} else if problem := l.Feed.Problem(); problem != "" {
 			WriteError(w, http.StatusServiceUnavailable, problem)
-			return
+		} else {
+			_, _ = io.WriteString(w, "ready\n")
 		}
-		_, _ = io.WriteString(w, "ready\n")
-	}))
+	})
 	mux.HandleFunc("GET /v1/status", func(w http.ResponseWriter, _ *http.Request) { WriteJSON(w, http.StatusOK, status()) })
 	mux.HandleFunc("GET /v1/feed", WhenReady(l.CaughtUp, l.serveFeed))
 	mux.HandleFunc("GET /v1/forks", WhenReady(l.Feed.HasVitals, l.FewAtOnce(l.Query(false, l.forks))))
@@ -37,7 +43,7 @@ func WhenReady(ready func() bool, serve http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		if !ready() {
 			w.Header().Set("Retry-After", "1")
-			WriteError(w, http.StatusServiceUnavailable, "the node is catching up with its peers")
+			WriteError(w, http.StatusServiceUnavailable, catchingUp)
 			return
 		}
 		serve(w, r)

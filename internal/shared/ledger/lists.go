@@ -80,14 +80,20 @@ func NewHeadsPage() *HeadsPage { return &HeadsPage{Heads: api.Heads{Heads: []api
 func (p *HeadsPage) Add(e feed.Entry, verdict string) (room bool) {
 	// A head was verified when it was stored, and the store has checksums.
 	if body, err := entry.Decode(e.Body); err == nil {
-		p.Heads.Heads = append(p.Heads.Heads, api.HeldHead{Checkpoint: string(body.Checkpoint), Verdict: verdict})
-		p.bytes += len(body.Checkpoint)
+		p.add(string(body.Checkpoint), verdict)
 	}
-	if room = len(p.Heads.Heads) < PageSize && p.bytes < pageBytes; !room {
+	if room = p.hasRoom(); !room {
 		p.Next = hex.EncodeToString(e.Key[:])
 	}
 	return room
 }
+
+func (p *HeadsPage) add(checkpoint, verdict string) {
+	p.Heads.Heads = append(p.Heads.Heads, api.HeldHead{Checkpoint: checkpoint, Verdict: verdict})
+	p.bytes += len(checkpoint)
+}
+
+func (p *HeadsPage) hasRoom() bool { return len(p.Heads.Heads) < PageSize && p.bytes < pageBytes }
 
 func (l *Ledger) serveFeed(w http.ResponseWriter, r *http.Request) {
 	var cursor feed.Cursor
@@ -100,7 +106,10 @@ func (l *Ledger) serveFeed(w http.ResponseWriter, r *http.Request) {
 	position, _ := l.Feed.Resume(cursor)
 	page := NewHeadsPage()
 	for _, listing := range l.Feed.List(position, PageSize) {
-		if position = listing.Position; listing.Key[0] != entry.KindHead {
+		if position = listing.Position; listing.Key[0] == entry.KindEvidence && !l.judged && !l.addHeadsOf(page, listing.Key) {
+			break
+		}
+		if listing.Key[0] != entry.KindHead {
 			continue
 		}
 		record, _ := l.Feed.Get(listing.Key)
@@ -115,6 +124,22 @@ func (l *Ledger) serveFeed(w http.ResponseWriter, r *http.Request) {
 	cursor = l.Feed.CursorAt(position)
 	page.Next = fmt.Sprintf("%x.%x", cursor.Life, cursor.Position)
 	WriteJSON(w, http.StatusOK, page.Heads)
+}
+
+// addHeadsOf lists the heads in a piece of evidence, which a relay has nowhere else, and reports whether there is room for more.
+func (l *Ledger) addHeadsOf(page *HeadsPage, key feed.Key) (room bool) {
+	if key == entry.OutsizedEvidenceKey(entry.LogOf(key)) {
+		return true
+	}
+	var piece struct {
+		Heads []string `json:"heads"`
+	}
+	record, _ := l.Feed.Get(key)
+	_ = json.Unmarshal(record.Body, &piece) // This node has verified and encoded it.
+	for _, checkpoint := range piece.Heads {
+		page.add(checkpoint, "")
+	}
+	return page.hasRoom()
 }
 
 func (l *Ledger) forks(_ context.Context, q Question) (any, error) {
