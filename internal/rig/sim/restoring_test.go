@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/host/hosttest"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
@@ -185,6 +186,78 @@ func TestALostDiskLowersNoCountOfForks(t *testing.T) {
 			for _, h := range forks {
 				if !w.Proves(name, h) {
 					t.Errorf("%s has no evidence against a head of size %d", name, h.Size())
+				}
+			}
+		}
+	})
+}
+
+func TestWipingAuditorsInTurnLosesNoRootAtARoundSizeOrInTheLastTile(t *testing.T) {
+	for _, kind := range []simlog.API{simlog.Tiles, simlog.RFC6962} {
+		for _, auditors := range []int{3, 5} {
+			t.Run(fmt.Sprint(kind, " ", auditors), func(t *testing.T) {
+				simulate(t, func(t *testing.T) {
+					log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 1_000_150, API: kind})
+					w := newWorld(t, 3, auditors, directory.Timing{Window: shortWindow, Poll: 10 * time.Second}, sim.Log{Log: log}).startBusy()
+					heads := slices.Concat(w.oldHeads(log, 256, 256*301, 8), w.oldHeads(log, 65_536, 3*65_536, 4), w.oldHeads(log, 999_950, 37, 5))
+					w.giveAll(w.relays[0], heads)
+					w.Within(time.Minute, "the homes have the heads", func() bool { return w.copies(heads[0]) == 3 })
+					time.Sleep(3 * shortWindow)
+					log.Set(simlog.Dark)
+					w.wipeInTurn(w.auditors)
+					for _, h := range heads {
+						for _, name := range w.homesOf(h) {
+							if _, known := w.Node(name).Auditor.Judge.Mirrors.Of(h.LogID()).RootAt(h.Size()); !known || w.copies(h) > 0 {
+								t.Errorf("%s has the root at %d: %v, with %d copies", name, h.Size(), known, w.copies(h))
+							}
+						}
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestAnEditionThatReplacesTheOnlyAuditorReachesEveryRelay(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, log := oldWorld(t, 6, 1, simlog.Tiles)
+		w.startBusy()
+		time.Sleep(time.Minute)
+		away := w.relays[3]
+		w.Net.Partition(func(from, to string) bool {
+			return (from == away || to == away) && from != w.auditors[0] && to != w.auditors[0]
+		})
+		w.amend(w.relays[0], func(spec *directory.Spec) {
+			spec.Nodes = append(slices.DeleteFunc(spec.Nodes, func(n directory.Node) bool { return n.Role == directory.Auditor }), hosttest.Node("new", directory.Auditor))
+		})
+		w.Boot("new")
+		hasIt := func(name string) bool { return w.Status(name).Directory == w.Directory().Serial() }
+		w.Within(time.Minute, "the relays in reach have the edition", sim.Every(without(w.relays, away), hasIt))
+		time.Sleep(time.Minute)
+		w.Net.Partition(nil)
+		w.Within(3*time.Minute, "all relays have it", sim.Every(w.relays, hasIt))
+		w.auditors = []string{"new"}
+		fork := oldFork(log, 234_567)
+		w.mustGive(away, fork)
+		w.exposed(time.Minute, fork)
+	})
+}
+
+func TestAuditorsAreQuietOnlyWithoutCrowds(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, _ := oldWorld(t, 4, 2, simlog.Tiles)
+		w.BootAll()
+		for _, busy := range []bool{true, false} {
+			for began := time.Now(); time.Since(began) < 11*time.Minute; time.Sleep(20 * time.Second) {
+				for _, name := range w.relays {
+					if busy {
+						w.Crowd(name, 80)
+					}
+				}
+			}
+			for _, name := range w.auditors {
+				if w.Status(name).Quiet == busy {
+					t.Errorf("with crowds %v, %s is quiet: %v", busy, name, busy)
 				}
 			}
 		}

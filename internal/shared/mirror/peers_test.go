@@ -145,7 +145,7 @@ func TestServingIsBounded(t *testing.T) {
 				t.Errorf("%+v was answered", bad)
 			}
 		}
-		if _, err := ListCrumbs.Call(ctx, net, "auditor-0", CrumbsRequest{log, 5}); err == nil {
+		if _, err := ListCrumbs.Call(ctx, net, "auditor-0", CrumbsRequest{Log: log, Below: 5}); err == nil {
 			t.Error("a relay may list crumbs")
 		}
 		for _, bad := range []Position{{Log: log, Want: make([]int64, maxWants+1)}, {Log: log, Frontier: -1}, {Log: log, Frontier: 1}} {

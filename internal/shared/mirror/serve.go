@@ -105,6 +105,8 @@ type HashesRequest struct {
 type CrumbsRequest struct {
 	Log   head.LogID
 	Below int64
+	// Ends asks instead for the tiles at whose end it knows the root. A size like that needs no tile of level 0.
+	Ends bool `cbor:",omitempty"`
 }
 
 func (s *Set) serveFollow(ctx context.Context, from string, request FollowRequest) (FollowReply, error) {
@@ -280,6 +282,15 @@ func (s *Set) serveCrumbs(ctx context.Context, from string, request CrumbsReques
 	if !s.isAuditor(from) || request.Below <= 0 {
 		return nil, errBadRequest
 	}
+	if request.Ends {
+		cost := m.metered(func() { indexes = m.branch.knownEnds(request.Below) })
+		return indexes, s.copiers.Wait(ctx, from, min(cost, shareBurst))
+	}
+	m.metered(func() {
+		if edge := m.branch.edgeOf(0).index; m.branch.edge[0] != nil && edge < request.Below {
+			indexes, request.Below = append(indexes, edge), edge
+		}
+	})
 	m.shelf.scanTiles(0, 0, request.Below, func(index int64, _ []byte) bool {
 		indexes = append(indexes, index)
 		return len(indexes) < crumbsPage
