@@ -138,7 +138,7 @@ func New(env host.Env, options Options) *Feed {
 func (f *Feed) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
-	jobs := []func(context.Context){f.followAuditors, f.tour, f.catchUp, f.checkReach}
+	jobs := []func(context.Context){f.followAuditors, f.tour, f.catchUp, f.checkReach, f.passEditions}
 	if f.options.Auditor {
 		jobs = append(jobs, f.compareWithAuditors, f.watchDepartures)
 		for lane := range lanes {

@@ -1,0 +1,41 @@
+package feed
+
+import (
+	"context"
+	"sync"
+
+	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/shared/directory"
+)
+
+// editionPeers is how many of the next relays a relay makes sure to have its directory.
+const editionPeers = 3
+
+// passEditions passes each directory along the ring of relays. The auditors spread it sooner,
+// unless it replaces them all.
+func (f *Feed) passEditions(ctx context.Context) {
+	for ctx.Err() == nil && !f.options.Auditor {
+		changed, d := f.env.Directory.Changed(), f.env.Directory.Get()
+		current, stop := context.WithCancel(peer.Brief(ctx))
+		var passing sync.WaitGroup
+		for _, name := range names(first(d.After(f.env.Self, directory.Relay), editionPeers)) {
+			passing.Go(func() { f.passEdition(current, name) })
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+		stop()
+		passing.Wait()
+	}
+}
+
+// passEdition tries ever more rarely, until the relay has been offered this node's directory.
+func (f *Feed) passEdition(ctx context.Context, relay string) {
+	for pause := stragglerWait; clock.Sleep(ctx, pause); pause = min(2*pause, lapTime) {
+		if _, _, err := f.pull(ctx, relay, Want{Lane: Main, Have: f.shelf.vector(Main, anySigner)}); err == nil {
+			return
+		}
+	}
+}
