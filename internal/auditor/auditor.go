@@ -25,7 +25,7 @@ import (
 	"keelstone.example/treepollen/internal/shared/round"
 )
 
-// quietAfter is promise 2's time. With no head from clients for that long, a fork would miss it.
+// quietAfter is promise 2's time. With no round and no head from clients for that long, a fork would miss it.
 const quietAfter = 10 * time.Minute
 
 // Auditor is one auditor.
@@ -82,7 +82,8 @@ func (a *Auditor) Status() api.Status {
 			status.Logs[i].FromClients, status.LastFromClients = a.road.FromClients(log.ID())
 		}
 	}
-	status.Quiet = clock.Now().Sub(a.started) > quietAfter && clock.Now().Sub(status.LastFromClients) > quietAfter
+	// Settled heads never come up, so only the rounds show clients that bring no others.
+	status.Quiet = clock.Now().Sub(a.started) > quietAfter && clock.Now().Sub(status.LastFromClients) > quietAfter && !a.gatherer.ClosedWithin(quietAfter)
 	for _, node := range a.Judge.Feed.Roll() {
 		listed, _ := d.Node(node.Name)
 		status.Nodes = append(status.Nodes, api.NodeStatus{Name: node.Name, Role: string(listed.Role), Version: node.Version, LastHeard: node.LastHeard})

@@ -15,7 +15,7 @@ type Status struct {
 	// Problem says, for people, why the node cannot do its job.
 	Problem string `json:"problem,omitempty"`
 	// Quiet is set while there is too little traffic to expose a fork in time: a
-	// relay's crowds are slow to form, or no head from a client has reached an auditor for long.
+	// relay's crowds are slow to form, or an auditor has long seen no round and no head from a client.
 	Quiet bool `json:"quiet"`
 	// ShortOfCopies is set while a relay finds too few custodians to acknowledge a new head.
 	ShortOfCopies bool `json:"short_of_copies,omitempty"`

@@ -33,6 +33,8 @@ type Gatherer struct {
 	news         News
 	asked, heard time.Time
 	fresh        chan struct{}
+	// closed is the cutoff of the last round, under any gatherer.
+	closed time.Time
 }
 
 // NewGatherer answers relays' questions at env's auditor.
@@ -110,10 +112,20 @@ func (g *Gatherer) askGatherer(ctx context.Context, wait bool) bool {
 	return true
 }
 
+// ClosedWithin reports whether relays have had the crowds for a round that lately.
+func (g *Gatherer) ClosedWithin(age time.Duration) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return time.Since(g.closed) <= age
+}
+
 func (g *Gatherer) announce(news News, asked, heard time.Time) {
 	if news.Round != g.news.Round {
 		close(g.fresh)
 		g.fresh = make(chan struct{})
+	}
+	if news.Frees {
+		g.closed = asked.Add(news.Cutoff)
 	}
 	g.news, g.asked, g.heard = news, asked, heard
 }
