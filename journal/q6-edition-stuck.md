@@ -6,8 +6,8 @@
 
 **Cause.** Editions travelled only with the feed, and relays trade that with each other only when they lack an auditor. Each side had one.
 
-**Fix.** After a start or a new edition, a relay compares editions with the next three relays, and tries each until it has answered (`feed/spread.go`).
+**Fix.** After a new edition, a relay compares editions with the next three relays, and tries each until it has answered (`feed/spread.go`).
 
-**Cost.** Three short connections for each relay, start and edition. No message changed. Relays of the last release take the edition, but do not pass it on.
+**Cost.** Three short connections for each relay and edition. No message changed. Relays of the last release take the edition, but do not pass it on.
 
 **Test.** `TestAnEditionThatReplacesTheOnlyAuditorReachesEveryRelay` (sim).

@@ -12,15 +12,17 @@ import (
 // editionPeers is how many of the next relays a relay makes sure to have its directory.
 const editionPeers = 3
 
-// passEditions passes each directory along the ring of relays. The auditors spread it sooner,
-// unless it replaces them all.
+// passEditions passes each new directory along the ring of relays. The auditors spread it sooner,
+// unless it replaces them all. They are then so few that a relay which starts asks other relays anyway.
 func (f *Feed) passEditions(ctx context.Context) {
-	for ctx.Err() == nil && !f.options.Auditor {
+	for started := f.env.Directory.Get(); ctx.Err() == nil && !f.options.Auditor; {
 		changed, d := f.env.Directory.Changed(), f.env.Directory.Get()
 		current, stop := context.WithCancel(peer.Brief(ctx))
 		var passing sync.WaitGroup
-		for _, name := range names(first(d.After(f.env.Self, directory.Relay), editionPeers)) {
-			passing.Go(func() { f.passEdition(current, name) })
+		if d != started {
+			for _, name := range names(first(d.After(f.env.Self, directory.Relay), editionPeers)) {
+				passing.Go(func() { f.passEdition(current, name) })
+			}
 		}
 		select {
 		case <-changed:
