@@ -95,49 +95,51 @@ func TestAHomeThatRanButWasAwayForAWindowGetsTheHashesOfFoldedHeads(t *testing.T
 func TestThreeNewNeighboursAreReadyOnlyWithTheirCopiesOrNameTheCause(t *testing.T) {
 	for _, away := range []time.Duration{0, 2 * time.Minute} {
 		t.Run(fmt.Sprint("the former homes are away for ", away), func(t *testing.T) {
-			simulate(t, func(t *testing.T) {
-				w, log := oldWorld(t, 3, 8, simlog.Tiles)
-				nodes, joiners, former := w.Directory().Spec().Nodes, w.auditors[:3], w.auditors[3:6]
-				w.Amend(func(spec *directory.Spec) {
-					spec.Quorum = 3
-					spec.Nodes = slices.DeleteFunc(slices.Clone(nodes), func(n directory.Node) bool { return slices.Contains(joiners, n.Name) })
-				})
-				for _, name := range without(w.all, joiners...) {
-					w.Boot(name)
-				}
-				w.Traffic(w.relays, 60)
-				time.Sleep(10 * time.Second)
-				heads := w.oldHeads(log, 1001, 300, 60)
-				w.giveAll(w.relays[0], heads)
-				time.Sleep(30 * time.Second)
-				for _, name := range former {
-					w.Crash(name)
-				}
-				defer time.AfterFunc(away, func() {
-					for _, name := range former {
-						w.Boot(name)
-					}
-				}).Stop()
-				w.amend(w.auditors[7], func(spec *directory.Spec) { spec.Nodes = nodes })
-				for _, name := range joiners {
-					w.Boot(name)
-				}
-				if time.Sleep(away / 2); away > 0 {
-					for _, name := range joiners {
-						if status := w.Status(name); status.Ready || !strings.Contains(status.Problem, former[0]) {
-							t.Errorf("%s is ready: %v, and says %q", name, status.Ready, status.Problem)
-						}
-					}
-				}
-				w.Within(away+time.Minute, "the joiners are ready", sim.Every(joiners, w.answersReady))
-				time.Sleep(30 * time.Second)
-				for _, h := range heads {
-					if got := w.Verdict(joiners[0], h); got != api.Consistent {
-						t.Fatalf("the head of size %d is %q", h.Size(), got)
-					}
-				}
-			})
+			simulate(t, func(t *testing.T) { threeNeighboursJoin(t, away) })
 		})
+	}
+}
+
+func threeNeighboursJoin(t *testing.T, away time.Duration) {
+	w, log := oldWorld(t, 3, 8, simlog.Tiles)
+	nodes, joiners, former := w.Directory().Spec().Nodes, w.auditors[:3], w.auditors[3:6]
+	w.Amend(func(spec *directory.Spec) {
+		spec.Quorum = 3
+		spec.Nodes = slices.DeleteFunc(slices.Clone(nodes), func(n directory.Node) bool { return slices.Contains(joiners, n.Name) })
+	})
+	for _, name := range without(w.all, joiners...) {
+		w.Boot(name)
+	}
+	w.Traffic(w.relays, 60)
+	time.Sleep(10 * time.Second)
+	heads := w.oldHeads(log, 1001, 300, 60)
+	w.giveAll(w.relays[0], heads)
+	time.Sleep(30 * time.Second)
+	for _, name := range former {
+		w.Crash(name)
+	}
+	defer time.AfterFunc(away, func() {
+		for _, name := range former {
+			w.Boot(name)
+		}
+	}).Stop()
+	w.amend(w.auditors[7], func(spec *directory.Spec) { spec.Nodes = nodes })
+	for _, name := range joiners {
+		w.Boot(name)
+	}
+	if time.Sleep(away / 2); away > 0 {
+		for _, name := range joiners {
+			if status := w.Status(name); status.Ready || !strings.Contains(status.Problem, former[0]) {
+				t.Errorf("%s is ready: %v, and says %q", name, status.Ready, status.Problem)
+			}
+		}
+	}
+	w.Within(away+time.Minute, "the joiners are ready", sim.Every(joiners, w.answersReady))
+	time.Sleep(30 * time.Second)
+	for _, h := range heads {
+		if got := w.Verdict(joiners[0], h); got != api.Consistent {
+			t.Fatalf("the head of size %d is %q", h.Size(), got)
+		}
 	}
 }
 
