@@ -9,9 +9,11 @@
 **Fix.** Since the redesign, every way into the pool takes from one bound, and a witness's unprovable heads stay at auditors. Shares that no heir can use are kept, but within the owner's share
 or the pool for far owners, so they are bounded. The relays' [safes](k15-held-heads.md) have a bound too.
 
-**What is left.** With one or two auditors, relays still keep every current head: about 6 GB a year for 14 logs at their budget, by calculation. A head may go only if its hashes stay on three nodes, so some relays must grow
-with the logs whatever is done. They could keep the hashes alone, which is less; that was not built.
+With one or two auditors, settled heads now [get copies](q8-settled-heads.md) like old ones, and a relay drops a head that has them.
 
-**Cost.** None beyond that of the redesign.
+**What has no fix.** A head may go only if its proof stays on three nodes. So with under three auditors some relays must grow with the logs: those that make up the copies, one or two and f more.
+Heads that an auditor of an earlier release has already folded get no copies, and stay at the relays.
 
-**Tests.** `TestNoFloodKeepsOutAForkOrAnotherClient` (mix), `TestAFloodOfWitnessCallsNeverReachesARelaysDisk` (sim) and `TestEachOwnerHasABoundedShareOfTheDisk` (custody). `TestARelayOfANetworkWithTwoAuditorsFoldsItsHeads` (sim) shows what is left.
+**Cost.** Those relays keep a proof with each head: by estimate 16 GB a year for 14 logs at their budget, where every relay kept 6.
+
+**Tests.** `TestNoFloodKeepsOutAForkOrAnotherClient` (mix), `TestAFloodOfWitnessCallsNeverReachesARelaysDisk` (sim) and `TestEachOwnerHasABoundedShareOfTheDisk` (custody). `TestARelayOfANetworkWithTwoAuditorsFoldsItsHeads` (sim).

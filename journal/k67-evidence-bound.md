@@ -11,6 +11,11 @@
 **What has no fix.** A log can sign without end, and a disk is finite, so some fork must go without stored evidence. Dropping old pieces instead would take back reports.
 Past the bound the log stands reported everywhere, and a victim's receipt still carries its evidence. Unresolved heads have the same dilemma; auditors keep them all, and can fill their disks.
 
+No other bound does better. Any two pieces against one log prove the same claim, so a further piece only names a further head. A bound of n pieces, chosen by any rule, leaves out the fork n+1,
+and the log makes that one for the price of a signature. Choosing by age lets it push a victim's piece out, and choosing by hash lets it search for a head that is left out. Keeping the first n is the only rule that never takes a report back.
+With no bound, a log could fill the disks of all relays, and so hide the forks of other logs. What the promises need survives the bound: every auditor holds each further head as `conflicting`,
+beside the hashes of the branch, from which its evidence is made again for each hand-in.
+
 **Cost.** None measured.
 
 **Tests.** `TestPairingOneForkWithManyHeadsLeavesRoomForTheNextFork`, and `TestEveryForkOfAStormHasItsEvidence`, which is expected to fail (ledger).

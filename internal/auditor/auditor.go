@@ -51,6 +51,7 @@ func New(env host.Env) *Auditor {
 		Judge: j, env: env, started: clock.Now(), road: road.New(env, j), witness: witness.New(env, j), pledges: pledge.Keep(env),
 		folder: fold.New(env, directory.Auditor, j.Ledger), gatherer: round.NewGatherer(env),
 	}
+	a.folder.Homes = j
 	j.ShowAsMetrics(a.Status)
 	return a
 }

@@ -4,12 +4,13 @@
 // hashes between the two are kept, then anything that conflicts with the old
 // head conflicts provably with the new one, and the old head can go. Auditors
 // keep those hashes for good. A relay does not, so it drops a head only when
-// three auditors vouch for it.
+// three auditors vouch for it, or fewer have made three copies.
 package fold
 
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -46,6 +47,9 @@ const (
 
 // Folder folds one node's heads.
 type Folder struct {
+	// Homes must be set on an auditor.
+	Homes Homes
+
 	env    host.Env
 	role   directory.Role
 	ledger *ledger.Ledger
@@ -61,12 +65,18 @@ func New(env host.Env, role directory.Role, l *ledger.Ledger) *Folder {
 	})
 	if role == directory.Auditor {
 		Vouch.Handle(env.Mux, f.vouch)
+		copied.Handle(env.Mux, f.serveCopied)
 	}
 	return f
 }
 
 // Run folds until ctx ends.
 func (f *Folder) Run(ctx context.Context) {
+	var copying sync.WaitGroup
+	defer copying.Wait()
+	if f.role == directory.Auditor {
+		copying.Go(func() { f.copySettled(ctx) })
+	}
 	var lastPass time.Time
 	for {
 		window := f.window()
@@ -148,11 +158,15 @@ func (f *Folder) pass(ctx context.Context, age time.Duration, limit int, hurry t
 	})
 }
 
-// needed reports whether a head is in evidence, or is the one that covers the rest.
+// needed reports whether a head is in evidence, is the one that covers the rest, or has yet to get its copies.
 func (f *Folder) needed(key feed.Key) bool {
-	recent := f.ledger.Recent(entry.LogOf(key))
 	_, pinned := f.ledger.Opponent(key)
-	return pinned || len(recent) == 0 || entry.HeadKey(recent[len(recent)-1]) == key
+	return pinned || len(f.ledger.Recent(entry.LogOf(key))) == 0 || f.isNewest(key) || f.role == directory.Auditor && f.hasFewAuditors() && f.needsCopies(key)
+}
+
+func (f *Folder) isNewest(key feed.Key) bool {
+	recent := f.ledger.Recent(entry.LogOf(key))
+	return len(recent) > 0 && entry.HeadKey(recent[len(recent)-1]) == key
 }
 
 // covered picks the heads whose proof will outlive them.

@@ -24,9 +24,21 @@ func signed(size int64) head.Head { return signer.Head(head.Tree{N: size, Hash: 
 func start(c *hosttest.Cluster, name string, role directory.Role) (f *Folder) {
 	c.Start(name, func(env host.Env) func(context.Context) {
 		f = New(env, role, ledger.New(env, ledger.Options{}))
+		f.Homes = &homesStub{}
 		return nil
 	})
 	return f
+}
+
+type homesStub struct {
+	Homes
+	failing bool
+}
+
+func (*homesStub) IsAtRelays(feed.Record) bool { return true }
+
+func (s *homesStub) Secure(_ context.Context, heads []head.Head) []bool {
+	return slices.Repeat([]bool{!s.failing}, len(heads))
 }
 
 func TestARelayNeedsThreeAuditorsForEachTree(t *testing.T) {
@@ -53,6 +65,11 @@ func TestAnAuditorVouchesOnlyForWhatItKeepsAndFoldsNothingUnresolved(t *testing.
 		tip, unresolved, log := signed(100), signed(50), signed(1).LogID()
 		f.ledger.Mirrors.Of(log).Adopt(tip)
 		f.ledger.KeepHeads([]ledger.Public{{Head: tip, Marks: feed.Marks(ledger.Consistent)}, {Head: unresolved}})
+		f.Homes = &homesStub{failing: true}
+		if got, _ := f.vouch(t.Context(), "relay-0", []Tree{{Log: log, Size: 50, Root: unresolved.Root()}}); got[0] {
+			t.Error("it vouches for an unresolved head that no relay keeps")
+		}
+		f.Homes = &homesStub{}
 		got, err := f.vouch(t.Context(), "relay-0", []Tree{
 			{Log: log, Size: 100, Root: tip.Root()},
 			{Log: log, Size: 50, Root: unresolved.Root()},

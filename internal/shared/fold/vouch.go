@@ -14,7 +14,7 @@ import (
 )
 
 // Vouch asks an auditor, for each tree, whether it has synced the hashes that
-// make the tree a prefix of a public head, or keeps a head of that tree for good. The trees are those of public heads.
+// make the tree a prefix of a public head, or keeps a head of that tree for good, as three relays do. The trees are those of public heads.
 const Vouch peer.Method[[]Tree, []bool] = "fold.vouch/1"
 
 // Tree is a size and root of one log.
@@ -38,27 +38,42 @@ func (f *Folder) vouch(ctx context.Context, from string, trees []Tree) ([]bool, 
 	if err := f.shares.Wait(ctx, from, len(trees)); err != nil {
 		return nil, err
 	}
-	kept := make([]bool, len(trees))
-	for i, tree := range trees {
-		kept[i] = f.keepsUnresolved(tree)
-	}
+	kept := f.keepsUnresolved(ctx, trees)
 	for i, provable := range f.provable(trees) {
 		kept[i] = kept[i] || provable
 	}
 	return kept, nil
 }
 
-// keepsUnresolved reports whether this auditor has a head of a tree that it cannot judge, and so
-// will not fold. Relays have such heads of a log with no URL.
-func (f *Folder) keepsUnresolved(tree Tree) (kept bool) {
+// keepsUnresolved says for each tree whether this auditor has an unresolved head of it, and has put that in relays' safes.
+func (f *Folder) keepsUnresolved(ctx context.Context, trees []Tree) []bool {
+	keys, kept := make([]feed.Key, len(trees)), make([]bool, len(trees))
+	var lacking []feed.Key
+	for i, tree := range trees {
+		if keys[i], kept[i] = f.findUnresolved(tree); kept[i] && !f.isSecured(keys[i]) {
+			lacking = append(lacking, keys[i])
+		}
+	}
+	f.secure(ctx, lacking)
+	for i, key := range keys {
+		kept[i] = kept[i] && f.isSecured(key)
+	}
+	return kept
+}
+
+// findUnresolved looks for a head of a tree that this auditor cannot judge, and so will not fold.
+// Relays have such heads of a log with no URL.
+func (f *Folder) findUnresolved(tree Tree) (key feed.Key, found bool) {
 	const maxRead = 16
 	prefix, read := entry.SizePrefix(entry.KindHead, tree.Log, max(tree.Size, 0)), 0
 	f.ledger.Feed.Scan(prefix, kv.End(prefix), func(record feed.Record) bool {
-		held, _ := entry.TreeOf(record.Entry)
-		kept, read = held.Hash == tree.Root && ledger.VerdictOf(record) == ledger.Unresolved, read+1
-		return !kept && read < maxRead
+		if held, _ := entry.TreeOf(record.Entry); held.Hash == tree.Root && ledger.VerdictOf(record) == ledger.Unresolved {
+			key, found = record.Key, true
+		}
+		read++
+		return !found && read < maxRead
 	})
-	return kept
+	return key, found
 }
 
 func (f *Folder) provable(trees []Tree) []bool {
@@ -74,19 +89,23 @@ func (f *Folder) provable(trees []Tree) []bool {
 func (f *Folder) vouchedFor(ctx context.Context, trees []Tree) []bool {
 	votes, safe, unsafe := make([]int, len(trees)), make([]bool, len(trees)), len(trees)
 	auditors := f.env.Directory.Get().After(f.env.Self, directory.Auditor)
+	method, enough := Vouch, Vouchers
+	if len(auditors) < Vouchers {
+		method, enough = copied, 1
+	}
 	for _, auditor := range auditors[:min(len(auditors), maxAsked)] {
-		if unsafe == 0 || len(auditors) < Vouchers {
+		if unsafe == 0 {
 			break
 		}
 		callCtx, cancel := context.WithTimeout(ctx, vouchLimit)
-		answers, err := Vouch.Call(callCtx, f.env.Net, auditor.Name, trees)
+		answers, err := method.Call(callCtx, f.env.Net, auditor.Name, trees)
 		cancel()
 		if err != nil || len(answers) != len(trees) {
 			continue
 		}
 		for i, yes := range answers {
 			if yes {
-				if votes[i]++; votes[i] == Vouchers {
+				if votes[i]++; votes[i] == enough {
 					safe[i] = true
 					unsafe--
 				}

@@ -82,6 +82,7 @@ type Depositor struct {
 // NewDepositor answers the relays' Safes.
 func NewDepositor(homes *Keeper, public Public) *Depositor {
 	p := &Depositor{homes: homes, public: public, shares: peer.NewShares(looksPerSecond, looksPerSecond), failed: map[string]time.Time{}}
+	homes.depositor = p
 	fates.Handle(homes.env.Mux, p.serveFates)
 	unproven.Handle(homes.env.Mux, p.serveUnproven)
 	return p

@@ -64,6 +64,7 @@ type Keeper struct {
 	// turn is held while many copies are offered.
 	turn chan struct{}
 
+	depositor *Depositor
 	stamps    receipt.Verifier
 	unstamped *peer.Shares
 }

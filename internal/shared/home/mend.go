@@ -132,7 +132,7 @@ func (k *Keeper) mend(ctx context.Context) {
 				k.notePass(name, pass{life: life, roster: rosterOf(d), blank: blank, served: !passed[name]})
 			}
 		}
-		if !isAuditor(d, k.env.Self) { // A relay drops what all holders have taken, so it serves them together.
+		if !isAuditor(d, k.env.Self) && len(d.Auditors()) >= Copies { // A relay drops what three have taken, so it serves them together.
 			k.serve(ctx, d, blank, plan, names)
 			names = nil
 		}

@@ -1,0 +1,40 @@
+package judge
+
+import (
+	"context"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/shared/entry"
+	"keelstone.example/treepollen/internal/shared/feed"
+	"keelstone.example/treepollen/internal/shared/home"
+)
+
+// IsAtRelays implements fold.Homes. A record with a stamp is from a store of format 2, when relays had every head.
+func (j *Judge) IsAtRelays(record feed.Record) bool {
+	body, _ := entry.Decode(record.Body)
+	return record.Marks&atRelays != 0 || len(body.Stamp) > 1
+}
+
+// Secure implements fold.Homes.
+func (j *Judge) Secure(ctx context.Context, heads []head.Head) []bool {
+	copies := make([]feed.Entry, len(heads))
+	for i, h := range heads {
+		var held bool
+		if copies[i], held = j.Homes.Get(entry.HeadKey(h)); !held {
+			copies[i] = feed.Entry{Key: entry.HeadKey(h), Time: clock.Now().Unix(), Body: entry.Encode(h, j.BridgeOf(h))}
+		}
+	}
+	return j.Homes.Secure(ctx, heads, copies)
+}
+
+// CopyOf implements fold.Homes.
+func (j *Judge) CopyOf(log head.LogID, tree head.Tree) (head.Head, bool) {
+	for _, e := range j.Homes.OfSize(log, tree.N, feed.Key{}, home.FoundAtOnce) {
+		if held, _ := entry.TreeOf(e); held == tree {
+			h, _, err := entry.Open(j.env.Directory.Get().Logs(), e)
+			return h, err == nil
+		}
+	}
+	return head.Head{}, false
+}
