@@ -10,6 +10,6 @@ and those in the last, unfinished tile of a log that gives only proofs.
 **Fix.** The list has the unfinished tile too. A second list has the round sizes whose roots the auditor knows, and a home fetches the paths of those that it lacks.
 
 **Cost.** A field in `mirror.crumbs/1`, which the last release ignores: it gives its usual list, so a new disk gets these hashes only from an upgraded auditor.
-Every path has some round sizes, so a home copies some that no head had. Restoring takes longer; unmeasured.
+Every path has some round sizes, so a home copies some that no head had: 680 beside 306 tiles in `TestCrumbsAreCopiedOnceAndOnlyToTheirHomes` (mirror), which now counts the two apart. Restoring takes longer.
 
 **Test.** `TestWipingAuditorsInTurnLosesNoRootAtARoundSizeOrInTheLastTile` (sim).

@@ -189,9 +189,14 @@ func TestCrumbsAreCopiedOnceAndOnlyToTheirHomes(t *testing.T) {
 			keeper.Learn(w.link(w.log.Branch, 12345+i*1e6, w.log.Size()))
 		}
 		var asked atomic.Int64
+		var ends sync.Map
 		GetHashes.Handle(keeper.env.Mux, func(ctx context.Context, from string, request HashesRequest) (Row, error) {
-			if request.Crumbs {
-				asked.Add(int64(len(request.Spans)))
+			for _, s := range request.Spans {
+				if _, again := ends.LoadOrStore(s, true); request.Crumbs && s.len() == tileWidth {
+					asked.Add(1)
+				} else if request.Crumbs && (again || s.len() != 1 || !isHome(head.LogID{}, s.Hi)) {
+					t.Errorf("the end of a tile is copied again, or for another home: %v", s)
+				}
 			}
 			return keeper.set.serveHashes(ctx, from, request)
 		})
