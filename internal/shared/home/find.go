@@ -40,7 +40,7 @@ type found struct {
 }
 
 func (k *Keeper) search(s search) found {
-	restored := k.sure.Load() == rosterOf(k.env.Directory.Get())
+	restored := k.sure.Load() == k.dutyOf(k.env.Directory.Get())
 	return found{Copies: k.OfSize(s.Log, max(s.Size, 0), s.After, FoundAtOnce), Restored: restored}
 }
 

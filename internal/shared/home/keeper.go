@@ -54,7 +54,7 @@ type Keeper struct {
 	writing sync.Mutex
 
 	changed clock.Signal
-	// restored is the roster for which this node has all that it can get, and sure that for which it lacks nothing.
+	// restored is the duty for which this node has all that it can get, and sure that for which it lacks nothing.
 	restored, sure atomic.Uint64
 	mu             sync.Mutex
 	passes         map[string]pass

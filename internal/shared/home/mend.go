@@ -77,7 +77,8 @@ type mending struct {
 
 // pass is what the last pass for one keeper went by, and whether that got all that it was owed.
 type pass struct {
-	life, roster  uint64
+	life          uint64
+	under         *directory.Directory
 	blank, served bool
 }
 
@@ -90,9 +91,12 @@ func (k *Keeper) serveMended(_ context.Context, from string, n newcomer) (mendin
 	defer k.mu.Unlock()
 	_, folded := k.env.Store.Get(foldedKey)
 	last := k.passes[from]
-	answer := mending{Folded: folded, Done: last.served && last.life == n.Life && last.roster == n.Roster, Blank: last.blank}
+	// A relay asks because it is a spare, which a pass under an earlier directory may not have known.
+	done := last.served && last.life == n.Life && rosterOf(last.under) == n.Roster && (isAuditor(last.under, from) || isSpare(last.under, from))
+	answer := mending{Folded: folded, Done: done, Blank: last.blank}
 	if !answer.Done {
-		answer.Unable = !last.served && last.life == n.Life || rosterOf(k.env.Directory.Get()) != n.Roster
+		d := k.env.Directory.Get()
+		answer.Unable = !last.served && last.life == n.Life || rosterOf(d) != n.Roster || !isAuditor(d, from) && !isSpare(d, from)
 		k.changed.Raise()
 	}
 	return answer, nil
@@ -129,7 +133,7 @@ func (k *Keeper) mend(ctx context.Context) {
 		names = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(names))), func(name string) bool { return passed[name] })
 		for name, life := range lives {
 			if !slices.Contains(names, name) {
-				k.notePass(name, pass{life: life, roster: rosterOf(d), blank: blank, served: !passed[name]})
+				k.notePass(name, pass{life: life, under: d, blank: blank, served: !passed[name]})
 			}
 		}
 		if !isAuditor(d, k.env.Self) && len(d.Auditors()) >= Copies { // A relay drops what three have taken, so it serves them together.
@@ -176,7 +180,7 @@ func (k *Keeper) serve(ctx context.Context, d *directory.Directory, blank bool, 
 	_ = giving.Wait()
 	for _, name := range names {
 		_, failed := unserved.Load(name)
-		k.notePass(name, pass{life: lives[name], roster: rosterOf(d), blank: blank, served: !failed && slices.Contains(up, name)})
+		k.notePass(name, pass{life: lives[name], under: d, blank: blank, served: !failed && slices.Contains(up, name)})
 	}
 }
 

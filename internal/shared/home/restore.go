@@ -43,6 +43,14 @@ func rosterOf(d *directory.Directory) uint64 {
 	return binary.BigEndian.Uint64(hash.Sum(nil)) | 1
 }
 
+// dutyOf changes whenever this node may have become a holder of other copies.
+func (k *Keeper) dutyOf(d *directory.Directory) uint64 {
+	if isSpare(d, k.env.Self) {
+		return rosterOf(d) ^ 2
+	}
+	return rosterOf(d)
+}
+
 // Restoring is what an auditor adds to the restoring of its copies. Set it before Run.
 type Restoring struct {
 	// CopyHashes takes a neighbour's hashes. Those of old heads are many, and are needed only if
@@ -67,7 +75,7 @@ const (
 )
 
 // Restored reports whether this node has the copies that others count on it for.
-func (k *Keeper) Restored() bool { return k.restored.Load() == rosterOf(k.env.Directory.Get()) }
+func (k *Keeper) Restored() bool { return k.restored.Load() == k.dutyOf(k.env.Directory.Get()) }
 
 // Problem says why the restoring cannot end. It is empty while it goes on, and afterwards.
 func (k *Keeper) Problem() string {
@@ -92,32 +100,32 @@ func (k *Keeper) lastMark() (m mark) {
 	return m
 }
 
-// stayRestored restores the disk at the start, after each change of the auditors, and after a window away.
+// stayRestored restores the disk at the start, after each change of its duty, and after a window away.
 func (k *Keeper) stayRestored(ctx context.Context) {
 	if k.Restoring.Upgraded {
 		k.noteFolded()
 	}
-	for roster := uint64(0); ctx.Err() == nil; {
+	for duty := uint64(0); ctx.Err() == nil; {
 		changed, d := k.env.Directory.Changed(), k.env.Directory.Get()
-		if roster == rosterOf(d) && isAuditor(d, k.env.Self) {
+		if duty == k.dutyOf(d) && isAuditor(d, k.env.Self) {
 			if k.isCutOff(ctx, d) {
 				clock.SleepOrWake(ctx, mendPause, changed)
 				continue
 			}
 			if k.lastMark().isStale(d) {
-				roster = 0
+				duty = 0
 				k.restored.Store(0)
 			}
 		}
-		if roster != rosterOf(d) && !k.restore(ctx, d, changed) {
+		if duty != k.dutyOf(d) && !k.restore(ctx, d, changed) {
 			continue
 		}
-		roster = rosterOf(d)
+		duty = k.dutyOf(d)
 		var b kv.Batch
-		b.Set(markKey, peer.Encode(mark{Roster: roster, Time: clock.Now().Unix()}))
+		b.Set(markKey, peer.Encode(mark{Roster: rosterOf(d), Time: clock.Now().Unix()}))
 		k.env.Store.WriteSync(&b)
-		k.sure.Store(roster)
-		k.restored.Store(roster)
+		k.sure.Store(duty)
+		k.restored.Store(duty)
 		k.changed.Raise()
 		clock.SleepOrWake(ctx, d.Timing().Window/4, changed)
 	}
@@ -193,7 +201,7 @@ func (k *Keeper) judgeRestoring(d *directory.Directory, givers map[string]progre
 	case len(needed) == 0, blank && k.Restoring.Founder != nil && k.Restoring.Founder():
 		return true
 	case !blank, !isAuditor(d, k.env.Self) && (auditors == 1 || waited > lostAfter): // A relay must work without auditors.
-		k.restored.Store(rosterOf(d))
+		k.restored.Store(k.dutyOf(d))
 	case waited > lostAfter:
 		k.setNeeded(needed)
 	}
@@ -213,7 +221,7 @@ func (k *Keeper) givers(d *directory.Directory, anew bool) map[string]progress {
 		for _, name := range spareRelays(d, maxSpare, anyone) {
 			givers[name] = awaited
 		}
-	} else if !slices.Contains(holders(d, 0, anyone), self) {
+	} else if !isSpare(d, self) {
 		return givers
 	}
 	for _, auditor := range d.After(self, directory.Auditor) {

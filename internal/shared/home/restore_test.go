@@ -183,3 +183,27 @@ func TestAnEmptyDiskWaitsForItsHomesUntilTheyLeaveTheDirectory(t *testing.T) {
 		})
 	}
 }
+
+func TestARelayThatBecomesASpareIsRestoredOnlyWithItsCopies(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		h := newDistantHomes(t, 5, 1, 20*time.Millisecond)
+		must.Do(h.store())
+		time.Sleep(2 * mendPause)
+		leavers := spareRelays(h.Directory(), 2, anyone)
+		next := h.Amend(func(spec *directory.Spec) {
+			spec.Nodes = slices.DeleteFunc(spec.Nodes, func(n directory.Node) bool { return slices.Contains(leavers, n.Name) })
+		})
+		for _, name := range leavers {
+			h.lose(name)
+		}
+		spares := spareRelays(next, 2, anyone)
+		for _, name := range spares {
+			must.Do(h.keepers[name].env.Directory.Offer(next.Bytes()))
+		}
+		defer time.AfterFunc(time.Second, func() { must.Do(h.keepers["auditor-0"].env.Directory.Offer(next.Bytes())) }).Stop()
+		h.awaitRestored(lostAfter, spares...)
+		if at := h.holding(h.keys[0]); len(at) < Copies {
+			t.Errorf("the head is only at %v", at)
+		}
+	})
+}

@@ -83,6 +83,11 @@ func holders(d *directory.Directory, arc int, up func(name string) bool) []strin
 	return append(auditors, spareRelays(d, relaysFor(d, Copies-len(auditors)), up)...)
 }
 
+// isSpare reports whether name is a relay that makes up copies even while every auditor is up.
+func isSpare(d *directory.Directory, name string) bool {
+	return slices.Contains(spareRelays(d, relaysFor(d, max(Copies-len(d.Auditors()), 0)), anyone), name)
+}
+
 func anyone(string) bool { return true }
 
 // Of names the first n auditors of a spot that up accepts.
