@@ -265,6 +265,9 @@ func (j *Judge) accuse(h head.Head, verdict ledger.Verdict) (evidence.Evidence, 
 			return !ok
 		})
 	}
+	if verdict == ledger.Unresolved && len(twins) > 0 && j.mayBeProvenAlready(h) {
+		return evidence.Evidence{}, false
+	}
 	for _, twin := range twins {
 		if verdict, e := evidence.Judge(h, twin, evidence.Link{}); verdict == evidence.Fork {
 			return e, true

@@ -13,6 +13,7 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/auditor/budget"
+	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/shared/api"
 	"keelstone.example/treepollen/internal/shared/entry"
@@ -37,6 +38,7 @@ type Judge struct {
 	env     host.Env
 	budget  *budget.Budget
 	doubted doubtedSizes
+	refill  refill
 	// deciding orders the changes of verdicts.
 	deciding sync.Mutex
 
@@ -76,6 +78,7 @@ type docket struct {
 // New opens what env's store holds.
 func New(env host.Env) *Judge {
 	j := &Judge{env: env, budget: budget.New(env.Store), logs: map[head.LogID]*docket{}}
+	j.refill.began = clock.Now().Unix()
 	j.doubted.seed = maphash.MakeSeed()
 	j.Homes = home.NewKeeper(env, j.kept)
 	j.Ledger = ledger.New(env, ledger.Options{Judge: j, DownFor: j.Homes.DownFor})
@@ -98,7 +101,7 @@ func New(env host.Env) *Judge {
 func (j *Judge) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
-	for _, run := range []func(context.Context){j.Ledger.Run, j.Homes.Run, j.review, j.doChores, j.tendCopies, j.tendRanges, j.seekBranches} {
+	for _, run := range []func(context.Context){j.Ledger.Run, j.Homes.Run, j.review, j.doChores, j.tendCopies, j.tendRanges, j.seekBranches, j.endRefill} {
 		running.Go(func() { run(ctx) })
 	}
 	// A crash may have kept heads from their verdicts, and a new directory may bring back a log.

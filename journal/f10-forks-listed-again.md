@@ -1,0 +1,16 @@
+# F10: a wiped auditor listed a fork again, and dated it anew (partly fixed)
+
+**Found by** an independent test of the clients' tools.
+
+**How it showed.** After each auditor had got an empty disk, ten forks were listed as 11 to 14 pieces, the further ones with the honest head first. While victims kept handing in, `first_seen` moved to the time of a wipe. Every piece was true.
+
+**Cause.** On an empty disk, heads come back before the mirror. Two of one size were paired at once, though a piece against the forked one existed. And evidence that is made again before its record is back gets the present time; a node never fetches a key that it has.
+
+**Fix.** Heads that were public before an auditor started are paired only once it is ready, or after 30 s (`judge/refill.go`). A new head never waits.
+
+**What is left.** The date. A fork must not wait for the auditor's catching up, so that needs a way to replace a stored record by an earlier one; not tried.
+An honest head that is still unresolved after the wait is paired too, rightly: it may be a second fork.
+
+**Cost.** Two old rivals that no auditor has paired wait for up to 30 s at one that has just started.
+
+**Tests.** `TestANewDiskListsNoForkAgain`; `TestEvidenceThatANewDiskMakesAgainKeepsItsDate` is expected to fail (sim).
