@@ -21,7 +21,6 @@ A restart forgets what is parked, so custody itself also stops any log at four f
 Withholding the receipt would have filled the mix's pool, and let one log stop them all. Closing a log at its first such receipt would have let it find its tag's relay by probing.
 
 **What is left.** 83d7ee1 relays free such a head, and its auditors do not mark the receipt.
-A head that was acknowledged as settled, of a log with no URL, and that only ever came as a witness call, leaves the relays after the window.
 
 **Cost.** Three peer methods and a space in the store. Each unproven head costs 3+f more signature checks and a share of their syncs, and its receipt a round trip, or 2 s behind a silent relay; unmeasured. With fewer than 3+f relays in reach it gets no receipt. Proven heads cost nothing more.
 Each new offer of a parked head may show its relay to a colluder. If all auditors lose it, it can take an hour to return. An honest log that is dark for long enough gets `retry` too.

@@ -232,16 +232,21 @@ func (j *Judge) isRecent(key feed.Key) bool {
 }
 
 // twinsCompared is enough: every head is compared with the first few of its size when it
-// arrives, so two roots at one size cannot stay apart.
+// arrives, and each of those with all, so two roots at one size cannot stay apart.
 const twinsCompared = 4
 
 // firstOfSize visits the first few public heads of a size, until visit returns false.
 func (j *Judge) firstOfSize(log head.LogID, size int64, visit func(record feed.Record, root head.Hash) bool) {
-	prefix, visited := entry.SizePrefix(entry.KindHead, log, size), 0
+	j.twinsOf(feed.Key{}, log, size, visit)
+}
+
+// twinsOf is firstOfSize, but goes on to the end if own is among the first few.
+func (j *Judge) twinsOf(own feed.Key, log head.LogID, size int64, visit func(record feed.Record, root head.Hash) bool) {
+	prefix, visited, isFirst := entry.SizePrefix(entry.KindHead, log, size), 0, false
 	j.Feed.Scan(prefix, kv.End(prefix), func(record feed.Record) bool {
 		tree, ok := entry.TreeOf(record.Entry)
-		visited++
-		return (!ok || visit(record, tree.Hash)) && visited < twinsCompared
+		visited, isFirst = visited+1, isFirst || record.Key == own
+		return (!ok || visit(record, tree.Hash)) && (visited < twinsCompared || isFirst)
 	})
 }
 
@@ -254,7 +259,7 @@ func (j *Judge) accuse(h head.Head, verdict ledger.Verdict) (evidence.Evidence, 
 	}
 	twins := j.copiesOfSize(h)
 	if j.doubted.add(entry.HeadKey(h)) {
-		j.firstOfSize(h.LogID(), h.Size(), func(record feed.Record, root head.Hash) bool {
+		j.twinsOf(entry.HeadKey(h), h.LogID(), h.Size(), func(record feed.Record, root head.Hash) bool {
 			if root == h.Root() {
 				return true
 			}

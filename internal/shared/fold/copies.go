@@ -79,7 +79,9 @@ func (f *Folder) copySettled(ctx context.Context) {
 			}
 		}
 		// A head waits for the next, so that the proof in its copy leads there.
-		for keys := range slices.Chunk(slices.DeleteFunc(slices.Clone(waiting), f.isNewest), pageSize) {
+		due := slices.DeleteFunc(slices.Clone(waiting), f.isNewest)
+		slices.Reverse(due) // Heads for which the safes have no room must not hold up new ones.
+		for keys := range slices.Chunk(due, pageSize) {
 			if f.secure(ctx, keys); !slices.ContainsFunc(keys, f.isSecured) {
 				break
 			}

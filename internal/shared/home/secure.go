@@ -22,7 +22,7 @@ func (k *Keeper) Secure(ctx context.Context, heads []head.Head, copies []feed.En
 		}
 	}
 	for i, outcome := range k.depositor.Deposit(ctx, unproven) {
-		done[places[i]] = outcome
+		done[places[i]] = outcome == Deposited
 	}
 	return done
 }
