@@ -18,4 +18,6 @@ At first a head waited in line for each of its five roads. With a long line that
 **Cost.** The salt has 80 random bits in place of 128. The format is the same, and 83d7ee1 verifies and passes on such receipts. Its own have no date, and count as a wrong clock: replays of them pass until the auditor is upgraded.
 After a clock step, an auditor's receipts count for nothing until one head has had its five roads, one after the other.
 
+In two paired runs of `two-cores/three-relays`, which steps clocks, on an overloaded machine, clients let go 36% and 37% of their heads within 20 s, against 52% and 44% before this and the other fixes of custody. The last head was out as soon.
+
 **Tests.** `TestAReplayedReceiptEndsNoOffer` and `TestAnAuditorsWrongClockHoldsUpNoLongLine` (mix); `TestWrongClocksCostOneHeadAFewRoads` and `TestReplaysAmongLostRoadsNeverPass` (receipt).
