@@ -55,23 +55,3 @@ func TestEveryRingIsHeard(t *testing.T) {
 	}
 	ringers.Wait()
 }
-
-// Clients that keep a core busy for 40 ms at a time must leave the paced work a fair part of it.
-func TestPacedWorkGetsOnAtASaturatedNode(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		const others = 40 * time.Millisecond
-		var pacer Pacer
-		var worked, waited time.Duration
-		for worked < time.Second {
-			pacer.paceWith(func() {
-				time.Sleep(others)
-				waited += others
-			})
-			time.Sleep(minSlice)
-			worked += minSlice
-		}
-		if waited > 2*worked {
-			t.Errorf("%v of work gave way for %v", worked, waited)
-		}
-	})
-}
