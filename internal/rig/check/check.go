@@ -54,7 +54,7 @@ func Run(r *record.Record, options Options) *Report {
 			f.sound, proven, f.checkVerdicts(), f.checkAnswers(), f.checkRefusals(), f.checkNoFalseRate(),
 			f.checkRateReported(), f.checkPollen(), f.checkCopies(), f.checkAddresses(),
 			f.checkSpread(), f.checkReportsStand(), cosigned, oneBranch, f.checkLinks(), f.checkWithholding(),
-			f.checkRecovery(), f.checkFound(), told, f.checkMarks(), relays, ranges,
+			f.checkRecovery(), f.checkFound(), told, f.checkMarks(), relays, ranges, f.checkFolding(),
 		},
 		Forks:       exposures,
 		Tagging:     f.tagging(),

@@ -18,10 +18,14 @@ func (f *facts) checkDurable() Verdict {
 		case !acknowledged:
 		case len(h.kept) > 0, len(h.held) > 0 && len(f.swept)+len(f.Lookups) == 0:
 			v.pass()
-		case h.log.Transient:
-			v.Excused["its log left the directory"]++
-		case h.mayBeFolded():
-			v.Excused["honest head of a log over its budget, which may be folded unseen"]++
+		case h.log.hasLeft(f.End) && len(h.held) > 0:
+			v.pass()
+		case h.log.hasLeft(f.End) && !f.wasOverdueBy(h, h.log.Left):
+			v.Excused["on its way when its log left the directory"]++
+		case f.mayBeFolded(h):
+			v.Excused[folded]++
+		case f.isCoveredTag(h):
+			v.Excused["kept back as a tag of a reported log, for a public head that covers it"]++
 		case !declared && ack.Answered.After(f.Until):
 			v.Excused["acknowledged as the run ended"]++
 		case f.lostWithItsHomes(h):

@@ -141,7 +141,7 @@ func (c *forkCheck) otherHalf(fc *forkCase, fork record.Fork) time.Time {
 		fc.minSize = public.Size
 		if o, arrived := c.arrival(public); arrived {
 			fc.cuts = append(fc.cuts, c.faults.of(o.Relay, o.Sent, c.End, record.Cut)...)
-			if _, acknowledged := c.firstOutcome(public, record.Durable); acknowledged && !public.log.overBudget {
+			if _, acknowledged := c.firstOutcome(public, record.Durable); acknowledged && !public.log.Folds {
 				fc.exact = public
 			}
 			return o.Sent

@@ -42,7 +42,9 @@ type logFacts struct {
 	forkSizes []uint64
 	// overBudget is set if the log can have passed its budget. All tags and forks count as of one
 	// hour, which can only excuse the product.
-	overBudget bool
+	overBudget       bool
+	reported         bool   // as over its budget, by some node
+	largestPublished uint64 // of its honest heads
 	// firstPollen is the size of the first common head that a relay handed out, or zero.
 	firstPollen uint64
 	split       bool                                    // nodes were shown more than one branch
@@ -74,9 +76,12 @@ type head struct {
 	published bool
 	// A head is widespread if it had to be on more disks than its homes'.
 	widespread bool
-	unresolved bool      // at some time, on a feed
-	proven     time.Time // when a lookup last found it consistent
-	missed     bool      // by a lookup of the last sweep
+	unresolved bool // at some time, on a feed
+	sampled    bool // so the record has it from every feed, even while it is unresolved
+	fates      []record.Fate
+	listed     map[string]bool // the auditors that had it themselves, and did not only find it
+	proven     time.Time       // when a lookup last found it consistent
+	missed     bool            // by a lookup of the last sweep
 	held       map[string]time.Time
 	kept       map[string]bool   // the auditors whose final sweep lists it
 	leaks      []record.Sighting // the first public sighting, and all others in the clear
@@ -110,6 +115,7 @@ func gather(r *record.Record, options Options) *facts {
 	f.gatherOutcomes()
 	f.gatherSightings()
 	f.gatherLookups()
+	f.gatherReports()
 	for _, l := range f.logs {
 		l.overBudget = l.exceeds((*head).counts)
 	}
@@ -139,7 +145,7 @@ func (f *facts) honest(node string) bool { return !f.nodes[node].Malicious }
 
 func (f *facts) gatherLogs() {
 	for _, l := range f.Logs {
-		if f.logs[l.Origin] != nil {
+		if len(l.Keys) == 0 || f.logs[l.Origin] != nil {
 			continue
 		}
 		l.HeadsPerHour = cmp.Or(l.HeadsPerHour, defaultBudget)
@@ -147,6 +153,11 @@ func (f *facts) gatherLogs() {
 		for _, key := range l.Keys {
 			err := f.keys.Add(l.Origin, key)
 			f.sound.require(err == nil, "%v", err)
+		}
+	}
+	for _, l := range f.Logs {
+		if known := f.logs[l.Origin]; known != nil {
+			known.Left = earliest(known.Left, l.Left)
 		}
 	}
 }
@@ -165,7 +176,7 @@ func (f *facts) openNote(note []byte) *headCopy {
 		return c
 	}
 	if c.head = f.byID[c.ID]; c.head == nil {
-		c.head = &head{Tree: c.Tree, log: f.logs[c.Origin], dated: c.Dated, kept: map[string]bool{}, held: map[string]time.Time{}}
+		c.head = &head{Tree: c.Tree, log: f.logs[c.Origin], dated: c.Dated, kept: map[string]bool{}, listed: map[string]bool{}, held: map[string]time.Time{}}
 		f.byID[c.ID] = c.head
 		f.heads = append(f.heads, c.head)
 		c.head.log.heads = append(c.head.log.heads, c.head)
@@ -208,6 +219,11 @@ func (f *facts) gatherOutcomes() {
 		c.handed = earliest(c.handed, o.Sent)
 		if c.err == nil {
 			c.head.outcomes = append(c.head.outcomes, o)
+		}
+	}
+	for _, fate := range f.Fates {
+		if h := f.open(fate.Head).head; h != nil && f.honest(fate.Relay) {
+			h.fates = append(h.fates, fate)
 		}
 	}
 }

@@ -17,9 +17,9 @@ func (f *facts) checkFound() Verdict {
 		case h == nil:
 		case l.Found:
 			v.pass()
-		case len(h.held) == 0 || l.Asked.Sub(h.public) < passOnTime || h.log.Transient: // promise 1 judges these
-		case h.mayBeFolded():
-			v.Excused["honest head of a log over its budget"]++
+		case len(h.held) == 0 || l.Asked.Sub(h.public) < passOnTime || h.log.hasLeft(f.End): // promise 1 judges these
+		case f.mayBeFolded(h):
+			v.Excused[folded]++
 		case len(h.kept) == 0 && f.lostWithItsHomes(h):
 			v.Excused["look-up of an "+homesLost]++
 		case f.isCutOff(l.Node) || f.onlyBeyondACut(h):

@@ -40,24 +40,39 @@ func (h *head) staysAtItsHomes() bool {
 	// The rig's probes are declared as tags, but are ordinary heads that only one client has.
 	tag := h.tag != "" && h.tag != record.TagPrivate
 	current := h.log.firstPollen > 0 && h.Size > h.log.firstPollen
-	if h.offBranch || tag || current || h.published || h.widespread || slices.Contains(h.log.forkSizes, h.Size) {
-		return false
+	return !h.offBranch && !tag && !current && !h.published && !h.widespread && !slices.Contains(h.log.forkSizes, h.Size)
+}
+
+// shownConsistent reports whether a look-up or a client's ticket ever said so.
+func (h *head) shownConsistent() bool {
+	return !h.proven.IsZero() || slices.ContainsFunc(h.fates, func(fate record.Fate) bool { return fate.State == "consistent" })
+}
+
+// mayBeConsistentBy also allows for a head whose client could not hear what had become of it by t: its
+// relay had a fault, or it gave up too early. Proofs for clients also stop when a log splits the auditors.
+func (f *facts) mayBeConsistentBy(h *head, t time.Time) bool {
+	ack, _ := f.firstOutcome(h, record.Durable)
+	cannotTell := func(fate record.Fate) bool {
+		struck := len(f.faults.of(fate.Relay, ack.Sent, fate.At, outages...)) > 0
+		return fate.State == "" && struck || fate.State == "waiting" && (h.log.split || fate.At.Before(t.Add(receiptTime)))
 	}
-	return !h.proven.IsZero() || !h.unresolved && !h.log.Withholds
+	return h.shownConsistent() || !h.unresolved && !h.log.Withholds && slices.ContainsFunc(h.fates, cannotTell)
 }
 
 // hadReceiptBy reports whether a head can have left custody by t. Look-ups lag, so one that no
 // auditor ever showed can have too, if it had a crowd and was not long overdue.
 func (f *facts) hadReceiptBy(h *head, t time.Time) bool {
-	if !h.public.IsZero() {
-		return true
-	}
+	return !h.public.IsZero() || f.hadCrowdBy(h, t) && !f.wasOverdueBy(h, t)
+}
+
+// wasOverdueBy reports whether, before t, a head had its crowd and receiptTime without any fault.
+func (f *facts) wasOverdueBy(h *head, t time.Time) bool {
 	ack, _ := f.firstOutcome(h, record.Durable)
 	dueFrom := func(start time.Time) bool {
 		due := start.Add(receiptTime)
 		return due.Before(t) && f.faults.spare(start, due) && f.hadCrowdBy(h, start)
 	}
-	return f.hadCrowdBy(h, t) && !dueFrom(ack.Answered) && !slices.ContainsFunc(f.faults, func(fault record.Fault) bool {
+	return dueFrom(ack.Answered) || slices.ContainsFunc(f.faults, func(fault record.Fault) bool {
 		return fault.To.After(ack.Answered) && dueFrom(fault.To)
 	})
 }
@@ -81,7 +96,7 @@ func (f *facts) lostWithItsHomes(h *head) bool {
 	}
 	// If losses overlap, they all do when the last one begins.
 	return !handed.IsZero() && slices.ContainsFunc(f.faults, func(last record.Fault) bool {
-		return last.Kind == record.DiskLost && f.hadReceiptBy(h, last.From) && !slices.ContainsFunc(names, func(home string) bool {
+		return last.Kind == record.DiskLost && f.hadReceiptBy(h, last.From) && f.mayBeConsistentBy(h, last.From) && !slices.ContainsFunc(names, func(home string) bool {
 			return !slices.ContainsFunc(f.faults.of(home, last.From, last.From, record.DiskLost), after)
 		})
 	})

@@ -56,6 +56,13 @@ func TestOnlyTheLossOfAllThreeHomesExcusesAnOldHead(t *testing.T) {
 	pollen := func(size int64) step {
 		return func(r *run, _ []byte) { r.see("relay-7", record.ViaPollen, r.log.Sign(size).Note) }
 	}
+	ticket := func(state string) step {
+		return func(r *run, head []byte) {
+			r.Fate(record.Fate{Relay: "relay-1", Head: r.Ref(head), At: r.now, State: state})
+		}
+	}
+	restart := func(r *run, _ []byte) { r.strike(record.Down, time.Second, "relay-1") }
+	proof := ticket("consistent")
 	handed, kept, all := handIn("relay-1"), show(a, record.ViaHeads, "consistent"), wipe(a, b, c)
 	unjudged := show(other, record.ViaFeed, "unresolved")
 
@@ -65,29 +72,35 @@ func TestOnlyTheLossOfAllThreeHomesExcusesAnOldHead(t *testing.T) {
 		steps   []step
 	}{
 		{"all three at once", true, []step{handed, kept, all}},
-		{"before anyone looked", true, []step{handed, all}},
+		{"before any look-up, with a proof for its client", true, []step{handed, all, proof}},
+		{"before anyone showed it consistent", false, []step{handed, all}},
+		{"only held, says its ticket", false, []step{handed, ticket("held"), all}},
+		{"still waiting long after", false, []step{handed, all, linger, ticket("waiting")}},
+		{"its client gave up before", true, []step{handed, ticket("waiting"), all}},
+		{"its ticket was lost in a crash", true, []step{handed, all, restart, ticket("")}},
+		{"its ticket was lost for no reason", false, []step{handed, all, ticket("")}},
 		{"at overlapping times", true, []step{handed, kept, stagger}},
 		{"unresolved, then proven", true, []step{handed, unjudged, kept, all}},
 		{"proven, and still unresolved elsewhere", true, []step{handed, kept, unjudged, all}},
-		{"found through an auditor on another branch", true, []step{handed, show(other, record.ViaHeads, "unresolved"), all}},
+		{"found through an auditor on another branch", true, []step{handed, show(other, record.ViaHeads, "unresolved"), all, proof}},
 		{"the rig's probe", true, []step{probe, handed, kept, all}},
 		{"seen long before", true, []step{handed, kept, linger, all}},
 		{"older than the first pollen", true, []step{pollen(size + 1), handed, kept, all}},
 		{"signed since the first pollen", false, []step{pollen(size - 1), pollen(size + 1), handed, kept, all}},
-		{"still waiting for its crowd", false, []step{alone, all, crowd}},
-		{"long overdue at its homes", false, []step{handed, linger, all}},
-		{"held up by a fault", true, []step{handed, outage, all}},
-		{"overdue before a fault", false, []step{handed, linger, linger, outage, all}},
-		{"overdue after a fault", false, []step{handed, outage, linger, all}},
-		{"long without a crowd", true, []step{alone, linger, crowd, all}},
-		{"first shown after the loss", false, []step{handed, all, show(other, record.ViaHeads, "unresolved")}},
+		{"still waiting for its crowd", false, []step{alone, all, crowd, proof}},
+		{"long overdue at its homes", false, []step{handed, linger, all, proof}},
+		{"held up by a fault", true, []step{handed, outage, all, proof}},
+		{"overdue before a fault", false, []step{handed, linger, linger, outage, all, proof}},
+		{"overdue after a fault", false, []step{handed, outage, linger, all, proof}},
+		{"long without a crowd", true, []step{alone, linger, crowd, all, proof}},
+		{"first shown after the loss", false, []step{handed, all, show(other, record.ViaHeads, "unresolved"), proof}},
 		{"one home is spared", false, []step{handed, kept, wipe(a, b, other)}},
 		{"one home only crashes", false, []step{handed, kept, crash, wipe(a, b)}},
 		{"one after another", false, []step{handed, kept, wipe(a, b), wipe(c)}},
 		{"before the hand-in", false, []step{all, handed, kept}},
 		{"found after the loss", false, []step{handed, all, kept}},
 		{"handed in again", false, []step{handed, kept, all, handIn("relay-2")}},
-		{"a fork", false, []step{fork, handed, all}},
+		{"a fork", false, []step{fork, handed, all, proof}},
 		{"a fork's rival", false, []step{rival, handed, kept, all}},
 		{"a tag", false, []step{tag, handed, kept, all}},
 		{"unresolved", false, []step{handed, unjudged, all}},

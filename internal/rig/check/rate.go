@@ -13,12 +13,27 @@ import (
 // counts reports whether a head counts against its log's budget, on top of what the log signs anyway.
 func (h *head) counts() bool { return h.tag != "" || h.offBranch }
 
-// mayBeFolded reports whether nodes are free to drop a head for one that covers it.
-func (h *head) mayBeFolded() bool { return h.log.overBudget && !h.offBranch }
-
 // accuses reports whether a head can get its log reported. A backdated tag
 // without a signed time cannot be told from a replay.
 func (h *head) accuses() bool { return h.counts() && (h.dated || h.tag != record.TagBackdated) }
+
+// isCoveredTag reports whether a relay was right not to send a head up. To it, any head of a reported log may be a tag.
+func (f *facts) isCoveredTag(h *head) bool {
+	return h.log.reported && !h.offBranch && len(h.held) == 0 && h.Size <= h.log.largestPublished
+}
+
+func (f *facts) gatherReports() {
+	for _, s := range f.Statuses {
+		if l := f.logs[s.Origin]; l != nil && s.OverBudget {
+			l.reported = true
+		}
+	}
+	for _, h := range f.heads {
+		if h.published && !h.offBranch && len(h.held) > 0 {
+			h.log.largestPublished = max(h.log.largestPublished, h.Size)
+		}
+	}
+}
 
 func (l *logFacts) exceeds(counts func(*head) bool) bool {
 	n := l.SignsPerHour

@@ -12,10 +12,10 @@ import (
 const recoveryTime = time.Minute
 
 // RecoveryRule names the verdict on how soon nodes work again.
-const RecoveryRule = "a node answers again after its faults"
+const RecoveryRule = "a node answers again after its faults, and a relay at each roll call"
 
-// checkRecovery asks that a node works again each time that its faults are over. No other rule
-// misses a mute relay, since its clients go on to the next.
+// checkRecovery asks that a node works again each time that its faults are over, and a relay also
+// at each roll call. No other rule misses a mute relay, since its clients go on to the next.
 func (f *facts) checkRecovery() Verdict {
 	v := newVerdict(RecoveryRule)
 	own, answers := map[string]faults{}, map[string][]record.Probe{}
@@ -24,22 +24,44 @@ func (f *facts) checkRecovery() Verdict {
 			own[fault.Node] = append(own[fault.Node], fault)
 		}
 	}
+	rollCalls := map[string][]time.Time{}
 	for _, p := range f.Probes {
-		answers[p.Node] = append(answers[p.Node], p)
+		if p.Answered.IsZero() {
+			rollCalls[p.Node] = append(rollCalls[p.Node], p.Sent)
+		} else {
+			answers[p.Node] = append(answers[p.Node], p)
+		}
 	}
 	shortages := f.shortages()
 	for _, node := range slices.Sorted(maps.Keys(own)) {
 		for _, calm := range own[node].calms(f.End) {
-			f.awaitAnswer(&v, node, calm, answers[node], shortages)
+			f.awaitAnswer(&v, node, "its fault ended", calm, answers[node], shortages)
 		}
 		if own[node].lasting() {
 			v.Excused["node with a fault that was never undone"]++
 		}
 	}
+	for _, node := range slices.Sorted(maps.Keys(rollCalls)) {
+		for _, at := range rollCalls[node] {
+			if calm := own[node].calmFrom(at, f.End); calm.to.After(at) {
+				f.awaitAnswer(&v, node, "the roll call", calm, answers[node], shortages)
+			}
+		}
+	}
 	return v
 }
 
-func (f *facts) awaitAnswer(v *Verdict, node string, calm span, answers []record.Probe, shortages []span) {
+// calmFrom returns the span from a moment to the next fault. It is empty if a fault is in force then.
+func (all faults) calmFrom(at, end time.Time) span {
+	for _, fault := range all {
+		if fault.To.IsZero() || fault.To.After(at) {
+			end = earliest(end, latest(at, fault.From))
+		}
+	}
+	return span{at, end}
+}
+
+func (f *facts) awaitAnswer(v *Verdict, node, cause string, calm span, answers []record.Probe, shortages []span) {
 	mute, answered := calm, false
 	for _, p := range answers {
 		if !p.Sent.Before(mute.from) && !p.Answered.After(mute.to) {
@@ -51,7 +73,7 @@ func (f *facts) awaitAnswer(v *Verdict, node string, calm span, answers []record
 		waited -= max(0, earliest(s.to, mute.to).Sub(latest(s.from, mute.from)))
 		short = short || s.to.Equal(f.End)
 	}
-	const what = "%s had not answered %v after its fault ended at %s"
+	what := "%s had not answered %v after " + cause + " at %s"
 	switch waited, ended := waited.Round(time.Millisecond), calm.from.Format("15:04:05.000"); {
 	case waited > min(recoveryTime, f.Deadline):
 		v.fail(what, node, waited, ended)

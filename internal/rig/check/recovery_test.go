@@ -62,6 +62,19 @@ func TestRecovery(t *testing.T) {
 		{"a relay in time", nil, answersAfter("relay-1", time.Minute)},
 		{"a late relay", mute, answersAfter("relay-1", time.Minute+time.Second)},
 		{"a late auditor", mute, answersAfter("auditor-1", time.Minute+time.Second)},
+		{"a relay that hangs without a fault", mute, func(r *run) {
+			r.works("relay-1")
+			r.wait(time.Second)
+			r.Probe(record.Probe{Node: "relay-1", Sent: r.now})
+		}},
+		{"a roll call that is answered", nil, func(r *run) {
+			r.Probe(record.Probe{Node: "relay-1", Sent: r.now})
+			r.works("relay-1")
+		}},
+		{"a roll call during a fault", nil, func(r *run) {
+			r.Probe(record.Probe{Node: "relay-1", Sent: r.now.Add(time.Second)})
+			answersAfter("relay-1", 0)(r)
+		}},
 		{"a malicious relay", nil, answersAfter("relay-8", time.Hour)},
 		{"it acknowledges only what it knew", mute, func(r *run) {
 			r.strike(record.Paused, time.Second, "relay-1")

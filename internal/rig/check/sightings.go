@@ -35,7 +35,10 @@ func (f *facts) gatherSightings() {
 		}
 		for _, ref := range s.Refs {
 			if s.Via != record.ViaForks {
-				see(s, f.open(ref))
+				c := f.open(ref)
+				if see(s, c); c.err == nil && s.Via == record.ViaFeed {
+					c.head.sampled = c.head.sampled || record.InSample(f.Blobs[ref], c.head.log.FollowOneIn)
+				}
 				continue
 			}
 			if f.evidence[ref] == nil {
@@ -91,6 +94,9 @@ func (f *facts) see(s record.Sighting, h *head) {
 	}
 	if f.nodes[s.Node].Role == record.Auditor && h.offBranch || f.nodes[s.Node].Role == record.Relay && s.Via == record.ViaFeed {
 		h.published = true
+	}
+	if s.Via == record.ViaFeed || s.Via == record.ViaForks {
+		h.listed[s.Node] = true
 	}
 	if s.Via == record.ViaPollen {
 		h.log.firstPollen = cmp.Or(h.log.firstPollen, h.Size)

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -18,7 +19,7 @@ import (
 // FS wraps the file system under a node's store.
 type FS struct {
 	vfs.FS
-	full atomic.Bool
+	full, hung atomic.Bool
 }
 
 // New wraps a file system.
@@ -27,7 +28,13 @@ func New(under vfs.FS) *FS { return &FS{FS: under} }
 // SetFull makes creating, writing and syncing new data fail with ENOSPC, or work again.
 func (d *FS) SetFull(full bool) { d.full.Store(full) }
 
+// SetHung keeps creating, writing and syncing from returning, or lets them go on.
+func (d *FS) SetHung(hung bool) { d.hung.Store(hung) }
+
 func (d *FS) room(name string) error {
+	for d.hung.Load() {
+		time.Sleep(10 * time.Millisecond)
+	}
 	if d.full.Load() {
 		return &fs.PathError{Op: "write", Path: name, Err: syscall.ENOSPC}
 	}

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -37,4 +38,23 @@ func TestOnlySyncedWritesReachTheDisk(t *testing.T) {
 	step(f.Sync(), syscall.ENOSPC, "a")
 	disk.SetFull(false)
 	step(f.Close(), nil, "ab")
+}
+
+func TestAHungDiskKeepsASyncWaiting(t *testing.T) {
+	disk := New(vfs.Default)
+	f, err := disk.Create(filepath.Join(t.TempDir(), "log"), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer f.Close()
+	if _, err := f.Write([]byte("a")); err != nil {
+		t.Fatal(err)
+	}
+	const hangs = 100 * time.Millisecond
+	began := time.Now()
+	disk.SetHung(true)
+	time.AfterFunc(hangs, func() { disk.SetHung(false) })
+	if err := f.Sync(); err != nil || time.Since(began) < hangs {
+		t.Errorf("the sync returned %v after %v", err, time.Since(began))
+	}
 }

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
@@ -43,7 +44,7 @@ type node struct {
 }
 
 func (n *node) touchedBy(f plan.Fault) bool {
-	if f.IsPartition() {
+	if f.OfLinks() {
 		return len(f.Blocks(n.Node)) > 0
 	}
 	return slices.Contains(f.Nodes, n.Node)
@@ -60,7 +61,7 @@ func (n *node) begin(f *plan.Fault) {
 			n.kill()
 			n.report(n.spoilDisk(f.Kind))
 		}
-		n.mayExit = n.mayExit || f.Kind == scenario.Damage || f.Kind == scenario.FullDisk
+		n.mayExit = n.mayExit || f.Kind == scenario.Damage || scenario.FailsTheDisk(f.Kind)
 	})
 }
 
@@ -97,10 +98,16 @@ func (n *node) pauseOrResume() {
 }
 
 func (n *node) conditions() rigged.Conditions {
-	c := rigged.Conditions{DiskFull: n.suffers(scenario.FullDisk)}
+	c := rigged.Conditions{DiskFull: n.suffers(scenario.FullDisk), DiskHung: n.suffers(scenario.HungDisk), Kbits: map[string]int{}}
 	for _, f := range n.faults {
 		c.SkewMillis += f.Step.Milliseconds()
-		c.Blocked = append(c.Blocked, plan.Names(f.Blocks(n.Node))...)
+		for _, caller := range plan.Names(f.Blocks(n.Node)) {
+			if f.Kind == scenario.SlowLink {
+				c.Kbits[caller] = min(f.Kbits, cmp.Or(c.Kbits[caller], f.Kbits))
+			} else {
+				c.Blocked = append(c.Blocked, caller)
+			}
+		}
 	}
 	return c
 }

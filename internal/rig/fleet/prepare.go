@@ -55,7 +55,7 @@ func (n *node) prepare(config Config, proxies []netip.Prefix) error {
 	if slices.ContainsFunc(p.AllFaults(), func(f plan.Fault) bool { return len(f.Blocks(n.Node)) > 0 }) {
 		flags, settings.PeerListen = append(flags, "--gate", n.PeerListen), n.BehindGate
 	}
-	if struckBy(p, n.Node, scenario.PowerLoss, scenario.FullDisk) {
+	if struckBy(p, n.Node, scenario.PowerLoss, scenario.FullDisk, scenario.HungDisk) {
 		flags = append(flags, "--fault-disk")
 	}
 	if err := n.writeFolder(p, settings); err != nil {

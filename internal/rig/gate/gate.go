@@ -2,7 +2,7 @@
 //
 // A gate stands before one node's peer port and knows each caller by the server name in its TLS
 // hello. Like a cut cable it refuses nothing and closes nothing: a blocked caller's bytes, and the
-// answers to it, just stop moving until the cut heals.
+// answers to it, just stop moving until the cut heals. On a slow link they take turns.
 package gate
 
 import (
@@ -11,9 +11,11 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
+	"maps"
 	"net"
 	"slices"
 	"sync"
+	"time"
 )
 
 // A Gate passes connections on to a node. The zero value blocks nobody.
@@ -21,6 +23,36 @@ type Gate struct {
 	mu      sync.Mutex
 	blocked []string
 	changed chan struct{}
+	kbits   map[string]int
+	busy    map[lane]time.Time // until when a slow link has other bytes to carry
+}
+
+// A lane is one direction of all connections of a caller.
+type lane struct {
+	caller  string
+	inbound bool
+}
+
+// Slow replaces the callers whose links are slow, and the kilobits that each carries in a second.
+func (g *Gate) Slow(kbits map[string]int) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if !maps.Equal(g.kbits, kbits) {
+		g.kbits, g.busy = kbits, map[lane]time.Time{}
+	}
+}
+
+// carry returns how long some more bytes take to cross a lane.
+func (g *Gate) carry(l lane, size int) time.Duration {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	kbits := g.kbits[l.caller]
+	if kbits == 0 {
+		return 0
+	}
+	takes := max(0, time.Until(g.busy[l])) + time.Duration(8*size)*time.Millisecond/time.Duration(kbits)
+	g.busy[l] = time.Now().Add(takes)
+	return takes
 }
 
 // Block replaces the list of callers that are cut off.
@@ -84,17 +116,18 @@ func (g *Gate) pass(ctx context.Context, outer net.Conn, behind string) {
 	context.AfterFunc(ctx, func() { _ = inner.Close() })
 	go func() {
 		defer hangUp()
-		g.pump(ctx, caller, inner, io.MultiReader(hello, outer))
+		g.pump(ctx, lane{caller, true}, inner, io.MultiReader(hello, outer))
 	}()
-	g.pump(ctx, caller, outer, inner)
+	g.pump(ctx, lane{caller, false}, outer, inner)
 }
 
 // pump holds back the end of the stream too: news of a closed connection cannot cross a cut.
-func (g *Gate) pump(ctx context.Context, caller string, to io.Writer, from io.Reader) {
+func (g *Gate) pump(ctx context.Context, l lane, to io.Writer, from io.Reader) {
 	buf := make([]byte, 8<<10)
 	for {
 		n, readErr := from.Read(buf)
-		if g.await(ctx, caller) != nil {
+		time.Sleep(g.carry(l, n))
+		if g.await(ctx, l.caller) != nil {
 			return
 		}
 		if _, err := to.Write(buf[:n]); err != nil || readErr != nil {

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -59,4 +60,19 @@ func TestBlockedCallerWaitsForTheHealing(t *testing.T) {
 	if got := <-answers + <-answers; got != "knownnew" && got != "newknown" {
 		t.Errorf("after the healing: %q", got)
 	}
+}
+
+func TestASlowLinkIsSharedByItsCallersConnections(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var g Gate
+		g.Slow(map[string]int{"far": 8})
+		for _, step := range []struct {
+			lane
+			want time.Duration
+		}{{lane{"far", true}, time.Second}, {lane{"far", true}, 2 * time.Second}, {lane{"far", false}, time.Second}, {lane{"near", true}, 0}} {
+			if got := g.carry(step.lane, 1000); got != step.want {
+				t.Errorf("1,000 bytes take %v on %v, want %v", got, step.lane, step.want)
+			}
+		}
+	})
 }

@@ -124,16 +124,17 @@ func (c *Clients) send(a *attempt, h *handIn, wait time.Duration) error {
 		return h.audited || c.follows(head) || slices.ContainsFunc(c.bad, func(bad []byte) bool { return bytes.Equal(bad, head) })
 	}
 	answer, proofs, err := c.ask(a, h, wait, follows)
-	taken := 0
+	taken, followed := 0, []int(nil)
 	for i, result := range a.results {
 		if result.Status == record.Durable && h.relay.Malicious == nil && follows(h.heads[i]) && (h.staged || h.due.Before(c.end())) {
 			c.config.Acknowledged(h.heads[i])
+			followed = append(followed, i)
 		}
 		if result.Status == record.Durable || result.Reason == record.HeadRate {
 			taken++
 		}
 	}
-	c.followTicket(*h, answer.Ticket, taken, proofs)
+	c.followTicket(*h, answer.Ticket, taken, proofs, followed)
 	return err
 }
 

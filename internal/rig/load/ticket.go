@@ -1,9 +1,11 @@
 package load
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -71,10 +73,15 @@ type ticket struct {
 	answered time.Time
 	round    int
 	fates    Fates
+	followed []int    // the heads whose fate is recorded
+	states   []string // of all heads at the last collection, if any is followed and the relay answered
 }
 
-func (c *Clients) followTicket(h handIn, text string, taken, proofs int) {
-	t := &ticket{handIn: h, clients: c, text: []byte(text), answered: time.Now(), fates: Fates{Taken: int64(taken)}}
+func (c *Clients) followTicket(h handIn, text string, taken, proofs int, followed []int) {
+	t := &ticket{handIn: h, clients: c, text: []byte(text), answered: time.Now(), fates: Fates{Taken: int64(taken)}, followed: followed}
+	if text == "" && proofs > 0 {
+		t.states = slices.Repeat([]string{"consistent"}, len(h.heads))
+	}
 	t.fates.LetGo[0] = int64(proofs)
 	if t.matters() {
 		c.tickets.open.Add(1)
@@ -92,10 +99,18 @@ func (t *ticket) matters() bool {
 
 func (t *ticket) goOnIf(waiting bool) {
 	all := &t.clients.tickets
-	switch {
-	case waiting && t.round < len(CollectAt) && !all.closed.Load():
+	if waiting && t.round < len(CollectAt) && !all.closed.Load() {
 		time.AfterFunc(time.Until(t.answered.Add(CollectAt[t.round])), func() { t.goOnIf(t.collect()) })
-	case t.matters():
+		return
+	}
+	for _, i := range t.followed {
+		fate := record.Fate{Relay: t.relay.Name, Head: t.relay.record.Ref(t.heads[i]), At: time.Now()}
+		if len(t.states) == len(t.heads) {
+			fate.State = t.states[i]
+		}
+		t.relay.record.Fate(fate)
+	}
+	if t.matters() {
 		if !t.staged {
 			t.fates.Taken = 0
 			all.add(t.fates)
@@ -108,7 +123,7 @@ func (t *ticket) goOnIf(waiting bool) {
 func (t *ticket) collect() (waiting bool) {
 	a := attempts.Get().(*attempt)
 	defer attempts.Put(a)
-	t.round++
+	t.round, t.states = t.round+1, nil
 	a.request = appendRequest(a.request[:0], &t.handIn, collectPath, t.text)
 	err := t.relay.collecting.do(a.request, t.fresh, usualPatience, &a.response)
 	if err == nil && a.status == http.StatusNotFound {
@@ -117,6 +132,9 @@ func (t *ticket) collect() (waiting bool) {
 	}
 	if err != nil || a.status != http.StatusOK {
 		return true
+	}
+	if len(t.followed) > 0 {
+		t.states = a.states()
 	}
 	t.fates.LetGo[t.round] = max(0, int64(a.count(`"state":"consistent"`))-t.fates.Released())
 	t.fates.Held, t.fates.Conflicting = int64(a.count(`"state":"held"`)), int64(a.count(`"state":"conflicting"`))
@@ -127,6 +145,15 @@ func (t *ticket) collect() (waiting bool) {
 		t.relay.record.Collected(t.relay.Name, t.heads, answer.Heads, t.audited)
 	}
 	return waiting
+}
+
+// states skims the answer to a ticket for the state of each head.
+func (a *attempt) states() (states []string) {
+	for _, rest := range bytes.Split(a.body, []byte(`"state":"`))[1:] {
+		state, _, _ := bytes.Cut(rest, []byte(`"`))
+		states = append(states, string(state))
+	}
+	return states
 }
 
 // Collecting reports whether a client of the duration still follows its ticket.

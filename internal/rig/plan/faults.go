@@ -13,13 +13,18 @@ import (
 // so the network must be given time to replace the copies before the next two go.
 const repairTime = 30 * time.Second
 
+// slowestKbits is the least that a random slow link carries.
+const slowestKbits = 32
+
 // A Fault is a scenario's fault with its nodes chosen.
 type Fault struct {
 	Kind    string
 	At, For time.Duration // For is Never if the fault is not undone
 	Nodes   []*Node
-	From    []*Node // the other side of a partition
+	From    []*Node // the other end of the links
 	Step    time.Duration
+	Kbits   int
+	InTurn  bool
 }
 
 // LosesData reports whether a kind of fault takes synced writes away.
@@ -27,16 +32,16 @@ func LosesData(kind string) bool {
 	return kind == scenario.OldDisk || kind == scenario.EmptyDisk || kind == scenario.Damage
 }
 
-// IsPartition reports whether the fault cuts links.
-func (f Fault) IsPartition() bool { return f.Kind == scenario.Partition || f.Kind == scenario.OneWay }
+// OfLinks reports whether the fault cuts or slows links.
+func (f Fault) OfLinks() bool { return scenario.OfLinks(f.Kind) }
 
-// Blocks lists the callers that the fault keeps from reaching a node. In a one-way partition, From
+// Blocks lists the callers that the fault keeps from reaching a node, or slows. In a one-way partition, From
 // can still call Nodes.
 func (f Fault) Blocks(callee *Node) []*Node {
 	switch {
 	case slices.Contains(f.From, callee):
 		return f.Nodes
-	case f.Kind == scenario.Partition && slices.Contains(f.Nodes, callee):
+	case f.Kind != scenario.OneWay && slices.Contains(f.Nodes, callee):
 		return f.From
 	}
 	return nil
@@ -44,11 +49,17 @@ func (f Fault) Blocks(callee *Node) []*Node {
 
 func (f Fault) String() string {
 	text := f.Kind + " " + abridge(f.Nodes)
-	if f.IsPartition() {
+	if f.OfLinks() {
 		text += " from " + abridge(f.From)
 	}
 	if f.Step != 0 {
 		text += fmt.Sprintf(" by %v", f.Step)
+	}
+	if f.Kbits != 0 {
+		text += fmt.Sprintf(" to %d kbit/s", f.Kbits)
+	}
+	if f.InTurn {
+		text += " in turn"
 	}
 	if f.For == Never {
 		return text + " for good"
@@ -64,9 +75,9 @@ func abridge(nodes []*Node) string {
 	return fmt.Sprintf("%v and %d more", Names(nodes[:3]), len(nodes)-3)
 }
 
-// AllFaults lists the timed faults, and then those aimed at acknowledgements.
+// AllFaults lists the timed faults, those that go in turn, and those aimed at acknowledgements.
 func (p *Plan) AllFaults() []Fault {
-	all := slices.Clone(p.Faults)
+	all := slices.Concat(p.Faults, p.Rolls)
 	for _, fork := range p.Forks {
 		all = append(all, fork.OnAck...)
 	}
@@ -79,7 +90,14 @@ func (p *Plan) planFaults() error {
 		if err != nil {
 			return fmt.Errorf("fault at %v: %w", spec.At, err)
 		}
-		p.Faults = append(p.Faults, f)
+		switch {
+		case !f.InTurn:
+			p.Faults = append(p.Faults, f)
+		case slices.ContainsFunc(f.Nodes, func(n *Node) bool { return n.Machine != p.Drivers[0] }):
+			return fmt.Errorf("fault at %v: in_turn needs its nodes on the first driver's machine", spec.At)
+		default:
+			p.Rolls = append(p.Rolls, f)
+		}
 	}
 	if p.Scenario.RandomFaults.MeanGap.Duration > 0 {
 		p.drawFaults(p.Rand("faults"))
@@ -88,11 +106,11 @@ func (p *Plan) planFaults() error {
 }
 
 func (p *Plan) resolveFault(spec scenario.Fault, known aliases) (f Fault, err error) {
-	f = Fault{Kind: spec.Kind, At: spec.At.Duration, For: spec.For.Duration, Step: spec.Step.Duration}
+	f = Fault{Kind: spec.Kind, At: spec.At.Duration, For: spec.For.Duration, Step: spec.Step.Duration, Kbits: spec.Kbits, InTurn: spec.InTurn}
 	if f.For == 0 {
 		f.For = Never
 	}
-	if f.Nodes, err = p.selectNodes(spec.Nodes, known); err != nil || !f.IsPartition() {
+	if f.Nodes, err = p.selectNodes(spec.Nodes, known); err != nil || !f.OfLinks() {
 		return f, err
 	}
 	other := p.Nodes
@@ -108,7 +126,7 @@ func (p *Plan) drawFaults(random *rand.Rand) {
 	spec, end := p.Scenario.RandomFaults, p.Scenario.Duration.Duration
 	kinds := spec.Kinds
 	if len(kinds) == 0 {
-		kinds = scenario.FaultKinds
+		kinds = scenario.UsualKinds
 	}
 	between := func(low, high time.Duration) time.Duration {
 		return (low + time.Duration(random.Int64N(int64(high-low)+1))).Round(time.Millisecond)
@@ -126,6 +144,9 @@ func (p *Plan) drawFaults(random *rand.Rand) {
 		if f.Kind == scenario.ClockStep {
 			f.Step = between(-3*time.Hour, 3*time.Hour)
 		}
+		if f.Kind == scenario.SlowLink {
+			f.Kbits = slowestKbits << random.IntN(6)
+		}
 		p.drawVictims(&f, random)
 		p.Faults = append(p.Faults, f)
 	}
@@ -139,12 +160,12 @@ func (p *Plan) drawVictims(f *Fault, random *rand.Rand) {
 		f.Nodes = []*Node{p.Auditors()[random.IntN(len(p.Auditors()))]}
 	case choice == 1:
 		f.Nodes = []*Node{relay}
-	case choice == 2 && f.IsPartition():
+	case choice == 2 && f.OfLinks():
 		f.Nodes = filter(p.Nodes, func(*Node) bool { return random.IntN(3) == 0 })
 	default:
 		f.Nodes = []*Node{relay, p.Custodians(relay)[0]}
 	}
-	if f.IsPartition() {
+	if f.OfLinks() {
 		f.From = without(p.Nodes, f.Nodes)
 	}
 }

@@ -46,6 +46,7 @@ type Plan struct {
 	Tags     []Tags
 	Floods   []Flood
 	Faults   []Fault
+	Rolls    []Fault // faults that go in turn, so that only their beginning is planned
 }
 
 // A Tenure is the time during which the directory lists a node or a log.
@@ -245,7 +246,13 @@ func (p *Plan) checkExpectations() error {
 // it does not matter just when a node shows a head.
 func (p *Plan) IsCalm() bool {
 	s := p.Scenario
-	return len(p.Forks)+len(p.Tags)+len(p.Floods)+len(p.Faults)+len(s.Malicious) == 0 && len(p.Editions) == 1 && s.Load.PrivateRate == 0
+	return len(p.Forks)+len(p.Tags)+len(p.Floods)+len(p.AllFaults())+len(s.Malicious) == 0 && len(p.Editions) == 1 && s.Load.PrivateRate == 0
+}
+
+// Folds reports whether heads can outlast the directory's window.
+func (p *Plan) Folds() bool {
+	window := p.Scenario.Network.Window.Duration
+	return window > 0 && window < p.loaded()+p.Scenario.Settle.Duration
 }
 
 // Withholds reports whether nodes cannot get the log's proofs.

@@ -1,8 +1,9 @@
 package plan
 
 import (
-	"hash/crc32"
 	"time"
+
+	"keelstone.example/treepollen/internal/rig/record"
 )
 
 // What a record takes of a run, however long and busy that is.
@@ -19,11 +20,10 @@ func (p *Plan) FollowOneIn() uint32 {
 	return uint32(1 + 2*p.Scenario.Load.PeakRate()/min(followedRate, followedHeads/p.loaded().Seconds()))
 }
 
-// Follows returns a test of whether an ordinary head is in the sample. It goes by the head's bytes
-// alone, so all machines agree, and no node can tell from how the head arrives.
+// Follows returns a test of whether an ordinary head is in the sample.
 func (p *Plan) Follows() func(note []byte) bool {
 	oneIn := p.FollowOneIn()
-	return func(note []byte) bool { return crc32.ChecksumIEEE(note)%oneIn == 0 }
+	return func(note []byte) bool { return record.InSample(note, oneIn) }
 }
 
 // AuditEvery is the time between two hand-ins of one driver whose proofs are recorded.

@@ -102,6 +102,7 @@ func (r *Record) Merge(part *Record) {
 	r.Probes = append(r.Probes, part.Probes...)
 	r.Scans = append(r.Scans, part.Scans...)
 	r.Told = append(r.Told, part.Told...)
+	r.Fates = append(r.Fates, part.Fates...)
 	r.Lookups = append(r.Lookups, part.Lookups...)
 	r.Asked = append(r.Asked, part.Asked...)
 }

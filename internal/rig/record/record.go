@@ -12,6 +12,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/json"
+	"hash/crc32"
 	"time"
 )
 
@@ -22,6 +23,11 @@ type Ref uint64
 func RefOf(data []byte) Ref {
 	sum := sha256.Sum256(data)
 	return Ref(binary.BigEndian.Uint64(sum[:])>>11 | 1)
+}
+
+// InSample goes by a head's bytes alone, so all machines agree, and no node can tell from how the head arrives.
+func InSample(note []byte, oneIn uint32) bool {
+	return oneIn <= 1 || crc32.ChecksumIEEE(note)%oneIn == 0
 }
 
 // Record is a run, or a part of one. Each line of a file is a Record.
@@ -42,6 +48,7 @@ type Record struct {
 	Visits   []Visits  `json:"visits,omitempty"`
 	Links    []Link    `json:"links,omitempty"`
 	Told     []Told    `json:"told,omitempty"`
+	Fates    []Fate    `json:"fates,omitempty"`
 
 	Sightings []Sighting `json:"sightings,omitempty"`
 	Cosigned  []Cosigned `json:"cosigned,omitempty"`
@@ -81,6 +88,12 @@ type Log struct {
 	Unpolled, Withholds bool `json:",omitempty"`
 	// Transient is set if the log was in the directory for only part of the run.
 	Transient bool `json:",omitempty"`
+	// Left is when it leaves the directory. A second declaration may add that.
+	Left time.Time `json:",omitzero"`
+	// Folds is set if the directory's window ends within the run.
+	Folds bool `json:",omitempty"`
+	// FollowOneIn says which of its unresolved heads the record has from every feed. See InSample.
+	FollowOneIn uint32 `json:",omitempty"`
 }
 
 // Fork declares a head off a log's honest branch. Every such head that a client
@@ -133,7 +146,7 @@ const (
 	DiskLost FaultKind = "disk-lost" // wiped, damaged or put back to an old state
 	// Stopping is a time in which a node may have ended by itself, or may not.
 	Stopping FaultKind = "stopping"
-	// ClockWrong excuses only the end of a report, which a node times by its own clock.
+	// ClockWrong excuses nothing, but the node is probed afterwards.
 	ClockWrong FaultKind = "clock-step"
 )
 
@@ -194,6 +207,14 @@ type Outcome struct {
 type Told struct {
 	Relay          string
 	Head, Evidence Ref
+}
+
+// Fate is the last that a client heard of a head that its relay had acknowledged.
+type Fate struct {
+	Relay string
+	Head  Ref
+	At    time.Time
+	State string `json:",omitempty"` // as in a ticket; empty if the relay gave none
 }
 
 // Lookup is an auditor's answer, in the last sweep, to the question whether it finds a head.
@@ -298,10 +319,11 @@ type Status struct {
 }
 
 // Probe says that a node worked when asked: a relay acknowledged a head that nobody had seen, or an
-// auditor said that it was ready.
+// auditor said that it was ready. One without an answer is a roll call: the rig asks from then on.
 type Probe struct {
-	Node           string
-	Sent, Answered time.Time
+	Node     string
+	Sent     time.Time
+	Answered time.Time `json:",omitzero"`
 }
 
 // Scan is a search of a node's files for client addresses.

@@ -138,6 +138,9 @@ func (w *Writer) Status(s Status) { queue(w, &w.queued.Statuses, s) }
 // Probe records that a node worked.
 func (w *Writer) Probe(p Probe) { queue(w, &w.queued.Probes, p) }
 
+// Fate records the last that a client heard of its head.
+func (w *Writer) Fate(f Fate) { queue(w, &w.queued.Fates, f) }
+
 // Lookup records whether an auditor found a head in the last sweep.
 func (w *Writer) Lookup(l Lookup) { queue(w, &w.queued.Lookups, l) }
 

@@ -17,9 +17,11 @@ const conditionsFile = "conditions.json"
 // Conditions are the faults in force on one node. They are kept in its folder, because a wrong
 // clock, a full disk and a cut cable all outlast a restart.
 type Conditions struct {
-	SkewMillis int64    `json:"skew_ms"`
-	DiskFull   bool     `json:"disk_full"`
-	Blocked    []string `json:"blocked"`
+	SkewMillis int64          `json:"skew_ms"`
+	DiskFull   bool           `json:"disk_full"`
+	DiskHung   bool           `json:"disk_hung"`
+	Blocked    []string       `json:"blocked"`
+	Kbits      map[string]int `json:"kbits"` // of the slow links, by caller
 }
 
 // Write replaces a node's conditions.

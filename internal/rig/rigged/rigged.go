@@ -1,6 +1,7 @@
 // Package rigged runs the product's own daemon in surroundings that the rig controls: a disk that
-// fills up and forgets, a clock that can be stepped, a peer port that can be cut off, and a will of
-// its own if the node is to be malicious. None of that is reachable from the product's binary.
+// fills up, hangs and forgets, a clock that can be stepped, a peer port that can be cut off or slowed,
+// and a will of its own if the node is to be malicious. None of that is reachable from
+// the product's binary.
 package rigged
 
 import (
@@ -62,7 +63,9 @@ func (s *surroundings) apply() error {
 	}
 	clock.SetSkew(time.Duration(c.SkewMillis) * time.Millisecond)
 	s.disk.SetFull(c.DiskFull)
+	s.disk.SetHung(c.DiskHung)
 	s.gate.Block(c.Blocked)
+	s.gate.Slow(c.Kbits)
 	return nil
 }
 

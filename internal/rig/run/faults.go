@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/procs"
 	"keelstone.example/treepollen/internal/rig/plan"
 	"keelstone.example/treepollen/internal/rig/record"
 	"keelstone.example/treepollen/internal/rig/scenario"
@@ -18,6 +19,10 @@ func (m *machine) startFaultRecords(c *crew) {
 	for _, f := range m.Plan.Faults {
 		c.start(func(ctx context.Context) { m.recordFault(ctx, f, m.zero.Add(f.At)) })
 	}
+	for _, f := range m.Plan.Rolls {
+		m.rolling.Add(1)
+		c.start(func(ctx context.Context) { m.roll(ctx, c, f) })
+	}
 	for _, n := range m.Plan.Nodes {
 		if n.Joins != plan.Always {
 			m.noteFault(n, record.Down, m.epoch, m.zero.Add(n.Joins))
@@ -26,6 +31,27 @@ func (m *machine) startFaultRecords(c *crew) {
 			m.noteFault(n, record.Down, m.zero.Add(n.Leaves), time.Time{})
 		}
 	}
+	for _, l := range m.Plan.Logs {
+		if l.Leaves != plan.Never {
+			m.records[0].Log(record.Log{Origin: l.Origin, Left: m.zero.Add(l.Leaves)})
+		}
+	}
+}
+
+// roll strikes one node after the other, as an operator does who trusts /readyz and waits for nothing else.
+func (m *machine) roll(ctx context.Context, c *crew, all plan.Fault) {
+	if !m.until(ctx, all.At) {
+		return
+	}
+	for _, n := range all.Nodes {
+		one, now := all, time.Now()
+		one.Nodes = []*plan.Node{n}
+		c.start(func(ctx context.Context) { m.recordFault(ctx, one, now) })
+		if m.fleet.Strike(ctx, one, now); procs.WaitReady(ctx, n.URL) != nil {
+			return
+		}
+	}
+	m.rolling.Add(-1)
 }
 
 func (m *machine) auditorsThatLoseDisks() int {
@@ -68,17 +94,17 @@ func (m *machine) recordFault(ctx context.Context, f plan.Fault, from time.Time)
 // meaningOf says what a fault excuses, and of whom.
 func (m *machine) meaningOf(f plan.Fault) ([]*plan.Node, []record.FaultKind) {
 	switch {
-	case f.IsPartition() && len(f.Nodes)+len(f.From) < len(m.Plan.Nodes):
+	case f.Kind == scenario.SlowLink, f.OfLinks() && len(f.Nodes)+len(f.From) < len(m.Plan.Nodes):
 		return f.Nodes, []record.FaultKind{record.Hindered}
-	case f.IsPartition() && len(f.Nodes) > len(f.From):
+	case f.OfLinks() && len(f.Nodes) > len(f.From):
 		return f.From, []record.FaultKind{record.Cut}
-	case f.IsPartition():
+	case f.OfLinks():
 		return f.Nodes, []record.FaultKind{record.Cut}
 	case plan.LosesData(f.Kind):
 		return f.Nodes, []record.FaultKind{record.Down, record.DiskLost}
 	case f.Kind == scenario.Pause:
 		return f.Nodes, []record.FaultKind{record.Paused}
-	case f.Kind == scenario.FullDisk: // a node may stop, and so forget what it has not acknowledged
+	case scenario.FailsTheDisk(f.Kind): // a node may stop, and so forget what it has not acknowledged
 		return f.Nodes, []record.FaultKind{record.Paused, record.Stopping}
 	case f.Kind == scenario.ClockStep:
 		return f.Nodes, []record.FaultKind{record.ClockWrong}

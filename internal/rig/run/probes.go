@@ -11,9 +11,9 @@ import (
 	"keelstone.example/treepollen/internal/rig/record"
 )
 
-const probeEvery = time.Second
+const probeEvery, rollCallEvery = time.Second, time.Minute
 
-// suspects are the honest nodes that have not answered since a fault of theirs ended.
+// suspects are the honest nodes that have not answered since a fault of theirs ended, or since a roll call.
 type suspects struct {
 	mu    sync.Mutex
 	since map[*plan.Node]time.Time
@@ -49,6 +49,18 @@ func (s *suspects) due(now time.Time) (nodes []*plan.Node) {
 		}
 	}
 	return nodes
+}
+
+// makeRollCalls finds a relay that hangs without a fault. The last call is at the end of the duration.
+func (m *machine) makeRollCalls(ctx context.Context) {
+	end := m.Plan.Scenario.Duration.Duration
+	for at := (end-1)%rollCallEvery + 1; at <= end && m.until(ctx, at); at += rollCallEvery {
+		now := time.Now()
+		for _, relay := range m.Plan.HonestRelays() {
+			m.records[0].Probe(record.Probe{Node: relay.Name, Sent: now})
+			m.suspects.add(relay, now)
+		}
+	}
 }
 
 // probeSuspects does not rely on the load, which may bring a quiet relay nothing, and mostly brings

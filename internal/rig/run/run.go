@@ -59,6 +59,8 @@ type machine struct {
 	suspects suspects
 	askers   []*askers
 	observer atomic.Pointer[observe.Observer]
+	// rolling counts the faults in turn that are not yet through all their nodes.
+	rolling atomic.Int32
 	// earlyEnd is set once it is known that the run needs less than its settling time.
 	earlyEnd atomic.Pointer[time.Time]
 }
@@ -160,6 +162,7 @@ func (m *machine) play(ctx context.Context) error {
 	if m.leads() {
 		m.startFaultRecords(stage)
 		stage.start(m.issueDirectories)
+		stage.start(m.makeRollCalls)
 	}
 	work := m.settle
 	if m.isDriver() {
@@ -167,6 +170,9 @@ func (m *machine) play(ctx context.Context) error {
 	}
 	if err := work(ctx); err != nil {
 		return err
+	}
+	if m.rolling.Load() > 0 {
+		m.part.Troubles = append(m.part.Troubles, "a fault in turn did not get through its nodes")
 	}
 	if !m.alone() {
 		clock.Sleep(ctx, time.Until(m.end().Add(Linger)))

@@ -43,7 +43,7 @@ func (m *machine) settle(ctx context.Context) error {
 		case m.WholeSettle || m.earlyEnd.Load() != nil:
 		case !m.leads():
 			m.askForEnd(ctx)
-		case m.clients.Collecting():
+		case m.clients.Collecting() || m.rolling.Load() > 0:
 		default:
 			if err := m.endIfSettled(ctx); err != nil {
 				return err

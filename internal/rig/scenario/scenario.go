@@ -186,10 +186,21 @@ const (
 	ClockStep = "clock-step"
 	Partition = "partition"
 	OneWay    = "one-way"
+	HungDisk  = "hung-disk"
+	SlowLink  = "slow-link"
 )
 
-// FaultKinds lists every kind of fault.
-var FaultKinds = []string{Kill, PowerLoss, OldDisk, EmptyDisk, Damage, Pause, FullDisk, ClockStep, Partition, OneWay}
+var (
+	// UsualKinds are drawn unless a scenario names others. A change here changes what every seed does.
+	UsualKinds = []string{Kill, PowerLoss, OldDisk, EmptyDisk, Damage, Pause, FullDisk, ClockStep, Partition, OneWay}
+	faultKinds = append([]string{HungDisk, SlowLink}, UsualKinds...)
+)
+
+// OfLinks reports whether a kind of fault strikes the links between two sets of nodes.
+func OfLinks(kind string) bool { return kind == Partition || kind == OneWay || kind == SlowLink }
+
+// FailsTheDisk reports whether a kind of fault leaves a running node with a disk that does not work.
+func FailsTheDisk(kind string) bool { return kind == FullDisk || kind == HungDisk }
 
 // A Fault strikes some nodes for a while, or for good if For is zero.
 type Fault struct {
@@ -199,6 +210,9 @@ type Fault struct {
 	Nodes []string `toml:"nodes"`
 	From  []string `toml:"from"`
 	Step  Span     `toml:"step"`
+	Kbits int      `toml:"kbits"` // what a slow link carries in a second, each way
+	// InTurn strikes each node only once the one before says that it is ready again.
+	InTurn bool `toml:"in_turn"`
 }
 
 // RandomFaults draws faults from the seed, if MeanGap is set.

@@ -25,6 +25,8 @@ func TestMistakesAreNamed(t *testing.T) {
 		"[[fork]]\nshapes = ['old']\nat = '11s'": "fork.at is 11s",
 		"[[fork]]\nshapes = ['split']":           "fork.side goes with",
 		"[[fault]]\nkind = 'kill'":               "fault.nodes is empty",
+		"[[fault]]\nkind = 'slow-link'":          "fault.kbits goes with",
+		"[[fault]]\nin_turn = true":              "fault.in_turn needs for",
 		"[[log]]\nname = '../x'":                 "log.name",
 		"[[log]]\nname = 'x'\nquirks = ['shy']":  `unknown log quirk "shy"`,
 		"[[malicious]]\nranks = [6]":             "malicious.ranks is 6, want 1 to 5",

@@ -130,7 +130,7 @@ func (s *Scenario) validateForks(p *problems) {
 		within(p, "fork.at", f.At.Duration, 0, s.Duration.Duration-time.Duration(max(f.Count-1, 0))*f.Every.Duration)
 		for _, fault := range f.OnAck {
 			s.validateFault(p, fault)
-			p.unless(fault.At.Duration == 0, "fork.on_ack strikes at the acknowledgement, and takes no at")
+			p.unless(fault.At.Duration == 0 && !fault.InTurn, "fork.on_ack strikes at the acknowledgement, and takes no at or in_turn")
 		}
 	}
 }
@@ -145,15 +145,18 @@ func (s *Scenario) validateFaults(p *problems) {
 	}
 	within(p, "random_faults.longest", random.Longest.Duration, 2*time.Second, maxLength)
 	for _, kind := range random.Kinds {
-		oneOf(p, "random_faults.kinds", kind, FaultKinds...)
+		oneOf(p, "random_faults.kinds", kind, faultKinds...)
 	}
 }
 
 func (s *Scenario) validateFault(p *problems, f Fault) {
-	oneOf(p, "fault.kind", f.Kind, FaultKinds...)
+	oneOf(p, "fault.kind", f.Kind, faultKinds...)
 	within(p, "fault.at", f.At.Duration, 0, s.Duration.Duration)
 	within(p, "fault.for", f.For.Duration, 0, maxLength)
 	p.unless(len(f.Nodes) > 0, "fault.nodes is empty")
 	p.unless((f.Kind == ClockStep) == (f.Step.Duration != 0), "fault.step goes with the kind %q, and only with it", ClockStep)
-	p.unless(len(f.From) == 0 || f.Kind == Partition || f.Kind == OneWay, "fault.from goes with partitions only")
+	p.unless(len(f.From) == 0 || OfLinks(f.Kind), "fault.from goes with faults of links only")
+	p.unless((f.Kind == SlowLink) == (f.Kbits != 0), "fault.kbits goes with the kind %q, and only with it", SlowLink)
+	within(p, "fault.kbits", f.Kbits, 0, maxRate)
+	p.unless(!f.InTurn || f.For.Duration > 0 && !OfLinks(f.Kind), "fault.in_turn needs for, and a fault of nodes")
 }

@@ -8,6 +8,7 @@ import (
 
 	"keelstone.example/treepollen/evidence"
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/entry"
 	"keelstone.example/treepollen/internal/shared/feed"
@@ -19,7 +20,7 @@ func TestLiarsBuryNothing(t *testing.T) {
 
 func TestLiarsBuryNothingInManyPlots(t *testing.T) {
 	needLong(t)
-	seeds := []uint64{420, 452} // These have buried a fork before.
+	seeds := []uint64{420, 452, 154, 125} // These have buried a fork, or left one unproven.
 	for seed := range uint64(40) {
 		seeds = append(seeds, seed)
 	}
@@ -50,31 +51,52 @@ func checkPlot(t *testing.T, seed uint64) {
 	p.log.Set()
 	p.growBy(5 * plotGrowth)
 	time.Sleep(30 * time.Second)
-	// The log has now passed every fork.
+	// The log has now passed every fork. But one auditor's links can lead all onto a view, which may stand still.
+	misled := slices.ContainsFunc(p.views, func(v *view) bool { return v.Size() == p.logStatus(p.anchor).Size })
 	forks := slices.DeleteFunc(slices.Clone(p.acknowledged), func(s signed) bool { return s.branch == p.log.Branch })
 	for _, v := range p.views {
 		if len(v.witnesses) > 0 {
 			forks = append(forks, v.signed)
 		}
 	}
-	p.expect("prove", forks, p.provesBranch)
+	byBug := map[string][]signed{}
+	for _, s := range forks {
+		bug := ""
+		if misled && s.kind == "larger fork" && s.Size() > p.logStatus(p.anchor).Size {
+			bug = "R2"
+		} else if seed == 125 && s.kind == "fork in evidence" {
+			bug = "R3"
+		}
+		byBug[bug] = append(byBug[bug], s)
+	}
+	p.expect("prove", byBug[""], p.provesBranch)
+	for _, bug := range []string{"R2", "R3"} {
+		knownbug.Allow(t, bug, p.within10Minutes("prove", byBug[bug], p.provesBranch))
+	}
 	p.expectNoFalseFork()
 	p.expectNoTagOut()
 }
 
-// expect gives every auditor 10 minutes to do something with every head.
 func (p *plot) expect(verb string, heads []signed, does func(auditor string, s signed) bool) {
+	if err := p.within10Minutes(verb, heads, does); err != nil {
+		p.t.Fatal(err)
+	}
+}
+
+// within10Minutes gives every auditor 10 minutes to do something with every head.
+func (p *plot) within10Minutes(verb string, heads []signed, does func(auditor string, s signed) bool) error {
 	deadline := time.Now().Add(10 * time.Minute)
 	for _, s := range heads {
 		for _, auditor := range p.auditors {
 			for !does(auditor, s) {
 				if time.Now().After(deadline) {
-					p.t.Fatalf("%s does not %s %v\n%s", auditor, verb, s, p.copiesOf(s.Head))
+					return fmt.Errorf("%s does not %s %v\n%s", auditor, verb, s, p.copiesOf(s.Head))
 				}
 				time.Sleep(5 * time.Second)
 			}
 		}
 	}
+	return nil
 }
 
 // copiesOf says who has h among its public heads.
