@@ -8,7 +8,7 @@
 one page went at a time: 1 to 4 s each under load. A peer also said "done" only after its whole pass, which served all other keepers too.
 
 **Fix** (`home/give.go`, `mend.go`). A page has 16,384 names, both ends read along their stores, and an auditor's page needs no sync. Only the copies that are lacking are looked up.
-Each keeper has its own pass, and one that waits takes no turn for its pages. The parts of an offer go together, and share a sync. A giver verifies one copy for each key of a log, not each copy.
+Each keeper has its own pass, and one that waits queues behind no other. The parts of an offer go together, and share a sync. A giver verifies one copy for each key of a log, not each copy.
 No message changed, so either release serves the other, the older one at its old pace.
 
 **Not done.** Digests of ranges. Heads that a node missed fall all over the ring, so nearly every range would differ. Digests that save the reading would have to be kept up at every write.

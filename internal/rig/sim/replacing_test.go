@@ -99,7 +99,7 @@ func TestWipingAuditorsInTurnLosesNoHash(t *testing.T) {
 }
 
 func TestAnAuditorIsReadyOnlyWithTheHashesOfHeadsThatWereFoldedWithoutIt(t *testing.T) {
-	for _, how := range []string{"a backup", "an empty disk and a retired log"} {
+	for _, how := range []string{"a backup", "a backup and a longer window", "an empty disk and a retired log"} {
 		t.Run(how, func(t *testing.T) {
 			simulate(t, func(t *testing.T) {
 				log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 100_000})
@@ -112,7 +112,9 @@ func TestAnAuditorIsReadyOnlyWithTheHashesOfHeadsThatWereFoldedWithoutIt(t *test
 				w.Crowd(w.relays[0], 200)
 				w.Within(time.Minute, "the homes have the head", func() bool { return w.copies(old) == len(w.auditors) })
 				w.Within(2*shortWindow, "they fold it", func() bool { return w.copies(old) == 0 })
-				if log.Set(simlog.Dark); how != "a backup" {
+				if log.Set(simlog.Dark); how == "a backup and a longer window" {
+					w.amend(name, func(spec *directory.Spec) { spec.Timing.Window = 14 * day })
+				} else if how != "a backup" {
 					w.amend(name, func(spec *directory.Spec) { spec.Logs[0].Retired = true })
 					disk = kv.NewMemory()
 				}

@@ -30,6 +30,9 @@ func CheckStep(old, next *Directory) error {
 	}
 	// Relays make up for missing auditors, so one head's three disks may be of both roles.
 	auditors := len(slices.DeleteFunc(slices.Clone(old.spec.Nodes), func(node Node) bool { return node.Role != Auditor }))
+	if auditors > maxRemoved && len(next.Auditors()) <= maxRemoved {
+		return errors.New("with under three auditors, the hashes of heads that are already folded would be on fewer than three disks: add an auditor first")
+	}
 	if removed := countRemoved(old, next, Relay) + countRemoved(old, next, Auditor); auditors <= maxRemoved && removed > maxRemoved {
 		return fmt.Errorf("with under three auditors, removing or replacing %d nodes at once could lose acknowledged heads: take %d at a time", removed, maxRemoved)
 	}

@@ -35,6 +35,17 @@ func TestAStepRemovesAtMostTwoAuditors(t *testing.T) {
 	}
 }
 
+func TestAStepDoesNotGoBelowThreeAuditors(t *testing.T) {
+	upTo := func(last int) *directory.Directory {
+		return must.Get(directory.Sign(withAuditors(directory.Spec{}, 1, last), hosttest.Key("keeper")))
+	}
+	for step, safe := range map[[2]int]bool{{4, 3}: true, {4, 2}: false, {3, 2}: false, {3, 1}: false, {2, 1}: true} {
+		if err := directory.CheckStep(upTo(step[0]), upTo(step[1])); (err == nil) != safe {
+			t.Errorf("from %d auditors to %d: %v", step[0], step[1], err)
+		}
+	}
+}
+
 func TestBelowThreeAuditorsAStepRemovesAtMostTwoNodes(t *testing.T) {
 	for _, c := range []struct {
 		auditors, relays int

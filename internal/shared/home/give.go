@@ -50,7 +50,7 @@ func (k *Keeper) sift(ctx context.Context, holders []string, names []name) (keys
 	var wanted []bool
 	if len(holders) == 1 {
 		if k.isServed(holders[0]) { // Any other waits for this, to be ready.
-			defer k.takeTurn(ctx, len(names))()
+			defer k.takeTurn(ctx, holders, len(names))()
 		}
 		if wanted, err = k.lacking(ctx, holders[0], names); err != nil {
 			return nil, err
@@ -69,7 +69,7 @@ func (k *Keeper) sift(ctx context.Context, holders []string, names []name) (keys
 func (k *Keeper) give(ctx context.Context, holders []string, keys []feed.Key) (failed []string) {
 	d := k.env.Directory.Get()
 	for keys := range slices.Chunk(keys, namesAtOnce) {
-		leave := k.takeTurn(ctx, len(keys))
+		leave := k.takeTurn(ctx, holders, len(keys))
 		var copies []feed.Entry
 		for _, key := range keys {
 			if e, held := k.Get(key); held {

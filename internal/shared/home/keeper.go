@@ -63,6 +63,8 @@ type Keeper struct {
 	debts  debts
 	// turn is held while many copies are offered.
 	turn chan struct{}
+	// waiting has the turns of the keepers that wait for their pass. It needs mu.
+	waiting map[string]chan struct{}
 
 	depositor *Depositor
 	stamps    receipt.Verifier
@@ -72,7 +74,8 @@ type Keeper struct {
 // NewKeeper answers other keepers. kept may be nil. A relay's door never reads these copies.
 func NewKeeper(env host.Env, kept func(h head.Head, bridged bool)) *Keeper {
 	k := &Keeper{
-		env: env, kept: kept, life: rand.Uint64() | 1, changed: clock.NewSignal(), turn: make(chan struct{}, 1), passes: map[string]pass{},
+		env: env, kept: kept, life: rand.Uint64() | 1, changed: clock.NewSignal(), turn: make(chan struct{}, 1),
+		passes: map[string]pass{}, waiting: map[string]chan struct{}{},
 		unstamped: peer.NewShares(unstampedRate, copiesAtOnce),
 		peers:     peers{down: map[string]time.Time{}, lives: map[string]uint64{}, born: map[string]time.Time{}},
 	}

@@ -97,6 +97,9 @@ func (k *Keeper) serveMended(_ context.Context, from string, n newcomer) (mendin
 	if !answer.Done {
 		d := k.env.Directory.Get()
 		answer.Unable = !last.served && last.life == n.Life || rosterOf(d) != n.Roster || !isAuditor(d, from) && !isSpare(d, from)
+		if k.waiting[from] == nil {
+			k.waiting[from] = make(chan struct{}, 1)
+		}
 		k.changed.Raise()
 	}
 	return answer, nil
@@ -188,6 +191,7 @@ func (k *Keeper) notePass(name string, p pass) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.passes[name] = p
+	delete(k.waiting, name)
 }
 
 // noteStrays notes the copies that one of their homes may lack, because this node or their sender is no

@@ -22,6 +22,9 @@ const near = 2 * (Copies - 1)
 // These are no keys of copies. markKey has the last mark, and foldedKey is there once any home has folded a head.
 var markKey, foldedKey = kv.Key(kv.SpaceHome), kv.Key(kv.SpaceHome, []byte{0})
 
+// serialKey has the directory's serial at the last mark.
+var serialKey = kv.Key(kv.SpaceHome, []byte{1})
+
 // mark says for which auditors a disk had all its copies, and when it last ran in touch with them. An empty disk has none.
 type mark struct {
 	_      struct{} `cbor:",toarray"`
@@ -123,6 +126,7 @@ func (k *Keeper) stayRestored(ctx context.Context) {
 		duty = k.dutyOf(d)
 		var b kv.Batch
 		b.Set(markKey, peer.Encode(mark{Roster: rosterOf(d), Time: clock.Now().Unix()}))
+		b.Set(serialKey, kv.Uint(d.Serial()))
 		k.env.Store.WriteSync(&b)
 		k.sure.Store(duty)
 		k.restored.Store(duty)
@@ -149,7 +153,9 @@ func (k *Keeper) restore(ctx context.Context, d *directory.Directory, changed <-
 	k.setNeeded(nil)
 
 	last, began, moved := k.lastMark(), time.Now(), clock.NewSignal()
-	anew := last.Roster != rosterOf(d) || last.isStale(d)
+	// Under an edition that this disk has missed, the window may have been shorter.
+	serial, _ := k.env.Store.Get(serialKey)
+	anew := last.Roster != rosterOf(d) || last.isStale(d) || !slices.Equal(serial, kv.Uint(d.Serial()))
 	var mu sync.Mutex
 	givers := k.givers(d, anew)
 	for _, name := range slices.Collect(maps.Keys(givers)) {

@@ -16,13 +16,18 @@ const (
 )
 
 // takeTurn keeps mending from crowding out the heads that wait for receipts. Large offers go one
-// at a time, and with rests unless copies are lost.
-func (k *Keeper) takeTurn(ctx context.Context, copies int) (leave func()) {
+// at a time, and with rests unless copies are lost. A sole holder that waits to be ready has its own turn.
+func (k *Keeper) takeTurn(ctx context.Context, holders []string, copies int) (leave func()) {
 	if copies <= fewCopies {
 		return func() {}
 	}
+	turn := k.turn
+	if k.mu.Lock(); len(holders) == 1 && k.waiting[holders[0]] != nil {
+		turn = k.waiting[holders[0]]
+	}
+	k.mu.Unlock()
 	select {
-	case k.turn <- struct{}{}:
+	case turn <- struct{}{}:
 	case <-ctx.Done():
 		return func() {}
 	}
@@ -31,7 +36,7 @@ func (k *Keeper) takeTurn(ctx context.Context, copies int) (leave func()) {
 		for rest := restShare * time.Since(began); rest > 0 && !k.mayLackCopies() && clock.Sleep(ctx, min(rest, restStep)); {
 			rest -= restStep
 		}
-		<-k.turn
+		<-turn
 	}
 }
 

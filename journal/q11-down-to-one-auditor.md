@@ -1,0 +1,15 @@
+# Q11: after going below three auditors, one lost disk lost the forks of folded heads
+
+**Found by** an independent test of the operator's tools.
+
+**How it showed.** Twenty heads were folded. The keeper removed two of three auditors, and the last lost its disk. With the log dark, no rival was proven.
+
+**Cause.** Only auditors keep the hashes of folded heads. Relays make up copies of heads, and these were gone.
+
+**Fix.** `sign` refuses an edition that goes below three auditors, and says why.
+
+**What is left.** With `--force` those hashes stay on one or two disks. Relays have no store for them.
+
+**Cost.** To replace one of three auditors, add the new one first, or in the same edition.
+
+**Test.** `TestAStepDoesNotGoBelowThreeAuditors` (directory).
