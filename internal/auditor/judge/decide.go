@@ -144,7 +144,10 @@ func (j *Judge) firstSeen(h head.Head, e evidence.Evidence) (seen int64) {
 		return clock.Now().Unix()
 	}
 	for _, rival := range e.Heads() {
-		if record, held := j.Feed.Get(entry.HeadKey(rival)); held && rival.Size() == h.Size() {
+		record, held := j.Feed.Get(entry.HeadKey(rival))
+		// The first poll of this run can overtake the record of the same head, and says nothing of when it came.
+		polledAgain := rival.ID() != h.ID() && record.Marks&polled != 0 && record.Time >= j.refill.began
+		if held && rival.Size() == h.Size() && !polledAgain {
 			seen = max(seen, record.Time)
 		}
 	}

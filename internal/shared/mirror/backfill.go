@@ -108,7 +108,7 @@ func (m *Mirror) getHashes(ctx context.Context, source string, request HashesReq
 	if row.hashes() > 2*pageHashes {
 		return Row{}, errBadRow
 	}
-	return row, pace(ctx, began, row.hashes()/tileWidth)
+	return row, pace(ctx, began, request.price(row.hashes()/tileWidth))
 }
 
 // pace waits until a call that began then has taken as long as its share of a peer allows.

@@ -156,7 +156,7 @@ func (m *Mirror) listCrumbs(ctx context.Context, from string, below int64, ends 
 		}
 		below = index
 	}
-	return indexes, pace(ctx, began, len(indexes)/lookupsPerTile)
+	return indexes, pace(ctx, began, len(indexes)/lookupsPerTile/crumbsPerShare)
 }
 
 func (m *Mirror) needsNoCrumb(index int64) bool {

@@ -38,6 +38,8 @@ const (
 	shareBurst = 1024
 	// callCost is what even an empty reply counts for.
 	callCost = 4
+	// crumbsPerShare old tiles count for one: only auditors get them, and one that is not ready waits for them.
+	crumbsPerShare = 8
 	// lookupsPerTile is how many keys or logs can be looked at for the price of a tile.
 	lookupsPerTile = 16
 )
@@ -99,6 +101,14 @@ type HashesRequest struct {
 	Spans spanSet
 	// Crumbs, between auditors, also asks for what was fetched for old heads.
 	Crumbs bool
+}
+
+// price is what so many tiles take from the caller's share.
+func (r HashesRequest) price(tiles int) int {
+	if r.Crumbs {
+		return tiles / crumbsPerShare
+	}
+	return tiles
 }
 
 // CrumbsRequest asks an auditor for the indexes of its last tiles of level 0 below one.
@@ -238,7 +248,7 @@ func (m *Mirror) row(o order) Row {
 }
 
 func (s *Set) serveHashes(ctx context.Context, from string, request HashesRequest) (row Row, err error) {
-	m, err := s.admit(from, request.Log)
+	m, err := s.admit(ctx, from, request.Log)
 	if err != nil {
 		return row, err
 	}
@@ -260,7 +270,7 @@ func (s *Set) serveHashes(ctx context.Context, from string, request HashesReques
 		row = m.row(o)
 		row.Held.add(tooOld)
 	})
-	return row, s.copiers.Wait(ctx, from, min(max(cost, row.hashes()/tileWidth), shareBurst))
+	return row, s.copiers.Wait(ctx, from, min(request.price(max(cost, row.hashes()/tileWidth)), shareBurst))
 }
 
 // hourAgo is the size of the log an hour ago, or else where the known past ends.
@@ -275,7 +285,7 @@ func (m *Mirror) hourAgo() int64 {
 }
 
 func (s *Set) serveCrumbs(ctx context.Context, from string, request CrumbsRequest) (indexes []int64, err error) {
-	m, err := s.admit(from, request.Log)
+	m, err := s.admit(ctx, from, request.Log)
 	if err != nil {
 		return nil, err
 	}
@@ -284,7 +294,7 @@ func (s *Set) serveCrumbs(ctx context.Context, from string, request CrumbsReques
 	}
 	if request.Ends {
 		cost := m.metered(func() { indexes = m.branch.knownEnds(request.Below) })
-		return indexes, s.copiers.Wait(ctx, from, min(cost, shareBurst))
+		return indexes, s.copiers.Wait(ctx, from, min(cost/crumbsPerShare, shareBurst))
 	}
 	m.metered(func() {
 		if edge := m.branch.edgeOf(0).index; m.branch.edge[0] != nil && edge < request.Below {
@@ -295,12 +305,13 @@ func (s *Set) serveCrumbs(ctx context.Context, from string, request CrumbsReques
 		indexes = append(indexes, index)
 		return len(indexes) < crumbsPage
 	})
-	return slices.Clip(indexes), s.copiers.Wait(ctx, from, len(indexes)/lookupsPerTile)
+	return slices.Clip(indexes), s.copiers.Wait(ctx, from, len(indexes)/lookupsPerTile/crumbsPerShare)
 }
 
 // admit charges a call to its caller's share, and finds the mirror that it is for.
-func (s *Set) admit(caller string, log head.LogID) (*Mirror, error) {
-	if !s.copiers.Take(caller, callCost) {
+func (s *Set) admit(ctx context.Context, caller string, log head.LogID) (*Mirror, error) {
+	// An auditor's calls queue: it makes several kinds at once, and a copy that fails begins again at the top.
+	if !s.copiers.Take(caller, callCost) && (!s.isAuditor(caller) || s.copiers.Wait(ctx, caller, callCost) != nil) {
 		return nil, errBusy
 	}
 	if m := s.Of(log); m != nil {

@@ -1,0 +1,13 @@
+# R4: a wiped auditor was slow to get the hashes of folded heads
+
+**Found by** `two-cores/folding-faults`, where it was not ready after 70 s.
+
+**Cause.** Old tiles came at 128 a second. And a call that found the auditor's share spent was refused, whereupon the copy began again at the top. With 3,000 paths it failed after 2 s.
+
+**Fix.** An auditor's calls wait for its share, and eight old tiles count for one. Those paths now take 11 s.
+
+**What is left.** The time grows with the old tiles. An auditor of the last release gives them at its old pace.
+
+**Cost.** An auditor may take up to 8 MiB/s from each other one while it restores.
+
+**Test.** `TestThousandsOfCrumbsAreRefilledInOneGoAndWithinAMinute` (mirror).
