@@ -8,4 +8,7 @@
 
 **Fix.** It takes the later of the two. That costs nothing.
 
+**Later** the test failed once more, with the time of the wipe. Two ways lead there: the head comes back as a home's copy, or the auditor polls its honest rival before that record is back.
+The copy's time now counts, and such a poll does not. `TestAForkThatOvertakesItsEvidenceKeepsItsDate` (judge) shows both.
+
 **Test.** The same test, unchanged, passed 600 of 600 runs. It depends on the order of goroutines, so one run without the fix seldom fails.

@@ -34,7 +34,11 @@ type doubt struct {
 func (j *Judge) kept(h head.Head, bridged bool) {
 	switch verdict := j.Check(h.LogID(), h.Tree()); {
 	case verdict == ledger.Conflicting:
-		j.Publish(h)
+		p := now(h)
+		if e, held := j.Homes.Get(entry.HeadKey(h)); held { // On a new disk the copy can overtake the evidence, and must not date it anew.
+			p.Time = e.Time
+		}
+		j.publish(feed.Unresolved, p)
 	case verdict == ledger.Unresolved && !bridged:
 		j.with(h.LogID(), func(*docket) { j.doubtful = append(j.doubtful, doubt{entry.HeadKey(h), time.Now()}) })
 	}
