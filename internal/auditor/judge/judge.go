@@ -63,7 +63,7 @@ type docket struct {
 	excess    []feed.Key
 	excessDue time.Time
 	// lastPoll is the last head that the log served here, and uncoveredSince when no public head covered that.
-	lastPoll       head.ID
+	lastPoll       head.Head
 	uncoveredSince time.Time
 	fromPolls      int
 	// answered is when the log last answered a question.

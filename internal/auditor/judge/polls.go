@@ -18,8 +18,8 @@ func hasTiles(log *head.Log) bool { return source.HasTiles(log) && IsAsked(log) 
 // Polled implements ledger.Judge.
 func (j *Judge) Polled(h head.Head) {
 	j.with(h.LogID(), func(d *docket) {
-		if d.lastPoll != h.ID() {
-			d.lastPoll, d.fromPolls = h.ID(), d.fromPolls+1
+		if d.lastPoll.IsZero() || d.lastPoll.ID() != h.ID() {
+			d.lastPoll, d.fromPolls = h, d.fromPolls+1
 		}
 	})
 	switch {

@@ -194,8 +194,14 @@ func (j *Judge) prove(pieces []ledger.Piece, firstHand bool) {
 		j.Feed.Publish(feed.Main, main)
 		j.Feed.Publish(feed.Unresolved, unresolved)
 	}
-	for _, h := range heads {
-		if verdict := j.verdictOn(h); verdict != ledger.Unresolved {
+	for i, h := range heads {
+		verdict := j.verdictOn(h)
+		if _, pinned := j.Opponent(entry.HeadKey(h)); verdict == ledger.Conflicting && !pinned {
+			// Its piece was dropped, so it needs one of its own. One that was open is being decided anyway.
+			if isNew[i] {
+				j.decide([]head.Head{h})
+			}
+		} else if verdict != ledger.Unresolved {
 			j.close(h, verdict)
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"keelstone.example/treepollen/internal/shared/entry"
 	"keelstone.example/treepollen/internal/shared/feed"
 	"keelstone.example/treepollen/internal/shared/home"
+	"keelstone.example/treepollen/internal/shared/ledger"
 	"keelstone.example/treepollen/internal/shared/mirror"
 	"keelstone.example/treepollen/internal/shared/source"
 )
@@ -174,6 +175,12 @@ func (j *Judge) neighbours(h head.Head) (heads []head.Head) {
 		if other, ok := j.Lookup(key); ok {
 			heads = append(heads, other)
 		}
+	}
+	// The log owes proofs to the head that it serves now, even if that is off the branch.
+	var served head.Head
+	j.with(log, func(d *docket) { served = d.lastPoll })
+	if served.Size() > h.Size() && j.Check(log, served.Tree()) != ledger.Consistent {
+		heads = append(heads, served)
 	}
 	return heads
 }

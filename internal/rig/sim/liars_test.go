@@ -8,7 +8,6 @@ import (
 
 	"keelstone.example/treepollen/evidence"
 	"keelstone.example/treepollen/head"
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/entry"
 	"keelstone.example/treepollen/internal/shared/feed"
@@ -51,28 +50,14 @@ func checkPlot(t *testing.T, seed uint64) {
 	p.log.Set()
 	p.growBy(5 * plotGrowth)
 	time.Sleep(30 * time.Second)
-	// The log has now passed every fork. But one auditor's links can lead all onto a view, which may stand still.
-	misled := slices.ContainsFunc(p.views, func(v *view) bool { return v.Size() == p.logStatus(p.anchor).Size })
+	// The log has now passed every fork.
 	forks := slices.DeleteFunc(slices.Clone(p.acknowledged), func(s signed) bool { return s.branch == p.log.Branch })
 	for _, v := range p.views {
 		if len(v.witnesses) > 0 {
 			forks = append(forks, v.signed)
 		}
 	}
-	byBug := map[string][]signed{}
-	for _, s := range forks {
-		bug := ""
-		if misled && s.kind == "larger fork" && s.Size() > p.logStatus(p.anchor).Size {
-			bug = "R2"
-		} else if seed == 125 && s.kind == "fork in evidence" {
-			bug = "R3"
-		}
-		byBug[bug] = append(byBug[bug], s)
-	}
-	p.expect("prove", byBug[""], p.provesBranch)
-	for _, bug := range []string{"R2", "R3"} {
-		knownbug.Allow(t, bug, p.within10Minutes("prove", byBug[bug], p.provesBranch))
-	}
+	p.expect("prove", forks, p.provesBranch)
 	p.expectNoFalseFork()
 	p.expectNoTagOut()
 }
