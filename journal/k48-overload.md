@@ -16,11 +16,20 @@ garbage about once a second, one step of its mix took up to 39 s, and it got no 
 **Tried.** The [brake](braking-the-road.md) ended the collapse, and [sharing it among clients](k57-starved-relay.md) lets the scenario pass on 22 cores. It still failed when the host took a third of 32.
 The profiles of both roles are flat, so no single saving would do.
 
-**Not tried.** Saying `retry` once the backlog would take longer than some seconds. That keeps the promise for acknowledged heads, but a fork that is turned away has reached an honest relay too.
+A starved relay spends most of its core on clients, since receipts and the mix give way to them every half millisecond. We let them work for as long as they had waited.
+With the busiest of four relays on a quarter of a core and its pool full, three pairs of runs gave 78, 91 and 219 receipts a second, against 114, 110 and 218, and up to 7% fewer acknowledgements.
+So that was undone. Slowing the acceptance of connections showed no gain in one noisy run.
 
-**Test.** `TestSixtyRelaySet` (test/scenarios) runs unchanged, and is marked. `Report.Overload` excuses a run only if under 90% of its proofs came within 4 s, 99% of its hand-ins were acknowledged, and it missed nothing but limits on time.
-Any other violation, a crash or a false report fails it. `TestOnlyLatenessOnACrowdedRoadIsOverload` (report) checks that. `TestSmall` has the same mark, since it fills the two cores that `go test ./...` may have. `TestTwoCoreSet` has no such mark.
+**Rejected by reasoning.** Saying `retry` once the backlog would take longer than some seconds. That keeps the promise for acknowledged heads, but a fork that is turned away has reached an honest relay too.
 
-A second reader found that the mark is still wider than the bug. In a run that has fallen behind, a lost head cannot be told from a late one, nor a node that never
-returns from a slow one, since the run ends before the ten minutes. And a slower product falls behind like a slower machine. We looked for a sign of starvation in the kernel's counters,
-but a run that passes leaves only 6% of the machine idle, beside its waits for the disk. The simulation, which counts no processor time, and `TestTwoCoreSet` must catch those cases.
+**Nothing is lost.** With three auditors paused for 45 s on too few cores, pools filled, and 2% of hand-ins were never acknowledged. With a tenth of the clients, every followed head and every fork was out 135 s later.
+
+The lost heads that `two-cores/lost-auditors` reports on an overloaded machine have another cause. In the record that we read, the first wiped auditor took 16 s to refill, and the other three were wiped after 11.
+So all three homes of some consistent heads had lost their disks. Refilling is now [quicker](n3-slow-to-be-ready.md), and the scenario is unchanged.
+
+**Test.** `TestSixtyRelaySet` and `TestSmall` (test/scenarios) run unchanged, and are marked. A run that is still waiting at the end of its settling time has failed, and gets up to six minutes of overtime with a tenth of the clients.
+`Report.Overload` excuses it only if every head and fork is then out, every node answers, under 90% of its proofs came within 4 s, 99% of its hand-ins were acknowledged, and it missed nothing but limits on time.
+`TestOnlyLatenessOnACrowdedRoadIsOverload` (report) checks that. `TestTwoCoreSet` has no mark.
+
+The mark cannot tell a slower product from a slower machine. We looked for a sign of starvation in the kernel's counters,
+but a run that passes leaves only 6% of the machine idle, beside its waits for the disk.

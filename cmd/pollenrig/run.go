@@ -23,6 +23,7 @@ type runFlags struct {
 	start                 int64
 	data, out, product    string
 	ownCores, wholeSettle bool
+	overtime              time.Duration
 }
 
 func newRunCommand() *cobra.Command {
@@ -55,6 +56,8 @@ A machine without clients may be stopped, and given the same command again.`,
 	flags.StringVar(&f.product, "product", "", "a treepollen binary to run the nodes with (default: the daemon built into the rig)")
 	flags.BoolVar(&f.ownCores, "own-cores", false, "give each target of malicious relays, and the clients, cores that nothing else of the run uses")
 	flags.BoolVar(&f.wholeSettle, "whole-settle", false, "take all of the settling time, even if nothing is left to wait for")
+	flags.DurationVar(&f.overtime, "overtime", 0, "if the settling time is not enough, fail, but go on for up to this long with a tenth of the clients, to tell late from lost")
+	cmd.MarkFlagsMutuallyExclusive("overtime", "machines", "drivers")
 	cmd.MarkFlagsRequiredTogether("machines", "index", "start")
 	cmd.MarkFlagsMutuallyExclusive("drivers", "machines")
 	cmd.MarkFlagsMutuallyExclusive("drivers", "own-cores")
@@ -94,7 +97,7 @@ func (f *runFlags) run(cmd *cobra.Command, path string) error {
 
 func (f *runFlags) configure(cmd *cobra.Command, path string) (config run.Config, err error) {
 	config = run.Config{
-		Machine: f.index, Data: f.data, Out: f.out, OwnCores: f.ownCores, WholeSettle: f.wholeSettle,
+		Machine: f.index, Data: f.data, Out: f.out, OwnCores: f.ownCores, WholeSettle: f.wholeSettle, Overtime: f.overtime,
 		Log: slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)),
 	}
 	if config.Plan, err = f.plan(cmd, path); err != nil {

@@ -125,42 +125,36 @@ func passed(t *testing.T, out string) *report.Report {
 	return r
 }
 
-// A mark excuses the failed runs that show the symptom of one known bug, and nothing else.
-type mark struct {
-	bug     string
-	symptom func(*report.Report) error
-}
-
-var (
-	// overload is for the runs that take most of a machine, and fall behind when it is slow or shared.
-	overload     = mark{"K48", (*report.Report).Overload}
-	slowAuditors = mark{"N3", (*report.Report).SlowAuditors}
-)
-
-func mustPass(t *testing.T, name string, marks ...mark) *report.Report {
+func mustPass(t *testing.T, name string) {
 	t.Helper()
 	out := recordDir(t)
-	err := rig(t, name, out).Run()
+	if err := rig(t, name, out).Run(); err != nil {
+		t.Fatal(err)
+	}
+	passed(t, out)
+}
+
+// mustPassOrCatchUp is for the runs that take most of a machine, and fall behind when it is slow
+// or shared. That is excused only if everything comes out once the load is light.
+func mustPassOrCatchUp(t *testing.T, name string) *report.Report {
+	t.Helper()
+	out := recordDir(t)
+	err := rig(t, name, out, "--overtime", "6m").Run()
 	if err == nil {
 		return passed(t, out)
 	}
 	r, judging := report.Judge(out)
-	if exit, ran := errors.AsType[*exec.ExitError](err); ran && exit.ExitCode() == 1 && judging == nil {
-		for _, m := range marks {
-			if symptom := m.symptom(r); symptom != nil {
-				knownbug.Allow(t, m.bug, symptom)
-				return r
-			}
-		}
+	if exit, ran := errors.AsType[*exec.ExitError](err); !ran || exit.ExitCode() != 1 || judging != nil || r.Overload() == nil {
+		t.Fatal(errors.Join(err, judging))
 	}
-	t.Fatal(errors.Join(err, judging))
-	return nil
+	knownbug.Allow(t, "K48", r.Overload())
+	return r
 }
 
 func TestSmall(t *testing.T) {
-	r := mustPass(t, "small", overload)
+	r := mustPassOrCatchUp(t, "small")
 	for _, f := range r.Check.Forks {
-		if f.Holding != 2 && r.Passed {
+		if f.Holding != 2 {
 			t.Errorf("%v: want it held at both auditors", f)
 		}
 	}
@@ -175,7 +169,7 @@ func TestTwoCoreSet(t *testing.T) {
 	for _, name := range twoCoreSet {
 		t.Run(name, func(t *testing.T) {
 			besideOthers(t, name)
-			mustPass(t, name, slowAuditors)
+			mustPass(t, name)
 		})
 	}
 }
@@ -186,6 +180,6 @@ func TestSixtyRelaySet(t *testing.T) {
 		t.Skip("72 nodes under load need 16 cores")
 	}
 	for _, name := range sixtyRelaySet {
-		t.Run(name, func(t *testing.T) { mustPass(t, name, overload, slowAuditors) })
+		t.Run(name, func(t *testing.T) { mustPassOrCatchUp(t, name) })
 	}
 }

@@ -76,7 +76,9 @@ func (f *facts) awaitAnswer(v *Verdict, node, cause string, calm span, answers [
 	what := "%s had not answered %v after " + cause + " at %s"
 	switch waited, ended := waited.Round(time.Millisecond), calm.from.Format("15:04:05.000"); {
 	case waited > min(recoveryTime, f.Deadline):
-		v.fail(what, node, waited, ended)
+		if v.fail(what, node, waited, ended); !answered && !short && !calm.to.Before(f.End) {
+			v.Mute = append(v.Mute, node)
+		}
 	case answered:
 		v.pass()
 	case calm.to.Before(f.End):

@@ -31,6 +31,20 @@ type Verdict struct {
 	Examples   []string `json:"examples,omitempty"` // of violations, or else of undecided cases
 	// Excused counts the cases that were not judged, by reason.
 	Excused map[string]int `json:"excused,omitempty"`
+	// Mute names the nodes that were not only late, but had still not answered at the end.
+	Mute []string `json:"mute,omitempty"`
+}
+
+// Awaited says what could still happen that the verdict is about, if anything.
+func (v Verdict) Awaited() string {
+	switch {
+	case v.State == Undecided:
+		return v.Examples[0]
+	case len(v.Mute) > 0:
+		return "an answer from " + v.Mute[0]
+	default:
+		return ""
+	}
 }
 
 func newVerdict(name string) Verdict {

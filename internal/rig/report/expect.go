@@ -25,6 +25,9 @@ func (r *Report) missTime(format string, args ...any) {
 
 func (r *Report) expect(whole Part, facts *record.Record) {
 	want := whole.Scenario.Expect
+	if whole.Late != "" {
+		r.missTime("the settling time was not enough: %s", whole.Late)
+	}
 	r.expectForks(want, whole.Forks)
 	if h := r.HandIns; float64(h.InTime) < want.AckShare*float64(h.Offered) {
 		r.missTime("%.3f%% of hand-ins were acknowledged in time, want %.3f%%", 100*float64(h.InTime)/float64(h.Offered), 100*want.AckShare)

@@ -81,8 +81,8 @@ func Judge(dirs ...string) (*Report, error) {
 func Awaited(part Part, facts *record.Record) string {
 	verdicts, want := part.Check(facts), part.Scenario.Expect
 	for _, v := range slices.Concat(verdicts.Promises[:], verdicts.Rules) {
-		if v.State == check.Undecided {
-			return v.Examples[0]
+		if awaited := v.Awaited(); awaited != "" {
+			return awaited
 		}
 	}
 	// A fork that a machine without clients hands in is only in that machine's record.

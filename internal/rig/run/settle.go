@@ -37,6 +37,13 @@ func (m *machine) settle(ctx context.Context) error {
 	if m.until(ctx, m.lastEvent()) {
 		m.Log.Info("settling")
 	}
+	if err := m.awaitEnd(ctx); err != nil {
+		return err
+	}
+	return m.playOvertime(ctx)
+}
+
+func (m *machine) awaitEnd(ctx context.Context) error {
 	for rest := shortestRest; clock.Sleep(ctx, min(rest, time.Until(m.end()))) && time.Now().Before(m.end()); {
 		began := time.Now()
 		switch {
@@ -71,7 +78,7 @@ func (m *machine) end() time.Time {
 		return *early
 	}
 	s := m.Plan.Scenario
-	return m.zero.Add(s.Duration.Duration + s.Settle.Duration)
+	return m.zero.Add(s.Duration.Duration + s.Settle.Duration + m.overtime())
 }
 
 func (m *machine) endAt(at time.Time) {
