@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"keelstone.example/treepollen/head"
@@ -85,10 +86,16 @@ func (r *Relay) Admit(ctx context.Context, in intake.HandIn) (results []api.Resu
 			results[i] = api.Result{Status: api.Retry, OverBudget: results[i].OverBudget}
 		}
 	}
-	if t != nil {
+	// Heads that a full pool has turned away get no receipt, so their ticket would only take room.
+	if t != nil && (slices.Contains(taken, true) || slices.ContainsFunc(results, awaitsPollen)) {
 		ticketID = r.tickets.issue(t)
 	}
 	return results, ticketID
+}
+
+// awaitsPollen reports whether a later pollen may give a head's client more than its result does.
+func awaitsPollen(result api.Result) bool {
+	return result.Status == api.Durable && result.Proof == nil || result.Status == api.Refused
 }
 
 // answer returns a head's course, and its result if that course goes well.

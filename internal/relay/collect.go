@@ -38,9 +38,9 @@ func (f finding) conflicts() bool { return f.evidence != nil && !f.held }
 
 func (f finding) size() int {
 	if f.bridge == nil {
-		return len(f.evidence)
+		return cap(f.evidence)
 	}
-	return len(f.evidence) + (cap(f.bridge.Proof)+4)*len(head.Hash{})
+	return cap(f.evidence) + (cap(f.bridge.Proof)+4)*len(head.Hash{})
 }
 
 func newTicket(in intake.HandIn, results []api.Result, public knowledge) *ticket {

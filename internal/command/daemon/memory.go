@@ -15,7 +15,8 @@ import (
 
 const (
 	// relayMemoryLimit leaves room in 256 MiB for what the Go runtime does not
-	// count, chiefly the pages of the binary itself.
+	// count, chiefly the pages of the binary itself. Under floods of all kinds, a relay's
+	// connections, messages, pool and tickets leave little of it: see test/floods before one grows.
 	relayMemoryLimit = 200 << 20
 	// A node has room for collectEvery of its garbage, but at least quietRoom,
 	// and at most twice Go's default, or extraRoom more than that default.

@@ -60,6 +60,9 @@ func newFront(ctx context.Context, config Config) *front {
 
 // vetHeader has a body that is too large refused at once, with no "100 Continue" and no wait for it.
 func vetHeader(header *fasthttp.RequestHeader) fasthttp.RequestConfig {
+	if !isPlain(header) {
+		slim(header)
+	}
 	if length := header.ContentLength(); length > api.MaxBody && length > maxBodyOf(header) {
 		header.SetMethod(tooLarge)
 		header.SetContentLength(0)
@@ -95,6 +98,7 @@ func (f *front) answer(request *fasthttp.RequestCtx) {
 	if read && request.Request.ConnectionClose() {
 		c.beginLastAnswer()
 	}
+	freeLongTarget(request)
 	send(&request.Response, x)
 }
 
@@ -112,7 +116,12 @@ func (f *front) route(request *fasthttp.RequestCtx, x *exchange) (read bool) {
 		x.failTooLarge(maxBodyOf(&request.Request.Header))
 		return false
 	}
-	if body := request.RequestBodyStream(); body != nil && !x.readBody(body, request.Request.Header.ContentLength(), maxBodyOf(&request.Request.Header)) {
+	header, body := &request.Request.Header, request.RequestBodyStream()
+	read = body == nil || x.readBody(body, header.ContentLength(), maxBodyOf(header))
+	if header.ContentLength() == chunkedLength {
+		slim(header)
+	}
+	if !read {
 		return false
 	}
 	switch {
@@ -122,8 +131,9 @@ func (f *front) route(request *fasthttp.RequestCtx, x *exchange) (read bool) {
 	case isHandIn && isCT:
 		f.desk.pollinateCT(f.ctx, x)
 	case isHandIn:
-		x.allCosigners = string(request.QueryArgs().Peek("cosigners")) == "all"
-		f.desk.pollinate(f.ctx, x, string(request.QueryArgs().Peek("pollen")) == "1")
+		var withPollen bool
+		withPollen, x.allCosigners = pollenAsked(request)
+		f.desk.pollinate(f.ctx, x, withPollen)
 	case f.desk == nil:
 		f.serveOther(request, x)
 	case string(path) == api.CollectPath && request.IsPost():
@@ -179,6 +189,8 @@ func failBadHTTP(request *fasthttp.RequestCtx, err error) {
 	} else if timeout, ok := errors.AsType[net.Error](err); ok && timeout.Timeout() {
 		status, cause = http.StatusRequestTimeout, "the request came too slowly"
 	}
+	freeLongTarget(request)
+	slim(&request.Request.Header)
 	var x exchange
 	x.fail(status, cause)
 	connOf(request.Conn()).unread.Store(true)

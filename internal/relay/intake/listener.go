@@ -17,8 +17,9 @@ import (
 )
 
 const (
-	// A connection takes some 37 KiB. maxLeaving bounds those that were closed and are still being served.
-	maxConnections = 2048
+	// A connection takes some 40 KiB, and up to 64. There are enough for all hand-ins that may wait for
+	// custodians, and some more. maxLeaving bounds those that were closed and are still being served.
+	maxConnections = 1280
 	maxLeaving     = 128
 	// A source keeps fewConnections until they have gone staleAfter without an answer.
 	fewConnections = 4

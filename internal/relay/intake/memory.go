@@ -43,7 +43,7 @@ func (m *memory) take(h *holder, bytes int) bool {
 	defer m.mu.Unlock()
 	// Flooders push each other out faster than a starved relay frees what they held. They stop
 	// short of a reserve, or they would stop everybody.
-	limit := 2 * m.size
+	limit := m.size + m.size/2
 	if m.held[h.from]+bytes <= lightSource {
 		limit += m.size / 2
 	}

@@ -23,7 +23,7 @@ func (f *front) serveOther(request *fasthttp.RequestCtx, x *exchange) {
 	}
 }
 
-// runHandler keeps a net/http handler's answer in x. The handler learns nothing of the client's address.
+// runHandler keeps a net/http handler's answer in x. The handler gets none of the header's fields, and so nothing of the client's address.
 func (f *front) runHandler(ctx context.Context, request *fasthttp.RequestHeader, x *exchange) {
 	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
 	defer cancel()
@@ -36,10 +36,6 @@ func (f *front) runHandler(ctx context.Context, request *fasthttp.RequestHeader,
 		x.fail(http.StatusBadRequest, "the request's method or address is not valid")
 		return
 	}
-	for name, value := range request.All() {
-		r.Header.Add(string(name), string(value))
-	}
-	r.Header.Del("X-Forwarded-For")
 
 	w := &answerWriter{x: x, header: make(http.Header)}
 	f.other.ServeHTTP(w, r)

@@ -10,10 +10,11 @@ import (
 )
 
 const (
-	poolBytes = 32 << 20
+	// poolBytes is some 38,000 ordinary heads: over 20 s of 430 hand-ins a second with no receipt.
+	poolBytes = 44 << 20
 	// entryOverhead is what an entry costs beside its checkpoint: the parsed head, its place in
-	// the tables here, and the door's closures.
-	entryOverhead = 500
+	// the tables here, its flight, and the door's stay and closures.
+	entryOverhead = 800
 	// adoptedPlaces is how many clients' room the heads without a client have in the pool.
 	adoptedPlaces = 16
 )
