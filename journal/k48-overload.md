@@ -11,7 +11,7 @@ however slowly the road takes them. Delay also makes work. A head that waits for
 Nearly every head gets a notice, and many a second offer.
 
 A relay with a full pool has a live heap of 100 to 130 MiB, beside thousands of connections, under a limit of 200. In `random-faults` on 29 shared cores, the busiest relay then collected
-garbage about once a second, one step of its mix took up to 39 s, and it got no receipt for 110 s, until the clients stopped. A smaller pool, or a truer count of what an entry costs, is the next thing to try.
+garbage about once a second, one step of its mix took up to 39 s, and it got no receipt for 110 s, until the clients stopped. [F13](f13-floods-together.md) has since cut its connections, and the tickets of heads that found no room. What that does here is not measured.
 
 **Tried.** The [brake](braking-the-road.md) ended the collapse, and [sharing it among clients](k57-starved-relay.md) lets the scenario pass on 22 cores. It still failed when the host took a third of 32.
 The profiles of both roles are flat, so no single saving would do.

@@ -86,11 +86,15 @@ func (r *Relay) Admit(ctx context.Context, in intake.HandIn) (results []api.Resu
 			results[i] = api.Result{Status: api.Retry, OverBudget: results[i].OverBudget}
 		}
 	}
-	// Heads that a full pool has turned away get no receipt, so their ticket would only take room.
-	if t != nil && (slices.Contains(taken, true) || slices.ContainsFunc(results, awaitsPollen)) {
-		ticketID = r.tickets.issue(t)
+	return results, r.issueIfOfUse(t, taken, results)
+}
+
+// issueIfOfUse keeps no ticket for heads that a full pool has turned away: they get no receipt.
+func (r *Relay) issueIfOfUse(t *ticket, taken []bool, results []api.Result) (id string) {
+	if t == nil || !slices.Contains(taken, true) && !slices.ContainsFunc(results, awaitsPollen) {
+		return ""
 	}
-	return results, ticketID
+	return r.tickets.issue(t)
 }
 
 // awaitsPollen reports whether a later pollen may give a head's client more than its result does.
