@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// poolBytes is some 38,000 ordinary heads: over 20 s of 430 hand-ins a second with no receipt.
-	poolBytes = 44 << 20
+	// poolBytes is some 42,000 ordinary heads: over 20 s of 430 hand-ins a second with no receipt.
+	poolBytes = 48 << 20
 	// entryOverhead is what an entry costs beside its checkpoint: the parsed head, its place in
 	// the tables here, its flight, and the door's stay and closures.
 	entryOverhead = 800
