@@ -12,7 +12,7 @@ A hand-in that the full pool had turned away still got a ticket, which nothing c
 
 **Fix.** Of a header that is not short and plain, only what the relay reads is kept (`intake/header.go`). There are 1,280 connections, not 2,048. Closed connections may hold half as much
 of the message memories. Hand-ins that found no room get no ticket. The pool counts 800 bytes, and has 48 MiB, so that it holds as many ordinary heads as before:
-42,000, or over 20 s of the busiest of 60 relays at 2,000 hand-ins a second with no receipt at all. The first flood now peaks at 218 MiB, or 197 with cgo, and those of headers at 85 to 159.
+42,000, or over 20 s of the busiest of 60 relays at 2,000 hand-ins a second with no receipt at all. The first flood now peaks at 220 MiB, or 197 with cgo, and those of headers at 85 to 159.
 
 **What is left.** The bounds are still separate. At their very limits they add up to more than the collector is given:
 
