@@ -1,6 +1,6 @@
 # Q11: after going below three auditors, one lost disk lost the forks of folded heads
 
-**Found by** an independent test of the operator's tools.
+**Found by** an independent test of the operator's tools, and one of the core (E6).
 
 **How it showed.** Twenty heads were folded. The keeper removed two of three auditors, and the last lost its disk. With the log dark, no rival was proven.
 

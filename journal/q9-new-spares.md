@@ -1,6 +1,6 @@
 # Q9: with under three auditors, a relay that took over the copies said ready without them
 
-**Found by** an independent test of the operator's tools.
+**Found by** an independent test of the operator's tools, and one of the core (E5).
 
 **How it showed.** The keeper removed the two relays that made up the sole auditor's copies. All nodes said ready after 0.6 s. The auditor then lost its disk, and 168 of 200 sampled heads with it.
 

@@ -33,6 +33,10 @@ func CheckStep(old, next *Directory) error {
 	if auditors > maxRemoved && len(next.Auditors()) <= maxRemoved {
 		return errors.New("with under three auditors, the hashes of heads that are already folded would be on fewer than three disks: add an auditor first")
 	}
+	// New relays can displace those that make up the copies, and then only an auditor can bring them over.
+	if added := countRemoved(next, old, Relay); auditors <= maxRemoved && added > maxRemoved && countRemoved(old, next, Auditor) > 0 {
+		return fmt.Errorf("with under three auditors, adding %d relays while an auditor is removed or replaced could lose acknowledged heads: add them first", added)
+	}
 	if removed := countRemoved(old, next, Relay) + countRemoved(old, next, Auditor); auditors <= maxRemoved && removed > maxRemoved {
 		return fmt.Errorf("with under three auditors, removing or replacing %d nodes at once could lose acknowledged heads: take %d at a time", removed, maxRemoved)
 	}

@@ -46,6 +46,19 @@ func TestAStepDoesNotGoBelowThreeAuditors(t *testing.T) {
 	}
 }
 
+func TestBelowThreeAuditorsAStepDoesNotBothAddManyRelaysAndRemoveAnAuditor(t *testing.T) {
+	old := must.Get(directory.Sign(withAuditors(directory.Spec{}, 1, 1), hosttest.Key("keeper")))
+	for auditor, safe := range map[int]bool{1: true, 2: false} {
+		next := withAuditors(directory.Spec{}, auditor, auditor)
+		for i := range 8 {
+			next.Nodes = append(next.Nodes, hosttest.Node(fmt.Sprint("new-", i), directory.Relay))
+		}
+		if err := directory.CheckStep(old, must.Get(directory.Sign(next, hosttest.Key("keeper")))); (err == nil) != safe {
+			t.Errorf("with auditor %d: %v", auditor, err)
+		}
+	}
+}
+
 func TestBelowThreeAuditorsAStepRemovesAtMostTwoNodes(t *testing.T) {
 	for _, c := range []struct {
 		auditors, relays int
