@@ -14,6 +14,8 @@ A hand-in that the full pool had turned away still got a ticket, which nothing c
 of the message memories. Hand-ins that found no room get no ticket. The pool counts 800 bytes, and has 48 MiB, so that it holds as many ordinary heads as before:
 42,000, or over 20 s of the busiest of 60 relays at 2,000 hand-ins a second with no receipt at all. The first flood now peaks at 220 MiB, or 197 with cgo, and those of headers at 85 to 159.
 
+An auditor had the same mistake with another HTTP server: such headers took it to 1,191 MiB. It now takes headers of 8 KiB, and counts twice as much for a connection.
+
 **What is left.** The bounds are still separate. At their very limits they add up to more than the collector is given:
 
 | | MiB |
@@ -29,7 +31,7 @@ Under the first flood the relay still collects garbage about five times a second
 
 **Wrong guess.** That tickets counted too little for each head. They were right.
 
-**Cost.** Past 1,280 connections, a slow one is closed or a new one waits. A long header is copied once more. Neither is measured.
+**Cost.** Past 1,280 connections, a slow one is closed or a new one waits. A long header is copied once more. Neither is measured. An auditor keeps 512 connections, not 1,024.
 
-**Tests.** `TestFloodsTogetherDoNotFillARelay` (test/floods; 283 MiB before, 190 after), `TestNoHeaderMakesAConnectionLarge` and `TestALongHeaderMeansWhatAShortOneDoes` (internal/relay/intake),
+**Tests.** `TestFloodsTogetherDoNotFillARelay` (test/floods; 283 MiB before, 190 after), `TestHeadersOfTinyFieldsDoNotFillAnAuditor` (test/floods), `TestNoHeaderMakesAConnectionLarge` and `TestALongHeaderMeansWhatAShortOneDoes` (internal/relay/intake),
 `TestAHandInThatTheFullPoolTurnsAwayGetsNoTicket` (internal/relay).

@@ -21,8 +21,8 @@ import (
 const (
 	// guardBytes bounds what all visitors together can make the node hold.
 	guardBytes = 64 << 20
-	// connectionBytes stands for a connection's buffers, headers and stack.
-	connectionBytes = 64 << 10
+	// connectionBytes stands for a connection's buffers, headers and stack. The worst header takes over twice that.
+	connectionBytes = 128 << 10
 	// maxBody is more than any route takes, so each route gives its own refusal.
 	maxBody = max(directory.MaxSize, evidence.MaxSize) + 1
 	// handlersAtOnce bounds the answers that are being made. Some wait for peers, so it is more than the cores.

@@ -86,7 +86,7 @@ func serveHTTP(ctx context.Context, listener net.Listener, config *tls.Config, g
 		ReadTimeout:       readTime,
 		WriteTimeout:      time.Minute,
 		IdleTimeout:       2 * time.Minute,
-		MaxHeaderBytes:    16 << 10,
+		MaxHeaderBytes:    4 << 10, // The server allows 4 KiB more. Tiny fields take thirty times their bytes.
 		// net/http's own messages name the client's address.
 		ErrorLog: slog.NewLogLogger(slog.DiscardHandler, slog.LevelError),
 		ConnState: func(conn net.Conn, state http.ConnState) {
