@@ -3,7 +3,7 @@
 **Asked by** the list of known bugs: two tests failed in one run of CI and passed in the next, and nobody independent had compared them.
 This is a reading of `git diff -M b7e22d2 731bd34` by someone who wrote none of those tests: the scenarios, `test/`, the simulation, the checker,
 the report, and the rig's plan and record. The commits between are lost, so a test that is new in 731bd34 cannot be compared with its first
-version. Unit tests inside the product's packages were not compared. Nothing was run for this page, and it describes 731bd34.
+version. Unit tests inside the product's packages were not compared. The page describes 731bd34, but for the column "Now".
 
 ## The three suspects
 
@@ -17,17 +17,17 @@ No seed or count of seeds changed in the simulation: 13 for chaos, 2 and 60 for 
 rate, fault or seed became looser. `full-hourly`, `full-peak` and `full-lost-relay` became stricter, and the default load now has heads of every
 age on new connections.
 
-## Looser, and not justified by the redesign
+## Looser without need, and since restored
 
-| Where | Change |
-|---|---|
-| `check/spread.go` | Excuses every published honest head of a log that withholds or has no URL. Those are the unresolved heads, which the design sends to every auditor. b7e22d2 required that. |
-| `check/homes.go` | Excuses a head that was lost with its homes even if no auditor ever showed it, or found it consistent. Only a consistent head may be at its homes alone. |
-| `check/privacy.go` | Excuses all pollen of a log without a URL, also a head that no auditor lists. Only "came from a client" needed the excuse. |
-| the forks of old scenarios | `same-size` and `smaller` forks were seconds old, and now have any age up to 120 days. Old ones were needed, but the young ones were not kept: `at-the-ack` no longer strikes at a fork that races the mirror. `tripwire`, `fork-storm` and the scenarios of tags and withholding have `age = "1s"`. |
-| the six old `full-*` scenarios | Ten of the 20 stopped forging, and lie in other ways. That adds cases, and halves the flood. CI does not run them. |
-| `mixstudy`'s test | 2,000 hand-ins a second in place of 11,000; inherited heads are no longer timed; the weak design need be only 8 points worse, not at 45%. The limit went from 27% to 23%, but of the untimed guesser. |
-| `test/e2e` `pollinate` | Takes any failure whose output has "your head conflicts", without checking the exit status or that a fork was expected. |
+| Where | What 731bd34 did | Now |
+|---|---|---|
+| `check/spread.go` | Excused every published honest head of a log that withholds or has no URL. | Those in the sample, and those that stay unresolved, must be on every auditor's own feed. The record names the sample. `TestUnresolvedHeadsMustReachEveryAuditor` |
+| `check/homes.go` | Excused a head that was lost with its homes even if nobody had found it consistent. | A look-up or its ticket must have. The excuse stays where the ticket could not tell: see [the checker](../docs/checker.md#the-loss-of-all-three-homes). |
+| `check/privacy.go` | Excused all pollen of a log without a URL. | Auditors must list it. |
+| the forks of old scenarios | `same-size` and `smaller` forks had been seconds old, and got any age up to 120 days. | Each series has one with `age = "1s"` beside it, and both `at-the-ack` files have a young twin. The blow in `small` is still at a fork of any age. |
+| the six old `full-*` scenarios | Ten of the 20 forgers lied in other ways instead. | Twenty forge again, beside the ten liars. These files have only been planned since, not run, so their figures are for ten of each. |
+| `mixstudy`'s test | 2,000 hand-ins a second in place of 11,000, no inherited heads, and a weaker control. | A second test has the old rate and limits: 10 s, 27%, and 45% with fixed carriers. It showed R1. The guesser does know the time of each hand-in; the first reading had that wrong. |
+| `test/e2e` `pollinate` | Took any failure whose output has "your head conflicts". | Each call names the exit status that it expects. |
 
 ## Looser, and justified
 
@@ -83,4 +83,4 @@ Privacy and trust:
 - DNS rebinding is not stopped behind an outgoing proxy. A former keeper's stolen key convinces whoever has not seen the hand-over.
 - The checker cannot see the loss of a few heads outside its sample.
 
-The docs also stopped naming limits, with no word on whether they are mended. One is the checker's blind spot for a relay that hangs without a fault (K61).
+The docs also stopped naming limits, with no word on whether they are mended. One was the checker's blind spot for a relay that hangs without a fault ([K61](k62-seeds.md)).

@@ -1,15 +1,47 @@
 # K61 to K63: checks that excuse a bug
 
-**Found by** a reading of the project's own tests and their history.
+**Found by** a reading of the project's own tests and their history. [K58](k58-strictness.md) has what else was restored.
 
-**K62, seeds.** Seeds 420 and 452 of the liars' plots buried a fork in the release, and the suite ran only 0 to 39. Custody's long run had been cut from 200 seeds to 100,
-and folding's short one from 4 to 2. All are back: `TestLiarsBuryNothingInManyPlots`, `TestFoldingLosesNoFork` (sim) and `TestRandomFaultsLoseNothing` (custody).
-The plots have changed with the design, so those two seeds need not draw the moves that they once did. That cost only test time.
-Still as they were: the plots ask no proof of auditors on a frozen view, and the tags of `changes-and-tags` begin at 14 s.
+## K61: the checker's excuses
 
-**K61, excuses: open.** The checker again asks that auditors list the pollen of a log without a URL. Its other excuses stand, among them two that [K58](k58-strictness.md) found too wide:
+| It did not judge | Now | What stands |
+|---|---|---|
+| honest heads of a log that could be over its budget | They are under promise 1. | A head of a log that was really reported may never go up, if a published head covers it. That is how tags are kept back. |
+| heads of a log that joins or leaves | They are under promise 1. | Those still on their way when the log leaves, and whether auditors keep the rest after that. |
+| covered old heads | That excuse went with the redesign. | |
+| a count of forks that halves after a lost disk | It may fall only to the number of sizes that were proven. | Where a log split the auditors, to one. |
+| a report of tagging that ends with a lost disk or a stepped clock | That fails the run. | No scenario in CI has both tags and such a fault. [K31](k31-reports-that-end.md) has the tests. |
+| a relay that hangs without a fault | A roll call asks each relay to take a new head, each minute and at the end. | A hang that is over within a minute of the call. |
 
-- Published honest heads of a withholding log. The observer records only a sample of unresolved heads, and the checker does not know which.
-- A head that was lost with its three homes before any look-up found it. We took that excuse out, and put it back: look-ups lag behind receipts, so the checker cannot tell such a head from one that was never proven.
+`excuses_test.go`, `TestRecovery` and `TestOnlyTheLossOfAllThreeHomesExcusesAnOldHead` (check) show each rule failing on a made-up record.
 
-**K63, faults: open.** The rig still slows no link, hangs no disk, and folds nothing during faults. Each bug that lay in those gaps has a test of its own: [K5](k5-hashes-lost.md), [K10](k10-hung-disk.md), [K11](k11-slow-link.md).
+**What failed.** With no excuse at all for a reported log, `changes-and-tags` failed on tags that relays had rightly kept back.
+
+## K62: seeds and easings
+
+Seeds 420 and 452 of the liars' plots, custody's 200 seeds and folding's 4 are back: `TestLiarsBuryNothingInManyPlots`, `TestFoldingLosesNoFork` (sim) and
+`TestRandomFaultsLoseNothing` (custody). The plots have changed with the design, so those two seeds need not draw the moves that they once did.
+
+The plots now ask for proofs also of auditors on a frozen view. Of seeds 0 to 159, two then failed: 154 ([R2](r2-fork-beyond-a-frozen-view.md)) and 125 ([R3](r3-conflicting-without-evidence.md)). Both are in the suite.
+`changes-and-tags` has a third log, whose undated tags begin at 1 s as they first did.
+
+## K63: faults
+
+| Scenario in `two-cores/` | What it does |
+|---|---|
+| `hung-disks` | Syncs hang: at a relay for good, at an auditor for 54 s, and at random. |
+| `slow-links` | A wiped relay and an auditor are behind slow links, and others are slowed at random. |
+| `rolling-wipes` | All relays and all auditors are wiped in turn, with no wait but for `/readyz`. |
+| `folding-faults` | A window of 15 s, random faults and two lost disks; then forks of folded heads of a dark log. |
+| `power-cuts` | The cuts of `../power-cuts.toml` on one machine, and one of every node. |
+
+**What failed.** `hung-disks` and `slow-links` were written with 100 hand-ins a second. On two cores' worth of a busy machine, retries then swamped the relays, which had not
+recovered three minutes after the faults ([K48](k48-overload.md)). With more processor time both passed. They now have 40, and `power-cuts` has 60 in place of 150.
+On a starved machine they still fail, as the older scenarios do. The rule for folding first took heads of the dark log for lost whose tickets had gone with their relays; it now excuses those.
+
+**What stands.** `folding-faults` has never passed, and CI does not run it: its wiped auditor is not ready a minute later, also after the fix of [R4](r4-slow-crumbs.md).
+That run also cannot tell a folded honest head from a lost one; its forks do.
+A slow link limits each pair of nodes, and not a node's whole uplink. A hung disk still reads, and its relay still mixes, so `hung-disks` does not depend on the node's stopping. A power cut loses unsynced writes, but no unsynced name.
+The random faults of the older scenarios draw neither new kind, since that would change what their seeds do.
+
+**Cost.** Test time: about two minutes of CI, by estimate.

@@ -7,7 +7,7 @@ const folded = "covered head in a run that outlasts the window"
 // mayBeFolded reports whether nodes were free to drop a head for one that covers it. No fork's head
 // is covered. An unresolved one can be proven and dropped between two look-ups.
 func (f *facts) mayBeFolded(h *head) bool {
-	return h.log.Folds && !h.offBranch && (len(h.held) > 0 || f.mayBeConsistentBy(h, f.End))
+	return h.log.Folds && !h.offBranch && (len(h.held) > 0 || h.shownConsistent() || f.ticketCannotTell(h, f.End))
 }
 
 // checkFolding keeps a run that is meant to fold from passing without that.

@@ -48,15 +48,19 @@ func (h *head) shownConsistent() bool {
 	return !h.proven.IsZero() || slices.ContainsFunc(h.fates, func(fate record.Fate) bool { return fate.State == "consistent" })
 }
 
-// mayBeConsistentBy also allows for a head whose client could not hear what had become of it by t: its
-// relay had a fault, or it gave up too early. Proofs for clients also stop when a log splits the auditors.
+// mayBeConsistentBy also allows for a head that nothing showed unresolved, and whose ticket cannot tell.
 func (f *facts) mayBeConsistentBy(h *head, t time.Time) bool {
+	return h.shownConsistent() || !h.unresolved && !h.log.Withholds && f.ticketCannotTell(h, t)
+}
+
+// ticketCannotTell reports whether a client could not hear what had become of its head by t: its
+// relay had a fault, or it gave up too early. Proofs for clients also stop when a log splits the auditors.
+func (f *facts) ticketCannotTell(h *head, t time.Time) bool {
 	ack, _ := f.firstOutcome(h, record.Durable)
-	cannotTell := func(fate record.Fate) bool {
+	return slices.ContainsFunc(h.fates, func(fate record.Fate) bool {
 		struck := len(f.faults.of(fate.Relay, ack.Sent, fate.At, outages...)) > 0
 		return fate.State == "" && struck || fate.State == "waiting" && (h.log.split || fate.At.Before(t.Add(receiptTime)))
-	}
-	return h.shownConsistent() || !h.unresolved && !h.log.Withholds && slices.ContainsFunc(h.fates, cannotTell)
+	})
 }
 
 // hadReceiptBy reports whether a head can have left custody by t. Look-ups lag, so one that no
