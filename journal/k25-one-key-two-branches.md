@@ -8,9 +8,9 @@
 
 **Fix.** A pledge needs a quorum of the last pledge's keepers too. A process that has missed an edition searches every node, as at a start. A call that moves nothing reads a quorum's marks (`pledge.mark/1`), and the cosignature has the time at which that round began.
 
-An auditor that had lost its disk, together with every keeper that answered, still cosigned after 20 s. Now only keepers that hold a pledge count as remembering, and if those are too few to meet every quorum, it waits for the rest. Its 503 and its log name them. One silent relay would then stop a new auditor for good, so `init` and `keygen` leave `data/new-key`, which excuses the key's first run.
+An auditor that had lost its disk, together with every keeper that answered, still cosigned after 20 s. Now only keepers that hold a pledge count as remembering, and if those are too few to meet every quorum, it waits for the rest. Its 503 and its log name them. One silent relay would then stop a new auditor for good, so `init` and `keygen` leave `data/new-key`, which excuses the key until its first pledge ([T2](t2-restart-before-the-first-pledge.md)).
 
-**What failed.** Still open: if every copy is lost, the auditor cosigns afresh. Refusing whenever the mark is missing would stop every auditor whose folder an earlier release made, or that restarted before its first pledge. Cosignatures cannot stand in for a pledge: no node stores them. Old backups at over a third of the keepers can also hide a newer pledge.
+**What failed.** Still open: if every copy is lost, the auditor cosigns afresh. Refusing whenever the mark is missing would stop every auditor whose folder an earlier release made. Cosignatures cannot stand in for a pledge: no node stores them. Old backups at over a third of the keepers can also hide a newer pledge.
 
 **Cost.** A round trip to the keepers for each repeated call; calls that wait together share one. After a change of keepers, two thirds of the former ones that are still listed must answer once. An auditor without the mark that finds too few pledges cosigns nothing until all its keepers have answered or left the directory.
 

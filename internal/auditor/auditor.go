@@ -3,6 +3,7 @@
 package auditor
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"sync"
@@ -75,7 +76,7 @@ func (a *Auditor) Ready() bool {
 func (a *Auditor) Status() api.Status {
 	status, d := a.Judge.Status(a.Ready()), a.env.Directory.Get()
 	if status.Problem == "" && a.Judge.CaughtUp() {
-		status.Problem = a.Judge.Homes.Problem()
+		status.Problem = cmp.Or(a.witness.Problem(), a.Judge.Homes.Problem())
 	}
 	for i := range status.Logs {
 		if log, known := d.Logs().ByOrigin(status.Logs[i].Origin); known {

@@ -17,10 +17,7 @@ import (
 // A log that nobody polls has the branch that this auditor has cosigned, or else that of the
 // other auditors. Only if there is neither does a public head begin it: that may be anyone's.
 
-const (
-	peersAsked                    = 4
-	inheritPause, maxInheritPause = 250 * time.Millisecond, time.Second
-)
+const inheritPause, maxInheritPause = 250 * time.Millisecond, time.Second
 
 // SeeksBranch reports whether this auditor has yet to learn if a log that nobody polls has a branch.
 func (j *Judge) SeeksBranch(log *head.Log) (seeks bool) {
@@ -52,14 +49,18 @@ func (j *Judge) mark(key []byte) {
 		b.Set(key, nil)
 		j.env.Store.Write(&b)
 	}
-	j.Mirrors.SetNewcomer(j.isNewcomer())
+}
+
+func (j *Judge) establish() {
+	j.mark(establishedKey)
+	j.Mirrors.SetNewcomer(false)
 }
 
 func (j *Judge) noteEmptyDisk() {
 	if j.Feed.End() == 0 {
 		j.mark(newcomerKey)
 	}
-	j.Mirrors.SetNewcomer(j.isNewcomer())
+	j.Mirrors.SetNewcomer(true) // On any disk, a log may have got its branch while this auditor was away.
 }
 
 func (j *Judge) seekBranches(ctx context.Context) {
@@ -68,17 +69,25 @@ func (j *Judge) seekBranches(ctx context.Context) {
 	case <-ctx.Done():
 	}
 	if j.Feed.IsFounder() {
-		j.mark(establishedKey)
+		j.establish()
 	}
+	// A public head that was there before the search began shows that some other auditor may have a branch.
+	missed := map[head.LogID]bool{}
 	for pause := inheritPause; ctx.Err() == nil; {
 		changed := j.env.Directory.Changed()
 		logs := slices.DeleteFunc(slices.Clone(j.env.Directory.Get().Logs().All()), func(log *head.Log) bool { return !j.SeeksBranch(log) })
-		if len(logs) > 0 && !j.seek(ctx, logs) {
+		for _, log := range logs {
+			if _, looked := missed[log.ID()]; !looked {
+				missed[log.ID()] = j.largestAtRelays(log.ID()) != feed.Key{} || j.isNewcomer()
+			}
+		}
+		if len(logs) > 0 && !j.seek(ctx, logs, missed) {
 			clock.Sleep(ctx, pause)
 			pause = min(2*pause, maxInheritPause)
 			continue
 		}
-		j.mark(establishedKey)
+		j.establish()
+		clear(missed)
 		pause = inheritPause
 		select {
 		case <-changed:
@@ -87,40 +96,42 @@ func (j *Judge) seekBranches(ctx context.Context) {
 	}
 }
 
-func (j *Judge) seek(ctx context.Context, logs []*head.Log) bool {
+// seek reports whether each log has a branch now, or may begin one. A missed log needs the other auditors' word for that.
+func (j *Judge) seek(ctx context.Context, logs []*head.Log, missed map[head.LogID]bool) bool {
 	var mirrors []*mirror.Mirror
 	for _, log := range logs {
 		if m := j.Mirrors.Of(log.ID()); m != nil {
 			mirrors = append(mirrors, m)
 		}
 	}
-	auditors, _ := j.Feed.Upstream()
-	auditors = auditors[:min(len(auditors), peersAsked)]
-	if j.isNewcomer() { // Those that it is in touch with may be none, or newcomers too.
-		auditors = j.Mirrors.OtherAuditors()
+	sure := j.Mirrors.Inherit(ctx, j.Mirrors.OtherAuditors(), mirrors)
+	unsure := func(log head.LogID) bool {
+		return ctx.Err() != nil || missed[log] && !sure || j.Mirrors.MayLackPledges()
 	}
-	sure := j.Mirrors.Inherit(ctx, auditors, mirrors)
 	done := true
 	for _, log := range logs {
-		if m := j.Mirrors.Of(log.ID()); !sure && (m == nil || m.Anchor().N == 0) {
+		if m := j.Mirrors.Of(log.ID()); unsure(log.ID()) && (m == nil || m.Anchor().N == 0) {
 			done = false
 			continue
 		}
 		j.with(log.ID(), func(d *docket) { d.sought = true })
 		// Heads that came meanwhile do not come again.
-		prefix := entry.Prefix(entry.KindHead, log.ID())
-		var largest feed.Key
-		j.Feed.ScanBack(prefix, kv.End(prefix), func(record feed.Record) bool {
-			if record.Marks&atRelays != 0 {
-				largest = record.Key
-			}
-			return largest != record.Key
-		})
-		if h, ok := j.Lookup(largest); ok {
+		if h, ok := j.Lookup(j.largestAtRelays(log.ID())); ok {
 			j.extendBranch(ledger.Public{Head: h}, true)
 		}
 	}
 	return done
+}
+
+func (j *Judge) largestAtRelays(log head.LogID) (largest feed.Key) {
+	prefix := entry.Prefix(entry.KindHead, log)
+	j.Feed.ScanBack(prefix, kv.End(prefix), func(record feed.Record) bool {
+		if record.Marks&atRelays != 0 {
+			largest = record.Key
+		}
+		return largest != record.Key
+	})
+	return largest
 }
 
 // extendBranch follows the proofs that a log which nobody polls gave witnesses. With adopt, its

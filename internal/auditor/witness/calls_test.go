@@ -271,7 +271,7 @@ func TestANewAuditorCosignsThoughAKeeperNeverAnswers(t *testing.T) {
 	})
 }
 
-// This looks like an auditor that was restarted before its first pledge, or whose folder came without data.
+// This looks like a new auditor whose folder came without data.
 func TestAPledgeBindsThoughEveryCopyIsLost(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		n, log := cosignedWorld(t, 3, false)

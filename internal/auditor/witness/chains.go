@@ -36,7 +36,7 @@ func (w *Witness) inTurn(ctx context.Context, work func() error) error {
 	claims, err := w.book.Recall(ctx)
 	if err != nil {
 		if w.judge.CaughtUp() && ctx.Err() == nil { // Judging goes on without the keepers.
-			w.resumeMirrors()
+			w.resumeMirrors(w.book.Heard())
 		}
 		return err
 	}
@@ -45,7 +45,11 @@ func (w *Witness) inTurn(ctx context.Context, work func() error) error {
 		w.chains[claim.Log], w.pledged = append(w.chains[claim.Log], claim), time.Time{}
 	}
 	w.unplaced = append(w.unplaced, claims...)
-	w.resumeMirrors()
+	if len(claims) > 0 {
+		w.resumedUnder = nil
+	}
+	w.resumeMirrors(nil)
+	w.judge.Mirrors.NotePledgesRead()
 	if w.judge.CaughtUp() {
 		// Once it is public, the judge works out its place on the branch.
 		for _, claim := range w.unplaced {
@@ -58,16 +62,17 @@ func (w *Witness) inTurn(ctx context.Context, work func() error) error {
 	return work()
 }
 
-// resumeMirrors gives each mirror that waits the head that this auditor has cosigned, if any.
-func (w *Witness) resumeMirrors() {
+// resumeMirrors gives each mirror that waits, or has no branch yet, the head that this auditor has cosigned, if any.
+func (w *Witness) resumeMirrors(heard []pledge.Claim) {
 	d := w.env.Directory.Get()
 	if d == w.resumedUnder {
 		return
 	}
 	for _, log := range d.Logs().All() {
-		if m := w.judge.Mirrors.Of(log.ID()); m != nil && m.AwaitsPledge() {
-			pledged, opens := w.pledgedHead(log.ID())
-			if tree := largestClaim(w.chains[log.ID()]).Tree; !opens && tree.N > 0 {
+		if m := w.judge.Mirrors.Of(log.ID()); m != nil && (m.AwaitsPledge() || m.Anchor().N == 0) {
+			chain := slices.DeleteFunc(slices.Concat(w.chains[log.ID()], heard), func(c pledge.Claim) bool { return c.Log != log.ID() })
+			pledged, opens := w.pledgedHead(chain)
+			if tree := largestClaim(chain).Tree; !opens && tree.N > 0 {
 				m.ResumeAt(tree)
 			} else {
 				m.Resume(pledged)
@@ -100,9 +105,9 @@ func (w *Witness) noteRecalled(claims []pledge.Claim) {
 	}
 }
 
-// pledgedHead returns the largest pledged head of a log whose key is still listed.
-func (w *Witness) pledgedHead(log head.LogID) (largest head.Head, found bool) {
-	for _, claim := range w.chains[log] {
+// pledgedHead returns the largest pledged head of a chain whose key is still listed.
+func (w *Witness) pledgedHead(chain []pledge.Claim) (largest head.Head, found bool) {
+	for _, claim := range chain {
 		if h, err := w.env.Directory.Get().Logs().Open(claim.Checkpoint); err == nil && h.Size() > largest.Size() {
 			largest, found = h, true
 		}

@@ -158,7 +158,7 @@ func (w *Witness) latestNote(ctx context.Context, log head.LogID) (note []byte, 
 	after := w.rounds.Load()
 	err = w.inTurn(ctx, func() error {
 		latest, known := w.latest(log)
-		h, listed := w.pledgedHead(log)
+		h, listed := w.pledgedHead(w.chains[log])
 		if !known {
 			return errLooseChain
 		} else if !listed || h.Tree() != latest {

@@ -111,6 +111,9 @@ func (w *Witness) Run(ctx context.Context) {
 	}
 }
 
+// Problem says why the auditor cannot cosign until an operator acts. It is empty otherwise.
+func (w *Witness) Problem() string { return w.book.Problem() }
+
 func (w *Witness) cosignNewest(ctx context.Context) error {
 	d := w.env.Directory.Get()
 	// A cosignature says that its head is the largest known. That may lag by a

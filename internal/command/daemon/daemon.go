@@ -150,19 +150,20 @@ func (n *node) makeEnv(store kv.Store) (*peer.TLS, error) {
 	}
 	n.registry = prometheus.NewRegistry()
 	n.env = &host.Env{
-		Self:       config.Name,
-		Version:    n.options.Version,
-		Key:        n.folder.Key,
-		KeyIsNew:   n.folder.TakeNewKeyMark(),
-		Directory:  n.live,
-		Store:      store,
-		Net:        network,
-		Mux:        new(peer.Mux),
-		Bans:       bans,
-		LogClient:  n.newLogClient(),
-		Log:        n.log,
-		Metrics:    n.registry,
-		DiskBudget: config.DiskBudget, FillWithHashes: config.FillWithHashes, KeepHeads: time.Duration(config.KeepHeadsHours) * time.Hour,
+		Self:        config.Name,
+		Version:     n.options.Version,
+		Key:         n.folder.Key,
+		KeyIsNew:    n.folder.HasNewKeyMark(),
+		Directory:   n.live,
+		Store:       store,
+		Net:         network,
+		Mux:         new(peer.Mux),
+		Bans:        bans,
+		LogClient:   n.newLogClient(),
+		Log:         n.log,
+		Metrics:     n.registry,
+		NoteKeyUsed: n.folder.RemoveNewKeyMark,
+		DiskBudget:  config.DiskBudget, FillWithHashes: config.FillWithHashes, KeepHeads: time.Duration(config.KeepHeadsHours) * time.Hour,
 	}
 	return network, nil
 }

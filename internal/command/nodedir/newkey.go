@@ -1,13 +1,14 @@
 package nodedir
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 
 	"keelstone.example/treepollen/internal/machine/safefile"
 )
 
-// newKeyFile tells an auditor's first start from one after a lost disk. It is in the data folder,
+// newKeyFile tells an auditor that has yet to cosign from one with a lost disk. It is in the data folder,
 // so that it is never restored with the key.
 const newKeyFile = DataDir + "/new-key"
 
@@ -19,7 +20,16 @@ func MarkNewKey(dir string) error {
 	return safefile.Replace(filepath.Join(dir, newKeyFile), nil, 0o644)
 }
 
-// TakeNewKeyMark reports whether the key has never run. It does so only once.
-func (f *Folder) TakeNewKeyMark() bool {
-	return os.Remove(f.Path(newKeyFile)) == nil && safefile.SyncDir(f.Path(DataDir)) == nil
+// HasNewKeyMark reports whether the key has never cosigned.
+func (f *Folder) HasNewKeyMark() bool {
+	_, err := os.Stat(f.Path(newKeyFile))
+	return err == nil
+}
+
+// RemoveNewKeyMark notes durably that the key is about to cosign.
+func (f *Folder) RemoveNewKeyMark() error {
+	if err := os.Remove(f.Path(newKeyFile)); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return safefile.SyncDir(f.Path(DataDir))
 }

@@ -28,8 +28,10 @@ type Env struct {
 	Net       peer.Network
 	Mux       *peer.Mux
 	Bans      *peer.Bans
-	// KeyIsNew is set only in the first run of an auditor's key, which has then signed nothing.
-	KeyIsNew bool
+	// KeyIsNew is set if an auditor's key had cosigned nothing at the start. NoteKeyUsed then
+	// clears it durably for later runs, and must succeed before the first cosignature.
+	KeyIsNew    bool
+	NoteKeyUsed func() error
 	// LogClient makes the requests to logs.
 	LogClient *http.Client
 	Log       *slog.Logger

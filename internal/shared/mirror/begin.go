@@ -33,13 +33,21 @@ func (m *Mirror) AwaitsPledge() bool {
 }
 
 // Resume ends the wait. The branch begins at the pledged head or goes through it, unless that is zero.
-// Call it only while AwaitsPledge.
+// It may be called again with a pledge that is found later, but not concurrently.
 func (m *Mirror) Resume(pledged head.Head) {
 	if !pledged.IsZero() && !m.Adopt(pledged) {
 		m.pledged.Store(&pledged)
 	}
-	close(m.resumed)
+	if m.AwaitsPledge() {
+		close(m.resumed)
+	}
 }
+
+// NotePledgesRead says that the mirrors have been given every pledge, and not just those found so far.
+func (s *Set) NotePledgesRead() { s.pledgesRead.Store(true) }
+
+// MayLackPledges reports whether this auditor may have cosigned a log for which it has no branch.
+func (s *Set) MayLackPledges() bool { return s.expectsPledges.Load() && !s.pledgesRead.Load() }
 
 // ResumeAt is Resume for a pledged tree whose head no longer verifies. Adopt then takes no head of another tree.
 func (m *Mirror) ResumeAt(pledged head.Tree) {
@@ -95,7 +103,7 @@ func (m *Mirror) awaitPledge(ctx context.Context) bool {
 	return ctx.Err() == nil
 }
 
-// SetNewcomer says whether this auditor is on an empty disk, and has yet to learn the others' branches.
+// SetNewcomer says whether this auditor has yet to learn the others' branches in this run.
 func (s *Set) SetNewcomer(is bool) { s.newcomer.Store(is) }
 
 // Inherit begins the mirrors that have no pledge either at the tips of other auditors. It reports

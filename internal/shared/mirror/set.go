@@ -51,6 +51,7 @@ type Set struct {
 	gapped, begun  clock.Signal
 	ranges         atomic.Pointer[string]
 	expectsPledges atomic.Bool
+	pledgesRead    atomic.Bool
 	newcomer       atomic.Bool
 
 	mu      sync.RWMutex

@@ -50,6 +50,10 @@ type Book struct {
 	established bool
 	// former has the keepers of the last pledges. Another process may still be pledging to them.
 	former [][]string
+	// keyUsed is set once this life has removed the mark of a new key.
+	keyUsed bool
+	// awaited names the silent keepers without which the recall cannot end.
+	awaited atomic.Pointer[string]
 }
 
 // NewBook makes the Book of a new life of env's auditor.
@@ -158,6 +162,13 @@ func (b *Book) Make(ctx context.Context, claims []Claim) error {
 	b.env.Store.WriteSync(storing(b.public, p))
 	if err := awaitQuorums(ctx, b, sets, answers, func(lost uint64) bool { return lost == 0 }); err != nil {
 		return err
+	}
+	if b.env.KeyIsNew && !b.keyUsed {
+		if err := b.env.NoteKeyUsed(); err != nil {
+			b.env.Log.Warn("not cosigning, since the mark of a new key cannot be removed", "err", err)
+			return errors.New("the auditor cannot write to its data folder")
+		}
+		b.keyUsed = true
 	}
 	b.serial, b.established, b.former = d.Serial(), true, [][]string{p.Keepers}
 	return nil

@@ -23,8 +23,7 @@ type search struct {
 	// doubted is when only the wait for the last keepers was left.
 	doubted time.Time
 	// heard has each node that answered, with its pledge if it has a genuine one.
-	heard  map[string]Pledge
-	warned bool
+	heard map[string]Pledge
 }
 
 // Recall returns the claims of other lives that this one has not taken in yet.
@@ -52,16 +51,35 @@ func (b *Book) Recall(ctx context.Context) ([]Claim, error) {
 		return nil, ErrTooFewKeepers
 	}
 	if silent := s.decisive(d, b.env); !b.established && len(silent) > 0 {
-		if !s.warned {
-			s.warned = true
+		names := strings.Join(silent, ", ")
+		if b.awaited.Swap(&names) == nil {
 			b.env.Log.Warn("not cosigning until these nodes answer or leave the directory, since they may have this auditor's last pledge", "nodes", silent)
 		}
-		return nil, fmt.Errorf("%w: its last pledge may be at %s alone", ErrTooFewKeepers, strings.Join(silent, ", "))
+		return nil, fmt.Errorf("%w: its last pledge may be at %s alone", ErrTooFewKeepers, names)
 	}
+	b.awaited.Store(nil)
 	if b.search, b.recalled = nil, time.Now(); !b.established {
 		b.serial = d.Serial()
 	}
 	return b.takeIn(newest), nil
+}
+
+// Heard returns the claims that an unfinished recall has found. Later ones may be missing.
+func (b *Book) Heard() (claims []Claim) {
+	if b.search != nil {
+		for _, p := range b.search.newest() {
+			claims = append(claims, p.Claims...)
+		}
+	}
+	return claims
+}
+
+// Problem says why the recall cannot end by itself, if so. It is safe for concurrent use.
+func (b *Book) Problem() string {
+	if names := b.awaited.Load(); names != nil {
+		return "it cosigns nothing until the nodes that may have its last pledge answer or leave the directory: " + *names
+	}
+	return ""
 }
 
 func (b *Book) genuine(p Pledge) Pledge {

@@ -36,7 +36,7 @@ type Cluster struct {
 	directory *directory.Directory
 	disks     map[string]*kv.Memory
 	running   map[string]*process
-	hasRun    sync.Map
+	usedKeys  sync.Map
 	stopped   sync.WaitGroup
 }
 
@@ -107,11 +107,12 @@ func (c *Cluster) Amend(change func(*directory.Spec)) *directory.Directory {
 // Env, and returns the function that runs it, or nil.
 func (c *Cluster) Start(name string, build func(host.Env) func(context.Context)) host.Env {
 	c.Crash(name)
-	_, hasRun := c.hasRun.LoadOrStore(name, true)
+	_, used := c.usedKeys.Load(name)
 	env := host.Env{
-		Self: name, Key: Key(name), KeyIsNew: !hasRun, Directory: directory.NewLive(c.Directory(), nil),
+		Self: name, Key: Key(name), KeyIsNew: !used, Directory: directory.NewLive(c.Directory(), nil),
 		Store: c.Disk(name), Mux: &peer.Mux{}, Bans: &peer.Bans{}, LogClient: &http.Client{Transport: c.Logs},
 		Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
+		NoteKeyUsed: func() error { c.usedKeys.Store(name, true); return nil },
 	}
 	endpoint := c.Net.Join(name, env.Mux, env.Bans)
 	env.Net = endpoint

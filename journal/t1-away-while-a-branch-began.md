@@ -1,0 +1,15 @@
+# T1: an auditor that had been away took a client's fork for its branch
+
+**Found by** an independent test of the fixes to witnessing.
+
+**How it showed.** A log without a url got its first cosignatures while one auditor was stopped. That auditor came back on its own disk, before the others or with a new key. It cosigned a victim's fork, and refused the honest log for good.
+
+**Cause.** The fix for [Q2](q2-joiner-takes-a-fork.md) covered empty disks only. Any other asked just the auditors that it was in touch with, and took an empty list for "no branch".
+
+**Fix.** Every search asks all auditors. One that finds public heads of the log, but has no branch, has missed its beginning, and needs the others' word as an empty disk does. On any disk, an auditor's own "no branch" counts only once it has searched in this run.
+
+**What failed.** Demanding that word for every log would stop a log's first cosignature whenever the live auditors restart while one is dead. Hence the test for public heads.
+
+**Cost.** If the auditors that have the branch are all silent, the log gets 503 and its heads stay unresolved until one answers or they leave the directory. `problem` does not show that wait. A silent auditor can delay a log's first cosignature by 2 s. No format changes. An auditor of an earlier release still vouches at once.
+
+**Tests.** `TestAnAuditorThatWasAwayTakesNoForkForItsBranch`, and for the cost `TestALogGetsItsFirstCosignatureAfterARestartThoughAnAuditorIsDead` (sim).
