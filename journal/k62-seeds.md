@@ -35,9 +35,9 @@ The plots now ask for proofs also of auditors on a frozen view. Of seeds 0 to 15
 | `folding-faults` | A window of 15 s, random faults and two lost disks; then forks of folded heads of a dark log. |
 | `power-cuts` | The cuts of `../power-cuts.toml` on one machine, and one of every node. |
 
-**What failed.** `hung-disks` and `slow-links` were written with 100 hand-ins a second. On two cores' worth of a busy machine, retries then swamped the relays, which had not
-recovered three minutes after the faults ([K48](k48-overload.md)). With more processor time both passed. They now have 40, and `power-cuts` has 60 in place of 150.
-On a starved machine they still fail, as the older scenarios do. The rule for folding first took heads of the dark log for lost whose tickets had gone with their relays; it now excuses those.
+**What failed.** On two cores' worth of a busy machine, retries swamped the relays of `hung-disks` and `slow-links`, which had not recovered three minutes after the faults ([K48](k48-overload.md)).
+We lowered their rates and that of `power-cuts`, and then put them back, since that hid the failure. They pass on eight quiet cores, and fail on a starved machine, as the older scenarios do.
+The rule for folding first took heads of the dark log for lost whose tickets had gone with their relays; it now excuses those.
 
 **What stands.** `folding-faults` has never passed, and CI does not run it: its wiped auditor is not ready a minute later, also after the fix of [R4](r4-slow-crumbs.md).
 That run also cannot tell a folded honest head from a lost one; its forks do.
