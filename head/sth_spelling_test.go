@@ -8,6 +8,7 @@ import (
 	"crypto/sha512"
 	"encoding/base64"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -39,6 +40,9 @@ func TestACTHeadSignedWithAnotherHashIsTaken(t *testing.T) {
 	sth.Signature = digitallySigned(3, must.Get(ctKey.Sign(rand.Reader, digest[:], crypto.SHA512)))
 	sth.Signature[0] = 6
 	_, err := logs.OpenSTH(sth)
+	if refusal, ok := errors.AsType[*head.Refusal](err); err != nil && (!ok || refusal.Reason != head.BadSignature) {
+		t.Fatal(err)
+	}
 	knownbug.Expect(t, "F8", err)
 }
 

@@ -22,7 +22,7 @@ So that was undone. Slowing the acceptance of connections showed no gain in one 
 
 **Rejected by reasoning.** Saying `retry` once the backlog would take longer than some seconds. That keeps the promise for acknowledged heads, but a fork that is turned away has reached an honest relay too.
 
-**Nothing is lost.** With three auditors paused for 45 s on too few cores, pools filled, and 2% of hand-ins were never acknowledged. With a tenth of the clients, every followed head and every fork was out 135 s later.
+**Nothing is lost.** With three auditors paused for 45 s on too few cores, pools filled, and 2% of hand-ins were never acknowledged. With a tenth of the clients, every followed head and every fork was out 135 s later. In overtime, victims who were turned away hand their forks in again.
 
 The lost heads that `two-cores/lost-auditors` reports on an overloaded machine have another cause. In the record that we read, the first wiped auditor took 16 s to refill, and the other three were wiped after 11.
 So all three homes of some consistent heads had lost their disks. Refilling is now [quicker](n3-slow-to-be-ready.md), and the scenario is unchanged.

@@ -55,6 +55,9 @@ func TestAClockThatWasAYearBehindAtTheStartIsFollowed(t *testing.T) {
 		var symptom error
 		if behind := time.Since(Now()); behind != 0 {
 			symptom = fmt.Errorf("a day later the node is still %v behind", behind)
+			if gained := 365*24*time.Hour - behind; behind < 0 || gained < 70*time.Minute {
+				t.Fatalf("the node has gained %v in a day", gained)
+			}
 		}
 		knownbug.Expect(t, "K54", symptom)
 	})

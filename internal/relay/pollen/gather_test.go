@@ -188,7 +188,7 @@ func TestPollenServesAClientsOwnChoiceOfAuditors(t *testing.T) {
 				keys = append(keys, head.CosignerKey(name, hosttest.Key(name).Public().(ed25519.PublicKey)))
 			}
 			all, pollen := must.Get(head.NewQuorum(keys, auditors)), g.Pollen()
-			if auditors > fewAuditors {
+			if auditors > 5 {
 				var lack error
 				if grain := pollen.Grains[0]; !all.Met(grain.Head, grain.Note) {
 					lack = errors.New("a client of an earlier release cannot ask for the full pollen")

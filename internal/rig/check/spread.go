@@ -149,5 +149,5 @@ func (l *logFacts) leastPieces(s record.Status) int {
 			sizes[h.Size] = true
 		}
 	}
-	return max(1, len(sizes))
+	return max(len(sizes), (s.Forks+1)/2)
 }
