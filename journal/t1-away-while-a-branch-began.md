@@ -8,8 +8,12 @@
 
 **Fix.** Every search asks all auditors. One that finds public heads of the log, but has no branch, has missed its beginning, and needs the others' word as an empty disk does. On any disk, an auditor's own "no branch" counts only once it has searched in this run.
 
+A simulation then showed the same after a partition, with no restart: the first head to come through began the branch. So only a witness call begins one at once now. Before any other head does, the auditor asks again.
+
+**What is left.** An auditor that has heard nothing of a log believes its first witness call, as it does its first poll.
+
 **What failed.** Demanding that word for every log would stop a log's first cosignature whenever the live auditors restart while one is dead. Hence the test for public heads.
 
 **Cost.** If the auditors that have the branch are all silent, the log gets 503 and its heads stay unresolved until one answers or they leave the directory. `problem` does not show that wait. A silent auditor can delay a log's first cosignature by 2 s. No format changes. An auditor of an earlier release still vouches at once.
 
-**Tests.** `TestAnAuditorThatWasAwayTakesNoForkForItsBranch`, and for the cost `TestALogGetsItsFirstCosignatureAfterARestartThoughAnAuditorIsDead` (sim).
+**Tests.** `TestAnAuditorThatWasAwayTakesNoForkForItsBranch`, `TestAnAuditorThatWasCutOffTakesNoForkForItsBranch`, and for the cost `TestALogGetsItsFirstCosignatureAfterARestartThoughAnAuditorIsDead` (sim).

@@ -71,33 +71,45 @@ func (j *Judge) seekBranches(ctx context.Context) {
 	if j.Feed.IsFounder() {
 		j.establish()
 	}
-	// A public head that was there before the search began shows that some other auditor may have a branch.
-	missed := map[head.LogID]bool{}
+	looked := map[head.LogID]bool{}
 	for pause := inheritPause; ctx.Err() == nil; {
 		changed := j.env.Directory.Changed()
 		logs := slices.DeleteFunc(slices.Clone(j.env.Directory.Get().Logs().All()), func(log *head.Log) bool { return !j.SeeksBranch(log) })
 		for _, log := range logs {
-			if _, looked := missed[log.ID()]; !looked {
-				missed[log.ID()] = j.largestAtRelays(log.ID()) != feed.Key{} || j.isNewcomer()
+			// A public head that was there before the search began may have begun a branch elsewhere.
+			if !looked[log.ID()] && (j.largestAtRelays(log.ID()) != feed.Key{} || j.isNewcomer()) {
+				j.with(log.ID(), func(d *docket) { d.missed = true })
 			}
+			looked[log.ID()] = true
 		}
-		if len(logs) > 0 && !j.seek(ctx, logs, missed) {
+		if len(logs) > 0 && !j.seek(ctx, logs) {
 			clock.Sleep(ctx, pause)
 			pause = min(2*pause, maxInheritPause)
 			continue
 		}
 		j.establish()
-		clear(missed)
 		pause = inheritPause
 		select {
 		case <-changed:
+		case <-j.unsought:
 		case <-ctx.Done():
 		}
 	}
 }
 
+// seekAgain has the other auditors asked before one of these heads begins a branch. After a
+// partition, the head at which theirs began need not be the first to come.
+func (j *Judge) seekAgain(heads []ledger.Public, fromAuditor bool) {
+	for _, p := range heads {
+		if m := j.Mirrors.Of(p.Head.LogID()); m != nil && !IsAsked(p.Head.Log()) && p.Head.Size() > 0 && m.Anchor().N == 0 {
+			j.with(p.Head.LogID(), func(d *docket) { d.sought, d.missed = false, d.missed || fromAuditor })
+			j.unsought.Raise()
+		}
+	}
+}
+
 // seek reports whether each log has a branch now, or may begin one. A missed log needs the other auditors' word for that.
-func (j *Judge) seek(ctx context.Context, logs []*head.Log, missed map[head.LogID]bool) bool {
+func (j *Judge) seek(ctx context.Context, logs []*head.Log) bool {
 	var mirrors []*mirror.Mirror
 	for _, log := range logs {
 		if m := j.Mirrors.Of(log.ID()); m != nil {
@@ -105,16 +117,18 @@ func (j *Judge) seek(ctx context.Context, logs []*head.Log, missed map[head.LogI
 		}
 	}
 	sure := j.Mirrors.Inherit(ctx, j.Mirrors.OtherAuditors(), mirrors)
-	unsure := func(log head.LogID) bool {
-		return ctx.Err() != nil || missed[log] && !sure || j.Mirrors.MayLackPledges()
-	}
-	done := true
+	done, mayBegin := true, ctx.Err() == nil && !j.Mirrors.MayLackPledges()
 	for _, log := range logs {
-		if m := j.Mirrors.Of(log.ID()); unsure(log.ID()) && (m == nil || m.Anchor().N == 0) {
+		m := j.Mirrors.Of(log.ID())
+		sought := m != nil && m.Anchor().N > 0
+		j.with(log.ID(), func(d *docket) {
+			sought = sought || mayBegin && (sure || !d.missed)
+			d.sought = sought
+		})
+		if !sought {
 			done = false
 			continue
 		}
-		j.with(log.ID(), func(d *docket) { d.sought = true })
 		// Heads that came meanwhile do not come again.
 		if h, ok := j.Lookup(j.largestAtRelays(log.ID())); ok {
 			j.extendBranch(ledger.Public{Head: h}, true)

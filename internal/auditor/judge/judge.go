@@ -28,6 +28,8 @@ const (
 	polled feed.Marks = 8
 	// atRelays is for a head that is in the main lane.
 	atRelays feed.Marks = 16
+	// recovered is for a head that only a relay vouches for. Package fold has the mark between these two.
+	recovered feed.Marks = 64
 )
 
 // Judge is an auditor's ledger, its copies as a home, and what it makes of both.
@@ -39,6 +41,8 @@ type Judge struct {
 	budget  *budget.Budget
 	doubted doubtedSizes
 	refill  refill
+	// unsought wakes the search for branches.
+	unsought clock.Signal
 	// deciding orders the changes of verdicts.
 	deciding sync.Mutex
 
@@ -73,11 +77,13 @@ type docket struct {
 	reviewing bool
 	// sought is set once the pledges and other auditors have been asked for the log's branch.
 	sought bool
+	// missed is set if another auditor may have a branch, so that only their word ends the search.
+	missed bool
 }
 
 // New opens what env's store holds.
 func New(env host.Env) *Judge {
-	j := &Judge{env: env, budget: budget.New(env.Store), logs: map[head.LogID]*docket{}}
+	j := &Judge{env: env, budget: budget.New(env.Store), logs: map[head.LogID]*docket{}, unsought: clock.NewSignal()}
 	j.refill.began = clock.Now().Unix()
 	j.doubted.seed = maphash.MakeSeed()
 	j.Homes = home.NewKeeper(env, j.kept)

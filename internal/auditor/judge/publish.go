@@ -20,6 +20,13 @@ import (
 // Take implements ledger.Judge.
 func (j *Judge) Take(news ledger.News) {
 	j.prove(news.Evidence, news.Author == "")
+	if news.Author == "" {
+		for i := range news.Heads {
+			news.Heads[i].Marks |= recovered
+		}
+	} else if news.Lane == feed.Main {
+		j.seekAgain(news.Heads, true)
+	}
 	open, _ := j.hold(news.Lane, news.Heads)
 	j.decide(open)
 	for _, p := range news.Heads {
@@ -129,6 +136,7 @@ func (j *Judge) Publish(heads ...head.Head) {
 			unresolved = append(unresolved, now(h))
 		}
 	}
+	j.seekAgain(main, false)
 	j.publish(feed.Main, main...)
 	j.publish(feed.Unresolved, unresolved...)
 }

@@ -13,7 +13,7 @@ import (
 // IsAtRelays implements fold.Homes. A record with a stamp is from a store of format 2, when relays had every head.
 func (j *Judge) IsAtRelays(record feed.Record) bool {
 	body, _ := entry.Decode(record.Body)
-	return record.Marks&atRelays != 0 || len(body.Stamp) > 1
+	return record.Marks&(atRelays|recovered) != 0 || len(body.Stamp) > 1
 }
 
 // Secure implements fold.Homes.

@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -99,6 +100,31 @@ func TestAnEmptyDiskThatIsShortOfKeepersTakesNoForkForItsBranch(t *testing.T) {
 				}
 				time.Sleep(35 * time.Second)
 				w.followsTheCosignedBranch(auditor, log, fork)
+			})
+		})
+	}
+}
+
+// The fork's home, and so the way by which it comes first, depends on its size.
+func TestAnAuditorThatWasCutOffTakesNoForkForItsBranch(t *testing.T) {
+	for _, c := range []struct {
+		auditor int
+		size    int64
+		away    time.Duration
+	}{{0, 600, time.Minute}, {0, 602, time.Minute}, {2, 602, 6 * time.Minute}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				w, log := unpolledWorld(t, 4, 3)
+				time.Sleep(10 * time.Second)
+				subject, other := w.auditors[c.auditor], w.auditors[(c.auditor+1)%3]
+				w.Net.Partition(func(from, to string) bool { return from == subject || to == subject })
+				w.Within(time.Minute, "size 500 is cosigned", func() bool { return w.cosign(other, log.Branch, 500) })
+				fork := log.Fork("victim", 100).Sign(c.size)
+				w.mustGive(w.relays[0], fork)
+				time.Sleep(c.away)
+				w.Net.Partition(nil)
+				time.Sleep(time.Minute)
+				w.followsTheCosignedBranch(subject, log, fork)
 			})
 		})
 	}
