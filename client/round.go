@@ -109,9 +109,17 @@ func (c *Client) startRound() (*round, error) {
 			r.outcomes = append(r.outcomes, Outcome{Held: s.held[i], Cause: NotTaken})
 		}
 		// The usual pollen may lack the auditors that this client has chosen, but it is fresher.
-		r.allCosigners = c.config.Auditors != nil && s.rounds%2 == 0 && slices.ContainsFunc(s.held, func(h Held) bool { return h.Rounds > 1 })
+		r.allCosigners = c.config.Auditors != nil && isFullTurn(s.rounds, len(c.config.Relays.URLs)) && slices.ContainsFunc(s.held, func(h Held) bool { return h.Rounds > 1 })
 		return nil
 	})
+}
+
+// isFullTurn picks every other round, such that each relay of a list comes first in both kinds.
+func isFullTurn(round uint64, relays int) bool {
+	if relays > 0 && relays%2 == 0 {
+		round += (round - 1) / uint64(relays)
+	}
+	return round%2 == 0
 }
 
 // query is what follows the path of a hand-in. Submit has no round, and wants no pollen.

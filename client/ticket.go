@@ -97,7 +97,6 @@ func (r *round) collect(ctx context.Context, t ticket) {
 			continue
 		case api.Held:
 			r.explain(at, Unjudged)
-			r.judge(at, "", nil, said.Evidence)
 		default:
 			r.explain(at, BadProof)
 			r.judge(at, said.Common, said.Proof, said.Evidence)

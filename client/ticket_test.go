@@ -137,11 +137,11 @@ func TestAHeadIsProvenWhereCrowdsAreSlow(t *testing.T) {
 	})
 }
 
-func TestEvidenceBesideAHeldHeadIsAConflict(t *testing.T) {
+func TestEvidenceOfUnresolvedRivalsIsAConflict(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		own := signer.Head(history.Tree(7))
 		_, e := evidence.Judge(own, signer.Head(history.Fork(3, 7, "rival").Tree(7)), evidence.Link{})
-		net := network{"relay": ticketing(collected(api.Collected{State: api.Held, Evidence: must.Get(json.Marshal(e))}))}
+		net := network{"relay": ticketing(collected(api.Collected{State: api.Conflicting, Reason: api.Unresolved, Evidence: must.Get(json.Marshal(e))}))}
 		if _, err := open(t, config(net.relays("relay"), ""), own).Pollinate(t.Context()); !errors.Is(err, client.ErrConflict) {
 			t.Errorf("got %v", err)
 		}
@@ -155,6 +155,21 @@ func TestAClientWithItsOwnAuditorsAsksForAllCosignatures(t *testing.T) {
 	for _, want := range []client.Cause{client.NoQuorum, ""} {
 		if got := must.Get(c.Pollinate(t.Context()))[0]; got.Cause != want {
 			t.Errorf("got %+v, want %q", got, want)
+		}
+	}
+}
+
+func TestEachOfTwoRelaysIsAskedForAllCosignatures(t *testing.T) {
+	helpful, stingy := honestRelay(), honestRelay()
+	helpful.pollen, helpful.fullPollen = []string{cosigned(public, auditorA)}, helpful.pollen
+	stingy.pollen, stingy.fullPollen = helpful.pollen, helpful.pollen
+	for _, order := range [][]string{{"helpful", "stingy"}, {"stingy", "helpful"}} {
+		c := open(t, config(network{"helpful": helpful, "stingy": stingy}.relays(order...), ""), signer.Head(history.Tree(7)))
+		for range 4 {
+			must.Get(c.Pollinate(t.Context()))
+		}
+		if len(c.Held()) > 0 {
+			t.Errorf("with %v, the head is unproven after four rounds", order)
 		}
 	}
 }

@@ -1,57 +1,63 @@
 package head
 
 import (
-	"errors"
-	"slices"
+	"bytes"
+	"encoding/base64"
+	"strings"
 )
 
-// maxHeldSize leaves room for the signature lines that other parsers pass over.
+// maxHeldSize leaves room for the unsigned parts that other parsers pass over.
 const maxHeldSize = 16 << 20
 
-// OpenHeld is [Logs.Open] for a head that this program has relied on. Other
-// parsers need only the first line of one key to verify, so a log could add lines
-// that they skip and that Open refuses. OpenHeld drops those, and the result is a
-// head like any other. It may cost a check for each of the log's keys, so it is
-// not for input from the network.
+// A word of base64 outside these lengths is no key ID with a signature.
+const minSignatureWord, maxSignatureWord = 44, 4096
+
+// OpenHeld is [Logs.Open] for a head that this program has relied on. Nothing after
+// the last blank line is signed, and other parsers differ in what they take there. So
+// any signature there that verifies under one of the log's keys counts, whatever its
+// name, key ID or neighbours. The result is a head like any other. It may cost a
+// check for each signature and key, so it is not for input from the network.
 func (ls *Logs) OpenHeld(raw []byte) (Head, error) {
 	h, refusal := ls.Open(raw)
 	if refusal == nil || len(raw) > maxHeldSize {
 		return h, refusal
 	}
-	log, c, err := ls.parse(raw)
-	if err != nil {
+	raw = tidy(raw)
+	end := bytes.LastIndex(raw, []byte(blankLine)) + len(blankLine)
+	if end < len(blankLine) {
 		return Head{}, refusal
 	}
-	first := make([]signature, len(log.keys))
-	for lines := c.signatures; len(lines) > 0; {
-		var line []byte
-		line, lines = cutLine(lines)
-		s, _ := log.parseSignature(line)
-		if s.key == nil {
-			s = log.parseRenamedSignature(line)
-		}
-		if i := slices.Index(log.keys, s.key); i >= 0 && first[i].key == nil {
-			first[i] = s
-		}
+	c, err := parseCheckpoint(raw[:end], ls.outsized)
+	log := ls.byOrigin[string(c.origin)]
+	if err != nil || log == nil {
+		return Head{}, refusal
 	}
-	for _, s := range first {
-		if s.key == nil {
+	signatures := possibleSignatures(raw[end:])
+	for _, k := range log.keys {
+		if k.kind != typeRFC6962 && len(c.text) > ls.maxSize() {
 			continue
 		}
-		h, err := ls.bounded(log.verify(c, []signature{s}))
-		if r, _ := errors.AsType[*Refusal](err); r == nil || r.Reason != BadSignature {
-			return h, err
+		for _, sig := range signatures {
+			if h, err := log.verify(c, []signature{{k, sig}}); err == nil {
+				return ls.bounded(h, nil)
+			}
 		}
 	}
 	return Head{}, refusal
 }
 
-// parseRenamedSignature finds an ECDSA key by its ID alone. That does not cover the name, and Rekor's library ignores it.
-func (l *Log) parseRenamedSignature(line []byte) signature {
-	_, encoded, _ := cutSignatureLine(line)
-	id, sig, ok := decodeSignature(encoded)
-	if i := slices.IndexFunc(l.keys, func(k *key) bool { return k.kind == typeECDSA && k.id == id }); ok && i >= 0 {
-		return signature{l.keys[i], sig}
+// possibleSignatures decodes each distinct word of base64, and cuts its key ID off.
+func possibleSignatures(unsigned []byte) (signatures [][]byte) {
+	const alphabet = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/"
+	seen := map[string]bool{}
+	for word := range strings.FieldsFuncSeq(string(unsigned), func(r rune) bool { return !strings.ContainsRune(alphabet, r) }) {
+		if len(word) < minSignatureWord || len(word) > maxSignatureWord || seen[word] {
+			continue
+		}
+		seen[word] = true
+		if b, err := base64.RawStdEncoding.DecodeString(word); err == nil {
+			signatures = append(signatures, b[len(keyID{}):])
+		}
 	}
-	return signature{}
+	return signatures
 }

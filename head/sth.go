@@ -50,16 +50,22 @@ func (k *key) tlsHeader(sig []byte) []byte {
 	return binary.BigEndian.AppendUint16([]byte{tlsSHA256, k.scheme.tlsAlgorithm()}, uint16(len(sig)))
 }
 
-// ParseSTH reads JSON without verifying it. An error is a [*Refusal].
-func ParseSTH(data []byte) (STH, error) {
+// ParseSTH reads JSON without verifying it. The members that gossip adds are not signed, so
+// it passes over sth_version, and over a log_id that cannot be one. An error is a [*Refusal].
+func ParseSTH(data []byte) (STH, error) { return parseSTH(data, MaxRawSize) }
+
+func parseSTH(data []byte, limit int) (STH, error) {
 	var sth struct {
 		STH
 		// These hide the members of STH, to tell a missing number from 0.
 		TreeSize  *uint64 `json:"tree_size"`
 		Timestamp *uint64 `json:"timestamp"`
+		// These hide the unsigned ones.
+		Version json.RawMessage `json:"sth_version"`
+		LogID   json.RawMessage `json:"log_id"`
 	}
-	if len(data) > MaxRawSize {
-		return STH{}, refuse(Malformed, "a CT head in JSON may have at most %d bytes", MaxRawSize)
+	if len(data) > limit {
+		return STH{}, refuse(Malformed, "a CT head in JSON may have at most %d bytes", limit)
 	}
 	err := json.Unmarshal(withoutLookalikes(bytes.TrimPrefix(data, []byte(byteOrderMark))), &sth)
 	if wrong, ok := errors.AsType[*json.UnmarshalTypeError](err); ok && wrong.Field != "" {
@@ -77,8 +83,9 @@ func ParseSTH(data []byte) (STH, error) {
 		return STH{}, refuse(Malformed, "timestamp is missing")
 	}
 	sth.STH.Timestamp = *sth.Timestamp
-	if bytes.Equal(sth.LogID, make([]byte, len(Hash{}))) { // Google's library writes that for none.
-		sth.LogID = nil
+	var id []byte
+	if json.Unmarshal(sth.LogID, &id) == nil && len(id) == len(Hash{}) && Hash(id) != (Hash{}) { // Google's library writes zeros for none.
+		sth.STH.LogID = id
 	}
 	return sth.STH, nil
 }
@@ -149,7 +156,7 @@ func (ls *Logs) OpenAny(data []byte) (Head, error) {
 	if !IsSTH(data) {
 		return ls.OpenHeld(data)
 	}
-	sth, err := ParseSTH(data)
+	sth, err := parseSTH(data, maxHeldSize)
 	if err != nil {
 		return Head{}, err
 	}

@@ -6,8 +6,9 @@
 
 **Cause.** A receipt has any evidence that names its head, and the relay took evidence for a verdict. But evidence has two sides, and does not say which is public.
 
-**Fix.** The auditor marks such a receipt as held, and the ticket says `held`, with the evidence. The clients still verify it and report a conflict to the holders of both heads, since either may be the victim.
+**Fix.** The auditor marks such a receipt as held, and the ticket adds `"reason": "unresolved"`. The clients verify the evidence and report a conflict to the holders of both heads, since either may be the victim.
+A first fix said `held`, and hid the evidence from released clients: see [S5](s5-held-evidence.md).
 
-**Cost.** Relays and auditors of the last release answer as before. Its Go client reads no evidence beside `held`, and reports this case as a fork of a log that it uses, not as its own conflict.
+**Cost.** Relays and auditors of the last release answer as before. A client that ignores `reason` cannot tell the two cases apart.
 
-**Tests.** `TestATicketCallsNeitherOfTwoUnresolvedRivalsConflicting` (internal/relay), `TestEvidenceBesideAHeldHeadIsAConflict` (client).
+**Tests.** `TestATicketSaysThatEitherOfTwoRivalsMayBeThePublicOne` (internal/relay), `TestEvidenceOfUnresolvedRivalsIsAConflict` (client).

@@ -8,7 +8,7 @@ If the storage was full at `add`, the head was kept nowhere, so no round offered
 **Cause.** Each step read the whole state from the storage, and the client had no copy of its own.
 
 **Fix.** The client remembers its last state. What it could not save is merged into each later read, and the copy stands in while the storage cannot be read; such a storage is never written.
-A `ForkError` has the storage's error as its `cause`. A storage that has never been read is still an error at once.
+A `ForkError` has the storage's error as its `cause`. [S4](s4-storage-and-directory.md) has the cases that this missed.
 
 **Cost.** One copy of the state in memory.
 

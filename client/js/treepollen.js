@@ -33,7 +33,8 @@ function merge(state, more) {
   state.heads.sort((a, b) => (a.checkpoint < b.checkpoint ? -1 : 1));
   state.logs = [...new Set([...state.logs, ...more.logs])].sort();
   state.forks.push(...more.forks.filter((fork) => !state.forks.some(({ origin, own }) => origin === fork.origin && own === fork.own)));
-  state.directory ??= more.directory;
+  const storedIsLater = state.directory?.pinned === more.directory?.pinned && state.directory?.serial > more.directory?.serial;
+  if (more.directory && !storedIsLater) state.directory = more.directory;
 }
 
 /** Thrown by a round while there is verified evidence against a log that the client uses. */
@@ -84,21 +85,28 @@ export class Client {
     const before = await this.#network();
     const rounds = await update((state) => state.rounds++);
     const tried = this.#relays(before, rounds);
-    const refreshed = await orNull(this.refresh(tried));
+    const refreshed = await orNull(this.#refresh(tried, () => {}));
     const network = await this.#network();
     const relays = network.serial === before.serial ? tried : this.#relays(network, rounds);
 
     const round = new Round(network, (...request) => this.#request(...request));
-    for (const held of await update((state) => state.heads.map((held) => (held.rounds++, held)))) {
+    const began = await update((state) => (state.heads.forEach((held) => held.rounds++), state));
+    const apply = (state) => {
+      if (state.rounds < began.rounds) merge(state, began); // The storage was cleared meanwhile.
+      state.rounds = Math.max(state.rounds, began.rounds);
+      round.apply(state);
+      return state;
+    };
+    for (const held of began.heads) {
       const head = await orNull(network.logs.open(held.checkpoint)); // One under a removed key waits for it.
       if (head) round.outcomes.push({ head, rounds: held.rounds, status: "retry", cause: "not-taken", overBudget: false });
     }
     // Relays that have left the network may still run, and serve their last directory.
-    if (!(await round.handIn(relays, Boolean(unsaved))) && refreshed) await orNull(this.refresh([]));
+    if (!(await round.handIn(relays, Boolean(unsaved))) && refreshed) await orNull(this.#refresh([], () => {}));
     await round.fetchNews(relays, await this.#forks(network, await update((state) => state.forks)));
-    await update((state) => round.apply(state));
+    await update(apply);
     await round.followTickets(this.#options.wait ?? round.patience());
-    const state = await update((state) => (round.apply(state), state));
+    const state = await update(apply);
 
     const forks = (await this.#forks(network, state.forks)).filter((fork) => state.logs.includes(fork.origin));
     for (const outcome of round.outcomes) {
@@ -110,19 +118,23 @@ export class Client {
   }
 
   /** Looks for a newer directory, as each round does, and gives true or throws. */
-  async refresh(relays = []) {
+  refresh(relays = []) {
+    return this.#refresh(relays);
+  }
+
+  async #refresh(relays, onUnsaved) {
     const failures = [];
     for (const node of [...relays, this.#options.directory]) {
       try {
         await this.#update(async (state) => {
           const old = await this.#directory(state);
-          if (old) state.directory.signed = old.signed; // An earlier release may have stored a relay's padding.
+          if (old) Object.assign(state.directory, { serial: Number(old.serial), signed: old.signed }); // An earlier release may have stored a relay's padding.
           const { status, text } = await this.#request(node, "/v1/directory" + (old ? `?after=${old.serial}` : ""));
           if (status === 204 && old) return;
           if (status !== 200) throw new Error(`HTTP ${status}`);
           const next = await openDirectory(text, old?.keeper ?? this.#options.keeper);
-          if (!old || next.serial > old.serial) state.directory = { pinned: this.#options.keeper, keeper: next.keeper, signed: next.signed };
-        });
+          if (!old || next.serial > old.serial) state.directory = { pinned: this.#options.keeper, keeper: next.keeper, serial: Number(next.serial), signed: next.signed };
+        }, onUnsaved);
         return true;
       } catch (error) {
         failures.push(`${node}: ${error.message}`);
@@ -139,7 +151,7 @@ export class Client {
 
   async #network() {
     const stored = () => this.#update((state) => this.#directory(state), () => {});
-    const directory = (await stored()) ?? (await this.refresh().then(stored));
+    const directory = (await stored()) ?? (await this.#refresh([], () => {}).then(stored));
     return { ...directory, logs: new Logs(directory.logs) };
   }
 
@@ -165,7 +177,6 @@ export class Client {
         state = parseState((saved = await storage.getItem("treepollen")));
         if (this.#unsaved) merge(state, parseState(this.#last));
       } catch (error) {
-        if (!this.#last) throw error;
         [state, unread] = [parseState(this.#last), { error }];
       }
       const result = await change(state);

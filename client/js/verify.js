@@ -2,10 +2,10 @@
 // Sizes are BigInt. Hashes are base64, in its one standard spelling.
 
 import { bigEndian, concat, equal, fromBase64, sha256, toBase64, toBigInt, utf8 } from "./bytes.js";
-import { COSIGNATURE, ECDSA, RFC6962, newKey, parseLogKey } from "./keys.js";
+import { COSIGNATURE, RFC6962, newKey, parseLogKey } from "./keys.js";
 
 const EMPTY_ROOT = "47DEQpj8HBSa+/TImW+5JCeuQeRkm5NMpJWZG3hSuFU=";
-const MAX_SIGNATURES = 4, MAX_PROOF = 128, SIGNATURE_BYTES = 64 << 10;
+const MAX_SIGNATURES = 4, MAX_PROOF = 128, SIGNATURE_BYTES = 64 << 10, MAX_HELD = 16 << 20;
 // An outsized head is taken only within evidence.
 const ORDINARY = { bits: 62n, bytes: 64 << 10 }, OUTSIZED = { bits: 64n, bytes: 1 << 20 };
 
@@ -15,8 +15,16 @@ function hashOf(text) {
   return toBase64(fromBase64(text));
 }
 
+const tidy = (raw) => raw.replace(/^\ufeff/, "").replaceAll("\r\n", "\n").trim() + "\n";
+
+// possibleSignatures decodes each distinct word of base64 that could be a key ID with a signature, and cuts the ID off.
+function possibleSignatures(unsigned) {
+  const words = unsigned.split(/[^A-Za-z0-9+/]+/).filter(({ length }) => length >= 44 && length <= 4096 && length % 4 !== 1);
+  return [...new Set(words)].map((word) => fromBase64(word).subarray(4));
+}
+
 function splitNote(raw, limits = ORDINARY) {
-  const note = raw.replace(/^\ufeff/, "").replaceAll("\r\n", "\n").trim() + "\n";
+  const note = tidy(raw);
   const end = note.lastIndexOf("\n\n");
   if (end < 0 || note.length > limits.bytes + SIGNATURE_BYTES || /[\0-\t\v-\x1f\p{Cs}]/u.test(note)) throw new Error("not a signed checkpoint");
   return { text: note.slice(0, end + 1), lines: note.slice(end + 2, -1).split("\n") };
@@ -58,16 +66,19 @@ export class Logs {
     return this.#keys.get(origin);
   }
 
-  /** Is open for a head that you hold. Rekor's library ignores a signature line's name, which nothing signs. */
-  async openHeld(note) {
+  /** Is open for a head that you hold. Nothing after the last blank line is signed, so any signature there that verifies counts. */
+  async openHeld(raw) {
     try {
-      return await this.open(note);
+      return await this.open(raw);
     } catch (refusal) {
-      const { text, lines } = splitNote(note);
-      for (const key of (await this.#keysOf(text.split("\n", 1)[0])).filter(({ kind }) => kind === ECDSA)) {
-        const renamed = lines.map((line) => line.replace(/^— \S+ /, () => `— ${key.name} `));
-        const head = await this.open(`${text}\n${renamed.join("\n")}\n`).catch(() => null);
-        if (head) return head;
+      const note = tidy(raw), text = note.slice(0, note.lastIndexOf("\n\n") + 1), origin = text.split("\n", 1)[0];
+      if (note.length > MAX_HELD || text.length > ORDINARY.bytes + SIGNATURE_BYTES || !this.#configs.has(origin)) throw refusal;
+      const signatures = possibleSignatures(note.slice(text.length));
+      for (const key of await this.#keysOf(origin)) {
+        for (const signature of signatures) {
+          const head = await this.open(`${text}\n— ${key.name} ${toBase64(concat(key.id, signature))}\n`).catch(() => null);
+          if (head) return head;
+        }
       }
       throw refusal;
     }

@@ -109,8 +109,11 @@ func (r *Relay) collected(s slot, pollen *intake.Pollen) api.Collected {
 			return c
 		}
 	}
+	if s.evidence != nil { // Released clients read evidence only beside this state.
+		return api.Collected{State: api.Conflicting, Reason: api.Unresolved, Evidence: s.evidence}
+	}
 	if s.held {
-		return api.Collected{State: api.Held, Evidence: s.evidence}
+		return api.Collected{State: api.Held}
 	}
 	return api.Collected{State: api.Waiting}
 }

@@ -75,7 +75,7 @@ func TestATicketBringsWhatBecameOfEachHead(t *testing.T) {
 			t.Error("custody may not free a head that has its receipt")
 		}
 		got, _ = w.await(ticket, 3)
-		if w.wantEvidence(fork, got.Evidence); got.State != api.Conflicting {
+		if w.wantEvidence(fork, got.Evidence); got.State != api.Conflicting || got.Reason != "" {
 			t.Errorf("the fork is %s", got.State)
 		}
 		if got, _ := w.await(ticket, 4); got.State != api.Held {

@@ -9,7 +9,8 @@ import (
 )
 
 // Of two rivals that the auditors' branch does not reach, either may be the honest one.
-func TestATicketCallsNeitherOfTwoUnresolvedRivalsConflicting(t *testing.T) {
+// Released clients read evidence only beside "conflicting".
+func TestATicketSaysThatEitherOfTwoRivalsMayBeThePublicOne(t *testing.T) {
 	inWorld(t, roomyBudget, func(t *testing.T, w *world) {
 		w.traffic()
 		rivals := []head.Head{w.open(w.log.SignRoot(2*logSize, head.Hash{1}, time.Now())), w.open(w.log.SignRoot(2*logSize, head.Hash{2}, time.Now()))}
@@ -18,8 +19,8 @@ func TestATicketCallsNeitherOfTwoUnresolvedRivalsConflicting(t *testing.T) {
 		_, ticket := w.handIn(rivals...)
 		for i, h := range rivals {
 			got, _ := w.await(ticket, i)
-			if w.wantEvidence(h, got.Evidence); got.State != api.Held {
-				t.Errorf("rival %d is %s", i, got.State)
+			if w.wantEvidence(h, got.Evidence); got.State != api.Conflicting || got.Reason != api.Unresolved {
+				t.Errorf("rival %d is %s (%s)", i, got.State, got.Reason)
 			}
 		}
 	})

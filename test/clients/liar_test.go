@@ -102,6 +102,11 @@ func TestLyingRelayCannotTakeTheEvidenceFromJavaScript(t *testing.T) {
 			}
 		}
 
+		cleared := map[string]any{"keeper": directory.FormatKey(nodedir.Public(keeper)), "directory": relay.URL}
+		if !call[bool](t, js, "clearedRound", map[string]any{"options": cleared, "note": hidden}) {
+			t.Error("a storage that is cleared during a round hides the conflict, or loses the head")
+		}
+
 		// With a full storage the head goes to every relay, though the first acknowledges it.
 		answer.Store(saying("", nil))
 		options := map[string]any{"keeper": directory.FormatKey(nodedir.Public(keeper)), "directory": relay.URL}

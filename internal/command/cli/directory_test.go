@@ -6,10 +6,14 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
 	"keelstone.example/treepollen/head/headtest"
+	"keelstone.example/treepollen/internal/machine/must"
 )
 
 func scratchNetwork(t *testing.T) string {
@@ -42,4 +46,16 @@ func TestInterruptEndsTheWaitForInput(t *testing.T) {
 	if err := root.ExecuteContext(ctx); !errors.Is(err, context.Canceled) {
 		t.Errorf("got %v", err)
 	}
+}
+
+func TestTheFirstSignAfterAHandOverNeedsTheHandOverLine(t *testing.T) {
+	dir, logs := t.TempDir(), scratchLogsFile(t, headtest.NewSigner("log.example/a").Config())
+	key := regexp.MustCompile(`\S{43}=`).FindString(expectRun(t, "", 0, "=", "directory", "init", "--dir", dir, "--logs", logs))
+	source := expectRun(t, "", 0, "hand-over", "directory", "handover", "--dir", scratchNetwork(t), "--to", key)
+	sign := func(source string, status int, want string) {
+		must.Do(os.WriteFile(filepath.Join(dir, "directory.toml"), []byte(source), 0o600))
+		expectRun(t, "", status, want, "directory", "sign", "--dir", dir)
+	}
+	sign(regexp.MustCompile(`# treepollen keeper hand-over.*`).ReplaceAllString(source, ""), 1, "without its hand-over lines")
+	sign(source, 0, "Signed directory 2")
 }

@@ -8,7 +8,6 @@ import (
 	"io"
 	"regexp"
 	"slices"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -75,24 +74,47 @@ func headsIn(logs *head.Logs, data []byte) ([][]byte, error) {
 	return pieces, nil
 }
 
-// readingsOfSTH returns a signed CT head, and the one that a Go program sees in the same JSON if that
-// is another: Go matches names in any case. The log may have hidden a fork in either.
-func readingsOfSTH(data []byte) (pieces [][]byte) {
-	var loose head.STH
-	exact, _ := head.ParseSTH(data)
-	if len(exact.Signature) > 0 {
-		pieces = append(pieces, data)
+// readingsOfSTH returns a CT head, readable or not, and the one that a Go program sees in the same JSON
+// if that is another: Go matches names in any case. The log may have hidden a fork in either.
+func readingsOfSTH(object []byte) (pieces [][]byte) {
+	var claim struct {
+		Signature json.RawMessage `json:"tree_head_signature"`
 	}
-	if json.Unmarshal(data, &loose) == nil && len(loose.Signature) > 0 && loose.Timestamp > 0 && loose.TreeSize > 0 && !sameSTH(loose, exact) {
-		encoded, _ := json.Marshal(loose) // It has only numbers and bytes.
+	if json.Unmarshal(object, &claim) != nil || claim.Signature == nil {
+		return nil
+	}
+	var loose struct {
+		head.STH
+		// These hide the unsigned members, which may be anything.
+		Version json.RawMessage `json:"sth_version"`
+		LogID   json.RawMessage `json:"log_id"`
+	}
+	pieces = append(pieces, object)
+	exact, _ := head.ParseSTH(object) // Opening the piece reports the error.
+	if json.Unmarshal(object, &loose) == nil && len(loose.Signature) > 0 && loose.TreeSize > 0 && !sameSTH(loose.STH, exact) {
+		encoded, _ := json.Marshal(loose.STH) // It has only numbers and bytes.
 		pieces = append(pieces, encoded)
 	}
 	return pieces
 }
 
+// sthsIn reads each JSON value of a file, since some clients stop after the first.
+func sthsIn(data []byte) (pieces [][]byte) {
+	for decoder := json.NewDecoder(bytes.NewReader(data)); ; {
+		var value json.RawMessage
+		if decoder.Decode(&value) != nil {
+			return pieces
+		}
+		pieces = append(pieces, readingsOfSTH(value)...)
+	}
+}
+
 func sameSTH(a, b head.STH) bool {
 	return a.TreeSize == b.TreeSize && a.Timestamp == b.Timestamp && bytes.Equal(a.Root, b.Root) && bytes.Equal(a.Signature, b.Signature)
 }
+
+// likeCheckpoint matches a signature line, or else a size, a root and a blank line, whatever follows them.
+var likeCheckpoint = regexp.MustCompile(`\n\n—\s|\n\d+\r?\n\S{43}=\r?\n(?s:.*\n)?\r?\n`)
 
 // headsInJSON takes every string that is a checkpoint, wherever it is. That reads
 // Sigstore's bundles, the attestations that wrap them, and Rekor's answers.
@@ -103,12 +125,15 @@ func headsInJSON(data []byte) (pieces [][]byte, err error) {
 		token, err = decoder.Token()
 		text, _ := token.(string)
 		isBundle = isBundle || text == "verificationMaterial" || text == "rekorBundle"
-		if strings.Contains(text, "\n\n— ") && !seen[text] {
+		if likeCheckpoint.MatchString(text) && !seen[text] {
 			pieces, seen[text] = append(pieces, head.InSeries([]byte(text))), true
 		}
 	}
-	pieces = append(readingsOfSTH(data), pieces...)
+	sths := sthsIn(data)
+	pieces = slices.Concat(sths, pieces)
 	switch {
+	case !errors.Is(err, io.EOF) && len(sths) > 0:
+		return append(pieces, data), nil // The last piece reports the error, and the heads before it still count.
 	case !errors.Is(err, io.EOF):
 		return nil, fmt.Errorf("not valid JSON: %w", err)
 	case len(pieces) > 0:

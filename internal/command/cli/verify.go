@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -71,18 +72,38 @@ func (f *verifyFlags) run(cmd *cobra.Command, args []string) (err error) {
 	return nil
 }
 
-// verify takes a bare key to be that of the log which the evidence names. A CT
-// log does not sign its origin, so there the key alone says who has forked.
-func (f *verifyFlags) verify(logs *head.Logs, piece rawEvidence) (e evidence.Evidence, err error) {
-	if logs == nil {
-		var origin string
-		_ = strictjson.Members(piece.data, map[string]any{"origin": &origin}) // NewLogs names what is missing.
-		if logs, err = head.NewLogs([]head.LogConfig{{Origin: origin, Keys: f.keys}}); err != nil {
-			if _, unusable := head.NewLogs([]head.LogConfig{{Origin: "any.example", Keys: f.keys}}); unusable == nil && origin != "" {
-				return e, &head.Refusal{Reason: head.UnknownKey, Detail: err.Error()}
-			}
-			return e, fmt.Errorf("--key: %w", err)
+// verify takes bare keys to be those of the log which the evidence names. A CT
+// log does not sign its origin, so there one key alone must say who has forked.
+func (f *verifyFlags) verify(logs *head.Logs, piece rawEvidence) (evidence.Evidence, error) {
+	if logs != nil {
+		return evidence.Parse(logs, piece.data)
+	}
+	e, err := verifyWithKeys(piece, f.keys...)
+	if heads := e.Heads(); err != nil || !slices.ContainsFunc(heads[:], hasCTSignature) {
+		return e, err
+	}
+	for _, key := range f.keys {
+		if e, err := verifyWithKeys(piece, key); err == nil {
+			return e, nil
 		}
+	}
+	return evidence.Evidence{}, errors.New("different keys signed the two heads, and a CT signature does not name its log; if both keys are one log's, say so with --logs")
+}
+
+func hasCTSignature(h head.Head) bool {
+	_, ok := h.STH()
+	return ok
+}
+
+func verifyWithKeys(piece rawEvidence, keys ...string) (e evidence.Evidence, err error) {
+	var origin string
+	_ = strictjson.Members(piece.data, map[string]any{"origin": &origin}) // NewLogs names what is missing.
+	logs, err := head.NewLogs([]head.LogConfig{{Origin: origin, Keys: keys}})
+	if err != nil {
+		if _, unusable := head.NewLogs([]head.LogConfig{{Origin: "any.example", Keys: keys}}); unusable == nil && origin != "" {
+			return e, &head.Refusal{Reason: head.UnknownKey, Detail: err.Error()}
+		}
+		return e, fmt.Errorf("--key: %w", err)
 	}
 	return evidence.Parse(logs, piece.data)
 }

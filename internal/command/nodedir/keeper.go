@@ -116,5 +116,5 @@ func (k Keeper) HandOver(next ed25519.PublicKey) ([]byte, error) {
 		return nil, err
 	}
 	source, err := spec.Source()
-	return append(d.StepNotes(), source...), err
+	return append(d.StepNotes(spec), source...), err
 }

@@ -74,12 +74,13 @@ type Collection struct {
 // Collected is what has become of one head.
 type Collected struct {
 	State string `json:"state"`
-	// Reason is HeadRate, beside Consistent, for a tag.
+	// Reason is HeadRate, beside Consistent, for a tag. It is Unresolved, beside Conflicting,
+	// if either side of the fork may be the public one.
 	Reason string `json:"reason,omitempty"`
 	// Proof leads from a Consistent head to the checkpoint Common.
 	Common string         `json:"common,omitempty"`
 	Proof  tlog.TreeProof `json:"proof,omitzero"`
-	// Evidence sets a Conflicting head against a public one, or a Held one against another that is held.
+	// Evidence sets a Conflicting head against another of its log.
 	Evidence json.RawMessage `json:"evidence,omitempty"`
 }
 

@@ -45,13 +45,14 @@ func CheckStep(old, next *Directory) error {
 
 // A new keeper's folder has no last edition, so the source that it is handed says what that had.
 const (
-	lastSaltPrefix = "# last edition's salt: "
-	lastNodePrefix = "# last edition's node: "
+	lastSaltPrefix      = "# last edition's salt: "
+	lastNodePrefix      = "# last edition's node: "
+	firstHandoverPrefix = "# first hand-over: "
 )
 
-// StepNotes are comments from which [CheckFirstStep] learns of d.
-func (d *Directory) StepNotes() []byte {
-	notes := fmt.Appendf(nil, "%s%q\n", lastSaltPrefix, d.Salt())
+// StepNotes are comments from which [CheckFirstStep] learns of d. next is what [Directory.HandOver] gave.
+func (d *Directory) StepNotes(next Spec) []byte {
+	notes := fmt.Appendf(nil, "%s%s\n%s%q\n", firstHandoverPrefix, next.Handovers[0], lastSaltPrefix, d.Salt())
 	for _, node := range d.spec.Nodes {
 		notes = fmt.Appendf(notes, "%s%s %s %s\n", lastNodePrefix, node.Role, node.Name, FormatKey(node.Key))
 	}
@@ -66,6 +67,8 @@ func CheckFirstStep(source []byte, next *Directory) error {
 		var key string
 		if rest, ok := strings.CutPrefix(line, lastSaltPrefix); ok {
 			old.Salt, _ = strconv.Unquote(strings.TrimSpace(rest)) // A damaged note counts as a change.
+		} else if rest, ok := strings.CutPrefix(line, firstHandoverPrefix); ok {
+			old.Handovers = []string{strings.TrimSpace(rest)}
 		} else if rest, ok := strings.CutPrefix(line, lastNodePrefix); ok {
 			_, _ = fmt.Sscan(rest, &node.Role, &node.Name, &key)
 			node.Key, _ = ParseKey(key)

@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -35,7 +36,7 @@ type Edition struct {
 	Digest [sha256.Size]byte
 }
 
-// Settler compares its node's edition with those of the steady peers.
+// Settler compares its node's edition with those of a few peers.
 type Settler struct {
 	env host.Env
 
@@ -68,11 +69,21 @@ func New(env host.Env) *Settler {
 func (s *Settler) Run(ctx context.Context) {
 	for clock.Sleep(ctx, pause) {
 		var calls sync.WaitGroup
-		for _, name := range feed.SteadyPeers(s.env.Directory.Get(), s.env.Self) {
+		for _, name := range s.peers() {
 			calls.Go(func() { s.meet(ctx, name) })
 		}
 		calls.Wait()
 	}
+}
+
+// peers has the next relay of the ring too, since two editions may have no auditor in common, or one may leave this node out.
+func (s *Settler) peers() []string {
+	d := s.env.Directory.Get()
+	names := slices.Clip(feed.SteadyPeers(d, s.env.Self))
+	if relays := d.After(s.env.Self, directory.Relay); len(relays) > 0 {
+		names = append(names, relays[0].Name)
+	}
+	return names
 }
 
 // meet passes over a peer that fails, or that is of a release without these methods.

@@ -44,3 +44,26 @@ func TestNodesWithTwoEditionsUnderOneSerialComeTogether(t *testing.T) {
 		}
 	}
 }
+
+func TestRelaysSettleTwoEditionsWithoutAnAuditor(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := hosttest.New(t, 5, 1, headtest.NewSigner("example.com/log").Config())
+		spec := c.Directory().Spec()
+		spec.Serial++
+		earlier := must.Get(directory.SignAt(spec, hosttest.Key("keeper"), time.Now())).Bytes()
+		later := must.Get(directory.SignAt(spec, hosttest.Key("keeper"), time.Now().Add(time.Hour))).Bytes()
+		var relays []host.Env
+		for _, node := range c.Directory().Relays() {
+			env := c.Start(node.Name, func(env host.Env) func(context.Context) { return New(env).Run })
+			relays = append(relays, env)
+			must.Do(env.Directory.Offer(earlier))
+		}
+		must.Do(relays[0].Directory.Settle(later))
+		time.Sleep(6 * pause)
+		for _, env := range relays {
+			if !bytes.Equal(env.Directory.Get().Bytes(), later) {
+				t.Errorf("%s lacks the later edition", env.Self)
+			}
+		}
+	})
+}

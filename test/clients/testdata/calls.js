@@ -39,6 +39,22 @@ export async function stored({ options, note }) {
   return { directory: state.directory.signed, head: state.heads[0]?.checkpoint };
 }
 
+export const heldHeads = ({ logs, cases }) => ((logs = new Logs(logs)), each(cases, async (note) => (await logs.openHeld(note)).checkpoint));
+
+// unsavedHeads adds a head with a storage that fails, and then gives the heads that reach it once it works.
+// Before that, it stores the directory of the node `earlier`, if there is one.
+export async function unsavedHeads({ options, earlier, fails, note }) {
+  let kept = null;
+  const sound = { getItem: () => kept, setItem: (_, value) => (kept = value) };
+  if (earlier) await new Client({ ...options, directory: earlier, storage: sound }).refresh();
+  const storage = { ...sound, [fails]: () => Promise.reject(new RangeError("broken")) }, client = new Client({ ...options, storage });
+  if (earlier) await client.pollinate().catch(() => {});
+  const error = await client.add(note).then(() => "none", ({ message }) => message);
+  Object.assign(storage, sound);
+  await client.refresh();
+  return { error, heads: JSON.parse(kept).heads.length };
+}
+
 // brokenRound adds heads and runs a round, with a storage that fails after so many calls.
 export async function brokenRound({ options, add, fails, after }) {
   let kept = null, calls = -Infinity;
@@ -49,6 +65,17 @@ export async function brokenRound({ options, add, fails, after }) {
   calls = 0;
   for (const note of add) await client.add(note).catch(() => {});
   return client.pollinate().then(() => "nothing", (error) => (error instanceof ForkError && error.conflict ? "conflict" : error.message));
+}
+
+// clearedRound adds a head and runs a round, whose storage is cleared as the head is handed in.
+export async function clearedRound({ options, note }) {
+  let kept = null;
+  const client = new Client({ ...options, storage: { getItem: () => kept, setItem: (_, value) => (kept = value) } }), { fetch } = globalThis;
+  await client.add(note);
+  globalThis.fetch = (url, init) => (init.body && (kept = null), fetch(url, init));
+  const conflict = await client.pollinate().then(() => false, (error) => error.conflict);
+  globalThis.fetch = fetch;
+  return Boolean(conflict) && JSON.parse(kept).heads.length === 1;
 }
 
 // round is one visit of a page, or one run of a program.
