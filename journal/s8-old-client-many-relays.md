@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** expected to fail: `TestAClientThatIgnoresTicketsAndMovesGetsItsProof` (relay) shows the same cause for a change of address; none has many relays.
+**Tests.** expected to fail: `TestAClientThatIgnoresTicketsGetsItsProofAtTheNextRelay` (relay).

@@ -3,6 +3,7 @@ package relay
 import (
 	"errors"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -65,6 +66,22 @@ func TestAClientThatIgnoresTicketsAndMovesGetsItsProof(t *testing.T) {
 			symptom = errors.New("from its new address, the client gets no proof")
 		}
 		knownbug.Expect(t, "M1", symptom)
+	})
+}
+
+// Such a client starts each round at the next relay of its list.
+func TestAClientThatIgnoresTicketsGetsItsProofAtTheNextRelay(t *testing.T) {
+	inWorld(t, roomyBudget, func(t *testing.T, w *world) {
+		old, client := w.old(oldSize), netip.MustParseAddr("192.0.2.1")
+		w.isProvenTo(client, old)
+		w.crowd()
+		time.Sleep(time.Minute)
+		w.door = w.relays[(slices.Index(w.relays, w.door)+1)%len(w.relays)]
+		var symptom error
+		if proven, _ := w.isProvenTo(client, old); !proven {
+			symptom = errors.New("at the next relay, the client gets no proof")
+		}
+		knownbug.Expect(t, "S8", symptom)
 	})
 }
 
