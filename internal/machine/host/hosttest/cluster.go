@@ -153,6 +153,9 @@ func (c *Cluster) SetDisk(name string, disk *kv.Memory) {
 	c.Crash(name)
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.disks[name] != nil { // The mark of a new key goes with the disk.
+		c.usedKeys.Store(name, true)
+	}
 	c.disks[name] = disk
 }
 
