@@ -11,18 +11,19 @@ The owner signs that it is at work and knows each of those parcels, and says whi
 
 **What was tried.** A vote of the other custodians would let liars keep a dead owner's heads from its heirs. It would also keep the lease of a wiped owner that cannot reach its last copy. The signature has neither fault.
 
-**Three relays.** It seemed that the one relay which survives two crashes must be able to open the parcel. It need not do so alone: no head can leave without an auditor anyway.
-So up to five auditors have shares in escrow, as trustees. An acknowledgement needs none of them, and they store nothing, so one with an empty disk will do. A trustee sees only headers, and finds the owner gone by itself.
-The first version called a parcel unusable while a trustee was still counting, so a relay said ready too early and the next replacement lost a head.
+**Three relays: tried and undone.** The one relay that survives two crashes must be able to open the parcel. No head can leave without an auditor anyway, so up to five auditors got shares in escrow, as trustees.
+Each gave its share once it had itself found the owner gone. That closed the leak, but an independent test then lost acknowledged forks in three ways: [V1](v1-trustee-ready.md) has two, and [V2](v2-trustee-wiped-owner.md) one.
+Two of them have a likely repair. The third does not yet: an 83d7ee1 custodian knows no trustee, and says ready with a parcel that it cannot open, so owners would have to learn their custodians' releases first.
+A lost fork is worse than the leak, so the trustees were taken out before any release had them.
 
-**What is left.** Heirs read the heads of a relay that is cut off from all others, though no address, and release them only with a crowd. No fix can exist. Take two runs in which a relay acknowledges a fork and then falls silent:
+**What is left.** With three relays, each can open the others' parcels.
+
+In any network, heirs read the heads of a relay that is cut off from all others, though no address, and release them only with a crowd. No fix can exist. Take two runs in which a relay acknowledges a fork and then falls silent:
 in one it has crashed for good, and in the other it is cut off. All other nodes see the same in both. Promises 1 and 2 make them bring the fork out in the first, and promise 5 makes a relay read it before passing it on. So they read it in the second too.
 
-A network of three bears no liar: one that claims a false crowd closes a round. A relay that colludes with a trustee opens parcels.
+A network of three bears no liar: one that claims a false crowd closes a round.
 
-**Cost.** One peer method for the detour, and two for trustees, used only when an owner is silent. With three relays a parcel is 48 bytes longer for each trustee, and 64 more; the time is unmeasured.
-After two of three relays are lost, their heads wait for a trustee or a second relay, and are lost if the keys of all those are.
-With real 83d7ee1 nodes, two old custodians opened a new parcel. A lone old one did so only once it and an auditor were upgraded.
+**Cost.** One peer method for the detour, used only when an owner is silent.
 
-**Tests.** `TestACustodianThatAloneCannotReachAnOwnerKeepsItsShare`, `TestALiarCannotSpeakForADeadOwner`, `TestNoDetourKeepsTheLeaseOfAnOwnerThatLacksTheParcels`, `TestFromFourRelaysOnItTakesTwoToOpenAParcel`,
-`TestNoneOfThreeRelaysOpensAnothersParcel`, `TestTheLastOfThreeRelaysInheritsOnceAnyAuditorIsUp` and `TestATrusteeGivesNoShareOfAnOwnerThatLives` (custody). `TestNoOtherRelayReadsTheHeadsOfOneThatIsOnlyCutOff` shows what is left.
+**Tests.** `TestACustodianThatAloneCannotReachAnOwnerKeepsItsShare`, `TestALiarCannotSpeakForADeadOwner`, `TestNoDetourKeepsTheLeaseOfAnOwnerThatLacksTheParcels` and `TestFromFourRelaysOnItTakesTwoToOpenAParcel` (custody).
+`TestNoneOfThreeRelaysOpensAnothersParcel` and `TestNoOtherRelayReadsTheHeadsOfOneThatIsOnlyCutOff` show what is left.

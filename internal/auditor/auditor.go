@@ -47,7 +47,7 @@ type Auditor struct {
 func New(env host.Env) *Auditor {
 	j := judge.New(env)
 	j.Homes.Restoring = home.Restoring{CopyHashes: mirror.NewRefiller(j.Mirrors).From, Founder: j.Feed.IsFounder, Upgraded: j.Feed.Upgraded()}
-	custody.AnswerCustodians(env)
+	custody.AnswerProbes(env)
 	a := &Auditor{
 		Judge: j, env: env, started: clock.Now(), road: road.New(env, j), witness: witness.New(env, j), pledges: pledge.Keep(env),
 		folder: fold.New(env, directory.Auditor, j.Ledger), gatherer: round.NewGatherer(env),

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/peer"
 )
@@ -58,4 +59,20 @@ func TestARelayWithTooFewCustodiansKeepsItsLease(t *testing.T) {
 		time.Sleep(3 * chokeLimit)
 		w.checkPendingAt(heads, first)
 	})
+}
+
+func TestACustodianThatTakesNoParcelEndsNoOtherRelaysLease(t *testing.T) {
+	for name, delay := range map[string]time.Duration{"its disk is slow": 2 * time.Second, "it refuses at once": 0} {
+		t.Run(name, func(t *testing.T) {
+			simulateLease(t, 3, 12*time.Second, func(w *world) {
+				heads, ring := w.acknowledged(first, 1), w.ring(first)
+				Store.Handle(w.relay(ring[0]).env.Mux, func(ctx context.Context, _ string, _ StoreRequest) (StoreReply, error) {
+					clock.Sleep(ctx, delay)
+					return StoreReply{}, errNoRoom
+				})
+				time.Sleep(2 * chokeLimit)
+				w.checkPendingAt(heads, first)
+			})
+		})
+	}
 }

@@ -58,7 +58,7 @@ func (o *owner) epoch(ctx context.Context) {
 	if o.short = slices.Min(outcomes) != durable; !o.short {
 		o.placedUnder = d
 	}
-	o.noteEpoch(d)
+	o.noteEpoch(d, slices.Min(outcomes))
 	for _, old := range plan.replaced {
 		if old.reclaimed = false; old.isReplaced(outcomes) {
 			o.retire(old.record, &batch)
@@ -125,8 +125,7 @@ func (o *owner) isWhole(d *directory.Directory, r *record) bool {
 			copies++
 		}
 	}
-	return !r.ackedAt.IsZero() && copies >= d.Sizing().Copies && r.threshold == Threshold(d) &&
-		(r.sealedUnder == d || len(trustees(d)) == 0) // The trustees may be others now.
+	return !r.ackedAt.IsZero() && copies >= d.Sizing().Copies && r.threshold == Threshold(d)
 }
 
 // epochPlan says which parcels an epoch seals, and which it then gives up.

@@ -30,7 +30,7 @@ const maxUnlisted = 2
 
 var errNoEscrow = errors.New("custody: the parcel holds no share for this relay")
 
-// Threshold is how many nodes it takes to open a parcel.
+// Threshold is how many relays it takes to open a parcel. It is 1 only in a network of three.
 func Threshold(d *directory.Directory) int {
 	if usesEscrow(d) {
 		return 2
@@ -38,9 +38,7 @@ func Threshold(d *directory.Directory) int {
 	return d.Sizing().F + 1
 }
 
-func usesEscrow(d *directory.Directory) bool {
-	return d.Sizing().F == 0 && len(d.Relays())+len(trustees(d)) > directory.MinRelays
-}
+func usesEscrow(d *directory.Directory) bool { return d.Sizing().F == 0 && len(d.Relays()) > 3 }
 
 // pairing is a secret of an owner and one other relay.
 type pairing []byte
@@ -84,13 +82,13 @@ func (p parcel) escrowed(with pairing) (Share, bool) {
 	return Share{}, false
 }
 
-// pairings has one for each other relay, in ring order, and then for each trustee. It has none if the network needs no escrow.
+// pairings has one for each other relay, in ring order, or none if the network needs no escrow.
 func (o *owner) pairings(d *directory.Directory) []pairing {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.pairedUnder != d {
 		o.pairedUnder, o.paired = d, nil
-		for _, node := range slices.Concat(d.After(o.env.Self, directory.Relay), trustees(d)) {
+		for _, node := range d.After(o.env.Self, directory.Relay) {
 			if !usesEscrow(d) {
 				break
 			}

@@ -100,7 +100,7 @@ func (p *pursuit) handOver(ctx context.Context, heirs []string) {
 			continue
 		}
 		refused = refused || votes[Wanted] > f && votes[Adopted] == 0
-		if unusable = unusable && votes[Waiting] > f; votes[Waiting] > 0 {
+		if unusable = unusable && votes[Waiting] > f; votes[Waiting] > 0 && p.rounds >= entrustAfter {
 			stuck = append(stuck, bequest.Name)
 		}
 	}
@@ -109,19 +109,10 @@ func (p *pursuit) handOver(ctx context.Context, heirs []string) {
 	}
 	p.release(p.account, secured)
 	p.mu.Lock()
+	p.account.unusable = unusable
 	stuck = slices.DeleteFunc(stuck, func(name Name) bool { return !p.account.items[name].escrow })
 	p.mu.Unlock()
-	var seeking sync.WaitGroup
-	if p.rounds >= entrustAfter {
-		seeking.Go(func() { p.entrust(ctx, stuck) })
-	}
-	if len(stuck) > 0 && (p.rounds >= entrustAfter || len(trustees(p.env.Directory.Get())) > 0) {
-		unusable = !p.appeal(ctx, heirs, stuck, callTimeout) && unusable
-	}
-	seeking.Wait()
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.account.unusable = unusable
+	p.entrust(ctx, stuck)
 }
 
 // estate lists the shares to give away, or none if the owner is back.

@@ -23,7 +23,7 @@ const (
 )
 
 var (
-	errNotRelay = errors.New("custody: the directory does not let the caller ask that")
+	errNotRelay = errors.New("custody: only relays bequeath")
 	errTooMuch  = errors.New("custody: more than one custodian's share")
 )
 
@@ -96,7 +96,7 @@ func (h *heir) run(ctx context.Context) {
 
 // giverNamed needs h.mu.
 func (h *heir) giverNamed(name string) (*giver, error) {
-	if _, ok := h.env.Directory.Get().Node(name); !ok { // It may be a trustee.
+	if _, ok := relayNamed(h.env.Directory.Get(), name); !ok {
 		return nil, errNotRelay
 	}
 	if h.givers[name] == nil {

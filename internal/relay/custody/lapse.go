@@ -108,12 +108,7 @@ func (v *vault) chase(ctx context.Context, a *account) {
 		if left := pace.lease - silence; left > 0 {
 			next := time.Now().Add(min(max(left, pace.beat/4), pace.epoch))
 			if silence >= pace.lease/2 && left > pace.beat {
-				var warning sync.WaitGroup
-				if len(trustees(v.env.Directory.Get())) > 0 {
-					warning.Go(func() { p.appeal(ctx, nil, nil, min(left, callTimeout)) })
-				}
 				v.remind(ctx, a.tenant, min(left, callTimeout))
-				warning.Wait()
 			}
 			clock.Sleep(ctx, time.Until(next))
 		} else if p.attemptHandover(ctx, pace.lease) {

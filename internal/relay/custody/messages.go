@@ -99,6 +99,12 @@ const (
 	Secured              // Every head is safe, or durable in the heir's own custody.
 )
 
+// AnswerProbes is an auditor's whole part in custody: it lets a custodian tell
+// "all other relays are dead" from "I am cut off".
+func AnswerProbes(env host.Env) {
+	Probe.Handle(env.Mux, func(context.Context, string, Empty) (Empty, error) { return Empty{}, nil })
+}
+
 // call is Method.Call with a time limit. A relay may be its own heir, so it can
 // call itself.
 func call[Request, Reply any](ctx context.Context, env host.Env, limit time.Duration,

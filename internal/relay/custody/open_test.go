@@ -22,3 +22,16 @@ func TestNoOtherRelayReadsTheHeadsOfOneThatIsOnlyCutOff(t *testing.T) {
 		knownbug.Expect(w.t, "K38", symptom)
 	})
 }
+
+func TestNoneOfThreeRelaysOpensAnothersParcel(t *testing.T) {
+	simulate(t, 3, func(w *world) {
+		w.acknowledged(first, 1)
+		disk := w.Disk(w.ring(first)[0])
+		p := parcelsOn(disk, first)[0]
+		var symptom error
+		if _, err := p.openWithShares([]Share{Share(openShelf(disk).get(label{p.name, first}))}); err == nil {
+			symptom = fmt.Errorf("%s opens it from its own disk", w.ring(first)[0])
+		}
+		knownbug.Expect(w.t, "K38", symptom)
+	})
+}

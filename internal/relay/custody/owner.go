@@ -76,8 +76,6 @@ type record struct {
 	size      int
 	threshold int
 	cargo
-	// sealedUnder is nil if this process did not seal it.
-	sealedUnder *directory.Directory
 	// sortedUnder is the logs by which an epoch last told the dormant heads from the others.
 	sortedUnder *head.Logs
 	// since is when the oldest of the heads became pending here.
@@ -109,7 +107,6 @@ func newOwner(env host.Env, shelf *shelf, hooks Hooks) *owner {
 	}
 	o.placedUnder, o.detours = env.Directory.Get(), peer.NewShares(detoursPerSecond, detoursPerSecond)
 	Remind.Handle(env.Mux, o.serveRemind)
-	Working.Handle(env.Mux, o.serveWorking)
 	Detour.Handle(env.Mux, o.serveDetour)
 	return o
 }

@@ -64,21 +64,13 @@ func shortHash(data []byte) Name {
 	return Name(sum[:hashSize])
 }
 
-// parseHeader checks the layout as far as the box, and gives no name.
-func parseHeader(raw []byte) (parcel, error) {
+func parseParcel(raw []byte) (parcel, error) {
 	if len(raw) < hashesAt || raw[0] != plainVersion && raw[0] != escrowVersion {
 		return parcel{}, errMalformed
 	}
 	p := parcel{raw: raw, owner: OwnerKey(raw[3:]), threshold: int(raw[1]), slots: int(raw[2]), escrow: raw[0] == escrowVersion}
-	if p.threshold < 1 || p.threshold > p.slots || p.slots > maxSlots || len(raw) < p.boxAt() {
-		return parcel{}, errMalformed
-	}
-	return p, nil
-}
-
-func parseParcel(raw []byte) (parcel, error) {
-	p, err := parseHeader(raw)
-	if size := len(raw) - p.boxAt() - tagSize; err != nil || size > maxContents || size != padded(size) {
+	size := len(raw) - p.boxAt() - tagSize
+	if p.threshold < 1 || p.threshold > p.slots || p.slots > maxSlots || size > maxContents || size != padded(size) {
 		return parcel{}, errMalformed
 	}
 	p.name = shortHash(raw)

@@ -32,6 +32,7 @@ type outcome int
 const (
 	unwritten outcome = iota
 	onOwnDisk
+	copied // An honest custodian has it too, so this relay can send.
 	durable
 )
 
@@ -70,16 +71,13 @@ func (o *owner) place(ctx context.Context, l *load, reseal bool) outcome {
 		answers: make(chan answer, maxWalk*slots), tried: make(map[string]bool, slots),
 	}
 	p.parcel, p.shares = sealParcel(o.env.Key, Threshold(d), slots, l.encode(d.Serial()), escrow...)
-	if len(escrow) > 0 { // Trustees get no copy.
-		p.shares = p.shares[:len(p.ring)]
-	}
 	p.record = &record{
 		name: p.parcel.name, size: len(p.parcel.raw), threshold: p.parcel.threshold, cargo: l.cargo, since: cmp.Or(l.since, p.began),
-		resealed: reseal, busy: true, sealedUnder: d,
+		resealed: reseal, busy: true,
 	}
 	o.track(p.record)
 
-	for slot := range p.shares {
+	for slot := range slots {
 		p.offer(ctx, slot)
 	}
 	written := make(chan struct{})
@@ -88,7 +86,10 @@ func (o *owner) place(ctx context.Context, l *load, reseal bool) outcome {
 		o.noteSync()
 		close(written)
 	})
-	result := p.await(ctx, sizing.Copies, written)
+	result := p.await(ctx, sizing, written)
+	if confirmed, _ := p.count(); result == onOwnDisk && confirmed > sizing.F {
+		result = copied
+	}
 
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -102,16 +103,17 @@ func (o *owner) place(ctx context.Context, l *load, reseal bool) outcome {
 	return result
 }
 
-func (p *placement) await(ctx context.Context, copies int, written <-chan struct{}) outcome {
+func (p *placement) await(ctx context.Context, sizing directory.Sizing, written <-chan struct{}) outcome {
 	timer := time.NewTimer(hedgeAfter)
 	defer timer.Stop()
-	result := unwritten
+	result, copies := unwritten, sizing.Copies
 	for {
 		confirmed, possible := p.count()
 		if result == onOwnDisk && confirmed >= copies {
 			return durable
 		}
-		if result == onOwnDisk && possible < copies {
+		mayYetBeCopied := p.reseal && confirmed <= sizing.F && possible > sizing.F // No client waits to hear that.
+		if result == onOwnDisk && possible < copies && !mayYetBeCopied {
 			return result
 		}
 		select {

@@ -15,9 +15,9 @@ const (
 	chokeLimit, chokeSlack = 3 * time.Minute, 30 * time.Second
 )
 
-// noteEpoch adds up the time in which enough custodians answer, and yet get no copies, as on a
-// slow uplink. Time without that is set against it. It needs o.mu.
-func (o *owner) noteEpoch(d *directory.Directory) {
+// noteEpoch adds up the time in which enough custodians answer, and yet a parcel reaches no honest one,
+// as on a slow uplink. Time without that is set against it. It needs o.mu.
+func (o *owner) noteEpoch(d *directory.Directory, worst outcome) {
 	answering := 0
 	for _, l := range o.links {
 		if time.Since(l.answeredAt) < chokeLimit/2 {
@@ -25,7 +25,7 @@ func (o *owner) noteEpoch(d *directory.Directory) {
 		}
 	}
 	took := min(time.Since(o.epochAt), chokeSlack)
-	if !o.short || answering < d.Sizing().Copies {
+	if worst >= copied || answering < d.Sizing().Copies {
 		took = -took
 	}
 	o.choked, o.epochAt = min(max(o.choked+took, 0), chokeLimit+chokeSlack), time.Now()

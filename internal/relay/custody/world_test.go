@@ -43,7 +43,6 @@ type world struct {
 	calls    atomic.Int64
 	// configure, if set, changes each relay's Env before it starts.
 	configure func(*host.Env)
-	auditor   host.Env
 
 	mu     sync.Mutex
 	relays map[string]*relay
@@ -80,7 +79,7 @@ func simulateLease(t *testing.T, relays int, lease time.Duration, story func(*wo
 				w.bequests.Add(1)
 			}
 		}
-		w.startAuditor()
+		w.Start("auditor-0", func(env host.Env) func(context.Context) { AnswerProbes(env); return nil })
 		w.start(names(w.Directory().Relays())...)
 		time.Sleep(2 * time.Second)
 		story(w)
@@ -88,10 +87,6 @@ func simulateLease(t *testing.T, relays int, lease time.Duration, story func(*wo
 		w.Close()
 		time.Sleep(time.Second) // Slow disks finish their writes.
 	})
-}
-
-func (w *world) startAuditor() {
-	w.auditor = w.Start("auditor-0", func(env host.Env) func(context.Context) { AnswerCustodians(env); return nil })
 }
 
 func names(nodes []directory.Node) (list []string) {
@@ -160,9 +155,8 @@ func (w *world) relay(name string) *relay {
 	return w.relays[name]
 }
 
-// offer gives the running relays among list a directory, and the auditor too.
+// offer gives the running relays among list a directory.
 func (w *world) offer(d *directory.Directory, list ...string) {
-	_ = w.auditor.Directory.Offer(d.Bytes()) // It may have a newer one.
 	for _, name := range list {
 		if r := w.relay(name); r != nil {
 			if err := r.env.Directory.Offer(d.Bytes()); err != nil {
