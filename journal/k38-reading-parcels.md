@@ -12,8 +12,8 @@ The owner signs that it is at work and knows each of those parcels, and says whi
 **What was tried.** A vote of the other custodians would let liars keep a dead owner's heads from its heirs. It would also keep the lease of a wiped owner that cannot reach its last copy. The signature has neither fault.
 
 **Three relays: tried and undone.** The one relay that survives two crashes must be able to open the parcel. No head can leave without an auditor anyway, so up to five auditors got shares in escrow, as trustees.
-Each gave its share once it had itself found the owner gone. That closed the leak, but an independent test then lost acknowledged forks in three ways: [V1](v1-trustee-ready.md) has two, and [V2](v2-trustee-wiped-owner.md) one.
-Two of them have a likely repair. The third does not yet: an 83d7ee1 custodian knows no trustee, and says ready with a parcel that it cannot open, so owners would have to learn their custodians' releases first.
+Each gave its share once it had itself found the owner gone. That closed the leak, but an independent test then lost acknowledged forks in four ways: [V1](v1-trustee-ready.md) has two, and [V2](v2-trustee-wiped-owner.md) and [V6](v6-trustee-replaced.md) one each.
+Two have a likely repair. But an 83d7ee1 custodian knows no trustee, and says ready with a parcel that it cannot open. And a parcel whose trustees' keys are gone can never be opened, though only two relays crashed.
 A lost fork is worse than the leak, so the trustees were taken out before any release had them.
 
 **What is left.** With three relays, each can open the others' parcels.

@@ -64,9 +64,9 @@ type stay struct {
 	ended         bool
 }
 
-func newLodging(public knowledge) *lodging {
+func newLodging(public knowledge, parking *parking) *lodging {
 	return &lodging{
-		public: public, parking: newParking(), sealing: fair.NewBound[visitor.ID](sealingBytes),
+		public: public, parking: parking, sealing: fair.NewBound[visitor.ID](sealingBytes),
 		newer: map[head.ID]uint32{}, newerSince: time.Now(),
 	}
 }

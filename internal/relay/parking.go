@@ -19,6 +19,9 @@ const (
 // parking has the heads that auditors hold, but that no relay's safe had room for. They stay in
 // custody, and out of the mix. A log with many gets no more acknowledgements.
 type parking struct {
+	// inSafe is how many bytes of a log this relay's own safe has.
+	inSafe func(head.LogID) int64
+
 	mu    sync.Mutex
 	heads map[head.ID]*parked
 	bytes int
@@ -37,14 +40,20 @@ type parked struct {
 	charged   int
 	rest      time.Duration
 	due, seen time.Time
+	// inSafe is from the last receipt. Once half of that has found its proofs, the rest is over.
+	inSafe int64
 }
 
-func newParking() *parking {
-	return &parking{heads: map[head.ID]*parked{}, byLog: map[parkedLog]int{}}
+func newParking(inSafe func(head.LogID) int64) *parking {
+	return &parking{inSafe: inSafe, heads: map[head.ID]*parked{}, byLog: map[parkedLog]int{}}
 }
 
 // note takes a head's receipt.
 func (p *parking) note(h head.Head, r receipt.Receipt, inCustody bool) {
+	var inSafe int64
+	if r.Undeposited() {
+		inSafe = p.inSafe(h.LogID())
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if !r.Undeposited() {
@@ -59,7 +68,7 @@ func (p *parking) note(h head.Head, r receipt.Receipt, inCustody bool) {
 		at = &parked{of: parkedLog{h.LogID(), r.Evidence != nil}}
 		p.heads[h.ID()] = at
 	}
-	if at.seen = now; !now.Before(at.due) {
+	if at.seen, at.inSafe = now, inSafe; !now.Before(at.due) {
 		at.rest = min(max(2*at.rest, firstRest), longestRest)
 		at.due = now.Add(at.rest)
 	}
@@ -71,14 +80,16 @@ func (p *parking) note(h head.Head, r receipt.Receipt, inCustody bool) {
 // rests is told of a head that custody has, and reports whether it should stay out of the mix.
 func (p *parking) rests(h head.Head) bool {
 	p.mu.Lock()
-	defer p.mu.Unlock()
 	at := p.heads[h.ID()]
 	if at == nil {
+		p.mu.Unlock()
 		return false
 	}
 	p.charge(at, len(h.Bytes()))
 	at.seen = time.Now()
-	return at.seen.Before(at.due)
+	early, before := at.seen.Before(at.due), at.inSafe
+	p.mu.Unlock() // The safe may be waiting for its disk.
+	return early && 2*p.inSafe(h.LogID()) >= before
 }
 
 // admits reports whether a log may add a head to a custody with that much room. Parked heads leave half

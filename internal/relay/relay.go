@@ -54,7 +54,8 @@ type Relay struct {
 func New(env host.Env) *Relay {
 	p := &public{Ledger: ledger.New(env, ledger.Options{}), directory: env.Directory}
 	p.prover = prover{mirrors: p.Mirrors, logs: map[head.LogID]provenLog{}}
-	r := &Relay{env: env, public: p, lodging: newLodging(p), tickets: newTickets(ticketBytes)}
+	safe := home.NewSafe(env, mix.Probe)
+	r := &Relay{env: env, public: p, safe: safe, lodging: newLodging(p, newParking(safe.BytesOf)), tickets: newTickets(ticketBytes)}
 	r.pollen = pollen.New(env, pollen.Public{Common: p.common, Largest: p.largest, Forked: p.Forked, Proofs: p.prover.ahead})
 	r.mix = mix.New(env, mix.Hooks{
 		Done:      func(h head.Head) bool { return isDone(h, p) },
@@ -64,7 +65,6 @@ func New(env host.Env) *Relay {
 	r.lodging.open(r.custody)
 	r.copies, r.folder = home.NewKeeper(env, nil), fold.New(env, directory.Relay, p.Ledger)
 	r.pledges = pledge.Keep(env)
-	r.safe = home.NewSafe(env, mix.Probe)
 	p.ShowAsMetrics(r.Status)
 	return r
 }
@@ -112,8 +112,10 @@ func (r *Relay) Handler() http.Handler {
 	return mux
 }
 
-// restored also waits for auditors' pledges, and the copies that make up for missing auditors. Hand-ins need not.
-func (r *Relay) restored() bool { return r.Ready() && r.copies.Restored() && r.pledges.Restored() }
+// restored also waits for auditors' pledges and deposits, and the copies that make up for missing auditors. Hand-ins need not.
+func (r *Relay) restored() bool {
+	return r.Ready() && r.copies.Restored() && r.pledges.Restored() && r.safe.Restored()
+}
 
 // Status describes the relay.
 func (r *Relay) Status() api.Status {

@@ -28,6 +28,7 @@ const (
 
 // stayFilled refills the Safe after each start, new directory and death of a neighbour.
 func (s *Safe) stayFilled(ctx context.Context) {
+	s.restore(ctx)
 	var filledUnder *directory.Directory
 	var filledAt time.Time
 	missed := map[string]int{}
@@ -85,13 +86,10 @@ func (s *Safe) refill(ctx context.Context, d *directory.Directory, arcs int) boo
 		own := (self + relays - back) % relays
 		first, last := arcStart(own, relays), lastSpot(own, relays)
 		for arc := arcOf(first, auditors); arc <= arcOf(last, auditors); arc++ {
-			rest := span{From: kv.Uint(max(first, arcStart(arc, auditors)))}
-			if end := min(last, lastSpot(arc, auditors)) + 1; end != 0 {
-				rest.To = kv.Uint(end)
-			}
+			rest := spanOf(max(first, arcStart(arc, auditors)), min(last, lastSpot(arc, auditors)))
 			for rest.From != nil {
 				page, _, ok := askHomes(ctx, s, d, arc, unproven, rest)
-				_, _ = s.take(page.Heads) // One whose key is unlisted comes with a later directory.
+				_, _ = s.take(page.Heads, s.hasRoom) // One whose key is unlisted comes with a later directory.
 				if rest.From, all = page.Next, all && ok; len(page.Next) > 0 && !clock.Sleep(ctx, pagePause) {
 					return false
 				}
@@ -99,6 +97,13 @@ func (s *Safe) refill(ctx context.Context, d *directory.Directory, arcs int) boo
 		}
 	}
 	return all
+}
+
+func spanOf(first, last Spot) span {
+	if last+1 == 0 {
+		return span{From: kv.Uint(first)}
+	}
+	return span{From: kv.Uint(first), To: kv.Uint(last + 1)}
 }
 
 func lastSpot(arc, arcs int) Spot {

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"keelstone.example/treepollen/head"
@@ -26,16 +27,21 @@ const (
 	safeShare = 4
 	// safePause is the time between two reviews of a Safe, and pagePause that between their full pages.
 	safePause, pagePause = 15 * time.Second, time.Second
+	// retryPause is the time between two calls to a neighbour that fail.
+	retryPause = 200 * time.Millisecond
 	// givenBackAtOnce keeps the heads that auditors have lost from crowding out new ones.
 	givenBackAtOnce = 256
 )
 
 // Safe is a relay's store of the heads that auditors have deposited. It drops one only when a home
-// has its proof, and gives it back if the auditors have lost it. The relay's door never reads it.
+// has its proof, and gives it back if the auditors have lost it. The relay's door never reads its heads.
 type Safe struct {
 	env    host.Env
 	submit *hop.Sender
 	probe  Probe
+	shares *peer.Shares
+
+	restored atomic.Bool
 
 	mu    sync.Mutex
 	used  int64
@@ -47,6 +53,7 @@ func safeKey(key feed.Key) []byte { return kv.Key(kv.SpaceSafe, kv.Uint(spotOfKe
 // NewSafe takes deposits.
 func NewSafe(env host.Env, probe Probe) *Safe {
 	s := &Safe{env: env, probe: probe, submit: hop.NewSender(env, hop.Submit), byLog: map[head.LogID]int64{}}
+	s.shares = peer.NewShares(looksPerSecond, looksPerSecond)
 	s.scan(kv.Key(kv.SpaceSafe), func(key feed.Key, raw []byte) bool {
 		s.charge(key, len(raw))
 		return true
@@ -55,8 +62,9 @@ func NewSafe(env host.Env, probe Probe) *Safe {
 		if !isAuditor(env.Directory.Get(), from) {
 			return nil, errors.New("home: only auditors deposit")
 		}
-		return s.take(heads)
+		return s.take(heads, s.hasRoom)
 	})
+	inSafe.Handle(env.Mux, s.serveInSafe)
 	return s
 }
 
@@ -72,9 +80,30 @@ func (s *Safe) charge(key feed.Key, size int) {
 	s.byLog[entry.LogOf(key)] += int64(size)
 }
 
-// take stores the heads that verify, durably, while their log has less than the room that is left.
+// BytesOf is how much of a log the Safe has.
+func (s *Safe) BytesOf(log head.LogID) int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.byLog[log]
+}
+
+// A roomRule says whether a log may add so many bytes. It needs s.mu.
+type roomRule func(log head.LogID, size int64) bool
+
+// hasRoom is for a new deposit: its log must have less than the room that is left.
+func (s *Safe) hasRoom(log head.LogID, size int64) bool {
+	return s.byLog[log]+size <= s.env.Budget()/safeShare-s.used
+}
+
+// hasRoomAgain is for deposits that once had room. They now come in another order, and mixed with new ones.
+func (s *Safe) hasRoomAgain(log head.LogID, size int64) bool {
+	room := s.env.Budget() / safeShare
+	return s.used+size <= room && s.byLog[log]+size <= room*2/3
+}
+
+// take stores the heads that verify and have room, durably.
 // It fails if one does not verify, as when this relay's directory is behind.
-func (s *Safe) take(raws [][]byte) (taken []bool, failure error) {
+func (s *Safe) take(raws [][]byte, fits roomRule) (taken []bool, failure error) {
 	logs, taken := s.env.Directory.Get().Logs(), make([]bool, len(raws))
 	var pacer clock.Pacer
 	for i, raw := range raws {
@@ -84,7 +113,7 @@ func (s *Safe) take(raws [][]byte) (taken []bool, failure error) {
 			failure = err
 			continue
 		}
-		taken[i] = s.put(entry.HeadKey(h), h.Bytes())
+		taken[i] = s.put(entry.HeadKey(h), h.Bytes(), fits)
 	}
 	if len(raws) > 0 {
 		s.env.Store.WriteSync(&kv.Batch{})
@@ -92,11 +121,11 @@ func (s *Safe) take(raws [][]byte) (taken []bool, failure error) {
 	return taken, failure
 }
 
-func (s *Safe) put(key feed.Key, raw []byte) bool {
+func (s *Safe) put(key feed.Key, raw []byte, fits roomRule) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	old, held := s.env.Store.Get(safeKey(key))
-	if !held && s.byLog[entry.LogOf(key)]+int64(len(raw)) > s.env.Budget()/safeShare-s.used {
+	if !held && !fits(entry.LogOf(key), int64(len(raw))) {
 		return false
 	}
 	if !bytes.Equal(old, raw) { // The later copy has a key that is listed now.
