@@ -8,6 +8,6 @@
 
 **Fix.** An epoch counts against its owner only if one of its parcels reached fewer than f+1 custodians. One would not do: a liar could confirm what it never got, and so keep a choked owner's lease.
 
-**Cost.** An epoch that cannot make its copies now waits, for up to 1.5 s, to learn how far its parcels came. Clients' parcels do not. Where all the custodians are slow, the owner still loses its lease.
+**Cost.** An epoch that cannot make its copies now waits, for up to 1.5 s, to learn how far its parcels came. Clients' parcels do not. A relay whose own disk is that slow, or all of whose custodians are, still loses its lease. Hand-ins still got `retry` for 33 s after the disk had recovered.
 
 **Test.** `TestACustodianThatTakesNoParcelEndsNoOtherRelaysLease` (custody).

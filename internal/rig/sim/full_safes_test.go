@@ -25,7 +25,7 @@ func overflowSafes(t *testing.T) (w *world, log *simlog.Log, dark *atomic.Bool, 
 	time.Sleep(10 * time.Second)
 	dark.Store(true)
 	for i := range int64(100) {
-		h := log.Branch.Sign(2_000_001+1000*i, strings.Repeat("x", 20_000))
+		h := log.Sign(2_000_001+1000*i, strings.Repeat("x", 20_000))
 		if w.give(w.relays[0], h) != api.Durable {
 			return w, log, dark, acknowledged
 		}
