@@ -11,7 +11,7 @@ func TestThreeRelaysGetAWarning(t *testing.T) {
 	for relays := 3; relays <= 4; relays++ {
 		for _, line := range []string{"init --dir net%d --relays %[1]d --logs logs.toml", "directory sign --dir net%d"} {
 			_, stderr, err := u.try(fmt.Sprintf(line, relays))
-			if err != nil || strings.Contains(stderr, "a relay and an auditor together can read") != (relays == 3) {
+			if err != nil || strings.Contains(stderr, "each can read") != (relays == 3) {
 				t.Errorf("%s with %d relays: %v, %q", line, relays, err, stderr)
 			}
 		}

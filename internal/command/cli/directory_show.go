@@ -89,10 +89,10 @@ func describeDirectory(d *directory.Directory) string {
 	return fmt.Sprintf("directory %d (logs: %d, relays: %d, auditors: %d)", d.Serial(), len(d.Logs().All()), len(d.Relays()), len(d.Auditors()))
 }
 
-// warnOfFewRelays names what the smallest network gives up.
+// warnOfFewRelays names the one promise that the smallest network cannot keep.
 func warnOfFewRelays(out io.Writer, relays int) {
 	if relays < 4 {
-		fmt.Fprintln(out, "Warning: with three relays, a relay and an auditor together can read the other relays' pending heads, though no client's address.")
+		fmt.Fprintln(out, "Warning: with three relays, each can read the others' pending heads, though no client's address. From four on, none can alone.")
 	}
 }
 
