@@ -1,37 +1,35 @@
 # The journal
 
 One file for each bug, and one for each key decision of the design, with what failed. This page lists the bugs.
-Ids with K were known of the release b7e22d2, and those with N of the redesign and its fixes. Independent tests found the others: of the core (C, D), the clients (L, M) and the operator's tools (P).
-A test's package is in brackets. The tests of open bugs are marked with `internal/machine/knownbug`.
+Ids with K were known of the release b7e22d2, and those with N of the redesign and its fixes. Independent tests found most others: of the core (C, D, E, T, V), the clients (L, M, F, S) and the operator's tools (P, Q).
+Stricter checks found those with R, and following leads those with G, H, U and W. A test's package is in brackets. The tests of open bugs are marked with `internal/machine/knownbug`.
 
 ## Open, wholly or in part
 
 | Id | What happens | State | Test | Journal |
 |---|---|---|---|---|
-| K15 | After its receipt, an unresolved or conflicting head was on no relay | partly fixed: not once its log has filled its room at the relays | `TestAHeldHeadOutlivesAllAuditorsAndTwoRelays`; open: `TestALogThatOverflowsTheSafesShutsOutNoOtherLog` (sim) | [k15](k15-held-heads.md) |
-| K21 | Honest heads were never proven to a client | partly fixed: with over five auditors, a client's own choice of them is not served | `TestAHeadIsProvenWhereCrowdsAreSlow`, `TestFullClientDropsAndRefusesNothing` (client), `TestATicketBringsWhatBecameOfEachHead` (relay), `TestTheWitnessedHeadsOfALogWithoutAURLAreProvenToClients` (sim), `TestPollenServesAClientsOwnChoiceOfAuditors` (pollen), whose case of eight auditors is expected to fail | [k21](k21-never-proven.md) |
-| K25 | One auditor key cosigned two branches, or a smaller tree after a larger | partly fixed: a pledge is forgotten if every copy within reach is lost | `TestNewKeepersDoNotHideAnotherProcessesPledge` (pledge), `TestNoSmallerTreeIsCosignedAfterAnotherProcessHasPledgedALargerOne`; expected to fail: `TestAPledgeBindsThoughItsLastCopyIsOutOfReach` (witness) | [k25](k25-one-key-two-branches.md) |
-| K28 | An honest log was reported as tagging | partly fixed: several stale first polls of a log without signed times | `TestAStaleFirstAnswerDatesNoHead`, `TestReplaysOfFoldedHeadsCountOnce`; expected to fail: `TestACacheThatStaysStaleGetsNoLogReported` (sim) | [k28](k28-honest-log-reported-as-tagging.md) |
+| K21 | Honest heads were never proven to a client | partly fixed: with over five auditors, a client's own choice of them is not served if it is of an earlier release, or its log signs more than once a second | `TestAHeadIsProvenWhereCrowdsAreSlow`, `TestAClientWithItsOwnAuditorsAsksForAllCosignatures` (client), `TestATicketBringsWhatBecameOfEachHead` (relay), `TestPollenServesAClientsOwnChoiceOfAuditors` (pollen), whose check of earlier clients is expected to fail | [k21](k21-never-proven.md) |
+| K25 | One auditor key cosigned two branches, or a smaller tree after a larger | partly fixed: a pledge is forgotten if every copy is lost, or if old backups outnumber it | `TestNewKeepersDoNotHideAnotherProcessesPledge` (pledge), `TestAPledgeBindsThoughItsLastCopyIsOutOfReach`; expected to fail: `TestAPledgeBindsThoughEveryCopyIsLost` (witness) | [k25](k25-one-key-two-branches.md) |
+| K28 | An honest log was reported as tagging | partly fixed: several stale first polls with neither signed times nor HTTP dates | `TestAStaleFirstAnswerDatesNoHead`, `TestReplaysOfFoldedHeadsCountOnce`; expected to fail: `TestACacheThatStaysStaleGetsNoLogReported` (sim) | [k28](k28-honest-log-reported-as-tagging.md) |
 | K30 | A tagging log was not caught | partly fixed: tags that nothing dates | `TestBackdatedTagsStayAtTheirHomesAndAreReportedIfDated`, `TestPollenIsNeverAHeadThatOnlyClientsBrought`; expected to fail in one case: `TestTooManyWitnessCallsGetALogWithoutAURLReported` (sim) | [k30](k30-tags-not-caught.md) |
-| K31 | A restart, a lost disk or a clock step ended a report | partly fixed: a clock that is an hour off; the count of forks after a lost disk was not examined | `TestAReportOfTaggingOutlivesALostDisk`, `TestAWithheldProofIsReportedAlsoAfterRestartsAndUntilItComes` (sim); expected to fail: `TestAReportOfTaggingOutlivesARestartAndAStepOfTheClock` (judge) | [k31](k31-reports-that-end.md) |
-| K38 | Other relays could read pending heads | partly fixed: not with three relays, or for a relay cut off from all others | `TestACustodianThatAloneCannotReachAnOwnerKeepsItsShare`; open: `TestNoneOfThreeRelaysOpensAnothersParcel`, `TestNoOtherRelayReadsTheHeadsOfOneThatIsOnlyCutOff` (custody) | [k38](k38-reading-parcels.md) |
-| K44 | The mix's pool and a relay's disk grew without bound | partly fixed: with under three auditors relays never fold | `TestAFloodOfWitnessCallsNeverReachesARelaysDisk`; open: `TestARelayOfANetworkWithTwoAuditorsFoldsItsHeads` (sim) | [k44](k44-relay-growth.md) |
-| K48 | With too few cores the network falls behind, and forks wait | open | `TestSixtyRelaySet`, `TestSmall` (scenarios) | [k48](k48-overload.md) |
-| K54 | The clock was read once; cgo builds could pass 256 MiB; two editions under one serial split the network | partly fixed: the clock and the two editions are left | `TestAClockThatIsCorrectedAfterTheStartIsFollowed` (clock), `TestWhatAFullStoreTakesFromMallocIsAllowedFor` (kv), `TestTwoEditionsUnderOneSerial` (directory) | [k54](k54-editions-clock-cgo.md) |
-| K55 | The docs of the release contradicted each other in 16 places | open: the pages were rewritten, and not yet checked against that list | none | none |
-| K58 | Nobody independent had checked that the tests are as strict as before | compared; the journal lists what became looser | by reading | [k58](k58-strictness.md) |
-| K61 | The checker excuses some broken promises | open | none | [k61 to k63](k62-seeds.md) |
-| K62 | Seeds that failed were left out, and others cut | partly fixed: the seeds are back; two other easings stand | `TestLiarsBuryNothingInManyPlots` (sim) | [k61 to k63](k62-seeds.md) |
-| K63 | Random faults slow no link and hang no disk | open | none | [k61 to k63](k62-seeds.md) |
+| K31 | A restart, a lost disk or a clock step ended a report | partly fixed: every auditor restarts with a wrong clock | `TestAReportOfTaggingOutlivesALostDisk`, `TestAReportOfTaggingStandsForAnHourWhateverTheClocksSay` (sim); expected to fail: `TestAReportOfTaggingOutlivesARestartAndAStepOfTheClock` (judge) | [k31](k31-reports-that-end.md) |
+| K38 | Other relays could read pending heads | partly fixed: not with three relays, where the fix lost forks and was undone, or for a relay cut off from all others, where no fix can exist | `TestACustodianThatAloneCannotReachAnOwnerKeepsItsShare`; open: `TestNoneOfThreeRelaysOpensAnothersParcel`, `TestNoOtherRelayReadsTheHeadsOfOneThatIsOnlyCutOff` (custody) | [k38](k38-reading-parcels.md) |
+| K48 | With too few cores the network falls behind, and forks wait | open: it loses no acknowledged head, and catches up when the load ends | `TestSixtyRelaySet`, `TestSmall` (scenarios) | [k48](k48-overload.md) |
+| K54 | The clock was read once | partly fixed: a correction is followed only slowly | `TestAClockThatIsCorrectedAfterTheStartIsFollowed`; expected to fail: `TestAClockThatWasAYearBehindAtTheStartIsFollowed` (clock) | [k54](k54-editions-clock-cgo.md) |
+| K54 (editions) | Two editions under one serial split the network | partly fixed: not if the later would remove over two relays or auditors, or change the salt | `TestNodesWithTwoEditionsUnderOneSerialComeTogether` (editions); expected to fail in one case: `TestTwoEditionsUnderOneSerial` (directory) | [k54](k54-editions-clock-cgo.md) |
+| K58 | Nobody independent had checked that the tests are as strict as before | compared, and what was looser without need is restored; the `full-*` scenarios were not run again | `TestUnresolvedHeadsMustReachEveryAuditor`, `TestOnlyTheLossOfAllThreeHomesExcusesAnOldHead` (check) | [k58](k58-strictness.md) |
+| K63 | No scenario slowed a link, hung a disk or folded during faults | partly fixed: `folding-faults` fails and is not in CI, and its rule excuses nearly any honest head that was never shown | `TestTwoCoreSet` (scenarios) | [k61 to k63](k62-seeds.md) |
 | K64 | 49 addresses fill a crowd; a colluding first hop learns a head's relay; a rare head links a client | open: no fix keeps the other promises | `TestOnePartysAddressesMakeNoCrowdAroundAVictim` (mix) | [k64](k64-filled-crowds.md) |
-| K65 | With too few clients, forks miss ten minutes | open: promise 4 requires it; the floor fell from 80 to about 20 hand-ins/s | `TestAHeadGetsOutInTenMinutesHoweverFewClientsCome` (mix) | [k65](k65-too-few-clients.md) |
-| K66 | A malicious relay can acknowledge and drop | open: no fix can exist; it costs one round | `TestLyingRelayCannotTakeTheEvidence`, `TestRoundsRotateAcrossRestarts` (client) | [k66](k66-acknowledge-and-drop.md) |
-| K67, L10 | Evidence stops at 4,096 pieces a log | partly fixed: a stranger can no longer use up the room, but the log can | `TestEveryForkOfAStormHasItsEvidence` (ledger) | [k67](k67-evidence-bound.md) |
-| N3 | A restarted auditor under load takes over a minute to be ready | open | `TestTwoCoreSet`, `TestSixtyRelaySet` (scenarios) | [n3](n3-slow-to-be-ready.md) |
-| M1 | Clients of the last release never get an old head proven by upgraded relays, fill up, and can then miss a fork | open: the changelog says to upgrade all clients first | `TestAnOldHeadIsProvenToAClientThatIgnoresTickets` (relay), expected to fail | [m1](m1-old-clients.md) |
-| D1 | A backup or lost disk just after a witness call freezes the branch of a log without a url | open | `TestABackupFromBeforeTheLastWitnessCallDoesNotFreezeTheBranch` (sim) | [d1](d1-branch-behind-its-pledge.md) |
-| D2 | After a log's key was replaced, an auditor on an empty disk took a fork for its branch | partly fixed: an auditor with no pledge | `TestAnEmptyDiskTakesNoForkForItsBranchAfterALogsKeyIsReplaced` (sim) | [d2](d2-branch-after-a-new-key.md) |
-| D3 | An auditor that joins leaves honest heads of a retired log unresolved | open | `TestAnAuditorThatJoinsHasTheVerdictsOnARetiredLog` (sim) | [d3](d3-joiner-and-a-retired-log.md) |
+| K65 | With too few clients, forks miss ten minutes | open: promise 4 requires it; the floor is about 20 hand-ins/s | `TestAHeadGetsOutInTenMinutesHoweverFewClientsCome` (mix) | [k65](k65-too-few-clients.md) |
+| K66 | A malicious relay can acknowledge and drop | open: it costs one round | `TestLyingRelayCannotTakeTheEvidence`; open: `TestARelayThatAcknowledgesAndDropsCostsNoRound` (client) | [k66](k66-acknowledge-and-drop.md) |
+| K67, L10 | Evidence stops at 4,096 pieces a log | open: no fix can exist, and the design requires a bound; a stranger cannot use up the room | `TestAStormOfForksIsBoundedAndDelaysNoOtherLog` (sim); expected to fail: `TestEveryForkOfAStormHasItsEvidence` (ledger) | [k67](k67-evidence-bound.md) |
+| M1 | Clients of `treepollen/1` never got an old head proven, filled up, and could then miss a fork | partly fixed: not for one whose address changes with each round, or at relays whose ticket memory is always full | `TestAnOldHeadIsProvenToAClientThatIgnoresTickets`; expected to fail: `TestAClientThatIgnoresTicketsAndMovesGetsItsProof` (relay) | [m1](m1-old-clients.md) |
+| F8 | Forked CT heads that Google's library verifies were refused | partly fixed: not those signed with another hash than SHA-256 | `TestBytesAfterACTHeadsSignatureHideNoHead`; expected to fail: `TestACTHeadSignedWithAnotherHashIsTaken` (head) | [f8](f8-ct-signatures.md) |
+| F10 | A wiped auditor listed a fork again, and dated it anew | partly fixed: the date | `TestANewDiskListsNoForkAgain`; expected to fail: `TestEvidenceThatANewDiskMakesAgainKeepsItsDate` (sim) | [f10](f10-forks-listed-again.md) |
+| F13 | Two floods at once, or headers of many tiny fields, took a node past its memory | partly fixed: every flood tried leaves a relay within 220 MiB, but the bounds' very limits still add up to more | `TestFloodsTogetherDoNotFillARelay` (floods), `TestNoHeaderMakesAConnectionLarge` (intake) | [f13](f13-floods-together.md) |
+| S2 | A Rekor log hid a fork behind white space in its checkpoint | partly fixed: not for a tab in the signed text | `TestNothingAroundASignatureHidesAHeldHead`; expected to fail: `TestAHeadWithASignedTabIsTaken` (head); `TestBothClientsFindTheSignatureOfAHeldHead` (clients) | [s2](s2-around-the-signature.md) |
+| S8 | A client of `treepollen/1` with a long list of relays still fills up | open: part of M1 | expected to fail: `TestAClientThatIgnoresTicketsGetsItsProofAtTheNextRelay` (relay) | [s8](s8-old-client-many-relays.md) |
+| R4 | A wiped auditor is slow to get the hashes of folded heads | partly fixed: the copy no longer begins again when refused, but under load it still takes more than 90 s | `TestThousandsOfCrumbsAreRefilledInOneGoAndWithinAMinute` (mirror) | [r4](r4-slow-crumbs.md) |
 
 [K58](k58-strictness.md) also lists the limits that the redesign added to the docs. Each counts as a bug. Those that no row here names have no test yet.
 
@@ -48,12 +46,12 @@ A test's package is in brackets. The tests of open bugs are marked with `interna
 | K7 | Replacing relays as the guide said lost an acknowledged fork | fixed | `TestReplacingRelaysAsSoonAsAllAreReadyLosesNothing` (custody) | [k7](k7-replacing-relays.md) |
 | K8 | A relisted log did not get its evidence and heads back | fixed | `TestAnAuditorThatCaughtUpWhileALogWasUnlistedGetsItsForkAndHeads` (sim) | [k8](k8-relisted-log.md) |
 | K9 | A node that could not take a directory went deaf, in silence | fixed | `TestAnAuditorThatCannotTakeADirectoryStillHearsForksAndSaysSo` (sim) | [k9](k9-deaf-without-directory.md) |
-| K10 | A node whose syncs hang looked healthy, and a relay kept its lease | fixed | `TestAHungSyncEndsTheProcessAndSlowOnesDoNot` (kv) | [k10](k10-hung-disk.md) |
 | K10 | A relay in a crash loop, or otherwise doing no work, kept its lease | fixed | `TestARelayThatLivesButDoesNoWorkLosesItsLease` (custody) | [k10](k10-lease-without-work.md) |
 | K11 | A wiped relay on a slow link said ready, and never got its heads back | fixed | `TestAWipedOwnerOnASlowLinkIsReadyOnlyWithAllItsHeads` (custody) | [k11](k11-slow-link.md) |
 | K12 | Heads of a removed key were passed on, filled the pool and hid a good copy | fixed | `TestAHeadOfARemovedKeyIsNotPassedOnAndHidesNoOtherCopy` (mix), `TestACopyUnderARemovedKeyReplacesNoneUnderAListedKey` (custody) | [k12](k12-removed-key.md) |
 | K13 | A flood left a fork with `retry`, and kept nowhere | fixed | `TestNoFloodKeepsOutAHeadThatConflictsWithTheMirror` (sim) | [k13](k13-full-pool.md) |
 | K14 | A rolling upgrade lost every fork | fixed | `TestANewAuditorAmongReleasedOnesGivesNoAllClear` (e2e) | [k14](k14-rolling-upgrade.md) |
+| K15 | After its receipt, an unresolved or conflicting head was on no relay | fixed | `TestAHeldHeadOutlivesAllAuditorsAndTwoRelays`, `TestALogThatOverflowsTheSafesLosesNoHeadAndShutsOutNoOtherLog` (sim) | [k15](k15-held-heads.md) |
 | K16 | Two groups of auditors witnessed two histories, and no fork was reported | fixed | `TestTwoWitnessedHistoriesAreAForkThoughTheyShareNoSize` (witness) | [k16](k16-two-witnessed-histories.md) |
 | K17 | A witness dropped a fork that it answered with 409 or 422 | fixed | `TestARefusedCallStillShowsItsFork` (witness) | [k17](k17-refused-calls.md) |
 | K18 | Provable forks stayed unresolved, as after a lost tile or a rollback | fixed | `TestALogThatGoesBackOnAnotherBranchIsProvenToHaveForked`, `TestAForkIsProvenThroughAnotherPairWhenTheLinkToTheTipIsRefused`, `TestEveryShapeOfForkIsProvenOnEveryAPI` (sim) | [k18](k18-unresolved-forks.md) |
@@ -77,7 +75,7 @@ A test's package is in brackets. The tests of open bugs are marked with `interna
 | K42 | Floods filled a node's memory, or shut hand-ins out | fixed | `TestFloodsNeitherFillARelayNorKeepClientsOut`, `TestFloodsOfTheLargestEvidenceFillNeitherRole` (floods), `TestFloodsStayWithinTheBoundAndEvictNobodyElse` (daemon) | [k42](k42-floods.md) |
 | K43 | Idle connections used up a node's open files | fixed | `TestIdleConnectionsLeaveANodeItsOpenFiles` (floods), `TestUnfinishedHandshakesAreBoundedAndShutNoPeerOut` (peer) | [k43](k43-open-files.md) |
 | K43 (peer port) | Unfinished handshakes had no bound | fixed | `TestUnfinishedHandshakesAreBoundedAndShutNoPeerOut` (peer) | [k43](k43-peer-handshakes.md) |
-| K44 | Unprovable heads sent to a witness were stored at every relay | fixed | `TestAFloodOfWitnessCallsNeverReachesARelaysDisk` (sim), `TestRefusedHeadsOfALogWithoutAURLStayOffRelays` (witness) | [k44](k44-witness-flood.md) |
+| K44 | The mix's pool and a relay's disk grew without bound | fixed; with under three auditors, the few relays that make up the copies must grow with the logs | `TestAFloodOfWitnessCallsNeverReachesARelaysDisk`, `TestARelayOfANetworkWithTwoAuditorsFoldsItsHeads` (sim) | [k44](k44-relay-growth.md) |
 | K45 | An 8 KB answer made the client take over 700 MiB | fixed | `TestAnAnswerOfTinyValuesTakesLittleMemory` (client), `TestLyingRelayCannotTakeTheEvidenceFromJavaScript` (clients) | [k45](k45-answer-memory.md) |
 | K46 | With hung keepers, witness calls waited 20 s for their 503 | fixed | `TestHungKeepersCostEachCallTwoSeconds` (witness) | [k46](k46-hung-keepers.md) |
 | K47 | Cosigning or pollen stopped in silence | fixed | `TestCosigningResumesWhenALongPollIsCorrected`, `TestTheCosignaturesOfThousandsOfLogsComeInPages` (witness), `TestThePollenOfAnIdleCTLogIsRenewed`, `TestPollenComesBackWhenALogSignsItsStandingTreeWithANewKey` (sim) | [k47](k47-silent-stops.md) |
@@ -87,15 +85,18 @@ A test's package is in brackets. The tests of open bugs are marked with `interna
 | K50 | SIGTERM cut requests off; SIGHUP ended a node | fixed | `TestASlowRequestOutlastsSIGHUPAndSIGTERM` (e2e) | [k50](k50-signals.md) |
 | K51 | `poll_failing` stuck after a url was removed, and failures never slowed the polls | fixed | `TestALogWhoseURLIsRemovedHasNoFailingPoll` (sim), `TestLastingFailuresSlowThePolls` (mirror) | [k51](k51-failing-polls.md) |
 | K52 | `logs import` failed as a whole on one entry | fixed | `TestACTKeyOfAnotherLogIsLeftOutInAnySpelling`, `TestEmptyListsAreLists` (loglist) | [k52](k52-import-fails-whole.md) |
-| K53 | Killed clients left drafts of the state file | fixed | `TestDraftsOfKilledClientsAreRemoved` (client) | [k53-client](k53-client-state-drafts.md) |
-| K53 (operator's tools) | `keygen` refused a folder that lost its key; a relay ignored its alert settings; a keeper change froze `quorum` | fixed | `TestKeygenReplacesOnlyWhatAFolderHasLost` (cli), `TestARelayUsesTheSinksThatAlertTestTries` (daemon), `TestAChangeOfKeeperKeepsOnlyAChosenQuorum` (directory) | [k53](k53-operator-tools.md) |
 | K53 | The witness gave 422 to a stranger's bad size 0 | fixed | `TestABadEmptyTreeOfAStrangerIsNotJudged` (witness) | [k53](k53-witness-status.md) |
+| K53 (operator's tools) | `keygen` refused a folder that lost its key; a relay ignored its alert settings; a keeper change froze `quorum` | fixed | `TestKeygenReplacesOnlyWhatAFolderHasLost` (cli), `TestARelayUsesTheSinksThatAlertTestTries` (daemon), `TestAChangeOfKeeperKeepsOnlyAChosenQuorum` (directory) | [k53](k53-operator-tools.md) |
+| K55 | The docs of the release contradicted each other in 16 places | fixed | by reading | [k55](k55-contradictions.md) |
 | K56 | Uploads held open took a hand-in's room | fixed | `TestUploadsHeldOpenLeaveRoomForAHandIn`, `TestWaitingTicketsAndLongHeadsLeaveRoomForAHandIn` (intake) | [k56](k56-room-for-hand-ins.md) |
 | K57 | A small shortage starved the busiest relay, and failed CI | fixed; a large one is K48 | `TestACrowdedRoadStarvesNoRelay` (mix) | [k57](k57-starved-relay.md) |
 | K59 | No independent check had malicious relays, overload and faults together | fixed: three runs of 20 relays with one liar, load spikes and 170 faults passed, before most of these fixes | the rig | none |
 | K60 | A figure against etcd came from one better run | fixed: [performance](../docs/performance.md) gives all three runs | none | none |
+| K61 | The checker excused some broken promises | fixed; the journal lists the narrow cases that it cannot judge | `TestNoLogsHeadsAreOutsideTheFirstPromise`, `TestNoFaultExcusesTheEndOfAReport`, `TestRecovery` (check) | [k61 to k63](k62-seeds.md) |
+| K62 | Seeds that failed were left out, and two tests eased | fixed | `TestLiarsBuryNothingInManyPlots` (sim), `two-cores/changes-and-tags` | [k61 to k63](k62-seeds.md) |
 | N1, P4, P7 | A look-up denied a head that silent homes or the other side of a partition had | fixed | `TestNoSideOfAPartitionDeniesAHeadOfTheOther` (home) | [n1](n1-denied-across-a-partition.md) |
 | N2, C4, P2 | Replacing auditors, each once the last was ready, lost old heads | fixed | `TestWipingAuditorsInTurnLosesNoOldHeadAndDelaysNoLaterFork` (sim) | [n2](n2-ready-before-copies.md) |
+| N3 | A restarted auditor under load took over a minute to be ready | fixed; each copy still costs 6 µs | `TestARestartCostsNoLookUpForEachCopy`, `TestAKeeperThatTakesItsCopiesSlowlyDelaysNoOther` (home) | [n3](n3-slow-to-be-ready.md) |
 | C1 | One failed link between two auditors stranded the forks of quiet relays | fixed | `TestAFailedLinkBetweenAuditorsStrandsNoQuietRelay` (mix) | [c1](c1-split-count.md) |
 | C2 | One auditor that could not reach a log kept forks unproven, and got the log reported | fixed | `TestAHomeThatCannotReachTheLogHidesNoForkAndGetsNoLogBlamed` (sim) | [c2](c2-blind-home.md) |
 | C3, P3 | `sign` let three auditors go at once, which lost heads | fixed | `TestAStepRemovesAtMostTwoAuditors` (directory) | [c3](c3-removing-auditors.md) |
@@ -103,6 +104,23 @@ A test's package is in brackets. The tests of open bugs are marked with `interna
 | C6 | Replays of one public fork shut every other head out of a relay | fixed | `TestAFloodOfUrgentHeadsKeepsNoCrowdOut` (fair) | [c6](c6-fork-replays.md) |
 | C8 | A kill during a witness call froze the branch of a log without a url | fixed | `TestACrashBeforeThePledgeDoesNotFreezeTheBranch` (witness) | [c8](c8-frozen-branch.md) |
 | C9 | A quiet relay whose two auditors were cut off from the others never released | fixed | `TestARelayWhoseAuditorsAreBothCutOffFromTheOthersTakesAStandIn` (feed) | [c9](c9-auditor-pair.md) |
+| D1 | A backup or lost disk just after a witness call froze the branch of a log without a url | fixed | `TestABackupFromBeforeTheLastWitnessCallDoesNotFreezeTheBranch`, `TestADiskThatIsLostAfterAWitnessCallDoesNotFreezeTheOtherAuditors` (sim) | [d1](d1-branch-behind-its-pledge.md) |
+| D2 | After a log's key was replaced, an auditor on an empty disk took a fork for its branch | fixed | `TestAnEmptyDiskTakesNoForkForItsBranchAfterALogsKeyIsReplaced` (sim) | [d2](d2-branch-after-a-new-key.md) |
+| D3 | An auditor that joined left honest heads of a retired log unresolved | fixed | `TestAnAuditorThatJoinsHasTheVerdictsOnARetiredLog` (sim) | [d3](d3-joiner-and-a-retired-log.md) |
+| E1 | New disks lost the hashes of round sizes, and of a log's last tile | fixed | `TestWipingAuditorsInTurnLosesNoRootAtARoundSizeOrInTheLastTile` (sim) | [e1](e1-round-sizes.md) |
+| E2 | With one or two auditors, `sign` let all three copies of old heads go | fixed | `TestBelowThreeAuditorsAStepRemovesAtMostTwoNodes` (directory) | [e2](e2-removing-both-roles.md) |
+| E4 | An auditor whose own network was down reported an honest log as withholding | fixed | `TestAnAuditorWhoseOwnNetworkIsDownBlamesNoLog` (sim) | [e4](e4-own-outage.md) |
+| T1 | An auditor that was away when a log without a url got its branch took a fork for it | fixed | `TestAnAuditorThatWasAwayTakesNoForkForItsBranch`, `TestAnAuditorThatWasCutOffTakesNoForkForItsBranch` (sim) | [t1](t1-away-while-a-branch-began.md) |
+| T2 | A new auditor that was restarted before its first pledge never cosigned while a keeper was dead | fixed | `TestARunThatPledgedNothingLeavesTheKeyNew`, `TestAWaitForTheLastCopyOfAPledgeShowsAsAProblem` (witness) | [t2](t2-restart-before-the-first-pledge.md) |
+| T3 | An empty disk that was short of keepers took a fork for its branch, against its pledge | fixed | `TestAnEmptyDiskThatIsShortOfKeepersTakesNoForkForItsBranch` (sim) | [t3](t3-empty-disk-short-of-keepers.md) |
+| T4 | One edition that added many relays and replaced the only auditor lost every old head | fixed: `sign` refuses that edition | `TestBelowThreeAuditorsAStepDoesNotBothAddManyRelaysAndRemoveAnAuditor` (directory) | [t4](t4-grow-and-swap.md) |
+| T5 | Heads that a sole auditor recovered from relays got no copies, and new disks in turn lost them | fixed, but not for heads that 83d7ee1 had already recovered | `TestAHeadThatASoleAuditorRecoversFromRelaysOutlivesNewDisksInTurn` (sim) | [t5](t5-recovered-heads-had-no-copies.md) |
+| V1 | Replacing three relays by the guide lost acknowledged forks | fixed, by undoing the trustees | `TestThreeRelaysAreReplacedAsSoonAsTheyAreReadyWithNoAuditorsHelp` (custody) | [v1](v1-trustee-ready.md) |
+| V2 | Trustees kept a wiped owner's fork from its heir | fixed, by undoing the trustees | `TestTheLastCopyAmongThreeRelaysIsOpenedThoughAuditorsReachItsWipedOwner` (custody) | [v2](v2-trustee-wiped-owner.md) |
+| V3 | A relay on a new disk did not get its deposits back | fixed (it needs a neighbour that answers and is upgraded) | `TestFullSafesKeepTheirDepositsThroughNewDisksInTurn`, `TestANewDiskInALargerRingHasItsDepositsWhenItIsReady` (sim) | [v3](v3-safe-refill.md) |
+| V4 | Relays answered `retry` for a log long after its outage | fixed (not at a relay whose safe has little of that log, or mostly conflicting heads) | `TestALogIsOpenedAgainSoonAfterItsHeadsHaveTheirProofs` (sim) | [v4](v4-closed-after-outage.md) |
+| V5 | One slow custodian ended the leases of healthy relays | fixed | `TestACustodianThatTakesNoParcelEndsNoOtherRelaysLease` (custody) | [v5](v5-slow-custodian.md) |
+| V6 | The last of three relays could not open its copies once the auditor was replaced | fixed, by undoing the trustees | `TestThreeRelaysAreReplacedAsSoonAsTheyAreReadyWithNoAuditorsHelp` (custody) | [v6](v6-trustee-replaced.md) |
 | L1 | The JavaScript client took a spelling that relays refuse | fixed | `TestJavaScriptVerifiesAsGoDoes` (clients), `TestVerifyReadsEveryFileThatCarriesEvidence` (cli) | [l1](l1-js-spelling.md) |
 | L2 | A second report with the same first head was dropped | fixed | `TestTwoReportsThatBeginWithOneHeadAreBothKept` (sim) | [l2](l2-evidence-dropped.md) |
 | L3 | Evidence under a former key hid new forks from clients | fixed | `TestTheBriefListHasAForkUnderTheLogsPresentKey` (ledger) | [l3](l3-stale-brief.md) |
@@ -112,12 +130,62 @@ A test's package is in brackets. The tests of open bugs are marked with `interna
 | L7 | An auditor on an empty disk took a known fork of a retired log for its branch | fixed | `TestAnAuditorOnAnEmptyDiskKeepsTheBranchOfARetiredLog` (sim) | [l7](l7-retired-log-branch.md) |
 | L8 | Heads of an unlisted log kept a client's fork from every relay | fixed | `TestHeadsOfAnUnlistedLogDoNotUseUpTheRelaysPatience` (client) | [l8](l8-unlisted-heads.md) |
 | L9 | The JavaScript client did not notice two of its own heads conflicting | fixed | `TestLyingRelayCannotTakeTheEvidenceFromJavaScript` (clients) | [l9](l9-js-own-heads.md) |
-| P1 | After an upgrade with one or two auditors, their lost disks lost what the release had acknowledged | fixed | `TestWhatTheReleaseAcknowledgedOutlivesTheOnlyAuditorsDisk` (e2e) | [p1](p1-upgrade-few-auditors.md) |
-| P8 | With one of four relays dead and one new, auditors were never ready | fixed | `TestHalfOfTheRelaysDisksAreEnoughAndWithFewerTheAuditorNamesTheSilent` (feed) | [p8](p8-never-ready.md) |
-| P9 | The steps for a lost keeper key failed after an earlier hand-over | fixed | `TestReadersFollowHandOversAndDropTheOldKey` (directory) | [p9](p9-lost-keeper-key.md) |
 | M2 | A waiting cron client locked its next run out, so a forked head was not kept | fixed | `TestPollinateKeepsItsHeadWhileAnEarlierRunWaits` (cli), `TestAWaitingRoundAndTheNextRunBothKeepTheirResults` (client) | [m2](m2-long-lock.md) |
 | M3 | The nginx example hid the site's own requests from its log | fixed | `TestTheSitesOwnRequestsAreLogged` (nginx) | [m3](m3-nginx-site-log.md) |
 | M4 | Following a step of the clock raised a false `quiet` alert | fixed, by undoing that part of K54 | `TestAClockThatIsCorrectedAfterTheStartIsFollowed` (clock) | [m4](m4-following-the-clock.md) |
+| F1 | A lying relay froze the JavaScript client | fixed | `TestARunOfSpacesDoesNotFreezeJavaScript` (clients) | [f1](f1-js-client.md) |
+| F2 | Extra JSON members took a forked CT head's place | fixed | `TestNoMemberOfACTHeadTakesTheHeadsPlace` (cli) | [f2](f2-decoys-in-a-ct-head.md) |
+| F3, F4 | The JavaScript client kept a proven head after a change of keys, and accused one after overlapping rounds | fixed | `TestJavaScriptLetsAProvenHeadGoAndAccusesOnlyHeldOnes` (clients) | [f1](f1-js-client.md) |
+| F5 | A state file that was moved during the wait hid a conflict | fixed | `TestARoundWhoseFileIsMovedOrRestoredKeepsItsHeadAndReportsItsFork` (client) | [f5](f5-state-replaced.md) |
+| F6 | Behind the nginx example, four slow readers shut every client out | fixed | `TestSlowReadersKeepNoPlaceAtTheRelay` (nginx) | [f6](f6-nginx-slow-readers.md) |
+| F7 | Held uploads kept a full client's fork from the relay | fixed: its heads are mixed, though it gets 503 while the flood lasts | `TestAHandInThatFindsNoMemoryIsStillMixed` (intake) | [f7](f7-no-memory-no-mix.md) |
+| F9 | `verify --key` failed a true page that had a fork of a log with a space in its origin | fixed | `TestABareKeyPassesOverALogThatItCannotName` (cli) | [f9](f9-verify-and-push.md) |
+| F11 | A relay's padding of the directory filled the JavaScript client's storage | fixed | `TestJavaScriptKeepsNothingUnsignedOfADirectoryOrARekorHead` (clients) | [f11](f11-unsigned-parts.md) |
+| F12 | A relay refused a pushed directory of over 1 MiB | fixed | `TestTheLargestDirectoryReachesItsHandler` (intake) | [f9](f9-verify-and-push.md) |
+| F14 | A Rekor log hid a fork behind another name in its signature line | fixed in our clients and commands; a relay takes only the respelled line | `TestAHeldRekorHeadMayHaveAnyKeyName` (head) | [f11](f11-unsigned-parts.md) |
+| S1 | An ill-typed extra member let a decoy take a CT head's place | fixed | `TestNothingUnsignedKeepsAHeadOfAFileFromBeingRead` (cli) | [s1](s1-unsigned-members.md) |
+| S3 | A junk line under another name hid an ECDSA log's fork | fixed | `TestNothingAroundASignatureHidesAHeldHead` (head) | [s3](s3-junk-line-first.md) |
+| S4 | With a failing storage, the JavaScript client dropped a head if it also needed a directory | fixed | `TestJavaScriptHoldsAHeadThoughItCannotStoreTheDirectory` (clients) | [s4](s4-storage-and-directory.md) |
+| S5 | Released Go clients were no longer told that their own head conflicts | fixed | `TestATicketSaysThatEitherOfTwoRivalsMayBeThePublicOne` (relay) | [s5](s5-held-evidence.md) |
+| S6 | Nodes with no auditor in common never settled two editions under one serial | fixed | `TestRelaysSettleTwoEditionsWithoutAnAuditor` (editions) | [s6](s6-editions-never-meet.md) |
+| S7 | Half of an even list of relays was never asked for all cosignatures | fixed | `TestEachOfTwoRelaysIsAskedForAllCosignatures` (client) | [s7](s7-full-pollen-turns.md) |
+| S9 | A cleared storage hid a `ForkError`; a first `sign` took a source without its hand-over | fixed | `TestLyingRelayCannotTakeTheEvidenceFromJavaScript` (clients), `TestTheFirstSignAfterAHandOverNeedsTheHandOverLine` (cli) | [s9](s9-small-ones.md) |
+| S10 | With the keys of two CT logs, `verify` passed their honest heads as a fork | fixed | `TestTheKeysOfTwoCTLogsProveNoForkBetweenThem` (cli) | [s10](s10-two-ct-keys.md) |
+| P1 | After an upgrade with one or two auditors, their lost disks lost what the release had acknowledged | fixed | `TestWhatTheReleaseAcknowledgedOutlivesTheOnlyAuditorsDisk` (e2e) | [p1](p1-upgrade-few-auditors.md) |
+| P8 | With one of four relays dead and one new, auditors were never ready | fixed | `TestHalfOfTheRelaysDisksAreEnoughAndWithFewerTheAuditorNamesTheSilent` (feed) | [p8](p8-never-ready.md) |
+| P9 | The steps for a lost keeper key failed after an earlier hand-over | fixed | `TestReadersFollowHandOversAndDropTheOldKey` (directory) | [p9](p9-lost-keeper-key.md) |
+| Q1, E3 | A node whose standard error was not read hung, and looked healthy | fixed | `TestANodeWorksAndStopsThoughNobodyReadsItsLog` (daemon), `TestANodeOutlivesTheReaderOfItsLog` (treepollen) | [q1](q1-blocked-log.md) |
+| Q2 | An auditor that joined took a client's fork for its branch | fixed | `TestAJoinerTakesNoForkForItsBranchBeforeAnOlderAuditorHasAnswered` (sim) | [q2](q2-joiner-takes-a-fork.md) |
+| Q3 | With one auditor, new disks in turn lost folded heads | fixed | `TestWithOneAuditorNewDisksInTurnLoseNoHeadPastTheWindow` (sim) | [q3](q3-one-auditor-folds.md) |
+| Q4 | Removing a relay raised false alerts, which silenced true ones | fixed | `TestARelayCallsMendingAProblemOnlyIfItLasts` (sim), `TestOneProblemSilencesNoOther` (alert) | [q4](q4-false-problem.md) |
+| Q5 | A new keeper's first `sign` skipped the check on removals | fixed after a hand-over; after a lost key there is nothing to check against | `TestANewKeepersFirstEditionIsCheckedLikeAnyOther` (nodedir) | [q5](q5-first-edition-unchecked.md) |
+| Q6 | An edition that replaced all auditors stayed at one relay | fixed | `TestAnEditionThatReplacesTheOnlyAuditorReachesEveryRelay` (sim) | [q6](q6-edition-stuck.md) |
+| Q7 | Auditors of a busy network raised `quiet` | fixed | `TestAuditorsAreQuietOnlyWithoutCrowds` (sim) | [q7](q7-false-quiet.md) |
+| Q8 | With under three auditors, new disks in turn lost settled heads | fixed, but for heads that an earlier release had already folded | `TestWithOneAuditorNewDisksInTurnLoseNoSettledHead` (sim) | [q8](q8-settled-heads.md) |
+| Q9, E5 | With under three auditors, a relay that took over the copies said ready without them | fixed | `TestARelayThatBecomesASpareIsRestoredOnlyWithItsCopies` (home) | [q9](q9-new-spares.md) |
+| Q10 | New disks in turn erased an auditor's pledge | fixed | `TestAPledgeOutlivesNewDisksInTurn` (witness) | [q10](q10-disks-in-turn-erase-a-pledge.md) |
+| Q11, E6 | After going below three auditors, one lost disk lost the forks of folded heads | fixed: `sign` refuses that edition | `TestAStepDoesNotGoBelowThreeAuditors` (directory) | [q11](q11-down-to-one-auditor.md) |
+| Q12 | After the window was raised, backups never got the hashes of folded heads | fixed | `TestAnAuditorIsReadyOnlyWithTheHashesOfHeadsThatWereFoldedWithoutIt` (sim) | [q12](q12-longer-window.md) |
+| R1 | A log that stalled pressed the brake, and so placed its tags | fixed | `TestALogThatBeginsToStallDoesNotPressTheBrake` (mix) | [r1](r1-stall-presses-the-brake.md) |
+| R2 | A fork beyond a frozen view was held, but never proven | fixed | `TestLiarsBuryNothingInManyPlots`, seed 154 (sim) | [r2](r2-fork-beyond-a-frozen-view.md) |
+| R3 | A head was conflicting, but no evidence named it | fixed | `TestLiarsBuryNothingInManyPlots`, seed 125 (sim) | [r3](r3-conflicting-without-evidence.md) |
+| G1 | A ticket gave the honest head of a forked log without a url the same verdict as the forked one | fixed: both are `conflicting` with the reason `unresolved` | `TestATicketSaysThatEitherOfTwoRivalsMayBeThePublicOne` (relay) | [g1](g1-honest-head-called-conflicting.md) |
+| G2 | In the JavaScript client, a storage error hid a `ForkError` | fixed | `TestLyingRelayCannotTakeTheEvidenceFromJavaScript` (clients) | [g2](g2-js-storage-hides-fork.md) |
+| G3 | `up` killed nodes that were still finishing requests | fixed | `TestUpLetsItsNodesFinishTheirRequests` (treepollen) | [g3 to g6](g3-operator-leads.md) |
+| G4 | A store of a later format was written to before it was refused | fixed | `TestAnotherFormatIsRefusedAndLeftAlone` (kv) | [g3 to g6](g3-operator-leads.md) |
+| G5 | Killed nodes and keepers left drafts of the directory | fixed | `TestDraftsOfAKilledNodeOrKeeperAreRemoved` (daemon) | [g3 to g6](g3-operator-leads.md) |
+| G6 | A directory with a field of a later release was refused by a node that went on saying ready | fixed | `TestASignedDirectoryMayHaveFieldsOfALaterRelease` (directory), `TestANodeThatCannotReadTheKeepersNewEditionSaysSo` (sim) | [g3 to g6](g3-operator-leads.md) |
+| H1 | An auditor on an empty disk said ready though its heads' homes were silent | fixed | `TestAnEmptyDiskWaitsForItsHomesUntilTheyLeaveTheDirectory` (home), `TestThreeNewNeighboursAreReadyOnlyWithTheirCopiesOrNameTheCause` (sim) | [h1](h1-ready-without-homes.md) |
+| H2 | Auditors that were all restored from backups said "no forks" | fixed | `TestAuditorsThatAreAllRestoredFromBackupsGiveNoAllClear` (sim) | [h2](h2-all-from-backups.md) |
+| H3 | A home that ran, but was away for a window, lacked the hashes of folded heads | fixed | `TestAHomeThatRanButWasAwayForAWindowGetsTheHashesOfFoldedHeads` (sim) | [h3](h3-away-for-a-window.md) |
+| H4 | A relay's feed lacked the heads of a fork | fixed | `TestEveryFeedListsBothHeadsOfAFork` (sim) | [h4](h4-feed-without-forks.md) |
+| H5 | A settled head that stayed unresolved left the relays after the window | fixed | `TestASettledHeadThatStaysUnresolvedStaysOnThreeRelays` (sim) | [h5](h5-settled-and-unresolved.md) |
+| H6 | Heads of one size that came at once hid an earlier rival | fixed | `TestManyTwinsThatComeAtOnceHideNoEarlierRival` (judge) | [h6](h6-rival-behind-twins.md) |
+| U1 | The deposits of a dead but listed relay were not copied again | fixed | `TestTheDepositsOfADeadRelayAreCopiedAgain` (sim) | [u1](u1-dead-safe.md) |
+| U2 | A replayed receipt freed a head that reached no auditor | fixed (a replay within 30 s still passes, and so do those of an 83d7ee1 auditor) | `TestAReplayedReceiptEndsNoOffer`, `TestAnAuditorsWrongClockHoldsUpNoLongLine` (mix) | [u2](u2-replayed-receipt.md) |
+| U3 | A relay that could answer but not send kept its heads from its heirs | fixed (on a link just fast enough for its epochs, a long backlog still drains slowly) | `TestARelayThatAnswersButCannotSendLosesItsLease` (custody), `TestASlowUplinkKeepsNoForkFromTheAuditors` (sim) | [u3](u3-slow-uplink.md) |
+| U4 | Padding saved the sender of a misnamed entry from its ban | fixed, as far as a node can tell | `TestPaddingMakesNoMisnamedEntryInnocent` (entry) | [u4](u4-padded-forgery.md) |
+| W1 | A restored auditor followed another past its own pledge, onto a fork | fixed | `TestARestoredAuditorFollowsNoOtherPastItsPledgeOntoAFork` (sim) | [w1](w1-past-the-pledge.md) |
 | first-seen | A wiped auditor dated a fork before it had come | fixed | `TestFirstSeenOutlivesALostDisk` (sim) | [first-seen](first-seen-too-early.md) |
 | rivals-twice | Two rivals of one size were sometimes listed as two forks | fixed | `TestRivalsOfOneSizeAreOnePieceInEitherOrder` (ledger) | [rivals-twice](rivals-twice.md) |
 | unlucky-walks | A test of the way up failed by chance | fixed | `TestUpstreamLeadsToAnAuditorDespiteALiar` (feed) | [unlucky-walks](unlucky-walks.md) |
