@@ -1,6 +1,6 @@
 # S1: an ill-typed extra member let a decoy take a CT head's place
 
-**Found by** an independent test of this round's fixes to the clients.
+**Found by** an independent test of the fixes to the clients.
 
 **How it showed.** A forked `get-sth` answer also had `"log_id": 5` and the public checkpoint in a string. `pollinate` said "proven, let go" of the decoy, and exited with 0.
 

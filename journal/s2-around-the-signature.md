@@ -1,6 +1,6 @@
 # S2: a Rekor log hid a fork behind white space in its checkpoint
 
-**Found by** an independent test of this round's fixes to the clients.
+**Found by** an independent test of the fixes to the clients.
 
 **How it showed.** Rekor's library takes a tab or a second space in a signature line. Both clients refused the head, and in JSON beside another checkpoint the commands passed over it in silence.
 

@@ -1,6 +1,6 @@
 # S3: a junk line under another name hid an ECDSA log's fork
 
-**Found by** an independent test of this round's fixes to the clients.
+**Found by** an independent test of the fixes to the clients.
 
 **How it showed.** A forked checkpoint had a junk line with the key's ID before the true line, and another after it. `pollinate` said "does not verify", where the last release exposed the fork.
 

@@ -1,6 +1,6 @@
 # S4: with a failing storage, the JavaScript client dropped a head if it also needed a directory
 
-**Found by** an independent test of this round's fixes to the clients.
+**Found by** an independent test of the fixes to the clients.
 
 **How it showed.** On a first visit with a full or unreadable storage, `add` threw and held nothing. With a full one, a new edition never came into use, so a head under a new key was refused.
 

@@ -1,6 +1,6 @@
 # S5: released Go clients were no longer told that their own head conflicts
 
-**Found by** an independent test of this round's fixes to the clients.
+**Found by** an independent test of the fixes to the clients.
 
 **How it showed.** Of two unresolved rivals, the last release's `pollinate` held the forked one. With upgraded nodes it exited with 0 and then 4, and never 3.
 

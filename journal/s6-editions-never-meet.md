@@ -1,6 +1,6 @@
 # S6: nodes with no auditor in common never settled two editions under one serial
 
-**Found by** an independent test of this round's fixes to the clients.
+**Found by** an independent test of the fixes to the clients.
 
 **How it showed.** The later edition replaced the only auditor. Most relays stayed on the earlier, and acknowledged a fork that no auditor got. A relay that only the earlier edition had removed stayed out.
 

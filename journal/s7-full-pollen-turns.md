@@ -1,6 +1,6 @@
 # S7: half of an even list of relays was never asked for all cosignatures
 
-**Found by** an independent test of this round's fixes to the clients.
+**Found by** an independent test of the fixes to the clients.
 
 **How it showed.** A client with its own auditors and two relays, of which one ignored `cosigners=all`, kept its head unproven for good.
 

@@ -1,6 +1,6 @@
 # S8: a client of `treepollen/1` with a long list of relays still fills up
 
-**Found by** an independent test of this round's fixes to the clients.
+**Found by** an independent test of the fixes to the clients.
 
 **How it showed.** With twelve relays and 25 old heads a round, that client held 256 heads in round 11. `Add` then refused a forked head.
 

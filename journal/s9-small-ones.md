@@ -1,6 +1,6 @@
 # S9: a cleared storage hid a `ForkError`; a first `sign` took a source without its hand-over
 
-**Found by** an independent test of this round's fixes to the clients.
+**Found by** an independent test of the fixes to the clients.
 
 **How it showed.** If the storage was cleared during a round, the JavaScript client verified evidence against its head and threw nothing. A new keeper could sign an edition that no node could read.
 
