@@ -18,7 +18,7 @@ Stricter checks found those with R, and following leads those with G, H, U and W
 | K54 | The clock was read once | partly fixed: a correction is followed only slowly | `TestAClockThatIsCorrectedAfterTheStartIsFollowed`; expected to fail: `TestAClockThatWasAYearBehindAtTheStartIsFollowed` (clock) | [k54](k54-editions-clock-cgo.md) |
 | K54 (editions) | Two editions under one serial split the network | partly fixed: not if the later would remove over two relays or auditors, or change the salt | `TestNodesWithTwoEditionsUnderOneSerialComeTogether` (editions); expected to fail in one case: `TestTwoEditionsUnderOneSerial` (directory) | [k54](k54-editions-clock-cgo.md) |
 | K58 | Nobody independent had checked that the tests are as strict as before | compared, and what was looser without need is restored; the `full-*` scenarios were not run again | `TestUnresolvedHeadsMustReachEveryAuditor`, `TestOnlyTheLossOfAllThreeHomesExcusesAnOldHead` (check) | [k58](k58-strictness.md) |
-| K63 | No scenario slowed a link, hung a disk or folded during faults | partly fixed: `folding-faults` fails and is not in CI, and its rule excuses nearly any honest head that was never shown | `TestTwoCoreSet` (scenarios) | [k61 to k63](k62-seeds.md) |
+| K63 | No scenario slowed a link, hung a disk or folded during faults | partly fixed: `folding-faults` fails on R4, and its rule excuses nearly any honest head that was never shown | `TestTwoCoreSet`, `TestFoldingUnderFaults` (scenarios) | [k61 to k63](k62-seeds.md) |
 | K64 | 49 addresses fill a crowd; a colluding first hop learns a head's relay; a rare head links a client | open: no fix keeps the other promises | `TestOnePartysAddressesMakeNoCrowdAroundAVictim` (mix) | [k64](k64-filled-crowds.md) |
 | K65 | With too few clients, forks miss ten minutes | open: promise 4 requires it; the floor is about 20 hand-ins/s | `TestAHeadGetsOutInTenMinutesHoweverFewClientsCome` (mix) | [k65](k65-too-few-clients.md) |
 | K66 | A malicious relay can acknowledge and drop | open: it costs one round | `TestLyingRelayCannotTakeTheEvidence`; open: `TestARelayThatAcknowledgesAndDropsCostsNoRound` (client) | [k66](k66-acknowledge-and-drop.md) |
@@ -29,7 +29,8 @@ Stricter checks found those with R, and following leads those with G, H, U and W
 | F13 | Two floods at once, or headers of many tiny fields, took a node past its memory | partly fixed: every flood tried leaves a relay within 220 MiB, but the bounds' very limits still add up to more | `TestFloodsTogetherDoNotFillARelay` (floods), `TestNoHeaderMakesAConnectionLarge` (intake) | [f13](f13-floods-together.md) |
 | S2 | A Rekor log hid a fork behind white space in its checkpoint | partly fixed: not for a tab in the signed text | `TestNothingAroundASignatureHidesAHeldHead`; expected to fail: `TestAHeadWithASignedTabIsTaken` (head); `TestBothClientsFindTheSignatureOfAHeldHead` (clients) | [s2](s2-around-the-signature.md) |
 | S8 | A client of `treepollen/1` with a long list of relays still fills up | open: part of M1 | expected to fail: `TestAClientThatIgnoresTicketsGetsItsProofAtTheNextRelay` (relay) | [s8](s8-old-client-many-relays.md) |
-| R4 | A wiped auditor is slow to get the hashes of folded heads | partly fixed: the copy no longer begins again when refused, but under load it still takes more than 90 s | `TestThousandsOfCrumbsAreRefilledInOneGoAndWithinAMinute` (mirror) | [r4](r4-slow-crumbs.md) |
+| R4 | A wiped auditor is slow to get the hashes of folded heads | partly fixed: with a short window and steady load it was still unready after eight minutes | `TestThousandsOfCrumbsAreRefilledInOneGoAndWithinAMinute` (mirror); expected to fail: `TestFoldingUnderFaults` (scenarios) | [r4](r4-slow-crumbs.md) |
+| U2 | A replayed receipt freed a head that reached no auditor | partly fixed: a replay within 30 s still passes, and so do those of an 83d7ee1 auditor | `TestAReplayedReceiptEndsNoOffer`, `TestAnAuditorsWrongClockHoldsUpNoLongLine`; expected to fail: `TestAReceiptThatIsReplayedSoonEndsNoOffer` (mix) | [u2](u2-replayed-receipt.md) |
 
 [K58](k58-strictness.md) also lists the limits that the redesign added to the docs. Each counts as a bug. Those that no row here names have no test yet.
 
@@ -182,7 +183,6 @@ Stricter checks found those with R, and following leads those with G, H, U and W
 | H5 | A settled head that stayed unresolved left the relays after the window | fixed | `TestASettledHeadThatStaysUnresolvedStaysOnThreeRelays` (sim) | [h5](h5-settled-and-unresolved.md) |
 | H6 | Heads of one size that came at once hid an earlier rival | fixed | `TestManyTwinsThatComeAtOnceHideNoEarlierRival` (judge) | [h6](h6-rival-behind-twins.md) |
 | U1 | The deposits of a dead but listed relay were not copied again | fixed | `TestTheDepositsOfADeadRelayAreCopiedAgain` (sim) | [u1](u1-dead-safe.md) |
-| U2 | A replayed receipt freed a head that reached no auditor | fixed (a replay within 30 s still passes, and so do those of an 83d7ee1 auditor) | `TestAReplayedReceiptEndsNoOffer`, `TestAnAuditorsWrongClockHoldsUpNoLongLine` (mix) | [u2](u2-replayed-receipt.md) |
 | U3 | A relay that could answer but not send kept its heads from its heirs | fixed (on a link just fast enough for its epochs, a long backlog still drains slowly) | `TestARelayThatAnswersButCannotSendLosesItsLease` (custody), `TestASlowUplinkKeepsNoForkFromTheAuditors` (sim) | [u3](u3-slow-uplink.md) |
 | U4 | Padding saved the sender of a misnamed entry from its ban | fixed, as far as a node can tell | `TestPaddingMakesNoMisnamedEntryInnocent` (entry) | [u4](u4-padded-forgery.md) |
 | W1 | A restored auditor followed another past its own pledge, onto a fork | fixed | `TestARestoredAuditorFollowsNoOtherPastItsPledgeOntoAFork` (sim) | [w1](w1-past-the-pledge.md) |
@@ -190,14 +190,15 @@ Stricter checks found those with R, and following leads those with G, H, U and W
 | rivals-twice | Two rivals of one size were sometimes listed as two forks | fixed | `TestRivalsOfOneSizeAreOnePieceInEitherOrder` (ledger) | [rivals-twice](rivals-twice.md) |
 | unlucky-walks | A test of the way up failed by chance | fixed | `TestUpstreamLeadsToAnAuditorDespiteALiar` (feed) | [unlucky-walks](unlucky-walks.md) |
 
-## The scripts of the known bugs, before these fixes
+## The scripts of the known bugs
 
-Each script that shows a known bug was run once on the redesign (731bd34), with its trigger and as a control. An `OK` counts only if the script still reached its trigger, which the bug's own file judges.
+On 0b1790f, 61 of the 62 scripts that show a known bug were run with their full waits; `operator/alert_after_new_key`, which takes an hour, was not. Those that depend on a race were run five times.
+Some had to be adapted to the design, such as `relay/heir-loss`, which now asks `/v1/heads`. `clients/never-proven-hour` ran with a shortened hour.
 
 | Result | Scripts |
 |---|---|
-| showed the bug | `auditor/adopt-fork`, `auditor/keepers`, `auditor/two-branches`, `auditor/two-processes`, `auditor/witness-tags`, `clients/answer-memory`, `clients/bad-file`, `clients/chdir`, `clients/ct-idle-pollen`, `clients/ct-neighbours`, `clients/full-disk`, `clients/judge-output`, `clients/never-proven`, `clients/never-proven-hour`, `clients/no-state`, `clients/once-refused`, `clients/own-auditors`, `clients/slow-log`, `clients/state-damage`, `clients/verify-fields`, `operator/alert_after_new_key`, `operator/cert_after_chown`, `operator/keeper_serial_restarts`, `operator/relisted_log`, `operator/restored_auditor_loses_heads`, `operator/sigterm_cuts_request`, `operator/slow_poll_sticks`, `record/hashes-lost`, `relay/heir-loss`, `relay/removed-key-shadow` |
-| could not run | `operator/deaf_on_failed_save`, `operator/hung_disk_looks_healthy`, `relay/stale-crowd` |
-| `OK` | `auditor/adopt`, `auditor/adopt-folded`, `auditor/outage`, `auditor/refold`, `auditor/relist`, `auditor/retired`, `auditor/rolling`, `auditor/split`, `auditor/stale`, `clients/never-proven-new-relays`, `operator/damaged_store_hides_heads`, `operator/departed_publisher`, `operator/keeper_key_rolling`, `operator/one_lease_is_too_short`, `operator/url_removed_report_sticks`, `record/folded-replay`, `record/heir-ration`, `record/never-proven`, `record/outage-over`, `record/relisted-log`, `record/removed-relay`, `record/rolling-wipe`, `record/sole-auditor`, `record/witness-branch`, `relay/descriptors`, `relay/heir-ration`, `relay/left-publisher`, `relay/removed-key`, `relay/removed-key-pool`, `relay/slow-link`, `relay/stalled-disk` |
+| showed the bug | `auditor/witness-tags` (K30) |
+| could not run | `auditor/two-processes`, whose second process was not ready in time on a busy machine; it had passed on d261a83 |
+| `OK` | the other 59 |
 
-All controls printed `OK`, but for `clients/no-state`, which showed its bug, and `relay/stale-crowd`, which could not run.
+On the redesign before its fixes (731bd34), 30 showed their bug and three could not run. For the rest, each bug's file says whether its script still reached the trigger.

@@ -20,4 +20,4 @@ After a clock step, an auditor's receipts count for nothing until one head has h
 
 In two paired runs of `two-cores/three-relays`, which steps clocks, on an overloaded machine, clients let go 36% and 37% of their heads within 20 s, against 52% and 44% before this and the other fixes of custody. The last head was out as soon.
 
-**Tests.** `TestAReplayedReceiptEndsNoOffer` and `TestAnAuditorsWrongClockHoldsUpNoLongLine` (mix); `TestWrongClocksCostOneHeadAFewRoads` and `TestReplaysAmongLostRoadsNeverPass` (receipt).
+**Tests.** `TestAReplayedReceiptEndsNoOffer` and `TestAnAuditorsWrongClockHoldsUpNoLongLine` (mix); `TestWrongClocksCostOneHeadAFewRoads` and `TestReplaysAmongLostRoadsNeverPass` (receipt). `TestAReceiptThatIsReplayedSoonEndsNoOffer` (mix) shows what is left.
