@@ -198,7 +198,7 @@ Some had to be adapted to the design, such as `relay/heir-loss`, which now asks 
 | Result | Scripts |
 |---|---|
 | showed the bug | `auditor/witness-tags` (K30) |
-| could not run | `auditor/two-processes`, whose second process was not ready in time on a busy machine; it had passed on d261a83 |
+| could not run | `auditor/two-processes`, whose second process was not ready in time on a busy machine; it was `OK` on d261a83 and d0d0917 |
 | `OK` | the other 59 |
 
 On the redesign before its fixes (731bd34), 30 showed their bug and three could not run. For the rest, each bug's file says whether its script still reached the trigger.

@@ -14,4 +14,4 @@ The time grows with the old tiles. An auditor of the last release gives them at 
 
 **Cost.** An auditor may take up to 8 MiB/s from each other one while it restores.
 
-**Test.** `TestThousandsOfCrumbsAreRefilledInOneGoAndWithinAMinute` (mirror). `TestFoldingUnderFaults` (scenarios) runs the scenario unchanged, and is excused only if that auditor's readiness is its one failure.
+**Test.** `TestThousandsOfCrumbsAreRefilledInOneGoAndWithinAMinute` (mirror). `TestFoldingUnderFaults` (scenarios) runs the scenario unchanged, and is excused only if its one failure is the readiness of that auditor, or of the one that gets an old disk. In three runs on quiet cores, neither was ready after over two minutes.

@@ -14,7 +14,8 @@ import (
 
 func TestFoldingUnderFaults(t *testing.T) {
 	requireLong(t)
-	const name, wiped = "two-cores/folding-faults", "auditor-1"
+	const name = "two-cores/folding-faults"
+	wiped := []string{"auditor-1", "auditor-3"} // on an empty disk, and on one from before the window
 	besideOthers(t, name)
 	out := recordDir(t)
 	err := rig(t, name, out).Run()
@@ -29,15 +30,19 @@ func TestFoldingUnderFaults(t *testing.T) {
 	knownbug.Allow(t, "R4", onlyUnready(r, wiped))
 }
 
-// onlyUnready describes a run whose one failure is that a node was not ready in time. It is nil for any other run.
-func onlyUnready(r *report.Report, node string) (symptom error) {
+// onlyUnready describes a run whose one failure is that some of nodes were not ready in time. It is nil for any other run.
+func onlyUnready(r *report.Report, nodes []string) (symptom error) {
+	ofAnother := func(example string) bool {
+		node, _, _ := strings.Cut(example, " ")
+		return !slices.Contains(nodes, node)
+	}
 	if len(r.Missed) > 0 || r.HandIns.Acknowledged == 0 {
 		return nil
 	}
 	for _, v := range slices.Concat(r.Check.Promises[:], r.Check.Rules) {
 		switch {
 		case v.State != check.Violated && v.State != check.Undecided:
-		case v.Name == check.RecoveryRule && v.Violations == 1 && strings.HasPrefix(v.Examples[0], node+" "):
+		case v.Name == check.RecoveryRule && v.Violations == len(v.Examples) && !slices.ContainsFunc(v.Examples, ofAnother):
 			symptom = errors.New(v.Examples[0])
 		default:
 			return nil
