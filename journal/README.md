@@ -23,6 +23,8 @@ Stricter checks found those with R, and following leads those with G, H, U and W
 | K65 | With too few clients, forks miss ten minutes | open: promise 4 requires it; the floor is about 20 hand-ins/s | `TestAHeadGetsOutInTenMinutesHoweverFewClientsCome` (mix) | [k65](k65-too-few-clients.md) |
 | K66 | A malicious relay can acknowledge and drop | open: it costs one round | `TestLyingRelayCannotTakeTheEvidence`; open: `TestARelayThatAcknowledgesAndDropsCostsNoRound` (client) | [k66](k66-acknowledge-and-drop.md) |
 | K67, L10 | Evidence stops at 4,096 pieces a log | open: no fix can exist, and the design requires a bound; a stranger cannot use up the room | `TestAStormOfForksIsBoundedAndDelaysNoOtherLog` (sim); expected to fail: `TestEveryForkOfAStormHasItsEvidence` (ledger) | [k67](k67-evidence-bound.md) |
+| V3 | A relay on a new disk did not get its deposits back | partly fixed: it needs a neighbour that answers and is upgraded | `TestFullSafesKeepTheirDepositsThroughNewDisksInTurn`, `TestANewDiskInALargerRingHasItsDepositsWhenItIsReady`; expected to fail: `TestANewDiskAmongSilentNeighboursIsNotReadyWithoutItsDeposits` (sim) | [v3](v3-safe-refill.md) |
+| V4 | Relays answered `retry` for a log long after its outage | partly fixed: not at a relay whose safe has little of that log, or mostly conflicting heads | `TestALogIsOpenedAgainSoonAfterItsHeadsHaveTheirProofs`; expected to fail: `TestALogWithConflictingHeadsInTheSafesIsOpenedAgainSoon` (sim) | [v4](v4-closed-after-outage.md) |
 | M1 | Clients of `treepollen/1` never got an old head proven, filled up, and could then miss a fork | partly fixed: not for one whose address changes with each round, or at relays whose ticket memory is always full | `TestAnOldHeadIsProvenToAClientThatIgnoresTickets`; expected to fail: `TestAClientThatIgnoresTicketsAndMovesGetsItsProof` (relay) | [m1](m1-old-clients.md) |
 | F8 | Forked CT heads that Google's library verifies were refused | partly fixed: not those signed with another hash than SHA-256 | `TestBytesAfterACTHeadsSignatureHideNoHead`; expected to fail: `TestACTHeadSignedWithAnotherHashIsTaken` (head) | [f8](f8-ct-signatures.md) |
 | F10 | A wiped auditor listed a fork again, and dated it anew | partly fixed: the date | `TestANewDiskListsNoForkAgain`; expected to fail: `TestEvidenceThatANewDiskMakesAgainKeepsItsDate` (sim) | [f10](f10-forks-listed-again.md) |
@@ -118,8 +120,6 @@ Stricter checks found those with R, and following leads those with G, H, U and W
 | T5 | Heads that a sole auditor recovered from relays got no copies, and new disks in turn lost them | fixed, but not for heads that 83d7ee1 had already recovered | `TestAHeadThatASoleAuditorRecoversFromRelaysOutlivesNewDisksInTurn` (sim) | [t5](t5-recovered-heads-had-no-copies.md) |
 | V1 | Replacing three relays by the guide lost acknowledged forks | fixed, by undoing the trustees | `TestThreeRelaysAreReplacedAsSoonAsTheyAreReadyWithNoAuditorsHelp` (custody) | [v1](v1-trustee-ready.md) |
 | V2 | Trustees kept a wiped owner's fork from its heir | fixed, by undoing the trustees | `TestTheLastCopyAmongThreeRelaysIsOpenedThoughAuditorsReachItsWipedOwner` (custody) | [v2](v2-trustee-wiped-owner.md) |
-| V3 | A relay on a new disk did not get its deposits back | fixed (it needs a neighbour that answers and is upgraded) | `TestFullSafesKeepTheirDepositsThroughNewDisksInTurn`, `TestANewDiskInALargerRingHasItsDepositsWhenItIsReady` (sim) | [v3](v3-safe-refill.md) |
-| V4 | Relays answered `retry` for a log long after its outage | fixed (not at a relay whose safe has little of that log, or mostly conflicting heads) | `TestALogIsOpenedAgainSoonAfterItsHeadsHaveTheirProofs` (sim) | [v4](v4-closed-after-outage.md) |
 | V5 | One slow custodian ended the leases of healthy relays | fixed | `TestACustodianThatTakesNoParcelEndsNoOtherRelaysLease` (custody) | [v5](v5-slow-custodian.md) |
 | V6 | The last of three relays could not open its copies once the auditor was replaced | fixed, by undoing the trustees | `TestThreeRelaysAreReplacedAsSoonAsTheyAreReadyWithNoAuditorsHelp` (custody) | [v6](v6-trustee-replaced.md) |
 | L1 | The JavaScript client took a spelling that relays refuse | fixed | `TestJavaScriptVerifiesAsGoDoes` (clients), `TestVerifyReadsEveryFileThatCarriesEvidence` (cli) | [l1](l1-js-spelling.md) |

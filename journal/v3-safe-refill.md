@@ -16,3 +16,4 @@ Those heads may take two thirds of the safe for one log, where a new deposit has
 **Cost.** One peer method. Each start reads the neighbours' deposits, at up to 2,048 a second from each; unmeasured. A neighbour that is passed by delays `/readyz` by 3 s. Hand-ins do not wait.
 
 **Tests.** `TestFullSafesKeepTheirDepositsThroughNewDisksInTurn` and `TestANewDiskInALargerRingHasItsDepositsWhenItIsReady` (sim).
+`TestANewDiskAmongSilentNeighboursIsNotReadyWithoutItsDeposits` (sim) shows what is left, and is marked as expected to fail.

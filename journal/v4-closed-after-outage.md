@@ -13,3 +13,4 @@
 **Cost.** A log that fills the safes and then proves half of that gets its parked heads offered early. A relay whose safe has little of the log, or mostly conflicting heads, still waits the rest out.
 
 **Test.** `TestALogIsOpenedAgainSoonAfterItsHeadsHaveTheirProofs` (sim).
+`TestALogWithConflictingHeadsInTheSafesIsOpenedAgainSoon` (sim) shows the wait with conflicting heads, and is marked as expected to fail.
