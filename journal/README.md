@@ -18,7 +18,7 @@ Stricter checks found those with R, and following leads those with G, H, U and W
 | K54 | The clock was read once | partly fixed: a correction is followed only slowly | `TestAClockThatIsCorrectedAfterTheStartIsFollowed`; expected to fail: `TestAClockThatWasAYearBehindAtTheStartIsFollowed` (clock) | [k54](k54-editions-clock-cgo.md) |
 | K54 (editions) | Two editions under one serial split the network | partly fixed: not if the later would remove over two relays or auditors, or change the salt | `TestNodesWithTwoEditionsUnderOneSerialComeTogether` (editions); expected to fail in one case: `TestTwoEditionsUnderOneSerial` (directory) | [k54](k54-editions-clock-cgo.md) |
 | K58 | Nobody independent had checked that the tests are as strict as before | compared, and what was looser without need is restored; the `full-*` scenarios were not run again | `TestUnresolvedHeadsMustReachEveryAuditor`, `TestOnlyTheLossOfAllThreeHomesExcusesAnOldHead` (check) | [k58](k58-strictness.md) |
-| K63 | No scenario slowed a link, hung a disk or folded during faults | partly fixed: `folding-faults` fails on R4, and its rule excuses nearly any honest head that was never shown | `TestTwoCoreSet`, `TestFoldingUnderFaults` (scenarios) | [k61 to k63](k62-seeds.md) |
+| K63 | No scenario slowed a link, hung a disk or folded during faults | partly fixed: `folding-faults` fails on R4, and its rule excuses nearly any honest head that was never shown | `TestTwoCoreSet`, `TestFoldingUnderFaults` (scenarios) | [k63](k63-faults.md) |
 | K64 | 49 addresses fill a crowd; a colluding first hop learns a head's relay; a rare head links a client | open: no fix keeps the other promises | `TestOnePartysAddressesMakeNoCrowdAroundAVictim` (mix) | [k64](k64-filled-crowds.md) |
 | K65 | With too few clients, forks miss ten minutes | open: promise 4 requires it; the floor is about 20 hand-ins/s | `TestAHeadGetsOutInTenMinutesHoweverFewClientsCome` (mix) | [k65](k65-too-few-clients.md) |
 | K66 | A malicious relay can acknowledge and drop | open: it costs one round | `TestLyingRelayCannotTakeTheEvidence`; open: `TestARelayThatAcknowledgesAndDropsCostsNoRound` (client) | [k66](k66-acknowledge-and-drop.md) |
@@ -95,8 +95,8 @@ Stricter checks found those with R, and following leads those with G, H, U and W
 | K57 | A small shortage starved the busiest relay, and failed CI | fixed; a large one is K48 | `TestACrowdedRoadStarvesNoRelay` (mix) | [k57](k57-starved-relay.md) |
 | K59 | No independent check had malicious relays, overload and faults together | fixed: three runs of 20 relays with one liar, load spikes and 170 faults passed, before most of these fixes | the rig | none |
 | K60 | A figure against etcd came from one better run | fixed: [performance](../docs/performance.md) gives all three runs | none | none |
-| K61 | The checker excused some broken promises | fixed; the journal lists the narrow cases that it cannot judge | `TestNoLogsHeadsAreOutsideTheFirstPromise`, `TestNoFaultExcusesTheEndOfAReport`, `TestRecovery` (check) | [k61 to k63](k62-seeds.md) |
-| K62 | Seeds that failed were left out, and two tests eased | fixed | `TestLiarsBuryNothingInManyPlots` (sim), `two-cores/changes-and-tags` | [k61 to k63](k62-seeds.md) |
+| K61 | The checker excused some broken promises | fixed; the journal lists the narrow cases that it cannot judge | `TestNoLogsHeadsAreOutsideTheFirstPromise`, `TestNoFaultExcusesTheEndOfAReport`, `TestRecovery` (check) | [k61](k61-excuses.md) |
+| K62 | Seeds that failed were left out, and two tests eased | fixed | `TestLiarsBuryNothingInManyPlots` (sim), `two-cores/changes-and-tags` | [k62](k62-seeds.md) |
 | N1, P4, P7 | A look-up denied a head that silent homes or the other side of a partition had | fixed | `TestNoSideOfAPartitionDeniesAHeadOfTheOther` (home) | [n1](n1-denied-across-a-partition.md) |
 | N2, C4, P2 | Replacing auditors, each once the last was ready, lost old heads | fixed | `TestWipingAuditorsInTurnLosesNoOldHeadAndDelaysNoLaterFork` (sim) | [n2](n2-ready-before-copies.md) |
 | N3 | A restarted auditor under load took over a minute to be ready | fixed; each copy still costs 6 µs | `TestARestartCostsNoLookUpForEachCopy`, `TestAKeeperThatTakesItsCopiesSlowlyDelaysNoOther` (home) | [n3](n3-slow-to-be-ready.md) |
@@ -134,16 +134,17 @@ Stricter checks found those with R, and following leads those with G, H, U and W
 | M2 | A waiting cron client locked its next run out, so a forked head was not kept | fixed | `TestPollinateKeepsItsHeadWhileAnEarlierRunWaits` (cli), `TestAWaitingRoundAndTheNextRunBothKeepTheirResults` (client) | [m2](m2-long-lock.md) |
 | M3 | The nginx example hid the site's own requests from its log | fixed | `TestTheSitesOwnRequestsAreLogged` (nginx) | [m3](m3-nginx-site-log.md) |
 | M4 | Following a step of the clock raised a false `quiet` alert | fixed, by undoing that part of K54 | `TestAClockThatIsCorrectedAfterTheStartIsFollowed` (clock) | [m4](m4-following-the-clock.md) |
-| F1 | A lying relay froze the JavaScript client | fixed | `TestARunOfSpacesDoesNotFreezeJavaScript` (clients) | [f1](f1-js-client.md) |
+| F1 | A lying relay froze the JavaScript client | fixed | `TestARunOfSpacesDoesNotFreezeJavaScript` (clients) | [f1](f1-js-frozen-by-spaces.md) |
 | F2 | Extra JSON members took a forked CT head's place | fixed | `TestNoMemberOfACTHeadTakesTheHeadsPlace` (cli) | [f2](f2-decoys-in-a-ct-head.md) |
-| F3, F4 | The JavaScript client kept a proven head after a change of keys, and accused one after overlapping rounds | fixed | `TestJavaScriptLetsAProvenHeadGoAndAccusesOnlyHeldOnes` (clients) | [f1](f1-js-client.md) |
+| F3 | The JavaScript client kept a proven head after a change of keys | fixed | `TestJavaScriptLetsAProvenHeadGoAndAccusesOnlyHeldOnes` (clients) | [f3](f3-js-keeps-a-proven-head.md) |
+| F4 | The JavaScript client accused a proven head after overlapping rounds | fixed | `TestJavaScriptLetsAProvenHeadGoAndAccusesOnlyHeldOnes` (clients) | [f4](f4-js-accuses-a-proven-head.md) |
 | F5 | A state file that was moved during the wait hid a conflict | fixed | `TestARoundWhoseFileIsMovedOrRestoredKeepsItsHeadAndReportsItsFork` (client) | [f5](f5-state-replaced.md) |
 | F6 | Behind the nginx example, four slow readers shut every client out | fixed | `TestSlowReadersKeepNoPlaceAtTheRelay` (nginx) | [f6](f6-nginx-slow-readers.md) |
 | F7 | Held uploads kept a full client's fork from the relay | fixed: its heads are mixed, though it gets 503 while the flood lasts | `TestAHandInThatFindsNoMemoryIsStillMixed` (intake) | [f7](f7-no-memory-no-mix.md) |
-| F9 | `verify --key` failed a true page that had a fork of a log with a space in its origin | fixed | `TestABareKeyPassesOverALogThatItCannotName` (cli) | [f9](f9-verify-and-push.md) |
-| F11 | A relay's padding of the directory filled the JavaScript client's storage | fixed | `TestJavaScriptKeepsNothingUnsignedOfADirectoryOrARekorHead` (clients) | [f11](f11-unsigned-parts.md) |
-| F12 | A relay refused a pushed directory of over 1 MiB | fixed | `TestTheLargestDirectoryReachesItsHandler` (intake) | [f9](f9-verify-and-push.md) |
-| F14 | A Rekor log hid a fork behind another name in its signature line | fixed in our clients and commands; a relay takes only the respelled line | `TestAHeldRekorHeadMayHaveAnyKeyName` (head) | [f11](f11-unsigned-parts.md) |
+| F9 | `verify --key` failed a true page that had a fork of a log with a space in its origin | fixed | `TestABareKeyPassesOverALogThatItCannotName` (cli) | [f9](f9-verify-with-a-bare-key.md) |
+| F11 | A relay's padding of the directory filled the JavaScript client's storage | fixed | `TestJavaScriptKeepsNothingUnsignedOfADirectoryOrARekorHead` (clients) | [f11](f11-padded-directory.md) |
+| F12 | A relay refused a pushed directory of over 1 MiB | fixed | `TestTheLargestDirectoryReachesItsHandler` (intake) | [f12](f12-large-directory-push.md) |
+| F14 | A Rekor log hid a fork behind another name in its signature line | fixed in our clients and commands; a relay takes only the respelled line | `TestAHeldRekorHeadMayHaveAnyKeyName` (head) | [f14](f14-renamed-signature-line.md) |
 | S1 | An ill-typed extra member let a decoy take a CT head's place | fixed | `TestNothingUnsignedKeepsAHeadOfAFileFromBeingRead` (cli) | [s1](s1-unsigned-members.md) |
 | S3 | A junk line under another name hid an ECDSA log's fork | fixed | `TestNothingAroundASignatureHidesAHeldHead` (head) | [s3](s3-junk-line-first.md) |
 | S4 | With a failing storage, the JavaScript client dropped a head if it also needed a directory | fixed | `TestJavaScriptHoldsAHeadThoughItCannotStoreTheDirectory` (clients) | [s4](s4-storage-and-directory.md) |
@@ -172,10 +173,10 @@ Stricter checks found those with R, and following leads those with G, H, U and W
 | R3 | A head was conflicting, but no evidence named it | fixed | `TestLiarsBuryNothingInManyPlots`, seed 125 (sim) | [r3](r3-conflicting-without-evidence.md) |
 | G1 | A ticket gave the honest head of a forked log without a url the same verdict as the forked one | fixed: both are `conflicting` with the reason `unresolved` | `TestATicketSaysThatEitherOfTwoRivalsMayBeThePublicOne` (relay) | [g1](g1-honest-head-called-conflicting.md) |
 | G2 | In the JavaScript client, a storage error hid a `ForkError` | fixed | `TestLyingRelayCannotTakeTheEvidenceFromJavaScript` (clients) | [g2](g2-js-storage-hides-fork.md) |
-| G3 | `up` killed nodes that were still finishing requests | fixed | `TestUpLetsItsNodesFinishTheirRequests` (treepollen) | [g3 to g6](g3-operator-leads.md) |
-| G4 | A store of a later format was written to before it was refused | fixed | `TestAnotherFormatIsRefusedAndLeftAlone` (kv) | [g3 to g6](g3-operator-leads.md) |
-| G5 | Killed nodes and keepers left drafts of the directory | fixed | `TestDraftsOfAKilledNodeOrKeeperAreRemoved` (daemon) | [g3 to g6](g3-operator-leads.md) |
-| G6 | A directory with a field of a later release was refused by a node that went on saying ready | fixed | `TestASignedDirectoryMayHaveFieldsOfALaterRelease` (directory), `TestANodeThatCannotReadTheKeepersNewEditionSaysSo` (sim) | [g3 to g6](g3-operator-leads.md) |
+| G3 | `up` killed nodes that were still finishing requests | fixed | `TestUpLetsItsNodesFinishTheirRequests` (treepollen) | [g3](g3-up-cuts-requests.md) |
+| G4 | A store of a later format was written to before it was refused | fixed | `TestAnotherFormatIsRefusedAndLeftAlone` (kv) | [g4](g4-later-format-written.md) |
+| G5 | Killed nodes and keepers left drafts of the directory | fixed | `TestDraftsOfAKilledNodeOrKeeperAreRemoved` (daemon) | [g5](g5-directory-drafts.md) |
+| G6 | A directory with a field of a later release was refused by a node that went on saying ready | fixed | `TestASignedDirectoryMayHaveFieldsOfALaterRelease` (directory), `TestANodeThatCannotReadTheKeepersNewEditionSaysSo` (sim) | [g6](g6-fields-of-a-later-release.md) |
 | H1 | An auditor on an empty disk said ready though its heads' homes were silent | fixed | `TestAnEmptyDiskWaitsForItsHomesUntilTheyLeaveTheDirectory` (home), `TestThreeNewNeighboursAreReadyOnlyWithTheirCopiesOrNameTheCause` (sim) | [h1](h1-ready-without-homes.md) |
 | H2 | Auditors that were all restored from backups said "no forks" | fixed | `TestAuditorsThatAreAllRestoredFromBackupsGiveNoAllClear` (sim) | [h2](h2-all-from-backups.md) |
 | H3 | A home that ran, but was away for a window, lacked the hashes of folded heads | fixed | `TestAHomeThatRanButWasAwayForAWindowGetsTheHashesOfFoldedHeads` (sim) | [h3](h3-away-for-a-window.md) |

@@ -83,4 +83,4 @@ Privacy and trust:
 - DNS rebinding is not stopped behind an outgoing proxy. A former keeper's stolen key convinces whoever has not seen the hand-over.
 - The checker cannot see the loss of a few heads outside its sample.
 
-The docs also stopped naming limits, with no word on whether they are mended. One was the checker's blind spot for a relay that hangs without a fault ([K61](k62-seeds.md)).
+The docs also stopped naming limits, with no word on whether they are mended. One was the checker's blind spot for a relay that hangs without a fault ([K61](k61-excuses.md)).
