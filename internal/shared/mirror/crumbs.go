@@ -95,36 +95,32 @@ func (s *Set) visit(ctx context.Context, name string) (owed bool) {
 	return owed
 }
 
-// copyCrumbs takes the tiles first, since their paths bring most of the roots at the ends of others.
+// copyCrumbs takes an auditor's old tiles of this one's ranges, and the roots at the ends of all others.
 func (m *Mirror) copyCrumbs(ctx context.Context, from string) error {
-	if err := m.copyListed(ctx, from, false, m.needsNoCrumb); err != nil {
-		return err
-	}
-	return m.copyListed(ctx, from, true, m.needsNoEnd)
-}
-
-func (m *Mirror) copyListed(ctx context.Context, from string, ends bool, needless func(index int64) bool) error {
 	end := m.Began()
 	// Since then an auditor has every hash, unless the log gives only proofs.
 	if tip, begun := m.Tip(); begun && !source.HasTiles(tip.Log()) {
 		end = tip.Size()
 	}
-	for below := end/tileWidth + 1; below > 0; {
-		indexes, err := m.listCrumbs(ctx, from, below, ends)
+	if err := m.copyTiles(ctx, from, end/tileWidth+1); err != nil {
+		return err
+	}
+	return m.copyEnds(ctx, from, end)
+}
+
+func (m *Mirror) copyTiles(ctx context.Context, from string, below int64) error {
+	for below > 0 {
+		indexes, err := m.listCrumbs(ctx, from, below)
 		if err != nil {
 			return err
 		}
 		if below = 0; len(indexes) == crumbsPage {
 			below = indexes[crumbsPage-1]
 		}
-		for chunk := range slices.Chunk(slices.DeleteFunc(indexes, needless), crumbsPerCall) {
+		for chunk := range slices.Chunk(slices.DeleteFunc(indexes, m.needsNoCrumb), crumbsPerCall) {
 			request := HashesRequest{Log: m.shelf.log, Crumbs: true}
 			for _, index := range chunk {
-				entries := place{0, index}.entries()
-				if ends {
-					entries.Lo = entries.Hi - 1
-				}
-				request.Spans.add(entries)
+				request.Spans.add(place{0, index}.entries())
 			}
 			row, err := m.getHashes(ctx, from, request)
 			if err != nil {
@@ -142,11 +138,11 @@ func (m *Mirror) copyListed(ctx context.Context, from string, ends bool, needles
 }
 
 // listCrumbs returns indexes that fall from below.
-func (m *Mirror) listCrumbs(ctx context.Context, from string, below int64, ends bool) ([]int64, error) {
+func (m *Mirror) listCrumbs(ctx context.Context, from string, below int64) ([]int64, error) {
 	callCtx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	began := time.Now()
-	indexes, err := ListCrumbs.Call(callCtx, m.set.env.Net, from, CrumbsRequest{Log: m.shelf.log, Below: below, Ends: ends})
+	indexes, err := ListCrumbs.Call(callCtx, m.set.env.Net, from, CrumbsRequest{Log: m.shelf.log, Below: below})
 	if err != nil {
 		return nil, err
 	}
@@ -167,37 +163,4 @@ func (m *Mirror) needsNoCrumb(index int64) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.branch.tileAt(at).denseWidth() == tileWidth
-}
-
-func (m *Mirror) needsNoEnd(index int64) bool {
-	size := place{0, index}.entries().Hi
-	if !m.set.options.Home(m.shelf.log, size) {
-		return true
-	}
-	_, known := m.RootAt(size)
-	return known
-}
-
-// knownEnds lists a page of the tiles of level 0 below an index, last first, at whose end the root is known.
-func (b *branch) knownEnds(below int64) (indexes []int64) {
-	r := b.reader()
-	var walk func(s span, withEnd bool)
-	walk = func(s span, withEnd bool) {
-		if s.len() < tileWidth || s.Lo/tileWidth >= below || len(indexes) == crumbsPage {
-			return
-		}
-		if last := s.Hi/tileWidth - 1; withEnd && last < below {
-			indexes = append(indexes, last)
-		}
-		if left, right := s.split(); s.len() > tileWidth {
-			if _, opened := r.hash(right); opened {
-				walk(right, false) // Its end is that of s.
-				walk(left, true)
-			}
-		}
-	}
-	for _, s := range slices.Backward(subtrees(b.frontier())) {
-		walk(s, true)
-	}
-	return indexes
 }

@@ -192,10 +192,13 @@ func TestCrumbsAreCopiedOnceAndOnlyToTheirHomes(t *testing.T) {
 		var ends sync.Map
 		GetHashes.Handle(keeper.env.Mux, func(ctx context.Context, from string, request HashesRequest) (Row, error) {
 			for _, s := range request.Spans {
-				if _, again := ends.LoadOrStore(s, true); request.Crumbs && s.len() == tileWidth {
+				if !request.Crumbs {
+					break
+				}
+				if s.len() == tileWidth {
 					asked.Add(1)
-				} else if request.Crumbs && (again || s.len() != 1 || !isHome(head.LogID{}, s.Hi)) {
-					t.Errorf("the end of a tile is copied again, or for another home: %v", s)
+				} else if _, again := ends.LoadOrStore(s.Hi, true); again || !request.Ends {
+					t.Errorf("the ends of tiles are copied again, or with the tiles: %v", s)
 				}
 			}
 			return keeper.set.serveHashes(ctx, from, request)

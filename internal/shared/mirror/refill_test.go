@@ -1,10 +1,12 @@
 package mirror
 
 import (
+	"context"
 	"testing"
 	"time"
 
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/rig/simlog"
 )
 
@@ -23,6 +25,93 @@ func TestThousandsOfCrumbsAreRefilledInOneGoAndWithinAMinute(t *testing.T) {
 			if size := 12345 + i*300_000; isHome(head.LogID{}, size) && !late.knows(size) {
 				t.Fatalf("it lacks size %d", size)
 			}
+		}
+	})
+}
+
+// fetchAll has an auditor fetch the hashes of some sizes, as it does for old heads.
+func (n *member) fetchAll(sizes []int64) {
+	n.w.t.Helper()
+	for _, size := range sizes {
+		if err := n.Fetch(context.Background(), n.w.log.Tree(size)); err != nil {
+			n.w.t.Fatal(err)
+		}
+	}
+}
+
+// scattered returns sizes that each have their own tile of level 1: in turn within a tile of level 0, and at its end.
+func scattered(count int64) (sizes []int64) {
+	for i := range count {
+		sizes = append(sizes, (1+i*1171)*tileWidth+(i+1)%2*57)
+	}
+	return sizes
+}
+
+func TestTheEndsOfTilesAreRefilledInSeconds(t *testing.T) {
+	inWorld(t, logURL, simlog.Config{Size: 1e9}, func(t *testing.T, w *world) {
+		sizes, keeper := scattered(1000), w.start("auditor-0")
+		wait(poll)
+		keeper.fetchAll(sizes)
+		late, began := w.start("auditor-1"), time.Now()
+		if err := NewRefiller(late.set).From(t.Context(), "auditor-0", true); err != nil || time.Since(began) > 10*time.Second {
+			t.Fatalf("after %v: %v", time.Since(began), err)
+		}
+		late.wantEnds(keeper, sizes)
+	})
+}
+
+// wantEnds checks for the sizes of the node's ranges and no others, and for the keeper's ends of tiles around them.
+func (n *member) wantEnds(keeper *member, sizes []int64) {
+	n.w.t.Helper()
+	for _, size := range sizes {
+		if size%tileWidth != 0 && n.knows(size) != isHome(head.LogID{}, size) {
+			n.w.t.Fatalf("knows(%d) = %v", size, n.knows(size))
+		}
+		around := edgeAt(1, size).entries()
+		for end := around.Lo; end <= around.Hi; end += tileWidth {
+			if keeper.knows(end) && !n.knows(end) {
+				n.w.t.Fatalf("it lacks size %d", end)
+			}
+		}
+	}
+}
+
+// The first release with homes knows no Ends, asks the full price, and refuses a call that finds the share empty.
+func TestTheEndsOfTilesAreRefilledFromAnOlderRelease(t *testing.T) {
+	inWorld(t, logURL, simlog.Config{Size: 1e9}, func(t *testing.T, w *world) {
+		sizes, keeper := scattered(1000), w.start("auditor-0")
+		wait(poll)
+		keeper.fetchAll(sizes)
+		share := peer.NewShares(shareRate, shareBurst)
+		GetHashes.Handle(keeper.env.Mux, func(ctx context.Context, from string, request HashesRequest) (Row, error) {
+			isEnds := request.Ends
+			if request.Ends = false; isEnds && !share.Take(from, callCost) {
+				return Row{}, errBusy
+			}
+			row, err := keeper.set.serveHashes(ctx, from, request)
+			if err != nil || !isEnds {
+				return row, err
+			}
+			return row, share.Wait(ctx, from, row.hashes()/tileWidth)
+		})
+		late := w.start("auditor-1")
+		wait(2 * time.Minute)
+		late.wantEnds(keeper, sizes)
+		if _, owed := late.shelf.store.Get(late.shelf.key(kindVisit, []byte("auditor-0"))); owed {
+			t.Error("the visit is still owed")
+		}
+	})
+}
+
+func TestAnOlderReleaseStillGetsItsListOfEnds(t *testing.T) {
+	inWorld(t, logURL, simlog.Config{Size: 1e9}, func(t *testing.T, w *world) {
+		const index = 1171
+		keeper, late := w.start("auditor-0"), w.start("auditor-1")
+		wait(poll)
+		keeper.fetchAll([]int64{(index + 1) * tileWidth})
+		ends, err := ListCrumbs.Call(t.Context(), late.env.Net, "auditor-0", CrumbsRequest{Log: late.shelf.log, Below: index + 1, Ends: true})
+		if err != nil || len(ends) == 0 || ends[0] != index {
+			t.Fatal(ends, err)
 		}
 	})
 }

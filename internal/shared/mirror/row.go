@@ -32,6 +32,17 @@ type Row struct {
 
 func (r Row) hashes() int { return len(r.Pieces) / tlog.HashSize }
 
+// wholeFrom is a size from which on a row of a page's budget has all that its sender could give.
+// Held does not tell that of crumbs. The row must have passed patch.
+func (r Row) wholeFrom() int64 {
+	var starts []int64
+	r.eachPiece(func(p piece) { starts = append(starts, p.Lo) })
+	if len(starts) < pageHashes {
+		return 0
+	}
+	return starts[len(starts)-pageHashes]
+}
+
 // order says what to put in a row.
 type order struct {
 	// The receiver knows the tree up to lo.
@@ -41,6 +52,8 @@ type order struct {
 	// spans are opened as far as the branch can, newest first, up to about budget hashes.
 	spans  spanSet
 	budget int
+	// ends opens the spans no further than to the ends of tiles.
+	ends bool
 }
 
 type piece struct {
@@ -102,7 +115,7 @@ func (w *rowWalk) walk(p piece) {
 }
 
 func (w *rowWalk) opens(s span) bool {
-	wanted := w.spans.overlaps(s)
+	wanted := (!w.ends || s.len() > tileWidth) && w.spans.overlaps(s)
 	if wanted && len(w.pieces) >= w.budget && (s.len() >= tileWidth || s.Hi <= w.skipped) {
 		wanted, w.skipped = false, max(w.skipped, s.Hi)
 	}
@@ -135,18 +148,26 @@ func (r Row) patch(b *branch) (patch, bool) {
 		}
 		p.add(s, hash)
 	}
-	next, data := r.Lo, r.Pieces
+	if !r.eachPiece(func(next piece) { p.add(next.span, next.hash) }) {
+		return patch{}, false
+	}
+	return p, true
+}
+
+// eachPiece visits the pieces, left to right, and reports whether they are aligned and reach the tail.
+func (r Row) eachPiece(visit func(piece)) bool {
+	size, next, data := r.Tail.Span.Hi, r.Lo, r.Pieces
 	for len(data) >= 2 {
 		height, run := int(data[0]), int(data[1])+1
 		data = data[2:]
 		if height >= bits.Len64(head.MaxTreeSize) || next%(1<<height) != 0 ||
 			int64(run) > (size-next)>>height || len(data) < run*tlog.HashSize {
-			return patch{}, false
+			return false
 		}
 		for range run {
-			p.add(span{next, next + 1<<height}, head.Hash(data))
+			visit(piece{span{next, next + 1<<height}, head.Hash(data)})
 			next, data = next+1<<height, data[tlog.HashSize:]
 		}
 	}
-	return p, len(data) == 0 && next == r.Tail.Span.Lo
+	return len(data) == 0 && next == r.Tail.Span.Lo
 }

@@ -101,6 +101,8 @@ type HashesRequest struct {
 	Spans spanSet
 	// Crumbs, between auditors, also asks for what was fetched for old heads.
 	Crumbs bool
+	// Ends leaves the tiles of level 0 closed.
+	Ends bool `cbor:",omitempty"`
 }
 
 // price is what so many tiles take from the caller's share.
@@ -259,7 +261,7 @@ func (s *Set) serveHashes(ctx context.Context, from string, request HashesReques
 		if m.shown.IsZero() {
 			return
 		}
-		o, tooOld := order{spans: request.Spans.within(span{0, m.shown.Size()}), budget: pageHashes}, span{}
+		o, tooOld := order{spans: request.Spans.within(span{0, m.shown.Size()}), budget: pageHashes, ends: request.Ends}, span{}
 		if !request.Crumbs {
 			o.spans = o.spans.without(m.gaps)
 		}
