@@ -14,7 +14,7 @@
 We lowered their rates and that of `power-cuts`, and then put them back, since that hid the failure. They pass on eight quiet cores, and fail on a starved machine, as the older scenarios do.
 The rule for folding first took heads of the dark log for lost whose tickets had gone with their relays; it now excuses those.
 
-**What stands.** `folding-faults` has never passed: its wiped auditor does not become ready ([R4](r4-slow-crumbs.md)). CI runs it with a mark for that alone.
+**What stands.** `folding-faults` first failed on [R4](r4-slow-crumbs.md), and now runs like the others.
 That run also cannot tell a folded honest head from a lost one; its forks do. By a reading, `mayBeFolded` excuses nearly any honest head that no auditor ever showed, also one of the dark log.
 A slow link limits each pair of nodes, and not a node's whole uplink. A hung disk still reads, and its relay still mixes, so `hung-disks` does not depend on the node's stopping. A power cut loses unsynced writes, but no unsynced name.
 The random faults of the older scenarios draw neither new kind, since that would change what their seeds do.

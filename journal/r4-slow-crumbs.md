@@ -1,17 +1,23 @@
 # R4: a wiped auditor was slow to get the hashes of folded heads
 
-**Found by** `two-cores/folding-faults`, where it was not ready after 70 s.
+**Found by** `two-cores/folding-faults`, where it was unready after 70 s, and in longer runs after eight minutes.
 
-**Cause.** Old tiles came at 128 a second. And a call that found the auditor's share spent was refused, whereupon the copy began again at the top. With 3,000 paths it failed after 2 s.
+**Cause.** The copy was finite, but grew with a number that nobody had counted. A size at the end of a tile needs only the tiles above it, so after the old tiles an
+auditor copied each such root that a neighbour knew. A home fetches a whole tile of level 1 with an old tile, and so knows 256 of them. They were listed 512 to a call,
+and fetched 42 to a call. With a counter built in, the wiped auditor had a log's 1,400 old tiles from a neighbour in under 2 s. Two minutes later it had gone through 164,000 roots
+from one neighbour, which were in the newest 7% of that log.
 
-**Partial fix.** An auditor's calls wait for its share, and eight old tiles count for one. Those paths now take 11 s.
+**Fix.** It asks for the upper tiles themselves, 16,384 hashes to a call, and leaves out those that it has whole (`mirror/ends.go`). It gets every root that it got before, and those of other ranges too.
+An older release ignores the new field and sends level 0 as well, which is dropped. Its own lists of ends are still served.
 
-**What is left.** The scenario still fails: in two runs on a busy machine the auditor was unready after 8 min 42 s, the last six at a tenth of the load, and `/readyz` says that it is catching up with its peers.
-In one dump of its stacks, about 70 s after the wipe, it had the tiles of one log from one neighbour, and was copying the roots at the ends of tiles (the second pass of `copyCrumbs`).
-The other two neighbours had waited a minute for their turn at that log. `reclaim` was making the same copy from the same neighbour, out of the same share.
-Neither the second pass nor the double copy has been changed, and what each costs is unmeasured.
-The time grows with the old tiles. An auditor of the last release gives them at its old pace.
+The unchanged scenario passes. Both auditors were ready 20 s after their start.
 
-**Cost.** An auditor may take up to 8 MiB/s from each other one while it restores.
+**What failed.** A first attempt made old tiles eight times cheaper, and let an auditor's calls wait for its share. That stays, but the tiles were the small part.
+Its test took its hashes from proofs, which give some ten ends each and not 256. We also suspected that `reclaim` makes the same copy at the same time. It does, which at most doubles the time, and that stays too.
 
-**Test.** `TestThousandsOfCrumbsAreRefilledInOneGoAndWithinAMinute` (mirror). `TestFoldingUnderFaults` (scenarios) runs the scenario unchanged, and is excused only if its one failure is the readiness of that auditor, or of the one that gets an old disk. In three runs on quiet cores, neither was ready after over two minutes.
+**Cost.** An auditor may take up to 8 MiB/s from each other one while it restores. It keeps the upper tiles of other ranges: at most 130 MB for 10^9 old entries.
+`mirror.hashes/1` has one more optional field. An auditor of 83d7ee1 gives at its old pace.
+
+**Tests.** `TestTheEndsOfTilesAreRefilledInSeconds` (mirror), which took 3 min 40 s of simulated time before; `TestTheEndsOfTilesAreRefilledFromAnOlderRelease`,
+`TestAnOlderReleaseStillGetsItsListOfEnds` and `TestThousandsOfCrumbsAreRefilledInOneGoAndWithinAMinute` (mirror); `TestTwoCoreSet/two-cores/folding-faults` (scenarios).
+`TestCrumbsAreCopiedOnceAndOnlyToTheirHomes` no longer asks that ends go only to their homes.

@@ -27,7 +27,7 @@ var (
 		"two-cores/log-no-url", "two-cores/log-idle", "two-cores/lost-homes", "two-cores/one-auditor", "two-cores/replay-faults",
 		"two-cores/flood-replay", "two-cores/flood-large-tags", "two-cores/flood-witness", "two-cores/tags-known-hour",
 		"two-cores/at-the-door", "two-cores/at-the-ack-young", "two-cores/hung-disks", "two-cores/slow-links", "two-cores/rolling-wipes",
-		"two-cores/power-cuts",
+		"two-cores/power-cuts", "two-cores/folding-faults",
 	}
 	sixtyRelaySet = []string{"honest-logs", "auditor-alone", "partition", "random-faults", "malicious-liars", "young-forks"}
 )
