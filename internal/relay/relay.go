@@ -7,6 +7,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"sync"
@@ -126,6 +127,7 @@ func (r *Relay) Status() api.Status {
 			status.Problem = problem
 		}
 	}
+	status.Problem = cmp.Or(status.Problem, r.safe.Problem())
 	return status
 }
 

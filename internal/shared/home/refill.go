@@ -39,7 +39,7 @@ func (s *Safe) stayFilled(ctx context.Context) {
 		if arcs, missed, died = s.watch(ctx, d, missed); died || time.Since(filledAt) > refillPause {
 			filledUnder = nil
 		}
-		if d != filledUnder && s.refill(ctx, d, arcs) {
+		if d != filledUnder && s.refill(ctx, d, arcs, s.hasRoom) {
 			filledUnder, filledAt = d, time.Now()
 		}
 	}
@@ -79,7 +79,7 @@ func (s *Safe) watch(ctx context.Context, d *directory.Directory, before map[str
 }
 
 // refill fetches the deposits of this relay's arc and of those before it, and reports whether it got all.
-func (s *Safe) refill(ctx context.Context, d *directory.Directory, arcs int) bool {
+func (s *Safe) refill(ctx context.Context, d *directory.Directory, arcs int, fits roomRule) bool {
 	relays, auditors := len(d.Relays()), len(d.Auditors())
 	self, all := slices.IndexFunc(d.Relays(), func(n directory.Node) bool { return n.Name == s.env.Self }), true
 	for back := 0; back < arcs && self >= 0; back++ {
@@ -89,7 +89,7 @@ func (s *Safe) refill(ctx context.Context, d *directory.Directory, arcs int) boo
 			rest := spanOf(max(first, arcStart(arc, auditors)), min(last, lastSpot(arc, auditors)))
 			for rest.From != nil {
 				page, _, ok := askHomes(ctx, s, d, arc, unproven, rest)
-				_, _ = s.take(page.Heads, s.hasRoom) // One whose key is unlisted comes with a later directory.
+				_, _ = s.take(page.Heads, fits) // One whose key is unlisted comes with a later directory.
 				if rest.From, all = page.Next, all && ok; len(page.Next) > 0 && !clock.Sleep(ctx, pagePause) {
 					return false
 				}

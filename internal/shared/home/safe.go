@@ -41,7 +41,10 @@ type Safe struct {
 	probe  Probe
 	shares *peer.Shares
 
+	began    time.Time
 	restored atomic.Bool
+	// needed names the neighbours that a new disk waits for.
+	needed atomic.Pointer[[]string]
 
 	mu    sync.Mutex
 	used  int64
@@ -53,7 +56,8 @@ func safeKey(key feed.Key) []byte { return kv.Key(kv.SpaceSafe, kv.Uint(spotOfKe
 // NewSafe takes deposits.
 func NewSafe(env host.Env, probe Probe) *Safe {
 	s := &Safe{env: env, probe: probe, submit: hop.NewSender(env, hop.Submit), byLog: map[head.LogID]int64{}}
-	s.shares = peer.NewShares(looksPerSecond, looksPerSecond)
+	s.shares, s.began = peer.NewShares(looksPerSecond, looksPerSecond), time.Now()
+	s.noteIfNew()
 	s.scan(kv.Key(kv.SpaceSafe), func(key feed.Key, raw []byte) bool {
 		s.charge(key, len(raw))
 		return true
@@ -99,6 +103,11 @@ func (s *Safe) hasRoom(log head.LogID, size int64) bool {
 func (s *Safe) hasRoomAgain(log head.LogID, size int64) bool {
 	room := s.env.Budget() / safeShare
 	return s.used+size <= room && s.byLog[log]+size <= room*2/3
+}
+
+// hasSpareRoom leaves a log the half that it may have at a neighbour, of the two thirds of hasRoomAgain.
+func (s *Safe) hasSpareRoom(_ head.LogID, size int64) bool {
+	return s.used+size <= s.env.Budget()/safeShare/6
 }
 
 // take stores the heads that verify and have room, durably.
