@@ -42,6 +42,8 @@ type parked struct {
 	due, seen time.Time
 	// inSafe is from the last receipt. Once half of that has found its proofs, the rest is over.
 	inSafe int64
+	// Less will do once in each rest. So a log that proves its heads one by one at most doubles the offers.
+	hastened bool
 }
 
 func newParking(inSafe func(head.LogID) int64) *parking {
@@ -68,9 +70,10 @@ func (p *parking) note(h head.Head, r receipt.Receipt, inCustody bool) {
 		at = &parked{of: parkedLog{h.LogID(), r.Evidence != nil}}
 		p.heads[h.ID()] = at
 	}
+	at.hastened = at.hastened || inSafe < at.inSafe
 	if at.seen, at.inSafe = now, inSafe; !now.Before(at.due) {
 		at.rest = min(max(2*at.rest, firstRest), longestRest)
-		at.due = now.Add(at.rest)
+		at.due, at.hastened = now.Add(at.rest), false
 	}
 	if inCustody {
 		p.charge(at, len(h.Bytes()))
@@ -87,9 +90,10 @@ func (p *parking) rests(h head.Head) bool {
 	}
 	p.charge(at, len(h.Bytes()))
 	at.seen = time.Now()
-	early, before := at.seen.Before(at.due), at.inSafe
+	early, before, hastened := at.seen.Before(at.due), at.inSafe, at.hastened
 	p.mu.Unlock() // The safe may be waiting for its disk.
-	return early && 2*p.inSafe(h.LogID()) >= before
+	left := p.inSafe(h.LogID())
+	return early && 2*left >= before && (hastened || left >= before)
 }
 
 // admits reports whether a log may add a head to a custody with that much room. Parked heads leave half
