@@ -56,7 +56,7 @@ func (k *Keeper) dutyOf(d *directory.Directory) uint64 {
 
 // Restoring is what an auditor adds to the restoring of its copies. Set it before Run.
 type Restoring struct {
-	// CopyHashes takes a neighbour's hashes. Those of old heads are many, and are needed only if
+	// CopyHashes takes another auditor's hashes. Those of old heads are many, and are needed only if
 	// heads were folded without this disk: until then each copy has its proof.
 	CopyHashes func(ctx context.Context, from string, ofOldHeads bool) error
 	// Founder reports whether this auditor found the network new.
@@ -156,11 +156,15 @@ func (k *Keeper) restore(ctx context.Context, d *directory.Directory, changed <-
 	// Under an edition that this disk has missed, the window may have been shorter.
 	serial, _ := k.env.Store.Get(serialKey)
 	anew := last.Roster != rosterOf(d) || last.isStale(d) || !slices.Equal(serial, kv.Uint(d.Serial()))
+	// The homes under another roster can be anywhere on the ring, and this one's neighbours may be as new as it is.
+	hashesFrom := func(name string, folded bool) bool {
+		return k.isNear(d, name) || folded && last.Roster != rosterOf(d) && isAuditor(d, name)
+	}
 	var mu sync.Mutex
 	givers := k.givers(d, anew)
 	for _, name := range slices.Collect(maps.Keys(givers)) {
 		asking.Go(func() {
-			k.awaitGiver(ctx, d, name, anew, func(p progress) {
+			k.awaitGiver(ctx, d, name, anew, hashesFrom, func(p progress) {
 				mu.Lock()
 				defer mu.Unlock()
 				givers[name] = p
@@ -266,7 +270,9 @@ func (k *Keeper) stillNeeded(d *directory.Directory, givers map[string]progress)
 }
 
 // awaitGiver reports one keeper's progress, until that has given all.
-func (k *Keeper) awaitGiver(ctx context.Context, d *directory.Directory, name string, anew bool, report func(progress)) {
+func (k *Keeper) awaitGiver(ctx context.Context, d *directory.Directory, name string, anew bool,
+	hashesFrom func(name string, folded bool) bool, report func(progress),
+) {
 	if !isAuditor(d, name) {
 		ctx = peer.Brief(ctx)
 	}
@@ -289,7 +295,7 @@ func (k *Keeper) awaitGiver(ctx context.Context, d *directory.Directory, name st
 			if report(awaited); answer.Folded {
 				k.noteFolded()
 			}
-			if k.Restoring.CopyHashes == nil || !k.isNear(d, name) || k.Restoring.CopyHashes(ctx, name, anew && answer.Folded) == nil {
+			if k.Restoring.CopyHashes == nil || !hashesFrom(name, answer.Folded) || k.Restoring.CopyHashes(ctx, name, anew && answer.Folded) == nil {
 				state = given
 			}
 		}
