@@ -5,6 +5,7 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/shared/entry"
 	"keelstone.example/treepollen/internal/shared/feed"
 	"keelstone.example/treepollen/internal/shared/home"
@@ -13,13 +14,25 @@ import (
 // IsAtRelays implements fold.Homes. A record with a stamp is from a store of format 2, when relays had every head.
 func (j *Judge) IsAtRelays(record feed.Record) bool {
 	body, _ := entry.Decode(record.Body)
-	return record.Marks&(atRelays|recovered) != 0 || len(body.Stamp) > 1
+	return record.Marks&(atRelays|recovered) != 0 || len(body.Stamp) > 1 || j.lacksCopy(record.Key)
+}
+
+// lacksCopy finds the heads that 83d7ee1 recovered without a mark. Each of a few auditors has all that had a receipt.
+func (j *Judge) lacksCopy(key feed.Key) bool {
+	if len(j.env.Directory.Get().Auditors()) >= home.Copies {
+		return false
+	}
+	_, held := j.Homes.Get(key)
+	return !held
 }
 
 // Secure implements fold.Homes.
 func (j *Judge) Secure(ctx context.Context, heads []head.Head) []bool {
 	copies := make([]feed.Entry, len(heads))
 	for i, h := range heads {
+		if j.lacksCopy(entry.HeadKey(h)) { // Its own copy will stay even if no other can be made.
+			j.Feed.Mark(&kv.Batch{}, recovered, entry.HeadKey(h))
+		}
 		var held bool
 		if copies[i], held = j.Homes.Get(entry.HeadKey(h)); !held {
 			copies[i] = feed.Entry{Key: entry.HeadKey(h), Time: clock.Now().Unix(), Body: entry.Encode(h, j.BridgeOf(h))}

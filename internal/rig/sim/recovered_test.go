@@ -12,15 +12,24 @@ import (
 )
 
 func TestAHeadThatASoleAuditorRecoversFromRelaysOutlivesNewDisksInTurn(t *testing.T) {
+	// This is how the feed delivers a relay's head that is in no block, as after an upgrade from b7e22d2.
+	recoveredHeadOutlives(t, ledger.News{Lane: feed.Unresolved})
+}
+
+func TestAHeadThatAnEarlierReleaseRecoveredOutlivesNewDisksInTurn(t *testing.T) {
+	// With an author the head gets no mark, as under 83d7ee1.
+	recoveredHeadOutlives(t, ledger.News{Lane: feed.Unresolved, Author: "auditor-0"})
+}
+
+func recoveredHeadOutlives(t *testing.T, news ledger.News) {
 	simulate(t, func(t *testing.T) {
 		log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 1000})
 		w := newWorld(t, 3, 1, directory.Timing{}, sim.Log{Log: log})
 		w.BootAll()
 		log.Grow(2000)
 		time.Sleep(20 * time.Second)
-		// This is how the feed delivers a relay's head that is in no block, as after an upgrade from b7e22d2.
-		recovered := ledger.Public{Head: w.Open(log.Sign(1500).Note), Time: time.Now().Unix()}
-		w.Node(w.auditors[0]).Auditor.Judge.Take(ledger.News{Lane: feed.Unresolved, Heads: []ledger.Public{recovered}})
+		news.Heads = []ledger.Public{{Head: w.Open(log.Sign(1500).Note), Time: time.Now().Unix()}}
+		w.Node(w.auditors[0]).Auditor.Judge.Take(news)
 		time.Sleep(30 * time.Second)
 		log.Set(simlog.Dark)
 		w.wipeInTurn(w.all)

@@ -1,0 +1,79 @@
+package sim_test
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"keelstone.example/treepollen/internal/machine/knownbug"
+	"keelstone.example/treepollen/internal/machine/kv"
+	"keelstone.example/treepollen/internal/rig/sim"
+	"keelstone.example/treepollen/internal/rig/simlog"
+	"keelstone.example/treepollen/internal/shared/api"
+	"keelstone.example/treepollen/internal/shared/directory"
+)
+
+// missed hands in a rival of an old head whose log is dark, and gives an error if no fork is proven.
+func (w *world) missed(log *simlog.Log, size int64) error {
+	fork := oldFork(log, size)
+	w.mustGive(w.relays[0], fork)
+	w.held(time.Minute, fork)
+	time.Sleep(time.Minute)
+	if !sim.Every(w.auditors, func(name string) bool { return w.Proves(name, w.Open(fork.Note)) })() {
+		return errors.New("an acknowledged head is lost, and its rival proves no fork")
+	}
+	return nil
+}
+
+func TestAProvenHeadOutlivesTheDisksOfItsThreeHomes(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, log := oldWorld(t, 3, 3, simlog.Tiles)
+		w.startBusy()
+		time.Sleep(10 * time.Second)
+		h := w.Open(signOld(log.Branch, 12_345).Note)
+		if got := w.follow(w.relays[0], h, 30*time.Second); got.State != api.Consistent {
+			t.Fatalf("the head is %s", got.State)
+		}
+		time.Sleep(time.Minute)
+		log.Set(simlog.Dark)
+		for _, name := range w.auditors {
+			w.SetDisk(name, kv.NewMemory())
+		}
+		for _, name := range w.auditors {
+			w.Boot(name)
+		}
+		knownbug.Expect(t, "Y2", w.missed(log, h.Size()))
+	})
+}
+
+func TestWithOneAuditorAHeadThatAnEarlierReleaseFoldedOutlivesNewDisksInTurn(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 100_000})
+		w := newWorld(t, 3, 1, directory.Timing{}, sim.Log{Log: log}).startBusy()
+		time.Sleep(10 * time.Second)
+		heads := w.oldHeads(log, 12_345, 30_000, 2)
+		w.giveAll(w.relays[0], heads)
+		time.Sleep(time.Minute)
+		// An earlier release leaves the hashes, and no copy.
+		for _, name := range w.all {
+			w.Crash(name)
+			var b kv.Batch
+			w.Disk(name).Scan(kv.Key(kv.SpaceHome), kv.End(kv.Key(kv.SpaceHome)), func(key, value []byte) bool {
+				if bytes.Contains(value, heads[0].Bytes()) || bytes.Contains(value, heads[1].Bytes()) {
+					b.Delete(slices.Clone(key))
+				}
+				return true
+			})
+			w.Disk(name).WriteSync(&b)
+		}
+		log.Set(simlog.Dark)
+		w.BootAll()
+		if err := w.missed(log, heads[0].Size()); err != nil {
+			t.Fatalf("before the new disks: %v", err)
+		}
+		w.wipeInTurn(w.all)
+		knownbug.Expect(t, "Q8", w.missed(log, heads[1].Size()))
+	})
+}
