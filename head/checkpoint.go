@@ -31,14 +31,23 @@ func parseCheckpoint(raw []byte, outsized bool) (checkpoint, error) {
 	if end < 0 {
 		return checkpoint{}, refuse(Malformed, "a head needs its text, a blank line and a signature line")
 	}
-	c := checkpoint{text: raw[:end+1], signatures: raw[end+2:]}
-	if bytes.IndexByte(c.text, '\t') >= 0 {
-		c.text = replaceLines(c.text, escapedLine, blankLine)
+	text, signatures := raw[:end+1], raw[end+2:]
+	if !isNoteText(signatures) {
+		return checkpoint{}, notText()
 	}
-	if !isNoteText(c.text) || !isNoteText(c.signatures) {
-		return checkpoint{}, refuse(Malformed, "a head must be UTF-8 text without control characters")
-	}
-	origin, rest := cutLine(c.text)
+	c, err := parseText(unescaped(text), outsized)
+	c.signatures = signatures
+	return c, err
+}
+
+func notText() error {
+	return refuse(Malformed, "a head must be UTF-8 text without control characters")
+}
+
+// parseText also takes an irregular text.
+func parseText(text []byte, outsized bool) (checkpoint, error) {
+	c := checkpoint{text: text}
+	origin, rest := cutLine(text)
 	size, rest := cutLine(rest)
 	root, rest := cutLine(rest)
 	c.origin, c.extensions = origin, rest
@@ -49,6 +58,9 @@ func parseCheckpoint(raw []byte, outsized bool) (checkpoint, error) {
 	}
 	if c.tree.size > MaxTreeSize && !outsized {
 		return checkpoint{}, refuse(Malformed, "a size of 2^62 or more is taken only within evidence")
+	}
+	if bytes.IndexByte(root, '\r') >= 0 { // Decoders of base64 pass over it.
+		root = bytes.ReplaceAll(root, []byte("\r"), nil)
 	}
 	var ok bool
 	if c.tree.root, ok = parseHash(root); !ok {

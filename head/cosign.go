@@ -2,6 +2,7 @@ package head
 
 import (
 	"bytes"
+	"crypto"
 	"crypto/ed25519"
 	"encoding/base64"
 	"encoding/binary"
@@ -116,6 +117,6 @@ func (q *Quorum) member(line []byte) (*key, []byte) {
 
 func (k *key) cosigned(h Head, sig []byte) bool {
 	seconds := binary.BigEndian.Uint64(sig)
-	_, ok := k.scheme.verify(cosignedMessage(h, seconds), sig[timestampLen:])
+	_, ok := k.scheme.verify(crypto.SHA256, cosignedMessage(h, seconds), sig[timestampLen:])
 	return ok && seconds <= math.MaxInt64
 }

@@ -2,6 +2,7 @@ package head
 
 import (
 	"bytes"
+	"crypto"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -43,7 +44,7 @@ func hasSmallOrder(public []byte) bool {
 	})
 }
 
-func (e *ed25519Scheme) verify(message, sig []byte) ([]byte, bool) {
+func (e *ed25519Scheme) verify(_ crypto.Hash, message, sig []byte) ([]byte, bool) {
 	if e.quick != nil {
 		return sig, e.quick(message, sig)
 	}
@@ -58,7 +59,17 @@ func (h Head) Confirm() error {
 	if h.IsZero() {
 		return errors.New("no head")
 	}
-	if e, ok := h.v.key.scheme.(*ed25519Scheme); ok && e.quick != nil && !ed25519.Verify(e.public, h.Text(), h.signature()) {
+	e, ok := h.v.key.scheme.(*ed25519Scheme)
+	if !ok || e.quick == nil {
+		return nil
+	}
+	signed := h.Text()
+	if h.v.irregular {
+		outer, _ := parseText(signed, true) // This package has written it.
+		inner, _ := outer.unwrap()
+		signed = inner.text
+	}
+	if !ed25519.Verify(e.public, signed, h.signature()) {
 		return h.v.key.badSignature()
 	}
 	return nil

@@ -10,6 +10,9 @@
 // Each spelling could mark the client that holds it. So a head's [ID] covers
 // only its log and the message that the log signed, and [Head.Bytes] is a
 // checkpoint with one signature for each of the log's keys, and nothing else.
+//
+// Other verifiers pass some heads that break their format, so a log could fork their
+// users with one. Such a head is taken too, and has a canonical form of its own.
 package head
 
 import (
@@ -66,6 +69,7 @@ type verified struct {
 	log       *Log
 	canonical []byte
 	textLen   int
+	irregular bool
 }
 
 // IsZero reports whether h is no head.

@@ -22,28 +22,43 @@ func (ls *Logs) OpenHeld(raw []byte) (Head, error) {
 	if refusal == nil || len(raw) > maxHeldSize {
 		return h, refusal
 	}
-	raw = tidy(raw)
-	end := bytes.LastIndex(raw, []byte(blankLine)) + len(blankLine)
-	if end < len(blankLine) {
+	// The log may have signed the very bytes that tidying changes.
+	text, unsigned := cutAtBlankLine(tidy(raw))
+	exact, afterExact := cutAtBlankLine(bytes.TrimRight(skipBlank(raw), "\n"))
+	text = unescaped(text)
+	if h = ls.findSignature(text, unsigned); h.IsZero() && !bytes.Equal(exact, text) {
+		h = ls.findSignature(exact, afterExact)
+	}
+	if h.IsZero() {
 		return Head{}, refusal
 	}
-	c, err := parseCheckpoint(raw[:end], ls.outsized)
+	return ls.bounded(h, nil)
+}
+
+func cutAtBlankLine(raw []byte) (text, unsigned []byte) {
+	end := bytes.LastIndex(raw, []byte(blankLine)) + 1
+	return raw[:end], raw[end:]
+}
+
+// findSignature returns the zero Head if none verifies.
+func (ls *Logs) findSignature(text, unsigned []byte) Head {
+	c, err := parseText(text, ls.outsized)
 	log := ls.byOrigin[string(c.origin)]
 	if err != nil || log == nil {
-		return Head{}, refusal
+		return Head{}
 	}
-	signatures := possibleSignatures(raw[end:])
+	signatures := possibleSignatures(unsigned)
 	for _, k := range log.keys {
 		if k.kind != typeRFC6962 && len(c.text) > ls.maxSize() {
 			continue
 		}
 		for _, sig := range signatures {
 			if h, err := log.verify(c, []signature{{k, sig}}); err == nil {
-				return ls.bounded(h, nil)
+				return h
 			}
 		}
 	}
-	return Head{}, refusal
+	return Head{}
 }
 
 // possibleSignatures decodes each distinct word of base64, and cuts its key ID off.

@@ -1,6 +1,7 @@
 package head
 
 import (
+	"crypto"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"crypto/x509"
@@ -120,6 +121,6 @@ func (k *key) verify(c checkpoint, sig []byte) (message, canonical []byte, ok bo
 	if k.kind == typeRFC6962 {
 		return k.verifyRFC6962(c, sig)
 	}
-	canonical, ok = k.scheme.verify(c.text, sig)
+	canonical, ok = k.scheme.verify(crypto.SHA256, c.text, sig)
 	return c.text, canonical, ok
 }

@@ -34,14 +34,25 @@ func (ls *Logs) Open(raw []byte) (Head, error) {
 
 func (ls *Logs) open(raw []byte) (Head, error) {
 	log, c, err := ls.parse(raw)
-	if err != nil {
-		return Head{}, err
+	var h Head
+	if err == nil {
+		h, err = log.open(c)
 	}
-	signatures, err := log.ownSignatures(c.signatures)
-	if err != nil {
-		return Head{}, err
+	if err != nil && !isNoteText(c.text) {
+		return Head{}, notText() // Only a signature shows that it is not damage.
 	}
-	return ls.bounded(log.verify(c, signatures))
+	return ls.bounded(h, err)
+}
+
+func (l *Log) open(c checkpoint) (Head, error) {
+	signatures, err := l.ownSignatures(c.signatures)
+	switch {
+	case err != nil:
+		return Head{}, err
+	case len(signatures) == 0:
+		return l.openIrregular(c)
+	}
+	return l.verify(c, signatures)
 }
 
 func (ls *Logs) bounded(h Head, err error) (Head, error) {
@@ -84,9 +95,6 @@ func (l *Log) ownSignatures(lines []byte) ([]signature, error) {
 			return nil, refuse(Malformed, "a head may have at most %d signatures of its log", maxSignatureChecks)
 		}
 	}
-	if len(own) == 0 {
-		return nil, refuse(UnknownKey, "no signature line names a known key of this log")
-	}
 	return own, nil
 }
 
@@ -123,6 +131,7 @@ func (l *Log) verify(c checkpoint, signatures []signature) (Head, error) {
 			return Head{}, s.key.badSignature()
 		case i == 0:
 			h = l.headOf(c, signature{s.key, canonical}, message)
+		case h.v.irregular || s.key.isIrregular(c, canonical): // Such a line stands alone.
 		case s.key != signatures[i-1].key && (s.key.kind == typeRFC6962 || bytes.Equal(message, h.Text())):
 			// A reader may know only this key. But its line must not make the head too long to take.
 			if more := appendSignatureLine(h.v.canonical, s.key.name, s.key.id, canonical); len(more) <= MaxSize {
@@ -138,10 +147,20 @@ func (k *key) badSignature() error {
 }
 
 func (l *Log) headOf(c checkpoint, kept signature, message []byte) Head {
-	if kept.key.kind == typeRFC6962 {
-		c.text = checkpointText(l.Origin, c.tree) // Its spelling is not signed, so anyone could mark it.
+	id, irregular := kept.key.id, kept.key.isIrregular(c, kept.bytes)
+	if irregular {
+		id = kept.key.irregularID()
 	}
-	line := appendSignatureLine(make([]byte, 0, 256), kept.key.name, kept.key.id, kept.bytes)
+	switch isCT := kept.key.kind == typeRFC6962; {
+	case isCT:
+		c.text = checkpointText(l.Origin, c.tree) // Its spelling is not signed, so anyone could mark it.
+		if irregular {
+			message = append(message, kept.bytes[timestampLen]) // It must not stand in for a twin that earlier releases can read.
+		}
+	case irregular:
+		c.text = c.wrapped()
+	}
+	line := appendSignatureLine(make([]byte, 0, 256), kept.key.name, id, kept.bytes)
 	canonical := slices.Concat(c.text, []byte("\n"), line)
 	return Head{&verified{
 		id:        newID(l.Origin, message),
@@ -150,5 +169,6 @@ func (l *Log) headOf(c checkpoint, kept signature, message []byte) Head {
 		log:       l,
 		canonical: slices.Clip(canonical),
 		textLen:   len(c.text),
+		irregular: irregular,
 	}}
 }

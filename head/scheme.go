@@ -5,7 +5,7 @@ import (
 	"crypto"
 	"crypto/ecdsa"
 	"crypto/rsa"
-	"crypto/sha256"
+	_ "crypto/sha512" // for ctHashes
 	"crypto/x509"
 	"encoding/asn1"
 	"errors"
@@ -15,11 +15,24 @@ import (
 
 // Algorithm numbers of TLS 1.2, which RFC 6962 signatures carry.
 const (
+	tlsSHA224  = 3
 	tlsSHA256  = 4
+	tlsSHA384  = 5
+	tlsSHA512  = 6
 	tlsRSA     = 1
 	tlsECDSA   = 3
 	tlsEd25519 = 7
 )
+
+// ctHashes leaves out MD5 and SHA-1. If a log signed with those, a stranger who found a
+// collision could move its signature to a head that it never made.
+var ctHashes = map[byte]crypto.Hash{tlsSHA224: crypto.SHA224, tlsSHA256: crypto.SHA256, tlsSHA384: crypto.SHA384, tlsSHA512: crypto.SHA512}
+
+func digest(hash crypto.Hash, message []byte) []byte {
+	h := hash.New()
+	h.Write(message)
+	return h.Sum(nil)
+}
 
 const (
 	asn1Sequence = 0x30
@@ -30,8 +43,8 @@ const (
 
 // scheme is a public key with its signature algorithm.
 type scheme interface {
-	// verify returns the one spelling that all who hold sig would agree on.
-	verify(message, sig []byte) (canonical []byte, ok bool)
+	// verify returns the one spelling that all who hold sig would agree on. Ed25519 has its own hash.
+	verify(hash crypto.Hash, message, sig []byte) (canonical []byte, ok bool)
 	tlsAlgorithm() byte
 }
 
@@ -62,9 +75,8 @@ func parseSPKI(der []byte) (scheme, error) {
 type ecdsaScheme struct{ key *ecdsa.PublicKey }
 
 // verify accepts s and -s, as real logs sign with either, and keeps the smaller.
-func (e ecdsaScheme) verify(message, sig []byte) ([]byte, bool) {
-	digest := sha256.Sum256(message)
-	if !ecdsa.VerifyASN1(e.key, digest[:], sig) {
+func (e ecdsaScheme) verify(hash crypto.Hash, message, sig []byte) ([]byte, bool) {
+	if !ecdsa.VerifyASN1(e.key, digest(hash, message), sig) {
 		return nil, false
 	}
 	var pair struct{ R, S *big.Int }
@@ -82,9 +94,8 @@ func (ecdsaScheme) tlsAlgorithm() byte { return tlsECDSA }
 
 type rsaScheme struct{ key *rsa.PublicKey }
 
-func (r rsaScheme) verify(message, sig []byte) ([]byte, bool) {
-	digest := sha256.Sum256(message)
-	return sig, rsa.VerifyPKCS1v15(r.key, crypto.SHA256, digest[:], sig) == nil
+func (r rsaScheme) verify(hash crypto.Hash, message, sig []byte) ([]byte, bool) {
+	return sig, rsa.VerifyPKCS1v15(r.key, hash, digest(hash, message), sig) == nil
 }
 
 func (rsaScheme) tlsAlgorithm() byte { return tlsRSA }

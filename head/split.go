@@ -9,7 +9,7 @@ import (
 const byteOrderMark = "\ufeff"
 
 // A log may sign blank lines, and after them whatever looks like the end of one
-// head and the start of the next. No head has a tab, so in a series of heads a
+// head and the start of the next. No canonical head has a tab, so in a series of heads a
 // line with one tab stands for a blank line that was signed.
 const (
 	blankLine   = "\n\n"
@@ -45,6 +45,14 @@ func InSeries(checkpoint []byte) []byte {
 		return checkpoint
 	}
 	return slices.Concat(replaceLines(checkpoint[:end], blankLine, escapedLine), checkpoint[end:])
+}
+
+// unescaped undoes InSeries for a text.
+func unescaped(text []byte) []byte {
+	if bytes.IndexByte(text, '\t') < 0 {
+		return text
+	}
+	return replaceLines(text, escapedLine, blankLine)
 }
 
 // replaceLines takes two passes, because neighbouring lines share a newline.

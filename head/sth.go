@@ -36,18 +36,19 @@ func (k *key) verifyRFC6962(c checkpoint, sig []byte) (message, canonical []byte
 		return nil, nil, false
 	}
 	timestamp, header, proper := sig[:timestampLen], sig[timestampLen:][:tlsHeaderLen], sig[timestampLen+tlsHeaderLen:]
-	if !bytes.Equal(header, k.tlsHeader(proper)) {
+	hash, isStrong := ctHashes[header[0]]
+	if !isStrong || !bytes.Equal(header, k.tlsHeader(header[0], proper)) {
 		return nil, nil, false
 	}
 	const version, treeHash = 0, 1
 	size := binary.BigEndian.AppendUint64(nil, c.tree.size)
 	message = slices.Concat([]byte{version, treeHash}, timestamp, size, c.tree.root[:])
-	proper, ok = k.scheme.verify(message, proper)
-	return message, slices.Concat(timestamp, k.tlsHeader(proper), proper), ok
+	proper, ok = k.scheme.verify(hash, message, proper)
+	return message, slices.Concat(timestamp, k.tlsHeader(header[0], proper), proper), ok
 }
 
-func (k *key) tlsHeader(sig []byte) []byte {
-	return binary.BigEndian.AppendUint16([]byte{tlsSHA256, k.scheme.tlsAlgorithm()}, uint16(len(sig)))
+func (k *key) tlsHeader(hash byte, sig []byte) []byte {
+	return binary.BigEndian.AppendUint16([]byte{hash, k.scheme.tlsAlgorithm()}, uint16(len(sig)))
 }
 
 // ParseSTH reads JSON without verifying it. The members that gossip adds are not signed, so

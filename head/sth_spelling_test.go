@@ -5,21 +5,16 @@ import (
 	"crypto"
 	"crypto/rand"
 	"crypto/sha256"
-	"crypto/sha512"
 	"encoding/base64"
-	"encoding/binary"
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
 
 	"keelstone.example/treepollen/head"
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/must"
 )
 
 // Google's CT library takes both of these signatures.
-
 func TestBytesAfterACTHeadsSignatureHideNoHead(t *testing.T) {
 	logs, sth := ctLog(ctKey, 3)
 	want, der := must.Get(logs.OpenSTH(sth)), sth.Signature[4:]
@@ -31,19 +26,6 @@ func TestBytesAfterACTHeadsSignatureHideNoHead(t *testing.T) {
 			t.Errorf("got %q, %v", got.Bytes(), err)
 		}
 	}
-}
-
-func TestACTHeadSignedWithAnotherHashIsTaken(t *testing.T) {
-	logs, sth := ctLog(ctKey, 3)
-	signed := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{0, 1}, sth.Timestamp), sth.TreeSize)
-	digest := sha512.Sum512(append(signed, sth.Root...))
-	sth.Signature = digitallySigned(3, must.Get(ctKey.Sign(rand.Reader, digest[:], crypto.SHA512)))
-	sth.Signature[0] = 6
-	_, err := logs.OpenSTH(sth)
-	if refusal, ok := errors.AsType[*head.Refusal](err); err != nil && (!ok || refusal.Reason != head.BadSignature) {
-		t.Fatal(err)
-	}
-	knownbug.Expect(t, "F8", err)
 }
 
 // Rekor's library ignores the name in a signature line, and nothing signs it.
@@ -90,14 +72,4 @@ func FuzzOnlyASignatureOpensAHeldHead(f *testing.F) {
 			t.Errorf("opened %q", h.Bytes())
 		}
 	})
-}
-
-// Rekor's library takes this head.
-func TestAHeadWithASignedTabIsTaken(t *testing.T) {
-	logs, text, sign := rekorLog("Timestamp:\t1\n")
-	_, err := logs.OpenHeld([]byte(text + "\n— rekor.example " + sign(text) + "\n"))
-	if err != nil && reasonOf(err) != head.Malformed {
-		t.Fatal(err)
-	}
-	knownbug.Expect(t, "S2", err)
 }

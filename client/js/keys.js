@@ -1,6 +1,6 @@
 // The keys of logs and auditors (c2sp.org/signed-note), on top of WebCrypto.
 //
-// A scheme's verify(message, signature) gives null, or else the one spelling of
+// A scheme's verify(message, signature, hash) gives null, or else the one spelling of
 // the signature that all who hold it would agree on.
 
 import { bigEndian, concat, equal, fromBase64, sha256, toBigInt, toHex, utf8 } from "./bytes.js";
@@ -16,12 +16,17 @@ const ED25519_SPKI = "302a300506032b6570032100";
 
 const importKey = (format, bytes, algorithm) => crypto.subtle.importKey(format, bytes, algorithm, false, ["verify"]);
 
-function plainScheme(key, tlsAlgorithm) {
-  const verify = async (message, signature) => ((await crypto.subtle.verify(key.algorithm, key, signature, message)) ? signature : null);
-  return { tlsAlgorithm, verify };
+const verifyPlain = async (key, message, signature) => ((await crypto.subtle.verify(key.algorithm, key, signature, message)) ? signature : null);
+
+export async function ed25519(bytes) {
+  const key = await importKey("raw", bytes, "Ed25519");
+  return { verify: (message, signature) => verifyPlain(key, message, signature) };
 }
 
-export const ed25519 = async (bytes) => plainScheme(await importKey("raw", bytes, "Ed25519"));
+async function rsaScheme(der) {
+  const keyFor = (hash) => importKey("spki", der, { name: "RSASSA-PKCS1-v1_5", hash }), usual = await keyFor("SHA-256");
+  return { tlsAlgorithm: 1, verify: async (message, signature, hash) => verifyPlain(hash ? await keyFor(hash) : usual, message, signature) };
+}
 
 const byteLength = (number) => Math.ceil(number.toString(16).length / 2);
 
@@ -32,12 +37,12 @@ function encodeDER(r, s) {
 }
 
 function ecdsaScheme(key, order) {
-  async function verify(message, der) {
+  async function verify(message, der, hash = "SHA-256") {
     const start = der[1] === 0x81 ? 5 : 4, end = start + der[start - 1];
     const r = toBigInt(der.subarray(start, end)), s = toBigInt(der.subarray(end + 2));
     if (r >= order || s >= order || !equal(encodeDER(r, s), der)) return null;
     const pair = concat(bigEndian(r, byteLength(order)), bigEndian(s, byteLength(order)));
-    if (!(await crypto.subtle.verify({ name: "ECDSA", hash: "SHA-256" }, key, pair, message))) return null;
+    if (!(await crypto.subtle.verify({ name: "ECDSA", hash }, key, pair, message))) return null;
     return encodeDER(r, order - s < s ? order - s : s);
   }
   return { tlsAlgorithm: 3, verify };
@@ -48,7 +53,7 @@ async function spkiScheme(der) {
     const key = await importKey("spki", der, { name: "ECDSA", namedCurve }).catch(() => null);
     if (key) return ecdsaScheme(key, order);
   }
-  return plainScheme(await importKey("spki", der, { name: "RSASSA-PKCS1-v1_5", hash: "SHA-256" }), 1);
+  return rsaScheme(der);
 }
 
 export async function newKey(name, kind, material) {
@@ -56,7 +61,8 @@ export async function newKey(name, kind, material) {
   const digest = await sha256(material);
   const id = kind === ECDSA ? digest : await sha256(utf8(name + "\n"), [kind], kind === RFC6962 ? digest : material);
   const scheme = await (kind === ECDSA || kind === RFC6962 ? spkiScheme(material) : ed25519(material));
-  return { name, kind, id: id.subarray(0, 4), ...scheme };
+  const irregularID = await sha256(utf8("treepollen irregular/1\n"), id.subarray(0, 4));
+  return { name, kind, id: id.subarray(0, 4), irregularID: irregularID.subarray(0, 4), ...scheme };
 }
 
 // parseLogKey reads a note verifier key, or a DER public key in base64 or PEM.

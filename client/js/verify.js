@@ -8,6 +8,9 @@ const EMPTY_ROOT = "47DEQpj8HBSa+/TImW+5JCeuQeRkm5NMpJWZG3hSuFU=";
 const MAX_SIGNATURES = 4, MAX_PROOF = 128, SIGNATURE_BYTES = 64 << 10, MAX_HELD = 16 << 20;
 // An outsized head is taken only within evidence.
 const ORDINARY = { bits: 62n, bytes: 64 << 10 }, OUTSIZED = { bits: 64n, bytes: 1 << 20 };
+// MD5 and SHA-1 would let a stranger move a signature to another head. WebCrypto has no SHA-224.
+const TLS_SHA256 = 4, CT_HASHES = { [TLS_SHA256]: "SHA-256", 5: "SHA-384", 6: "SHA-512" };
+const NOT_TEXT = /[\0-\t\v-\x1f\p{Cs}]/u;
 
 function hashOf(text) {
   // atob takes more spellings than relays do, and a log could hide a fork in one.
@@ -26,24 +29,40 @@ function possibleSignatures(unsigned) {
 function splitNote(raw, limits = ORDINARY) {
   const note = tidy(raw);
   const end = note.lastIndexOf("\n\n");
-  if (end < 0 || note.length > limits.bytes + SIGNATURE_BYTES || /[\0-\t\v-\x1f\p{Cs}]/u.test(note)) throw new Error("not a signed checkpoint");
+  if (end < 0 || note.length > limits.bytes + SIGNATURE_BYTES || NOT_TEXT.test(note)) throw new Error("not a signed checkpoint");
   return { text: note.slice(0, end + 1), lines: note.slice(end + 2, -1).split("\n") };
 }
 
+const signatureLine = (name, id, signature) => `— ${name} ${toBase64(concat(id, signature))}\n`;
+
 // signaturesBy gives the distinct signatures in lines that name the key.
-function signaturesBy(key, lines) {
+function signaturesBy(key, lines, id = key.id) {
   const prefix = `— ${key.name} `;
   return [...new Set(lines)].filter((line) => line.startsWith(prefix)).map((line) => fromBase64(line.slice(prefix.length)))
-    .filter((bytes) => equal(bytes.subarray(0, 4), key.id)).map((bytes) => bytes.subarray(4));
+    .filter((bytes) => equal(bytes.subarray(0, 4), id)).map((bytes) => bytes.subarray(4));
+}
+
+// wrap spells a signed text that is not UTF-8, or has control characters, as an irregular head does. It gives null for any other.
+function wrap(bytes) {
+  const text = new TextDecoder("utf-8", { ignoreBOM: true }).decode(bytes), [origin, size, root] = text.split("\n", 3);
+  if ((!NOT_TEXT.test(text) && equal(utf8(text), bytes)) || !text.endsWith("\n") || !/^0*\d{1,20}$/.test(size)) return null;
+  return `${origin}\n${BigInt(size)}\n${hashOf(root.replaceAll("\r", ""))}\n${toBase64(bytes)}\n`;
+}
+
+// verifyIrregular is verifyHead for a line with a key's irregular ID.
+function verifyIrregular(key, head, signature) {
+  if (key.kind === RFC6962) return verifyHead(key, head, signature);
+  const signed = fromBase64(head.text.split("\n")[3]);
+  return wrap(signed) === head.text ? key.verify(signed, signature) : null;
 }
 
 async function verifyHead(key, head, signature) {
   if (key.kind !== RFC6962) return key.verify(utf8(head.text), signature);
   // Such a signature covers a time, the size and the root, so nothing else may be in the text.
-  const header = (proper) => concat([4, key.tlsAlgorithm], bigEndian(proper.length, 2));
-  const time = signature.subarray(0, 8), proper = signature.subarray(12);
-  if (head.text.split("\n").length > 4 || !equal(signature.subarray(8, 12), header(proper))) return null;
-  const canonical = await key.verify(concat([0, 1], time, bigEndian(head.size, 8), fromBase64(head.root)), proper);
+  const header = (proper) => concat([signature[8], key.tlsAlgorithm], bigEndian(proper.length, 2));
+  const time = signature.subarray(0, 8), proper = signature.subarray(12), hash = CT_HASHES[signature[8]];
+  if (!hash || head.text.split("\n").length > 4 || !equal(signature.subarray(8, 12), header(proper))) return null;
+  const canonical = await key.verify(concat([0, 1], time, bigEndian(head.size, 8), fromBase64(head.root)), proper, hash);
   return canonical && concat(time, header(canonical), canonical);
 }
 
@@ -71,17 +90,26 @@ export class Logs {
     try {
       return await this.open(raw);
     } catch (refusal) {
-      const note = tidy(raw), text = note.slice(0, note.lastIndexOf("\n\n") + 1), origin = text.split("\n", 1)[0];
-      if (note.length > MAX_HELD || text.length > ORDINARY.bytes + SIGNATURE_BYTES || !this.#configs.has(origin)) throw refusal;
-      const signatures = possibleSignatures(note.slice(text.length));
-      for (const key of await this.#keysOf(origin)) {
-        for (const signature of signatures) {
-          const head = await this.open(`${text}\n— ${key.name} ${toBase64(concat(key.id, signature))}\n`).catch(() => null);
-          if (head) return head;
-        }
+      // The log may have signed the very bytes that tidying changes.
+      for (const note of new Set([tidy(raw), raw.trim() + "\n"])) {
+        const head = await this.#findSignature(note).catch(() => null);
+        if (head) return head;
       }
       throw refusal;
     }
+  }
+
+  async #findSignature(note) {
+    const text = note.slice(0, note.lastIndexOf("\n\n") + 1);
+    if (note.length > MAX_HELD || text.length > ORDINARY.bytes + SIGNATURE_BYTES) return null;
+    const keys = await this.#keysOf(text.split("\n", 1)[0]), signatures = possibleSignatures(note.slice(text.length)), wrapped = wrap(utf8(text));
+    for (const key of keys) {
+      for (const signature of signatures) {
+        const head = await this.open(`${wrapped ?? text}\n${signatureLine(key.name, wrapped ? key.irregularID : key.id, signature)}`).catch(() => null);
+        if (head) return head;
+      }
+    }
+    return null;
   }
 
   /** Verifies a checkpoint, or throws. The result's `checkpoint` is its canonical form. */
@@ -91,17 +119,19 @@ export class Logs {
     if (!/^\d+$/.test(size) || BigInt(size) >= 2n ** limits.bits) throw new Error(`line 2 must be a size below 2^${limits.bits}`);
     const head = { origin, size: BigInt(size), root: hashOf(root), text };
     if (head.size === 0n && head.root !== EMPTY_ROOT) throw new Error("a tree of size 0 must have the root of the empty tree");
-    const own = (await this.#keysOf(origin)).flatMap((key) => signaturesBy(key, lines).map((signature) => ({ key, signature })));
+    const keys = await this.#keysOf(origin), named = (lines, id) => keys.flatMap((key) => signaturesBy(key, lines, key[id]).map((signature) => ({ key, signature })));
+    const regular = named(lines, "id"), own = regular.length > 0 ? regular : named(lines.slice(0, 1), "irregularID");
     if (own.length === 0 || own.length > MAX_SIGNATURES) throw new Error(`want 1 to ${MAX_SIGNATURES} signatures by known keys of this log`);
     let kept;
     for (const [i, { key, signature }] of own.entries()) {
-      const canonical = await verifyHead(key, head, signature);
+      const canonical = await (own === regular ? verifyHead : verifyIrregular)(key, head, signature);
       if (!canonical) throw new Error("the log's signature does not verify");
       // An RFC 6962 signature does not cover the text's spelling, in which anyone could hide a mark.
       const signed = key.kind === RFC6962 ? `${origin}\n${head.size}\n${head.root}\n` : text;
-      const line = `— ${key.name} ${toBase64(concat(key.id, canonical))}\n`;
-      if (i === 0) [kept, head.checkpoint] = [signed, `${signed}\n${line}`];
-      else if (key !== own[i - 1].key && signed === kept && utf8(head.checkpoint + line).length <= ORDINARY.bytes) head.checkpoint += line;
+      const irregular = key.kind === RFC6962 ? canonical[8] !== TLS_SHA256 : own !== regular; // Such a line stands alone.
+      const line = signatureLine(key.name, irregular ? key.irregularID : key.id, canonical);
+      if (i === 0) [kept, head.checkpoint] = [irregular ? null : signed, `${signed}\n${line}`];
+      else if (!irregular && key !== own[i - 1].key && signed === kept && utf8(head.checkpoint + line).length <= ORDINARY.bytes) head.checkpoint += line;
     }
     if (utf8(head.checkpoint).length > limits.bytes) throw new Error("the head is too large for the network to carry");
     return head;

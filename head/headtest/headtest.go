@@ -4,7 +4,9 @@ package headtest
 
 import (
 	"bytes"
+	"crypto"
 	"crypto/ed25519"
+	"crypto/rand"
 	"crypto/sha256"
 	"crypto/sha512"
 	"encoding/base64"
@@ -68,6 +70,17 @@ func (s *Signer) SignText(text string) []byte {
 	signed, err := note.Sign(&note.Note{Text: text}, s.signer)
 	must.Do(err)
 	return signed
+}
+
+// WithHash signs a CT head anew, with the hash that has this number in TLS.
+func WithHash(sth head.STH, key crypto.Signer, number byte) head.STH {
+	hash := []crypto.Hash{1: crypto.MD5, crypto.SHA1, crypto.SHA224, crypto.SHA256, crypto.SHA384, crypto.SHA512}[number]
+	digest := hash.New()
+	digest.Write(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{0, 1}, sth.Timestamp), sth.TreeSize))
+	digest.Write(sth.Root)
+	sig := must.Get(key.Sign(rand.Reader, digest.Sum(nil), hash))
+	sth.Signature = append(binary.BigEndian.AppendUint16([]byte{number, sth.Signature[1]}, uint16(len(sig))), sig...)
+	return sth
 }
 
 // SignAlmost returns a checkpoint whose signature is wrong only in the sign of its point R.

@@ -39,6 +39,10 @@ type upgrade struct {
 }
 
 func newUpgrade(t *testing.T, auditors int, flags ...string) *upgrade {
+	return newUpgradeFrom(t, release, auditors, flags...)
+}
+
+func newUpgradeFrom(t *testing.T, release string, auditors int, flags ...string) *upgrade {
 	if os.Getenv("TREEPOLLEN_LONG") != "1" {
 		t.Skip("set TREEPOLLEN_LONG=1 to build the release and run this")
 	}

@@ -58,7 +58,7 @@ var goLookup = regexp.MustCompile(`^\d+\r?\n(\S+ \S+ h1:\S+\r?\n)+\r?\n`)
 func headsIn(logs *head.Logs, data []byte) ([][]byte, error) {
 	text := bytes.TrimSpace(trimMark(data))
 	if isList := bytes.HasPrefix(text, []byte("[")) && json.Valid(text); isList || head.IsSTH(text) {
-		return headsInJSON(text)
+		return headsInJSON(logs, text)
 	}
 	data = goLookup.ReplaceAll(trimMark(data), nil)
 	// Only its signature shows that a text which looks like several heads is one.
@@ -116,9 +116,20 @@ func sameSTH(a, b head.STH) bool {
 // likeCheckpoint matches a signature line, or else a size, a root and a blank line, whatever follows them.
 var likeCheckpoint = regexp.MustCompile(`\n\n—\s|\n\d+\r?\n\S{43}=\r?\n(?s:.*\n)?\r?\n`)
 
+// canonicalOr returns a checkpoint's canonical form, or else the checkpoint. In a series, a
+// signed line of one tab could not be told from a signed blank line.
+func canonicalOr(logs *head.Logs, checkpoint []byte) []byte {
+	if logs != nil {
+		if h, err := logs.OpenHeld(checkpoint); err == nil {
+			return h.Bytes()
+		}
+	}
+	return checkpoint
+}
+
 // headsInJSON takes every string that is a checkpoint, wherever it is. That reads
 // Sigstore's bundles, the attestations that wrap them, and Rekor's answers.
-func headsInJSON(data []byte) (pieces [][]byte, err error) {
+func headsInJSON(logs *head.Logs, data []byte) (pieces [][]byte, err error) {
 	isBundle, seen := false, map[string]bool{}
 	for decoder := json.NewDecoder(bytes.NewReader(data)); err == nil; {
 		var token json.Token
@@ -126,7 +137,7 @@ func headsInJSON(data []byte) (pieces [][]byte, err error) {
 		text, _ := token.(string)
 		isBundle = isBundle || text == "verificationMaterial" || text == "rekorBundle"
 		if likeCheckpoint.MatchString(text) && !seen[text] {
-			pieces, seen[text] = append(pieces, head.InSeries([]byte(text))), true
+			pieces, seen[text] = append(pieces, head.InSeries(canonicalOr(logs, []byte(text)))), true
 		}
 	}
 	sths := sthsIn(data)
