@@ -21,7 +21,7 @@ With the released `pollinate` and four relays, all 256 heads were let go in the 
 and so may one at relays whose 32 MiB of tickets are always full. Nothing else in its request tells it from a log's probe.
 A long list of relays does the same: see [S8](s8-old-client-many-relays.md).
 
-**Cost.** A relay remembers such a client's address and old heads for up to 30 days, not 30 minutes, in the same bounded memory. Whoever shares that address can ask whether it handed a head in.
+**Cost.** A relay remembers such a client's address and old heads for up to 30 days, not 30 minutes, in the same bounded memory. Whoever shares that address can ask whether it handed a head in: see [Z1](z1-neighbour-asks-for-a-proof.md).
 An unproven head costs one more look-up in a map; unmeasured.
 
 **Tests.** `TestAnOldHeadIsProvenToAClientThatIgnoresTickets`, `TestACollectedTicketServesNoLaterHandIn`, `TestUnclaimedTicketsStayInBoundsAndGiveWayToNewOnes`, and, expected to fail,

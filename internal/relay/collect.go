@@ -22,7 +22,7 @@ type slot struct {
 	tree    head.Tree
 	valid   bool
 	settled bool
-	proven  bool // in the hand-in's own answer
+	private bool // its bridge serves no later hand-in
 	finding
 }
 
@@ -43,12 +43,11 @@ func (f finding) size() int {
 	return cap(f.evidence) + (cap(f.bridge.Proof)+4)*len(head.Hash{})
 }
 
-func newTicket(in intake.HandIn, results []api.Result, public knowledge) *ticket {
+func newTicket(in intake.HandIn, public knowledge) *ticket {
 	t := &ticket{client: visitor.Of(in.Client), full: in.Pollen.IsFull, slots: make([]slot, len(in.Heads))}
 	for i, h := range in.Heads {
 		if !h.IsZero() {
-			t.slots[i] = slot{log: h.LogID(), tree: h.Tree(), valid: true, proven: results[i].Proof != nil}
-			t.slots[i].settled = public.Settled(h)
+			t.slots[i] = slot{log: h.LogID(), tree: h.Tree(), valid: true, settled: public.Settled(h)}
 		}
 	}
 	return t

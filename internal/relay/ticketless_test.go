@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"context"
 	"errors"
 	"net/netip"
 	"slices"
@@ -120,5 +121,56 @@ func TestUnclaimedTicketsStayInBoundsAndGiveWayToNewOnes(t *testing.T) {
 		if ts.expire(); ts.used+len(ts.unclaimed)+len(ts.byClient) > 0 {
 			t.Errorf("%d bytes and %d claims are left", ts.used, len(ts.unclaimed))
 		}
+	})
+}
+
+// wantNoTrace has a neighbour at the client's address probe for a head whose ticket nobody has collected.
+func (w *world) wantNoTrace(in intake.HandIn) {
+	w.t.Helper()
+	w.crowd()
+	time.Sleep(time.Minute)
+	if proven, _ := w.isProvenTo(in.Client, in.Heads[0]); proven {
+		w.t.Error("whoever shares the address learns that it handed the head in")
+	}
+}
+
+// A page may be closed before its first collect.
+func TestAClientThatKnowsTicketsLeavesNoTraceAtItsAddress(t *testing.T) {
+	inWorld(t, roomyBudget, func(t *testing.T, w *world) {
+		in := intake.HandIn{Client: address(0), Heads: []head.Head{w.old(oldSize)}, Pollen: w.door.Pollen(), Collects: true}
+		_, ticket := w.door.Admit(t.Context(), in)
+		w.wantNoTrace(in)
+		time.Sleep(ticketLife)
+		if _, kept := w.door.Collect(ticket); kept {
+			t.Error("the relay remembers the client past a ticket's life")
+		}
+	})
+}
+
+// No client collects for a head that it was told to take elsewhere.
+func TestAHandInThatGotRetryLeavesNoTraceAtItsAddress(t *testing.T) {
+	inWorld(t, roomyBudget, func(t *testing.T, w *world) {
+		in := intake.HandIn{Client: address(0), Heads: []head.Head{w.old(oldSize)}, Pollen: w.door.Pollen()}
+		late, cancel := context.WithCancel(t.Context())
+		cancel()
+		if results, ticket := w.door.Admit(late, in); results[0].Status != api.Retry || ticket == "" {
+			t.Fatalf("a head without copies got %q and the ticket %q", results[0].Status, ticket)
+		}
+		w.wantNoTrace(in)
+	})
+}
+
+// Nothing tells this neighbour from the client of treepollen/1 that comes back for its proof.
+func TestAClientThatIgnoresTicketsLeavesNoTraceAtItsAddress(t *testing.T) {
+	inWorld(t, roomyBudget, func(t *testing.T, w *world) {
+		old := w.old(oldSize)
+		w.isProvenTo(address(0), old)
+		w.crowd()
+		time.Sleep(time.Minute)
+		var symptom error
+		if proven, _ := w.isProvenTo(address(0), old); proven {
+			symptom = errors.New("whoever shares the address learns that it handed the head in")
+		}
+		knownbug.Expect(t, "Z1", symptom)
 	})
 }

@@ -35,6 +35,13 @@ type shelved struct {
 
 func (t *ticket) claimOf(s slot) claim { return claim{t.client, s.log, s.tree} }
 
+// keepPrivate withholds the bridges that their client will not come back for, since whoever shares its address could.
+func (t *ticket) keepPrivate(in intake.HandIn, results []api.Result) {
+	for i, result := range results {
+		t.slots[i].private = in.Collects || !isUnproven(result)
+	}
+}
+
 // proveFromEarlier reports whether the client's own last hand-in of h has given the result its proof.
 func (r *Relay) proveFromEarlier(result *api.Result, in intake.HandIn, h head.Head) bool {
 	grain, ok := in.Pollen.Of(h.LogID())
@@ -70,7 +77,7 @@ func (ts *tickets) abandon(t *ticket) {
 }
 
 func (ts *tickets) shelve(t *ticket, s slot) {
-	if t.abandoned && s.bridge != nil && !s.proven {
+	if t.abandoned && s.bridge != nil && !s.private {
 		ts.unshelve(t.claimOf(s))
 		ts.unclaimed[t.claimOf(s)] = shelved{t, s.bridge}
 		t.shelved++
