@@ -128,3 +128,78 @@ func TestNoFaultExcusesTheEndOfAReport(t *testing.T) {
 		{"fewer pieces for the same forks", nil, across(record.DiskLost, record.Status{Forks: 3}, record.Status{Forks: 2}, forked)},
 	})
 }
+
+func TestOnlyAHeadThatCanHaveBeenFoldedMayBeGone(t *testing.T) {
+	const window = 15 * time.Second
+	sampled, outside := record.Log{Folds: true, Window: window}, record.Log{Folds: true, Window: window, FollowOneIn: 1 << 31}
+	long := record.Log{Folds: true, Window: time.Hour}
+	dark := record.Log{Folds: true, Window: window, Withholds: true, Dark: time.Now().Add(-time.Hour)}
+	darkLater := dark
+	darkLater.Dark = time.Now().Add(time.Hour)
+	gone := func(l record.Log, meanwhile func(r *run, head []byte)) func(*run) {
+		return func(r *run) {
+			head := r.otherLog(l)
+			covered := simlog.New(simlog.Config{Origin: "other.test", Size: logSize}).Sign(60).Note // The run has to fold some head.
+			r.judges("auditor-1", record.ViaHeads, "consistent", covered)
+			meanwhile(r, head)
+			r.wait(time.Minute)
+			r.Lookup(record.Lookup{Node: "auditor-1", Head: r.Ref(head), Asked: r.now})
+			r.Lookup(record.Lookup{Node: "auditor-1", Head: r.Ref(covered), Asked: r.now})
+			for _, auditor := range auditors {
+				r.Sighting(record.Sighting{Node: auditor, At: r.now, Via: record.ViaHeads, Final: true, Refs: []record.Ref{r.Ref(r.log.Head().Note)}})
+			}
+		}
+	}
+	ticket := func(state string) func(*run, []byte) {
+		return func(r *run, head []byte) {
+			r.strike(record.Down, time.Second, "relay-1")
+			r.works("relay-1")
+			r.Fate(record.Fate{Relay: "relay-1", Head: r.Ref(head), At: r.now, State: state})
+		}
+	}
+	unresolved := func(r *run, head []byte) {
+		for _, auditor := range auditors {
+			r.judges(auditor, record.ViaFeed, "unresolved", head)
+		}
+	}
+	proven := func(r *run, head []byte) {
+		unresolved(r, head)
+		r.judges("auditor-1", record.ViaHeads, "consistent", head)
+	}
+	const notFound = "an acknowledged head is found"
+	lost := []string{"1."}
+	tellAll(t, []story{
+		{"its ticket had a proof", nil, gone(sampled, ticket("consistent"))},
+		{"its ticket was lost, and no look-up found it", lost, gone(sampled, ticket(""))},
+		{"the same in a dark log", lost, gone(dark, ticket(""))},
+		{"the same, but it may have been handed in a window before", nil, gone(outside, ticket(""))},
+		{"a dark log never proved it", []string{"1.", spreads, notFound}, gone(dark, unresolved)},
+		{"it was unresolved before its log went dark", nil, gone(darkLater, unresolved)},
+		{"a dark log had proved it", nil, gone(dark, proven)},
+		{"younger than the window", []string{"1.", notFound}, gone(long, proven)},
+	})
+}
+
+func TestTheEvidenceOfItsRivalShowsThatAHeadWasFolded(t *testing.T) {
+	rivalOf := func(size int64) func(*run) {
+		return func(r *run) {
+			log := simlog.New(simlog.Config{Origin: "other.test", Size: logSize})
+			r.Log(record.Log{Origin: "other.test", Keys: []string{log.Key()}, Folds: true, Window: time.Minute})
+			victim := log.Fork("victim", 120).Sign(150)
+			r.Fork(record.Fork{Victim: r.Ref(victim.Note), Common: 120})
+			r.handIn("relay-1", log.Sign(size).Note)
+			r.handIn("relay-1", victim.Note)
+			r.visitors("relay-1", 49)
+			for _, auditor := range auditors {
+				r.see(auditor, record.ViaForks, toJSON(r.t, map[string]any{
+					"origin": "other.test", "heads": []string{string(victim.Note), string(log.Head().Note)}, "size": victim.Size,
+					"roots": []simlog.Hash{victim.Root, log.Root(150)}, "proofs": [][]simlog.Hash{{}, log.Proof(150, logSize)},
+				}))
+			}
+		}
+	}
+	tellAll(t, []story{
+		{"of its size", nil, rivalOf(150)},
+		{"of another", []string{"1."}, rivalOf(149)},
+	})
+}

@@ -157,7 +157,7 @@ func (f *facts) gatherLogs() {
 	}
 	for _, l := range f.Logs {
 		if known := f.logs[l.Origin]; known != nil {
-			known.Left = earliest(known.Left, l.Left)
+			known.Left, known.Dark = earliest(known.Left, l.Left), earliest(known.Dark, l.Dark)
 		}
 	}
 }

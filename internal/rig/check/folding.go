@@ -1,13 +1,57 @@
 package check
 
-import "slices"
+import (
+	"slices"
+	"time"
+
+	"keelstone.example/treepollen/internal/rig/record"
+)
 
 const folded = "covered head in a run that outlasts the window"
 
-// mayBeFolded reports whether nodes were free to drop a head for one that covers it. No fork's head
-// is covered. An unresolved one can be proven and dropped between two look-ups.
+// mayBeFolded reports whether nodes were free to drop a head for one that covers it: it was a
+// window old, and they can have had its proof. No fork's head is covered.
 func (f *facts) mayBeFolded(h *head) bool {
-	return h.log.Folds && !h.offBranch && (len(h.held) > 0 || h.shownConsistent() || f.ticketCannotTell(h, f.End))
+	if !h.log.Folds || h.offBranch {
+		return false
+	}
+	arrived, known := f.arrivalOf(h)
+	// Auditors may have polled it a little before the record has it.
+	isOldBy := func(t time.Time) bool { return !known || t.Sub(arrived) >= h.log.Window-passOnTime }
+	switch {
+	case !isOldBy(f.End):
+		return false
+	case h.shownConsistent() || h.log.provesForkAt(h.Size):
+		return true
+	case len(h.held) > 0:
+		// An unresolved head can be proven and dropped between two look-ups, but not if nobody has its hashes.
+		tooLate := known && !h.log.Dark.IsZero() && arrived.After(h.log.Dark)
+		return !tooLate || !h.staysUnresolved() || slices.ContainsFunc(f.auditors, func(auditor string) bool { return !h.listed[auditor] })
+	}
+	// Look-ups begin at the acknowledgement. They miss only a head that was nearly a window old by then.
+	ack, _ := f.firstOutcome(h, record.Durable)
+	return isOldBy(ack.Answered) && f.ticketCannotTell(h, f.End)
+}
+
+// arrivalOf returns when the network first had a head, if the record has all its hand-ins.
+func (f *facts) arrivalOf(h *head) (_ time.Time, known bool) {
+	if len(h.outcomes) == 0 || f.Replays || !record.InSample(f.Blobs[h.outcomes[0].Head], h.log.FollowOneIn) {
+		return time.Time{}, false
+	}
+	return earliest(h.outcomes[0].Sent, h.public), true
+}
+
+// provesForkAt reports whether some evidence has a head of that size, and so an auditor had the honest root there.
+// Nothing looks for the honest head of a rival, since the fork is to show that it was kept.
+func (l *logFacts) provesForkAt(size uint64) bool {
+	for _, trees := range l.proofs {
+		for tree := range trees {
+			if tree.Size == size {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // checkFolding keeps a run that is meant to fold from passing without that.

@@ -90,8 +90,11 @@ type Log struct {
 	Transient bool `json:",omitempty"`
 	// Left is when it leaves the directory. A second declaration may add that.
 	Left time.Time `json:",omitzero"`
-	// Folds is set if the directory's window ends within the run.
-	Folds bool `json:",omitempty"`
+	// Dark is when it stops answering for good. A second declaration adds that.
+	Dark time.Time `json:",omitzero"`
+	// Folds is set if the directory's window ends within the run, and Window is its length.
+	Folds  bool          `json:",omitempty"`
+	Window time.Duration `json:",omitempty"`
 	// FollowOneIn says which of its unresolved heads the record has from every feed. See InSample.
 	FollowOneIn uint32 `json:",omitempty"`
 }

@@ -5,8 +5,12 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
+
+	"keelstone.example/treepollen/internal/rig/record"
+	"keelstone.example/treepollen/internal/rig/simlog"
 )
 
 // serveLogs makes a replica of every log, and serves those that are this machine's.
@@ -49,7 +53,9 @@ func (m *machine) startQuirks(c *crew) {
 		if l.QuirksAt.Duration > 0 {
 			c.start(func(ctx context.Context) {
 				if m.until(ctx, l.QuirksAt.Duration) {
-					sim.Set(l.Quirks...)
+					if sim.Set(l.Quirks...); m.leads() && slices.Contains(l.Quirks, simlog.Dark) {
+						m.records[0].Log(record.Log{Origin: l.Origin, Dark: time.Now()})
+					}
 				}
 			})
 		}

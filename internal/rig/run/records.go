@@ -87,7 +87,7 @@ func (m *machine) declare() {
 		m.records[0].Log(record.Log{
 			Origin: l.Origin, Keys: []string{sim.Key()}, HeadsPerHour: l.HeadsPerHour, Quorum: m.leastQuorum(),
 			SignsPerHour: m.signsPerHour(l), Unpolled: l.NoURL, Withholds: m.withholds(l), Transient: !l.Permanent(),
-			Folds: m.Plan.Folds(), FollowOneIn: m.Plan.FollowOneIn(),
+			Folds: m.Plan.Folds(), Window: m.Plan.Scenario.Network.Window.Duration, FollowOneIn: m.Plan.FollowOneIn(),
 		})
 	}
 }
