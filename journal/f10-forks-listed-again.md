@@ -1,4 +1,4 @@
-# F10: a wiped auditor listed a fork again, and dated it anew (partly fixed)
+# F10: a wiped auditor listed a fork again, and dated it anew
 
 **Found by** an independent test of the clients' tools.
 
@@ -8,9 +8,12 @@
 
 **Fix.** Heads that were public before an auditor started are paired only once it is ready, or after 30 s (`judge/refill.go`). A new head never waits.
 
-**What is left.** The date. A fork must not wait for the auditor's catching up, so that needs a way to replace a stored record by an earlier one; not tried.
+A fork must not wait for that, so its date is mended afterwards. Once caught up, the auditor asks the others for the pieces that it has made since its start, and takes their earliest date (`judge/dates.go`).
+If no auditor has the piece, it takes the middle one of the relays' dates.
+
+**Limits.** The later date shows until then. It stays if the auditor crashes just before, or if no holder answers.
 An honest head that is still unresolved after the wait is paired too, rightly: it may be a second fork.
 
-**Cost.** Two old rivals that no auditor has paired wait for up to 30 s at one that has just started.
+**Cost.** Two old rivals that no auditor has paired wait for up to 30 s at one that has just started. Each piece that was made while catching up costs a call to each auditor.
 
-**Tests.** `TestANewDiskListsNoForkAgain`; `TestEvidenceThatANewDiskMakesAgainKeepsItsDate` is expected to fail (sim).
+**Tests.** `TestANewDiskListsNoForkAgain`, `TestEvidenceThatANewDiskMakesAgainKeepsItsDate` (sim).

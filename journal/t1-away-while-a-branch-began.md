@@ -10,10 +10,15 @@
 
 A simulation then showed the same after a partition, with no restart: the first head to come through began the branch. So only a witness call begins one at once now. Before any other head does, the auditor asks again.
 
-**What is left.** An auditor that has heard nothing of a log believes its first witness call, as it does its first poll.
+An auditor that had just been cut off from the others still believed its first witness call, since their blocks take seconds to come through relays. One that reached nobody began a branch that it could not even cosign.
+Now such a call first fetches the blocks of up to 15 relays. If most of those are silent, it needs the auditors' word (`judge/relays.go`).
+
+**What is left.** Two first calls that come before either auditor's block has reached the other's relays begin two branches. Their later proofs [show the fork](x1-refused-proofs.md).
+A vote among auditors would close that, but would keep a minority from giving a log's first cosignature while the rest are down.
 
 **What failed.** Demanding that word for every log would stop a log's first cosignature whenever the live auditors restart while one is dead. Hence the test for public heads.
 
-**Cost.** If the auditors that have the branch are all silent, the log gets 503 and its heads stay unresolved until one answers or they leave the directory. `problem` does not show that wait. A silent auditor can delay a log's first cosignature by 2 s. No format changes. An auditor of an earlier release still vouches at once.
+**Cost.** If the auditors that have the branch are all silent, the log gets 503 and its heads stay unresolved until one answers or they leave the directory. `problem` does not show that wait. A silent auditor can delay a log's first cosignature by 2 s, and a silent relay by 1 s. No format changes. An auditor of an earlier release still vouches at once.
 
 **Tests.** `TestAnAuditorThatWasAwayTakesNoForkForItsBranch`, `TestAnAuditorThatWasCutOffTakesNoForkForItsBranch`, and for the cost `TestALogGetsItsFirstCosignatureAfterARestartThoughAnAuditorIsDead` (sim).
+`TestAnAuditorThatReachesOnlyRelaysTakesNoForkForItsBranch` (sim), `TestAnAuditorThatIsCutOffFromAllBeginsNoBranch` (witness). `TestFirstCallsAtOneMomentBeginOneBranch` (sim) is expected to fail.

@@ -8,8 +8,8 @@
 
 **Fix.** The file goes once a quorum has the first pledge, before any cosignature. A wait for the last copy of a pledge is now a `problem`, which names the nodes, raises an alert and fails `check`.
 
-**What is left.** A backup from before the first pledge has the file. That matters only if no keeper that answers has a pledge either, which is the open part of K25. A copy cannot be told from the original, since new folders are copied to their machines too.
+**What is left.** A backup from before the first pledge has the file. That matters only if no keeper that answers has a pledge either, which is the open part of K25. A copy cannot be told from the original, since new folders are copied to their machines too. The restored auditor then has the same disk and gets the same answers as a new one with a dead keeper, which must cosign.
 
 **Cost.** One sync of the data folder at the first pledge.
 
-**Tests.** `TestARunThatPledgedNothingLeavesTheKeyNew`, `TestAWaitForTheLastCopyOfAPledgeShowsAsAProblem` (witness), `TestAKeyIsNewUntilItIsUsedAndNotAfterALostDisk` (nodedir).
+**Tests.** `TestARunThatPledgedNothingLeavesTheKeyNew`, `TestAWaitForTheLastCopyOfAPledgeShowsAsAProblem` (witness), `TestAKeyIsNewUntilItIsUsedAndNotAfterALostDisk` (nodedir). `TestAPledgeBindsABackupFromBeforeTheFirst` (witness) is expected to fail.

@@ -8,8 +8,8 @@
 
 **Fix.** Mirrors that go on without the keepers begin at the pledges heard so far. One that still has no branch gets the pledges that come later. No public head begins a branch until all are read.
 
-**What is left.** A log with a url is still polled meanwhile. If no keeper that answers has the pledge and the log lies just then, the fork shows as one against the pledged head.
+**What is left.** A log with a url is still polled meanwhile. If no keeper that answers has the pledge and the log lies just then, the fork shows as one against the pledged head, which this auditor then calls conflicting. It never cosigns the fork. Waiting for the keepers would stop its judging whenever they are away.
 
 **Cost.** While an auditor cannot read its pledges, the heads of an unpolled log without a branch stay unresolved there. It could not cosign them anyway.
 
-**Test.** `TestAnEmptyDiskThatIsShortOfKeepersTakesNoForkForItsBranch` (sim).
+**Test.** `TestAnEmptyDiskThatIsShortOfKeepersTakesNoForkForItsBranch` (sim). `TestAnEmptyDiskThatReachesNoKeeperFollowsNoPollOntoAFork` (sim) is expected to fail.

@@ -15,7 +15,7 @@ import (
 )
 
 // A log that nobody polls has the branch that this auditor has cosigned, or else that of the
-// other auditors. Only if there is neither does a public head begin it: that may be anyone's.
+// other auditors, or else that of the relays. Only if there is none does a public head begin it: that may be anyone's.
 
 const inheritPause, maxInheritPause = 250 * time.Millisecond, time.Second
 
@@ -118,6 +118,11 @@ func (j *Judge) seek(ctx context.Context, logs []*head.Log) bool {
 	}
 	sure := j.Mirrors.Inherit(ctx, j.Mirrors.OtherAuditors(), mirrors)
 	done, mayBegin := true, ctx.Err() == nil && !j.Mirrors.MayLackPledges()
+	free := slices.DeleteFunc(slices.Clone(logs), func(log *head.Log) (waits bool) {
+		j.with(log.ID(), func(d *docket) { waits = d.missed && !sure })
+		return waits
+	})
+	mayBegin = mayBegin && (j.inheritFromRelays(ctx, free) || !j.isNewcomer())
 	for _, log := range logs {
 		m := j.Mirrors.Of(log.ID())
 		sought := m != nil && m.Anchor().N > 0

@@ -84,6 +84,7 @@ func (j *Judge) hold(lane feed.Lane, heads []ledger.Public) (open []head.Head, i
 			}
 		}
 		if !isNew[i] {
+			j.keepLink(p)
 			continue
 		}
 		if p.Along != nil {

@@ -1,16 +1,19 @@
 package judge
 
 import (
+	"slices"
+
 	"keelstone.example/treepollen/evidence"
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/kv"
+	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/entry"
 	"keelstone.example/treepollen/internal/shared/feed"
 	"keelstone.example/treepollen/internal/shared/ledger"
 	"keelstone.example/treepollen/internal/shared/mirror"
 )
 
-// linksCompared bounds the public heads that a witness call is held against, beside the mirror.
+// linksCompared bounds the public heads that a witness call is held against on each side, beside the mirror.
 const linksCompared = 32
 
 // Witnessed makes public a head that its log has asked this auditor to cosign. The link is checked.
@@ -48,6 +51,7 @@ func (j *Judge) Tied(link mirror.Link) {
 	p := now(link.To)
 	p.Bridge = &mirror.Bridge{From: link.From, To: link.To.Tree(), Proof: link.Proof}
 	j.announce(feed.Unresolved, p)
+	j.crossExamine(link.To, *p.Bridge)
 }
 
 // Refused takes a witness call that got no cosignature. The proof need not be valid. It never moves the branch.
@@ -62,8 +66,44 @@ func (j *Judge) Refused(h head.Head, oldSize int64, proof head.Proof) {
 	for _, root := range j.oldRoots(h, oldSize, proof) {
 		if link := (mirror.Bridge{From: head.Tree{N: oldSize, Hash: root}, To: h.Tree(), Proof: proof}); link.Check() == nil {
 			j.crossExamine(h, link)
+			j.publishRefusedLink(h, link)
 			return
 		}
+	}
+}
+
+// publishRefusedLink keeps a link that proves nothing yet, since a later one may conflict with it.
+// Anyone can repeat a call, so a head gets only one.
+func (j *Judge) publishRefusedLink(h head.Head, link mirror.Bridge) {
+	m := j.Mirrors.Of(h.LogID())
+	if _, pinned := j.Opponent(entry.HeadKey(h)); m == nil || pinned || !j.lacksBridge(h) {
+		return
+	}
+	tip, _ := m.Tip()
+	movesTip := slices.ContainsFunc(link.Prefixes(), func(prefix mirror.Bridge) bool { return prefix.From == tip.Tree() })
+	if !movesTip || IsAsked(h.Log()) {
+		p := now(h)
+		p.Bridge = &link
+		j.announce(feed.Unresolved, p)
+	}
+}
+
+// lacksBridge reports whether h is open, and its record has no proof.
+func (j *Judge) lacksBridge(h head.Head) bool {
+	record, _ := j.Feed.Get(entry.HeadKey(h))
+	body, _ := entry.Decode(record.Body)
+	return body.Bridge == nil && j.IsOpen(entry.HeadKey(h))
+}
+
+// keepLink adds a witness link to the record of a head that came without one, and is off the mirror.
+func (j *Judge) keepLink(p ledger.Public) {
+	if _, given := witnessLink(p.Head.Tree(), p.Bridge); given && j.lacksBridge(p.Head) {
+		j.Feed.Amend(entry.HeadKey(p.Head), func(e *feed.Entry) {
+			if body, err := entry.Decode(e.Body); err == nil {
+				body.Bridge = p.Bridge
+				e.Body = peer.Encode(body)
+			}
+		})
 	}
 }
 
@@ -121,7 +161,7 @@ func (j *Judge) crossExamine(h head.Head, link mirror.Bridge) {
 	// The mirror knows nothing of a log that does not answer, nor of the heads that are off it.
 	var found []ledger.Piece
 	compared := 0
-	j.Feed.Scan(entry.SizePrefix(entry.KindHead, log, link.From.N), kv.End(entry.Prefix(entry.KindHead, log)), func(record feed.Record) bool {
+	compare := func(record feed.Record) bool {
 		for _, theirs := range linkIn(record).Prefixes() {
 			ours, shared := own[theirs.From.N]
 			if !shared || ours.From == theirs.From {
@@ -136,6 +176,12 @@ func (j *Judge) crossExamine(h head.Head, link mirror.Bridge) {
 		}
 		compared++
 		return compared < linksCompared
-	})
+	}
+	// A proof also gives roots below its old size, so smaller heads count too.
+	all, from := entry.Prefix(entry.KindHead, log), entry.SizePrefix(entry.KindHead, log, link.From.N)
+	if j.Feed.Scan(from, kv.End(all), compare); len(found) == 0 {
+		compared = 0
+		j.Feed.ScanBack(all, from, compare)
+	}
 	j.prove(found, true)
 }

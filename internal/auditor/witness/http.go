@@ -81,6 +81,9 @@ func (w *Witness) cosignOnRequest(ctx context.Context, r request, h head.Head) (
 	}
 	ctx, cancel := context.WithTimeout(ctx, keeperWait)
 	defer cancel()
+	if r.oldSize == 0 && len(r.proof) == 0 && h.Size() > 0 && !w.judge.MayBegin(ctx, h.Log()) {
+		return nil, errOutOfTouch
+	}
 	for after := w.rounds.Load(); ; {
 		err = w.inTurn(ctx, func() (err error) {
 			if err = w.vet(r, h); err == nil {
@@ -126,6 +129,7 @@ func namesListedKey(logs *head.Logs, lines []string) bool {
 var (
 	errNeverCosigned = refusal{http.StatusNotFound, "this auditor has cosigned no checkpoint of that log"}
 	errNotRecalled   = errors.New("this auditor has not yet heard from its peers what it cosigned before it started")
+	errOutOfTouch    = errors.New("too few peers answer to tell whether other auditors follow a branch of this log")
 	errLooseChain    = errors.New("the heads that this auditor cosigned earlier are not yet shown to be on one branch")
 )
 

@@ -1,13 +1,11 @@
 package sim_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/host"
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/rig/simlog"
 )
@@ -56,10 +54,8 @@ func TestEvidenceThatANewDiskMakesAgainKeepsItsDate(t *testing.T) {
 		w.Net.Partition(nil)
 		w.exposed(time.Minute, fork)
 		time.Sleep(time.Minute)
-		var symptom error
 		if got := w.firstSeen(name); got.Sub(want) > time.Second {
-			symptom = fmt.Errorf("first seen at %v, and after the loss at %v", want, got)
+			t.Errorf("first seen at %v, and after the loss at %v", want, got)
 		}
-		knownbug.Expect(t, "F10", symptom)
 	})
 }

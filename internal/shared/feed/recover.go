@@ -8,7 +8,6 @@ import (
 
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/peer"
-	"keelstone.example/treepollen/internal/shared/directory"
 )
 
 // recoverHeads copies the heads that relays hold and whose blocks are gone, unless a ready auditor
@@ -64,7 +63,7 @@ func (f *Feed) watchDepartures(ctx context.Context) {
 		changed, d := f.env.Directory.Changed(), f.env.Directory.Get()
 		now := signersOf(d)
 		if maps.DeleteFunc(before, func(s Signer, _ bool) bool { return now[s] }); len(before) > 0 {
-			for _, name := range names(first(d.After(f.env.Self, directory.Relay), relaySample)) {
+			for _, name := range f.RelaySample() {
 				asking.Go(func() { f.recoverFrom(peer.Brief(ctx), name) })
 			}
 		}

@@ -162,6 +162,19 @@ func (s *Store) Mark(b *kv.Batch, marks Marks, keys ...Key) {
 	s.disk.Write(b)
 }
 
+// Amend changes the body or the time of a key's record, durably. Its place in the order stays.
+func (s *Store) Amend(key Key, change func(*Entry)) {
+	var b kv.Batch
+	s.mu.Lock()
+	if record, ok := s.Get(key); ok {
+		change(&record.Entry)
+		b.Set(tableKey(tableRecords, key[:]), record.encode())
+		s.disk.Write(&b)
+	}
+	s.mu.Unlock()
+	s.disk.WriteSync(&kv.Batch{})
+}
+
 // Remove deletes the records of keys, in one write with b.
 func (s *Store) Remove(b *kv.Batch, keys ...Key) {
 	s.mu.Lock()

@@ -187,6 +187,27 @@ func (l *Ledger) KeepEvidence(pieces []Piece) (kept []Piece) {
 	return kept
 }
 
+// EvidenceSince names the pieces that were first seen at or after a time.
+func (l *Ledger) EvidenceSince(log head.LogID, since int64) (keys []feed.Key) {
+	l.with(log, func(p *page) {
+		for key, seen := range p.forks.seen {
+			if seen >= since {
+				keys = append(keys, key)
+			}
+		}
+	})
+	return keys
+}
+
+// Backdate notes that the piece of a key was seen earlier than its record says.
+func (l *Ledger) Backdate(key feed.Key, seen int64) {
+	if record, held := l.Feed.Get(key); held && seen < record.Time && l.isVerified(record) {
+		l.Feed.Amend(key, func(e *feed.Entry) { e.Time = seen })
+		record.Time = seen
+		l.with(entry.LogOf(key), func(p *page) { p.forks.show(record.Entry) })
+	}
+}
+
 // loadEvidence verifies what is on disk. A damaged piece is removed, so that the node fetches it
 // again. One of a log that has left the directory stays. An outsized one may need a new key:
 // store format 2 took the size 2^62 like any other.
