@@ -15,3 +15,6 @@ An auditor that had lost its disk, together with every keeper that answered, sti
 **Cost.** A round trip to the keepers for each repeated call; calls that wait together share one. After a change of keepers, two thirds of the former ones that are still listed must answer once. An auditor without the mark that finds too few pledges cosigns nothing until all its keepers have answered or left the directory.
 
 **Tests.** `TestNewKeepersDoNotHideAnotherProcessesPledge`, `TestAProcessThatMissedAnEditionSearchesEveryNode` (pledge), `TestNoSmallerTreeIsCosignedAfterAnotherProcessHasPledgedALargerOne` (witness). Also in witness: `TestAPledgeBindsThoughItsLastCopyIsOutOfReach`, `TestAnOldPledgeDoesNotStandInForOneThatIsOutOfReach`, `TestANewAuditorCosignsThoughAKeeperNeverAnswers`. `TestAPledgeBindsThoughEveryCopyIsLost` is expected to fail.
+
+**A second process may never say ready (X3).** The script `auditor/two-processes` gave up on that in some runs. That process listens on other ports than the directory names, so no peer can bring it a home's copies, and its
+`problem` says that peers cannot reach it. It still serves its lists and cosigns. With the script waiting for the lists instead, the key never cosigned the smaller tree.
