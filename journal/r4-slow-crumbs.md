@@ -10,7 +10,8 @@ from one neighbour, which were in the newest 7% of that log.
 **Fix.** It asks for the upper tiles themselves, 16,384 hashes to a call, and leaves out those that it has whole (`mirror/ends.go`). It gets every root that it got before, and those of other ranges too.
 An older release ignores the new field and sends level 0 as well, which is dropped. Its own lists of ends are still served.
 
-The unchanged scenario passes. Both auditors were ready 20 s after their start.
+The unchanged scenario passes. The auditors were ready 20 to 33 s after their start, of the 60 s allowed, on six cores of a busy machine. One run failed, with 67 s, while
+a scenario of 72 nodes shared those cores. The neighbours take turns at each log, and each turn verifies again the tiles that are already here, which is over half of the copy's work.
 
 **What failed.** A first attempt made old tiles eight times cheaper, and let an auditor's calls wait for its share. That stays, but the tiles were the small part.
 Its test took its hashes from proofs, which give some ten ends each and not 256. We also suspected that `reclaim` makes the same copy at the same time. It does, which at most doubles the time, and that stays too.

@@ -86,6 +86,7 @@ func TestTheEndsOfTilesAreRefilledFromAnOlderRelease(t *testing.T) {
 		GetHashes.Handle(keeper.env.Mux, func(ctx context.Context, from string, request HashesRequest) (Row, error) {
 			isEnds := request.Ends
 			if request.Ends = false; isEnds && !share.Take(from, callCost) {
+				t.Error("a call was refused, so the copy begins again")
 				return Row{}, errBusy
 			}
 			row, err := keeper.set.serveHashes(ctx, from, request)
