@@ -134,8 +134,8 @@ func TestOnlyAHeadThatCanHaveBeenFoldedMayBeGone(t *testing.T) {
 	sampled, outside := record.Log{Folds: true, Window: window}, record.Log{Folds: true, Window: window, FollowOneIn: 1 << 31}
 	long := record.Log{Folds: true, Window: time.Hour}
 	dark := record.Log{Folds: true, Window: window, Withholds: true, Dark: time.Now().Add(-time.Hour)}
-	darkLater := dark
-	darkLater.Dark = time.Now().Add(time.Hour)
+	justDark := dark
+	justDark.Dark = time.Now().Add(-window)
 	gone := func(l record.Log, meanwhile func(r *run, head []byte)) func(*run) {
 		return func(r *run) {
 			head := r.otherLog(l)
@@ -174,7 +174,7 @@ func TestOnlyAHeadThatCanHaveBeenFoldedMayBeGone(t *testing.T) {
 		{"the same in a dark log", lost, gone(dark, ticket(""))},
 		{"the same, but it may have been handed in a window before", nil, gone(outside, ticket(""))},
 		{"a dark log never proved it", []string{"1.", spreads, notFound}, gone(dark, unresolved)},
-		{"it was unresolved before its log went dark", nil, gone(darkLater, unresolved)},
+		{"the proofs of other heads were still to be folded", nil, gone(justDark, unresolved)},
 		{"a dark log had proved it", nil, gone(dark, proven)},
 		{"younger than the window", []string{"1.", notFound}, gone(long, proven)},
 	})

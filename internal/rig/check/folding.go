@@ -25,7 +25,8 @@ func (f *facts) mayBeFolded(h *head) bool {
 		return true
 	case len(h.held) > 0:
 		// An unresolved head can be proven and dropped between two look-ups, but not if nobody has its hashes.
-		tooLate := known && !h.log.Dark.IsZero() && arrived.After(h.log.Dark)
+		// A dark log's last proofs go into the mirrors a window later, as their heads are folded, or a little after that.
+		tooLate := known && !h.log.Dark.IsZero() && arrived.Sub(h.log.Dark) > 2*h.log.Window
 		return !tooLate || !h.staysUnresolved() || slices.ContainsFunc(f.auditors, func(auditor string) bool { return !h.listed[auditor] })
 	}
 	// Look-ups begin at the acknowledgement. They miss only a head that was nearly a window old by then.
