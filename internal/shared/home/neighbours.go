@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"keelstone.example/treepollen/head"
@@ -22,28 +23,46 @@ import (
 // inSafe gives a relay the deposits that another has of some spots.
 const inSafe peer.Method[span, deposited] = "home.safe/1"
 
-// unfilledKey marks a new disk until its Safe is filled, through any restart.
+// unfilledKey marks a disk that is new, or has new arcs, until its Safe is filled, through any restart.
 var unfilledKey = kv.Key(kv.SpaceSafe, []byte{0})
 
-// noteIfNew must come before the relay's Keeper runs, whose mark shows a used disk.
-func (s *Safe) noteIfNew() {
-	if _, used := s.env.Store.Get(markKey); !used {
-		var b kv.Batch
-		b.Set(unfilledKey, nil)
-		s.env.Store.Write(&b)
-	}
+// maxShift is how far the removals of one edition can move an arc.
+const maxShift = Copies - 1
+
+func (s *Safe) noteUnfilled() {
+	var b kv.Batch
+	b.Set(unfilledKey, nil)
+	s.env.Store.Write(&b)
 }
 
-// Restored reports whether the Safe has its deposits. For a used disk, those of the neighbours that answer will do.
-func (s *Safe) Restored() bool { return s.restored.Load() }
+// filling is one restoring of a Safe.
+type filling struct {
+	under *directory.Directory
+	// moved is set if the relays have changed.
+	moved bool
+	gave  sync.Map
+	// unlisted is set if a neighbour has deposits that a later directory may verify.
+	unlisted atomic.Bool
+}
+
+func hasSameRelays(a, b *directory.Directory) bool {
+	return slices.EqualFunc(a.Relays(), b.Relays(), func(a, b directory.Node) bool { return a.Key.Equal(b.Key) })
+}
+
+func (f *filling) serves(d *directory.Directory) bool {
+	return f != nil && (f.under == d || !f.unlisted.Load() && hasSameRelays(f.under, d))
+}
+
+// Restored reports whether the Safe has its deposits. After a plain restart, those of the neighbours that answer will do.
+func (s *Safe) Restored() bool { return s.filled.Load().serves(s.env.Directory.Get()) }
 
 // Problem says why the restoring cannot end. It is empty at first, and afterwards.
 func (s *Safe) Problem() string {
 	needed := s.needed.Load()
-	if needed == nil || s.Restored() || time.Since(s.began) < lostAfter {
+	if needed == nil {
 		return ""
 	}
-	return "this disk is new, and cannot know that it has its deposits until these relays answer or leave the directory: " + strings.Join(*needed, ", ")
+	return "this relay cannot know that it has its deposits until these relays answer or leave the directory: " + strings.Join(*needed, ", ")
 }
 
 func (s *Safe) serveInSafe(ctx context.Context, from string, wanted span) (page deposited, err error) {
@@ -66,26 +85,52 @@ func (s *Safe) serveInSafe(ctx context.Context, from string, wanted span) (page 
 	return page, s.shares.Wait(ctx, from, max(len(page.Heads), 1))
 }
 
-// restore copies from the neighbours. A new disk goes on until they, or else the homes, have given all.
-func (s *Safe) restore(ctx context.Context) {
-	var gave sync.Map
-	for {
-		d := s.env.Directory.Get()
-		silent := s.copyFromNeighbours(ctx, d, &gave)
-		if _, isNew := s.env.Store.Get(unfilledKey); !isNew {
-			break
+// stayRestored restores the Safe at the start, and for each directory that gives it other deposits.
+func (s *Safe) stayRestored(ctx context.Context) {
+	for before := s.env.Directory.Get(); ctx.Err() == nil; {
+		changed, d, last := s.env.Directory.Changed(), s.env.Directory.Get(), s.filled.Load()
+		if last.serves(d) {
+			clock.SleepOrWake(ctx, time.Hour, changed)
+			continue
 		}
-		if len(silent) <= d.Sizing().F || s.fillWithout(ctx, d, len(silent)) {
+		f := &filling{under: d, moved: !hasSameRelays(before, d)}
+		if last != nil || f.moved {
+			s.noteUnfilled()
+		}
+		if s.restore(ctx, f) {
+			before = d
+			s.filled.Store(f)
+		}
+	}
+}
+
+// restore copies from the neighbours. An unfilled disk goes on until they, or else the homes, have
+// given all. It gives up if the directory changes.
+func (s *Safe) restore(ctx context.Context, f *filling) bool {
+	defer s.needed.Store(nil)
+	for d, began := f.under, time.Now(); d == s.env.Directory.Get(); {
+		silent := s.copyFromNeighbours(ctx, f)
+		if _, unfilled := s.env.Store.Get(unfilledKey); !unfilled {
+			return true
+		}
+		enough := len(silent) <= d.Sizing().F
+		if !enough || f.moved { // After many have joined, the former keepers are no neighbours.
+			enough = s.fillWithout(ctx, d, len(silent)) || enough
+		}
+		if enough {
 			var b kv.Batch
 			b.Delete(unfilledKey)
 			s.env.Store.WriteSync(&b)
+			return true
+		}
+		if time.Since(began) >= lostAfter {
+			s.needed.Store(&silent)
+		}
+		if !clock.Sleep(ctx, probePause) {
 			break
 		}
-		if s.needed.Store(&silent); !clock.Sleep(ctx, probePause) {
-			return
-		}
 	}
-	s.restored.Store(true)
+	return false
 }
 
 // fillWithout has the homes stand in for some silent neighbours, and reports whether that is enough.
@@ -104,18 +149,22 @@ func (s *Safe) fillWithout(ctx context.Context, d *directory.Directory, silent i
 }
 
 // copyFromNeighbours copies from the relays that share an arc with this one, and names those that have yet to give all.
-func (s *Safe) copyFromNeighbours(ctx context.Context, d *directory.Directory, gave *sync.Map) (silent []string) {
+func (s *Safe) copyFromNeighbours(ctx context.Context, f *filling) (silent []string) {
 	var copying sync.WaitGroup
 	ctx, stop := context.WithCancel(ctx)
+	d := f.under
 	ring, reach := d.After(s.env.Self, directory.Relay), safesFor(d)-1
-	hasGiven := func(name string) bool { under, _ := gave.Load(name); return under == d }
+	if f.moved {
+		reach += maxShift
+	}
+	hasGiven := func(name string) bool { _, has := f.gave.Load(name); return has }
 	spans, done := s.ownSpans(d), make(chan struct{}, len(ring))
 	for i, node := range ring {
 		if (i < reach || i >= len(ring)-reach) && !hasGiven(node.Name) {
 			silent = append(silent, node.Name)
 			copying.Go(func() {
-				if s.copyFrom(ctx, node.Name, spans) {
-					gave.Store(node.Name, d)
+				if s.copyFrom(ctx, f, node.Name, spans) {
+					f.gave.Store(node.Name, true)
 				}
 				done <- struct{}{}
 			})
@@ -153,14 +202,16 @@ func (s *Safe) ownSpans(d *directory.Directory) []span {
 }
 
 // copyFrom reports whether it got all. It gives up on a neighbour that has not answered for callLimit.
-func (s *Safe) copyFrom(ctx context.Context, neighbour string, spans []span) bool {
+func (s *Safe) copyFrom(ctx context.Context, f *filling, neighbour string, spans []span) bool {
 	answered := time.Now()
 	for _, rest := range spans {
 		for len(rest.From) > 0 && ctx.Err() == nil {
 			call, cancel := context.WithTimeout(ctx, callLimit)
 			page, err := inSafe.Call(call, s.env.Net, neighbour, rest)
 			if cancel(); err == nil {
-				_, _ = s.take(page.Heads, s.hasRoomAgain) // One whose key is unlisted comes from the homes, with a later directory.
+				if _, err := s.take(page.Heads, s.hasRoomAgain); err != nil {
+					f.unlisted.Store(true)
+				}
 				rest.From, answered = page.Next, time.Now()
 			} else if time.Since(answered) >= callLimit || !clock.Sleep(ctx, retryPause) {
 				return false

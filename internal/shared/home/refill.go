@@ -28,11 +28,13 @@ const (
 
 // stayFilled refills the Safe after each start, new directory and death of a neighbour.
 func (s *Safe) stayFilled(ctx context.Context) {
-	s.restore(ctx)
 	var filledUnder *directory.Directory
 	var filledAt time.Time
 	missed := map[string]int{}
 	for clock.Sleep(ctx, safePause/2+rand.N(safePause/2)) {
+		if !s.Restored() { // The homes' heads could take the room of the neighbours'.
+			continue
+		}
 		d := s.env.Directory.Get()
 		var arcs int
 		var died bool

@@ -41,9 +41,8 @@ type Safe struct {
 	probe  Probe
 	shares *peer.Shares
 
-	began    time.Time
-	restored atomic.Bool
-	// needed names the neighbours that a new disk waits for.
+	filled atomic.Pointer[filling]
+	// needed names the neighbours that the restoring has long waited for.
 	needed atomic.Pointer[[]string]
 
 	mu    sync.Mutex
@@ -56,8 +55,10 @@ func safeKey(key feed.Key) []byte { return kv.Key(kv.SpaceSafe, kv.Uint(spotOfKe
 // NewSafe takes deposits.
 func NewSafe(env host.Env, probe Probe) *Safe {
 	s := &Safe{env: env, probe: probe, submit: hop.NewSender(env, hop.Submit), byLog: map[head.LogID]int64{}}
-	s.shares, s.began = peer.NewShares(looksPerSecond, looksPerSecond), time.Now()
-	s.noteIfNew()
+	s.shares = peer.NewShares(looksPerSecond, looksPerSecond)
+	if _, used := env.Store.Get(markKey); !used { // The relay's Keeper has yet to run.
+		s.noteUnfilled()
+	}
 	s.scan(kv.Key(kv.SpaceSafe), func(key feed.Key, raw []byte) bool {
 		s.charge(key, len(raw))
 		return true
@@ -158,9 +159,10 @@ func (s *Safe) drop(key feed.Key) {
 
 // Run keeps the Safe filled, and reviews it, until ctx ends.
 func (s *Safe) Run(ctx context.Context) {
-	var filling sync.WaitGroup
-	defer filling.Wait()
-	filling.Go(func() { s.stayFilled(ctx) })
+	var running sync.WaitGroup
+	defer running.Wait()
+	running.Go(func() { s.stayRestored(ctx) })
+	running.Go(func() { s.stayFilled(ctx) })
 	for clock.Sleep(ctx, safePause/2+rand.N(safePause/2)) {
 		for from := kv.Key(kv.SpaceSafe); from != nil && ctx.Err() == nil; {
 			from = s.review(ctx, from)
