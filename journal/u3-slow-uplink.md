@@ -8,10 +8,17 @@
 
 **Fix.** An owner adds up the time in which enough custodians are in touch and its parcels still reach no honest one. From three minutes on it says that it is stalled. The fork above is now out in under three and a half.
 
+A link that was just fast enough for the epochs kept the lease, and could then deliver nothing. At 50 KB/s, 499 of 500 heads of 20 KB were still in after ten minutes: the mix's brake never went below 32 heads, which no call could carry in time.
+Now, on a road that brings neither receipts nor notices, it goes down to 64 KiB of heads. Heads of up to 2 KiB are braked as before. A lower floor for all would let a log that stalls tell relays apart by their delays.
+
 **What was tried.** Counting only the custodians that answered a renewal missed the slowest links, where no renewal gets through. Their reminders count too.
 Counting every short epoch would show a relay's heads to its heirs whenever too many others are down. Counting those with enough custodians in touch still blamed the owner for [one slow custodian](v5-slow-custodian.md). A shorter limit would let a spell of overload set heirs to work.
 
 **Cost.** Heirs read the heads of such a relay. Clients get `retry` for up to half a minute after its link recovers. No message changes.
-A link that is just fast enough for the epochs keeps the lease: at 10 KB/s the 8,000 heads took between 3 and over 10 minutes, and the fork 23 s.
+After an outage of the auditors, large heads start from a narrower brake.
 
-**Tests.** `TestARelayThatAnswersButCannotSendLosesItsLease` and `TestARelayWithTooFewCustodiansKeepsItsLease` (custody); `TestASlowUplinkKeepsNoForkFromTheAuditors` (sim, long).
+**What is left.** A relay whose epochs get through keeps its lease, though its link may need over ten minutes for its backlog: at 45 KB/s, under 400 of 1,000 such heads were out by then. Heads that conflict with its mirror go first.
+Ending the lease for a long backlog would set heirs to work, and show them the heads, in every overload and outage of the auditors.
+
+**Tests.** `TestARelayThatAnswersButCannotSendLosesItsLease` and `TestARelayWithTooFewCustodiansKeepsItsLease` (custody); `TestASlowUplinkKeepsNoForkFromTheAuditors` (sim, long);
+`TestLargeHeadsBehindASlowUplinkGetOutInTenMinutes` (sim). `TestAFullBacklogBehindASlowUplinkGetsOutInTenMinutes` (sim) shows what is left, and is marked as expected to fail.

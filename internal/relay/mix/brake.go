@@ -18,6 +18,8 @@ const (
 	// narrowest is the least room that a log is left with. With less, a log that stalls could hold back
 	// its heads at ordinary relays, and tell those apart by the delay.
 	narrowest = 32
+	// A road that gives no answer at all may be too thin for so many large heads. It is left with narrowBytes of them.
+	narrowBytes = 64 << 10
 	// fade is the weight that an outcome keeps from one step to the next.
 	fade = 7.0 / 8
 )
@@ -38,6 +40,19 @@ type brake struct {
 	noticed float64
 	// fits sums the limits that would have suited the misfits, which are this step's late flights.
 	fits, misfits float64
+	// largest is the size of the largest misfit.
+	largest int
+}
+
+// narrowestFor is the least room on a silent road, for heads of a size.
+func narrowestFor(size int) int { return min(max(narrowBytes/max(size, 1), 2), narrowest) }
+
+// floor is narrowest for a log that only stalls, since its heads get notices.
+func (k *brake) floor() float64 {
+	if k.late > 2*(k.timely+k.slow+k.noticed) {
+		return float64(narrowestFor(k.largest))
+	}
+	return narrowest
 }
 
 func (k *brake) mostAreLate() bool { return k.slow > k.timely || k.late > max(k.timely, k.noticed/2) }
@@ -57,14 +72,15 @@ func (b brakes) allows(log head.LogID, open int) bool {
 
 // observe notes how long a flight took that left as one of so many open ones, and how many seats
 // wait behind it. One that got no receipt took hop.Patience.
-func (b brakes) observe(log head.LogID, among, waiting int, took time.Duration) {
+func (b brakes) observe(h head.Head, among, waiting int, took time.Duration) {
 	allowed := roadTime + spareTime*time.Duration(waiting)/time.Duration(waiting+halfLine*among)
-	switch k := b.of(log); {
+	switch k := b.of(h.LogID()); {
 	case took <= allowed:
 		if k.timely++; k.limit > 0 {
 			k.limit += min(float64(allowed-took)/float64(allowed-minPatience), 1)
 		}
-	case among > narrowest:
+	case among > narrowest, took >= hop.Patience && among > narrowestFor(len(h.Bytes())):
+		k.largest = max(k.largest, len(h.Bytes()))
 		if k.late, k.misfits = k.late+1, k.misfits+1; took < hop.Patience {
 			k.slow++
 		}
@@ -77,7 +93,7 @@ func (b brakes) step(open map[head.LogID]int, line *backlog, now time.Time) {
 	for log, k := range b {
 		switch {
 		case k.misfits > 0 && k.mostAreLate():
-			if fit := max(k.fits/k.misfits, narrowest); k.limit == 0 || fit < k.limit {
+			if fit := max(k.fits/k.misfits, k.floor()); k.limit == 0 || fit < k.limit {
 				k.limit = fit
 			}
 			k.pressed = now
@@ -85,6 +101,6 @@ func (b brakes) step(open map[head.LogID]int, line *backlog, now time.Time) {
 			k.limit = 0
 		}
 		k.timely, k.late, k.slow, k.noticed = k.timely*fade, k.late*fade, k.slow*fade, k.noticed*fade
-		k.fits, k.misfits = 0, 0
+		k.fits, k.misfits, k.largest = 0, 0, 0
 	}
 }

@@ -128,7 +128,7 @@ func (c *Core) doubt(noticed []notices) {
 func (c *Core) land(f *Flight, took time.Duration) {
 	if !f.landed {
 		f.landed = true
-		c.brakes.observe(f.Head.LogID(), f.among, c.line.seats(f.Head.LogID()), took)
+		c.brakes.observe(f.Head, f.among, c.line.seats(f.Head.LogID()), took)
 		c.window.change(f.Head.LogID(), -1)
 	}
 }

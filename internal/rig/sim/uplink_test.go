@@ -2,16 +2,21 @@ package sim_test
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/rig/simlog"
+	"keelstone.example/treepollen/internal/shared/api"
 )
 
 // uplink is shared by all the requests of one relay, a packet at a time. It is fast while perSecond is zero.
@@ -60,5 +65,55 @@ func TestASlowUplinkKeepsNoForkFromTheAuditors(t *testing.T) {
 		perSecond.Store(5000)
 		w.Traffic(w.relays, 15)
 		t.Log(w.exposed(10*time.Minute, fork))
+	})
+}
+
+func TestLargeHeadsBehindASlowUplinkGetOutInTenMinutes(t *testing.T) {
+	behindSlowUplink(t, 500, 50_000, func(t *testing.T, late error) { // The link could carry them in 200 s.
+		if late != nil {
+			t.Error(late)
+		}
+	})
+}
+
+func TestAFullBacklogBehindASlowUplinkGetsOutInTenMinutes(t *testing.T) {
+	behindSlowUplink(t, 1000, 45_000, func(t *testing.T, late error) { knownbug.Expect(t, "U3", late) })
+}
+
+func behindSlowUplink(t *testing.T, count, rate int64, judge func(t *testing.T, late error)) {
+	simulate(t, func(t *testing.T) {
+		w, log := oldWorld(t, 3, 3, simlog.Tiles)
+		var perSecond atomic.Int64
+		w.Prepare = func(env *host.Env) {
+			if env.Self == w.relays[0] {
+				env.Net = &uplink{Network: env.Net, perSecond: &perSecond}
+			}
+		}
+		w.BootAll()
+		time.Sleep(15 * time.Second)
+		var heads []head.Head
+		for i := range count {
+			heads = append(heads, w.Open(log.Sign(2_000_001+i, strings.Repeat("x", 20_000)).Note))
+		}
+		for part := range slices.Chunk(heads, 25) {
+			if slices.ContainsFunc(w.HandInAll(w.relays[0], w.NewClient(), part...), func(r api.Result) bool { return r.Status != api.Durable }) {
+				t.Fatal("a head is not acknowledged")
+			}
+		}
+		time.Sleep(10 * time.Second)
+		perSecond.Store(rate)
+		w.Traffic(w.relays, 15)
+		time.Sleep(10 * time.Minute)
+		isOut := func(h head.Head) bool { return w.copies(h) > 0 }
+		var symptom error
+		if heads = slices.DeleteFunc(heads, isOut); len(heads) > 0 {
+			symptom = fmt.Errorf("%d heads are at no auditor after ten minutes", len(heads))
+		}
+		judge(t, symptom)
+		perSecond.Store(0)
+		time.Sleep(2 * time.Minute)
+		if heads = slices.DeleteFunc(heads, isOut); len(heads) > 0 {
+			t.Errorf("%d heads are at no auditor after the link has recovered", len(heads))
+		}
 	})
 }
