@@ -9,7 +9,9 @@
 **Fix** (`fold/copies.go`). With under three auditors, an auditor stores each head of the relays as for a receipt, within seconds of the next one. The relays that make up the copies get those back before they are ready.
 
 **What is left.** A head that an auditor of an earlier release has already folded gets no copy. Once the relays have lost it, its hashes are at the auditors alone.
+A copy needs the log's signature, which folding has deleted. Relays would have to store and return bare hashes, and an auditor to take those from relays; that is not built. With three auditors the hashes have three homes.
 
 **Cost.** A mark in the auditor's records, and the method `fold.copied/1`, which the last release refuses: relays then keep their heads. [K44](k44-relay-growth.md) has the disk.
 
 **Test.** `TestWithOneAuditorNewDisksInTurnLoseNoSettledHead` (sim).
+`TestWithOneAuditorAHeadThatAnEarlierReleaseFoldedOutlivesNewDisksInTurn` (sim) shows what is left, and is marked as expected to fail.

@@ -7,9 +7,10 @@
 **Cause.** The fix for [Q8](q8-settled-heads.md) copies heads that came in the main lane or from a store of format 2. Recovered heads are neither. Those that were unresolved at first got copies with their proofs, so only sizes that the mirror had were lost.
 
 **Fix.** A recovered head gets a mark of its own, and copies like the rest. The main lane's mark would have let a relay pick a log's branch.
+Heads that were recovered under 83d7ee1 have no mark. Each of a few auditors has a copy of every head that had a receipt, so a public head without one counts as recovered.
 
-**What is left.** Heads that an auditor recovered under 83d7ee1 have no mark. The copies are made within about ten seconds, and `/readyz` does not wait for them.
+**What is left.** A head that was folded before the upgrade gets none ([Q8](q8-settled-heads.md)). The copies are made within about ten seconds, and `/readyz` does not wait for them.
 
 **Cost.** One bit in an auditor's records, which earlier releases ignore. With under three auditors, one on an empty disk stores the recovered heads at their homes once more; this is unmeasured.
 
-**Test.** `TestAHeadThatASoleAuditorRecoversFromRelaysOutlivesNewDisksInTurn` (sim).
+**Tests.** `TestAHeadThatASoleAuditorRecoversFromRelaysOutlivesNewDisksInTurn` and `TestAHeadThatAnEarlierReleaseRecoveredOutlivesNewDisksInTurn` (sim).

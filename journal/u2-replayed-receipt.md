@@ -12,6 +12,8 @@ Any receipt can lower that figure. Only five roads of one head in a row, all wit
 **What was tried.** A nonce needs a new form of every hop's message, lets hops link a head's offers, and ends the sharing of one receipt among relays.
 Asking the auditor for the time would show it which relay has the head. Accepting an old receipt after some offers fails in an outage, when only liars answer. So a road without a receipt begins the count anew.
 At first a head waited in line for each of its five roads. With a long line that took minutes, in which no receipt counted. Now a few heads take their next road at once.
+Taking only a receipt that was signed after its offer left, give or take a second, was built and undone. It stopped the early replay. But an entry gives one receipt to all relays for 5 s, so with no liar 1,000 hand-ins of 50 popular heads took 518 more roads, and each road may show a head's relay.
+With a wrong clock, 4,992 of 6,000 heads had no receipt in time. A nonce could not be required while any hop may run an earlier release, since a liar would pose as one.
 
 **What is left.** A replay within 30 s, which is no worse than losing the copies 30 s later. Liars on five roads in a row, about one offer in 100,000 at 400 relays. A relay whose clock is behind takes older ones, until it has had one new receipt from that auditor.
 

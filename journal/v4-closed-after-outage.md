@@ -8,9 +8,15 @@
 
 **Fix.** The rest also ends once the relay's own safe has dropped half of what it had of that log at the head's last receipt. A safe drops only proven heads, so there is room again.
 
+Conflicting heads never leave a safe, so half might never go. So once in each rest any dropped deposit of the log ends it too. On real processes such a log was open 16 s after its outage, where f14c0f3 still answered `retry` after two minutes.
+
 **What was weighed.** Any receipt with a proof could end the rests. But a log could then cause new offers with one head each, and every offer may show its relay to a colluder.
 
-**Cost.** A log that fills the safes and then proves half of that gets its parked heads offered early. A relay whose safe has little of the log, or mostly conflicting heads, still waits the rest out.
+A relay could ask the homes, or the safes at the head's spot, whether there is room again. That would name the head's relay.
 
-**Test.** `TestALogIsOpenedAgainSoonAfterItsHeadsHaveTheirProofs` (sim).
-`TestALogWithConflictingHeadsInTheSafesIsOpenedAgainSoon` (sim) shows the wait with conflicting heads, and is marked as expected to fail.
+**What is left.** A relay whose safe has nothing unproven of the log still waits the rest out. That takes more than 3+f relays, and heads from few tiles. So may one whose early offer came too soon.
+
+**Cost.** A log that fills the safes and then proves some of that gets its parked heads offered early: once more in each rest, and again for each half that it proves.
+
+**Tests.** `TestALogIsOpenedAgainSoonAfterItsHeadsHaveTheirProofs` and `TestALogWithConflictingHeadsInTheSafesIsOpenedAgainSoon` (sim).
+`TestALogWithNothingInARelaysSafeIsOpenedAgainSoon` (sim) shows what is left, and is marked as expected to fail.
