@@ -16,6 +16,9 @@ of the message memories. Hand-ins that found no room get no ticket. The pool cou
 
 An auditor had the same mistake with another HTTP server: such headers took it to 1,191 MiB. It now takes headers of 8 KiB, and counts twice as much for a connection.
 
+With HTTPS, unfinished handshakes alone took a relay to 270 MiB: package tls gathers a certificate message of 256 KiB before it sees that it asked for none. A client may now send only 24 KiB of TLS
+between two pieces of its requests (`intake/secure.go`), and that flood peaks at 194 MiB. An auditor's HTTPS port has no such bound; by estimate its 512 connections could take 256 MiB of its 1 GiB.
+
 **What is left.** The bounds are still separate. At their very limits they add up to more than the collector is given:
 
 | | MiB |
@@ -26,12 +29,12 @@ An auditor had the same mistake with another HTTP server: such headers took it t
 | tickets | 32 |
 | the store | up to 32 |
 
-No flood has reached all of those at once, and none was tried from thousands of addresses. Smaller tickets would lose those of the busiest relay's honest clients, and a smaller pool would not last through an outage.
+No flood has reached all of those at once. One that fills the pool and the tickets from 4,000 addresses, with no auditor, and then holds 2,500 uploads and long URLs open, peaks at 213 to 231 MiB, with or without HTTPS. Smaller tickets would lose those of the busiest relay's honest clients, and a smaller pool would not last through an outage.
 Under the first flood the relay still collects garbage about five times a second, down from nearly twenty.
 
 **Wrong guess.** That tickets counted too little for each head. They were right.
 
 **Cost.** Past 1,280 connections, a slow one is closed or a new one waits. A long header is copied once more. Neither is measured. An auditor keeps 512 connections, not 1,024.
 
-**Tests.** `TestFloodsTogetherDoNotFillARelay` (test/floods; 283 MiB before, 190 after), `TestHeadersOfTinyFieldsDoNotFillAnAuditor` (test/floods), `TestNoHeaderMakesAConnectionLarge` and `TestALongHeaderMeansWhatAShortOneDoes` (internal/relay/intake),
+**Tests.** `TestUnfinishedHandshakesDoNotFillARelay` and `TestFloodsFromThousandsOfAddressesDoNotFillARelay` (test/floods), `TestFloodsTogetherDoNotFillARelay` (test/floods; 283 MiB before, 190 after), `TestHeadersOfTinyFieldsDoNotFillAnAuditor` (test/floods), `TestNoHeaderMakesAConnectionLarge` and `TestALongHeaderMeansWhatAShortOneDoes` (internal/relay/intake),
 `TestAHandInThatTheFullPoolTurnsAwayGetsNoTicket` (internal/relay).

@@ -4,6 +4,7 @@ package floods
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"net"
@@ -43,7 +44,10 @@ type flood struct {
 	reads bool
 }
 
-func (f flood) run(ctx context.Context, addr string) {
+func (f flood) run(ctx context.Context, addr string) { f.runOver(ctx, addr, nil) }
+
+// runOver sends the requests within TLS, unless secure is nil.
+func (f flood) runOver(ctx context.Context, addr string, secure *tls.Config) {
 	var flooders sync.WaitGroup
 	defer flooders.Wait()
 	for i := range f.connections {
@@ -54,9 +58,12 @@ func (f flood) run(ctx context.Context, addr string) {
 				if err != nil {
 					continue
 				}
-				stop := context.AfterFunc(ctx, func() { _ = conn.Close() })
-				if _, _ = io.WriteString(conn, f.request); f.reads {
-					_, _ = io.Copy(io.Discard, conn)
+				stop, stream := context.AfterFunc(ctx, func() { _ = conn.Close() }), conn
+				if secure != nil {
+					stream = tls.Client(conn, secure)
+				}
+				if _, _ = io.WriteString(stream, f.request); f.reads {
+					_, _ = io.Copy(io.Discard, stream)
 				} else {
 					clock.Sleep(ctx, floodTime/2)
 				}

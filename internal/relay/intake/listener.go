@@ -1,7 +1,6 @@
 package intake
 
 import (
-	"crypto/tls"
 	"errors"
 	"io"
 	"math/rand/v2"
@@ -155,8 +154,8 @@ func (l *listener) closeAll() {
 }
 
 func connOf(stream net.Conn) *conn {
-	if secure, ok := stream.(*tls.Conn); ok {
-		stream = secure.NetConn()
+	if secure, ok := stream.(*secureConn); ok {
+		stream = secure.below.Conn
 	}
 	return stream.(*conn)
 }

@@ -63,7 +63,7 @@ func Serve(ctx context.Context, ln net.Listener, config Config) error {
 	if config.TLS != nil {
 		secure := config.TLS.Clone()
 		secure.NextProtos = []string{"http/1.1"}
-		streams = tls.NewListener(bounded, secure)
+		streams = secureListener{bounded, secure}
 	}
 	_ = server.Serve(streams) // It hides the listener's failure.
 
