@@ -71,8 +71,9 @@ export class Client {
 
   /** Verifies a checkpoint and holds it. Rely on it only if this does not throw. If only the storage fails, the next round still offers it. */
   async add(checkpoint) {
-    const { logs } = await this.#network();
-    const head = await logs.openHeld(checkpoint);
+    const open = async () => (await this.#network()).logs.openHeld(checkpoint);
+    // A newer directory may have its log or key.
+    const head = await open().catch(async () => (await orNull(this.#refresh([], () => {})), open()));
     await this.#update((state) => merge(state, { heads: [{ checkpoint: head.checkpoint, rounds: 0 }], logs: [head.origin], forks: [] }));
     return head;
   }
@@ -132,7 +133,10 @@ export class Client {
           const { status, text } = await this.#request(node, "/v1/directory" + (old ? `?after=${old.serial}` : ""));
           if (status === 204 && old) return;
           if (status !== 200) throw new Error(`HTTP ${status}`);
-          const next = await openDirectory(text, old?.keeper ?? this.#options.keeper);
+          // What is left of a damaged directory still keeps a former keeper and an older edition out.
+          const known = old ?? (state.directory?.pinned === this.#options.keeper ? state.directory : null);
+          const next = await openDirectory(text, known?.keeper ?? this.#options.keeper);
+          if (!old && next.serial < known?.serial) throw new Error("an older edition");
           if (!old || next.serial > old.serial) state.directory = { pinned: this.#options.keeper, keeper: next.keeper, serial: Number(next.serial), signed: next.signed };
         }, onUnsaved);
         return true;
@@ -143,10 +147,11 @@ export class Client {
     throw new Error(`fetching the directory: ${failures.join("; ")}`);
   }
 
-  // With another pinned key, the stored directory counts only if that key leads to it.
+  // With another pinned key, the stored directory counts only if that key leads to it. A damaged one counts as none.
   async #directory({ directory: stored }) {
     if (!stored) return null;
-    return stored.pinned === this.#options.keeper ? openDirectory(stored.signed, stored.keeper) : orNull(openDirectory(stored.signed, this.#options.keeper));
+    const under = (keeper) => orNull(openDirectory(stored.signed, keeper));
+    return (stored.pinned === this.#options.keeper && (await under(stored.keeper))) || under(this.#options.keeper);
   }
 
   async #network() {

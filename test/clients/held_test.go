@@ -36,8 +36,9 @@ func TestBothClientsFindTheSignatureOfAHeldHead(t *testing.T) {
 	})
 }
 
-func TestJavaScriptHoldsAHeadThoughItCannotStoreTheDirectory(t *testing.T) {
-	keeper, signer := nodedir.NewKey(), headtest.NewSigner("log.example")
+// twoEditions serves a directory that lacks the signer's log, and gives the options of a client of one that has it.
+func twoEditions(t *testing.T, signer *headtest.Signer) (first string, options map[string]any) {
+	keeper := nodedir.NewKey()
 	var spec directory.Spec
 	for _, name := range []string{"a", "b", "c"} {
 		spec.Nodes = append(spec.Nodes, directory.Node{Name: name, Role: directory.Relay, Key: nodedir.Public(nodedir.NewKey()), Addr: name + ":1"})
@@ -53,8 +54,26 @@ func TestJavaScriptHoldsAHeadThoughItCannotStoreTheDirectory(t *testing.T) {
 		t.Cleanup(node.Close)
 		return node.URL
 	}
-	first := serveNextEdition(headtest.NewSigner("other.example").Config())
-	options := map[string]any{"keeper": directory.FormatKey(nodedir.Public(keeper)), "directory": serveNextEdition(signer.Config())}
+	first = serveNextEdition(headtest.NewSigner("other.example").Config())
+	return first, map[string]any{"keeper": directory.FormatKey(nodedir.Public(keeper)), "directory": serveNextEdition(signer.Config())}
+}
+
+func TestJavaScriptReplacesAStaleOrDamagedDirectory(t *testing.T) {
+	signer := headtest.NewSigner("log.example")
+	first, options := twoEditions(t, signer)
+	inEachEngine(t, func(t *testing.T, js engine) {
+		for _, damaged := range []bool{false, true} {
+			argument := map[string]any{"options": options, "earlier": first, "damaged": damaged, "note": string(signer.Sign(history.Tree(5)))}
+			if failure := call[string](t, js, "staleHeads", argument); failure != "" {
+				t.Errorf("damaged %v: %s", damaged, failure)
+			}
+		}
+	})
+}
+
+func TestJavaScriptHoldsAHeadThoughItCannotStoreTheDirectory(t *testing.T) {
+	signer := headtest.NewSigner("log.example")
+	first, options := twoEditions(t, signer)
 	inEachEngine(t, func(t *testing.T, js engine) {
 		type result struct {
 			Error string

@@ -80,7 +80,11 @@ func evidenceIn(value json.RawMessage, depth int) (pieces []json.RawMessage) {
 }
 
 func printFork(out io.Writer, e evidence.Evidence) {
-	fmt.Fprintf(out, "fork: %q signed two histories that differ at size %d\n", e.Origin(), e.FullSize())
+	printForkBy(out, fmt.Sprintf("%q", e.Origin()), e)
+}
+
+func printForkBy(out io.Writer, log string, e evidence.Evidence) {
+	fmt.Fprintf(out, "fork: %s signed two histories that differ at size %d\n", log, e.FullSize())
 	for i, h := range e.Heads() {
 		fmt.Fprintf(out, "  its head of size %d has the root %s there\n", h.FullSize(), e.Roots()[i])
 	}

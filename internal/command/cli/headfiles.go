@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -53,21 +54,41 @@ func readRawHeads(cmd *cobra.Command, logs *head.Logs, paths []string) ([]rawHea
 
 // goLookup matches what comes before the head in the go command's cached
 // look-ups: a record's number and its go.sum lines, which must not be sent.
-var goLookup = regexp.MustCompile(`^\d+\r?\n(\S+ \S+ h1:\S+\r?\n)+\r?\n`)
+const goLookup = `^\d+\r?\n(\S+ \S+ h1:\S+\r?\n)+\r?\n`
+
+var firstGoLookup, anyGoLookup = regexp.MustCompile(goLookup), regexp.MustCompile(`(?m)` + goLookup)
+
+var startsLikeObject = regexp.MustCompile(`^\{\s*"`)
+
+// validHeadsIn returns the distinct heads that verify. The error is that of a part that does not.
+func validHeadsIn(logs *head.Logs, data []byte) (heads []head.Head, failure error) {
+	pieces, failure := headsIn(logs, data)
+	for _, piece := range pieces {
+		if h, err := logs.OpenAny(piece); err != nil {
+			failure = cmp.Or(failure, err)
+		} else if !slices.ContainsFunc(heads, func(other head.Head) bool { return other.ID() == h.ID() }) {
+			heads = append(heads, h)
+		}
+	}
+	return heads, failure
+}
 
 func headsIn(logs *head.Logs, data []byte) ([][]byte, error) {
 	text := bytes.TrimSpace(trimMark(data))
 	if isList := bytes.HasPrefix(text, []byte("[")) && json.Valid(text); isList || head.IsSTH(text) {
 		return headsInJSON(logs, text)
 	}
-	data = goLookup.ReplaceAll(trimMark(data), nil)
+	data = firstGoLookup.ReplaceAll(trimMark(data), nil)
 	// Only its signature shows that a text which looks like several heads is one.
 	if logs != nil {
 		if h, err := logs.OpenHeld(data); err == nil {
 			return [][]byte{h.Bytes()}, nil
 		}
 	}
-	pieces := slices.Collect(head.Split(data))
+	if startsLikeObject.Match(text) { // JSON, though something after it looks like a signature line
+		return headsInJSON(logs, text)
+	}
+	pieces := slices.Collect(head.Split(anyGoLookup.ReplaceAll(data, nil)))
 	if len(pieces) == 0 {
 		return nil, errors.New("holds no head")
 	}
@@ -131,7 +152,9 @@ func canonicalOr(logs *head.Logs, checkpoint []byte) []byte {
 // Sigstore's bundles, the attestations that wrap them, and Rekor's answers.
 func headsInJSON(logs *head.Logs, data []byte) (pieces [][]byte, err error) {
 	isBundle, seen := false, map[string]bool{}
-	for decoder := json.NewDecoder(bytes.NewReader(data)); err == nil; {
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.UseNumber() // A number that no float holds must not end the search.
+	for err == nil {
 		var token json.Token
 		token, err = decoder.Token()
 		text, _ := token.(string)
@@ -140,11 +163,10 @@ func headsInJSON(logs *head.Logs, data []byte) (pieces [][]byte, err error) {
 			pieces, seen[text] = append(pieces, head.InSeries(canonicalOr(logs, []byte(text)))), true
 		}
 	}
-	sths := sthsIn(data)
-	pieces = slices.Concat(sths, pieces)
+	pieces = slices.Concat(sthsIn(data), pieces)
 	switch {
-	case !errors.Is(err, io.EOF) && len(sths) > 0:
-		return append(pieces, data), nil // The last piece reports the error, and the heads before it still count.
+	case !errors.Is(err, io.EOF) && len(pieces) > 0:
+		return append(pieces, []byte("{")), nil // The last piece reports the error, and the heads before it still count.
 	case !errors.Is(err, io.EOF):
 		return nil, fmt.Errorf("not valid JSON: %w", err)
 	case len(pieces) > 0:

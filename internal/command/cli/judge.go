@@ -87,12 +87,23 @@ func (f *judgeFlags) run(cmd *cobra.Command, paths []string) error {
 	}
 }
 
+// onlyHeadIn refuses to pick among heads: the one that it left out could be the fork.
+func onlyHeadIn(logs *head.Logs, file rawHead) (head.Head, error) {
+	switch heads, _ := validHeadsIn(logs, file.data); len(heads) {
+	case 0:
+		return file.open(logs)
+	case 1:
+		return heads[0], nil
+	}
+	return head.Head{}, fmt.Errorf("%s: holds several heads, or one that clients read in several ways; judge each by itself", file.name)
+}
+
 func readPair(cmd *cobra.Command, logs *head.Logs, paths []string) (smaller, larger head.Head, err error) {
 	var pair [2]head.Head
 	for i, path := range paths {
 		data, err := readInput(cmd, path)
 		if err == nil {
-			pair[i], err = rawHead{path, data}.open(logs)
+			pair[i], err = onlyHeadIn(logs, rawHead{path, data})
 		}
 		if err != nil {
 			return smaller, larger, err

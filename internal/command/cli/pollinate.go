@@ -1,11 +1,13 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -190,17 +192,43 @@ func fetchHeads(ctx context.Context, logs *head.Logs, got func(head.Head, error)
 			continue
 		}
 		fetches.Go(func() {
-			// The default client does not name itself, so the log cannot show pollinators an honest face.
-			h, err := source.New(log, nil).Latest(ctx, logs)
-			if err != nil {
-				err = fmt.Errorf("fetching the head of %q: %w", log.Origin, err)
-			}
+			heads, err := fetchHeadsOf(ctx, logs, log)
 			mu.Lock()
 			defer mu.Unlock()
-			got(h, err)
+			if err != nil {
+				got(head.Head{}, fmt.Errorf("fetching the head of %q: %w", log.Origin, err))
+			}
+			for _, h := range heads {
+				got(h, nil)
+			}
 		})
 	}
 	fetches.Wait()
+}
+
+// fetchHeadsOf reads a log's answer as a file is read, since other clients may see any head in it.
+func fetchHeadsOf(ctx context.Context, logs *head.Logs, log *head.Log) ([]head.Head, error) {
+	// The default client does not name itself, so the log cannot show pollinators an honest face.
+	from := source.New(log, nil)
+	if log.API == head.APISigsum {
+		h, err := from.Latest(ctx, logs)
+		if err != nil {
+			return nil, err
+		}
+		return []head.Head{h}, nil
+	}
+	answer, err := from.LatestAnswer(ctx)
+	if err != nil {
+		return nil, err
+	}
+	heads, err := validHeadsIn(logs, answer)
+	if heads = slices.DeleteFunc(heads, func(h head.Head) bool { return h.LogID() != log.ID() }); len(heads) == 0 {
+		return nil, cmp.Or(err, errors.New("the head is of another log"))
+	}
+	if log.API == head.APIRekor {
+		err = nil // Its other shards need not be listed.
+	}
+	return heads, err
 }
 
 // saveEvidence gives each piece a file of its own, whose name follows from its content.

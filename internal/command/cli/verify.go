@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -54,11 +55,13 @@ func (f *verifyFlags) run(cmd *cobra.Command, args []string) (err error) {
 	}
 	var failed, foreign []error
 	for _, piece := range pieces {
-		e, err := f.verify(logs, piece)
+		e, ctKey, err := f.verify(logs, piece)
 		if refusal, ok := errors.AsType[*head.Refusal](err); ok && refusal.Reason == head.UnknownKey {
 			foreign = append(foreign, fmt.Errorf("%s proves no fork under the keys given: %w", piece.name, err))
 		} else if err != nil {
 			failed = append(failed, fmt.Errorf("%s proves no fork: %w", piece.name, err))
+		} else if ctKey != "" {
+			printForkBy(cmd.OutOrStdout(), fmt.Sprintf("the log with the key %q, whose unsigned name here is %q,", ctKey, e.Origin()), e)
 		} else {
 			printFork(cmd.OutOrStdout(), e)
 		}
@@ -74,20 +77,38 @@ func (f *verifyFlags) run(cmd *cobra.Command, args []string) (err error) {
 
 // verify takes bare keys to be those of the log which the evidence names. A CT
 // log does not sign its origin, so there one key alone must say who has forked.
-func (f *verifyFlags) verify(logs *head.Logs, piece rawEvidence) (evidence.Evidence, error) {
+func (f *verifyFlags) verify(logs *head.Logs, piece rawEvidence) (e evidence.Evidence, ctKey string, err error) {
 	if logs != nil {
-		return evidence.Parse(logs, piece.data)
+		e, err = evidence.Parse(logs, piece.data)
+		return e, "", err
 	}
-	e, err := verifyWithKeys(piece, f.keys...)
-	if heads := e.Heads(); err != nil || !slices.ContainsFunc(heads[:], hasCTSignature) {
-		return e, err
+	if e, err = verifyWithKeys(piece, f.keys...); err != nil {
+		return e, "", err
 	}
+	heads := e.Heads()
+	isCT := slices.ContainsFunc(heads[:], hasCTSignature)
 	for _, key := range f.keys {
-		if e, err := verifyWithKeys(piece, key); err == nil {
-			return e, nil
+		ofOneLog := []string{key}
+		if !isCT {
+			ofOneLog = slices.DeleteFunc(slices.Clone(f.keys), func(other string) bool { return nameOfKey(other) != nameOfKey(key) })
+		}
+		if e, err := verifyWithKeys(piece, ofOneLog...); err == nil && isCT {
+			return e, key, nil
+		} else if err == nil {
+			return e, "", nil
 		}
 	}
-	return evidence.Evidence{}, errors.New("different keys signed the two heads, and a CT signature does not name its log; if both keys are one log's, say so with --logs")
+	return evidence.Evidence{}, "", errors.New("different keys signed the two heads, and nothing shows that they are one log's; if they are, say so with --logs")
+}
+
+var noteKey = regexp.MustCompile(`^\s*([^+\s]+)\+[0-9a-fA-F]{8}\+`)
+
+// nameOfKey is empty for a key in DER.
+func nameOfKey(key string) string {
+	if match := noteKey.FindStringSubmatch(key); match != nil {
+		return match[1]
+	}
+	return ""
 }
 
 func hasCTSignature(h head.Head) bool {

@@ -54,6 +54,16 @@ func (s *Source) Latest(ctx context.Context, logs *head.Logs) (latest head.Head,
 	return latest, nil
 }
 
+// LatestAnswer returns the unread answer that Latest would open.
+func (s *Source) LatestAnswer(ctx context.Context) (body []byte, err error) {
+	path, _ := s.latestRoute(nil)
+	err = s.server.get(Urgent(ctx), request{path: path, limit: head.MaxRawSize, retries: &s.server.headRetries}, func(a answer) error {
+		body = a.body
+		return nil
+	})
+	return body, err
+}
+
 // Staleness is how old the last answer of Latest may have been, by its unsigned headers.
 func (s *Source) Staleness() time.Duration { return time.Duration(s.stale.Load()) }
 

@@ -55,6 +55,15 @@ export async function unsavedHeads({ options, earlier, fails, note }) {
   return { error, heads: JSON.parse(kept).heads.length };
 }
 
+// staleHeads stores the directory of the node `earlier`, perhaps damaged, and then adds a head. It gives the error, if any.
+export async function staleHeads({ options, earlier, damaged, note }) {
+  let kept = null;
+  const storage = { getItem: () => kept, setItem: (_, value) => (kept = value) };
+  await new Client({ ...options, directory: earlier, storage }).refresh();
+  if (damaged) kept = kept.replace("other.example", "otter.example");
+  return new Client({ ...options, storage }).add(note).then(() => "", ({ message }) => message);
+}
+
 // brokenRound adds heads and runs a round, with a storage that fails after so many calls.
 export async function brokenRound({ options, add, fails, after }) {
   let kept = null, calls = -Infinity;

@@ -1,0 +1,13 @@
+# B6: `submit` sent the names of looked-up Go modules
+
+**Fixed. Found by** an independent test of the clients.
+
+**How it showed.** With several of the go command's cached look-ups in one input, the records of all but the first went to the relay.
+
+**Cause.** A record was cut only at the start of the input.
+
+**Fix.** Every record is cut before the input is split. Other text that is no checkpoint is still sent without `--logs`, for the relay to refuse.
+
+**Cost.** None.
+
+**Test.** `TestNoLookUpOfAnInputIsSent` (internal/command/cli).
