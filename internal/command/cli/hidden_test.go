@@ -33,7 +33,7 @@ func TestNothingInAnAnswerHidesAForkedHead(t *testing.T) {
 		{rekor, `{"signedTreeHead":` + asJSON(note) + `,"inactiveShards":[{"signedTreeHead":` + asJSON(decoy) + `}]}`},
 		{rekor, `{"n":1e999,"signedTreeHead":` + asJSON(note) + `}`},
 		{rekor, `{"signedTreeHead":` + asJSON(note) + `}x`},
-		{signer.Config(), note + decoy[strings.Index(decoy, "— "):]},
+		{signer.Config(), note + strings.Split(decoy, "\n\n")[1]},
 	} {
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { must.Get(w.Write([]byte(c.answer))) }))
 		c.log.URL = server.URL + "/"

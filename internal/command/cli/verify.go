@@ -56,13 +56,14 @@ func (f *verifyFlags) run(cmd *cobra.Command, args []string) (err error) {
 	var failed, foreign []error
 	for _, piece := range pieces {
 		e, ctKey, err := f.verify(logs, piece)
-		if refusal, ok := errors.AsType[*head.Refusal](err); ok && refusal.Reason == head.UnknownKey {
+		switch refusal, ok := errors.AsType[*head.Refusal](err); {
+		case ok && refusal.Reason == head.UnknownKey:
 			foreign = append(foreign, fmt.Errorf("%s proves no fork under the keys given: %w", piece.name, err))
-		} else if err != nil {
+		case err != nil:
 			failed = append(failed, fmt.Errorf("%s proves no fork: %w", piece.name, err))
-		} else if ctKey != "" {
+		case ctKey != "":
 			printForkBy(cmd.OutOrStdout(), fmt.Sprintf("the log with the key %q, whose unsigned name here is %q,", ctKey, e.Origin()), e)
-		} else {
+		default:
 			printFork(cmd.OutOrStdout(), e)
 		}
 	}
