@@ -3,6 +3,7 @@ package judge
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"keelstone.example/treepollen/head"
@@ -15,7 +16,8 @@ import (
 )
 
 // A log that nobody polls has the branch that this auditor has cosigned, or else that of the
-// other auditors, or else that of the relays. Only if there is none does a public head begin it: that may be anyone's.
+// other auditors, or else that of the relays, or else the one that it serves although it is retired.
+// Only if there is none does a public head begin it: that may be anyone's.
 
 const inheritPause, maxInheritPause = 250 * time.Millisecond, time.Second
 
@@ -123,6 +125,9 @@ func (j *Judge) seek(ctx context.Context, logs []*head.Log) bool {
 		return waits
 	})
 	mayBegin = mayBegin && (j.inheritFromRelays(ctx, free) || !j.isNewcomer())
+	if mayBegin {
+		j.beginAtLastHeads(ctx, free)
+	}
 	for _, log := range logs {
 		m := j.Mirrors.Of(log.ID())
 		sought := m != nil && m.Anchor().N > 0
@@ -140,6 +145,23 @@ func (j *Judge) seek(ctx context.Context, logs []*head.Log) bool {
 		}
 	}
 	return done
+}
+
+// beginAtLastHeads asks each retired log for its own head, if a client's would begin its branch.
+func (j *Judge) beginAtLastHeads(ctx context.Context, logs []*head.Log) {
+	ctx, cancel := context.WithTimeout(ctx, callLimit)
+	defer cancel()
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	for _, log := range logs {
+		if m := j.Mirrors.Of(log.ID()); m != nil && log.URL != "" && m.Anchor().N == 0 && j.largestAtRelays(log.ID()) != (feed.Key{}) {
+			asking.Go(func() {
+				if last, err := m.AskLatest(ctx); err == nil && last.Size() > 0 && m.Adopt(last) {
+					j.publish(feed.Main, now(last))
+				}
+			})
+		}
+	}
 }
 
 func (j *Judge) largestAtRelays(log head.LogID) (largest feed.Key) {

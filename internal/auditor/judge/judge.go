@@ -138,7 +138,7 @@ func (j *Judge) leads(spot home.Spot) bool {
 	return len(first) == 1 && first[0] == j.env.Self
 }
 
-// IsAsked reports whether auditors poll a log and ask it for proofs.
+// IsAsked reports whether auditors poll a log, and it owes them proofs.
 func IsAsked(log *head.Log) bool { return log.URL != "" && !log.Retired }
 
 // Describe adds what only an auditor knows to a log's status.

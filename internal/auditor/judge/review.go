@@ -41,7 +41,7 @@ func (j *Judge) review(ctx context.Context) {
 			start := false
 			forks, _ := j.ForkCount(log.ID())
 			j.with(log.ID(), func(d *docket) {
-				start = d.unresolved > 0 && !d.reviewing && (IsAsked(log) || forks > 0)
+				start = d.unresolved > 0 && !d.reviewing && (log.URL != "" || forks > 0)
 				d.reviewing = d.reviewing || start
 			})
 			if start {
@@ -98,8 +98,7 @@ func (j *Judge) reviewSome(ctx context.Context, log *head.Log, after feed.Key) (
 // errNotAsked is for a head about which the log was not asked.
 var errNotAsked = errors.New("the log was not asked")
 
-// ask asks the log how an open head stands to the tip, and failing that to other heads: no log
-// can turn a fork into mere withholding by refusing one link.
+// ask looks for an open head's verdict. A retired log is asked last, and owes no answer.
 func (j *Judge) ask(ctx context.Context, key feed.Key) error {
 	h, ok := j.Lookup(key)
 	m := j.Mirrors.Of(entry.LogOf(key))
@@ -108,11 +107,19 @@ func (j *Judge) ask(ctx context.Context, key feed.Key) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, askLimit)
 	defer cancel()
-	if !IsAsked(h.Log()) {
-		j.askHomes(ctx, h)
-		return errNotAsked
+	if IsAsked(h.Log()) {
+		return j.askLog(ctx, m, h)
 	}
-	var err error
+	if j.askHomes(ctx, h); h.Log().URL != "" && j.IsOpen(key) {
+		_ = j.askLog(ctx, m, h)
+	}
+	return errNotAsked
+}
+
+// askLog asks how an open head stands to the tip, and failing that to other heads: no log
+// can turn a fork into mere withholding by refusing one link.
+func (j *Judge) askLog(ctx context.Context, m *mirror.Mirror, h head.Head) (err error) {
+	key := entry.HeadKey(h)
 	switch tip, begun := m.Tip(); {
 	case j.Recall(h):
 		err = errNotAsked
@@ -120,7 +127,9 @@ func (j *Judge) ask(ctx context.Context, key feed.Key) error {
 		err = m.Fetch(ctx, h.Tree())
 	case begun:
 		var link mirror.Link
-		if link, err = m.AskBetween(ctx, tip.Tree(), h); err == nil {
+		if link, err = m.AskBetween(ctx, tip.Tree(), h); err == nil && h.Log().Retired {
+			j.Tied(link) // No poll will move the tip.
+		} else if err == nil {
 			j.UseLink(link, false)
 		}
 	default:

@@ -79,6 +79,15 @@ func (m *Mirror) AskBetween(ctx context.Context, smaller head.Tree, larger head.
 	return Link{From: from, To: larger, Proof: proof}, nil
 }
 
+// AskLatest returns the head that the log serves, and changes nothing.
+func (m *Mirror) AskLatest(ctx context.Context) (head.Head, error) {
+	log, err := m.askable()
+	if err != nil {
+		return head.Head{}, err
+	}
+	return m.source(log).Latest(ctx, m.set.env.Directory.Get().Logs())
+}
+
 func (m *Mirror) askable() (*head.Log, error) {
 	log, listed := m.log()
 	switch {
