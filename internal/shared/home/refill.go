@@ -83,6 +83,9 @@ func (s *Safe) watch(ctx context.Context, d *directory.Directory, before map[str
 // refill fetches the deposits of this relay's arc and of those before it, and reports whether it got all.
 func (s *Safe) refill(ctx context.Context, d *directory.Directory, arcs int, fits roomRule) bool {
 	relays, auditors := len(d.Relays()), len(d.Auditors())
+	if auditors == 0 {
+		return false
+	}
 	self, all := slices.IndexFunc(d.Relays(), func(n directory.Node) bool { return n.Name == s.env.Self }), true
 	for back := 0; back < arcs && self >= 0; back++ {
 		own := (self + relays - back) % relays
