@@ -18,21 +18,22 @@ Stricter checks found those with R, and following leads those with G, H, U and W
 | K54 | The clock was read once | partly fixed: a correction is followed only slowly | `TestAClockThatIsCorrectedAfterTheStartIsFollowed`; expected to fail: `TestAClockThatWasAYearBehindAtTheStartIsFollowed` (clock) | [k54](k54-editions-clock-cgo.md) |
 | K54 (editions) | Two editions under one serial split the network | partly fixed: not if the later would remove over two relays or auditors, or change the salt | `TestNodesWithTwoEditionsUnderOneSerialComeTogether` (editions); expected to fail in one case: `TestTwoEditionsUnderOneSerial` (directory) | [k54](k54-editions-clock-cgo.md) |
 | K58 | Nobody independent had checked that the tests are as strict as before | compared, and what was looser without need is restored; the `full-*` scenarios were not run again | `TestUnresolvedHeadsMustReachEveryAuditor`, `TestOnlyTheLossOfAllThreeHomesExcusesAnOldHead` (check) | [k58](k58-strictness.md) |
-| K63 | No scenario slowed a link, hung a disk or folded during faults | partly fixed: `folding-faults` fails on R4, and its rule excuses nearly any honest head that was never shown | `TestTwoCoreSet`, `TestFoldingUnderFaults` (scenarios) | [k63](k63-faults.md) |
 | K64 | 49 addresses fill a crowd; a colluding first hop learns a head's relay; a rare head links a client | open: no fix keeps the other promises | `TestOnePartysAddressesMakeNoCrowdAroundAVictim` (mix) | [k64](k64-filled-crowds.md) |
 | K65 | With too few clients, forks miss ten minutes | open: promise 4 requires it; the floor is about 20 hand-ins/s | `TestAHeadGetsOutInTenMinutesHoweverFewClientsCome` (mix) | [k65](k65-too-few-clients.md) |
 | K66 | A malicious relay can acknowledge and drop | open: it costs one round | `TestLyingRelayCannotTakeTheEvidence`; open: `TestARelayThatAcknowledgesAndDropsCostsNoRound` (client) | [k66](k66-acknowledge-and-drop.md) |
 | K67, L10 | Evidence stops at 4,096 pieces a log | open: no fix can exist, and the design requires a bound; a stranger cannot use up the room | `TestAStormOfForksIsBoundedAndDelaysNoOtherLog` (sim); expected to fail: `TestEveryForkOfAStormHasItsEvidence` (ledger) | [k67](k67-evidence-bound.md) |
-| V3 | A relay on a new disk did not get its deposits back | partly fixed: it needs a neighbour that answers and is upgraded | `TestFullSafesKeepTheirDepositsThroughNewDisksInTurn`, `TestANewDiskInALargerRingHasItsDepositsWhenItIsReady`; expected to fail: `TestANewDiskAmongSilentNeighboursIsNotReadyWithoutItsDeposits` (sim) | [v3](v3-safe-refill.md) |
-| V4 | Relays answered `retry` for a log long after its outage | partly fixed: not at a relay whose safe has little of that log, or mostly conflicting heads | `TestALogIsOpenedAgainSoonAfterItsHeadsHaveTheirProofs`; expected to fail: `TestALogWithConflictingHeadsInTheSafesIsOpenedAgainSoon` (sim) | [v4](v4-closed-after-outage.md) |
+| V4 | Relays answered `retry` for a log long after its outage | partly fixed: not at a relay whose safe has nothing unproven of that log | `TestALogIsOpenedAgainSoonAfterItsHeadsHaveTheirProofs`, `TestALogWithConflictingHeadsInTheSafesIsOpenedAgainSoon`; expected to fail: `TestALogWithNothingInARelaysSafeIsOpenedAgainSoon` (sim) | [v4](v4-closed-after-outage.md) |
 | M1 | Clients of `treepollen/1` never got an old head proven, filled up, and could then miss a fork | partly fixed: not for one whose address changes with each round, or at relays whose ticket memory is always full | `TestAnOldHeadIsProvenToAClientThatIgnoresTickets`; expected to fail: `TestAClientThatIgnoresTicketsAndMovesGetsItsProof` (relay) | [m1](m1-old-clients.md) |
-| F8 | Forked CT heads that Google's library verifies were refused | partly fixed: not those signed with another hash than SHA-256 | `TestBytesAfterACTHeadsSignatureHideNoHead`; expected to fail: `TestACTHeadSignedWithAnotherHashIsTaken` (head) | [f8](f8-ct-signatures.md) |
-| F10 | A wiped auditor listed a fork again, and dated it anew | partly fixed: the date | `TestANewDiskListsNoForkAgain`; expected to fail: `TestEvidenceThatANewDiskMakesAgainKeepsItsDate` (sim) | [f10](f10-forks-listed-again.md) |
-| F13 | Two floods at once, or headers of many tiny fields, took a node past its memory | partly fixed: every flood tried leaves a relay within 220 MiB, but the bounds' very limits still add up to more | `TestFloodsTogetherDoNotFillARelay` (floods), `TestNoHeaderMakesAConnectionLarge` (intake) | [f13](f13-floods-together.md) |
-| S2 | A Rekor log hid a fork behind white space in its checkpoint | partly fixed: not for a tab in the signed text | `TestNothingAroundASignatureHidesAHeldHead`; expected to fail: `TestAHeadWithASignedTabIsTaken` (head); `TestBothClientsFindTheSignatureOfAHeldHead` (clients) | [s2](s2-around-the-signature.md) |
+| F8 | Forked CT heads that Google's library verifies were refused | partly fixed: MD5 and SHA-1 stay refused | `TestBytesAfterACTHeadsSignatureHideNoHead`, `TestACTHeadSignedWithAnotherHashIsTaken` (head), `TestBothClientsTakeIrregularHeadsAlike` (clients); expected to fail: `TestACTHeadSignedWithABrokenHashIsTaken` | [f8](f8-ct-signatures.md) |
 | S8 | A client of `treepollen/1` with a long list of relays still fills up | open: part of M1 | expected to fail: `TestAClientThatIgnoresTicketsGetsItsProofAtTheNextRelay` (relay) | [s8](s8-old-client-many-relays.md) |
-| R4 | A wiped auditor is slow to get the hashes of folded heads | partly fixed: with a short window and steady load it was still unready after eight minutes | `TestThousandsOfCrumbsAreRefilledInOneGoAndWithinAMinute` (mirror); expected to fail: `TestFoldingUnderFaults` (scenarios) | [r4](r4-slow-crumbs.md) |
 | U2 | A replayed receipt freed a head that reached no auditor | partly fixed: a replay within 30 s still passes, and so do those of an 83d7ee1 auditor | `TestAReplayedReceiptEndsNoOffer`, `TestAnAuditorsWrongClockHoldsUpNoLongLine`; expected to fail: `TestAReceiptThatIsReplayedSoonEndsNoOffer` (mix) | [u2](u2-replayed-receipt.md) |
+| T1 | An auditor that was away when a log without a url got its branch took a fork for it | partly fixed: two first calls at one moment | `TestAnAuditorThatWasAwayTakesNoForkForItsBranch`, `TestAnAuditorThatWasCutOffTakesNoForkForItsBranch`, `TestAnAuditorThatReachesOnlyRelaysTakesNoForkForItsBranch` (sim), `TestAnAuditorThatIsCutOffFromAllBeginsNoBranch` (witness); expected to fail: `TestFirstCallsAtOneMomentBeginOneBranch` (sim) | [t1](t1-away-while-a-branch-began.md) |
+| T2 | A new auditor that was restarted before its first pledge never cosigned while a keeper was dead | partly fixed: a backup from before the first pledge counts as a new key | `TestARunThatPledgedNothingLeavesTheKeyNew`, `TestAWaitForTheLastCopyOfAPledgeShowsAsAProblem`; expected to fail: `TestAPledgeBindsABackupFromBeforeTheFirst` (witness) | [t2](t2-restart-before-the-first-pledge.md) |
+| T3 | An empty disk that was short of keepers took a fork for its branch, against its pledge | partly fixed: a polled log that lies while no keeper answers | `TestAnEmptyDiskThatIsShortOfKeepersTakesNoForkForItsBranch`; expected to fail: `TestAnEmptyDiskThatReachesNoKeeperFollowsNoPollOntoAFork` (sim) | [t3](t3-empty-disk-short-of-keepers.md) |
+| Q8 | With under three auditors, new disks in turn lost settled heads | partly fixed: not heads that an earlier release had already folded | `TestWithOneAuditorNewDisksInTurnLoseNoSettledHead`; expected to fail: `TestWithOneAuditorAHeadThatAnEarlierReleaseFoldedOutlivesNewDisksInTurn` (sim) | [q8](q8-settled-heads.md) |
+| U3 | A relay on a slow link kept its heads from its heirs, or never got large ones out | partly fixed: on a link just fast enough for its epochs, a long backlog takes over ten minutes | `TestARelayThatAnswersButCannotSendLosesItsLease` (custody), `TestASlowUplinkKeepsNoForkFromTheAuditors`, `TestLargeHeadsBehindASlowUplinkGetOutInTenMinutes`; expected to fail: `TestAFullBacklogBehindASlowUplinkGetsOutInTenMinutes` (sim) | [u3](u3-slow-uplink.md) |
+| Y2 | A proven old head is kept by three auditors and no relay | open: relays must fold such heads | expected to fail: `TestAProvenHeadOutlivesTheDisksOfItsThreeHomes` (sim) | [y2](y2-three-homes.md) |
+| Z1 | Whoever shares a client's address can ask whether it handed a head in | partly fixed: clients of earlier releases that do not collect | `TestAClientThatKnowsTicketsLeavesNoTraceAtItsAddress` (relay); expected to fail: `TestAClientThatIgnoresTicketsLeavesNoTraceAtItsAddress` | [z1](z1-neighbour-asks-for-a-proof.md) |
 
 [K58](k58-strictness.md) also lists the limits that the redesign added to the docs. Each counts as a bug. Those that no row here names have no test yet.
 
@@ -40,6 +41,12 @@ Stricter checks found those with R, and following leads those with G, H, U and W
 
 | Id | What happens | State | Test | Journal |
 |---|---|---|---|---|
+| K63 | No scenario slowed a link, hung a disk or folded during faults | fixed | `TestTwoCoreSet` (scenarios); `TestOnlyAHeadThatCanHaveBeenFoldedMayBeGone` (check) | [k63](k63-faults.md) |
+| V3 | A relay on a new disk did not get its deposits back | fixed | `TestFullSafesKeepTheirDepositsThroughNewDisksInTurn`, `TestANewDiskAmongSilentNeighboursIsNotReadyWithoutItsDeposits`, `TestHomesTakeNoRoomFromTheDepositsOfSilentNeighbours` (sim) | [v3](v3-safe-refill.md) |
+| F10 | A wiped auditor listed a fork again, and dated it anew | fixed | `TestANewDiskListsNoForkAgain`, `TestEvidenceThatANewDiskMakesAgainKeepsItsDate` (sim) | [f10](f10-forks-listed-again.md) |
+| F13 | Floods took a relay past 256 MiB | fixed for every flood tried; the bounds are still separate | `TestFloodsTogetherDoNotFillARelay`, `TestFloodsFromThousandsOfAddressesDoNotFillARelay`, `TestUnfinishedHandshakesDoNotFillARelay` (floods), `TestNoHeaderMakesAConnectionLarge` (intake) | [f13](f13-floods-together.md) |
+| S2 | A Rekor log hid a fork behind white space or control characters in its checkpoint | fixed | `TestNothingAroundASignatureHidesAHeldHead`, `TestAHeadWithASignedTabIsTaken` (head), `TestBothClientsTakeIrregularHeadsAlike` (clients), `TestAnIrregularForkOutlastsAnUpgrade` (e2e) | [s2](s2-around-the-signature.md) |
+| R4 | A wiped auditor is slow to get the hashes of folded heads | fixed | `TestTheEndsOfTilesAreRefilledInSeconds` (mirror); `TestTwoCoreSet` (scenarios) | [r4](r4-slow-crumbs.md) |
 | K1 | Old heads were rationed, so honest traffic kept acknowledged forks from the auditors | fixed | `TestTwoCoreSet` (old-heads, log-idle), `TestSixtyRelaySet` (scenarios), `TestAForkFromMonthsAgoIsExposed`, `TestEightPacedAddressesDelayNoOldFork` (sim) | [k1](k1-rationed-old-heads.md) |
 | K2 | A dead relay's old heads were rationed, and got no new copies | fixed | `TestAnOldEstateGetsNewCopiesAsDisksFail`, `TestAnEstateTooLargeForItsHeirGoesToFurtherOnes` (custody) | [k2](k2-heir-ration.md) |
 | K3, C7 | Heads that only a removed relay or auditor had sent out reached no auditor | fixed | `TestAForkThatOnlyARemovedAuditorSawIsProven` (sim) | [k3](k3-departed-publisher.md) |
@@ -113,11 +120,8 @@ Stricter checks found those with R, and following leads those with G, H, U and W
 | E1 | New disks lost the hashes of round sizes, and of a log's last tile | fixed | `TestWipingAuditorsInTurnLosesNoRootAtARoundSizeOrInTheLastTile` (sim) | [e1](e1-round-sizes.md) |
 | E2 | With one or two auditors, `sign` let all three copies of old heads go | fixed | `TestBelowThreeAuditorsAStepRemovesAtMostTwoNodes` (directory) | [e2](e2-removing-both-roles.md) |
 | E4 | An auditor whose own network was down reported an honest log as withholding | fixed | `TestAnAuditorWhoseOwnNetworkIsDownBlamesNoLog` (sim) | [e4](e4-own-outage.md) |
-| T1 | An auditor that was away when a log without a url got its branch took a fork for it | fixed | `TestAnAuditorThatWasAwayTakesNoForkForItsBranch`, `TestAnAuditorThatWasCutOffTakesNoForkForItsBranch` (sim) | [t1](t1-away-while-a-branch-began.md) |
-| T2 | A new auditor that was restarted before its first pledge never cosigned while a keeper was dead | fixed | `TestARunThatPledgedNothingLeavesTheKeyNew`, `TestAWaitForTheLastCopyOfAPledgeShowsAsAProblem` (witness) | [t2](t2-restart-before-the-first-pledge.md) |
-| T3 | An empty disk that was short of keepers took a fork for its branch, against its pledge | fixed | `TestAnEmptyDiskThatIsShortOfKeepersTakesNoForkForItsBranch` (sim) | [t3](t3-empty-disk-short-of-keepers.md) |
 | T4 | One edition that added many relays and replaced the only auditor lost every old head | fixed: `sign` refuses that edition | `TestBelowThreeAuditorsAStepDoesNotBothAddManyRelaysAndRemoveAnAuditor` (directory) | [t4](t4-grow-and-swap.md) |
-| T5 | Heads that a sole auditor recovered from relays got no copies, and new disks in turn lost them | fixed, but not for heads that 83d7ee1 had already recovered | `TestAHeadThatASoleAuditorRecoversFromRelaysOutlivesNewDisksInTurn` (sim) | [t5](t5-recovered-heads-had-no-copies.md) |
+| T5 | Heads that a sole auditor recovered from relays got no copies, and new disks in turn lost them | fixed | `TestAHeadThatASoleAuditorRecoversFromRelaysOutlivesNewDisksInTurn`, `TestAHeadThatAnEarlierReleaseRecoveredOutlivesNewDisksInTurn` (sim) | [t5](t5-recovered-heads-had-no-copies.md) |
 | V1 | Replacing three relays by the guide lost acknowledged forks | fixed, by undoing the trustees | `TestThreeRelaysAreReplacedAsSoonAsTheyAreReadyWithNoAuditorsHelp` (custody) | [v1](v1-trustee-ready.md) |
 | V2 | Trustees kept a wiped owner's fork from its heir | fixed, by undoing the trustees | `TestTheLastCopyAmongThreeRelaysIsOpenedThoughAuditorsReachItsWipedOwner` (custody) | [v2](v2-trustee-wiped-owner.md) |
 | V5 | One slow custodian ended the leases of healthy relays | fixed | `TestACustodianThatTakesNoParcelEndsNoOtherRelaysLease` (custody) | [v5](v5-slow-custodian.md) |
@@ -151,7 +155,7 @@ Stricter checks found those with R, and following leads those with G, H, U and W
 | S5 | Released Go clients were no longer told that their own head conflicts | fixed | `TestATicketSaysThatEitherOfTwoRivalsMayBeThePublicOne` (relay) | [s5](s5-held-evidence.md) |
 | S6 | Nodes with no auditor in common never settled two editions under one serial | fixed | `TestRelaysSettleTwoEditionsWithoutAnAuditor` (editions) | [s6](s6-editions-never-meet.md) |
 | S7 | Half of an even list of relays was never asked for all cosignatures | fixed | `TestEachOfTwoRelaysIsAskedForAllCosignatures` (client) | [s7](s7-full-pollen-turns.md) |
-| S9 | A cleared storage hid a `ForkError`; a first `sign` took a source without its hand-over | fixed | `TestLyingRelayCannotTakeTheEvidenceFromJavaScript` (clients), `TestTheFirstSignAfterAHandOverNeedsTheHandOverLine` (cli) | [s9](s9-small-ones.md) |
+| S9 | A cleared storage hid a `ForkError` | fixed | `TestLyingRelayCannotTakeTheEvidenceFromJavaScript` (clients) | [s9](s9-cleared-storage.md) |
 | S10 | With the keys of two CT logs, `verify` passed their honest heads as a fork | fixed | `TestTheKeysOfTwoCTLogsProveNoForkBetweenThem` (cli) | [s10](s10-two-ct-keys.md) |
 | P1 | After an upgrade with one or two auditors, their lost disks lost what the release had acknowledged | fixed | `TestWhatTheReleaseAcknowledgedOutlivesTheOnlyAuditorsDisk` (e2e) | [p1](p1-upgrade-few-auditors.md) |
 | P8 | With one of four relays dead and one new, auditors were never ready | fixed | `TestHalfOfTheRelaysDisksAreEnoughAndWithFewerTheAuditorNamesTheSilent` (feed) | [p8](p8-never-ready.md) |
@@ -163,7 +167,6 @@ Stricter checks found those with R, and following leads those with G, H, U and W
 | Q5 | A new keeper's first `sign` skipped the check on removals | fixed after a hand-over; after a lost key there is nothing to check against | `TestANewKeepersFirstEditionIsCheckedLikeAnyOther` (nodedir) | [q5](q5-first-edition-unchecked.md) |
 | Q6 | An edition that replaced all auditors stayed at one relay | fixed | `TestAnEditionThatReplacesTheOnlyAuditorReachesEveryRelay` (sim) | [q6](q6-edition-stuck.md) |
 | Q7 | Auditors of a busy network raised `quiet` | fixed | `TestAuditorsAreQuietOnlyWithoutCrowds` (sim) | [q7](q7-false-quiet.md) |
-| Q8 | With under three auditors, new disks in turn lost settled heads | fixed, but for heads that an earlier release had already folded | `TestWithOneAuditorNewDisksInTurnLoseNoSettledHead` (sim) | [q8](q8-settled-heads.md) |
 | Q9, E5 | With under three auditors, a relay that took over the copies said ready without them | fixed | `TestARelayThatBecomesASpareIsRestoredOnlyWithItsCopies` (home) | [q9](q9-new-spares.md) |
 | Q10 | New disks in turn erased an auditor's pledge | fixed | `TestAPledgeOutlivesNewDisksInTurn` (witness) | [q10](q10-disks-in-turn-erase-a-pledge.md) |
 | Q11, E6 | After going below three auditors, one lost disk lost the forks of folded heads | fixed: `sign` refuses that edition | `TestAStepDoesNotGoBelowThreeAuditors` (directory) | [q11](q11-down-to-one-auditor.md) |
@@ -184,12 +187,25 @@ Stricter checks found those with R, and following leads those with G, H, U and W
 | H5 | A settled head that stayed unresolved left the relays after the window | fixed | `TestASettledHeadThatStaysUnresolvedStaysOnThreeRelays` (sim) | [h5](h5-settled-and-unresolved.md) |
 | H6 | Heads of one size that came at once hid an earlier rival | fixed | `TestManyTwinsThatComeAtOnceHideNoEarlierRival` (judge) | [h6](h6-rival-behind-twins.md) |
 | U1 | The deposits of a dead but listed relay were not copied again | fixed | `TestTheDepositsOfADeadRelayAreCopiedAgain` (sim) | [u1](u1-dead-safe.md) |
-| U3 | A relay that could answer but not send kept its heads from its heirs | fixed (on a link just fast enough for its epochs, a long backlog still drains slowly) | `TestARelayThatAnswersButCannotSendLosesItsLease` (custody), `TestASlowUplinkKeepsNoForkFromTheAuditors` (sim) | [u3](u3-slow-uplink.md) |
 | U4 | Padding saved the sender of a misnamed entry from its ban | fixed, as far as a node can tell | `TestPaddingMakesNoMisnamedEntryInnocent` (entry) | [u4](u4-padded-forgery.md) |
 | W1 | A restored auditor followed another past its own pledge, onto a fork | fixed | `TestARestoredAuditorFollowsNoOtherPastItsPledgeOntoAFork` (sim) | [w1](w1-past-the-pledge.md) |
 | first-seen | A wiped auditor dated a fork before it had come | fixed | `TestFirstSeenOutlivesALostDisk` (sim) | [first-seen](first-seen-too-early.md) |
 | rivals-twice | Two rivals of one size were sometimes listed as two forks | fixed | `TestRivalsOfOneSizeAreOnePieceInEitherOrder` (ledger) | [rivals-twice](rivals-twice.md) |
 | unlucky-walks | A test of the way up failed by chance | fixed | `TestUpstreamLeadsToAnAuditorDespiteALiar` (feed) | [unlucky-walks](unlucky-walks.md) |
+| A1 | A new disk with an old directory file said ready without its deposits | fixed | `TestANewDiskWithAnOldDirectoryIsReadyOnlyWithItsDeposits` (sim) | [a1](a1-safe-under-old-directory.md) |
+| A2 | Removing relays left deposits on no relay, while all said ready | fixed | `TestRelaysAreReadyOnlyOnceTheDepositsOfRemovedOnesHaveMoved` (sim) | [a2](a2-deposits-of-removed-relays.md) |
+| B1 | Forks of a retired log were not proven, though it still served its hashes | fixed | `TestARetiredLogThatStillAnswersHasItsHeadsJudged` (sim) | [b1](b1-retired-log-never-asked.md) |
+| B2 | After a log's change of key, the documented clients refused every head | fixed | `TestJavaScriptReplacesAStaleOrDamagedDirectory` (clients) | [b2](b2-new-key-refused.md) |
+| B3 | `verify` with the keys of two logs blamed an honest log | fixed | `TestTheKeyOfAnotherLogBlamesNobody` (cli) | [b3](b3-keys-of-two-logs.md) |
+| B4 | Unsigned bytes hid a forked head from `pollinate` and `judge` | fixed | `TestNothingInAnAnswerHidesAForkedHead` (cli) | [b4](b4-fetched-answers.md) |
+| B5 | A damaged stored directory stopped the JavaScript client for good | fixed | `TestJavaScriptReplacesAStaleOrDamagedDirectory` (clients) | [b5](b5-js-damaged-directory.md) |
+| B6 | `submit` sent the names of looked-up Go modules | fixed | `TestNoLookUpOfAnInputIsSent` (cli) | [b6](b6-look-ups-sent.md) |
+| I1 | A directory without an auditor crashed every relay | fixed | `TestRelaysKeepAForkThroughAnEditionWithoutAuditors` (sim) | [i1](i1-no-auditor.md) |
+| S11 | A first `sign` took a source without its hand-over | fixed | `TestTheFirstSignAfterAHandOverNeedsTheHandOverLine` (cli) | [s11](s11-sign-without-hand-over.md) |
+| X1 | The proof in a refused witness call was forgotten, so a provable fork was missed | fixed | `TestTwoBranchesThatBeganApartAreAForkOnceTheirHashesShowIt` (sim) | [x1](x1-refused-proofs.md) |
+| X2 | After all auditors were replaced, a client's fork became the branch of a log without a url | fixed | `TestAuditorsThatReplaceAllOthersTakeNoForkForTheirBranch` (sim) | [x2](x2-all-auditors-replaced.md) |
+| Y1, I4 | Past nine auditors, a new home said ready without the hashes of folded heads | fixed | `TestAuditorsOfAGrownDirectoryAreReadyOnlyWithTheirOldHeads` (sim) | [y1](y1-far-homes.md) |
+| Z2 | A head that got `retry` could be probed for from its client's address | fixed | `TestAHandInThatGotRetryLeavesNoTraceAtItsAddress` (relay) | [z2](z2-retry-left-a-trace.md) |
 
 ## The scripts of the known bugs
 

@@ -22,7 +22,10 @@ So that was undone. Slowing the acceptance of connections showed no gain in one 
 
 **Rejected by reasoning.** Saying `retry` once the backlog would take longer than some seconds. That keeps the promise for acknowledged heads, but a fork that is turned away has reached an honest relay too.
 
-**Nothing is lost.** With three auditors paused for 45 s on too few cores, pools filled, and 2% of hand-ins were never acknowledged. With a tenth of the clients, every followed head and every fork was out 135 s later. In overtime, victims who were turned away hand their forks in again.
+**At its worst.** `random-faults` once ran beside other work that kept the 32 cores at a load of about 200, through its overtime too. Leases lapsed with no fault, and 531 of 5,692 followed heads and one of 84 forks were not out at the end, some after over eleven minutes.
+The busiest relay reached 506 MiB. We did not find out whether the rig's simulated disk accounts for that, or whether those heads were still in custody.
+
+**Nothing was lost where the load ended.** With three auditors paused for 45 s on too few cores, pools filled, and 2% of hand-ins were never acknowledged. With a tenth of the clients, every followed head and every fork was out 135 s later. In overtime, victims who were turned away hand their forks in again.
 
 The lost heads that `two-cores/lost-auditors` reports on an overloaded machine have another cause. In the record that we read, the first wiped auditor took 16 s to refill, and the other three were wiped after 11.
 So all three homes of some consistent heads had lost their disks. Refilling is now [quicker](n3-slow-to-be-ready.md), and the scenario is unchanged.
