@@ -9,7 +9,7 @@
 **Fix.** A recovered head gets a mark of its own, and copies like the rest. The main lane's mark would have let a relay pick a log's branch.
 Heads that were recovered under 83d7ee1 have no mark. Each of a few auditors has a copy of every head that had a receipt, so a public head without one counts as recovered.
 
-**What is left.** A head that was folded before the upgrade gets none ([Q8](q8-settled-heads.md)). The copies are made within about ten seconds, and `/readyz` does not wait for them.
+**What is left.** A head that was folded before the upgrade gets none ([Q8](q8-settled-heads.md)). `/readyz` did not wait for the copies until [I5](i5-ready-before-settled-copies.md).
 
 **Cost.** One bit in an auditor's records, which earlier releases ignore. With under three auditors, one on an empty disk stores the recovered heads at their homes once more; this is unmeasured.
 

@@ -46,13 +46,13 @@ type Auditor struct {
 // New makes an auditor from what env's store holds.
 func New(env host.Env) *Auditor {
 	j := judge.New(env)
-	j.Homes.Restoring = home.Restoring{CopyHashes: mirror.NewRefiller(j.Mirrors).From, Founder: j.Feed.IsFounder, Upgraded: j.Feed.Upgraded()}
+	j.Homes.Restoring = home.Restoring{CopyHashes: mirror.NewRefiller(j.Mirrors).From, Founder: j.Feed.IsFounder, CaughtUp: j.CaughtUp, Upgraded: j.Feed.Upgraded()}
 	custody.AnswerProbes(env)
 	a := &Auditor{
 		Judge: j, env: env, started: clock.Now(), road: road.New(env, j), witness: witness.New(env, j), pledges: pledge.Keep(env),
 		folder: fold.New(env, directory.Auditor, j.Ledger), gatherer: round.NewGatherer(env),
 	}
-	a.folder.Homes = j
+	a.folder.Homes, j.Homes.Restoring.Copied = j, a.folder.Copied
 	j.ShowAsMetrics(a.Status)
 	return a
 }
@@ -69,7 +69,7 @@ func (a *Auditor) Run(ctx context.Context) {
 // Ready reports whether the auditor has all that others count on it for, so that the next one may
 // be replaced. Old heads and hashes take as long as they are many, so the lists do not wait for them.
 func (a *Auditor) Ready() bool {
-	return a.Judge.CaughtUp() && a.Judge.Homes.Restored() && a.pledges.Restored()
+	return a.Judge.CaughtUp() && a.Judge.Homes.Restored() && a.folder.Copied() && a.pledges.Restored()
 }
 
 // Status describes the auditor.

@@ -127,7 +127,7 @@ func (r *Relay) Status() api.Status {
 			status.Problem = problem
 		}
 	}
-	status.Problem = cmp.Or(status.Problem, r.safe.Problem())
+	status.Problem = cmp.Or(status.Problem, r.safe.Problem(), r.copies.Problem())
 	return status
 }
 

@@ -11,6 +11,9 @@ import (
 	"keelstone.example/treepollen/internal/shared/home"
 )
 
+// HasAll implements fold.Homes.
+func (j *Judge) HasAll() bool { return j.CaughtUp() && j.Homes.Restored() }
+
 // IsAtRelays implements fold.Homes. A record with a stamp is from a store of format 2, when relays had every head.
 func (j *Judge) IsAtRelays(record feed.Record) bool {
 	body, _ := entry.Decode(record.Body)

@@ -22,12 +22,15 @@ const copied peer.Method[[]Tree, []bool] = "fold.copied/1"
 
 const (
 	// secured marks an auditor's record once Homes.Secure has taken its head.
-	secured   feed.Marks = 32
-	copyPause            = 10 * time.Second
+	secured    feed.Marks = 32
+	copyPause             = 10 * time.Second
+	startPause            = 100 * time.Millisecond
 )
 
 // Homes is what an auditor's Folder needs of the homes.
 type Homes interface {
+	// HasAll reports whether the public heads, and the copies with their proofs, are back.
+	HasAll() bool
 	// IsAtRelays reports whether relays have a public head.
 	IsAtRelays(feed.Record) bool
 	// Secure keeps heads as for a receipt, and says for each whether that worked.
@@ -63,12 +66,20 @@ func (f *Folder) needsCopies(key feed.Key) bool {
 	return held && record.Marks&secured == 0 && f.Homes.IsAtRelays(record)
 }
 
+// Copied reports whether the settled heads that this auditor began with have their copies, as far as they need any.
+func (f *Folder) Copied() bool { return !f.hasFewAuditors() || f.copied.Load() }
+
 // copySettled secures the heads that relays get, while auditors are few: a relay's new disk does not get them again.
 func (f *Folder) copySettled(ctx context.Context) {
 	var position uint64
 	var waiting []feed.Key
-	for clock.Sleep(ctx, min(copyPause, f.window()/4)) {
-		if !f.hasFewAuditors() {
+	for pause := startPause; clock.Sleep(ctx, pause); {
+		if !f.Copied() && !f.Homes.HasAll() {
+			pause = startPause
+			continue
+		}
+		if pause = min(copyPause, f.window()/4); !f.hasFewAuditors() {
+			f.copied.Store(false)
 			continue
 		}
 		for page := f.ledger.Feed.List(position, pageSize); len(page) > 0; page = f.ledger.Feed.List(position, pageSize) {
@@ -82,10 +93,12 @@ func (f *Folder) copySettled(ctx context.Context) {
 		due := slices.DeleteFunc(slices.Clone(waiting), f.isNewest)
 		slices.Reverse(due) // Heads for which the safes have no room must not hold up new ones.
 		for keys := range slices.Chunk(due, pageSize) {
-			if f.secure(ctx, keys); !slices.ContainsFunc(keys, f.isSecured) {
+			// The first pass tries all: a head that fails is still among this auditor's copies, which relays wait for.
+			if f.secure(ctx, keys); f.copied.Load() && !slices.ContainsFunc(keys, f.isSecured) {
 				break
 			}
 		}
+		f.copied.Store(true)
 		waiting = slices.DeleteFunc(waiting, func(key feed.Key) bool { return !f.needsCopies(key) })
 	}
 }

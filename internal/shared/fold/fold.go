@@ -11,6 +11,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -55,6 +56,8 @@ type Folder struct {
 	ledger *ledger.Ledger
 	shares *peer.Shares
 	folded prometheus.Counter
+	// copied is set after a pass of copySettled.
+	copied atomic.Bool
 }
 
 // New makes a Folder. On an auditor it also vouches for relays.

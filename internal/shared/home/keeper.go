@@ -56,8 +56,10 @@ type Keeper struct {
 	changed clock.Signal
 	// restored is the duty for which this node has all that it can get, and sure that for which it lacks nothing.
 	restored, sure atomic.Uint64
-	mu             sync.Mutex
-	passes         map[string]pass
+	// hearsAll is set once any relay may have copies that no auditor has.
+	hearsAll atomic.Bool
+	mu       sync.Mutex
+	passes   map[string]pass
 	// needed names the keepers without which this one cannot be restored.
 	needed []string
 	debts  debts
@@ -86,10 +88,12 @@ func NewKeeper(env host.Env, kept func(h head.Head, bridged bool)) *Keeper {
 	return k
 }
 
-// guarded lets in auditors, and relays where they make up copies for an auditor.
+// guarded lets in auditors, and relays where they make up copies for an auditor, or may have done so.
 func guarded[Request, Reply any](k *Keeper, serve func(context.Context, string, Request) (Reply, error)) func(context.Context, string, Request) (Reply, error) {
 	return func(ctx context.Context, from string, request Request) (reply Reply, err error) {
-		if d := k.env.Directory.Get(); !isAuditor(d, from) && (!isAuditor(d, k.env.Self) || !slices.Contains(spareRelays(d, maxSpare, anyone), from)) {
+		d := k.env.Directory.Get()
+		mayHold := len(d.Auditors()) < Copies || k.hearsAll.Load() || slices.Contains(spareRelays(d, maxSpare, anyone), from)
+		if !isAuditor(d, from) && (!isAuditor(d, k.env.Self) || !mayHold) {
 			return reply, errors.New("the caller keeps no copies")
 		}
 		return serve(ctx, from, request)

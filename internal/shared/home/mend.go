@@ -92,11 +92,14 @@ func (k *Keeper) serveMended(_ context.Context, from string, n newcomer) (mendin
 	_, folded := k.env.Store.Get(foldedKey)
 	last := k.passes[from]
 	// A relay asks because it is a spare, which a pass under an earlier directory may not have known.
-	done := last.served && last.life == n.Life && rosterOf(last.under) == n.Roster && (isAuditor(last.under, from) || isSpare(last.under, from))
+	done := last.served && last.life == n.Life && rosterOf(last.under) == n.Roster && isHolder(last.under, from)
 	answer := mending{Folded: folded, Done: done, Blank: last.blank}
+	d := k.env.Directory.Get()
+	if k.Restoring.Copied != nil && !isAuditor(d, from) && !k.Restoring.Copied() {
+		answer.Blank = true
+	}
 	if !answer.Done {
-		d := k.env.Directory.Get()
-		answer.Unable = !last.served && last.life == n.Life || rosterOf(d) != n.Roster || !isAuditor(d, from) && !isSpare(d, from)
+		answer.Unable = !last.served && last.life == n.Life || rosterOf(d) != n.Roster || !isHolder(d, from)
 		if k.waiting[from] == nil {
 			k.waiting[from] = make(chan struct{}, 1)
 		}
@@ -115,7 +118,8 @@ func (k *Keeper) mend(ctx context.Context) {
 	var last *directory.Directory
 	var wasBlank bool
 	for ; ctx.Err() == nil; k.changed.Wait(ctx, mendPause) {
-		d, blank := k.env.Directory.Get(), k.lastMark().Roster == 0
+		d := k.env.Directory.Get()
+		blank := k.lastMark().Roster == 0 && isHolder(d, k.env.Self)
 		// A new directory may also bring back the log or key of copies that could not be sent.
 		if time.Since(reviewed) > reviewPause || d != last || blank != wasBlank {
 			serving.Wait()

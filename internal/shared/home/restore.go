@@ -26,6 +26,7 @@ var markKey, foldedKey = kv.Key(kv.SpaceHome), kv.Key(kv.SpaceHome, []byte{0})
 var serialKey = kv.Key(kv.SpaceHome, []byte{1})
 
 // mark says for which auditors a disk had all its copies, and when it last ran in touch with them. An empty disk has none.
+// A relay that makes up no copies has no Roster: if it comes to, its disk is as good as empty.
 type mark struct {
 	_      struct{} `cbor:",toarray"`
 	Roster uint64
@@ -59,8 +60,10 @@ type Restoring struct {
 	// CopyHashes takes another auditor's hashes. Those of old heads are many, and are needed only if
 	// heads were folded without this disk: until then each copy has its proof.
 	CopyHashes func(ctx context.Context, from string, ofOldHeads bool) error
-	// Founder reports whether this auditor found the network new.
-	Founder func() bool
+	// Founder reports whether this auditor found the network new. It can tell once it has CaughtUp.
+	Founder, CaughtUp func() bool
+	// Copied reports whether the heads that relays have settled are among the copies.
+	Copied func() bool
 	// Upgraded is set for a store from before homes. It is not empty, but may be an old backup.
 	Upgraded bool
 }
@@ -87,7 +90,7 @@ func (k *Keeper) Problem() string {
 	if len(k.needed) == 0 || k.Restored() {
 		return ""
 	}
-	return "this disk is new, and cannot know that it has its old heads until these nodes answer or leave the directory: " + strings.Join(k.needed[:min(len(k.needed), 8)], ", ")
+	return "this disk is new to its copies, and cannot know that it has its old heads until these nodes give them or leave the directory: " + strings.Join(k.needed[:min(len(k.needed), 8)], ", ")
 }
 
 // noteFolded records that of some old heads only the hashes are left.
@@ -125,7 +128,11 @@ func (k *Keeper) stayRestored(ctx context.Context) {
 		}
 		duty = k.dutyOf(d)
 		var b kv.Batch
-		b.Set(markKey, peer.Encode(mark{Roster: rosterOf(d), Time: clock.Now().Unix()}))
+		now := mark{Time: clock.Now().Unix()}
+		if isHolder(d, k.env.Self) {
+			now.Roster = rosterOf(d)
+		}
+		b.Set(markKey, peer.Encode(now))
 		b.Set(serialKey, kv.Uint(d.Serial()))
 		k.env.Store.WriteSync(&b)
 		k.sure.Store(duty)
@@ -161,17 +168,27 @@ func (k *Keeper) restore(ctx context.Context, d *directory.Directory, changed <-
 		return k.isNear(d, name) || folded && last.Roster != rosterOf(d) && isAuditor(d, name)
 	}
 	var mu sync.Mutex
-	givers := k.givers(d, anew)
-	for _, name := range slices.Collect(maps.Keys(givers)) {
-		asking.Go(func() {
-			k.awaitGiver(ctx, d, name, anew, hashesFrom, func(p progress) {
-				mu.Lock()
-				defer mu.Unlock()
-				givers[name] = p
-				moved.Raise()
+	givers := map[string]progress{}
+	await := func(names []string) {
+		mu.Lock()
+		defer mu.Unlock()
+		for _, name := range names {
+			if _, asked := givers[name]; asked {
+				continue
+			}
+			givers[name] = awaited
+			asking.Go(func() {
+				k.awaitGiver(ctx, d, name, anew, hashesFrom, func(p progress) {
+					mu.Lock()
+					defer mu.Unlock()
+					givers[name] = p
+					moved.Raise()
+				})
 			})
-		})
+		}
 	}
+	await(k.givers(d, anew))
+	blank, askedAll := last.Roster == 0 && !k.Restoring.Upgraded, false
 	for ; ctx.Err() == nil; moved.Wait(ctx, time.Second/4) {
 		select {
 		case <-changed:
@@ -181,25 +198,42 @@ func (k *Keeper) restore(ctx context.Context, d *directory.Directory, changed <-
 		mu.Lock()
 		now := maps.Clone(givers)
 		mu.Unlock()
-		if k.judgeRestoring(d, now, last.Roster == 0 && !k.Restoring.Upgraded, time.Since(began)) {
+		if !k.judgeRestoring(d, now, blank, time.Since(began)) {
+			continue
+		}
+		if askedAll || !blank || !k.lacksPredecessor(d, now) {
 			return true
+		}
+		if k.Restoring.CaughtUp != nil && !k.Restoring.CaughtUp() {
+			continue
+		}
+		// The relays that made up the copies of auditors that are gone may be anywhere on the ring by now.
+		k.hearsAll.Store(true)
+		askedAll, began = true, time.Now()
+		for _, relay := range d.Relays() {
+			await([]string{relay.Name})
 		}
 	}
 	return false
 }
 
+// lacksPredecessor reports whether this auditor has joined an old network, and heard no auditor that is restored.
+func (k *Keeper) lacksPredecessor(d *directory.Directory, givers map[string]progress) bool {
+	return isAuditor(d, k.env.Self) && !k.isFounder() && len(auditorsFrom(d, 0, 1, func(name string) bool { return givers[name] == gaveAll })) == 0
+}
+
+func (k *Keeper) isFounder() bool { return k.Restoring.Founder != nil && k.Restoring.Founder() }
+
 // judgeRestoring reports whether the restoring is over. The node may count as restored sooner, if
 // those that it still needs are away and its disk is not new.
 func (k *Keeper) judgeRestoring(d *directory.Directory, givers map[string]progress, blank bool, waited time.Duration) (over bool) {
-	lateRelays, auditors := 0, 1
+	lateRelays := 0
 	for name, p := range givers {
 		switch auditor := isAuditor(d, name); {
 		case p == awaited && auditor:
 			return false
 		case p == awaited:
 			lateRelays++
-		case p >= gaveLittle && auditor:
-			auditors++
 		}
 	}
 	// So few relays may be liars that are never done. The others have the same copies.
@@ -208,9 +242,9 @@ func (k *Keeper) judgeRestoring(d *directory.Directory, givers map[string]progre
 	}
 	needed := k.stillNeeded(d, givers)
 	switch {
-	case len(needed) == 0, blank && k.Restoring.Founder != nil && k.Restoring.Founder():
+	case len(needed) == 0, blank && k.isFounder():
 		return true
-	case !blank, !isAuditor(d, k.env.Self) && (auditors == 1 || waited > lostAfter): // A relay must work without auditors.
+	case !blank:
 		k.restored.Store(k.dutyOf(d))
 	case waited > lostAfter:
 		k.setNeeded(needed)
@@ -225,18 +259,16 @@ func (k *Keeper) setNeeded(names []string) {
 }
 
 // givers names the keepers to wait for. A disk that is new, or has new arcs, may have its copies anywhere.
-func (k *Keeper) givers(d *directory.Directory, anew bool) map[string]progress {
-	self, givers := k.env.Self, map[string]progress{}
+func (k *Keeper) givers(d *directory.Directory, anew bool) (givers []string) {
+	self := k.env.Self
 	if isAuditor(d, self) {
-		for _, name := range spareRelays(d, maxSpare, anyone) {
-			givers[name] = awaited
-		}
+		givers = spareRelays(d, maxSpare, anyone)
 	} else if !isSpare(d, self) {
 		return givers
 	}
 	for _, auditor := range d.After(self, directory.Auditor) {
 		if anew || k.isNear(d, auditor.Name) {
-			givers[auditor.Name] = awaited
+			givers = append(givers, auditor.Name)
 		}
 	}
 	return givers

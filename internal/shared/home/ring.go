@@ -88,6 +88,11 @@ func isSpare(d *directory.Directory, name string) bool {
 	return slices.Contains(spareRelays(d, relaysFor(d, max(Copies-len(d.Auditors()), 0)), anyone), name)
 }
 
+// isHolder reports whether name keeps copies while every auditor is up.
+func isHolder(d *directory.Directory, name string) bool {
+	return isAuditor(d, name) || isSpare(d, name)
+}
+
 func anyone(string) bool { return true }
 
 // Of names the first n auditors of a spot that up accepts.
