@@ -17,7 +17,7 @@ Counting every short epoch would show a relay's heads to its heirs whenever too 
 **Cost.** Heirs read the heads of such a relay. Clients get `retry` for up to half a minute after its link recovers. No message changes.
 After an outage of the auditors, large heads start from a narrower brake.
 
-**What is left.** A relay whose epochs get through keeps its lease, though its link may need over ten minutes for its backlog: at 45 KB/s, under 400 of 1,000 such heads were out by then. Heads that conflict with its mirror go first.
+**What is left.** A relay whose epochs get through keeps its lease, though its link may need over ten minutes for its backlog: at 45 KB/s, 270 to 640 of 1,000 such heads were still in by then, in 14 runs. Heads that conflict with its mirror go first.
 Ending the lease for a long backlog would set heirs to work, and show them the heads, in every overload and outage of the auditors.
 
 **Tests.** `TestARelayThatAnswersButCannotSendLosesItsLease` and `TestARelayWithTooFewCustodiansKeepsItsLease` (custody); `TestASlowUplinkKeepsNoForkFromTheAuditors` (sim, long);

@@ -181,10 +181,10 @@ func TestOnlyAHeadThatCanHaveBeenFoldedMayBeGone(t *testing.T) {
 }
 
 func TestTheEvidenceOfItsRivalShowsThatAHeadWasFolded(t *testing.T) {
-	rivalOf := func(size int64) func(*run) {
+	rivalOf := func(size int64, dark time.Time) func(*run) {
 		return func(r *run) {
 			log := simlog.New(simlog.Config{Origin: "other.test", Size: logSize})
-			r.Log(record.Log{Origin: "other.test", Keys: []string{log.Key()}, Folds: true, Window: time.Minute})
+			r.Log(record.Log{Origin: "other.test", Keys: []string{log.Key()}, Folds: true, Window: time.Minute, Dark: dark})
 			victim := log.Fork("victim", 120).Sign(150)
 			r.Fork(record.Fork{Victim: r.Ref(victim.Note), Common: 120})
 			r.handIn("relay-1", log.Sign(size).Note)
@@ -198,8 +198,10 @@ func TestTheEvidenceOfItsRivalShowsThatAHeadWasFolded(t *testing.T) {
 			}
 		}
 	}
+	longAgo := time.Unix(1, 0)
 	tellAll(t, []story{
-		{"of its size", nil, rivalOf(150)},
-		{"of another", []string{"1."}, rivalOf(149)},
+		{"of its size", nil, rivalOf(150, longAgo)},
+		{"of another", []string{"1."}, rivalOf(149, longAgo)},
+		{"of a live log", []string{"1."}, rivalOf(150, time.Time{})},
 	})
 }

@@ -21,7 +21,7 @@ func (f *facts) mayBeFolded(h *head) bool {
 	switch {
 	case !isOldBy(f.End):
 		return false
-	case h.shownConsistent() || h.log.provesForkAt(h.Size):
+	case h.shownConsistent() || !h.log.Dark.IsZero() && h.log.provesForkAt(h.Size):
 		return true
 	case len(h.held) > 0:
 		// An unresolved head can be proven and dropped between two look-ups, but not if nobody has its hashes.
@@ -43,7 +43,7 @@ func (f *facts) arrivalOf(h *head) (_ time.Time, known bool) {
 }
 
 // provesForkAt reports whether some evidence has a head of that size, and so an auditor had the honest root there.
-// Nothing looks for the honest head of a rival, since the fork is to show that it was kept.
+// Nothing looks for the honest head of a rival, since the fork is to show that it was kept. A live log would give that root anyway.
 func (l *logFacts) provesForkAt(size uint64) bool {
 	for _, trees := range l.proofs {
 		for tree := range trees {

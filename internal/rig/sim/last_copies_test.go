@@ -32,19 +32,24 @@ func TestAProvenHeadOutlivesTheDisksOfItsThreeHomes(t *testing.T) {
 		w, log := oldWorld(t, 3, 3, simlog.Tiles)
 		w.startBusy()
 		time.Sleep(10 * time.Second)
-		h := w.Open(signOld(log.Branch, 12_345).Note)
-		if got := w.follow(w.relays[0], h, 30*time.Second); got.State != api.Consistent {
-			t.Fatalf("the head is %s", got.State)
+		const size, controlSize = 12_345, 3_012_345
+		for _, n := range []int64{size, controlSize} {
+			if got := w.follow(w.relays[0], w.Open(signOld(log.Branch, n).Note), 30*time.Second); got.State != api.Consistent {
+				t.Fatalf("the head is %s", got.State)
+			}
 		}
 		time.Sleep(time.Minute)
 		log.Set(simlog.Dark)
+		if err := w.missed(log, controlSize); err != nil {
+			t.Fatal("before any disk is lost: ", err)
+		}
 		for _, name := range w.auditors {
 			w.SetDisk(name, kv.NewMemory())
 		}
 		for _, name := range w.auditors {
 			w.Boot(name)
 		}
-		knownbug.Expect(t, "Y2", w.missed(log, h.Size()))
+		knownbug.Expect(t, "Y2", w.missed(log, size))
 	})
 }
 

@@ -109,6 +109,9 @@ func behindSlowUplink(t *testing.T, count, rate int64, judge func(t *testing.T, 
 		if heads = slices.DeleteFunc(heads, isOut); len(heads) > 0 {
 			symptom = fmt.Errorf("%d heads are at no auditor after ten minutes", len(heads))
 		}
+		if int64(len(heads)) > count*9/10 {
+			t.Errorf("the relay stands still: %v", symptom)
+		}
 		judge(t, symptom)
 		perSecond.Store(0)
 		time.Sleep(2 * time.Minute)
