@@ -1,8 +1,8 @@
 # The journal
 
 One file for each bug, and one for each key decision of the design, with what failed. This page lists the bugs.
-Ids with K were known of the release b7e22d2, and those with N of the redesign and its fixes. Independent tests found most others: of the core (C, D, E, T, V), the clients (L, M, F, S) and the operator's tools (P, Q).
-Stricter checks found those with R, and following leads those with G, H, U and W. A test's package is in brackets. The tests of open bugs are marked with `internal/machine/knownbug`.
+Ids with K were known of the release b7e22d2, and those with N of the redesign and its fixes. Independent tests found most others: of the core (A, C, D, E, J, O, T, V), the clients (B, L, M, F, S) and the operator's tools (I, P, Q).
+Stricter checks found those with R, and following leads or testing fixes those with G, H, U, W, X, Y and Z. A test's package is in brackets. The tests of open bugs are marked with `internal/machine/knownbug`.
 
 ## Open, wholly or in part
 
@@ -14,7 +14,7 @@ Stricter checks found those with R, and following leads those with G, H, U and W
 | K30 | A tagging log was not caught | partly fixed: tags that nothing dates | `TestBackdatedTagsStayAtTheirHomesAndAreReportedIfDated`, `TestPollenIsNeverAHeadThatOnlyClientsBrought`; expected to fail in one case: `TestTooManyWitnessCallsGetALogWithoutAURLReported` (sim) | [k30](k30-tags-not-caught.md) |
 | K31 | A restart, a lost disk or a clock step ended a report | partly fixed: every auditor restarts with a wrong clock | `TestAReportOfTaggingOutlivesALostDisk`, `TestAReportOfTaggingStandsForAnHourWhateverTheClocksSay` (sim); expected to fail: `TestAReportOfTaggingOutlivesARestartAndAStepOfTheClock` (judge) | [k31](k31-reports-that-end.md) |
 | K38 | Other relays could read pending heads | partly fixed: not with three relays, where the fix lost forks and was undone, or for a relay cut off from all others, where no fix can exist | `TestACustodianThatAloneCannotReachAnOwnerKeepsItsShare`; open: `TestNoneOfThreeRelaysOpensAnothersParcel`, `TestNoOtherRelayReadsTheHeadsOfOneThatIsOnlyCutOff` (custody) | [k38](k38-reading-parcels.md) |
-| K48 | With too few cores the network falls behind, and forks wait | open: it loses no acknowledged head, and catches up when the load ends | `TestSixtyRelaySet`, `TestSmall` (scenarios) | [k48](k48-overload.md) |
+| K48 | With too few cores the network falls behind, and forks wait | open: where the load ended, it caught up and had lost no acknowledged head | `TestSixtyRelaySet`, `TestSmall` (scenarios) | [k48](k48-overload.md) |
 | K54 | The clock was read once | partly fixed: a correction is followed only slowly | `TestAClockThatIsCorrectedAfterTheStartIsFollowed`; expected to fail: `TestAClockThatWasAYearBehindAtTheStartIsFollowed` (clock) | [k54](k54-editions-clock-cgo.md) |
 | K54 (editions) | Two editions under one serial split the network | partly fixed: not if the later would remove over two relays or auditors, or change the salt | `TestNodesWithTwoEditionsUnderOneSerialComeTogether` (editions); expected to fail in one case: `TestTwoEditionsUnderOneSerial` (directory) | [k54](k54-editions-clock-cgo.md) |
 | K58 | Nobody independent had checked that the tests are as strict as before | compared, and what was looser without need is restored; the `full-*` scenarios were not run again | `TestUnresolvedHeadsMustReachEveryAuditor`, `TestOnlyTheLossOfAllThreeHomesExcusesAnOldHead` (check) | [k58](k58-strictness.md) |
