@@ -13,7 +13,7 @@
 
 **What was tried.** Lifting the trickle for estates that f+1 custodians vouch for would let a malicious owner fill its heir's custody, so it was not built.
 `relay/heir-loss` still printed BUG after the redesign, but only because it looks in `/v1/feed`, which no longer lists old consistent heads. Asking `/v1/heads`, it passes now and still fails at b7e22d2.
-While all of the 4f+3 next relays are crowded, the rest of an estate waits at its custodians.
+While all of the 4f+3 next relays are crowded, the rest of an estate waits at its custodians, though its heads [are mixed](a3-crowded-heirs.md).
 
 **Cost.** More relays can see the heads of a very large estate. A parcel is opened again if the heir's directory is older than the owner's was.
 

@@ -45,7 +45,8 @@ type Hooks struct {
 	Safe func(head.Head) bool
 	// Adopt makes heads pending here: they were recovered, or inherited from a
 	// dead relay. It may take only some, for each epoch it is given again all
-	// that are still unsafe and older than an epoch.
+	// that are still unsafe and older than an epoch. Those that a crowded heir
+	// leaves with their custodians come again more seldom.
 	Adopt func([]head.Head)
 }
 

@@ -40,6 +40,7 @@ type heir struct {
 
 	mu     sync.Mutex
 	givers map[string]*giver
+	mixed  map[Name]rest
 }
 
 // giver is one custodian's share of an heir, which no other can disturb. A liar
@@ -50,18 +51,16 @@ type giver struct {
 	delivering chan struct{}
 	// allowance bounds the bytes of heads that it can make this relay verify.
 	allowance *rate.Limiter
-	// trickle bounds them further while the heir's own custody is half full.
+	// trickle bounds those that are adopted while the heir's own custody is half full.
 	trickle *rate.Limiter
 }
 
-// paysFor charges for a parcel's heads, before any of them is verified.
-func (g *giver) paysFor(contents []byte, crowded bool) bool {
-	size := 0
+// cost is what a custodian pays for a parcel's heads, before any of them is verified.
+func cost(contents []byte) (size int) {
 	for raw := range entries(contents) {
 		size += 2 + len(raw)
 	}
-	now := time.Now()
-	return (!crowded || g.trickle.AllowN(now, size)) && g.allowance.AllowN(now, size)
+	return size
 }
 
 func isRefilled(l *rate.Limiter) bool { return l.Tokens() >= float64(l.Burst()) }
@@ -72,7 +71,7 @@ type offer struct {
 }
 
 func newHeir(env host.Env, o *owner) *heir {
-	h := &heir{env: env, owner: o, turn: make(chan struct{}, 1), givers: map[string]*giver{}}
+	h := &heir{env: env, owner: o, turn: make(chan struct{}, 1), givers: map[string]*giver{}, mixed: map[Name]rest{}}
 	Probe.Handle(env.Mux, func(context.Context, string, Empty) (Empty, error) { return Empty{}, o.canAdopt() })
 	Bequeath.Handle(env.Mux, h.serveBequeath)
 	Deliver.Handle(env.Mux, h.serveDeliver)
@@ -90,6 +89,7 @@ func (h *heir) run(ctx context.Context) {
 				delete(h.givers, name)
 			}
 		}
+		maps.DeleteFunc(h.mixed, func(name Name, _ rest) bool { return len(h.sharesOf(name)) == 0 })
 		h.mu.Unlock()
 	}
 }
@@ -190,8 +190,16 @@ func (h *heir) inherit(from *giver, p parcel) {
 	shares := h.sharesOf(p.name)
 	h.mu.Unlock()
 	contents, err := p.openWithShares(shares)
-	crowded := h.owner.size() > diskShare(h.env)/4
-	if err == nil && from.paysFor(contents, crowded) && h.owner.adopt(p, contents, true) {
+	if err != nil {
+		return
+	}
+	var adoptable bool
+	if now, size := time.Now(), cost(contents); h.owner.size() <= diskShare(h.env)/4 || from.trickle.AllowN(now, size) {
+		adoptable = from.allowance.AllowN(now, size)
+	} else {
+		adoptable = h.mixOnly(from, p.name, contents)
+	}
+	if adoptable && h.owner.adopt(p, contents, true) {
 		h.inherited.Add(1)
 	}
 }

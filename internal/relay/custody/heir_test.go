@@ -275,3 +275,49 @@ func TestAnHeirDropsForgedHeads(t *testing.T) {
 		}
 	})
 }
+
+// crowd fills a relay's custody past the point at which it adopts freely, with heads that never become safe.
+func (w *world) crowd(name string) {
+	for r := w.relay(name); r.owner.size() <= diskShare(r.env)/3; {
+		w.acknowledged(name, 30, bulky)
+	}
+}
+
+// crowdedHeirs has the first relay die with an estate that no other has room for.
+func crowdedHeirs(w *world) (heads []head.Head) {
+	w.configure = func(env *host.Env) { env.DiskBudget = 128 << 20 }
+	w.start(names(w.Directory().Relays())...)
+	for _, name := range w.ring(first) {
+		w.crowd(name)
+	}
+	for range 24 {
+		heads = append(heads, w.acknowledged(first, 60, bulky)...)
+	}
+	w.wipe(first)
+	return heads
+}
+
+func TestCrowdedHeirsMixAnEstateThatTheyCannotKeep(t *testing.T) {
+	simulate(t, 5, func(w *world) {
+		heads, heir := crowdedHeirs(w), w.ring(first)[0]
+		time.Sleep(lease + handover)
+		w.checkNotLost(heads)
+		if w.acknowledged(heir, 1); w.bytesAt(heir, first) < len(heads)*len(bulky)*3/4 {
+			w.t.Error("a custodian let go of heads that were only in the mix")
+		}
+
+		w.mu.Lock()
+		for _, r := range w.relays {
+			clear(r.pending) // As if the mix had had no room.
+		}
+		w.mu.Unlock()
+		time.Sleep(3 * lease)
+		w.checkNotLost(heads)
+
+		w.settle(heads)
+		time.Sleep(8 * lease)
+		if size := w.bytesAt(heir, first); size > 0 {
+			w.t.Errorf("%d bytes are left when all is safe", size)
+		}
+	})
+}

@@ -251,10 +251,7 @@ func (o *owner) adopt(p parcel, contents []byte, inherited bool) bool {
 	if !o.track(r) {
 		return true
 	}
-	opened, complete := verifyContents(o.env.Directory.Get(), contents)
-	if opened.heads = slices.DeleteFunc(opened.heads, paced(o.hooks.Safe)); len(opened.heads) > 0 {
-		o.hooks.Adopt(slices.Clone(opened.heads))
-	}
+	opened, complete := o.mix(contents)
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if !complete {
@@ -265,6 +262,15 @@ func (o *owner) adopt(p parcel, contents []byte, inherited bool) bool {
 	r.busy = false
 	o.epochDue.Raise()
 	return true
+}
+
+// mix verifies a parcel's contents, gives the mix the heads that are unsafe, and returns those with the dormant ones.
+func (o *owner) mix(contents []byte) (opened cargo, complete bool) {
+	opened, complete = verifyContents(o.env.Directory.Get(), contents)
+	if opened.heads = slices.DeleteFunc(opened.heads, paced(o.hooks.Safe)); len(opened.heads) > 0 {
+		o.hooks.Adopt(slices.Clone(opened.heads))
+	}
+	return opened, complete
 }
 
 // paced lets clients in between the calls of a test that is put to many heads.

@@ -354,5 +354,10 @@ func TestAnEstateTooLargeForItsHeirGoesToFurtherOnes(t *testing.T) {
 		w.wipe(first)
 		time.Sleep(5 * lease)
 		w.checkNotLost(heads)
+		for _, custodian := range w.ring(first) {
+			if size := w.bytesAt(custodian, first); size > 0 {
+				w.t.Errorf("no heir has secured %d bytes at %s", size, custodian)
+			}
+		}
 	})
 }
