@@ -15,7 +15,7 @@ A used disk still passes silent neighbours by, so a restart needs no auditor.
 
 **What was weighed.** A mark on each deposited copy at the homes needs a new format, and a second message for each head. Always waiting for the homes would tie a relay's readiness to the auditors, and to a scan of all their copies.
 
-**Cost.** One peer method, and one key that earlier releases ignore. Each start reads the neighbours' deposits, at up to 2,048 a second from each; unmeasured. A neighbour that is passed by delays `/readyz` by 3 s.
+**Cost.** One peer method, and one key that earlier releases ignore. Each start reads the neighbours' deposits, which [was slow at first](a4-slow-restart.md). A neighbour that is passed by delays `/readyz` by 3 s.
 A new disk with over f silent neighbours stays unready while the auditors are away too, or have too many unproven heads. Hand-ins do not wait.
 
 **Tests.** `TestFullSafesKeepTheirDepositsThroughNewDisksInTurn`, `TestANewDiskInALargerRingHasItsDepositsWhenItIsReady`, `TestANewDiskAmongSilentNeighboursIsNotReadyWithoutItsDeposits`,

@@ -26,6 +26,9 @@ const inSafe peer.Method[span, deposited] = "home.safe/1"
 // unfilledKey marks a disk that is new, or has new arcs, until its Safe is filled, through any restart.
 var unfilledKey = kv.Key(kv.SpaceSafe, []byte{0})
 
+// readsPerLook is how many deposits a neighbour reads for one unit of its share. They lie in order, so they cost little.
+const readsPerLook = 16
+
 // maxShift is how far the removals of one edition can move an arc.
 const maxShift = Copies - 1
 
@@ -65,16 +68,19 @@ func (s *Safe) Problem() string {
 	return "this relay cannot know that it has its deposits until these relays answer or leave the directory: " + strings.Join(*needed, ", ")
 }
 
+func (s *Safe) scanSpan(wanted span, visit func(place, raw []byte) bool) {
+	s.scan(kv.Key(kv.SpaceSafe, wanted.From), func(key feed.Key, raw []byte) bool {
+		place := safeKey(key)[1:]
+		return (len(wanted.To) == 0 || slices.Compare(place, wanted.To) < 0) && visit(place, raw)
+	})
+}
+
 func (s *Safe) serveInSafe(ctx context.Context, from string, wanted span) (page deposited, err error) {
 	if node, _ := s.env.Directory.Get().Node(from); node.Role != directory.Relay {
 		return page, errors.New("home: only relays copy a safe")
 	}
 	size := 0
-	s.scan(kv.Key(kv.SpaceSafe, wanted.From), func(key feed.Key, raw []byte) bool {
-		place := safeKey(key)[1:]
-		if len(wanted.To) > 0 && slices.Compare(place, wanted.To) >= 0 {
-			return false
-		}
+	s.scanSpan(wanted, func(place, raw []byte) bool {
 		if len(page.Heads) == namesAtOnce || size >= maxTransfer {
 			page.Next = place
 			return false
@@ -82,7 +88,7 @@ func (s *Safe) serveInSafe(ctx context.Context, from string, wanted span) (page 
 		page.Heads, size = append(page.Heads, slices.Clone(raw)), size+len(raw)
 		return true
 	})
-	return page, s.shares.Wait(ctx, from, max(len(page.Heads), 1))
+	return page, s.shares.Wait(ctx, from, max(len(page.Heads)/readsPerLook, 1))
 }
 
 // stayRestored restores the Safe at the start, and for each directory that gives it other deposits.
@@ -201,6 +207,22 @@ func (s *Safe) ownSpans(d *directory.Directory) []span {
 	return []span{arcs(0, self), arcs(relays+first, relays-1)}
 }
 
+// lacking leaves out the heads of a page that the Safe has, which are nearly all after a plain restart.
+func (s *Safe) lacking(page deposited, asked span) [][]byte {
+	end, lacked := page.Next, map[string]bool{}
+	if len(end) == 0 {
+		end = asked.To
+	}
+	for _, raw := range page.Heads {
+		lacked[string(raw)] = true
+	}
+	s.scanSpan(span{From: asked.From, To: end}, func(_, raw []byte) bool {
+		delete(lacked, string(raw))
+		return len(lacked) > 0
+	})
+	return slices.DeleteFunc(page.Heads, func(raw []byte) bool { return !lacked[string(raw)] })
+}
+
 // copyFrom reports whether it got all. It gives up on a neighbour that has not answered for callLimit.
 func (s *Safe) copyFrom(ctx context.Context, f *filling, neighbour string, spans []span) bool {
 	answered := time.Now()
@@ -209,7 +231,7 @@ func (s *Safe) copyFrom(ctx context.Context, f *filling, neighbour string, spans
 			call, cancel := context.WithTimeout(ctx, callLimit)
 			page, err := inSafe.Call(call, s.env.Net, neighbour, rest)
 			if cancel(); err == nil {
-				if _, err := s.take(page.Heads, s.hasRoomAgain); err != nil {
+				if _, err := s.take(s.lacking(page, rest), s.hasRoomAgain); err != nil {
 					f.unlisted.Store(true)
 				}
 				rest.From, answered = page.Next, time.Now()
