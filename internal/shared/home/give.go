@@ -105,14 +105,15 @@ func (k *Keeper) offer(ctx context.Context, to string, copies []feed.Entry, unse
 	}
 	var lacking []feed.Entry
 	// Each copy was verified when it came, so one shows for all of its signer that the key is still listed.
-	listed := map[string]bool{}
+	d, listed := k.env.Directory.Get(), map[string]bool{}
 	for i, e := range copies {
 		if !wanted[i] {
 			continue
 		}
 		if signer, sole := signerOf(e); !sole || !listed[signer] {
-			if _, _, err := entry.Open(k.env.Directory.Get().Logs(), e); err != nil {
+			if _, _, err := entry.Open(d.Logs(), e); err != nil {
 				unsent[e.Key] = true
+				k.noteWithheld(d, e)
 				continue
 			}
 			listed[signer] = sole

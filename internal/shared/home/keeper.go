@@ -60,9 +60,12 @@ type Keeper struct {
 	hearsAll atomic.Bool
 	mu       sync.Mutex
 	passes   map[string]pass
-	// needed names the keepers without which this one cannot be restored.
-	needed []string
-	debts  debts
+	// problem says why this one cannot be restored.
+	problem string
+	// withheld is what this keeper could not give under its directory, and owed what others could not give to it.
+	withheld arrears
+	owed     map[string]arrears
+	debts    debts
 	// turn is held while many copies are offered.
 	turn chan struct{}
 	// waiting has the turns of the keepers that wait for their pass. It needs mu.
@@ -77,13 +80,14 @@ type Keeper struct {
 func NewKeeper(env host.Env, kept func(h head.Head, bridged bool)) *Keeper {
 	k := &Keeper{
 		env: env, kept: kept, life: rand.Uint64() | 1, changed: clock.NewSignal(), turn: make(chan struct{}, 1),
-		passes: map[string]pass{}, waiting: map[string]chan struct{}{},
+		passes: map[string]pass{}, waiting: map[string]chan struct{}{}, withheld: arrears{}, owed: map[string]arrears{},
 		unstamped: peer.NewShares(unstampedRate, copiesAtOnce),
 		peers:     peers{down: map[string]time.Time{}, lives: map[string]uint64{}, born: map[string]time.Time{}},
 	}
 	keep.Handle(env.Mux, guarded(k, k.serveKeep))
 	lacks.Handle(env.Mux, guarded(k, k.serveLacks))
 	mended.Handle(env.Mux, guarded(k, k.serveMended))
+	withheld.Handle(env.Mux, guarded(k, k.serveWithheld))
 	find.Handle(env.Mux, guarded(k, k.serveFind))
 	return k
 }

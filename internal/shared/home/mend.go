@@ -123,6 +123,9 @@ func (k *Keeper) mend(ctx context.Context) {
 		// A new directory may also bring back the log or key of copies that could not be sent.
 		if time.Since(reviewed) > reviewPause || d != last || blank != wasBlank {
 			serving.Wait()
+			if d != last {
+				k.forgetWithheld()
+			}
 			reviewed, last, wasBlank = time.Now(), d, blank
 			k.debts.reset(len(d.Auditors()))
 		}

@@ -87,10 +87,10 @@ func (k *Keeper) Restored() bool { return k.restored.Load() == k.dutyOf(k.env.Di
 func (k *Keeper) Problem() string {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if len(k.needed) == 0 || k.Restored() {
+	if k.Restored() {
 		return ""
 	}
-	return "this disk is new to its copies, and cannot know that it has its old heads until these nodes give them or leave the directory: " + strings.Join(k.needed[:min(len(k.needed), 8)], ", ")
+	return k.problem
 }
 
 // noteFolded records that of some old heads only the hashes are left.
@@ -157,7 +157,8 @@ func (k *Keeper) restore(ctx context.Context, d *directory.Directory, changed <-
 	defer asking.Wait()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	k.setNeeded(nil)
+	k.setProblem("", nil)
+	k.forgetOwed()
 
 	last, began, moved := k.lastMark(), time.Now(), clock.NewSignal()
 	// Under an edition that this disk has missed, the window may have been shorter.
@@ -240,22 +241,24 @@ func (k *Keeper) judgeRestoring(d *directory.Directory, givers map[string]progre
 	if lateRelays > d.Sizing().F || lateRelays > 0 && waited < lostAfter {
 		return false
 	}
-	needed := k.stillNeeded(d, givers)
+	needed, last := k.stillNeeded(d, givers), k.lastHolders(d)
 	switch {
+	case blank && len(last) > 0:
+		k.setProblem("this disk cannot get the heads of a removed log until you list it again, as retired, or the window has passed; only these nodes have them: ", last)
 	case len(needed) == 0, blank && k.isFounder():
 		return true
 	case !blank:
 		k.restored.Store(k.dutyOf(d))
 	case waited > lostAfter:
-		k.setNeeded(needed)
+		k.setProblem("this disk is new to its copies, and cannot know that it has its old heads until these nodes give them or leave the directory: ", needed)
 	}
 	return false
 }
 
-func (k *Keeper) setNeeded(names []string) {
+func (k *Keeper) setProblem(cause string, names []string) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.needed = names
+	k.problem = cause + strings.Join(names[:min(len(names), 8)], ", ")
 }
 
 // givers names the keepers to wait for. A disk that is new, or has new arcs, may have its copies anywhere.
@@ -308,6 +311,7 @@ func (k *Keeper) awaitGiver(ctx context.Context, d *directory.Directory, name st
 	if !isAuditor(d, name) {
 		ctx = peer.Brief(ctx)
 	}
+	blank := k.lastMark().Roster == 0 && isHolder(d, name)
 	for state, worked := awaited, time.Now(); ; {
 		call, cancel := context.WithTimeout(ctx, callLimit)
 		answer, err := mended.Call(call, k.env.Net, name, newcomer{Life: k.life, Roster: rosterOf(d)})
@@ -323,6 +327,7 @@ func (k *Keeper) awaitGiver(ctx context.Context, d *directory.Directory, name st
 		case !answer.Done:
 			state, worked = awaited, time.Now()
 		case state == given:
+		case blank && !k.askWithheld(ctx, name):
 		default:
 			if report(awaited); answer.Folded {
 				k.noteFolded()
