@@ -11,7 +11,7 @@ For a log that was retired later, every head whose hashes the mirrors lacked sta
 
 **Rejected.** Polling such a log, and only sparing it the blame. One that is gone would then never get a branch, so none of its heads would be proven.
 
-**What is left.** A retired log that does not answer within 3 s at that moment is like one without a `url`: the first head begins its branch. The fork is proven once the log answers and another head has come.
+**What is left.** A retired log that does not answer within 3 s at that moment is like one without a `url`: the first head begins its branch. A fork is proven once the log answers and some head is open ([W5](w5-retired-log-down-at-first.md)).
 
 **Cost.** A retired log gets requests while one of its heads is open, at growing gaps of up to five minutes for each. Remove its `url` if it is gone for good. No format changes.
 

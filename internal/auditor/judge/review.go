@@ -112,8 +112,19 @@ func (j *Judge) ask(ctx context.Context, key feed.Key) error {
 	}
 	if j.askHomes(ctx, h); h.Log().URL != "" && j.IsOpen(key) {
 		_ = j.askLog(ctx, m, h)
+		j.learnLastHead(ctx, m, key)
 	}
 	return errNotAsked
+}
+
+// learnLastHead brings in the head that a retired log serves, while another stays open. The branch may have begun short of it.
+func (j *Judge) learnLastHead(ctx context.Context, m *mirror.Mirror, open feed.Key) {
+	if !j.IsOpen(open) {
+		return
+	}
+	if last, err := m.AskLatest(ctx); err == nil && j.Check(last.LogID(), last.Tree()) != ledger.Consistent && !j.holdsTree(last) {
+		j.publish(feed.Unresolved, now(last))
+	}
 }
 
 // askLog asks how an open head stands to the tip, and failing that to other heads: no log

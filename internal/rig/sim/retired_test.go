@@ -35,20 +35,13 @@ func TestARetiredLogThatStillAnswersHasItsHeadsJudged(t *testing.T) {
 						t.Errorf("with no head to judge, the log was asked %v", asked[0])
 					}
 
-					handIn := func(h simlog.Head) {
-						w.mustGive(w.relays[0], h)
-						for range 10 {
-							w.Crowd(w.relays[0], 60)
-							time.Sleep(time.Second)
-						}
-					}
 					fork := log.Fork("victim", 5000).Sign(5001)
-					handIn(fork)
+					w.giveAmongCrowds(fork)
 					w.exposed(time.Minute, fork)
 					log.Grow(1000) // Its last entries came after the last poll.
 					old, last := log.Sign(7001), log.Sign(size+1000)
-					handIn(old)
-					handIn(last)
+					w.giveAmongCrowds(old)
+					w.giveAmongCrowds(last)
 					time.Sleep(time.Minute)
 					for _, name := range w.auditors {
 						for h, want := range map[*simlog.Head]string{&fork: api.Conflicting, &old: api.Consistent, &last: api.Consistent} {
@@ -60,5 +53,31 @@ func TestARetiredLogThatStillAnswersHasItsHeadsJudged(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+func TestARetiredLogThatWasDownAtFirstHasALargerForkProven(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 1000})
+		w := newWorld(t, 3, 3, directory.Timing{}, sim.Log{Log: log})
+		w.Amend(func(spec *directory.Spec) { spec.Logs[0].Retired = true })
+		log.Set(simlog.Dark)
+		w.BootAll()
+		time.Sleep(time.Minute)
+		w.giveAmongCrowds(log.Sign(400))
+		w.Within(time.Minute, "the client's head begins the branch", sim.Every(w.auditors, func(name string) bool { return w.logStatus(name).Size == 400 }))
+		log.Set()
+		fork := log.Fork("victim", 600).Sign(700)
+		w.giveAmongCrowds(fork)
+		w.exposed(time.Minute, fork)
+	})
+}
+
+// giveAmongCrowds hands in a head with crowds that bring no other.
+func (w *world) giveAmongCrowds(h simlog.Head) {
+	w.mustGive(w.relays[0], h)
+	for range 10 {
+		w.Crowd(w.relays[0], 60)
+		time.Sleep(time.Second)
 	}
 }
