@@ -6,7 +6,7 @@
 
 **Cause.** All bare keys counted as those of the named origin, and the output never said which had signed.
 
-**Fix.** Note keys count as one log's only if they have one name. For CT heads the verdict names the key, and calls the origin unsigned. Keys in DER have no name, so for other heads all that are given still count as one log's.
+**Fix.** Note keys count as one log's only if they have one name. For CT heads the verdict names the key, and calls the origin unsigned. [Z5](z5-both-heads-by-another-key.md) mends what this left.
 
 **Cost.** A change to a key of another name needs `--logs`.
 

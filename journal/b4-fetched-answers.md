@@ -6,7 +6,7 @@
 
 **Cause.** Files, fetched answers and `judge` each had their own reader, and only the first looked for every head.
 
-**Fix.** All three use that of files. `judge` refuses a file with several heads. An error in JSON no longer drops the heads before it. Auditors still read one head of an answer, and an answer may still have only 128 KiB.
+**Fix.** All three use that of files. `judge` calls no file with several heads consistent (see [Z3](z3-joined-files.md)). An error in JSON no longer drops the heads before it. Auditors still read one head of an answer, and an answer may still have only 128 KiB.
 
 **Cost.** A fetched CT head may take a check for each CT key.
 

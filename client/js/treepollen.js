@@ -71,9 +71,11 @@ export class Client {
 
   /** Verifies a checkpoint and holds it. Rely on it only if this does not throw. If only the storage fails, the next round still offers it. */
   async add(checkpoint) {
-    const open = async () => (await this.#network()).logs.openHeld(checkpoint);
-    // A newer directory may have its log or key.
-    const head = await open().catch(async () => (await orNull(this.#refresh([], () => {})), open()));
+    const network = await this.#network();
+    const head = await network.logs.openHeld(checkpoint).catch(async () => {
+      await orNull(this.#refresh(this.#relays(network, 0), () => {})); // A newer directory may have its log or key.
+      return (await this.#network()).logs.openHeld(checkpoint);
+    });
     await this.#update((state) => merge(state, { heads: [{ checkpoint: head.checkpoint, rounds: 0 }], logs: [head.origin], forks: [] }));
     return head;
   }

@@ -87,3 +87,17 @@ func TestJavaScriptHoldsAHeadThoughItCannotStoreTheDirectory(t *testing.T) {
 		}
 	})
 }
+
+func TestJavaScriptAsksRelaysForANewKeyWhileItsNodeIsDown(t *testing.T) {
+	signer := headtest.NewSigner("log.example")
+	first, options := twoEditions(t, signer)
+	down := httptest.NewServer(http.NotFoundHandler())
+	defer down.Close()
+	options["relays"], options["directory"] = []any{options["directory"]}, down.URL
+	inEachEngine(t, func(t *testing.T, js engine) {
+		argument := map[string]any{"options": options, "earlier": first, "note": string(signer.Sign(history.Tree(5)))}
+		if failure := call[string](t, js, "staleHeads", argument); failure != "" {
+			t.Error(failure)
+		}
+	})
+}

@@ -52,17 +52,24 @@ func readRawHeads(cmd *cobra.Command, logs *head.Logs, paths []string) ([]rawHea
 	return heads, nil
 }
 
-// goLookup matches what comes before the head in the go command's cached
-// look-ups: a record's number and its go.sum lines, which must not be sent.
-const goLookup = `^\d+\r?\n(\S+ \S+ h1:\S+\r?\n)+\r?\n`
+// The go command's cached look-ups have a record before the head: its number and its go.sum lines, which must not be sent.
+var (
+	firstGoRecord = regexp.MustCompile(`^\d+\r?\n(\S+ \S+ h1:\S+\r?\n)+\r?\n`)
+	anyGoRecord   = regexp.MustCompile(`(?m)^(\d+\n)?(\S+ \S+ h1:\S+\n)+`)
+)
 
-var firstGoLookup, anyGoLookup = regexp.MustCompile(goLookup), regexp.MustCompile(`(?m)` + goLookup)
+var startsLikeObject = regexp.MustCompile(`^\s*\{\s*"`)
 
-var startsLikeObject = regexp.MustCompile(`^\{\s*"`)
-
-// validHeadsIn returns the distinct heads that verify. The error is that of a part that does not.
+// validHeadsIn returns the distinct heads that verify, under any reading of a file.
+// The error is that of a part that does not.
 func validHeadsIn(logs *head.Logs, data []byte) (heads []head.Head, failure error) {
-	pieces, failure := headsIn(logs, data)
+	pieces, failure := partsIn(logs, data)
+	// Only its signature shows that a text which looks like several parts is one head.
+	if whole, err := openWhole(logs, data); err == nil {
+		if heads = append(heads, whole); len(pieces) == 1 {
+			return heads, nil
+		}
+	}
 	for _, piece := range pieces {
 		if h, err := logs.OpenAny(piece); err != nil {
 			failure = cmp.Or(failure, err)
@@ -73,26 +80,80 @@ func validHeadsIn(logs *head.Logs, data []byte) (heads []head.Head, failure erro
 	return heads, failure
 }
 
-func headsIn(logs *head.Logs, data []byte) ([][]byte, error) {
-	text := bytes.TrimSpace(trimMark(data))
-	if isList := bytes.HasPrefix(text, []byte("[")) && json.Valid(text); isList || head.IsSTH(text) {
-		return headsInJSON(logs, text)
-	}
-	data = firstGoLookup.ReplaceAll(trimMark(data), nil)
-	// Only its signature shows that a text which looks like several heads is one.
+func openWhole(logs *head.Logs, data []byte) (head.Head, error) {
+	return logs.OpenHeld(firstGoRecord.ReplaceAll(trimMark(data), nil))
+}
+
+// headsIn returns a file's heads, unverified. If the whole file is one, a part of it that fails is no error.
+func headsIn(logs *head.Logs, data []byte) (pieces [][]byte, err error) {
 	if logs != nil {
-		if h, err := logs.OpenHeld(data); err == nil {
-			return [][]byte{h.Bytes()}, nil
+		if _, err := openWhole(logs, data); err == nil {
+			heads, _ := validHeadsIn(logs, data)
+			for _, h := range heads {
+				pieces = append(pieces, h.Bytes())
+			}
+			return pieces, nil
 		}
 	}
-	if startsLikeObject.Match(text) { // JSON, though something after it looks like a signature line
-		return headsInJSON(logs, text)
+	return partsIn(logs, data)
+}
+
+// partsIn reads JSON and checkpoints in any order. What is neither comes out as a piece that fails to open.
+func partsIn(logs *head.Logs, data []byte) (pieces [][]byte, err error) {
+	data = trimMark(data)
+	values, rest := cutJSON(data)
+	if head.IsSTH(rest) || startsLikeObject.Match(rest) { // Broken JSON may have heads before its error.
+		values = data
 	}
-	pieces := slices.Collect(head.Split(anyGoLookup.ReplaceAll(data, nil)))
+	if len(values) > 0 {
+		if pieces, err = headsInJSON(logs, bytes.TrimSpace(values)); err != nil {
+			if len(rest) == 0 || head.IsSTH(data) {
+				return nil, err
+			}
+			pieces = [][]byte{unreadJSON}
+		}
+	}
+	for piece := range head.Split(rest) {
+		if values, _ := cutJSON(piece); len(values) > 0 {
+			inner, err := partsIn(logs, piece)
+			if err != nil {
+				inner = [][]byte{unreadJSON}
+			}
+			pieces = append(pieces, inner...)
+			continue
+		}
+		if !bytes.Contains(piece, []byte("\n— ")) { // A log may sign lines that look like a record.
+			piece = anyGoRecord.ReplaceAll(piece, nil)
+		}
+		if len(piece) > 0 {
+			pieces = append(pieces, piece)
+		}
+	}
 	if len(pieces) == 0 {
 		return nil, errors.New("holds no head")
 	}
 	return pieces, nil
+}
+
+// unreadJSON stands for JSON that gave an error: it fails to open, and the heads around it still count.
+var unreadJSON = []byte("{")
+
+// cutJSON cuts off the JSON values with which data starts, if the first is an object or a list.
+func cutJSON(data []byte) (values, rest []byte) {
+	if text := bytes.TrimSpace(data); len(text) == 0 || text[0] != '{' && text[0] != '[' {
+		return nil, data
+	}
+	rest = data
+	for decoder := json.NewDecoder(bytes.NewReader(data)); ; {
+		var value json.RawMessage
+		if decoder.Decode(&value) != nil {
+			return values, rest
+		}
+		if bytes.ContainsAny(value[:1], `{["`) { // A number may be the start of an origin or a record.
+			end := decoder.InputOffset()
+			values, rest = data[:end], bytes.TrimLeft(data[end:], " \t\r\n")
+		}
+	}
 }
 
 // readingsOfSTH returns a CT head, readable or not, and the one that a Go program sees in the same JSON
@@ -166,7 +227,7 @@ func headsInJSON(logs *head.Logs, data []byte) (pieces [][]byte, err error) {
 	pieces = slices.Concat(sthsIn(data), pieces)
 	switch {
 	case !errors.Is(err, io.EOF) && len(pieces) > 0:
-		return append(pieces, []byte("{")), nil // The last piece reports the error, and the heads before it still count.
+		return append(pieces, unreadJSON), nil
 	case !errors.Is(err, io.EOF):
 		return nil, fmt.Errorf("not valid JSON: %w", err)
 	case len(pieces) > 0:

@@ -57,10 +57,11 @@ func (f *judgeFlags) run(cmd *cobra.Command, paths []string) error {
 	if err != nil {
 		return err
 	}
-	smaller, larger, err := readPair(cmd, logs.WithOutsized(), paths)
+	pair, passedOver, err := readPair(cmd, logs.WithOutsized(), paths)
 	if err != nil {
 		return err
 	}
+	smaller, larger := pair[0], pair[1]
 	link, err := f.readLink(cmd)
 	if err != nil {
 		return err
@@ -70,6 +71,9 @@ func (f *judgeFlags) run(cmd *cobra.Command, paths []string) error {
 	if verdict == evidence.Unproven && f.ask {
 		link, why = askForLink(cmd.Context(), logs, smaller, larger)
 		verdict, e = evidence.Judge(smaller, larger, link)
+	}
+	if passedOver != nil && verdict != evidence.Fork {
+		return passedOver
 	}
 	switch out := cmd.OutOrStdout(); verdict {
 	case evidence.Consistent:
@@ -87,32 +91,28 @@ func (f *judgeFlags) run(cmd *cobra.Command, paths []string) error {
 	}
 }
 
-// onlyHeadIn refuses to pick among heads: the one that it left out could be the fork.
-func onlyHeadIn(logs *head.Logs, file rawHead) (head.Head, error) {
-	switch heads, _ := validHeadsIn(logs, file.data); len(heads) {
-	case 0:
-		return file.open(logs)
-	case 1:
-		return heads[0], nil
-	}
-	return head.Head{}, fmt.Errorf("%s: holds several heads, or one that clients read in several ways; judge each by itself", file.name)
-}
-
-func readPair(cmd *cobra.Command, logs *head.Logs, paths []string) (smaller, larger head.Head, err error) {
-	var pair [2]head.Head
+// readPair takes each file's first head. passedOver tells of anything else in them, which could be a fork.
+func readPair(cmd *cobra.Command, logs *head.Logs, paths []string) (pair [2]head.Head, passedOver, err error) {
 	for i, path := range paths {
 		data, err := readInput(cmd, path)
-		if err == nil {
-			pair[i], err = onlyHeadIn(logs, rawHead{path, data})
-		}
 		if err != nil {
-			return smaller, larger, err
+			return pair, nil, err
 		}
+		heads, failure := validHeadsIn(logs, data)
+		switch {
+		case len(heads) == 0:
+			return pair, nil, fmt.Errorf("%s: %w", path, failure)
+		case len(heads) > 1:
+			passedOver = fmt.Errorf("%s: holds several heads, or one that clients read in several ways; judge each by itself", path)
+		case failure != nil:
+			passedOver = fmt.Errorf("%s: beside its head, it holds something unreadable: %w", path, failure)
+		}
+		pair[i] = heads[0]
 	}
 	if pair[0].FullSize() > pair[1].FullSize() {
-		return pair[1], pair[0], nil
+		pair[0], pair[1] = pair[1], pair[0]
 	}
-	return pair[0], pair[1], nil
+	return pair, passedOver, nil
 }
 
 func (f *judgeFlags) readLink(cmd *cobra.Command) (link evidence.Link, err error) {

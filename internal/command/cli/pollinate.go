@@ -217,18 +217,20 @@ func fetchHeadsOf(ctx context.Context, logs *head.Logs, log *head.Log) ([]head.H
 		}
 		return []head.Head{h}, nil
 	}
-	answer, err := from.LatestAnswer(ctx)
-	if err != nil {
-		return nil, err
-	}
-	heads, err := validHeadsIn(logs, answer)
-	if heads = slices.DeleteFunc(heads, func(h head.Head) bool { return h.LogID() != log.ID() }); len(heads) == 0 {
-		return nil, cmp.Or(err, errors.New("the head is of another log"))
-	}
-	if log.API == head.APIRekor {
-		err = nil // Its other shards need not be listed.
-	}
-	return heads, err
+	var heads []head.Head
+	var unread error
+	err := from.ReadLatest(ctx, func(answer []byte) error {
+		heads, unread = validHeadsIn(logs, answer)
+		if heads = slices.DeleteFunc(heads, func(h head.Head) bool { return h.LogID() != log.ID() }); len(heads) == 0 {
+			return cmp.Or(unread, errors.New("the head is of another log"))
+		}
+		// Rekor's other shards need not be listed, and a head's own lines need not be heads.
+		if _, err := openWhole(logs, answer); err == nil || log.API == head.APIRekor {
+			unread = nil
+		}
+		return nil
+	})
+	return heads, cmp.Or(err, unread)
 }
 
 // saveEvidence gives each piece a file of its own, whose name follows from its content.

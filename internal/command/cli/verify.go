@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -36,7 +37,7 @@ fork, and every other piece does too or is signed by a key that you did not give
 		RunE: f.run,
 	}
 	cmd.Flags().StringVar(&f.logsFile, "logs", "", "the `file` with the log's key: a logs file, or a list that \"logs import\" reads")
-	cmd.Flags().StringArrayVar(&f.keys, "key", nil, "the log's `key`: a note verifier key, or DER in base64 or PEM (repeat it after a rotation)")
+	cmd.Flags().StringArrayVar(&f.keys, "key", nil, "the log's `key`: a note verifier key, or DER in base64 or PEM (repeat it for several)")
 	cmd.MarkFlagsOneRequired("logs", "key")
 	cmd.MarkFlagsMutuallyExclusive("logs", "key")
 	return cmd
@@ -55,14 +56,14 @@ func (f *verifyFlags) run(cmd *cobra.Command, args []string) (err error) {
 	}
 	var failed, foreign []error
 	for _, piece := range pieces {
-		e, ctKey, err := f.verify(logs, piece)
+		e, signer, err := f.verify(logs, piece)
 		switch refusal, ok := errors.AsType[*head.Refusal](err); {
 		case ok && refusal.Reason == head.UnknownKey:
 			foreign = append(foreign, fmt.Errorf("%s proves no fork under the keys given: %w", piece.name, err))
 		case err != nil:
 			failed = append(failed, fmt.Errorf("%s proves no fork: %w", piece.name, err))
-		case ctKey != "":
-			printForkBy(cmd.OutOrStdout(), fmt.Sprintf("the log with the key %q, whose unsigned name here is %q,", ctKey, e.Origin()), e)
+		case signer != "":
+			printForkBy(cmd.OutOrStdout(), fmt.Sprintf("the log with the key %s, which this evidence calls %q,", signer, e.Origin()), e)
 		default:
 			printFork(cmd.OutOrStdout(), e)
 		}
@@ -76,9 +77,9 @@ func (f *verifyFlags) run(cmd *cobra.Command, args []string) (err error) {
 	return nil
 }
 
-// verify takes bare keys to be those of the log which the evidence names. A CT
-// log does not sign its origin, so there one key alone must say who has forked.
-func (f *verifyFlags) verify(logs *head.Logs, piece rawEvidence) (e evidence.Evidence, ctKey string, err error) {
+// verify takes bare keys to be those of the log which the evidence names. signer names the keys that
+// have signed, if that could be another log: a CT log does not sign its origin, and any log can sign another's.
+func (f *verifyFlags) verify(logs *head.Logs, piece rawEvidence) (e evidence.Evidence, signer string, err error) {
 	if logs != nil {
 		e, err = evidence.Parse(logs, piece.data)
 		return e, "", err
@@ -89,15 +90,18 @@ func (f *verifyFlags) verify(logs *head.Logs, piece rawEvidence) (e evidence.Evi
 	heads := e.Heads()
 	isCT := slices.ContainsFunc(heads[:], hasCTSignature)
 	for _, key := range f.keys {
-		ofOneLog := []string{key}
-		if !isCT {
-			ofOneLog = slices.DeleteFunc(slices.Clone(f.keys), func(other string) bool { return nameOfKey(other) != nameOfKey(key) })
+		name, ofOneLog := nameOfKey(key), []string{key}
+		if !isCT && name != "" {
+			ofOneLog = slices.DeleteFunc(slices.Clone(f.keys), func(other string) bool { return nameOfKey(other) != name })
 		}
-		if e, err := verifyWithKeys(piece, ofOneLog...); err == nil && isCT {
-			return e, key, nil
-		} else if err == nil {
-			return e, "", nil
+		e, err := verifyWithKeys(piece, ofOneLog...)
+		if err != nil {
+			continue
 		}
+		if isCT || len(ofOneLog) < len(f.keys) && name != e.Origin() {
+			signer = strings.Trim(fmt.Sprintf("%q", ofOneLog), "[]")
+		}
+		return e, signer, nil
 	}
 	return evidence.Evidence{}, "", errors.New("different keys signed the two heads, and nothing shows that they are one log's; if they are, say so with --logs")
 }

@@ -54,14 +54,12 @@ func (s *Source) Latest(ctx context.Context, logs *head.Logs) (latest head.Head,
 	return latest, nil
 }
 
-// LatestAnswer returns the unread answer that Latest would open.
-func (s *Source) LatestAnswer(ctx context.Context) (body []byte, err error) {
+// ReadLatest gives read the answer that Latest would open, and like Latest asks again if that fails.
+func (s *Source) ReadLatest(ctx context.Context, read func(body []byte) error) error {
 	path, _ := s.latestRoute(nil)
-	err = s.server.get(Urgent(ctx), request{path: path, limit: head.MaxRawSize, retries: &s.server.headRetries}, func(a answer) error {
-		body = a.body
-		return nil
+	return s.server.get(Urgent(ctx), request{path: path, limit: head.MaxRawSize, retries: &s.server.headRetries}, func(a answer) error {
+		return read(a.body)
 	})
-	return body, err
 }
 
 // Staleness is how old the last answer of Latest may have been, by its unsigned headers.
