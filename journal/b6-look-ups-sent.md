@@ -6,7 +6,7 @@
 
 **Cause.** A record was cut only at the start of the input.
 
-**Fix.** Every record is cut (see [Z3](z3-joined-files.md)). Other text that is no checkpoint is still sent without `--logs`, for the relay to refuse.
+**Fix.** Every record is cut (see [Z3](z3-joined-files.md)).
 
 **Cost.** None.
 

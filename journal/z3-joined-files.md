@@ -6,8 +6,8 @@
 
 **Cause.** The fixes of [B4](b4-fetched-answers.md) and [B6](b6-look-ups-sent.md). The reader chose one format for a whole file, and cut records out before it knew which lines were signed. `judge` dropped its error.
 
-**Fix.** A file is JSON and checkpoints in any order, and every reading that verifies counts. A record is cut only from a piece with no signature line. `judge` takes the first head, and gives no verdict but `fork` if the file holds anything else.
+**Fix.** A file is JSON and checkpoints in any order, and every reading that verifies counts. Signed lines are never cut, and a piece with no signature line is never sent. `judge` takes the first head, and gives no verdict but `fork` if the file holds anything else.
 
 **Cost.** With junk beside a head, `judge` no longer says "consistent". The head of a file is verified twice, and more often if it has several parts.
 
-**Test.** `TestEveryHeadOfJoinedFilesIsRead`, `TestJudgeCallsNoFileConsistentThatItReadInPart` (internal/command/cli).
+**Test.** `TestEveryHeadOfJoinedFilesIsRead`, `TestTextBesideAHeadIsNotSent`, `TestJudgeCallsNoFileConsistentThatItReadInPart` (internal/command/cli).

@@ -55,7 +55,7 @@ func readRawHeads(cmd *cobra.Command, logs *head.Logs, paths []string) ([]rawHea
 // The go command's cached look-ups have a record before the head: its number and its go.sum lines, which must not be sent.
 var (
 	firstGoRecord = regexp.MustCompile(`^\d+\r?\n(\S+ \S+ h1:\S+\r?\n)+\r?\n`)
-	anyGoRecord   = regexp.MustCompile(`(?m)^(\d+\n)?(\S+ \S+ h1:\S+\n)+`)
+	onlyGoRecord  = regexp.MustCompile(`^\d+\n(\S+ \S+ h1:\S+\n)+$`)
 )
 
 var startsLikeObject = regexp.MustCompile(`^\s*\{\s*"`)
@@ -122,11 +122,11 @@ func partsIn(logs *head.Logs, data []byte) (pieces [][]byte, err error) {
 			pieces = append(pieces, inner...)
 			continue
 		}
-		if !bytes.Contains(piece, []byte("\n— ")) { // A log may sign lines that look like a record.
-			piece = anyGoRecord.ReplaceAll(piece, nil)
-		}
-		if len(piece) > 0 {
+		switch {
+		case bytes.Contains(piece, []byte("\n— ")) || head.IsSTH(piece):
 			pieces = append(pieces, piece)
+		case !onlyGoRecord.Match(piece):
+			pieces = append(pieces, unsignedText)
 		}
 	}
 	if len(pieces) == 0 {
@@ -135,8 +135,8 @@ func partsIn(logs *head.Logs, data []byte) (pieces [][]byte, err error) {
 	return pieces, nil
 }
 
-// unreadJSON stands for JSON that gave an error: it fails to open, and the heads around it still count.
-var unreadJSON = []byte("{")
+// These stand for a part that is no head, and may be private. They fail to open, and the heads around them still count.
+var unreadJSON, unsignedText = []byte("{"), []byte("no head\n")
 
 // cutJSON cuts off the JSON values with which data starts, if the first is an object or a list.
 func cutJSON(data []byte) (values, rest []byte) {

@@ -98,3 +98,13 @@ func TestOfSeveralKeysVerifyBlamesOnlyTheSigner(t *testing.T) {
 	_, e = evidence.Judge(must.Get(logs.Open(honest.Head().Note)), must.Get(logs.Open(other.Fork("victim", 10).Sign(42).Note)), evidence.Link{})
 	expectRun(t, asJSON(e), 1, "different keys", "verify", "--key", honest.Key(), "--key", other.Key(), "-")
 }
+
+func TestTextBesideAHeadIsNotSent(t *testing.T) {
+	note := string(headtest.NewSigner("log.example").Sign(head.Tree{N: 5}))
+	for _, file := range []string{note + "secret\n", "secret\n" + note, asJSON([]string{note}) + "secret"} {
+		pieces := must.Get(headsIn(nil, []byte(file)))
+		if all := string(slices.Concat(pieces...)); len(pieces) != 2 || strings.Contains(all, "secret") || !strings.Contains(all, note) {
+			t.Errorf("%q gives %q", file, pieces)
+		}
+	}
+}
