@@ -45,3 +45,43 @@ func TestAnAuditorOnANewDiskHasTheOthersPledgesWhenItIsReady(t *testing.T) {
 		}
 	})
 }
+
+func TestAPledgeOutlivesNewDisksInTurnWhileItsAuditorIsDown(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 120})
+		n := sim.New(t, 4, 2, sim.Log{Log: log})
+		n.BootAll()
+		expectCosigned(t, n, log.Branch, 120)
+		n.Crash(subject)
+		for _, name := range append(n.Names(directory.Relay), "auditor-1") {
+			wipe(n, name)
+			n.Within(2*time.Minute, name+" is ready", func() bool { return n.Status(name).Ready })
+		}
+		fork := mislead(log)
+		wipe(n, subject)
+		expectRefused(t, n, fork, time.Minute)
+	})
+}
+
+func TestAWipedKeeperTakesNoStalePledgeWhileTheLastMayBeAtASilentOne(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const stale, silent, wiped = "relay-0", "relay-1", "relay-2"
+		log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 100})
+		n := sim.New(t, 3, 1, sim.Log{Log: log, NoURL: true})
+		n.BootAll()
+		expectCosigned(t, n, log.Branch, 100)
+		n.Crash(stale)
+		expectCosigned(t, n, log.Branch, 120)
+		n.Crash(subject)
+		n.Crash(silent)
+		n.Boot(stale)
+		wipe(n, wiped)
+		time.Sleep(30 * time.Second)
+		wipe(n, subject)
+		fork := log.Fork("fork", 110)
+		expectRefused(t, n, fork, time.Minute)
+		n.Boot(silent)
+		expectRefused(t, n, fork, 10*time.Second)
+		n.Within(time.Minute, "the keeper is ready", func() bool { return n.Status(wiped).Ready })
+	})
+}

@@ -94,13 +94,13 @@ type answer[Reply any] struct {
 
 // callAll gives one answer for each keeper. The calls outlive an early reader,
 // so that slow keepers get the pledge too.
-func callAll[Request, Reply any](ctx context.Context, b *Book, keepers []string, method peer.Method[Request, Reply], request Request) <-chan answer[Reply] {
+func callAll[Request, Reply any](ctx context.Context, net peer.Network, closed <-chan struct{}, keepers []string, method peer.Method[Request, Reply], request Request) <-chan answer[Reply] {
 	answers := make(chan answer[Reply], len(keepers))
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), callLimit)
 	var calling sync.WaitGroup
 	for _, keeper := range keepers {
 		calling.Go(func() {
-			reply, err := method.Call(ctx, b.env.Net, keeper, request)
+			reply, err := method.Call(ctx, net, keeper, request)
 			answers <- answer[Reply]{keeper, reply, err}
 		})
 	}
@@ -110,7 +110,7 @@ func callAll[Request, Reply any](ctx context.Context, b *Book, keepers []string,
 	}()
 	go func() {
 		select {
-		case <-b.closed:
+		case <-closed:
 			cancel()
 		case <-ctx.Done():
 		}
@@ -158,7 +158,7 @@ func (b *Book) Make(ctx context.Context, claims []Claim) error {
 	p := Pledge{Mark: b.last.Mark, Earlier: slices.Clone(b.last.Earlier), Serial: d.Serial(), DirectoryKey: d.Keeper(), Keepers: sets[0], Claims: claims}
 	p.Signature = ed25519.Sign(b.env.Key, p.message())
 	b.sent.Store(&p)
-	answers := callAll(ctx, b, all, Put, p)
+	answers := callAll(ctx, b.env.Net, b.closed, all, Put, p)
 	b.env.Store.WriteSync(storing(b.public, p))
 	if err := awaitQuorums(ctx, b, sets, answers, func(lost uint64) bool { return lost == 0 }); err != nil {
 		return err
@@ -178,7 +178,7 @@ func (b *Book) Make(ctx context.Context, claims []Claim) error {
 // succeeded under today's directory. It costs no write.
 func (b *Book) Confirm(ctx context.Context) error {
 	sets, all := b.keepers(b.env.Directory.Get())
-	return awaitQuorums(ctx, b, sets, callAll(ctx, b, all, GetMark, struct{}{}), b.last.covers)
+	return awaitQuorums(ctx, b, sets, callAll(ctx, b.env.Net, b.closed, all, GetMark, struct{}{}), b.last.covers)
 }
 
 // awaitQuorums waits until a quorum of each set agrees. A keeper that does not may know of another life.

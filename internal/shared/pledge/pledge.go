@@ -37,6 +37,9 @@ const (
 // getLast gives a keeper the last pledge that the auditor has sent out in this life, if any.
 const getLast peer.Method[struct{}, Pledge] = "pledge.last/1"
 
+// getCopy gives a keeper another's pledge of the named auditor.
+const getCopy peer.Method[string, Pledge] = "pledge.copy/1"
+
 // Pledge names the trees that all of an auditor's cosignatures are prefixes of.
 type Pledge struct {
 	_    struct{} `cbor:",toarray"`

@@ -9,7 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/directory"
 )
@@ -35,7 +34,7 @@ func (b *Book) Recall(ctx context.Context) ([]Claim, error) {
 		return nil, nil
 	}
 	if s.heard == nil {
-		s.heard = map[string]Pledge{b.env.Self: b.genuine(load(b.env.Store, b.public))}
+		s.heard = map[string]Pledge{b.env.Self: genuine(b.public, load(b.env.Store, b.public))}
 	}
 	_, asked := b.keepers(d)
 	b.ask(ctx, asked)
@@ -50,7 +49,11 @@ func (b *Book) Recall(ctx context.Context) ([]Claim, error) {
 	if ctx.Err() != nil || !b.established && !s.suffices(d, keepersOf(d, b.env.Self), asked) {
 		return nil, ErrTooFewKeepers
 	}
-	if silent := s.decisive(d, b.env); !b.established && len(silent) > 0 {
+	sets := s.pledgedTo(d)
+	if len(sets) == 0 && !b.env.KeyIsNew {
+		sets = append(sets, keepersOf(d, b.env.Self))
+	}
+	if silent := s.decisive(sets); !b.established && len(silent) > 0 {
 		names := strings.Join(silent, ", ")
 		if b.awaited.Swap(&names) == nil {
 			b.env.Log.Warn("not cosigning until these nodes answer or leave the directory, since they may have this auditor's last pledge", "nodes", silent)
@@ -82,8 +85,8 @@ func (b *Book) Problem() string {
 	return ""
 }
 
-func (b *Book) genuine(p Pledge) Pledge {
-	if !ed25519.Verify(b.public, p.message(), p.Signature) {
+func genuine(auditor ed25519.PublicKey, p Pledge) Pledge {
+	if !ed25519.Verify(auditor, p.message(), p.Signature) {
 		return Pledge{}
 	}
 	return p
@@ -91,12 +94,12 @@ func (b *Book) genuine(p Pledge) Pledge {
 
 func (b *Book) ask(ctx context.Context, nodes []string) {
 	unheard := b.search.unheard(nodes)
-	answers := callAll(ctx, b, unheard, Get, struct{}{})
+	answers := callAll(ctx, b.env.Net, b.closed, unheard, Get, struct{}{})
 	for range unheard {
 		select {
 		case a := <-answers:
 			if a.err == nil {
-				b.search.heard[a.from] = b.genuine(a.reply)
+				b.search.heard[a.from] = genuine(b.public, a.reply)
 			}
 		case <-ctx.Done():
 			return
@@ -187,16 +190,17 @@ func (s *search) holders(keepers []string) (count int) {
 	return count
 }
 
-// decisive names the silent keepers that may have the only copy of the last pledge. One that
-// answers with none may have lost its disk, so only holders show that every quorum has been heard.
-func (s *search) decisive(d *directory.Directory, env host.Env) (silent []string) {
-	var sets [][]string
+// pledgedTo returns what is left of the keepers of each newest pledge.
+func (s *search) pledgedTo(d *directory.Directory) (sets [][]string) {
 	for _, p := range s.newest() {
 		sets = append(sets, listedOf(d, p.Keepers))
 	}
-	if len(sets) == 0 && !env.KeyIsNew {
-		sets = append(sets, keepersOf(d, env.Self))
-	}
+	return sets
+}
+
+// decisive names the silent keepers that may have the only copy of the last pledge. One that
+// answers with none may have lost its disk, so only holders show that every quorum has been heard.
+func (s *search) decisive(sets [][]string) (silent []string) {
 	for _, keepers := range sets {
 		if s.holders(keepers) <= len(keepers)-quorumOf(keepers) {
 			silent = append(silent, s.unheard(keepers)...)
