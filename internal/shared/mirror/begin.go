@@ -51,15 +51,18 @@ func (s *Set) MayLackPledges() bool { return s.expectsPledges.Load() && !s.pledg
 
 // ResumeAt is Resume for a pledged tree whose head no longer verifies. Adopt then takes no head of another tree.
 func (m *Mirror) ResumeAt(pledged head.Tree) {
+	m.unsigned.Store(&pledged)
 	m.anchorAt(pledged)
 	m.Resume(head.Head{})
 }
 
-// anchorAt notes a tree that this auditor has pledged, or that another follows. The largest counts.
+// anchorAt notes a tree that this auditor has pledged, or that another follows. The pledge counts, or else the largest.
 func (m *Mirror) anchorAt(tree head.Tree) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if tree.N > m.anchor.N && tree.N <= head.MaxTreeSize {
+	if pledged := m.unsigned.Load(); pledged != nil {
+		m.anchor = *pledged
+	} else if tree.N > m.anchor.N && tree.N <= head.MaxTreeSize {
 		m.anchor = tree
 	}
 }
@@ -75,18 +78,20 @@ func (m *Mirror) Anchor() head.Tree {
 	return m.anchor
 }
 
-// pledgeAhead returns the pledged head, if an old disk has left the tip below it. It needs the lock.
-func (m *Mirror) pledgeAhead() (head.Head, bool) {
-	if pledged := m.pledged.Load(); pledged != nil && pledged.Size() > m.branch.size() {
-		return *pledged, true
+// pledgeAhead returns the pledged tree, and whether an old or empty disk has left the tip below it. It needs the lock.
+func (m *Mirror) pledgeAhead() (tree head.Tree, ahead bool) {
+	if pledged := m.pledged.Load(); pledged != nil {
+		tree = pledged.Tree()
+	} else if unsigned := m.unsigned.Load(); unsigned != nil {
+		tree = *unsigned
 	}
-	return head.Head{}, false
+	return tree, tree.N > m.branch.size()
 }
 
 // keepsPledge reports whether the tip may move by p, which may come from an auditor on another branch. It needs the lock.
 func (m *Mirror) keepsPledge(p patch) bool {
 	pledged, ahead := m.pledgeAhead()
-	return !m.AwaitsPledge() && (!ahead || p.contains(pledged.Tree())) || len(m.set.env.Directory.Get().Auditors()) == 1
+	return !m.AwaitsPledge() && (!ahead || p.contains(pledged)) || len(m.set.env.Directory.Get().Auditors()) == 1
 }
 
 // Repledge replaces the pledged head by one that is known to extend it.

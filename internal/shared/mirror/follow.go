@@ -20,8 +20,9 @@ const (
 )
 
 var (
-	errBadRow   = errors.New("the hashes do not fit the signed head")
-	errUnlinked = errors.New("the auditors' head is not known to be on the branch that this relay follows")
+	errBadRow    = errors.New("the hashes do not fit the signed head")
+	errOffPledge = errors.New("the head is not known to extend this auditor's pledge")
+	errUnlinked  = errors.New("the auditors' head is not known to be on the branch that this relay follows")
 )
 
 // follow keeps a relay's mirrors up with its auditors'. It stays with one for as
@@ -156,7 +157,9 @@ func (s *Set) takeReply(source string, mirrors []*Mirror, open map[head.LogID]Po
 		if hashes += news.Row.hashes(); hashes > pageHashes+tileWidth+(maxWants+3*len(mirrors))*pathHashes {
 			return false, errBadRow
 		}
-		if err := m.take(asked, tip, *news.Row); err != nil {
+		if err := m.take(asked, tip, *news.Row); errors.Is(err, errOffPledge) {
+			continue
+		} else if err != nil {
 			return false, err
 		}
 		changed = append(changed, m)
@@ -179,7 +182,7 @@ func (m *Mirror) position(toAuditor bool, room int) Position {
 	defer m.mu.Unlock()
 	b := m.branch
 	if b.tip.IsZero() || toAuditor && !m.stuckSince.IsZero() && time.Since(m.stuckSince) >= m.set.timing().Grace {
-		return Position{Log: m.shelf.log, Tip: head.Tree{N: -1}}
+		return m.wantingPledge(Position{Log: m.shelf.log, Tip: head.Tree{N: -1}}, room)
 	}
 	p := Position{Log: m.shelf.log, Tip: b.tip.Tree(), Frontier: b.frontier(), Dense: m.intake.Tokens() >= 2*pageHashes}
 	maps.DeleteFunc(m.wanted, func(size int64, since time.Time) bool {
@@ -188,8 +191,15 @@ func (m *Mirror) position(toAuditor bool, room int) Position {
 	})
 	if len(m.wanted) > 0 {
 		p.Want = slices.Collect(maps.Keys(m.wanted))[:min(room, len(m.wanted))]
-	} else if pledged, ahead := m.pledgeAhead(); ahead && room > 0 {
-		p.Want = []int64{pledged.Size()}
+		return p
+	}
+	return m.wantingPledge(p, room)
+}
+
+// wantingPledge asks for the hashes that show whether the other's branch has the pledged tree. It needs the lock.
+func (m *Mirror) wantingPledge(p Position, room int) Position {
+	if pledged, ahead := m.pledgeAhead(); ahead && room > 0 {
+		p.Want = []int64{pledged.N}
 	}
 	return p
 }
@@ -211,6 +221,9 @@ func (m *Mirror) take(asked Position, tip head.Head, row Row) error {
 	}
 	switch from := b.frontier(); {
 	case b.tip.IsZero():
+		if !m.keepsPledge(p) {
+			return errOffPledge
+		}
 		m.begin(tip, p)
 	case asked.Tip.N < 0 && !m.stuckSince.IsZero():
 		m.logger.Warn("no auditor could extend the mirror, so it starts again at an auditor's head")

@@ -41,6 +41,8 @@ type Mirror struct {
 	resumed chan struct{}
 	// pledged is that head, which the branch must go through.
 	pledged atomic.Pointer[head.Head]
+	// unsigned stands in for it if no listed key has signed the pledged tree.
+	unsigned atomic.Pointer[head.Tree]
 	// strangers carries followers' tips that an auditor could not place.
 	strangers chan head.Tree
 	// intake counts the hashes that the log's growth makes this node store.

@@ -211,6 +211,11 @@ func (m *Mirror) newsFor(p Position, budget int) News {
 	}
 	b, tip := m.branch, m.shown.Tree()
 	var o order
+	for _, size := range p.Want {
+		if _, known := b.rootAt(size); known && size <= tip.N {
+			o.sizes = append(o.sizes, size)
+		}
+	}
 	switch {
 	case p.Tip.N < 0:
 	case p.Tip.N > tip.N:
@@ -222,12 +227,7 @@ func (m *Mirror) newsFor(p Position, budget int) News {
 		}
 		return News{Tip: m.shown.Bytes()}
 	default:
-		o = order{lo: p.Frontier, budget: budget}
-		for _, size := range p.Want {
-			if _, known := b.rootAt(size); known && size <= tip.N {
-				o.sizes = append(o.sizes, size)
-			}
-		}
+		o.lo, o.budget = p.Frontier, budget
 		if len(o.sizes) > 0 {
 			o.lo = 0
 		} else if p.Tip == tip && p.Frontier >= min(tip.N, b.frontier()) {
