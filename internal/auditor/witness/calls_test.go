@@ -108,7 +108,10 @@ func TestAHeadThatWasRefusedFirstIsStillFollowedByAll(t *testing.T) {
 		expectCode(t, call(n, subject, log.Branch, 0, 100), http.StatusOK)
 		expectCode(t, call(n, subject, log.Branch, 0, 150), http.StatusConflict)
 		expectCode(t, call(n, subject, log.Branch, 100, 150), http.StatusOK)
-		n.Within(time.Second, "the other auditor follows", func() bool { return n.Status("auditor-1").Logs[0].Size == 150 })
+		n.Within(time.Second, "the other auditor follows", func() bool {
+			status := n.Status("auditor-1").Logs[0] // A tip shows just before the verdicts that it brings.
+			return status.Size == 150 && status.Unresolved == 0
+		})
 		if status := n.Status("auditor-1").Logs[0]; status.Unresolved != 0 || status.Forks != 0 {
 			t.Errorf("an honest log has %+v", status)
 		}
