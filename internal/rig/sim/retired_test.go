@@ -11,47 +11,50 @@ import (
 	"keelstone.example/treepollen/internal/shared/directory"
 )
 
+func retire(spec *directory.Spec) { spec.Logs[0].Retired = true }
+
 func TestARetiredLogThatStillAnswersHasItsHeadsJudged(t *testing.T) {
-	const size = 10_000_000
-	retire := func(spec *directory.Spec) { spec.Logs[0].Retired = true }
 	for _, kind := range []simlog.API{simlog.Tiles, simlog.RFC6962} {
 		for _, fromTheStart := range []bool{true, false} {
 			t.Run(fmt.Sprint(kind, ", from the start: ", fromTheStart), func(t *testing.T) {
-				simulate(t, func(t *testing.T) {
-					log := simlog.New(simlog.Config{Origin: "example.com/log", API: kind, Size: size})
-					w := newWorld(t, 3, 3, directory.Timing{}, sim.Log{Log: log})
-					if fromTheStart {
-						w.Amend(retire)
-					}
-					w.BootAll()
-					time.Sleep(time.Minute)
-					if !fromTheStart {
-						w.amend(w.auditors[0], retire)
-					}
-					time.Sleep(time.Minute)
-					before := len(log.Requests())
-					time.Sleep(10 * time.Minute)
-					if asked := log.Requests()[before:]; len(asked) > 0 {
-						t.Errorf("with no head to judge, the log was asked %v", asked[0])
-					}
-
-					fork := log.Fork("victim", 5000).Sign(5001)
-					w.giveAmongCrowds(fork)
-					w.exposed(time.Minute, fork)
-					log.Grow(1000) // Its last entries came after the last poll.
-					old, last := log.Sign(7001), log.Sign(size+1000)
-					w.giveAmongCrowds(old)
-					w.giveAmongCrowds(last)
-					time.Sleep(time.Minute)
-					for _, name := range w.auditors {
-						for h, want := range map[*simlog.Head]string{&fork: api.Conflicting, &old: api.Consistent, &last: api.Consistent} {
-							if got := w.Verdict(name, w.Open(h.Note)); got != want {
-								t.Errorf("%s finds size %d %q, want %q", name, w.Open(h.Note).Size(), got, want)
-							}
-						}
-					}
-				})
+				simulate(t, func(t *testing.T) { judgeRetired(t, kind, fromTheStart) })
 			})
+		}
+	}
+}
+
+func judgeRetired(t *testing.T, kind simlog.API, fromTheStart bool) {
+	const size = 10_000_000
+	log := simlog.New(simlog.Config{Origin: "example.com/log", API: kind, Size: size})
+	w := newWorld(t, 3, 3, directory.Timing{}, sim.Log{Log: log})
+	if fromTheStart {
+		w.Amend(retire)
+	}
+	w.BootAll()
+	time.Sleep(time.Minute)
+	if !fromTheStart {
+		w.amend(w.auditors[0], retire)
+	}
+	time.Sleep(time.Minute)
+	before := len(log.Requests())
+	time.Sleep(10 * time.Minute)
+	if asked := log.Requests()[before:]; len(asked) > 0 {
+		t.Errorf("with no head to judge, the log was asked %v", asked[0])
+	}
+
+	fork := log.Fork("victim", 5000).Sign(5001)
+	w.giveAmongCrowds(fork)
+	w.exposed(time.Minute, fork)
+	log.Grow(1000) // Its last entries came after the last poll.
+	old, last := log.Sign(7001), log.Sign(size+1000)
+	w.giveAmongCrowds(old)
+	w.giveAmongCrowds(last)
+	time.Sleep(time.Minute)
+	for _, name := range w.auditors {
+		for h, want := range map[*simlog.Head]string{&fork: api.Conflicting, &old: api.Consistent, &last: api.Consistent} {
+			if got := w.Verdict(name, w.Open(h.Note)); got != want {
+				t.Errorf("%s finds size %d %q, want %q", name, h.Size, got, want)
+			}
 		}
 	}
 }
@@ -60,7 +63,7 @@ func TestARetiredLogThatWasDownAtFirstHasALargerForkProven(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 1000})
 		w := newWorld(t, 3, 3, directory.Timing{}, sim.Log{Log: log})
-		w.Amend(func(spec *directory.Spec) { spec.Logs[0].Retired = true })
+		w.Amend(retire)
 		log.Set(simlog.Dark)
 		w.BootAll()
 		time.Sleep(time.Minute)
