@@ -60,6 +60,8 @@ type poller struct {
 	answered time.Time
 	// untried is the mark of an answer that came after a long silence, until a later one shows whether it was stale.
 	untried mark
+	// floor is the tip's size at the end of a long silence, until an answer reaches it.
+	floor int64
 	// reported is when the last poll ended.
 	reported time.Time
 }
@@ -155,6 +157,15 @@ func (p *poller) poll(ctx context.Context, log *head.Log) {
 // long: the log's past would seem to have been signed since. It needs the lock.
 func (p *poller) date(log *head.Log, polled head.Head, age time.Duration) {
 	isFirst := time.Since(p.answered) > staleAge+2*p.set.interval(log)
+	if isFirst {
+		p.floor = p.branch.size()
+	}
+	// The log had signed more before it answered, however often a cache repeats this.
+	if polled.Size() < p.floor {
+		p.answered = time.Now()
+		return
+	}
+	isFirst, p.floor = isFirst || p.floor > 0, 0
 	if signed, dated := polled.Timestamp(); dated {
 		age = clock.Now().Sub(signed)
 	}
@@ -166,9 +177,6 @@ func (p *poller) date(log *head.Log, polled head.Head, age time.Duration) {
 		p.timeline.retract(p.untried)
 	}
 	p.answered, p.untried = time.Now(), mark{}
-	if isFirst && polled.Size() < p.branch.size() {
-		return
-	}
 	if noted := p.timeline.notePoll(polled.Size()); isFirst {
 		p.untried = noted
 	}

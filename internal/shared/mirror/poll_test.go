@@ -14,6 +14,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/directory"
 )
@@ -530,5 +531,51 @@ func TestFollowsALogWhoseTilesAlwaysLag(t *testing.T) {
 			t.Fatalf("the tip is at %d, want at least %d", auditor.size(), want)
 		}
 		auditor.wantDense(1e6, auditor.size())
+	})
+}
+
+func TestAnswersBelowTheTipThatAStartFoundDateNothing(t *testing.T) {
+	inWorld(t, logURL, simlog.Config{Size: 2500}, func(t *testing.T, w *world) {
+		w.log.Set(simlog.Dark)
+		auditor := w.start("auditor-0")
+		w.log.Grow(2500)
+		auditor.Adopt(w.open(w.log.Head()))
+		w.log.Show(w.log.Rewrite("behind", 0).Lead(-2500))
+		w.log.Set()
+		wait(5 * poll)
+		if got := auditor.lastPolled().Size(); got != 2500 {
+			t.Fatalf("the log served size %d", got)
+		}
+		w.log.Show(w.log.Branch)
+		wait(5 * poll)
+		if after, _ := auditor.Seen(4000); !after.IsZero() {
+			t.Errorf("an old size is dated after %v", after)
+		}
+		w.log.Grow(10)
+		wait(poll)
+		if after, _ := auditor.Seen(5005); after.IsZero() {
+			t.Error("a new size is not dated")
+		}
+	})
+}
+
+// Nothing links the old tip to the log's head any more, and an auditor takes no step unproven.
+func TestALogThatIsPrunedPastTheTipIsFollowed(t *testing.T) {
+	inWorld(t, logURL, simlog.Config{Size: 1000}, func(t *testing.T, w *world) {
+		w.configure(func(log *head.LogConfig) { log.MinIndex = 2048 })
+		w.start("auditor-0")
+		w.front = refuse(404, "tile/0/003")
+		w.log.Grow(2000)
+		auditor := w.start("auditor-0")
+		wait(time.Hour)
+		var symptom error
+		if auditor.size() != 1000 {
+			auditor.wantTip(3000)
+		} else if health := auditor.Health(); !strings.Contains(health.Err, "pruned") {
+			t.Errorf("the tip stands still, and health is %+v", health)
+		} else {
+			symptom = fmt.Errorf("the tip stands still: %s", health.Err)
+		}
+		knownbug.Expect(t, "J5", symptom)
 	})
 }
