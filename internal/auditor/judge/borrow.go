@@ -65,7 +65,7 @@ func (j *Judge) borrow(ctx context.Context, key feed.Key) error {
 	return errNotAsked
 }
 
-// askHomes takes the place of a question to a log that nobody asks. Its lead may be new, and lack the proof.
+// askHomes looks for a proof that the log does not give. A head's lead may lack what its other homes have.
 func (j *Judge) askHomes(ctx context.Context, h head.Head) {
 	found := j.Recall(h)
 	for _, name := range home.Of(j.env.Directory.Get(), home.SpotOf(h.LogID(), h.Size()), home.Copies, j.Homes.Up) {

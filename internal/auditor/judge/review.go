@@ -105,10 +105,13 @@ func (j *Judge) ask(ctx context.Context, key feed.Key) error {
 	if !ok || m == nil {
 		return errNotAsked
 	}
-	ctx, cancel := context.WithTimeout(ctx, askLimit)
-	defer cancel()
 	if IsAsked(h.Log()) {
-		return j.askLog(ctx, m, h)
+		err := j.askLog(ctx, m, h)
+		// A home that had the hashes already never held the head as open, so it clears nothing.
+		if err != nil && j.IsOpen(key) {
+			j.askHomes(ctx, h)
+		}
+		return err
 	}
 	if j.askHomes(ctx, h); h.Log().URL != "" && j.IsOpen(key) {
 		_ = j.askLog(ctx, m, h)
@@ -130,6 +133,8 @@ func (j *Judge) learnLastHead(ctx context.Context, m *mirror.Mirror, open feed.K
 // askLog asks how an open head stands to the tip, and failing that to other heads: no log
 // can turn a fork into mere withholding by refusing one link.
 func (j *Judge) askLog(ctx context.Context, m *mirror.Mirror, h head.Head) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, askLimit)
+	defer cancel()
 	key := entry.HeadKey(h)
 	switch tip, begun := m.Tip(); {
 	case j.Recall(h):

@@ -29,8 +29,8 @@ type question struct {
 	// Last is when it was last asked, in Unix milliseconds, and Pause how long the next must wait.
 	Last  int64
 	Pause time.Duration
-	// Waited and Failed count only time in which this auditor kept asking, so that neither its
-	// absence nor a step of its clock is held against the log.
+	// Waited and Failed count only time in which this auditor kept asking in vain, without a
+	// break. Neither its absence nor a step of its clock is held against the log.
 	Waited, Failed time.Duration
 	TurnedAway     int
 }
@@ -50,21 +50,27 @@ func (q question) isDue() bool { return q.sinceLast() >= q.Pause || q.sinceLast(
 // for limit by now. Only a question that failed counts. A log that throttles is owed patience,
 // unless it has been silent on all questions, or picks on this one.
 func (q question) after(err error, gap, silence, limit time.Duration) (next question, withheld bool) {
-	gap = min(max(gap, 0), 2*q.Pause)
-	q.Waited += gap
-	q.Pause = min(max(minRetry, q.Waited/2), maxRetry, limit/6)
+	bounded := func(pause time.Duration) time.Duration { return min(max(minRetry, pause), maxRetry, limit/6) }
 	switch {
-	case err == nil, errors.Is(err, errNotAsked), errors.Is(err, context.Canceled), source.IsPruned(err):
+	// An auditor that leaves the question to its lead asks only in outages, and never sees the answers between them.
+	case err == nil, source.IsPruned(err), errors.Is(err, errNotAsked):
+		return question{Pause: bounded(q.Pause * 3 / 2)}, false
+	case errors.Is(err, context.Canceled):
+		q.Pause = bounded(q.Pause)
 		return q, false
-	case source.IsThrottled(err):
+	}
+	// A long pause before the first failure is no part of it.
+	gap = min(max(gap, 0), 2*q.Pause, max(2*minRetry, q.Waited))
+	q.Waited += gap
+	q.Pause = bounded(q.Waited / 2)
+	if source.IsThrottled(err) {
 		if source.WasTurnedAway(err) {
 			q.TurnedAway++
 		}
 		return q, q.Waited >= limit && (silence >= limit || q.TurnedAway >= maxTurnedAway)
-	default:
-		q.Failed += gap
-		return q, q.Failed >= limit
 	}
+	q.Failed += gap
+	return q, q.Failed >= limit
 }
 
 // note records how a question went, and reports a log that withholds.
@@ -73,11 +79,12 @@ func (j *Judge) note(log *head.Log, key feed.Key, q question, err error) {
 		j.Answered(log.ID())
 	} else if m := j.Mirrors.Of(log.ID()); m != nil && m.Offline() {
 		// The last failures came before this was known.
-		err, q.Failed = errNotAsked, 0
+		err = errNotAsked
 	}
+	owed := source.Owes(log, entry.SizeOf(key))
 	var silence time.Duration
 	j.with(log.ID(), func(d *docket) {
-		if silence = time.Since(d.answered); d.suspect == (feed.Key{}) && err != nil && !errors.Is(err, errNotAsked) && !source.IsPruned(err) {
+		if silence = time.Since(d.answered); d.suspect == (feed.Key{}) && owed && err != nil && !errors.Is(err, errNotAsked) && !source.IsPruned(err) {
 			d.suspect = key
 		}
 	})
@@ -91,7 +98,7 @@ func (j *Judge) note(log *head.Log, key feed.Key, q question, err error) {
 		j.env.Store.Write(&b)
 	}
 	j.deciding.Unlock()
-	if open && withheld && len(j.Withheld(log.ID())) < shownWithheld {
+	if open && owed && withheld && len(j.Withheld(log.ID())) < shownWithheld {
 		notice := feed.Entry{Key: entry.As(entry.KindWithheld, key), Time: clock.Now().Unix()}
 		if _, known := j.Feed.Get(notice.Key); !known {
 			j.Feed.Append([]feed.Addition{{Entry: notice}})
@@ -119,13 +126,15 @@ func (j *Judge) Answered(log head.LogID) { j.with(log, func(d *docket) { d.answe
 // shownWithheld is about how many heads show that a log withholds.
 const shownWithheld = 4
 
-// Withheld names heads that a log has long failed to prove, and that are still unresolved.
+// Withheld names heads that a log has long failed to prove, and whose proofs it still owes.
 func (j *Judge) Withheld(log head.LogID) (keys []feed.Key) {
 	var over []feed.Key
+	rules, listed := j.env.Directory.Get().Logs().ByID(log)
 	prefix := entry.Prefix(entry.KindWithheld, log)
 	j.Feed.Scan(prefix, kv.End(prefix), func(notice feed.Record) bool {
 		key := entry.As(entry.KindHead, notice.Key)
-		if record, held := j.Feed.Get(key); held && ledger.VerdictOf(record) == ledger.Unresolved {
+		owed := !listed || source.Owes(rules, entry.SizeOf(key))
+		if record, held := j.Feed.Get(key); held && owed && ledger.VerdictOf(record) == ledger.Unresolved {
 			keys = append(keys, key)
 		} else if held || clock.Now().Sub(time.Unix(notice.Time, 0)) > time.Hour { // The head may be on its way.
 			over = append(over, notice.Key)

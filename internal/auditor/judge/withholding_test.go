@@ -57,3 +57,24 @@ func TestAQuestionInAnotherFormStartsAnew(t *testing.T) {
 		}
 	}
 }
+
+func TestTimeWithoutFailuresIsNoWithholding(t *testing.T) {
+	const limit = 10 * time.Minute
+	for _, before := range []error{nil, errNotAsked} {
+		for _, failure := range []error{source.ErrThrottled, errors.New("500")} {
+			var q question
+			for range 100 {
+				q, _ = q.after(before, q.Pause, time.Hour, limit)
+			}
+			q, withheld := q.after(failure, q.Pause, time.Hour, limit)
+			var took time.Duration
+			for !withheld {
+				took += q.Pause
+				q, withheld = q.after(failure, q.Pause, time.Hour, limit)
+			}
+			if took < limit-2*minRetry || took > limit*6/5 {
+				t.Errorf("after %v, %v is withholding in %v", before, failure, took)
+			}
+		}
+	}
+}

@@ -2,9 +2,22 @@ package source
 
 import (
 	"fmt"
+	"math/bits"
 	"sync"
 	"time"
+
+	"keelstone.example/treepollen/head"
 )
+
+// Owes reports whether min_index leaves the hashes that link a size to a larger tree.
+func Owes(log *head.Log, size int64) bool {
+	if !HasTiles(log) {
+		return size >= log.MinIndex
+	}
+	// The lowest tile that the size divides ends first.
+	height := (bits.TrailingZeros64(uint64(size))/TileHeight + 1) * TileHeight
+	return size>>height >= log.MinIndex>>height
+}
 
 // prunedRange remembers for a while how far the log has really pruned.
 type prunedRange struct {
