@@ -73,6 +73,7 @@ func (j *Judge) Grew(log head.LogID, first, last int64) {
 		_, known := m.RootAt(entry.SizeOf(key))
 		return known
 	})
+	j.reexamine(log, first, linksCompared)
 }
 
 // Grown is closed when a log's mirror next learns something.
@@ -96,6 +97,7 @@ func (j *Judge) reopen(log head.LogID) {
 		previous = size
 		return known || opposed || twin
 	})
+	j.reexamine(log, 0, scannedAtOnce)
 }
 
 func (j *Judge) decideWhere(lo, hi []byte, worthOpening func(feed.Key) bool) {
@@ -174,9 +176,11 @@ func (j *Judge) close(h head.Head, verdict ledger.Verdict) {
 	}
 	j.deciding.Lock()
 	open := j.IsOpen(key)
+	var refused []mirror.Bridge
 	if open {
 		var b kv.Batch
 		b.Delete(openKey(key))
+		refused = j.dropRefused(&b, key)
 		j.Feed.Mark(&b, feed.Marks(verdict), key)
 		j.with(h.LogID(), func(d *docket) { d.unresolved-- })
 	}
@@ -185,6 +189,9 @@ func (j *Judge) close(h head.Head, verdict ledger.Verdict) {
 		return
 	}
 	j.extendBack(h)
+	for _, link := range refused {
+		j.graft(h.LogID(), &link)
+	}
 	if j.leads(home.SpotOf(h.LogID(), h.Size())) {
 		j.clearLater(h)
 	}
@@ -215,6 +222,7 @@ func (j *Judge) dismiss(keys []feed.Key, onlyOpen bool) {
 		case !held || j.staysPublic(record):
 		case open:
 			b.Delete(openKey(key))
+			j.dropRefused(&b, key)
 			j.with(entry.LogOf(key), func(d *docket) { d.unresolved-- })
 			dropped = append(dropped, key)
 		case !onlyOpen && record.Marks&atRelays == 0 && !j.isRecent(key):

@@ -34,6 +34,11 @@ func (j *Judge) Take(news ledger.News) {
 			j.crossExamine(p.Head, link)
 		}
 	}
+	for _, p := range news.Refused {
+		if link, given := witnessLink(p.Head.Tree(), p.Bridge); given {
+			j.takeRefused(p.Head, link)
+		}
+	}
 	j.KeepReports(news.Notices)
 	var cleared []feed.Key
 	for _, e := range news.Notices {
@@ -51,11 +56,12 @@ func (j *Judge) Take(news ledger.News) {
 }
 
 // vouches reports whether another auditor's proof to a tree counts here. While no fork is known,
-// all auditors are on one branch.
+// the auditors of a polled log are taken to be on one branch. Any other log can part them unseen.
 func (j *Judge) vouches(log head.LogID, tree head.Tree) bool {
 	forks, _ := j.ForkCount(log)
 	verdict := j.Check(log, tree)
-	return verdict == ledger.Consistent || verdict == ledger.Unresolved && forks == 0
+	listed, ok := j.env.Directory.Get().Logs().ByID(log)
+	return verdict == ledger.Consistent || verdict == ledger.Unresolved && forks == 0 && ok && IsAsked(listed)
 }
 
 // hold stores public heads, durably. It returns those that still need a verdict, and those that are new.

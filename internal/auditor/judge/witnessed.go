@@ -27,8 +27,12 @@ func (j *Judge) Witnessed(link mirror.Link) {
 	if link.From.N > 0 {
 		j.UseLink(link, true)
 	}
-	p, verdict := now(h), j.Check(h.LogID(), h.Tree())
-	if grows && (!hasTiles(h.Log()) || verdict == ledger.Unresolved) {
+	if _, pinned := j.Opponent(entry.HeadKey(h)); grows && !pinned && j.Check(h.LogID(), h.Tree()) == ledger.Unresolved {
+		j.refute(h, bridge.Prefixes())
+	}
+	// A conflicting head will be refused, so no auditor may follow its link.
+	p, verdict := now(h), j.verdictOn(h)
+	if grows && verdict != ledger.Conflicting && (!hasTiles(h.Log()) || verdict == ledger.Unresolved) {
 		p.Bridge = &bridge
 	}
 	if record.Marks&atRelays == 0 && verdict != ledger.Conflicting && j.isForRelays(h, verdict, 0) {
@@ -52,40 +56,6 @@ func (j *Judge) Tied(link mirror.Link) {
 	p.Bridge = &mirror.Bridge{From: link.From, To: link.To.Tree(), Proof: link.Proof}
 	j.announce(feed.Unresolved, p)
 	j.crossExamine(link.To, *p.Bridge)
-}
-
-// Refused takes a witness call that got no cosignature. The proof need not be valid. It never moves the branch.
-func (j *Judge) Refused(h head.Head, oldSize int64, proof head.Proof) {
-	if j.Check(h.LogID(), h.Tree()) == ledger.Consistent {
-		return
-	}
-	j.publish(feed.Unresolved, now(h))
-	if oldSize < 1 || oldSize >= h.Size() {
-		return
-	}
-	for _, root := range j.oldRoots(h, oldSize, proof) {
-		if link := (mirror.Bridge{From: head.Tree{N: oldSize, Hash: root}, To: h.Tree(), Proof: proof}); link.Check() == nil {
-			j.crossExamine(h, link)
-			j.publishRefusedLink(h, link)
-			return
-		}
-	}
-}
-
-// publishRefusedLink keeps a link that proves nothing yet, since a later one may conflict with it.
-// Anyone can repeat a call, so a head gets only one.
-func (j *Judge) publishRefusedLink(h head.Head, link mirror.Bridge) {
-	m := j.Mirrors.Of(h.LogID())
-	if _, pinned := j.Opponent(entry.HeadKey(h)); m == nil || pinned || !j.lacksBridge(h) {
-		return
-	}
-	tip, _ := m.Tip()
-	movesTip := slices.ContainsFunc(link.Prefixes(), func(prefix mirror.Bridge) bool { return prefix.From == tip.Tree() })
-	if !movesTip || IsAsked(h.Log()) {
-		p := now(h)
-		p.Bridge = &link
-		j.announce(feed.Unresolved, p)
-	}
 }
 
 // lacksBridge reports whether h is open, and its record has no proof.
@@ -142,6 +112,52 @@ func linkIn(record feed.Record) mirror.Bridge {
 	return mirror.Bridge{From: tree, To: tree}
 }
 
+func prefixesOf(links []mirror.Bridge) (prefixes []mirror.Bridge) {
+	for _, link := range links {
+		prefixes = append(prefixes, link.Prefixes()...)
+	}
+	return prefixes
+}
+
+// heldPrefixes returns the roots that the links to a public head give, accepted or refused.
+func (j *Judge) heldPrefixes(record feed.Record) []mirror.Bridge {
+	return prefixesOf(append(j.refusedLinks(record.Key), linkIn(record)))
+}
+
+// refute reports the fork if the mirror has another root for one of h's prefixes.
+func (j *Judge) refute(h head.Head, prefixes []mirror.Bridge) bool {
+	for _, prefix := range prefixes {
+		if e, forked := j.AccuseAt(h, prefix.From, prefix.Proof); forked {
+			j.Report(e)
+			return true
+		}
+	}
+	return false
+}
+
+// reexamine holds the links of the next open heads above a size against the mirror, which may have more roots now.
+func (j *Judge) reexamine(log head.LogID, above int64, limit int) {
+	var keys []feed.Key
+	j.scanOpen(entry.SizePrefix(entry.KindHead, log, above+1), kv.End(entry.Prefix(entry.KindHead, log)), func(key feed.Key, _ []byte) bool {
+		keys = append(keys, key)
+		return len(keys) < limit
+	})
+	conflicts := func(prefix mirror.Bridge) bool {
+		return prefix.From != prefix.To && j.Check(log, prefix.From) == ledger.Conflicting
+	}
+	for _, key := range keys {
+		record, held := j.Feed.Get(key)
+		if _, pinned := j.Opponent(key); !held || pinned || !j.HasRoomForEvidence(log) {
+			continue
+		}
+		if prefixes := j.heldPrefixes(record); slices.ContainsFunc(prefixes, conflicts) {
+			if h, ok := j.Lookup(key); ok {
+				j.refute(h, prefixes)
+			}
+		}
+	}
+}
+
 // crossExamine looks for a fork in a checked link to h. A proof gives the roots of many sizes
 // between its two, so two histories can be told apart though they share no signed size.
 func (j *Judge) crossExamine(h head.Head, link mirror.Bridge) {
@@ -150,19 +166,18 @@ func (j *Judge) crossExamine(h head.Head, link mirror.Bridge) {
 	if _, pinned := j.Opponent(entry.HeadKey(h)); !anyOpen || pinned || !j.HasRoomForEvidence(log) {
 		return
 	}
-	own := map[int64]mirror.Bridge{}
-	for _, prefix := range link.Prefixes() {
-		if e, forked := j.AccuseAt(h, prefix.From, prefix.Proof); forked {
-			j.Report(e)
-			return
-		}
+	prefixes, own := link.Prefixes(), map[int64]mirror.Bridge{}
+	if j.refute(h, prefixes) {
+		return
+	}
+	for _, prefix := range prefixes {
 		own[prefix.From.N] = prefix
 	}
 	// The mirror knows nothing of a log that does not answer, nor of the heads that are off it.
 	var found []ledger.Piece
 	compared := 0
 	compare := func(record feed.Record) bool {
-		for _, theirs := range linkIn(record).Prefixes() {
+		for _, theirs := range j.heldPrefixes(record) {
 			ours, shared := own[theirs.From.N]
 			if !shared || ours.From == theirs.From {
 				continue

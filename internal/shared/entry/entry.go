@@ -20,6 +20,9 @@ const (
 	KindHead     = 'h' // The body is a Body.
 	// KindPolled is a head that its log served to the publisher. It is stored as KindHead.
 	KindPolled = 'p'
+	// KindRefused is a head with the proof from a witness call that was refused. Such a proof may
+	// show a fork, but must move no branch, so it has a kind that earlier releases skip.
+	KindRefused = 'n'
 	// KindRate reports a log for tagging. Its number is the time, and its body the keys of the heads.
 	KindRate = 'r'
 	// KindWithheld says that the log has long failed to prove the head of the same name.

@@ -21,6 +21,8 @@ type News struct {
 	Heads    []Public
 	Evidence []Piece
 	Notices  []feed.Entry
+	// Refused has the proofs of refused witness calls. Heads has their heads, bare.
+	Refused []Public
 }
 
 // Public is a head that an auditor has published.
@@ -84,6 +86,13 @@ func (l *Ledger) verify(news *News, logs *head.Logs, e feed.Entry) error {
 		}
 		if err == nil {
 			news.Heads = append(news.Heads, Public{Head: h, Time: e.Time, Polled: e.Key[0] == entry.KindPolled, Bridge: bridge})
+		}
+		return err
+	case entry.KindRefused:
+		h, bridge, err := entry.Open(logs, e)
+		if err == nil {
+			news.Heads = append(news.Heads, Public{Head: h, Time: e.Time})
+			news.Refused = append(news.Refused, Public{Head: h, Bridge: bridge})
 		}
 		return err
 	case entry.KindEvidence:

@@ -1,0 +1,78 @@
+package judge
+
+import (
+	"errors"
+	"testing"
+
+	"keelstone.example/treepollen/internal/machine/bubble"
+	"keelstone.example/treepollen/internal/machine/knownbug"
+	"keelstone.example/treepollen/internal/shared/api"
+	"keelstone.example/treepollen/internal/shared/entry"
+	"keelstone.example/treepollen/internal/shared/feed"
+	"keelstone.example/treepollen/internal/shared/ledger"
+	"keelstone.example/treepollen/internal/shared/mirror"
+)
+
+func TestRepeatedCallsStoreFewLinksAndNoneInTheRecord(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		a := newAlone(t)
+		h := a.open(a.log.Sign(777))
+		key := entry.HeadKey(h)
+		for old := range int64(2 * 777) {
+			a.Refused(h, old/2, a.log.Proof(old/2, 777))
+		}
+		if record, _ := a.Feed.Get(key); len(a.refusedLinks(key)) != refusedPerHead || linkIn(record).From != h.Tree() {
+			t.Errorf("%d links are kept, and the record has one from size %d", len(a.refusedLinks(key)), linkIn(record).From.N)
+		}
+		if a.dismiss([]feed.Key{key}, true); len(a.refusedLinks(key)) > 0 {
+			t.Error("the links have outlived their head")
+		}
+	})
+}
+
+func TestTheLinkToAConflictingHeadIsNotPassedOn(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const old, size = tipSize - 900, tipSize + 50
+		a := newAlone(t)
+		fork := a.log.Fork("fork", old+100)
+		h := a.open(fork.Sign(size))
+		a.Witnessed(mirror.Link{From: fork.Tree(old), To: h, Proof: fork.Proof(old, size)})
+		if record, _ := a.Feed.Get(entry.HeadKey(h)); a.shown(h) != api.Conflicting || linkIn(record).From != h.Tree() {
+			t.Errorf("the head is %q, with a link from size %d", a.shown(h), linkIn(record).From.N)
+		}
+	})
+}
+
+func TestNoNumberOfRefusedProofsCrowdsOutTheOneThatShowsAFork(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		a := newAlone(t)
+		fork := a.log.Fork("fork", 720)
+		h := a.open(fork.Sign(900))
+		for old := range int64(refusedPerHead) {
+			a.Refused(h, 3+40*old, fork.Proof(3+40*old, 900))
+		}
+		a.Refused(h, 650, fork.Proof(650, 900))
+		a.Refused(a.open(a.log.Sign(1000)), 700, a.log.Proof(700, 1000))
+		var symptom error
+		if _, forks := a.counts(h); forks == 0 {
+			symptom = errors.New("two proofs gave two roots of size 768, and no fork is reported")
+		}
+		knownbug.Expect(t, "W4", symptom)
+	})
+}
+
+func TestACopyFromAnotherBranchOfAPolledLogIsNotConsistent(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const size, tip = tipSize + 100, tipSize + 200
+		a := newAlone(t)
+		fork := a.log.Fork("fork", tipSize-10)
+		h := a.open(fork.Sign(size))
+		bridge := &mirror.Bridge{From: h.Tree(), To: fork.Tree(tip), Proof: fork.Proof(size, tip)}
+		a.Take(ledger.News{Author: "auditor-1", Lane: feed.Main, Heads: []ledger.Public{{Head: a.open(fork.Sign(tip)), Polled: true}}})
+		var symptom error
+		if a.VerdictOnCopy(feed.Entry{Key: entry.HeadKey(h), Body: entry.Encode(h, bridge)}) == ledger.Consistent {
+			symptom = errors.New("a head that conflicts with the tip is called consistent")
+		}
+		knownbug.Expect(t, "W3", symptom)
+	})
+}
