@@ -9,9 +9,11 @@ Both gave a root for size 512. No auditor reported the fork, in the simulation a
 
 **Fix.** A checked proof that shows no fork yet is published with its head, unless it would move this auditor's tip. An open head's record takes the first proof that comes for it. A proof is compared with 32 heads on each side (`judge/witnessed.go`).
 
+Publishing it in the head's entry caused [W2](w2-refused-proof-followed.md), and three kinds of proof were still missed ([W4](w4-refused-proofs-missed.md)). Those fixes replace that part of this one.
+
 **A wrong guess.** The partition loses nothing. Both heads reach every auditor, rivals of one size are paired, and so are the proofs of accepted calls. Two bare heads of different sizes prove nothing,
 and a log without a url cannot be asked. That probably explains the first simulation. Each auditor then calls its own head consistent and the other unresolved, as for any head that it cannot place.
 
-**Cost.** One more published entry and one sync for a refused head with a proof, and up to 32 more records read for each proof while the log has unresolved heads. An auditor whose tip is behind can follow such a proof, as it could if the log had called it. No format changes.
+**Cost.** One more published entry and one sync for a refused head with a proof, and up to 32 more records read for each proof while the log has unresolved heads.
 
 **Test.** `TestTwoBranchesThatBeganApartAreAForkOnceTheirHashesShowIt` (sim).
