@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -26,12 +27,18 @@ func depositedWorld(t *testing.T, relays int) (w *world, heads []head.Head) {
 // wantDepositsOnceReady looks the moment that every relay has the last edition and is ready.
 func (w *world) wantDepositsOnceReady(heads []head.Head) {
 	w.t.Helper()
-	w.Within(time.Minute, "the relays are ready", sim.Every(w.relays, func(name string) bool {
-		return w.Status(name).Directory == w.Directory().Serial() && w.answersReady(name)
-	}))
-	if i := slices.IndexFunc(heads, func(h head.Head) bool { return w.safes(h) < 3 }); i >= 0 {
-		w.t.Errorf("a deposit is at %v", w.keepers(heads[i]))
+	if err := w.lacksDepositOnceReady(heads); err != nil {
+		w.t.Error(err)
 	}
+}
+
+func (w *world) lacksDepositOnceReady(heads []head.Head) error {
+	w.t.Helper()
+	w.Within(time.Minute, "the relays are ready", sim.Every(w.relays, w.readyUnderLastEdition))
+	if i := slices.IndexFunc(heads, func(h head.Head) bool { return w.safes(h) < 3 }); i >= 0 {
+		return fmt.Errorf("a deposit is at %v", w.keepers(heads[i]))
+	}
+	return nil
 }
 
 func TestRelaysAreReadyOnlyOnceTheDepositsOfRemovedOnesHaveMoved(t *testing.T) {

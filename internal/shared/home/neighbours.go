@@ -29,7 +29,7 @@ var unfilledKey = kv.Key(kv.SpaceSafe, []byte{0})
 // readsPerLook is how many deposits a neighbour reads for one unit of its share. They lie in order, so they cost little.
 const readsPerLook = 16
 
-// maxShift is how far the removals of one edition can move an arc.
+// maxShift is how far the removals of one edition can move an arc. Each relay that joins or leaves moves it by one at most.
 const maxShift = Copies - 1
 
 func (s *Safe) noteUnfilled() {
@@ -43,13 +43,48 @@ type filling struct {
 	under *directory.Directory
 	// moved is set if the relays have changed.
 	moved bool
+	// near is set if the Safe was filled before, and the former keepers of its arcs are all neighbours or removed.
+	near bool
+	// grown is set if moreover no keeper was removed, and a deposit has as many as before.
+	grown bool
 	gave  sync.Map
+	// hollow has the neighbours that gave while they were unfilled themselves.
+	hollow sync.Map
 	// unlisted is set if a neighbour has deposits that a later directory may verify.
 	unlisted atomic.Bool
 }
 
 func hasSameRelays(a, b *directory.Directory) bool {
 	return slices.EqualFunc(a.Relays(), b.Relays(), func(a, b directory.Node) bool { return a.Key.Equal(b.Key) })
+}
+
+// commonRelays names the relays of a that b has too, in the order of a's ring.
+func commonRelays(a, b *directory.Directory) (names []string) {
+	for _, relay := range a.Relays() {
+		if other, _ := b.Node(relay.Name); other.Role == directory.Relay && other.Key.Equal(relay.Key) {
+			names = append(names, relay.Name)
+		}
+	}
+	return names
+}
+
+// noteChange is for a Safe that is filled under before. A new salt reorders the ring, and is no small change.
+func (f *filling) noteChange(before *directory.Directory) {
+	common := commonRelays(before, f.under)
+	left, joined := len(before.Relays())-len(common), len(f.under.Relays())-len(common)
+	f.near = left+joined <= maxShift && slices.Equal(common, commonRelays(f.under, before))
+	f.grown = f.near && f.moved && left == 0 && keepersFor(f.under) == keepersFor(before)
+}
+
+func keepersFor(d *directory.Directory) int { return min(safesFor(d), len(d.Relays())) }
+
+// mayHaveJoined reports whether this relay may be one of many that have joined side by side, with nothing to give each other.
+func (f *filling) mayHaveJoined() bool {
+	count := 0
+	for range f.hollow.Range {
+		count++
+	}
+	return !f.near && f.under.Serial() > 1 && count > f.under.Sizing().F
 }
 
 func (f *filling) serves(d *directory.Directory) bool {
@@ -79,6 +114,9 @@ func (s *Safe) serveInSafe(ctx context.Context, from string, wanted span) (page 
 	if node, _ := s.env.Directory.Get().Node(from); node.Role != directory.Relay {
 		return page, errors.New("home: only relays copy a safe")
 	}
+	if _, unfilled := s.env.Store.Get(unfilledKey); unfilled {
+		page.Heads = [][]byte{{}} // An empty head says so. Earlier releases pass it by, and would refuse a new field.
+	}
 	size := 0
 	s.scanSpan(wanted, func(place, raw []byte) bool {
 		if len(page.Heads) == namesAtOnce || size >= maxTransfer {
@@ -100,6 +138,9 @@ func (s *Safe) stayRestored(ctx context.Context) {
 			continue
 		}
 		f := &filling{under: d, moved: !hasSameRelays(before, d)}
+		if last != nil {
+			f.noteChange(before)
+		}
 		if last != nil || f.moved {
 			s.noteUnfilled()
 		}
@@ -120,8 +161,10 @@ func (s *Safe) restore(ctx context.Context, f *filling) bool {
 			return true
 		}
 		enough := len(silent) <= d.Sizing().F
-		if !enough || f.moved { // After many have joined, the former keepers are no neighbours.
-			enough = s.fillWithout(ctx, d, len(silent)) || enough
+		if f.mayHaveJoined() { // A new network looks the same, and must start without auditors too.
+			enough = s.fillWithout(ctx, f, len(silent)) || enough && time.Since(began) >= lostAfter
+		} else if !enough || f.moved && !f.near { // After many have joined, the former keepers are no neighbours.
+			enough = s.fillWithout(ctx, f, len(silent)) || enough
 		}
 		if enough {
 			var b kv.Batch
@@ -129,7 +172,7 @@ func (s *Safe) restore(ctx context.Context, f *filling) bool {
 			s.env.Store.WriteSync(&b)
 			return true
 		}
-		if time.Since(began) >= lostAfter {
+		if time.Since(began) >= lostAfter && len(silent) > 0 {
 			s.needed.Store(&silent)
 		}
 		if !clock.Sleep(ctx, probePause) {
@@ -141,9 +184,9 @@ func (s *Safe) restore(ctx context.Context, f *filling) bool {
 
 // fillWithout has the homes stand in for some silent neighbours, and reports whether that is enough.
 // If those may be all the other keepers of an arc, it leaves room for their deposits.
-func (s *Safe) fillWithout(ctx context.Context, d *directory.Directory, silent int) bool {
-	arcs := min(safesFor(d), len(d.Relays()))
-	if silent < arcs-1 {
+func (s *Safe) fillWithout(ctx context.Context, f *filling, silent int) bool {
+	d, arcs := f.under, keepersFor(f.under)
+	if silent < arcs-1 || f.grown && silent < arcs {
 		return s.refill(ctx, d, arcs, s.hasRoom)
 	}
 	allFit := true
@@ -198,7 +241,7 @@ func (s *Safe) ownSpans(d *directory.Directory) []span {
 	if self < 0 {
 		return nil
 	}
-	first, arcs := self+1-min(safesFor(d), relays), func(first, last int) span {
+	first, arcs := self+1-keepersFor(d), func(first, last int) span {
 		return spanOf(arcStart(first, relays), lastSpot(last, relays))
 	}
 	if first >= 0 {
@@ -231,6 +274,10 @@ func (s *Safe) copyFrom(ctx context.Context, f *filling, neighbour string, spans
 			call, cancel := context.WithTimeout(ctx, callLimit)
 			page, err := inSafe.Call(call, s.env.Net, neighbour, rest)
 			if cancel(); err == nil {
+				if len(page.Heads) > 0 && len(page.Heads[0]) == 0 {
+					f.hollow.Store(neighbour, true)
+					page.Heads = page.Heads[1:]
+				}
 				if _, err := s.take(s.lacking(page, rest), s.hasRoomAgain); err != nil {
 					f.unlisted.Store(true)
 				}

@@ -1,0 +1,15 @@
+# Y6: with full safes and two dead relays, adding a relay made all unready
+
+**Found by** an independent test of the latest fixes, on real processes.
+
+**How it showed.** The safes of five relays had overflowed, and two relays died. The keeper added one, and all four live relays failed `/readyz` for the 100 s watched.
+
+**Cause.** With two silent neighbours a safe assumed, as for a [new disk](v3-safe-refill.md), that no keeper of an arc might be left. It then wanted all the homes' heads to fit in a sixth of its room.
+
+**Fix.** If relays have only joined, two at most, and a deposit has as many keepers as before, a filled safe has lost no keeper but the silent ones. While those are fewer than a deposit's keepers, it is enough that the homes answer.
+
+**What is left.** The relay that joins stays unready, like any new disk, until the dead ones return or leave, or the heads are proven. So do the others after a removal, or a join that raises f.
+
+**Cost.** None known.
+
+**Test.** `TestAJoinBesideTwoDeadRelaysLeavesFullSafesReady` (sim).
