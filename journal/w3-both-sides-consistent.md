@@ -8,7 +8,7 @@
 
 **Fix.** For a log that nobody polls, such a proof counts only if it leads to a tree on this auditor's branch (`vouches` in `judge/publish.go`).
 
-**What is left.** A polled log can do the same, if it shows two auditors two histories and withholds every proof between them.
+**What is left.** A polled log can do the same, if it shows two auditors two histories and withholds every proof between them. The same rule for polled logs ends that, and passes the simulations. It is not in, since the auditors of a log without tiles know different sizes: honest old heads would probably show as unresolved, and the log be asked again. That was not measured.
 
 **Cost.** An auditor that lacks older hashes of an unpolled log calls the homes' copies unresolved until it has them. No format changes.
 
