@@ -13,4 +13,4 @@ So after up to two such changes, a safe that was filled waits for the homes only
 
 **Cost.** After a small change, a deposit that no neighbour has comes from the homes only after the relay is ready.
 
-**Test.** `TestRemovingARelayDoesNotMakeTheOthersWaitForTheHomes` (sim).
+**Test.** `TestRemovingARelayDoesNotMakeTheOthersWaitForTheHomes` (sim). Its last step, a join of three, is expected to fail.

@@ -12,4 +12,4 @@
 
 **Cost.** None known.
 
-**Test.** `TestAJoinBesideTwoDeadRelaysLeavesFullSafesReady` (sim).
+**Test.** `TestAJoinBesideTwoDeadRelaysLeavesFullSafesReady` (sim). Its last step, that the new relay is ready, is expected to fail.

@@ -36,6 +36,13 @@ func (w *world) readyUnderLastEdition(name string) bool {
 	return w.Status(name).Directory == w.Directory().Serial() && w.answersReady(name)
 }
 
+func (w *world) unreadyAfter(wait time.Duration, names []string) error {
+	if time.Sleep(wait); !sim.Every(names, w.readyUnderLastEdition)() {
+		return fmt.Errorf("after %v, not all of %v are ready", wait, names)
+	}
+	return nil
+}
+
 func TestRemovingARelayDoesNotMakeTheOthersWaitForTheHomes(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		w, log, dark := darkWorld(t, 4, 3)
@@ -53,6 +60,11 @@ func TestRemovingARelayDoesNotMakeTheOthersWaitForTheHomes(t *testing.T) {
 		slow.Store(true)
 		w.remove(w.relays[0], w.relays[3])
 		w.Within(4*time.Second, "the relays are ready", sim.Every(w.relays, w.readyUnderLastEdition))
+		w.wantDepositsOnceReady(heads)
+
+		first := w.relays
+		w.addNodes(directory.Relay, []string{"relay-100", "relay-101", "relay-102"}, true)
+		knownbug.Expect(t, "Y4", w.unreadyAfter(4*time.Second, first))
 		w.wantDepositsOnceReady(heads)
 	})
 }
@@ -128,5 +140,6 @@ func TestAJoinBesideTwoDeadRelaysLeavesFullSafesReady(t *testing.T) {
 		time.Sleep(time.Minute)
 		w.addNodes(directory.Relay, []string{"relay-100"}, true)
 		w.Within(time.Minute, "the used disks are ready", sim.Every(live, w.readyUnderLastEdition))
+		knownbug.Expect(t, "Y6", w.unreadyAfter(time.Minute, []string{"relay-100"}))
 	})
 }
