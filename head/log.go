@@ -60,7 +60,7 @@ type Log struct {
 	API          string
 	HeadsPerHour int
 	Poll         time.Duration // the log's own interval between polls, or 0 for the network's
-	Retired      bool          // its heads are taken and compared, but it is not polled or blamed
+	Retired      bool          // its heads are taken and compared, but it is not blamed, nor polled on a timer
 	MinIndex     int64         // entries below this are pruned, and their tiles are not owed
 
 	id     LogID

@@ -154,12 +154,16 @@ func (j *Judge) beginAtLastHeads(ctx context.Context, logs []*head.Log) {
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	for _, log := range logs {
-		if m := j.Mirrors.Of(log.ID()); m != nil && log.URL != "" && m.Anchor().N == 0 && j.largestAtRelays(log.ID()) != (feed.Key{}) {
-			asking.Go(func() {
-				if last, err := m.AskLatest(ctx); err == nil && last.Size() > 0 && m.Adopt(last) {
-					j.publish(feed.Main, now(last))
-				}
-			})
+		if j.largestAtRelays(log.ID()) != (feed.Key{}) {
+			asking.Go(func() { j.beginAtLastHead(ctx, log) })
+		}
+	}
+}
+
+func (j *Judge) beginAtLastHead(ctx context.Context, log *head.Log) {
+	if m := j.Mirrors.Of(log.ID()); m != nil && log.URL != "" && m.Anchor().N == 0 {
+		if last, err := m.AskLatest(ctx); err == nil && last.Size() > 0 && m.Adopt(last) {
+			j.publish(feed.Main, now(last))
 		}
 	}
 }

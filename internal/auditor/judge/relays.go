@@ -24,7 +24,13 @@ func (j *Judge) MayBegin(ctx context.Context, log *head.Log) bool {
 	}
 	brief, cancel := context.WithTimeout(ctx, relaysLimit)
 	defer cancel()
-	return j.Feed.Refresh(brief) || j.Mirrors.Inherit(ctx, j.Mirrors.OtherAuditors(), []*mirror.Mirror{m})
+	inTouch := j.Feed.Refresh(brief) || j.Mirrors.Inherit(ctx, j.Mirrors.OtherAuditors(), []*mirror.Mirror{m})
+	if inTouch && !j.SeeksBranch(log) {
+		last, cancel := context.WithTimeout(ctx, relaysLimit)
+		defer cancel()
+		j.beginAtLastHead(last, log)
+	}
+	return inTouch
 }
 
 // inheritFromRelays begins each mirror without a branch at the tip that most relays have, unless

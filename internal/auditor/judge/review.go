@@ -45,6 +45,7 @@ func (j *Judge) review(ctx context.Context) {
 				d.reviewing = d.reviewing || start
 			})
 			if start {
+				j.pollIfRetired(log)
 				reviewing.Go(func() {
 					defer j.with(log.ID(), func(d *docket) { d.reviewing = false })
 					for after, more := (feed.Key{}), true; more && ctx.Err() == nil; {
@@ -53,6 +54,15 @@ func (j *Judge) review(ctx context.Context) {
 					}
 				})
 			}
+		}
+	}
+}
+
+// pollIfRetired is called while a log has open heads. Its branch may end short of its last head, or be a client's fork.
+func (j *Judge) pollIfRetired(log *head.Log) {
+	if m := j.Mirrors.Of(log.ID()); m != nil && log.Retired {
+		if _, begun := m.Tip(); begun {
+			m.Hurry()
 		}
 	}
 }
@@ -115,19 +125,8 @@ func (j *Judge) ask(ctx context.Context, key feed.Key) error {
 	}
 	if j.askHomes(ctx, h); h.Log().URL != "" && j.IsOpen(key) {
 		_ = j.askLog(ctx, m, h)
-		j.learnLastHead(ctx, m, key)
 	}
 	return errNotAsked
-}
-
-// learnLastHead brings in the head that a retired log serves, while another stays open. The branch may have begun short of it.
-func (j *Judge) learnLastHead(ctx context.Context, m *mirror.Mirror, open feed.Key) {
-	if !j.IsOpen(open) {
-		return
-	}
-	if last, err := m.AskLatest(ctx); err == nil && j.Check(last.LogID(), last.Tree()) != ledger.Consistent && !j.holdsTree(last) {
-		j.publish(feed.Unresolved, now(last))
-	}
 }
 
 // askLog asks how an open head stands to the tip, and failing that to other heads: no log
@@ -143,9 +142,7 @@ func (j *Judge) askLog(ctx context.Context, m *mirror.Mirror, h head.Head) (err 
 		err = m.Fetch(ctx, h.Tree())
 	case begun:
 		var link mirror.Link
-		if link, err = m.AskBetween(ctx, tip.Tree(), h); err == nil && h.Log().Retired {
-			j.Tied(link) // No poll will move the tip.
-		} else if err == nil {
+		if link, err = m.AskBetween(ctx, tip.Tree(), h); err == nil {
 			j.UseLink(link, false)
 		}
 	default:

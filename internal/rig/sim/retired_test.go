@@ -2,6 +2,9 @@ package sim_test
 
 import (
 	"fmt"
+	"net/http"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -83,4 +86,68 @@ func (w *world) giveAmongCrowds(h simlog.Head) {
 		w.Crowd(w.relays[0], 60)
 		time.Sleep(time.Second)
 	}
+}
+
+func TestAllAuditorsReachARetiredLogsLastHead(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		log := simlog.New(simlog.Config{Origin: "example.com/log", API: simlog.RFC6962, Size: 1000})
+		w := newWorld(t, 3, 3, directory.Timing{}, sim.Log{Log: log})
+		w.BootAll()
+		time.Sleep(time.Minute)
+		w.amend(w.auditors[0], retire)
+		time.Sleep(time.Minute)
+		log.Grow(4000)
+		for size := int64(1200); size < 4800; size += 300 {
+			w.mustGive(w.relays[0], log.Sign(size))
+		}
+		w.giveAmongCrowds(log.Sign(4900))
+		w.Within(time.Minute, "every auditor is at the log's last head, with nothing open", sim.Every(w.auditors, func(name string) bool {
+			status := w.logStatus(name)
+			return status.Size == 5000 && status.Unresolved == 0
+		}))
+		before := len(log.Requests())
+		time.Sleep(10 * time.Minute)
+		if asked := log.Requests()[before:]; len(asked) > len(w.auditors) {
+			t.Errorf("with no head left to judge, the log was asked %d times", len(asked))
+		}
+	})
+}
+
+func TestAWitnessCallBeginsNoBranchOfARetiredLogThatAnswers(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 1000})
+		w := newWorld(t, 3, 3, directory.Timing{}, sim.Log{Log: log})
+		w.Amend(retire)
+		w.BootAll()
+		time.Sleep(time.Minute)
+		fork := log.Fork("victim", 600).Sign(700)
+		if got := w.Request(w.auditors[0], http.MethodPost, "/add-checkpoint", append([]byte("old 0\n\n"), fork.Note...)); got.Code == http.StatusOK {
+			t.Error("the fork is cosigned")
+		}
+		w.exposed(time.Minute, fork)
+	})
+}
+
+func TestAClientsHeadDoesNotMoveARetiredLogsBranch(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		log := simlog.New(simlog.Config{Origin: "example.com/log", API: simlog.RFC6962, Size: 1000})
+		w := newWorld(t, 3, 3, directory.Timing{}, sim.Log{Log: log})
+		var hides atomic.Bool // It proves larger heads, but shows none of them to all.
+		w.behind(refusing(http.StatusNotFound, "", func(r *http.Request) bool {
+			return hides.Load() && strings.HasSuffix(r.URL.Path, "get-sth")
+		})).BootAll()
+		time.Sleep(time.Minute)
+		w.amend(w.auditors[0], retire)
+		hides.Store(true)
+		log.Grow(1000)
+		time.Sleep(time.Minute)
+		hidden := log.Sign(1500)
+		w.giveAmongCrowds(hidden)
+		time.Sleep(time.Minute)
+		for _, name := range w.auditors {
+			if size, verdict := w.logStatus(name).Size, w.Verdict(name, w.Open(hidden.Note)); size != 1000 || verdict != api.Unresolved {
+				t.Errorf("%s follows size %d, and finds the hidden head %q", name, size, verdict)
+			}
+		}
+	})
 }

@@ -48,7 +48,7 @@ type LogStatus struct {
 	FromPolls   int `json:"from_polls"`
 	// Throttled is set while the log asks this auditor to slow down, which is no fault of the log's.
 	Throttled bool `json:"throttled"`
-	// Retired is set for a log that is neither polled nor blamed.
+	// Retired is set for a log that is not blamed, nor polled on a timer.
 	Retired bool `json:"retired"`
 	// FirstFork is when the oldest evidence was first seen.
 	FirstFork time.Time `json:"first_fork,omitzero"`

@@ -77,8 +77,12 @@ func (p *poller) run(ctx context.Context) {
 	for hurried := false; p.awaitPledge(ctx); {
 		changed := p.set.env.Directory.Changed()
 		log, listed := p.log()
-		if !listed || !p.set.polls(log) {
+		if !listed || log.URL == "" {
 			clock.SleepOrWake(ctx, 24*time.Hour, changed)
+			continue
+		}
+		if log.Retired {
+			p.pollIfHurried(ctx, log, changed)
 			continue
 		}
 		select {
@@ -92,6 +96,17 @@ func (p *poller) run(ctx context.Context) {
 			hurry = time.After(interval / 4)
 		}
 		hurried = p.rest(ctx, time.After(p.set.untilTurn(interval, p.heads.left())), hurry, changed)
+	}
+}
+
+// pollIfHurried is the only way in which a retired log is polled.
+func (p *poller) pollIfHurried(ctx context.Context, log *head.Log, changed <-chan struct{}) {
+	select {
+	case <-p.hurried:
+		p.poll(ctx, log)
+		p.rest(ctx, time.After(p.set.untilTurn(p.set.interval(log), p.heads.left())), nil, changed)
+	case <-changed:
+	case <-ctx.Done():
 	}
 }
 
