@@ -68,6 +68,9 @@ func (s *Set) reclaim(ctx context.Context) {
 				return
 			}
 		}
+		if slices.ContainsFunc(s.all(), (*Mirror).isBare) { // Nothing tells when its log is back.
+			pause = 0
+		}
 		pause = min(2*pause+s.timing().Grace/4, maxBackfillPause)
 		if !s.begun.Wait(ctx, pause) {
 			return
@@ -97,19 +100,35 @@ func (s *Set) visit(ctx context.Context, name string) (owed bool) {
 
 // copyCrumbs takes an auditor's old tiles of this one's ranges, and the roots at the ends of all others.
 func (m *Mirror) copyCrumbs(ctx context.Context, from string) error {
-	end := m.Began()
-	// Since then an auditor has every hash, unless the log gives only proofs.
-	if tip, begun := m.Tip(); begun && !source.HasTiles(tip.Log()) {
-		end = tip.Size()
+	sparse := m.sparse()
+	for _, s := range slices.Backward(sparse) {
+		if err := m.copyTiles(ctx, from, s.Lo/tileWidth, s.Hi/tileWidth+1); err != nil {
+			return err
+		}
 	}
-	if err := m.copyTiles(ctx, from, end/tileWidth+1); err != nil {
-		return err
-	}
-	return m.copyEnds(ctx, from, end)
+	return m.copyEnds(ctx, from, sparse[len(sparse)-1].Hi)
 }
 
-func (m *Mirror) copyTiles(ctx context.Context, from string, below int64) error {
-	for below > 0 {
+// isBare reports whether the branch is only a root, as when it begins at a pledge. Nothing can hang from it yet.
+func (m *Mirror) isBare() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.branch.frontier() == 0 && m.branch.size() > 0
+}
+
+// sparse returns the entries of which only homes may have the hashes: those before the branch began, and its gaps.
+func (m *Mirror) sparse() []span {
+	// A log that gives only proofs is sparse throughout.
+	if tip, begun := m.Tip(); begun && !source.HasTiles(tip.Log()) {
+		return []span{{0, tip.Size()}}
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return append([]span{{0, m.began}}, m.gaps.within(span{m.began, m.branch.size()})...)
+}
+
+func (m *Mirror) copyTiles(ctx context.Context, from string, first, below int64) error {
+	for below > first {
 		indexes, err := m.listCrumbs(ctx, from, below)
 		if err != nil {
 			return err
@@ -117,7 +136,8 @@ func (m *Mirror) copyTiles(ctx context.Context, from string, below int64) error 
 		if below = 0; len(indexes) == crumbsPage {
 			below = indexes[crumbsPage-1]
 		}
-		for chunk := range slices.Chunk(slices.DeleteFunc(indexes, m.needsNoCrumb), crumbsPerCall) {
+		indexes = slices.DeleteFunc(indexes, func(index int64) bool { return index < first || m.needsNoCrumb(index) })
+		for chunk := range slices.Chunk(indexes, crumbsPerCall) {
 			request := HashesRequest{Log: m.shelf.log, Crumbs: true}
 			for _, index := range chunk {
 				request.Spans.add(place{0, index}.entries())

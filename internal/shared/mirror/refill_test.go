@@ -116,3 +116,19 @@ func TestAnOlderReleaseStillGetsItsListOfEnds(t *testing.T) {
 		}
 	})
 }
+
+func TestCrumbsInAGapAreRefilled(t *testing.T) {
+	inWorld(t, logURL, simlog.Config{Size: 1000}, func(t *testing.T, w *world) {
+		keeper, late := w.start("auditor-0"), w.start("auditor-1")
+		wait(poll)
+		w.log.Grow(1e9)
+		wait(4 * poll)
+		sizes := scattered(100)
+		keeper.fetchAll(sizes)
+		w.log.Set(simlog.Dark)
+		if err := NewRefiller(late.set).From(t.Context(), "auditor-0", true); err != nil {
+			t.Fatal(err)
+		}
+		late.wantEnds(keeper, sizes[1:])
+	})
+}
