@@ -128,7 +128,8 @@ func (m *Mirror) storeStall(old, next stall) {
 	step := m.set.timing().Withholding / stallSaves
 	var batch kv.Batch
 	switch {
-	case old.Lasted/step == next.Lasted/step && (old.Failed == next.Failed || next.Lasted < step):
+	// A stall of exactly the limit does not show yet, so it belongs to the step before.
+	case (old.Lasted-1)/step == (next.Lasted-1)/step && (old.Failed == next.Failed || next.Lasted < step):
 		return
 	case next.Lasted < step:
 		batch.Delete(m.shelf.key(kindStall))
