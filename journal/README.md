@@ -34,6 +34,19 @@ Stricter checks found those with R, and following leads or testing fixes those w
 | U3 | A relay on a slow link kept its heads from its heirs, or never got large ones out | partly fixed: on a link just fast enough for its epochs, a long backlog takes over ten minutes | `TestARelayThatAnswersButCannotSendLosesItsLease` (custody), `TestASlowUplinkKeepsNoForkFromTheAuditors`, `TestLargeHeadsBehindASlowUplinkGetOutInTenMinutes`; expected to fail: `TestAFullBacklogBehindASlowUplinkGetsOutInTenMinutes` (sim) | [u3](u3-slow-uplink.md) |
 | Y2 | A proven old head is kept by three auditors and no relay | open: relays must fold such heads | expected to fail: `TestAProvenHeadOutlivesTheDisksOfItsThreeHomes` (sim) | [y2](y2-three-homes.md) |
 | Z1 | Whoever shares a client's address can ask whether it handed a head in | partly fixed: clients of earlier releases that do not collect | `TestAClientThatKnowsTicketsLeavesNoTraceAtItsAddress` (relay); expected to fail: `TestAClientThatIgnoresTicketsLeavesNoTraceAtItsAddress` | [z1](z1-neighbour-asks-for-a-proof.md) |
+| G10 | A sole auditor dies within a second of a cosignature; its successor under a new key begins below that head, and can cosign a fork of it. | open | expected to fail: `TestASoleAuditorsSuccessorBeginsAtItsLastCosignedHead` (sim) | [G10](g10-successor-begins-too-low.md) |
+| G9 | After a log's key is removed, a wiped auditor takes a polled fork for its branch, against its pledge. It does not cosign it. | open | expected to fail: `TestAPledgeUnderARemovedKeyBindsAPolledMirror` (sim) | [G9](g9-polled-past-a-removed-key.md) |
+| I6 | New disks in turn, while a log was unlisted, lost its heads | partly fixed: still lost if folded or a window old, if auditors are replaced by editions, or if under three auditors lose their disks before the relays; evidence has no guard | `TestNewDisksInTurnStopShortOfTheLastCopiesOfAnUnlistedLog` (sim); expected to fail: `TestWithOneAuditorTheHeadsOfAnUnlistedLogOutliveNewDisksInTurn` | [i6](i6-disks-while-unlisted.md) |
+| J5 | A log that is pruned past the auditors' tip is followed no further | open: no proof exists | expected to fail: `TestALogThatIsPrunedPastTheTipIsFollowed` (mirror) | [j5](j5-pruned-past-the-tip.md) |
+| O1 | if a home is down during an edition that removes the other two, all say ready before its folded heads are copied | open | expected to fail: `TestAllAreReadyOnlyWithTheHashesOfAHomeThatMissedAnEdition` (sim) | [O1](o1-a-home-misses-an-edition.md) |
+| O3 | a wiped auditor whose pledge is above the others' tips says ready without the hashes of folded heads | partly fixed: it gets them soon after the log is back, but says ready before | expected to fail in part: `TestAWipedAuditorWhosePledgeIsAboveAllTipsGetsItsHashes` (sim) | [O3](o3-pledge-above-the-tips.md) |
+| W3 | One auditor called both sides of an unproven fork `consistent` | partly fixed: a polled log that withholds every proof between two views can still cause it | `TestNoAuditorCallsBothSidesOfAnUnprovenForkConsistent` (sim); expected to fail: `TestACopyFromAnotherBranchOfAPolledLogIsNotConsistent` (judge) | [w3](w3-both-sides-consistent.md) |
+| W4 | Three kinds of refused proof were not compared later, so provable forks were missed | partly fixed: a head keeps only 8 refused proofs, and only the nearest 32 heads' are compared | `TestARefusedProofIsComparedWithWhatComesLater` (sim), `TestRepeatedCallsStoreFewLinksAndNoneInTheRecord` (judge); expected to fail: `TestNoNumberOfRefusedProofsCrowdsOutTheOneThatShowsAFork` (judge) | [w4](w4-refused-proofs-missed.md) |
+| W6 | An irregular head keeps a wiped auditor of f14c0f3 unready | open in that release; its upgrade ends it | none | [w6](w6-old-auditor-and-irregular-heads.md) |
+| Y3 | Relays that joined side by side said ready with empty safes. | partly fixed: they still do if the auditors are away for 15 s | `TestManyRelaysThatJoinAreReadyOnlyWithTheirDeposits` (sim); expected to fail: `TestManyRelaysThatJoinWithoutAuditorsAreReadyOnlyWithTheirDeposits` | [y3](y3-empty-joiners.md) |
+| Y4 | Any change of the relays made all of them unready for a scan of the homes' copies. | partly fixed: a change of over two relays, or a new salt, still does | `TestRemovingARelayDoesNotMakeTheOthersWaitForTheHomes` (sim); expected to fail: its last step | [y4](y4-relay-change-waits-for-homes.md) |
+| Y5 | Relays' disks replaced while a log is unlisted lose its deposits, and say ready without them once it is listed again. | open | expected to fail: `TestDisksReplacedWhileALogWasUnlistedAreReadyOnlyWithItsDeposits` (sim) | [y5](y5-unlisted-deposits.md) |
+| Y6 | With full safes and two dead relays, adding a relay made every live relay unready. | partly fixed: the new relay stays unready, and so do the others after a removal or a join that raises f | `TestAJoinBesideTwoDeadRelaysLeavesFullSafesReady` (sim); expected to fail: its last step | [y6](y6-join-beside-dead-relays.md) |
 
 [K58](k58-strictness.md) also lists the limits that the redesign added to the docs. Each counts as a bug. Those that no row here names have no test yet.
 
@@ -206,6 +219,29 @@ Stricter checks found those with R, and following leads or testing fixes those w
 | X2 | After all auditors were replaced, a client's fork became the branch of a log without a url | fixed | `TestAuditorsThatReplaceAllOthersTakeNoForkForTheirBranch` (sim) | [x2](x2-all-auditors-replaced.md) |
 | Y1, I4 | Past nine auditors, a new home said ready without the hashes of folded heads | fixed | `TestAuditorsOfAGrownDirectoryAreReadyOnlyWithTheirOldHeads` (sim) | [y1](y1-far-homes.md) |
 | Z2 | A head that got `retry` could be probed for from its client's address | fixed | `TestAHandInThatGotRetryLeavesNoTraceAtItsAddress` (relay) | [z2](z2-retry-left-a-trace.md) |
+| A3 | Parked heads made every heir crowded, so a dead relay's forks missed ten minutes | fixed | `TestCrowdedHeirsMixAnEstateThatTheyCannotKeep` (custody) | [a3](a3-crowded-heirs.md) |
+| A4 | With many deposits, a plain restart kept a relay unready for over a minute | fixed | `TestAUsedDiskWithManyDepositsSoonHasThoseThatItLacked` (home) | [a4](a4-slow-restart.md) |
+| D6 | A fork joined after a checkpoint without its last newline was dropped | fixed | `TestJSONAfterACheckpointWithoutItsLastNewlineIsRead` (cli) | [d6](d6-json-glued-to-a-signature.md) |
+| stall-at-the-limit | A restart could briefly end a report of withholding | fixed | `TestAStalledMirrorIsReportedAlsoAfterARestart` (sim) | [stall-at-the-limit](stall-at-the-limit.md) |
+| G7 | New disks in turn at its keepers erased the pledge of an auditor that was down, which then cosigned a second branch. | fixed | `TestAPledgeOutlivesNewDisksInTurnWhileItsAuditorIsDown` (witness) | [G7](g7-pledge-while-its-auditor-is-down.md) |
+| G8 | After a log's key was removed, an auditor on an old or empty disk followed another past its pledge, onto a fork. | fixed | `TestAPledgeUnderARemovedKeyDecidesWhichAuditorIsFollowed` (sim) | [G8](g8-pledge-under-a-removed-key.md) |
+| I2 | A dead sole auditor's successor never asked the relays that had its copies | fixed | `TestADeadAuditorsSuccessorsGetTheCopiesOfRelaysThatOthersHaveDisplaced` (sim) | [i2](i2-displaced-spares.md) |
+| I3 | While the sole auditor was down, relays on new disks said ready without their copies | fixed | `TestARelayOnANewDiskIsNotReadyWithoutItsCopiesWhileTheSoleAuditorIsDown`, `TestARelayThatTakesOverCopiesIsNotReadyWhileTheSoleAuditorIsDown` (sim) | [i3](i3-spares-ready-without-copies.md) |
+| I5, I7 | A sole auditor said ready before its settled heads had copies | fixed | `TestASoleAuditorIsReadyOnlyOnceTheHeadsThatItRecoveredHaveCopies` (sim) | [i5](i5-ready-before-settled-copies.md) |
+| J1 | A pruned tile got an honest log reported as withholding | fixed | `TestAPauseGetsNoPrunedLogReported`, `TestMinIndexEndsAReportOfPrunedTiles` (sim) | [j1](j1-pruned-tile-reported.md) |
+| J2 | An auditor that could not reach a log never got proofs that the others had, and reported it | fixed | `TestAHomeThatCannotReachTheLogGetsProofsThatOthersHadAlready` (sim) | [j2](j2-blind-lead.md) |
+| J3 | Two stale answers to a wiped auditor got an honest log reported as tagging | fixed | `TestAnswersBelowTheTipThatAStartFoundDateNothing` (mirror) | [j3](j3-two-stale-answers.md) |
+| J4 | Short outages added up to a report of withholding | fixed | `TestShortOutagesDoNotAddUpForAHeadAheadOfTheCheckpoint` (sim) | [j4](j4-outages-add-up.md) |
+| O2 | the hashes of folded heads in a gap of a tiled log were not copied to their new homes | fixed | `TestCrumbsInAGapAreRefilled` (mirror) | [O2](o2-hashes-in-a-gap.md) |
+| W2 | An auditor that was away followed a refused proof onto a fork, and cosigned it (from the fix for X1) | fixed | `TestAProofThatOneAuditorRefusedMovesNoOthersBranch` (sim), `TestTheLinkToAConflictingHeadIsNotPassedOn` (judge) | [w2](w2-refused-proof-followed.md) |
+| W5, E7 | A retired log that was down at first was never asked for its own head again | fixed | `TestARetiredLogThatWasDownAtFirstHasALargerForkProven` (sim) | [w5](w5-retired-log-down-at-first.md) |
+| E8 | One witness call began a retired log's branch at a fork | fixed | `TestAWitnessCallBeginsNoBranchOfARetiredLogThatAnswers` (sim) | [e8](e8-witness-call-to-a-retired-log.md) |
+| E9 | Honest heads left the auditors of a retired log on different tips | fixed | `TestAllAuditorsReachARetiredLogsLastHead` (sim) | [e9](e9-tips-apart.md) |
+| E10 | Auditors called two conflicting heads of a retired log consistent | fixed | `TestAClientsHeadDoesNotMoveARetiredLogsBranch` (sim) | [e10](e10-two-tips-of-a-retired-log.md) |
+| Z3 | The commands dropped a forked head of joined files, and `judge` said "consistent" | fixed | `TestEveryHeadOfJoinedFilesIsRead`, `TestTextBesideAHeadIsNotSent`, `TestJudgeCallsNoFileConsistentThatItReadInPart` (cli) | [z3](z3-joined-files.md) |
+| Z4 | JavaScript refused heads under a new key while its one named node was down | fixed | `TestJavaScriptAsksRelaysForANewKeyWhileItsNodeIsDown` (clients) | [z4](z4-js-node-down.md) |
+| Z5 | `verify` with several keys still blamed an honest log | fixed | `TestOfSeveralKeysVerifyBlamesOnlyTheSigner` (cli) | [z5](z5-both-heads-by-another-key.md) |
+| Z6 | `pollinate` did not ask again after an unreadable answer | fixed | `TestAnUnreadableAnswerIsAskedForAgain` (cli) | [z6](z6-unreadable-answer.md) |
 
 ## The scripts of the known bugs
 

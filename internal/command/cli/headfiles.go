@@ -60,6 +60,9 @@ var (
 
 var startsLikeObject = regexp.MustCompile(`^\s*\{\s*"`)
 
+// gluedJSON matches a signature line that lacks its newline, and the start of a next file.
+var gluedJSON = regexp.MustCompile(`(?m)^(— \S+ [A-Za-z0-9+/]+=*)([{[])`)
+
 // validHeadsIn returns the distinct heads that verify, under any reading of a file.
 // The error is that of a part that does not.
 func validHeadsIn(logs *head.Logs, data []byte) (heads []head.Head, failure error) {
@@ -113,7 +116,7 @@ func partsIn(logs *head.Logs, data []byte) (pieces [][]byte, err error) {
 			pieces = [][]byte{unreadJSON}
 		}
 	}
-	for piece := range head.Split(rest) {
+	for piece := range head.Split(gluedJSON.ReplaceAll(rest, []byte("$1\n$2"))) {
 		if values, _ := cutJSON(piece); len(values) > 0 {
 			inner, err := partsIn(logs, piece)
 			if err != nil {

@@ -108,3 +108,18 @@ func TestTextBesideAHeadIsNotSent(t *testing.T) {
 		}
 	}
 }
+
+func TestJSONAfterACheckpointWithoutItsLastNewlineIsRead(t *testing.T) {
+	ct, signer := newCTLog("ct.example"), headtest.NewSigner("log.example")
+	logs := must.Get(head.NewLogs([]head.LogConfig{{Origin: ct.Origin(), Key: ct.Key()}, signer.Config()}))
+	first := strings.TrimSuffix(string(signer.Sign(head.Tree{N: 5})), "\n")
+	bundle := `{"certificate":"secret","checkpoint":` + asJSON(string(signer.Sign(head.Tree{N: 11}))) + "}"
+	for _, second := range []string{asJSON(ct.STH(ct.Fork("victim", 10).Sign(11))), bundle, "[" + bundle + "]\n"} {
+		if heads, err := validHeadsIn(logs, []byte(first+second)); err != nil || len(heads) != 2 {
+			t.Errorf("with %s: %v, %v", second, heads, err)
+		}
+		if pieces, _ := headsIn(nil, []byte(first+second)); strings.Contains(string(slices.Concat(pieces...)), "secret") {
+			t.Errorf("a bundle is sent: %q", pieces)
+		}
+	}
+}
