@@ -245,8 +245,9 @@ Stricter checks found those with R, and following leads or testing fixes those w
 
 ## The scripts of the known bugs
 
-On 0b1790f, 61 of the 62 scripts that show a known bug were run with their full waits; `operator/alert_after_new_key`, which takes an hour, was not. Those that depend on a race were run five times.
+On 0b1790f, 61 of the 62 scripts that show a known bug were run with their full waits. Those that depend on a race were run five times.
 Some had to be adapted to the design, such as `relay/heir-loss`, which now asks `/v1/heads`. `clients/never-proven-hour` ran with a shortened hour.
+On f14c0f3 that one ran with its whole hour, and a crowd every five seconds, and so did the 62nd, `operator/alert_after_new_key`. Both were `OK`.
 
 | Result | Scripts |
 |---|---|
