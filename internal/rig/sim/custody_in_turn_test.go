@@ -1,0 +1,56 @@
+package sim_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"keelstone.example/treepollen/internal/machine/knownbug"
+	"keelstone.example/treepollen/internal/rig/sim"
+	"keelstone.example/treepollen/internal/rig/simlog"
+	"keelstone.example/treepollen/internal/shared/directory"
+)
+
+// lostInCustody replaces the relays' disks in turn while a head waits for its crowd at the last
+// of them. It gives an error if that head then reaches no auditor.
+func lostInCustody(t *testing.T, lease, rest time.Duration) error {
+	log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 100_000})
+	w := newWorld(t, 4, 2, directory.Timing{Lease: lease}, sim.Log{Log: log})
+	w.BootAll()
+	time.Sleep(2 * time.Minute)
+	h := signOld(log.Branch, 12_345)
+	w.mustGive(w.relays[len(w.relays)-1], h)
+	for _, name := range w.relays {
+		w.wipeInTurn([]string{name})
+		time.Sleep(rest)
+	}
+	w.Traffic(w.relays, 60)
+	for began := time.Now(); time.Since(began) < 10*time.Minute; time.Sleep(time.Second) {
+		for _, name := range w.auditors {
+			if w.Verdict(name, w.Open(h.Note)) != "" {
+				w.held(time.Minute, h)
+				return nil
+			}
+		}
+	}
+	return fmt.Errorf("with %v between the disks, an acknowledged head is lost", rest)
+}
+
+func TestWipingRelaysInTurnLosesNoHeadInCustody(t *testing.T) {
+	for _, lease := range []time.Duration{12 * time.Second, time.Minute} {
+		t.Run(fmt.Sprint("lease ", lease, ", with rests"), func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				if err := lostInCustody(t, lease, 15*time.Second); err != nil {
+					t.Error(err)
+				}
+			})
+		})
+		t.Run(fmt.Sprint("lease ", lease, ", at once"), func(t *testing.T) {
+			mark := knownbug.Expect
+			if lease < time.Minute { // The owner's beat is short, so it often makes a copy in time.
+				mark = knownbug.Allow
+			}
+			simulate(t, func(t *testing.T) { mark(t, "D7", lostInCustody(t, lease, 0)) })
+		})
+	}
+}
