@@ -14,6 +14,6 @@ The operator thus stops before the last disk. The wait ends once the copies are 
 **What is left.** The first new disk is ready with two copies left. The heads are still lost if they are folded or a window old, if auditors are replaced by editions, or if there are under three and
 their disks go before the relays': relays do not hear each other. Evidence has no such guard.
 
-**Cost.** The method `home.withheld/1`, which earlier releases refuse. For up to a window after a log's removal, the second new disk of an arc stays unready unless the log is listed again; with one auditor, so does a relay that is new to its copies.
+**Cost.** The method `home.withheld/1`, which earlier releases refuse. For up to a window after a log's removal, the second new disk of an arc stays unready unless the log is listed again; with one auditor, so does a relay that is new to its copies (since [D4](d4-relays-passed-the-guard.md)).
 
 **Tests.** `TestNewDisksInTurnStopShortOfTheLastCopiesOfAnUnlistedLog` (sim). `TestWithOneAuditorTheHeadsOfAnUnlistedLogOutliveNewDisksInTurn` (sim) shows one case that is left, and is marked as expected to fail.

@@ -15,7 +15,7 @@ import (
 
 // replaceWhileUnlisted gives nodes new disks for as long as each says ready, and then lists the log again.
 // It returns the problem that stopped it, and how many auditors have an old head in the end.
-func replaceWhileUnlisted(t *testing.T, auditors int, absence time.Duration) (problem string, copies int) {
+func replaceWhileUnlisted(t *testing.T, auditors int, absence time.Duration, first, second directory.Role) (problem string, copies int) {
 	log := simlog.New(simlog.Config{Origin: "example.com/log", Size: firstSize})
 	w := newWorld(t, 3, auditors, directory.Timing{Window: time.Hour}, sim.Log{Log: log}).startBusy()
 	old := signOld(log.Branch, 123_457)
@@ -26,7 +26,7 @@ func replaceWhileUnlisted(t *testing.T, auditors int, absence time.Duration) (pr
 	log.Set(simlog.Dark)
 	w.amend(w.relays[0], func(spec *directory.Spec) { spec.Logs = nil })
 	time.Sleep(20 * time.Second)
-	for _, name := range slices.Concat(w.auditors, w.relays) {
+	for _, name := range slices.Concat(w.Names(first), w.Names(second)) {
 		w.wipe(name)
 		if time.Sleep(time.Minute); !w.answersReady(name) {
 			problem = w.Status(name).Problem
@@ -48,7 +48,7 @@ func TestNewDisksInTurnStopShortOfTheLastCopiesOfAnUnlistedLog(t *testing.T) {
 	for _, absence := range []time.Duration{0, time.Hour} {
 		t.Run(absence.String(), func(t *testing.T) {
 			simulate(t, func(t *testing.T) {
-				if problem, copies := replaceWhileUnlisted(t, 3, absence); !strings.Contains(problem, "list it again") || copies != 3 {
+				if problem, copies := replaceWhileUnlisted(t, 3, absence, directory.Auditor, directory.Relay); !strings.Contains(problem, "list it again") || copies != 3 {
 					t.Errorf("%d auditors have the head, and the last said %q", copies, problem)
 				}
 			})
@@ -56,10 +56,18 @@ func TestNewDisksInTurnStopShortOfTheLastCopiesOfAnUnlistedLog(t *testing.T) {
 	}
 }
 
+func TestARelayOnANewDiskStopsShortOfTheSoleAuditorsCopiesOfAnUnlistedLog(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		if problem, copies := replaceWhileUnlisted(t, 1, 0, directory.Relay, directory.Auditor); !strings.Contains(problem, "list it again") || copies != 1 {
+			t.Errorf("%d auditors have the head, and the last node said %q", copies, problem)
+		}
+	})
+}
+
 func TestWithOneAuditorTheHeadsOfAnUnlistedLogOutliveNewDisksInTurn(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		var lost error
-		if _, copies := replaceWhileUnlisted(t, 1, 0); copies == 0 {
+		if _, copies := replaceWhileUnlisted(t, 1, 0, directory.Auditor, directory.Relay); copies == 0 {
 			lost = errors.New("the head is gone")
 		}
 		knownbug.Expect(t, "I6", lost)

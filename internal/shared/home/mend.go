@@ -95,8 +95,9 @@ func (k *Keeper) serveMended(_ context.Context, from string, n newcomer) (mendin
 	done := last.served && last.life == n.Life && rosterOf(last.under) == n.Roster && isHolder(last.under, from)
 	answer := mending{Folded: folded, Done: done, Blank: last.blank}
 	d := k.env.Directory.Get()
-	if k.Restoring.Copied != nil && !isAuditor(d, from) && !k.Restoring.Copied() {
-		answer.Blank = true
+	if !isAuditor(d, from) {
+		// An upgraded store has no mark while a holder is away, and a relay has nobody else to ask.
+		answer.Blank = last.blank && !k.Restoring.Upgraded || k.Restoring.Copied != nil && !k.Restoring.Copied()
 	}
 	if !answer.Done {
 		answer.Unable = !last.served && last.life == n.Life || rosterOf(d) != n.Roster || !isHolder(d, from)

@@ -1,7 +1,6 @@
 package home
 
 import (
-	"context"
 	"slices"
 	"strings"
 	"testing"
@@ -9,7 +8,6 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/bubble"
-	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/host/hosttest"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/shared/directory"
@@ -145,11 +143,7 @@ func TestABackupFromBeforeHomesDeniesNoHead(t *testing.T) {
 		h.Crash(ring[1])
 		h.Crash(ring[2])
 		h.lose(ring[0])
-		h.Start(ring[0], func(env host.Env) func(context.Context) {
-			h.keepers[ring[0]] = NewKeeper(env, nil)
-			h.keepers[ring[0]].Restoring.Upgraded = true
-			return h.keepers[ring[0]].Run
-		})
+		h.bootUpgraded(ring[0])
 		h.awaitRestored(2*lostAfter, ring[0])
 		if _, kept, complete := h.keepers[ring[4]].FindOne(t.Context(), key); complete && !kept {
 			t.Error("the head is denied")

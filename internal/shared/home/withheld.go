@@ -71,8 +71,12 @@ func (k *Keeper) askWithheld(ctx context.Context, name string) bool {
 func (k *Keeper) lastHolders(d *directory.Directory) (last []string) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	for _, arc := range ArcsOf(d, k.env.Self, anyone) {
-		having := slices.DeleteFunc(holders(d, arc, anyone), func(name string) bool {
+	for arc := range d.Auditors() {
+		all := holders(d, arc, anyone)
+		if !slices.Contains(all, k.env.Self) {
+			continue
+		}
+		having := slices.DeleteFunc(all, func(name string) bool {
 			return clock.Now().Sub(time.Unix(k.owed[name][arc], 0)) > d.Timing().Window
 		})
 		if len(having) == 1 && isAuditor(d, having[0]) && !slices.Contains(last, having[0]) {
