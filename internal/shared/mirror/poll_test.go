@@ -579,3 +579,23 @@ func TestALogThatIsPrunedPastTheTipIsFollowed(t *testing.T) {
 		knownbug.Expect(t, "J5", symptom)
 	})
 }
+
+func TestSizesPastACheckpointThatStaysBelowTheTipAreDated(t *testing.T) {
+	inWorld(t, logURL, simlog.Config{Size: 1000}, func(t *testing.T, w *world) {
+		w.log.Set(simlog.Dark)
+		auditor := w.start("auditor-0")
+		w.log.Grow(1)
+		auditor.Adopt(w.open(w.log.Head()))
+		w.log.Show(w.log.Rewrite("behind", 0).Lead(-1))
+		w.log.Set()
+		wait(staleAge + 5*poll)
+		if got := auditor.lastPolled().Size(); got != 1000 || auditor.size() != 1001 {
+			t.Fatalf("the log served size %d, and the tip is at %d", got, auditor.size())
+		}
+		var symptom error
+		if after, _ := auditor.Seen(1100); after.IsZero() {
+			symptom = fmt.Errorf("size 1100 is not dated, with the tip at %d", auditor.size())
+		}
+		knownbug.Expect(t, "C11", symptom)
+	})
+}
