@@ -47,6 +47,11 @@ Stricter checks found those with R, and following leads or testing fixes those w
 | Y4 | Any change of the relays made all of them unready for a scan of the homes' copies. | partly fixed: a change of over two relays, or a new salt, still does | `TestRemovingARelayDoesNotMakeTheOthersWaitForTheHomes` (sim); expected to fail: its last step | [y4](y4-relay-change-waits-for-homes.md) |
 | Y5 | Relays' disks replaced while a log is unlisted lose its deposits, and say ready without them once it is listed again. | open | expected to fail: `TestDisksReplacedWhileALogWasUnlistedAreReadyOnlyWithItsDeposits` (sim) | [y5](y5-unlisted-deposits.md) |
 | Y6 | With full safes and two dead relays, adding a relay made every live relay unready. | partly fixed: the new relay stays unready, and so do the others after a removal or a join that raises f | `TestAJoinBesideTwoDeadRelaysLeavesFullSafesReady` (sim); expected to fail: its last step | [y6](y6-join-beside-dead-relays.md) |
+| C10 | While an auditor is down, a rolling upgrade from f14c0f3 can wait at a node that lacks its pledge | open | expected to fail: `TestAKeeperWithoutAPledgeGetsReadyBesideAnOlderOne` (pledge) | [c10](c10-upgrade-waits-for-older-keepers.md) |
+| C11 | Auditors on new disks miss tagging while the log's checkpoint stays below their tip | open | expected to fail: `TestSizesPastACheckpointThatStaysBelowTheTipAreDated` (mirror) | [c11](c11-checkpoint-below-the-tip.md) |
+| D5 | After an upgrade from b7e22d2 with a holder down, healthy nodes stayed unready | partly fixed: without a restored relay, as with three auditors, an auditor that restarts before that holder is back stays unready | `TestARelayIsRestoredByAnUpgradedAuditorWhileAnotherHolderIsDown` (home); expected to fail: `TestAnUpgradedAuditorIsRestoredAfterARestartWhileAHolderIsDown` | [d5](d5-upgrade-with-a-holder-down.md) |
+| D7 | Relays' disks replaced in quick turn, each once the last says ready, lose heads that are still in custody | open: ready does not wait for the copies held for other relays | expected to fail: `TestWipingRelaysInTurnLosesNoHeadInCustody` (sim) | [d7](d7-custody-in-turn.md) |
+| H8 | The polls of a retired log that still grows keep each other going | open | expected to fail: `TestARetiredLogThatGrowsIsLeftAloneOnceItsHeadsAreJudged` (sim) | [h8](h8-polls-keep-going.md) |
 
 [K58](k58-strictness.md) also lists the limits that the redesign added to the docs. Each counts as a bug. Those that no row here names have no test yet.
 
@@ -242,6 +247,9 @@ Stricter checks found those with R, and following leads or testing fixes those w
 | Z4 | JavaScript refused heads under a new key while its one named node was down | fixed | `TestJavaScriptAsksRelaysForANewKeyWhileItsNodeIsDown` (clients) | [z4](z4-js-node-down.md) |
 | Z5 | `verify` with several keys still blamed an honest log | fixed | `TestOfSeveralKeysVerifyBlamesOnlyTheSigner` (cli) | [z5](z5-both-heads-by-another-key.md) |
 | Z6 | `pollinate` did not ask again after an unreadable answer | fixed | `TestAnUnreadableAnswerIsAskedForAgain` (cli) | [z6](z6-unreadable-answer.md) |
+| D4 | The guard for an unlisted log never held back a relay, so new disks in turn lost its heads | fixed; what I6 leaves stays open | `TestARelayOnANewDiskStopsShortOfTheSoleAuditorsCopiesOfAnUnlistedLog` (sim) | [d4](d4-relays-passed-the-guard.md) |
+| H7 | A witness call during the search for a retired log's branch began it at a fork | fixed | `TestAWitnessCallDuringTheSearchBeginsNoBranchOfARetiredLog` (sim) | [h7](h7-call-during-the-search.md) |
+| H9 | A first witness call of a retired log ran out of time | fixed | `TestAFirstCallDoesNotWaitTwiceForARetiredLogThatHangs` (sim) | [h9](h9-two-waits-in-one-call.md) |
 
 ## The scripts of the known bugs
 

@@ -154,17 +154,25 @@ func (j *Judge) beginAtLastHeads(ctx context.Context, logs []*head.Log) {
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	for _, log := range logs {
-		if j.largestAtRelays(log.ID()) != (feed.Key{}) {
-			asking.Go(func() { j.beginAtLastHead(ctx, log) })
+		if m := j.Mirrors.Of(log.ID()); m != nil && m.Anchor().N == 0 && j.largestAtRelays(log.ID()) != (feed.Key{}) {
+			asking.Go(func() { j.beginAt(m, lastHeadOf(ctx, m, log)) })
 		}
 	}
 }
 
-func (j *Judge) beginAtLastHead(ctx context.Context, log *head.Log) {
-	if m := j.Mirrors.Of(log.ID()); m != nil && log.URL != "" && m.Anchor().N == 0 {
-		if last, err := m.AskLatest(ctx); err == nil && last.Size() > 0 && m.Adopt(last) {
-			j.publish(feed.Main, now(last))
+// lastHeadOf is zero for a log that has no url, or does not answer.
+func lastHeadOf(ctx context.Context, m *mirror.Mirror, log *head.Log) head.Head {
+	if log.URL != "" {
+		if last, err := m.AskLatest(ctx); err == nil {
+			return last
 		}
+	}
+	return head.Head{}
+}
+
+func (j *Judge) beginAt(m *mirror.Mirror, last head.Head) {
+	if !last.IsZero() && last.Size() > 0 && m.Anchor().N == 0 && m.Adopt(last) {
+		j.publish(feed.Main, now(last))
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/mirror"
 )
@@ -15,20 +16,31 @@ import (
 // relaysLimit leaves a witness call half of its time.
 const relaysLimit = time.Second
 
+const searchPause = 50 * time.Millisecond
+
 // MayBegin is asked before a witness call can begin a log's branch. It reports whether this auditor
 // has what the others have published. If that is a head of the log, it seeks the branch again.
 func (j *Judge) MayBegin(ctx context.Context, log *head.Log) bool {
 	m := j.Mirrors.Of(log.ID())
-	if m == nil || IsAsked(log) || m.Anchor().N > 0 || j.SeeksBranch(log) {
+	if m == nil || IsAsked(log) {
+		return true
+	}
+	// The call would go on by itself when the search ends, with a retired log unasked.
+	for log.URL != "" && j.SeeksBranch(log) {
+		if !clock.Sleep(ctx, searchPause) {
+			return false
+		}
+	}
+	if m.Anchor().N > 0 || j.SeeksBranch(log) {
 		return true
 	}
 	brief, cancel := context.WithTimeout(ctx, relaysLimit)
 	defer cancel()
+	last := make(chan head.Head, 1)
+	go func() { last <- lastHeadOf(brief, m, log) }()
 	inTouch := j.Feed.Refresh(brief) || j.Mirrors.Inherit(ctx, j.Mirrors.OtherAuditors(), []*mirror.Mirror{m})
-	if inTouch && !j.SeeksBranch(log) {
-		last, cancel := context.WithTimeout(ctx, relaysLimit)
-		defer cancel()
-		j.beginAtLastHead(last, log)
+	if h := <-last; inTouch && !j.SeeksBranch(log) {
+		j.beginAt(m, h)
 	}
 	return inTouch
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/api"
@@ -121,7 +122,7 @@ func TestAWitnessCallBeginsNoBranchOfARetiredLogThatAnswers(t *testing.T) {
 		w.BootAll()
 		time.Sleep(time.Minute)
 		fork := log.Fork("victim", 600).Sign(700)
-		if got := w.Request(w.auditors[0], http.MethodPost, "/add-checkpoint", append([]byte("old 0\n\n"), fork.Note...)); got.Code == http.StatusOK {
+		if got := w.firstCall(fork); got == http.StatusOK {
 			t.Error("the fork is cosigned")
 		}
 		w.exposed(time.Minute, fork)
@@ -150,4 +151,75 @@ func TestAClientsHeadDoesNotMoveARetiredLogsBranch(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAWitnessCallDuringTheSearchBeginsNoBranchOfARetiredLog(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 1000})
+		w := newWorld(t, 3, 3, directory.Timing{}, sim.Log{Log: log})
+		logs := w.Amend(retire).Spec().Logs
+		w.Amend(func(spec *directory.Spec) { spec.Logs = nil })
+		w.BootAll()
+		time.Sleep(time.Minute)
+		w.amend(w.auditors[0], func(spec *directory.Spec) { spec.Logs = logs })
+		fork := log.Fork("victim", 600).Sign(700)
+		if got := w.firstCall(fork); got == http.StatusOK {
+			t.Error("the fork is cosigned")
+		}
+		w.exposed(time.Minute, fork)
+	})
+}
+
+func TestAFirstCallDoesNotWaitTwiceForARetiredLogThatHangs(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 1000})
+		w := newWorld(t, 4, 3, directory.Timing{}, sim.Log{Log: log})
+		w.Amend(retire)
+		w.behind(refusing(http.StatusBadGateway, "", func(r *http.Request) bool {
+			<-r.Context().Done()
+			return true
+		})).BootAll()
+		time.Sleep(time.Minute)
+		w.Net.Partition(func(from, to string) bool { return from == w.relays[0] || to == w.relays[0] })
+		if got := w.firstCall(log.Head()); got != http.StatusOK {
+			t.Errorf("the call gets %d", got)
+		}
+	})
+}
+
+func TestARetiredLogThatGrowsIsLeftAloneOnceItsHeadsAreJudged(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		log := simlog.New(simlog.Config{Origin: "example.com/log", API: simlog.RFC6962, Size: 1000})
+		w := newWorld(t, 3, 3, directory.Timing{}, sim.Log{Log: log})
+		w.BootAll()
+		time.Sleep(time.Minute)
+		w.amend(w.auditors[0], retire)
+		time.Sleep(time.Minute)
+		grow := func() {
+			for range 6000 {
+				log.Grow(1)
+				time.Sleep(10 * time.Millisecond)
+			}
+		}
+		grow()
+		h := log.Sign(1500)
+		w.mustGive(w.relays[0], h)
+		w.Traffic(w.relays[:1], 60)
+		grow()
+		if got := w.Verdict(w.auditors[0], w.Open(h.Note)); got != api.Consistent {
+			t.Fatalf("the head is %q", got)
+		}
+		before := len(log.Requests())
+		grow()
+		var symptom error
+		if asked := len(log.Requests()) - before; asked > 0 {
+			symptom = fmt.Errorf("the log still gets %d requests a minute", asked)
+		}
+		knownbug.Allow(t, "H8", symptom)
+	})
+}
+
+// firstCall asks the first auditor to begin its chain at h.
+func (w *world) firstCall(h simlog.Head) (status int) {
+	return w.Request(w.auditors[0], http.MethodPost, "/add-checkpoint", append([]byte("old 0\n\n"), h.Note...)).Code
 }
