@@ -3,17 +3,22 @@
 **Found by** an independent test of the operator's tools.
 
 **How it showed.** A log was removed, each of three auditors got a new disk once the last was ready, and the log was listed again. All of its 25 acknowledged heads were gone.
+The same held for its evidence, and for what a listed log had signed with a removed key.
 
-**Cause.** Nobody can verify the copies of an unlisted log, so they stay unsent, and the pass still counted as done.
+**Cause.** Nobody could verify the copies of an unlisted log, so they stayed unsent, and the pass still counted as done. Feeds skipped its heads and evidence.
 
-**Fix, in part** (`home/withheld.go`). An empty disk asks each giver for which arcs it withheld copies. If only one auditor is left with some, it stays unready, names that auditor, and asks for the log to be listed again.
-The operator thus stops before the last disk. The wait ends once the copies are a window old, since the log may be gone for good.
+**Fix, in part.** The directory names [former keys](y5-unlisted-deposits.md), and a new disk verifies under those: the homes' copies (`home/former.go`), public heads and evidence (`ledger/former.go`).
+Nothing of it is judged or shown until the key is listed again. A new directory then has each home publish the copies that lack a proof.
 
-**What was rejected.** Passing the copies on unverified breaks promise 5. Keeping every new disk unready would stop all repairs for a window after any removal, and [a test](k8-relisted-log.md) demands the opposite.
+A first fix (`home/withheld.go`) keeps an empty disk unready if only one auditor is left with copies that it could not give, until they are a window old.
+It missed evidence, removed keys, and networks with under three auditors. It stays for editions that an earlier release has signed.
 
-**What is left.** The first new disk is ready with two copies left. The heads are still lost if they are folded or a window old, if auditors are replaced by editions, or if there are under three and
-their disks go before the relays': relays do not hear each other. Evidence has no such guard.
+**What failed.** The pass after a new directory at first folded too. A sole holder then folded its copies before the other homes had them.
 
-**Cost.** The method `home.withheld/1`, which earlier releases refuse. For up to a window after a log's removal, the second new disk of an arc stays unready unless the log is listed again; with one auditor, so does a relay that is new to its copies (since [D4](d4-relays-passed-the-guard.md)).
+**What is left.** A removed log has no mirror, so a new disk does not get its hashes. Heads that were folded before the removal are lost once every auditor has a new disk, unless the log serves those hashes again.
+A mirror that is copied but never polled or shown was not built. With one auditor, evidence under a listed log's former key does not come back from relays, since a thief could block real evidence with it; its heads do.
 
-**Tests.** `TestNewDisksInTurnStopShortOfTheLastCopiesOfAnUnlistedLog` (sim). `TestWithOneAuditorTheHeadsOfAnUnlistedLogOutliveNewDisksInTurn` (sim) shows one case that is left, and is marked as expected to fail.
+**Cost.** The methods `home.former/1` and `home.withheld/1`, which earlier releases refuse. Each edition costs an auditor one more scan of its copies. When a key is listed again, a node that skipped entries under it fetches that log's public heads once more.
+
+**Tests.** `TestHeadsAndEvidenceUnderARemovedKeyOutliveNewDisksInTurn`, `TestWithOneAuditorTheHeadsOfAnUnlistedLogOutliveNewDisksInTurn`, `TestNewDisksInTurnStopShortOfTheLastCopiesOfAnUnlistedLog` (sim); `TestARelayCannotPlantACopyUnderAFormerKey` (home);
+`TestEvidenceUnderAListedLogsFormerKeyIsTakenOnlyFromAuditorsAndNotShown` (ledger). Expected to fail: `TestAFoldedHeadOfAnUnlistedLogOutlivesNewDisksInTurn` (sim).

@@ -125,7 +125,10 @@ func (j *Judge) tendCopies(ctx context.Context) {
 	case <-j.Feed.Ready():
 	case <-ctx.Done():
 	}
-	for ctx.Err() == nil {
+	for due := time.Now(); ctx.Err() == nil; {
+		// A new directory may bring back the key of copies that are not public. That pass folds
+		// none, since the other homes may have yet to get them.
+		changed, folding := j.env.Directory.Changed(), !time.Now().Before(due)
 		window := j.env.Directory.Get().Timing().Window
 		oldest := clock.Now().Add(-window)
 		j.budget.Forget(oldest)
@@ -136,9 +139,12 @@ func (j *Judge) tendCopies(ctx context.Context) {
 			}
 			tree, ok := entry.TreeOf(e)
 			log := entry.LogOf(e.Key)
-			return ok && e.Time < oldest.Unix() && (j.Covers(log, tree) || j.graft(log, body.Bridge) && j.Covers(log, tree))
+			return ok && folding && e.Time < oldest.Unix() && (j.Covers(log, tree) || j.graft(log, body.Bridge) && j.Covers(log, tree))
 		}, func() bool { return clock.Sleep(ctx, pageRest) })
-		clock.Sleep(ctx, max(window/passesPerWindow, time.Second))
+		if folding {
+			due = time.Now().Add(max(window/passesPerWindow, time.Second))
+		}
+		clock.SleepOrWake(ctx, time.Until(due), changed)
 	}
 }
 

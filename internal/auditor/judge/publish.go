@@ -27,6 +27,7 @@ func (j *Judge) Take(news ledger.News) {
 	} else if news.Lane == feed.Main {
 		j.seekAgain(news.Heads, true)
 	}
+	j.hold(news.Lane, news.Former) // They stay open until their log is back.
 	open, _ := j.hold(news.Lane, news.Heads)
 	j.decide(open)
 	for _, p := range news.Heads {

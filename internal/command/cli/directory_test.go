@@ -12,8 +12,11 @@ import (
 	"strings"
 	"testing"
 
+	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/head/headtest"
+	"keelstone.example/treepollen/internal/command/nodedir"
 	"keelstone.example/treepollen/internal/machine/must"
+	"keelstone.example/treepollen/internal/shared/directory"
 )
 
 func scratchNetwork(t *testing.T) string {
@@ -58,4 +61,25 @@ func TestTheFirstSignAfterAHandOverNeedsTheHandOverLine(t *testing.T) {
 	}
 	sign(regexp.MustCompile(`# treepollen keeper hand-over.*`).ReplaceAllString(source, ""), 1, "without its hand-over lines")
 	sign(source, 0, "Signed directory 2")
+}
+
+func TestSignCarriesARemovedKeyThroughLaterEditionsAndAHandOver(t *testing.T) {
+	old, dir, signer := scratchNetwork(t), t.TempDir(), headtest.NewSigner("log.example/a")
+	key := regexp.MustCompile(`\S{43}=`).FindString(expectRun(t, "", 0, "=", "directory", "init", "--dir", dir, "--logs", scratchLogsFile(t, signer.Config())))
+	sign := func(dir, source string) {
+		must.Do(os.WriteFile(filepath.Join(dir, "directory.toml"), []byte(source), 0o600))
+		expectRun(t, "", 0, "Signed", "directory", "sign", "--dir", dir)
+	}
+	source := strings.Replace(string(must.Get(os.ReadFile(filepath.Join(old, "directory.toml")))), "log.example/a", "log.example/b", 1)
+	sign(old, source)
+	sign(old, source)
+	sign(dir, expectRun(t, "", 0, "hand-over", "directory", "handover", "--dir", old, "--to", key))
+	d := must.Get(nodedir.ReadDirectory(filepath.Join(dir, "directory"), must.Get(directory.ParseKey(key))))
+	note := signer.Head(head.Tree{N: 1}).Bytes()
+	if _, err := d.Logs().Open(note); err == nil {
+		t.Error("the removed log is still listed")
+	}
+	if _, err := d.Known().Open(note); err != nil || len(d.Spec().Former) != 1 {
+		t.Errorf("the former keys are %v: %v", d.Spec().Former, err)
+	}
 }

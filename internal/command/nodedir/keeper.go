@@ -82,6 +82,7 @@ func (k Keeper) Sign(force bool) (*directory.Directory, []string, error) {
 	old, err := ReadDirectory(k.path(DirectoryFile), Public(key))
 	if err == nil {
 		spec.Serial = max(spec.Serial, old.Serial()+1)
+		spec.Former = append(old.KnownKeys(), spec.Former...)
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return nil, nil, err
 	}

@@ -110,12 +110,10 @@ func TestDisksReplacedWhileALogWasUnlistedAreReadyOnlyWithItsDeposits(t *testing
 		w.amend(w.relays[0], func(spec *directory.Spec) { spec.Logs = nil })
 		w.wantDepositsOnceReady(heads)
 		w.wipeInTurn(w.relays)
+		w.wantDepositsOnceReady(heads)
 		time.Sleep(20 * time.Second)
 		w.amend(w.relays[0], func(spec *directory.Spec) { spec.Logs = logs })
-		knownbug.Allow(t, "Y5", w.lacksDepositOnceReady(heads))
-		w.Within(time.Minute, "the homes refill the safes", func() bool {
-			return !slices.ContainsFunc(heads, func(h head.Head) bool { return w.safes(h) < 3 })
-		})
+		w.wantDepositsOnceReady(heads)
 	})
 }
 

@@ -32,6 +32,11 @@ func (w *world) remove(at, name string) {
 }
 
 func TestAnAuditorThatCaughtUpWhileALogWasUnlistedGetsItsForkAndHeads(t *testing.T) {
+	t.Run("with its key named as former", func(t *testing.T) { catchUpWhileUnlisted(t, removeLogs) })
+	t.Run("without", func(t *testing.T) { catchUpWhileUnlisted(t, forgetLogs) })
+}
+
+func catchUpWhileUnlisted(t *testing.T, remove func(*directory.Spec)) {
 	for _, auditors := range []int{1, 2, 4} {
 		t.Run(fmt.Sprint(auditors, " auditors"), func(t *testing.T) {
 			simulate(t, func(t *testing.T) {
@@ -45,7 +50,7 @@ func TestAnAuditorThatCaughtUpWhileALogWasUnlistedGetsItsForkAndHeads(t *testing
 				w.held(time.Minute, old)
 				log.Set(simlog.Dark)
 				logs, wiped := w.Directory().Spec().Logs, w.auditors[0]
-				w.amend(wiped, func(spec *directory.Spec) { spec.Logs = nil })
+				w.amend(wiped, remove)
 				time.Sleep(20 * time.Second)
 				w.wipeInTurn([]string{wiped})
 				time.Sleep(time.Minute)

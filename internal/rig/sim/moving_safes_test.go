@@ -71,7 +71,7 @@ func TestANewDiskWithAnOldDirectoryIsReadyOnlyWithItsDeposits(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		w, heads := depositedWorld(t, 3)
 		subject, logs, prepare := w.relays[0], w.Directory().Spec().Logs, w.Prepare
-		w.Amend(func(spec *directory.Spec) { spec.Logs = nil })
+		w.Amend(forgetLogs)
 		// The new disk has copied what it can before it hears of the edition that lists the log.
 		w.Prepare = func(env *host.Env) {
 			prepare(env)

@@ -1,7 +1,6 @@
 package sim_test
 
 import (
-	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -13,9 +12,14 @@ import (
 	"keelstone.example/treepollen/internal/shared/directory"
 )
 
+// forgetLogs removes all logs as an earlier release's sign does, which names no former keys.
+func forgetLogs(spec *directory.Spec) { spec.Logs, spec.Former = nil, nil }
+
+func removeLogs(spec *directory.Spec) { spec.Logs = nil }
+
 // replaceWhileUnlisted gives nodes new disks for as long as each says ready, and then lists the log again.
 // It returns the problem that stopped it, and how many auditors have an old head in the end.
-func replaceWhileUnlisted(t *testing.T, auditors int, absence time.Duration, first, second directory.Role) (problem string, copies int) {
+func replaceWhileUnlisted(t *testing.T, remove func(*directory.Spec), auditors int, absence time.Duration, first, second directory.Role) (problem string, copies int) {
 	log := simlog.New(simlog.Config{Origin: "example.com/log", Size: firstSize})
 	w := newWorld(t, 3, auditors, directory.Timing{Window: time.Hour}, sim.Log{Log: log}).startBusy()
 	old := signOld(log.Branch, 123_457)
@@ -24,7 +28,7 @@ func replaceWhileUnlisted(t *testing.T, auditors int, absence time.Duration, fir
 	time.Sleep(time.Minute)
 	opened, logs := w.Open(old.Note), w.Directory().Spec().Logs
 	log.Set(simlog.Dark)
-	w.amend(w.relays[0], func(spec *directory.Spec) { spec.Logs = nil })
+	w.amend(w.relays[0], remove)
 	time.Sleep(20 * time.Second)
 	for _, name := range slices.Concat(w.Names(first), w.Names(second)) {
 		w.wipe(name)
@@ -48,7 +52,7 @@ func TestNewDisksInTurnStopShortOfTheLastCopiesOfAnUnlistedLog(t *testing.T) {
 	for _, absence := range []time.Duration{0, time.Hour} {
 		t.Run(absence.String(), func(t *testing.T) {
 			simulate(t, func(t *testing.T) {
-				if problem, copies := replaceWhileUnlisted(t, 3, absence, directory.Auditor, directory.Relay); !strings.Contains(problem, "list it again") || copies != 3 {
+				if problem, copies := replaceWhileUnlisted(t, forgetLogs, 3, absence, directory.Auditor, directory.Relay); !strings.Contains(problem, "list it again") || copies != 3 {
 					t.Errorf("%d auditors have the head, and the last said %q", copies, problem)
 				}
 			})
@@ -58,7 +62,7 @@ func TestNewDisksInTurnStopShortOfTheLastCopiesOfAnUnlistedLog(t *testing.T) {
 
 func TestARelayOnANewDiskStopsShortOfTheSoleAuditorsCopiesOfAnUnlistedLog(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		if problem, copies := replaceWhileUnlisted(t, 1, 0, directory.Relay, directory.Auditor); !strings.Contains(problem, "list it again") || copies != 1 {
+		if problem, copies := replaceWhileUnlisted(t, forgetLogs, 1, 0, directory.Relay, directory.Auditor); !strings.Contains(problem, "list it again") || copies != 1 {
 			t.Errorf("%d auditors have the head, and the last node said %q", copies, problem)
 		}
 	})
@@ -66,10 +70,84 @@ func TestARelayOnANewDiskStopsShortOfTheSoleAuditorsCopiesOfAnUnlistedLog(t *tes
 
 func TestWithOneAuditorTheHeadsOfAnUnlistedLogOutliveNewDisksInTurn(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		var lost error
-		if _, copies := replaceWhileUnlisted(t, 1, 0, directory.Auditor, directory.Relay); copies == 0 {
-			lost = errors.New("the head is gone")
+		if problem, copies := replaceWhileUnlisted(t, removeLogs, 1, 0, directory.Auditor, directory.Relay); problem != "" || copies != 1 {
+			t.Errorf("%d auditors have the head, and the last node said %q", copies, problem)
 		}
-		knownbug.Expect(t, "I6", lost)
+	})
+}
+
+func TestHeadsAndEvidenceUnderARemovedKeyOutliveNewDisksInTurn(t *testing.T) {
+	const origin = "example.com/log"
+	rekey := func(spec *directory.Spec) {
+		spec.Logs[0].Key = simlog.New(simlog.Config{Origin: origin, KeyOf: "example.com/next"}).Key()
+	}
+	for name, c := range map[string]struct {
+		remove   func(*directory.Spec)
+		auditors int
+	}{"a log": {removeLogs, 3}, "a log, one auditor": {removeLogs, 1}, "a key": {rekey, 3}} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				log := simlog.New(simlog.Config{Origin: origin, Size: firstSize})
+				w := newWorld(t, 3, c.auditors, directory.Timing{}, sim.Log{Log: log}).startBusy()
+				fork, polled, old, open := oldFork(log, 234_567), log.Sign(firstSize), signOld(log.Branch, 123_457), oldFork(log, 2_345_678)
+				for _, h := range []simlog.Head{fork, polled, old} {
+					w.mustGive(w.relays[0], h)
+				}
+				w.exposed(time.Minute, fork)
+				w.held(time.Minute, old)
+				log.Set(simlog.Dark)
+				w.mustGive(w.relays[0], open)
+				time.Sleep(time.Minute)
+				logs := w.Directory().Spec().Logs
+				w.amend(w.relays[0], c.remove)
+				time.Sleep(20 * time.Second)
+				w.wipeInTurn(slices.Concat(w.auditors, w.relays, w.auditors))
+				for _, name := range w.all {
+					if len(w.Forks(name)) > 0 {
+						t.Errorf("%s shows evidence under a key that is not listed", name)
+					}
+				}
+
+				w.amend(w.relays[0], func(spec *directory.Spec) { spec.Logs = logs })
+				w.Within(time.Minute, "every node is ready", sim.Every(w.all, w.readyUnderLastEdition))
+				for _, name := range w.auditors {
+					if !w.Proves(name, w.Open(fork.Note)) {
+						t.Errorf("%s has lost the evidence", name)
+					}
+				}
+				w.held(time.Minute, old)
+				w.held(time.Minute, open)
+				if name == "a log" { // Else only the mirror had it.
+					w.held(time.Minute, polled)
+				}
+				log.Set()
+				w.exposed(10*time.Minute, open)
+			})
+		})
+	}
+}
+
+func TestAFoldedHeadOfAnUnlistedLogOutlivesNewDisksInTurn(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		const size, controlSize = 12_345, 62_345
+		log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 100_000})
+		w := newWorld(t, 3, 3, directory.Timing{Window: 2 * time.Minute}, sim.Log{Log: log}).startBusy()
+		time.Sleep(10 * time.Second)
+		old := signOld(log.Branch, size)
+		w.mustGive(w.relays[0], old)
+		w.mustGive(w.relays[0], signOld(log.Branch, controlSize))
+		w.held(time.Minute, old)
+		w.Within(10*time.Minute, "the head is folded", func() bool { return w.copies(w.Open(old.Note)) == 0 })
+		log.Set(simlog.Dark)
+		if err := w.missed(log, controlSize); err != nil {
+			t.Fatal("before the log is removed: ", err)
+		}
+		logs := w.Directory().Spec().Logs
+		w.amend(w.relays[0], removeLogs)
+		time.Sleep(20 * time.Second)
+		w.wipeInTurn(w.auditors)
+		w.amend(w.relays[0], func(spec *directory.Spec) { spec.Logs = logs })
+		w.Within(time.Minute, "every node is ready", sim.Every(w.all, w.readyUnderLastEdition))
+		knownbug.Expect(t, "I6", w.missed(log, size))
 	})
 }

@@ -45,6 +45,7 @@ type Spec struct {
 	Nodes  []Node
 
 	Handovers []string // from earlier keepers to the present one, oldest first
+	Former    []LogKey // of earlier editions; signing drops those that are listed
 }
 
 // Directory is a valid directory with a good signature. It never changes, and
@@ -54,6 +55,7 @@ type Directory struct {
 	signed   []byte
 	keeper   ed25519.PublicKey
 	logs     *head.Logs
+	known    *head.Logs
 	byName   map[string]int
 	rings    map[Role]ring
 	verifier head.Ed25519Verifier
@@ -68,8 +70,14 @@ func build(spec Spec, signed []byte) (*Directory, error) {
 		spec:   spec,
 		signed: signed,
 		logs:   logs,
+		known:  logs,
 		byName: make(map[string]int, len(spec.Nodes)),
 		rings:  map[Role]ring{Relay: newRing(spec, Relay), Auditor: newRing(spec, Auditor)},
+	}
+	if len(spec.Former) > 0 {
+		if known, err := spec.logsWith(spec.Former); err == nil { // A later release may name keys that this one cannot read.
+			d.known = known
+		}
 	}
 	for i, node := range spec.Nodes {
 		d.byName[node.Name] = i
@@ -100,6 +108,7 @@ func (d *Directory) Spec() Spec {
 	spec.Logs = slices.Clone(spec.Logs)
 	spec.Nodes = slices.Clone(spec.Nodes)
 	spec.Handovers = slices.Clone(spec.Handovers)
+	spec.Former = slices.Clone(spec.Former)
 	return spec
 }
 

@@ -31,6 +31,7 @@ func (d *Directory) HandOver(keeper ed25519.PrivateKey, next ed25519.PublicKey) 
 	signature := ed25519.Sign(keeper, []byte(handoverContext+FormatKey(next)))
 	spec := d.Spec().withoutDefaultQuorum(d.signed)
 	spec.Serial++
+	spec.Former = d.KnownKeys()
 	spec.Handovers = append(spec.Handovers, FormatKey(d.keeper)+" "+FormatKey(next)+" "+base64.StdEncoding.EncodeToString(signature))
 	return spec, nil
 }

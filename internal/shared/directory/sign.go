@@ -53,6 +53,7 @@ func SignAt(spec Spec, keeper ed25519.PrivateKey, now time.Time) (*Directory, er
 	if err := checkHandovers(spec.Handovers, public); err != nil {
 		return nil, err
 	}
+	spec.Former = spec.usableFormer()
 	source, err := spec.Source()
 	if err != nil {
 		return nil, err
@@ -101,6 +102,7 @@ func read(signed []byte, keeper ed25519.PublicKey) (*Directory, error) {
 	if err != nil {
 		return nil, err
 	}
+	spec.Former = formerIn(signed)
 	d, err := build(spec.withDefaults(keeper), signed)
 	if err != nil {
 		return nil, err

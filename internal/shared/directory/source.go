@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"encoding/base64"
 	"fmt"
+	"slices"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -44,7 +45,7 @@ func ParseSource(filename string, data []byte) (Spec, error) {
 	if _, err := spec.validate(); err != nil {
 		return Spec{}, file.Locate(err)
 	}
-	spec.Handovers = handoversIn(tidy(data))
+	spec.Handovers, spec.Former = handoversIn(tidy(data)), formerIn(tidy(data))
 	return spec.withoutDefaultQuorum(tidy(data)), nil
 }
 
@@ -110,7 +111,7 @@ func (s Spec) Source() ([]byte, error) {
 		handovers = append(handovers, handoverPrefix+line+"\n"...)
 	}
 	source, err := toml.Marshal(doc)
-	return append(handovers, source...), err
+	return slices.Concat(handovers, formerNotes(s.Former), source), err
 }
 
 func (n Node) entry() entry {

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 
 	"keelstone.example/treepollen/internal/machine/kv"
@@ -18,9 +19,9 @@ type skips struct {
 	mu sync.Mutex
 	// keys has, for each such group, the digest of the keys that the node had for it then.
 	keys map[byte]uint64
-	// lags is the answer for the directory checked.
+	// lagging has the groups whose keys are others under the directory checked.
 	checked *directory.Directory
-	lags    bool
+	lagging []byte
 }
 
 // severalKeys is no digest. It stands for entries that were skipped under more than one set of keys.
@@ -44,12 +45,19 @@ func (s *skips) set(disk kv.Store, group byte, digest uint64) {
 	s.keys[group], s.checked = digest, nil
 }
 
-// keysOf is the digest of a group's keys, or zero if none of its logs is listed.
+// keysOf is the digest of a group's keys, listed and former, or zero if it has none.
 func keysOf(d *directory.Directory, group byte) (digest uint64) {
-	for _, log := range d.Logs().All() {
+	for _, log := range d.Known().All() {
 		if log.ID()[0] == group {
 			config := log.Config()
-			sum := sha256.Sum256(fmt.Appendf(nil, "%q %q %q", config.Origin, config.Key, config.Keys))
+			text := fmt.Appendf(nil, "%q %q %q", config.Origin, config.Key, config.Keys)
+			// A key that is listed again may stand where it stood as a former one.
+			if listed, ok := d.Logs().ByID(log.ID()); !ok {
+				text = append(text, " unlisted"...)
+			} else if count := len(listed.Config().Keys); count < len(config.Keys) {
+				text = fmt.Append(text, count)
+			}
+			sum := sha256.Sum256(text)
 			digest ^= binary.BigEndian.Uint64(sum[:]) &^ severalKeys
 		}
 	}
@@ -70,18 +78,26 @@ func (f *Feed) Skipped(d *directory.Directory, key Key) {
 }
 
 // Lags reports whether the node may lack entries that it once skipped, and could verify now.
-func (f *Feed) Lags() bool {
+func (f *Feed) Lags() bool { return len(f.laggingGroups()) > 0 }
+
+// hasTaken is false for a head that may have been stored under a former key: the Sink has yet to judge it.
+func (f *Feed) hasTaken(key Key) bool {
+	return f.lists(key) && (key[0] != kindHead || !slices.Contains(f.laggingGroups(), key[1]))
+}
+
+func (f *Feed) laggingGroups() []byte {
 	s, d := &f.skips, f.env.Directory.Get()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.checked != d {
-		s.checked, s.lags = d, false
+		s.checked, s.lagging = d, nil
 		for group, then := range s.keys {
-			now := keysOf(d, group)
-			s.lags = s.lags || now != 0 && now != then
+			if now := keysOf(d, group); now != 0 && now != then {
+				s.lagging = append(s.lagging, group)
+			}
 		}
 	}
-	return s.lags
+	return s.lagging
 }
 
 // retake catches up as if the disk were empty.

@@ -159,7 +159,7 @@ func (f *Feed) copyRange(ctx context.Context, name string, r KeyRange, seen func
 			return err
 		}
 		seen(page.Keys)
-		for lacked := slices.DeleteFunc(page.Keys, f.lists); len(lacked) > 0; {
+		for lacked := slices.DeleteFunc(page.Keys, f.hasTaken); len(lacked) > 0; {
 			asked := first(lacked, MaxKeys)
 			fetched, err := call(ctx, f, name, Fetch, asked)
 			if err == nil && (fetched.Done < 1 || fetched.Done > len(asked) || len(fetched.Entries) > fetched.Done) {
@@ -185,7 +185,7 @@ func (f *Feed) takeRecords(from string, lane Lane, entries []Entry) error {
 	if !f.isAuditor(from) {
 		d.Author = ""
 	}
-	entries = slices.DeleteFunc(entries, func(e Entry) bool { return d.Author == "" && e.Key[0] != unsigned || f.lists(e.Key) })
+	entries = slices.DeleteFunc(entries, func(e Entry) bool { return d.Author == "" && e.Key[0] != unsigned || f.hasTaken(e.Key) })
 	for d.Entries = range slices.Chunk(entries, MaxEntries) {
 		if err := f.options.Sink(d); err != nil {
 			return f.cutOff(from, err)

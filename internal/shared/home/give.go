@@ -3,6 +3,7 @@ package home
 import (
 	"bytes"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 
@@ -93,7 +94,7 @@ func (k *Keeper) give(ctx context.Context, holders []string, keys []feed.Key) (f
 	return failed
 }
 
-// offer leaves unsent the copies whose keys have left the directory.
+// offer leaves unsent the copies that this node cannot verify, and those under former keys that the keeper refuses.
 func (k *Keeper) offer(ctx context.Context, to string, copies []feed.Entry, unsent map[feed.Key]bool) error {
 	names := make([]name, len(copies))
 	for i, e := range copies {
@@ -103,7 +104,7 @@ func (k *Keeper) offer(ctx context.Context, to string, copies []feed.Entry, unse
 	if err != nil {
 		return err
 	}
-	var lacking []feed.Entry
+	var lacking, former, withheld []feed.Entry
 	// Each copy was verified when it came, so one shows for all of its signer that the key is still listed.
 	d, listed := k.env.Directory.Get(), map[string]bool{}
 	for i, e := range copies {
@@ -112,8 +113,11 @@ func (k *Keeper) offer(ctx context.Context, to string, copies []feed.Entry, unse
 		}
 		if signer, sole := signerOf(e); !sole || !listed[signer] {
 			if _, _, err := entry.Open(d.Logs(), e); err != nil {
-				unsent[e.Key] = true
-				k.noteWithheld(d, e)
+				if _, _, err := entry.Open(d.Known(), e); err == nil {
+					former = append(former, e)
+				} else {
+					withheld = append(withheld, e)
+				}
 				continue
 			}
 			listed[signer] = sole
@@ -124,7 +128,12 @@ func (k *Keeper) offer(ctx context.Context, to string, copies []feed.Entry, unse
 	for part := range slices.Chunk(lacking, copiesAtOnce) {
 		sending.Go(func() error { return k.send(ctx, to, part, mendLimit) })
 	}
-	return sending.Wait()
+	refused, err := k.sendFormer(ctx, to, former)
+	for _, e := range append(withheld, refused...) {
+		unsent[e.Key] = true
+		k.noteWithheld(d, e)
+	}
+	return errors.Join(err, sending.Wait())
 }
 
 // signerOf names the log of a stored head, and the name and ID of its key if it has only one.

@@ -85,6 +85,7 @@ func NewKeeper(env host.Env, kept func(h head.Head, bridged bool)) *Keeper {
 		peers:     peers{down: map[string]time.Time{}, lives: map[string]uint64{}, born: map[string]time.Time{}},
 	}
 	keep.Handle(env.Mux, guarded(k, k.serveKeep))
+	keepFormer.Handle(env.Mux, guarded(k, k.serveKeepFormer))
 	lacks.Handle(env.Mux, guarded(k, k.serveLacks))
 	mended.Handle(env.Mux, guarded(k, k.serveMended))
 	withheld.Handle(env.Mux, guarded(k, k.serveWithheld))
@@ -114,25 +115,39 @@ func (k *Keeper) Run(ctx context.Context) {
 }
 
 func (k *Keeper) serveKeep(ctx context.Context, from string, copies []feed.Entry) (uint64, error) {
+	heads, copies, err := k.take(ctx, from, k.env.Directory.Get().Logs(), copies)
+	if err != nil {
+		return 0, err
+	}
+	for i, h := range heads {
+		if k.kept != nil {
+			k.kept(h, nameOf(copies[i]).Bridged)
+		}
+	}
+	return k.life, nil
+}
+
+// take verifies and stores the copies that this node wants, durably, and returns them with their heads.
+func (k *Keeper) take(ctx context.Context, from string, logs *head.Logs, copies []feed.Entry) ([]head.Head, []feed.Entry, error) {
 	d := k.env.Directory.Get()
 	atRelay := !isAuditor(d, k.env.Self)
 	if atRelay && k.env.Store.Size() > k.env.Budget() {
-		return 0, errors.New("the relay's disk budget is spent")
+		return nil, nil, errors.New("the relay's disk budget is spent")
 	}
 	var heads []head.Head
 	copies = slices.DeleteFunc(copies, func(e feed.Entry) bool { return !k.wants(nameOf(e)) })
 	for i, e := range copies {
-		h, bridge, err := entry.Open(d.Logs(), e)
+		h, bridge, err := entry.Open(logs, e)
 		if err != nil {
 			if !entry.Unverifiable(err) {
 				k.env.Bans.Forged(from)
 			}
-			return 0, fmt.Errorf("a copy does not verify: %w", err)
+			return nil, nil, fmt.Errorf("a copy does not verify: %w", err)
 		}
 		// A bridge to a tree that this node does not know is worth only the word of its maker.
 		if !isAuditor(d, from) && !k.isStamped(d, e) {
 			if bridge, err = nil, k.unstamped.Wait(ctx, from, 1); err != nil {
-				return 0, err
+				return nil, nil, err
 			}
 		}
 		if heads = append(heads, h); !atRelay {
@@ -145,12 +160,7 @@ func (k *Keeper) serveKeep(ctx context.Context, from string, copies []feed.Entry
 	if k.noteStrays(d, from, copies); atRelay {
 		k.changed.Raise()
 	}
-	for i, h := range heads {
-		if k.kept != nil {
-			k.kept(h, nameOf(copies[i]).Bridged)
-		}
-	}
-	return k.life, nil
+	return heads, copies, nil
 }
 
 // Store puts copies on this auditor's disk and on two more: their homes', or the next that answer.
@@ -206,6 +216,18 @@ func (k *Keeper) spread(ctx context.Context, copies []feed.Entry, wanted int, pi
 }
 
 func (k *Keeper) send(ctx context.Context, to string, copies []feed.Entry, limit time.Duration) error {
+	return k.inParts(to, copies, func(part []feed.Entry) error {
+		call, cancel := context.WithTimeout(ctx, limit)
+		life, err := keep.Call(call, k.env.Net, to, part)
+		if cancel(); ctx.Err() == nil {
+			k.note(to, life, err)
+		}
+		return err
+	})
+}
+
+// inParts makes messages of copies for a keeper, and stops at the first that fails.
+func (k *Keeper) inParts(to string, copies []feed.Entry, send func(part []feed.Entry) error) error {
 	if !isAuditor(k.env.Directory.Get(), to) {
 		copies = k.stamp(copies)
 	}
@@ -214,12 +236,7 @@ func (k *Keeper) send(ctx context.Context, to string, copies []feed.Entry, limit
 		for size := 0; n < min(len(copies), copiesAtOnce) && size < maxTransfer; n++ {
 			size += len(copies[n].Body)
 		}
-		call, cancel := context.WithTimeout(ctx, limit)
-		life, err := keep.Call(call, k.env.Net, to, copies[:n])
-		if cancel(); ctx.Err() == nil {
-			k.note(to, life, err)
-		}
-		if err != nil {
+		if err := send(copies[:n]); err != nil {
 			return err
 		}
 		copies = copies[n:]

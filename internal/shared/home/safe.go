@@ -108,22 +108,25 @@ func (s *Safe) hasRoomAgain(log head.LogID, size int64) bool {
 
 // hasSpareRoom leaves a log the half that it may have at a neighbour, of the two thirds of hasRoomAgain.
 func (s *Safe) hasSpareRoom(_ head.LogID, size int64) bool {
-	return s.used+size <= s.env.Budget()/safeShare/6
+	return s.used+size <= s.spareRoom()
 }
+
+func (s *Safe) spareRoom() int64 { return s.env.Budget() / safeShare / 6 }
 
 // take stores the heads that verify and have room, durably.
 // It fails if one does not verify, as when this relay's directory is behind.
 func (s *Safe) take(raws [][]byte, fits roomRule) (taken []bool, failure error) {
-	logs, taken := s.env.Directory.Get().Logs(), make([]bool, len(raws))
+	d, taken := s.env.Directory.Get(), make([]bool, len(raws))
 	var pacer clock.Pacer
 	for i, raw := range raws {
 		pacer.Pace()
-		h, err := logs.Open(raw)
-		if err != nil {
+		if h, err := d.Logs().Open(raw); err == nil {
+			taken[i] = s.put(entry.HeadKey(h), h.Bytes(), fits)
+		} else if h, err = d.Known().Open(raw); err == nil {
+			taken[i] = s.putFormer(d, h, fits)
+		} else {
 			failure = err
-			continue
 		}
-		taken[i] = s.put(entry.HeadKey(h), h.Bytes(), fits)
 	}
 	if len(raws) > 0 {
 		s.env.Store.WriteSync(&kv.Batch{})

@@ -14,7 +14,8 @@ import (
 	"keelstone.example/treepollen/internal/shared/feed"
 )
 
-// Nobody can verify the copies of an unlisted log, so a new disk does not get them. It stays unready
+// Nobody can verify the copies of a log that an earlier release's edition has removed, since that names
+// no former keys. So a new disk does not get them. It stays unready
 // if only one auditor is left with some, or that one's disk would be replaced next. A log may be gone
 // for good, so this holds only for as long as the copies would have stayed unfolded.
 
@@ -25,7 +26,7 @@ const withheld peer.Method[bool, arrears] = "home.withheld/1"
 type arrears map[int]int64
 
 func (k *Keeper) noteWithheld(d *directory.Directory, e feed.Entry) {
-	if _, listed := d.Logs().ByID(entry.LogOf(e.Key)); listed {
+	if d.Lists(entry.LogOf(e.Key)) {
 		return
 	}
 	arc := arcOf(spotOfKey(e.Key), len(d.Auditors()))

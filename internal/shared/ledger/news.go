@@ -23,6 +23,8 @@ type News struct {
 	Notices  []feed.Entry
 	// Refused has the proofs of refused witness calls. Heads has their heads, bare.
 	Refused []Public
+	// Former has the heads of logs that have left the directory.
+	Former []Public
 }
 
 // Public is a head that an auditor has published.
@@ -50,25 +52,28 @@ func (p Public) Entry() feed.Entry {
 func (l *Ledger) sinkFor(take func(News)) func(feed.Delivery) error {
 	return func(d feed.Delivery) error {
 		edition, news := l.env.Directory.Get(), News{Author: d.Author, Lane: d.Lane}
+		var skipped []feed.Entry
 		for _, e := range d.Entries {
 			if d.Author == "" && e.Key[0] != entry.KindEvidence && (d.Lane != feed.Unresolved || e.Key[0] != entry.KindHead) {
-				continue
-			}
-			log, known := edition.Logs().ByID(entry.LogOf(e.Key))
-			if !known {
-				l.Feed.Skipped(edition, e.Key)
 				continue
 			}
 			// A relay's word on the time counts only when it restores what this node has lost.
 			if now := clock.Now().Unix(); e.Time > now || d.Author == "" && l.CaughtUp() {
 				e.Time = now
 			}
-			if err := l.verify(&news, edition.Logs(), e); entry.Unverifiable(err) {
-				l.Feed.Skipped(edition, e.Key)
+			if log, listed := edition.Logs().ByID(entry.LogOf(e.Key)); !listed {
+				skipped = append(skipped, e)
+			} else if err := l.verify(&news, edition.Logs(), e); entry.Unverifiable(err) {
+				skipped = append(skipped, e)
 			} else if err != nil {
 				return fmt.Errorf("an entry for %s: %w", log.Origin, err)
 			}
 		}
+		for _, e := range skipped {
+			l.Feed.Skipped(edition, e.Key)
+		}
+		l.keepFormerEvidence(edition, d.Author, skipped)
+		news.Former = l.formerHeads(edition, d.Author, skipped)
 		take(news)
 		return nil
 	}

@@ -99,6 +99,7 @@ func (c *Cluster) Directory() *directory.Directory {
 func (c *Cluster) Amend(change func(*directory.Spec)) *directory.Directory {
 	spec := c.Directory().Spec()
 	spec.Serial++
+	spec.Former = c.Directory().KnownKeys()
 	change(&spec)
 	return c.sign(spec)
 }

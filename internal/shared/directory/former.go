@@ -1,0 +1,88 @@
+package directory
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"keelstone.example/treepollen/head"
+)
+
+// An edition names the log keys that earlier ones listed. Without them a new disk could not verify,
+// and so not take, what the network has stored under those. They are comments, which earlier releases pass over.
+const (
+	formerPrefix = "# treepollen former key: "
+	// maxFormer keeps them from filling the file.
+	maxFormer = 1024
+)
+
+// LogKey is one key of one log. The API can decide how a bare key is read.
+type LogKey struct{ Origin, Key, API string }
+
+// Known is [Directory.Logs] with the former keys. It is only for restoring what was taken while they were listed.
+func (d *Directory) Known() *head.Logs { return d.known }
+
+// Lists reports whether a log is in the directory now.
+func (d *Directory) Lists(log head.LogID) bool {
+	_, listed := d.logs.ByID(log)
+	return listed
+}
+
+// KnownKeys is what the next edition needs as its [Spec.Former].
+func (d *Directory) KnownKeys() []LogKey { return append(d.spec.listedKeys(), d.spec.Former...) }
+
+func (s Spec) listedKeys() (keys []LogKey) {
+	for _, log := range s.Logs {
+		for _, key := range append([]string{log.Key}, log.Keys...) {
+			if key != "" {
+				keys = append(keys, LogKey{log.Origin, key, log.API})
+			}
+		}
+	}
+	return keys
+}
+
+func (s Spec) logsWith(former []LogKey) (*head.Logs, error) {
+	logs := slices.Clone(s.Logs)
+	for _, f := range former {
+		at := slices.IndexFunc(logs, func(log head.LogConfig) bool { return log.Origin == f.Origin })
+		if at < 0 {
+			at, logs = len(logs), append(logs, head.LogConfig{Origin: f.Origin, API: f.API})
+		}
+		logs[at].Keys = append(slices.Clip(logs[at].Keys), f.Key)
+	}
+	return head.NewLogs(logs)
+}
+
+// usableFormer leaves out the keys that are listed, and those that could not be, such as another log's CT key.
+func (s Spec) usableFormer() (usable []LogKey) {
+	listed := s.listedKeys()
+	for _, f := range s.Former {
+		if len(usable) == maxFormer || slices.Contains(listed, f) {
+			continue
+		}
+		if _, err := s.logsWith(append(usable, f)); err == nil {
+			usable = append(usable, f)
+		}
+	}
+	return usable
+}
+
+func formerNotes(former []LogKey) (notes []byte) {
+	for _, f := range former {
+		notes = fmt.Appendf(notes, "%s%q %q %q\n", formerPrefix, f.Origin, f.Key, f.API)
+	}
+	return notes
+}
+
+func formerIn(file []byte) (former []LogKey) {
+	for line := range bytes.Lines(file) {
+		if rest, ok := bytes.CutPrefix(line, []byte(formerPrefix)); ok {
+			var f LogKey
+			if _, err := fmt.Sscanf(string(rest), "%q %q %q", &f.Origin, &f.Key, &f.API); err == nil {
+				former = append(former, f)
+			}
+		}
+	}
+	return former
+}

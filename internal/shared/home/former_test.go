@@ -1,0 +1,57 @@
+package home
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/bubble"
+	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/machine/host/hosttest"
+	"keelstone.example/treepollen/internal/machine/must"
+	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/rig/simlog"
+	"keelstone.example/treepollen/internal/shared/directory"
+	"keelstone.example/treepollen/internal/shared/entry"
+	"keelstone.example/treepollen/internal/shared/feed"
+)
+
+func rekey(spec *directory.Spec) {
+	spec.Logs[0].Key = simlog.New(simlog.Config{Origin: log.Config().Origin, KeyOf: "another"}).Key()
+}
+
+func TestAStolenFormerKeyLeavesAListedLogItsRoom(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := hosttest.New(t, 3, 1, log.Config())
+		c.Amend(rekey)
+		var safe *Safe
+		c.Start("relay-0", func(env host.Env) func(context.Context) {
+			env.DiskBudget = 120_000
+			safe = NewSafe(env, "probe")
+			return nil
+		})
+		var heads [][]byte
+		for size := range int64(200) {
+			heads = append(heads, log.Head(head.Tree{N: 1 + size}).Bytes())
+		}
+		must.Get(safe.take(heads, safe.hasRoomAgain))
+		if used := safe.BytesOf(log.Head(head.Tree{N: 1}).LogID()); used == 0 || used > 5000 {
+			t.Errorf("they take %d of 30,000 bytes", used)
+		}
+	})
+}
+
+func TestARelayCannotPlantACopyUnderAFormerKey(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		h := newHomes(t, 3, 1)
+		h.Amend(rekey)
+		h.boot("auditor-0")
+		signed := log.Head(head.Tree{N: 1})
+		planted := feed.Entry{Key: entry.HeadKey(signed), Body: entry.Encode(signed, nil)}
+		_, err := keepFormer.Call(t.Context(), h.keepers["relay-0"].env.Net, "auditor-0", []feed.Entry{planted})
+		if _, held := h.keepers["auditor-0"].Get(planted.Key); held || !errors.Is(err, peer.ErrRefused) {
+			t.Errorf("the copy is held: %v; the answer: %v", held, err)
+		}
+	})
+}
