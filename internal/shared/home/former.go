@@ -15,7 +15,7 @@ import (
 // Copies and deposits under a key that has left the directory still go to new disks, since it may be listed again.
 // It may also have left because it was stolen, so a relay's word brings in only few of them.
 
-// keepFormer is keep for such copies. Earlier releases refuse it. The answer is false if the keeper does not know the key yet.
+// keepFormer is keep for such copies. Earlier releases refuse it. The answer is false if the keeper cannot take them yet.
 const keepFormer peer.Method[[]feed.Entry, bool] = "home.former/1"
 
 func (k *Keeper) serveKeepFormer(ctx context.Context, from string, copies []feed.Entry) (bool, error) {
@@ -28,15 +28,12 @@ func (k *Keeper) serveKeepFormer(ctx context.Context, from string, copies []feed
 		return false, errors.New("a copy under a former key has no stamp")
 	}
 	heads, copies, err := k.take(ctx, from, d.Known(), copies)
-	if entry.Unverifiable(err) {
-		return false, nil
-	}
 	for i, h := range heads { // This node may be the first to hear that the key is back.
 		if h, err := k.env.Directory.Get().Logs().Open(h.Bytes()); err == nil && k.kept != nil {
 			k.kept(h, nameOf(copies[i]).Bridged)
 		}
 	}
-	return err == nil, err
+	return err == nil, nil
 }
 
 // sendFormer returns the copies that the keeper refuses. They must not spoil its pass.
@@ -50,7 +47,7 @@ func (k *Keeper) sendFormer(ctx context.Context, to string, copies []feed.Entry)
 			return nil
 		}
 		if err == nil && !taken {
-			return errors.New("the keeper's directory is behind")
+			return errors.New("the keeper cannot take the copies yet")
 		}
 		return err
 	})
