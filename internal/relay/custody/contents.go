@@ -74,6 +74,8 @@ type load struct {
 	ids   map[copyID]bool
 	size  int
 	since time.Time // When the oldest became pending. Zero for now.
+
+	sealedAs Name
 }
 
 // add reports false if there is no room for h.

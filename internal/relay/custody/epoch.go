@@ -62,6 +62,11 @@ func (o *owner) epoch(ctx context.Context) {
 	for _, old := range plan.replaced {
 		if old.reclaimed = false; old.isReplaced(outcomes) {
 			o.retire(old.record, &batch)
+			continue
+		}
+		old.standIns = nil
+		for _, i := range old.movedTo {
+			old.standIns = append(old.standIns, plan.loads[i].sealedAs)
 		}
 	}
 	o.mu.Unlock()

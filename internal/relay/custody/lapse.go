@@ -18,9 +18,7 @@ const maxLonelyLeases = 5
 func (v *vault) run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
-	for t := range v.ownersToGreet() {
-		running.Go(func() { v.remind(ctx, t, callTimeout) })
-	}
+	running.Go(func() { v.greet(ctx) })
 	for last := time.Now(); ; {
 		if !clock.Sleep(ctx, paceOf(v.env).beat) {
 			return
@@ -31,20 +29,6 @@ func (v *vault) run(ctx context.Context) {
 		}
 		last = now
 	}
-}
-
-// ownersToGreet are told of a start, so that they soon see what this disk has lost.
-func (v *vault) ownersToGreet() map[tenant]bool {
-	owners := map[tenant]bool{}
-	for _, node := range v.regulars() {
-		owners[tenant{node.Name, OwnerKey(node.Key)}] = true
-	}
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	for t := range v.accounts {
-		owners[t] = true
-	}
-	return owners
 }
 
 // age adds to every silence, and returns the accounts that have become overdue.
@@ -75,12 +59,12 @@ func (v *vault) age(elapsed time.Duration) (overdue []*account) {
 	return overdue
 }
 
-func (v *vault) remind(ctx context.Context, t tenant, limit time.Duration) (answered bool) {
+func (v *vault) remind(ctx context.Context, t tenant, limit time.Duration) (reply RemindReply, answered bool) {
 	if !v.isListed(t) {
-		return false
+		return reply, false
 	}
-	_, err := call(peer.Brief(ctx), v.env, limit, Remind, t.name, RemindRequest{Owner: t.key})
-	return err == nil
+	reply, err := call(peer.Brief(ctx), v.env, limit, Remind, t.name, RemindRequest{Owner: t.key, Up: time.Since(v.began)})
+	return reply, err == nil
 }
 
 // pursuit follows one spell of an owner's silence, from reminders to heirs.
@@ -144,7 +128,7 @@ func (p *pursuit) attemptHandover(ctx context.Context, lease time.Duration) bool
 	}
 	byDetour := make(chan bool, 1)
 	go func() { byDetour <- p.hearsByDetour(ctx) }()
-	answered := p.remind(ctx, p.account.tenant, p.probeTimeout())
+	_, answered := p.remind(ctx, p.account.tenant, p.probeTimeout())
 	if <-byDetour {
 		p.rewind(0)
 		return false

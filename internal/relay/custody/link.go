@@ -29,6 +29,9 @@ type link struct {
 	downSince  time.Time // Zero while it answers.
 	answeredAt time.Time // When it last renewed the lease, or asked for that.
 	hurriedAt  time.Time // When it last brought an epoch forward.
+	reportAt   time.Time // When its last report was asked for.
+	lostAt     time.Time // When a report last lacked a copy that it had confirmed.
+	needed     bool      // Its last report lacked a parcel that is short of copies.
 	openStores int
 	openBytes  int
 }
@@ -105,19 +108,19 @@ func (o *owner) renewAll() (near []*link) {
 
 // serveRemind is how an owner learns of a custodian that it has forgotten, or
 // that has restarted and may have lost its disk.
-func (o *owner) serveRemind(_ context.Context, from string, request RemindRequest) (Empty, error) {
+func (o *owner) serveRemind(_ context.Context, from string, request RemindRequest) (RemindReply, error) {
 	if _, ok := relayNamed(o.env.Directory.Get(), from); !ok || from == o.env.Self || request.Owner != ownerKeyOf(o.env.Key) {
-		return Empty{}, errNotOwner
+		return RemindReply{}, errNotOwner
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.startLink == nil {
-		return Empty{}, errNotRunning
+		return RemindReply{}, errNotRunning
 	}
 	l := o.linkTo(from)
 	l.answeredAt = time.Now()
 	l.renew.Raise()
-	return Empty{}, nil
+	return o.welcome(l, request.Up), nil
 }
 
 // tend keeps up the lease with one custodian for as long as it is of use.
@@ -181,7 +184,12 @@ func (o *owner) renewLease(ctx context.Context, l *link) error {
 	l.answeredAt = time.Now()
 	held := reply.Held[:min(len(reply.Held), maxParcels)]
 	l.holds = slices.Concat(held, l.holds[known:])
-	o.strikeMissing(l, held, began)
+	reported := make(map[Name]bool, len(held))
+	for _, name := range held {
+		reported[name] = true
+	}
+	o.strikeMissing(l, reported, began)
+	l.reportAt, l.needed = began, o.needsMoreThan(reported)
 	l.lacked = slices.DeleteFunc(held, o.knows)
 	return nil
 }
@@ -203,15 +211,11 @@ func (o *owner) takeLeave(ctx context.Context) {
 
 // strikeMissing stops counting the copies that a custodian confirmed before it
 // made a report that lacks them. It needs o.mu.
-func (o *owner) strikeMissing(l *link, held []Name, began time.Time) {
-	reported := make(map[Name]bool, len(held))
-	for _, name := range held {
-		reported[name] = true
-	}
+func (o *owner) strikeMissing(l *link, reported map[Name]bool, began time.Time) {
 	for name, r := range o.records {
 		for slot, h := range r.holders {
 			if h.name == l.name && h.since.Before(began) && !reported[name] {
-				r.holders[slot] = holder{}
+				r.holders[slot], l.lostAt = holder{}, time.Now()
 				o.hurry(l)
 			}
 		}

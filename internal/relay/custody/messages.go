@@ -17,8 +17,8 @@ var (
 
 // The calls that a custodian makes.
 var (
-	// Remind asks an owner to renew its lease now.
-	Remind = peer.Method[RemindRequest, Empty]("custody.remind/1")
+	// Remind asks an owner to renew its lease now, and whether the caller has its copies.
+	Remind = peer.Method[RemindRequest, RemindReply]("custody.remind/1")
 	// Probe asks whether a node is alive and, if a relay, able to inherit.
 	Probe = peer.Method[Empty, Empty]("custody.probe/1")
 	// Bequeath gives an heir the shares of a lapsed owner's parcels.
@@ -73,7 +73,19 @@ type EntrustRequest struct {
 }
 
 // RemindRequest names the key under which the custodian knows the owner.
-type RemindRequest struct{ Owner OwnerKey }
+type RemindRequest struct {
+	Owner OwnerKey
+	// Up is how long ago the custodian started.
+	Up time.Duration
+}
+
+// RemindReply says what the custodian's start has cost the owner. Earlier releases leave it empty.
+type RemindReply struct {
+	// Mending is set until the owner has seen what the disk holds, and has made up for what it lacks.
+	Mending bool
+	// Lost is set if the disk lacked a copy that the custodian had confirmed.
+	Lost bool
+}
 
 // Bequest is one custodian's share of one parcel.
 type Bequest struct {

@@ -91,6 +91,8 @@ type record struct {
 	// ackedAt is when the parcel got its copies. Zero if this process did not see that.
 	ackedAt time.Time
 	holders [maxSlots]holder
+	// standIns are the parcels with its heads that the last epoch sealed, if those got too few copies to replace it.
+	standIns []Name
 }
 
 // holder is the custodian that confirmed a slot.

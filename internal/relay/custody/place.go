@@ -76,6 +76,7 @@ func (o *owner) place(ctx context.Context, l *load, reseal bool) outcome {
 		resealed: reseal, busy: true,
 	}
 	o.track(p.record)
+	l.sealedAs = p.parcel.name
 
 	for slot := range slots {
 		p.offer(ctx, slot)

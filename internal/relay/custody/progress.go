@@ -54,6 +54,8 @@ func (c *Custody) Problem() string {
 		return "the relay is replacing the copies that a removed relay had"
 	case c.vault.isHandingOver():
 		return "the relay is handing a removed relay's parcels to its heirs"
+	case !c.vault.greeted.Load():
+		return "the relay is waiting for other relays to check the copies that it held for them"
 	}
 	return ""
 }

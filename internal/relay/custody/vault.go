@@ -24,6 +24,9 @@ type vault struct {
 	env    host.Env
 	shelf  *shelf
 	lapses atomic.Int64
+	began  time.Time
+	// greeted is set once no owner counts on a copy that this disk may have lost.
+	greeted atomic.Bool
 
 	mu       sync.Mutex
 	accounts map[tenant]*account
@@ -63,7 +66,7 @@ type item struct {
 }
 
 func newVault(env host.Env, shelf *shelf) *vault {
-	v := &vault{env: env, shelf: shelf, accounts: map[tenant]*account{}}
+	v := &vault{env: env, shelf: shelf, began: time.Now(), accounts: map[tenant]*account{}}
 	for _, l := range shelf.labels(false) {
 		v.restore(l, shelf.get(l))
 	}

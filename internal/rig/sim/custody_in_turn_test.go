@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/directory"
@@ -46,11 +45,11 @@ func TestWipingRelaysInTurnLosesNoHeadInCustody(t *testing.T) {
 			})
 		})
 		t.Run(fmt.Sprint("lease ", lease, ", at once"), func(t *testing.T) {
-			mark := knownbug.Expect
-			if lease < time.Minute { // The owner's beat is short, so it often makes a copy in time.
-				mark = knownbug.Allow
-			}
-			simulate(t, func(t *testing.T) { mark(t, "D7", lostInCustody(t, lease, 0)) })
+			simulate(t, func(t *testing.T) {
+				if err := lostInCustody(t, lease, 0); err != nil {
+					t.Error(err)
+				}
+			})
 		})
 	}
 }

@@ -1,0 +1,111 @@
+package custody
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"keelstone.example/treepollen/internal/machine/clock"
+)
+
+// A custodian cannot tell what its disk has lost, but its owners can. So it greets them at every start,
+// and is unready until they have made up for it. Otherwise disks that are replaced in turn would count together.
+
+// firstGreetingPause doubles with each round of greetings, up to a beat.
+const firstGreetingPause = 10 * time.Millisecond
+
+// patience is how long a greeting waits for an owner that may be dead or lying. By then a dead
+// one's heirs have sealed its heads again, and so has a live one that was not greeted.
+func (p pace) patience() time.Duration { return p.lease + p.epoch }
+
+// greet asks the owners until none is mending. A silent one is waited for only if another says
+// that this disk lost something, or if none can say, so a dead relay delays no plain restart.
+func (v *vault) greet(ctx context.Context) {
+	waiting, silent := v.ownersToGreet(), map[tenant]bool{}
+	var heard, lost bool
+	for pause := firstGreetingPause; ; pause = min(2*pause, paceOf(v.env).beat) {
+		replies := v.remindAll(ctx, waiting)
+		for t := range waiting {
+			reply, answered := replies[t]
+			heard, lost = heard || answered, lost || reply.Lost
+			if !answered && v.isListed(t) {
+				silent[t] = true
+			}
+			if !reply.Mending {
+				delete(waiting, t)
+			}
+		}
+		liars := 0
+		if time.Since(v.began) >= paceOf(v.env).patience() {
+			liars = v.env.Directory.Get().Sizing().F
+		} else if lost || !heard {
+			maps.Copy(waiting, silent)
+			clear(silent)
+		}
+		if len(waiting) <= liars {
+			v.greeted.Store(ctx.Err() == nil)
+			return
+		}
+		if !clock.Sleep(ctx, pause) {
+			return
+		}
+	}
+}
+
+// ownersToGreet are told of a start, so that they soon see what this disk has lost.
+func (v *vault) ownersToGreet() map[tenant]bool {
+	owners := map[tenant]bool{}
+	for _, node := range v.regulars() {
+		owners[tenant{node.Name, OwnerKey(node.Key)}] = true
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for t := range v.accounts {
+		owners[t] = true
+	}
+	return owners
+}
+
+// remindAll returns the replies of the owners that answer.
+func (v *vault) remindAll(ctx context.Context, owners map[tenant]bool) map[tenant]RemindReply {
+	replies := map[tenant]RemindReply{}
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	for t := range owners {
+		asking.Go(func() {
+			if reply, answered := v.remind(ctx, t, callTimeout); answered {
+				mu.Lock()
+				defer mu.Unlock()
+				replies[t] = reply
+			}
+		})
+	}
+	asking.Wait()
+	return replies
+}
+
+// welcome answers a custodian that has been up for so long. It needs o.mu.
+func (o *owner) welcome(l *link, up time.Duration) RemindReply {
+	reply := RemindReply{Lost: time.Since(l.lostAt) < up+callTimeout} // The reminder may have been that long on its way.
+	if l.isDown() || time.Since(l.reportAt) >= up {
+		reply.Mending = up < paceOf(o.env).patience() // One that cannot be called is replaced meanwhile.
+	} else {
+		reply.Mending = l.needed && o.choked < chokeLimit // The heirs mend for a relay that cannot send.
+	}
+	return reply
+}
+
+// needsMoreThan reports whether a parcel is short of copies, and a custodian that holds these could
+// add one. It looks at no head, so it does not show whether one is pending. It needs o.mu.
+func (o *owner) needsMoreThan(held map[Name]bool) bool {
+	d := o.env.Directory.Get()
+	lacks := func(name Name) bool { return !held[name] }
+	for name, r := range o.records {
+		if r.owed && lacks(name) && !o.isWhole(d, r) && (len(r.standIns) == 0 || slices.ContainsFunc(r.standIns, lacks)) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,109 @@
+package custody
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"keelstone.example/treepollen/internal/machine/kv"
+	"keelstone.example/treepollen/internal/machine/peer"
+)
+
+// awaitReady fails the test unless a relay has no problem within a time.
+func (w *world) awaitReady(name string, limit time.Duration) {
+	w.t.Helper()
+	for began := time.Now(); w.problem(name) != ""; time.Sleep(time.Millisecond) {
+		if time.Since(began) > limit {
+			w.t.Fatalf("%s after %v: %s", name, limit, w.problem(name))
+		}
+	}
+}
+
+// swap starts a relay on another disk, and waits until it is ready.
+func (w *world) swap(name string, disk *kv.Memory, limit time.Duration) {
+	w.t.Helper()
+	w.crash(name)
+	w.SetDisk(name, disk)
+	w.start(name)
+	w.awaitReady(name, limit)
+}
+
+func TestAReadyCustodianLeavesEveryHeadWithItsCopies(t *testing.T) {
+	for _, relays := range []int{3, 4, 6, 9, 40} {
+		for _, backup := range []bool{false, true} {
+			t.Run(fmt.Sprint(relays, " relays, from backups: ", backup), func(t *testing.T) {
+				simulate(t, relays, func(w *world) {
+					custodians, disks := w.ring(first)[:asked(w.Directory())], map[string]*kv.Memory{}
+					for _, name := range custodians {
+						if disks[name] = kv.NewMemory(); backup {
+							disks[name] = w.Disk(name).CrashImage()
+						}
+					}
+					heads := w.acknowledged(first, 1)
+					for _, name := range custodians {
+						w.swap(name, disks[name], 2*epoch)
+						if got := w.copies(first, heads[0]); len(got) <= w.Directory().Sizing().Copies {
+							w.t.Fatalf("%s is ready, and the head is only at %v", name, got)
+						}
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestACustodianGetsItsCopyBackFromAnOwnerThatIsShortOfOthers(t *testing.T) {
+	simulate(t, 4, func(w *world) {
+		ring, heads := w.ring(first), w.acknowledged(first, 1)
+		w.wipe(ring[1:]...)
+		time.Sleep(2 * lease)
+		w.swap(ring[0], kv.NewMemory(), lease+2*epoch)
+		w.swap(first, kv.NewMemory(), lease+2*epoch)
+		w.checkPendingAt(heads, first)
+	})
+}
+
+func TestDisksReplacedInTurnWaitForASilentOwner(t *testing.T) {
+	for _, relays := range []int{4, 9} {
+		simulate(t, relays, func(w *world) {
+			heads := w.acknowledged(first, 1)
+			w.wipe(first)
+			for _, name := range w.ring(first) {
+				w.swap(name, kv.NewMemory(), lease+2*epoch)
+			}
+			time.Sleep(2 * lease)
+			w.checkNotLost(heads)
+		})
+	}
+}
+
+func TestNoOwnerKeepsARestartedCustodianUnready(t *testing.T) {
+	const quick, patient = 4 * time.Second, lease + 2*epoch
+	for name, c := range map[string]struct {
+		fault func(w *world, custodian string)
+		limit time.Duration
+	}{
+		"dead": {func(w *world, _ string) { w.crash(first) }, quick},
+		"of an earlier release": {func(w *world, _ string) {
+			alwaysAnswer(w.relay(first).env, peer.Method[RemindRequest, Empty](Remind), Empty{})
+		}, quick},
+		"lying": {func(w *world, _ string) {
+			alwaysAnswer(w.relay(first).env, Remind, RemindReply{Mending: true, Lost: true})
+		}, patient},
+		"unable to call back": {func(w *world, custodian string) {
+			Lease.Handle(w.relay(custodian).env.Mux, func(context.Context, string, LeaseRequest) (LeaseReply, error) {
+				return LeaseReply{}, errNotRunning
+			})
+		}, patient},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 9, func(w *world) {
+				custodian := w.ring(first)[0]
+				w.start(custodian)
+				c.fault(w, custodian)
+				w.awaitReady(custodian, c.limit)
+			})
+		})
+	}
+}
