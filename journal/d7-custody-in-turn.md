@@ -1,24 +1,24 @@
-# D7: new disks in quick turn lose heads that are still in custody
+# D7: new disks in quick turn lost heads that were still in custody
 
-**Found by** an independent test of upgrades and disk replacement, on real processes. The bug is open.
+**Found by** an independent test of upgrades and disk replacement, on real processes.
 
-**How it shows.** Four relays with a lease of 60 s get new disks, each once the last says ready, 0.2 to 0.9 s apart. In two runs, 9 of 125 and 15 of 111 acknowledged heads were at no auditor 45 s later.
-Those looked at had been acknowledged just before, by the relay that was wiped last. With 3 s between the relays, or the default lease, those runs lost nothing.
-The simulation replaces disks faster. Over 20 starting moments it lost the head 20 times with a lease of 60 s, and twice with the default.
+**How it showed.** Four relays with a lease of 60 s got new disks, each once the last said ready, 0.2 to 0.9 s apart. In three runs, 9 of 125, 15 of 111 and 8 of 135 acknowledged heads were at no auditor 45 s later.
+They had been acknowledged just before, by the relay that was wiped last. The default lease only narrowed the gap.
 
-**Cause.** `Custody.Problem` waits for a relay's own parcels, and not for the copies that it held for others. It only reminds their owners, which act later. A trace of the simulation shows these steps:
+**Cause.** A relay waited for its own parcels, and not for the copies that it held for others. It only reminded their owners, which act up to a beat or an epoch later. By then all custodians, and the owner, could have new disks.
 
-1. The first custodian is wiped. The owner strikes its copies and hurries an epoch. But `survey` leaves the young parcel alone, since the two copies left still count as whole.
-2. The other two are wiped, and remind the owner. Its links are asleep for a beat, a sixtieth of the lease, so it learns nothing. Both say ready.
-3. The owner is wiped, with the last copy.
+**Fix.** The reminder says how long the custodian has been up, and has an answer. The owner says "mending" until it has a lease report from after that start, and no acknowledged parcel that the report lacks is short of copies.
+The relay asks until no owner says so. This happens at every start, since a backup looks like an intact disk. An owner with too few custodians is content once this one has the heads again.
 
-**The fix to try.** Keep a relay on a new disk unready until the owners that it greets have replaced their copies. An owner would say so once a lease report after the reminder has been followed by an epoch that made its copies.
-That epoch must also reseal each parcel that lost a copy, or the last losses still count together. The relay must not wait for ever on f liars, a dead owner, or an earlier release, which cannot give that answer.
-Readiness would come up to an epoch later.
+The same mistake lost a dead owner's heads, when its custodians were replaced within its lease. So once any owner says that the disk lost a copy, the relay also waits for silent owners, for a lease and an epoch.
+That time also bounds the wait for f liars, and for an owner that cannot call back. The answer of an earlier release is empty, which reads as "done".
 
-**Why it is open.** That changes the peer protocol and readiness, and there was no time to test it. No fix was tried. Two smaller ones were weighed:
-resealing at the first lost copy, or a shorter beat, only narrows the gap; a fixed wait before ready slows every start, and proves nothing about a busy owner.
+**What was weighed.** Resealing every parcel that lost a copy is not needed: each ready relay leaves every parcel with the copies that an acknowledgement needs. Always waiting for silent owners would slow every first start, and every restart beside a dead relay.
 
-**Until then,** leave 15 s between one relay's ready and the next disk, or a sixth of the lease and a few seconds if that is more.
+**What is left.** Earlier releases neither give that answer nor wait for it. An owner that stopped cleanly keeps its lease for two minutes, which a new disk does not wait out: its heads are lost if its own disk and all its custodians' go in that time.
 
-**Test.** `TestWipingRelaysInTurnLosesNoHeadInCustody` (sim). Its cases without a rest are marked as expected to fail. Those with 15 s between the disks must pass.
+**Cost.** Ready comes a beat or two later, or up to an epoch if parcels must be sealed again. Hand-ins do not wait. The four disks above take about 7 s, and took 1 s.
+A relay that lost its disk beside a dead relay, or that starts with all its owners down or beside a liar, is unready for 18 s, or 70 s with a lease of 60 s. An owner that neither answers nor refuses costs each start 5 s.
+
+**Tests.** `TestWipingRelaysInTurnLosesNoHeadInCustody` (sim). In custody, `TestAReadyCustodianLeavesEveryHeadWithItsCopies` and `TestDisksReplacedInTurnWaitForASilentOwner` fail without the fix;
+`TestACustodianGetsItsCopyBackFromAnOwnerThatIsShortOfOthers` and `TestNoOwnerKeepsARestartedCustodianUnready` bound the wait. On real processes the case above lost nothing in two runs.
