@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/host/hosttest"
 	"keelstone.example/treepollen/internal/machine/knownbug"
+	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/directory"
@@ -70,6 +72,7 @@ func TestAllAreReadyOnlyWithTheHashesOfAHomeThatMissedAnEdition(t *testing.T) {
 		log.Set(simlog.Dark)
 		homes := w.homesOf(heads[0])
 		away, leavers, other := homes[2], homes[:2], without(w.auditors, homes...)[0]
+		w.Disk(away).WriteSync(&kv.Batch{}) // Or the crash would bring back the copies that it has just folded.
 		w.Crash(away)
 		w.amend(other, func(spec *directory.Spec) {
 			spec.Quorum = 2
@@ -85,7 +88,9 @@ func TestAllAreReadyOnlyWithTheHashesOfAHomeThatMissedAnEdition(t *testing.T) {
 		w.everyAuditor(time.Minute, "is ready", func(name string) bool {
 			return w.Status(name).Directory == w.Directory().Serial() && w.answersReady(name)
 		})
-		knownbug.Allow(t, "O1", w.lacksRoots(other, heads))
+		if err := errors.Join(w.lacksRoots(other, heads), w.lacksRoots("new", heads)); err != nil {
+			t.Error(err)
+		}
 		w.Within(10*time.Minute, "the new homes have the roots", func() bool {
 			return w.lacksRoots(other, heads) == nil && w.lacksRoots("new", heads) == nil
 		})

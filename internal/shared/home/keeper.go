@@ -66,6 +66,7 @@ type Keeper struct {
 	withheld arrears
 	owed     map[string]arrears
 	debts    debts
+	handover handover
 	// turn is held while many copies are offered.
 	turn chan struct{}
 	// waiting has the turns of the keepers that wait for their pass. It needs mu.
@@ -89,6 +90,7 @@ func NewKeeper(env host.Env, kept func(h head.Head, bridged bool)) *Keeper {
 	lacks.Handle(env.Mux, guarded(k, k.serveLacks))
 	mended.Handle(env.Mux, guarded(k, k.serveMended))
 	withheld.Handle(env.Mux, guarded(k, k.serveWithheld))
+	taken.Handle(env.Mux, guarded(k, k.serveTaken))
 	find.Handle(env.Mux, guarded(k, k.serveFind))
 	return k
 }
@@ -111,6 +113,7 @@ func (k *Keeper) Run(ctx context.Context) {
 	defer running.Wait()
 	running.Go(func() { k.probeDown(ctx) })
 	running.Go(func() { k.stayRestored(ctx) })
+	running.Go(func() { k.handOver(ctx) })
 	k.mend(ctx)
 }
 

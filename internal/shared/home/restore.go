@@ -161,12 +161,13 @@ func (k *Keeper) restore(ctx context.Context, d *directory.Directory, changed <-
 	k.forgetOwed()
 
 	last, began, moved := k.lastMark(), time.Now(), clock.NewSignal()
+	k.listUntaken(d, last)
 	// Under an edition that this disk has missed, the window may have been shorter.
 	serial, _ := k.env.Store.Get(serialKey)
 	anew := last.Roster != rosterOf(d) || last.isStale(d) || !slices.Equal(serial, kv.Uint(d.Serial()))
 	// The homes under another roster can be anywhere on the ring, and this one's neighbours may be as new as it is.
 	hashesFrom := func(name string, folded bool) bool {
-		return k.isNear(d, name) || folded && last.Roster != rosterOf(d) && isAuditor(d, name)
+		return k.isNear(d, name) || folded && (last.Roster != rosterOf(d) && isAuditor(d, name) || k.isUntaken(name))
 	}
 	var mu sync.Mutex
 	givers := map[string]progress{}
@@ -329,10 +330,11 @@ func (k *Keeper) awaitGiver(ctx context.Context, d *directory.Directory, name st
 		case state == given:
 		case blank && !k.askWithheld(ctx, name):
 		default:
+			k.noteTaking(d, name, awaited)
 			if report(awaited); answer.Folded {
 				k.noteFolded()
 			}
-			if k.Restoring.CopyHashes == nil || !hashesFrom(name, answer.Folded) || k.Restoring.CopyHashes(ctx, name, anew && answer.Folded) == nil {
+			if k.Restoring.CopyHashes == nil || !hashesFrom(name, answer.Folded) || k.Restoring.CopyHashes(ctx, name, answer.Folded && (anew || k.isUntaken(name))) == nil {
 				state = given
 			}
 		}
@@ -340,6 +342,7 @@ func (k *Keeper) awaitGiver(ctx context.Context, d *directory.Directory, name st
 		if state <= passedBy && time.Since(worked) >= patience {
 			state, pause = passedBy, probePause
 		}
+		k.noteTaking(d, name, state)
 		if report(state); state == gaveAll || !clock.Sleep(ctx, pause) {
 			return
 		}
