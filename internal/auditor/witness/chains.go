@@ -76,6 +76,7 @@ func (w *Witness) resumeMirrors(heard []pledge.Claim) {
 				m.ResumeAt(tree)
 			} else {
 				m.Resume(pledged)
+				m.TakeLineage(largestClaim(chain).Lineage())
 			}
 		}
 	}
@@ -148,7 +149,11 @@ func (w *Witness) latest(log head.LogID) (head.Tree, bool) {
 // moveChain makes h the latest, if it is larger. The caller has shown that it extends the chain.
 func (w *Witness) moveChain(h head.Head) {
 	if latest, _ := w.latest(h.LogID()); h.Size() > latest.N {
-		w.chains[h.LogID()], w.pledged = []pledge.Claim{pledge.ClaimOf(h)}, time.Time{}
+		claim := pledge.ClaimOf(h)
+		if m := w.judge.Mirrors.Of(h.LogID()); m != nil {
+			claim = claim.WithLineage(m.Lineage(h.Tree(), latest.N), len(w.env.Directory.Get().Logs().All()))
+		}
+		w.chains[h.LogID()], w.pledged = []pledge.Claim{claim}, time.Time{}
 	}
 }
 

@@ -9,7 +9,6 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/host/hosttest"
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
@@ -60,7 +59,9 @@ func pledgeLeads(t *testing.T, kind simlog.API, dark time.Duration) {
 	log.Grow(300)
 	w.mustCosign(name, log.Branch, log.Size())
 	w.wipeInTurn([]string{name})
-	knownbug.Expect(t, "O3", w.lacksRoots(name, heads))
+	if err := w.lacksRoots(name, heads); err != nil {
+		t.Error(err)
+	}
 	time.Sleep(dark)
 	log.Set()
 	w.Within(6*time.Minute, "it has the roots once the log is back", func() bool { return w.lacksRoots(name, heads) == nil })
