@@ -146,15 +146,22 @@ func (w *Witness) latest(log head.LogID) (head.Tree, bool) {
 	return largest.Tree, true
 }
 
-// moveChain makes h the latest, if it is larger. The caller has shown that it extends the chain.
-func (w *Witness) moveChain(h head.Head) {
-	if latest, _ := w.latest(h.LogID()); h.Size() > latest.N {
-		claim := pledge.ClaimOf(h)
-		if m := w.judge.Mirrors.Of(h.LogID()); m != nil {
-			claim = claim.WithLineage(m.Lineage(h.Tree(), latest.N), len(w.env.Directory.Get().Logs().All()))
-		}
-		w.chains[h.LogID()], w.pledged = []pledge.Claim{claim}, time.Time{}
+// moveChain makes link.To the latest, if it is larger. The caller has shown that it extends the chain.
+// The link needs no From if To is on the branch.
+func (w *Witness) moveChain(link mirror.Link) {
+	log := link.To.LogID()
+	latest, _ := w.latest(log)
+	if link.To.Size() <= latest.N {
+		return
 	}
+	claim := pledge.ClaimOf(link.To)
+	if m := w.judge.Mirrors.Of(log); m != nil {
+		if link.From.N == 0 && w.branchOf(log)(claim.Tree) {
+			link.From = latest
+		}
+		claim = claim.WithLineage(m.Lineage(link, largestClaim(w.chains[log]).Lineage()), len(w.env.Directory.Get().Logs().All()))
+	}
+	w.chains[log], w.pledged = []pledge.Claim{claim}, time.Time{}
 }
 
 func largestClaim(chain []pledge.Claim) pledge.Claim {

@@ -56,10 +56,10 @@ func (w *Witness) vet(r request, h head.Head) error {
 	if record, _ := w.judge.Feed.Get(entry.HeadKey(h)); ledger.VerdictOf(record) == ledger.Conflicting {
 		return refusal{http.StatusUnprocessableEntity, "the checkpoint conflicts with the branch that this auditor follows"}
 	}
+	w.moveChain(link)
 	if unpolled && h.Size() > base.N {
 		if loose, found := m.TakeLooseEnd(h); found {
 			// The second proof counts only for h, which is known to extend the pledge.
-			w.moveChain(h)
 			w.tying[h.LogID()] = loose
 			return proveFrom(loose)
 		}

@@ -20,6 +20,7 @@ import (
 	"keelstone.example/treepollen/internal/shared/directory"
 	"keelstone.example/treepollen/internal/shared/entry"
 	"keelstone.example/treepollen/internal/shared/feed"
+	"keelstone.example/treepollen/internal/shared/mirror"
 	"keelstone.example/treepollen/internal/shared/pledge"
 )
 
@@ -174,7 +175,7 @@ func indexOf(among []cosigned, key feed.Key) int {
 func (w *Witness) advance(ctx context.Context, after int64, heads ...head.Head) (line []byte, err error) {
 	for _, h := range heads {
 		// The chain moves even if the pledge fails, since some keepers may have it.
-		w.moveChain(h)
+		w.moveChain(mirror.Link{To: h})
 	}
 	if err := w.pledgeChains(ctx, after); err != nil {
 		return nil, err

@@ -1,7 +1,6 @@
 package sim_test
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -13,6 +12,7 @@ import (
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/directory"
+	"keelstone.example/treepollen/internal/shared/mirror"
 )
 
 func foldedWorld(t *testing.T, auditors int, kind simlog.API) (*world, *simlog.Log, []head.Head) {
@@ -67,33 +67,90 @@ func pledgeLeads(t *testing.T, kind simlog.API, dark time.Duration) {
 	w.Within(6*time.Minute, "it has the roots once the log is back", func() bool { return w.lacksRoots(name, heads) == nil })
 }
 
+// missedEdition has one home of the first head down while an edition removes the other two.
+func missedEdition(t *testing.T) (w *world, heads []head.Head, away, other string) {
+	w, log, heads := foldedWorld(t, 4, simlog.Tiles)
+	log.Set(simlog.Dark)
+	homes := w.homesOf(heads[0])
+	away, other = homes[2], without(w.auditors, homes...)[0]
+	leavers := homes[:2]
+	w.Disk(away).WriteSync(&kv.Batch{}) // Or the crash would bring back the copies that it has just folded.
+	w.Crash(away)
+	w.amend(other, func(spec *directory.Spec) {
+		spec.Quorum = 2
+		spec.Nodes = append(slices.DeleteFunc(spec.Nodes, func(n directory.Node) bool { return slices.Contains(leavers, n.Name) }), hosttest.Node("new", directory.Auditor))
+	})
+	for _, name := range leavers {
+		w.Crash(name)
+	}
+	w.auditors = []string{away, other, "new"}
+	w.Boot("new")
+	time.Sleep(time.Minute)
+	return w, heads, away, other
+}
+
+func (w *world) mustHaveRootsOnceReady(heads []head.Head) {
+	w.t.Helper()
+	w.everyAuditor(time.Minute, "is ready", func(name string) bool {
+		return w.Status(name).Directory == w.Directory().Serial() && w.answersReady(name)
+	})
+	for _, name := range w.auditors {
+		if err := w.lacksRoots(name, heads); err != nil {
+			w.t.Error(err)
+		}
+	}
+}
+
 func TestAllAreReadyOnlyWithTheHashesOfAHomeThatMissedAnEdition(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		w, log, heads := foldedWorld(t, 4, simlog.Tiles)
-		log.Set(simlog.Dark)
-		homes := w.homesOf(heads[0])
-		away, leavers, other := homes[2], homes[:2], without(w.auditors, homes...)[0]
-		w.Disk(away).WriteSync(&kv.Batch{}) // Or the crash would bring back the copies that it has just folded.
-		w.Crash(away)
-		w.amend(other, func(spec *directory.Spec) {
-			spec.Quorum = 2
-			spec.Nodes = append(slices.DeleteFunc(spec.Nodes, func(n directory.Node) bool { return slices.Contains(leavers, n.Name) }), hosttest.Node("new", directory.Auditor))
-		})
-		for _, name := range leavers {
-			w.Crash(name)
+		w, heads, away, other := missedEdition(t)
+		if !w.answersReady(other) || !w.answersReady("new") {
+			t.Error("an auditor that may be dead keeps the others unready")
 		}
-		w.auditors = []string{away, other, "new"}
-		w.Boot("new")
-		time.Sleep(time.Minute)
 		w.Boot(away)
-		w.everyAuditor(time.Minute, "is ready", func(name string) bool {
-			return w.Status(name).Directory == w.Directory().Serial() && w.answersReady(name)
+		w.mustHaveRootsOnceReady(heads)
+	})
+}
+
+func TestAWipedAuditorWhosePledgePassedItsOwnTipByGetsItsHashes(t *testing.T) {
+	for _, kind := range []simlog.API{simlog.Tiles, simlog.RFC6962} {
+		t.Run(fmt.Sprint(kind), func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				w, log, heads := foldedWorld(t, 3, kind)
+				name := w.auditors[0]
+				m := w.Node(name).Auditor.Judge.Mirrors.Of(heads[0].LogID())
+				log.Set(simlog.Dark)
+				// The tip moves to a head that is not public, so the calls prove from the last cosigned one.
+				tip, _ := m.Tip()
+				log.Grow(77)
+				if !m.Learn(mirror.Link{From: tip.Tree(), To: w.Open(log.Sign(log.Size()).Note), Proof: log.Proof(tip.Size(), log.Size())}) {
+					t.Fatal("the tip does not move")
+				}
+				for range 2 {
+					log.Grow(70_000)
+					w.mustCosign(name, log.Branch, log.Size())
+				}
+				if _, known := m.RootAt(log.Size()); known {
+					t.Fatal("the mirror has followed the calls")
+				}
+				w.wipeInTurn([]string{name})
+				if err := w.lacksRoots(name, heads); err != nil {
+					t.Error(err)
+				}
+			})
 		})
-		if err := errors.Join(w.lacksRoots(other, heads), w.lacksRoots("new", heads)); err != nil {
-			t.Error(err)
-		}
-		w.Within(10*time.Minute, "the new homes have the roots", func() bool {
-			return w.lacksRoots(other, heads) == nil && w.lacksRoots("new", heads) == nil
-		})
+	}
+}
+
+func TestANewHomeThatWasDownTooTakesTheHashesOfAHomeThatMissedAnEdition(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, heads, away, other := missedEdition(t)
+		w.Crash(other)
+		w.Crash("new")
+		w.Boot(away)
+		time.Sleep(time.Minute)
+		w.Boot(other)
+		w.Boot("new")
+		w.mustHaveRootsOnceReady(heads)
 	})
 }

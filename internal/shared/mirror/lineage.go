@@ -1,8 +1,8 @@
 package mirror
 
 import (
-	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/machine/peer"
 )
 
@@ -10,19 +10,29 @@ import (
 // that one knows the pledged size. So a pledge carries its lineage: the hashes that lead from
 // earlier trees to it.
 
-// Lineage returns the hashes that open a tree of the branch at an earlier size, and at one that
-// is older than any other auditor's tip should be, but newer than all folded heads.
-func (m *Mirror) Lineage(tree head.Tree, earlier int64) []byte {
+// Lineage returns the hashes that open l.To at l.From, and at a size that is older than any other
+// auditor's tip should be, but newer than all folded heads. If l.To is not on the branch, l must have
+// passed Check, and before is the lineage of the last pledge.
+func (m *Mirror) Lineage(l Link, before []byte) []byte {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.branch.tip.IsZero() || !m.branch.contains(tree) {
-		return nil
-	}
 	aged, polled := m.timeline.sizeAt(clock.Now().Add(-min(m.set.timing().Window/2, denseFor)))
 	if !polled {
 		aged = m.began
 	}
-	return peer.Encode(m.branch.row(tree.N, order{sizes: []int64{earlier, aged}}))
+	b, o := m.branch, order{sizes: []int64{l.From.N, aged}}
+	if !b.contains(l.To.Tree()) { // A witness call's proof can pass the tip by.
+		from, _ := peer.Decode[Row](before) // Without one, the proof is all that there is.
+		if b.contains(l.From) {
+			from = b.row(l.From.N, o)
+		}
+		b = newBranch(shelf{store: kv.NewMemory()}, newResident())
+		b.start(l.To, linkPatch(l))
+		if p, ok := from.patch(b); ok {
+			b.graft(p)
+		}
+	}
+	return peer.Encode(b.row(l.To.Size(), o))
 }
 
 // TakeLineage keeps what hangs from the branch of a Lineage, which need not be verified.
