@@ -1,20 +1,22 @@
-# O3: a wiped auditor whose pledge is above the others' tips says ready without hashes (partly fixed)
+# O3: a wiped auditor whose pledge was above the others' tips said ready without hashes
 
 **Found by** an independent test of the operator's tools, on real processes.
 
-**How it shows.** A log went dark just after one auditor had cosigned a head that the others had not seen. That auditor lost its disk, and said ready after 11 s.
+**How it showed.** A log went dark just after one auditor had cosigned a head that the others had not seen. That auditor lost its disk, and said ready after 11 s.
 An edition replaced the other two, and the rivals of 40 of 40 folded heads stayed unresolved. So they did if the log had been back for 70 s.
 
-**Cause.** The branch begins at the pledge, as a bare root. Only the log can link that to the others' tips, so none of their hashes hangs from it. `Refiller.From` takes them for another branch, and gives up after 10 s.
-The visits stayed owed, but were tried ever more rarely, up to once an hour.
+**Cause.** The branch began at the pledge, as a bare root. Only the log could link that to the others' tips, so none of their hashes hung from it. `Refiller.From` took them for another branch, and gave up after 10 s.
 
-**Fix.** While a branch is a bare root, the visits are tried every quarter of `grace`. So the hashes come soon after the log has linked the tips.
+**Fix** (`mirror/lineage.go`, `pledge/lineage.go`). A pledged tree carries its lineage: the hashes that lead to it from the last pledge, and from a tree that is older than the others' tips and newer than any folded head.
+The empty disk begins with those, so the others' hashes hang from its branch, and it has them before it says ready. They are verified against the pledged root, so the auditor cannot change branch.
+If a witness call's proof passes the mirror's tip by, the lineage is made of that proof and the last lineage.
 
-**What is left.** Until then the auditor says ready without them. A log without tiles that answers but never grows again may leave the root bare; that is from reading.
+It travels as a line of an unknown key under the claim's checkpoint, which keepers of earlier releases store and return unchanged.
 
-**Rejected, by reasoning.** Staying unready: a log that never returns would keep the auditor so for ever. Beginning at the others' tip: it may be on another branch than the pledge, and an auditor never changes branch.
-A whole fix has to keep hashes that hang from no tip, or keep the link to the last tip with the pledge.
+**What failed.** A first fix only retried the visits more often while the root was bare. That stays, for a pledge without a lineage: one of an earlier release, or one whose lineage is over its log's share of 1 MiB.
 
-**Cost.** While any branch is bare, all owed visits are tried at that pace.
+**Rejected, by reasoning.** Staying unready: a log that never returns would keep the auditor so for ever. Beginning at the others' tip: it may be on another branch than the pledge.
 
-**Test.** `TestAWipedAuditorWhosePledgeIsAboveAllTipsGetsItsHashes` (sim). Its check at the moment of readiness is expected to fail.
+**Cost.** A pledge grows by about 1 to 2 KB for each log, and is written to nine keepers whenever a tree is cosigned.
+
+**Test.** `TestAWipedAuditorWhosePledgeIsAboveAllTipsGetsItsHashes` and `TestAWipedAuditorWhosePledgePassedItsOwnTipByGetsItsHashes` (sim). On real processes: 40 of 40 forks unproven before, none after.
