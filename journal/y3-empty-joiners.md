@@ -2,17 +2,18 @@
 
 **Found by** an independent test of the latest fixes, on real processes.
 
-**How it showed.** One edition added 24 relays to 3. The first three got new disks in turn, each once all were ready, and then the auditors lost theirs. Up to 17 of 60 acknowledged forks were gone.
+**How it showed.** One edition added 24 relays to 3. The first three got new disks in turn, each once all were ready, and then the auditors lost theirs. Up to 17 of 60 acknowledged forks were gone, and up to 20 if the auditors were stopped meanwhile.
 
-**Cause.** A joining relay copied only from its neighbours. These had joined too, and their empty answers counted as given.
+**Cause.** A joining relay copied only from its neighbours. These had joined too, and their empty answers counted as given. A relay that was down during the change did not know of it at all.
 
-**Fix.** An unfilled safe starts each page with an empty head, which f14c0f3 passes by. If over f neighbours answer so, a relay asks the homes before it is ready.
-It skips that under a network's first edition, and after a [small change](y4-relay-change-waits-for-homes.md) if it was filled before.
+**Fix.** An unfilled safe starts each page with an empty head, which f14c0f3 passes by. If over f neighbours answer so, a relay needs the homes before it is ready, or else all but two of the ring's relays: a deposit has 3+f keepers, so an honest one is among them.
+It skips that under a network's first edition, and after a [small change](y4-relay-change-waits-for-homes.md) if it was filled before. A safe stores the ring that it was filled under (`home/moves.go`), so a restart forgets no change.
 
-**What is left.** If the homes do not answer for 15 s, the relay says ready without its deposits, and refills when they return. New disks for the former keepers meanwhile leave those deposits on no relay.
-A relay cannot tell this from a new network that starts at a later edition without auditors. Asking every relay would tell, but is too dear at 400. There was no time to try a walk along the ring.
-By reading: a neighbour that runs f14c0f3 never says that it is unfilled, and a restart during the restoring forgets that the relays have changed.
+**What failed.** A first fix asked only the homes, and gave up after 15 s, since a new network without auditors looks the same. Asking every relay was thought too dear, but feeds visit them all every few minutes anyway.
 
-**Cost.** Such a relay waits for a scan of the homes' copies, or 15 s and more without auditors. That includes one that joins while its neighbours are still copying.
+**Limits,** by reading. A neighbour that runs f14c0f3 never says that it is unfilled. A store of an earlier release has no ring until its first start under this one.
 
-**Tests.** `TestManyRelaysThatJoinAreReadyOnlyWithTheirDeposits`; expected to fail: `TestManyRelaysThatJoinWithoutAuditorsAreReadyOnlyWithTheirDeposits` (sim).
+**Cost.** Such a relay waits for a scan of the homes' copies, or without auditors for 15 s and a call to each relay, 32 at a time. With the auditors and three relays silent it stays unready until one answers or leaves the directory. Hand-ins do not wait.
+The ring takes one key of 34 bytes a relay, which earlier releases ignore.
+
+**Tests.** `TestManyRelaysThatJoinAreReadyOnlyWithTheirDeposits`, `TestManyRelaysThatJoinWithoutAuditorsAreReadyOnlyWithTheirDeposits`, `TestManyRelaysThatJoinWaitWhileEveryHolderOfTheirDepositsIsAway` and `TestRelaysThatWereDownWhileManyJoinedAreReadyOnlyWithTheirDeposits` (sim).

@@ -8,9 +8,8 @@
 
 **Fix.** Each relay that joins or leaves moves an arc by one place at most, and a safe copies from two more neighbours on each side.
 So after up to two such changes, a safe that was filled waits for the homes only if over f neighbours are silent. It still refills from them once it is ready.
+After a larger change or a new salt it [asks every relay](y3-empty-joiners.md). It waits for the homes only if three are silent or removed, since those may be all the honest keepers of a deposit.
 
-**What is left.** A larger change, a new key for more than one relay, or a new salt still has every relay wait for the scan.
+**Cost.** A deposit that no relay has comes from the homes only after the relay is ready. A large change has each relay call every other once.
 
-**Cost.** After a small change, a deposit that no neighbour has comes from the homes only after the relay is ready.
-
-**Test.** `TestRemovingARelayDoesNotMakeTheOthersWaitForTheHomes` (sim). Its last step, a join of three, is expected to fail.
+**Test.** `TestRemovingARelayDoesNotMakeTheOthersWaitForTheHomes` (sim).

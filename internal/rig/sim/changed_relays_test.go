@@ -2,8 +2,8 @@ package sim_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
+	"math/bits"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -13,10 +13,12 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/machine/host/hosttest"
 	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/shared/directory"
+	"keelstone.example/treepollen/internal/shared/home"
 )
 
 // slowHomes makes each page of the homes' copies take two seconds, as if they had many.
@@ -64,7 +66,9 @@ func TestRemovingARelayDoesNotMakeTheOthersWaitForTheHomes(t *testing.T) {
 
 		first := w.relays
 		w.addNodes(directory.Relay, []string{"relay-100", "relay-101", "relay-102"}, true)
-		knownbug.Expect(t, "Y4", w.unreadyAfter(4*time.Second, first))
+		if err := w.unreadyAfter(4*time.Second, first); err != nil {
+			t.Error(err)
+		}
 		w.wantDepositsOnceReady(heads)
 	})
 }
@@ -88,18 +92,77 @@ func TestManyRelaysThatJoinAreReadyOnlyWithTheirDeposits(t *testing.T) {
 	})
 }
 
+// keepersHaveAll reports whether each deposit is at those of its four keepers that are among w.relays.
+func (w *world) keepersHaveAll(heads []head.Head) bool {
+	ring := w.Names(directory.Relay)
+	for _, h := range heads {
+		first, _ := bits.Mul64(uint64(home.SpotOf(h.LogID(), h.Size())), uint64(len(ring)))
+		for i := range 4 {
+			if name := ring[(int(first)+i)%len(ring)]; slices.Contains(w.relays, name) && !slices.Contains(w.keepers(h), name) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
 func TestManyRelaysThatJoinWithoutAuditorsAreReadyOnlyWithTheirDeposits(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		w, heads := depositedWorld(t, 3)
 		for _, name := range w.auditors {
 			w.Crash(name)
 		}
-		w.relays = w.joinMany() // A deposit now has four keepers, so one at least has joined.
-		var symptom error
-		if slices.ContainsFunc(heads, func(h head.Head) bool { return w.safes(h) == 0 }) {
-			symptom = errors.New("a deposit is at no relay that has joined")
+		w.joinMany()
+		if !w.keepersHaveAll(heads) {
+			t.Error("a relay is ready without a deposit")
 		}
-		knownbug.Expect(t, "Y3", symptom)
+	})
+}
+
+func TestRelaysThatWereDownWhileManyJoinedAreReadyOnlyWithTheirDeposits(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, heads := depositedWorld(t, 6)
+		for _, name := range w.all {
+			w.Crash(name)
+		}
+		w.Amend(func(spec *directory.Spec) {
+			spec.Salt = "another"
+			for i := range 12 {
+				spec.Nodes = append(spec.Nodes, hosttest.Node(fmt.Sprint("relay-", 100+i), directory.Relay))
+			}
+		})
+		w.relays = w.Names(directory.Relay)
+		for _, name := range w.relays {
+			w.Boot(name)
+		}
+		w.wantDepositsOnceReady(heads)
+		if !w.keepersHaveAll(heads) {
+			t.Error("a relay is ready without a deposit")
+		}
+	})
+}
+
+func TestManyRelaysThatJoinWaitWhileEveryHolderOfTheirDepositsIsAway(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, heads := depositedWorld(t, 3)
+		first := w.relays
+		for _, name := range w.all {
+			w.Crash(name)
+		}
+		w.Amend(func(spec *directory.Spec) {
+			for i := range 24 {
+				spec.Nodes = append(spec.Nodes, hosttest.Node(fmt.Sprint("relay-", 100+i), directory.Relay))
+			}
+		})
+		w.relays = without(w.Names(directory.Relay), first...)
+		for _, name := range w.relays {
+			w.Boot(name)
+		}
+		if time.Sleep(2 * time.Minute); slices.ContainsFunc(w.relays, w.answersReady) {
+			t.Error("a relay is ready without its deposits")
+		}
+		w.Boot(first[0]) // The others stay dead.
+		w.Within(2*time.Minute, "the relays that joined have their deposits", func() bool { return w.keepersHaveAll(heads) })
 	})
 }
 

@@ -29,8 +29,8 @@ var unfilledKey = kv.Key(kv.SpaceSafe, []byte{0})
 // readsPerLook is how many deposits a neighbour reads for one unit of its share. They lie in order, so they cost little.
 const readsPerLook = 16
 
-// maxShift is how far the removals of one edition can move an arc. Each relay that joins or leaves moves it by one at most.
-const maxShift = Copies - 1
+// relaysAtOnce bounds the connections for a walk along the whole ring.
+const relaysAtOnce = 32
 
 func (s *Safe) noteUnfilled() {
 	var b kv.Batch
@@ -41,42 +41,13 @@ func (s *Safe) noteUnfilled() {
 // filling is one restoring of a Safe.
 type filling struct {
 	under *directory.Directory
-	// moved is set if the relays have changed.
-	moved bool
-	// near is set if the Safe was filled before, and the former keepers of its arcs are all neighbours or removed.
-	near bool
-	// grown is set if moreover no keeper was removed, and a deposit has as many as before.
-	grown bool
-	gave  sync.Map
+	move
+	gave sync.Map
 	// hollow has the neighbours that gave while they were unfilled themselves.
 	hollow sync.Map
 	// unlisted is set if a neighbour has deposits that a later directory may verify.
 	unlisted atomic.Bool
 }
-
-func hasSameRelays(a, b *directory.Directory) bool {
-	return slices.EqualFunc(a.Relays(), b.Relays(), func(a, b directory.Node) bool { return a.Key.Equal(b.Key) })
-}
-
-// commonRelays names the relays of a that b has too, in the order of a's ring.
-func commonRelays(a, b *directory.Directory) (names []string) {
-	for _, relay := range a.Relays() {
-		if other, _ := b.Node(relay.Name); other.Role == directory.Relay && other.Key.Equal(relay.Key) {
-			names = append(names, relay.Name)
-		}
-	}
-	return names
-}
-
-// noteChange is for a Safe that is filled under before. A new salt reorders the ring, and is no small change.
-func (f *filling) noteChange(before *directory.Directory) {
-	common := commonRelays(before, f.under)
-	left, joined := len(before.Relays())-len(common), len(f.under.Relays())-len(common)
-	f.near = left+joined <= maxShift && slices.Equal(common, commonRelays(f.under, before))
-	f.grown = f.near && f.moved && left == 0 && keepersFor(f.under) == keepersFor(before)
-}
-
-func keepersFor(d *directory.Directory) int { return min(safesFor(d), len(d.Relays())) }
 
 // mayHaveJoined reports whether this relay may be one of many that have joined side by side, with nothing to give each other.
 func (f *filling) mayHaveJoined() bool {
@@ -100,7 +71,7 @@ func (s *Safe) Problem() string {
 	if needed == nil {
 		return ""
 	}
-	return "this relay cannot know that it has its deposits until these relays answer or leave the directory: " + strings.Join(*needed, ", ")
+	return "this relay cannot know that it has its deposits until these relays answer or leave the directory: " + strings.Join((*needed)[:min(len(*needed), maxWalk)], ", ")
 }
 
 func (s *Safe) scanSpan(wanted span, visit func(place, raw []byte) bool) {
@@ -131,21 +102,18 @@ func (s *Safe) serveInSafe(ctx context.Context, from string, wanted span) (page 
 
 // stayRestored restores the Safe at the start, and for each directory that gives it other deposits.
 func (s *Safe) stayRestored(ctx context.Context) {
-	for before := s.env.Directory.Get(); ctx.Err() == nil; {
+	for first := s.env.Directory.Get(); ctx.Err() == nil; {
 		changed, d, last := s.env.Directory.Changed(), s.env.Directory.Get(), s.filled.Load()
 		if last.serves(d) {
 			clock.SleepOrWake(ctx, time.Hour, changed)
 			continue
 		}
-		f := &filling{under: d, moved: !hasSameRelays(before, d)}
-		if last != nil {
-			f.noteChange(before)
-		}
+		f := &filling{under: d, move: s.moveTo(d, first)}
 		if last != nil || f.moved {
 			s.noteUnfilled()
 		}
 		if s.restore(ctx, f) {
-			before = d
+			s.noteFilled(d)
 			s.filled.Store(f)
 		}
 	}
@@ -156,20 +124,18 @@ func (s *Safe) stayRestored(ctx context.Context) {
 func (s *Safe) restore(ctx context.Context, f *filling) bool {
 	defer s.needed.Store(nil)
 	for d, began := f.under, time.Now(); d == s.env.Directory.Get(); {
-		silent := s.copyFromNeighbours(ctx, f)
+		silent := s.copyFromEach(ctx, f, f.neighbours(s.env.Self))
 		if _, unfilled := s.env.Store.Get(unfilledKey); !unfilled {
 			return true
 		}
 		enough := len(silent) <= d.Sizing().F
-		if f.mayHaveJoined() { // A new network looks the same, and must start without auditors too.
-			enough = s.fillWithout(ctx, f, len(silent)) || enough && time.Since(began) >= lostAfter
-		} else if !enough || f.moved && !f.near { // After many have joined, the former keepers are no neighbours.
-			enough = s.fillWithout(ctx, f, len(silent)) || enough
+		switch {
+		case f.mayHaveJoined() || f.moved && !f.near:
+			enough, silent = s.fillFromAfar(ctx, f, silent, began)
+		case !enough:
+			enough = s.fillWithout(ctx, f, len(silent))
 		}
 		if enough {
-			var b kv.Batch
-			b.Delete(unfilledKey)
-			s.env.Store.WriteSync(&b)
 			return true
 		}
 		if time.Since(began) >= lostAfter && len(silent) > 0 {
@@ -180,6 +146,36 @@ func (s *Safe) restore(ctx context.Context, f *filling) bool {
 		}
 	}
 	return false
+}
+
+// fillFromAfar is for a Safe whose arcs' former keepers may be anywhere on the ring. It needs the homes, or
+// all but two of the relays: then one that gives is an honest keeper. It names those that it still needs.
+func (s *Safe) fillFromAfar(ctx context.Context, f *filling, silentNeighbours []string, began time.Time) (enough bool, silent []string) {
+	silent, neighboursGave := silentNeighbours, len(silentNeighbours) <= f.under.Sizing().F
+	askAll := func() {
+		// Liars may never be done. Honest relays with many deposits get longer in each round.
+		ctx, cancel := context.WithTimeout(ctx, max(lostAfter, time.Since(began)))
+		defer cancel()
+		silent = s.copyFromEach(peer.Brief(ctx), f, f.under.After(s.env.Self, directory.Relay))
+	}
+	// The homes take long, but only they have the deposits whose keepers were all removed.
+	walked := neighboursGave && f.wasFilled && f.left < Copies
+	if walked {
+		if askAll(); f.left+len(silent) < Copies {
+			return true, nil
+		}
+	}
+	if s.fillWithout(ctx, f, len(silentNeighbours)) {
+		return true, nil
+	}
+	// A new network looks like many that have joined, and its auditors are about to answer.
+	if len(silentNeighbours) >= Copies || !f.moved && time.Since(began) < lostAfter {
+		return false, silent
+	}
+	if !walked {
+		askAll()
+	}
+	return neighboursGave && len(silent) < Copies, silent
 }
 
 // fillWithout has the homes stand in for some silent neighbours, and reports whether that is enough.
@@ -197,25 +193,34 @@ func (s *Safe) fillWithout(ctx context.Context, f *filling, silent int) bool {
 	}) && allFit
 }
 
-// copyFromNeighbours copies from the relays that share an arc with this one, and names those that have yet to give all.
-func (s *Safe) copyFromNeighbours(ctx context.Context, f *filling) (silent []string) {
-	var copying sync.WaitGroup
-	ctx, stop := context.WithCancel(ctx)
-	d := f.under
-	ring, reach := d.After(s.env.Self, directory.Relay), safesFor(d)-1
+// neighbours lists the relays that share an arc with this one, or did before a small change.
+func (f *filling) neighbours(self string) []directory.Node {
+	ring, reach := f.under.After(self, directory.Relay), safesFor(f.under)-1
 	if f.moved {
 		reach += maxShift
 	}
+	if len(ring) <= 2*reach {
+		return ring
+	}
+	return slices.Concat(ring[:reach], ring[len(ring)-reach:])
+}
+
+// copyFromEach copies from some relays, and names those that have yet to give all.
+func (s *Safe) copyFromEach(ctx context.Context, f *filling, relays []directory.Node) (silent []string) {
+	var copying sync.WaitGroup
+	ctx, stop := context.WithCancel(ctx)
+	d := f.under
 	hasGiven := func(name string) bool { _, has := f.gave.Load(name); return has }
-	spans, done := s.ownSpans(d), make(chan struct{}, len(ring))
-	for i, node := range ring {
-		if (i < reach || i >= len(ring)-reach) && !hasGiven(node.Name) {
+	spans, done, turns := s.ownSpans(d), make(chan struct{}, len(relays)), make(chan struct{}, relaysAtOnce)
+	for _, node := range relays {
+		if !hasGiven(node.Name) {
 			silent = append(silent, node.Name)
 			copying.Go(func() {
+				turns <- struct{}{}
 				if s.copyFrom(ctx, f, node.Name, spans) {
 					f.gave.Store(node.Name, true)
 				}
-				done <- struct{}{}
+				done <- <-turns
 			})
 		}
 	}

@@ -58,6 +58,8 @@ func NewSafe(env host.Env, probe Probe) *Safe {
 	s.shares = peer.NewShares(looksPerSecond, looksPerSecond)
 	if _, used := env.Store.Get(markKey); !used { // The relay's Keeper has yet to run.
 		s.noteUnfilled()
+	} else if d := env.Directory.Get(); s.moveTo(d, d).moved { // Its neighbours may ask before it runs.
+		s.noteUnfilled()
 	}
 	s.scan(kv.Key(kv.SpaceSafe), func(key feed.Key, raw []byte) bool {
 		s.charge(key, len(raw))
