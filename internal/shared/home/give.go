@@ -131,7 +131,7 @@ func (k *Keeper) offer(ctx context.Context, to string, copies []feed.Entry, unse
 	refused, err := k.sendFormer(ctx, to, former)
 	for _, e := range append(withheld, refused...) {
 		unsent[e.Key] = true
-		k.noteWithheld(d, e)
+		k.noteWithheld(d, to, e)
 	}
 	return errors.Join(err, sending.Wait())
 }

@@ -62,8 +62,8 @@ type Keeper struct {
 	passes   map[string]pass
 	// problem says why this one cannot be restored.
 	problem string
-	// withheld is what this keeper could not give under its directory, and owed what others could not give to it.
-	withheld arrears
+	// withheld is what this keeper could not give to each under its directory, and owed what others could not give to it.
+	withheld map[string]arrears
 	owed     map[string]arrears
 	debts    debts
 	handover handover
@@ -81,7 +81,7 @@ type Keeper struct {
 func NewKeeper(env host.Env, kept func(h head.Head, bridged bool)) *Keeper {
 	k := &Keeper{
 		env: env, kept: kept, life: rand.Uint64() | 1, changed: clock.NewSignal(), turn: make(chan struct{}, 1),
-		passes: map[string]pass{}, waiting: map[string]chan struct{}{}, withheld: arrears{}, owed: map[string]arrears{},
+		passes: map[string]pass{}, waiting: map[string]chan struct{}{}, withheld: map[string]arrears{}, owed: map[string]arrears{},
 		unstamped: peer.NewShares(unstampedRate, copiesAtOnce),
 		peers:     peers{down: map[string]time.Time{}, lives: map[string]uint64{}, born: map[string]time.Time{}},
 	}

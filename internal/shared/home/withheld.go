@@ -25,14 +25,17 @@ const withheld peer.Method[bool, arrears] = "home.withheld/1"
 // arrears has, for each arc with copies of an unlisted log, the time of the newest.
 type arrears map[int]int64
 
-func (k *Keeper) noteWithheld(d *directory.Directory, e feed.Entry) {
+func (k *Keeper) noteWithheld(d *directory.Directory, to string, e feed.Entry) {
 	if d.Lists(entry.LogOf(e.Key)) {
 		return
 	}
 	arc := arcOf(spotOfKey(e.Key), len(d.Auditors()))
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.withheld[arc] = max(k.withheld[arc], e.Time)
+	if k.withheld[to] == nil {
+		k.withheld[to] = arrears{}
+	}
+	k.withheld[to][arc] = max(k.withheld[to][arc], e.Time)
 }
 
 func (k *Keeper) forgetWithheld() {
@@ -54,7 +57,9 @@ func (k *Keeper) serveWithheld(_ context.Context, from string, _ bool) (arrears,
 	if k.passes[from].under != k.env.Directory.Get() {
 		return nil, nil //nolint:nilnil // Unlike an empty map, it says to ask again.
 	}
-	return maps.Clone(k.withheld), nil
+	answer := arrears{}
+	maps.Copy(answer, k.withheld[from])
+	return answer, nil
 }
 
 // askWithheld reports whether it has the answer. An earlier release refuses the call.
