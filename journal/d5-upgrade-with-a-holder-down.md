@@ -8,12 +8,11 @@ After a restart the auditor gave 503 too. Both ended when the relay returned, an
 **Cause.** An upgraded auditor counts as restored while a holder is away, but writes its mark only once it has heard them all. Without the mark it told others that its disk was empty.
 The fix for I3 had removed the time limit on a relay's wait.
 
-**Fix, in part** (`home/mend.go`). An upgraded auditor answers a relay as one that only restarted would. Other auditors get the same answer as before, since the store may be an old backup.
+**Fix** (`home/mend.go`). An upgraded auditor answers a relay as one that only restarted would. Other auditors get the same answer as before, since the store may be an old backup.
 The restored relay then ends the auditor's own wait.
 
-**What is left.** The auditor knows for one run only that it was upgraded. If it restarts before the holder is back and no restored relay has its copies, as with three auditors, it takes its disk for new and stays unready until that node returns or leaves the directory.
-There was no time to store that fact and test it against old backups.
+The auditor knew for one run only that it was upgraded, and after a restart took its disk for new. It now stores that fact until it writes its mark (`home/restore.go`).
 
-**Cost.** A relay takes the word of an auditor on a backup from b7e22d2, as it does for any later backup.
+**Cost.** A relay takes the word of an auditor on a backup from b7e22d2, as it does for any later backup. One key, which earlier releases ignore.
 
-**Tests.** `TestARelayIsRestoredByAnUpgradedAuditorWhileAnotherHolderIsDown` (home). `TestAnUpgradedAuditorIsRestoredAfterARestartWhileAHolderIsDown` (home) shows what is left, and is marked as expected to fail.
+**Tests.** `TestARelayIsRestoredByAnUpgradedAuditorWhileAnotherHolderIsDown` and `TestAnUpgradedAuditorIsRestoredAfterARestartWhileAHolderIsDown` (home).

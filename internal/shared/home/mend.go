@@ -97,7 +97,7 @@ func (k *Keeper) serveMended(_ context.Context, from string, n newcomer) (mendin
 	d := k.env.Directory.Get()
 	if !isAuditor(d, from) {
 		// An upgraded store has no mark while a holder is away, and a relay has nobody else to ask.
-		answer.Blank = last.blank && !k.Restoring.Upgraded || k.Restoring.Copied != nil && !k.Restoring.Copied()
+		answer.Blank = last.blank && !k.isUpgraded() || k.Restoring.Copied != nil && !k.Restoring.Copied()
 	}
 	if !answer.Done {
 		answer.Unable = !last.served && last.life == n.Life || rosterOf(d) != n.Roster || !isHolder(d, from)

@@ -25,6 +25,9 @@ var markKey, foldedKey = kv.Key(kv.SpaceHome), kv.Key(kv.SpaceHome, []byte{0})
 // serialKey has the directory's serial at the last mark.
 var serialKey = kv.Key(kv.SpaceHome, []byte{1})
 
+// upgradedKey is there from an upgrade until the first mark, which waits for every holder.
+var upgradedKey = kv.Key(kv.SpaceHome, []byte{'u'})
+
 // mark says for which auditors a disk had all its copies, and when it last ran in touch with them. An empty disk has none.
 // A relay that makes up no copies has no Roster: if it comes to, its disk is as good as empty.
 type mark struct {
@@ -100,6 +103,11 @@ func (k *Keeper) noteFolded() {
 	k.env.Store.Write(&b)
 }
 
+func (k *Keeper) isUpgraded() bool {
+	_, noted := k.env.Store.Get(upgradedKey)
+	return noted || k.Restoring.Upgraded
+}
+
 func (k *Keeper) lastMark() (m mark) {
 	value, _ := k.env.Store.Get(markKey)
 	m, _ = peer.Decode[mark](value) // Anything else is no mark.
@@ -110,6 +118,9 @@ func (k *Keeper) lastMark() (m mark) {
 func (k *Keeper) stayRestored(ctx context.Context) {
 	if k.Restoring.Upgraded {
 		k.noteFolded()
+		var b kv.Batch
+		b.Set(upgradedKey, nil)
+		k.env.Store.WriteSync(&b)
 	}
 	for duty := uint64(0); ctx.Err() == nil; {
 		changed, d := k.env.Directory.Changed(), k.env.Directory.Get()
@@ -133,6 +144,7 @@ func (k *Keeper) stayRestored(ctx context.Context) {
 			now.Roster = rosterOf(d)
 		}
 		b.Set(markKey, peer.Encode(now))
+		b.Delete(upgradedKey)
 		b.Set(serialKey, kv.Uint(d.Serial()))
 		k.env.Store.WriteSync(&b)
 		k.sure.Store(duty)
@@ -190,7 +202,7 @@ func (k *Keeper) restore(ctx context.Context, d *directory.Directory, changed <-
 		}
 	}
 	await(k.givers(d, anew))
-	blank, askedAll := last.Roster == 0 && !k.Restoring.Upgraded, false
+	blank, askedAll := last.Roster == 0 && !k.isUpgraded(), false
 	for ; ctx.Err() == nil; moved.Wait(ctx, time.Second/4) {
 		select {
 		case <-changed:

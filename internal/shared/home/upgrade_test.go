@@ -2,14 +2,12 @@ package home
 
 import (
 	"context"
-	"errors"
 	"strings"
 	"testing"
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/bubble"
 	"keelstone.example/treepollen/internal/machine/host"
-	"keelstone.example/treepollen/internal/machine/knownbug"
 )
 
 func (h *homes) bootUpgraded(name string) {
@@ -47,13 +45,13 @@ func TestAnUpgradedAuditorIsRestoredAfterARestartWhileAHolderIsDown(t *testing.T
 		h.bootUpgraded(ring[1])
 		h.awaitRestored(2*lostAfter, ring[0], ring[1])
 		h.boot(ring[0])
+		h.awaitRestored(2*lostAfter, ring[0])
+
+		h.lose(ring[0]) // An empty disk is no upgraded one.
+		h.boot(ring[0])
 		time.Sleep(time.Minute)
-		var waits error
-		if k := h.keepers[ring[0]]; strings.Contains(k.Problem(), ring[2]) {
-			waits = errors.New(k.Problem())
-		} else if !k.Restored() {
-			t.Fatalf("it is not restored, and says %q", k.Problem())
+		if k := h.keepers[ring[0]]; k.Restored() || !strings.Contains(k.Problem(), ring[2]) {
+			t.Errorf("an empty disk says %q", k.Problem())
 		}
-		knownbug.Expect(t, "D5", waits)
 	})
 }
