@@ -7,7 +7,7 @@ The same held for its evidence, and for what a listed log had signed with a remo
 
 **Cause.** Nobody could verify the copies of an unlisted log, so they stayed unsent, and the pass still counted as done. Feeds skipped its heads and evidence.
 
-**Fix, in part.** The directory names [former keys](y5-unlisted-deposits.md), and a new disk verifies under those: the homes' copies (`home/former.go`), public heads and evidence (`ledger/former.go`).
+**Fix.** The directory names [former keys](y5-unlisted-deposits.md), and a new disk verifies under those: the homes' copies (`home/former.go`), public heads and evidence (`ledger/former.go`), and the hashes of folded heads, in a mirror that idles (`mirror/former.go`).
 Nothing of it is judged or shown until the key is listed again. A new directory then has each home publish the copies that lack a proof.
 
 A first fix (`home/withheld.go`) keeps an empty disk unready if only one auditor is left with copies that it could not give, until they are a window old.
@@ -15,10 +15,10 @@ It missed evidence, removed keys, and networks with under three auditors. It sta
 
 **What failed.** The pass after a new directory at first folded too. A sole holder then folded its copies before the other homes had them.
 
-**What is left.** A removed log has no mirror, so a new disk does not get its hashes. Heads that were folded before the removal are lost once every auditor has a new disk, unless the log serves those hashes again.
-A mirror that is copied but never polled or shown was not built. With one auditor, evidence under a listed log's former key does not come back from relays, since a thief could block real evidence with it; its heads do.
+**Limits.** It needs an edition signed by this release, and nodes of it: an earlier release's new disk gets none of this.
+With one auditor, evidence under a listed log's former key does not come back from relays, since a thief could block real evidence with it; its heads do.
 
-**Cost.** The methods `home.former/1` and `home.withheld/1`, which earlier releases refuse. Each edition costs an auditor one more scan of its copies. When a key is listed again, a node that skipped entries under it fetches that log's public heads once more.
+**Cost.** The methods `home.former/1` and `home.withheld/1`, which earlier releases refuse. An auditor's new disk waits for a removed log's hashes as for any other's. Each edition costs an auditor one more scan of its copies. When a key is listed again, a node that skipped entries under it fetches that log's public heads once more.
 
 **Tests.** `TestHeadsAndEvidenceUnderARemovedKeyOutliveNewDisksInTurn`, `TestWithOneAuditorTheHeadsOfAnUnlistedLogOutliveNewDisksInTurn`, `TestNewDisksInTurnStopShortOfTheLastCopiesOfAnUnlistedLog` (sim); `TestARelayCannotPlantACopyUnderAFormerKey` (home);
-`TestEvidenceUnderAListedLogsFormerKeyIsTakenOnlyFromAuditorsAndNotShown` (ledger). Expected to fail: `TestAFoldedHeadOfAnUnlistedLogOutlivesNewDisksInTurn` (sim).
+`TestEvidenceUnderAListedLogsFormerKeyIsTakenOnlyFromAuditorsAndNotShown` (ledger); `TestAFoldedHeadOfAnUnlistedLogOutlivesNewDisksInTurn` (sim).

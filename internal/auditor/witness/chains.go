@@ -68,8 +68,8 @@ func (w *Witness) resumeMirrors(heard []pledge.Claim) {
 	if d == w.resumedUnder {
 		return
 	}
-	for _, log := range d.Logs().All() {
-		if m := w.judge.Mirrors.Of(log.ID()); m != nil && (m.AwaitsPledge() || m.Anchor().N == 0) {
+	for _, log := range d.Known().All() {
+		if m := w.judge.Mirrors.Kept(log.ID()); m != nil && (m.AwaitsPledge() || m.Anchor().N == 0) {
 			chain := slices.DeleteFunc(slices.Concat(w.chains[log.ID()], heard), func(c pledge.Claim) bool { return c.Log != log.ID() })
 			pledged, opens := w.pledgedHead(chain)
 			if tree := largestClaim(chain).Tree; !opens && tree.N > 0 {
@@ -106,10 +106,10 @@ func (w *Witness) noteRecalled(claims []pledge.Claim) {
 	}
 }
 
-// pledgedHead returns the largest pledged head of a chain whose key is still listed.
+// pledgedHead returns the largest pledged head of a chain whose key is still listed, or left with its log.
 func (w *Witness) pledgedHead(chain []pledge.Claim) (largest head.Head, found bool) {
 	for _, claim := range chain {
-		if h, err := w.env.Directory.Get().Logs().Open(claim.Checkpoint); err == nil && h.Size() > largest.Size() {
+		if h, err := w.env.Directory.Get().LogsFor(claim.Log).Open(claim.Checkpoint); err == nil && h.Size() > largest.Size() {
 			largest, found = h, true
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/directory"
@@ -148,6 +147,19 @@ func TestAFoldedHeadOfAnUnlistedLogOutlivesNewDisksInTurn(t *testing.T) {
 		w.wipeInTurn(w.auditors)
 		w.amend(w.relays[0], func(spec *directory.Spec) { spec.Logs = logs })
 		w.Within(time.Minute, "every node is ready", sim.Every(w.all, w.readyUnderLastEdition))
-		knownbug.Expect(t, "I6", w.missed(log, size))
+		if err := w.missed(log, size); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestAuditorsThatJoinAfterALogWasRemovedGetReady(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, _ := depositedWorld(t, 3)
+		w.amend(w.relays[0], removeLogs)
+		time.Sleep(20 * time.Second)
+		added := []string{"auditor-100", "auditor-101", "auditor-102"}
+		w.addNodes(directory.Auditor, added, true)
+		w.Within(time.Minute, "they are ready", sim.Every(added, w.readyUnderLastEdition))
 	})
 }

@@ -28,6 +28,14 @@ func (d *Directory) Lists(log head.LogID) bool {
 	return listed
 }
 
+// LogsFor is Logs for a listed log, and Known for any other.
+func (d *Directory) LogsFor(log head.LogID) *head.Logs {
+	if d.Lists(log) {
+		return d.logs
+	}
+	return d.known
+}
+
 // KnownKeys is what the next edition needs as its [Spec.Former].
 func (d *Directory) KnownKeys() []LogKey { return append(d.spec.listedKeys(), d.spec.Former...) }
 

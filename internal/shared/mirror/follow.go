@@ -137,7 +137,7 @@ func (s *Set) takeReply(source string, mirrors []*Mirror, open map[head.LogID]Po
 	}()
 	unlinked, hashes := map[*Mirror]bool{}, 0
 	for _, news := range reply.News {
-		tip, err := s.env.Directory.Get().Logs().Open(news.Tip)
+		tip, err := s.openTip(news.Tip)
 		if head.IsForged(err) {
 			s.env.Bans.Forged(source)
 			return false, err
@@ -145,7 +145,7 @@ func (s *Set) takeReply(source string, mirrors []*Mirror, open map[head.LogID]Po
 			continue
 		}
 		asked, ok := open[tip.LogID()]
-		m := s.Of(tip.LogID())
+		m := s.Kept(tip.LogID())
 		if delete(open, tip.LogID()); !ok || m == nil {
 			return false, errBadRequest
 		}

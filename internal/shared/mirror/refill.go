@@ -29,7 +29,7 @@ func NewRefiller(s *Set) *Refiller { return &Refiller{set: s} }
 // crumbs. It never waits for a log.
 func (r *Refiller) From(ctx context.Context, source string, crumbs bool) error {
 	s := r.set
-	for behind := s.all(); len(behind) > 0; {
+	for behind := s.allKept(); len(behind) > 0; {
 		moved, err := s.ask(ctx, source, behind, false)
 		if err != nil && !errors.Is(err, errUnlinked) {
 			return err
@@ -39,12 +39,12 @@ func (r *Refiller) From(ctx context.Context, source string, crumbs bool) error {
 			break
 		}
 	}
-	for left, until := s.all(), time.Now().Add(linkWait); len(left) > 0; {
+	for left, until := s.allKept(), time.Now().Add(linkWait); len(left) > 0; {
 		var unlinked []*Mirror
 		for _, m := range left {
 			if err := r.refill(ctx, m, source, crumbs); errors.Is(err, errUnlinked) {
 				unlinked = append(unlinked, m)
-			} else if err != nil {
+			} else if err != nil && !m.isUnknownThere(err) {
 				return err
 			}
 		}

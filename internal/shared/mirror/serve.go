@@ -180,7 +180,7 @@ func (s *Set) news(positions []Position) (reply FollowReply, useful bool, cost i
 	cost = len(positions) / lookupsPerTile
 	for i := 0; i < len(positions) && bytes < maxNewsBytes && cost < shareBurst; i++ {
 		position := positions[(first+i)%len(positions)]
-		m := s.Of(position.Log)
+		m := s.Kept(position.Log)
 		if m == nil {
 			continue
 		}
@@ -316,7 +316,7 @@ func (s *Set) admit(ctx context.Context, caller string, log head.LogID) (*Mirror
 	if !s.copiers.Take(caller, callCost) && (!s.isAuditor(caller) || s.copiers.Wait(ctx, caller, callCost) != nil) {
 		return nil, errBusy
 	}
-	if m := s.Of(log); m != nil {
+	if m := s.Kept(log); m != nil {
 		return m, nil
 	}
 	return nil, errors.New("unknown log")

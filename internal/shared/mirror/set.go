@@ -80,8 +80,9 @@ func NewSet(env host.Env, options Options) *Set {
 }
 
 // Of returns the mirror of a log, or nil if the log is not in the directory.
-func (s *Set) Of(id head.LogID) *Mirror {
-	logs := s.env.Directory.Get().Logs()
+func (s *Set) Of(id head.LogID) *Mirror { return s.among(s.env.Directory.Get().Logs(), id) }
+
+func (s *Set) among(logs *head.Logs, id head.LogID) *Mirror {
 	log, ok := logs.ByID(id)
 	if !ok {
 		return nil
@@ -158,7 +159,7 @@ func (s *Set) Run(ctx context.Context) {
 	running := map[*Mirror]bool{}
 	for {
 		changed := s.env.Directory.Changed()
-		for _, m := range s.all() {
+		for _, m := range s.allKept() {
 			if !running[m] {
 				running[m] = true
 				m.start(ctx, &group)
