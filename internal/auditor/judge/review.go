@@ -61,10 +61,21 @@ func (j *Judge) review(ctx context.Context) {
 // pollIfRetired is called while a log has open heads. Its branch may end short of its last head, or be a client's fork.
 func (j *Judge) pollIfRetired(log *head.Log) {
 	if m := j.Mirrors.Of(log.ID()); m != nil && log.Retired {
-		if _, begun := m.Tip(); begun {
+		if _, begun := m.Tip(); begun && j.needsPoll(log.ID()) {
 			m.Hurry()
 		}
 	}
+}
+
+// needsPoll leaves another auditor's polled head to askLog at first. A poll for it would bring
+// a newer head, which the others would poll for in turn.
+func (j *Judge) needsPoll(log head.LogID) (needs bool) {
+	j.scanOpenAfter(log, feed.Key{}, func(key feed.Key, _ []byte) bool {
+		record, held := j.Feed.Get(key)
+		needs = held && (record.Marks&polled == 0 || clock.Now().Sub(time.Unix(record.Time, 0)).Abs() > homesTime)
+		return !needs
+	})
+	return needs
 }
 
 // reviewSome asks the log about the next open heads that are due and that this auditor leads. It
@@ -143,7 +154,9 @@ func (j *Judge) askLog(ctx context.Context, m *mirror.Mirror, h head.Head) (err 
 	case begun:
 		var link mirror.Link
 		if link, err = m.AskBetween(ctx, tip.Tree(), h); err == nil {
-			j.UseLink(link, false)
+			// No poll may follow for a retired log, so a head that it served to any auditor moves the tip.
+			record, _ := j.Feed.Get(key)
+			j.UseLink(link, h.Log().Retired && record.Marks&polled != 0)
 		}
 	default:
 		err = errors.New("the log has served no head that could be followed")

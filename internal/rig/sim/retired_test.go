@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/api"
@@ -188,35 +187,67 @@ func TestAFirstCallDoesNotWaitTwiceForARetiredLogThatHangs(t *testing.T) {
 }
 
 func TestARetiredLogThatGrowsIsLeftAloneOnceItsHeadsAreJudged(t *testing.T) {
-	simulate(t, func(t *testing.T) {
-		log := simlog.New(simlog.Config{Origin: "example.com/log", API: simlog.RFC6962, Size: 1000})
-		w := newWorld(t, 3, 3, directory.Timing{}, sim.Log{Log: log})
-		w.BootAll()
-		time.Sleep(time.Minute)
-		w.amend(w.auditors[0], retire)
-		time.Sleep(time.Minute)
-		grow := func() {
-			for range 6000 {
-				log.Grow(1)
-				time.Sleep(10 * time.Millisecond)
-			}
+	for _, kind := range []simlog.API{simlog.Tiles, simlog.RFC6962} {
+		for _, auditors := range []int{3, 7} {
+			t.Run(fmt.Sprint(kind, ", ", auditors, " auditors"), func(t *testing.T) {
+				simulate(t, func(t *testing.T) { leaveRetiredAlone(t, kind, auditors) })
+			})
 		}
-		grow()
-		h := log.Sign(1500)
-		w.mustGive(w.relays[0], h)
-		w.Traffic(w.relays[:1], 60)
-		grow()
-		if got := w.Verdict(w.auditors[0], w.Open(h.Note)); got != api.Consistent {
-			t.Fatalf("the head is %q", got)
+	}
+}
+
+func leaveRetiredAlone(t *testing.T, kind simlog.API, auditors int) {
+	log := simlog.New(simlog.Config{Origin: "example.com/log", API: kind, Size: 1000})
+	w := newWorld(t, 3, auditors, directory.Timing{}, sim.Log{Log: log})
+	w.BootAll()
+	time.Sleep(time.Minute)
+	w.amend(w.auditors[0], retire)
+	time.Sleep(time.Minute)
+	grow := func() {
+		for range 6000 {
+			log.Grow(1)
+			time.Sleep(10 * time.Millisecond)
 		}
-		before := len(log.Requests())
+	}
+	grow()
+	h := log.Sign(1500)
+	w.mustGive(w.relays[0], h)
+	w.Traffic(w.relays[:1], 60)
+	grow()
+	if got := w.Verdict(w.auditors[0], w.Open(h.Note)); got != api.Consistent {
+		t.Fatalf("the head is %q", got)
+	}
+	before := len(log.Requests())
+	for range 3 {
 		grow()
-		var symptom error
-		if asked := len(log.Requests()) - before; asked > 0 {
-			symptom = fmt.Errorf("the log still gets %d requests a minute", asked)
+	}
+	if asked := log.Requests()[before:]; len(asked) > 0 {
+		t.Errorf("the log still gets %d requests in three minutes, first %v", len(asked), asked[0])
+	}
+	for _, name := range w.auditors {
+		if open := w.logStatus(name).Unresolved; open > 0 {
+			t.Errorf("%s has %d heads open", name, open)
 		}
-		knownbug.Allow(t, "H8", symptom)
-	})
+	}
+}
+
+func TestARetiredLogThatServesEachAuditorAnotherLastHeadIsExposed(t *testing.T) {
+	for _, kind := range []simlog.API{simlog.Tiles, simlog.RFC6962} {
+		t.Run(string(kind), func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				log := simlog.New(simlog.Config{Origin: "example.com/log", API: kind, Size: 1000})
+				w := newWorld(t, 3, 3, directory.Timing{}, sim.Log{Log: log})
+				w.BootAll()
+				time.Sleep(time.Minute)
+				w.amend(w.auditors[0], retire)
+				time.Sleep(time.Minute)
+				log.Grow(500)
+				log.Show(log.Fork("fork", 1200).Lead(100), w.auditors[1])
+				w.giveAmongCrowds(log.Sign(1100))
+				w.everyAuditor(time.Minute, "has the fork", func(name string) bool { return len(w.Forks(name)) > 0 })
+			})
+		})
+	}
 }
 
 // firstCall asks the first auditor to begin its chain at h.
