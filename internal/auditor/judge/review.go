@@ -158,6 +158,8 @@ func (j *Judge) askLog(ctx context.Context, m *mirror.Mirror, h head.Head) (err 
 			record, _ := j.Feed.Get(key)
 			j.UseLink(link, h.Log().Retired && record.Marks&polled != 0)
 		}
+	case m.Health().Declined:
+		err = errNotAsked
 	default:
 		err = errors.New("the log has served no head that could be followed")
 	}

@@ -65,7 +65,7 @@ func (w *Witness) inTurn(ctx context.Context, work func() error) error {
 // resumeMirrors gives each mirror that waits, or has no branch yet, the head that this auditor has cosigned, if any.
 func (w *Witness) resumeMirrors(heard []pledge.Claim) {
 	d := w.env.Directory.Get()
-	if d == w.resumedUnder {
+	if d == w.resumedUnder && len(heard) == 0 {
 		return
 	}
 	for _, log := range d.Known().All() {

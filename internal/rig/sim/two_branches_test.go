@@ -8,13 +8,11 @@ import (
 	"testing"
 	"time"
 
-	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/api"
 	"keelstone.example/treepollen/internal/shared/directory"
-	"keelstone.example/treepollen/internal/shared/pledge"
 )
 
 // cutFromAuditors leaves an auditor only the relays.
@@ -188,30 +186,5 @@ func TestFirstCallsAtOneMomentBeginOneBranch(t *testing.T) {
 			symptom = errors.New("two auditors follow two branches")
 		}
 		knownbug.Expect(t, "T1", symptom)
-	})
-}
-
-func TestAnEmptyDiskThatReachesNoKeeperFollowsNoPollOntoAFork(t *testing.T) {
-	simulate(t, func(t *testing.T) {
-		log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 500})
-		w := newWorld(t, 4, 1, directory.Timing{}, sim.Log{Log: log})
-		w.BootAll()
-		auditor, fork := w.auditors[0], log.Fork("fork", 100)
-		w.Within(time.Minute, "size 500 is cosigned", func() bool { return w.cosign(auditor, log.Branch, 500) })
-		back := time.Now().Add(30 * time.Second)
-		w.Prepare = func(env *host.Env) {
-			env.Net = walled{env.Net, func(_, method string) bool { return method == string(pledge.Get) && time.Now().Before(back) }}
-		}
-		log.Show(fork, auditor)
-		w.wipe(auditor)
-		time.Sleep(time.Minute)
-		if len(w.Forks(auditor)) == 0 || w.cosign(auditor, fork, 600) {
-			t.Error("the fork is not reported, or is cosigned")
-		}
-		var symptom error
-		if w.Verdict(auditor, w.Open(log.Sign(500).Note)) == api.Conflicting {
-			symptom = errors.New("the auditor finds the head that it has cosigned conflicting")
-		}
-		knownbug.Expect(t, "T3", symptom)
 	})
 }

@@ -2,7 +2,6 @@ package mirror
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"keelstone.example/treepollen/head"
@@ -30,6 +29,8 @@ type Health struct {
 	// Throttled says that the log asks this node to slow down: our problem, not
 	// the log's. If that keeps the tip back for long, it becomes a stall.
 	Throttled bool
+	// Declined says that the log served a head which this auditor would not follow.
+	Declined bool
 	// Err is what went wrong in the last poll, if anything.
 	Err string
 }
@@ -94,7 +95,7 @@ func (p *poller) report(ctx context.Context, polled head.Head, err error) {
 
 	next := old
 	// A stale answer does not end a stall: only reaching its head does.
-	if size >= old.Size || errors.Is(err, errDiverged) || source.IsPruned(err) {
+	if size >= old.Size || isDeclined(err) || source.IsPruned(err) {
 		next = stall{}
 	} else if !p.reported.IsZero() && (!polled.IsZero() || !p.Offline()) {
 		next.Lasted += min(now.Sub(p.reported), p.set.interval(log)+maxBackoff)
@@ -111,6 +112,7 @@ func (p *poller) report(ctx context.Context, polled head.Head, err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.stall, p.health.Throttled, p.health.Err = next, source.IsThrottled(err), ""
+	p.health.Declined = isDeclined(err)
 	if !polled.IsZero() {
 		p.health.LastPoll = clock.Now()
 		if err == nil && polled.Size() <= size {

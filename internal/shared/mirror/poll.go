@@ -62,6 +62,8 @@ type poller struct {
 	untried mark
 	// floor is the tip's size at the end of a long silence, until an answer reaches it.
 	floor int64
+	// firstHeld is when this process first had a head with which it could not yet begin a branch.
+	firstHeld time.Time
 	// reported is when the last poll ended.
 	reported time.Time
 }
@@ -251,7 +253,12 @@ func (p *poller) follow(ctx context.Context, log *head.Log, polled head.Head) er
 }
 
 // unserved reports whether advance failed for want of hashes.
-func unserved(err error) bool { return err != nil && !errors.Is(err, errDiverged) }
+func unserved(err error) bool { return err != nil && !isDeclined(err) }
+
+// isDeclined reports whether advance failed although the log had served all that it was asked for.
+func isDeclined(err error) bool {
+	return errors.Is(err, errDiverged) || errors.Is(err, errPledgeUnread)
+}
 
 // advance fetches just the hashes that link the tip to h, and moves there if they
 // show that h extends it. No other tile can hold the tip back.
@@ -267,6 +274,9 @@ func (p *poller) advance(ctx context.Context, log *head.Log, h head.Head) error 
 	}
 	if h.Tree() == p.rejected {
 		return errDiverged
+	}
+	if err := p.checkPledge(ctx, log, h.Tree()); err != nil {
+		return err
 	}
 	fetched, err := p.link(ctx, log, base, h.Tree(), edge)
 	if err != nil {
