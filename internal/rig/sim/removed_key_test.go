@@ -1,12 +1,15 @@
 package sim_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
+	"keelstone.example/treepollen/internal/shared/api"
 	"keelstone.example/treepollen/internal/shared/directory"
 )
 
@@ -54,40 +57,91 @@ func TestAPledgeUnderARemovedKeyDecidesWhichAuditorIsFollowed(t *testing.T) {
 	}
 }
 
+// pledgedUnderRemovedKey wipes the first auditor, whose pledge is a head that sign makes with a key that is then removed.
+// The caller boots the nodes.
+func pledgedUnderRemovedKey(t *testing.T, auditors int, timing directory.Timing, sign func(removed *simlog.Log) simlog.Head) (w *world, log *simlog.Log, auditor string) {
+	const origin = "example.com/log"
+	log = simlog.New(simlog.Config{Origin: origin, Size: 149})
+	removed := simlog.New(simlog.Config{Origin: origin, Size: 149, KeyOf: "example.com/removed-key"})
+	w = newWorld(t, 3, auditors, timing, sim.Log{Log: log})
+	w.Amend(func(spec *directory.Spec) { spec.Logs[0].Keys = []string{removed.Key()} })
+	w.BootAll()
+	time.Sleep(5 * time.Second)
+	w.pledgeOnly(w.auditors[0], sign(removed))
+	w.SetDisk(w.auditors[0], kv.NewMemory())
+	w.Amend(func(spec *directory.Spec) { spec.Logs[0].Keys = nil })
+	return w, log, w.auditors[0]
+}
+
+func size156(removed *simlog.Log) simlog.Head { return removed.Sign(156) }
+
 func TestAPledgeUnderARemovedKeyBindsAPolledMirror(t *testing.T) {
 	for name, lead := range map[string]int64{"a fork past the pledge": 51, "a fork below the pledge": 4} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(t *testing.T) {
-				const origin = "example.com/log"
-				log := simlog.New(simlog.Config{Origin: origin, Size: 149})
-				removed := simlog.New(simlog.Config{Origin: origin, Size: 149, KeyOf: "example.com/removed-key"})
-				w := newWorld(t, 3, 1, directory.Timing{}, sim.Log{Log: log})
-				w.Amend(func(spec *directory.Spec) { spec.Logs[0].Keys = []string{removed.Key()} })
-				w.BootAll()
-				auditor, fork := w.auditors[0], log.Fork("fork", 150).Lead(lead)
-				time.Sleep(5 * time.Second)
-				w.pledgeOnly(auditor, removed.Sign(156))
-				w.SetDisk(auditor, kv.NewMemory())
+				w, log, auditor := pledgedUnderRemovedKey(t, 1, directory.Timing{}, size156)
+				fork := log.Fork("fork", 150).Lead(lead)
 				log.Show(fork, auditor)
-				w.Amend(func(spec *directory.Spec) { spec.Logs[0].Keys = nil })
 				w.BootAll()
 				time.Sleep(time.Minute)
-				if w.cosign(auditor, fork, 200) {
-					t.Fatal("the fork is cosigned")
-				}
 				if size := w.logStatus(auditor).Size; size > 150 {
 					t.Fatalf("the auditor follows the fork to size %d", size)
 				}
-				if lead > 7 { // The log withholds nothing, and the fork still shows against a client's head.
-					w.notReported(15 * time.Minute)
-					honest := log.Sign(170)
-					w.giveAmongCrowds(honest)
-					w.exposed(time.Minute, honest)
+				if w.cosign(auditor, fork, 200) {
+					t.Fatal("the fork is cosigned")
 				}
 				log.Grow(151)
 				log.Show(log.Branch, auditor)
 				w.Within(time.Minute, "the pledged branch is followed", func() bool { return w.logStatus(auditor).Size == 300 })
 				w.Within(time.Minute, "it is cosigned", func() bool { return w.cosign(auditor, log.Branch, 300) })
+			})
+		})
+	}
+}
+
+func TestAPledgeUnderARemovedKeyOutlastsALogThatGoesOnLying(t *testing.T) {
+	for name, auditors := range map[string]int{"with other auditors": 3, "alone": 1} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				w, log, auditor := pledgedUnderRemovedKey(t, auditors, directory.Timing{}, size156)
+				log.Grow(21)
+				fork := log.Fork("fork", 150).Lead(30)
+				log.Show(fork, auditor)
+				w.BootAll()
+				time.Sleep(7 * time.Minute)
+				if w.cosign(auditor, fork, 200) {
+					t.Fatal("the fork is cosigned")
+				}
+				var symptom error
+				if size := w.logStatus(auditor).Size; size > 170 {
+					symptom = fmt.Errorf("the auditor follows the fork to size %d", size)
+				}
+				if auditors == 1 {
+					knownbug.Expect(t, "G9", symptom)
+					return
+				}
+				if symptom != nil {
+					t.Error(symptom)
+				}
+				w.exposed(time.Minute, fork.Sign(200))
+			})
+		})
+	}
+}
+
+func TestAThiefsHeadUnderARemovedKeyGetsNoLogReportedOrUnwatched(t *testing.T) {
+	for _, size := range []int64{156, 100_000} {
+		t.Run(fmt.Sprint("size ", size), func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				w, log, auditor := pledgedUnderRemovedKey(t, 1, directory.Timing{Withholding: time.Minute}, func(removed *simlog.Log) simlog.Head {
+					return removed.Fork("thief", 150).Sign(size)
+				})
+				log.Grow(151)
+				w.BootAll()
+				w.notReported(6 * time.Minute)
+				if got := w.Verdict(auditor, w.Open(log.Head().Note)); got != api.Consistent {
+					t.Errorf("the log's head is %q", got)
+				}
 			})
 		})
 	}

@@ -2,13 +2,11 @@ package mirror
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"time"
 
 	"keelstone.example/treepollen/head"
-	"keelstone.example/treepollen/internal/shared/source"
 )
 
 const (
@@ -16,12 +14,10 @@ const (
 	inheritLimit = 2 * time.Second
 	// pledgeWait is how long the first poll waits if the mirror has a tip.
 	pledgeWait = 3 * time.Second
-	// keeperWait is how long polls begin no branch while a pledge may be unread. Some forks show
-	// only against a mirror, and must show within ten minutes.
-	keeperWait = 5 * time.Minute
+	// holdLimit ends a poller's wait for its pledge. Some forks show only against a mirror, and must
+	// within ten minutes. The keepers may be gone, or the pledged head be a thief's whose key is removed.
+	holdLimit = 5 * time.Minute
 )
-
-var errPledgeUnread = errors.New("the log's head is not followed yet, since too few of this auditor's keepers have said what it has cosigned")
 
 // An auditor never changes branch, so one on an empty or old disk must not take the first that it
 // is shown. Its mirrors wait until it has looked for the heads that it cosigned.
@@ -101,8 +97,19 @@ func (m *Mirror) keepsPledge(p patch) bool {
 	return !m.AwaitsPledge() && (!ahead || p.contains(pledged)) || len(m.set.env.Directory.Get().Auditors()) == 1
 }
 
-// checkPledge returns nil if a poll may move the tip to tree.
-func (p *poller) checkPledge(ctx context.Context, log *head.Log, tree head.Tree) error {
+// heedPledge keeps a poll from moving the tip to a tree that may be off the pledge, for holdLimit at most.
+// Meanwhile the keepers may answer, or another auditor may give the pledged branch.
+func (p *poller) heedPledge(ctx context.Context, log *head.Log, tree head.Tree) error {
+	if !p.heldSince.IsZero() && time.Since(p.heldSince) >= holdLimit || p.fitsPledge(ctx, log, tree) {
+		return nil
+	}
+	if p.heldSince.IsZero() {
+		p.heldSince = time.Now()
+	}
+	return errOffPledge
+}
+
+func (p *poller) fitsPledge(ctx context.Context, log *head.Log, tree head.Tree) bool {
 	// This is read first: pledges reach the mirrors before they count as read.
 	unread := p.set.MayLackPledges() && !p.set.env.KeyIsNew
 	p.mu.Lock()
@@ -110,30 +117,14 @@ func (p *poller) checkPledge(ctx context.Context, log *head.Log, tree head.Tree)
 	begun := !p.branch.tip.IsZero()
 	p.mu.Unlock()
 	if !ahead {
-		if begun || !unread {
-			return nil
-		}
-		if p.firstHeld.IsZero() {
-			p.firstHeld = time.Now()
-		}
-		if time.Since(p.firstHeld) < keeperWait {
-			return errPledgeUnread
-		}
-		return nil
+		return begun || !unread
 	}
 	smaller, larger := pledged, tree
 	if tree.N < pledged.N {
 		smaller, larger = tree, pledged
 	}
 	prefix, _, err := p.source(log).Link(ctx, smaller, larger)
-	switch {
-	case source.IsPruned(err): // Nothing will ever link them, and the log must still be watched.
-		return nil
-	case err == nil && prefix != smaller:
-		p.rejected = tree
-		return errDiverged
-	}
-	return err
+	return err == nil && prefix == smaller
 }
 
 // Repledge replaces the pledged head by one that is known to extend it.

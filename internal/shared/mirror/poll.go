@@ -62,8 +62,8 @@ type poller struct {
 	untried mark
 	// floor is the tip's size at the end of a long silence, until an answer reaches it.
 	floor int64
-	// firstHeld is when this process first had a head with which it could not yet begin a branch.
-	firstHeld time.Time
+	// heldSince is when a head was first not followed for the sake of a pledge.
+	heldSince time.Time
 	// reported is when the last poll ended.
 	reported time.Time
 }
@@ -255,9 +255,9 @@ func (p *poller) follow(ctx context.Context, log *head.Log, polled head.Head) er
 // unserved reports whether advance failed for want of hashes.
 func unserved(err error) bool { return err != nil && !isDeclined(err) }
 
-// isDeclined reports whether advance failed although the log had served all that it was asked for.
+// isDeclined reports whether advance failed through no fault in the log's serving.
 func isDeclined(err error) bool {
-	return errors.Is(err, errDiverged) || errors.Is(err, errPledgeUnread)
+	return errors.Is(err, errDiverged) || errors.Is(err, errOffPledge)
 }
 
 // advance fetches just the hashes that link the tip to h, and moves there if they
@@ -275,7 +275,7 @@ func (p *poller) advance(ctx context.Context, log *head.Log, h head.Head) error 
 	if h.Tree() == p.rejected {
 		return errDiverged
 	}
-	if err := p.checkPledge(ctx, log, h.Tree()); err != nil {
+	if err := p.heedPledge(ctx, log, h.Tree()); err != nil {
 		return err
 	}
 	fetched, err := p.link(ctx, log, base, h.Tree(), edge)
