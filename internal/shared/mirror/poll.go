@@ -3,6 +3,7 @@ package mirror
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"keelstone.example/treepollen/head"
@@ -56,10 +57,10 @@ type poller struct {
 	rejected head.Tree
 	// linked is when this process last had the tip at the log's head.
 	linked time.Time
-	// answered is when the log last served a head.
-	answered time.Time
-	// untried is the mark of an answer that came after a long silence, until a later one shows whether it was stale.
-	untried mark
+	// answered is when the log last served a head, and firstAnswered when it first did after a long silence.
+	answered, firstAnswered time.Time
+	// untried has the marks of that answer and of the old heads right after it, until a later one shows whether they were stale.
+	untried []mark
 	// floor is the tip's size at the end of a long silence, until an answer reaches it.
 	floor int64
 	// heldSince is when a head was first not followed for the sake of a pledge.
@@ -186,16 +187,26 @@ func (p *poller) date(log *head.Log, polled head.Head, age time.Duration) {
 	if signed, dated := polled.Timestamp(); dated {
 		age = clock.Now().Sub(signed)
 	}
-	if !isFirst && polled.Size() == p.untried.size && age > staleAge {
-		p.answered = time.Now() // The cache may still be stale.
-		return
+	if p.answered = time.Now(); isFirst {
+		p.untried, p.firstAnswered = nil, p.answered
 	}
-	if !isFirst && p.untried != (mark{}) && polled.Size()-p.untried.size > int64(log.HeadsPerHour) {
-		p.timeline.retract(p.untried)
+	mayBeStale := len(p.untried) > 0 && age > staleAge
+	if n := len(p.untried); n > 0 {
+		switch growth := polled.Size() - p.untried[n-1].size; {
+		case growth <= 0 && mayBeStale:
+			return
+		case growth > int64(log.HeadsPerHour):
+			for _, wrong := range slices.Backward(p.untried) {
+				p.timeline.retract(wrong)
+			}
+			p.untried = nil
+		}
 	}
-	p.answered, p.untried = time.Now(), mark{}
-	if noted := p.timeline.notePoll(polled.Size()); isFirst {
-		p.untried = noted
+	// Several caches may answer in turn. That excuse ends, or a log could backdate its heads and never be dated.
+	if noted := p.timeline.notePoll(polled.Size()); isFirst || mayBeStale && time.Since(p.firstAnswered) < staleAge {
+		p.untried = append(p.untried, noted)
+	} else {
+		p.untried = nil
 	}
 	p.save()
 }

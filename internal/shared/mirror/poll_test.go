@@ -599,3 +599,26 @@ func TestSizesPastACheckpointThatStaysBelowTheTipAreDated(t *testing.T) {
 		knownbug.Expect(t, "C11", symptom)
 	})
 }
+
+func TestALogThatCallsEveryHeadOldIsDatedInTheEnd(t *testing.T) {
+	inWorld(t, logURL, simlog.Config{Size: 1000, Rate: 200}, func(t *testing.T, w *world) {
+		w.configure(func(log *head.LogConfig) { log.HeadsPerHour = 10 })
+		log := w.log.Transport("auditor-0")
+		w.server = roundTripper(func(r *http.Request) (*http.Response, error) {
+			response, err := log.RoundTrip(r)
+			if err == nil {
+				response.Header.Set("Age", "120000")
+			}
+			return response, err
+		})
+		auditor := w.start("auditor-0")
+		early, late := time.Now().Add(time.Minute), time.Now().Add(staleAge+time.Minute)
+		wait(staleAge + 2*time.Minute)
+		if after, _ := auditor.Seen(w.log.SizeAt(early)); !after.IsZero() {
+			t.Errorf("an answer that may be stale dates a size after %v", after)
+		}
+		if after, _ := auditor.Seen(w.log.SizeAt(late)); late.Sub(after) > time.Minute {
+			t.Errorf("a size of %v is dated after %v", late, after)
+		}
+	})
+}
