@@ -8,6 +8,10 @@
 
 **Cause.** Answers below the tip that a start found date nothing, with no time limit. So a new disk's timeline has no mark, and no poll shows the heads to be of the present hour.
 
-**Why it is open.** There was no time to try a fix. To believe such answers after a while brings back J3 for a cache that is stale for longer, and J3 gets an honest log reported. To date the tip instead is no safer: a pledged tip may be of any age.
+**What failed.** Believing such answers after ten minutes. That dated the sizes, and got an honest log reported: one behind a stuck cache, whose past was replayed as hand-ins and a witness call.
 
-**Test.** `TestSizesPastACheckpointThatStaysBelowTheTipAreDated` (mirror), expected to fail. It shows the missing date, not the missing report.
+**Why no rule for a new disk can work.** In both runs the auditor gets the same things: a pledge, a checkpoint just below it that never moves, and larger heads without signed times. In one the log signs those heads now, and in the other it signed them over the last day. Anyone can replay a witness call, and a log chooses its own headers and when its tiles appear. So a rule that reports the first log reports the second.
+
+**What might.** A kept disk differs by one fact: when the checkpoint first had that size. Keeping that date with the pledge would change what keepers sign for and store, beside older versions, and was not built. The time on a polled head at the relays is no substitute, since stale answers are published too.
+
+**Tests.** `TestSizesPastACheckpointThatStaysBelowTheTipAreDated` (mirror) is expected to fail. It shows the missing date, not the missing report. `TestACacheThatStaysBelowANewDisksTipGetsNoLogReported` (sim) is the honest run.

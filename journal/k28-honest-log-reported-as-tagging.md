@@ -6,10 +6,12 @@
 
 **Cause.** The first poll dated every size between the stale head and the true one as signed just now. A folded head counted again.
 
-**Fix.** The redesign counts each head once, and refuses none for its age. The first answer after a start or a long silence now dates nothing if it is below the tip. Its date is taken back if the next answer is further ahead than the hour's budget; while its signed time is old, that is the next larger answer. Without a signed time, the headers `Age`, `Date` and `Last-Modified` stand in for it. They need no signature, since a lie spares the log that one step only. A log that signs more than its `heads_per_hour`, as Tessera does at its default pace under the default of 120, is reported truly. A second key makes no new head.
+**Fix.** The redesign counts each head once, and refuses none for its age. The first answer after a start or a long silence now dates nothing if it is below the tip. Its date is taken back if the next answer is further ahead than the hour's budget; while its signed time is old, that is the next larger answer. Without a signed time, the headers `Age`, `Date` and `Last-Modified` stand in for it. They need no signature, since a lie spares the log only that step, or ten minutes. A log that signs more than its `heads_per_hour`, as Tessera does at its default pace under the default of 120, is reported truly. A second key makes no new head.
 
-**What failed.** `auditor/stale` passed after the redesign, probably because three homes shared its heads; with one auditor the bug was still there. Ignoring every first poll, and dating a poll by its signed time, both broke the bounds that the mirror's tests set on dates. Still open: a log without signed times whose first two polls are both stale, and whose cache gives none of those headers. It answers byte for byte like one that stood still and then signed a burst of tags.
+A second stale answer of another size, as from several caches, still ended the doubt. Now every answer of the first ten minutes whose signed time or headers are old shares it, and all their dates are taken back together.
 
-**Cost.** Tags among the entries of that one step are dated only by their signed times.
+**What failed.** `auditor/stale` passed after the redesign, probably because three homes shared its heads; with one auditor the bug was still there. Ignoring every first poll, and dating a poll by its signed time, both broke the bounds that the mirror's tests set on dates. Still open: a log without signed times whose first two polls are both stale, and whose cache gives none of those headers. It answers byte for byte like one that stood still and then signed a burst of tags. By reading, so is a cache whose answers go on changing and stay old for over ten minutes, or that catches up in steps smaller than the budget.
 
-**Tests.** `TestAStaleFirstAnswerDatesNoHead`, `TestReplaysOfFoldedHeadsCountOnce`, `TestAnIdleLogThatSignsAgainIsNeitherRefusedNorReported` (sim). `TestACacheThatStaysStaleGetsNoLogReported` (sim) is expected to fail.
+**Cost.** Tags among the entries of that step, or of ten minutes of old answers, are dated only by their signed times.
+
+**Tests.** `TestALogThatCallsEveryHeadOldIsDatedInTheEnd` (mirror). `TestAStaleFirstAnswerDatesNoHead`, `TestStaleFirstAnswersOfDifferentSizesDateNoHead`, `TestReplaysOfFoldedHeadsCountOnce`, `TestAnIdleLogThatSignsAgainIsNeitherRefusedNorReported` (sim). `TestACacheThatStaysStaleGetsNoLogReported` (sim) is expected to fail.

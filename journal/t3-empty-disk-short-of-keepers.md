@@ -8,8 +8,12 @@
 
 **Fix.** Mirrors that go on without the keepers begin at the pledges heard so far. One that still has no branch gets the pledges that come later. No public head begins a branch until all are read.
 
-**What is left.** A log with a url is still polled meanwhile. If no keeper that answers has the pledge and the log lies just then, the fork shows as one against the pledged head, which this auditor then calls conflicting. It never cosigns the fork. Waiting for the keepers would stop its judging whenever they are away.
+A poll still began the branch of a log with a url, so a log that lied just then made the auditor call its own cosigned head conflicting. Now polls begin no branch for five minutes while a pledge may be unread, unless the key is new. Heads stay unresolved and are compared with each other, `poll_error` gives the reason, and the log is not blamed. A pledge that one keeper gives later reaches the mirror at once.
 
-**Cost.** While an auditor cannot read its pledges, the heads of an unpolled log without a branch stay unresolved there. It could not cosign them anyway.
+**What failed.** Waiting for the keepers without end. An auditor without a mirror has no hashes, so a fork of a log that had gone dark was no longer proven. To follow the log for the time being, and change branch later, would mean taking back stored verdicts and receipts. That was not built.
 
-**Test.** `TestAnEmptyDiskThatIsShortOfKeepersTakesNoForkForItsBranch` (sim). `TestAnEmptyDiskThatReachesNoKeeperFollowsNoPollOntoAFork` (sim) is expected to fail.
+**What is left.** If no keeper with the pledge answers for five minutes, no other auditor gives its tip, and the log lies then, the auditor follows the fork and calls honest heads conflicting. It reports the fork, and never cosigns it. By reading, an old disk that has a tip is exposed likewise: it waits three seconds, since every restart would pay for more.
+
+**Cost.** While an auditor cannot read its pledges, the heads of a log without a branch stay unresolved there: for five minutes if the log is polled, else until it can.
+
+**Tests.** `TestAnEmptyDiskThatIsShortOfKeepersTakesNoForkForItsBranch`, `TestAnEmptyDiskThatWaitsForKeepersBlamesNoLogAndProvesForks`, `TestAnEmptyDiskWhoseKeepersStayDeadProvesAForkOfADarkLog`, and `TestAnEmptyDiskThatReachesNoKeeperFollowsNoPollOntoAFork`, whose case `for six minutes` is expected to fail (sim).
