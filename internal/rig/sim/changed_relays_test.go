@@ -45,21 +45,43 @@ func (w *world) unreadyAfter(wait time.Duration, names []string) error {
 	return nil
 }
 
+// slowHomesWorld has four relays with deposits.
+func slowHomesWorld(t *testing.T) (*world, []head.Head) {
+	w, log, dark := darkWorld(t, 4, 3)
+	slow, prepare := new(atomic.Bool), w.Prepare
+	w.Prepare = func(env *host.Env) {
+		prepare(env)
+		env.Net = slowHomes{env.Net, slow}
+	}
+	w.startBusy()
+	time.Sleep(10 * time.Second)
+	dark.Store(true)
+	heads := w.oldHeads(log, 2_000_001, 1000, 40)
+	w.giveAll(w.relays[0], heads)
+	time.Sleep(30 * time.Second)
+	slow.Store(true)
+	return w, heads
+}
+
+func TestARelayThatIsListedBeforeItStartsDoesNotMakeTheOthersWaitForTheHomes(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, heads := slowHomesWorld(t)
+		next := w.Amend(func(spec *directory.Spec) {
+			spec.Nodes = append(spec.Nodes, hosttest.Node("relay-100", directory.Relay))
+		})
+		for _, name := range w.relays {
+			_ = w.Node(name).Env.Directory.Offer(next.Bytes()) // Another node may have been faster.
+		}
+		if err := w.unreadyAfter(4*time.Second, w.relays); err != nil {
+			t.Error(err)
+		}
+		w.wantDepositsOnceReady(heads)
+	})
+}
+
 func TestRemovingARelayDoesNotMakeTheOthersWaitForTheHomes(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		w, log, dark := darkWorld(t, 4, 3)
-		slow, prepare := new(atomic.Bool), w.Prepare
-		w.Prepare = func(env *host.Env) {
-			prepare(env)
-			env.Net = slowHomes{env.Net, slow}
-		}
-		w.startBusy()
-		time.Sleep(10 * time.Second)
-		dark.Store(true)
-		heads := w.oldHeads(log, 2_000_001, 1000, 40)
-		w.giveAll(w.relays[0], heads)
-		time.Sleep(30 * time.Second)
-		slow.Store(true)
+		w, heads := slowHomesWorld(t)
 		w.remove(w.relays[0], w.relays[3])
 		w.Within(4*time.Second, "the relays are ready", sim.Every(w.relays, w.readyUnderLastEdition))
 		w.wantDepositsOnceReady(heads)

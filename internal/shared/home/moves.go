@@ -67,6 +67,8 @@ type move struct {
 	wasFilled bool
 	// left counts the relays that were removed.
 	left int
+	// joined names those that were added. They had none of its deposits, and may not have started yet.
+	joined []string
 	// near is set if the former keepers of its arcs are all neighbours or removed. A new salt is no such change.
 	near bool
 	// grown is set if moreover no keeper was removed, and a deposit has as many as before.
@@ -82,7 +84,12 @@ func (s *Safe) moveTo(d, first *directory.Directory) move {
 	now := ringOf(d)
 	common := before.sharedWith(now)
 	m := move{moved: !slices.Equal(before.Keys, now.Keys), wasFilled: true, left: len(before.Keys) - len(common)}
-	m.near = m.left+len(now.Keys)-len(common) <= maxShift && slices.Equal(common, now.sharedWith(before))
+	for i, key := range now.Keys {
+		if m.moved && !slices.Contains(before.Keys, key) {
+			m.joined = append(m.joined, d.Relays()[i].Name)
+		}
+	}
+	m.near = m.left+len(m.joined) <= maxShift && slices.Equal(common, now.sharedWith(before))
 	m.grown = m.near && m.moved && m.left == 0 && now.Keepers == before.Keepers
 	return m
 }

@@ -205,7 +205,7 @@ func (f *filling) neighbours(self string) []directory.Node {
 	return slices.Concat(ring[:reach], ring[len(ring)-reach:])
 }
 
-// copyFromEach copies from some relays, and names those that have yet to give all.
+// copyFromEach copies from some relays, and names those that have yet to give all, unless they have just joined.
 func (s *Safe) copyFromEach(ctx context.Context, f *filling, relays []directory.Node) (silent []string) {
 	var copying sync.WaitGroup
 	ctx, stop := context.WithCancel(ctx)
@@ -236,7 +236,7 @@ func (s *Safe) copyFromEach(ctx context.Context, f *filling, relays []directory.
 	}
 	stop()
 	copying.Wait()
-	return slices.DeleteFunc(silent, hasGiven)
+	return slices.DeleteFunc(silent, func(name string) bool { return hasGiven(name) || slices.Contains(f.joined, name) })
 }
 
 // ownSpans has the spots whose deposits come to this relay while all are up.
