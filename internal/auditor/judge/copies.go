@@ -97,7 +97,7 @@ func (j *Judge) clear(ctx context.Context, heads []head.Head) {
 		if bridge := j.BridgeOf(h); bridge != nil {
 			key, at := entry.HeadKey(h), clock.Now().Unix()
 			copies, keys = append(copies, feed.Entry{Key: key, Time: at, Body: entry.Encode(h, bridge)}), append(keys, key)
-			notices = append(notices, feed.Entry{Key: entry.As(entry.KindCleared, key), Time: at, Body: peer.Encode(bridge.To)})
+			notices = append(notices, feed.Entry{Key: entry.As(entry.KindCleared, key), Time: at, Body: peer.Encode(bestKnown(*bridge))})
 		}
 	}
 	if _, err := j.Homes.Store(ctx, copies); err == nil {
@@ -146,15 +146,4 @@ func (j *Judge) tendCopies(ctx context.Context) {
 		}
 		clock.SleepOrWake(ctx, time.Until(due), changed)
 	}
-}
-
-// VerdictOnCopy is this auditor's verdict on a copy from any home.
-func (j *Judge) VerdictOnCopy(e feed.Entry) ledger.Verdict {
-	log := entry.LogOf(e.Key)
-	tree, _ := entry.TreeOf(e)
-	verdict := j.Check(log, tree)
-	if body, _ := entry.Decode(e.Body); verdict == ledger.Unresolved && body.Bridge != nil && j.vouches(log, body.Bridge.To) {
-		return ledger.Consistent
-	}
-	return verdict
 }

@@ -56,15 +56,6 @@ func (j *Judge) Take(news ledger.News) {
 	j.dismiss(cleared, true)
 }
 
-// vouches reports whether another auditor's proof to a tree counts here. While no fork is known,
-// the auditors of a polled log are taken to be on one branch. Any other log can part them unseen.
-func (j *Judge) vouches(log head.LogID, tree head.Tree) bool {
-	forks, _ := j.ForkCount(log)
-	verdict := j.Check(log, tree)
-	listed, ok := j.env.Directory.Get().Logs().ByID(log)
-	return verdict == ledger.Consistent || verdict == ledger.Unresolved && forks == 0 && ok && IsAsked(listed)
-}
-
 // hold stores public heads, durably. It returns those that still need a verdict, and those that are new.
 func (j *Judge) hold(lane feed.Lane, heads []ledger.Public) (open []head.Head, isNew []bool) {
 	for i := range heads {

@@ -6,6 +6,7 @@ import (
 
 	"keelstone.example/treepollen/internal/machine/bubble"
 	"keelstone.example/treepollen/internal/machine/knownbug"
+	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/api"
 	"keelstone.example/treepollen/internal/shared/entry"
 	"keelstone.example/treepollen/internal/shared/feed"
@@ -69,10 +70,21 @@ func TestACopyFromAnotherBranchOfAPolledLogIsNotConsistent(t *testing.T) {
 		h := a.open(fork.Sign(size))
 		bridge := &mirror.Bridge{From: h.Tree(), To: fork.Tree(tip), Proof: fork.Proof(size, tip)}
 		a.Take(ledger.News{Author: "auditor-1", Lane: feed.Main, Heads: []ledger.Public{{Head: a.open(fork.Sign(tip)), Polled: true}}})
-		var symptom error
 		if a.VerdictOnCopy(feed.Entry{Key: entry.HeadKey(h), Body: entry.Encode(h, bridge)}) == ledger.Consistent {
-			symptom = errors.New("a head that conflicts with the tip is called consistent")
+			t.Error("a head that conflicts with the tip is called consistent")
 		}
-		knownbug.Expect(t, "W3", symptom)
+	})
+}
+
+func TestAProofToAnUnknownTreeOfAPolledLogClearsNoHead(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		a := newAlone(t)
+		fork := a.log.Fork("fork", tipSize-10)
+		h := a.open(fork.Sign(tipSize + 100))
+		a.Publish(h)
+		a.Take(ledger.News{Author: "auditor-1", Notices: []feed.Entry{{Key: entry.As(entry.KindCleared, entry.HeadKey(h)), Body: peer.Encode(fork.Tree(tipSize + 200))}}})
+		if a.shown(h) != api.Unresolved {
+			t.Errorf("a head that conflicts with the tip is %q", a.shown(h))
+		}
 	})
 }

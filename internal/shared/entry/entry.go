@@ -28,7 +28,7 @@ const (
 	// KindWithheld says that the log has long failed to prove the head of the same name.
 	KindWithheld = 'w'
 	// KindCleared says that a head which was unresolved is at its homes, with its proof. The
-	// body is the tree that the proof leads to. It is not stored.
+	// body is a tree that the proof shows to extend the head. It is not stored.
 	KindCleared = 'c'
 )
 
