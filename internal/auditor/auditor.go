@@ -49,7 +49,7 @@ func New(env host.Env) *Auditor {
 	j.Homes.Restoring = home.Restoring{CopyHashes: mirror.NewRefiller(j.Mirrors).From, Founder: j.Feed.IsFounder, CaughtUp: j.CaughtUp, Upgraded: j.Feed.Upgraded()}
 	custody.AnswerProbes(env)
 	a := &Auditor{
-		Judge: j, env: env, started: clock.Now(), road: road.New(env, j), witness: witness.New(env, j), pledges: pledge.Keep(env),
+		Judge: j, env: env, started: clock.Now(), road: road.New(env, j), witness: witness.New(env, j), pledges: pledge.Keep(env, j.Feed.End() == 0),
 		folder: fold.New(env, directory.Auditor, j.Ledger), gatherer: round.NewGatherer(env),
 	}
 	a.folder.Homes, j.Homes.Restoring.Copied = j, a.folder.Copied

@@ -65,7 +65,7 @@ func New(env host.Env) *Relay {
 	r.custody = custody.New(env, custody.Hooks{Safe: r.lodging.isSafe, Adopt: r.adopt})
 	r.lodging.open(r.custody)
 	r.copies, r.folder = home.NewKeeper(env, nil), fold.New(env, directory.Relay, p.Ledger)
-	r.pledges = pledge.Keep(env)
+	r.pledges = pledge.Keep(env, p.Feed.End() == 0)
 	p.ShowAsMetrics(r.Status)
 	return r
 }

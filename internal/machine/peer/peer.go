@@ -7,6 +7,7 @@ package peer
 import (
 	"context"
 	"fmt"
+	"strings"
 	"sync"
 
 	"github.com/fxamacker/cbor/v2"
@@ -43,9 +44,17 @@ func (m *Mux) ServePeer(ctx context.Context, from, method string, request []byte
 	found, _ := m.handlers.Load(method)
 	handler, ok := found.(HandlerFunc)
 	if !ok {
-		return nil, fmt.Errorf("unknown method %q", method)
+		return nil, fmt.Errorf("%s %q", unknownMethod, method)
 	}
 	return handler(ctx, from, method, request)
+}
+
+// unknownMethod is how every release words that refusal. Errors travel as text.
+const unknownMethod = "unknown method"
+
+// IsUnknownMethod reports whether a call failed because the peer's release lacks the method.
+func IsUnknownMethod(err error) bool {
+	return err != nil && strings.Contains(err.Error(), unknownMethod)
 }
 
 // Method is the name of a call that takes a Request and gives a Reply.

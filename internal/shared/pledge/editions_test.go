@@ -20,7 +20,7 @@ import (
 func startKeeper(cluster *hosttest.Cluster, name string, d *directory.Directory) {
 	cluster.Start(name, func(env host.Env) func(context.Context) {
 		env.Directory = directory.NewLive(d, nil)
-		pledge.Keep(env)
+		pledge.Keep(env, false)
 		return nil
 	})
 }

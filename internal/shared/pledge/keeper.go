@@ -25,8 +25,11 @@ type Keeper struct {
 }
 
 // Keep makes the node a keeper.
-func Keep(env host.Env) *Keeper {
+func Keep(env host.Env, emptyDisk bool) *Keeper {
 	k := &Keeper{env: env}
+	if emptyDisk {
+		k.noteEmptyDisk()
+	}
 	Put.Handle(env.Mux, k.put)
 	Get.Handle(env.Mux, k.get)
 	getCopy.Handle(env.Mux, func(ctx context.Context, _, auditor string) (Pledge, error) { return k.get(ctx, auditor, struct{}{}) })

@@ -17,7 +17,7 @@ import (
 func start(t *testing.T) (cluster *hosttest.Cluster, relays []host.Env, auditor host.Env) {
 	cluster = hosttest.New(t, 3, 1)
 	keep := func(env host.Env) func(context.Context) {
-		pledge.Keep(env)
+		pledge.Keep(env, false)
 		return nil
 	}
 	for _, relay := range cluster.Directory().Relays() {
