@@ -107,7 +107,7 @@ func New(env host.Env) *Judge {
 func (j *Judge) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
-	for _, run := range []func(context.Context){j.Ledger.Run, j.Homes.Run, j.review, j.doChores, j.tendCopies, j.tendRanges, j.seekBranches, j.endRefill, j.restoreDates} {
+	for _, run := range []func(context.Context){j.Ledger.Run, j.Homes.Run, j.review, j.doChores, j.tendCopies, j.tendRanges, j.seekBranches, j.endRefill, j.restoreDates, j.sweepLinks} {
 		running.Go(func() { run(ctx) })
 	}
 	// A crash may have kept heads from their verdicts, and a new directory may bring back a log.

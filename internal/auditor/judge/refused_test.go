@@ -1,10 +1,13 @@
 package judge
 
 import (
+	"context"
 	"errors"
 	"testing"
+	"time"
 
 	"keelstone.example/treepollen/internal/machine/bubble"
+	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/api"
@@ -85,6 +88,32 @@ func TestAProofToAnUnknownTreeOfAPolledLogClearsNoHead(t *testing.T) {
 		a.Take(ledger.News{Author: "auditor-1", Notices: []feed.Entry{{Key: entry.As(entry.KindCleared, entry.HeadKey(h)), Body: peer.Encode(fork.Tree(tipSize + 200))}}})
 		if a.shown(h) != api.Unresolved {
 			t.Errorf("a head that conflicts with the tip is %q", a.shown(h))
+		}
+	})
+}
+
+func TestARefusedProofBehindManyOpenHeadsIsHeldAgainstTheGrownMirror(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const far = tipSize + 10_000
+		a := newAlone(t)
+		a.cluster.Start("auditor-0", func(env host.Env) func(context.Context) {
+			a.Judge = New(env)
+			return a.Run
+		})
+		time.Sleep(refillLimit + time.Second) // The end of a start compares many heads too.
+		fork := a.log.Fork("fork", tipSize+10)
+		for i := range int64(2 * linksCompared) {
+			a.Publish(a.open(a.log.Sign(far - 1 - i)))
+		}
+		h := a.open(fork.Sign(far))
+		a.Refused(h, tipSize+50, fork.Proof(tipSize+50, far))
+		if _, forks := a.counts(h); forks > 0 {
+			t.Fatal("the fork shows before the mirror has grown")
+		}
+		a.log.Grow(100)
+		time.Sleep(2 * time.Minute)
+		if a.shown(h) != api.Conflicting {
+			t.Errorf("the mirror refutes the head's proof, and the head is %q", a.shown(h))
 		}
 	})
 }

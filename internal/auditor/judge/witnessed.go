@@ -1,10 +1,14 @@
 package judge
 
 import (
+	"context"
 	"slices"
+	"sync"
+	"time"
 
 	"keelstone.example/treepollen/evidence"
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/entry"
@@ -15,6 +19,9 @@ import (
 
 // linksCompared bounds the public heads that a witness call is held against on each side, beside the mirror.
 const linksCompared = 32
+
+// A sweep of the open heads' links begins so long after the last, and rests before each page.
+const sweepPause, sweepRest = time.Minute, 100 * time.Millisecond
 
 // Witnessed makes public a head that its log has asked this auditor to cosign. The link is checked.
 func (j *Judge) Witnessed(link mirror.Link) {
@@ -142,6 +149,26 @@ func (j *Judge) reexamine(log head.LogID, above int64, limit int) {
 		keys = append(keys, key)
 		return len(keys) < limit
 	})
+	j.examineLinks(log, keys)
+}
+
+// sweepLinks slowly does for all open heads what a growing mirror does at once for the nearest.
+func (j *Judge) sweepLinks(ctx context.Context) {
+	var sweeping sync.WaitGroup
+	for clock.Sleep(ctx, sweepPause) {
+		for _, log := range j.env.Directory.Get().Logs().All() {
+			sweeping.Go(func() {
+				keys := j.Unresolved(log.ID(), feed.Key{}, linksCompared)
+				for ; len(keys) > 0 && clock.Sleep(ctx, sweepRest); keys = j.Unresolved(log.ID(), keys[len(keys)-1], linksCompared) {
+					j.examineLinks(log.ID(), keys)
+				}
+			})
+		}
+		sweeping.Wait()
+	}
+}
+
+func (j *Judge) examineLinks(log head.LogID, keys []feed.Key) {
 	conflicts := func(prefix mirror.Bridge) bool {
 		return prefix.From != prefix.To && j.Check(log, prefix.From) == ledger.Conflicting
 	}
