@@ -13,7 +13,7 @@ A parcel whose heads are all safe takes no room, so the heir adopts it, and its 
 **What was weighed.** Not to count parked heads would let an estate of them fill the heir's custody, and shut out its clients for every log.
 A tighter limit at the door cannot help: a burst is acknowledged before the first receipt says that it is parked.
 
-**What is left.** While all heirs are crowded, a parcel with a head that is parked, or has had no crowd, gets no new copies. Heirs of earlier releases mix only what they adopt.
+**What is left.** A parcel that no heir adopted got no new copies, which [became D8](d8-crowded-heirs-copies.md). Heirs of earlier releases mix only what they adopt.
 
 **Cost.** A crowded heir verifies and offers a head several times, and sees all of an estate.
 

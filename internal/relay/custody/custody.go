@@ -62,8 +62,8 @@ type Custody struct {
 func New(env host.Env, hooks Hooks) *Custody {
 	shelf := openShelf(env.Store)
 	c := &Custody{owner: newOwner(env, shelf, hooks)}
-	c.heir = newHeir(env, c.owner)
 	c.vault = newVault(env, shelf)
+	c.heir = newHeir(env, c.owner, c.vault)
 	c.registerMetrics(env.Metrics)
 	return c
 }

@@ -28,6 +28,9 @@ import (
 // maxUnlisted is how many owners that the directory lacks a custodian takes on from others.
 const maxUnlisted = 2
 
+// maxOwnerName bounds the name that another relay gives for an owner.
+const maxOwnerName = 255
+
 var errNoEscrow = errors.New("custody: the parcel holds no share for this relay")
 
 // Threshold is how many relays it takes to open a parcel. It is 1 only in a network of three.
@@ -133,7 +136,7 @@ func (v *vault) serveEntrust(_ context.Context, from string, request EntrustRequ
 		}
 		with, err := pairWith(v.env.Key, p.owner[:], request.Owner)
 		share, found := p.escrowed(with)
-		if err != nil || !found || request.Owner == "" || len(request.Owner) > 255 {
+		if err != nil || !found || request.Owner == "" || len(request.Owner) > maxOwnerName {
 			return Empty{}, errNoEscrow
 		}
 		if err := v.keep(tenant{request.Owner, p.owner}, v.takeOn, p, share, false); err != nil && !errors.Is(err, errDuplicate) {

@@ -109,6 +109,9 @@ func (p *pursuit) handOver(ctx context.Context, heirs []string) {
 	}
 	p.release(p.account, secured)
 	p.mu.Lock()
+	for _, name := range secured {
+		p.handedOver.add(name)
+	}
 	p.account.unusable = unusable
 	stuck = slices.DeleteFunc(stuck, func(name Name) bool { return !p.account.items[name].escrow })
 	p.mu.Unlock()
@@ -130,7 +133,7 @@ func (p *pursuit) estate() (bequests []Bequest) {
 
 // bequeath gives one heir the shares, and then the parcels that it wants.
 func (p *pursuit) bequeath(ctx context.Context, heir string, bequests []Bequest) []State {
-	reply, err := call(peer.Brief(ctx), p.env, callTimeout, Bequeath, heir, BequeathRequest{bequests})
+	reply, err := call(peer.Brief(ctx), p.env, callTimeout, Bequeath, heir, BequeathRequest{bequests, p.account.name})
 	if err != nil || len(reply.States) != len(bequests) {
 		return nil
 	}

@@ -32,6 +32,7 @@ var (
 type heir struct {
 	env       host.Env
 	owner     *owner
+	vault     *vault
 	inherited atomic.Int64
 
 	// turn is held while a parcel is verified. Each giver waits for it with one
@@ -67,11 +68,12 @@ func isRefilled(l *rate.Limiter) bool { return l.Tokens() >= float64(l.Burst()) 
 
 type offer struct {
 	share Share
+	owner string
 	at    time.Time
 }
 
-func newHeir(env host.Env, o *owner) *heir {
-	h := &heir{env: env, owner: o, turn: make(chan struct{}, 1), givers: map[string]*giver{}, mixed: map[Name]rest{}}
+func newHeir(env host.Env, o *owner, v *vault) *heir {
+	h := &heir{env: env, owner: o, vault: v, turn: make(chan struct{}, 1), givers: map[string]*giver{}, mixed: map[Name]rest{}}
 	Probe.Handle(env.Mux, func(context.Context, string, Empty) (Empty, error) { return Empty{}, o.canAdopt() })
 	Bequeath.Handle(env.Mux, h.serveBequeath)
 	Deliver.Handle(env.Mux, h.serveDeliver)
@@ -112,7 +114,7 @@ func (h *heir) giverNamed(name string) (*giver, error) {
 }
 
 func (h *heir) serveBequeath(_ context.Context, from string, request BequeathRequest) (BequeathReply, error) {
-	if len(request.Bequests) > maxParcels {
+	if len(request.Bequests) > maxParcels || len(request.Owner) > maxOwnerName {
 		return BequeathReply{}, errTooMuch
 	}
 	h.mu.Lock()
@@ -127,7 +129,7 @@ func (h *heir) serveBequeath(_ context.Context, from string, request BequeathReq
 			delete(g.shares, bequest.Name)
 			continue
 		}
-		g.keep(bequest)
+		g.keep(bequest, request.Owner)
 		if len(h.sharesOf(bequest.Name)) >= int(bequest.Threshold) {
 			states[i] = Wanted
 		}
@@ -136,14 +138,14 @@ func (h *heir) serveBequeath(_ context.Context, from string, request BequeathReq
 }
 
 // keep stores a share, if need be in place of any other from the same custodian.
-func (g *giver) keep(bequest Bequest) {
+func (g *giver) keep(bequest Bequest, owner string) {
 	if _, again := g.shares[bequest.Name]; !again && len(g.shares) >= maxParcels {
 		for name := range g.shares {
 			delete(g.shares, name)
 			break
 		}
 	}
-	g.shares[bequest.Name] = offer{bequest.Share, time.Now()}
+	g.shares[bequest.Name] = offer{bequest.Share, owner, time.Now()}
 }
 
 // sharesOf needs h.mu.
@@ -201,6 +203,8 @@ func (h *heir) inherit(from *giver, p parcel) {
 	}
 	if adoptable && h.owner.adopt(p, contents, true) {
 		h.inherited.Add(1)
+	} else {
+		h.keepCopy(p, shares)
 	}
 }
 

@@ -95,7 +95,11 @@ type Bequest struct {
 }
 
 // BequeathRequest carries at most maxParcels bequests.
-type BequeathRequest struct{ Bequests []Bequest }
+type BequeathRequest struct {
+	Bequests []Bequest
+	// Owner is the lapsed relay's name. Earlier releases leave it empty.
+	Owner string
+}
 
 // BequeathReply has one state for each bequest, in order.
 type BequeathReply struct{ States []State }

@@ -137,20 +137,37 @@ func (p parcel) openAsOwner(key ed25519.PrivateKey) ([]byte, error) {
 
 // openWithShares returns the contents if enough of the shares are right.
 func (p parcel) openWithShares(shares []Share) ([]byte, error) {
+	secret, err := p.valueAt(0, shares)
+	if err != nil {
+		return nil, errTooFewShares
+	}
+	return p.open(secret)
+}
+
+// shareOf works out a slot's share from enough of the others.
+func (p parcel) shareOf(slot int, shares []Share) (Share, bool) {
+	value, err := p.valueAt(uint64(slot)+1, shares)
+	if err != nil {
+		return Share{}, false
+	}
+	share := Share(append([]byte{byte(slot)}, must.Get(value.MarshalBinary())...))
+	return share, p.fits(share)
+}
+
+// valueAt evaluates the shares' polynomial, by moving x to zero. No share may be for x itself.
+func (p parcel) valueAt(x uint64, shares []Share) (group.Scalar, error) {
+	scalar := func(n uint64) group.Scalar { return group.Ristretto255.NewScalar().SetUint64(n) }
 	var points []secretsharing.Share
 	var used [maxSlots]bool
 	for _, s := range shares {
 		value := group.Ristretto255.NewScalar()
 		if p.fits(s) && !used[s[0]] && value.UnmarshalBinary(s[1:]) == nil {
 			used[s[0]] = true
-			points = append(points, secretsharing.Share{ID: group.Ristretto255.NewScalar().SetUint64(uint64(s[0]) + 1), Value: value})
+			id := scalar(uint64(s[0]) + 1)
+			points = append(points, secretsharing.Share{ID: id.Sub(id, scalar(x)), Value: value})
 		}
 	}
-	secret, err := secretsharing.Recover(uint(p.threshold-1), points)
-	if err != nil {
-		return nil, errTooFewShares
-	}
-	return p.open(secret)
+	return secretsharing.Recover(uint(p.threshold-1), points)
 }
 
 func (p parcel) open(secret group.Scalar) ([]byte, error) {

@@ -30,6 +30,8 @@ type vault struct {
 
 	mu       sync.Mutex
 	accounts map[tenant]*account
+	// handedOver keeps crowded heirs from giving each other back what another has secured.
+	handedOver recent
 }
 
 // tenant identifies an owner.

@@ -85,7 +85,7 @@ func TestAnHeirsMemoryIsBoundedAndFreed(t *testing.T) {
 			for i := range bequests {
 				bequests[i].Name = Name{byte(round), byte(i), byte(i >> 8)}
 			}
-			if _, err := h.serveBequeath(w.t.Context(), "relay-1", BequeathRequest{bequests}); err != nil {
+			if _, err := h.serveBequeath(w.t.Context(), "relay-1", BequeathRequest{Bequests: bequests}); err != nil {
 				w.t.Fatal(err)
 			}
 		}
@@ -119,7 +119,7 @@ func TestAMadeUpEstateShutsOutNeitherClientsNorHonestCustodians(t *testing.T) {
 				l.add(h)
 			}
 			p, shares := sealParcel(hosttest.Key("nobody"), 1, 1, l.encode(1))
-			_, _ = Bequeath.Call(w.t.Context(), w.Endpoint(liar), heir, BequeathRequest{[]Bequest{{p.name, shares[0], 1}}})
+			_, _ = Bequeath.Call(w.t.Context(), w.Endpoint(liar), heir, BequeathRequest{Bequests: []Bequest{{p.name, shares[0], 1}}})
 			_, _ = Deliver.Call(w.t.Context(), w.Endpoint(liar), heir, Parcels{[][]byte{p.raw}})
 			time.Sleep(2 * time.Second)
 		}
@@ -144,7 +144,7 @@ func TestOneCustodianCannotMakeAnHeirVerifyWithoutEnd(t *testing.T) {
 		allowed := diskShare(w.relay(heir).env) / int64(l.size)
 		for range 2 * allowed {
 			p, shares := sealParcel(hosttest.Key("nobody"), 1, 1, l.encode(1))
-			_, _ = Bequeath.Call(w.t.Context(), w.Endpoint(liar), heir, BequeathRequest{[]Bequest{{p.name, shares[0], 1}}})
+			_, _ = Bequeath.Call(w.t.Context(), w.Endpoint(liar), heir, BequeathRequest{Bequests: []Bequest{{p.name, shares[0], 1}}})
 			_, _ = Deliver.Call(w.t.Context(), w.Endpoint(liar), heir, Parcels{[][]byte{p.raw}})
 			time.Sleep(2 * time.Second)
 		}
