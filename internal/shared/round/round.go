@@ -17,6 +17,7 @@ import (
 
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/shared/directory"
+	"keelstone.example/treepollen/internal/shared/hop"
 )
 
 const (
@@ -30,6 +31,9 @@ const (
 	// A large network's lull is a tick for each relay, since more relays need more clients for a
 	// round. It outlasts a night's round, and leaves a cut-off crowd time within the ten minutes.
 	minLullTicks, maxLullTicks = 180, 360
+	maxLull                    = 6 * time.Minute
+	// A head takes most of a step to pass the hops, and its sender must still be waiting then.
+	maxStep = hop.Patience * 5 / 8
 )
 
 // Rules are what follows from a directory for its rounds.
@@ -46,13 +50,14 @@ type Rules struct {
 // RulesOf returns a network's rules.
 func RulesOf(d *directory.Directory) Rules {
 	relays, tick := len(d.Relays()), d.Timing().Tick
-	rules := Rules{Need: 2, Lull: time.Duration(relays) * tick / 2, Step: max(tick/StepsPerTick, time.Millisecond)}
+	rules := Rules{Need: 2, Lull: time.Duration(relays) * tick / 2, Step: min(max(tick/StepsPerTick, time.Millisecond), maxStep)}
 	switch {
 	case relays >= largeNetwork:
 		rules.Need, rules.Lull = relays/relaysPerLiar+2, time.Duration(min(max(relays, minLullTicks), maxLullTicks))*tick
 	case relays == directory.MinRelays:
 		rules.Need = 1 // So small a network bears no liar anyway.
 	}
+	rules.Lull = min(rules.Lull, maxLull)
 	return rules
 }
 

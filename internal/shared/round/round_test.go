@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/host/hosttest"
+	"keelstone.example/treepollen/internal/shared/directory"
 )
 
 func TestARoundNeedsMoreCrowdsThanThereMayBeLiars(t *testing.T) {
@@ -15,6 +16,16 @@ func TestARoundNeedsMoreCrowdsThanThereMayBeLiars(t *testing.T) {
 		want.Step = time.Second / StepsPerTick
 		if got := RulesOf(hosttest.New(t, relays, 1).Directory()); got != want {
 			t.Errorf("%d relays: %+v, want %+v", relays, got, want)
+		}
+	}
+}
+
+func TestNoTickMakesALullOutlastTheTenMinutes(t *testing.T) {
+	for _, relays := range []int{39, 400} {
+		network := hosttest.New(t, relays, 1)
+		network.Amend(func(spec *directory.Spec) { spec.Timing = directory.Timing{Tick: time.Minute, Lease: time.Hour} })
+		if lull := RulesOf(network.Directory()).Lull; lull > 6*time.Minute {
+			t.Errorf("%d relays have a lull of %v", relays, lull)
 		}
 	}
 }
