@@ -14,6 +14,9 @@ func (l *Log) OpenSigsum(data []byte) (Head, error) {
 	fields := map[string]string{}
 	for line := range strings.Lines(string(data)) {
 		name, value, _ := strings.Cut(strings.TrimSpace(line), "=")
+		if _, repeated := fields[name]; repeated && (name == "size" || name == "root_hash" || name == "signature") {
+			return Head{}, refuse(Malformed, "a Sigsum tree head may have only one %s", name)
+		}
 		fields[name] = value
 	}
 	size, sizeOK := parseDecimal([]byte(fields["size"]))

@@ -60,8 +60,9 @@ var (
 
 var startsLikeObject = regexp.MustCompile(`^\s*\{\s*"`)
 
-// gluedJSON matches a signature line that lacks its newline, and the start of a next file.
-var gluedJSON = regexp.MustCompile(`(?m)^(— \S+ [A-Za-z0-9+/]+=*)([{[])`)
+// gluedSignature matches signatures whose last line lacks its newline, and the start of a next file.
+// Without padding, a signature's end shows only before JSON or a byte order mark.
+var gluedSignature = regexp.MustCompile(`(\n\r?\n(?:— .*\n)*— \S+ [A-Za-z0-9+/]+)(?:(=+)[ \t\r]*([^=\s]|$)|[ \t\r]*([{[\x{feff}]))`)
 
 // validHeadsIn returns the distinct heads that verify, under any reading of a file.
 // The error is that of a part that does not.
@@ -105,8 +106,8 @@ func headsIn(logs *head.Logs, data []byte) (pieces [][]byte, err error) {
 func partsIn(logs *head.Logs, data []byte) (pieces [][]byte, err error) {
 	data = trimMark(data)
 	values, rest := cutJSON(data)
-	if head.IsSTH(rest) || startsLikeObject.Match(rest) { // Broken JSON may have heads before its error.
-		values = data
+	if next, _ := cutJSON(trimMark(rest)); len(next) == 0 && (head.IsSTH(rest) || startsLikeObject.Match(rest)) {
+		values = data // Broken JSON may have heads before its error.
 	}
 	if len(values) > 0 {
 		if pieces, err = headsInJSON(logs, bytes.TrimSpace(values)); err != nil {
@@ -116,7 +117,7 @@ func partsIn(logs *head.Logs, data []byte) (pieces [][]byte, err error) {
 			pieces = [][]byte{unreadJSON}
 		}
 	}
-	for piece := range head.Split(gluedJSON.ReplaceAll(rest, []byte("$1\n$2"))) {
+	for piece := range head.Split(gluedSignature.ReplaceAll(rest, []byte("$1$2\n$3$4"))) {
 		if values, _ := cutJSON(piece); len(values) > 0 {
 			inner, err := partsIn(logs, piece)
 			if err != nil {
@@ -190,8 +191,19 @@ func sthsIn(data []byte) (pieces [][]byte) {
 		if decoder.Decode(&value) != nil {
 			return pieces
 		}
-		pieces = append(pieces, readingsOfSTH(value)...)
+		for _, object := range append(listedIn(value), value) {
+			pieces = append(pieces, readingsOfSTH(object)...)
+		}
 	}
+}
+
+// listedIn returns the members of a JSON list, or those of a body of CT gossip.
+func listedIn(value []byte) []json.RawMessage {
+	var gossip struct{ STHs []json.RawMessage }
+	if json.Unmarshal(value, &gossip.STHs) != nil && json.Unmarshal(value, &gossip) != nil {
+		return nil
+	}
+	return gossip.STHs
 }
 
 func sameSTH(a, b head.STH) bool {

@@ -41,7 +41,7 @@ from the log, which tells the log that you hold these heads.`,
 		Args: wantArgs(2, 2, "two head files"),
 		RunE: flags.run,
 	}
-	cmd.Flags().StringVar(&flags.logs, "logs", "", "the TOML `file` with the log's key")
+	cmd.Flags().StringVar(&flags.logs, "logs", "", "the logs `file` with the log's key")
 	cmd.Flags().StringVar(&flags.proof, "proof", "", "a `file` with the proof from the smaller size to the larger head")
 	cmd.Flags().StringVar(&flags.root, "root", "", "the larger tree's root `hash` at the smaller size, if that is a power of two")
 	cmd.Flags().BoolVar(&flags.ask, "ask", false, "ask the log for the proof")
@@ -53,7 +53,7 @@ from the log, which tells the log that you hold these heads.`,
 }
 
 func (f *judgeFlags) run(cmd *cobra.Command, paths []string) error {
-	logs, err := head.LoadLogs(f.logs)
+	logs, err := readLogs(cmd, f.logs)
 	if err != nil {
 		return err
 	}

@@ -123,3 +123,32 @@ func TestJSONAfterACheckpointWithoutItsLastNewlineIsRead(t *testing.T) {
 		}
 	}
 }
+
+func TestJoinedFilesAreReadHoweverEachWasSaved(t *testing.T) {
+	ct, signer := newCTLog("ct.example"), headtest.NewSigner("log.example")
+	logs := must.Get(head.NewLogs([]head.LogConfig{{Origin: ct.Origin(), Key: ct.Key()}, signer.Config()}))
+	savings := func(size int64) (files []string) {
+		note, sth := string(signer.Sign(head.Tree{N: size})), asJSON(ct.STH(ct.Fork("victim", 10).Sign(size)))
+		for _, text := range []string{note, "7\nm v1 h1:AAAA=\n\n" + note, sth + "\n", "[" + sth + "]\n", `{"sths":[` + sth + "]}\n", "[" + asJSON(note) + "]\n"} {
+			bare, windows := strings.TrimSuffix(text, "\n"), strings.ReplaceAll(text, "\n", "\r\n")
+			files = append(files, text, bare, bare+" ", windows, "\ufeff"+bare, "\ufeff"+windows)
+		}
+		return files
+	}
+	seconds := savings(12)
+	for _, first := range savings(11) {
+		for _, second := range seconds {
+			if heads, err := validHeadsIn(logs, []byte(first+second)); err != nil || len(heads) != 2 {
+				t.Errorf("%q and %q give %v, %v", first, second, heads, err)
+			}
+		}
+	}
+}
+
+func TestJudgeReadsAListOfLogsInJSON(t *testing.T) {
+	ct := newCTLog("ct.example")
+	root := scratchFile(t, []byte(`{"mediaType":"application/vnd.dev.sigstore.trustedroot+json;version=0.1",
+		"ctlogs":[{"baseUrl":"https://ct.example","publicKey":{"rawBytes":`+asJSON(ct.Key())+`}}]}`))
+	sth := asJSON(ct.STH(ct.Fork("victim", 10).Sign(11)))
+	expectRun(t, sth, 0, "consistent:", "judge", "--logs", root, "-", scratchFile(t, []byte(sth)))
+}
