@@ -8,10 +8,16 @@
 
 **Fix** (`fold/copies.go`). With under three auditors, an auditor stores each head of the relays as for a receipt, within seconds of the next one. The relays that make up the copies get those back before they are ready.
 
-**What is left.** A head that an auditor of an earlier release has already folded gets no copy. Once the relays have lost it, its hashes are at the auditors alone.
-A copy needs the log's signature, which folding has deleted. Relays would have to store and return bare hashes, and an auditor to take those from relays; that is not built. With three auditors the hashes have three homes.
+**Second fix** (`mirror/archive.go`, `mirror/archivist.go`). A head that an earlier release has already folded can get no copy: folding deleted the log's signature, and nothing says which sizes had heads.
+So an auditor notes each branch's size at its upgrade, and the relays that make up the copies archive its hashes below that size. A relay's new disk gets them before it is ready. An auditor's new disk takes them from each relay, since one may lie;
+they hang from its pledge's [lineage](o3-pledge-above-the-tips.md). On real processes, after an upgrade from b7e22d2, 39 of 40 forks were unproven without this, and none with it.
+
+**What is left.** An archive gets only its log's share of an eighth of `disk_budget`: with 14 logs, about 220,000 hashes by default. Older hashes stay at the auditors alone, and the auditor logs a warning.
+A busy log adds gigabytes in one window, any of which may be the hashes of a folded head, and a relay must fit in 1 GiB. Three auditors have no such limit.
+From reading: an auditor with a new key has no lineage, and takes an archive only once it knows the root at the archive's size.
 
 **Cost.** A mark in the auditor's records, and the method `fold.copied/1`, which the last release refuses: relays then keep their heads. [K44](k44-relay-growth.md) has the disk.
+The archives take up to 100 MiB of a relay's default budget for good, also where no earlier release had folded anything. They add three methods, and one call to each of those relays every 5 s.
 
-**Test.** `TestWithOneAuditorNewDisksInTurnLoseNoSettledHead` (sim).
-`TestWithOneAuditorAHeadThatAnEarlierReleaseFoldedOutlivesNewDisksInTurn` (sim) shows what is left, and is marked as expected to fail.
+**Test.** `TestWithOneAuditorNewDisksInTurnLoseNoSettledHead` and `TestWithOneAuditorAHeadThatAnEarlierReleaseFoldedOutlivesNewDisksInTurn` (sim).
+`TestWithOneAuditorAHeadThatAnEarlierReleaseFoldedOutlivesNewDisksThoughTheHashesAreMany` (sim) shows what is left, and is marked as expected to fail.

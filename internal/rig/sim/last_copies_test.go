@@ -3,10 +3,13 @@ package sim_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/rig/sim"
@@ -54,31 +57,65 @@ func TestAProvenHeadOutlivesTheDisksOfItsThreeHomes(t *testing.T) {
 }
 
 func TestWithOneAuditorAHeadThatAnEarlierReleaseFoldedOutlivesNewDisksInTurn(t *testing.T) {
-	simulate(t, func(t *testing.T) {
-		log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 100_000})
-		w := newWorld(t, 3, 1, directory.Timing{}, sim.Log{Log: log}).startBusy()
-		time.Sleep(10 * time.Second)
-		heads := w.oldHeads(log, 12_345, 30_000, 2)
-		w.giveAll(w.relays[0], heads)
-		time.Sleep(time.Minute)
-		// An earlier release leaves the hashes, and no copy.
-		for _, name := range w.all {
-			w.Crash(name)
-			var b kv.Batch
-			w.Disk(name).Scan(kv.Key(kv.SpaceHome), kv.End(kv.Key(kv.SpaceHome)), func(key, value []byte) bool {
-				if bytes.Contains(value, heads[0].Bytes()) || bytes.Contains(value, heads[1].Bytes()) {
-					b.Delete(slices.Clone(key))
+	for _, grows := range []bool{false, true} {
+		t.Run(fmt.Sprint("the log grows after the upgrade: ", grows), func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				w, log, heads := upgradedAfterFolding(t, 0)
+				if grows {
+					log.Set()
+					for range 5 {
+						log.Grow(40_000)
+						time.Sleep(time.Hour / 3)
+					}
+					log.Set(simlog.Dark)
 				}
-				return true
+				w.wipeInTurn(slices.Concat(w.all, w.all))
+				if err := w.missed(log, heads[1].Size()); err != nil {
+					t.Error(err)
+				}
 			})
-			w.Disk(name).WriteSync(&b)
-		}
-		log.Set(simlog.Dark)
-		w.BootAll()
-		if err := w.missed(log, heads[0].Size()); err != nil {
-			t.Fatalf("before the new disks: %v", err)
-		}
+		})
+	}
+}
+
+func TestWithOneAuditorAHeadThatAnEarlierReleaseFoldedOutlivesNewDisksThoughTheHashesAreMany(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, log, heads := upgradedAfterFolding(t, 1<<20)
 		w.wipeInTurn(w.all)
 		knownbug.Expect(t, "Q8", w.missed(log, heads[1].Size()))
 	})
+}
+
+// upgradedAfterFolding leaves the log dark. With a budget, the auditor has more hashes than relays archive.
+func upgradedAfterFolding(t *testing.T, budget int64) (*world, *simlog.Log, []head.Head) {
+	log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 100_000})
+	w := newWorld(t, 3, 1, directory.Timing{}, sim.Log{Log: log}).startBusy()
+	time.Sleep(10 * time.Second)
+	heads := w.oldHeads(log, 12_345, 30_000, 2)
+	w.giveAll(w.relays[0], heads)
+	if budget > 0 {
+		log.Grow(20_000)
+		w.Prepare = func(env *host.Env) { env.DiskBudget = budget }
+	}
+	time.Sleep(time.Minute)
+	// An earlier release leaves the hashes, no copy, and no record of the mirror's size at an upgrade.
+	for _, name := range w.all {
+		w.Crash(name)
+		var b kv.Batch
+		w.Disk(name).Scan(kv.Key(kv.SpaceHome), kv.End(kv.Key(kv.SpaceHome)), func(key, value []byte) bool {
+			if bytes.Contains(value, heads[0].Bytes()) || bytes.Contains(value, heads[1].Bytes()) {
+				b.Delete(slices.Clone(key))
+			}
+			return true
+		})
+		id := heads[0].LogID()
+		b.Delete(kv.Key(kv.SpaceMirror, id[:], []byte("L")))
+		w.Disk(name).WriteSync(&b)
+	}
+	log.Set(simlog.Dark)
+	w.BootAll()
+	if err := w.missed(log, heads[0].Size()); err != nil {
+		t.Fatalf("before the new disks: %v", err)
+	}
+	return w, log, heads
 }

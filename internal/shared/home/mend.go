@@ -137,6 +137,9 @@ func (k *Keeper) mend(ctx context.Context) {
 			return !passed[name]
 		})
 		var names []string
+		if k.Restoring.GiveHashes != nil { // Hashes may be owed where no copy is.
+			names = slices.DeleteFunc(spareRelays(d, maxSpare, anyone), func(name string) bool { return !isSpare(d, name) })
+		}
 		for arc, holders := range plan {
 			k.debts.keepOnly(arc, append(auditorsFrom(d, arc, Copies, anyone), holders...))
 			names = append(names, holders...)
@@ -191,7 +194,11 @@ func (k *Keeper) serve(ctx context.Context, d *directory.Directory, blank bool, 
 	_ = giving.Wait()
 	for _, name := range names {
 		_, failed := unserved.Load(name)
-		k.notePass(name, pass{life: lives[name], under: d, blank: blank, served: !failed && slices.Contains(up, name)})
+		served := !failed && slices.Contains(up, name)
+		if served && k.Restoring.GiveHashes != nil && isSpare(d, name) {
+			served = k.Restoring.GiveHashes(ctx, name) == nil
+		}
+		k.notePass(name, pass{life: lives[name], under: d, blank: blank, served: served})
 	}
 }
 

@@ -63,6 +63,8 @@ type Restoring struct {
 	// CopyHashes takes another auditor's hashes. Those of old heads are many, and are needed only if
 	// heads were folded without this disk: until then each copy has its proof.
 	CopyHashes func(ctx context.Context, from string, ofOldHeads bool) error
+	// GiveHashes gives a relay that makes up copies the hashes of heads that have none.
+	GiveHashes func(ctx context.Context, relay string) error
 	// Founder reports whether this auditor found the network new. It can tell once it has CaughtUp.
 	Founder, CaughtUp func() bool
 	// Copied reports whether the heads that relays have settled are among the copies.
@@ -179,7 +181,7 @@ func (k *Keeper) restore(ctx context.Context, d *directory.Directory, changed <-
 	anew := last.Roster != rosterOf(d) || last.isStale(d) || !slices.Equal(serial, kv.Uint(d.Serial()))
 	// The homes under another roster can be anywhere on the ring, and this one's neighbours may be as new as it is.
 	hashesFrom := func(name string, folded bool) bool {
-		return k.isNear(d, name) || folded && (last.Roster != rosterOf(d) && isAuditor(d, name) || k.isUntaken(name))
+		return isSpare(d, name) || k.isNear(d, name) || folded && (last.Roster != rosterOf(d) && isAuditor(d, name) || k.isUntaken(name))
 	}
 	var mu sync.Mutex
 	givers := map[string]progress{}

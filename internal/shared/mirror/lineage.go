@@ -21,6 +21,9 @@ func (m *Mirror) Lineage(l Link, before []byte) []byte {
 		aged = m.began
 	}
 	b, o := m.branch, order{sizes: []int64{l.From.N, aged}}
+	if len(m.set.OtherAuditors()) < 2 { // Relays' archives must hang from it.
+		o.sizes = append(o.sizes, m.legacy())
+	}
 	if !b.contains(l.To.Tree()) { // A witness call's proof can pass the tip by.
 		from, _ := peer.Decode[Row](before) // Without one, the proof is all that there is.
 		if b.contains(l.From) {

@@ -26,9 +26,15 @@ type Refiller struct {
 func NewRefiller(s *Set) *Refiller { return &Refiller{set: s} }
 
 // From returns once this auditor has the hashes that another can give it, with or without the
-// crumbs. It never waits for a log.
+// crumbs. It never waits for a log. A relay has only its archives to give.
 func (r *Refiller) From(ctx context.Context, source string, crumbs bool) error {
 	s := r.set
+	if !s.isAuditor(source) {
+		for _, m := range s.all() {
+			m.awaitPledge(ctx)
+		}
+		return s.TradeArchives(ctx, source)
+	}
 	for behind := s.allKept(); len(behind) > 0; {
 		moved, err := s.ask(ctx, source, behind, false)
 		if err != nil && !errors.Is(err, errUnlinked) {

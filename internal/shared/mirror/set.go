@@ -75,6 +75,8 @@ func NewSet(env host.Env, options Options) *Set {
 	GetHashes.Handle(env.Mux, s.serveHashes)
 	if options.Auditor {
 		ListCrumbs.Handle(env.Mux, s.serveCrumbs)
+	} else {
+		keepArchives(s)
 	}
 	return s
 }
@@ -137,6 +139,7 @@ func (s *Set) open(log *head.Log, logs *head.Logs) *Mirror {
 		current:   time.Now(),
 	}
 	m.load(logs)
+	m.noteLegacy()
 	m.branch.grown = nil
 	m.publish()
 	return m

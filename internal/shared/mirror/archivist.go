@@ -1,0 +1,108 @@
+package mirror
+
+import (
+	"context"
+	"encoding/binary"
+	"slices"
+	"sync"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/kv"
+	"keelstone.example/treepollen/internal/machine/peer"
+)
+
+// A relay's methods for its archives, which only auditors may call.
+const (
+	// archiveSizes names the archives that are whole, or as whole as there was room for.
+	archiveSizes peer.Method[struct{}, []archivePage] = "mirror.archives/1"
+	// archivePut stores a page, and reports whether there was room. One without a Row ends an archive.
+	archivePut peer.Method[archivePage, bool] = "mirror.archive/1"
+	// archiveGet gives the last page below a size. After the first page it gives size 0.
+	archiveGet peer.Method[archivePage, archivePage] = "mirror.unarchive/1"
+)
+
+// archiveShare is the part of a relay's budget that the archives of all logs may take.
+const archiveShare = 8
+
+// archivePage has an encoded Row with the hashes just below Size.
+type archivePage struct {
+	_    struct{} `cbor:",toarray"`
+	Log  head.LogID
+	Size int64
+	Row  []byte
+}
+
+// archive is the record of one log's pages.
+type archive struct {
+	_           struct{} `cbor:",toarray"`
+	Size, Bytes int64
+}
+
+// archivist keeps a relay's archives. They are apart from its mirrors, and it never reads the hashes.
+type archivist struct {
+	set *Set
+	mu  sync.Mutex
+}
+
+func keepArchives(s *Set) {
+	a := &archivist{set: s}
+	archiveSizes.Handle(s.env.Mux, a.serveSizes)
+	archivePut.Handle(s.env.Mux, a.servePut)
+	archiveGet.Handle(s.env.Mux, a.serveGet)
+}
+
+func (s shelf) archive() archive {
+	data, _ := s.store.Get(s.key(kindArchive))
+	record, _ := peer.Decode[archive](data) // Having none is normal.
+	return record
+}
+
+func (a *archivist) serveSizes(_ context.Context, from string, _ struct{}) (sizes []archivePage, err error) {
+	if !a.set.isAuditor(from) {
+		return nil, errBadRequest
+	}
+	for _, m := range a.set.all() {
+		if size := m.shelf.archive().Size; size > 0 {
+			sizes = append(sizes, archivePage{Log: m.shelf.log, Size: size})
+		}
+	}
+	return sizes, nil
+}
+
+func (a *archivist) servePut(_ context.Context, from string, page archivePage) (bool, error) {
+	env, m := a.set.env, a.set.Of(page.Log)
+	if m == nil || page.Size <= 0 || !a.set.isAuditor(from) {
+		return false, errBadRequest
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	var b kv.Batch
+	record := m.shelf.archive()
+	if len(page.Row) == 0 {
+		record.Size = max(record.Size, page.Size)
+	} else {
+		key := m.shelf.key(kindPage, kv.Uint(page.Size))
+		old, _ := env.Store.Get(key)
+		record.Bytes += int64(len(page.Row) - len(old))
+		if logs := len(env.Directory.Get().Logs().All()); record.Bytes*int64(logs) > env.Budget()/archiveShare {
+			return false, nil
+		}
+		b.Set(key, page.Row)
+	}
+	b.Set(m.shelf.key(kindArchive), peer.Encode(record))
+	env.Store.WriteSync(&b)
+	return true, nil
+}
+
+func (a *archivist) serveGet(_ context.Context, from string, request archivePage) (page archivePage, err error) {
+	m := a.set.Of(request.Log)
+	if m == nil || request.Size <= 0 || !a.set.isAuditor(from) {
+		return page, errBadRequest
+	}
+	prefix := m.shelf.key(kindPage)
+	m.shelf.store.ScanBack(prefix, m.shelf.key(kindPage, kv.Uint(request.Size)), func(key, row []byte) bool {
+		page.Size, page.Row = int64(binary.BigEndian.Uint64(key[len(prefix):])), slices.Clone(row)
+		return false
+	})
+	return page, nil
+}
