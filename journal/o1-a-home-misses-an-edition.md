@@ -19,4 +19,5 @@ The test now syncs that disk first. Without the fix it fails 10 times of 10.
 
 **Cost.** The method `home.taken/1`, and one record. At each start and change of auditors, one call to every other auditor, and then one a second to each silent one. A silent one delays `/readyz` by 3 s.
 
-**Test.** `TestAllAreReadyOnlyWithTheHashesOfAHomeThatMissedAnEdition` and `TestANewHomeThatWasDownTooTakesTheHashesOfAHomeThatMissedAnEdition` (sim). On real processes: 30 of 120 forks unproven before, none after.
+**Test.** `TestAllAreReadyOnlyWithTheHashesOfAHomeThatMissedAnEdition` (sim). On real processes: 30 of 120 forks unproven before, none after.
+`TestANewHomeThatWasDownTooTakesTheHashesOfAHomeThatMissedAnEdition` (sim) guards the new wait against a deadlock, and passes without the fix too.
