@@ -60,9 +60,19 @@ func (j *Judge) isForRelays(h head.Head, verdict ledger.Verdict, uncounted int) 
 	if current := j.date(h).Current; current || IsAsked(h.Log()) {
 		return current
 	}
+	// The tip is the next pollen. Neither replays below it nor unproven heads above it may take its place.
+	var tip head.Head
+	if m := j.Mirrors.Of(h.LogID()); m != nil {
+		tip, _ = m.Tip()
+	}
+	if h.Size() < tip.Size() {
+		return false
+	}
+	isTip := !tip.IsZero() && h.Tree() == tip.Tree()
 	j.with(h.LogID(), func(d *docket) {
 		d.undated = slices.DeleteFunc(d.undated, func(a arrival) bool { return clock.Now().Sub(a.at) > time.Hour })
-		fits = len(d.undated)+uncounted < h.Log().HeadsPerHour && !slices.ContainsFunc(d.undated, func(a arrival) bool { return a.size > h.Size() })
+		notLarger := slices.DeleteFunc(slices.Clone(d.undated), func(a arrival) bool { return a.size > h.Size() })
+		fits = len(notLarger)+uncounted < h.Log().HeadsPerHour && (isTip || len(notLarger) == len(d.undated))
 	})
 	return fits
 }
