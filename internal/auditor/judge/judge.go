@@ -107,6 +107,8 @@ func New(env host.Env) *Judge {
 func (j *Judge) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
+	unsure := j.lastOpened() // Before the feed brings newer ones.
+	running.Go(func() { j.resend(ctx, unsure) })
 	for _, run := range []func(context.Context){j.Ledger.Run, j.Homes.Run, j.review, j.doChores, j.tendCopies, j.tendRanges, j.seekBranches, j.endRefill, j.restoreDates, j.sweepLinks} {
 		running.Go(func() { run(ctx) })
 	}
