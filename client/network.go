@@ -106,6 +106,45 @@ func (c *Client) Refresh(ctx context.Context) error {
 	return c.refreshFrom(ctx, append(c.relays(c.current()).URLs, c.config.Directory)...)
 }
 
+// OpenHeld verifies a checkpoint like [head.Logs.OpenHeld], and looks for a newer directory before it refuses.
+func (c *Client) OpenHeld(ctx context.Context, checkpoint []byte) (h head.Head, err error) {
+	refreshErr := c.RefreshUntil(ctx, func(logs *head.Logs) bool {
+		h, err = logs.OpenHeld(checkpoint)
+		return err == nil
+	})
+	if err != nil && refreshErr != nil {
+		err = errors.Join(err, refreshErr)
+	}
+	return h, err
+}
+
+// RefreshUntil is [Client.Refresh] for heads that may be under a new key. One relay's directory may be
+// old, so it asks one after another until the known logs are enough. It asks none if they already are.
+func (c *Client) RefreshUntil(ctx context.Context, enough func(*head.Logs) bool) error {
+	if enough(c.Logs()) || c.config.Logs != nil {
+		return nil
+	}
+	var failures []error
+	relays := c.relays(c.current()).URLs
+	for _, relay := range relays {
+		if err := c.refreshFrom(ctx, relay); err != nil {
+			failures = append(failures, err)
+		}
+		// A directory that cannot be saved is in use all the same.
+		if enough(c.Logs()) {
+			return errors.Join(failures...)
+		}
+	}
+	// Any log can show a head that never opens. That must not send all its clients to one server.
+	if len(failures) < len(relays) {
+		return nil
+	}
+	if err := c.refreshFrom(ctx, c.config.Directory); !enough(c.Logs()) && err != nil {
+		return errors.Join(append(failures, err)...)
+	}
+	return nil
+}
+
 func (c *Client) refreshFrom(ctx context.Context, addresses ...string) error {
 	var failures []error
 	for _, address := range addresses {

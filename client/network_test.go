@@ -130,3 +130,33 @@ func TestClientWithoutADirectorySaysWhy(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestOpenHeldAsksOnUntilTheHeadOpens(t *testing.T) {
+	first := must.Get(directory.Sign(edition(1, "key", "one", other.Config()), keeper))
+	second := must.Get(directory.Sign(edition(2, "key", "one", other.Config(), signer.Config()), keeper))
+	hosts := []string{"a", "b", "c", "seed"}
+	for stale := range hosts {
+		net := network{}
+		for i, host := range hosts {
+			if net[host] = nodeOf(second, "key"); i < stale {
+				net[host] = nodeOf(first, "key")
+			}
+		}
+		cfg := pinning(t, net)
+		cfg.Relays = net.relays("a", "b", "c")
+		c := open(t, cfg)
+		must.Do(c.UseDirectory(first.Bytes()))
+		for range 2 {
+			if _, err := c.OpenHeld(t.Context(), public.Bytes()); (err == nil) != (stale < 3) {
+				t.Errorf("behind %d old directories: %v", stale, err)
+			} else if err != nil {
+				break
+			}
+		}
+		for i, host := range hosts {
+			if asked := net[host].asked; len(asked) > 1 || (len(asked) == 1) != (i <= stale && host != "seed") {
+				t.Errorf("behind %d old directories, %s was asked %q", stale, host, asked)
+			}
+		}
+	}
+}

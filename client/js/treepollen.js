@@ -72,9 +72,11 @@ export class Client {
   /** Verifies a checkpoint and holds it. Rely on it only if this does not throw. If only the storage fails, the next round still offers it. */
   async add(checkpoint) {
     const network = await this.#network();
+    const open = async () => (await this.#network()).logs.openHeld(checkpoint);
     const head = await network.logs.openHeld(checkpoint).catch(async () => {
-      await orNull(this.#refresh(this.#relays(network, 0), () => {})); // A newer directory may have its log or key.
-      return (await this.#network()).logs.openHeld(checkpoint);
+      // A newer directory may have its log or key, and any one node's may be old.
+      await orNull(this.#refresh(this.#relays(network, 0), () => {}, () => orNull(open())));
+      return open();
     });
     await this.#update((state) => merge(state, { heads: [{ checkpoint: head.checkpoint, rounds: 0 }], logs: [head.origin], forks: [] }));
     return head;
@@ -125,9 +127,11 @@ export class Client {
     return this.#refresh(relays);
   }
 
-  async #refresh(relays, onUnsaved) {
+  async #refresh(relays, onUnsaved, enough = () => true) {
     const failures = [];
-    for (const node of [...relays, this.#options.directory]) {
+    for (const [i, node] of [...relays, this.#options.directory].entries()) {
+      // Any log can show a head that never opens. That must not send all its clients to one server.
+      if (i === relays.length && failures.length < i) return true;
       try {
         await this.#update(async (state) => {
           const old = await this.#directory(state);
@@ -141,7 +145,7 @@ export class Client {
           if (!old && next.serial < known?.serial) throw new Error("an older edition");
           if (!old || next.serial > old.serial) state.directory = { pinned: this.#options.keeper, keeper: next.keeper, serial: Number(next.serial), signed: next.signed };
         }, onUnsaved);
-        return true;
+        if (i === relays.length || (await enough())) return true;
       } catch (error) {
         failures.push(`${node}: ${error.message}`);
       }

@@ -101,3 +101,19 @@ func TestJavaScriptAsksRelaysForANewKeyWhileItsNodeIsDown(t *testing.T) {
 		}
 	})
 }
+
+func TestJavaScriptLooksPastARelayWithAnOldDirectory(t *testing.T) {
+	signer := headtest.NewSigner("log.example")
+	first, options := twoEditions(t, signer)
+	current := options["directory"]
+	inEachEngine(t, func(t *testing.T, js engine) {
+		// While a relay answers, the first address is not asked.
+		for opens, nodes := range map[bool][]any{true: {first, current, first}, false: {first, first, current}} {
+			options["relays"], options["directory"] = nodes[:2], nodes[2]
+			argument := map[string]any{"options": options, "earlier": first, "note": string(signer.Sign(history.Tree(5)))}
+			if failure := call[string](t, js, "staleHeads", argument); (failure == "") != opens {
+				t.Errorf("%v: %q", nodes, failure)
+			}
+		}
+	})
+}

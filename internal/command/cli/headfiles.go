@@ -37,17 +37,26 @@ func readRawHeads(cmd *cobra.Command, logs *head.Logs, paths []string) ([]rawHea
 		if err != nil {
 			return nil, err
 		}
-		pieces, err := headsIn(logs, data)
+		more, err := rawHeadsIn(logs, path, data)
 		if err != nil {
-			return nil, fmt.Errorf("%s: %w", path, err)
+			return nil, err
 		}
-		for i, piece := range pieces {
-			name := path
-			if len(pieces) > 1 {
-				name = fmt.Sprintf("%s, head %d", path, i+1)
-			}
-			heads = append(heads, rawHead{name, piece})
+		heads = append(heads, more...)
+	}
+	return heads, nil
+}
+
+func rawHeadsIn(logs *head.Logs, path string, data []byte) (heads []rawHead, err error) {
+	pieces, err := headsIn(logs, data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	for i, piece := range pieces {
+		name := path
+		if len(pieces) > 1 {
+			name = fmt.Sprintf("%s, head %d", path, i+1)
 		}
+		heads = append(heads, rawHead{name, piece})
 	}
 	return heads, nil
 }

@@ -97,25 +97,7 @@ func (f *pollinateFlags) run(cmd *cobra.Command, paths []string) error {
 	if len(problems) > 0 && len(c.Logs().All()) == 0 {
 		return errors.Join(problems...)
 	}
-	keep := func(h head.Head, err error) {
-		if err != nil {
-			problems = append(problems, errors.New(plaintext.Escape(err.Error())))
-		} else if err := c.Add(h); err != nil {
-			problems = append(problems, fmt.Errorf("%v is not kept, so only this run offers it: %w", h, err))
-		}
-	}
-	for _, path := range paths {
-		files, err := readRawHeads(cmd, c.Logs(), []string{path})
-		if err != nil {
-			keep(head.Head{}, err)
-		}
-		for _, raw := range files {
-			keep(raw.open(c.Logs()))
-		}
-	}
-	if !f.noFetch {
-		fetchHeads(cmd.Context(), c.Logs(), keep)
-	}
+	problems = append(problems, f.addHeads(cmd, c, paths)...)
 	outcomes, err := c.Pollinate(cmd.Context())
 	printOutcomes(cmd.OutOrStdout(), cmd.ErrOrStderr(), outcomes)
 	if n := c.SetAside(); n > 0 {
@@ -129,6 +111,76 @@ func (f *pollinateFlags) run(cmd *cobra.Command, paths []string) error {
 		return exitError{err, exitForked}
 	}
 	return err
+}
+
+// A reading gives the heads in a file or in a log's answer, and an error for each part that these logs do not verify.
+type reading func(logs *head.Logs, got func(head.Head, error))
+
+// refusedAnswer keeps a log's answer for a newer directory, since the log need not show it again.
+type refusedAnswer struct {
+	error
+	read reading
+}
+
+// addHeads adds what it can at once. It refuses the rest only if no node has a directory that opens it.
+func (f *pollinateFlags) addHeads(cmd *cobra.Command, c *client.Client, paths []string) (problems []error) {
+	added := map[head.ID]bool{}
+	keep := func(h head.Head, err error) {
+		if err != nil {
+			problems = append(problems, errors.New(plaintext.Escape(err.Error())))
+		} else if !added[h.ID()] {
+			added[h.ID()] = true
+			if err := c.Add(h); err != nil {
+				problems = append(problems, fmt.Errorf("%v is not kept, so only this run offers it: %w", h, err))
+			}
+		}
+	}
+	fails := func(read reading) (failed bool) {
+		read(c.Logs(), func(h head.Head, err error) {
+			if failed = failed || err != nil; err == nil {
+				keep(h, nil)
+			}
+		})
+		return failed
+	}
+	var refused []reading
+	for _, path := range paths {
+		if data, err := readInput(cmd, path); err != nil {
+			keep(head.Head{}, err)
+		} else if read := readingOfFile(path, data); fails(read) {
+			refused = append(refused, read)
+		}
+	}
+	if !f.noFetch {
+		fetchHeads(cmd.Context(), c.Logs(), func(h head.Head, err error) {
+			if answer, ok := errors.AsType[refusedAnswer](err); ok {
+				refused = append(refused, answer.read)
+			} else {
+				keep(h, err)
+			}
+		})
+	}
+	// What is still refused gets an error of its own.
+	_ = c.RefreshUntil(cmd.Context(), func(*head.Logs) bool {
+		refused = slices.DeleteFunc(refused, func(read reading) bool { return !fails(read) })
+		return len(refused) == 0
+	})
+	for _, read := range refused {
+		read(c.Logs(), keep)
+	}
+	return problems
+}
+
+func readingOfFile(path string, data []byte) reading {
+	return func(logs *head.Logs, got func(head.Head, error)) {
+		heads, err := rawHeadsIn(logs, path, data)
+		if err != nil {
+			got(head.Head{}, err)
+		}
+		for _, raw := range heads {
+			got(raw.open(logs))
+		}
+	}
 }
 
 func (f *pollinateFlags) configure(cmd *cobra.Command) (err error) {
@@ -195,42 +247,60 @@ func fetchHeads(ctx context.Context, logs *head.Logs, got func(head.Head, error)
 			heads, err := fetchHeadsOf(ctx, logs, log)
 			mu.Lock()
 			defer mu.Unlock()
-			if err != nil {
-				got(head.Head{}, fmt.Errorf("fetching the head of %q: %w", log.Origin, err))
-			}
-			for _, h := range heads {
-				got(h, nil)
-			}
+			tellFetched(log, heads, err, got)
 		})
 	}
 	fetches.Wait()
 }
 
-// fetchHeadsOf reads a log's answer as a file is read, since other clients may see any head in it.
-func fetchHeadsOf(ctx context.Context, logs *head.Logs, log *head.Log) ([]head.Head, error) {
+func tellFetched(log *head.Log, heads []head.Head, err error, got func(head.Head, error)) {
+	if err != nil {
+		got(head.Head{}, fmt.Errorf("fetching the head of %q: %w", log.Origin, err))
+	}
+	for _, h := range heads {
+		got(h, nil)
+	}
+}
+
+func fetchHeadsOf(ctx context.Context, logs *head.Logs, log *head.Log) (heads []head.Head, err error) {
+	var unread error
+	var again reading
 	// The default client does not name itself, so the log cannot show pollinators an honest face.
-	from := source.New(log, nil)
-	if log.API == head.APISigsum {
-		h, err := from.Latest(ctx, logs)
+	err = source.New(log, nil).ReadLatest(ctx, func(answer []byte) error {
+		answer = slices.Clone(answer)
+		again = func(logs *head.Logs, got func(head.Head, error)) {
+			heads, err := headsInAnswer(logs, log, answer)
+			tellFetched(log, heads, err, got)
+		}
+		if heads, unread = headsInAnswer(logs, log, answer); len(heads) == 0 {
+			return unread
+		}
+		return nil
+	})
+	if err = cmp.Or(err, unread); unread != nil {
+		err = refusedAnswer{err, again}
+	}
+	return heads, err
+}
+
+// headsInAnswer reads a log's answer as a file is read, since other clients may see any head in it.
+func headsInAnswer(logs *head.Logs, log *head.Log, answer []byte) ([]head.Head, error) {
+	if listed, ok := logs.ByOrigin(log.Origin); ok && log.API == head.APISigsum {
+		h, err := listed.OpenSigsum(answer)
 		if err != nil {
 			return nil, err
 		}
 		return []head.Head{h}, nil
 	}
-	var heads []head.Head
-	var unread error
-	err := from.ReadLatest(ctx, func(answer []byte) error {
-		heads, unread = validHeadsIn(logs, answer)
-		if heads = slices.DeleteFunc(heads, func(h head.Head) bool { return h.LogID() != log.ID() }); len(heads) == 0 {
-			return cmp.Or(unread, errors.New("the head is of another log"))
-		}
-		// Rekor's other shards need not be listed, and a head's own lines need not be heads.
-		if _, err := openWhole(logs, answer); err == nil || log.API == head.APIRekor {
-			unread = nil
-		}
-		return nil
-	})
-	return heads, cmp.Or(err, unread)
+	heads, unread := validHeadsIn(logs, answer)
+	if heads = slices.DeleteFunc(heads, func(h head.Head) bool { return h.LogID() != log.ID() }); len(heads) == 0 {
+		return nil, cmp.Or(unread, errors.New("the head is of another log"))
+	}
+	// Rekor's other shards need not be listed, and a head's own lines need not be heads.
+	if _, err := openWhole(logs, answer); err == nil || log.API == head.APIRekor {
+		unread = nil
+	}
+	return heads, unread
 }
 
 // saveEvidence gives each piece a file of its own, whose name follows from its content.
