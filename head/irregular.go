@@ -14,6 +14,10 @@ import (
 // for a key that they have yet to learn, so they keep what they hold of it and cut off nobody as a forger.
 // An irregular text is wrapped in base64 under its first three lines, so that it stays text everywhere.
 
+// IsIrregular reports whether h has a CT signature with another hash than SHA-256, or a text that
+// is no valid note's. Some clients cannot verify it.
+func (h Head) IsIrregular() bool { return h.fields().irregular }
+
 func (k *key) irregularID() keyID {
 	sum := sha256.Sum256(append([]byte("treepollen irregular/1\n"), k.id[:]...))
 	return keyID(sum[:])

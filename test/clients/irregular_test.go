@@ -12,6 +12,7 @@ import (
 	"strings"
 	"testing"
 
+	"keelstone.example/treepollen/evidence"
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/head/headtest"
 	"keelstone.example/treepollen/internal/machine/must"
@@ -45,6 +46,18 @@ func TestBothClientsTakeIrregularHeadsAlike(t *testing.T) {
 			if h, err := logs.OpenHeld([]byte(cases[i])); got != string(h.Bytes()) || (err == nil) != (i < valid) {
 				t.Errorf("%q: JavaScript gives %q, and Go %q, %v", cases[i], got, h.Bytes(), err)
 			}
+		}
+	})
+}
+
+func TestJavaScriptVerifiesEvidenceWithALongIrregularHead(t *testing.T) {
+	signer := headtest.NewSigner("log.example")
+	long := must.Get(headtest.Logs(signer).WithOutsized().OpenHeld(signer.Sign(head.Tree{N: 5, Hash: head.Hash{1}}, "\t"+strings.Repeat("x", 180_000))))
+	_, e := evidence.Judge(long, signer.Head(history.Tree(5)), evidence.Link{})
+	argument := map[string]any{"logs": []head.LogConfig{signer.Config()}, "cases": []string{string(must.Get(e.MarshalJSON()))}}
+	inEachEngine(t, func(t *testing.T, js engine) {
+		if call[[]string](t, js, "evidence", argument)[0] == "" {
+			t.Error("the evidence is refused")
 		}
 	})
 }

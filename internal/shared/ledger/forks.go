@@ -57,6 +57,8 @@ type forks struct {
 	brief     feed.Key
 	briefLogs *head.Logs
 	first     int64
+	// odd has the pieces with an irregular or outsized head, which some clients cannot verify.
+	odd map[feed.Key]bool
 	// accused has the first head of each piece, from before it is stored.
 	accused map[feed.Key]struct{}
 	// hasOutsized is set for the piece with an outsized head, likewise. That pins no head, since no receipt could carry it.
@@ -72,16 +74,19 @@ type forks struct {
 func newForks() forks {
 	return forks{
 		verified: map[feed.Key][32]byte{}, seen: map[feed.Key]int64{}, accused: map[feed.Key]struct{}{},
-		opponents: map[feed.Key]feed.Key{}, refuted: map[feed.Key]bool{},
+		opponents: map[feed.Key]feed.Key{}, refuted: map[feed.Key]bool{}, odd: map[feed.Key]bool{},
 	}
 }
 
 func (f *forks) pin(e evidence.Evidence, off [2]bool) {
+	pair := e.Heads()
+	if e.IsOutsized() || pair[0].IsIrregular() || pair[1].IsIrregular() {
+		f.odd[keyOf(e)] = true
+	}
 	if e.IsOutsized() {
 		f.hasOutsized = true
 		return
 	}
-	pair := e.Heads()
 	f.accused[entry.HeadKey(pair[0])] = struct{}{}
 	for i, h := range pair {
 		key := entry.HeadKey(h)
@@ -340,22 +345,25 @@ func (l *Ledger) LightForks(log *head.Log, limit int) []Fork {
 }
 
 // briefFork picks a log's piece for clients, who may know only its latest key: the newest that
-// verifies under the directory.
+// verifies under the directory. An odd piece comes last, or a log could hide the others with it.
 func (l *Ledger) briefFork(log head.LogID) (Fork, bool) {
 	logs := l.env.Directory.Get().Logs()
 	var seen map[feed.Key]int64
+	var odd map[feed.Key]bool
 	var brief feed.Key
 	var count int
 	l.with(log, func(p *page) {
 		if brief, count = p.forks.brief, len(p.forks.seen); p.forks.briefLogs != logs {
-			if seen = maps.Clone(p.forks.seen); p.forks.hasHeavy {
+			if seen, odd = maps.Clone(p.forks.seen), maps.Clone(p.forks.odd); p.forks.hasHeavy {
 				delete(seen, entry.OutsizedEvidenceKey(log))
 			}
 		}
 	})
 	if seen != nil {
 		brief = feed.Key{}
-		for _, key := range slices.SortedFunc(maps.Keys(seen), func(a, b feed.Key) int { return cmp.Or(cmp.Compare(seen[b], seen[a]), CompareKeys(a, b)) }) {
+		newest := slices.SortedFunc(maps.Keys(seen), func(a, b feed.Key) int { return cmp.Or(cmp.Compare(seen[b], seen[a]), CompareKeys(a, b)) })
+		ordinary := slices.DeleteFunc(slices.Clone(newest), func(key feed.Key) bool { return odd[key] })
+		for _, key := range append(ordinary, slices.DeleteFunc(newest, func(key feed.Key) bool { return !odd[key] })...) {
 			record, _ := l.Feed.Get(key)
 			if _, err := evidence.Parse(logs, record.Body); err == nil {
 				brief = key

@@ -4,11 +4,13 @@ import (
 	"encoding/json"
 	"errors"
 	"net/url"
+	"strings"
 	"testing"
 	"time"
 
 	"keelstone.example/treepollen/evidence"
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/head/headtest"
 	"keelstone.example/treepollen/internal/machine/bubble"
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/knownbug"
@@ -80,6 +82,24 @@ func TestTheBriefListHasAForkUnderTheLogsPresentKey(t *testing.T) {
 			t.Errorf("%d pieces are listed", len(got))
 		} else if _, err := evidence.Parse(r.env.Directory.Get().Logs(), got[0]); err != nil {
 			t.Errorf("clients cannot verify the piece: %v", err)
+		}
+	})
+}
+
+func TestALaterPieceThatSomeClientsCannotVerifyHidesNoOther(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		tree := head.Tree{N: 9, Hash: head.Hash{1}}
+		irregular, ordinary := signer.Head(tree, "a\tb"), pieceOf(signed(7, 1), signed(7, 2))
+		long := must.Get(headtest.Logs(signer).WithOutsized().Open(signer.Sign(tree, strings.Repeat("x", head.MaxSize))))
+		for name, pair := range map[string][2]head.Head{"irregular": {irregular, signed(9, 2)}, "irregular second": {signed(9, 2), irregular}, "outsized": {long, signed(9, 2)}} {
+			r, odd := newRelay(t), pieceOf(pair[0], pair[1])
+			odd.Time = ordinary.Time + 60
+			for _, want := range []Piece{odd, ordinary} {
+				r.KeepEvidence([]Piece{want})
+				if got, ok := r.briefFork(irregular.LogID()); !ok || got.Key != want.Entry().Key {
+					t.Errorf("%s: clients do not get the piece of size %d", name, want.Size())
+				}
+			}
 		}
 	})
 }
