@@ -8,21 +8,34 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"net/http"
 	"net/url"
 	"strings"
+	"time"
 
 	"keelstone.example/treepollen/internal/machine/strictjson"
 	"keelstone.example/treepollen/internal/shared/api"
 )
 
-// maxAnswer bounds what a relay can make a client read.
-const maxAnswer = 8 << 20
+const (
+	// maxAnswer bounds what a relay can make a client read.
+	maxAnswer = 8 << 20
+	// The verdicts on a backlog outlast one timeout on a slow link, so it starts anew with each progressBytes
+	// of an answer. A relay that drags its answer out can still take no more than maxTimeouts.
+	progressBytes = 8 << 10
+	maxTimeouts   = 12
+)
 
 // request makes one request to a node: a POST if there is a body. After an error the status is 0.
 func (r Relays) request(ctx context.Context, node, path string, body []byte) (status int, data []byte, err error) {
-	ctx, cancel := context.WithTimeout(ctx, cmp.Or(r.Timeout, DefaultTimeout))
+	timeout := min(cmp.Or(r.Timeout, DefaultTimeout), math.MaxInt64/maxTimeouts)
+	ctx, cancel := context.WithTimeout(ctx, maxTimeouts*timeout)
 	defer cancel()
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	stall := time.AfterFunc(timeout, func() { giveUp(context.DeadlineExceeded) })
+	defer stall.Stop()
 
 	req, err := http.NewRequestWithContext(ctx, http.MethodPost, strings.TrimRight(node, "/")+path, bytes.NewReader(body))
 	if err != nil {
@@ -49,10 +62,14 @@ func (r Relays) request(ctx context.Context, node, path string, body []byte) (st
 		return 0, nil, fmt.Errorf("no answer: %w", err)
 	}
 	defer resp.Body.Close()
-	if data, err = io.ReadAll(io.LimitReader(resp.Body, maxAnswer)); err != nil {
-		return 0, nil, fmt.Errorf("the answer broke off: %w", err)
+	var answer bytes.Buffer
+	for rest := io.LimitReader(resp.Body, maxAnswer); ; stall.Reset(timeout) {
+		if n, err := answer.ReadFrom(io.LimitReader(rest, progressBytes)); err != nil {
+			return 0, nil, fmt.Errorf("the answer broke off: %w", err)
+		} else if n < progressBytes {
+			return resp.StatusCode, answer.Bytes(), nil
+		}
 	}
-	return resp.StatusCode, data, nil
 }
 
 // post makes one hand-in.

@@ -102,7 +102,7 @@ export class Round {
     const end = Date.now() + wait, waiting = () => this.#tickets.filter(({ open }) => open.size > 0);
     for (let gap = FIRST_COLLECT_MS; waiting().length > 0 && Date.now() < end; gap *= 1.5) {
       await sleep(Math.min(gap, end - Date.now()));
-      await Promise.all(waiting().map((ticket) => this.#collect(ticket)));
+      for (const ticket of waiting()) await this.#collect(ticket); // At once, they would share a slow link, and all time out.
     }
   }
 

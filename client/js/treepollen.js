@@ -8,6 +8,9 @@ import { Logs, consistent, cosigned, verifyEvidence } from "./verify.js";
 export { Logs, consistent, cosigned, openDirectory, verifyEvidence };
 
 const RELAYS_PER_ROUND = 8, MAX_ANSWER = 8 << 20, MAX_VALUES = 1 << 17;
+// The verdicts on a backlog outlast one timeout on a slow link, so it starts anew with each PROGRESS
+// of an answer. A relay that drags its answer out can still take no more than MAX_TIMEOUTS.
+const PROGRESS = 8 << 10, MAX_TIMEOUTS = 12;
 
 // Parsed, a value of three bytes can take a hundred.
 function valuesIn(json) {
@@ -60,7 +63,7 @@ export class Client {
    * @param storage   with getItem and setItem, as localStorage has; by default, memory
    * @param relays    URLs to use in place of the directory's
    * @param wait      milliseconds to wait for the auditors' verdicts; by default 40 s, and longer while a head stays unproven
-   * @param timeout   milliseconds for one request
+   * @param timeout   milliseconds for one request, or each part of a long answer
    */
   constructor({ keeper, directory, storage, relays, wait, timeout = 5000 }) {
     if (!keeper || !directory) throw new Error("a client needs the keeper's key and a node's URL");
@@ -207,16 +210,26 @@ export class Client {
 
   // A redirect could lead to the log, and a cookie or a cached ETag is a tag.
   async #request(node, path, body) {
-    const response = await fetch(node.replace(/\/+$/, "") + path, {
-      method: body ? "POST" : "GET", body, signal: AbortSignal.timeout(this.#options.timeout),
-      redirect: "error", credentials: "omit", cache: "no-store", referrerPolicy: "no-referrer",
-    });
-    const reader = response.body?.pipeThrough(new TextDecoderStream()).getReader();
-    let text = "";
-    for (let part; reader && !(part = await reader.read()).done; ) {
-      if ((text += part.value).length > MAX_ANSWER) throw (await reader.cancel(), new Error("the answer is too long"));
+    const { timeout } = this.#options, abort = new AbortController(), end = performance.now() + MAX_TIMEOUTS * timeout;
+    const giveUp = () => abort.abort(new DOMException("the node took too long", "TimeoutError"));
+    let stall = setTimeout(giveUp, timeout);
+    try {
+      const response = await fetch(node.replace(/\/+$/, "") + path, {
+        method: body ? "POST" : "GET", body, signal: abort.signal,
+        redirect: "error", credentials: "omit", cache: "no-store", referrerPolicy: "no-referrer",
+      });
+      const reader = response.body?.pipeThrough(new TextDecoderStream()).getReader();
+      let text = "";
+      for (let part, counted = 0; reader && !(part = await reader.read()).done; ) {
+        if ((text += part.value).length > MAX_ANSWER) throw (await reader.cancel(), new Error("the answer is too long"));
+        if (text.length - counted < PROGRESS) continue;
+        clearTimeout(stall);
+        [counted, stall] = [text.length, setTimeout(giveUp, Math.min(timeout, end - performance.now()))];
+      }
+      if (valuesIn(text) > MAX_VALUES) throw new Error("the answer has too many values");
+      return { status: response.status, text };
+    } finally {
+      clearTimeout(stall);
     }
-    if (valuesIn(text) > MAX_VALUES) throw new Error("the answer has too many values");
-    return { status: response.status, text };
   }
 }
