@@ -46,7 +46,8 @@ func (j *Judge) kept(h head.Head, bridged bool) {
 
 // publishUnproven makes sure that a copy without a proof is public.
 func (j *Judge) publishUnproven(e feed.Entry) {
-	if _, public := j.Feed.Get(e.Key); public {
+	body, _ := entry.Decode(e.Body)
+	if record, public := j.Feed.Get(e.Key); public && !entry.Outdates(j.env.Directory.Get().Logs(), body.Checkpoint, record.Entry) {
 		return
 	}
 	if h, bridge, err := entry.Open(j.env.Directory.Get().Logs(), e); err == nil && bridge == nil {
@@ -59,6 +60,7 @@ func (j *Judge) doChores(ctx context.Context) {
 	defer working.Wait()
 	for clock.Sleep(ctx, chorePause) {
 		j.reportExcesses()
+		j.reopenRenewed(&working)
 		j.sendMarks(ctx, &working)
 		j.mu.Lock()
 		resolved, due := j.resolved, 0

@@ -98,6 +98,7 @@ func (j *Judge) reopen(log head.LogID) {
 		return known || opposed || twin
 	})
 	j.reexamine(log, 0, scannedAtOnce)
+	j.accuseAgain(log)
 }
 
 func (j *Judge) decideWhere(lo, hi []byte, worthOpening func(feed.Key) bool) {
@@ -127,8 +128,12 @@ func (j *Judge) decide(heads []head.Head) {
 		if _, pinned := j.Opponent(entry.HeadKey(h)); verdicts[i] == ledger.Consistent || pinned || !j.HasRoomForEvidence(h.LogID()) {
 			continue
 		}
+		lacksTip := verdicts[i] == ledger.Conflicting && !j.HasListedTip(h.LogID())
 		if e, ok := j.accuse(h, verdicts[i]); ok {
 			found = append(found, ledger.Piece{Evidence: e, Time: j.firstSeen(h, e)})
+		} else if lacksTip {
+			verdicts[i] = ledger.Unresolved
+			j.with(h.LogID(), func(d *docket) { d.awaitsTip = true })
 		}
 	}
 	j.prove(found, true)

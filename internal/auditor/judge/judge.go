@@ -75,6 +75,8 @@ type docket struct {
 	// suspect is an open head whose question has failed.
 	suspect   feed.Key
 	reviewing bool
+	// awaitsTip is set if a conflicting head has no evidence, since the tip's key has left the directory.
+	awaitsTip bool
 	// sought is set once the pledges and other auditors have been asked for the log's branch.
 	sought bool
 	// missed is set if another auditor may have a branch, so that only their word ends the search.

@@ -58,6 +58,7 @@ func (j *Judge) Take(news ledger.News) {
 
 // hold stores public heads, durably. It returns those that still need a verdict, and those that are new.
 func (j *Judge) hold(lane feed.Lane, heads []ledger.Public) (open []head.Head, isNew []bool) {
+	wasOpen := make([]bool, len(heads)) // Under a key that has left the directory.
 	for i := range heads {
 		p := &heads[i]
 		j.extendBranch(*p, lane == feed.Main)
@@ -70,7 +71,10 @@ func (j *Judge) hold(lane feed.Lane, heads []ledger.Public) (open []head.Head, i
 		if j.Check(p.Head.LogID(), p.Head.Tree()) == ledger.Consistent {
 			p.Marks |= feed.Marks(ledger.Consistent)
 		} else { // A conflicting head stays open until its evidence is stored too.
-			p.Along = func(b *kv.Batch) { b.Set(openKey(entry.HeadKey(p.Head)), nil) }
+			p.Along = func(b *kv.Batch) {
+				wasOpen[i] = j.IsOpen(entry.HeadKey(p.Head))
+				b.Set(openKey(entry.HeadKey(p.Head)), nil)
+			}
 		}
 	}
 	isNew = j.KeepHeads(heads)
@@ -86,7 +90,9 @@ func (j *Judge) hold(lane feed.Lane, heads []ledger.Public) (open []head.Head, i
 			continue
 		}
 		if p.Along != nil {
-			j.with(p.Head.LogID(), func(d *docket) { d.unresolved++ })
+			if !wasOpen[i] {
+				j.with(p.Head.LogID(), func(d *docket) { d.unresolved++ })
+			}
 			open = append(open, p.Head)
 		}
 		j.count(p, lane)
@@ -98,7 +104,7 @@ func (j *Judge) hold(lane feed.Lane, heads []ledger.Public) (open []head.Head, i
 func (j *Judge) publish(lane feed.Lane, heads ...ledger.Public) {
 	heads = slices.DeleteFunc(heads, func(p ledger.Public) bool {
 		record, held := j.Feed.Get(entry.HeadKey(p.Head))
-		return held && (lane != feed.Main || record.Marks&atRelays != 0) && (!p.Polled || record.Marks&polled != 0)
+		return held && (lane != feed.Main || record.Marks&atRelays != 0) && (!p.Polled || record.Marks&polled != 0) && !j.IsOutdated(p.Head)
 	})
 	j.announce(lane, heads...)
 }
@@ -128,7 +134,7 @@ func (j *Judge) Publish(heads ...head.Head) {
 	for _, h := range heads {
 		switch verdict := j.Check(h.LogID(), h.Tree()); {
 		case verdict != ledger.Conflicting && j.isForRelays(h, verdict, uncounted[h.LogID()]):
-			if record, _ := j.Feed.Get(entry.HeadKey(h)); record.Marks&atRelays == 0 {
+			if record, _ := j.Feed.Get(entry.HeadKey(h)); record.Marks&atRelays == 0 || j.IsOutdated(h) {
 				main, uncounted[h.LogID()] = append(main, j.bridged(h)), uncounted[h.LogID()]+1
 			}
 		case verdict != ledger.Consistent:

@@ -64,6 +64,19 @@ func Open(logs *head.Logs, e feed.Entry) (head.Head, *mirror.Bridge, error) {
 	return h, body.Bridge, nil
 }
 
+// Outdates reports whether a checkpoint verifies, and the stored copy of its head is under a key that logs lack.
+// A head's key leaves out the signature, so such a copy must give way.
+func Outdates(logs *head.Logs, checkpoint []byte, stored feed.Entry) bool {
+	if len(stored.Body) == 0 || bytes.Contains(stored.Body, checkpoint) {
+		return false
+	}
+	if _, _, err := Open(logs, stored); !Unverifiable(err) {
+		return false
+	}
+	_, err := logs.Open(checkpoint)
+	return err == nil
+}
+
 // TreeOf reads the size and root of the head in a stored entry, without checking its signature
 // again. It is for decisions that accuse nobody.
 func TreeOf(e feed.Entry) (head.Tree, bool) {

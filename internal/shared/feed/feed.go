@@ -61,6 +61,8 @@ type Options struct {
 	LastHeads func() []Key
 	// Settles, if set, says for which entries the node wants to know when its ring neighbours hold them too.
 	Settles func(Key) bool
+	// Unverified, if set, names the listed keys of which a peer may have a better record.
+	Unverified func(Key) bool
 	// DownFor, at an auditor, says for how long its other calls to an auditor have been failing.
 	DownFor func(name string) time.Duration
 	// Version is told to auditors. By default it is the build's.

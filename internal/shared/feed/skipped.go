@@ -82,6 +82,9 @@ func (f *Feed) Lags() bool { return len(f.laggingGroups()) > 0 }
 
 // hasTaken is false for a head that may have been stored under a former key: the Sink has yet to judge it.
 func (f *Feed) hasTaken(key Key) bool {
+	if f.options.Unverified != nil && f.options.Unverified(key) {
+		return false
+	}
 	return f.lists(key) && (key[0] != kindHead || !slices.Contains(f.laggingGroups(), key[1]))
 }
 

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"sync"
@@ -74,6 +75,8 @@ type Addition struct {
 	Marks Marks
 	// Unlisted keeps the entry from peers, until it is appended again.
 	Unlisted bool
+	// Replaces, if set, is the body of a record that gives way, as if the key were new.
+	Replaces []byte
 	// Along, if set, adds changes that are made only if the key is new.
 	Along func(*kv.Batch)
 }
@@ -112,6 +115,10 @@ func (s *Store) Append(additions []Addition) {
 
 func (s *Store) add(b *kv.Batch, a Addition) bool {
 	record, held := s.Get(a.Key)
+	if held && a.Replaces != nil && bytes.Equal(record.Body, a.Replaces) {
+		s.unlist(b, record)
+		record, held = Record{}, false
+	}
 	if held && (record.Position != 0 || a.Unlisted) {
 		return false
 	}
@@ -136,6 +143,13 @@ func (s *Store) add(b *kv.Batch, a Addition) bool {
 	}
 	b.Set(tableKey(tableRecords, a.Key[:]), record.encode())
 	return true
+}
+
+func (s *Store) unlist(b *kv.Batch, record Record) {
+	if record.Position != 0 {
+		s.evidence.flip(record.Key)
+		b.Delete(tableKey(tableOrder, kv.Uint(record.Position)))
+	}
 }
 
 // syncIfNeeded makes sure that every record read so far is durable: one can be
@@ -182,10 +196,8 @@ func (s *Store) Remove(b *kv.Batch, keys ...Key) {
 	removed := map[Key]bool{}
 	for _, key := range keys {
 		if record, ok := s.Get(key); ok && !removed[key] {
-			if removed[key] = true; record.Position != 0 {
-				s.evidence.flip(key)
-				b.Delete(tableKey(tableOrder, kv.Uint(record.Position)))
-			}
+			removed[key] = true
+			s.unlist(b, record)
 			b.Delete(tableKey(tableRecords, key[:]))
 			if record.Marks&Settled == 0 {
 				b.Delete(tableKey(tableUnsettled, key[:]))

@@ -3,6 +3,7 @@ package home
 import (
 	"context"
 	"testing"
+	"time"
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/bubble"
@@ -50,6 +51,29 @@ func TestARelayCannotPlantACopyUnderAFormerKey(t *testing.T) {
 		_, err := keepFormer.Call(t.Context(), h.keepers["relay-0"].env.Net, "auditor-0", []feed.Entry{planted})
 		if _, held := h.keepers["auditor-0"].Get(planted.Key); held || err == nil {
 			t.Errorf("the copy is held: %v; the answer: %v", held, err)
+		}
+	})
+}
+
+func TestACopyUnderAListedKeyReplacesOneUnderAFormerKey(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		h := newHomes(t, 3, 3)
+		copyOf := func(signed head.Head) []feed.Entry {
+			return []feed.Entry{{Key: entry.HeadKey(signed), Body: entry.Encode(signed, nil)}}
+		}
+		old := log.Head(head.Tree{N: 1})
+		must.Get(h.keepers["auditor-0"].Store(t.Context(), copyOf(old)))
+		d := h.Amend(rekey)
+		for _, k := range h.keepers {
+			_ = k.env.Directory.Offer(d.Bytes()) // It may have it already.
+		}
+		next := simlog.New(simlog.Config{Origin: log.Config().Origin, KeyOf: "another"})
+		must.Get(h.keepers["auditor-0"].Store(t.Context(), copyOf(must.Get(d.Logs().Open(next.SignRoot(1, head.Hash{}, time.Now()).Note)))))
+		for _, name := range []string{"auditor-0", "auditor-1", "auditor-2"} {
+			own, _ := h.keepers[name].Get(entry.HeadKey(old))
+			if _, _, err := entry.Open(d.Logs(), own); err != nil {
+				t.Errorf("the copy of %s: %v", name, err)
+			}
 		}
 	})
 }

@@ -138,7 +138,10 @@ func (k *Keeper) take(ctx context.Context, from string, logs *head.Logs, copies 
 		return nil, nil, errors.New("the relay's disk budget is spent")
 	}
 	var heads []head.Head
-	copies = slices.DeleteFunc(copies, func(e feed.Entry) bool { return !k.wants(nameOf(e)) })
+	copies = slices.DeleteFunc(copies, func(e feed.Entry) bool {
+		own, held := k.Get(e.Key)
+		return !k.gains(e, own, held)
+	})
 	for i, e := range copies {
 		h, bridge, err := entry.Open(logs, e)
 		if err != nil {

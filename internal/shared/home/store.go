@@ -56,6 +56,20 @@ func (k *Keeper) wants(n name) bool {
 	return !held || n.Bridged && !nameOf(own).Bridged
 }
 
+// outdates reports whether e is under a listed key and own is not. No copy gives up its bridge for that.
+func (k *Keeper) outdates(e, own feed.Entry) bool {
+	if own.Body == nil || nameOf(own).Bridged && !nameOf(e).Bridged {
+		return false
+	}
+	body, _ := entry.Decode(e.Body)
+	return entry.Outdates(k.env.Directory.Get().Logs(), body.Checkpoint, own)
+}
+
+// gains reports whether e is better than what this node has of its head.
+func (k *Keeper) gains(e, own feed.Entry, held bool) bool {
+	return !held || nameOf(e).Bridged && !nameOf(own).Bridged || k.outdates(e, own)
+}
+
 // wantsEach is wants for many names. As far as they are in the store's order, and close together
 // there, it reads along the store, which costs a small part of a look-up for each.
 func (k *Keeper) wantsEach(names []name) []bool {
@@ -84,7 +98,7 @@ func (k *Keeper) wantsEach(names []name) []bool {
 	return wanted
 }
 
-// write stores the copies that are new or have gained a bridge, without a sync. Without compare,
+// write stores the copies that are new or have gained a bridge or a listed key, without a sync. Without compare,
 // the caller has just found them wanted, and one that has its bridge is spared a second look-up.
 func (k *Keeper) write(copies []feed.Entry, compare bool) (isNew []bool) {
 	isNew = make([]bool, len(copies))
@@ -97,7 +111,7 @@ func (k *Keeper) write(copies []feed.Entry, compare bool) (isNew []bool) {
 		if compare || !nameOf(e).Bridged {
 			own, held = k.Get(e.Key)
 		}
-		if isNew[i] = !held; !held || nameOf(e).Bridged && !nameOf(own).Bridged {
+		if isNew[i] = !held; k.gains(e, own, held) {
 			b.Set(storeKey(e.Key), append(kv.Uint(max(e.Time, 0)), e.Body...))
 		}
 	}

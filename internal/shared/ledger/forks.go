@@ -49,6 +49,8 @@ func Fits(e evidence.Evidence) bool {
 
 // forks is what is known of one log's evidence.
 type forks struct {
+	// pins has each piece, from before it is stored.
+	pins []pin
 	// verified has the hash of each piece that is on disk, and was verified in this run.
 	verified map[feed.Key][32]byte
 	// seen is when each of those was first seen.
@@ -78,12 +80,28 @@ func newForks() forks {
 	}
 }
 
-func (f *forks) pin(e evidence.Evidence, off [2]bool) {
-	pair := e.Heads()
-	if e.IsOutsized() || pair[0].IsIrregular() || pair[1].IsIrregular() {
-		f.odd[keyOf(e)] = true
+// pin is a piece's heads, and which of them were off the branch.
+type pin struct {
+	key  feed.Key
+	pair [2]head.Head
+	off  [2]bool
+}
+
+func (p *page) pin(e evidence.Evidence, off [2]bool) {
+	if p.forks.pin(e, off); !areListed(p.logs, e.Heads()) {
+		p.logs = nil // The directory has changed since e was verified.
 	}
-	if e.IsOutsized() {
+}
+
+func (f *forks) pin(e evidence.Evidence, off [2]bool) { f.add(pin{keyOf(e), e.Heads(), off}) }
+
+func (f *forks) add(p pin) {
+	f.pins = append(f.pins, p)
+	pair, off, outsized := p.pair, p.off, p.key == entry.OutsizedEvidenceKey(entry.LogOf(p.key))
+	if outsized || pair[0].IsIrregular() || pair[1].IsIrregular() {
+		f.odd[p.key] = true
+	}
+	if outsized {
 		f.hasOutsized = true
 		return
 	}
@@ -145,6 +163,9 @@ func (l *Ledger) TurnIfTaken(e evidence.Evidence) evidence.Evidence {
 }
 
 func (f *forks) show(e feed.Entry) {
+	if !slices.ContainsFunc(f.pins, func(p pin) bool { return p.key == e.Key }) {
+		return // Its key has just left the directory.
+	}
 	if len(f.verified) == 0 || e.Time < f.first {
 		f.first = e.Time
 	}
@@ -177,11 +198,16 @@ func (l *Ledger) KeepEvidence(pieces []Piece) (kept []Piece) {
 		off := l.offBranch(pair)
 		l.with(pair[0].LogID(), func(page *page) {
 			if news = page.forks.isNews(p.Evidence, off); news {
-				page.forks.pin(p.Evidence, off)
+				page.pin(p.Evidence, off)
 			}
 		})
 		if l.placing.Unlock(); news {
-			kept, additions = append(kept, p), append(additions, feed.Addition{Entry: p.Entry()})
+			// A stored piece that pins nothing has a key that is not listed.
+			var outdated []byte
+			if record, held := l.Feed.Get(keyOf(p.Evidence)); held && areListed(l.env.Directory.Get().Logs(), pair) {
+				outdated, p.Time = record.Body, min(p.Time, record.Time)
+			}
+			kept, additions = append(kept, p), append(additions, feed.Addition{Entry: p.Entry(), Replaces: outdated})
 			l.env.Log.Warn("a log has forked", "origin", p.Origin(), "size", p.FullSize())
 		}
 	}
@@ -228,7 +254,7 @@ func (l *Ledger) loadEvidence() {
 		if err == nil && keyOf(e) == record.Key {
 			off := l.offBranch(e.Heads())
 			l.with(entry.LogOf(record.Key), func(p *page) {
-				p.forks.pin(e, off)
+				p.pin(e, off)
 				p.forks.show(record.Entry)
 			})
 		} else if !entry.Unverifiable(err) {

@@ -58,6 +58,8 @@ type Ledger struct {
 
 // page is what is kept in memory about one log.
 type page struct {
+	// logs lists the keys of the heads in recent, cover and forks.
+	logs   *head.Logs
 	recent []head.Head // by size
 	// latest has the heads that were stored last, which spares their first readers a second check.
 	latest  [8]head.Head
@@ -78,6 +80,8 @@ func New(env host.Env, options Options) *Ledger {
 		DownFor: options.DownFor,
 		Vital:   []byte{entry.KindEvidence, entry.KindRate},
 		Settles: func(key feed.Key) bool { return key[0] == entry.KindHead },
+
+		Unverified: l.isUnverifiedEvidence,
 	}
 	grew := l.grew
 	mirrors := mirror.Options{
@@ -139,6 +143,7 @@ func (l *Ledger) with(log head.LogID, use func(*page)) {
 	if l.logs[log] == nil {
 		l.logs[log] = &page{forks: newForks()}
 	}
+	l.logs[log].keepListed(log, l.env.Directory.Get().Logs())
 	use(l.logs[log])
 }
 
@@ -183,5 +188,5 @@ func (l *Ledger) OwnCopy(h head.Head) (own head.Head, public bool) {
 // Settled reports whether h is on this relay's disk and its neighbours'.
 func (l *Ledger) Settled(h head.Head) bool {
 	record, _ := l.Feed.Get(entry.HeadKey(h))
-	return record.Marks&feed.Settled != 0
+	return record.Marks&feed.Settled != 0 && !entry.Outdates(l.env.Directory.Get().Logs(), h.Bytes(), record.Entry)
 }

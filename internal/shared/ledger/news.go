@@ -135,11 +135,15 @@ func (l *Ledger) keep(news News) {
 
 // KeepHeads stores public heads, durably, and says which were new.
 func (l *Ledger) KeepHeads(heads []Public) (isNew []bool) {
-	l.makeWayForRekeyed(heads)
 	additions, isNew := make([]feed.Addition, len(heads)), make([]bool, len(heads))
 	for i, p := range heads {
 		p.Polled = false
-		additions[i] = feed.Addition{Entry: p.Entry(), Marks: p.Marks, Along: func(b *kv.Batch) {
+		outdated := l.outdatedCopy(p.Head)
+		if outdated != nil && p.Bridge == nil {
+			body, _ := entry.Decode(outdated)
+			p.Bridge = body.Bridge
+		}
+		additions[i] = feed.Addition{Entry: p.Entry(), Replaces: outdated, Marks: p.Marks, Along: func(b *kv.Batch) {
 			if isNew[i] = true; p.Along != nil {
 				p.Along(b)
 			}

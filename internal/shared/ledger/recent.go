@@ -105,7 +105,7 @@ func (l *Ledger) wouldBeRecent(log head.LogID, size int64) bool {
 // noteRecent keeps the first head of each tree, since later ones may be tags.
 func (l *Ledger) noteRecent(h head.Head) {
 	l.with(h.LogID(), func(p *page) {
-		if at, found := placeOf(p.recent, h.Size()); !found {
+		if at, found := placeOf(p.recent, h.Size()); !found && isListed(p.logs, h) {
 			p.recent = slices.Insert(slices.Clone(p.recent), at, h)
 			p.recent = p.recent[max(len(p.recent)-recentHeads, 0):]
 		}

@@ -1,27 +1,108 @@
 package ledger
 
 import (
+	"maps"
+	"slices"
+
+	"keelstone.example/treepollen/evidence"
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/shared/entry"
+	"keelstone.example/treepollen/internal/shared/feed"
 )
 
-// IsOutdated reports whether this node has h only under a key that has left the directory.
-func (l *Ledger) IsOutdated(h head.Head) bool {
-	key := entry.HeadKey(h)
-	if _, held := l.Feed.Get(key); !held {
+// A log can sign the same message with a new key, which is no new head. So what is under a key that has
+// left the directory stays on disk only until the same comes under a listed one, and is not kept in memory.
+
+// isListed reports whether a head, which may have been opened under another directory, verifies under logs.
+func isListed(logs *head.Logs, h head.Head) bool {
+	log, listed := logs.ByID(h.LogID())
+	if h.IsZero() || !listed {
 		return false
 	}
-	_, verifies := l.Lookup(key)
-	return !verifies
+	if log == h.Log() {
+		return true
+	}
+	if now, then := log.Config(), h.Log().Config(); now.Key == then.Key && slices.Equal(now.Keys, then.Keys) {
+		return true
+	}
+	_, err := logs.WithOutsized().Open(h.Bytes())
+	return err == nil
 }
 
-// makeWayForRekeyed removes the outdated copies of polled heads. A log whose tree stands still
-// signs the same message with its new key, which is no new head.
-func (l *Ledger) makeWayForRekeyed(heads []Public) {
-	for _, p := range heads {
-		if p.Polled && l.IsOutdated(p.Head) {
-			l.Feed.Remove(&kv.Batch{}, entry.HeadKey(p.Head))
+func areListed(logs *head.Logs, pair [2]head.Head) bool {
+	return isListed(logs, pair[0]) && isListed(logs, pair[1])
+}
+
+// keepListed forgets what a restart under logs would not load. A log that has left has nothing to hide.
+func (p *page) keepListed(log head.LogID, logs *head.Logs) {
+	if p.logs == logs {
+		return
+	}
+	p.logs = logs
+	if _, listed := logs.ByID(log); !listed {
+		return
+	}
+	p.recent = slices.DeleteFunc(slices.Clone(p.recent), func(h head.Head) bool { return !isListed(logs, h) })
+	if !isListed(logs, p.cover) {
+		p.cover = head.Head{}
+	}
+	old := p.forks
+	pins := slices.DeleteFunc(slices.Clone(old.pins), func(pin pin) bool { return !areListed(logs, pin.pair) })
+	if len(pins) == len(old.pins) {
+		return
+	}
+	p.forks = newForks()
+	for _, pin := range pins {
+		p.forks.add(pin)
+		if seen, shown := old.seen[pin.key]; shown {
+			p.forks.verified[pin.key], p.forks.seen[pin.key] = old.verified[pin.key], seen
 		}
 	}
+	if p.forks.hasHeavy = old.hasHeavy && p.forks.hasOutsized; len(p.forks.seen) > 0 {
+		p.forks.first = slices.Min(slices.Collect(maps.Values(p.forks.seen)))
+	}
+}
+
+// IsOutdated reports whether this node has h only under a key that has left the directory.
+func (l *Ledger) IsOutdated(h head.Head) bool { return l.outdatedCopy(h) != nil }
+
+// outdatedCopy returns the body of that copy, or nil.
+func (l *Ledger) outdatedCopy(h head.Head) []byte {
+	if record, _ := l.Feed.Get(entry.HeadKey(h)); entry.Outdates(l.env.Directory.Get().Logs(), h.Bytes(), record.Entry) {
+		return record.Body
+	}
+	return nil
+}
+
+// HasListedTip reports whether evidence can set a head against the tip of a log's branch.
+func (l *Ledger) HasListedTip(log head.LogID) bool {
+	m := l.Mirrors.Of(log)
+	if m == nil {
+		return false
+	}
+	tip, _ := m.Tip()
+	recent := l.Recent(log)
+	return isListed(l.env.Directory.Get().Logs(), tip) || len(recent) > 0 && recent[len(recent)-1].Size() >= tip.Size()
+}
+
+// HasOutdatedEvidence reports whether a stored piece of a log has a head under a key that is not listed.
+func (l *Ledger) HasOutdatedEvidence(log head.LogID) (has bool) {
+	prefix := entry.Prefix(entry.KindEvidence, log)
+	l.Feed.Scan(prefix, kv.End(prefix), func(record feed.Record) bool {
+		if !l.isVerified(record) {
+			_, err := evidence.Parse(l.env.Directory.Get().Logs(), record.Body)
+			has = entry.Unverifiable(err)
+		}
+		return !has
+	})
+	return has
+}
+
+func (l *Ledger) isUnverifiedEvidence(key feed.Key) bool {
+	if key[0] != entry.KindEvidence {
+		return false
+	}
+	record, held := l.Feed.Get(key)
+	return held && !l.isVerified(record)
 }

@@ -70,7 +70,12 @@ func (l *Ledger) AccuseAt(h head.Head, prefix head.Tree, proof head.Proof) (evid
 	}
 	// A head that is public already shows nothing new. The tip came from the log, never from a client.
 	tip, _ := m.Tip()
-	for _, other := range slices.Backward(append([]head.Head{tip}, l.Recent(h.LogID())...)) {
+	others := slices.Clone(l.Recent(h.LogID()))
+	if isListed(l.env.Directory.Get().Logs(), tip) {
+		others = slices.Insert(others, 0, tip)
+	}
+	// Some clients cannot verify an irregular head, so those come last.
+	for _, other := range slices.Backward(append(others, slices.DeleteFunc(slices.Clone(others), head.Head.IsIrregular)...)) {
 		if onBranch, ok := m.Prove(prefix.N, other.Size()); ok {
 			e, err := evidence.New([2]head.Head{h, other}, prefix.N, [2]head.Hash{prefix.Hash, root}, [2]head.Proof{proof, onBranch})
 			if err == nil {

@@ -1,0 +1,164 @@
+package sim_test
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"keelstone.example/treepollen/internal/machine/knownbug"
+	"keelstone.example/treepollen/internal/rig/sim"
+	"keelstone.example/treepollen/internal/rig/simlog"
+	"keelstone.example/treepollen/internal/shared/directory"
+)
+
+// rekeyedWorld has one standing history, which two keys sign.
+type rekeyedWorld struct {
+	*world
+	before, after *simlog.Log
+	signer        atomic.Pointer[simlog.Log]
+}
+
+func newRekeyedWorld(t *testing.T) *rekeyedWorld {
+	const origin = "example.com/log"
+	w := &rekeyedWorld{
+		before: simlog.New(simlog.Config{Origin: origin, Size: firstSize, KeyOf: "example.com/old-key"}),
+		after:  simlog.New(simlog.Config{Origin: origin, Size: firstSize}),
+	}
+	w.signer.Store(w.before)
+	w.world = newWorld(t, 3, 3, directory.Timing{}, sim.Log{Log: w.before})
+	w.behind(func() front { return servingHead(func() []byte { return w.signer.Load().Head().Note }) }).startBusy()
+	time.Sleep(20 * time.Second)
+	return w
+}
+
+func (w *rekeyedWorld) listNewKey(beside ...string) {
+	w.amend(w.relays[0], func(spec *directory.Spec) { spec.Logs[0].Key, spec.Logs[0].Keys = w.after.Key(), beside })
+	time.Sleep(20 * time.Second)
+}
+
+func (w *rekeyedWorld) restartAll() {
+	for _, name := range w.all {
+		w.Crash(name)
+		w.Boot(name)
+		time.Sleep(10 * time.Second)
+	}
+}
+
+// provenEverywhere also fails if a node shows evidence that does not verify.
+func (w *rekeyedWorld) provenEverywhere(fork simlog.Head) {
+	w.t.Helper()
+	for range 2 {
+		w.Within(5*time.Minute, "every node proves the fork", sim.Every(w.all, func(name string) bool { return w.Proves(name, w.Open(fork.Note)) }))
+		w.restartAll()
+	}
+}
+
+func TestAForkUnderANewKeyIsSetAgainstAHeadUnderThatKey(t *testing.T) {
+	for _, order := range []string{"the log signs anew first", "the fork comes first", "both keys are listed for a while"} {
+		t.Run(order, func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				w := newRekeyedWorld(t)
+				fork := oldFork(w.after, 234_567)
+				if order == "the log signs anew first" {
+					w.signer.Store(w.after)
+				}
+				if order == "both keys are listed for a while" {
+					w.listNewKey(w.before.Key())
+					w.mustGive(w.relays[0], fork)
+					w.exposed(5*time.Minute, fork)
+					w.listNewKey()
+				} else {
+					w.listNewKey()
+					w.mustGive(w.relays[0], fork)
+					w.held(5*time.Minute, fork)
+				}
+				w.signer.Store(w.after)
+				w.provenEverywhere(fork)
+			})
+		})
+	}
+}
+
+func TestAHeadUnderARemovedKeyHidesNoForkUnderTheListedOne(t *testing.T) {
+	for _, proven := range []bool{true, false} {
+		for _, restart := range []bool{true, false} {
+			t.Run(fmt.Sprintf("proven=%v,restart=%v", proven, restart), func(t *testing.T) {
+				simulate(t, func(t *testing.T) {
+					w := newRekeyedWorld(t)
+					first := oldFork(w.before, 234_567)
+					if !proven {
+						w.before.Set(simlog.Dark)
+					}
+					w.mustGive(w.relays[0], first)
+					if w.held(5*time.Minute, first); proven {
+						w.exposed(5*time.Minute, first)
+					}
+					w.signer.Store(w.after)
+					if w.listNewKey(); restart {
+						w.restartAll()
+					}
+					w.before.Set()
+					fork := oldFork(w.after, 234_567)
+					w.mustGive(w.relays[0], fork)
+					w.provenEverywhere(fork)
+					for _, name := range w.auditors {
+						if open := w.logStatus(name).Unresolved; open != 0 {
+							t.Errorf("%s counts %d unresolved heads", name, open)
+						}
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestAForkHandedInUnderTwoListedKeysOutlivesTheFirst(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w := newRekeyedWorld(t)
+		first, second := oldFork(w.before, 234_567), oldFork(w.after, 234_567)
+		w.listNewKey(w.before.Key())
+		w.mustGive(w.relays[0], first)
+		w.exposed(5*time.Minute, first)
+		w.mustGive(w.relays[0], second)
+		time.Sleep(time.Minute)
+		w.signer.Store(w.after)
+		w.listNewKey()
+		time.Sleep(5 * time.Minute)
+		var symptom error
+		if !w.Proves(w.auditors[0], w.Open(second.Note)) {
+			symptom = errors.New("only the signature under the removed key was kept")
+		}
+		w.mustGive(w.relays[0], second)
+		w.provenEverywhere(second)
+		knownbug.Expect(t, "A6", symptom)
+	})
+}
+
+func TestEvidenceSetsAForkAgainstARegularHeadIfThereIsOne(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		log := simlog.New(simlog.Config{Origin: "example.com/log", Size: firstSize})
+		w := newWorld(t, 3, 3, directory.Timing{}, sim.Log{Log: log})
+		var served atomic.Pointer[[]byte]
+		w.behind(func() front {
+			return servingHead(func() []byte {
+				if note := served.Load(); note != nil {
+					return *note
+				}
+				return nil
+			})
+		}).startBusy()
+		time.Sleep(20 * time.Second)
+		served.Store(new(log.Sign(log.Grow(5).Size, "a\ttab").Note))
+		w.Within(time.Minute, "the irregular head is the newest", sim.Every(w.all, func(name string) bool { return w.logStatus(name).Size == firstSize+5 }))
+		fork := oldFork(log, 234_567)
+		w.mustGive(w.relays[0], fork)
+		w.exposed(time.Minute, fork)
+		for _, name := range w.auditors {
+			if w.Forks(name)[0].Heads()[1].IsIrregular() {
+				t.Errorf("the evidence of %s has the irregular head", name)
+			}
+		}
+	})
+}
