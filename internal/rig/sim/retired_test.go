@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/api"
@@ -183,6 +184,21 @@ func TestAFirstCallDoesNotWaitTwiceForARetiredLogThatHangs(t *testing.T) {
 		if got := w.firstCall(log.Head()); got != http.StatusOK {
 			t.Errorf("the call gets %d", got)
 		}
+	})
+}
+
+func TestAFirstCallHidesNoForkOfARetiredLogThatAnswersSlowly(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 1000})
+		w := newWorld(t, 3, 3, directory.Timing{}, sim.Log{Log: log})
+		w.Amend(retire)
+		w.behind(refusing(http.StatusBadGateway, "", func(r *http.Request) bool {
+			return !clock.Sleep(r.Context(), 1300*time.Millisecond)
+		})).BootAll()
+		time.Sleep(time.Minute)
+		fork := log.Fork("victim", 600).Sign(700)
+		w.firstCall(fork)
+		w.exposed(time.Minute, fork)
 	})
 }
 
