@@ -65,6 +65,10 @@ func New(env host.Env) *Relay {
 	r.custody = custody.New(env, custody.Hooks{Safe: r.lodging.isSafe, Adopt: r.adopt})
 	r.lodging.open(r.custody)
 	r.copies, r.folder = home.NewKeeper(env, nil), fold.New(env, directory.Relay, p.Ledger)
+	r.folder.Pollen = func(log head.LogID) head.Head {
+		grain, _ := r.Pollen().Of(log)
+		return grain.Head
+	}
 	r.pledges = pledge.Keep(env, p.Feed.End() == 0)
 	p.ShowAsMetrics(r.Status)
 	return r

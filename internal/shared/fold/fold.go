@@ -50,6 +50,8 @@ const (
 type Folder struct {
 	// Homes must be set on an auditor.
 	Homes Homes
+	// Pollen gives a relay's pollen of a log, or the zero head.
+	Pollen func(head.LogID) head.Head
 
 	env    host.Env
 	role   directory.Role
@@ -161,15 +163,28 @@ func (f *Folder) pass(ctx context.Context, age time.Duration, limit int, hurry t
 	})
 }
 
-// needed reports whether a head is in evidence, is the one that covers the rest, or has yet to get its copies.
+// needed reports whether a head is in evidence, covers the rest, may be the pollen, or has yet to get its copies.
 func (f *Folder) needed(key feed.Key) bool {
 	_, pinned := f.ledger.Opponent(key)
-	return pinned || len(f.ledger.Recent(entry.LogOf(key))) == 0 || f.isNewest(key) || f.role == directory.Auditor && f.hasFewAuditors() && f.needsCopies(key)
+	return pinned || len(f.ledger.Recent(entry.LogOf(key))) == 0 || f.isNewest(key) || f.mayBePollen(key) ||
+		f.role == directory.Auditor && f.hasFewAuditors() && f.needsCopies(key)
 }
 
 func (f *Folder) isNewest(key feed.Key) bool {
 	recent := f.ledger.Recent(entry.LogOf(key))
 	return len(recent) > 0 && entry.HeadKey(recent[len(recent)-1]) == key
+}
+
+// mayBePollen takes every head of the newest tree for the pollen until the relay knows which auditors cosign.
+func (f *Folder) mayBePollen(key feed.Key) bool {
+	if f.Pollen == nil {
+		return false
+	}
+	if pollen := f.Pollen(entry.LogOf(key)); !pollen.IsZero() {
+		return entry.HeadKey(pollen) == key
+	}
+	recent := f.ledger.Recent(entry.LogOf(key))
+	return len(recent) > 0 && recent[len(recent)-1].Size() == entry.SizeOf(key)
 }
 
 // covered picks the heads whose proof will outlive them.
