@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
@@ -10,6 +11,7 @@ import (
 
 	"keelstone.example/treepollen/client"
 	"keelstone.example/treepollen/internal/machine/bubble"
+	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/shared/api"
 )
 
@@ -44,11 +46,22 @@ func (b slowBody) Read(p []byte) (int, error) {
 }
 
 func TestABacklogIsProvenOverASlowLink(t *testing.T) {
+	if err := proveBacklog(t, 16<<10); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestABacklogIsProvenOverAVerySlowLink(t *testing.T) {
+	knownbug.Expect(t, "B9", proveBacklog(t, 2<<10))
+}
+
+// proveBacklog runs a round with a full hand-in of old heads. The error counts those that stay.
+func proveBacklog(t *testing.T, rate int) (stay error) {
 	bubble.Test(t, func(t *testing.T) {
 		var verdicts []api.Collected
 		newest, cfg := signer.Head(history.Tree(300)), config(network{}.relays("relay"), "")
 		net := network{}
-		cfg.Relays.HTTP.Transport = slowLink{net, 16 << 10}
+		cfg.Relays.HTTP.Transport = slowLink{net, rate}
 		c := open(t, cfg)
 		for n := range int64(api.MaxHeads) {
 			if err := c.Add(signer.Head(history.Tree(1 + n))); err != nil {
@@ -59,10 +72,14 @@ func TestABacklogIsProvenOverASlowLink(t *testing.T) {
 			verdicts = append(verdicts, api.Collected{State: api.Consistent, Common: cosigned(newest, auditorA, auditorB), Proof: history.Proof(held.Head.Size(), 300)})
 		}
 		net["relay"] = ticketing(collected(verdicts...))
-		if _, err := c.Pollinate(t.Context()); err != nil || len(c.Held()) > 0 {
-			t.Errorf("%d heads stay: %v", len(c.Held()), err)
+		if _, err := c.Pollinate(t.Context()); err != nil {
+			t.Error(err)
+		}
+		if n := len(c.Held()); n > 0 {
+			stay = fmt.Errorf("%d heads stay", n)
 		}
 	})
+	return stay
 }
 
 func TestARelayCannotDragItsAnswerOutForLong(t *testing.T) {

@@ -17,3 +17,4 @@ which may cut the answer off below about 200 kbit/s, depending on the buffers on
 **Cost.** A relay that drags out a long answer can hold one request for 60 s, where it was 5 s. A silent relay costs 5 s, as before.
 
 **Tests.** `TestABacklogIsProvenOverASlowLink`, `TestARelayCannotDragItsAnswerOutForLong` (client), `TestJavaScriptWaitsWhileAnAnswerKeepsComing` (test/clients).
+Expected to fail: `TestABacklogIsProvenOverAVerySlowLink` (client).
