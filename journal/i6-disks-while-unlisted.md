@@ -8,7 +8,7 @@ The same held for its evidence, and for what a listed log had signed with a remo
 **Cause.** Nobody could verify the copies of an unlisted log, so they stayed unsent, and the pass still counted as done. Feeds skipped its heads and evidence.
 
 **Fix.** The directory names [former keys](y5-unlisted-deposits.md), and a new disk verifies under those: the homes' copies (`home/former.go`), public heads and evidence (`ledger/former.go`), and the hashes of folded heads, in a mirror that idles (`mirror/former.go`).
-Nothing of it is judged or shown until the key is listed again. A new directory then has each home publish the copies that lack a proof.
+Nothing of it is judged, and no such evidence is shown, until the key is listed again. A new directory then has each home publish the copies that lack a proof.
 
 A first fix (`home/withheld.go`) keeps an empty disk unready if only one auditor is left with copies that it could not give, until they are a window old.
 It missed evidence, removed keys, and networks with under three auditors. It stays for editions that an earlier release has signed.

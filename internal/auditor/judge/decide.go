@@ -108,6 +108,8 @@ func (j *Judge) decideWhere(lo, hi []byte, worthOpening func(feed.Key) bool) {
 		if worthOpening(key) {
 			if h, ok := j.Lookup(key); ok {
 				heads = append(heads, h)
+			} else {
+				j.closeIfOnBranch(key)
 			}
 		}
 		if len(heads) == atOnce {
@@ -173,23 +175,27 @@ func (j *Judge) verdictOn(h head.Head) ledger.Verdict {
 	return ledger.Unresolved
 }
 
+// markClosed stores the verdict of a head that is open, and returns the proofs that waited with it.
+func (j *Judge) markClosed(key feed.Key, verdict ledger.Verdict) (refused []mirror.Bridge, open bool) {
+	j.deciding.Lock()
+	defer j.deciding.Unlock()
+	if open = j.IsOpen(key); open {
+		var b kv.Batch
+		b.Delete(openKey(key))
+		refused = j.dropRefused(&b, key)
+		j.Feed.Mark(&b, feed.Marks(verdict), key)
+		j.with(entry.LogOf(key), func(d *docket) { d.unresolved-- })
+	}
+	return refused, open
+}
+
 // close gives an open head its verdict.
 func (j *Judge) close(h head.Head, verdict ledger.Verdict) {
 	key := entry.HeadKey(h)
 	if _, pinned := j.Opponent(key); pinned && j.EvidenceOn(key) == nil {
 		return // Whoever is storing the evidence closes it. A crash before that must find it open.
 	}
-	j.deciding.Lock()
-	open := j.IsOpen(key)
-	var refused []mirror.Bridge
-	if open {
-		var b kv.Batch
-		b.Delete(openKey(key))
-		refused = j.dropRefused(&b, key)
-		j.Feed.Mark(&b, feed.Marks(verdict), key)
-		j.with(h.LogID(), func(d *docket) { d.unresolved-- })
-	}
-	j.deciding.Unlock()
+	refused, open := j.markClosed(key, verdict)
 	if !open || verdict != ledger.Consistent {
 		return
 	}

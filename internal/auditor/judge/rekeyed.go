@@ -35,6 +35,14 @@ func (j *Judge) accuseAgain(log head.LogID) {
 	}
 }
 
+// closeIfOnBranch gives its verdict to an honest head whose key has left the directory. That takes no signature.
+func (j *Judge) closeIfOnBranch(key feed.Key) {
+	record, _ := j.Feed.Get(key)
+	if tree, ok := entry.TreeOf(record.Entry); ok && j.Check(entry.LogOf(key), tree) == ledger.Consistent {
+		j.markClosed(key, ledger.Consistent)
+	}
+}
+
 // reopenRenewed judges the heads that have waited for a tip under a listed key.
 func (j *Judge) reopenRenewed(working *sync.WaitGroup) {
 	var waiting []head.LogID

@@ -163,3 +163,43 @@ func TestAuditorsThatJoinAfterALogWasRemovedGetReady(t *testing.T) {
 		w.Within(time.Minute, "they are ready", sim.Every(added, w.readyUnderLastEdition))
 	})
 }
+
+// relistAfterANewDisk has the log sign 150 heads, removes it, wipes an auditor, and lists the log with a key.
+func relistAfterANewDisk(t *testing.T, log *simlog.Log, key string) *world {
+	w := newWorld(t, 3, 3, directory.Timing{Poll: time.Second}, sim.Log{Log: log, HeadsPerHour: 36_000})
+	w.BootAll()
+	for range 150 {
+		log.Grow(3)
+		time.Sleep(2 * time.Second)
+	}
+	logs := w.Directory().Spec().Logs
+	logs[0].Key = key
+	w.amend(w.relays[0], removeLogs)
+	time.Sleep(20 * time.Second)
+	w.wipeInTurn(w.auditors[:1])
+	w.amend(w.relays[0], func(spec *directory.Spec) { spec.Logs = logs })
+	time.Sleep(time.Minute)
+	return w
+}
+
+func TestALogThatIsListedAgainIsNotHeldToTheDefaultBudget(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		log := simlog.New(simlog.Config{Origin: "example.com/log", API: simlog.RFC6962, Size: 1000})
+		w := relistAfterANewDisk(t, log, log.Key())
+		for _, name := range w.all {
+			if status := w.logStatus(name); status.OverBudget {
+				t.Errorf("%s reports the log: %+v", name, status)
+			}
+		}
+	})
+}
+
+func TestHonestHeadsUnderAFormerKeyDoNotStayUnresolvedOnANewDisk(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 1000, KeyOf: "example.com/old-key"})
+		w := relistAfterANewDisk(t, log, simlog.New(simlog.Config{Origin: log.Origin()}).Key())
+		if open := w.logStatus(w.auditors[0]).Unresolved; open > 0 {
+			t.Errorf("%d heads are unresolved", open)
+		}
+	})
+}

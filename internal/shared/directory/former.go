@@ -14,6 +14,8 @@ const (
 	formerPrefix = "# treepollen former key: "
 	// maxFormer keeps them from filling the file.
 	maxFormer = 1024
+	// noBudget is the largest that a log may declare. A removed log's own is not known, and the default would get it reported.
+	noBudget = 100_000_000
 )
 
 // LogKey is one key of one log. The API can decide how a bare key is read.
@@ -55,7 +57,7 @@ func (s Spec) logsWith(former []LogKey) (*head.Logs, error) {
 	for _, f := range former {
 		at := slices.IndexFunc(logs, func(log head.LogConfig) bool { return log.Origin == f.Origin })
 		if at < 0 {
-			at, logs = len(logs), append(logs, head.LogConfig{Origin: f.Origin, API: f.API})
+			at, logs = len(logs), append(logs, head.LogConfig{Origin: f.Origin, API: f.API, HeadsPerHour: noBudget})
 		}
 		logs[at].Keys = append(slices.Clip(logs[at].Keys), f.Key)
 	}
