@@ -56,17 +56,21 @@ func TestAnEmptyDiskThatReachesNoKeeperFollowsNoPollOntoAFork(t *testing.T) {
 				if len(w.Forks(auditor)) == 0 || w.cosign(auditor, fork, 600) {
 					t.Error("the fork is not reported, or is cosigned")
 				}
-				if !c.open {
-					time.Sleep(6 * time.Minute)
-				}
-				var symptom error
-				if w.Verdict(auditor, w.Open(log.Sign(500).Note)) == api.Conflicting {
-					symptom = errors.New("the auditor finds the head that it has cosigned conflicting")
+				symptom := func() error {
+					if w.Verdict(auditor, w.Open(log.Sign(500).Note)) == api.Conflicting {
+						return errors.New("the auditor finds the head that it has cosigned conflicting")
+					}
+					return nil
 				}
 				if c.open {
-					knownbug.Expect(t, "T3", symptom)
-				} else if symptom != nil {
-					t.Error(symptom)
+					knownbug.Expect(t, "T3", symptom())
+					return
+				}
+				for _, wait := range []time.Duration{0, 6 * time.Minute} {
+					time.Sleep(wait)
+					if err := symptom(); err != nil {
+						t.Errorf("%v later: %v", wait, err)
+					}
 				}
 			})
 		})
