@@ -185,9 +185,11 @@ func (f *Feed) poll(ctx context.Context, name string, lane Lane, l *link) error 
 			}
 		}
 		// A page of nothing new may come again, for instance while the two directories differ.
+		// It does not if its blocks have come another way meanwhile.
+		repeats := len(page.Blocks) > 0 && fresh == 0 && (!want.Own || len(f.shelf.vector(lane, signer).since(have)) == 0)
 		if want.Wait = true; page.Serial > serial { // No poll is held then.
 			clock.Sleep(ctx, maxPause)
-		} else if !want.Own && !page.More || len(page.Blocks) > 0 && fresh == 0 {
+		} else if !want.Own && !page.More || repeats {
 			clock.Sleep(ctx, min(pausePerAuditor*time.Duration(1+len(f.env.Directory.Get().Auditors())), maxPause))
 		}
 	}

@@ -96,3 +96,35 @@ func TestALostWakeCostsAtMostARest(t *testing.T) {
 		}
 	})
 }
+
+// overtaken hands a node each page's blocks just before the page, as a visit can.
+type overtaken struct {
+	peer.Network
+	take func(from string, blocks [][]byte)
+}
+
+func (o overtaken) Call(ctx context.Context, to, method string, request []byte) ([]byte, error) {
+	reply, err := o.Network.Call(ctx, to, method, request)
+	if page, _ := peer.Decode[Page](reply); method == string(Pull) && len(page.Blocks) > 0 {
+		o.take(to, page.Blocks)
+	}
+	return reply, err
+}
+
+func TestABlockThatCameTwiceDelaysNoOther(t *testing.T) {
+	simulate(t, 3, 8, func(n *testNet) {
+		n.Net.Delay = oneWay
+		n.adapt = func(env *host.Env) {
+			if env.Self == auditor(1) {
+				env.Net = overtaken{env.Net, func(from string, blocks [][]byte) {
+					_, _ = n.feed(auditor(1)).takeBlocks(context.Background(), from, blocks)
+				}}
+			}
+		}
+		n.start(n.all()...)
+		n.awaitReady(30*time.Second, n.all()...)
+		for i := range 8 {
+			n.awaitKey(n.publish(auditor(0), kindEvidence, fmt.Sprint(i)), 3*oneWay, auditor(1))
+		}
+	})
+}
