@@ -154,3 +154,26 @@ func TestANewHomeThatWasDownTooTakesTheHashesOfAHomeThatMissedAnEdition(t *testi
 		w.mustHaveRootsOnceReady(heads)
 	})
 }
+
+func TestAnAuditorThatMissedAnEditionGetsReadyThoughTwoFarOnesAreDead(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, _, _ := foldedWorld(t, 12, simlog.Tiles)
+		away := w.auditors[0]
+		ring := w.Directory().After(away, directory.Auditor)
+		far, leaver := ring[4].Name, ring[10].Name
+		w.Disk(away).WriteSync(&kv.Batch{})
+		w.Crash(away)
+		w.amend(far, func(spec *directory.Spec) {
+			spec.Nodes = slices.DeleteFunc(spec.Nodes, func(n directory.Node) bool { return n.Name == leaver })
+		})
+		w.Crash(leaver)
+		w.Within(time.Minute, "the others are ready", sim.Every(without(w.auditors, away, leaver), w.readyUnderLastEdition))
+		for _, n := range ring[4:7] {
+			w.Crash(n.Name)
+		}
+		w.Boot(far)
+		w.Within(time.Minute, "the neighbour of the dead is ready", func() bool { return w.answersReady(far) })
+		w.Boot(away)
+		w.Within(time.Minute, "the one that returns is ready", func() bool { return w.readyUnderLastEdition(away) })
+	})
+}

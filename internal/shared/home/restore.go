@@ -277,6 +277,7 @@ func (k *Keeper) setProblem(cause string, names []string) {
 }
 
 // givers names the keepers to wait for. A disk that is new, or has new arcs, may have its copies anywhere.
+// The untaken wait for this node, so they cannot be left until a restoring ends: it may never.
 func (k *Keeper) givers(d *directory.Directory, anew bool) (givers []string) {
 	self := k.env.Self
 	if isAuditor(d, self) {
@@ -285,7 +286,7 @@ func (k *Keeper) givers(d *directory.Directory, anew bool) (givers []string) {
 		return givers
 	}
 	for _, auditor := range d.After(self, directory.Auditor) {
-		if anew || k.isNear(d, auditor.Name) {
+		if anew || k.isNear(d, auditor.Name) || k.isUntaken(auditor.Name) {
 			givers = append(givers, auditor.Name)
 		}
 	}
