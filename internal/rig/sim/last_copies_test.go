@@ -86,6 +86,21 @@ func TestWithOneAuditorAHeadThatAnEarlierReleaseFoldedOutlivesNewDisksThoughTheH
 	})
 }
 
+func TestWithOneAuditorTheArchiveOfAnUnlistedLogOutlivesNewDisksInTurn(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, log, heads := upgradedAfterFolding(t, 0)
+		logs := w.Directory().Spec().Logs
+		w.amend(w.relays[0], removeLogs)
+		time.Sleep(20 * time.Second)
+		w.wipeInTurn(slices.Concat(w.all, w.all))
+		w.amend(w.relays[0], func(spec *directory.Spec) { spec.Logs = logs })
+		w.Within(time.Minute, "every node is ready", sim.Every(w.all, w.readyUnderLastEdition))
+		if err := w.missed(log, heads[1].Size()); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
 // upgradedAfterFolding leaves the log dark. With a budget, the auditor has more hashes than relays archive.
 func upgradedAfterFolding(t *testing.T, budget int64) (*world, *simlog.Log, []head.Head) {
 	log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 100_000})

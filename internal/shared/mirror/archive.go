@@ -44,7 +44,7 @@ func (s *Set) TradeArchives(ctx context.Context, relay string) error {
 	for _, archived := range sizes {
 		theirs[archived.Log] = archived.Size
 	}
-	for _, m := range s.all() {
+	for _, m := range s.allKept() {
 		if err := m.takeArchive(ctx, relay, theirs[m.shelf.log]); err != nil {
 			return err
 		}

@@ -51,6 +51,12 @@ func keepArchives(s *Set) {
 	archiveGet.Handle(s.env.Mux, a.serveGet)
 }
 
+// shelf finds a log's archive. That of a removed log is kept too, though a relay has no mirror of it.
+func (a *archivist) shelf(log head.LogID) (shelf, bool) {
+	_, known := a.set.env.Directory.Get().LogsFor(log).ByID(log)
+	return shelf{store: a.set.env.Store, log: log}, known
+}
+
 func (s shelf) archive() archive {
 	data, _ := s.store.Get(s.key(kindArchive))
 	record, _ := peer.Decode[archive](data) // Having none is normal.
@@ -61,46 +67,48 @@ func (a *archivist) serveSizes(_ context.Context, from string, _ struct{}) (size
 	if !a.set.isAuditor(from) {
 		return nil, errBadRequest
 	}
-	for _, m := range a.set.all() {
-		if size := m.shelf.archive().Size; size > 0 {
-			sizes = append(sizes, archivePage{Log: m.shelf.log, Size: size})
+	for _, log := range a.set.env.Directory.Get().Known().All() {
+		s, _ := a.shelf(log.ID())
+		if size := s.archive().Size; size > 0 {
+			sizes = append(sizes, archivePage{Log: s.log, Size: size})
 		}
 	}
 	return sizes, nil
 }
 
 func (a *archivist) servePut(_ context.Context, from string, page archivePage) (bool, error) {
-	env, m := a.set.env, a.set.Of(page.Log)
-	if m == nil || page.Size <= 0 || !a.set.isAuditor(from) {
+	env := a.set.env
+	s, known := a.shelf(page.Log)
+	if !known || page.Size <= 0 || !a.set.isAuditor(from) {
 		return false, errBadRequest
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	var b kv.Batch
-	record := m.shelf.archive()
+	record := s.archive()
 	if len(page.Row) == 0 {
 		record.Size = max(record.Size, page.Size)
 	} else {
-		key := m.shelf.key(kindPage, kv.Uint(page.Size))
+		key := s.key(kindPage, kv.Uint(page.Size))
 		old, _ := env.Store.Get(key)
 		record.Bytes += int64(len(page.Row) - len(old))
-		if logs := len(env.Directory.Get().Logs().All()); record.Bytes*int64(logs) > env.Budget()/archiveShare {
+		if logs := len(env.Directory.Get().Known().All()); record.Bytes*int64(logs) > env.Budget()/archiveShare {
 			return false, nil
 		}
 		b.Set(key, page.Row)
 	}
-	b.Set(m.shelf.key(kindArchive), peer.Encode(record))
+	b.Set(s.key(kindArchive), peer.Encode(record))
 	env.Store.WriteSync(&b)
 	return true, nil
 }
 
 func (a *archivist) serveGet(_ context.Context, from string, request archivePage) (page archivePage, err error) {
-	m := a.set.Of(request.Log)
-	if m == nil || request.Size <= 0 || !a.set.isAuditor(from) {
+	s, known := a.shelf(request.Log)
+	if !known || request.Size <= 0 || !a.set.isAuditor(from) {
 		return page, errBadRequest
 	}
-	prefix := m.shelf.key(kindPage)
-	m.shelf.store.ScanBack(prefix, m.shelf.key(kindPage, kv.Uint(request.Size)), func(key, row []byte) bool {
+	prefix := s.key(kindPage)
+	s.store.ScanBack(prefix, s.key(kindPage, kv.Uint(request.Size)), func(key, row []byte) bool {
 		page.Size, page.Row = int64(binary.BigEndian.Uint64(key[len(prefix):])), slices.Clone(row)
 		return false
 	})

@@ -30,7 +30,7 @@ func NewRefiller(s *Set) *Refiller { return &Refiller{set: s} }
 func (r *Refiller) From(ctx context.Context, source string, crumbs bool) error {
 	s := r.set
 	if !s.isAuditor(source) {
-		for _, m := range s.all() {
+		for _, m := range s.allKept() {
 			m.awaitPledge(ctx)
 		}
 		return s.TradeArchives(ctx, source)
