@@ -118,13 +118,35 @@ func (m *Mirror) isBare() bool {
 
 // sparse returns the entries of which only homes may have the hashes: those before the branch began, and its gaps.
 func (m *Mirror) sparse() []span {
-	// A log that gives only proofs is sparse throughout.
-	if tip, begun := m.Tip(); begun && !source.HasTiles(tip.Log()) {
-		return []span{{0, tip.Size()}}
-	}
+	tip, begun := m.Tip()
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	// A log that gives only proofs, or once did, is sparse throughout.
+	if begun && (!source.HasTiles(tip.Log()) || m.untiled || m.beganUntiled()) {
+		return []span{{0, tip.Size()}}
+	}
 	return append([]span{{0, m.began}}, m.gaps.within(span{m.began, m.branch.size()})...)
+}
+
+// noteUntiled records that the log has no tiles, which a later edition may change. It needs the lock.
+func (m *Mirror) noteUntiled(batch *kv.Batch) {
+	if m.untiled || !m.set.options.Auditor {
+		return
+	}
+	if log, listed := m.log(); listed && !source.HasTiles(log) {
+		m.untiled = true
+		batch.Set(m.shelf.key(kindUntiled), nil)
+	}
+}
+
+// beganUntiled reports whether the first growth left out hashes, and no gap. Earlier releases left no other sign. It needs the lock.
+func (m *Mirror) beganUntiled() bool {
+	grown := spanSet{{0, m.branch.frontier()}}.within(span{m.began, m.branch.size()}).without(m.gaps)
+	if len(grown) == 0 {
+		return false
+	}
+	at := edgeAt(0, grown[0].Lo)
+	return at.offset(m.branch.tileAt(at).denseWidth()) < min(at.entries().Hi, grown[0].Hi)
 }
 
 func (m *Mirror) copyTiles(ctx context.Context, from string, first, below int64) error {

@@ -6,8 +6,10 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/rig/simlog"
+	"keelstone.example/treepollen/internal/shared/directory"
 )
 
 func TestThousandsOfCrumbsAreRefilledInOneGoAndWithinAMinute(t *testing.T) {
@@ -131,4 +133,49 @@ func TestCrumbsInAGapAreRefilled(t *testing.T) {
 		}
 		late.wantEnds(keeper, sizes[1:])
 	})
+}
+
+func TestCrumbsFromBeforeALogHadTilesAreRefilled(t *testing.T) {
+	for name, c := range map[string]struct {
+		tilesFirst int64
+		oldStore   bool
+	}{"it had none at first": {}, "it had them at first": {tilesFirst: 600}, "an earlier release saw the change": {oldStore: true}} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, logURL, simlog.Config{Size: 1000}, func(t *testing.T, w *world) {
+				keeper, late := w.start("auditor-0"), w.start("auditor-1")
+				setURL := func(url string) {
+					next := w.Amend(func(spec *directory.Spec) { spec.Logs[0].URL = url })
+					for _, n := range []*member{keeper, late} {
+						if err := n.env.Directory.Offer(next.Bytes()); err != nil {
+							t.Fatal(err)
+						}
+					}
+					wait(2 * poll)
+				}
+				wait(poll)
+				w.log.Grow(c.tilesFirst)
+				wait(2 * poll)
+				setURL("")
+				from := w.log.Size()
+				w.log.Grow(1e9)
+				for _, n := range []*member{keeper, late} {
+					n.Learn(w.link(w.log.Branch, from, w.log.Size()))
+				}
+				setURL(logURL)
+				sizes := scattered(100)[1:]
+				keeper.fetchAll(sizes)
+				w.log.Set(simlog.Dark)
+				if c.oldStore {
+					var b kv.Batch
+					b.Delete(late.shelf.key(kindUntiled))
+					late.shelf.store.WriteSync(&b)
+				}
+				late = w.start("auditor-1")
+				if err := NewRefiller(late.set).From(t.Context(), "auditor-0", true); err != nil {
+					t.Fatal(err)
+				}
+				late.wantEnds(keeper, sizes)
+			})
+		})
+	}
 }

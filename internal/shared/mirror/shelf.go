@@ -20,6 +20,7 @@ const (
 	kindStall    = 'w' // how long the log has withheld its hashes
 	kindRanges   = 'r' // the ranges for which visits were last owed
 	kindVisit    = 'v' // name: an auditor that is still to be asked for crumbs
+	kindUntiled  = 'n' // the branch has been followed while its log had no tiles
 	kindLegacy   = 'L' // the size of an auditor's branch at its upgrade
 	kindTraded   = 'T' // name: a relay whose archive this disk has
 	kindArchive  = 'A' // how far a relay's archive goes

@@ -35,6 +35,7 @@ func (m *Mirror) load(logs *head.Logs) {
 	if m.set.options.Auditor {
 		m.timeline.load()
 		m.loadStall()
+		_, m.untiled = m.shelf.store.Get(m.shelf.key(kindUntiled))
 	} else {
 		m.timeline.drop()
 	}
@@ -122,6 +123,7 @@ func (m *Mirror) save() {
 		batch.Set(m.shelf.key(kindState), peer.Encode(now))
 		m.stored.state, m.stored.state.Gaps = now, slices.Clone(now.Gaps)
 	}
+	m.noteUntiled(&batch)
 	m.timeline.reach(&batch, b.size())
 	if batch.Len() == 0 {
 		return
