@@ -6,10 +6,10 @@
 
 **Cause.** The call waits a second for the log's own head, and took a timeout for "no head".
 
-**Fix.** If the log has not answered by then, the auditor polls it once more in the background. Its head then proves the fork, and clients are told that the log has forked.
+**Fix.** The auditor goes on polling such a log [until it has answered](e14-retired-log-down-at-first.md). Its head then proves the fork, and clients are told that the log has forked.
 
 The call is still cosigned and begins the branch, as the first call of a log without a `url` does. Answering 503 until the log answers would bring [H9](h9-two-waits-in-one-call.md) back.
 
-**Cost.** One more request to such a log.
+**Cost.** One more request from each auditor.
 
 **Test.** `TestAFirstCallHidesNoForkOfARetiredLogThatAnswersSlowly` (sim).

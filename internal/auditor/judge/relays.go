@@ -41,9 +41,6 @@ func (j *Judge) MayBegin(ctx context.Context, log *head.Log) bool {
 	inTouch := j.Feed.Refresh(brief) || j.Mirrors.Inherit(ctx, j.Mirrors.OtherAuditors(), []*mirror.Mirror{m})
 	if h := <-last; inTouch && !j.SeeksBranch(log) {
 		j.beginAt(m, h)
-		if h.IsZero() && log.URL != "" {
-			m.Hurry() // The log may only be slow, and its head shows whether the call is a fork.
-		}
 	}
 	return inTouch
 }

@@ -44,8 +44,7 @@ func (j *Judge) review(ctx context.Context) {
 				start = d.unresolved > 0 && !d.reviewing && (log.URL != "" || forks > 0)
 				d.reviewing = d.reviewing || start
 			})
-			if start {
-				j.pollIfRetired(log)
+			if j.pollIfRetired(log, start); start {
 				reviewing.Go(func() {
 					defer j.with(log.ID(), func(d *docket) { d.reviewing = false })
 					for after, more := (feed.Key{}), true; more && ctx.Err() == nil; {
@@ -58,13 +57,27 @@ func (j *Judge) review(ctx context.Context) {
 	}
 }
 
-// pollIfRetired is called while a log has open heads. Its branch may end short of its last head, or be a client's fork.
-func (j *Judge) pollIfRetired(log *head.Log) {
-	if m := j.Mirrors.Of(log.ID()); m != nil && log.Retired {
-		if _, begun := m.Tip(); begun && j.needsPoll(log.ID()) {
+// pollIfRetired polls for open heads, and until the log has answered once. Its branch may end short of its
+// last head, or be a client's fork.
+func (j *Judge) pollIfRetired(log *head.Log, hasOpen bool) {
+	if m := j.Mirrors.Of(log.ID()); m != nil && log.Retired && log.URL != "" {
+		if _, begun := m.Tip(); begun && (hasOpen && j.needsPoll(log.ID()) || !j.hasAnswered(log.ID())) {
 			m.Hurry()
 		}
 	}
+}
+
+// hasAnswered reports whether a log has answered a poll in this run, or served one of its largest public heads.
+func (j *Judge) hasAnswered(log head.LogID) (has bool) {
+	if j.with(log, func(d *docket) { has = !d.lastPoll.IsZero() }); has {
+		return true
+	}
+	prefix, left := entry.Prefix(entry.KindHead, log), askedAtOnce
+	j.Feed.ScanBack(prefix, kv.End(prefix), func(record feed.Record) bool {
+		has, left = record.Marks&polled != 0, left-1
+		return !has && left > 0
+	})
+	return has
 }
 
 // needsPoll leaves another auditor's polled head to askLog at first. A poll for it would bring

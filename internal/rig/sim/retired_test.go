@@ -202,6 +202,29 @@ func TestAFirstCallHidesNoForkOfARetiredLogThatAnswersSlowly(t *testing.T) {
 	})
 }
 
+func TestARetiredLogThatWasDownWhenItsBranchBeganIsAskedAgain(t *testing.T) {
+	for name, bring := range map[string]func(*world, simlog.Head){
+		"by a call":   func(w *world, h simlog.Head) { w.firstCall(h) },
+		"by a client": (*world).giveAmongCrowds,
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 1000})
+				w := newWorld(t, 3, 3, directory.Timing{}, sim.Log{Log: log})
+				w.Amend(retire)
+				log.Set(simlog.Dark)
+				w.BootAll()
+				time.Sleep(time.Minute)
+				fork := log.Fork("victim", 600).Sign(700)
+				bring(w, fork)
+				time.Sleep(time.Minute)
+				log.Set()
+				w.exposed(time.Minute, fork)
+			})
+		})
+	}
+}
+
 func TestARetiredLogThatGrowsIsLeftAloneOnceItsHeadsAreJudged(t *testing.T) {
 	for _, kind := range []simlog.API{simlog.Tiles, simlog.RFC6962} {
 		for _, auditors := range []int{3, 7} {
