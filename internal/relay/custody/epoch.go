@@ -126,11 +126,11 @@ func (o *owner) survey() (found []candidate) {
 func (o *owner) isWhole(d *directory.Directory, r *record) bool {
 	copies := 0
 	for _, h := range r.holders {
-		if _, listed := relayNamed(d, h.name); listed && o.links[h.name] != nil && !o.links[h.name].isDown() {
+		if o.links[h.name] != nil && !o.links[h.name].isDown() {
 			copies++
 		}
 	}
-	return !r.ackedAt.IsZero() && copies >= d.Sizing().Copies && r.threshold == Threshold(d)
+	return !r.ackedAt.IsZero() && copies >= d.Sizing().Copies && r.threshold == Threshold(d) && !r.countsOnRemoved(d)
 }
 
 // epochPlan says which parcels an epoch seals, and which it then gives up.

@@ -76,6 +76,10 @@ type record struct {
 	size      int
 	threshold int
 	cargo
+	// sealedUnder has the keys that the parcel counts on. Nil if this process did not seal it.
+	sealedUnder *directory.Directory
+	// staleEscrow is set for a parcel from an earlier life that was sealed for other relays.
+	staleEscrow bool
 	// sortedUnder is the logs by which an epoch last told the dormant heads from the others.
 	sortedUnder *head.Logs
 	// since is when the oldest of the heads became pending here.
@@ -250,6 +254,7 @@ func (o *owner) reclaim(p parcel) bool {
 // reseal. It reports false if the parcel has to be opened again later.
 func (o *owner) adopt(p parcel, contents []byte, inherited bool) bool {
 	r := &record{name: p.name, size: len(p.raw), since: time.Now(), busy: true, owed: true, inherited: inherited, reclaimed: !inherited}
+	r.staleEscrow = !inherited && o.hasStaleEscrow(p)
 	if !o.track(r) {
 		return true
 	}

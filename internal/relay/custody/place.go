@@ -73,7 +73,7 @@ func (o *owner) place(ctx context.Context, l *load, reseal bool) outcome {
 	p.parcel, p.shares = sealParcel(o.env.Key, Threshold(d), slots, l.encode(d.Serial()), escrow...)
 	p.record = &record{
 		name: p.parcel.name, size: len(p.parcel.raw), threshold: p.parcel.threshold, cargo: l.cargo, since: cmp.Or(l.since, p.began),
-		resealed: reseal, busy: true,
+		sealedUnder: d, resealed: reseal, busy: true,
 	}
 	o.track(p.record)
 	l.sealedAs = p.parcel.name

@@ -1,7 +1,6 @@
 package custody
 
 import (
-	"slices"
 	"time"
 
 	"keelstone.example/treepollen/internal/shared/directory"
@@ -87,18 +86,6 @@ func (o *owner) isRecovering() bool {
 	default:
 	}
 	return false
-}
-
-// isMoving reports whether a relay has been removed since the last epoch that made its copies.
-func (o *owner) isMoving() bool {
-	d := o.env.Directory.Get()
-	o.mu.Lock()
-	before := o.placedUnder
-	o.mu.Unlock()
-	return before != d && slices.ContainsFunc(before.Relays(), func(old directory.Node) bool {
-		now, listed := relayNamed(d, old.Name)
-		return !listed || !now.Key.Equal(old.Key)
-	})
 }
 
 // isHandingOver reports whether a removed relay's heads may depend on this disk.
