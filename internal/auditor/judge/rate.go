@@ -35,6 +35,20 @@ const (
 type arrival struct {
 	at   time.Time
 	size int64
+	// proven is set if the head was on the branch when it came.
+	proven bool
+}
+
+// hasRoomForTip reports whether a tip is new, and the earlier ones leave it a place. Unproven
+// heads and further signatures of one tree do not count: anyone can hand those in.
+func hasRoomForTip(arrivals []arrival, tip head.Head) bool {
+	tips := map[int64]bool{}
+	for _, a := range arrivals {
+		if a.proven {
+			tips[a.size] = true
+		}
+	}
+	return !tips[tip.Size()] && len(tips) < tip.Log().HeadsPerHour
 }
 
 // date goes only by this auditor's own polls, and by the log's timestamp.
@@ -73,6 +87,7 @@ func (j *Judge) isForRelays(h head.Head, verdict ledger.Verdict, uncounted int) 
 		d.undated = slices.DeleteFunc(d.undated, func(a arrival) bool { return clock.Now().Sub(a.at) > time.Hour })
 		notLarger := slices.DeleteFunc(slices.Clone(d.undated), func(a arrival) bool { return a.size > h.Size() })
 		fits = len(notLarger)+uncounted < h.Log().HeadsPerHour && (isTip || len(notLarger) == len(d.undated))
+		fits = fits || isTip && uncounted == 0 && hasRoomForTip(d.undated, h)
 	})
 	return fits
 }
@@ -82,8 +97,9 @@ func (j *Judge) count(p ledger.Public, lane feed.Lane) {
 	h, dating := p.Head, j.date(p.Head)
 	if !dating.Current {
 		if lane == feed.Main && !IsAsked(h.Log()) && clock.Now().Unix()-p.Time < 3600 {
+			came := arrival{time.Unix(p.Time, 0), h.Size(), j.Check(h.LogID(), h.Tree()) == ledger.Consistent}
 			j.with(h.LogID(), func(d *docket) {
-				d.undated = append(d.undated[max(len(d.undated)-h.Log().HeadsPerHour, 0):], arrival{time.Unix(p.Time, 0), h.Size()})
+				d.undated = append(d.undated[max(len(d.undated)-h.Log().HeadsPerHour, 0):], came)
 			})
 		}
 		return
