@@ -17,13 +17,7 @@ func TestNeitherReplaysNorAHeadFarAheadStopThePollenOfAWitnessedLog(t *testing.T
 			simulate(t, func(t *testing.T) {
 				w, log := unpolledWorldAtRest(t)
 				w.Traffic(w.relays, 60)
-				becomesPollen := func(size int64) {
-					for _, auditor := range w.auditors {
-						w.mustCosign(auditor, log.Branch, size)
-					}
-					w.Within(time.Minute, "the head is pollen", func() bool { return w.pollenOfFirstLog(w.relays[0]).Size() == size })
-				}
-				becomesPollen(500)
+				w.becomesPollen(log, 500)
 				for _, auditor := range w.auditors {
 					w.Boot(auditor)
 					time.Sleep(10 * time.Second)
@@ -32,7 +26,7 @@ func TestNeitherReplaysNorAHeadFarAheadStopThePollenOfAWitnessedLog(t *testing.T
 					w.Node(w.auditors[0]).Auditor.Judge.Publish(w.Open(log.Sign(size).Note))
 				}
 				time.Sleep(5 * time.Second)
-				becomesPollen(600)
+				w.becomesPollen(log, 600)
 			})
 		})
 	}
