@@ -35,12 +35,15 @@ func (j *Judge) Refused(h head.Head, oldSize int64, proof head.Proof) {
 	for _, root := range j.oldRoots(h, oldSize, proof) {
 		if link := (mirror.Bridge{From: head.Tree{N: oldSize, Hash: root}, To: h.Tree(), Proof: proof}); link.Check() == nil {
 			if j.takeRefused(h, link) {
-				key := entry.As(entry.KindRefused, entry.HeadKey(h))
-				j.Feed.Publish(feed.Unresolved, []feed.Entry{{Key: key, Time: now(h).Time, Body: entry.Encode(h, &link)}})
+				j.Feed.Publish(feed.Unresolved, []feed.Entry{refusedEntry(h, link)})
 			}
 			return
 		}
 	}
+}
+
+func refusedEntry(h head.Head, link mirror.Bridge) feed.Entry {
+	return feed.Entry{Key: entry.As(entry.KindRefused, entry.HeadKey(h)), Time: now(h).Time, Body: entry.Encode(h, &link)}
 }
 
 // takeRefused looks for a fork in a checked link, and reports whether it has kept the link.

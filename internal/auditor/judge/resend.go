@@ -9,7 +9,7 @@ import (
 )
 
 // A head is stored before its block is sealed, and is never published twice. So a stop between the
-// two would keep it from the other auditors, and each start sends the last open heads again.
+// two would keep it from the other auditors, and each start sends the last open heads again, with their refused proofs.
 
 // resentAtStart is more than an auditor takes in between two blocks.
 const resentAtStart = 2048
@@ -48,6 +48,11 @@ func (j *Judge) resend(ctx context.Context, keys []feed.Key) {
 	for _, key := range keys {
 		if record, held := j.Feed.Get(key); held && j.IsOpen(key) {
 			entries = append(entries, record.Entry)
+			for _, link := range j.refusedLinks(key) {
+				if h, ok := j.Lookup(key); ok {
+					entries = append(entries, refusedEntry(h, link))
+				}
+			}
 		}
 	}
 	j.Feed.Publish(feed.Unresolved, entries)

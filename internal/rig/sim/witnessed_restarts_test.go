@@ -1,13 +1,11 @@
 package sim_test
 
 import (
-	"errors"
 	"net/http"
 	"testing"
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/bubble"
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/kv"
 )
 
@@ -78,9 +76,7 @@ func TestARefusedProofReachesEveryAuditorThoughItsOwnStopsAtOnce(t *testing.T) {
 	if !showsFork(time.Second) {
 		t.Fatal("two proofs gave two roots of size 512, and no fork is reported")
 	}
-	var symptom error
 	if !showsFork(0) {
-		symptom = errors.New("the refused proof has stayed with the auditor that stopped")
+		t.Error("the refused proof has stayed with the auditor that stopped")
 	}
-	knownbug.Expect(t, "A7", symptom)
 }
