@@ -10,7 +10,7 @@ Stricter checks found those with R, and following leads or testing fixes those w
 |---|---|---|---|---|
 | K21 | Honest heads were never proven to a client | partly fixed: with over five auditors, a client's own choice of them is not served if it is of an earlier release, or its log signs more than once a second | `TestAHeadIsProvenWhereCrowdsAreSlow`, `TestAClientWithItsOwnAuditorsAsksForAllCosignatures` (client), `TestATicketBringsWhatBecameOfEachHead` (relay), `TestPollenServesAClientsOwnChoiceOfAuditors` (pollen), whose check of earlier clients is expected to fail | [k21](k21-never-proven.md) |
 | K25 | One auditor key cosigned two branches, or a smaller tree after a larger | partly fixed: a pledge is forgotten if every copy is lost, or if old backups outnumber it | `TestNewKeepersDoNotHideAnotherProcessesPledge` (pledge), `TestAPledgeBindsThoughItsLastCopyIsOutOfReach`; expected to fail: `TestAPledgeBindsThoughEveryCopyIsLost` (witness) | [k25](k25-one-key-two-branches.md) |
-| K28 | An honest log was reported as tagging | partly fixed: several stale first polls with neither signed times nor HTTP dates | `TestAStaleFirstAnswerDatesNoHead`, `TestReplaysOfFoldedHeadsCountOnce`; expected to fail: `TestACacheThatStaysStaleGetsNoLogReported` (sim) | [k28](k28-honest-log-reported-as-tagging.md) |
+| K28 | An honest log was reported as tagging | partly fixed: several stale first polls with neither signed times nor HTTP dates | `TestAStaleFirstAnswerDatesNoHead`, `TestStaleFirstAnswersOfDifferentSizesDateNoHead`, `TestReplaysOfFoldedHeadsCountOnce`; expected to fail: `TestACacheThatStaysStaleGetsNoLogReported` (sim) | [k28](k28-honest-log-reported-as-tagging.md) |
 | K30 | A tagging log was not caught | partly fixed: tags that nothing dates | `TestBackdatedTagsStayAtTheirHomesAndAreReportedIfDated`, `TestPollenIsNeverAHeadThatOnlyClientsBrought`; expected to fail in one case: `TestTooManyWitnessCallsGetALogWithoutAURLReported` (sim) | [k30](k30-tags-not-caught.md) |
 | K31 | A restart, a lost disk or a clock step ended a report | partly fixed: every auditor restarts with a wrong clock | `TestAReportOfTaggingOutlivesALostDisk`, `TestAReportOfTaggingStandsForAnHourWhateverTheClocksSay` (sim); expected to fail: `TestAReportOfTaggingOutlivesARestartAndAStepOfTheClock` (judge) | [k31](k31-reports-that-end.md) |
 | K38 | Other relays could read pending heads | partly fixed: not with three relays, where the fix lost forks and was undone, or for a relay cut off from all others, where no fix can exist | `TestACustodianThatAloneCannotReachAnOwnerKeepsItsShare`; open: `TestNoneOfThreeRelaysOpensAnothersParcel`, `TestNoOtherRelayReadsTheHeadsOfOneThatIsOnlyCutOff` (custody) | [k38](k38-reading-parcels.md) |
@@ -29,29 +29,21 @@ Stricter checks found those with R, and following leads or testing fixes those w
 | U2 | A replayed receipt freed a head that reached no auditor | partly fixed: a replay within 30 s still passes, and so do those of an 83d7ee1 auditor | `TestAReplayedReceiptEndsNoOffer`, `TestAnAuditorsWrongClockHoldsUpNoLongLine`; expected to fail: `TestAReceiptThatIsReplayedSoonEndsNoOffer` (mix) | [u2](u2-replayed-receipt.md) |
 | T1 | An auditor that was away when a log without a url got its branch took a fork for it | partly fixed: two first calls at one moment | `TestAnAuditorThatWasAwayTakesNoForkForItsBranch`, `TestAnAuditorThatWasCutOffTakesNoForkForItsBranch`, `TestAnAuditorThatReachesOnlyRelaysTakesNoForkForItsBranch` (sim), `TestAnAuditorThatIsCutOffFromAllBeginsNoBranch` (witness); expected to fail: `TestFirstCallsAtOneMomentBeginOneBranch` (sim) | [t1](t1-away-while-a-branch-began.md) |
 | T2 | A new auditor that was restarted before its first pledge never cosigned while a keeper was dead | partly fixed: a backup from before the first pledge counts as a new key | `TestARunThatPledgedNothingLeavesTheKeyNew`, `TestAWaitForTheLastCopyOfAPledgeShowsAsAProblem`; expected to fail: `TestAPledgeBindsABackupFromBeforeTheFirst` (witness) | [t2](t2-restart-before-the-first-pledge.md) |
-| T3 | An empty disk that was short of keepers took a fork for its branch, against its pledge | partly fixed: a polled log that lies while no keeper answers | `TestAnEmptyDiskThatIsShortOfKeepersTakesNoForkForItsBranch`; expected to fail: `TestAnEmptyDiskThatReachesNoKeeperFollowsNoPollOntoAFork` (sim) | [t3](t3-empty-disk-short-of-keepers.md) |
-| Q8 | With under three auditors, new disks in turn lost settled heads | partly fixed: not heads that an earlier release had already folded | `TestWithOneAuditorNewDisksInTurnLoseNoSettledHead`; expected to fail: `TestWithOneAuditorAHeadThatAnEarlierReleaseFoldedOutlivesNewDisksInTurn` (sim) | [q8](q8-settled-heads.md) |
+| T3 | An empty disk that was short of keepers took a fork for its branch, against its pledge | partly fixed: a polled log that lies while no keeper answers for five minutes | `TestAnEmptyDiskThatIsShortOfKeepersTakesNoForkForItsBranch`, `TestAnEmptyDiskThatReachesNoKeeperFollowsNoPollOntoAFork`; expected to fail: its case `for six minutes` (sim) | [t3](t3-empty-disk-short-of-keepers.md) |
+| Q8 | With under three auditors, new disks in turn lost settled heads | partly fixed: not heads that an earlier release had folded, if their hashes exceed the relays' archives | `TestWithOneAuditorNewDisksInTurnLoseNoSettledHead`, `TestWithOneAuditorAHeadThatAnEarlierReleaseFoldedOutlivesNewDisksInTurn`; expected to fail: `TestWithOneAuditorAHeadThatAnEarlierReleaseFoldedOutlivesNewDisksThoughTheHashesAreMany` (sim) | [q8](q8-settled-heads.md) |
 | U3 | A relay on a slow link kept its heads from its heirs, or never got large ones out | partly fixed: on a link just fast enough for its epochs, a long backlog takes over ten minutes | `TestARelayThatAnswersButCannotSendLosesItsLease` (custody), `TestASlowUplinkKeepsNoForkFromTheAuditors`, `TestLargeHeadsBehindASlowUplinkGetOutInTenMinutes`; expected to fail: `TestAFullBacklogBehindASlowUplinkGetsOutInTenMinutes` (sim) | [u3](u3-slow-uplink.md) |
 | Y2 | A proven old head is kept by three auditors and no relay | open: relays must fold such heads | expected to fail: `TestAProvenHeadOutlivesTheDisksOfItsThreeHomes` (sim) | [y2](y2-three-homes.md) |
 | Z1 | Whoever shares a client's address can ask whether it handed a head in | partly fixed: clients of earlier releases that do not collect | `TestAClientThatKnowsTicketsLeavesNoTraceAtItsAddress` (relay); expected to fail: `TestAClientThatIgnoresTicketsLeavesNoTraceAtItsAddress` | [z1](z1-neighbour-asks-for-a-proof.md) |
 | G10 | A sole auditor dies within a second of a cosignature; its successor under a new key begins below that head, and can cosign a fork of it. | open | expected to fail: `TestASoleAuditorsSuccessorBeginsAtItsLastCosignedHead` (sim) | [G10](g10-successor-begins-too-low.md) |
-| G9 | After a log's key is removed, a wiped auditor takes a polled fork for its branch, against its pledge. It does not cosign it. | open | expected to fail: `TestAPledgeUnderARemovedKeyBindsAPolledMirror` (sim) | [G9](g9-polled-past-a-removed-key.md) |
-| I6 | New disks in turn, while a log was unlisted, lost its heads | partly fixed: still lost if folded or a window old, if auditors are replaced by editions, or if under three auditors lose their disks before the relays; evidence has no guard | `TestNewDisksInTurnStopShortOfTheLastCopiesOfAnUnlistedLog` (sim); expected to fail: `TestWithOneAuditorTheHeadsOfAnUnlistedLogOutliveNewDisksInTurn` | [i6](i6-disks-while-unlisted.md) |
+| G9 | After a log's key was removed, a wiped auditor took a polled fork for its branch, against its pledge | partly fixed: a log that lies for five minutes while no other auditor gives the pledged branch | `TestAPledgeUnderARemovedKeyBindsAPolledMirror`; expected to fail: `TestAPledgeUnderARemovedKeyOutlastsALogThatGoesOnLying/alone` (sim) | [G9](g9-polled-past-a-removed-key.md) |
 | J5 | A log that is pruned past the auditors' tip is followed no further | open: no proof exists | expected to fail: `TestALogThatIsPrunedPastTheTipIsFollowed` (mirror) | [j5](j5-pruned-past-the-tip.md) |
-| O1 | if a home is down during an edition that removes the other two, all say ready before its folded heads are copied | open | expected to fail: `TestAllAreReadyOnlyWithTheHashesOfAHomeThatMissedAnEdition` (sim) | [O1](o1-a-home-misses-an-edition.md) |
-| O3 | a wiped auditor whose pledge is above the others' tips says ready without the hashes of folded heads | partly fixed: it gets them soon after the log is back, but says ready before | expected to fail in part: `TestAWipedAuditorWhosePledgeIsAboveAllTipsGetsItsHashes` (sim) | [O3](o3-pledge-above-the-tips.md) |
-| W3 | One auditor called both sides of an unproven fork `consistent` | partly fixed: a polled log that withholds every proof between two views can still cause it | `TestNoAuditorCallsBothSidesOfAnUnprovenForkConsistent` (sim); expected to fail: `TestACopyFromAnotherBranchOfAPolledLogIsNotConsistent` (judge) | [w3](w3-both-sides-consistent.md) |
-| W4 | Three kinds of refused proof were not compared later, so provable forks were missed | partly fixed: a head keeps only 8 refused proofs, and only the nearest 32 heads' are compared | `TestARefusedProofIsComparedWithWhatComesLater` (sim), `TestRepeatedCallsStoreFewLinksAndNoneInTheRecord` (judge); expected to fail: `TestNoNumberOfRefusedProofsCrowdsOutTheOneThatShowsAFork` (judge) | [w4](w4-refused-proofs-missed.md) |
+| W4 | Three kinds of refused proof were not compared later, so provable forks were missed | partly fixed: a head keeps only 8 refused proofs, and a proof is compared with those of the nearest 32 heads on each side only | `TestARefusedProofIsComparedWithWhatComesLater` (sim), `TestRepeatedCallsStoreFewLinksAndNoneInTheRecord`, `TestARefusedProofBehindManyOpenHeadsIsHeldAgainstTheGrownMirror` (judge); expected to fail: `TestNoNumberOfRefusedProofsCrowdsOutTheOneThatShowsAFork` (judge) | [w4](w4-refused-proofs-missed.md) |
 | W6 | An irregular head keeps a wiped auditor of f14c0f3 unready | open in that release; its upgrade ends it | none | [w6](w6-old-auditor-and-irregular-heads.md) |
-| Y3 | Relays that joined side by side said ready with empty safes. | partly fixed: they still do if the auditors are away for 15 s | `TestManyRelaysThatJoinAreReadyOnlyWithTheirDeposits` (sim); expected to fail: `TestManyRelaysThatJoinWithoutAuditorsAreReadyOnlyWithTheirDeposits` | [y3](y3-empty-joiners.md) |
-| Y4 | Any change of the relays made all of them unready for a scan of the homes' copies. | partly fixed: a change of over two relays, or a new salt, still does | `TestRemovingARelayDoesNotMakeTheOthersWaitForTheHomes` (sim); expected to fail: its last step | [y4](y4-relay-change-waits-for-homes.md) |
-| Y5 | Relays' disks replaced while a log is unlisted lose its deposits, and say ready without them once it is listed again. | open | expected to fail: `TestDisksReplacedWhileALogWasUnlistedAreReadyOnlyWithItsDeposits` (sim) | [y5](y5-unlisted-deposits.md) |
 | Y6 | With full safes and two dead relays, adding a relay made every live relay unready. | partly fixed: the new relay stays unready, and so do the others after a removal or a join that raises f | `TestAJoinBesideTwoDeadRelaysLeavesFullSafesReady` (sim); expected to fail: its last step | [y6](y6-join-beside-dead-relays.md) |
-| C10 | While an auditor is down, a rolling upgrade from f14c0f3 can wait at a node that lacks its pledge | open | expected to fail: `TestAKeeperWithoutAPledgeGetsReadyBesideAnOlderOne` (pledge) | [c10](c10-upgrade-waits-for-older-keepers.md) |
-| C11 | Auditors on new disks miss tagging while the log's checkpoint stays below their tip | open | expected to fail: `TestSizesPastACheckpointThatStaysBelowTheTipAreDated` (mirror) | [c11](c11-checkpoint-below-the-tip.md) |
-| D5 | After an upgrade from b7e22d2 with a holder down, healthy nodes stayed unready | partly fixed: without a restored relay, as with three auditors, an auditor that restarts before that holder is back stays unready | `TestARelayIsRestoredByAnUpgradedAuditorWhileAnotherHolderIsDown` (home); expected to fail: `TestAnUpgradedAuditorIsRestoredAfterARestartWhileAHolderIsDown` | [d5](d5-upgrade-with-a-holder-down.md) |
-| D7 | Relays' disks replaced in quick turn, each once the last says ready, lose heads that are still in custody | open: ready does not wait for the copies held for other relays | expected to fail: `TestWipingRelaysInTurnLosesNoHeadInCustody` (sim) | [d7](d7-custody-in-turn.md) |
-| H8 | The polls of a retired log that still grows keep each other going | open | expected to fail: `TestARetiredLogThatGrowsIsLeftAloneOnceItsHeadsAreJudged` (sim) | [h8](h8-polls-keep-going.md) |
+| C11 | Auditors on new disks miss tagging while the log's checkpoint stays below their tip | open: a new disk cannot tell it from an honest log behind a stuck cache | `TestACacheThatStaysBelowANewDisksTipGetsNoLogReported` (sim); expected to fail: `TestSizesPastACheckpointThatStaysBelowTheTipAreDated` (mirror) | [c11](c11-checkpoint-below-the-tip.md) |
+| A6 | At auditors, a head or evidence under a removed key hid the same fork under the listed key | partly fixed: a head handed in under two keys while both are listed keeps only the first signature, and must be handed in again if that key is dropped | `TestAHeadUnderARemovedKeyHidesNoForkUnderTheListedOne` (sim), `TestACopyUnderAListedKeyReplacesOneUnderAFormerKey` (home); expected to fail: `TestAForkHandedInUnderTwoListedKeysOutlivesTheFirst` (sim) | [A6](a6-shadow-at-auditors.md) |
+| B9 | On a slow link, a client with a backlog never got another verdict | partly fixed: not below about 55 kbit/s, and a relay's 15 s write limit may cut in below about 200 | `TestABacklogIsProvenOverASlowLink`, `TestARelayCannotDragItsAnswerOutForLong` (client), `TestJavaScriptWaitsWhileAnAnswerKeepsComing` (clients); expected to fail: `TestABacklogIsProvenOverAVerySlowLink` | [b9](b9-slow-link.md) |
+| I11 | hashes of folded heads from before a log had tiles were not copied to their new homes | partly fixed: a change under an earlier release is missed if the first tile of the branch's growth is whole | `TestCrumbsFromBeforeALogHadTilesAreRefilled` (mirror) | [I11](i11-a-log-gets-tiles.md) |
 
 [K58](k58-strictness.md) also lists the limits that the redesign added to the docs. Each counts as a bug. Those that no row here names have no test yet.
 
@@ -59,6 +51,17 @@ Stricter checks found those with R, and following leads or testing fixes those w
 
 | Id | What happens | State | Test | Journal |
 |---|---|---|---|---|
+| I6 | New disks in turn, while a log or key was unlisted, lost its heads, hashes and evidence | fixed, for removals that this release signs | `TestHeadsAndEvidenceUnderARemovedKeyOutliveNewDisksInTurn`, `TestAFoldedHeadOfAnUnlistedLogOutlivesNewDisksInTurn`, `TestWithOneAuditorTheHeadsOfAnUnlistedLogOutliveNewDisksInTurn` (sim) | [i6](i6-disks-while-unlisted.md) |
+| O1 | if a home was down during an edition that removed the other two, all said ready before its folded heads were copied | fixed | `TestAllAreReadyOnlyWithTheHashesOfAHomeThatMissedAnEdition` (sim) | [O1](o1-a-home-misses-an-edition.md) |
+| O3 | a wiped auditor whose pledge was above the others' tips said ready without the hashes of folded heads | fixed | `TestAWipedAuditorWhosePledgeIsAboveAllTipsGetsItsHashes`, `TestAWipedAuditorWhosePledgePassedItsOwnTipByGetsItsHashes` (sim) | [O3](o3-pledge-above-the-tips.md) |
+| W3 | One auditor called both sides of an unproven fork `consistent` | fixed | `TestNoAuditorCallsBothSidesOfAnUnprovenForkConsistent`, `TestAuditorsOfABusyLogWithoutTilesTakeEachOthersProofs` (sim), `TestACopyFromAnotherBranchOfAPolledLogIsNotConsistent`, `TestAProofToAnUnknownTreeOfAPolledLogClearsNoHead` (judge) | [w3](w3-both-sides-consistent.md) |
+| Y3 | Relays that joined side by side said ready with empty safes. | fixed | `TestManyRelaysThatJoinWithoutAuditorsAreReadyOnlyWithTheirDeposits`, `TestRelaysThatWereDownWhileManyJoinedAreReadyOnlyWithTheirDeposits` (sim) | [y3](y3-empty-joiners.md) |
+| Y4 | Any change of the relays made all of them unready for a scan of the homes' copies. | fixed | `TestRemovingARelayDoesNotMakeTheOthersWaitForTheHomes` (sim) | [y4](y4-relay-change-waits-for-homes.md) |
+| Y5 | Relays' disks replaced while a log was unlisted lost its deposits, and said ready without them once it was listed again. | fixed, for removals that this release signs | `TestDisksReplacedWhileALogWasUnlistedAreReadyOnlyWithItsDeposits` (sim), `TestAStolenFormerKeyLeavesAListedLogItsRoom` (home) | [y5](y5-unlisted-deposits.md) |
+| C10 | While an auditor was down, a rolling upgrade from f14c0f3 waited at a node that lacked its pledge | fixed | `TestAKeeperWithoutAPledgeGetsReadyBesideAnOlderOne`, `TestAKeeperOnANewDiskWaitsForAnOlderOneEvenAfterARestart`, `TestAKeeperWithoutAPledgeWaitsForASilentOneOnAnyDisk` (pledge) | [c10](c10-upgrade-waits-for-older-keepers.md) |
+| D5 | After an upgrade from b7e22d2 with a holder down, healthy nodes stayed unready | fixed | `TestARelayIsRestoredByAnUpgradedAuditorWhileAnotherHolderIsDown`, `TestAnUpgradedAuditorIsRestoredAfterARestartWhileAHolderIsDown` (home) | [d5](d5-upgrade-with-a-holder-down.md) |
+| D7 | Relays' disks replaced in quick turn, each once the last says ready, lost heads that were still in custody | fixed | `TestWipingRelaysInTurnLosesNoHeadInCustody` (sim), `TestAReadyCustodianLeavesEveryHeadWithItsCopies`, `TestDisksReplacedInTurnWaitForASilentOwner` (custody) | [d7](d7-custody-in-turn.md) |
+| H8 | The polls of a retired log that still grew kept each other going | fixed | `TestARetiredLogThatGrowsIsLeftAloneOnceItsHeadsAreJudged` (sim) | [h8](h8-polls-keep-going.md) |
 | K63 | No scenario slowed a link, hung a disk or folded during faults | fixed | `TestTwoCoreSet` (scenarios); `TestOnlyAHeadThatCanHaveBeenFoldedMayBeGone` (check) | [k63](k63-faults.md) |
 | V3 | A relay on a new disk did not get its deposits back | fixed | `TestFullSafesKeepTheirDepositsThroughNewDisksInTurn`, `TestANewDiskAmongSilentNeighboursIsNotReadyWithoutItsDeposits`, `TestHomesTakeNoRoomFromTheDepositsOfSilentNeighbours` (sim) | [v3](v3-safe-refill.md) |
 | F10 | A wiped auditor listed a fork again, and dated it anew | fixed | `TestANewDiskListsNoForkAgain`, `TestEvidenceThatANewDiskMakesAgainKeepsItsDate` (sim) | [f10](f10-forks-listed-again.md) |
@@ -250,6 +253,29 @@ Stricter checks found those with R, and following leads or testing fixes those w
 | D4 | The guard for an unlisted log never held back a relay, so new disks in turn lost its heads | fixed; what I6 leaves stays open | `TestARelayOnANewDiskStopsShortOfTheSoleAuditorsCopiesOfAnUnlistedLog` (sim) | [d4](d4-relays-passed-the-guard.md) |
 | H7 | A witness call during the search for a retired log's branch began it at a fork | fixed | `TestAWitnessCallDuringTheSearchBeginsNoBranchOfARetiredLog` (sim) | [h7](h7-call-during-the-search.md) |
 | H9 | A first witness call of a retired log ran out of time | fixed | `TestAFirstCallDoesNotWaitTwiceForARetiredLogThatHangs` (sim) | [h9](h9-two-waits-in-one-call.md) |
+| A10 | Relays folded away the pollen of an idle log | fixed | `TestThePollenOfAnIdleLogIsNotFolded` (sim) | [a10](a10-folded-pollen.md) |
+| A5 | After a log's key was replaced, a fork under the new key got evidence with a head under the removed one, and after a restart none | fixed | `TestAForkUnderANewKeyIsSetAgainstAHeadUnderThatKey` (sim) | [A5](a5-evidence-under-two-keys.md) |
+| A7 | A stop kept an auditor's last unresolved heads and refused proofs from the others | fixed | `TestRefusedHeadsReachEveryAuditorThoughTheirsStopsAtOnce`, `TestARefusedProofReachesEveryAuditorThoughItsOwnStopsAtOnce` (sim) | [a7](a7-heads-lost-with-an-unsealed-block.md) |
+| A8 | With a tick of about 48 s or more, no head reached an auditor | fixed | `TestTheLongestTickKeepsNoForkFromTheAuditors` (sim), `TestNoTickMakesALullOutlastTheTenMinutes` (round) | [a8](a8-long-tick.md) |
+| A9 | Replays of old heads, or one head far ahead, stopped the pollen of a witnessed log without a `url` for an hour | fixed | `TestNeitherReplaysNorAHeadFarAheadStopThePollenOfAWitnessedLog` (sim) | [a9](a9-replays-stop-witnessed-pollen.md) |
+| B10 | A forked log could switch off its warning with one more head that some clients cannot verify | fixed while an ordinary piece, or for a victim a recent regular head, exists | `TestALaterPieceThatSomeClientsCannotVerifyHidesNoOther` (ledger), `TestJavaScriptVerifiesEvidenceWithALongIrregularHead` (clients), `TestEvidenceSetsAForkAgainstARegularHeadIfThereIsOne` (sim) | [b10](b10-hidden-warning.md) |
+| B11 | A log's own `poll` interval stopped its pollen, so clients kept its honest heads | fixed | `TestThePollenOfASlowlyPolledLogKeepsUp` (sim) | [b11](b11-slow-poll-pollen.md) |
+| B7 | One relay with an old directory made clients drop a forked head under a log's new key | fixed; a Go program must call `Client.OpenHeld` | `TestPollinateLooksPastARelayWithAnOldDirectory` (cli), `TestOpenHeldAsksOnUntilTheHeadOpens` (client), `TestJavaScriptLooksPastARelayWithAnOldDirectory` (clients) | [b7](b7-old-directory.md) |
+| B8 | Joined files lost a forked head in silence | fixed | `TestJoinedFilesAreReadHoweverEachWasSaved`, `TestJudgeReadsAListOfLogsInJSON` (cli), `TestASigsumAnswerWithTwoHeadsIsRefused` (head) | [b8](b8-joined-files.md) |
+| D10 | Honest heads under a former key stayed unresolved on a new disk | fixed | `TestHonestHeadsUnderAFormerKeyDoNotStayUnresolvedOnANewDisk` (sim) | [d10](d10-open-under-a-former-key.md) |
+| D8 | While all heirs were crowded, a dead relay's parcels got no new copies, so later new disks lost acknowledged heads | fixed | `TestAnEstateThatNoHeirCanAdoptGetsNewCopies`, `TestALiarCannotHaveACrowdedHeirKeepAParcelInAnothersName` (custody) | [d8](d8-crowded-heirs-copies.md) |
+| D9 | An honest log that was removed and listed again was reported as tagging | fixed | `TestALogThatIsListedAgainIsNotHeldToTheDefaultBudget` (sim) | [d9](d9-relisted-log-reported.md) |
+| E11 | Handed-in heads above the tip stopped the pollen of a witnessed log without a url for an hour | fixed | `TestHeadsThatUseUpTheBudgetDoNotStopThePollenOfAWitnessedLog` (sim) | [e11](e11-heads-above-the-tip.md) |
+| E12 | an auditor that had missed an edition stayed unready while two far ones were dead (from O1's fix; in no release) | fixed | `TestAnAuditorThatMissedAnEditionGetsReadyThoughTwoFarOnesAreDead` (sim) | [E12](e12-far-auditors-dead.md) |
+| E13 | with under three auditors, new disks in turn lost the archive of a removed log | fixed | `TestWithOneAuditorTheArchiveOfAnUnlistedLogOutlivesNewDisksInTurn` (sim) | [E13](e13-archives-of-removed-logs.md) |
+| E14 | A retired log that was down when its branch began was never asked again | fixed | `TestARetiredLogThatWasDownWhenItsBranchBeganIsAskedAgain` (sim) | [e14](e14-retired-log-down-at-first.md) |
+| I10 | After one of 4 to 6 relays was replaced, or seven became six, waiting parcels lacked escrow for the present relays, so two crashes lost acknowledged heads | fixed | `TestOneCopyAndANewRelayOpenEveryParcel`, `TestParcelsGetEscrowWhenSevenRelaysBecomeSix`, `TestAParcelInFlightDuringAnEditionIsSealedAgainBeforeReady` (custody) | [i10](i10-escrow-for-former-relays.md) |
+| I12 | A relay that was listed before it started made all others unready for a scan of the homes | fixed | `TestARelayThatIsListedBeforeItStartsDoesNotMakeTheOthersWaitForTheHomes` (sim) | [i12](i12-listed-before-it-starts.md) |
+| I13 | A space between a checkpoint and a joined CT head dropped that head | fixed | `TestJoinedFilesAreReadHoweverEachWasSaved` (cli) | [i13](i13-space-between-files.md) |
+| I14 | A relay that restarted after an edition said ready though it had failed to reseal parcels whose escrow was for a removed relay, so two crashes lost heads | fixed | `TestARestartedOwnerIsUnreadyWhileItsEscrowIsForARemovedRelay` (custody) | [i14](i14-ready-with-stale-escrow.md) |
+| I8 | After a log was removed, auditors that joined stayed unready for a window | fixed, for removals that this release signs | `TestAuditorsThatJoinAfterALogWasRemovedGetReady` (sim) | [i8](i8-joiners-after-a-removal.md) |
+| I9 | A witness call hid a fork of a retired log that answers slowly | fixed | `TestAFirstCallHidesNoForkOfARetiredLogThatAnswersSlowly` (sim) | [i9](i9-slow-retired-log.md) |
+| X4 | A block that came twice held the next one up for a second | fixed | `TestABlockThatCameTwiceDelaysNoOther`, `TestNoBlockWaitsForARestingPoll` (feed) | [x4](x4-block-that-came-twice.md) |
 
 ## The scripts of the known bugs
 

@@ -1,7 +1,7 @@
 # What the fixes cost together
 
 731bd34 is the redesign before the fixes in the [list of bugs](README.md), and f14c0f3 has most of them. They ran in turn, three times each, on a 32-core AMD EPYC VM that ran nothing else.
-The commands are those of [Performance](../docs/performance.md). Later fixes are not measured.
+The commands are those of [Performance](../docs/performance.md).
 
 | | 731bd34 | f14c0f3 |
 |---|---|---|
@@ -16,3 +16,18 @@ The commands are those of [Performance](../docs/performance.md). Later fixes are
 
 Two differences lie outside the spread of the runs. A saturated relay answers about half again as slowly at p99, and a busy auditor takes about 30 MiB more. We did not trace either to one fix.
 The saturated relay also took 3 to 9% fewer heads in each pair.
+
+## From f14c0f3 to e42b60d
+
+The same method, with the sixty-relay scenarios `honest-logs` and `random-faults`. In f14c0f3's first `honest-logs` the host held the machine back, and that run failed with heads not out in time. All others passed.
+
+| | f14c0f3 | e42b60d |
+|---|---|---|
+| `honest-logs`, p99 of hand-ins in ms | 2,376, 103, 381 | 103, 174, 99 |
+| `honest-logs`, CPU of the median auditor | 48%, 58%, 60% | 71%, 69%, 71% |
+| `honest-logs`, its MiB of memory | 347, 219, 230 | 356, 328, 342 |
+| `honest-logs`, its traffic in MiB/s | 15, 44, 44 | 67, 57, 68 |
+| `random-faults`, worst fork in s | 10.8, 8.8, 9.6 | 10.8, 10.0, 9.2 |
+| `random-faults`, CPU of the median auditor | 57%, 47%, 49% | 67%, 68%, 65% |
+
+In these first minutes of a network, an auditor takes a fifth to two fifths more CPU, about 110 MiB more memory and half again as much traffic. We suspect the quicker refill of hashes, but did not trace it. Relays are unchanged.
