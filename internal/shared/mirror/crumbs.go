@@ -100,7 +100,7 @@ func (s *Set) visit(ctx context.Context, name string) (owed bool) {
 
 // copyCrumbs takes an auditor's old tiles of this one's ranges, and the roots at the ends of all others.
 func (m *Mirror) copyCrumbs(ctx context.Context, from string) error {
-	sparse := m.sparse()
+	sparse := m.sparse(ctx)
 	for _, s := range slices.Backward(sparse) {
 		if err := m.copyTiles(ctx, from, s.Lo/tileWidth, s.Hi/tileWidth+1); err != nil {
 			return err
@@ -117,36 +117,14 @@ func (m *Mirror) isBare() bool {
 }
 
 // sparse returns the entries of which only homes may have the hashes: those before the branch began, and its gaps.
-func (m *Mirror) sparse() []span {
-	tip, begun := m.Tip()
-	m.mu.Lock()
-	defer m.mu.Unlock()
+func (m *Mirror) sparse(ctx context.Context) []span {
 	// A log that gives only proofs, or once did, is sparse throughout.
-	if begun && (!source.HasTiles(tip.Log()) || m.untiled || m.beganUntiled()) {
+	if tip, begun := m.Tip(); begun && (!source.HasTiles(tip.Log()) || m.wasUntiled(ctx)) {
 		return []span{{0, tip.Size()}}
 	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	return append([]span{{0, m.began}}, m.gaps.within(span{m.began, m.branch.size()})...)
-}
-
-// noteUntiled records that the log has no tiles, which a later edition may change. It needs the lock.
-func (m *Mirror) noteUntiled(batch *kv.Batch) {
-	if m.untiled || !m.set.options.Auditor {
-		return
-	}
-	if log, listed := m.log(); listed && !source.HasTiles(log) {
-		m.untiled = true
-		batch.Set(m.shelf.key(kindUntiled), nil)
-	}
-}
-
-// beganUntiled reports whether the first growth left out hashes, and no gap. Earlier releases left no other sign. It needs the lock.
-func (m *Mirror) beganUntiled() bool {
-	grown := spanSet{{0, m.branch.frontier()}}.within(span{m.began, m.branch.size()}).without(m.gaps)
-	if len(grown) == 0 {
-		return false
-	}
-	at := edgeAt(0, grown[0].Lo)
-	return at.offset(m.branch.tileAt(at).denseWidth()) < min(at.entries().Hi, grown[0].Hi)
 }
 
 func (m *Mirror) copyTiles(ctx context.Context, from string, first, below int64) error {

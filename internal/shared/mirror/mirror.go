@@ -66,8 +66,8 @@ type Mirror struct {
 	// hashes are still to be fetched.
 	began int64
 	gaps  spanSet
-	// untiled is set for good once the log has had no tiles. Growth leaves no gaps then, though it leaves out hashes.
-	untiled bool
+	// untiled is set for good once the log has had no tiles, and scanned once wasUntiled has looked.
+	untiled, scanned bool
 	// anchor is a tree of a branch that has yet to begin, for want of a head that verifies.
 	anchor head.Tree
 	// looseEnds has the auditors' last tips, if nobody polls the log.

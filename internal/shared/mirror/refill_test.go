@@ -139,7 +139,10 @@ func TestCrumbsFromBeforeALogHadTilesAreRefilled(t *testing.T) {
 	for name, c := range map[string]struct {
 		tilesFirst int64
 		oldStore   bool
-	}{"it had none at first": {}, "it had them at first": {tilesFirst: 600}, "an earlier release saw the change": {oldStore: true}} {
+	}{
+		"it had none at first": {}, "it had them at first": {tilesFirst: 600},
+		"an earlier release saw the change": {oldStore: true}, "an earlier release saw both changes": {600, true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, logURL, simlog.Config{Size: 1000}, func(t *testing.T, w *world) {
 				keeper, late := w.start("auditor-0"), w.start("auditor-1")
@@ -168,6 +171,7 @@ func TestCrumbsFromBeforeALogHadTilesAreRefilled(t *testing.T) {
 				if c.oldStore {
 					var b kv.Batch
 					b.Delete(late.shelf.key(kindUntiled))
+					b.Delete(late.shelf.key(kindLegacy))
 					late.shelf.store.WriteSync(&b)
 				}
 				late = w.start("auditor-1")
@@ -178,4 +182,22 @@ func TestCrumbsFromBeforeALogHadTilesAreRefilled(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestTheUpgradeOfALogThatAlwaysHadTilesAddsNothingToARefill(t *testing.T) {
+	inWorld(t, logURL, simlog.Config{Size: 1000}, func(t *testing.T, w *world) {
+		n := w.start("auditor-0")
+		for range 5 {
+			wait(2 * poll)
+			w.log.Grow(777)
+		}
+		wait(2 * poll)
+		var b kv.Batch
+		b.Delete(n.shelf.key(kindLegacy))
+		n.shelf.store.WriteSync(&b)
+		n = w.start("auditor-0")
+		if sparse := n.sparse(t.Context()); len(sparse) != 1 || sparse[0] != (span{0, 1000}) {
+			t.Error(sparse)
+		}
+	})
 }
