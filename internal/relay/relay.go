@@ -62,7 +62,7 @@ func New(env host.Env) *Relay {
 		Done:      func(h head.Head) bool { return isDone(h, p) },
 		Conflicts: r.Conflicts, Upstream: p.Feed.Upstream, Receipted: r.lodging.noteReceipt,
 	})
-	r.custody = custody.New(env, custody.Hooks{Safe: r.lodging.isSafe, Adopt: r.adopt})
+	r.custody = custody.New(env, custody.Hooks{Safe: r.lodging.isSafe, Adopt: r.adopt, CaughtUp: p.Feed.Ready()})
 	r.lodging.open(r.custody)
 	r.copies, r.folder = home.NewKeeper(env, nil), fold.New(env, directory.Relay, p.Ledger)
 	r.folder.Pollen = func(log head.LogID) head.Head {

@@ -48,6 +48,8 @@ type Hooks struct {
 	// that are still unsafe and older than an epoch. Those that a crowded heir
 	// leaves with their custodians come again more seldom.
 	Adopt func([]head.Head)
+	// CaughtUp, unless nil, is closed once the relay has the network's directory, and not just its disk's.
+	CaughtUp <-chan struct{}
 }
 
 // Custody is one relay's part in custody.
@@ -73,6 +75,7 @@ func (c *Custody) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	running.Go(func() { c.owner.run(ctx) })
 	running.Go(func() { c.vault.run(ctx) })
+	running.Go(func() { c.vault.greet(ctx, c.owner.hooks.CaughtUp) })
 	running.Go(func() { c.heir.run(ctx) })
 	running.Wait()
 }

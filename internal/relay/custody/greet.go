@@ -20,10 +20,26 @@ const firstGreetingPause = 10 * time.Millisecond
 // one's heirs have sealed its heads again, and so has a live one that was not greeted.
 func (p pace) patience() time.Duration { return p.lease + p.epoch }
 
-// greet asks the owners until none is mending. A silent one is waited for only if another says
+// greet counts no answer before the relay has caught up, since the directory
+// that it starts with may lack owners. Those that it knows can mend meanwhile.
+func (v *vault) greet(ctx context.Context, caughtUp <-chan struct{}) {
+	if caughtUp != nil {
+		var early sync.WaitGroup
+		defer early.Wait()
+		early.Go(func() { v.remindAll(ctx, v.ownersToGreet()) })
+		select {
+		case <-caughtUp:
+		case <-ctx.Done():
+			return
+		}
+	}
+	v.awaitOwners(ctx)
+}
+
+// awaitOwners asks the owners until none is mending. A silent one is waited for only if another shows
 // that this disk lost something, or if none can say, so a dead relay delays no plain restart.
-func (v *vault) greet(ctx context.Context) {
-	waiting, silent := v.ownersToGreet(), map[tenant]bool{}
+func (v *vault) awaitOwners(ctx context.Context) {
+	began, waiting, silent := time.Now(), v.ownersToGreet(), map[tenant]bool{}
 	var heard, lost bool
 	for pause := firstGreetingPause; ; pause = min(2*pause, paceOf(v.env).beat) {
 		replies := v.remindAll(ctx, waiting)
@@ -38,9 +54,9 @@ func (v *vault) greet(ctx context.Context) {
 			}
 		}
 		liars := 0
-		if time.Since(v.began) >= paceOf(v.env).patience() {
+		if time.Since(began) >= paceOf(v.env).patience() {
 			liars = v.env.Directory.Get().Sizing().F
-		} else if lost || !heard {
+		} else if lost || !heard || v.forgot.Load() {
 			maps.Copy(waiting, silent)
 			clear(silent)
 		}
@@ -95,6 +111,12 @@ func (o *owner) welcome(l *link, up time.Duration) RemindReply {
 		reply.Mending = l.needed && o.choked < chokeLimit // The heirs mend for a relay that cannot send.
 	}
 	return reply
+}
+
+// looksNew reports whether a custodian's first report has nothing from this relay's earlier life. Such an
+// owner has forgotten what the custodian confirmed, but every epoch gave it a parcel. It needs o.mu.
+func (o *owner) looksNew(l *link, held []Name) bool {
+	return l.reportAt.IsZero() && o.recovered.Load() > 0 && len(held) <= len(l.holds)
 }
 
 // needsMoreThan reports whether a parcel is short of copies, and a custodian that holds these could

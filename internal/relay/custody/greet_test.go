@@ -2,10 +2,12 @@ package custody
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
+	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/machine/peer"
 )
@@ -74,6 +76,79 @@ func TestDisksReplacedInTurnWaitForASilentOwner(t *testing.T) {
 			}
 			time.Sleep(2 * lease)
 			w.checkNotLost(heads)
+		})
+	}
+}
+
+// swapSlowly is swap with a pause, in which owners replace and retire the parcels that the relay had.
+func (w *world) swapSlowly(name string, disk *kv.Memory, meanwhile func()) {
+	w.t.Helper()
+	w.crash(name)
+	time.Sleep(epoch + time.Second)
+	meanwhile()
+	w.swap(name, disk, lease+2*epoch)
+}
+
+func TestDisksReplacedSlowlyWaitForASilentOwner(t *testing.T) {
+	for _, relays := range []int{3, 4} {
+		for _, variant := range []string{"empty disks", "backups", "the other owners restart"} {
+			t.Run(fmt.Sprint(relays, " relays, ", variant), func(t *testing.T) {
+				simulate(t, relays, func(w *world) {
+					ring, disks := w.ring(first), map[string]*kv.Memory{}
+					for _, name := range ring {
+						if disks[name] = kv.NewMemory(); variant == "backups" {
+							disks[name] = w.Disk(name).CrashImage()
+						}
+					}
+					time.Sleep(3 * epoch)
+					heads := w.acknowledged(first, 1)
+					w.wipe(first)
+					for i, name := range ring {
+						w.swapSlowly(name, disks[name], func() {
+							if i == 0 && variant == "the other owners restart" {
+								w.start(ring[1:]...)
+							}
+						})
+						if i == 0 {
+							w.checkNotLost(heads) // An heir has it before the next disk goes.
+						}
+					}
+					w.start(first)
+					time.Sleep(2 * lease)
+					w.checkNotLost(heads)
+				})
+			})
+		}
+	}
+}
+
+func TestDisksReplacedInTurnWaitForAnOwnerThatStoppedCleanly(t *testing.T) {
+	simulateLease(t, 4, 12*time.Second, func(w *world) {
+		heads, leave := w.acknowledged(first, 1), paceOf(w.relay(first).env).leave
+		w.relay(first).stop()
+		time.Sleep(time.Second)
+		w.wipe(first)
+		for _, name := range w.ring(first) {
+			w.swap(name, kv.NewMemory(), 2*leave)
+		}
+		time.Sleep(2 * leave)
+		var lost error
+		if len(w.pendingAt(heads[0])) == 0 {
+			lost = errors.New("an acknowledged head is lost")
+		}
+		knownbug.Expect(t, "C14", lost)
+	})
+}
+
+func TestASlowRestartDoesNotWaitForASilentOwner(t *testing.T) {
+	for _, relays := range []int{3, 4, 9} {
+		simulate(t, relays, func(w *world) {
+			time.Sleep(3 * epoch)
+			custodian := w.ring(first)[0]
+			w.crash(first, custodian)
+			time.Sleep(2 * epoch)
+			w.start(custodian)
+			w.awaitReady(custodian, 4*time.Second)
 		})
 	}
 }

@@ -18,7 +18,6 @@ const maxLonelyLeases = 5
 func (v *vault) run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
-	running.Go(func() { v.greet(ctx) })
 	for last := time.Now(); ; {
 		if !clock.Sleep(ctx, paceOf(v.env).beat) {
 			return

@@ -183,6 +183,9 @@ func (o *owner) renewLease(ctx context.Context, l *link) error {
 	o.markUp(l)
 	l.answeredAt = time.Now()
 	held := reply.Held[:min(len(reply.Held), maxParcels)]
+	if o.looksNew(l, held) {
+		l.lostAt = time.Now()
+	}
 	l.holds = slices.Concat(held, l.holds[known:])
 	reported := make(map[Name]bool, len(held))
 	for _, name := range held {

@@ -27,6 +27,8 @@ type vault struct {
 	began  time.Time
 	// greeted is set once no owner counts on a copy that this disk may have lost.
 	greeted atomic.Bool
+	// forgot is set once an owner frees a parcel that is not here. It frees only what this relay has confirmed.
+	forgot atomic.Bool
 
 	mu       sync.Mutex
 	accounts map[tenant]*account
@@ -221,6 +223,9 @@ func (v *vault) serveLease(_ context.Context, from string, request LeaseRequest)
 	a, err := v.renew(tenant{from, request.Owner})
 	if pace := paceOf(v.env); err == nil && request.Leaving && !v.isForfeit(a) {
 		a.silence = pace.lease - pace.leave
+	}
+	if err == nil && slices.ContainsFunc(request.Free, func(name Name) bool { return !a.items[name].synced }) {
+		v.forgot.Store(true)
 	}
 	v.mu.Unlock()
 	if err != nil {
