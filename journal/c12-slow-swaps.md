@@ -11,7 +11,7 @@ An owner that restarted meanwhile has forgotten what was confirmed. It reports a
 
 **What was weighed.** The owner cannot find the loss in the report, since the same call frees those parcels. Taking every empty disk for lost would miss backups, and make a new network wait for each relay that is not yet up.
 
-**What is left.** A backup still passes for an intact disk if every owner that answers has restarted while the relay was down. For an owner that stopped cleanly, see [C14](c14-clean-stop.md).
+**What is left.** A backup still passes for an intact disk if every owner that answers has restarted while the relay was down. For an owner that stopped cleanly, see [C16](c16-clean-stop.md).
 
 **Cost.** A slow swap beside a dead relay now takes the 18 s of a quick one. So does a plain restart there, if the relay crashed between freeing a parcel and saying so, or if it is new to a restarted owner.
 

@@ -136,7 +136,7 @@ func TestDisksReplacedInTurnWaitForAnOwnerThatStoppedCleanly(t *testing.T) {
 		if len(w.pendingAt(heads[0])) == 0 {
 			lost = errors.New("an acknowledged head is lost")
 		}
-		knownbug.Expect(t, "C14", lost)
+		knownbug.Expect(t, "C16", lost)
 	})
 }
 

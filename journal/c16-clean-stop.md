@@ -1,4 +1,4 @@
-# C14: a new disk does not wait out the lease of an owner that stopped cleanly (open)
+# C16: a new disk does not wait out the lease of an owner that stopped cleanly (open)
 
 **Found by** reading the fix of [D7](d7-custody-in-turn.md), and shown on the simulated clock.
 
