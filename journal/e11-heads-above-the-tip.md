@@ -10,6 +10,6 @@
 
 **Cost.** Relays can get the hour's tips on top of the other heads that the budget admits.
 
-**Left.** Each tip still takes a place, which is what bounds the relays' stores. So a backlog that is put through witness calls one head at a time, with valid proofs, uses up the hour's budget.
+**Left.** Each tip still takes a place, which is what bounds the relays' stores. So a backlog that is put through witness calls one head at a time, with valid proofs, uses up the hour's budget. That stopped the pollen too, until [E15](e15-backlog-of-calls.md).
 
 **Test.** `TestHeadsThatUseUpTheBudgetDoNotStopThePollenOfAWitnessedLog` (sim). `TestRelaysGetNoMoreTipsOfAWitnessedLogThanItsBudget` guards the bound.

@@ -41,14 +41,16 @@ type arrival struct {
 
 // hasRoomForTip reports whether a tip is new, and the earlier ones leave it a place. Unproven
 // heads and further signatures of one tree do not count: anyone can hand those in.
+// Past the budget, tips go on at its pace, so that a backlog does not stop the pollen.
 func hasRoomForTip(arrivals []arrival, tip head.Head) bool {
-	tips := map[int64]bool{}
+	tips, places := map[int64]bool{}, tip.Log().HeadsPerHour
+	var last time.Time
 	for _, a := range arrivals {
-		if a.proven {
-			tips[a.size] = true
+		if a.proven && !tips[a.size] {
+			tips[a.size], last = true, a.at
 		}
 	}
-	return !tips[tip.Size()] && len(tips) < tip.Log().HeadsPerHour
+	return !tips[tip.Size()] && (len(tips) < places || clock.Now().Sub(last) >= time.Hour/time.Duration(max(places, 1)))
 }
 
 // date goes only by this auditor's own polls, and by the log's timestamp.

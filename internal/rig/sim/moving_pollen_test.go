@@ -108,6 +108,44 @@ func TestRelaysGetNoMoreTipsOfAWitnessedLogThanItsBudget(t *testing.T) {
 	})
 }
 
+// witnessBacklog puts more heads through witness calls than the budget has places.
+func (w *world) witnessBacklog(log *simlog.Log) {
+	for size := int64(500); size <= 660; size++ {
+		for _, auditor := range w.auditors {
+			w.mustCosign(auditor, log.Branch, size)
+		}
+	}
+}
+
+func TestThePollenOfAWitnessedLogGoesOnAfterABacklogOfCalls(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, log := unpolledWorldAtRest(t)
+		w.Traffic(w.relays, 60)
+		w.witnessBacklog(log)
+		for _, size := range []int64{700, 800} {
+			time.Sleep(31 * time.Second) // Just within the budget.
+			w.becomesPollen(log, size)
+		}
+	})
+}
+
+func TestPastItsBudgetAWitnessedLogsTipsGoToRelaysAtTheBudgetsPace(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, log := unpolledWorldAtRest(t)
+		w.witnessBacklog(log)
+		time.Sleep(5 * time.Second)
+		before := len(w.public(w.relays[0]))
+		for i := range int64(300) {
+			time.Sleep(time.Second)
+			w.mustCosign(w.auditors[int(i)%len(w.auditors)], log.Branch, 700+i)
+		}
+		time.Sleep(10 * time.Second)
+		if extra := len(w.public(w.relays[0])) - before; extra < 9 || extra > 10 {
+			t.Errorf("the relay got %d more heads in five minutes, with a budget of 120 an hour", extra)
+		}
+	})
+}
+
 // becomesPollen has every auditor cosign a size of the first log, and waits for that pollen.
 func (w *world) becomesPollen(log *simlog.Log, size int64) {
 	for _, auditor := range w.auditors {
