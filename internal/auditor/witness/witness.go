@@ -117,9 +117,10 @@ func (w *Witness) Problem() string { return w.book.Problem() }
 
 func (w *Witness) cosignNewest(ctx context.Context) error {
 	d := w.env.Directory.Get()
+	// If every poll finds another size, a head gets about as many lines as sizes are cosigned.
+	sizes := min(max(sizesCosigned, d.Quorum()), keptPerLog)
 	// A cosignature says that its head is the largest known. That may lag by a
 	// round, but never goes back, and never revives a head from before a pause.
-	sizes := sizesCosigned
 	if time.Since(w.lastSweep) > 3*d.Timing().Poll {
 		sizes = 1
 	}

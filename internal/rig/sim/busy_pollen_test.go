@@ -1,0 +1,59 @@
+package sim_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"keelstone.example/treepollen/internal/machine/knownbug"
+	"keelstone.example/treepollen/internal/rig/sim"
+	"keelstone.example/treepollen/internal/rig/simlog"
+	"keelstone.example/treepollen/internal/shared/directory"
+)
+
+// busyLogStalls runs a log that shows every poll another size, and reports if its pollen stands for ten intervals.
+func busyLogStalls(t *testing.T, api simlog.API, auditors, quorum int, poll time.Duration) error {
+	log := simlog.New(simlog.Config{Origin: "example.com/log", API: api, Size: 1001, Rate: 1013, Interval: poll / 20})
+	w := newWorld(t, 3, auditors, directory.Timing{Poll: poll}, sim.Log{Log: log, HeadsPerHour: 72000})
+	w.Amend(func(spec *directory.Spec) { spec.Quorum = quorum })
+	for _, name := range w.all { // Each auditor begins at another size.
+		w.Boot(name)
+		time.Sleep(poll / time.Duration(auditors))
+	}
+	time.Sleep(5 * poll)
+	for range 3 {
+		before := w.pollenOfFirstLog(w.relays[0]).Size()
+		time.Sleep(10 * poll)
+		if w.pollenOfFirstLog(w.relays[0]).Size() <= before {
+			return fmt.Errorf("the pollen stands at %d, and the log has %d", before, log.Head().Size)
+		}
+	}
+	return nil
+}
+
+func TestThePollenOfABusyLogGetsALargeQuorum(t *testing.T) {
+	for _, c := range []struct {
+		auditors, quorum int
+		poll             time.Duration
+	}{{5, 4, 2 * time.Second}, {8, 6, 2 * time.Second}, {5, 4, 10 * time.Second}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				if err := busyLogStalls(t, simlog.Tiles, c.auditors, c.quorum, c.poll); err != nil {
+					t.Error(err)
+				}
+			})
+		})
+	}
+}
+
+func TestThePollenOfABusyLogWithoutTilesKeepsMoving(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		knownbug.Allow(t, "B12", busyLogStalls(t, simlog.RFC6962, 3, 2, 2*time.Second))
+	})
+}
+
+func TestThePollenOfABusyLogGetsAQuorumAboveEight(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		knownbug.Expect(t, "B12", busyLogStalls(t, simlog.Tiles, 12, 11, 2*time.Second))
+	})
+}
