@@ -12,7 +12,7 @@ Two JSON files that each had a byte order mark got a false error, and `judge --l
 
 **Cause.** The reader saw a glued signature line only before `{` or `[`, and looked for CT heads only at the top of a JSON value. What it did not see counted as unsigned text, which a file of one valid head may have.
 
-**Fix.** A signature line ends at its padding, whatever follows. The members of a list and of `sths` are read. A Sigsum answer that repeats its size, root or signature is malformed. `judge` reads `--logs` like the other commands.
+**Fix.** A signature line ends at its padding, whatever follows. The members of a list and of `sths` are read. A Sigsum answer that repeats its size, root or signature is malformed for an auditor, and [two heads](f17-passed-over-in-silence.md) for `pollinate`. `judge` reads `--logs` like the other commands.
 
 A signature without padding, as a third of ECDSA's are, has no visible end. A checkpoint that is glued straight to one spoils that signature, which gives an error if it is the log's.
 

@@ -30,26 +30,26 @@ func (r rawHead) open(logs *head.Logs) (head.Head, error) {
 }
 
 // readRawHeads reads files with heads in them, as other programs leave them. logs may be nil.
-func readRawHeads(cmd *cobra.Command, logs *head.Logs, paths []string) ([]rawHead, error) {
-	var heads []rawHead
+// With errPassedOver it still returns all that it could read.
+func readRawHeads(cmd *cobra.Command, logs *head.Logs, paths []string) (heads []rawHead, passedOver error) {
 	for _, path := range paths {
 		data, err := readInput(cmd, path)
 		if err != nil {
 			return nil, err
 		}
 		more, err := rawHeadsIn(logs, path, data)
-		if err != nil {
+		if err != nil && !errors.Is(err, errPassedOver) {
 			return nil, err
 		}
-		heads = append(heads, more...)
+		heads, passedOver = append(heads, more...), errors.Join(passedOver, err)
 	}
-	return heads, nil
+	return heads, passedOver
 }
 
 func rawHeadsIn(logs *head.Logs, path string, data []byte) (heads []rawHead, err error) {
 	pieces, err := headsIn(logs, data)
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+		err = fmt.Errorf("%s: %w", path, err)
 	}
 	for i, piece := range pieces {
 		name := path
@@ -58,7 +58,7 @@ func rawHeadsIn(logs *head.Logs, path string, data []byte) (heads []rawHead, err
 		}
 		heads = append(heads, rawHead{name, piece})
 	}
-	return heads, nil
+	return heads, err
 }
 
 // The go command's cached look-ups have a record before the head: its number and its go.sum lines, which must not be sent.
@@ -73,22 +73,35 @@ var startsLikeObject = regexp.MustCompile(`^\s*\{\s*"`)
 // Without padding, a signature's end shows only before JSON or a byte order mark.
 var gluedSignature = regexp.MustCompile(`(\n\r?\n(?:— .*\n)*— \S+ [A-Za-z0-9+/]+)(?:(=+)[ \t\r]*([^=\s]|$)|[ \t\r]*([{[\x{feff}]))`)
 
+// signOfAHead matches once in each checkpoint, CT head and Sigsum answer, and in a text in UTF-16.
+var signOfAHead = regexp.MustCompile(`\n\r?\n— |"tree_head_signature|\nsignature=|(?:\x00[^\x00]){16}`)
+
+func signsIn(data []byte) int { return len(signOfAHead.FindAllIndex(data, -1)) }
+
+var errPassedOver = errors.New("beside its head, it holds something like another, which cannot be read")
+
 // validHeadsIn returns the distinct heads that verify, under any reading of a file.
 // The error is that of a part that does not.
 func validHeadsIn(logs *head.Logs, data []byte) (heads []head.Head, failure error) {
 	pieces, failure := partsIn(logs, data)
 	// Only its signature shows that a text which looks like several parts is one head.
-	if whole, err := openWhole(logs, data); err == nil {
+	whole, err := openWhole(logs, data)
+	if err == nil {
 		if heads = append(heads, whole); len(pieces) == 1 {
-			return heads, nil
+			pieces, failure = nil, nil
 		}
 	}
+	explained := 0
 	for _, piece := range pieces {
 		if h, err := logs.OpenAny(piece); err != nil {
 			failure = cmp.Or(failure, err)
-		} else if !slices.ContainsFunc(heads, func(other head.Head) bool { return other.ID() == h.ID() }) {
+		} else if explained += signsIn(piece); !slices.ContainsFunc(heads, func(other head.Head) bool { return other.ID() == h.ID() }) {
 			heads = append(heads, h)
 		}
+	}
+	// What the log has signed may look like anything.
+	if (err == nil || failure == nil) && signsIn(data) > max(explained, signsIn(whole.Bytes())) {
+		failure = errPassedOver
 	}
 	return heads, failure
 }
@@ -97,18 +110,22 @@ func openWhole(logs *head.Logs, data []byte) (head.Head, error) {
 	return logs.OpenHeld(firstGoRecord.ReplaceAll(trimMark(data), nil))
 }
 
-// headsIn returns a file's heads, unverified. If the whole file is one, a part of it that fails is no error.
+// headsIn returns a file's heads, unverified. If the whole file is one, a part of it that fails is no error, unless it is like a head.
 func headsIn(logs *head.Logs, data []byte) (pieces [][]byte, err error) {
-	if logs != nil {
-		if _, err := openWhole(logs, data); err == nil {
-			heads, _ := validHeadsIn(logs, data)
-			for _, h := range heads {
-				pieces = append(pieces, h.Bytes())
-			}
-			return pieces, nil
+	if pieces, err = partsIn(logs, data); logs == nil {
+		return pieces, err
+	}
+	heads, failure := validHeadsIn(logs, data)
+	if _, broken := openWhole(logs, data); broken == nil {
+		pieces, err = nil, nil
+		for _, h := range heads {
+			pieces = append(pieces, h.Bytes())
 		}
 	}
-	return partsIn(logs, data)
+	if errors.Is(failure, errPassedOver) {
+		err = failure
+	}
+	return pieces, err
 }
 
 // partsIn reads JSON and checkpoints in any order. What is neither comes out as a piece that fails to open.

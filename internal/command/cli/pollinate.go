@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -286,11 +287,7 @@ func fetchHeadsOf(ctx context.Context, logs *head.Logs, log *head.Log) (heads []
 // headsInAnswer reads a log's answer as a file is read, since other clients may see any head in it.
 func headsInAnswer(logs *head.Logs, log *head.Log, answer []byte) ([]head.Head, error) {
 	if listed, ok := logs.ByOrigin(log.Origin); ok && log.API == head.APISigsum {
-		h, err := listed.OpenSigsum(answer)
-		if err != nil {
-			return nil, err
-		}
-		return []head.Head{h}, nil
+		return headsInSigsum(listed, answer)
 	}
 	heads, unread := validHeadsIn(logs, answer)
 	if heads = slices.DeleteFunc(heads, func(h head.Head) bool { return h.LogID() != log.ID() }); len(heads) == 0 {
@@ -301,6 +298,21 @@ func headsInAnswer(logs *head.Logs, log *head.Log, answer []byte) ([]head.Head, 
 		unread = nil
 	}
 	return heads, unread
+}
+
+// headsInSigsum also reads an answer that is several, joined.
+func headsInSigsum(log *head.Log, answer []byte) (heads []head.Head, failure error) {
+	if h, err := log.OpenSigsum(answer); err == nil {
+		return []head.Head{h}, nil
+	}
+	for piece := range strings.SplitSeq(strings.TrimPrefix(string(answer), "size="), "\nsize=") {
+		if h, err := log.OpenSigsum([]byte("size=" + piece)); err == nil {
+			heads = append(heads, h)
+		} else {
+			failure = cmp.Or(failure, err)
+		}
+	}
+	return heads, failure
 }
 
 // saveEvidence gives each piece a file of its own, whose name follows from its content.

@@ -152,3 +152,37 @@ func TestJudgeReadsAListOfLogsInJSON(t *testing.T) {
 	sth := asJSON(ct.STH(ct.Fork("victim", 10).Sign(11)))
 	expectRun(t, sth, 0, "consistent:", "judge", "--logs", root, "-", scratchFile(t, []byte(sth)))
 }
+
+func TestWhatLooksLikeAHeadIsNotPassedOverInSilence(t *testing.T) {
+	ct, signer := newCTLog("ct.example"), headtest.NewSigner("log.example")
+	logs := must.Get(head.NewLogs([]head.LogConfig{{Origin: ct.Origin(), Key: ct.Key()}, signer.Config()}))
+	note, sth := string(signer.Sign(head.Tree{N: 5})), asJSON(ct.STH(ct.Fork("victim", 10).Sign(11)))
+	fork := string(signer.Sign(head.Tree{N: 6}))
+	for _, file := range []string{
+		note + "\xff\xfe" + strings.Join(strings.Split(sth, ""), "\x00"),
+		note + "==> b.json <== " + sth,
+		note + "— witness.example AAAAAAAA" + strings.ReplaceAll(fork, "\n", "\r\n"),
+		note + "size=6\nroot_hash=00\nsignature=00\n",
+		asJSON(ct.STH(ct.Head())) + `{"sth":` + sth + "}",
+		asJSON(ct.STH(ct.Head())) + asJSON(sth),
+	} {
+		if heads, err := rawHeadsIn(logs, "file", []byte(file)); err == nil && len(heads) < 2 || len(heads) == 0 {
+			t.Errorf("%q gives %d heads, %v", file, len(heads), err)
+		}
+	}
+}
+
+func TestBothHeadsOfASigsumAnswerAreKept(t *testing.T) {
+	log := simlog.New(simlog.Config{Origin: "log.example", API: simlog.Sigsum, Size: 42})
+	logs := must.Get(head.NewLogs([]head.LogConfig{{Origin: log.Origin(), Key: log.Key(), API: head.APISigsum, URL: "https://log.example"}}))
+	answer := func() string {
+		recorder := httptest.NewRecorder()
+		log.ServeHTTP(recorder, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/get-tree-head", nil))
+		return recorder.Body.String()
+	}
+	first := answer()
+	log.Grow(1)
+	if heads, err := headsInAnswer(logs, logs.All()[0], []byte(first+answer())); err != nil || len(heads) != 2 {
+		t.Errorf("%v, %v", heads, err)
+	}
+}

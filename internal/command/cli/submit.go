@@ -39,9 +39,9 @@ reads CT heads in JSON. Submit keeps nothing and believes the relay; see
 					return err
 				}
 			}
-			heads, err := readRawHeads(cmd, logs, paths)
-			if err != nil {
-				return err
+			heads, unread := readRawHeads(cmd, logs, paths)
+			if len(heads) == 0 {
+				return unread
 			}
 			checkpoints, err := toCheckpoints(heads, logs)
 			if err != nil {
@@ -56,9 +56,9 @@ reads CT heads in JSON. Submit keeps nothing and believes the relay; see
 				}
 			}
 			if missing > 0 {
-				return errors.Join(fmt.Errorf("%d of %d heads are not durable", missing, len(results)), err)
+				return errors.Join(fmt.Errorf("%d of %d heads are not durable", missing, len(results)), err, unread)
 			}
-			return nil
+			return unread
 		},
 	}
 	cmd.Flags().StringArrayVar(&relays.URLs, "relay", nil, "a relay's `URL`; repeat it for relays to fall back on")
