@@ -61,15 +61,16 @@ func (j *Judge) review(ctx context.Context) {
 // last head, or be a client's fork.
 func (j *Judge) pollIfRetired(log *head.Log, hasOpen bool) {
 	if m := j.Mirrors.Of(log.ID()); m != nil && log.Retired && log.URL != "" {
-		if _, begun := m.Tip(); begun && (hasOpen && j.needsPoll(log.ID()) || !j.hasAnswered(log.ID())) {
+		if _, begun := m.Tip(); begun && (hasOpen && j.needsPoll(log.ID()) || !j.hasAnswered(m, log.ID())) {
 			m.Hurry()
 		}
 	}
 }
 
-// hasAnswered reports whether a log has answered a poll in this run, or served one of its largest public heads.
-func (j *Judge) hasAnswered(log head.LogID) (has bool) {
-	if j.with(log, func(d *docket) { has = !d.lastPoll.IsZero() }); has {
+// hasAnswered reports whether a log has answered this auditor's poll, or served one of its largest public heads.
+func (j *Judge) hasAnswered(m *mirror.Mirror, log head.LogID) (has bool) {
+	_, firstPoll := m.Seen(0)
+	if j.with(log, func(d *docket) { has = !d.lastPoll.IsZero() }); has || !firstPoll.IsZero() {
 		return true
 	}
 	prefix, left := entry.Prefix(entry.KindHead, log), askedAtOnce

@@ -225,6 +225,30 @@ func TestARetiredLogThatWasDownWhenItsBranchBeganIsAskedAgain(t *testing.T) {
 	}
 }
 
+func TestARetiredLogThatHasAnsweredIsNotPolledAfterARestart(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 1000})
+		w := newWorld(t, 3, 3, directory.Timing{}, sim.Log{Log: log, HeadsPerHour: 3600}).startBusy()
+		time.Sleep(10 * time.Second)
+		last := log.Grow(10)
+		time.Sleep(10 * time.Second)
+		for i := range 200 {
+			w.mustGive(w.relays[0], log.Sign(last.Size, fmt.Sprint("Timestamp: ", i)))
+		}
+		time.Sleep(20 * time.Second)
+		w.amend(w.auditors[0], retire)
+		time.Sleep(20 * time.Second)
+		asked := len(log.Requests())
+		for _, name := range w.auditors {
+			w.Boot(name)
+			time.Sleep(10 * time.Second)
+		}
+		if more := len(log.Requests()) - asked; more > 0 {
+			t.Errorf("the log got %d requests", more)
+		}
+	})
+}
+
 func TestARetiredLogThatGrowsIsLeftAloneOnceItsHeadsAreJudged(t *testing.T) {
 	for _, kind := range []simlog.API{simlog.Tiles, simlog.RFC6962} {
 		for _, auditors := range []int{3, 7} {
