@@ -4,16 +4,19 @@ import (
 	"slices"
 	"sync"
 
+	"keelstone.example/treepollen/evidence"
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/shared/entry"
 	"keelstone.example/treepollen/internal/shared/feed"
 	"keelstone.example/treepollen/internal/shared/ledger"
+	"keelstone.example/treepollen/internal/shared/mirror"
 )
 
 // accuseAgain makes new evidence against the closed heads whose opponent's key has left the directory.
 func (j *Judge) accuseAgain(log head.LogID) {
-	if !j.HasOutdatedEvidence(log) {
+	outdated := j.OutdatedEvidence(log)
+	if len(outdated) == 0 {
 		return
 	}
 	var keys []feed.Key
@@ -32,6 +35,33 @@ func (j *Judge) accuseAgain(log head.LogID) {
 			}
 		}
 		j.decide(heads)
+	}
+	for _, key := range outdated {
+		record, _ := j.Feed.Get(key)
+		if e, err := evidence.Parse(j.env.Directory.Get().Known(), record.Body); err == nil && !e.IsOutsized() {
+			j.reuseProofs(log, e)
+		}
+	}
+}
+
+// reuseProofs accuses an outdated piece's forked head by its proof, since the mirror may lack the root of its size.
+func (j *Judge) reuseProofs(log head.LogID, e evidence.Evidence) {
+	var links [2]mirror.Bridge
+	for i, h := range e.Heads() {
+		links[i] = mirror.Bridge{From: head.Tree{N: e.Size(), Hash: e.Roots()[i]}, To: h.Tree(), Proof: e.Proofs()[i]}
+		j.graft(log, &links[i])
+	}
+	for i, old := range e.Heads() {
+		h, listed := j.Lookup(entry.HeadKey(old))
+		if _, pinned := j.Opponent(entry.HeadKey(old)); !listed || pinned || j.Check(log, links[i].From) != ledger.Conflicting {
+			continue
+		}
+		lacksTip := !j.HasListedTip(log)
+		if renewed, ok := j.AccuseAt(h, links[i].From, links[i].Proof); ok {
+			j.prove([]ledger.Piece{{Evidence: renewed, Time: j.firstSeen(h, renewed)}}, true)
+		} else if lacksTip {
+			j.with(log, func(d *docket) { d.awaitsTip = true })
+		}
 	}
 }
 

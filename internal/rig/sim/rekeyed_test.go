@@ -162,3 +162,21 @@ func TestEvidenceSetsAForkAgainstARegularHeadIfThereIsOne(t *testing.T) {
 		}
 	})
 }
+
+func TestAForkAboveTheTipOutlivesTheKeyOfItsOpponent(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		const origin = "example.com/log"
+		before := simlog.New(simlog.Config{Origin: origin, Size: 3000, KeyOf: "example.com/old-key"})
+		w := &rekeyedWorld{before: before, after: simlog.New(simlog.Config{Origin: origin, Size: 3000})}
+		w.world = newWorld(t, 3, 3, directory.Timing{}, sim.Log{Log: before, NoURL: true}).startBusy()
+		time.Sleep(10 * time.Second)
+		w.mustCosign(w.auditors[0], before.Branch, 3000)
+		w.listNewKey(before.Key())
+		hidden := w.after.Fork("victim", 50)
+		w.call(w.auditors[0], hidden, 3000, 5000)
+		w.exposed(time.Minute, hidden.Sign(5000))
+		w.listNewKey()
+		w.mustCosign(w.auditors[0], w.after.Branch, 3100)
+		w.provenEverywhere(hidden.Sign(5000))
+	})
+}

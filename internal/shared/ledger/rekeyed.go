@@ -86,17 +86,18 @@ func (l *Ledger) HasListedTip(log head.LogID) bool {
 	return isListed(l.env.Directory.Get().Logs(), tip) || len(recent) > 0 && recent[len(recent)-1].Size() >= tip.Size()
 }
 
-// HasOutdatedEvidence reports whether a stored piece of a log has a head under a key that is not listed.
-func (l *Ledger) HasOutdatedEvidence(log head.LogID) (has bool) {
+// OutdatedEvidence names a log's stored pieces that have a head under a key that is not listed.
+func (l *Ledger) OutdatedEvidence(log head.LogID) (keys []feed.Key) {
 	prefix := entry.Prefix(entry.KindEvidence, log)
 	l.Feed.Scan(prefix, kv.End(prefix), func(record feed.Record) bool {
 		if !l.isVerified(record) {
-			_, err := evidence.Parse(l.env.Directory.Get().Logs(), record.Body)
-			has = entry.Unverifiable(err)
+			if _, err := evidence.Parse(l.env.Directory.Get().Logs(), record.Body); entry.Unverifiable(err) {
+				keys = append(keys, record.Key)
+			}
 		}
-		return !has
+		return true
 	})
-	return has
+	return keys
 }
 
 func (l *Ledger) isUnverifiedEvidence(key feed.Key) bool {
