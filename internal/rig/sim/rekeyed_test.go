@@ -126,6 +126,60 @@ func TestAForkHandedInUnderTwoListedKeysOutlivesTheFirst(t *testing.T) {
 		w.signer.Store(w.after)
 		w.listNewKey()
 		time.Sleep(5 * time.Minute)
+		if !w.Proves(w.auditors[0], w.Open(second.Note)) {
+			t.Error("only the signature under the removed key was kept")
+		}
+		w.mustGive(w.relays[0], second)
+		w.provenEverywhere(second)
+	})
+}
+
+func TestAnUnresolvedForkUnderTwoListedKeysOutlivesEither(t *testing.T) {
+	for _, dropped := range []string{"old", "new"} {
+		for _, wiped := range []bool{false, true} {
+			t.Run(fmt.Sprintf("dropped=%s,wiped=%v", dropped, wiped), func(t *testing.T) {
+				simulate(t, func(t *testing.T) {
+					w := newRekeyedWorld(t)
+					w.listNewKey(w.before.Key())
+					w.before.Set(simlog.Dark)
+					for _, signer := range []*simlog.Log{w.before, w.after} {
+						fork := oldFork(signer, 234_567)
+						w.mustGive(w.relays[0], fork)
+						w.held(5*time.Minute, fork)
+						time.Sleep(time.Minute)
+					}
+					if wiped { // Only the safes have it then.
+						for _, name := range w.auditors {
+							w.Crash(name)
+						}
+						for _, name := range w.auditors {
+							w.wipe(name)
+						}
+						time.Sleep(2 * time.Minute)
+					}
+					kept := map[string]*simlog.Log{"old": w.after, "new": w.before}[dropped]
+					w.signer.Store(kept)
+					w.amend(w.relays[0], func(spec *directory.Spec) { spec.Logs[0].Key, spec.Logs[0].Keys = kept.Key(), nil })
+					w.before.Set()
+					w.provenEverywhere(oldFork(kept, 234_567))
+				})
+			})
+		}
+	}
+}
+
+func TestAForkHandedInUnderTwoListedKeysAtOnceOutlivesTheFirst(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w := newRekeyedWorld(t)
+		first, second := oldFork(w.before, 234_567), oldFork(w.after, 234_567)
+		w.listNewKey(w.before.Key())
+		w.mustGive(w.relays[0], first)
+		w.mustGive(w.relays[0], second)
+		w.exposed(5*time.Minute, first)
+		time.Sleep(time.Minute)
+		w.signer.Store(w.after)
+		w.listNewKey()
+		time.Sleep(5 * time.Minute)
 		var symptom error
 		if !w.Proves(w.auditors[0], w.Open(second.Note)) {
 			symptom = errors.New("only the signature under the removed key was kept")

@@ -59,7 +59,7 @@ func (s *Safe) putFormer(d *directory.Directory, h head.Head, fits roomRule) boo
 	if _, held := s.env.Store.Get(safeKey(entry.HeadKey(h))); held {
 		return true
 	}
-	return s.put(entry.HeadKey(h), h.Bytes(), func(log head.LogID, size int64) bool {
+	return s.put(h, func(log head.LogID, size int64) bool {
 		return (!d.Lists(log) || s.byLog[log]+size <= s.spareRoom()) && fits(log, size)
 	})
 }

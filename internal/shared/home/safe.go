@@ -123,7 +123,7 @@ func (s *Safe) take(raws [][]byte, fits roomRule) (taken []bool, failure error) 
 	for i, raw := range raws {
 		pacer.Pace()
 		if h, err := d.Logs().Open(raw); err == nil {
-			taken[i] = s.put(entry.HeadKey(h), h.Bytes(), fits)
+			taken[i] = s.put(h, fits)
 		} else if h, err = d.Known().Open(raw); err == nil {
 			taken[i] = s.putFormer(d, h, fits)
 		} else {
@@ -136,14 +136,18 @@ func (s *Safe) take(raws [][]byte, fits roomRule) (taken []bool, failure error) 
 	return taken, failure
 }
 
-func (s *Safe) put(key feed.Key, raw []byte, fits roomRule) bool {
+func (s *Safe) put(h head.Head, fits roomRule) bool {
+	key := entry.HeadKey(h)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	old, held := s.env.Store.Get(safeKey(key))
-	if !held && !fits(entry.LogOf(key), int64(len(raw))) {
+	if !held && !fits(entry.LogOf(key), int64(len(h.Bytes()))) {
 		return false
 	}
-	if !bytes.Equal(old, raw) { // The later copy has a key that is listed now.
+	if held {
+		h, _ = entry.Join(s.env.Directory.Get().Logs(), h, old)
+	}
+	if raw := h.Bytes(); !bytes.Equal(old, raw) { // The later copy has a key that is listed now.
 		var b kv.Batch
 		b.Set(safeKey(key), raw)
 		s.env.Store.Write(&b)

@@ -136,9 +136,11 @@ func (l *Ledger) keep(news News) {
 // KeepHeads stores public heads, durably, and says which were new.
 func (l *Ledger) KeepHeads(heads []Public) (isNew []bool) {
 	additions, isNew := make([]feed.Addition, len(heads)), make([]bool, len(heads))
+	stored := make([]head.Head, len(heads))
 	for i, p := range heads {
 		p.Polled = false
-		outdated := l.outdatedCopy(p.Head)
+		p, outdated := l.succeed(p)
+		stored[i] = p.Head
 		if outdated != nil && p.Bridge == nil {
 			body, _ := entry.Decode(outdated)
 			p.Bridge = body.Bridge
@@ -155,7 +157,7 @@ func (l *Ledger) KeepHeads(heads []Public) (isNew []bool) {
 			l.metrics.heads.Inc()
 			l.with(p.Head.LogID(), func(page *page) {
 				copy(page.latest[1:], page.latest[:])
-				page.latest[0] = p.Head
+				page.latest[0] = stored[i]
 			})
 		}
 		l.notePublic(p)

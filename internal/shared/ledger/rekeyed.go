@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"bytes"
+	"cmp"
 	"maps"
 	"slices"
 
@@ -64,15 +66,36 @@ func (p *page) keepListed(log head.LogID, logs *head.Logs) {
 	}
 }
 
-// IsOutdated reports whether this node has h only under a key that has left the directory.
-func (l *Ledger) IsOutdated(h head.Head) bool { return l.outdatedCopy(h) != nil }
+// IsOutdated reports whether this node has h only under a key that has left the directory,
+// or needs a signature that h has.
+func (l *Ledger) IsOutdated(h head.Head) bool {
+	_, outdated := l.succeed(Public{Head: h})
+	return outdated != nil
+}
 
-// outdatedCopy returns the body of that copy, or nil.
-func (l *Ledger) outdatedCopy(h head.Head) []byte {
-	if record, _ := l.Feed.Get(entry.HeadKey(h)); entry.Outdates(l.env.Directory.Get().Logs(), h.Bytes(), record.Entry) {
-		return record.Body
+// succeed returns what to store for p, and the body of the copy that gives way to it, if any.
+func (l *Ledger) succeed(p Public) (successor Public, outdated []byte) {
+	logs, h := l.env.Directory.Get().Logs(), p.Head
+	record, held := l.Feed.Get(entry.HeadKey(h))
+	if entry.Outdates(logs, h.Bytes(), record.Entry) {
+		return p, record.Body
 	}
-	return nil
+	if !held || !l.judged || VerdictOf(record) == Consistent || bytes.Contains(record.Body, h.Bytes()) ||
+		!entry.MayJoin(h) || l.Check(h.LogID(), h.Tree()) == Consistent {
+		return p, nil
+	}
+	own, bridge, err := entry.Open(logs, record.Entry)
+	if err != nil {
+		return p, nil
+	}
+	joined, gains := entry.Join(logs, own, h.Bytes())
+	if !gains {
+		return p, nil
+	}
+	// It is the same head, and only its verdict is given anew.
+	p.Head, p.Time, p.Bridge = joined, record.Time, cmp.Or(bridge, p.Bridge)
+	p.Marks |= record.Marks &^ feed.Marks(Conflicting)
+	return p, record.Body
 }
 
 // HasListedTip reports whether evidence can set a head against the tip of a log's branch.
