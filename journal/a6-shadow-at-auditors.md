@@ -11,11 +11,19 @@ the relay's mix and custody, and K47 only polled heads.
 for homes' copies, and for a relay's settled heads. The head is then judged as a new one. Evidence gives way likewise, and keeps its date. The store replaces a record in one write,
 where the rule for polled heads removed it first. A snapshot fetches again the evidence that a node holds and cannot verify. Deposits had the rule already.
 
-**What is left.** A node keeps one signature of a head. If the same head is handed in under both keys while both are listed, and the first key is dropped later, it must be handed in again.
-Keeping both was not tried, since it needs another format for heads in every store.
+**Two listed keys.** A head that came under each of two listed keys kept one signature, so its fork was hidden once that key was dropped. This seemed to need a new format,
+but a checkpoint can carry a line for each key. So auditors now join the lines of a head that is unresolved or conflicting (`entry.Join`), and safes those of a deposit.
+When a key is dropped, evidence is made anew from the line that is left. The first try joined only at auditors: after the loss of all their disks, the safes gave back only the later signature.
+Letting the newest key's signature replace the other was not built, since it would hide the fork if that key is the one dropped.
+
+**What is left.** If the second signature comes while the first is still on its way to an auditor, relays take it for the same head, and only one arrives. In the simulation that happened at one relay,
+and at times across two. It must then be handed in again if the other key is dropped. Custody and the mix know a head by its ID, and changing that would touch every hand-in, so it was not tried.
+By reading, a relay also passes on no second signature of a head that is settled there.
 Homes compare copies by name, so a home that was down when its copy was replaced keeps the old one. A relay that missed the block with a new piece gets it with its next snapshot.
 
 **Cost.** One more store look-up for each public head. The piece under the removed key is gone once it is replaced, even if that key is listed again.
-Nodes of earlier releases keep their old piece.
+Nodes of earlier releases keep their old piece, and join no lines. If a log lists further keys, an unproven head that comes again in other bytes costs its auditors and safes a few more signature checks.
+A head that gains a line is judged again, and the questions to its log start afresh.
 
-**Tests.** `TestAHeadUnderARemovedKeyHidesNoForkUnderTheListedOne` (sim), `TestACopyUnderAListedKeyReplacesOneUnderAFormerKey` (home). Expected to fail: `TestAForkHandedInUnderTwoListedKeysOutlivesTheFirst` (sim).
+**Tests.** `TestAHeadUnderARemovedKeyHidesNoForkUnderTheListedOne` (sim), `TestACopyUnderAListedKeyReplacesOneUnderAFormerKey` (home),
+`TestAForkHandedInUnderTwoListedKeysOutlivesTheFirst` and `TestAnUnresolvedForkUnderTwoListedKeysOutlivesEither` (sim). Expected to fail: `TestAForkHandedInUnderTwoListedKeysAtOnceOutlivesTheFirst` (sim).

@@ -10,6 +10,14 @@
 
 **What is left.** The relay that joins stays unready, like any new disk, until the dead ones return or leave, or the heads are proven. So do the others after a removal, or a join that raises f.
 
+**What failed.** A second rule let a new disk be ready on the homes' word, if fewer neighbours were silent than a deposit has keepers, and one that gave was filled. The relay that joins was then ready.
+But an empty disk does not say whether its relay has joined or was wiped. In a simulation of five relays with full safes, two that were side by side died and the next was wiped.
+It said ready while it lacked a deposit that no live relay had: the homes cannot tell which heads were deposited, and the others had taken the room. Without the rule it is unready, so the rule stays out.
+
+After a removal, unready can be the only true answer. With two dead relays and the next one removed, a deposit had lost all three keepers, and its new keeper lacked it, though the homes answered.
+A full safe cannot tell that from the case in which it lacks nothing. The relay that joins could be told apart, if its neighbours said that relays have only joined.
+That needs a new message between relays, and was not built. Nor was anything for a join that raises f.
+
 **Cost.** None known.
 
 **Test.** `TestAJoinBesideTwoDeadRelaysLeavesFullSafesReady` (sim). Its last step, that the new relay is ready, is expected to fail.
