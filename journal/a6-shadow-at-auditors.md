@@ -18,6 +18,7 @@ Letting the newest key's signature replace the other was not built, since it wou
 
 **What is left.** If the second signature comes while the first is still on its way to an auditor, relays take it for the same head, and only one arrives. In the simulation that happened at one relay,
 and at times across two. It must then be handed in again if the other key is dropped. Custody and the mix know a head by its ID, and changing that would touch every hand-in, so it was not tried.
+Beside an auditor and a relay of e42b60d, the second signature was still lost on real processes, as it was before, probably because that auditor took the head.
 By reading, a relay also passes on no second signature of a head that is settled there.
 Homes compare copies by name, so a home that was down when its copy was replaced keeps the old one. A relay that missed the block with a new piece gets it with its next snapshot.
 
