@@ -1,17 +1,17 @@
-# B11: a log's own `poll` interval stopped its pollen
+# B11: a log's own `poll` interval stops its pollen
+
+**Open.** Two fixes were built, and neither was kept.
 
 **Found by** an independent test of the clients, with real processes.
 
-**How it showed.** An honest, growing log had a `poll` of 20 s or more. With tiles and a quorum above 3, its pollen never moved again. Without tiles it moved only by luck, at any quorum. Clients kept their heads, and no node showed a problem.
+**How it shows.** An honest, growing log has a `poll` of 20 s or more. With tiles and a quorum above 3, its pollen never moved again. Without tiles it moves only by luck, at any quorum. Clients keep their heads, and no node shows a problem. With 4 to 8 simulated auditors the log also gets 22 to 58 requests for each poll, since each polled head stays open at the others.
 
-**Cause.** Auditors poll in turn, so each found another size, and its mirror stayed there until its next turn. It then cosigned the last three sizes, so no head got more than three lines. Without tiles it cosigned its own head before it had linked the others', and cosignatures never go back.
+**Cause.** Auditors poll in turn, so each finds another size, and its mirror stays there until its next turn. It then cosigns only the last few sizes, so a head gets few lines. Without tiles it cosigns its own head before it has linked the others', and cosignatures never go back.
 
-**Fix.** If a log's interval is longer than the network's, an auditor that hears of a polled head above its tip takes the hashes from the auditor that polled it (`mirror/step.go`). That is the call with which auditors already follow a log that they cannot reach, so it checks the same things, pledges included, and earlier releases answer it. What may become pollen is unchanged.
+**First try: follow the auditor that polled.** An auditor that heard of a polled head above its tip took the hashes from the auditor that polled it. The pollen kept up, at 2 to 5 requests for each poll. But one lying answer to one poll then put every auditor on a fork: [H10](h10-one-lying-poll.md). It was undone before any release.
 
-**Ways not taken.** Cosigning more sizes would need lists as long as the number of auditors, and does nothing without tiles. Moving the tip by a proof from the log would cost it a request from every auditor for every poll.
+**Second try: have the log confirm the head.** On the same news, an auditor asked the log for its latest head, for a proof that this contains the polled one, and for the link from its own tip. It was run in simulation only. The pollen kept up in all four cases, and H10's test passed. But the log got 8 to 35 requests for each poll, over the test's limit of 10 in three cases. Every auditor then fetches the checkpoint whenever any of them finds growth, which is what a long `poll` is set to prevent. There was no time to bound that and have it tested independently.
 
-**Cost.** Nothing for a log without the setting. Otherwise each new polled head costs every other auditor one call, or up to five if it does not link. A branch that such a log shows to one auditor first can now be followed and cosigned by all; the fork shows when any of them polls the other branch, or a client hands it in. The log gets fewer requests, since polled heads no longer stay open: with 4 to 8 simulated auditors, 2 to 5 for each poll instead of 22 to 58. With 80 auditors and a `poll` of a minute it got at most 2, and the pollen kept up.
+**Way not taken.** A link from the log alone would not do: a log that still serves a fork's hashes would move all tips without showing that head to the others.
 
-**Left.** Auditors of earlier releases do not follow, so such a log needs a quorum of upgraded ones. By reading, the limit of three sizes still applies at the network's own interval, to a log that signs more often than three times in it; see [K21](k21-never-proven.md).
-
-**Test.** `TestThePollenOfASlowlyPolledLogKeepsUp` (sim). `TestAForkOfASlowlyPolledLogShowsThoughAuditorsFollowEachOther` guards the finding of forks.
+**Test.** `TestThePollenOfASlowlyPolledLogKeepsUp` (sim) is expected to fail. `TestAForkOfASlowlyPolledLogShows` guards the finding of forks.

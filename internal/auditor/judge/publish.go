@@ -31,9 +31,6 @@ func (j *Judge) Take(news ledger.News) {
 	open, _ := j.hold(news.Lane, news.Heads)
 	j.decide(open)
 	for _, p := range news.Heads {
-		if m := j.Mirrors.Of(p.Head.LogID()); m != nil && p.Polled {
-			m.PolledBy(news.Author, p.Head)
-		}
 		if link, given := witnessLink(p.Head.Tree(), p.Bridge); given {
 			j.crossExamine(p.Head, link)
 		}

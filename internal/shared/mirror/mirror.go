@@ -45,9 +45,6 @@ type Mirror struct {
 	unsigned atomic.Pointer[head.Tree]
 	// strangers carries followers' tips that an auditor could not place.
 	strangers chan head.Tree
-	// ahead has the last poll of another auditor that passed the tip, and overtaken announces it.
-	ahead     atomic.Pointer[othersPoll]
-	overtaken clock.Signal
 	// intake counts the hashes that the log's growth makes this node store.
 	intake *rate.Limiter
 

@@ -127,7 +127,6 @@ func (s *Set) open(log *head.Log, logs *head.Logs) *Mirror {
 		grew:      clock.NewSignal(),
 		hurried:   clock.NewSignal(),
 		unfilled:  clock.NewSignal(),
-		overtaken: clock.NewSignal(),
 		resumed:   make(chan struct{}),
 		strangers: make(chan head.Tree, 1),
 		intake:    rate.NewLimiter(intakeRate, intakeBurst),
@@ -184,7 +183,6 @@ func (m *Mirror) start(ctx context.Context, group *sync.WaitGroup) {
 		group.Go(func() { (&poller{Mirror: m}).run(ctx) })
 		group.Go(func() { m.fillGaps(ctx) })
 		group.Go(func() { m.meetStrangers(ctx) })
-		group.Go(func() { m.keepStep(ctx) })
 		return
 	}
 	group.Go(func() {
