@@ -1,6 +1,6 @@
 # B11: a log's own `poll` interval stops its pollen
 
-**Open.** Two fixes were built, and neither was kept.
+**Partly fixed.** The fix for [B12](b12-busy-log-pollen.md) cures a tiled log, up to a quorum of 8. For the rest, two fixes were built, and neither was kept.
 
 **Found by** an independent test of the clients, with real processes.
 
@@ -14,4 +14,4 @@
 
 **Way not taken.** A link from the log alone would not do: a log that still serves a fork's hashes would move all tips without showing that head to the others.
 
-**Test.** `TestThePollenOfASlowlyPolledLogKeepsUp` (sim) is expected to fail. `TestAForkOfASlowlyPolledLogShows` guards the finding of forks.
+**Test.** `TestThePollenOfASlowlyPolledLogKeepsUp` (sim) must pass for a tiled log's pollen. It is expected to fail for the pollen without tiles, and for the number of requests. `TestAForkOfASlowlyPolledLogShows` guards the finding of forks.

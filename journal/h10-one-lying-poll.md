@@ -8,6 +8,6 @@
 
 **Fix.** B11's fix is undone. As in earlier releases, an auditor still follows the others on a log that it has failed to poll for five intervals.
 
-**Cost.** B11 is open again. Its file tells of a safer fix that was tried and left out.
+**Cost.** B11 is open again for a log without tiles. Its file tells of a safer fix that was tried and left out.
 
 **Test.** `TestABranchShownToOneAuditorDoesNotBecomeThePollenOfASlowlyPolledLog` (sim).

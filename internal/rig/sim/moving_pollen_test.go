@@ -44,7 +44,11 @@ func TestThePollenOfASlowlyPolledLogKeepsUp(t *testing.T) {
 						}
 					}
 				}
-				knownbug.Allow(t, "B11", lag) // It moves by luck.
+				if c.api != simlog.Tiles {
+					knownbug.Allow(t, "B11", lag) // It moves by luck.
+				} else if lag != nil {
+					t.Error(lag)
+				}
 				// A poll takes the head, and a proof or the tiles since the last poll.
 				perPoll := float64(len(log.Requests())-before) / float64(rounds*c.auditors)
 				if perPoll > 10 {
