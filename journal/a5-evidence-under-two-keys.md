@@ -16,6 +16,6 @@ accuses that log's conflicting heads again. That mends stores of earlier release
 
 **Cost.** Evidence under a removed key leaves the lists when the edition comes, and no longer at the next restart. An edition that changes a log's keys costs a
 signature check for each of its heads in memory. A log with evidence under a removed key costs an auditor one scan of its public heads at each start and edition.
-A log that never signs its branch with a listed key leaves nothing to set a fork against, so the head stays unresolved.
+A log that never signs its branch with a listed key leaves nothing to set a fork against, so the head stays unresolved, and auditors [say so](f16-rewritten-under-a-new-key.md).
 
 **Test.** `TestAForkUnderANewKeyIsSetAgainstAHeadUnderThatKey` (sim).

@@ -77,7 +77,7 @@ func (a *Auditor) Ready() bool {
 func (a *Auditor) Status() api.Status {
 	status, d := a.Judge.Status(a.Ready()), a.env.Directory.Get()
 	if status.Problem == "" && a.Judge.CaughtUp() {
-		status.Problem = cmp.Or(a.witness.Problem(), a.Judge.Homes.Problem())
+		status.Problem = cmp.Or(a.witness.Problem(), a.Judge.Homes.Problem(), a.Judge.Problem())
 	}
 	for i := range status.Logs {
 		if log, known := d.Logs().ByOrigin(status.Logs[i].Origin); known {

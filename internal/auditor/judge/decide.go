@@ -308,6 +308,8 @@ func (j *Judge) accuse(h head.Head, verdict ledger.Verdict) (evidence.Evidence, 
 func (j *Judge) UseLink(link mirror.Link, extend bool) {
 	if e, forked := j.AccuseAt(link.To, link.From, link.Proof); forked {
 		j.Report(e)
+	} else if j.Check(link.To.LogID(), link.From) == ledger.Conflicting {
+		j.awaitOpponent(link)
 	} else if m := j.Mirrors.Of(link.To.LogID()); m != nil && extend {
 		m.Learn(link)
 	} else {

@@ -3,6 +3,7 @@ package sim_test
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -232,5 +233,28 @@ func TestAForkAboveTheTipOutlivesTheKeyOfItsOpponent(t *testing.T) {
 		w.listNewKey()
 		w.mustCosign(w.auditors[0], w.after.Branch, 3100)
 		w.provenEverywhere(hidden.Sign(5000))
+	})
+}
+
+func TestAHistoryThatIsRewrittenUnderANewKeyIsNotPassedOverInSilence(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		const origin = "example.com/log"
+		before := simlog.New(simlog.Config{Origin: origin, Size: 3000, KeyOf: "example.com/old-key"})
+		w := &rekeyedWorld{before: before, after: simlog.New(simlog.Config{Origin: origin, Size: 3000})}
+		var served atomic.Value
+		served.Store(before.Head().Note)
+		w.world = newWorld(t, 3, 3, directory.Timing{}, sim.Log{Log: before})
+		w.behind(func() front { return servingHead(func() []byte { note, _ := served.Load().([]byte); return note }) }).BootAll()
+		time.Sleep(20 * time.Second)
+		w.listNewKey()
+		before.Grow(1000)
+		before.Show(before.Fork("rewritten", 50))
+		fork := w.after.Fork("rewritten", 50).Sign(4000)
+		served.Store(fork.Note)
+		w.everyAuditor(time.Minute, "tells of the conflict", func(name string) bool { return strings.Contains(w.Status(name).Problem, origin) })
+		served.Store(w.after.Sign(3000).Note)
+		before.Show(before.Branch)
+		w.exposed(5*time.Minute, fork)
+		w.everyAuditor(time.Minute, "has no problem", func(name string) bool { return w.Status(name).Problem == "" })
 	})
 }

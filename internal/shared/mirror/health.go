@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"keelstone.example/treepollen/head"
@@ -31,6 +32,8 @@ type Health struct {
 	Throttled bool
 	// Declined says that the log served a head which this auditor would not follow.
 	Declined bool
+	// Diverged says that it did so because the log's own hashes lead off the branch.
+	Diverged bool
 	// Err is what went wrong in the last poll, if anything.
 	Err string
 }
@@ -112,7 +115,7 @@ func (p *poller) report(ctx context.Context, polled head.Head, err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.stall, p.health.Throttled, p.health.Err = next, source.IsThrottled(err), ""
-	p.health.Declined = isDeclined(err)
+	p.health.Declined, p.health.Diverged = isDeclined(err), errors.Is(err, errDiverged)
 	if !polled.IsZero() {
 		p.health.LastPoll = clock.Now()
 		if err == nil && polled.Size() <= size {
