@@ -2,12 +2,14 @@ package custody
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/host/hosttest"
+	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/must"
 )
 
@@ -81,6 +83,32 @@ func TestALiarCannotHaveACrowdedHeirKeepAParcelInAnothersName(t *testing.T) {
 			if kept.name == p.name {
 				w.t.Error("the heir keeps it")
 			}
+		}
+	})
+}
+
+func TestRelaysAreReadyAfterARemovalThoughAllHeirsAreCrowded(t *testing.T) {
+	simulateLease(t, 4, 12*time.Second, func(w *world) {
+		heads, ring := w.crowdAll(), w.ring(first)
+		w.wipe(first)
+		time.Sleep(30 * time.Second)
+		w.remove(first)
+		time.Sleep(2 * time.Minute)
+		w.checkNotLost(heads)
+		var symptom error
+		for _, name := range ring {
+			switch problem := w.problem(name); {
+			case strings.Contains(problem, "handing a removed relay's parcels"):
+				symptom = fmt.Errorf("%s after two minutes: %s", name, problem)
+			case problem != "":
+				w.t.Errorf("%s: %s", name, problem)
+			}
+		}
+		knownbug.Expect(w.t, "C15", symptom)
+
+		w.settle(heads)
+		for _, name := range ring {
+			w.awaitReady(name, 10*time.Minute)
 		}
 	})
 }
