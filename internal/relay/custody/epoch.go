@@ -62,13 +62,9 @@ func (o *owner) epoch(ctx context.Context) {
 	for _, old := range plan.replaced {
 		if old.reclaimed = false; old.isReplaced(outcomes) {
 			o.retire(old.record, &batch)
-			continue
-		}
-		old.standIns = nil
-		for _, i := range old.movedTo {
-			old.standIns = append(old.standIns, plan.loads[i].sealedAs)
 		}
 	}
+	o.noteStandIns(plan, outcomes)
 	o.mu.Unlock()
 	o.env.Store.Write(&batch)
 }
@@ -94,12 +90,20 @@ type candidate struct {
 }
 
 // isReplaced holds the rule for freeing. A parcel that was never acknowledged
-// promised nothing, so this relay's own disk is enough to replace it.
+// promised nothing, so this relay's own disk is enough to replace it, unless it is
+// a stand-in that custodians have: that may be the only other copy of acknowledged heads.
 func (c candidate) isReplaced(outcomes []outcome) bool {
-	needed := onOwnDisk
-	if c.owed {
-		needed = durable
+	switch {
+	case c.owed:
+		return c.hasMoved(outcomes, durable)
+	case c.resealed && c.reached == copied:
+		return c.hasMoved(outcomes, copied)
 	}
+	return c.hasMoved(outcomes, onOwnDisk)
+}
+
+// hasMoved reports whether all the new parcels with its heads came so far.
+func (c candidate) hasMoved(outcomes []outcome, needed outcome) bool {
 	return !slices.ContainsFunc(c.movedTo, func(i int) bool { return outcomes[i] < needed })
 }
 

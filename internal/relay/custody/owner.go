@@ -95,7 +95,9 @@ type record struct {
 	// ackedAt is when the parcel got its copies. Zero if this process did not see that.
 	ackedAt time.Time
 	holders [maxSlots]holder
-	// standIns are the parcels with its heads that the last epoch sealed, if those got too few copies to replace it.
+	// reached is how far the parcel came when this process placed it.
+	reached outcome
+	// standIns are later parcels that together have its heads, but got too few copies to replace it.
 	standIns []Name
 }
 

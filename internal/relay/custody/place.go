@@ -94,7 +94,7 @@ func (o *owner) place(ctx context.Context, l *load, reseal bool) outcome {
 
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	p.record.busy = false
+	p.record.busy, p.record.reached = false, result
 	if result == durable {
 		p.record.owed, p.record.ackedAt = true, time.Now()
 		o.sealed.Add(1)
