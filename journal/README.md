@@ -39,11 +39,17 @@ Stricter checks found those with R, and following leads or testing fixes those w
 | J5 | A log that is pruned past the auditors' tip is followed no further | open: no proof exists | expected to fail: `TestALogThatIsPrunedPastTheTipIsFollowed` (mirror) | [j5](j5-pruned-past-the-tip.md) |
 | W4 | Three kinds of refused proof were not compared later, so provable forks were missed | partly fixed: a head keeps only 8 refused proofs, and a proof is compared with those of the nearest 32 heads on each side only | `TestARefusedProofIsComparedWithWhatComesLater` (sim), `TestRepeatedCallsStoreFewLinksAndNoneInTheRecord`, `TestARefusedProofBehindManyOpenHeadsIsHeldAgainstTheGrownMirror` (judge); expected to fail: `TestNoNumberOfRefusedProofsCrowdsOutTheOneThatShowsAFork` (judge) | [w4](w4-refused-proofs-missed.md) |
 | W6 | An irregular head keeps a wiped auditor of f14c0f3 unready | open in that release; its upgrade ends it | none | [w6](w6-old-auditor-and-irregular-heads.md) |
-| Y6 | With full safes and two dead relays, adding a relay made every live relay unready. | partly fixed: the new relay stays unready, and so do the others after a removal or a join that raises f | `TestAJoinBesideTwoDeadRelaysLeavesFullSafesReady` (sim); expected to fail: its last step | [y6](y6-join-beside-dead-relays.md) |
+| Y6 | With full safes and two dead relays, adding a relay made every live relay unready. | partly fixed, and tried again: the new relay stays unready, and so do the others after a removal or a join that raises f | `TestAJoinBesideTwoDeadRelaysLeavesFullSafesReady` (sim); expected to fail: its last step | [y6](y6-join-beside-dead-relays.md) |
 | C11 | Auditors on new disks miss tagging while the log's checkpoint stays below their tip | open: a new disk cannot tell it from an honest log behind a stuck cache | `TestACacheThatStaysBelowANewDisksTipGetsNoLogReported` (sim); expected to fail: `TestSizesPastACheckpointThatStaysBelowTheTipAreDated` (mirror) | [c11](c11-checkpoint-below-the-tip.md) |
-| A6 | At auditors, a head or evidence under a removed key hid the same fork under the listed key | partly fixed: a head handed in under two keys while both are listed keeps only the first signature, and must be handed in again if that key is dropped | `TestAHeadUnderARemovedKeyHidesNoForkUnderTheListedOne` (sim), `TestACopyUnderAListedKeyReplacesOneUnderAFormerKey` (home); expected to fail: `TestAForkHandedInUnderTwoListedKeysOutlivesTheFirst` (sim) | [A6](a6-shadow-at-auditors.md) |
+| A6 | At auditors, a head or evidence under a removed key hid the same fork under the listed key | partly fixed: a second key's signature is lost if it comes while the first is still on its way to an auditor, or beside nodes of earlier releases | `TestAHeadUnderARemovedKeyHidesNoForkUnderTheListedOne`, `TestAForkHandedInUnderTwoListedKeysOutlivesTheFirst`, `TestAnUnresolvedForkUnderTwoListedKeysOutlivesEither` (sim), `TestACopyUnderAListedKeyReplacesOneUnderAFormerKey` (home); expected to fail: `TestAForkHandedInUnderTwoListedKeysAtOnceOutlivesTheFirst` (sim) | [A6](a6-shadow-at-auditors.md) |
 | B9 | On a slow link, a client with a backlog never got another verdict | partly fixed: not below about 55 kbit/s, and a relay's 15 s write limit may cut in below about 200 | `TestABacklogIsProvenOverASlowLink`, `TestARelayCannotDragItsAnswerOutForLong` (client), `TestJavaScriptWaitsWhileAnAnswerKeepsComing` (clients); expected to fail: `TestABacklogIsProvenOverAVerySlowLink` | [b9](b9-slow-link.md) |
-| I11 | hashes of folded heads from before a log had tiles were not copied to their new homes | partly fixed: a change under an earlier release is missed if the first tile of the branch's growth is whole | `TestCrumbsFromBeforeALogHadTilesAreRefilled` (mirror) | [I11](i11-a-log-gets-tiles.md) |
+| I6 | New disks in turn, while a log or key was unlisted, lost its heads, hashes and evidence | partly fixed: not if an earlier release signed the removal | `TestHeadsAndEvidenceUnderARemovedKeyOutliveNewDisksInTurn`, `TestAFoldedHeadOfAnUnlistedLogOutlivesNewDisksInTurn`, `TestWithOneAuditorTheHeadsOfAnUnlistedLogOutliveNewDisksInTurn` (sim); expected to fail: `TestTheHeadsOfALogThatAnEarlierReleaseRemovedOutliveNewDisksInTurn` | [i6](i6-disks-while-unlisted.md) |
+| B11 | A log's own `poll` interval stops its pollen, so clients keep its honest heads | partly fixed: left for a log without tiles or a quorum above 8, and the log gets many requests | `TestThePollenOfASlowlyPolledLogKeepsUp` (sim), expected to fail without tiles and on the number of requests | [b11](b11-slow-poll-pollen.md) |
+| B12 | The pollen of a busy log missed its quorum, so clients kept its honest heads | partly fixed: not with a quorum above 8, and irregular for a log without tiles | `TestThePollenOfABusyLogGetsALargeQuorum` (sim); expected to fail: `TestThePollenOfABusyLogWithoutTilesKeepsMoving`, `TestThePollenOfABusyLogGetsAQuorumAboveEight` | [b12](b12-busy-log-pollen.md) |
+| C15 | Removing a dead relay while all heirs are crowded keeps the others unready | open | expected to fail: `TestRelaysAreReadyAfterARemovalThoughAllHeirsAreCrowded` (custody) | [c15](c15-unready-with-crowded-heirs.md) |
+| C16 | A relay stops cleanly and loses its disk, and all its custodians get new disks within two minutes: its waiting heads are lost | open | expected to fail: `TestDisksReplacedInTurnWaitForAnOwnerThatStoppedCleanly` (custody) | [c16](c16-clean-stop.md) |
+| F18 | An honest head that is open when its key is dropped stays unresolved | open | expected to fail: `TestAnHonestHeadThatIsOpenWhenItsKeyIsDroppedGetsItsVerdict` (sim) | [f18](f18-open-when-its-key-is-dropped.md) |
+| F19 | After a log's old key is dropped, one new auditor disk leaves forks unproven once the log is dark | open | expected to fail: `TestHeadsUnderADroppedKeyExposeRivalsAfterANewDisk` (sim) | [f19](f19-dropped-key-and-new-disk.md) |
 
 [K58](k58-strictness.md) also lists the limits that the redesign added to the docs. Each counts as a bug. Those that no row here names have no test yet.
 
@@ -51,7 +57,7 @@ Stricter checks found those with R, and following leads or testing fixes those w
 
 | Id | What happens | State | Test | Journal |
 |---|---|---|---|---|
-| I6 | New disks in turn, while a log or key was unlisted, lost its heads, hashes and evidence | fixed, for removals that this release signs | `TestHeadsAndEvidenceUnderARemovedKeyOutliveNewDisksInTurn`, `TestAFoldedHeadOfAnUnlistedLogOutlivesNewDisksInTurn`, `TestWithOneAuditorTheHeadsOfAnUnlistedLogOutliveNewDisksInTurn` (sim) | [i6](i6-disks-while-unlisted.md) |
+| I11 | hashes of folded heads from before a log had tiles were not copied to their new homes | fixed | `TestCrumbsFromBeforeALogHadTilesAreRefilled` (mirror) | [I11](i11-a-log-gets-tiles.md) |
 | O1 | if a home was down during an edition that removed the other two, all said ready before its folded heads were copied | fixed | `TestAllAreReadyOnlyWithTheHashesOfAHomeThatMissedAnEdition` (sim) | [O1](o1-a-home-misses-an-edition.md) |
 | O3 | a wiped auditor whose pledge was above the others' tips said ready without the hashes of folded heads | fixed | `TestAWipedAuditorWhosePledgeIsAboveAllTipsGetsItsHashes`, `TestAWipedAuditorWhosePledgePassedItsOwnTipByGetsItsHashes` (sim) | [O3](o3-pledge-above-the-tips.md) |
 | W3 | One auditor called both sides of an unproven fork `consistent` | fixed | `TestNoAuditorCallsBothSidesOfAnUnprovenForkConsistent`, `TestAuditorsOfABusyLogWithoutTilesTakeEachOthersProofs` (sim), `TestACopyFromAnotherBranchOfAPolledLogIsNotConsistent`, `TestAProofToAnUnknownTreeOfAPolledLogClearsNoHead` (judge) | [w3](w3-both-sides-consistent.md) |
@@ -259,7 +265,6 @@ Stricter checks found those with R, and following leads or testing fixes those w
 | A8 | With a tick of about 48 s or more, no head reached an auditor | fixed | `TestTheLongestTickKeepsNoForkFromTheAuditors` (sim), `TestNoTickMakesALullOutlastTheTenMinutes` (round) | [a8](a8-long-tick.md) |
 | A9 | Replays of old heads, or one head far ahead, stopped the pollen of a witnessed log without a `url` for an hour | fixed | `TestNeitherReplaysNorAHeadFarAheadStopThePollenOfAWitnessedLog` (sim) | [a9](a9-replays-stop-witnessed-pollen.md) |
 | B10 | A forked log could switch off its warning with one more head that some clients cannot verify | fixed while an ordinary piece, or for a victim a recent regular head, exists | `TestALaterPieceThatSomeClientsCannotVerifyHidesNoOther` (ledger), `TestJavaScriptVerifiesEvidenceWithALongIrregularHead` (clients), `TestEvidenceSetsAForkAgainstARegularHeadIfThereIsOne` (sim) | [b10](b10-hidden-warning.md) |
-| B11 | A log's own `poll` interval stopped its pollen, so clients kept its honest heads | fixed | `TestThePollenOfASlowlyPolledLogKeepsUp` (sim) | [b11](b11-slow-poll-pollen.md) |
 | B7 | One relay with an old directory made clients drop a forked head under a log's new key | fixed; a Go program must call `Client.OpenHeld` | `TestPollinateLooksPastARelayWithAnOldDirectory` (cli), `TestOpenHeldAsksOnUntilTheHeadOpens` (client), `TestJavaScriptLooksPastARelayWithAnOldDirectory` (clients) | [b7](b7-old-directory.md) |
 | B8 | Joined files lost a forked head in silence | fixed | `TestJoinedFilesAreReadHoweverEachWasSaved`, `TestJudgeReadsAListOfLogsInJSON` (cli), `TestASigsumAnswerWithTwoHeadsIsRefused` (head) | [b8](b8-joined-files.md) |
 | D10 | Honest heads under a former key stayed unresolved on a new disk | fixed | `TestHonestHeadsUnderAFormerKeyDoNotStayUnresolvedOnANewDisk` (sim) | [d10](d10-open-under-a-former-key.md) |
@@ -276,6 +281,16 @@ Stricter checks found those with R, and following leads or testing fixes those w
 | I8 | After a log was removed, auditors that joined stayed unready for a window | fixed, for removals that this release signs | `TestAuditorsThatJoinAfterALogWasRemovedGetReady` (sim) | [i8](i8-joiners-after-a-removal.md) |
 | I9 | A witness call hid a fork of a retired log that answers slowly | fixed | `TestAFirstCallHidesNoForkOfARetiredLogThatAnswersSlowly` (sim) | [i9](i9-slow-retired-log.md) |
 | X4 | A block that came twice held the next one up for a second | fixed | `TestABlockThatCameTwiceDelaysNoOther`, `TestNoBlockWaitsForARestingPoll` (feed) | [x4](x4-block-that-came-twice.md) |
+| C12 | Beside a relay that had just died, disks replaced in turn lost its heads if each swap took a few seconds | fixed, except for a backup restored while every other live owner restarts | `TestDisksReplacedSlowlyWaitForASilentOwner` (custody) | [c12](c12-slow-swaps.md) |
+| C13 | A new disk greeted only the relays in its `directory` file, so disks replaced in turn lost the heads of a relay that had joined since | fixed | `TestNewDisksWithAnOldDirectoryWaitForARelayThatHasJoined` (sim) | [c13](c13-greeting-old-directory.md) |
+| C14 | An owner that was short of custodians freed the only other copy of acknowledged heads | fixed | `TestStandInsOutlastARestartOfTheirCustodian`, `TestACustodianWithRoomForOneSetOfStandInsKeepsIt` (custody) | [c14](c14-stand-ins.md) |
+| D11 | After a change of key, a fork under the new key got no evidence that verified | fixed with A5 and A6 | `TestAForkUnderANewKeyIsSetAgainstAHeadUnderThatKey`, `TestAHeadUnderARemovedKeyHidesNoForkUnderTheListedOne` (sim) | [d11](d11-fork-under-the-new-key.md) |
+| E15 | A backlog of witness calls stopped the pollen of a log without a url for an hour | fixed | `TestThePollenOfAWitnessedLogGoesOnAfterABacklogOfCalls` (sim) | [e15](e15-backlog-of-calls.md) |
+| F15 | Dropping a log's old key erased a fork under its new key | fixed | `TestAForkAboveTheTipOutlivesTheKeyOfItsOpponent` (sim) | [f15](f15-fork-above-the-tip.md) |
+| F16 | A history that was rewritten under a new key got no evidence and no alert | fixed | `TestAHistoryThatIsRewrittenUnderANewKeyIsNotPassedOverInSilence` (sim) | [f16](f16-rewritten-under-a-new-key.md) |
+| F17 | A head that could not be read was passed over in silence | fixed | `TestWhatLooksLikeAHeadIsNotPassedOverInSilence`, `TestBothHeadsOfASigsumAnswerAreKept` (cli) | [f17](f17-passed-over-in-silence.md) |
+| H10 | With B11's first fix, one lying answer to one poll put every auditor and the pollen on a fork | fixed by undoing that fix; never released | `TestABranchShownToOneAuditorDoesNotBecomeThePollenOfASlowlyPolledLog` (sim) | [h10](h10-one-lying-poll.md) |
+| H11 | A retired log that had answered was polled again after a restart | fixed | `TestARetiredLogThatHasAnsweredIsNotPolledAfterARestart` (sim) | [h11](h11-polled-after-a-restart.md) |
 
 ## The scripts of the known bugs
 

@@ -15,7 +15,7 @@ It missed evidence, removed keys, and networks with under three auditors. It sta
 
 **What failed.** The pass after a new directory at first folded too. A sole holder then folded its copies before the other homes had them.
 
-**Limits.** It needs an edition signed by this release, and nodes of it: an earlier release's new disk gets none of this.
+**Limits.** It needs an edition signed by this release, and nodes of it: an earlier release's new disk gets none of this. An edition that an earlier release signed names no former keys, so a new disk has nothing to verify with. `TestTheHeadsOfALogThatAnEarlierReleaseRemovedOutliveNewDisksInTurn` (sim) shows that loss, and is expected to fail.
 With one auditor, evidence under a listed log's former key does not come back from relays, since a thief could block real evidence with it; its heads do.
 
 **Cost.** The methods `home.former/1` and `home.withheld/1`, which earlier releases refuse. An auditor's new disk waits for a removed log's hashes as for any other's. Each edition costs an auditor one more scan of its copies. When a key is listed again, a node that skipped entries under it fetches that log's public heads once more.

@@ -1,11 +1,13 @@
 package sim_test
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/directory"
@@ -72,6 +74,16 @@ func TestWithOneAuditorTheHeadsOfAnUnlistedLogOutliveNewDisksInTurn(t *testing.T
 		if problem, copies := replaceWhileUnlisted(t, removeLogs, 1, 0, directory.Auditor, directory.Relay); problem != "" || copies != 1 {
 			t.Errorf("%d auditors have the head, and the last node said %q", copies, problem)
 		}
+	})
+}
+
+func TestTheHeadsOfALogThatAnEarlierReleaseRemovedOutliveNewDisksInTurn(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		var lost error
+		if _, copies := replaceWhileUnlisted(t, forgetLogs, 1, 0, directory.Auditor, directory.Relay); copies == 0 {
+			lost = errors.New("the head is gone")
+		}
+		knownbug.Expect(t, "I6", lost)
 	})
 }
 
