@@ -248,6 +248,8 @@ func (j *Judge) copiesOfSize(h head.Head) (copies []head.Head) {
 		if twin, bridge, err := entry.Open(d.Logs(), e); err == nil {
 			copies = append(copies, twin)
 			j.graft(h.LogID(), bridge)
+		} else {
+			j.recall(e.Key) // Its key has left the directory, but a proof needs no signature.
 		}
 	}
 	return copies

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"sync"
@@ -63,6 +64,19 @@ func (j *Judge) reuseProofs(log head.LogID, e evidence.Evidence) {
 		} else if lacksTip {
 			j.with(log, func(d *docket) { d.awaitsTip = true })
 		}
+	}
+}
+
+// fetchUnlisted gets the root for an open head whose key has left the directory. A thief may have signed it, so the log owes no answer.
+func (j *Judge) fetchUnlisted(ctx context.Context, m *mirror.Mirror, key feed.Key) {
+	if log, listed := j.env.Directory.Get().Logs().ByID(entry.LogOf(key)); !listed || log.URL == "" {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, askLimit)
+	defer cancel()
+	record, _ := j.Feed.Get(key)
+	if tree, ok := entry.TreeOf(record.Entry); ok && m.Fetch(ctx, tree) == nil {
+		j.closeIfOnBranch(key)
 	}
 }
 

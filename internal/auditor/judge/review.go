@@ -137,7 +137,11 @@ var errNotAsked = errors.New("the log was not asked")
 func (j *Judge) ask(ctx context.Context, key feed.Key) error {
 	h, ok := j.Lookup(key)
 	m := j.Mirrors.Of(entry.LogOf(key))
-	if !ok || m == nil {
+	if m == nil {
+		return errNotAsked
+	}
+	if !ok {
+		j.fetchUnlisted(ctx, m, key)
 		return errNotAsked
 	}
 	if IsAsked(h.Log()) {

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/api"
@@ -31,17 +30,11 @@ func TestHeadsUnderADroppedKeyExposeRivalsAfterANewDisk(t *testing.T) {
 					w.mustGive(w.relays[0], oldFork(w.after, h.Size()))
 				}
 				time.Sleep(3 * time.Minute)
-				var symptom error
 				for _, h := range heads {
 					rival := w.Open(oldFork(w.after, h.Size()).Note)
 					if !sim.Every(w.auditors, func(name string) bool { return w.Proves(name, rival) })() {
-						symptom = fmt.Errorf("the rival of size %d is not proven", h.Size())
+						t.Errorf("the rival of size %d is not proven", h.Size())
 					}
-				}
-				if wiped {
-					knownbug.Expect(t, "F19", symptom)
-				} else if symptom != nil {
-					t.Error(symptom)
 				}
 			})
 		})
@@ -59,12 +52,10 @@ func TestAnHonestHeadThatIsOpenWhenItsKeyIsDroppedGetsItsVerdict(t *testing.T) {
 		w.listNewKey()
 		w.before.Set()
 		time.Sleep(10 * time.Minute)
-		var symptom error
 		for _, name := range w.auditors {
 			if open := w.logStatus(name).Unresolved; open != 0 {
-				symptom = fmt.Errorf("%s counts %d unresolved heads", name, open)
+				t.Errorf("%s counts %d unresolved heads", name, open)
 			}
 		}
-		knownbug.Expect(t, "F18", symptom)
 	})
 }
