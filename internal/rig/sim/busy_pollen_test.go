@@ -22,13 +22,24 @@ func busyLogStalls(t *testing.T, api simlog.API, auditors, quorum int, poll time
 	}
 	time.Sleep(5 * poll)
 	for range 3 {
-		before := w.pollenOfFirstLog(w.relays[0]).Size()
+		before, size := w.pollenOfFirstLog(w.relays[0]).Size(), log.Head().Size
 		time.Sleep(10 * poll)
+		w.checkFollowedPast(size)
 		if w.pollenOfFirstLog(w.relays[0]).Size() <= before {
 			return fmt.Errorf("the pollen stands at %d, and the log has %d", before, log.Head().Size)
 		}
 	}
 	return nil
+}
+
+// checkFollowedPast fails unless every auditor's branch is longer than size, and none sees a fork.
+func (w *world) checkFollowedPast(size int64) {
+	w.t.Helper()
+	for _, name := range w.auditors {
+		if status := w.logStatus(name); status.Size <= size || status.Forks > 0 {
+			w.t.Errorf("%s has not followed the log past %d: %+v", name, size, status)
+		}
+	}
 }
 
 func TestThePollenOfABusyLogGetsALargeQuorum(t *testing.T) {

@@ -33,7 +33,7 @@ func TestThePollenOfASlowlyPolledLogKeepsUp(t *testing.T) {
 				}
 				time.Sleep(2 * c.poll)
 				const rounds = 6
-				before := len(log.Requests())
+				before, began := len(log.Requests()), log.Head().Size
 				var lag, excess error
 				for range rounds {
 					size := log.Head().Size
@@ -44,6 +44,7 @@ func TestThePollenOfASlowlyPolledLogKeepsUp(t *testing.T) {
 						}
 					}
 				}
+				w.checkFollowedPast(began)
 				if c.api != simlog.Tiles {
 					knownbug.Allow(t, "B11", lag) // It moves by luck.
 				} else if lag != nil {
@@ -53,6 +54,9 @@ func TestThePollenOfASlowlyPolledLogKeepsUp(t *testing.T) {
 				perPoll := float64(len(log.Requests())-before) / float64(rounds*c.auditors)
 				if perPoll > 10 {
 					excess = fmt.Errorf("the log gets %.1f requests for each poll", perPoll)
+				}
+				if perPoll > float64(10*c.auditors) { // B11 is only that every auditor pays for each poll.
+					t.Error(excess)
 				}
 				knownbug.Expect(t, "B11", excess)
 			})
