@@ -48,8 +48,6 @@ Stricter checks found those with R, and following leads or testing fixes those w
 | B12 | The pollen of a busy log missed its quorum, so clients kept its honest heads | partly fixed: not with a quorum above 8, and irregular for a log without tiles | `TestThePollenOfABusyLogGetsALargeQuorum` (sim); expected to fail: `TestThePollenOfABusyLogWithoutTilesKeepsMoving`, `TestThePollenOfABusyLogGetsAQuorumAboveEight` | [b12](b12-busy-log-pollen.md) |
 | C15 | Removing a dead relay while all heirs are crowded keeps the others unready | open | expected to fail: `TestRelaysAreReadyAfterARemovalThoughAllHeirsAreCrowded` (custody) | [c15](c15-unready-with-crowded-heirs.md) |
 | C16 | A relay stops cleanly and loses its disk, and all its custodians get new disks within two minutes: its waiting heads are lost | open | expected to fail: `TestDisksReplacedInTurnWaitForAnOwnerThatStoppedCleanly` (custody) | [c16](c16-clean-stop.md) |
-| F18 | An honest head that is open when its key is dropped stays unresolved | open | expected to fail: `TestAnHonestHeadThatIsOpenWhenItsKeyIsDroppedGetsItsVerdict` (sim) | [f18](f18-open-when-its-key-is-dropped.md) |
-| F19 | After a log's old key is dropped, one new auditor disk leaves forks unproven once the log is dark | open | expected to fail: `TestHeadsUnderADroppedKeyExposeRivalsAfterANewDisk` (sim) | [f19](f19-dropped-key-and-new-disk.md) |
 
 [K58](k58-strictness.md) also lists the limits that the redesign added to the docs. Each counts as a bug. Those that no row here names have no test yet.
 
@@ -57,6 +55,8 @@ Stricter checks found those with R, and following leads or testing fixes those w
 
 | Id | What happens | State | Test | Journal |
 |---|---|---|---|---|
+| F18 | An honest head that was open when its key was dropped stayed unresolved | fixed | `TestAnHonestHeadThatIsOpenWhenItsKeyIsDroppedGetsItsVerdict` (sim) | [f18](f18-open-when-its-key-is-dropped.md) |
+| F19 | After a log's old key was dropped, one new auditor disk left forks unproven once the log was dark | fixed | `TestHeadsUnderADroppedKeyExposeRivalsAfterANewDisk` (sim) | [f19](f19-dropped-key-and-new-disk.md) |
 | I11 | hashes of folded heads from before a log had tiles were not copied to their new homes | fixed | `TestCrumbsFromBeforeALogHadTilesAreRefilled` (mirror) | [I11](i11-a-log-gets-tiles.md) |
 | O1 | if a home was down during an edition that removed the other two, all said ready before its folded heads were copied | fixed | `TestAllAreReadyOnlyWithTheHashesOfAHomeThatMissedAnEdition` (sim) | [O1](o1-a-home-misses-an-edition.md) |
 | O3 | a wiped auditor whose pledge was above the others' tips said ready without the hashes of folded heads | fixed | `TestAWipedAuditorWhosePledgeIsAboveAllTipsGetsItsHashes`, `TestAWipedAuditorWhosePledgePassedItsOwnTipByGetsItsHashes` (sim) | [O3](o3-pledge-above-the-tips.md) |
