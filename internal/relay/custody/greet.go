@@ -34,6 +34,7 @@ func (v *vault) greet(ctx context.Context, caughtUp <-chan struct{}) {
 		}
 	}
 	v.awaitOwners(ctx)
+	v.greeted.Store(ctx.Err() == nil)
 }
 
 // awaitOwners asks the owners until none is mending. A silent one is waited for only if another shows
@@ -41,6 +42,9 @@ func (v *vault) greet(ctx context.Context, caughtUp <-chan struct{}) {
 func (v *vault) awaitOwners(ctx context.Context) {
 	began, waiting, silent := time.Now(), v.ownersToGreet(), map[tenant]bool{}
 	var heard, lost bool
+	var leaves sync.WaitGroup
+	defer leaves.Wait()
+	awaited := map[tenant]bool{}
 	for pause := firstGreetingPause; ; pause = min(2*pause, paceOf(v.env).beat) {
 		replies := v.remindAll(ctx, waiting)
 		for t := range waiting {
@@ -53,15 +57,21 @@ func (v *vault) awaitOwners(ctx context.Context) {
 				delete(waiting, t)
 			}
 		}
+		lost = lost || v.forgot.Load()
+		for t := range silent {
+			if lost && !awaited[t] {
+				awaited[t] = true
+				leaves.Go(func() { v.awaitLeave(ctx, t) })
+			}
+		}
 		liars := 0
 		if time.Since(began) >= paceOf(v.env).patience() {
 			liars = v.env.Directory.Get().Sizing().F
-		} else if lost || !heard || v.forgot.Load() {
+		} else if lost || !heard {
 			maps.Copy(waiting, silent)
 			clear(silent)
 		}
 		if len(waiting) <= liars {
-			v.greeted.Store(ctx.Err() == nil)
 			return
 		}
 		if !clock.Sleep(ctx, pause) {

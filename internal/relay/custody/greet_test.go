@@ -2,12 +2,10 @@ package custody
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"testing"
 	"time"
 
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/machine/peer"
 )
@@ -122,21 +120,69 @@ func TestDisksReplacedSlowlyWaitForASilentOwner(t *testing.T) {
 	}
 }
 
+// stopCleanly stops a relay as a signal does, and returns the lease that it asked for.
+func (w *world) stopCleanly(name string) time.Duration {
+	leave := paceOf(w.relay(name).env).leave
+	w.relay(name).stop()
+	time.Sleep(time.Second)
+	return leave
+}
+
 func TestDisksReplacedInTurnWaitForAnOwnerThatStoppedCleanly(t *testing.T) {
+	for _, relays := range []int{3, 4, 9, 16} {
+		t.Run(fmt.Sprint(relays, " relays"), func(t *testing.T) {
+			simulateLease(t, relays, 12*time.Second, func(w *world) {
+				heads, leave := w.acknowledged(first, 1), w.stopCleanly(first)
+				w.wipe(first)
+				for _, name := range w.ring(first) {
+					w.swap(name, kv.NewMemory(), 2*leave)
+				}
+				time.Sleep(2 * leave)
+				if len(w.pendingAt(heads[0])) == 0 {
+					t.Error("an acknowledged head is lost")
+				}
+			})
+		})
+	}
+}
+
+func TestANewDiskWaitsForALeaveOnlyUntilTheOwnerIsBack(t *testing.T) {
 	simulateLease(t, 4, 12*time.Second, func(w *world) {
-		heads, leave := w.acknowledged(first, 1), paceOf(w.relay(first).env).leave
-		w.relay(first).stop()
-		time.Sleep(time.Second)
+		custodian, pace := w.ring(first)[0], paceOf(w.relay(first).env)
+		heads := w.acknowledged(first, 1)
+		w.stopCleanly(first)
+		w.crash(first)
+		w.wipe(custodian)
+		w.start(custodian)
+		time.Sleep(2 * pace.patience())
+		if w.problem(custodian) == "" {
+			t.Error("ready during the owner's leave")
+		}
+		w.start(first)
+		w.awaitReady(custodian, 2*pace.epoch)
+		if got := w.copies(first, heads[0]); len(got) <= w.Directory().Sizing().Copies {
+			t.Errorf("ready, and the head is only at %v", got)
+		}
+	})
+}
+
+func TestALeaveDoesNotDelayAPlainRestart(t *testing.T) {
+	simulateLease(t, 4, 12*time.Second, func(w *world) {
+		custodian := w.ring(first)[0]
+		w.acknowledged(first, 1)
+		w.stopCleanly(first)
+		w.crash(first)
+		w.swap(custodian, w.Disk(custodian).CrashImage(), 4*time.Second)
+	})
+}
+
+func TestOneLiarCannotInventALeave(t *testing.T) {
+	simulateLease(t, 9, 12*time.Second, func(w *world) {
+		ring, pace := w.ring(first), paceOf(w.relay(first).env)
+		w.acknowledged(first, 1)
 		w.wipe(first)
-		for _, name := range w.ring(first) {
-			w.swap(name, kv.NewMemory(), 2*leave)
-		}
-		time.Sleep(2 * leave)
-		var lost error
-		if len(w.pendingAt(heads[0])) == 0 {
-			lost = errors.New("an acknowledged head is lost")
-		}
-		knownbug.Expect(t, "C16", lost)
+		alwaysAnswer(w.relay(ring[1]).env, Leave, LeaveReply{Left: time.Hour})
+		w.swap(ring[0], kv.NewMemory(), pace.patience()+pace.epoch)
 	})
 }
 

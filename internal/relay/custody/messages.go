@@ -19,6 +19,8 @@ var (
 var (
 	// Remind asks an owner to renew its lease now, and whether the caller has its copies.
 	Remind = peer.Method[RemindRequest, RemindReply]("custody.remind/1")
+	// Leave asks another custodian whether a silent owner stopped cleanly. Earlier releases refuse it.
+	Leave = peer.Method[LeaveRequest, LeaveReply]("custody.leave/1")
 	// Probe asks whether a node is alive and, if a relay, able to inherit.
 	Probe = peer.Method[Empty, Empty]("custody.probe/1")
 	// Bequeath gives an heir the shares of a lapsed owner's parcels.
@@ -86,6 +88,15 @@ type RemindReply struct {
 	// Lost is set if the disk lacked a copy that the custodian had confirmed.
 	Lost bool
 }
+
+// LeaveRequest names an owner.
+type LeaveRequest struct {
+	Name  string
+	Owner OwnerKey
+}
+
+// LeaveReply says for how long the custodian has yet to wait before the owner's usual lease begins.
+type LeaveReply struct{ Left time.Duration }
 
 // Bequest is one custodian's share of one parcel.
 type Bequest struct {

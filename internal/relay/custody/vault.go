@@ -78,6 +78,7 @@ func newVault(env host.Env, shelf *shelf) *vault {
 	Lease.Handle(env.Mux, v.serveLease)
 	Fetch.Handle(env.Mux, v.serveFetch)
 	Entrust.Handle(env.Mux, v.serveEntrust)
+	Leave.Handle(env.Mux, v.serveLeave)
 	return v
 }
 
