@@ -91,21 +91,30 @@ func (j *Judge) closeIfOnBranch(key feed.Key) {
 // awaitOpponent keeps a link that shows a fork, until the branch has a head under a listed key to set against it.
 func (j *Judge) awaitOpponent(link mirror.Link) {
 	j.keepRefused(entry.HeadKey(link.To), mirror.Bridge{From: link.From, To: link.To.Tree(), Proof: link.Proof})
-	if log := link.To.LogID(); !j.HasListedTip(log) {
+	j.awaitTip(link.To.LogID())
+}
+
+func (j *Judge) awaitTip(log head.LogID) {
+	if !j.HasListedTip(log) {
 		j.with(log, func(d *docket) { d.awaitsTip = true })
 	}
 }
 
 // Problem tells of a fork that has no evidence, since the keys of the branch's heads have left the directory.
 func (j *Judge) Problem() string {
+	var origins []string
 	for _, log := range j.env.Directory.Get().Logs().All() {
 		m, awaits := j.Mirrors.Of(log.ID()), false
 		j.with(log.ID(), func(d *docket) { awaits = d.awaitsTip })
 		if m != nil && (awaits || m.Health().Diverged) && !j.HasListedTip(log.ID()) {
-			return fmt.Sprintf("a log conflicts with what it signed under a removed key: list that key of %q again to get the evidence", log.Origin)
+			origins = append(origins, log.Origin)
 		}
 	}
-	return ""
+	if len(origins) == 0 {
+		return ""
+	}
+	// What stands before the colon names an alert's episode, so each further log raises its own.
+	return fmt.Sprintf("the logs %q conflict with what they signed under a removed key: list that key again to get the evidence", origins)
 }
 
 // reopenRenewed judges the heads that have waited for a tip under a listed key.

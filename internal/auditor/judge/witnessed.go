@@ -138,6 +138,9 @@ func (j *Judge) refute(h head.Head, prefixes []mirror.Bridge) bool {
 			j.Report(e)
 			return true
 		}
+		if j.Check(h.LogID(), prefix.From) == ledger.Conflicting {
+			j.awaitTip(h.LogID())
+		}
 	}
 	return false
 }

@@ -258,3 +258,34 @@ func TestAHistoryThatIsRewrittenUnderANewKeyIsNotPassedOverInSilence(t *testing.
 		w.everyAuditor(time.Minute, "has no problem", func(name string) bool { return w.Status(name).Problem == "" })
 	})
 }
+
+func TestEachLogThatCallsWithARewrittenHistoryUnderANewKeyIsNamed(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		var before []sim.Log
+		after := map[string]*simlog.Log{}
+		for _, origin := range []string{"example.com/a", "example.com/b"} {
+			before = append(before, sim.Log{Log: simlog.New(simlog.Config{Origin: origin, Size: 3000, KeyOf: origin + "/old-key"}), NoURL: true})
+			after[origin] = simlog.New(simlog.Config{Origin: origin, Size: 3000})
+		}
+		w := newWorld(t, 3, 3, directory.Timing{}, before...)
+		w.BootAll()
+		time.Sleep(10 * time.Second)
+		for _, log := range before {
+			w.mustCosign(w.auditors[0], log.Branch, 3000)
+		}
+		time.Sleep(10 * time.Second)
+		w.amend(w.relays[0], func(spec *directory.Spec) {
+			for i, log := range spec.Logs {
+				spec.Logs[i].Key = after[log.Origin].Key()
+			}
+		})
+		time.Sleep(20 * time.Second)
+		for origin, log := range after {
+			w.call(w.auditors[0], log.Fork("rewritten", 50), 3000, 4000)
+			w.everyAuditor(time.Minute, "names "+origin+" in what starts an alert's episode", func(name string) bool {
+				cause, _, _ := strings.Cut(w.Status(name).Problem, ":")
+				return strings.Contains(cause, origin)
+			})
+		}
+	})
+}
