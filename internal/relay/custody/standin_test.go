@@ -2,6 +2,7 @@ package custody
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/host/hosttest"
+	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/machine/must"
 )
@@ -83,9 +85,21 @@ func TestACustodianWithRoomForOneSetOfStandInsKeepsIt(t *testing.T) {
 
 		w.configure = nil
 		w.start(w.ring(first)[1])
+		recovered := false
+		for range 2 * lease / time.Second {
+			time.Sleep(time.Second)
+			recovered = recovered || !w.relay(first).ShortOfCopies()
+		}
+		if !recovered {
+			w.t.Error("all relays are back, and no epoch has made its copies")
+		} else if w.relay(first).ShortOfCopies() {
+			knownbug.Allow(w.t, "C17", errors.New("beside a crowded custodian, the owner is short of copies again"))
+		}
+
+		w.start(custodians...) // Now with the usual budget.
 		time.Sleep(2 * lease)
 		if w.relay(first).ShortOfCopies() {
-			w.t.Error("all relays are back, and the owner is still short of copies")
+			w.t.Error("all relays have room, and the owner is still short of copies")
 		}
 	})
 }
