@@ -47,7 +47,7 @@ Stricter checks found those with R, and following leads or testing fixes those w
 | B11 | A log's own `poll` interval stops its pollen, so clients keep its honest heads | partly fixed: left for a log without tiles or a quorum above 8, and the log gets many requests | `TestThePollenOfASlowlyPolledLogKeepsUp` (sim), expected to fail without tiles and on the number of requests | [b11](b11-slow-poll-pollen.md) |
 | B12 | The pollen of a busy log missed its quorum, so clients kept its honest heads | partly fixed: not with a quorum above 8, and irregular for a log without tiles | `TestThePollenOfABusyLogGetsALargeQuorum` (sim); expected to fail: `TestThePollenOfABusyLogWithoutTilesKeepsMoving`, `TestThePollenOfABusyLogGetsAQuorumAboveEight` | [b12](b12-busy-log-pollen.md) |
 | C15 | Removing a dead relay while all heirs are crowded keeps the others unready | open | expected to fail: `TestRelaysAreReadyAfterARemovalThoughAllHeirsAreCrowded` (custody) | [c15](c15-unready-with-crowded-heirs.md) |
-| C16 | A relay stops cleanly and loses its disk, and all its custodians get new disks within two minutes: its waiting heads are lost | open | expected to fail: `TestDisksReplacedInTurnWaitForAnOwnerThatStoppedCleanly` (custody) | [c16](c16-clean-stop.md) |
+| C17 | An owner stays short of copies beside a crowded custodian | open | expected to fail in some runs: `TestACustodianWithRoomForOneSetOfStandInsKeepsIt` (custody) | [c17](c17-short-beside-a-crowded-custodian.md) |
 
 [K58](k58-strictness.md) also lists the limits that the redesign added to the docs. Each counts as a bug. Those that no row here names have no test yet.
 
@@ -55,6 +55,7 @@ Stricter checks found those with R, and following leads or testing fixes those w
 
 | Id | What happens | State | Test | Journal |
 |---|---|---|---|---|
+| C16 | A relay stops cleanly and loses its disk, and all its custodians get new disks within two minutes: its waiting heads are lost | fixed, where f+1 of its custodians run this release and answer the new disk | `TestDisksReplacedInTurnWaitForAnOwnerThatStoppedCleanly` (custody) | [c16](c16-clean-stop.md) |
 | F18 | An honest head that was open when its key was dropped stayed unresolved | fixed | `TestAnHonestHeadThatIsOpenWhenItsKeyIsDroppedGetsItsVerdict` (sim) | [f18](f18-open-when-its-key-is-dropped.md) |
 | F19 | After a log's old key was dropped, one new auditor disk left forks unproven once the log was dark | fixed | `TestHeadsUnderADroppedKeyExposeRivalsAfterANewDisk` (sim) | [f19](f19-dropped-key-and-new-disk.md) |
 | I11 | hashes of folded heads from before a log had tiles were not copied to their new homes | fixed | `TestCrumbsFromBeforeALogHadTilesAreRefilled` (mirror) | [I11](i11-a-log-gets-tiles.md) |
@@ -291,6 +292,8 @@ Stricter checks found those with R, and following leads or testing fixes those w
 | F17 | A head that could not be read was passed over in silence | fixed | `TestWhatLooksLikeAHeadIsNotPassedOverInSilence`, `TestBothHeadsOfASigsumAnswerAreKept` (cli) | [f17](f17-passed-over-in-silence.md) |
 | H10 | With B11's first fix, one lying answer to one poll put every auditor and the pollen on a fork | fixed by undoing that fix; never released | `TestABranchShownToOneAuditorDoesNotBecomeThePollenOfASlowlyPolledLog` (sim) | [h10](h10-one-lying-poll.md) |
 | H11 | A retired log that had answered was polled again after a restart | fixed | `TestARetiredLogThatHasAnsweredIsNotPolledAfterARestart` (sim) | [h11](h11-polled-after-a-restart.md) |
+| J6 | A history that was rewritten under a new key through witness calls raised no alert | fixed | `TestEachLogThatCallsWithARewrittenHistoryUnderANewKeyIsNamed` (sim) | [j6](j6-rewritten-through-calls.md) |
+| J7 | The alert for a rewritten history named one log only | fixed | `TestEachLogThatCallsWithARewrittenHistoryUnderANewKeyIsNamed` (sim) | [j7](j7-one-log-only.md) |
 
 ## The scripts of the known bugs
 

@@ -30,4 +30,4 @@ The same method, with the sixty-relay scenarios `honest-logs` and `random-faults
 | `random-faults`, worst fork in s | 10.8, 8.8, 9.6 | 10.8, 10.0, 9.2 |
 | `random-faults`, CPU of the median auditor | 57%, 47%, 49% | 67%, 68%, 65% |
 
-In these first minutes of a network, an auditor takes a fifth to two fifths more CPU, about 110 MiB more memory and half again as much traffic. We suspect the quicker refill of hashes, but did not trace it. Relays are unchanged.
+In these first minutes of a network, an auditor takes a fifth to two fifths more CPU, about 110 MiB more memory and half again as much traffic. One profile points to the background copying of tile ends, which came with the quicker refill of hashes. Relays are unchanged.

@@ -25,6 +25,9 @@ So that was undone. Slowing the acceptance of connections showed no gain in one 
 **At its worst.** `random-faults` once ran beside other work that kept the 32 cores at a load of about 200, through its overtime too. Leases lapsed with no fault, and 531 of 5,692 followed heads and one of 84 forks were not out at the end, some after over eleven minutes.
 The busiest relay reached 506 MiB. We did not find out whether the rig's simulated disk accounts for that, or whether those heads were still in custody.
 
+A later run of it, at a load of about 95, held all five promises: the last fork was out after six minutes, and the last heads that the checker waited for after over eight. A wiped auditor took over a minute to answer.
+Near its end, an auditor spent over a third of its CPU on copying tile ends in the background.
+
 **Nothing was lost where the load ended.** With three auditors paused for 45 s on too few cores, pools filled, and 2% of hand-ins were never acknowledged. With a tenth of the clients, every followed head and every fork was out 135 s later. In overtime, victims who were turned away hand their forks in again.
 
 The lost heads that `two-cores/lost-auditors` reports on an overloaded machine have another cause. In the record that we read, the first wiped auditor took 16 s to refill, and the other three were wiped after 11.
