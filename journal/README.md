@@ -294,6 +294,7 @@ Stricter checks found those with R, and following leads or testing fixes those w
 | H11 | A retired log that had answered was polled again after a restart | fixed | `TestARetiredLogThatHasAnsweredIsNotPolledAfterARestart` (sim) | [h11](h11-polled-after-a-restart.md) |
 | J6 | A history that was rewritten under a new key through witness calls raised no alert | fixed | `TestEachLogThatCallsWithARewrittenHistoryUnderANewKeyIsNamed` (sim) | [j6](j6-rewritten-through-calls.md) |
 | J7 | The alert for a rewritten history named one log only | fixed | `TestEachLogThatCallsWithARewrittenHistoryUnderANewKeyIsNamed` (sim) | [j7](j7-one-log-only.md) |
+| X5 | With under three auditors, a slow relay took over a minute to be ready | fixed | `TestNoBehaviourHidesAForkAndOnlyForgersAreNamed` (hostile) | [x5](x5-slow-relay-unready.md) |
 
 ## The scripts of the known bugs
 

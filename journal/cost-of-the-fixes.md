@@ -31,3 +31,18 @@ The same method, with the sixty-relay scenarios `honest-logs` and `random-faults
 | `random-faults`, CPU of the median auditor | 57%, 47%, 49% | 67%, 68%, 65% |
 
 In these first minutes of a network, an auditor takes a fifth to two fifths more CPU, about 110 MiB more memory and half again as much traffic. One profile points to the background copying of tile ends, which came with the quicker refill of hashes. Relays are unchanged.
+
+## From e42b60d to 0bd5d68
+
+The same method. All six runs of `random-faults` passed. The host held the machine back in each commit's third run, and more in 0bd5d68's.
+
+| | e42b60d | 0bd5d68 |
+|---|---|---|
+| `new`, heads a second on one core | 9,177, 8,553, 7,782 | 7,936, 8,065, 9,574 |
+| `target`, heads a second | 5,364, 5,332, 5,521 | 5,592, 5,371, 5,242 |
+| `target`, p99 in ms | 694, 760, 772 | 633, 817, 587 |
+| `random-faults`, worst fork in s | 9.4, 4.3, 10.1 | 9.9, 9.8, 23.4 |
+| `random-faults`, CPU of the median auditor | 69%, 66%, 65% | 66%, 66%, 61% |
+| `random-faults`, its MiB of memory | 337, 355, 332 | 366, 384, 367 |
+
+An auditor takes about 30 MiB more. The other ranges overlap.

@@ -47,7 +47,7 @@ type Auditor struct {
 func New(env host.Env) *Auditor {
 	j := judge.New(env)
 	j.Homes.Restoring = home.Restoring{CopyHashes: mirror.NewRefiller(j.Mirrors).From, Founder: j.Feed.IsFounder, CaughtUp: j.CaughtUp, Upgraded: j.Feed.Upgraded()}
-	j.Homes.Restoring.GiveHashes = j.Mirrors.TradeArchives
+	j.Homes.Restoring.GiveHashes, j.Homes.Restoring.OwesHashes = j.Mirrors.TradeArchives, j.Mirrors.HasArchivesToTrade
 	custody.AnswerProbes(env)
 	a := &Auditor{
 		Judge: j, env: env, started: clock.Now(), road: road.New(env, j), witness: witness.New(env, j), pledges: pledge.Keep(env, j.Feed.End() == 0),

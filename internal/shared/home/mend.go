@@ -137,7 +137,7 @@ func (k *Keeper) mend(ctx context.Context) {
 			return !passed[name]
 		})
 		var names []string
-		if k.Restoring.GiveHashes != nil { // Hashes may be owed where no copy is.
+		if len(d.Auditors()) < Copies && k.owesHashes() { // Hashes may be owed where no copy is.
 			names = slices.DeleteFunc(spareRelays(d, maxSpare, anyone), func(name string) bool { return !isSpare(d, name) })
 		}
 		for arc, holders := range plan {
@@ -195,7 +195,7 @@ func (k *Keeper) serve(ctx context.Context, d *directory.Directory, blank bool, 
 	for _, name := range names {
 		_, failed := unserved.Load(name)
 		served := !failed && slices.Contains(up, name)
-		if served && k.Restoring.GiveHashes != nil && isSpare(d, name) {
+		if served && isSpare(d, name) && k.owesHashes() {
 			served = k.Restoring.GiveHashes(ctx, name) == nil
 		}
 		k.notePass(name, pass{life: lives[name], under: d, blank: blank, served: served})

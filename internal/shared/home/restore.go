@@ -65,6 +65,8 @@ type Restoring struct {
 	CopyHashes func(ctx context.Context, from string, ofOldHeads bool) error
 	// GiveHashes gives a relay that makes up copies the hashes of heads that have none.
 	GiveHashes func(ctx context.Context, relay string) error
+	// OwesHashes reports whether GiveHashes has any work. A relay's readiness need not wait for it otherwise.
+	OwesHashes func() bool
 	// Founder reports whether this auditor found the network new. It can tell once it has CaughtUp.
 	Founder, CaughtUp func() bool
 	// Copied reports whether the heads that relays have settled are among the copies.
@@ -104,6 +106,8 @@ func (k *Keeper) noteFolded() {
 	b.Set(foldedKey, nil)
 	k.env.Store.Write(&b)
 }
+
+func (k *Keeper) owesHashes() bool { return k.Restoring.OwesHashes != nil && k.Restoring.OwesHashes() }
 
 func (k *Keeper) isUpgraded() bool {
 	_, noted := k.env.Store.Get(upgradedKey)

@@ -3,6 +3,7 @@ package mirror
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/kv"
@@ -57,6 +58,11 @@ func (s *Set) TradeArchives(ctx context.Context, relay string) error {
 	return nil
 }
 
+// HasArchivesToTrade reports whether there is anything to give, or an archive was left for later.
+func (s *Set) HasArchivesToTrade() bool {
+	return s.archiveWaits.Load() || slices.ContainsFunc(s.allKept(), func(m *Mirror) bool { return m.legacy() > 0 })
+}
+
 func callOnce[Request, Reply any](ctx context.Context, s *Set, method peer.Method[Request, Reply], to string, request Request) (Reply, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
@@ -70,6 +76,7 @@ func (m *Mirror) takeArchive(ctx context.Context, relay string, size int64) erro
 		return nil
 	}
 	if _, known := m.RootAt(size); !known {
+		m.set.archiveWaits.Store(true)
 		return nil
 	}
 	for below, pages := int64(head.MaxTreeSize), 0; below > 0 && pages < maxPages; pages++ {

@@ -56,6 +56,8 @@ type Set struct {
 
 	mu      sync.RWMutex
 	mirrors map[head.LogID]*Mirror
+	// archiveWaits is set once a relay has had an archive that this auditor could not take yet.
+	archiveWaits atomic.Bool
 }
 
 // NewSet returns the mirrors in env's store. They answer at once, and follow
