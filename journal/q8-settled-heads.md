@@ -17,7 +17,7 @@ A busy log adds gigabytes in one window, any of which may be the hashes of a fol
 From reading: an auditor with a new key has no lineage, and takes an archive only once it knows the root at the archive's size.
 
 **Cost.** A mark in the auditor's records, and the method `fold.copied/1`, which the last release refuses: relays then keep their heads. [K44](k44-relay-growth.md) has the disk.
-The archives take up to 100 MiB of a relay's default budget for good, also where no earlier release had folded anything. They add three methods, and one call to each of those relays every 5 s.
+The archives take up to 100 MiB of a relay's default budget for good, also where no earlier release had folded anything. They add three methods, and where there are archives one call to each of those relays every 5 s.
 
 **Test.** `TestWithOneAuditorNewDisksInTurnLoseNoSettledHead` and `TestWithOneAuditorAHeadThatAnEarlierReleaseFoldedOutlivesNewDisksInTurn` (sim).
 `TestWithOneAuditorAHeadThatAnEarlierReleaseFoldedOutlivesNewDisksThoughTheHashesAreMany` (sim) shows what is left, and is marked as expected to fail.
