@@ -15,7 +15,7 @@ import (
 )
 
 // lend asks the auditor that leads a head what it has learned from the log.
-const lend peer.Method[feed.Key, loan] = "judge.lend/1"
+const lend peer.Method[feed.Key, loan] = "judge.lend"
 
 type loan struct {
 	_ struct{} `cbor:",toarray"`

@@ -21,7 +21,7 @@ import (
 )
 
 // tally gives marks to the auditor that counts their periods.
-const tally peer.Method[[]budget.Mark, struct{}] = "judge.tally/1"
+const tally peer.Method[[]budget.Mark, struct{}] = "judge.tally"
 
 const (
 	// reportRenewal is how often a report is made again while the excess lasts.

@@ -11,7 +11,7 @@ import (
 
 // Cosignatures gives an auditor's recent cosignatures that are newer than the
 // caller's. The request is the Next of the last reply.
-const Cosignatures peer.Method[int64, Batch] = "witness.cosignatures/1"
+const Cosignatures peer.Method[int64, Batch] = "witness.cosignatures"
 
 // batchItems fit a message whatever the auditor's name.
 const batchItems = 12_000

@@ -129,7 +129,7 @@ func TestDamagedStoreIsSetAside(t *testing.T) {
 }
 
 func TestAnotherFormatIsRefusedAndLeftAlone(t *testing.T) {
-	for _, other := range []string{"1", "4"} {
+	for _, other := range []string{"1", "5"} {
 		dir := t.TempDir()
 		disk := open(t, dir)
 		disk.WriteSync(setting(string(kv.Key(kv.SpaceFormat)), other))
@@ -152,17 +152,19 @@ func TestAnotherFormatIsRefusedAndLeftAlone(t *testing.T) {
 	}
 }
 
-func TestFormat2OpensWholeAndIsMarked3(t *testing.T) {
-	dir, mark := t.TempDir(), kv.Key(kv.SpaceFormat)
-	disk := open(t, dir)
-	disk.WriteSync(setting(string(mark), "2"))
-	disk.WriteSync(setting("key", "value"))
-	shut(t, disk)
-	disk = open(t, dir)
-	defer shut(t, disk)
-	format, _ := disk.Get(mark)
-	if value, _ := disk.Get([]byte("key")); string(format) != "3" || string(value) != "value" {
-		t.Errorf("format %q, value %q", format, value)
+func TestEarlierFormatsOpenWholeAndAreMarked4(t *testing.T) {
+	for _, earlier := range []string{"2", "3"} {
+		dir, mark := t.TempDir(), kv.Key(kv.SpaceFormat)
+		disk := open(t, dir)
+		disk.WriteSync(setting(string(mark), earlier))
+		disk.WriteSync(setting("key", "value"))
+		shut(t, disk)
+		disk = open(t, dir)
+		format, _ := disk.Get(mark)
+		if value, _ := disk.Get([]byte("key")); string(format) != "4" || string(value) != "value" {
+			t.Errorf("from format %s: format %q, value %q", earlier, format, value)
+		}
+		shut(t, disk)
 	}
 }
 

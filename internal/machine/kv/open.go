@@ -17,13 +17,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// format is the version of everything in the store. It only added key spaces to
-// formerFormat, so such a store opens as it is. The new mark keeps out the former
-// release, which would not know that it holds heads there.
-const (
-	format       = "3"
-	formerFormat = "2"
-)
+// format is the version of everything in the store. Its mark keeps out earlier
+// releases, which would overlook or misread records.
+const format = "4"
+
+// readableFormats open as they are: each package reads the records that it wrote in them.
+var readableFormats = []string{"2", "3", format}
 
 const damageMarker = "DAMAGED"
 
@@ -204,10 +203,10 @@ func (d *Disk) peekAtFormat(o pebble.Options) error {
 }
 
 func (d *Disk) checkFormat(found []byte) error {
-	if string(found) == format || string(found) == formerFormat {
+	if slices.Contains(readableFormats, string(found)) {
 		return nil
 	}
-	return fmt.Errorf("the store in %s has format %q, and this release reads formats %s and %s: %w", d.dir, found, formerFormat, format, errFormat)
+	return fmt.Errorf("the store in %s has format %q, and this release reads formats %s to %s: %w", d.dir, found, readableFormats[0], format, errFormat)
 }
 
 func (d *Disk) markFormat() {

@@ -149,9 +149,6 @@ func (r *route) readReplies() error {
 // ErrTurnedAway marks a call to a peer that is up and ends the handshake, as it does for a node that its directory lacks.
 var ErrTurnedAway = errors.New("the peer turns this node away")
 
-// ErrRefused marks a call that the peer read, and answered with an error.
-var ErrRefused = errors.New("the peer refuses")
-
 func (r *route) call(ctx context.Context, method string, request []byte) ([]byte, error) {
 	select {
 	case <-r.dialed:
@@ -167,10 +164,7 @@ func (r *route) call(ctx context.Context, method string, request []byte) ([]byte
 		case queue <- frame{number, kindRequest, method, request}:
 			queue = nil
 		case f := <-waiter:
-			if f.kind != kindReply {
-				return nil, fmt.Errorf("%w: %.200q", ErrRefused, f.body)
-			}
-			return f.body, nil
+			return f.result()
 		case <-ctx.Done():
 			if queue != nil {
 				r.withdraw(number)

@@ -9,10 +9,10 @@ import (
 
 const (
 	// protocol is the ALPN name, and the version of the framing and of the methods.
-	protocol = "treepollen/2"
-	// formerProtocol is offered only to finish the handshake. That proves who speaks it, so no
-	// stranger can make a node believe that its peers are outdated.
-	formerProtocol = "treepollen/1"
+	protocol = "treepollen/3"
+	// commonName is an ALPN name that every release accepts. It is offered only to finish the handshake.
+	// That proves who lacks the protocol, so no stranger can make a node believe that of its peers.
+	commonName = "treepollen/1"
 	// foreignTime is how long a peer counts as foreign after a handshake showed that.
 	foreignTime = time.Minute
 )
@@ -52,7 +52,7 @@ func (t *TLS) checkProtocol(name string, conn *tls.Conn) error {
 		return nil
 	}
 	if _, known := t.foreign[name]; !known {
-		t.config.Log.Warn("a peer speaks another protocol, and must be upgraded", "peer", name, "theirs", spoken, "ours", protocol)
+		t.config.Log.Warn("a peer speaks another protocol, so the older of the two must be upgraded", "peer", name, "ours", protocol)
 	}
 	t.foreign[name] = time.Now()
 	return ErrOtherProtocol

@@ -20,12 +20,12 @@ import (
 	"keelstone.example/treepollen/internal/machine/peer"
 )
 
-// formerRelease configures either end as a node of treepollen/1 does.
+// formerRelease configures either end as a node of treepollen/2 does.
 func formerRelease(name string, key ed25519.PrivateKey) *tls.Config {
 	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
 	der := must.Get(x509.CreateCertificate(rand.Reader, template, template, key.Public(), key))
 	return &tls.Config{
-		MinVersion: tls.VersionTLS13, NextProtos: []string{"treepollen/1"}, ServerName: name,
+		MinVersion: tls.VersionTLS13, NextProtos: []string{"treepollen/2", "treepollen/1"}, ServerName: name,
 		Certificates: []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: key}},
 		ClientAuth:   tls.RequireAnyClientCert, InsecureSkipVerify: true, //nolint:gosec // The other end is under test.
 	}
@@ -60,7 +60,7 @@ func TestAPeerOfTheFormerProtocolIsNamedInBothDirections(t *testing.T) {
 	if _, err := echo.Call(t.Context(), a, "b", "hello"); !errors.Is(err, peer.ErrOtherProtocol) {
 		t.Errorf("calling it: %v", err)
 	}
-	if got := peer.Foreign(a); !slices.Equal(got, []string{"b", "c"}) || strings.Count(log.String(), "treepollen/1") != 2 {
+	if got := peer.Foreign(a); !slices.Equal(got, []string{"b", "c"}) || strings.Count(log.String(), "another protocol") != 2 {
 		t.Errorf("named %v, and logged:\n%s", got, &log)
 	}
 	if _, err := echo.Call(t.Context(), n.caller("c"), "a", "upgraded"); !errors.Is(err, peer.ErrRefused) || !slices.Equal(peer.Foreign(a), []string{"b"}) {

@@ -13,7 +13,7 @@ import (
 )
 
 // A frame is: body length (4 bytes), call number (4), kind (1), method length
-// (1), method, body. Numbers are big-endian.
+// (1), method, body. Numbers are big-endian. An error has its Code, if any, in the method's place.
 const frameHeaderSize = 10
 
 type frameKind byte

@@ -1,13 +1,14 @@
 // Package peer carries requests and replies between the nodes of a directory.
 //
 // A Method names one kind of call and its two message types. Callers use it
-// with a Network, servers with a Mux. The name of a method ends in its version.
+// with a Network, servers with a Mux.
+// Messages are CBOR with named fields. A field that the reader does not know is
+// passed over and one that is missing is zero, so fields can be added freely.
 package peer
 
 import (
 	"context"
 	"fmt"
-	"strings"
 	"sync"
 
 	"github.com/fxamacker/cbor/v2"
@@ -44,17 +45,9 @@ func (m *Mux) ServePeer(ctx context.Context, from, method string, request []byte
 	found, _ := m.handlers.Load(method)
 	handler, ok := found.(HandlerFunc)
 	if !ok {
-		return nil, fmt.Errorf("%s %q", unknownMethod, method)
+		return nil, fmt.Errorf("%w %q", ErrUnknownMethod, method)
 	}
 	return handler(ctx, from, method, request)
-}
-
-// unknownMethod is how every release words that refusal. Errors travel as text.
-const unknownMethod = "unknown method"
-
-// IsUnknownMethod reports whether a call failed because the peer's release lacks the method.
-func IsUnknownMethod(err error) bool {
-	return err != nil && strings.Contains(err.Error(), unknownMethod)
 }
 
 // Method is the name of a call that takes a Request and gives a Reply.
@@ -75,7 +68,7 @@ func (m Method[Request, Reply]) Handle(mux *Mux, serve func(ctx context.Context,
 	mux.handlers.Store(string(m), HandlerFunc(func(ctx context.Context, from, _ string, encoded []byte) ([]byte, error) {
 		var request Request
 		if err := fromPeer.Unmarshal(encoded, &request); err != nil {
-			return nil, err
+			return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
 		}
 		reply, err := serve(ctx, from, request)
 		if err != nil {

@@ -107,17 +107,6 @@ func (t *TLS) serveConn(ctx context.Context, raw *stranger, strangers *lobby, ga
 	}
 }
 
-func answer(ctx context.Context, handler Handler, from string, request frame) frame {
-	reply, err := handler.ServePeer(ctx, from, request.method, request.body)
-	if err == nil && len(reply) > MaxMessage {
-		err = errTooLarge
-	}
-	if err != nil {
-		return frame{call: request.call, kind: kindError, body: []byte(err.Error())}
-	}
-	return frame{call: request.call, kind: kindReply, body: reply}
-}
-
 func (t *TLS) handshake(ctx context.Context, raw net.Conn, gate *handshakeGate) (conn *tls.Conn, node directory.Node, err error) {
 	conn = tls.Server(raw, &tls.Config{
 		MinVersion: tls.VersionTLS13,

@@ -92,7 +92,7 @@ func (t *TLS) pinnedTo(node directory.Node) *tls.Config {
 		MinVersion: tls.VersionTLS13,
 		// The cheapest in Go, and not the hybrid: handshakes are much of an idle node's work, and no head is secret for long.
 		CurvePreferences:       []tls.CurveID{tls.CurveP256},
-		NextProtos:             []string{protocol, formerProtocol},
+		NextProtos:             []string{protocol, commonName},
 		Certificates:           []tls.Certificate{t.certificate},
 		ServerName:             t.config.Self,
 		ClientAuth:             tls.RequireAnyClientCert,

@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	echo  peer.Method[string, string]   = "test.echo/1"
-	block peer.Method[struct{}, string] = "test.block/1"
+	echo  peer.Method[string, string]   = "test.echo"
+	block peer.Method[struct{}, string] = "test.block"
 )
 
 // trio is a directory of the relays a, b and c, with a listener for each.
@@ -95,9 +95,6 @@ func TestCallsShareAConnectionAndDoNotWaitForEachOther(t *testing.T) {
 	}
 	if _, err := echo.Call(t.Context(), a, "b", strings.Repeat("x", peer.MaxMessage)); err == nil {
 		t.Error("a request past the limit was sent")
-	}
-	if _, err := a.Call(t.Context(), "b", "test.echo/2", nil); err == nil || !strings.Contains(err.Error(), "unknown method") {
-		t.Errorf("a later version of a method: %v", err)
 	}
 }
 

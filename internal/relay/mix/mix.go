@@ -24,7 +24,7 @@ import (
 
 const (
 	// Probe asks whether a relay answers.
-	Probe      peer.Method[struct{}, struct{}] = "mix.probe/1"
+	Probe      peer.Method[struct{}, struct{}] = "mix.probe"
 	probeLimit                                 = 2 * time.Second
 )
 

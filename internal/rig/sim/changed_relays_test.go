@@ -28,7 +28,7 @@ type slowHomes struct {
 }
 
 func (n slowHomes) Call(ctx context.Context, to, method string, request []byte) ([]byte, error) {
-	if n.slow.Load() && method == "home.unproven/1" {
+	if n.slow.Load() && method == "home.unproven" {
 		clock.Sleep(ctx, 2*time.Second)
 	}
 	return n.Network.Call(ctx, to, method, request)

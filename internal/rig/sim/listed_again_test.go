@@ -24,7 +24,7 @@ func TestANewDiskListsNoForkAgain(t *testing.T) {
 		// The heads come back before the mirror does.
 		began := time.Now()
 		w.Prepare = func(env *host.Env) {
-			env.Net = walled{env.Net, func(_, method string) bool { return method == "mirror.follow/1" && time.Since(began) < 2*time.Second }}
+			env.Net = walled{env.Net, func(_, method string) bool { return method == "mirror.follow" && time.Since(began) < 2*time.Second }}
 		}
 		log.Set(simlog.Dark)
 		w.wipe(w.auditors[0])

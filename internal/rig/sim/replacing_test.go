@@ -41,7 +41,7 @@ func TestWipingAuditorsInTurnLosesNoOldHeadAndDelaysNoLaterFork(t *testing.T) {
 		// Copies come more slowly than the feed, as they do when they are many.
 		w.Prepare = func(env *host.Env) {
 			env.Net = walled{env.Net, func(_, method string) bool {
-				if method == "home.keep/1" {
+				if method == "home.keep" {
 					time.Sleep(time.Second)
 				}
 				return false

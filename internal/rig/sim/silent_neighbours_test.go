@@ -32,7 +32,7 @@ func TestANewDiskAmongSilentNeighboursIsNotReadyWithoutItsDeposits(t *testing.T)
 		w.Prepare = func(env *host.Env) {
 			prepare(env)
 			env.Net = walled{env.Net, func(_, method string) bool {
-				return !heard.Load() && (method == "home.safe/1" || method == "home.unproven/1")
+				return !heard.Load() && (method == "home.safe" || method == "home.unproven")
 			}}
 		}
 		w.wipe(subject)
@@ -63,7 +63,7 @@ func TestHomesTakeNoRoomFromTheDepositsOfSilentNeighbours(t *testing.T) {
 		prepare := w.Prepare
 		w.Prepare = func(env *host.Env) {
 			prepare(env)
-			env.Net = walled{env.Net, func(_, method string) bool { return !heard.Load() && method == "home.safe/1" }}
+			env.Net = walled{env.Net, func(_, method string) bool { return !heard.Load() && method == "home.safe" }}
 		}
 		w.wipe(subject)
 		time.Sleep(30 * time.Second)

@@ -24,9 +24,9 @@ const (
 
 const (
 	// Compare reports whether the node has another edition with the caller's serial.
-	Compare peer.Method[Edition, bool] = "editions.compare/1"
+	Compare peer.Method[Edition, bool] = "editions.compare"
 	// Trade gives the node the caller's directory, and returns the node's own if it still differs.
-	Trade peer.Method[[]byte, []byte] = "editions.trade/1"
+	Trade peer.Method[[]byte, []byte] = "editions.trade"
 )
 
 // Edition names a directory.

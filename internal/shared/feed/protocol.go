@@ -20,19 +20,19 @@ const (
 // The feed's methods.
 const (
 	// Ping tells how far the node can be relied on. Given true, it first pings the caller.
-	Ping peer.Method[bool, Standing] = "feed.ping/1"
+	Ping peer.Method[bool, Standing] = "feed.ping"
 	// Pull gives blocks that the caller lacks.
-	Pull peer.Method[Want, Page] = "feed.pull/1"
+	Pull peer.Method[Want, Page] = "feed.pull"
 	// Wake has an auditor poll the caller for a lane now.
-	Wake peer.Method[Lane, struct{}] = "feed.wake/1"
+	Wake peer.Method[Lane, struct{}] = "feed.wake"
 	// Give takes what the caller thinks that the node lacks.
-	Give peer.Method[Gift, struct{}] = "feed.give/1"
+	Give peer.Method[Gift, struct{}] = "feed.give"
 	// ListKeys gives the keys of listed records.
-	ListKeys peer.Method[KeyRange, KeyPage] = "feed.keys/1"
+	ListKeys peer.Method[KeyRange, KeyPage] = "feed.keys"
 	// Fetch gives the listed records of keys.
-	Fetch peer.Method[[]Key, Fetched] = "feed.fetch/3"
+	Fetch peer.Method[[]Key, Fetched] = "feed.fetch"
 	// Holds says for each key whether the node has synced it.
-	Holds peer.Method[[]Key, []bool] = "feed.holds/1"
+	Holds peer.Method[[]Key, []bool] = "feed.holds"
 )
 
 // Standing says what a node's knowledge is worth.

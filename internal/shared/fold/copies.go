@@ -18,7 +18,7 @@ import (
 
 // copied takes the place of Vouch where auditors are few. It asks, for each tree, whether three
 // disks keep a head of it for good.
-const copied peer.Method[[]Tree, []bool] = "fold.copied/1"
+const copied peer.Method[[]Tree, []bool] = "fold.copied"
 
 const (
 	// secured marks an auditor's record once Homes.Secure has taken its head.

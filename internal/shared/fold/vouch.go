@@ -15,7 +15,7 @@ import (
 
 // Vouch asks an auditor, for each tree, whether it has synced the hashes that
 // make the tree a prefix of a public head, or keeps a head of that tree for good, as three relays do. The trees are those of public heads.
-const Vouch peer.Method[[]Tree, []bool] = "fold.vouch/1"
+const Vouch peer.Method[[]Tree, []bool] = "fold.vouch"
 
 // Tree is a size and root of one log.
 type Tree struct {

@@ -21,11 +21,11 @@ import (
 
 const (
 	// deposit stores heads at a relay, and says for each whether there was room.
-	deposit peer.Method[[][]byte, []bool] = "home.deposit/1"
+	deposit peer.Method[[][]byte, []bool] = "home.deposit"
 	// fates tells a relay what has become of heads at one of their homes.
-	fates peer.Method[[]feed.Key, []fate] = "home.fates/1"
+	fates peer.Method[[]feed.Key, []fate] = "home.fates"
 	// unproven gives a relay the copies without a proof that a home has of some spots.
-	unproven peer.Method[span, deposited] = "home.unproven/1"
+	unproven peer.Method[span, deposited] = "home.unproven"
 
 	depositLimit = 2 * time.Second
 	// shunTime is how long a relay that has failed is asked last.

@@ -15,7 +15,7 @@ import (
 )
 
 // find gives a keeper's copies of one size, in order.
-const find peer.Method[search, found] = "home.find/1"
+const find peer.Method[search, found] = "home.find"
 
 const (
 	// FoundAtOnce bounds the result of a Find.

@@ -16,7 +16,7 @@ import (
 // It may also have left because it was stolen, so a relay's word brings in only few of them.
 
 // keepFormer is keep for such copies. Earlier releases refuse it. The answer is false if the keeper cannot take them yet.
-const keepFormer peer.Method[[]feed.Entry, bool] = "home.former/1"
+const keepFormer peer.Method[[]feed.Entry, bool] = "home.former"
 
 func (k *Keeper) serveKeepFormer(ctx context.Context, from string, copies []feed.Entry) (bool, error) {
 	d := k.env.Directory.Get()

@@ -18,7 +18,7 @@ import (
 // and it is not ready until they have.
 
 // taken asks whether an auditor has the caller's hashes, under a roster.
-const taken peer.Method[uint64, taking] = "home.taken/1"
+const taken peer.Method[uint64, taking] = "home.taken"
 
 // untakenKey names the auditors whose hashes this disk has not taken since the roster changed.
 var untakenKey = kv.Key(kv.SpaceHome, []byte("untaken"))

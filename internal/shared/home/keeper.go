@@ -25,11 +25,11 @@ import (
 
 const (
 	// keep stores copies, and gives the keeper's life once they are synced.
-	keep peer.Method[[]feed.Entry, uint64] = "home.keep/1"
+	keep peer.Method[[]feed.Entry, uint64] = "home.keep"
 	// lacks says which of the copies the keeper wants.
-	lacks peer.Method[[]name, lack] = "home.lacks/1"
+	lacks peer.Method[[]name, lack] = "home.lacks"
 	// mended asks whether the keeper has given the caller all that it should have.
-	mended peer.Method[newcomer, mending] = "home.mended/2"
+	mended peer.Method[newcomer, mending] = "home.mended"
 
 	callLimit = 3 * time.Second
 	// storeLimit ends the search for disks when the relay has given up on its receipt.

@@ -21,7 +21,7 @@ import (
 // were deposited, and the others could take all the room.
 
 // inSafe gives a relay the deposits that another has of some spots.
-const inSafe peer.Method[span, deposited] = "home.safe/1"
+const inSafe peer.Method[span, deposited] = "home.safe"
 
 // unfilledKey marks a disk that is new, or has new arcs, until its Safe is filled, through any restart.
 var unfilledKey = kv.Key(kv.SpaceSafe, []byte{0})

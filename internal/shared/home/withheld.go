@@ -20,7 +20,7 @@ import (
 // for good, so this holds only for as long as the copies would have stayed unfolded.
 
 // withheld asks a keeper that has mended the caller what it could not give.
-const withheld peer.Method[bool, arrears] = "home.withheld/1"
+const withheld peer.Method[bool, arrears] = "home.withheld"
 
 // arrears has, for each arc with copies of an unlisted log, the time of the newest.
 type arrears map[int]int64

@@ -20,10 +20,10 @@ type Method = peer.Method[Part, Reply]
 
 // The steps.
 const (
-	Deal   Method = "hop.deal/1"   // from a relay to its carrier
-	Pass   Method = "hop.pass/1"   // to any relay, the exit
-	Submit Method = "hop.submit/1" // from the exit to an auditor
-	Refer  Method = "hop.refer/1"  // from that auditor to the head's home
+	Deal   Method = "hop.deal"   // from a relay to its carrier
+	Pass   Method = "hop.pass"   // to any relay, the exit
+	Submit Method = "hop.submit" // from the exit to an auditor
+	Refer  Method = "hop.refer"  // from that auditor to the head's home
 )
 
 const (

@@ -15,7 +15,7 @@ import (
 // asks auditors for its age, which they have counted without a look at the date.
 
 // reportAges gives the ages of the reports that an auditor knows to stand.
-const reportAges peer.Method[struct{}, []reportAge] = "ledger.report-ages/1"
+const reportAges peer.Method[struct{}, []reportAge] = "ledger.report-ages"
 
 const (
 	// News of a report that is so fresh by its date shows that the two clocks agree.

@@ -19,7 +19,7 @@ import (
 )
 
 // HandOver gives an auditor a piece of evidence.
-const HandOver peer.Method[[]byte, struct{}] = "ledger.evidence/1"
+const HandOver peer.Method[[]byte, struct{}] = "ledger.evidence"
 
 // handedOver is in the store of a relay that has nothing left to hand over.
 var handedOver = kv.Key(kv.SpaceFormat, []byte("handed over"))

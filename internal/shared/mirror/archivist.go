@@ -14,11 +14,11 @@ import (
 // A relay's methods for its archives, which only auditors may call.
 const (
 	// archiveSizes names the archives that are whole, or as whole as there was room for.
-	archiveSizes peer.Method[struct{}, []archivePage] = "mirror.archives/1"
+	archiveSizes peer.Method[struct{}, []archivePage] = "mirror.archives"
 	// archivePut stores a page, and reports whether there was room. One without a Row ends an archive.
-	archivePut peer.Method[archivePage, bool] = "mirror.archive/1"
+	archivePut peer.Method[archivePage, bool] = "mirror.archive"
 	// archiveGet gives the last page below a size. After the first page it gives size 0.
-	archiveGet peer.Method[archivePage, archivePage] = "mirror.unarchive/1"
+	archiveGet peer.Method[archivePage, archivePage] = "mirror.unarchive"
 )
 
 // archiveShare is the part of a relay's budget that the archives of all logs may take.

@@ -16,9 +16,9 @@ import (
 // The methods with which nodes share their hashes. Callers verify every answer
 // against the log's signature.
 const (
-	Follow     peer.Method[FollowRequest, FollowReply] = "mirror.follow/1"
-	GetHashes  peer.Method[HashesRequest, Row]         = "mirror.hashes/1"
-	ListCrumbs peer.Method[CrumbsRequest, []int64]     = "mirror.crumbs/1"
+	Follow     peer.Method[FollowRequest, FollowReply] = "mirror.follow"
+	GetHashes  peer.Method[HashesRequest, Row]         = "mirror.hashes"
+	ListCrumbs peer.Method[CrumbsRequest, []int64]     = "mirror.crumbs"
 )
 
 const (

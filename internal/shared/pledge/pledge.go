@@ -27,18 +27,18 @@ import (
 const (
 	// Put stores the caller's pledge and gives zero, or gives the number of the
 	// pledge that it would have lost by that.
-	Put peer.Method[Pledge, uint64] = "pledge.put/1"
+	Put peer.Method[Pledge, uint64] = "pledge.put"
 	// Get gives the caller's pledge back.
-	Get peer.Method[struct{}, Pledge] = "pledge.get/1"
+	Get peer.Method[struct{}, Pledge] = "pledge.get"
 	// GetMark gives just its mark.
-	GetMark peer.Method[struct{}, Mark] = "pledge.mark/1"
+	GetMark peer.Method[struct{}, Mark] = "pledge.mark"
 )
 
 // getLast gives a keeper the last pledge that the auditor has sent out in this life, if any.
-const getLast peer.Method[struct{}, Pledge] = "pledge.last/1"
+const getLast peer.Method[struct{}, Pledge] = "pledge.last"
 
 // getCopy gives a keeper another's pledge of the named auditor.
-const getCopy peer.Method[string, Pledge] = "pledge.copy/1"
+const getCopy peer.Method[string, Pledge] = "pledge.copy"
 
 // Pledge names the trees that all of an auditor's cosignatures are prefixes of.
 type Pledge struct {

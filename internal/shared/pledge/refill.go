@@ -2,6 +2,7 @@ package pledge
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -110,7 +111,7 @@ func (k *Keeper) askForCopies(ctx context.Context, auditor directory.Node, s *se
 	for range unheard {
 		if a := <-answers; a.err == nil {
 			s.heard[a.from] = genuine(auditor.Key, a.reply)
-		} else if peer.IsUnknownMethod(a.err) {
+		} else if errors.Is(a.err, peer.ErrUnknownMethod) {
 			older = true
 		}
 	}

@@ -2,7 +2,6 @@ package pledge_test
 
 import (
 	"context"
-	"errors"
 	"testing"
 	"time"
 
@@ -14,7 +13,7 @@ import (
 	"keelstone.example/treepollen/internal/shared/pledge"
 )
 
-const getCopy peer.Method[string, pledge.Pledge] = "pledge.copy/1"
+const getCopy peer.Method[string, pledge.Pledge] = "pledge.copy"
 
 // upgrade has a dead auditor with three keepers: one with its pledge, one that has it too but gives no copies, and one that lacks it.
 type upgrade struct {
@@ -34,7 +33,7 @@ func newUpgrade(t *testing.T) *upgrade {
 	u := &upgrade{Cluster: cluster, auditor: auditor.Self, older: relays[1].Self, lacking: relays[2].Self}
 	u.Crash(u.auditor)
 	getCopy.Handle(relays[1].Mux, func(context.Context, string, string) (pledge.Pledge, error) {
-		return pledge.Pledge{}, errors.New(`unknown method "pledge.copy/1"`)
+		return pledge.Pledge{}, peer.ErrUnknownMethod
 	})
 	u.SetDisk(u.lacking, kv.NewMemory())
 	return u

@@ -14,11 +14,11 @@ import (
 
 const (
 	// Method carries a relay's question to an auditor.
-	Method peer.Method[Question, Answer] = "round.ask/1"
+	Method peer.Method[Question, Answer] = "round.ask"
 	// gather carries an auditor's batch to the gatherer.
-	gather peer.Method[batch, News] = "round.gather/1"
+	gather peer.Method[batch, News] = "round.gather"
 	// ping asks an auditor whom it follows.
-	ping peer.Method[struct{}, string] = "round.ping/1"
+	ping peer.Method[struct{}, string] = "round.ping"
 
 	// maxHold is how long an auditor keeps a question that waits for news.
 	maxHold = 2 * time.Second

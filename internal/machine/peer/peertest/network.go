@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -120,6 +121,14 @@ func (e *Endpoint) Call(ctx context.Context, to, method string, request []byte) 
 	if len(request) > peer.MaxMessage {
 		return nil, errors.New("peertest: the request is too large")
 	}
+	reply, err := e.call(ctx, to, method, request)
+	if err != nil {
+		return nil, fmt.Errorf("%s on %s: %w", method, to, err)
+	}
+	return reply, nil
+}
+
+func (e *Endpoint) call(ctx context.Context, to, method string, request []byte) ([]byte, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
@@ -156,12 +165,9 @@ func (e *Endpoint) deliver(to, method string, request []byte) (result outcome, a
 	if n.Tap != nil {
 		n.Tap(e.name, to, method, request)
 	}
-	result.reply, result.err = target.handler.ServePeer(target.life, e.name, method, request)
+	result.reply, result.err = peer.Exchange(target.life, target.handler, e.name, method, request)
 	if !target.awake() || !e.travel() || !e.awake() {
 		return outcome{err: errDown}, true
-	}
-	if len(result.reply) > peer.MaxMessage {
-		return outcome{err: errors.New("peertest: the reply is too large")}, true
 	}
 	if _, lost = n.reach(e.name, to); !lost && n.TapReply != nil {
 		n.TapReply(method, result.reply)
