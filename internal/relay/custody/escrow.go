@@ -25,6 +25,9 @@ import (
 // for every other relay, masked so that only that relay can read it. One copy and
 // any second relay, even one with an empty disk, then open it.
 
+// Networks of these sizes use escrow.
+const fewestWithEscrow, mostWithEscrow = 4, 6
+
 // maxUnlisted is how many owners that the directory lacks a custodian takes on from others.
 const maxUnlisted = 2
 
