@@ -7,10 +7,13 @@ import (
 	"fmt"
 	"net/url"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 	"unicode"
 	"unicode/utf8"
+
+	"golang.org/x/mod/sumdb/tlog"
 )
 
 // The ways in which a log serves its heads and proofs.
@@ -46,6 +49,7 @@ type LogConfig struct {
 	Poll         string   `toml:"poll,omitempty" json:"poll,omitempty"` // a duration, such as "2s"
 	Retired      bool     `toml:"retired,omitempty" json:"retired,omitempty"`
 	MinIndex     int64    `toml:"min_index,omitempty" json:"min_index,omitempty"`
+	Pin          string   `toml:"pin,omitempty" json:"pin,omitempty"` // a checkpoint's size and root, with a space between
 }
 
 // LogID is a short name for a log: the start of the hash of its origin.
@@ -62,6 +66,7 @@ type Log struct {
 	Poll         time.Duration // the log's own interval between polls, or 0 for the network's
 	Retired      bool          // its heads are taken and compared, but it is not blamed, nor polled on a timer
 	MinIndex     int64         // entries below this are pruned, and their tiles are not owed
+	Pin          Tree          // where auditors begin if they have no branch of their own; its size is 0 if none is pinned
 
 	id     LogID
 	keys   []*key // in order of preference
@@ -112,6 +117,12 @@ func newLog(c LogConfig) (*Log, *fieldError) {
 			return nil, badField("poll", `want a duration from %v to %v, such as "2s", not %.40q`, minPoll, maxPoll, c.Poll)
 		}
 	}
+	if c.Pin != "" {
+		var ok bool
+		if l.Pin, ok = parsePin(c.Pin); !ok {
+			return nil, badField("pin", "want a checkpoint's size (at least 1), a space, and its root in base64, not %.80q", c.Pin)
+		}
+	}
 	if c.Key != "" {
 		if err := l.addKey(c.Key); err != nil {
 			return nil, &fieldError{"key", err}
@@ -129,6 +140,13 @@ func newLog(c LogConfig) (*Log, *fieldError) {
 		return nil, badField("api", "%q needs an Ed25519 key", l.API)
 	}
 	return l, nil
+}
+
+func parsePin(text string) (Tree, bool) {
+	size, root, _ := strings.Cut(text, " ")
+	n, sizeErr := strconv.ParseInt(size, 10, 64)
+	hash, rootErr := tlog.ParseHash(root)
+	return Tree{N: n, Hash: hash}, sizeErr == nil && rootErr == nil && n > 0 && n <= MaxTreeSize && text == fmt.Sprintf("%d %s", n, hash)
 }
 
 func checkConfig(c LogConfig) *fieldError {
