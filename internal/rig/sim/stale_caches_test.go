@@ -78,3 +78,28 @@ func TestACacheThatStaysBelowANewDisksTipGetsNoLogReported(t *testing.T) {
 		w.notReported(time.Minute)
 	})
 }
+
+// The log signs half of its budget. Its cache sticks for three hours, and then serves one more old head.
+func TestACacheThatGoesStaleInMidRunGetsNoLogReported(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		const missed = 18
+		log := slowLog(simlog.StaticCT)
+		slow := directory.Timing{Tick: 10 * time.Second, Poll: time.Minute, Lease: time.Hour}
+		w := newWorld(t, 3, 1, slow, sim.Log{Log: log, HeadsPerHour: 12})
+		var cached atomic.Pointer[[]byte]
+		cached.Store(new([]byte))
+		w.frontOf(w.auditors[0], servingHead(func() []byte { return *cached.Load() })).BootAll()
+		cached.Store(new(headsAgo(log, 0).Note))
+		time.Sleep(missed * slowInterval)
+		cached.Store(new(headsAgo(log, missed-1).Note))
+		time.Sleep(2 * time.Minute)
+		cached.Store(new([]byte))
+		time.Sleep(2 * time.Minute)
+		w.Traffic(w.relays, 60)
+		w.replayPast(log, missed)
+		w.notReported(time.Minute)
+		if got := w.logStatus(w.auditors[0]).FromClients; got < missed-3 {
+			t.Errorf("only %d heads came up", got)
+		}
+	})
+}

@@ -3,7 +3,6 @@ package mirror
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"keelstone.example/treepollen/head"
@@ -18,8 +17,6 @@ const (
 	maxBackoff = 5 * time.Minute
 	// slowPoll is how long a poll may take and still tell when the log had its size.
 	slowPoll = 20 * time.Second
-	// staleAge is a long silence of the log, or the age of a head that may come from a cache.
-	staleAge = 10 * time.Minute
 )
 
 var errDiverged = errors.New("the log serves a head that is not on the branch that this node follows")
@@ -45,6 +42,7 @@ func (b *backoff) left() time.Duration { return max(time.Until(b.until), 0) }
 // poller follows one log for an auditor.
 type poller struct {
 	*Mirror
+	dating
 	// heads and hashes back off apart: a log that withholds its hashes still has its heads compared.
 	heads, hashes backoff
 	// unlinked is why the last try to move the tip failed.
@@ -57,12 +55,6 @@ type poller struct {
 	rejected head.Tree
 	// linked is when this process last had the tip at the log's head.
 	linked time.Time
-	// answered is when the log last served a head, and firstAnswered when it first did after a long silence.
-	answered, firstAnswered time.Time
-	// untried has the marks of that answer and of the old heads right after it, until a later one shows whether they were stale.
-	untried []mark
-	// floor is the tip's size at the end of a long silence, until an answer reaches it.
-	floor int64
 	// heldSince is when a head was first not followed for the sake of a pledge.
 	heldSince time.Time
 	// reported is when the last poll ended.
@@ -169,46 +161,6 @@ func (p *poller) poll(ctx context.Context, log *head.Log) {
 	case p.polled <- polled:
 	default:
 	}
-}
-
-// date puts a polled head on the timeline. A stale answer does harm only if it is the first for
-// long: the log's past would seem to have been signed since. It needs the lock.
-func (p *poller) date(log *head.Log, polled head.Head, age time.Duration) {
-	isFirst := time.Since(p.answered) > staleAge+2*p.set.interval(log)
-	if isFirst {
-		p.floor = p.branch.size()
-	}
-	// The log had signed more before it answered, however often a cache repeats this.
-	if polled.Size() < p.floor {
-		p.answered = time.Now()
-		return
-	}
-	isFirst, p.floor = isFirst || p.floor > 0, 0
-	if signed, dated := polled.Timestamp(); dated {
-		age = clock.Now().Sub(signed)
-	}
-	if p.answered = time.Now(); isFirst {
-		p.untried, p.firstAnswered = nil, p.answered
-	}
-	mayBeStale := len(p.untried) > 0 && age > staleAge
-	if n := len(p.untried); n > 0 {
-		switch growth := polled.Size() - p.untried[n-1].size; {
-		case growth <= 0 && mayBeStale:
-			return
-		case growth > int64(log.HeadsPerHour):
-			for _, wrong := range slices.Backward(p.untried) {
-				p.timeline.retract(wrong)
-			}
-			p.untried = nil
-		}
-	}
-	// Several caches may answer in turn. That excuse ends, or a log could backdate its heads and never be dated.
-	if noted := p.timeline.notePoll(polled.Size()); isFirst || mayBeStale && time.Since(p.firstAnswered) < staleAge {
-		p.untried = append(p.untried, noted)
-	} else {
-		p.untried = nil
-	}
-	p.save()
 }
 
 // renewTip replaces a tip from an earlier directory, whose key may have left, by a head of the same tree. It needs the lock.
