@@ -38,7 +38,7 @@ type Auditor struct {
 	started  time.Time
 	road     *road.Road
 	witness  *witness.Witness
-	pledges  *pledge.Keeper
+	pledges  *pledge.Holder
 	folder   *fold.Folder
 	gatherer *round.Gatherer
 }
@@ -50,7 +50,7 @@ func New(env host.Env) *Auditor {
 	j.Homes.Restoring.GiveHashes, j.Homes.Restoring.OwesHashes = j.Mirrors.TradeArchives, j.Mirrors.HasArchivesToTrade
 	custody.AnswerProbes(env)
 	a := &Auditor{
-		Judge: j, env: env, started: clock.Now(), road: road.New(env, j), witness: witness.New(env, j), pledges: pledge.Keep(env, j.Feed.End() == 0),
+		Judge: j, env: env, started: clock.Now(), road: road.New(env, j), witness: witness.New(env, j), pledges: pledge.Hold(env),
 		folder: fold.New(env, directory.Auditor, j.Ledger), gatherer: round.NewGatherer(env),
 	}
 	a.folder.Homes, j.Homes.Restoring.Copied = j, a.folder.Copied

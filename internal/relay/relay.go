@@ -23,6 +23,7 @@ import (
 	"keelstone.example/treepollen/internal/relay/pollen"
 	"keelstone.example/treepollen/internal/shared/api"
 	"keelstone.example/treepollen/internal/shared/directory"
+	"keelstone.example/treepollen/internal/shared/feed"
 	"keelstone.example/treepollen/internal/shared/fold"
 	"keelstone.example/treepollen/internal/shared/home"
 	"keelstone.example/treepollen/internal/shared/ledger"
@@ -44,7 +45,7 @@ type Relay struct {
 	// copies makes up for missing auditors. The door never reads it.
 	copies  *home.Keeper
 	safe    *home.Safe
-	pledges *pledge.Keeper
+	pledges *pledge.Holder
 	folder  *fold.Folder
 	ready   atomic.Bool
 	// mending is for how long custody has had a problem.
@@ -69,7 +70,10 @@ func New(env host.Env) *Relay {
 		grain, _ := r.Pollen().Of(log)
 		return grain.Head
 	}
-	r.pledges = pledge.Keep(env, p.Feed.End() == 0)
+	r.pledges = pledge.Hold(env)
+	r.pollen.OnCosignature = func(auditor directory.Node, key feed.Key, line []byte) {
+		r.pledges.KeepCosignature(auditor.Key, key, line, p.Lookup)
+	}
 	p.ShowAsMetrics(r.Status)
 	return r
 }

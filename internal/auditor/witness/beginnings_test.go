@@ -12,7 +12,7 @@ import (
 	"keelstone.example/treepollen/internal/rig/simlog"
 )
 
-// This looks like a new auditor, one of whose keepers is dead.
+// This looks like a new auditor, one of whose holders is dead.
 func TestAPledgeBindsABackupFromBeforeTheFirst(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		n, log := cosignedWorld(t, 5, false)

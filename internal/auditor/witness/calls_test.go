@@ -137,7 +137,7 @@ func TestRefusedHeadsOfALogWithoutAURLStayOffRelays(t *testing.T) {
 	})
 }
 
-func TestHungKeepersCostEachCallTwoSeconds(t *testing.T) {
+func TestHungHoldersCostEachCallTwoSeconds(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		logs := make([]sim.Log, 14)
 		for i := range logs {
@@ -236,7 +236,7 @@ func TestAPledgeBindsThoughItsLastCopyIsOutOfReach(t *testing.T) {
 		wipe(n, "relay-0", "relay-1", "relay-2", "relay-3", subject)
 		expectRefused(t, n, fork, 2*time.Minute)
 		if code, text := addCheckpoint(n, 0, nil, fork.Sign(130).Note); code != http.StatusServiceUnavailable || !strings.Contains(text, "relay-4") {
-			t.Errorf("got %d %q, which does not name the keeper", code, text)
+			t.Errorf("got %d %q, which does not name the holder", code, text)
 		}
 		n.Boot("relay-4")
 		expectRefused(t, n, fork, 30*time.Second)
@@ -261,7 +261,7 @@ func TestAnOldPledgeDoesNotStandInForOneThatIsOutOfReach(t *testing.T) {
 	})
 }
 
-func TestANewAuditorCosignsThoughAKeeperNeverAnswers(t *testing.T) {
+func TestANewAuditorCosignsThoughAHolderNeverAnswers(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		log := simlog.New(simlog.Config{Origin: "example.com/log"})
 		n := sim.New(t, 5, 1, sim.Log{Log: log, NoURL: true})

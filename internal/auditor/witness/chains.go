@@ -15,14 +15,14 @@ import (
 )
 
 const (
-	// renewal replaces the copies of a pledge that keepers have lost.
+	// renewal replaces the copies of a pledge that holders have lost.
 	renewal = time.Minute
 	// tiePolls is the pause between searches for loose chains.
 	tiePolls = 5
-	// keeperWait outlasts the pause after a failed dial, and ends before a log gives its call up.
+	// holderWait outlasts the pause after a failed dial, and ends before a log gives its call up.
 	// Some logs cannot even start unless their first call succeeds.
-	keeperWait  = 2 * time.Second
-	keeperPause = 100 * time.Millisecond
+	holderWait  = 2 * time.Second
+	holderPause = 100 * time.Millisecond
 )
 
 // inTurn runs work alone, once the earlier pledges are known.
@@ -31,12 +31,13 @@ func (w *Witness) inTurn(ctx context.Context, work func() error) error {
 	case w.turn <- struct{}{}:
 		defer func() { <-w.turn }()
 	case <-ctx.Done():
-		return pledge.ErrTooFewKeepers // Only they make a turn long.
+		return pledge.ErrTooFewHolders // Only they make a turn long.
 	}
 	claims, err := w.book.Recall(ctx)
 	if err != nil {
-		if w.judge.CaughtUp() && ctx.Err() == nil { // Judging goes on without the keepers.
-			w.resumeMirrors(w.book.Heard())
+		if w.judge.CaughtUp() && ctx.Err() == nil { // Judging goes on without the holders.
+			heard, _ := w.book.Heard()
+			w.resumeMirrors(heard)
 		}
 		return err
 	}
@@ -76,7 +77,7 @@ func (w *Witness) resumeMirrors(heard []pledge.Claim) {
 				m.ResumeAt(tree)
 			} else {
 				m.Resume(pledged)
-				m.TakeLineage(largestClaim(chain).Lineage())
+				m.TakeLineage(largestClaim(chain).Lineage)
 			}
 		}
 	}
@@ -89,7 +90,7 @@ func (w *Witness) recallEarly(ctx context.Context) {
 		m := w.judge.Mirrors.Of(log.ID())
 		return m != nil && m.AwaitsPledge()
 	}
-	for pause := keeperPause; !w.judge.CaughtUp() && ctx.Err() == nil; pause = min(2*pause, keeperWait) {
+	for pause := holderPause; !w.judge.CaughtUp() && ctx.Err() == nil; pause = min(2*pause, holderWait) {
 		if slices.ContainsFunc(w.env.Directory.Get().Logs().All(), awaits) {
 			_ = w.inTurn(ctx, func() error { return nil }) // Run reports what fails.
 		}
@@ -159,7 +160,7 @@ func (w *Witness) moveChain(link mirror.Link) {
 		if link.From.N == 0 && w.branchOf(log)(claim.Tree) {
 			link.From = latest
 		}
-		claim = claim.WithLineage(m.Lineage(link, largestClaim(w.chains[log]).Lineage()), len(w.env.Directory.Get().Logs().All()))
+		claim = claim.WithLineage(m.Lineage(link, largestClaim(w.chains[log]).Lineage), len(w.env.Directory.Get().Logs().All()))
 	}
 	w.chains[log], w.pledged = []pledge.Claim{claim}, time.Time{}
 }
@@ -175,7 +176,7 @@ func (w *Witness) claims() []pledge.Claim {
 	return slices.Concat(slices.Collect(maps.Values(w.chains))...)
 }
 
-// pledgeChains returns nil once a quorum of today's keepers has the chains, and has shown in a
+// pledgeChains returns nil once a quorum of today's holders has the chains, and has shown in a
 // later round than after that no other process has passed them. Anyone may repeat a witness
 // call, so calls that move nothing cost no write, and those that wait together share a round.
 func (w *Witness) pledgeChains(ctx context.Context, after int64) error {

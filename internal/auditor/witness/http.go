@@ -79,7 +79,7 @@ func (w *Witness) cosignOnRequest(ctx context.Context, r request, h head.Head) (
 	if r.oldSize > h.Size() {
 		return nil, refusal{http.StatusBadRequest, "the old size is larger than the checkpoint"}
 	}
-	ctx, cancel := context.WithTimeout(ctx, keeperWait)
+	ctx, cancel := context.WithTimeout(ctx, holderWait)
 	defer cancel()
 	if r.oldSize == 0 && len(r.proof) == 0 && h.Size() > 0 && !w.judge.MayBegin(ctx, h.Log()) {
 		return nil, errOutOfTouch
@@ -92,7 +92,7 @@ func (w *Witness) cosignOnRequest(ctx context.Context, r request, h head.Head) (
 			}
 			return err
 		})
-		if _, refused := errors.AsType[refusal](err); err == nil || refused || !clock.Sleep(ctx, keeperPause) {
+		if _, refused := errors.AsType[refusal](err); err == nil || refused || !clock.Sleep(ctx, holderPause) {
 			return line, err
 		}
 	}
@@ -157,7 +157,7 @@ func (w *Witness) latestNote(ctx context.Context, log head.LogID) (note []byte, 
 	case !inherited:
 		return nil, errNeverCosigned
 	}
-	ctx, cancel := context.WithTimeout(ctx, keeperWait)
+	ctx, cancel := context.WithTimeout(ctx, holderWait)
 	defer cancel()
 	after := w.rounds.Load()
 	err = w.inTurn(ctx, func() error {

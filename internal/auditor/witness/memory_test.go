@@ -92,7 +92,7 @@ func mislead(log *simlog.Log) *simlog.Branch {
 	return fork
 }
 
-func TestPledgeIsFoundAfterAllKeepersHaveChanged(t *testing.T) {
+func TestPledgeIsFoundAfterAllHoldersHaveChanged(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		n, log := cosignedWorld(t, 5, false)
 		newcomers, fork := displacers(n), mislead(log)
@@ -118,12 +118,12 @@ func displacers(n *sim.Network) (found []directory.Node) {
 	}
 	found = slices.Clone(d.After(subject, directory.Relay)[:5])
 	if slices.ContainsFunc(found, func(node directory.Node) bool { return slices.Contains(old, node.Name) }) {
-		panic("an old keeper is still among the first five")
+		panic("an old holder is still among the first five")
 	}
 	return found
 }
 
-func TestWipedKeepersDoNotOutvoteASlowOne(t *testing.T) {
+func TestWipedHoldersDoNotOutvoteASlowOne(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		n, log := cosignedWorld(t, 3, false)
 		fork := mislead(log)

@@ -32,15 +32,15 @@ func TestAPledgeOutlivesNewDisksInTurn(t *testing.T) {
 
 func TestAnAuditorOnANewDiskHasTheOthersPledgesWhenItIsReady(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		const keeper = "auditor-1"
+		const holder = "auditor-1"
 		log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 120})
 		n := sim.New(t, 3, 2, sim.Log{Log: log})
 		n.BootAll()
 		expectCosigned(t, n, log.Branch, 120)
 		time.Sleep(5 * time.Second)
-		wipe(n, keeper)
-		n.Within(30*time.Second, "the keeper is ready", func() bool { return n.Status(keeper).Ready })
-		if p, err := pledge.Get.Call(t.Context(), n.Node(subject).Env.Net, keeper, struct{}{}); len(p.Claims) != 1 {
+		wipe(n, holder)
+		n.Within(30*time.Second, "the holder is ready", func() bool { return n.Status(holder).Ready })
+		if p, err := pledge.Get.Call(t.Context(), n.Node(subject).Env.Net, holder, struct{}{}); len(p.Claims) != 1 {
 			t.Errorf("it has %+v: %v", p, err)
 		}
 	})
@@ -63,7 +63,7 @@ func TestAPledgeOutlivesNewDisksInTurnWhileItsAuditorIsDown(t *testing.T) {
 	})
 }
 
-func TestAWipedKeeperTakesNoStalePledgeWhileTheLastMayBeAtASilentOne(t *testing.T) {
+func TestAWipedHolderTakesNoStalePledgeWhileTheLastMayBeAtASilentOne(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		const stale, silent, wiped = "relay-0", "relay-1", "relay-2"
 		log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 100})
@@ -82,6 +82,6 @@ func TestAWipedKeeperTakesNoStalePledgeWhileTheLastMayBeAtASilentOne(t *testing.
 		expectRefused(t, n, fork, time.Minute)
 		n.Boot(silent)
 		expectRefused(t, n, fork, 10*time.Second)
-		n.Within(time.Minute, "the keeper is ready", func() bool { return n.Status(wiped).Ready })
+		n.Within(time.Minute, "the holder is ready", func() bool { return n.Status(wiped).Ready })
 	})
 }

@@ -18,14 +18,12 @@ const batchItems = 12_000
 
 // Batch is the reply to Cosignatures.
 type Batch struct {
-	_     struct{} `cbor:",toarray"`
 	Items []Cosignature
 	Next  int64
 }
 
 // Cosignature is a signature line for the public head of a key.
 type Cosignature struct {
-	_    struct{} `cbor:",toarray"`
 	Key  feed.Key
 	Line []byte
 }

@@ -133,7 +133,7 @@ func TestNoConflictingCosignatureAfterLosingTheDisk(t *testing.T) {
 	}
 }
 
-func TestNoCosignatureWithoutKeepers(t *testing.T) {
+func TestNoCosignatureWithoutHolders(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 100})
 		n := sim.New(t, 3, 1, sim.Log{Log: log, NoURL: true})
@@ -141,12 +141,12 @@ func TestNoCosignatureWithoutKeepers(t *testing.T) {
 		n.Crash("relay-0")
 		n.Crash("relay-1")
 		if code, _ := addCheckpoint(n, 0, nil, log.Sign(100).Note); code != http.StatusServiceUnavailable {
-			t.Errorf("got %d with one keeper of three", code)
+			t.Errorf("got %d with one holder of three", code)
 		}
 	})
 }
 
-func TestACallWaitsForKeepersThatAreStarting(t *testing.T) {
+func TestACallWaitsForHoldersThatAreStarting(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 100})
 		n := sim.New(t, 3, 1, sim.Log{Log: log, NoURL: true})

@@ -91,6 +91,7 @@ func (g *Gatherer) askAll(ctx context.Context, d *directory.Directory) map[head.
 					all[log][c.Key] = map[string][]byte{}
 				}
 				all[log][c.Key][auditor.Name] = c.Line
+				g.OnCosignature(auditor, c.Key, c.Line)
 			}
 		})
 	}

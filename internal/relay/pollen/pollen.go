@@ -49,6 +49,9 @@ type Public struct {
 
 // Gatherer keeps a relay's pollen fresh.
 type Gatherer struct {
+	// OnCosignature is told of each auditor's lines, the newest first, and again at each poll. Set it before Run.
+	OnCosignature func(auditor directory.Node, key feed.Key, line []byte)
+
 	env     host.Env
 	public  Public
 	current atomic.Pointer[intake.Pollen]
@@ -73,7 +76,7 @@ type source struct {
 
 // New makes a Gatherer with no pollen yet.
 func New(env host.Env, public Public) *Gatherer {
-	g := &Gatherer{env: env, public: public}
+	g := &Gatherer{env: env, public: public, OnCosignature: func(directory.Node, feed.Key, []byte) {}}
 	g.current.Store(&intake.Pollen{})
 	return g
 }
@@ -96,6 +99,7 @@ func (g *Gatherer) Run(ctx context.Context) {
 		if g.quorum != nil && (renewed || time.Since(asked) >= d.Timing().Poll) {
 			asked = time.Now()
 			g.ask(ctx)
+			g.passOn()
 		}
 		// A head is often settled only after its cosignatures have come.
 		if forked := g.public.Forked(); g.choose() || renewed || !slices.Equal(forked, g.Pollen().Forked) {
@@ -158,6 +162,18 @@ func (g *Gatherer) ask(ctx context.Context) {
 				}
 			}
 		})
+	}
+}
+
+// passOn repeats itself, since a head may become public here only after its line has come.
+func (g *Gatherer) passOn() {
+	for name, s := range g.sources {
+		auditor, _ := g.directory.Node(name)
+		for _, lines := range s.lines {
+			for _, c := range slices.Backward(lines) {
+				g.OnCosignature(auditor, c.Key, c.Line)
+			}
+		}
 	}
 }
 

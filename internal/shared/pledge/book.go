@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
+	"iter"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,18 +18,18 @@ import (
 )
 
 const (
-	auditorKeepers = 4
-	relayKeepers   = 5
+	auditorHolders = 4
+	relayHolders   = 5
 	callLimit      = 2 * time.Second
 	// maxLives bounds Earlier. A pledge of a life that has dropped out is merely
 	// taken in again.
 	maxLives = 256
-	// recallPause keeps a keeper that refuses every pledge from slowing the auditor.
+	// recallPause keeps a holder that refuses every pledge from slowing the auditor.
 	recallPause = time.Minute
 )
 
-// ErrTooFewKeepers means that the auditor must not cosign for now.
-var ErrTooFewKeepers = errors.New("too few of the auditor's peers answer")
+// ErrTooFewHolders means that the auditor must not cosign for now.
+var ErrTooFewHolders = errors.New("too few of the auditor's peers answer")
 
 // Book is an auditor's side. It is not safe for concurrent use.
 type Book struct {
@@ -48,11 +49,11 @@ type Book struct {
 	serial uint64
 	// established is set once a quorum has taken a pledge of this life since that search.
 	established bool
-	// former has the keepers of the last pledges. Another process may still be pledging to them.
+	// former has the holders of the last pledges. Another process may still be pledging to them.
 	former [][]string
 	// keyUsed is set once this life has removed the mark of a new key.
 	keyUsed bool
-	// awaited names the silent keepers without which the recall cannot end.
+	// awaited names the silent holders without which the recall cannot end.
 	awaited atomic.Pointer[string]
 }
 
@@ -65,7 +66,7 @@ func NewBook(env host.Env) *Book {
 		last: Pledge{Mark: Mark{Life: binary.BigEndian.Uint64(life[:])}}, search: &search{},
 	}
 	getLast.Handle(env.Mux, func(_ context.Context, from string, _ struct{}) (Pledge, error) {
-		if p := b.sent.Load(); p != nil && slices.Contains(p.Keepers, from) {
+		if p := b.sent.Load(); p != nil && slices.Contains(p.Holders, from) {
 			return *p, nil
 		}
 		return Pledge{}, nil
@@ -76,15 +77,15 @@ func NewBook(env host.Env) *Book {
 // Close ends the calls that are still under way.
 func (b *Book) Close() { close(b.closed) }
 
-func keepersOf(d *directory.Directory, auditor string) (names []string) {
+func holdersOf(d *directory.Directory, auditor string) (names []string) {
 	auditors, relays := d.After(auditor, directory.Auditor), d.After(auditor, directory.Relay)
-	for _, node := range slices.Concat(auditors[:min(len(auditors), auditorKeepers)], relays[:min(len(relays), relayKeepers)]) {
+	for _, node := range slices.Concat(auditors[:min(len(auditors), auditorHolders)], relays[:min(len(relays), relayHolders)]) {
 		names = append(names, node.Name)
 	}
 	return names
 }
 
-func quorumOf(keepers []string) int { return (2*len(keepers) + 2) / 3 }
+func quorumOf(holders []string) int { return (2*len(holders) + 2) / 3 }
 
 type answer[Reply any] struct {
 	from  string
@@ -92,16 +93,16 @@ type answer[Reply any] struct {
 	err   error
 }
 
-// callAll gives one answer for each keeper. The calls outlive an early reader,
-// so that slow keepers get the pledge too.
-func callAll[Request, Reply any](ctx context.Context, net peer.Network, closed <-chan struct{}, keepers []string, method peer.Method[Request, Reply], request Request) <-chan answer[Reply] {
-	answers := make(chan answer[Reply], len(keepers))
+// callAll gives one answer for each holder. The calls outlive an early reader,
+// so that slow holders get the pledge too.
+func callAll[Request, Reply any](ctx context.Context, net peer.Network, closed <-chan struct{}, holders []string, method peer.Method[Request, Reply], request Request) <-chan answer[Reply] {
+	answers := make(chan answer[Reply], len(holders))
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), callLimit)
 	var calling sync.WaitGroup
-	for _, keeper := range keepers {
+	for _, holder := range holders {
 		calling.Go(func() {
-			reply, err := method.Call(ctx, net, keeper, request)
-			answers <- answer[Reply]{keeper, reply, err}
+			reply, err := method.Call(ctx, net, holder, request)
+			answers <- answer[Reply]{holder, reply, err}
 		})
 	}
 	go func() {
@@ -118,9 +119,25 @@ func callAll[Request, Reply any](ctx context.Context, net peer.Network, closed <
 	return answers
 }
 
-// keepers returns today's keepers, and what is left of each former set.
-func (b *Book) keepers(d *directory.Directory) (sets [][]string, all []string) {
-	sets = [][]string{keepersOf(d, b.env.Self)}
+// replies yields the answers that are no errors, until all have come or ctx ends.
+func replies[Reply any](ctx context.Context, answers <-chan answer[Reply]) iter.Seq2[string, Reply] {
+	return func(yield func(string, Reply) bool) {
+		for range cap(answers) {
+			select {
+			case a := <-answers:
+				if a.err == nil && !yield(a.from, a.reply) {
+					return
+				}
+			case <-ctx.Done():
+				return
+			}
+		}
+	}
+}
+
+// holders returns today's holders, and what is left of each former set.
+func (b *Book) holders(d *directory.Directory) (sets [][]string, all []string) {
+	sets = [][]string{holdersOf(d, b.env.Self)}
 	for _, former := range b.former {
 		sets = append(sets, listedOf(d, former))
 	}
@@ -134,9 +151,9 @@ func listedOf(d *directory.Directory, names []string) []string {
 	})
 }
 
-func hasQuorum(keepers []string, counts func(name string) bool) bool {
-	missing := quorumOf(keepers)
-	for _, name := range keepers {
+func hasQuorum(holders []string, counts func(name string) bool) bool {
+	missing := quorumOf(holders)
+	for _, name := range holders {
 		if counts(name) {
 			missing--
 		}
@@ -153,9 +170,9 @@ func (b *Book) Make(ctx context.Context, claims []Claim) error {
 		b.search, b.established = &search{}, false
 		return errOldDirectory
 	}
-	sets, all := b.keepers(d)
+	sets, all := b.holders(d)
 	b.last.Mark.Number++
-	p := Pledge{Mark: b.last.Mark, Earlier: slices.Clone(b.last.Earlier), Serial: d.Serial(), DirectoryKey: d.Keeper(), Keepers: sets[0], Claims: claims}
+	p := Pledge{Mark: b.last.Mark, Earlier: slices.Clone(b.last.Earlier), Serial: d.Serial(), DirectoryKey: d.Keeper(), Holders: sets[0], Claims: claims}
 	p.Signature = ed25519.Sign(b.env.Key, p.message())
 	b.sent.Store(&p)
 	answers := callAll(ctx, b.env.Net, b.closed, all, Put, p)
@@ -170,18 +187,18 @@ func (b *Book) Make(ctx context.Context, claims []Claim) error {
 		}
 		b.keyUsed = true
 	}
-	b.serial, b.established, b.former = d.Serial(), true, [][]string{p.Keepers}
+	b.serial, b.established, b.former = d.Serial(), true, [][]string{p.Holders}
 	return nil
 }
 
 // Confirm returns nil if no other process has pledged since the last Make, which must have
 // succeeded under today's directory. It costs no write.
 func (b *Book) Confirm(ctx context.Context) error {
-	sets, all := b.keepers(b.env.Directory.Get())
+	sets, all := b.holders(b.env.Directory.Get())
 	return awaitQuorums(ctx, b, sets, callAll(ctx, b.env.Net, b.closed, all, GetMark, struct{}{}), b.last.covers)
 }
 
-// awaitQuorums waits until a quorum of each set agrees. A keeper that does not may know of another life.
+// awaitQuorums waits until a quorum of each set agrees. A holder that does not may know of another life.
 func awaitQuorums[Reply any](ctx context.Context, b *Book, sets [][]string, answers <-chan answer[Reply], agrees func(Reply) bool) error {
 	agreed, refused := map[string]bool{}, false
 	short := func() bool {
@@ -201,7 +218,7 @@ func awaitQuorums[Reply any](ctx context.Context, b *Book, sets [][]string, answ
 		b.search = &search{}
 	}
 	if short() {
-		return ErrTooFewKeepers
+		return ErrTooFewHolders
 	}
 	return nil
 }

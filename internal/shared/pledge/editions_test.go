@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/bubble"
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/host/hosttest"
@@ -17,15 +18,15 @@ import (
 	"keelstone.example/treepollen/internal/shared/pledge"
 )
 
-func startKeeper(cluster *hosttest.Cluster, name string, d *directory.Directory) {
+func startHolder(cluster *hosttest.Cluster, name string, d *directory.Directory) {
 	cluster.Start(name, func(env host.Env) func(context.Context) {
 		env.Directory = directory.NewLive(d, nil)
-		pledge.Keep(env, false)
+		pledge.Hold(env)
 		return nil
 	})
 }
 
-// displace adds five relays that become all of the auditor's keepers.
+// displace adds five relays that become all of the auditor's holders.
 func displace(t *testing.T, cluster *hosttest.Cluster) *directory.Directory {
 	spec := cluster.Directory().Spec()
 	for i := range 300 {
@@ -34,17 +35,17 @@ func displace(t *testing.T, cluster *hosttest.Cluster) *directory.Directory {
 	first := must.Get(directory.Sign(spec, hosttest.Key("anyone"))).After("auditor-0", directory.Relay)[:5]
 	for _, node := range first {
 		if _, old := cluster.Directory().Node(node.Name); old {
-			t.Fatal("an old keeper stays")
+			t.Fatal("an old holder stays")
 		}
 	}
 	d := cluster.Amend(func(spec *directory.Spec) { spec.Nodes = append(spec.Nodes, first...) })
 	for _, node := range first {
-		startKeeper(cluster, node.Name, d)
+		startHolder(cluster, node.Name, d)
 	}
 	return d
 }
 
-func TestNewKeepersDoNotHideAnotherProcessesPledge(t *testing.T) {
+func TestNewHoldersDoNotHideAnotherProcessesPledge(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		cluster, _, auditor := start(t)
 		frozen, _ := newLife(t, auditor)
@@ -59,7 +60,7 @@ func TestNewKeepersDoNotHideAnotherProcessesPledge(t *testing.T) {
 			t.Fatal(err)
 		}
 		if pledgeSize(t, frozen, 30) == nil {
-			t.Fatal("pledged to the new keepers without knowing the standby's pledge")
+			t.Fatal("pledged to the new holders without knowing the standby's pledge")
 		}
 		if sizes := recall(t, frozen); !slices.Equal(sizes, []int64{20}) {
 			t.Fatalf("recalled %v", sizes)
@@ -102,7 +103,7 @@ func TestPledgingGoesOnWhenANewDirectoryKeyStartsAtSerialOne(t *testing.T) {
 		}
 		d := must.Get(directory.Sign(spec, hosttest.Key("another keeper")))
 		for _, relay := range relays {
-			startKeeper(cluster, relay.Self, d)
+			startHolder(cluster, relay.Self, d)
 		}
 		auditor.Directory = directory.NewLive(d, nil)
 		book, sizes := newLife(t, auditor)
@@ -112,20 +113,30 @@ func TestPledgingGoesOnWhenANewDirectoryKeyStartsAtSerialOne(t *testing.T) {
 	})
 }
 
-func TestAPledgeOfStoreFormatTwoStillBinds(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		_, relays, auditor := start(t)
-		claim := pledge.Claim{}
-		claim.Tree.N = 7
-		fields := []any{pledge.Mark{Life: 1, Number: 1}, nil, 1, []string{"relay-0", "relay-1", "relay-2"}, []pledge.Claim{claim}, nil}
-		fields[5] = ed25519.Sign(auditor.Key, append([]byte("treepollen pledge 1\n"), peer.Encode(fields)...))
-		for _, relay := range relays {
-			var b kv.Batch
-			b.Set(kv.Key(kv.SpaceWitness, auditor.Key[ed25519.SeedSize:]), peer.Encode(fields))
-			relay.Store.Write(&b)
-		}
-		if _, sizes := newLife(t, auditor); !slices.Equal(sizes, []int64{7}) {
-			t.Errorf("recalled %v", sizes)
-		}
-	})
+func TestStoredPledgesOfEarlierFormatsStillBind(t *testing.T) {
+	const checkpoint = "a checkpoint\n"
+	for name, c := range map[string]struct{ lineage, line, directoryKey string }{
+		"format 2": {}, "format 3": {"abc", "— treepollen/lineage YWJj\n", "a key"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				_, relays, auditor := start(t)
+				claim := []any{head.LogID{}, head.Tree{N: 7}, []byte(checkpoint + c.line)}
+				fields := []any{[]int{1, 1}, nil, 1, []string{"relay-0", "relay-1", "relay-2"}, []any{claim}, nil}
+				fields[5] = ed25519.Sign(auditor.Key, slices.Concat([]byte("treepollen pledge 1\n"), peer.Encode(fields), []byte(c.directoryKey)))
+				if c.directoryKey != "" {
+					fields = append(fields, []byte(c.directoryKey))
+				}
+				for _, relay := range relays {
+					var b kv.Batch
+					b.Set(kv.Key(kv.SpaceWitness, auditor.Key[ed25519.SeedSize:]), peer.Encode(fields))
+					relay.Store.Write(&b)
+				}
+				claims := must.Get(pledge.NewBook(auditor).Recall(t.Context()))
+				if len(claims) != 1 || claims[0].Tree.N != 7 || string(claims[0].Checkpoint) != checkpoint || string(claims[0].Lineage) != c.lineage {
+					t.Errorf("recalled %+v", claims)
+				}
+			})
+		})
+	}
 }

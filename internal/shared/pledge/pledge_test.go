@@ -17,7 +17,7 @@ import (
 func start(t *testing.T) (cluster *hosttest.Cluster, relays []host.Env, auditor host.Env) {
 	cluster = hosttest.New(t, 3, 1)
 	keep := func(env host.Env) func(context.Context) {
-		pledge.Keep(env, false)
+		pledge.Hold(env)
 		return nil
 	}
 	for _, relay := range cluster.Directory().Relays() {
@@ -47,7 +47,7 @@ func recall(t *testing.T, book *pledge.Book) (sizes []int64) {
 }
 
 func pledgeSize(t *testing.T, book *pledge.Book, size int64) error {
-	defer time.Sleep(time.Second) // The slowest keeper gets it too.
+	defer time.Sleep(time.Second) // The slowest holder gets it too.
 	return book.Make(t.Context(), []pledge.Claim{{Tree: head.Tree{N: size}}})
 }
 
@@ -76,7 +76,7 @@ func TestTwoProcessesWithOneKeyCannotPassEachOther(t *testing.T) {
 	})
 }
 
-func TestKeepersCanNeitherInventNorReviveAPledge(t *testing.T) {
+func TestHoldersCanNeitherInventNorReviveAPledge(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		_, relays, auditor := start(t)
 		var oldest pledge.Pledge

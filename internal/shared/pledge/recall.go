@@ -9,24 +9,30 @@ import (
 	"strings"
 	"time"
 
+	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/directory"
 )
 
-// doubtPolls is how long a starting auditor waits for its last keepers when too
+// doubtPolls is how long a starting auditor waits for its last holders when too
 // few have a pledge: those that answered may have lost their disks as well.
 const doubtPolls = 10
 
 // search gathers pledges over as many attempts as it takes.
 type search struct {
-	// doubted is when only the wait for the last keepers was left.
+	// doubted is when only the wait for the last holders was left.
 	doubted time.Time
 	// heard has each node that answered, with its pledge if it has a genuine one.
 	heard map[string]Pledge
+	// relays have said what they keep of the auditor's cosignatures, and cosigned has the largest.
+	relays   map[string]bool
+	cosigned map[head.LogID]Claim
+	// hasLast is set once no silent node can have the only copy of the last pledge.
+	hasLast bool
 }
 
 // Recall returns the claims of other lives that this one has not taken in yet.
-// It asks the network at first and after a keeper has refused a pledge, and
+// It asks the network at first and after a holder has refused a pledge, and
 // otherwise returns at once.
 func (b *Book) Recall(ctx context.Context) ([]Claim, error) {
 	s, d := b.search, b.env.Directory.Get()
@@ -35,46 +41,61 @@ func (b *Book) Recall(ctx context.Context) ([]Claim, error) {
 	}
 	if s.heard == nil {
 		s.heard = map[string]Pledge{b.env.Self: genuine(b.public, load(b.env.Store, b.public))}
+		s.relays, s.cosigned = map[string]bool{}, map[head.LogID]Claim{}
 	}
-	_, asked := b.keepers(d)
+	awaitRelays, isFirst := func() {}, b.recalled.IsZero()
+	if isFirst {
+		awaitRelays = b.askRelays(ctx, d)
+	}
+	_, asked := b.holders(d)
 	b.ask(ctx, asked)
-	if !b.established && s.keepersMayHaveMoved(d) {
+	if !b.established && s.holdersMayHaveMoved(d) {
 		asked = everyone(d)
 		b.ask(peer.Brief(ctx), asked)
 	}
-	newest := s.newest()
+	awaitRelays()
+	newest, sets := s.newest(), s.pledgedTo(d)
+	if len(sets) == 0 && !b.env.KeyIsNew {
+		sets = append(sets, holdersOf(d, b.env.Self))
+	}
+	silent := s.decisive(sets)
+	s.hasLast = ctx.Err() == nil && len(silent) == 0 && (len(newest) > 0 || b.env.KeyIsNew || s.hasQuorumOf(asked))
 	if slices.ContainsFunc(newest, func(p Pledge) bool { return p.sharesSerials(d) && p.Serial > d.Serial() }) {
 		return nil, errOldDirectory
 	}
-	if ctx.Err() != nil || !b.established && !s.suffices(d, keepersOf(d, b.env.Self), asked) {
-		return nil, ErrTooFewKeepers
+	if ctx.Err() != nil || !b.established && !s.suffices(d, holdersOf(d, b.env.Self), asked) {
+		return nil, ErrTooFewHolders
 	}
-	sets := s.pledgedTo(d)
-	if len(sets) == 0 && !b.env.KeyIsNew {
-		sets = append(sets, keepersOf(d, b.env.Self))
+	if isFirst && 2*len(s.relays) < len(d.Relays()) {
+		return nil, ErrTooFewHolders
 	}
-	if silent := s.decisive(sets); !b.established && len(silent) > 0 {
+	if !b.established && len(silent) > 0 {
 		names := strings.Join(silent, ", ")
 		if b.awaited.Swap(&names) == nil {
 			b.env.Log.Warn("not cosigning until these nodes answer or leave the directory, since they may have this auditor's last pledge", "nodes", silent)
 		}
-		return nil, fmt.Errorf("%w: its last pledge may be at %s alone", ErrTooFewKeepers, names)
+		return nil, fmt.Errorf("%w: its last pledge may be at %s alone", ErrTooFewHolders, names)
 	}
 	b.awaited.Store(nil)
 	if b.search, b.recalled = nil, time.Now(); !b.established {
 		b.serial = d.Serial()
 	}
-	return b.takeIn(newest), nil
+	return s.withCosigned(b.takeIn(newest)), nil
 }
 
-// Heard returns the claims that an unfinished recall has found. Later ones may be missing.
-func (b *Book) Heard() (claims []Claim) {
-	if b.search != nil {
-		for _, p := range b.search.newest() {
-			claims = append(claims, p.Claims...)
-		}
+// Heard returns the claims that an unfinished recall has found, and whether the last are among them.
+// That takes fewer answers than a new pledge does.
+func (b *Book) Heard() (claims []Claim, hasLast bool) {
+	if b.search == nil {
+		return nil, false
 	}
-	return claims
+	for _, p := range b.search.newest() {
+		claims = append(claims, p.Claims...)
+	}
+	if !b.search.hasLast {
+		return claims, false
+	}
+	return b.search.withCosigned(claims), true
 }
 
 // Problem says why the recall cannot end by itself, if so. It is safe for concurrent use.
@@ -89,21 +110,15 @@ func genuine(auditor ed25519.PublicKey, p Pledge) Pledge {
 	if !ed25519.Verify(auditor, p.message(), p.Signature) {
 		return Pledge{}
 	}
+	if p.SignedAsArray { // Whatever that form lacks is not signed.
+		return p.array().named(p.DirectoryKey)
+	}
 	return p
 }
 
 func (b *Book) ask(ctx context.Context, nodes []string) {
-	unheard := b.search.unheard(nodes)
-	answers := callAll(ctx, b.env.Net, b.closed, unheard, Get, struct{}{})
-	for range unheard {
-		select {
-		case a := <-answers:
-			if a.err == nil {
-				b.search.heard[a.from] = genuine(b.public, a.reply)
-			}
-		case <-ctx.Done():
-			return
-		}
+	for from, p := range replies(ctx, callAll(ctx, b.env.Net, b.closed, b.search.unheard(nodes), Get, struct{}{})) {
+		b.search.heard[from] = genuine(b.public, p)
 	}
 }
 
@@ -113,8 +128,8 @@ func (b *Book) takeIn(pledges []Pledge) (claims []Claim) {
 			continue
 		}
 		claims = append(claims, p.Claims...)
-		if !slices.ContainsFunc(b.former, func(set []string) bool { return slices.Equal(set, p.Keepers) }) {
-			b.former = append(b.former, p.Keepers)
+		if !slices.ContainsFunc(b.former, func(set []string) bool { return slices.Equal(set, p.Holders) }) {
+			b.former = append(b.former, p.Holders)
 		}
 		for _, m := range append(p.Earlier, p.Mark) {
 			if !b.last.covers(m) {
@@ -147,9 +162,9 @@ func (s *search) hasQuorumOf(nodes []string) bool {
 	})
 }
 
-// keepersMayHaveMoved reports whether the last pledge may have gone to other
-// nodes than today's keepers.
-func (s *search) keepersMayHaveMoved(d *directory.Directory) bool {
+// holdersMayHaveMoved reports whether the last pledge may have gone to other
+// nodes than today's holders.
+func (s *search) holdersMayHaveMoved(d *directory.Directory) bool {
 	newest := s.newest()
 	return (d.Serial() > 1 || len(newest) > 0) && !slices.ContainsFunc(newest, func(p Pledge) bool { return p.sharesSerials(d) && p.Serial == d.Serial() })
 }
@@ -165,12 +180,12 @@ func (s *search) newest() (newest []Pledge) {
 }
 
 // suffices reports whether the answers must include the last pledge that had a quorum.
-func (s *search) suffices(d *directory.Directory, keepers, asked []string) bool {
-	if !s.hasQuorumOf(keepers) || !s.hasQuorumOf(asked) {
+func (s *search) suffices(d *directory.Directory, holders, asked []string) bool {
+	if !s.hasQuorumOf(holders) || !s.hasQuorumOf(asked) {
 		return false
 	}
 	for _, p := range s.newest() {
-		listed := slices.DeleteFunc(slices.Clone(p.Keepers), func(name string) bool { return !slices.Contains(asked, name) })
+		listed := slices.DeleteFunc(slices.Clone(p.Holders), func(name string) bool { return !slices.Contains(asked, name) })
 		if !s.hasQuorumOf(listed) {
 			return false
 		}
@@ -178,11 +193,11 @@ func (s *search) suffices(d *directory.Directory, keepers, asked []string) bool 
 	if s.doubted.IsZero() {
 		s.doubted = time.Now()
 	}
-	return s.holders(keepers) >= quorumOf(keepers) || len(s.unheard(asked)) == 0 || time.Since(s.doubted) >= doubtPolls*d.Timing().Poll
+	return s.copiesAt(holders) >= quorumOf(holders) || len(s.unheard(asked)) == 0 || time.Since(s.doubted) >= doubtPolls*d.Timing().Poll
 }
 
-func (s *search) holders(keepers []string) (count int) {
-	for _, name := range keepers {
+func (s *search) copiesAt(holders []string) (count int) {
+	for _, name := range holders {
 		if s.heard[name].Mark.Number > 0 {
 			count++
 		}
@@ -190,20 +205,20 @@ func (s *search) holders(keepers []string) (count int) {
 	return count
 }
 
-// pledgedTo returns what is left of the keepers of each newest pledge.
+// pledgedTo returns what is left of the holders of each newest pledge.
 func (s *search) pledgedTo(d *directory.Directory) (sets [][]string) {
 	for _, p := range s.newest() {
-		sets = append(sets, listedOf(d, p.Keepers))
+		sets = append(sets, listedOf(d, p.Holders))
 	}
 	return sets
 }
 
-// decisive names the silent keepers that may have the only copy of the last pledge. One that
+// decisive names the silent holders that may have the only copy of the last pledge. One that
 // answers with none may have lost its disk, so only holders show that every quorum has been heard.
 func (s *search) decisive(sets [][]string) (silent []string) {
-	for _, keepers := range sets {
-		if s.holders(keepers) <= len(keepers)-quorumOf(keepers) {
-			silent = append(silent, s.unheard(keepers)...)
+	for _, holders := range sets {
+		if s.copiesAt(holders) <= len(holders)-quorumOf(holders) {
+			silent = append(silent, s.unheard(holders)...)
 		}
 	}
 	return silent

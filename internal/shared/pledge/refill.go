@@ -2,69 +2,67 @@ package pledge
 
 import (
 	"context"
-	"errors"
+	"crypto/ed25519"
 	"slices"
 	"sync"
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/clock"
-	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/directory"
 )
 
 const (
-	// A starting keeper asks each auditor so often, and then its other keepers.
+	// A starting holder asks each auditor so often, and then its other holders.
 	refillTries = 3
 	refillPause = 100 * time.Millisecond
 	copyPause   = 2 * time.Second
 )
 
-// beganEmptyKey marks a disk that was empty under a release that copies pledges.
-var beganEmptyKey = kv.Key(kv.SpaceWitness, []byte("began empty"))
-
-func (k *Keeper) noteEmptyDisk() {
-	var b kv.Batch
-	b.Set(beganEmptyKey, nil)
-	k.env.Store.WriteSync(&b)
-}
-
-func (k *Keeper) predatesCopies() bool {
-	_, marked := k.env.Store.Get(beganEmptyKey)
-	return !marked
-}
-
-// Run fetches the pledges that an old or empty disk lacks, and returns.
-func (k *Keeper) Run(ctx context.Context) {
-	var asking, awaited sync.WaitGroup
-	defer asking.Wait()
-	d := k.env.Directory.Get()
-	for _, auditor := range d.Auditors() {
-		if slices.Contains(keepersOf(d, auditor.Name), k.env.Self) {
-			awaited.Add(1)
-			asking.Go(func() {
-				release := sync.OnceFunc(awaited.Done)
-				defer release()
-				if !k.refill(ctx, auditor.Name) {
-					k.copyFromKeepers(ctx, auditor, release)
-				}
-			})
+// Run fetches the pledges that an old or empty disk lacks, and those that an edition gives this node to hold.
+func (h *Holder) Run(ctx context.Context) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	var held []directory.Node
+	for atStart := true; ctx.Err() == nil; atStart = false {
+		changed := h.env.Directory.Changed()
+		d := h.env.Directory.Get()
+		h.noteAuditors(d)
+		toHold := slices.DeleteFunc(slices.Clone(d.Auditors()), func(a directory.Node) bool { return !slices.Contains(holdersOf(d, a.Name), h.env.Self) })
+		var asking sync.WaitGroup
+		for _, auditor := range toHold {
+			if !slices.ContainsFunc(held, func(a directory.Node) bool { return a.Key.Equal(auditor.Key) }) {
+				asking.Go(func() {
+					if !h.refill(ctx, auditor.Name) {
+						h.copyFromHolders(ctx, auditor)
+					}
+				})
+			}
+		}
+		held = toHold
+		makesReady := atStart
+		running.Go(func() {
+			if asking.Wait(); makesReady {
+				h.restored.Store(true)
+			}
+		})
+		select {
+		case <-changed:
+		case <-ctx.Done():
 		}
 	}
-	awaited.Wait()
-	k.restored.Store(true)
 }
 
-// Restored reports whether Run has made up for what this disk may have lost, so that the next keeper may lose its disk.
-func (k *Keeper) Restored() bool { return k.restored.Load() }
+// Restored reports whether Run has made up for what this disk may have lost, so that the next holder may lose its disk.
+func (h *Holder) Restored() bool { return h.restored.Load() }
 
 // refill reports whether the auditor gave its pledge. One that has just started has none to give.
-func (k *Keeper) refill(ctx context.Context, auditor string) bool {
+func (h *Holder) refill(ctx context.Context, auditor string) bool {
 	for range refillTries {
 		call, cancel := context.WithTimeout(peer.Brief(ctx), callLimit)
-		p, err := getLast.Call(call, k.env.Net, auditor, struct{}{})
+		p, err := getLast.Call(call, h.env.Net, auditor, struct{}{})
 		if cancel(); err == nil && p.Mark.Number > 0 {
-			_, err = k.put(ctx, auditor, p) // It is a Put that comes late, and may be refused like one.
+			_, err = h.put(ctx, auditor, p) // It is a Put that comes late, and may be refused like one.
 			return err == nil
 		}
 		if err == nil || !clock.Sleep(ctx, refillPause) {
@@ -74,46 +72,39 @@ func (k *Keeper) refill(ctx context.Context, auditor string) bool {
 	return false
 }
 
-// copyFromKeepers takes the newest pledge that the other keepers have. A recall counts on whoever holds
-// one, so an empty disk waits until no silent keeper can have the only copy of a later pledge.
-// A disk that was merely upgraded has lost nothing. It calls release, so that the upgrade can go on.
-func (k *Keeper) copyFromKeepers(ctx context.Context, auditor directory.Node, release func()) {
-	s, warned := search{heard: map[string]Pledge{k.env.Self: {}}}, false
-	for asked := keepersOf(k.env.Directory.Get(), auditor.Name); ; {
-		older := k.askForCopies(ctx, auditor, &s, asked)
-		d := k.env.Directory.Get()
+// copyFromHolders takes the newest pledge that the other holders have. A recall counts on whoever holds
+// one, so an empty disk waits until no silent holder can have the only copy of a later pledge.
+func (h *Holder) copyFromHolders(ctx context.Context, auditor directory.Node) {
+	s, d := search{heard: map[string]Pledge{h.env.Self: {}}}, h.env.Directory.Get()
+	holds := func() bool { return load(h.env.Store, auditor.Key).Mark.Number > 0 }
+	s.askForCopies(ctx, h.env.Net, auditor.Key, holdersOf(d, auditor.Name))
+	if len(s.newest()) == 0 && d.Serial() > 1 && !holds() { // An edition may have replaced every holder.
+		s.askForCopies(ctx, h.env.Net, auditor.Key, everyone(d))
+	}
+	for tries := 0; ; tries++ {
+		d = h.env.Directory.Get()
 		if listed, _ := d.Node(auditor.Name); !listed.Key.Equal(auditor.Key) {
 			return
 		}
-		if asked = s.decisive(s.pledgedTo(d)); len(asked) == 0 || load(k.env.Store, auditor.Key).Mark.Number > 0 {
+		silent := s.decisive(s.pledgedTo(d))
+		if len(silent) == 0 || holds() {
 			break
 		}
-		if older && k.predatesCopies() {
-			release()
-			warned = true // It is ready, whoever falls silent later.
-		} else if !warned {
-			warned = true
-			k.env.Log.Warn("not ready until an auditor or these keepers of its pledge answer or leave the directory", "auditor", auditor.Name, "nodes", asked)
+		if tries == 1 {
+			h.env.Log.Warn("a pledge cannot be copied until its auditor or these holders answer or leave the directory", "auditor", auditor.Name, "nodes", silent)
 		}
-		if !clock.Sleep(ctx, copyPause) {
+		if tries > 0 && !clock.Sleep(ctx, copyPause) {
 			return
 		}
+		s.askForCopies(ctx, h.env.Net, auditor.Key, silent)
 	}
 	for _, p := range s.newest() {
-		k.store(auditor.Key, p)
+		h.store(auditor.Key, p)
 	}
 }
 
-// askForCopies reports whether some keeper is of a release that gives none.
-func (k *Keeper) askForCopies(ctx context.Context, auditor directory.Node, s *search, keepers []string) (older bool) {
-	unheard := s.unheard(keepers)
-	answers := callAll(peer.Brief(ctx), k.env.Net, ctx.Done(), unheard, getCopy, auditor.Name)
-	for range unheard {
-		if a := <-answers; a.err == nil {
-			s.heard[a.from] = genuine(auditor.Key, a.reply)
-		} else if errors.Is(a.err, peer.ErrUnknownMethod) {
-			older = true
-		}
+func (s *search) askForCopies(ctx context.Context, net peer.Network, auditor ed25519.PublicKey, nodes []string) {
+	for from, p := range replies(ctx, callAll(peer.Brief(ctx), net, ctx.Done(), s.unheard(nodes), getCopy, auditor)) {
+		s.heard[from] = genuine(auditor, p)
 	}
-	return older
 }

@@ -2,6 +2,7 @@ package pledge_test
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,94 +10,84 @@ import (
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/host/hosttest"
 	"keelstone.example/treepollen/internal/machine/kv"
+	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/shared/directory"
 	"keelstone.example/treepollen/internal/shared/pledge"
 )
 
-const getCopy peer.Method[string, pledge.Pledge] = "pledge.copy"
-
-// upgrade has a dead auditor with three keepers: one with its pledge, one that has it too but gives no copies, and one that lacks it.
-type upgrade struct {
-	*hosttest.Cluster
-	auditor, older, lacking string
-	keeper                  *pledge.Keeper
-	env                     host.Env
+type runningHolder struct {
+	*pledge.Holder
+	env host.Env
 }
 
-func newUpgrade(t *testing.T) *upgrade {
-	t.Helper()
-	cluster, relays, auditor := start(t)
+func runHolder(cluster *hosttest.Cluster, name string) (h runningHolder) {
+	h.env = cluster.Start(name, func(env host.Env) func(context.Context) {
+		h.Holder = pledge.Hold(env)
+		return h.Run
+	})
+	return h
+}
+
+func (h runningHolder) holdsPledge(t *testing.T) bool {
+	reply := must.Get(h.env.Mux.ServePeer(t.Context(), "auditor-0", string(pledge.Get), peer.Encode(struct{}{})))
+	return must.Get(peer.Decode[pledge.Pledge](reply)).Mark.Number > 0
+}
+
+func pledgeAndDie(t *testing.T, cluster *hosttest.Cluster, auditor host.Env) {
 	book, _ := newLife(t, auditor)
-	if err := pledgeSize(t, book, 10); err != nil {
-		t.Fatal(err)
-	}
-	u := &upgrade{Cluster: cluster, auditor: auditor.Self, older: relays[1].Self, lacking: relays[2].Self}
-	u.Crash(u.auditor)
-	getCopy.Handle(relays[1].Mux, func(context.Context, string, string) (pledge.Pledge, error) {
-		return pledge.Pledge{}, peer.ErrUnknownMethod
-	})
-	u.SetDisk(u.lacking, kv.NewMemory())
-	return u
+	must.Do(pledgeSize(t, book, 10))
+	cluster.Crash(auditor.Self)
 }
 
-// getsReady starts the keeper that lacks the pledge.
-func (u *upgrade) getsReady(emptyDisk bool) bool {
-	u.env = u.Start(u.lacking, func(env host.Env) func(context.Context) {
-		u.keeper = pledge.Keep(env, emptyDisk)
-		return u.keeper.Run
-	})
-	time.Sleep(time.Minute)
-	return u.keeper.Restored()
-}
-
-func (u *upgrade) holdsPledge(t *testing.T) bool {
-	t.Helper()
-	reply, err := u.env.Mux.ServePeer(t.Context(), u.older, string(getCopy), peer.Encode(u.auditor))
-	if err != nil {
-		t.Fatal(err)
-	}
-	p, _ := peer.Decode[pledge.Pledge](reply)
-	return p.Mark.Number > 0
-}
-
-func (u *upgrade) finish(t *testing.T) {
-	t.Helper()
-	if u.holdsPledge(t) {
-		t.Error("the keeper has taken a pledge that may be stale")
-	}
-	startKeeper(u.Cluster, u.older, u.Directory())
-	time.Sleep(time.Minute)
-	if !u.keeper.Restored() || !u.holdsPledge(t) {
-		t.Error("the keeper is unready or lacks the pledge after the other's upgrade")
-	}
-}
-
-func TestAKeeperWithoutAPledgeGetsReadyBesideAnOlderOne(t *testing.T) {
+func TestAHolderWithoutAPledgeWaitsForASilentOne(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		u := newUpgrade(t)
-		if !u.getsReady(false) {
-			t.Error("the keeper has kept its disk, and waits for one that is up but gives no copies")
+		const silent, wiped = "relay-1", "relay-2"
+		cluster, _, auditor := start(t)
+		pledgeAndDie(t, cluster, auditor)
+		cluster.Crash(silent)
+		cluster.SetDisk(wiped, kv.NewMemory())
+		var holder runningHolder
+		for range 2 {
+			holder = runHolder(cluster, wiped)
+			if time.Sleep(time.Minute); holder.Restored() || holder.holdsPledge(t) {
+				t.Error("the holder goes on, though the silent one may have the only copy of the last pledge")
+			}
 		}
-		u.finish(t)
+		startHolder(cluster, silent, cluster.Directory())
+		if time.Sleep(time.Minute); !holder.Restored() || !holder.holdsPledge(t) {
+			t.Error("the holder is unready or lacks the pledge after the other's return")
+		}
 	})
 }
 
-func TestAKeeperOnANewDiskWaitsForAnOlderOneEvenAfterARestart(t *testing.T) {
+func TestNewNodesThatDisplaceAllHoldersCopyADeadAuditorsPledge(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		u := newUpgrade(t)
-		if u.getsReady(true) || u.getsReady(false) {
-			t.Error("the keeper is ready, though the older one may have the only copy of the last pledge")
+		cluster, _, auditor := start(t)
+		pledgeAndDie(t, cluster, auditor)
+		holder := runHolder(cluster, displace(t, cluster).After(auditor.Self, directory.Relay)[0].Name)
+		if time.Sleep(time.Minute); !holder.Restored() || !holder.holdsPledge(t) {
+			t.Error("the new holder is unready or lacks the pledge")
 		}
-		u.finish(t)
 	})
 }
 
-func TestAKeeperWithoutAPledgeWaitsForASilentOneOnAnyDisk(t *testing.T) {
+func TestARunningNodeThatBecomesAHolderCopiesADeadAuditorsPledge(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		u := newUpgrade(t)
-		if u.Crash(u.older); u.getsReady(false) {
-			t.Error("the keeper is ready, though the silent one may have the only copy of the last pledge")
+		cluster := hosttest.New(t, 6, 1)
+		var ring []runningHolder
+		nodes := cluster.Directory().After("auditor-0", directory.Relay)
+		for _, relay := range nodes {
+			ring = append(ring, runHolder(cluster, relay.Name))
 		}
-		u.finish(t)
+		pledgeAndDie(t, cluster, runHolder(cluster, "auditor-0").env)
+		auditors := cluster.Directory().Auditors()
+		d := cluster.Amend(func(spec *directory.Spec) { spec.Nodes = slices.Concat(nodes[1:], auditors) })
+		for _, holder := range ring[1:] {
+			must.Do(holder.env.Directory.Offer(d.Bytes()))
+		}
+		if time.Sleep(time.Minute); !ring[5].holdsPledge(t) {
+			t.Error("the new holder lacks the pledge")
+		}
 	})
 }
