@@ -1,0 +1,123 @@
+package flow
+
+import (
+	"cmp"
+	"errors"
+	"math"
+	"slices"
+	"testing"
+)
+
+// newCarrier has the senders a and b with their first credit, and a next hop with none.
+func newCarrier(share int) *Hop[int, int] {
+	h := NewHop[int, int](Options[int]{Share: share, Route: func(int, int) string { return "next" }, Order: cmp.Compare[int]})
+	h.OpenFrom("a")
+	h.OpenFrom("b")
+	h.OpenTo("next")
+	h.Beat()
+	return h
+}
+
+func carry(t *testing.T, h *Hop[int, int], from string, heads ...int) {
+	t.Helper()
+	if err := h.Offered(from, heads); err != nil {
+		t.Fatal(err)
+	}
+	for job := h.Take(); job != nil; job = h.Take() {
+		h.Forward(job)
+	}
+}
+
+func TestHeadsWithoutCreditAreRefused(t *testing.T) {
+	h := newCarrier(8)
+	for from, heads := range map[string][]int{"a": make([]int, leastWindow+1), "stranger": {1}} {
+		if err := h.Offered(from, heads); !errors.Is(err, ErrNoCredit) || h.Take() != nil {
+			t.Errorf("from %s: %v", from, err)
+		}
+	}
+}
+
+func TestAFrameIsSortedAndEachResultFindsItsSenderOnce(t *testing.T) {
+	h := newCarrier(8)
+	carry(t, h, "a", 9)
+	carry(t, h, "b", 3)
+	h.Replied("next", Replies[int]{Limit: 2})
+	if up, _ := h.Beat(); len(up) != 1 || !slices.Equal(up[0].Heads, []int{3, 9}) {
+		t.Fatalf("sent %v", up)
+	}
+	h.Replied("next", Replies[int]{Results: []Result[int]{{1, new(9)}, {1, new(8)}, {7, new(7)}}})
+	if _, down := h.Beat(); len(down) != 1 || down[0].To != "a" || len(down[0].Results) != 1 || *down[0].Results[0].Receipt != 9 {
+		t.Errorf("answered %v", down)
+	}
+}
+
+func TestTheHeadsOfAClosedStreamGoNoFurther(t *testing.T) {
+	h := newCarrier(8)
+	carry(t, h, "a", 1)
+	if err := h.Offered("b", []int{2}); err != nil {
+		t.Fatal(err)
+	}
+	beingVerified := h.Take()
+	h.CloseFrom("a")
+	h.OpenFrom("b")
+	h.Forward(beingVerified)
+	h.Replied("next", Replies[int]{Limit: 2})
+	if up, _ := h.Beat(); up != nil {
+		t.Errorf("sent %v", up)
+	}
+}
+
+func TestNoPeerTiesUpMoreThanItsShare(t *testing.T) {
+	const share = 4
+	h, offered, limit := newCarrier(share), uint64(0), uint64(leastWindow)
+	h.Replied("next", Replies[int]{Limit: math.MaxUint64}) // It never answers.
+	for range 100 {
+		if limit-offered > share {
+			t.Fatalf("credit for %d heads", limit-offered)
+		}
+		carry(t, h, "a", make([]int, limit-offered)...)
+		_, down := h.Beat()
+		offered, limit = limit, down[0].Limit
+	}
+	if kept := len(h.linkTo["next"].unanswered); kept != sharesRemembered*share {
+		t.Errorf("%d of %d offers are remembered", kept, offered)
+	}
+}
+
+func sourceOf(heads int) (*Source[int, int], func() (int, bool)) {
+	s := NewSource[int, int](SourceOptions{Room: 100, LeastPatience: 10, MostPatience: 10})
+	s.Replied(Replies[int]{Limit: math.MaxUint64}, nil)
+	return s, func() (int, bool) { heads--; return heads, heads >= 0 }
+}
+
+func TestALateReceiptCountsOnce(t *testing.T) {
+	s, backlog := sourceOf(1)
+	offers, accepted := 0, 0
+	for range 100 {
+		offers += len(s.Beat(backlog))
+	}
+	s.Replied(Replies[int]{Results: []Result[int]{{0, new(0)}, {5, new(0)}}}, func(int, *int) bool { accepted++; return true })
+	if offers != 10 || accepted != 1 || s.Len() != 0 || len(s.offers) != 0 {
+		t.Errorf("%d offers, %d receipts, %d heads and %d offers left", offers, accepted, s.Len(), len(s.offers))
+	}
+}
+
+func TestAFalseReceiptSendsItsHeadAgainAtOnce(t *testing.T) {
+	s, backlog := sourceOf(1)
+	s.Beat(backlog)
+	s.Replied(Replies[int]{Results: []Result[int]{{0, new(1)}}}, func(int, *int) bool { return false })
+	if again := s.Beat(backlog); len(again) != 1 {
+		t.Errorf("offered %v", again)
+	}
+}
+
+func TestARoadThatSwallowsEverythingGetsFewOffers(t *testing.T) {
+	s, backlog := sourceOf(1000)
+	offers := 0
+	for range 100 {
+		offers += len(s.Beat(backlog))
+	}
+	if s.Len() != 100 || offers > 110 {
+		t.Errorf("%d offers of %d heads", offers, s.Len())
+	}
+}
