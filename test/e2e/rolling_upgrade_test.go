@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -16,17 +17,23 @@ import (
 )
 
 func TestAnUpgradeNodeByNodeLosesNothing(t *testing.T) {
-	// The relays are 0 to 4, and the auditors 5 to 7.
-	for name, order := range map[string][]int{
-		"auditors first": {5, 6, 7, 0, 1, 2, 3, 4},
-		"relays first":   {0, 1, 2, 3, 4, 5, 6, 7},
-		"in turn":        {0, 5, 1, 2, 6, 3, 7, 4},
-	} {
-		t.Run(name, func(t *testing.T) { upgradeInOrder(newUpgrade(t, 3), order, 0) })
-	}
-	// Each side then takes the relays of the other for dead, and inherits from them.
-	t.Run("leases apart", func(t *testing.T) {
-		upgradeInOrder(newUpgrade(t, 3, "--lease", "4s"), []int{5, 0, 1, 2, 6, 3, 4, 7}, quiet)
+	fromEachRelease(t, func(t *testing.T, from *release) {
+		for name, c := range map[string]struct {
+			order []int // The relays are 0 to 4, and the auditors 5 to 7.
+			pause time.Duration
+			flags []string
+		}{
+			"auditors first": {order: []int{5, 6, 7, 0, 1, 2, 3, 4}},
+			"relays first":   {order: []int{0, 1, 2, 3, 4, 5, 6, 7}},
+			"in turn":        {order: []int{0, 5, 1, 2, 6, 3, 7, 4}},
+			// Each side then takes the relays of the other for dead, and inherits from them.
+			"leases apart": {[]int{5, 0, 1, 2, 6, 3, 4, 7}, quiet, []string{"--lease", "4s"}},
+		} {
+			t.Run(name, func(t *testing.T) {
+				t.Parallel()
+				upgradeInOrder(newUpgrade(t, from, 5, 3, c.flags...), c.order, c.pause)
+			})
+		}
 	})
 }
 
@@ -49,19 +56,25 @@ func upgradeInOrder(u *upgrade, order []int, pause time.Duration) {
 	released := slices.Concat(u.Relays, u.Auditors)
 	u.use(must.Get(os.Executable()))
 	upgraded, forks := slices.Concat(u.Relays, u.Auditors), []simlog.Head{proven}
-	for step, i := range order {
-		// Each relay that can acknowledges a fork, which then has a crowd or is still pending.
+	// Each relay that can acknowledges a fork, which then has a crowd or is still pending.
+	handInForks := func(from int64, crowd int) {
 		for number, relay := range u.Relays {
-			at := size/2 + int64(100_000*step+1000*number)
+			at := from + int64(1000*number)
 			if fork := u.log.Fork(fmt.Sprint(at), at-1).Sign(at); u.handInAs(u.newClient(), relay, fork) == client.Durable {
 				forks = append(forks, fork)
 			}
-			for range 60 * (step % 2) {
+			for range crowd {
 				u.handInAs(u.newClient(), relay, common)
 			}
 		}
+	}
+	for step, i := range order {
+		handInForks(size/2+int64(100_000*step), 60*(step%2))
 		time.Sleep(pause)
-		u.stop(released[i])
+		var stopping sync.WaitGroup
+		stopping.Go(func() { u.stop(released[i]) })
+		handInForks(size/2+int64(100_000*step+50_000), 0)
+		stopping.Wait()
 		node := upgraded[i]
 		must.Do(node.Start())
 		u.await(node.Name+" runs", func() bool { return node.Get(u.t.Context(), "/v1/status", new(api.Status)) == nil })
@@ -86,16 +99,28 @@ func upgradeInOrder(u *upgrade, order []int, pause time.Duration) {
 		u.await(auditor.Name+" stands by its pledge", func() bool { return u.witnessedSize(auditor, u.log.Sign(size-1)) == fmt.Sprint(size) })
 	}
 	u.await("the alert that waited is delivered", webhook.tookTheForkThatItRefused)
+	for _, node := range upgraded {
+		if hasLogged(node, "cutting off") {
+			u.t.Errorf("%s took a peer for a forger", node.Name)
+		}
+	}
 }
 
 func TestWhatTheReleaseAcknowledgedOutlivesTheOnlyAuditorsDisk(t *testing.T) {
-	u := newUpgrade(t, 1)
+	fromEachRelease(t, replaceTheOnlyAuditorsDisk)
+}
+
+func replaceTheOnlyAuditorsDisk(t *testing.T, from *release) {
+	u := newUpgrade(t, from, 5, 1)
 	u.restart(u.Nodes()...)
 	u.awaitMirrors()
 	old, ahead := u.log.Sign(u.log.Size()/3), u.log.Sign(u.log.Size()+1000)
 	for _, h := range []simlog.Head{old, ahead} {
 		u.acknowledged(u.newClient(), u.Relays[0], h)
 		u.crowdUntil("every node has the head", u.log.Head(), func() bool {
+			if from != firstRelease { // Only that one makes every head public.
+				return u.verdict(u.Auditors[0], h) != ""
+			}
 			return !slices.ContainsFunc(u.Nodes(), func(node *localnet.Node) bool { return !u.lists(node, h) })
 		})
 	}

@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -16,6 +15,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"keelstone.example/treepollen/client"
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/auditor/alert"
 	"keelstone.example/treepollen/internal/command/localnet"
@@ -27,43 +27,20 @@ import (
 	"keelstone.example/treepollen/test/harness"
 )
 
-// release is the commit whose stores and folders must keep working.
-const release = "b7e22d2"
-
 // upgrade is a network that the released program made, and that either program can run.
 type upgrade struct {
 	*world
-	tagging  *simlog.Log
-	released string
-	members  []nodedir.Member
+	tagging *simlog.Log
+	from    *release
+	members []nodedir.Member
 }
 
-func newUpgrade(t *testing.T, auditors int, flags ...string) *upgrade {
-	return newUpgradeFrom(t, release, auditors, flags...)
-}
-
-func newUpgradeFrom(t *testing.T, release string, auditors int, flags ...string) *upgrade {
-	if os.Getenv("TREEPOLLEN_LONG") != "1" {
-		t.Skip("set TREEPOLLEN_LONG=1 to build the release and run this")
-	}
-	t.Parallel()
-	source := t.TempDir()
-	archive, err := exec.CommandContext(t.Context(), "git", "-C", "../..", "archive", release).Output()
-	if err != nil {
-		t.Skipf("this copy of the project lacks the history with commit %s: %v", release, err)
-	}
+func newUpgrade(t *testing.T, from *release, relays, auditors int, flags ...string) *upgrade {
 	u := &upgrade{
-		world:    &world{t: t, dir: t.TempDir(), log: simlog.New(simlog.Config{Origin: "example.com/log", Size: 1_000_000_100})},
-		tagging:  simlog.New(simlog.Config{Origin: "example.com/tagging", Size: 1000, Timestamped: true}),
-		released: filepath.Join(source, "treepollen"),
+		world:   &world{t: t, dir: t.TempDir(), log: simlog.New(simlog.Config{Origin: "example.com/log", Size: 1_000_000_100})},
+		tagging: simlog.New(simlog.Config{Origin: "example.com/tagging", Size: 1000, Timestamped: true}),
+		from:    from,
 	}
-	run := func(input []byte, args ...string) []byte {
-		command := exec.CommandContext(t.Context(), args[0], args[1:]...)
-		command.Dir, command.Stdin, command.Stderr = source, bytes.NewReader(input), t.Output()
-		return must.Get(command.Output())
-	}
-	run(archive, "tar", "-x")
-	run(nil, "go", "build", "./cmd/treepollen")
 	var logs []head.LogConfig
 	for _, log := range []*simlog.Log{u.log, u.tagging} {
 		server := httptest.NewServer(log)
@@ -72,10 +49,10 @@ func newUpgradeFrom(t *testing.T, release string, auditors int, flags ...string)
 	}
 	logsFile := filepath.Join(u.dir, "logs.toml")
 	must.Do(os.WriteFile(logsFile, must.Get(head.FormatLogs(logs)), 0o600))
-	must.Do(json.Unmarshal(run(nil, append([]string{u.released, "init", "--json", "--dir", filepath.Join(u.dir, "network"), "--logs", logsFile,
-		"--relays", "5", "--auditors", strconv.Itoa(auditors), "--trusted-proxy", "127.0.0.1/32",
-		"--base-port", fmt.Sprint(must.Get(procs.FreePorts(8 * nodedir.PortsPerNode)))}, flags...)...), &u.members))
-	u.use(u.released)
+	must.Do(json.Unmarshal(runIn(t, u.dir, nil, append([]string{from.program(t), "init", "--json", "--dir", filepath.Join(u.dir, "network"), "--logs", logsFile,
+		"--relays", strconv.Itoa(relays), "--auditors", strconv.Itoa(auditors), "--trusted-proxy", "127.0.0.1/32",
+		"--base-port", fmt.Sprint(must.Get(procs.FreePorts((relays + auditors) * nodedir.PortsPerNode)))}, flags...)...), &u.members))
+	u.use(from.program(t))
 	return u
 }
 
@@ -162,8 +139,10 @@ func (u *upgrade) brokenWebhook() *webhook {
 	return h
 }
 
-func TestAnUpgradeFromTheReleaseLosesNothing(t *testing.T) {
-	u := newUpgrade(t, 3)
+func TestAnUpgradeFromTheReleaseLosesNothing(t *testing.T) { fromEachRelease(t, upgradeAllAtOnce) }
+
+func upgradeAllAtOnce(t *testing.T, from *release) {
+	u := newUpgrade(t, from, 5, 3)
 	webhook := u.brokenWebhook()
 	u.restart(u.Nodes()...)
 	u.awaitMirrors()
@@ -183,11 +162,11 @@ func TestAnUpgradeFromTheReleaseLosesNothing(t *testing.T) {
 		})
 	})
 	u.stop(u.Auditors...)
-	// Relays of the release publish this one and let it go, though no auditor has it.
+	// Relays of the first release publish this one and let it go, though no auditor has it.
 	stranded := u.log.Fork("stranded", size/2-1).Sign(size / 2)
 	u.acknowledged(u.newClient(), u.Relays[1], stranded)
 	u.crowdUntil("the relays have published the old fork", common, func() bool {
-		return !slices.ContainsFunc(u.Relays, func(relay *localnet.Node) bool { return !u.lists(relay, stranded) })
+		return from != firstRelease || !slices.ContainsFunc(u.Relays, func(relay *localnet.Node) bool { return !u.lists(relay, stranded) })
 	})
 	u.stop(u.Relays...)
 	u.restart(u.Relays...) // They forget their crowds.
@@ -221,7 +200,11 @@ func TestAnUpgradeFromTheReleaseLosesNothing(t *testing.T) {
 }
 
 func TestANewAuditorAmongReleasedOnesGivesNoAllClear(t *testing.T) {
-	u := newUpgrade(t, 3)
+	fromEachRelease(t, replaceAllButOneAuditor)
+}
+
+func replaceAllButOneAuditor(t *testing.T, from *release) {
+	u := newUpgrade(t, from, 5, 3)
 	u.restart(u.Nodes()...)
 	u.awaitMirrors()
 	fork := u.log.Fork("victim", u.log.Size()-5).Sign(u.log.Size())
@@ -237,19 +220,48 @@ func TestANewAuditorAmongReleasedOnesGivesNoAllClear(t *testing.T) {
 		must.Do(node.Start())
 	}
 	auditor := u.Auditors[1]
-	u.await("the new auditor names the other protocol", func() bool {
-		var status api.Status
-		return auditor.Get(t.Context(), "/v1/status", &status) == nil && slices.ContainsFunc(status.Peers, func(p api.PeerStatus) bool {
-			return p.Name == remaining.Name && p.OtherProtocol
-		})
-	})
-	if output := must.Get(os.ReadFile(filepath.Join(auditor.Dir, "output.log"))); !bytes.Contains(output, []byte("protocol")) {
-		t.Errorf("its log does not say so:\n%s", output)
-	}
+	u.awaitOtherProtocol(auditor, remaining)
 	harness.Never(t, "the new auditor says that it is ready, or has no forks", 3*quiet, func() bool {
 		return u.statusOf(auditor).Ready || auditor.Get(t.Context(), "/v1/forks", new(api.Forks)) == nil
 	})
 	u.stop(remaining)
 	u.restart(u.Auditors[0])
 	u.awaitProof(fork)
+}
+
+func (u *upgrade) awaitOtherProtocol(node, other *localnet.Node) {
+	u.t.Helper()
+	u.await(node.Name+" names the other protocol of "+other.Name, func() bool {
+		var status api.Status
+		return node.Get(u.t.Context(), "/v1/status", &status) == nil && slices.ContainsFunc(status.Peers, func(p api.PeerStatus) bool {
+			return p.Name == other.Name && p.OtherProtocol
+		})
+	})
+	if !hasLogged(node, "another protocol") {
+		u.t.Errorf("the log of %s does not say so", node.Name)
+	}
+}
+
+func hasLogged(node *localnet.Node, words string) bool {
+	return strings.Contains(string(must.Get(os.ReadFile(filepath.Join(node.Dir, "output.log")))), words)
+}
+
+func TestANewRelayAmongReleasedOnesSaysSoAndAnswersRetry(t *testing.T) {
+	fromEachRelease(t, func(t *testing.T, from *release) {
+		u := newUpgrade(t, from, 3, 1)
+		u.restart(u.Nodes()...)
+		u.stop(u.Relays[0])
+		u.use(must.Get(os.Executable()))
+		relay, auditor := u.Relays[0], u.Auditors[0]
+		must.Do(relay.Start())
+		if u.awaitOtherProtocol(relay, auditor); from != firstRelease { // That one knows of no other protocol.
+			u.awaitOtherProtocol(auditor, relay)
+		}
+		if status := u.statusOf(relay); status.Ready || !strings.Contains(status.Problem, "another protocol") {
+			t.Errorf("ready: %v, with the problem %q", status.Ready, status.Problem)
+		}
+		if got := u.handInAs(u.newClient(), relay, u.log.Sign(u.log.Size()/2)); got != client.Retry {
+			t.Errorf("a hand-in gets %q", got)
+		}
+	})
 }

@@ -35,6 +35,7 @@ func TestMain(m *testing.M) {
 	// These tests mostly wait, so two cores can run several. The command line still overrides this.
 	testing.Init()
 	must.Do(flag.Set("test.parallel", "6"))
+	defer removeReleases()
 	harness.Main(m)
 }
 
