@@ -48,7 +48,7 @@ func (r *Relay) Admit(ctx context.Context, in intake.HandIn) (results []api.Resu
 		} else if common != "" {
 			results[i] = api.Result{Status: api.Retry, OverBudget: true}
 		}
-		needsTicket = toPollen == unproven && !r.proveFromEarlier(&results[i], in, h) || needsTicket
+		needsTicket = needsTicket || toPollen == unproven
 	}
 	var t *ticket
 	if needsTicket && ready {
@@ -86,24 +86,21 @@ func (r *Relay) Admit(ctx context.Context, in intake.HandIn) (results []api.Resu
 			results[i] = api.Result{Status: api.Retry, OverBudget: results[i].OverBudget}
 		}
 	}
-	return results, r.issueIfOfUse(t, in, taken, results)
+	return results, r.issueIfOfUse(t, taken, results)
 }
 
 // issueIfOfUse keeps no ticket for heads that a full pool has turned away: they get no receipt.
-func (r *Relay) issueIfOfUse(t *ticket, in intake.HandIn, taken []bool, results []api.Result) (id string) {
+func (r *Relay) issueIfOfUse(t *ticket, taken []bool, results []api.Result) (id string) {
 	if t == nil || !slices.Contains(taken, true) && !slices.ContainsFunc(results, awaitsPollen) {
 		return ""
 	}
-	t.keepPrivate(in, results)
 	return r.tickets.issue(t)
 }
 
 // awaitsPollen reports whether a later pollen may give a head's client more than its result does.
 func awaitsPollen(result api.Result) bool {
-	return isUnproven(result) || result.Status == api.Refused
+	return result.Status == api.Durable && result.Proof == nil || result.Status == api.Refused
 }
-
-func isUnproven(result api.Result) bool { return result.Status == api.Durable && result.Proof == nil }
 
 // answer returns a head's course, and its result if that course goes well.
 func (r *Relay) answer(h head.Head, pollen *intake.Pollen) (result api.Result, next course, toPollen link) {

@@ -22,7 +22,6 @@ type slot struct {
 	tree    head.Tree
 	valid   bool
 	settled bool
-	private bool // its bridge serves no later hand-in
 	finding
 }
 

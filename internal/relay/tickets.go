@@ -35,11 +35,7 @@ type ticket struct {
 	bytes  int
 	lots   int
 	kept   bool
-	asked  bool // somebody has collected it
 	served bool // a collect has had nothing left to wait for
-
-	abandoned bool
-	shelved   int // its entries in tickets.unclaimed
 }
 
 // tickets is a bounded memory. When it is full it forgets a ticket that has been served, or else
@@ -52,12 +48,10 @@ type tickets struct {
 	lots     []*ticket          // some of forgotten tickets
 	byClient map[visitor.ID]int // bytes
 	used     int
-
-	unclaimed map[claim]shelved
 }
 
 func newTickets(size int) *tickets {
-	return &tickets{size: size, byID: map[string]*ticket{}, byClient: map[visitor.ID]int{}, unclaimed: map[claim]shelved{}}
+	return &tickets{size: size, byID: map[string]*ticket{}, byClient: map[visitor.ID]int{}}
 }
 
 // issue keeps t, and returns its name.
@@ -84,7 +78,6 @@ func (ts *tickets) note(t *ticket, index int, f finding) {
 	}
 	before := t.slots[index].size()
 	if t.slots[index].finding = f; t.kept {
-		ts.shelve(t, t.slots[index])
 		ts.charge(t, f.size()-before)
 	}
 }
@@ -94,8 +87,6 @@ func (ts *tickets) find(id string) (*ticket, []slot) {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
 	if t := ts.byID[id]; t != nil {
-		t.asked = true
-		ts.reclaim(t)
 		return t, slices.Clone(t.slots)
 	}
 	return nil, nil
@@ -110,25 +101,17 @@ func (ts *tickets) markServed(t *ticket) {
 	}
 }
 
-// expire forgets the tickets that are past their life, and abandons those that nobody collects.
+// expire forgets the tickets that are past their life.
 func (ts *tickets) expire() {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
 	now := time.Now()
-	var unasked []*ticket
 	ts.lots = slices.DeleteFunc(ts.lots, func(t *ticket) bool {
-		switch age := now.Sub(t.issued); {
-		case !t.kept:
-		case age > unclaimedLife || age > ticketLife && t.shelved == 0:
+		if t.kept && now.Sub(t.issued) > ticketLife {
 			ts.forget(t)
-		case age > claimTime && !t.asked && !t.abandoned:
-			unasked = append(unasked, t)
 		}
 		return !t.kept
 	})
-	for _, t := range unasked {
-		ts.abandon(t)
-	}
 }
 
 func (ts *tickets) charge(t *ticket, bytes int) {
@@ -168,7 +151,6 @@ func (ts *tickets) draw() *ticket {
 }
 
 func (ts *tickets) forget(t *ticket) {
-	ts.reclaim(t)
 	delete(ts.byID, t.id)
 	ts.used -= t.bytes
 	if ts.byClient[t.client] -= t.bytes; ts.byClient[t.client] == 0 {

@@ -39,8 +39,6 @@ type HandIn struct {
 	Heads []head.Head
 	// Pollen is what the client wants proofs to, or nil if it wants none.
 	Pollen *Pollen
-	// Collects says that the client follows tickets, so no later hand-in needs to inherit this one's proofs.
-	Collects bool
 }
 
 // Pollen is what every client is handed back. It is never modified once a Backend has returned it.

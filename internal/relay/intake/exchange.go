@@ -37,7 +37,6 @@ const (
 // An exchange is one request and its answer, apart from the HTTP server.
 type exchange struct {
 	allCosigners bool // the client wants the full pollen
-	collects     bool // and follows its ticket
 
 	client netip.Addr
 	from   source

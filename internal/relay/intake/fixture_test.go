@@ -54,8 +54,6 @@ func withJunk(note []byte, n int) []byte {
 
 // A fakeBackend records what intake asks of it.
 type fakeBackend struct {
-	collects atomic.Bool // of the last hand-in
-
 	table    *Table
 	tickets  map[string][]api.Collected
 	backlog  atomic.Int64
@@ -130,7 +128,6 @@ func (b *fakeBackend) Conflicts(log head.LogID, tree head.Tree) bool {
 
 // Admit records the sizes of the heads, with 0 for a gap.
 func (b *fakeBackend) Admit(ctx context.Context, in HandIn) (results []api.Result, ticket string) {
-	b.collects.Store(in.Collects)
 	call := "Admit"
 	if ctx.Err() != nil {
 		call = "Mix"

@@ -132,7 +132,7 @@ func (f *front) route(request *fasthttp.RequestCtx, x *exchange) (read bool) {
 		f.desk.pollinateCT(f.ctx, x)
 	case isHandIn:
 		var withPollen bool
-		withPollen, x.allCosigners, x.collects = pollenAsked(request)
+		withPollen, x.allCosigners = pollenAsked(request)
 		f.desk.pollinate(f.ctx, x, withPollen)
 	case f.desk == nil:
 		f.serveOther(request, x)

@@ -24,15 +24,3 @@ func TestOnlyAClientThatAsksGetsTheFullPollen(t *testing.T) {
 		x.release()
 	}
 }
-
-func TestAClientCanSayThatItFollowsTickets(t *testing.T) {
-	backend := newFakeBackend()
-	f := newFront(t.Context(), Config{Backend: backend})
-	startWorker(t, f.desk.checks, 1)
-	for _, query := range []string{"?pollen=1&collect=1", "?pollen=1"} {
-		routed(f, 0, api.PollinatePath+query, note(1)).release()
-		if got := backend.collects.Load(); got != strings.Contains(query, "collect") {
-			t.Errorf("%s gives %v", query, got)
-		}
-	}
-}

@@ -99,7 +99,7 @@ func (d *desk) admit(ctx context.Context, x *exchange, pollen *Pollen) (ticket s
 	var results []api.Result
 	// A visitor without a valid head is no part of a crowd.
 	if slices.ContainsFunc(x.heads, func(h head.Head) bool { return !h.IsZero() }) {
-		results, ticket = d.backend.Admit(ctx, HandIn{Client: x.client, Heads: x.heads, Pollen: pollen, Collects: x.collects})
+		results, ticket = d.backend.Admit(ctx, HandIn{Client: x.client, Heads: x.heads, Pollen: pollen})
 	}
 	for i := range x.items {
 		switch it := &x.items[i]; {

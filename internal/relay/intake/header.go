@@ -51,9 +51,9 @@ func freeLongTarget(request *fasthttp.RequestCtx) {
 }
 
 // pollenAsked reads a hand-in's query, and leaves none of its parts with the connection.
-func pollenAsked(request *fasthttp.RequestCtx) (withPollen, allCosigners, collects bool) {
+func pollenAsked(request *fasthttp.RequestCtx) (withPollen, allCosigners bool) {
 	query := fasthttp.AcquireArgs()
 	defer fasthttp.ReleaseArgs(query)
 	query.ParseBytes(request.URI().QueryString())
-	return string(query.Peek("pollen")) == "1", string(query.Peek("cosigners")) == "all", string(query.Peek("collect")) == "1"
+	return string(query.Peek("pollen")) == "1", string(query.Peek("cosigners")) == "all"
 }
