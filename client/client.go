@@ -17,6 +17,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -135,17 +136,33 @@ func (c *Client) Close() error {
 	return c.file.lock.Unlock()
 }
 
-// Add holds a head. When it returns nil, the head is synced to the state file.
-// If only the write fails, the head is held in memory, and the next round offers it.
+// Add holds a head that the application relies on. When it returns nil, the head is synced to the state
+// file. If only the write fails, the head is held in memory, and the next round offers it.
 // The client never drops or refuses a head to save room: any could be the evidence.
+//
+// The error wraps [ErrConflict] if the client has evidence against this head, and [ErrForked] if it has
+// other evidence against its log. The head is held all the same, so go on with the rounds.
 func (c *Client) Add(h head.Head) error {
-	return c.update(func(s *state) error {
-		if _, ok := s.logs.ByOrigin(h.Origin()); !ok {
-			return fmt.Errorf("the client does not know the log %q", h.Origin())
-		}
-		s.hold(Held{Head: h})
-		return nil
+	err := c.update(func(s *state) error {
+		s.use(h.Origin())
+		return s.admit(h)
 	})
+	s := c.current()
+	return errors.Join(cmp.Or(s.conflictError(h), s.forkedError(h.Origin())), err)
+}
+
+// Carry holds a head that the application has seen but does not rely on, such as one that it fetched
+// only to pass it on. Unlike [Client.Add], it does not make the head's log one that the client uses.
+func (c *Client) Carry(h head.Head) error {
+	return c.update(func(s *state) error { return s.admit(h) })
+}
+
+func (s *state) admit(h head.Head) error {
+	if _, ok := s.logs.ByOrigin(h.Origin()); !ok {
+		return fmt.Errorf("the client does not know the log %q", h.Origin())
+	}
+	s.hold(Held{Head: h})
+	return nil
 }
 
 // Held returns the heads that the client holds.
@@ -166,8 +183,15 @@ func (s *state) hold(h Held) {
 	}
 	at, _ := slices.BinarySearchFunc(s.held, h, func(a, b Held) int { return bytes.Compare(a.Head.Bytes(), b.Head.Bytes()) })
 	s.held = slices.Insert(s.held, at, h)
-	if at, known := slices.BinarySearch(s.used, h.Head.Origin()); !known {
-		s.used = slices.Insert(s.used, at, h.Head.Origin())
+}
+
+func (s *state) hasSetAside(h head.Head) bool {
+	return slices.ContainsFunc(s.headsAside, func(aside storedHead) bool { return aside.Checkpoint == string(h.Bytes()) })
+}
+
+func (s *state) use(origin string) {
+	if at, known := slices.BinarySearch(s.used, origin); !known {
+		s.used = slices.Insert(s.used, at, origin)
 	}
 }
 

@@ -179,7 +179,7 @@ func TestReleasedStateOpensWhole(t *testing.T) {
 
 func TestUnreadableStateIsLeftAlone(t *testing.T) {
 	cfg := config(network{}.relays("relay"), filepath.Join(t.TempDir(), "state"))
-	for content, want := range map[string]string{`{"version": 1, "heads": [`: "damaged", `{"name": "x"}`: "damaged", `{"version": 2}`: "version 2"} {
+	for content, want := range map[string]string{`{"version": 1, "heads": [`: "damaged", `{"name": "x"}`: "damaged", `{"version": 3}`: "version 3"} {
 		must.Get(0, os.WriteFile(cfg.StateFile, []byte(content), 0o600))
 		if _, err := client.Open(cfg); err == nil || !strings.Contains(err.Error(), want) || string(must.Get(os.ReadFile(cfg.StateFile))) != content {
 			t.Errorf("%s: got %v", content, err)

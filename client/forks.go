@@ -27,21 +27,37 @@ type Fork struct {
 	Own head.Head
 }
 
-// Forks returns the saved evidence against logs of which the client was ever
-// given a head: a piece for each of its own heads that conflicts, or else one for the log.
+// Forks returns the saved evidence that concerns the client: a piece for each of its own heads that
+// conflicts, or else one for each log of which it was ever given a head with [Client.Add].
+// Evidence stays when its log or key is no longer listed.
 func (c *Client) Forks() []Fork {
 	s := c.current()
-	return s.usedForks()
+	own, _ := s.sortForks()
+	return own
 }
 
-func (s *state) usedForks() []Fork {
+// OtherForks returns the saved evidence against logs that are not in [Client.Forks].
+func (c *Client) OtherForks() []Fork {
+	s := c.current()
+	_, others := s.sortForks()
+	return others
+}
+
+func (s *state) sortForks() (own, others []Fork) {
 	victim := map[string]bool{}
 	for _, fork := range s.forks {
-		victim[fork.Evidence.Origin()] = victim[fork.Evidence.Origin()] || !fork.Own.IsZero()
+		victim[fork.Own.Origin()] = true
 	}
-	return slices.DeleteFunc(slices.Clone(s.forks), func(fork Fork) bool {
-		return !slices.Contains(s.used, fork.Evidence.Origin()) || fork.Own.IsZero() && victim[fork.Evidence.Origin()]
-	})
+	for _, fork := range s.forks {
+		switch origin := fork.Evidence.Origin(); {
+		case fork.Own.IsZero() && victim[origin]: // Its own piece says more.
+		case victim[origin] || slices.Contains(s.used, origin):
+			own = append(own, fork)
+		default:
+			others = append(others, fork)
+		}
+	}
+	return own, others
 }
 
 // Err is the fork as an error that wraps [ErrConflict] or [ErrForked].
@@ -56,12 +72,37 @@ func (f Fork) Err() error {
 func (s *state) forkError() error {
 	var all []error
 	named := map[string]bool{}
-	for _, fork := range s.usedForks() {
+	own, _ := s.sortForks()
+	for _, fork := range own {
 		if !named[fork.Evidence.Origin()] {
 			all, named[fork.Evidence.Origin()] = append(all, fork.Err()), true
 		}
 	}
+	for _, aside := range s.forksAside {
+		if origin := aside.origin(); !named[origin] && slices.Contains(s.used, origin) {
+			all, named[origin] = append(all, fmt.Errorf("the state has evidence against %q that no known key verifies now", origin)), true
+		}
+	}
 	return errors.Join(all...)
+}
+
+// conflictError compares trees, since a log can sign one tree as many heads.
+func (s *state) conflictError(h head.Head) error {
+	for _, fork := range s.forks {
+		if !h.IsZero() && fork.Own.Origin() == h.Origin() && fork.Own.Tree() == h.Tree() {
+			return fork.Err()
+		}
+	}
+	return nil
+}
+
+func (s *state) forkedError(origin string) error {
+	for _, fork := range s.forks {
+		if fork.Evidence.Origin() == origin {
+			return Fork{Evidence: fork.Evidence}.Err()
+		}
+	}
+	return nil
 }
 
 func (s *state) hasFork(origin string, own head.Head) bool {

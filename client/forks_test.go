@@ -102,8 +102,10 @@ func TestNewsOfAForkRevealsNeitherLogNorHead(t *testing.T) {
 	}{{public, client.ErrForked}, {other.Head(history.Tree(1)), nil}, {victim, client.ErrForked}} {
 		net := network{"relay": knowingTheFork()}
 		c := open(t, config(net.relays("relay"), ""))
-		for range 2 {
-			must.Do(c.Add(test.held))
+		for _, known := range []error{nil, test.want} {
+			if err := c.Add(test.held); !errors.Is(err, known) {
+				t.Errorf("%v: Add gives %v", test.held, err)
+			}
 			if _, err := c.Pollinate(t.Context()); !errors.Is(err, test.want) {
 				t.Errorf("%v: got %v", test.held, err)
 			}

@@ -64,23 +64,29 @@ func (config Config) network(stored storedDirectory) (n network, err error) {
 	return n, nil
 }
 
-// relays gives the relays to try in a round: the configured ones, starting one
-// further on each time, or else some of the directory's at random.
+// relays gives the relays to try in a round: the configured ones, starting one further on each
+// time, or else some of the directory's at random. The last round's first relay is not first again.
 func (c *Client) relays(s state) Relays {
 	relays := c.config.Relays
-	if len(relays.URLs) > 0 {
-		first := s.rounds % uint64(len(relays.URLs))
-		relays.URLs = slices.Concat(relays.URLs[first:], relays.URLs[:first])
+	if n := uint64(len(relays.URLs)); n > 0 {
+		relays.URLs = startingPast(s.first, slices.Concat(relays.URLs[s.rounds%n:], relays.URLs[:s.rounds%n]))
 	} else if s.directory != nil {
+		var drawn []string
 		listed := s.directory.Relays()
-		relays.URLs = nil
 		for _, i := range rand.New(rand.NewPCG(c.seed, s.rounds)).Perm(len(listed)) {
-			if listed[i].URL != "" && len(relays.URLs) < relaysPerRound {
-				relays.URLs = append(relays.URLs, listed[i].URL)
+			if listed[i].URL != "" {
+				drawn = append(drawn, listed[i].URL)
 			}
 		}
+		relays.URLs = startingPast(s.first, drawn)[:min(len(drawn), relaysPerRound)]
 	}
 	return relays
+}
+
+// startingPast rotates urls until another than last comes first, if there is another.
+func startingPast(last string, urls []string) []string {
+	first := max(0, slices.IndexFunc(urls, func(url string) bool { return url != last }))
+	return slices.Concat(urls[first:], urls[:first])
 }
 
 // Logs returns the logs that the client knows now. A new client that relies on
@@ -107,6 +113,7 @@ func (c *Client) Refresh(ctx context.Context) error {
 }
 
 // OpenHeld verifies a checkpoint like [head.Logs.OpenHeld], and looks for a newer directory before it refuses.
+// If the client has evidence against this very head, it returns the head and an error that wraps [ErrConflict].
 func (c *Client) OpenHeld(ctx context.Context, checkpoint []byte) (h head.Head, err error) {
 	refreshErr := c.RefreshUntil(ctx, func(logs *head.Logs) bool {
 		h, err = logs.OpenHeld(checkpoint)
@@ -115,7 +122,8 @@ func (c *Client) OpenHeld(ctx context.Context, checkpoint []byte) (h head.Head, 
 	if err != nil && refreshErr != nil {
 		err = errors.Join(err, refreshErr)
 	}
-	return h, err
+	s := c.current()
+	return h, cmp.Or(err, s.conflictError(h))
 }
 
 // RefreshUntil is [Client.Refresh] for heads that may be under a new key. One relay's directory may be

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"encoding/json"
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -136,7 +137,7 @@ func open(t *testing.T, config client.Config, heads ...head.Head) *client.Client
 	c := must.Get(client.Open(config))
 	t.Cleanup(func() { c.Close() })
 	for _, h := range heads {
-		if err := c.Add(h); err != nil {
+		if err := c.Add(h); err != nil && !errors.Is(err, client.ErrConflict) {
 			t.Fatal(err)
 		}
 	}

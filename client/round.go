@@ -103,7 +103,9 @@ func (c *Client) startRound() (*round, error) {
 	r := &round{forked: map[string][]string{}}
 	return r, c.update(func(s *state) error {
 		r.voucher, r.relays = newVoucher(s.network), c.relays(*s)
-		s.rounds++
+		if s.rounds++; len(r.relays.URLs) > 0 {
+			s.first = r.relays.URLs[0]
+		}
 		for i := range s.held {
 			s.held[i].Rounds++
 			r.outcomes = append(r.outcomes, Outcome{Held: s.held[i], Cause: NotTaken})
@@ -221,7 +223,7 @@ func (r *round) proven(at int) bool { return !r.outcomes[at].CoveredBy.IsZero() 
 // apply lets the proven heads go, and keeps the evidence.
 func (r *round) apply(s *state) error {
 	for _, fork := range r.forks {
-		if !s.holds(fork.Own) {
+		if !s.holds(fork.Own) && !s.hasSetAside(fork.Own) {
 			fork.Own = head.Head{} // Another round has proven it meanwhile.
 		}
 		s.addFork(fork)

@@ -63,7 +63,7 @@ func (s *state) keepFrom(released state) {
 	if s.rounds > released.rounds {
 		return
 	}
-	if s.rounds = released.rounds; s.directory == nil {
+	if s.rounds, s.first = released.rounds, released.first; s.directory == nil {
 		s.network = released.network
 	}
 	for _, h := range released.held {

@@ -17,17 +17,21 @@ import (
 	"github.com/gofrs/flock"
 
 	"keelstone.example/treepollen/evidence"
+	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/safefile"
+	"keelstone.example/treepollen/internal/machine/strictjson"
 )
 
-const stateVersion = 1
+// stateVersion 1 lacks the last round's relay and the keys of evidence, and uses the log of every head.
+const stateVersion = 2
 
 // state is all that a client knows, verified.
 type state struct {
 	network
 	rounds uint64
+	first  string // the relay at which the last round started
 	held   []Held
-	used   []string // the origins of all heads ever added, sorted
+	used   []string // the origins of all heads ever given to Add, sorted
 	forks  []Fork
 
 	// What the known keys do not verify is kept as it was stored.
@@ -44,6 +48,7 @@ func (s state) clone() state {
 type storedState struct {
 	Version   int             `json:"version"`
 	Rounds    uint64          `json:"rounds"`
+	First     string          `json:"first,omitempty"`
 	Heads     []storedHead    `json:"heads"`
 	Logs      []string        `json:"logs,omitempty"`
 	Forks     []storedFork    `json:"forks,omitempty"`
@@ -58,25 +63,48 @@ type storedHead struct {
 type storedFork struct {
 	Own      string          `json:"own,omitempty"` // a checkpoint
 	Evidence json.RawMessage `json:"evidence"`
+	// Log has the keys that verified the evidence, so that no later directory can take it back.
+	Log head.LogConfig `json:"log,omitzero"`
 }
 
-// restore verifies everything in stored again, under the keys that hold now.
+func (stored storedFork) verify(known *head.Logs) (Fork, error) {
+	then, err := head.NewLogs([]head.LogConfig{stored.Log})
+	if err != nil {
+		then = known
+	}
+	// A head that is still held must have the same identity here.
+	own, err := known.Open([]byte(stored.Own))
+	if err != nil {
+		own, _ = then.Open([]byte(stored.Own))
+	}
+	e, err := evidence.Parse(then, stored.Evidence)
+	return Fork{Evidence: e, Own: own}, err
+}
+
+func (stored storedFork) origin() (origin string) {
+	_ = strictjson.Members(stored.Evidence, map[string]any{"origin": &origin}) // It may be damaged.
+	return cmp.Or(stored.Log.Origin, origin)
+}
+
+// restore verifies everything in stored again.
 func (config Config) restore(stored storedState) (s state, err error) {
 	if s.network, err = config.network(stored.Directory); err != nil {
 		return state{}, err
 	}
-	s.rounds, s.used = stored.Rounds, slices.Sorted(slices.Values(stored.Logs))
+	s.rounds, s.first, s.used = stored.Rounds, stored.First, slices.Sorted(slices.Values(stored.Logs))
 	for _, entry := range stored.Heads {
 		if h, err := s.logs.Open([]byte(entry.Checkpoint)); err == nil {
 			s.hold(Held{Head: h, Rounds: entry.Rounds})
+			if stored.Version < stateVersion {
+				s.use(h.Origin())
+			}
 		} else {
 			s.headsAside = append(s.headsAside, entry)
 		}
 	}
 	for _, entry := range stored.Forks {
-		if e, err := evidence.Parse(s.logs, entry.Evidence); err == nil {
-			own, _ := s.logs.Open([]byte(entry.Own))
-			s.forks = append(s.forks, Fork{Evidence: e, Own: own})
+		if fork, err := entry.verify(s.logs); err == nil {
+			s.forks = append(s.forks, fork)
 		} else {
 			s.forksAside = append(s.forksAside, entry)
 		}
@@ -85,7 +113,7 @@ func (config Config) restore(stored storedState) (s state, err error) {
 }
 
 func (s *state) store() (storedState, error) {
-	stored := storedState{Version: stateVersion, Rounds: s.rounds, Heads: []storedHead{}, Logs: s.used, Directory: s.stored}
+	stored := storedState{Version: stateVersion, Rounds: s.rounds, First: s.first, Heads: []storedHead{}, Logs: s.used, Directory: s.stored}
 	for _, h := range s.held {
 		stored.Heads = append(stored.Heads, storedHead{Checkpoint: string(h.Head.Bytes()), Rounds: h.Rounds})
 	}
@@ -94,7 +122,8 @@ func (s *state) store() (storedState, error) {
 		if err != nil {
 			return storedState{}, err
 		}
-		stored.Forks = append(stored.Forks, storedFork{Own: string(fork.Own.Bytes()), Evidence: data})
+		log := fork.Evidence.Heads()[0].Log().Config()
+		stored.Forks = append(stored.Forks, storedFork{Own: string(fork.Own.Bytes()), Evidence: data, Log: log})
 	}
 	stored.Heads, stored.Forks = append(stored.Heads, s.headsAside...), append(stored.Forks, s.forksAside...)
 	return stored, nil
@@ -157,7 +186,7 @@ func parseState(data []byte) (stored storedState, err error) {
 	switch err := json.Unmarshal(data, &stored); {
 	case stored.Version > stateVersion:
 		return stored, fmt.Errorf("has version %d, but this program reads version %d", stored.Version, stateVersion)
-	case err != nil || stored.Version != stateVersion || stored.Heads == nil || !stored.isAllOf(data):
+	case err != nil || stored.Version < 1 || stored.Heads == nil || !stored.isAllOf(data):
 		return stored, errDamaged
 	}
 	return stored, nil

@@ -7,6 +7,12 @@ const MAX_HEADS = 256, MAX_BODY = 1 << 20, FIRST_COLLECT_MS = 2000, FIRST_WAIT_M
 export const orNull = (promise) => promise.catch(() => null);
 const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 
+// Evidence is stored with the keys that verified it, so that no later directory can take it back.
+export function keysOf(logs, origin) {
+  const { key, keys, api } = logs.entry(origin);
+  return { origin, key, keys, api };
+}
+
 export class Round {
   outcomes = [];
   #tickets = [];
@@ -89,7 +95,11 @@ export class Round {
     if (!evidence) return;
     const own = evidence.heads.some(({ origin, size, root }) => origin === head.origin && size === head.size && root === head.root);
     if (own && !outcome.coveredBy) outcome.cause = "conflicts";
-    this.#forks.push({ origin: evidence.origin, own: own ? head.checkpoint : undefined, evidence: evidence.json });
+    this.#keep(evidence, own ? head.checkpoint : undefined);
+  }
+
+  #keep({ origin, json }, own) {
+    this.#forks.push({ origin, own, evidence: json, log: keysOf(this.#network.logs, origin) });
   }
 
   // Only a ticket can prove an old head, so a fixed wait would never do where crowds are slower than that.
@@ -125,7 +135,7 @@ export class Round {
       const page = await this.#ask(relay, "/v1/forks?brief=1");
       for (const piece of listOf(page.forks)) {
         const evidence = await orNull(verifyEvidence(this.#network.logs, piece));
-        if (evidence) this.#forks.push({ origin: evidence.origin, evidence: evidence.json });
+        if (evidence) this.#keep(evidence);
       }
       if (page.status === 200) return;
     }

@@ -2,8 +2,8 @@
 // of the Go package: see docs/client.md.
 
 import { openDirectory } from "./directory.js";
-import { Round, orNull } from "./round.js";
-import { Logs, consistent, cosigned, verifyEvidence } from "./verify.js";
+import { Round, keysOf, orNull } from "./round.js";
+import { Logs, consistent, cosigned, hasTree, verifyEvidence } from "./verify.js";
 
 export { Logs, consistent, cosigned, openDirectory, verifyEvidence };
 
@@ -36,11 +36,28 @@ function merge(state, more) {
   state.heads.sort((a, b) => (a.checkpoint < b.checkpoint ? -1 : 1));
   state.logs = [...new Set([...state.logs, ...more.logs])].sort();
   state.forks.push(...more.forks.filter((fork) => !state.forks.some(({ origin, own }) => origin === fork.origin && own === fork.own)));
+  if (more.rounds >= state.rounds) Object.assign(state, { rounds: more.rounds, first: more.first });
   const storedIsLater = state.directory?.pinned === more.directory?.pinned && state.directory?.serial > more.directory?.serial;
   if (more.directory && !storedIsLater) state.directory = more.directory;
 }
 
-/** Thrown by a round while there is verified evidence against a log that the client uses. */
+async function verifiedForks(logs, stored) {
+  const verified = async ({ own, evidence, log }) => ({ own, ...(await verifyEvidence(log ? new Logs([log]) : logs, evidence)) });
+  return (await Promise.all(stored.map((fork) => orNull(verified(fork))))).filter(Boolean);
+}
+
+// Evidence that was stored without its keys gets those of the directory that is about to go.
+async function keepKeys(forks, logs) {
+  for (const fork of forks.filter(({ log }) => !log)) {
+    const [verified] = await verifiedForks(logs, [fork]);
+    if (verified) fork.log = keysOf(logs, verified.origin);
+  }
+}
+
+const rotated = (list, by) => [...list.slice(by), ...list.slice(0, by)];
+const startingPast = (last, urls) => rotated(urls, Math.max(0, urls.findIndex((url) => url !== last)));
+
+/** Thrown by add and by a round while there is verified evidence against a log that the client uses. */
 export class ForkError extends Error {
   name = "ForkError";
 
@@ -72,16 +89,22 @@ export class Client {
     this.#options = { keeper, directory, storage, relays, wait, timeout };
   }
 
-  /** Verifies a checkpoint and holds it. Rely on it only if this does not throw. If only the storage fails, the next round still offers it. */
+  /** Verifies a checkpoint and holds it. Rely on it only if this does not throw. After a ForkError, or if only the storage fails, the next round still offers it. */
   async add(checkpoint) {
     const network = await this.#network();
     const open = async () => (await this.#network()).logs.openHeld(checkpoint);
     const head = await network.logs.openHeld(checkpoint).catch(async () => {
       // A newer directory may have its log or key, and any one node's may be old.
-      await orNull(this.#refresh(this.#relays(network, 0), () => {}, () => orNull(open())));
+      await orNull(this.#refresh(this.#relays(network, { rounds: 0 }), () => {}, () => orNull(open())));
       return open();
     });
-    await this.#update((state) => merge(state, { heads: [{ checkpoint: head.checkpoint, rounds: 0 }], logs: [head.origin], forks: [] }));
+    let unsaved;
+    const hold = (state) => (merge(state, { heads: [{ checkpoint: head.checkpoint, rounds: 0 }], logs: [head.origin], forks: [] }), state.forks);
+    const stored = await this.#update(hold, (error) => (unsaved = error));
+    const forks = await verifiedForks((await this.#network()).logs, stored.filter(({ origin }) => origin === head.origin));
+    const against = forks.filter(({ own }) => own && hasTree(own, head));
+    if (forks.length > 0) throw new ForkError(against.length > 0 ? against : [{ ...forks[0], own: undefined }], [], unsaved);
+    if (unsaved) throw unsaved;
     return head;
   }
 
@@ -91,17 +114,16 @@ export class Client {
     let unsaved;
     const update = (change) => this.#update(change, (error) => (unsaved = error));
     const before = await this.#network();
-    const rounds = await update((state) => state.rounds++);
-    const tried = this.#relays(before, rounds);
+    const last = await update((state) => ({ rounds: state.rounds++, first: state.first }));
+    const tried = this.#relays(before, last);
     const refreshed = await orNull(this.#refresh(tried, () => {}));
     const network = await this.#network();
-    const relays = network.serial === before.serial ? tried : this.#relays(network, rounds);
+    const relays = network.serial === before.serial ? tried : this.#relays(network, last);
 
     const round = new Round(network, (...request) => this.#request(...request));
-    const began = await update((state) => (state.heads.forEach((held) => held.rounds++), state));
+    const began = await update((state) => (state.heads.forEach((held) => held.rounds++), Object.assign(state, { first: relays[0] })));
     const apply = (state) => {
       if (state.rounds < began.rounds) merge(state, began); // The storage was cleared meanwhile.
-      state.rounds = Math.max(state.rounds, began.rounds);
       round.apply(state);
       return state;
     };
@@ -111,17 +133,19 @@ export class Client {
     }
     // Relays that have left the network may still run, and serve their last directory.
     if (!(await round.handIn(relays, Boolean(unsaved))) && refreshed) await orNull(this.#refresh([], () => {}));
-    await round.fetchNews(relays, await this.#forks(network, await update((state) => state.forks)));
+    await round.fetchNews(relays, await verifiedForks(network.logs, await update((state) => state.forks)));
     await update(apply);
     await round.followTickets(this.#options.wait ?? round.patience());
     const state = await update(apply);
 
-    const forks = (await this.#forks(network, state.forks)).filter((fork) => state.logs.includes(fork.origin));
+    const forks = (await verifiedForks(network.logs, state.forks)).filter((fork) => state.logs.includes(fork.origin));
     for (const outcome of round.outcomes) {
       if (forks.some((fork) => fork.own === outcome.head.checkpoint)) outcome.cause = "conflicts";
     }
     if (forks.length > 0) throw new ForkError(forks, round.outcomes, unsaved);
     if (unsaved) throw unsaved;
+    const unverified = state.forks.find(({ origin }) => state.logs.includes(origin));
+    if (unverified) throw new Error(`the state has evidence against ${unverified.origin} that no known key verifies now`);
     return round.outcomes;
   }
 
@@ -146,6 +170,7 @@ export class Client {
           const known = old ?? (state.directory?.pinned === this.#options.keeper ? state.directory : null);
           const next = await openDirectory(text, known?.keeper ?? this.#options.keeper);
           if (!old && next.serial < known?.serial) throw new Error("an older edition");
+          if (old) await keepKeys(state.forks, new Logs(old.logs));
           if (!old || next.serial > old.serial) state.directory = { pinned: this.#options.keeper, keeper: next.keeper, serial: Number(next.serial), signed: next.signed };
         }, onUnsaved);
         if (i === relays.length || (await enough())) return true;
@@ -169,16 +194,11 @@ export class Client {
     return { ...directory, logs: new Logs(directory.logs) };
   }
 
-  #relays(network, round) {
+  #relays(network, { rounds, first }) {
     const own = this.#options.relays;
-    if (own) return own.map((_, i) => own[(round + i) % own.length]);
+    if (own) return startingPast(first, rotated(own, rounds % own.length));
     const drawn = network.relays.filter((relay) => relay.url).map((relay) => [Math.random(), relay.url]);
-    return drawn.sort(([a], [b]) => a - b).slice(0, RELAYS_PER_ROUND).map(([, url]) => url);
-  }
-
-  async #forks(network, stored) {
-    const verified = async ({ own, evidence }) => ({ own, ...(await verifyEvidence(network.logs, evidence)) });
-    return (await Promise.all(stored.map((fork) => orNull(verified(fork))))).filter(Boolean);
+    return startingPast(first, drawn.sort(([a], [b]) => a - b).map(([, url]) => url)).slice(0, RELAYS_PER_ROUND);
   }
 
   // Each change reads the storage afresh, under a lock, since other tabs may share it. A change

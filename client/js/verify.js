@@ -75,6 +75,11 @@ export class Logs {
     this.#configs = new Map(configs.map((log) => [log.origin, log]));
   }
 
+  /** Gives the entry of the log with this origin. */
+  entry(origin) {
+    return this.#configs.get(origin);
+  }
+
   async #keysOf(origin) {
     const log = this.#configs.get(origin);
     if (!log) throw new Error("no known log has this origin");
@@ -136,6 +141,12 @@ export class Logs {
     if (utf8(head.checkpoint).length > limits.bytes) throw new Error("the head is too large for the network to carry");
     return head;
   }
+}
+
+/** Reports whether a checkpoint has a head's size and root, in any spelling. */
+export function hasTree(checkpoint, head) {
+  const [, size, root] = /^.*\n(\d+)\n([A-Za-z0-9+/]{43}=)\n/.exec(checkpoint) ?? [];
+  return Boolean(size) && BigInt(size) === head.size && hashOf(root) === head.root;
 }
 
 /** Spells a head for a hand-in, where a line with one tab stands for a blank line that the log signed. */

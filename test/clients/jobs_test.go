@@ -4,6 +4,7 @@ import (
 	"errors"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"keelstone.example/treepollen/client"
@@ -51,7 +52,8 @@ func TestCronCommand(t *testing.T) {
 	pollinate := func(state string, more ...string) []string {
 		return append([]string{"pollinate", "--state", w.path(state), "--keeper", w.keeper, "--directory", w.Auditors[0].URL}, more...)
 	}
-	w.run(0, "proven, let go", pollinate("bystander")...)
+	w.run(0, "proven, let go", pollinate("bystander", w.write("used", w.log.Head().Note))...)
+	w.run(0, "proven, let go", pollinate("volunteer")...)
 	w.run(0, "waiting for a crowd", pollinate("patient", "--wait", "1s", w.write("old", w.oldHead().Note))...)
 
 	w.run(0, "durable", "submit", "--relay", w.Relays[0].URL, "--logs", w.write("logs", must.Get(head.FormatLogs(w.Directory.Logs().Configs()))), w.write("disguised", w.oldFork().Note))
@@ -66,6 +68,9 @@ func TestCronCommand(t *testing.T) {
 	w.awaitForkEverywhere()
 	w.run(0, "two histories", "verify", "--key", w.log.Key(), w.write("page", get(t, w.Auditors[2].URL+"/v1/forks")))
 	w.run(4, "a log that you use has forked", pollinate("bystander")...)
+	if out := w.run(0, "the evidence is saved", pollinate("volunteer")...); strings.Contains(out, "you use") {
+		t.Errorf("a client that only fetches is told:\n%s", out)
+	}
 
 	// What every client fetches must stay small.
 	w.run(3, "CONFLICTS", pollinate("second", w.write("forked", w.log.Fork("second", size-5).Sign(size).Note))...)

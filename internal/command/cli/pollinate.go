@@ -1,16 +1,11 @@
 package cli
 
 import (
-	"cmp"
-	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
-	"strings"
-	"sync"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -18,14 +13,10 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/plaintext"
 	"keelstone.example/treepollen/internal/machine/safefile"
-	"keelstone.example/treepollen/internal/shared/source"
 )
 
 // worryingRounds is when a head that is still unproven deserves a warning.
 const worryingRounds = 5
-
-// fetchTime is how long a log can keep the round waiting, with all its retries.
-const fetchTime = 20 * time.Second
 
 // The exit statuses of pollinate, beside 0 and 1.
 const (
@@ -59,7 +50,7 @@ Exit status:
   0  every log answered, and every head was acknowledged or proven
   1  any other trouble
   3  one of your heads conflicts with another that its log signed
-  4  a log that you use has forked
+  4  a log that you use has forked: one of which you ever gave a head in a file
 With 3 and 4, the verified evidence is saved beside the state file.`,
 		Example: `  treepollen pollinate --state heads.json --keeper "$KEEPER" --directory https://relay.example
   treepollen pollinate --state heads.json --logs logs.toml --relay https://relay.example \
@@ -96,7 +87,7 @@ func (f *pollinateFlags) run(cmd *cobra.Command, paths []string) error {
 	defer c.Close()
 	problems := f.refresh(cmd, c)
 	if len(problems) > 0 && len(c.Logs().All()) == 0 {
-		return errors.Join(problems...)
+		return f.conclude(cmd, c, errors.Join(problems...))
 	}
 	problems = append(problems, f.addHeads(cmd, c, paths)...)
 	outcomes, err := c.Pollinate(cmd.Context())
@@ -104,11 +95,21 @@ func (f *pollinateFlags) run(cmd *cobra.Command, paths []string) error {
 	if n := c.SetAside(); n > 0 {
 		fmt.Fprintf(cmd.ErrOrStderr(), "warning: %d heads in the state file verify under no known key; they stay there\n", n)
 	}
-	err = errors.Join(err, errors.Join(problems...), f.saveEvidence(cmd.ErrOrStderr(), c.Forks()))
+	return f.conclude(cmd, c, errors.Join(err, errors.Join(problems...)))
+}
+
+// conclude tells of the client's evidence, which decides the exit status whatever else went wrong.
+func (f *pollinateFlags) conclude(cmd *cobra.Command, c *client.Client, err error) error {
+	out, forks := cmd.ErrOrStderr(), c.Forks()
+	if others := c.OtherForks(); len(others) > 0 && !f.noFetch {
+		fmt.Fprintln(out, "warning: there is evidence against a log of which you gave no head")
+		err = errors.Join(err, f.saveEvidence(out, others))
+	}
+	err = errors.Join(err, f.saveEvidence(out, forks))
 	switch {
-	case errors.Is(err, client.ErrConflict):
+	case slices.ContainsFunc(forks, func(fork client.Fork) bool { return !fork.Own.IsZero() }):
 		return exitError{err, exitConflict}
-	case errors.Is(err, client.ErrForked):
+	case len(forks) > 0:
 		return exitError{err, exitForked}
 	}
 	return err
@@ -117,59 +118,81 @@ func (f *pollinateFlags) run(cmd *cobra.Command, paths []string) error {
 // A reading gives the heads in a file or in a log's answer, and an error for each part that these logs do not verify.
 type reading func(logs *head.Logs, got func(head.Head, error))
 
-// refusedAnswer keeps a log's answer for a newer directory, since the log need not show it again.
-type refusedAnswer struct {
-	error
-	read reading
+// A collector gives the client the heads of files and of logs' answers.
+type collector struct {
+	client   *client.Client
+	relied   map[head.ID]bool // has each head that the client was given
+	refused  []input
+	problems []error
+}
+
+// An input is relied on if the user gave it. Fetching a log's head is no use of that log.
+type input struct {
+	read   reading
+	relied bool
+}
+
+func (c *collector) keep(h head.Head, relied bool) {
+	if was, given := c.relied[h.ID()]; given && (was || !relied) {
+		return
+	}
+	if c.relied[h.ID()] = relied; relied {
+		_ = c.client.Add(h) // The round tells of a fork, and Carry of a failed save.
+	}
+	if err := c.client.Carry(h); err != nil {
+		c.problems = append(c.problems, fmt.Errorf("%v is not kept, so only this run offers it: %w", h, err))
+	}
+}
+
+func (c *collector) complain(err error) {
+	c.problems = append(c.problems, errors.New(plaintext.Escape(err.Error())))
+}
+
+// take keeps the heads that open, and returns the errors of the rest.
+func (c *collector) take(in input) (refusals []error) {
+	in.read(c.client.Logs(), func(h head.Head, err error) {
+		if err != nil {
+			refusals = append(refusals, err)
+		} else {
+			c.keep(h, in.relied)
+		}
+	})
+	return refusals
 }
 
 // addHeads adds what it can at once. It refuses the rest only if no node has a directory that opens it.
-func (f *pollinateFlags) addHeads(cmd *cobra.Command, c *client.Client, paths []string) (problems []error) {
-	added := map[head.ID]bool{}
-	keep := func(h head.Head, err error) {
-		if err != nil {
-			problems = append(problems, errors.New(plaintext.Escape(err.Error())))
-		} else if !added[h.ID()] {
-			added[h.ID()] = true
-			if err := c.Add(h); err != nil {
-				problems = append(problems, fmt.Errorf("%v is not kept, so only this run offers it: %w", h, err))
-			}
-		}
-	}
-	fails := func(read reading) (failed bool) {
-		read(c.Logs(), func(h head.Head, err error) {
-			if failed = failed || err != nil; err == nil {
-				keep(h, nil)
-			}
-		})
-		return failed
-	}
-	var refused []reading
+func (f *pollinateFlags) addHeads(cmd *cobra.Command, to *client.Client, paths []string) []error {
+	c := collector{client: to, relied: map[head.ID]bool{}}
 	for _, path := range paths {
 		if data, err := readInput(cmd, path); err != nil {
-			keep(head.Head{}, err)
-		} else if read := readingOfFile(path, data); fails(read) {
-			refused = append(refused, read)
+			c.complain(err)
+		} else if in := (input{read: readingOfFile(path, data), relied: true}); len(c.take(in)) > 0 {
+			c.refused = append(c.refused, in)
 		}
 	}
 	if !f.noFetch {
-		fetchHeads(cmd.Context(), c.Logs(), func(h head.Head, err error) {
-			if answer, ok := errors.AsType[refusedAnswer](err); ok {
-				refused = append(refused, answer.read)
-			} else {
-				keep(h, err)
+		fetchHeads(cmd.Context(), to.Logs(), func(h head.Head, err error) {
+			switch answer, refused := errors.AsType[refusedAnswer](err); {
+			case refused:
+				c.refused = append(c.refused, input{read: answer.read})
+			case err != nil:
+				c.complain(err)
+			default:
+				c.keep(h, false)
 			}
 		})
 	}
 	// What is still refused gets an error of its own.
-	_ = c.RefreshUntil(cmd.Context(), func(*head.Logs) bool {
-		refused = slices.DeleteFunc(refused, func(read reading) bool { return !fails(read) })
-		return len(refused) == 0
+	_ = to.RefreshUntil(cmd.Context(), func(*head.Logs) bool {
+		c.refused = slices.DeleteFunc(c.refused, func(in input) bool { return len(c.take(in)) == 0 })
+		return len(c.refused) == 0
 	})
-	for _, read := range refused {
-		read(c.Logs(), keep)
+	for _, in := range c.refused {
+		for _, err := range c.take(in) {
+			c.complain(err)
+		}
 	}
-	return problems
+	return c.problems
 }
 
 func readingOfFile(path string, data []byte) reading {
@@ -232,87 +255,6 @@ func (f *pollinateFlags) refresh(cmd *cobra.Command, c *client.Client) (problems
 		problems = append(problems, err)
 	}
 	return problems
-}
-
-// fetchHeads asks all logs at once, and calls got for one at a time.
-func fetchHeads(ctx context.Context, logs *head.Logs, got func(head.Head, error)) {
-	ctx, cancel := context.WithTimeout(ctx, fetchTime)
-	defer cancel()
-	var mu sync.Mutex
-	var fetches sync.WaitGroup
-	for _, log := range logs.All() {
-		if log.URL == "" || log.Retired {
-			continue
-		}
-		fetches.Go(func() {
-			heads, err := fetchHeadsOf(ctx, logs, log)
-			mu.Lock()
-			defer mu.Unlock()
-			tellFetched(log, heads, err, got)
-		})
-	}
-	fetches.Wait()
-}
-
-func tellFetched(log *head.Log, heads []head.Head, err error, got func(head.Head, error)) {
-	if err != nil {
-		got(head.Head{}, fmt.Errorf("fetching the head of %q: %w", log.Origin, err))
-	}
-	for _, h := range heads {
-		got(h, nil)
-	}
-}
-
-func fetchHeadsOf(ctx context.Context, logs *head.Logs, log *head.Log) (heads []head.Head, err error) {
-	var unread error
-	var again reading
-	// The default client does not name itself, so the log cannot show pollinators an honest face.
-	err = source.New(log, nil).ReadLatest(ctx, func(answer []byte) error {
-		answer = slices.Clone(answer)
-		again = func(logs *head.Logs, got func(head.Head, error)) {
-			heads, err := headsInAnswer(logs, log, answer)
-			tellFetched(log, heads, err, got)
-		}
-		if heads, unread = headsInAnswer(logs, log, answer); len(heads) == 0 {
-			return unread
-		}
-		return nil
-	})
-	if err = cmp.Or(err, unread); unread != nil {
-		err = refusedAnswer{err, again}
-	}
-	return heads, err
-}
-
-// headsInAnswer reads a log's answer as a file is read, since other clients may see any head in it.
-func headsInAnswer(logs *head.Logs, log *head.Log, answer []byte) ([]head.Head, error) {
-	if listed, ok := logs.ByOrigin(log.Origin); ok && log.API == head.APISigsum {
-		return headsInSigsum(listed, answer)
-	}
-	heads, unread := validHeadsIn(logs, answer)
-	if heads = slices.DeleteFunc(heads, func(h head.Head) bool { return h.LogID() != log.ID() }); len(heads) == 0 {
-		return nil, cmp.Or(unread, errors.New("the head is of another log"))
-	}
-	// Rekor's other shards need not be listed, and a head's own lines need not be heads.
-	if _, err := openWhole(logs, answer); err == nil || log.API == head.APIRekor {
-		unread = nil
-	}
-	return heads, unread
-}
-
-// headsInSigsum also reads an answer that is several, joined.
-func headsInSigsum(log *head.Log, answer []byte) (heads []head.Head, failure error) {
-	if h, err := log.OpenSigsum(answer); err == nil {
-		return []head.Head{h}, nil
-	}
-	for piece := range strings.SplitSeq(strings.TrimPrefix(string(answer), "size="), "\nsize=") {
-		if h, err := log.OpenSigsum([]byte("size=" + piece)); err == nil {
-			heads = append(heads, h)
-		} else {
-			failure = cmp.Or(failure, err)
-		}
-	}
-	return heads, failure
 }
 
 // saveEvidence gives each piece a file of its own, whose name follows from its content.

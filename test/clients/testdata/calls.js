@@ -87,6 +87,19 @@ export async function clearedRound({ options, note }) {
   return Boolean(conflict) && JSON.parse(kept).heads.length === 1;
 }
 
+// visits runs each step in a new client on one storage: an add of `note`, or else a round. It gives how each ended.
+export async function visits(steps) {
+  let kept = null;
+  const storage = { getItem: () => kept, setItem: (_, value) => (kept = value) }, ends = [];
+  const nameOf = (error) => (error instanceof ForkError ? (error.conflict ? "conflict" : "forked") : error.message);
+  for (const { options, note, withoutKeys } of steps) {
+    if (withoutKeys) kept = JSON.stringify(JSON.parse(kept), (name, value) => (name === "log" ? undefined : value));
+    const client = new Client({ ...options, storage });
+    ends.push(await (note ? client.add(note) : client.pollinate()).then(() => "", nameOf));
+  }
+  return ends;
+}
+
 // round is one visit of a page, or one run of a program.
 export async function round({ options, add, storage: name, full }) {
   const storage = { getItem: (key) => localStorage.getItem(name + key), setItem: (key, value) => localStorage.setItem(name + key, value) };

@@ -1,0 +1,109 @@
+package client_test
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"keelstone.example/treepollen/client"
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/head/headtest"
+	"keelstone.example/treepollen/internal/machine/must"
+	"keelstone.example/treepollen/internal/shared/directory"
+)
+
+func TestNoEditionEndsAnAlarm(t *testing.T) {
+	rekeyed := head.LogConfig{Origin: victim.Origin(), Key: headtest.NewSigner("next").Config().Key}
+	for change, listed := range map[string]head.LogConfig{"removed": other.Config(), "rekeyed": rekeyed} {
+		for want, held := range map[error]head.Head{client.ErrConflict: victim, client.ErrForked: signer.Head(history.Tree(7))} {
+			net := network{"one": accusing(accusation)}
+			cfg := pinning(t, net)
+			c := open(t, cfg)
+			must.Do(c.UseDirectory(must.Get(directory.Sign(edition(1, "key", "one", signer.Config()), keeper)).Bytes()))
+			must.Do(c.Add(held))
+			for round := range 3 {
+				if _, err := c.Pollinate(t.Context()); !errors.Is(err, want) || len(c.Forks()) != 1 {
+					t.Errorf("%s, round %d: got %v, want %v", change, round, err, want)
+				}
+				net["one"] = nodeOf(must.Get(directory.Sign(edition(2, "key", "one", listed), keeper)), "key")
+				c.Close()
+				c = open(t, cfg)
+			}
+		}
+	}
+}
+
+func TestSavedEvidenceIsToldBeforeAnyRound(t *testing.T) {
+	cfg := config(network{"relay": accusing(accusation)}.relays("relay"), filepath.Join(t.TempDir(), "state"))
+	c := open(t, cfg, victim)
+	_, _ = c.Pollinate(t.Context())
+	c.Close()
+	c = open(t, cfg)
+	for name, test := range map[string]struct {
+		head      head.Head
+		open, add error
+	}{
+		"the forked head":     {victim, client.ErrConflict, client.ErrConflict},
+		"its tree, respelled": {signer.Head(victim.Tree(), "more"), client.ErrConflict, client.ErrConflict},
+		"its successor":       {signer.Head(fork.Tree(15)), nil, client.ErrForked},
+		"the public side":     {public, nil, client.ErrForked},
+		"another log":         {other.Head(victim.Tree()), nil, nil},
+	} {
+		h, err := c.OpenHeld(t.Context(), test.head.Bytes())
+		if added := c.Add(h); !errors.Is(err, test.open) || !errors.Is(added, test.add) {
+			t.Errorf("%s: OpenHeld gives %v, and Add %v", name, err, added)
+		}
+	}
+	c.Close()
+	if held := open(t, cfg).Held(); len(held) != 5 {
+		t.Errorf("only %v are saved", held)
+	}
+}
+
+func TestEvidenceInStateOfVersion1(t *testing.T) {
+	cfg := config(network{"relay": honestRelay()}.relays("relay"), filepath.Join(t.TempDir(), "state"))
+	without := cfg
+	without.Logs = headtest.Logs(other)
+	own := must.Get(json.Marshal(string(victim.Bytes())))
+	must.Do(os.WriteFile(cfg.StateFile, fmt.Appendf(nil, `{"version": 1, "rounds": 3, "heads": [{"checkpoint": %s, "rounds": 3}],
+		"logs": [%q], "forks": [{"own": %s, "evidence": %s}]}`, own, victim.Origin(), own, accusation), 0o600))
+	for i, step := range []struct {
+		config client.Config
+		want   string
+	}{{without, "no known key verifies"}, {cfg, client.ErrConflict.Error()}, {without, client.ErrConflict.Error()}} {
+		c := open(t, step.config)
+		if _, err := c.Pollinate(t.Context()); err == nil || !strings.Contains(err.Error(), step.want) {
+			t.Errorf("step %d: got %v, want %q", i, err, step.want)
+		}
+		c.Close()
+	}
+}
+
+func TestNoRoundStartsWhereTheLastDid(t *testing.T) {
+	spec, net := edition(1, "key", "", signer.Config()), network{}
+	for i, node := range spec.Nodes {
+		spec.Nodes[i].URL = "http://" + node.Name
+	}
+	d := must.Get(directory.Sign(spec, keeper))
+	for _, host := range []string{"seed", "a", "b", "c"} {
+		net[host] = nodeOf(d, "key")
+	}
+	for _, own := range [][]string{nil, {"a", "a", "b", "c"}} {
+		cfg, last, seen := pinning(t, net), "", map[string]bool{}
+		cfg.Relays = net.relays(own...)
+		for round := range 40 {
+			o, _, err := run(t, cfg)
+			if err != nil || o.Relay == last {
+				t.Fatalf("with the relays %q, round %d starts at %s after %s: %v", own, round, o.Relay, last, err)
+			}
+			last, seen[o.Relay] = o.Relay, true
+		}
+		if len(seen) != 3 {
+			t.Errorf("with the relays %q, rounds start only at %v", own, seen)
+		}
+	}
+}

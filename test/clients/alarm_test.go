@@ -1,0 +1,106 @@
+package clients
+
+import (
+	"crypto/ed25519"
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"testing"
+
+	"keelstone.example/treepollen/evidence"
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/head/headtest"
+	"keelstone.example/treepollen/internal/command/nodedir"
+	"keelstone.example/treepollen/internal/machine/must"
+	"keelstone.example/treepollen/internal/shared/api"
+	"keelstone.example/treepollen/internal/shared/directory"
+)
+
+type visit struct {
+	Options     map[string]any `json:"options"`
+	Note        string         `json:"note"`
+	WithoutKeys bool           `json:"withoutKeys"` // as the last release stored evidence
+}
+
+// scriptedEdition serves a directory of three relays, which answer each hand-in with one result. It returns a client's options.
+func scriptedEdition(t *testing.T, keeper ed25519.PrivateKey, serial uint64, log head.LogConfig, say func(relay string) api.Result) map[string]any {
+	spec := directory.Spec{Serial: serial, Logs: []head.LogConfig{log}}
+	var servers []*httptest.Server
+	for _, name := range []string{"a", "b", "c"} {
+		server := httptest.NewUnstartedServer(nil)
+		servers = append(servers, server)
+		spec.Nodes = append(spec.Nodes, directory.Node{
+			Name: name, Role: directory.Relay, Key: nodedir.Public(nodedir.NewKey()), Addr: name + ":1", URL: "http://" + server.Listener.Addr().String(),
+		})
+	}
+	signed := must.Get(directory.Sign(spec, keeper)).Bytes()
+	for _, server := range servers {
+		server.Config.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if w.Header().Set("Access-Control-Allow-Origin", "*"); r.URL.Path == api.PollinatePath {
+				w.Write(must.Get(json.Marshal(api.Answer{Heads: []api.Result{say(r.Host)}})))
+			} else {
+				w.Write(signed)
+			}
+		})
+		server.Start()
+		t.Cleanup(server.Close)
+	}
+	return map[string]any{"keeper": directory.FormatKey(nodedir.Public(keeper)), "directory": servers[0].URL}
+}
+
+func TestJavaScriptTellsOfItsEvidenceAtOnceAndForGood(t *testing.T) {
+	keeper, fork, other := nodedir.NewKey(), history.Fork(3, 20, "fork"), headtest.NewSigner("other.example")
+	hidden, later := string(signer.Sign(fork.Tree(10))), string(signer.Sign(fork.Tree(15)))
+	_, e := evidence.Judge(signer.Head(fork.Tree(10)), signer.Head(history.Tree(10)), evidence.Link{})
+	accuse := func(string) api.Result { return api.Result{Status: api.Durable, Evidence: must.Get(e.MarshalJSON())} }
+	listed := scriptedEdition(t, keeper, 1, signer.Config(), accuse)
+	removed := scriptedEdition(t, keeper, 2, other.Config(), accuse)
+	rekeyed := scriptedEdition(t, keeper, 2, head.LogConfig{Origin: e.Origin(), Key: other.Config().Key}, accuse)
+	for _, next := range []map[string]any{removed, rekeyed} {
+		next["relays"] = []any{next["directory"]}
+	}
+	add := func(note string) visit { return visit{Options: listed, Note: note} }
+	round := visit{Options: listed}
+	inEachEngine(t, func(t *testing.T, js engine) {
+		for name, c := range map[string]struct {
+			steps []visit
+			want  string
+		}{
+			"added again":         {[]visit{add(hidden), round, add(hidden), add(later)}, ",conflict,conflict,forked"},
+			"the log is removed":  {[]visit{add(hidden), round, {Options: removed}, {Options: removed}}, ",conflict,conflict,conflict"},
+			"its key is replaced": {[]visit{add(later), round, {Options: rekeyed}, {Options: rekeyed}}, ",forked,forked,forked"},
+			"an earlier state":    {[]visit{add(hidden), round, {Options: removed, WithoutKeys: true}}, ",conflict,conflict"},
+			"an earlier state that has lost the key": {
+				[]visit{add(hidden), round, {Options: removed}, {Options: removed, WithoutKeys: true}},
+				",conflict,conflict,the state has evidence against " + e.Origin() + " that no known key verifies now",
+			},
+		} {
+			if got := strings.Join(call[[]string](t, js, "visits", c.steps), ","); got != c.want {
+				t.Errorf("%s: got %q, want %q", name, got, c.want)
+			}
+		}
+	})
+}
+
+func TestNoJavaScriptRoundStartsWhereTheLastDid(t *testing.T) {
+	const rounds = 40
+	inEachEngine(t, func(t *testing.T, js engine) {
+		asked := make(chan string, 3*rounds)
+		options := scriptedEdition(t, nodedir.NewKey(), 1, signer.Config(), func(relay string) api.Result {
+			asked <- relay
+			return api.Result{Status: api.Durable}
+		})
+		steps := slices.Repeat([]visit{{Options: options}}, 1+rounds)
+		steps[0].Note = string(signer.Sign(history.Tree(5)))
+		call[any](t, js, "visits", steps)
+		var relays []string
+		for len(asked) > 0 {
+			relays = append(relays, <-asked)
+		}
+		if changes := len(slices.Compact(relays)); changes != rounds {
+			t.Errorf("%d of %d rounds started at another relay", changes, rounds)
+		}
+	})
+}
