@@ -121,13 +121,13 @@ func (l *lodging) leaveWith(s *stay, r receipt.Receipt) {
 	inCustody := s.charged > 0
 	s.ended = true
 	l.mu.Unlock()
-	if inCustody && r.Undeposited() {
+	if inCustody && r.Undeposited {
 		l.parking.note(s.head, r, true)
 	}
 }
 
 func (l *lodging) noteReceipt(h head.Head, r receipt.Receipt) {
-	if l.parking.note(h, r, false); r.Undeposited() {
+	if l.parking.note(h, r, false); r.Undeposited {
 		return
 	}
 	l.mu.Lock()

@@ -53,12 +53,12 @@ func newParking(inSafe func(head.LogID) int64) *parking {
 // note takes a head's receipt.
 func (p *parking) note(h head.Head, r receipt.Receipt, inCustody bool) {
 	var inSafe int64
-	if r.Undeposited() {
+	if r.Undeposited {
 		inSafe = p.inSafe(h.LogID())
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if !r.Undeposited() {
+	if !r.Undeposited {
 		p.forget(h.ID())
 		return
 	}

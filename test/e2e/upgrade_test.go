@@ -190,11 +190,14 @@ func upgradeAllAtOnce(t *testing.T, from *release) {
 		u.await(auditor.Name+" stands by its pledge", func() bool { return u.witnessedSize(auditor, u.log.Sign(size-1)) == fmt.Sprint(size) })
 	}
 	u.awaitVerdict(old, api.Consistent)
-	u.awaitProof(stranded)
+	if from == firstRelease { // Any other keeps it pending.
+		u.awaitProof(stranded)
+	}
 	if u.verdict(u.Auditors[0], pending) != "" {
 		t.Error("a pending head came out without a crowd")
 	}
 	u.traffic(u.Relays...)
+	u.awaitProof(stranded)
 	u.awaitProof(pending)
 	u.await("the alert that waited is delivered", webhook.tookTheForkThatItRefused)
 }

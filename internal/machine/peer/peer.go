@@ -81,6 +81,7 @@ func (m Method[Request, Reply]) Handle(mux *Mux, serve func(ctx context.Context,
 // fromPeer bounds lists, since one byte of a message can decode to a whole struct.
 var fromPeer, _ = cbor.DecOptions{
 	MaxArrayElements: 1 << 15, MaxMapPairs: 1 << 15, IndefLength: cbor.IndefLengthForbidden, TagsMd: cbor.TagsForbidden,
+	FieldNameMatching: cbor.FieldNameMatchingCaseSensitive,
 }.DecMode()
 
 // Encode gives the CBOR form of a message. It panics on a type that has none.

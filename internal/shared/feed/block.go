@@ -29,7 +29,7 @@ func signersOf(d *directory.Directory) map[Signer]bool {
 	return signers
 }
 
-// Block is a part of a stream. It may have no entries.
+// Block is a part of a stream. It may have no entries. It is signed and stored as it travels, so its layout is fixed.
 type Block struct {
 	_      struct{} `cbor:",toarray"`
 	Stream Stream
@@ -47,6 +47,27 @@ type Block struct {
 func (b Block) Message() []byte {
 	b.Signature = nil
 	return append([]byte("treepollen block 1\n"), peer.Encode(b)...)
+}
+
+// arrayEntry is an Entry in a block from a store of format 3.
+type arrayEntry struct {
+	_    struct{} `cbor:",toarray"`
+	Key  Key
+	Time int64
+	Body []byte
+}
+
+func (b Block) entries() ([]Entry, error) {
+	entries, err := peer.Decode[[]Entry](b.Entries)
+	if err == nil {
+		return entries, nil
+	}
+	stored, err := peer.Decode[[]arrayEntry](b.Entries)
+	entries = make([]Entry, len(stored))
+	for i, e := range stored {
+		entries[i] = Entry{Key: e.Key, Time: e.Time, Body: e.Body}
+	}
+	return entries, err
 }
 
 // takeBlocks takes in a peer's blocks, and counts those that were new. A run of one stream makes
@@ -91,7 +112,7 @@ func (f *Feed) takeRun(ctx context.Context, from string, run []Block) (taken int
 		if !ed25519.Verify(author.Key, b.Message(), b.Signature) {
 			return 0, f.cutOff(from, errors.New("a block's signature is wrong"))
 		}
-		entries, malformed := peer.Decode[[]Entry](b.Entries)
+		entries, malformed := b.entries()
 		delivery.Entries, err = append(delivery.Entries, entries...), errors.Join(err, malformed)
 	}
 	if len(delivery.Entries) > 0 {

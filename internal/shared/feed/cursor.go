@@ -41,7 +41,6 @@ func (s *Store) beginLife() {
 
 // Cursor is a place in one node's feed.
 type Cursor struct {
-	_        struct{} `cbor:",toarray"`
 	Life     uint64
 	Position uint64
 }

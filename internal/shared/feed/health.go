@@ -53,7 +53,7 @@ func (f *Feed) Problem() string {
 	}
 	// So few relays may be liars, who must not take a node out of service.
 	if foreign := peer.Foreign(f.env.Net); slices.ContainsFunc(foreign, f.isAuditor) || 10*len(foreign) > len(d.Relays()) {
-		return "peers speak another protocol and must be upgraded: " + strings.Join(first(foreign, 5), ", ")
+		return "these peers speak another protocol, so the older side must be upgraded: " + strings.Join(first(foreign, 5), ", ")
 	}
 	f.ready.mu.Lock()
 	silent := f.ready.silent

@@ -37,54 +37,51 @@ const (
 
 // Standing says what a node's knowledge is worth.
 type Standing struct {
-	_ struct{} `cbor:",toarray"`
 	// Blank means that its disk has never caught up, a relay's with an auditor, or lacks what it has skipped.
 	// Ready means that the node has in this life.
-	Blank, Ready bool
+	Blank, Ready bool `cbor:",omitzero"`
 	// Current means that it is an auditor which made sure, Age ago, that it missed no fork.
-	Current bool
-	Age     time.Duration
+	Current bool          `cbor:",omitzero"`
+	Age     time.Duration `cbor:",omitzero"`
 }
 
 // Want asks for the blocks of a lane.
 type Want struct {
-	_       struct{} `cbor:",toarray"`
-	Serial  uint64   // of the caller's directory
-	Version string
-	Lane    Lane
-	Have    Vector
+	Serial  uint64 `cbor:",omitzero"` // of the caller's directory
+	Version string `cbor:",omitzero"`
+	Lane    Lane   `cbor:",omitzero"`
+	Have    Vector `cbor:",omitzero"`
 	// Turn, unless zero, asks the node to remember Have. If Base is the last call's Turn, Have holds only the changes.
-	Turn, Base uint64
-	Own        bool // Only blocks that the node signed itself.
-	Wait       bool // Wait a few seconds for a block.
-	Trade      bool // Send Page.Have.
-	Roll       bool // Send Page.Roll.
+	Turn, Base uint64 `cbor:",omitzero"`
+	Own        bool   `cbor:",omitzero"` // Only blocks that the node signed itself.
+	Wait       bool   `cbor:",omitzero"` // Wait a few seconds for a block.
+	Trade      bool   `cbor:",omitzero"` // Send Page.Have.
+	Roll       bool   `cbor:",omitzero"` // Send Page.Roll.
 	// Spell, unless zero, is the last Page.Spell. Another ends the wait.
-	Spell uint64
+	Spell uint64 `cbor:",omitzero"`
 }
 
 // Page answers a Want.
 type Page struct {
-	_         struct{} `cbor:",toarray"`
-	Serial    uint64
-	Directory []byte   // if the caller's is older
-	Blocks    [][]byte // encoded
-	More      bool
+	Serial    uint64   `cbor:",omitzero"`
+	Directory []byte   `cbor:",omitzero"` // if the caller's is older
+	Blocks    [][]byte `cbor:",omitzero"` // encoded
+	More      bool     `cbor:",omitzero"`
 	// Overdue means that a block has been at the node for so long that the usual way must have failed.
-	Overdue bool
+	Overdue bool `cbor:",omitzero"`
 	// Closed means that the node does not carry the lane now.
-	Closed bool
+	Closed bool `cbor:",omitzero"`
 	// Gone has the blocks that the caller lacks, and that the node has only as records.
-	Gone     Vector
-	Have     Vector
-	Evidence Digest
-	Standing Standing
+	Gone     Vector   `cbor:",omitzero"`
+	Have     Vector   `cbor:",omitzero"`
+	Evidence Digest   `cbor:",omitzero"`
+	Standing Standing `cbor:",omitzero"`
 	// Route has the relays through which the node reaches an auditor, itself first. It is empty if there is no way.
-	Route []string
-	Roll  []Sighting
+	Route []string   `cbor:",omitzero"`
+	Roll  []Sighting `cbor:",omitzero"`
 	// Spell names the last run of the node's own Unresolved blocks. SpellOver means that no more belong to it.
-	Spell     uint64
-	SpellOver bool
+	Spell     uint64 `cbor:",omitzero"`
+	SpellOver bool   `cbor:",omitzero"`
 
 	asked time.Time // by the caller's clock
 	// ahead means that the node is a relay, and may have heads for which the caller can get no block.
@@ -93,29 +90,25 @@ type Page struct {
 
 // Gift is what a caller pushes.
 type Gift struct {
-	_         struct{} `cbor:",toarray"`
-	Directory []byte
-	Blocks    [][]byte
-	Evidence  []Entry
+	Directory []byte   `cbor:",omitzero"`
+	Blocks    [][]byte `cbor:",omitzero"`
+	Evidence  []Entry  `cbor:",omitzero"`
 }
 
 // KeyRange asks for keys in [From, To), or with LastHeads for those of each log's last few heads.
 type KeyRange struct {
-	_         struct{} `cbor:",toarray"`
 	From, To  []byte
 	LastHeads bool
 }
 
 // KeyPage answers a KeyRange. Next, if set, is the From of the next page.
 type KeyPage struct {
-	_    struct{} `cbor:",toarray"`
 	Keys []Key
 	Next []byte
 }
 
 // Fetched answers for the first Done keys.
 type Fetched struct {
-	_       struct{} `cbor:",toarray"`
 	Entries []Entry
 	Done    int
 }

@@ -57,11 +57,10 @@ func (k *Key) UnmarshalBinary(data []byte) error {
 
 // Entry is one item of a feed. Its body has at most 1 MiB.
 type Entry struct {
-	_   struct{} `cbor:",toarray"`
-	Key Key
+	Key Key `cbor:"k"`
 	// Time is about when the entry became public, in Unix seconds.
-	Time int64
-	Body []byte
+	Time int64  `cbor:"t"`
+	Body []byte `cbor:"b"`
 }
 
 // Record is an entry as this node holds it.

@@ -7,7 +7,7 @@ import (
 	"slices"
 )
 
-// Stream is what one run of one auditor's process publishes in one lane.
+// Stream is what one run of one auditor's process publishes in one lane. It is a key of maps, so its layout is fixed.
 type Stream struct {
 	_      struct{} `cbor:",toarray"`
 	Signer Signer

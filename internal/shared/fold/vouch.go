@@ -19,7 +19,6 @@ const Vouch peer.Method[[]Tree, []bool] = "fold.vouch"
 
 // Tree is a size and root of one log.
 type Tree struct {
-	_    struct{} `cbor:",toarray"`
 	Log  head.LogID
 	Size int64
 	Root head.Hash

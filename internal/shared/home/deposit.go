@@ -48,15 +48,15 @@ const (
 
 // span is a run of the store of copies, as keys without their space.
 type span struct {
-	_        struct{} `cbor:",toarray"`
 	From, To []byte
 }
 
 type deposited struct {
-	_     struct{} `cbor:",toarray"`
 	Heads [][]byte
 	// Next is where to go on, unless the span is done.
 	Next []byte
+	// Unfilled is set by a Safe that has yet to get its own deposits.
+	Unfilled bool
 }
 
 // safesFor is how many relays keep a deposit. Some relays may lie.

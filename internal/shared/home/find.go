@@ -26,14 +26,12 @@ const (
 )
 
 type search struct {
-	_     struct{} `cbor:",toarray"`
 	Log   head.LogID
 	Size  int64
 	After feed.Key
 }
 
 type found struct {
-	_      struct{} `cbor:",toarray"`
 	Copies []feed.Entry
 	// Restored is set if the keeper had all its copies before it looked.
 	Restored bool

@@ -15,17 +15,20 @@ import (
 // Copies and deposits under a key that has left the directory still go to new disks, since it may be listed again.
 // It may also have left because it was stolen, so a relay's word brings in only few of them.
 
-// keepFormer is keep for such copies. Earlier releases refuse it. The answer is false if the keeper cannot take them yet.
-const keepFormer peer.Method[[]feed.Entry, bool] = "home.former"
+// keepFormer is keep for such copies.
+const keepFormer peer.Method[[]feed.Entry, struct{}] = "home.former"
 
-func (k *Keeper) serveKeepFormer(ctx context.Context, from string, copies []feed.Entry) (bool, error) {
+// errUnstamped is final, unlike the keeper's other errors.
+const errUnstamped peer.Code = "a copy under a former key has no stamp"
+
+func (k *Keeper) serveKeepFormer(ctx context.Context, from string, copies []feed.Entry) (struct{}, error) {
 	d := k.env.Directory.Get()
 	// A new disk may succeed the auditor whose stamps they have.
 	doubtful := func(e feed.Entry) bool {
 		return !k.isStamped(d, e) && (k.lastMark().Roster != 0 || d.Lists(entry.LogOf(e.Key)))
 	}
 	if !isAuditor(d, from) && slices.ContainsFunc(copies, doubtful) {
-		return false, errors.New("a copy under a former key has no stamp")
+		return struct{}{}, errUnstamped
 	}
 	heads, copies, err := k.take(ctx, from, d.Known(), copies)
 	for i, h := range heads { // This node may be the first to hear that the key is back.
@@ -33,7 +36,7 @@ func (k *Keeper) serveKeepFormer(ctx context.Context, from string, copies []feed
 			k.kept(h, nameOf(copies[i]).Bridged)
 		}
 	}
-	return err == nil, nil
+	return struct{}{}, err
 }
 
 // sendFormer returns the copies that the keeper refuses. They must not spoil its pass.
@@ -41,13 +44,10 @@ func (k *Keeper) sendFormer(ctx context.Context, to string, copies []feed.Entry)
 	err = k.inParts(to, copies, func(part []feed.Entry) error {
 		call, cancel := context.WithTimeout(ctx, mendLimit)
 		defer cancel()
-		taken, err := keepFormer.Call(call, k.env.Net, to, part)
-		if errors.Is(err, peer.ErrRefused) {
+		_, err := keepFormer.Call(call, k.env.Net, to, part)
+		if errors.Is(err, errUnstamped) {
 			refused = append(refused, part...)
 			return nil
-		}
-		if err == nil && !taken {
-			return errors.New("the keeper cannot take the copies yet")
 		}
 		return err
 	})

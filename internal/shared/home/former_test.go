@@ -2,7 +2,7 @@ package home
 
 import (
 	"context"
-	"strings"
+	"errors"
 	"testing"
 	"time"
 
@@ -50,7 +50,7 @@ func TestARelayCannotPlantACopyUnderAFormerKey(t *testing.T) {
 		signed := log.Head(head.Tree{N: 1})
 		planted := feed.Entry{Key: entry.HeadKey(signed), Body: entry.Encode(signed, nil)}
 		_, err := keepFormer.Call(t.Context(), h.keepers["relay-0"].env.Net, "auditor-0", []feed.Entry{planted})
-		if _, held := h.keepers["auditor-0"].Get(planted.Key); held || err == nil || !strings.Contains(err.Error(), "has no stamp") {
+		if _, held := h.keepers["auditor-0"].Get(planted.Key); held || !errors.Is(err, errUnstamped) {
 			t.Errorf("the copy is held: %v; the answer: %v", held, err)
 		}
 	})

@@ -2,7 +2,6 @@ package home
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -24,7 +23,6 @@ const taken peer.Method[uint64, taking] = "home.taken"
 var untakenKey = kv.Key(kv.SpaceHome, []byte("untaken"))
 
 type taking struct {
-	_ struct{} `cbor:",toarray"`
 	// Unable means that the auditor has another roster, or gets no answer from the caller.
 	Done, Unable bool
 }
@@ -165,15 +163,14 @@ func (k *Keeper) awaitTaker(ctx context.Context, d *directory.Directory, name st
 		} else if !answer.Unable {
 			worked = time.Now()
 		}
-		done := answer.Done || errors.Is(err, peer.ErrRefused) // An earlier release refuses the call.
-		waits, pause := !done && time.Since(worked) < patience, 200*time.Millisecond
+		waits, pause := !answer.Done && time.Since(worked) < patience, 200*time.Millisecond
 		h.mu.Lock()
 		if h.takers[name] = true; !waits {
 			delete(h.takers, name)
 			pause = probePause
 		}
 		h.mu.Unlock()
-		if done || !clock.Sleep(ctx, pause) {
+		if answer.Done || !clock.Sleep(ctx, pause) {
 			return
 		}
 	}

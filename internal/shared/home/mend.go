@@ -32,7 +32,6 @@ const (
 
 // lack is the answer to a list of names.
 type lack struct {
-	_      struct{} `cbor:",toarray"`
 	Life   uint64
 	Wanted []bool
 }
@@ -62,13 +61,11 @@ func (k *Keeper) lacking(ctx context.Context, peer string, names []name) ([]bool
 
 // newcomer is a keeper that waits for its copies.
 type newcomer struct {
-	_            struct{} `cbor:",toarray"`
 	Life, Roster uint64
 }
 
 // mending answers a newcomer.
 type mending struct {
-	_ struct{} `cbor:",toarray"`
 	// Blank means that the keeper's own disk was not restored when it gave. Unable means that it has tried in vain.
 	Done, Blank, Unable bool
 	// Folded means that of some old heads only the hashes are left.

@@ -85,9 +85,7 @@ func (s *Safe) serveInSafe(ctx context.Context, from string, wanted span) (page 
 	if node, _ := s.env.Directory.Get().Node(from); node.Role != directory.Relay {
 		return page, errors.New("home: only relays copy a safe")
 	}
-	if _, unfilled := s.env.Store.Get(unfilledKey); unfilled {
-		page.Heads = [][]byte{{}} // An empty head says so. Earlier releases pass it by, and would refuse a new field.
-	}
+	_, page.Unfilled = s.env.Store.Get(unfilledKey)
 	size := 0
 	s.scanSpan(wanted, func(place, raw []byte) bool {
 		if len(page.Heads) == namesAtOnce || size >= maxTransfer {
@@ -279,9 +277,8 @@ func (s *Safe) copyFrom(ctx context.Context, f *filling, neighbour string, spans
 			call, cancel := context.WithTimeout(ctx, callLimit)
 			page, err := inSafe.Call(call, s.env.Net, neighbour, rest)
 			if cancel(); err == nil {
-				if len(page.Heads) > 0 && len(page.Heads[0]) == 0 {
+				if page.Unfilled {
 					f.hollow.Store(neighbour, true)
-					page.Heads = page.Heads[1:]
 				}
 				if _, err := s.take(s.lacking(page, rest), s.hasRoomAgain); err != nil {
 					f.unlisted.Store(true)

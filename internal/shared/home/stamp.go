@@ -3,11 +3,14 @@ package home
 import (
 	"crypto/sha256"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/directory"
 	"keelstone.example/treepollen/internal/shared/entry"
 	"keelstone.example/treepollen/internal/shared/feed"
+	"keelstone.example/treepollen/internal/shared/mirror"
 	"keelstone.example/treepollen/internal/shared/receipt"
 )
 
@@ -34,6 +37,25 @@ func (k *Keeper) stamp(copies []feed.Entry) []feed.Entry {
 
 func (k *Keeper) isStamped(d *directory.Directory, e feed.Entry) bool {
 	body, _ := entry.Decode(e.Body)
-	stamp, err := peer.Decode[receipt.Receipt](body.Stamp)
+	stamp, err := decodeStamp(body.Stamp)
 	return err == nil && k.stamps.VerifyID(d, stampID(body), stamp)
+}
+
+// arrayStamp is a stamp in a store of format 3.
+type arrayStamp struct {
+	_         struct{} `cbor:",toarray"`
+	Auditor   string
+	Signature []byte
+	Salt      [16]byte
+	Index     int64
+	Path      mirror.Hashes
+	// These only hold their places.
+	Held, Bridge, Evidence cbor.RawMessage
+}
+
+func decodeStamp(encoded []byte) (receipt.Receipt, error) {
+	if s, err := peer.Decode[arrayStamp](encoded); err == nil {
+		return receipt.Receipt{Auditor: s.Auditor, Signature: s.Signature, Salt: s.Salt, Index: s.Index, Path: s.Path}, nil
+	}
+	return peer.Decode[receipt.Receipt](encoded)
 }

@@ -23,9 +23,8 @@ func storeKey(key feed.Key) []byte { return spotKey(spotOfKey(key), key[:]) }
 
 // name identifies a copy, and says whether it has its proof.
 type name struct {
-	_       struct{} `cbor:",toarray"`
-	Key     feed.Key
-	Bridged bool
+	Key     feed.Key `cbor:"k"`
+	Bridged bool     `cbor:"b,omitzero"`
 }
 
 // nameOf need not decode the body: with no bridge, its last item is CBOR's null. A bridge ends in

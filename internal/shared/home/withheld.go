@@ -20,7 +20,7 @@ import (
 // for good, so this holds only for as long as the copies would have stayed unfolded.
 
 // withheld asks a keeper that has mended the caller what it could not give.
-const withheld peer.Method[bool, arrears] = "home.withheld"
+const withheld peer.Method[struct{}, arrears] = "home.withheld"
 
 // arrears has, for each arc with copies of an unlisted log, the time of the newest.
 type arrears map[int]int64
@@ -50,27 +50,27 @@ func (k *Keeper) forgetOwed() {
 	clear(k.owed)
 }
 
-func (k *Keeper) serveWithheld(_ context.Context, from string, _ bool) (arrears, error) {
+func (k *Keeper) serveWithheld(_ context.Context, from string, _ struct{}) (arrears, error) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	// After a pass under an earlier directory, the copies may be on their way.
 	if k.passes[from].under != k.env.Directory.Get() {
-		return nil, nil //nolint:nilnil // Unlike an empty map, it says to ask again.
+		return nil, errors.New("home: the pass is not over")
 	}
 	answer := arrears{}
 	maps.Copy(answer, k.withheld[from])
 	return answer, nil
 }
 
-// askWithheld reports whether it has the answer. An earlier release refuses the call.
+// askWithheld reports whether it has the answer.
 func (k *Keeper) askWithheld(ctx context.Context, name string) bool {
 	ctx, cancel := context.WithTimeout(ctx, callLimit)
 	defer cancel()
-	answer, err := withheld.Call(ctx, k.env.Net, name, false)
+	answer, err := withheld.Call(ctx, k.env.Net, name, struct{}{})
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.owed[name] = answer
-	return answer != nil && err == nil || errors.Is(err, peer.ErrRefused)
+	return err == nil
 }
 
 // lastHolders names the auditors that alone have some copies of this one's arcs. A relay's word keeps nobody waiting.

@@ -40,30 +40,26 @@ const (
 
 // Part is what one node sends another at a time. An empty one only asks for results.
 type Part struct {
-	_ struct{} `cbor:",toarray"`
 	// Note is for the receiver's Options.Note.
-	Note   []byte
-	Offers []Offer
+	Note   []byte  `cbor:",omitzero"`
+	Offers []Offer `cbor:",omitzero"`
 }
 
 // Offer is a head, and a number by which its sender will know the result.
 type Offer struct {
-	_     struct{} `cbor:",toarray"`
-	Token uint64
-	Head  []byte
+	Token uint64 `cbor:"t"`
+	Head  []byte `cbor:"h"`
 }
 
 // Reply has results for the caller, from this part or from earlier ones.
 type Reply struct {
-	_       struct{} `cbor:",toarray"`
-	Results []Result
+	Results []Result `cbor:",omitzero"`
 }
 
 // Result ends an offer. Without a receipt, the head was dropped.
 type Result struct {
-	_       struct{} `cbor:",toarray"`
-	Token   uint64
-	Receipt *receipt.Receipt
+	Token   uint64           `cbor:"t"`
+	Receipt *receipt.Receipt `cbor:"r,omitzero"`
 	// Interim marks a notice in place of a receipt. The offer stays open.
-	Interim bool
+	Interim bool `cbor:"i,omitzero"`
 }

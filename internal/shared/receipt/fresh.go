@@ -1,7 +1,6 @@
 package receipt
 
 import (
-	"encoding/binary"
 	"sync"
 	"time"
 
@@ -9,11 +8,8 @@ import (
 )
 
 // A receipt speaks of the moment at which it was signed, and a relay on the road can keep it until
-// the copies are gone. So its salt begins with a mark and that time. A nonce would let every hop link a head's offers.
+// the copies are gone. So its time is checked. A nonce would let every hop link a head's offers.
 const (
-	datedMark, undepositedMark = 0xd7ed, 0xd7ee
-	timeAt                     = 2
-
 	// shelfLife outlasts an honest receipt's wait at its home, at the entry and on the way back.
 	shelfLife = 30 * time.Second
 	// roadsOfDoubt is how many roads of one head, in a row, must bring old receipts before the
@@ -22,27 +18,6 @@ const (
 	// maxDoubts bounds the heads that are followed at a time.
 	maxDoubts = 64
 )
-
-func (r *Receipt) date(now time.Time, undeposited bool) {
-	mark := uint16(datedMark)
-	if undeposited {
-		mark = undepositedMark
-	}
-	binary.BigEndian.PutUint16(r.Salt[:], mark)
-	binary.BigEndian.PutUint32(r.Salt[timeAt:], uint32(now.Unix()))
-}
-
-// Undeposited is the Finding's. It is in the salt, which earlier releases pass on and verify.
-func (r Receipt) Undeposited() bool { return binary.BigEndian.Uint16(r.Salt[:]) == undepositedMark }
-
-// age takes a receipt of an earlier release, which has no date, for as old as can be.
-func (r Receipt) age(now time.Time) time.Duration {
-	var signed int64
-	if binary.BigEndian.Uint16(r.Salt[:]) == datedMark || r.Undeposited() {
-		signed = int64(binary.BigEndian.Uint32(r.Salt[timeAt:]))
-	}
-	return now.Sub(time.Unix(signed, 0))
-}
 
 // Freshness tells new receipts from replayed ones, though any clock may be wrong. The zero value is ready.
 type Freshness struct {
@@ -76,7 +51,7 @@ func (f *Freshness) Judge(id head.ID, r Receipt, now time.Time) Verdict {
 	if f.lags == nil {
 		f.lags, f.doubts = map[string]time.Duration{}, map[head.ID]doubt{}
 	}
-	age := r.age(now)
+	age := now.Sub(time.Unix(r.Time, 0))
 	isOld := func() bool { return age > f.lags[r.Auditor]+shelfLife }
 	d, followed := f.doubts[id]
 	if delete(f.doubts, id); isOld() && len(f.doubts) < maxDoubts {

@@ -8,9 +8,7 @@ import (
 )
 
 func signedAt(at time.Time) Receipt {
-	r := Receipt{Auditor: "auditor-0"}
-	r.date(at, false)
-	return r
+	return Receipt{Auditor: "auditor-0", Time: at.Unix()}
 }
 
 func admits(f *Freshness, id head.ID, r Receipt, now time.Time) bool {

@@ -47,16 +47,18 @@ type Finding struct {
 
 // Receipt is a Finding with its signature. Only Verifier.Verify makes it worth anything.
 type Receipt struct {
-	_         struct{} `cbor:",toarray"`
-	Auditor   string
-	Signature []byte
-	// Salt keeps the hashes in other receipts from confirming a guess at this head. It also has the date.
-	Salt     [16]byte
-	Index    int64
-	Path     mirror.Hashes
-	Held     bool
-	Bridge   *mirror.Bridge
-	Evidence []byte
+	Auditor   string `cbor:"a"`
+	Signature []byte `cbor:"s"`
+	// Salt keeps the hashes in other receipts from confirming a guess at this head.
+	Salt [16]byte `cbor:"n"`
+	// Time is when it was signed, in Unix seconds.
+	Time        int64          `cbor:"t"`
+	Index       int64          `cbor:"i,omitzero"`
+	Path        mirror.Hashes  `cbor:"p,omitzero"`
+	Held        bool           `cbor:"h,omitzero"`
+	Bridge      *mirror.Bridge `cbor:"b,omitzero"`
+	Evidence    []byte         `cbor:"e,omitzero"`
+	Undeposited bool           `cbor:"u,omitzero"`
 }
 
 // Size is about how many bytes r takes.
@@ -77,6 +79,9 @@ func (r Receipt) Plausible() bool {
 func (r Receipt) leaf(id head.ID) head.Hash {
 	evidence := sha256.Sum256(r.Evidence)
 	data := append(append(append(append(make([]byte, 0, 2048), 0), r.Salt[:]...), id[:]...), evidence[:]...)
+	if r.Time != 0 || r.Undeposited { // A receipt from a store of format 3 has neither.
+		data = strconv.AppendBool(append(append(data, '@'), kv.Uint(r.Time)...), r.Undeposited)
+	}
 	if data = strconv.AppendBool(data, r.Held); r.Bridge != nil {
 		b := r.Bridge
 		for _, tree := range [2]head.Tree{b.From, b.To} {
@@ -110,11 +115,10 @@ func Issue(auditor string, key ed25519.PrivateKey, findings []Finding) []Receipt
 		return nil
 	}
 	receipts, row := make([]Receipt, len(findings)), make([]head.Hash, 0, len(findings)+1)
-	now := clock.Now()
+	now := clock.Now().Unix()
 	for i, f := range findings {
-		receipts[i] = Receipt{Auditor: auditor, Index: int64(i), Held: f.Held, Bridge: f.Bridge, Evidence: f.Evidence}
+		receipts[i] = Receipt{Auditor: auditor, Time: now, Index: int64(i), Held: f.Held, Bridge: f.Bridge, Evidence: f.Evidence, Undeposited: f.Undeposited}
 		_, _ = rand.Read(receipts[i].Salt[:]) // It never fails.
-		receipts[i].date(now, f.Undeposited)
 		row = append(row, receipts[i].leaf(f.Head))
 	}
 	for level := 0; len(row) > 1; level++ {

@@ -70,28 +70,26 @@ func (r Rules) Until(part float64) time.Duration {
 
 // Report is what a relay says of its clients since the latest round.
 type Report struct {
-	_ struct{} `cbor:",toarray"`
 	// Round is the latest round that the relay knows.
-	Round uint64
+	Round uint64 `cbor:",omitzero"`
 	// Crowd is set if it has had a crowd since then.
-	Crowd bool
+	Crowd bool `cbor:",omitzero"`
 	// Spread is set if that crowd came from many networks.
-	Spread bool
+	Spread bool `cbor:",omitzero"`
 	// Until is when the crowd left its relay, or until when the relay promises to hold it. It
 	// is by the gatherer's clock, so a report that is kept back frees no later head.
-	Until time.Duration
+	Until time.Duration `cbor:",omitzero"`
 }
 
 // News is the gatherer's answer to a report.
 type News struct {
-	_ struct{} `cbor:",toarray"`
 	// Round names the latest round. Names are random, and have no order.
-	Round uint64
+	Round uint64 `cbor:",omitzero"`
 	// Frees is false until a gatherer has closed its first round.
-	Frees bool
+	Frees bool `cbor:",omitzero"`
 	// Cutoff is the moment before which heads are free, counted from when the report arrived.
 	// A relay counts from when it sent the report, so delay can only free less.
-	Cutoff time.Duration
+	Cutoff time.Duration `cbor:",omitzero"`
 	// Clock is the time since the gatherer began. Delay can only make a relay read it too early.
-	Clock time.Duration
+	Clock time.Duration `cbor:",omitzero"`
 }

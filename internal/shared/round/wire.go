@@ -42,40 +42,39 @@ var (
 
 // Question is a relay's report, and its request for news.
 type Question struct {
-	_     struct{} `cbor:",toarray"`
-	Relay string
+	Relay string `cbor:",omitzero"`
 	// Serial grows with each question, so that its answer cannot be replayed.
-	Serial uint64
-	Report Report
+	Serial uint64 `cbor:",omitzero"`
+	Report Report `cbor:",omitzero"`
 	// Wait asks to be answered when the next round closes.
-	Wait bool
+	Wait bool `cbor:",omitzero"`
 	// Signature is there if the question goes through other relays.
-	Signature []byte
+	Signature []byte `cbor:",omitzero"`
 }
 
 // Answer is the news, signed by an auditor if the question was signed.
 type Answer struct {
-	_         struct{} `cbor:",toarray"`
-	News      News
-	Auditor   string
-	Signature []byte
+	News      News   `cbor:",omitzero"`
+	Auditor   string `cbor:",omitzero"`
+	Signature []byte `cbor:",omitzero"`
 }
 
 // batch is an auditor's one question for all its relays.
 type batch struct {
-	_         struct{} `cbor:",toarray"`
-	Round     uint64
-	Wait      bool
-	Questions []Question
+	Round     uint64     `cbor:",omitzero"`
+	Wait      bool       `cbor:",omitzero"`
+	Questions []Question `cbor:",omitzero"`
 }
 
+// message lists what is signed, so that a field which is added later spoils no signature.
 func (q Question) message() []byte {
-	q.Signature = nil
-	return append([]byte("treepollen crowd 1\n"), peer.Encode(q)...)
+	r := q.Report
+	return append([]byte("treepollen crowd 2\n"), peer.Encode([]any{q.Relay, q.Serial, r.Round, r.Crowd, r.Spread, r.Until, q.Wait})...)
 }
 
 func (a Answer) message(q Question) []byte {
-	return append(append([]byte("treepollen round 1\n"), peer.Encode(a.News)...), q.message()...)
+	n := a.News
+	return append([]byte("treepollen round 2\n"), peer.Encode([]any{n.Round, n.Frees, n.Cutoff, n.Clock, q.message()})...)
 }
 
 func signedBy(d *directory.Directory, name string, role directory.Role, message, signature []byte) bool {
