@@ -44,19 +44,22 @@ func newDirectoryCommand() *cobra.Command {
 func newDirectoryInitCommand(keeper *nodedir.Keeper) *cobra.Command {
 	var logsFile string
 	cmd := &cobra.Command{
-		Use:   "init --logs FILE",
+		Use:   "init [--logs FILE]",
 		Short: "Make the keeper's key, and a source without nodes",
 		Long: `Init starts a network whose operators make their own keys. It prints the keeper's
-public key, which each of them gives to "treepollen keygen".`,
+public key, which each of them gives to "treepollen keygen". A keeper who takes over
+a network needs no --logs.`,
 		Example: `  treepollen directory init --dir keeper --logs logs.toml`,
 		Args:    noArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			logs, err := loadLogConfigs(logsFile)
-			if err != nil {
-				return err
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			var spec directory.Spec
+			if cmd.Flags().Changed("logs") {
+				if spec.Logs, err = loadLogConfigs(logsFile); err != nil {
+					return err
+				}
 			}
 			key := nodedir.NewKey()
-			if err := keeper.Create(key, directory.Spec{Logs: logs}); err != nil {
+			if err := keeper.Create(key, spec); err != nil {
 				return err
 			}
 			fmt.Fprintln(cmd.OutOrStdout(), directory.FormatKey(nodedir.Public(key)))
@@ -64,7 +67,6 @@ public key, which each of them gives to "treepollen keygen".`,
 		},
 	}
 	cmd.Flags().StringVar(&logsFile, "logs", "", "the TOML `file` that lists the logs")
-	requireFlags(cmd, "logs")
 	return cmd
 }
 
@@ -74,8 +76,9 @@ func newDirectorySignCommand(keeper *nodedir.Keeper) *cobra.Command {
 		Use:   "sign",
 		Short: "Sign the source as the next edition",
 		Long: `Sign checks directory.toml, signs it under the next serial number, and lists what
-changed. To its peers a removed node is a crashed one, so sign refuses to remove
-more than two relays or two auditors in one edition, or to reorder the ring.`,
+changed. It draws a place for each new node, and says which losses the network
+would not survive. To its peers a removed node is a crashed one, so sign refuses
+to remove more than two relays or two auditors in one edition, or to reorder the ring.`,
 		Example: `  treepollen directory sign --dir net`,
 		Args:    noArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -87,6 +90,7 @@ more than two relays or two auditors in one edition, or to reorder the ring.`,
 				fmt.Fprintln(cmd.OutOrStdout(), plaintext.Escape(change))
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "Signed %s.\n", describeDirectory(d))
+			printRisks(cmd.OutOrStdout(), d)
 			warnOfFewRelays(cmd.ErrOrStderr(), len(d.Relays()))
 			return nil
 		},

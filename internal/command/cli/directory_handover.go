@@ -17,7 +17,7 @@ func newDirectoryHandoverCommand(keeper *nodedir.Keeper) *cobra.Command {
 		Long: `Handover prints the source of the next edition, with a signed line that names the
 next keeper's public key. That keeper signs and pushes it. A node or client that
 has taken it no longer believes the old key.`,
-		Example: `  NEW=$(treepollen directory init --dir new --logs logs.toml)
+		Example: `  NEW=$(treepollen directory init --dir new)
   treepollen directory handover --dir old --to "$NEW" > new/directory.toml
   treepollen directory sign --dir new
   treepollen directory push --dir new https://auditor.example`,

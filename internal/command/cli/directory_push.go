@@ -45,7 +45,7 @@ func pushDirectory(ctx context.Context, url string, signed []byte) error {
 	answer, err := askNode(ctx, http.MethodPost, url, directoryPath, signed)
 	if err != nil {
 		// Its peers may have been quicker.
-		if held, _ := askNode(ctx, http.MethodGet, url, directoryPath, nil); len(held) > 0 && directory.SameFile(held, signed) {
+		if held, _ := askNode(ctx, http.MethodGet, url, directoryPath+"?shards=1", nil); len(held) > 0 && directory.SameFile(held, signed) {
 			return nil
 		}
 		return err

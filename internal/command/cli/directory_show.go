@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"fmt"
@@ -96,6 +97,14 @@ func warnOfFewRelays(out io.Writer, relays int) {
 	}
 }
 
+func printRisks(out io.Writer, d *directory.Directory) {
+	fmt.Fprintf(out, "The network would not survive the loss, at once, of:\n  %s\n", strings.Join(d.Losses(), "\n  "))
+	if names := d.PlacedByName(); len(names) > 0 {
+		fmt.Fprintf(out, "Relays that could have chosen their places by their names: %d, such as %s.\n"+
+			"To draw one's place anew, remove it, and add it in a later edition.\n", len(names), names[0])
+	}
+}
+
 func printDirectory(out io.Writer, d *directory.Directory, keeper ed25519.PublicKey) {
 	sizing := d.Sizing()
 	fmt.Fprintf(out, "%s\nkeeper:  %s\nquorum:  %d\ntiming:  %v\n", describeDirectory(d), directory.FormatKey(keeper), d.Quorum(), d.Timing())
@@ -106,8 +115,10 @@ func printDirectory(out io.Writer, d *directory.Directory, keeper ed25519.Public
 	}
 	printTable(out, "LOG\tAPI\tHEADS/HOUR\tURL", logs)
 	for _, node := range slices.Concat(d.Relays(), d.Auditors()) {
-		nodes = append(nodes, []any{node.Name, node.Role, node.Addr, node.URL})
+		nodes = append(nodes, []any{node.Name, node.Role, node.Addr, cmp.Or(node.URL, "-"), cmp.Or(node.Zone, "-"), cmp.Or(node.Operator, "-")})
 	}
 	fmt.Fprintln(out)
-	printTable(out, "NODE\tROLE\tADDR\tURL", nodes)
+	printTable(out, "NODE\tROLE\tADDR\tURL\tZONE\tOPERATOR", nodes)
+	fmt.Fprintln(out)
+	printRisks(out, d)
 }

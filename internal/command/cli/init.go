@@ -13,6 +13,7 @@ import (
 type initFlags struct {
 	network                    nodedir.Network
 	relays, auditors, basePort int
+	zones                      int
 	logsFile                   string
 	proxies                    []string
 	asJSON                     bool
@@ -46,6 +47,7 @@ The keeper's key and the directory's editable source stay in D, for
 	flags.StringVar(&f.logsFile, "logs", "", "the TOML `file` that lists the logs")
 	flags.IntVar(&f.relays, "relays", 5, "number of relays, at least 3")
 	flags.IntVar(&f.auditors, "auditors", 2, "number of auditors")
+	flags.IntVar(&f.zones, "zones", 0, "deal each role's nodes in turn into this many zones (default each is its own)")
 	flags.IntVar(&f.basePort, "base-port", 7000, "the lowest `port` to use")
 	addProxyFlag(cmd, &f.proxies)
 	flags.BoolVar(&f.asJSON, "json", false, "print the nodes as JSON")
@@ -69,6 +71,9 @@ func (f *initFlags) run(out io.Writer) (err error) {
 	}
 	if f.network.Nodes, err = nodedir.Loopback(f.relays, f.auditors, f.basePort); err != nil {
 		return err
+	}
+	if err := nodedir.DealZones(f.network.Nodes, f.zones); err != nil {
+		return fmt.Errorf("--zones: %w", err)
 	}
 	members, err := nodedir.InitNetwork(f.network)
 	if err != nil {

@@ -60,6 +60,8 @@ leaves the other as it is.`,
 	flags.StringVar(&f.node.Addr, "addr", "", "the `host:port` at which other nodes reach it")
 	flags.StringVar(&f.keeper, "keeper", "", "the keeper's public `key`")
 	flags.StringVar(&f.node.URL, "url", "", "the `URL` at which clients reach it")
+	flags.StringVar(&f.node.Operator, "operator", "", "the `name` of whoever runs it, the same for all their nodes")
+	flags.StringVar(&f.node.Zone, "zone", "", "the `name` of the region or site that it would fail with")
 	flags.StringVar(&f.config.Listen, "listen", "127.0.0.1:7000", "the `address` on which it serves clients, or their front proxy")
 	flags.StringVar(&f.config.PeerListen, "peer-listen", "", "the `address` on which it serves other nodes (default the port of --addr)")
 	flags.StringVar(&f.config.MetricsListen, "metrics-listen", "127.0.0.1:7002", "the private `address` for metrics; empty for none")

@@ -120,6 +120,8 @@ func (f *configFile) convert() error {
 
 func (c Config) validate() error {
 	switch {
+	case c.Name == "":
+		return inField("name", errors.New("missing: give this node's name in the directory"))
 	case len(c.Keeper) != ed25519.PublicKeySize:
 		return inField("keeper", errors.New("missing"))
 	case c.TLSCert != "" && c.TLSKey == "":

@@ -1,6 +1,7 @@
 package nodedir
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -83,6 +84,7 @@ func (k Keeper) Sign(force bool) (*directory.Directory, []string, error) {
 	if err == nil {
 		spec.Serial = max(spec.Serial, old.Serial()+1)
 		spec.Former = append(old.KnownKeys(), spec.Former...)
+		spec.Placement = old.Spec().Placement
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return nil, nil, err
 	}
@@ -96,10 +98,19 @@ func (k Keeper) Sign(force bool) (*directory.Directory, []string, error) {
 	} else {
 		err = directory.CheckFirstStep(source, next)
 	}
-	if err != nil && !force {
+	if err = cmp.Or(err, k.checkStart(spec)); err != nil && !force {
 		return nil, nil, fmt.Errorf("%w (--force signs it all the same)", err)
 	}
 	return next, changes, safefile.Replace(k.path(DirectoryFile), next.Bytes(), 0o644)
+}
+
+// checkStart refuses to go on from an edition without knowing who held what in it.
+func (k Keeper) checkStart(spec directory.Spec) error {
+	if spec.Serial <= 1 || spec.Placement.IsWhole() {
+		return nil
+	}
+	return fmt.Errorf("without the whole of the last edition, nodes would get new places or shards at once, which could lose acknowledged heads: "+
+		"save a node's /v1/directory?shards=1 as %s, or as %s if another key signed it", k.path(DirectoryFile), SourceFile)
 }
 
 // HandOver returns the source of the next edition, for the keeper with the key next to sign.

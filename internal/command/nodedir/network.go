@@ -37,6 +37,7 @@ type Placement struct {
 	URL           string // by default, HTTP at Listen
 	Addr          string // by default, PeerListen
 	DialFrom      netip.Addr
+	Zone          string
 }
 
 // Member is a node that InitNetwork wrote.
@@ -45,6 +46,7 @@ type Member struct {
 	Role    directory.Role `json:"role"`
 	URL     string         `json:"url"`
 	Dir     string         `json:"dir"`
+	Zone    string         `json:"zone,omitempty"`
 	Metrics string         `json:"metrics,omitempty"` // the URL of its metrics
 }
 
@@ -75,6 +77,19 @@ func Loopback(relays, auditors, basePort int) ([]Placement, error) {
 	return nodes, nil
 }
 
+// DealZones deals the nodes of each role in turn into zone-1, zone-2, ... With no zones, each node stays its own.
+func DealZones(nodes []Placement, zones int) error {
+	if zones < 0 {
+		return fmt.Errorf("%d is not a number of zones", zones)
+	}
+	dealt := map[directory.Role]int{}
+	for i := 0; i < len(nodes) && zones > 0; i++ {
+		nodes[i].Zone = fmt.Sprint("zone-", dealt[nodes[i].Role]%zones+1)
+		dealt[nodes[i].Role]++
+	}
+	return nil
+}
+
 // InitNetwork makes the keys, signs the first directory, and writes the
 // keeper's files and one folder for each node. It overwrites nothing, and
 // leaves nothing behind if it fails.
@@ -91,10 +106,10 @@ func InitNetwork(network Network) ([]Member, error) {
 	for i, p := range network.Nodes {
 		keys[i] = NewKey()
 		node := directory.Node{
-			Name: p.Name, Role: p.Role, Key: Public(keys[i]),
+			Name: p.Name, Role: p.Role, Key: Public(keys[i]), Zone: p.Zone,
 			Addr: cmp.Or(p.Addr, p.PeerListen), URL: cmp.Or(p.URL, "http://"+p.Listen),
 		}
-		member := Member{Name: p.Name, Role: p.Role, URL: node.URL, Dir: filepath.Join(dir, p.Name)}
+		member := Member{Name: p.Name, Role: p.Role, URL: node.URL, Zone: p.Zone, Dir: filepath.Join(dir, p.Name)}
 		if p.MetricsListen != "" {
 			member.Metrics = "http://" + p.MetricsListen + "/metrics"
 		}

@@ -49,7 +49,7 @@ type world struct {
 }
 
 func newWorld(relays, colluders int, seed uint64, log head.LogConfig) (*world, error) {
-	spec := directory.Spec{Serial: 1, Logs: []head.LogConfig{log}}
+	spec := directory.Spec{Serial: 1, Predictable: true, Logs: []head.LogConfig{log}}
 	spec.Nodes = []directory.Node{hosttest.Node("auditor", directory.Auditor)}
 	harmonic := 0.0
 	for i := range relays {

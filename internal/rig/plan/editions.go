@@ -64,10 +64,13 @@ func (p *Plan) editTenures(patterns []string, edit func(*Tenure)) error {
 
 func (p *Plan) specAt(at time.Duration, serial uint64) directory.Spec {
 	network := p.Scenario.Network
-	spec := directory.Spec{Serial: serial, Timing: directory.Timing{
+	spec := directory.Spec{Serial: serial, Predictable: true, Timing: directory.Timing{
 		Lease: network.Lease.Duration, Grace: network.Grace.Duration,
 		Window: network.Window.Duration, Withholding: network.Withholding.Duration,
 	}}
+	if len(p.Editions) > 0 {
+		spec.Placement = p.Editions[len(p.Editions)-1].Directory.Spec().Placement
+	}
 	for _, n := range p.Nodes {
 		if n.Covers(at, 0) {
 			spec.Nodes = append(spec.Nodes, n.Node)

@@ -61,8 +61,14 @@ func (d *Directory) StepNotes(next Spec) []byte {
 
 // CheckFirstStep is CheckStep from the edition of the notes in a source, if it has any.
 func CheckFirstStep(source []byte, next *Directory) error {
-	old := Spec{Salt: next.Salt()}
-	for line := range strings.Lines(string(tidy(source))) {
+	return CheckStep(&Directory{spec: stepNotesIn(source, next.Salt())}, next)
+}
+
+// stepNotesIn reads only what comes before the first table, since applicants write the entries.
+func stepNotesIn(source []byte, salt string) Spec {
+	old := Spec{Salt: salt}
+	notes, _, _ := strings.Cut(string(tidy(source)), "\n[")
+	for line := range strings.Lines(notes) {
 		var node Node
 		var key string
 		if rest, ok := strings.CutPrefix(line, lastSaltPrefix); ok {
@@ -75,12 +81,15 @@ func CheckFirstStep(source []byte, next *Directory) error {
 			old.Nodes = append(old.Nodes, node)
 		}
 	}
-	return CheckStep(&Directory{spec: old}, next)
+	return old
 }
 
+// countRemoved also counts a node that has another place, since its neighbours lose it just the same.
 func countRemoved(old, next *Directory, role Role) (removed int) {
 	for _, node := range old.spec.Nodes {
-		if now, ok := next.Node(node.Name); node.Role == role && (!ok || now.Role != role || !now.Key.Equal(node.Key)) {
+		place, known := old.spec.Placement.places[node.Name]
+		moved := known && place != next.spec.Placement.places[node.Name]
+		if now, ok := next.Node(node.Name); node.Role == role && (!ok || moved || now.Role != role || !now.Key.Equal(node.Key)) {
 			removed++
 		}
 	}

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/host/hosttest"
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/shared/directory"
 )
@@ -122,7 +121,9 @@ func TestTwoEditionsUnderOneSerial(t *testing.T) {
 
 	// To take the later one would drop three auditors at once.
 	a, b := directory.NewLive(sign(2, 4, early), nil), directory.NewLive(sign(2, 1, late), nil)
-	knownbug.Expect(t, "K54", agree(a, b))
+	if agree(a, b) == nil {
+		t.Error("a node took a step that could lose heads")
+	}
 	must.Do(a.Offer(sign(3, 2, early).Bytes()))
 	if err := agree(a, b); err != nil {
 		t.Errorf("after the next edition: %v", err)

@@ -5,14 +5,15 @@
 // keeper's. Nodes pin that key, so the file can travel through anyone: a node
 // takes it only if the signature holds and the serial is higher than its own.
 //
-// A salted hash of each name puts the nodes on a ring, from which relays take
-// their custodians and carriers. A node's place depends on nobody else, so
+// Signing gives each new node a place on a ring, from which relays take their
+// custodians and carriers, and deals the shards. A node keeps its place, so
 // adding or removing one leaves all the others in the same order.
 package directory
 
 import (
 	"crypto/ed25519"
 	"slices"
+	"time"
 
 	"keelstone.example/treepollen/head"
 )
@@ -33,19 +34,27 @@ type Node struct {
 	Key  ed25519.PublicKey
 	Addr string // host:port at which peers reach it
 	URL  string // where clients reach it; may be empty
+
+	// Nodes of one operator, or in one zone, may fail together. With none named, a node is its own.
+	Operator, Zone string
 }
 
 // Spec is the content of a directory. Zero values take defaults.
 type Spec struct {
 	Serial uint64
-	Salt   string // orders the ring; by default it follows from the keeper's key
+	Salt   string // a new one draws every place anew; by default it follows from the keeper's key
 	Quorum int    // auditors that must cosign a head; by default a majority, at most 3
 	Timing Timing
 	Logs   []head.LogConfig
 	Nodes  []Node
 
-	Handovers []string // from earlier keepers to the present one, oldest first
-	Former    []LogKey // of earlier editions; signing drops those that are listed
+	Handovers []string  // from earlier keepers to the present one, oldest first
+	Former    []LogKey  // of earlier editions; signing drops those that are listed
+	Placement Placement // of the last edition; signing brings it up to date
+
+	// Predictable draws from the salt alone, so that a simulation's places follow from its seed.
+	// It would let applicants choose theirs, and no file can set it. See journal/placement.md.
+	Predictable bool
 }
 
 // Directory is a valid directory with a good signature. It never changes, and
@@ -53,12 +62,16 @@ type Spec struct {
 type Directory struct {
 	spec     Spec
 	signed   []byte
+	short    []byte
+	signedAt time.Time // zero if the edition does not say
 	keeper   ed25519.PublicKey
 	logs     *head.Logs
 	known    *head.Logs
 	byName   map[string]int
 	rings    map[Role]ring
 	verifier head.Ed25519Verifier
+
+	quorumIsDefault bool
 }
 
 func build(spec Spec, signed []byte) (*Directory, error) {
@@ -66,9 +79,13 @@ func build(spec Spec, signed []byte) (*Directory, error) {
 	if err != nil {
 		return nil, err
 	}
+	if spec.Placement.isZero() {
+		spec.Placement = placedByName(spec.Salt, spec.Nodes)
+	}
 	d := &Directory{
 		spec:   spec,
 		signed: signed,
+		short:  signed,
 		logs:   logs,
 		known:  logs,
 		byName: make(map[string]int, len(spec.Nodes)),
@@ -82,7 +99,7 @@ func build(spec Spec, signed []byte) (*Directory, error) {
 	for i, node := range spec.Nodes {
 		d.byName[node.Name] = i
 	}
-	return d, nil
+	return d, d.checkPlacement()
 }
 
 // WithVerifier returns d with logs that check Ed25519 signatures through v. A
@@ -99,6 +116,9 @@ func (d *Directory) Serial() uint64 { return d.spec.Serial }
 // Bytes is the signed file.
 func (d *Directory) Bytes() []byte { return d.signed }
 
+// Short is the edition without its shards, for clients. It has a signature of its own.
+func (d *Directory) Short() []byte { return d.short }
+
 // Keeper is the key that signed this edition: the pinned one, or one that it handed over to.
 func (d *Directory) Keeper() ed25519.PublicKey { return d.keeper }
 
@@ -112,7 +132,7 @@ func (d *Directory) Spec() Spec {
 	return spec
 }
 
-// Salt is the string that orders the ring.
+// Salt is the string under which the places were drawn.
 func (d *Directory) Salt() string { return d.spec.Salt }
 
 // Logs are the logs whose heads the network takes.
@@ -140,10 +160,10 @@ func (d *Directory) Relays() []Node { return d.rings[Relay].all() }
 func (d *Directory) Auditors() []Node { return d.rings[Auditor].all() }
 
 // After lists the other nodes of a role in ring order, starting from name's
-// place. Every name has a place, whether or not it is in the directory.
+// place. A removed node keeps its place, and every other name has one too.
 // Do not modify the result.
 func (d *Directory) After(name string, role Role) []Node {
-	return d.rings[role].after(placeOf(d.spec.Salt, name))
+	return d.rings[role].after(d.spec.Placement.seatOf(name))
 }
 
 // Sizing holds the numbers that follow from how many relays there are.
@@ -154,8 +174,10 @@ type Sizing struct {
 }
 
 // Sizing gives the numbers for this network.
-func (d *Directory) Sizing() Sizing {
-	switch relays := len(d.Relays()); {
+func (d *Directory) Sizing() Sizing { return sizingFor(len(d.Relays())) }
+
+func sizingFor(relays int) Sizing {
+	switch {
 	case relays >= 40:
 		return Sizing{F: 2, Copies: 6, Asked: 8}
 	case relays >= 7:

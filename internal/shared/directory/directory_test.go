@@ -71,7 +71,7 @@ func TestRemovingANodeMovesNoOther(t *testing.T) {
 	full := mustSign(t, specOf(20, 0))
 	for _, gone := range names(full.Relays()) {
 		spec := specOf(20, 0)
-		spec.Serial = 2
+		spec.Serial, spec.Placement = 2, full.Spec().Placement
 		spec.Nodes = slices.DeleteFunc(spec.Nodes, func(n Node) bool { return n.Name == gone })
 		slices.Reverse(spec.Nodes)
 		smaller := mustSign(t, spec)
@@ -84,10 +84,9 @@ func TestRemovingANodeMovesNoOther(t *testing.T) {
 	}
 }
 
-// Nodes of different releases must agree on the ring.
-func TestRingFollowsTheDocumentedHash(t *testing.T) {
+func TestAPredictableRingFollowsTheSaltAlone(t *testing.T) {
 	spec := specOf(20, 0)
-	spec.Salt = "pepper"
+	spec.Salt, spec.Predictable = "pepper", true
 	hash := func(name string) string {
 		sum := sha256.Sum256([]byte("treepollen ring 1\npepper\n" + name))
 		return string(sum[:])

@@ -1,17 +1,14 @@
 package directory
 
 import (
-	"bytes"
-	"fmt"
 	"slices"
 
 	"keelstone.example/treepollen/head"
 )
 
 // An edition names the log keys that earlier ones listed. Without them a new disk could not verify,
-// and so not take, what the network has stored under those. They are comments, which earlier releases pass over.
+// and so not take, what the network has stored under those.
 const (
-	formerPrefix = "# treepollen former key: "
 	// maxFormer keeps them from filling the file.
 	maxFormer = 1024
 	// noBudget is the largest that a log may declare. A removed log's own is not known, and the default would get it reported.
@@ -19,7 +16,11 @@ const (
 )
 
 // LogKey is one key of one log. The API can decide how a bare key is read.
-type LogKey struct{ Origin, Key, API string }
+type LogKey struct {
+	Origin string `toml:"origin"`
+	Key    string `toml:"key"`
+	API    string `toml:"api,omitempty"`
+}
 
 // Known is [Directory.Logs] with the former keys. It is only for restoring what was taken while they were listed.
 func (d *Directory) Known() *head.Logs { return d.known }
@@ -76,23 +77,4 @@ func (s Spec) usableFormer() (usable []LogKey) {
 		}
 	}
 	return usable
-}
-
-func formerNotes(former []LogKey) (notes []byte) {
-	for _, f := range former {
-		notes = fmt.Appendf(notes, "%s%q %q %q\n", formerPrefix, f.Origin, f.Key, f.API)
-	}
-	return notes
-}
-
-func formerIn(file []byte) (former []LogKey) {
-	for line := range bytes.Lines(file) {
-		if rest, ok := bytes.CutPrefix(line, []byte(formerPrefix)); ok {
-			var f LogKey
-			if _, err := fmt.Sscanf(string(rest), "%q %q %q", &f.Origin, &f.Key, &f.API); err == nil {
-				former = append(former, f)
-			}
-		}
-	}
-	return former
 }

@@ -12,7 +12,7 @@ import (
 
 // A hand-over is a comment line in which one keeper names the next. Every later
 // edition keeps it, so that a reader who pinned any earlier key can follow,
-// however many editions it has missed.
+// however many editions it has missed. It is read before the file is trusted, and so is no field.
 const (
 	handoverPrefix  = "# treepollen keeper hand-over: "
 	handoverContext = "treepollen keeper hand-over\n"
@@ -29,7 +29,10 @@ func (d *Directory) HandOver(keeper ed25519.PrivateKey, next ed25519.PublicKey) 
 		return Spec{}, errors.New("that key has kept the directory already; the next keeper needs a new one")
 	}
 	signature := ed25519.Sign(keeper, []byte(handoverContext+FormatKey(next)))
-	spec := d.Spec().withoutDefaultQuorum(d.signed)
+	spec := d.Spec()
+	if d.quorumIsDefault {
+		spec.Quorum = 0
+	}
 	spec.Serial++
 	spec.Former = d.KnownKeys()
 	spec.Handovers = append(spec.Handovers, FormatKey(d.keeper)+" "+FormatKey(next)+" "+base64.StdEncoding.EncodeToString(signature))

@@ -40,6 +40,7 @@ func (l *Live) Get() *Directory { return l.current.Load().directory }
 func (l *Live) Changed() <-chan struct{} { return l.current.Load().replaced }
 
 // Offer switches to data if the present edition's keeper, or its successor, signed it and its serial is higher.
+// It also takes the whole of an edition in place of the short form.
 func (l *Live) Offer(data []byte) error {
 	// A keeper who has signed from a backup must hear of it, and not undo the edition in use.
 	return l.take(data, func(_, next *Directory) error {
@@ -65,12 +66,8 @@ func (l *Live) take(data []byte, onRival func(old, next *Directory) error) error
 	if !keeper.Equal(old.directory.Keeper()) {
 		return fmt.Errorf("%w: the keeper has just changed", ErrNotNewer)
 	}
-	if next.Serial() == old.directory.Serial() && !bytes.Equal(next.Bytes(), old.directory.Bytes()) {
-		if err := onRival(old.directory, next); err != nil {
-			return err
-		}
-	} else if next.Serial() <= old.directory.Serial() {
-		return fmt.Errorf("%w: it is number %d, and the node has %d", ErrNotNewer, next.Serial(), old.directory.Serial())
+	if err := checkSuccessor(old.directory, next, onRival); err != nil {
+		return err
 	}
 	if l.save != nil {
 		if err := l.save(next.Bytes()); err != nil {
@@ -83,4 +80,15 @@ func (l *Live) take(data []byte, onRival func(old, next *Directory) error) error
 	l.current.Store(&edition{next, make(chan struct{})})
 	close(old.replaced)
 	return nil
+}
+
+func checkSuccessor(old, next *Directory, onRival func(old, next *Directory) error) error {
+	same := bytes.Equal(next.short, old.short)
+	switch {
+	case next.Serial() > old.Serial(), same && len(next.signed) > len(old.signed):
+		return nil
+	case next.Serial() == old.Serial() && !same:
+		return onRival(old, next)
+	}
+	return fmt.Errorf("%w: it is number %d, and the node has %d", ErrNotNewer, next.Serial(), old.Serial())
 }

@@ -1,49 +1,45 @@
 package directory
 
 import (
-	"bytes"
-	"crypto/sha256"
+	"cmp"
 	"slices"
+
+	"keelstone.example/treepollen/internal/shared/placement"
 )
 
-type place [sha256.Size]byte
-
-func placeOf(salt, name string) place {
-	return sha256.Sum256([]byte("treepollen ring 1\n" + salt + "\n" + name))
+type seat struct {
+	place placement.Place
+	name  string
 }
 
-func comparePlaces(a, b place) int { return bytes.Compare(a[:], b[:]) }
+func compareSeats(a, b seat) int {
+	if a.place != b.place {
+		return cmp.Compare(a.place, b.place)
+	}
+	return cmp.Compare(a.name, b.name)
+}
 
 // ring holds its nodes twice over, so that a lap from any place is a subslice.
 type ring struct {
-	places []place
-	twice  []Node
+	seats []seat
+	twice []Node
 }
 
 func newRing(spec Spec, role Role) ring {
-	var r ring
-	at := make(map[place]int)
-	for i, node := range spec.Nodes {
-		if node.Role == role {
-			p := placeOf(spec.Salt, node.Name)
-			at[p] = i
-			r.places = append(r.places, p)
-		}
+	nodes := spec.withRole(role)
+	slices.SortFunc(nodes, func(a, b Node) int { return spec.Placement.places.Compare(a.Name, b.Name) })
+	r := ring{twice: slices.Concat(nodes, nodes)}
+	for _, node := range nodes {
+		r.seats = append(r.seats, spec.Placement.seatOf(node.Name))
 	}
-	slices.SortFunc(r.places, comparePlaces)
-	r.twice = make([]Node, 0, 2*len(r.places))
-	for _, p := range r.places {
-		r.twice = append(r.twice, spec.Nodes[at[p]])
-	}
-	r.twice = append(r.twice, r.twice...)
 	return r
 }
 
-func (r ring) all() []Node { return slices.Clip(r.twice[:len(r.places)]) }
+func (r ring) all() []Node { return slices.Clip(r.twice[:len(r.seats)]) }
 
-func (r ring) after(p place) []Node {
-	start, member := slices.BinarySearchFunc(r.places, p, comparePlaces)
-	end := start + len(r.places)
+func (r ring) after(s seat) []Node {
+	start, member := slices.BinarySearchFunc(r.seats, s, compareSeats)
+	end := start + len(r.seats)
 	if member {
 		start++
 	}

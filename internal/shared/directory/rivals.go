@@ -5,31 +5,15 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"time"
 )
-
-// signedPrefix begins a comment, which earlier releases pass over.
-const signedPrefix = "# Signed at "
 
 // ErrRival marks another edition with the node's own serial.
 var ErrRival = fmt.Errorf("%w: the node has another edition with the same number", ErrNotNewer)
 
-func signedNote(at time.Time) []byte {
-	return fmt.Appendf(nil, "%s%s\n", signedPrefix, at.UTC().Format(time.RFC3339Nano))
-}
-
-// signedAt is zero for an edition that does not say.
-func (d *Directory) signedAt() time.Time {
-	_, rest, _ := bytes.Cut(d.signed, []byte("\n"+signedPrefix))
-	text, _, _ := bytes.Cut(rest, []byte("\n"))
-	at, _ := time.Parse(time.RFC3339Nano, string(text))
-	return at
-}
-
 // checkRival lets next replace an edition with its serial. The order is total, so no replay leads back.
 func checkRival(old, next *Directory) error {
 	handedOver := cmp.Compare(len(next.spec.Handovers), len(old.spec.Handovers)) // Nobody can leave a new keeper.
-	if cmp.Or(handedOver, next.signedAt().Compare(old.signedAt()), bytes.Compare(next.signed, old.signed)) <= 0 {
+	if cmp.Or(handedOver, next.signedAt.Compare(old.signedAt), bytes.Compare(next.short, old.short)) <= 0 {
 		return ErrRival
 	}
 	// The keeper's own check compared each with their predecessor, and not with each other.

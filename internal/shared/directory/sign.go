@@ -37,7 +37,7 @@ type UnreadableError struct {
 func (e *UnreadableError) Error() string { return e.Err.Error() }
 func (e *UnreadableError) Unwrap() error { return e.Err }
 
-// Sign validates spec, fills in its defaults and signs it.
+// Sign validates spec, fills in its defaults, places its nodes and signs it.
 func Sign(spec Spec, keeper ed25519.PrivateKey) (*Directory, error) {
 	return SignAt(spec, keeper, time.Time{})
 }
@@ -54,19 +54,45 @@ func SignAt(spec Spec, keeper ed25519.PrivateKey, now time.Time) (*Directory, er
 		return nil, err
 	}
 	spec.Former = spec.usableFormer()
-	source, err := spec.Source()
+	spec.Placement = spec.placed(spec.lot(keeper))
+	doc := spec.document()
+	if !chosen {
+		doc.DefaultQuorum = spec.Quorum
+	}
+	if !now.IsZero() {
+		doc.SignedAt = now.UTC().Format(time.RFC3339Nano)
+	}
+	signed, err := doc.sign(spec.Handovers, keeper)
 	if err != nil {
 		return nil, err
 	}
-	if !chosen && spec.Quorum > 0 {
-		source = append(defaultQuorumNote(spec.Quorum), source...)
+	d, err := Open(signed, public)
+	if err != nil {
+		return nil, err
 	}
-	if !now.IsZero() {
-		source = append(signedNote(now), source...)
+	d.spec.Predictable = spec.Predictable
+	return d, nil
+}
+
+// sign signs the short form, and then the whole with that signature in it.
+func (doc *document) sign(handovers []string, keeper ed25519.PrivateKey) ([]byte, error) {
+	short := *doc
+	short.Shards = nil
+	body, err := short.text(handovers)
+	if err != nil {
+		return nil, err
 	}
-	body := tidy(source)
-	signature := ed25519.Sign(keeper, signedMessage(body))
-	return Open(append(signatureLine(signature), body...), public)
+	doc.Shards.ShortSignature = base64.StdEncoding.EncodeToString(ed25519.Sign(keeper, signedMessage(tidy(body))))
+	if body, err = doc.text(handovers); err != nil {
+		return nil, err
+	}
+	return append(signatureLine(ed25519.Sign(keeper, signedMessage(tidy(body)))), tidy(body)...), nil
+}
+
+func shortForm(signed []byte, signature string) []byte {
+	_, body, _ := bytes.Cut(signed, []byte("\n"))
+	body, _, _ = bytes.Cut(body, []byte(shardsHeading))
+	return append([]byte(signaturePrefix+signature+"\n"), body...)
 }
 
 // Open checks the keeper's signature, and only then parses the file.
@@ -98,16 +124,21 @@ func read(signed []byte, keeper ed25519.PublicKey) (*Directory, error) {
 		return nil, err
 	}
 	doc.Timing = knownIntervals(doc.Timing)
+	doc.readComments(signed)
 	spec, err := doc.spec()
 	if err != nil {
 		return nil, err
 	}
-	spec.Former = formerIn(signed)
 	d, err := build(spec.withDefaults(keeper), signed)
 	if err != nil {
 		return nil, err
 	}
 	d.keeper, d.spec.Handovers = keeper, handoversIn(signed)
+	d.signedAt, _ = time.Parse(time.RFC3339Nano, doc.SignedAt) // An edition need not say.
+	d.quorumIsDefault = doc.Quorum == doc.DefaultQuorum
+	if doc.Shards != nil {
+		d.short = shortForm(signed, doc.Shards.ShortSignature)
+	}
 	return d, nil
 }
 

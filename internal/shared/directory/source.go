@@ -1,11 +1,9 @@
 package directory
 
 import (
-	"bytes"
 	"crypto/ed25519"
 	"encoding/base64"
 	"fmt"
-	"slices"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -17,64 +15,63 @@ const formatVersion = 1
 
 // document is the TOML form of a Spec, in the source and in the signed file.
 type document struct {
-	Version int               `toml:"version"`
-	Serial  uint64            `toml:"serial,omitempty"`
-	Salt    string            `toml:"salt,omitempty"`
-	Quorum  int               `toml:"quorum,omitempty"`
-	Timing  map[string]string `toml:"timing,omitempty"`
-	Logs    []head.LogConfig  `toml:"log,omitempty"`
-	Nodes   []entry           `toml:"node,omitempty"`
+	Version int    `toml:"version"`
+	Serial  uint64 `toml:"serial,omitempty"`
+	Salt    string `toml:"salt,omitempty"`
+	Quorum  int    `toml:"quorum,omitempty"`
+	// DefaultQuorum equals a quorum that is only spelled out. An edition that becomes a
+	// source, as when the keeper changes, must not fix that while the auditors grow.
+	DefaultQuorum int    `toml:"default_quorum,omitempty"`
+	SignedAt      string `toml:"signed_at,omitempty"`
+	// Placed vouches for the last three fields. An applicant's entry can bring tables into a source, but cannot reach up here.
+	Placed      bool              `toml:"placed,omitempty"`
+	Timing      map[string]string `toml:"timing,omitempty"`
+	Logs        []head.LogConfig  `toml:"log,omitempty"`
+	Nodes       []entry           `toml:"node,omitempty"`
+	Former      []LogKey          `toml:"former_key,omitempty"`
+	FormerNodes []formerNode      `toml:"former_node,omitempty"`
+	Places      map[string]string `toml:"places,omitempty"`
+	Shards      *shardsPart       `toml:"shards,omitempty"` // must stay last
 }
 
 type entry struct {
-	Name string `toml:"name"`
-	Role Role   `toml:"role"`
-	Key  string `toml:"key"`
-	Addr string `toml:"addr"`
-	URL  string `toml:"url,omitempty"`
+	Name     string `toml:"name"`
+	Role     Role   `toml:"role"`
+	Key      string `toml:"key"`
+	Addr     string `toml:"addr"`
+	URL      string `toml:"url,omitempty"`
+	Operator string `toml:"operator,omitempty"`
+	Zone     string `toml:"zone,omitempty"`
 }
 
 // ParseSource reads and validates the unsigned file that the keeper edits.
 // What the file leaves out stays zero.
 func ParseSource(filename string, data []byte) (Spec, error) {
 	file := tomlfile.New(filename, data)
-	spec, err := decode(file)
-	if err != nil {
-		return Spec{}, err
-	}
-	if _, err := spec.validate(); err != nil {
-		return Spec{}, file.Locate(err)
-	}
-	spec.Handovers, spec.Former = handoversIn(tidy(data)), formerIn(tidy(data))
-	return spec.withoutDefaultQuorum(tidy(data)), nil
-}
-
-// defaultQuorumNote marks a quorum that a signed file only spells out. An edition that becomes
-// a source, as when the keeper changes, must not fix it while the auditors grow.
-func defaultQuorumNote(quorum int) []byte {
-	return fmt.Appendf(nil, "# A quorum of %d is the default here, and follows the number of auditors.\n", quorum)
-}
-
-func (s Spec) withoutDefaultQuorum(file []byte) Spec {
-	if bytes.Contains(file, defaultQuorumNote(s.Quorum)) {
-		s.Quorum = 0
-	}
-	return s
-}
-
-func decode(file tomlfile.File) (Spec, error) {
 	var doc document
 	if err := file.Decode(&doc); err != nil {
 		return Spec{}, err
 	}
+	data = tidy(data)
+	doc.readComments(data)
 	spec, err := doc.spec()
 	if err != nil {
 		return Spec{}, file.Locate(err)
 	}
+	if _, err := spec.validate(); err != nil {
+		return Spec{}, file.Locate(err)
+	}
+	if doc.Quorum == doc.DefaultQuorum {
+		spec.Quorum = 0
+	}
+	if spec.Placement.isZero() {
+		spec.Placement = impliedPlacement(data, spec)
+	}
+	spec.Handovers = handoversIn(data)
 	return spec, nil
 }
 
-func (doc document) spec() (Spec, error) {
+func (doc *document) spec() (Spec, error) {
 	if doc.Version != formatVersion {
 		return Spec{}, fieldError("", 0, "version", "this program reads version %d, not %d", formatVersion, doc.Version)
 	}
@@ -82,21 +79,27 @@ func (doc document) spec() (Spec, error) {
 	if err != nil {
 		return Spec{}, err
 	}
-	spec := Spec{Serial: doc.Serial, Salt: doc.Salt, Quorum: doc.Quorum, Timing: timing, Logs: doc.Logs}
+	spec := Spec{Serial: doc.Serial, Salt: doc.Salt, Quorum: doc.Quorum, Timing: timing, Logs: doc.Logs, Former: doc.Former}
+	if spec.Placement, err = doc.placement(); err != nil {
+		return Spec{}, err
+	}
 	spec.Nodes = make([]Node, len(doc.Nodes))
 	for i, e := range doc.Nodes {
 		key, err := ParseKey(e.Key)
 		if err != nil {
 			return Spec{}, fieldError("node", i, "key", "%w", err)
 		}
-		spec.Nodes[i] = Node{Name: e.Name, Role: e.Role, Key: key, Addr: e.Addr, URL: e.URL}
+		spec.Nodes[i] = Node{Name: e.Name, Role: e.Role, Key: key, Addr: e.Addr, URL: e.URL, Operator: e.Operator, Zone: e.Zone}
 	}
 	return spec, nil
 }
 
 // Source is the file that ParseSource reads back as s.
-func (s Spec) Source() ([]byte, error) {
-	doc := document{Version: formatVersion, Serial: s.Serial, Salt: s.Salt, Quorum: s.Quorum, Logs: s.Logs}
+func (s Spec) Source() ([]byte, error) { return s.document().text(s.Handovers) }
+
+func (s Spec) document() *document {
+	doc := &document{Version: formatVersion, Serial: s.Serial, Salt: s.Salt, Quorum: s.Quorum, Logs: s.Logs, Former: s.Former}
+	doc.setPlacement(s.Placement)
 	doc.Timing = make(map[string]string)
 	for _, field := range s.Timing.intervals() {
 		if *field.value != 0 {
@@ -106,16 +109,20 @@ func (s Spec) Source() ([]byte, error) {
 	for _, node := range s.Nodes {
 		doc.Nodes = append(doc.Nodes, node.entry())
 	}
-	var handovers []byte
-	for _, line := range s.Handovers {
-		handovers = append(handovers, handoverPrefix+line+"\n"...)
+	return doc
+}
+
+func (doc *document) text(handovers []string) ([]byte, error) {
+	var comments []byte
+	for _, line := range handovers {
+		comments = append(comments, handoverPrefix+line+"\n"...)
 	}
-	source, err := toml.Marshal(doc)
-	return slices.Concat(handovers, formerNotes(s.Former), source), err
+	fields, err := toml.Marshal(doc)
+	return append(comments, fields...), err
 }
 
 func (n Node) entry() entry {
-	return entry{Name: n.Name, Role: n.Role, Key: FormatKey(n.Key), Addr: n.Addr, URL: n.URL}
+	return entry{Name: n.Name, Role: n.Role, Key: FormatKey(n.Key), Addr: n.Addr, URL: n.URL, Operator: n.Operator, Zone: n.Zone}
 }
 
 // Source is the node's [[node]] table, ready to append to a source file.

@@ -12,6 +12,7 @@ import (
 	"net/netip"
 	"net/url"
 	"regexp"
+	"slices"
 	"strconv"
 
 	"keelstone.example/treepollen/head"
@@ -27,7 +28,9 @@ const MaxNodes = 5000
 var (
 	namePattern = regexp.MustCompile(`^[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?$`)
 	hostPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,252}$`)
-	saltPattern = regexp.MustCompile(`^[ -~]{0,128}$`)
+	// labelPattern has one case, since two spellings would count as two zones.
+	labelPattern = regexp.MustCompile(`^[a-z0-9._-]{0,63}$`)
+	saltPattern  = regexp.MustCompile(`^[ -~]{0,128}$`)
 )
 
 func (s Spec) withDefaults(keeper ed25519.PublicKey) Spec {
@@ -47,6 +50,10 @@ func (s Spec) count(role Role) int {
 		}
 	}
 	return n
+}
+
+func (s Spec) withRole(role Role) []Node {
+	return slices.DeleteFunc(slices.Clone(s.Nodes), func(node Node) bool { return node.Role != role })
 }
 
 func fieldError(table string, index int, key, format string, args ...any) error {
@@ -134,6 +141,11 @@ func (n Node) check() (key string, err error) {
 	}
 	if n.URL != "" && !validURL(n.URL) {
 		return "url", fmt.Errorf("%q is not a plain http or https URL", n.URL)
+	}
+	for _, label := range [][2]string{{"operator", n.Operator}, {"zone", n.Zone}} {
+		if !labelPattern.MatchString(label[1]) {
+			return label[0], fmt.Errorf("%q is not up to 63 lower-case letters, digits, dots, hyphens and underscores", label[1])
+		}
 	}
 	return "", nil
 }

@@ -1,8 +1,10 @@
 // Package editions brings nodes together that hold different directories under one serial, as
 // after a keeper has signed from a backup. The feed compares only serials, and cannot see that.
+// A node that started from the short form of an edition gets the whole in the same way.
 package editions
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -31,7 +33,6 @@ const (
 
 // Edition names a directory.
 type Edition struct {
-	_      struct{} `cbor:",toarray"`
 	Serial uint64
 	Digest [sha256.Size]byte
 }
@@ -86,7 +87,7 @@ func (s *Settler) peers() []string {
 	return names
 }
 
-// meet passes over a peer that fails, or that is of a release without these methods.
+// meet passes over a peer that fails.
 func (s *Settler) meet(ctx context.Context, name string) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
@@ -99,10 +100,11 @@ func (s *Settler) meet(ctx context.Context, name string) {
 }
 
 func (s *Settler) take(from string, signed []byte) bool {
+	before := s.env.Directory.Get()
 	err := s.env.Directory.Settle(signed)
-	if err == nil {
+	if err == nil && !bytes.Equal(before.Short(), s.env.Directory.Get().Short()) {
 		s.env.Log.Warn("the keeper has signed two editions under one serial; took the later", "peer", from)
-	} else if !errors.Is(err, directory.ErrNotNewer) {
+	} else if err != nil && !errors.Is(err, directory.ErrNotNewer) {
 		s.env.Log.Warn("cannot take a peer's edition with this node's serial", "peer", from, "err", err)
 	}
 	return err == nil

@@ -87,7 +87,11 @@ func (l *Ledger) serveDirectory(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
-	_, _ = w.Write(d.Bytes())
+	signed := d.Short()
+	if r.URL.Query().Get("shards") == "1" {
+		signed = d.Bytes()
+	}
+	_, _ = w.Write(signed)
 }
 
 func (l *Ledger) takeDirectory(w http.ResponseWriter, r *http.Request) {

@@ -65,7 +65,7 @@ func New(t testing.TB, relays, auditors int, logs ...head.LogConfig) *Cluster {
 		Net: &peertest.Network{Delay: 2 * time.Millisecond}, Logs: noLogs{},
 		t: t, disks: map[string]*kv.Memory{}, running: map[string]*process{},
 	}
-	spec := directory.Spec{Serial: 1, Salt: "simulation", Logs: logs}
+	spec := directory.Spec{Serial: 1, Salt: "simulation", Predictable: true, Logs: logs}
 	for i := range relays {
 		spec.Nodes = append(spec.Nodes, Node(fmt.Sprint("relay-", i), directory.Relay))
 	}

@@ -1,0 +1,51 @@
+package cli
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"keelstone.example/treepollen/head/headtest"
+	"keelstone.example/treepollen/internal/command/nodedir"
+	"keelstone.example/treepollen/internal/machine/must"
+)
+
+func TestZonesAndPlacesOutliveAHandOver(t *testing.T) {
+	old, next, logs := t.TempDir(), t.TempDir(), scratchLogsFile(t, headtest.NewSigner("log.example/a").Config())
+	expectRun(t, "", 1, "not a number of zones", "init", "--dir", old, "--logs", logs, "--zones", "-1")
+	expectRun(t, "", 0, `"zone": "zone-2"`, "init", "--dir", old, "--logs", logs, "--relays", "5", "--auditors", "3", "--zones", "2", "--json")
+	const losses = "of:\n  zone zone-1 (relays: 3, auditors: 2): acknowledged heads may be lost; no new head is acknowledged; no head gets its quorum of cosignatures\n" +
+		"  zone zone-2 (relays: 2, auditors: 1): acknowledged heads may be lost\n"
+	_, before, _ := strings.Cut(expectRun(t, "", 0, losses, "directory", "show", "--dir", old), "NODE")
+
+	key := strings.TrimSpace(expectRun(t, "", 0, "=", "directory", "init", "--dir", next))
+	source := expectRun(t, "", 0, "[shards]", "directory", "handover", "--dir", old, "--to", key)
+	must.Do(os.WriteFile(filepath.Join(next, nodedir.SourceFile), []byte(source), 0o600))
+	expectRun(t, "", 0, losses, "directory", "sign", "--dir", next)
+	expectRun(t, "", 0, before, "directory", "show", "--dir", next)
+
+	keygen := []string{"keygen", t.TempDir(), "--name", "acme", "--role", "relay", "--addr", "127.0.0.1:1", "--keeper", key, "--operator", "acme", "--zone"}
+	expectRun(t, "", 1, `--zone: "EU" is not`, append(keygen, "EU")...)
+	expectRun(t, "", 0, "operator = 'acme'\nzone = 'eu'\n", append(keygen, "eu")...)
+}
+
+func TestSignNeedsTheWholeOfTheLastEdition(t *testing.T) {
+	dir := scratchNetwork(t)
+	edition, source := filepath.Join(dir, nodedir.DirectoryFile), filepath.Join(dir, nodedir.SourceFile)
+	d := must.Get(nodedir.ReadDirectory(edition, nodedir.Public(must.Get(nodedir.Keeper{Dir: dir}.Key()))))
+	must.Do(os.WriteFile(source, append([]byte("serial = 2\n"), must.Get(os.ReadFile(source))...), 0o600))
+	must.Do(os.Remove(edition))
+	expectRun(t, "", 1, "/v1/directory?shards=1", "directory", "sign", "--dir", dir)
+	must.Do(os.WriteFile(edition, d.Short(), 0o600))
+	expectRun(t, "", 1, "/v1/directory?shards=1", "directory", "sign", "--dir", dir)
+	must.Do(os.WriteFile(edition, d.Bytes(), 0o600))
+	expectRun(t, "", 0, "Signed directory 2", "directory", "sign", "--dir", dir)
+}
+
+func TestAMissingNameIsCalledMissing(t *testing.T) {
+	node := filepath.Join(scratchNetwork(t), "relay-1")
+	path := filepath.Join(node, nodedir.ConfigFile)
+	must.Do(os.WriteFile(path, []byte(strings.Replace(string(must.Get(os.ReadFile(path))), `name = "relay-1"`, "", 1)), 0o600))
+	expectRun(t, "", 1, "name: missing", "directory", "show", "--dir", node)
+}
