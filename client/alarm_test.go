@@ -107,3 +107,14 @@ func TestNoRoundStartsWhereTheLastDid(t *testing.T) {
 		}
 	}
 }
+
+func TestAHeadThatIsAddedUnderTwoKeysKeepsBoth(t *testing.T) {
+	second, listed := headtest.NewSigner("next"), signer.Config()
+	listed.Keys = []string{second.Config().Key}
+	cfg := config(network{}.relays("relay"), "")
+	cfg.Logs = must.Get(head.NewLogs([]head.LogConfig{listed}))
+	held := open(t, cfg, victim, must.Get(cfg.Logs.Open(second.SignText(string(victim.Text()))))).Held()
+	if len(held) != 1 || strings.Count(string(held[0].Head.Bytes()), "— ") != 2 {
+		t.Errorf("the client holds %d heads, the first as %q", len(held), held[0].Head.Bytes())
+	}
+}

@@ -172,13 +172,16 @@ func (c *Client) Held() []Held { return slices.Clone(c.current().held) }
 // verify. They stay in the file, and are used again once their key is back.
 func (c *Client) SetAside() int { return len(c.current().headsAside) }
 
-func (s *state) holds(h head.Head) bool {
-	return slices.ContainsFunc(s.held, func(held Held) bool { return held.Head.ID() == h.ID() })
+func (s *state) holds(h head.Head) bool { return s.placeOf(h) >= 0 }
+
+func (s *state) placeOf(h head.Head) int {
+	return slices.IndexFunc(s.held, func(held Held) bool { return held.Head.ID() == h.ID() })
 }
 
 // hold keeps the heads sorted, so that their order tells nothing.
 func (s *state) hold(h Held) {
-	if s.holds(h.Head) {
+	if i := s.placeOf(h.Head); i >= 0 {
+		s.held[i].Head = s.logs.Join(s.held[i].Head, h.Head)
 		return
 	}
 	at, _ := slices.BinarySearchFunc(s.held, h, func(a, b Held) int { return bytes.Compare(a.Head.Bytes(), b.Head.Bytes()) })

@@ -79,8 +79,9 @@ func decode(data []byte) (document, error) {
 		return document{}, fmt.Errorf("evidence may have at most %d bytes", maxFileSize)
 	}
 	var doc document
+	var size *uint64
 	switch err := strictjson.Members(bytes.TrimPrefix(data, []byte("\ufeff")), map[string]any{
-		"version": &doc.Version, "origin": &doc.Origin, "heads": &doc.Heads, "size": &doc.Size, "roots": &doc.Roots, "proofs": &doc.Proofs,
+		"version": &doc.Version, "origin": &doc.Origin, "heads": &doc.Heads, "size": &size, "roots": &doc.Roots, "proofs": &doc.Proofs,
 	}); {
 	case doc.Version != 0 && doc.Version != formatVersion:
 		return document{}, fmt.Errorf("the evidence has version %d, but this program reads version %d", doc.Version, formatVersion)
@@ -88,7 +89,12 @@ func decode(data []byte) (document, error) {
 		return document{}, fmt.Errorf("not the JSON of one evidence object: %w", err)
 	case len(doc.Heads) != 2 || len(doc.Roots) != 2 || len(doc.Proofs) != 2:
 		return document{}, errors.New(`want one evidence object, with two each of "heads", "roots" and "proofs"`)
+	case size == nil:
+		return document{}, errors.New(`"size" is missing or null; want the size at which the roots differ`)
+	case doc.Origin == "":
+		return document{}, errors.New(`"origin" is missing, null or empty`)
 	}
+	doc.Size = *size
 	return doc, nil
 }
 

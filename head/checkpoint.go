@@ -28,6 +28,9 @@ type checkpoint struct {
 // takes. A log could fork their users with any that it refused.
 func parseCheckpoint(raw []byte, outsized bool) (checkpoint, error) {
 	end := bytes.LastIndex(raw, []byte(blankLine))
+	if first, _ := cutLine(raw); bytes.IndexByte(first, '\r') >= 0 {
+		return checkpoint{}, refuse(Malformed, "its lines end in a carriage return (CR); save it with LF or CRLF")
+	}
 	if end < 0 {
 		return checkpoint{}, refuse(Malformed, "a head needs its text, a blank line and a signature line")
 	}

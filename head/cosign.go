@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto"
 	"crypto/ed25519"
-	"encoding/base64"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -25,12 +24,7 @@ func NewCosigner(name string, key ed25519.PrivateKey) *Cosigner {
 
 // CosignerKey returns the verifier key of a cosigner.
 func CosignerKey(name string, public ed25519.PublicKey) string {
-	return verifierKey(name, typeCosignature, public)
-}
-
-func verifierKey(name string, kind byte, public []byte) string {
-	encoded := base64.StdEncoding.EncodeToString(append([]byte{kind}, public...))
-	return fmt.Sprintf("%s+%x+%s", name, noteKeyID(name, kind, public), encoded)
+	return spellKey(name, noteKeyID(name, typeCosignature, public), typeCosignature, public)
 }
 
 // Cosign returns a signature line, with its newline, to append to h.Bytes().

@@ -3,6 +3,7 @@ package head
 import (
 	"bytes"
 	"encoding/base64"
+	"slices"
 	"strings"
 )
 
@@ -33,6 +34,19 @@ func (ls *Logs) OpenHeld(raw []byte) (Head, error) {
 		return Head{}, refusal
 	}
 	return ls.bounded(h, nil)
+}
+
+// Join returns h with the signatures of twin too, which is the same head under other keys. It
+// then stays valid while any of them is listed. If they do not fit together, it returns h.
+func (ls *Logs) Join(h, twin Head) Head {
+	if bytes.Equal(h.Bytes(), twin.Bytes()) {
+		return h
+	}
+	_, lines := cutAtBlankLine(twin.Bytes())
+	if joined, err := ls.Open(slices.Concat(h.Bytes(), bytes.TrimLeft(lines, "\n"))); err == nil && joined.ID() == h.ID() {
+		return joined
+	}
+	return h
 }
 
 func cutAtBlankLine(raw []byte) (text, unsigned []byte) {

@@ -1,12 +1,10 @@
 package head
 
 import (
+	"bytes"
 	"crypto"
-	"crypto/ed25519"
 	"crypto/sha256"
-	"crypto/x509"
 	"encoding/base64"
-	"encoding/pem"
 	"errors"
 	"fmt"
 	"slices"
@@ -20,7 +18,12 @@ const (
 	typeECDSA       = 0x02
 	typeCosignature = 0x04
 	typeRFC6962     = 0x05
+	typeMLDSA       = 0x06
+	typeNamed       = 0xff // A name for the type follows.
 )
+
+// rsaTypeName is Rekor v2's.
+const rsaTypeName = "PKIX-RSA-PKCS#1v1.5"
 
 type keyID [4]byte
 
@@ -39,37 +42,24 @@ func noteKeyID(name string, kind byte, material []byte) keyID {
 	return keyID(sum[:])
 }
 
-// parseLogKey reads a note verifier key, or a DER public key in base64 or PEM.
-func parseLogKey(log *Log, text string) (*key, error) {
-	if block, _ := pem.Decode([]byte(text)); block != nil {
-		if block.Type != "PUBLIC KEY" {
-			return nil, errors.New("a PEM key must be a PUBLIC KEY")
-		}
-		return keyOfDER(log, block.Bytes)
+// parseLogKey reads a note verifier key, or a bare key, which may sign in one other way too.
+func parseLogKey(log *Log, text string) (usual, other *key, err error) {
+	bare, err := parseBareKey(text)
+	if err != nil {
+		return nil, nil, err
 	}
-	// Base64 may contain '+', so only decoding tells the two forms apart.
-	if der, err := base64.StdEncoding.DecodeString(text); err == nil && len(der) > 0 && der[0] == asn1Sequence {
-		return keyOfDER(log, der)
+	if bare != nil {
+		return bare.forLog(log)
 	}
 	k, err := parseVerifierKey(text)
 	if err == nil && k.kind == typeCosignature {
-		return nil, errors.New("this is a witness's cosigning key, not a log's key")
+		return nil, nil, errors.New("this is a witness's cosigning key, not a log's key")
 	}
-	return k, err
+	return k, nil, err
 }
 
-// keyOfDER gives a bare key the name and the kind of signature that its log uses.
-// Rekor v1's origins are "host - tree ID", which no CT log's can be.
-func keyOfDER(log *Log, der []byte) (*key, error) {
-	host, _, isShard := strings.Cut(log.Origin, " - ")
-	public, _ := x509.ParsePKIXPublicKey(der)
-	if public, ok := public.(ed25519.PublicKey); ok {
-		return newKey(host, typeEd25519, public)
-	}
-	if isShard || log.API == APIRekor {
-		return newKey(host, typeECDSA, der)
-	}
-	return newKey(log.Origin, typeRFC6962, der)
+func spellKey(name string, id keyID, kind byte, material []byte) string {
+	return fmt.Sprintf("%s+%x+%s", name, id, base64.StdEncoding.EncodeToString(append([]byte{kind}, material...)))
 }
 
 // parseVerifierKey reads "name+hex ID+base64(type, key)".
@@ -110,6 +100,13 @@ func newKey(name string, kind byte, material []byte) (*key, error) {
 		k.ctLogID = sha256.Sum256(material)
 		k.id = noteKeyID(name, kind, k.ctLogID[:])
 		k.scheme, err = parseSPKI(material)
+	case typeNamed:
+		der, isRSA := bytes.CutPrefix(material, []byte(rsaTypeName))
+		if k.scheme, err = parseSPKI(der); !isRSA || err == nil && k.scheme.tlsAlgorithm() != tlsRSA {
+			err = unsupported(fmt.Sprintf("the key of type 0xff that starts with %.24q", material))
+		}
+	case typeMLDSA:
+		err = unsupported("ML-DSA-44 (signature type 0x06)")
 	default:
 		err = fmt.Errorf("signature type 0x%02x is not supported", kind)
 	}
@@ -122,5 +119,8 @@ func (k *key) verify(c checkpoint, sig []byte) (message, canonical []byte, ok bo
 		return k.verifyRFC6962(c, sig)
 	}
 	canonical, ok = k.scheme.verify(crypto.SHA256, c.text, sig)
+	if e, isECDSA := k.scheme.(ecdsaScheme); !ok && isECDSA && e.ownHash() != crypto.SHA256 {
+		canonical, ok = e.verify(e.ownHash(), c.text, sig)
+	}
 	return c.text, canonical, ok
 }

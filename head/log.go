@@ -27,6 +27,9 @@ const (
 
 var apis = []string{APITiles, APIRFC6962, APISumDB, APIRekor, APISigsum}
 
+// SumDBOrigin is the origin of every Go checksum database, public or private. Only their keys' names differ.
+const SumDBOrigin = "go.sum database tree"
+
 // DefaultHeadsPerHour is the head budget of a log that declares none.
 const DefaultHeadsPerHour = 120
 
@@ -123,18 +126,11 @@ func newLog(c LogConfig) (*Log, *fieldError) {
 			return nil, badField("pin", "want a checkpoint's size (at least 1), a space, and its root in base64, not %.80q", c.Pin)
 		}
 	}
-	if c.Key != "" {
-		if err := l.addKey(c.Key); err != nil {
-			return nil, &fieldError{"key", err}
-		}
-	}
-	for _, text := range c.Keys {
-		if err := l.addKey(text); err != nil {
-			return nil, &fieldError{"keys", err}
-		}
+	if err := l.addKeys(); err != nil {
+		return nil, err
 	}
 	if l.API == APIRFC6962 && l.keys[0].kind != typeRFC6962 {
-		return nil, badField("api", "%q needs the key of a CT log", l.API)
+		return nil, badField("api", "%q needs the key of a CT log: ECDSA or RSA in DER, not Ed25519 or a key for notes", l.API)
 	}
 	if l.API == APISigsum && l.keys[0].kind != typeEd25519 {
 		return nil, badField("api", "%q needs an Ed25519 key", l.API)
@@ -172,13 +168,35 @@ func checkConfig(c LogConfig) *fieldError {
 	return nil
 }
 
+func (l *Log) addKeys() *fieldError {
+	var others []*key
+	for i, text := range append([]string{l.config.Key}, l.config.Keys...) {
+		field := "keys"
+		if i == 0 {
+			if field = "key"; text == "" {
+				continue
+			}
+		}
+		usual, other, err := parseLogKey(l, strings.TrimSpace(text))
+		if err == nil {
+			err = l.addKey(usual)
+		}
+		if err != nil {
+			return &fieldError{field, err}
+		}
+		if other != nil {
+			others = append(others, other)
+		}
+	}
+	for _, k := range others {
+		_ = l.addKey(k) // It may be listed in its own right.
+	}
+	return nil
+}
+
 // addKey puts RFC 6962 keys first, so that a checkpoint with both kinds of
 // signature is the same head as its JSON form.
-func (l *Log) addKey(text string) error {
-	k, err := parseLogKey(l, strings.TrimSpace(text))
-	if err != nil {
-		return err
-	}
+func (l *Log) addKey(k *key) error {
 	if slices.ContainsFunc(l.keys, func(o *key) bool { return o.name == k.name && o.id == k.id }) {
 		return errors.New("the same key is listed twice")
 	}

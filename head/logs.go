@@ -61,8 +61,10 @@ func (ls *Logs) add(c LogConfig) *fieldError {
 	if err != nil {
 		return err
 	}
-	if other := ls.byID[l.id]; other != nil {
-		return badField("origin", "%q is already listed; give a log's further keys in keys = [...]", other.Origin)
+	if other := ls.byID[l.id]; other != nil && other.Origin == SumDBOrigin {
+		return badField("origin", "%q is already listed; all checksum databases share that origin, so a network can follow only one of them", other.Origin)
+	} else if other != nil {
+		return badField("origin", "%q is already listed; if this is the same log, give its further keys in keys = [...]", other.Origin)
 	}
 	for _, k := range l.keys {
 		if e, ok := k.scheme.(*ed25519Scheme); ok && ls.verifier != nil {

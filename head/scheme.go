@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto"
 	"crypto/ecdsa"
+	"crypto/ed25519"
 	"crypto/rsa"
 	_ "crypto/sha512" // for ctHashes
 	"crypto/x509"
@@ -52,7 +53,7 @@ type scheme interface {
 func parseSPKI(der []byte) (scheme, error) {
 	public, err := x509.ParsePKIXPublicKey(der)
 	if err != nil {
-		return nil, errors.New("not a whole DER public key")
+		return nil, whyUnusable(der)
 	}
 	if again, err := x509.MarshalPKIXPublicKey(public); err != nil || !bytes.Equal(again, der) {
 		return nil, errors.New("the public key is not in canonical DER")
@@ -60,7 +61,7 @@ func parseSPKI(der []byte) (scheme, error) {
 	switch public := public.(type) {
 	case *ecdsa.PublicKey:
 		if public.Params().BitSize < minCurveBits {
-			return nil, errors.New("an ECDSA key must be on P-256, P-384 or P-521")
+			return nil, whyUnusable(der)
 		}
 		return ecdsaScheme{public}, nil
 	case *rsa.PublicKey:
@@ -68,8 +69,10 @@ func parseSPKI(der []byte) (scheme, error) {
 			return nil, fmt.Errorf("an RSA key must have %d to %d bits, not %d", minRSABits, maxRSABits, bits)
 		}
 		return rsaScheme{public}, nil
+	case ed25519.PublicKey:
+		return nil, errors.New("a key of this type must be ECDSA or RSA, not Ed25519")
 	}
-	return nil, errors.New("a DER public key must be ECDSA or RSA")
+	return nil, whyUnusable(der)
 }
 
 type ecdsaScheme struct{ key *ecdsa.PublicKey }
@@ -88,6 +91,17 @@ func (e ecdsaScheme) verify(hash crypto.Hash, message, sig []byte) ([]byte, bool
 	}
 	canonical, err := asn1.Marshal(pair)
 	return canonical, err == nil
+}
+
+// ownHash is as strong as the curve. Some signers of notes use it, and others SHA-256 on any curve.
+func (e ecdsaScheme) ownHash() crypto.Hash {
+	switch e.key.Params().Name {
+	case "P-384":
+		return crypto.SHA384
+	case "P-521":
+		return crypto.SHA512
+	}
+	return crypto.SHA256
 }
 
 func (ecdsaScheme) tlsAlgorithm() byte { return tlsECDSA }

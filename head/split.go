@@ -16,7 +16,7 @@ const (
 	escapedLine = "\n\t\n"
 )
 
-// Split cuts a series of checkpoints into raw heads for [Logs.Open]. CRLF,
+// Split cuts a series of checkpoints into raw heads for [Logs.Open]. CRLF or CR throughout,
 // byte-order marks, blank lines between heads and a missing last newline make no
 // difference. Text that is no checkpoint comes out as a piece of its own, so
 // that it does not spoil its neighbours. The pieces may point into body.
@@ -62,6 +62,9 @@ func replaceLines(text []byte, old, with string) []byte {
 
 // withUnixNewlines ends every line in a bare newline. It copies only if it must.
 func withUnixNewlines(b []byte) []byte {
+	if end := bytes.IndexByte(b, '\n'); (end < 0 || end == len(b)-1) && bytes.Contains(b, []byte("\r\r")) {
+		b = bytes.ReplaceAll(b, []byte("\r"), []byte("\n")) // With no newline inside, no CR can be signed.
+	}
 	if len(b) > 0 && b[len(b)-1] != '\n' {
 		b = append(b[:len(b):len(b)], '\n')
 	}

@@ -6,13 +6,16 @@
 import { bigEndian, concat, equal, fromBase64, sha256, toBigInt, toHex, utf8 } from "./bytes.js";
 
 export const ED25519 = 1, ECDSA = 2, COSIGNATURE = 4, RFC6962 = 5;
+const ML_DSA = 6, NAMED = 255, RSA_NAME = utf8("PKIX-RSA-PKCS#1v1.5");
 
 const CURVE_ORDERS = {
   "P-256": 0xffffffff00000000ffffffffffffffffbce6faada7179e84f3b9cac2fc632551n,
   "P-384": 0xffffffffffffffffffffffffffffffffffffffffffffffffc7634d81f4372ddf581a0db248b0a77aecec196accc52973n,
   "P-521": 0x1fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffa51868783bf2f966b7fcc0148f709a5d03bb5c9b8899c47aebb6fb71e91386409n,
 };
-const ED25519_SPKI = "302a300506032b6570032100";
+// Some signers of notes use these hashes, and others SHA-256 on any curve.
+const CURVE_HASHES = { "P-384": "SHA-384", "P-521": "SHA-512" };
+const ED25519_SPKI = "302a300506032b6570032100", RSA_ALGORITHM = fromBase64("MA0GCSqGSIb3DQEBAQUA");
 
 const importKey = (format, bytes, algorithm) => crypto.subtle.importKey(format, bytes, algorithm, false, ["verify"]);
 
@@ -45,7 +48,7 @@ function ecdsaScheme(key, order) {
     if (!(await crypto.subtle.verify({ name: "ECDSA", hash }, key, pair, message))) return null;
     return encodeDER(r, order - s < s ? order - s : s);
   }
-  return { tlsAlgorithm: 3, verify };
+  return { tlsAlgorithm: 3, verify, ownHash: CURVE_HASHES[key.algorithm.namedCurve] };
 }
 
 async function spkiScheme(der) {
@@ -53,29 +56,41 @@ async function spkiScheme(der) {
     const key = await importKey("spki", der, { name: "ECDSA", namedCurve }).catch(() => null);
     if (key) return ecdsaScheme(key, order);
   }
-  return rsaScheme(der);
+  return rsaScheme(der).catch(() => Promise.reject(new Error("a key must be Ed25519, ECDSA on P-256, P-384 or P-521, or RSA")));
 }
 
-export async function newKey(name, kind, material) {
-  if (![ED25519, ECDSA, COSIGNATURE, RFC6962].includes(kind)) throw new Error(`signature type ${kind} is not supported`);
+export async function newKey(name, kind, material, id) {
+  const isRSA = kind === NAMED && equal(material.subarray(0, RSA_NAME.length), RSA_NAME);
+  if (!isRSA && ![ED25519, ECDSA, COSIGNATURE, RFC6962].includes(kind)) throw new Error(`${kind === ML_DSA ? "ML-DSA-44" : `signature type ${kind}`} is not supported`);
   const digest = await sha256(material);
-  const id = kind === ECDSA ? digest : await sha256(utf8(name + "\n"), [kind], kind === RFC6962 ? digest : material);
-  const scheme = await (kind === ECDSA || kind === RFC6962 ? spkiScheme(material) : ed25519(material));
+  id ??= kind === ECDSA ? digest : await sha256(utf8(name + "\n"), [kind], kind === RFC6962 ? digest : material);
+  const scheme = await (isRSA ? rsaScheme(material.subarray(RSA_NAME.length)) : kind === ECDSA || kind === RFC6962 ? spkiScheme(material) : ed25519(material));
   const irregularID = await sha256(utf8("treepollen irregular/1\n"), id.subarray(0, 4));
-  return { name, kind, id: id.subarray(0, 4), irregularID: irregularID.subarray(0, 4), ...scheme };
+  const verifyText = async (text, signature) => (await scheme.verify(text, signature)) ?? (scheme.ownHash ? scheme.verify(text, signature, scheme.ownHash) : null);
+  return { name, kind, verifyText, id: id.subarray(0, 4), irregularID: irregularID.subarray(0, 4), ...scheme };
 }
 
-// parseLogKey reads a note verifier key, or a DER public key in base64 or PEM.
+// An RSA key in PKCS #1 is a long sequence that starts with an integer. All three lengths take two bytes.
+function asSPKI(der) {
+  const tagged = (tag, body) => concat([tag, 0x82], bigEndian(body.length, 2), body);
+  return der[1] === 0x82 && der[4] === 2 ? tagged(0x30, concat(RSA_ALGORITHM, tagged(3, concat([0], der)))) : der;
+}
+
+// parseLogKey reads a note verifier key, or a DER public key in base64 or PEM. It gives each way
+// in which the log may sign with it, with the usual one first.
 export async function parseLogKey(log, text) {
   const note = /^([^+\s]+)\+([0-9a-f]{8})\+(\S+)$/i.exec(text.trim());
   if (note) {
     const material = fromBase64(note[3]);
     const key = await newKey(note[1], material[0], material.subarray(1));
     if (key.kind === COSIGNATURE || toHex(key.id) !== note[2].toLowerCase()) throw new Error(`${note[1]}: not a log's key, or its ID is wrong`);
-    return key;
+    return [key];
   }
-  const der = fromBase64(text.replace(/-----(BEGIN|END) PUBLIC KEY-----/g, ""));
+  const der = asSPKI(fromBase64(text.replace(/-----(BEGIN|END) (RSA )?PUBLIC KEY-----/g, "")));
   const [host, shard] = log.origin.split(" - "); // as Rekor v1 names its logs
-  if (toHex(der).startsWith(ED25519_SPKI)) return newKey(host, ED25519, der.subarray(-32));
-  return shard || log.api === "rekor" ? newKey(host, ECDSA, der) : newKey(log.origin, RFC6962, der);
+  const isRSA = equal(der.subarray(4, 4 + RSA_ALGORITHM.length), RSA_ALGORITHM);
+  const [kind, material] = toHex(der).startsWith(ED25519_SPKI) ? [ED25519, der.subarray(-32)] : isRSA ? [NAMED, concat(RSA_NAME, der)] : [ECDSA, der];
+  const notes = await newKey(host, kind, material);
+  if (shard || log.api === "rekor") return [notes, await newKey(host, kind, material, await sha256(der))];
+  return kind === ED25519 ? [notes] : [await newKey(log.origin, RFC6962, der), notes];
 }

@@ -18,7 +18,8 @@ function hashOf(text) {
   return toBase64(fromBase64(text));
 }
 
-const tidy = (raw) => raw.replace(/^\ufeff/, "").replaceAll("\r\n", "\n").trim() + "\n";
+// With no newline inside, no CR can be signed.
+const tidy = (raw) => raw.trim().replaceAll(raw.trim().includes("\n") ? "\r\n" : "\r", "\n") + "\n";
 
 // possibleSignatures decodes each distinct word of base64 that could be a key ID with a signature, and cuts the ID off.
 function possibleSignatures(unsigned) {
@@ -53,11 +54,11 @@ function wrap(bytes) {
 function verifyIrregular(key, head, signature) {
   if (key.kind === RFC6962) return verifyHead(key, head, signature);
   const signed = fromBase64(head.text.split("\n")[3]);
-  return wrap(signed) === head.text ? key.verify(signed, signature) : null;
+  return wrap(signed) === head.text ? key.verifyText(signed, signature) : null;
 }
 
 async function verifyHead(key, head, signature) {
-  if (key.kind !== RFC6962) return key.verify(utf8(head.text), signature);
+  if (key.kind !== RFC6962) return key.verifyText(utf8(head.text), signature);
   // Such a signature covers a time, the size and the root, so nothing else may be in the text.
   const header = (proper) => concat([signature[8], key.tlsAlgorithm], bigEndian(proper.length, 2));
   const time = signature.subarray(0, 8), proper = signature.subarray(12), hash = CT_HASHES[signature[8]];
@@ -84,7 +85,9 @@ export class Logs {
     const log = this.#configs.get(origin);
     if (!log) throw new Error("no known log has this origin");
     if (!this.#keys.has(origin)) {
-      const keys = await Promise.all([log.key, ...(log.keys ?? [])].filter(Boolean).map((text) => parseLogKey(log, text)));
+      const ways = await Promise.all([log.key, ...(log.keys ?? [])].filter(Boolean).map((text) => parseLogKey(log, text)));
+      const all = [...ways.map(([usual]) => usual), ...ways.flatMap(([, ...other]) => other)];
+      const keys = all.filter((key) => key === all.find(({ name, id }) => name === key.name && equal(id, key.id)));
       this.#keys.set(origin, keys.sort((a, b) => (b.kind === RFC6962) - (a.kind === RFC6962)));
     }
     return this.#keys.get(origin);
@@ -206,6 +209,7 @@ export async function verifyEvidence(logs, input) {
     throw new Error("not an evidence object of version 1");
   }
   const heads = await Promise.all(claim.heads.map((note) => logs.open(note, { outsized: true })));
+  if (!claim.size) throw new Error('"size" is missing, null or 0');
   if (String(claim.size).length > 20) throw new Error("the size is too large");
   const size = BigInt(claim.size), roots = claim.roots.map(hashOf), proofs = claim.proofs.map((proof) => (proof ?? []).map(hashOf));
   if (size < 1n || roots[0] === roots[1]) throw new Error("the roots do not differ");

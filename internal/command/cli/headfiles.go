@@ -93,9 +93,15 @@ func validHeadsIn(logs *head.Logs, data []byte) (heads []head.Head, failure erro
 	}
 	explained := 0
 	for _, piece := range pieces {
-		if h, err := logs.OpenAny(piece); err != nil {
+		h, err := logs.OpenAny(piece)
+		if err != nil {
 			failure = cmp.Or(failure, err)
-		} else if explained += signsIn(piece); !slices.ContainsFunc(heads, func(other head.Head) bool { return other.ID() == h.ID() }) {
+			continue
+		}
+		explained += signsIn(piece)
+		if i := slices.IndexFunc(heads, func(other head.Head) bool { return other.ID() == h.ID() }); i >= 0 {
+			heads[i] = logs.Join(heads[i], h)
+		} else {
 			heads = append(heads, h)
 		}
 	}

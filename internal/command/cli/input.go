@@ -33,8 +33,9 @@ func readInput(cmd *cobra.Command, path string) ([]byte, error) {
 		return nil, err
 	case len(data) > maxInputFile:
 		return nil, fmt.Errorf("%s: larger than %d MiB", path, maxInputFile>>20)
-	case plaintext.IsUTF16(data):
-		return nil, fmt.Errorf("%s: is UTF-16; save it as UTF-8", path)
+	}
+	if err := plaintext.CheckUnpacked(data); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return data, nil
 }
@@ -57,8 +58,9 @@ func readUnlessInterrupted(ctx context.Context, in io.Reader) ([]byte, error) {
 
 func trimMark(data []byte) []byte { return bytes.TrimPrefix(data, []byte("\ufeff")) }
 
-// readLogs reads a logs file, or a list in JSON such as Sigstore's trusted_root.json.
-func readLogs(cmd *cobra.Command, path string) (*head.Logs, error) {
+// readLogs reads a logs file, or a list in JSON such as Sigstore's trusted_root.json. Only a command
+// that is about to contact logs anyway may ask them for their API.
+func readLogs(cmd *cobra.Command, path string, mayAsk bool) (*head.Logs, error) {
 	data, err := readInput(cmd, path)
 	if err != nil {
 		return nil, err
@@ -70,7 +72,20 @@ func readLogs(cmd *cobra.Command, path string) (*head.Logs, error) {
 	if err != nil {
 		return nil, err
 	}
-	return head.NewLogs(list.Logs)
+	whom := loglist.Nobody
+	if mayAsk {
+		whom = loglist.Unstated
+	}
+	var merger loglist.Merger
+	merger.Add(list.Ask(cmd.Context(), whom))
+	printNotes(cmd, merger.Notes)
+	return head.NewLogs(merger.Logs())
+}
+
+func printNotes(cmd *cobra.Command, notes []string) {
+	for _, note := range notes {
+		fmt.Fprintln(cmd.ErrOrStderr(), plaintext.Escape(note))
+	}
 }
 
 func loadLogConfigs(path string) ([]head.LogConfig, error) {

@@ -10,7 +10,6 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/command/loglist"
-	"keelstone.example/treepollen/internal/machine/plaintext"
 )
 
 func newLogsCommand() *cobra.Command {
@@ -42,12 +41,17 @@ It contacts nobody. The head budgets are generous estimates.`,
 }
 
 func newLogsImportCommand() *cobra.Command {
-	return writesLogs(&cobra.Command{
+	var offline bool
+	cmd := writesLogs(&cobra.Command{
 		Use:   "import LIST...",
 		Short: "Turn published lists of logs into a logs file",
 		Long: `Import reads lists that you have downloaded ("-" is standard input): Google's CT log
 list, version 3, the witness network's logs/v0, and Sigstore's trusted_root.json.
-It leaves out retired, test and mimic CT logs, and says so.
+It leaves out retired, test and mimic CT logs, and names all that it leaves out.
+
+It fetches one head from each address in a list, to learn which API the log serves.
+A log that gives none has the API that its list states. Sigstore's states none, so
+such a log gets no url.
 
 A log that is in --base or in an earlier list stays as it is, unless --update names
 it. Whoever can add a key to a log can forge evidence against it.
@@ -63,8 +67,14 @@ should be polled.`,
 		if err != nil {
 			return loglist.List{}, err
 		}
-		return loglist.Parse(path, data)
+		list, err := loglist.Parse(path, data)
+		if offline {
+			return list.Ask(cmd.Context(), loglist.Nobody), err
+		}
+		return list.Ask(cmd.Context(), loglist.Everybody), err
 	})
+	cmd.Flags().BoolVar(&offline, "offline", false, "contact no log")
+	return cmd
 }
 
 // writesLogs makes cmd merge the list that each argument stands for, and write the result.
@@ -73,7 +83,7 @@ func writesLogs(cmd *cobra.Command, listOf func(*cobra.Command, string) (loglist
 	var merger loglist.Merger
 	cmd.Flags().StringVar(&base, "base", "", "a logs `file` to add to; its logs are kept as they are")
 	cmd.Flags().StringVar(&out, "out", "", "write to this new `file`, not to standard output")
-	cmd.Flags().StringArrayVar(&merger.Update, "update", nil, "let the log with this `origin` take further keys, a larger budget and a missing url")
+	cmd.Flags().StringArrayVar(&merger.Update, "update", nil, "let the log with this `origin` take further keys, a larger budget, a missing url and another api")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if base != "" {
 			configs, err := loadLogConfigs(base)
@@ -89,9 +99,7 @@ func writesLogs(cmd *cobra.Command, listOf func(*cobra.Command, string) (loglist
 			}
 			merger.Add(list)
 		}
-		for _, note := range merger.Notes {
-			fmt.Fprintln(cmd.ErrOrStderr(), plaintext.Escape(note))
-		}
+		printNotes(cmd, merger.Notes)
 		text, err := formatMerged(&merger)
 		if err != nil {
 			return err

@@ -121,7 +121,7 @@ type reading func(logs *head.Logs, got func(head.Head, error))
 // A collector gives the client the heads of files and of logs' answers.
 type collector struct {
 	client   *client.Client
-	relied   map[head.ID]bool // has each head that the client was given
+	relied   map[string]bool // has each checkpoint that the client was given
 	refused  []input
 	problems []error
 }
@@ -133,10 +133,10 @@ type input struct {
 }
 
 func (c *collector) keep(h head.Head, relied bool) {
-	if was, given := c.relied[h.ID()]; given && (was || !relied) {
+	if was, given := c.relied[string(h.Bytes())]; given && (was || !relied) {
 		return
 	}
-	if c.relied[h.ID()] = relied; relied {
+	if c.relied[string(h.Bytes())] = relied; relied {
 		_ = c.client.Add(h) // The round tells of a fork, and Carry of a failed save.
 	}
 	if err := c.client.Carry(h); err != nil {
@@ -162,7 +162,7 @@ func (c *collector) take(in input) (refusals []error) {
 
 // addHeads adds what it can at once. It refuses the rest only if no node has a directory that opens it.
 func (f *pollinateFlags) addHeads(cmd *cobra.Command, to *client.Client, paths []string) []error {
-	c := collector{client: to, relied: map[head.ID]bool{}}
+	c := collector{client: to, relied: map[string]bool{}}
 	for _, path := range paths {
 		if data, err := readInput(cmd, path); err != nil {
 			c.complain(err)
@@ -230,7 +230,7 @@ func (f *pollinateFlags) configure(cmd *cobra.Command) (err error) {
 		f.config.Directory = f.directory
 	}
 	if f.logs != "" {
-		if f.config.Logs, err = readLogs(cmd, f.logs); err != nil {
+		if f.config.Logs, err = readLogs(cmd, f.logs, !f.noFetch); err != nil {
 			return err
 		}
 	}

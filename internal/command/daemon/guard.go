@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -14,8 +15,10 @@ import (
 	"keelstone.example/treepollen/evidence"
 	"keelstone.example/treepollen/internal/machine/fair"
 	"keelstone.example/treepollen/internal/machine/openfiles"
+	"keelstone.example/treepollen/internal/machine/plaintext"
 	"keelstone.example/treepollen/internal/machine/visitor"
 	"keelstone.example/treepollen/internal/shared/directory"
+	"keelstone.example/treepollen/internal/shared/ledger"
 )
 
 const (
@@ -159,7 +162,7 @@ func (g *guard) wrap(handler http.Handler) http.Handler {
 		r = r.WithContext(g.proxies.Note(r.Context(), v.peer, forwardedFor))
 		answer := &heldAnswer{header: w.Header()}
 		if err := holdBody(r, hold); err != nil {
-			http.Error(w, "the request's body is incomplete", http.StatusBadRequest)
+			ledger.WriteError(w, http.StatusBadRequest, "the body "+err.Error())
 			return
 		}
 		served := g.inTurn(r.Context(), visitor.Of(client), func() {
@@ -190,9 +193,9 @@ func holdBody(r *http.Request, hold func(bytes int)) error {
 		n, err := limited.Read(body[len(body):cap(body)])
 		if body = body[:len(body)+n]; err == io.EOF {
 			r.Body = io.NopCloser(bytes.NewReader(body))
-			return nil
+			return plaintext.CheckUnpacked(body)
 		} else if err != nil {
-			return err
+			return errors.New("is incomplete")
 		}
 	}
 }

@@ -2,9 +2,11 @@ package loglist
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/json"
+	"slices"
 	"strings"
 
 	"keelstone.example/treepollen/head"
@@ -30,20 +32,33 @@ type ctLog struct {
 	State         map[string]json.RawMessage `json:"state"`
 }
 
-func listCT(filename string, operators []ctOperator) List {
-	var list List
-	for _, operator := range operators {
-		for _, log := range operator.Logs {
-			list.addCT(filename, operator.Name, log, head.LogConfig{Origin: originOf(log.URL), URL: log.URL, API: head.APIRFC6962})
-		}
-		for _, log := range operator.Tiled {
-			list.addCT(filename, operator.Name, log, head.LogConfig{Origin: originOf(log.SubmissionURL), URL: log.MonitoringURL, API: head.APITiles})
-		}
+func (l *List) addOperator(filename string, object []byte) error {
+	var operator ctOperator
+	if err := json.Unmarshal(object, &operator); err != nil {
+		return err
 	}
-	return list
+	for i, log := range slices.Concat(operator.Logs, operator.Tiled) {
+		l.addCT(filename, operator.Name, log, i >= len(operator.Logs))
+	}
+	l.noteUnread(filename, object, "logs", "tiled_logs")
+	return nil
 }
 
-func (l *List) addCT(filename, operator string, log ctLog, c head.LogConfig) {
+// routes starts with the API that the entry states: only a tiled log has a monitoring prefix.
+func (log ctLog) routes() []route {
+	submission := cmp.Or(log.SubmissionURL, log.URL)
+	if log.MonitoringURL != "" {
+		return []route{{head.APITiles, log.MonitoringURL}, {head.APIRFC6962, submission}}
+	}
+	return []route{{head.APIRFC6962, submission}, {head.APITiles, submission}}
+}
+
+func (l *List) addCT(filename, operator string, log ctLog, isTiled bool) {
+	q := question{where: filename, routes: log.routes(), keys: []string{base64.StdEncoding.EncodeToString(log.Key)}, isCT: true}
+	c := head.LogConfig{Origin: originOf(cmp.Or(log.SubmissionURL, log.URL)), HeadsPerHour: ctHeadsPerHour}
+	if stated := q.routes[0]; isTiled == (stated.api == head.APITiles) {
+		c.API, c.URL = stated.api, stated.url
+	}
 	switch id := sha256.Sum256(log.Key); {
 	case log.State["retired"] != nil || log.State["rejected"] != nil:
 		l.skip(filename, c.Origin, "is retired or rejected")
@@ -54,8 +69,7 @@ func (l *List) addCT(filename, operator string, log ctLog, c head.LogConfig) {
 	case !bytes.Equal(id[:], log.ID):
 		l.skip(filename, c.Origin, "has a log_id that is not the hash of its key")
 	default:
-		c.Key, c.HeadsPerHour = base64.StdEncoding.EncodeToString(log.Key), ctHeadsPerHour
-		l.add(filename, c)
+		l.addAsking(q, c)
 	}
 }
 

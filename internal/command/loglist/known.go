@@ -32,7 +32,7 @@ func rekorShard(treeID string, retired bool) head.LogConfig {
 // layout that package source does not read.
 var known = map[string][]head.LogConfig{
 	"go": {{
-		Origin: "go.sum database tree", Key: "sum.golang.org+033de0ae+Ac4zctda0e5eza+HJyk9SxEdh+s3Ux18htTTAD8OuAn8",
+		Origin: head.SumDBOrigin, Key: "sum.golang.org+033de0ae+Ac4zctda0e5eza+HJyk9SxEdh+s3Ux18htTTAD8OuAn8",
 		URL: "https://sum.golang.org/", API: head.APISumDB, HeadsPerHour: everySecond,
 	}},
 	"rekor": {
@@ -55,6 +55,13 @@ var known = map[string][]head.LogConfig{
 	}},
 	"lvfs":         {{Origin: "lvfs", Key: "lvfs+7908d142+ASnlGgOh+634tcE/2Lp3wV7k/cLoU6ncawmb/BLC1oMU"}},
 	"armory-drive": {{Origin: "Armory Drive Prod 2", Key: "armory-drive-log+16541b8f+AYDPmG5pQp4Bgu0a1mr5uDZ196+t8lIVIfWQSPWmP+Jv"}},
+}
+
+// sigstoreRoutes has the logs of Sigstore's public instance that need not be asked for their API.
+var sigstoreRoutes = map[string]route{
+	"ctfe.sigstore.dev/test":    {head.APIRFC6962, "https://ctfe.sigstore.dev/test/"},
+	"ctfe.sigstore.dev/2022":    {head.APIRFC6962, "https://ctfe.sigstore.dev/2022/"},
+	known["rekor-v2"][0].Origin: {head.APITiles, known["rekor-v2"][0].URL},
 }
 
 // KnownNames lists what [Known] takes.

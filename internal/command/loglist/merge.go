@@ -12,7 +12,7 @@ import (
 // A Merger adds lists to a set of logs. Whoever can add a key to a log can forge
 // its forks, so a list changes no log that is already there, unless Update names it.
 type Merger struct {
-	// Update names the logs that take a list's keys, its larger budget, and its URL if they have none.
+	// Update names the logs that take a list's keys, its larger budget, its URL if they have none, and its API for the URL that they have.
 	Update []string
 	// Notes tells people what was not taken, and what was changed.
 	Notes []string
@@ -37,6 +37,7 @@ func (m *Merger) Add(list List) {
 			m.append(c)
 		}
 	}
+	m.Notes = append(m.Notes, list.Notes...)
 	for _, s := range list.Skipped {
 		if _, ok := m.byOrigin[s.Origin]; ok {
 			m.notef("kept as it was, though %s", s.Why)
@@ -77,9 +78,13 @@ func (m *Merger) claimKeys(c head.LogConfig) (owner string) {
 }
 
 func (m *Merger) revisit(old *head.LogConfig, listed head.LogConfig) {
+	if mine, theirs := databaseOf(*old), databaseOf(listed); mine != theirs {
+		m.notef("left out: %q is another checksum database than %q; they share an origin, so a network can follow only one of them", theirs, mine)
+		return
+	}
 	updated := withKeysOf(*old, listed)
 	updated.HeadsPerHour = max(cmp.Or(old.HeadsPerHour, head.DefaultHeadsPerHour), listed.HeadsPerHour)
-	if old.URL == "" && listed.URL != "" {
+	if listed.URL != "" && (old.URL == "" || isSameServer(*old, listed) && apiOf(*old) != apiOf(listed)) {
 		updated.URL, updated.API = listed.URL, listed.API
 	}
 	var changes []string
@@ -89,8 +94,10 @@ func (m *Merger) revisit(old *head.LogConfig, listed head.LogConfig) {
 	if listed.HeadsPerHour > cmp.Or(old.HeadsPerHour, head.DefaultHeadsPerHour) {
 		changes = append(changes, "a larger budget")
 	}
-	if updated.URL != old.URL {
+	if old.URL == "" && updated.URL != "" {
 		changes = append(changes, "a url")
+	} else if apiOf(updated) != apiOf(*old) {
+		changes = append(changes, "the api "+apiOf(updated))
 	}
 	switch what := strings.Join(changes, " and "); {
 	case what == "":
@@ -101,9 +108,27 @@ func (m *Merger) revisit(old *head.LogConfig, listed head.LogConfig) {
 		}
 		*old = updated
 		m.notef("updated: %q has %s", old.Origin, what)
+	case len(updated.Keys)-len(old.Keys) == len(keysOf(listed)):
+		m.notef("kept as it was: %q is listed with %s, and with none of its keys, so that may be another log; "+
+			"use --update only if your log's operator confirms the key", old.Origin, what)
 	default:
 		m.notef("kept as it was: %q is listed with %s; take that with --update", old.Origin, what)
 	}
+}
+
+// databaseOf returns the name of a checksum database, which only its key has. It is empty for any other log.
+func databaseOf(c head.LogConfig) (name string) {
+	if keys := keysOf(c); c.Origin == head.SumDBOrigin && len(keys) > 0 {
+		name, _, _ = strings.Cut(strings.TrimSpace(keys[0]), "+")
+	}
+	return name
+}
+
+func apiOf(c head.LogConfig) string { return cmp.Or(c.API, head.APITiles) }
+
+func isSameServer(a, b head.LogConfig) bool {
+	base := func(url string) string { return strings.TrimSuffix(strings.TrimRight(url, "/"), "/api/v2") }
+	return base(a.URL) == base(b.URL)
 }
 
 func keysOf(c head.LogConfig) []string {

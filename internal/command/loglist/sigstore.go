@@ -1,81 +1,96 @@
 package loglist
 
 import (
-	"crypto/ed25519"
-	"crypto/x509"
 	"encoding/base64"
+	"fmt"
+	"regexp"
+	"slices"
 	"strings"
 	"time"
 
 	"keelstone.example/treepollen/head"
 )
 
-// trustedRoot is the part of Sigstore's trusted_root.json that names logs.
+// trustedRoot is the part of Sigstore's trusted_root.json that names logs. It does not state
+// their APIs: either version of Rekor may have any key, and a CT log may have tiles.
 type trustedRoot struct {
 	Rekor []sigstoreLog `json:"tlogs"`
 	CT    []sigstoreLog `json:"ctlogs"`
 }
 
 type sigstoreLog struct {
-	URL string `json:"baseUrl"`
-	Key struct {
-		DER   []byte `json:"rawBytes"`
-		Valid struct {
+	URL  string `json:"baseUrl"`
+	Hash any    `json:"hashAlgorithm"` // a name, or its number
+	Key  struct {
+		DER       []byte `json:"rawBytes"`
+		Algorithm any    `json:"keyDetails"`
+		Valid     struct {
 			End time.Time `json:"end"`
 		} `json:"validFor"`
 	} `json:"publicKey"`
 }
 
-func (s sigstoreLog) config(api string, budget int) head.LogConfig {
-	end := s.Key.Valid.End
-	return head.LogConfig{
-		Origin: originOf(s.URL), Key: base64.StdEncoding.EncodeToString(s.Key.DER), URL: strings.TrimRight(s.URL, "/") + "/",
-		API: api, HeadsPerHour: budget, Retired: !end.IsZero() && end.Before(time.Now()),
+// unusableAlgorithm matches what a key's bytes need not show, such as its padding or the tree's hash.
+var unusableAlgorithm = regexp.MustCompile(`PSS|_PH$|^LM|^ML_DSA|^SHA3|^SHA2_(384|512)$`)
+
+func (s sigstoreLog) key() (string, error) {
+	for _, name := range []string{fmt.Sprint(s.Key.Algorithm), fmt.Sprint(s.Hash)} {
+		if unusableAlgorithm.MatchString(name) {
+			return "", fmt.Errorf("%.60s is not supported", strings.ReplaceAll(name, "_", "-"))
+		}
 	}
+	key := base64.StdEncoding.EncodeToString(s.Key.DER)
+	_, err := head.VerifierKey("any", key)
+	return key, err
 }
 
-func (root trustedRoot) list(filename string) List {
-	var list List
-	var configs []head.LogConfig
-	for _, log := range root.Rekor {
-		c := log.config(head.APITiles, everySecond)
-		switch public, _ := x509.ParsePKIXPublicKey(log.Key.DER); {
-		case isEd25519(public): // Rekor v2
-			c.URL += "api/v2/"
-			configs = append(configs, c)
-		case c.Origin == rekorHost:
-			for _, shard := range known["rekor"] {
-				shard.Key, shard.Retired = c.Key, shard.Retired || c.Retired
-				configs = append(configs, shard)
+func (l *List) addSigstore(filename string, entries []sigstoreLog, isCT bool) {
+	// The file lists a log once for each key.
+	var origins []string
+	byOrigin := map[string][]sigstoreLog{}
+	for _, entry := range entries {
+		origin := originOf(entry.URL)
+		if byOrigin[origin] = append(byOrigin[origin], entry); len(byOrigin[origin]) == 1 {
+			origins = append(origins, origin)
+		}
+	}
+	for _, origin := range origins {
+		q, retired := question{where: filename, isCT: isCT}, true
+		for _, entry := range byOrigin[origin] {
+			switch key, err := entry.key(); {
+			case origin == "":
+				l.skip(filename, entry.URL, `is no "baseUrl" such as https://log.example`)
+			case err != nil:
+				l.skip(filename, origin, fmt.Sprintf("has a key that cannot be used: %v", err))
+			default:
+				end := entry.Key.Valid.End
+				if retired = retired && !end.IsZero() && end.Before(time.Now()); !slices.Contains(q.keys, key) {
+					q.keys = append(q.keys, key)
+				}
 			}
-		default:
-			list.skip(filename, c.Origin, `has origins of the form "host - tree ID", which the file does not give; add each by hand, with api = "rekor"`)
+		}
+		if len(q.keys) > 0 {
+			l.addSigstoreLog(q, strings.TrimRight(byOrigin[origin][0].URL, "/")+"/", retired)
 		}
 	}
-	for _, log := range root.CT {
-		configs = append(configs, log.config(head.APIRFC6962, ctHeadsPerHour))
-	}
-	for _, c := range joinRotations(configs) {
-		list.add(filename, c)
-	}
-	return list
 }
 
-func isEd25519(public any) bool {
-	_, ok := public.(ed25519.PublicKey)
-	return ok
-}
-
-// joinRotations makes one log of entries with one origin: the file lists a log once for each key.
-func joinRotations(configs []head.LogConfig) (joined []head.LogConfig) {
-	at := map[string]int{}
-	for _, c := range configs {
-		if i, ok := at[c.Origin]; ok {
-			joined[i] = withKeysOf(joined[i], c)
-			joined[i].Retired = joined[i].Retired && c.Retired
-		} else {
-			at[c.Origin], joined = len(joined), append(joined, c)
+func (l *List) addSigstoreLog(q question, url string, retired bool) {
+	c := head.LogConfig{Origin: originOf(url), HeadsPerHour: everySecond, Retired: retired}
+	q.routes = []route{{head.APITiles, url + "api/v2/"}, {head.APIRekor, url}, {head.APITiles, url}}
+	if q.isCT {
+		c.HeadsPerHour, q.routes = ctHeadsPerHour, []route{{head.APIRFC6962, url}, {head.APITiles, url}}
+	}
+	switch public, isPublic := sigstoreRoutes[c.Origin]; {
+	case c.Origin == rekorHost:
+		for _, shard := range known["rekor"] {
+			shard.Retired = shard.Retired || retired
+			l.add(q.where, q.entry(shard, shard.Origin))
 		}
+	case isPublic:
+		c.API, c.URL = public.api, public.url
+		l.add(q.where, q.entry(c, c.Origin))
+	default:
+		l.addAsking(q, c)
 	}
-	return joined
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/valyala/fasthttp"
 
+	"keelstone.example/treepollen/internal/machine/plaintext"
 	"keelstone.example/treepollen/internal/shared/api"
 	"keelstone.example/treepollen/internal/shared/directory"
 
@@ -124,9 +125,13 @@ func (f *front) route(request *fasthttp.RequestCtx, x *exchange) (read bool) {
 	if !read {
 		return false
 	}
-	switch {
+	switch unreadable := plaintext.CheckUnpacked(x.body); {
 	case request.IsOptions():
 		x.status, x.header = http.StatusNoContent, preflight
+	case unreadable != nil && isHandIn:
+		f.desk.refuseRequest(x, http.StatusBadRequest, "the body "+unreadable.Error())
+	case unreadable != nil:
+		x.fail(http.StatusBadRequest, "the body "+unreadable.Error())
 	case isHandIn && len(x.body) > maxPooled && f.desk.refuseFlooder(x):
 	case isHandIn && isCT:
 		f.desk.pollinateCT(f.ctx, x)

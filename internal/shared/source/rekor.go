@@ -1,6 +1,7 @@
 package source
 
 import (
+	"bytes"
 	"encoding/hex"
 	"fmt"
 	"net/url"
@@ -15,15 +16,27 @@ type rekorShard struct {
 	Inactive   []rekorShard `json:"inactiveShards"`
 }
 
+// RekorCheckpoints returns the unverified checkpoints in an answer to /api/v1/log, with the active shard's first.
+func RekorCheckpoints(body []byte) (checkpoints [][]byte, err error) {
+	active, err := parseJSON[rekorShard](body)
+	if err != nil {
+		return nil, err
+	}
+	for _, shard := range append([]rekorShard{active}, active.Inactive...) {
+		checkpoints = append(checkpoints, []byte(shard.Checkpoint))
+	}
+	return checkpoints, nil
+}
+
 // openRekor picks one shard's head. Each shard is a log of its own.
 func openRekor(logs *head.Logs, origin string, body []byte) (head.Head, error) {
-	active, err := parseJSON[rekorShard](body)
+	checkpoints, err := RekorCheckpoints(body)
 	if err != nil {
 		return head.Head{}, err
 	}
-	for _, shard := range append(active.Inactive, active) {
-		if strings.HasPrefix(shard.Checkpoint, origin+"\n") {
-			return logs.Open([]byte(shard.Checkpoint))
+	for _, checkpoint := range checkpoints {
+		if bytes.HasPrefix(checkpoint, []byte(origin+"\n")) {
+			return logs.Open(checkpoint)
 		}
 	}
 	return head.Head{}, fmt.Errorf("no shard has the origin %q", origin)
