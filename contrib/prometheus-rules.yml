@@ -73,6 +73,10 @@ groups:
         expr: treepollen_mix_seconds_since_crowd > 300
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has had no crowd for 5 minutes, so its clients' heads wait"}
+      - alert: RelayGetsNoReceipts
+        expr: treepollen_mix_seconds_without_receipt > 240
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has a head that has waited 4 minutes for its receipt"}
       - alert: RelayCannotAcknowledge
         expr: rate(treepollen_custody_failed_total[5m]) > rate(treepollen_custody_sealed_total[5m])
         for: 5m

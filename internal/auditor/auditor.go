@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -62,6 +63,7 @@ func New(env host.Env) *Auditor {
 func (a *Auditor) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
+	running.Go(func() { a.Judge.TellProblems(ctx, a.Status) })
 	for _, run := range []func(context.Context){a.Judge.Run, a.road.Run, a.witness.Run, a.pledges.Run, a.folder.Run, a.gatherer.Run} {
 		running.Go(func() { run(ctx) })
 	}
@@ -87,11 +89,23 @@ func (a *Auditor) Status() api.Status {
 	}
 	// Settled heads never come up, so only the rounds show clients that bring no others.
 	status.Quiet = clock.Now().Sub(a.started) > quietAfter && clock.Now().Sub(status.LastFromClients) > quietAfter && !a.gatherer.ClosedWithin(quietAfter)
-	for _, node := range a.Judge.Feed.Roll() {
-		listed, _ := d.Node(node.Name)
-		status.Nodes = append(status.Nodes, api.NodeStatus{Name: node.Name, Role: string(listed.Role), Version: node.Version, LastHeard: node.LastHeard})
-	}
+	status.Nodes = a.roll(d)
 	return status
+}
+
+func (a *Auditor) roll(d *directory.Directory) (nodes []api.NodeStatus) {
+	for _, heard := range a.Judge.Feed.Roll() {
+		listed, _ := d.Node(heard.Name)
+		node := api.NodeStatus{Name: heard.Name, Role: string(listed.Role), Version: heard.Version, LastHeard: heard.LastHeard, Problem: heard.Problem}
+		if node.Silent(clock.Now()) {
+			node.Problem = api.Unheard
+		}
+		nodes = append(nodes, node)
+	}
+	slices.SortFunc(nodes, func(x, y api.NodeStatus) int {
+		return cmp.Or(cmp.Compare(x.Role, y.Role), api.CompareNames(x.Name, y.Name))
+	})
+	return nodes
 }
 
 // Handler serves the auditor's public routes.

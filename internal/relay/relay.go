@@ -82,6 +82,7 @@ func New(env host.Env) *Relay {
 func (r *Relay) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
+	running.Go(func() { r.public.TellProblems(ctx, r.Status) })
 	for _, run := range []func(context.Context){
 		r.public.Run, r.public.fillTable, r.public.HandOverLegacy, r.custody.Run, r.mix.Run, r.pollen.Run, r.copies.Run, r.safe.Run, r.folder.Run, r.pledges.Run,
 	} {
@@ -129,7 +130,7 @@ func (r *Relay) restored() bool {
 // Status describes the relay.
 func (r *Relay) Status() api.Status {
 	status := r.public.Status(r.restored())
-	status.Quiet, status.ShortOfCopies = r.mix.Quiet(), r.custody.ShortOfCopies()
+	status.Quiet, status.Stuck, status.ShortOfCopies = r.mix.Quiet(), r.mix.Stuck(), r.custody.ShortOfCopies()
 	if problem := r.custody.Problem(); problem != "" && status.Problem == "" {
 		if status.Ready = false; r.mending.Load() >= int64(mendingTime) {
 			status.Problem = problem

@@ -134,19 +134,17 @@ func TestStatusPage(t *testing.T) {
 
 	t.Run("keeps hostile text as text", func(t *testing.T) {
 		b.expect(t, "tbody th", hostileOrigin)
+		b.expectNothingForeign(t)
+		must.Get(chromedp.RunResponse(b.ctx, chromedp.Click(chromedp.CSS(".banner.bad a"))))
 		b.expect(t, ".fork details", hostileOrigin, hostileLine, `\u202etsenoh`, longLine)
-		if got := b.texts(`script, img, iframe, body style, [onerror], [href^="javascript"]`); len(got) > 0 {
-			t.Errorf("the log put elements on the page: %q", got)
-		}
-		if title := eval[string](b, "document.title"); title != "Fork proven · auditor-1 · treepollen" {
-			t.Errorf("the title is %q", title)
-		}
+		b.expectNothingForeign(t)
 	})
 
 	t.Run("loads nothing else", func(t *testing.T) {
+		evidence := eval[string](b, `location.href.split("#")[0]`)
 		b.mu.Lock()
 		defer b.mu.Unlock()
-		if !slices.Equal(slices.Compact(b.requests), []string{page}) || len(b.complaints) > 0 {
+		if !slices.Equal(slices.Compact(b.requests), []string{page, evidence}) || len(b.complaints) > 0 {
 			t.Errorf("requests %q, complaints %q", b.requests, b.complaints)
 		}
 	})
@@ -162,18 +160,22 @@ func TestStatusPage(t *testing.T) {
 			for _, width := range []int64{320, 390, 800, 1280} {
 				b.open(page)
 				b.checkLayout(t, "auditor", scheme, background, width)
+				b.open(eval[string](b, `document.querySelector(".banner.bad a").href`))
+				b.checkLayout(t, "evidence", scheme, background, width)
 			}
 		}
 	})
 
 	t.Run("offers files that its command verifies", func(t *testing.T) {
-		b.open(page)
-		command := strings.Fields(b.texts(".command")[0])
-		dir := b.download(t, map[string]string{".button.main": command[len(command)-1], ".button:not(.main)": "logs.toml"})
-		verify := exec.Command(must.Get(os.Executable()), command[1:]...)
-		verify.Dir = dir
-		if output, err := verify.CombinedOutput(); err != nil || !bytes.Contains(output, []byte("differ at size 1000000050")) {
-			t.Errorf("%q: %v\n%s", command, err, output)
+		for _, url := range []string{page, nodes.Relays[0].URL} {
+			b.open(url)
+			command := strings.Fields(b.texts(".command")[0])
+			dir := b.download(t, map[string]string{".button.main": command[len(command)-1], ".button:not(.main)": "logs.toml"})
+			verify := exec.Command(must.Get(os.Executable()), command[1:]...)
+			verify.Dir = dir
+			if output, err := verify.CombinedOutput(); err != nil || !bytes.Contains(output, []byte("differ at size 1000000050")) {
+				t.Errorf("%q: %v\n%s", command, err, output)
+			}
 		}
 	})
 
@@ -199,6 +201,16 @@ func TestStatusPage(t *testing.T) {
 			}
 		}
 	})
+}
+
+func (b *tab) expectNothingForeign(t *testing.T) {
+	t.Helper()
+	if got := b.texts(`script, img, iframe, body style, [onerror], [href^="javascript"]`); len(got) > 0 {
+		t.Errorf("the log put elements on the page: %q", got)
+	}
+	if title := eval[string](b, "document.title"); title != "Fork proven · auditor-1 · treepollen" {
+		t.Errorf("the title is %q", title)
+	}
 }
 
 func (b *tab) checkLayout(t *testing.T, name, scheme, background string, width int64) {

@@ -33,6 +33,7 @@ const (
 	OverBudget  Kind = "over-budget"
 	Withholding Kind = "withholding"
 	Quiet       Kind = "quiet"
+	Stuck       Kind = "stuck"
 	Problem     Kind = "problem"
 	Test        Kind = "test"
 )
@@ -44,7 +45,7 @@ type Alert struct {
 	ID   string    `json:"id"`
 	Kind Kind      `json:"kind"`
 	Time time.Time `json:"time"`
-	// Auditor names the node, which for Quiet and Problem may be a relay.
+	// Auditor names the node, which for Quiet, Stuck and Problem may be a relay.
 	Auditor string `json:"auditor"`
 	// URL is the node's, if the directory lists one.
 	URL     string `json:"url,omitempty"`
@@ -84,7 +85,10 @@ func summarize(kind Kind, log api.LogStatus) string {
 	case Fork:
 		return fmt.Sprintf("The log %q has signed two conflicting histories.", log.Origin)
 	case OverBudget:
-		return fmt.Sprintf("The log %q has signed more than its budget of %d heads an hour.", log.Origin, log.HeadsPerHour)
+		if log.Rate == api.RateProven {
+			return fmt.Sprintf("The log %q has signed more than its budget of %d heads an hour. Its signed times prove that.", log.Origin, log.HeadsPerHour)
+		}
+		return fmt.Sprintf("The log %q seems to have signed more than its budget of %d heads an hour. Only polls suggest that.", log.Origin, log.HeadsPerHour)
 	case Withholding:
 		return fmt.Sprintf("The log %q does not serve the proofs for heads that it signed.", log.Origin)
 	default:

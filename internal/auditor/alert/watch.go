@@ -88,6 +88,10 @@ func (w *Watcher) lookAtNode(status api.Status) {
 		warning := status.QuietWarning()
 		w.note(Quiet, api.LogStatus{}, calm, func(a *Alert) { a.Summary = warning.Title + " " + warning.Detail })
 	}
+	if status.Stuck == api.NoReceipts { // The want of a crowd raises Quiet, if it lasts.
+		warning := status.StuckWarning()
+		w.note(Stuck, api.LogStatus{}, calm, func(a *Alert) { a.Summary = warning.Title + " " + warning.Detail })
+	}
 	if status.Problem != "" {
 		// Each cause has its own episode. What follows a colon is names, which come and go.
 		cause, _, _ := strings.Cut(status.Problem, ":")

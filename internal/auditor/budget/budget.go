@@ -7,6 +7,7 @@
 package budget
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -23,22 +24,28 @@ type Budget struct {
 
 	mu sync.Mutex
 	// current has each log's public heads that were provably signed in the last hour.
-	current map[head.LogID]*window
+	current map[windowName]*window
 	tallies map[hourOfLog]int
 }
 
 // New makes a Budget that keeps its tallies on disk.
 func New(disk kv.Store) *Budget {
-	return &Budget{disk: disk, current: map[head.LogID]*window{}, tallies: map[hourOfLog]int{}}
+	return &Budget{disk: disk, current: map[windowName]*window{}, tallies: map[hourOfLog]int{}}
 }
 
-func (b *Budget) windowOf(log head.LogID) *window {
-	if b.current[log] == nil {
-		b.current[log] = &window{has: map[feed.Key]bool{}}
+type windowName struct {
+	log head.LogID
+	// signed is set for the window that goes by signed times alone.
+	signed bool
+}
+
+func (b *Budget) windowOf(name windowName) *window {
+	if b.current[name] == nil {
+		b.current[name] = &window{has: map[feed.Key]bool{}}
 	}
 	// Heads from the future are left by a clock that has been set back.
-	b.current[log].keep(clock.Now().Add(-recently), clock.Now().Add(pollSlack))
-	return b.current[log]
+	b.current[name].keep(clock.Now().Add(-recently), clock.Now().Add(pollSlack))
+	return b.current[name]
 }
 
 // Count adds a public head, unless it was counted before. With show, it returns the heads of the
@@ -47,11 +54,24 @@ func (b *Budget) Count(h head.Head, d Dating, show bool) (excess []feed.Key) {
 	if !d.Current {
 		return nil
 	}
+	return b.count(windowName{log: h.LogID()}, h, d.Since, show)
+}
+
+// CountSigned is Count by the signed time alone, so its excess proves itself to anyone.
+func (b *Budget) CountSigned(h head.Head, show bool) (excess []feed.Key) {
+	signed, ok := h.Timestamp()
+	if !ok || !isRecent(signed, clock.Now()) {
+		return nil
+	}
+	return b.count(windowName{h.LogID(), true}, h, signed, show)
+}
+
+func (b *Budget) count(name windowName, h head.Head, at time.Time, show bool) (excess []feed.Key) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	w := b.windowOf(h.LogID())
+	w := b.windowOf(name)
 	// Past twice the budget, more heads would show nothing and take memory.
-	if full := len(w.heads) > 2*h.Log().HeadsPerHour; (full && !w.has[entry.HeadKey(h)] || w.add(d.Since, entry.HeadKey(h))) && show && len(w.heads) > h.Log().HeadsPerHour {
+	if full := len(w.heads) > 2*h.Log().HeadsPerHour; (full && !w.has[entry.HeadKey(h)] || w.add(at, entry.HeadKey(h))) && show && len(w.heads) > h.Log().HeadsPerHour {
 		return w.keys(min(h.Log().HeadsPerHour+1, maxShown))
 	}
 	return nil
@@ -61,7 +81,7 @@ func (b *Budget) Count(h head.Head, d Dating, show bool) (excess []feed.Key) {
 func (b *Budget) LastHour(log head.LogID) int {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return len(b.windowOf(log).heads)
+	return len(b.windowOf(windowName{log: log}).heads)
 }
 
 // maxShown keeps a report within one entry.
@@ -75,7 +95,6 @@ const (
 
 // Period is a run of clock hours, each with one budget.
 type Period struct {
-	_ struct{} `cbor:",toarray"`
 	// Signed is set for a time by the log's own timestamp, and not by an auditor's polls.
 	Signed      bool
 	First, Span int64
@@ -90,20 +109,37 @@ type Dating struct {
 	Periods []Period
 }
 
+// maxSharpSpan is the clock hours that a stretch of an hour can touch.
+const maxSharpSpan = 2
+
+// IsVague reports whether the head could be one of a burst that no period would show.
+func (d Dating) IsVague() bool {
+	return !slices.ContainsFunc(d.Periods, func(p Period) bool { return p.Span <= maxSharpSpan })
+}
+
+// Arrivals is the period of the vague heads that come in one clock hour. Anyone can fill it, so
+// its excess shows only that the log's rate is not known.
+func Arrivals(now time.Time) Period { return Period{First: hourOf(now)} }
+
+// IsArrivals reports whether p is such a period.
+func (p Period) IsArrivals() bool { return p.Span == 0 }
+
+func isRecent(t, now time.Time) bool { return now.Sub(t) > -pollSlack && now.Sub(t) < recently }
+
 func hourOf(t time.Time) int64 { return t.Unix() / 3600 }
 
 // Date dates h, whose tree was smaller at after and larger at before. Either is zero if unknown.
 func Date(h head.Head, after, before, now time.Time) (d Dating) {
 	if signed, ok := h.Timestamp(); ok {
 		d.Periods = append(d.Periods, Period{Signed: true, First: hourOf(signed), Span: 1})
-		if age := now.Sub(signed); age > -pollSlack && age < recently {
+		if isRecent(signed, now) {
 			d.Current, d.Since = true, signed
 		}
 	}
 	if after.IsZero() {
 		return d
 	}
-	if age := now.Sub(after); age > -pollSlack && age < recently {
+	if isRecent(after, now) {
 		d.Current, d.Since = true, after
 	}
 	if before.IsZero() {

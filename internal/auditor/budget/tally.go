@@ -14,7 +14,6 @@ import (
 
 // Mark says that the head of a key was signed in a period.
 type Mark struct {
-	_      struct{} `cbor:",toarray"`
 	Period Period
 	Key    feed.Key
 }

@@ -62,10 +62,8 @@ type docket struct {
 	// grown is closed, and replaced, when the mirror's tip may have moved.
 	grown chan struct{}
 	// undated has the main lane's heads of the last hour that nothing dates.
-	undated []arrival
-	// excess is a report that this auditor makes at excessDue, unless another has by then.
-	excess    []feed.Key
-	excessDue time.Time
+	undated  []arrival
+	excesses [ledger.Findings]excess
 	// lastPoll is the last head that the log served here, and uncoveredSince when no public head covered that.
 	lastPoll       head.Head
 	uncoveredSince time.Time
@@ -148,7 +146,8 @@ func IsAsked(log *head.Log) bool { return log.URL != "" && !log.Retired }
 // Describe adds what only an auditor knows to a log's status.
 func (j *Judge) Describe(log *head.Log, s *api.LogStatus) {
 	j.with(log.ID(), func(d *docket) { s.Unresolved, s.FromPolls = max(d.unresolved, 0), d.fromPolls })
-	s.HeadsLastHour, s.Withholding = j.budget.LastHour(log.ID()), j.Withholding(log)
+	j.describeRate(log, s)
+	s.Withholding = j.Withholding(log)
 	if m := j.Mirrors.Of(log.ID()); m != nil {
 		s.Throttled = m.Health().Throttled
 	}

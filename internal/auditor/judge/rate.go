@@ -3,7 +3,6 @@ package judge
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -24,12 +23,8 @@ import (
 const tally peer.Method[[]budget.Mark, struct{}] = "judge.tally"
 
 const (
-	// reportRenewal is how often a report is made again while the excess lasts.
-	reportRenewal = 5 * time.Minute
-	// reportDelay is how long other auditors leave a report to the first. They all see the excess at once.
-	reportDelay = 4 * time.Second
-	maxMarks    = 1 << 15
-	callLimit   = 3 * time.Second
+	maxMarks  = 1 << 15
+	callLimit = 3 * time.Second
 )
 
 type arrival struct {
@@ -107,11 +102,9 @@ func (j *Judge) count(p ledger.Public, lane feed.Lane) {
 		return
 	}
 	if j.Check(h.LogID(), h.Tree()) != ledger.Conflicting {
-		delay := time.Duration(0)
-		if !j.leads(home.SpotNamed(h.LogID(), nil)) {
-			delay = reportDelay/4 + rand.N(reportDelay)
-		}
-		j.noteExcess(h.LogID(), j.budget.Count(h, dating, j.needsReport(h.LogID())), delay)
+		log, delay := h.LogID(), j.reportDelay(h.LogID())
+		j.noteExcess(log, ledger.Proven, j.budget.CountSigned(h, j.needsReport(log, ledger.Proven)), delay)
+		j.noteExcess(log, ledger.Suspected, j.budget.Count(h, dating, j.needsReport(log, ledger.Suspected)), delay)
 	}
 }
 
@@ -128,6 +121,7 @@ func (j *Judge) recount() {
 			if left--; clock.Now().Unix()-record.Time < 3600 && ledger.VerdictOf(record) == ledger.Consistent {
 				if h, ok := j.Lookup(record.Key); ok {
 					j.budget.Count(h, j.date(h), false)
+					j.budget.CountSigned(h, false)
 				}
 			}
 			return left > 0
@@ -135,37 +129,13 @@ func (j *Judge) recount() {
 	}
 }
 
-func (j *Judge) needsReport(log head.LogID) (needed bool) {
-	j.with(log, func(d *docket) { needed = d.excess == nil })
-	return needed && j.ReportAge(log) > reportRenewal
-}
-
-func (j *Judge) noteExcess(log head.LogID, heads []feed.Key, delay time.Duration) {
-	if heads != nil {
-		j.with(log, func(d *docket) { d.excess, d.excessDue = heads, time.Now().Add(delay) })
-	}
-}
-
-func (j *Judge) reportExcesses() {
-	for _, log := range j.env.Directory.Get().Logs().All() {
-		var heads []feed.Key
-		j.with(log.ID(), func(d *docket) {
-			if !time.Now().Before(d.excessDue) {
-				heads, d.excess = d.excess, nil
-			}
-		})
-		if heads != nil && j.ReportAge(log.ID()) > reportRenewal {
-			j.env.Log.Warn("a log has signed more heads than its budget", "origin", log.Origin)
-			report := ledger.NewReport(log.ID(), clock.Now(), heads)
-			j.KeepOwnReport(log.ID(), report)
-			j.Feed.Publish(feed.Main, []feed.Entry{report})
-		}
-	}
-}
-
 // Tally has a head that is new at its homes counted for the time in which its log signed it.
 func (j *Judge) Tally(h head.Head) {
-	periods := j.date(h).Periods
+	dating := j.date(h)
+	periods := dating.Periods
+	if dating.IsVague() {
+		periods = append(periods, budget.Arrivals(clock.Now()))
+	}
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	for _, period := range periods {
@@ -210,7 +180,8 @@ func (j *Judge) serveTally(_ context.Context, from string, marks []budget.Mark) 
 	}
 	for _, m := range marks {
 		if log, known := d.Logs().ByID(entry.LogOf(m.Key)); known {
-			j.noteExcess(log.ID(), j.budget.Tally(log, m, j.needsReport(log.ID())), 0)
+			finding := findingIn(m.Period)
+			j.noteExcess(log.ID(), finding, j.budget.Tally(log, m, j.needsReport(log.ID(), finding)), 0)
 		}
 	}
 	return struct{}{}, nil
@@ -228,7 +199,7 @@ func (j *Judge) convertReports() {
 		key := kv.Key(kv.SpaceBudget, id[:])
 		stored, _ := j.env.Store.Get(key)
 		if old, err := peer.Decode[report](stored); err == nil {
-			j.KeepReports([]feed.Entry{ledger.NewReport(id, time.Unix(old.Time, 0), old.Heads)})
+			j.KeepReports([]feed.Entry{ledger.NewReport(id, ledger.Suspected, time.Unix(old.Time, 0), old.Heads)})
 			var b kv.Batch
 			b.Delete(key)
 			j.env.Store.Write(&b)

@@ -5,11 +5,13 @@ import (
 	"context"
 	"slices"
 
+	"keelstone.example/treepollen/internal/shared/entry"
 	"keelstone.example/treepollen/internal/shared/feed"
 )
 
 // A head is stored before its block is sealed, and is never published twice. So a stop between the
-// two would keep it from the other auditors, and each start sends the last open heads again, with their refused proofs.
+// two would keep it from the other auditors, and each start sends the last open heads again, with their refused
+// proofs. The same holds for reports.
 
 // resentAtStart is more than an auditor takes in between two blocks.
 const resentAtStart = 2048
@@ -52,6 +54,14 @@ func (j *Judge) resend(ctx context.Context, keys []feed.Key) {
 				if h, ok := j.Lookup(key); ok {
 					entries = append(entries, refusedEntry(h, link))
 				}
+			}
+		}
+	}
+	for _, log := range j.env.Directory.Get().Logs().All() {
+		j.Feed.Publish(feed.Main, j.StandingReports(log.ID()))
+		for _, key := range j.Withheld(log.ID()) {
+			if notice, held := j.Feed.Get(entry.As(entry.KindWithheld, key)); held {
+				entries = append(entries, notice.Entry)
 			}
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"html"
 	"net/http"
+	"net/http/httptest"
 	"regexp"
 	"strings"
 	"testing"
@@ -11,9 +12,11 @@ import (
 
 	"keelstone.example/treepollen/evidence"
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/auditor/statuspage"
 	"keelstone.example/treepollen/internal/machine/bubble"
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
+	"keelstone.example/treepollen/internal/shared/api"
 	"keelstone.example/treepollen/internal/shared/entry"
 )
 
@@ -135,6 +138,71 @@ func TestBadRequestsAreRefused(t *testing.T) {
 			if answer := n.Request(auditor, http.MethodGet, target, nil); answer.Code != want || strings.Contains(answer.Body.String(), "<script") {
 				t.Errorf("%s: %d %s", target, answer.Code, answer.Body)
 			}
+		}
+	})
+}
+
+func TestEachBannerLeadsToItsOwnEvidenceAndNoReloadClosesIt(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		logs := []sim.Log{
+			{Log: simlog.New(simlog.Config{Origin: "example.com/a", Size: 100})},
+			{Log: simlog.New(simlog.Config{Origin: "example.com/b#?&log=%41", Size: 100})},
+		}
+		n := sim.New(t, 3, 1, logs...)
+		n.BootAll()
+		for _, log := range logs {
+			for _, size := range []int64{100, 200} {
+				n.Node(auditor).Auditor.Judge.Publish(n.Open(log.SignRoot(size, head.Hash{1}, time.Now()).Note))
+			}
+		}
+		overview := get(t, n, "/")
+		origins, links := find(overview, `<bdi>([^<]*)</bdi> has signed two`), find(overview, `href="([^"]*)#forks">evidence`)
+		if len(links) != len(logs) {
+			t.Fatalf("the banners have the links %q", links)
+		}
+		for i, link := range links {
+			if got := find(get(t, n, "/"+link), `<h3><bdi>([^<]*)`); got[0] != origins[i] {
+				t.Errorf("the banner of %s leads to %q", origins[i], got)
+			}
+		}
+		for _, link := range append(find(overview, `href="(\?[^"#]*)`), "") {
+			if page := get(t, n, "/"+link); strings.Contains(page, "<details") && strings.Contains(page, `"refresh"`) {
+				t.Errorf("/%s reloads, which closes its sections", link)
+			}
+		}
+	})
+}
+
+func TestThePageShowsOneStateWhileHeadsAreJudged(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 100})
+		n := sim.New(t, 3, 1, sim.Log{Log: log})
+		n.BootAll()
+		node := n.Node(auditor)
+		for step, meanwhile := range []func(){
+			func() { node.Auditor.Judge.Publish(n.Open(log.Sign(200).Note)) },
+			func() { log.Grow(100); time.Sleep(time.Minute) },
+		} {
+			mux, answer := http.NewServeMux(), httptest.NewRecorder()
+			statuspage.Register(mux, node.Env, node.Auditor.Judge, func() api.Status {
+				defer meanwhile()
+				return node.Auditor.Status()
+			})
+			mux.ServeHTTP(answer, httptest.NewRequest(http.MethodGet, "/", nil))
+			page, want := answer.Body.String(), step == 0
+			if strings.Contains(page, "first held") != want || strings.Contains(page, "1 unresolved") != want || strings.Contains(page, "has a verdict") == want {
+				t.Errorf("after change %d, the page is at odds with itself", step)
+			}
+		}
+	})
+}
+
+func TestNodesAreListedAsPeopleCount(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		n := sim.New(t, 12, 1, sim.Log{Log: simlog.New(simlog.Config{Origin: "example.com/log", Size: 100})})
+		n.Boot(auditor)
+		if got := strings.Join(find(get(t, n, "/"), `<b>relay-(\d+)`), " "); got != "0 1 2 3 4 5 6 7 8 9 10 11" {
+			t.Error(got)
 		}
 	})
 }

@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"strconv"
 
-	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/auditor/judge"
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/shared/api"
@@ -35,7 +34,7 @@ type site struct {
 func Register(mux *http.ServeMux, env host.Env, j *judge.Judge, status func() api.Status) {
 	p := &site{env: env, judge: j, status: status, page: page.New(markup, env.Log), turn: make(chan struct{}, 1)}
 	mux.HandleFunc("GET /{$}", p.servePage)
-	mux.HandleFunc("GET /v1/logs", p.serveLogs)
+	mux.HandleFunc("GET /v1/logs", page.LogsFile(env.Directory))
 	mux.HandleFunc("GET /v1/evidence/{key}", j.FewAtOnce(p.serveEvidence))
 }
 
@@ -59,17 +58,8 @@ func (p *site) servePage(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	v.AllNodes, v.Query = r.FormValue("nodes") == "all", r.URL.Query().Encode()
+	v.Still, v.AfterOpen = v.Still || r.FormValue("still") != "", r.FormValue("unresolved")
 	p.page.Serve(w, v)
-}
-
-func (p *site) serveLogs(w http.ResponseWriter, _ *http.Request) {
-	file, err := head.FormatLogs(p.env.Directory.Get().Logs().Configs())
-	if err != nil {
-		ledger.WriteError(w, http.StatusInternalServerError, err.Error())
-		return
-	}
-	w.Header().Set("Content-Disposition", `attachment; filename="logs.toml"`)
-	page.Send(w, "application/toml", file)
 }
 
 func (p *site) serveEvidence(w http.ResponseWriter, r *http.Request) {

@@ -34,16 +34,21 @@ type view struct {
 	Unresolved int
 	Roll       []roleView
 	AllNodes   bool
+	// AfterOpen is where the list of unresolved heads begins, as the request gave it.
+	AfterOpen string
 }
 
 // roleView is the roll of the relays, or of the auditors.
 type roleView struct {
-	Role          string
-	Heard, Silent []api.NodeStatus
+	Role                   string
+	Well, Troubled, Silent []api.NodeStatus
 }
 
+// Heard counts the nodes that are not silent.
+func (r roleView) Heard() int { return len(r.Well) + len(r.Troubled) }
+
 // All counts the nodes.
-func (r roleView) All() int { return len(r.Heard) + len(r.Silent) }
+func (r roleView) All() int { return r.Heard() + len(r.Silent) }
 
 type logView struct {
 	api.LogStatus
@@ -72,27 +77,31 @@ func (p *site) view(s selection) (v view, found bool) {
 	if s.log != "" {
 		status.Logs = slices.DeleteFunc(status.Logs, func(l api.LogStatus) bool {
 			log, known := d.Logs().ByOrigin(l.Origin)
-			return !known || log.ID().String() != s.log
+			return !known || log.ID().String() != s.log && l.Origin != s.log
 		})
 	}
 	v = view{Summary: page.Summarize(status), Selected: s.log != "", Roll: []roleView{{Role: "relay"}, {Role: "auditor"}}}
-	v.Still = v.Selected && len(v.Forked) > 0 // It cannot get worse, and a reload would close what the reader has opened.
+	v.Still = v.Selected && len(v.Forked) > 0 // It cannot get worse.
 	if self, listed := d.Node(p.env.Self); listed {
 		v.Cosigner = head.CosignerKey(self.Name, self.Key)
 	}
 	for _, node := range v.Nodes {
 		for i := range v.Roll {
-			if role := &v.Roll[i]; role.Role == node.Role && node.Silent(v.Now) {
+			switch role := &v.Roll[i]; {
+			case role.Role != node.Role:
+			case node.Silent(v.Now):
 				role.Silent = append(role.Silent, node)
-			} else if role.Role == node.Role {
-				role.Heard = append(role.Heard, node)
+			case node.Problem != "":
+				role.Troubled = append(role.Troubled, node)
+			default:
+				role.Well = append(role.Well, node)
 			}
 		}
 	}
 	for _, status := range v.Logs {
 		if log, known := d.Logs().ByOrigin(status.Origin); known {
-			v.Rows = append(v.Rows, p.logView(log, status, s))
-			v.Unresolved += status.Unresolved
+			row := p.logView(log, status, s)
+			v.Rows, v.Unresolved = append(v.Rows, row), v.Unresolved+row.Unresolved
 		}
 	}
 	return v, !v.Selected || len(v.Rows) > 0
@@ -105,6 +114,9 @@ func (p *site) logView(log *head.Log, status api.LogStatus, s selection) logView
 	}
 	// One more than is shown tells whether there is a next page.
 	forks := p.judge.Forks([]*head.Log{log}, s.afterFork, limit+1)
+	if status.Forks == 0 { // The banners know of none. The next reload shows it.
+		forks = nil
+	}
 	if len(forks) > limit {
 		forks, row.NextForks = forks[:limit], formatKey(forks[limit-1].Key)
 	}
@@ -122,6 +134,10 @@ func (p *site) logView(log *head.Log, status api.LogStatus, s selection) logView
 		if stamped, err := entry.Decode(record.Body); err == nil {
 			row.Open = append(row.Open, openView{entry.SizeOf(key), time.Unix(record.Time, 0), string(stamped.Checkpoint)})
 		}
+	}
+	// Heads have come and gone since the status was taken.
+	if row.Unresolved = max(row.Unresolved, len(row.Open)); row.NextOpen == "" && s.afterOpen == (feed.Key{}) {
+		row.Unresolved = len(row.Open)
 	}
 	return row
 }

@@ -94,7 +94,7 @@ func Run(ctx context.Context, ask Ask, nodeURL string, keeper ed25519.PublicKey)
 
 func (c *checkup) health(status api.Status) {
 	grade, warnings := Note, status.Warnings(time.Now())
-	if !status.Ready || status.Quiet || status.ShortOfCopies {
+	if !status.Ready || status.Quiet || status.Stuck != "" || status.ShortOfCopies {
 		grade = Fail
 	}
 	for _, w := range warnings {

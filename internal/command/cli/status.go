@@ -88,6 +88,9 @@ func printLogs(out io.Writer, status api.Status, now time.Time) {
 			header = "LOG\tSIZE\tFORKS\tSTATE"
 		} else {
 			rate := fmt.Sprintf("%d of %d", log.HeadsLastHour, log.HeadsPerHour)
+			if log.Rate == api.RateUnknown {
+				rate = "unknown"
+			}
 			row = append(row, log.Unresolved, rate, log.FromClients, log.FromPolls, timeAgo(log.LastPoll, now))
 		}
 		rows = append(rows, append(row, logState(log)))
@@ -99,6 +102,9 @@ func nodeState(node api.NodeStatus, now time.Time) string {
 	if node.Silent(now) {
 		return "SILENT"
 	}
+	if node.Problem != "" {
+		return "PROBLEM: " + node.Problem
+	}
 	return "up"
 }
 
@@ -108,7 +114,9 @@ func logState(log api.LogStatus) string {
 		problems = append(problems, "FORKED since "+log.FirstFork.UTC().Format(time.RFC3339))
 	}
 	if log.OverBudget {
-		problems = append(problems, "over budget")
+		problems = append(problems, "over budget ("+log.RateDetail+")")
+	} else if log.RateDetail != "" {
+		problems = append(problems, "rate unknown ("+log.RateDetail+")")
 	}
 	if log.Withholding {
 		problems = append(problems, "withholding proofs")
@@ -121,6 +129,9 @@ func logState(log api.LogStatus) string {
 	}
 	if log.PollError != "" {
 		problems = append(problems, "poll failed: "+log.PollError)
+	}
+	if len(problems) == 0 && log.Rate == api.RateUnknown { // A relay counts nothing.
+		return "nothing reported"
 	}
 	return cmp.Or(strings.Join(problems, ", "), "ok")
 }

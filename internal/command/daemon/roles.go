@@ -11,6 +11,7 @@ import (
 	"keelstone.example/treepollen/internal/relay/relaypage"
 	"keelstone.example/treepollen/internal/shared/api"
 	"keelstone.example/treepollen/internal/shared/directory"
+	"keelstone.example/treepollen/internal/shared/page"
 )
 
 // role is what differs between a relay's process and an auditor's.
@@ -34,6 +35,7 @@ func (n *node) makeRelay() role {
 	r := relay.New(*n.env)
 	routes := withCheck(r.Handler(), r.Status)
 	routes.Handle("GET /{$}", relaypage.Public(r.Status, n.log))
+	routes.Handle("GET /v1/logs", page.LogsFile(n.env.Directory))
 	config := intake.Config{
 		Backend:        r,
 		Other:          routes,

@@ -31,6 +31,11 @@ func Now() time.Time {
 	return steady.Add(s.at(elapsed) + time.Duration(skew.Load()))
 }
 
+// Lag is how far Now has yet to go after a step of the wall clock. It is negative if Now is ahead.
+func Lag() time.Duration {
+	return time.Since(Now()) + time.Duration(skew.Load())
+}
+
 // SetSkew makes Now wrong by d, as on a machine whose clock was set wrongly.
 func SetSkew(d time.Duration) { skew.Store(int64(d)) }
 

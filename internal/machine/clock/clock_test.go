@@ -35,6 +35,9 @@ func pass(t *testing.T, span time.Duration) {
 func TestAClockThatIsCorrectedAfterTheStartIsFollowed(t *testing.T) {
 	for by, within := range map[time.Duration]time.Duration{-time.Hour: 24 * time.Hour, time.Hour: 101 * time.Hour} {
 		startedWrong(t, by, func(t *testing.T) {
+			if Lag() != -by {
+				t.Errorf("the lag is %v", Lag())
+			}
 			if pass(t, within); time.Since(Now()) != 0 {
 				t.Errorf("after %v, the node is %v behind", within, time.Since(Now()))
 			}

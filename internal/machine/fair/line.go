@@ -54,6 +54,19 @@ func (l *Line[S, V]) PopWhere(hasRoom func(head.LogID) bool) (value V, ok bool) 
 	return value, ok
 }
 
+// Each visits the values, in no order.
+func (l *Line[S, V]) Each(visit func(V)) {
+	for _, class := range []byLog[S, V]{l.urgent, l.rest} {
+		for _, queue := range class.senders {
+			for _, lane := range queue.lanes {
+				for _, item := range lane.items {
+					visit(item.value)
+				}
+			}
+		}
+	}
+}
+
 // Len is the number of values.
 func (l *Line[S, V]) Len() int { return l.len }
 

@@ -18,6 +18,7 @@ const (
 	SpaceSafe     = 'r'
 	SpaceSequence = 's'
 	SpaceWitness  = 'w'
+	SpaceMix      = 'x'
 )
 
 // Key joins a space and parts into a new key.

@@ -27,6 +27,8 @@ type Core struct {
 	pool  pool
 	crowd crowd
 	began time.Time
+	// uncrowded is how long earlier runs had gone without a crowd.
+	uncrowded time.Duration
 	// cutoff is the moment until which heads have had a crowd.
 	cutoff time.Time
 	// round and roundCutoff are the latest news. Both are zero until there is some.
@@ -138,7 +140,7 @@ func (c *Core) free(cutoff time.Time) {
 func (c *Core) SinceCrowd(now time.Time) time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return min(now.Sub(c.cutoff), now.Sub(c.began))
+	return min(now.Sub(c.cutoff), now.Sub(c.began)+c.uncrowded)
 }
 
 // Step releases the heads that have had their crowd, and returns what to send now. alone says
@@ -181,6 +183,9 @@ func (c *Core) Step(rules round.Rules, now time.Time) (flights []*Flight, alone 
 	}
 	c.pool.waiting = append(c.pool.waiting, kept...)
 	for _, e := range ready {
+		if e.offers == 0 {
+			e.came = now
+		}
 		c.line.push(e)
 	}
 	return c.launch(now), alone

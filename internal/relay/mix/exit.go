@@ -41,6 +41,7 @@ func (x *exit) handOver(ctx context.Context, items []hop.Item) {
 	switch {
 	case len(auditors) > 0:
 		to = x.draw(auditors)
+		x.mix.watchExit(items)
 	case len(relays) > 0:
 		sender, to = x.mix.pass, x.draw(relays)
 		items = x.withoutCircles(items, to)

@@ -9,8 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/host"
@@ -52,6 +50,7 @@ type Mix struct {
 	deal, pass *hop.Sender
 	carrier    *stage
 	exit       *exit
+	watch      watch
 	calls      sync.WaitGroup
 	// doubted has the roads that are to be replaced at the next step.
 	doubting sync.Mutex
@@ -60,7 +59,7 @@ type Mix struct {
 	pacer clock.Pacer
 }
 
-// New returns a relay's mix, and registers its peer methods and its metric.
+// New returns a relay's mix, and registers its peer methods and its metrics.
 func New(env host.Env, hooks Hooks) *Mix {
 	env.Net = loopback{env.Net, env.Self, env.Mux}
 	m := &Mix{env: env, hooks: hooks, deal: hop.NewSender(env, hop.Deal), pass: hop.NewSender(env, hop.Pass)}
@@ -72,10 +71,7 @@ func New(env host.Env, hooks Hooks) *Mix {
 	m.carrier, m.exit = newStage(m, hop.Deal), newExit(m)
 	m.follow(env.Directory.Get())
 	Probe.Handle(env.Mux, func(context.Context, string, struct{}) (struct{}, error) { return struct{}{}, nil })
-	env.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "treepollen_mix_seconds_since_crowd",
-		Help: "Seconds since the latest round, or crowd of this relay's own. Heads wait until the next.",
-	}, func() float64 { return m.core.SinceCrowd(time.Now()).Seconds() }))
+	m.openWatch()
 	return m
 }
 
@@ -104,15 +100,12 @@ func (m *Mix) Add(heads []head.Head) {
 // stand for a copy that a listed key signed. Custody keeps it in case the key comes back.
 func (m *Mix) isListed(h head.Head) bool { return listed.In(m.env.Directory.Get().Logs(), h) }
 
-// Quiet reports whether crowds are too rare for heads to get out within ten minutes. It depends
-// on the number of clients alone.
-func (m *Mix) Quiet() bool { return m.core.SinceCrowd(time.Now()) > quietSteps*m.rules().Step }
-
 func (m *Mix) rules() round.Rules { return round.RulesOf(m.env.Directory.Get()) }
 
 // Run mixes until ctx ends.
 func (m *Mix) Run(ctx context.Context) {
 	defer m.calls.Wait()
+	m.calls.Go(func() { m.keepWatch(ctx) })
 	m.calls.Go(func() { m.follower.Run(ctx) })
 	m.calls.Go(func() { m.carrier.run(ctx, CarryAt, m.carry) })
 	m.calls.Go(func() { m.exit.run(ctx, ExitAt, m.exit.handOver) })

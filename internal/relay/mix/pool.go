@@ -38,7 +38,8 @@ type entry struct {
 	Entry
 	client client
 	// index is its place in the hand-in.
-	index  int
+	index int
+	// came is when it began to wait: for its crowd, and then for its receipt.
 	came   time.Time
 	offers int
 	// gone is set once the entry has left the pool. Queues skip it when its turn comes.

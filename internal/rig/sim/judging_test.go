@@ -2,7 +2,6 @@ package sim_test
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -13,7 +12,6 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/host"
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/api"
@@ -375,7 +373,7 @@ func TestPollenComesBackWhenALogSignsItsStandingTreeWithANewKey(t *testing.T) {
 }
 
 // The calls have no signed time, and anyone can replay a log's past as the same calls.
-func TestTooManyWitnessCallsGetALogWithoutAURLReported(t *testing.T) {
+func TestALogWithoutAURLThatCallsTooOftenIsNeverWithinItsBudget(t *testing.T) {
 	for name, timestamped := range map[string]bool{"with signed times": true, "without": false} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(t *testing.T) {
@@ -389,30 +387,19 @@ func TestTooManyWitnessCallsGetALogWithoutAURLReported(t *testing.T) {
 				if stored := len(w.public(w.relays[0])); stored > defaultBudget+1 {
 					t.Errorf("a relay stores %d of its heads", stored)
 				}
-				var symptom error
-				if !w.logStatus(w.auditors[0]).OverBudget {
-					symptom = errors.New("the log is not reported")
-				}
-				if !timestamped {
-					knownbug.Expect(t, "K30", symptom)
-				} else if symptom != nil {
-					t.Error(symptom)
-				}
+				// Without signed times, these are the very calls that anyone can replay from an honest log's past.
+				w.wantRate(map[bool]api.Rate{true: api.RateProven, false: api.RateUnknown}[timestamped])
 			})
 		})
 	}
 }
 
 // Without signed times or dates in its headers, this looks like a log that stood still and then signed a burst of tags.
-func TestACacheThatStaysStaleGetsNoLogReported(t *testing.T) {
+func TestACacheThatStaysStaleGetsItsLogNoMoreThanSuspected(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		w := replayedAfterStalePolls(t, simlog.Tiles, 5, nil)
 		time.Sleep(30 * time.Second)
-		var symptom error
-		if w.logStatus(w.auditors[0]).OverBudget {
-			symptom = errors.New("an honest log is reported")
-		}
-		knownbug.Expect(t, "K28", symptom)
+		w.wantRate(api.RateSuspected)
 	})
 }
 

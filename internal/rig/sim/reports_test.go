@@ -27,8 +27,8 @@ func TestAReportOfTaggingStandsForAnHourWhateverTheClocksSay(t *testing.T) {
 				w := newWorld(t, 3, 2, directory.Timing{Poll: time.Minute}, sim.Log{Log: log})
 				w.BootAll()
 				author, id := w.Node(w.auditors[0]).Auditor.Judge, w.Open(log.Head().Note).LogID()
-				report := ledger.NewReport(id, clock.Now().Add(skew), nil)
-				author.KeepOwnReport(id, report)
+				report := ledger.NewReport(id, ledger.Proven, clock.Now().Add(skew), nil)
+				author.KeepOwnReport(report)
 				author.Feed.Publish(feed.Main, []feed.Entry{report})
 				shows := func(name string) bool { return w.logStatus(name).OverBudget }
 				w.Within(20*time.Second, "every node shows the report", sim.Every(w.all, shows))

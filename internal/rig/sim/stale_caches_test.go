@@ -9,6 +9,7 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
+	"keelstone.example/treepollen/internal/shared/api"
 	"keelstone.example/treepollen/internal/shared/directory"
 )
 
@@ -73,9 +74,11 @@ func TestACacheThatStaysBelowANewDisksTipGetsNoLogReported(t *testing.T) {
 		w.Within(time.Minute, "the next head is cosigned", func() bool { return w.cosign(auditor, log.Branch, pledged.Size) })
 		w.wipe(auditor)
 		time.Sleep(11 * time.Minute)
+		w.wantRate(api.RateUnknown)
 		w.mustCosign(auditor, log.Branch, log.Head().Size)
 		w.replayPast(log, 200)
 		w.notReported(time.Minute)
+		w.wantRate(api.RateUnknown)
 	})
 }
 

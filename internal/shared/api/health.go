@@ -19,6 +19,9 @@ type Check struct {
 // silentAfter is twice the time in which the auditors hear of a living node.
 const silentAfter = 30 * time.Second
 
+// Unheard is the problem of a silent node.
+const Unheard = "no auditor has heard it lately"
+
 // Silent reports whether the node should have been heard since it last was.
 func (n NodeStatus) Silent(now time.Time) bool { return now.Sub(n.LastHeard) > silentAfter }
 
@@ -51,6 +54,31 @@ func (s Status) QuietWarning() Warning {
 		"The relays may have too few clients for a crowd, and then a fork waits unseen."}
 }
 
+// StuckWarning explains Status.Stuck.
+func (s Status) StuckWarning() Warning {
+	if s.Stuck == NoCrowd {
+		return Warning{"This relay has had no crowd for minutes.", "Heads that are handed in here are safe, but wait until enough clients come."}
+	}
+	return Warning{"This relay's heads get no receipts.", "Heads that are handed in here are safe, but a fork may take over ten minutes to come out. " +
+		"This relay, its link or the auditors may be overloaded."}
+}
+
+// Trouble is why the node cannot do its job or gets no heads out, as the auditors' rolls give it.
+func (s Status) Trouble() string {
+	switch {
+	case s.Problem != "":
+		return s.Problem
+	case s.ShortOfCopies:
+		return "too few other relays take its copies, so it acknowledges no new head"
+	case s.Stuck == NoCrowd:
+		return "it has had no crowd for minutes, so it lets no heads out"
+	case s.Stuck == NoReceipts:
+		return "heads that it passes on wait minutes for their receipts"
+	default:
+		return ""
+	}
+}
+
 // Warnings is the one judgement of a node's health, for its page, its log and the commands.
 func (s Status) Warnings(now time.Time) (found []Warning) {
 	add := func(when bool, title, detail string, args ...any) {
@@ -64,28 +92,45 @@ func (s Status) Warnings(now time.Time) (found []Warning) {
 	if s.Quiet {
 		found = append(found, s.QuietWarning())
 	}
-	var connected, foreign, failing int
-	for _, peer := range s.Peers {
-		connected += count(peer.Connected && !peer.CutOff)
-		foreign += count(peer.OtherProtocol)
+	if s.Stuck == NoReceipts || s.Stuck != "" && !s.Quiet {
+		found = append(found, s.StuckWarning())
 	}
-	add(s.Ready && s.Role == "relay" && connected == 0, "No auditor answers.", "News of forks, and receipts, come late or not at all.")
-	add(foreign > 0, "Some peers speak another protocol.", "%d of them must be upgraded, or this node must.", foreign)
+	var foreign, failing []string
+	connected := false
+	for _, peer := range s.Peers {
+		if connected = connected || peer.Connected && !peer.CutOff; peer.OtherProtocol {
+			foreign = append(foreign, peer.Name)
+		}
+	}
+	add(s.Ready && s.Role == "relay" && !connected, "No auditor answers.", "News of forks, and receipts, come late or not at all.")
+	add(len(foreign) > 0, "Some peers speak another protocol.", "This node must be upgraded, or else %s.", listed(foreign))
 	for _, role := range []string{"relay", "auditor"} {
-		// A large network always has a few nodes down.
-		heard, all := s.Heard(role, now)
-		add(s.Ready && 10*heard < 9*all, "Some "+role+"s are silent.", "%d of %d have not been heard lately. What they hold may be missing here.", all-heard, all)
+		silent, troubled := s.unwell(role, now)
+		_, all := s.Heard(role, now)
+		// A large network always has a few nodes down, and others take their work.
+		add(s.Ready && 10*len(silent) > all, "Some "+role+"s are silent.",
+			"%d of %d have not been heard lately: %s. What they hold may be missing here.", len(silent), all, listed(silent))
+		add(len(troubled) > 0, "Some "+role+"s have a problem.", "A fork may wait unseen at %s. The list of nodes says why.", listed(troubled))
 	}
 	for _, log := range s.Logs {
-		failing += count(log.PollError != "" && !log.Retired)
+		if log.PollError != "" && !log.Retired {
+			failing = append(failing, log.Origin)
+		}
 	}
-	add(failing > 0, "Some logs cannot be polled.", "%d of %d do not answer this node, so their forks may stay unproven.", failing, len(s.Logs))
+	add(len(failing) > 0, "Some logs cannot be polled.", "%d of %d do not answer this node, so their forks may stay unproven: %s.", len(failing), len(s.Logs), listed(failing))
 	return found
 }
 
-func count(yes bool) int {
-	if yes {
-		return 1
+// unwell names the nodes of a role that are silent, and those that are heard and have a problem.
+func (s Status) unwell(role string, now time.Time) (silent, troubled []string) {
+	for _, node := range s.Nodes {
+		switch {
+		case node.Role != role:
+		case node.Silent(now) || node.Problem == Unheard:
+			silent = append(silent, node.Name)
+		case node.Problem != "":
+			troubled = append(troubled, node.Name)
+		}
 	}
-	return 0
+	return silent, troubled
 }

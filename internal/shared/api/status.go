@@ -17,6 +17,8 @@ type Status struct {
 	// Quiet is set while there is too little traffic to expose a fork in time: a
 	// relay's crowds are slow to form, or an auditor has long seen no round and no head from a client.
 	Quiet bool `json:"quiet"`
+	// Stuck is set while heads that are handed to a relay take minutes to get out.
+	Stuck Stuck `json:"stuck,omitempty"`
 	// ShortOfCopies is set while a relay finds too few custodians to acknowledge a new head.
 	ShortOfCopies bool `json:"short_of_copies,omitempty"`
 	// LastFromClients is when a head from a client last reached this auditor.
@@ -31,6 +33,15 @@ type Status struct {
 	Forgers []string `json:"forgers"`
 }
 
+// Stuck is what a relay's heads wait for.
+type Stuck string
+
+// The causes.
+const (
+	NoCrowd    Stuck = "no-crowd"
+	NoReceipts Stuck = "no-receipts"
+)
+
 // LogStatus is what a node knows about one log, from public heads alone.
 type LogStatus struct {
 	Origin string `json:"origin"`
@@ -39,6 +50,9 @@ type LogStatus struct {
 	Forks      int   `json:"forks"`
 	Unresolved int   `json:"unresolved"`
 	OverBudget bool  `json:"over_budget"`
+	// Rate says what is known of the log's rate, and RateDetail why, for people.
+	Rate       Rate   `json:"rate"`
+	RateDetail string `json:"rate_detail,omitempty"`
 	// Withholding is set when the log has left heads unresolved for long.
 	Withholding   bool `json:"withholding"`
 	HeadsLastHour int  `json:"heads_last_hour"`
@@ -56,6 +70,18 @@ type LogStatus struct {
 	LastPoll  time.Time `json:"last_poll,omitzero"`
 	PollError string    `json:"poll_error,omitempty"`
 }
+
+// Rate is what a node knows of whether a log keeps its budget.
+type Rate string
+
+// The log is over budget with RateSuspected, by polls, and with RateProven, by the times that it signed.
+// Only an auditor counts heads, so only an auditor says RateWithin.
+const (
+	RateWithin    Rate = "within-budget"
+	RateUnknown   Rate = "unknown"
+	RateSuspected Rate = "excess-suspected"
+	RateProven    Rate = "excess-proven"
+)
 
 // PeerStatus is the health of a peer whose feed the node follows steadily.
 type PeerStatus struct {
@@ -75,6 +101,8 @@ type NodeStatus struct {
 	// Version is the node's own claim. It is empty, and LastHeard zero, if there is no news.
 	Version   string    `json:"version,omitempty"`
 	LastHeard time.Time `json:"last_heard,omitzero"`
+	// Problem says, for people, why the node cannot do its job or gets no heads out.
+	Problem string `json:"problem,omitempty"`
 }
 
 // An auditor's verdicts on a head.

@@ -212,7 +212,7 @@ func (f *Feed) awaitAnswer(ctx context.Context, name string) {
 
 // pull takes in one page, after both nodes have been offered the newer of their directories.
 func (f *Feed) pull(ctx context.Context, name string, want Want) (page Page, fresh int, err error) {
-	want.Serial, want.Version = f.env.Directory.Get().Serial(), f.options.Version
+	want.Serial, want.Version, want.Problem = f.env.Directory.Get().Serial(), f.options.Version, f.roll.ownProblem()
 	asked := time.Now()
 	if page, err = call(ctx, f, name, Pull, want); err != nil {
 		return page, 0, err

@@ -49,6 +49,8 @@ type Standing struct {
 type Want struct {
 	Serial  uint64 `cbor:",omitzero"` // of the caller's directory
 	Version string `cbor:",omitzero"`
+	// Problem is what keeps the caller from its job, for an auditor's roll.
+	Problem string `cbor:",omitzero"`
 	Lane    Lane   `cbor:",omitzero"`
 	Have    Vector `cbor:",omitzero"`
 	// Turn, unless zero, asks the node to remember Have. If Base is the last call's Turn, Have holds only the changes.

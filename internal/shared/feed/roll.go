@@ -14,48 +14,75 @@ const (
 	// rollEvery is how often auditors tell each other which relays they hear.
 	rollEvery      = 10 * time.Second
 	maxVersionSize = 64
+	maxProblemSize = 300
 )
 
-// Presence is when any auditor last heard a node. The version is the node's own word.
+// Presence is when any auditor last heard a node. The version and the problem are the node's own word.
 type Presence struct {
-	Name, Version string
-	LastHeard     time.Time // zero if never
+	Name, Version, Problem string
+	LastHeard              time.Time // zero if never
 }
 
 // Sighting is a Presence as it travels. It has an age, since clocks differ.
 type Sighting struct {
-	_             struct{} `cbor:",toarray"`
-	Name, Version string
-	Age           time.Duration
+	Name    string        `cbor:"n"`
+	Version string        `cbor:"v"`
+	Problem string        `cbor:"p,omitempty"`
+	Age     time.Duration `cbor:"a"`
 }
 
 type roll struct {
 	mu           sync.Mutex
 	direct, told map[string]Presence
+	own          string
+}
+
+// TellProblem sets what this node's polls say is wrong with it. Empty means nothing.
+func (f *Feed) TellProblem(problem string) {
+	f.roll.mu.Lock()
+	defer f.roll.mu.Unlock()
+	f.roll.own = printable(problem, maxProblemSize)
+}
+
+func (r *roll) ownProblem() string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.own
 }
 
 // Roll lists, at an auditor, every auditor and relay of the directory.
 func (f *Feed) Roll() (all []Presence) {
-	f.roll.note(f.env.Self, f.options.Version)
+	f.roll.note(f.env.Self, f.options.Version, f.roll.ownProblem())
 	d := f.env.Directory.Get()
 	f.roll.mu.Lock()
-	defer f.roll.mu.Unlock()
-	for _, nodes := range [][]directory.Node{d.Auditors(), d.Relays()} {
-		for _, name := range slices.Sorted(slices.Values(names(nodes))) {
-			p := f.roll.direct[name]
-			if told := f.roll.told[name]; told.LastHeard.After(p.LastHeard) {
-				p = told
-			}
-			all = append(all, Presence{name, p.Version, p.LastHeard})
+	for _, name := range slices.Concat(names(d.Auditors()), names(d.Relays())) {
+		p := f.roll.direct[name]
+		if told := f.roll.told[name]; told.LastHeard.After(p.LastHeard) {
+			p = told
+		}
+		p.Name = name
+		all = append(all, p)
+	}
+	f.roll.mu.Unlock()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for i, p := range all {
+		// A node that some peer can call does not know that others cannot.
+		if l := f.links[p.Name]; l != nil && !l.Connected && p.Problem == "" && p.LastHeard.Sub(l.failing) > uncalledLimit {
+			all[i].Problem = "it calls out, but " + f.env.Self + " cannot call it"
 		}
 	}
 	return all
 }
 
-func (r *roll) note(name, version string) {
+func presence(name, version, problem string, heard time.Time) Presence {
+	return Presence{name, printable(version, maxVersionSize), printable(problem, maxProblemSize), heard}
+}
+
+func (r *roll) note(name, version, problem string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.direct[name] = Presence{name, printable(version), clock.Now()}
+	r.direct[name] = presence(name, version, problem, clock.Now())
 }
 
 func (r *roll) firstHand(skip func(string) bool) (sightings []Sighting) {
@@ -63,7 +90,7 @@ func (r *roll) firstHand(skip func(string) bool) (sightings []Sighting) {
 	defer r.mu.Unlock()
 	for name, p := range r.direct {
 		if age := clock.Now().Sub(p.LastHeard); age < 3*rollEvery && !skip(name) {
-			sightings = append(sightings, Sighting{Name: name, Version: p.Version, Age: age})
+			sightings = append(sightings, Sighting{Name: name, Version: p.Version, Problem: p.Problem, Age: age})
 		}
 	}
 	return sightings
@@ -75,16 +102,16 @@ func (r *roll) merge(sightings []Sighting, d *directory.Directory) {
 	for _, s := range sightings {
 		heard := clock.Now().Add(-max(s.Age, 0))
 		if _, listed := d.Node(s.Name); listed && heard.After(r.told[s.Name].LastHeard) {
-			r.told[s.Name] = Presence{s.Name, printable(s.Version), heard}
+			r.told[s.Name] = presence(s.Name, s.Version, s.Problem, heard)
 		}
 	}
 }
 
-func printable(version string) string {
+func printable(text string, limit int) string {
 	return strings.Map(func(r rune) rune {
 		if r < ' ' || r > '~' {
 			return '?'
 		}
 		return r
-	}, version[:min(len(version), maxVersionSize)])
+	}, text[:min(len(text), limit)])
 }

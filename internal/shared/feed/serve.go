@@ -84,7 +84,7 @@ func (f *Feed) servePull(ctx context.Context, from string, want Want) (page Page
 		}
 	}
 	if f.options.Auditor {
-		f.roll.note(from, want.Version)
+		f.roll.note(from, want.Version, want.Problem)
 	}
 	changed := f.env.Directory.Changed()
 	spell, spellOver, nextSpell := f.spells.latest()
@@ -126,7 +126,7 @@ func (f *Feed) servePull(ctx context.Context, from string, want Want) (page Page
 		page.Spell, page.SpellOver = spell, spellOver
 	}
 	if want.Roll && f.isAuditor(from) {
-		page.Roll = f.roll.firstHand(f.isAuditor)
+		page.Roll = append(f.roll.firstHand(f.isAuditor), Sighting{Name: f.env.Self, Version: f.options.Version, Problem: f.roll.ownProblem()})
 	}
 	return page, f.charge(ctx, from, size+len(page.Directory)+blockBytes(page.Blocks))
 }

@@ -66,9 +66,7 @@ type page struct {
 	cover   head.Head
 	bridges []waitingBridge
 	forks   forks
-	report  feed.Key
-	// reported is when the latest report was made, if that is known whatever the date.
-	reported time.Time
+	reports [Findings]lastReport
 }
 
 // New opens the ledger in env's store.
@@ -114,7 +112,7 @@ func New(env host.Env, options Options) *Ledger {
 func (l *Ledger) Load() {
 	for _, log := range l.env.Directory.Get().Logs().All() {
 		l.findRecent(log.ID(), 0, head.MaxTreeSize)
-		l.loadReport(log.ID())
+		l.loadReports(log.ID())
 	}
 	l.loadEvidence()
 }
@@ -126,6 +124,7 @@ func (l *Ledger) Run(ctx context.Context) {
 	running.Go(func() { l.Feed.Run(ctx) })
 	running.Go(func() { l.Mirrors.Run(ctx) })
 	running.Go(func() { l.checkReportAges(ctx) })
+	running.Go(func() { l.saveAges(ctx) })
 	// A new directory may bring back a log or a key that was missing.
 	for changed := l.env.Directory.Changed(); ; l.Load() {
 		select {

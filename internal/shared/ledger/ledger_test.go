@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"keelstone.example/treepollen/evidence"
@@ -22,7 +23,7 @@ import (
 
 var signer = headtest.NewSigner("example.com/log")
 
-// relay is a relay's ledger that does not run.
+// relay is a relay's ledger that only keeps the ages of its reports.
 type relay struct {
 	*Ledger
 	cluster *hosttest.Cluster
@@ -38,7 +39,7 @@ func newRelay(t *testing.T) *relay {
 func (r *relay) restart() {
 	r.cluster.Start("relay-0", func(env host.Env) func(context.Context) {
 		r.Ledger = New(env, Options{})
-		return nil
+		return r.saveAges
 	})
 }
 
@@ -65,7 +66,7 @@ func TestARelayStoresOnlyWhatAuditorsPublishForItAndEvidence(t *testing.T) {
 		}{{"auditor-0", feed.Main, true, true}, {"auditor-0", feed.Unresolved, false, false}, {"", feed.Main, false, true}} {
 			h := signed(int64(1+i), 9)
 			at := clock.Now().Add(time.Duration(i) * time.Second)
-			entries := []feed.Entry{Public{Head: h}.Entry(), NewReport(h.LogID(), at, nil), fork(h.Size(), 1, 2)}
+			entries := []feed.Entry{Public{Head: h}.Entry(), NewReport(h.LogID(), Proven, at, nil), fork(h.Size(), 1, 2)}
 			must.Do(r.deliver(c.author, c.lane, entries...))
 			for j, want := range []bool{c.published, c.published, c.accused} {
 				if _, held := r.Feed.Get(entries[j].Key); held != want {
@@ -144,9 +145,10 @@ func TestEvidenceOfTheLargestReleasedSizeSurvivesTheUpgrade(t *testing.T) {
 func TestOnlyTheLatestReportStandsAndOnlyForItsLife(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		r, h := newRelay(t), signed(1, 1)
-		latest := NewReport(h.LogID(), clock.Now(), []feed.Key{entry.HeadKey(h)})
-		r.KeepReports([]feed.Entry{NewReport(h.LogID(), clock.Now().Add(-time.Minute), nil), latest, NewReport(h.LogID(), clock.Now().Add(-time.Second), nil)})
+		latest := NewReport(h.LogID(), Proven, clock.Now(), []feed.Key{entry.HeadKey(h)})
+		r.KeepReports([]feed.Entry{NewReport(h.LogID(), Proven, clock.Now().Add(-time.Minute), nil), latest, NewReport(h.LogID(), Proven, clock.Now().Add(-time.Second), nil)})
 		time.Sleep(reportLife - time.Minute)
+		synctest.Wait()
 		if r.restart(); !r.OverBudget(h.LogID()) || len(r.Feed.List(0, 10)) != 1 {
 			t.Errorf("over budget: %v, with the entries %v", r.OverBudget(h.LogID()), r.Feed.List(0, 10))
 		}
@@ -154,4 +156,40 @@ func TestOnlyTheLatestReportStandsAndOnlyForItsLife(t *testing.T) {
 			t.Error("the report still stands, or its heads are forgotten")
 		}
 	})
+}
+
+func TestALesserFindingEndsNoGreaterOne(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r, h := newRelay(t), signed(1, 1)
+		proof := []feed.Key{entry.HeadKey(h)}
+		r.KeepReports([]feed.Entry{NewReport(h.LogID(), Proven, clock.Now(), proof)})
+		for _, lesser := range []Finding{Suspected, Undated} {
+			time.Sleep(20 * time.Minute)
+			r.KeepReports([]feed.Entry{NewReport(h.LogID(), lesser, clock.Now(), nil)})
+		}
+		time.Sleep(10 * time.Minute)
+		if r.restart(); !slices.Equal(r.ReportedHeads(h.LogID()), proof) {
+			t.Error("the heads that prove the rate are not shown")
+		}
+		for _, want := range []Finding{Proven, Suspected, Undated} {
+			if got, stands := r.Finding(h.LogID()); got != want || !stands || r.OverBudget(h.LogID()) != (want != Undated) {
+				t.Errorf("finding %d stands: %v; want %d", got, stands, want)
+			}
+			time.Sleep(20 * time.Minute)
+		}
+	})
+}
+
+func TestAStoredReportWithNoFindingOrAgeGoesByItsDate(t *testing.T) {
+	for age, stands := range map[time.Duration]bool{time.Minute: true, 2 * time.Hour: false} {
+		bubble.Test(t, func(t *testing.T) {
+			r, h, at := newRelay(t), signed(1, 1), clock.Now().Add(-age)
+			key := entry.HeadKey(h)
+			r.Feed.Append([]feed.Addition{{Entry: feed.Entry{Key: entry.RateKey(h.LogID(), at, key[:]), Time: at.Unix(), Body: key[:]}}})
+			r.restart()
+			if finding, _ := r.Finding(h.LogID()); finding == Proven || r.OverBudget(h.LogID()) != stands || !slices.Equal(r.ReportedHeads(h.LogID()), []feed.Key{key}) {
+				t.Errorf("after %v: finding %d, over budget %v", age, finding, r.OverBudget(h.LogID()))
+			}
+		})
+	}
 }

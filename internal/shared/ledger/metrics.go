@@ -44,9 +44,11 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 		gauge("log_unresolved_heads", "Public heads with no verdict.", int64(log.Unresolved), origin)
 		gauge("log_heads_last_hour", "Public heads that the log signed in the last hour.", int64(log.HeadsLastHour), origin)
 		gauge("log_over_budget", "1 while the log is reported for its head rate.", number[log.OverBudget], origin)
+		gauge("log_over_budget_proven", "1 while signed times prove that report, and not only polls suggest it.", number[log.Rate == api.RateProven], origin)
 		gauge("log_withholding", "1 while the log withholds proofs or tiles.", number[log.Withholding], origin)
 		gauge("log_throttled", "1 while the log asks this auditor to slow down.", number[log.Throttled], origin)
 		if status.Nodes != nil {
+			gauge("log_rate_unknown", "1 while this auditor cannot tell whether the log keeps its budget.", number[log.Rate == api.RateUnknown], origin)
 			for source, count := range map[string]int{"clients": log.FromClients, "polls": log.FromPolls} {
 				labels := prometheus.Labels{"origin": log.Origin, "source": source}
 				desc := prometheus.NewDesc("treepollen_log_received_heads_total", "Heads that reached this auditor, by source.", nil, labels)

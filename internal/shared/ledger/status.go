@@ -3,9 +3,15 @@ package ledger
 import (
 	"maps"
 	"slices"
+	"time"
 
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/shared/api"
 )
+
+// maxClockLag takes a node over an hour to make up.
+const maxClockLag = 5 * time.Minute
 
 // Status describes what both roles know. The node is ready or not by its role's measure.
 func (l *Ledger) Status(ready bool) api.Status {
@@ -15,8 +21,13 @@ func (l *Ledger) Status(ready bool) api.Status {
 		Name: l.env.Self, Version: l.env.Version, Role: string(self.Role), Ready: ready && problem == "" && !l.Feed.Lags(), Problem: problem, Directory: d.Serial(),
 		Logs: []api.LogStatus{}, Peers: []api.PeerStatus{}, Forgers: append([]string{}, l.env.Bans.Forgers()...),
 	}
+	if lag := clock.Lag().Abs(); problem == "" && lag > maxClockLag {
+		status.Problem = "it must be restarted, since the machine's clock has stepped: the two differ by " + lag.Round(time.Minute).String()
+	}
 	for _, log := range d.Logs().All() {
-		s := api.LogStatus{Origin: log.Origin, OverBudget: l.OverBudget(log.ID()), HeadsPerHour: log.HeadsPerHour, Retired: log.Retired}
+		s := api.LogStatus{Origin: log.Origin, HeadsPerHour: log.HeadsPerHour, Retired: log.Retired}
+		s.Rate, s.RateDetail = l.reportedRate(log.ID())
+		s.OverBudget = s.Rate == api.RateProven || s.Rate == api.RateSuspected
 		s.Forks, s.FirstFork = l.ForkCount(log.ID())
 		if m := l.Mirrors.Of(log.ID()); m != nil {
 			tip, _ := m.Tip()
@@ -25,8 +36,9 @@ func (l *Ledger) Status(ready bool) api.Status {
 		}
 		status.Logs = append(status.Logs, s)
 	}
+	slices.SortFunc(status.Forgers, api.CompareNames)
 	health := l.Feed.Health()
-	for _, name := range slices.Sorted(maps.Keys(health)) {
+	for _, name := range slices.SortedFunc(maps.Keys(health), api.CompareNames) {
 		node, _ := d.Node(name)
 		status.Peers = append(status.Peers, api.PeerStatus{
 			Name: name, Role: string(node.Role), CutOff: l.env.Bans.Banned(name),
@@ -34,4 +46,18 @@ func (l *Ledger) Status(ready bool) api.Status {
 		})
 	}
 	return status
+}
+
+// reportedRate goes by the reports alone. That none stands says nothing until an auditor has counted.
+func (l *Ledger) reportedRate(log head.LogID) (rate api.Rate, detail string) {
+	switch finding, stands := l.Finding(log); {
+	case !stands:
+		return api.RateUnknown, ""
+	case finding == Proven:
+		return api.RateProven, "the times that it signed prove the excess"
+	case finding == Suspected:
+		return api.RateSuspected, "only polls suggest the excess, and a stale cache in front of the log would look the same"
+	default:
+		return api.RateUnknown, "more heads than its budget have come in an hour, and nothing shows when it signed them"
+	}
 }

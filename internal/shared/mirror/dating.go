@@ -71,4 +71,3 @@ func (p *poller) date(log *head.Log, polled head.Head, age time.Duration) {
 	}
 	p.save()
 }
-

@@ -1,0 +1,98 @@
+package sim_test
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/rig/simlog"
+	"keelstone.example/treepollen/internal/shared/hop"
+)
+
+// wantTroubled checks that every auditor's status and page name just these nodes, and that they warn of themselves.
+func (w *world) wantTroubled(when string, want ...string) {
+	w.t.Helper()
+	want = slices.Sorted(slices.Values(want))
+	for _, auditor := range w.auditors {
+		var status struct {
+			Nodes []struct{ Name, Problem string }
+		}
+		w.Get(auditor, "/v1/status", &status)
+		var got []string
+		for _, node := range status.Nodes {
+			if node.Problem != "" {
+				got = append(got, node.Name)
+			}
+		}
+		page := w.Request(auditor, http.MethodGet, "/", nil).Body.String()
+		if !slices.Equal(got, want) || strings.Contains(page, "banner warn") != (len(want) > 0) || !strings.Contains(page, strings.Join(want, ", ")) {
+			w.t.Errorf("%s, %s does not name just %q: %+v, %v", when, auditor, want, status.Nodes, w.Status(auditor).Warnings(time.Now()))
+		}
+	}
+	for _, relay := range w.relays {
+		if warnings := w.Status(relay).Warnings(time.Now()); (len(warnings) > 0) != slices.Contains(want, relay) {
+			w.t.Errorf("%s, %s warns of %v", when, relay, warnings)
+		}
+	}
+}
+
+func TestRelaysWithNoCrowdAreNamedWhetherOrNotTheyHoldAHead(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, log := oldWorld(t, 4, 2, simlog.Tiles)
+		w.BootAll()
+		w.Traffic(w.relays[:1], 5)
+		w.mustGive(w.relays[1], oldFork(log, 5000))
+		time.Sleep(3 * time.Minute)
+		w.wantTroubled("at first")
+		w.Boot(w.relays[1])
+		time.Sleep(100 * time.Second)
+		w.wantTroubled("in the fifth minute", w.relays[1:]...)
+		w.Boot(w.relays[1])
+		time.Sleep(20 * time.Second)
+		w.wantTroubled("after a restart", w.relays[1:]...)
+		w.Traffic(w.relays, 10)
+		time.Sleep(45 * time.Second)
+		w.wantTroubled("with traffic")
+	})
+}
+
+func TestRelaysThatGetNoReceiptsAreNamedWhetherOrNotTheyHoldAHead(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, log := oldWorld(t, 3, 1, simlog.Tiles)
+		var mended atomic.Bool
+		w.Prepare = func(env *host.Env) {
+			env.Net = walled{env.Net, func(_, method string) bool { return method == string(hop.Submit) && !mended.Load() }}
+		}
+		w.BootAll()
+		w.Traffic(w.relays[:1], 5)
+		w.giveAll(w.relays[1], w.oldHeads(log, 1000, 1000, 8))
+		time.Sleep(5 * time.Minute)
+		w.wantTroubled("after five minutes", w.relays...)
+		w.Boot(w.relays[1])
+		time.Sleep(20 * time.Second)
+		w.wantTroubled("after a restart", w.relays...)
+		mended.Store(true)
+		time.Sleep(5*time.Minute + 20*time.Second)
+		w.wantTroubled("once mended")
+	})
+}
+
+func TestANodeThatCannotBeCalledIsNamedAndCallsNoOtherSilent(t *testing.T) {
+	for _, deaf := range []string{"auditor-1", "relay-1"} {
+		t.Run(deaf, func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				w, _ := oldWorld(t, 6, 3, simlog.Tiles)
+				w.Prepare = func(env *host.Env) { env.Net = walled{env.Net, func(to, _ string) bool { return to == deaf }} }
+				for _, name := range w.all {
+					w.Boot(name)
+				}
+				time.Sleep(90 * time.Second)
+				w.wantTroubled("with a wrong port", deaf)
+			})
+		})
+	}
+}
