@@ -132,7 +132,7 @@ func (l *lodging) noteReceipt(h head.Head, r receipt.Receipt) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.newer[h.ID()] = l.reviews; len(l.newer) >= maxReceipts {
+	if l.newer[receipt.SubjectOf(h)] = l.reviews; len(l.newer) >= maxReceipts {
 		l.forgetOlder()
 	}
 }
@@ -148,10 +148,11 @@ func (l *lodging) isSafe(h head.Head) bool {
 
 // isSafeSince is isSafe, but counts no receipt from before a review.
 func (l *lodging) isSafeSince(h head.Head, review uint32) bool {
+	subject := receipt.SubjectOf(h)
 	l.mu.Lock()
-	came, receipted := l.newer[h.ID()]
+	came, receipted := l.newer[subject]
 	if !receipted {
-		came, receipted = l.older[h.ID()]
+		came, receipted = l.older[subject]
 	}
 	l.mu.Unlock()
 	return receipted && came >= review || isSafe(h, l.public)

@@ -59,16 +59,16 @@ func (p *parking) note(h head.Head, r receipt.Receipt, inCustody bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if !r.Undeposited {
-		p.forget(h.ID())
+		p.forget(receipt.SubjectOf(h))
 		return
 	}
-	now, at := time.Now(), p.heads[h.ID()]
+	now, at := time.Now(), p.heads[receipt.SubjectOf(h)]
 	if at == nil {
 		if len(p.heads) >= maxReceipts && !inCustody {
 			return
 		}
 		at = &parked{of: parkedLog{h.LogID(), r.Evidence != nil}}
-		p.heads[h.ID()] = at
+		p.heads[receipt.SubjectOf(h)] = at
 	}
 	at.hastened = at.hastened || inSafe < at.inSafe
 	if at.seen, at.inSafe = now, inSafe; !now.Before(at.due) {
@@ -83,7 +83,7 @@ func (p *parking) note(h head.Head, r receipt.Receipt, inCustody bool) {
 // rests is told of a head that custody has, and reports whether it should stay out of the mix.
 func (p *parking) rests(h head.Head) bool {
 	p.mu.Lock()
-	at := p.heads[h.ID()]
+	at := p.heads[receipt.SubjectOf(h)]
 	if at == nil {
 		p.mu.Unlock()
 		return false

@@ -28,8 +28,8 @@ func (w *world) old(size int64) head.Head {
 func (l *lodging) hasReceipt(h head.Head) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	_, inNewer := l.newer[h.ID()]
-	_, inOlder := l.older[h.ID()]
+	_, inNewer := l.newer[receipt.SubjectOf(h)]
+	_, inOlder := l.older[receipt.SubjectOf(h)]
 	return inNewer || inOlder
 }
 

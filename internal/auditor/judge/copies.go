@@ -47,7 +47,7 @@ func (j *Judge) kept(h head.Head, bridged bool) {
 // publishUnproven makes sure that a copy without a proof is public.
 func (j *Judge) publishUnproven(e feed.Entry) {
 	body, _ := entry.Decode(e.Body)
-	if record, public := j.Feed.Get(e.Key); public && !entry.Outdates(j.env.Directory.Get().Logs(), body.Checkpoint, record.Entry) {
+	if record, public := j.Feed.Get(e.Key); public && !entry.AddsSigner(body.Checkpoint, record.Entry) {
 		return
 	}
 	if h, bridge, err := entry.Open(j.env.Directory.Get().Logs(), e); err == nil && bridge == nil {

@@ -139,7 +139,7 @@ func (d *desk) sign(ctx context.Context, batch []finding) {
 	d.judge.Publish(heads...)
 	findings, copies, now := make([]receipt.Finding, len(batch)), make([]feed.Entry, len(batch)), clock.Now().Unix()
 	for i, h := range heads {
-		f := receipt.Finding{Head: h.ID(), Bridge: d.judge.BridgeOf(h)}
+		f := receipt.Finding{Head: receipt.SubjectOf(h), Bridge: d.judge.BridgeOf(h)}
 		if f.Bridge == nil {
 			f.Evidence = d.evidenceAgainst(h)
 			f.Held = f.Evidence == nil || !d.isOffBranch(h)

@@ -47,6 +47,7 @@ type entrance struct {
 // referral is a head on its way to a home, for all the relays that have sent it meanwhile.
 type referral struct {
 	head    head.Head
+	subject head.ID
 	waiting []done
 	tried   []string
 	since   time.Time
@@ -69,7 +70,7 @@ func (e *entrance) take(ctx context.Context, running *sync.WaitGroup) {
 
 // join returns a recent receipt for a job's head, or else has end called later.
 func (e *entrance) join(job *hop.Job, end done) (receipt.Receipt, bool) {
-	h, upsets := job.Head, e.judge.Homes.Upsets()
+	h, subject, upsets := job.Head, receipt.SubjectOf(job.Head), e.judge.Homes.Upsets()
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.counts[h.LogID()], e.last = e.counts[h.LogID()]+1, clock.Now()
@@ -80,15 +81,15 @@ func (e *entrance) join(job *hop.Job, end done) (receipt.Receipt, bool) {
 		}
 	}
 	for _, recent := range e.recent {
-		if r, known := recent[h.ID()]; known && !job.Urgent {
+		if r, known := recent[subject]; known && !job.Urgent {
 			return r, true
 		}
 	}
-	if e.underWay[h.ID()] == nil {
-		e.underWay[h.ID()] = &referral{head: h, since: time.Now()}
-		e.referred.add(e.underWay[h.ID()])
+	if e.underWay[subject] == nil {
+		e.underWay[subject] = &referral{head: h, subject: subject, since: time.Now()}
+		e.referred.add(e.underWay[subject])
 	}
-	e.underWay[h.ID()].waiting = append(e.underWay[h.ID()].waiting, end)
+	e.underWay[subject].waiting = append(e.underWay[subject].waiting, end)
 	return receipt.Receipt{}, false
 }
 
@@ -131,8 +132,8 @@ func (e *entrance) end(r *referral, signed receipt.Receipt, ok bool) {
 		return
 	}
 	e.mu.Lock()
-	if delete(e.underWay, r.head.ID()); ok && signed.Evidence == nil {
-		e.recent[0][r.head.ID()] = signed
+	if delete(e.underWay, r.subject); ok && signed.Evidence == nil {
+		e.recent[0][r.subject] = signed
 	}
 	e.mu.Unlock()
 	for _, end := range r.waiting {

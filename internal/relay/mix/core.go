@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/shared/receipt"
 	"keelstone.example/treepollen/internal/shared/round"
 )
 
@@ -81,7 +82,7 @@ func (c *Core) Add(entries []Entry, now time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for i, e := range entries {
-		if c.pool.copies[e.Head.ID()] == 0 {
+		if c.pool.copies[receipt.SubjectOf(e.Head)] == 0 {
 			c.pool.add(&entry{Entry: e, client: client(i % adoptedPlaces), index: i / adoptedPlaces, came: c.after(now)})
 		}
 	}

@@ -74,7 +74,7 @@ func (x *exit) draw(names []string) string {
 // relays may each take the other to be nearer to an auditor.
 func (x *exit) withoutCircles(items []hop.Item, to string) (rest []hop.Item) {
 	for _, item := range items {
-		key, done := detour{item.Head.ID(), to}, item.Done
+		key, done := detour{receipt.SubjectOf(item.Head), to}, item.Done
 		if _, there := x.detours.LoadOrStore(key, true); there {
 			done(receipt.Receipt{}, false)
 			continue

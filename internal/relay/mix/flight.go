@@ -26,6 +26,7 @@ type Flight struct {
 	// so the first offer has one. So has every offer under overload.
 	Roads int
 
+	subject head.ID
 	entries []*entry
 	offers  int
 	// among is how many flights of its log were open when it left.
@@ -59,14 +60,14 @@ func (c *Core) launch(now time.Time) (flights []*Flight) {
 		if e.gone {
 			continue
 		}
-		f := byHead[e.Head.ID()]
+		f := byHead[e.subject]
 		if f == nil {
-			f = &Flight{Head: e.Head, Roads: 1, offers: e.offers, sent: now}
+			f = &Flight{Head: e.Head, Roads: 1, subject: e.subject, offers: e.offers, sent: now}
 			if f.offers > 0 && f.offers < quickOffers && c.line.len() < c.window.free() && !c.brakes.isOn(e.Head.LogID()) {
 				f.Roads = 2
 			}
 			f.due = now.Add(min(c.patience.get()<<min(max(f.offers+2-quickOffers, 0), 4), hop.Patience))
-			byHead[e.Head.ID()], flights = f, append(flights, f)
+			byHead[e.subject], flights = f, append(flights, f)
 			c.window.change(e.Head.LogID(), 1)
 			if !e.Urgent {
 				c.line.endTurn()

@@ -187,11 +187,11 @@ type road struct {
 func (m *Mix) settle(way road, r receipt.Receipt, ok bool) {
 	f := way.flight
 	if !ok || !m.verifier.Verify(m.env.Directory.Get(), f.Head, r) {
-		m.freshness.Missed(f.Head.ID())
+		m.freshness.Missed(f.subject)
 		m.core.Lost(f)
 		return
 	}
-	switch m.freshness.Judge(f.Head.ID(), r, clock.Now()) {
+	switch m.freshness.Judge(f.subject, r, clock.Now()) {
 	case receipt.Fresh:
 		if m.core.Receipted(f, r, time.Now()) {
 			m.hooks.Receipted(f.Head, r)

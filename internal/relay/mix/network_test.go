@@ -136,7 +136,7 @@ func (n *network) judge(ctx context.Context, env host.Env, jobs []*hop.Job) {
 		pause = n.judging
 		for _, job := range jobs {
 			n.exits[job.Head.ID()] = append(n.exits[job.Head.ID()], job.From)
-			findings = append(findings, receipt.Finding{Head: job.Head.ID()})
+			findings = append(findings, receipt.Finding{Head: receipt.SubjectOf(job.Head)})
 		}
 	})
 	clock.Sleep(ctx, pause)

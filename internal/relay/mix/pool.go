@@ -36,7 +36,8 @@ type client uint64
 
 type entry struct {
 	Entry
-	client client
+	subject head.ID
+	client  client
 	// index is its place in the hand-in.
 	index int
 	// came is when it began to wait: for its crowd, and then for its receipt.
@@ -70,7 +71,8 @@ func (p *pool) add(e *entry) bool {
 	if !p.bound.Take(e.place(), e.size()) {
 		return false
 	}
-	p.copies[e.Head.ID()]++
+	e.subject = receipt.SubjectOf(e.Head)
+	p.copies[e.subject]++
 	p.waiting = append(p.waiting, e)
 	return true
 }
@@ -82,8 +84,8 @@ func (p *pool) forget(e *entry) bool {
 	}
 	e.gone = true
 	p.bound.Give(e.place(), e.size())
-	if p.copies[e.Head.ID()]--; p.copies[e.Head.ID()] == 0 {
-		delete(p.copies, e.Head.ID())
+	if p.copies[e.subject]--; p.copies[e.subject] == 0 {
+		delete(p.copies, e.subject)
 	}
 	return true
 }

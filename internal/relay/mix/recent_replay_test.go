@@ -18,7 +18,7 @@ func TestAReceiptThatIsReplayedSoonEndsNoOffer(t *testing.T) {
 		n := newNetwork(t, 3, 1)
 		heads, kept := n.handIn(0, 200), map[string]*receipt.Receipt{}
 		for _, h := range heads {
-			kept[string(h.Bytes())] = &receipt.Issue("auditor-0", hosttest.Key("auditor-0"), []receipt.Finding{{Head: h.ID()}})[0]
+			kept[string(h.Bytes())] = &receipt.Issue("auditor-0", hosttest.Key("auditor-0"), []receipt.Finding{{Head: receipt.SubjectOf(h)}})[0]
 		}
 		hop.Pass.Handle(n.envs[1].Mux, answering(kept))
 		time.Sleep(10 * time.Second)

@@ -19,7 +19,7 @@ func TestAReplayedReceiptEndsNoOffer(t *testing.T) {
 				n := newNetwork(t, 20, 1)
 				heads, kept := n.handIn(0, 200), map[string]*receipt.Receipt{}
 				for _, h := range heads {
-					kept[string(h.Bytes())] = &receipt.Issue("auditor-0", hosttest.Key("auditor-0"), []receipt.Finding{{Head: h.ID()}})[0]
+					kept[string(h.Bytes())] = &receipt.Issue("auditor-0", hosttest.Key("auditor-0"), []receipt.Finding{{Head: receipt.SubjectOf(h)}})[0]
 				}
 				hop.Pass.Handle(n.envs[1].Mux, answering(kept))
 				time.Sleep(time.Minute)
@@ -52,7 +52,7 @@ func TestAnAuditorsWrongClockHoldsUpNoLongLine(t *testing.T) {
 		heads := n.handIn(0, 6000)
 		findings, early := make([]receipt.Finding, len(heads)), map[string]*receipt.Receipt{}
 		for i, h := range heads {
-			findings[i].Head = h.ID()
+			findings[i].Head = receipt.SubjectOf(h)
 		}
 		for i, r := range receipt.Issue("auditor-0", hosttest.Key("auditor-0"), findings) {
 			early[string(heads[i].Bytes())] = &r

@@ -78,5 +78,5 @@ func (r *Relay) ownReceipt(note []byte) *receipt.Receipt {
 	if auditor, ok := pick(d.Auditors()); ok && rand.IntN(2) == 0 {
 		signer = auditor.Name
 	}
-	return &receipt.Issue(signer, r.env.Key, []receipt.Finding{{Head: h.ID()}})[0]
+	return &receipt.Issue(signer, r.env.Key, []receipt.Finding{{Head: receipt.SubjectOf(h)}})[0]
 }

@@ -1,14 +1,12 @@
 package sim_test
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/directory"
@@ -22,15 +20,22 @@ type rekeyedWorld struct {
 }
 
 func newRekeyedWorld(t *testing.T) *rekeyedWorld {
+	w := unstartedRekeyedWorld(t, 3, sim.Log{})
+	w.startBusy()
+	time.Sleep(20 * time.Second)
+	return w
+}
+
+func unstartedRekeyedWorld(t *testing.T, auditors int, log sim.Log) *rekeyedWorld {
 	const origin = "example.com/log"
 	w := &rekeyedWorld{
 		before: simlog.New(simlog.Config{Origin: origin, Size: firstSize, KeyOf: "example.com/old-key"}),
 		after:  simlog.New(simlog.Config{Origin: origin, Size: firstSize}),
 	}
 	w.signer.Store(w.before)
-	w.world = newWorld(t, 3, 3, directory.Timing{}, sim.Log{Log: w.before})
-	w.behind(func() front { return servingHead(func() []byte { return w.signer.Load().Head().Note }) }).startBusy()
-	time.Sleep(20 * time.Second)
+	log.Log = w.before
+	w.world = newWorld(t, 3, auditors, directory.Timing{}, log)
+	w.behind(func() front { return servingHead(func() []byte { return w.signer.Load().Head().Note }) })
 	return w
 }
 
@@ -167,28 +172,6 @@ func TestAnUnresolvedForkUnderTwoListedKeysOutlivesEither(t *testing.T) {
 			})
 		}
 	}
-}
-
-func TestAForkHandedInUnderTwoListedKeysAtOnceOutlivesTheFirst(t *testing.T) {
-	simulate(t, func(t *testing.T) {
-		w := newRekeyedWorld(t)
-		first, second := oldFork(w.before, 234_567), oldFork(w.after, 234_567)
-		w.listNewKey(w.before.Key())
-		w.mustGive(w.relays[0], first)
-		w.mustGive(w.relays[0], second)
-		w.exposed(5*time.Minute, first)
-		time.Sleep(time.Minute)
-		w.signer.Store(w.after)
-		w.listNewKey()
-		time.Sleep(5 * time.Minute)
-		var symptom error
-		if !w.Proves(w.auditors[0], w.Open(second.Note)) {
-			symptom = errors.New("only the signature under the removed key was kept")
-		}
-		w.mustGive(w.relays[0], second)
-		w.provenEverywhere(second)
-		knownbug.Expect(t, "A6", symptom)
-	})
 }
 
 func TestEvidenceSetsAForkAgainstARegularHeadIfThereIsOne(t *testing.T) {

@@ -2,13 +2,47 @@ package entry
 
 import (
 	"bytes"
+	"encoding/base64"
+	"encoding/binary"
 	"slices"
 
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/shared/feed"
 )
 
 // A log with several keys can sign one head with each. Any of them may be dropped later,
 // so a head that may be a fork keeps all its signatures, as lines of one checkpoint.
+
+// Signers is the IDs of the keys that have signed a checkpoint, in order.
+type Signers []uint32
+
+// SignersOf reads a canonical checkpoint's signature lines, and verifies nothing.
+func SignersOf(checkpoint []byte) (signers Signers) {
+	const idInBase64 = 8
+	for line := range bytes.Lines(checkpoint[bytes.LastIndex(checkpoint, []byte("\n\n"))+1:]) {
+		var id [6]byte
+		encoded := line[bytes.LastIndexByte(line, ' ')+1:]
+		if n, _ := base64.StdEncoding.Decode(id[:], encoded[:min(len(encoded), idInBase64)]); n == len(id) {
+			signers = append(signers, binary.BigEndian.Uint32(id[:]))
+		}
+	}
+	slices.Sort(signers)
+	return signers
+}
+
+// AddsTo reports whether s has a signer that others lacks.
+func (s Signers) AddsTo(others Signers) bool {
+	return slices.ContainsFunc(s, func(id uint32) bool { return !slices.Contains(others, id) })
+}
+
+// AddsSigner reports whether a checkpoint has a signer that a stored copy of its head lacks.
+func AddsSigner(checkpoint []byte, stored feed.Entry) bool {
+	if bytes.Contains(stored.Body, checkpoint) {
+		return false
+	}
+	body, _ := Decode(stored.Body) // One that is missing has no signers.
+	return SignersOf(checkpoint).AddsTo(SignersOf(body.Checkpoint))
+}
 
 // MayJoin reports whether h's log lists further keys.
 func MayJoin(h head.Head) bool { return len(h.Log().Config().Keys) > 0 }

@@ -187,6 +187,11 @@ func (k *Keeper) Store(ctx context.Context, copies []feed.Entry) (isNew []bool, 
 	// Arcs whose homes are down share their stand-ins, and so their messages.
 	arcs, groups := map[string]int{}, map[string][]feed.Entry{}
 	for _, e := range copies {
+		if !nameOf(e).Bridged { // A relay that joined the signatures itself would lose the stamp.
+			if own, _ := k.Get(e.Key); len(nameOf(own).Signers) > len(nameOf(e).Signers) {
+				e = own
+			}
+		}
 		arc := arcOf(spotOfKey(e.Key), len(d.Auditors()))
 		first := strings.Join(auditorsFrom(d, arc, 1, k.Up), "")
 		arcs[first], groups[first] = arc, append(groups[first], e)

@@ -25,6 +25,8 @@ func storeKey(key feed.Key) []byte { return spotKey(spotOfKey(key), key[:]) }
 type name struct {
 	Key     feed.Key `cbor:"k"`
 	Bridged bool     `cbor:"b,omitzero"`
+	// Signers matter only without a proof, since the head may then be a fork.
+	Signers entry.Signers `cbor:"s,omitzero"`
 }
 
 // nameOf need not decode the body: with no bridge, its last item is CBOR's null. A bridge ends in
@@ -34,7 +36,16 @@ func nameOf(e feed.Entry) name {
 		return name{Key: e.Key, Bridged: true}
 	}
 	body, _ := entry.Decode(e.Body)
-	return name{Key: e.Key, Bridged: body.Bridge != nil}
+	if body.Bridge != nil {
+		return name{Key: e.Key, Bridged: true}
+	}
+	return name{Key: e.Key, Signers: entry.SignersOf(body.Checkpoint)}
+}
+
+// addsTo reports whether n's copy has a proof or a signer that own lacks.
+func (n name) addsTo(own feed.Entry) bool {
+	has := nameOf(own)
+	return !has.Bridged && (n.Bridged || n.Signers.AddsTo(has.Signers))
 }
 
 func decodeCopy(key feed.Key, value []byte) (feed.Entry, bool) {
@@ -52,7 +63,7 @@ func (k *Keeper) Get(key feed.Key) (feed.Entry, bool) {
 
 func (k *Keeper) wants(n name) bool {
 	own, held := k.Get(n.Key)
-	return !held || n.Bridged && !nameOf(own).Bridged
+	return !held || n.addsTo(own)
 }
 
 // outdates reports whether e is under a listed key and own is not. No copy gives up its bridge for that.
@@ -66,7 +77,27 @@ func (k *Keeper) outdates(e, own feed.Entry) bool {
 
 // gains reports whether e is better than what this node has of its head.
 func (k *Keeper) gains(e, own feed.Entry, held bool) bool {
-	return !held || nameOf(e).Bridged && !nameOf(own).Bridged || k.outdates(e, own)
+	return !held || nameOf(e).addsTo(own) || k.outdates(e, own)
+}
+
+// merged returns what to store for a copy that gains, so that one without a proof loses no listed signer.
+func (k *Keeper) merged(e, own feed.Entry) feed.Entry {
+	if own.Body == nil || nameOf(e).Bridged || !nameOf(own).addsTo(e) {
+		return e
+	}
+	logs := k.env.Directory.Get().Logs()
+	h, _, err := entry.Open(logs, own)
+	if err != nil {
+		if k.outdates(e, own) {
+			return e
+		}
+		return own
+	}
+	body, _ := entry.Decode(e.Body) // Join verifies it.
+	if joined, gains := entry.Join(logs, h, body.Checkpoint); gains {
+		own.Body = entry.Encode(joined, nil)
+	}
+	return own
 }
 
 // wantsEach is wants for many names. As far as they are in the store's order, and close together
@@ -80,7 +111,7 @@ func (k *Keeper) wantsEach(names []name) []bool {
 			for order := bytes.Compare(next, key); order <= 0; order = bytes.Compare(next, key) {
 				n, last := names[len(wanted)], next
 				own, held := decodeCopy(n.Key, value)
-				if wanted = append(wanted, order < 0 || !held || n.Bridged && !nameOf(own).Bridged); len(wanted) == len(names) {
+				if wanted = append(wanted, order < 0 || !held || n.addsTo(own)); len(wanted) == len(names) {
 					return false
 				}
 				if next = storeKey(names[len(wanted)].Key); bytes.Compare(next, last) < 0 {
@@ -97,20 +128,22 @@ func (k *Keeper) wantsEach(names []name) []bool {
 	return wanted
 }
 
-// write stores the copies that are new or have gained a bridge or a listed key, without a sync. Without compare,
+// write stores the copies that are new or have gained a bridge or a signer, without a sync. Without compare,
 // the caller has just found them wanted, and one that has its bridge is spared a second look-up.
 func (k *Keeper) write(copies []feed.Entry, compare bool) (isNew []bool) {
 	isNew = make([]bool, len(copies))
 	k.writing.Lock()
 	defer k.writing.Unlock()
 	var b kv.Batch
+	batched := map[feed.Key]feed.Entry{}
 	for i, e := range copies {
-		var own feed.Entry
-		var held bool
-		if compare || !nameOf(e).Bridged {
+		own, held := batched[e.Key]
+		if !held && (compare || !nameOf(e).Bridged) {
 			own, held = k.Get(e.Key)
 		}
 		if isNew[i] = !held; k.gains(e, own, held) {
+			e = k.merged(e, own)
+			batched[e.Key] = e
 			b.Set(storeKey(e.Key), append(kv.Uint(max(e.Time, 0)), e.Body...))
 		}
 	}

@@ -67,7 +67,7 @@ func (s *step) expect(size int64, want ...bool) {
 }
 
 func finish(job *hop.Job) {
-	job.Finish(receipt.Issue("auditor-0", hosttest.Key("auditor-0"), []receipt.Finding{{Head: job.Head.ID()}})[0])
+	job.Finish(receipt.Issue("auditor-0", hosttest.Key("auditor-0"), []receipt.Finding{{Head: receipt.SubjectOf(job.Head)}})[0])
 }
 
 func TestASlowHeadHoldsUpNoOtherAndEachEndsOnce(t *testing.T) {

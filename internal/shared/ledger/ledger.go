@@ -176,16 +176,16 @@ func (l *Ledger) Lookup(key feed.Key) (head.Head, bool) {
 	return h, err == nil
 }
 
-// OwnCopy returns this node's copy of h if h is public here, and else h.
+// OwnCopy returns this node's copy of h if that can stand in for h, and else h.
 func (l *Ledger) OwnCopy(h head.Head) (own head.Head, public bool) {
-	if own, public = l.Lookup(entry.HeadKey(h)); public {
+	if own, public = l.Lookup(entry.HeadKey(h)); public && !l.needsSignature(h) {
 		return own, true
 	}
-	return h, false
+	return h, public
 }
 
 // Settled reports whether h is on this relay's disk and its neighbours'.
 func (l *Ledger) Settled(h head.Head) bool {
 	record, _ := l.Feed.Get(entry.HeadKey(h))
-	return record.Marks&feed.Settled != 0 && !entry.Outdates(l.env.Directory.Get().Logs(), h.Bytes(), record.Entry)
+	return record.Marks&feed.Settled != 0 && !entry.Outdates(l.env.Directory.Get().Logs(), h.Bytes(), record.Entry) && !l.needsSignature(h)
 }

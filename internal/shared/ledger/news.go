@@ -135,6 +135,17 @@ func (l *Ledger) keep(news News) {
 
 // KeepHeads stores public heads, durably, and says which were new.
 func (l *Ledger) KeepHeads(heads []Public) (isNew []bool) {
+	isNew = l.appendHeads(heads)
+	for i := range heads {
+		// The same head under another key may have won the write.
+		for entry.MayJoin(heads[i].Head) && l.IsOutdated(heads[i].Head) {
+			isNew[i] = l.appendHeads(heads[i : i+1])[0] || isNew[i]
+		}
+	}
+	return isNew
+}
+
+func (l *Ledger) appendHeads(heads []Public) (isNew []bool) {
 	additions, isNew := make([]feed.Addition, len(heads)), make([]bool, len(heads))
 	stored := make([]head.Head, len(heads))
 	for i, p := range heads {

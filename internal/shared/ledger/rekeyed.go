@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"bytes"
 	"cmp"
 	"maps"
 	"slices"
@@ -73,6 +72,15 @@ func (l *Ledger) IsOutdated(h head.Head) bool {
 	return outdated != nil
 }
 
+// needsSignature reports whether h may be a fork, and has a signer that this node's copy lacks.
+func (l *Ledger) needsSignature(h head.Head) bool {
+	if !entry.MayJoin(h) {
+		return false
+	}
+	record, _ := l.Feed.Get(entry.HeadKey(h))
+	return entry.AddsSigner(h.Bytes(), record.Entry) && l.Check(h.LogID(), h.Tree()) != Consistent
+}
+
 // succeed returns what to store for p, and the body of the copy that gives way to it, if any.
 func (l *Ledger) succeed(p Public) (successor Public, outdated []byte) {
 	logs, h := l.env.Directory.Get().Logs(), p.Head
@@ -80,8 +88,7 @@ func (l *Ledger) succeed(p Public) (successor Public, outdated []byte) {
 	if entry.Outdates(logs, h.Bytes(), record.Entry) {
 		return p, record.Body
 	}
-	if !held || !l.judged || VerdictOf(record) == Consistent || bytes.Contains(record.Body, h.Bytes()) ||
-		!entry.MayJoin(h) || l.Check(h.LogID(), h.Tree()) == Consistent {
+	if !held || !l.judged || VerdictOf(record) == Consistent || !l.needsSignature(h) {
 		return p, nil
 	}
 	own, bridge, err := entry.Open(logs, record.Entry)

@@ -10,6 +10,7 @@ import (
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 	"strconv"
 	"sync"
@@ -20,6 +21,7 @@ import (
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/shared/directory"
+	"keelstone.example/treepollen/internal/shared/entry"
 	"keelstone.example/treepollen/internal/shared/mirror"
 )
 
@@ -31,8 +33,21 @@ const (
 	maxRemembered = 8192
 )
 
+// SubjectOf names a head with its signers. Any key may be dropped later, so only heads with
+// one subject can share an offer or a receipt.
+// It leaves out the signatures' bytes, which a log can vary for each client.
+func SubjectOf(h head.Head) head.ID {
+	id := h.ID()
+	data := append(make([]byte, 0, 2*len(id)), id[:]...)
+	for _, signer := range entry.SignersOf(h.Bytes()) {
+		data = binary.BigEndian.AppendUint32(data, signer)
+	}
+	return sha256.Sum256(data)
+}
+
 // Finding is what an auditor has to say about a head.
 type Finding struct {
+	// Head is from SubjectOf.
 	Head head.ID
 	// Held is set if the auditor cannot judge the head yet.
 	Held bool
@@ -153,7 +168,15 @@ type signed struct {
 
 // Verify reports whether an auditor of d has signed r for h.
 func (v *Verifier) Verify(d *directory.Directory, h head.Head, r Receipt) bool {
-	return v.VerifyID(d, h.ID(), r)
+	if v.VerifyID(d, SubjectOf(h), r) {
+		return true
+	}
+	if len(entry.SignersOf(h.Bytes())) == 1 {
+		return false
+	}
+	// The auditor leaves out a signer that has left the directory since h was opened.
+	h, err := d.Logs().Open(h.Bytes())
+	return err == nil && v.VerifyID(d, SubjectOf(h), r)
 }
 
 // VerifyID is Verify for whatever a Finding named.

@@ -18,7 +18,7 @@ func issue(name string, count int) (heads []head.Head, receipts []receipt.Receip
 	for i := range count {
 		h := log.Head(head.Tree{N: int64(i + 1)})
 		heads = append(heads, h)
-		findings = append(findings, receipt.Finding{Head: h.ID(), Bridge: &mirror.Bridge{From: h.Tree(), Proof: head.Proof{{1}}}})
+		findings = append(findings, receipt.Finding{Head: receipt.SubjectOf(h), Bridge: &mirror.Bridge{From: h.Tree(), Proof: head.Proof{{1}}}})
 	}
 	return heads, receipt.Issue(name, hosttest.Key(name), findings)
 }

@@ -1,0 +1,149 @@
+package sim_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/knownbug"
+	"keelstone.example/treepollen/internal/relay/intake"
+	"keelstone.example/treepollen/internal/rig/sim"
+	"keelstone.example/treepollen/internal/rig/simlog"
+	"keelstone.example/treepollen/internal/shared/api"
+	"keelstone.example/treepollen/internal/shared/directory"
+	"keelstone.example/treepollen/internal/shared/entry"
+)
+
+// underEitherKey has a test hand in a fork under both keys, in a network that has no traffic yet.
+// It then drops one key, and every node must prove the fork under the other.
+func underEitherKey(t *testing.T, auditors int, log sim.Log, fork func(signer *simlog.Log) simlog.Head, handIn func(w *rekeyedWorld, first, second simlog.Head)) {
+	for kept := range 2 {
+		t.Run(fmt.Sprint("key ", kept+1, " stays"), func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				w := twoKeysWorld(t, auditors, log)
+				handIn(w, fork(w.before), fork(w.after))
+				signer := []*simlog.Log{w.before, w.after}[kept]
+				if w.listOnly(signer); log.NoURL {
+					w.mustGive(w.relays[0], signer.Sign(fork(signer).Size))
+				}
+				w.provenEverywhere(fork(signer))
+			})
+		})
+	}
+}
+
+func twoKeysWorld(t *testing.T, auditors int, log sim.Log) *rekeyedWorld {
+	w := unstartedRekeyedWorld(t, auditors, log)
+	w.BootAll()
+	w.listNewKey(w.before.Key())
+	return w
+}
+
+func (w *rekeyedWorld) listOnly(signer *simlog.Log) {
+	w.signer.Store(signer)
+	w.amend(w.relays[0], func(spec *directory.Spec) { spec.Logs[0].Key, spec.Logs[0].Keys = signer.Key(), nil })
+	time.Sleep(20 * time.Second)
+	w.before.Set()
+}
+
+func (w *world) letOut() {
+	w.Traffic(w.relays, 60)
+	time.Sleep(time.Minute)
+}
+
+func anOldFork(signer *simlog.Log) simlog.Head { return oldFork(signer, 234_567) }
+
+func TestAForkHandedInUnderTwoListedKeysAtOnceOutlivesEither(t *testing.T) {
+	for name, c := range map[string]struct {
+		secondAt int
+		restart  bool
+	}{"at one relay": {}, "at two relays": {secondAt: 1}, "from custody": {restart: true}} {
+		t.Run(name, func(t *testing.T) {
+			underEitherKey(t, 3, sim.Log{}, anOldFork, func(w *rekeyedWorld, first, second simlog.Head) {
+				w.mustGive(w.relays[0], first)
+				if w.mustGive(w.relays[c.secondAt], second); c.restart {
+					w.Crash(w.relays[0])
+					w.Boot(w.relays[0])
+				}
+				w.letOut()
+			})
+		})
+	}
+}
+
+func TestTheReceiptForOneSignatureDoesNotFreeTheOther(t *testing.T) {
+	underEitherKey(t, 3, sim.Log{}, anOldFork, func(w *rekeyedWorld, first, second simlog.Head) {
+		w.mustGive(w.relays[0], first)
+		for _, relay := range w.relays {
+			w.Crowd(relay, 60)
+		}
+		w.exposed(time.Minute, first)
+		time.Sleep(2 * time.Second)
+		w.mustGive(w.relays[0], second)
+		time.Sleep(time.Minute)
+		w.Crash(w.relays[0])
+		w.Boot(w.relays[0])
+		w.letOut()
+	})
+}
+
+func TestWithOneAuditorBothSignaturesOfAnUnresolvedForkOutliveNewDisks(t *testing.T) {
+	underEitherKey(t, 1, sim.Log{}, anOldFork, func(w *rekeyedWorld, first, second simlog.Head) {
+		w.before.Set(simlog.Dark)
+		w.mustGive(w.relays[0], first)
+		w.letOut()
+		w.mustGive(w.relays[0], second)
+		time.Sleep(time.Minute)
+		w.wipeInTurn(slices.Concat(w.auditors, w.relays, w.auditors))
+	})
+}
+
+func TestASecondSignatureOfASettledHeadGoesUpIfThatMayBeAFork(t *testing.T) {
+	ahead := func(signer *simlog.Log) simlog.Head { return signer.Fork("victim", 50).Sign(firstSize + 1000) }
+	underEitherKey(t, 3, sim.Log{NoURL: true}, ahead, func(w *rekeyedWorld, first, second simlog.Head) {
+		w.mustGive(w.relays[0], w.before.Head())
+		w.letOut()
+		w.mustGive(w.relays[0], first)
+		w.Within(time.Minute, "the fork is settled", func() bool { return w.Node(w.relays[0]).Relay.Settled(w.Open(first.Note)) })
+		w.mustGive(w.relays[0], second)
+		time.Sleep(time.Minute)
+	})
+}
+
+func TestAHeadWithTwoSignaturesGetsItsReceiptThoughAKeyGoesWhileItWaits(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w := twoKeysWorld(t, 3, sim.Log{})
+		both, joined := entry.Join(w.Directory().Logs(), w.Open(anOldFork(w.before).Note), anOldFork(w.after).Note)
+		door := w.Node(w.relays[0]).Relay
+		_, ticket := door.Admit(t.Context(), intake.HandIn{Client: w.NewClient(), Heads: []head.Head{both}, Pollen: door.Pollen()})
+		w.listOnly(w.before)
+		w.letOut()
+		if got, _ := door.Collect(ticket); !joined || len(got) != 1 || got[0].State != api.Conflicting {
+			t.Errorf("joined: %v, and the ticket gives %+v", joined, got)
+		}
+	})
+}
+
+// The canonical form of an irregular head has room for one signature.
+func TestAnIrregularForkUnderTwoListedKeysOutlivesTheFirst(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w := twoKeysWorld(t, 3, sim.Log{})
+		irregular := func(signer *simlog.Log) simlog.Head { return signer.Fork("victim", 50).Sign(234_567, "a\ttab") }
+		w.mustGive(w.relays[0], irregular(w.before))
+		w.letOut()
+		w.mustGive(w.relays[0], irregular(w.after))
+		time.Sleep(time.Minute)
+		w.listOnly(w.after)
+		time.Sleep(time.Minute)
+		var symptom error
+		if !w.Proves(w.auditors[0], w.Open(irregular(w.after).Note)) {
+			symptom = errors.New("only the signature under the removed key was kept")
+		}
+		w.mustGive(w.relays[0], irregular(w.after))
+		w.exposed(time.Minute, irregular(w.after))
+		knownbug.Expect(t, "A6", symptom)
+	})
+}
