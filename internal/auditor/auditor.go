@@ -42,17 +42,21 @@ type Auditor struct {
 	pledges  *pledge.Holder
 	folder   *fold.Folder
 	gatherer *round.Gatherer
+	archives *mirror.Archives
+	stranded *home.Stranded
 }
 
 // New makes an auditor from what env's store holds.
 func New(env host.Env) *Auditor {
 	j := judge.New(env)
-	j.Homes.Restoring = home.Restoring{CopyHashes: mirror.NewRefiller(j.Mirrors).From, Founder: j.Feed.IsFounder, CaughtUp: j.CaughtUp, Upgraded: j.Feed.Upgraded()}
-	j.Homes.Restoring.GiveHashes, j.Homes.Restoring.OwesHashes = j.Mirrors.TradeArchives, j.Mirrors.HasArchivesToTrade
+	refiller := mirror.NewRefiller(j.Mirrors)
+	j.Homes.Restoring = home.Restoring{CopyHashes: refiller.From, Founder: j.Feed.IsFounder, CaughtUp: j.CaughtUp, Upgraded: j.Feed.Upgraded()}
+	j.Homes.Restoring.GiveHashes, j.Homes.Restoring.OwesHashes = refiller.Archives.Trade, j.Mirrors.HasArchivesToTrade
 	custody.AnswerProbes(env)
 	a := &Auditor{
 		Judge: j, env: env, started: clock.Now(), road: road.New(env, j), witness: witness.New(env, j), pledges: pledge.Hold(env),
 		folder: fold.New(env, directory.Auditor, j.Ledger), gatherer: round.NewGatherer(env),
+		archives: refiller.Archives, stranded: home.NewStranded(j.Homes, j.Feed),
 	}
 	a.folder.Homes, j.Homes.Restoring.Copied = j, a.folder.Copied
 	j.ShowAsMetrics(a.Status)
@@ -64,7 +68,7 @@ func (a *Auditor) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	running.Go(func() { a.Judge.TellProblems(ctx, a.Status) })
-	for _, run := range []func(context.Context){a.Judge.Run, a.road.Run, a.witness.Run, a.pledges.Run, a.folder.Run, a.gatherer.Run} {
+	for _, run := range []func(context.Context){a.Judge.Run, a.road.Run, a.witness.Run, a.pledges.Run, a.folder.Run, a.stranded.Run, a.gatherer.Run} {
 		running.Go(func() { run(ctx) })
 	}
 }
@@ -72,14 +76,15 @@ func (a *Auditor) Run(ctx context.Context) {
 // Ready reports whether the auditor has all that others count on it for, so that the next one may
 // be replaced. Old heads and hashes take as long as they are many, so the lists do not wait for them.
 func (a *Auditor) Ready() bool {
-	return a.Judge.CaughtUp() && a.Judge.Homes.Restored() && a.Judge.Homes.HandedOver() && a.folder.Copied() && a.pledges.Restored()
+	return a.Judge.CaughtUp() && a.Judge.Homes.Restored() && a.Judge.Homes.HandedOver() && a.folder.Copied() && a.pledges.Restored() &&
+		a.stranded.Replaceable() && a.archives.Problem() == ""
 }
 
 // Status describes the auditor.
 func (a *Auditor) Status() api.Status {
 	status, d := a.Judge.Status(a.Ready()), a.env.Directory.Get()
 	if status.Problem == "" && a.Judge.CaughtUp() {
-		status.Problem = cmp.Or(a.witness.Problem(), a.Judge.Homes.Problem(), a.Judge.Problem())
+		status.Problem = cmp.Or(a.witness.Problem(), a.Judge.Homes.Problem(), a.stranded.Problem(), a.archives.Problem(), a.Judge.Problem())
 	}
 	for i := range status.Logs {
 		if log, known := d.Logs().ByOrigin(status.Logs[i].Origin); known {

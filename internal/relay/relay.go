@@ -43,11 +43,12 @@ type Relay struct {
 	pollen  *pollen.Gatherer
 	tickets *tickets
 	// copies makes up for missing auditors. The door never reads it.
-	copies  *home.Keeper
-	safe    *home.Safe
-	pledges *pledge.Holder
-	folder  *fold.Folder
-	ready   atomic.Bool
+	copies   *home.Keeper
+	safe     *home.Safe
+	stranded *home.Stranded
+	pledges  *pledge.Holder
+	folder   *fold.Folder
+	ready    atomic.Bool
 	// mending is for how long custody has had a problem.
 	mending atomic.Int64
 }
@@ -74,6 +75,7 @@ func New(env host.Env) *Relay {
 	r.pollen.OnCosignature = func(auditor directory.Node, key feed.Key, line []byte) {
 		r.pledges.KeepCosignature(auditor.Key, key, line, p.Lookup)
 	}
+	r.stranded = home.NewStranded(r.copies, p.Feed)
 	p.ShowAsMetrics(r.Status)
 	return r
 }
@@ -84,7 +86,8 @@ func (r *Relay) Run(ctx context.Context) {
 	defer running.Wait()
 	running.Go(func() { r.public.TellProblems(ctx, r.Status) })
 	for _, run := range []func(context.Context){
-		r.public.Run, r.public.fillTable, r.public.HandOverLegacy, r.custody.Run, r.mix.Run, r.pollen.Run, r.copies.Run, r.safe.Run, r.folder.Run, r.pledges.Run,
+		r.public.Run, r.public.fillTable, r.public.HandOverLegacy, r.custody.Run, r.mix.Run, r.pollen.Run,
+		r.copies.Run, r.safe.Run, r.stranded.Run, r.folder.Run, r.pledges.Run,
 	} {
 		running.Go(func() { run(ctx) })
 	}
@@ -124,7 +127,7 @@ func (r *Relay) Handler() http.Handler {
 
 // restored also waits for auditors' pledges and deposits, and the copies that make up for missing auditors. Hand-ins need not.
 func (r *Relay) restored() bool {
-	return r.Ready() && r.copies.Restored() && r.pledges.Restored() && r.safe.Restored()
+	return r.Ready() && r.copies.Restored() && r.pledges.Restored() && r.safe.Restored() && r.stranded.Replaceable()
 }
 
 // Status describes the relay.
@@ -136,7 +139,7 @@ func (r *Relay) Status() api.Status {
 			status.Problem = problem
 		}
 	}
-	status.Problem = cmp.Or(status.Problem, r.safe.Problem(), r.copies.Problem())
+	status.Problem = cmp.Or(status.Problem, r.safe.Problem(), r.copies.Problem(), r.stranded.Problem())
 	return status
 }
 

@@ -25,11 +25,15 @@ var (
 	releases     = []*release{firstRelease, lastRelease}
 )
 
-func fromEachRelease(t *testing.T, test func(*testing.T, *release)) {
+func withReleases(t *testing.T) {
 	if os.Getenv("TREEPOLLEN_LONG") != "1" {
 		t.Skip("set TREEPOLLEN_LONG=1 to build the releases and run this")
 	}
 	t.Parallel()
+}
+
+func fromEachRelease(t *testing.T, test func(*testing.T, *release)) {
+	withReleases(t)
 	for _, r := range releases {
 		t.Run(r.commit, func(t *testing.T) {
 			t.Parallel()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -78,11 +79,69 @@ func TestWithOneAuditorAHeadThatAnEarlierReleaseFoldedOutlivesNewDisksInTurn(t *
 	}
 }
 
-func TestWithOneAuditorAHeadThatAnEarlierReleaseFoldedOutlivesNewDisksThoughTheHashesAreMany(t *testing.T) {
+func TestTheOnlyAuditorIsNotReadyWhileItAloneHasTheHashesOfFoldedHeads(t *testing.T) {
+	for name, remedy := range map[string]func(*world){
+		"a larger disk_budget": func(w *world) {
+			w.Prepare = nil
+			for _, relay := range w.relays {
+				w.Boot(relay)
+			}
+		},
+		"add an auditor": func(w *world) { w.addNodes(directory.Auditor, []string{"auditor-100"}, true) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				w, log, heads := upgradedAfterFolding(t, 1<<20)
+				auditor := w.auditors[0]
+				for range 2 {
+					for range 200 {
+						if time.Sleep(100 * time.Millisecond); w.answersReady(auditor) {
+							t.Fatal("the auditor is ready")
+						}
+					}
+					if problem := w.Status(auditor).Problem; !strings.Contains(problem, name) || !strings.Contains(problem, log.Origin()) {
+						t.Fatalf("the auditor says %q", problem)
+					}
+					w.Boot(auditor)
+				}
+				time.Sleep(20 * time.Second)
+				remedy(w)
+				w.Within(time.Minute, "every node is ready", sim.Every(w.all, w.readyUnderLastEdition))
+				w.wipeInTurn(w.all)
+				if err := w.missed(log, heads[1].Size()); err != nil {
+					t.Error(err)
+				}
+			})
+		})
+	}
+}
+
+func TestAHeadThatThreeAuditorsFoldedOutlivesTheDiskOfTheLastOne(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		w, log, heads := upgradedAfterFolding(t, 1<<20)
-		w.wipeInTurn(w.all)
-		knownbug.Expect(t, "Q8", w.missed(log, heads[1].Size()))
+		const size, controlSize = 12_345, 62_345
+		log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 100_000})
+		w := newWorld(t, 3, 3, directory.Timing{Window: 2 * time.Minute}, sim.Log{Log: log}).startBusy()
+		time.Sleep(10 * time.Second)
+		old := signOld(log.Branch, size)
+		w.mustGive(w.relays[0], old)
+		w.mustGive(w.relays[0], signOld(log.Branch, controlSize))
+		w.held(time.Minute, old)
+		w.Within(10*time.Minute, "the head is folded", func() bool { return w.copies(w.Open(old.Note)) == 0 })
+		log.Set(simlog.Dark)
+		w.amend(w.relays[0], func(spec *directory.Spec) { spec.Quorum = 1 })
+		for _, name := range w.auditors[1:] {
+			w.remove(w.relays[0], name)
+			w.Crash(name)
+			time.Sleep(time.Minute)
+		}
+		w.auditors = w.auditors[:1]
+		if err := w.missed(log, controlSize); err != nil {
+			t.Fatal("before any disk is lost: ", err)
+		}
+		w.wipeInTurn(slices.Concat(w.relays, w.auditors))
+		if err := w.missed(log, size); err != nil {
+			t.Error(err)
+		}
 	})
 }
 
@@ -128,7 +187,14 @@ func upgradedAfterFolding(t *testing.T, budget int64) (*world, *simlog.Log, []he
 		w.Disk(name).WriteSync(&b)
 	}
 	log.Set(simlog.Dark)
-	w.BootAll()
+	if budget == 0 {
+		w.BootAll()
+	} else {
+		for _, name := range w.all {
+			w.Boot(name)
+		}
+		w.Within(time.Minute, "the relays are ready", sim.Every(w.relays, w.answersReady))
+	}
 	if err := w.missed(log, heads[0].Size()); err != nil {
 		t.Fatalf("before the new disks: %v", err)
 	}

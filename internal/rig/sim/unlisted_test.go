@@ -1,13 +1,11 @@
 package sim_test
 
 import (
-	"errors"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/directory"
@@ -18,7 +16,7 @@ func forgetLogs(spec *directory.Spec) { spec.Logs, spec.Former = nil, nil }
 
 func removeLogs(spec *directory.Spec) { spec.Logs = nil }
 
-// replaceWhileUnlisted gives nodes new disks for as long as each says ready, and then lists the log again.
+// replaceWhileUnlisted gives nodes new disks for as long as each says ready before and after, and then lists the log again.
 // It returns the problem that stopped it, and how many auditors have an old head in the end.
 func replaceWhileUnlisted(t *testing.T, remove func(*directory.Spec), auditors int, absence time.Duration, first, second directory.Role) (problem string, copies int) {
 	log := simlog.New(simlog.Config{Origin: "example.com/log", Size: firstSize})
@@ -31,15 +29,20 @@ func replaceWhileUnlisted(t *testing.T, remove func(*directory.Spec), auditors i
 	log.Set(simlog.Dark)
 	w.amend(w.relays[0], remove)
 	time.Sleep(20 * time.Second)
+	var replaced []string
 	for _, name := range slices.Concat(w.Names(first), w.Names(second)) {
-		w.wipe(name)
-		if time.Sleep(time.Minute); !w.answersReady(name) {
+		if w.answersReady(name) {
+			w.wipe(name)
+			replaced = append(replaced, name)
+			time.Sleep(time.Minute)
+		}
+		if !w.answersReady(name) {
 			problem = w.Status(name).Problem
 			break
 		}
 	}
 	if absence > 0 {
-		w.Within(absence, "every node is ready without the log", sim.Every(w.all, w.answersReady))
+		w.Within(absence, "every new disk is ready without the log", sim.Every(replaced, w.answersReady))
 	}
 	w.amend(w.relays[0], func(spec *directory.Spec) { spec.Logs = logs })
 	w.Within(time.Minute, "every node is ready", sim.Every(w.all, func(name string) bool {
@@ -79,12 +82,51 @@ func TestWithOneAuditorTheHeadsOfAnUnlistedLogOutliveNewDisksInTurn(t *testing.T
 
 func TestTheHeadsOfALogThatAnEarlierReleaseRemovedOutliveNewDisksInTurn(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		var lost error
-		if _, copies := replaceWhileUnlisted(t, forgetLogs, 1, 0, directory.Auditor, directory.Relay); copies == 0 {
-			lost = errors.New("the head is gone")
+		if problem, copies := replaceWhileUnlisted(t, forgetLogs, 1, 0, directory.Auditor, directory.Relay); !strings.Contains(problem, "the keeper must list") || copies != 1 {
+			t.Errorf("%d auditors have the head, and the last node said %q", copies, problem)
 		}
-		knownbug.Expect(t, "I6", lost)
 	})
+}
+
+func TestTheLastNodeWithAForkUnderAForgottenKeyIsNotReadyUntilAnEditionListsThat(t *testing.T) {
+	const origin = "example.com/log"
+	next := simlog.New(simlog.Config{Origin: origin, KeyOf: "example.com/next"}).Key()
+	for name, forget := range map[string]func(*directory.Spec){
+		"a log": forgetLogs, "a key": func(spec *directory.Spec) { spec.Logs[0].Key, spec.Former = next, nil },
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				log := simlog.New(simlog.Config{Origin: origin, Size: firstSize})
+				w := newWorld(t, 3, 3, directory.Timing{}, sim.Log{Log: log}).startBusy()
+				fork, logs := oldFork(log, 234_567), w.Directory().Spec().Logs
+				w.mustGive(w.relays[0], fork)
+				w.exposed(time.Minute, fork)
+				log.Set(simlog.Dark)
+				w.amend(w.relays[0], forget)
+				time.Sleep(20 * time.Second)
+				if !sim.Every(w.all, w.readyUnderLastEdition)() {
+					t.Error("a node is not ready, though others have all that it has")
+				}
+				last := w.auditors[0]
+				w.wipeInTurn(w.relays)
+				for _, name := range w.auditors[1:] {
+					w.wipe(name)
+				}
+				time.Sleep(3 * time.Second)
+				if problem := w.Status(last).Problem; w.answersReady(last) || !strings.Contains(problem, "the keeper must list") || !strings.Contains(problem, origin) {
+					t.Fatalf("the last node is ready: %v, and says %q", w.answersReady(last), problem)
+				}
+				relist := func(spec *directory.Spec) { spec.Logs = logs }
+				for _, change := range []func(*directory.Spec){relist, removeLogs} {
+					w.amend(w.relays[0], change)
+					w.Within(time.Minute, "every node is ready", sim.Every(w.all, w.readyUnderLastEdition))
+				}
+				w.wipeInTurn([]string{last})
+				w.amend(w.relays[0], relist)
+				w.exposed(time.Minute, fork)
+			})
+		})
+	}
 }
 
 func TestHeadsAndEvidenceUnderARemovedKeyOutliveNewDisksInTurn(t *testing.T) {

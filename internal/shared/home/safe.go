@@ -76,7 +76,11 @@ func NewSafe(env host.Env, probe Probe) *Safe {
 }
 
 func (s *Safe) scan(from []byte, visit func(key feed.Key, raw []byte) bool) {
-	s.env.Store.Scan(from, kv.End(kv.Key(kv.SpaceSafe)), func(key, raw []byte) bool {
+	scanSafe(s.env.Store, from, visit)
+}
+
+func scanSafe(store kv.Store, from []byte, visit func(key feed.Key, raw []byte) bool) {
+	store.Scan(from, kv.End(kv.Key(kv.SpaceSafe)), func(key, raw []byte) bool {
 		return len(key) != 1+spotSize+feed.KeySize || visit(feed.Key(key[1+spotSize:]), raw)
 	})
 }

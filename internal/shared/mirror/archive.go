@@ -2,60 +2,137 @@ package mirror
 
 import (
 	"context"
-	"errors"
+	"fmt"
+	"maps"
 	"slices"
+	"strings"
+	"sync"
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/machine/peer"
 )
 
-// Earlier releases folded heads without leaving copies, and did not record which. So the relays that
-// make up for missing auditors archive the hashes that an auditor had at its upgrade. This is the
-// auditor's side.
+// Three auditors fold heads without leaving copies, as any did with a store of format 2, and none records which.
+// So the relays that make up for missing auditors archive the hashes from that time. This is the auditor's side.
 
 // maxPages bounds what one relay can make an auditor read of a log.
 const maxPages = 1 << 12
 
-// legacy returns the size of the branch at the upgrade. It is 0 if no earlier release has run the branch.
+// legacy returns the size of the branch when such folding ended. It is 0 if there was none.
 func (m *Mirror) legacy() int64 {
 	data, _ := m.shelf.store.Get(m.shelf.key(kindLegacy))
 	size, _ := peer.Decode[int64](data) // A relay has none.
 	return size
 }
 
-// noteLegacy records that size, when this release first opens the mirror.
+// noteLegacy records that size, if the store has just been upgraded or the auditors have become too few.
 func (m *Mirror) noteLegacy() {
-	if _, noted := m.shelf.store.Get(m.shelf.key(kindLegacy)); !noted && m.set.options.Auditor {
-		var b kv.Batch
-		b.Set(m.shelf.key(kindLegacy), peer.Encode(m.branch.size()))
-		m.shelf.store.Write(&b)
+	if !m.set.options.Auditor {
+		return
 	}
+	_, noted := m.shelf.store.Get(m.shelf.key(kindLegacy))
+	_, folded := m.shelf.store.Get(m.shelf.key(kindFolding))
+	folds := len(m.set.OtherAuditors()) >= 2
+	var b kv.Batch
+	if !noted || folded && !folds {
+		b.Set(m.shelf.key(kindLegacy), peer.Encode(m.branch.size()))
+		b.Delete(m.shelf.key(kindFolding))
+	}
+	if folds {
+		b.Set(m.shelf.key(kindFolding), nil)
+	}
+	m.shelf.store.Write(&b)
 }
 
-// TradeArchives takes a relay's archives once for each disk, and gives it those that it lacks.
-func (s *Set) TradeArchives(ctx context.Context, relay string) error {
-	sizes, err := callOnce(ctx, s, archiveSizes, relay, struct{}{})
-	if errors.Is(err, peer.ErrRefused) { // It is of an earlier release.
-		return nil
-	} else if err != nil {
+// Archives is an auditor's dealings with the relays' archives.
+type Archives struct {
+	set *Set
+
+	mu sync.Mutex
+	// trades has the last of each log with each relay.
+	trades map[head.LogID]map[string]trade
+}
+
+// A trade ends with a whole archive, or else with too little room.
+type trade struct {
+	whole bool
+	room  int64
+}
+
+// Trade takes a relay's archives once for each disk, and gives it those that it lacks.
+func (a *Archives) Trade(ctx context.Context, relay string) error {
+	sizes, err := callOnce(ctx, a.set, archiveSizes, relay, struct{}{})
+	if err != nil {
 		return err
 	}
-	theirs := map[head.LogID]int64{}
+	theirs := map[head.LogID]extent{}
 	for _, archived := range sizes {
-		theirs[archived.Log] = archived.Size
+		theirs[archived.Log] = archived
 	}
-	for _, m := range s.allKept() {
-		if err := m.takeArchive(ctx, relay, theirs[m.shelf.log]); err != nil {
+	for _, m := range a.set.allKept() {
+		if err := m.takeArchive(ctx, relay, theirs[m.shelf.log].Size); err != nil {
 			return err
 		}
-		if size := m.legacy(); size > theirs[m.shelf.log] {
-			if err := m.giveArchive(ctx, relay, size); err != nil {
-				return err
-			}
+		if err := a.complete(ctx, m, relay, theirs[m.shelf.log]); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// complete goes on where a relay's archive ends, unless it has no more room than at the last try.
+func (a *Archives) complete(ctx context.Context, m *Mirror, relay string, theirs extent) (err error) {
+	log, size := m.shelf.log, m.legacy()
+	if _, known := m.RootAt(size); !known || size == 0 {
+		return nil
+	}
+	last, tried := a.tradesOf(log)[relay]
+	whole := theirs.From <= 0
+	if theirs.Size < size {
+		whole, err = m.giveArchive(ctx, relay, size, size)
+	} else if !whole && (!tried || last.whole || theirs.Room > last.room) {
+		whole, err = m.giveArchive(ctx, relay, size, min(theirs.From, size))
+	}
+	if err != nil {
+		return err
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.trades[log] == nil {
+		a.trades[log] = map[string]trade{}
+	}
+	a.trades[log][relay] = trade{whole, theirs.Room}
+	return nil
+}
+
+func (a *Archives) tradesOf(log head.LogID) map[string]trade {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return maps.Clone(a.trades[log])
+}
+
+// Problem says what to do, if this auditor alone has hashes of folded heads.
+func (a *Archives) Problem() string {
+	d := a.set.env.Directory.Get()
+	if len(d.Auditors()) > 1 {
+		return ""
+	}
+	for _, log := range d.Known().All() {
+		whole, short := 0, []string(nil)
+		for relay, t := range a.tradesOf(log.ID()) {
+			if _, listed := d.Node(relay); listed && t.whole {
+				whole++
+			} else if listed {
+				short = append(short, relay)
+			}
+		}
+		if slices.Sort(short); len(short) > 0 && whole <= d.Sizing().F {
+			return fmt.Sprintf("only this disk has the oldest hashes of %q, which prove its folded heads: "+
+				"the keeper must add an auditor, or these relays need a larger disk_budget: %s", log.Origin, strings.Join(short, ", "))
+		}
+	}
+	return ""
 }
 
 // HasArchivesToTrade reports whether there is anything to give, or an archive was left for later.
@@ -96,28 +173,21 @@ func (m *Mirror) takeArchive(ctx context.Context, relay string, size int64) erro
 	return nil
 }
 
-func (m *Mirror) giveArchive(ctx context.Context, relay string, size int64) error {
-	if _, known := m.RootAt(size); !known {
-		return nil
-	}
-	for below := size; below > 0; {
+// giveArchive gives the hashes below a size, and reports whether there was room for all.
+func (m *Mirror) giveArchive(ctx context.Context, relay string, size, below int64) (whole bool, err error) {
+	for whole = true; whole && below > 0; {
 		var row Row
 		m.metered(func() { row = m.branch.row(size, order{spans: spanSet{{0, below}}, budget: pageHashes}) })
-		kept, err := callOnce(ctx, m.set, archivePut, relay, archivePage{Log: m.shelf.log, Size: below, Row: peer.Encode(row)})
-		if err != nil {
-			return err
-		}
-		if !kept {
-			m.logger.Warn("a relay has no room for the oldest hashes from before the upgrade; add auditors up to three", "relay", relay, "below", below)
-			break
+		if whole, err = callOnce(ctx, m.set, archivePut, relay, archivePage{Log: m.shelf.log, Size: below, Row: peer.Encode(row)}); err != nil {
+			return false, err
 		}
 		below = min(row.wholeFrom(), below-1)
 	}
 	if _, err := callOnce(ctx, m.set, archivePut, relay, archivePage{Log: m.shelf.log, Size: size}); err != nil {
-		return err
+		return false, err
 	}
 	var b kv.Batch
 	b.Set(m.shelf.key(kindTraded, []byte(relay)), nil)
 	m.shelf.store.Write(&b)
-	return nil
+	return whole, nil
 }

@@ -14,7 +14,7 @@ import (
 // A relay's methods for its archives, which only auditors may call.
 const (
 	// archiveSizes names the archives that are whole, or as whole as there was room for.
-	archiveSizes peer.Method[struct{}, []archivePage] = "mirror.archives"
+	archiveSizes peer.Method[struct{}, []extent] = "mirror.archives"
 	// archivePut stores a page, and reports whether there was room. One without a Row ends an archive.
 	archivePut peer.Method[archivePage, bool] = "mirror.archive"
 	// archiveGet gives the last page below a size. After the first page it gives size 0.
@@ -26,10 +26,17 @@ const archiveShare = 8
 
 // archivePage has an encoded Row with the hashes just below Size.
 type archivePage struct {
-	_    struct{} `cbor:",toarray"`
 	Log  head.LogID
 	Size int64
 	Row  []byte
+}
+
+// extent says how far an archive goes: it lacks the hashes below From, and those above Size.
+type extent struct {
+	Log        head.LogID
+	From, Size int64
+	// Room is how many more bytes it may have.
+	Room int64
 }
 
 // archive is the record of one log's pages.
@@ -38,14 +45,16 @@ type archive struct {
 	Size, Bytes int64
 }
 
-// archivist keeps a relay's archives. They are apart from its mirrors, and it never reads the hashes.
+// archivist keeps a relay's archives. They are apart from its mirrors, and it never uses the hashes.
 type archivist struct {
 	set *Set
 	mu  sync.Mutex
+	// starts remembers each extent's From.
+	starts map[head.LogID]int64
 }
 
 func keepArchives(s *Set) {
-	a := &archivist{set: s}
+	a := &archivist{set: s, starts: map[head.LogID]int64{}}
 	archiveSizes.Handle(s.env.Mux, a.serveSizes)
 	archivePut.Handle(s.env.Mux, a.servePut)
 	archiveGet.Handle(s.env.Mux, a.serveGet)
@@ -63,17 +72,42 @@ func (s shelf) archive() archive {
 	return record
 }
 
-func (a *archivist) serveSizes(_ context.Context, from string, _ struct{}) (sizes []archivePage, err error) {
+func (a *archivist) serveSizes(_ context.Context, from string, _ struct{}) (sizes []extent, err error) {
 	if !a.set.isAuditor(from) {
 		return nil, errBadRequest
 	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
 	for _, log := range a.set.env.Directory.Get().Known().All() {
 		s, _ := a.shelf(log.ID())
-		if size := s.archive().Size; size > 0 {
-			sizes = append(sizes, archivePage{Log: s.log, Size: size})
+		if record := s.archive(); record.Size > 0 {
+			if _, known := a.starts[s.log]; !known {
+				a.starts[s.log] = s.archivedFrom(record.Size)
+			}
+			sizes = append(sizes, extent{Log: s.log, From: a.starts[s.log], Size: record.Size, Room: a.room(record)})
 		}
 	}
 	return sizes, nil
+}
+
+// archivedFrom follows the pages down from a size, to where they end.
+func (s shelf) archivedFrom(size int64) int64 {
+	prefix := s.key(kindPage)
+	s.store.ScanBack(prefix, kv.End(prefix), func(key, encoded []byte) bool {
+		below := int64(binary.BigEndian.Uint64(key[len(prefix):]))
+		row, err := peer.Decode[Row](encoded)
+		if below < size || err != nil {
+			return false
+		}
+		size = min(size, row.wholeFrom(), below-1)
+		return true
+	})
+	return size
+}
+
+func (a *archivist) room(record archive) int64 {
+	env := a.set.env
+	return env.Budget()/archiveShare/int64(max(len(env.Directory.Get().Known().All()), 1)) - record.Bytes
 }
 
 func (a *archivist) servePut(_ context.Context, from string, page archivePage) (bool, error) {
@@ -92,13 +126,14 @@ func (a *archivist) servePut(_ context.Context, from string, page archivePage) (
 		key := s.key(kindPage, kv.Uint(page.Size))
 		old, _ := env.Store.Get(key)
 		record.Bytes += int64(len(page.Row) - len(old))
-		if logs := len(env.Directory.Get().Known().All()); record.Bytes*int64(logs) > env.Budget()/archiveShare {
+		if a.room(record) < 0 {
 			return false, nil
 		}
 		b.Set(key, page.Row)
 	}
 	b.Set(s.key(kindArchive), peer.Encode(record))
 	env.Store.WriteSync(&b)
+	delete(a.starts, s.log)
 	return true, nil
 }
 

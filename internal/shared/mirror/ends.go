@@ -2,9 +2,7 @@ package mirror
 
 import (
 	"context"
-	"maps"
 	"slices"
-	"time"
 )
 
 // A size at the end of a tile needs no tile of level 0, only those above. Nothing records which of
@@ -20,7 +18,6 @@ func (m *Mirror) copyEnds(ctx context.Context, from string, below int64) error {
 		}
 		if !m.update(0, func() bool {
 			p, ok := row.patch(m.branch)
-			maps.DeleteFunc(p.tiles, func(at place, _ *tile) bool { return at.level == 0 }) // An older release ignores Ends.
 			return ok && (len(p.tiles) == 0 || m.branch.graft(p))
 		}) {
 			return errUnlinked
@@ -30,10 +27,6 @@ func (m *Mirror) copyEnds(ctx context.Context, from string, below int64) error {
 			return errBadRow
 		}
 		below = next
-		// An older release has just used up the share, and refuses a call that finds it empty.
-		if err := pace(ctx, time.Now(), 0); err != nil {
-			return err
-		}
 	}
 	return nil
 }

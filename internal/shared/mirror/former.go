@@ -1,10 +1,7 @@
 package mirror
 
 import (
-	"errors"
-
 	"keelstone.example/treepollen/head"
-	"keelstone.example/treepollen/internal/machine/peer"
 )
 
 // An auditor keeps the mirror of a removed log, since only that has its folded heads. It idles, and
@@ -38,10 +35,4 @@ func (s *Set) openTip(raw []byte) (head.Head, error) {
 		}
 	}
 	return tip, err
-}
-
-// isUnknownThere reports whether err comes from a peer of an earlier release, which has no mirror of a removed log.
-func (m *Mirror) isUnknownThere(err error) bool {
-	_, listed := m.log()
-	return !listed && errors.Is(err, peer.ErrRefused)
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/kv"
 )
@@ -17,23 +18,32 @@ const linkWait = 10 * time.Second
 
 // Refiller lets a starting auditor take at once, and know that it has, what Run copies at leisure.
 type Refiller struct {
+	Archives *Archives
+
 	set *Set
 	// turns keeps two peers from sending the same hashes.
 	turns sync.Map // *Mirror → chan struct{}
 }
 
 // NewRefiller makes the Refiller of an auditor's mirrors.
-func NewRefiller(s *Set) *Refiller { return &Refiller{set: s} }
+func NewRefiller(s *Set) *Refiller {
+	return &Refiller{set: s, Archives: &Archives{set: s, trades: map[head.LogID]map[string]trade{}}}
+}
 
 // From returns once this auditor has the hashes that another can give it, with or without the
 // crumbs. It never waits for a log. A relay has only its archives to give.
 func (r *Refiller) From(ctx context.Context, source string, crumbs bool) error {
 	s := r.set
+	for _, m := range s.allKept() { // Each change of auditors comes by here.
+		m.mu.Lock()
+		m.noteLegacy()
+		m.mu.Unlock()
+	}
 	if !s.isAuditor(source) {
 		for _, m := range s.allKept() {
 			m.awaitPledge(ctx)
 		}
-		return s.TradeArchives(ctx, source)
+		return r.Archives.Trade(ctx, source)
 	}
 	for behind := s.allKept(); len(behind) > 0; {
 		moved, err := s.ask(ctx, source, behind, false)
@@ -50,7 +60,7 @@ func (r *Refiller) From(ctx context.Context, source string, crumbs bool) error {
 		for _, m := range left {
 			if err := r.refill(ctx, m, source, crumbs); errors.Is(err, errUnlinked) {
 				unlinked = append(unlinked, m)
-			} else if err != nil && !m.isUnknownThere(err) {
+			} else if err != nil {
 				return err
 			}
 		}

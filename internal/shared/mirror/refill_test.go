@@ -7,7 +7,6 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/kv"
-	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/directory"
 )
@@ -76,47 +75,6 @@ func (n *member) wantEnds(keeper *member, sizes []int64) {
 			}
 		}
 	}
-}
-
-// The first release with homes knows no Ends, asks the full price, and refuses a call that finds the share empty.
-func TestTheEndsOfTilesAreRefilledFromAnOlderRelease(t *testing.T) {
-	inWorld(t, logURL, simlog.Config{Size: 1e9}, func(t *testing.T, w *world) {
-		sizes, keeper := scattered(1000), w.start("auditor-0")
-		wait(poll)
-		keeper.fetchAll(sizes)
-		share := peer.NewShares(shareRate, shareBurst)
-		GetHashes.Handle(keeper.env.Mux, func(ctx context.Context, from string, request HashesRequest) (Row, error) {
-			isEnds := request.Ends
-			if request.Ends = false; isEnds && !share.Take(from, callCost) {
-				t.Error("a call was refused, so the copy begins again")
-				return Row{}, errBusy
-			}
-			row, err := keeper.set.serveHashes(ctx, from, request)
-			if err != nil || !isEnds {
-				return row, err
-			}
-			return row, share.Wait(ctx, from, row.hashes()/tileWidth)
-		})
-		late := w.start("auditor-1")
-		wait(2 * time.Minute)
-		late.wantEnds(keeper, sizes)
-		if _, owed := late.shelf.store.Get(late.shelf.key(kindVisit, []byte("auditor-0"))); owed {
-			t.Error("the visit is still owed")
-		}
-	})
-}
-
-func TestAnOlderReleaseStillGetsItsListOfEnds(t *testing.T) {
-	inWorld(t, logURL, simlog.Config{Size: 1e9}, func(t *testing.T, w *world) {
-		const index = 1171
-		keeper, late := w.start("auditor-0"), w.start("auditor-1")
-		wait(poll)
-		keeper.fetchAll([]int64{(index + 1) * tileWidth})
-		ends, err := ListCrumbs.Call(t.Context(), late.env.Net, "auditor-0", CrumbsRequest{Log: late.shelf.log, Below: index + 1, Ends: true})
-		if err != nil || len(ends) == 0 || ends[0] != index {
-			t.Fatal(ends, err)
-		}
-	})
 }
 
 func TestCrumbsInAGapAreRefilled(t *testing.T) {
