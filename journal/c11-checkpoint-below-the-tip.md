@@ -1,6 +1,6 @@
 # C11: auditors on new disks miss tagging while the checkpoint stays below their tip
 
-**Open.** It is the cost of the fix for [J3](j3-two-stale-answers.md).
+**The log is now shown with the rate `unknown`,** as in [K30](k30-tags-not-caught.md). That it is not reported is the cost of the fix for [J3](j3-two-stale-answers.md).
 
 **Found by** an independent test of the latest fixes, with real processes.
 
@@ -14,4 +14,4 @@
 
 **What might.** A kept disk differs by one fact: when the checkpoint first had that size. Keeping that date with the pledge would change what keepers sign for and store, beside older versions, and was not built. The time on a polled head at the relays is no substitute, since stale answers are published too.
 
-**Tests.** `TestSizesPastACheckpointThatStaysBelowTheTipAreDated` (mirror) is expected to fail. It shows the missing date, not the missing report. `TestACacheThatStaysBelowANewDisksTipGetsNoLogReported` (sim) is the honest run.
+**Tests.** `TestACheckpointThatStaysBelowTheTipDatesNothing` (mirror). `TestACacheThatStaysBelowANewDisksTipGetsNoLogReported` (sim) is the honest run, and expects `unknown`.

@@ -12,6 +12,12 @@ A second stale answer of another size, as from several caches, still ended the d
 
 **What failed.** `auditor/stale` passed after the redesign, probably because three homes shared its heads; with one auditor the bug was still there. Ignoring every first poll, and dating a poll by its signed time, both broke the bounds that the mirror's tests set on dates. Still open: a log without signed times whose first two polls are both stale, and whose cache gives none of those headers. It answers byte for byte like one that stood still and then signed a burst of tags. By reading, so is a cache whose answers go on changing and stay old for over ten minutes, or that catches up in steps smaller than the budget.
 
+**A cache that goes stale in mid-run** did the same, even with signed times. It stuck for three hours and then served one more old head, and a replay got a log at half its budget reported in 5 s.
+An old answer that ends a standstill now shares the doubt of a first answer. The answer that takes a date back is always believed, or a slow log that backdates its heads would never be dated.
+
+**What no rule can tell apart is now said.** A report names its finding: `excess-proven` by signed times, or `excess-suspected` by polls. Each stands by itself, so a later suspicion never replaces a proof.
+Reporting only what is proven was rejected: a log without signed times could then tag freely. So a suspected log's covered heads are still refused, which costs their clients nothing but a newer head. Only what the log's own `url` serves can bring that about.
+
 **Cost.** Tags among the entries of that step, or of ten minutes of old answers, are dated only by their signed times.
 
-**Tests.** `TestALogThatCallsEveryHeadOldIsDatedInTheEnd` (mirror). `TestAStaleFirstAnswerDatesNoHead`, `TestStaleFirstAnswersOfDifferentSizesDateNoHead`, `TestReplaysOfFoldedHeadsCountOnce`, `TestAnIdleLogThatSignsAgainIsNeitherRefusedNorReported` (sim). `TestACacheThatStaysStaleGetsNoLogReported` (sim) is expected to fail.
+**Tests.** `TestALogThatCallsEveryHeadOldIsDatedInTheEnd` (mirror). `TestAStaleFirstAnswerDatesNoHead`, `TestStaleFirstAnswersOfDifferentSizesDateNoHead`, `TestReplaysOfFoldedHeadsCountOnce`, `TestAnIdleLogThatSignsAgainIsNeitherRefusedNorReported` (sim). Also in sim: `TestACacheThatGoesStaleInMidRunGetsNoLogReported`, `TestACacheThatStaysStaleGetsItsLogNoMoreThanSuspected`, `TestEveryNodeSaysHowWellTaggingIsKnown`.

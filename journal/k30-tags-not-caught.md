@@ -8,8 +8,12 @@
 
 **Fix.** The redesign also dates by signed times, counts past hours at homes, and takes pollen only from polled heads.
 
-**What failed.** Still open, and `auditor/witness-tags` still fails: a log with no url and no signed times. Witness calls are not authenticated. Anyone who has an honest log's past heads and proofs can send the very same calls, so counting them lets anyone get that log reported. That was built: it caught the tagging log, and failed `TestAnHonestLogsPastReplayedAsWitnessCallsGetsItNotReported`, so it was not kept. Relays store at most the budget of its heads an hour, and one of those can become its pollen. Likewise nothing dates a tag without a signed time at a size from before the first poll.
+**What failed.** This cannot be reported: a log with no url and no signed times. Witness calls are not authenticated. Anyone who has an honest log's past heads and proofs can send the very same calls, so counting them lets anyone get that log reported. That was built: it caught the tagging log, and failed `TestAnHonestLogsPastReplayedAsWitnessCallsGetsItNotReported`, so it was not kept. Relays store at most the budget of its heads an hour, and one of those can become its pollen. Likewise nothing dates a tag without a signed time at a size from before the first poll.
 
-**Cost.** None beyond the redesign's.
+**Such a rate is now shown as `unknown`,** where it read "0 of 120". For a log that signs no times and that no poll dates, each auditor sees that alone. Backdated tags need a count:
+homes tally each head that nothing places within two clock hours by the hour of its arrival. Past the budget, that is published as a finding which accuses nobody and refuses nothing, since anyone can cause it with a replay.
+A count at each auditor alone was rejected: tags of neighbouring sizes share their homes, and the others would still have said `within-budget`.
 
-**Tests.** In sim: `TestBackdatedTagsStayAtTheirHomesAndAreReportedIfDated`, `TestTagsAheadOfTheLastCheckpointAreMarkedAndNeverBecomePollen`, `TestPollenIsNeverAHeadThatOnlyClientsBrought`. `TestTooManyWitnessCallsGetALogWithoutAURLReported` is expected to fail without signed times.
+**Cost.** One more mark for each undated old head, as a dated one has already; unmeasured. A new network shows a log without signed times as `unknown` while its clients still bring heads from before the first poll.
+
+**Tests.** In sim: `TestBackdatedTagsStayAtTheirHomesAndAreReportedIfDated`, `TestTagsAheadOfTheLastCheckpointAreMarkedAndNeverBecomePollen`, `TestPollenIsNeverAHeadThatOnlyClientsBrought`. `TestALogWithoutAURLThatCallsTooOftenIsNeverWithinItsBudget`, `TestEveryNodeSaysHowWellTaggingIsKnown`.

@@ -10,11 +10,14 @@
 
 A node whose clock was off by an hour still took a report for lapsed, and so did all if the author's was. Now a node asks auditors for the age of any report that it did not get fresh (`ledger.report-ages/1`). They count that without the date.
 
-**What failed.** Still open if every auditor restarts with a wrong clock, as a sole one can: nothing tells that from an hour's absence.
+That left the case in which every auditor restarts with a wrong clock, as a sole one can: nothing tells that from an hour's absence. So each node now saves a report's age every minute, and goes on from there.
+By itself that would let a node that was away bring a lapsed report back. Such an age is therefore only presumed, and yields to that of an auditor that stayed up. If none did, the report lasts longer by the time that they were down.
+
+**A report stayed with an auditor that stopped at once,** between storing it and sealing its block. That held for tagging and for withholding. Each start now publishes the standing ones again.
 
 **The count of forks** counts pieces of evidence. It did not fall after a lost disk in a simulation with 18 forks, proven while the log was dark (`TestALostDiskLowersNoCountOfForks`, sim).
 By reading, a new disk can skip a piece only if each of its heads off the branch is in another piece, so no forked head loses its evidence. It can [count more](f10-forks-listed-again.md).
 
-**Cost.** Three calls to each auditor in touch, after a start with a stored report or when a report comes late. Older auditors refuse the call, and the date then stands.
+**Cost.** Three calls to each auditor in touch, after a start with a stored report or when a report comes late. One small sync a minute for each standing report.
 
-**Tests.** `TestAWithheldProofIsReportedAlsoAfterRestartsAndUntilItComes`, `TestAStalledMirrorIsReportedAlsoAfterARestart`, `TestAReportOfTaggingOutlivesALostDisk`, `TestAReportOfTaggingStandsForAnHourWhateverTheClocksSay` (sim). `TestAReportOfTaggingOutlivesARestartAndAStepOfTheClock` (judge) is expected to fail.
+**Tests.** `TestAWithheldProofIsReportedAlsoAfterRestartsAndUntilItComes`, `TestAStalledMirrorIsReportedAlsoAfterARestart`, `TestAReportOfTaggingOutlivesALostDisk`, `TestAReportOfTaggingStandsForAnHourWhateverTheClocksSay` (sim). `TestAReportOfTaggingOutlivesARestartAndAStepOfTheClock` (judge). `TestANodeThatWasAwayBringsNoLapsedReportBack`, `TestReportsSpreadThoughTheirAuditorStoppedAtOnce` (sim).

@@ -8,7 +8,8 @@ A node that started before its machine had the time, or whose machine slept, sta
 Now the node's clock runs 5% fast or 1% slow until it agrees with the wall clock. It never steps, so no wait ends at once and no two hours of a log's heads fall into one.
 
 **Cost.** Meanwhile, times that are measured by that clock are off by as much. An hour takes 20 hours to make up, or 100 to lose, so a clock that was off by days still needs a restart.
-Ending the node instead was rejected: nothing restarts the nodes of `treepollen up`.
+Ending the node instead was rejected: nothing restarts the nodes of `treepollen up`. Nor can it tell a correction from a wild step that is soon undone, and following that would fold every head early.
+So a node that is over five minutes from its machine's clock has a `problem` that asks for a restart. It stays ready.
 
 **Tests.** `TestAClockThatIsCorrectedAfterTheStartIsFollowed`, `TestAWildClockThatIsSoonMendedLeavesNoTrace` (clock). `TestAClockThatWasAYearBehindAtTheStartIsFollowed` is marked as a known bug.
 

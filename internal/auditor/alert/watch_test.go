@@ -90,7 +90,7 @@ func simulate(t *testing.T, test func(*testing.T, *bench)) {
 func (b *bench) Status() api.Status {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return api.Status{Role: "relay", Quiet: b.node.Quiet, Problem: b.node.Problem, Logs: []api.LogStatus{b.log}}
+	return api.Status{Role: "relay", Quiet: b.node.Quiet, Stuck: b.node.Stuck, Problem: b.node.Problem, Logs: []api.LogStatus{b.log}}
 }
 
 func (b *bench) NewestEvidence(string) json.RawMessage {

@@ -49,9 +49,9 @@ func (n *node) makeRelay() role {
 	}
 	return role{
 		servePublic: func(ctx context.Context) error { return intake.Serve(ctx, n.ports.public, config) },
-		work:        stage{untilDone(r.Run), untilDone(alert.New(*n.env, r.Status, nil, n.alertSinks()).Run)},
-		status:      r.Status,
-		privatePage: relaypage.Private(r.Status, n.registry, n.log),
+		work:        stage{untilDone(r.Run), untilDone(alert.New(*n.env, r.PrivateStatus, nil, n.alertSinks()).Run)},
+		status:      r.PrivateStatus,
+		privatePage: relaypage.Private(r.PrivateStatus, n.registry, n.log),
 	}
 }
 

@@ -37,6 +37,8 @@ type watch struct {
 
 	mu    sync.Mutex
 	stuck api.Stuck
+	// overdue is set if any head at all has long had no receipt.
+	overdue bool
 	// firstMiss and lastMiss span the heads that auditors have left without a receipt since the last that got one.
 	firstMiss, lastMiss time.Time
 }
@@ -55,11 +57,7 @@ func (m *Mix) openWatch() {
 	m.env.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "treepollen_mix_seconds_without_receipt",
 		Help: "Seconds since the crowd of the head that has waited longest for its receipt.",
-	}, func() float64 {
-		var oldest time.Duration
-		m.core.eachReleased(func(e *entry) { oldest = max(oldest, time.Since(e.came)) })
-		return oldest.Seconds()
-	}))
+	}, func() float64 { return m.core.longestWait(time.Now()).Seconds() }))
 }
 
 func (m *Mix) quietAfter() time.Duration { return min(quietSteps*m.rules().Step, maxQuiet) }
@@ -81,6 +79,13 @@ func (m *Mix) Stuck() api.Stuck {
 	return m.watch.stuck
 }
 
+// Overdue reports whether some head has waited minutes for its receipt. That is for the operator alone.
+func (m *Mix) Overdue() bool {
+	m.watch.mu.Lock()
+	defer m.watch.mu.Unlock()
+	return m.watch.overdue
+}
+
 func (m *Mix) keepWatch(ctx context.Context) {
 	// Within a step, some entries are in no list.
 	for saved := m.watch.earlier; clock.Sleep(ctx, watchPause) && clock.Sleep(ctx, m.rules().Until(ExitAt)); {
@@ -100,8 +105,10 @@ func (m *Mix) look(now time.Time) waits {
 		// A new run cannot know better until its own heads have had that long.
 		ForReceipts: m.core.hasOverdueCrowd(now.Add(-limit)) || w.earlier.ForReceipts && now.Sub(m.core.began) <= limit+limit/4,
 	}
+	overdue := m.core.longestWait(now) >= limit
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.overdue = overdue
 	found.ForReceipts = found.ForReceipts || w.lastMiss.Sub(w.firstMiss) >= limit && now.Sub(w.lastMiss) < m.missLife()
 	switch {
 	case found.ForCrowd >= limit:
@@ -152,6 +159,11 @@ func (c *Core) hasOverdueCrowd(before time.Time) bool {
 		}
 	})
 	return len(clients)+adopted >= CrowdSize
+}
+
+func (c *Core) longestWait(now time.Time) (longest time.Duration) {
+	c.eachReleased(func(e *entry) { longest = max(longest, now.Sub(e.came)) })
+	return longest
 }
 
 // eachReleased visits the entries that have had their crowd, with the lock held.

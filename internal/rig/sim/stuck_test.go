@@ -10,6 +10,7 @@ import (
 
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/rig/simlog"
+	"keelstone.example/treepollen/internal/shared/api"
 	"keelstone.example/treepollen/internal/shared/hop"
 )
 
@@ -95,4 +96,20 @@ func TestANodeThatCannotBeCalledIsNamedAndCallsNoOtherSilent(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestOneStuckHeadShowsToItsOperatorAlone(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, log := oldWorld(t, 3, 1, simlog.Tiles)
+		w.BootAll()
+		w.Traffic(w.relays, 5)
+		w.Crash(w.auditors[0])
+		w.mustGive(w.relays[0], oldFork(log, 5000))
+		time.Sleep(5 * time.Minute)
+		for i, name := range w.relays {
+			if public, private := w.Status(name).Stuck, w.Node(name).Relay.PrivateStatus().Stuck; public != "" || (private == api.NoReceipts) != (i == 0) {
+				t.Errorf("%s says %q to anyone, and %q to its operator", name, public, private)
+			}
+		}
+	})
 }

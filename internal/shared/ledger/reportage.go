@@ -100,7 +100,7 @@ func (l *Ledger) savedAge(log head.LogID, finding Finding) (age time.Duration, s
 func (l *Ledger) saveAges(ctx context.Context) {
 	for clock.Sleep(ctx, savePause) {
 		l.eachReport(func(finding Finding, r lastReport) {
-			if age, _ := l.savedAge(entry.LogOf(r.key), finding); age < reportLife {
+			if age, _ := l.savedAge(entry.LogOf(r.key), finding); age < reportLife || r.stands() {
 				l.saveAge(entry.LogOf(r.key), finding, r)
 			}
 		})
