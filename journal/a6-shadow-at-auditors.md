@@ -28,3 +28,26 @@ A head that gains a line is judged again, and the questions to its log start afr
 
 **Tests.** `TestAHeadUnderARemovedKeyHidesNoForkUnderTheListedOne` (sim), `TestACopyUnderAListedKeyReplacesOneUnderAFormerKey` (home),
 `TestAForkHandedInUnderTwoListedKeysOutlivesTheFirst` and `TestAnUnresolvedForkUnderTwoListedKeysOutlivesEither` (sim). Expected to fail: `TestAForkHandedInUnderTwoListedKeysAtOnceOutlivesTheFirst` (sim).
+
+## Two keys at once
+
+A head's ID stood for "already on its way" in the mix's pool and flights, in the door's receipts and parking, and at the auditor's entrance. All now use `receipt.SubjectOf`: the ID and the signers' key IDs.
+
+| Option | Why not |
+|---|---|
+| The signer in the head's ID | It changes every stored key, and a second key would make a new head for the budget. |
+| The checkpoint's bytes | A log can sign anew for each client, and each copy would get an offer of its own. |
+| Only the tables' keys, with receipts as they were | A lying hop could answer one signature with the other's receipt. |
+
+It costs a few SHA-256 blocks for each head that goes up; unmeasured. A receipt for a head with two lines also counts without the line of a key that has left meanwhile, or that head would be offered for ever.
+
+The same loss had three more ways, which this fix closes too:
+
+- A relay acknowledged the second signature of a settled head and passed nothing on. Now that head goes up, unless the mirror shows it consistent.
+- Homes kept the first copy of an unproven head. With one auditor, new disks then lost the second line, though the safes had had it. Homes now join lines, and compare signers when they mend.
+- By reading, of two copies in one write, or in two at once, an auditor's ledger kept the first. It now looks again after the write.
+
+**What is left.** The canonical form of an irregular head has one signature line, so its second signature is still lost. More lines would change a documented format in three verifiers, which was not tried.
+`TestAnIrregularForkUnderTwoListedKeysOutlivesTheFirst` is expected to fail.
+
+**Tests.** `two_signers_test.go` (sim), where each of six ways failed before for one of the keys, and `TestAForkHandedInUnderTwoKeysOutlivesTheFirst` (e2e).

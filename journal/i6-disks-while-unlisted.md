@@ -22,3 +22,21 @@ With one auditor, evidence under a listed log's former key does not come back fr
 
 **Tests.** `TestHeadsAndEvidenceUnderARemovedKeyOutliveNewDisksInTurn`, `TestWithOneAuditorTheHeadsOfAnUnlistedLogOutliveNewDisksInTurn`, `TestNewDisksInTurnStopShortOfTheLastCopiesOfAnUnlistedLog` (sim); `TestARelayCannotPlantACopyUnderAFormerKey` (home);
 `TestEvidenceUnderAListedLogsFormerKeyIsTakenOnlyFromAuditorsAndNotShown` (ledger); `TestAFoldedHeadOfAnUnlistedLogOutlivesNewDisksInTurn` (sim).
+
+## The last holder is not ready
+
+No new disk can get what it cannot verify, but the node that has it can refuse to look replaceable (`home/stranded.go`). Each node finds its evidence, public heads, copies and deposits under keys that the
+directory does not name. It asks around for all such evidence, and for one head of each signer and arc, until an auditor or f+1 relays have each. Otherwise it is not ready, and says what to do.
+
+| Option | Why not |
+|---|---|
+| Unready whenever a node has such records | After an upgrade, every node of a network that once removed a log would be unready at once. |
+| Only the new disk waits, as in `withheld.go` | It cannot verify the claim, so it cannot take a relay's word. That guard stays, for operators who watch only the last node. |
+| An end after one window | Evidence and unresolved heads are never folded. The operator can end it by emptying the disk. |
+
+**Cost.** One scan of the store at an upgrade, and after an edition that forgets a key; unmeasured. A node with such records makes a call or a few each tick, and walks the ring every 5 s while it is alone.
+
+**Limits.** One head stands for its arc, so a peer that has that head and lacks others counts as a holder. A node learns of a peer's lost disk up to a tick late, or some seconds if the peer is silent.
+
+**Tests.** `TestTheHeadsOfALogThatAnEarlierReleaseRemovedOutliveNewDisksInTurn` and `TestTheLastNodeWithAForkUnderAForgottenKeyIsNotReadyUntilAnEditionListsThat` (sim) failed before.
+`TestTheLastNodeWithAForkUnderAKeyThatTheFirstReleaseRemovedIsNotReady` (e2e) uses b7e22d2's own `sign`.

@@ -1,6 +1,6 @@
 # M1: released clients never got an old head proven by upgraded relays
 
-**Partly fixed. Found by** an independent test of the upgrade, with the released command and with the Go program of the release's manual.
+**Closed: such clients are no longer served. Found by** an independent test of the upgrade, with the released command and with the Go program of the release's manual.
 
 **How it showed.** Heads that were over about an hour old at their first hand-in were `durable`, and never got a proof. The released `pollinate` still held 254 of 256 after seven rounds.
 The Go program filled up for good. `Add` then refused a forked head with `ErrFull`, so no auditor saw it.
@@ -26,3 +26,9 @@ An unproven head costs one more look-up in a map; unmeasured.
 
 **Tests.** `TestAnOldHeadIsProvenToAClientThatIgnoresTickets`, `TestACollectedTicketServesNoLaterHandIn`, `TestUnclaimedTicketsStayInBoundsAndGiveWayToNewOnes`, and, expected to fail,
 `TestAClientThatIgnoresTicketsAndMovesGetsItsProof` (internal/relay).
+
+## The fix was removed
+
+It helped only a client that came back to one relay from one address, and it was itself a leak ([Z1](z1-neighbour-asks-for-a-proof.md)). Keeping it behind a switch would have kept both its 130 lines and the leak.
+A ticket's proofs now go to that ticket alone, and a relay forgets an address with its ticket, after 30 minutes. A client of `treepollen/1` gets no old head proven, and must be upgraded.
+The tests above went with the mechanism, except `TestACollectedTicketServesNoLaterHandIn`.

@@ -21,3 +21,16 @@ The archives take up to 100 MiB of a relay's default budget for good, also where
 
 **Test.** `TestWithOneAuditorNewDisksInTurnLoseNoSettledHead` and `TestWithOneAuditorAHeadThatAnEarlierReleaseFoldedOutlivesNewDisksInTurn` (sim).
 `TestWithOneAuditorAHeadThatAnEarlierReleaseFoldedOutlivesNewDisksThoughTheHashesAreMany` (sim) shows what is left, and is marked as expected to fail.
+
+## The sole auditor is not ready
+
+Relays now say where each archive ends, and how much room it has. They work that out from the pages, so the archives of d59e502 need no migration. A sole auditor is not ready while some are short and
+no more than f are whole. Before, a short archive counted as done for good, so a larger `disk_budget` changed nothing. The auditor now goes on where it ends, whenever its room has grown.
+Two auditors stay ready, since each new disk gets the hashes from the other.
+
+**A second way to the same loss.** Three auditors fold heads and leave no copies, just as b7e22d2 did. When the keeper removed two of them, nothing was archived, and the last one's new disk lost those heads.
+The archive's size is now noted whenever the auditors become fewer than three. A store of format 3 does not record when that was, so one that has ever folded is archived up to its present size.
+That can take room twice where a relay already has an archive from b7e22d2's time.
+
+**Tests.** `TestTheOnlyAuditorIsNotReadyWhileItAloneHasTheHashesOfFoldedHeads`, which replaces the marked test, and `TestAHeadThatThreeAuditorsFoldedOutlivesTheDiskOfTheLastOne` (sim) failed before.
+`TestTheOnlyAuditorIsNotReadyWhileRelaysLackRoomForItsOldHashes` (e2e) starts from a store of b7e22d2.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** expected to fail: `TestAClientThatIgnoresTicketsGetsItsProofAtTheNextRelay` (relay).
+
+**Closed** with [M1](m1-old-clients.md#the-fix-was-removed): such clients must be upgraded, and the test is gone.

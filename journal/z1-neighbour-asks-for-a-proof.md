@@ -1,6 +1,6 @@
 # Z1: whoever shares a client's address can ask whether it handed a head in
 
-**Partly fixed. Found by** reading the fix for [M1](m1-old-clients.md), whose cost it is.
+**Fixed. Found by** reading the fix for [M1](m1-old-clients.md), whose cost it is.
 
 **How it showed.** A client hands in an old head, and does not collect its ticket. For up to 30 days, a second hand-in of that head from the same address gets a proof at once, which a stranger's does not.
 It struck present clients too, whenever a page was closed or a program ended before its first collect.
@@ -22,3 +22,8 @@ Heads that were not `durable` are never passed on: see [Z2](z2-retry-left-a-trac
 
 **Tests.** `TestAClientThatKnowsTicketsLeavesNoTraceAtItsAddress` and, expected to fail, `TestAClientThatIgnoresTicketsLeavesNoTraceAtItsAddress` (internal/relay);
 `TestAClientCanSayThatItFollowsTickets` (internal/relay/intake).
+
+## Fixed for every client
+
+[M1's mechanism was removed](m1-old-clients.md#the-fix-was-removed), so no hand-in inherits anything, and relays ignore `collect=1`. Clients still send it, for relays of d59e502.
+`TestAClientThatNeverCollectsLeavesNoTraceAtItsAddress` (relay) replaces the tests above.

@@ -247,7 +247,7 @@ type loopback struct {
 
 func (l loopback) Call(ctx context.Context, to, method string, request []byte) ([]byte, error) {
 	if to == l.self {
-		return l.mux.ServePeer(ctx, to, method, request)
+		return peer.Exchange(ctx, l.mux, to, method, request)
 	}
 	return l.Network.Call(ctx, to, method, request)
 }

@@ -117,6 +117,11 @@ func TestTheOnlyAuditorIsNotReadyWhileItAloneHasTheHashesOfFoldedHeads(t *testin
 }
 
 func TestAHeadThatThreeAuditorsFoldedOutlivesTheDiskOfTheLastOne(t *testing.T) {
+	t.Run("the others leave now", func(t *testing.T) { foldAndShrinkToOneAuditor(t, false) })
+	t.Run("they left before the upgrade", func(t *testing.T) { foldAndShrinkToOneAuditor(t, true) })
+}
+
+func foldAndShrinkToOneAuditor(t *testing.T, inFormat3 bool) {
 	simulate(t, func(t *testing.T) {
 		const size, controlSize = 12_345, 62_345
 		log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 100_000})
@@ -134,7 +139,15 @@ func TestAHeadThatThreeAuditorsFoldedOutlivesTheDiskOfTheLastOne(t *testing.T) {
 			w.Crash(name)
 			time.Sleep(time.Minute)
 		}
-		w.auditors = w.auditors[:1]
+		if w.auditors = w.auditors[:1]; inFormat3 {
+			w.Crash(w.auditors[0])
+			var b kv.Batch
+			id := w.Open(old.Note).LogID()
+			b.Delete(kv.Key(kv.SpaceMirror, id[:], []byte("F")))
+			b.Set(kv.Key(kv.SpaceMirror, id[:], []byte("L")), []byte{0})
+			w.Disk(w.auditors[0]).WriteSync(&b)
+			w.Boot(w.auditors[0])
+		}
 		if err := w.missed(log, controlSize); err != nil {
 			t.Fatal("before any disk is lost: ", err)
 		}

@@ -21,7 +21,7 @@ const (
 	// KindPolled is a head that its log served to the publisher. It is stored as KindHead.
 	KindPolled = 'p'
 	// KindRefused is a head with the proof from a witness call that was refused. Such a proof may
-	// show a fork, but must move no branch, so it has a kind that earlier releases skip.
+	// show a fork, but must move no branch, so it has a kind of its own.
 	KindRefused = 'n'
 	// KindRate reports a log for tagging. Its number is the time, and its body the keys of the heads.
 	KindRate = 'r'

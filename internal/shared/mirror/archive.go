@@ -32,17 +32,22 @@ func (m *Mirror) noteLegacy() {
 		return
 	}
 	_, noted := m.shelf.store.Get(m.shelf.key(kindLegacy))
-	_, folded := m.shelf.store.Get(m.shelf.key(kindFolding))
 	folds := len(m.set.OtherAuditors()) >= 2
 	var b kv.Batch
-	if !noted || folded && !folds {
+	if !noted || !folds && m.wasFolding() {
 		b.Set(m.shelf.key(kindLegacy), peer.Encode(m.branch.size()))
-		b.Delete(m.shelf.key(kindFolding))
 	}
-	if folds {
-		b.Set(m.shelf.key(kindFolding), nil)
-	}
+	b.Set(m.shelf.key(kindFolding), peer.Encode(folds))
 	m.shelf.store.Write(&b)
+}
+
+func (m *Mirror) wasFolding() bool {
+	stored, _ := m.shelf.store.Get(m.shelf.key(kindFolding))
+	was, err := peer.Decode[bool](stored)
+	if err != nil { // A store of format 3 has only the homes' mark that some head was folded, at some time.
+		_, was = m.shelf.store.Get(kv.Key(kv.SpaceHome, []byte{0}))
+	}
+	return was
 }
 
 // Archives is an auditor's dealings with the relays' archives.
@@ -182,6 +187,9 @@ func (m *Mirror) giveArchive(ctx context.Context, relay string, size, below int6
 			return false, err
 		}
 		below = min(row.wholeFrom(), below-1)
+	}
+	if !whole {
+		m.logger.Warn("a relay has no room for the oldest hashes of folded heads; add auditors up to three, or raise its disk_budget", "relay", relay)
 	}
 	if _, err := callOnce(ctx, m.set, archivePut, relay, archivePage{Log: m.shelf.log, Size: size}); err != nil {
 		return false, err

@@ -22,7 +22,7 @@ const (
 	kindVisit    = 'v' // name: an auditor that is still to be asked for crumbs
 	kindUntiled  = 'n' // the branch has been followed while its log had no tiles
 	kindLegacy   = 'L' // the size below which heads may have been folded without copies
-	kindFolding  = 'F' // there were three auditors when that size was last reviewed
+	kindFolding  = 'F' // whether there were three auditors when that size was last reviewed
 	kindTraded   = 'T' // name: a relay whose archive this disk has
 	kindArchive  = 'A' // how far a relay's archive goes
 	kindPage     = 'P' // size: the archived hashes just below it
