@@ -21,19 +21,20 @@ The excess itself was not reproduced, so the fix rests on reading. `TestFloodsNe
 **Cost.** Such a relay collects garbage more often near its limit; unmeasured.
 **Test.** `TestWhatAFullStoreTakesFromMallocIsAllowedFor` (kv) checks the allowance, not the process's size.
 
-## Two editions under one serial: partly fixed
+## Two editions under one serial: fixed, up to a limit
 
 It takes a keeper who signs from two copies of the folder, or from an old backup. Peers compared only serials, so nodes that took different editions kept them until the next.
 
-**Fix.** `sign` writes its time into the edition, as a signed comment. Every 30 s a node compares a digest of its edition with its auditors' (`editions.compare/1`), and they trade two that differ.
+**Fix.** `sign` writes its time into the edition, as `signed_at`. Every 30 s a node compares a digest of its edition with its auditors' (`editions.compare/1`), and they trade two that differ.
 The order is total: more hand-overs, then the later time, then the greater signature. So no replay leads back. A node of an earlier release refuses the new call, and keeps its edition.
 
 A tie-break for every way in was rejected: a keeper with an old backup would silently undo the edition in use. So a push, or a file, with the node's own serial is still refused.
 
-**Open.** A node does not take the later edition if that would remove more than two relays or auditors at once, or change the salt, since that can lose heads. It logs that the keeper must sign again.
+**A limit.** A node does not take the later edition if that would remove more than two relays or auditors at once, or change the salt, since that can lose heads. It logs that the keeper must sign again.
 Taking the earlier one instead would make the order depend on the pair, and three editions could then chase each other.
+Where each edition lacks three of the other's nodes, either choice can drop the only copies of a head. Staying apart costs only time, and only the keeper can sign an edition that has both sets.
 
 **Cost.** One small call to each followed auditor every 30 s. A relay that was shown a later edition, which honest nodes refused, can spread it; the keeper did sign it.
 What nodes note by serial does not see the switch: an auditor pledges to changed keepers only with its next pledge. Clients keep their edition until the next serial.
 
-**Tests.** `TestNodesWithTwoEditionsUnderOneSerialComeTogether` (editions) and `TestTwoEditionsUnderOneSerial` (directory), whose last case is expected to fail.
+**Tests.** `TestNodesWithTwoEditionsUnderOneSerialComeTogether` (editions) and `TestTwoEditionsUnderOneSerial` (directory).
