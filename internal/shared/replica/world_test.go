@@ -1,0 +1,167 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"keelstone.example/treepollen/internal/machine/must"
+	"keelstone.example/treepollen/internal/shared/placement"
+)
+
+var errForged = errors.New("forged")
+
+// A value is a set of eight facts, such as signatures, and its complement as the proof.
+func record(key string, facts byte) Record { return Record{[]byte(key), []byte{facts, ^facts}} }
+
+func keyAt(shard byte, i int) string {
+	return string([]byte{shard, byte(i % 5 * 3 / 2)}) + fmt.Sprint(i)
+}
+
+type factRules struct{ unknown, folded, unwelcome string }
+
+func (f *factRules) Verify(r Record) error {
+	if len(r.Value) < 2 || r.Value[0] != ^r.Value[1] {
+		return errForged
+	}
+	if string(r.Key) == f.unknown {
+		return ErrNotYet
+	}
+	return nil
+}
+func (*factRules) Merge(_, a, b []byte) []byte { return append(record("", a[0]|b[0]).Value, a[2:]...) }
+func (f *factRules) Folded(r Record) bool      { return string(r.Key) == f.folded }
+func (f *factRules) HasRoom(r Record) bool     { return string(r.Key) != f.unwelcome }
+
+type mapDisk struct {
+	facts map[string]byte
+	mark  Mark
+	uses  int
+}
+
+func (d *mapDisk) Get(key []byte) ([]byte, bool) {
+	facts, held := d.facts[string(key)]
+	return record("", facts).Value, held
+}
+
+func (d *mapDisk) Scan(lo []byte, visit func(key, value []byte) bool) {
+	d.uses++
+	var keys []string
+	for key := range d.facts {
+		if key >= string(lo) {
+			keys = append(keys, key)
+		}
+	}
+	slices.Sort(keys)
+	for _, key := range keys {
+		if r := record(key, d.facts[key]); !visit(r.Key, r.Value) {
+			return
+		}
+	}
+}
+
+func (d *mapDisk) Write(records []Record) {
+	for _, r := range records {
+		d.facts[string(r.Key)] = r.Value[0]
+	}
+}
+
+func (d *mapDisk) Delete(keys [][]byte) {
+	for _, key := range keys {
+		delete(d.facts, string(key))
+	}
+}
+
+func (d *mapDisk) DeleteShard(shard byte) {
+	maps.DeleteFunc(d.facts, func(key string, _ byte) bool { return key[0] == shard })
+}
+func (d *mapDisk) Mark() Mark     { return d.mark }
+func (d *mapDisk) SetMark(m Mark) { d.mark, d.uses = m, d.uses+1 }
+
+func emptyDisk() *mapDisk          { return &mapDisk{facts: map[string]byte{}} }
+func (d *mapDisk) clone() *mapDisk { return &mapDisk{facts: maps.Clone(d.facts), mark: d.mark} }
+
+type node struct {
+	*Replica
+	disk  *mapDisk
+	rules *factRules
+}
+
+// In a world, the names of auditors begin with an a.
+type world struct {
+	nodes   map[string]node
+	edition Edition
+	lives   uint64
+}
+
+func newWorld(liars int, names ...string) *world {
+	w := &world{nodes: map[string]node{}, edition: Edition{Liars: liars, Auditors: map[string]bool{}, Holders: &placement.Table{}}}
+	for _, name := range names {
+		w.edition.Auditors[name] = strings.HasPrefix(name, "a")
+		w.start(name, emptyDisk(), w.edition)
+	}
+	return w
+}
+
+func (w *world) start(name string, disk *mapDisk, edition Edition) {
+	w.lives += 1 << 32
+	rules := &factRules{}
+	w.nodes[name] = node{New(Config{name, rules, disk, w.lives}, edition), disk, rules}
+	w.nodes[name].limits = limits{pageBytes: 12, maxHave: 4}
+}
+
+// sign makes an edition in which a shard has other holders.
+func (w *world) sign(shard byte, present ...string) {
+	table := *w.edition.Holders
+	previous := slices.Concat(table[shard].Present, table[shard].Previous)
+	table[shard] = placement.Holders{Present: present, Previous: slices.DeleteFunc(previous, func(name string) bool { return slices.Contains(present, name) })}
+	w.edition.Serial, w.edition.Holders = w.edition.Serial+1, &table
+}
+
+// assign gives shard 0 to some nodes, and tells everyone.
+func (w *world) assign(present ...string) {
+	w.sign(0, present...)
+	for _, n := range w.nodes {
+		n.SetEdition(w.edition)
+	}
+}
+
+func (w *world) put(name string, records ...Record) error {
+	return errors.Join(w.nodes[name].Put(Verify(w.nodes[name].rules, records))...)
+}
+
+func (w *world) fill(name string, count int) {
+	for i := range count {
+		must.Do(w.put(name, record(keyAt(0, i), 1)))
+	}
+}
+
+func take(p *Pull, reply Reply) error { return p.Take(reply, Verify(p.r.config.Rules, reply.Records)) }
+
+// call makes a pull's next call, if it has one.
+func (w *world) call(p *Pull) (made bool, err error) {
+	request, made := p.Next()
+	if made {
+		err = take(p, must.Get(w.nodes[p.peer].Answer(p.r.config.Self, request)))
+	}
+	return made, err
+}
+
+func (w *world) pull(name string, peers ...string) (calls int) {
+	for _, peer := range peers {
+		for p := w.nodes[name].Pull(peer); must.Get(w.call(p)); {
+			calls++
+		}
+	}
+	return calls
+}
+
+func (w *world) rounds(count int) {
+	for range count {
+		for _, name := range slices.Sorted(maps.Keys(w.nodes)) {
+			w.pull(name, w.nodes[name].Peers()...)
+		}
+	}
+}
