@@ -83,8 +83,8 @@ func (a *Auditor) Ready() bool {
 // Status describes the auditor.
 func (a *Auditor) Status() api.Status {
 	status, d := a.Judge.Status(a.Ready()), a.env.Directory.Get()
-	if status.Problem == "" && a.Judge.CaughtUp() {
-		status.Problem = cmp.Or(a.witness.Problem(), a.Judge.Homes.Problem(), a.stranded.Problem(), a.archives.Problem(), a.Judge.Problem())
+	if a.Judge.CaughtUp() {
+		status.AddProblems(a.witness.Problem(), a.Judge.Homes.Problem(), a.stranded.Problem(), a.archives.Problem(), a.Judge.Problem(), a.Judge.HeldBackProblem(), a.Judge.SearchProblem())
 	}
 	for i := range status.Logs {
 		if log, known := d.Logs().ByOrigin(status.Logs[i].Origin); known {

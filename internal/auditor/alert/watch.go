@@ -92,11 +92,11 @@ func (w *Watcher) lookAtNode(status api.Status) {
 		warning := status.StuckWarning()
 		w.note(Stuck, api.LogStatus{}, calm, func(a *Alert) { a.Summary = warning.Title + " " + warning.Detail })
 	}
-	if status.Problem != "" {
+	for _, problem := range status.Problems() {
 		// Each cause has its own episode. What follows a colon is names, which come and go.
-		cause, _, _ := strings.Cut(status.Problem, ":")
+		cause, _, _ := strings.Cut(problem, ":")
 		w.note(Problem, api.LogStatus{Origin: cause}, calm, func(a *Alert) {
-			a.Log, a.Summary = api.LogStatus{}, "The node cannot do its job: "+status.Problem+"."
+			a.Log, a.Summary = api.LogStatus{}, "The node cannot do its job: "+problem+"."
 		})
 	}
 }

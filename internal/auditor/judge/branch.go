@@ -2,6 +2,8 @@ package judge
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -9,60 +11,71 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/kv"
+	"keelstone.example/treepollen/internal/shared/directory"
 	"keelstone.example/treepollen/internal/shared/entry"
 	"keelstone.example/treepollen/internal/shared/feed"
+	"keelstone.example/treepollen/internal/shared/home"
 	"keelstone.example/treepollen/internal/shared/ledger"
 	"keelstone.example/treepollen/internal/shared/mirror"
+	"keelstone.example/treepollen/internal/shared/pledge"
 )
 
-// A log that nobody polls has the branch that this auditor has cosigned, or else that of the
-// other auditors, or else that of the relays, or else the one that it serves although it is retired.
-// Only if there is none does a public head begin it: that may be anyone's.
+// A log that nobody polls has the branch that this auditor has cosigned, or else that of another
+// auditor, present or past, or else that of the relays. If there is none, it begins at the
+// directory's pin, or at the head that a majority of the auditors chooses.
 
-const inheritPause, maxInheritPause = 250 * time.Millisecond, time.Second
+const (
+	seekPause, maxSeekPause = 250 * time.Millisecond, time.Second
+	// leadsTurns is how many of its own turns an auditor leaves a public head to the log's lead, so that not all ask every node.
+	leadsTurns = 3
+	// searchPatience is how long a search may fail before that is a problem.
+	searchPatience = 30 * time.Second
+)
 
-// SeeksBranch reports whether this auditor has yet to learn if a log that nobody polls has a branch.
+// ErrNoBranch is for a witness call that comes while the search is under way.
+var ErrNoBranch = errors.New("this auditor is asking its peers which branch they follow")
+
+// branchSearch is the state of the search for one log's branch.
+type branchSearch struct {
+	running bool
+	// public is the largest head of the main lane that has come meanwhile, and last the one that a retired log serves.
+	public, last head.Head
+	// pinnedUnder is the last directory under which no pledge was found beyond the pin.
+	pinnedUnder *directory.Directory
+	// failure is that of the last try, and all have failed since failingSince.
+	failure      error
+	failingSince time.Time
+}
+
+// SeeksBranch reports whether this auditor has yet to learn where the branch of a log that nobody polls begins.
 func (j *Judge) SeeksBranch(log *head.Log) (seeks bool) {
 	if m := j.Mirrors.Of(log.ID()); m != nil && !IsAsked(log) {
 		if _, begun := m.Tip(); !begun {
-			j.with(log.ID(), func(d *docket) { seeks = !d.sought })
+			anchor := m.Anchor()
+			seeks = anchor.N == 0 || anchor == log.Pin && j.searchOf(log).pinnedUnder != j.env.Directory.Get()
 		}
 	}
 	return seeks
 }
 
-// Both marks stay over restarts. A store from before them has neither, and is no newcomer's.
-var (
-	newcomerKey    = kv.Key(kv.SpaceJudge, []byte("newcomer"))
-	establishedKey = kv.Key(kv.SpaceJudge, []byte("established"))
-)
-
-// isNewcomer reports whether this disk has yet to learn which logs have branches.
-func (j *Judge) isNewcomer() bool {
-	_, began := j.env.Store.Get(newcomerKey)
-	_, ended := j.env.Store.Get(establishedKey)
-	return began && !ended
+func (j *Judge) searchOf(log *head.Log) (s branchSearch) {
+	j.with(log.ID(), func(d *docket) { s = d.search })
+	return s
 }
 
-// mark needs no sync: a crash that loses it loses all later writes too.
-func (j *Judge) mark(key []byte) {
-	if _, marked := j.env.Store.Get(key); !marked {
-		var b kv.Batch
-		b.Set(key, nil)
-		j.env.Store.Write(&b)
+// SearchProblem says why the heads of some logs that nobody polls get no verdicts, if so.
+func (j *Judge) SearchProblem() string {
+	var origins []string
+	var failure error
+	for _, log := range j.env.Directory.Get().Logs().All() {
+		if s := j.searchOf(log); s.failure != nil && time.Since(s.failingSince) > searchPatience && j.SeeksBranch(log) {
+			origins, failure = append(origins, log.Origin), s.failure
+		}
 	}
-}
-
-func (j *Judge) establish() {
-	j.mark(establishedKey)
-	j.Mirrors.SetNewcomer(false)
-}
-
-func (j *Judge) noteEmptyDisk() {
-	if j.Feed.End() == 0 {
-		j.mark(newcomerKey)
+	if failure == nil {
+		return ""
 	}
-	j.Mirrors.SetNewcomer(true) // On any disk, a log may have got its branch while this auditor was away.
+	return fmt.Sprintf("it has no branch of the logs %q, so it neither cosigns them nor calls a head consistent: %v", origins, failure)
 }
 
 func (j *Judge) seekBranches(ctx context.Context) {
@@ -70,27 +83,15 @@ func (j *Judge) seekBranches(ctx context.Context) {
 	case <-j.Feed.Ready():
 	case <-ctx.Done():
 	}
-	if j.Feed.IsFounder() {
-		j.establish()
-	}
-	looked := map[head.LogID]bool{}
-	for pause := inheritPause; ctx.Err() == nil; {
+	for turn := 0; ctx.Err() == nil; {
 		changed := j.env.Directory.Changed()
 		logs := slices.DeleteFunc(slices.Clone(j.env.Directory.Get().Logs().All()), func(log *head.Log) bool { return !j.SeeksBranch(log) })
-		for _, log := range logs {
-			// A public head that was there before the search began may have begun a branch elsewhere.
-			if !looked[log.ID()] && (j.largestAtRelays(log.ID()) != feed.Key{} || j.isNewcomer()) {
-				j.with(log.ID(), func(d *docket) { d.missed = true })
-			}
-			looked[log.ID()] = true
-		}
-		if len(logs) > 0 && !j.seek(ctx, logs) {
-			clock.Sleep(ctx, pause)
-			pause = min(2*pause, maxInheritPause)
+		if len(logs) > 0 && !j.seek(ctx, logs, turn) {
+			turn++
+			clock.Sleep(ctx, min(time.Duration(turn)*seekPause, maxSeekPause))
 			continue
 		}
-		j.establish()
-		pause = inheritPause
+		turn = 0
 		select {
 		case <-changed:
 		case <-j.unsought:
@@ -99,81 +100,137 @@ func (j *Judge) seekBranches(ctx context.Context) {
 	}
 }
 
-// seekAgain has the other auditors asked before one of these heads begins a branch. After a
-// partition, the head at which theirs began need not be the first to come.
-func (j *Judge) seekAgain(heads []ledger.Public, fromAuditor bool) {
-	for _, p := range heads {
-		if m := j.Mirrors.Of(p.Head.LogID()); m != nil && !IsAsked(p.Head.Log()) && p.Head.Size() > 0 && m.Anchor().N == 0 {
-			j.with(p.Head.LogID(), func(d *docket) { d.sought, d.missed = false, d.missed || fromAuditor })
-			j.unsought.Raise()
-		}
-	}
-}
-
-// seek reports whether each log has a branch now, or may begin one. A missed log needs the other auditors' word for that.
-func (j *Judge) seek(ctx context.Context, logs []*head.Log) bool {
+// seek reports whether each log has a branch now, or else nothing to begin one with.
+func (j *Judge) seek(ctx context.Context, logs []*head.Log, turn int) bool {
 	var mirrors []*mirror.Mirror
 	for _, log := range logs {
 		if m := j.Mirrors.Of(log.ID()); m != nil {
 			mirrors = append(mirrors, m)
 		}
 	}
-	sure := j.Mirrors.Inherit(ctx, j.Mirrors.OtherAuditors(), mirrors)
-	done, mayBegin := true, ctx.Err() == nil && !j.Mirrors.MayLackPledges()
-	free := slices.DeleteFunc(slices.Clone(logs), func(log *head.Log) (waits bool) {
-		j.with(log.ID(), func(d *docket) { waits = d.missed && !sure })
-		return waits
-	})
-	mayBegin = mayBegin && (j.inheritFromRelays(ctx, free) || !j.isNewcomer())
-	if mayBegin {
-		j.beginAtLastHeads(ctx, free)
-	}
+	j.Mirrors.Inherit(ctx, j.Mirrors.OtherAuditors(), mirrors)
+	logs = slices.DeleteFunc(logs, func(log *head.Log) bool { return !j.SeeksBranch(log) })
+	tips := j.tipsAtRelays(ctx, logs...)
+	var wanted []*head.Log
+	var finding sync.WaitGroup
 	for _, log := range logs {
-		m := j.Mirrors.Of(log.ID())
-		sought := m != nil && m.Anchor().N > 0
-		j.with(log.ID(), func(d *docket) {
-			sought = sought || mayBegin && (sure || !d.missed)
-			d.sought = sought
-		})
-		if !sought {
-			done = false
+		s := j.searchOf(log)
+		if h, ok := j.Lookup(j.largestAtRelays(log.ID())); ok && h.Size() >= s.public.Size() || s.public.IsZero() || s.public.Log() != log {
+			s.public = h
+		}
+		if s.public.Size() == 0 && tips[log.ID()].IsZero() && log.Pin.N == 0 && s.failure == nil {
 			continue
 		}
-		// Heads that came meanwhile do not come again.
-		if h, ok := j.Lookup(j.largestAtRelays(log.ID())); ok {
-			j.extendBranch(ledger.Public{Head: h}, true)
+		if wanted = append(wanted, log); turn >= leadsTurns || j.leads(home.SpotOf(log.ID(), 0)) {
+			finding.Go(func() { _ = j.FindBranch(ctx, log, s.public) }) // SearchProblem reports what fails.
 		}
 	}
-	return done
+	finding.Wait()
+	return !slices.ContainsFunc(wanted, j.SeeksBranch)
 }
 
-// beginAtLastHeads asks each retired log for its own head, if a client's would begin its branch.
-func (j *Judge) beginAtLastHeads(ctx context.Context, logs []*head.Log) {
-	ctx, cancel := context.WithTimeout(ctx, callLimit)
-	defer cancel()
+// FindBranch gives a log that nobody polls the branch that the network has. If there is none, it
+// proposes the candidate as the first head, unless that is zero.
+func (j *Judge) FindBranch(ctx context.Context, log *head.Log, candidate head.Head) (err error) {
+	m, running := j.Mirrors.Of(log.ID()), false
+	if m == nil || !j.SeeksBranch(log) {
+		return nil
+	}
+	if j.with(log.ID(), func(d *docket) { running, d.search.running = d.search.running, true }); running {
+		return ErrNoBranch
+	}
+	err = j.findBranch(ctx, m, log, candidate)
+	j.with(log.ID(), func(d *docket) {
+		if err != nil && d.search.failure == nil {
+			d.search.failingSince = time.Now()
+			j.unsought.Raise()
+		}
+		d.search.running, d.search.failure = false, err
+	})
+	return err
+}
+
+func (j *Judge) findBranch(ctx context.Context, m *mirror.Mirror, log *head.Log, candidate head.Head) error {
 	var asking sync.WaitGroup
 	defer asking.Wait()
-	for _, log := range logs {
-		if m := j.Mirrors.Of(log.ID()); m != nil && m.Anchor().N == 0 && j.largestAtRelays(log.ID()) != (feed.Key{}) {
-			asking.Go(func() { j.beginAt(m, lastHeadOf(ctx, m, log)) })
+	asking.Go(func() { candidate = j.preferLastHead(ctx, m, log, candidate) })
+	if !m.KnowsPledge() {
+		return errors.New("this auditor has yet to read its last pledge")
+	}
+	// This only counts the auditors, which is cheaper than what follows.
+	d := j.env.Directory.Get()
+	roll, err := j.move(ctx, d, motion{Log: log.ID(), Serial: d.Serial()})
+	if err != nil && log.Pin.N == 0 {
+		return err
+	}
+	if roll.follower != "" && roll.follower != j.env.Self {
+		j.Mirrors.Inherit(ctx, []string{roll.follower}, []*mirror.Mirror{m})
+	}
+	if !j.SeeksBranch(log) {
+		return nil
+	}
+	first, err := j.earlierBranch(ctx, log)
+	switch asking.Wait(); {
+	case err != nil:
+		return err
+	case log.Pin.N > 0 && (first.Pin != log.Config().Pin || first.Tree.N < log.Pin.N):
+		j.with(log.ID(), func(docket *docket) { docket.search.pinnedUnder = d })
+		if !candidate.IsZero() && candidate.Tree() == log.Pin {
+			m.Adopt(candidate)
 		}
+		return nil
+	case first.Tree.N > 0:
+	case candidate.Size() == 0:
+		return nil
+	default:
+		if first, err = j.elect(ctx, d, roll.round, pledge.ClaimOf(candidate)); err != nil {
+			return err
+		}
+	}
+	j.beginAt(m, log, first)
+	return nil
+}
+
+// earlierBranch returns the largest tree that any auditor has pledged, or else the relays' tip.
+func (j *Judge) earlierBranch(ctx context.Context, log *head.Log) (pledge.Claim, error) {
+	tips := make(chan head.Head, 1)
+	go func() { tips <- j.tipsAtRelays(ctx, log)[log.ID()] }()
+	pledged, err := pledge.Survey(ctx, j.env, log.ID())
+	if tip := <-tips; pledged.Tree.N == 0 && !tip.IsZero() && log.Pin.N == 0 {
+		pledged = pledge.ClaimOf(tip)
+	}
+	return pledged, err
+}
+
+// beginAt publishes the first head, which makes the other auditors ask for the branch.
+func (j *Judge) beginAt(m *mirror.Mirror, log *head.Log, first pledge.Claim) {
+	if !j.SeeksBranch(log) {
+		return
+	}
+	h, err := j.env.Directory.Get().Logs().Open(first.Checkpoint)
+	if m.Bind(first.Tree, h, first.Lineage); err == nil {
+		j.announce(feed.Main, now(h))
 	}
 }
 
-// lastHeadOf is zero for a log that has no url, or does not answer.
-func lastHeadOf(ctx context.Context, m *mirror.Mirror, log *head.Log) head.Head {
-	if log.URL != "" {
-		if last, err := m.AskLatest(ctx); err == nil {
-			return last
-		}
+// preferLastHead replaces a client's head by the one that a retired log serves. That is made
+// public at once, since forks are proven against it even without a branch.
+func (j *Judge) preferLastHead(ctx context.Context, m *mirror.Mirror, log *head.Log, candidate head.Head) head.Head {
+	if log.URL == "" || candidate.IsZero() {
+		return candidate
 	}
-	return head.Head{}
-}
-
-func (j *Judge) beginAt(m *mirror.Mirror, last head.Head) {
-	if !last.IsZero() && last.Size() > 0 && m.Anchor().N == 0 && m.Adopt(last) {
-		j.publish(feed.Main, now(last))
+	if last := j.searchOf(log).last; !last.IsZero() && last.Log() == log {
+		return last
 	}
+	ctx, cancel := context.WithTimeout(ctx, relaysLimit)
+	defer cancel()
+	last, err := m.AskLatest(ctx)
+	if err != nil || last.Size() == 0 {
+		return candidate
+	}
+	j.with(log.ID(), func(d *docket) { d.search.last = last })
+	j.publish(feed.Main, now(last))
+	return last
 }
 
 func (j *Judge) largestAtRelays(log head.LogID) (largest feed.Key) {
@@ -187,14 +244,21 @@ func (j *Judge) largestAtRelays(log head.LogID) (largest feed.Key) {
 	return largest
 }
 
-// extendBranch follows the proofs that a log which nobody polls gave witnesses. With adopt, its
-// first head begins its branch. A head of the other lane never does: it may be a known fork.
-func (j *Judge) extendBranch(p ledger.Public, adopt bool) {
+// extendBranch follows the proofs that a log which nobody polls gave witnesses. With propose, the
+// head may begin its branch. One of the other lane never does: it may be a known fork.
+func (j *Judge) extendBranch(p ledger.Public, propose bool) {
 	m := j.Mirrors.Of(p.Head.LogID())
 	if m == nil || IsAsked(p.Head.Log()) || p.Head.Size() == 0 {
 		return
 	}
-	if adopt && !j.SeeksBranch(p.Head.Log()) {
+	if seeks := j.SeeksBranch(p.Head.Log()); propose && seeks {
+		j.with(p.Head.LogID(), func(d *docket) {
+			if p.Head.Size() > d.search.public.Size() {
+				d.search.public = p.Head
+			}
+		})
+		j.unsought.Raise()
+	} else if !seeks && m.Anchor() == p.Head.Tree() {
 		m.Adopt(p.Head)
 	}
 	if _, begun := m.Tip(); !begun {

@@ -279,6 +279,9 @@ func (j *Judge) accuse(h head.Head, verdict ledger.Verdict) (evidence.Evidence, 
 			return e, true
 		}
 	}
+	if e, ok := j.accuseByScout(h); ok {
+		return e, true
+	}
 	twins := j.copiesOfSize(h)
 	if j.doubted.add(entry.HeadKey(h)) {
 		j.twinsOf(entry.HeadKey(h), h.LogID(), h.Size(), func(record feed.Record, root head.Hash) bool {

@@ -43,6 +43,8 @@ type Judge struct {
 	refill  refill
 	// unsought wakes the search for branches.
 	unsought clock.Signal
+	// voting orders this auditor's votes.
+	voting sync.Mutex
 	// deciding orders the changes of verdicts.
 	deciding sync.Mutex
 
@@ -75,10 +77,7 @@ type docket struct {
 	reviewing bool
 	// awaitsTip is set if a conflicting head has no evidence, since the tip's key has left the directory.
 	awaitsTip bool
-	// sought is set once the pledges and other auditors have been asked for the log's branch.
-	sought bool
-	// missed is set if another auditor may have a branch, so that only their word ends the search.
-	missed bool
+	search    branchSearch
 }
 
 // New opens what env's store holds.
@@ -93,11 +92,11 @@ func New(env host.Env) *Judge {
 		j.doubted.add(key)
 		return true
 	})
-	j.noteEmptyDisk()
 	j.loadDoubted()
 	j.convertReports()
 	j.recount()
 	tally.Handle(env.Mux, j.serveTally)
+	askVote.Handle(env.Mux, j.serveVote)
 	lend.Handle(env.Mux, j.serveLend)
 	ledger.HandOver.Handle(env.Mux, j.serveHandOver)
 	return j

@@ -24,8 +24,6 @@ func (j *Judge) Take(news ledger.News) {
 		for i := range news.Heads {
 			news.Heads[i].Marks |= recovered
 		}
-	} else if news.Lane == feed.Main {
-		j.seekAgain(news.Heads, true)
 	}
 	j.hold(news.Lane, news.Former) // They stay open until their log is back.
 	open, _ := j.hold(news.Lane, news.Heads)
@@ -141,7 +139,6 @@ func (j *Judge) Publish(heads ...head.Head) {
 			unresolved = append(unresolved, now(h))
 		}
 	}
-	j.seekAgain(main, false)
 	j.publish(feed.Main, main...)
 	j.publish(feed.Unresolved, unresolved...)
 }

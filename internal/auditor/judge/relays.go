@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/head"
-	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/mirror"
 )
@@ -16,46 +15,14 @@ import (
 // relaysLimit leaves a witness call half of its time.
 const relaysLimit = time.Second
 
-const searchPause = 50 * time.Millisecond
-
-// MayBegin is asked before a witness call can begin a log's branch. It reports whether this auditor
-// has what the others have published. If that is a head of the log, it seeks the branch again.
-func (j *Judge) MayBegin(ctx context.Context, log *head.Log) bool {
-	m := j.Mirrors.Of(log.ID())
-	if m == nil || IsAsked(log) {
-		return true
+// tipsAtRelays returns the tip of each log that most relays have, unless those are so few that all may lie.
+func (j *Judge) tipsAtRelays(ctx context.Context, logs ...*head.Log) map[head.LogID]head.Head {
+	if len(logs) == 0 {
+		return nil
 	}
-	// The call would go on by itself when the search ends, with a retired log unasked.
-	for log.URL != "" && j.SeeksBranch(log) {
-		if !clock.Sleep(ctx, searchPause) {
-			return false
-		}
-	}
-	if m.Anchor().N > 0 || j.SeeksBranch(log) {
-		return true
-	}
-	brief, cancel := context.WithTimeout(ctx, relaysLimit)
-	defer cancel()
-	last := make(chan head.Head, 1)
-	go func() { last <- lastHeadOf(brief, m, log) }()
-	inTouch := j.Feed.Refresh(brief) || j.Mirrors.Inherit(ctx, j.Mirrors.OtherAuditors(), []*mirror.Mirror{m})
-	if h := <-last; inTouch && !j.SeeksBranch(log) {
-		j.beginAt(m, h)
-	}
-	return inTouch
-}
-
-// inheritFromRelays begins each mirror without a branch at the tip that most relays have, unless
-// those are so few that all may lie. It reports whether most relays have answered.
-func (j *Judge) inheritFromRelays(ctx context.Context, logs []*head.Log) bool {
 	var request mirror.FollowRequest
 	for _, log := range logs {
-		if m := j.Mirrors.Of(log.ID()); m != nil && m.Anchor().N == 0 {
-			request.Positions = append(request.Positions, mirror.Position{Log: log.ID(), Tip: head.Tree{N: -1}})
-		}
-	}
-	if len(request.Positions) == 0 {
-		return true
+		request.Positions = append(request.Positions, mirror.Position{Log: log.ID(), Tip: head.Tree{N: -1}})
 	}
 	d, relays := j.env.Directory.Get(), j.Feed.RelaySample()
 	replies := askEach(ctx, j, relays, relaysLimit, mirror.Follow, request)
@@ -79,12 +46,7 @@ func (j *Judge) inheritFromRelays(ctx context.Context, logs []*head.Log) bool {
 			}
 		}
 	}
-	for _, p := range request.Positions {
-		if m := j.Mirrors.Of(p.Log); m != nil {
-			m.Adopt(best[p.Log])
-		}
-	}
-	return 2*len(replies) > len(relays)
+	return best
 }
 
 // askEach returns the replies that come within limit.

@@ -1,7 +1,6 @@
 package witness
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -35,9 +34,11 @@ func (w *Witness) inTurn(ctx context.Context, work func() error) error {
 	}
 	claims, err := w.book.Recall(ctx)
 	if err != nil {
-		if w.judge.CaughtUp() && ctx.Err() == nil { // Judging goes on without the holders.
-			heard, _ := w.book.Heard()
-			w.resumeMirrors(heard)
+		if w.judge.CaughtUp() && ctx.Err() == nil { // Judging needs fewer holders than cosigning does.
+			heard, hasLast := w.book.Heard()
+			if w.bindMirrors(heard); hasLast {
+				w.judge.Mirrors.NotePledgesRead()
+			}
 		}
 		return err
 	}
@@ -46,10 +47,7 @@ func (w *Witness) inTurn(ctx context.Context, work func() error) error {
 		w.chains[claim.Log], w.pledged = append(w.chains[claim.Log], claim), time.Time{}
 	}
 	w.unplaced = append(w.unplaced, claims...)
-	if len(claims) > 0 {
-		w.resumedUnder = nil
-	}
-	w.resumeMirrors(nil)
+	w.bindMirrors(claims)
 	w.judge.Mirrors.NotePledgesRead()
 	if w.judge.CaughtUp() {
 		// Once it is public, the judge works out its place on the branch.
@@ -63,25 +61,33 @@ func (w *Witness) inTurn(ctx context.Context, work func() error) error {
 	return work()
 }
 
-// resumeMirrors gives each mirror that waits, or has no branch yet, the head that this auditor has cosigned, if any.
-func (w *Witness) resumeMirrors(heard []pledge.Claim) {
+// bindMirrors gives each mirror the tree that this auditor has cosigned, if any, whenever there are claims or an edition that it has not seen.
+func (w *Witness) bindMirrors(heard []pledge.Claim) {
 	d := w.env.Directory.Get()
 	if d == w.resumedUnder && len(heard) == 0 {
 		return
 	}
 	for _, log := range d.Known().All() {
-		if m := w.judge.Mirrors.Kept(log.ID()); m != nil && (m.AwaitsPledge() || m.Anchor().N == 0) {
-			chain := slices.DeleteFunc(slices.Concat(w.chains[log.ID()], heard), func(c pledge.Claim) bool { return c.Log != log.ID() })
-			pledged, opens := w.pledgedHead(chain)
-			if tree := largestClaim(chain).Tree; !opens && tree.N > 0 {
-				m.ResumeAt(tree)
-			} else {
-				m.Resume(pledged)
-				m.TakeLineage(largestClaim(chain).Lineage)
-			}
+		m := w.judge.Mirrors.Kept(log.ID())
+		if m == nil {
+			continue
 		}
+		claim := pledge.Largest(log.ID(), slices.Concat(w.chains[log.ID()], heard))
+		switch h, err := d.LogsFor(log.ID()).Open(claim.Checkpoint); {
+		// A tree under a removed key may be a thief's. Only the keeper can say so, by a new pin.
+		case err != nil && log.Pin.N > 0 && claim.Pin != log.Config().Pin:
+			m.Bind(log.Pin, head.Head{}, nil)
+		case err != nil || len(heard) > 0 || !hasTip(m):
+			m.Bind(claim.Tree, h, claim.Lineage)
+		}
+		m.Resume()
 	}
 	w.resumedUnder = d
+}
+
+func hasTip(m *mirror.Mirror) bool {
+	_, begun := m.Tip()
+	return begun
 }
 
 // recallEarly looks for the pledges while the auditor catches up, since its mirrors may wait for them.
@@ -137,7 +143,7 @@ func (w *Witness) latest(log head.LogID) (head.Tree, bool) {
 	if len(chain) == 0 {
 		return head.Tree{Hash: head.EmptyRoot()}, true
 	}
-	largest := largestClaim(chain)
+	largest := pledge.Largest(log, chain)
 	for _, claim := range chain {
 		if claim.Tree != largest.Tree && (!onBranch(claim.Tree) || !onBranch(largest.Tree)) {
 			return head.Tree{}, false
@@ -160,16 +166,12 @@ func (w *Witness) moveChain(link mirror.Link) {
 		if link.From.N == 0 && w.branchOf(log)(claim.Tree) {
 			link.From = latest
 		}
-		claim = claim.WithLineage(m.Lineage(link, largestClaim(w.chains[log]).Lineage), len(w.env.Directory.Get().Logs().All()))
+		if w.judge.Check(log, link.To.Log().Pin) == ledger.Conflicting {
+			claim.Pin = "" // No other auditor is to take this branch for the pinned one.
+		}
+		claim = claim.WithLineage(m.Lineage(link, pledge.Largest(log, w.chains[log]).Lineage), len(w.env.Directory.Get().Logs().All()))
 	}
 	w.chains[log], w.pledged = []pledge.Claim{claim}, time.Time{}
-}
-
-func largestClaim(chain []pledge.Claim) pledge.Claim {
-	if len(chain) == 0 {
-		return pledge.Claim{}
-	}
-	return slices.MaxFunc(chain, func(a, b pledge.Claim) int { return cmp.Compare(a.Tree.N, b.Tree.N) })
 }
 
 func (w *Witness) claims() []pledge.Claim {

@@ -79,20 +79,27 @@ func (w *Witness) cosignOnRequest(ctx context.Context, r request, h head.Head) (
 	if r.oldSize > h.Size() {
 		return nil, refusal{http.StatusBadRequest, "the old size is larger than the checkpoint"}
 	}
-	ctx, cancel := context.WithTimeout(ctx, holderWait)
-	defer cancel()
-	if r.oldSize == 0 && len(r.proof) == 0 && h.Size() > 0 && !w.judge.MayBegin(ctx, h.Log()) {
-		return nil, errOutOfTouch
+	var candidate head.Head
+	if r.oldSize == 0 && len(r.proof) == 0 && h.Size() > 0 {
+		candidate = h
 	}
+	// The search may outlast the wait, or slow peers would keep it from ever ending.
+	waiting, cancel := context.WithTimeout(ctx, holderWait)
+	defer cancel()
 	for after := w.rounds.Load(); ; {
-		err = w.inTurn(ctx, func() (err error) {
-			if err = w.vet(r, h); err == nil {
-				r = request{oldSize: h.Size()} // The chain is at h now, even if this try fails.
-				line, err = w.advance(ctx, after, h)
-			}
-			return err
-		})
-		if _, refused := errors.AsType[refusal](err); err == nil || refused || !clock.Sleep(ctx, holderPause) {
+		if err = nil; !candidate.IsZero() || h.Log().Pin.N > 0 {
+			err = w.judge.FindBranch(ctx, h.Log(), candidate)
+		}
+		if err == nil {
+			err = w.inTurn(waiting, func() (err error) {
+				if err = w.vet(r, h); err == nil {
+					r = request{oldSize: h.Size()} // The chain is at h now, even if this try fails.
+					line, err = w.advance(waiting, after, h)
+				}
+				return err
+			})
+		}
+		if _, refused := errors.AsType[refusal](err); err == nil || refused || !clock.Sleep(waiting, holderPause) {
 			return line, err
 		}
 	}
@@ -129,7 +136,6 @@ func namesListedKey(logs *head.Logs, lines []string) bool {
 var (
 	errNeverCosigned = refusal{http.StatusNotFound, "this auditor has cosigned no checkpoint of that log"}
 	errNotRecalled   = errors.New("this auditor has not yet heard from its peers what it cosigned before it started")
-	errOutOfTouch    = errors.New("too few peers answer to tell whether other auditors follow a branch of this log")
 	errLooseChain    = errors.New("the heads that this auditor cosigned earlier are not yet shown to be on one branch")
 )
 

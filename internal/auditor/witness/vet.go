@@ -1,7 +1,6 @@
 package witness
 
 import (
-	"errors"
 	"net/http"
 	"strconv"
 
@@ -14,9 +13,7 @@ import (
 
 // vet makes sure that h extends the log's latest cosigned head, and is public.
 func (w *Witness) vet(r request, h head.Head) error {
-	if w.judge.SeeksBranch(h.Log()) {
-		return errors.New("this auditor is asking the others which branch they follow")
-	}
+	seeks := w.judge.SeeksBranch(h.Log()) // The base is not final before that ends.
 	base, known := w.latest(h.LogID())
 	if !known {
 		return errLooseChain
@@ -50,6 +47,9 @@ func (w *Witness) vet(r request, h head.Head) error {
 	link := mirror.Link{From: base, To: h, Proof: r.proof}
 	if err := link.Check(); err != nil {
 		return refusal{http.StatusUnprocessableEntity, "the checkpoint is not shown to extend the old one"}
+	}
+	if seeks && h.Size() > 0 {
+		return judge.ErrNoBranch
 	}
 	// A cosignature on a head that nobody else sees would make a perfect tag.
 	w.judge.Witnessed(link)

@@ -52,10 +52,10 @@ type Witness struct {
 	// resumedUnder is the last directory whose mirrors were all given their pledges.
 	resumedUnder *directory.Directory
 	// pledged is when a quorum last took the chains, and zero if they have moved
-	// since. The keepers were those of the directory pledgedUnder.
+	// since. The holders were those of the directory pledgedUnder.
 	pledged      time.Time
 	pledgedUnder uint64
-	// rounds counts the times that the keepers were asked. The last round in which they agreed began at lastGoodAt.
+	// rounds counts the times that the holders were asked. The last round in which they agreed began at lastGoodAt.
 	rounds        atomic.Int64
 	lastGoodRound int64
 	lastGoodAt    time.Time
@@ -175,7 +175,7 @@ func indexOf(among []cosigned, key feed.Key) int {
 // after is the count of rounds when the heads were asked for.
 func (w *Witness) advance(ctx context.Context, after int64, heads ...head.Head) (line []byte, err error) {
 	for _, h := range heads {
-		// The chain moves even if the pledge fails, since some keepers may have it.
+		// The chain moves even if the pledge fails, since some holders may have it.
 		w.moveChain(mirror.Link{To: h})
 	}
 	if err := w.pledgeChains(ctx, after); err != nil {

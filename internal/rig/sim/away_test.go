@@ -45,7 +45,7 @@ func TestAnAuditorThatWasAwayTakesNoForkForItsBranch(t *testing.T) {
 	for name, count := range map[string]int{"alone": 1, "with another": 2} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(t *testing.T) {
-				w, log := unpolledWorld(t, 4, 3)
+				w, log := unpolledWorld(t, 4, 2*count+1)
 				away, stayed := w.auditors[:count], w.auditors[count:]
 				for _, name := range away {
 					w.Crash(name)
@@ -79,7 +79,7 @@ func TestALogGetsItsFirstCosignatureAfterARestartThoughAnAuditorIsDead(t *testin
 	})
 }
 
-func TestAnEmptyDiskThatIsShortOfKeepersTakesNoForkForItsBranch(t *testing.T) {
+func TestAnEmptyDiskThatIsShortOfHoldersTakesNoForkForItsBranch(t *testing.T) {
 	for name, answering := range map[string]int{"half answer": 2, "none answers": 0} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(t *testing.T) {

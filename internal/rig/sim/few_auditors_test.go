@@ -62,6 +62,8 @@ func TestASettledHeadThatStaysUnresolvedStaysOnThreeRelays(t *testing.T) {
 		log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 500})
 		w := newWorld(t, 5, 3, directory.Timing{Window: shortWindow}, sim.Log{Log: log, NoURL: true}).startBusy()
 		// Each is the first call that its auditor knows of, so no proof links them.
+		w.beginUnasked(w.auditors[0], log.Sign(500))
+		w.beginUnasked(w.auditors[1], log.Sign(700))
 		var calling sync.WaitGroup
 		calling.Go(func() { w.cosign(w.auditors[0], log.Branch, 500) })
 		calling.Go(func() { w.cosign(w.auditors[1], log.Branch, 700) })

@@ -2,10 +2,10 @@ package sim_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
@@ -112,16 +112,13 @@ func TestAPledgeUnderARemovedKeyOutlastsALogThatGoesOnLying(t *testing.T) {
 				if w.cosign(auditor, fork, 200) {
 					t.Fatal("the fork is cosigned")
 				}
-				var symptom error
 				if size := w.logStatus(auditor).Size; size > 170 {
-					symptom = fmt.Errorf("the auditor follows the fork to size %d", size)
+					t.Errorf("the auditor follows the fork to size %d", size)
 				}
 				if auditors == 1 {
-					knownbug.Expect(t, "G9", symptom)
-					return
-				}
-				if symptom != nil {
-					t.Error(symptom)
+					w.giveAmongCrowds(log.Sign(170))
+					w.exposed(time.Minute, log.Sign(170))
+					w.takesNoSide(auditor, 170, log.Sign(170), fork.Sign(200))
 				}
 				w.exposed(time.Minute, fork.Sign(200))
 			})
@@ -139,9 +136,17 @@ func TestAThiefsHeadUnderARemovedKeyGetsNoLogReportedOrUnwatched(t *testing.T) {
 				log.Grow(151)
 				w.BootAll()
 				w.notReported(6 * time.Minute)
-				if got := w.Verdict(auditor, w.Open(log.Head().Note)); got != api.Consistent {
-					t.Errorf("the log's head is %q", got)
+				// Only the keeper can tell this from a log that lies.
+				if w.takesNoSide(auditor, 149, log.Head()); !strings.Contains(w.Status(auditor).Problem, "pin a true checkpoint") {
+					t.Errorf("the problem is %q", w.Status(auditor).Problem)
 				}
+				fork := log.Fork("victim", 200).Sign(250)
+				w.giveAmongCrowds(fork)
+				w.exposed(time.Minute, fork)
+				w.amend(auditor, pinning(log.Tree(300)))
+				w.Within(time.Minute, "the heads have their verdicts", func() bool {
+					return w.Verdict(auditor, w.Open(log.Head().Note)) == api.Consistent && w.Verdict(auditor, w.Open(fork.Note)) == api.Conflicting && w.Status(auditor).Problem == ""
+				})
 			})
 		})
 	}
@@ -177,4 +182,45 @@ func TestAnHonestLogIsFollowedFromBelowAPledgeUnderARemovedKey(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAnOldPinDoesNotReplaceAPledgeUnderARemovedKey(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		const origin = "example.com/log"
+		log := simlog.New(simlog.Config{Origin: origin, Size: 149})
+		removed := simlog.New(simlog.Config{Origin: origin, Size: 149, KeyOf: "example.com/removed-key"})
+		w := newWorld(t, 3, 1, directory.Timing{}, sim.Log{Log: log})
+		w.Amend(pinning(log.Tree(100)))
+		w.Amend(func(spec *directory.Spec) { spec.Logs[0].Keys = []string{removed.Key()} })
+		w.BootAll()
+		time.Sleep(5 * time.Second)
+		auditor, fork := w.auditors[0], log.Fork("fork", 150).Lead(51)
+		w.pledgeOnly(auditor, removed.Sign(156))
+		w.SetDisk(auditor, kv.NewMemory())
+		w.Amend(func(spec *directory.Spec) { spec.Logs[0].Keys = nil })
+		log.Show(fork, auditor)
+		w.BootAll()
+		time.Sleep(time.Minute)
+		w.takesNoSide(auditor, 156, fork.Sign(200))
+	})
+}
+
+func TestAPledgeUnderARemovedKeyBringsItsLineage(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		const origin = "example.com/log"
+		before := simlog.New(simlog.Config{Origin: origin, KeyOf: "example.com/removed-key"})
+		after := simlog.New(simlog.Config{Origin: origin})
+		w := newWorld(t, 3, 1, directory.Timing{}, sim.Log{Log: before, NoURL: true})
+		w.BootAll()
+		auditor := w.auditors[0]
+		w.mustCosign(auditor, before.Branch, 77)
+		w.mustCosign(auditor, before.Branch, 156)
+		w.SetDisk(auditor, kv.NewMemory())
+		w.Amend(func(spec *directory.Spec) { spec.Logs[0].Key = after.Key() })
+		w.BootAll()
+		w.Within(time.Minute, "size 300 is cosigned", func() bool { return w.cosign(auditor, after.Branch, 300) })
+		if w.Node(auditor).Auditor.Judge.BridgeOf(w.Open(after.Sign(77).Note)) == nil {
+			t.Error("the auditor cannot prove the head before its pledge")
+		}
+	})
 }

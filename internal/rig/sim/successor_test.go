@@ -1,12 +1,10 @@
 package sim_test
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/directory"
@@ -37,13 +35,13 @@ func TestASoleAuditorsSuccessorBeginsAtItsLastCosignedHead(t *testing.T) {
 		}
 		w.Boot(later)
 		time.Sleep(30 * time.Second)
-		if size := w.logStatus(later).Size; size < 500 {
+		if size := w.logStatus(later).Size; size != 600 {
 			t.Fatalf("the branch has size %d", size)
 		}
-		var symptom error
 		if w.cosign(later, log.Fork("fork", 595), 700) {
-			symptom = errors.New("the successor has cosigned a fork of the last cosigned head")
+			t.Error("the successor has cosigned a fork of the last cosigned head")
 		}
-		knownbug.Allow(t, "G10", symptom) // It takes relays whose tips lag at the crash.
+		w.mustCosign(later, log.Branch, 710)
+		w.Within(5*time.Minute, "the relays follow", sim.Every(w.relays, func(name string) bool { return w.logStatus(name).Size == 710 }))
 	})
 }

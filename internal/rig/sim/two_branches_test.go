@@ -1,14 +1,12 @@
 package sim_test
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
 	"testing"
 	"time"
 
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/api"
@@ -22,9 +20,23 @@ func (w *world) cutFromAuditors(name string) {
 	})
 }
 
-// beginApart calls two auditors at one moment, so that neither can have heard of the other. It
-// reports whether each has begun at its call. The keys say whether a side is the forked one.
+// beginUnasked gives an auditor a branch without a vote, as a store of an earlier release may have it.
+func (w *world) beginUnasked(auditor string, first simlog.Head) {
+	h := w.Open(first.Note)
+	w.Node(auditor).Auditor.Judge.Mirrors.Of(h.LogID()).Adopt(h)
+}
+
+// beginApart leaves two auditors on two branches. The keys say whether a side is the forked one.
 func (w *world) beginApart(called map[bool]string, branches map[bool]*simlog.Branch, first map[bool]int64) bool {
+	for side, auditor := range called {
+		w.beginUnasked(auditor, branches[side].Sign(first[side]))
+	}
+	return w.callApart(called, branches, first)
+}
+
+// callApart calls two auditors at one moment, so that neither can have heard of the other. It
+// reports whether each has begun at its call.
+func (w *world) callApart(called map[bool]string, branches map[bool]*simlog.Branch, first map[bool]int64) bool {
 	var calling sync.WaitGroup
 	for side, auditor := range called {
 		calling.Go(func() { w.call(auditor, branches[side], 0, first[side]) })
@@ -180,11 +192,9 @@ func TestFirstCallsAtOneMomentBeginOneBranch(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		w, log := unpolledWorldAtRest(t)
 		w.cutFromAuditors(w.auditors[1])
-		var symptom error
-		if w.beginApart(map[bool]string{false: w.auditors[0], true: w.auditors[1]},
+		if w.callApart(map[bool]string{false: w.auditors[0], true: w.auditors[1]},
 			map[bool]*simlog.Branch{false: log.Branch, true: log.Fork("fork", 100)}, map[bool]int64{false: 500, true: 600}) {
-			symptom = errors.New("two auditors follow two branches")
+			t.Error("two auditors follow two branches")
 		}
-		knownbug.Expect(t, "T1", symptom)
 	})
 }

@@ -12,15 +12,12 @@ import (
 const (
 	// inheritLimit is how long Inherit waits for one auditor.
 	inheritLimit = 2 * time.Second
-	// pledgeWait is how long the first poll waits if the mirror has a tip.
+	// pledgeWait is how long the first poll waits if the mirror has a tip. It could not move that yet.
 	pledgeWait = 3 * time.Second
-	// holdLimit ends a poller's wait for its pledge. Some forks show only against a mirror, and must
-	// within ten minutes. The keepers may be gone, or the pledged head be a thief's whose key is removed.
-	holdLimit = 5 * time.Minute
 )
 
 // An auditor never changes branch, so one on an empty or old disk must not take the first that it
-// is shown. Its mirrors wait until it has looked for the heads that it cosigned.
+// is shown. A tip moves only once the auditor has read its last pledge, and only along that.
 
 // ExpectPledges makes each mirror wait for Resume. Call it before Run.
 func (s *Set) ExpectPledges() { s.expectsPledges.Store(true) }
@@ -35,29 +32,37 @@ func (m *Mirror) AwaitsPledge() bool {
 	}
 }
 
-// Resume ends the wait. The branch begins at the pledged head or goes through it, unless that is zero.
-// It may be called again with a pledge that is found later, but not concurrently.
-func (m *Mirror) Resume(pledged head.Head) {
-	if !pledged.IsZero() && !m.Adopt(pledged) {
-		m.pledged.Store(&pledged)
-	}
+// Resume ends the wait. It must not be called concurrently.
+func (m *Mirror) Resume() {
 	if m.AwaitsPledge() {
 		close(m.resumed)
 	}
 }
 
-// NotePledgesRead says that the mirrors have been given every pledge, and not just those found so far.
+// Bind makes the branch go through a tree, in place of the last one. Size 0 binds nothing. If a head of the tree
+// verifies, a branch begins there, and else Adopt takes no head of another tree. The lineage need not be verified.
+func (m *Mirror) Bind(tree head.Tree, signed head.Head, lineage []byte) {
+	m.mu.Lock()
+	if m.unsigned.Swap(nil) != nil {
+		m.anchor = head.Tree{}
+	}
+	if m.lineage = lineage; signed.IsZero() && tree.N > 0 {
+		m.anchor = tree
+		m.unsigned.Store(&tree)
+		m.pledged.Store(nil)
+	}
+	m.mu.Unlock()
+	if !signed.IsZero() && !m.Adopt(signed) {
+		m.pledged.Store(&signed)
+	}
+	m.TakeLineage(lineage)
+}
+
+// NotePledgesRead says that the mirrors have been given the last pledge, and not just those found so far.
 func (s *Set) NotePledgesRead() { s.pledgesRead.Store(true) }
 
-// MayLackPledges reports whether this auditor may have cosigned a log for which it has no branch.
+// MayLackPledges reports whether this auditor may have cosigned more than its mirrors know.
 func (s *Set) MayLackPledges() bool { return s.expectsPledges.Load() && !s.pledgesRead.Load() }
-
-// ResumeAt is Resume for a pledged tree whose head no longer verifies. Adopt then takes no head of another tree.
-func (m *Mirror) ResumeAt(pledged head.Tree) {
-	m.unsigned.Store(&pledged)
-	m.anchorAt(pledged)
-	m.Resume(head.Head{})
-}
 
 // anchorAt notes a tree that this auditor has pledged, or that another follows. The pledge counts, or else the largest.
 func (m *Mirror) anchorAt(tree head.Tree) {
@@ -93,31 +98,37 @@ func (m *Mirror) pledgeAhead() (tree head.Tree, ahead bool) {
 
 // keepsPledge reports whether the tip may move by p, which may come from an auditor on another branch. It needs the lock.
 func (m *Mirror) keepsPledge(p patch) bool {
+	if log, listed := m.log(); listed && log.URL == "" && len(m.set.env.Directory.Get().Auditors()) == 1 {
+		return true // Only its own witness calls can have given p.
+	}
 	pledged, ahead := m.pledgeAhead()
-	return !m.AwaitsPledge() && (!ahead || p.contains(pledged)) || len(m.set.env.Directory.Get().Auditors()) == 1
+	return m.KnowsPledge() && (!ahead || p.contains(pledged))
 }
 
-// heedPledge keeps a poll from moving the tip to a tree that may be off the pledge, for holdLimit at most.
-// Meanwhile the keepers may answer, or another auditor may give the pledged branch.
-func (p *poller) heedPledge(ctx context.Context, log *head.Log, tree head.Tree) error {
-	if !p.heldSince.IsZero() && time.Since(p.heldSince) >= holdLimit || p.fitsPledge(ctx, log, tree) {
+// KnowsPledge reports whether the mirror is bound by all that this auditor has cosigned.
+func (m *Mirror) KnowsPledge() bool { return !m.AwaitsPledge() && !m.set.MayLackPledges() }
+
+// heedPledge keeps a poll from moving the tip to a head that may be off the pledge. The scout follows that instead.
+func (p *poller) heedPledge(ctx context.Context, log *head.Log, h head.Head) error {
+	if p.fitsPledge(ctx, log, h.Tree()) {
 		return nil
 	}
-	if p.heldSince.IsZero() {
-		p.heldSince = time.Now()
-	}
+	p.sendScout(ctx, log, h)
 	return errOffPledge
 }
 
 func (p *poller) fitsPledge(ctx context.Context, log *head.Log, tree head.Tree) bool {
-	// This is read first: pledges reach the mirrors before they count as read.
-	unread := p.set.MayLackPledges() && !p.set.env.KeyIsNew
+	if !p.KnowsPledge() { // This is read first: pledges reach the mirrors before they count as read.
+		return false
+	}
 	p.mu.Lock()
 	pledged, ahead := p.pledgeAhead()
-	begun := !p.branch.tip.IsZero()
 	p.mu.Unlock()
 	if !ahead {
-		return begun || !unread
+		p.scout.Store(nil)
+	}
+	if !ahead || tree == pledged {
+		return true
 	}
 	smaller, larger := pledged, tree
 	if tree.N < pledged.N {
@@ -141,25 +152,19 @@ func (m *Mirror) awaitPledge(ctx context.Context) bool {
 	return ctx.Err() == nil
 }
 
-// SetNewcomer says whether this auditor has yet to learn the others' branches in this run.
-func (s *Set) SetNewcomer(is bool) { s.newcomer.Store(is) }
-
-// Inherit begins the mirrors that have no pledge either at the tips of other auditors. It reports
-// whether those that are left have no branch there: all have answered, or one that is no newcomer.
-func (s *Set) Inherit(ctx context.Context, auditors []string, mirrors []*Mirror) bool {
+// Inherit begins the mirrors that have no pledge either at the tips of other auditors.
+func (s *Set) Inherit(ctx context.Context, auditors []string, mirrors []*Mirror) {
 	for _, m := range mirrors {
 		m.awaitPledge(ctx)
 	}
-	answered, knows := make([]bool, len(auditors)), make([]bool, len(auditors))
 	var asking sync.WaitGroup
-	for i, name := range auditors {
-		asking.Go(func() { answered[i], knows[i] = s.inheritFrom(ctx, name, slices.Clone(mirrors)) })
+	for _, name := range auditors {
+		asking.Go(func() { s.inheritFrom(ctx, name, slices.Clone(mirrors)) })
 	}
 	asking.Wait()
-	return ctx.Err() == nil && (slices.Contains(knows, true) || !slices.Contains(answered, false))
 }
 
-func (s *Set) inheritFrom(ctx context.Context, auditor string, left []*Mirror) (answered, knows bool) {
+func (s *Set) inheritFrom(ctx context.Context, auditor string, left []*Mirror) {
 	ctx, cancel := context.WithTimeout(ctx, inheritLimit)
 	defer cancel()
 	// One reply may not have room for every log.
@@ -170,9 +175,7 @@ func (s *Set) inheritFrom(ctx context.Context, auditor string, left []*Mirror) (
 			moved, err = s.takeReply(auditor, left, open, reply)
 		}
 		if err != nil {
-			return false, false
+			return
 		}
-		knows = !reply.Newcomer
 	}
-	return true, knows
 }

@@ -40,14 +40,19 @@ func (m *Mirror) Lineage(l Link, before []byte) []byte {
 
 // TakeLineage keeps what hangs from the branch of a Lineage, which need not be verified.
 func (m *Mirror) TakeLineage(lineage []byte) {
+	m.update(0, func() bool { return m.absorbLineage(lineage) })
+}
+
+// absorbLineage needs the lock.
+func (m *Mirror) absorbLineage(lineage []byte) bool {
 	row, err := peer.Decode[Row](lineage)
-	if err == nil && m.update(0, func() bool {
-		p, ok := row.patch(m.branch)
-		if ok = ok && !m.branch.tip.IsZero(); ok {
-			m.branch.absorb(p)
-		}
-		return ok
-	}) {
+	if err != nil || m.branch.tip.IsZero() {
+		return false
+	}
+	p, ok := row.patch(m.branch)
+	if ok {
+		m.branch.absorb(p)
 		m.set.gapped.Raise()
 	}
+	return ok
 }

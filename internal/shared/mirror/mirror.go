@@ -43,6 +43,8 @@ type Mirror struct {
 	pledged atomic.Pointer[head.Head]
 	// unsigned stands in for it if no listed key has signed the pledged tree.
 	unsigned atomic.Pointer[head.Tree]
+	// scout follows the polls that those two hold back.
+	scout atomic.Pointer[poller]
 	// strangers carries followers' tips that an auditor could not place.
 	strangers chan head.Tree
 	// intake counts the hashes that the log's growth makes this node store.
@@ -67,6 +69,8 @@ type Mirror struct {
 	untiled, scanned bool
 	// anchor is a tree of a branch that has yet to begin, for want of a head that verifies.
 	anchor head.Tree
+	// lineage waits for that branch.
+	lineage []byte
 	// looseEnds has the auditors' last tips, if nobody polls the log.
 	looseEnds map[string]looseEnd
 	// epoch counts the times that a branch began.
@@ -110,6 +114,7 @@ func (m *Mirror) begin(tip head.Head, p patch) {
 	m.tips, m.stuckSince = new(agedTips), time.Time{}
 	m.epoch++
 	m.addGap(span{0, tip.Size()})
+	m.absorbLineage(m.lineage)
 	m.oweVisits()
 	m.save()
 	m.warm()

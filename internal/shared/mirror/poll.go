@@ -55,8 +55,6 @@ type poller struct {
 	rejected head.Tree
 	// linked is when this process last had the tip at the log's head.
 	linked time.Time
-	// heldSince is when a head was first not followed for the sake of a pledge.
-	heldSince time.Time
 	// reported is when the last poll ended.
 	reported time.Time
 }
@@ -197,11 +195,12 @@ func (p *poller) openTip(ctx context.Context, log *head.Log, tip head.Head) erro
 // follow moves the tip to polled, or else as far as the log has hashes for.
 func (p *poller) follow(ctx context.Context, log *head.Log, polled head.Head) error {
 	// An old disk must not go past what this auditor has cosigned since, on another branch.
-	if pledged := p.pledged.Load(); pledged != nil {
+	if pledged := p.pledged.Load(); pledged != nil && p.KnowsPledge() {
 		if err := p.advance(ctx, log, *pledged); unserved(err) {
+			p.sendScout(ctx, log, polled)
 			return err
 		}
-		p.pledged.Store(nil)
+		p.pledged.CompareAndSwap(pledged, nil)
 	}
 	if !p.early.IsZero() && p.early.Tree() != polled.Tree() {
 		if !unserved(p.advance(ctx, log, p.early)) || time.Since(p.earlySince) >= p.set.timing().Grace {
@@ -238,7 +237,7 @@ func (p *poller) advance(ctx context.Context, log *head.Log, h head.Head) error 
 	if h.Tree() == p.rejected {
 		return errDiverged
 	}
-	if err := p.heedPledge(ctx, log, h.Tree()); err != nil {
+	if err := p.heedPledge(ctx, log, h); err != nil {
 		return err
 	}
 	fetched, err := p.link(ctx, log, base, h.Tree(), edge)

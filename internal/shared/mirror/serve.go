@@ -75,8 +75,6 @@ type FollowReply struct {
 	News []News
 	// Anchors are for an auditor that wants to begin. It cannot verify a tip whose key has left the directory.
 	Anchors []Anchor `cbor:",omitempty"`
-	// Newcomer is set by an auditor that may lack a branch only because it has not asked the others yet.
-	Newcomer bool `cbor:",omitempty"`
 }
 
 // Anchor is an auditor's word on which branch it follows.
@@ -132,14 +130,13 @@ func (s *Set) serveFollow(ctx context.Context, from string, request FollowReques
 		return FollowReply{}, errBusy
 	}
 	var anchors []Anchor
-	newcomer := s.newcomer.Load()
 	if s.options.Auditor && s.isAuditor(from) {
 		anchors = s.meetAuditor(ctx, from, request.Positions)
 	}
 	for deadline := time.Now().Add(longPoll); ; {
 		changed := s.changes.next()
 		reply, useful, cost := s.news(request.Positions)
-		reply.Anchors, reply.Newcomer = anchors, newcomer
+		reply.Anchors = anchors
 		if err := s.followers.Wait(ctx, from, min(cost, shareBurst)); err != nil {
 			return FollowReply{}, err
 		}

@@ -52,7 +52,6 @@ type Set struct {
 	ranges         atomic.Pointer[string]
 	expectsPledges atomic.Bool
 	pledgesRead    atomic.Bool
-	newcomer       atomic.Bool
 
 	mu      sync.RWMutex
 	mirrors map[head.LogID]*Mirror

@@ -1,0 +1,147 @@
+package judge
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/kv"
+	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/shared/directory"
+	"keelstone.example/treepollen/internal/shared/pledge"
+)
+
+// A majority of the auditors chooses the first head of a log that nobody polls, by single-decree
+// Paxos. One plain vote each would not do: three first heads could split it for good.
+
+const askVote peer.Method[motion, vote] = "judge.vote"
+
+const (
+	// A motion that is outbid is made again so often, after a pause of up to outbidPause.
+	motionTries = 4
+	outbidPause = 200 * time.Millisecond
+)
+
+var errNoMajority = errors.New("a majority of the auditors must agree on its first head, or the directory must pin one")
+
+// ballot orders motions. The lot is random, so that a lost disk cannot repeat one.
+type ballot struct{ Round, Lot uint64 }
+
+func (b ballot) compare(c ballot) int {
+	return cmp.Or(cmp.Compare(b.Round, c.Round), cmp.Compare(b.Lot, c.Lot))
+}
+
+// motion asks for a promise to heed no lower ballot, and to accept First if that is set. The zero ballot changes nothing.
+type motion struct {
+	Log head.LogID
+	// Serial is that of the directory whose auditors vote.
+	Serial uint64
+	Ballot ballot
+	First  *pledge.Claim
+}
+
+// vote is an auditor's stand after a motion.
+type vote struct {
+	Promised, Accepted ballot
+	First              *pledge.Claim
+	// HasBranch is set by an auditor that votes no more.
+	HasBranch bool `cbor:",omitempty"`
+}
+
+func voteKey(log head.LogID) []byte { return kv.Key(kv.SpaceJudge, []byte("vote"), log[:]) }
+
+func (j *Judge) serveVote(_ context.Context, from string, asked motion) (vote, error) {
+	d, m := j.env.Directory.Get(), j.Mirrors.Of(asked.Log)
+	switch caller, _ := d.Node(from); {
+	case caller.Role != directory.Auditor || m == nil:
+		return vote{}, errors.New("only auditors vote, and only on listed logs")
+	case m.Anchor().N > 0:
+		return vote{HasBranch: true}, nil
+	case asked.Serial != d.Serial() || !m.KnowsPledge():
+		return vote{}, errors.New("this auditor cannot vote yet")
+	}
+	j.voting.Lock()
+	defer j.voting.Unlock()
+	stored, _ := j.env.Store.Get(voteKey(asked.Log))
+	v, _ := peer.Decode[vote](stored) // Having none is normal.
+	if asked.Ballot.Round > 0 && asked.Ballot.compare(v.Promised) >= 0 {
+		if v.Promised = asked.Ballot; asked.First != nil {
+			v.Accepted, v.First = asked.Ballot, asked.First
+		}
+		var b kv.Batch
+		b.Set(voteKey(asked.Log), peer.Encode(v))
+		j.env.Store.WriteSync(&b)
+	}
+	return v, nil
+}
+
+// outcome is what the answers to a motion add up to.
+type outcome struct {
+	carried bool
+	// round is the highest that any voter has promised, and latest the vote with the highest accepted ballot.
+	round  uint64
+	latest vote
+	// follower is an auditor that has a branch, if one has answered.
+	follower string
+}
+
+// move asks every auditor, and returns once a majority has answered, or one that has a branch.
+func (j *Judge) move(ctx context.Context, d *directory.Directory, asked motion) (o outcome, err error) {
+	ctx, cancel := context.WithTimeout(ctx, callLimit)
+	defer cancel()
+	type answer struct {
+		vote
+		from string
+		err  error
+	}
+	answers := make(chan answer, len(d.Auditors()))
+	own, err := j.serveVote(ctx, j.env.Self, asked)
+	answers <- answer{own, j.env.Self, err}
+	others := d.After(j.env.Self, directory.Auditor)
+	for _, auditor := range others {
+		go func() {
+			v, err := askVote.Call(ctx, j.env.Net, auditor.Name, asked)
+			answers <- answer{v, auditor.Name, err}
+		}()
+	}
+	missing, agreed := len(d.Auditors())/2+1, true
+	for range len(others) + 1 {
+		a := <-answers
+		if a.err != nil {
+			continue
+		} else if a.HasBranch {
+			return outcome{follower: a.from}, nil
+		}
+		o.round, agreed = max(o.round, a.Promised.Round), agreed && a.Promised == asked.Ballot
+		if a.Accepted.compare(o.latest.Accepted) > 0 {
+			o.latest = a.vote
+		}
+		if missing--; missing == 0 {
+			o.carried = agreed
+			return o, nil
+		}
+	}
+	return o, errNoMajority
+}
+
+// elect returns the head that a majority has chosen, which need not be the candidate.
+func (j *Judge) elect(ctx context.Context, d *directory.Directory, round uint64, candidate pledge.Claim) (pledge.Claim, error) {
+	for range motionTries {
+		asked := motion{Log: candidate.Log, Serial: d.Serial(), Ballot: ballot{round + 1, rand.Uint64()}}
+		o, err := j.move(ctx, d, asked)
+		if o.carried {
+			asked.First = cmp.Or(o.latest.First, &candidate)
+			if o, err = j.move(ctx, d, asked); o.carried {
+				return *asked.First, nil
+			}
+		}
+		if round = o.round; err != nil || o.follower != "" || !clock.Sleep(ctx, rand.N(outbidPause)) {
+			break
+		}
+	}
+	return pledge.Claim{}, errNoMajority
+}
