@@ -3,6 +3,7 @@ package head
 import (
 	"bytes"
 	"encoding/base64"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -12,6 +13,8 @@ const maxHeldSize = 16 << 20
 
 // A word of base64 outside these lengths is no key ID with a signature.
 const minSignatureWord, maxSignatureWord = 44, 4096
+
+var paddedLineEnd = regexp.MustCompile(` +\n`)
 
 // OpenHeld is [Logs.Open] for a head that this program has relied on. Nothing after
 // the last blank line is signed, and other parsers differ in what they take there. So
@@ -29,6 +32,9 @@ func (ls *Logs) OpenHeld(raw []byte) (Head, error) {
 	text = unescaped(text)
 	if h = ls.findSignature(text, unsigned); h.IsZero() && !bytes.Equal(exact, text) {
 		h = ls.findSignature(exact, afterExact)
+	}
+	if h.IsZero() && paddedLineEnd.Match(tidy(raw)) { // as when it is copied from a terminal
+		h = ls.findSignature(cutAtBlankLine(paddedLineEnd.ReplaceAll(tidy(raw), []byte("\n"))))
 	}
 	if h.IsZero() {
 		return Head{}, refusal

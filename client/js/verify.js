@@ -21,6 +21,9 @@ function hashOf(text) {
 // With no newline inside, no CR can be signed.
 const tidy = (raw) => raw.trim().replaceAll(raw.trim().includes("\n") ? "\r\n" : "\r", "\n") + "\n";
 
+// A copy from a terminal may have spaces at its lines' ends. The look-behind keeps a long run of them cheap.
+const unpadded = (note) => note.replace(/(?<! ) +\n/g, "\n");
+
 // possibleSignatures decodes each distinct word of base64 that could be a key ID with a signature, and cuts the ID off.
 function possibleSignatures(unsigned) {
   const words = unsigned.split(/[^A-Za-z0-9+/]+/).filter(({ length }) => length >= 44 && length <= 4096 && length % 4 !== 1);
@@ -99,7 +102,7 @@ export class Logs {
       return await this.open(raw);
     } catch (refusal) {
       // The log may have signed the very bytes that tidying changes.
-      for (const note of new Set([tidy(raw), raw.trim() + "\n"])) {
+      for (const note of new Set([tidy(raw), raw.trim() + "\n", unpadded(tidy(raw))])) {
         const head = await this.#findSignature(note).catch(() => null);
         if (head) return head;
       }

@@ -23,14 +23,24 @@ func (w *world) mustRun(args ...string) {
 }
 
 func TestADeadRelaysOldHeadsOutliveEveryOtherDiskInTurn(t *testing.T) {
-	w := newWorld(t, 5, 2)
+	t.Parallel()
+	log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 70_000})
+	listed := served(t, log, log)
+	listed.HeadsPerHour = 3600
+	w := worldOf(t, 5, 2, log, listed)
+	w.awaitMirrors()
 	var forks, honest []simlog.Head
-	for size := int64(1001); size < 1021; size += 2 {
-		forks, honest = append(forks, w.log.Fork("old", 1000).Sign(size)), append(honest, w.log.Sign(size+1))
-	}
-	for i := range forks {
-		w.acknowledged(w.newClient(), w.Relays[0], forks[i])
-		w.acknowledged(w.newClient(), w.Relays[0], honest[i])
+	for first := int64(1001); first < 1301; first += 10 {
+		forks = append(forks, log.Fork("old", 1000).Sign(first))
+		notes := [][]byte{forks[len(forks)-1].Note}
+		for size := first + 1; size < first+10; size++ {
+			honest, notes = append(honest, log.Sign(size)), append(notes, log.Sign(size).Note)
+		}
+		holder := w.As(w.newClient(), w.Relays[0])
+		w.await("the relay takes the heads", func() bool {
+			_, err := holder.Submit(t.Context(), notes)
+			return err == nil
+		})
 	}
 	w.Relays[0].Kill()
 	time.Sleep(quiet) // Its lease lapses.
@@ -40,9 +50,11 @@ func TestADeadRelaysOldHeadsOutliveEveryOtherDiskInTurn(t *testing.T) {
 		w.restart(relay)
 	}
 	w.traffic(w.Relays[1:]...)
-	for i := range forks {
-		w.awaitVerdict(forks[i], api.Conflicting)
-		w.awaitVerdict(honest[i], api.Consistent)
+	for _, h := range forks {
+		w.awaitVerdict(h, api.Conflicting)
+	}
+	for _, h := range honest {
+		w.awaitVerdict(h, api.Consistent)
 	}
 }
 

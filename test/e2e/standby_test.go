@@ -63,6 +63,16 @@ func editionsWithNewHolders(all *directory.Directory, keeper ed25519.PrivateKey,
 	return few, many
 }
 
+func (w *world) awaitEdition(d *directory.Directory, nodes ...*localnet.Node) {
+	w.t.Helper()
+	for _, node := range nodes {
+		w.await(node.Name+" has the edition", func() bool {
+			var status api.Status
+			return node.Get(w.t.Context(), "/v1/status", &status) == nil && status.Directory == d.Serial()
+		})
+	}
+}
+
 // cosigns makes a log's witness call, from whatever size the auditor names.
 func (w *world) cosigns(auditor *localnet.Node, branch *simlog.Branch, old, size int64) int {
 	call := fmt.Sprintf("old %d\n", old)
@@ -108,18 +118,15 @@ func TestAThawedAuditorCosignsNoRivalOfItsStandbysBranchBesideNewHolders(t *test
 	copied := w.standbyOf(frozen)
 	run(few, w.Nodes()...)
 	one, rival := w.log.Fork("one", 1000), w.log.Fork("rival", 1000)
+	w.awaitEdition(few, frozen)
 	w.await("the auditor cosigns", func() bool { return w.cosigns(frozen, one, 0, 1000) == http.StatusOK })
 	frozen.Pause()
 	standby := w.startMember(copied)
+	w.awaitEdition(few, standby)
 	w.await("the standby cosigns", func() bool { return w.cosigns(standby, one, 1000, 1501) == http.StatusOK })
 	must.Do(standby.Stop())
 	run(many, w.Relays...)
-	for _, relay := range w.Relays {
-		w.await(relay.Name+" has the new edition", func() bool {
-			var status api.Status
-			return relay.Get(t.Context(), "/v1/status", &status) == nil && status.Directory == many.Serial()
-		})
-	}
+	w.awaitEdition(many, w.Relays...)
 	handOut(many, frozen)
 	frozen.Resume()
 	last := 0

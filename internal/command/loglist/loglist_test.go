@@ -45,7 +45,7 @@ func TestRealListsVerifyRealHeads(t *testing.T) {
 
 func TestWitnessList(t *testing.T) {
 	want := []head.LogConfig{{Origin: "a", Key: keyA, HeadsPerHour: 7200}, {Origin: "shard 1", Key: keyB, HeadsPerHour: 120}}
-	for _, text := range []string{witnessList, "\ufeff" + strings.ReplaceAll(witnessList, "\n", "\r\n")} {
+	for _, text := range []string{witnessList, strings.ReplaceAll(witnessList, "\n", "\r"), "\ufeff" + strings.ReplaceAll(witnessList, "\n", "\r\n")} {
 		list, err := Parse("f", []byte(text+"vkey c+00000000+Bg==\nqpd 1\n"))
 		if err != nil || !reflect.DeepEqual(list.Logs, want) || len(list.Skipped) != 1 || !strings.HasPrefix(list.Skipped[0].Why, "f:11: ") {
 			t.Errorf("got %+v, %v", list, err)

@@ -20,7 +20,7 @@ type witnessEntry struct {
 func parseWitness(filename string, data []byte) (List, error) {
 	var entries []witnessEntry
 	sawHeader := false
-	for i, line := range strings.Split(string(data), "\n") {
+	for i, line := range strings.Split(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(data)), "\n") {
 		var err error
 		switch line = strings.TrimSpace(line); {
 		case line == "" || line[0] == '#':
