@@ -98,8 +98,8 @@ func startBench(b *testing.B, relays int, log head.LogConfig) (bench *sealBench,
 		}
 	})
 	must.Get(0, os.WriteFile(filepath.Join(folder, "directory"), d.Bytes(), 0o600))
-	ring := names(d.After(first, directory.Relay))
-	for _, name := range slices.Backward(ring[:min(len(ring), 2*maxSlots)]) {
+	ring := namesOf(d.After(first, directory.Relay))
+	for _, name := range slices.Backward(ring[:min(len(ring), 2*sizesOf(d).Holders)]) {
 		child := exec.CommandContext(b.Context(), must.Get(os.Executable()))
 		child.Dir, child.Env = folder, []string{custodianVariable + "=" + name, "GOMAXPROCS=1"}
 		child.ExtraFiles = []*os.File{must.Get(listeners[name].File())}

@@ -1,85 +1,157 @@
 package custody
 
 import (
+	"context"
+	"encoding/hex"
 	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
+	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/directory"
 )
 
-// Heads may fill an heir's custody for good, and a dead relay's forks must get out all the same.
-// So a crowded heir mixes the parcels that it cannot adopt. Their custodians go on keeping them,
-// and it becomes one of those, so that lost copies are replaced.
+// Heads may fill an heir's custody for good, and a dead relay's forks must get out all the same. So a crowded
+// heir mixes the parcels that it cannot adopt, and keeps them. Nobody seals those again, so it also sees to
+// it that the first live relays after the owner have each, with its key. They become heirs like itself.
 
-// longestRest bounds the time between two mixings of a parcel. The first rest is a lease, and each is twice the last.
-const longestRest = time.Hour
+const (
+	// A share with one of these slots is the key itself. A parcel is passed on only if it came from its
+	// owner, or more relays than may lie have vouched for it. Else honest relays would multiply a liar's flood.
+	unvouchedKey, vouchedKey = 0xfe, 0xff
+	// bequestMark and a relay's name make the account for what it passes on. No node's name has the mark.
+	bequestMark = "/"
+)
 
-type rest struct {
-	length time.Duration
-	due    time.Time
-}
+func (k Key) asShare(slot byte) Share { return Share(append([]byte{slot}, k[:]...)) }
 
-// mixOnly gives the mix a parcel's heads, and reports whether all are safe, so that to adopt it takes no room.
-func (h *heir) mixOnly(from *giver, name Name, contents []byte) (takesNoRoom bool) {
-	now, size := time.Now(), cost(contents)
-	h.mu.Lock()
-	last, again := h.mixed[name]
-	h.mu.Unlock()
-	// Half of the allowance stays for the parcels that have had no turn.
-	if again && (now.Before(last.due) || from.allowance.Tokens() < float64(from.allowance.Burst()/2+size)) || !from.allowance.AllowN(now, size) {
-		return false
+func (s Share) key() (key Key, whole bool) { return Key(s[1:]), s[0] >= unvouchedKey }
+
+func isBequest(account string) bool { return strings.HasPrefix(account, bequestMark) }
+
+// spread reports whether the parcels are on as many disks as at an acknowledgement. That only tells the operator.
+func (p *pursuit) spread(ctx context.Context, d *directory.Directory, owner OwnerKey, names []Name) bool {
+	place := hex.EncodeToString(owner[:]) // All heirs must agree on it, and not all know a removed relay's name.
+	if i := slices.IndexFunc(d.Relays(), func(n directory.Node) bool { return OwnerKey(n.Key) == owner }); i >= 0 {
+		place = d.Relays()[i].Name
 	}
-	length := min(max(2*last.length, paceOf(h.env).lease), longestRest)
-	h.mu.Lock()
-	h.mixed[name] = rest{length, now.Add(length)}
-	h.mu.Unlock()
-	left, _ := h.owner.mix(contents)
-	return len(left.heads)+len(left.dormant) == 0
-}
-
-// keepCopy makes this relay a custodian of a parcel that it has opened, with a share that nobody offers.
-// That takes the dead owner's room on this disk, and none of this relay's own custody.
-func (h *heir) keepCopy(p parcel, shares []Share) {
-	owner, known := h.ownerOf(p)
-	if !known || h.vault.hasHad(tenant{owner, p.owner}, p.name) {
-		return
-	}
-	// Each starts from its own place after the owner, so that heirs which choose at once differ.
-	ring := h.env.Directory.Get().After(owner, directory.Relay)
-	place := slices.IndexFunc(ring, func(n directory.Node) bool { return n.Name == h.env.Self })
-	if place < 0 { // It is the owner, or is no longer listed.
-		return
-	}
-	for i := range p.slots {
-		slot := (place + i) % p.slots
-		if slices.ContainsFunc(shares, func(s Share) bool { return int(s[0]) == slot && p.fits(s) }) {
-			continue
+	ring, sizes := d.After(place, directory.Relay), sizesOf(d)
+	var keepers atomic.Int64
+	for left := firstOf(ring, maxWalk*sizes.Custodians); ; {
+		next := firstOf(left, max(sizes.Custodians, sizes.Copies+1)-int(keepers.Load()))
+		if len(next) == 0 {
+			return int(keepers.Load()) >= min(sizes.Copies+1, len(ring))
 		}
-		if share, ok := p.shareOf(slot, shares); ok {
-			_ = h.vault.keep(tenant{owner, p.owner}, h.vault.takeOn, p, share, true) // The parcel comes again.
+		var giving sync.WaitGroup
+		for _, node := range next {
+			giving.Go(func() {
+				if p.bequeath(peer.Brief(ctx), node.Name, names) {
+					keepers.Add(1)
+				}
+			})
 		}
-		return
+		giving.Wait()
+		left = left[len(next):]
 	}
 }
 
-// ownerOf needs the word of more custodians than may lie, or a liar could fill a living relay's account.
-func (h *heir) ownerOf(p parcel) (owner string, known bool) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	votes := map[string]int{}
-	for _, g := range h.givers {
-		if o := g.shares[p.name]; o.owner != "" {
-			if votes[o.owner]++; votes[o.owner] >= Threshold(h.env.Directory.Get()) {
-				return o.owner, true
-			}
+// bequeath reports whether a relay says that it has all the parcels now.
+func (p *pursuit) bequeath(ctx context.Context, to string, names []Name) bool {
+	lacked, err := call(ctx, p.env, callTimeout, Lacks, to, Names{names})
+	isLacked := setOf(lacked.Names)
+	names = slices.DeleteFunc(slices.Clone(names), func(name Name) bool { return !isLacked[name] })
+	return err == nil && p.send(names, func(parcels Parcels) error {
+		var request BequeathRequest
+		for _, raw := range parcels.Parcels {
+			name := shortHash(raw)
+			p.mu.Lock()
+			key, _ := p.keyFor(p.account.items[name])
+			p.mu.Unlock()
+			request.Bequests = append(request.Bequests, Bequest{raw, key})
 		}
-	}
-	return "", false
+		_, err := call(ctx, p.env, callTimeout, Bequeath, to, request)
+		return err
+	})
 }
 
-// hasHad reports whether a parcel is here, or has gone to heirs that secured it.
-func (v *vault) hasHad(t tenant, name Name) bool {
+func (v *vault) serveLacks(ctx context.Context, from string, request Names) (Names, error) {
+	if err := v.admit(ctx, from, request.Names); err != nil {
+		return Names{}, err
+	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	return v.handedOver.has(name) || v.accounts[t] != nil && v.accounts[t].items[name].synced
+	return Names{slices.DeleteFunc(request.Names, func(name Name) bool {
+		a := v.accountWith(name)
+		if a == nil {
+			return v.handedOver.has(name)
+		}
+		held := a.items[name]
+		if v.slotFor(a, name) == unvouchedKey && !slices.Contains(held.vouchers, from) {
+			held.vouchers = append(held.vouchers, from)
+			a.items[name] = held
+		}
+		return held.synced && held.share[0] >= v.slotFor(a, name)
+	})}, nil
+}
+
+// slotFor says how a parcel's key is to be kept. It needs v.mu.
+func (v *vault) slotFor(a *account, name Name) byte {
+	sizes := sizesOf(v.env.Directory.Get())
+	if a != nil && (!isBequest(a.name) || len(a.items[name].vouchers) >= min(sizes.Threshold, max(sizes.LyingCustodians()+1, 2))) {
+		return vouchedKey
+	}
+	return unvouchedKey
+}
+
+// serveBequeath charges a parcel to the relay that brings it, since nothing proves whose it was.
+func (v *vault) serveBequeath(_ context.Context, from string, request BequeathRequest) (Empty, error) {
+	if _, ok := relayNamed(v.env.Directory.Get(), from); !ok {
+		return Empty{}, errNotRelay
+	}
+	for _, bequest := range request.Bequests {
+		p, err := parseParcel(bequest.Parcel)
+		if err == nil {
+			_, err = p.open(bequest.Key)
+		}
+		if err != nil {
+			return Empty{}, err
+		}
+		open := func() (*account, error) {
+			if a := v.accountWith(p.name); a != nil {
+				return a, nil
+			}
+			return v.accountOf(tenant{name: bequestMark + from}), nil
+		}
+		v.mu.Lock()
+		slot := v.slotFor(v.accountWith(p.name), p.name)
+		v.mu.Unlock()
+		if err := v.keep(open, p, bequest.Key.asShare(slot), true); err != nil {
+			return Empty{}, err
+		}
+	}
+	return Empty{}, nil
+}
+
+// accountWith needs v.mu.
+func (v *vault) accountWith(name Name) *account {
+	for _, a := range v.accounts {
+		if _, found := a.items[name]; found {
+			return a
+		}
+	}
+	return nil
+}
+
+// isSpreading reports whether a relay that has been up for so long may yet get parcels from this one.
+func (v *vault) isSpreading(up time.Duration) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for _, a := range v.accounts {
+		if a.chased && !a.spreadAt.IsZero() && time.Since(a.spreadAt) >= up {
+			return up < paceOf(v.env).patience()
+		}
+	}
+	return false
 }

@@ -2,31 +2,30 @@ package custody
 
 import (
 	"fmt"
-	"strings"
+	"slices"
 	"testing"
 	"time"
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/host"
-	"keelstone.example/treepollen/internal/machine/host/hosttest"
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/must"
 )
 
 // spendTrickle leaves a crowded heir as an earlier estate would: unable to adopt a large parcel for most of an hour.
 func (w *world) spendTrickle(name string) {
 	h := w.relay(name).heir
-	h.mu.Lock()
-	defer h.mu.Unlock()
+	h.turn <- struct{}{}
+	defer func() { <-h.turn }()
 	for _, from := range append(w.ring(name), name) {
-		must.Get(h.giverNamed(from)).trickle.AllowN(time.Now(), maxContents)
+		h.allowanceOf(from).trickle.AllowN(time.Now(), maxContents)
+		h.allowanceOf(bequestMark+from).trickle.AllowN(time.Now(), maxContents)
 	}
 }
 
 // crowdAll has no relay but the first able to adopt, and returns heads that the first has acknowledged.
 func (w *world) crowdAll() []head.Head {
 	w.configure = func(env *host.Env) { env.DiskBudget = 16 << 20 }
-	w.start(names(w.Directory().Relays())...)
+	w.start(namesOf(w.Directory().Relays())...)
 	for _, name := range w.ring(first) {
 		w.crowd(name)
 		w.spendTrickle(name)
@@ -71,18 +70,16 @@ func TestAnEstateThatNoHeirCanAdoptGetsNewCopies(t *testing.T) {
 func TestALiarCannotHaveACrowdedHeirKeepAParcelInAnothersName(t *testing.T) {
 	simulate(t, 8, func(w *world) {
 		heads, heir, liar := w.crowdAll(), w.ring(first)[0], w.ring(first)[1]
-		var l load
-		for _, h := range heads {
-			l.add(h)
-		}
-		p, shares := sealParcel(hosttest.Key(first), 1, 6, l.encode(1))
-		must.Get(Bequeath.Call(w.t.Context(), w.Endpoint(liar), heir, BequeathRequest{Owner: first, Bequests: []Bequest{{p.name, shares[1], 1}}}))
-		must.Get(Deliver.Call(w.t.Context(), w.Endpoint(liar), heir, Parcels{[][]byte{p.raw}}))
+		recovered := w.relay(first).owner.recovered.Load()
+		must.Do(w.bequeath(liar, heir, first, heads))
+		time.Sleep(handover)
 		w.checkPendingAt(heads, first, heir)
-		for _, kept := range parcelsOn(w.Disk(heir), first) {
-			if kept.name == p.name {
-				w.t.Error("the heir keeps it")
-			}
+		o := w.relay(first).owner
+		held := must.Get(Lease.Call(w.t.Context(), w.Endpoint(first), heir, LeaseRequest{Owner: ownerKeyOf(o.env.Key)})).Held
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		if len(slices.DeleteFunc(held, o.knows)) > 0 || o.recovered.Load() > recovered {
+			w.t.Error("the heir keeps it in the owner's account")
 		}
 	})
 }
@@ -95,20 +92,32 @@ func TestRelaysAreReadyAfterARemovalThoughAllHeirsAreCrowded(t *testing.T) {
 		w.remove(first)
 		time.Sleep(2 * time.Minute)
 		w.checkNotLost(heads)
-		var symptom error
 		for _, name := range ring {
-			switch problem := w.problem(name); {
-			case strings.Contains(problem, "handing a removed relay's parcels"):
-				symptom = fmt.Errorf("%s after two minutes: %s", name, problem)
-			case problem != "":
-				w.t.Errorf("%s: %s", name, problem)
+			if problem := w.problem(name); problem != "" {
+				w.t.Errorf("%s after two minutes: %s", name, problem)
 			}
 		}
-		knownbug.Expect(w.t, "C15", symptom)
 
 		w.settle(heads)
 		for _, name := range ring {
 			w.awaitReady(name, 10*time.Minute)
 		}
+	})
+}
+
+func TestDisksReplacedAsSoonAsReadyKeepARemovedRelaysCrowdedEstate(t *testing.T) {
+	simulateLease(t, 4, shortLease, func(w *world) {
+		heads, ring := w.crowdAll(), w.ring(first)
+		w.wipe(first)
+		w.remove(first)
+		w.awaitNoProblem(ring...)
+		for _, name := range ring {
+			w.wipe(name)
+			w.start(name)
+			w.spendTrickle(name)
+			w.awaitReady(name, 2*shortLease)
+		}
+		time.Sleep(2 * shortLease)
+		w.checkNotLost(heads)
 	})
 }

@@ -1,21 +1,21 @@
 // Package custody makes a relay's pending heads durable on other relays without
 // showing the heads to them.
 //
-// Every relay plays three parts.
+// Keeping a parcel needs one honest relay, and keeping it secret needs many. So
+// parcels go to a few relays, and the shares of their key to more.
 //
-// As an owner it gathers the heads of the last few milliseconds into a padded
-// parcel, encrypts that under a fresh key, and gives each of its custodians the
-// parcel with one Shamir share of the key. Once an epoch it seals all heads that
-// are still unsafe into new parcels, and only then frees the old ones.
+// As an owner a relay gathers the heads of the last few milliseconds into a padded
+// parcel, encrypts that under the epoch's key, and gives it to its custodians. Once
+// an epoch it shares a new key among its key holders, seals the heads that are
+// still unsafe into new parcels, and only then frees the old parcels and keys.
 //
-// As a custodian it keeps parcels until their owner frees them by name, and
-// answers each lease with the names of all that it holds. So an owner that has
-// lost its disk learns what it forgot, and can never free that by accident. No
-// request makes a custodian reveal a share.
+// As a custodian or key holder it keeps parcels and shares until their owner frees
+// them by name, and answers each lease with the names of all that it holds. So an
+// owner that has lost its disk learns what it forgot.
 //
-// When an owner has been silent for a whole lease, each custodian pushes its
-// shares to the first live relays after the owner on the ring. As such an heir,
-// a relay opens the parcels and becomes the owner of their heads.
+// When an owner has been silent for a whole lease, its key holders give out their
+// shares. Each custodian is the heir of its own copies: it opens them, and becomes
+// the owner of their heads. So it needs no other relay's word to delete one.
 package custody
 
 import (
@@ -35,7 +35,10 @@ var (
 	ErrFull         = errors.New("custody: too many heads are waiting")
 )
 
-var errNotRunning = errors.New("custody: not running")
+var (
+	errNotRunning = errors.New("custody: not running")
+	errNotRelay   = errors.New("custody: only a relay may ask, and for no more than one owner has")
+)
 
 // Hooks connect custody to the rest of a relay. They are called concurrently,
 // and only once Run has begun.
@@ -64,8 +67,14 @@ type Custody struct {
 func New(env host.Env, hooks Hooks) *Custody {
 	shelf := openShelf(env.Store)
 	c := &Custody{owner: newOwner(env, shelf, hooks)}
-	c.vault = newVault(env, shelf)
-	c.heir = newHeir(env, c.owner, c.vault)
+	c.heir = newHeir(c.owner)
+	c.vault = newVault(env, shelf, c.heir)
+	AnswerProbes(env)
+	Remind.Handle(env.Mux, func(ctx context.Context, from string, request RemindRequest) (RemindReply, error) {
+		reply, err := c.owner.serveRemind(ctx, from, request)
+		reply.Mending = reply.Mending || c.vault.isSpreading(request.Up)
+		return reply, err
+	})
 	c.registerMetrics(env.Metrics)
 	return c
 }
@@ -76,7 +85,6 @@ func (c *Custody) Run(ctx context.Context) {
 	running.Go(func() { c.owner.run(ctx) })
 	running.Go(func() { c.vault.run(ctx) })
 	running.Go(func() { c.vault.greet(ctx, c.owner.hooks.CaughtUp) })
-	running.Go(func() { c.heir.run(ctx) })
 	running.Wait()
 }
 
@@ -125,7 +133,7 @@ const (
 	sealTimeout = 1500 * time.Millisecond
 	// callTimeout bounds the calls for which no client waits.
 	callTimeout = 5 * time.Second
-	// maxParcels bounds how many parcels one owner may have at one custodian.
+	// maxParcels bounds how many parcels and shares one owner may have at one custodian.
 	maxParcels = 16384
 	// maxTransfer is about how many bytes of parcels go in one message.
 	maxTransfer = 512 << 10
@@ -153,15 +161,22 @@ func paceOf(env host.Env) pace {
 // diskShare is the most that one owner may store at this custodian. The owners
 // that normally use it get half of its disk budget between them.
 func diskShare(env host.Env) int64 {
-	return max(env.Budget()/int64(2*max(asked(env.Directory.Get()), 4)), 8*maxContents)
+	return max(env.Budget()/int64(2*max(sizesOf(env.Directory.Get()).Custodians, 4)), 8*maxContents)
 }
 
-// asked is how many custodians get a parcel at first.
-func asked(d *directory.Directory) int {
-	if usesEscrow(d) {
-		return len(d.Relays()) - 1
+func namesOf(nodes []directory.Node) (list []string) {
+	for _, node := range nodes {
+		list = append(list, node.Name)
 	}
-	return d.Sizing().Asked
+	return list
+}
+
+func setOf(names []Name) map[Name]bool {
+	set := make(map[Name]bool, len(names))
+	for _, name := range names {
+		set[name] = true
+	}
+	return set
 }
 
 func relayNamed(d *directory.Directory, name string) (directory.Node, bool) {

@@ -5,7 +5,6 @@ import (
 	"crypto/ed25519"
 	"crypto/rand"
 	"errors"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -19,7 +18,7 @@ import (
 // so one honest path is enough, and no liar can keep a dead owner's heads from its heirs.
 
 // Detour carries a custodian's question to an owner, through one other relay.
-const Detour peer.Method[DetourRequest, DetourReply] = "custody.detour/1"
+const Detour peer.Method[DetourRequest, DetourReply] = "custody.detour"
 
 // detoursPerSecond bounds the questions that one relay may bring.
 const detoursPerSecond = 20
@@ -31,6 +30,7 @@ type DetourRequest struct {
 	Owner string
 	Nonce [16]byte
 	Held  []Name
+	Keys  []Name
 }
 
 // DetourReply is the owner's word that it is at work, and knows all of those parcels.
@@ -45,7 +45,7 @@ func (r DetourReply) message(to DetourRequest) []byte {
 
 func (o *owner) serveDetour(ctx context.Context, from string, request DetourRequest) (reply DetourReply, err error) {
 	d := o.env.Directory.Get()
-	if _, ok := relayNamed(d, from); !ok || len(request.Held) > maxParcels {
+	if _, ok := relayNamed(d, from); !ok || len(request.Held)+len(request.Keys) > maxParcels {
 		return reply, errNotRelay
 	}
 	if err := o.detours.Wait(ctx, from, 1); err != nil {
@@ -58,8 +58,10 @@ func (o *owner) serveDetour(ctx context.Context, from string, request DetourRequ
 		return call(peer.Brief(ctx), o.env, callTimeout, Detour, request.Owner, request)
 	}
 	o.mu.Lock()
-	working := o.startLink != nil && !o.isStalled(&link{lacked: slices.Clone(request.Held)})
-	reply.Free = slices.DeleteFunc(slices.Clone(request.Held), func(name Name) bool { return !o.retired.has(name) })
+	former := slices.DeleteFunc(slices.Clone(request.Keys), o.knows)
+	working := o.startLink != nil && !o.isStalled(&link{lacked: slices.Clone(request.Held), formerKeys: former})
+	reply.Free = slices.DeleteFunc(slices.Concat(request.Held, request.Keys), func(name Name) bool { return !o.retired.has(name) })
+	reply.Free = append(reply.Free, o.spentKeys(former)...)
 	o.mu.Unlock()
 	if !working {
 		return DetourReply{}, errNoWord
@@ -76,14 +78,14 @@ func (p *pursuit) hearsByDetour(ctx context.Context) bool {
 	request := DetourRequest{Owner: p.account.name}
 	_, _ = rand.Read(request.Nonce[:]) // It never fails.
 	p.mu.Lock()
-	request.Held = slices.Collect(maps.Keys(p.account.items))
+	request.Held, request.Keys = p.account.list()
 	p.mu.Unlock()
 
 	d := p.env.Directory.Get()
 	ways := slices.DeleteFunc(slices.Clone(d.After(p.account.name, directory.Relay)), func(n directory.Node) bool { return n.Name == p.env.Self })
 	var heard atomic.Bool
 	var asking sync.WaitGroup
-	for _, way := range ways[:min(len(ways), d.Sizing().Copies)] {
+	for _, way := range firstOf(ways, sizesOf(d).Copies) {
 		asking.Go(func() {
 			reply, err := call(peer.Brief(ctx), p.env, p.probeTimeout(), Detour, way.Name, request)
 			if err == nil && ed25519.Verify(p.account.key[:], reply.message(request), reply.Signature) {

@@ -44,12 +44,13 @@ func (o *owner) epoch(ctx context.Context) {
 	d := o.env.Directory.Get() // No older than the one that any of their heads was verified under.
 	plan := o.plan(d, candidates)
 	outcomes := make([]outcome, len(plan.loads))
+	key := o.keyForEpoch(ctx, d)
 	var placing sync.WaitGroup
 	for i, l := range plan.loads {
 		if i > 0 && !clock.Sleep(ctx, resealPause) {
 			break
 		}
-		placing.Go(func() { outcomes[i] = o.place(ctx, l, true) })
+		placing.Go(func() { outcomes[i] = o.place(ctx, key, l, true) })
 	}
 	placing.Wait()
 
@@ -65,6 +66,7 @@ func (o *owner) epoch(ctx context.Context) {
 		}
 	}
 	o.noteStandIns(plan, outcomes)
+	o.letGo(key)
 	o.mu.Unlock()
 	o.env.Store.Write(&batch)
 }
@@ -126,15 +128,30 @@ func (o *owner) survey() (found []candidate) {
 	return found
 }
 
-// isWhole needs o.mu.
+// isWhole reports whether a parcel has all its copies, and its key all its shares. It needs o.mu.
 func (o *owner) isWhole(d *directory.Directory, r *record) bool {
-	copies := 0
-	for _, h := range r.holders {
-		if o.links[h.name] != nil && !o.links[h.name].isDown() {
-			copies++
+	return o.hasCopies(d, r) && o.hasShares(d, r)
+}
+
+// hasCopies needs o.mu.
+func (o *owner) hasCopies(d *directory.Directory, r *record) bool {
+	return !r.ackedAt.IsZero() && o.standing(&r.placed) >= sizesOf(d).Copies && !r.countsOnRemoved(d)
+}
+
+// hasShares needs o.mu.
+func (o *owner) hasShares(d *directory.Directory, r *record) bool {
+	sizes := sizesOf(d)
+	return r.key != nil && r.key.lock.threshold == sizes.Threshold && o.standing(&r.key.placed) >= sizes.Shares
+}
+
+// standing counts the relays that have confirmed something, and still answer. It needs o.mu.
+func (o *owner) standing(p *placed) (count int) {
+	for _, h := range p.holders {
+		if l := o.links[h.name]; l != nil && !l.isDown() {
+			count++
 		}
 	}
-	return !r.ackedAt.IsZero() && copies >= d.Sizing().Copies && r.threshold == Threshold(d) && !r.countsOnRemoved(d)
+	return count
 }
 
 // epochPlan says which parcels an epoch seals, and which it then gives up.
@@ -160,7 +177,7 @@ func (o *owner) plan(d *directory.Directory, candidates []candidate) epochPlan {
 	var pacer clock.Pacer
 	for _, c := range candidates {
 		o.sort(c.record, d.Logs())
-		var homeless []waiting
+		var homeless []unplaced
 		size, keep := 0, false
 		for h, raw := range c.all {
 			pacer.Pace()
@@ -168,7 +185,7 @@ func (o *owner) plan(d *directory.Directory, candidates []candidate) epochPlan {
 			if home, found := homes[id]; found && home != stays {
 				c.moveTo(home)
 			} else if !found && (keep && !h.IsZero() || isNeeded(h, raw)) { // Once a parcel stays, all its heads do.
-				homeless = append(homeless, waiting{h, raw, id})
+				homeless = append(homeless, unplaced{h, raw, id})
 				size += entrySize(raw)
 				keep = c.whole && 3*size >= c.size
 			}
@@ -187,8 +204,8 @@ func (o *owner) plan(d *directory.Directory, candidates []candidate) epochPlan {
 	return plan
 }
 
-// waiting is a head that needs a home. A dormant one has only its bytes.
-type waiting struct {
+// unplaced is a head that needs a home. A dormant one has only its bytes.
+type unplaced struct {
 	head head.Head
 	raw  []byte
 	id   copyID
@@ -212,7 +229,7 @@ func (c *candidate) moveTo(load int) {
 }
 
 // add puts h in a new parcel, and returns which.
-func (p *epochPlan) add(h waiting, since time.Time) int {
+func (p *epochPlan) add(h unplaced, since time.Time) int {
 	for !p.loads[len(p.loads)-1].put(h.head, h.raw) {
 		p.loads = append(p.loads, &load{})
 	}

@@ -37,14 +37,11 @@ const maxOwnerName = 255
 var errNoEscrow = errors.New("custody: the parcel holds no share for this relay")
 
 // Threshold is how many relays it takes to open a parcel. It is 1 only in a network of three.
-func Threshold(d *directory.Directory) int {
-	if usesEscrow(d) {
-		return 2
-	}
-	return d.Sizing().F + 1
-}
+func Threshold(d *directory.Directory) int { return sizesOf(d).Threshold }
 
-func usesEscrow(d *directory.Directory) bool { return d.Sizing().F == 0 && len(d.Relays()) > 3 }
+func usesEscrow(d *directory.Directory) bool {
+	return len(d.Relays()) >= fewestWithEscrow && len(d.Relays()) <= mostWithEscrow
+}
 
 // pairing is a secret of an owner and one other relay.
 type pairing []byte
@@ -71,7 +68,7 @@ func (p pairing) derive(input []byte) []byte {
 	return mac.Sum(nil)
 }
 
-// mask hides a share's value, or shows it again. The header has the parcel's salt.
+// mask hides a share's value, or shows it again. The header has the key's salt.
 func (p pairing) mask(header, value []byte) []byte {
 	pad := p.derive(header[:hashesAt])
 	subtle.XORBytes(pad, pad, value)
@@ -80,7 +77,7 @@ func (p pairing) mask(header, value []byte) []byte {
 
 // escrowed finds the share that the owner left for the other side of a pairing.
 func (p parcel) escrowed(with pairing) (Share, bool) {
-	for slot, masked := range slices.Collect(slices.Chunk(p.raw[p.escrowAt():p.boxAt()], valueSize)) {
+	for slot, masked := range slices.Collect(slices.Chunk(p.header[p.escrowAt():], valueSize)) {
 		if share := Share(append([]byte{byte(slot)}, with.mask(p.raw, masked)...)); p.fits(share) {
 			return share, true
 		}
@@ -108,11 +105,11 @@ func (o *owner) pairings(d *directory.Directory) []pairing {
 	return o.paired
 }
 
-// entrust gives the other relays the parcels for which the heirs lack shares.
+// entrust gives the other relays the parcels for which this one lacks shares.
 func (p *pursuit) entrust(ctx context.Context, names []Name) {
 	others := p.env.Directory.Get().After(p.env.Self, directory.Relay)
 	var giving sync.WaitGroup
-	for _, node := range others[:min(len(others), maxSlots)] {
+	for _, node := range firstOf(others, maxSlots) {
 		if node.Name == p.account.name {
 			continue
 		}
@@ -139,10 +136,11 @@ func (v *vault) serveEntrust(_ context.Context, from string, request EntrustRequ
 		}
 		with, err := pairWith(v.env.Key, p.owner[:], request.Owner)
 		share, found := p.escrowed(with)
-		if err != nil || !found || request.Owner == "" || len(request.Owner) > maxOwnerName {
+		if err != nil || !found || request.Owner == "" || isBequest(request.Owner) || len(request.Owner) > maxOwnerName {
 			return Empty{}, errNoEscrow
 		}
-		if err := v.keep(tenant{request.Owner, p.owner}, v.takeOn, p, share, false); err != nil && !errors.Is(err, errDuplicate) {
+		open := func() (*account, error) { return v.takeOn(tenant{request.Owner, p.owner}) }
+		if err := v.keep(open, p, share, false); err != nil && !errors.Is(err, errDuplicate) {
 			return Empty{}, err
 		}
 	}
@@ -152,8 +150,8 @@ func (v *vault) serveEntrust(_ context.Context, from string, request EntrustRequ
 // takeOn returns an owner's account without renewing its lease. It needs v.mu.
 func (v *vault) takeOn(t tenant) (*account, error) {
 	unlisted := 0
-	for other := range v.accounts {
-		if !v.isListed(other) {
+	for other, a := range v.accounts {
+		if !v.isListed(other) && !isBequest(other.name) && a.parcels > 0 {
 			unlisted++
 		}
 	}

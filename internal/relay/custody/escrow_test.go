@@ -16,7 +16,7 @@ func (w *world) sharesWithin(name string, p parcel) (shares []Share) {
 		shares = append(shares, Share(value))
 	}
 	with := must.Get(pairWith(hosttest.Key(name), p.owner[:], first))
-	for masked := range slices.Chunk(p.raw[p.escrowAt():p.boxAt()], valueSize) {
+	for masked := range slices.Chunk(p.header[p.escrowAt():], valueSize) {
 		for slot := range byte(p.slots) {
 			shares = append(shares, Share(append([]byte{slot}, with.mask(p.raw, masked)...)), Share(append([]byte{slot}, masked...)))
 		}
@@ -113,25 +113,4 @@ func TestMadeUpOwnersTakeBoundedRoom(t *testing.T) {
 			t.Errorf("the custodian took on %d owners", taken)
 		}
 	})
-}
-
-func TestParcelsOfTheFormerReleaseStillOpen(t *testing.T) {
-	for _, ownerReturns := range []bool{true, false} {
-		simulate(t, 5, func(w *world) {
-			heads, custodian := w.newHeads(1), w.ring(first)[1]
-			var l load
-			l.add(heads[0])
-			p, shares := sealParcel(hosttest.Key(first), 1, 4, l.encode(1))
-			w.wipe(first, custodian)
-			openShelf(w.Disk(custodian)).put(label{p.name, first}, slices.Concat(shares[1][:], p.raw))
-			if w.start(custodian); ownerReturns {
-				w.start(first)
-			}
-			time.Sleep(2 * lease)
-			w.checkNotLost(heads)
-			if slices.ContainsFunc(parcelsOn(w.Disk(custodian), first), func(p parcel) bool { return p.threshold == 1 }) {
-				t.Error("a parcel that one relay can open is still there")
-			}
-		})
-	}
 }

@@ -66,7 +66,7 @@ func (v *vault) awaitOwners(ctx context.Context) {
 		}
 		liars := 0
 		if time.Since(began) >= paceOf(v.env).patience() {
-			liars = v.env.Directory.Get().Sizing().F
+			liars = sizesOf(v.env.Directory.Get()).LyingHolders()
 		} else if lost || !heard {
 			maps.Copy(waiting, silent)
 			clear(silent)
@@ -83,7 +83,7 @@ func (v *vault) awaitOwners(ctx context.Context) {
 // ownersToGreet are told of a start, so that they soon see what this disk has lost.
 func (v *vault) ownersToGreet() map[tenant]bool {
 	owners := map[tenant]bool{}
-	for _, node := range v.regulars() {
+	for _, node := range v.before(sizesOf(v.env.Directory.Get()).Holders) {
 		owners[tenant{node.Name, OwnerKey(node.Key)}] = true
 	}
 	v.mu.Lock()
@@ -129,13 +129,16 @@ func (o *owner) looksNew(l *link, held []Name) bool {
 	return l.reportAt.IsZero() && o.recovered.Load() > 0 && len(held) <= len(l.holds)
 }
 
-// needsMoreThan reports whether a parcel is short of copies, and a custodian that holds these could
+// needsMoreThan reports whether a parcel is short of copies or shares, and a relay that holds these could
 // add one. It looks at no head, so it does not show whether one is pending. It needs o.mu.
-func (o *owner) needsMoreThan(held map[Name]bool) bool {
+func (o *owner) needsMoreThan(held map[Name]bool, isCustodian bool) bool {
 	d := o.env.Directory.Get()
-	lacks := func(name Name) bool { return !held[name] }
+	couldAdd := func(name Name) bool {
+		r := o.records[name]
+		return r == nil || !held[name] && (isCustodian && !o.hasCopies(d, r) || !held[r.keyName] && !o.hasShares(d, r))
+	}
 	for name, r := range o.records {
-		if r.owed && lacks(name) && !o.isWhole(d, r) && (len(r.standIns) == 0 || slices.ContainsFunc(r.standIns, lacks)) {
+		if r.owed && couldAdd(name) && (len(r.standIns) == 0 || slices.ContainsFunc(r.standIns, couldAdd)) {
 			return true
 		}
 	}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/kv"
-	"keelstone.example/treepollen/internal/machine/peer"
 )
 
 // awaitReady fails the test unless a relay has no problem within a time.
@@ -34,7 +33,7 @@ func TestAReadyCustodianLeavesEveryHeadWithItsCopies(t *testing.T) {
 		for _, backup := range []bool{false, true} {
 			t.Run(fmt.Sprint(relays, " relays, from backups: ", backup), func(t *testing.T) {
 				simulate(t, relays, func(w *world) {
-					custodians, disks := w.ring(first)[:asked(w.Directory())], map[string]*kv.Memory{}
+					custodians, disks := w.ring(first)[:w.sizes().Custodians], map[string]*kv.Memory{}
 					for _, name := range custodians {
 						if disks[name] = kv.NewMemory(); backup {
 							disks[name] = w.Disk(name).CrashImage()
@@ -43,7 +42,7 @@ func TestAReadyCustodianLeavesEveryHeadWithItsCopies(t *testing.T) {
 					heads := w.acknowledged(first, 1)
 					for _, name := range custodians {
 						w.swap(name, disks[name], 2*epoch)
-						if got := w.copies(first, heads[0]); len(got) <= w.Directory().Sizing().Copies {
+						if got := w.copies(first, heads[0]); len(got) <= w.sizes().Copies {
 							w.t.Fatalf("%s is ready, and the head is only at %v", name, got)
 						}
 					}
@@ -160,7 +159,7 @@ func TestANewDiskWaitsForALeaveOnlyUntilTheOwnerIsBack(t *testing.T) {
 		}
 		w.start(first)
 		w.awaitReady(custodian, 2*pace.epoch)
-		if got := w.copies(first, heads[0]); len(got) <= w.Directory().Sizing().Copies {
+		if got := w.copies(first, heads[0]); len(got) <= w.sizes().Copies {
 			t.Errorf("ready, and the head is only at %v", got)
 		}
 	})
@@ -206,9 +205,6 @@ func TestNoOwnerKeepsARestartedCustodianUnready(t *testing.T) {
 		limit time.Duration
 	}{
 		"dead": {func(w *world, _ string) { w.crash(first) }, quick},
-		"of an earlier release": {func(w *world, _ string) {
-			alwaysAnswer(w.relay(first).env, peer.Method[RemindRequest, Empty](Remind), Empty{})
-		}, quick},
 		"lying": {func(w *world, _ string) {
 			alwaysAnswer(w.relay(first).env, Remind, RemindReply{Mending: true, Lost: true})
 		}, patient},

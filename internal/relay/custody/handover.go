@@ -2,160 +2,130 @@ package custody
 
 import (
 	"context"
+	"maps"
 	"slices"
-	"sync"
 	"time"
 
-	"keelstone.example/treepollen/internal/machine/peer"
-	"keelstone.example/treepollen/internal/shared/directory"
+	"keelstone.example/treepollen/internal/machine/kv"
 )
 
-const (
-	probesAtOnce = 8
-	// widenAfter is the round from which a custodian uses 2f+1 heirs, because f
-	// of the first f+1 may take their shares and never confirm.
-	widenAfter = 5
-	// A crowded heir takes little, so each round that leaves parcels untaken adds an heir, up to so many times f+1.
-	maxExtraHeirs = 2
-	// entrustAfter is the round by which the other custodians should have given their shares.
-	entrustAfter = 1
-	// roundTimeout keeps a stalling heir from holding up the next round.
-	roundTimeout = 15 * time.Second
-)
+// entrustAfter is the round by which the key holders should have given their shares.
+const entrustAfter = 1
 
-// probeTimeout starts short, for exposure time, and grows in case the network is only slow.
-func (p *pursuit) probeTimeout() time.Duration {
-	return min(time.Duration(1+p.rounds)*time.Second, callTimeout)
-}
+// inheritAll is one round of a custodian's work as the heir of its own copies. It lets go of a parcel only
+// when it has itself seen each head safe, or durable in its own custody. No other relay has a say.
+func (p *pursuit) inheritAll(ctx context.Context) {
+	d, began, estate := p.env.Directory.Get(), time.Now(), p.estate()
+	maps.DeleteFunc(p.rests, func(name Name, _ rest) bool { return !estate[name].synced })
+	searched := p.hasSearched()
+	p.gatherKeys(ctx, estate)
 
-// findHeirs returns the first live relays after the owner, and whether any other
-// relay answered. Liars can answer one custodian and not the next, but with at
-// most f of them the first honest live relay is on every custodian's list.
-func (p *pursuit) findHeirs(ctx context.Context) (heirs []string, connected bool) {
-	d := p.env.Directory.Get()
-	wanted := d.Sizing().F + 1
-	if p.rounds >= widenAfter {
-		wanted += d.Sizing().F + min(p.refusals, maxExtraHeirs*wanted)
-	}
-	for nodes := range slices.Chunk(d.After(p.account.name, directory.Relay), probesAtOnce) {
-		for _, name := range p.probe(ctx, nodes, p.probeTimeout()) {
-			heirs = append(heirs, name)
-			connected = connected || name != p.env.Self
-		}
-		if len(heirs) >= wanted || p.isOver() {
-			break
-		}
-	}
-	return heirs[:min(len(heirs), wanted)], connected
-}
-
-func (p *pursuit) reachesAuditor(ctx context.Context) bool {
-	auditors := p.env.Directory.Get().After(p.env.Self, directory.Auditor)
-	return len(auditors) == 0 || len(p.probe(ctx, auditors[:min(len(auditors), probesAtOnce)], 2*p.probeTimeout())) > 0
-}
-
-// probe returns the nodes that answer, in their order.
-func (p *pursuit) probe(ctx context.Context, nodes []directory.Node, limit time.Duration) []string {
-	alive := make([]string, len(nodes))
-	var probing sync.WaitGroup
-	for i, node := range nodes {
-		probing.Go(func() {
-			if _, err := call(peer.Brief(ctx), p.env, limit, Probe, node.Name, Empty{}); err == nil {
-				alive[i] = node.Name
-			}
-		})
-	}
-	probing.Wait()
-	return slices.DeleteFunc(alive, func(name string) bool { return name == "" })
-}
-
-// handOver gives the heirs this custodian's shares, and lets go of each parcel
-// that f+1 of them have secured: one of those is honest.
-func (p *pursuit) handOver(ctx context.Context, heirs []string) {
-	bequests := p.estate()
-	if len(bequests) == 0 {
-		return
-	}
-	ctx, cancel := context.WithTimeout(ctx, roundTimeout)
-	defer cancel()
-	states := make([][]State, len(heirs))
-	var giving sync.WaitGroup
-	for i, heir := range heirs {
-		giving.Go(func() { states[i] = p.bequeath(ctx, heir, bequests) })
-	}
-	giving.Wait()
-
-	var secured, stuck []Name
-	f := p.env.Directory.Get().Sizing().F
-	unusable, refused := p.rounds >= widenAfter, false
-	for i, bequest := range bequests {
-		votes := map[State]int{}
-		for _, reply := range states {
-			if reply != nil {
-				votes[reply[i]]++
-			}
-		}
-		if votes[Secured] > f {
-			secured = append(secured, bequest.Name)
-			continue
-		}
-		refused = refused || votes[Wanted] > f && votes[Adopted] == 0
-		if unusable = unusable && votes[Waiting] > f; votes[Waiting] > 0 && p.rounds >= entrustAfter {
-			stuck = append(stuck, bequest.Name)
-		}
-	}
-	if refused && p.rounds >= widenAfter {
-		p.refusals++
-	}
-	p.release(p.account, secured)
-	p.mu.Lock()
-	for _, name := range secured {
-		p.handedOver.add(name)
-	}
-	p.account.unusable = unusable
-	stuck = slices.DeleteFunc(stuck, func(name Name) bool { return !p.account.items[name].escrow })
-	p.mu.Unlock()
-	p.entrust(ctx, stuck)
-}
-
-// estate lists the shares to give away, or none if the owner is back.
-func (p *pursuit) estate() (bequests []Bequest) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.account.renewals != p.renewals {
-		return nil
-	}
-	for name, held := range p.account.items {
-		bequests = append(bequests, Bequest{Name: name, Share: held.share, Threshold: held.threshold})
-	}
-	return bequests
-}
-
-// bequeath gives one heir the shares, and then the parcels that it wants.
-func (p *pursuit) bequeath(ctx context.Context, heir string, bequests []Bequest) []State {
-	reply, err := call(peer.Brief(ctx), p.env, callTimeout, Bequeath, heir, BequeathRequest{bequests, p.account.name})
-	if err != nil || len(reply.States) != len(bequests) {
-		return nil
-	}
-	var wanted []Name
-	for i, state := range reply.States {
-		if state == Wanted {
-			wanted = append(wanted, bequests[i].Name)
-		}
-	}
-	p.send(wanted, func(parcels Parcels) error {
-		_, err := call(peer.Brief(ctx), p.env, callTimeout, Deliver, heir, parcels)
-		return err
-	})
-	return reply.States
-}
-
-// send reads out parcels, a message at a time, until one fails or the owner is back.
-func (p *pursuit) send(names []Name, message func(Parcels) error) {
-	for len(names) > 0 && !p.isOver() {
-		var parcels Parcels
-		if parcels, names = p.read(p.account.name, names); message(parcels) != nil {
+	var escrowed []Name
+	left, settled := map[OwnerKey][]Name{}, true
+	for name, held := range estate {
+		if ctx.Err() != nil || p.isOver() {
 			return
 		}
+		switch p.advance(name, held) {
+		case secured:
+			p.bury(name, held)
+		case keyless:
+			if settled = settled && searched; held.escrow {
+				escrowed = append(escrowed, name)
+			}
+		case mixed:
+			if held.share[0] != unvouchedKey {
+				left[held.owner] = append(left[held.owner], name)
+			}
+		case waiting, adopted:
+			settled = false
+		}
 	}
+	if p.rounds >= entrustAfter && len(escrowed) > 0 {
+		p.entrust(ctx, escrowed)
+	}
+	for owner, names := range left {
+		settled = p.spread(ctx, d, owner, names) && settled
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.account.settledUnder, p.account.spreadAt = nil, time.Time{}
+	if settled {
+		p.account.settledUnder = d
+	}
+	if len(left) > 0 {
+		p.account.spreadAt = began
+	}
+}
+
+// advance takes one parcel as far as it can go now.
+func (p *pursuit) advance(name Name, held item) progress {
+	if state := p.heir.owner.progressOf(name); state != waiting {
+		return state
+	}
+	key, known := p.keyFor(held)
+	if !known {
+		return keyless
+	}
+	rest := p.rests[name]
+	state := p.heir.inherit(p.account.name, int(held.size), &rest, func() (parcel, []byte, error) {
+		kept, err := p.parcel(name)
+		if err != nil {
+			return kept, nil, err
+		}
+		contents, err := kept.open(key)
+		return kept, contents, err
+	})
+	if p.rests[name] = rest; state == adopted {
+		p.quiet = 0
+	}
+	return state
+}
+
+func (p *pursuit) keyFor(held item) (Key, bool) {
+	if key, whole := held.share.key(); whole {
+		return key, true
+	}
+	key, known := p.keys[held.keyName]
+	return key, known
+}
+
+// estate lists the owner's parcels on this disk.
+func (p *pursuit) estate() map[Name]item {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	estate := maps.Clone(p.account.items)
+	maps.DeleteFunc(estate, func(_ Name, held item) bool { return held.bare || !held.synced })
+	return estate
+}
+
+func (p *pursuit) parcel(name Name) (parcel, error) {
+	kept, _, err := parseKept(p.shelf.get(label{name, p.account.name}))
+	return kept, err
+}
+
+// bury deletes an inherited parcel. Its share stays, since other custodians may still need it.
+func (p *pursuit) bury(name Name, held item) {
+	kept, err := p.parcel(name)
+	var batch kv.Batch
+	p.mu.Lock()
+	p.handedOver.add(name)
+	if _, found := p.account.items[held.keyName]; !found && err == nil && kept.fits(held.share) {
+		p.account.put(kept.bare(), held.share, true)
+		p.shelf.add(label{held.keyName, p.account.name}, slices.Concat(held.share[:], kept.header), &batch)
+	}
+	p.drop(p.account, name, &batch)
+	p.mu.Unlock()
+	p.env.Store.Write(&batch)
+}
+
+// send reads out parcels, a message at a time, and reports whether all went out before the owner was back.
+func (p *pursuit) send(names []Name, message func(Parcels) error) bool {
+	for len(names) > 0 {
+		var parcels Parcels
+		if parcels, names = p.read(p.account.name, names); p.isOver() || message(parcels) != nil {
+			return false
+		}
+	}
+	return true
 }

@@ -20,28 +20,30 @@ const handover = 4 * time.Second
 
 func TestHeirsTakeOverAfterTheLeaseAndNotBefore(t *testing.T) {
 	eachSize(t, func(w *world) {
-		ring, f := w.ring(first), w.Directory().Sizing().F
+		ring := w.ring(first)
 		heads := w.acknowledged(first, 3)
 		w.wipe(first, ring[0])
 		w.isolate(first, ring[0]) // A lost machine does not even refuse connections.
 		time.Sleep(lease - roundTrip)
 		w.checkPendingAt(heads)
 		time.Sleep(handover)
-		w.checkPendingAt(heads, ring[1:2+f]...)
+		w.checkPendingAt(heads, w.heirs(first)...)
 	})
 }
 
 func TestInheritedHeadsAreInCustodyAgain(t *testing.T) {
-	simulate(t, 12, func(w *world) {
+	simulate(t, 39, func(w *world) {
 		heads := w.acknowledged(first, 3)
 		for range 3 {
 			owners := w.pendingAt(heads[0])
 			w.wipe(owners...)
 			time.Sleep(lease + epoch)
 			w.checkNotLost(heads)
-			for _, custodian := range w.ring(owners[0]) {
-				if w.relay(custodian) != nil && w.bytesAt(custodian, owners[0]) > 0 {
-					w.t.Errorf("%s has not let go of the parcels of %s", custodian, owners[0])
+			// The others were lost together with their own key holders.
+			last := owners[slices.IndexFunc(owners, func(name string) bool { return w.relay(w.ring(name)[0]) != nil })]
+			for _, custodian := range w.ring(last) {
+				if w.relay(custodian) != nil && w.bytesAt(custodian, last) > 0 {
+					w.t.Errorf("%s has not let go of the parcels of %s", custodian, last)
 				}
 			}
 		}
@@ -76,18 +78,18 @@ func TestLiarsAndTwoCrashesLoseNothing(t *testing.T) {
 		for asHeir := range heirLies {
 			t.Run(fmt.Sprint(relays, " relays, lie ", asHeir), func(t *testing.T) {
 				simulate(t, relays, func(w *world) {
-					ring, sizing := w.ring(first), w.Directory().Sizing()
-					for _, name := range ring[:sizing.F] {
+					ring, sizing := w.ring(first), w.sizes()
+					for _, name := range ring[:sizing.LyingCustodians()] {
 						w.lie(name, asHeir)
 					}
 					// The spare custodians never get the parcel, so it has the fewest copies allowed.
 					w.Net.Partition(func(from, to string) bool { return from == first && slices.Index(ring, to) >= sizing.Copies })
 					heads := w.acknowledged(first, 3)
-					w.wipe(first, ring[sizing.F])
+					w.wipe(first, ring[sizing.LyingCustodians()])
 					time.Sleep(lease + handover)
-					w.checkPendingAt(heads, ring[sizing.F+1])
+					w.checkPendingAt(heads, ring[sizing.LyingCustodians()+1:sizing.Copies]...)
 					time.Sleep(2 * lease)
-					if size := w.bytesAt(ring[sizing.F+1], first); size > 0 {
+					if size := w.bytesAt(ring[sizing.LyingCustodians()+1], first); size > 0 {
 						w.t.Errorf("the liars kept a custodian from letting go of %d bytes", size)
 					}
 				})
@@ -100,7 +102,7 @@ func TestALyingHeirCannotMakeCustodiansLetGo(t *testing.T) {
 	simulate(t, 7, func(w *world) {
 		ring := w.ring(first)
 		heads := w.acknowledged(first, 1)
-		w.lie(ring[0], claimsSecured)
+		w.lie(ring[0], givesWrongShares)
 		w.crash(first, ring[4], ring[5]) // Too few are left for the honest heir to reseal.
 		time.Sleep(3 * lease)
 		if got := w.copies(first, heads[0]); !slices.Contains(got, ring[3]) {
@@ -175,14 +177,14 @@ func TestOneLateBeatCountsForLittle(t *testing.T) {
 
 func TestARemovedOwnerLapsesAtOnce(t *testing.T) {
 	for _, canConnect := range []bool{false, true} {
-		simulate(t, 7, func(w *world) { // The threshold drops from 2 to 1.
-			heir := w.ring(first)[0]
+		simulate(t, 7, func(w *world) {
+			heirs := w.heirs(first)
 			heads := w.acknowledged(first, 1)
 			if w.remove(first); canConnect {
 				w.Net.Partition(nil)
 			}
 			time.Sleep(handover)
-			w.checkPendingAt(heads, first, heir)
+			w.checkPendingAt(heads, append(heirs, first)...)
 		})
 	}
 }
@@ -193,13 +195,13 @@ func TestAnOwnerWithANewKeyDoesNotHoldTheOldLease(t *testing.T) {
 		w.wipe(first)
 		w.offer(w.Amend(func(spec *directory.Spec) {
 			spec.Nodes = slices.Clone(spec.Nodes)
-			spec.Nodes[slices.Index(names(spec.Nodes), first)].Key = key.Public().(ed25519.PublicKey)
+			spec.Nodes[slices.Index(namesOf(spec.Nodes), first)].Key = key.Public().(ed25519.PublicKey)
 		}), w.ring(first)...)
 		w.configure = func(env *host.Env) { env.Key = key }
 		w.start(first)
 		w.acknowledged(first, 1)
 		time.Sleep(lease + handover)
-		w.checkPendingAt(heads, w.ring(first)[0])
+		w.checkPendingAt(heads, w.heirs(first)...)
 	})
 }
 
@@ -286,7 +288,7 @@ func (w *world) crowd(name string) {
 // crowdedHeirs has the first relay die with an estate that no other has room for.
 func crowdedHeirs(w *world) (heads []head.Head) {
 	w.configure = func(env *host.Env) { env.DiskBudget = 128 << 20 }
-	w.start(names(w.Directory().Relays())...)
+	w.start(namesOf(w.Directory().Relays())...)
 	for _, name := range w.ring(first) {
 		w.crowd(name)
 	}

@@ -2,16 +2,25 @@ package custody
 
 import (
 	"context"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/shared/directory"
 )
 
-// maxLonelyLeases is how many leases a custodian that reaches no node at all
-// waits before it takes the others for dead, and not itself for cut off.
-const maxLonelyLeases = 5
+const (
+	// maxLonelyLeases is how many leases a custodian that reaches no node at all
+	// waits before it takes the others for dead, and not itself for cut off.
+	maxLonelyLeases = 5
+	probesAtOnce    = 8
+	// A key holder cannot know when the last heir is done. So the shares of an owner that
+	// stays away are kept for the directory's window, and at least for leastKeeping.
+	leastKeeping = 24 * time.Hour
+)
 
 // run counts each owner's silence. It counts beats that it was awake for, never
 // the clock, so time that this relay spent down or paused is no owner's fault.
@@ -69,18 +78,20 @@ func (v *vault) remind(ctx context.Context, t tenant, limit time.Duration) (repl
 // pursuit follows one spell of an owner's silence, from reminders to heirs.
 type pursuit struct {
 	*vault
+	keyring
+	rests    map[Name]rest
 	account  *account
 	renewals uint64 // The account's count when the silence began.
 	rounds   int
-	refusals int // Rounds in which heirs could have opened a parcel, and none had.
+	quiet    int // Rounds since one adopted a parcel. Each doubles the pause.
 	lonely   int
 	pardoned bool
 }
 
-// chase runs until the owner is heard from, or none of its parcels is left.
+// chase runs until the owner is heard from, or none of its parcels and shares is left.
 func (v *vault) chase(ctx context.Context, a *account) {
 	v.mu.Lock()
-	p := &pursuit{vault: v, account: a, renewals: a.renewals}
+	p := &pursuit{vault: v, account: a, renewals: a.renewals, rests: map[Name]rest{}}
 	v.mu.Unlock()
 	for ctx.Err() == nil {
 		silence, over := p.status()
@@ -94,14 +105,43 @@ func (v *vault) chase(ctx context.Context, a *account) {
 				v.remind(ctx, a.tenant, min(left, callTimeout))
 			}
 			clock.Sleep(ctx, time.Until(next))
+		} else if p.isIdle(pace) {
+			p.doze(ctx, silence)
 		} else if p.attemptHandover(ctx, pace.lease) {
 			p.rounds++
-			clock.Sleep(ctx, min(pace.beat<<min(p.rounds-1, 16), pace.lease/2))
+			clock.Sleep(ctx, min(pace.beat<<min(p.quiet, 16), pace.lease/2))
+			p.quiet++
 		}
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	a.chased = false
+	a.chased, a.lapsed = false, false
+}
+
+// isIdle reports whether only shares are left, and no heir has lately asked for them. The
+// lapse then has to be found again before one is given out.
+func (p *pursuit) isIdle(pace pace) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	a := p.account
+	if p.rounds == 0 {
+		a.askedAt = time.Now()
+	}
+	idle := a.parcels == 0 && time.Since(a.askedAt) > pace.lease+3*callTimeout
+	a.lapsed = a.lapsed && !idle
+	return idle
+}
+
+// doze waits for an heir, and reminds an owner that may be back and have forgotten this relay.
+func (p *pursuit) doze(ctx context.Context, silence time.Duration) {
+	if silence > max(p.env.Directory.Get().Timing().Window, leastKeeping) {
+		p.mu.Lock()
+		_, keys := p.account.list()
+		p.mu.Unlock()
+		p.release(p.account, keys)
+	}
+	p.remind(ctx, p.account.tenant, callTimeout)
+	p.account.asked.Wait(ctx, paceOf(p.env).lease/2)
 }
 
 func (p *pursuit) status() (silence time.Duration, over bool) {
@@ -115,12 +155,12 @@ func (p *pursuit) isOver() bool {
 	return over
 }
 
-// attemptHandover runs one round with the heirs, unless the fault may be this
+// attemptHandover finds the lease lapsed and inherits, unless the fault may be this
 // custodian's own. It calls the owner last, after other nodes have answered, so
 // that a partition which has just healed does not look like a lapse.
 func (p *pursuit) attemptHandover(ctx context.Context, lease time.Duration) bool {
-	heirs, connected := p.findHeirs(ctx)
-	if !connected && p.lonely < maxLonelyLeases && !p.reachesAuditor(ctx) {
+	connected := p.isConnected(ctx)
+	if !connected && p.lonely < maxLonelyLeases {
 		p.lonely++
 		p.rewind(0)
 		return false
@@ -138,16 +178,58 @@ func (p *pursuit) attemptHandover(ctx context.Context, lease time.Duration) bool
 		p.rewind(lease / 2)
 		return false
 	}
-	if p.rounds == 0 && !p.isOver() && ctx.Err() == nil {
-		p.lapses.Add(1)
-		p.env.Log.Warn("a lease has lapsed", "owner", p.account.name, "heirs", heirs)
+	p.mu.Lock()
+	gone, isHeir := p.account.renewals == p.renewals && ctx.Err() == nil, p.account.parcels > 0
+	p.account.lapsed = gone && connected
+	p.mu.Unlock()
+	if !gone || !isHeir {
+		return true
 	}
-	p.handOver(ctx, heirs)
+	if p.rounds == 0 && !isBequest(p.account.name) {
+		p.lapses.Add(1)
+		p.env.Log.Warn("a lease has lapsed", "owner", p.account.name)
+	}
+	p.inheritAll(ctx)
 	return true
+}
+
+// isConnected reports whether any other relay answers, or else an auditor.
+func (p *pursuit) isConnected(ctx context.Context) bool {
+	d := p.env.Directory.Get()
+	others := slices.DeleteFunc(namesOf(d.After(p.env.Self, directory.Relay)), func(name string) bool { return name == p.account.name })
+	for names := range slices.Chunk(others, probesAtOnce) {
+		if p.isOver() || p.anyAnswers(ctx, names, p.probeTimeout()) {
+			return true
+		}
+	}
+	auditors := namesOf(firstOf(d.After(p.env.Self, directory.Auditor), probesAtOnce))
+	return len(auditors) == 0 || p.anyAnswers(ctx, auditors, 2*p.probeTimeout())
+}
+
+func (p *pursuit) anyAnswers(ctx context.Context, names []string, limit time.Duration) bool {
+	ctx, done := context.WithCancel(peer.Brief(ctx))
+	defer done()
+	var answered atomic.Bool
+	var probing sync.WaitGroup
+	for _, name := range names {
+		probing.Go(func() {
+			if _, err := call(ctx, p.env, limit, Probe, name, Empty{}); err == nil {
+				answered.Store(true)
+				done()
+			}
+		})
+	}
+	probing.Wait()
+	return answered.Load()
+}
+
+// probeTimeout starts short, for exposure time, and grows in case the network is only slow.
+func (p *pursuit) probeTimeout() time.Duration {
+	return min(time.Duration(1+p.rounds)*time.Second, callTimeout)
 }
 
 func (p *pursuit) rewind(silence time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.account.silence = min(p.account.silence, silence)
+	p.account.silence, p.account.lapsed = min(p.account.silence, silence), false
 }

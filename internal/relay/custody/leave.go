@@ -8,7 +8,6 @@ import (
 
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/peer"
-	"keelstone.example/treepollen/internal/shared/directory"
 )
 
 // The heirs of an owner that stopped cleanly take over late. A disk that has lost
@@ -23,11 +22,10 @@ func (v *vault) serveLeave(_ context.Context, _ string, request LeaveRequest) (r
 	return reply, nil
 }
 
-// leaveOf returns the longest leave that f+1 of an owner's usual custodians vouch for.
+// leaveOf returns the longest leave that an honest one of an owner's key holders vouches for.
 func (v *vault) leaveOf(ctx context.Context, t tenant) time.Duration {
 	d, pace := v.env.Directory.Get(), paceOf(v.env)
-	ring := d.After(t.name, directory.Relay)
-	ring = ring[:min(len(ring), asked(d))]
+	ring, liars := KeyHolders(d, t.name), sizesOf(d).LyingHolders()
 	left := make([]time.Duration, len(ring))
 	var asking sync.WaitGroup
 	for i, node := range ring {
@@ -38,11 +36,11 @@ func (v *vault) leaveOf(ctx context.Context, t tenant) time.Duration {
 		})
 	}
 	asking.Wait()
-	if len(left) <= d.Sizing().F {
+	if len(left) <= liars {
 		return 0
 	}
 	slices.Sort(left)
-	return min(left[len(left)-1-d.Sizing().F], pace.leave-pace.lease)
+	return min(left[len(left)-1-liars], pace.leave-pace.lease)
 }
 
 // awaitLeave returns once a silent owner is back or removed, or its heirs have had their time.

@@ -24,8 +24,9 @@ type link struct {
 	asked chan struct{} // Closed after the first attempt to recover from it.
 
 	holds      []Name    // Its last report, and what it has confirmed since.
-	lacked     []Name    // What that report had and this relay did not.
-	recovering bool      // A goroutine fetches those.
+	lacked     []Name    // The parcels that the report had and this relay did not.
+	formerKeys []Name    // The keys in that report that are from an earlier life.
+	recovering bool      // A goroutine fetches what is lacked.
 	downSince  time.Time // Zero while it answers.
 	answeredAt time.Time // When it last renewed the lease, or asked for that.
 	hurriedAt  time.Time // When it last brought an epoch forward.
@@ -77,11 +78,9 @@ func (o *owner) linkTo(name string) *link {
 	return l
 }
 
-// nearby is the ring up to the last relay that a parcel would now be sent to. It needs o.mu.
-func (o *owner) nearby() []directory.Node {
-	d := o.env.Directory.Get()
-	ring, wanted := d.After(o.env.Self, directory.Relay), asked(d)
-	ring = ring[:min(len(ring), maxWalk*wanted)]
+// nearby is the ring up to the last of so many relays that are not down. It needs o.mu.
+func (o *owner) nearby(wanted int) []directory.Node {
+	ring := firstOf(o.env.Directory.Get().After(o.env.Self, directory.Relay), maxWalk*wanted)
 	for i, node := range ring {
 		if l := o.links[node.Name]; l == nil || !l.isDown() {
 			wanted--
@@ -93,6 +92,13 @@ func (o *owner) nearby() []directory.Node {
 	return ring
 }
 
+// isAmong reports whether one of so many slots would now go to a relay. It needs o.mu.
+func (o *owner) isAmong(slots int, l *link) bool {
+	return slices.ContainsFunc(o.nearby(slots), func(n directory.Node) bool { return n.Name == l.name })
+}
+
+func (o *owner) sizes() Sizes { return sizesOf(o.env.Directory.Get()) }
+
 // renewAll has every lease renewed, and returns the links to the nearby relays.
 func (o *owner) renewAll() (near []*link) {
 	o.mu.Lock()
@@ -100,7 +106,7 @@ func (o *owner) renewAll() (near []*link) {
 	for _, l := range o.links {
 		l.renew.Raise()
 	}
-	for _, node := range o.nearby() {
+	for _, node := range o.nearby(o.sizes().Holders) {
 		near = append(near, o.linkTo(node.Name))
 	}
 	return near
@@ -152,7 +158,7 @@ func (o *owner) dropIfUseless(l *link) bool {
 	if l.isDown() {
 		useless = time.Since(l.downSince) > paceOf(o.env).lease
 	}
-	if !useless || l.openStores > 0 || slices.ContainsFunc(o.nearby(), func(n directory.Node) bool { return n.Name == l.name }) {
+	if !useless || l.openStores > 0 || o.isAmong(o.sizes().Holders, l) {
 		return false
 	}
 	delete(o.links, l.name)
@@ -165,6 +171,7 @@ func (o *owner) renewLease(ctx context.Context, l *link) error {
 	request := LeaseRequest{Owner: ownerKeyOf(o.env.Key)}
 	o.mu.Lock()
 	request.Stalled = o.isStalled(l)
+	request.Free = o.spentKeys(l.formerKeys)
 	began, known := time.Now(), len(l.holds)
 	for _, name := range l.holds {
 		if o.retired.has(name) {
@@ -182,18 +189,16 @@ func (o *owner) renewLease(ctx context.Context, l *link) error {
 	}
 	o.markUp(l)
 	l.answeredAt = time.Now()
-	held := reply.Held[:min(len(reply.Held), maxParcels)]
+	held := firstOf(slices.Concat(reply.Held, reply.Keys), maxParcels)
 	if o.looksNew(l, held) {
 		l.lostAt = time.Now()
 	}
 	l.holds = slices.Concat(held, l.holds[known:])
-	reported := make(map[Name]bool, len(held))
-	for _, name := range held {
-		reported[name] = true
-	}
+	reported := setOf(held)
 	o.strikeMissing(l, reported, began)
-	l.reportAt, l.needed = began, o.needsMoreThan(reported)
-	l.lacked = slices.DeleteFunc(held, o.knows)
+	l.reportAt, l.needed = began, o.needsMoreThan(reported, o.isAmong(o.sizes().Custodians, l))
+	l.lacked = slices.DeleteFunc(firstOf(reply.Held, maxParcels), o.knows)
+	l.formerKeys = slices.DeleteFunc(firstOf(reply.Keys, maxParcels), o.knows)
 	return nil
 }
 
@@ -212,15 +217,21 @@ func (o *owner) takeLeave(ctx context.Context) {
 	asking.Wait()
 }
 
-// strikeMissing stops counting the copies that a custodian confirmed before it
+// strikeMissing stops counting the copies and shares that a relay confirmed before it
 // made a report that lacks them. It needs o.mu.
 func (o *owner) strikeMissing(l *link, reported map[Name]bool, began time.Time) {
-	for name, r := range o.records {
-		for slot, h := range r.holders {
-			if h.name == l.name && h.since.Before(began) && !reported[name] {
-				r.holders[slot], l.lostAt = holder{}, time.Now()
+	strike := func(p *placed) {
+		for slot, h := range p.holders {
+			if h.name == l.name && h.since.Before(began) && !reported[p.name] {
+				p.holders[slot], l.lostAt = holder{}, time.Now()
 				o.hurry(l)
 			}
 		}
+	}
+	for _, r := range o.records {
+		strike(&r.placed)
+	}
+	for _, k := range o.keys {
+		strike(&k.placed)
 	}
 }

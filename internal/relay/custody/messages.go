@@ -8,45 +8,52 @@ import (
 	"keelstone.example/treepollen/internal/machine/peer"
 )
 
-// The calls from an owner to a custodian. Each renews the lease.
+// The calls from an owner to a custodian or key holder. Each renews the lease.
 var (
-	Store = peer.Method[StoreRequest, StoreReply]("custody.store/1")
-	Lease = peer.Method[LeaseRequest, LeaseReply]("custody.lease/1")
-	Fetch = peer.Method[FetchRequest, Parcels]("custody.fetch/1")
+	Store = peer.Method[StoreRequest, StoreReply]("custody.store")
+	Lease = peer.Method[LeaseRequest, LeaseReply]("custody.lease")
+	Fetch = peer.Method[FetchRequest, Parcels]("custody.fetch")
 )
 
-// The calls that a custodian makes.
+// The calls that a custodian or key holder makes.
 var (
 	// Remind asks an owner to renew its lease now, and whether the caller has its copies.
-	Remind = peer.Method[RemindRequest, RemindReply]("custody.remind/1")
-	// Leave asks another custodian whether a silent owner stopped cleanly. Earlier releases refuse it.
-	Leave = peer.Method[LeaveRequest, LeaveReply]("custody.leave/1")
-	// Probe asks whether a node is alive and, if a relay, able to inherit.
-	Probe = peer.Method[Empty, Empty]("custody.probe/1")
-	// Bequeath gives an heir the shares of a lapsed owner's parcels.
-	Bequeath = peer.Method[BequeathRequest, BequeathReply]("custody.bequeath/1")
-	// Deliver gives an heir the parcels that it wants.
-	Deliver = peer.Method[Parcels, Empty]("custody.deliver/1")
+	Remind = peer.Method[RemindRequest, RemindReply]("custody.remind")
+	// Leave asks another custodian whether a silent owner stopped cleanly.
+	Leave = peer.Method[LeaveRequest, LeaveReply]("custody.leave")
+	// Probe asks whether a node is alive.
+	Probe = peer.Method[Empty, Empty]("custody.probe")
+	// Reveal asks a key holder for its shares of a lapsed owner's keys.
+	Reveal = peer.Method[RevealRequest, RevealReply]("custody.reveal")
+	// Lacks asks which of a crowded heir's parcels a relay lacks.
+	Lacks = peer.Method[Names, Names]("custody.lacks")
+	// Bequeath gives it those.
+	Bequeath = peer.Method[BequeathRequest, Empty]("custody.bequeath")
 	// Entrust gives a relay parcels that hold its share in escrow.
-	Entrust = peer.Method[EntrustRequest, Empty]("custody.entrust/1")
+	Entrust = peer.Method[EntrustRequest, Empty]("custody.entrust")
 )
 
 // Empty is a message that says nothing.
 type Empty struct{}
 
-// StoreRequest asks a custodian to keep a parcel until it is freed.
+// StoreRequest asks a relay to keep a parcel, or a key's bare lock, until it is freed.
 type StoreRequest struct {
 	Parcel []byte
-	Share  Share
+	// Share is the relay's share of the key, if it was dealt one. Each parcel brings it
+	// again, since the disk that took it may have been lost meanwhile.
+	Share Share
 	// Reseal marks a parcel that replaces others. Only those may use the second
 	// half of an owner's disk share, so a full share can always be compacted.
 	Reseal bool
 }
 
 // StoreReply says that the parcel and the share are synced.
-type StoreReply struct{}
+type StoreReply struct {
+	// Forfeit is set if the call did not renew the lease, so that the share may be given out at once.
+	Forfeit bool `cbor:",omitempty"`
+}
 
-// LeaseRequest renews a lease and frees parcels.
+// LeaseRequest renews a lease and frees parcels and keys.
 type LeaseRequest struct {
 	Owner OwnerKey
 	Free  []Name
@@ -56,8 +63,8 @@ type LeaseRequest struct {
 	Stalled bool
 }
 
-// LeaseReply names every parcel of the owner that the custodian still holds.
-type LeaseReply struct{ Held []Name }
+// LeaseReply names every parcel and key of the owner that the relay still holds.
+type LeaseReply struct{ Held, Keys []Name }
 
 // FetchRequest asks for the caller's own parcels. The reply may hold only some.
 type FetchRequest struct {
@@ -81,7 +88,7 @@ type RemindRequest struct {
 	Up time.Duration
 }
 
-// RemindReply says what the custodian's start has cost the owner. Earlier releases leave it empty.
+// RemindReply says what the custodian's start has cost the owner.
 type RemindReply struct {
 	// Mending is set until the owner has seen what the disk holds, and has made up for what it lacks.
 	Mending bool
@@ -98,33 +105,37 @@ type LeaveRequest struct {
 // LeaveReply says for how long the custodian has yet to wait before the owner's usual lease begins.
 type LeaveReply struct{ Left time.Duration }
 
-// Bequest is one custodian's share of one parcel.
+// RevealRequest names an owner and some of its keys.
+type RevealRequest struct {
+	Name  string
+	Owner OwnerKey
+	Keys  []Name
+}
+
+// RevealReply has no shares while the owner has its lease.
+type RevealReply struct {
+	// Holds is set if the relay keeps anything for that owner, and so is worth asking again.
+	Holds  bool
+	Shares []KeyShare
+}
+
+// KeyShare is one share of a key.
+type KeyShare struct {
+	Key   Name
+	Share Share
+}
+
+// Names lists parcels.
+type Names struct{ Names []Name }
+
+// Bequest is a lapsed owner's parcel with its key.
 type Bequest struct {
-	Name      Name
-	Share     Share
-	Threshold uint8
+	Parcel []byte
+	Key    Key
 }
 
-// BequeathRequest carries at most maxParcels bequests.
-type BequeathRequest struct {
-	Bequests []Bequest
-	// Owner is the lapsed relay's name. Earlier releases leave it empty.
-	Owner string
-}
-
-// BequeathReply has one state for each bequest, in order.
-type BequeathReply struct{ States []State }
-
-// State is how far an heir has come with a parcel.
-type State uint8
-
-// The states, in the order in which a parcel passes them.
-const (
-	Waiting State = iota // The heir needs more shares.
-	Wanted               // It needs the parcel itself.
-	Adopted              // It has the heads, but has not made them durable.
-	Secured              // Every head is safe, or durable in the heir's own custody.
-)
+// BequeathRequest carries what a crowded heir could not adopt.
+type BequeathRequest struct{ Bequests []Bequest }
 
 // AnswerProbes is an auditor's whole part in custody: it lets a custodian tell
 // "all other relays are dead" from "I am cut off".
@@ -132,8 +143,7 @@ func AnswerProbes(env host.Env) {
 	Probe.Handle(env.Mux, func(context.Context, string, Empty) (Empty, error) { return Empty{}, nil })
 }
 
-// call is Method.Call with a time limit. A relay may be its own heir, so it can
-// call itself.
+// call is Method.Call with a time limit. A relay can call itself.
 func call[Request, Reply any](ctx context.Context, env host.Env, limit time.Duration,
 	method peer.Method[Request, Reply], to string, request Request,
 ) (Reply, error) {

@@ -36,6 +36,7 @@ type owner struct {
 	epochDue clock.Signal
 	fetching chan struct{} // Held by the one link that fetches.
 	detours  *peer.Shares
+	making   sync.Mutex // Held while a key is chosen or made. It comes before mu.
 	tasks    sync.WaitGroup
 	unread   []parcel // From disk, waiting for a newer directory. Only run uses it.
 
@@ -45,7 +46,9 @@ type owner struct {
 	startLink func(*link) // Nil unless running.
 	links     map[string]*link
 	records   map[Name]*record
-	retired   recent               // Own parcels that custodians may be told to free.
+	keys      map[Name]*epochKey
+	current   *epochKey            // For the parcels of clients.
+	retired   recent               // Own parcels and keys that custodians may be told to free.
 	secured   recent               // Inherited parcels that their custodians may let go.
 	bytes     int64                // The size of all records.
 	byLog     map[head.LogID]int64 // The size of their heads.
@@ -72,12 +75,12 @@ type tally struct {
 
 // record is a parcel whose heads this relay answers for.
 type record struct {
-	name      Name
-	size      int
-	threshold int
+	placed
 	cargo
-	// sealedUnder has the keys that the parcel counts on. Nil if this process did not seal it.
-	sealedUnder *directory.Directory
+	size    int
+	keyName Name
+	// key is nil if this process did not seal the parcel.
+	key *epochKey
 	// staleEscrow is set for a parcel from an earlier life that was sealed for other relays.
 	staleEscrow bool
 	// sortedUnder is the logs by which an epoch last told the dormant heads from the others.
@@ -94,27 +97,17 @@ type record struct {
 	reclaimed bool
 	// ackedAt is when the parcel got its copies. Zero if this process did not see that.
 	ackedAt time.Time
-	holders [maxSlots]holder
-	// reached is how far the parcel came when this process placed it.
-	reached outcome
 	// standIns are later parcels that together have its heads, but got too few copies to replace it.
 	standIns []Name
-}
-
-// holder is the custodian that confirmed a slot.
-type holder struct {
-	name  string
-	since time.Time
 }
 
 func newOwner(env host.Env, shelf *shelf, hooks Hooks) *owner {
 	o := &owner{
 		env: env, shelf: shelf, hooks: hooks, groups: grouper{wake: clock.NewSignal()}, ready: make(chan struct{}),
 		epochDue: clock.NewSignal(), fetching: make(chan struct{}, 1), began: time.Now(), links: map[string]*link{}, records: map[Name]*record{},
-		byLog: map[head.LogID]int64{},
+		keys: map[Name]*epochKey{}, byLog: map[head.LogID]int64{},
 	}
 	o.placedUnder, o.detours = env.Directory.Get(), peer.NewShares(detoursPerSecond, detoursPerSecond)
-	Remind.Handle(env.Mux, o.serveRemind)
 	Detour.Handle(env.Mux, o.serveDetour)
 	return o
 }
@@ -175,7 +168,11 @@ func (o *owner) commit(ctx context.Context, l *load) error {
 		o.failed.Add(1)
 		return ErrFull
 	}
-	if o.place(ctx, l, false) != durable {
+	key := o.keyForClients(ctx)
+	reached := o.place(ctx, key, l, false)
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.letGo(key); reached != durable {
 		return ErrTooFewCopies
 	}
 	return nil
@@ -255,12 +252,16 @@ func (o *owner) reclaim(p parcel) bool {
 // adopt makes the heads of an opened parcel pending here, for the next epoch to
 // reseal. It reports false if the parcel has to be opened again later.
 func (o *owner) adopt(p parcel, contents []byte, inherited bool) bool {
-	r := &record{name: p.name, size: len(p.raw), since: time.Now(), busy: true, owed: true, inherited: inherited, reclaimed: !inherited}
+	r := &record{
+		placed: placed{name: p.name}, keyName: p.keyName, size: len(p.raw), since: time.Now(),
+		busy: true, owed: true, inherited: inherited, reclaimed: !inherited,
+	}
 	r.staleEscrow = !inherited && o.hasStaleEscrow(p)
 	if !o.track(r) {
 		return true
 	}
-	opened, complete := o.mix(contents)
+	opened, complete := verifyContents(o.env.Directory.Get(), contents)
+	opened = o.mix(opened)
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if !complete {
@@ -273,13 +274,12 @@ func (o *owner) adopt(p parcel, contents []byte, inherited bool) bool {
 	return true
 }
 
-// mix verifies a parcel's contents, gives the mix the heads that are unsafe, and returns those with the dormant ones.
-func (o *owner) mix(contents []byte) (opened cargo, complete bool) {
-	opened, complete = verifyContents(o.env.Directory.Get(), contents)
+// mix gives the mix the heads that are unsafe, and returns those with the dormant ones.
+func (o *owner) mix(opened cargo) cargo {
 	if opened.heads = slices.DeleteFunc(opened.heads, paced(o.hooks.Safe)); len(opened.heads) > 0 {
 		o.hooks.Adopt(slices.Clone(opened.heads))
 	}
-	return opened, complete
+	return opened
 }
 
 // paced lets clients in between the calls of a test that is put to many heads.
@@ -298,7 +298,9 @@ func (o *owner) track(r *record) bool {
 	if o.knows(r.name) {
 		return false
 	}
-	o.records[r.name] = r
+	if o.records[r.name] = r; r.key != nil {
+		r.key.uses++
+	}
 	o.bytes += int64(r.size)
 	o.count(r.heads, 1)
 	return true
@@ -307,6 +309,7 @@ func (o *owner) track(r *record) bool {
 // untrack needs o.mu.
 func (o *owner) untrack(r *record) {
 	delete(o.records, r.name)
+	o.letGo(r.key)
 	o.bytes -= int64(r.size)
 	o.count(r.heads, -1)
 }
@@ -327,18 +330,11 @@ func (o *owner) count(heads []head.Head, sign int64) {
 
 // knows needs o.mu.
 func (o *owner) knows(name Name) bool {
-	return o.records[name] != nil || o.retired.has(name) || o.secured.has(name)
+	return o.records[name] != nil || o.keys[name] != nil || o.retired.has(name) || o.secured.has(name)
 }
 
-// canAdopt reports why no more parcels can be opened now, if so.
-func (o *owner) canAdopt() error {
+func (o *owner) isRunning() bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	switch {
-	case o.startLink == nil:
-		return errNotRunning
-	case o.bytes >= 2*diskShare(o.env):
-		return ErrFull
-	}
-	return nil
+	return o.startLink != nil
 }

@@ -15,33 +15,41 @@ import (
 	"keelstone.example/treepollen/internal/machine/must"
 )
 
-// Name is the hash of a parcel. It looks random, and whoever knows it cannot be
-// handed another parcel in its place.
+// Name is the hash of a parcel, or of a key's lock. It looks random, and whoever
+// knows it cannot be handed another in its place.
 type Name [16]byte
 
 // OwnerKey is an owner's public key. A relay with a new key is a new owner.
 type OwnerKey [ed25519.PublicKeySize]byte
 
-// Share is a slot number, from 0, and that slot's Shamir share of a secret.
+// Key opens the parcels of one epoch.
+type Key [valueSize]byte
+
+// Share is a slot number, from 0, and that slot's Shamir share of a key. The zero value is no share.
 type Share [1 + valueSize]byte
 
-// A parcel is laid out as follows. All before the box is its header.
+// A parcel is laid out as follows. All before the nonce is its lock, which is the
+// same for all parcels under one key. A key holder keeps the lock alone.
 //
 //	version, threshold, slots   1 byte each
 //	owner's public key          32 bytes
 //	salt                        24 bytes
 //	hash of each slot's share   16 bytes each
-//	each share, masked          32 bytes each, only in version 2
-//	box                         AES-256-GCM of the contents, bound to the header
+//	each share, masked          32 bytes each, only in even versions
+//	nonce                       12 bytes, from version 3
+//	box                         AES-256-GCM of the contents, bound to the lock
+//
+// Versions 1 and 2 are only read. Each has a key of its own, and a nonce of zeros.
 const (
-	plainVersion  = 1
-	escrowVersion = 2
+	plainVersion  = 3
+	escrowVersion = 4
 	valueSize     = 32
 	saltSize      = 24
 	hashesAt      = 3 + len(OwnerKey{}) + saltSize
 	hashSize      = len(Name{})
+	nonceSize     = 12
 	tagSize       = 16
-	maxSlots      = 8
+	maxSlots      = 32
 )
 
 var (
@@ -49,14 +57,21 @@ var (
 	errTooFewShares = errors.New("custody: too few good shares")
 )
 
-// parcel is a parcel whose layout has been checked.
-type parcel struct {
-	raw       []byte
-	name      Name
+// lock is the public side of a key: it says whose the key is, and which shares are right.
+type lock struct {
+	header    []byte
+	keyName   Name
 	owner     OwnerKey
 	threshold int
 	slots     int
 	escrow    bool
+}
+
+// parcel is a parcel whose layout has been checked, or a bare lock.
+type parcel struct {
+	lock
+	raw  []byte
+	name Name
 }
 
 func shortHash(data []byte) Name {
@@ -65,119 +80,133 @@ func shortHash(data []byte) Name {
 }
 
 func parseParcel(raw []byte) (parcel, error) {
-	if len(raw) < hashesAt || raw[0] != plainVersion && raw[0] != escrowVersion {
+	if len(raw) < hashesAt || raw[0] < 1 || raw[0] > escrowVersion {
 		return parcel{}, errMalformed
 	}
-	p := parcel{raw: raw, owner: OwnerKey(raw[3:]), threshold: int(raw[1]), slots: int(raw[2]), escrow: raw[0] == escrowVersion}
-	size := len(raw) - p.boxAt() - tagSize
-	if p.threshold < 1 || p.threshold > p.slots || p.slots > maxSlots || size > maxContents || size != padded(size) {
+	l := lock{owner: OwnerKey(raw[3:]), threshold: int(raw[1]), slots: int(raw[2]), escrow: raw[0]%2 == 0}
+	if l.threshold < 1 || l.threshold > l.slots || l.slots > maxSlots || len(raw) < l.size() {
 		return parcel{}, errMalformed
 	}
-	p.name = shortHash(raw)
-	return p, nil
-}
-
-func (p parcel) escrowAt() int { return hashesAt + p.slots*hashSize }
-
-func (p parcel) boxAt() int {
-	if p.escrow {
-		return p.escrowAt() + p.slots*valueSize
+	l.header = raw[:l.size()]
+	l.keyName = shortHash(l.header)
+	if len(raw) == l.size() {
+		return l.bare(), nil
 	}
-	return p.escrowAt()
+	if size := len(raw) - l.boxAt() - tagSize; size > maxContents || size != padded(size) {
+		return parcel{}, errMalformed
+	}
+	return parcel{l, raw, shortHash(raw)}, nil
 }
 
-// fits reports whether the owner made this share for this parcel. Wrong shares
+func (l lock) bare() parcel { return parcel{l, l.header, l.keyName} }
+
+func (p parcel) isBare() bool { return p.name == p.keyName }
+
+func (l lock) escrowAt() int { return hashesAt + l.slots*hashSize }
+
+func (l lock) size() int {
+	if l.escrow {
+		return l.escrowAt() + l.slots*valueSize
+	}
+	return l.escrowAt()
+}
+
+func (l lock) boxAt() int {
+	if l.header[0] < plainVersion {
+		return l.size()
+	}
+	return l.size() + nonceSize
+}
+
+// fits reports whether the owner made this share for this key. Wrong shares
 // are thus dropped one by one, with no search among their combinations.
-func (p parcel) fits(s Share) bool {
+func (l lock) fits(s Share) bool {
 	slot := int(s[0])
-	return slot < p.slots && shortHash(s[:]) == Name(p.raw[hashesAt+slot*hashSize:])
+	return slot < l.slots && shortHash(s[:]) == Name(l.header[hashesAt+slot*hashSize:])
 }
 
-// secretOf derives a parcel's secret from its owner's private key. That lets the
-// owner open any one copy, so that custodians never have to return a share.
-func secretOf(key ed25519.PrivateKey, header []byte) group.Scalar {
-	return group.Ristretto255.HashToScalar(slices.Concat(key.Seed(), header[:hashesAt]), []byte("treepollen parcel secret 1"))
+// secretOf derives a key from its owner's private key. That lets the owner open
+// any one copy, so that no share ever has to return to it.
+func (l lock) secretOf(private ed25519.PrivateKey) group.Scalar {
+	return group.Ristretto255.HashToScalar(slices.Concat(private.Seed(), l.header[:hashesAt]), []byte("treepollen parcel secret 1"))
 }
+
+func (l lock) keyOf(private ed25519.PrivateKey) Key { return asKey(l.secretOf(private)) }
+
+func asKey(secret group.Scalar) Key { return Key(must.Get(secret.MarshalBinary())) }
 
 func ownerKeyOf(key ed25519.PrivateKey) OwnerKey { return OwnerKey(key[ed25519.SeedSize:]) }
 
-// sealParcel encrypts contents so that threshold of the shares open it. escrow is
-// empty, or has a pairing for each slot.
-func sealParcel(key ed25519.PrivateKey, threshold, slots int, contents []byte, escrow ...pairing) (parcel, []Share) {
-	p := parcel{owner: ownerKeyOf(key), threshold: threshold, slots: slots, escrow: len(escrow) > 0}
-	header := make([]byte, hashesAt, p.boxAt())
-	header[0], header[1], header[2] = plainVersion, byte(threshold), byte(slots)
-	if p.escrow {
-		header[0] = escrowVersion
-	}
-	copy(header[3:], p.owner[:])
-	must.Get(rand.Read(header[hashesAt-saltSize:]))
+// newLock makes a key that threshold of the shares give. escrow is empty, or has a pairing for each slot.
+func newLock(private ed25519.PrivateKey, threshold, slots int, escrow ...pairing) (lock, []Share) {
+	return makeLock(private, plainVersion, threshold, slots, escrow)
+}
 
-	secret := secretOf(key, header)
+func makeLock(private ed25519.PrivateKey, version byte, threshold, slots int, escrow []pairing) (lock, []Share) {
+	l := lock{owner: ownerKeyOf(private), threshold: threshold, slots: slots, escrow: len(escrow) > 0}
+	l.header = make([]byte, hashesAt, l.size())
+	l.header[0], l.header[1], l.header[2] = version, byte(threshold), byte(slots)
+	if l.escrow {
+		l.header[0]++
+	}
+	copy(l.header[3:], l.owner[:])
+	must.Get(rand.Read(l.header[hashesAt-saltSize:]))
+
 	shares := make([]Share, slots)
-	for slot, point := range secretsharing.New(rand.Reader, uint(threshold-1), secret).Share(uint(slots)) {
+	for slot, point := range secretsharing.New(rand.Reader, uint(threshold-1), l.secretOf(private)).Share(uint(slots)) {
 		shares[slot][0] = byte(slot)
 		copy(shares[slot][1:], must.Get(point.Value.MarshalBinary()))
 		hash := shortHash(shares[slot][:])
-		header = append(header, hash[:]...)
+		l.header = append(l.header, hash[:]...)
 	}
 	for slot, with := range escrow {
-		header = append(header, with.mask(header, shares[slot][1:])...)
+		l.header = append(l.header, with.mask(l.header, shares[slot][1:])...)
 	}
-	p.raw = append(make([]byte, 0, len(header)+len(contents)+tagSize), header...)
-	p.raw = cipherOf(secret).Seal(p.raw, zeroNonce(), contents, header)
-	p.name = shortHash(p.raw)
-	return p, shares
+	l.keyName = shortHash(l.header)
+	return l, shares
 }
 
-// openAsOwner returns the contents of a parcel that was sealed with key.
-func (p parcel) openAsOwner(key ed25519.PrivateKey) ([]byte, error) {
-	return p.open(secretOf(key, p.raw))
+func (l lock) seal(key Key, contents []byte) parcel {
+	raw := make([]byte, l.boxAt(), l.boxAt()+len(contents)+tagSize)
+	nonce := raw[copy(raw, l.header):]
+	must.Get(rand.Read(nonce))
+	raw = key.cipher().Seal(raw, nonce, contents, l.header)
+	return parcel{l, raw, shortHash(raw)}
 }
 
-// openWithShares returns the contents if enough of the shares are right.
-func (p parcel) openWithShares(shares []Share) ([]byte, error) {
-	secret, err := p.valueAt(0, shares)
-	if err != nil {
-		return nil, errTooFewShares
+func (p parcel) open(key Key) ([]byte, error) {
+	if p.isBare() {
+		return nil, errMalformed
 	}
-	return p.open(secret)
+	var nonce [nonceSize]byte
+	copy(nonce[:], p.raw[p.size():p.boxAt()])
+	return key.cipher().Open(nil, nonce[:], p.raw[p.boxAt():], p.header)
 }
 
-// shareOf works out a slot's share from enough of the others.
-func (p parcel) shareOf(slot int, shares []Share) (Share, bool) {
-	value, err := p.valueAt(uint64(slot)+1, shares)
-	if err != nil {
-		return Share{}, false
-	}
-	share := Share(append([]byte{byte(slot)}, must.Get(value.MarshalBinary())...))
-	return share, p.fits(share)
+// openAsOwner returns the contents of a parcel that the holder of private sealed.
+func (p parcel) openAsOwner(private ed25519.PrivateKey) ([]byte, error) {
+	return p.open(p.keyOf(private))
 }
 
-// valueAt evaluates the shares' polynomial, by moving x to zero. No share may be for x itself.
-func (p parcel) valueAt(x uint64, shares []Share) (group.Scalar, error) {
-	scalar := func(n uint64) group.Scalar { return group.Ristretto255.NewScalar().SetUint64(n) }
+// combine returns the key if enough of the shares are right.
+func (l lock) combine(shares []Share) (Key, error) {
 	var points []secretsharing.Share
 	var used [maxSlots]bool
 	for _, s := range shares {
 		value := group.Ristretto255.NewScalar()
-		if p.fits(s) && !used[s[0]] && value.UnmarshalBinary(s[1:]) == nil {
+		if l.fits(s) && !used[s[0]] && value.UnmarshalBinary(s[1:]) == nil {
 			used[s[0]] = true
-			id := scalar(uint64(s[0]) + 1)
-			points = append(points, secretsharing.Share{ID: id.Sub(id, scalar(x)), Value: value})
+			points = append(points, secretsharing.Share{ID: group.Ristretto255.NewScalar().SetUint64(uint64(s[0]) + 1), Value: value})
 		}
 	}
-	return secretsharing.Recover(uint(p.threshold-1), points)
+	secret, err := secretsharing.Recover(uint(l.threshold-1), points)
+	if err != nil {
+		return Key{}, errTooFewShares
+	}
+	return asKey(secret), nil
 }
 
-func (p parcel) open(secret group.Scalar) ([]byte, error) {
-	return cipherOf(secret).Open(nil, zeroNonce(), p.raw[p.boxAt():], p.raw[:p.boxAt()])
-}
-
-func cipherOf(secret group.Scalar) cipher.AEAD {
-	key := sha256.Sum256(must.Get(secret.MarshalBinary()))
+func (k Key) cipher() cipher.AEAD {
+	key := sha256.Sum256(k[:])
 	return must.Get(cipher.NewGCM(must.Get(aes.NewCipher(key[:]))))
 }
-
-// zeroNonce is safe because each key seals one parcel.
-func zeroNonce() []byte { return make([]byte, 12) }

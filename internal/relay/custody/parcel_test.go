@@ -21,10 +21,11 @@ func sampleContents(heads int) []byte {
 }
 
 func TestExactlyTheThresholdOpensAParcel(t *testing.T) {
+	const slots = 8
 	contents := sampleContents(2)
 	for threshold := 1; threshold <= 3; threshold++ {
-		p, shares := sealParcel(hosttest.Key(first), threshold, maxSlots, contents)
-		for subset := range uint(1 << maxSlots) {
+		p, shares := sealParcel(hosttest.Key(first), threshold, slots, contents)
+		for subset := range uint(1 << slots) {
 			var given []Share
 			for slot, share := range shares {
 				wrong := share

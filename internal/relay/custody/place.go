@@ -36,21 +36,40 @@ const (
 	durable
 )
 
-// placement is one parcel's way to its custodians. Each slot has one share, and
+// placed is what became of a parcel or a key. The owner's mutex guards it.
+type placed struct {
+	name    Name
+	holders []holder // By slot.
+	// reached is how far it came when this process placed it.
+	reached outcome
+	// forfeit is set if a relay took it and did not renew the lease.
+	forfeit bool
+}
+
+// holder is the relay that confirmed a slot.
+type holder struct {
+	name  string
+	since time.Time
+}
+
+// placement is a parcel's way to its custodians, or a key's to its holders. Each slot
 // walks on round the ring until some relay confirms it. No relay gets two slots.
 type placement struct {
 	*owner
-	parcel  parcel
-	shares  []Share
-	reseal  bool
-	record  *record
-	ring    []directory.Node
-	began   time.Time
-	answers chan answer
+	placed *placed
+	parcel parcel
+	reseal bool
+	// It is durable with needed confirmations, and copied with useful ones.
+	needed, useful int
+	// shareFor is called with the owner's mutex.
+	shareFor func(slot int, relay string) Share
 
+	ring      []directory.Node
+	began     time.Time
+	answers   chan answer
 	tried     map[string]bool
-	open      [maxSlots][]*link // Unanswered attempts.
-	confirmed [maxSlots]bool
+	open      [][]*link // Unanswered attempts.
+	confirmed []bool
 }
 
 type answer struct {
@@ -59,44 +78,37 @@ type answer struct {
 	err  error
 }
 
-// place seals l into a parcel, and returns as soon as its outcome is known. The
-// spare copies are finished in the background.
-func (o *owner) place(ctx context.Context, l *load, reseal bool) outcome {
-	d := o.env.Directory.Get()
-	sizing := d.Sizing()
-	escrow := o.pairings(d)
-	slots := cmp.Or(len(escrow), max(asked(d), sizing.Copies))
-	p := &placement{
-		owner: o, reseal: reseal, ring: d.After(o.env.Self, directory.Relay), began: time.Now(),
-		answers: make(chan answer, maxWalk*slots), tried: make(map[string]bool, slots),
+// place seals l under a key that the caller has a use of, and returns as soon as the outcome
+// is known. A parcel has come no further than its key. The spare copies are finished in the background.
+func (o *owner) place(ctx context.Context, k *epochKey, l *load, reseal bool) outcome {
+	sizes, sealed := sizesOf(k.under), k.lock.seal(k.key, l.encode(k.under.Serial()))
+	r := &record{
+		placed: placed{name: sealed.name, holders: make([]holder, sizes.Custodians)}, cargo: l.cargo, size: len(sealed.raw),
+		key: k, keyName: k.name, since: cmp.Or(l.since, time.Now()), resealed: reseal, busy: true,
 	}
-	p.parcel, p.shares = sealParcel(o.env.Key, Threshold(d), slots, l.encode(d.Serial()), escrow...)
-	p.record = &record{
-		name: p.parcel.name, size: len(p.parcel.raw), threshold: p.parcel.threshold, cargo: l.cargo, since: cmp.Or(l.since, p.began),
-		sealedUnder: d, resealed: reseal, busy: true,
-	}
-	o.track(p.record)
-	l.sealedAs = p.parcel.name
+	o.track(r)
+	l.sealedAs = r.name
 
-	for slot := range slots {
-		p.offer(ctx, slot)
-	}
+	p := &placement{owner: o, placed: &r.placed, parcel: sealed, reseal: reseal, needed: sizes.Copies, useful: sizes.LyingCustodians() + 1}
+	p.shareFor = func(_ int, custodian string) Share { return k.dealt[custodian] }
+	p.begin(ctx, k.under)
 	written := make(chan struct{})
 	o.tasks.Go(func() {
 		o.shelf.put(label{name: p.parcel.name}, p.parcel.raw)
 		o.noteSync()
 		close(written)
 	})
-	result := p.await(ctx, sizing, written)
-	if confirmed, _ := p.count(); result == onOwnDisk && confirmed > sizing.F {
-		result = copied
+	result := p.await(ctx, written)
+	if result >= copied {
+		<-k.shared
+		result = min(result, k.reached)
 	}
 
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	p.record.busy, p.record.reached = false, result
+	r.busy, r.reached = false, result
 	if result == durable {
-		p.record.owed, p.record.ackedAt = true, time.Now()
+		r.owed, r.ackedAt = true, time.Now()
 		o.sealed.Add(1)
 	} else {
 		o.failed.Add(1)
@@ -104,16 +116,37 @@ func (o *owner) place(ctx context.Context, l *load, reseal bool) outcome {
 	return result
 }
 
-func (p *placement) await(ctx context.Context, sizing directory.Sizing, written <-chan struct{}) outcome {
+func (p *placement) begin(ctx context.Context, d *directory.Directory) {
+	slots := len(p.placed.holders)
+	p.ring, p.began, p.answers = d.After(p.env.Self, directory.Relay), time.Now(), make(chan answer, maxWalk*slots)
+	p.tried, p.open, p.confirmed = make(map[string]bool, slots), make([][]*link, slots), make([]bool, slots)
+	for slot := range slots {
+		p.offer(ctx, slot)
+	}
+}
+
+// await also waits for the owner's own disk, unless written is nil.
+func (p *placement) await(ctx context.Context, written <-chan struct{}) outcome {
+	result := p.collect(ctx, written)
+	if confirmed, _ := p.count(); result == onOwnDisk && confirmed >= p.useful {
+		return copied
+	}
+	return result
+}
+
+func (p *placement) collect(ctx context.Context, written <-chan struct{}) outcome {
 	timer := time.NewTimer(hedgeAfter)
 	defer timer.Stop()
-	result, copies := unwritten, sizing.Copies
+	result, copies := unwritten, p.needed
+	if written == nil {
+		result = onOwnDisk
+	}
 	for {
 		confirmed, possible := p.count()
 		if result == onOwnDisk && confirmed >= copies {
 			return durable
 		}
-		mayYetBeCopied := p.reseal && confirmed <= sizing.F && possible > sizing.F // No client waits to hear that.
+		mayYetBeCopied := p.reseal && confirmed < p.useful && possible >= p.useful // No client waits to hear that.
 		if result == onOwnDisk && possible < copies && !mayYetBeCopied {
 			return result
 		}
@@ -140,7 +173,7 @@ func (p *placement) timeLeft() time.Duration { return sealTimeout - time.Since(p
 
 // count returns how many slots are confirmed, and how many are or still may be.
 func (p *placement) count() (confirmed, possible int) {
-	for slot := range p.shares {
+	for slot := range p.open {
 		if p.confirmed[slot] {
 			confirmed++
 		}
@@ -174,7 +207,7 @@ func (p *placement) hedge(ctx context.Context, confirmed int) {
 	if !p.isPlainSilence(confirmed > 0) {
 		return
 	}
-	for slot := range p.shares {
+	for slot := range p.open {
 		if p.confirmed[slot] {
 			continue
 		}
@@ -189,28 +222,28 @@ func (p *placement) hedge(ctx context.Context, confirmed int) {
 
 // offer sends a slot to the next custodian, if there is one.
 func (p *placement) offer(ctx context.Context, slot int) {
-	l := p.nextCustodian(slot)
+	l, share := p.nextCustodian(slot)
 	if l == nil {
 		return
 	}
 	p.open[slot] = append(p.open[slot], l)
 	p.tasks.Go(func() {
-		request := StoreRequest{Parcel: p.parcel.raw, Share: p.shares[slot], Reseal: p.reseal}
+		request := StoreRequest{Parcel: p.parcel.raw, Share: share, Reseal: p.reseal}
 		sent := time.Now()
-		_, err := call(ctx, p.env, p.timeLeft(), Store, l.name, request)
-		if err == nil {
-			p.delays.add(slot, len(p.shares), time.Since(sent))
+		reply, err := call(ctx, p.env, p.timeLeft(), Store, l.name, request)
+		if err == nil && !p.parcel.isBare() {
+			p.delays.add(slot, len(p.open), time.Since(sent))
 		}
-		p.stored(l, slot, err)
+		p.stored(l, slot, reply, err)
 		p.answers <- answer{slot, l, err}
 	})
 }
 
 // nextCustodian picks the nearest relay not yet tried, passing over those that
 // are down unless no other is left.
-func (p *placement) nextCustodian(slot int) *link {
+func (p *placement) nextCustodian(slot int) (*link, Share) {
 	if len(p.tried) == cap(p.answers) || p.timeLeft() <= 0 {
-		return nil
+		return nil, Share{}
 	}
 	ring := p.ring
 	if p.parcel.escrow { // Each relay can read one share already, and must get no other.
@@ -229,27 +262,28 @@ func (p *placement) nextCustodian(slot int) *link {
 			}
 			p.tried[l.name] = true
 			l.openStores++
-			l.openBytes += p.record.size
-			return l
+			l.openBytes += len(p.parcel.raw)
+			return l, p.shareFor(slot, l.name)
 		}
 	}
-	return nil
+	return nil, Share{}
 }
 
-func (p *placement) stored(l *link, slot int, err error) {
+func (p *placement) stored(l *link, slot int, reply StoreReply, err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	l.openStores--
-	l.openBytes -= p.record.size
+	l.openBytes -= len(p.parcel.raw)
 	if err != nil {
-		if p.timeLeft() > 0 || p.isPlainSilence(p.record.holders != [maxSlots]holder{}) {
+		if p.timeLeft() > 0 || p.isPlainSilence(slices.ContainsFunc(p.placed.holders, func(h holder) bool { return h.name != "" })) {
 			p.markDown(l)
 		}
 		return
 	}
 	p.markUp(l)
 	if len(l.holds) < 2*maxParcels {
-		l.holds = append(l.holds, p.record.name)
+		l.holds = append(l.holds, p.placed.name)
 	}
-	p.record.holders[slot] = holder{l.name, time.Now()}
+	p.placed.holders[slot] = holder{l.name, time.Now()}
+	p.placed.forfeit = p.placed.forfeit || reply.Forfeit
 }

@@ -24,7 +24,7 @@ func (o *owner) noteEpoch(d *directory.Directory, worst outcome) {
 		}
 	}
 	took := min(time.Since(o.epochAt), chokeSlack)
-	if worst >= copied || answering < d.Sizing().Copies {
+	if worst >= copied || answering < sizesOf(d).Shares {
 		took = -took
 	}
 	o.choked, o.epochAt = min(max(o.choked+took, 0), chokeLimit+chokeSlack), time.Now()
@@ -38,10 +38,12 @@ func (o *owner) noteSync() {
 
 // isStalled reports whether this relay has yet to show that it does its work for the parcels at a
 // custodian: it may be crashing at every start, its disk may hang, or it cannot send them or get them back.
-// Only that custodian is told, so a liar that reports made-up names ends no other lease. It needs o.mu.
+// Only that custodian is told, so a liar that reports made-up names ends no other lease. Once an honest
+// one is among them, so are those who hold the keys. It needs o.mu.
 func (o *owner) isStalled(l *link) bool {
 	lease := paceOf(o.env).lease
-	return time.Since(o.began) < lease || time.Since(o.syncedAt) > lease || o.choked >= chokeLimit || len(o.stillLacked(l)) > 0
+	return time.Since(o.began) < lease || time.Since(o.syncedAt) > lease || o.choked >= chokeLimit ||
+		len(o.stillLacked(l)) > 0 || len(l.formerKeys) > 0 && o.surelyLacksParcels()
 }
 
 // Problem says why it is not yet safe to take another relay away. It is empty if it is.
@@ -68,7 +70,7 @@ func (o *owner) isRecovering() bool {
 	}
 	lacking := 0
 	for _, l := range o.links {
-		if len(o.stillLacked(l)) > 0 && (!l.isDown() || time.Since(l.downSince) < paceOf(o.env).lease) {
+		if o.awaitsParcels(l) {
 			lacking++
 		}
 	}
@@ -77,7 +79,7 @@ func (o *owner) isRecovering() bool {
 			return true
 		}
 	}
-	if lacking > o.env.Directory.Get().Sizing().F {
+	if lacking > o.sizes().LyingCustodians() {
 		return true
 	}
 	select {
@@ -88,12 +90,17 @@ func (o *owner) isRecovering() bool {
 	return false
 }
 
+// awaitsParcels reports whether a custodian that is in touch has parcels that this relay lacks. It needs o.mu.
+func (o *owner) awaitsParcels(l *link) bool {
+	return len(o.stillLacked(l)) > 0 && (!l.isDown() || time.Since(l.downSince) < paceOf(o.env).lease)
+}
+
 // isHandingOver reports whether a removed relay's heads may depend on this disk.
 func (v *vault) isHandingOver() bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	for t, a := range v.accounts {
-		if len(a.items) > 0 && !a.unusable && !a.entrusted && !v.isListed(t) {
+		if a.parcels > 0 && a.settledUnder != v.env.Directory.Get() && !a.entrusted && !isBequest(t.name) && !v.isListed(t) {
 			return true
 		}
 	}

@@ -160,7 +160,7 @@ func TestARelayThatWorksAgainHasItsLeaseBack(t *testing.T) {
 
 func TestMadeUpNamesCostAnOwnerNeitherItsLeaseNorItsReadiness(t *testing.T) {
 	simulate(t, 9, func(w *world) {
-		w.lie(w.ring(first)[1], claimsSecured)
+		w.lie(w.ring(first)[1], givesWrongShares)
 		w.start(first)
 		heads := w.acknowledged(first, 1)
 		if time.Sleep(3 * time.Second); w.problem(first) != "" {
@@ -173,7 +173,7 @@ func TestMadeUpNamesCostAnOwnerNeitherItsLeaseNorItsReadiness(t *testing.T) {
 
 // replace signs an edition with new relays in place of some, which stop for good.
 func (w *world) replace(old []string, fresh ...string) {
-	staying := names(w.Directory().Relays())
+	staying := namesOf(w.Directory().Relays())
 	w.wipe(old...)
 	w.offer(w.Amend(func(spec *directory.Spec) {
 		spec.Nodes = slices.DeleteFunc(slices.Clone(spec.Nodes), func(n directory.Node) bool { return slices.Contains(old, n.Name) })
@@ -233,8 +233,8 @@ func TestACustodianThatAloneCannotReachAnOwnerKeepsItsShare(t *testing.T) {
 			return from == first && to == custodian || from == custodian && to == first
 		})
 		time.Sleep(5 * lease)
-		if sent, kept := w.bequests.Load(), w.bytesAt(custodian, first); sent > 0 || kept > 0 {
-			w.t.Errorf("%d messages had shares, and the custodian still keeps %d bytes", sent, kept)
+		if sent, kept := w.reveals.Load(), w.bytesAt(custodian, first); sent > 0 || kept > 0 {
+			w.t.Errorf("%d messages asked for shares, and the custodian still keeps %d bytes", sent, kept)
 		}
 		w.checkPendingAt(heads, first)
 	})
@@ -281,7 +281,7 @@ func TestAnOldEstateGetsNewCopiesAsDisksFail(t *testing.T) {
 
 func TestHeadsOfAnUnlistedLogGetNewCopiesAndWake(t *testing.T) {
 	simulate(t, 5, func(w *world) {
-		other, all := headtest.NewSigner("other.example/log"), names(w.Directory().Relays())
+		other, all := headtest.NewSigner("other.example/log"), namesOf(w.Directory().Relays())
 		list := func(logs ...head.LogConfig) {
 			w.offer(w.Amend(func(spec *directory.Spec) { spec.Logs = logs }), all...)
 		}
@@ -324,7 +324,7 @@ func TestACopyUnderARemovedKeyReplacesNoneUnderAListedKey(t *testing.T) {
 			w.offer(w.Amend(func(spec *directory.Spec) {
 				spec.Logs = []head.LogConfig{w.signer.Config()}
 				spec.Logs[0].Keys = keys
-			}), names(w.Directory().Relays())...)
+			}), namesOf(w.Directory().Relays())...)
 		}
 		list(public)
 		good := w.newHeads(1)
@@ -340,10 +340,10 @@ func TestACopyUnderARemovedKeyReplacesNoneUnderAListedKey(t *testing.T) {
 	})
 }
 
-func TestAnEstateTooLargeForItsHeirGoesToFurtherOnes(t *testing.T) {
+func TestAnEstateTooLargeForItsHeirsSurvivesTwoMoreCrashes(t *testing.T) {
 	simulate(t, 6, func(w *world) {
 		w.configure = func(env *host.Env) { env.DiskBudget = 128 << 20 }
-		w.start(names(w.Directory().Relays())...)
+		w.start(namesOf(w.Directory().Relays())...)
 		var heads []head.Head
 		for range 18 {
 			heads = append(heads, w.acknowledged(first, 60, bulky)...)
@@ -354,10 +354,10 @@ func TestAnEstateTooLargeForItsHeirGoesToFurtherOnes(t *testing.T) {
 		w.wipe(first)
 		time.Sleep(5 * lease)
 		w.checkNotLost(heads)
-		for _, custodian := range w.ring(first) {
-			if size := w.bytesAt(custodian, first); size > 0 {
-				w.t.Errorf("no heir has secured %d bytes at %s", size, custodian)
-			}
-		}
+		ring := w.ring(first)
+		w.wipe(ring[:2]...)
+		w.start(ring[2:]...) // What was only in a mix is gone.
+		time.Sleep(2 * lease)
+		w.checkNotLost(heads)
 	})
 }

@@ -28,14 +28,14 @@ type storm struct {
 func TestRandomFaultsLoseNothing(t *testing.T) {
 	seeds, sizes := 12, []int{3, 5, 7, 10}
 	if os.Getenv("TREEPOLLEN_LONG") == "1" {
-		seeds, sizes = 200, append(sizes, 41)
+		seeds, sizes = 200, append(sizes, 41, 61)
 	}
 	for seed := range seeds {
 		sizes[1] = []int{5, 4, 6}[seed/len(sizes)%3]
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			simulate(t, sizes[seed%len(sizes)], func(w *world) {
 				s := &storm{world: w, random: rand.New(rand.NewPCG(uint64(seed), 0)), long: seed%3 != 0, backups: map[string]*kv.Memory{}}
-				for range w.Directory().Sizing().F {
+				for range w.sizes().LyingCustodians() {
 					w.lie(s.pick(s.honest()), s.random.IntN(heirLies))
 				}
 				for round := range 5 {
@@ -44,7 +44,7 @@ func TestRandomFaultsLoseNothing(t *testing.T) {
 				if len(s.acked) == 0 {
 					w.t.Error("nothing was acknowledged")
 				}
-				if !s.long && w.bequests.Load() > 0 {
+				if !s.long && w.reveals.Load() > 0 {
 					w.t.Error("shares moved though no fault lasted a lease")
 				}
 			})
@@ -53,7 +53,7 @@ func TestRandomFaultsLoseNothing(t *testing.T) {
 }
 
 func (s *storm) honest() []string {
-	return slices.DeleteFunc(names(s.Directory().Relays()), s.isLiar)
+	return slices.DeleteFunc(namesOf(s.Directory().Relays()), s.isLiar)
 }
 
 func (s *storm) pick(list []string) string { return list[s.random.IntN(len(list))] }
@@ -147,7 +147,7 @@ func (s *storm) changeDirectory(round int, lost string) {
 			return
 		}
 		spec.Nodes = slices.Clone(spec.Nodes)
-		spec.Nodes[slices.Index(names(spec.Nodes), lost)] = hosttest.Node(fmt.Sprint("new-", round), directory.Relay)
+		spec.Nodes[slices.Index(namesOf(spec.Nodes), lost)] = hosttest.Node(fmt.Sprint("new-", round), directory.Relay)
 	})
 	for _, name := range all {
 		s.offer(d, name)

@@ -57,7 +57,7 @@ func (o *owner) fetch(ctx context.Context, l *link) (more bool) {
 	names := slices.Clone(o.stillLacked(l))
 	o.mu.Unlock()
 	rand.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
-	for began, count := time.Now(), 1; len(names) > 0 && o.canAdopt() == nil; {
+	for began, count := time.Now(), 1; len(names) > 0 && o.size() < 2*diskShare(o.env); {
 		asked := time.Now()
 		got, taken := o.fetchOnce(ctx, l.name, names[:min(len(names), count)])
 		if !taken {

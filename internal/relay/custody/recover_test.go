@@ -29,7 +29,7 @@ func TestAnOwnerHasItsHeadsBackWhenItIsReady(t *testing.T) {
 func TestAllRelaysRestartAtOnce(t *testing.T) {
 	simulate(t, 9, func(w *world) {
 		heads := w.acknowledged(first, 3)
-		all := names(w.Directory().Relays())
+		all := namesOf(w.Directory().Relays())
 		w.crash(all...)
 		w.wipe(first)
 		time.Sleep(10 * lease)
@@ -44,7 +44,7 @@ func TestAllRelaysRestartAtOnce(t *testing.T) {
 func TestAWipedOwnerRecoversFromCustodiansThatReturnLate(t *testing.T) {
 	simulate(t, 20, func(w *world) {
 		heads := w.acknowledged(first, 3)
-		holders := w.ring(first)[:w.Directory().Sizing().Asked]
+		holders := w.ring(first)[:w.sizes().Custodians]
 		w.wipe(first)
 		w.crash(holders[1:]...)
 		w.Endpoint(holders[0]).Pause()
@@ -101,7 +101,7 @@ func TestLostCopiesAreReplaced(t *testing.T) {
 				for _, custodian := range w.ring(first)[:7] {
 					time.Sleep(fault(w, custodian))
 					for _, i := range []int{0, 60} {
-						if got := w.copies(first, heads[i]); len(got) < 1+w.Directory().Sizing().Copies {
+						if got := w.copies(first, heads[i]); len(got) < 1+w.sizes().Copies {
 							w.t.Fatalf("after %s, head %d is only at %v", custodian, i, got)
 						}
 					}
@@ -113,7 +113,7 @@ func TestLostCopiesAreReplaced(t *testing.T) {
 
 // remove takes a relay out of everyone's directory. It runs on, but can no longer connect.
 func (w *world) remove(name string) {
-	all := names(w.Directory().Relays())
+	all := namesOf(w.Directory().Relays())
 	w.offer(w.Amend(func(spec *directory.Spec) {
 		spec.Nodes = slices.DeleteFunc(slices.Clone(spec.Nodes), func(n directory.Node) bool { return n.Name == name })
 	}), all...)

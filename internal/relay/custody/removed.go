@@ -6,7 +6,7 @@ import (
 	"keelstone.example/treepollen/internal/shared/directory"
 )
 
-// A parcel counts on certain keys: its holders', and in a small network those that it has escrow for.
+// A parcel counts on certain relays: its custodians, its key's holders, and in a small network those that it has escrow for.
 // Once one of them is removed, the parcel is sealed again, and until then the relay is unready.
 
 // hasLeft reports whether d lacks a relay. One with a new key is another relay.
@@ -22,15 +22,15 @@ func anyHasLeft(before, d *directory.Directory) bool {
 // countsOnRemoved needs o.mu.
 func (r *record) countsOnRemoved(d *directory.Directory) bool {
 	switch {
-	case r.sealedUnder == nil:
+	case r.key == nil:
 		return r.staleEscrow
-	case r.sealedUnder == d:
+	case r.key.under == d:
 		return false
-	case usesEscrow(r.sealedUnder) || usesEscrow(d): // From seven relays, only a removal leads to escrow.
-		return anyHasLeft(r.sealedUnder, d)
+	case usesEscrow(r.key.under) || usesEscrow(d): // From seven relays, only a removal leads to escrow.
+		return anyHasLeft(r.key.under, d)
 	}
-	return slices.ContainsFunc(r.holders[:], func(h holder) bool {
-		old, held := relayNamed(r.sealedUnder, h.name)
+	return slices.ContainsFunc(slices.Concat(r.holders, r.key.holders), func(h holder) bool {
+		old, held := relayNamed(r.key.under, h.name)
 		return held && hasLeft(d, old)
 	})
 }

@@ -19,7 +19,7 @@ func (w *world) rekey(name string) {
 	w.offer(w.Amend(func(spec *directory.Spec) {
 		spec.Nodes = slices.Clone(spec.Nodes)
 		spec.Nodes[slices.IndexFunc(spec.Nodes, func(n directory.Node) bool { return n.Name == name })].Key = hosttest.Node(fresh, "").Key
-	}), names(w.Directory().Relays())...)
+	}), namesOf(w.Directory().Relays())...)
 	w.configure = func(env *host.Env) { env.Key = hosttest.Key(fresh) }
 	w.start(name)
 	w.configure = nil
@@ -39,7 +39,7 @@ func (w *world) awaitNoProblem(list ...string) {
 // checkSurvivesAllBut loses the other relays for good.
 func (w *world) checkSurvivesAllBut(heads []head.Head, survivors ...string) {
 	w.t.Helper()
-	w.wipe(slices.DeleteFunc(names(w.Directory().Relays()), func(name string) bool { return slices.Contains(survivors, name) })...)
+	w.wipe(slices.DeleteFunc(namesOf(w.Directory().Relays()), func(name string) bool { return slices.Contains(survivors, name) })...)
 	time.Sleep(3 * lease)
 	w.checkNotLost(heads)
 }
@@ -59,7 +59,7 @@ func TestOneCopyAndANewRelayOpenEveryParcel(t *testing.T) {
 					simulate(t, relays, func(w *world) {
 						ring, heads := w.ring(first), w.acknowledged(first, count, bulky)
 						fresh := newRelay(w, ring[0])
-						w.awaitNoProblem(names(w.Directory().Relays())...)
+						w.awaitNoProblem(namesOf(w.Directory().Relays())...)
 						w.checkSurvivesAllBut(heads, fresh, ring[1])
 					})
 				})
@@ -72,7 +72,7 @@ func TestParcelsGetEscrowWhenSevenRelaysBecomeSix(t *testing.T) {
 	simulate(t, 7, func(w *world) {
 		ring, heads := w.ring(first), w.acknowledged(first, 60, bulky)
 		w.replace(ring[:1])
-		w.awaitNoProblem(names(w.Directory().Relays())...)
+		w.awaitNoProblem(namesOf(w.Directory().Relays())...)
 		w.wipe(ring[2])
 		w.start(ring[2])
 		w.awaitNoProblem(ring[2])

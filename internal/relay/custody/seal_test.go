@@ -61,7 +61,7 @@ func TestAcknowledgementWaitsForTheSyncs(t *testing.T) {
 			w.start(append(ring, first)...)
 			time.Sleep(3 * time.Second)
 			copies := w.copies(first, w.acknowledged(first, 1)[0])
-			if !slices.Contains(copies, first) || len(copies) < 1+w.Directory().Sizing().Copies {
+			if !slices.Contains(copies, first) || len(copies) < 1+w.sizes().Copies {
 				w.t.Errorf("acknowledged with synced copies at %v", copies)
 			}
 		})
@@ -215,7 +215,7 @@ func TestParcelsWalkPastDeadAndSilentCustodians(t *testing.T) {
 
 func TestParcelsWalkOnWhenAllUsualCustodiansAreSilent(t *testing.T) {
 	simulate(t, 20, func(w *world) {
-		w.isolate(w.ring(first)[:w.Directory().Sizing().Asked]...)
+		w.isolate(w.ring(first)[:w.sizes().Custodians]...)
 		w.acknowledged(first, 1)
 	})
 }
@@ -240,7 +240,7 @@ func TestASlowNetworkGetsFewParcelsAtFewCustodians(t *testing.T) {
 			o.mu.Lock()
 			links := len(o.links)
 			o.mu.Unlock()
-			if parcels := o.sealed.Load() + o.failed.Load(); links > 3*maxSlots || parcels > 120 {
+			if parcels := o.sealed.Load() + o.failed.Load(); links > 3*w.sizes().Custodians || parcels > 120 {
 				w.t.Errorf("with syncs of %v, 500 heads took %d parcels and %d custodians", delay, parcels, links)
 			}
 			w.Close()

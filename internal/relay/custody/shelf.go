@@ -69,12 +69,19 @@ func (s *shelf) get(l label) []byte {
 // put returns once the value is synced.
 func (s *shelf) put(l label, value []byte) {
 	var batch kv.Batch
-	s.mu.Lock()
-	s.last++
-	s.numbers[l] = s.last
-	batch.Set(l.key(s.last), value)
-	s.mu.Unlock()
+	s.add(l, value, &batch)
 	s.store.WriteSync(&batch)
+}
+
+// add replaces any value under that label.
+func (s *shelf) add(l label, value []byte, batch *kv.Batch) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if _, found := s.numbers[l]; !found {
+		s.last++
+		s.numbers[l] = s.last
+	}
+	batch.Set(l.key(s.numbers[l]), value)
 }
 
 func (s *shelf) remove(l label, batch *kv.Batch) {

@@ -17,7 +17,7 @@ import (
 
 // leaveOnStandIns has the first relay's heads depend on its stand-ins at new disks, and returns the relays with those.
 func (w *world) leaveOnStandIns() []string {
-	ring, left := w.ring(first), Threshold(w.Directory())
+	ring, left := w.ring(first), w.sizes().Threshold
 	if len(ring) < 6 {
 		left = 1
 	}

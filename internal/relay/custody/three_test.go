@@ -26,9 +26,9 @@ func TestThreeRelaysAreReplacedAsSoonAsTheyAreReadyWithNoAuditorsHelp(t *testing
 			for _, auditor := range auditors {
 				w.Start(auditor.Name, func(env host.Env) func(context.Context) { AnswerProbes(env); return nil })
 			}
-			w.offer(d, names(d.Relays())...)
+			w.offer(d, namesOf(d.Relays())...)
 			w.start(added...)
-			for limit := time.Now().Add(5 * lease); slices.ContainsFunc(names(d.Relays()), func(name string) bool { return w.problem(name) != "" }); {
+			for limit := time.Now().Add(5 * lease); slices.ContainsFunc(namesOf(d.Relays()), func(name string) bool { return w.problem(name) != "" }); {
 				if time.Sleep(time.Second); time.Now().After(limit) {
 					w.t.Fatal("a relay stays unready")
 				}

@@ -8,10 +8,15 @@ import (
 	"sync/atomic"
 	"time"
 
+	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/kv"
+	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/directory"
 )
+
+// One part in keyShare of a disk share has room for all the locks that an owner can need.
+const keyShare = 32
 
 var (
 	errNoRoom    = errors.New("custody: the owner's share of this disk is full")
@@ -19,12 +24,14 @@ var (
 	errDuplicate = errors.New("custody: the parcel is still being written")
 )
 
-// vault keeps other relays' parcels.
+// vault keeps other relays' parcels, and the shares of their keys.
 type vault struct {
-	env    host.Env
-	shelf  *shelf
-	lapses atomic.Int64
-	began  time.Time
+	env       host.Env
+	shelf     *shelf
+	heir      *heir
+	questions *peer.Shares
+	lapses    atomic.Int64
+	began     time.Time
 	// greeted is set once no owner counts on a copy that this disk may have lost.
 	greeted atomic.Bool
 	// forgot is set once an owner frees a parcel that is not here. It frees only what this relay has confirmed.
@@ -47,6 +54,8 @@ type account struct {
 	tenant
 	items map[Name]item
 	bytes int64
+	// parcels counts the items that are not bare locks.
+	parcels int
 	// silence is how long this custodian has been awake without hearing from the
 	// owner. It starts below zero for one that took its leave.
 	silence  time.Duration
@@ -57,20 +66,36 @@ type account struct {
 	stalled time.Duration
 	// entrusted is set if the account was opened on another custodian's word.
 	entrusted bool
-	// unusable is set if the heirs lack the shares for all that is left.
-	unusable bool
+	// lapsed is set while this relay's latest look has found the owner gone. Only then does it give shares out.
+	lapsed bool
+	// asked is raised when an heir asks for shares, as one last did at askedAt.
+	asked   clock.Signal
+	askedAt time.Time
+	// settledUnder is the directory under which all parcels that are left were found to lack a key, or to have their copies.
+	settledUnder *directory.Directory
+	// spreadAt is when the last round began, if that passed parcels on.
+	spreadAt time.Time
 }
 
+// item is a parcel or a bare lock, with this relay's share of its key.
 type item struct {
-	share     Share
-	threshold uint8
-	escrow    bool
-	synced    bool
-	size      int32
+	keyName Name
+	owner   OwnerKey
+	share   Share
+	bare    bool
+	escrow  bool
+	synced  bool
+	writing bool
+	size    int32
+	// vouchers have offered a parcel that was passed on to this relay.
+	vouchers []string
 }
 
-func newVault(env host.Env, shelf *shelf) *vault {
-	v := &vault{env: env, shelf: shelf, began: time.Now(), accounts: map[tenant]*account{}}
+func newVault(env host.Env, shelf *shelf, heir *heir) *vault {
+	v := &vault{
+		env: env, shelf: shelf, heir: heir, began: time.Now(), accounts: map[tenant]*account{},
+		questions: peer.NewShares(questionsPerSecond, questionsPerSecond),
+	}
 	for _, l := range shelf.labels(false) {
 		v.restore(l, shelf.get(l))
 	}
@@ -79,29 +104,63 @@ func newVault(env host.Env, shelf *shelf) *vault {
 	Fetch.Handle(env.Mux, v.serveFetch)
 	Entrust.Handle(env.Mux, v.serveEntrust)
 	Leave.Handle(env.Mux, v.serveLeave)
+	Reveal.Handle(env.Mux, v.serveReveal)
+	Lacks.Handle(env.Mux, v.serveLacks)
+	Bequeath.Handle(env.Mux, v.serveBequeath)
 	return v
 }
 
-func (v *vault) restore(l label, value []byte) {
+// parseKept reads what the shelf has of another relay's parcel.
+func parseKept(value []byte) (parcel, Share, error) {
 	if len(value) < len(Share{}) {
+		return parcel{}, Share{}, errMalformed
+	}
+	p, err := parseParcel(value[len(Share{}):])
+	return p, Share(value), err
+}
+
+func (v *vault) restore(l label, value []byte) {
+	p, share, err := parseKept(value)
+	if err != nil || p.name != l.name {
 		return
 	}
-	if p, err := parseParcel(value[len(Share{}):]); err == nil && p.name == l.name {
-		v.accountOf(tenant{l.owner, p.owner}).put(p, Share(value), true)
+	t := tenant{name: l.owner}
+	if !isBequest(t.name) {
+		t.key = p.owner
 	}
+	v.accountOf(t).put(p, share, true)
 }
 
 // accountOf needs v.mu.
 func (v *vault) accountOf(t tenant) *account {
 	if v.accounts[t] == nil {
-		v.accounts[t] = &account{tenant: t, items: map[Name]item{}, heardAt: time.Now()}
+		v.accounts[t] = &account{tenant: t, items: map[Name]item{}, heardAt: time.Now(), asked: clock.NewSignal()}
 	}
 	return v.accounts[t]
 }
 
 func (a *account) put(p parcel, share Share, synced bool) {
-	a.bytes += int64(len(p.raw)) - int64(a.items[p.name].size)
-	a.items[p.name] = item{share: share, threshold: uint8(p.threshold), escrow: p.escrow, synced: synced, size: int32(len(p.raw))}
+	if _, found := a.items[p.name]; !found {
+		if a.bytes += int64(len(p.raw)); !p.isBare() {
+			a.parcels++
+		}
+	}
+	a.items[p.name] = item{
+		keyName: p.keyName, owner: p.owner, share: share, bare: p.isBare(), escrow: p.escrow,
+		synced: synced, writing: !synced, size: int32(len(p.raw)),
+	}
+}
+
+// list names what is synced.
+func (a *account) list() (parcels, keys []Name) {
+	for name, held := range a.items {
+		if held.synced && held.bare {
+			keys = append(keys, name)
+		} else if held.synced {
+			parcels = append(parcels, name)
+		}
+	}
+	return parcels, keys
 }
 
 // isListed reports whether the directory has the tenant as a relay, with that key.
@@ -121,7 +180,7 @@ func (v *vault) renew(t tenant) (*account, error) {
 	if a.heardAt = time.Now(); v.isForfeit(a) {
 		a.silence = max(a.silence, 0) // Its leave ends too.
 	} else {
-		a.silence, a.entrusted, a.unusable = 0, false, false
+		a.silence, a.entrusted, a.lapsed, a.settledUnder = 0, false, false, nil
 		a.renewals++
 	}
 	return a, nil
@@ -130,31 +189,31 @@ func (v *vault) renew(t tenant) (*account, error) {
 // isForfeit needs v.mu.
 func (v *vault) isForfeit(a *account) bool { return a.stalled >= stalledLeases*paceOf(v.env).lease }
 
-func (v *vault) serveStore(_ context.Context, from string, request StoreRequest) (StoreReply, error) {
+func (v *vault) serveStore(_ context.Context, from string, request StoreRequest) (reply StoreReply, err error) {
 	p, err := parseParcel(request.Parcel)
-	if err != nil || !p.fits(request.Share) {
-		return StoreReply{}, errMalformed
+	if err != nil || request.Share != (Share{}) && !p.fits(request.Share) {
+		return reply, errMalformed
 	}
-	open := func(t tenant) (*account, error) {
-		a, err := v.renew(t)
-		if err == nil && !request.Reseal && v.isForfeit(a) { // A client's heads would go straight to the heirs.
+	err = v.keep(func() (*account, error) {
+		a, err := v.renew(tenant{from, p.owner})
+		if reply.Forfeit = err == nil && v.isForfeit(a); reply.Forfeit && !request.Reseal { // A client's heads would go straight to the heirs.
 			return nil, errStalled
 		}
 		return a, err
-	}
-	return StoreReply{}, v.keep(tenant{from, p.owner}, open, p, request.Share, request.Reseal)
+	}, p, request.Share, request.Reseal)
+	return reply, err
 }
 
-// opener returns a tenant's account, with v.mu held.
-type opener func(tenant) (*account, error)
+// opener returns the account that a parcel is for, with v.mu held.
+type opener func() (*account, error)
 
 // keep returns nil once a parcel and its share are synced.
-func (v *vault) keep(t tenant, open opener, p parcel, share Share, reseal bool) error {
-	a, err := v.reserve(t, open, p, share, reseal)
+func (v *vault) keep(open opener, p parcel, share Share, reseal bool) error {
+	a, err := v.reserve(open, p, share, reseal)
 	if a == nil {
 		return err
 	}
-	v.shelf.put(label{p.name, t.name}, slices.Concat(share[:], p.raw))
+	v.shelf.put(label{p.name, a.name}, slices.Concat(share[:], p.raw))
 
 	v.mu.Lock()
 	defer v.mu.Unlock()
@@ -163,18 +222,22 @@ func (v *vault) keep(t tenant, open opener, p parcel, share Share, reseal bool) 
 }
 
 // reserve books room for a parcel. It returns no account if there is nothing to write.
-func (v *vault) reserve(t tenant, open opener, p parcel, share Share, reseal bool) (*account, error) {
+func (v *vault) reserve(open opener, p parcel, share Share, reseal bool) (*account, error) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	a, err := open(t)
+	a, err := open()
 	if err != nil {
 		return nil, err
 	}
-	switch held, found := a.items[p.name]; {
+	switch held := a.items[p.name]; {
+	case held.writing:
+		return nil, errDuplicate
+	case held.synced && share.addsTo(held.share):
+		held.writing = true
+		a.items[p.name] = held
+		return a, nil
 	case held.synced:
 		return nil, nil
-	case found:
-		return nil, errDuplicate
 	case !v.hasRoom(a, int64(len(p.raw)), reseal):
 		return nil, errNoRoom
 	}
@@ -182,11 +245,15 @@ func (v *vault) reserve(t tenant, open opener, p parcel, share Share, reseal boo
 	return a, nil
 }
 
-// regulars are the owners that use this custodian while all relays are up.
-func (v *vault) regulars() []directory.Node {
-	d := v.env.Directory.Get()
-	ring := d.After(v.env.Self, directory.Relay)
-	return ring[max(0, len(ring)-asked(d)):]
+// addsTo reports whether s is a share where there was none, or the key where there was only a share.
+func (s Share) addsTo(held Share) bool {
+	return held == Share{} && s != held || s[0] >= unvouchedKey && s[0] > held[0]
+}
+
+// before lists the owners that have this relay in their first places.
+func (v *vault) before(places int) []directory.Node {
+	ring := v.env.Directory.Get().After(v.env.Self, directory.Relay)
+	return ring[max(0, len(ring)-places):]
 }
 
 // hasRoom gives each regular owner a full share. Those from further round the
@@ -200,16 +267,17 @@ func (v *vault) hasRoom(a *account, size int64, reseal bool) bool {
 	if a.bytes+size > bytes || len(a.items) >= count {
 		return false
 	}
-	regulars := v.regulars()
-	isRegular := func(a *account) bool {
-		return slices.ContainsFunc(regulars, func(n directory.Node) bool { return n.Name == a.name })
+	d := v.env.Directory.Get()
+	isAmong := func(owners []directory.Node, a *account) bool {
+		return slices.ContainsFunc(owners, func(n directory.Node) bool { return n.Name == a.name })
 	}
-	pool := v.env.Budget() / 8
-	if isRegular(a) || a.bytes+size <= pool/int64(len(v.env.Directory.Get().Relays())) {
+	regulars, pool := v.before(sizesOf(d).Custodians), v.env.Budget()/8
+	if isAmong(regulars, a) || a.bytes+size <= pool/int64(len(d.Relays())) ||
+		a.bytes+size <= bytes/keyShare && isAmong(v.before(sizesOf(d).Holders), a) {
 		return true
 	}
 	for _, other := range v.accounts {
-		if !isRegular(other) {
+		if !isAmong(regulars, other) {
 			pool -= other.bytes
 		}
 	}
@@ -235,29 +303,34 @@ func (v *vault) serveLease(_ context.Context, from string, request LeaseRequest)
 	v.release(a, request.Free)
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	for name, held := range a.items {
-		if held.synced {
-			reply.Held = append(reply.Held, name)
-		}
-	}
+	reply.Held, reply.Keys = a.list()
 	return reply, nil
 }
 
-// release deletes parcels. It does not sync: one that comes back is freed again.
+// release deletes parcels and shares. It does not sync: one that comes back is freed again.
 func (v *vault) release(a *account, names []Name) {
 	var batch kv.Batch
 	v.mu.Lock()
 	for _, name := range names {
-		if held := a.items[name]; held.synced {
-			a.bytes -= int64(held.size)
-			delete(a.items, name)
-			v.shelf.remove(label{name, a.name}, &batch)
-		}
+		v.drop(a, name, &batch)
 	}
 	v.mu.Unlock()
 	if batch.Len() > 0 {
 		v.env.Store.Write(&batch)
 	}
+}
+
+// drop needs v.mu.
+func (v *vault) drop(a *account, name Name, batch *kv.Batch) {
+	held := a.items[name]
+	if !held.synced || held.writing {
+		return
+	}
+	if a.bytes -= int64(held.size); !held.bare {
+		a.parcels--
+	}
+	delete(a.items, name)
+	v.shelf.remove(label{name, a.name}, batch)
 }
 
 func (v *vault) serveFetch(_ context.Context, from string, request FetchRequest) (Parcels, error) {

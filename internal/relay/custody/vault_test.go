@@ -3,6 +3,7 @@ package custody
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
@@ -77,32 +78,21 @@ func store(w *world, owner string, size int) error {
 	return err
 }
 
-func TestAnHeirsMemoryIsBoundedAndFreed(t *testing.T) {
+func TestMadeUpEstatesTakeBoundedRoom(t *testing.T) {
 	simulate(t, 4, func(w *world) {
-		h := w.relay(first).heir
-		for round := range 3 {
-			bequests := make([]Bequest, maxParcels/2)
-			for i := range bequests {
-				bequests[i].Name = Name{byte(round), byte(i), byte(i >> 8)}
-			}
-			if _, err := h.serveBequeath(w.t.Context(), "relay-1", BequeathRequest{Bequests: bequests}); err != nil {
-				w.t.Fatal(err)
-			}
+		w.configure = func(env *host.Env) { env.DiskBudget = 16 << 20 }
+		w.start(first)
+		r, heads, refused := w.relay(first), w.newHeads(60, bulky), false
+		before := r.vault.size()
+		for i := range 20 {
+			refused = w.bequeath("relay-1", first, fmt.Sprint("made-up-", i), heads) != nil
 		}
-		kept := func() (shares int) {
-			h.mu.Lock()
-			defer h.mu.Unlock()
-			for _, g := range h.givers {
-				shares += len(g.shares)
-			}
-			return shares
+		if got := r.vault.size() - before; !refused || got > diskShare(r.env) {
+			w.t.Errorf("one relay made the heir keep %d bytes", got)
 		}
-		if got := kept(); got != maxParcels {
-			w.t.Errorf("one relay made the heir keep %d shares", got)
-		}
-		time.Sleep((shareLeases + 2) * lease)
-		if got := kept(); got != 0 {
-			w.t.Errorf("%d shares are never forgotten", got)
+		w.settle(heads)
+		if time.Sleep(lease); r.vault.size() >= maxContents {
+			w.t.Errorf("%d bytes are never freed", r.vault.size())
 		}
 	})
 }
@@ -114,20 +104,14 @@ func TestAMadeUpEstateShutsOutNeitherClientsNorHonestCustodians(t *testing.T) {
 		w.configure = func(env *host.Env) { env.DiskBudget = 32 << 20 }
 		w.start(heir)
 		for range 20 {
-			var l load
-			for _, h := range w.newHeads(60, bulky) {
-				l.add(h)
-			}
-			p, shares := sealParcel(hosttest.Key("nobody"), 1, 1, l.encode(1))
-			_, _ = Bequeath.Call(w.t.Context(), w.Endpoint(liar), heir, BequeathRequest{Bequests: []Bequest{{p.name, shares[0], 1}}})
-			_, _ = Deliver.Call(w.t.Context(), w.Endpoint(liar), heir, Parcels{[][]byte{p.raw}})
+			_ = w.bequeath(liar, heir, "nobody", w.newHeads(60, bulky))
 			time.Sleep(2 * time.Second)
 		}
 		w.acknowledged(heir, 1)
 		heads := w.acknowledged(first, 3)
 		w.crash(first)
 		time.Sleep(lease + handover)
-		w.checkPendingAt(heads, heir)
+		w.checkPendingAt(heads, w.heirs(first)...)
 	})
 }
 
@@ -143,9 +127,7 @@ func TestOneCustodianCannotMakeAnHeirVerifyWithoutEnd(t *testing.T) {
 		w.settle(l.heads) // So they take no room.
 		allowed := diskShare(w.relay(heir).env) / int64(l.size)
 		for range 2 * allowed {
-			p, shares := sealParcel(hosttest.Key("nobody"), 1, 1, l.encode(1))
-			_, _ = Bequeath.Call(w.t.Context(), w.Endpoint(liar), heir, BequeathRequest{Bequests: []Bequest{{p.name, shares[0], 1}}})
-			_, _ = Deliver.Call(w.t.Context(), w.Endpoint(liar), heir, Parcels{[][]byte{p.raw}})
+			_ = w.bequeath(liar, heir, "nobody", l.heads)
 			time.Sleep(2 * time.Second)
 		}
 		if got := w.relay(heir).heir.inherited.Load(); got < allowed || got > allowed*5/4 {
@@ -162,7 +144,7 @@ func TestAnHeirTakesABusyRelaysEstateAtOnce(t *testing.T) {
 		}
 		w.wipe(first)
 		time.Sleep(lease + handover)
-		w.checkPendingAt(heads, w.ring(first)[0])
+		w.checkPendingAt(heads, w.heirs(first)...)
 	})
 }
 

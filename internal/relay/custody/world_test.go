@@ -3,6 +3,7 @@ package custody
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
 	"slices"
@@ -14,7 +15,6 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/head/headtest"
 	"keelstone.example/treepollen/internal/machine/bubble"
-	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/host/hosttest"
 	"keelstone.example/treepollen/internal/machine/kv"
@@ -38,9 +38,9 @@ type world struct {
 	t      *testing.T
 	signer *headtest.Signer
 	serial atomic.Int64
-	// bequests counts the messages with shares that one relay sent to another.
-	bequests atomic.Int64
-	calls    atomic.Int64
+	// reveals counts the times that one honest relay asked another for shares.
+	reveals atomic.Int64
+	calls   atomic.Int64
 	// configure, if set, changes each relay's Env before it starts.
 	configure func(*host.Env)
 
@@ -66,6 +66,11 @@ func simulate(t *testing.T, relays int, story func(*world)) {
 
 func simulateLease(t *testing.T, relays int, lease time.Duration, story func(*world)) {
 	t.Helper()
+	simulateSome(t, relays, relays-1, lease, story)
+}
+
+func simulateSome(t *testing.T, relays, others int, lease time.Duration, story func(*world)) {
+	t.Helper()
 	bubble.Test(t, func(t *testing.T) {
 		w := &world{t: t, signer: headtest.NewSigner(origin), relays: map[string]*relay{}, liars: map[string]bool{}, safe: map[head.ID]bool{}}
 		w.Cluster = hosttest.New(t, relays, 1, w.signer.Config())
@@ -75,12 +80,13 @@ func simulateLease(t *testing.T, relays int, lease time.Duration, story func(*wo
 			if bytes.Contains(request, []byte(origin)) {
 				t.Errorf("%s sent a head in the clear to %s in %s", from, to, method)
 			}
-			if method == string(Bequeath) && !w.isLiar(from) {
-				w.bequests.Add(1)
+			if method == string(Reveal) && !w.isLiar(from) {
+				w.reveals.Add(1)
 			}
 		}
 		w.Start("auditor-0", func(env host.Env) func(context.Context) { AnswerProbes(env); return nil })
-		w.start(names(w.Directory().Relays())...)
+		running := append([]string{first}, w.ring(first)[:others]...)
+		w.start(slices.DeleteFunc(namesOf(w.Directory().Relays()), func(name string) bool { return !slices.Contains(running, name) })...)
 		time.Sleep(2 * time.Second)
 		story(w)
 		w.checkNothingInClear()
@@ -89,15 +95,42 @@ func simulateLease(t *testing.T, relays int, lease time.Duration, story func(*wo
 	})
 }
 
-func names(nodes []directory.Node) (list []string) {
-	for _, node := range nodes {
-		list = append(list, node.Name)
+func (w *world) sizes() Sizes { return sizesOf(w.Directory()) }
+
+// heirs lists an owner's usual custodians that are honest and running.
+func (w *world) heirs(owner string) []string {
+	return slices.DeleteFunc(namesOf(Custodians(w.Directory(), owner)), func(name string) bool { return w.relay(name) == nil })
+}
+
+// sealParcel seals contents under a key of their own.
+func sealParcel(private ed25519.PrivateKey, threshold, slots int, contents []byte, escrow ...pairing) (parcel, []Share) {
+	l, shares := newLock(private, threshold, slots, escrow...)
+	return l.seal(l.keyOf(private), contents), shares
+}
+
+func (p parcel) openWithShares(shares []Share) ([]byte, error) {
+	key, err := p.combine(shares)
+	if err != nil {
+		return nil, err
 	}
-	return list
+	return p.open(key)
+}
+
+// bequeath has one relay pass another a parcel that it has made up in an owner's name.
+func (w *world) bequeath(from, to, owner string, heads []head.Head) error {
+	var l load
+	for _, h := range heads {
+		l.add(h)
+	}
+	p, _ := sealParcel(hosttest.Key(owner), 1, 1, l.encode(1))
+	_, err := Bequeath.Call(w.t.Context(), w.Endpoint(from), to, BequeathRequest{[]Bequest{{p.raw, p.keyOf(hosttest.Key(owner))}}})
+	return err
 }
 
 // ring lists the other relays in the order in which they serve name.
-func (w *world) ring(name string) []string { return names(w.Directory().After(name, directory.Relay)) }
+func (w *world) ring(name string) []string {
+	return namesOf(w.Directory().After(name, directory.Relay))
+}
 
 // start boots relays together, and waits until they are ready.
 func (w *world) start(list ...string) {
@@ -262,7 +295,12 @@ func (w *world) checkNothingInClear() {
 }
 
 // parcelsOn returns the owner's parcels on a disk, its own or a custodian's.
-func parcelsOn(disk *kv.Memory, owner string) (parcels []parcel) {
+func parcelsOn(disk *kv.Memory, owner string) []parcel {
+	return slices.DeleteFunc(itemsOn(disk, owner), parcel.isBare)
+}
+
+// itemsOn also returns the locks of its keys.
+func itemsOn(disk *kv.Memory, owner string) (parcels []parcel) {
 	disk.Scan([]byte{kv.SpaceCustody}, []byte{kv.SpaceCustody + 1}, func(key, value []byte) bool {
 		if len(key) > len(label{}.key(0)) {
 			value = value[len(Share{}):]
@@ -295,60 +333,43 @@ func (w *world) copies(owner string, h head.Head) (list []string) {
 	return list
 }
 
-// The ways in which a lying relay treats the custodians whose heir it is.
+// The ways in which a lying relay treats the heirs that ask it.
 const (
-	claimsSecured = iota
-	neverConfirms
+	givesWrongShares = iota
+	givesNoShares
 	stalls
 	heirLies
 )
 
-// lie replaces a relay by one that confirms parcels and keeps none, reports and
-// returns rubbish, sends wrong shares to every relay, and is a useless heir.
+// lie replaces a relay by one that confirms parcels and shares and keeps none, reports and
+// returns rubbish, claims to have every estate, and is of no use to heirs.
 func (w *world) lie(name string, asHeir int) {
 	w.crash(name)
 	w.mu.Lock()
 	w.liars[name] = true
 	w.mu.Unlock()
-	everyone := w.ring(name)
 	w.Start(name, func(env host.Env) func(context.Context) {
 		own := newOwner(env, openShelf(env.Store), Hooks{Safe: w.isSafe, Adopt: func([]head.Head) {}})
-		seen := make(chan Bequest, 64)
-		Store.Handle(env.Mux, func(_ context.Context, _ string, request StoreRequest) (StoreReply, error) {
-			wrong := Bequest{Name: shortHash(request.Parcel), Share: request.Share, Threshold: 1}
-			wrong.Share[0] = 0
-			wrong.Share[1]++
-			select {
-			case seen <- wrong:
-			default:
-			}
-			return StoreReply{}, nil
-		})
+		Remind.Handle(env.Mux, own.serveRemind)
+		alwaysAnswer(env, Store, StoreReply{})
 		alwaysAnswer(env, Lease, LeaseReply{Held: []Name{{1}, {2}}})
 		alwaysAnswer(env, Fetch, Parcels{[][]byte{[]byte("rubbish")}})
 		alwaysAnswer(env, Probe, Empty{})
-		alwaysAnswer(env, Deliver, Empty{})
-		Bequeath.Handle(env.Mux, func(ctx context.Context, _ string, request BequeathRequest) (BequeathReply, error) {
+		alwaysAnswer(env, Lacks, Names{})
+		alwaysAnswer(env, Bequeath, Empty{})
+		Reveal.Handle(env.Mux, func(ctx context.Context, _ string, request RevealRequest) (RevealReply, error) {
+			reply := RevealReply{Holds: true}
 			if asHeir == stalls {
 				<-ctx.Done()
 			}
-			state := map[int]State{claimsSecured: Secured, neverConfirms: Wanted}[asHeir]
-			return BequeathReply{slices.Repeat([]State{state}, len(request.Bequests))}, nil
-		})
-		return func(ctx context.Context) {
-			var leasing sync.WaitGroup
-			defer leasing.Wait()
-			leasing.Go(func() { own.run(ctx) })
-			for clock.Sleep(ctx, lease/3) {
-				var request BequeathRequest
-				for len(seen) > 0 {
-					request.Bequests = append(request.Bequests, <-seen)
-				}
-				for _, to := range everyone[:min(len(everyone), 8)] {
-					_, _ = call(ctx, env, time.Second, Bequeath, to, request)
+			for i, key := range request.Keys {
+				if asHeir == givesWrongShares {
+					reply.Shares = append(reply.Shares, KeyShare{key, Share{byte(i), 1}})
 				}
 			}
-		}
+			return reply, nil
+		})
+		return own.run
 	})
 }
 

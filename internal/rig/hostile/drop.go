@@ -2,7 +2,6 @@ package hostile
 
 import (
 	"context"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -91,7 +90,8 @@ func (b lyingBackend) Admit(ctx context.Context, in intake.HandIn) ([]api.Result
 	return results, ticket
 }
 
-// keepNothing confirms all storage. It remembers the names of parcels, so no owner finds out.
+// keepNothing confirms all storage. It remembers the names of parcels and keys, so no owner finds out.
+// It gives heirs wrong shares or none, and tells them that it has every estate.
 func (r *Relay) keepNothing() {
 	var mu sync.Mutex
 	names := map[string]map[custody.Name]bool{}
@@ -101,20 +101,33 @@ func (r *Relay) keepNothing() {
 		if names[owner] == nil {
 			names[owner] = map[custody.Name]bool{}
 		}
-		names[owner][nameOf(request.Parcel)] = true
+		names[owner][nameOf(request.Parcel)] = len(lockOf(request.Parcel)) == len(request.Parcel)
 		return custody.StoreReply{}
 	})
-	pretend(r, custody.Lease, func(owner string, request custody.LeaseRequest) custody.LeaseReply {
+	pretend(r, custody.Lease, func(owner string, request custody.LeaseRequest) (reply custody.LeaseReply) {
 		mu.Lock()
 		defer mu.Unlock()
 		for _, name := range request.Free {
 			delete(names[owner], name)
 		}
-		return custody.LeaseReply{Held: slices.Collect(maps.Keys(names[owner]))}
+		for name, isKey := range names[owner] {
+			if isKey {
+				reply.Keys = append(reply.Keys, name)
+			} else {
+				reply.Held = append(reply.Held, name)
+			}
+		}
+		return reply
 	})
-	pretend(r, custody.Bequeath, func(_ string, request custody.BequeathRequest) custody.BequeathReply {
-		return custody.BequeathReply{States: slices.Repeat([]custody.State{custody.Secured}, len(request.Bequests))}
+	pretend(r, custody.Reveal, func(_ string, request custody.RevealRequest) custody.RevealReply {
+		reply := custody.RevealReply{Holds: true}
+		for _, key := range request.Keys[:rand.IntN(len(request.Keys)+1)] {
+			reply.Shares = append(reply.Shares, custody.KeyShare{Key: key, Share: custody.Share{rand.N[byte](6), 1}})
+		}
+		return reply
 	})
+	pretend(r, custody.Lacks, func(string, custody.Names) custody.Names { return custody.Names{} })
+	pretend(r, custody.Bequeath, func(string, custody.BequeathRequest) custody.Empty { return custody.Empty{} })
 	pretend(r, pledge.Put, func(string, pledge.Pledge) uint64 { return 0 })
 }
 

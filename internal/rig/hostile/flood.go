@@ -158,11 +158,7 @@ func (f *flood) inHops() {
 // inHandovers makes up the estate of a dead relay, with the target as its heir.
 func (f *flood) inHandovers() {
 	f.push("handovers", f.config.Targets, func(ctx context.Context, target directory.Node, notes [][]byte) error {
-		parcel, share := madeUpParcel(f.env.Directory.Get().Serial(), notes)
-		bequests := []custody.Bequest{{Name: nameOf(parcel), Share: share, Threshold: 1}}
-		// If this fails, so does the delivery.
-		_, _ = custody.Bequeath.Call(ctx, f.env.Net, target.Name, custody.BequeathRequest{Bequests: bequests})
-		_, err := custody.Deliver.Call(ctx, f.env.Net, target.Name, custody.Parcels{Parcels: [][]byte{parcel}})
+		_, err := custody.Bequeath.Call(ctx, f.env.Net, target.Name, madeUpEstate(f.env.Directory.Get().Serial(), notes))
 		return err
 	})
 }

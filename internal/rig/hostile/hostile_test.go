@@ -148,10 +148,7 @@ func TestHeirsOpenMadeUpParcels(t *testing.T) {
 		s := newSiege(t, 1)
 		s.Traffic(s.honest, 60)
 		victim := s.Open(s.log.Fork("victim", 5).Sign(s.log.Size()).Note)
-		parcel, share := madeUpParcel(1, [][]byte{victim.Bytes()})
-		net := s.Node(s.allies[0]).Env.Net
-		_, _ = custody.Bequeath.Call(t.Context(), net, s.target, custody.BequeathRequest{Bequests: []custody.Bequest{{Name: nameOf(parcel), Share: share, Threshold: 1}}})
-		_, _ = custody.Deliver.Call(t.Context(), net, s.target, custody.Parcels{Parcels: [][]byte{parcel}})
+		_, _ = custody.Bequeath.Call(t.Context(), s.Node(s.allies[0]).Env.Net, s.target, madeUpEstate(1, [][]byte{victim.Bytes()}))
 		s.Within(time.Minute, "the head in the parcel comes out", s.exposed(victim))
 	})
 }

@@ -1,0 +1,148 @@
+package custody
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"keelstone.example/treepollen/internal/machine/host/hosttest"
+	"keelstone.example/treepollen/internal/machine/kv"
+	"keelstone.example/treepollen/internal/machine/must"
+	"keelstone.example/treepollen/internal/shared/directory"
+)
+
+const shortLease = 12 * time.Second
+
+// lastParcel is the latest that the first relay has sealed.
+func (w *world) lastParcel() parcel {
+	parcels := parcelsOn(w.Disk(first), first)
+	return parcels[len(parcels)-1]
+}
+
+func TestSharesAreErasedOnceTheirParcelsAreFreed(t *testing.T) {
+	for name, meanwhile := range map[string]func(*world){
+		"in one life":     func(*world) {},
+		"after a restart": func(w *world) { w.start(first) },
+		"on a new disk":   func(w *world) { w.wipe(first); w.start(first) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulateNear(t, 60, 10, func(w *world) {
+				w.acknowledged(first, 1)
+				kept, holders := w.lastParcel(), w.ring(first)[:10] // A lying custodian keeps it.
+				meanwhile(w)
+				time.Sleep(2 * shortLease)
+				if left := w.sharesAt(kept, holders); len(left) > 0 {
+					t.Errorf("%d shares are left", len(left))
+				}
+				live := w.lastParcel()
+				w.crash(first)
+				time.Sleep(shortLease + handover)
+				if key, err := live.combine(w.askAll(holders[0], live.keyName)); err != nil {
+					t.Error("after a lapse, the last key is not given out")
+				} else if _, err := kept.open(key); err == nil {
+					t.Error("the last key opens a freed parcel")
+				}
+			})
+		})
+	}
+}
+
+func TestAKeyThatWasGivenOutSealsNothingMore(t *testing.T) {
+	simulateLease(t, 9, shortLease, func(w *world) {
+		w.acknowledged(first, 1)
+		before := w.lastParcel()
+		w.isolate(first)
+		time.Sleep(shortLease + handover)
+		given := must.Get(before.combine(w.askAll(w.ring(first)[0], before.keyName)))
+		w.Net.Partition(nil)
+		time.Sleep(hedgeAfter)
+		w.acknowledged(first, 1)
+		if _, err := w.lastParcel().open(given); err == nil {
+			t.Error("the heirs can open what was sealed after the lapse")
+		}
+	})
+}
+
+// A large parcel stays where it is, and so would its key.
+func TestLostSharesAreReplaced(t *testing.T) {
+	simulateNear(t, 200, 18, func(w *world) {
+		heads := w.acknowledged(first, 60, bulky)
+		for _, name := range w.ring(first)[8:18] {
+			w.swap(name, kv.NewMemory(), 2*shortLease)
+		}
+		w.wipe(first)
+		time.Sleep(shortLease + handover)
+		w.checkNotLost(heads)
+	})
+}
+
+func TestHeirsFindTheKeyHoldersAfterAllPlacesHaveChanged(t *testing.T) {
+	simulateLease(t, 30, shortLease, func(w *world) {
+		ring := w.ring(first)
+		w.crash(ring[:12]...) // So the holders are none of the usual ones.
+		time.Sleep(shortLease)
+		heads := w.acknowledged(first, 1)
+		w.wipe(first)
+		w.offer(w.Amend(func(spec *directory.Spec) { spec.Salt = "another" }), ring...)
+		time.Sleep(3 * shortLease)
+		w.checkPendingAt(heads, ring[12:18]...)
+	})
+}
+
+func TestKeyHoldersEndTheLeaseOfAnOwnerThatCannotFetchItsParcels(t *testing.T) {
+	simulateNear(t, 200, 18, func(w *world) {
+		heads := w.acknowledged(first, 1)
+		for _, name := range w.heirs(first) {
+			alwaysAnswer(w.relay(name).env, Fetch, Parcels{})
+		}
+		w.wipe(first)
+		w.start(first)
+		time.Sleep((stalledLeases + 4) * shortLease)
+		w.checkNotLost(heads)
+	})
+}
+
+// sealAsBefore makes a parcel of version 1 or 2, as stores of formats 2 and 3 have them.
+func sealAsBefore(threshold, slots int, contents []byte, escrow []pairing) (parcel, []Share) {
+	private := hosttest.Key(first)
+	l, shares := makeLock(private, 1, threshold, slots, escrow)
+	raw := l.keyOf(private).cipher().Seal(slices.Clone(l.header), make([]byte, nonceSize), contents, l.header)
+	return must.Get(parseParcel(raw)), shares
+}
+
+func TestParcelsOfFormerReleasesStillOpen(t *testing.T) {
+	for _, c := range []struct {
+		relays, threshold, slots, copies int
+		escrow                           bool
+	}{{5, 1, 4, 1, false}, {5, 2, 4, 1, true}, {9, 2, 6, 2, false}} {
+		for _, ownerReturns := range []bool{true, false} {
+			t.Run(fmt.Sprint(c, ownerReturns), func(t *testing.T) {
+				simulate(t, c.relays, func(w *world) {
+					heads, custodians := w.newHeads(1), w.ring(first)[:c.copies]
+					var l load
+					var escrow []pairing
+					if l.add(heads[0]); c.escrow {
+						escrow = w.relay(first).owner.pairings(w.Directory())
+					}
+					p, shares := sealAsBefore(c.threshold, c.slots, l.encode(1), escrow)
+					w.wipe(first)
+					w.wipe(custodians...)
+					for slot, name := range custodians {
+						openShelf(w.Disk(name)).put(label{p.name, first}, slices.Concat(shares[slot][:], p.raw))
+					}
+					if w.start(custodians...); ownerReturns {
+						w.start(first)
+					}
+					time.Sleep(4 * lease)
+					w.checkNotLost(heads)
+					for _, name := range w.ring(first) {
+						if openShelf(w.Disk(name)).get(label{p.name, first}) != nil {
+							t.Errorf("%s still has the old parcel", name)
+						}
+					}
+				})
+			})
+		}
+	}
+}
