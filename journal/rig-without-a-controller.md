@@ -13,7 +13,7 @@ whole plan and does its share by its own clock. The records are merged afterward
 not built, so there is no comparison.
 
 A machine that comes back needs no state but its nodes' folders: it computes the plan again and
-joins at the present moment. `TestAMachineCarriesOnAfterACrash` does that to one of five.
+joins at the present moment. `TestRunsOnSeveralMachines` does that to one of five.
 
 ## What it costs
 

@@ -58,13 +58,12 @@ var sabotages = []sabotage{
 }
 
 func TestTheCheckerNamesEachBrokenPromise(t *testing.T) {
-	requireLong(t)
-	t.Parallel()
+	q := newQueue(t)
+	defer q.Wait()
 	for _, s := range sabotages {
-		t.Run(s.name, func(t *testing.T) {
-			besideOthers(t, s.scenario)
+		q.run(s.name, coresFor(s.scenario), func(t *testing.T, own cores) {
 			out := recordDir(t)
-			err := rig(t, s.scenario, out, "--product", s.compile(t, "../../cmd/treepollen")).Run()
+			err := runAndLogCost(t, own.rig(t, s.scenario, out, "--product", s.compile(t, own, "../../cmd/treepollen")))
 			if exit, ok := errors.AsType[*exec.ExitError](err); !ok || exit.ExitCode() != 1 {
 				t.Fatalf("the rig ended with %v, want exit status 1", err)
 			}
@@ -84,12 +83,12 @@ func TestTheCheckerNamesEachBrokenPromise(t *testing.T) {
 // A change to the product that leaves a sabotage behind should not have to wait for the long tests.
 func TestEverySabotageStillApplies(t *testing.T) {
 	for _, s := range sabotages {
-		t.Run(s.name, func(t *testing.T) { s.compile(t, "../../"+filepath.Dir(s.file)) })
+		t.Run(s.name, func(t *testing.T) { s.compile(t, wholeMachine, "../../"+filepath.Dir(s.file)) })
 	}
 }
 
 // compile builds a package with the edit in the product, and returns the file that this makes.
-func (s sabotage) compile(t *testing.T, pkg string) string {
+func (s sabotage) compile(t *testing.T, own cores, pkg string) string {
 	t.Helper()
 	path, err := filepath.Abs("../../" + s.file)
 	if err != nil {
@@ -106,7 +105,7 @@ func (s sabotage) compile(t *testing.T, pkg string) string {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if output, err := exec.CommandContext(t.Context(), "go", "build", "-overlay", overlay, "-o", binary, pkg).CombinedOutput(); err != nil {
+	if output, err := own.command(t, "go", "build", "-overlay", overlay, "-o", binary, pkg).CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, output)
 	}
 	return binary

@@ -10,11 +10,8 @@ import (
 	"runtime"
 	"testing"
 
-	"golang.org/x/sync/semaphore"
-
 	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/rig/report"
-	"keelstone.example/treepollen/internal/rig/scenario"
 )
 
 // The fixed sets are run when TREEPOLLEN_LONG=1.
@@ -59,32 +56,6 @@ func requireLong(t *testing.T) {
 	}
 }
 
-// On too few cores even a sound product misses deadlines, which would also pass for a sabotage's doing.
-// A run with limits of a few seconds gets twice as many.
-const coresPerRun = 8
-
-var cores = semaphore.NewWeighted(int64(runtime.NumCPU()))
-
-// besideOthers lets a small scenario share the machine. Tests that do not call it have ended by then.
-// Each run has a loopback address of its own.
-func besideOthers(t *testing.T, name string) {
-	t.Helper()
-	t.Parallel()
-	s, err := scenario.Read(pathOf(name))
-	if err != nil {
-		t.Fatal(err)
-	}
-	need := int64(coresPerRun)
-	if want := s.Expect; want.AckWithin.Duration+want.Exposure.Duration+want.Held.Duration+want.AfterHeal.Duration > 0 {
-		need *= 2
-	}
-	need = min(need, int64(runtime.NumCPU()))
-	if err := cores.Acquire(t.Context(), need); err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { cores.Release(need) })
-}
-
 func pathOf(name string) string { return "../../scenarios/" + name + ".toml" }
 
 // recordDir returns a folder for a run's record and logs, which stays if the test fails.
@@ -105,10 +76,10 @@ func recordDir(t *testing.T) string {
 }
 
 // rig returns the command that runs a scenario with the product's own binary.
-func rig(t *testing.T, name, out string, flags ...string) *exec.Cmd {
+func (c cores) rig(t *testing.T, name, out string, flags ...string) *exec.Cmd {
 	t.Helper()
-	args := []string{"run", pathOf(name), "--brief", "--product", filepath.Join(bin, "treepollen"), "--out", out}
-	cmd := exec.CommandContext(t.Context(), filepath.Join(bin, "pollenrig"), append(args, flags...)...)
+	args := []string{filepath.Join(bin, "pollenrig"), "run", pathOf(name), "--brief", "--product", filepath.Join(bin, "treepollen"), "--out", out}
+	cmd := c.command(t, append(args, flags...)...)
 	cmd.Stdout, cmd.Stderr = t.Output(), t.Output()
 	return cmd
 }
@@ -126,10 +97,10 @@ func passed(t *testing.T, out string) *report.Report {
 	return r
 }
 
-func mustPass(t *testing.T, name string) {
+func mustPass(t *testing.T, own cores, name string) {
 	t.Helper()
 	out := recordDir(t)
-	if err := rig(t, name, out).Run(); err != nil {
+	if err := runAndLogCost(t, own.rig(t, name, out)); err != nil {
 		t.Fatal(err)
 	}
 	passed(t, out)
@@ -140,7 +111,7 @@ func mustPass(t *testing.T, name string) {
 func mustPassOrCatchUp(t *testing.T, name string) *report.Report {
 	t.Helper()
 	out := recordDir(t)
-	err := rig(t, name, out, "--overtime", "6m").Run()
+	err := runAndLogCost(t, wholeMachine.rig(t, name, out, "--overtime", "6m"))
 	if err == nil {
 		return passed(t, out)
 	}
@@ -165,13 +136,10 @@ func TestSmall(t *testing.T) {
 }
 
 func TestTwoCoreSet(t *testing.T) {
-	requireLong(t)
-	t.Parallel()
+	q := newQueue(t)
+	defer q.Wait()
 	for _, name := range twoCoreSet {
-		t.Run(name, func(t *testing.T) {
-			besideOthers(t, name)
-			mustPass(t, name)
-		})
+		q.run(name, coresFor(name), func(t *testing.T, own cores) { mustPass(t, own, name) })
 	}
 }
 
