@@ -84,7 +84,8 @@ func (a *Auditor) Ready() bool {
 func (a *Auditor) Status() api.Status {
 	status, d := a.Judge.Status(a.Ready()), a.env.Directory.Get()
 	if a.Judge.CaughtUp() {
-		status.AddProblems(a.witness.Problem(), a.Judge.Homes.Problem(), a.stranded.Problem(), a.archives.Problem(), a.Judge.Problem(), a.Judge.HeldBackProblem(), a.Judge.SearchProblem())
+		status.AddProblems(a.witness.Problem(), a.Judge.Homes.Problem(), a.stranded.Problem(), a.archives.Problem(), a.Judge.Problem())
+		status.AddProblems(a.Judge.HeldBackProblem(), a.Judge.OffPledgeProblem(), a.Judge.SearchProblem())
 	}
 	for i := range status.Logs {
 		if log, known := d.Logs().ByOrigin(status.Logs[i].Origin); known {

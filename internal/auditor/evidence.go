@@ -76,7 +76,7 @@ func (a *Auditor) checkpoints(origin string, named func(head.LogID) []feed.Key) 
 	}
 	keys := named(log.ID())
 	found, _ := a.gather(context.Background(), keys[:min(len(keys), rateAtOnce)]) // Some are better than none.
-	for _, h := range pageOf(found).Heads {
+	for _, h := range a.pageOf(found).Heads {
 		checkpoints = append(checkpoints, h.Checkpoint)
 	}
 	return checkpoints

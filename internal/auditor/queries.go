@@ -26,10 +26,10 @@ type judged struct {
 	verdict ledger.Verdict
 }
 
-func pageOf(heads []judged) api.Heads {
+func (a *Auditor) pageOf(heads []judged) api.Heads {
 	page := ledger.NewHeadsPage()
 	for _, h := range heads {
-		if !page.Add(h.Entry, h.verdict.String()) {
+		if !page.Add(h.Entry, a.Judge.Shown(entry.LogOf(h.Key), h.verdict).String()) {
 			break
 		}
 	}
@@ -55,7 +55,7 @@ func (a *Auditor) heads(ctx context.Context, q ledger.Question) (any, error) {
 	if len(found) == 0 && !complete {
 		return nil, fmt.Errorf("too many nodes that may have a head of that size are away; %w", ledger.ErrUnavailable)
 	}
-	page := pageOf(found[:min(len(found), home.FoundAtOnce)])
+	page := a.pageOf(found[:min(len(found), home.FoundAtOnce)])
 	if page.Partial = !complete; page.Next == "" && len(found) >= home.FoundAtOnce {
 		page.Next = hex.EncodeToString(found[home.FoundAtOnce-1].Key[:])
 	}
@@ -94,7 +94,7 @@ const rateAtOnce = 256
 func (a *Auditor) rate(ctx context.Context, q ledger.Question) (any, error) {
 	keys := slices.DeleteFunc(a.Judge.ReportedHeads(q.Logs[0].ID()), func(key feed.Key) bool { return ledger.CompareKeys(key, q.After) <= 0 })
 	found, err := a.gather(ctx, keys[:min(len(keys), rateAtOnce)])
-	page := pageOf(found)
+	page := a.pageOf(found)
 	if page.Next == "" && len(keys) > rateAtOnce {
 		page.Next = hex.EncodeToString(keys[rateAtOnce-1][:])
 	}

@@ -83,7 +83,7 @@ func (j *Judge) doChores(ctx context.Context) {
 
 // BridgeOf returns the proof from a consistent head to a recent tree, or nil.
 func (j *Judge) BridgeOf(h head.Head) *mirror.Bridge {
-	if m := j.Mirrors.Of(h.LogID()); m != nil {
+	if m := j.Mirrors.Of(h.LogID()); m != nil && !j.Mirrors.IsOffPledge(h.LogID()) {
 		if bridge, ok := m.BridgeFrom(h.Size()); ok && bridge.From == h.Tree() {
 			return &bridge
 		}

@@ -36,3 +36,17 @@ func (j *Judge) HeldBackProblem() string {
 			"or that is pinned. If that tree's key is removed, list it again for the evidence, or pin a true checkpoint", origins)
 	}
 }
+
+// OffPledgeProblem names the logs whose branch conflicts with this auditor's pledge, if any.
+func (j *Judge) OffPledgeProblem() string {
+	var origins []string
+	for _, log := range j.env.Directory.Get().Logs().All() {
+		if j.Mirrors.IsOffPledge(log.ID()) {
+			origins = append(origins, log.Origin)
+		}
+	}
+	if len(origins) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("it calls no head of the logs %q consistent or conflicting: its key has cosigned another branch than the one that it follows. Give it a new key", origins)
+}

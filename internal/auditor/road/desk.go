@@ -142,7 +142,7 @@ func (d *desk) sign(ctx context.Context, batch []finding) {
 		f := receipt.Finding{Head: receipt.SubjectOf(h), Bridge: d.judge.BridgeOf(h)}
 		if f.Bridge == nil {
 			f.Evidence = d.evidenceAgainst(h)
-			f.Held = f.Evidence == nil || !d.isOffBranch(h)
+			f.Held = f.Evidence == nil || !d.isOffBranch(h) || d.judge.Mirrors.IsOffPledge(h.LogID())
 		}
 		findings[i], copies[i] = f, feed.Entry{Key: entry.HeadKey(h), Time: now, Body: entry.Encode(h, f.Bridge)}
 	}

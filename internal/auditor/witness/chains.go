@@ -48,6 +48,9 @@ func (w *Witness) inTurn(ctx context.Context, work func() error) error {
 	}
 	w.unplaced = append(w.unplaced, claims...)
 	w.bindMirrors(claims)
+	if len(claims) > 0 {
+		w.checkBranches()
+	}
 	w.judge.Mirrors.NotePledgesRead()
 	if w.judge.CaughtUp() {
 		// Once it is public, the judge works out its place on the branch.
@@ -59,35 +62,6 @@ func (w *Witness) inTurn(ctx context.Context, work func() error) error {
 		w.unplaced = nil
 	}
 	return work()
-}
-
-// bindMirrors gives each mirror the tree that this auditor has cosigned, if any, whenever there are claims or an edition that it has not seen.
-func (w *Witness) bindMirrors(heard []pledge.Claim) {
-	d := w.env.Directory.Get()
-	if d == w.resumedUnder && len(heard) == 0 {
-		return
-	}
-	for _, log := range d.Known().All() {
-		m := w.judge.Mirrors.Kept(log.ID())
-		if m == nil {
-			continue
-		}
-		claim := pledge.Largest(log.ID(), slices.Concat(w.chains[log.ID()], heard))
-		switch h, err := d.LogsFor(log.ID()).Open(claim.Checkpoint); {
-		// A tree under a removed key may be a thief's. Only the keeper can say so, by a new pin.
-		case err != nil && log.Pin.N > 0 && claim.Pin != log.Config().Pin:
-			m.Bind(log.Pin, head.Head{}, nil)
-		case err != nil || len(heard) > 0 || !hasTip(m):
-			m.Bind(claim.Tree, h, claim.Lineage)
-		}
-		m.Resume()
-	}
-	w.resumedUnder = d
-}
-
-func hasTip(m *mirror.Mirror) bool {
-	_, begun := m.Tip()
-	return begun
 }
 
 // recallEarly looks for the pledges while the auditor catches up, since its mirrors may wait for them.
@@ -213,6 +187,7 @@ func (w *Witness) tieChains(ctx context.Context) {
 	for w.rest(ctx, tiePolls, w.env.Directory.Changed()) {
 		var claims []pledge.Claim
 		_ = w.inTurn(ctx, func() error { // Run reports what fails.
+			w.checkBranches()
 			claims = w.claims()
 			return nil
 		})

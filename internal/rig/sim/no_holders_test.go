@@ -101,7 +101,7 @@ func TestAnEmptyDiskWhoseHoldersStayDeadProvesAForkOfADarkLog(t *testing.T) {
 	})
 }
 
-// takesNoSide checks that some heads have no verdict or proof, and that no node has moved past a size.
+// takesNoSide checks that some heads have no verdict or proof, and that no relay has moved past a size.
 func (w *world) takesNoSide(auditor string, size int64, heads ...simlog.Head) {
 	w.t.Helper()
 	for _, signed := range heads {
@@ -110,7 +110,7 @@ func (w *world) takesNoSide(auditor string, size int64, heads ...simlog.Head) {
 			w.t.Errorf("the head of size %d is %q, or its receipt would have a proof", h.Size(), verdict)
 		}
 	}
-	for _, name := range w.all {
+	for _, name := range w.relays {
 		if got := w.logStatus(name).Size; got > size {
 			w.t.Errorf("%s has moved to size %d", name, got)
 		}
@@ -150,5 +150,23 @@ func TestARestartedAuditorJudgesWithTooFewHoldersToCosign(t *testing.T) {
 		w.Boot(auditor)
 		log.Grow(100)
 		w.Within(10*time.Second, "the log is followed", func() bool { return w.logStatus(auditor).Size == 600 })
+	})
+}
+
+// Another process with the same key, or an earlier release, can leave an auditor so.
+func TestAnAuditorWhoseBranchConflictsWithItsPledgeTakesNoSide(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, log, auditor := pledgedAt500(t, directory.Timing{})
+		cosigned := log.Fork("cosigned", 100).Sign(500)
+		w.pledgeOnly(auditor, cosigned)
+		w.exposed(time.Minute, cosigned)
+		w.Within(time.Minute, "the auditor says why", func() bool { return strings.Contains(w.Status(auditor).Problem, "another branch") })
+		time.Sleep(10 * time.Second) // The relays' open calls end.
+		log.Grow(100)
+		victim := log.Fork("victim", 200).Sign(300)
+		w.giveAmongCrowds(victim)
+		w.exposed(time.Minute, victim)
+		time.Sleep(10 * time.Second)
+		w.takesNoSide(auditor, 500, cosigned, victim, log.Sign(500), log.Sign(600))
 	})
 }

@@ -115,7 +115,7 @@ func (l *Ledger) serveFeed(w http.ResponseWriter, r *http.Request) {
 		record, _ := l.Feed.Get(listing.Key)
 		verdict := ""
 		if l.judged {
-			verdict = VerdictOf(record).String()
+			verdict = l.Shown(entry.LogOf(listing.Key), VerdictOf(record)).String()
 		}
 		if !page.Add(record.Entry, verdict) {
 			break

@@ -36,6 +36,14 @@ func VerdictOf(record feed.Record) Verdict {
 	return Verdict(record.Marks) & (Consistent | Conflicting)
 }
 
+// Shown is a verdict as others are told it. An auditor whose branch conflicts with its own pledge takes no side.
+func (l *Ledger) Shown(log head.LogID, v Verdict) Verdict {
+	if l.Mirrors.IsOffPledge(log) {
+		return Unresolved
+	}
+	return v
+}
+
 // Check compares a tree with the mirror. It changes nothing, so it is safe for a pending head.
 func (l *Ledger) Check(log head.LogID, tree head.Tree) Verdict {
 	if tree.N == 0 && tree.Hash == head.EmptyRoot() {

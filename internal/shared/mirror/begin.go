@@ -138,6 +138,15 @@ func (p *poller) fitsPledge(ctx context.Context, log *head.Log, tree head.Tree) 
 	return err == nil && prefix == smaller
 }
 
+// SetOffPledge says whether the branch is known to conflict with what this auditor's key has cosigned.
+func (m *Mirror) SetOffPledge(off bool) { m.offPledge.Store(off) }
+
+// IsOffPledge reports that of a log. Its branch is then good only for evidence.
+func (s *Set) IsOffPledge(log head.LogID) bool {
+	m := s.Of(log)
+	return m != nil && m.offPledge.Load()
+}
+
 // Repledge replaces the pledged head by one that is known to extend it.
 func (m *Mirror) Repledge(h head.Head) { m.pledged.Store(&h) }
 

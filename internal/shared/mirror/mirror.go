@@ -43,7 +43,9 @@ type Mirror struct {
 	pledged atomic.Pointer[head.Head]
 	// unsigned stands in for it if no listed key has signed the pledged tree.
 	unsigned atomic.Pointer[head.Tree]
-	// scout follows the polls that those two hold back.
+	// offPledge is set if the branch has passed them by.
+	offPledge atomic.Bool
+	// scout follows the polls that they hold back.
 	scout atomic.Pointer[poller]
 	// strangers carries followers' tips that an auditor could not place.
 	strangers chan head.Tree

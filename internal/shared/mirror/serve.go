@@ -132,6 +132,8 @@ func (s *Set) serveFollow(ctx context.Context, from string, request FollowReques
 	var anchors []Anchor
 	if s.options.Auditor && s.isAuditor(from) {
 		anchors = s.meetAuditor(ctx, from, request.Positions)
+	} else if s.options.Auditor {
+		request.Positions = slices.DeleteFunc(request.Positions, func(p Position) bool { return s.IsOffPledge(p.Log) })
 	}
 	for deadline := time.Now().Add(longPoll); ; {
 		changed := s.changes.next()
