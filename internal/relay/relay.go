@@ -7,7 +7,6 @@
 package relay
 
 import (
-	"cmp"
 	"context"
 	"net/http"
 	"sync"
@@ -134,12 +133,12 @@ func (r *Relay) restored() bool {
 func (r *Relay) Status() api.Status {
 	status := r.public.Status(r.restored())
 	status.Quiet, status.Stuck, status.ShortOfCopies = r.mix.Quiet(), r.mix.Stuck(), r.custody.ShortOfCopies()
-	if problem := r.custody.Problem(); problem != "" && status.Problem == "" {
+	if problem := r.custody.Problem(); problem != "" {
 		if status.Ready = false; r.mending.Load() >= int64(mendingTime) {
-			status.Problem = problem
+			status.AddProblems(problem)
 		}
 	}
-	status.Problem = cmp.Or(status.Problem, r.safe.Problem(), r.copies.Problem(), r.stranded.Problem())
+	status.AddProblems(r.safe.Problem(), r.copies.Problem(), r.stranded.Problem())
 	return status
 }
 

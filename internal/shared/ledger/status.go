@@ -21,8 +21,8 @@ func (l *Ledger) Status(ready bool) api.Status {
 		Name: l.env.Self, Version: l.env.Version, Role: string(self.Role), Ready: ready && problem == "" && !l.Feed.Lags(), Problem: problem, Directory: d.Serial(),
 		Logs: []api.LogStatus{}, Peers: []api.PeerStatus{}, Forgers: append([]string{}, l.env.Bans.Forgers()...),
 	}
-	if lag := clock.Lag().Abs(); problem == "" && lag > maxClockLag {
-		status.Problem = "it must be restarted, since the machine's clock has stepped: the two differ by " + lag.Round(time.Minute).String()
+	if lag := clock.Lag().Abs(); lag > maxClockLag {
+		status.AddProblems("it must be restarted, since the machine's clock has stepped: the two differ by " + lag.Round(time.Minute).String())
 	}
 	for _, log := range d.Logs().All() {
 		s := api.LogStatus{Origin: log.Origin, HeadsPerHour: log.HeadsPerHour, Retired: log.Retired}
