@@ -1,5 +1,10 @@
 package flow
 
+import (
+	"cmp"
+	"slices"
+)
+
 const (
 	// horizon is how many beats of work a hop lets in. Credit takes two or three to come back,
 	// and what is left over lets a sender speed up.
@@ -9,51 +14,75 @@ const (
 	recent = 0.15
 	// leastWindow lets a link start. On a slow road every sender has that many heads in line, so it must be small.
 	leastWindow = 1
+	// A head or receipt of more than usualBytes has only half of its sender's room. So a liar
+	// cannot push out the others that an honest peer carries.
+	usualBytes = 8 << 10
 )
 
-// pace is how many heads have lately left a hop in a beat.
-type pace struct {
-	perBeat float64
-	counted int
-}
+// holding is what a hop holds for one peer. It outlives the peer's streams, so a new one gains nothing.
+type holding struct{ heads, bytes, room int }
 
-func (p *pace) beat() float64 {
-	p.perBeat += recent * (float64(p.counted) - p.perBeat)
-	p.counted = 0
-	return p.perBeat
+func (h *holding) take(bytes int) bool {
+	room := h.room
+	if bytes > usualBytes {
+		room /= 2
+	}
+	if h.bytes+bytes > room {
+		return false
+	}
+	h.bytes += bytes
+	return true
 }
 
 // sender is the receiving end of one stream.
-type sender[Receipt any] struct {
-	name   string
-	closed bool
-	// offered and left count its heads that have come, and those since sent on or answered.
-	offered, left, limit uint64
-	pace                 pace
-	results              []Result[Receipt]
+type sender struct {
+	name           string
+	held           *holding
+	closed         bool
+	offered, limit uint64
+	// left counts its heads that have left the hop in this beat, and pace is the recent mean of that.
+	left    int
+	pace    float64
+	results []Result
 }
 
-// reply ends a beat. A window follows the sender's own pace, so unused credit costs nobody else
-// anything. The part that all get alike draws competing senders towards equal paces.
-func (s *sender[Receipt]) reply(evenPace float64, share int) (_ Replies[Receipt], due bool) {
-	window := uint64(min(leastWindow+int(horizon*(s.pace.beat()+evenPace)), share))
-	limit := max(s.limit, s.left+window)
-	if runsLow := limit > s.limit && 2*(s.limit-s.offered) < window; !runsLow && len(s.results) == 0 {
-		return Replies[Receipt]{}, false
+// reply ends a beat. A window follows from the sender's own pace alone, so unused credit costs
+// nobody else anything, and counts no other sender's heads.
+func (s *sender) reply(share int, fits func(bytes int) bool) (replies Replies, due, more bool) {
+	s.pace, s.left = s.pace+recent*(float64(s.left)-s.pace), 0
+	window := min(leastWindow+int(horizon*s.pace), share)
+	limit := max(s.limit, s.offered+uint64(max(window-s.held.heads, 0)))
+	if runsLow := limit > s.limit && 2*(s.limit-s.offered) < uint64(window); !runsLow && len(s.results) == 0 {
+		return replies, false, false
 	}
-	replies := Replies[Receipt]{To: s.name, Results: s.results, Limit: limit}
-	s.limit, s.results = limit, nil
-	return replies, true
+	if !fits(0) {
+		return replies, false, true
+	}
+	for len(s.results) > 0 && fits(len(s.results[0].Receipt)) {
+		s.held.bytes -= len(s.results[0].Receipt)
+		replies.Results = append(replies.Results, shift(&s.results))
+	}
+	// The order in which they came would show which heads shared a next hop.
+	slices.SortFunc(replies.Results, func(a, b Result) int { return cmp.Compare(a.Offer, b.Offer) })
+	if more = len(s.results) > 0; !more { // A sender that is behind with its results gets no new work.
+		s.limit = limit
+	}
+	replies.To, replies.Limit = s.name, s.limit
+	return replies, true, more
 }
 
 // wayBack is all that a hop keeps of a head that it has sent on.
-type wayBack[Receipt any] struct {
-	from  *sender[Receipt]
+type wayBack struct {
+	from  *sender
 	offer uint64
 }
 
-func (w wayBack[Receipt]) answer(receipt *Receipt) {
-	if !w.from.closed {
-		w.from.results = append(w.from.results, Result[Receipt]{w.offer, receipt})
+func (w wayBack) answer(receipt []byte) {
+	if w.from.closed {
+		return
 	}
+	if !w.from.held.take(len(receipt)) {
+		receipt = nil
+	}
+	w.from.results = append(w.from.results, Result{w.offer, receipt})
 }

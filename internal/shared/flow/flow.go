@@ -6,13 +6,13 @@
 //
 // A link is one ordered stream. [Offers] go up it, numbered from zero, and [Replies] come down
 // with results and credit. A hop gives a sender credit for a few beats of the work that it has
-// lately got done. So a slow hop slows those before it, every queue on the road is a few beats
+// lately done for it. So a slow hop slows those before it, every queue on the road is a few beats
 // long, and a backlog stays at its own relay.
 //
 // No hop gives a head up for its age. Only the [Source] offers one again, within a share of its
 // receipts, and the first offer's receipt still counts. Delay therefore makes little work.
 //
-// Urgent heads take a second road of the same kind, which gets the processor first.
+// Urgent heads take a second road of the same kind, which has its own part of the processor.
 package flow
 
 import "errors"
@@ -24,18 +24,18 @@ type Offers[Head any] struct {
 }
 
 // Replies is what a hop sends back to one sender in a beat.
-type Replies[Receipt any] struct {
+type Replies struct {
 	To      string
-	Results []Result[Receipt]
+	Results []Result
 	// Limit is how many heads the sender may have offered since the stream began. It never falls.
 	Limit uint64
 }
 
 // Result ends the offer with that number.
-type Result[Receipt any] struct {
-	Offer uint64
+type Result struct {
+	Offer uint64 `cbor:"o"`
 	// Receipt is nil if none will come. No hop verifies it.
-	Receipt *Receipt
+	Receipt []byte `cbor:"r,omitzero"`
 }
 
 // ErrNoCredit is the error for a sender that has offered more than it may.

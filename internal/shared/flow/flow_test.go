@@ -8,9 +8,14 @@ import (
 	"testing"
 )
 
-// newCarrier has the senders a and b with their first credit, and a next hop with none.
-func newCarrier(share int) *Hop[int, int] {
-	h := NewHop[int, int](Options[int]{Share: share, Route: func(int, int) string { return "next" }, Order: cmp.Compare[int]})
+func alwaysFits(string, Way, int) bool { return true }
+
+// newCarrier has the senders a and b with their first credit, and a next hop with none. A head is its own size.
+func newCarrier(share int) *Hop[int] {
+	h := NewHop(Options[int]{
+		Share: share, Bytes: 100 << 10, Size: func(h int) int { return h }, Fits: alwaysFits,
+		Route: func(int, int) string { return "next" }, Order: cmp.Compare[int],
+	})
 	h.OpenFrom("a")
 	h.OpenFrom("b")
 	h.OpenTo("next")
@@ -18,7 +23,7 @@ func newCarrier(share int) *Hop[int, int] {
 	return h
 }
 
-func carry(t *testing.T, h *Hop[int, int], from string, heads ...int) {
+func carry(t *testing.T, h *Hop[int], from string, heads ...int) {
 	t.Helper()
 	if err := h.Offered(from, heads); err != nil {
 		t.Fatal(err)
@@ -41,12 +46,12 @@ func TestAFrameIsSortedAndEachResultFindsItsSenderOnce(t *testing.T) {
 	h := newCarrier(8)
 	carry(t, h, "a", 9)
 	carry(t, h, "b", 3)
-	h.Replied("next", Replies[int]{Limit: 2})
-	if up, _ := h.Beat(); len(up) != 1 || !slices.Equal(up[0].Heads, []int{3, 9}) {
+	h.Replied("next", Replies{Limit: 2})
+	if up, _, _ := h.Beat(); len(up) != 1 || !slices.Equal(up[0].Heads, []int{3, 9}) {
 		t.Fatalf("sent %v", up)
 	}
-	h.Replied("next", Replies[int]{Results: []Result[int]{{1, new(9)}, {1, new(8)}, {7, new(7)}}})
-	if _, down := h.Beat(); len(down) != 1 || down[0].To != "a" || len(down[0].Results) != 1 || *down[0].Results[0].Receipt != 9 {
+	h.Replied("next", Replies{Results: []Result{{1, []byte{9}}, {1, []byte{8}}, {7, []byte{7}}}})
+	if _, down, _ := h.Beat(); len(down) != 1 || down[0].To != "a" || len(down[0].Results) != 1 || down[0].Results[0].Receipt[0] != 9 {
 		t.Errorf("answered %v", down)
 	}
 }
@@ -61,8 +66,8 @@ func TestTheHeadsOfAClosedStreamGoNoFurther(t *testing.T) {
 	h.CloseFrom("a")
 	h.OpenFrom("b")
 	h.Forward(beingVerified)
-	h.Replied("next", Replies[int]{Limit: 2})
-	if up, _ := h.Beat(); up != nil {
+	h.Replied("next", Replies{Limit: 2})
+	if up, _, _ := h.Beat(); up != nil {
 		t.Errorf("sent %v", up)
 	}
 }
@@ -70,13 +75,13 @@ func TestTheHeadsOfAClosedStreamGoNoFurther(t *testing.T) {
 func TestNoPeerTiesUpMoreThanItsShare(t *testing.T) {
 	const share = 4
 	h, offered, limit := newCarrier(share), uint64(0), uint64(leastWindow)
-	h.Replied("next", Replies[int]{Limit: math.MaxUint64}) // It never answers.
+	h.Replied("next", Replies{Limit: math.MaxUint64}) // It never answers.
 	for range 100 {
 		if limit-offered > share {
 			t.Fatalf("credit for %d heads", limit-offered)
 		}
 		carry(t, h, "a", make([]int, limit-offered)...)
-		_, down := h.Beat()
+		_, down, _ := h.Beat()
 		offered, limit = limit, down[0].Limit
 	}
 	if kept := len(h.linkTo["next"].unanswered); kept != sharesRemembered*share {
@@ -84,9 +89,9 @@ func TestNoPeerTiesUpMoreThanItsShare(t *testing.T) {
 	}
 }
 
-func sourceOf(heads int) (*Source[int, int], func() (int, bool)) {
-	s := NewSource[int, int](SourceOptions{Room: 100, LeastPatience: 10, MostPatience: 10})
-	s.Replied(Replies[int]{Limit: math.MaxUint64}, nil)
+func sourceOf(heads int) (*Source[int], func() (int, bool)) {
+	s := NewSource[int](SourceOptions{Room: 100, LeastPatience: 10, MostPatience: 10})
+	s.Replied(Replies{Limit: math.MaxUint64}, nil)
 	return s, func() (int, bool) { heads--; return heads, heads >= 0 }
 }
 
@@ -96,7 +101,7 @@ func TestALateReceiptCountsOnce(t *testing.T) {
 	for range 100 {
 		offers += len(s.Beat(backlog))
 	}
-	s.Replied(Replies[int]{Results: []Result[int]{{0, new(0)}, {5, new(0)}}}, func(int, *int) bool { accepted++; return true })
+	s.Replied(Replies{Results: []Result{{0, []byte{0}}, {5, []byte{0}}}}, func(int, []byte) bool { accepted++; return true })
 	if offers != 10 || accepted != 1 || s.Len() != 0 || len(s.offers) != 0 {
 		t.Errorf("%d offers, %d receipts, %d heads and %d offers left", offers, accepted, s.Len(), len(s.offers))
 	}
@@ -105,7 +110,7 @@ func TestALateReceiptCountsOnce(t *testing.T) {
 func TestAFalseReceiptSendsItsHeadAgainAtOnce(t *testing.T) {
 	s, backlog := sourceOf(1)
 	s.Beat(backlog)
-	s.Replied(Replies[int]{Results: []Result[int]{{0, new(1)}}}, func(int, *int) bool { return false })
+	s.Replied(Replies{Results: []Result{{0, []byte{1}}}}, func(int, []byte) bool { return false })
 	if again := s.Beat(backlog); len(again) != 1 {
 		t.Errorf("offered %v", again)
 	}

@@ -11,44 +11,59 @@ const (
 )
 
 // link is the sending end of one stream.
-type link[Head, Receipt any] struct {
+type link[Head any] struct {
 	name        string
-	line        []*Job[Head, Receipt]
+	line        []*Job[Head]
 	sent, limit uint64
 	grantedAt   int
-	unanswered  map[uint64]wayBack[Receipt]
+	unanswered  map[uint64]wayBack
+	// No offer before oldest is unanswered.
+	oldest uint64
 }
 
-// send takes the heads that have credit. It forgets an offer that so many later ones have followed.
-func (l *link[Head, Receipt]) send(order func(a, b Head) int, remembered uint64) (jobs []*Job[Head, Receipt]) {
-	for len(l.line) > 0 && l.sent+uint64(len(jobs)) < l.limit {
-		if job := shift(&l.line); !job.from.closed {
+// send takes the heads that have credit and fit the frame.
+func (l *link[Head]) send(options *Options[Head]) (heads []Head) {
+	var jobs []*Job[Head]
+	for len(l.line) > 0 && l.sent+uint64(len(jobs)) < l.limit && options.Fits(l.name, Up, l.line[0].bytes) {
+		if job := shift(&l.line); !job.dropIfOrphaned() {
 			jobs = append(jobs, job)
 		}
 	}
-	slices.SortFunc(jobs, func(a, b *Job[Head, Receipt]) int { return order(a.Head, b.Head) })
+	slices.SortFunc(jobs, func(a, b *Job[Head]) int { return options.Order(a.Head, b.Head) })
 	for _, job := range jobs {
-		delete(l.unanswered, l.sent-remembered)
-		l.unanswered[l.sent] = job.wayBack
+		job.Release()
+		heads, l.unanswered[l.sent] = append(heads, job.Head), job.wayBack
 		l.sent++
 	}
-	return jobs
+	for ; len(l.unanswered) > sharesRemembered*options.Share; l.oldest++ {
+		l.end(Result{Offer: l.oldest})
+	}
+	return heads
+}
+
+// end passes over the result of an offer that is not open.
+func (l *link[Head]) end(result Result) {
+	if back, open := l.unanswered[result.Offer]; open {
+		delete(l.unanswered, result.Offer)
+		back.answer(result.Receipt)
+	}
 }
 
 // lag is how many beats the link has kept heads waiting, or would have.
-func (l *link[Head, Receipt]) lag(now int) int {
-	switch {
-	case l.sent < l.limit:
-		return 0
-	case len(l.line) == 0:
-		return now - l.grantedAt
+func (l *link[Head]) lag(now int) int {
+	since := now
+	if l.sent == l.limit {
+		since = l.grantedAt
 	}
-	return now - min(l.grantedAt, l.line[0].drawnAt)
+	if len(l.line) > 0 {
+		since = min(since, l.line[0].drawnAt)
+	}
+	return now - since
 }
 
 // longestWait judges links only against each other, so a node's own slowness, or the whole
 // road's, is no peer's failure.
-func longestWait[Head, Receipt any](links []*link[Head, Receipt], now int) int {
+func longestWait[Head any](links []*link[Head], now int) int {
 	lags := make([]int, len(links))
 	for i, l := range links {
 		lags[i] = l.lag(now)

@@ -130,3 +130,23 @@ func BenchmarkOverload(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkBeat reports what the length of a beat costs, on one-core auditors. Change second to compare.
+func BenchmarkBeat(b *testing.B) {
+	for _, lie := range []conduct{honest, drops} {
+		for _, load := range []float64{500, 10_000} {
+			b.Run(fmt.Sprintf("drops=%v/%v", lie == drops, load), func(b *testing.B) {
+				for b.Loop() {
+					w := newWorld(b, 1, 60, 12, 1, lie)
+					w.run(20*second, load)
+					w.forks, w.worstFork = [lanes][]*simHead{}, [lanes]int{}
+					got := w.run(minute, load)
+					b.ReportMetric(ratio(got.frames, got.receipts), "frames/head")
+					b.ReportMetric(ratio(got.waited, got.receipts)/second, "s-mean")
+					b.ReportMetric(w.worst(urgent), "s-urgent-fork")
+					b.ReportMetric(w.worst(ordinary), "s-old-fork")
+				}
+			})
+		}
+	}
+}

@@ -6,8 +6,10 @@ import (
 )
 
 const (
-	// Each receipt pays for this much of a repeated offer. Liars on two hops drop about a tenth.
+	// Each receipt pays for this much of a repeated offer that proves useless. Liars on two hops drop about a tenth.
 	repeatsPerReceipt = 0.25
+	// freeOffers is how many of a head's offers may follow a known loss at once. A head that every road refuses must not circle.
+	freeOffers = 3
 	// savedRepeats bounds what a calm road saves up for a slow one.
 	savedRepeats = 32
 	// An offer is overdue after this many times the trip that three in four stay within.
@@ -24,7 +26,10 @@ type SourceOptions struct {
 }
 
 // Source offers a relay's own heads until each has a receipt. It is the only sender of the relay's first Hop.
-type Source[Head, Receipt any] struct {
+type Source[Head any] struct {
+	// Wanted, if set, is asked before a head is offered again. One that is not is forgotten.
+	Wanted func(Head) bool
+
 	options     SourceOptions
 	now         int
 	sent, limit uint64
@@ -48,25 +53,27 @@ type flight[Head any] struct {
 type offer[Head any] struct {
 	flight *flight[Head]
 	at     int
+	// paid is set if the offer was one of the repeats that receipts earn.
+	paid bool
 }
 
 // offersKept bounds a head's open offers. Only a road that swallows everything gets that many.
 const offersKept = 32
 
 // NewSource returns a Source with no credit.
-func NewSource[Head, Receipt any](options SourceOptions) *Source[Head, Receipt] {
-	return &Source[Head, Receipt]{options: options, offers: map[uint64]offer[Head]{}}
+func NewSource[Head any](options SourceOptions) *Source[Head] {
+	return &Source[Head]{options: options, offers: map[uint64]offer[Head]{}}
 }
 
 // Beat returns the heads to offer now. It calls backlog only for heads that it can send at once.
-func (s *Source[Head, Receipt]) Beat(backlog func() (Head, bool)) (heads []Head) {
+func (s *Source[Head]) Beat(backlog func() (Head, bool)) (heads []Head) {
 	s.now++
 	patience := s.patience()
 	if s.now-s.repeatedAt >= s.options.LeastPatience {
 		s.repeats = max(s.repeats, 1) // A relay whose few heads were all dropped earns nothing.
 	}
 	for s.sent < s.limit {
-		f := s.again(patience)
+		f, paid := s.again(patience)
 		if f == nil && s.Len() < s.options.Room {
 			if head, ok := backlog(); ok {
 				f = &flight[Head]{head: head}
@@ -79,7 +86,7 @@ func (s *Source[Head, Receipt]) Beat(backlog func() (Head, bool)) (heads []Head)
 			delete(s.offers, shift(&f.offers))
 		}
 		f.offers, f.offeredAt, f.place = append(f.offers, s.sent), s.now, s.waiting.PushBack(f)
-		s.offers[s.sent] = offer[Head]{f, s.now}
+		s.offers[s.sent] = offer[Head]{f, s.now, paid}
 		s.sent++
 		heads = append(heads, f.head)
 	}
@@ -88,23 +95,42 @@ func (s *Source[Head, Receipt]) Beat(backlog func() (Head, bool)) (heads []Head)
 }
 
 // Len is the number of heads that are out of the backlog and have no receipt.
-func (s *Source[Head, Receipt]) Len() int { return s.waiting.Len() + s.lost.Len() }
+func (s *Source[Head]) Len() int { return s.waiting.Len() + s.lost.Len() }
 
 // again returns a head to offer once more, or nil. One that is known to be lost doubles no work, and is free.
-func (s *Source[Head, Receipt]) again(patience int) *flight[Head] {
-	if s.lost.Len() > 0 {
-		return s.lost.Remove(s.lost.Front()).(*flight[Head])
+func (s *Source[Head]) again(patience int) (f *flight[Head], paid bool) {
+	for {
+		next := s.lost.Front()
+		if paid = next == nil; paid {
+			next = s.waiting.Front()
+		}
+		if next == nil {
+			return nil, false
+		}
+		if f = next.Value.(*flight[Head]); paid && (s.repeats < 1 || s.now-f.offeredAt < patience) {
+			return nil, false
+		}
+		if s.Wanted != nil && !s.Wanted(f.head) {
+			s.forget(f)
+			continue
+		}
+		if s.unlist(f); paid {
+			s.repeats, s.repeatedAt = s.repeats-1, s.now
+		}
+		return f, paid
 	}
-	oldest := s.waiting.Front()
-	if oldest == nil || s.repeats < 1 || s.now-oldest.Value.(*flight[Head]).offeredAt < patience {
-		return nil
+}
+
+// Offered returns the head of an offer that is open.
+func (s *Source[Head]) Offered(number uint64) (head Head, open bool) {
+	if o, open := s.offers[number]; open {
+		return o.flight.head, true
 	}
-	s.repeats, s.repeatedAt = s.repeats-1, s.now
-	return s.waiting.Remove(oldest).(*flight[Head])
+	return head, false
 }
 
 // patience goes by a quantile, which liars that delay their receipts cannot move.
-func (s *Source[Head, Receipt]) patience() int {
+func (s *Source[Head]) patience() int {
 	if len(s.trips) == 0 || s.waiting.Len() == 0 {
 		return s.options.LeastPatience
 	}
@@ -113,7 +139,7 @@ func (s *Source[Head, Receipt]) patience() int {
 }
 
 // Replied takes the first hop's frame. accept verifies a receipt, and is not asked about a head again once it has agreed.
-func (s *Source[Head, Receipt]) Replied(replies Replies[Receipt], accept func(Head, *Receipt) bool) {
+func (s *Source[Head]) Replied(replies Replies, accept func(Head, []byte) bool) {
 	s.limit = max(s.limit, replies.Limit)
 	for _, result := range replies.Results {
 		o, open := s.offers[result.Offer]
@@ -122,22 +148,34 @@ func (s *Source[Head, Receipt]) Replied(replies Replies[Receipt], accept func(He
 		}
 		delete(s.offers, result.Offer)
 		if f := o.flight; result.Receipt != nil && accept(f.head, result.Receipt) {
-			s.end(f, s.now-o.at)
-		} else if result.Offer == f.offers[len(f.offers)-1] {
+			s.end(o)
+		} else if result.Offer == f.offers[len(f.offers)-1] && len(f.offers) < freeOffers {
 			s.waiting.Remove(f.place)
 			f.place = s.lost.PushBack(f)
 		}
 	}
 }
 
-func (s *Source[Head, Receipt]) end(f *flight[Head], trip int) {
+func (s *Source[Head]) end(o offer[Head]) {
+	s.forget(o.flight)
+	// A repeat that brought the receipt was needed. Without its refund, the heads that were
+	// swallowed in a burst would wait for other traffic.
+	if s.repeats += repeatsPerReceipt; o.paid {
+		s.repeats++
+	}
+	if s.trips = append(s.trips, s.now-o.at); len(s.trips) > tripsKept {
+		shift(&s.trips)
+	}
+}
+
+func (s *Source[Head]) unlist(f *flight[Head]) {
 	s.waiting.Remove(f.place) // A list ignores another's element.
 	s.lost.Remove(f.place)
+}
+
+func (s *Source[Head]) forget(f *flight[Head]) {
+	s.unlist(f)
 	for _, number := range f.offers {
 		delete(s.offers, number)
-	}
-	s.repeats += repeatsPerReceipt
-	if s.trips = append(s.trips, trip); len(s.trips) > tripsKept {
-		shift(&s.trips)
 	}
 }

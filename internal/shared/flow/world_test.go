@@ -2,6 +2,7 @@ package flow
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -17,6 +18,8 @@ import (
 const (
 	second = 10 // beats
 	minute = 60 * second
+	// leastPatience is about two trips of a calm road.
+	leastPatience = 15
 
 	// Costs are in microseconds of a core.
 	verifyCost, judgeCost, frameCost = 60, 130, 25
@@ -53,10 +56,9 @@ type simHead struct {
 	fork, out          bool
 }
 
-type (
-	simHop     = Hop[*simHead, int]
-	simReplies = Replies[int]
-)
+func (h *simHead) receipt() []byte { return binary.BigEndian.AppendUint64(nil, uint64(h.id)) }
+
+type simHop = Hop[*simHead]
 
 type node struct {
 	name    string
@@ -67,11 +69,11 @@ type node struct {
 	owed    float64
 	hops    [lanes][stages]*simHop
 	next    [stages][]*node
-	sources [lanes]*Source[*simHead, int]
+	sources [lanes]*Source[*simHead]
 	backlog [lanes]fair.Queue[int, *simHead]
 }
 
-type tally struct{ receipts, offers, repeats, frames, dealt, dealtToLiars int }
+type tally struct{ receipts, waited, offers, repeats, frames, dealt, dealtToLiars int }
 
 type world struct {
 	t                testing.TB
@@ -131,14 +133,15 @@ func (w *world) start(nodes ...*node) {
 		for lane := range lanes {
 			for stage := range stages {
 				if isRelay := n.next[own] != nil; isRelay == (stage < entry) {
-					n.hops[lane][stage] = NewHop[*simHead, int](Options[*simHead]{
-						Share: 1 << 15, Route: w.route(n.next[stage]), Order: func(a, b *simHead) int { return cmp.Compare(a.id, b.id) },
+					n.hops[lane][stage] = NewHop(Options[*simHead]{
+						Share: 1 << 15, Bytes: math.MaxInt, Size: func(*simHead) int { return 1 }, Fits: alwaysFits,
+						Route: w.route(n.next[stage]), Order: func(a, b *simHead) int { return cmp.Compare(a.id, b.id) },
 					})
 				}
 			}
 			if first := n.hops[lane][own]; first != nil {
 				first.OpenFrom(n.name)
-				n.sources[lane] = NewSource[*simHead, int](SourceOptions{Room: 1 << 16, LeastPatience: 3 * second / 2, MostPatience: [lanes]int{3 * second / 2, 20 * second}[lane]})
+				n.sources[lane] = NewSource[*simHead](SourceOptions{Room: 1 << 16, LeastPatience: leastPatience, MostPatience: [lanes]int{leastPatience, 20 * second}[lane]})
 			}
 		}
 	}
@@ -244,7 +247,7 @@ func (n *node) serve(hop *simHop, stage int) bool {
 		hop.Forward(job)
 	case stage == home:
 		n.budget -= judgeCost
-		hop.Answer(job, &job.Head.id)
+		job.Answer(job.Head.receipt())
 	default:
 		n.budget -= verifyCost
 		hop.Forward(job)
@@ -265,7 +268,7 @@ func (w *world) beat(n *node) {
 			if hop == nil {
 				continue
 			}
-			up, down := hop.Beat()
+			up, down, _ := hop.Beat()
 			for _, offers := range up {
 				w.sendUp(n, lane, stage, offers)
 			}
@@ -309,9 +312,9 @@ func (w *world) sendUp(from *node, lane, stage int, offers Offers[*simHead]) {
 	}
 }
 
-func (w *world) sendDown(from *node, lane, stage int, replies simReplies) {
+func (w *world) sendDown(from *node, lane, stage int, replies Replies) {
 	if stage == own {
-		from.sources[lane].Replied(replies, func(h *simHead, receipt *int) bool { return w.accept(lane, h, *receipt) })
+		from.sources[lane].Replied(replies, func(h *simHead, receipt []byte) bool { return w.accept(lane, h, receipt) })
 		return
 	}
 	if from.conduct == drops {
@@ -334,10 +337,11 @@ func (w *world) send(from, to *node, arrive func()) {
 	})
 }
 
-func (w *world) accept(lane int, h *simHead, receipt int) bool {
-	if receipt != h.id {
-		w.t.Fatalf("head %d got the receipt of %d", h.id, receipt)
+func (w *world) accept(lane int, h *simHead, receipt []byte) bool {
+	if !slices.Equal(receipt, h.receipt()) {
+		w.t.Fatalf("head %d got the receipt %x", h.id, receipt)
 	}
+	w.waited += w.now - h.cameAt
 	if w.receipts++; !h.out {
 		h.out = true
 		w.heads--
@@ -365,7 +369,7 @@ func (w *world) onRoad() (heads int) {
 		for _, hop := range n.hops[ordinary] {
 			if hop != nil && !n.dead && n.conduct == honest {
 				for _, s := range hop.senders {
-					heads += int(s.offered - s.left)
+					heads += s.held.heads
 				}
 			}
 		}
