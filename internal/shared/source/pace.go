@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -25,7 +26,10 @@ const (
 	firstGain, leastGain = 0.32, 0.02
 	// A limit is forgotten after so long without a refusal, for each second of the last pause.
 	memory = time.Minute
-	// Without Retry-After, the pauses for refusals in a row double up to maxPause.
+	// Under a limit, polls are at least so many turns apart.
+	turnsPerPoll = 5
+	// Without Retry-After, the pauses double up to maxPause, but only once the log has long given no answer.
+	// Auditors that share a limit would else starve whichever had lost a few times.
 	maxPause = 2 * time.Minute
 )
 
@@ -71,6 +75,7 @@ type pace struct {
 	// A round ends with a refusal. The others of that round tell nothing new.
 	round                      int
 	forgetAt                   time.Time
+	servedAt                   time.Time
 	lastPause                  time.Duration
 	resumeUrgent, resumeOthers time.Time
 }
@@ -150,7 +155,7 @@ func (p *pace) served() {
 	defer p.mu.Unlock()
 	p.fade(time.Now())
 	p.recent++
-	p.rate, p.lastPause = max(p.rate+p.gain, backOff*p.recent), 0
+	p.rate, p.lastPause, p.servedAt = max(p.rate+p.gain, backOff*p.recent), 0, time.Now()
 }
 
 // refused slows down. A refused question does not pause the polls: many logs
@@ -169,10 +174,12 @@ func (p *pace) refused(t turn, stated time.Duration) {
 		// The longer the pause that a refusal costs, the more slowly the limit is probed.
 		cost := int(min(max(stated, time.Second), maxPause).Seconds())
 		p.rate, p.gain = max(backOff*p.rate, minRate), p.gain/float64(cost)
-		p.lastPause = min(max(2*p.lastPause, p.interval()), maxPause)
+		if now.Sub(p.servedAt) > memory {
+			p.lastPause = min(max(2*p.lastPause, p.interval()), maxPause)
+		}
 		p.round, p.forgetAt, p.next = p.round+1, now.Add(time.Duration(cost)*memory), now
 	}
-	resume := now.Add(cmp.Or(stated, max(p.lastPause, p.interval())))
+	resume := now.Add(cmp.Or(stated, p.guessPause()))
 	if t.urgent {
 		p.resumeUrgent = later(p.resumeUrgent, resume)
 		resume = resume.Add(p.interval()) // the poll gets the first turn
@@ -180,10 +187,28 @@ func (p *pace) refused(t turn, stated time.Duration) {
 	p.resumeOthers = later(p.resumeOthers, resume)
 }
 
+// guessPause is random, or it could meet the same request of another auditor again and again.
+func (p *pace) guessPause() time.Duration {
+	if p.lastPause == 0 {
+		return p.interval()/2 + rand.N(p.interval()+1)
+	}
+	return p.lastPause + rand.N(p.lastPause/4+1)
+}
+
 func (p *pace) pausedUntil() time.Time {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.resumeOthers
+}
+
+// pollGap leaves most of a low rate to questions.
+func (p *pace) pollGap() time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !p.limited(time.Now()) {
+		return 0
+	}
+	return turnsPerPoll * p.interval()
 }
 
 func later(a, b time.Time) time.Time {

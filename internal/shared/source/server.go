@@ -34,9 +34,10 @@ func isMissing(err error) bool {
 
 // server makes bounded, polite requests to one log.
 type server struct {
-	prefix string
-	client http.Client
-	pace   pace
+	prefix  string
+	client  http.Client
+	pace    pace
+	denials denials
 	// Apart, so that good heads do not pay for retries of bad hashes.
 	headRetries, hashRetries retryBudget
 }
@@ -77,7 +78,7 @@ func (s *server) get(ctx context.Context, r request, accept func(answer) error) 
 			break
 		}
 		var a answer
-		if a, err = s.sendInTurn(ctx, r); err != nil {
+		if a, err = s.sendToAnyFront(ctx, r); err != nil {
 			break
 		}
 		if err = accept(a); err == nil {

@@ -76,6 +76,9 @@ func New(log *head.Log, client *http.Client) *Source {
 // need not wait for it: they fail at once during a pause of their own.
 func (s *Source) PausedUntil() time.Time { return s.server.pace.pausedUntil() }
 
+// PollGap is the least pause between polls that leaves room for questions under the log's rate limit.
+func (s *Source) PollGap() time.Duration { return s.server.pace.pollGap() }
+
 // Link asks the log what the tree to looked like at the size of claim. It
 // returns that smaller tree and a verified proof from it to to. The root of
 // claim is only a guess that can save a request: if the result differs from

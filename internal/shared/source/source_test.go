@@ -144,6 +144,26 @@ func TestQuirksCostTimeAndNeverTruth(t *testing.T) {
 	}
 }
 
+func TestPausesDoubleIfALogOnlyRefusesAndStatesNone(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		var requests []time.Time
+		s, logs := connect(t, newLog(simlog.Tiles, 1), front(func(w http.ResponseWriter, _ *http.Request) {
+			requests = append(requests, time.Now())
+			w.WriteHeader(http.StatusTooManyRequests)
+		}))
+		for ; len(requests) < 10; time.Sleep(time.Second) {
+			if _, err := s.Latest(t.Context(), logs); !errors.Is(err, ErrThrottled) {
+				t.Fatalf("error = %v", err)
+			}
+		}
+		for i := range 9 {
+			if pause, least := requests[i+1].Sub(requests[i]), min(time.Second<<i, maxPause); pause < least || pause > least*5/4 {
+				t.Errorf("pause %d takes %v, not %v or up to a quarter more", i, pause, least)
+			}
+		}
+	})
+}
+
 func TestPausesWhenAsked(t *testing.T) {
 	for _, c := range []struct {
 		status     int
@@ -154,7 +174,6 @@ func TestPausesWhenAsked(t *testing.T) {
 		{503, "90", []time.Duration{0, 90, 180}},
 		{429, "Sat, 01 Jan 2000 00:03:10 GMT", []time.Duration{0, 190, 191}},
 		{429, "99999999999999", []time.Duration{0, 3600}},
-		{429, "", []time.Duration{0, 1, 3, 7, 15, 31, 63, 127, 247, 367}},
 	} {
 		bubble.Test(t, func(t *testing.T) {
 			start := time.Now()

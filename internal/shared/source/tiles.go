@@ -72,6 +72,7 @@ func (s *Source) linkByTiles(ctx context.Context, size int64, to head.Tree) (lin
 	if err != nil {
 		return link{}, nil, err
 	}
+	s.signed.note(to)
 	return l, tiles, nil
 }
 

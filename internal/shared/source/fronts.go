@@ -1,0 +1,60 @@
+package source
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+)
+
+// FrontEnds is how many requests in a row it may take to reach a log's freshest front end.
+const FrontEnds = 3
+
+const maxDeniedPaths = 1024
+
+// denials is what a log has lately answered with an error status.
+type denials struct {
+	mu sync.Mutex
+	// inARow counts them for each path.
+	inARow map[string]int64
+	// overturned is when a repeat last got what had just been denied.
+	overturned time.Time
+}
+
+// add reports whether to repeat the request: at its second, fourth, eighth denial, or while repeats help.
+func (d *denials) add(path string) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.inARow == nil || len(d.inARow) > maxDeniedPaths {
+		d.inARow = map[string]int64{}
+	}
+	d.inARow[path]++
+	return d.inARow[path] > 1 && isPowerOfTwo(d.inARow[path]) || time.Since(d.overturned) < memory
+}
+
+func (d *denials) end(path string, byRepeat bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if delete(d.inARow, path); byRepeat {
+		d.overturned = time.Now()
+	}
+}
+
+func isDenied(err error) bool {
+	_, denied := errors.AsType[statusError](err)
+	return denied
+}
+
+// sendToAnyFront may repeat a denied request for hashes at once. Front ends that answer
+// in turn could else give each poll to the fresh one, and its proof to the stale one.
+func (s *server) sendToAnyFront(ctx context.Context, r request) (answer, error) {
+	a, err := s.sendInTurn(ctx, r)
+	repeats := r.retries == &s.hashRetries && isDenied(err) && s.denials.add(r.path)
+	for asked := 1; repeats && asked < FrontEnds && isDenied(err); asked++ {
+		a, err = s.sendInTurn(ctx, r)
+	}
+	if err == nil {
+		s.denials.end(r.path, repeats)
+	}
+	return a, err
+}
