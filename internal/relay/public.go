@@ -56,6 +56,17 @@ func (p *public) common(key feed.Key) (head.Head, bool) {
 	return h, ok && p.Check(h.LogID(), h.Tree()) != ledger.Conflicting
 }
 
+func (p *public) rival(key feed.Key) (head.Head, bool) {
+	h, ok := p.Lookup(key)
+	return h, ok && p.Check(h.LogID(), h.Tree()) == ledger.Conflicting
+}
+
+func (p *public) rejoin(h head.Head) {
+	if m := p.Mirrors.Of(h.LogID()); m != nil {
+		m.Rejoin(h)
+	}
+}
+
 func (p *public) largest(log head.LogID) (size int64, ok bool) {
 	recent := p.Recent(log)
 	if len(recent) == 0 {

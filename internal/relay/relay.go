@@ -58,7 +58,7 @@ func New(env host.Env) *Relay {
 	p.prover = prover{mirrors: p.Mirrors, logs: map[head.LogID]provenLog{}}
 	safe := home.NewSafe(env, mix.Probe)
 	r := &Relay{env: env, public: p, safe: safe, lodging: newLodging(p, newParking(safe.BytesOf)), tickets: newTickets(ticketBytes)}
-	r.pollen = pollen.New(env, pollen.Public{Common: p.common, Largest: p.largest, Forked: p.Forked, Proofs: p.prover.ahead})
+	r.pollen = pollen.New(env, pollen.Public{Common: p.common, Rival: p.rival, Rejoin: p.rejoin, Largest: p.largest, Forked: p.Forked, Proofs: p.prover.ahead})
 	r.mix = mix.New(env, mix.Hooks{
 		Done:      func(h head.Head) bool { return isDone(h, p) },
 		Conflicts: r.Conflicts, Upstream: p.Feed.Upstream, Receipted: r.lodging.noteReceipt,

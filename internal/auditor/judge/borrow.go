@@ -3,6 +3,7 @@ package judge
 import (
 	"context"
 	"errors"
+	"time"
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/peer"
@@ -15,27 +16,44 @@ import (
 )
 
 // lend asks the auditor that leads a head what it has learned from the log.
-const lend peer.Method[feed.Key, loan] = "judge.lend"
+const lend peer.Method[loanRequest, loan] = "judge.lend"
+
+type loanRequest struct {
+	Key feed.Key
+	// Tip is the borrower's. Without tiles, a proof to any other tree may hang from nothing there.
+	Tip head.Tree
+}
 
 type loan struct {
-	_ struct{} `cbor:",toarray"`
 	// Bridge leads from the head's size on the lender's branch, if it knows that.
 	Bridge *mirror.Bridge
-	// Open is set while the lender goes on asking the log, and has not been failed. It may be the only one that is.
+	// Open is set while the lender goes on asking the log, and has not been failed or told to pause. It may be the only one that is.
 	Open bool
 }
 
-func (j *Judge) serveLend(_ context.Context, from string, key feed.Key) (loan, error) {
+func (j *Judge) serveLend(_ context.Context, from string, request loanRequest) (loan, error) {
+	key := request.Key
 	m := j.Mirrors.Of(entry.LogOf(key))
 	if caller, _ := j.env.Directory.Get().Node(from); caller.Role != directory.Auditor || m == nil {
 		return loan{}, errors.New("only auditors borrow proofs, and only of listed logs")
 	}
 	j.recall(key)
-	if bridge, ok := m.BridgeFrom(max(entry.SizeOf(key), 0)); ok {
+	if bridge, ok := m.BridgeTo(max(entry.SizeOf(key), 0), request.Tip); ok {
 		return loan{Bridge: &bridge}, nil
 	}
 	state, open := j.env.Store.Get(openKey(key))
-	return loan{Open: !j.CaughtUp() || open && decodeQuestion(state).Failed == 0 && j.leads(home.SpotOf(entry.LogOf(key), entry.SizeOf(key)))}, nil
+	asks := open && decodeQuestion(state).Failed == 0 && time.Until(m.PausedUntil()) < callLimit
+	return loan{Open: !j.CaughtUp() || asks && j.leads(home.SpotOf(entry.LogOf(key), entry.SizeOf(key)))}, nil
+}
+
+func (j *Judge) requestLoan(ctx context.Context, auditor string, key feed.Key) (loan, error) {
+	ctx, cancel := context.WithTimeout(ctx, callLimit)
+	defer cancel()
+	request := loanRequest{Key: key}
+	if m := j.Mirrors.Of(entry.LogOf(key)); m != nil {
+		request.Tip = m.Anchor()
+	}
+	return lend.Call(ctx, j.env.Net, auditor, request)
 }
 
 // borrow takes an open head's proof from its lead. It asks the log only if the lead does not,
@@ -45,9 +63,7 @@ func (j *Judge) borrow(ctx context.Context, key feed.Key) error {
 	if len(lead) == 0 || lead[0] == j.env.Self {
 		return j.ask(ctx, key)
 	}
-	call, cancel := context.WithTimeout(ctx, callLimit)
-	defer cancel()
-	got, err := lend.Call(call, j.env.Net, lead[0], key)
+	got, err := j.requestLoan(ctx, lead[0], key)
 	switch {
 	case err != nil:
 		j.Homes.Failed(lead[0])
@@ -70,9 +86,7 @@ func (j *Judge) askHomes(ctx context.Context, h head.Head) {
 	found := j.Recall(h)
 	for _, name := range home.Of(j.env.Directory.Get(), home.SpotOf(h.LogID(), h.Size()), home.Copies, j.Homes.Up) {
 		if !found && name != j.env.Self {
-			call, cancel := context.WithTimeout(ctx, callLimit)
-			got, _ := lend.Call(call, j.env.Net, name, entry.HeadKey(h)) // The next review asks again.
-			cancel()
+			got, _ := j.requestLoan(ctx, name, entry.HeadKey(h)) // The next review asks again.
 			found = j.graft(h.LogID(), got.Bridge)
 		}
 	}

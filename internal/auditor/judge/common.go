@@ -22,12 +22,23 @@ const (
 // Common returns up to n heads that may become a log's pollen, the largest last. They are its
 // newest that the log itself served to an auditor, so that none is one client's tag. For a log
 // that is not polled, any that relays have will do. Of one tree's heads, all auditors pick the same.
-func (j *Judge) Common(log *head.Log, n int) (heads []head.Head) {
-	marks := atRelays
+func (j *Judge) Common(log *head.Log, n int) []head.Head {
+	return j.commonUpTo(log, head.MaxTreeSize, n)
+}
+
+func commonMarks(log *head.Log) feed.Marks {
 	if IsAsked(log) {
-		marks = polled
+		return polled
 	}
+	return atRelays
+}
+
+func (j *Judge) commonUpTo(log *head.Log, ceiling int64, n int) (heads []head.Head) {
+	marks := commonMarks(log)
 	wantsMore := func(sample head.Head) bool {
+		if sample.Size() > ceiling {
+			return true
+		}
 		if h, ok := j.commonOfTree(sample, marks); ok {
 			heads = append(heads, h)
 		}
@@ -39,7 +50,7 @@ func (j *Judge) Common(log *head.Log, n int) (heads []head.Head) {
 	}
 	// Witness calls may have run far ahead of what the log serves.
 	if len(heads) == 0 && len(recent) > 0 && marks == polled {
-		below, left := recent[0].Size(), maxLag
+		below, left := min(recent[0].Size(), ceiling+1), maxLag
 		j.Feed.ScanBack(entry.Prefix(entry.KindHead, log.ID()), entry.SizePrefix(entry.KindHead, log.ID(), below), func(record feed.Record) bool {
 			if record.Marks&polled != 0 && ledger.VerdictOf(record) == ledger.Consistent && entry.SizeOf(record.Key) < below {
 				if sample, ok := j.Lookup(record.Key); ok {

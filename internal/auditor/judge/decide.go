@@ -236,7 +236,7 @@ func (j *Judge) dismiss(keys []feed.Key, onlyOpen bool) {
 			j.dropRefused(&b, key)
 			j.with(entry.LogOf(key), func(d *docket) { d.unresolved-- })
 			dropped = append(dropped, key)
-		case !onlyOpen && record.Marks&atRelays == 0 && !j.isRecent(key):
+		case !onlyOpen && !j.isRecent(key):
 			dropped = append(dropped, key)
 		}
 	}
@@ -246,7 +246,7 @@ func (j *Judge) dismiss(keys []feed.Key, onlyOpen bool) {
 // staysPublic reports whether every auditor keeps a head, though its homes have its proof.
 func (j *Judge) staysPublic(record feed.Record) bool {
 	_, pinned := j.Opponent(record.Key)
-	return pinned || record.Marks&polled != 0
+	return pinned || record.Marks&(polled|atRelays) != 0
 }
 
 func (j *Judge) isRecent(key feed.Key) bool {

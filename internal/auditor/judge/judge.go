@@ -75,6 +75,11 @@ type docket struct {
 	// suspect is an open head whose question has failed.
 	suspect   feed.Key
 	reviewing bool
+	// ahead is the head above the tip that was last tried as the next tip.
+	ahead feed.Key
+	// offered is the size of the last cosignature for relays. The log has been asked about milestones above it.
+	offered    int64
+	milestones []feed.Key
 	// awaitsTip is set if a conflicting head has no evidence, since the tip's key has left the directory.
 	awaitsTip bool
 	search    branchSearch

@@ -158,3 +158,15 @@ func TestAHeadIsClearedOnlyByAProofToThisBranchAndNeverOutOfEvidence(t *testing.
 		}
 	})
 }
+
+func TestAHeadThatRelaysHaveStaysPublicWhenAnotherAuditorClearsIt(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		a := newAlone(t)
+		h := a.open(a.log.Sign(777))
+		a.Take(ledger.News{Author: "auditor-1", Lane: feed.Main, Heads: []ledger.Public{now(h)}})
+		cleared := feed.Entry{Key: entry.As(entry.KindCleared, entry.HeadKey(h)), Body: peer.Encode(a.log.Tree(tipSize))}
+		if a.Take(ledger.News{Author: "auditor-1", Notices: []feed.Entry{cleared}}); a.shown(h) == "" {
+			t.Error("the head has left the feed")
+		}
+	})
+}

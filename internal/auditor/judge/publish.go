@@ -32,6 +32,9 @@ func (j *Judge) Take(news ledger.News) {
 		if link, given := witnessLink(p.Head.Tree(), p.Bridge); given {
 			j.crossExamine(p.Head, link)
 		}
+		if m := j.Mirrors.Of(p.Head.LogID()); m != nil && p.Polled {
+			m.Expect(p.Head.Size())
+		}
 	}
 	for _, p := range news.Refused {
 		if link, given := witnessLink(p.Head.Tree(), p.Bridge); given {
@@ -78,8 +81,11 @@ func (j *Judge) hold(lane feed.Lane, heads []ledger.Public) (open []head.Head, i
 	isNew = j.KeepHeads(heads)
 	for i, p := range heads {
 		if marks := p.Marks & (polled | atRelays); !isNew[i] && marks != 0 {
-			record, _ := j.Feed.Get(entry.HeadKey(p.Head))
-			if j.Feed.Mark(&kv.Batch{}, marks, entry.HeadKey(p.Head)); marks&^record.Marks&atRelays != 0 {
+			had, held := j.addMarks(entry.HeadKey(p.Head), marks)
+			if !held { // It was dismissed just now, for want of these marks.
+				reopened, _ := j.hold(lane, []ledger.Public{{Head: p.Head, Time: p.Time, Bridge: p.Bridge, Marks: p.Marks}})
+				open = append(open, reopened...)
+			} else if marks&^had&atRelays != 0 {
 				j.count(p, lane)
 			}
 		}
@@ -96,6 +102,15 @@ func (j *Judge) hold(lane feed.Lane, heads []ledger.Public) (open []head.Head, i
 		j.count(p, lane)
 	}
 	return open, isNew
+}
+
+// addMarks returns the marks that a head had, and whether it is still public.
+func (j *Judge) addMarks(key feed.Key, marks feed.Marks) (had feed.Marks, held bool) {
+	j.deciding.Lock()
+	defer j.deciding.Unlock()
+	record, held := j.Feed.Get(key)
+	j.Feed.Mark(&kv.Batch{}, marks, key)
+	return record.Marks, held
 }
 
 // publish holds heads and passes on those that the lane has not had. Evidence that they bring goes first.

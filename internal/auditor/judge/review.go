@@ -48,6 +48,8 @@ func (j *Judge) review(ctx context.Context) {
 				reviewing.Go(func() {
 					defer j.with(log.ID(), func(d *docket) { d.reviewing = false })
 					for after, more := (feed.Key{}), true; more && ctx.Err() == nil; {
+						j.linkMilestones(ctx, log)
+						j.followAhead(ctx, log)
 						j.pressSuspect(ctx, log)
 						after, more = j.reviewSome(ctx, log, after)
 					}
@@ -86,7 +88,7 @@ func (j *Judge) hasAnswered(m *mirror.Mirror, log head.LogID) (has bool) {
 func (j *Judge) needsPoll(log head.LogID) (needs bool) {
 	j.scanOpenAfter(log, feed.Key{}, func(key feed.Key, _ []byte) bool {
 		record, held := j.Feed.Get(key)
-		needs = held && (record.Marks&polled == 0 || clock.Now().Sub(time.Unix(record.Time, 0)).Abs() > homesTime)
+		needs = held && (record.Marks&polled == 0 || ageOf(record) > homesTime)
 		return !needs
 	})
 	return needs
@@ -97,17 +99,17 @@ func (j *Judge) needsPoll(log head.LogID) (needs bool) {
 func (j *Judge) reviewSome(ctx context.Context, log *head.Log, after feed.Key) (last feed.Key, more bool) {
 	var asking sync.WaitGroup
 	var answered atomic.Bool
-	scanned, asked, borrowed, start := 0, 0, false, clock.Now()
+	scanned, asked, borrowed := 0, 0, false
 	j.scanOpenAfter(log.ID(), after, func(key feed.Key, value []byte) bool {
 		if q := decodeQuestion(value); q.isDue() {
 			var ask func(context.Context, feed.Key) error
-			if j.leads(home.SpotOf(log.ID(), entry.SizeOf(key))) {
+			switch record, _ := j.Feed.Get(key); {
+			case j.awaitsPoll(log, record):
+			case j.leads(home.SpotOf(log.ID(), entry.SizeOf(key))):
 				ask = j.ask
-			} else if record, _ := j.Feed.Get(key); j.staysPublic(record) {
+			case j.staysPublic(record), ageOf(record) > leadsTime && j.IsHome(log.ID(), entry.SizeOf(key)):
 				ask = j.borrow
-			} else if age := start.Sub(time.Unix(record.Time, 0)); age > leadsTime && j.IsHome(log.ID(), entry.SizeOf(key)) {
-				ask = j.borrow
-			} else if !borrowed && age > homesTime {
+			case !borrowed && ageOf(record) > homesTime:
 				ask, borrowed = j.borrow, true
 			}
 			if ask != nil {
@@ -174,7 +176,7 @@ func (j *Judge) askLog(ctx context.Context, m *mirror.Mirror, h head.Head) (err 
 		if link, err = m.AskBetween(ctx, tip.Tree(), h); err == nil {
 			// No poll may follow for a retired log, so a head that it served to any auditor moves the tip.
 			record, _ := j.Feed.Get(key)
-			j.UseLink(link, h.Log().Retired && record.Marks&polled != 0)
+			j.UseLink(link, m.WasServed(h.Tree()) || h.Log().Retired && record.Marks&polled != 0)
 		}
 	case m.Health().Declined:
 		err = errNotAsked

@@ -5,16 +5,24 @@ import (
 	"context"
 	"slices"
 
+	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/feed"
 )
 
-// Cosignatures gives an auditor's recent cosignatures that are newer than the
-// caller's. The request is the Next of the last reply.
-const Cosignatures peer.Method[int64, Batch] = "witness.cosignatures"
+// Cosignatures gives an auditor's recent cosignatures.
+const Cosignatures peer.Method[Wanted, Batch] = "witness.cosignatures"
 
 // batchItems fit a message whatever the auditor's name.
 const batchItems = 12_000
+
+// Wanted is the request of Cosignatures.
+type Wanted struct {
+	// After is the Next of the last reply.
+	After int64
+	// Logs is empty for all logs.
+	Logs []head.LogID `cbor:",omitempty"`
+}
 
 // Batch is the reply to Cosignatures.
 type Batch struct {
@@ -28,16 +36,20 @@ type Cosignature struct {
 	Line []byte
 }
 
-func (w *Witness) serveCosignatures(_ context.Context, _ string, after int64) (Batch, error) {
+func (w *Witness) serveCosignatures(_ context.Context, _ string, wanted Wanted) (Batch, error) {
+	after, logs := wanted.After, map[head.LogID]bool{}
+	for _, log := range wanted.Logs {
+		logs[log] = true
+	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if after > w.serial {
 		after = 0 // From a life with another clock.
 	}
 	var newer []cosigned
-	for _, recent := range w.offered {
+	for log, recent := range w.offered {
 		for _, c := range recent {
-			if c.serial > after {
+			if c.serial > after && (len(logs) == 0 || logs[log]) {
 				newer = append(newer, c)
 			}
 		}

@@ -25,7 +25,7 @@ func TestTheCosignaturesOfThousandsOfLogsComeInPages(t *testing.T) {
 	}
 	got := 0
 	for after := int64(0); after < w.serial; {
-		batch, _ := w.serveCosignatures(t.Context(), "relay-0", after)
+		batch, _ := w.serveCosignatures(t.Context(), "relay-0", Wanted{After: after})
 		if size := len(peer.Encode(batch)); size > peer.MaxMessage {
 			t.Fatalf("a reply has %d bytes", size)
 		}
@@ -34,6 +34,9 @@ func TestTheCosignaturesOfThousandsOfLogsComeInPages(t *testing.T) {
 			t.Fatal(err)
 		}
 		got, after = got+len(decoded.Items), decoded.Next
+	}
+	if batch, _ := w.serveCosignatures(t.Context(), "relay-0", Wanted{Logs: []head.LogID{{7}}}); len(batch.Items) != keptPerLog {
+		t.Errorf("got %d cosignatures for one log", len(batch.Items))
 	}
 	if got != logs*keptPerLog {
 		t.Errorf("got %d of %d cosignatures", got, logs*keptPerLog)

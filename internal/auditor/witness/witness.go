@@ -25,10 +25,8 @@ import (
 )
 
 const (
-	// Auditors see heads at slightly different times. Each cosigns the last few
-	// sizes, so that several agree on one.
-	sizesCosigned  = 3
-	keptPerLog     = 8
+	// keptPerLog lasts four rounds, by when every auditor has reached the first one's milestones.
+	keptPerLog     = 12
 	examinedAtOnce = 4
 	maxWaiting     = 4096
 )
@@ -117,13 +115,9 @@ func (w *Witness) Problem() string { return w.book.Problem() }
 
 func (w *Witness) cosignNewest(ctx context.Context) error {
 	d := w.env.Directory.Get()
-	// If every poll finds another size, a head gets about as many lines as sizes are cosigned.
-	sizes := min(max(sizesCosigned, d.Quorum()), keptPerLog)
 	// A cosignature says that its head is the largest known. That may lag by a
 	// round, but never goes back, and never revives a head from before a pause.
-	if time.Since(w.lastSweep) > 3*d.Timing().Poll {
-		sizes = 1
-	}
+	paused := time.Since(w.lastSweep) > 3*d.Timing().Poll
 	var heads []head.Head
 	for _, log := range d.Logs().All() {
 		onBranch := w.branchOf(log.ID())
@@ -131,7 +125,11 @@ func (w *Witness) cosignNewest(ctx context.Context) error {
 		if !known || !onBranch(latest) {
 			continue
 		}
-		for _, h := range w.judge.Common(log, sizes) {
+		due := w.judge.ToCosign(log, w.lastOffered(log.ID()), latest.N)
+		if paused {
+			due = due[max(len(due)-1, 0):]
+		}
+		for _, h := range due {
 			if !w.offerAgain(h) && h.Size() >= latest.N && onBranch(h.Tree()) {
 				heads = append(heads, h)
 			}
@@ -164,6 +162,16 @@ func (w *Witness) offerAgain(h head.Head) bool {
 		w.waiting[log] = slices.DeleteFunc(w.waiting[log], func(c cosigned) bool { return c.key == key || entry.SizeOf(c.key) < h.Size() })
 	}
 	return indexOf(w.offered[log], key) >= 0
+}
+
+// lastOffered is the size of the last head whose cosignature relays can have, or 0.
+func (w *Witness) lastOffered(log head.LogID) int64 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if offered := w.offered[log]; len(offered) > 0 {
+		return entry.SizeOf(offered[len(offered)-1].key)
+	}
+	return 0
 }
 
 func indexOf(among []cosigned, key feed.Key) int {

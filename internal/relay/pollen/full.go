@@ -6,6 +6,7 @@ import (
 	"context"
 	"hash/crc32"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -53,7 +54,7 @@ func (g *Gatherer) gatherFull(ctx context.Context) {
 			return
 		}
 		d := g.env.Directory.Get()
-		if auditors := len(d.Auditors()); auditors <= fewAuditors || auditors > maxFullAuditors || auditors*len(d.Logs().All()) > maxFullLines {
+		if auditors := len(d.Auditors()); auditors <= fewAuditors || auditors > maxFullAuditors {
 			continue
 		}
 		full := &fullGrains{d, map[head.LogID]intake.Grain{}}
@@ -66,22 +67,32 @@ func (g *Gatherer) gatherFull(ctx context.Context) {
 	}
 }
 
+// logsThatFit draws as many logs as have room for all their lines, so that each gets its turn.
+func logsThatFit(d *directory.Directory) (ids []head.LogID) {
+	logs := d.Logs().All()
+	for _, i := range rand.Perm(len(logs))[:min(len(logs), maxFullLines/len(d.Auditors()))] {
+		ids = append(ids, logs[i].ID())
+	}
+	return ids
+}
+
 // askAll returns each auditor's latest lines, by log, head and auditor.
 func (g *Gatherer) askAll(ctx context.Context, d *directory.Directory) map[head.LogID]map[feed.Key]map[string][]byte {
 	ctx, cancel := context.WithTimeout(peer.Brief(ctx), fullPatience)
 	defer cancel()
 	var mu sync.Mutex
 	var asking sync.WaitGroup
+	wanted := witness.Wanted{Logs: logsThatFit(d)}
 	all := map[head.LogID]map[feed.Key]map[string][]byte{}
 	for _, auditor := range d.Auditors() {
 		asking.Go(func() {
-			batch, _ := witness.Cosignatures.Call(ctx, g.env.Net, auditor.Name, 0) // One that fails has no line.
+			batch, _ := witness.Cosignatures.Call(ctx, g.env.Net, auditor.Name, wanted) // One that fails has no line.
 			mu.Lock()
 			defer mu.Unlock()
 			taken := map[head.LogID]int{}
 			for _, c := range slices.Backward(batch.Items) {
 				log := entry.LogOf(c.Key)
-				if _, known := d.Logs().ByID(log); !known || len(c.Line) > maxLineSize || taken[log] == keptPerLog {
+				if !slices.Contains(wanted.Logs, log) || len(c.Line) > maxLineSize || taken[log] == keptPerLog {
 					continue
 				}
 				if taken[log]++; all[log] == nil {

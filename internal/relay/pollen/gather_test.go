@@ -1,9 +1,9 @@
 package pollen
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -16,7 +16,6 @@ import (
 	"keelstone.example/treepollen/internal/machine/bubble"
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/host/hosttest"
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/relay/intake"
 	"keelstone.example/treepollen/internal/shared/entry"
@@ -40,16 +39,16 @@ type garden struct {
 
 func inGarden(t *testing.T, test func(*garden)) { inGardenOf(t, 8, test) }
 
-func inGardenOf(t *testing.T, auditors int, test func(*garden)) {
+func inGardenOf(t *testing.T, auditors int, test func(*garden), otherLogs ...head.LogConfig) {
 	bubble.Test(t, func(t *testing.T) {
-		g := &garden{Cluster: hosttest.New(t, 3, auditors, signer.Config()), t: t, cosigned: map[string][]witness.Cosignature{}}
+		g := &garden{Cluster: hosttest.New(t, 3, auditors, append(otherLogs, signer.Config())...), t: t, cosigned: map[string][]witness.Cosignature{}}
 		g.auditors = feed.AuditorsFor(g.Directory(), "relay-0")
 		for _, auditor := range g.auditors {
 			g.Start(auditor, func(env host.Env) func(context.Context) {
-				witness.Cosignatures.Handle(env.Mux, func(_ context.Context, _ string, after int64) (witness.Batch, error) {
+				witness.Cosignatures.Handle(env.Mux, func(_ context.Context, _ string, wanted witness.Wanted) (witness.Batch, error) {
 					g.mu.Lock()
 					defer g.mu.Unlock()
-					return witness.Batch{Items: g.cosigned[env.Self][after:], Next: int64(len(g.cosigned[env.Self]))}, nil
+					return witness.Batch{Items: g.cosigned[env.Self][wanted.After:], Next: int64(len(g.cosigned[env.Self]))}, nil
 				})
 				return nil
 			})
@@ -61,7 +60,8 @@ func inGardenOf(t *testing.T, auditors int, test func(*garden)) {
 
 func (g *garden) boot() {
 	g.Start("relay-0", func(env host.Env) func(context.Context) {
-		g.Gatherer = New(env, Public{Common: g.common, Largest: g.largest, Proofs: func(head.Head) intake.Proofs { return nil }, Forked: func() []string {
+		noRival := func(feed.Key) (head.Head, bool) { return head.Head{}, false }
+		g.Gatherer = New(env, Public{Common: g.common, Rival: noRival, Largest: g.largest, Proofs: func(head.Head) intake.Proofs { return nil }, Forked: func() []string {
 			g.mu.Lock()
 			defer g.mu.Unlock()
 			return g.forked
@@ -189,11 +189,6 @@ func TestPollenServesAClientsOwnChoiceOfAuditors(t *testing.T) {
 			}
 			all, pollen := must.Get(head.NewQuorum(keys, auditors)), g.Pollen()
 			if auditors > 5 {
-				var lack error
-				if grain := pollen.Grains[0]; !all.Met(grain.Head, grain.Note) {
-					lack = errors.New("a client of an earlier release cannot ask for the full pollen")
-				}
-				knownbug.Expect(g.t, "K21", lack)
 				g.settle(7)
 				g.cosign(7, g.auditors[:3]...)
 				g.wantAfter(time.Duration(auditors+1)*pausePerAuditor, 7, "a quorum has gone ahead")
@@ -205,4 +200,26 @@ func TestPollenServesAClientsOwnChoiceOfAuditors(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestLogsTakeTurnsInAFullPollenThatHasNoRoomForAll(t *testing.T) {
+	const auditors = 64
+	var others []head.LogConfig
+	for i := range maxFullLines / auditors {
+		others = append(others, headtest.NewSigner(fmt.Sprint("example.com/other", i)).Config())
+	}
+	inGardenOf(t, auditors, func(g *garden) {
+		g.settle(5)
+		g.cosign(5, g.auditors...)
+		if fit := len(logsThatFit(g.Directory())); fit*auditors > maxFullLines {
+			g.t.Errorf("%d logs are drawn", fit)
+		}
+		for range 6 { // Each draw leaves out one log of 65.
+			time.Sleep((auditors + 1) * pausePerAuditor)
+			if full := g.Pollen().Full(); bytes.Count(full.Grains[0].Note, []byte("— auditor-")) == auditors {
+				return
+			}
+		}
+		g.t.Error("the log never has the lines of all auditors")
+	}, others...)
 }

@@ -33,12 +33,17 @@ const (
 	restTime = 30 * time.Second
 	// One more auditor is asked for each widenPolls polls that some log's pollen is behind.
 	widenPolls = 3
+	// rejoinPolls is how long a branch may go without a quorum before it gives way to a rival that has one.
+	rejoinPolls = 2 * widenPolls
 )
 
 // Public is what a relay knows in public.
 type Public struct {
 	// Common returns the head of a key, if it is settled and not off the relay's branch.
 	Common func(feed.Key) (head.Head, bool)
+	// Rival returns the head of a key, if it conflicts with that branch, and Rejoin moves the branch there.
+	Rival  func(feed.Key) (head.Head, bool)
+	Rejoin func(head.Head)
 	// Largest is the size of a log's largest public head on that branch.
 	Largest func(head.LogID) (int64, bool)
 	// Forked lists the logs with a proven fork.
@@ -149,7 +154,7 @@ func (g *Gatherer) ask(ctx context.Context) {
 		}
 		s := g.sources[name]
 		asking.Go(func() {
-			batch, err := witness.Cosignatures.Call(ctx, g.env.Net, name, s.next)
+			batch, err := witness.Cosignatures.Call(ctx, g.env.Net, name, witness.Wanted{After: s.next})
 			if err != nil {
 				s.restUntil = time.Now().Add(restTime)
 				return
@@ -222,8 +227,23 @@ func (g *Gatherer) better(log head.LogID) (intake.Grain, bool) {
 				return intake.Grain{Head: h, Note: note, Proofs: g.public.Proofs(h)}, true
 			}
 		}
+		g.rejoinIfOutvoted(key, lines[key])
 	}
 	return intake.Grain{}, false
+}
+
+// rejoinIfOutvoted brings back a relay that has followed an auditor to which the log lied.
+func (g *Gatherer) rejoinIfOutvoted(key feed.Key, lines [][]byte) {
+	log := entry.LogOf(key)
+	if since, stale := g.staleSince[log]; !stale || time.Since(since) < rejoinPolls*g.directory.Timing().Poll {
+		return
+	}
+	if rival, ok := g.public.Rival(key); ok {
+		if _, met := g.cosigned(rival, lines); met {
+			g.public.Rejoin(rival)
+			delete(g.staleSince, log)
+		}
+	}
 }
 
 // succeeds reports whether h is a larger tree than held, or the same one signed later.

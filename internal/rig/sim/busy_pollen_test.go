@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/directory"
@@ -59,12 +58,28 @@ func TestThePollenOfABusyLogGetsALargeQuorum(t *testing.T) {
 
 func TestThePollenOfABusyLogWithoutTilesKeepsMoving(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		knownbug.Allow(t, "B12", busyLogStalls(t, simlog.RFC6962, 3, 2, 2*time.Second))
+		if err := busyLogStalls(t, simlog.RFC6962, 3, 2, 2*time.Second); err != nil {
+			t.Error(err)
+		}
 	})
 }
 
 func TestThePollenOfABusyLogGetsAQuorumAboveEight(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		knownbug.Expect(t, "B12", busyLogStalls(t, simlog.Tiles, 12, 11, 2*time.Second))
+		if err := busyLogStalls(t, simlog.Tiles, 12, 11, 2*time.Second); err != nil {
+			t.Error(err)
+		}
 	})
+}
+
+func TestEveryAuditorCosignsTheSameHeadsOfABusyLog(t *testing.T) {
+	for _, kind := range withAndWithoutTiles {
+		t.Run(string(kind), func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				if err := busyLogStalls(t, kind, 8, 8, 2*time.Second); err != nil {
+					t.Error(err)
+				}
+			})
+		})
+	}
 }

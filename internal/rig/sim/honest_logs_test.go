@@ -71,9 +71,10 @@ func TestShortOutagesDoNotAddUpForAHeadAheadOfTheCheckpoint(t *testing.T) {
 		w, log := oldWorld(t, 3, 3, simlog.Tiles)
 		w.Amend(func(spec *directory.Spec) { spec.Timing.Withholding = time.Minute })
 		var down atomic.Bool
-		cached := log.Head().Note
+		began := time.Now()
 		w.behind(func() front {
-			cache := servingHead(func() []byte { return cached })
+			// A checkpoint that stood still would be passed by.
+			cache := servingHead(func() []byte { return log.Sign(firstSize + int64(max(time.Since(began)/(6*time.Second)-1, 0))).Note })
 			outage := refusing(http.StatusBadGateway, "", func(*http.Request) bool { return down.Load() })()
 			return func(r *http.Request) *http.Response { return cmp.Or(outage(r), cache(r)) }
 		}).startBusy()

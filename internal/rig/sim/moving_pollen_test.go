@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/directory"
@@ -34,7 +33,7 @@ func TestThePollenOfASlowlyPolledLogKeepsUp(t *testing.T) {
 				time.Sleep(2 * c.poll)
 				const rounds = 6
 				before, began := len(log.Requests()), log.Head().Size
-				var lag, excess error
+				var lag error
 				for range rounds {
 					size := log.Head().Size
 					time.Sleep(c.poll)
@@ -45,20 +44,15 @@ func TestThePollenOfASlowlyPolledLogKeepsUp(t *testing.T) {
 					}
 				}
 				w.checkFollowedPast(began)
-				if c.api != simlog.Tiles {
-					knownbug.Allow(t, "B11", lag) // It moves by luck.
-				} else if lag != nil {
+				if lag != nil {
 					t.Error(lag)
 				}
 				// A poll takes the head, and a proof or the tiles since the last poll.
 				perPoll := float64(len(log.Requests())-before) / float64(rounds*c.auditors)
 				if perPoll > 10 {
-					excess = fmt.Errorf("the log gets %.1f requests for each poll", perPoll)
+					t.Errorf("the log gets %.1f requests for each poll", perPoll)
 				}
-				if perPoll > float64(10*c.auditors) { // B11 is only that every auditor pays for each poll.
-					t.Error(excess)
-				}
-				knownbug.Expect(t, "B11", excess)
+				t.Logf("%.1f requests for each poll", perPoll)
 			})
 		})
 	}

@@ -3,6 +3,7 @@ package mirror
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/clock"
@@ -67,9 +68,23 @@ func (s *Set) copyFrom(ctx context.Context, source string) (gained bool) {
 // copyPage asks source about the gaps once, and reports whether they shrank, by whatever means.
 // errUnlinked means that the source's hashes hang from none that this node has.
 func (m *Mirror) copyPage(ctx context.Context, source string) (shrank bool, err error) {
+	return m.copyAbove(ctx, source, 0)
+}
+
+// copyFromFirst spares a slowly polled log the requests for its growth, if the auditor that is first in turn has made them.
+func (m *Mirror) copyFromFirst(ctx context.Context, grown span) {
+	first, poll := slices.Min(append(m.set.OtherAuditors(), m.set.env.Self)), m.set.timing().Poll
+	if first != m.set.env.Self && m.Interval() > poll {
+		ctx, cancel := context.WithTimeout(peer.Brief(ctx), poll/2)
+		defer cancel()
+		_, _ = m.copyAbove(ctx, first, grown.Lo) // The log has the rest.
+	}
+}
+
+func (m *Mirror) copyAbove(ctx context.Context, source string, size int64) (shrank bool, err error) {
 	m.mu.Lock()
-	m.save()                                            // which turns damage into gaps
-	gaps := m.gaps.within(span{0, m.branch.frontier()}) // nothing can hang from the tail
+	m.save()                                               // which turns damage into gaps
+	gaps := m.gaps.within(span{size, m.branch.frontier()}) // nothing can hang from the tail
 	m.mu.Unlock()
 	// Only auditors are trusted to send no more than was asked for. The rest of a
 	// relay's intake is for following.

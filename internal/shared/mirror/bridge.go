@@ -81,6 +81,18 @@ func (m *Mirror) BridgeFrom(size int64) (Bridge, bool) {
 	return v.bridge(size, to)
 }
 
+// BridgeTo returns the bridge from size to another node's tip, if the mirror has that, and else to its own.
+func (m *Mirror) BridgeTo(size int64, tip head.Tree) (Bridge, bool) {
+	v := m.view.Load()
+	if !v.shows(size) {
+		return Bridge{}, false
+	}
+	if tip.N < size || !v.shows(tip.N) || !v.contains(tip) {
+		tip = v.shown.Tree()
+	}
+	return v.bridge(size, tip)
+}
+
 // Graft keeps the hashes of b that hang from the branch, and reports whether
 // RootAt(b.From.N) works now. That root need not be b's. A relay must graft only
 // what is public: its answers would show it.

@@ -241,6 +241,15 @@ func (m *Mirror) take(asked Position, tip head.Head, row Row) error {
 	return nil
 }
 
+// Rejoin starts a relay's branch again at a head that a quorum of auditors has cosigned.
+func (m *Mirror) Rejoin(h head.Head) {
+	m.logger.Warn("a quorum has cosigned a head off the mirror's branch, so the mirror starts again there")
+	m.update(h.Size(), func() bool {
+		m.begin(h, rootPatch(h.Tree()))
+		return true
+	})
+}
+
 // noteAuditorsWord records whether an auditor's answer fitted a relay's branch.
 func (m *Mirror) noteAuditorsWord(unlinked bool) {
 	m.mu.Lock()

@@ -85,6 +85,7 @@ type Mirror struct {
 	wanted  map[int64]time.Time
 	flights map[place]*flight
 	health  Health
+	served  served
 	stall   stall
 	client  *source.Source
 	// clientOf is the configuration that client was made for.

@@ -83,12 +83,12 @@ func (p *poller) run(ctx context.Context) {
 		default:
 		}
 		p.poll(ctx, log)
-		interval := p.set.interval(log)
+		interval, gap := p.set.interval(log), p.source(log).PollGap()
 		var hurry <-chan time.Time
 		if !hurried && p.heads.since.IsZero() && p.hashes.since.IsZero() {
-			hurry = time.After(interval / 4)
+			hurry = time.After(max(interval/4, gap))
 		}
-		hurried = p.rest(ctx, time.After(p.set.untilTurn(interval, p.heads.left())), hurry, changed)
+		hurried = p.rest(ctx, time.After(p.set.untilTurn(interval, max(p.heads.left(), gap))), hurry, changed)
 	}
 }
 
@@ -126,7 +126,7 @@ func (p *poller) rest(ctx context.Context, turn, hurry <-chan time.Time, changed
 func (p *poller) poll(ctx context.Context, log *head.Log) {
 	began := time.Now()
 	from := p.source(log)
-	polled, err := from.Latest(ctx, p.set.env.Directory.Get().Logs())
+	polled, err := p.latest(ctx, from)
 	if p.heads.note(err != nil && !source.IsThrottled(err)); err != nil {
 		p.report(ctx, head.Head{}, err)
 		return
@@ -253,6 +253,7 @@ func (p *poller) advance(ctx context.Context, log *head.Log, h head.Head) error 
 	if grown := (span{base.N, h.Size()}); missed && !tip.IsZero() {
 		// The usual few tiles are there before the tip shows. Others can wait.
 		if source.HasTiles(log) {
+			p.copyFromFirst(ctx, grown)
 			p.fill(ctx, log, grown)
 		}
 		if p.lacks(grown) {

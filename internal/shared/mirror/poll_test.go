@@ -180,7 +180,7 @@ func TestAuditorsPollInTurnAtTheLogsInterval(t *testing.T) {
 	const interval = 30 * time.Second
 	inWorld(t, logURL, simlog.Config{Size: 10}, func(t *testing.T, w *world) {
 		w.configure(func(log *head.LogConfig) { log.Poll = interval.String() })
-		wait(time.Second)
+		wait(poll)
 		for i := range 3 {
 			w.start(fmt.Sprint("auditor-", i))
 		}
@@ -188,7 +188,7 @@ func TestAuditorsPollInTurnAtTheLogsInterval(t *testing.T) {
 		wait(10 * interval)
 		later := w.log.Requests()[started:]
 		for i, r := range later {
-			if r.URI != "/checkpoint" || i > 0 && r.Time.Sub(later[i-1].Time) != interval/3 {
+			if r.URI != "/checkpoint" || r.Time.Sub(later[0].Time) != time.Duration(i/3)*interval+time.Duration(i%3)*(poll/3) {
 				t.Errorf("request %+v is out of turn, or needless", r)
 			}
 		}

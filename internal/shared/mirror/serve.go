@@ -58,7 +58,6 @@ type FollowRequest struct {
 
 // Position is where one mirror is. All of it is public.
 type Position struct {
-	_   struct{} `cbor:",toarray"`
 	Log head.LogID
 	// Tip has the size -1 if the caller wants to begin a branch.
 	Tip head.Tree
@@ -79,7 +78,6 @@ type FollowReply struct {
 
 // Anchor is an auditor's word on which branch it follows.
 type Anchor struct {
-	_    struct{} `cbor:",toarray"`
 	Log  head.LogID
 	Tree head.Tree
 }
@@ -87,7 +85,6 @@ type Anchor struct {
 // News is a tip, and the hashes that lead there from the caller's. It has no Row
 // if the sender knows of no such way.
 type News struct {
-	_   struct{} `cbor:",toarray"`
 	Tip []byte
 	Row *Row
 }

@@ -138,6 +138,7 @@ func (s *Set) open(log *head.Log, logs *head.Logs) *Mirror {
 		branch:    newBranch(shelf, memory),
 		timeline:  timeline{shelf: shelf},
 		current:   time.Now(),
+		served:    served{last: time.Now()},
 	}
 	m.load(logs)
 	m.noteLegacy()
@@ -200,8 +201,8 @@ func (s *Set) interval(log *head.Log) time.Duration { return cmp.Or(log.Poll, s.
 // polls reports whether this node makes requests to log on a timer.
 func (s *Set) polls(log *head.Log) bool { return s.options.Auditor && log.URL != "" && !log.Retired }
 
-// untilTurn is the time to this auditor's first poll after a pause. The auditors'
-// turns are spread evenly over the interval, and each polls all logs together.
+// untilTurn is the time to this auditor's first poll after a pause. The auditors' turns are spread
+// evenly over the network's interval, even for a log with a longer one, so that all find much the same head.
 func (s *Set) untilTurn(interval, pause time.Duration) time.Duration {
 	auditors := s.env.Directory.Get().Auditors()
 	rank := 0
@@ -210,7 +211,7 @@ func (s *Set) untilTurn(interval, pause time.Duration) time.Duration {
 			rank++
 		}
 	}
-	phase := interval / time.Duration(max(len(auditors), 1)) * time.Duration(rank)
+	phase := min(interval, s.timing().Poll) / time.Duration(max(len(auditors), 1)) * time.Duration(rank)
 	return pause + interval - time.Duration(clock.Now().Add(pause-phase).UnixNano())%interval
 }
 

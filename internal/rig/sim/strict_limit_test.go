@@ -1,0 +1,45 @@
+package sim_test
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"keelstone.example/treepollen/internal/rig/sim"
+	"keelstone.example/treepollen/internal/rig/simlog"
+	"keelstone.example/treepollen/internal/shared/api"
+	"keelstone.example/treepollen/internal/shared/directory"
+)
+
+func TestALogThatAllowsAllAuditorsOneRequestASecondHasItsHeadsJudged(t *testing.T) {
+	for _, kind := range withAndWithoutTiles {
+		for _, auditors := range []int{1, 2, 3, 5} {
+			t.Run(fmt.Sprint(kind, auditors), func(t *testing.T) {
+				simulate(t, func(t *testing.T) {
+					log, limit := logOfSize(kind, 5000), rate.NewLimiter(1, 1)
+					w := newWorld(t, 3, auditors, directory.Timing{}, sim.Log{Log: log})
+					w.behind(refusing(http.StatusTooManyRequests, "", func(*http.Request) bool { return !limit.Allow() })).BootAll()
+					w.everyAuditor(5*time.Minute, "follows the log", func(name string) bool { return w.logStatus(name).Size == 5000 })
+					began := time.Now()
+					var heads []simlog.Head
+					for range 15 {
+						heads = append(heads, log.Grow(7))
+						w.mustGive(w.relays[0], heads[len(heads)-1])
+						w.Crowd(w.relays[0], 60)
+						time.Sleep(time.Second)
+					}
+					fork, end := oldFork(log, 777), began.Add(3*time.Minute)
+					w.giveAmongCrowds(fork)
+					w.allFind(time.Until(end), fork, api.Conflicting)
+					for _, h := range heads {
+						w.allFind(time.Until(end), h, api.Consistent)
+					}
+					t.Log("all", time.Since(began).Seconds())
+				})
+			})
+		}
+	}
+}
