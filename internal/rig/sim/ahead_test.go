@@ -177,3 +177,44 @@ func TestFrontEndsThatAnswerStrictlyInTurnHoldNoAuditorBack(t *testing.T) {
 		}
 	}
 }
+
+func TestOfTwoHeadsThatTheLogWillNotLinkAllAuditorsFollowTheSame(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		log, cache := logOfSize(simlog.RFC6962, 2000), logOfSize(simlog.RFC6962, 1000)
+		branch := log.Fork("victim", 1400)
+		log.Show(branch, "victim")
+		w := newWorld(t, 3, 4, directory.Timing{}, sim.Log{Log: log})
+		w.behind(func() front {
+			return func(r *http.Request) *http.Response {
+				if asksForHead(r) {
+					return answerTo(cache, "cache", r)
+				} else if r.URL.Query().Get("first") != "1000" {
+					return &http.Response{StatusCode: http.StatusNotFound, Body: http.NoBody}
+				}
+				return provingFork(log, "1500")()(r)
+			}
+		}).BootAll()
+		time.Sleep(10 * time.Second)
+		honest, fork := log.Head(), branch.Sign(1500)
+		w.mustGive(w.relays[0], fork)
+		w.giveAmongCrowds(honest)
+		time.Sleep(time.Minute)
+		w.allFind(0, honest, api.Consistent)
+		w.allFind(0, fork, api.Unresolved)
+	})
+}
+
+func TestALargerHeadThatTheLogCannotProveHoldsUpNoOther(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		log := logOfSize(simlog.Tiles, 2000)
+		w := newWorld(t, 3, 5, directory.Timing{}, sim.Log{Log: log})
+		w.behind(func() front { return servingHead(func() []byte { return log.Sign(1000).Note }) }).BootAll()
+		time.Sleep(10 * time.Second)
+		branch := log.Fork("victim", 2500)
+		for size := int64(3000); size < 3010; size++ {
+			w.mustGive(w.relays[0], branch.Sign(size))
+		}
+		w.giveAmongCrowds(log.Head())
+		w.allFind(30*time.Second, log.Head(), api.Consistent)
+	})
+}

@@ -47,17 +47,11 @@ func (s *served) has(tree head.Tree) bool {
 	return slices.ContainsFunc(s.answers, func(a answer) bool { return a.tree == tree })
 }
 
-// WasServed reports whether the log has lately shown a tree to a poll that was free to follow it.
+// WasServed reports whether the log has lately shown a tree to this auditor's poll.
 func (m *Mirror) WasServed(tree head.Tree) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.served.has(tree) && m.isPastPledge()
-}
-
-// isPastPledge is false while only the poller may move the tip, since that heeds the pledge. It needs the lock.
-func (m *Mirror) isPastPledge() bool {
-	_, ahead := m.pledgeAhead()
-	return !ahead && !m.AwaitsPledge()
+	return m.served.has(tree)
 }
 
 // Served returns the largest size of the branch that the log showed to this auditor at least age
@@ -79,7 +73,7 @@ func (m *Mirror) StandsStill() bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	s := &m.served
-	return m.isPastPledge() && !s.grew.IsZero() && s.last.Sub(s.grew) >= m.Patience() && time.Since(s.last) < m.Patience()
+	return !s.grew.IsZero() && s.last.Sub(s.grew) >= m.Patience() && time.Since(s.last) < m.Patience()
 }
 
 // Interval is the time between this auditor's polls.
