@@ -1,6 +1,6 @@
 # B11: a log's own `poll` interval stops its pollen
 
-**Partly fixed.** The fix for [B12](b12-busy-log-pollen.md) cures a tiled log, up to a quorum of 8. For the rest, two fixes were built, and neither was kept.
+**Fixed** at the third try.
 
 **Found by** an independent test of the clients, with real processes.
 
@@ -14,4 +14,19 @@
 
 **Way not taken.** A link from the log alone would not do: a log that still serves a fork's hashes would move all tips without showing that head to the others.
 
-**Test.** `TestThePollenOfASlowlyPolledLogKeepsUp` (sim) must pass for a tiled log's pollen. It is expected to fail for the pollen without tiles, and for the number of requests. `TestAForkOfASlowlyPolledLogShows` guards the finding of forks.
+**Third try: poll together.** Turns that are spread over a long interval keep the auditors apart, so now all turns lie within one of the network's intervals.
+The [milestones](b12-busy-log-pollen.md) then give a common head. Nobody asks about another's polled head before its own next poll, or for five minutes.
+
+| Requests for each poll | tiles, 5 auditors | tiles, 8 | RFC 6962, 4 | RFC 6962, 8 |
+|---|---|---|---|---|
+| polling together | 14.8 | 10.8 | 2.5 | 2.0 |
+| and finished tiles copied from the auditor that is first in turn | 6.2 | 4.9 | 2.5 | 2.0 |
+
+With real processes, a busy RFC 6962 log, a `poll` of 20 s and a quorum of all 5 auditors, the pollen moved 5 and 6 times in 80 s, and at d59e502 never, in two runs each.
+
+**What that uncovered.** H10's test failed at one relay, which had followed the auditor that the log lied to. It had passed only because the true head was cosigned before that auditor's next poll.
+A relay now [rejoins the quorum](h10-one-lying-poll.md).
+
+**Cost.** The network looks at such a log once in an interval, not once for each auditor. With a `poll` of 20 s, a fork that one poll had seen was proven after 15 s instead of 4 s.
+
+**Test.** `TestThePollenOfASlowlyPolledLogKeepsUp` (sim). `TestAForkOfASlowlyPolledLogShows` guards the finding of forks.

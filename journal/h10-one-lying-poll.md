@@ -8,6 +8,9 @@
 
 **Fix.** B11's fix is undone. As in earlier releases, an auditor still follows the others on a log that it has failed to poll for five intervals.
 
-**Cost.** B11 is open again for a log without tiles. Its file tells of a safer fix that was tried and left out.
+**Since then.** B11 has another fix. An auditor cosigns unasked only as far as its own polls have come, wherever its tip is ([K75](k75-heads-above-the-tip.md)).
+
+A relay that followed the one misled auditor stayed on the fork, and its pollen stood still. It now starts again at a conflicting head that has a quorum, once its own branch has had none for six polls.
+If the fork stays shorter than the true log, the relay sees no conflict. It then has the true pollen, but keeps the forked mirror.
 
 **Test.** `TestABranchShownToOneAuditorDoesNotBecomeThePollenOfASlowlyPolledLog` (sim).

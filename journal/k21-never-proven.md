@@ -17,12 +17,13 @@ With a crowd every five seconds, that script and `never-proven-new-relays` let a
 with all their lines. A relay renews it once in five seconds for each auditor. A client with its own auditors asks for it in every other round, while a head is left over from an earlier one.
 Fetching the lines only on demand was rejected: auditors would see at which relay such a client has just been, and could link it to the head that then comes up.
 
-**Open.** Clients of earlier releases do not ask for it. There is none above 4,096 lines or 256 auditors. A log that signed twice a second had only six of eight auditors on any one head, so the other two served nobody;
-auditors cosign three heads in a poll.
+**The rest.** A log that signed twice a second had only six of eight auditors on any one head. All now cosign the same [milestones](b12-busy-log-pollen.md).
+Above 4,096 lines there was no full pollen. Each renewal now draws as many logs as fit, so a client needs more rounds there. There is none above 256 auditors, whose lines would make a note too long for clients.
+Clients from before the full pollen never ask for it, and must be upgraded.
 
 A log without a `url` has its witnessed heads proven. Of its other heads nobody is given a proof, so clients rightly keep them.
 
 **Cost.** A round can take eight minutes (at first with the state file locked: [M2](m2-long-lock.md)), and its length tells the relay that a head has waited before. In a network of three to five auditors, the pollen has one or two more lines for each log.
 In a larger one, each relay makes one more call to an auditor in five seconds, on a brief connection, for up to 20 KB at 14 logs. The full pollen is up to 400 s old at 80 auditors.
 
-**Tests.** `TestAHeadIsProvenWhereCrowdsAreSlow`, `TestFullClientDropsAndRefusesNothing` (client), `TestATicketBringsWhatBecameOfEachHead` (internal/relay), `TestTheWitnessedHeadsOfALogWithoutAURLAreProvenToClients` (internal/rig/sim), `TestPollenServesAClientsOwnChoiceOfAuditors` (internal/relay/pollen), whose check of earlier clients is expected to fail, `TestAClientWithItsOwnAuditorsAsksForAllCosignatures` (client), `TestOnlyAClientThatAsksGetsTheFullPollen` (intake).
+**Tests.** `TestAHeadIsProvenWhereCrowdsAreSlow`, `TestFullClientDropsAndRefusesNothing` (client), `TestATicketBringsWhatBecameOfEachHead` (internal/relay), `TestTheWitnessedHeadsOfALogWithoutAURLAreProvenToClients` (internal/rig/sim), `TestPollenServesAClientsOwnChoiceOfAuditors` (internal/relay/pollen), `TestLogsTakeTurnsInAFullPollenThatHasNoRoomForAll` (pollen), `TestAClientWithItsOwnAuditorsAsksForAllCosignatures` (client), `TestOnlyAClientThatAsksGetsTheFullPollen` (intake).

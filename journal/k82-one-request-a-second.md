@@ -1,0 +1,44 @@
+# K82: a log that allows one request a second had heads left unresolved
+
+**Found by** an independent test, with real processes. b7e22d2 did not have it.
+
+**How it showed.** An RFC 6962 log answered 429, with no `Retry-After`, above one request a second from all auditors together. Clients brought 15 heads and an old fork. Judging took over a minute, or never ended.
+
+**Causes and fixes.**
+
+| Cause | Fix |
+|---|---|
+| Polls went first, and those of two auditors took the whole rate. | Under a limit, polls are five turns apart. |
+| Pauses were whole seconds, so they met the same poll of another auditor for ever. | They are random. |
+| Pauses doubled, so an auditor that had lost a few times waited minutes. | They double only after a minute without an answer. |
+| Each head ahead of the tip cost several proofs, which the next poll made useless. | Under so low a limit, it waits up to 30 s for the poll. |
+| A lent proof led to a tip that the borrower did not know, so it asked the log again. | The borrower names its tip. |
+| A paused lead told the others that it was still asking. | It does not. |
+
+In the simulation, the median and the worst of 12 runs, in seconds. Each row adds to those above, and 25 s is the least that the test can show. A dash is a run that did not finish.
+Some cells of the third to fifth rows have fewer runs, since an unrelated half-made change crashed the rest.
+
+| | 1 auditor | 2 | 3 | 5 |
+|---|---|---|---|---|
+| before | 46, 51 | 154, - | 314, - | -, - |
+| pauses up to half longer, at random | -, - | -, - | -, - | -, - |
+| polls five turns apart | 41, 52 | 58, 65 | 97, - | 470, - |
+| the borrower's tip | 41, 49 | 65, 158 | 135, 343 | 155, - |
+| pauses that grow slowly | 40, 41 | 43, 62 | 60, 71 | 79, 135 |
+| heads wait for the poll | 30, 33 | 36, 37 | 41, 52 | 56, 188 |
+| doubling again, after a silent minute | 30, 32 | 34, 42 | 45, - | 65, - |
+| the paused lead | 30, 32 | 32, 41 | 38, 48 | 44, 81 |
+
+**Wrong guess.** That randomness alone would do. Longer pauses gave every turn to the polls.
+
+With real processes and 1, 1, 2, 2, 3 and 3 auditors, until each had all 16 verdicts. The hand-ins take 15 s of that.
+
+| b7e22d2 | d59e502 | now |
+|---|---|---|
+| 32, 41, 30, 31, 31, 33 s | 71 s, 80 s, and four times not in 120 s | 38, 39, 41, 44, 41, 57 s; again: 33, 36, 37, 45, 44, 51 s |
+
+So it is still slower than b7e22d2.
+
+**Cost.** Such a log is polled every 6 to 8 s. A fork above its tip is held at once, but may be proven 30 s later. In the first minute of steady refusals, a log gets about one request a second from each auditor.
+
+**Tests.** `TestALogThatAllowsAllAuditorsOneRequestASecondHasItsHeadsJudged` (sim), `TestPausesDoubleIfALogOnlyRefusesAndStatesNone` (source).
