@@ -46,22 +46,20 @@ func (j *Judge) followAhead(ctx context.Context, log *head.Log) {
 	key, tried := entry.HeadKey(h), false
 	var served head.Head
 	j.with(log.ID(), func(d *docket) { served, tried, d.ahead = d.lastPoll, d.ahead == key, key })
-	if tried && !q.isDue() {
+	tip, begun := m.Tip()
+	if tried && !q.isDue() || begun && j.Check(log.ID(), served.Tree()) != ledger.Consistent {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, askLimit)
+	asking, cancel := context.WithTimeout(ctx, askLimit)
 	defer cancel()
-	switch tip, begun := m.Tip(); {
-	case !begun:
+	if !begun {
 		// The stale checkpoint's own tiles may be gone. The next poll can cut them from these.
-		_, _ = m.AskBetween(ctx, served.Tree(), h)
-	case j.Check(log.ID(), served.Tree()) == ledger.Consistent:
-		link, err := m.AskBetween(ctx, tip.Tree(), h)
-		if err == nil {
-			j.UseLink(link, !j.hasServedRival(ctx, m, tip, h))
-		} else if q.isDue() {
-			j.note(log, key, q, j.ask(ctx, key))
-		}
+		_, _ = m.AskBetween(asking, served.Tree(), h)
+	} else if link, err := m.AskBetween(asking, tip.Tree(), h); err == nil {
+		j.UseLink(link, !j.hasServedRival(asking, m, tip, h))
+	}
+	if q.isDue() { // This sets the pause before the next try, or takes a head that fails out of the running.
+		j.note(log, key, q, j.ask(ctx, key))
 	}
 }
 

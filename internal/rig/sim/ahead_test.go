@@ -124,7 +124,11 @@ func TestOfTwoRivalsThatBothExtendTheTipOnlyAPollPicksOne(t *testing.T) {
 		w.mustGive(w.relays[0], fork)
 		w.giveAmongCrowds(honest)
 		w.exposed(10*time.Second, fork)
+		before := len(log.Requests())
 		time.Sleep(time.Minute)
+		if each := (len(log.Requests()) - before) / len(w.auditors); each > 60 {
+			t.Errorf("each auditor asks for %d proofs in a minute", each)
+		}
 		w.allFind(0, honest, api.Unresolved)
 		w.allFind(0, fork, api.Unresolved)
 		cache.Grow(500)
