@@ -142,7 +142,7 @@ func TestStatusKeepsOutsideTextAsText(t *testing.T) {
 		}))
 	}))
 	defer server.Close()
-	if got := u.run("status " + server.URL); strings.Count(got, `a\x1b[2J\nb\u202e\tc`) != 6 || !strings.Contains(got, "FORKED") {
+	if got := u.run("status " + server.URL); strings.Count(got, `a\x1b[2J\nb\u202e\tc`) != 7 || !strings.Contains(got, "FORKED") {
 		t.Errorf("status printed %q", got)
 	}
 	var status api.Status
