@@ -61,9 +61,9 @@ func TestTheCheckerNamesEachBrokenPromise(t *testing.T) {
 	q := newQueue(t)
 	defer q.Wait()
 	for _, s := range sabotages {
-		q.run(s.name, coresFor(s.scenario), func(t *testing.T, own cores) {
+		q.run(s.name, coresFor(s.scenario), func(t *testing.T) {
 			out := recordDir(t)
-			err := runAndLogCost(t, own.rig(t, s.scenario, out, "--product", s.compile(t, own, "../../cmd/treepollen")))
+			err := runAndLogCost(t, rig(t, s.scenario, out, "--product", s.compile(t, "../../cmd/treepollen")))
 			if exit, ok := errors.AsType[*exec.ExitError](err); !ok || exit.ExitCode() != 1 {
 				t.Fatalf("the rig ended with %v, want exit status 1", err)
 			}
@@ -83,12 +83,12 @@ func TestTheCheckerNamesEachBrokenPromise(t *testing.T) {
 // A change to the product that leaves a sabotage behind should not have to wait for the long tests.
 func TestEverySabotageStillApplies(t *testing.T) {
 	for _, s := range sabotages {
-		t.Run(s.name, func(t *testing.T) { s.compile(t, wholeMachine, "../../"+filepath.Dir(s.file)) })
+		t.Run(s.name, func(t *testing.T) { s.compile(t, "../../"+filepath.Dir(s.file)) })
 	}
 }
 
 // compile builds a package with the edit in the product, and returns the file that this makes.
-func (s sabotage) compile(t *testing.T, own cores, pkg string) string {
+func (s sabotage) compile(t *testing.T, pkg string) string {
 	t.Helper()
 	path, err := filepath.Abs("../../" + s.file)
 	if err != nil {
@@ -105,7 +105,7 @@ func (s sabotage) compile(t *testing.T, own cores, pkg string) string {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if output, err := own.command(t, "go", "build", "-overlay", overlay, "-o", binary, pkg).CombinedOutput(); err != nil {
+	if output, err := exec.CommandContext(t.Context(), "nice", "go", "build", "-overlay", overlay, "-o", binary, pkg).CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, output)
 	}
 	return binary

@@ -16,7 +16,6 @@ import (
 // A cluster is five copies of the rig, which stand in for five machines.
 type cluster struct {
 	t         *testing.T
-	cores     cores
 	scenario  string
 	flags     []string
 	data, out string
@@ -24,9 +23,9 @@ type cluster struct {
 	machines  []*exec.Cmd
 }
 
-func startCluster(t *testing.T, own cores, scenario, host string, flags ...string) *cluster {
+func startCluster(t *testing.T, scenario, host string, flags ...string) *cluster {
 	t.Helper()
-	c := &cluster{t: t, cores: own, scenario: scenario, data: t.TempDir(), out: recordDir(t), start: time.Now().Add(4 * time.Second)}
+	c := &cluster{t: t, scenario: scenario, data: t.TempDir(), out: recordDir(t), start: time.Now().Add(4 * time.Second)}
 	list := strings.ReplaceAll("driver=H,driver=H,relay=H,relay=H,auditor=H", "H", host)
 	c.flags = slices.Concat(flags, []string{"--machines", list, "--start", strconv.FormatInt(c.start.Unix(), 10)})
 	for index := range 5 {
@@ -38,7 +37,7 @@ func startCluster(t *testing.T, own cores, scenario, host string, flags ...strin
 func (c *cluster) boot(index int) *exec.Cmd {
 	name := strconv.Itoa(index)
 	own := []string{"--data", filepath.Join(c.data, name), "--index", name}
-	cmd := c.cores.rig(c.t, c.scenario, filepath.Join(c.out, name), slices.Concat(own, c.flags)...)
+	cmd := rig(c.t, c.scenario, filepath.Join(c.out, name), slices.Concat(own, c.flags)...)
 	if err := cmd.Start(); err != nil {
 		c.t.Fatal(err)
 	}
@@ -56,12 +55,12 @@ func (c *cluster) wait() {
 func TestRunsOnSeveralMachines(t *testing.T) {
 	q := newQueue(t)
 	defer q.Wait()
-	q.run("two runs share machines and end early", 2*coresPerRun, twoRunsShareMachinesAndEndEarly)
-	q.run("a machine carries on after a crash", coresPerRun, aMachineCarriesOnAfterACrash)
+	q.run("two runs share machines and end early", 2*coresFor("two-cores/slow-log"), twoRunsShareMachinesAndEndEarly)
+	q.run("a machine carries on after a crash", coresFor("small"), aMachineCarriesOnAfterACrash)
 }
 
-func aMachineCarriesOnAfterACrash(t *testing.T, own cores) {
-	c := startCluster(t, own, "small", plan.ThisMachine()[0].Host)
+func aMachineCarriesOnAfterACrash(t *testing.T) {
+	c := startCluster(t, "small", plan.ThisMachine()[0].Host)
 	time.Sleep(time.Until(c.start.Add(10 * time.Second)))
 	_, _ = c.machines[2].Process.Kill(), c.machines[2].Wait() // it fails, having been killed
 	time.Sleep(time.Second)
@@ -72,10 +71,10 @@ func aMachineCarriesOnAfterACrash(t *testing.T, own cores) {
 	}
 }
 
-func twoRunsShareMachinesAndEndEarly(t *testing.T, own cores) {
+func twoRunsShareMachinesAndEndEarly(t *testing.T) {
 	const scenario, settle = "two-cores/slow-log", 5 * time.Minute
 	host := plan.ThisMachine()[0].Host
-	for _, c := range []*cluster{startCluster(t, own, scenario, host), startCluster(t, own, scenario, host, "--first-port", "9000")} {
+	for _, c := range []*cluster{startCluster(t, scenario, host), startCluster(t, scenario, host, "--first-port", "9000")} {
 		if c.wait(); time.Since(c.start) > settle {
 			t.Error("a machine took all of the settling time")
 		}

@@ -14,17 +14,17 @@ import (
 	"keelstone.example/treepollen/internal/rig/report"
 )
 
-// The fixed sets are run when TREEPOLLEN_LONG=1.
+// The fixed sets are run when TREEPOLLEN_LONG=1. The longest runs come first.
 var (
 	twoCoreSet = []string{
-		"two-cores/fork-shapes", "two-cores/honest-logs", "two-cores/partition", "two-cores/at-the-ack",
-		"two-cores/random-faults", "two-cores/changes-and-tags", "two-cores/tripwire", "two-cores/malicious",
-		"two-cores/lost-auditors", "two-cores/three-relays", "two-cores/no-crowd-faults", "two-cores/dense-faults", "no-crowd",
-		"two-cores/old-heads", "two-cores/let-go", "two-cores/log-apis", "two-cores/log-quota", "two-cores/log-dark",
-		"two-cores/log-no-url", "two-cores/log-idle", "two-cores/lost-homes", "two-cores/one-auditor", "two-cores/replay-faults",
-		"two-cores/flood-replay", "two-cores/flood-large-tags", "two-cores/flood-witness", "two-cores/tags-known-hour",
-		"two-cores/at-the-door", "two-cores/at-the-ack-young", "two-cores/hung-disks", "two-cores/slow-links", "two-cores/rolling-wipes",
-		"two-cores/power-cuts", "two-cores/folding-faults",
+		"two-cores/log-quota", "two-cores/lost-homes", "two-cores/old-heads", "two-cores/dense-faults", "two-cores/hung-disks",
+		"two-cores/folding-faults", "two-cores/one-auditor", "two-cores/tags-known-hour", "two-cores/flood-witness",
+		"two-cores/lost-auditors", "two-cores/three-relays", "two-cores/replay-faults", "two-cores/rolling-wipes",
+		"two-cores/slow-links", "two-cores/log-dark", "two-cores/flood-replay", "two-cores/no-crowd-faults",
+		"two-cores/changes-and-tags", "two-cores/random-faults", "no-crowd", "two-cores/log-no-url", "two-cores/log-idle",
+		"two-cores/flood-large-tags", "two-cores/power-cuts", "two-cores/log-apis", "two-cores/let-go", "two-cores/partition",
+		"two-cores/honest-logs", "two-cores/at-the-ack", "two-cores/at-the-ack-young", "two-cores/fork-shapes", "two-cores/at-the-door",
+		"two-cores/malicious", "two-cores/tripwire",
 	}
 	sixtyRelaySet = []string{"honest-logs", "auditor-alone", "partition", "random-faults", "malicious-liars", "young-forks"}
 )
@@ -76,10 +76,10 @@ func recordDir(t *testing.T) string {
 }
 
 // rig returns the command that runs a scenario with the product's own binary.
-func (c cores) rig(t *testing.T, name, out string, flags ...string) *exec.Cmd {
+func rig(t *testing.T, name, out string, flags ...string) *exec.Cmd {
 	t.Helper()
-	args := []string{filepath.Join(bin, "pollenrig"), "run", pathOf(name), "--brief", "--product", filepath.Join(bin, "treepollen"), "--out", out}
-	cmd := c.command(t, append(args, flags...)...)
+	args := []string{"run", pathOf(name), "--brief", "--product", filepath.Join(bin, "treepollen"), "--out", out}
+	cmd := exec.CommandContext(t.Context(), filepath.Join(bin, "pollenrig"), append(args, flags...)...)
 	cmd.Stdout, cmd.Stderr = t.Output(), t.Output()
 	return cmd
 }
@@ -97,10 +97,10 @@ func passed(t *testing.T, out string) *report.Report {
 	return r
 }
 
-func mustPass(t *testing.T, own cores, name string) {
+func mustPass(t *testing.T, name string) {
 	t.Helper()
 	out := recordDir(t)
-	if err := runAndLogCost(t, own.rig(t, name, out)); err != nil {
+	if err := runAndLogCost(t, rig(t, name, out)); err != nil {
 		t.Fatal(err)
 	}
 	passed(t, out)
@@ -111,7 +111,7 @@ func mustPass(t *testing.T, own cores, name string) {
 func mustPassOrCatchUp(t *testing.T, name string) *report.Report {
 	t.Helper()
 	out := recordDir(t)
-	err := runAndLogCost(t, wholeMachine.rig(t, name, out, "--overtime", "6m"))
+	err := runAndLogCost(t, rig(t, name, out, "--overtime", "6m"))
 	if err == nil {
 		return passed(t, out)
 	}
@@ -139,7 +139,7 @@ func TestTwoCoreSet(t *testing.T) {
 	q := newQueue(t)
 	defer q.Wait()
 	for _, name := range twoCoreSet {
-		q.run(name, coresFor(name), func(t *testing.T, own cores) { mustPass(t, own, name) })
+		q.run(name, coresFor(name), func(t *testing.T) { mustPass(t, name) })
 	}
 }
 
