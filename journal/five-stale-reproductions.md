@@ -25,3 +25,6 @@
 They mostly wait, and run side by side.
 
 **Wrong guess.** That 20 old heads would do for the first. That version passed at b7e22d2 too, so the test has the script's 300.
+
+**A sixth.** `clients/never-proven` sent crowds only between rounds, while a ticket needs one within its round. It then took a round that it had killed for one with no heads left, and printed `OK`.
+With a crowd 3 s into each round, and a killed round as an error, all 256 heads are proven in the first. At b7e22d2 none is after twelve.
