@@ -13,3 +13,5 @@
 **Cost.** One key and one sync at the first start on an empty disk. A disk of an earlier release has no mark even if it is a backup, or if e42b60d left it unready. Beside keepers of f14c0f3 it says ready without the pledge, as they would.
 
 **Tests.** `TestAKeeperWithoutAPledgeGetsReadyBesideAnOlderOne`, `TestAKeeperOnANewDiskWaitsForAnOlderOneEvenAfterARestart`, `TestAKeeperWithoutAPledgeWaitsForASilentOneOnAnyDisk` (pledge). The upgrade with real processes now passes, with a new disk and with a joined relay.
+
+**Later.** With `treepollen/3`, peers of that release cannot connect. The exception and its two tests are deleted.

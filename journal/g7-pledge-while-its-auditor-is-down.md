@@ -13,3 +13,5 @@ To take whatever is heard would be unsafe: a recall counts on every keeper that 
 **Cost.** Up to eight more calls for each such auditor, and 2 s if a keeper is silent. While it waits, the node is not ready and its log names the keepers; hand-ins and judging go on. Older keepers refuse the call and count as silent, so upgrade before replacing disks.
 
 **Tests.** `TestAPledgeOutlivesNewDisksInTurnWhileItsAuditorIsDown`, `TestAWipedKeeperTakesNoStalePledgeWhileTheLastMayBeAtASilentOne` (witness).
+
+**After an edition.** A running node that became a holder copied nothing, and a new one asked only the present holders. Now each edition starts the copy, and a holder that finds no pledge asks every node (`TestARunningNodeThatBecomesAHolderCopiesADeadAuditorsPledge`, `TestNewNodesThatDisplaceAllHoldersCopyADeadAuditorsPledge`, in pledge).

@@ -9,3 +9,5 @@
 **Fix.** It names them all, before the colon. This costs nothing. By reading, any other `problem` of the auditor still hides this one while it lasts.
 
 **Test.** `TestEachLogThatCallsWithARewrittenHistoryUnderANewKeyIsNamed` (sim).
+
+**Later.** An auditor's `problem` now lists all that it has, and each raises its own alert (`TestAProblemThatComesBesideAnotherHasItsOwnAlert`).

@@ -20,3 +20,5 @@ It travels as a line of an unknown key under the claim's checkpoint, which keepe
 **Cost.** A pledge grows by about 1 to 2 KB for each log, and is written to nine keepers whenever a tree is cosigned.
 
 **Test.** `TestAWipedAuditorWhosePledgeIsAboveAllTipsGetsItsHashes` and `TestAWipedAuditorWhosePledgePassedItsOwnTipByGetsItsHashes` (sim). On real processes: 40 of 40 forks unproven before, none after.
+
+**Later.** The lineage is a field of the claim. Under a removed key it was passed over, since no branch begins at such a pledge. It now waits for the branch (`TestAPledgeUnderARemovedKeyBringsItsLineage`, in sim).

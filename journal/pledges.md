@@ -51,3 +51,10 @@ cosignature came of it, but no right one either. The judge now skips accused hea
 The first version cosigned the three largest sizes even when they were below its latest, or months old after a
 restart. That is consistent, but a cosignature also says that its head is the largest seen at that time. It now
 never goes back, and after a pause signs the largest alone.
+
+## Holders, and named fields
+
+The nodes that keep a pledge are now its holders, so that "keeper" means only the directory's. Tests' names changed with that.
+
+A pledge is signed with named fields. A holder cannot sign a stored one anew, so it gives that in the new form with a flag, and the reader rebuilds the array that was signed.
+With real processes, relays' stores of b7e22d2 and d59e502 gave a wiped auditor its last cosigned size.

@@ -22,3 +22,24 @@ A vote among auditors would close that, but would keep a minority from giving a 
 
 **Tests.** `TestAnAuditorThatWasAwayTakesNoForkForItsBranch`, `TestAnAuditorThatWasCutOffTakesNoForkForItsBranch`, and for the cost `TestALogGetsItsFirstCosignatureAfterARestartThoughAnAuditorIsDead` (sim).
 `TestAnAuditorThatReachesOnlyRelaysTakesNoForkForItsBranch` (sim), `TestAnAuditorThatIsCutOffFromAllBeginsNoBranch` (witness). `TestFirstCallsAtOneMomentBeginOneBranch` (sim) is expected to fail.
+
+## A majority or a pin
+
+With real processes, three first calls at one moment gave three cosigned branches at d59e502.
+
+| Option | Result |
+|---|---|
+| Each auditor votes once, for the first head that it sees | Not built. Three first heads split three auditors for good, and honest clients bring different heads. |
+| Let the vote gate only the cosignature | Not built. The loser would keep its branch, and its verdicts. |
+| One fixed auditor decides | Not built. While it is down, no log can begin. |
+| **Single-decree Paxos on the first head** (`judge/vote.go`) | Kept. The same three calls give one branch, in 0.29 s against 0.03 s (one run each, on loopback). |
+| **A `pin` in the log's entry** | Kept beside it. One auditor can then begin alone. d59e502 reads such an edition, since it passes over unknown fields. |
+
+A vote is on one disk only, and joiners can outnumber the old auditors. So before a vote the proposer [asks every node for pledges](g10-successor-begins-too-low.md) of the log, and one that it finds wins.
+That replaced the marks "newcomer" and "established", the state "missed", and the fetching of relays' blocks before a first call.
+
+**What failed.** Asking a retired log for its head before asking the relays took 2 s when both hung, so a first call got 503. They are asked together. Doing that with `sync.OnceValue` hung the simulation, whose clock stands still while a goroutine waits for a mutex.
+
+**Cost.** Without a pin, a minority of the auditors begins no branch, and `problem` says so after 30 s. It still proves forks. Beginning a log costs a call to every node, three to each auditor, and two syncs at each.
+
+**Tests.** `TestFirstCallsAtOneMomentBeginOneBranch`, `TestRivalFirstCallsEndInOneBranchThoughVotesAreLost`, `TestAMinorityBeginsNoBranchButProvesForksAndSaysWhy`, `TestAPinLetsOneAuditorBeginAndBindsThoseThatWereAway` (sim).

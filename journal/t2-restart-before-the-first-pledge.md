@@ -24,3 +24,5 @@ Other marks only move the case. One that expires fails for a restore before that
 **Cost.** One sync of the data folder at the first pledge.
 
 **Tests.** `TestARunThatPledgedNothingLeavesTheKeyNew`, `TestAWaitForTheLastCopyOfAPledgeShowsAsAProblem` (witness), `TestAKeyIsNewUntilItIsUsedAndNotAfterALostDisk` (nodedir). `TestAPledgeBindsABackupFromBeforeTheFirst` (witness) is expected to fail.
+
+**Later.** One [cosignature at any relay](k25-one-key-two-branches.md#cosignatures-at-relays) that answers now binds such a backup. The two runs above remain alike.

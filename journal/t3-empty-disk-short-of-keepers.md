@@ -17,3 +17,23 @@ A poll still began the branch of a log with a url, so a log that lied just then 
 **Cost.** While an auditor cannot read its pledges, the heads of a log without a branch stay unresolved there: for five minutes if the log is polled, else until it can.
 
 **Tests.** `TestAnEmptyDiskThatIsShortOfKeepersTakesNoForkForItsBranch`, `TestAnEmptyDiskThatWaitsForKeepersBlamesNoLogAndProvesForks`, `TestAnEmptyDiskWhoseKeepersStayDeadProvesAForkOfADarkLog`, and `TestAnEmptyDiskThatReachesNoKeeperFollowsNoPollOntoAFork`, whose case `for six minutes` is expected to fail (sim).
+
+## No time limit
+
+One rule replaced the five minutes and the three seconds: a tip moves only once the last pledge is read, and only along it. With real processes, an old disk at d59e502 called its own cosigned head `conflicting`. Now both sides are `unresolved`, the fork is proven, and `problem` says why.
+
+| How to prove forks meanwhile | Result |
+|---|---|
+| Compare heads only through the log | The fork of a log that has gone dark stays unproven. |
+| Follow the log, and hide the verdicts | Not built for this case. If the pledge then turns out to be on the other branch, the auditor is useless for good. |
+| **A scout: a second mirror in memory, which only the making of evidence reads** (`mirror/scout.go`) | Kept. Verdicts, receipts, folding and relays cannot see it, and it is dropped when the tip moves. |
+
+To read a pledge takes fewer answers than to make one: four copies of nine meet every quorum of six. Judging waits only for those, so five relays suffice while all other auditors are down.
+
+A branch can also conflict with its pledge already: an earlier release followed a fork, or a second process used the key. Verdicts cannot be taken back, so that auditor shows none of that log, puts no proof in a receipt, and gives relays no tip (`witness/binding.go`).
+
+**A wrong guess.** I expected an old disk to call the fork `conflicting` once it had read its pledge. But the lying log does not serve the hashes from the old tip to the pledge, so it takes no side until the log or another auditor does.
+
+**Cost.** An auditor that restarts and hears from too few holders gives no verdict above its tip. Each head that it polls meanwhile is public and unresolved. A scout begins again after 2^19 entries (16 MiB of hashes) and at a restart, and forks below that then need the log or another auditor.
+
+**Tests.** `TestAnEmptyDiskThatReachesNoHolderFollowsNoPollOntoAFork`, `TestAnOldDiskThatReachesNoHolderFollowsNoPollPastItsPledge`, `TestAnEmptyDiskWhoseHoldersStayDeadProvesAForkOfADarkLog`, `TestAnAuditorWhoseBranchConflictsWithItsPledgeTakesNoSide`, `TestARestartedAuditorJudgesWithTooFewHoldersToCosign` (sim).

@@ -41,4 +41,12 @@ func (m *Mirror) Scouted(size int64) (Link, bool) {
 }
 
 // IsHeldBack reports whether the last poll's head was not followed for the sake of a pledge or pin.
-func (m *Mirror) IsHeldBack() bool { return m.scout.Load() != nil && m.Health().Err != "" }
+func (m *Mirror) IsHeldBack() bool {
+	if m.scout.Load() == nil || m.Health().Err == "" {
+		return false
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	_, ahead := m.pledgeAhead()
+	return ahead || !m.KnowsPledge()
+}
