@@ -134,3 +134,23 @@ func TestARelayCannotMakeUpAPredecessor(t *testing.T) {
 		w.mustCosign(w.auditors[0], log.Branch, 500)
 	})
 }
+
+func TestAChosenFirstHeadStandsThoughItsProposerDiedAndTheVotersRestarted(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		const askVote peer.Method[map[string]any, struct{}] = "judge.vote"
+		w, log := unpolledWorldAtRest(t)
+		chosen := pledge.ClaimOf(w.Open(log.Sign(500).Note))
+		motion := map[string]any{"Log": chosen.Log, "Serial": w.Directory().Serial(), "Ballot": map[string]int{"Round": 1}, "First": chosen}
+		if _, err := askVote.Call(t.Context(), w.Node(w.auditors[0]).Env.Net, w.auditors[1], motion); err != nil {
+			t.Fatal(err)
+		}
+		w.Crash(w.auditors[0])
+		w.Boot(w.auditors[1])
+		w.Boot(w.auditors[2])
+		time.Sleep(30 * time.Second)
+		if w.cosign(w.auditors[2], log.Fork("fork", 100), 600) {
+			t.Fatal("a second first head is cosigned")
+		}
+		w.mustCosign(w.auditors[2], log.Branch, 700)
+	})
+}
