@@ -183,7 +183,7 @@ func (m *Mirror) giveArchive(ctx context.Context, relay string, size, below int6
 	for whole = true; whole && below > 0; {
 		var row Row
 		m.metered(func() { row = m.branch.row(size, order{spans: spanSet{{0, below}}, budget: pageHashes}) })
-		if whole, err = callOnce(ctx, m.set, archivePut, relay, archivePage{Log: m.shelf.log, Size: below, Row: peer.Encode(row)}); err != nil {
+		if whole, err = callOnce(ctx, m.set, archivePut, relay, archivePage{Log: m.shelf.log, Size: below, Row: row.stored()}); err != nil {
 			return false, err
 		}
 		below = min(row.wholeFrom(), below-1)

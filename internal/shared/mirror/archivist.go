@@ -95,7 +95,7 @@ func (s shelf) archivedFrom(size int64) int64 {
 	prefix := s.key(kindPage)
 	s.store.ScanBack(prefix, kv.End(prefix), func(key, encoded []byte) bool {
 		below := int64(binary.BigEndian.Uint64(key[len(prefix):]))
-		row, err := peer.Decode[Row](encoded)
+		row, err := decodeStoredRow(encoded)
 		if below < size || err != nil {
 			return false
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/peer"
 )
 
 const hashSize = len(head.Hash{})
@@ -59,4 +60,22 @@ func (b *Bridge) UnmarshalBinary(data []byte) error {
 		*tree = head.Tree{N: int64(binary.BigEndian.Uint64(data[i*treeSize:])), Hash: head.Hash(data[i*treeSize+8:])}
 	}
 	return (*Hashes)(&b.Proof).UnmarshalBinary(data[2*treeSize:])
+}
+
+// storedRow is a Row as pledges and archives keep it.
+type storedRow struct {
+	_      struct{} `cbor:",toarray"`
+	Lo     int64
+	Pieces []byte
+	Tail   tail
+	Held   spanSet
+}
+
+func (r Row) stored() []byte {
+	return peer.Encode(storedRow{Lo: r.Lo, Pieces: r.Pieces, Tail: r.Tail, Held: r.Held})
+}
+
+func decodeStoredRow(stored []byte) (Row, error) {
+	r, err := peer.Decode[storedRow](stored)
+	return Row{Lo: r.Lo, Pieces: r.Pieces, Tail: r.Tail, Held: r.Held}, err
 }

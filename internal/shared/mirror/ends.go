@@ -2,7 +2,6 @@ package mirror
 
 import (
 	"context"
-	"slices"
 )
 
 // A size at the end of a tile needs no tile of level 0, only those above. Nothing records which of
@@ -45,29 +44,4 @@ func (m *Mirror) lackingEnds(below int64) (spans spanSet) {
 		spans.add(span{0, below})
 	}
 	return spans
-}
-
-// knownEnds lists a page of the tiles of level 0 below an index, last first, at whose end the root is known.
-// Only an older release asks for that.
-func (b *branch) knownEnds(below int64) (indexes []int64) {
-	r := b.reader()
-	var walk func(s span, withEnd bool)
-	walk = func(s span, withEnd bool) {
-		if s.len() < tileWidth || s.Lo/tileWidth >= below || len(indexes) == crumbsPage {
-			return
-		}
-		if last := s.Hi/tileWidth - 1; withEnd && last < below {
-			indexes = append(indexes, last)
-		}
-		if left, right := s.split(); s.len() > tileWidth {
-			if _, opened := r.hash(right); opened {
-				walk(right, false) // Its end is that of s.
-				walk(left, true)
-			}
-		}
-	}
-	for _, s := range slices.Backward(subtrees(b.frontier())) {
-		walk(s, true)
-	}
-	return indexes
 }

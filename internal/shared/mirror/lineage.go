@@ -3,7 +3,6 @@ package mirror
 import (
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/kv"
-	"keelstone.example/treepollen/internal/machine/peer"
 )
 
 // A branch that begins at a pledge is a bare root, from which no other auditor's hashes hang unless
@@ -25,7 +24,7 @@ func (m *Mirror) Lineage(l Link, before []byte) []byte {
 		o.sizes = append(o.sizes, m.legacy())
 	}
 	if !b.contains(l.To.Tree()) { // A witness call's proof can pass the tip by.
-		from, _ := peer.Decode[Row](before) // Without one, the proof is all that there is.
+		from, _ := decodeStoredRow(before) // Without one, the proof is all that there is.
 		if b.contains(l.From) {
 			from = b.row(l.From.N, o)
 		}
@@ -35,7 +34,7 @@ func (m *Mirror) Lineage(l Link, before []byte) []byte {
 			b.graft(p)
 		}
 	}
-	return peer.Encode(b.row(l.To.Size(), o))
+	return b.row(l.To.Size(), o).stored()
 }
 
 // TakeLineage keeps what hangs from the branch of a Lineage, which need not be verified.
@@ -45,7 +44,7 @@ func (m *Mirror) TakeLineage(lineage []byte) {
 
 // absorbLineage needs the lock.
 func (m *Mirror) absorbLineage(lineage []byte) bool {
-	row, err := peer.Decode[Row](lineage)
+	row, err := decodeStoredRow(lineage)
 	if err != nil || m.branch.tip.IsZero() {
 		return false
 	}

@@ -20,7 +20,6 @@ const (
 // right. They are single entries where the receiver wants every size, and as
 // large as can be elsewhere.
 type Row struct {
-	_  struct{} `cbor:",toarray"`
 	Lo int64
 	// Pieces holds runs of subtrees: a byte for their height, a byte for their
 	// number less one, and their hashes.

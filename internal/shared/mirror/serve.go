@@ -112,8 +112,6 @@ func (r HashesRequest) price(tiles int) int {
 type CrumbsRequest struct {
 	Log   head.LogID
 	Below int64
-	// Ends asks instead for the tiles at whose end it knows the root. A size like that needs no tile of level 0.
-	Ends bool `cbor:",omitempty"`
 }
 
 func (s *Set) serveFollow(ctx context.Context, from string, request FollowRequest) (FollowReply, error) {
@@ -289,10 +287,6 @@ func (s *Set) serveCrumbs(ctx context.Context, from string, request CrumbsReques
 	}
 	if !s.isAuditor(from) || request.Below <= 0 {
 		return nil, errBadRequest
-	}
-	if request.Ends {
-		cost := m.metered(func() { indexes = m.branch.knownEnds(request.Below) })
-		return indexes, s.copiers.Wait(ctx, from, min(cost/crumbsPerShare, shareBurst))
 	}
 	m.metered(func() {
 		if edge := m.branch.edgeOf(0).index; m.branch.edge[0] != nil && edge < request.Below {
