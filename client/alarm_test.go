@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -13,6 +14,7 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/head/headtest"
 	"keelstone.example/treepollen/internal/machine/must"
+	"keelstone.example/treepollen/internal/shared/api"
 	"keelstone.example/treepollen/internal/shared/directory"
 )
 
@@ -116,5 +118,43 @@ func TestAHeadThatIsAddedUnderTwoKeysKeepsBoth(t *testing.T) {
 	held := open(t, cfg, victim, must.Get(cfg.Logs.Open(second.SignText(string(victim.Text()))))).Held()
 	if len(held) != 1 || strings.Count(string(held[0].Head.Bytes()), "— ") != 2 {
 		t.Errorf("the client holds %d heads, the first as %q", len(held), held[0].Head.Bytes())
+	}
+}
+
+// A program may stop at any error from Add, and its heads must still reach a relay.
+func TestNewsOfAForkKeepsNoOtherHeadFromItsRound(t *testing.T) {
+	net := network{"relay": knowingTheFork()}
+	cfg := config(net.relays("relay"), filepath.Join(t.TempDir(), "state"))
+	for i, step := range []struct {
+		head head.Head
+		want error
+	}{
+		{public, nil}, {public, nil}, {signer.Head(history.Tree(7)), nil},
+		{victim, client.ErrForked}, {signer.Head(victim.Tree(), "more"), client.ErrForked},
+		{signer.Head(history.Fork(5, 20, "second").Tree(12)), nil},
+	} {
+		c := open(t, cfg)
+		if err := c.Add(step.head); !errors.Is(err, step.want) {
+			t.Errorf("step %d: Add gives %v, want %v", i, err, step.want)
+		}
+		if _, err := c.Pollinate(t.Context()); !errors.Is(err, client.ErrForked) || !slices.Contains(net["relay"].got, string(step.head.Bytes())) {
+			t.Errorf("step %d: the round gives %v, and the relay has %q", i, err, net["relay"].got)
+		}
+		c.Close()
+	}
+}
+
+func TestAnEditionInMidRoundLeavesTheVictimItsConflict(t *testing.T) {
+	net := network{"one": accusing(accusation)}
+	c := open(t, pinning(t, net))
+	must.Do(c.UseDirectory(must.Get(directory.Sign(edition(1, "key", "one", signer.Config()), keeper)).Bytes()))
+	must.Do(c.Add(victim))
+	accuse := net["one"].say
+	net["one"].say = func(h head.Head) api.Result {
+		must.Do(c.UseDirectory(must.Get(directory.Sign(edition(2, "key", "one", other.Config()), keeper)).Bytes()))
+		return accuse(h)
+	}
+	if _, err := c.Pollinate(t.Context()); !errors.Is(err, client.ErrConflict) {
+		t.Errorf("got %v", err)
 	}
 }

@@ -140,15 +140,16 @@ func (c *Client) Close() error {
 // file. If only the write fails, the head is held in memory, and the next round offers it.
 // The client never drops or refuses a head to save room: any could be the evidence.
 //
-// The error wraps [ErrConflict] if the client has evidence against this head, and [ErrForked] if it has
-// other evidence against its log. The head is held all the same, so go on with the rounds.
+// The error wraps [ErrConflict] if a round has found this head to conflict. It wraps [ErrForked] if the log has
+// lied to this client before, or if the head is in saved evidence and not known to be its public side.
+// The head is held all the same, so go on with the rounds. Only they tell of the log's other forks.
 func (c *Client) Add(h head.Head) error {
 	err := c.update(func(s *state) error {
 		s.use(h.Origin())
 		return s.admit(h)
 	})
 	s := c.current()
-	return errors.Join(cmp.Or(s.conflictError(h), s.forkedError(h.Origin())), err)
+	return errors.Join(cmp.Or(s.conflictError(h), s.suspicionError(h)), err)
 }
 
 // Carry holds a head that the application has seen but does not rely on, such as one that it fetched
@@ -192,10 +193,11 @@ func (s *state) hasSetAside(h head.Head) bool {
 	return slices.ContainsFunc(s.headsAside, func(aside storedHead) bool { return aside.Checkpoint == string(h.Bytes()) })
 }
 
-func (s *state) use(origin string) {
-	if at, known := slices.BinarySearch(s.used, origin); !known {
-		s.used = slices.Insert(s.used, at, origin)
-	}
+func (s *state) use(origin string) { s.used = union(s.used, origin) }
+
+// union is sorted, so that its order tells nothing.
+func union(set []string, more ...string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(set, more))))
 }
 
 // current returns the state, which the caller must not modify.

@@ -96,13 +96,31 @@ func (s *state) conflictError(h head.Head) error {
 	return nil
 }
 
-func (s *state) forkedError(origin string) error {
+// suspicionError spares a bystander's other heads. A program that stops at the error would never hand in a second fork.
+func (s *state) suspicionError(h head.Head) error {
 	for _, fork := range s.forks {
-		if fork.Evidence.Origin() == origin {
+		wasLiedTo := !fork.Own.IsZero() && fork.Own.Origin() == h.Origin()
+		if wasLiedTo || isSideOf(fork.Evidence, h) && !slices.Contains(s.public, treeName(h)) {
 			return Fork{Evidence: fork.Evidence}.Err()
 		}
 	}
 	return nil
+}
+
+func isSideOf(e evidence.Evidence, h head.Head) bool {
+	pair := e.Heads()
+	return e.Origin() == h.Origin() && (pair[0].Tree() == h.Tree() || pair[1].Tree() == h.Tree())
+}
+
+func treeName(h head.Head) string {
+	return fmt.Sprintf("%s %d %v", h.Origin(), h.Size(), h.Tree().Hash)
+}
+
+// notePublic remembers a proven head if it is a side of saved evidence.
+func (s *state) notePublic(h head.Head) {
+	if slices.ContainsFunc(s.forks, func(f Fork) bool { return isSideOf(f.Evidence, h) }) {
+		s.public = union(s.public, treeName(h))
+	}
 }
 
 func (s *state) hasFork(origin string, own head.Head) bool {

@@ -102,8 +102,8 @@ func TestNewsOfAForkRevealsNeitherLogNorHead(t *testing.T) {
 	}{{public, client.ErrForked}, {other.Head(history.Tree(1)), nil}, {victim, client.ErrForked}} {
 		net := network{"relay": knowingTheFork()}
 		c := open(t, config(net.relays("relay"), ""))
-		for _, known := range []error{nil, test.want} {
-			if err := c.Add(test.held); !errors.Is(err, known) {
+		for round := range 2 {
+			if err := c.Add(test.held); (err != nil) != (round > 0 && test.held.ID() == victim.ID()) {
 				t.Errorf("%v: Add gives %v", test.held, err)
 			}
 			if _, err := c.Pollinate(t.Context()); !errors.Is(err, test.want) {

@@ -206,7 +206,7 @@ func (r *round) compare(at int, other head.Head, proof head.Proof) bool {
 // record keeps evidence that came up for a held head, which need not be part of it.
 func (r *round) record(at int, e evidence.Evidence) {
 	h, fork := r.outcomes[at].Head, Fork{Evidence: e}
-	if pair := e.Heads(); e.Origin() == h.Origin() && (pair[0].Tree() == h.Tree() || pair[1].Tree() == h.Tree()) {
+	if isSideOf(e, h) {
 		fork.Own = h
 	}
 	r.forks = append(r.forks, fork)
@@ -230,7 +230,10 @@ func (r *round) apply(s *state) error {
 	}
 	proven := map[head.ID]bool{}
 	for i, o := range r.outcomes {
-		proven[o.Head.ID()] = r.proven(i)
+		if proven[o.Head.ID()] = r.proven(i); r.proven(i) {
+			s.notePublic(o.Head)
+			s.notePublic(o.CoveredBy)
+		}
 	}
 	s.held = slices.DeleteFunc(s.held, func(h Held) bool { return proven[h.Head.ID()] })
 	conflicts := s.acquit(proven)

@@ -3,7 +3,6 @@ package client
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 )
 
@@ -59,7 +58,7 @@ func (c *Client) reclaim() {
 // keepFrom takes back what s lacks of the state that was released, in case the file has been moved
 // or replaced. Only a later round can have let a head go.
 func (s *state) keepFrom(released state) {
-	s.used = slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.used, released.used))))
+	s.used, s.public = union(s.used, released.used...), union(s.public, released.public...)
 	if s.rounds > released.rounds {
 		return
 	}

@@ -33,6 +33,7 @@ type state struct {
 	held   []Held
 	used   []string // the origins of all heads ever given to Add, sorted
 	forks  []Fork
+	public []string // the sides of those forks that were proven, by treeName
 
 	// What the known keys do not verify is kept as it was stored.
 	headsAside []storedHead
@@ -52,6 +53,7 @@ type storedState struct {
 	Heads     []storedHead    `json:"heads"`
 	Logs      []string        `json:"logs,omitempty"`
 	Forks     []storedFork    `json:"forks,omitempty"`
+	Public    []string        `json:"public,omitempty"`
 	Directory storedDirectory `json:"directory,omitzero"`
 }
 
@@ -91,7 +93,7 @@ func (config Config) restore(stored storedState) (s state, err error) {
 	if s.network, err = config.network(stored.Directory); err != nil {
 		return state{}, err
 	}
-	s.rounds, s.first, s.used = stored.Rounds, stored.First, slices.Sorted(slices.Values(stored.Logs))
+	s.rounds, s.first, s.used, s.public = stored.Rounds, stored.First, union(stored.Logs), stored.Public
 	for _, entry := range stored.Heads {
 		if h, err := s.logs.Open([]byte(entry.Checkpoint)); err == nil {
 			s.hold(Held{Head: h, Rounds: entry.Rounds})
@@ -113,7 +115,7 @@ func (config Config) restore(stored storedState) (s state, err error) {
 }
 
 func (s *state) store() (storedState, error) {
-	stored := storedState{Version: stateVersion, Rounds: s.rounds, First: s.first, Heads: []storedHead{}, Logs: s.used, Directory: s.stored}
+	stored := storedState{Version: stateVersion, Rounds: s.rounds, First: s.first, Heads: []storedHead{}, Logs: s.used, Public: s.public, Directory: s.stored}
 	for _, h := range s.held {
 		stored.Heads = append(stored.Heads, storedHead{Checkpoint: string(h.Head.Bytes()), Rounds: h.Rounds})
 	}

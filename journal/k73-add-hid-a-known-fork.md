@@ -8,11 +8,14 @@
 |---|---|
 | An error for the accused head alone | The log signs the same tree again, or the next of its hidden branch, and gets nil. |
 | Refuse a forked log's heads | Loses heads that may prove further branches. |
-| `ErrConflict` for the accused tree, `ErrForked` for the log's other heads, and hold them all | Chosen. |
+| `ErrConflict` for the accused tree, `ErrForked` for the log's other heads, and hold them all | Built first (f53e712). On real nodes, the last release's tutorial program then exited at `Add` for every bystander, for good. It ran no more rounds, so a second fork shown to a bystander never reached a relay. |
+| `ErrForked` only for a victim | A bystander that has the evidence gets nil for the very head in it. |
+| `ErrForked` also for both heads of the evidence | One of them is the log's public head, so bystanders stop until the log grows. |
+| `ErrForked` for a victim, and for a head of the evidence until a round proves it | Chosen. The state names the proven side. |
 | Also compare rivals of one size in `Add` | Not built. A program that stops at an error from `Add` would never hand in a fork that nobody else knows. |
 
 `OpenHeld` gives only `ErrConflict`. That tree is held already, while any other head must still reach `Add`. JavaScript's `add` throws the `ForkError`.
 
-**Cost.** A program that treats `ErrForked` as a warning must now expect it from `Add` too. Offline, the client cannot tell which branch a new head is on, so nil would be a guess.
+**Cost.** A victim's program that exits at the error runs no round, so it must go on as the tutorial's now does. A bystander gets nil for a later head of the hidden branch, as for any head that no round has judged; its rounds still give `ErrForked`.
 
-**Tests.** `TestSavedEvidenceIsToldBeforeAnyRound` (client); `TestJavaScriptTellsOfItsEvidenceAtOnceAndForGood` (test/clients).
+**Tests.** `TestSavedEvidenceIsToldBeforeAnyRound`, `TestNewsOfAForkKeepsNoOtherHeadFromItsRound` (client); `TestJavaScriptTellsOfItsEvidenceAtOnceAndForGood`, `TestJavaScriptAddsABystandersOtherHeads` (test/clients).

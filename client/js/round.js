@@ -13,6 +13,9 @@ export function keysOf(logs, origin) {
   return { origin, key, keys, api };
 }
 
+export const treeName = ({ origin, size, root }) => `${origin} ${size} ${root}`;
+export const isSideOf = (evidence, head) => evidence.heads.map(treeName).includes(treeName(head));
+
 export class Round {
   outcomes = [];
   #tickets = [];
@@ -93,7 +96,7 @@ export class Round {
   async #record(outcome, alleged) {
     const { head } = outcome, evidence = await orNull(verifyEvidence(this.#network.logs, alleged));
     if (!evidence) return;
-    const own = evidence.heads.some(({ origin, size, root }) => origin === head.origin && size === head.size && root === head.root);
+    const own = isSideOf(evidence, head);
     if (own && !outcome.coveredBy) outcome.cause = "conflicts";
     this.#keep(evidence, own ? head.checkpoint : undefined);
   }
@@ -139,6 +142,12 @@ export class Round {
       }
       if (page.status === 200) return;
     }
+  }
+
+  // publicSides names the sides of these forks that the round has proven.
+  publicSides(forks) {
+    const proven = this.outcomes.flatMap(({ head, coveredBy }) => (coveredBy ? [head, coveredBy] : []));
+    return proven.filter((head) => forks.some((fork) => isSideOf(fork, head))).map(treeName);
   }
 
   // apply lets the proven heads go. They are on a fork's public side, so evidence is not against them,

@@ -2,7 +2,7 @@
 // of the Go package: see docs/client.md.
 
 import { openDirectory } from "./directory.js";
-import { Round, keysOf, orNull } from "./round.js";
+import { Round, isSideOf, keysOf, orNull, treeName } from "./round.js";
 import { Logs, consistent, cosigned, hasTree, verifyEvidence } from "./verify.js";
 
 export { Logs, consistent, cosigned, openDirectory, verifyEvidence };
@@ -29,12 +29,14 @@ function parseState(saved) {
   return state;
 }
 
+const union = (set = [], more = []) => [...new Set([...set, ...more])].sort();
+
 // merge adds what state lacks.
 function merge(state, more) {
   const held = new Set(state.heads.map(({ checkpoint }) => checkpoint));
   state.heads.push(...more.heads.filter(({ checkpoint }) => !held.has(checkpoint)));
   state.heads.sort((a, b) => (a.checkpoint < b.checkpoint ? -1 : 1));
-  state.logs = [...new Set([...state.logs, ...more.logs])].sort();
+  Object.assign(state, { logs: union(state.logs, more.logs), public: union(state.public, more.public) });
   state.forks.push(...more.forks.filter((fork) => !state.forks.some(({ origin, own }) => origin === fork.origin && own === fork.own)));
   if (more.rounds >= state.rounds) Object.assign(state, { rounds: more.rounds, first: more.first });
   const storedIsLater = state.directory?.pinned === more.directory?.pinned && state.directory?.serial > more.directory?.serial;
@@ -57,7 +59,7 @@ async function keepKeys(forks, logs) {
 const rotated = (list, by) => [...list.slice(by), ...list.slice(0, by)];
 const startingPast = (last, urls) => rotated(urls, Math.max(0, urls.findIndex((url) => url !== last)));
 
-/** Thrown by add and by a round while there is verified evidence against a log that the client uses. */
+/** Thrown by a round while there is verified evidence against a log that the client uses, and by add for a head that it casts doubt on. */
 export class ForkError extends Error {
   name = "ForkError";
 
@@ -99,11 +101,14 @@ export class Client {
       return open();
     });
     let unsaved;
-    const hold = (state) => (merge(state, { heads: [{ checkpoint: head.checkpoint, rounds: 0 }], logs: [head.origin], forks: [] }), state.forks);
-    const stored = await this.#update(hold, (error) => (unsaved = error));
-    const forks = await verifiedForks((await this.#network()).logs, stored.filter(({ origin }) => origin === head.origin));
+    const hold = (state) => (merge(state, { heads: [{ checkpoint: head.checkpoint, rounds: 0 }], logs: [head.origin], forks: [] }), state);
+    const state = await this.#update(hold, (error) => (unsaved = error));
+    const forks = await verifiedForks((await this.#network()).logs, state.forks.filter(({ origin }) => origin === head.origin));
     const against = forks.filter(({ own }) => own && hasTree(own, head));
-    if (forks.length > 0) throw new ForkError(against.length > 0 ? against : [{ ...forks[0], own: undefined }], [], unsaved);
+    if (against.length > 0) throw new ForkError(against, [], unsaved);
+    // A bystander's other heads are spared. A program that stops at the error would never hand in a second fork.
+    const suspicion = forks.find((fork) => fork.own || (isSideOf(fork, head) && !state.public?.includes(treeName(head))));
+    if (suspicion) throw new ForkError([{ ...suspicion, own: undefined }], [], unsaved);
     if (unsaved) throw unsaved;
     return head;
   }
@@ -136,7 +141,10 @@ export class Client {
     await round.fetchNews(relays, await verifiedForks(network.logs, await update((state) => state.forks)));
     await update(apply);
     await round.followTickets(this.#options.wait ?? round.patience());
-    const state = await update(apply);
+    const state = await update(async (state) => {
+      const sides = round.publicSides(await verifiedForks(network.logs, apply(state).forks));
+      return Object.assign(state, { public: union(state.public, sides) });
+    });
 
     const forks = (await verifiedForks(network.logs, state.forks)).filter((fork) => state.logs.includes(fork.origin));
     for (const outcome of round.outcomes) {

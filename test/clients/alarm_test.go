@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"keelstone.example/treepollen/evidence"
 	"keelstone.example/treepollen/head"
@@ -24,9 +25,12 @@ type visit struct {
 	WithoutKeys bool           `json:"withoutKeys"` // as the last release stored evidence
 }
 
+var scriptedAuditor = nodedir.NewKey()
+
 // scriptedEdition serves a directory of three relays, which answer each hand-in with one result. It returns a client's options.
 func scriptedEdition(t *testing.T, keeper ed25519.PrivateKey, serial uint64, log head.LogConfig, say func(relay string) api.Result) map[string]any {
 	spec := directory.Spec{Serial: serial, Logs: []head.LogConfig{log}}
+	spec.Nodes = []directory.Node{{Name: "auditor", Role: directory.Auditor, Key: nodedir.Public(scriptedAuditor), Addr: "auditor:1"}}
 	var servers []*httptest.Server
 	for _, name := range []string{"a", "b", "c"} {
 		server := httptest.NewUnstartedServer(nil)
@@ -80,6 +84,22 @@ func TestJavaScriptTellsOfItsEvidenceAtOnceAndForGood(t *testing.T) {
 			if got := strings.Join(call[[]string](t, js, "visits", c.steps), ","); got != c.want {
 				t.Errorf("%s: got %q, want %q", name, got, c.want)
 			}
+		}
+	})
+}
+
+func TestJavaScriptAddsABystandersOtherHeads(t *testing.T) {
+	hidden, public := signer.Head(history.Fork(3, 20, "fork").Tree(10)), signer.Head(history.Tree(10))
+	_, e := evidence.Judge(hidden, public, evidence.Link{})
+	common := string(public.Bytes()) + string(head.NewCosigner("auditor", scriptedAuditor).Cosign(public, time.Unix(1e9, 0)))
+	options := scriptedEdition(t, nodedir.NewKey(), 1, signer.Config(), func(string) api.Result {
+		return api.Result{Status: api.Durable, Evidence: must.Get(e.MarshalJSON()), Common: common, Proof: history.Proof(5, 10)}
+	})
+	add := func(h head.Head) visit { return visit{Options: options, Note: string(h.Bytes())} }
+	steps := []visit{add(signer.Head(history.Tree(5))), {Options: options}, add(signer.Head(history.Tree(15))), add(public), add(hidden)}
+	inEachEngine(t, func(t *testing.T, js engine) {
+		if got := strings.Join(call[[]string](t, js, "visits", steps), ","); got != ",forked,,,forked" {
+			t.Errorf("got %q", got)
 		}
 	})
 }
