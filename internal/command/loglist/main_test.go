@@ -1,0 +1,9 @@
+package loglist
+
+import (
+	"testing"
+
+	"keelstone.example/treepollen/internal/machine/offline"
+)
+
+func TestMain(m *testing.M) { offline.Main(m) }
