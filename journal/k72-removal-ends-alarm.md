@@ -20,4 +20,4 @@ If that has already lost them, a round fails and says that it has evidence which
 **Cost.** Evidence made with a stolen key also lasts. The client did rely on that key, so only its owner ends the alarm, by moving the state aside.
 A client that runs no round between the fork and the removal never hears of it.
 
-**Tests.** `TestNoEditionEndsAnAlarm`, `TestEvidenceInStateOfVersion1` (client); `TestJavaScriptTellsOfItsEvidenceAtOnceAndForGood` (test/clients).
+**Tests.** `TestNoEditionEndsAnAlarm`, `TestEvidenceInStateOfVersion1`, `TestAnEditionInMidRoundLeavesTheVictimItsConflict` (client); `TestPollinateTellsOfItsEvidenceWithoutADirectory` (cli); `TestJavaScriptTellsOfItsEvidenceAtOnceAndForGood` (test/clients).

@@ -30,6 +30,17 @@ Issuers of Merkle Tree Certificates are named and not followed: their list has o
 **Checksum databases.** All share one origin, so `logs` advised `--update`, and a logs file advised `keys`. Either would make two honest logs prove a fork. They are now told apart by their keys' names, and never joined.
 For any other entry that shares no key with the known log, the advice says that it may be another log.
 
-**Cost.** `import` contacts logs: up to three routes each, 5 s a route, 64 logs at once. A bad signature on P-384 or P-521 costs two checks.
+**What asking broke at first,** found by an independent test with mock logs:
 
-**Tests.** `logs_import_test.go` (internal/command/cli); `TestAnUnusableKeyIsRefusedByItsAlgorithm` (head); `TestBothClientsOpenRekorsHeadsUnderEveryKindOfKey` (test/clients); `TestAForkOfAnImportedLogWithOnlyTilesIsProven` (test/e2e).
+| Fault | Fix |
+|---|---|
+| A log could claim the origin of a log in a later list, and take its place. With `--update` its key joined that log's, also in `--base`, so it could forge that log's forks. | An origin that a list states wins over one that a log claims, unless they share a key or a server. |
+| `pollinate --logs trusted_root.json` exited 0 while a private log was down, since the log then had no `url`. | It exits 1, as before. |
+| It passed over a log that took more than 5 s, though a fetch gets 20. | 20 s for all routes together. |
+| A log that answered with another origin made the user's own heads `unknown-key`. | Outside `import`, the listed origin stays known too. |
+
+A log can still claim an origin that nobody has listed, and `import` prints it.
+
+**Cost.** `import` contacts logs: up to three routes and 20 s each, 64 logs at once. A bad signature on P-384 or P-521 costs two checks.
+
+**Tests.** `logs_import_test.go`, `pollinate_list_test.go` (internal/command/cli); `TestAnUnusableKeyIsRefusedByItsAlgorithm` (head); `TestBothClientsOpenRekorsHeadsUnderEveryKindOfKey` (test/clients); `TestAForkOfAnImportedLogWithOnlyTilesIsProven` (test/e2e).

@@ -59,27 +59,30 @@ func readUnlessInterrupted(ctx context.Context, in io.Reader) ([]byte, error) {
 func trimMark(data []byte) []byte { return bytes.TrimPrefix(data, []byte("\ufeff")) }
 
 // readLogs reads a logs file, or a list in JSON such as Sigstore's trusted_root.json. Only a command
-// that is about to contact logs anyway may ask them for their API.
-func readLogs(cmd *cobra.Command, path string, mayAsk bool) (*head.Logs, error) {
+// that is about to contact logs anyway may ask them for their API. It names those that stay silent.
+func readLogs(cmd *cobra.Command, path string, mayAsk bool) (logs *head.Logs, silent []string, err error) {
 	data, err := readInput(cmd, path)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if !bytes.HasPrefix(bytes.TrimSpace(trimMark(data)), []byte("{")) {
-		return head.ParseLogs(path, data)
+		logs, err = head.ParseLogs(path, data)
+		return logs, nil, err
 	}
 	list, err := loglist.Parse(path, data)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	whom := loglist.Nobody
 	if mayAsk {
 		whom = loglist.Unstated
 	}
 	var merger loglist.Merger
-	merger.Add(list.Ask(cmd.Context(), whom))
+	list = list.Ask(cmd.Context(), whom)
+	merger.Add(list)
 	printNotes(cmd, merger.Notes)
-	return head.NewLogs(merger.Logs())
+	logs, err = head.NewLogs(merger.Logs())
+	return logs, list.Silent, err
 }
 
 func printNotes(cmd *cobra.Command, notes []string) {

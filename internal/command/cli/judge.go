@@ -53,7 +53,7 @@ from the log, which tells the log that you hold these heads.`,
 }
 
 func (f *judgeFlags) run(cmd *cobra.Command, paths []string) error {
-	logs, err := readLogs(cmd, f.logs, f.ask)
+	logs, _, err := readLogs(cmd, f.logs, f.ask)
 	if err != nil {
 		return err
 	}

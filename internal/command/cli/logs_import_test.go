@@ -103,6 +103,31 @@ func TestAnImportedLogCannotTakeAnothersOrigin(t *testing.T) {
 	}
 }
 
+func TestAnImportedLogCannotTakeAnOriginFromAnotherList(t *testing.T) {
+	liar, honest := headtest.RekorKeys()["P-256"], headtest.NewSigner("honest.example").Config()
+	forged := liar.Checkpoint(honest.Origin, head.Tree{N: 5})
+	list := `{"tlogs": [` + rootEntry(serveOnly(t, "/api/v2/checkpoint", forged), liar.DER()) + `]}`
+	base, later := scratchLogsFile(t, honest), scratchFile(t, []byte("logs/v0\nvkey "+honest.Key+"\nqpd 1\n"))
+	for _, args := range [][]string{{later}, {later, "--update", honest.Origin}, {"--base", base, "--update", honest.Origin}} {
+		if _, err := imported(t, list, "", args...).Open([]byte(forged)); err == nil {
+			t.Errorf("with %q, its head counts as the other's", args)
+		}
+	}
+}
+
+func TestAnImportedLogCannotTakeAnothersShard(t *testing.T) {
+	liar, honest := headtest.RekorKeys()["P-256"], headtest.RekorKeys()["Ed25519"]
+	url := serveLog(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		fmt.Fprintf(w, `{"signedTreeHead": %s}`, asJSON(honest.Checkpoint(r.Host+" - 1", head.Tree{N: 4})))
+	}))
+	forged := liar.Checkpoint(strings.TrimPrefix(url, "http://")+" - 1", head.Tree{N: 5})
+	first := serveOnly(t, "/api/v1/log", `{"signedTreeHead": `+asJSON(forged)+`}`)
+	list := `{"tlogs": [` + rootEntry(first, liar.DER()) + "," + rootEntry(url, honest.DER()) + `]}`
+	if _, err := imported(t, list, "another log").Open([]byte(forged)); err == nil {
+		t.Error("its head counts as the other's")
+	}
+}
+
 func TestImportCorrectsAnAPIOnlyWhenAsked(t *testing.T) {
 	log := simlog.New(simlog.Config{Origin: "ct.example", API: simlog.StaticCT, Size: 10})
 	url := serveLog(t, log)

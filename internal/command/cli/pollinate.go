@@ -30,6 +30,8 @@ type pollinateFlags struct {
 	auditors        []string
 	quorum          int
 	noFetch         bool
+
+	silent []string // the logs of --logs that cannot be fetched, since they did not tell their API
 }
 
 func newPollinateCommand() *cobra.Command {
@@ -170,6 +172,9 @@ func (f *pollinateFlags) addHeads(cmd *cobra.Command, to *client.Client, paths [
 			c.refused = append(c.refused, in)
 		}
 	}
+	for _, origin := range f.silent {
+		c.complain(fmt.Errorf("%q gave no head", origin))
+	}
 	if !f.noFetch {
 		fetchHeads(cmd.Context(), to.Logs(), func(h head.Head, err error) {
 			switch answer, refused := errors.AsType[refusedAnswer](err); {
@@ -230,7 +235,7 @@ func (f *pollinateFlags) configure(cmd *cobra.Command) (err error) {
 		f.config.Directory = f.directory
 	}
 	if f.logs != "" {
-		if f.config.Logs, err = readLogs(cmd, f.logs, !f.noFetch); err != nil {
+		if f.config.Logs, f.silent, err = readLogs(cmd, f.logs, !f.noFetch); err != nil {
 			return err
 		}
 	}

@@ -35,7 +35,7 @@ reads CT heads in JSON. Submit keeps nothing and believes the relay; see
 			}
 			var logs *head.Logs
 			if logsFile != "" {
-				if logs, err = readLogs(cmd, logsFile, false); err != nil {
+				if logs, _, err = readLogs(cmd, logsFile, false); err != nil {
 					return err
 				}
 			}

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	askTime    = 5 * time.Second // for each route of a log
+	askTime    = 20 * time.Second // for all routes of a log
 	asksAtOnce = 64
 )
 
@@ -78,8 +78,14 @@ func (l List) Ask(ctx context.Context, whom Whom) List {
 	}
 	_ = group.Wait() // Each finding has its own error.
 
-	settled := List{Skipped: slices.Clone(l.Skipped), Notes: slices.Clone(l.Notes)}
+	settled := List{Skipped: slices.Clone(l.Skipped), Notes: slices.Clone(l.Notes), selfNamed: map[int]bool{}}
 	for i, found := range findings {
+		// Where no person reviews the result, a log must not disown its heads by naming another origin.
+		// A CT log's key can have only one.
+		isListed := func(c head.LogConfig) bool { return c.Origin == l.Logs[i].Origin }
+		if whom == Unstated && len(found.logs) > 0 && !l.questions[i].isCT && !slices.ContainsFunc(found.logs, isListed) {
+			found.logs = append(found.logs, l.Logs[i])
+		}
 		settled.settle(l, i, found)
 	}
 	return settled
@@ -105,16 +111,19 @@ func (l *List) settle(published List, i int, found finding) {
 		l.notef("%s: %q is taken as listed, though it gave no head under its key (%v)", q.where, listed.Origin, found.err)
 	}
 	if len(found.logs) == 0 {
-		l.Logs = append(l.Logs, listed)
+		if l.Logs = append(l.Logs, listed); found.asked && !listed.Retired {
+			l.Silent = append(l.Silent, listed.Origin)
+		}
 	}
 	for _, c := range found.logs {
 		// A log can sign any origin, and must not take another's place that way.
 		isTaken := func(other head.LogConfig) bool { return other.Origin == c.Origin }
-		if c.Origin != listed.Origin && (slices.ContainsFunc(published.Logs, isTaken) || slices.ContainsFunc(l.Logs, isTaken)) {
+		host, _, _ := strings.Cut(c.Origin, " - ") // as Rekor v1 names its shards
+		if host != listed.Origin && (slices.ContainsFunc(published.Logs, isTaken) || slices.ContainsFunc(l.Logs, isTaken)) {
 			l.skip(q.where, listed.Origin, fmt.Sprintf("calls itself %q, which is another log of the list", c.Origin))
 			continue
 		}
-		if c.Origin != listed.Origin {
+		if l.selfNamed[len(l.Logs)] = host != listed.Origin; c.Origin != listed.Origin {
 			l.notef("%s: the log at %q has the origin %q", q.where, c.URL, c.Origin)
 		}
 		l.Logs = append(l.Logs, c)
@@ -122,6 +131,8 @@ func (l *List) settle(published List, i int, found finding) {
 }
 
 func (q question) ask(ctx context.Context, listed head.LogConfig) finding {
+	ctx, cancel := context.WithTimeout(ctx, askTime)
+	defer cancel()
 	var failures []string
 	for _, r := range q.routes {
 		c := listed
@@ -143,8 +154,6 @@ func (q question) try(ctx context.Context, c head.LogConfig) (found []head.LogCo
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, askTime)
-	defer cancel()
 	var checkpoints [][]byte
 	err = source.New(logs.All()[0], nil).ReadLatest(ctx, func(answer []byte) (err error) {
 		checkpoints, err = checkpointsIn(logs.All()[0], answer)

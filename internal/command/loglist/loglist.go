@@ -28,8 +28,10 @@ type List struct {
 	Logs    []head.LogConfig
 	Skipped []Skipped
 	Notes   []string // for people
+	Silent  []string // the logs in service that were asked, and gave no head
 
 	questions map[int]question // by place in Logs
+	selfNamed map[int]bool     // likewise: the origin is only the log's own word
 }
 
 // Skipped is an entry that was not taken.

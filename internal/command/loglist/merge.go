@@ -17,9 +17,10 @@ type Merger struct {
 	// Notes tells people what was not taken, and what was changed.
 	Notes []string
 
-	logs     []head.LogConfig
-	byOrigin map[string]int
-	ctOwners map[[32]byte]string
+	logs      []head.LogConfig
+	byOrigin  map[string]int
+	ctOwners  map[[32]byte]string
+	selfNamed map[string]bool
 }
 
 // Logs returns the set so far.
@@ -28,14 +29,10 @@ func (m *Merger) Logs() []head.LogConfig { return m.logs }
 // Add takes the new logs of a list.
 func (m *Merger) Add(list List) {
 	if m.byOrigin == nil {
-		m.byOrigin, m.ctOwners = map[string]int{}, map[[32]byte]string{}
+		m.byOrigin, m.ctOwners, m.selfNamed = map[string]int{}, map[[32]byte]string{}, map[string]bool{}
 	}
-	for _, c := range list.Logs {
-		if i, ok := m.byOrigin[c.Origin]; ok {
-			m.revisit(&m.logs[i], c)
-		} else {
-			m.append(c)
-		}
+	for i, c := range list.Logs {
+		m.take(c, list.selfNamed[i])
 	}
 	m.Notes = append(m.Notes, list.Notes...)
 	for _, s := range list.Skipped {
@@ -45,6 +42,27 @@ func (m *Merger) Add(list List) {
 			m.notef("left out: %s", s.Why)
 		}
 	}
+}
+
+// take lets no log have another's origin on its own word, since it can sign any.
+func (m *Merger) take(c head.LogConfig, selfNamed bool) {
+	const impostor = "left out: the log at %q calls itself %q, which is another log"
+	switch i, known := m.byOrigin[c.Origin]; {
+	case !known:
+		m.selfNamed[c.Origin] = selfNamed
+		m.append(c)
+	case !selfNamed && !m.selfNamed[c.Origin] || isSameServer(m.logs[i], c) || shareAKey(m.logs[i], c):
+		m.revisit(&m.logs[i], c)
+	case selfNamed:
+		m.notef(impostor, c.URL, c.Origin)
+	default:
+		m.notef(impostor, m.logs[i].URL, c.Origin)
+		m.logs[i], m.selfNamed[c.Origin] = c, false
+	}
+}
+
+func shareAKey(a, b head.LogConfig) bool {
+	return len(withKeysOf(a, b).Keys)-len(a.Keys) < len(keysOf(b))
 }
 
 func (m *Merger) notef(format string, args ...any) {
@@ -108,7 +126,7 @@ func (m *Merger) revisit(old *head.LogConfig, listed head.LogConfig) {
 		}
 		*old = updated
 		m.notef("updated: %q has %s", old.Origin, what)
-	case len(updated.Keys)-len(old.Keys) == len(keysOf(listed)):
+	case !shareAKey(*old, listed):
 		m.notef("kept as it was: %q is listed with %s, and with none of its keys, so that may be another log; "+
 			"use --update only if your log's operator confirms the key", old.Origin, what)
 	default:
