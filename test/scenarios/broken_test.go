@@ -11,7 +11,6 @@ import (
 	"testing"
 
 	"keelstone.example/treepollen/internal/rig/check"
-	"keelstone.example/treepollen/internal/rig/report"
 )
 
 // A sabotage is one edit of the product's source. It exists only in the build of one test binary.
@@ -62,15 +61,7 @@ func TestTheCheckerNamesEachBrokenPromise(t *testing.T) {
 	defer q.Wait()
 	for _, s := range sabotages {
 		q.run(s.name, coresFor(s.scenario), func(t *testing.T) {
-			out := recordDir(t)
-			err := runAndLogCost(t, rig(t, s.scenario, out, "--product", s.compile(t, "../../cmd/treepollen")))
-			if exit, ok := errors.AsType[*exec.ExitError](err); !ok || exit.ExitCode() != 1 {
-				t.Fatalf("the rig ended with %v, want exit status 1", err)
-			}
-			r, err := report.Judge(out)
-			if err != nil {
-				t.Fatal(err)
-			}
+			r := mustFail(t, s.scenario, "--product", s.compile(t, "../../cmd/treepollen"))
 			if !slices.ContainsFunc(slices.Concat(r.Check.Promises[:], r.Check.Rules), func(v check.Verdict) bool {
 				return strings.HasPrefix(v.Name, s.breaks) && v.State == check.Violated
 			}) {

@@ -17,7 +17,7 @@ import (
 // coresFor gives a run about half as much again as it uses (journal/ci-time.md). On too few cores even
 // a sound product misses deadlines, which would also pass for a sabotage's doing.
 func coresFor(name string) int {
-	const handInsPerCore, idleRelaysPerCore = 80, 20
+	const handInsPerCore, idleRelaysPerCore = 80, 30
 	s := must.Get(scenario.Read(pathOf(name)))
 	return 1 + int(math.Ceil(s.Load.PeakRate()/handInsPerCore)) + s.Network.Relays/idleRelaysPerCore + min(len(s.Floods), 1)
 }

@@ -97,13 +97,28 @@ func passed(t *testing.T, out string) *report.Report {
 	return r
 }
 
-func mustPass(t *testing.T, name string) {
+func mustPass(t *testing.T, name string) *report.Report {
 	t.Helper()
 	out := recordDir(t)
 	if err := runAndLogCost(t, rig(t, name, out)); err != nil {
 		t.Fatal(err)
 	}
-	passed(t, out)
+	return passed(t, out)
+}
+
+// mustFail is for a run that can be carried out, and breaks a promise.
+func mustFail(t *testing.T, name string, flags ...string) *report.Report {
+	t.Helper()
+	out := recordDir(t)
+	err := runAndLogCost(t, rig(t, name, out, flags...))
+	if exit, ok := errors.AsType[*exec.ExitError](err); !ok || exit.ExitCode() != 1 {
+		t.Fatalf("the rig ended with %v, want exit status 1", err)
+	}
+	r, err := report.Judge(out)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return r
 }
 
 // mustPassOrCatchUp is for the runs that take most of a machine, and fall behind when it is slow

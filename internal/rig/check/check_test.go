@@ -291,6 +291,15 @@ func TestMix(t *testing.T) {
 			r.see(node, via, head)
 		}
 	}
+	afterACrowd := func(via record.Via) func(*run) {
+		return func(r *run) {
+			head := r.private("relay-1", 1)
+			r.visitors("relay-1", 50)
+			r.wait(time.Second)
+			r.see("relay-8", via, head)
+			r.publish(head)
+		}
+	}
 	tellAll(t, []story{
 		{"49 clients", []string{"4."}, release(49, 0)},
 		{"50 clients", nil, release(50, 0)},
@@ -324,6 +333,11 @@ func TestMix(t *testing.T) {
 		{"on a custodian's disk", []string{"4."}, leak("relay-2", record.ViaDisk, 0)},
 		{"on its own relay's disk", nil, leak("relay-1", record.ViaDisk, 0)},
 		{"at an heir after the lease", nil, leak("relay-8", record.ViaShares, time.Minute)},
+		{"at an heir before the lease", []string{"4."}, leak("relay-8", record.ViaShares, time.Second)},
+		{"read by colluders", []string{"4."}, leak("relay-8", record.ViaCollusion, 0)},
+		{"read by colluders after the lease", []string{"4."}, leak("relay-8", record.ViaCollusion, time.Minute)},
+		{"sent to a peer after a crowd", nil, afterACrowd(record.ViaPeer)},
+		{"read by colluders after a crowd", []string{"4."}, afterACrowd(record.ViaCollusion)},
 		{"published by an heir without a crowd", []string{"4."}, leak("auditor-1", record.ViaFeed, time.Minute)},
 	})
 }

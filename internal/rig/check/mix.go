@@ -7,6 +7,9 @@ import (
 	"keelstone.example/treepollen/internal/rig/record"
 )
 
+// SeenByAnHeir is the excuse for a head that was read after its relay's lease may have lapsed.
+const SeenByAnHeir = "sighting at an heir, a stated limit"
+
 // checkMix follows the private heads: only a client's hand-in can have brought
 // them into the network, so each sighting away from that relay is a release.
 func (f *facts) checkMix() Verdict {
@@ -17,6 +20,11 @@ func (f *facts) checkMix() Verdict {
 		}
 		if len(h.outcomes) >= record.MaxRelays || slices.ContainsFunc(h.outcomes, func(o record.Outcome) bool { return !f.honest(o.Relay) }) {
 			v.Excused["handed to a malicious relay, or to very many"]++
+			continue
+		}
+		// A parcel names its relay, so neither a crowd nor a lapse makes up for this.
+		if i := slices.IndexFunc(h.leaks, func(s record.Sighting) bool { return s.Via == record.ViaCollusion }); i >= 0 {
+			v.fail("%v, handed to %s, was read in its parcel by %s and its allies", h, h.outcomes[0].Relay, h.leaks[i].Node)
 			continue
 		}
 		leak, released := f.firstRelease(&v, h)
@@ -33,10 +41,8 @@ func (f *facts) firstRelease(v *Verdict, h *head) (record.Sighting, bool) {
 		inherited := slices.ContainsFunc(h.outcomes, func(o record.Outcome) bool { return f.mayHaveHeirs(o.Relay, o.Sent, leak.At) })
 		switch {
 		case leak.Via == record.ViaDisk && atHome:
-		case leak.Via == record.ViaCollusion:
-			v.Excused["sighting by enough colluding custodians, a stated limit"]++
 		case inherited && !isServed(leak.Via):
-			v.Excused["sighting at an heir, a stated limit"]++
+			v.Excused[SeenByAnHeir]++
 		default:
 			return leak, true
 		}

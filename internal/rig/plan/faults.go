@@ -86,7 +86,7 @@ func (p *Plan) AllFaults() []Fault {
 
 func (p *Plan) planFaults() error {
 	for _, spec := range p.Scenario.Faults {
-		f, err := p.resolveFault(spec, nil)
+		f, err := p.resolveFault(spec)
 		if err != nil {
 			return fmt.Errorf("fault at %v: %w", spec.At, err)
 		}
@@ -105,7 +105,11 @@ func (p *Plan) planFaults() error {
 	return nil
 }
 
-func (p *Plan) resolveFault(spec scenario.Fault, known aliases) (f Fault, err error) {
+func (p *Plan) resolveFault(spec scenario.Fault) (f Fault, err error) {
+	known, err := p.placesOf(spec.Of, spec.At.Duration)
+	if err != nil {
+		return f, err
+	}
 	f = Fault{Kind: spec.Kind, At: spec.At.Duration, For: spec.For.Duration, Step: spec.Step.Duration, Kbits: spec.Kbits, InTurn: spec.InTurn}
 	if f.For == 0 {
 		f.For = Never

@@ -161,11 +161,11 @@ func (p *Plan) planFork(series scenario.Fork, i int) (f Fork, err error) {
 		return f, err
 	}
 	for _, spec := range series.OnAck {
-		fault, err := p.resolveFault(spec, p.aliasesAt(f.Relay, f.At))
+		spec.At.Duration, spec.Of = f.At, cmp.Or(spec.Of, f.Relay.Name)
+		fault, err := p.resolveFault(spec)
 		if err != nil {
 			return f, err
 		}
-		fault.At = f.At
 		f.OnAck, f.Machine = append(f.OnAck, fault), f.Relay.Machine
 	}
 	return f, nil

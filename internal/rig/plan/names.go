@@ -3,9 +3,6 @@ package plan
 import (
 	"fmt"
 	"slices"
-	"time"
-
-	"keelstone.example/treepollen/internal/shared/directory"
 )
 
 // Relays lists the relays, the busiest first.
@@ -37,27 +34,8 @@ func (p *Plan) log(name string) (*Log, error) {
 	return nil, fmt.Errorf("there is no log %q", name)
 }
 
-// aliases are the names that mean something only next to a fork.
-type aliases map[string][]*Node
-
-// aliasesAt names a relay "relay", and its custodians, in ring order, "custodian-1" and up.
-func (p *Plan) aliasesAt(relay *Node, at time.Duration) aliases {
-	d := p.DirectoryAt(at)
-	ring := d.After(relay.Name, directory.Relay)
-	known := aliases{"relay": {relay}}
-	for i, entry := range ring[:min(len(ring), d.Sizing().Asked)] {
-		custodian, _ := p.node(entry.Name) // the directory was made from the plan
-		known[fmt.Sprintf("custodian-%d", i+1)] = []*Node{custodian}
-		known["custodians"] = append(known["custodians"], custodian)
-	}
-	return known
-}
-
-// Custodians lists the relays that a relay asks first to keep its parcels.
-func (p *Plan) Custodians(relay *Node) []*Node { return p.aliasesAt(relay, 0)["custodians"] }
-
-// selectNodes resolves names, ranges such as "relay-[1-5]", "relays" and "auditors".
-func (p *Plan) selectNodes(patterns []string, known aliases) ([]*Node, error) {
+// selectNodes resolves names, ranges such as "relay-[1-5]", zones, places, "relays" and "auditors".
+func (p *Plan) selectNodes(patterns []string, known places) ([]*Node, error) {
 	chosen := map[*Node]bool{}
 	for _, pattern := range patterns {
 		names, err := expand(pattern)
@@ -77,7 +55,7 @@ func (p *Plan) selectNodes(patterns []string, known aliases) ([]*Node, error) {
 	return filter(p.Nodes, func(n *Node) bool { return chosen[n] }), nil
 }
 
-func (p *Plan) resolve(name string, known aliases) ([]*Node, error) {
+func (p *Plan) resolve(name string, known places) ([]*Node, error) {
 	switch {
 	case name == "relays":
 		return p.Relays(), nil
@@ -85,6 +63,9 @@ func (p *Plan) resolve(name string, known aliases) ([]*Node, error) {
 		return p.Auditors(), nil
 	case known[name] != nil:
 		return known[name], nil
+	}
+	if zone := filter(p.Nodes, func(n *Node) bool { return n.Zone == name }); name != "" && len(zone) > 0 {
+		return zone, nil
 	}
 	n, err := p.node(name)
 	return []*Node{n}, err

@@ -99,7 +99,7 @@ func New(s *scenario.Scenario, machines []Machine) (*Plan, error) {
 	p.placeNodes(directory.Relay, s.Network.Relays)
 	p.placeNodes(directory.Auditor, s.Network.Auditors)
 	p.placeLogs()
-	for _, step := range []func() error{p.checkPorts, p.corruptRelays, p.signEditions, p.planTags, p.planFloods, p.planForks, p.planFaults, p.checkExpectations} {
+	for _, step := range []func() error{p.checkPorts, p.signEditions, p.corruptRelays, p.planTags, p.planFloods, p.planForks, p.planFaults, p.checkExpectations} {
 		if err := step(); err != nil {
 			return nil, fmt.Errorf("scenario %s: %w", s.Name, err)
 		}
@@ -141,6 +141,9 @@ func (p *Plan) placeNodes(role directory.Role, count int) {
 		load[index]++
 		n := p.newNode(fmt.Sprintf("%s-%d", role, rank), role, index)
 		n.Large = role == directory.Relay && rank <= p.Scenario.Network.Large
+		if zones := p.Scenario.Network.Zones; zones > 0 {
+			n.Zone = fmt.Sprint("zone-", (rank-1)%zones+1)
+		}
 		p.Nodes = append(p.Nodes, n)
 	}
 }
@@ -220,13 +223,27 @@ func (p *Plan) Simulate(l *Log, epoch time.Time) *simlog.Log {
 
 func (p *Plan) corruptRelays() error {
 	for _, m := range p.Scenario.Malicious {
-		targets, err := p.selectNodes(m.Targets, nil)
+		known, err := p.placesOf(m.Of, 0)
+		if err != nil {
+			return fmt.Errorf("malicious.%w", err)
+		}
+		targets, err := p.selectNodes(m.Targets, known)
 		if err != nil {
 			return fmt.Errorf("malicious.targets: %w", err)
 		}
 		m.Targets = Names(targets)
+		liars, err := p.selectNodes(m.Nodes, known)
+		if err != nil {
+			return fmt.Errorf("malicious.nodes: %w", err)
+		}
 		for _, rank := range m.Ranks {
-			p.Nodes[rank-1].Malicious = &m
+			liars = append(liars, p.Nodes[rank-1])
+		}
+		for _, n := range liars {
+			if n.Role != directory.Relay {
+				return fmt.Errorf("malicious.nodes: %s is not a relay", n.Name)
+			}
+			n.Malicious = &m
 		}
 	}
 	return nil

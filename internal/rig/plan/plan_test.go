@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/rig/scenario"
 )
 
@@ -101,6 +102,32 @@ func TestRandomFaultsStayWithinThePromise(t *testing.T) {
 	}
 }
 
+func TestPlacesFollowTheirRelayUnderEverySeed(t *testing.T) {
+	for seed := range uint64(5) {
+		p := planFile(t, "colluders-lose.toml", manyMachines, seed)
+		fork := p.Forks[0]
+		custodians := p.Custodians(fork.Relay)
+		liars := filter(p.Nodes, func(n *Node) bool { return n.Malicious != nil })
+		if len(liars) != 3 || len(without(liars, custodians[:3])) > 0 {
+			t.Errorf("seed %d: %v lie, want the first three of %v", seed, Names(liars), Names(custodians))
+		}
+		if killed := fork.OnAck[0].Nodes; len(killed) != 2 || len(without(killed, []*Node{fork.Relay, custodians[3]})) > 0 {
+			t.Errorf("seed %d: %v die, want %s and the fourth of %v", seed, Names(killed), fork.Relay.Name, Names(custodians))
+		}
+	}
+}
+
+func TestAFaultCanStrikeAZone(t *testing.T) {
+	const file = "version = 1\nduration = '9s'\n[network]\nrelays = 7\nauditors = 3\nzones = 3\n[[fault]]\nkind = 'kill'\nnodes = ['zone-2']"
+	p := must.Get(New(must.Get(scenario.Parse("s.toml", []byte(file))), ThisMachine()))
+	if got, want := Names(p.Faults[0].Nodes), []string{"relay-2", "relay-5", "auditor-2"}; !slices.Equal(got, want) {
+		t.Errorf("it strikes %v, want %v", got, want)
+	}
+	if listed, _ := p.DirectoryAt(0).Node("relay-5"); listed.Zone != "zone-2" {
+		t.Errorf("the directory has relay-5 in %q", listed.Zone)
+	}
+}
+
 func TestOneWayBlocksOneWay(t *testing.T) {
 	a, b := &Node{Machine: 1}, &Node{Machine: 2}
 	for kind, blockedAtA := range map[string]int{scenario.OneWay: 0, scenario.Partition: 1} {
@@ -114,12 +141,16 @@ func TestOneWayBlocksOneWay(t *testing.T) {
 func TestUnknownNamesAreRefused(t *testing.T) {
 	const base = "version = 1\nduration = '9s'\n[network]\nrelays = 5\nauditors = 2\n"
 	for addition, want := range map[string]string{
-		"[[fault]]\nkind = 'kill'\nnodes = ['relay-[4-6]']": `no node "relay-6"`,
-		"[[fault]]\nkind = 'kill'\nnodes = ['custodians']":  `no node "custodians"`,
-		"[[fork]]\nshapes = ['dark']":                       "a log of its own",
-		"[[fork]]\nshapes = ['old']\nrelay = 'auditor-1'":   "not a relay",
-		"[[change]]\nremove = ['relay-[1-3]']":              "directory 2",
-		"[expect]\nover_budget = ['nobody']":                `no log "nobody"`,
+		"[[fault]]\nkind = 'kill'\nnodes = ['relay-[4-6]']":                          `no node "relay-6"`,
+		"[[fault]]\nkind = 'kill'\nnodes = ['custodians']":                           `no node "custodians"`,
+		"[[fault]]\nkind = 'kill'\nnodes = ['relay']\nof = 'auditor-1'":              `no relay "auditor-1"`,
+		"[[malicious]]\nbehave = ['drop']\nnodes = ['key-holder-5']\nof = 'relay-1'": `no node "key-holder-5"`,
+		"[[malicious]]\nbehave = ['drop']\nnodes = ['auditor-1']":                    "not a relay",
+		"[[fault]]\nkind = 'kill'\nnodes = ['zone-1']":                               `no node "zone-1"`,
+		"[[fork]]\nshapes = ['dark']":                                                "a log of its own",
+		"[[fork]]\nshapes = ['old']\nrelay = 'auditor-1'":                            "not a relay",
+		"[[change]]\nremove = ['relay-[1-3]']":                                       "directory 2",
+		"[expect]\nover_budget = ['nobody']":                                         `no log "nobody"`,
 	} {
 		s, err := scenario.Parse("s.toml", []byte(base+addition))
 		if err != nil {

@@ -285,7 +285,7 @@ const (
 const (
 	ViaPeer      Via = "peer"      // a peer sent it in the clear
 	ViaShares    Via = "shares"    // in a parcel, opened with shares that were handed to it as an heir
-	ViaCollusion Via = "collusion" // in a parcel, opened by f+1 custodians together
+	ViaCollusion Via = "collusion" // in a parcel, opened with only the shares that its owner dealt to malicious relays
 	ViaDisk      Via = "disk"
 )
 

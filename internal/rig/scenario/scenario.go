@@ -56,6 +56,8 @@ type Network struct {
 	Grace        Span `toml:"grace"`
 	Window       Span `toml:"window"`
 	Withholding  Span `toml:"withholding"`
+	// Zones, if set, deals each role's nodes in turn into "zone-1" and up.
+	Zones int `toml:"zones"`
 	// Large is how many of the busiest relays may use more than one core. They have the first relay
 	// machines to themselves, if there are more.
 	Large int `toml:"large"`
@@ -209,6 +211,7 @@ type Fault struct {
 	For   Span     `toml:"for"`
 	Nodes []string `toml:"nodes"`
 	From  []string `toml:"from"`
+	Of    string   `toml:"of"` // the relay that places such as "custodian-1" refer to
 	Step  Span     `toml:"step"`
 	Kbits int      `toml:"kbits"` // what a slow link carries in a second, each way
 	// InTurn strikes each node only once the one before says that it is ready again.
@@ -229,9 +232,11 @@ type Change struct {
 	Remove []string `toml:"remove"`
 }
 
-// Malicious turns the relays of some popularity ranks against the network.
+// Malicious turns relays against the network: those of some popularity ranks, and those named.
 type Malicious struct {
 	Ranks      []int    `toml:"ranks"`
+	Nodes      []string `toml:"nodes"`
+	Of         string   `toml:"of"` // the relay that places such as "custodian-1" refer to
 	Behave     []string `toml:"behave"`
 	Targets    []string `toml:"targets"`
 	ForgedRate float64  `toml:"forged_rate"`

@@ -45,6 +45,7 @@ func (s *Scenario) validate() error {
 	within(p, "settle", s.Settle.Duration, 0, maxLength)
 	within(p, "network.relays", s.Network.Relays, 3, MaxNodes-1)
 	within(p, "network.auditors", s.Network.Auditors, 1, MaxNodes-s.Network.Relays)
+	within(p, "network.zones", s.Network.Zones, 0, s.Network.Relays)
 	within(p, "network.standard_logs", s.Network.StandardLogs, 0, len(standardLogs))
 	p.unless(s.Network.StandardLogs+len(s.Logs) > 0, "there is no log")
 	within(p, "expect.ack_share", s.Expect.AckShare, 0, 1)
@@ -54,7 +55,7 @@ func (s *Scenario) validate() error {
 	s.validateForks(p)
 	s.validateFaults(p)
 	for _, m := range s.Malicious {
-		p.unless(len(m.Ranks) > 0 && len(m.Behave) > 0, "malicious needs ranks and behave")
+		p.unless(len(m.Ranks)+len(m.Nodes) > 0 && len(m.Behave) > 0, "malicious needs behave, and ranks or nodes")
 		for _, rank := range m.Ranks {
 			within(p, "malicious.ranks", rank, 1, s.Network.Relays)
 		}
