@@ -11,12 +11,13 @@
 
 **Fix.**
 
-- A request for hashes is repeated at once, up to twice, when it is denied for the second, fourth, eighth time (`source/fronts.go`). For a minute after a repeat has helped, every denial is.
+- A request for hashes is repeated at once, up to twice, when it is denied for the second, fourth, eighth time (`source/fronts.go`).
 - An auditor that another has left behind repeats its poll at once, in one of five intervals (`mirror/served.go`).
 - A proof to a head that this auditor has polled moves the tip, also if a question fetched it.
 
-**What failed.** With only the repeats at powers of two, three front ends still held auditors back: questions about the open head got the repeats, and the poller none.
-Repeating failed polls too broke the rule that a lasting outage costs one request a poll. Repeating every denial was rejected, since a missing partial tile is routine.
+**What failed.** With only the repeats at powers of two, three front ends still held auditors back: questions about the open head got the repeats, and the poller none. Hence the third change.
+To repeat every denial for a minute after a repeat had helped wasted turns on dropped partial tiles: `TestSurvivesHonestQuirks` failed in 19 of 600 runs with that, and in 2 of 1,400 without.
+Repeating failed polls too broke the rule that a lasting outage costs one request a poll.
 
 With real processes and 1, 2, 2 and 3 auditors, until all were at 100:
 

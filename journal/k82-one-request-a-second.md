@@ -8,7 +8,7 @@
 
 | Cause | Fix |
 |---|---|
-| Polls went first, and those of two auditors took the whole rate. | Under a limit, polls are five turns apart. |
+| Polls went first, and those of two auditors took the whole rate. | Under a limit, polls are five turns apart while there are questions. |
 | Pauses were whole seconds, so they met the same poll of another auditor for ever. | They are random. |
 | Pauses doubled, so an auditor that had lost a few times waited minutes. | They double only after a minute without an answer. |
 | Each head ahead of the tip cost several proofs, which the next poll made useless. | Under so low a limit, it waits up to 30 s for the poll. |
@@ -28,8 +28,11 @@ Some cells of the third to fifth rows have fewer runs, since an unrelated half-m
 | heads wait for the poll | 30, 33 | 36, 37 | 41, 52 | 56, 188 |
 | doubling again, after a silent minute | 30, 32 | 34, 42 | 45, - | 65, - |
 | the paused lead | 30, 32 | 32, 41 | 38, 48 | 44, 81 |
+| polls give way only while there are questions | 33, 37 | 37, 43 | 41, 51 | 50, 62 |
 
 **Wrong guess.** That randomness alone would do. Longer pauses gave every turn to the polls.
+
+Polls that always gave way lost ground on a log that refuses a third of all requests at random: `TestSurvivesHonestQuirks` failed in 31 of 200 runs. The last row is the price of mending that.
 
 With real processes and 1, 1, 2, 2, 3 and 3 auditors, until each had all 16 verdicts. The hand-ins take 15 s of that.
 

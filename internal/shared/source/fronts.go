@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"sync"
-	"time"
 )
 
 // FrontEnds is how many requests in a row it may take to reach a log's freshest front end.
@@ -17,11 +16,9 @@ type denials struct {
 	mu sync.Mutex
 	// inARow counts them for each path.
 	inARow map[string]int64
-	// overturned is when a repeat last got what had just been denied.
-	overturned time.Time
 }
 
-// add reports whether to repeat the request: at its second, fourth, eighth denial, or while repeats help.
+// add reports whether to repeat the request: at its second, fourth, eighth denial.
 func (d *denials) add(path string) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -29,15 +26,13 @@ func (d *denials) add(path string) bool {
 		d.inARow = map[string]int64{}
 	}
 	d.inARow[path]++
-	return d.inARow[path] > 1 && isPowerOfTwo(d.inARow[path]) || time.Since(d.overturned) < memory
+	return d.inARow[path] > 1 && isPowerOfTwo(d.inARow[path])
 }
 
-func (d *denials) end(path string, byRepeat bool) {
+func (d *denials) end(path string) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if delete(d.inARow, path); byRepeat {
-		d.overturned = time.Now()
-	}
+	delete(d.inARow, path)
 }
 
 func isDenied(err error) bool {
@@ -54,7 +49,7 @@ func (s *server) sendToAnyFront(ctx context.Context, r request) (answer, error) 
 		a, err = s.sendInTurn(ctx, r)
 	}
 	if err == nil {
-		s.denials.end(r.path, repeats)
+		s.denials.end(r.path)
 	}
 	return a, err
 }

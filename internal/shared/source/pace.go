@@ -67,6 +67,7 @@ type pace struct {
 	mu         sync.Mutex
 	rate, gain float64
 	next       time.Time // the first free turn
+	questionAt time.Time // when a question last wanted one
 
 	// recent counts answers and fades within a second, so it is the rate served.
 	recent   float64
@@ -121,7 +122,7 @@ func (p *pace) reserve(c *call, began time.Time) (t turn, wait time.Duration, ok
 	}
 	ok = !c.turned && (at.Equal(now) || at.Sub(began) <= patience)
 	if !c.urgent { // an urgent ctx may outlive a call, and serve several logs
-		c.admitted, c.turned = ok, !ok
+		c.admitted, c.turned, p.questionAt = ok, !ok, now
 	}
 	if !ok {
 		return turn{}, 0, false
@@ -201,11 +202,11 @@ func (p *pace) pausedUntil() time.Time {
 	return p.resumeOthers
 }
 
-// pollGap leaves most of a low rate to questions.
+// pollGap leaves most of a low rate to questions, while there are any.
 func (p *pace) pollGap() time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if !p.limited(time.Now()) {
+	if !p.limited(time.Now()) || time.Since(p.questionAt) > memory {
 		return 0
 	}
 	return turnsPerPoll * p.interval()
