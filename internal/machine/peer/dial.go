@@ -20,11 +20,12 @@ const (
 
 // route is one attempt to connect to a peer, and then the connection.
 type route struct {
-	node   directory.Node
-	ctx    context.Context // Ends, with the cause, when the route has failed.
-	fail   context.CancelCauseFunc
-	queue  chan frame
-	dialed chan struct{}
+	node    directory.Node
+	ctx     context.Context // Ends, with the cause, when the route has failed.
+	fail    context.CancelCauseFunc
+	queue   chan frame
+	dialed  chan struct{}
+	streams *streams
 
 	mu       sync.Mutex
 	conn     net.Conn
@@ -51,6 +52,29 @@ func (t *TLS) Call(ctx context.Context, to, method string, request []byte) ([]by
 	return reply, nil
 }
 
+// Open implements Streamer.
+func (t *TLS) Open(ctx context.Context, to, name string, accept Accept) (*Stream, error) {
+	node, err := t.welcome(to)
+	if err != nil {
+		return nil, err
+	}
+	r := t.routeTo(node)
+	if err := r.awaitDial(ctx); err != nil {
+		return nil, fmt.Errorf("%s on %s: %w", name, to, err)
+	}
+	r.usedByStream()
+	return r.streams.start(name, accept)
+}
+
+// usedByStream keeps the connection open, but gives the peer no more time for its calls.
+func (r *route) usedByStream() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.idle = idleLimit; len(r.open) == 0 {
+		r.setDeadline()
+	}
+}
+
 func (t *TLS) routeTo(node directory.Node) *route {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -73,6 +97,7 @@ func (t *TLS) routeTo(node directory.Node) *route {
 		queue: make(chan frame, 16), dialed: make(chan struct{}), open: map[uint32]chan frame{},
 	}
 	r.ctx, r.fail = context.WithCancelCause(context.Background())
+	r.streams = &streams{ctx: r.ctx, hangUp: r.fail, peer: node.Name, write: writerTo(r.ctx, r.queue)}
 	t.routes[node.Name] = r
 	go t.run(r)
 	return r
@@ -108,7 +133,7 @@ func (t *TLS) run(r *route) {
 	// Frames show their own ends, so TLS need not announce the close.
 	context.AfterFunc(r.ctx, func() { _ = conn.(*tls.Conn).NetConn().Close() })
 	go func() { r.fail(writeFrames(r.ctx, conn, r.queue)) }()
-	r.fail(r.readReplies())
+	r.fail(t.readReplies(r))
 
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -128,11 +153,21 @@ func (r *route) setDeadline() {
 	}
 }
 
-func (r *route) readReplies() error {
+func (t *TLS) readReplies(r *route) error {
 	for {
-		f, err := readFrame(r.conn, func(int) error { return nil })
+		f, err := readFrame(r.conn, func(kind frameKind, size int) error {
+			if !kind.ofStream() {
+				return nil // This node has asked for it.
+			}
+			return t.charge(r.ctx, t.shareOf(r.node.Name), r.node, size)
+		})
 		if err != nil {
 			return err
+		}
+		if f.kind.ofStream() {
+			r.streams.take(f)
+			r.usedByStream()
+			continue
 		}
 		r.mu.Lock()
 		waiter, asked := r.open[f.call]
@@ -149,19 +184,26 @@ func (r *route) readReplies() error {
 // ErrTurnedAway marks a call to a peer that is up and ends the handshake, as it does for a node that its directory lacks.
 var ErrTurnedAway = errors.New("the peer turns this node away")
 
-func (r *route) call(ctx context.Context, method string, request []byte) ([]byte, error) {
+func (r *route) awaitDial(ctx context.Context) error {
 	select {
 	case <-r.dialed:
+		return nil
 	case <-ctx.Done():
-		return nil, ctx.Err()
+		return ctx.Err()
 	case <-r.ctx.Done():
-		return nil, context.Cause(r.ctx)
+		return context.Cause(r.ctx)
+	}
+}
+
+func (r *route) call(ctx context.Context, method string, request []byte) ([]byte, error) {
+	if err := r.awaitDial(ctx); err != nil {
+		return nil, err
 	}
 	number, waiter := r.begin(ctx.Value(briefKey{}) != nil)
 	queue := r.queue
 	for {
 		select {
-		case queue <- frame{number, kindRequest, method, request}:
+		case queue <- frame{call: number, kind: kindRequest, method: method, body: request}:
 			queue = nil
 		case f := <-waiter:
 			return f.result()

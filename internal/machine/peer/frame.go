@@ -22,19 +22,29 @@ const (
 	kindRequest frameKind = iota + 1
 	kindReply
 	kindError
+	// These have a stream's number in the call's place. An open has its name as the method, and a close is like an error.
+	kindOpen
+	kindMessage
+	kindPing
+	kindPong
+	kindClose
 )
+
+func (k frameKind) ofStream() bool { return k >= kindOpen }
 
 type frame struct {
 	call   uint32
 	kind   frameKind
 	method string
 	body   []byte
+	// taken, if set, is closed once the body is no longer needed.
+	taken chan struct{}
 }
 
 var errTooLarge = fmt.Errorf("a message is over %d bytes", MaxMessage)
 
 // readFrame calls admit with the body's size before it allocates the body.
-func readFrame(r io.Reader, admit func(size int) error) (frame, error) {
+func readFrame(r io.Reader, admit func(kind frameKind, size int) error) (frame, error) {
 	var header [frameHeaderSize]byte
 	if _, err := io.ReadFull(r, header[:]); err != nil {
 		return frame{}, err
@@ -43,17 +53,17 @@ func readFrame(r io.Reader, admit func(size int) error) (frame, error) {
 	if size > MaxMessage {
 		return frame{}, errTooLarge
 	}
-	if kind < kindRequest || kind > kindError {
+	if kind < kindRequest || kind > kindClose {
 		return frame{}, errors.New("unknown kind of frame")
 	}
-	if err := admit(int(size)); err != nil {
+	if err := admit(kind, int(size)); err != nil {
 		return frame{}, err
 	}
 	rest := make([]byte, methodSize+int(size))
 	if _, err := io.ReadFull(r, rest); err != nil {
 		return frame{}, err
 	}
-	return frame{binary.BigEndian.Uint32(header[4:]), kind, string(rest[:methodSize]), rest[methodSize:]}, nil
+	return frame{call: binary.BigEndian.Uint32(header[4:]), kind: kind, method: string(rest[:methodSize]), body: rest[methodSize:]}, nil
 }
 
 func (f frame) writeTo(w *bufio.Writer) error {
@@ -84,6 +94,21 @@ func writeFrames(ctx context.Context, conn net.Conn, queue <-chan frame) error {
 	}
 }
 
+// writerTo returns a function that gives writeFrames a frame, and waits until it is taken.
+func writerTo(ctx context.Context, queue chan<- frame) func(frame) {
+	return func(f frame) {
+		f.taken = make(chan struct{})
+		select {
+		case queue <- f:
+		case <-ctx.Done():
+		}
+		select {
+		case <-f.taken:
+		case <-ctx.Done():
+		}
+	}
+}
+
 func writeUntilDry(conn net.Conn, f frame, queue <-chan frame) error {
 	w, _ := writers.Get().(*bufio.Writer)
 	defer writers.Put(w)
@@ -91,6 +116,9 @@ func writeUntilDry(conn net.Conn, f frame, queue <-chan frame) error {
 	for w.Reset(conn); ; {
 		if err := errors.Join(conn.SetWriteDeadline(time.Now().Add(silenceLimit)), f.writeTo(w)); err != nil {
 			return err
+		}
+		if f.taken != nil {
+			close(f.taken)
 		}
 		select {
 		case f = <-queue:

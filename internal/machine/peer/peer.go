@@ -1,7 +1,7 @@
 // Package peer carries requests and replies between the nodes of a directory.
 //
 // A Method names one kind of call and its two message types. Callers use it
-// with a Network, servers with a Mux.
+// with a Network, servers with a Mux. A Stream carries messages both ways, on the same connection.
 // Messages are CBOR with named fields. A field that the reader does not know is
 // passed over and one that is missing is zero, so fields can be added freely.
 package peer

@@ -50,11 +50,15 @@ func answer(ctx context.Context, handler Handler, from string, request frame) fr
 	if err == nil {
 		return frame{call: request.call, kind: kindReply, body: reply}
 	}
+	return refusalOf(request.call, kindError, err)
+}
+
+func refusalOf(call uint32, kind frameKind, err error) frame {
 	var code Code
 	if !errors.As(err, &code) || len(code) > math.MaxUint8 {
 		code = ""
 	}
-	return frame{call: request.call, kind: kindError, method: string(code), body: fmt.Appendf(nil, "%.200s", err.Error())}
+	return frame{call: call, kind: kind, method: string(code), body: fmt.Appendf(nil, "%.200s", err.Error())}
 }
 
 // result reads the answer to a call.

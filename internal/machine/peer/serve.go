@@ -74,19 +74,23 @@ func (t *TLS) serveConn(ctx context.Context, raw *stranger, strangers *lobby, ga
 		t.config.Log.Debug("a peer's handshake failed", "err", err)
 		return
 	}
-	share := t.shareOf(node.Name, hangUp)
+	share := t.shareOf(node.Name)
+	t.replaceConnection(share, hangUp)
 	replies := make(chan frame)
+	streams := &streams{ctx: ctx, hangUp: func(error) { hangUp() }, peer: node.Name, write: writerTo(ctx, replies), handler: handler}
 	workers.start(func() {
 		defer hangUp()
 		_ = writeFrames(ctx, conn, replies)
 	})
 	for conn.SetReadDeadline(time.Now().Add(idleLimit+silenceLimit)) == nil {
 		var held int64
-		request, err := readFrame(conn, func(size int) error {
-			weight := size + callWeight
-			if err := errors.Join(share.rate.WaitN(ctx, weight), t.stillWelcome(node)); err != nil {
+		request, err := readFrame(conn, func(kind frameKind, size int) error {
+			if err := t.charge(ctx, share, node, size); err != nil || kind.ofStream() {
 				return err
 			}
+			streams.deaf.Store(true)
+			defer streams.deaf.Store(false)
+			weight := size + callWeight
 			if err := share.inHand.Acquire(ctx, int64(weight)); err != nil {
 				return err
 			}
@@ -96,6 +100,10 @@ func (t *TLS) serveConn(ctx context.Context, raw *stranger, strangers *lobby, ga
 		if err != nil {
 			share.inHand.Release(held)
 			return
+		}
+		if request.kind.ofStream() {
+			streams.take(request)
+			continue
 		}
 		workers.start(func() {
 			defer share.inHand.Release(held)
@@ -128,19 +136,26 @@ func (t *TLS) handshake(ctx context.Context, raw net.Conn, gate *handshakeGate) 
 	return conn, node, err
 }
 
-// shareOf returns a peer's share, and hangs up on its earlier connection.
-func (t *TLS) shareOf(name string, hangUp context.CancelFunc) *caller {
+func (t *TLS) shareOf(name string) *caller {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	share := t.callers[name]
-	if share == nil {
-		share = &caller{rate: rate.NewLimiter(bytesPerSecond, 2*bytesInHand), inHand: semaphore.NewWeighted(bytesInHand)}
-		t.callers[name] = share
-	} else {
-		share.hangUp()
+	if t.callers[name] == nil {
+		t.callers[name] = &caller{rate: rate.NewLimiter(bytesPerSecond, 2*bytesInHand), inHand: semaphore.NewWeighted(bytesInHand), hangUp: func() {}}
 	}
+	return t.callers[name]
+}
+
+// replaceConnection hangs up on a peer's earlier connection.
+func (t *TLS) replaceConnection(share *caller, hangUp context.CancelFunc) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	share.hangUp()
 	share.hangUp = hangUp
-	return share
+}
+
+// charge waits until a connected peer's share allows a frame of that size.
+func (t *TLS) charge(ctx context.Context, share *caller, node directory.Node, size int) error {
+	return errors.Join(share.rate.WaitN(ctx, size+callWeight), t.stillWelcome(node))
 }
 
 // handshakeGate bounds the signatures that callers can cause before they have

@@ -41,6 +41,7 @@ type Endpoint struct {
 	bans    *peer.Bans
 	life    context.Context
 	end     context.CancelFunc
+	streams sync.Map // The latest for each peer and name.
 
 	mu      sync.Mutex
 	resumed chan struct{} // Set while paused.
