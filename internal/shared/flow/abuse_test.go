@@ -163,3 +163,25 @@ func TestAHeadThatIsNoLongerWantedIsForgotten(t *testing.T) {
 		t.Errorf("%d heads and %d offers are left", s.Len(), len(s.offers))
 	}
 }
+
+func TestASlowUrgentRoadGetsFewRepeatsButSoon(t *testing.T) {
+	const trip, beats = 50, 1000
+	s, backlog := sourceOf(10_000)
+	s.options.MostPatience, s.options.Eager = 200, true
+	var offeredBy []uint64
+	answered, repeats, seen := uint64(0), 0, map[int]bool{}
+	for now := range 2*trip + beats {
+		for _, h := range s.Beat(backlog) {
+			if seen[h] && now >= 2*trip {
+				repeats++
+			}
+			seen[h] = true
+		}
+		for offeredBy = append(offeredBy, s.sent); now >= trip && answered < offeredBy[now-trip]; answered++ {
+			s.Replied(Replies{Results: []Result{{answered, []byte{0}}}}, func(int, []byte) bool { return true })
+		}
+	}
+	if most := beats / s.options.LeastPatience; repeats > most || repeats < most*9/10 { // At times no head is old enough.
+		t.Errorf("%d repeats", repeats)
+	}
+}

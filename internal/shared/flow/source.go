@@ -23,6 +23,8 @@ type SourceOptions struct {
 	Room int
 	// LeastPatience and MostPatience bound the wait before a head is offered again.
 	LeastPatience, MostPatience int
+	// Eager, for the urgent road, lets one head in each LeastPatience wait no longer than that, however slow trips are.
+	Eager bool
 }
 
 // Source offers a relay's own heads until each has a receipt. It is the only sender of the relay's first Hop.
@@ -99,6 +101,9 @@ func (s *Source[Head]) Len() int { return s.waiting.Len() + s.lost.Len() }
 
 // again returns a head to offer once more, or nil. One that is known to be lost doubles no work, and is free.
 func (s *Source[Head]) again(patience int) (f *flight[Head], paid bool) {
+	if s.options.Eager && s.now-s.repeatedAt >= s.options.LeastPatience {
+		patience = s.options.LeastPatience
+	}
 	for {
 		next := s.lost.Front()
 		if paid = next == nil; paid {

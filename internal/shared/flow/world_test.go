@@ -141,7 +141,7 @@ func (w *world) start(nodes ...*node) {
 			}
 			if first := n.hops[lane][own]; first != nil {
 				first.OpenFrom(n.name)
-				n.sources[lane] = NewSource[*simHead](SourceOptions{Room: 1 << 16, LeastPatience: leastPatience, MostPatience: [lanes]int{leastPatience, 20 * second}[lane]})
+				n.sources[lane] = NewSource[*simHead](SourceOptions{Room: 1 << 16, LeastPatience: leastPatience, MostPatience: 20 * second, Eager: lane == urgent})
 			}
 		}
 	}

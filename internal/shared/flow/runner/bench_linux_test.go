@@ -1,0 +1,130 @@
+package runner
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/machine/must"
+	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/shared/hop"
+	"keelstone.example/treepollen/internal/shared/mirror"
+	"keelstone.example/treepollen/internal/shared/receipt"
+)
+
+// BenchmarkOneHop reports the CPU of both ends of a link over TLS, for so many distinct heads a beat.
+// That includes one check of each head and receipt. The auditor signs once a beat. Use -benchtime 1x.
+func BenchmarkOneHop(b *testing.B) {
+	for _, perBeat := range []int{1, 10, 200} {
+		b.Run(fmt.Sprint("hop/", perBeat), func(b *testing.B) { measure(b, perBeat, byCalls) })
+		b.Run(fmt.Sprint("runner/", perBeat), func(b *testing.B) { measure(b, perBeat, byRunners) })
+	}
+}
+
+type unsigned struct {
+	subject head.ID
+	finish  func(receipt.Receipt)
+}
+
+type oneHop func(b *testing.B, relay, auditor host.Env, judged chan<- unsigned, done func()) (send func([]head.Head))
+
+func measure(b *testing.B, perBeat int, build oneHop) {
+	const beats = 40
+	heads := make([]head.Head, 2*beats*perBeat)
+	for i := range heads {
+		heads[i] = log.Head(head.Tree{N: int64(i + 1)})
+	}
+	var missing atomic.Int64
+	envs, judged := onLoopback(b), make(chan unsigned, 2*len(heads))
+	send := build(b, envs["relay-0"], envs["auditor-0"], judged, func() { missing.Add(-1) })
+	run := func(heads []head.Head) {
+		missing.Store(int64(len(heads)))
+		for batches := slices.Collect(slices.Chunk(heads, perBeat)); missing.Load() > 0; time.Sleep(defaultBeat) {
+			if signAll(envs["auditor-0"], judged); len(batches) > 0 {
+				send(batches[0])
+				batches = batches[1:]
+			}
+		}
+	}
+	run(heads[:beats*perBeat])
+	runtime.GC()
+	for b.Loop() {
+		before := cpuTime()
+		run(heads[beats*perBeat:])
+		b.ReportMetric(float64(cpuTime()-before)/1000/float64(beats*perBeat), "µs/head")
+	}
+}
+
+func cpuTime() int64 {
+	var used syscall.Rusage
+	must.Do(syscall.Getrusage(syscall.RUSAGE_SELF, &used))
+	return used.Utime.Nano() + used.Stime.Nano()
+}
+
+func signAll(auditor host.Env, judged <-chan unsigned) {
+	jobs := make([]unsigned, len(judged))
+	findings := make([]receipt.Finding, len(jobs))
+	for i := range jobs {
+		jobs[i] = <-judged
+		findings[i] = receipt.Finding{Head: jobs[i].subject, Bridge: &mirror.Bridge{Proof: make(head.Proof, 24)}}
+	}
+	for i, r := range receipt.Issue(auditor.Self, auditor.Key, findings) {
+		jobs[i].finish(r)
+	}
+}
+
+// byRunners also takes each head through its three other hops, within the two nodes.
+func byRunners(b *testing.B, relay, auditor host.Env, judged chan<- unsigned, done func()) func([]head.Head) {
+	backlog := make(chan head.Head, cap(judged))
+	options := Options{
+		Streams: auditor.Net.(peer.Streamer), Memory: 256 << 20, Route: newWorld(1, 1).route,
+		Allow: func(Stage, string) bool { return true }, Conflicts: func(head.Head) bool { return false },
+		Judge: func(job *Job) { judged <- unsigned{job.Subject, job.Finish} },
+	}
+	untilTheEnd(b, New(auditor, options).Run)
+	options.Streams, options.Backlog = relay.Net.(peer.Streamer), func(urgent bool) (Pending, bool) {
+		if urgent || len(backlog) == 0 {
+			return Pending{}, false
+		}
+		return Pending{Head: <-backlog, Done: func(receipt.Receipt) { done() }}, true
+	}
+	r := New(relay, options)
+	untilTheEnd(b, r.Run)
+	return func(heads []head.Head) {
+		for _, h := range heads {
+			backlog <- h
+		}
+		r.Wake()
+	}
+}
+
+func byCalls(b *testing.B, relay, auditor host.Env, judged chan<- unsigned, done func()) func([]head.Head) {
+	inbox, sender := hop.NewInbox(auditor, hop.Refer, hop.Options{}), hop.NewSender(relay, hop.Refer)
+	untilTheEnd(b, func(ctx context.Context) {
+		for await(ctx, inbox.Arrived) {
+			for _, job := range inbox.Take(cap(judged)) {
+				judged <- unsigned{receipt.SubjectOf(job.Head), job.Finish}
+			}
+		}
+	})
+	var verifier receipt.Verifier
+	return func(heads []head.Head) {
+		var items []hop.Item
+		for _, h := range heads {
+			items = append(items, hop.Item{Head: h, Done: func(r receipt.Receipt, ok bool) {
+				if !ok || !verifier.Verify(relay.Directory.Get(), h, r) {
+					b.Error("a head was dropped")
+				}
+				done()
+			}})
+		}
+		go func() { _ = sender.Send(b.Context(), auditor.Self, nil, items) }()
+	}
+}

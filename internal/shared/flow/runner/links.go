@@ -1,0 +1,226 @@
+package runner
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"slices"
+	"time"
+
+	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/shared/flow"
+)
+
+const (
+	redialPause = time.Second
+	// partBytes is each hop's room in a frame, so that none crowds out another.
+	partBytes = 512 << 10
+	// itemBytes is more than the encoding adds to an offer, a result or a part.
+	itemBytes = 128
+)
+
+var (
+	errStopped    = errors.New("the node is stopping")
+	errNotAllowed = errors.New("this node takes no heads from the caller")
+	errOutdated   = errors.New("the link has changed")
+)
+
+// link is this node's end of a stream.
+type link struct {
+	name string
+	// way is the way that this end sends.
+	way flow.Way
+	// stream is nil until it is open. A node's link to itself has otherEnd instead.
+	stream   *peer.Stream
+	otherEnd *link
+	// open and used are by this node's hops. used counts the bytes of this beat's frame.
+	open    [roads][stages]bool
+	used    [roads][stages]int
+	usedAll int
+}
+
+func (l *link) fits(road int, stage Stage, bytes int) bool {
+	bytes += itemBytes
+	if l.otherEnd == nil && !l.stream.Ready() || l.used[road][stage] >= partBytes || l.usedAll+bytes > peer.MaxMessage {
+		return false
+	}
+	l.used[road][stage] += bytes
+	l.usedAll += bytes
+	return true
+}
+
+// peerStages yields each road's stages that take heads from peers.
+func peerStages(yield func(int, Stage) bool) {
+	for road := range roads {
+		for stage := Carrier; stage < stages; stage++ {
+			if !yield(road, stage) {
+				return
+			}
+		}
+	}
+}
+
+func (r *Runner) hopsOf(l *link) iter.Seq[*flow.Hop[*offer]] {
+	return func(yield func(*flow.Hop[*offer]) bool) {
+		for road := range roads {
+			for stage, open := range l.open[road] {
+				if open && !yield(r.hops[road][stage]) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (r *Runner) linkToSelf() {
+	up, down := &link{name: r.env.Self, way: flow.Up}, r.addSender(r.env.Self, r.allowed(r.env.Self))
+	r.links[flow.Up][up.name], up.otherEnd, down.otherEnd = up, down, up
+}
+
+func (r *Runner) allowed(from string) (at [roads][stages]bool) {
+	for road, stage := range peerStages {
+		at[road][stage] = from == r.env.Self || r.options.Allow(stage, from)
+	}
+	return at
+}
+
+func (r *Runner) addSender(name string, at [roads][stages]bool) *link {
+	if old := r.links[flow.Down][name]; old != nil {
+		r.close(old, errOutdated)
+	}
+	l := &link{name: name, way: flow.Down, open: at}
+	r.links[flow.Down][name] = l
+	for hop := range r.hopsOf(l) {
+		hop.OpenFrom(name)
+	}
+	return l
+}
+
+func (r *Runner) accept(s *peer.Stream) (receive peer.Receive, err error) {
+	r.locked(func() {
+		switch at := r.allowed(s.Peer()); {
+		case r.ctx != nil && r.ctx.Err() != nil:
+			err = errStopped
+		case s.Peer() == r.env.Self || at == [roads][stages]bool{}:
+			err = errNotAllowed
+		default:
+			receive = r.attach(r.addSender(s.Peer(), at), s)
+		}
+	})
+	return receive, err
+}
+
+func (r *Runner) attach(l *link, s *peer.Stream) peer.Receive {
+	l.stream = s
+	context.AfterFunc(s.Context(), func() { r.locked(func() { r.close(l, context.Cause(s.Context())) }) })
+	return peer.Decoding(func(f *frame) error { return r.receive(l, f) })
+}
+
+// reach connects to a peer that a head has drawn. The head waits for a first connection,
+// so that a quick peer gains nothing, but not for a peer that has failed.
+func (r *Runner) reach(name string, road int, stage Stage) {
+	l := r.links[flow.Up][name]
+	failedAt, failed := r.failedAt[name]
+	if l == nil && time.Since(failedAt) >= redialPause {
+		l = &link{name: name, way: flow.Up}
+		r.dial(l)
+	}
+	if !failed {
+		r.openTo(l, road, stage)
+	}
+}
+
+func (r *Runner) dial(l *link) {
+	r.links[flow.Up][l.name] = l
+	r.dialing.Go(func() {
+		_, err := r.options.Streams.Open(r.ctx, l.name, streamName, func(s *peer.Stream) (receive peer.Receive, _ error) {
+			r.locked(func() { receive = r.attach(l, s) })
+			return receive, nil
+		})
+		if err != nil {
+			r.locked(func() { r.close(l, err) })
+		}
+	})
+}
+
+func (r *Runner) openTo(l *link, road int, stage Stage) {
+	if !l.open[road][stage] {
+		l.open[road][stage] = true
+		r.hops[road][stage].OpenTo(l.name)
+	}
+}
+
+func (r *Runner) close(l *link, cause error) {
+	if r.links[l.way][l.name] != l {
+		return
+	}
+	r.env.Log.Debug("a link of the road has ended", "peer", l.name, "err", cause)
+	delete(r.links[l.way], l.name)
+	closeAt := (*flow.Hop[*offer]).CloseFrom
+	if l.way == flow.Up {
+		closeAt, r.failedAt[l.name] = (*flow.Hop[*offer]).CloseTo, time.Now()
+	}
+	for hop := range r.hopsOf(l) {
+		closeAt(hop, l.name)
+	}
+	if l.stream != nil {
+		l.stream.Close(cause)
+	}
+}
+
+func (r *Runner) receive(l *link, f *frame) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.links[l.way][l.name] != l {
+		return errOutdated
+	}
+	r.stirred.Raise()
+	for road, stage := range peerStages {
+		switch p := f.part(road, stage); {
+		case l.way == flow.Up && p.Limit > 0:
+			delete(r.failedAt, l.name)
+			r.openTo(l, road, stage-1)
+			r.hops[road][stage-1].Replied(l.name, flow.Replies{Results: p.Results, Limit: p.Limit})
+		case slices.Contains(p.Offers, nil):
+			return peer.ErrMalformed
+		case l.way == flow.Down && len(p.Offers) > 0:
+			if err := r.hops[road][stage].Offered(l.name, p.Offers); err != nil {
+				return err
+			}
+			r.arrived.Raise()
+		}
+	}
+	return nil
+}
+
+func (r *Runner) endBeatOfLinks() {
+	for _, links := range r.links {
+		for _, l := range links {
+			if l.used, l.usedAll = [roads][stages]int{}, 0; l.way == flow.Down || l.stream == nil {
+				continue
+			}
+			owed := false
+			for hop := range r.hopsOf(l) {
+				owed = owed || hop.Awaits(l.name)
+			}
+			l.stream.Expect(owed)
+		}
+	}
+}
+
+// followDirectory ends the streams of senders whose stages have changed. They open new ones.
+func (r *Runner) followDirectory(ctx context.Context) {
+	for {
+		changed := r.env.Directory.Changed()
+		r.locked(func() {
+			for name, l := range r.links[flow.Down] {
+				if l.open != r.allowed(name) {
+					r.close(l, errOutdated)
+				}
+			}
+		})
+		if !await(ctx, changed) {
+			return
+		}
+	}
+}

@@ -1,0 +1,96 @@
+package runner
+
+import (
+	"context"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/shared/flow"
+	"keelstone.example/treepollen/internal/shared/receipt"
+)
+
+// Job is a verified head at its home. Finish or Drop it exactly once. Once Judge has
+// returned, it is no longer in its sender's share, so whoever keeps it must bound it.
+type Job struct {
+	Head head.Head
+	// Subject is what the receipt must name.
+	Subject head.ID
+
+	runner *Runner
+	job    *flow.Job[*offer]
+}
+
+// Finish sends a receipt back.
+func (j *Job) Finish(r receipt.Receipt) {
+	encoded := peer.Encode(r)
+	j.runner.locked(func() { j.job.Answer(encoded) })
+}
+
+// Drop tells the head's relay to try another road.
+func (j *Job) Drop() { j.runner.locked(func() { j.job.Answer(nil) }) }
+
+// work is one core's loop.
+func (r *Runner) work(ctx context.Context) {
+	for await(ctx, r.arrived) {
+		var pacer clock.Pacer
+		for job, stage := r.take(); job != nil && ctx.Err() == nil; job, stage = r.take() {
+			r.arrived.Raise() // There may be more, for another core.
+			r.serve(job, stage)
+			pacer.Pace()
+		}
+	}
+}
+
+// take serves the roads in turn, and a road's stages in turn. Anyone can replay
+// a fork, so the urgent road gets no more than every second turn.
+func (r *Runner) take() (*flow.Job[*offer], Stage) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for range roads {
+		r.lastRoad = (r.lastRoad + 1) % roads
+		for range stages {
+			stage := (r.lastStage[r.lastRoad] + 1) % stages
+			r.lastStage[r.lastRoad] = stage
+			if job := r.hops[r.lastRoad][stage].Take(); job != nil {
+				return job, stage
+			}
+		}
+	}
+	return nil, 0
+}
+
+func (r *Runner) serve(job *flow.Job[*offer], stage Stage) {
+	o := job.Head
+	if o.verified.IsZero() {
+		h, err := r.env.Directory.Get().Logs().Open(o.Head)
+		if err != nil {
+			r.locked(func() { r.refuse(job, err) })
+			return
+		}
+		o.verified, o.Head = h, h.Bytes()
+	}
+	if stage == Home {
+		r.options.Judge(&Job{Head: o.verified, Subject: o.Nonce.subject(o.verified), runner: r, job: job})
+		r.locked(job.Release)
+		return
+	}
+	road := ordinary
+	if r.options.Conflicts(o.verified) {
+		road = urgent
+	}
+	r.locked(func() { r.hops[road][stage].Forward(job) })
+}
+
+func (r *Runner) refuse(job *flow.Job[*offer], err error) {
+	if job.Answer(nil); !head.IsForged(err) {
+		return
+	}
+	r.env.Log.Warn("cutting off a peer that forged", "peer", job.From(), "err", err)
+	r.env.Bans.Forged(job.From())
+	for _, links := range r.links {
+		if l := links[job.From()]; l != nil {
+			r.close(l, peer.ErrBanned)
+		}
+	}
+}
