@@ -135,23 +135,23 @@ func (o *owner) isWhole(d *directory.Directory, r *record) bool {
 
 // hasCopies needs o.mu.
 func (o *owner) hasCopies(d *directory.Directory, r *record) bool {
-	return !r.ackedAt.IsZero() && o.standing(&r.placed) >= sizesOf(d).Copies && !r.countsOnRemoved(d)
+	return !r.ackedAt.IsZero() && r.quorum.total >= sizesOf(d).Copies && o.stands(&r.placed) && !r.countsOnRemoved(d)
 }
 
 // hasShares needs o.mu.
 func (o *owner) hasShares(d *directory.Directory, r *record) bool {
-	sizes := sizesOf(d)
-	return r.key != nil && r.key.lock.threshold == sizes.Threshold && o.standing(&r.key.placed) >= sizes.Shares
+	return r.key != nil && sizesOf(r.key.under).Threshold == sizesOf(d).Threshold && o.stands(&r.key.placed)
 }
 
-// standing counts the relays that have confirmed something, and still answer. It needs o.mu.
-func (o *owner) standing(p *placed) (count int) {
+// stands reports whether enough of the relays that have confirmed something still answer. It needs o.mu.
+func (o *owner) stands(p *placed) bool {
+	up := make([]string, 0, maxSlots)
 	for _, h := range p.holders {
 		if l := o.links[h.name]; l != nil && !l.isDown() {
-			count++
+			up = append(up, h.name)
 		}
 	}
-	return count
+	return p.quorum.isMetBy(up)
 }
 
 // epochPlan says which parcels an epoch seals, and which it then gives up.

@@ -31,8 +31,13 @@ type epochKey struct {
 func (o *owner) newKey(ctx context.Context, d *directory.Directory, reseal bool) *epochKey {
 	sizes, escrow := sizesOf(d), o.pairings(d)
 	lock, shares := newLock(o.env.Key, sizes.Threshold, cmp.Or(len(escrow), sizes.Holders), escrow...)
+	useful := sizes.Threshold
+	if lock.escrow { // Any other relay finds its share in the lock.
+		useful = 1
+	}
 	k := &epochKey{
-		placed: placed{name: lock.keyName, holders: make([]holder, len(shares))}, lock: lock, key: lock.keyOf(o.env.Key),
+		placed: placed{name: lock.keyName, holders: make([]holder, len(shares)), quorum: sizes.keyQuorum(kinOf(d, o.env.Self), useful)},
+		lock:   lock, key: lock.keyOf(o.env.Key),
 		under: d, madeAt: time.Now(), dealt: map[string]Share{}, shared: make(chan struct{}), uses: 2,
 	}
 	o.mu.Lock()
@@ -40,10 +45,7 @@ func (o *owner) newKey(ctx context.Context, d *directory.Directory, reseal bool)
 		o.makeCurrent(k)
 	}
 	o.mu.Unlock()
-	p := &placement{owner: o, placed: &k.placed, parcel: lock.bare(), reseal: reseal, needed: sizes.Shares, useful: sizes.Threshold}
-	if lock.escrow { // Any other relay finds its share in the lock.
-		p.useful = 1
-	}
+	p := &placement{owner: o, placed: &k.placed, parcel: lock.bare(), reseal: reseal, useful: useful}
 	p.shareFor = func(slot int, holder string) Share {
 		k.dealt[holder] = shares[slot]
 		return shares[slot]
@@ -91,11 +93,11 @@ func (o *owner) isFit(k *epochKey, d *directory.Directory) bool {
 	case k == nil || k.under != d:
 		return false
 	case k.reached == unwritten: // It is on its way.
-		return time.Since(k.madeAt) < hedgeAfter
+		return time.Since(k.madeAt) < hedgeAfter+o.delays.usual()
 	}
 	// The monotonic clock stands still while the machine sleeps.
 	age := max(time.Since(k.madeAt), time.Since(k.madeAt.Round(0)))
-	return k.reached == durable && age < paceOf(o.env).lease*3/4 && o.standing(&k.placed) >= sizesOf(d).Shares
+	return k.reached == durable && age < paceOf(o.env).lease*3/4 && o.stands(&k.placed)
 }
 
 // makeCurrent needs o.mu.

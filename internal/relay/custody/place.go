@@ -40,6 +40,7 @@ const (
 type placed struct {
 	name    Name
 	holders []holder // By slot.
+	quorum  quorum
 	// reached is how far it came when this process placed it.
 	reached outcome
 	// forfeit is set if a relay took it and did not renew the lease.
@@ -59,17 +60,17 @@ type placement struct {
 	placed *placed
 	parcel parcel
 	reseal bool
-	// It is durable with needed confirmations, and copied with useful ones.
-	needed, useful int
+	// useful is how many confirmations make it copied.
+	useful int
 	// shareFor is called with the owner's mutex.
 	shareFor func(slot int, relay string) Share
 
 	ring      []directory.Node
 	began     time.Time
 	answers   chan answer
-	tried     map[string]bool
+	tried     []string
 	open      [][]*link // Unanswered attempts.
-	confirmed []bool
+	confirmed []string  // By slot.
 }
 
 type answer struct {
@@ -83,13 +84,14 @@ type answer struct {
 func (o *owner) place(ctx context.Context, k *epochKey, l *load, reseal bool) outcome {
 	sizes, sealed := sizesOf(k.under), k.lock.seal(k.key, l.encode(k.under.Serial()))
 	r := &record{
-		placed: placed{name: sealed.name, holders: make([]holder, sizes.Custodians)}, cargo: l.cargo, size: len(sealed.raw),
+		placed: placed{name: sealed.name, holders: make([]holder, sizes.Custodians), quorum: sizes.parcelQuorum(k.quorum.kin)},
+		cargo:  l.cargo, size: len(sealed.raw),
 		key: k, keyName: k.name, since: cmp.Or(l.since, time.Now()), resealed: reseal, busy: true,
 	}
 	o.track(r)
 	l.sealedAs = r.name
 
-	p := &placement{owner: o, placed: &r.placed, parcel: sealed, reseal: reseal, needed: sizes.Copies, useful: sizes.LyingCustodians() + 1}
+	p := &placement{owner: o, placed: &r.placed, parcel: sealed, reseal: reseal, useful: sizes.LyingCustodians() + 1}
 	p.shareFor = func(_ int, custodian string) Share { return k.dealt[custodian] }
 	p.begin(ctx, k.under)
 	written := make(chan struct{})
@@ -119,7 +121,7 @@ func (o *owner) place(ctx context.Context, k *epochKey, l *load, reseal bool) ou
 func (p *placement) begin(ctx context.Context, d *directory.Directory) {
 	slots := len(p.placed.holders)
 	p.ring, p.began, p.answers = d.After(p.env.Self, directory.Relay), time.Now(), make(chan answer, maxWalk*slots)
-	p.tried, p.open, p.confirmed = make(map[string]bool, slots), make([][]*link, slots), make([]bool, slots)
+	p.tried, p.open, p.confirmed = make([]string, 0, slots), make([][]*link, slots), make([]string, slots)
 	for slot := range slots {
 		p.offer(ctx, slot)
 	}
@@ -128,7 +130,7 @@ func (p *placement) begin(ctx context.Context, d *directory.Directory) {
 // await also waits for the owner's own disk, unless written is nil.
 func (p *placement) await(ctx context.Context, written <-chan struct{}) outcome {
 	result := p.collect(ctx, written)
-	if confirmed, _ := p.count(); result == onOwnDisk && confirmed >= p.useful {
+	if confirmed, _ := p.count(); result == onOwnDisk && len(confirmed) >= p.useful {
 		return copied
 	}
 	return result
@@ -137,17 +139,17 @@ func (p *placement) await(ctx context.Context, written <-chan struct{}) outcome 
 func (p *placement) collect(ctx context.Context, written <-chan struct{}) outcome {
 	timer := time.NewTimer(hedgeAfter)
 	defer timer.Stop()
-	result, copies := unwritten, p.needed
+	result, quorum := unwritten, p.placed.quorum
 	if written == nil {
 		result = onOwnDisk
 	}
 	for {
 		confirmed, possible := p.count()
-		if result == onOwnDisk && confirmed >= copies {
+		if result == onOwnDisk && quorum.isMetBy(confirmed) {
 			return durable
 		}
-		mayYetBeCopied := p.reseal && confirmed < p.useful && possible >= p.useful // No client waits to hear that.
-		if result == onOwnDisk && possible < copies && !mayYetBeCopied {
+		mayYetBeCopied := p.reseal && len(confirmed) < p.useful && possible >= p.useful // No client waits to hear that.
+		if result == onOwnDisk && (possible < quorum.total || possible == len(confirmed)) && !mayYetBeCopied {
 			return result
 		}
 		select {
@@ -159,8 +161,8 @@ func (p *placement) collect(ctx context.Context, written <-chan struct{}) outcom
 			if p.timeLeft() <= 0 {
 				return result
 			}
-			if confirmed < copies {
-				p.hedge(ctx, confirmed)
+			if !quorum.isMetBy(confirmed) {
+				p.hedge(ctx, len(confirmed))
 			}
 			timer.Reset(min(hedgeAfter, p.timeLeft()))
 		case <-ctx.Done():
@@ -171,13 +173,14 @@ func (p *placement) collect(ctx context.Context, written <-chan struct{}) outcom
 
 func (p *placement) timeLeft() time.Duration { return sealTimeout - time.Since(p.began) }
 
-// count returns how many slots are confirmed, and how many are or still may be.
-func (p *placement) count() (confirmed, possible int) {
-	for slot := range p.open {
-		if p.confirmed[slot] {
-			confirmed++
+// count returns the relays that have confirmed, and how many slots are confirmed or still may be.
+func (p *placement) count() (confirmed []string, possible int) {
+	confirmed = make([]string, 0, len(p.confirmed))
+	for slot, name := range p.confirmed {
+		if name != "" {
+			confirmed = append(confirmed, name)
 		}
-		if p.confirmed[slot] || len(p.open[slot]) > 0 {
+		if name != "" || len(p.open[slot]) > 0 {
 			possible++
 		}
 	}
@@ -187,8 +190,8 @@ func (p *placement) count() (confirmed, possible int) {
 func (p *placement) note(ctx context.Context, a answer) {
 	p.open[a.slot] = slices.DeleteFunc(p.open[a.slot], func(l *link) bool { return l == a.link })
 	if a.err == nil {
-		p.confirmed[a.slot] = true
-	} else if !p.confirmed[a.slot] && len(p.open[a.slot]) == 0 {
+		p.confirmed[a.slot] = cmp.Or(p.confirmed[a.slot], a.link.name)
+	} else if p.confirmed[a.slot] == "" && len(p.open[a.slot]) == 0 {
 		p.offer(ctx, a.slot)
 	}
 }
@@ -208,7 +211,7 @@ func (p *placement) hedge(ctx context.Context, confirmed int) {
 		return
 	}
 	for slot := range p.open {
-		if p.confirmed[slot] {
+		if p.confirmed[slot] != "" {
 			continue
 		}
 		p.mu.Lock()
@@ -239,8 +242,8 @@ func (p *placement) offer(ctx context.Context, slot int) {
 	})
 }
 
-// nextCustodian picks the nearest relay not yet tried, passing over those that
-// are down unless no other is left.
+// nextCustodian picks the nearest relay not yet tried, passing over too many of the owner's
+// kin, and then those that are down, unless no other is left.
 func (p *placement) nextCustodian(slot int) (*link, Share) {
 	if len(p.tried) == cap(p.answers) || p.timeLeft() <= 0 {
 		return nil, Share{}
@@ -251,16 +254,16 @@ func (p *placement) nextCustodian(slot int) (*link, Share) {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for _, evenDown := range []bool{false, true} {
+	for _, even := range []struct{ kin, down bool }{{}, {kin: true}, {kin: true, down: true}} {
 		for _, node := range ring {
-			if p.tried[node.Name] {
+			if slices.Contains(p.tried, node.Name) || !even.kin && p.placed.quorum.crowdsOut(node.Name, p.tried, len(p.open)) {
 				continue
 			}
 			l := p.linkTo(node.Name)
-			if l.openStores >= maxOpenStores || l.openBytes >= maxOpenStoreBytes || l.isDown() && !evenDown {
+			if l.openStores >= maxOpenStores || l.openBytes >= maxOpenStoreBytes || l.isDown() && !even.down {
 				continue
 			}
-			p.tried[l.name] = true
+			p.tried = append(p.tried, l.name)
 			l.openStores++
 			l.openBytes += len(p.parcel.raw)
 			return l, p.shareFor(slot, l.name)
