@@ -39,7 +39,7 @@ func (p *pursuit) spread(ctx context.Context, d *directory.Directory, owner Owne
 	}
 	ring, sizes := d.After(place, directory.Relay), sizesOf(d)
 	var keepers atomic.Int64
-	for left := firstOf(ring, maxWalk*sizes.Custodians); ; {
+	for left := firstOf(ring, sizes.Custodians+maxWalk); ; {
 		next := firstOf(left, max(sizes.Custodians, sizes.Copies+1)-int(keepers.Load()))
 		if len(next) == 0 {
 			return int(keepers.Load()) >= min(sizes.Copies+1, len(ring))

@@ -44,7 +44,7 @@ func (o *owner) epoch(ctx context.Context) {
 	d := o.env.Directory.Get() // No older than the one that any of their heads was verified under.
 	plan := o.plan(d, candidates)
 	outcomes := make([]outcome, len(plan.loads))
-	key := o.keyForEpoch(ctx, d)
+	key := o.takeKey(ctx, true)
 	var placing sync.WaitGroup
 	for i, l := range plan.loads {
 		if i > 0 && !clock.Sleep(ctx, resealPause) {

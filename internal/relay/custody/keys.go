@@ -64,26 +64,20 @@ func (o *owner) newKey(ctx context.Context, d *directory.Directory, reseal bool)
 	return k
 }
 
-// keyForEpoch returns a new key. Clients' parcels change to it once it is shared.
-func (o *owner) keyForEpoch(ctx context.Context, d *directory.Directory) *epochKey {
-	o.making.Lock()
-	defer o.making.Unlock()
-	return o.newKey(ctx, d, true)
-}
-
-// keyForClients returns the current key with one more use, or a new one if that is unfit.
-func (o *owner) keyForClients(ctx context.Context) *epochKey {
+// takeKey returns the current key with one more use, or else a new one. An epoch makes a new one unless
+// it was hurried, and clients' parcels change to that once it is shared.
+func (o *owner) takeKey(ctx context.Context, reseal bool) *epochKey {
 	o.making.Lock()
 	defer o.making.Unlock()
 	d := o.env.Directory.Get()
 	o.mu.Lock()
-	if k := o.current; o.isFit(k, d) {
+	if k := o.current; o.isFit(k, d) && (!reseal || k.reached == durable && time.Since(k.madeAt) < paceOf(o.env).epoch/2) {
 		defer o.mu.Unlock()
 		k.uses++
 		return k
 	}
 	o.mu.Unlock()
-	return o.newKey(ctx, d, false)
+	return o.newKey(ctx, d, reseal)
 }
 
 // isFit reports whether new heads may go under a key. A holder that takes a share renews the lease, so no

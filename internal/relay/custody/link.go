@@ -57,10 +57,15 @@ func (o *owner) markUp(l *link) {
 	l.downSince = time.Time{}
 }
 
-// hurry brings the next epoch forward, which no custodian may do often. It needs o.mu.
+// hurry brings the next epoch forward, which no custodian may do often. The other key holders
+// count as one, or a network that starts slowly would spend itself on epochs. It needs o.mu.
 func (o *owner) hurry(l *link) {
-	if l.hurriedAt.IsZero() || time.Since(l.hurriedAt) >= paceOf(o.env).epoch {
-		l.hurriedAt = time.Now()
+	last := &o.hurriedAt
+	if o.isAmong(o.sizes().Custodians, l) {
+		last = &l.hurriedAt
+	}
+	if last.IsZero() || time.Since(*last) >= paceOf(o.env).epoch {
+		*last = time.Now()
 		o.epochDue.Raise()
 	}
 }
@@ -80,7 +85,7 @@ func (o *owner) linkTo(name string) *link {
 
 // nearby is the ring up to the last of so many relays that are not down. It needs o.mu.
 func (o *owner) nearby(wanted int) []directory.Node {
-	ring := firstOf(o.env.Directory.Get().After(o.env.Self, directory.Relay), maxWalk*wanted)
+	ring := firstOf(o.env.Directory.Get().After(o.env.Self, directory.Relay), wanted+maxWalk)
 	for i, node := range ring {
 		if l := o.links[node.Name]; l == nil || !l.isDown() {
 			wanted--
@@ -99,14 +104,14 @@ func (o *owner) isAmong(slots int, l *link) bool {
 
 func (o *owner) sizes() Sizes { return sizesOf(o.env.Directory.Get()) }
 
-// renewAll has every lease renewed, and returns the links to the nearby relays.
+// renewAll has every lease renewed, and returns the links to the custodians.
 func (o *owner) renewAll() (near []*link) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for _, l := range o.links {
 		l.renew.Raise()
 	}
-	for _, node := range o.nearby(o.sizes().Holders) {
+	for _, node := range o.nearby(o.sizes().Custodians) {
 		near = append(near, o.linkTo(node.Name))
 	}
 	return near

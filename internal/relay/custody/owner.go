@@ -56,6 +56,7 @@ type owner struct {
 	short     bool                 // The last epoch could not make its copies.
 
 	began, syncedAt, epochAt time.Time
+	hurriedAt                time.Time // When a mere key holder last brought an epoch forward.
 	choked                   time.Duration
 	caughtUp                 bool
 	// placedUnder is the directory of the last epoch that made its copies.
@@ -168,7 +169,7 @@ func (o *owner) commit(ctx context.Context, l *load) error {
 		o.failed.Add(1)
 		return ErrFull
 	}
-	key := o.keyForClients(ctx)
+	key := o.takeKey(ctx, false)
 	reached := o.place(ctx, key, l, false)
 	o.mu.Lock()
 	defer o.mu.Unlock()

@@ -18,8 +18,8 @@ const (
 	// A custodian is blamed for a wait of so many usual delays, or of one and longSilence.
 	delaysOfSilence = 4
 	longSilence     = 2 * hedgeAfter
-	// maxWalk times the number of slots bounds the relays that one parcel is sent to.
-	maxWalk = 4
+	// maxWalk bounds the relays that a parcel or key is sent to beyond its slots.
+	maxWalk = 24
 	// A custodian with this much unanswered is passed over, which bounds the
 	// memory that a paused one can tie up.
 	maxOpenStores     = 64
@@ -120,7 +120,7 @@ func (o *owner) place(ctx context.Context, k *epochKey, l *load, reseal bool) ou
 
 func (p *placement) begin(ctx context.Context, d *directory.Directory) {
 	slots := len(p.placed.holders)
-	p.ring, p.began, p.answers = d.After(p.env.Self, directory.Relay), time.Now(), make(chan answer, maxWalk*slots)
+	p.ring, p.began, p.answers = d.After(p.env.Self, directory.Relay), time.Now(), make(chan answer, slots+maxWalk)
 	p.tried, p.open, p.confirmed = make([]string, 0, slots), make([][]*link, slots), make([]string, slots)
 	for slot := range slots {
 		p.offer(ctx, slot)
