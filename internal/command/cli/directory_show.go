@@ -106,9 +106,9 @@ func printRisks(out io.Writer, d *directory.Directory) {
 }
 
 func printDirectory(out io.Writer, d *directory.Directory, keeper ed25519.PublicKey) {
-	sizing := d.Sizing()
+	sizes := custody.SizesFor(len(d.Relays()))
 	fmt.Fprintf(out, "%s\nkeeper:  %s\nquorum:  %d\ntiming:  %v\n", describeDirectory(d), directory.FormatKey(keeper), d.Quorum(), d.Timing())
-	fmt.Fprintf(out, "custody: %d copies beside the relay's own; it takes %d to open one\n\n", sizing.Copies, custody.Threshold(d))
+	fmt.Fprintf(out, "custody: %d copies beside the relay's own; it takes %d to open one\n\n", sizes.Copies, sizes.Threshold)
 	var logs, nodes [][]any
 	for _, log := range d.Logs().All() {
 		logs = append(logs, []any{log.Origin, log.API, log.HeadsPerHour, log.URL})

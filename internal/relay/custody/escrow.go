@@ -36,9 +36,6 @@ const maxOwnerName = 255
 
 var errNoEscrow = errors.New("custody: the parcel holds no share for this relay")
 
-// Threshold is how many relays it takes to open a parcel. It is 1 only in a network of three.
-func Threshold(d *directory.Directory) int { return sizesOf(d).Threshold }
-
 func usesEscrow(d *directory.Directory) bool {
 	return len(d.Relays()) >= fewestWithEscrow && len(d.Relays()) <= mostWithEscrow
 }
