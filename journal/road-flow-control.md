@@ -3,12 +3,12 @@
 **Problem.** Overload outlasts its cause (K48, K70, U3). Each hop gives a head up after 8 s and ignores its late receipt, so delay makes work:
 auditors got 620 heads a second and signed 130 receipts. Tuning the brake did not help, since its floor holds for each log and relay.
 
-**Decision.** `internal/shared/flow` is the core of the replacement. No node uses it yet. It has five mechanisms:
+**Decision.** `internal/shared/flow` is the core of the replacement. [Streams, a runner and a backlog](road-streams-and-runner.md) go round it. No node uses any of them yet. The core has five mechanisms:
 
-1. A sender's credit is five beats of its own recent pace at that hop, plus an even part, plus one.
+1. A sender's credit is five beats of its own recent pace at that hop, plus one, within a share of heads and bytes.
 2. Every queue on the road is first in, first out. Fairness comes from the credit, and from the order of the backlog at the head's own relay.
 3. A head's link is drawn blind to credit. It is drawn again only once it has waited twice as long as four links in five keep heads waiting.
-4. The head's own relay offers it again after three usual trips, and at most once for every four receipts. Any offer's receipt counts.
+4. The head's own relay offers it again after three usual trips, and may waste one repeat for every four receipts. Any offer's receipt counts.
 5. Urgent heads take a second road of the same kind.
 
 ## Options
@@ -16,10 +16,12 @@ auditors got 620 heads a second and signed 130 receipts. Tuning the brake did no
 `go test -run - -bench Overload -benchtime 1x ./internal/shared/flow`, with one constant changed at a time. The model has 60 relays and 12 auditors, a beat of 100 ms,
 and a processor's cost for each head and frame. The load is five times what the auditors' cores allow. Three relays grant endless credit and drop everything.
 Each cell has two worlds: auditors that can take 315 heads a second, about K70's, and 3,157. One seed each, so small differences mean nothing.
+All but the first row are from before the review below.
 
 | Variant | Receipts, of what the cores allow if frames were free | Repeated offers | Dealt to the liars | Seconds of work on the road |
 |---|---|---|---|---|
-| **Chosen** | 0.55, 0.77 | 9%, 5% | 5.5%, 5.3% | 12, 3.7 |
+| **Chosen** | 0.55, 0.76 | 8%, 5% | 6.5%, 5.4% | 8.7, 1.7 |
+| Before the review: credit also has an even part of the hop's whole pace | 0.55, 0.77 | 9%, 5% | 5.5%, 5.3% | 12, 3.7 |
 | The same, but credit remembers the hop's best pace | 0.53, 0.78 | 13%, 5% | 5.8%, 5.3% | 14, 3.9 |
 | First draft: that, and the latest beat weighs 0.25 in a pace, not 0.15 | 0.55, 0.78 | 29%, 7% | 5.5%, 5.2% | 32, 10 |
 | First draft, credit for 3 beats | 0.54, 0.76 | 7%, 5% | 5.6%, 5.3% | 11, 1.9 |
@@ -42,20 +44,60 @@ Five of each variant's percent of repeats are the heads that the liars drop. An 
 - Sending a head by whichever link has credit is the obvious design. The fixed 0.4 s comes close to it, and gives liars three to four times their share of first hops, each of which shows a head's relay.
 - The first draft never earned repeats, so a dropped fork waited 20 s in calm. Only the table's worst fork showed that.
 
+## What a second reader broke
+
+Each has a test in `abuse_test.go`. The first seven were seen to fail before their fix.
+
+| Fault | Before | Fix |
+|---|---|---|
+| A burst of 100,000 heads beside liars that drop. Only new receipts paid for repeats, and no more than 32 were saved. | 779 heads had no receipt after ten minutes | A repeat that brings the receipt is refunded. All are out in 21 s. |
+| All of a relay's heads were swallowed, and then the road healed | 100 heads took 1,000 beats | The same refund: at most 40 |
+| A head that every road refuses was "known lost", so it circled for free, ahead of the backlog | 5,000 offers of 50 heads in 100 beats | Only a head's first three offers can be free |
+| A peer reopened its stream for new credit | The hop held 100 heads, with a share of 4 | The count belongs to the peer's name |
+| An offer was forgotten once 16 shares of later ones had passed it, even answered ones | Its late receipt was lost, and nobody was told | Only unanswered offers count, and a forgotten one is reported lost |
+| The even part of credit measured the other senders' heads | An idle peer saw 3, 9, 27, 85, 270 as another sped up | Deleted. Queues got shorter too, and liars are dealt up to a point more. |
+| Results left in the order in which they came | That showed which heads shared a next hop | A frame's results are sorted |
+| Nothing bounded bytes, or the results for a peer that does not read | | Bytes have a share, of which large items get half. A sender with results waiting gets no credit. |
+| The urgent road's patience was fixed at 15 beats, so on a slow one a fifth of all offers were repeats | The runner's overload test got 719 to 755 receipts of 800 | It follows the trips, but one head in 15 beats need not wait: 771 to 787. A fixed 30 beats, tried first, changed nothing. |
+
+The first reader's tests missed the two stalls because their load never stopped while liars held many heads.
+
+Credit now counts only its own sender's heads, and a head in a backlog touches no credit at all. How soon credit returns still shows that a hop is congested, as any delay does.
+
+## The length of a beat
+
+`go test -run - -bench . -benchtime 1x ./internal/shared/flow`, with `second` changed. One seed each. Times run from the backlog to the receipt, which is nine beats in calm.
+A head is at its home after about half of that, and this half is the road's part of exposure time. An acknowledgement does not wait for the road.
+The first four columns have one-core auditors, at 500 and 10,000 heads a second. The last two are the overload above, in its faster world.
+
+| Beat | Frames a head | Mean trip, s | Worst urgent fork beside liars that drop, s | Worst old fork beside them, s | Overload: of capacity | Overload: worst urgent fork, s |
+|---|---|---|---|---|---|---|
+| 50 ms | 6.6, 2.8 | 0.47, 0.45 | 0.45, 1.2 | 1.8, 1.8 | 0.66 | 1.2 |
+| **100 ms** | 6.0, 2.0 | 0.93, 0.91 | 2.4, 3.9 | 3.6, 6.3 | 0.76 | 3.9 |
+| 250 ms | 4.9, 1.2 | 2.3, 2.7 | 9.8, 6.0 | 9.0, 2.5 | 0.89 | 6.0 |
+| 500 ms | 3.5, 0.64 | 5.9, 11 | 12, 12 | 32, 26 | 0.91 | 17 |
+
+Each drop costs an urgent fork 15 beats. At 250 ms two drops use up its 10 s, and about one fork in a hundred meets two. At 100 ms it takes seven. So 100 ms stays, though 250 ms would save 40% of a busy road's frames.
+
 ## What is weak
 
 - **The first burst is slow:** 5.0 s, since each of five stages starts at one credit. Four credits make it 3.4 s, and a starved road's queue 62 s. The first window should follow from the machine.
-- **An old fork under lasting overload took 19 s, and 36 s in the starved world,** with liars that drop. A head that is dropped waits three trips.
-- **Frames cost 23 to 45% of the auditors' cores.** With 100 links a relay, most frames carry one head. A longer beat or narrower rows would help, and cost exposure time or privacy. Not compared yet.
-- Liars on two hops drop a tenth of all offers, so under 10% of repeats needs relays to avoid links that swallow heads.
-- The model gives the urgent road all the processor that it wants. A node must cap that, since anyone can replay a fork.
+- **An old fork under lasting overload took 12 s, and 34 s in the starved world,** with liars that drop. A head that is dropped waits three trips.
+- **Frames cost 24 to 45% of the auditors' cores.** With 100 links a relay, most frames carry one head. Narrower rows would help, and cost privacy.
+- Liars on two hops drop a tenth of all offers, so under 10% of repeats needs relays to avoid links that swallow heads. Where over a fifth of all offers vanish, refunds no longer keep up, and a burst's last heads leave at one in 15 beats.
+- Heads that every road refuses keep their room at the source, and use up its repeats, until `Wanted` says no.
+- A liar's large false receipts can push out a true one with evidence, whose head is then offered again.
 - Two stalling exits in a column of four stop its carrier, which its senders then pass by.
 
-## To wire it in
+## Left to wire
 
-- `machine/peer` needs a stream. One frame then carries a link's offers and replies for all stages and both roads. A stream that falls silent is closed, which replaces the probes of `mix.Roads`.
-- The mix keeps crowds, rounds and the grid. Its brake, windows, flights and patience go, with `shared/hop`, the notices and the auditors' windows and loads.
-- The backlog that `Source.Beat` asks for must come from the disk, in a fair order. The door admits by its length over the pace of receipts.
-- An auditor calls `Take` only when it has a free core, and a head that waits for its log must not stay in the hop's count, or else a slow log slows all.
-- **U2.** Draw a random number for each offer, and have the receipt's leaf name it. A new one for every offer links no two of them, and needs no clock. It costs a hash for each offer, and the entry
-  can no longer give one receipt to several relays. [What spoke against it](u2-replayed-receipt.md) was mostly the earlier protocol.
+1. **Streams.** Add `peer.Streamer` to `peer.Network`, and `AcceptStream` to every wrapper of a network or handler (`daemon.Wrap`, the simulation, the hostile relays). Then drop `Options.Streams`.
+2. **One `runner.Runner` for each node,** with `Memory` from the node's limit. `Allow` and `Route` come from the mix's grid at relays, and from the placement at auditors, where later draws must reach stand-ins. `Conflicts` asks the mirror.
+3. **Pooled crowds are not built.** A frame has no counterpart of `hop.Part.Note`, and a carrier forwards at once. It needs a field in `frame`, and a hook in `serve` that releases a job and forwards it once its crowd is there. The promise of 50 clients rests on this.
+4. **The relay.** Open a `backlog.Backlog` for each road, under a new space of `kv`. The mix adds a head once it has its crowd, and calls `Wake`. `Options.Backlog` opens the next entry, and `Done` removes it and tells custody and tickets.
+   The mix must still merge equal heads, move a head that begins to conflict to the urgent road, and add again one whose receipt is `Undeposited`. A hand-in may share only an offer that leaves after it.
+5. **The door** admits by `Backlog.Len` over the pace of `Done`, with a share for each client: the backlog's own budget is first come, first served. It does no work for a client that has left. None of this is built.
+6. **The auditor.** `Judge` does the work that needs a core, bounds the jobs that wait for a log or a disk, and signs `Job.Subject`. A look-up for kept heads belongs before `Logs().Open` in `serve`, where `hop.Inbox` has a cache and the runner has none.
+7. **U2.** Receipts name an offer's nonce, so the entry can no longer give one to several relays. Whatever checks a receipt later must be given its subject, which `Done` does not pass yet.
+8. **Delete** `shared/hop` but for `Claim` and what other packages borrow, the notices, `receipt.Freshness`, the mix's brake, windows, flights and `Roads`, the auditors' windows and loads, and `byCalls` in the runner's benchmark.
+9. **Status and proof.** The runner has no metrics. The simulation needs a cost for CPU, and the hostile relays and the mix's study must speak frames. Then come the overload runs on real processes, and the marks of K48, U2 and U3 can go.
