@@ -16,13 +16,18 @@ eight minutes, and again after a restart. Under overload, a relay whose forks ha
 |---|---|
 | The age of the oldest head | Exact, but in any outage it shows which relay holds a head. It goes to the operator alone. |
 | A decoy head, sent by the same road each minute | Shows nothing of clients' heads. Not built: it would count as a head from clients, and would have to be exempt wherever a settled head is done. |
-| No receipts for the heads that the relay hands over as an exit | Chosen. Exits are drawn evenly, so every relay shows it alike. It misses a relay's own backlog. |
-| Overdue heads of 50 clients | Chosen, for that backlog. |
+| No receipts for the heads that the relay hands over as an exit | Built first, and removed. With the road closed, it showed at every relay whether some head was pending. |
+| Overdue heads of 50 clients | Built first, and removed. With 49 addresses, a log could learn whether a fiftieth client had a head at that relay. A secret threshold would only make that rarer. |
+| A probe with no head, to one of the relay's auditors | Chosen. It fails if the road is closed, or if the auditor says that it is swamped. It reads nothing of the relay's pool. |
 
-**What is left.** A backlog of under 50 clients, behind a road that works for others, is not named at auditors. Where receipts fail, the exits' sign shows that some head is on the road
-somewhere, and 49 addresses can learn whether a fiftieth client has a head at a relay. Heads from custody count as a client each. The end of `no-crowd` shows, within 10 s, when a relay released its heads.
+The first fix's test gave a head to one relay and compared it with the others. It never compared a network that had a head with one that had none, and so passed.
 
-**Cost.** A node takes its own status every 5 s. A relay without crowds syncs one small record every 10 s, for eight minutes. `no-receipts` outlasts its cause by up to three minutes, or five after a restart.
+**Measured.** With 12 relays and 4 auditors on one core, and 300 hand-ins a second, every relay that answered said `no-receipts` 330 s after the load began, and an auditor named them (one run).
+
+**What is left.** A relay's own backlog, behind auditors that keep up, is told only to its operator: any public sign of it would count pending heads.
+An auditor judges itself by the offers that reach it, which its `from_clients` counts anyway, and which name no relay. The end of `no-crowd` shows, within 10 s, that a relay has had a crowd.
+
+**Cost.** A node takes its own status every 5 s, and a relay makes one small call every 10 s. A relay that waits syncs one small record as often, for eight minutes. `no-receipts` outlasts an overload by up to two minutes.
 A lying relay can keep auditors' pages yellow, under its own name.
 
-**Tests.** In sim: `TestRelaysWithNoCrowdAreNamedWhetherOrNotTheyHoldAHead`, `TestRelaysThatGetNoReceiptsAreNamedWhetherOrNotTheyHoldAHead`, `TestOneStuckHeadShowsToItsOperatorAlone`. In mix: `TestOnlyACrowdsBacklogShows`.
+**Tests.** In sim: `TestRelaysWithNoCrowdAreNamedWhetherOrNotTheyHoldAHead`, `TestRelaysThatGetNoReceiptsAreNamedWhetherOrNotTheyHoldAHead`, `TestAnOutageLooksTheSameHoweverManyHeadsArePending`, `TestOneStuckHeadShowsToItsOperatorAlone`. In hop: `TestAnInboxIsSwampedOnlyIfItFailsMostPeersUnderLoad`.

@@ -41,7 +41,6 @@ func (x *exit) handOver(ctx context.Context, items []hop.Item) {
 	switch {
 	case len(auditors) > 0:
 		to = x.draw(auditors)
-		x.mix.watchExit(items)
 	case len(relays) > 0:
 		sender, to = x.mix.pass, x.draw(relays)
 		items = x.withoutCircles(items, to)
@@ -56,6 +55,19 @@ func (x *exit) handOver(ctx context.Context, items []hop.Item) {
 			x.failed.Store(to, time.Now())
 		}
 	})
+}
+
+// probe asks an upstream node whether it keeps up. It shuns none, since only heads make one fail.
+func (x *exit) probe(ctx context.Context) (keepsUp, asked bool) {
+	names, relays := x.mix.hooks.Upstream()
+	sender := x.submit
+	if len(names) == 0 {
+		names, sender = relays, x.mix.pass
+	}
+	if len(names) == 0 {
+		return false, false
+	}
+	return sender.KeepsUp(ctx, names[rand.IntN(len(names))]), true
 }
 
 func (x *exit) draw(names []string) string {

@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -8,7 +9,9 @@ import (
 	"testing"
 	"time"
 
+	"keelstone.example/treepollen/internal/machine/bubble"
 	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/relay/mix"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/api"
 	"keelstone.example/treepollen/internal/shared/hop"
@@ -112,4 +115,45 @@ func TestOneStuckHeadShowsToItsOperatorAlone(t *testing.T) {
 			}
 		}
 	})
+}
+
+// A log that has 49 addresses must not learn whether a fiftieth client has brought a head, nor anybody that there is one at all.
+func TestAnOutageLooksTheSameHoweverManyHeadsArePending(t *testing.T) {
+	for outage, begin := range map[string]func(*world, *atomic.Bool){
+		"no auditor": func(w *world, _ *atomic.Bool) { w.Crash(w.auditors[0]) },
+		"no road":    func(_ *world, closed *atomic.Bool) { closed.Store(true) },
+	} {
+		t.Run(outage, func(t *testing.T) {
+			t.Parallel()
+			shown := func(clients int) (lines []string) {
+				bubble.Test(t, func(t *testing.T) { lines = shownInOutage(t, clients, begin) })
+				return lines
+			}
+			if none, crowd := shown(0), shown(mix.CrowdSize); !slices.Equal(none, crowd) {
+				t.Errorf("with no head, relays show\n%q\nand with a crowd's\n%q", none, crowd)
+			}
+		})
+	}
+}
+
+// shownInOutage is what each relay tells anyone, five minutes after so many clients brought the first a head each.
+func shownInOutage(t *testing.T, clients int, begin func(*world, *atomic.Bool)) (lines []string) {
+	w, log := oldWorld(t, 3, 1, simlog.Tiles)
+	var closed atomic.Bool
+	w.Prepare = func(env *host.Env) {
+		env.Net = walled{env.Net, func(_, method string) bool { return method == string(hop.Submit) && closed.Load() }}
+	}
+	w.BootAll()
+	w.Traffic(w.relays, 5)
+	time.Sleep(20 * time.Second)
+	begin(w, &closed)
+	for i := range int64(clients) {
+		w.mustGive(w.relays[0], signOld(log.Branch, 1000+i))
+	}
+	time.Sleep(5 * time.Minute)
+	for _, name := range w.relays {
+		s := w.Status(name)
+		lines = append(lines, fmt.Sprintln(name, s.Ready, s.Quiet, s.Stuck, s.Trouble()))
+	}
+	return lines
 }

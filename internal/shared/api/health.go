@@ -73,7 +73,7 @@ func (s Status) Trouble() string {
 	case s.Stuck == NoCrowd:
 		return "it has had no crowd for minutes, so it lets no heads out"
 	case s.Stuck == NoReceipts:
-		return "heads that it passes on wait minutes for their receipts"
+		return "for minutes, its road to the auditors has been closed or overloaded"
 	default:
 		return ""
 	}

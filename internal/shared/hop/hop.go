@@ -43,6 +43,8 @@ type Part struct {
 	// Note is for the receiver's Options.Note.
 	Note   []byte  `cbor:",omitzero"`
 	Offers []Offer `cbor:",omitzero"`
+	// Probe asks only for Reply.Swamped, at once.
+	Probe bool `cbor:",omitzero"`
 }
 
 // Offer is a head, and a number by which its sender will know the result.
@@ -54,6 +56,8 @@ type Offer struct {
 // Reply has results for the caller, from this part or from earlier ones.
 type Reply struct {
 	Results []Result `cbor:",omitzero"`
+	// Swamped means that most peers' heads have lately had no receipt in time.
+	Swamped bool `cbor:",omitzero"`
 }
 
 // Result ends an offer. Without a receipt, the head was dropped.

@@ -50,6 +50,7 @@ type Inbox struct {
 	line    fair.Line[string, *Job]
 	callers map[string]*caller
 	swept   time.Time
+	health  health
 
 	// opened spares a second check of a head that many peers send. It never has a head from
 	// this node's own clients, so the time that a check takes says nothing about those.
@@ -105,6 +106,9 @@ func (in *Inbox) serve(ctx context.Context, from string, part Part) (Reply, erro
 	}
 	if len(part.Offers) > maxOffers {
 		return Reply{}, errors.New("the part has too many heads")
+	}
+	if swamped := in.noteOffers(from, len(part.Offers)); part.Probe {
+		return Reply{Swamped: swamped}, nil
 	}
 	if len(part.Note) > 0 && in.options.Note != nil {
 		in.options.Note(from, part.Note)
@@ -290,6 +294,9 @@ func (j *Job) Drop() {
 		} else {
 			j.result.Receipt = nil
 		}
+	}
+	if now := time.Now(); j.result.Receipt != nil && now.Sub(j.Came) < timely {
+		in.health.of(j.From, now).timely++
 	}
 	c := in.callerOf(j.From)
 	c.open, c.finished, j.ended = c.open-1, append(c.finished, j), true
