@@ -34,6 +34,10 @@ The factor is for each liar, so it compounds among colluders. It is 1 while no h
 **Stored editions** keep their places for good, since moving all at once can lose parcels. So a name that was searched for earlier keeps its gain; `sign` counts such relays.
 Simulations and the rig set `Spec.Predictable`, which draws from the salt alone. Their rings are what they were, so each fault test still hits the nodes that it was written for.
 
+**A keeper's old backup** was harmless while places followed from names. Now it draws anew for all who joined since. A folder that had lost its edition, signed until the nodes took it,
+moved 9 of 17 real nodes with no warning. That run lost none of its 54 heads, but `sign` would have refused such a step. It cannot know the edition in use, so `push` now compares places with the node's.
+Nodes do not check that themselves: one that has missed a few editions cannot tell it from nodes that left and joined again. So an edition that is copied into a node's folder is not checked.
+
 ## Shards
 
 256 shards, dealt at first as equal arcs of the ring. That gives as many sets as nodes, and nearly the homes of today. Later, all shards with one set move together, and a set is split only when it is half again as large as an arc.

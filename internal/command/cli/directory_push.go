@@ -16,11 +16,14 @@ import (
 )
 
 func newDirectoryPushCommand(keeper *nodedir.Keeper) *cobra.Command {
-	return &cobra.Command{
+	var force bool
+	cmd := &cobra.Command{
 		Use:   "push URL...",
 		Short: "Hand the latest edition to running nodes",
 		Long: `Push sends the signed directory in --dir to each node given. One honest node is
-enough, since nodes pass it on. Push needs no key: nodes check the signature.`,
+enough, since nodes pass it on. Push needs no key: nodes check the signature.
+It refuses an edition that gives more than two relays or two auditors new places,
+as one from a restored backup may.`,
 		Example: `  treepollen directory push --dir net http://127.0.0.1:7000`,
 		Args:    wantArgs(1, math.MaxInt, "the URL of at least one node"),
 		RunE: func(cmd *cobra.Command, urls []string) error {
@@ -30,7 +33,7 @@ enough, since nodes pass it on. Push needs no key: nodes check the signature.`,
 			}
 			var failures []error
 			for _, url := range urls {
-				if err := pushDirectory(cmd.Context(), url, signed); err != nil {
+				if err := pushDirectory(cmd.Context(), url, signed, force); err != nil {
 					failures = append(failures, err)
 				} else {
 					fmt.Fprintf(cmd.OutOrStdout(), "%s has the directory.\n", url)
@@ -39,13 +42,25 @@ enough, since nodes pass it on. Push needs no key: nodes check the signature.`,
 			return errors.Join(failures...)
 		},
 	}
+	cmd.Flags().BoolVar(&force, "force", false, "push an edition that may lose acknowledged heads")
+	return cmd
 }
 
-func pushDirectory(ctx context.Context, url string, signed []byte) error {
+// editionAt is empty if the node gives none.
+func editionAt(ctx context.Context, url string) []byte {
+	held, _ := askNode(ctx, http.MethodGet, url, directoryPath+"?shards=1", nil)
+	return held
+}
+
+func pushDirectory(ctx context.Context, url string, signed []byte, force bool) error {
+	if err := directory.CheckPlaces(editionAt(ctx, url), signed); err != nil && !force {
+		return fmt.Errorf("%s: %w. Save the node's %s?shards=1 as the keeper's %q, and sign again (--force pushes it all the same)",
+			url, err, directoryPath, nodedir.DirectoryFile)
+	}
 	answer, err := askNode(ctx, http.MethodPost, url, directoryPath, signed)
 	if err != nil {
 		// Its peers may have been quicker.
-		if held, _ := askNode(ctx, http.MethodGet, url, directoryPath+"?shards=1", nil); len(held) > 0 && directory.SameFile(held, signed) {
+		if held := editionAt(ctx, url); len(held) > 0 && directory.SameFile(held, signed) {
 			return nil
 		}
 		return err

@@ -1,6 +1,10 @@
 package cli
 
 import (
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -9,6 +13,7 @@ import (
 	"keelstone.example/treepollen/head/headtest"
 	"keelstone.example/treepollen/internal/command/nodedir"
 	"keelstone.example/treepollen/internal/machine/must"
+	"keelstone.example/treepollen/internal/shared/directory"
 )
 
 func TestZonesAndPlacesOutliveAHandOver(t *testing.T) {
@@ -48,4 +53,49 @@ func TestAMissingNameIsCalledMissing(t *testing.T) {
 	path := filepath.Join(node, nodedir.ConfigFile)
 	must.Do(os.WriteFile(path, []byte(strings.Replace(string(must.Get(os.ReadFile(path))), `name = "relay-1"`, "", 1)), 0o600))
 	expectRun(t, "", 1, "name: missing", "directory", "show", "--dir", node)
+}
+
+func appendToSource(dir, entry string) {
+	path := filepath.Join(dir, nodedir.SourceFile)
+	must.Do(os.WriteFile(path, append(must.Get(os.ReadFile(path)), entry...), 0o600))
+}
+
+func TestAnEditionFromAnOldBackupIsNotPushedOverTheLaterPlaces(t *testing.T) {
+	dir := scratchNetwork(t)
+	edition, keeper := filepath.Join(dir, nodedir.DirectoryFile), nodedir.Public(must.Get(nodedir.Keeper{Dir: dir}.Key()))
+	sign := func() { expectRun(t, "", 0, "Signed", "directory", "sign", "--dir", dir) }
+	backup := must.Get(os.ReadFile(edition))
+	sign()
+	for i := range 3 {
+		joiner := directory.Node{Name: fmt.Sprint("new-", i), Role: directory.Relay, Key: nodedir.Public(nodedir.NewKey()), Addr: fmt.Sprint("127.0.0.1:", i+1)}
+		appendToSource(dir, string(must.Get(joiner.Source())))
+	}
+	sign()
+	live := directory.NewLive(must.Get(nodedir.ReadDirectory(edition, keeper)), nil)
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet {
+			_, _ = w.Write(live.Get().Bytes())
+		} else if live.Offer(must.Get(io.ReadAll(r.Body))) == nil {
+			fmt.Fprintf(w, `{"directory": %d}`, live.Get().Serial())
+		}
+	}))
+	defer node.Close()
+
+	must.Do(os.WriteFile(edition, backup, 0o600))
+	for range 4 {
+		sign()
+	}
+	astray := must.Get(os.ReadFile(edition))
+	expectRun(t, "", 1, "3 relays and 0 auditors new places", "directory", "push", "--dir", dir, node.URL)
+	must.Do(os.WriteFile(edition, live.Get().Bytes(), 0o600))
+	expectRun(t, "", 0, "Signed directory 4", "directory", "sign", "--dir", dir)
+	expectRun(t, "", 0, "has the directory", "directory", "push", "--dir", dir, node.URL)
+	must.Do(os.WriteFile(edition, astray, 0o600))
+	expectRun(t, "", 0, "has the directory", "directory", "push", "--force", "--dir", dir, node.URL)
+}
+
+func TestSignListsAFormerKeyThatAnEntryBrought(t *testing.T) {
+	dir, log := scratchNetwork(t), headtest.NewSigner("log.example/other").Config()
+	appendToSource(dir, fmt.Sprintf("[[former_key]]\norigin = %q\nkey = %q\n", log.Origin, log.Key))
+	expectRun(t, "", 0, "added a former key of log log.example/other", "directory", "sign", "--dir", dir)
 }

@@ -43,6 +43,34 @@ func CheckStep(old, next *Directory) error {
 	return nil
 }
 
+// CheckPlaces refuses an edition that moves more of the nodes of the one in use than could crash.
+// A keeper's folder that lacks the latest editions draws such places, and cannot know it.
+// Neither file is verified, and one that cannot be read passes: that is for the node to say.
+func CheckPlaces(inUse, signed []byte) error {
+	old, oldErr := read(tidy(inUse), nil)
+	next, nextErr := read(tidy(signed), nil)
+	if readable := oldErr == nil && nextErr == nil; !readable || old.Salt() != next.Salt() {
+		return nil
+	}
+	moved := map[Role]int{}
+	for _, node := range old.spec.Nodes {
+		if hasMoved(old, next, node.Name) {
+			moved[node.Role]++
+		}
+	}
+	if max(moved[Relay], moved[Auditor]) > maxRemoved {
+		return fmt.Errorf("this edition does not follow from number %d, which is in use: it gives %d relays and %d auditors new places at once, "+
+			"which could lose acknowledged heads", old.Serial(), moved[Relay], moved[Auditor])
+	}
+	return nil
+}
+
+func hasMoved(old, next *Directory, name string) bool {
+	from, was := old.spec.Placement.places[name]
+	to, is := next.spec.Placement.places[name]
+	return was && is && from != to
+}
+
 // A new keeper's folder has no last edition, so the source that it is handed says what that had.
 const (
 	lastSaltPrefix      = "# last edition's salt: "
@@ -87,8 +115,7 @@ func stepNotesIn(source []byte, salt string) Spec {
 // countRemoved also counts a node that has another place, since its neighbours lose it just the same.
 func countRemoved(old, next *Directory, role Role) (removed int) {
 	for _, node := range old.spec.Nodes {
-		place, known := old.spec.Placement.places[node.Name]
-		moved := known && place != next.spec.Placement.places[node.Name]
+		moved := hasMoved(old, next, node.Name)
 		if now, ok := next.Node(node.Name); node.Role == role && (!ok || moved || now.Role != role || !now.Key.Equal(node.Key)) {
 			removed++
 		}
@@ -103,6 +130,13 @@ func Changes(old, next *Directory) []string {
 	for i, name := range []string{"salt", "quorum", "timing"} {
 		if settings(old)[i] != settings(next)[i] {
 			changes = append(changes, fmt.Sprintf("changed %s to %v", name, settings(next)[i]))
+		}
+	}
+	// An applicant's entry can bring one into the source.
+	known := old.KnownKeys()
+	for _, key := range next.spec.Former {
+		if !slices.Contains(known, key) {
+			changes = append(changes, "added a former key of log "+key.Origin)
 		}
 	}
 	return slices.Concat(changes,
