@@ -30,7 +30,7 @@ The order is total: more hand-overs, then the later time, then the greater signa
 
 A tie-break for every way in was rejected: a keeper with an old backup would silently undo the edition in use. So a push, or a file, with the node's own serial is still refused.
 
-**A limit.** A node does not take the later edition if that would remove more than two relays or auditors at once, or change the salt, since that can lose heads. It logs that the keeper must sign again.
+**A limit.** A node does not take the later edition if that would remove more than two relays or auditors at once, or change the salt, since that can lose heads. Its `problem` says that the keeper must sign again. At first only its log did: 14 real nodes, split eight to six, lost none of 30 heads, but all looked well.
 Taking the earlier one instead would make the order depend on the pair, and three editions could then chase each other.
 Where each edition lacks three of the other's nodes, either choice can drop the only copies of a head. Staying apart costs only time, and only the keeper can sign an edition that has both sets.
 

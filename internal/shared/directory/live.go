@@ -22,13 +22,14 @@ type Live struct {
 type edition struct {
 	directory *Directory
 	replaced  chan struct{}
+	split     atomic.Bool
 }
 
 // NewLive starts from d. If save is not nil, it must make a newer directory
 // durable; the node acts on none that a restart would forget.
 func NewLive(d *Directory, save func([]byte) error) *Live {
 	l := &Live{save: save}
-	l.current.Store(&edition{d, make(chan struct{})})
+	l.current.Store(&edition{directory: d, replaced: make(chan struct{})})
 	return l
 }
 
@@ -51,6 +52,9 @@ func (l *Live) Offer(data []byte) error {
 // Settle is Offer for the edition that a peer uses. Of two under one serial, the later signed wins.
 func (l *Live) Settle(data []byte) error { return l.take(data, checkRival) }
 
+// IsSplit reports whether a peer has shown a later edition under the present serial, which it would be unsafe to take.
+func (l *Live) IsSplit() bool { return l.current.Load().split.Load() }
+
 func (l *Live) take(data []byte, onRival func(old, next *Directory) error) error {
 	if bytes.Equal(data, l.Get().Bytes()) {
 		return ErrNotNewer
@@ -67,6 +71,9 @@ func (l *Live) take(data []byte, onRival func(old, next *Directory) error) error
 		return fmt.Errorf("%w: the keeper has just changed", ErrNotNewer)
 	}
 	if err := checkSuccessor(old.directory, next, onRival); err != nil {
+		if !errors.Is(err, ErrNotNewer) {
+			old.split.Store(true)
+		}
 		return err
 	}
 	if l.save != nil {
@@ -77,7 +84,7 @@ func (l *Live) take(data []byte, onRival func(old, next *Directory) error) error
 	if v := old.directory.verifier; v != nil {
 		next = next.WithVerifier(v)
 	}
-	l.current.Store(&edition{next, make(chan struct{})})
+	l.current.Store(&edition{directory: next, replaced: make(chan struct{})})
 	close(old.replaced)
 	return nil
 }

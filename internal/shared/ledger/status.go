@@ -24,6 +24,9 @@ func (l *Ledger) Status(ready bool) api.Status {
 	if lag := clock.Lag().Abs(); lag > maxClockLag {
 		status.AddProblems("it must be restarted, since the machine's clock has stepped: the two differ by " + lag.Round(time.Minute).String())
 	}
+	if l.env.Directory.IsSplit() {
+		status.AddProblems("two editions of the directory have one number, so the keeper must compare them and sign the next")
+	}
 	for _, log := range d.Logs().All() {
 		s := api.LogStatus{Origin: log.Origin, HeadsPerHour: log.HeadsPerHour, Retired: log.Retired}
 		s.Rate, s.RateDetail = l.reportedRate(log.ID())
