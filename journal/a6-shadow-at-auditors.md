@@ -48,6 +48,7 @@ The same loss had three more ways, which this fix closes too:
 - By reading, of two copies in one write, or in two at once, an auditor's ledger kept the first. It now looks again after the write.
 
 **What is left.** The canonical form of an irregular head has one signature line, so its second signature is still lost. More lines would change a documented format in three verifiers, which was not tried.
-`TestAnIrregularForkUnderTwoListedKeysOutlivesTheFirst` is expected to fail.
+A checkpoint may have four lines of its log, though a log may list more keys, so a fifth signature is lost too. That hides a fork only if the keeper then drops all the other four keys. Released clients refuse a fifth line.
+`TestAnIrregularForkUnderTwoListedKeysOutlivesTheFirst` and `TestAForkUnderFiveListedKeysOutlivesTheFirstFour` are expected to fail.
 
 **Tests.** `two_signers_test.go` (sim), where each of six ways failed before for one of the keys, and `TestAForkHandedInUnderTwoKeysOutlivesTheFirst` (e2e).

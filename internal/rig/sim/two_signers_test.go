@@ -137,13 +137,40 @@ func TestAnIrregularForkUnderTwoListedKeysOutlivesTheFirst(t *testing.T) {
 		w.mustGive(w.relays[0], irregular(w.after))
 		time.Sleep(time.Minute)
 		w.listOnly(w.after)
-		time.Sleep(time.Minute)
-		var symptom error
-		if !w.Proves(w.auditors[0], w.Open(irregular(w.after).Note)) {
-			symptom = errors.New("only the signature under the removed key was kept")
-		}
-		w.mustGive(w.relays[0], irregular(w.after))
-		w.exposed(time.Minute, irregular(w.after))
-		knownbug.Expect(t, "A6", symptom)
+		w.wantProofUnderTheLastKey(irregular(w.after))
 	})
+}
+
+// A checkpoint has room for four signatures of its log.
+func TestAForkUnderFiveListedKeysOutlivesTheFirstFour(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w := unstartedRekeyedWorld(t, 1, sim.Log{})
+		w.BootAll()
+		signers, keys := []*simlog.Log{w.before}, []string{w.before.Key()}
+		for i := range 3 {
+			signer := simlog.New(simlog.Config{Origin: w.before.Origin(), Size: firstSize, KeyOf: fmt.Sprint("example.com/key-", i)})
+			signers, keys = append(signers, signer), append(keys, signer.Key())
+		}
+		w.listNewKey(keys...)
+		for _, signer := range signers {
+			w.mustGive(w.relays[0], anOldFork(signer))
+		}
+		w.letOut()
+		fifth := anOldFork(w.after)
+		w.mustGive(w.relays[0], fifth)
+		time.Sleep(time.Minute)
+		w.listOnly(w.after)
+		w.wantProofUnderTheLastKey(fifth)
+	})
+}
+
+func (w *rekeyedWorld) wantProofUnderTheLastKey(fork simlog.Head) {
+	time.Sleep(time.Minute)
+	var symptom error
+	if !w.Proves(w.auditors[0], w.Open(fork.Note)) {
+		symptom = errors.New("only signatures under removed keys were kept")
+	}
+	w.mustGive(w.relays[0], fork)
+	w.exposed(time.Minute, fork)
+	knownbug.Expect(w.t, "A6", symptom)
 }

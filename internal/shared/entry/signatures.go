@@ -56,8 +56,7 @@ func Join(logs *head.Logs, h head.Head, other []byte) (joined head.Head, gains b
 	if err != nil || twin.ID() != h.ID() {
 		return h, false
 	}
-	joined, err = logs.Open(slices.Concat(h.Bytes(), twin.Bytes()[len(twin.Text())+1:]))
-	if err != nil || joined.ID() != h.ID() || lineCount(joined) <= lineCount(h) {
+	if joined = logs.Join(h, twin); lineCount(joined) <= lineCount(h) {
 		return h, false
 	}
 	return joined, true
