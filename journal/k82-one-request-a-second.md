@@ -38,7 +38,7 @@ With real processes and 1, 1, 2, 2, 3 and 3 auditors, until each had all 16 verd
 
 | b7e22d2 | d59e502 | now |
 |---|---|---|
-| 32, 41, 30, 31, 31, 33 s | 71 s, 80 s, and four times not in 120 s | 38, 39, 41, 44, 41, 57 s; again: 33, 36, 37, 45, 44, 51 s |
+| 32, 41, 30, 31, 31, 33 s | 71 s, 80 s, and four times not in 120 s | 38, 39, 41, 44, 41, 57 s; 33, 36, 37, 45, 44, 51 s; with the last row: 31, 35, 38, 45, 49, 52 s |
 
 So it is still slower than b7e22d2.
 
