@@ -151,5 +151,6 @@ func (o *owner) surelyLacksParcels() bool {
 			lacking++
 		}
 	}
-	return lacking > sizesOf(d).LyingCustodians()
+	// One relay alone must open nothing. With escrow, a lone honest custodian passes its copies to the others.
+	return lacking > max(sizesOf(d).LyingCustodians(), 1)
 }
