@@ -1,12 +1,15 @@
 package custody
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"maps"
 	"slices"
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/kv"
+	"keelstone.example/treepollen/internal/shared/directory"
 )
 
 // entrustAfter is the round by which the key holders should have given their shares.
@@ -22,11 +25,11 @@ func (p *pursuit) inheritAll(ctx context.Context) {
 
 	var escrowed []Name
 	left, settled := map[OwnerKey][]Name{}, true
-	for name, held := range estate {
+	for _, name := range p.inTurn(d, estate) {
 		if ctx.Err() != nil || p.isOver() {
 			return
 		}
-		switch p.advance(name, held) {
+		switch held := estate[name]; p.advance(name, held) {
 		case secured:
 			p.bury(name, held)
 		case keyless:
@@ -56,6 +59,17 @@ func (p *pursuit) inheritAll(ctx context.Context) {
 	if len(left) > 0 {
 		p.account.spreadAt = began
 	}
+}
+
+// inTurn puts the parcels that were mixed least often first. Each heir begins at another
+// place, so together they get through an estate that one allowance does not cover.
+func (p *pursuit) inTurn(d *directory.Directory, estate map[Name]item) []Name {
+	names := slices.SortedFunc(maps.Keys(estate), func(a, b Name) int { return bytes.Compare(a[:], b[:]) })
+	heirs := namesOf(Custodians(d, p.account.name))
+	start := len(names) * max(slices.Index(heirs, p.env.Self), 0) / len(heirs)
+	names = slices.Concat(names[start:], names[:start])
+	slices.SortStableFunc(names, func(a, b Name) int { return cmp.Compare(p.rests[a].length, p.rests[b].length) })
+	return names
 }
 
 // advance takes one parcel as far as it can go now.
