@@ -134,7 +134,9 @@ func TestParcelsOfFormerReleasesStillOpen(t *testing.T) {
 					if w.start(custodians...); ownerReturns {
 						w.start(first)
 					}
-					time.Sleep(4 * lease)
+					if time.Sleep(2 * lease); c.escrow { // The relay that is entrusted counts a lease of its own.
+						time.Sleep(2 * lease)
+					}
 					w.checkNotLost(heads)
 					for _, name := range w.ring(first) {
 						if openShelf(w.Disk(name)).get(label{p.name, first}) != nil {
