@@ -12,6 +12,7 @@ import (
 func TestAKeyHolderThatAloneCannotReachAnOwnerGivesNoShare(t *testing.T) {
 	simulateNear(t, 60, 11, func(w *world) {
 		asker, holder := w.ring(first)[0], w.ring(first)[9]
+		w.acknowledged(first, 60, bulky) // A large parcel stays, and so does its key.
 		w.Net.Partition(func(from, to string) bool { return from == first && to == holder || from == holder && to == first })
 		for range 2 * shortLease / time.Second {
 			time.Sleep(time.Second)

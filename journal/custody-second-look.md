@@ -1,0 +1,50 @@
+# A second look at custody with shared keys
+
+Custody was rewritten in 592561d. This entry records an independent test of it, and two faults that it found.
+
+## One liar could end a lease with 4 to 6 relays
+
+A restarted owner tells its key holders that it is stalled if more custodians than may lie report parcels that it lacks.
+With 4 to 6 relays that number was 0. So one custodian with made-up names cost a working owner its lease everywhere, and the
+holders gave its keys out. The same test passes at d59e502. The old test of made-up names used only nine relays.
+
+| Option | Result |
+|---|---|
+| Say that such networks bear no liar | Rejected: escrow exists so that one relay alone reads nothing |
+| Ask for two custodians at least | Chosen. A lone honest custodian entrusts its copy to the others, which then report it too |
+
+`smallliar_test.go` tests both sides. It was not tried on real processes.
+
+## Crowded heirs could all skip one parcel
+
+An heir mixes an estate again only within its allowance, and took the parcels in random order. So all heirs could skip the same one
+for several leases. `TestCrowdedHeirsMixAnEstateThatTheyCannotKeep` failed in 2 of 19 runs. Now each heir starts at its own offset,
+with the parcels that it has mixed least often. The unchanged test then passed 75 of 75 runs. The two parts were not measured apart.
+
+## What held
+
+On real processes, 40 clients handed in distinct old heads during the faults, so every head stayed in custody. None was at the
+auditor before crowds came, and every acknowledged one arrived afterwards. Most runs used 592561d's custody, at 30 hand-ins a second.
+
+| Faults | Relays |
+|---|---|
+| The owner and a custodian wiped at an acknowledgement | 3, 4, 5, 7, 20, 40 |
+| Disks replaced in turn as `/readyz` allows; the owner alive, dead or cleanly stopped | 3, 4; 4, 5, 7, 20; 7 |
+| Old backups in turn, with the owner dead | 5, 7 |
+| New keys; removal and return; removals down to three; each followed by two wipes | 5, 7; 7; 7 |
+| Partitions longer than a lease, two-sided and by single links | 5, 7 |
+| Nine relays lost in turn, the owner and its heirs first | 20 |
+| An upgrade from d59e502 after the owner and a custodian were wiped | 5, 7, 20 |
+
+- With 6 of 20 relays paused and then killed, no hand-in got `retry`, as at d59e502.
+- Heirs multiply heads. After half of 20 relays had lapsed five times, owners held 2.1 KB for each head, against 1.6 KB at d59e502.
+  A relay keeps a head once, so the bound is one for each relay.
+- The last of three relays took 21 to 204 s to get its heads out, and 17 to 125 s at d59e502. With more left it took at most 15 s.
+- Drawing 30,000 rings for each size put 0.25% of networks at risk at 400 relays, and 0.12% at 1,000. That is under the test's bound.
+  It counts 5% rounded down. One more liar puts 55% at risk at 30 relays, 14% at 50, and 3% at 70.
+
+## What stays
+
+- Erasing is a delete in the store. A quiet relay's raw files held up to 193 shares, until the store dropped a log file after about four minutes.
+- With 200 relays, an owner on a new disk could not fetch a parcel that only four custodians had. It kept its lease at the key holders,
+  so the head waited for all ten minutes of the test. Four liars would look the same to it.
