@@ -124,14 +124,16 @@ func Survey(ctx context.Context, env host.Env, log head.LogID) (Claim, error) {
 		if !listed && c.vouched[key] <= max(d.Sizing().F, len(d.Relays())/10) {
 			continue
 		}
-		s := &search{heard: map[string]Pledge{}}
-		for _, name := range c.answered {
-			if !slices.Contains(holders, name) {
-				s.heard[name] = Pledge{}
-			}
-		}
-		s.heard[env.Self], searches = genuine(key[:], load(env.Store, key[:])), append(searches, s)
-		asking.Go(func() { s.askForCopies(ctx, env.Net, key[:], holders) })
+		s := &search{heard: map[string]Pledge{env.Self: genuine(key[:], load(env.Store, key[:]))}}
+		searches = append(searches, s)
+		asking.Go(func() {
+			s.askForCopies(ctx, env.Net, key[:], holders)
+			// Copies without a claim on the log count too, or one relay's boast would make a silent holder decisive.
+			others := slices.DeleteFunc(s.decisive(s.pledgedTo(d)), func(name string) bool {
+				return slices.Contains(holders, name) || !slices.Contains(c.answered, name)
+			})
+			s.askForCopies(ctx, env.Net, key[:], others)
+		})
 	}
 	asking.Wait()
 	var claims []Claim
