@@ -35,6 +35,8 @@ const (
 // ErrNoBranch is for a witness call that comes while the search is under way.
 var ErrNoBranch = errors.New("this auditor is asking its peers which branch they follow")
 
+var errPinUnlinked = errors.New("the log has linked no head to its pin, which may be wrong")
+
 // branchSearch is the state of the search for one log's branch.
 type branchSearch struct {
 	running bool
@@ -58,6 +60,24 @@ func (j *Judge) SeeksBranch(log *head.Log) (seeks bool) {
 	return seeks
 }
 
+// waitsAtPin reports whether the search has ended at a log's pin, and no signed head is linked to that yet.
+func (j *Judge) waitsAtPin(log *head.Log) bool {
+	m := j.Mirrors.Of(log.ID())
+	if m == nil || IsAsked(log) || log.Pin.N == 0 {
+		return false
+	}
+	_, begun := m.Tip()
+	return !begun && m.Anchor() == log.Pin && !j.SeeksBranch(log)
+}
+
+// hasWaitedLong reports whether a log's smallest open head is older than searchPatience.
+func (j *Judge) hasWaitedLong(log head.LogID) bool {
+	return slices.ContainsFunc(j.Unresolved(log, feed.Key{}, 1), func(key feed.Key) bool {
+		record, held := j.Feed.Get(key)
+		return held && ageOf(record) > searchPatience
+	})
+}
+
 func (j *Judge) searchOf(log *head.Log) (s branchSearch) {
 	j.with(log.ID(), func(d *docket) { s = d.search })
 	return s
@@ -70,6 +90,8 @@ func (j *Judge) SearchProblem() string {
 	for _, log := range j.env.Directory.Get().Logs().All() {
 		if s := j.searchOf(log); s.failure != nil && time.Since(s.failingSince) > searchPatience && j.SeeksBranch(log) {
 			origins, failure = append(origins, log.Origin), s.failure
+		} else if j.waitsAtPin(log) && j.hasWaitedLong(log.ID()) {
+			origins, failure = append(origins, log.Origin), errPinUnlinked
 		}
 	}
 	if failure == nil {

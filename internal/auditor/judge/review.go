@@ -63,7 +63,7 @@ func (j *Judge) review(ctx context.Context) {
 // last head, or be a client's fork.
 func (j *Judge) pollIfRetired(log *head.Log, hasOpen bool) {
 	if m := j.Mirrors.Of(log.ID()); m != nil && log.Retired && log.URL != "" {
-		if _, begun := m.Tip(); begun && (hasOpen && j.needsPoll(log.ID()) || !j.hasAnswered(m, log.ID())) {
+		if _, begun := m.Tip(); (begun || j.waitsAtPin(log)) && (hasOpen && j.needsPoll(log.ID()) || !j.hasAnswered(m, log.ID())) {
 			m.Hurry()
 		}
 	}

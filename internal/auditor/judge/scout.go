@@ -37,7 +37,7 @@ func (j *Judge) HeldBackProblem() string {
 	}
 }
 
-// OffPledgeProblem names the logs whose branch conflicts with this auditor's pledge, if any.
+// OffPledgeProblem names the logs whose branch may conflict with this auditor's pledge, if any.
 func (j *Judge) OffPledgeProblem() string {
 	var origins []string
 	for _, log := range j.env.Directory.Get().Logs().All() {
@@ -48,5 +48,6 @@ func (j *Judge) OffPledgeProblem() string {
 	if len(origins) == 0 {
 		return ""
 	}
-	return fmt.Sprintf("it calls no head of the logs %q consistent or conflicting: its key has cosigned another branch than the one that it follows. Give it a new key", origins)
+	return fmt.Sprintf("it calls no head of the logs %q consistent or conflicting: its key may have cosigned another branch than the one that it follows. "+
+		"If that lasts beyond the log's next witness call, give it a new key", origins)
 }

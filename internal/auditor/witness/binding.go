@@ -24,8 +24,8 @@ func (w *Witness) bindMirrors(heard []pledge.Claim) {
 		}
 		claim := pledge.Largest(log.ID(), slices.Concat(w.chains[log.ID()], heard))
 		switch h, err := d.LogsFor(log.ID()).Open(claim.Checkpoint); {
-		case isOverruled(d, log, claim):
-			m.Bind(log.Pin, head.Head{}, nil)
+		case isOverruled(d, log, claim) && (claim.Tree.N > 0 || !hasTip(m)):
+			m.Pin(log.Pin)
 		case err != nil || len(heard) > 0 || !hasTip(m):
 			m.Bind(claim.Tree, h, claim.Lineage)
 		}
@@ -44,12 +44,13 @@ func isOverruled(d *directory.Directory, log *head.Log, claim pledge.Claim) bool
 	return err != nil
 }
 
-// checkBranches tells each mirror whether it conflicts with a claim, as it can after another process has used this key.
+// checkBranches tells each mirror whether it may conflict with a claim, as after another process has used this key.
 func (w *Witness) checkBranches() {
 	d := w.env.Directory.Get()
 	for _, log := range d.Logs().All() {
 		if m := w.judge.Mirrors.Of(log.ID()); m != nil {
-			m.SetOffPledge(slices.ContainsFunc(w.chains[log.ID()], func(c pledge.Claim) bool { return w.conflicts(d, c) && !isOverruled(d, log, c) }))
+			conflicts := func(c pledge.Claim) bool { return w.conflicts(d, c) && !isOverruled(d, log, c) }
+			m.SetOffPledge(slices.ContainsFunc(w.chains[log.ID()], conflicts) || w.awaitsTie(log))
 		}
 	}
 }

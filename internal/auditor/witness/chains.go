@@ -135,17 +135,26 @@ func (w *Witness) moveChain(link mirror.Link) {
 	if link.To.Size() <= latest.N {
 		return
 	}
-	claim := pledge.ClaimOf(link.To)
+	if link.From.N == 0 && w.branchOf(log)(link.To.Tree()) {
+		link.From = latest
+	}
+	w.setChain(log, w.claimFor(link, pledge.Largest(log, w.chains[log]).Lineage))
+}
+
+func (w *Witness) setChain(log head.LogID, claims ...pledge.Claim) {
+	w.chains[log], w.pledged = claims, time.Time{}
+}
+
+// claimFor is the claim for link.To. before is the lineage of the claim that it replaces.
+func (w *Witness) claimFor(link mirror.Link, before []byte) pledge.Claim {
+	log, claim := link.To.LogID(), pledge.ClaimOf(link.To)
 	if m := w.judge.Mirrors.Of(log); m != nil {
-		if link.From.N == 0 && w.branchOf(log)(claim.Tree) {
-			link.From = latest
-		}
 		if w.judge.Check(log, link.To.Log().Pin) == ledger.Conflicting {
 			claim.Pin = "" // No other auditor is to take this branch for the pinned one.
 		}
-		claim = claim.WithLineage(m.Lineage(link, pledge.Largest(log, w.chains[log]).Lineage), len(w.env.Directory.Get().Logs().All()))
+		claim = claim.WithLineage(m.Lineage(link, before), len(w.env.Directory.Get().Logs().All()))
 	}
-	w.chains[log], w.pledged = []pledge.Claim{claim}, time.Time{}
+	return claim
 }
 
 func (w *Witness) claims() []pledge.Claim {

@@ -11,15 +11,19 @@ import (
 	"keelstone.example/treepollen/internal/shared/mirror"
 )
 
+var errNotExtended = refusal{http.StatusUnprocessableEntity, "the checkpoint is not shown to extend the old one"}
+
 // vet makes sure that h extends the log's latest cosigned head, and is public.
 func (w *Witness) vet(r request, h head.Head) error {
 	seeks := w.judge.SeeksBranch(h.Log()) // The base is not final before that ends.
-	base, known := w.latest(h.LogID())
-	if !known {
-		return errLooseChain
-	}
 	m := w.judge.Mirrors.Of(h.LogID())
 	unpolled := m != nil && !judge.IsAsked(h.Log())
+	base, known := w.latest(h.LogID())
+	if !known && unpolled {
+		return w.vetLoose(m, r, h)
+	} else if !known {
+		return errLooseChain
+	}
 	if loose, asked := w.tying[h.LogID()]; unpolled && asked && h.Tree() == base {
 		if link := (mirror.Link{From: loose, To: h, Proof: r.proof}); r.oldSize == loose.N && link.Check() == nil {
 			delete(w.tying, h.LogID())
@@ -28,15 +32,16 @@ func (w *Witness) vet(r request, h head.Head) error {
 			return nil
 		}
 	}
-	if recent := w.judge.Recent(h.LogID()); base.N == 0 && len(recent) > 0 && !w.branchOf(h.LogID())(h.Tree()) {
+	if base.N == 0 && m != nil && !w.branchOf(h.LogID())(h.Tree()) {
 		// A chain that began anywhere else could never be tied to the branch.
-		base = recent[len(recent)-1].Tree()
+		if recent := w.judge.Recent(h.LogID()); len(recent) > 0 {
+			base = recent[len(recent)-1].Tree()
+		} else if anchor := m.Anchor(); anchor.N > 0 {
+			base = anchor
+		}
 	}
 	if unpolled {
-		switch tip, begun := m.Tip(); {
-		case !begun && base.N == 0 && m.Anchor().N > 0:
-			base = m.Anchor()
-		case base.N < tip.Size() && tip.Size() < h.Size() && w.branchOf(h.LogID())(base):
+		if tip, _ := m.Tip(); base.N < tip.Size() && tip.Size() < h.Size() && w.branchOf(h.LogID())(base) {
 			// Only proofs move such a branch, and one that starts below its tip passes it by.
 			base = tip.Tree()
 		}
@@ -46,15 +51,13 @@ func (w *Witness) vet(r request, h head.Head) error {
 	}
 	link := mirror.Link{From: base, To: h, Proof: r.proof}
 	if err := link.Check(); err != nil {
-		return refusal{http.StatusUnprocessableEntity, "the checkpoint is not shown to extend the old one"}
+		return errNotExtended
 	}
 	if seeks && h.Size() > 0 {
 		return judge.ErrNoBranch
 	}
-	// A cosignature on a head that nobody else sees would make a perfect tag.
-	w.judge.Witnessed(link)
-	if record, _ := w.judge.Feed.Get(entry.HeadKey(h)); ledger.VerdictOf(record) == ledger.Conflicting {
-		return refusal{http.StatusUnprocessableEntity, "the checkpoint conflicts with the branch that this auditor follows"}
+	if err := w.publish(link); err != nil {
+		return err
 	}
 	w.moveChain(link)
 	if unpolled && h.Size() > base.N {
@@ -63,6 +66,16 @@ func (w *Witness) vet(r request, h head.Head) error {
 			w.tying[h.LogID()] = loose
 			return proveFrom(loose)
 		}
+	}
+	return nil
+}
+
+// publish makes a call's head public, and refuses it if it conflicts. A cosignature on a head that
+// nobody else sees would make a perfect tag.
+func (w *Witness) publish(link mirror.Link) error {
+	w.judge.Witnessed(link)
+	if record, _ := w.judge.Feed.Get(entry.HeadKey(link.To)); ledger.VerdictOf(record) == ledger.Conflicting {
+		return refusal{http.StatusUnprocessableEntity, "the checkpoint conflicts with the branch that this auditor follows"}
 	}
 	return nil
 }

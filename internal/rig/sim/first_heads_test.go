@@ -154,3 +154,15 @@ func TestAChosenFirstHeadStandsThoughItsProposerDiedAndTheVotersRestarted(t *tes
 		w.mustCosign(w.auditors[2], log.Branch, 700)
 	})
 }
+
+// An auditor can learn the branch from another before its first head comes through the feed.
+func TestAFirstCallIsTiedToABranchThatHasNoPublicHeadYet(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, log := unpolledWorldAtRest(t)
+		w.beginUnasked(w.auditors[0], log.Sign(500))
+		if w.cosign(w.auditors[0], log.Fork("fork", 100), 400) {
+			t.Fatal("a rival first head is cosigned")
+		}
+		w.mustCosign(w.auditors[0], log.Branch, 600)
+	})
+}

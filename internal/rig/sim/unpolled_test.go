@@ -68,13 +68,19 @@ func TestAnEmptyDiskTakesNoForkForItsBranchAfterALogsKeyIsReplaced(t *testing.T)
 // pledgeOnly leaves what other nodes have of a witness call whose block has not left yet, and restarts the auditor.
 func (w *world) pledgeOnly(auditor string, signed simlog.Head) {
 	w.t.Helper()
+	w.pledgeBeside(auditor, signed)
+	w.Boot(auditor)
+}
+
+// pledgeBeside pledges a head as a second process with the auditor's key would.
+func (w *world) pledgeBeside(auditor string, signed simlog.Head) {
+	w.t.Helper()
 	book := pledge.NewBook(w.Node(auditor).Env)
 	_, err := book.Recall(w.t.Context())
 	err = errors.Join(err, book.Make(w.t.Context(), []pledge.Claim{pledge.ClaimOf(w.Open(signed.Note))}))
 	if book.Close(); err != nil {
 		w.t.Fatal(err)
 	}
-	w.Boot(auditor)
 }
 
 func TestABackupFromBeforeTheLastWitnessCallDoesNotFreezeTheBranch(t *testing.T) {

@@ -58,6 +58,25 @@ func (m *Mirror) Bind(tree head.Tree, signed head.Head, lineage []byte) {
 	m.TakeLineage(lineage)
 }
 
+// Pin is Bind for the directory's pin.
+func (m *Mirror) Pin(tree head.Tree) {
+	m.mu.Lock()
+	m.pins = append(slices.DeleteFunc(m.pins, func(pin head.Tree) bool { return pin == tree }), tree)
+	m.mu.Unlock()
+	m.Bind(tree, head.Head{}, nil)
+}
+
+// anchorForOthers leaves out a bare pin. They have their own directory, and must not keep a pin that it has taken back.
+func (m *Mirror) anchorForOthers() head.Tree {
+	tree := m.Anchor()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.shown.IsZero() && slices.Contains(m.pins, tree) {
+		return head.Tree{}
+	}
+	return tree
+}
+
 // NotePledgesRead says that the mirrors have been given the last pledge, and not just those found so far.
 func (s *Set) NotePledgesRead() { s.pledgesRead.Store(true) }
 
@@ -138,7 +157,7 @@ func (p *poller) fitsPledge(ctx context.Context, log *head.Log, tree head.Tree) 
 	return err == nil && prefix == smaller
 }
 
-// SetOffPledge says whether the branch is known to conflict with what this auditor's key has cosigned.
+// SetOffPledge says whether the branch conflicts, or cannot be linked, with what this auditor's key has cosigned.
 func (m *Mirror) SetOffPledge(off bool) { m.offPledge.Store(off) }
 
 // IsOffPledge reports that of a log. Its branch is then good only for evidence.

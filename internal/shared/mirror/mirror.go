@@ -73,6 +73,8 @@ type Mirror struct {
 	anchor head.Tree
 	// lineage waits for that branch.
 	lineage []byte
+	// pins has the trees that directories have made the anchor.
+	pins []head.Tree
 	// looseEnds has the auditors' last tips, if nobody polls the log.
 	looseEnds map[string]looseEnd
 	// epoch counts the times that a branch began.

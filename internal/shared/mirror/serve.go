@@ -160,7 +160,7 @@ func (s *Set) meetAuditor(ctx context.Context, name string, positions []Position
 			m.noteLooseEnd(name, p.Tip)
 			m.mu.Unlock()
 		case m.awaitPledge(ctx): // Until then, "no branch" may be untrue.
-			if tree := m.Anchor(); tree.N > 0 {
+			if tree := m.anchorForOthers(); tree.N > 0 {
 				anchors = append(anchors, Anchor{Log: p.Log, Tree: tree})
 			}
 		}
