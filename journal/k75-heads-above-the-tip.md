@@ -34,3 +34,30 @@ The fork is reported, and the victim is never told that its head is proven. An a
 
 **Tests** (sim). `TestHeadsAboveAStaleCheckpointGetTheirVerdicts`, `TestAHeadThatOneAuditorPolledIsNoPollenThoughTheLogProvesItToAll`. These guard the fix:
 `TestOfTwoRivalsThatBothExtendTheTipOnlyAPollPicksOne`, `TestOfTwoHeadsThatTheLogWillNotLinkAllAuditorsFollowTheSame`, `TestALargerHeadThatTheLogCannotProveHoldsUpNoOther`.
+
+## What an independent test found
+
+**Fixed: retiring the log made the victim's head the pollen.** Any head of a retired log's branch could become pollen, and the tip had reached the fork before the log was retired.
+A retired log's ceiling is now the largest head that it served to any auditor. Requiring the polled mark instead would also bar a last head that came by witness calls.
+A log with no polled head on record still has no ceiling. Test: `TestRetiringALogMakesNoPollenOfAHeadThatOnlyAClientBrought`.
+
+**Open, as K75b.** The cost above needs no cache: any log that is idle for five intervals stands still. It also lasts.
+
+| Five auditors, simulated | d59e502 | now |
+|---|---|---|
+| An idle log at 1000 proves a client's forked 1010, then grows to 1500 | fork reported; tips and pollen reach 1500 | fork reported; tips stay at 1010, pollen at 1000, and 1500 conflicts |
+| A standing log proves one head to two auditors, its rival to three, and nothing else | not run; only polls moved tips | both heads consistent; withholding, but no fork |
+
+A log could cause both before, by lying to polls. Taking a tip back would call both sides consistent in turn. Passing each link on to all auditors would let one lying answer move them all. Neither was built.
+Tests: `TestAuditorsFollowAnIdleLogPastTheForkThatItProvedForAClient`, `TestTwoHeadsThatALogProvesToDifferentAuditorsAreNotBothConsistent`.
+
+**Requests** of five simulated auditors in two minutes, from d59e502 to now:
+
+| Log | tiles | RFC 6962 |
+|---|---|---|
+| idle | 300 to 300 | 300 to 300 |
+| busy | 1,190 to 880 | 1,256 to 939 |
+| behind a one-minute cache, a client's head each second | 3,138 to 2,122 | 3,093 to 2,107 |
+| ten larger heads that it cannot prove | 5,186 to 4,439 | 6,728 to 9,396 |
+
+The one rise comes from repeating denied requests ([K81](k81-front-ends-in-turn.md)): without that, the count is 6,542.

@@ -23,7 +23,7 @@ const (
 // newest that the log itself served to an auditor, so that none is one client's tag. For a log
 // that is not polled, any that relays have will do. Of one tree's heads, all auditors pick the same.
 func (j *Judge) Common(log *head.Log, n int) []head.Head {
-	return j.commonUpTo(log, head.MaxTreeSize, n)
+	return j.commonUpTo(log, commonMarks(log), head.MaxTreeSize, n)
 }
 
 func commonMarks(log *head.Log) feed.Marks {
@@ -33,8 +33,7 @@ func commonMarks(log *head.Log) feed.Marks {
 	return atRelays
 }
 
-func (j *Judge) commonUpTo(log *head.Log, ceiling int64, n int) (heads []head.Head) {
-	marks := commonMarks(log)
+func (j *Judge) commonUpTo(log *head.Log, marks feed.Marks, ceiling int64, n int) (heads []head.Head) {
 	wantsMore := func(sample head.Head) bool {
 		if sample.Size() > ceiling {
 			return true
@@ -49,7 +48,7 @@ func (j *Judge) commonUpTo(log *head.Log, ceiling int64, n int) (heads []head.He
 		i--
 	}
 	// Witness calls may have run far ahead of what the log serves.
-	if len(heads) == 0 && len(recent) > 0 && marks == polled {
+	if len(heads) == 0 && len(recent) > 0 && log.URL != "" {
 		below, left := min(recent[0].Size(), ceiling+1), maxLag
 		j.Feed.ScanBack(entry.Prefix(entry.KindHead, log.ID()), entry.SizePrefix(entry.KindHead, log.ID(), below), func(record feed.Record) bool {
 			if record.Marks&polled != 0 && ledger.VerdictOf(record) == ledger.Consistent && entry.SizeOf(record.Key) < below {

@@ -32,7 +32,7 @@ func (j *Judge) ToCosign(log *head.Log, offered, cosigned int64) (heads []head.H
 	poll := j.env.Directory.Get().Timing().Poll
 	j.with(log.ID(), func(d *docket) { d.offered = offered })
 	// Cosignatures never go back, so the heads of earlier polls get time to arrive.
-	newest := j.commonUpTo(log, max(j.ceiling(log, poll/2), cosigned), 1)
+	newest := j.commonUpTo(log, commonMarks(log), max(j.ceiling(log, poll/2), cosigned), 1)
 	if len(newest) == 0 {
 		return nil
 	}
@@ -53,7 +53,15 @@ func (j *Judge) ToCosign(log *head.Log, offered, cosigned int64) (heads []head.H
 // ceiling is as far as the log had shown its branch to this auditor, age ago. So no quorum rests on
 // one lying answer. An auditor that gets no answers takes the others' word.
 func (j *Judge) ceiling(log *head.Log, age time.Duration) int64 {
-	if m := j.Mirrors.Of(log.ID()); m != nil && IsAsked(log) {
+	m := j.Mirrors.Of(log.ID())
+	switch {
+	case m == nil || log.URL == "":
+	case log.Retired: // A client's head may have taken the tip past its last checkpoint.
+		if last := j.commonUpTo(log, polled, head.MaxTreeSize, 1); len(last) > 0 {
+			size, _ := m.Served(age)
+			return max(size, last[0].Size())
+		}
+	default:
 		if size, answering := m.Served(age); answering {
 			return size
 		}

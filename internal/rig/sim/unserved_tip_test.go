@@ -1,0 +1,110 @@
+package sim_test
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"keelstone.example/treepollen/internal/machine/knownbug"
+	"keelstone.example/treepollen/internal/rig/sim"
+	"keelstone.example/treepollen/internal/rig/simlog"
+	"keelstone.example/treepollen/internal/shared/api"
+	"keelstone.example/treepollen/internal/shared/directory"
+)
+
+// idleLogWithVictim stands at 1000, and proves to anyone a fork of 1010 that only a client has brought.
+func idleLogWithVictim(t *testing.T, kind simlog.API) (*world, *simlog.Log, *simlog.Branch) {
+	log := logOfSize(kind, 1000)
+	branch := log.Fork("victim", 1000).Lead(10)
+	log.Show(branch, "victim")
+	w := newWorld(t, 3, 5, directory.Timing{}, sim.Log{Log: log})
+	w.behind(func() front {
+		return func(r *http.Request) *http.Response {
+			if strings.HasSuffix(r.URL.Path, "003.p/242") {
+				return answerTo(log, "victim", r)
+			}
+			return provingFork(log, "1010")()(r)
+		}
+	}).BootAll()
+	w.pollenReaches(20*time.Second, 1000)
+	w.giveAmongCrowds(branch.Head())
+	time.Sleep(30 * time.Second)
+	w.pollenReaches(0, 1000)
+	return w, log, branch
+}
+
+func TestRetiringALogMakesNoPollenOfAHeadThatOnlyAClientBrought(t *testing.T) {
+	for _, kind := range withAndWithoutTiles {
+		t.Run(string(kind), func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				w, _, branch := idleLogWithVictim(t, kind)
+				w.Amend(func(spec *directory.Spec) { spec.Logs[0].Retired = true })
+				for range 2 {
+					w.BootAll()
+					time.Sleep(20 * time.Second)
+					w.giveAmongCrowds(branch.Sign(1010))
+					time.Sleep(30 * time.Second)
+					w.pollenReaches(0, 1000)
+				}
+			})
+		})
+	}
+}
+
+func TestAuditorsFollowAnIdleLogPastTheForkThatItProvedForAClient(t *testing.T) {
+	for _, kind := range withAndWithoutTiles {
+		t.Run(string(kind), func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				w, log, _ := idleLogWithVictim(t, kind)
+				honest := log.Grow(500)
+				w.exposed(20*time.Second, honest)
+				time.Sleep(30 * time.Second)
+				var stuck error
+				if size := w.logStatus(w.auditors[0]).Size; size == 1010 {
+					stuck = fmt.Errorf("the tip stays at the fork, and the true head is %s", w.Verdict(w.auditors[0], w.Open(honest.Note)))
+					w.pollenReaches(0, 1000)
+				} else {
+					w.pollenReaches(0, honest.Size)
+				}
+				knownbug.Expect(t, "K75b", stuck)
+			})
+		})
+	}
+}
+
+func TestTwoHeadsThatALogProvesToDifferentAuditorsAreNotBothConsistent(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		log, cache := logOfSize(simlog.RFC6962, 1500), logOfSize(simlog.RFC6962, 1000)
+		branch := log.Fork("victim", 1400).Lead(500)
+		w := newWorld(t, 3, 5, directory.Timing{}, sim.Log{Log: log})
+		log.Show(branch, w.auditors[:2]...)
+		w.Amend(func(spec *directory.Spec) { spec.Timing.Withholding = time.Minute })
+		w.behind(func() front {
+			return func(r *http.Request) *http.Response {
+				if asksForHead(r) {
+					return answerTo(cache, "cache", r)
+				} else if r.URL.Query().Get("first") != "1000" {
+					return &http.Response{StatusCode: http.StatusNotFound, Body: http.NoBody}
+				}
+				return nil
+			}
+		}).BootAll()
+		time.Sleep(10 * time.Second)
+		honest, fork := log.Head(), branch.Head()
+		w.mustGive(w.relays[0], fork)
+		w.giveAmongCrowds(honest)
+		w.reportedAsWithholding(3 * time.Minute)
+		passes := func(h simlog.Head) bool {
+			return slices.ContainsFunc(w.auditors, func(name string) bool { return w.Verdict(name, w.Open(h.Note)) == api.Consistent })
+		}
+		var both error
+		if passes(honest) && passes(fork) {
+			both = errors.New("each is consistent at some auditor")
+		}
+		knownbug.Expect(t, "K75b", both)
+	})
+}
