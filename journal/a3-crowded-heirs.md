@@ -17,4 +17,4 @@ A tighter limit at the door cannot help: a burst is acknowledged before the firs
 
 **Cost.** A crowded heir verifies and offers a head several times, and sees all of an estate.
 
-**Tests.** `TestCrowdedHeirsMixAnEstateThatTheyCannotKeep` (custody). `TestAnEstateTooLargeForItsHeirGoesToFurtherOnes` now also checks that the custodians let go, since a head in the mix no longer shows that an heir keeps it.
+**Tests.** `TestCrowdedHeirsMixAnEstateThatTheyCannotKeep` (custody). `TestAnEstateTooLargeForItsHeirsSurvivesTwoMoreCrashes` now also checks that the custodians let go, since a head in the mix no longer shows that an heir keeps it.

@@ -6,7 +6,7 @@
 
 **Cause.** A custodian is unready until heirs have secured a removed relay's parcels. Crowded heirs only mix them and keep copies, and no reply says so.
 
-**Open: no fix was built, for lack of time.** Ready tells the keeper that another relay may go. A time limit would say so without knowing that the lost copies are replaced.
-A sound fix needs a new state in the heirs' reply, which custodians count, and which earlier releases neither send nor read.
+**Fix.** Since [K68](k68-lying-heirs.md), a crowded heir itself gives the parcels to the first live relays after the owner. It is ready once as many have them as at an acknowledgement.
+A time limit would have said ready without knowing that. A relay that starts also waits for its crowded neighbours' next round, or disks replaced in turn would count together.
 
-**Test.** `TestRelaysAreReadyAfterARemovalThoughAllHeirsAreCrowded` (custody) is expected to fail. It also checks that no head is lost, and that all are ready once the heads are safe.
+**Tests.** `TestRelaysAreReadyAfterARemovalThoughAllHeirsAreCrowded`, which failed before, and `TestDisksReplacedAsSoonAsReadyKeepARemovedRelaysCrowdedEstate` (custody). The fix was not tried on real processes.

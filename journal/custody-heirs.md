@@ -1,5 +1,7 @@
 # Custody: finding heirs without agreement
 
+[K68](k68-lying-heirs.md) replaced these heirs: each custodian now inherits its own copies.
+
 ## The problem
 
 f+1 custodians must get their shares to one honest relay, with no leader, while up to f relays lie and any may be dead. No

@@ -17,4 +17,4 @@ While all of the 4f+3 next relays are crowded, the rest of an estate waits at it
 
 **Cost.** More relays can see the heads of a very large estate. A parcel is opened again if the heir's directory is older than the owner's was.
 
-**Tests.** `TestAnEstateTooLargeForItsHeirGoesToFurtherOnes`, `TestHeadsOfAnUnlistedLogGetNewCopiesAndWake` and, for the ration, `TestAnOldEstateGetsNewCopiesAsDisksFail` and `TestAnHeirTakesABusyRelaysEstateAtOnce` (custody).
+**Tests.** `TestAnEstateTooLargeForItsHeirsSurvivesTwoMoreCrashes`, `TestHeadsOfAnUnlistedLogGetNewCopiesAndWake` and, for the ration, `TestAnOldEstateGetsNewCopiesAsDisksFail` and `TestAnHeirTakesABusyRelaysEstateAtOnce` (custody).
