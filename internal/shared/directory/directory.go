@@ -168,9 +168,7 @@ func (d *Directory) After(name string, role Role) []Node {
 
 // Sizing holds the numbers that follow from how many relays there are.
 type Sizing struct {
-	F      int // custodians that may collude
-	Copies int // custodians that must sync a parcel before it is acknowledged
-	Asked  int // custodians that are sent a parcel at first
+	F int // neighbours that may lie
 }
 
 // Sizing gives the numbers for this network.
@@ -179,10 +177,10 @@ func (d *Directory) Sizing() Sizing { return sizingFor(len(d.Relays())) }
 func sizingFor(relays int) Sizing {
 	switch {
 	case relays >= 40:
-		return Sizing{F: 2, Copies: 6, Asked: 8}
+		return Sizing{F: 2}
 	case relays >= 7:
-		return Sizing{F: 1, Copies: 4, Asked: 6}
+		return Sizing{F: 1}
 	default:
-		return Sizing{F: 0, Copies: 2, Asked: min(4, relays-1)}
+		return Sizing{F: 0}
 	}
 }

@@ -100,7 +100,7 @@ func TestAPredictableRingFollowsTheSaltAlone(t *testing.T) {
 
 func TestSizingAndQuorum(t *testing.T) {
 	for relays, want := range map[int]Sizing{
-		3: {0, 2, 2}, 6: {0, 2, 4}, 7: {1, 4, 6}, 39: {1, 4, 6}, 40: {2, 6, 8},
+		3: {0}, 6: {0}, 7: {1}, 39: {1}, 40: {2},
 	} {
 		if got := mustSign(t, specOf(relays, 1)).Sizing(); got != want {
 			t.Errorf("%d relays: %+v, want %+v", relays, got, want)
