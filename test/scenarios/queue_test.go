@@ -17,9 +17,13 @@ import (
 // coresFor gives a run about half as much again as it uses (journal/ci-time.md). On too few cores even
 // a sound product misses deadlines, which would also pass for a sabotage's doing.
 func coresFor(name string) int {
-	const handInsPerCore, idleRelaysPerCore = 80, 30
+	const handInsPerCore, idleRelaysPerCore, floodedHeadsPerCore = 80, 30, 250
 	s := must.Get(scenario.Read(pathOf(name)))
-	return 1 + int(math.Ceil(s.Load.PeakRate()/handInsPerCore)) + s.Network.Relays/idleRelaysPerCore + min(len(s.Floods), 1)
+	cores := 1 + math.Ceil(s.Load.PeakRate()/handInsPerCore)
+	for _, flood := range s.Floods {
+		cores += math.Ceil(flood.Rate / floodedHeadsPerCore)
+	}
+	return int(cores) + s.Network.Relays/idleRelaysPerCore
 }
 
 var freeCores = semaphore.NewWeighted(int64(runtime.NumCPU()))

@@ -1,0 +1,66 @@
+# The time that CI takes
+
+**Problem.** `.ci/run` took 43 to 51 minutes on 32 cores. The goal was under 25, with no test weakened or dropped.
+
+The parts were measured once each, on five cores of a busy 32-core EPYC VM. The totals are computed from them.
+Each run of CI now prints its own table.
+
+## Where the time goes
+
+| Part, as of d59e502 | Core-minutes | What bounds it |
+|---|---|---|
+| Growth test: 50, 400 and 900 relays | 33 | 900 relays take about 22 of them, and used 2.9 of 5 cores. 12.7 GB. |
+| Many random faults | 11 | one seed has 400 relays |
+| Other long simulations | 17, for 224 of 248 | nothing: the seeds run side by side |
+| Simulations with the race detector | about 44: 4 without it, and 10.9 times that in a sample of 14 | one thread; the longest test takes 4 minutes |
+| Other packages with the race detector | 36 | one thread each: custody 7 minutes, mirror 4.5, feed 3, home 2 |
+| Floods and the timing test | 5 | 4.2 minutes of real time |
+| Sixty-relay scenarios | not measured | about 7.5 minutes of real time, on the whole machine |
+
+| Small scenario | Hand-ins a second | Cores: mean, peak | Reserved before | Now |
+|---|---|---|---|---|
+| `old-heads` | 30 | 0.6 | 16 | 2 |
+| `dense-faults` | 60 | 1.9 | 8 | 2 |
+| `log-quota` | 100 | 1.1 | 16 | 3 |
+| `lost-homes` | 100 | 2.4 | 16 | 3 |
+| `malicious` | 300 | 2.6 | 8 | 5 |
+| `fork-shapes` | 400 | 3.4, 4.1 | 8 | 6 |
+| `let-go` | 400 | 3.9, 4.4 | 16 | 6 |
+| `at-the-ack` | 400 | 3.3, 4.9 | 8 | 6 |
+| `flood-replay` | 200, and 2,000 heads | more than 5 | 16 | 12 |
+
+## The schedule
+
+| Phase | Cores | Minutes, computed |
+|---|---|---|
+| All that has no tight deadline in real time | 8 for the two largest simulations, 24 for the rest | 7.5 |
+| Small scenarios, beside the floods | 28 and 4 | 8.5 |
+| Sixty-relay scenarios, in turn | all | 7.5 |
+
+| Change | Gain by itself, computed |
+|---|---|
+| Reserve cores by a scenario's load | about 6 minutes |
+| A process for each test that the race detector keeps on one thread, the longest first | 4 minutes in place of at least 11 for four shards |
+| Start the largest simulations first, on cores of their own | They waited for a turn among 250 parallel tests, and then shared their cores. Not measured. |
+| Floods beside the small scenarios | 3 minutes |
+| Also run `go test ./...`, as a user would | It costs about 10 core-minutes, off the longest path. |
+
+Simulations run under `nice`, since the tests beside them wait in real time.
+Below 16 cores the steps run in turn. Two cores would need over two hours, nearly as before: the work alone is about 190 core-minutes.
+
+## What failed, and wrong guesses
+
+- **That the `two-cores` scenarios fit two cores.** aee4ff0 pinned each to two or four. `fork-shapes` fell behind for good, and again on 2.8 shared cores.
+  On five it passed in 31 s. Runs share their cores again, so that a burst can use the neighbours' slack.
+- **That only the simulations needed shards.** Custody alone would have held the first phase for 7 minutes, after its build.
+- **That any flood costs one core.** `flood-replay` misses its 10 s on five cores, also with the binaries of d59e502.
+- **A cheaper growth test.** Its profile is flat: signatures are 19%, and the collector 12%.
+- **The test cache, to skip what the long tests repeat.** It does not see a variable that a package reads as it starts, so it could skip long tests. Rejected by reasoning.
+
+## Limits
+
+The disk is not reserved. `malicious` writes 50 MB/s and `flood-replay` 120, and this disk takes about 700.
+While other work shared it, acknowledgements once took 500 ms in place of 22, and `old-heads`, `lost-homes` and `dense-faults` missed their share.
+The kernel showed tasks stalled on I/O for 28% of that time. With syncs at 2 ms, the first and the last passed, and `old-heads` was as fast as at d59e502.
+
+The sixty-relay scenarios cannot share the machine until [the road](k48-overload.md) costs less.
