@@ -10,11 +10,11 @@
 
 An auditor that had lost its disk, together with every keeper that answered, still cosigned after 20 s. Now only keepers that hold a pledge count as remembering, and if those are too few to meet every quorum, it waits for the rest. Its 503 and its log name them. One silent relay would then stop a new auditor for good, so `init` and `keygen` leave `data/new-key`, which excuses the key until its first pledge ([T2](t2-restart-before-the-first-pledge.md)).
 
-**What failed.** At first, if every copy was lost, the auditor cosigned afresh. Refusing whenever the mark is missing would stop every auditor whose folder an earlier release made. Cosignatures cannot stand in for a pledge: no node stores them. Old backups at over a third of the keepers can also hide a newer pledge.
+**What failed.** Still open: if every copy is lost, the auditor cosigns afresh. Refusing whenever the mark is missing would stop every auditor whose folder an earlier release made. Cosignatures cannot stand in for a pledge: no node stores them. Old backups at over a third of the keepers can also hide a newer pledge.
 
 **Cost.** A round trip to the keepers for each repeated call; calls that wait together share one. After a change of keepers, two thirds of the former ones that are still listed must answer once. An auditor without the mark that finds too few pledges cosigns nothing until all its keepers have answered or left the directory.
 
-**Tests.** `TestNewKeepersDoNotHideAnotherProcessesPledge`, `TestAProcessThatMissedAnEditionSearchesEveryNode` (pledge), `TestNoSmallerTreeIsCosignedAfterAnotherProcessHasPledgedALargerOne` (witness). Also in witness: `TestAPledgeBindsThoughItsLastCopyIsOutOfReach`, `TestAnOldPledgeDoesNotStandInForOneThatIsOutOfReach`, `TestANewAuditorCosignsThoughAKeeperNeverAnswers`. `TestAPledgeBindsThoughEveryCopyIsLost` failed until the refusal below.
+**Tests.** `TestNewKeepersDoNotHideAnotherProcessesPledge`, `TestAProcessThatMissedAnEditionSearchesEveryNode` (pledge), `TestNoSmallerTreeIsCosignedAfterAnotherProcessHasPledgedALargerOne` (witness). Also in witness: `TestAPledgeBindsThoughItsLastCopyIsOutOfReach`, `TestAnOldPledgeDoesNotStandInForOneThatIsOutOfReach`, `TestANewAuditorCosignsThoughAKeeperNeverAnswers`. `TestAPledgeBindsThoughEveryCopyIsLost` is expected to fail.
 
 **A second process may never say ready (X3).** The script `auditor/two-processes` gave up on that in some runs. That process listens on other ports than the directory names, so no peer can bring it a home's copies, and its
 `problem` says that peers cannot reach it. It still serves its lists and cosigns. With the script waiting for the lists instead, the key never cosigned the smaller tree.
@@ -25,8 +25,15 @@ Every relay now stores the largest cosignature that it has gathered of each audi
 
 A cosignature counts only if it is larger than the pledged tree, and then replaces that. The union of both would stop an auditor whose mirror cannot link them, as [it once did](pledges.md).
 
-**What is left.** Relays learn a cosignature at their next poll, and only of a head that may become pollen. If every node that answers has lost it or gone back to before it, nothing tells that world from one in which it was never made. When all those disks are empty, an auditor without `data/new-key` now refuses to cosign, and goes on judging. That does not help against backups. It also stops the cosigning of a network whose operator empties all data folders on purpose, and of a new auditor that loses the file before its first pledge, so `problem` names both remedies.
+**What is left.** Relays learn a cosignature at their next poll, and only of a head that may become pollen. If every node that answers has lost it or gone back to before it, nothing tells that world from one in which it was never made. When all those disks are empty, an auditor without `data/new-key` could refuse for good. That was not built: it would also stop every network whose operator empties all data folders on purpose, and would not help against backups.
 
 **Cost.** A start calls every relay once, waits up to 2 s for silent ones, and cosigns only once half have answered. A relay writes each new cosignature with its checkpoint, without a sync.
 
 **Test.** `TestACosignatureAtAnyRelayBindsWhenEveryHolderHasForgotten` (witness). Its two cases without a url passed before too, by the relays' tips.
+
+## Refusing when no node remembers the key
+
+That refusal was then built, in the commit "Cosign nothing with a key that no node remembers", and taken back. It passed `TestAPledgeBindsThoughEveryCopyIsLost`, also with real processes, and the auditor still judged and proved forks.
+But a new auditor that loses its own disk before its first pledge also has no mark and no pledge anywhere. So one lost disk stopped it until an operator acted.
+`TestAnAuditorOnAnEmptyDiskTakesNoClientsHeadForItsBranch` and `TestAnEmptyDiskTakesNoForkForItsBranchAfterALogsKeyIsReplaced` (sim) require that one to cosign, and failed.
+To tell the two apart, a holder would have to say that its disk is older than the key's listing. That is not built.

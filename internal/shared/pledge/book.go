@@ -53,8 +53,8 @@ type Book struct {
 	former [][]string
 	// keyUsed is set once this life has removed the mark of a new key.
 	keyUsed bool
-	// problem says why the recall cannot end.
-	problem atomic.Pointer[string]
+	// awaited names the silent holders without which the recall cannot end.
+	awaited atomic.Pointer[string]
 }
 
 // NewBook makes the Book of a new life of env's auditor.

@@ -3,7 +3,6 @@ package pledge
 import (
 	"context"
 	"crypto/ed25519"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -18,9 +17,6 @@ import (
 // doubtPolls is how long a starting auditor waits for its last holders when too
 // few have a pledge: those that answered may have lost their disks as well.
 const doubtPolls = 10
-
-var errForgotten = errors.New("this auditor cosigns nothing, since no node remembers what its key has cosigned: " +
-	"give it a new key, or if this one has never cosigned, create the file data/new-key and restart")
 
 // search gathers pledges over as many attempts as it takes.
 type search struct {
@@ -75,17 +71,12 @@ func (b *Book) Recall(ctx context.Context) ([]Claim, error) {
 	}
 	if !b.established && len(silent) > 0 {
 		names := strings.Join(silent, ", ")
-		problem := "it cosigns nothing until the nodes that may have its last pledge answer or leave the directory: " + names
-		if b.problem.Swap(&problem) == nil {
+		if b.awaited.Swap(&names) == nil {
 			b.env.Log.Warn("not cosigning until these nodes answer or leave the directory, since they may have this auditor's last pledge", "nodes", silent)
 		}
 		return nil, fmt.Errorf("%w: its last pledge may be at %s alone", ErrTooFewHolders, names)
 	}
-	if isFirst && !b.env.KeyIsNew && len(newest) == 0 && len(s.cosigned) == 0 {
-		b.problem.Store(new(errForgotten.Error()))
-		return nil, errForgotten
-	}
-	b.problem.Store(nil)
+	b.awaited.Store(nil)
 	if b.search, b.recalled = nil, time.Now(); !b.established {
 		b.serial = d.Serial()
 	}
@@ -109,8 +100,8 @@ func (b *Book) Heard() (claims []Claim, hasLast bool) {
 
 // Problem says why the recall cannot end by itself, if so. It is safe for concurrent use.
 func (b *Book) Problem() string {
-	if problem := b.problem.Load(); problem != nil {
-		return *problem
+	if names := b.awaited.Load(); names != nil {
+		return "it cosigns nothing until the nodes that may have its last pledge answer or leave the directory: " + *names
 	}
 	return ""
 }
