@@ -13,4 +13,8 @@
 A relay that followed the one misled auditor stayed on the fork, and its pollen stood still. It now starts again at a conflicting head that has a quorum, once its own branch has had none for six polls.
 If the fork stays shorter than the true log, the relay sees no conflict. It then has the true pollen, but keeps the forked mirror.
 
+Those six polls count from when the relay asks as many auditors as it ever will. At first they did not. With eight auditors split evenly and a quorum of three, a relay then left a branch that had a quorum,
+changed branch three times in 100 s, and its pollen lagged by 86 s, against 27 s at d59e502. Changing its source sooner was the wrong guess, and changed nothing. The cost is a later return in networks of over five auditors.
+Test: `TestARelayKeepsItsBranchWhileBothSidesOfAForkHaveAQuorum` (sim).
+
 **Test.** `TestABranchShownToOneAuditorDoesNotBecomeThePollenOfASlowlyPolledLog` (sim).

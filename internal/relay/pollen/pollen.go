@@ -127,7 +127,7 @@ func (g *Gatherer) reset(d *directory.Directory) {
 func (g *Gatherer) auditors() (names []string) {
 	want := g.directory.Quorum() + spareAuditors
 	for _, since := range g.staleSince {
-		want = max(want, min(g.directory.Quorum()+spareAuditors+int(time.Since(since)/(widenPolls*g.directory.Timing().Poll)), 3*g.directory.Quorum()))
+		want = max(want, min(g.directory.Quorum()+spareAuditors+int(time.Since(since)/(widenPolls*g.directory.Timing().Poll)), g.mostAsked()))
 	}
 	var resting []string
 	// The first are those that the relay follows, so one connection serves for both.
@@ -139,6 +139,16 @@ func (g *Gatherer) auditors() (names []string) {
 		}
 	}
 	return append(names, resting[:min(len(resting), max(want-len(names), 0))]...)
+}
+
+func (g *Gatherer) mostAsked() int { return min(3*g.directory.Quorum(), len(g.directory.Auditors())) }
+
+// wideningTime is how long it takes to ask that many. Until then, a branch's quorum may be among the rest.
+func (g *Gatherer) wideningTime() time.Duration {
+	if g.wantsAll() {
+		return 0
+	}
+	return time.Duration(max(g.mostAsked()-g.directory.Quorum()-spareAuditors, 0)) * widenPolls * g.directory.Timing().Poll
 }
 
 func (g *Gatherer) wantsAll() bool { return len(g.directory.Auditors()) <= fewAuditors }
@@ -235,7 +245,7 @@ func (g *Gatherer) better(log head.LogID) (intake.Grain, bool) {
 // rejoinIfOutvoted brings back a relay that has followed an auditor to which the log lied.
 func (g *Gatherer) rejoinIfOutvoted(key feed.Key, lines [][]byte) {
 	log := entry.LogOf(key)
-	if since, stale := g.staleSince[log]; !stale || time.Since(since) < rejoinPolls*g.directory.Timing().Poll {
+	if since, stale := g.staleSince[log]; !stale || time.Since(since) < g.wideningTime()+rejoinPolls*g.directory.Timing().Poll {
 		return
 	}
 	if rival, ok := g.public.Rival(key); ok {

@@ -159,3 +159,30 @@ func (w *world) becomesPollen(log *simlog.Log, size int64) {
 	}
 	w.Within(time.Minute, "the head is pollen", func() bool { return w.pollenOfFirstLog(w.relays[0]).Size() == size })
 }
+
+func TestARelayKeepsItsBranchWhileBothSidesOfAForkHaveAQuorum(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		log := logOfSize(simlog.Tiles, 1000)
+		w := newWorld(t, 3, 8, directory.Timing{}, sim.Log{Log: log})
+		w.Amend(func(spec *directory.Spec) { spec.Quorum = 3 })
+		w.BootAll()
+		w.pollenReaches(20*time.Second, 1000)
+		const step = 10 // The rest of a size tells its branch.
+		log.Show(log.Fork("victim", 1000).Lead(3), w.auditors[:4]...)
+		log.Grow(step)
+		time.Sleep(5 * time.Second)
+		branches := map[string]int64{}
+		for _, relay := range w.relays {
+			branches[relay] = w.logStatus(relay).Size % step
+		}
+		for range 100 {
+			log.Grow(step)
+			time.Sleep(time.Second)
+			for relay, branch := range branches {
+				if size := w.logStatus(relay).Size; size%step != branch {
+					t.Fatalf("%s has changed branch, to size %d", relay, size)
+				}
+			}
+		}
+	})
+}

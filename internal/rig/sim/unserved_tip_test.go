@@ -9,7 +9,9 @@ import (
 	"testing"
 	"time"
 
+	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/knownbug"
+	"keelstone.example/treepollen/internal/relay/intake"
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/api"
@@ -34,7 +36,27 @@ func idleLogWithVictim(t *testing.T, kind simlog.API) (*world, *simlog.Log, *sim
 	w.giveAmongCrowds(branch.Head())
 	time.Sleep(30 * time.Second)
 	w.pollenReaches(0, 1000)
+	w.provesToNoClient(branch.Head())
 	return w, log, branch
+}
+
+// provesToNoClient hands h in at each relay, and fails if an answer or a ticket would let a client drop it.
+func (w *world) provesToNoClient(h simlog.Head) {
+	w.t.Helper()
+	for _, name := range w.relays {
+		r := w.Node(name).Relay
+		results, ticket := r.Admit(w.t.Context(), intake.HandIn{Client: w.NewClient(), Heads: []head.Head{w.Open(h.Note)}, Pollen: r.Pollen()})
+		if got := results[0]; got.Status != api.Durable || got.Proof != nil {
+			w.t.Errorf("%s answers %+v to size %d", name, got, h.Size)
+		}
+		for range 10 {
+			w.Crowd(name, 60)
+			time.Sleep(2 * time.Second)
+			if got, _ := r.Collect(ticket); len(got) > 0 && got[0].State == api.Consistent {
+				w.t.Fatalf("a ticket of %s brings %+v for size %d", name, got[0], h.Size)
+			}
+		}
+	}
 }
 
 func TestRetiringALogMakesNoPollenOfAHeadThatOnlyAClientBrought(t *testing.T) {
@@ -70,7 +92,7 @@ func TestAuditorsFollowAnIdleLogPastTheForkThatItProvedForAClient(t *testing.T) 
 				} else {
 					w.pollenReaches(0, honest.Size)
 				}
-				knownbug.Expect(t, "K75b", stuck)
+				knownbug.Expect(t, "K83", stuck)
 			})
 		})
 	}
@@ -98,6 +120,10 @@ func TestTwoHeadsThatALogProvesToDifferentAuditorsAreNotBothConsistent(t *testin
 		w.mustGive(w.relays[0], fork)
 		w.giveAmongCrowds(honest)
 		w.reportedAsWithholding(3 * time.Minute)
+		for _, h := range []simlog.Head{honest, fork} {
+			w.held(0, h)
+			w.provesToNoClient(h)
+		}
 		passes := func(h simlog.Head) bool {
 			return slices.ContainsFunc(w.auditors, func(name string) bool { return w.Verdict(name, w.Open(h.Note)) == api.Consistent })
 		}
@@ -105,6 +131,6 @@ func TestTwoHeadsThatALogProvesToDifferentAuditorsAreNotBothConsistent(t *testin
 		if passes(honest) && passes(fork) {
 			both = errors.New("each is consistent at some auditor")
 		}
-		knownbug.Expect(t, "K75b", both)
+		knownbug.Expect(t, "K83", both)
 	})
 }
