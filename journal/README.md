@@ -1,60 +1,89 @@
 # The journal
 
 One file for each bug, and one for each key decision of the design, with what failed. This page lists the bugs.
-Ids with K were known of the release b7e22d2, and those with N of the redesign and its fixes. Independent tests found most others: of the core (A, C, D, E, J, O, T, V), the clients (B, L, M, F, S) and the operator's tools (I, P, Q).
+Ids up to K67 were known of the release b7e22d2, and up to K82 of d59e502; testing their fixes found the later ones. Those with N are of the redesign and its fixes. Independent tests found most others: of the core (A, C, D, E, J, O, T, V), the clients (B, L, M, F, S) and the operator's tools (I, P, Q).
 Stricter checks found those with R, and following leads or testing fixes those with G, H, U, W, X, Y and Z. A test's package is in brackets. The tests of open bugs are marked with `internal/machine/knownbug`.
 
 ## Open, wholly or in part
 
 | Id | What happens | State | Test | Journal |
 |---|---|---|---|---|
-| K21 | Honest heads were never proven to a client | partly fixed: with over five auditors, a client's own choice of them is not served if it is of an earlier release, or its log signs more than once a second | `TestAHeadIsProvenWhereCrowdsAreSlow`, `TestAClientWithItsOwnAuditorsAsksForAllCosignatures` (client), `TestATicketBringsWhatBecameOfEachHead` (relay), `TestPollenServesAClientsOwnChoiceOfAuditors` (pollen), whose check of earlier clients is expected to fail | [k21](k21-never-proven.md) |
-| K25 | One auditor key cosigned two branches, or a smaller tree after a larger | partly fixed: a pledge is forgotten if every copy is lost, or if old backups outnumber it | `TestNewKeepersDoNotHideAnotherProcessesPledge` (pledge), `TestAPledgeBindsThoughItsLastCopyIsOutOfReach`; expected to fail: `TestAPledgeBindsThoughEveryCopyIsLost` (witness) | [k25](k25-one-key-two-branches.md) |
-| K28 | An honest log was reported as tagging | partly fixed: several stale first polls with neither signed times nor HTTP dates | `TestAStaleFirstAnswerDatesNoHead`, `TestStaleFirstAnswersOfDifferentSizesDateNoHead`, `TestReplaysOfFoldedHeadsCountOnce`; expected to fail: `TestACacheThatStaysStaleGetsNoLogReported` (sim) | [k28](k28-honest-log-reported-as-tagging.md) |
-| K30 | A tagging log was not caught | partly fixed: tags that nothing dates | `TestBackdatedTagsStayAtTheirHomesAndAreReportedIfDated`, `TestPollenIsNeverAHeadThatOnlyClientsBrought`; expected to fail in one case: `TestTooManyWitnessCallsGetALogWithoutAURLReported` (sim) | [k30](k30-tags-not-caught.md) |
-| K31 | A restart, a lost disk or a clock step ended a report | partly fixed: every auditor restarts with a wrong clock | `TestAReportOfTaggingOutlivesALostDisk`, `TestAReportOfTaggingStandsForAnHourWhateverTheClocksSay` (sim); expected to fail: `TestAReportOfTaggingOutlivesARestartAndAStepOfTheClock` (judge) | [k31](k31-reports-that-end.md) |
-| K38 | Other relays could read pending heads | partly fixed: not with three relays, where the fix lost forks and was undone, or for a relay cut off from all others, where no fix can exist | `TestACustodianThatAloneCannotReachAnOwnerKeepsItsShare`; open: `TestNoneOfThreeRelaysOpensAnothersParcel`, `TestNoOtherRelayReadsTheHeadsOfOneThatIsOnlyCutOff` (custody) | [k38](k38-reading-parcels.md) |
 | K48 | With too few cores the network falls behind, and forks wait | open: where the load ended, it caught up and had lost no acknowledged head | `TestSixtyRelaySet`, `TestSmall` (scenarios) | [k48](k48-overload.md) |
+| K70 | After a burst or an outage, the backlog sustains itself | open: the new road is not wired in | expected to fail, for its cause: `TestALateReceiptCounts` (hop) | [road](road-flow-control.md) |
+| K71 | An overloaded relay serves clients that have left | open | expected to fail, for its cause: `TestAClientThatLeftTheKernelsQueueCostsNoParcel` (intake) | [road](road-flow-control.md) |
+| U3 | A relay on a slow link kept its heads from its heirs, or never got large ones out | partly fixed: on a link just fast enough for its epochs, a long backlog takes over ten minutes | `TestARelayThatAnswersButCannotSendLosesItsLease` (custody), `TestASlowUplinkKeepsNoForkFromTheAuditors`, `TestLargeHeadsBehindASlowUplinkGetOutInTenMinutes`; expected to fail: `TestAFullBacklogBehindASlowUplinkGetsOutInTenMinutes` (sim) | [u3](u3-slow-uplink.md) |
+| U2 | A replayed receipt freed a head that reached no auditor | partly fixed: a replay within 30 s still passes | `TestAReplayedReceiptEndsNoOffer`, `TestAnAuditorsWrongClockHoldsUpNoLongLine`; expected to fail: `TestAReceiptThatIsReplayedSoonEndsNoOffer` (mix) | [u2](u2-replayed-receipt.md) |
+| Y2 | A proven old head is kept by three auditors and no relay | open: relays must fold such heads | expected to fail: `TestAProvenHeadOutlivesTheDisksOfItsThreeHomes` (sim) | [y2](y2-three-homes.md) |
+| A6 | A head under one key hid the same fork under another | partly fixed: not the second signature of an irregular head, or any fifth | `TestAHeadUnderARemovedKeyHidesNoForkUnderTheListedOne`, `TestAForkHandedInUnderTwoListedKeysAtOnceOutlivesEither`, `TestTheReceiptForOneSignatureDoesNotFreeTheOther`, `TestWithOneAuditorBothSignaturesOfAnUnresolvedForkOutliveNewDisks`, `TestASecondSignatureOfASettledHeadGoesUpIfThatMayBeAFork` (sim); expected to fail: `TestAnIrregularForkUnderTwoListedKeysOutlivesTheFirst`, `TestAForkUnderFiveListedKeysOutlivesTheFirstFour` (sim) | [A6](a6-shadow-at-auditors.md) |
+| K25 | One auditor key cosigned two branches | partly fixed: not if every holder and relay has forgotten it | `TestACosignatureAtAnyRelayBindsWhenEveryHolderHasForgotten`; expected to fail: `TestAPledgeBindsThoughEveryCopyIsLost` (witness) | [k25](k25-one-key-two-branches.md) |
+| T2 | A new auditor that was restarted before its first pledge never cosigned while a holder was dead | partly fixed: a backup from before the first pledge counts as a new key, if no holder or relay remembers | `TestARunThatPledgedNothingLeavesTheKeyNew`, `TestAWaitForTheLastCopyOfAPledgeShowsAsAProblem`; expected to fail: `TestAPledgeBindsABackupFromBeforeTheFirst` (witness) | [t2](t2-restart-before-the-first-pledge.md) |
+| K28 | An honest log was reported as tagging | partly fixed: stale polls with neither signed times nor HTTP dates | `TestAStaleFirstAnswerDatesNoHead`, `TestStaleFirstAnswersOfDifferentSizesDateNoHead`, `TestReplaysOfFoldedHeadsCountOnce`, `TestACacheThatGoesStaleInMidRunGetsNoLogReported`; expected to fail: `TestACacheThatStaysStaleGetsNoLogReported` (sim) | [k28](k28-honest-log-reported-as-tagging.md) |
 | K54 | The clock was read once | partly fixed: a correction is followed only slowly | `TestAClockThatIsCorrectedAfterTheStartIsFollowed`; expected to fail: `TestAClockThatWasAYearBehindAtTheStartIsFollowed` (clock) | [k54](k54-editions-clock-cgo.md) |
-| K54 (editions) | Two editions under one serial split the network | partly fixed: not if the later would remove over two relays or auditors, or change the salt | `TestNodesWithTwoEditionsUnderOneSerialComeTogether` (editions); expected to fail in one case: `TestTwoEditionsUnderOneSerial` (directory) | [k54](k54-editions-clock-cgo.md) |
+| V4 | Relays answered `retry` for a log long after its outage | partly fixed: not at a relay whose safe has nothing unproven of that log | `TestALogIsOpenedAgainSoonAfterItsHeadsHaveTheirProofs`, `TestALogWithConflictingHeadsInTheSafesIsOpenedAgainSoon`; expected to fail: `TestALogWithNothingInARelaysSafeIsOpenedAgainSoon` (sim) | [v4](v4-closed-after-outage.md) |
+| Y6 | With full safes and two dead relays, adding a relay made every live relay unready. | partly fixed, and tried again: the new relay stays unready, and so do the others after a removal or a join that raises f | `TestAJoinBesideTwoDeadRelaysLeavesFullSafesReady` (sim); expected to fail: its last step | [y6](y6-join-beside-dead-relays.md) |
+| C17 | An owner stays short of copies beside a crowded custodian | open | expected to fail in some runs: `TestACustodianWithRoomForOneSetOfStandInsKeepsIt` (custody) | [c17](c17-short-beside-a-crowded-custodian.md) |
+| B9 | On a slow link, a client with a backlog never got another verdict | partly fixed: not below about 55 kbit/s, and a relay's 15 s write limit may cut in below about 200 | `TestABacklogIsProvenOverASlowLink`, `TestARelayCannotDragItsAnswerOutForLong` (client), `TestJavaScriptWaitsWhileAnAnswerKeepsComing` (clients); expected to fail: `TestABacklogIsProvenOverAVerySlowLink` | [b9](b9-slow-link.md) |
 | K58 | Nobody independent had checked that the tests are as strict as before | compared, and what was looser without need is restored; the `full-*` scenarios were not run again | `TestUnresolvedHeadsMustReachEveryAuditor`, `TestOnlyTheLossOfAllThreeHomesExcusesAnOldHead` (check) | [k58](k58-strictness.md) |
+
+[K58](k58-strictness.md) also lists the limits that the redesign added to the docs. Each counts as a bug. Those that no row here names have no test yet.
+
+## Limits
+
+The [threat model](../docs/threat-model.md#what-no-design-avoids) says why no design avoids what is left of these.
+
+| Id | What happens | State | Test | Journal |
+|---|---|---|---|---|
+| K38 | Other relays could read pending heads | partly fixed: not with three relays, where the fix lost forks and was undone, or for a relay cut off from all others, where no fix can exist | `TestACustodianThatAloneCannotReachAnOwnerKeepsItsShare`; open: `TestNoneOfThreeRelaysOpensAnothersParcel`, `TestNoOtherRelayReadsTheHeadsOfOneThatIsOnlyCutOff` (custody) | [k38](k38-reading-parcels.md) |
 | K64 | 49 addresses fill a crowd; a colluding first hop learns a head's relay; a rare head links a client | open: no fix keeps the other promises | `TestOnePartysAddressesMakeNoCrowdAroundAVictim` (mix) | [k64](k64-filled-crowds.md) |
 | K65 | With too few clients, forks miss ten minutes | open: promise 4 requires it; the floor is about 20 hand-ins/s | `TestAHeadGetsOutInTenMinutesHoweverFewClientsCome` (mix) | [k65](k65-too-few-clients.md) |
 | K66 | A malicious relay can acknowledge and drop | open: it costs one round | `TestLyingRelayCannotTakeTheEvidence`; open: `TestARelayThatAcknowledgesAndDropsCostsNoRound` (client) | [k66](k66-acknowledge-and-drop.md) |
 | K67, L10 | Evidence stops at 4,096 pieces a log | open: no fix can exist, and the design requires a bound; a stranger cannot use up the room | `TestAStormOfForksIsBoundedAndDelaysNoOtherLog` (sim); expected to fail: `TestEveryForkOfAStormHasItsEvidence` (ledger) | [k67](k67-evidence-bound.md) |
-| V4 | Relays answered `retry` for a log long after its outage | partly fixed: not at a relay whose safe has nothing unproven of that log | `TestALogIsOpenedAgainSoonAfterItsHeadsHaveTheirProofs`, `TestALogWithConflictingHeadsInTheSafesIsOpenedAgainSoon`; expected to fail: `TestALogWithNothingInARelaysSafeIsOpenedAgainSoon` (sim) | [v4](v4-closed-after-outage.md) |
-| M1 | Clients of `treepollen/1` never got an old head proven, filled up, and could then miss a fork | partly fixed: not for one whose address changes with each round, or at relays whose ticket memory is always full | `TestAnOldHeadIsProvenToAClientThatIgnoresTickets`; expected to fail: `TestAClientThatIgnoresTicketsAndMovesGetsItsProof` (relay) | [m1](m1-old-clients.md) |
 | F8 | Forked CT heads that Google's library verifies were refused | partly fixed: MD5 and SHA-1 stay refused | `TestBytesAfterACTHeadsSignatureHideNoHead`, `TestACTHeadSignedWithAnotherHashIsTaken` (head), `TestBothClientsTakeIrregularHeadsAlike` (clients); expected to fail: `TestACTHeadSignedWithABrokenHashIsTaken` | [f8](f8-ct-signatures.md) |
-| S8 | A client of `treepollen/1` with a long list of relays still fills up | open: part of M1 | expected to fail: `TestAClientThatIgnoresTicketsGetsItsProofAtTheNextRelay` (relay) | [s8](s8-old-client-many-relays.md) |
-| U2 | A replayed receipt freed a head that reached no auditor | partly fixed: a replay within 30 s still passes, and so do those of an 83d7ee1 auditor | `TestAReplayedReceiptEndsNoOffer`, `TestAnAuditorsWrongClockHoldsUpNoLongLine`; expected to fail: `TestAReceiptThatIsReplayedSoonEndsNoOffer` (mix) | [u2](u2-replayed-receipt.md) |
-| T1 | An auditor that was away when a log without a url got its branch took a fork for it | partly fixed: two first calls at one moment | `TestAnAuditorThatWasAwayTakesNoForkForItsBranch`, `TestAnAuditorThatWasCutOffTakesNoForkForItsBranch`, `TestAnAuditorThatReachesOnlyRelaysTakesNoForkForItsBranch` (sim), `TestAnAuditorThatIsCutOffFromAllBeginsNoBranch` (witness); expected to fail: `TestFirstCallsAtOneMomentBeginOneBranch` (sim) | [t1](t1-away-while-a-branch-began.md) |
-| T2 | A new auditor that was restarted before its first pledge never cosigned while a keeper was dead | partly fixed: a backup from before the first pledge counts as a new key | `TestARunThatPledgedNothingLeavesTheKeyNew`, `TestAWaitForTheLastCopyOfAPledgeShowsAsAProblem`; expected to fail: `TestAPledgeBindsABackupFromBeforeTheFirst` (witness) | [t2](t2-restart-before-the-first-pledge.md) |
-| T3 | An empty disk that was short of keepers took a fork for its branch, against its pledge | partly fixed: a polled log that lies while no keeper answers for five minutes | `TestAnEmptyDiskThatIsShortOfKeepersTakesNoForkForItsBranch`, `TestAnEmptyDiskThatReachesNoKeeperFollowsNoPollOntoAFork`; expected to fail: its case `for six minutes` (sim) | [t3](t3-empty-disk-short-of-keepers.md) |
-| Q8 | With under three auditors, new disks in turn lost settled heads | partly fixed: not heads that an earlier release had folded, if their hashes exceed the relays' archives | `TestWithOneAuditorNewDisksInTurnLoseNoSettledHead`, `TestWithOneAuditorAHeadThatAnEarlierReleaseFoldedOutlivesNewDisksInTurn`; expected to fail: `TestWithOneAuditorAHeadThatAnEarlierReleaseFoldedOutlivesNewDisksThoughTheHashesAreMany` (sim) | [q8](q8-settled-heads.md) |
-| U3 | A relay on a slow link kept its heads from its heirs, or never got large ones out | partly fixed: on a link just fast enough for its epochs, a long backlog takes over ten minutes | `TestARelayThatAnswersButCannotSendLosesItsLease` (custody), `TestASlowUplinkKeepsNoForkFromTheAuditors`, `TestLargeHeadsBehindASlowUplinkGetOutInTenMinutes`; expected to fail: `TestAFullBacklogBehindASlowUplinkGetsOutInTenMinutes` (sim) | [u3](u3-slow-uplink.md) |
-| Y2 | A proven old head is kept by three auditors and no relay | open: relays must fold such heads | expected to fail: `TestAProvenHeadOutlivesTheDisksOfItsThreeHomes` (sim) | [y2](y2-three-homes.md) |
-| Z1 | Whoever shares a client's address can ask whether it handed a head in | partly fixed: clients of earlier releases that do not collect | `TestAClientThatKnowsTicketsLeavesNoTraceAtItsAddress` (relay); expected to fail: `TestAClientThatIgnoresTicketsLeavesNoTraceAtItsAddress` | [z1](z1-neighbour-asks-for-a-proof.md) |
-| G10 | A sole auditor dies within a second of a cosignature; its successor under a new key begins below that head, and can cosign a fork of it. | open | expected to fail: `TestASoleAuditorsSuccessorBeginsAtItsLastCosignedHead` (sim) | [G10](g10-successor-begins-too-low.md) |
-| G9 | After a log's key was removed, a wiped auditor took a polled fork for its branch, against its pledge | partly fixed: a log that lies for five minutes while no other auditor gives the pledged branch | `TestAPledgeUnderARemovedKeyBindsAPolledMirror`; expected to fail: `TestAPledgeUnderARemovedKeyOutlastsALogThatGoesOnLying/alone` (sim) | [G9](g9-polled-past-a-removed-key.md) |
 | J5 | A log that is pruned past the auditors' tip is followed no further | open: no proof exists | expected to fail: `TestALogThatIsPrunedPastTheTipIsFollowed` (mirror) | [j5](j5-pruned-past-the-tip.md) |
 | W4 | Three kinds of refused proof were not compared later, so provable forks were missed | partly fixed: a head keeps only 8 refused proofs, and a proof is compared with those of the nearest 32 heads on each side only | `TestARefusedProofIsComparedWithWhatComesLater` (sim), `TestRepeatedCallsStoreFewLinksAndNoneInTheRecord`, `TestARefusedProofBehindManyOpenHeadsIsHeldAgainstTheGrownMirror` (judge); expected to fail: `TestNoNumberOfRefusedProofsCrowdsOutTheOneThatShowsAFork` (judge) | [w4](w4-refused-proofs-missed.md) |
-| W6 | An irregular head keeps a wiped auditor of f14c0f3 unready | open in that release; its upgrade ends it | none | [w6](w6-old-auditor-and-irregular-heads.md) |
-| Y6 | With full safes and two dead relays, adding a relay made every live relay unready. | partly fixed, and tried again: the new relay stays unready, and so do the others after a removal or a join that raises f | `TestAJoinBesideTwoDeadRelaysLeavesFullSafesReady` (sim); expected to fail: its last step | [y6](y6-join-beside-dead-relays.md) |
-| C11 | Auditors on new disks miss tagging while the log's checkpoint stays below their tip | open: a new disk cannot tell it from an honest log behind a stuck cache | `TestACacheThatStaysBelowANewDisksTipGetsNoLogReported` (sim); expected to fail: `TestSizesPastACheckpointThatStaysBelowTheTipAreDated` (mirror) | [c11](c11-checkpoint-below-the-tip.md) |
-| A6 | At auditors, a head or evidence under a removed key hid the same fork under the listed key | partly fixed: a second key's signature is lost if it comes while the first is still on its way to an auditor, or beside nodes of earlier releases | `TestAHeadUnderARemovedKeyHidesNoForkUnderTheListedOne`, `TestAForkHandedInUnderTwoListedKeysOutlivesTheFirst`, `TestAnUnresolvedForkUnderTwoListedKeysOutlivesEither` (sim), `TestACopyUnderAListedKeyReplacesOneUnderAFormerKey` (home); expected to fail: `TestAForkHandedInUnderTwoListedKeysAtOnceOutlivesTheFirst` (sim) | [A6](a6-shadow-at-auditors.md) |
-| B9 | On a slow link, a client with a backlog never got another verdict | partly fixed: not below about 55 kbit/s, and a relay's 15 s write limit may cut in below about 200 | `TestABacklogIsProvenOverASlowLink`, `TestARelayCannotDragItsAnswerOutForLong` (client), `TestJavaScriptWaitsWhileAnAnswerKeepsComing` (clients); expected to fail: `TestABacklogIsProvenOverAVerySlowLink` | [b9](b9-slow-link.md) |
-| I6 | New disks in turn, while a log or key was unlisted, lost its heads, hashes and evidence | partly fixed: not if an earlier release signed the removal | `TestHeadsAndEvidenceUnderARemovedKeyOutliveNewDisksInTurn`, `TestAFoldedHeadOfAnUnlistedLogOutlivesNewDisksInTurn`, `TestWithOneAuditorTheHeadsOfAnUnlistedLogOutliveNewDisksInTurn` (sim); expected to fail: `TestTheHeadsOfALogThatAnEarlierReleaseRemovedOutliveNewDisksInTurn` | [i6](i6-disks-while-unlisted.md) |
-| B11 | A log's own `poll` interval stops its pollen, so clients keep its honest heads | partly fixed: left for a log without tiles or a quorum above 8, and the log gets many requests | `TestThePollenOfASlowlyPolledLogKeepsUp` (sim), expected to fail without tiles and on the number of requests | [b11](b11-slow-poll-pollen.md) |
-| B12 | The pollen of a busy log missed its quorum, so clients kept its honest heads | partly fixed: not with a quorum above 8, and irregular for a log without tiles | `TestThePollenOfABusyLogGetsALargeQuorum` (sim); expected to fail: `TestThePollenOfABusyLogWithoutTilesKeepsMoving`, `TestThePollenOfABusyLogGetsAQuorumAboveEight` | [b12](b12-busy-log-pollen.md) |
-| C15 | Removing a dead relay while all heirs are crowded keeps the others unready | open | expected to fail: `TestRelaysAreReadyAfterARemovalThoughAllHeirsAreCrowded` (custody) | [c15](c15-unready-with-crowded-heirs.md) |
-| C17 | An owner stays short of copies beside a crowded custodian | open | expected to fail in some runs: `TestACustodianWithRoomForOneSetOfStandInsKeepsIt` (custody) | [c17](c17-short-beside-a-crowded-custodian.md) |
-
-[K58](k58-strictness.md) also lists the limits that the redesign added to the docs. Each counts as a bug. Those that no row here names have no test yet.
+| K54 (editions) | Two editions under one serial split the network | a limit where the later would remove or move over two relays or auditors | `TestNodesWithTwoEditionsUnderOneSerialComeTogether` (editions), `TestTwoEditionsUnderOneSerial` (directory) | [k54](k54-editions-clock-cgo.md) |
 
 ## Fixed
 
 | Id | What happens | State | Test | Journal |
 |---|---|---|---|---|
+| K68 | Three lying heirs made custodians delete an acknowledged fork | fixed | `TestNoNumberOfLiarsMakesACustodianDeleteItsCopy`, `TestTheMostLiarsThatTheRuleAllowsAndTwoCrashesLoseNothing` (custody), `TestLiarsInTheWorstPlaces` (scenarios) | [k68](k68-lying-heirs.md) |
+| K69 | Three colluding custodians opened a relay's parcels | fixed | `TestUnderOnePercentOfNetworksHaveARelayAtRisk`, `TestTheMostLiarsThatTheRuleAllowsOpenNothing` (custody) | [k69](k69-epoch-keys.md) |
+| C15 | Removing a dead relay while all heirs are crowded kept the others unready | fixed | `TestRelaysAreReadyAfterARemovalThoughAllHeirsAreCrowded` (custody) | [c15](c15-unready-with-crowded-heirs.md) |
+| K72 | Removing a forked log, or its key, ended its clients' alarms | fixed | `TestNoEditionEndsAnAlarm` | [k72](k72-removal-ends-alarm.md) |
+| K73 | `Add` returned nil for a head known to be forked | fixed | `TestSavedEvidenceIsToldBeforeAnyRound` | [k73](k73-add-hid-a-known-fork.md) |
+| K74 | `logs import` guessed APIs, skipped in silence, and advised joining checksum databases | fixed | `TestAForkOfAnImportedLogWithOnlyTilesIsProven`, `TestImportFollowsEitherRekorWithAnyKey`, `TestImportLeavesNothingOutInSilence`, `TestTwoChecksumDatabasesAreNeverJoined` | [k74](k74-guessed-apis.md) |
+| K78 | A round could start at the last round's relay | fixed | `TestNoRoundStartsWhereTheLastDid` | [k78](k78-same-first-relay.md) |
+| K79 | The cron line called a fetched log a used one | fixed | `TestCronCommand` | [k79](k79-fetching-is-no-use.md) |
+| K76 | Pages were green while a relay's heads were stuck | fixed | `TestRelaysWithNoCrowdAreNamedWhetherOrNotTheyHoldAHead`, `TestRelaysThatGetNoReceiptsAreNamedWhetherOrNotTheyHoldAHead` | [k76](k76-green-while-stuck.md) |
+| K77 | A banner led to another log's evidence, a page showed two states, and an unreachable auditor looked healthy | fixed | `TestEachBannerLeadsToItsOwnEvidenceAndNoReloadClosesIt`, `TestThePageShowsOneStateWhileHeadsAreJudged`, `TestANodeThatCannotBeCalledIsNamedAndCallsNoOtherSilent` | [k77](k77-pages-at-odds.md) |
+| K30 | A log whose tags nothing dates looked within its budget | shown as unknown | `TestALogWithoutAURLThatCallsTooOftenIsNeverWithinItsBudget`, `TestEveryNodeSaysHowWellTaggingIsKnown` | [k30](k30-tags-not-caught.md) |
+| C11 | The same, behind a checkpoint below the tip | shown as unknown | `TestACacheThatStaysBelowANewDisksTipGetsNoLogReported` | [c11](c11-checkpoint-below-the-tip.md) |
+| K31 | A restart ended a report, or kept it from other auditors | fixed | `TestAReportOfTaggingOutlivesARestartAndAStepOfTheClock`, `TestReportsSpreadThoughTheirAuditorStoppedAtOnce` | [k31](k31-reports-that-end.md) |
+| K75 | Heads above a stale checkpoint got no verdict | fixed | `TestHeadsAboveAStaleCheckpointGetTheirVerdicts`, `TestAHeadThatOneAuditorPolledIsNoPollenThoughTheLogProvesItToAll` (sim) | [k75](k75-heads-above-the-tip.md) |
+| K80 | A current head left one auditor's feed | fixed | `TestAHeadThatRelaysHaveStaysPublicWhenAnotherAuditorClearsIt` (judge) | [k80](k80-cleared-current-head.md) |
+| K81 | Front ends that answer strictly in turn held auditors back | fixed | `TestFrontEndsThatAnswerStrictlyInTurnHoldNoAuditorBack` (sim) | [k81](k81-front-ends-in-turn.md) |
+| K82 | A log that allows one request a second had heads left unresolved | fixed, but slower than b7e22d2 | `TestALogThatAllowsAllAuditorsOneRequestASecondHasItsHeadsJudged` (sim) | [k82](k82-one-request-a-second.md) |
+| B11 | A log's own `poll` interval stopped its pollen | fixed | `TestThePollenOfASlowlyPolledLogKeepsUp` (sim) | [b11](b11-slow-poll-pollen.md) |
+| B12 | The pollen of a busy log missed its quorum | fixed | `TestEveryAuditorCosignsTheSameHeadsOfABusyLog`, `TestThePollenOfABusyLogWithoutTilesKeepsMoving`, `TestThePollenOfABusyLogGetsAQuorumAboveEight` (sim) | [b12](b12-busy-log-pollen.md) |
+| K21 | Honest heads were never proven to a client | fixed | `TestLogsTakeTurnsInAFullPollenThatHasNoRoomForAll` (pollen), `TestEveryAuditorCosignsTheSameHeadsOfABusyLog` (sim) | [k21](k21-never-proven.md) |
+| T1 | An auditor that was away when a log without a url got its branch took a fork for it; two first calls began two branches | fixed | `TestFirstCallsAtOneMomentBeginOneBranch`, `TestRivalFirstCallsEndInOneBranchThoughVotesAreLost`, `TestAPinLetsOneAuditorBeginAndBindsThoseThatWereAway` (sim) | [t1](t1-away-while-a-branch-began.md) |
+| T3 | A disk that was short of its pledge's holders took a fork for its branch | fixed | `TestAnEmptyDiskThatReachesNoHolderFollowsNoPollOntoAFork`, `TestAnOldDiskThatReachesNoHolderFollowsNoPollPastItsPledge`, `TestAnAuditorWhoseBranchConflictsWithItsPledgeTakesNoSide` (sim) | [t3](t3-empty-disk-short-of-keepers.md) |
+| G9 | After a log's key was removed, a wiped auditor took a polled fork for its branch | fixed | `TestAPledgeUnderARemovedKeyOutlastsALogThatGoesOnLying`, `TestAnOldPinDoesNotReplaceAPledgeUnderARemovedKey` (sim) | [g9](g9-polled-past-a-removed-key.md) |
+| G10 | A sole auditor's successor began below its last cosigned head | fixed | `TestASoleAuditorsSuccessorBeginsAtItsLastCosignedHead`, `TestARelayCannotMakeUpAPredecessor` (sim) | [g10](g10-successor-begins-too-low.md) |
+| I6 | New disks in turn, while a log or key was unlisted, lost its heads, hashes and evidence | fixed: if the directory has lost the key, the last holder is not ready | `TestTheHeadsOfALogThatAnEarlierReleaseRemovedOutliveNewDisksInTurn`, `TestTheLastNodeWithAForkUnderAForgottenKeyIsNotReadyUntilAnEditionListsThat` (sim) | [i6](i6-disks-while-unlisted.md) |
+| Q8 | With under three auditors, new disks in turn lost settled and folded heads, also after auditors were removed | fixed: a sole auditor whose hashes exceed the archives is not ready | `TestTheOnlyAuditorIsNotReadyWhileItAloneHasTheHashesOfFoldedHeads`, `TestAHeadThatThreeAuditorsFoldedOutlivesTheDiskOfTheLastOne` (sim) | [q8](q8-settled-heads.md) |
+| M1 | Clients of `treepollen/1` never got an old head proven, filled up, and could then miss a fork | closed: they must be upgraded, and the code for them is gone | none | [m1](m1-old-clients.md) |
+| S8 | A client of `treepollen/1` with a long list of relays still fills up | closed with M1 | none | [s8](s8-old-client-many-relays.md) |
+| Z1 | Whoever shared a client's address could ask whether it handed a head in | fixed | `TestAClientThatNeverCollectsLeavesNoTraceAtItsAddress` (relay) | [z1](z1-neighbour-asks-for-a-proof.md) |
+| W6 | An irregular head keeps a wiped auditor of f14c0f3 unready | closed: earlier releases no longer talk to this one | `TestANewAuditorAmongReleasedOnesGivesNoAllClear` (e2e) | [w6](w6-old-auditor-and-irregular-heads.md) |
+| K90 | An auditor that had just inherited a branch cosigned a rival first head | fixed | `TestAFirstCallIsTiedToABranchThatHasNoPublicHeadYet` (sim) | [pins](pins-and-first-calls.md) |
+| K91 | A head off a polled log's pin was cosigned before the first poll | fixed | `TestAPinBindsAWitnessCallThatComesBeforeTheFirstPoll` (sim) | [pins](pins-and-first-calls.md) |
+| K92 | A retired log with a pin got no branch, and a lone fork no evidence | fixed | `TestARetiredLogIsFollowedFromItsPin` (sim) | [pins](pins-and-first-calls.md) |
+| K93 | A wrong pin showed no problem, and outlived its removal | fixed | `TestAWrongPinIsAProblemUntilItIsMendedOrRemoved` (sim) | [pins](pins-and-first-calls.md) |
+| K94 | A pin above the tip froze auditors that had cosigned nothing | fixed | `TestAPinAboveTheTipStopsNoBranchThatHasBegun` (sim) | [pins](pins-and-first-calls.md) |
+| K95 | One lying relay kept every new log without a url from beginning | fixed | `TestARelayThatBoastsOfAPledgeKeepsNoLogFromBeginning` (pledge) | [pins](pins-and-first-calls.md) |
+| K96 | An auditor that its standby had passed gave even an honest log 503 for good | fixed | `TestAnAuditorThatItsStandbyHasPassedGoesOnWithAnHonestLog`, `TestAnAuditorThatFollowsAForkOfItsStandbysPledgeCosignsNeitherAndSaysWhy` (sim) | [loose chains](loose-chains.md) |
 | C16 | A relay stops cleanly and loses its disk, and all its custodians get new disks within two minutes: its waiting heads are lost | fixed, where f+1 of its custodians run this release and answer the new disk | `TestDisksReplacedInTurnWaitForAnOwnerThatStoppedCleanly` (custody) | [c16](c16-clean-stop.md) |
 | F18 | An honest head that was open when its key was dropped stayed unresolved | fixed | `TestAnHonestHeadThatIsOpenWhenItsKeyIsDroppedGetsItsVerdict` (sim) | [f18](f18-open-when-its-key-is-dropped.md) |
 | F19 | After a log's old key was dropped, one new auditor disk left forks unproven once the log was dark | fixed | `TestHeadsUnderADroppedKeyExposeRivalsAfterANewDisk` (sim) | [f19](f19-dropped-key-and-new-disk.md) |
@@ -65,7 +94,7 @@ Stricter checks found those with R, and following leads or testing fixes those w
 | Y3 | Relays that joined side by side said ready with empty safes. | fixed | `TestManyRelaysThatJoinWithoutAuditorsAreReadyOnlyWithTheirDeposits`, `TestRelaysThatWereDownWhileManyJoinedAreReadyOnlyWithTheirDeposits` (sim) | [y3](y3-empty-joiners.md) |
 | Y4 | Any change of the relays made all of them unready for a scan of the homes' copies. | fixed | `TestRemovingARelayDoesNotMakeTheOthersWaitForTheHomes` (sim) | [y4](y4-relay-change-waits-for-homes.md) |
 | Y5 | Relays' disks replaced while a log was unlisted lost its deposits, and said ready without them once it was listed again. | fixed, for removals that this release signs | `TestDisksReplacedWhileALogWasUnlistedAreReadyOnlyWithItsDeposits` (sim), `TestAStolenFormerKeyLeavesAListedLogItsRoom` (home) | [y5](y5-unlisted-deposits.md) |
-| C10 | While an auditor was down, a rolling upgrade from f14c0f3 waited at a node that lacked its pledge | fixed | `TestAKeeperWithoutAPledgeGetsReadyBesideAnOlderOne`, `TestAKeeperOnANewDiskWaitsForAnOlderOneEvenAfterARestart`, `TestAKeeperWithoutAPledgeWaitsForASilentOneOnAnyDisk` (pledge) | [c10](c10-upgrade-waits-for-older-keepers.md) |
+| C10 | While an auditor was down, a rolling upgrade from f14c0f3 waited at a node that lacked its pledge | fixed | `TestAHolderWithoutAPledgeWaitsForASilentOne` (pledge) | [c10](c10-upgrade-waits-for-older-keepers.md) |
 | D5 | After an upgrade from b7e22d2 with a holder down, healthy nodes stayed unready | fixed | `TestARelayIsRestoredByAnUpgradedAuditorWhileAnotherHolderIsDown`, `TestAnUpgradedAuditorIsRestoredAfterARestartWhileAHolderIsDown` (home) | [d5](d5-upgrade-with-a-holder-down.md) |
 | D7 | Relays' disks replaced in quick turn, each once the last says ready, lost heads that were still in custody | fixed | `TestWipingRelaysInTurnLosesNoHeadInCustody` (sim), `TestAReadyCustodianLeavesEveryHeadWithItsCopies`, `TestDisksReplacedInTurnWaitForASilentOwner` (custody) | [d7](d7-custody-in-turn.md) |
 | H8 | The polls of a retired log that still grew kept each other going | fixed | `TestARetiredLogThatGrowsIsLeftAloneOnceItsHeadsAreJudged` (sim) | [h8](h8-polls-keep-going.md) |
@@ -73,10 +102,10 @@ Stricter checks found those with R, and following leads or testing fixes those w
 | V3 | A relay on a new disk did not get its deposits back | fixed | `TestFullSafesKeepTheirDepositsThroughNewDisksInTurn`, `TestANewDiskAmongSilentNeighboursIsNotReadyWithoutItsDeposits`, `TestHomesTakeNoRoomFromTheDepositsOfSilentNeighbours` (sim) | [v3](v3-safe-refill.md) |
 | F10 | A wiped auditor listed a fork again, and dated it anew | fixed | `TestANewDiskListsNoForkAgain`, `TestEvidenceThatANewDiskMakesAgainKeepsItsDate` (sim) | [f10](f10-forks-listed-again.md) |
 | F13 | Floods took a relay past 256 MiB | fixed for every flood tried; the bounds are still separate | `TestFloodsTogetherDoNotFillARelay`, `TestFloodsFromThousandsOfAddressesDoNotFillARelay`, `TestUnfinishedHandshakesDoNotFillARelay` (floods), `TestNoHeaderMakesAConnectionLarge` (intake) | [f13](f13-floods-together.md) |
-| S2 | A Rekor log hid a fork behind white space or control characters in its checkpoint | fixed | `TestNothingAroundASignatureHidesAHeldHead`, `TestAHeadWithASignedTabIsTaken` (head), `TestBothClientsTakeIrregularHeadsAlike` (clients), `TestAnIrregularForkOutlastsAnUpgrade` (e2e) | [s2](s2-around-the-signature.md) |
+| S2 | A Rekor log hid a fork behind white space or control characters in its checkpoint | fixed | `TestNothingAroundASignatureHidesAHeldHead`, `TestAHeadWithASignedTabIsTaken` (head), `TestBothClientsTakeIrregularHeadsAlike` (clients), `TestTheParcelsOfAReleaseOutliveAnUpgrade` (e2e) | [s2](s2-around-the-signature.md) |
 | R4 | A wiped auditor is slow to get the hashes of folded heads | fixed | `TestTheEndsOfTilesAreRefilledInSeconds` (mirror); `TestTwoCoreSet` (scenarios) | [r4](r4-slow-crumbs.md) |
 | K1 | Old heads were rationed, so honest traffic kept acknowledged forks from the auditors | fixed | `TestTwoCoreSet` (old-heads, log-idle), `TestSixtyRelaySet` (scenarios), `TestAForkFromMonthsAgoIsExposed`, `TestEightPacedAddressesDelayNoOldFork` (sim) | [k1](k1-rationed-old-heads.md) |
-| K2 | A dead relay's old heads were rationed, and got no new copies | fixed | `TestAnOldEstateGetsNewCopiesAsDisksFail`, `TestAnEstateTooLargeForItsHeirGoesToFurtherOnes` (custody) | [k2](k2-heir-ration.md) |
+| K2 | A dead relay's old heads were rationed, and got no new copies | fixed | `TestAnOldEstateGetsNewCopiesAsDisksFail`, `TestAnEstateTooLargeForItsHeirsSurvivesTwoMoreCrashes` (custody) | [k2](k2-heir-ration.md) |
 | K3, C7 | Heads that only a removed relay or auditor had sent out reached no auditor | fixed | `TestAForkThatOnlyARemovedAuditorSawIsProven` (sim) | [k3](k3-departed-publisher.md) |
 | K4 | A refilled auditor lacked heads, and later forks reached none | fixed | `TestAuditorsThatAllLoseTheirDisksGetTheSettledHeadsBackFromRelays` (sim) | [k4](k4-refill.md) |
 | K5, P5, P6 | New disks and backups lost the hashes of folded heads | fixed | `TestWipingAuditorsInTurnLosesNoHash` (sim) | [k5](k5-hashes-lost.md) |
@@ -115,7 +144,7 @@ Stricter checks found those with R, and following leads or testing fixes those w
 | K43 (peer port) | Unfinished handshakes had no bound | fixed | `TestUnfinishedHandshakesAreBoundedAndShutNoPeerOut` (peer) | [k43](k43-peer-handshakes.md) |
 | K44 | The mix's pool and a relay's disk grew without bound | fixed; with under three auditors, the few relays that make up the copies must grow with the logs | `TestAFloodOfWitnessCallsNeverReachesARelaysDisk`, `TestARelayOfANetworkWithTwoAuditorsFoldsItsHeads` (sim) | [k44](k44-relay-growth.md) |
 | K45 | An 8 KB answer made the client take over 700 MiB | fixed | `TestAnAnswerOfTinyValuesTakesLittleMemory` (client), `TestLyingRelayCannotTakeTheEvidenceFromJavaScript` (clients) | [k45](k45-answer-memory.md) |
-| K46 | With hung keepers, witness calls waited 20 s for their 503 | fixed | `TestHungKeepersCostEachCallTwoSeconds` (witness) | [k46](k46-hung-keepers.md) |
+| K46 | With hung keepers, witness calls waited 20 s for their 503 | fixed | `TestHungHoldersCostEachCallTwoSeconds` (witness) | [k46](k46-hung-keepers.md) |
 | K47 | Cosigning or pollen stopped in silence | fixed | `TestCosigningResumesWhenALongPollIsCorrected`, `TestTheCosignaturesOfThousandsOfLogsComeInPages` (witness), `TestThePollenOfAnIdleCTLogIsRenewed`, `TestPollenComesBackWhenALogSignsItsStandingTreeWithANewKey` (sim) | [k47](k47-silent-stops.md) |
 | K47 (keeper's serial) | Cosigning stopped in silence after a new keeper began at serial 1 | fixed | `TestANewKeeperMustNumberOn` (daemon) | [k47](k47-keeper-serial.md) |
 | K48 (failed sync) | A failed sync ended in a fatal error of the runtime | fixed | `TestASyncThatFailsAsTheLogChangesEndsTheProcessInOrder` (kv) | [k48](k48-failed-sync.md) |
