@@ -73,8 +73,8 @@ func (w *world) awaitEdition(d *directory.Directory, nodes ...*localnet.Node) {
 	}
 }
 
-// cosigns makes a log's witness call, from whatever size the auditor names.
-func (w *world) cosigns(auditor *localnet.Node, branch *simlog.Branch, old, size int64) int {
+// cosigns makes a log's witness call, and repeats it from each new size that the auditor names, smaller ones too.
+func (w *world) cosigns(auditor *localnet.Node, branch *simlog.Branch, old, size int64, tried ...int64) int {
 	call := fmt.Sprintf("old %d\n", old)
 	if old > 0 {
 		for _, hash := range branch.Proof(old, size) {
@@ -83,8 +83,9 @@ func (w *world) cosigns(auditor *localnet.Node, branch *simlog.Branch, old, size
 	}
 	body := strings.NewReader(call + "\n" + string(branch.Sign(size).Note))
 	code, answer := harness.Do(http.DefaultClient, must.Get(http.NewRequestWithContext(w.t.Context(), http.MethodPost, auditor.URL+"/add-checkpoint", body)))
-	if named, _ := strconv.ParseInt(strings.TrimSpace(string(answer)), 10, 64); code == http.StatusConflict && named > old && named <= size {
-		return w.cosigns(auditor, branch, named, size)
+	tried = append(tried, old)
+	if named, _ := strconv.ParseInt(strings.TrimSpace(string(answer)), 10, 64); code == http.StatusConflict && named <= size && !slices.Contains(tried, named) {
+		return w.cosigns(auditor, branch, named, size, tried...)
 	}
 	return code
 }
