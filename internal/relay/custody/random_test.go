@@ -26,14 +26,19 @@ type storm struct {
 }
 
 func TestRandomFaultsLoseNothing(t *testing.T) {
-	seeds, sizes := 12, []int{3, 5, 7, 10}
+	seeds, sizes, largeSeeds := 12, []int{3, 5, 7, 10}, 0
 	if os.Getenv("TREEPOLLEN_LONG") == "1" {
-		seeds, sizes = 200, append(sizes, 41, 61)
+		seeds, sizes, largeSeeds = 200, append(sizes, 41), 6
 	}
-	for seed := range seeds {
+	for seed := range seeds + largeSeeds {
 		sizes[1] = []int{5, 4, 6}[seed/len(sizes)%3]
+		relays := sizes[seed%len(sizes)]
+		if seed >= seeds {
+			relays = 61 // Some key holders are then no custodians.
+		}
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			simulate(t, sizes[seed%len(sizes)], func(w *world) {
+			t.Parallel()
+			simulate(t, relays, func(w *world) {
 				s := &storm{world: w, random: rand.New(rand.NewPCG(uint64(seed), 0)), long: seed%3 != 0, backups: map[string]*kv.Memory{}}
 				for range w.sizes().LyingCustodians() {
 					w.lie(s.pick(s.honest()), s.random.IntN(heirLies))
