@@ -15,6 +15,7 @@ Stricter checks found those with R, and following leads or testing fixes those w
 | U2 | A replayed receipt freed a head that reached no auditor | partly fixed: a replay within 30 s still passes | `TestAReplayedReceiptEndsNoOffer`, `TestAnAuditorsWrongClockHoldsUpNoLongLine`; expected to fail: `TestAReceiptThatIsReplayedSoonEndsNoOffer` (mix) | [u2](u2-replayed-receipt.md) |
 | Y2 | A proven old head is kept by three auditors and no relay | open: relays must fold such heads | expected to fail: `TestAProvenHeadOutlivesTheDisksOfItsThreeHomes` (sim) | [y2](y2-three-homes.md) |
 | A6 | A head under one key hid the same fork under another | partly fixed: not the second signature of an irregular head, or any fifth | `TestAHeadUnderARemovedKeyHidesNoForkUnderTheListedOne`, `TestAForkHandedInUnderTwoListedKeysAtOnceOutlivesEither`, `TestTheReceiptForOneSignatureDoesNotFreeTheOther`, `TestWithOneAuditorBothSignaturesOfAnUnresolvedForkOutliveNewDisks`, `TestASecondSignatureOfASettledHeadGoesUpIfThatMayBeAFork` (sim); expected to fail: `TestAnIrregularForkUnderTwoListedKeysOutlivesTheFirst`, `TestAForkUnderFiveListedKeysOutlivesTheFirstFour` (sim) | [A6](a6-shadow-at-auditors.md) |
+| K83 | A log can lead auditors onto a fork that only a client brought | open: the price of K75's fix | expected to fail: `TestAuditorsFollowAnIdleLogPastTheForkThatItProvedForAClient`, `TestTwoHeadsThatALogProvesToDifferentAuditorsAreNotBothConsistent` (sim) | [k75](k75-heads-above-the-tip.md) |
 | K25 | One auditor key cosigned two branches | partly fixed: not if every holder and relay has forgotten it | `TestACosignatureAtAnyRelayBindsWhenEveryHolderHasForgotten`; expected to fail: `TestAPledgeBindsThoughEveryCopyIsLost` (witness) | [k25](k25-one-key-two-branches.md) |
 | T2 | A new auditor that was restarted before its first pledge never cosigned while a holder was dead | partly fixed: a backup from before the first pledge counts as a new key, if no holder or relay remembers | `TestARunThatPledgedNothingLeavesTheKeyNew`, `TestAWaitForTheLastCopyOfAPledgeShowsAsAProblem`; expected to fail: `TestAPledgeBindsABackupFromBeforeTheFirst` (witness) | [t2](t2-restart-before-the-first-pledge.md) |
 | K28 | An honest log was reported as tagging | partly fixed: stale polls with neither signed times nor HTTP dates | `TestAStaleFirstAnswerDatesNoHead`, `TestStaleFirstAnswersOfDifferentSizesDateNoHead`, `TestReplaysOfFoldedHeadsCountOnce`, `TestACacheThatGoesStaleInMidRunGetsNoLogReported`; expected to fail: `TestACacheThatStaysStaleGetsNoLogReported` (sim) | [k28](k28-honest-log-reported-as-tagging.md) |
