@@ -24,6 +24,9 @@ Stricter checks found those with R, and following leads or testing fixes those w
 | Y6 | With full safes and two dead relays, adding a relay made every live relay unready. | partly fixed, and tried again: the new relay stays unready, and so do the others after a removal or a join that raises f | `TestAJoinBesideTwoDeadRelaysLeavesFullSafesReady` (sim); expected to fail: its last step | [y6](y6-join-beside-dead-relays.md) |
 | C17 | An owner stays short of copies beside a crowded custodian | open | expected to fail in some runs: `TestACustodianWithRoomForOneSetOfStandInsKeepsIt` (custody) | [c17](c17-short-beside-a-crowded-custodian.md) |
 | B9 | On a slow link, a client with a backlog never got another verdict | partly fixed: not below about 55 kbit/s, and a relay's 15 s write limit may cut in below about 200 | `TestABacklogIsProvenOverASlowLink`, `TestARelayCannotDragItsAnswerOutForLong` (client), `TestJavaScriptWaitsWhileAnAnswerKeepsComing` (clients); expected to fail: `TestABacklogIsProvenOverAVerySlowLink` | [b9](b9-slow-link.md) |
+| K84 | An erased key share stays in its holder's raw files | open | expected to fail: `TestAnErasedShareLeavesTheRawFiles` (custody) | [custody](custody-second-look.md) |
+| K85 | Heads wait while their owner cannot fetch them from the last few custodians | open: they come out once it stops | expected to fail: `TestHeadsGetOutThoughTheirOwnerCannotFetchThemFromTheLastFewCustodians` (custody) | [custody](custody-second-look.md) |
+| K86 | Heads above a retired log's stale checkpoint stay unresolved | open | expected to fail: `TestAHeadAboveARetiredLogsStaleCheckpointGetsItsVerdict` (sim) | [k75](k75-heads-above-the-tip.md) |
 | K58 | Nobody independent had checked that the tests are as strict as before | compared, and what was looser without need is restored; the `full-*` scenarios were not run again | `TestUnresolvedHeadsMustReachEveryAuditor`, `TestOnlyTheLossOfAllThreeHomesExcusesAnOldHead` (check) | [k58](k58-strictness.md) |
 
 [K58](k58-strictness.md) also lists the limits that the redesign added to the docs. Each counts as a bug. Those that no row here names have no test yet.

@@ -1,12 +1,18 @@
 package custody
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/host/hosttest"
+	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/shared/directory"
@@ -46,6 +52,28 @@ func TestSharesAreErasedOnceTheirParcelsAreFreed(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAnErasedShareLeavesTheRawFiles(t *testing.T) {
+	dir := t.TempDir()
+	disk := must.Get(kv.OpenDisk(dir, slog.New(slog.DiscardHandler)))
+	p, shares := sealParcel(hosttest.Key(first), 2, 6, new(load).encode(1))
+	s, l := openShelf(disk), label{p.name, first}
+	s.put(l, slices.Concat(shares[0][:], p.raw))
+	var erasure kv.Batch
+	s.remove(l, &erasure)
+	disk.WriteSync(&erasure)
+	if openShelf(disk).get(l) != nil {
+		t.Error("the store still gives the share")
+	}
+	must.Do(disk.Close())
+	var left error
+	for _, file := range must.Get(os.ReadDir(dir)) {
+		if bytes.Contains(must.Get(os.ReadFile(filepath.Join(dir, file.Name()))), shares[0][:]) {
+			left = fmt.Errorf("%s still has the share", file.Name())
+		}
+	}
+	knownbug.Expect(t, "K84", left)
 }
 
 func TestAKeyThatWasGivenOutSealsNothingMore(t *testing.T) {
@@ -99,6 +127,28 @@ func TestKeyHoldersEndTheLeaseOfAnOwnerThatCannotFetchItsParcels(t *testing.T) {
 		w.wipe(first)
 		w.start(first)
 		time.Sleep((stalledLeases + 4) * shortLease)
+		w.checkNotLost(heads)
+	})
+}
+
+func TestHeadsGetOutThoughTheirOwnerCannotFetchThemFromTheLastFewCustodians(t *testing.T) {
+	simulateNear(t, 80, 12, func(w *world) {
+		heads, emptied := w.acknowledged(first, 1), w.ring(first)[:4]
+		w.wipe(first)
+		w.wipe(emptied...)
+		w.start(emptied...)
+		for _, name := range w.heirs(first) {
+			alwaysAnswer(w.relay(name).env, Fetch, Parcels{})
+		}
+		w.start(first)
+		time.Sleep((stalledLeases + 4) * shortLease)
+		var waits error
+		if len(w.pendingAt(heads[0])) == 0 {
+			waits = errors.New("the head is in no relay's mix")
+		}
+		knownbug.Expect(t, "K85", waits)
+		w.crash(first)
+		time.Sleep(shortLease + handover)
 		w.checkNotLost(heads)
 	})
 }

@@ -134,3 +134,38 @@ func TestTwoHeadsThatALogProvesToDifferentAuditorsAreNotBothConsistent(t *testin
 		knownbug.Expect(t, "K83", both)
 	})
 }
+
+func TestAHeadAboveARetiredLogsStaleCheckpointGetsItsVerdict(t *testing.T) {
+	for _, retired := range []bool{false, true} {
+		t.Run(fmt.Sprint("retired: ", retired), func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				log, cache := logOfSize(simlog.RFC6962, 1500), logOfSize(simlog.RFC6962, 1000)
+				w := newWorld(t, 3, 3, directory.Timing{}, sim.Log{Log: log})
+				w.Amend(func(spec *directory.Spec) { spec.Logs[0].Retired = retired })
+				w.behind(func() front {
+					return func(r *http.Request) *http.Response {
+						if asksForHead(r) {
+							return answerTo(cache, "cache", r)
+						}
+						return nil
+					}
+				}).BootAll()
+				time.Sleep(10 * time.Second)
+				last := log.Head()
+				w.giveAmongCrowds(last)
+				time.Sleep(10 * time.Minute)
+				var open error
+				for _, name := range w.auditors {
+					if got := w.Verdict(name, w.Open(last.Note)); retired && got == api.Unresolved {
+						open = errors.New("after ten minutes the head is unresolved")
+					} else if got != api.Consistent {
+						t.Errorf("%s finds the head %q", name, got)
+					}
+				}
+				if retired {
+					knownbug.Expect(t, "K86", open)
+				}
+			})
+		})
+	}
+}
