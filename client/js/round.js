@@ -56,7 +56,7 @@ export class Round {
   }
 
   async #offer(relay, outcomes) {
-    const answer = await this.#ask(relay, "/v1/pollinate?pollen=1&collect=1", outcomes.map(({ head }) => inSeries(head)).join("\n"));
+    const answer = await this.#ask(relay, "/v1/pollinate?pollen=1", outcomes.map(({ head }) => inSeries(head)).join("\n"));
     if (!oneEach(answer.heads, outcomes)) return false;
     this.#forked.set(relay, listOf(answer.forked));
     const ticket = typeof answer.ticket === "string" && answer.ticket, open = new Map();
