@@ -31,6 +31,7 @@ type fakeNode struct {
 	pollen       string
 	delay        time.Duration
 	requests     int
+	down         bool
 	failAt       int // the number of the one request that fails
 }
 
@@ -38,7 +39,7 @@ func (n *fakeNode) RoundTrip(r *http.Request) (*http.Response, error) {
 	time.Sleep(n.delay)
 	n.Lock()
 	defer n.Unlock()
-	if n.requests++; n.requests == n.failAt {
+	if n.requests++; n.requests == n.failAt || n.down {
 		return nil, os.ErrDeadlineExceeded
 	}
 	after, _ := strconv.Atoi(r.FormValue("after"))
@@ -182,6 +183,22 @@ func TestStillAuditorIsSparedYetHeard(t *testing.T) {
 				t.Errorf("changed at %v, sightings %v, after %d requests", changed, s, node.requests)
 			}
 		})
+	})
+}
+
+func TestANewDiskWithAsManyPiecesOfEvidenceIsReadAgain(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		node := &fakeNode{forks: []int{1, 2}}
+		r := recorded(t, func(w *record.Writer) {
+			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+			defer cancel()
+			time.AfterFunc(2*time.Second, func() { node.change(func() { node.down = true }) })
+			time.AfterFunc(5*time.Second, func() { node.change(func() { node.down, node.forks = false, []int{1, 3} }) })
+			observerOf(w, record.Auditor, node).Run(ctx)
+		})
+		if s := sightingsOf(r, record.Auditor, record.ViaForks, "3"); len(s) != 1 {
+			t.Errorf("sightings of the new piece: %v", s)
+		}
 	})
 }
 

@@ -22,8 +22,18 @@ func (w *watcher) pollStatus(ctx context.Context) {
 	}
 	w.statusAsked = time.Now()
 	body, err := w.get(ctx, "/v1/status", nil)
-	if err != nil || bytes.Equal(body, w.lastStatus) || json.Unmarshal(body, &status) != nil {
+	if err != nil {
+		w.lastStatus = nil
 		return
+	}
+	if bytes.Equal(body, w.lastStatus) || json.Unmarshal(body, &status) != nil {
+		return
+	}
+	if w.lastStatus == nil {
+		// The node may be back with a new disk, and as many pieces of evidence as before, but others.
+		for _, view := range w.logs {
+			view.forksRead, view.forksCursor = 0, ""
+		}
 	}
 	w.lastStatus = body
 	for _, l := range status.Logs {
