@@ -33,7 +33,7 @@ Each run of CI now prints its own table.
 
 | Phase | Cores | Minutes, computed |
 |---|---|---|
-| All that has no tight deadline in real time | 6 for the largest simulation, and the others for the rest | 7.5 |
+| All that has no tight deadline in real time | 8 for the largest simulation, half of them shared; 28 for the rest | 7.5 |
 | Small scenarios, beside the floods | 28 and 4 | 8.5 |
 | Sixty-relay scenarios, in turn | all | 7.5 |
 
@@ -57,6 +57,9 @@ It took 47 minutes, not the computed 23.5.
 | First | 21, with custody's long tests cut off | The two largest simulations shared a process, and ran in turn for 8 and 10 minutes. Custody's 200 seeds ran in turn too, for 11. Each long simulation now has its own process. The phase's 380 core-minutes need 11 to 12 minutes however they are arranged. |
 | Small scenarios | 8.5 | as computed |
 | Sixty-relay scenarios | 17 | [A fault of the rig](observer-after-a-new-disk.md) cost 4. At 2,000 hand-ins a second the others fell behind, while tasks stalled on the disk for a quarter of the time; `partition` needed its overtime. |
+
+In the second run the largest simulation took 20 minutes, and all else in its phase 12. It had six cores, `nice` and `GOGC=300`, and sat at its `GOMEMLIMIT` of 20 GiB.
+Which of those cost the time is unmeasured; it has the first run's settings again.
 
 So the schedule alone cannot reach 25 minutes. That needs a road that keeps up, and a cheaper hand-in.
 
