@@ -52,7 +52,7 @@ func (t *TLS) Call(ctx context.Context, to, method string, request []byte) ([]by
 	return reply, nil
 }
 
-// Open implements Streamer.
+// Open implements Network.
 func (t *TLS) Open(ctx context.Context, to, name string, accept Accept) (*Stream, error) {
 	node, err := t.welcome(to)
 	if err != nil {

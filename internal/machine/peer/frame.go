@@ -39,6 +39,8 @@ type frame struct {
 	body   []byte
 	// taken, if set, is closed once the body is no longer needed.
 	taken chan struct{}
+	// of is the stream that sends a message.
+	of *Stream
 }
 
 var errTooLarge = fmt.Errorf("a message is over %d bytes", MaxMessage)

@@ -17,25 +17,43 @@ import (
 // MaxMessage bounds an encoded request or reply.
 const MaxMessage = 4 << 20
 
-// Network sends a request to a node and waits for the reply. After an error the
+// Caller sends a request to a node and waits for the reply. After an error the
 // request may or may not have been handled. A node that stays silent for 10 s
 // with calls open counts as gone.
-type Network interface {
+type Caller interface {
 	Call(ctx context.Context, to, method string, request []byte) ([]byte, error)
 }
 
-// Handler answers a request from the authenticated node called from.
+// Network makes calls and opens streams.
+type Network interface {
+	Caller
+	// Open connects within ctx, and calls accept. It does not wait for the peer, whose refusal ends the stream.
+	// A node has one stream of each name to a peer, and a new one ends the old.
+	Open(ctx context.Context, to, name string, accept Accept) (*Stream, error)
+}
+
+// Handler answers the requests and takes the streams of authenticated nodes.
 type Handler interface {
 	ServePeer(ctx context.Context, from, method string, request []byte) ([]byte, error)
+	AcceptStream(s *Stream) (Receive, error)
 }
 
-// HandlerFunc makes a function a Handler.
+// HandlerFunc answers a request.
 type HandlerFunc func(ctx context.Context, from, method string, request []byte) ([]byte, error)
 
-// ServePeer implements Handler.
-func (f HandlerFunc) ServePeer(ctx context.Context, from, method string, request []byte) ([]byte, error) {
-	return f(ctx, from, method, request)
+// Funcs makes two functions a Handler.
+type Funcs struct {
+	Serve  HandlerFunc
+	Accept Accept
 }
+
+// ServePeer implements Handler.
+func (f Funcs) ServePeer(ctx context.Context, from, method string, request []byte) ([]byte, error) {
+	return f.Serve(ctx, from, method, request)
+}
+
+// AcceptStream implements Handler.
+func (f Funcs) AcceptStream(s *Stream) (Receive, error) { return f.Accept(s) }
 
 // Mux is a Handler that picks another by method. The zero value is ready.
 type Mux struct{ handlers sync.Map }
@@ -54,7 +72,7 @@ func (m *Mux) ServePeer(ctx context.Context, from, method string, request []byte
 type Method[Request, Reply any] string
 
 // Call calls the method on the node called to.
-func (m Method[Request, Reply]) Call(ctx context.Context, net Network, to string, request Request) (reply Reply, err error) {
+func (m Method[Request, Reply]) Call(ctx context.Context, net Caller, to string, request Request) (reply Reply, err error) {
 	encoded, err := net.Call(ctx, to, string(m), Encode(request))
 	if err != nil {
 		return reply, err

@@ -22,12 +22,6 @@ var ErrSilent = errors.New("the peer is silent")
 
 var errNotReady = errors.New("the stream's last message has not left yet")
 
-// Streamer opens streams. A node has one stream of each name to a peer, and a new one ends the old.
-type Streamer interface {
-	// Open connects within ctx, and calls accept. It does not wait for the peer, whose refusal ends the stream.
-	Open(ctx context.Context, to, name string, accept Accept) (*Stream, error)
-}
-
 // Accept takes a new stream, before any message comes.
 type Accept func(s *Stream) (Receive, error)
 
@@ -46,18 +40,12 @@ func Decoding[Message any](receive func(*Message) error) Receive {
 	}
 }
 
-// StreamHandler is a Handler that takes streams too.
-type StreamHandler interface {
-	Handler
-	AcceptStream(s *Stream) (Receive, error)
-}
-
 type streamName string
 
 // HandleStream makes accept take the streams of that name.
 func (m *Mux) HandleStream(name string, accept Accept) { m.handlers.Store(streamName(name), accept) }
 
-// AcceptStream implements StreamHandler.
+// AcceptStream implements Handler.
 func (m *Mux) AcceptStream(s *Stream) (Receive, error) {
 	found, _ := m.handlers.Load(streamName(s.name))
 	accept, ok := found.(Accept)
@@ -79,6 +67,7 @@ type Stream struct {
 	ctx      context.Context
 	cancel   context.CancelCauseFunc
 	sending  atomic.Bool
+	filters  []func([]byte) []byte
 
 	mu    sync.Mutex
 	timer *time.Timer
@@ -91,6 +80,13 @@ type Stream struct {
 
 // Peer names the authenticated node at the other end.
 func (s *Stream) Peer() string { return s.streams.peer }
+
+// Name is the name under which the stream was opened.
+func (s *Stream) Name() string { return s.name }
+
+// Filter lets a wrapper of a Network or Handler see, change or hold up each message that this end sends.
+// Call it from an Accept.
+func (s *Stream) Filter(filter func(message []byte) []byte) { s.filters = append(s.filters, filter) }
 
 // Context ends with the stream, and has the cause.
 func (s *Stream) Context() context.Context { return s.ctx }
@@ -106,7 +102,7 @@ func (s *Stream) Send(message []byte) {
 	case s.sending.Swap(true):
 		s.Close(errNotReady)
 	default:
-		s.ask(frame{call: s.number, kind: kindMessage, body: message})
+		s.ask(frame{call: s.number, kind: kindMessage, body: message, of: s})
 	}
 }
 
@@ -181,3 +177,6 @@ func (s *Stream) count() (ping, silent bool) {
 	s.ticks++
 	return s.ticks == 2, s.ticks >= silentTicks // The first tick may come just after a message.
 }
+
+// Streamer is a Network.
+type Streamer = Network

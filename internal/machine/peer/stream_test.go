@@ -44,7 +44,7 @@ func (e end) send(message []byte) {
 
 func (e end) err() error { return context.Cause(e.Context()) }
 
-func connect(t *testing.T, from peer.Streamer, to string, mux *peer.Mux) (near, far end) {
+func connect(t *testing.T, from peer.Network, to string, mux *peer.Mux) (near, far end) {
 	nears, fars := make(chan end, 1), make(chan end, 1)
 	mux.HandleStream("test", accepting(t, fars))
 	must.Get(from.Open(t.Context(), to, "test", accepting(t, nears)))
@@ -69,7 +69,7 @@ func simulated(t *testing.T, bans *peer.Bans) (n *peertest.Network, a *peertest.
 	return n, a, atB
 }
 
-func onBothNetworks(t *testing.T, test func(t *testing.T, a peer.Streamer, atB *peer.Mux, bansOfB *peer.Bans)) {
+func onBothNetworks(t *testing.T, test func(t *testing.T, a peer.Network, atB *peer.Mux, bansOfB *peer.Bans)) {
 	t.Run("TLS", func(t *testing.T) {
 		n, bans := newTrio(t), &peer.Bans{}
 		test(t, n.caller("a"), n.serveStreams("b", bans), bans)
@@ -84,7 +84,7 @@ func onBothNetworks(t *testing.T, test func(t *testing.T, a peer.Streamer, atB *
 }
 
 func TestMessagesArriveInOrderBothWays(t *testing.T) {
-	onBothNetworks(t, func(t *testing.T, a peer.Streamer, atB *peer.Mux, _ *peer.Bans) {
+	onBothNetworks(t, func(t *testing.T, a peer.Network, atB *peer.Mux, _ *peer.Bans) {
 		near, far := connect(t, a, "b", atB)
 		if near.Peer() != "b" || far.Peer() != "a" {
 			t.Errorf("the peers are %s and %s", near.Peer(), far.Peer())
@@ -108,8 +108,23 @@ func TestMessagesArriveInOrderBothWays(t *testing.T) {
 	})
 }
 
+func TestAFilterChangesAndHoldsUpMessages(t *testing.T) {
+	onBothNetworks(t, func(t *testing.T, a peer.Network, atB *peer.Mux, _ *peer.Bans) {
+		near, far := connect(t, a, "b", atB)
+		suffix := make(chan byte)
+		near.Filter(func(message []byte) []byte { return append(message, <-suffix) })
+		if near.Send([]byte("a")); near.Ready() {
+			t.Error("the stream is ready while its message is held up")
+		}
+		suffix <- 'b'
+		if got := string(<-far.messages); got != "ab" {
+			t.Errorf("%q arrived", got)
+		}
+	})
+}
+
 func TestAStreamEndsAtBothEnds(t *testing.T) {
-	onBothNetworks(t, func(t *testing.T, a peer.Streamer, atB *peer.Mux, bans *peer.Bans) {
+	onBothNetworks(t, func(t *testing.T, a peer.Network, atB *peer.Mux, bans *peer.Bans) {
 		unknown := must.Get(a.Open(t.Context(), "b", "unknown", accepting(t, make(chan end, 1))))
 		if <-unknown.Context().Done(); !errors.Is(context.Cause(unknown.Context()), peer.ErrUnknownMethod) {
 			t.Error(context.Cause(unknown.Context()))

@@ -91,8 +91,8 @@ func (c *streams) take(f frame) {
 	c.deaf.Store(true)
 	defer c.deaf.Store(false)
 	if f.kind == kindOpen {
-		if handler, ok := c.handler.(StreamHandler); ok {
-			_, _ = c.add(f.call, f.method, handler.AcceptStream) // The peer is told of an error.
+		if c.handler != nil {
+			_, _ = c.add(f.call, f.method, c.handler.AcceptStream) // The peer is told of an error.
 		} else {
 			c.post(refusalOf(f.call, kindClose, ErrUnknownMethod))
 		}
@@ -132,10 +132,7 @@ func (c *streams) post(f frame) {
 // drain leaves each frame in the outbox until it is written, so only one drain runs.
 func (c *streams) drain(f frame) {
 	for more := true; more; {
-		c.write(f)
-		if s := c.find(func(s *Stream) bool { return s.number == f.call }); s != nil && f.kind == kindMessage {
-			s.sending.Store(false)
-		}
+		c.send(f)
 		c.mu.Lock()
 		c.outbox = slices.Delete(c.outbox, 0, 1)
 		if more = len(c.outbox) > 0; more {
@@ -143,4 +140,15 @@ func (c *streams) drain(f frame) {
 		}
 		c.mu.Unlock()
 	}
+}
+
+func (c *streams) send(f frame) {
+	if f.of != nil {
+		defer f.of.sending.Store(false)
+		<-f.of.accepted
+		for _, filter := range f.of.filters {
+			f.body = filter(f.body)
+		}
+	}
+	c.write(f)
 }

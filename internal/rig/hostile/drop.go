@@ -136,12 +136,12 @@ const longestStall = 20 * time.Second
 // stall answers just enough to keep its connections from being given up.
 func (r *Relay) stall() {
 	next := r.handler
-	r.handler = peer.HandlerFunc(func(ctx context.Context, from, method string, request []byte) ([]byte, error) {
+	r.handler = peer.Funcs{Accept: next.AcceptStream, Serve: func(ctx context.Context, from, method string, request []byte) ([]byte, error) {
 		if rand.IntN(8) != 0 && !clock.Sleep(ctx, rand.N(longestStall)) {
 			return nil, ctx.Err()
 		}
 		return next.ServePeer(ctx, from, method, request)
-	})
+	}}
 	r.answerClients(func(ctx context.Context, _ head.Head) (api.Result, bool) {
 		clock.Sleep(ctx, longestStall)
 		return api.Result{Status: api.Retry}, true

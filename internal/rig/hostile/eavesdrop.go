@@ -16,13 +16,14 @@ import (
 // An eavesdropper records every head that peers show the relay, or that it can unseal.
 type eavesdropper struct {
 	*Relay
+	peer.Network
 	// The shares that owners dealt to this relay, to it and its allies, and that holders gave out.
 	alone, pooled, revealed sharePool
 }
 
 // eavesdrop returns the network on which the relay is to make its calls.
 func (r *Relay) eavesdrop() peer.Network {
-	e := &eavesdropper{Relay: r}
+	e := &eavesdropper{Relay: r, Network: r.env.Net}
 	for _, method := range relayHops {
 		listen(r, method, func(from string, part hop.Part) {
 			for _, offer := range part.Offers {

@@ -182,12 +182,12 @@ func intercept[Request, Reply any](r *Relay, method peer.Method[Request, Reply],
 			return peer.Decode[Reply](encoded)
 		}})
 	})
-	r.handler = peer.HandlerFunc(func(ctx context.Context, from, name string, request []byte) ([]byte, error) {
+	r.handler = peer.Funcs{Accept: next.AcceptStream, Serve: func(ctx context.Context, from, name string, request []byte) ([]byte, error) {
 		if name == string(method) {
 			return mux.ServePeer(ctx, from, name, request)
 		}
 		return next.ServePeer(ctx, from, name, request)
-	})
+	}}
 }
 
 // pretend answers a method without doing what it asks.

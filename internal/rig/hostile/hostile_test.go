@@ -63,13 +63,18 @@ func (s *siege) corrupt(t *testing.T, env *host.Env, config Config) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	var handler atomic.Value
-	handler.Store(peer.HandlerFunc(env.Mux.ServePeer))
-	endpoint := s.Net.Join(env.Self, peer.HandlerFunc(func(ctx context.Context, from, method string, request []byte) ([]byte, error) {
-		return handler.Load().(peer.HandlerFunc)(ctx, from, method, request)
-	}), env.Bans)
+	var handler atomic.Pointer[peer.Handler]
+	honest := peer.Handler(env.Mux)
+	handler.Store(&honest)
+	endpoint := s.Net.Join(env.Self, peer.Funcs{
+		Serve: func(ctx context.Context, from, method string, request []byte) ([]byte, error) {
+			return (*handler.Load()).ServePeer(ctx, from, method, request)
+		},
+		Accept: func(s *peer.Stream) (peer.Receive, error) { return (*handler.Load()).AcceptStream(s) },
+	}, env.Bans)
 	env.Net = endpoint
-	handler.Store(peer.HandlerFunc(r.Wrap(env, env.Mux).ServePeer))
+	wrapped := r.Wrap(env, env.Mux)
+	handler.Store(&wrapped)
 	s.relays[env.Self] = r
 	ended := make(chan error)
 	go func() { ended <- r.Run(t.Context()) }()

@@ -78,14 +78,14 @@ func (r *Relay) lieOnFeed() {
 // lieInMirror flips a bit in the second half of each reply about a log's tree, where the hashes are.
 func (r *Relay) lieInMirror() {
 	next := r.handler
-	r.handler = peer.HandlerFunc(func(ctx context.Context, from, method string, request []byte) ([]byte, error) {
+	r.handler = peer.Funcs{Accept: next.AcceptStream, Serve: func(ctx context.Context, from, method string, request []byte) ([]byte, error) {
 		reply, err := next.ServePeer(ctx, from, method, request)
 		if half := len(reply) / 2; half > 0 && strings.HasPrefix(method, "mirror.") {
 			reply = slices.Clone(reply)
 			reply[half+rand.IntN(half)] ^= 1
 		}
 		return reply, err
-	})
+	}}
 }
 
 // sendFalseEvidence accuses honest logs, with their own heads, before every node in turn.

@@ -44,7 +44,7 @@ func (n *Network) TwoFaced(name string) *Liar {
 		feed.Holds.Handle(boasting, func(_ context.Context, _ string, keys []feed.Key) ([]bool, error) {
 			return slices.Repeat([]bool{true}, len(keys)), nil
 		})
-		endpoint := n.Net.Join(name, peer.HandlerFunc(func(ctx context.Context, from, method string, request []byte) ([]byte, error) {
+		endpoint := n.Net.Join(name, peer.Funcs{Accept: env.Mux.AcceptStream, Serve: func(ctx context.Context, from, method string, request []byte) ([]byte, error) {
 			mux := own.Mux
 			if method == string(feed.Holds) && l.HoldsAll.Load() {
 				mux = boasting
@@ -52,7 +52,7 @@ func (n *Network) TwoFaced(name string) *Liar {
 				mux = env.Mux
 			}
 			return mux.ServePeer(ctx, from, method, request)
-		}), env.Bans)
+		}}, env.Bans)
 		return func(ctx context.Context) {
 			<-ctx.Done()
 			end()

@@ -34,7 +34,7 @@ func (e *Endpoint) newSide() *side {
 	return s
 }
 
-// Open implements peer.Streamer. The Network's Tap sees the messages of both directions.
+// Open implements peer.Network. The Network's Tap sees the messages of both directions.
 func (e *Endpoint) Open(ctx context.Context, to, name string, accept peer.Accept) (*peer.Stream, error) {
 	if e.bans.Banned(to) {
 		return nil, peer.ErrBanned
