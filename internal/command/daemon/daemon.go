@@ -116,6 +116,9 @@ func (n *node) serve(ctx context.Context, store *kv.Disk) error {
 		return err
 	}
 	defer n.env.LogClient.CloseIdleConnections()
+	if err := n.awaitShards(ctx); err != nil || !n.live.Get().IsWhole() {
+		return err
+	}
 	var peers peer.Handler = n.env.Mux
 	if n.options.Wrap != nil {
 		peers = n.options.Wrap(n.env, peers)

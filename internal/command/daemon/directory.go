@@ -20,8 +20,10 @@ func (n *node) loadDirectory() error {
 	}
 	n.live = directory.NewLive(d.WithVerifier(quickverify.Ed25519), n.folder.SaveDirectory)
 	// Saved now, or an older file put in its place would win at the next start.
-	if err := n.folder.SaveDirectory(d.Bytes()); err != nil {
-		return err
+	if d.IsWhole() {
+		if err := n.folder.SaveDirectory(d.Bytes()); err != nil {
+			return err
+		}
 	}
 	return n.folder.SaveKeeper()
 }

@@ -12,6 +12,9 @@ import (
 // above the current one.
 var ErrNotNewer = errors.New("the directory is not newer than the one in use")
 
+// ErrShort is Offer's answer to a newer edition that lacks its shards.
+var ErrShort = errors.New("this is the short form of the directory, and a running node needs the whole: get it from /v1/directory?shards=1")
+
 // Live is the directory that a running node uses. It only moves forward.
 type Live struct {
 	save    func([]byte) error
@@ -69,6 +72,9 @@ func (l *Live) take(data []byte, onRival func(old, next *Directory) error) error
 	old := l.current.Load()
 	if !keeper.Equal(old.directory.Keeper()) {
 		return fmt.Errorf("%w: the keeper has just changed", ErrNotNewer)
+	}
+	if old.directory.IsWhole() && !next.IsWhole() && next.Serial() >= old.directory.Serial() && !bytes.Equal(next.short, old.directory.short) {
+		return ErrShort
 	}
 	if err := checkSuccessor(old.directory, next, onRival); err != nil {
 		if !errors.Is(err, ErrNotNewer) {

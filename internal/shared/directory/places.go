@@ -29,16 +29,7 @@ type Placement struct {
 func (p Placement) isZero() bool { return p.places == nil }
 
 // IsWhole reports whether p has all that some edition placed. That of a short form lacks the shards.
-func (p Placement) IsWhole() bool { return p.shards != nil || p.byName }
-
-// placedByName is the placement of an edition that writes none down.
-func placedByName(salt string, nodes []Node) Placement {
-	p := Placement{salt: salt, places: make(placement.Places, len(nodes)), byName: true}
-	for _, node := range nodes {
-		p.places[node.Name] = p.seatOf(node.Name).place
-	}
-	return p
-}
+func (p Placement) IsWhole() bool { return p.shards != nil }
 
 func (p Placement) seatOf(name string) seat {
 	if place, listed := p.places[name]; listed {
@@ -78,9 +69,9 @@ func (s Spec) placed(lot placement.Lot) Placement {
 	}
 	next := Placement{salt: s.Salt, places: placement.Places{}, shards: map[Role]*placement.Table{}}
 	for role, deal := range map[Role]placement.Deal{
-		Auditor: {Copies: maxRemoved + 1, Ceiling: 2},
+		Auditor: {Ceiling: 2},
 		// Some relays lie, about their zones too.
-		Relay: {Copies: maxRemoved + 1 + sizingFor(s.count(Relay)).F, Ceiling: 1.25},
+		Relay: {Ceiling: 1.25},
 	} {
 		var members []placement.Member
 		for _, node := range s.withRole(role) {
@@ -89,7 +80,7 @@ func (s Spec) placed(lot placement.Lot) Placement {
 		ring, places := placement.Seat(members, last.places, lot)
 		maps.Copy(next.places, places)
 		deal.Ring, deal.Last, deal.Seated = ring, last.shards[role], last.places
-		deal.Lot, deal.Serial = lot+placement.Lot(role), s.Serial
+		deal.Lot, deal.Serial, deal.Copies = lot+placement.Lot(role), s.Serial, s.copies(role)
 		next.shards[role] = deal.Table()
 	}
 	for _, name := range slices.Sorted(maps.Keys(last.places)) {

@@ -5,6 +5,8 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"math/bits"
+	"math/rand/v2"
 	"os"
 	"reflect"
 	"slices"
@@ -62,7 +64,7 @@ func TestAnEditionWithoutPlacesKeepsItsRingAndComments(t *testing.T) {
 	keeper := must.Get(ParseKey(strings.TrimSpace(string(must.Get(os.ReadFile("testdata/unplaced.keeper"))))))
 	old := must.Get(Open(must.Get(os.ReadFile("testdata/unplaced.directory")), keeper))
 	const ring = "[relay-7 relay-6 relay-3 relay-1 relay-5 relay-4 relay-8 relay-2] [auditor-1 auditor-3 auditor-2]"
-	if got := fmt.Sprint(names(old.Relays()), names(old.Auditors())); got != ring || old.Shards(Relay) != nil || old.signedAt.Year() != 2027 {
+	if got := fmt.Sprint(names(old.Relays()), names(old.Auditors())); got != ring || old.signedAt.Year() != 2027 {
 		t.Fatalf("got %s, signed at %v", got, old.signedAt)
 	}
 	handed := old.Spec()
@@ -85,6 +87,14 @@ func TestAnEditionWithoutPlacesKeepsItsRingAndComments(t *testing.T) {
 		}
 		if err := CheckStep(old, next); err != nil || len(next.PlacedByName()) != 8 || len(next.Known().All()) != 2 || !old.quorumIsDefault {
 			t.Errorf("by %s: %v; placed by name: %v; former keys: %v", how, err, next.PlacedByName(), next.spec.Former)
+		}
+		for shard, was := range old.Shards(Relay) {
+			now := next.Shards(Relay)[shard]
+			for _, name := range slices.Concat(was.Present, was.Previous) {
+				if !slices.Contains(slices.Concat(now.Present, now.Previous), name) {
+					t.Fatalf("by %s, shard %d has forgotten %s", how, shard, name)
+				}
+			}
 		}
 		if bytes.Contains(next.Bytes(), []byte("\n#")) {
 			t.Errorf("by %s, there is a comment in:\n%s", how, next.Bytes())
@@ -132,5 +142,37 @@ func TestABadPlacementIsUnreadable(t *testing.T) {
 		if err == nil || !strings.Contains(err.Error(), c.cause) {
 			t.Errorf("%q gives %v", c.bad, err)
 		}
+	}
+}
+
+// Released stores keep a head at the nodes from its spot's arc on, and with under three auditors at the first relays too.
+func TestTheTableOfAnEditionWithoutPlacesNamesEveryReleasedHolder(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for _, size := range []struct{ relays, auditors, safes, spares int }{{3, 0, 3, 3}, {5, 1, 3, 2}, {8, 2, 4, 2}, {60, 12, 5, 0}, {1000, 80, 5, 0}} {
+		d := must.Get(build(specOf(size.relays, size.auditors).withDefaults(keeperPublic), nil))
+		for range 20000 {
+			spot := random.Uint64()
+			want := slices.Clone(d.Relays()[:size.spares])
+			for role, copies := range map[Role]int{Auditor: 3, Relay: size.safes} {
+				ring := d.rings[role].all()
+				arc, _ := bits.Mul64(spot, uint64(len(ring)))
+				for i := range min(copies, len(ring)) {
+					want = append(want, ring[(int(arc)+i)%len(ring)])
+				}
+			}
+			for _, node := range want {
+				if holders := d.Shards(node.Role)[spot>>56]; !slices.Contains(holders.Present, node.Name) && !slices.Contains(holders.Previous, node.Name) {
+					t.Fatalf("in %+v, spot %x is at %s, and the table has %v", size, spot, node.Name, holders)
+				}
+			}
+		}
+	}
+}
+
+func TestANodeWithTheWholeTakesNoShortForm(t *testing.T) {
+	first := mustSign(t, specOf(3, 1))
+	live, second := NewLive(first, nil), mustSign(t, withRelay(first.Spec(), "joiner"))
+	if err := live.Offer(second.Short()); !errors.Is(err, ErrShort) || live.Get() != first || live.IsSplit() {
+		t.Errorf("got %v, and edition %d", err, live.Get().Serial())
 	}
 }

@@ -23,8 +23,18 @@ type holderSet struct {
 	Previous []string `toml:"previous,omitempty"`
 }
 
-// Shards says which nodes of a role hold each shard. It is nil for a short form, and for an edition
-// from before there were shards. Do not modify the result.
+// IsWhole is false for a short form. A running relay or auditor always has a whole edition.
+func (d *Directory) IsWhole() bool { return d.spec.Placement.IsWhole() }
+
+// copies is how many nodes of a role hold a shard, if there are so many.
+func (s Spec) copies(role Role) int {
+	if role == Auditor {
+		return maxRemoved + 1
+	}
+	return maxRemoved + 1 + sizingFor(s.count(Relay)).F
+}
+
+// Shards says which nodes of a role hold each shard. It is nil only for a short form. Do not modify the result.
 func (d *Directory) Shards(role Role) *placement.Table { return d.spec.Placement.shards[role] }
 
 func (p Placement) shardsPart() *shardsPart {

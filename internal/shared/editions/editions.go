@@ -58,7 +58,7 @@ func New(env host.Env) *Settler {
 		if !s.admits(from) {
 			return nil, errors.New("too many trades")
 		}
-		if s.take(from, theirs) {
+		if take(env, from, theirs) {
 			return nil, nil
 		}
 		return env.Directory.Get().Bytes(), nil
@@ -94,18 +94,22 @@ func (s *Settler) meet(ctx context.Context, name string) {
 	if differs, err := Compare.Call(ctx, s.env.Net, name, s.edition()); err != nil || !differs {
 		return
 	}
-	if theirs, err := Trade.Call(ctx, s.env.Net, name, s.env.Directory.Get().Bytes()); err == nil && len(theirs) > 0 {
-		s.take(name, theirs)
+	trade(ctx, s.env, name)
+}
+
+func trade(ctx context.Context, env host.Env, name string) {
+	if theirs, err := Trade.Call(ctx, env.Net, name, env.Directory.Get().Bytes()); err == nil && len(theirs) > 0 {
+		take(env, name, theirs)
 	}
 }
 
-func (s *Settler) take(from string, signed []byte) bool {
-	before := s.env.Directory.Get()
-	err := s.env.Directory.Settle(signed)
-	if err == nil && !bytes.Equal(before.Short(), s.env.Directory.Get().Short()) {
-		s.env.Log.Warn("the keeper has signed two editions under one serial; took the later", "peer", from)
-	} else if err != nil && !errors.Is(err, directory.ErrNotNewer) {
-		s.env.Log.Warn("cannot take a peer's edition with this node's serial", "peer", from, "err", err)
+func take(env host.Env, from string, signed []byte) bool {
+	before := env.Directory.Get()
+	err := env.Directory.Settle(signed)
+	if err == nil && !bytes.Equal(before.Short(), env.Directory.Get().Short()) {
+		env.Log.Warn("the keeper has signed two editions under one serial; took the later", "peer", from)
+	} else if err != nil && !errors.Is(err, directory.ErrNotNewer) && !errors.Is(err, directory.ErrShort) {
+		env.Log.Warn("cannot take a peer's edition with this node's serial", "peer", from, "err", err)
 	}
 	return err == nil
 }

@@ -19,9 +19,9 @@ func TestANodeThatStartsFromTheShortFormGetsTheShards(t *testing.T) {
 		c.Start("auditor-0", func(env host.Env) func(context.Context) { return New(env).Run })
 		c.Start("relay-0", func(env host.Env) func(context.Context) {
 			env.Directory = short
-			return New(env).Run
+			return func(ctx context.Context) { AwaitWhole(ctx, env) }
 		})
-		if time.Sleep(2 * pause); short.Get().Shards(directory.Relay) == nil {
+		if time.Sleep(time.Second); short.Get().Shards(directory.Relay) == nil {
 			t.Error("the relay still has the short form")
 		}
 	})
