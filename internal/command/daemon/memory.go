@@ -10,14 +10,11 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/kv"
 )
 
 const (
-	// relayMemoryLimit leaves room in 256 MiB for what the Go runtime does not
-	// count, chiefly the pages of the binary itself. Under floods of all kinds, a relay's
-	// connections, messages, pool and tickets leave little of it: see test/floods before one grows.
-	relayMemoryLimit = 200 << 20
 	// A node has room for collectEvery of its garbage, but at least quietRoom,
 	// and at most twice Go's default, or extraRoom more than that default.
 	collectEvery = 5 * time.Second
@@ -27,11 +24,15 @@ const (
 	rateSpan = 10 * time.Second
 )
 
-// limitMemory sets a relay's limit, unless the operator has set one.
-func limitMemory() {
+// limitMemory returns a relay's limit. It sets the default, unless the operator has set one.
+func limitMemory() int64 {
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(relayMemoryLimit - kv.OutsideGoHeap)
+		debug.SetMemoryLimit(host.DefaultMemory - kv.OutsideGoHeap)
 	}
+	if limit := debug.SetMemoryLimit(-1); limit < math.MaxInt64-kv.OutsideGoHeap {
+		return limit + kv.OutsideGoHeap
+	}
+	return host.DefaultMemory
 }
 
 // gcPercent is the room for garbage, as a percentage of a live heap, for a node

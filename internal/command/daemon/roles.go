@@ -31,7 +31,7 @@ func (n *node) makeRole() role {
 }
 
 func (n *node) makeRelay() role {
-	limitMemory()
+	n.env.Memory = limitMemory()
 	r := relay.New(*n.env)
 	routes := withCheck(r.Handler(), r.Status)
 	routes.Handle("GET /{$}", relaypage.Public(r.Status, n.log))

@@ -36,6 +36,8 @@ type Env struct {
 	LogClient *http.Client
 	Log       *slog.Logger
 	Metrics   prometheus.Registerer
+	// Memory is a relay's limit in bytes, from which its bounds follow. Zero means DefaultMemory.
+	Memory int64
 	// DiskBudget is the size in bytes past which a relay folds heads early.
 	// Zero means DefaultDiskBudget.
 	DiskBudget int64
