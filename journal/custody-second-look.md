@@ -21,6 +21,19 @@ An heir mixes an estate again only within its allowance, and took the parcels in
 for several leases. `TestCrowdedHeirsMixAnEstateThatTheyCannotKeep` failed in 2 of 19 runs. Now each heir starts at its own offset,
 with the parcels that it has mixed least often. The unchanged test then passed 75 of 75 runs. The two parts were not measured apart.
 
+## An heir asked for shares too seldom
+
+CI once reported a lost head at the end of K85's test, 16 s after the owner's crash. It happened again in 1 of 40 runs.
+My first guess was that the shares had been erased, but all were there. The heirs had been asking in vain for a minute, so their rounds
+were 6 s apart. The holders found the lapse after 10 to 12 s, and the head then waited for the next round.
+
+| Longest pause while a key is missing | From the crash until the head is in a mix | Runs over 16 s |
+|---|---|---|
+| Half a lease | 9.9 to 16.5 s | 4 of 72 |
+| **A sixth** | 10.9 to 12.9 s | 0 of 90 |
+
+The test is unchanged. An estate whose key never comes now costs its heirs three times the questions.
+
 ## What held
 
 On real processes, 40 clients handed in distinct old heads during the faults, so every head stayed in custody. None was at the

@@ -109,13 +109,23 @@ func (v *vault) chase(ctx context.Context, a *account) {
 			p.doze(ctx, silence)
 		} else if p.attemptHandover(ctx, pace.lease) {
 			p.rounds++
-			clock.Sleep(ctx, min(pace.beat<<min(p.quiet, 16), pace.lease/2))
+			clock.Sleep(ctx, p.pause(pace))
 			p.quiet++
 		}
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	a.chased, a.lapsed = false, false
+}
+
+// pause is the time to the next round. It stays short while a key is missing, since
+// its holders may find the lapse later than this relay did, and the heads wait for that round.
+func (p *pursuit) pause(pace pace) time.Duration {
+	longest := pace.lease / 2
+	if len(p.missing) > 0 {
+		longest = pace.lease / 6
+	}
+	return min(pace.beat<<min(p.quiet, 16), longest)
 }
 
 // isIdle reports whether only shares are left, and no heir has lately asked for them. The
