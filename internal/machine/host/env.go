@@ -51,6 +51,22 @@ type Env struct {
 	// past a carrier that may collude. Turn it on at a quiet relay with a small disk.
 	// See journal/relay-retention.md.
 	KeepHeads time.Duration
+	// Cores and Processor are set by a simulation, in which work would otherwise take no time.
+	Cores     int
+	Processor func(Work)
+}
+
+// Work is something that costs a processor time.
+type Work int
+
+// Verification is the check of one head's signature.
+const Verification Work = iota
+
+// Spend waits for a simulated processor to do the work. Call it with no lock held.
+func (e Env) Spend(work Work) {
+	if e.Processor != nil {
+		e.Processor(work)
+	}
 }
 
 // DefaultDiskBudget leaves room under 1 GiB for compactions.
