@@ -150,10 +150,13 @@ func IsSTH(data []byte) bool {
 	return bytes.HasPrefix(data, []byte("{")) && !bytes.Contains(data, []byte("\n"+signaturePrefix))
 }
 
-// OpenAny verifies a file that holds a checkpoint, as [Logs.OpenHeld] does, or a CT head in JSON. JSON
-// without a true log_id costs a signature check for every CT key, so this is not for
+// OpenAny verifies a checkpoint, as [Logs.OpenHeld] does, a Sigsum tree head or a CT head in JSON.
+// The last two may cost a signature check for every key of their kind, so this is not for
 // input from the network. An error is a [*Refusal].
 func (ls *Logs) OpenAny(data []byte) (Head, error) {
+	if IsSigsum(data) {
+		return ls.openSigsum(data)
+	}
 	if !IsSTH(data) {
 		return ls.OpenHeld(data)
 	}

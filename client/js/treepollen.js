@@ -2,10 +2,11 @@
 // of the Go package: see docs/client.md.
 
 import { openDirectory } from "./directory.js";
+import { openFile } from "./files.js";
 import { Round, isSideOf, keysOf, orNull, treeName } from "./round.js";
 import { Logs, consistent, cosigned, hasTree, verifyEvidence } from "./verify.js";
 
-export { Logs, consistent, cosigned, openDirectory, verifyEvidence };
+export { Logs, consistent, cosigned, openDirectory, openFile, verifyEvidence };
 
 const RELAYS_PER_ROUND = 8, MAX_ANSWER = 8 << 20, MAX_VALUES = 1 << 17;
 // The verdicts on a backlog outlast one timeout on a slow link, so it starts anew with each PROGRESS
@@ -93,13 +94,34 @@ export class Client {
 
   /** Verifies a checkpoint and holds it. Rely on it only if this does not throw. After a ForkError, or if only the storage fails, the next round still offers it. */
   async add(checkpoint) {
+    return this.#hold(await this.#open((logs) => logs.openHeld(checkpoint)));
+  }
+
+  /** Is add for each head in the text of a file, such as a tlog-proof or a Sigstore bundle. It holds all that verify before it throws for any. */
+  async addFile(text) {
+    let heads = [];
+    const errors = [], note = (error) => errors.push(error);
+    await this.#open(async (logs) => {
+      const found = await openFile(logs, text);
+      heads = found.heads;
+      return found.error ? Promise.reject(found.error) : found;
+    }).catch(note);
+    for (const head of heads) await this.#hold(head).catch(note);
+    if (errors.length > 0) throw errors.find((error) => error?.conflict) ?? errors.find((error) => error instanceof ForkError) ?? errors[0];
+    return heads;
+  }
+
+  async #open(openWith) {
     const network = await this.#network();
-    const open = async () => (await this.#network()).logs.openHeld(checkpoint);
-    const head = await network.logs.openHeld(checkpoint).catch(async () => {
+    const open = async () => openWith((await this.#network()).logs);
+    return openWith(network.logs).catch(async () => {
       // A newer directory may have its log or key, and any one node's may be old.
       await orNull(this.#refresh(this.#relays(network, { rounds: 0 }), () => {}, () => orNull(open())));
       return open();
     });
+  }
+
+  async #hold(head) {
     let unsaved;
     const hold = (state) => (merge(state, { heads: [{ checkpoint: head.checkpoint, rounds: 0 }], logs: [head.origin], forks: [] }), state);
     const state = await this.#update(hold, (error) => (unsaved = error));

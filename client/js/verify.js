@@ -2,7 +2,7 @@
 // Sizes are BigInt. Hashes are base64, in its one standard spelling.
 
 import { bigEndian, concat, equal, fromBase64, sha256, toBase64, toBigInt, utf8 } from "./bytes.js";
-import { COSIGNATURE, RFC6962, newKey, parseLogKey } from "./keys.js";
+import { COSIGNATURE, ED25519, RFC6962, newKey, parseLogKey } from "./keys.js";
 
 const EMPTY_ROOT = "47DEQpj8HBSa+/TImW+5JCeuQeRkm5NMpJWZG3hSuFU=";
 const MAX_SIGNATURES = 4, MAX_PROOF = 128, SIGNATURE_BYTES = 64 << 10, MAX_HELD = 16 << 20;
@@ -121,6 +121,19 @@ export class Logs {
       }
     }
     return null;
+  }
+
+  /** Verifies a head whose signature does not name its key: one of Sigsum, or a CT head in JSON. */
+  async openDetached({ size, root, signature, isSigsum }) {
+    for (const { origin, api } of this.#configs.values()) {
+      if (isSigsum && api !== "sigsum" && !origin.startsWith("sigsum.org/v1/tree/")) continue;
+      for (const key of await this.#keysOf(origin).catch(() => [])) {
+        if (key.kind !== (isSigsum ? ED25519 : RFC6962)) continue;
+        const head = await this.open(`${origin}\n${size}\n${root}\n\n${signatureLine(key.name, key.id, signature)}`).catch(() => null);
+        if (head) return head;
+      }
+    }
+    throw new Error(`the signature verifies under the key of no known ${isSigsum ? "Sigsum" : "CT"} log`);
   }
 
   /** Verifies a checkpoint, or throws. The result's `checkpoint` is its canonical form. */

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/head/headfile"
 	"keelstone.example/treepollen/internal/machine/must"
 )
 
@@ -17,7 +18,7 @@ func TestNoMemberOfACTHeadTakesTheHeadsPlace(t *testing.T) {
 		`, "TREE_SIZE": 2, "Timestamp": 2, "ſha256_root_hash": "Ag==", "TREE_HEAD_SIGNATURE": "Ag=="}`: {1, 2},
 	} {
 		var sizes []uint64
-		for _, piece := range must.Get(headsIn(nil, []byte(sth+more))) {
+		for _, piece := range must.Get(headfile.Find(nil, []byte(sth+more))) {
 			got, err := head.ParseSTH(piece)
 			if sizes = append(sizes, got.TreeSize); err == nil && uint64(got.Root[0]) != got.TreeSize {
 				t.Errorf("with %s, the members of two heads are mixed: %+v", more, got)

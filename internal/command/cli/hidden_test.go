@@ -10,6 +10,7 @@ import (
 
 	"keelstone.example/treepollen/evidence"
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/head/headfile"
 	"keelstone.example/treepollen/head/headtest"
 	"keelstone.example/treepollen/internal/machine/must"
 )
@@ -49,7 +50,7 @@ func TestNothingInAnAnswerHidesAForkedHead(t *testing.T) {
 func TestNoLookUpOfAnInputIsSent(t *testing.T) {
 	note := string(headtest.NewSigner("log.example").Sign(head.Tree{N: 5}))
 	lookup := "7\nsecret.example/m v1.0.0 h1:AAAA=\nsecret.example/m v1.0.0/go.mod h1:AAAA=\n\n" + note
-	pieces := must.Get(headsIn(nil, []byte(lookup+lookup+lookup)))
+	pieces := must.Get(headfile.Find(nil, []byte(lookup+lookup+lookup)))
 	if len(pieces) != 3 || slices.ContainsFunc(pieces, func(piece []byte) bool { return string(piece) != note }) {
 		t.Errorf("got %q", pieces)
 	}

@@ -14,6 +14,7 @@ import (
 
 	"keelstone.example/treepollen/evidence"
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/head/headfile"
 	"keelstone.example/treepollen/internal/machine/plaintext"
 	"keelstone.example/treepollen/internal/shared/source"
 )
@@ -28,7 +29,7 @@ func newJudgeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "judge --logs FILE HEAD HEAD",
 		Short: "Compare two heads, and write the evidence if they conflict",
-		Long: `Judge reads two heads, each a checkpoint or a CT head in JSON. The first word that it
+		Long: `Judge reads two heads, from any files that pollinate reads. The first word that it
 prints is the verdict: consistent, fork, unproven or different-logs. It exits
 with 0 if it could decide, that is for consistent and for fork.
 
@@ -98,7 +99,7 @@ func readPair(cmd *cobra.Command, logs *head.Logs, paths []string) (pair [2]head
 		if err != nil {
 			return pair, nil, err
 		}
-		heads, failure := validHeadsIn(logs, data)
+		heads, failure := headfile.Open(logs, data)
 		switch {
 		case len(heads) == 0:
 			return pair, nil, fmt.Errorf("%s: %w", path, failure)

@@ -44,8 +44,11 @@ adds the heads in any files given, and hands in all that it holds. It keeps a he
 in the state file, and offers it to other relays in later runs, until it has
 verified a proof from that head to one that a quorum of auditors cosigned.
 
-A file may hold checkpoints, a CT head in JSON, a Sigstore bundle, or a head that
-the go command stored. Logs, relays and auditors come from the signed directory,
+A file may be a checkpoint, a tlog-proof, a Sigsum proof, a Sigstore bundle, a Rekor
+entry, a CT head in JSON, a monitor's state, or a file of the go command's checksum
+cache. Only its heads are sent, never an entry's index or inclusion proof.
+
+Logs, relays and auditors come from the signed directory,
 which every run refreshes. --logs, --relay and --auditor replace parts of it, or all.
 
 Exit status:

@@ -6,11 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/head/headfile"
 	"keelstone.example/treepollen/internal/shared/source"
 )
 
@@ -75,31 +75,13 @@ func fetchHeadsOf(ctx context.Context, logs *head.Logs, log *head.Log) (heads []
 
 // headsInAnswer reads a log's answer as a file is read, since other clients may see any head in it.
 func headsInAnswer(logs *head.Logs, log *head.Log, answer []byte) ([]head.Head, error) {
-	if listed, ok := logs.ByOrigin(log.Origin); ok && log.API == head.APISigsum {
-		return headsInSigsum(listed, answer)
-	}
-	heads, unread := validHeadsIn(logs, answer)
+	heads, unread := headfile.Open(logs, answer)
 	if heads = slices.DeleteFunc(heads, func(h head.Head) bool { return h.LogID() != log.ID() }); len(heads) == 0 {
 		return nil, cmp.Or(unread, errors.New("the head is of another log"))
 	}
 	// Rekor's other shards need not be listed, and a head's own lines need not be heads.
-	if _, err := openWhole(logs, answer); err == nil || log.API == head.APIRekor {
+	if _, err := headfile.OpenWhole(logs, answer); err == nil || log.API == head.APIRekor {
 		unread = nil
 	}
 	return heads, unread
-}
-
-// headsInSigsum also reads an answer that is several, joined.
-func headsInSigsum(log *head.Log, answer []byte) (heads []head.Head, failure error) {
-	if h, err := log.OpenSigsum(answer); err == nil {
-		return []head.Head{h}, nil
-	}
-	for piece := range strings.SplitSeq(strings.TrimPrefix(string(answer), "size="), "\nsize=") {
-		if h, err := log.OpenSigsum([]byte("size=" + piece)); err == nil {
-			heads = append(heads, h)
-		} else {
-			failure = cmp.Or(failure, err)
-		}
-	}
-	return heads, failure
 }

@@ -10,6 +10,7 @@ import (
 
 	"keelstone.example/treepollen/evidence"
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/head/headfile"
 	"keelstone.example/treepollen/head/headtest"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/rig/simlog"
@@ -32,13 +33,13 @@ func TestEveryHeadOfJoinedFilesIsRead(t *testing.T) {
 	for a := range files {
 		for b := range files {
 			joined := []byte(files[a] + files[b] + files[a])
-			heads, err := validHeadsIn(logs, joined)
+			heads, err := headfile.Open(logs, joined)
 			for _, size := range []int64{a, b} {
 				if err != nil || !slices.ContainsFunc(heads, func(h head.Head) bool { return h.Size() == size }) {
 					t.Errorf("files %d, %d and %d give %v, %v", a, b, a, heads, err)
 				}
 			}
-			if pieces, _ := headsIn(nil, joined); strings.Contains(string(slices.Concat(pieces...)), "secret") {
+			if pieces, _ := headfile.Find(nil, joined); strings.Contains(string(slices.Concat(pieces...)), "secret") {
 				t.Errorf("a look-up is sent: %q", pieces)
 			}
 		}
@@ -102,7 +103,7 @@ func TestOfSeveralKeysVerifyBlamesOnlyTheSigner(t *testing.T) {
 func TestTextBesideAHeadIsNotSent(t *testing.T) {
 	note := string(headtest.NewSigner("log.example").Sign(head.Tree{N: 5}))
 	for _, file := range []string{note + "secret\n", "secret\n" + note, asJSON([]string{note}) + "secret"} {
-		pieces := must.Get(headsIn(nil, []byte(file)))
+		pieces := must.Get(headfile.Find(nil, []byte(file)))
 		if all := string(slices.Concat(pieces...)); len(pieces) != 2 || strings.Contains(all, "secret") || !strings.Contains(all, note) {
 			t.Errorf("%q gives %q", file, pieces)
 		}
@@ -115,10 +116,10 @@ func TestJSONAfterACheckpointWithoutItsLastNewlineIsRead(t *testing.T) {
 	first := strings.TrimSuffix(string(signer.Sign(head.Tree{N: 5})), "\n")
 	bundle := `{"certificate":"secret","checkpoint":` + asJSON(string(signer.Sign(head.Tree{N: 11}))) + "}"
 	for _, second := range []string{asJSON(ct.STH(ct.Fork("victim", 10).Sign(11))), bundle, "[" + bundle + "]\n"} {
-		if heads, err := validHeadsIn(logs, []byte(first+second)); err != nil || len(heads) != 2 {
+		if heads, err := headfile.Open(logs, []byte(first+second)); err != nil || len(heads) != 2 {
 			t.Errorf("with %s: %v, %v", second, heads, err)
 		}
-		if pieces, _ := headsIn(nil, []byte(first+second)); strings.Contains(string(slices.Concat(pieces...)), "secret") {
+		if pieces, _ := headfile.Find(nil, []byte(first+second)); strings.Contains(string(slices.Concat(pieces...)), "secret") {
 			t.Errorf("a bundle is sent: %q", pieces)
 		}
 	}
@@ -138,7 +139,7 @@ func TestJoinedFilesAreReadHoweverEachWasSaved(t *testing.T) {
 	seconds := savings(12)
 	for _, first := range savings(11) {
 		for _, second := range seconds {
-			if heads, err := validHeadsIn(logs, []byte(first+second)); err != nil || len(heads) != 2 {
+			if heads, err := headfile.Open(logs, []byte(first+second)); err != nil || len(heads) != 2 {
 				t.Errorf("%q and %q give %v, %v", first, second, heads, err)
 			}
 		}

@@ -19,13 +19,13 @@ func newSubmitCommand() *cobra.Command {
 		Use:   "submit --relay URL FILE...",
 		Short: "Hand heads to a relay",
 		Long: `Submit hands in the checkpoints in each file ("-" is standard input), which may be
-a Sigstore bundle or a head that the go command stored, and prints the answer for
-each. What one relay does not take goes to the next --relay. It exits
+a tlog-proof, a Sigstore bundle or any other file that pollinate reads, and prints
+the answer for each. What one relay does not take goes to the next --relay. It exits
 with 0 only if every head is durable.
 
 With --logs it verifies the heads first, sends only their canonical form, and also
-reads CT heads in JSON. Submit keeps nothing and believes the relay; see
-"treepollen pollinate" for a client that does neither.`,
+reads Sigsum proofs and CT heads in JSON. Submit keeps nothing and believes the relay;
+see "treepollen pollinate" for a client that does neither.`,
 		Example: `  curl -s https://log.example/checkpoint | treepollen submit --relay https://relay.example -
   treepollen submit --relay http://127.0.0.1:7000 --logs logs.toml sth.json`,
 		Args: wantArgs(1, math.MaxInt, `one or more files, or "-"`),
@@ -80,6 +80,8 @@ func toCheckpoints(heads []rawHead, logs *head.Logs) (checkpoints [][]byte, err 
 			raw.data = head.InSeries(h.Bytes())
 		case head.IsSTH(raw.data):
 			return nil, fmt.Errorf("%s: a CT head in JSON does not name its origin; give --logs", raw.name)
+		case head.IsSigsum(raw.data):
+			return nil, fmt.Errorf("%s: a Sigsum tree head does not name its key; give --logs", raw.name)
 		}
 		checkpoints = append(checkpoints, raw.data)
 	}

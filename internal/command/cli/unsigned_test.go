@@ -8,6 +8,7 @@ import (
 
 	"keelstone.example/treepollen/evidence"
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/head/headfile"
 	"keelstone.example/treepollen/head/headtest"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/rig/simlog"
@@ -31,7 +32,7 @@ func TestNothingUnsignedKeepsAHeadOfAFileFromBeingRead(t *testing.T) {
 		`{"checkpoint": ` + quote(strings.Replace(note(5), "— ", "—\t", 1)) + `, `,
 		`{"checkpoint": ` + quote(strings.Replace(note(5), "— ", "x\n", 1)) + `, `,
 	} {
-		pieces, err := headsIn(logs, []byte(start+decoy))
+		pieces, err := headfile.Find(logs, []byte(start+decoy))
 		if !slices.ContainsFunc(pieces, func(piece []byte) bool {
 			h, err := logs.OpenAny(piece)
 			return err == nil && h.Size() != 9

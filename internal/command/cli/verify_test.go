@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"keelstone.example/treepollen/evidence"
+	"keelstone.example/treepollen/head/headfile"
 	"keelstone.example/treepollen/head/headtest"
 	"keelstone.example/treepollen/internal/machine/must"
 )
@@ -77,11 +78,11 @@ func TestHeadsAreFoundInOtherProgramsFiles(t *testing.T) {
 	bundle := `{"verificationMaterial": {"tlogEntries": [{"logIndex": "1", "inclusionProof": {"checkpoint": {"envelope": ` + quoted + `}}}]}}`
 	lookup := "42\nexample.com/m v1.0.0 h1:AAAA=\nexample.com/m v1.0.0/go.mod h1:BBBB=\n\n" + note
 	for _, file := range []string{note, bundle, bundle + "\n" + bundle, "[" + bundle + "]", `{"signedTreeHead": ` + quoted + `}`, lookup, strings.ReplaceAll(lookup, "\n", "\r\n")} {
-		if pieces, err := headsIn(nil, []byte(file)); err != nil || len(pieces) != 1 || string(pieces[0]) != note {
+		if pieces, err := headfile.Find(nil, []byte(file)); err != nil || len(pieces) != 1 || string(pieces[0]) != note {
 			t.Errorf("%s\ngave %q, %v", file, pieces, err)
 		}
 	}
-	if _, err := headsIn(nil, []byte(`{"verificationMaterial": {}}`)); err == nil || !strings.Contains(err.Error(), "no inclusion proof") {
+	if _, err := headfile.Find(nil, []byte(`{"verificationMaterial": {}}`)); err == nil || !strings.Contains(err.Error(), "no inclusion proof") {
 		t.Errorf("got %v", err)
 	}
 }
@@ -89,7 +90,7 @@ func TestHeadsAreFoundInOtherProgramsFiles(t *testing.T) {
 func FuzzFiles(f *testing.F) {
 	f.Add([]byte(`[{"forks": [{"evidence": {"roots": "a\n\n— b"}}]}]`))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if pieces, err := headsIn(nil, data); (err == nil) == (len(pieces) == 0) {
+		if pieces, err := headfile.Find(nil, data); (err == nil) == (len(pieces) == 0) {
 			t.Errorf("got %q, %v", pieces, err)
 		}
 		for _, piece := range evidenceIn(data, 0) {

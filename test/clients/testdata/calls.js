@@ -1,6 +1,6 @@
 // What the Go tests call, in Node and in Chromium. Each takes and gives JSON.
 
-import { Client, ForkError, Logs, consistent, cosigned, openDirectory, verifyEvidence } from "../../../client/js/treepollen.js";
+import { Client, ForkError, Logs, consistent, cosigned, openDirectory, openFile, verifyEvidence } from "../../../client/js/treepollen.js";
 import { Round } from "../../../client/js/round.js";
 
 const each = (cases, check) => Promise.all(cases.map((one) => check(one).catch(() => "")));
@@ -40,6 +40,18 @@ export async function stored({ options, note }) {
 }
 
 export const heldHeads = ({ logs, cases }) => ((logs = new Logs(logs)), each(cases, async (note) => (await logs.openHeld(note)).checkpoint));
+
+export const files = ({ logs, cases }) => ((logs = new Logs(logs)), Promise.all(cases.map(async (text) => {
+  const { heads, error } = await openFile(logs, text);
+  return { heads: heads.map((head) => head.checkpoint), error: error?.message };
+})));
+
+// addedFile gives the error of addFile, and all that it stored.
+export async function addedFile({ options, text }) {
+  let kept = null;
+  const client = new Client({ ...options, storage: { getItem: () => kept, setItem: (_, value) => (kept = value) } });
+  return [await client.addFile(text).then(() => "", ({ message }) => message), kept];
+}
 
 // unsavedHeads adds a head with a storage that fails, and then gives the heads that reach it once it works.
 // Before that, it stores the directory of the node `earlier`, if there is one.
