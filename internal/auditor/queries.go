@@ -29,7 +29,7 @@ type judged struct {
 func (a *Auditor) pageOf(heads []judged) api.Heads {
 	page := ledger.NewHeadsPage()
 	for _, h := range heads {
-		if !page.Add(h.Entry, a.Judge.Shown(entry.LogOf(h.Key), h.verdict).String()) {
+		if !a.Judge.AddJudged(page, h.Entry, h.verdict) {
 			break
 		}
 	}

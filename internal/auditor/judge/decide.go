@@ -53,7 +53,9 @@ func (j *Judge) scanOpenAfter(log head.LogID, after feed.Key, visit func(key fee
 // Unresolved lists up to limit of a log's unresolved heads after a key.
 func (j *Judge) Unresolved(log head.LogID, after feed.Key, limit int) (keys []feed.Key) {
 	j.scanOpenAfter(log, after, func(key feed.Key, _ []byte) bool {
-		keys = append(keys, key)
+		if !j.isProvisional(key) {
+			keys = append(keys, key)
+		}
 		return len(keys) < limit
 	})
 	return keys

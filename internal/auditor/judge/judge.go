@@ -75,8 +75,11 @@ type docket struct {
 	// suspect is an open head whose question has failed.
 	suspect   feed.Key
 	reviewing bool
-	// ahead is the head above the tip that was last tried as the next tip.
-	ahead feed.Key
+	// ahead is the head above the tip that was last tried as the outlook's top.
+	ahead   feed.Key
+	outlook outlook
+	// polledByMost is as far as a majority of the auditors has said that the log showed them the branch.
+	polledByMost int64
 	// offered is the size of the last cosignature for relays. The log has been asked about milestones above it.
 	offered    int64
 	milestones []feed.Key
@@ -102,6 +105,7 @@ func New(env host.Env) *Judge {
 	j.recount()
 	tally.Handle(env.Mux, j.serveTally)
 	askVote.Handle(env.Mux, j.serveVote)
+	askBacking.Handle(env.Mux, j.serveBacking)
 	lend.Handle(env.Mux, j.serveLend)
 	ledger.HandOver.Handle(env.Mux, j.serveHandOver)
 	return j
@@ -116,6 +120,7 @@ func (j *Judge) Run(ctx context.Context) {
 	for _, run := range []func(context.Context){j.Ledger.Run, j.Homes.Run, j.review, j.doChores, j.tendCopies, j.tendRanges, j.seekBranches, j.endRefill, j.restoreDates, j.sweepLinks} {
 		running.Go(func() { run(ctx) })
 	}
+	running.Go(func() { j.seekBacking(ctx) })
 	// A crash may have kept heads from their verdicts, and a new directory may bring back a log.
 	for ctx.Err() == nil {
 		changed := j.env.Directory.Changed()
@@ -133,7 +138,7 @@ func (j *Judge) with(log head.LogID, use func(*docket)) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	if j.logs[log] == nil {
-		j.logs[log] = &docket{grown: make(chan struct{}), answered: time.Now()}
+		j.logs[log] = &docket{grown: make(chan struct{}), answered: time.Now(), outlook: outlook{backedAt: time.Now()}}
 	}
 	use(j.logs[log])
 }
@@ -149,7 +154,8 @@ func IsAsked(log *head.Log) bool { return log.URL != "" && !log.Retired }
 
 // Describe adds what only an auditor knows to a log's status.
 func (j *Judge) Describe(log *head.Log, s *api.LogStatus) {
-	j.with(log.ID(), func(d *docket) { s.Unresolved, s.FromPolls = max(d.unresolved, 0), d.fromPolls })
+	provisional := j.countProvisional(log.ID())
+	j.with(log.ID(), func(d *docket) { s.Unresolved, s.FromPolls = max(d.unresolved-provisional, 0), d.fromPolls })
 	j.describeRate(log, s)
 	s.Withholding = j.Withholding(log)
 	if m := j.Mirrors.Of(log.ID()); m != nil {

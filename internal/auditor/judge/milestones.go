@@ -51,20 +51,20 @@ func (j *Judge) ToCosign(log *head.Log, offered, cosigned int64) (heads []head.H
 }
 
 // ceiling is as far as the log had shown its branch to this auditor, age ago. So no quorum rests on
-// one lying answer. An auditor that gets no answers takes the others' word.
+// one lying answer. An auditor that gets no answers takes the word of a majority.
 func (j *Judge) ceiling(log *head.Log, age time.Duration) int64 {
 	m := j.Mirrors.Of(log.ID())
 	switch {
 	case m == nil || log.URL == "":
-	case log.Retired: // A client's head may have taken the tip past its last checkpoint.
+	case log.Retired: // A witness call may have taken the tip past its last checkpoint.
 		if last := j.commonUpTo(log, polled, head.MaxTreeSize, 1); len(last) > 0 {
 			size, _ := m.Served(age)
 			return max(size, last[0].Size())
 		}
 	default:
-		if size, answering := m.Served(age); answering {
-			return size
-		}
+		size, _ := m.Served(age)
+		j.with(log.ID(), func(d *docket) { size = max(size, d.polledByMost) })
+		return size
 	}
 	return head.MaxTreeSize
 }

@@ -49,7 +49,7 @@ func (j *Judge) review(ctx context.Context) {
 					defer j.with(log.ID(), func(d *docket) { d.reviewing = false })
 					for after, more := (feed.Key{}), true; more && ctx.Err() == nil; {
 						j.linkMilestones(ctx, log)
-						j.followAhead(ctx, log)
+						j.lookAhead(ctx, log)
 						j.pressSuspect(ctx, log)
 						after, more = j.reviewSome(ctx, log, after)
 					}
@@ -103,8 +103,12 @@ func (j *Judge) reviewSome(ctx context.Context, log *head.Log, after feed.Key) (
 	j.scanOpenAfter(log.ID(), after, func(key feed.Key, value []byte) bool {
 		if q := decodeQuestion(value); q.isDue() {
 			var ask func(context.Context, feed.Key) error
-			switch record, _ := j.Feed.Get(key); {
-			case j.awaitsPoll(log, record):
+			record, _ := j.Feed.Get(key)
+			placed, placeable := j.placeOf(key)
+			switch movesTip := log.Retired && record.Marks&polled != 0; {
+			case j.awaitsPoll(log, record), placed && !movesTip:
+			case placeable && !movesTip:
+				ask = j.askAhead
 			case j.leads(home.SpotOf(log.ID(), entry.SizeOf(key))):
 				ask = j.ask
 			case j.staysPublic(record), ageOf(record) > leadsTime && j.IsHome(log.ID(), entry.SizeOf(key)):
@@ -246,11 +250,14 @@ func (j *Judge) compare(ctx context.Context, m *mirror.Mirror, a, b head.Head) {
 	if a.Size() > b.Size() {
 		a, b = b, a
 	}
-	link, err := m.AskBetween(ctx, a.Tree(), b)
-	if err != nil {
-		return
+	if link, err := m.AskBetween(ctx, a.Tree(), b); err == nil {
+		j.judgeLink(a, link)
 	}
-	if verdict, e := evidence.Judge(a, b, evidence.Link{Proof: link.Proof, Root: link.From.Hash}); verdict == evidence.Fork {
+}
+
+// judgeLink learns from the log's link at the size of h.
+func (j *Judge) judgeLink(h head.Head, link mirror.Link) {
+	if verdict, e := evidence.Judge(h, link.To, evidence.Link{Proof: link.Proof, Root: link.From.Hash}); verdict == evidence.Fork {
 		j.Report(e)
 	}
 	j.UseLink(link, false)

@@ -113,10 +113,15 @@ func (j *Judge) pressSuspect(ctx context.Context, log *head.Log) {
 	var key feed.Key
 	j.with(log.ID(), func(d *docket) { key = d.suspect })
 	value, open := j.env.Store.Get(openKey(key))
-	if q := decodeQuestion(value); !open || !j.leads(home.SpotOf(log.ID(), entry.SizeOf(key))) {
+	placed, placeable := j.placeOf(key)
+	ask := j.ask
+	if placeable {
+		ask = j.askAhead
+	}
+	if q := decodeQuestion(value); !open || placed || !j.leads(home.SpotOf(log.ID(), entry.SizeOf(key))) {
 		j.with(log.ID(), func(d *docket) { d.suspect = feed.Key{} })
 	} else if q.isDue() {
-		j.note(log, key, q, j.ask(ctx, key))
+		j.note(log, key, q, ask(ctx, key))
 	}
 }
 
@@ -134,7 +139,7 @@ func (j *Judge) Withheld(log head.LogID) (keys []feed.Key) {
 	j.Feed.Scan(prefix, kv.End(prefix), func(notice feed.Record) bool {
 		key := entry.As(entry.KindHead, notice.Key)
 		owed := !listed || source.Owes(rules, entry.SizeOf(key))
-		if record, held := j.Feed.Get(key); held && owed && ledger.VerdictOf(record) == ledger.Unresolved {
+		if record, held := j.Feed.Get(key); held && owed && ledger.VerdictOf(record) == ledger.Unresolved && !j.isProvisional(key) {
 			keys = append(keys, key)
 		} else if held || clock.Now().Sub(time.Unix(notice.Time, 0)) > time.Hour { // The head may be on its way.
 			over = append(over, notice.Key)

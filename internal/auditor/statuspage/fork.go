@@ -58,7 +58,7 @@ func (p *site) forkView(key feed.Key, e evidence.Evidence) forkView {
 	}
 	for i, h := range e.Heads() {
 		held, _ := p.judge.Feed.Get(entry.HeadKey(h))
-		b, verdict := &f.Branches[i], p.judge.Shown(h.LogID(), ledger.VerdictOf(held))
+		b, verdict := &f.Branches[i], p.judge.Shown(entry.HeadKey(h), ledger.VerdictOf(held))
 		b.Size, b.Root, b.Checkpoint = h.FullSize(), e.Roots()[i], string(h.Bytes())
 		b.Followed, b.Conflicts = verdict == ledger.Consistent, verdict == ledger.Conflicting
 		if h.FullSize() > e.FullSize() {

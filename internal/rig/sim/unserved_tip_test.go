@@ -1,7 +1,6 @@
 package sim_test
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -10,7 +9,6 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/head"
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/relay/intake"
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
@@ -81,18 +79,14 @@ func TestAuditorsFollowAnIdleLogPastTheForkThatItProvedForAClient(t *testing.T) 
 	for _, kind := range withAndWithoutTiles {
 		t.Run(string(kind), func(t *testing.T) {
 			simulate(t, func(t *testing.T) {
-				w, log, _ := idleLogWithVictim(t, kind)
+				w, log, branch := idleLogWithVictim(t, kind)
+				victim := branch.Head()
 				honest := log.Grow(500)
 				w.exposed(20*time.Second, honest)
 				time.Sleep(30 * time.Second)
-				var stuck error
-				if size := w.logStatus(w.auditors[0]).Size; size == 1010 {
-					stuck = fmt.Errorf("the tip stays at the fork, and the true head is %s", w.Verdict(w.auditors[0], w.Open(honest.Note)))
-					w.pollenReaches(0, 1000)
-				} else {
-					w.pollenReaches(0, honest.Size)
-				}
-				knownbug.Expect(t, "K83", stuck)
+				w.allFind(0, honest, api.Consistent)
+				w.allFind(0, victim, api.Conflicting)
+				w.pollenReaches(0, honest.Size)
 			})
 		})
 	}
@@ -127,11 +121,9 @@ func TestTwoHeadsThatALogProvesToDifferentAuditorsAreNotBothConsistent(t *testin
 		passes := func(h simlog.Head) bool {
 			return slices.ContainsFunc(w.auditors, func(name string) bool { return w.Verdict(name, w.Open(h.Note)) == api.Consistent })
 		}
-		var both error
 		if passes(honest) && passes(fork) {
-			both = errors.New("each is consistent at some auditor")
+			t.Error("each is consistent at some auditor")
 		}
-		knownbug.Expect(t, "K83", both)
 	})
 }
 
@@ -153,18 +145,10 @@ func TestAHeadAboveARetiredLogsStaleCheckpointGetsItsVerdict(t *testing.T) {
 				time.Sleep(10 * time.Second)
 				last := log.Head()
 				w.giveAmongCrowds(last)
+				w.allFind(30*time.Second, last, api.Consistent)
 				time.Sleep(10 * time.Minute)
-				var open error
-				for _, name := range w.auditors {
-					if got := w.Verdict(name, w.Open(last.Note)); retired && got == api.Unresolved {
-						open = errors.New("after ten minutes the head is unresolved")
-					} else if got != api.Consistent {
-						t.Errorf("%s finds the head %q", name, got)
-					}
-				}
-				if retired {
-					knownbug.Expect(t, "K86", open)
-				}
+				w.allFind(0, last, api.Consistent)
+				w.pollenReaches(0, 1000)
 			})
 		})
 	}

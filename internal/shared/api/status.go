@@ -116,6 +116,8 @@ const (
 type HeldHead struct {
 	Checkpoint string `json:"checkpoint"`
 	Verdict    string `json:"verdict,omitempty"`
+	// Provisional is set for a verdict above the log's checkpoint, which a later checkpoint can overturn.
+	Provisional bool `json:"provisional,omitempty"`
 }
 
 // Heads is the answer to GET /v1/heads, /v1/unresolved, /v1/rate and /v1/feed.

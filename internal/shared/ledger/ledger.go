@@ -29,6 +29,8 @@ type Judge interface {
 	LastHeads() []feed.Key
 	// IsHome reports whether this auditor keeps the old heads of a size.
 	IsHome(log head.LogID, size int64) bool
+	// Provisional is the verdict on an open head that holds until a poll passes it.
+	Provisional(feed.Key) Verdict
 }
 
 // Options are a relay's if they are zero.
@@ -47,6 +49,7 @@ type Ledger struct {
 	metrics metrics
 	// judged is set if records have verdicts.
 	judged        bool
+	judge         Judge
 	evidenceTurns chan struct{}
 	doubtsAge     clock.Signal
 	// placing keeps two pieces of evidence from being given one key.
@@ -71,7 +74,7 @@ type page struct {
 
 // New opens the ledger in env's store.
 func New(env host.Env, options Options) *Ledger {
-	l := &Ledger{env: env, judged: options.Judge != nil, evidenceTurns: make(chan struct{}, evidenceAtOnce), doubtsAge: clock.NewSignal(), logs: map[head.LogID]*page{}}
+	l := &Ledger{env: env, judged: options.Judge != nil, judge: options.Judge, evidenceTurns: make(chan struct{}, evidenceAtOnce), doubtsAge: clock.NewSignal(), logs: map[head.LogID]*page{}}
 	feeds := feed.Options{
 		Sink:    l.sinkFor(l.keep),
 		Version: env.Version,

@@ -88,6 +88,18 @@ func (p *HeadsPage) Add(e feed.Entry, verdict string) (room bool) {
 	return room
 }
 
+// AddJudged is page.Add with the verdict that is shown for a stored one. A relay shows none.
+func (l *Ledger) AddJudged(page *HeadsPage, e feed.Entry, stored Verdict) (room bool) {
+	if !l.judged {
+		return page.Add(e, "")
+	}
+	shown, at := l.Shown(e.Key, stored), len(page.Heads.Heads)
+	if room = page.Add(e, shown.String()); at < len(page.Heads.Heads) {
+		page.Heads.Heads[at].Provisional = stored == Unresolved && shown != Unresolved
+	}
+	return room
+}
+
 func (p *HeadsPage) add(checkpoint, verdict string) {
 	p.Heads.Heads = append(p.Heads.Heads, api.HeldHead{Checkpoint: checkpoint, Verdict: verdict})
 	p.bytes += len(checkpoint)
@@ -113,11 +125,7 @@ func (l *Ledger) serveFeed(w http.ResponseWriter, r *http.Request) {
 			continue
 		}
 		record, _ := l.Feed.Get(listing.Key)
-		verdict := ""
-		if l.judged {
-			verdict = l.Shown(entry.LogOf(listing.Key), VerdictOf(record)).String()
-		}
-		if !page.Add(record.Entry, verdict) {
+		if !l.AddJudged(page, record.Entry, VerdictOf(record)) {
 			break
 		}
 	}

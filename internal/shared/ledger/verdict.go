@@ -6,6 +6,7 @@ import (
 	"keelstone.example/treepollen/evidence"
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/shared/api"
+	"keelstone.example/treepollen/internal/shared/entry"
 	"keelstone.example/treepollen/internal/shared/feed"
 )
 
@@ -37,11 +38,15 @@ func VerdictOf(record feed.Record) Verdict {
 }
 
 // Shown is a verdict as others are told it. An auditor whose branch conflicts with its own pledge takes no side.
-func (l *Ledger) Shown(log head.LogID, v Verdict) Verdict {
-	if l.Mirrors.IsOffPledge(log) {
+func (l *Ledger) Shown(key feed.Key, stored Verdict) Verdict {
+	switch {
+	case l.Mirrors.IsOffPledge(entry.LogOf(key)):
 		return Unresolved
+	case stored == Unresolved:
+		return l.judge.Provisional(key)
+	default:
+		return stored
 	}
-	return v
 }
 
 // Check compares a tree with the mirror. It changes nothing, so it is safe for a pending head.

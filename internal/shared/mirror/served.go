@@ -69,9 +69,13 @@ func (m *Mirror) Served(age time.Duration) (size int64, answering bool) {
 }
 
 // StandsStill reports whether the log answers polls, and has shown no growth to those of several intervals.
+// It is false while a pledge may lie above the tip.
 func (m *Mirror) StandsStill() bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if _, ahead := m.pledgeAhead(); ahead || !m.KnowsPledge() {
+		return false
+	}
 	s := &m.served
 	return !s.grew.IsZero() && s.last.Sub(s.grew) >= m.Patience() && time.Since(s.last) < m.Patience()
 }

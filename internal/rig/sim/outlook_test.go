@@ -1,0 +1,187 @@
+package sim_test
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"keelstone.example/treepollen/internal/rig/sim"
+	"keelstone.example/treepollen/internal/rig/simlog"
+	"keelstone.example/treepollen/internal/shared/api"
+	"keelstone.example/treepollen/internal/shared/directory"
+)
+
+// staleWorld has five auditors, whose polls of a log of size 1500 go to a cache of size 1000.
+func staleWorld(t *testing.T, proofs func(*simlog.Log, *http.Request) *http.Response) (w *world, log, cache *simlog.Log) {
+	log, cache = logOfSize(simlog.RFC6962, 1500), logOfSize(simlog.RFC6962, 1000)
+	w = newWorld(t, 3, 5, directory.Timing{}, sim.Log{Log: log})
+	w.behind(func() front {
+		return func(r *http.Request) *http.Response {
+			if asksForHead(r) {
+				return answerTo(cache, "cache", r)
+			} else if proofs != nil {
+				return proofs(log, r)
+			}
+			return nil
+		}
+	}).BootAll()
+	time.Sleep(10 * time.Second)
+	return w, log, cache
+}
+
+// neverBoth watches for a time that two rivals are not both consistent somewhere.
+func (w *world) neverBoth(within time.Duration, a, b simlog.Head) {
+	w.t.Helper()
+	passes := func(h simlog.Head) bool {
+		opened := w.Open(h.Note)
+		return slices.ContainsFunc(w.auditors, func(name string) bool { return w.Verdict(name, opened) == api.Consistent })
+	}
+	for start := time.Now(); time.Since(start) < within; time.Sleep(500 * time.Millisecond) {
+		if passes(a) && passes(b) {
+			w.t.Fatalf("after %v, both rivals are consistent", time.Since(start))
+		}
+	}
+}
+
+func TestAVerdictAboveTheCheckpointIsProvisionalUntilAPollPassesIt(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, log, cache := staleWorld(t, nil)
+		want := func(size int64, provisional bool) {
+			t.Helper()
+			w.allFind(20*time.Second, log.Head(), api.Consistent)
+			for _, name := range w.auditors {
+				var found, unresolved api.Heads
+				w.Get(name, "/v1/heads?origin=example.com/log&size=1500", &found)
+				w.Get(name, "/v1/unresolved?origin=example.com/log", &unresolved)
+				if s := w.logStatus(name); s.Size != size || s.Unresolved != 0 || len(unresolved.Heads) != 0 || found.Heads[0].Provisional != provisional {
+					t.Errorf("%s has %+v, with the status %+v and the unresolved heads %+v", name, found, s, unresolved)
+				}
+			}
+		}
+		w.giveAmongCrowds(log.Head())
+		want(1000, true)
+		cache.Grow(200)
+		time.Sleep(5 * time.Second)
+		want(1200, true)
+		cache.Grow(300)
+		time.Sleep(5 * time.Second)
+		want(1500, false)
+	})
+}
+
+func TestAMinorityOfAuditorsGivesNoVerdictAboveTheCheckpoint(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, log, _ := staleWorld(t, nil)
+		h := log.Head()
+		w.giveAmongCrowds(h)
+		w.allFind(20*time.Second, h, api.Consistent)
+		isFew := func(name string) bool { return slices.Contains(w.auditors[:2], name) }
+		w.Net.Partition(func(from, to string) bool { return isFew(from) != isFew(to) })
+		time.Sleep(15 * time.Second)
+		for _, name := range w.auditors {
+			if got := w.Verdict(name, w.Open(h.Note)); got != map[bool]string{true: api.Unresolved, false: api.Consistent}[isFew(name)] {
+				t.Errorf("%s finds the head %q", name, got)
+			}
+		}
+		w.Net.Partition(nil)
+		w.allFind(30*time.Second, h, api.Consistent)
+	})
+}
+
+func TestAnAuditorThatLosesItsDiskGivesNoRivalASecondMajority(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, log, _ := staleWorld(t, func(_ *simlog.Log, r *http.Request) *http.Response {
+			if r.URL.Query().Get("first") != "1000" {
+				return &http.Response{StatusCode: http.StatusNotFound, Body: http.NoBody}
+			}
+			return nil
+		})
+		branch := log.Fork("victim", 1400).Lead(500)
+		log.Show(branch, w.auditors[:2]...)
+		honest, fork := log.Head(), branch.Head()
+		w.mustGive(w.relays[0], fork)
+		w.giveAmongCrowds(honest)
+		w.neverBoth(30*time.Second, honest, fork)
+		if got := w.Verdict(w.auditors[2], w.Open(honest.Note)); got != api.Consistent {
+			t.Fatalf("the majority finds its head %q", got)
+		}
+		log.Show(branch, w.auditors[:3]...)
+		w.wipe(w.auditors[2])
+		w.neverBoth(time.Minute, honest, fork)
+	})
+}
+
+func TestARivalThatTheLogProvesLaterEndsAProvisionalVerdict(t *testing.T) {
+	for _, size := range []int64{1300, 2000} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				w, log, cache := staleWorld(t, func(log *simlog.Log, r *http.Request) *http.Response { return provingFork(log, fmt.Sprint(size))()(r) })
+				branch := log.Fork("victim", 1200).Lead(500)
+				log.Show(branch, "victim")
+				honest, fork := log.Head(), branch.Sign(size)
+				w.giveAmongCrowds(fork)
+				w.allFind(20*time.Second, fork, api.Consistent)
+				w.giveAmongCrowds(honest)
+				w.exposed(10*time.Second, fork)
+				for range 6 {
+					time.Sleep(5 * time.Second)
+					w.allFind(0, fork, api.Unresolved)
+					w.allFind(0, honest, api.Unresolved)
+				}
+				cache.Grow(500)
+				w.allFind(10*time.Second, honest, api.Consistent)
+				w.allFind(10*time.Second, fork, api.Conflicting)
+				w.pollenReaches(15*time.Second, 1500)
+			})
+		})
+	}
+}
+
+func TestAForkThatOneAuditorPolledIsNoPollenThoughTheLogGoesDark(t *testing.T) {
+	for _, kind := range withAndWithoutTiles {
+		t.Run(string(kind), func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				log := logOfSize(kind, 1000)
+				w := newWorld(t, 3, 5, directory.Timing{}, sim.Log{Log: log})
+				var dark atomic.Bool
+				w.behind(func() front {
+					return func(r *http.Request) *http.Response {
+						if dark.Load() {
+							return &http.Response{StatusCode: http.StatusBadGateway, Body: http.NoBody}
+						}
+						return provingFork(log, "1100")()(r)
+					}
+				}).BootAll()
+				w.pollenReaches(20*time.Second, 1000)
+				view := log.Fork("victim", 1000).Lead(100)
+				log.Show(view, "victim", w.auditors[0])
+				w.held(10*time.Second, view.Head())
+				time.Sleep(20 * time.Second)
+				dark.Store(true)
+				for range 2 {
+					time.Sleep(time.Minute)
+					w.pollenReaches(0, 1000)
+					w.BootAll()
+				}
+			})
+		})
+	}
+}
+
+func TestAnAuditorThatTheLogShunsCosignsWhatMostHavePolled(t *testing.T) {
+	for _, kind := range withAndWithoutTiles {
+		t.Run(string(kind), func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				log := logOfSize(kind, 1000)
+				w := newWorld(t, 3, 3, directory.Timing{}, sim.Log{Log: log})
+				w.Amend(func(spec *directory.Spec) { spec.Quorum = 3 })
+				w.frontOf(w.auditors[0], refusing(http.StatusForbidden, "", func(*http.Request) bool { return true })()).BootAll()
+				w.pollenReaches(30*time.Second, 1000)
+				w.pollenReaches(30*time.Second, log.Grow(100).Size)
+			})
+		})
+	}
+}
