@@ -71,6 +71,7 @@ func New(env host.Env) *Relay {
 		return grain.Head
 	}
 	r.pledges = pledge.Hold(env)
+	r.pollen.OnWitnessed = r.pledges.KeepCosignature
 	r.pollen.OnCosignature = func(auditor directory.Node, key feed.Key, line []byte) {
 		r.pledges.KeepCosignature(auditor.Key, key, line, p.Lookup)
 	}

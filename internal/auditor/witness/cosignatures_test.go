@@ -13,12 +13,14 @@ import (
 )
 
 func TestACosignatureAtAnyRelayBindsWhenEveryHolderHasForgotten(t *testing.T) {
-	for name, c := range map[string]struct{ backups, newKey, noURL bool }{
+	for name, c := range map[string]struct{ backups, newKey, noURL, onlyCalled bool }{
 		"empty disks":                    {},
 		"empty disks, no url":            {noURL: true},
 		"old disks":                      {backups: true},
 		"old disks, no url":              {backups: true, noURL: true},
 		"a backup with a new key's mark": {newKey: true},
+		"empty disks, a head that no poll has brought": {onlyCalled: true},
+		"old disks, a head that no poll has brought":   {backups: true, onlyCalled: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
@@ -37,7 +39,10 @@ func TestACosignatureAtAnyRelayBindsWhenEveryHolderHasForgotten(t *testing.T) {
 						disks[name] = n.Disk(name).CrashImage()
 					}
 				}
-				expectCosigned(t, n, log.Branch, log.Grow(20).Size)
+				if !c.onlyCalled {
+					log.Grow(20)
+				}
+				expectCosigned(t, n, log.Branch, 120)
 				time.Sleep(10 * time.Second)
 
 				for name, disk := range disks {

@@ -13,8 +13,8 @@ import (
 // Cosignatures gives an auditor's recent cosignatures.
 const Cosignatures peer.Method[Wanted, Batch] = "witness.cosignatures"
 
-// batchItems fit a message whatever the auditor's name.
-const batchItems = 12_000
+// batchItems, and checkpoints of batchBytes, fit a message whatever the auditor's name.
+const batchItems, batchBytes = 12_000, 256 << 10
 
 // Wanted is the request of Cosignatures.
 type Wanted struct {
@@ -34,6 +34,8 @@ type Batch struct {
 type Cosignature struct {
 	Key  feed.Key
 	Line []byte
+	// Checkpoint is set if the head may not become pollen yet, so that relays may lack it.
+	Checkpoint []byte `cbor:",omitempty"`
 }
 
 func (w *Witness) serveCosignatures(_ context.Context, _ string, wanted Wanted) (Batch, error) {
@@ -46,21 +48,35 @@ func (w *Witness) serveCosignatures(_ context.Context, _ string, wanted Wanted) 
 	if after > w.serial {
 		after = 0 // From a life with another clock.
 	}
-	var newer []cosigned
-	for log, recent := range w.offered {
-		for _, c := range recent {
-			if c.serial > after && (len(logs) == 0 || logs[log]) {
-				newer = append(newer, c)
-			}
+	newer := w.newerThan(after, logs)
+	batch, room := Batch{Next: w.serial}, batchBytes
+	for _, c := range newer {
+		batch.Items = append(batch.Items, Cosignature{Key: c.key, Line: c.line, Checkpoint: c.checkpoint})
+		if room -= len(c.checkpoint); room <= 0 || len(batch.Items) == batchItems {
+			batch.Next = c.serial
+			break
 		}
 	}
-	batch := Batch{Next: w.serial}
-	if len(newer) > batchItems {
-		slices.SortFunc(newer, func(a, b cosigned) int { return cmp.Compare(a.serial, b.serial) })
-		newer, batch.Next = newer[:batchItems], newer[batchItems-1].serial
-	}
-	for _, c := range newer {
-		batch.Items = append(batch.Items, Cosignature{Key: c.key, Line: c.line})
-	}
 	return batch, nil
+}
+
+// newerThan lists what relays get of some logs, or of all, in order. It needs the lock.
+func (w *Witness) newerThan(serial int64, logs map[head.LogID]bool) (newer []cosigned) {
+	add := func(log head.LogID, c cosigned) {
+		if c.serial > serial && (len(logs) == 0 || logs[log]) {
+			newer = append(newer, c)
+		}
+	}
+	for log, recent := range w.offered {
+		for _, c := range recent {
+			add(log, c)
+		}
+	}
+	for log, c := range w.largest {
+		if indexOf(w.offered[log], c.key) < 0 {
+			add(log, c)
+		}
+	}
+	slices.SortFunc(newer, func(a, b cosigned) int { return cmp.Compare(a.serial, b.serial) })
+	return newer
 }

@@ -21,7 +21,7 @@ func TestTheCosignaturesOfThousandsOfLogsComeInPages(t *testing.T) {
 	for i := range logs * keptPerLog {
 		log := head.LogID{byte(i % logs), byte(i % logs >> 8)}
 		w.serial++
-		w.offered[log] = append(w.offered[log], cosigned{entry.HeadKey(h), line, w.serial})
+		w.offered[log] = append(w.offered[log], cosigned{key: entry.HeadKey(h), line: line, serial: w.serial})
 	}
 	got := 0
 	for after := int64(0); after < w.serial; {

@@ -68,16 +68,19 @@ type Witness struct {
 	// A cosignature is waiting until its head may become pollen: anyone can have a tag cosigned,
 	// and a log's url may lag far behind its witness calls. Relays get those that are offered.
 	waiting, offered map[head.LogID][]cosigned
-	serial           int64
+	// largest has each log's largest cosignature with its checkpoint. Relays keep that even while it waits.
+	largest map[head.LogID]cosigned
+	serial  int64
 	// inherited has the logs that other lives have cosigned. It is complete once recalled is set.
 	inherited map[head.LogID]bool
 	recalled  bool
 }
 
 type cosigned struct {
-	key    feed.Key
-	line   []byte
-	serial int64
+	key        feed.Key
+	line       []byte
+	serial     int64
+	checkpoint []byte
 }
 
 // New makes the witness of env's auditor.
@@ -87,7 +90,7 @@ func New(env host.Env, j *judge.Judge) *Witness {
 		turn: make(chan struct{}, 1), chains: map[head.LogID][]pledge.Claim{}, tying: map[head.LogID]head.Tree{},
 		examining: make(chan struct{}, examinedAtOnce), inherited: map[head.LogID]bool{},
 		last: map[head.LogID][]byte{}, waiting: map[head.LogID][]cosigned{}, offered: map[head.LogID][]cosigned{},
-		serial: clock.Now().UnixMicro(),
+		largest: map[head.LogID]cosigned{}, serial: clock.Now().UnixMicro(),
 	}
 	j.Mirrors.ExpectPledges()
 	Cosignatures.Handle(env.Mux, w.serveCosignatures)
@@ -196,6 +199,10 @@ func (w *Witness) advance(ctx context.Context, after int64, heads ...head.Head) 
 		line = w.cosigner.Cosign(h, w.lastGoodAt)
 		log, key := h.LogID(), entry.HeadKey(h)
 		w.last[log] = slices.Concat(h.Bytes(), line)
+		if h.Size() > entry.SizeOf(w.largest[log].key) {
+			w.serial++
+			w.largest[log] = cosigned{key: key, line: line, serial: w.serial, checkpoint: h.Bytes()}
+		}
 		if waiting := w.waiting[log]; indexOf(waiting, key) < 0 && indexOf(w.offered[log], key) < 0 {
 			room := min(max(h.Log().HeadsPerHour, keptPerLog), maxWaiting)
 			w.waiting[log] = append(waiting[max(len(waiting)+1-room, 0):], cosigned{key: key, line: line})

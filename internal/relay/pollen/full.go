@@ -87,10 +87,11 @@ func (g *Gatherer) askAll(ctx context.Context, d *directory.Directory) map[head.
 	for _, auditor := range d.Auditors() {
 		asking.Go(func() {
 			batch, _ := witness.Cosignatures.Call(ctx, g.env.Net, auditor.Name, wanted) // One that fails has no line.
+			lines := g.forPollen(auditor.Name, batch)
 			mu.Lock()
 			defer mu.Unlock()
 			taken := map[head.LogID]int{}
-			for _, c := range slices.Backward(batch.Items) {
+			for _, c := range slices.Backward(lines) {
 				log := entry.LogOf(c.Key)
 				if !slices.Contains(wanted.Logs, log) || len(c.Line) > maxLineSize || taken[log] == keptPerLog {
 					continue

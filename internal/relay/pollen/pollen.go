@@ -6,6 +6,7 @@ package pollen
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
 	"maps"
 	"slices"
 	"sync"
@@ -56,6 +57,8 @@ type Public struct {
 type Gatherer struct {
 	// OnCosignature is told of each auditor's lines, the newest first, and again at each poll. Set it before Run.
 	OnCosignature func(auditor directory.Node, key feed.Key, line []byte)
+	// OnWitnessed is told once of a line whose head may not become pollen yet, and how to get that head. It may be nil.
+	OnWitnessed func(auditor ed25519.PublicKey, key feed.Key, line []byte, open func(feed.Key) (head.Head, bool))
 
 	env     host.Env
 	public  Public
@@ -170,7 +173,7 @@ func (g *Gatherer) ask(ctx context.Context) {
 				return
 			}
 			s.next = batch.Next
-			for _, c := range batch.Items {
+			for _, c := range g.forPollen(name, batch) {
 				log := entry.LogOf(c.Key)
 				if _, known := g.directory.Logs().ByID(log); known && len(c.Line) <= maxLineSize {
 					s.lines[log] = append(s.lines[log][max(len(s.lines[log])+1-keptPerLog, 0):], c)
@@ -178,6 +181,21 @@ func (g *Gatherer) ask(ctx context.Context) {
 			}
 		})
 	}
+}
+
+// forPollen returns the lines whose heads may become pollen, and passes the others on.
+func (g *Gatherer) forPollen(auditor string, batch witness.Batch) []witness.Cosignature {
+	d := g.env.Directory.Get()
+	node, listed := d.Node(auditor)
+	return slices.DeleteFunc(batch.Items, func(c witness.Cosignature) bool {
+		if c.Checkpoint != nil && listed && g.OnWitnessed != nil && len(c.Line) <= maxLineSize {
+			g.OnWitnessed(node.Key, c.Key, c.Line, func(key feed.Key) (head.Head, bool) {
+				h, err := d.Logs().Open(c.Checkpoint)
+				return h, err == nil && entry.HeadKey(h) == key
+			})
+		}
+		return c.Checkpoint != nil
+	})
 }
 
 // passOn repeats itself, since a head may become public here only after its line has come.
