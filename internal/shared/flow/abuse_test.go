@@ -39,10 +39,10 @@ func TestASlowHeadIsRememberedWhileManyPassIt(t *testing.T) {
 	for i := range uint64(100) {
 		carry(t, h, "a", 1)
 		h.Beat()
-		h.Replied("next", Replies{Results: []Result{{i + 1, []byte{1}}}})
+		h.Replied("next", Replies{Results: []Result{{Offer: i + 1, Receipt: []byte{1}}}})
 	}
 	h.Beat()
-	h.Replied("next", Replies{Results: []Result{{0, []byte{0}}}})
+	h.Replied("next", Replies{Results: []Result{{Offer: 0, Receipt: []byte{0}}}})
 	if _, down, _ := h.Beat(); len(down) != 1 || down[0].To != "b" || down[0].Results[0].Receipt == nil {
 		t.Errorf("answered %v", down)
 	}
@@ -67,7 +67,7 @@ func TestSwallowedHeadsComeOutSoonWithNoOtherTraffic(t *testing.T) {
 	offers, beats := uint64(len(s.Beat(backlog))), 0
 	for ; s.Len() > 0; beats++ {
 		for range s.Beat(backlog) {
-			s.Replied(Replies{Results: []Result{{offers, []byte{0}}}}, func(int, []byte) bool { return true })
+			s.Replied(Replies{Results: []Result{{Offer: offers, Receipt: []byte{0}}}}, func(int, []byte) bool { return true })
 			offers++
 		}
 	}
@@ -138,7 +138,7 @@ func TestLargeReceiptsLeaveRoomForUsualOnes(t *testing.T) {
 	for offer, size := range []int{50 << 10, 50 << 10, 50 << 10, 1000} {
 		carry(t, h, "a", 1)
 		h.Beat()
-		results = append(results, Result{uint64(offer), make([]byte, size)})
+		results = append(results, Result{Offer: uint64(offer), Receipt: make([]byte, size)})
 	}
 	h.Replied("next", Replies{Results: results})
 	_, down, _ := h.Beat()
@@ -178,7 +178,7 @@ func TestASlowUrgentRoadGetsFewRepeatsButSoon(t *testing.T) {
 			seen[h] = true
 		}
 		for offeredBy = append(offeredBy, s.sent); now >= trip && answered < offeredBy[now-trip]; answered++ {
-			s.Replied(Replies{Results: []Result{{answered, []byte{0}}}}, func(int, []byte) bool { return true })
+			s.Replied(Replies{Results: []Result{{Offer: answered, Receipt: []byte{0}}}}, func(int, []byte) bool { return true })
 		}
 	}
 	if most := beats / s.options.LeastPatience; repeats > most || repeats < most*9/10 { // At times no head is old enough.

@@ -44,13 +44,25 @@ type sender struct {
 	left    int
 	pace    float64
 	results []Result
+	// advance is credit beyond its pace, up to mostAdvance, so that a round's heads pass a calm road at once.
+	advance, mostAdvance int
+	now                  int
+}
+
+// noteLeaving ends the advance with the first head that had to queue. Each that did not earns some back.
+func (s *sender) noteLeaving(cameAt int) {
+	s.left++
+	if s.advance = min(s.advance+1, s.mostAdvance); s.now-cameAt > horizon {
+		s.advance = 0
+	}
 }
 
 // reply ends a beat. A window follows from the sender's own pace alone, so unused credit costs
 // nobody else anything, and counts no other sender's heads.
 func (s *sender) reply(share int, fits func(bytes int) bool) (replies Replies, due, more bool) {
 	s.pace, s.left = s.pace+recent*(float64(s.left)-s.pace), 0
-	window := min(leastWindow+int(horizon*s.pace), share)
+	s.now++
+	window := min(leastWindow+s.advance+int(horizon*s.pace), share)
 	limit := max(s.limit, s.offered+uint64(max(window-s.held.heads, 0)))
 	if runsLow := limit > s.limit && 2*(s.limit-s.offered) < uint64(window); !runsLow && len(s.results) == 0 {
 		return replies, false, false
@@ -63,7 +75,7 @@ func (s *sender) reply(share int, fits func(bytes int) bool) (replies Replies, d
 		replies.Results = append(replies.Results, shift(&s.results))
 	}
 	// The order in which they came would show which heads shared a next hop.
-	slices.SortFunc(replies.Results, func(a, b Result) int { return cmp.Compare(a.Offer, b.Offer) })
+	slices.SortStableFunc(replies.Results, func(a, b Result) int { return cmp.Compare(a.Offer, b.Offer) })
 	if more = len(s.results) > 0; !more { // A sender that is behind with its results gets no new work.
 		s.limit = limit
 	}
@@ -75,14 +87,23 @@ func (s *sender) reply(share int, fits func(bytes int) bool) (replies Replies, d
 type wayBack struct {
 	from  *sender
 	offer uint64
+	// told is set once the sender has had a result of either kind.
+	told bool
 }
 
-func (w wayBack) answer(receipt []byte) {
-	if w.from.closed {
+func (w *wayBack) reassure(interim []byte) {
+	if !w.told && !w.from.closed && len(interim) <= usualBytes && w.from.held.take(len(interim)) {
+		w.from.results = append(w.from.results, Result{Offer: w.offer, Receipt: interim, Interim: true})
+	}
+	w.told = true
+}
+
+func (w *wayBack) answer(receipt []byte) {
+	if w.told = true; w.from.closed {
 		return
 	}
 	if !w.from.held.take(len(receipt)) {
 		receipt = nil
 	}
-	w.from.results = append(w.from.results, Result{w.offer, receipt})
+	w.from.results = append(w.from.results, Result{Offer: w.offer, Receipt: receipt})
 }

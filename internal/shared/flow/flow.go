@@ -1,5 +1,5 @@
 // Package flow decides how fast heads move along the road. It has no I/O, no clock and no locks:
-// its user calls Beat at a steady pace, and sends what that returns. No node uses it yet.
+// its user calls Beat at a steady pace, and sends what that returns.
 //
 //	backlog ─▶ Source ─▶ Hop ══▶ Hop ══▶ … ══▶ Hop
 //	                    own    carrier         home
@@ -36,6 +36,8 @@ type Result struct {
 	Offer uint64 `cbor:"o"`
 	// Receipt is nil if none will come. No hop verifies it.
 	Receipt []byte `cbor:"r,omitzero"`
+	// Interim leaves the offer open. Its Receipt says only that the head has reached its home.
+	Interim bool `cbor:"i,omitzero"`
 }
 
 // ErrNoCredit is the error for a sender that has offered more than it may.

@@ -50,7 +50,7 @@ func TestAFrameIsSortedAndEachResultFindsItsSenderOnce(t *testing.T) {
 	if up, _, _ := h.Beat(); len(up) != 1 || !slices.Equal(up[0].Heads, []int{3, 9}) {
 		t.Fatalf("sent %v", up)
 	}
-	h.Replied("next", Replies{Results: []Result{{1, []byte{9}}, {1, []byte{8}}, {7, []byte{7}}}})
+	h.Replied("next", Replies{Results: []Result{{Offer: 1, Receipt: []byte{9}}, {Offer: 1, Receipt: []byte{8}}, {Offer: 7, Receipt: []byte{7}}}})
 	if _, down, _ := h.Beat(); len(down) != 1 || down[0].To != "a" || len(down[0].Results) != 1 || down[0].Results[0].Receipt[0] != 9 {
 		t.Errorf("answered %v", down)
 	}
@@ -101,7 +101,7 @@ func TestALateReceiptCountsOnce(t *testing.T) {
 	for range 100 {
 		offers += len(s.Beat(backlog))
 	}
-	s.Replied(Replies{Results: []Result{{0, []byte{0}}, {5, []byte{0}}}}, func(int, []byte) bool { accepted++; return true })
+	s.Replied(Replies{Results: []Result{{Offer: 0, Receipt: []byte{0}}, {Offer: 5, Receipt: []byte{0}}}}, func(int, []byte) bool { accepted++; return true })
 	if offers != 10 || accepted != 1 || s.Len() != 0 || len(s.offers) != 0 {
 		t.Errorf("%d offers, %d receipts, %d heads and %d offers left", offers, accepted, s.Len(), len(s.offers))
 	}
@@ -110,7 +110,7 @@ func TestALateReceiptCountsOnce(t *testing.T) {
 func TestAFalseReceiptSendsItsHeadAgainAtOnce(t *testing.T) {
 	s, backlog := sourceOf(1)
 	s.Beat(backlog)
-	s.Replied(Replies{Results: []Result{{0, []byte{1}}}}, func(int, []byte) bool { return false })
+	s.Replied(Replies{Results: []Result{{Offer: 0, Receipt: []byte{1}}}}, func(int, []byte) bool { return false })
 	if again := s.Beat(backlog); len(again) != 1 {
 		t.Errorf("offered %v", again)
 	}

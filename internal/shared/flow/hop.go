@@ -22,6 +22,8 @@ type Options[Head any] struct {
 	// Share bounds the heads that the hop holds for one sender, and Bytes the size of those
 	// and of its receipts. What exceeds Bytes is reported lost. Both follow from the node's memory.
 	Share, Bytes int
+	// Advance is the credit that a sender has beyond its pace, while its heads do not queue.
+	Advance int
 	// Size is a head's bytes.
 	Size func(Head) int
 	// Fits takes room in this beat's frame to a peer, if that can be sent and has any.
@@ -58,7 +60,7 @@ func (h *Hop[Head]) OpenFrom(name string) {
 	if h.heldFor[name] == nil {
 		h.heldFor[name] = &holding{room: h.options.Bytes}
 	}
-	h.senderOf[name] = &sender{name: name, held: h.heldFor[name]}
+	h.senderOf[name] = &sender{name: name, held: h.heldFor[name], advance: h.options.Advance, mostAdvance: h.options.Advance}
 	h.senders = append(h.senders, h.senderOf[name])
 }
 
@@ -101,7 +103,7 @@ func (h *Hop[Head]) CloseTo(name string) {
 	h.links = slices.DeleteFunc(h.links, func(l *link[Head]) bool { return l == gone })
 	h.undrawn = append(h.undrawn, gone.line...)
 	for _, offer := range slices.Sorted(maps.Keys(gone.unanswered)) {
-		gone.unanswered[offer].answer(nil)
+		gone.end(Result{Offer: offer})
 	}
 }
 
@@ -112,7 +114,7 @@ func (h *Hop[Head]) Offered(from string, heads []Head) error {
 		return ErrNoCredit
 	}
 	for _, head := range heads {
-		job := &Job[Head]{Head: head, wayBack: wayBack{s, s.offered}, bytes: h.options.Size(head)}
+		job := &Job[Head]{Head: head, wayBack: wayBack{from: s, offer: s.offered}, cameAt: s.now, bytes: h.options.Size(head)}
 		if s.offered++; s.held.take(job.bytes) {
 			s.held.heads++
 			h.arrived = append(h.arrived, job)
@@ -149,6 +151,14 @@ func (h *Hop[Head]) Take() *Job[Head] {
 // Forward sends a verified head on, when the link that it draws has credit. The head may
 // have come to another Hop of this node, and so change roads.
 func (h *Hop[Head]) Forward(job *Job[Head]) { h.undrawn = append(h.undrawn, job) }
+
+// Len counts the heads that the hop holds.
+func (h *Hop[Head]) Len() (heads int) {
+	for _, held := range h.heldFor {
+		heads += held.heads
+	}
+	return heads
+}
 
 // Awaits reports whether a next hop owes results or credit.
 func (h *Hop[Head]) Awaits(name string) bool {

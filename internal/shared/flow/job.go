@@ -5,8 +5,8 @@ type Job[Head any] struct {
 	Head Head
 
 	wayBack
-	bytes, draws, drawnAt int
-	released              bool
+	bytes, cameAt, draws, drawnAt int
+	released                      bool
 }
 
 // From names the peer that offered the head.
@@ -18,12 +18,15 @@ func (j *Job[Head]) Answer(receipt []byte) {
 	j.answer(receipt)
 }
 
+// Reassure sends an interim result, at most once, so that the head's relay does not take it for dropped.
+func (j *Job[Head]) Reassure(interim []byte) { j.reassure(interim) }
+
 // Release frees a head's credit before its Answer, so that one which waits for its log
 // slows no other. Whoever keeps it must then bound it.
 func (j *Job[Head]) Release() {
 	if !j.released {
 		j.released = true
-		j.from.left++
+		j.from.noteLeaving(j.cameAt)
 		j.from.held.heads--
 		j.from.held.bytes -= j.bytes
 	}

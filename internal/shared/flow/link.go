@@ -43,7 +43,10 @@ func (l *link[Head]) send(options *Options[Head]) (heads []Head) {
 
 // end passes over the result of an offer that is not open.
 func (l *link[Head]) end(result Result) {
-	if back, open := l.unanswered[result.Offer]; open {
+	if back, open := l.unanswered[result.Offer]; open && result.Interim {
+		back.reassure(result.Receipt)
+		l.unanswered[result.Offer] = back
+	} else if open {
 		delete(l.unanswered, result.Offer)
 		back.answer(result.Receipt)
 	}
@@ -64,9 +67,14 @@ func (l *link[Head]) lag(now int) int {
 // longestWait judges links only against each other, so a node's own slowness, or the whole
 // road's, is no peer's failure.
 func longestWait[Head any](links []*link[Head], now int) int {
-	lags := make([]int, len(links))
-	for i, l := range links {
-		lags[i] = l.lag(now)
+	lags := make([]int, 0, len(links))
+	for _, l := range links {
+		if l.limit > 0 { // One that has never answered says nothing of the road.
+			lags = append(lags, l.lag(now))
+		}
+	}
+	if len(lags) == 0 {
+		return leastWait
 	}
 	slices.Sort(lags)
 	slowest := (len(lags) + slowestIn - 1) / slowestIn

@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"cmp"
 	"container/list"
 	"slices"
 )
@@ -12,9 +13,11 @@ const (
 	freeOffers = 3
 	// savedRepeats bounds what a calm road saves up for a slow one.
 	savedRepeats = 32
-	// An offer is overdue after this many times the trip that three in four stay within.
+	// Patience grows this many times as fast as the trip that three offers in four stay within.
 	tripsOfPatience = 3
 	tripsKept       = 64
+	// While no receipt comes at all, the time between repeats doubles, but no more often than this.
+	mostDoublings = 3
 )
 
 // SourceOptions describes a Source. Times are in beats.
@@ -22,6 +25,7 @@ type SourceOptions struct {
 	// Room bounds the heads that are out of the backlog and have no receipt.
 	Room int
 	// LeastPatience and MostPatience bound the wait before a head is offered again.
+	// The least serves for trips of up to three quarters of it.
 	LeastPatience, MostPatience int
 	// Eager, for the urgent road, lets one head in each LeastPatience wait no longer than that, however slow trips are.
 	Eager bool
@@ -36,12 +40,15 @@ type Source[Head any] struct {
 	now         int
 	sent, limit uint64
 	offers      map[uint64]offer[Head]
-	// Each flight is in one of these lists. waiting is in the order of the latest offers.
-	waiting, lost list.List
+	// Each flight is in one of these lists. waiting is in the order of the latest offers,
+	// and atHome has those with an interim result.
+	waiting, atHome, lost list.List
 
 	trips      []int
 	repeats    float64
 	repeatedAt int
+	// inVain counts the repeats that were given for nothing since the latest receipt.
+	inVain int
 }
 
 // flight is a head without a receipt.
@@ -57,6 +64,8 @@ type offer[Head any] struct {
 	at     int
 	// paid is set if the offer was one of the repeats that receipts earn.
 	paid bool
+	// reassured is set once it has had an interim result.
+	reassured bool
 }
 
 // offersKept bounds a head's open offers. Only a road that swallows everything gets that many.
@@ -64,16 +73,18 @@ const offersKept = 32
 
 // NewSource returns a Source with no credit.
 func NewSource[Head any](options SourceOptions) *Source[Head] {
-	return &Source[Head]{options: options, offers: map[uint64]offer[Head]{}}
+	return &Source[Head]{options: options, offers: map[uint64]offer[Head]{}, repeats: freeOffers + 1}
 }
 
 // Beat returns the heads to offer now. It calls backlog only for heads that it can send at once.
 func (s *Source[Head]) Beat(backlog func() (Head, bool)) (heads []Head) {
 	s.now++
 	patience := s.patience()
-	if s.now-s.repeatedAt >= s.options.LeastPatience {
-		s.repeats = max(s.repeats, 1) // A relay whose few heads were all dropped earns nothing.
+	if s.repeats < 1 && s.now-s.repeatedAt >= s.pause() {
+		s.inVain++
+		s.repeats = 1 // A relay whose few heads were all dropped earns nothing.
 	}
+	var secondTries []*flight[Head]
 	for s.sent < s.limit {
 		f, paid := s.again(patience)
 		if f == nil && s.Len() < s.options.Room {
@@ -84,20 +95,39 @@ func (s *Source[Head]) Beat(backlog func() (Head, bool)) (heads []Head) {
 		if f == nil {
 			break
 		}
-		if len(f.offers) == offersKept {
-			delete(s.offers, shift(&f.offers))
+		f.offeredAt, f.place = s.now, s.waiting.PushBack(f)
+		heads = append(heads, s.offer(f, paid))
+		if paid && len(f.offers) == 2 && patience == s.options.LeastPatience {
+			secondTries = append(secondTries, f)
 		}
-		f.offers, f.offeredAt, f.place = append(f.offers, s.sent), s.now, s.waiting.PushBack(f)
-		s.offers[s.sent] = offer[Head]{f, s.now, paid}
-		s.sent++
-		heads = append(heads, f.head)
+	}
+	// On a calm road a head's second try takes two ways, so that liars seldom stop it twice.
+	for _, f := range secondTries {
+		if s.repeats >= 1 && s.sent < s.limit {
+			s.repeats--
+			heads = append(heads, s.offer(f, true))
+		}
 	}
 	s.repeats = min(s.repeats, savedRepeats)
 	return heads
 }
 
+func (s *Source[Head]) offer(f *flight[Head], paid bool) Head {
+	if len(f.offers) == offersKept {
+		delete(s.offers, shift(&f.offers))
+	}
+	f.offers, s.offers[s.sent] = append(f.offers, s.sent), offer[Head]{flight: f, at: s.now, paid: paid}
+	s.sent++
+	return f.head
+}
+
+// pause is the time between repeats that no receipt has paid for. Each shows a head's relay to one more carrier.
+func (s *Source[Head]) pause() int {
+	return s.options.LeastPatience << min(max(s.inVain-freeOffers, 0), mostDoublings)
+}
+
 // Len is the number of heads that are out of the backlog and have no receipt.
-func (s *Source[Head]) Len() int { return s.waiting.Len() + s.lost.Len() }
+func (s *Source[Head]) Len() int { return s.waiting.Len() + s.atHome.Len() + s.lost.Len() }
 
 // again returns a head to offer once more, or nil. One that is known to be lost doubles no work, and is free.
 func (s *Source[Head]) again(patience int) (f *flight[Head], paid bool) {
@@ -107,15 +137,12 @@ func (s *Source[Head]) again(patience int) (f *flight[Head], paid bool) {
 	for {
 		next := s.lost.Front()
 		if paid = next == nil; paid {
-			next = s.waiting.Front()
+			next = cmp.Or(s.overdue(&s.atHome, s.options.MostPatience/2), s.overdue(&s.waiting, patience))
 		}
-		if next == nil {
+		if next == nil || paid && s.repeats < 1 {
 			return nil, false
 		}
-		if f = next.Value.(*flight[Head]); paid && (s.repeats < 1 || s.now-f.offeredAt < patience) {
-			return nil, false
-		}
-		if s.Wanted != nil && !s.Wanted(f.head) {
+		if f = next.Value.(*flight[Head]); s.Wanted != nil && !s.Wanted(f.head) {
 			s.forget(f)
 			continue
 		}
@@ -124,6 +151,13 @@ func (s *Source[Head]) again(patience int) (f *flight[Head], paid bool) {
 		}
 		return f, paid
 	}
+}
+
+func (s *Source[Head]) overdue(flights *list.List, patience int) *list.Element {
+	if first := flights.Front(); first != nil && s.now-first.Value.(*flight[Head]).offeredAt >= patience {
+		return first
+	}
+	return nil
 }
 
 // Offered returns the head of an offer that is open.
@@ -140,10 +174,11 @@ func (s *Source[Head]) patience() int {
 		return s.options.LeastPatience
 	}
 	usual := slices.Sorted(slices.Values(s.trips))[len(s.trips)*3/4]
-	return min(max(tripsOfPatience*usual, s.options.LeastPatience), s.options.MostPatience)
+	queued := max(usual-s.options.LeastPatience*3/4, 0)
+	return min(s.options.LeastPatience+tripsOfPatience*queued, s.options.MostPatience)
 }
 
-// Replied takes the first hop's frame. accept verifies a receipt, and is not asked about a head again once it has agreed.
+// Replied takes the first hop's frame. accept verifies a result, and is not asked about a head again once it has agreed to a final one.
 func (s *Source[Head]) Replied(replies Replies, accept func(Head, []byte) bool) {
 	s.limit = max(s.limit, replies.Limit)
 	for _, result := range replies.Results {
@@ -151,14 +186,32 @@ func (s *Source[Head]) Replied(replies Replies, accept func(Head, []byte) bool) 
 		if !open {
 			continue
 		}
+		if result.Interim {
+			if !o.reassured && accept(o.flight.head, result.Receipt) {
+				s.offers[result.Offer] = s.reassure(o)
+			}
+			continue
+		}
 		delete(s.offers, result.Offer)
 		if f := o.flight; result.Receipt != nil && accept(f.head, result.Receipt) {
 			s.end(o)
 		} else if result.Offer == f.offers[len(f.offers)-1] && len(f.offers) < freeOffers {
-			s.waiting.Remove(f.place)
+			s.unlist(f)
 			f.place = s.lost.PushBack(f)
+		} else if o.reassured {
+			s.unlist(f)
+			f.offeredAt, f.place = s.now, s.waiting.PushBack(f)
 		}
 	}
+}
+
+// reassure lets a head wait for its log. Another road would be no faster, and a log that is
+// slow on purpose could have its tag shown to more carriers.
+func (s *Source[Head]) reassure(o offer[Head]) offer[Head] {
+	s.noteTrip(o)
+	s.unlist(o.flight)
+	o.reassured, o.flight.offeredAt, o.flight.place = true, s.now, s.atHome.PushBack(o.flight)
+	return o
 }
 
 func (s *Source[Head]) end(o offer[Head]) {
@@ -168,6 +221,12 @@ func (s *Source[Head]) end(o offer[Head]) {
 	if s.repeats += repeatsPerReceipt; o.paid {
 		s.repeats++
 	}
+	if s.inVain = 0; !o.reassured {
+		s.noteTrip(o)
+	}
+}
+
+func (s *Source[Head]) noteTrip(o offer[Head]) {
 	if s.trips = append(s.trips, s.now-o.at); len(s.trips) > tripsKept {
 		shift(&s.trips)
 	}

@@ -8,7 +8,8 @@ import (
 
 // beat sends before it checks receipts, so that peers do not wait for this relay's own work.
 func (r *Runner) beat() {
-	var offers [roads][]*offer
+	r.reassure()
+	var offers [roads][]*Offer
 	for road, s := range r.sources {
 		offers[road] = s.beat()
 	}
@@ -17,6 +18,7 @@ func (r *Runner) beat() {
 		if l.otherEnd != nil {
 			must.Do(r.receive(l.otherEnd, f))
 		} else {
+			r.metrics.frames.Inc()
 			l.stream.Send(peer.Encode(f))
 		}
 	}
@@ -28,14 +30,14 @@ func (r *Runner) beat() {
 }
 
 // beatHops takes the relay's own offers, and returns the replies to such.
-func (r *Runner) beatHops(offers [roads][]*offer) (frames map[*link]*frame, replies [roads]flow.Replies) {
+func (r *Runner) beatHops(offers [roads][]*Offer) (frames map[*link]*Frame, replies [roads]flow.Replies) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	frames = map[*link]*frame{}
-	frameTo := func(way flow.Way, name string) *frame {
+	frames = map[*link]*Frame{}
+	frameTo := func(way flow.Way, name string) *Frame {
 		l := r.links[way][name]
 		if frames[l] == nil {
-			frames[l] = &frame{}
+			frames[l] = &Frame{}
 		}
 		return frames[l]
 	}
@@ -59,11 +61,11 @@ func (r *Runner) beatHops(offers [roads][]*offer) (frames map[*link]*frame, repl
 				if stage == own {
 					replies[road] = sent
 				} else {
-					*frameTo(flow.Down, sent.To).part(road, stage) = part{Results: sent.Results, Limit: sent.Limit}
+					*frameTo(flow.Down, sent.To).part(road, stage) = Part{Results: sent.Results, Limit: sent.Limit}
 				}
 			}
 		}
 	}
-	r.endBeatOfLinks()
+	r.endBeatOfLinks(frames)
 	return frames, replies
 }

@@ -1,7 +1,6 @@
 package runner
 
 import (
-	"context"
 	"fmt"
 	"runtime"
 	"slices"
@@ -13,8 +12,6 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/must"
-	"keelstone.example/treepollen/internal/machine/peer"
-	"keelstone.example/treepollen/internal/shared/hop"
 	"keelstone.example/treepollen/internal/shared/mirror"
 	"keelstone.example/treepollen/internal/shared/receipt"
 )
@@ -23,8 +20,7 @@ import (
 // That includes one check of each head and receipt. The auditor signs once a beat. Use -benchtime 1x.
 func BenchmarkOneHop(b *testing.B) {
 	for _, perBeat := range []int{1, 10, 200} {
-		b.Run(fmt.Sprint("hop/", perBeat), func(b *testing.B) { measure(b, perBeat, byCalls) })
-		b.Run(fmt.Sprint("runner/", perBeat), func(b *testing.B) { measure(b, perBeat, byRunners) })
+		b.Run(fmt.Sprint(perBeat), func(b *testing.B) { measure(b, perBeat) })
 	}
 }
 
@@ -33,9 +29,7 @@ type unsigned struct {
 	finish  func(receipt.Receipt)
 }
 
-type oneHop func(b *testing.B, relay, auditor host.Env, judged chan<- unsigned, done func()) (send func([]head.Head))
-
-func measure(b *testing.B, perBeat int, build oneHop) {
+func measure(b *testing.B, perBeat int) {
 	const beats = 40
 	heads := make([]head.Head, 2*beats*perBeat)
 	for i := range heads {
@@ -43,10 +37,10 @@ func measure(b *testing.B, perBeat int, build oneHop) {
 	}
 	var missing atomic.Int64
 	envs, judged := onLoopback(b), make(chan unsigned, 2*len(heads))
-	send := build(b, envs["relay-0"], envs["auditor-0"], judged, func() { missing.Add(-1) })
+	send := byRunners(b, envs["relay-0"], envs["auditor-0"], judged, func() { missing.Add(-1) })
 	run := func(heads []head.Head) {
 		missing.Store(int64(len(heads)))
-		for batches := slices.Collect(slices.Chunk(heads, perBeat)); missing.Load() > 0; time.Sleep(defaultBeat) {
+		for batches := slices.Collect(slices.Chunk(heads, perBeat)); missing.Load() > 0; time.Sleep(Beat) {
 			if signAll(envs["auditor-0"], judged); len(batches) > 0 {
 				send(batches[0])
 				batches = batches[1:]
@@ -84,12 +78,12 @@ func signAll(auditor host.Env, judged <-chan unsigned) {
 func byRunners(b *testing.B, relay, auditor host.Env, judged chan<- unsigned, done func()) func([]head.Head) {
 	backlog := make(chan head.Head, cap(judged))
 	options := Options{
-		Streams: auditor.Net.(peer.Streamer), Memory: 256 << 20, Route: newWorld(1, 1).route,
+		Memory: 256 << 20, Route: newWorld(1, 1).route,
 		Allow: func(Stage, string) bool { return true }, Conflicts: func(head.Head) bool { return false },
 		Judge: func(job *Job) { judged <- unsigned{job.Subject, job.Finish} },
 	}
 	untilTheEnd(b, New(auditor, options).Run)
-	options.Streams, options.Backlog = relay.Net.(peer.Streamer), func(urgent bool) (Pending, bool) {
+	options.Backlog = func(urgent bool) (Pending, bool) {
 		if urgent || len(backlog) == 0 {
 			return Pending{}, false
 		}
@@ -102,29 +96,5 @@ func byRunners(b *testing.B, relay, auditor host.Env, judged chan<- unsigned, do
 			backlog <- h
 		}
 		r.Wake()
-	}
-}
-
-func byCalls(b *testing.B, relay, auditor host.Env, judged chan<- unsigned, done func()) func([]head.Head) {
-	inbox, sender := hop.NewInbox(auditor, hop.Refer, hop.Options{}), hop.NewSender(relay, hop.Refer)
-	untilTheEnd(b, func(ctx context.Context) {
-		for await(ctx, inbox.Arrived) {
-			for _, job := range inbox.Take(cap(judged)) {
-				judged <- unsigned{receipt.SubjectOf(job.Head), job.Finish}
-			}
-		}
-	})
-	var verifier receipt.Verifier
-	return func(heads []head.Head) {
-		var items []hop.Item
-		for _, h := range heads {
-			items = append(items, hop.Item{Head: h, Done: func(r receipt.Receipt, ok bool) {
-				if !ok || !verifier.Verify(relay.Directory.Get(), h, r) {
-					b.Error("a head was dropped")
-				}
-				done()
-			}})
-		}
-		go func() { _ = sender.Send(b.Context(), auditor.Self, nil, items) }()
 	}
 }

@@ -9,46 +9,57 @@ import (
 	"keelstone.example/treepollen/internal/shared/receipt"
 )
 
-const streamName = "road"
+// StreamName names the streams of the road.
+const StreamName = "road"
 
-// frame is all that a link carries one way in a beat.
-type frame struct {
-	Urgent   parts `cbor:",omitzero"`
-	Ordinary parts `cbor:",omitzero"`
+// Frame is all that a link carries one way in a beat.
+type Frame struct {
+	Urgent   Parts `cbor:",omitzero"`
+	Ordinary Parts `cbor:",omitzero"`
 }
 
-// parts are named for the stage at the link's upper end.
-type parts struct {
-	Carrier part `cbor:",omitzero"`
-	Exit    part `cbor:",omitzero"`
-	Entry   part `cbor:",omitzero"`
-	Home    part `cbor:",omitzero"`
+// Parts are named for the stage at the link's upper end.
+type Parts struct {
+	Carrier Part `cbor:",omitzero"`
+	Exit    Part `cbor:",omitzero"`
+	Entry   Part `cbor:",omitzero"`
+	Home    Part `cbor:",omitzero"`
 }
 
-// part has offers on the way up, and the rest on the way down.
-type part struct {
-	Offers  []*offer      `cbor:",omitzero"`
+// Part has offers on the way up, and the rest on the way down.
+type Part struct {
+	Offers  []*Offer      `cbor:",omitzero"`
 	Results []flow.Result `cbor:",omitzero"`
 	Limit   uint64        `cbor:",omitzero"`
 }
 
-func (f *frame) part(road int, stage Stage) *part {
-	p := [roads]*parts{urgent: &f.Urgent, ordinary: &f.Ordinary}[road]
-	return [stages]*part{Carrier: &p.Carrier, Exit: &p.Exit, Entry: &p.Entry, Home: &p.Home}[stage]
+func (f *Frame) part(road int, stage Stage) *Part {
+	p := [roads]*Parts{urgent: &f.Urgent, ordinary: &f.Ordinary}[road]
+	return [stages]*Part{Carrier: &p.Carrier, Exit: &p.Exit, Entry: &p.Entry, Home: &p.Home}[stage]
 }
 
-type offer struct {
+// Each visits all parts.
+func (f *Frame) Each(visit func(urgent bool, at Stage, p *Part)) {
+	for road, stage := range peerStages {
+		visit(road == urgent, stage, f.part(road, stage))
+	}
+}
+
+// Offer is one try of a head.
+type Offer struct {
 	Head  []byte `cbor:"h"`
-	Nonce nonce  `cbor:"n"`
+	Nonce Nonce  `cbor:"n"`
+	// Detours counts the relays that have stood in for an auditor.
+	Detours uint8 `cbor:"d,omitzero"`
 	// verified is set once this node has checked Head.
 	verified head.Head
 }
 
-// nonce is new for each offer, so an earlier receipt is of no use, and no two offers are linked.
-type nonce [16]byte
+// Nonce is new for each offer, so an earlier receipt is of no use, and no two offers are linked.
+type Nonce [16]byte
 
-// subject is what the receipt for this offer of h names.
-func (n nonce) subject(h head.Head) head.ID {
+// Subject is what the receipt for this offer of h names.
+func (n Nonce) Subject(h head.Head) head.ID {
 	id := receipt.SubjectOf(h)
 	return sha256.Sum256(slices.Concat([]byte("treepollen offer 1\n"), id[:], n[:]))
 }

@@ -13,6 +13,7 @@ import (
 
 const (
 	redialPause = time.Second
+	failureLife = 5 * time.Second
 	// partBytes is each hop's room in a frame, so that none crowds out another.
 	partBytes = 512 << 10
 	// itemBytes is more than the encoding adds to an offer, a result or a part.
@@ -37,6 +38,8 @@ type link struct {
 	open    [roads][stages]bool
 	used    [roads][stages]int
 	usedAll int
+	// granted is set once the peer has given credit, and probed while it is owed a frame.
+	granted, probed bool
 }
 
 func (l *link) fits(road int, stage Stage, bytes int) bool {
@@ -60,8 +63,8 @@ func peerStages(yield func(int, Stage) bool) {
 	}
 }
 
-func (r *Runner) hopsOf(l *link) iter.Seq[*flow.Hop[*offer]] {
-	return func(yield func(*flow.Hop[*offer]) bool) {
+func (r *Runner) hopsOf(l *link) iter.Seq[*flow.Hop[*Offer]] {
+	return func(yield func(*flow.Hop[*Offer]) bool) {
 		for road := range roads {
 			for stage, open := range l.open[road] {
 				if open && !yield(r.hops[road][stage]) {
@@ -113,27 +116,45 @@ func (r *Runner) accept(s *peer.Stream) (receive peer.Receive, err error) {
 func (r *Runner) attach(l *link, s *peer.Stream) peer.Receive {
 	l.stream = s
 	context.AfterFunc(s.Context(), func() { r.locked(func() { r.close(l, context.Cause(s.Context())) }) })
-	return peer.Decoding(func(f *frame) error { return r.receive(l, f) })
+	return peer.Decoding(func(f *Frame) error { return r.receive(l, f) })
 }
 
-// reach connects to a peer that a head has drawn. The head waits for a first connection,
-// so that a quick peer gains nothing, but not for a peer that has failed.
-func (r *Runner) reach(name string, road int, stage Stage) {
+// Reaches connects to a peer, and reports whether a head should wait for it: for a first connection,
+// so that a quick peer gains nothing, but not for a peer that has lately failed. Only Route may call it.
+func (r *Runner) Reaches(name string) bool {
+	if since := time.Since(r.failedAt[name]); r.links[flow.Up][name] == nil && since >= redialPause {
+		if r.dial(&link{name: name, way: flow.Up}); since >= failureLife {
+			delete(r.failedAt, name)
+		}
+	}
+	_, failed := r.failedAt[name]
+	return !failed
+}
+
+// Probe sends a peer a frame with no head. Answers then says what came of it.
+func (r *Runner) Probe(name string) {
+	r.locked(func() {
+		if r.ctx == nil || r.ctx.Err() != nil {
+			return
+		}
+		if r.Reaches(name) {
+			r.links[flow.Up][name].probed = true
+		}
+	})
+}
+
+// Answers reports whether a stream to a peer is open, and has had credit.
+func (r *Runner) Answers(name string) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	l := r.links[flow.Up][name]
-	failedAt, failed := r.failedAt[name]
-	if l == nil && time.Since(failedAt) >= redialPause {
-		l = &link{name: name, way: flow.Up}
-		r.dial(l)
-	}
-	if !failed {
-		r.openTo(l, road, stage)
-	}
+	return l != nil && l.granted
 }
 
 func (r *Runner) dial(l *link) {
 	r.links[flow.Up][l.name] = l
 	r.dialing.Go(func() {
-		_, err := r.options.Streams.Open(r.ctx, l.name, streamName, func(s *peer.Stream) (receive peer.Receive, _ error) {
+		_, err := r.env.Net.Open(r.ctx, l.name, StreamName, func(s *peer.Stream) (receive peer.Receive, _ error) {
 			r.locked(func() { receive = r.attach(l, s) })
 			return receive, nil
 		})
@@ -156,9 +177,9 @@ func (r *Runner) close(l *link, cause error) {
 	}
 	r.env.Log.Debug("a link of the road has ended", "peer", l.name, "err", cause)
 	delete(r.links[l.way], l.name)
-	closeAt := (*flow.Hop[*offer]).CloseFrom
+	closeAt := (*flow.Hop[*Offer]).CloseFrom
 	if l.way == flow.Up {
-		closeAt, r.failedAt[l.name] = (*flow.Hop[*offer]).CloseTo, time.Now()
+		closeAt, r.failedAt[l.name] = (*flow.Hop[*Offer]).CloseTo, time.Now()
 	}
 	for hop := range r.hopsOf(l) {
 		closeAt(hop, l.name)
@@ -168,7 +189,7 @@ func (r *Runner) close(l *link, cause error) {
 	}
 }
 
-func (r *Runner) receive(l *link, f *frame) error {
+func (r *Runner) receive(l *link, f *Frame) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.links[l.way][l.name] != l {
@@ -178,6 +199,7 @@ func (r *Runner) receive(l *link, f *frame) error {
 	for road, stage := range peerStages {
 		switch p := f.part(road, stage); {
 		case l.way == flow.Up && p.Limit > 0:
+			l.granted = true
 			delete(r.failedAt, l.name)
 			r.openTo(l, road, stage-1)
 			r.hops[road][stage-1].Replied(l.name, flow.Replies{Results: p.Results, Limit: p.Limit})
@@ -193,12 +215,16 @@ func (r *Runner) receive(l *link, f *frame) error {
 	return nil
 }
 
-func (r *Runner) endBeatOfLinks() {
+func (r *Runner) endBeatOfLinks(frames map[*link]*Frame) {
 	for _, links := range r.links {
 		for _, l := range links {
 			if l.used, l.usedAll = [roads][stages]int{}, 0; l.way == flow.Down || l.stream == nil {
 				continue
 			}
+			if l.probed && frames[l] == nil && l.stream.Ready() {
+				frames[l] = &Frame{}
+			}
+			l.probed = false
 			owed := false
 			for hop := range r.hopsOf(l) {
 				owed = owed || hop.Awaits(l.name)

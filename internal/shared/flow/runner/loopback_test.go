@@ -47,7 +47,6 @@ func TestHeadsTravelOverTLS(t *testing.T) {
 	w := newWorld(3, 2)
 	for _, env := range onLoopback(t) {
 		r := w.newRunner(env)
-		r.options.Beat = 20 * time.Millisecond
 		untilTheEnd(t, r.Run)
 	}
 	forks := w.handIn("relay-1", true, fork, 10)

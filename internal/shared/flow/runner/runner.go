@@ -1,5 +1,4 @@
 // Package runner drives package flow at one node: it gives it streams, a clock and cores.
-// No node uses it yet; journal/road-flow-control.md says what is left.
 //
 // One goroutine beats while anything moves, and sends each link at most one frame a beat.
 // One goroutine for each core verifies heads. A stream is opened when a head first draws its peer.
@@ -16,7 +15,6 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/host"
-	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/flow"
 )
 
@@ -39,8 +37,17 @@ const (
 	roads
 )
 
+// Beat is a third of the mix's usual step, so a head passes its three relays in one step.
+const Beat = time.Second / beatsPerSecond
+
 const (
-	defaultBeat = 100 * time.Millisecond
+	beatsPerSecond = 12
+	// gathering is how long a beat waits for the rest of a step's heads, or a frame's.
+	gathering = Beat / 16
+	// defaultAdvance is about a tenth of a second of one core.
+	defaultAdvance = 1024
+	// In a large network few of a hop's senders are busy, so no more than this many divide its advance.
+	busySenders = 32
 	// leastBytes lets any sender have the largest receipt, which is evidence.
 	leastBytes = 2 << 20
 	// bytesPerHead is about what a usual head and its receipt take.
@@ -49,24 +56,25 @@ const (
 
 // Options describes a node's part in the road. Allow and Route are called with a lock held.
 type Options struct {
-	Streams peer.Streamer
 	// Memory is about the bytes that heads and receipts may take.
 	Memory int
-	// Cores and Beat are optional.
-	Cores int
-	Beat  time.Duration
+	// Cores and Advance are optional. A calm hop lets in Advance heads beyond its senders' pace.
+	Cores, Advance int
 
 	// Allow says whether a peer may offer heads at a stage. It is asked again when the directory changes.
 	Allow func(at Stage, from string) bool
-	// Route draws the node for a head's next stage, after so many draws in vain. It may name this node.
+	// Route draws the node for a head's next stage, after so many draws in vain. It may name this node,
+	// or none. A relay that is offered a head at Entry passes it on as an exit does.
 	Route func(to Stage, h head.Head, draws int) string
 	// Conflicts says whether a head goes on by the urgent road. A peer's opinion lasts one hop.
 	Conflicts func(head.Head) bool
 
 	// Backlog, at a relay, returns its next head for a road. After a false, call Wake once there is one.
 	Backlog func(urgent bool) (Pending, bool)
-	// Judge, at an auditor, takes a head that is at its home. Credit follows the time that it
-	// takes, so it does the work that needs a core, and leaves waiting to another goroutine.
+	// Arrived, at an auditor, is told of each head that a relay has brought.
+	Arrived func(h head.Head, urgent bool)
+	// Judge, at an auditor, takes a head that is at its home. Credit follows the time until the
+	// job is released, so it does the work that needs a core, and leaves waiting to another goroutine.
 	Judge func(*Job)
 }
 
@@ -77,55 +85,63 @@ type Runner struct {
 	// stirred asks for a beat, and arrived for a core.
 	stirred, arrived clock.Signal
 	sources          []*source
+	opened           opened
+	metrics          metrics
 
 	mu      sync.Mutex
 	ctx     context.Context // Set by Run.
 	dialing sync.WaitGroup
-	hops    [roads][stages]*flow.Hop[*offer]
+	hops    [roads][stages]*flow.Hop[*Offer]
 	// links has the next hops under flow.Up, and the senders under flow.Down.
 	links [2]map[string]*link
 	// failedAt has the next hops that have sent nothing since their last stream ended.
-	failedAt  map[string]time.Time
+	failedAt map[string]time.Time
+	// judging has the latest jobs that Judge was given.
+	judging   []*Job
 	lastRoad  int
 	lastStage [roads]Stage
 }
 
 // New takes the road's streams on env's node. Nothing moves before Run.
 func New(env host.Env, options Options) *Runner {
-	options.Cores, options.Beat = cmp.Or(options.Cores, runtime.GOMAXPROCS(0)), cmp.Or(options.Beat, defaultBeat)
+	options.Cores = cmp.Or(options.Cores, env.Cores, runtime.GOMAXPROCS(0))
 	r := &Runner{
 		env: env, options: options, stirred: clock.NewSignal(), arrived: clock.NewSignal(),
-		links: [2]map[string]*link{{}, {}}, failedAt: map[string]time.Time{},
+		links: [2]map[string]*link{{}, {}}, failedAt: map[string]time.Time{}, opened: opened{room: options.Memory / 8},
 	}
 	// Half of a road's memory is for the node's own heads, and half is divided among its peers.
 	// Each half serves two: the source and the first hop, or the two stages of a role.
 	half, nodes := options.Memory/roads/2, len(env.Directory.Get().Relays())+len(env.Directory.Get().Auditors())
+	advance := cmp.Or(options.Advance, defaultAdvance)
 	for road := range roads {
-		r.hops[road][own] = r.newHop(road, own, half/2)
+		r.hops[road][own] = r.newHop(road, own, half/2, advance)
 		for stage := Carrier; stage < stages; stage++ {
-			r.hops[road][stage] = r.newHop(road, stage, half/2/nodes)
+			r.hops[road][stage] = r.newHop(road, stage, half/2/nodes, advance/min(nodes, busySenders))
 		}
 		if options.Backlog != nil {
-			r.sources = append(r.sources, r.newSource(road, half/2))
+			r.sources = append(r.sources, r.newSource(road, [roads]int{urgent: half / 2, ordinary: half * 3 / 2}[road]))
 		}
 	}
 	r.linkToSelf()
-	env.Mux.HandleStream(streamName, r.accept)
+	r.registerMetrics()
+	env.Mux.HandleStream(StreamName, r.accept)
 	return r
 }
 
-func (r *Runner) newHop(road int, stage Stage, bytesEach int) *flow.Hop[*offer] {
+func (r *Runner) newHop(road int, stage Stage, bytesEach, advance int) *flow.Hop[*Offer] {
 	bytesEach = max(bytesEach, leastBytes)
-	return flow.NewHop(flow.Options[*offer]{
-		Share: bytesEach / bytesPerHead, Bytes: bytesEach,
-		Size:  func(o *offer) int { return len(o.Head) },
-		Order: func(a, b *offer) int { return bytes.Compare(a.Nonce[:], b.Nonce[:]) },
+	return flow.NewHop(flow.Options[*Offer]{
+		Share: bytesEach / bytesPerHead, Bytes: bytesEach, Advance: advance,
+		Size:  func(o *Offer) int { return len(o.Head) },
+		Order: func(a, b *Offer) int { return bytes.Compare(a.Nonce[:], b.Nonce[:]) },
 		Fits: func(name string, way flow.Way, bytes int) bool {
 			return stage == own && way == flow.Down || r.links[way][name].fits(road, stage, bytes)
 		},
-		Route: func(o *offer, draws int) string {
+		Route: func(o *Offer, draws int) string {
 			to := r.options.Route(stage+1, o.verified, draws)
-			r.reach(to, road, stage)
+			if to != "" && r.Reaches(to) {
+				r.openTo(r.links[flow.Up][to], road, stage)
+			}
 			return to
 		},
 	})
@@ -142,8 +158,8 @@ func (r *Runner) Run(ctx context.Context) {
 		running.Go(func() { r.work(ctx) })
 	}
 	running.Go(func() { r.followDirectory(ctx) })
-	// Beats keep to a grid, so a frame's time says no more of when its heads came than which beat that was.
-	for began := time.Now(); await(ctx, r.stirred) && clock.Sleep(ctx, r.options.Beat-time.Since(began)%r.options.Beat); {
+	for last := (time.Time{}); await(ctx, r.stirred) && clock.Sleep(ctx, r.untilBeat(last)); {
+		last = time.Now()
 		r.beat()
 	}
 	running.Wait()
@@ -155,6 +171,19 @@ func (r *Runner) Run(ctx context.Context) {
 			}
 		}
 	})
+}
+
+// untilBeat keeps a relay to the wall clock's beats: it could be known by a beat of its own, and a frame's time
+// must not say when its heads came. An auditor has nothing to hide, and beats as soon as a beat has passed.
+func (r *Runner) untilBeat(last time.Time) time.Duration {
+	if r.options.Backlog == nil {
+		return max(Beat-time.Since(last), gathering)
+	}
+	inSecond := time.Duration(clock.Now().Add(-gathering).Nanosecond())
+	if next := inSecond/Beat + 1; next < beatsPerSecond {
+		return next*Beat - inSecond
+	}
+	return time.Second - inSecond
 }
 
 // locked changes the hops, and asks for a beat.

@@ -26,7 +26,7 @@ func TestALinkHasOneFrameABeatAndAnIdleRoadSleeps(t *testing.T) {
 	var slots sync.Map
 	var frames atomic.Int64
 	tap := func(from, to, _ string, message []byte) {
-		f, at := must.Get(peer.Decode[frame](message)), slot{from: from, to: to, beat: time.Now().Truncate(defaultBeat)}
+		f, at := must.Get(peer.Decode[Frame](message)), slot{from: from, to: to, beat: time.Now().Truncate(Beat)}
 		for road, stage := range peerStages {
 			at.up = at.up || f.part(road, stage).Offers != nil
 		}
@@ -43,7 +43,7 @@ func TestALinkHasOneFrameABeatAndAnIdleRoadSleeps(t *testing.T) {
 		if time.Sleep(time.Hour); frames.Load()+s.polls.Load() != before || s.done.Load() != 600 {
 			t.Errorf("%d frames and polls when idle, and %d receipts", frames.Load()+s.polls.Load()-before, s.done.Load())
 		}
-		mustEnd(t, s.handIn("relay-0", true, fork, 1), 12*defaultBeat)
+		mustEnd(t, s.handIn("relay-0", true, fork, 1), 12*Beat)
 	}, func(c *hosttest.Cluster) { c.Net.Tap = tap })
 }
 
@@ -163,8 +163,8 @@ func TestTheLargestReceiptsGetThrough(t *testing.T) {
 
 func TestHeadsPassARelayThatGrantsWithoutEndAndDrops(t *testing.T) {
 	simulate(t, func(t *testing.T, s simulation) {
-		s.takeOver("relay-3").Mux.HandleStream(streamName, func(stream *peer.Stream) (peer.Receive, error) {
-			stream.Send(peer.Encode(frame{Ordinary: parts{Carrier: part{Limit: math.MaxUint64}}}))
+		s.takeOver("relay-3").Mux.HandleStream(StreamName, func(stream *peer.Stream) (peer.Receive, error) {
+			stream.Send(peer.Encode(Frame{Ordinary: Parts{Carrier: Part{Limit: math.MaxUint64}}}))
 			return func([]byte) error { return nil }, nil
 		})
 		mustEnd(t, s.handIn("relay-0", false, usual, 100), 3*time.Minute)
@@ -174,7 +174,7 @@ func TestHeadsPassARelayThatGrantsWithoutEndAndDrops(t *testing.T) {
 // send plays relay-3, which sends relay-0 one message once it has credit.
 func (s simulation) send(t *testing.T, message []byte) *peer.Stream {
 	s.takeOver("relay-3")
-	stream := must.Get(s.Endpoint("relay-3").Open(t.Context(), "relay-0", streamName, func(*peer.Stream) (peer.Receive, error) {
+	stream := must.Get(s.Endpoint("relay-3").Open(t.Context(), "relay-0", StreamName, func(*peer.Stream) (peer.Receive, error) {
 		return func([]byte) error { return nil }, nil
 	}))
 	time.Sleep(time.Second)
@@ -184,9 +184,9 @@ func (s simulation) send(t *testing.T, message []byte) *peer.Stream {
 }
 
 func offering(heads ...[]byte) []byte {
-	var f frame
+	var f Frame
 	for _, h := range heads {
-		f.Ordinary.Exit.Offers = append(f.Ordinary.Exit.Offers, &offer{Head: h})
+		f.Ordinary.Exit.Offers = append(f.Ordinary.Exit.Offers, &Offer{Head: h})
 	}
 	return peer.Encode(f)
 }
@@ -199,8 +199,8 @@ var messages = map[string]struct {
 	"an unknown log":    {message: offering(headtest.NewSigner("example.com/new").Sign(head.Tree{N: 1}))},
 	"a forgery":         {message: offering(log.SignAlmost(head.Tree{N: 1})), ends: true, forged: true},
 	"past its credit":   {message: offering(usual.Bytes(), usual.Bytes()), ends: true},
-	"at a barred stage": {message: peer.Encode(frame{Urgent: parts{Home: part{Offers: []*offer{{Head: fork.Bytes()}}}}}), ends: true},
-	"a null offer":      {message: peer.Encode(frame{Urgent: parts{Exit: part{Offers: []*offer{nil}}}}), ends: true},
+	"at a barred stage": {message: peer.Encode(Frame{Urgent: Parts{Home: Part{Offers: []*Offer{{Head: fork.Bytes()}}}}}), ends: true},
+	"a null offer":      {message: peer.Encode(Frame{Urgent: Parts{Exit: Part{Offers: []*Offer{nil}}}}), ends: true},
 	"no frame":          {message: []byte("hello"), ends: true},
 }
 
@@ -234,11 +234,11 @@ func FuzzFrames(f *testing.F) {
 	for _, m := range messages {
 		f.Add(m.message)
 	}
-	f.Add(peer.Encode(frame{Urgent: parts{Carrier: part{Limit: 1}, Home: part{Limit: 9}}}))
+	f.Add(peer.Encode(Frame{Urgent: Parts{Carrier: Part{Limit: 1}, Home: Part{Limit: 9}}}))
 	f.Fuzz(func(t *testing.T, message []byte) {
 		simulate(t, func(t *testing.T, s simulation) {
 			s.send(t, message)
-			s.takeOver("relay-3").Mux.HandleStream(streamName, func(stream *peer.Stream) (peer.Receive, error) {
+			s.takeOver("relay-3").Mux.HandleStream(StreamName, func(stream *peer.Stream) (peer.Receive, error) {
 				stream.Send(message)
 				return func([]byte) error { stream.Send(message); return nil }, nil
 			})

@@ -5,6 +5,7 @@ import (
 	"crypto/cipher"
 	"crypto/rand"
 	"encoding/binary"
+	"math"
 	"slices"
 	"sync"
 
@@ -28,13 +29,27 @@ type Pending struct {
 	Wanted func() bool
 }
 
-func (p *Pending) bytes() int { return len(p.Head.Bytes()) + flightBytes }
+func (p Pending) bytes() int { return len(p.Head.Bytes()) + flightBytes }
+
+// flight is the copies of one head that left the backlog in one beat. A later copy has a flight of its own:
+// its receipt must be signed after it came, and must not come sooner because another client had the head.
+type flight struct {
+	head   head.Head
+	copies []Pending
+}
+
+// SourceOptions is how a relay repeats its offers on a road, but for its room. A calm trip takes up to nine beats.
+func SourceOptions(urgent bool) flow.SourceOptions {
+	return flow.SourceOptions{Room: math.MaxInt, LeastPatience: beatsPerSecond, MostPatience: 20 * beatsPerSecond, Eager: urgent}
+}
 
 // source offers a relay's heads on one road. Only the goroutine that beats uses it.
 type source struct {
 	runner *Runner
 	road   int
-	flow   *flow.Source[*Pending]
+	flow   *flow.Source[*flight]
+	// leaving has this beat's new flights.
+	leaving map[head.ID]*flight
 	// room is the bytes that are left for heads without a receipt.
 	room    int
 	offered uint64
@@ -47,44 +62,55 @@ func (r *Runner) newSource(road, room int) *source {
 	var key [16]byte
 	_, _ = rand.Read(key[:]) // It never fails.
 	s := &source{runner: r, road: road, room: max(room, leastBytes), nonces: must.Get(aes.NewCipher(key[:]))}
-	// A calm trip takes up to ten beats.
-	s.flow = flow.NewSource[*Pending](flow.SourceOptions{
-		Room: s.room / flightBytes, LeastPatience: 15, MostPatience: 200, Eager: road == urgent,
-	})
-	s.flow.Wanted = func(p *Pending) bool {
-		wanted := p.Wanted == nil || p.Wanted()
-		if !wanted {
-			s.room += p.bytes()
-		}
-		return wanted
+	s.flow = flow.NewSource[*flight](SourceOptions(road == urgent))
+	s.flow.Wanted = func(f *flight) bool {
+		f.copies = slices.DeleteFunc(f.copies, func(p Pending) bool {
+			unwanted := p.Wanted != nil && !p.Wanted()
+			if unwanted {
+				s.room += p.bytes()
+			}
+			return unwanted
+		})
+		return len(f.copies) > 0
 	}
 	r.hops[road][own].OpenFrom(r.env.Self)
 	return s
 }
 
-func (s *source) nonce(number uint64) (n nonce) {
+func (s *source) nonce(number uint64) (n Nonce) {
 	binary.BigEndian.PutUint64(n[:], number)
 	s.nonces.Encrypt(n[:], n[:])
 	return n
 }
 
-func (s *source) beat() (offers []*offer) {
-	for _, p := range s.flow.Beat(s.next) {
-		offers = append(offers, &offer{Head: p.Head.Bytes(), Nonce: s.nonce(s.offered), verified: p.Head})
+func (s *source) beat() (offers []*Offer) {
+	s.leaving = map[head.ID]*flight{}
+	for _, f := range s.flow.Beat(s.next) {
+		offers = append(offers, &Offer{Head: f.head.Bytes(), Nonce: s.nonce(s.offered), verified: f.head})
 		s.offered++
 	}
+	s.runner.metrics.offers.Add(float64(len(offers)))
+	s.runner.metrics.firstOffers.Add(float64(len(s.leaving)))
+	s.leaving = nil
 	return offers
 }
 
-func (s *source) next() (*Pending, bool) {
-	if s.room <= 0 {
-		return nil, false
-	}
-	p, ok := s.runner.options.Backlog(s.road == urgent)
-	if ok {
+func (s *source) next() (*flight, bool) {
+	for s.room > 0 {
+		p, ok := s.runner.options.Backlog(s.road == urgent)
+		if !ok {
+			break
+		}
 		s.room -= p.bytes()
+		subject := receipt.SubjectOf(p.Head)
+		if f := s.leaving[subject]; f != nil {
+			f.copies = append(f.copies, p)
+			continue
+		}
+		s.leaving[subject] = &flight{p.Head, []Pending{p}}
+		return s.leaving[subject], true
 	}
-	return &p, ok
+	return nil, false
 }
 
 // replied checks receipts on all cores.
@@ -111,10 +137,12 @@ func (s *source) replied(replies flow.Replies) {
 	checking.Wait()
 	s.flow.Replied(flow.Replies{Limit: replies.Limit}, nil)
 	for _, c := range results {
-		s.flow.Replied(flow.Replies{Results: []flow.Result{c.Result}}, func(p *Pending, _ []byte) bool {
-			if c.valid {
-				s.room += p.bytes()
-				p.Done(c.receipt)
+		s.flow.Replied(flow.Replies{Results: []flow.Result{c.Result}}, func(f *flight, _ []byte) bool {
+			if c.valid && !c.Interim {
+				for _, p := range f.copies {
+					s.room += p.bytes()
+					p.Done(c.receipt)
+				}
 			}
 			return c.valid
 		})
@@ -122,7 +150,7 @@ func (s *source) replied(replies flow.Replies) {
 }
 
 func (s *source) check(result flow.Result) (r receipt.Receipt, valid bool) {
-	p, open := s.flow.Offered(result.Offer)
+	f, open := s.flow.Offered(result.Offer)
 	if !open {
 		return r, false
 	}
@@ -131,10 +159,17 @@ func (s *source) check(result flow.Result) (r receipt.Receipt, valid bool) {
 		return r, false
 	}
 	d, n := s.runner.env.Directory.Get(), s.nonce(result.Offer)
-	if s.verifier.VerifyID(d, n.subject(p.Head), r) {
+	names := func(h head.Head) bool {
+		subject := n.Subject(h)
+		if result.Interim {
+			subject = interimOf(subject)
+		}
+		return s.verifier.VerifyID(d, subject, r)
+	}
+	if names(f.head) {
 		return r, true
 	}
 	// A hop leaves out a signer that has left the directory since the head was opened.
-	h, err := d.Logs().Open(p.Head.Bytes())
-	return r, err == nil && n.subject(h) != n.subject(p.Head) && s.verifier.VerifyID(d, n.subject(h), r)
+	h, err := d.Logs().Open(f.head.Bytes())
+	return r, err == nil && n.Subject(h) != n.Subject(f.head) && names(h)
 }

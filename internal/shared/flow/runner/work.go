@@ -2,6 +2,7 @@ package runner
 
 import (
 	"context"
+	"time"
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/clock"
@@ -10,25 +11,36 @@ import (
 	"keelstone.example/treepollen/internal/shared/receipt"
 )
 
-// Job is a verified head at its home. Finish or Drop it exactly once. Once Judge has
-// returned, it is no longer in its sender's share, so whoever keeps it must bound it.
+// mostDetours ends a head's way among relays that each take another to be nearer to an auditor.
+const mostDetours = 8
+
+// Job is a verified head at its home. Finish or Drop it exactly once.
 type Job struct {
 	Head head.Head
 	// Subject is what the receipt must name.
 	Subject head.ID
 
 	runner *Runner
-	job    *flow.Job[*offer]
+	job    *flow.Job[*Offer]
+	came   time.Time
+	ended  bool
 }
+
+// Release takes the job out of its sender's share before it ends, so whoever keeps it must bound it.
+func (j *Job) Release() { j.runner.locked(j.job.Release) }
 
 // Finish sends a receipt back.
-func (j *Job) Finish(r receipt.Receipt) {
-	encoded := peer.Encode(r)
-	j.runner.locked(func() { j.job.Answer(encoded) })
-}
+func (j *Job) Finish(r receipt.Receipt) { j.end(peer.Encode(r)) }
 
 // Drop tells the head's relay to try another road.
-func (j *Job) Drop() { j.runner.locked(func() { j.job.Answer(nil) }) }
+func (j *Job) Drop() { j.end(nil) }
+
+func (j *Job) end(encoded []byte) {
+	j.runner.locked(func() {
+		j.ended = true
+		j.job.Answer(encoded)
+	})
+}
 
 // work is one core's loop.
 func (r *Runner) work(ctx context.Context) {
@@ -44,7 +56,7 @@ func (r *Runner) work(ctx context.Context) {
 
 // take serves the roads in turn, and a road's stages in turn. Anyone can replay
 // a fork, so the urgent road gets no more than every second turn.
-func (r *Runner) take() (*flow.Job[*offer], Stage) {
+func (r *Runner) take() (*flow.Job[*Offer], Stage) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for range roads {
@@ -60,10 +72,10 @@ func (r *Runner) take() (*flow.Job[*offer], Stage) {
 	return nil, 0
 }
 
-func (r *Runner) serve(job *flow.Job[*offer], stage Stage) {
+func (r *Runner) serve(job *flow.Job[*Offer], stage Stage) {
 	o := job.Head
 	if o.verified.IsZero() {
-		h, err := r.env.Directory.Get().Logs().Open(o.Head)
+		h, err := r.opened.open(r.env, o.Head)
 		if err != nil {
 			r.locked(func() { r.refuse(job, err) })
 			return
@@ -71,18 +83,29 @@ func (r *Runner) serve(job *flow.Job[*offer], stage Stage) {
 		o.verified, o.Head = h, h.Bytes()
 	}
 	if stage == Home {
-		r.options.Judge(&Job{Head: o.verified, Subject: o.Nonce.subject(o.verified), runner: r, job: job})
-		r.locked(job.Release)
+		j := &Job{Head: o.verified, Subject: o.Nonce.Subject(o.verified), runner: r, job: job, came: time.Now()}
+		r.locked(func() { r.judging = append(r.judging, j) })
+		r.options.Judge(j)
 		return
 	}
 	road := ordinary
 	if r.options.Conflicts(o.verified) {
 		road = urgent
 	}
+	switch {
+	case stage != Entry:
+	case r.options.Judge == nil && o.Detours >= mostDetours:
+		r.locked(func() { job.Answer(nil) })
+		return
+	case r.options.Judge == nil:
+		stage, o.Detours = Exit, o.Detours+1
+	case r.options.Arrived != nil:
+		r.options.Arrived(o.verified, road == urgent)
+	}
 	r.locked(func() { r.hops[road][stage].Forward(job) })
 }
 
-func (r *Runner) refuse(job *flow.Job[*offer], err error) {
+func (r *Runner) refuse(job *flow.Job[*Offer], err error) {
 	if job.Answer(nil); !head.IsForged(err) {
 		return
 	}

@@ -15,7 +15,6 @@ import (
 	"keelstone.example/treepollen/internal/machine/bubble"
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/host/hosttest"
-	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/receipt"
 )
 
@@ -28,6 +27,8 @@ var (
 // world is the nodes around their runners.
 type world struct {
 	relays, auditors int
+	// advance is one, as suits cores that take a tenth of a second for a head.
+	advance int
 	// judge is what every auditor does with a head.
 	judge atomic.Pointer[func(auditor string, job *Job)]
 	// judged and done count heads, and polls the calls to Backlog.
@@ -45,7 +46,7 @@ type backlogOf struct {
 }
 
 func newWorld(relays, auditors int) *world {
-	w := &world{relays: relays, auditors: auditors, rand: rand.New(rand.NewPCG(1, 0)), runners: map[string]*Runner{}, backlogs: map[backlogOf][]Pending{}}
+	w := &world{relays: relays, auditors: auditors, advance: 1, rand: rand.New(rand.NewPCG(1, 0)), runners: map[string]*Runner{}, backlogs: map[backlogOf][]Pending{}}
 	w.judgeIn(0)
 	return w
 }
@@ -67,18 +68,18 @@ func (w *world) judgeIn(cost time.Duration) {
 func (w *world) newRunner(env host.Env) *Runner {
 	isRelay := strings.HasPrefix(env.Self, "relay")
 	options := Options{
-		Streams: env.Net.(peer.Streamer), Memory: 64 << 20, Cores: 2,
+		Memory: 64 << 20, Cores: 2, Advance: w.advance,
 		Allow: func(at Stage, from string) bool {
 			_, listed := env.Directory.Get().Node(from)
 			return listed && isRelay == (at < Entry)
 		},
 		Route:     w.route,
-		Conflicts: func(h head.Head) bool { return h.ID() == fork.ID() },
+		Conflicts: func(h head.Head) bool { return h.Size() == fork.Size() },
 	}
 	if isRelay {
 		options.Backlog = func(urgent bool) (Pending, bool) { return w.next(backlogOf{env.Self, urgent}) }
 	} else {
-		options.Judge = func(job *Job) { w.judged.Add(1); (*w.judge.Load())(env.Self, job) }
+		options.Judge = func(job *Job) { w.judged.Add(1); (*w.judge.Load())(env.Self, job); job.Release() }
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -111,11 +112,25 @@ func (w *world) handIn(relay string, urgent bool, h head.Head, times int) *atomi
 	defer w.mu.Unlock()
 	of, missing := backlogOf{relay, urgent}, &atomic.Int64{}
 	missing.Store(int64(times))
-	for range times {
+	for i := range times {
+		if i > 0 { // Equal heads would share an offer.
+			h = variantOf(h.Size(), i)
+		}
 		w.backlogs[of] = append(w.backlogs[of], Pending{Head: h, Done: func(receipt.Receipt) { missing.Add(-1); w.done.Add(1) }})
 	}
 	w.runners[relay].Wake()
 	return missing
+}
+
+var variants sync.Map
+
+func variantOf(size int64, number int) head.Head {
+	tree := head.Tree{N: size, Hash: head.Hash{byte(number), byte(number >> 8)}}
+	h, known := variants.Load(tree)
+	if !known {
+		h, _ = variants.LoadOrStore(tree, log.Head(tree))
+	}
+	return h.(head.Head)
 }
 
 func mustEnd(t testing.TB, missing *atomic.Int64, within time.Duration) {
