@@ -3,6 +3,7 @@
 package bubble
 
 import (
+	"runtime"
 	"testing"
 	"testing/synctest"
 )
@@ -14,4 +15,11 @@ var UnderRaceDetector bool
 func Test(t *testing.T, test func(*testing.T)) {
 	t.Helper()
 	synctest.Test(t, test)
+}
+
+// RunRoomily is m.Run for simulations that measure no memory. Their heaps are small and their
+// goroutines many, so it has the collector wait for a fixed amount of garbage more.
+func RunRoomily(m *testing.M) int {
+	defer runtime.KeepAlive(make([]byte, 128<<20))
+	return m.Run()
 }

@@ -22,6 +22,7 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/head/headtest"
+	"keelstone.example/treepollen/internal/machine/bubble"
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/host/hosttest"
 	"keelstone.example/treepollen/internal/machine/kv"
@@ -74,7 +75,7 @@ func BenchmarkSeal(b *testing.B) {
 func TestMain(m *testing.M) {
 	name := os.Getenv(custodianVariable)
 	if name == "" {
-		os.Exit(m.Run())
+		os.Exit(bubble.RunRoomily(m))
 	}
 	d := must.Get(directory.Open(must.Get(os.ReadFile("directory")), hosttest.Node("keeper", directory.Relay).Key))
 	runRelay(context.Background(), d, name, ".", must.Get(net.FileListener(os.NewFile(3, "listener"))), func(head.Head) bool { return true })

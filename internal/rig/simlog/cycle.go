@@ -38,6 +38,19 @@ type cycle struct {
 	table [maxLevel - tileHeight + 1][periodTiles]atomic.Pointer[Hash]
 }
 
+// recentCycles lets logs with the same entries share their table, which takes 0.1 s to fill.
+var recentCycles [256]atomic.Pointer[cycle]
+
+func cycleOf(seed Hash) *cycle {
+	slot := &recentCycles[seed[0]]
+	c := slot.Load()
+	if c == nil || c.seed != seed {
+		c = &cycle{seed: seed}
+		slot.Store(c)
+	}
+	return c
+}
+
 // subtree returns the hash of the 2^level entries from start on. Above the
 // height of a tile, start is a multiple of the tile width.
 func (c *cycle) subtree(level int, start int64) Hash {

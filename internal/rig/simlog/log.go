@@ -118,7 +118,7 @@ func New(config Config) *Log {
 	l := &Log{
 		config:   config,
 		signer:   newSigner(config),
-		cycle:    &cycle{seed: derive("entries", config.Origin, config.Seed)},
+		cycle:    cycleOf(derive("entries", config.Origin, config.Seed)),
 		branches: map[string]*Branch{},
 		quotas:   map[string]*rate.Limiter{},
 		shown:    map[string]*Branch{},

@@ -135,6 +135,7 @@ func (e *Endpoint) call(ctx context.Context, to, method string, request []byte) 
 	}
 	done := make(chan outcome, 1)
 	go func(request []byte) {
+		growStack(0)
 		if result, arrives := e.deliver(to, method, request); arrives {
 			done <- result
 		}
@@ -149,6 +150,14 @@ func (e *Endpoint) call(ctx context.Context, to, method string, request []byte) 
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
+}
+
+// growStack grows a new goroutine's stack in one step, while that is cheap to copy.
+//
+//go:noinline
+func growStack(i int) byte {
+	var room [10 << 10]byte
+	return room[i]
 }
 
 func (e *Endpoint) deliver(to, method string, request []byte) (result outcome, arrives bool) {
