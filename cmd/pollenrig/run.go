@@ -9,21 +9,23 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime/debug"
+	"runtime/pprof"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/rig/run"
 )
 
 type runFlags struct {
 	planFlags
 	reportFlags
-	index, drivers        int
-	start                 int64
-	data, out, product    string
-	ownCores, wholeSettle bool
-	overtime              time.Duration
+	index, drivers                      int
+	start                               int64
+	data, out, product, stores, profile string
+	ownCores, wholeSettle               bool
+	overtime                            time.Duration
 }
 
 func newRunCommand() *cobra.Command {
@@ -54,10 +56,13 @@ A machine without clients may be stopped, and given the same command again.`,
 	flags.StringVar(&f.data, "data", "", "folder for the nodes (default: temporary)")
 	flags.StringVar(&f.out, "out", "", "folder for the record (default: temporary, kept on failure)")
 	flags.StringVar(&f.product, "product", "", "a treepollen binary to run the nodes with (default: the daemon built into the rig)")
+	flags.StringVar(&f.stores, "stores", "", "folder of stores that know the scenario's history: the first run makes them, and every run starts from a copy")
+	flags.StringVar(&f.profile, "cpu-profile", "", "file for a CPU profile of this process")
 	flags.BoolVar(&f.ownCores, "own-cores", false, "give each target of malicious relays, and the clients, cores that nothing else of the run uses")
 	flags.BoolVar(&f.wholeSettle, "whole-settle", false, "take all of the settling time, even if nothing is left to wait for")
 	flags.DurationVar(&f.overtime, "overtime", 0, "if the settling time is not enough, fail, but go on for up to this long with a tenth of the clients, to tell late from lost")
 	cmd.MarkFlagsMutuallyExclusive("overtime", "machines", "drivers")
+	cmd.MarkFlagsMutuallyExclusive("stores", "machines", "drivers")
 	cmd.MarkFlagsRequiredTogether("machines", "index", "start")
 	cmd.MarkFlagsMutuallyExclusive("drivers", "machines")
 	cmd.MarkFlagsMutuallyExclusive("drivers", "own-cores")
@@ -70,6 +75,15 @@ func (f *runFlags) run(cmd *cobra.Command, path string) error {
 		return err
 	}
 	debug.SetGCPercent(400) // the clients' heap is small, and each collection delays their schedule
+	if f.profile != "" {
+		file, err := os.Create(f.profile)
+		if err != nil {
+			return fmt.Errorf("--cpu-profile: %w", err)
+		}
+		defer file.Close()
+		must.Do(pprof.StartCPUProfile(file))
+		defer pprof.StopCPUProfile()
+	}
 	if f.machines != "" {
 		return run.Run(cmd.Context(), config)
 	}
@@ -97,7 +111,7 @@ func (f *runFlags) run(cmd *cobra.Command, path string) error {
 
 func (f *runFlags) configure(cmd *cobra.Command, path string) (config run.Config, err error) {
 	config = run.Config{
-		Machine: f.index, Data: f.data, Out: f.out, OwnCores: f.ownCores, WholeSettle: f.wholeSettle, Overtime: f.overtime,
+		Machine: f.index, Data: f.data, Out: f.out, Stores: f.stores, OwnCores: f.ownCores, WholeSettle: f.wholeSettle, Overtime: f.overtime,
 		Log: slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)),
 	}
 	if config.Plan, err = f.plan(cmd, path); err != nil {

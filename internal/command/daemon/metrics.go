@@ -1,9 +1,13 @@
 package daemon
 
 import (
+	"sync/atomic"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
+	"keelstone.example/treepollen/internal/machine/kv"
+	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/directory"
 )
 
@@ -13,6 +17,12 @@ func (n *node) registerMetrics(ready func() bool) {
 	gauge := func(name, help string, value func() float64) {
 		n.registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "treepollen_" + name, Help: help}, value))
 	}
+	counter := func(name, help string, count *atomic.Int64) {
+		n.registry.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{Name: "treepollen_" + name, Help: help}, func() float64 { return float64(count.Load()) }))
+	}
+	counter("peer_sent_frames_total", "Frames sent to other nodes.", &peer.SentFrames)
+	counter("peer_sent_bytes_total", "Bytes in the frames sent to other nodes.", &peer.SentBytes)
+	counter("store_syncs_total", "Syncs of the store's files and folder.", &kv.Syncs)
 	gauge("directory_serial", "Serial number of the directory in use.", func() float64 { return float64(n.live.Get().Serial()) })
 	gauge("ready", "1 while /readyz answers 200.", func() float64 {
 		if ready() {

@@ -6,6 +6,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
+// Syncs counts how often this process's stores have synced a file or a folder.
+var Syncs atomic.Int64
+
 // failStopFS ends the process at the first write that fails, before Pebble sees the error: it
 // has several ways to crash on one. It also shows each operation to the watchdog.
 type failStopFS struct {
@@ -73,11 +76,13 @@ func (f failStopFile) Write(p []byte) (_ int, err error) {
 
 func (f failStopFile) Sync() (err error) {
 	defer f.disk.written(f.disk.watchdog.begin(), &err)
+	Syncs.Add(1)
 	return f.File.Sync()
 }
 
 func (f failStopFile) SyncData() (err error) {
 	defer f.disk.written(f.disk.watchdog.begin(), &err)
+	Syncs.Add(1)
 	return f.File.SyncData()
 }
 

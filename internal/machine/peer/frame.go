@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -79,6 +80,9 @@ func (f frame) writeTo(w *bufio.Writer) error {
 	return err
 }
 
+// SentFrames and SentBytes count what this process has sent to peers, before TLS.
+var SentFrames, SentBytes atomic.Int64
+
 // writers each hold one TLS record. They are shared, since most connections are quiet or brief.
 var writers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 16<<10) }}
 
@@ -119,6 +123,8 @@ func writeUntilDry(conn net.Conn, f frame, queue <-chan frame) error {
 		if err := errors.Join(conn.SetWriteDeadline(time.Now().Add(silenceLimit)), f.writeTo(w)); err != nil {
 			return err
 		}
+		SentFrames.Add(1)
+		SentBytes.Add(int64(frameHeaderSize + len(f.method) + len(f.body)))
 		if f.taken != nil {
 			close(f.taken)
 		}

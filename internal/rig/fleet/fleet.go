@@ -27,6 +27,7 @@ type Config struct {
 	Plan    *plan.Plan
 	Machine int
 	Data    string    // holds a folder for each node
+	Stores  string    // if set, the Data of an earlier fleet, from copies of which the nodes start
 	Out     string    // receives the end of each node's log
 	Epoch   time.Time // of the simulated logs
 	Rig     string    // the pollenrig binary
@@ -46,6 +47,9 @@ type Fleet struct {
 func Start(config Config) (*Fleet, error) {
 	f := &Fleet{config: config}
 	proxies, err := trustedProxies(config)
+	if err == nil && config.Plan.Scenario.Load.TLS {
+		err = installCertificate(config)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -96,6 +100,7 @@ func (f *Fleet) Run(ctx context.Context, zero time.Time) {
 	all.Go(func() { f.plot(ctx, zero) })
 	for _, n := range f.nodes {
 		all.Go(func() { n.serveTenure(ctx, zero) })
+		all.Go(func() { n.count(ctx, zero, zero.Add(f.config.Plan.Scenario.Duration.Duration)) })
 		if struckBy(f.config.Plan, n.Node, scenario.OldDisk) {
 			all.Go(func() { n.backUpAt(ctx, zero) })
 		}

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
 	"time"
 
 	"keelstone.example/treepollen/internal/command/nodedir"
@@ -51,6 +52,9 @@ func (n *node) prepare(config Config, proxies []netip.Prefix) error {
 		Name: n.Name, Keeper: p.Keeper, DialFrom: n.DialFrom, TrustedProxies: proxies,
 		Listen: n.Listen, PeerListen: n.PeerListen, MetricsListen: n.MetricsListen,
 	}
+	if strings.HasPrefix(n.URL, "https:") {
+		settings.TLSCert, settings.TLSKey = filepath.Join("..", certificateFile), filepath.Join("..", keyFile)
+	}
 	var flags []string
 	if slices.ContainsFunc(p.AllFaults(), func(f plan.Fault) bool { return len(f.Blocks(n.Node)) > 0 }) {
 		flags, settings.PeerListen = append(flags, "--gate", n.PeerListen), n.BehindGate
@@ -60,6 +64,11 @@ func (n *node) prepare(config Config, proxies []netip.Prefix) error {
 	}
 	if err := n.writeFolder(p, settings); err != nil {
 		return err
+	}
+	if config.Stores != "" {
+		if err := errors.Join(os.RemoveAll(n.dataDir()), os.CopyFS(n.dataDir(), os.DirFS(filepath.Join(config.Stores, n.Name, nodedir.DataDir)))); err != nil {
+			return err
+		}
 	}
 	if n.Malicious != nil {
 		path, err := n.writeMalice(config)

@@ -18,10 +18,12 @@ type Usage struct {
 
 	Cores   float64 `json:"cores"`   // mean
 	Traffic float64 `json:"traffic"` // mean bytes a second, read and written, on sockets and files
+	Written float64 `json:"written"` // mean bytes a second towards the disk
 	Memory  int64   `json:"memory"`  // peak resident bytes, up to the end of the run
 	Sockets int     `json:"sockets"` // peak, up to the end of the run
 	Disk    int64   `json:"disk"`    // bytes at the end of the run
 
+	Counters *Counters     `json:"counters,omitempty"` // nil if the node gave none
 	Timeline [Points]Point `json:"timeline"`
 
 	Floods hostile.Floods `json:"floods,omitzero"` // up to the end of the run
@@ -98,6 +100,7 @@ func (n *node) sample(weight float64) {
 	u := &n.usage
 	u.Cores += weight * (now.CPU - n.last.CPU).Seconds()
 	u.Traffic += weight * float64(now.Traffic-n.last.Traffic)
+	u.Written += weight * float64(now.Written-n.last.Written)
 	u.Memory, u.Sockets = max(u.Memory, now.Memory), max(u.Sockets, now.Sockets)
 	n.last = now
 }

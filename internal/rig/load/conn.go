@@ -3,6 +3,7 @@ package load
 import (
 	"bufio"
 	"bytes"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +11,8 @@ import (
 	"net/http/httputil"
 	"os"
 	"strconv"
+	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -20,6 +23,45 @@ const maxAnswer = 1 << 20
 type conn struct {
 	net.Conn
 	reader *bufio.Reader
+	socket net.Conn
+}
+
+// readers hold a usual answer whole.
+var readers = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, 32<<10) }}
+
+func newConn(socket net.Conn, secure *tls.Config, bytes *atomic.Int64) *conn {
+	c := &conn{Conn: counted{socket, bytes}, reader: readers.Get().(*bufio.Reader), socket: socket}
+	if secure != nil {
+		c.Conn = tls.Client(c.Conn, secure)
+	}
+	c.reader.Reset(c.Conn)
+	return c
+}
+
+// reset closes c, and leaves no port in TIME_WAIT. One driver stands for millions of machines, and has the ports of one.
+func (c *conn) reset() {
+	if tcp, ok := c.socket.(*net.TCPConn); ok {
+		_ = tcp.SetLinger(0)
+	}
+	_ = c.socket.Close()
+	readers.Put(c.reader)
+}
+
+type counted struct {
+	net.Conn
+	bytes *atomic.Int64
+}
+
+func (c counted) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	c.bytes.Add(int64(n))
+	return n, err
+}
+
+func (c counted) Write(p []byte) (int, error) {
+	n, err := c.Conn.Write(p)
+	c.bytes.Add(int64(n))
+	return n, err
 }
 
 // A response is valid until its body's buffer is used again.

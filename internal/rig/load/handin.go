@@ -95,7 +95,7 @@ func (c *Clients) Pester(to *plan.Node, from netip.Addr, heads [][]byte) (status
 
 // route returns the relay with pools of its own, so that a hand-in does not queue behind the load.
 func (r *relay) route() *relay {
-	return &relay{Node: r.Node, record: r.record, pool: newPool(r.pool.address, 1), collecting: newPool(r.pool.address, 1)}
+	return &relay{Node: r.Node, record: r.record, pool: newPool(r.URL, 1), collecting: newPool(r.URL, 1)}
 }
 
 // ask makes one request and records it. It also returns how many proofs the answer has.

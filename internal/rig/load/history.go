@@ -3,6 +3,7 @@ package load
 import (
 	"bytes"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -14,8 +15,9 @@ import (
 // A history is every head that one log ever signed. They are signed again on demand.
 type history struct {
 	*plan.Log
-	sim   *simlog.Log
-	until time.Time // clients fetch no head after this
+	sim    *simlog.Log
+	until  time.Time // clients fetch no head after this
+	afresh bool
 	// signed saves signatures, and limits nothing: a head that is not here is made anew.
 	signed [1 << 14]atomic.Pointer[signedHead]
 }
@@ -32,7 +34,7 @@ func (c *Clients) newHistory(l *plan.Log) *history {
 			until = f.At
 		}
 	}
-	return &history{Log: l, sim: c.config.Logs[l], until: c.config.Zero.Add(until)}
+	return &history{Log: l, sim: c.config.Logs[l], until: c.config.Zero.Add(until), afresh: slices.Contains(c.config.Plan.Scenario.Network.Afresh, l.Name)}
 }
 
 // draw returns the head of a client that comes now: whichever the log served when it last looked.
@@ -46,11 +48,10 @@ func (h *history) draw(random *rand.Rand, now time.Time) []byte {
 	if at.After(h.until) {
 		at = h.until
 	}
-	since, interval := at.Sub(h.sim.Config().Epoch), h.SignEvery.Duration
-	serial := int64(since / interval)
-	if since%interval < 0 {
-		serial--
+	if h.afresh {
+		return h.sim.SignAt(h.sim.SizeAt(at), at).Note
 	}
+	serial := h.serialAt(at)
 	slot := &h.signed[uint64(serial)%uint64(len(h.signed))]
 	if known := slot.Load(); known != nil && known.serial == serial {
 		return known.note
@@ -58,6 +59,16 @@ func (h *history) draw(random *rand.Rand, now time.Time) []byte {
 	note := h.sim.HeadAt(at).Note
 	slot.Store(&signedHead{serial, note})
 	return note
+}
+
+// serialAt numbers the head that the log served at a time.
+func (h *history) serialAt(at time.Time) int64 {
+	since, interval := at.Sub(h.sim.Config().Epoch), h.SignEvery.Duration
+	serial := int64(since / interval)
+	if since%interval < 0 {
+		serial--
+	}
+	return serial
 }
 
 // inUse stops clients well before a log leaves the directory, so that what they handed in gets out.

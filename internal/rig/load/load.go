@@ -13,7 +13,6 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -91,12 +90,11 @@ func New(config Config) *Clients {
 	}
 	c.bad = BadHeads(c.histories[0].sim)
 	for rank, n := range planned {
-		address := strings.TrimPrefix(n.URL, "http://")
 		limit := max(minConnections, min(maxConnections, siteConnections/len(config.Plan.Drivers), int(connections*c.relayOdds.share(rank))))
 		if config.Plan.Scenario.Load.NewConnections == 1 { // no proxy stands between
 			limit = max(4*minConnections, int(connections*c.relayOdds.share(rank)))
 		}
-		r := &relay{Node: n, pool: newPool(address, limit), collecting: newPool(address, limit), record: config.Records[rank%len(config.Records)]}
+		r := &relay{Node: n, pool: newPool(n.URL, limit), collecting: newPool(n.URL, limit), record: config.Records[rank%len(config.Records)]}
 		c.relays = append(c.relays, r)
 	}
 	return c
@@ -132,6 +130,14 @@ func (c *Clients) Close() {
 		r.pool.close()
 		r.collecting.close()
 	}
+}
+
+// Bytes returns how many the load's connections have carried, both ways.
+func (c *Clients) Bytes() (sum int64) {
+	for _, r := range c.relays {
+		sum += r.pool.bytes.Load() + r.collecting.bytes.Load()
+	}
+	return sum
 }
 
 // arrive is a Poisson process at a share of the scenario's rate.

@@ -1,11 +1,12 @@
 package load
 
 import (
-	"bufio"
 	"context"
+	"crypto/tls"
 	"errors"
 	"net"
 	"os"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -34,6 +35,8 @@ func neverSent(err error) bool { return errors.Is(err, errNotSent) }
 // relay has answered, even if the client has left.
 type pool struct {
 	address string
+	tls     *tls.Config // nil for plain HTTP
+	bytes   atomic.Int64
 	turns   *semaphore.Weighted // one for each request under way
 	waiting atomic.Int32
 	refused atomic.Pointer[time.Time]
@@ -43,8 +46,13 @@ type pool struct {
 	closed bool
 }
 
-func newPool(address string, limit int) *pool {
-	return &pool{address: address, turns: semaphore.NewWeighted(int64(limit))}
+func newPool(url string, limit int) *pool {
+	scheme, address, _ := strings.Cut(url, "://")
+	p := &pool{address: address, turns: semaphore.NewWeighted(int64(limit))}
+	if host, _, _ := net.SplitHostPort(address); scheme == "https" {
+		p.tls = &tls.Config{ServerName: host, MinVersion: tls.VersionTLS13} // with no resumption, which would link a client's visits
+	}
+	return p
 }
 
 // do sends a request on a kept-alive connection, or on one of its own if fresh is set.
@@ -107,7 +115,7 @@ func (p *pool) dial(deadline time.Time) (*conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &conn{dialed, bufio.NewReader(dialed)}, nil
+	return newConn(dialed, p.tls, &p.bytes), nil
 }
 
 // enter waits for a turn. The queue is a semaphore and not a channel, because the garbage collector
@@ -143,11 +151,7 @@ func (p *pool) leave(c *conn, keep bool) {
 	}
 	p.mu.Unlock()
 	if c != nil && !keep {
-		// A reset leaves no port in TIME_WAIT. One driver stands for millions of machines, and has the ports of one.
-		if tcp, ok := c.Conn.(*net.TCPConn); ok {
-			_ = tcp.SetLinger(0)
-		}
-		_ = c.Close()
+		c.reset()
 	}
 }
 

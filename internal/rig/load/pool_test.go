@@ -21,7 +21,7 @@ func TestARequestKeepsItsConnectionAfterItsClientLeaves(t *testing.T) {
 	defer relay.Close()
 	release := sync.OnceFunc(func() { close(answer) })
 	defer release()
-	p := newPool(relay.Listener.Addr().String(), 1)
+	p := newPool(relay.URL, 1)
 	defer p.close()
 	var r response
 	get := func(path string, wait time.Duration) error {

@@ -99,7 +99,7 @@ func New(s *scenario.Scenario, machines []Machine) (*Plan, error) {
 	p.placeNodes(directory.Relay, s.Network.Relays)
 	p.placeNodes(directory.Auditor, s.Network.Auditors)
 	p.placeLogs()
-	for _, step := range []func() error{p.checkPorts, p.signEditions, p.corruptRelays, p.planTags, p.planFloods, p.planForks, p.planFaults, p.checkExpectations} {
+	for _, step := range []func() error{p.checkPorts, p.checkAfresh, p.signEditions, p.corruptRelays, p.planTags, p.planFloods, p.planForks, p.planFaults, p.checkExpectations} {
 		if err := step(); err != nil {
 			return nil, fmt.Errorf("scenario %s: %w", s.Name, err)
 		}
@@ -158,6 +158,9 @@ func (p *Plan) newNode(name string, role directory.Role, index int) *Node {
 		Private: private, Machine: index,
 		Listen: machine.listen(port), PeerListen: machine.listen(port + 1),
 		MetricsListen: machine.private(port + 2), BehindGate: machine.private(port + 3),
+	}
+	if role == directory.Relay && p.Scenario.Load.TLS {
+		n.URL = "https://" + machine.address(port)
 	}
 	if machine.IsLoopback() {
 		n.DialFrom = netip.AddrFrom4([4]byte{127, 1, byte(serial / 250), byte(1 + serial%250)})
@@ -244,6 +247,17 @@ func (p *Plan) corruptRelays() error {
 				return fmt.Errorf("malicious.nodes: %s is not a relay", n.Name)
 			}
 			n.Malicious = &m
+		}
+	}
+	return nil
+}
+
+func (p *Plan) checkAfresh() error {
+	for _, name := range p.Scenario.Network.Afresh {
+		if l, err := p.log(name); err != nil {
+			return fmt.Errorf("network.afresh: %w", err)
+		} else if l.API == simlog.Sigsum {
+			return fmt.Errorf("network.afresh: the heads of %s have no room for a time", name)
 		}
 	}
 	return nil

@@ -34,12 +34,12 @@ const manyMachines = "driver=load[0-7],small[0-479]"
 
 func TestEveryScenarioCanBePlanned(t *testing.T) {
 	paths, err := filepath.Glob("../../../scenarios/*.toml")
-	small, _ := filepath.Glob("../../../scenarios/two-cores/*.toml")
+	small, _ := filepath.Glob("../../../scenarios/*/*.toml")
 	if err != nil || len(paths) == 0 || len(small) == 0 {
 		t.Fatalf("found no scenarios: %v", err)
 	}
 	for _, path := range small {
-		name := "two-cores/" + filepath.Base(path)
+		name := strings.TrimPrefix(path, "../../../scenarios/")
 		t.Run(name, func(t *testing.T) { planFile(t, name, "driver+relay+auditor=here", 1) })
 	}
 	for _, path := range paths {

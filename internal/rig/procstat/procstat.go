@@ -14,6 +14,7 @@ import (
 type Sample struct {
 	CPU     time.Duration
 	Traffic int64 // bytes read and written, on sockets and files alike
+	Written int64 // bytes sent towards a disk, in whole pages
 	Memory  int64 // resident bytes
 	Sockets int
 }
@@ -30,7 +31,7 @@ func Read(pid int) (Sample, error) {
 	}
 	s := Sample{CPU: time.Duration(stat.CPUTime() * float64(time.Second)), Memory: int64(stat.ResidentMemory())}
 	if moved, err := proc.IO(); err == nil { // some kernels do not count
-		s.Traffic = int64(moved.RChar + moved.WChar)
+		s.Traffic, s.Written = int64(moved.RChar+moved.WChar), int64(moved.WriteBytes)
 	}
 	targets, err := proc.FileDescriptorTargets()
 	for _, target := range targets {

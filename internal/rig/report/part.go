@@ -36,6 +36,7 @@ type Part struct {
 	Until       time.Time           `json:"until"` // the end of the duration
 	Machine     int                 `json:"machine"`
 	Usage       []fleet.Usage       `json:"usage"`
+	Spent       Spent               `json:"spent"`
 	Tallies     []load.Tally        `json:"tallies"`
 	Seconds     []load.Second       `json:"seconds"`
 	Forgers     map[string][]string `json:"forgers"` // whom each node's status named at the end

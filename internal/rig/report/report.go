@@ -26,6 +26,7 @@ type Report struct {
 	Check       *check.Report  `json:"check"`
 	HandIns     load.Latencies `json:"hand_ins"`
 	Targeted    load.Latencies `json:"targeted,omitzero"` // the hand-ins at relays under attack
+	Cost        Cost           `json:"cost"`
 	ByRelay     []RelayHandIns `json:"by_relay"`
 	BySecond    []load.Second  `json:"by_second"`
 	Fates       load.Fates     `json:"fates"`
@@ -62,6 +63,7 @@ func Judge(dirs ...string) (*Report, error) {
 	if r.ByRelay, err = byRelay(whole.Tallies); err != nil {
 		return nil, err
 	}
+	r.Cost = costOf(whole, r.HandIns.Acknowledged)
 	r.BySecond, r.Fates, r.FollowOneIn = whole.Seconds, whole.Fates, whole.FollowOneIn
 	targeted := slices.DeleteFunc(whole.Tallies, func(t load.Tally) bool { return !slices.Contains(whole.Targets, t.Relay) })
 	if r.Targeted, err = load.Sum(targeted); err != nil {
@@ -120,6 +122,7 @@ func merge(parts map[int]Part) (whole Part, err error) {
 		whole.Tallies = append(whole.Tallies, part.Tallies...)
 		whole.Seconds = load.AddSeconds(whole.Seconds, part.Seconds)
 		whole.Fates.Add(part.Fates)
+		whole.Spent.Add(1, part.Spent)
 		whole.Troubles = append(whole.Troubles, part.Troubles...)
 		maps.Copy(whole.Forgers, part.Forgers)
 	}

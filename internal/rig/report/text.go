@@ -28,6 +28,9 @@ func (r *Report) Text(brief bool) string {
 	r.writeShares(&b)
 	r.writeLatencies(&b, "At attacked relays", r.Targeted)
 	r.writeFates(&b)
+	if r.HandIns.Acknowledged > 0 {
+		fmt.Fprintln(&b, r.Cost)
+	}
 	for _, u := range r.Nodes {
 		for _, kind := range slices.Sorted(maps.Keys(u.Floods)) {
 			writeFlood(&b, u.Name, kind, u.Floods[kind])

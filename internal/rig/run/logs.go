@@ -18,7 +18,7 @@ func (m *machine) serveLogs(ctx context.Context) (stop func(), err error) {
 	mux := http.NewServeMux()
 	var warming sync.WaitGroup
 	for _, l := range m.Plan.Logs {
-		sim := m.Plan.Simulate(l, m.epoch)
+		sim := m.Plan.Simulate(l, m.past.Epoch)
 		m.logs[l] = sim
 		if l.QuirksAt.Duration == 0 {
 			sim.Set(l.Quirks...)

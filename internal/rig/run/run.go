@@ -38,6 +38,7 @@ type Config struct {
 	Start   time.Time // when the warm-up begins; zero if this machine is the only one
 	Data    string    // for the nodes' folders
 	Out     string    // for the record
+	Stores  string    // if set, keeps the stores that know the scenario's history, for later runs
 	Rig     string    // the pollenrig binary
 	Product string    // the treepollen binary, if nodes are to run that
 	// WholeSettle keeps the run going even if nothing is left to wait for.
@@ -51,7 +52,8 @@ type Config struct {
 
 type machine struct {
 	Config
-	epoch    time.Time // of the logs
+	epoch    time.Time // when the run began
+	past     past
 	zero     time.Time // the end of the warm-up
 	logs     map[*plan.Log]*simlog.Log
 	records  []*record.Writer
@@ -76,6 +78,10 @@ func Run(ctx context.Context, config Config) (err error) {
 	if m.alone() {
 		m.epoch = time.Now()
 	}
+	haveStores, err := m.readPast()
+	if err != nil {
+		return err
+	}
 	if err := errors.Join(os.MkdirAll(m.Out, 0o750), m.openRecords()); err != nil {
 		return err
 	}
@@ -85,8 +91,16 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	defer stopLogs()
+	if m.Stores != "" && !haveStores {
+		if err := m.makeStores(ctx); err != nil {
+			return err
+		}
+	}
 	m.declare()
-	m.fleet, err = fleet.Start(fleet.Config{Plan: m.Plan, Machine: m.Machine, Data: m.Data, Out: m.Out, Epoch: m.epoch, Rig: m.Rig, Product: m.Product, OwnCores: m.OwnCores})
+	m.fleet, err = fleet.Start(fleet.Config{
+		Plan: m.Plan, Machine: m.Machine, Data: m.Data, Stores: m.Stores, Out: m.Out,
+		Epoch: m.past.Epoch, Rig: m.Rig, Product: m.Product, OwnCores: m.OwnCores,
+	})
 	if err != nil {
 		return err
 	}
@@ -109,9 +123,7 @@ func (m *machine) leads() bool { return m.Plan.Drivers[0] == m.Machine }
 func (m *machine) fixZero(ctx context.Context) error {
 	start := m.Start
 	if m.alone() {
-		ready, cancel := context.WithTimeout(ctx, readyLimit)
-		defer cancel()
-		if err := m.fleet.WaitReady(ready); err != nil {
+		if err := m.prepareNodes(ctx, m.fleet); err != nil {
 			return err
 		}
 		start = time.Now()
@@ -156,8 +168,11 @@ func (c *crew) stop() {
 func (m *machine) play(ctx context.Context) error {
 	m.clients = load.New(load.Config{Plan: m.Plan, Machine: m.Machine, Logs: m.logs, Records: m.records, Zero: m.zero, Acknowledged: m.acknowledged})
 	defer m.clients.Close()
+	var spent report.Spent
+	defer func() { m.part.Spent = spent }()
 	stage := newCrew(ctx)
 	defer stage.stop()
+	stage.start(func(ctx context.Context) { spent = m.countSpent(ctx) })
 	stage.start(func(ctx context.Context) { m.fleet.Run(ctx, m.zero) })
 	stage.start(m.keepPulse)
 	stage.start(m.probeSuspects)

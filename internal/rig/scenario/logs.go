@@ -1,8 +1,12 @@
 package scenario
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"time"
+
+	"keelstone.example/treepollen/internal/rig/simlog"
 )
 
 // standardLogs span what real logs do, in order of popularity: up to 10^9 entries, up to 115 new
@@ -32,10 +36,14 @@ var standardLogs = []struct {
 func (s *Scenario) AllLogs() []Log {
 	var logs []Log
 	for i, l := range standardLogs[:s.Network.StandardLogs] {
-		logs = append(logs, Log{Name: fmt.Sprintf("log-%d", i+1), Size: l.size, Growth: l.growth, SignEvery: Span{l.signEvery}})
+		logs = append(logs, Log{Name: fmt.Sprintf("log-%d", i+1), API: s.Network.LogAPI, Size: l.size, Growth: l.growth, SignEvery: Span{l.signEvery}})
 	}
 	logs = append(logs, s.Logs...)
 	for i := range logs {
+		if l := &logs[i]; slices.Contains(s.Network.Afresh, l.Name) {
+			l.Timestamped, l.HeadsPerHour = true, cmp.Or(l.HeadsPerHour, maxHeadsPerHour)
+			l.Quirks = append(slices.Clone(l.Quirks), simlog.ResignTimestamp)
+		}
 		logs[i].fillDefaults()
 	}
 	return logs

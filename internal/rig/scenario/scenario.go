@@ -64,6 +64,12 @@ type Network struct {
 	// LogHost, if set, is a name that each machine resolves to some driver. Every driver then serves
 	// the standard logs there, as the front ends of a real log would.
 	LogHost string `toml:"log_host"`
+	// LogAPI is how the standard logs sign and serve.
+	LogAPI simlog.API `toml:"log_api"`
+	// Afresh names logs that sign a new time for each request, so that each client has a head of its own.
+	Afresh []string `toml:"afresh"`
+	// History is how far back the network has been handed every head before the run begins.
+	History Span `toml:"history"`
 }
 
 // Load describes the honest clients.
@@ -74,6 +80,7 @@ type Load struct {
 	NewConnections float64 `toml:"new_connections"`
 	PrivateRate    float64 `toml:"private_rate"`
 	BadHeads       float64 `toml:"bad_heads"`
+	TLS            bool    `toml:"tls"`
 }
 
 // A Step changes the rate of hand-ins.

@@ -18,6 +18,8 @@ const (
 	maxRate    = 1e6
 	maxForks   = 100_000
 	maxLength  = 24 * time.Hour
+
+	maxHeadsPerHour = 1_000_000
 )
 
 // problems collects everything that is wrong with a file, so that one attempt shows it all.
@@ -48,6 +50,8 @@ func (s *Scenario) validate() error {
 	within(p, "network.zones", s.Network.Zones, 0, s.Network.Relays)
 	within(p, "network.standard_logs", s.Network.StandardLogs, 0, len(standardLogs))
 	p.unless(s.Network.StandardLogs+len(s.Logs) > 0, "there is no log")
+	within(p, "network.history", s.Network.History.Duration, 0, Oldest)
+	p.unless(s.Network.History.Duration == 0 || len(s.Malicious)+len(s.Changes) == 0, "network.history goes with neither malicious nor change")
 	within(p, "expect.ack_share", s.Expect.AckShare, 0, 1)
 	within(p, "expect.let_go", s.Expect.LetGo, 0, 1)
 	s.validateLoad(p)
@@ -85,14 +89,15 @@ func (s *Scenario) validateLoad(p *problems) {
 }
 
 func (s *Scenario) validateLogs(p *problems) {
+	oneOf(p, "network.log_api", cmp.Or(s.Network.LogAPI, simlog.Tiles), simlog.APIs()...)
 	for _, l := range s.Logs {
 		p.unless(l.Name != "" && strings.Trim(l.Name, "abcdefghijklmnopqrstuvwxyz0123456789-") == "" && l.Name != Spread,
 			"log.name is %q, want lower-case letters, digits and dashes", l.Name)
-		oneOf(p, "log.api", cmp.Or(l.API, simlog.Tiles), simlog.Tiles, simlog.StaticCT, simlog.SumDB, simlog.RFC6962, simlog.Rekor, simlog.Sigsum)
+		oneOf(p, "log.api", cmp.Or(l.API, simlog.Tiles), simlog.APIs()...)
 		within(p, "log.quirks_at", l.QuirksAt.Duration, 0, s.Duration.Duration)
 		within(p, "log.size", l.Size, 0, simlog.MaxSize/2)
 		within(p, "log.growth", l.Growth, 0, 10_000)
-		within(p, "log.heads_per_hour", l.HeadsPerHour, 0, 1_000_000)
+		within(p, "log.heads_per_hour", l.HeadsPerHour, 0, maxHeadsPerHour)
 		for _, quirk := range l.Quirks {
 			err := quirk.UnmarshalText([]byte(quirk)) // the TOML decoder does not call it for strings
 			p.unless(err == nil, "log.quirks: %v", err)

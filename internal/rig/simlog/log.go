@@ -41,6 +41,9 @@ const (
 	Sigsum   API = "sigsum"
 )
 
+// APIs lists them all.
+func APIs() []API { return []API{Tiles, StaticCT, SumDB, RFC6962, Rekor, Sigsum} }
+
 // Config describes a log. Only Origin is required.
 type Config struct {
 	Origin string
