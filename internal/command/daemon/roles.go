@@ -39,6 +39,7 @@ func (n *node) makeRelay() role {
 	config := intake.Config{
 		Backend:        r,
 		Other:          routes,
+		Memory:         n.env.Memory,
 		TrustedProxies: n.folder.Config.TrustedProxies,
 		TLS:            n.ports.certificate.config(),
 		Log:            n.log,

@@ -43,6 +43,8 @@ type exchange struct {
 	// suspect is set once the connection has carried a bad head.
 	suspect bool
 	shed    bool // some head was not read
+	// hasLeft is nil if the request cannot have waited long before it was read.
+	hasLeft func() bool
 	body    []byte
 	items   []item
 	heads   []head.Head

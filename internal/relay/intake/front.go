@@ -35,6 +35,7 @@ type front struct {
 	other   http.Handler
 	reads   *queue
 	proxies visitor.Proxies
+	limits  limits
 	// No other route can use up the memory of hand-ins.
 	memory, handInMemory *memory
 	metrics              *metrics
@@ -42,13 +43,14 @@ type front struct {
 }
 
 func newFront(ctx context.Context, config Config) *front {
+	bounds := limitsOf(config.Memory)
 	f := &front{
-		ctx: ctx, other: config.Other, reads: newQueue(readTurns), proxies: config.TrustedProxies,
-		memory: newMemory(otherMemory), handInMemory: newMemory(messageMemory),
+		ctx: ctx, other: config.Other, reads: newQueue(readTurns, bounds.sources), proxies: config.TrustedProxies,
+		limits: bounds, memory: newMemory(bounds.otherMessages), handInMemory: newMemory(bounds.handIns),
 		metrics: newMetrics(config.Metrics), log: config.Log,
 	}
 	if config.Backend != nil {
-		f.desk = newDesk(config.Backend, f.metrics)
+		f.desk = newDesk(config.Backend, bounds, f.metrics)
 	}
 	if f.other == nil {
 		f.other = http.NotFoundHandler()
@@ -87,6 +89,9 @@ func (f *front) answer(request *fasthttp.RequestCtx) {
 	}
 	x := newExchange(client, c.Conn, f.memory)
 	c.exchange, x.suspect = x, c.suspect
+	if request.ConnRequestNum() == 1 && request.Conn() == net.Conn(c) { // With TLS, the handshake has shown that it is there.
+		x.hasLeft = c.hasLeft
+	}
 	read := false
 	f.guard(func() { read = f.route(request, x) })
 	if x.status == 0 {

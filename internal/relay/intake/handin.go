@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -14,16 +15,13 @@ import (
 )
 
 const (
-	// queueBytes is a third of a second of one core's signature checks. It has a turn for
-	// each connection of the proxy in examples/nginx, so that in an overload the proxy fills
-	// first, and spares the relay the cost of saying "retry".
-	queueBytes = 10 << 20
 	// A head takes checkBytes of the late queue beside its own, for the work that it is.
 	checkBytes = 512
 	// turnHeads is how many heads a source has checked in one turn.
 	turnHeads = 8
 	// turnBytes is what a turn takes, however long its heads: the memory of hand-ins has counted those.
-	turnBytes = 8 << 10
+	turnBytes  = 8 << 10
+	shortQueue = minSources * turnBytes
 	// Heads that were turned away unread are read with one part in lateParts of a core.
 	lateParts = 16
 )
@@ -42,8 +40,11 @@ type desk struct {
 	pollen, fullPollen atomic.Pointer[snapshot]
 }
 
-func newDesk(backend Backend, m *metrics) *desk {
-	return &desk{backend: backend, metrics: m, flood: newFloodMeter(), checks: newQueue(queueBytes), late: newQueue(queueBytes / 2), collects: newQueue(queueBytes)}
+func newDesk(backend Backend, l limits, m *metrics) *desk {
+	return &desk{
+		backend: backend, metrics: m, flood: newFloodMeter(),
+		checks: newQueue(l.queue, l.sources), late: newQueue(l.unread, math.MaxInt), collects: newQueue(l.queue, l.sources),
+	}
 }
 
 // decide gives every item of x its result. It reports false if it has refused the whole request.
@@ -137,15 +138,21 @@ func (d *desk) check(x *exchange, logs *head.Logs, items []*item) {
 			}
 		}})
 	}
-	rest := items
-	// The look at the mirror costs, and gains nothing while the queue is short.
-	if d.checks.backlog() > queueBytes/16 {
-		rest = slices.DeleteFunc(slices.Clone(items), func(it *item) bool {
+	addConflicts := func(items []*item) (others []*item) {
+		return slices.DeleteFunc(slices.Clone(items), func(it *item) bool {
 			return d.claimsConflict(logs, it) && add(place{Urgent: true, Sender: x.from}, []*item{it})
 		})
 	}
+	// The look at the mirror costs, and gains nothing for a head that joins a short queue.
+	rest, looked := items, d.checks.backlog() > shortQueue
+	if looked {
+		rest = addConflicts(items)
+	}
+	welcome := !d.checks.isCrowded() && (x.hasLeft == nil || !x.hasLeft())
 	for turn := range slices.Chunk(rest, perTurn) {
-		add(place{Sender: x.from}, turn)
+		if added := welcome && add(place{Sender: x.from}, turn); !added && !looked {
+			addConflicts(turn)
+		}
 	}
 	done.Wait()
 	x.suspect = x.suspect || blamed.Load()

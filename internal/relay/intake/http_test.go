@@ -62,7 +62,7 @@ func TestLimits(t *testing.T) {
 
 	r.handIn(bytes.Repeat(note(1), 256)).want(t, 200, repeat(api.Durable, 256)...)
 	r.handIn(padded(api.MaxBody)).want(t, 200, api.Durable)
-	for range messageMemory / api.MaxBody { // memory is given back
+	for range usual.handIns / api.MaxBody { // memory is given back
 		r.do("POST", "/nowhere", chunked(make([]byte, api.MaxBody)))
 	}
 	r.do("POST", api.PollinatePath, chunked(padded(api.MaxBody))).want(t, 200, api.Durable)

@@ -2,7 +2,6 @@ package intake
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -11,7 +10,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/must"
 )
 
@@ -39,6 +37,6 @@ func TestAClientThatLeftTheKernelsQueueCostsNoParcel(t *testing.T) {
 		t.Errorf("the client that waited was not served: %q", calls)
 	}
 	if slices.Contains(calls, "Admit 1") {
-		knownbug.Allow(t, "K71", errors.New("a head was sealed for a client that had left before it was accepted"))
+		t.Error("a head was sealed for a client that had left before it was accepted")
 	}
 }

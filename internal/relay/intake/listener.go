@@ -16,10 +16,6 @@ import (
 )
 
 const (
-	// A connection takes some 40 KiB, and up to 64. There are enough for all hand-ins that may wait for
-	// custodians, and some more. maxLeaving bounds those that were closed and are still being served.
-	maxConnections = 1280
-	maxLeaving     = 128
 	// A source keeps fewConnections until they have gone staleAfter without an answer.
 	fewConnections = 4
 	staleAfter     = time.Second
@@ -59,8 +55,9 @@ type conn struct {
 	corked   atomic.Bool  // the end of the answer may not have been sent
 
 	// The rest belongs to the goroutine that serves the connection.
-	exchange *exchange // until its answer has been written
-	suspect  bool      // see exchange
+	exchange  *exchange // until its answer has been written
+	suspect   bool      // see exchange
+	sentAhead int       // bytes of the next answer
 }
 
 func newListener(ln net.Listener, limit int, trusted visitor.Proxies, evicted func()) *listener {
@@ -93,7 +90,7 @@ func (l *listener) add(c *conn) bool {
 	defer l.mu.Unlock()
 	if len(l.open) >= l.limit {
 		victim := l.victim()
-		if victim == nil || l.leaving >= maxLeaving {
+		if victim == nil || l.leaving >= max(1, l.limit/leavingShare) {
 			return false
 		}
 		l.forget(victim)
@@ -184,12 +181,7 @@ func noteState(stream net.Conn, state fasthttp.ConnState) {
 }
 
 // beginLastAnswer saves a packet on a connection that is closed after the next answer.
-func (c *conn) beginLastAnswer() {
-	if tcp, ok := c.Conn.(*net.TCPConn); ok {
-		raw, err := tcp.SyscallConn()
-		c.corked.Store(err == nil && raw.Control(cork) == nil)
-	}
-}
+func (c *conn) beginLastAnswer() { c.corked.Store(c.control(cork)) }
 
 // Close first discards what the client of a refused request still sends. Closing on
 // unread bytes resets the connection, and the client would lose the answer that says why.

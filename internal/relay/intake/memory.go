@@ -5,12 +5,8 @@ import (
 	"sync"
 )
 
-const (
-	// messageMemory is for the large requests and answers of hand-ins, and otherMemory for those of all other routes.
-	messageMemory, otherMemory = 16 << 20, 8 << 20
-	// A source is light while it holds no more than an ordinary hand-in with its answer.
-	lightSource = 4 * maxPooled
-)
+// A source is light while it holds no more than an ordinary hand-in with its answer.
+const lightSource = 4 * maxPooled
 
 // A memory shares the bytes of large messages among sources. A slow client gives nothing
 // back, so a share of what is free would not do: a dozen sources, one after the other,
@@ -33,8 +29,9 @@ type holder struct {
 	closed bool
 }
 
-func newMemory(size int) *memory {
-	return &memory{size: size, holders: map[*holder]struct{}{}, held: map[source]int{}}
+// newMemory keeps a third of its bytes for what closed connections still hold.
+func newMemory(bytes int) *memory {
+	return &memory{size: bytes / 3 * 2, holders: map[*holder]struct{}{}, held: map[source]int{}}
 }
 
 // take reports false if there is no room, and none can be made at a heavier source's cost.
@@ -43,9 +40,9 @@ func (m *memory) take(h *holder, bytes int) bool {
 	defer m.mu.Unlock()
 	// Flooders push each other out faster than a starved relay frees what they held. They stop
 	// short of a reserve, or they would stop everybody.
-	limit := m.size + m.size/2
+	limit := m.size + m.size/4
 	if m.held[h.from]+bytes <= lightSource {
-		limit += m.size / 2
+		limit += m.size / 4
 	}
 	if h.closed || m.used+m.leaving+bytes > limit {
 		return false

@@ -23,6 +23,8 @@ import (
 	"keelstone.example/treepollen/internal/shared/api"
 )
 
+var usual = limitsOf(0)
+
 func client(n int) netip.Addr {
 	return netip.AddrFrom4([4]byte{10, byte(n >> 16), byte(n >> 8), byte(n)})
 }
@@ -123,7 +125,7 @@ func unguarded(run func()) { run() }
 
 // startDesk returns a desk whose queues have a worker each, for use without sockets.
 func startDesk(t testing.TB, backend Backend) *desk {
-	d := newDesk(backend, newMetrics(nil))
+	d := newDesk(backend, usual, newMetrics(nil))
 	startWorker(t, d.checks, 1)
 	startWorker(t, d.late, lateParts)
 	return d
@@ -137,7 +139,7 @@ func startWorker(t testing.TB, q *queue, parts int) {
 }
 
 func exchangeOf(from netip.Addr, body []byte) *exchange {
-	x := newExchange(from, io.NopCloser(nil), newMemory(messageMemory))
+	x := newExchange(from, io.NopCloser(nil), newMemory(usual.handIns))
 	x.body = body
 	return x
 }
@@ -166,7 +168,7 @@ func TestFloodersDelayANewcomerByOneTurnEach(t *testing.T) {
 		urgent   bool
 	}{{1, false}, {20, false}, {500, false}, {20, true}} {
 		bubble.Test(t, func(t *testing.T) {
-			d, start := newDesk(newFakeBackend(), newMetrics(nil)), time.Now()
+			d, start := newDesk(newFakeBackend(), usual, newMetrics(nil)), time.Now()
 			fill(d.checks, 1, c.flooders, c.urgent, turnBytes)
 			time.AfterFunc(0, func() { synctest.Wait(); startWorker(t, d.checks, 1) })
 			got := d.statusOf(client(0), bytes.Repeat(note(1), 6))
@@ -190,7 +192,7 @@ func TestAConflictGoesFirstThroughAFullQueue(t *testing.T) {
 		bubble.Test(t, func(t *testing.T) {
 			backend := newFakeBackend()
 			backend.setPollen(ctLog.Head().Note)
-			d, start := newDesk(backend, newMetrics(nil)), time.Now()
+			d, start := newDesk(backend, usual, newMetrics(nil)), time.Now()
 			fill(d.checks, 0, 4000, false, turnBytes)
 			if got := d.statusOf(client(0), note(1)); got != 503 {
 				t.Fatalf("an ordinary head got %d", got)
@@ -209,7 +211,7 @@ func TestAConflictGoesFirstThroughAFullQueue(t *testing.T) {
 func TestAHeadThatGotRetryUnreadIsMixedInSeconds(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		backend := newFakeBackend()
-		d := newDesk(backend, newMetrics(nil))
+		d := newDesk(backend, usual, newMetrics(nil))
 		fill(d.checks, 1, 4000, false, turnBytes)
 		fill(d.late, 1, 100, false, checkBytes)
 		x := exchangeOf(client(0), slices.Concat(forged(3), note(2)))
@@ -250,7 +252,7 @@ func TestFlooderWithANewConnectionEachTimeGets429(t *testing.T) {
 
 func TestTheLargestHandInFitsAnIdleQueue(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		d, large := newDesk(newFakeBackend(), newMetrics(nil)), note(1)
+		d, large := newDesk(newFakeBackend(), usual, newMetrics(nil)), note(1)
 		for n := 0; len(withJunk(large, n)) <= api.MaxBody/api.MaxHeads; n++ {
 			large = withJunk(large, n*1000)
 		}
@@ -269,7 +271,7 @@ func (c *closer) Close() error {
 }
 
 func TestSourcesThatHoldMemoryLoseItToLighterOnes(t *testing.T) {
-	m := newMemory(messageMemory)
+	m := newMemory(usual.handIns)
 	var holders []*holder
 	take := func(from, bytes int) (*holder, bool) {
 		h := &holder{from: visitor.Of(client(from)), conn: new(closer)}
@@ -282,7 +284,7 @@ func TestSourcesThatHoldMemoryLoseItToLighterOnes(t *testing.T) {
 			for ok := true; ok; {
 				_, ok = take(from, size)
 			}
-			if m.used > messageMemory || m.leaving > messageMemory+api.MaxBody {
+			if m.used > m.size || m.used+m.leaving > usual.handIns {
 				t.Fatalf("%d bytes are held, and %d are leaving", m.used, m.leaving)
 			}
 		}
@@ -325,6 +327,7 @@ func (p *pipes) Accept() (net.Conn, error) {
 }
 
 func TestAStarvedRelayTakesNoMoreConnectionsThanItFinishes(t *testing.T) {
+	maxConnections, maxLeaving := usual.connections, usual.connections/leavingShare
 	for name, c := range map[string]struct {
 		from   func(int) netip.Addr
 		atOnce int

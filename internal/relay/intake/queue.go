@@ -12,12 +12,15 @@ import (
 // restAfter is the least work after which a resting worker rests: a timer costs too.
 const restAfter = time.Millisecond
 
-// maxRound is how long a source's first job may wait for its turn. Past that there are more clients
-// than the core can serve, and a quick "retry" gets each to its next relay sooner.
-const maxRound = 150 * time.Millisecond
-
-// minSources are always let wait, so that neither a pause nor a few flooders turn anybody away.
-const minSources = 128
+const (
+	// maxRound is how long a newcomer may expect to wait for its turn. Past that there are more
+	// clients than the cores can serve, and a quick "retry" gets each to its next relay sooner.
+	maxRound = 250 * time.Millisecond
+	// minSample is how long a job must have waited before the turns since then show the queue's pace.
+	minSample = maxRound / 5
+	// minSources are always let wait, so that neither a pause nor a few flooders turn anybody away.
+	minSources = 32
+)
 
 type place = fair.Place[source]
 
@@ -26,15 +29,22 @@ type place = fair.Place[source]
 // Urgent jobs have room of their own and every second turn. They do not have all
 // turns, because a head is urgent by its own word, before its signature is checked.
 type queue struct {
-	wake clock.Signal
+	wake       clock.Signal
+	maxSources int
 
 	mu           sync.Mutex
 	room         *fair.Bound[source]
 	urgent, rest fair.Queue[source, job]
 	urgentsTurn  bool
 	closed       bool
-	// late is set while first jobs wait for longer than maxRound.
-	late bool
+	turns        int // that sources have had
+	// newcomers has an arrival for each first job, in the order of their turns.
+	newcomers []arrival
+}
+
+type arrival struct {
+	at    time.Time
+	turns int
 }
 
 type job struct {
@@ -42,24 +52,24 @@ type job struct {
 	bytes int
 	run   func()
 	done  *sync.WaitGroup // may be nil
-	// first is when the job came, if its source had none waiting and somebody waits for it.
-	first time.Time
+	// first is set if its source had no job waiting, and somebody waits for this one.
+	first bool
 }
 
-func newQueue(bytes int) *queue {
-	return &queue{wake: clock.NewSignal(), room: fair.NewBound[source](bytes)}
+func newQueue(bytes, maxSources int) *queue {
+	return &queue{wake: clock.NewSignal(), maxSources: maxSources, room: fair.NewBound[source](bytes)}
 }
 
 // add reports whether the job fits. If so it will run, and then be done.
 func (q *queue) add(j job) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.closed || q.late && !j.at.Urgent || !q.room.Take(j.at, j.bytes) {
+	if q.closed || !j.at.Urgent && q.crowded() || !q.room.Take(j.at, j.bytes) {
 		return false
 	}
 	if j.done != nil {
 		if waiting, _ := q.rest.Of(j.at.Sender); waiting == 0 && !j.at.Urgent {
-			j.first = time.Now()
+			j.first, q.newcomers = true, append(q.newcomers, arrival{time.Now(), q.turns})
 		}
 		j.done.Add(1)
 	}
@@ -70,6 +80,24 @@ func (q *queue) add(j job) bool {
 	}
 	q.wake.Raise()
 	return true
+}
+
+// isCrowded reports whether only urgent jobs would be added now.
+func (q *queue) isCrowded() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.crowded()
+}
+
+// crowded judges by the pace since the oldest newcomer came. That is the machine's own, after
+// all its other work. The caller holds q.mu.
+func (q *queue) crowded() bool {
+	sources, _ := q.rest.All()
+	if sources >= q.maxSources || sources < minSources || len(q.newcomers) == 0 {
+		return sources >= q.maxSources
+	}
+	waited, turns := time.Since(q.newcomers[0].at), q.turns-q.newcomers[0].turns
+	return waited > minSample && time.Duration(sources)*waited > time.Duration(turns)*maxRound
 }
 
 // do waits for a source's turn to run something, unless there is no room.
@@ -103,10 +131,11 @@ func (q *queue) next(closing bool) (job, bool) {
 		return j, false
 	}
 	q.urgentsTurn = !j.at.Urgent
-	if sources, _ := q.rest.All(); sources < minSources {
-		q.late = false
-	} else if !j.first.IsZero() {
-		q.late = time.Since(j.first) > maxRound
+	if !j.at.Urgent {
+		q.turns++
+	}
+	if j.first {
+		q.newcomers = q.newcomers[1:]
 	}
 	if q.room.Give(j.at, j.bytes); q.room.Used() > 0 {
 		q.wake.Raise()

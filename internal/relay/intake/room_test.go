@@ -73,7 +73,7 @@ func TestWaitingTicketsAndLongHeadsLeaveRoomForAHandIn(t *testing.T) {
 		"long heads": {60, func(d *desk, x *exchange) { d.pollinate(ended, x, false) }, bytes.Repeat(long, turnHeads)},
 	} {
 		bubble.Test(t, func(t *testing.T) {
-			d := newDesk(newFakeBackend(), newMetrics(nil))
+			d := newDesk(newFakeBackend(), usual, newMetrics(nil))
 			for from := range c.addresses {
 				go c.send(d, exchangeOf(client(1+from), c.body))
 				synctest.Wait()
@@ -91,7 +91,7 @@ func TestWaitingTicketsAndLongHeadsLeaveRoomForAHandIn(t *testing.T) {
 
 func TestALargeBodyIsParsedInItsSendersTurn(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		d, x := newDesk(newFakeBackend(), newMetrics(nil)), exchangeOf(client(1), bytes.Repeat(note(1), api.MaxHeads))
+		d, x := newDesk(newFakeBackend(), usual, newMetrics(nil)), exchangeOf(client(1), bytes.Repeat(note(1), api.MaxHeads))
 		go d.pollinate(t.Context(), x, false)
 		if synctest.Wait(); len(x.items) > 0 {
 			t.Error("the body was parsed before its turn")

@@ -34,6 +34,9 @@ func (l secureListener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	below := &meteredConn{Conn: socket, left: maxCiphertext}
+	if connOf(socket).state().ended {
+		below.left = 0 // It cannot finish a handshake, so none is begun.
+	}
 	return &secureConn{tls.Server(below, l.config), below}, nil
 }
 

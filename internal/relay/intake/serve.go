@@ -16,8 +16,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/valyala/fasthttp"
-
-	"keelstone.example/treepollen/internal/machine/openfiles"
 )
 
 const (
@@ -41,6 +39,8 @@ type Config struct {
 	Other http.Handler
 	// TrustedProxies are the front proxies whose X-Forwarded-For is believed.
 	TrustedProxies []netip.Prefix
+	// Memory is as in host.Env.
+	Memory int64
 	// TLS, if not nil, turns on HTTPS, with session resumption.
 	TLS     *tls.Config
 	Log     *slog.Logger
@@ -58,7 +58,7 @@ func Serve(ctx context.Context, ln net.Listener, config Config) error {
 	defer workers.Wait()
 	f.startWorkers(&workers)
 
-	bounded, server := newListener(ln, min(maxConnections, openfiles.ForClients()), f.proxies, f.metrics.evicted.Inc), f.newServer()
+	bounded, server := newListener(ln, f.limits.connections, f.proxies, f.metrics.evicted.Inc), f.newServer()
 	var streams net.Listener = bounded
 	if config.TLS != nil {
 		secure := config.TLS.Clone()
@@ -99,8 +99,7 @@ func (f *front) startWorkers(workers *sync.WaitGroup) {
 		return
 	}
 	workers.Go(func() { f.desk.late.work(f.ctx, lateParts, f.guard) })
-	const maxWorkers = 8
-	for range min(runtime.GOMAXPROCS(0), maxWorkers) {
+	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() { f.desk.checks.work(f.ctx, 1, f.guard) })
 		workers.Go(func() { f.desk.collects.work(f.ctx, 1, f.guard) })
 	}

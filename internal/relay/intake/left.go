@@ -1,0 +1,60 @@
+package intake
+
+import (
+	"net"
+	"time"
+)
+
+// longestProbe bounds the wait for the reset of a client that may have left.
+const longestProbe = 500 * time.Millisecond
+
+// answerStart is how every answer begins.
+const answerStart = "H"
+
+// A socketState is what the kernel knows of a client. The zero value is one that is still there.
+type socketState struct {
+	ended     bool // It will send no more, but may still listen.
+	reset     bool
+	roundTrip time.Duration
+}
+
+// control reports whether the connection is a socket, and use has had it.
+func (c *conn) control(use func(fd uintptr)) bool {
+	tcp, ok := c.Conn.(*net.TCPConn)
+	if !ok {
+		return false
+	}
+	raw, err := tcp.SyscallConn()
+	return err == nil && raw.Control(use) == nil
+}
+
+func (c *conn) state() (s socketState) {
+	c.control(func(fd uintptr) { s = stateOf(fd) })
+	return s
+}
+
+// hasLeft reports whether the client gave up while its first request waited in the kernel. One that
+// has only closed its sending half looks the same, until the first byte of its answer brings no reset.
+func (c *conn) hasLeft() bool {
+	s := c.state()
+	if !s.ended || s.reset {
+		return s.reset
+	}
+	var err error
+	if c.sentAhead, err = c.Conn.Write([]byte(answerStart)); err != nil || c.state().reset {
+		return true
+	}
+	time.Sleep(min(2*s.roundTrip, longestProbe))
+	return c.state().reset
+}
+
+// Write leaves out what hasLeft has sent.
+func (c *conn) Write(p []byte) (int, error) {
+	if c.sentAhead == 0 {
+		return c.Conn.Write(p)
+	}
+	skipped := min(c.sentAhead, len(p))
+	c.sentAhead -= skipped
+	n, err := c.Conn.Write(p[skipped:])
+	return skipped + n, err
+}
