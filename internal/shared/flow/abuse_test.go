@@ -159,7 +159,7 @@ func TestAHeadThatIsNoLongerWantedIsForgotten(t *testing.T) {
 	for range 20 {
 		s.Beat(backlog)
 	}
-	if s.Len() != 1 || len(s.offers) != 2 {
+	if s.Len() != 1 || len(s.offers) != 3 { // Its second try takes two ways.
 		t.Errorf("%d heads and %d offers are left", s.Len(), len(s.offers))
 	}
 }

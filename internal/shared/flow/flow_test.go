@@ -126,3 +126,17 @@ func TestARoadThatSwallowsEverythingGetsFewOffers(t *testing.T) {
 		t.Errorf("%d offers of %d heads", offers, s.Len())
 	}
 }
+
+func TestAHeadThatIsAtItsHomeWaitsForItsReceipt(t *testing.T) {
+	s, backlog := sourceOf(1)
+	s.options.MostPatience = 200
+	s.Beat(backlog)
+	for _, interim := range []bool{true, false} {
+		s.Replied(Replies{Results: []Result{{Receipt: []byte{1}, Interim: interim}}}, func(int, []byte) bool { return true })
+		for range 99 {
+			if again := s.Beat(backlog); len(again) > 0 || (s.Len() == 1) != interim {
+				t.Fatalf("interim %v: offered %v, and %d heads are left", interim, again, s.Len())
+			}
+		}
+	}
+}

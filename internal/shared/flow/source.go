@@ -234,6 +234,7 @@ func (s *Source[Head]) noteTrip(o offer[Head]) {
 
 func (s *Source[Head]) unlist(f *flight[Head]) {
 	s.waiting.Remove(f.place) // A list ignores another's element.
+	s.atHome.Remove(f.place)
 	s.lost.Remove(f.place)
 }
 
