@@ -170,7 +170,7 @@ func (c *checkup) peerAddress(ctx context.Context, node directory.Node, outside 
 		ServerName:         node.Name,
 		InsecureSkipVerify: true, //nolint:gosec // VerifyConnection ends every handshake.
 		VerifyConnection: func(state tls.ConnectionState) error {
-			if node.Key.Equal(state.PeerCertificates[0].PublicKey) {
+			if node.HasKey(state.PeerCertificates[0].PublicKey) {
 				return errRight
 			}
 			return errWrong

@@ -76,7 +76,7 @@ func findDirectory(ctx context.Context, dir string, args []string, keeper ed2551
 		folder := nodedir.Folder{Dir: dir, Config: nodedir.Config{Keeper: keeper}}
 		return folder.Directory(slog.Default())
 	case strings.Contains(args[0], "://"):
-		signed, err := askNode(ctx, http.MethodGet, args[0], directoryPath, nil)
+		signed, err := askNode(ctx, http.MethodGet, args[0], directoryPath+"?shards=1", nil)
 		if err != nil {
 			return nil, err
 		}
@@ -99,6 +99,20 @@ func warnOfFewRelays(out io.Writer, relays int) {
 
 func printRisks(out io.Writer, d *directory.Directory) {
 	fmt.Fprintf(out, "The network would not survive the loss, at once, of:\n  %s\n", strings.Join(d.Losses(), "\n  "))
+	var leaving, rekeyed []string
+	for _, node := range d.Spec().Nodes {
+		if node.Leaving {
+			leaving = append(leaving, node.Name)
+		} else if node.OldKey != nil {
+			rekeyed = append(rekeyed, node.Name)
+		}
+	}
+	if len(leaving) > 0 {
+		fmt.Fprintf(out, "Leaving, and to be removed once all nodes are ready: %s.\n", strings.Join(leaving, ", "))
+	}
+	if len(rekeyed) > 0 {
+		fmt.Fprintf(out, "Nodes whose old_key is still accepted: %d, such as %s.\n", len(rekeyed), rekeyed[0])
+	}
 	if names := d.PlacedByName(); len(names) > 0 {
 		fmt.Fprintf(out, "Relays that could have chosen their places by their names: %d, such as %s.\n"+
 			"To draw one's place anew, remove it, and add it in a later edition.\n", len(names), names[0])

@@ -21,7 +21,7 @@ func TestZonesAndPlacesOutliveAHandOver(t *testing.T) {
 	expectRun(t, "", 1, "not a number of zones", "init", "--dir", old, "--logs", logs, "--zones", "-1")
 	expectRun(t, "", 0, `"zone": "zone-2"`, "init", "--dir", old, "--logs", logs, "--relays", "5", "--auditors", "3", "--zones", "2", "--json")
 	const losses = "of:\n  zone zone-1 (relays: 3, auditors: 2): acknowledged heads may be lost; no new head is acknowledged; no head gets its quorum of cosignatures\n" +
-		"  zone zone-2 (relays: 2, auditors: 1): acknowledged heads may be lost\n"
+		"  three nodes or more that share no zone or operator: acknowledged heads may be lost\n"
 	_, before, _ := strings.Cut(expectRun(t, "", 0, losses, "directory", "show", "--dir", old), "NODE")
 
 	key := strings.TrimSpace(expectRun(t, "", 0, "=", "directory", "init", "--dir", next))

@@ -57,7 +57,15 @@ type node struct {
 
 // Run runs the node in nodeDir. It returns nil once ctx has ended and the node
 // has shut down, or an error if the node cannot start or go on.
-func Run(ctx context.Context, nodeDir string, options Options) (err error) {
+func Run(ctx context.Context, nodeDir string, options Options) error {
+	for {
+		if err := runUnderOneKey(ctx, nodeDir, options); !errors.Is(err, errRekeyed) {
+			return err
+		}
+	}
+}
+
+func runUnderOneKey(ctx context.Context, nodeDir string, options Options) (err error) {
 	folder, err := nodedir.Load(nodeDir)
 	if err != nil {
 		return err
@@ -134,7 +142,7 @@ func (n *node) serve(ctx context.Context, store *kv.Disk) error {
 		stage{role.servePublic},
 		role.work,
 		stage{func(ctx context.Context) error { return network.Serve(ctx, n.ports.peer, peers) }},
-		stage{n.watchDirectoryFile, n.reportDirectoryChanges, untilDone(settler.Run), n.watchCertificate,
+		stage{n.watchDirectoryFile, n.reportDirectoryChanges, n.awaitNewKey, untilDone(settler.Run), n.watchCertificate,
 			func(ctx context.Context) error { return n.servePrivate(ctx, role.privatePage) },
 			untilDone(func(ctx context.Context) { n.logHealth(ctx, role.status) }),
 			func(ctx context.Context) error { return fitMemory(ctx, store) }},
@@ -145,8 +153,9 @@ func (n *node) serve(ctx context.Context, store *kv.Disk) error {
 
 func (n *node) makeEnv(store kv.Store) (*peer.TLS, error) {
 	config, bans := n.folder.Config, new(peer.Bans)
+	key, oldKey := n.folder.KeysFor(n.self)
 	network, err := peer.NewTLS(peer.TLSConfig{
-		Self: config.Name, Key: n.folder.Key, Directory: n.live, Bans: bans, DialFrom: config.DialFrom, Log: n.log,
+		Self: config.Name, Key: key, OldKey: oldKey, Directory: n.live, Bans: bans, DialFrom: config.DialFrom, Log: n.log,
 	})
 	if err != nil {
 		return nil, err
@@ -155,8 +164,9 @@ func (n *node) makeEnv(store kv.Store) (*peer.TLS, error) {
 	n.env = &host.Env{
 		Self:        config.Name,
 		Version:     n.options.Version,
-		Key:         n.folder.Key,
-		KeyIsNew:    n.folder.HasNewKeyMark(),
+		Key:         key,
+		OldKey:      oldKey,
+		KeyIsNew:    n.folder.HasNewKeyMark() && key.Equal(n.folder.Key),
 		Directory:   n.live,
 		Store:       store,
 		Net:         network,

@@ -57,7 +57,7 @@ func (n *node) reportDirectoryChanges(ctx context.Context) error {
 		d := n.live.Get()
 		n.log.Info("took a newer directory", "directory", d.Serial(),
 			"logs", len(d.Logs().All()), "relays", len(d.Relays()), "auditors", len(d.Auditors()))
-		if self, err := n.folder.Self(d); err != nil {
+		if self, err := n.folder.Self(d); err != nil && !self.HasKey(n.self.Key) {
 			n.log.Warn("peers no longer accept this node", "err", err)
 		} else if self.Role != n.self.Role {
 			n.log.Warn("the directory gives this node another role: restart it with an empty data folder", "role", self.Role)

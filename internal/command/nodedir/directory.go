@@ -77,7 +77,7 @@ func (f *Folder) Self(d *directory.Directory) (directory.Node, error) {
 	if !ok {
 		return node, fmt.Errorf("%s: %s is not in directory %d: ask the keeper for one that lists it", f.Dir, f.Config.Name, d.Serial())
 	}
-	if !node.Key.Equal(f.Key.Public()) {
+	if key, _ := f.KeysFor(node); !node.Key.Equal(key.Public()) {
 		return node, fmt.Errorf("%s: directory %d lists another key for %s", f.Path(KeyFile), d.Serial(), f.Config.Name)
 	}
 	return node, nil

@@ -16,9 +16,10 @@ func TestANewKeepersFirstEditionIsCheckedLikeAnyOther(t *testing.T) {
 	old, logs := Keeper{Dir: t.TempDir()}, []head.LogConfig{headtest.NewSigner("log.example/a").Config()}
 	must.Get(InitNetwork(Network{Dir: old.Dir, Logs: logs, Nodes: must.Get(Loopback(3, 6, 7000))}))
 	without := func(auditors string) string { return `\[\[node]]\nname = 'auditor-[` + auditors + `]'\n(\w.*\n)*` }
+	homes := must.Get(ReadDirectory(old.path(DirectoryFile), Public(must.Get(old.Key())))).Shards(directory.Auditor)[0].Present
 	for _, c := range []struct{ pattern, edit, refusal string }{
 		{without("12"), "", ""},
-		{without("123"), "", "3 auditors at once"},
+		{without(strings.ReplaceAll(strings.Join(homes, ""), "auditor-", "")), "", "the auditors' copies of shard 0"},
 		{`(?m)^salt = .*`, "salt = 'new'", "a new salt"},
 	} {
 		next, key := Keeper{Dir: t.TempDir()}, NewKey()

@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 
+	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/machine/safefile"
 )
 
@@ -28,11 +29,11 @@ func Public(key ed25519.PrivateKey) ed25519.PublicKey {
 // WriteKey makes a PKCS #8 file that only its owner can read. It never
 // overwrites one.
 func WriteKey(path string, key ed25519.PrivateKey) error {
-	der, err := x509.MarshalPKCS8PrivateKey(key)
-	if err != nil {
-		return err
-	}
-	return safefile.Create(path, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der}), 0o600)
+	return safefile.Create(path, encodeKey(key), 0o600)
+}
+
+func encodeKey(key ed25519.PrivateKey) []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: must.Get(x509.MarshalPKCS8PrivateKey(key))})
 }
 
 // ReadSecret reads a file, unless its permissions go beyond widest.

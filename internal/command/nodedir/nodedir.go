@@ -2,6 +2,7 @@
 //
 //	node.toml   the operator's settings
 //	node.key    the node's private key
+//	old.key     the key that it had before, if it has changed keys
 //	directory   the signed directory that it starts from
 //	data/       all that the node itself writes
 //
@@ -27,6 +28,7 @@ import (
 const (
 	ConfigFile    = "node.toml"
 	KeyFile       = "node.key"
+	OldKeyFile    = "old.key"
 	DirectoryFile = "directory"
 	DataDir       = "data"
 	StoreDir      = DataDir + "/store"
@@ -37,6 +39,7 @@ type Folder struct {
 	Dir    string
 	Config Config
 	Key    ed25519.PrivateKey
+	OldKey ed25519.PrivateKey // nil if there is none
 }
 
 // Load reads the settings and the key.
@@ -49,7 +52,11 @@ func Load(dir string) (*Folder, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Folder{Dir: dir, Config: config, Key: key}, nil
+	old, err := ReadKey(filepath.Join(dir, OldKeyFile))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	return &Folder{Dir: dir, Config: config, Key: key, OldKey: old}, nil
 }
 
 // Write makes the folder of a node with a new key, and never overwrites one. The directory is nil

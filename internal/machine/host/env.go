@@ -28,6 +28,8 @@ type Env struct {
 	Net       peer.Network
 	Mux       *peer.Mux
 	Bans      *peer.Bans
+	// OldKey is the key that Key has replaced, if the node still has it. It opens what was sealed under that.
+	OldKey ed25519.PrivateKey
 	// KeyIsNew is set if an auditor's key had cosigned nothing at the start. NoteKeyUsed then
 	// clears it durably for later runs, and must succeed before the first cosignature.
 	KeyIsNew    bool

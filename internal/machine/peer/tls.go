@@ -26,8 +26,10 @@ const (
 
 // TLSConfig says who a node is and whom it may talk to.
 type TLSConfig struct {
-	Self      string
-	Key       ed25519.PrivateKey
+	Self string
+	Key  ed25519.PrivateKey
+	// OldKey, if set, is the key that Key has replaced.
+	OldKey    ed25519.PrivateKey
 	Directory *directory.Live
 	Bans      *Bans
 	// DialFrom, if set, is the source address of outgoing connections.
@@ -37,8 +39,8 @@ type TLSConfig struct {
 
 // TLS is the real Network: TLS 1.3 with both ends pinned to the directory's keys.
 type TLS struct {
-	config      TLSConfig
-	certificate tls.Certificate
+	config                      TLSConfig
+	certificate, oldCertificate tls.Certificate
 
 	mu      sync.Mutex
 	routes  map[string]*route
@@ -49,19 +51,30 @@ type TLS struct {
 
 // NewTLS makes a node's Network. It connects to a peer at the first call.
 func NewTLS(config TLSConfig) (*TLS, error) {
-	// Only the key matters: no peer looks at names or dates.
-	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
-	der, err := x509.CreateCertificate(rand.Reader, template, template, config.Key.Public(), config.Key)
+	t := &TLS{config: config, routes: map[string]*route{}, callers: map[string]*caller{}, foreign: map[string]time.Time{}}
+	var err error
+	if t.certificate, err = certify(config.Key); err == nil && config.OldKey != nil {
+		t.oldCertificate, err = certify(config.OldKey)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("making the node's certificate: %w", err)
 	}
-	return &TLS{
-		config:      config,
-		certificate: tls.Certificate{Certificate: [][]byte{der}, PrivateKey: config.Key},
-		routes:      map[string]*route{},
-		callers:     map[string]*caller{},
-		foreign:     map[string]time.Time{},
-	}, nil
+	return t, nil
+}
+
+func certify(key ed25519.PrivateKey) (tls.Certificate, error) {
+	// Only the key matters: no peer looks at names or dates.
+	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
+	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	return tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key}, err
+}
+
+// certificateToShow has the old key for as long as that is listed, so that a peer which has missed the change can still learn of it.
+func (t *TLS) certificateToShow() tls.Certificate {
+	if self, _ := t.config.Directory.Get().Node(t.config.Self); t.config.OldKey != nil && self.HasKey(t.config.OldKey.Public()) {
+		return t.oldCertificate
+	}
+	return t.certificate
 }
 
 // welcome returns the directory's entry for a peer that may be talked to now.
@@ -76,10 +89,10 @@ func (t *TLS) welcome(name string) (directory.Node, error) {
 	return node, nil
 }
 
-// stillWelcome fails once a connected peer is banned, removed or has a new key.
+// stillWelcome fails once a connected peer is banned, removed or has lost a key that it may have shown.
 func (t *TLS) stillWelcome(connected directory.Node) error {
 	node, err := t.welcome(connected.Name)
-	if err == nil && !node.Key.Equal(connected.Key) {
+	if err == nil && (!node.HasKey(connected.Key) || connected.OldKey != nil && !node.HasKey(connected.OldKey)) {
 		return errors.New("the peer's key has changed")
 	}
 	return err
@@ -93,7 +106,7 @@ func (t *TLS) pinnedTo(node directory.Node) *tls.Config {
 		// The cheapest in Go, and not the hybrid: handshakes are much of an idle node's work, and no head is secret for long.
 		CurvePreferences:       []tls.CurveID{tls.CurveP256},
 		NextProtos:             []string{protocol, commonName},
-		Certificates:           []tls.Certificate{t.certificate},
+		Certificates:           []tls.Certificate{t.certificateToShow()},
 		ServerName:             t.config.Self,
 		ClientAuth:             tls.RequireAnyClientCert,
 		SessionTicketsDisabled: true,
@@ -101,7 +114,7 @@ func (t *TLS) pinnedTo(node directory.Node) *tls.Config {
 		DynamicRecordSizingDisabled: true,
 		InsecureSkipVerify:          true, //nolint:gosec // VerifyConnection pins the key.
 		VerifyConnection: func(state tls.ConnectionState) error {
-			if !node.Key.Equal(state.PeerCertificates[0].PublicKey) {
+			if !node.HasKey(state.PeerCertificates[0].PublicKey) {
 				return fmt.Errorf("the peer does not have the key of %s", node.Name)
 			}
 			return nil

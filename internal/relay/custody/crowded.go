@@ -2,6 +2,7 @@ package custody
 
 import (
 	"context"
+	"crypto/ed25519"
 	"encoding/hex"
 	"slices"
 	"strings"
@@ -34,7 +35,7 @@ func isBequest(account string) bool { return strings.HasPrefix(account, bequestM
 // spread reports whether the parcels are on as many disks as at an acknowledgement. That only tells the operator.
 func (p *pursuit) spread(ctx context.Context, d *directory.Directory, owner OwnerKey, names []Name) bool {
 	place := hex.EncodeToString(owner[:]) // All heirs must agree on it, and not all know a removed relay's name.
-	if i := slices.IndexFunc(d.Relays(), func(n directory.Node) bool { return OwnerKey(n.Key) == owner }); i >= 0 {
+	if i := slices.IndexFunc(d.Relays(), func(n directory.Node) bool { return n.HasKey(ed25519.PublicKey(owner[:])) }); i >= 0 {
 		place = d.Relays()[i].Name
 	}
 	ring, sizes := d.After(place, directory.Relay), sizesOf(d)

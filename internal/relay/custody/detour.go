@@ -72,7 +72,8 @@ func (o *owner) serveDetour(ctx context.Context, from string, request DetourRequ
 
 // hearsByDetour reports whether the owner answers through another relay, and frees what it says.
 func (p *pursuit) hearsByDetour(ctx context.Context) bool {
-	if !p.isListed(p.account.tenant) {
+	owner, listed := relayNamed(p.env.Directory.Get(), p.account.name)
+	if !listed || !p.isListed(p.account.tenant) {
 		return false
 	}
 	request := DetourRequest{Owner: p.account.name}
@@ -88,7 +89,7 @@ func (p *pursuit) hearsByDetour(ctx context.Context) bool {
 	for _, way := range firstOf(ways, sizesOf(d).Copies) {
 		asking.Go(func() {
 			reply, err := call(peer.Brief(ctx), p.env, p.probeTimeout(), Detour, way.Name, request)
-			if err == nil && ed25519.Verify(p.account.key[:], reply.message(request), reply.Signature) {
+			if err == nil && owner.Signed(reply.message(request), reply.Signature) {
 				p.release(p.account, reply.Free)
 				heard.Store(true)
 			}

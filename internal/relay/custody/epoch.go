@@ -135,7 +135,7 @@ func (o *owner) isWhole(d *directory.Directory, r *record) bool {
 
 // hasCopies needs o.mu.
 func (o *owner) hasCopies(d *directory.Directory, r *record) bool {
-	return !r.ackedAt.IsZero() && r.quorum.total >= sizesOf(d).Copies && o.stands(&r.placed) && !r.countsOnRemoved(d)
+	return !r.ackedAt.IsZero() && r.quorum.Total >= sizesOf(d).Copies && o.stands(&r.placed) && !r.countsOnRemoved(d)
 }
 
 // hasShares needs o.mu.
@@ -151,7 +151,7 @@ func (o *owner) stands(p *placed) bool {
 			up = append(up, h.name)
 		}
 	}
-	return p.quorum.isMetBy(up)
+	return p.quorum.IsMetBy(up)
 }
 
 // epochPlan says which parcels an epoch seals, and which it then gives up.

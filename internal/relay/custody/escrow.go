@@ -25,9 +25,6 @@ import (
 // for every other relay, masked so that only that relay can read it. One copy and
 // any second relay, even one with an empty disk, then open it.
 
-// Networks of these sizes use escrow.
-const fewestWithEscrow, mostWithEscrow = 4, 6
-
 // maxUnlisted is how many owners that the directory lacks a custodian takes on from others.
 const maxUnlisted = 2
 
@@ -35,10 +32,6 @@ const maxUnlisted = 2
 const maxOwnerName = 255
 
 var errNoEscrow = errors.New("custody: the parcel holds no share for this relay")
-
-func usesEscrow(d *directory.Directory) bool {
-	return len(d.Relays()) >= fewestWithEscrow && len(d.Relays()) <= mostWithEscrow
-}
 
 // pairing is a secret of an owner and one other relay.
 type pairing []byte
@@ -89,7 +82,7 @@ func (o *owner) pairings(d *directory.Directory) []pairing {
 	if o.pairedUnder != d {
 		o.pairedUnder, o.paired = d, nil
 		for _, node := range d.After(o.env.Self, directory.Relay) {
-			if !usesEscrow(d) {
+			if !d.UsesEscrow() {
 				break
 			}
 			with, err := pairWith(o.env.Key, node.Key, o.env.Self)
@@ -131,9 +124,8 @@ func (v *vault) serveEntrust(_ context.Context, from string, request EntrustRequ
 		if err != nil {
 			return Empty{}, err
 		}
-		with, err := pairWith(v.env.Key, p.owner[:], request.Owner)
-		share, found := p.escrowed(with)
-		if err != nil || !found || request.Owner == "" || isBequest(request.Owner) || len(request.Owner) > maxOwnerName {
+		share, found := v.escrowedIn(p, request.Owner)
+		if !found || request.Owner == "" || isBequest(request.Owner) || len(request.Owner) > maxOwnerName {
 			return Empty{}, errNoEscrow
 		}
 		open := func() (*account, error) { return v.takeOn(tenant{request.Owner, p.owner}) }
@@ -142,6 +134,20 @@ func (v *vault) serveEntrust(_ context.Context, from string, request EntrustRequ
 		}
 	}
 	return Empty{}, nil
+}
+
+// escrowedIn finds the share that an owner left for either of this relay's keys.
+func (v *vault) escrowedIn(p parcel, owner string) (Share, bool) {
+	for _, key := range []ed25519.PrivateKey{v.env.Key, v.env.OldKey} {
+		if key == nil {
+			continue
+		}
+		with, err := pairWith(key, p.owner[:], owner)
+		if share, found := p.escrowed(with); err == nil && found {
+			return share, true
+		}
+	}
+	return Share{}, false
 }
 
 // takeOn returns an owner's account without renewing its lease. It needs v.mu.

@@ -20,6 +20,8 @@ type epochKey struct {
 	under  *directory.Directory
 	madeAt time.Time
 	dealt  map[string]Share
+	// parcelQuorum makes a parcel under this key durable.
+	parcelQuorum directory.CustodyQuorum
 	// shared is closed once reached is set.
 	shared chan struct{}
 	// uses counts its parcels, and those who may yet seal one.
@@ -31,13 +33,10 @@ type epochKey struct {
 func (o *owner) newKey(ctx context.Context, d *directory.Directory, reseal bool) *epochKey {
 	sizes, escrow := sizesOf(d), o.pairings(d)
 	lock, shares := newLock(o.env.Key, sizes.Threshold, cmp.Or(len(escrow), sizes.Holders), escrow...)
-	useful := sizes.Threshold
-	if lock.escrow { // Any other relay finds its share in the lock.
-		useful = 1
-	}
+	parcelQuorum, keyQuorum := d.CustodyQuorums(o.env.Self)
 	k := &epochKey{
-		placed: placed{name: lock.keyName, holders: make([]holder, len(shares)), quorum: sizes.keyQuorum(kinOf(d, o.env.Self), useful)},
-		lock:   lock, key: lock.keyOf(o.env.Key),
+		placed: placed{name: lock.keyName, holders: make([]holder, len(shares)), quorum: keyQuorum},
+		lock:   lock, key: lock.keyOf(o.env.Key), parcelQuorum: parcelQuorum,
 		under: d, madeAt: time.Now(), dealt: map[string]Share{}, shared: make(chan struct{}), uses: 2,
 	}
 	o.mu.Lock()
@@ -45,7 +44,7 @@ func (o *owner) newKey(ctx context.Context, d *directory.Directory, reseal bool)
 		o.makeCurrent(k)
 	}
 	o.mu.Unlock()
-	p := &placement{owner: o, placed: &k.placed, parcel: lock.bare(), reseal: reseal, useful: useful}
+	p := &placement{owner: o, placed: &k.placed, parcel: lock.bare(), reseal: reseal, useful: keyQuorum.Useful}
 	p.shareFor = func(slot int, holder string) Share {
 		k.dealt[holder] = shares[slot]
 		return shares[slot]

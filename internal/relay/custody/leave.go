@@ -16,8 +16,8 @@ import (
 func (v *vault) serveLeave(_ context.Context, _ string, request LeaveRequest) (reply LeaveReply, _ error) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if a := v.accounts[tenant{request.Name, request.Owner}]; a != nil {
-		reply.Left = max(-a.silence, 0)
+	for _, a := range v.accountsOf(tenant{request.Name, request.Owner}) {
+		reply.Left = max(-a.silence, reply.Left)
 	}
 	return reply, nil
 }

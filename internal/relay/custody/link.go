@@ -120,7 +120,7 @@ func (o *owner) renewAll() (near []*link) {
 // serveRemind is how an owner learns of a custodian that it has forgotten, or
 // that has restarted and may have lost its disk.
 func (o *owner) serveRemind(_ context.Context, from string, request RemindRequest) (RemindReply, error) {
-	if _, ok := relayNamed(o.env.Directory.Get(), from); !ok || from == o.env.Self || request.Owner != ownerKeyOf(o.env.Key) {
+	if _, ok := relayNamed(o.env.Directory.Get(), from); !ok || from == o.env.Self || request.Owner != ownerKeyOf(privateKeyFor(o.env, request.Owner)) {
 		return RemindReply{}, errNotOwner
 	}
 	o.mu.Lock()

@@ -242,7 +242,7 @@ func (o *owner) dormantRoom(d *directory.Directory) int64 {
 
 // reclaim takes back one of this relay's parcels, and reports whether it did.
 func (o *owner) reclaim(p parcel) bool {
-	contents, err := p.openAsOwner(o.env.Key)
+	contents, err := p.openAsOwner(privateKeyFor(o.env, p.owner))
 	if err != nil || !o.adopt(p, contents, false) {
 		return false
 	}

@@ -40,7 +40,7 @@ const (
 type placed struct {
 	name    Name
 	holders []holder // By slot.
-	quorum  quorum
+	quorum  directory.CustodyQuorum
 	// reached is how far it came when this process placed it.
 	reached outcome
 	// forfeit is set if a relay took it and did not renew the lease.
@@ -84,7 +84,7 @@ type answer struct {
 func (o *owner) place(ctx context.Context, k *epochKey, l *load, reseal bool) outcome {
 	sizes, sealed := sizesOf(k.under), k.lock.seal(k.key, l.encode(k.under.Serial()))
 	r := &record{
-		placed: placed{name: sealed.name, holders: make([]holder, sizes.Custodians), quorum: sizes.parcelQuorum(k.quorum.kin)},
+		placed: placed{name: sealed.name, holders: make([]holder, sizes.Custodians), quorum: k.parcelQuorum},
 		cargo:  l.cargo, size: len(sealed.raw),
 		key: k, keyName: k.name, since: cmp.Or(l.since, time.Now()), resealed: reseal, busy: true,
 	}
@@ -145,11 +145,11 @@ func (p *placement) collect(ctx context.Context, written <-chan struct{}) outcom
 	}
 	for {
 		confirmed, possible := p.count()
-		if result == onOwnDisk && quorum.isMetBy(confirmed) {
+		if result == onOwnDisk && quorum.IsMetBy(confirmed) {
 			return durable
 		}
 		mayYetBeCopied := p.reseal && len(confirmed) < p.useful && possible >= p.useful // No client waits to hear that.
-		if result == onOwnDisk && (possible < quorum.total || possible == len(confirmed)) && !mayYetBeCopied {
+		if result == onOwnDisk && (possible < quorum.Total || possible == len(confirmed)) && !mayYetBeCopied {
 			return result
 		}
 		select {
@@ -161,7 +161,7 @@ func (p *placement) collect(ctx context.Context, written <-chan struct{}) outcom
 			if p.timeLeft() <= 0 {
 				return result
 			}
-			if !quorum.isMetBy(confirmed) {
+			if !quorum.IsMetBy(confirmed) {
 				p.hedge(ctx, len(confirmed))
 			}
 			timer.Reset(min(hedgeAfter, p.timeLeft()))
@@ -256,7 +256,7 @@ func (p *placement) nextCustodian(slot int) (*link, Share) {
 	defer p.mu.Unlock()
 	for _, even := range []struct{ kin, down bool }{{}, {kin: true}, {kin: true, down: true}} {
 		for _, node := range ring {
-			if slices.Contains(p.tried, node.Name) || !even.kin && p.placed.quorum.crowdsOut(node.Name, p.tried, len(p.open)) {
+			if slices.Contains(p.tried, node.Name) || !even.kin && p.placed.quorum.CrowdsOut(node.Name, p.tried, len(p.open)) {
 				continue
 			}
 			l := p.linkTo(node.Name)

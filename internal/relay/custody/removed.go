@@ -9,10 +9,10 @@ import (
 // A parcel counts on certain relays: its custodians, its key's holders, and in a small network those that it has escrow for.
 // Once one of them is removed, the parcel is sealed again, and until then the relay is unready.
 
-// hasLeft reports whether d lacks a relay. One with a new key is another relay.
+// hasLeft reports whether d lacks a relay, or has it leaving.
 func hasLeft(d *directory.Directory, old directory.Node) bool {
 	now, listed := relayNamed(d, old.Name)
-	return !listed || !now.Key.Equal(old.Key)
+	return !listed || now.Leaving || !now.Continues(old)
 }
 
 func anyHasLeft(before, d *directory.Directory) bool {
@@ -26,7 +26,7 @@ func (r *record) countsOnRemoved(d *directory.Directory) bool {
 		return r.staleEscrow
 	case r.key.under == d:
 		return false
-	case usesEscrow(r.key.under) || usesEscrow(d): // From seven relays, only a removal leads to escrow.
+	case r.key.under.UsesEscrow() || d.UsesEscrow(): // From seven relays, only a removal leads to escrow.
 		return anyHasLeft(r.key.under, d)
 	}
 	return slices.ContainsFunc(slices.Concat(r.holders, r.key.holders), func(h holder) bool {

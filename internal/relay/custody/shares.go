@@ -29,13 +29,11 @@ func (v *vault) serveReveal(ctx context.Context, from string, request RevealRequ
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	a := v.accounts[tenant{request.Name, request.Owner}]
-	if a == nil {
-		return reply, nil
-	}
-	a.askedAt, reply.Holds = time.Now(), true
-	if a.asked.Raise(); a.lapsed {
-		reply.Shares = a.sharesOf(request.Keys)
+	for _, a := range v.accountsOf(tenant{request.Name, request.Owner}) {
+		a.askedAt, reply.Holds = time.Now(), true
+		if a.asked.Raise(); a.lapsed {
+			reply.Shares = append(reply.Shares, a.sharesOf(request.Keys)...)
+		}
 	}
 	return reply, nil
 }

@@ -7,7 +7,7 @@ import (
 )
 
 func TestOneLiarCannotEndARestartedOwnersLeaseInASmallNetwork(t *testing.T) {
-	for _, relays := range []int{fewestWithEscrow, mostWithEscrow} {
+	for _, relays := range []int{4, 6} {
 		t.Run(fmt.Sprint(relays, " relays"), func(t *testing.T) {
 			simulateLease(t, relays, shortLease, func(w *world) {
 				w.lie(w.ring(first)[1], givesNoShares)

@@ -2,6 +2,7 @@ package custody
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"slices"
 	"sync"
@@ -140,15 +141,26 @@ func (v *vault) accountOf(t tenant) *account {
 }
 
 func (a *account) put(p parcel, share Share, synced bool) {
-	if _, found := a.items[p.name]; !found {
-		if a.bytes += int64(len(p.raw)); !p.isBare() {
+	a.add(p.name, item{
+		keyName: p.keyName, owner: p.owner, share: share, bare: p.isBare(), escrow: p.escrow,
+		synced: synced, writing: !synced, size: int32(len(p.raw)),
+	})
+}
+
+func (a *account) add(name Name, held item) {
+	if _, found := a.items[name]; !found {
+		if a.bytes += int64(held.size); !held.bare {
 			a.parcels++
 		}
 	}
-	a.items[p.name] = item{
-		keyName: p.keyName, owner: p.owner, share: share, bare: p.isBare(), escrow: p.escrow,
-		synced: synced, writing: !synced, size: int32(len(p.raw)),
+	a.items[name] = held
+}
+
+func (a *account) remove(name Name) {
+	if a.bytes -= int64(a.items[name].size); !a.items[name].bare {
+		a.parcels--
 	}
+	delete(a.items, name)
 }
 
 // list names what is synced.
@@ -166,7 +178,7 @@ func (a *account) list() (parcels, keys []Name) {
 // isListed reports whether the directory has the tenant as a relay, with that key.
 func (v *vault) isListed(t tenant) bool {
 	node, ok := relayNamed(v.env.Directory.Get(), t.name)
-	return ok && OwnerKey(node.Key) == t.key
+	return ok && node.HasKey(ed25519.PublicKey(t.key[:]))
 }
 
 // renew returns a caller's account with its lease renewed. An owner that the
@@ -176,6 +188,7 @@ func (v *vault) renew(t tenant) (*account, error) {
 		return nil, errNotOwner
 	}
 	a := v.accountOf(t)
+	v.absorb(a)
 	a.stalled += min(time.Since(a.heardAt), paceOf(v.env).lease)
 	if a.heardAt = time.Now(); v.isForfeit(a) {
 		a.silence = max(a.silence, 0) // Its leave ends too.
@@ -326,10 +339,7 @@ func (v *vault) drop(a *account, name Name, batch *kv.Batch) {
 	if !held.synced || held.writing {
 		return
 	}
-	if a.bytes -= int64(held.size); !held.bare {
-		a.parcels--
-	}
-	delete(a.items, name)
+	a.remove(name)
 	v.shelf.remove(label{name, a.name}, batch)
 }
 

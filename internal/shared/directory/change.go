@@ -3,6 +3,7 @@ package directory
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"reflect"
 	"slices"
 	"strconv"
@@ -14,7 +15,7 @@ import (
 // maxRemoved is the number of crashes that an acknowledged head survives.
 const maxRemoved = 2
 
-// CheckStep refuses a change that relays and homes are not built to survive. Peers stop
+// CheckStep refuses a change that the placement of old would not survive. Peers stop
 // talking to a node that is removed, so to them it has crashed with its disk.
 func CheckStep(old, next *Directory) error {
 	if old.Salt() != next.Salt() {
@@ -23,22 +24,25 @@ func CheckStep(old, next *Directory) error {
 	if was := old.spec.Handovers; len(was) > 0 && !slices.Contains(next.spec.Handovers, was[0]) {
 		return errors.New("without its hand-over lines, nodes and clients that pinned an earlier keeper's key cannot read the directory")
 	}
-	for _, role := range []Role{Relay, Auditor} {
-		if removed := countRemoved(old, next, role); removed > maxRemoved {
-			return fmt.Errorf("removing or replacing %d %ss at once could lose acknowledged heads: take %d at a time", removed, role, maxRemoved)
-		}
-	}
-	// Relays make up for missing auditors, so one head's three disks may be of both roles.
-	auditors := len(slices.DeleteFunc(slices.Clone(old.spec.Nodes), func(node Node) bool { return node.Role != Auditor }))
-	if auditors > maxRemoved && len(next.Auditors()) <= maxRemoved {
+	if len(old.Auditors()) > maxRemoved && len(next.Auditors()) <= maxRemoved {
 		return errors.New("with under three auditors, the hashes of heads that are already folded would be on fewer than three disks: add an auditor first")
 	}
+	gone := removed(old, next)
 	// New relays can displace those that make up the copies, and then only an auditor can bring them over.
-	if added := countRemoved(next, old, Relay); auditors <= maxRemoved && added > maxRemoved && countRemoved(old, next, Auditor) > 0 {
+	added := len(next.Relays()) - len(old.Relays()) + len(gone.among(namesOf(old.Relays())))
+	if len(old.Auditors()) <= maxRemoved && added > maxRemoved && len(gone.among(namesOf(old.Auditors()))) > 0 {
 		return fmt.Errorf("with under three auditors, adding %d relays while an auditor is removed or replaced could lose acknowledged heads: add them first", added)
 	}
-	if removed := countRemoved(old, next, Relay) + countRemoved(old, next, Auditor); auditors <= maxRemoved && removed > maxRemoved {
-		return fmt.Errorf("with under three auditors, removing or replacing %d nodes at once could lose acknowledged heads: take %d at a time", removed, maxRemoved)
+	// Only nodes that stay on the ring hand on the hashes of folded heads.
+	offRing := maps.Clone(gone)
+	for _, node := range next.spec.Nodes {
+		offRing[node.Name] = gone[node.Name] || node.Leaving
+	}
+	if l, lost := old.lostHashes(offRing); lost {
+		return fmt.Errorf("without %v: take fewer of them at a time", l)
+	}
+	if l, lost := old.lossWithout(gone); lost {
+		return fmt.Errorf("without %v: take fewer of them at a time, or mark them as leaving first. A new key needs its old_key", l)
 	}
 	return nil
 }
@@ -89,7 +93,11 @@ func (d *Directory) StepNotes(next Spec) []byte {
 
 // CheckFirstStep is CheckStep from the edition of the notes in a source, if it has any.
 func CheckFirstStep(source []byte, next *Directory) error {
-	return CheckStep(&Directory{spec: stepNotesIn(source, next.Salt())}, next)
+	old := stepNotesIn(source, next.Salt())
+	if handed, err := ParseSource("", source); err == nil {
+		old.Placement = handed.Placement
+	}
+	return CheckStep(&Directory{spec: old, rings: map[Role]ring{Relay: newRing(old, Relay), Auditor: newRing(old, Auditor)}}, next)
 }
 
 // stepNotesIn reads only what comes before the first table, since applicants write the entries.
@@ -112,15 +120,15 @@ func stepNotesIn(source []byte, salt string) Spec {
 	return old
 }
 
-// countRemoved also counts a node that has another place, since its neighbours lose it just the same.
-func countRemoved(old, next *Directory, role Role) (removed int) {
+// removed also has each node that has another place, since its neighbours lose it just the same.
+func removed(old, next *Directory) nameSet {
+	gone := nameSet{}
 	for _, node := range old.spec.Nodes {
-		moved := hasMoved(old, next, node.Name)
-		if now, ok := next.Node(node.Name); node.Role == role && (!ok || moved || now.Role != role || !now.Key.Equal(node.Key)) {
-			removed++
+		if now, _ := next.Node(node.Name); !now.Continues(node) || hasMoved(old, next, node.Name) {
+			gone[node.Name] = true
 		}
 	}
-	return removed
+	return gone
 }
 
 // Changes describes how next differs from old, one line for each difference.

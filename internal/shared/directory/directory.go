@@ -35,6 +35,11 @@ type Node struct {
 	Addr string // host:port at which peers reach it
 	URL  string // where clients reach it; may be empty
 
+	// OldKey, if set, is the key that Key replaces. Peers accept both, so the node need not switch at any one moment.
+	OldKey ed25519.PublicKey
+	// Leaving takes the node off the ring and its shards. Peers still talk to it, so it can hand over what it has.
+	Leaving bool
+
 	// Nodes of one operator, or in one zone, may fail together. With none named, a node is its own.
 	Operator, Zone string
 }
@@ -68,6 +73,7 @@ type Directory struct {
 	logs     *head.Logs
 	known    *head.Logs
 	byName   map[string]int
+	authors  []Node
 	rings    map[Role]ring
 	verifier head.Ed25519Verifier
 
@@ -97,7 +103,9 @@ func build(spec Spec, signed []byte) (*Directory, error) {
 		}
 	}
 	for i, node := range spec.Nodes {
-		d.byName[node.Name] = i
+		if d.byName[node.Name] = i; node.Role == Auditor {
+			d.authors = append(d.authors, node)
+		}
 	}
 	return d, d.checkPlacement()
 }
@@ -144,7 +152,7 @@ func (d *Directory) Timing() Timing { return d.spec.Timing }
 // Quorum is the number of auditors that must cosign a head.
 func (d *Directory) Quorum() int { return d.spec.Quorum }
 
-// Node finds a node by name.
+// Node finds a node by name, even one that is leaving. The lists in ring order have no such nodes.
 func (d *Directory) Node(name string) (Node, bool) {
 	i, ok := d.byName[name]
 	if !ok {
@@ -158,6 +166,9 @@ func (d *Directory) Relays() []Node { return d.rings[Relay].all() }
 
 // Auditors lists the auditors in ring order. Do not modify the result.
 func (d *Directory) Auditors() []Node { return d.rings[Auditor].all() }
+
+// Authors lists the auditors whose signatures count, also those that are leaving. Do not modify the result.
+func (d *Directory) Authors() []Node { return d.authors }
 
 // After lists the other nodes of a role in ring order, starting from name's
 // place. A removed node keeps its place, and every other name has one too.

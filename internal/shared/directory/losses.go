@@ -7,46 +7,128 @@ import (
 	"strings"
 )
 
-// Losses says, a line for each, which zones, operators and single nodes the network cannot lose at once.
-// It goes by their numbers alone, because a node that counts copies does not ask where they are.
-func (d *Directory) Losses() (lines []string) {
-	groups := map[string]map[Role]int{}
-	for _, node := range d.spec.Nodes {
-		for kind, label := range map[string]string{"zone ": node.Zone, "operator ": node.Operator} {
-			if label == "" {
-				continue
-			}
-			if groups[kind+label] == nil {
-				groups[kind+label] = map[Role]int{}
-			}
-			groups[kind+label][node.Role]++
+// nameSet holds the nodes that go at once.
+type nameSet map[string]bool
+
+func (s nameSet) among(names []string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !s[name] })
+}
+
+// A loss is something that too few nodes would still have.
+type loss struct {
+	what string
+	with []string // its holders that go
+}
+
+func (l loss) String() string {
+	return fmt.Sprintf("%s, the network could lose %s", strings.Join(slices.Sorted(slices.Values(l.with)), ", "), l.what)
+}
+
+// lossWithout finds something that an acknowledgement or a cosignature counts on, and that goes
+// with some nodes. It takes every node to have been up and ready until then.
+func (d *Directory) lossWithout(gone nameSet) (loss, bool) {
+	for _, find := range []func(nameSet) (loss, bool){d.lostParcels, d.lostDeposits, d.lostHashes, d.lostPledge} {
+		if l, lost := find(gone); lost {
+			return l, true
 		}
 	}
-	tell := func(what string, relays, auditors int) {
-		if harms := d.harmsOfLosing(relays, auditors); len(harms) > 0 {
+	return loss{}, false
+}
+
+// lostParcels looks only at owners that go, since any other opens its own copy.
+func (d *Directory) lostParcels(gone nameSet) (loss, bool) {
+	for _, owner := range d.spec.Nodes {
+		if owner.Role != Relay || !gone[owner.Name] {
+			continue
+		}
+		parcel, key := d.CustodyQuorums(owner.Name)
+		for _, q := range []CustodyQuorum{parcel, key} {
+			if with := gone.among(q.asked(d.After(owner.Name, Relay))); len(with) >= maxRemoved && !q.outlives(with) {
+				return loss{"the pending heads of " + owner.Name, append(with, owner.Name)}, true
+			}
+		}
+	}
+	return loss{}, false
+}
+
+func (d *Directory) lostShard(role Role, gone nameSet) (loss, bool) {
+	if !d.IsWhole() { // No node has worked under it.
+		return loss{}, false
+	}
+	for shard, holders := range d.Shards(role) {
+		if with := gone.among(holders.Present); len(with) == len(holders.Present) {
+			return loss{fmt.Sprintf("the %ss' copies of shard %d", role, shard), with}, true
+		}
+	}
+	return loss{}, false
+}
+
+func (d *Directory) lostDeposits(gone nameSet) (loss, bool) { return d.lostShard(Relay, gone) }
+
+// spareRelays is how many of the first relays may keep hashes in place of missing auditors.
+const spareRelays = 8
+
+func (d *Directory) lostHashes(gone nameSet) (loss, bool) {
+	if len(d.Auditors()) > maxRemoved {
+		return d.lostShard(Auditor, gone)
+	}
+	with := gone.among(namesOf(slices.Concat(d.Auditors(), firstOf(d.Relays(), spareRelays))))
+	return loss{"the copies that relays keep while there are under three auditors", with}, len(with) > maxRemoved
+}
+
+// lostPledge keeps a copy for an auditor that stays, and then loses its disk.
+func (d *Directory) lostPledge(gone nameSet) (loss, bool) {
+	for _, auditor := range d.Auditors() {
+		holders := d.PledgeHolders(auditor.Name)
+		if with := gone.among(holders); !gone[auditor.Name] && len(with) > maxRemoved && len(with) >= PledgeQuorum(len(holders)) {
+			return loss{"the last pledge of " + auditor.Name, with}, true
+		}
+	}
+	return loss{}, false
+}
+
+// Losses says, a line for each, which zones, operators and single nodes the network cannot lose at once.
+// Of a short form, it cannot judge the shards.
+func (d *Directory) Losses() (lines []string) {
+	tell := func(what string, nodes []Node) {
+		if harms := d.harmsOfLosing(nodes); len(harms) > 0 {
 			lines = append(lines, fmt.Sprintf("%s: %s", what, strings.Join(harms, "; ")))
 		}
 	}
-	tell("any one relay", 1, 0)
-	tell("any one auditor", 0, min(1, len(d.Auditors())))
+	tell("any one relay", firstOf(d.Relays(), 1))
+	tell("any one auditor", firstOf(d.Auditors(), 1))
+	groups := map[string][]Node{}
+	for _, node := range slices.Concat(d.Relays(), d.Auditors()) {
+		for kind, label := range map[string]string{"zone ": node.Zone, "operator ": node.Operator} {
+			if label != "" {
+				groups[kind+label] = append(groups[kind+label], node)
+			}
+		}
+	}
 	for _, name := range slices.Sorted(maps.Keys(groups)) {
-		relays, auditors := groups[name][Relay], groups[name][Auditor]
-		tell(fmt.Sprintf("%s (relays: %d, auditors: %d)", name, relays, auditors), relays, auditors)
+		group := Spec{Nodes: groups[name]}
+		tell(fmt.Sprintf("%s (relays: %d, auditors: %d)", name, group.count(Relay), group.count(Auditor)), group.Nodes)
+	}
+	if len(groups) > 0 {
+		return append(lines, "three nodes or more that share no zone or operator: "+harmLoss)
 	}
 	return append(lines, "three nodes or more: "+harmLoss)
 }
 
 const harmLoss = "acknowledged heads may be lost"
 
-func (d *Directory) harmsOfLosing(relays, auditors int) (harms []string) {
-	// Relays make up for auditors that are missing or out of reach, so one head's three disks may be of both roles.
-	if relays+auditors > maxRemoved {
+func (d *Directory) harmsOfLosing(nodes []Node) (harms []string) {
+	gone, group := nameSet{}, Spec{Nodes: nodes}
+	for _, node := range nodes {
+		gone[node.Name] = true
+	}
+	if _, lost := d.lossWithout(gone); lost {
 		harms = append(harms, harmLoss)
 	}
-	if len(d.Relays())-relays < MinRelays {
+	if len(d.Relays())-group.count(Relay) < MinRelays {
 		harms = append(harms, "no new head is acknowledged")
 	}
-	if left := len(d.Auditors()) - auditors; auditors > 0 && left == 0 {
+	if left := len(d.Auditors()) - group.count(Auditor); group.count(Auditor) > 0 && left == 0 {
 		harms = append(harms, "no head is judged")
 	} else if left < d.Quorum() {
 		harms = append(harms, "no head gets its quorum of cosignatures")

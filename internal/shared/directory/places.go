@@ -79,6 +79,11 @@ func (s Spec) placed(lot placement.Lot) Placement {
 		}
 		ring, places := placement.Seat(members, last.places, lot)
 		maps.Copy(next.places, places)
+		for _, node := range s.Nodes {
+			if node.Leaving && node.Role == role {
+				next.places[node.Name], deal.Leaving = last.seatOf(node.Name).place, append(deal.Leaving, node.Name)
+			}
+		}
 		deal.Ring, deal.Last, deal.Seated = ring, last.shards[role], last.places
 		deal.Lot, deal.Serial, deal.Copies = lot+placement.Lot(role), s.Serial, s.copies(role)
 		next.shards[role] = deal.Table()

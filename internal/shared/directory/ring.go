@@ -45,3 +45,12 @@ func (r ring) after(s seat) []Node {
 	}
 	return slices.Clip(r.twice[start:end])
 }
+
+func firstOf(nodes []Node, count int) []Node { return slices.Clip(nodes[:min(len(nodes), count)]) }
+
+func namesOf(nodes []Node) (names []string) {
+	for _, node := range nodes {
+		names = append(names, node.Name)
+	}
+	return names
+}

@@ -38,10 +38,12 @@ type entry struct {
 	Name     string `toml:"name"`
 	Role     Role   `toml:"role"`
 	Key      string `toml:"key"`
+	OldKey   string `toml:"old_key,omitempty"`
 	Addr     string `toml:"addr"`
 	URL      string `toml:"url,omitempty"`
 	Operator string `toml:"operator,omitempty"`
 	Zone     string `toml:"zone,omitempty"`
+	Leaving  bool   `toml:"leaving,omitempty"`
 }
 
 // ParseSource reads and validates the unsigned file that the keeper edits.
@@ -89,7 +91,10 @@ func (doc *document) spec() (Spec, error) {
 		if err != nil {
 			return Spec{}, fieldError("node", i, "key", "%w", err)
 		}
-		spec.Nodes[i] = Node{Name: e.Name, Role: e.Role, Key: key, Addr: e.Addr, URL: e.URL, Operator: e.Operator, Zone: e.Zone}
+		spec.Nodes[i] = Node{Name: e.Name, Role: e.Role, Key: key, Addr: e.Addr, URL: e.URL, Operator: e.Operator, Zone: e.Zone, Leaving: e.Leaving}
+		if spec.Nodes[i].OldKey, err = ParseKey(e.OldKey); err != nil && e.OldKey != "" {
+			return Spec{}, fieldError("node", i, "old_key", "%w", err)
+		}
 	}
 	return spec, nil
 }
@@ -122,7 +127,10 @@ func (doc *document) text(handovers []string) ([]byte, error) {
 }
 
 func (n Node) entry() entry {
-	return entry{Name: n.Name, Role: n.Role, Key: FormatKey(n.Key), Addr: n.Addr, URL: n.URL, Operator: n.Operator, Zone: n.Zone}
+	return entry{
+		Name: n.Name, Role: n.Role, Key: FormatKey(n.Key), OldKey: FormatKey(n.OldKey),
+		Addr: n.Addr, URL: n.URL, Operator: n.Operator, Zone: n.Zone, Leaving: n.Leaving,
+	}
 }
 
 // Source is the node's [[node]] table, ready to append to a source file.

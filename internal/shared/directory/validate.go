@@ -42,10 +42,11 @@ func (s Spec) withDefaults(keeper ed25519.PublicKey) Spec {
 	return s
 }
 
+// count leaves out the nodes that are leaving, as withRole does.
 func (s Spec) count(role Role) int {
 	n := 0
 	for _, node := range s.Nodes {
-		if node.Role == role {
+		if node.Role == role && !node.Leaving {
 			n++
 		}
 	}
@@ -53,7 +54,7 @@ func (s Spec) count(role Role) int {
 }
 
 func (s Spec) withRole(role Role) []Node {
-	return slices.DeleteFunc(slices.Clone(s.Nodes), func(node Node) bool { return node.Role != role })
+	return slices.DeleteFunc(slices.Clone(s.Nodes), func(node Node) bool { return node.Role != role || node.Leaving })
 }
 
 func fieldError(table string, index int, key, format string, args ...any) error {
@@ -108,7 +109,11 @@ func (s Spec) validateNodes() error {
 		if key, err := node.check(); err != nil {
 			return fieldError("node", i, key, "%w", err)
 		}
-		for _, unique := range [][2]string{{"name", node.Name}, {"key", string(node.Key)}, {"addr", node.Addr}} {
+		uniques := [][2]string{{"name", node.Name}, {"key", string(node.Key)}, {"addr", node.Addr}}
+		if node.OldKey != nil {
+			uniques = append(uniques, [2]string{"key", string(node.OldKey)})
+		}
+		for _, unique := range uniques {
 			if owner, taken := owners[unique]; taken {
 				return fieldError("node", i, unique[0], "%s has the same %s as the earlier entry %s", node.Name, unique[0], owner)
 			}
@@ -135,6 +140,9 @@ func (n Node) check() (key string, err error) {
 	}
 	if len(n.Key) != ed25519.PublicKeySize {
 		return "key", errors.New("not an Ed25519 public key")
+	}
+	if n.OldKey != nil && (len(n.OldKey) != ed25519.PublicKeySize || n.OldKey.Equal(n.Key)) {
+		return "old_key", errors.New("want the Ed25519 public key that the node had before")
 	}
 	if !validAddr(n.Addr) {
 		return "addr", fmt.Errorf("%q is not a host:port that others can dial", n.Addr)

@@ -23,10 +23,21 @@ func (f *Feed) signer() Signer { return SignerOf(ed25519.PublicKey(f.env.Key[ed2
 
 func signersOf(d *directory.Directory) map[Signer]bool {
 	signers := map[Signer]bool{}
-	for _, node := range d.Auditors() {
-		signers[SignerOf(node.Key)] = true
+	for _, node := range d.Authors() {
+		for _, key := range node.Keys() {
+			signers[SignerOf(key)] = true
+		}
 	}
 	return signers
+}
+
+func authorOf(d *directory.Directory, signer Signer) (directory.Node, bool) {
+	for _, node := range d.Authors() {
+		if SignerOf(node.Key) == signer || node.OldKey != nil && SignerOf(node.OldKey) == signer {
+			return node, true
+		}
+	}
+	return directory.Node{}, false
 }
 
 // Block is a part of a stream. It may have no entries. It is signed and stored as it travels, so its layout is fixed.
@@ -96,11 +107,10 @@ func (f *Feed) takeBlocks(ctx context.Context, from string, encoded [][]byte) (f
 
 func (f *Feed) takeRun(ctx context.Context, from string, run []Block) (taken int, err error) {
 	d, stream, serial := f.env.Directory.Get(), run[0].Stream, run[0].Serial
-	i := slices.IndexFunc(d.Auditors(), func(n directory.Node) bool { return SignerOf(n.Key) == stream.Signer })
-	if run = slices.DeleteFunc(run, f.shelf.has); i < 0 || len(run) == 0 || !f.carries(stream.Lane) {
+	author, listed := authorOf(d, stream.Signer)
+	if run = slices.DeleteFunc(run, f.shelf.has); !listed || len(run) == 0 || !f.carries(stream.Lane) {
 		return 0, nil
 	}
-	author := d.Auditors()[i]
 	done, err := f.awaitTurn(ctx, run)
 	if err != nil {
 		return 0, err
@@ -109,7 +119,7 @@ func (f *Feed) takeRun(ctx context.Context, from string, run []Block) (taken int
 	delivery := Delivery{From: from, Author: author.Name, Lane: stream.Lane}
 	run = slices.DeleteFunc(run, f.shelf.has)
 	for _, b := range run {
-		if !ed25519.Verify(author.Key, b.Message(), b.Signature) {
+		if !author.Signed(b.Message(), b.Signature) {
 			return 0, f.cutOff(from, errors.New("a block's signature is wrong"))
 		}
 		entries, malformed := b.entries()

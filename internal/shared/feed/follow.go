@@ -2,6 +2,7 @@ package feed
 
 import (
 	"context"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -147,14 +148,11 @@ func (f *Feed) follow(ctx context.Context, name string, lane Lane, l *link) {
 }
 
 func (f *Feed) poll(ctx context.Context, name string, lane Lane, l *link) error {
-	want, signer := Want{Lane: lane, Own: f.options.Auditor}, anySigner
+	want := Want{Lane: lane, Own: f.options.Auditor}
 	var told Vector
 	var rolled time.Time
 	for {
-		if node, listed := f.env.Directory.Get().Node(name); listed && want.Own {
-			signer = SignerOf(node.Key)
-		}
-		have := f.shelf.vector(lane, signer)
+		have := f.vectorFor(name, want)
 		if want.Have = have; !want.Own {
 			want.Base, want.Turn, want.Have, told = want.Turn, rand.Uint64()|1, have.since(told), have
 		}
@@ -186,13 +184,26 @@ func (f *Feed) poll(ctx context.Context, name string, lane Lane, l *link) error 
 		}
 		// A page of nothing new may come again, for instance while the two directories differ.
 		// It does not if its blocks have come another way meanwhile.
-		repeats := len(page.Blocks) > 0 && fresh == 0 && (!want.Own || len(f.shelf.vector(lane, signer).since(have)) == 0)
+		repeats := len(page.Blocks) > 0 && fresh == 0 && (!want.Own || len(f.vectorFor(name, want).since(have)) == 0)
 		if want.Wait = true; page.Serial > serial { // No poll is held then.
 			clock.Sleep(ctx, maxPause)
 		} else if !want.Own && !page.More || repeats {
 			clock.Sleep(ctx, min(pausePerAuditor*time.Duration(1+len(f.env.Directory.Get().Auditors())), maxPause))
 		}
 	}
+}
+
+// vectorFor says what this node has of the streams that a poll of name can bring.
+func (f *Feed) vectorFor(name string, want Want) Vector {
+	node, listed := f.env.Directory.Get().Node(name)
+	if !listed || !want.Own {
+		return f.shelf.vector(want.Lane, anySigner)
+	}
+	have := f.shelf.vector(want.Lane, SignerOf(node.Key))
+	if node.OldKey != nil {
+		maps.Copy(have, f.shelf.vector(want.Lane, SignerOf(node.OldKey)))
+	}
+	return have
 }
 
 // awaitAnswer returns when a peer is back. Its pings overlap, so that a lost one does not delay that.

@@ -48,7 +48,7 @@ func (f *Feed) Health() map[string]Health {
 // Problem says why this node cannot do its job, or cannot catch up. It is empty if all is well.
 func (f *Feed) Problem() string {
 	d := f.env.Directory.Get()
-	if node, listed := d.Node(f.env.Self); !listed || !node.Key.Equal(f.env.Key.Public()) {
+	if node, listed := d.Node(f.env.Self); !listed || !node.HasKey(f.env.Key.Public()) {
 		return "this node, or its key, is removed from the directory"
 	}
 	// So few relays may be liars, who must not take a node out of service.

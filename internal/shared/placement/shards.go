@@ -26,8 +26,9 @@ type Deal struct {
 	Copies int      // holders of a shard, if there are so many members
 	// Ceiling is the most that a member holds for the sake of spread, in even shares. It is what a rare label can gain.
 	Ceiling float64
-	Last    *Table // nil if there is none
-	Seated  Places // the members of the last edition; with none, all shards are dealt anew
+	Last    *Table   // nil if there is none
+	Seated  Places   // the members of the last edition; with none, all shards are dealt anew
+	Leaving []string // hold nothing, but stay among the previous holders
 	Lot     Lot
 	Serial  uint64
 }
@@ -56,7 +57,7 @@ func (d Deal) Table() *Table {
 		b.resize()
 	}
 	b.improve(moves)
-	return b.table(d.Last)
+	return b.table(d.Last, d.Leaving)
 }
 
 // dealArcs gives equal runs of shards to neighbours on the ring, which makes no more sets than there are members.
@@ -79,7 +80,7 @@ func (b *board) keep(last *Table) {
 	}
 }
 
-func (b *board) table(last *Table) *Table {
+func (b *board) table(last *Table, leaving []string) *Table {
 	var table Table
 	for shard, set := range b.sets {
 		holders := &table[shard]
@@ -90,7 +91,8 @@ func (b *board) table(last *Table) *Table {
 			continue
 		}
 		for _, name := range slices.Concat(last[shard].Present, last[shard].Previous) {
-			if m, listed := b.byName[name]; listed && !slices.Contains(set, m) && len(holders.Previous) < 2*b.copies {
+			m, isMember := b.byName[name]
+			if (isMember && !slices.Contains(set, m) || slices.Contains(leaving, name)) && len(holders.Previous) < 2*b.copies {
 				holders.Previous = append(holders.Previous, name)
 			}
 		}

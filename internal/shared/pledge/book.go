@@ -18,9 +18,7 @@ import (
 )
 
 const (
-	auditorHolders = 4
-	relayHolders   = 5
-	callLimit      = 2 * time.Second
+	callLimit = 2 * time.Second
 	// maxLives bounds Earlier. A pledge of a life that has dropped out is merely
 	// taken in again.
 	maxLives = 256
@@ -30,6 +28,8 @@ const (
 
 // ErrTooFewHolders means that the auditor must not cosign for now.
 var ErrTooFewHolders = errors.New("too few of the auditor's peers answer")
+
+var errOldKey = errors.New("the auditor has yet to switch to its new key")
 
 // Book is an auditor's side. It is not safe for concurrent use.
 type Book struct {
@@ -77,15 +77,9 @@ func NewBook(env host.Env) *Book {
 // Close ends the calls that are still under way.
 func (b *Book) Close() { close(b.closed) }
 
-func holdersOf(d *directory.Directory, auditor string) (names []string) {
-	auditors, relays := d.After(auditor, directory.Auditor), d.After(auditor, directory.Relay)
-	for _, node := range slices.Concat(auditors[:min(len(auditors), auditorHolders)], relays[:min(len(relays), relayHolders)]) {
-		names = append(names, node.Name)
-	}
-	return names
-}
+func holdersOf(d *directory.Directory, auditor string) []string { return d.PledgeHolders(auditor) }
 
-func quorumOf(holders []string) int { return (2*len(holders) + 2) / 3 }
+func quorumOf(holders []string) int { return directory.PledgeQuorum(len(holders)) }
 
 type answer[Reply any] struct {
 	from  string
@@ -165,6 +159,9 @@ func hasQuorum(holders []string, counts func(name string) bool) bool {
 // must have succeeded just before, and claims must cover all that it ever gave.
 func (b *Book) Make(ctx context.Context, claims []Claim) error {
 	d := b.env.Directory.Get()
+	if self, listed := d.Node(b.env.Self); listed && !self.Key.Equal(b.public) { // Holders would file it under the other key.
+		return errOldKey
+	}
 	// Under an edition that this life never saw, another may have pledged to any node.
 	if d.Serial() != b.serial && (!b.established || d.Serial() != b.serial+1) {
 		b.search, b.established = &search{}, false

@@ -3,6 +3,7 @@ package pledge
 import (
 	"context"
 	"crypto/ed25519"
+	"slices"
 	"strings"
 
 	"keelstone.example/treepollen/head"
@@ -42,12 +43,17 @@ func (h *Holder) KeepCosignature(auditor ed25519.PublicKey, of feed.Key, line []
 	if size <= h.cosigned[string(key)] {
 		return
 	}
-	if cosigned, found := find(of); found {
+	if cosigned, found := find(of); found && (!h.isChangingTo(auditor) || isCosignature(auditor, cosigned, line)) {
 		var b kv.Batch
 		b.Set(key, peer.Encode(cosignature{Size: size, Checkpoint: cosigned.Bytes(), Line: line}))
 		h.env.Store.Write(&b)
 		h.cosigned[string(key)] = size
 	}
+}
+
+// isChangingTo reports whether the auditor with this key may still send lines of its old one.
+func (h *Holder) isChangingTo(key ed25519.PublicKey) bool {
+	return slices.ContainsFunc(h.env.Directory.Get().Auditors(), func(n directory.Node) bool { return n.OldKey != nil && n.Key.Equal(key) })
 }
 
 func (h *Holder) serveCosignatures(_ context.Context, from string, _ struct{}) (own []cosignature, err error) {

@@ -190,7 +190,7 @@ func (v *Verifier) VerifyID(d *directory.Directory, id head.ID, r Receipt) bool 
 	known := slices.ContainsFunc([]map[signed]struct{}{v.newer, v.older}, func(m map[signed]struct{}) bool { _, ok := m[batch]; return ok })
 	v.mu.Unlock()
 	if known || !ed25519.Verify(auditor.Key, message(batch.root), r.Signature) {
-		return known
+		return known || auditor.OldKey != nil && ed25519.Verify(auditor.OldKey, message(batch.root), r.Signature)
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()

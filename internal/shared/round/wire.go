@@ -2,7 +2,6 @@ package round
 
 import (
 	"context"
-	"crypto/ed25519"
 	"errors"
 	"sync"
 	"time"
@@ -79,7 +78,7 @@ func (a Answer) message(q Question) []byte {
 
 func signedBy(d *directory.Directory, name string, role directory.Role, message, signature []byte) bool {
 	node, _ := d.Node(name)
-	return node.Role == role && ed25519.Verify(node.Key, message, signature)
+	return node.Role == role && node.Signed(message, signature)
 }
 
 // gate admits the questions that relays bring, their own or others'.

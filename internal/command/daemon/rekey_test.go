@@ -1,0 +1,35 @@
+package daemon
+
+import (
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"keelstone.example/treepollen/internal/command/nodedir"
+	"keelstone.example/treepollen/internal/machine/must"
+	"keelstone.example/treepollen/internal/shared/directory"
+)
+
+func TestANodeSwitchesToItsNewKeyAndStillReachesAPeerThatMissedTheEdition(t *testing.T) {
+	t.Parallel()
+	relay, auditor := newNetwork(t)
+	auditor.start()
+	rekey := func() directory.Node { return must.Get(must.Get(nodedir.Load(auditor.Dir)).Rekey(slog.Default())) }
+	entry := rekey()
+	if again := rekey(); !again.Key.Equal(entry.Key) || !again.OldKey.Equal(entry.OldKey) {
+		t.Fatal("a second run has made another key")
+	}
+	keeper := nodedir.Keeper{Dir: filepath.Dir(relay.Dir)}
+	path, old := filepath.Join(keeper.Dir, nodedir.SourceFile), directory.FormatKey(entry.OldKey)
+	source := strings.Replace(string(must.Get(os.ReadFile(path))), old, directory.FormatKey(entry.Key)+"'\nold_key = '"+old, 1)
+	must.Do(os.WriteFile(path, []byte(source), 0o644))
+	second, _, err := keeper.Sign(false)
+	must.Do(err)
+
+	must.Do(os.WriteFile(auditor.path(nodedir.DirectoryFile), second.Bytes(), 0o644))
+	auditor.awaitLog("role=auditor directory=2")
+	relay.start()
+	relay.awaitLog("took a newer directory")
+}

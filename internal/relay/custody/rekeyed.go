@@ -1,0 +1,51 @@
+package custody
+
+import (
+	"crypto/ed25519"
+
+	"keelstone.example/treepollen/internal/machine/host"
+)
+
+// A relay that changes its key keeps its lease, so no heir sees its heads. Its custodians
+// move the old key's parcels to the new one's account, and it opens and seals them again.
+
+// privateKeyFor gives the old key if that is the one named, and else the present one.
+func privateKeyFor(env host.Env, named OwnerKey) ed25519.PrivateKey {
+	if env.OldKey != nil && ownerKeyOf(env.OldKey) == named {
+		return env.OldKey
+	}
+	return env.Key
+}
+
+// absorb gives an owner's account what it holds under its old key. It needs v.mu.
+func (v *vault) absorb(a *account) {
+	owner, _ := v.env.Directory.Get().Node(a.name)
+	if owner.OldKey == nil {
+		return
+	}
+	old := v.accounts[tenant{a.name, OwnerKey(owner.OldKey)}]
+	if old == nil || old == a {
+		return
+	}
+	for name, held := range old.items {
+		if !held.writing {
+			old.remove(name)
+			a.add(name, held)
+		}
+	}
+}
+
+// accountsOf lists an owner's accounts, under the key given and those that are listed. Its
+// custodians differ on which has a parcel, until all have heard from the new key. It needs v.mu.
+func (v *vault) accountsOf(t tenant) (found []*account) {
+	keys := []ed25519.PublicKey{t.key[:]}
+	if node, _ := v.env.Directory.Get().Node(t.name); node.HasKey(keys[0]) {
+		keys = node.Keys()
+	}
+	for _, key := range keys {
+		if a := v.accounts[tenant{t.name, OwnerKey(key)}]; a != nil {
+			found = append(found, a)
+		}
+	}
+	return found
+}
