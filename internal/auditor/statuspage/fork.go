@@ -26,7 +26,9 @@ type forkView struct {
 	Proven            time.Time
 	// Size is where the two histories are shown to differ.
 	Size uint64
-	// Before is the size of the last head below that on the followed branch, or
+	// First and Last bound the first entry that differs.
+	First, Last uint64
+	// Before is the size of the last head on the followed branch that ends before entry Last, or
 	// zero. It may be common to both histories; no later head here can be.
 	Before   int64
 	Branches [2]branchView
@@ -53,9 +55,10 @@ func (p *site) forkView(key feed.Key, e evidence.Evidence) forkView {
 	record, _ := p.judge.Feed.Get(key)
 	f := forkView{
 		Origin: e.Origin(), Key: formatKey(key), File: evidenceFile(key), Proven: time.Unix(record.Time, 0),
-		Size: e.FullSize(), Before: p.lastHeadBefore(entry.LogOf(key), e.Size()),
-		Branches: [2]branchView{{Name: "A", X: leftX, Y: differY}, {Name: "B", X: rightX, Y: differY}},
+		Size: e.FullSize(), Branches: [2]branchView{{Name: "A", X: leftX, Y: differY}, {Name: "B", X: rightX, Y: differY}},
 	}
+	f.First, f.Last = e.Parting()
+	f.Before = p.lastHeadBefore(entry.LogOf(key), int64(min(f.Last, head.MaxTreeSize))+1)
 	for i, h := range e.Heads() {
 		held, _ := p.judge.Feed.Get(entry.HeadKey(h))
 		b, verdict := &f.Branches[i], p.judge.Shown(entry.HeadKey(h), ledger.VerdictOf(held))

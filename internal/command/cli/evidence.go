@@ -21,7 +21,7 @@ type rawEvidence struct {
 }
 
 // verdictLines matches what printFork writes, which comes before the evidence in judge's output.
-var verdictLines = regexp.MustCompile(`(?m)^fork: .*\n(  its head .*\n){2}`)
+var verdictLines = regexp.MustCompile(`(?m)^fork: .*\n(  its head .*\n){2}(  the first entry .*\n)?`)
 
 // readEvidence finds the evidence in a file of one or more JSON values.
 func readEvidence(cmd *cobra.Command, path string) ([]rawEvidence, error) {
@@ -87,5 +87,10 @@ func printForkBy(out io.Writer, log string, e evidence.Evidence) {
 	fmt.Fprintf(out, "fork: %s signed two histories that differ at size %d\n", log, e.FullSize())
 	for i, h := range e.Heads() {
 		fmt.Fprintf(out, "  its head of size %d has the root %s there\n", h.FullSize(), e.Roots()[i])
+	}
+	if first, last := e.Parting(); first == last {
+		fmt.Fprintf(out, "  the first entry that differs is %d\n", first)
+	} else {
+		fmt.Fprintf(out, "  the first entry that differs is one of %d to %d; 'treepollen locate' can find it\n", first, last)
 	}
 }
