@@ -2,10 +2,12 @@ package cli
 
 import (
 	"cmp"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io/fs"
 	"net"
+	"net/url"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
@@ -62,11 +64,14 @@ leaves the other as it is.`,
 	flags.StringVar(&f.node.URL, "url", "", "the `URL` at which clients reach it")
 	flags.StringVar(&f.node.Operator, "operator", "", "the `name` of whoever runs it, the same for all their nodes")
 	flags.StringVar(&f.node.Zone, "zone", "", "the `name` of the region or site that it would fail with")
-	flags.StringVar(&f.config.Listen, "listen", "127.0.0.1:7000", "the `address` on which it serves clients, or their front proxy")
+	flags.StringVar(&f.config.Listen, "listen", "", "the `address` on which it serves clients, or their front proxy (default 127.0.0.1:7000, or with TLS the port of --url)")
+	flags.StringVar(&f.config.TLSCert, "tls-cert", "", "a PEM `file` with the certificate chain for --url, to serve HTTPS without a proxy")
+	flags.StringVar(&f.config.TLSKey, "tls-key", "", "a PEM `file` with that certificate's key")
 	flags.StringVar(&f.config.PeerListen, "peer-listen", "", "the `address` on which it serves other nodes (default the port of --addr)")
 	flags.StringVar(&f.config.MetricsListen, "metrics-listen", "127.0.0.1:7002", "the private `address` for metrics; empty for none")
 	addProxyFlag(cmd, &f.proxies)
 	requireFlags(cmd, "name", "role", "addr", "keeper")
+	cmd.MarkFlagsRequiredTogether("tls-cert", "tls-key")
 	return cmd
 }
 
@@ -88,7 +93,12 @@ func (f *keygenFlags) write(dir string) (entry []byte, err error) {
 	if f.config.TrustedProxies, err = nodedir.ParseProxies(f.proxies); err != nil {
 		return nil, fmt.Errorf("--trusted-proxy: %w", err)
 	}
-	f.config.Name = f.node.Name
+	if f.config.TLSCert != "" {
+		if err := f.setUpTLS(); err != nil {
+			return nil, fmt.Errorf("--tls-cert and --tls-key: %w", err)
+		}
+	}
+	f.config.Name, f.config.Listen = f.node.Name, cmp.Or(f.config.Listen, "127.0.0.1:7000")
 	f.config.PeerListen = cmp.Or(f.config.PeerListen, listenAddrFor(f.node.Addr))
 	if entry, err = f.node.Source(); err != nil {
 		return nil, err
@@ -103,6 +113,26 @@ func (f *keygenFlags) write(dir string) (entry []byte, err error) {
 		}
 	}
 	return entry, safefile.Replace(filepath.Join(dir, entryFile), entry, 0o644)
+}
+
+// setUpTLS names the files where they are, so that the node sees their renewals.
+func (f *keygenFlags) setUpTLS() error {
+	public, err := url.Parse(f.node.URL)
+	if err != nil || public.Scheme != "https" {
+		return errors.New("they need a --url that begins with https://")
+	}
+	pair, err := tls.LoadX509KeyPair(f.config.TLSCert, f.config.TLSKey)
+	if err != nil {
+		return err
+	}
+	if err := pair.Leaf.VerifyHostname(public.Hostname()); err != nil {
+		return err
+	}
+	f.config.Listen = cmp.Or(f.config.Listen, listenAddrFor(net.JoinHostPort(public.Hostname(), cmp.Or(public.Port(), "443"))))
+	if f.config.TLSCert, err = filepath.Abs(f.config.TLSCert); err == nil {
+		f.config.TLSKey, err = filepath.Abs(f.config.TLSKey)
+	}
+	return err
 }
 
 // listenAddrFor takes all interfaces, since the address that peers dial may be
