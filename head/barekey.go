@@ -34,7 +34,7 @@ func parseBareKey(text string) (bareKey, error) {
 	return der, nil
 }
 
-// VerifierKey spells a public key, in PEM or base64 DER, as the verifier key of a log that signs its checkpoints' text under name.
+// VerifierKey spells a public key, in PEM or base64 DER, as the verifier key of a log that signs its checkpoints under name.
 func VerifierKey(name, public string) (string, error) {
 	bare, err := parseBareKey(public)
 	if err != nil {
@@ -51,6 +51,9 @@ func VerifierKey(name, public string) (string, error) {
 }
 
 func (b bareKey) forNotes(name string) (*key, error) {
+	if material, ok := b.mldsa(); ok {
+		return newKey(name, typeMLDSA, material)
+	}
 	public, _ := x509.ParsePKIXPublicKey(b) // newKey says what is wrong.
 	switch public := public.(type) {
 	case ed25519.PublicKey:
@@ -70,6 +73,8 @@ func (b bareKey) forLog(log *Log) (usual, other *key, err error) {
 	switch {
 	case err != nil:
 		return nil, nil, err
+	case notes.kind == typeMLDSA:
+		return notes, nil, nil
 	case isShard || log.API == APIRekor:
 		rekor, sum := *notes, sha256.Sum256(b) // It has this ID for every algorithm.
 		rekor.id = keyID(sum[:])

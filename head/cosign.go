@@ -4,22 +4,40 @@ import (
 	"bytes"
 	"crypto"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"math"
+	"slices"
+	"sync"
 	"time"
+
+	"github.com/cloudflare/circl/sign/mldsa/mldsa44"
 )
 
-// Cosigner signs heads as a witness (c2sp.org/tlog-cosignature, Ed25519).
+// Cosigner signs heads as a witness (c2sp.org/tlog-cosignature).
 type Cosigner struct {
-	name string
-	id   keyID
-	key  ed25519.PrivateKey
+	name  string
+	id    keyID
+	key   ed25519.PrivateKey
+	mldsa func() (public []byte, private *mldsa44.PrivateKey)
 }
 
 // NewCosigner returns the cosigner whose verifier key is CosignerKey(name, key.Public()).
 func NewCosigner(name string, key ed25519.PrivateKey) *Cosigner {
-	return &Cosigner{name: name, id: noteKeyID(name, typeCosignature, key[ed25519.SeedSize:]), key: key}
+	derive := func() ([]byte, *mldsa44.PrivateKey) {
+		// Whoever breaks Ed25519 learns a hash of the seed, and not the seed.
+		seed := sha256.Sum256(append([]byte("treepollen cosigner ML-DSA-44\n"), key.Seed()...))
+		public, private := mldsa44.NewKeyFromSeed(&seed)
+		return public.Bytes(), private
+	}
+	return &Cosigner{name: name, id: noteKeyID(name, typeCosignature, key[ed25519.SeedSize:]), key: key, mldsa: sync.OnceValues(derive)}
+}
+
+// MLDSAKey returns the verifier key of the lines that [Cosigner.WithMLDSA] adds.
+func (c *Cosigner) MLDSAKey() string {
+	public, _ := c.mldsa()
+	return spellKey(c.name, noteKeyID(c.name, typeMLDSA, public), typeMLDSA, public)
 }
 
 // CosignerKey returns the verifier key of a cosigner.
@@ -31,12 +49,27 @@ func CosignerKey(name string, public ed25519.PublicKey) string {
 func (c *Cosigner) Cosign(h Head, now time.Time) []byte {
 	seconds := uint64(max(now.Unix(), 1)) // Zero would mean no time, which tlog-witness forbids.
 	sig := binary.BigEndian.AppendUint64(nil, seconds)
-	sig = append(sig, ed25519.Sign(c.key, cosignedMessage(h, seconds))...)
+	sig = append(sig, ed25519.Sign(c.key, cosignedMessage(h.Text(), seconds))...)
 	return appendSignatureLine(nil, c.name, c.id, sig)
 }
 
-func cosignedMessage(h Head, seconds uint64) []byte {
-	return fmt.Appendf(nil, "cosignature/v1\ntime %d\n%s", seconds, h.Text())
+// WithMLDSA returns line, which is from [Cosigner.Cosign] for h, and a line that makes the same
+// statement with ML-DSA-44. That algorithm cannot sign a name or an origin of over 255 bytes.
+func (c *Cosigner) WithMLDSA(h Head, line []byte) []byte {
+	_, encoded, _ := cutSignatureLine(line)
+	_, first, _ := decodeSignature(encoded)
+	if len(first) < timestampLen || max(len(c.name), len(h.Origin())) > maxMLDSAName {
+		return line
+	}
+	public, private := c.mldsa()
+	sig := slices.Concat(first[:timestampLen], make([]byte, mldsa44.SignatureSize))
+	message := subtreeMessage(c.name, binary.BigEndian.Uint64(sig), h.Origin(), h.fields().tree)
+	_ = mldsa44.SignTo(private, message, nil, false, sig[timestampLen:]) // Only a context or randomness can fail.
+	return appendSignatureLine(slices.Clip(line), c.name, noteKeyID(c.name, typeMLDSA, public), sig)
+}
+
+func cosignedMessage(text []byte, seconds uint64) []byte {
+	return fmt.Appendf(nil, "cosignature/v1\ntime %d\n%s", seconds, text)
 }
 
 // Quorum is a set of cosigners, of which some number must vouch for a head.
@@ -58,6 +91,8 @@ func NewQuorum(vkeys []string, need int) (*Quorum, error) {
 		switch {
 		case err != nil:
 			return nil, fmt.Errorf("cosigner %d: %w", i+1, err)
+		case k.kind == typeMLDSA:
+			return nil, fmt.Errorf("cosigner %s: relays carry no ML-DSA-44 cosignatures; give its Ed25519 key, of type 0x04", k.name)
 		case k.kind != typeCosignature:
 			return nil, fmt.Errorf("cosigner %s: want a key of type 0x04, not 0x%02x", k.name, k.kind)
 		case q.keys[k.name] != nil || publicKeys[k.material]:
@@ -110,7 +145,19 @@ func (q *Quorum) member(line []byte) (*key, []byte) {
 }
 
 func (k *key) cosigned(h Head, sig []byte) bool {
-	seconds := binary.BigEndian.Uint64(sig)
-	_, ok := k.scheme.verify(crypto.SHA256, cosignedMessage(h, seconds), sig[timestampLen:])
-	return ok && seconds <= math.MaxInt64
+	_, ok := k.verifyCosignature(checkpoint{text: h.Text()}, sig)
+	return ok && binary.BigEndian.Uint64(sig) <= math.MaxInt64
+}
+
+func (k *key) verifyCosignature(c checkpoint, sig []byte) (message []byte, ok bool) {
+	if len(sig) < timestampLen {
+		return nil, false
+	}
+	if seconds := binary.BigEndian.Uint64(sig); k.kind == typeMLDSA {
+		message = subtreeMessage(k.name, seconds, string(c.origin), c.tree)
+	} else {
+		message = cosignedMessage(c.text, seconds)
+	}
+	_, ok = k.scheme.verify(crypto.SHA256, message, sig[timestampLen:])
+	return message, ok
 }

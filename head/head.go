@@ -17,6 +17,7 @@ package head
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"encoding/hex"
 	"fmt"
 	"time"
@@ -139,10 +140,15 @@ func (h Head) signature() []byte {
 }
 
 // Timestamp returns the time that the log signed, if it signed one: that of an
-// RFC 6962 signature, or of a "Timestamp: N" extension line.
+// RFC 6962 signature or a cosignature, or of a "Timestamp: N" extension line.
 func (h Head) Timestamp() (time.Time, bool) {
 	if sth, ok := h.STH(); ok {
 		return time.UnixMilli(int64(min(sth.Timestamp, MaxTreeSize))), true
+	}
+	if !h.IsZero() && h.v.key.isCosigner() {
+		if seconds := binary.BigEndian.Uint64(h.signature()); seconds > 0 { // Zero means no time.
+			return time.Unix(int64(min(seconds, MaxTreeSize/1000)), 0), true
+		}
 	}
 	return timestampLine(h.Text())
 }

@@ -28,7 +28,7 @@ func (k *key) isIrregular(c checkpoint, sig []byte) bool {
 	if k.kind == typeRFC6962 {
 		return sig[timestampLen] != tlsSHA256
 	}
-	return !isNoteText(c.text)
+	return k.signsText() && !isNoteText(c.text)
 }
 
 func (c checkpoint) wrapped() []byte {

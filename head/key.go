@@ -37,6 +37,11 @@ type key struct {
 	scheme   scheme
 }
 
+func (k *key) isCosigner() bool { return k.kind == typeCosignature || k.kind == typeMLDSA }
+
+// signsText is false for a key that signs the tree, but neither its spelling nor any extension line.
+func (k *key) signsText() bool { return k.kind != typeRFC6962 && k.kind != typeMLDSA }
+
 func noteKeyID(name string, kind byte, material []byte) keyID {
 	sum := sha256.Sum256(slices.Concat([]byte(name), []byte{'\n', kind}, material))
 	return keyID(sum[:])
@@ -52,8 +57,9 @@ func parseLogKey(log *Log, text string) (usual, other *key, err error) {
 		return bare.forLog(log)
 	}
 	k, err := parseVerifierKey(text)
-	if err == nil && k.kind == typeCosignature {
-		return nil, nil, errors.New("this is a witness's cosigning key, not a log's key")
+	// Nearly all keys of this type are witnesses', which must not get to forge a log's forks by a slip.
+	if err == nil && k.kind == typeCosignature && !strings.HasPrefix(log.Origin, k.name) {
+		return nil, nil, errors.New("this is a witness's cosigning key; a log's own is named after its origin, or the start of it")
 	}
 	return k, nil, err
 }
@@ -106,7 +112,7 @@ func newKey(name string, kind byte, material []byte) (*key, error) {
 			err = unsupported(fmt.Sprintf("the key of type 0xff that starts with %.24q", material))
 		}
 	case typeMLDSA:
-		err = unsupported("ML-DSA-44 (signature type 0x06)")
+		k.scheme, err = newMLDSA(name, material)
 	default:
 		err = fmt.Errorf("signature type 0x%02x is not supported", kind)
 	}
@@ -117,6 +123,10 @@ func newKey(name string, kind byte, material []byte) (*key, error) {
 func (k *key) verify(c checkpoint, sig []byte) (message, canonical []byte, ok bool) {
 	if k.kind == typeRFC6962 {
 		return k.verifyRFC6962(c, sig)
+	}
+	if k.isCosigner() {
+		message, ok = k.verifyCosignature(c, sig)
+		return message, sig, ok
 	}
 	canonical, ok = k.scheme.verify(crypto.SHA256, c.text, sig)
 	if e, isECDSA := k.scheme.(ecdsaScheme); !ok && isECDSA && e.ownHash() != crypto.SHA256 {

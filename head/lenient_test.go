@@ -168,7 +168,8 @@ func TestEvidenceDoesNotRestOnAnotherVerifier(t *testing.T) {
 
 func TestPublicPackagesUseNoOtherCryptography(t *testing.T) {
 	allowed := []string{"keelstone.example/", "golang.org/x/mod/", "github.com/pelletier/go-toml/", "github.com/gofrs/flock"}
-	for _, dir := range []string{".", "../evidence", "../client"} {
+	allowed = append(allowed, "github.com/cloudflare/circl/sign/mldsa/mldsa44") // Go 1.26 exports no ML-DSA.
+	for _, dir := range []string{".", "headfile", "../evidence", "../client"} {
 		for _, path := range must.Get(build.ImportDir(dir, 0)).Imports {
 			host, _, _ := strings.Cut(path, "/")
 			if strings.Contains(host, ".") && !slices.ContainsFunc(allowed, func(p string) bool { return strings.HasPrefix(path, p) }) {

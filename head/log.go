@@ -200,6 +200,9 @@ func (l *Log) addKey(k *key) error {
 	if slices.ContainsFunc(l.keys, func(o *key) bool { return o.name == k.name && o.id == k.id }) {
 		return errors.New("the same key is listed twice")
 	}
+	if k.kind == typeMLDSA && len(l.Origin) > maxMLDSAName {
+		return fmt.Errorf("ML-DSA-44 signs only origins of at most %d bytes", maxMLDSAName)
+	}
 	at := slices.IndexFunc(l.keys, func(o *key) bool { return o.kind != typeRFC6962 })
 	if at < 0 || k.kind != typeRFC6962 {
 		at = len(l.keys)

@@ -67,7 +67,7 @@ func (ls *Logs) add(c LogConfig) *fieldError {
 		return badField("origin", "%q is already listed; if this is the same log, give its further keys in keys = [...]", other.Origin)
 	}
 	for _, k := range l.keys {
-		if e, ok := k.scheme.(*ed25519Scheme); ok && ls.verifier != nil {
+		if e, ok := k.scheme.(*ed25519Scheme); ok && k.kind == typeEd25519 && ls.verifier != nil {
 			e.quick = ls.verifier(e.public)
 		}
 		if k.kind != typeRFC6962 {

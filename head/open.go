@@ -132,7 +132,7 @@ func (l *Log) verify(c checkpoint, signatures []signature) (Head, error) {
 		case i == 0:
 			h = l.headOf(c, signature{s.key, canonical}, message)
 		case h.v.irregular || s.key.isIrregular(c, canonical): // Such a line stands alone.
-		case s.key != signatures[i-1].key && (s.key.kind == typeRFC6962 || bytes.Equal(message, h.Text())):
+		case s.key != signatures[i-1].key && (!s.key.signsText() || bytes.Equal(c.text, h.Text())):
 			// A reader may know only this key. But its line must not make the head too long to take.
 			if more := appendSignatureLine(h.v.canonical, s.key.name, s.key.id, canonical); len(more) <= MaxSize {
 				h.v.canonical = slices.Clip(more)
@@ -151,8 +151,8 @@ func (l *Log) headOf(c checkpoint, kept signature, message []byte) Head {
 	if irregular {
 		id = kept.key.irregularID()
 	}
-	switch isCT := kept.key.kind == typeRFC6962; {
-	case isCT:
+	switch {
+	case !kept.key.signsText():
 		c.text = checkpointText(l.Origin, c.tree) // Its spelling is not signed, so anyone could mark it.
 		if irregular {
 			message = append(message, kept.bytes[timestampLen]) // It must not stand in for a twin that earlier releases can read.

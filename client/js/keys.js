@@ -4,9 +4,10 @@
 // the signature that all who hold it would agree on.
 
 import { bigEndian, concat, equal, fromBase64, sha256, toBigInt, toHex, utf8 } from "./bytes.js";
+import { mldsa44 } from "./mldsa.js";
 
-export const ED25519 = 1, ECDSA = 2, COSIGNATURE = 4, RFC6962 = 5;
-const ML_DSA = 6, NAMED = 255, RSA_NAME = utf8("PKIX-RSA-PKCS#1v1.5");
+export const ED25519 = 1, ECDSA = 2, COSIGNATURE = 4, RFC6962 = 5, ML_DSA = 6;
+const NAMED = 255, RSA_NAME = utf8("PKIX-RSA-PKCS#1v1.5");
 
 const CURVE_ORDERS = {
   "P-256": 0xffffffff00000000ffffffffffffffffbce6faada7179e84f3b9cac2fc632551n,
@@ -15,6 +16,9 @@ const CURVE_ORDERS = {
 };
 // Some signers of notes use these hashes, and others SHA-256 on any curve.
 const CURVE_HASHES = { "P-384": "SHA-384", "P-521": "SHA-512" };
+// These are told by their object identifiers.
+const UNUSABLE = { "0609608648016503040312": "ML-DSA-65", "0609608648016503040313": "ML-DSA-87", "06032b6571": "Ed448", "06092a864886f70d01010a": "RSA-PSS" };
+const ML_DSA_SPKI = "30820532300b06096086480165030403110382052100";
 const ED25519_SPKI = "302a300506032b6570032100", RSA_ALGORITHM = fromBase64("MA0GCSqGSIb3DQEBAQUA");
 
 const importKey = (format, bytes, algorithm) => crypto.subtle.importKey(format, bytes, algorithm, false, ["verify"]);
@@ -56,17 +60,31 @@ async function spkiScheme(der) {
     const key = await importKey("spki", der, { name: "ECDSA", namedCurve }).catch(() => null);
     if (key) return ecdsaScheme(key, order);
   }
-  return rsaScheme(der).catch(() => Promise.reject(new Error("a key must be Ed25519, ECDSA on P-256, P-384 or P-521, or RSA")));
+  const [, name = "this algorithm"] = Object.entries(UNUSABLE).find(([oid]) => toHex(der.subarray(0, 24)).includes(oid)) ?? [];
+  return rsaScheme(der).catch(() => Promise.reject(new Error(`${name} is not supported; a key must be Ed25519, ML-DSA-44, ECDSA on P-256, P-384 or P-521, or RSA`)));
 }
+
+function mldsaScheme(material) {
+  const isValid = mldsa44(material);
+  return { verify: async (message, signature) => (isValid(message, signature) ? signature : null) };
+}
+
+// An Ed25519 cosignature starts with the time that it signs before the text.
+const cosignedText = (scheme) => async (text, signature) =>
+  (await scheme.verify(concat(utf8(`cosignature/v1\ntime ${toBigInt(signature.subarray(0, 8))}\n`), text), signature.subarray(8))) && signature;
+
+const plainText = (scheme) => async (text, signature) => (await scheme.verify(text, signature)) ?? (scheme.ownHash ? scheme.verify(text, signature, scheme.ownHash) : null);
+
+const SCHEMES = { [ED25519]: ed25519, [ECDSA]: spkiScheme, [COSIGNATURE]: ed25519, [RFC6962]: spkiScheme, [ML_DSA]: mldsaScheme };
 
 export async function newKey(name, kind, material, id) {
   const isRSA = kind === NAMED && equal(material.subarray(0, RSA_NAME.length), RSA_NAME);
-  if (!isRSA && ![ED25519, ECDSA, COSIGNATURE, RFC6962].includes(kind)) throw new Error(`${kind === ML_DSA ? "ML-DSA-44" : `signature type ${kind}`} is not supported`);
+  if (!isRSA && !SCHEMES[kind]) throw new Error(`signature type ${kind} is not supported`);
   const digest = await sha256(material);
   id ??= kind === ECDSA ? digest : await sha256(utf8(name + "\n"), [kind], kind === RFC6962 ? digest : material);
-  const scheme = await (isRSA ? rsaScheme(material.subarray(RSA_NAME.length)) : kind === ECDSA || kind === RFC6962 ? spkiScheme(material) : ed25519(material));
+  const scheme = await (isRSA ? rsaScheme(material.subarray(RSA_NAME.length)) : SCHEMES[kind](material));
   const irregularID = await sha256(utf8("treepollen irregular/1\n"), id.subarray(0, 4));
-  const verifyText = async (text, signature) => (await scheme.verify(text, signature)) ?? (scheme.ownHash ? scheme.verify(text, signature, scheme.ownHash) : null);
+  const verifyText = (kind === COSIGNATURE ? cosignedText : plainText)(scheme);
   return { name, kind, verifyText, id: id.subarray(0, 4), irregularID: irregularID.subarray(0, 4), ...scheme };
 }
 
@@ -83,11 +101,13 @@ export async function parseLogKey(log, text) {
   if (note) {
     const material = fromBase64(note[3]);
     const key = await newKey(note[1], material[0], material.subarray(1));
-    if (key.kind === COSIGNATURE || toHex(key.id) !== note[2].toLowerCase()) throw new Error(`${note[1]}: not a log's key, or its ID is wrong`);
+    if (toHex(key.id) !== note[2].toLowerCase()) throw new Error(`${note[1]}: the key's ID is wrong`);
+    if (key.kind === COSIGNATURE && !log.origin.startsWith(key.name)) throw new Error(`${key.name}: this is a witness's cosigning key`);
     return [key];
   }
   const der = asSPKI(fromBase64(text.replace(/-----(BEGIN|END) (RSA )?PUBLIC KEY-----/g, "")));
   const [host, shard] = log.origin.split(" - "); // as Rekor v1 names its logs
+  if (toHex(der).startsWith(ML_DSA_SPKI)) return [await newKey(host, ML_DSA, der.subarray(ML_DSA_SPKI.length / 2))];
   const isRSA = equal(der.subarray(4, 4 + RSA_ALGORITHM.length), RSA_ALGORITHM);
   const [kind, material] = toHex(der).startsWith(ED25519_SPKI) ? [ED25519, der.subarray(-32)] : isRSA ? [NAMED, concat(RSA_NAME, der)] : [ECDSA, der];
   const notes = await newKey(host, kind, material);

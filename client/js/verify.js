@@ -2,7 +2,7 @@
 // Sizes are BigInt. Hashes are base64, in its one standard spelling.
 
 import { bigEndian, concat, equal, fromBase64, sha256, toBase64, toBigInt, utf8 } from "./bytes.js";
-import { COSIGNATURE, ED25519, RFC6962, newKey, parseLogKey } from "./keys.js";
+import { COSIGNATURE, ED25519, ML_DSA, RFC6962, newKey, parseLogKey } from "./keys.js";
 
 const EMPTY_ROOT = "47DEQpj8HBSa+/TImW+5JCeuQeRkm5NMpJWZG3hSuFU=";
 const MAX_SIGNATURES = 4, MAX_PROOF = 128, SIGNATURE_BYTES = 64 << 10, MAX_HELD = 16 << 20;
@@ -55,12 +55,23 @@ function wrap(bytes) {
 
 // verifyIrregular is verifyHead for a line with a key's irregular ID.
 function verifyIrregular(key, head, signature) {
-  if (key.kind === RFC6962) return verifyHead(key, head, signature);
+  if (!signsText(key)) return verifyHead(key, head, signature);
   const signed = fromBase64(head.text.split("\n")[3]);
   return wrap(signed) === head.text ? key.verifyText(signed, signature) : null;
 }
 
+// Other keys sign the tree, but neither its spelling nor any extension line.
+const signsText = ({ kind }) => kind !== RFC6962 && kind !== ML_DSA;
+
+// verifySubtree checks the CosignedSubtree of c2sp.org/tlog-cosignature, for a whole tree.
+async function verifySubtree(key, { origin, size, root }, signature) {
+  const counted = (text) => concat([utf8(text).length], utf8(text)), time = signature.subarray(0, 8);
+  const message = concat(utf8("subtree/v1\n\0"), counted(key.name), time, counted(origin), bigEndian(0, 8), bigEndian(size, 8), fromBase64(root));
+  return (await key.verify(message, signature.subarray(8))) && signature;
+}
+
 async function verifyHead(key, head, signature) {
+  if (key.kind === ML_DSA) return verifySubtree(key, head, signature);
   if (key.kind !== RFC6962) return key.verifyText(utf8(head.text), signature);
   // Such a signature covers a time, the size and the root, so nothing else may be in the text.
   const header = (proper) => concat([signature[8], key.tlsAlgorithm], bigEndian(proper.length, 2));
@@ -150,9 +161,9 @@ export class Logs {
     for (const [i, { key, signature }] of own.entries()) {
       const canonical = await (own === regular ? verifyHead : verifyIrregular)(key, head, signature);
       if (!canonical) throw new Error("the log's signature does not verify");
-      // An RFC 6962 signature does not cover the text's spelling, in which anyone could hide a mark.
-      const signed = key.kind === RFC6962 ? `${origin}\n${head.size}\n${head.root}\n` : text;
-      const irregular = key.kind === RFC6962 ? canonical[8] !== TLS_SHA256 : own !== regular; // Such a line stands alone.
+      // Anyone could hide a mark in what is not signed.
+      const signed = signsText(key) ? text : `${origin}\n${head.size}\n${head.root}\n`;
+      const irregular = key.kind === RFC6962 ? canonical[8] !== TLS_SHA256 : signsText(key) && own !== regular; // Such a line stands alone.
       const line = signatureLine(key.name, irregular ? key.irregularID : key.id, canonical);
       if (i === 0) [kept, head.checkpoint] = [irregular ? null : signed, `${signed}\n${line}`];
       else if (!irregular && key !== own[i - 1].key && signed === kept && utf8(head.checkpoint + line).length <= ORDINARY.bytes) head.checkpoint += line;
@@ -182,8 +193,7 @@ export async function cosigned(note, auditors, need) {
     if (valid.size >= need || !note.includes(`— ${auditor.name} `)) continue;
     const key = await newKey(auditor.name, COSIGNATURE, fromBase64(auditor.key));
     const [signature] = signaturesBy(key, lines);
-    const message = signature && utf8(`cosignature/v1\ntime ${toBigInt(signature.subarray(0, 8))}\n${text}`);
-    if (signature && (await key.verify(message, signature.subarray(8)))) valid.add(auditor.key);
+    if (signature && (await key.verifyText(utf8(text), signature))) valid.add(auditor.key);
   }
   return need > 0 && valid.size >= need;
 }

@@ -86,7 +86,7 @@ func parseJSON(filename string, data []byte) (list List, err error) {
 	list.addSigstore(filename, published.Rekor, false)
 	list.addSigstore(filename, published.CT, true)
 	for _, issuer := range published.Issuers {
-		list.skip(filename, cmp.Or(issuer.URL, issuer.Name), "issues Merkle Tree Certificates, whose logs and signatures this program cannot follow")
+		list.skip(filename, cmp.Or(issuer.URL, issuer.Name), "issues Merkle Tree Certificates, and this program does not read such a list; write an entry for each of its logs")
 	}
 	list.noteUnread(filename, data, "operators", "issuers", "tlogs", "ctlogs", "certificateAuthorities", "timestampAuthorities")
 	return list, nil

@@ -31,7 +31,7 @@ type sigstoreLog struct {
 }
 
 // unusableAlgorithm matches what a key's bytes need not show, such as its padding or the tree's hash.
-var unusableAlgorithm = regexp.MustCompile(`PSS|_PH$|^LM|^ML_DSA|^SHA3|^SHA2_(384|512)$`)
+var unusableAlgorithm = regexp.MustCompile(`PSS|_PH$|^LM|^ML_DSA_(65|87)|^SHA3|^SHA2_(384|512)$`)
 
 func (s sigstoreLog) key() (string, error) {
 	for _, name := range []string{fmt.Sprint(s.Key.Algorithm), fmt.Sprint(s.Hash)} {
