@@ -107,3 +107,14 @@ func TestALeavingNodeHoldsNothingAndIsStillAPeer(t *testing.T) {
 		t.Error("all homes of a shard leave, with its hashes")
 	}
 }
+
+func TestAuditorsLeadAboutEquallyManyShards(t *testing.T) {
+	for _, auditors := range []int{3, 4, 12, 80} {
+		led := map[string]int{}
+		for _, holders := range mustSign(t, inThreeZones(3, auditors)).Shards(Auditor) {
+			if led[holders.Present[0]]++; led[holders.Present[0]] > 256/auditors+2 {
+				t.Fatalf("%d auditors lead %v", auditors, led)
+			}
+		}
+	}
+}

@@ -71,7 +71,7 @@ func (n *network) busiest() (load int) {
 func (n *network) sets() int {
 	distinct := map[string]bool{}
 	for _, holders := range n.Last {
-		distinct[fmt.Sprint(holders.Present)] = true
+		distinct[fmt.Sprint(slices.Sorted(slices.Values(holders.Present)))] = true
 	}
 	return len(distinct)
 }

@@ -82,9 +82,10 @@ func (b *board) keep(last *Table) {
 
 func (b *board) table(last *Table, leaving []string) *Table {
 	var table Table
+	leads := b.leads()
 	for shard, set := range b.sets {
 		holders := &table[shard]
-		for _, m := range set {
+		for _, m := range slices.Concat(set[leads[shard]:], set[:leads[shard]]) {
 			holders.Present = append(holders.Present, b.members[m].Name)
 		}
 		if last == nil {
@@ -98,4 +99,19 @@ func (b *board) table(last *Table, leaving []string) *Table {
 		}
 	}
 	return &table
+}
+
+// leads picks the place in each set of the holder that is named first, and so does most of the work.
+// Members lead equally often, and runs of shards with one set, so that their batches stay large.
+func (b *board) leads() (leads [Shards]int) {
+	led := make([]int, len(b.members))
+	for shard, set := range b.sets {
+		if shard > 0 && slices.Equal(set, b.sets[shard-1]) && led[set[leads[shard-1]]]*len(b.members) < Shards {
+			leads[shard] = leads[shard-1]
+		} else {
+			leads[shard] = slices.Index(set, slices.MinFunc(set, func(x, y int) int { return led[x] - led[y] }))
+		}
+		led[set[leads[shard]]]++
+	}
+	return leads
 }
