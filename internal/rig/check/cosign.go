@@ -22,8 +22,9 @@ func (f *facts) checkCosignatures() (cosigned, oneBranch Verdict) {
 	cosigned = newVerdict("cosignatures verify, and pollen has a quorum")
 	oneBranch = newVerdict("no auditor cosigns two conflicting heads")
 	keys, trees := map[string]ed25519.PublicKey{}, map[[2]string]map[vouched]bool{}
+	newKeys := map[string]ed25519.PublicKey{}
 	for _, auditor := range f.auditors {
-		keys[auditor] = f.nodes[auditor].Key
+		keys[auditor], newKeys[auditor] = f.nodes[auditor].Key, f.nodes[auditor].NewKey
 	}
 	notes, done := slices.Clone(f.Cosigned), map[record.Cosigned]bool{}
 	for _, link := range f.Links {
@@ -35,7 +36,7 @@ func (f *facts) checkCosignatures() (cosigned, oneBranch Verdict) {
 		}
 		done[note] = true
 		c := f.open(note.Note)
-		for _, auditor := range f.cosigners(&cosigned, note.Node, c, keys) {
+		for _, auditor := range f.cosigners(&cosigned, note.Node, c, keys, newKeys) {
 			key := [2]string{auditor, c.Origin}
 			if trees[key] == nil {
 				trees[key] = map[vouched]bool{}
@@ -51,14 +52,16 @@ func (f *facts) checkCosignatures() (cosigned, oneBranch Verdict) {
 }
 
 // cosigners judges a note that node served, and returns the auditors that signed it.
-func (f *facts) cosigners(v *Verdict, node string, c *headCopy, keys map[string]ed25519.PublicKey) (names []string) {
+func (f *facts) cosigners(v *Verdict, node string, c *headCopy, keySets ...map[string]ed25519.PublicKey) (names []string) {
 	if c.err != nil {
 		v.fail("%s served as cosigned %v", node, c.err)
 		return nil
 	}
 	for _, line := range c.Others {
-		if name, ok := c.Cosigner(line, keys); ok && !slices.Contains(names, name) {
-			names = append(names, name)
+		for _, keys := range keySets {
+			if name, ok := c.Cosigner(line, keys); ok && !slices.Contains(names, name) {
+				names = append(names, name)
+			}
 		}
 	}
 	enough := slices.Contains(names, node)

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"keelstone.example/treepollen/internal/command/nodedir"
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/procs"
 	"keelstone.example/treepollen/internal/rig/plan"
@@ -101,7 +102,9 @@ func (f *Fleet) Run(ctx context.Context, zero time.Time) {
 	for _, n := range f.nodes {
 		all.Go(func() { n.serveTenure(ctx, zero) })
 		all.Go(func() { n.count(ctx, zero, zero.Add(f.config.Plan.Scenario.Duration.Duration)) })
-		if struckBy(f.config.Plan, n.Node, scenario.OldDisk) {
+		if f.countsMoves(n) && n.Joins == plan.Always {
+			all.Go(func() { n.backUpAt(ctx, zero.Add(f.config.Plan.LastEdition().At-time.Second)) })
+		} else if struckBy(f.config.Plan, n.Node, scenario.OldDisk) {
 			all.Go(func() { n.backUpAt(ctx, zero) })
 		}
 	}
@@ -144,9 +147,21 @@ func (n *node) serveTenure(ctx context.Context, zero time.Time) {
 	if n.Joins != plan.Always && clock.Sleep(ctx, time.Until(zero.Add(n.Joins))) {
 		n.change(func() { n.absent = false })
 	}
+	if n.NewKey != nil && clock.Sleep(ctx, time.Until(zero.Add(n.Rekeys-time.Second))) {
+		n.change(func() { n.report(n.addKey()) })
+	}
 	if n.Leaves != plan.Never && clock.Sleep(ctx, time.Until(zero.Add(n.Leaves+retirement))) {
 		n.change(func() { n.absent = true })
 	}
+}
+
+// addKey does an operator's part in a change of keys.
+func (n *node) addKey() error {
+	folder, err := nodedir.Load(n.dir)
+	if err != nil || folder.Key.Equal(n.NewKey) {
+		return err
+	}
+	return folder.AddKey(n.NewKey, n.Role)
 }
 
 // Files lists what each honest node has written, by the node's name.

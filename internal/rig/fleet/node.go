@@ -41,6 +41,8 @@ type node struct {
 	mayExit bool           // its disk has failed, and stopping is the right answer to that
 	last    procstat.Sample
 	usage   Usage
+
+	ranToTheEnd bool
 }
 
 func (n *node) touchedBy(f plan.Fault) bool {
@@ -157,7 +159,7 @@ func (n *node) report(err error) {
 func (n *node) stop(out string) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.absent = true
+	n.absent, n.ranToTheEnd = true, n.process != nil
 	n.usage.Disk = procstat.FolderSize(n.dataDir())
 	if process := n.process; process != nil {
 		n.process = nil

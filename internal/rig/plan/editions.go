@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"crypto/ed25519"
 	"fmt"
 	"time"
 
@@ -20,6 +21,9 @@ func (p *Plan) DirectoryAt(at time.Duration) *directory.Directory {
 	return issued[len(issued)-1].Directory
 }
 
+// LastEdition is the one with which the run ends.
+func (p *Plan) LastEdition() Edition { return p.Editions[len(p.Editions)-1] }
+
 func (p *Plan) signEditions() error {
 	moments := []time.Duration{Always}
 	for _, c := range p.Scenario.Changes {
@@ -31,11 +35,20 @@ func (p *Plan) signEditions() error {
 		if err := p.editTenures(c.Remove, func(t *Tenure) { t.Leaves = at }); err != nil {
 			return fmt.Errorf("change.remove: %w", err)
 		}
+		if err := p.editNodes(c.Leave, func(n *Node) { n.Retires = at }); err != nil {
+			return fmt.Errorf("change.leave: %w", err)
+		}
+		if err := p.editNodes(c.Rekey, func(n *Node) { n.Rekeys = at; _, n.NewKey = p.key("new " + n.Name) }); err != nil {
+			return fmt.Errorf("change.rekey: %w", err)
+		}
 	}
 	public, private := p.key("keeper")
 	p.Keeper = public
 	for i, at := range moments {
 		d, err := directory.Sign(p.specAt(at, uint64(i+1)), private)
+		if err == nil && i > 0 {
+			err = directory.CheckStep(p.LastEdition().Directory, d)
+		}
 		if err != nil {
 			return fmt.Errorf("directory %d: %w", i+1, err)
 		}
@@ -51,15 +64,31 @@ func (p *Plan) editTenures(patterns []string, edit func(*Tenure)) error {
 			l.Dedicated = true
 			continue
 		}
-		nodes, err := p.selectNodes([]string{pattern}, nil)
-		if err != nil {
+		if err := p.editNodes([]string{pattern}, func(n *Node) { edit(&n.Tenure) }); err != nil {
 			return fmt.Errorf("%w, nor a log of that name", err)
-		}
-		for _, n := range nodes {
-			edit(&n.Tenure)
 		}
 	}
 	return nil
+}
+
+func (p *Plan) editNodes(patterns []string, edit func(*Node)) error {
+	nodes, err := p.selectNodes(patterns, nil)
+	for _, n := range nodes {
+		edit(n)
+	}
+	return err
+}
+
+// entryAt is the node as the edition of a moment lists it.
+func (n *Node) entryAt(at time.Duration) directory.Node {
+	entry := n.Node
+	if entry.Leaving = at >= n.Retires; at >= n.Rekeys {
+		entry.Key = ed25519.PublicKey(n.NewKey[ed25519.SeedSize:])
+	}
+	if at == n.Rekeys {
+		entry.OldKey = n.Key
+	}
+	return entry
 }
 
 func (p *Plan) specAt(at time.Duration, serial uint64) directory.Spec {
@@ -73,7 +102,7 @@ func (p *Plan) specAt(at time.Duration, serial uint64) directory.Spec {
 	}
 	for _, n := range p.Nodes {
 		if n.Covers(at, 0) {
-			spec.Nodes = append(spec.Nodes, n.Node)
+			spec.Nodes = append(spec.Nodes, n.entryAt(at))
 		}
 	}
 	for _, l := range p.Logs {

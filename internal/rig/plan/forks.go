@@ -25,6 +25,7 @@ type Fork struct {
 	Relay       *Node
 	Side        []*Node // the nodes that a split log shows the fork
 	OnAck       []Fault
+	OnceReady   bool
 	FromFlooder bool
 	// Machine plays the victim. For faults at the acknowledgement it is the relay's own, so that
 	// no message has to travel between the answer and the blow.
@@ -144,8 +145,12 @@ func (p *Plan) planFork(series scenario.Fork, i int) (f Fork, err error) {
 		Name:        fmt.Sprintf("fork-%d", serial+1),
 		Shape:       series.Shapes[i%len(series.Shapes)],
 		At:          series.At.Duration + time.Duration(i)*series.Every.Duration,
+		OnceReady:   series.OnceReady,
 		FromFlooder: series.FromFlooder,
 		Machine:     p.Drivers[serial%len(p.Drivers)],
+	}
+	if f.OnceReady && len(p.Machines) > 1 {
+		return f, errors.New("once_ready needs a run on one machine")
 	}
 	f.Age = cmp.Or(series.Age.Duration, p.ageOf(f.Shape, serial))
 	if f.Log, err = p.forkedLog(series.Log, f.Name); err != nil {

@@ -8,6 +8,7 @@ package plan
 import (
 	"crypto/ed25519"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -69,6 +70,10 @@ type Node struct {
 	Private   ed25519.PrivateKey
 	Machine   int
 	Malicious *scenario.Malicious // nil for an honest node; its targets are plain names
+
+	// From Rekeys on, the directory lists NewKey, and from Retires on it has the node leaving.
+	Rekeys, Retires time.Duration
+	NewKey          ed25519.PrivateKey // nil if it keeps its key
 
 	Listen, PeerListen, MetricsListen string
 	BehindGate                        string     // where the node listens when a gate has PeerListen
@@ -153,8 +158,9 @@ func (p *Plan) newNode(name string, role directory.Role, index int) *Node {
 	port := len(p.Drivers) + serial*portsPerNode
 	public, private := p.key(name)
 	n := &Node{
-		Node:    directory.Node{Name: name, Role: role, Key: public, URL: "http://" + machine.address(port), Addr: machine.address(port + 1)},
-		Tenure:  Tenure{Always, Never},
+		Node:   directory.Node{Name: name, Role: role, Key: public, URL: "http://" + machine.address(port), Addr: machine.address(port + 1)},
+		Tenure: Tenure{Always, Never},
+		Rekeys: Never, Retires: Never,
 		Private: private, Machine: index,
 		Listen: machine.listen(port), PeerListen: machine.listen(port + 1),
 		MetricsListen: machine.private(port + 2), BehindGate: machine.private(port + 3),
@@ -265,6 +271,9 @@ func (p *Plan) checkAfresh() error {
 
 func (p *Plan) checkExpectations() error {
 	expect := p.Scenario.Expect
+	if p.TakesCensus() && len(p.Machines) > 1 {
+		return errors.New("expect: copies and moved_shares need a run on one machine")
+	}
 	for _, name := range slices.Concat(expect.OverBudget, expect.Withholding, expect.MayReport) {
 		if _, err := p.log(name); err != nil {
 			return fmt.Errorf("expect: %w", err)
@@ -278,6 +287,11 @@ func (p *Plan) checkExpectations() error {
 func (p *Plan) IsCalm() bool {
 	s := p.Scenario
 	return len(p.Forks)+len(p.Tags)+len(p.Floods)+len(p.AllFaults())+len(s.Malicious) == 0 && len(p.Editions) == 1 && s.Load.PrivateRate == 0
+}
+
+// TakesCensus reports whether the stores are read at the end.
+func (p *Plan) TakesCensus() bool {
+	return p.Scenario.Expect.Copies > 0 || p.Scenario.Expect.MovedShares > 0
 }
 
 // Folds reports whether heads can outlast the directory's window.

@@ -71,6 +71,7 @@ type Node struct {
 	Role      string
 	URL       string `json:",omitempty"`
 	Key       []byte `json:",omitempty"` // an auditor's Ed25519 key
+	NewKey    []byte `json:",omitempty"` // the one that it changes to during the run
 	Malicious bool   `json:",omitempty"`
 	// Rank is an auditor's place on the ring, from 1. It is zero if the ring changes during the run.
 	Rank int `json:",omitempty"`

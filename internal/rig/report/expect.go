@@ -56,6 +56,17 @@ func (r *Report) expect(whole Part, facts *record.Record) {
 	}
 	r.Missed = slices.Concat(r.Missed, missingReports(want, facts), unexpectedReports(want, facts))
 	r.expectForgers(whole, facts)
+	r.expectCopies(want)
+}
+
+func (r *Report) expectCopies(want scenario.Expect) {
+	c := cmp.Or(r.Census, new(fleet.Census))
+	if want.Copies > 0 && (c.Heads == 0 || min(c.Auditors, c.Relays) < want.Copies) {
+		r.miss("of %d old heads, some are at only %d auditors or %d relays, want %d", c.Heads, c.Auditors, c.Relays, want.Copies)
+	}
+	if want.MovedShares > 0 && (c.Moved == 0 || float64(c.Moved) > want.MovedShares*c.EvenShare) {
+		r.miss("the last edition moved %d copies, want 1 to %.0f", c.Moved, want.MovedShares*c.EvenShare)
+	}
 }
 
 func (r *Report) expectSize(node, of string, bytes, limitMiB int64) {

@@ -36,6 +36,7 @@ type Part struct {
 	Until       time.Time           `json:"until"` // the end of the duration
 	Machine     int                 `json:"machine"`
 	Usage       []fleet.Usage       `json:"usage"`
+	Census      *fleet.Census       `json:"census,omitempty"`
 	Spent       Spent               `json:"spent"`
 	Tallies     []load.Tally        `json:"tallies"`
 	Seconds     []load.Second       `json:"seconds"`

@@ -32,6 +32,7 @@ type Report struct {
 	Fates       load.Fates     `json:"fates"`
 	FollowOneIn uint32         `json:"follow_one_in"`
 	Nodes       []fleet.Usage  `json:"nodes"`
+	Census      *fleet.Census  `json:"census,omitempty"`
 	// Missed lists the expectations that were not met, and anything else that went wrong.
 	Missed []string `json:"missed"`
 	// Unfinished lists the machines without clients that did not see the run out.
@@ -63,7 +64,7 @@ func Judge(dirs ...string) (*Report, error) {
 	if r.ByRelay, err = byRelay(whole.Tallies); err != nil {
 		return nil, err
 	}
-	r.Cost = costOf(whole, r.HandIns.Acknowledged)
+	r.Cost, r.Census = costOf(whole, r.HandIns.Acknowledged), whole.Census
 	r.BySecond, r.Fates, r.FollowOneIn = whole.Seconds, whole.Fates, whole.FollowOneIn
 	targeted := slices.DeleteFunc(whole.Tallies, func(t load.Tally) bool { return !slices.Contains(whole.Targets, t.Relay) })
 	if r.Targeted, err = load.Sum(targeted); err != nil {

@@ -28,6 +28,7 @@ func (r *Report) Text(brief bool) string {
 	r.writeShares(&b)
 	r.writeLatencies(&b, "At attacked relays", r.Targeted)
 	r.writeFates(&b)
+	r.writeCensus(&b)
 	if r.HandIns.Acknowledged > 0 {
 		fmt.Fprintln(&b, r.Cost)
 	}
@@ -50,6 +51,17 @@ func (r *Report) Text(brief bool) string {
 		return b.String() + "PASS\n"
 	}
 	return b.String() + "FAIL\n"
+}
+
+func (r *Report) writeCensus(b *strings.Builder) {
+	c := r.Census
+	if c == nil {
+		return
+	}
+	fmt.Fprintf(b, "Copies: each of %d old heads is at %d auditors and %d relays, or more\n", c.Heads, c.Auditors, c.Relays)
+	if c.EvenShare > 0 {
+		fmt.Fprintf(b, "The last edition moved %d copies among auditors: %.2f even shares\n", c.Moved, float64(c.Moved)/c.EvenShare)
+	}
 }
 
 // failures has a line for each verdict and expectation that keeps the run from passing.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/procs"
 	"keelstone.example/treepollen/internal/rig/observe"
 	"keelstone.example/treepollen/internal/rig/plan"
 	"keelstone.example/treepollen/internal/rig/record"
@@ -123,7 +124,7 @@ func (m *machine) playVictim(ctx context.Context, c *crew, f plan.Fork) {
 		return
 	}
 	forged := m.forge(f)
-	if !m.until(ctx, f.At) {
+	if !m.until(ctx, f.At) || f.OnceReady && !m.awaitAllReady(ctx) {
 		return
 	}
 	lastPublic := m.logs[f.Log].SizeAt(m.zero.Add(m.Plan.Scenario.Duration.Duration))
@@ -143,6 +144,17 @@ func (m *machine) playVictim(ctx context.Context, c *crew, f plan.Fork) {
 	for !acknowledged && m.awaitOvertime(ctx) && clock.Sleep(ctx, nextTry) {
 		acknowledged = m.handInOnce(ctx, f, forged.victim.Note)
 	}
+}
+
+func (m *machine) awaitAllReady(ctx context.Context) bool {
+	for _, n := range m.Plan.Nodes {
+		if n.Malicious == nil && n.Covers(time.Since(m.zero), 0) && procs.WaitReady(ctx, n.URL) != nil {
+			m.Log.Error("a victim waited in vain", "for", n.Name)
+			return false
+		}
+	}
+	m.Log.Info("all nodes are ready", "at", time.Since(m.zero).Round(time.Millisecond))
+	return true
 }
 
 // handInRival has another client hand the honest head to another relay, until that acknowledges it.

@@ -1,6 +1,7 @@
 package run
 
 import (
+	"crypto/ed25519"
 	"errors"
 	"math"
 	"net/netip"
@@ -45,7 +46,11 @@ func (m *machine) flushRecords() error { return m.eachRecord((*record.Writer).Fl
 func (m *machine) closeRecords() error { return m.eachRecord((*record.Writer).Close) }
 
 func recordOf(n *plan.Node) record.Node {
-	return record.Node{Name: n.Name, Role: string(n.Role), URL: n.URL, Key: n.Key, Malicious: n.Malicious != nil}
+	node := record.Node{Name: n.Name, Role: string(n.Role), URL: n.URL, Key: n.Key, Malicious: n.Malicious != nil}
+	if n.NewKey != nil {
+		node.NewKey = n.NewKey[ed25519.SeedSize:]
+	}
+	return node
 }
 
 // leastQuorum is the documented default for the directory with the fewest auditors.

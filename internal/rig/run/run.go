@@ -107,12 +107,17 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err = m.fixZero(ctx); err == nil {
 		err = m.play(ctx)
 	}
-	m.part.Usage = m.fleet.Stop()
+	if m.part.Usage = m.fleet.Stop(); err == nil && m.Plan.TakesCensus() {
+		m.part.Census, err = m.fleet.TakeCensus(m.part.Until.Add(-copyTime))
+	}
 	if err != nil {
 		return err
 	}
 	return errors.Join(m.scanDisks(), m.part.Write(m.Out))
 }
+
+// copyTime is how long a head may be on its way to its holders.
+const copyTime = 10 * time.Second
 
 func (m *machine) alone() bool    { return m.Start.IsZero() }
 func (m *machine) isDriver() bool { return slices.Contains(m.Plan.Drivers, m.Machine) }

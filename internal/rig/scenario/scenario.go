@@ -151,6 +151,8 @@ type Fork struct {
 	// FromFlooder gives the victim the address of the first flooder.
 	FromFlooder bool    `toml:"from_flooder"`
 	OnAck       []Fault `toml:"on_ack"`
+	// OnceReady has the victim wait, from At on, until every honest node says that it is ready.
+	OnceReady bool `toml:"once_ready"`
 }
 
 // Tags is a stream of nearly unique heads of one log.
@@ -237,6 +239,10 @@ type Change struct {
 	At     Span     `toml:"at"`
 	Add    []string `toml:"add"`
 	Remove []string `toml:"remove"`
+	// Leave marks nodes as leaving, until a later change removes them.
+	Leave []string `toml:"leave"`
+	// Rekey gives nodes new keys. Their old ones stay listed until the next change.
+	Rekey []string `toml:"rekey"`
 }
 
 // Malicious turns relays against the network: those of some popularity ranks, and those named.
@@ -268,4 +274,8 @@ type Expect struct {
 	Withholding    []string `toml:"withholding"`
 	MayReport      []string `toml:"may_report"`
 	Forgers        bool     `toml:"forgers"`
+	// Copies is how many running auditors, and as many relays, must have each old head in the end.
+	Copies int `toml:"copies"`
+	// MovedShares bounds the copies that the last change moves among auditors, in even shares.
+	MovedShares float64 `toml:"moved_shares"`
 }

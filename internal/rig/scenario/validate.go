@@ -54,6 +54,8 @@ func (s *Scenario) validate() error {
 	p.unless(s.Network.History.Duration == 0 || len(s.Malicious)+len(s.Changes) == 0, "network.history goes with neither malicious nor change")
 	within(p, "expect.ack_share", s.Expect.AckShare, 0, 1)
 	within(p, "expect.let_go", s.Expect.LetGo, 0, 1)
+	within(p, "expect.copies", s.Expect.Copies, 0, s.Network.Auditors)
+	p.unless(s.Expect.MovedShares == 0 || s.Expect.MovedShares > 0 && len(s.Changes) > 0 && len(s.Faults) == 0, "expect.moved_shares must be positive, and needs a change and no faults")
 	s.validateLoad(p)
 	s.validateLogs(p)
 	s.validateForks(p)
