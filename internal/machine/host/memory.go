@@ -22,7 +22,7 @@ const (
 )
 
 // shares are in MiB, and add up to DefaultMemory.
-var shares = [...]int64{Connections: 64, HandIns: 24, OtherMessages: 12, Unread: 4, Tickets: 24, Road: 24, fixed: 48}
+var shares = [...]int64{Connections: 64, HandIns: 24, OtherMessages: 12, Unread: 4, Tickets: 32, Road: 24, fixed: 40}
 
 // Of returns the use's share of a limit, in bytes. Zero means DefaultMemory.
 func (u Use) Of(limit int64) int {
