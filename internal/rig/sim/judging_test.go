@@ -2,7 +2,6 @@ package sim_test
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -13,7 +12,6 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/host"
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/api"
@@ -189,7 +187,7 @@ func TestThePollenOfAnIdleCTLogIsRenewed(t *testing.T) {
 }
 
 // replayedAfterStalePolls hands in the past of a slow log, whose first answers to a new auditor were a day old.
-func replayedAfterStalePolls(t *testing.T, kind simlog.API, stale int64, header http.Header) *world {
+func replayedAfterStalePolls(t *testing.T, kind simlog.API, stale int64, header http.Header) (*world, *simlog.Log) {
 	const interval = 10 * time.Minute
 	log := simlog.New(simlog.Config{Origin: "example.com/log", API: kind, Size: 1e6, Rate: 0.02, Interval: interval})
 	w := newWorld(t, 3, 1, directory.Timing{}, sim.Log{Log: log})
@@ -213,7 +211,7 @@ func replayedAfterStalePolls(t *testing.T, kind simlog.API, stale int64, header 
 		history = append(history, w.Open(log.HeadAt(time.Now().Add(-time.Duration(i)*interval)).Note))
 	}
 	w.giveAll(w.relays[0], history)
-	return w
+	return w, log
 }
 
 func TestAStaleFirstAnswerDatesNoHead(t *testing.T) {
@@ -230,7 +228,8 @@ func TestAStaleFirstAnswerDatesNoHead(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(t *testing.T) {
-				replayedAfterStalePolls(t, c.api, c.polls, c.header).notReported(30 * time.Second)
+				w, _ := replayedAfterStalePolls(t, c.api, c.polls, c.header)
+				w.notReported(30 * time.Second)
 			})
 		})
 	}
@@ -397,16 +396,21 @@ func TestALogWithoutAURLThatCallsTooOftenIsNeverWithinItsBudget(t *testing.T) {
 }
 
 // Without signed times or dates in its headers, this looks like a log that stood still and then signed a burst of tags.
-func TestACacheThatStaysStaleGetsNoLogReported(t *testing.T) {
+// So it is refused like one, and that must cost neither a proof nor a fork.
+func TestALogWhoseCacheFeignsABurstIsOnlySuspectedAndItsClientsLoseNothing(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		w := replayedAfterStalePolls(t, simlog.Tiles, 5, nil)
+		w, log := replayedAfterStalePolls(t, simlog.Tiles, 5, nil)
 		time.Sleep(30 * time.Second)
-		var symptom error
-		if w.logStatus(w.auditors[0]).OverBudget {
-			symptom = errors.New("an honest log is reported as suspected")
-			w.wantRate(api.RateSuspected)
+		w.wantRate(api.RateSuspected)
+		size := log.Size() - 100
+		unseen := w.Open(log.Sign(size).Note)
+		got := w.HandIn(w.relays[1], w.NewClient(), unseen)
+		if got.Reason != api.HeadRate || head.CheckConsistency(unseen.Tree(), w.Open([]byte(got.Common)).Tree(), got.Proof) != nil {
+			t.Errorf("a covered head gets %+v", got)
 		}
-		knownbug.Expect(t, "K28", symptom)
+		fork := log.Fork("victim", size-1).Sign(size)
+		w.giveAmongCrowds(fork)
+		w.exposed(20*time.Second, fork)
 	})
 }
 

@@ -185,3 +185,44 @@ func TestAnAuditorThatTheLogShunsCosignsWhatMostHavePolled(t *testing.T) {
 		})
 	}
 }
+
+func TestRestartsLeadNoAuditorOntoAForkThatAnotherPolled(t *testing.T) {
+	for _, kind := range withAndWithoutTiles {
+		for how, restart := range map[string]func(*world, string){"own disks": (*world).Boot, "empty disks": (*world).wipe} {
+			t.Run(fmt.Sprint(kind, ", ", how), func(t *testing.T) {
+				simulate(t, func(t *testing.T) {
+					log := logOfSize(kind, 1000)
+					w := newWorld(t, 3, 5, directory.Timing{}, sim.Log{Log: log})
+					w.BootAll()
+					w.pollenReaches(20*time.Second, 1000)
+					view := log.Fork("victim", 1000).Lead(100)
+					log.Show(view, w.auditors[0])
+					w.held(10*time.Second, view.Head())
+					for _, name := range w.auditors[1:] {
+						restart(w, name)
+						time.Sleep(15 * time.Second)
+						if size := w.logStatus(name).Size; size != 1000 {
+							t.Errorf("%s follows size %d", name, size)
+						}
+					}
+					w.pollenReaches(time.Minute, log.Grow(200).Size)
+				})
+			})
+		}
+	}
+}
+
+func TestANewAuditorTakesTheHashesThatALogNoLongerShows(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		log := logOfSize(simlog.Tiles, 1000)
+		w := newWorld(t, 3, 5, directory.Timing{}, sim.Log{Log: log})
+		late := w.auditors[0]
+		w.frontOf(late, servingHead(func() []byte { return log.Sign(800).Note }))
+		for _, name := range without(w.all, late) {
+			w.Boot(name)
+		}
+		w.pollenReaches(time.Minute, 1000)
+		w.Boot(late)
+		w.everyAuditor(20*time.Second, "has the whole branch", func(name string) bool { return w.logStatus(name).Size == 1000 })
+	})
+}

@@ -228,7 +228,7 @@ func (m *Mirror) take(asked Position, tip head.Head, row Row) error {
 	case asked.Tip.N < 0 && !m.stuckSince.IsZero():
 		m.logger.Warn("no auditor could extend the mirror, so it starts again at an auditor's head")
 		m.begin(tip, p)
-	case tip.Size() > b.size() && m.keepsPledge(p) && b.extend(tip, p):
+	case tip.Size() > b.size() && !m.followsLog() && m.keepsPledge(p) && b.extend(tip, p):
 		m.gaps.add(span{from, tip.Size()})
 		m.closeGaps(p, row.Held)
 		if m.gaps.overlaps(span{from, tip.Size()}) {

@@ -103,6 +103,9 @@ func (p *poller) report(ctx context.Context, polled head.Head, err error) {
 	} else if !p.reported.IsZero() && (!polled.IsZero() || !p.Offline()) {
 		next.Lasted += min(now.Sub(p.reported), p.set.interval(log)+maxBackoff)
 	}
+	if p.reported.IsZero() {
+		defer close(p.tried)
+	}
 	p.reported = now
 	if !polled.IsZero() && polled.Size() > size && unserved(err) && !source.IsPruned(err) {
 		if next.Size == 0 {

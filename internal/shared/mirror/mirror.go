@@ -37,6 +37,8 @@ type Mirror struct {
 	polled chan head.Head
 	// These wake the goroutines of Run.
 	grew, hurried, unfilled clock.Signal
+	// tried is closed once the first poll has ended.
+	tried chan struct{}
 	// resumed is closed once an auditor has looked for its pledge.
 	resumed chan struct{}
 	// pledged is that head, which the branch must go through.
@@ -67,6 +69,8 @@ type Mirror struct {
 	// hashes are still to be fetched.
 	began int64
 	gaps  spanSet
+	// isNew is set if a poll of this run began the branch, for want of a disk or a pledge.
+	isNew bool
 	// untiled is set for good once the log has had no tiles, and scanned once wasUntiled has looked.
 	untiled, scanned bool
 	// anchor is a tree of a branch that has yet to begin, for want of a head that verifies.

@@ -284,6 +284,7 @@ func (p *poller) commit(base head.Tree, h head.Head, fetched patch, missed bool)
 	switch b, from := p.branch, p.branch.size(); {
 	case b.tip.IsZero():
 		p.begin(h, fetched)
+		p.isNew = true
 	case h.Size() > from && b.extend(h, fetched):
 		if missed {
 			p.gaps.add(span{from, h.Size()})

@@ -16,22 +16,27 @@ import (
 // share hashes within a few polls, and those of two branches may never.
 const linkWait = 10 * time.Second
 
+// firstPollWait is how long a start leaves it to the log to move the tip, before another auditor may.
+const firstPollWait = 3 * time.Second
+
 // Refiller lets a starting auditor take at once, and know that it has, what Run copies at leisure.
 type Refiller struct {
 	Archives *Archives
 
 	set *Set
+	// pollsDue is when the first polls have had their time.
+	pollsDue time.Time
 	// turns keeps two peers from sending the same hashes.
 	turns sync.Map // *Mirror → chan struct{}
 }
 
 // NewRefiller makes the Refiller of an auditor's mirrors.
 func NewRefiller(s *Set) *Refiller {
-	return &Refiller{set: s, Archives: &Archives{set: s, trades: map[head.LogID]map[string]trade{}}}
+	return &Refiller{set: s, pollsDue: time.Now().Add(firstPollWait), Archives: &Archives{set: s, trades: map[head.LogID]map[string]trade{}}}
 }
 
 // From returns once this auditor has the hashes that another can give it, with or without the
-// crumbs. It never waits for a log. A relay has only its archives to give.
+// crumbs. No log can hold it up for long. A relay has only its archives to give.
 func (r *Refiller) From(ctx context.Context, source string, crumbs bool) error {
 	s := r.set
 	for _, m := range s.allKept() { // Each change of auditors comes by here.
@@ -44,6 +49,11 @@ func (r *Refiller) From(ctx context.Context, source string, crumbs bool) error {
 			m.awaitPledge(ctx)
 		}
 		return r.Archives.Trade(ctx, source)
+	}
+	for _, m := range s.all() {
+		if log, listed := m.log(); listed && s.polls(log) {
+			clock.SleepOrWake(ctx, time.Until(r.pollsDue), m.tried)
+		}
 	}
 	for behind := s.allKept(); len(behind) > 0; {
 		moved, err := s.ask(ctx, source, behind, false)

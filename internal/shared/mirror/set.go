@@ -128,6 +128,7 @@ func (s *Set) open(log *head.Log, logs *head.Logs) *Mirror {
 		grew:      clock.NewSignal(),
 		hurried:   clock.NewSignal(),
 		unfilled:  clock.NewSignal(),
+		tried:     make(chan struct{}),
 		resumed:   make(chan struct{}),
 		strangers: make(chan head.Tree, 1),
 		intake:    rate.NewLimiter(intakeRate, intakeBurst),
