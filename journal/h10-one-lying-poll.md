@@ -8,7 +8,7 @@
 
 **Fix.** B11's fix is undone. As in earlier releases, an auditor still follows the others on a log that it has failed to poll for five intervals.
 
-**Since then.** B11 has another fix. An auditor cosigns unasked only as far as its own polls have come, wherever its tip is ([K75](k75-heads-above-the-tip.md)).
+**Since then.** B11 has another fix. An auditor cosigns unasked only as far as its own polls have come, wherever its tip is ([K75](k75-heads-above-the-tip.md)). A dark log and restarts [still spread such a fork](k83-led-onto-a-fork.md#two-more-ways-for-one-lying-poll-to-spread) after that.
 
 A relay that followed the one misled auditor stayed on the fork, and its pollen stood still. It now starts again at a conflicting head that has a quorum, once its own branch has had none for six polls.
 If the fork stays shorter than the true log, the relay sees no conflict. It then has the true pollen, but keeps the forked mirror.

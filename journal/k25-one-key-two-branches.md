@@ -37,3 +37,11 @@ That refusal was then built, in the commit "Cosign nothing with a key that no no
 But a new auditor that loses its own disk before its first pledge also has no mark and no pledge anywhere. So one lost disk stopped it until an operator acted.
 `TestAnAuditorOnAnEmptyDiskTakesNoClientsHeadForItsBranch` and `TestAnEmptyDiskTakesNoForkForItsBranchAfterALogsKeyIsReplaced` (sim) require that one to cosign, and failed.
 To tell the two apart, a holder would have to say that its disk is older than the key's listing. That is not built.
+
+## Cosignatures for witness calls
+
+Relays got a cosignature only once its head could become pollen. A log's calls can run far ahead of its `url`, so an auditor that was wiped with its holders still cosigned a rival of such a head, beside an intact relay.
+Each log's largest cosignature now goes to relays at their next poll, with its checkpoint. They store it where the door never reads, and it stays out of the pollen.
+That costs a relay up to one signature check for each witnessed log, auditor and poll. The two cases "a head that no poll has brought" of `TestACosignatureAtAnyRelayBindsWhenEveryHolderHasForgotten` failed before.
+
+What remains is a limit: no copy within reach. With all disks empty, the nodes are those of a new network whose folders came without `data`, which must cosign.

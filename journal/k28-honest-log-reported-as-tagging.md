@@ -18,10 +18,20 @@ An old answer that ends a standstill now shares the doubt of a first answer. The
 **What no rule can tell apart is now said.** A report names its finding: `excess-proven` by signed times, or `excess-suspected` by polls. Each stands by itself, so a later suspicion never replaces a proof.
 Reporting only what is proven was rejected: a log without signed times could then tag freely. So a suspected log's covered heads are still refused, which costs their clients nothing but a newer head. Only what the log's own `url` serves can bring that about.
 
-**Still open.** A suspected log is reported and refused, though only its cache and a replay were at work. The label does not undo that, so the test keeps its mark.
+**What stays.** A suspected log is reported and refused, though only its cache and a replay were at work.
 Dating a step from the last change of the answer, and not from the last poll, was considered. It would let a tagger stand still and then spend many hours' budgets at once, and a lagging cache that catches up would still be blamed.
 No poll gives a sound earliest time of signing; that takes the log's own signed time.
 
+Two ways to refuse less were run against the simulations of tagging:
+
+| Way | The honest log behind its cache | A tagging log without signed times |
+|---|---|---|
+| Only proof refuses | is suspected, and not refused | is never refused: `TestTagsAreRefusedAndReported` fails for tags by size and by extension |
+| Take every answer of unknown age for old | is not reported | is not even reported for a burst after the start: three tests fail |
+
+Signing a time is the log's own choice, so the first would make refusal optional. Neither is in. The cache answers at the log's own `url`, so it is still only the log that gets itself refused.
+A refused client gets its proof, and a fork still comes out. By reading, each head of that step that is handed in for the first time can renew the report.
+
 **Cost.** Tags among the entries of that step, or of ten minutes of old answers, are dated only by their signed times.
 
-**Tests.** `TestALogThatCallsEveryHeadOldIsDatedInTheEnd` (mirror). `TestAStaleFirstAnswerDatesNoHead`, `TestStaleFirstAnswersOfDifferentSizesDateNoHead`, `TestReplaysOfFoldedHeadsCountOnce`, `TestAnIdleLogThatSignsAgainIsNeitherRefusedNorReported` (sim). Also in sim: `TestACacheThatGoesStaleInMidRunGetsNoLogReported`, `TestACacheThatStaysStaleGetsNoLogReported` (expected to fail), `TestEveryNodeSaysHowWellTaggingIsKnown`.
+**Tests.** `TestALogThatCallsEveryHeadOldIsDatedInTheEnd` (mirror). `TestAStaleFirstAnswerDatesNoHead`, `TestStaleFirstAnswersOfDifferentSizesDateNoHead`, `TestReplaysOfFoldedHeadsCountOnce`, `TestAnIdleLogThatSignsAgainIsNeitherRefusedNorReported` (sim). Also in sim: `TestACacheThatGoesStaleInMidRunGetsNoLogReported`, `TestALogWhoseCacheFeignsABurstIsOnlySuspectedAndItsClientsLoseNothing`, `TestEveryNodeSaysHowWellTaggingIsKnown`.

@@ -41,7 +41,7 @@ The fork is reported, and the victim is never told that its head is proven. An a
 A retired log's ceiling is now the largest head that it served to any auditor. Requiring the polled mark instead would also bar a last head that came by witness calls.
 A log with no polled head on record still has no ceiling. Test: `TestRetiringALogMakesNoPollenOfAHeadThatOnlyAClientBrought`.
 
-**Open, as K83.** The cost above needs no cache: any log that is idle for five intervals stands still. It also lasts.
+**[K83](k83-led-onto-a-fork.md), whose fix replaced this one.** The cost above needs no cache: any log that is idle for five intervals stands still. It also lasts.
 
 | Five auditors, simulated | d59e502 | now |
 |---|---|---|
