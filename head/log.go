@@ -37,6 +37,7 @@ const (
 	maxHeadsPerHour = 100_000_000
 	maxOriginLen    = 1024
 	maxKeysPerLog   = 16
+	maxFurtherURLs  = 7
 	minPoll         = 10 * time.Millisecond
 	maxPoll         = time.Hour
 )
@@ -47,6 +48,7 @@ type LogConfig struct {
 	Key          string   `toml:"key,omitempty" json:"key,omitempty"`
 	Keys         []string `toml:"keys,omitempty" json:"keys,omitempty"` // further keys, for rotation
 	URL          string   `toml:"url,omitempty" json:"url,omitempty"`
+	URLs         []string `toml:"urls,omitempty" json:"urls,omitempty"` // further addresses with the same API
 	API          string   `toml:"api,omitempty" json:"api,omitempty"`
 	HeadsPerHour int      `toml:"heads_per_hour,omitempty" json:"heads_per_hour,omitempty"`
 	Poll         string   `toml:"poll,omitempty" json:"poll,omitempty"` // a duration, such as "2s"
@@ -82,7 +84,7 @@ func (l *Log) ID() LogID { return l.id }
 // Config returns the log's configuration, with the defaults filled in.
 func (l *Log) Config() LogConfig {
 	c := l.config
-	c.Keys = slices.Clone(c.Keys)
+	c.Keys, c.URLs = slices.Clone(c.Keys), slices.Clone(c.URLs)
 	return c
 }
 
@@ -99,7 +101,7 @@ func badField(field, format string, args ...any) *fieldError {
 }
 
 func newLog(c LogConfig) (*Log, *fieldError) {
-	c.Keys = slices.Clone(c.Keys)
+	c.Keys, c.URLs = slices.Clone(c.Keys), slices.Clone(c.URLs)
 	if c.API == "" {
 		c.API = APITiles
 	}
@@ -156,14 +158,35 @@ func checkConfig(c LogConfig) *fieldError {
 		return badField("key", "missing")
 	case len(c.Keys) > maxKeysPerLog:
 		return badField("keys", "at most %d are allowed", maxKeysPerLog)
-	case c.URL != "" && !isWebURL(c.URL):
-		return badField("url", "want an http:// or https:// address with a host, and no password, query or fragment")
 	case !slices.Contains(apis, c.API):
 		return badField("api", "want one of %s, not %.40q", strings.Join(apis, ", "), c.API)
 	case c.HeadsPerHour < 1 || c.HeadsPerHour > maxHeadsPerHour:
 		return badField("heads_per_hour", "must be from 1 to %d, not %d", maxHeadsPerHour, c.HeadsPerHour)
 	case c.MinIndex < 0 || c.MinIndex > MaxTreeSize:
 		return badField("min_index", "must be from 0 to 2^62-1, not %d", c.MinIndex)
+	}
+	return checkURLs(c)
+}
+
+func checkURLs(c LogConfig) *fieldError {
+	const want = "want an http:// or https:// address with a host, and no password, query or fragment"
+	switch {
+	case c.URL != "" && !isWebURL(c.URL):
+		return badField("url", want)
+	case c.URL == "" && len(c.URLs) > 0:
+		return badField("urls", "these are further addresses; give the first as url")
+	case len(c.URLs) > maxFurtherURLs:
+		return badField("urls", "at most %d are allowed", maxFurtherURLs)
+	}
+	seen := []string{strings.TrimSuffix(c.URL, "/")}
+	for i, further := range c.URLs {
+		switch further = strings.TrimSuffix(further, "/"); {
+		case !isWebURL(further):
+			return badField("urls", "address %d: "+want, i+1)
+		case slices.Contains(seen, further):
+			return badField("urls", "%.80q is listed twice", further)
+		}
+		seen = append(seen, further)
 	}
 	return nil
 }

@@ -44,12 +44,12 @@ func isDenied(err error) bool {
 // in turn could else give each poll to the fresh one, and its proof to the stale one.
 func (s *server) sendToAnyFront(ctx context.Context, r request) (answer, error) {
 	a, err := s.sendInTurn(ctx, r)
-	repeats := r.retries == &s.hashRetries && isDenied(err) && s.denials.add(r.path)
+	repeats := r.retries == &s.hashRetries && isDenied(err) && r.at.denials.add(r.path)
 	for asked := 1; repeats && asked < FrontEnds && isDenied(err); asked++ {
 		a, err = s.sendInTurn(ctx, r)
 	}
 	if err == nil {
-		s.denials.end(r.path)
+		r.at.denials.end(r.path)
 	}
 	return a, err
 }

@@ -25,7 +25,7 @@ func (s *Source) Latest(ctx context.Context, logs *head.Logs) (latest head.Head,
 	r := request{path: path, limit: head.MaxRawSize, retries: &s.server.headRetries}
 	last := s.last.Load()
 	known := last != nil && last.logs == logs
-	if known {
+	if known && len(s.server.all) == 1 { // One server's validators mean nothing to another.
 		r.conditions = last.conditions
 	}
 	err = s.server.get(Urgent(ctx), r, func(a answer) (err error) {

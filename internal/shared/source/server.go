@@ -34,15 +34,14 @@ func isMissing(err error) bool {
 
 // server makes bounded, polite requests to one log.
 type server struct {
-	prefix  string
-	client  http.Client
-	pace    pace
-	denials denials
+	addresses
+	client http.Client
 	// Apart, so that good heads do not pay for retries of bad hashes.
 	headRetries, hashRetries retryBudget
 }
 
 type request struct {
+	at         *address
 	path       string
 	limit      int64 // of the body
 	conditions http.Header
@@ -55,8 +54,8 @@ type answer struct {
 	unchanged bool // since the request's conditions
 }
 
-func newServer(prefix string, client *http.Client) *server {
-	s := &server{prefix: prefix, client: *client}
+func newServer(urls []string, client *http.Client) *server {
+	s := &server{addresses: addresses{all: newAddresses(urls)}, client: *client}
 	_, guarded := client.Transport.(*transport)
 	s.client.CheckRedirect = redirectRule(guarded)
 	return s
@@ -67,12 +66,9 @@ func (s *server) getHashes(ctx context.Context, path string, limit int64, accept
 	return s.get(ctx, request{path: path, limit: limit, retries: &s.hashRetries}, func(a answer) error { return accept(a.body) })
 }
 
-// get fetches r until accept takes the answer. It tries again after a short
+// getAt fetches r from one address until accept takes the answer. It tries again after a short
 // pause, and after a body that makes no sense, but not after other failures.
-func (s *server) get(ctx context.Context, r request, accept func(answer) error) (err error) {
-	if s.prefix == "" {
-		return errNoURL
-	}
+func (s *server) getAt(ctx context.Context, r request, accept func(answer) error) (err error) {
 	for attempt := range attempts {
 		if attempt > 0 && (!r.retries.spend() || !clock.Sleep(ctx, firstRetry<<(attempt-1))) {
 			break
@@ -94,7 +90,7 @@ func (s *server) get(ctx context.Context, r request, accept func(answer) error) 
 
 func (s *server) sendInTurn(ctx context.Context, r request) (answer, error) {
 	for attempt := range attempts {
-		turn, err := s.pace.await(ctx)
+		turn, err := r.at.pace.await(ctx)
 		if attempt > 0 && IsThrottled(err) {
 			break
 		} else if err != nil {
@@ -105,10 +101,10 @@ func (s *server) sendInTurn(ctx context.Context, r request) (answer, error) {
 			return answer{}, err
 		}
 		if pause, refused := asksForPause(status, a.header); refused {
-			s.pace.refused(turn, pause)
+			r.at.pace.refused(turn, pause)
 			continue
 		}
-		s.pace.served()
+		r.at.pace.served()
 		switch a.unchanged = status == http.StatusNotModified && len(r.conditions) > 0; {
 		case status != http.StatusOK && !a.unchanged:
 			return answer{}, statusError(status)
@@ -123,7 +119,7 @@ func (s *server) sendInTurn(ctx context.Context, r request) (answer, error) {
 func (s *server) send(ctx context.Context, r request) (status int, a answer, err error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, s.prefix+"/"+r.path, nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, r.at.prefix+"/"+r.path, nil)
 	if err != nil {
 		return 0, answer{}, err
 	}

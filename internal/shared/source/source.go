@@ -18,7 +18,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -69,15 +68,15 @@ func New(log *head.Log, client *http.Client) *Source {
 	if client == nil {
 		client = anonymousClient()
 	}
-	return &Source{log: log, server: newServer(strings.TrimSuffix(log.URL, "/"), client)}
+	return &Source{log: log, server: newServer(append([]string{log.URL}, log.Config().URLs...), client)}
 }
 
 // PausedUntil is the end of the last pause that the log asked of questions. Polls
 // need not wait for it: they fail at once during a pause of their own.
-func (s *Source) PausedUntil() time.Time { return s.server.pace.pausedUntil() }
+func (s *Source) PausedUntil() time.Time { return s.server.inUse().pace.pausedUntil() }
 
 // PollGap is the least pause between polls that leaves room for questions under the log's rate limit.
-func (s *Source) PollGap() time.Duration { return s.server.pace.pollGap() }
+func (s *Source) PollGap() time.Duration { return s.server.inUse().pace.pollGap() }
 
 // Link asks the log what the tree to looked like at the size of claim. It
 // returns that smaller tree and a verified proof from it to to. The root of
