@@ -35,6 +35,7 @@ func newDirectoryCommand() *cobra.Command {
 		newDirectoryInitCommand(&keeper),
 		newDirectorySignCommand(&keeper),
 		newDirectoryShowCommand(&keeper),
+		newDirectoryPolicyCommand(&keeper),
 		newDirectoryPushCommand(&keeper),
 		newDirectoryHandoverCommand(&keeper),
 	)

@@ -58,14 +58,14 @@ func readUnlessInterrupted(ctx context.Context, in io.Reader) ([]byte, error) {
 
 func trimMark(data []byte) []byte { return bytes.TrimPrefix(data, []byte("\ufeff")) }
 
-// readLogs reads a logs file, or a list in JSON such as Sigstore's trusted_root.json. Only a command
+// readLogs reads a logs file, a policy, or a list in JSON such as Sigstore's trusted_root.json. Only a command
 // that is about to contact logs anyway may ask them for their API. It names those that stay silent.
 func readLogs(cmd *cobra.Command, path string, mayAsk bool) (logs *head.Logs, silent []string, err error) {
 	data, err := readInput(cmd, path)
 	if err != nil {
 		return nil, nil, err
 	}
-	if !bytes.HasPrefix(bytes.TrimSpace(trimMark(data)), []byte("{")) {
+	if !bytes.HasPrefix(bytes.TrimSpace(trimMark(data)), []byte("{")) && !loglist.IsPolicy(data) {
 		logs, err = head.ParseLogs(path, data)
 		return logs, nil, err
 	}

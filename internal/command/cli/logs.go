@@ -46,7 +46,8 @@ func newLogsImportCommand() *cobra.Command {
 		Use:   "import LIST...",
 		Short: "Turn published lists of logs into a logs file",
 		Long: `Import reads lists that you have downloaded ("-" is standard input): Google's CT log
-list, version 3, the witness network's logs/v0, and Sigstore's trusted_root.json.
+list, version 3, the witness network's logs/v0, Sigstore's trusted_root.json, and
+policies in the format of c2sp.org/tlog-policy or of Sigsum.
 It leaves out retired, test and mimic CT logs, and names all that it leaves out.
 
 It fetches one head from each address in a list, to learn which API the log serves.

@@ -25,11 +25,11 @@ const (
 )
 
 type pollinateFlags struct {
-	config          client.Config
-	directory, logs string
-	auditors        []string
-	quorum          int
-	noFetch         bool
+	config                  client.Config
+	directory, logs, policy string
+	auditors                []string
+	quorum                  int
+	noFetch                 bool
 
 	silent []string // the logs of --logs that cannot be fetched, since they did not tell their API
 }
@@ -48,8 +48,8 @@ A file may be a checkpoint, a tlog-proof, a Sigsum proof, a Sigstore bundle, a R
 entry, a CT head in JSON, a monitor's state, or a file of the go command's checksum
 cache. Only its heads are sent, never an entry's index or inclusion proof.
 
-Logs, relays and auditors come from the signed directory,
-which every run refreshes. --logs, --relay and --auditor replace parts of it, or all.
+Logs, relays and auditors come from the signed directory, which every run refreshes.
+--logs, --relay and --auditor or --policy replace parts of it, or all.
 
 Exit status:
   0  every log answered, and every head was acknowledged or proven
@@ -70,11 +70,13 @@ With 3 and 4, the verified evidence is saved beside the state file.`,
 	flags.StringVar(&f.logs, "logs", "", "the `file` that lists the logs")
 	flags.StringArrayVar(&f.auditors, "auditor", nil, "an auditor's cosigning `vkey` (repeatable)")
 	flags.IntVar(&f.quorum, "quorum", 0, "how many auditors must vouch for a head")
+	flags.StringVar(&f.policy, "policy", "", "a tlog-policy `file` whose quorum must vouch for a head, in place of --auditor and --quorum")
 	flags.BoolVar(&f.noFetch, "no-fetch", false, "ask no log for its head")
 	flags.DurationVar(&f.config.Relays.Timeout, "timeout", client.DefaultTimeout, "how long to wait for each relay")
 	flags.DurationVar(&f.config.Wait, "wait", client.DefaultWait, "how long to wait for the auditors' verdicts; 0 does not wait, and the default grows while a head stays unproven")
 	requireFlags(cmd, "state")
 	cmd.MarkFlagsRequiredTogether("auditor", "quorum")
+	cmd.MarkFlagsMutuallyExclusive("auditor", "policy")
 	return cmd
 }
 
@@ -223,8 +225,8 @@ func (f *pollinateFlags) configure(cmd *cobra.Command) (err error) {
 		_, err = parseKeeperFlag(f.config.Keeper)
 	case f.directory != "":
 		return errors.New("--directory needs --keeper, the key that signs it")
-	case f.logs == "" || len(f.config.Relays.URLs) == 0 || len(f.auditors) == 0:
-		return errors.New("give --keeper and --directory, or else --logs, --relay, --auditor and --quorum")
+	case f.logs == "" || len(f.config.Relays.URLs) == 0 || len(f.auditors) == 0 && f.policy == "":
+		return errors.New("give --keeper and --directory, or else --logs, --relay, --auditor and --quorum; --policy can stand for the last two")
 	}
 	if err = errors.Join(err, checkRelayURLs(f.config.Relays.URLs)); err != nil {
 		return err
@@ -244,6 +246,8 @@ func (f *pollinateFlags) configure(cmd *cobra.Command) (err error) {
 	}
 	if len(f.auditors) > 0 {
 		f.config.Auditors, err = head.NewQuorum(f.auditors, f.quorum)
+	} else if cmd.Flags().Changed("policy") {
+		f.config.Auditors, err = readQuorum(cmd, f.policy)
 	}
 	return err
 }

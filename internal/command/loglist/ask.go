@@ -27,7 +27,7 @@ type route struct{ api, url string }
 type question struct {
 	where  string
 	routes []route  // the preferred first
-	keys   []string // in base64 DER
+	keys   []string // in base64 DER, or verifier keys
 	isCT   bool
 }
 
@@ -96,7 +96,7 @@ func (l *List) settle(published List, i int, found finding) {
 	listed := published.Logs[i]
 	q, open := published.questions[i]
 	noURL := "%s: %q gets no url, so nobody polls it: the list does not state its API, and %s"
-	if !q.isCT {
+	if slices.ContainsFunc(q.routes, func(r route) bool { return r.api == head.APIRekor }) {
 		noURL += `; if it is Rekor v1, its heads stay unknown too, since their origin is "host - tree ID"`
 	}
 	switch {

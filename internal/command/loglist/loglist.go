@@ -1,6 +1,6 @@
 // Package loglist turns published lists of logs into the entries of a logs file.
-// It reads Google's CT log list (version 3), the witness network's list (logs/v0)
-// and Sigstore's trusted_root.json, and it knows a few logs itself.
+// It reads Google's CT log list (version 3), the witness network's list (logs/v0),
+// Sigstore's trusted_root.json and tlog-policy files, and it knows a few logs itself.
 package loglist
 
 import (
@@ -49,6 +49,8 @@ func Parse(filename string, data []byte) (List, error) {
 	parse := parseWitness
 	if bytes.HasPrefix(bytes.TrimSpace(data), []byte("{")) {
 		parse = parseJSON
+	} else if IsPolicy(data) {
+		parse = parsePolicy
 	}
 	list, err := parse(filename, data)
 	if err == nil && len(list.Logs)+len(list.Skipped) == 0 {

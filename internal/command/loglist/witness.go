@@ -29,7 +29,7 @@ func parseWitness(filename string, data []byte) (List, error) {
 		case line == witnessHeader:
 			sawHeader = true
 		default:
-			err = fmt.Errorf("want the JSON of a CT log list or of Sigstore's trusted root, or a witness network list that starts with %q", witnessHeader)
+			err = fmt.Errorf("want the JSON of a CT log list or of Sigstore's trusted root, a tlog-policy, or a witness network list that starts with %q", witnessHeader)
 		}
 		if err != nil {
 			return List{}, fmt.Errorf("%s:%d: %w", filename, i+1, err)
