@@ -71,8 +71,9 @@ func (w *Witness) addCheckpoint(ctx context.Context, from io.Reader) (line []byt
 		w.examining <- struct{}{}
 		defer func() { <-w.examining }()
 		w.judge.Refused(h, r.oldSize, r.proof)
+		return nil, err
 	}
-	return line, err
+	return w.cosigner.WithMLDSA(h, line), nil
 }
 
 func (w *Witness) cosignOnRequest(ctx context.Context, r request, h head.Head) (line []byte, err error) {
@@ -157,7 +158,7 @@ func (w *Witness) latestNote(ctx context.Context, log head.LogID) (note []byte, 
 	w.mu.Unlock()
 	switch {
 	case last != nil:
-		return last, nil
+		return last(), nil
 	case !recalled:
 		return nil, errNotRecalled
 	case !inherited:
@@ -175,7 +176,7 @@ func (w *Witness) latestNote(ctx context.Context, log head.LogID) (note []byte, 
 			return errors.New("the key that signed the last cosigned head has left the directory")
 		}
 		line, err := w.advance(ctx, after, h)
-		note = slices.Concat(h.Bytes(), line)
+		note = slices.Concat(h.Bytes(), w.cosigner.WithMLDSA(h, line))
 		return err
 	})
 	return note, err

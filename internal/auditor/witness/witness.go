@@ -64,7 +64,7 @@ type Witness struct {
 
 	mu sync.Mutex
 	// last has each log's latest cosigned head, with the cosignature.
-	last map[head.LogID][]byte
+	last map[head.LogID]func() []byte
 	// A cosignature is waiting until its head may become pollen: anyone can have a tag cosigned,
 	// and a log's url may lag far behind its witness calls. Relays get those that are offered.
 	waiting, offered map[head.LogID][]cosigned
@@ -89,7 +89,7 @@ func New(env host.Env, j *judge.Judge) *Witness {
 		env: env, judge: j, cosigner: head.NewCosigner(env.Self, env.Key), book: pledge.NewBook(env),
 		turn: make(chan struct{}, 1), chains: map[head.LogID][]pledge.Claim{}, tying: map[head.LogID]head.Tree{},
 		examining: make(chan struct{}, examinedAtOnce), inherited: map[head.LogID]bool{},
-		last: map[head.LogID][]byte{}, waiting: map[head.LogID][]cosigned{}, offered: map[head.LogID][]cosigned{},
+		last: map[head.LogID]func() []byte{}, waiting: map[head.LogID][]cosigned{}, offered: map[head.LogID][]cosigned{},
 		largest: map[head.LogID]cosigned{}, serial: clock.Now().UnixMicro(),
 	}
 	j.Mirrors.ExpectPledges()
@@ -198,7 +198,7 @@ func (w *Witness) advance(ctx context.Context, after int64, heads ...head.Head) 
 		// Another process may have cosigned a larger head since then.
 		line = w.cosigner.Cosign(h, w.lastGoodAt)
 		log, key := h.LogID(), entry.HeadKey(h)
-		w.last[log] = slices.Concat(h.Bytes(), line)
+		w.last[log] = w.lazyNote(h, line)
 		if h.Size() > entry.SizeOf(w.largest[log].key) {
 			w.serial++
 			w.largest[log] = cosigned{key: key, line: line, serial: w.serial, checkpoint: h.Bytes()}
@@ -209,4 +209,9 @@ func (w *Witness) advance(ctx context.Context, after int64, heads ...head.Head) 
 		}
 	}
 	return line, nil
+}
+
+// lazyNote puts off the ML-DSA-44 signature until somebody asks, since most heads are cosigned only for pollen.
+func (w *Witness) lazyNote(h head.Head, line []byte) func() []byte {
+	return sync.OnceValue(func() []byte { return slices.Concat(h.Bytes(), w.cosigner.WithMLDSA(h, line)) })
 }

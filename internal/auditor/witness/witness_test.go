@@ -11,6 +11,7 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/bubble"
 	"keelstone.example/treepollen/internal/machine/kv"
+	"keelstone.example/treepollen/internal/rig/check/reference"
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/directory"
@@ -74,7 +75,8 @@ func TestAddCheckpointFollowsTheSpecification(t *testing.T) {
 				t.Fatalf("%s: got %d %q, want %d %q", step.what, code, body, step.code, step.body)
 			}
 			if code == http.StatusOK {
-				if name, ok := quorumOf(t, n, 1).Verify(n.Open(step.note), []byte(body)); !ok || name != "auditor-0" {
+				line, twin, _ := strings.Cut(strings.TrimSuffix(body, "\n"), "\n")
+				if name, ok := quorumOf(t, n, 1).Verify(n.Open(step.note), []byte(line)); !ok || name != "auditor-0" || !reference.IsMLDSATwin(line, twin) {
 					t.Fatalf("%s: %q is no cosignature of auditor-0", step.what, body)
 				}
 			}

@@ -12,7 +12,8 @@ import (
 )
 
 func newVkeyCommand() *cobra.Command {
-	return &cobra.Command{
+	var mldsa bool
+	cmd := &cobra.Command{
 		Use:   "vkey NODE_DIR",
 		Short: "Print the key that verifies an auditor's cosignatures",
 		Long: `Vkey prints an auditor's public key as a note verifier key, the form that a log
@@ -31,8 +32,14 @@ or a client needs in order to use the auditor as a witness.`,
 					return fmt.Errorf("%s is a relay, and only auditors cosign", self.Name)
 				}
 			}
-			_, err = fmt.Fprintln(cmd.OutOrStdout(), head.CosignerKey(folder.Config.Name, nodedir.Public(folder.Key)))
+			key := head.CosignerKey(folder.Config.Name, nodedir.Public(folder.Key))
+			if mldsa {
+				key = head.NewCosigner(folder.Config.Name, folder.Key).MLDSAKey()
+			}
+			_, err = fmt.Fprintln(cmd.OutOrStdout(), key)
 			return err
 		},
 	}
+	cmd.Flags().BoolVar(&mldsa, "ml-dsa", false, "print its ML-DSA-44 key, not its Ed25519 key; a witness call gets a cosignature of each")
+	return cmd
 }

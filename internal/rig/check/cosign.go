@@ -68,7 +68,11 @@ func (f *facts) cosigners(v *Verdict, node string, c *headCopy, keySets ...map[s
 	if f.nodes[node].Role == record.Relay {
 		enough = len(names) >= c.head.log.Quorum
 	}
-	v.require(enough && len(names) == len(c.Others), "%s served %v with %d further lines, which hold cosignatures of %q", node, c.head, len(c.Others), names)
+	further := len(c.Others)
+	if f.nodes[node].Role == record.Auditor && further == 2 && reference.IsMLDSATwin(c.Others[0], c.Others[1]) {
+		further--
+	}
+	v.require(enough && len(names) == further, "%s served %v with %d further lines, which hold cosignatures of %q", node, c.head, len(c.Others), names)
 	return names
 }
 

@@ -25,7 +25,7 @@ type answer struct {
 
 func (a *answer) route() {
 	api := a.log.config.API
-	tiled := api == Tiles || api == StaticCT
+	tiled := api == Tiles || api == StaticCT || api == MLDSA
 	switch tile, isTile := strings.CutPrefix(a.path, "tile/"); {
 	case tiled && a.path == "checkpoint", api == SumDB && a.path == "latest":
 		a.send("text/plain; charset=utf-8", a.head().Note)

@@ -16,7 +16,7 @@ type Head struct {
 }
 
 // Sign returns a head of any size, dated like the log's current head. The log
-// does not serve it. CT logs sign no extension lines, so theirs are dropped.
+// does not serve it. CT and ML-DSA logs sign no extension lines, so theirs are dropped.
 func (b *Branch) Sign(size int64, extensions ...string) Head {
 	_, signed := b.log.signedBy(time.Now())
 	return b.SignAt(size, signed, extensions...)
@@ -36,7 +36,7 @@ func (l *Log) SignRoot(size int64, root Hash, at time.Time) Head {
 // sign fills in h.Note. Each variant gives other signature bytes.
 func (l *Log) sign(h Head, extensions []string, variant uint64) Head {
 	text := fmt.Appendf(nil, "%s\n%d\n%s\n", l.config.Origin, h.Size, h.Root)
-	if !l.isCT() {
+	if l.signsText() {
 		if l.config.Timestamped {
 			text = fmt.Appendf(text, "%s\n", timestampLine(h.Time))
 		}
@@ -49,6 +49,8 @@ func (l *Log) sign(h Head, extensions []string, variant uint64) Head {
 }
 
 func (l *Log) isCT() bool { return l.config.API == RFC6962 || l.config.API == StaticCT }
+
+func (l *Log) signsText() bool { return !l.isCT() && l.config.API != MLDSA }
 
 func timestampLine(t time.Time) string { return fmt.Sprintf("Timestamp: %d", t.UnixNano()) }
 
@@ -74,7 +76,7 @@ const (
 // branch. It is consistent with base. An unknown kind panics.
 func (b *Branch) Tag(kind TagKind, base Head, n int64) Head {
 	l := b.log
-	if kind == TagExtension && l.isCT() {
+	if kind == TagExtension && !l.signsText() {
 		kind = TagTimestamp
 	}
 	switch kind {
@@ -83,7 +85,11 @@ func (b *Branch) Tag(kind TagKind, base Head, n int64) Head {
 	case TagBackdated:
 		return b.SignAt(max(1, base.Size-n), base.Time)
 	case TagTimestamp:
-		base.Time = base.Time.Add(time.Duration(n) * time.Millisecond)
+		step := time.Millisecond
+		if l.config.API == MLDSA {
+			step = time.Second // It signs no finer time.
+		}
+		base.Time = base.Time.Add(time.Duration(n) * step)
 		if l.config.Timestamped {
 			return l.sign(base, nil, 0)
 		}

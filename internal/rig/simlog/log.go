@@ -31,7 +31,7 @@ import (
 // API says how a log signs and what it serves.
 type API string
 
-// Tiles, SumDB and Sigsum logs sign with Ed25519, the others with ECDSA.
+// Tiles, SumDB and Sigsum logs sign with Ed25519, and CT logs and Rekor with ECDSA.
 const (
 	Tiles    API = "tiles"
 	SumDB    API = "sumdb"
@@ -39,10 +39,11 @@ const (
 	StaticCT API = "static-ct"
 	Rekor    API = "rekor" // v1, whose origins are "host - tree ID"
 	Sigsum   API = "sigsum"
+	MLDSA    API = "ml-dsa" // tiles, with heads that are ML-DSA-44 cosignatures
 )
 
 // APIs lists them all.
-func APIs() []API { return []API{Tiles, StaticCT, SumDB, RFC6962, Rekor, Sigsum} }
+func APIs() []API { return []API{Tiles, StaticCT, SumDB, RFC6962, Rekor, Sigsum, MLDSA} }
 
 // Config describes a log. Only Origin is required.
 type Config struct {
@@ -141,7 +142,7 @@ func (l *Log) Key() string { return l.signer.publicKey() }
 
 // API returns the API as a logs file spells it.
 func (l *Log) API() string {
-	if l.config.API == StaticCT {
+	if l.config.API == StaticCT || l.config.API == MLDSA {
 		return string(Tiles)
 	}
 	return string(l.config.API)

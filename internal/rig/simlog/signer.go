@@ -27,6 +27,9 @@ type signer interface {
 
 func newSigner(config Config) signer {
 	secret := derive("key", config.KeyOf, config.Seed)
+	if config.API == MLDSA {
+		return newMLDSASigner(config, secret)
+	}
 	if config.API == RFC6962 || config.API == StaticCT || config.API == Rekor {
 		secret[0] &= 0x7f // below the order of the curve
 		key := must.Get(ecdsa.ParseRawPrivateKey(elliptic.P256(), secret[:]))

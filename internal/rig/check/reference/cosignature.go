@@ -21,3 +21,11 @@ func (h Head) Cosigner(line string, witnesses map[string]ed25519.PublicKey) (nam
 	message := fmt.Appendf(nil, "cosignature/v1\ntime %d\n%s", binary.BigEndian.Uint64(raw[idSize:]), h.Text)
 	return name, [idSize]byte(id[:]) == [idSize]byte(raw) && ed25519.Verify(public, message, raw[idSize+timeSize:])
 }
+
+// IsMLDSATwin reports whether twin has the shape of an ML-DSA-44 cosignature, with the name and time
+// of line. It verifies nothing, since a directory does not list such keys.
+func IsMLDSATwin(line, twin string) bool {
+	name, raw, _ := parseSignatureLine(line)
+	twinName, twinRaw, _ := parseSignatureLine(twin)
+	return name == twinName && len(raw) > 12 && len(twinRaw) == 12+mldsaSignatureSize && slices.Equal(raw[4:12], twinRaw[4:12])
+}

@@ -74,7 +74,7 @@ func (l Logs) Open(note []byte) (Head, error) {
 		message, err := l.verify(tree, text+"\n", name, signature)
 		if err == nil && head.ID == "" {
 			head.ID, head.Signature = tree.Origin+"\n"+string(message), string(signature)
-			// Only an RFC 6962 key signs something other than the text.
+			// A key that signs something other than the text signs a time.
 			head.Dated = string(message) != head.Text || strings.Contains(text, "\nTimestamp: ")
 			continue
 		}

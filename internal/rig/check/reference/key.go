@@ -21,6 +21,7 @@ const (
 	typeECDSA       = 2
 	typeCosignature = 4
 	typeRFC6962     = 5
+	typeMLDSA       = 6
 )
 
 type key struct {
@@ -53,6 +54,11 @@ func parseKey(origin, text string) (key, error) {
 		k.public = ed25519.PublicKey(typed[1 : 1+ed25519.PublicKeySize])
 	case typeECDSA, typeRFC6962:
 		k.public, err = x509.ParsePKIXPublicKey(typed[1:])
+	case typeMLDSA:
+		if len(typed) != 1+mldsaKeySize {
+			return key{}, errors.New("malformed ML-DSA-44 key")
+		}
+		k.public = newMLDSAKey(typed[1:])
 	default:
 		err = errors.New("unknown type of note key")
 	}
@@ -77,6 +83,13 @@ func (k key) verify(tree Tree, text string, signature []byte) (message []byte, o
 		ok = ed25519.Verify(public, message, signature)
 	case *ecdsa.PublicKey:
 		ok = ecdsa.VerifyASN1(public, digest[:], signature)
+	case *mldsaKey:
+		if len(signature) != 8+mldsaSignatureSize {
+			return nil, false
+		}
+		message = slices.Concat([]byte("subtree/v1\n\x00"), []byte{byte(len(k.name))}, []byte(k.name), signature[:8],
+			[]byte{byte(len(tree.Origin))}, []byte(tree.Origin), binary.BigEndian.AppendUint64(make([]byte, 8), tree.Size), tree.Root[:])
+		ok = public.verify(message, signature[8:])
 	case *rsa.PublicKey:
 		ok = rsa.VerifyPKCS1v15(public, crypto.SHA256, digest[:], signature) == nil
 	}
