@@ -40,11 +40,12 @@ const (
 
 // Errors of a [Client].
 var (
-	ErrConflict = errors.New("your head conflicts with another that its log signed")
-	ErrForked   = errors.New("a log that you use has forked")
-	ErrFull     = errors.New("the client holds too many unproven heads of this log")
-	ErrLocked   = errors.New("another client is using this state file")
-	ErrClosed   = errors.New("the client is closed")
+	ErrConflict   = errors.New("your head conflicts with another that its log signed")
+	ErrForked     = errors.New("a log that you use has forked")
+	ErrDistrusted = errors.New("the log is marked as distrusted, so rely on none of its heads")
+	ErrFull       = errors.New("the client holds too many unproven heads of this log")
+	ErrLocked     = errors.New("another client is using this state file")
+	ErrClosed     = errors.New("the client is closed")
 )
 
 // Config configures a [Client]. It needs a Keeper and an address, or else Logs,
@@ -142,6 +143,7 @@ func (c *Client) Close() error {
 //
 // The error wraps [ErrConflict] if a round has found this head to conflict. It wraps [ErrForked] if the log has
 // lied to this client before, or if the head is in saved evidence and not known to be its public side.
+// It wraps [ErrDistrusted] for any head of a distrusted log.
 // The head is held all the same, so go on with the rounds. Only they tell of the log's other forks.
 func (c *Client) Add(h head.Head) error {
 	err := c.update(func(s *state) error {
@@ -149,7 +151,7 @@ func (c *Client) Add(h head.Head) error {
 		return s.admit(h)
 	})
 	s := c.current()
-	return errors.Join(cmp.Or(s.conflictError(h), s.suspicionError(h)), err)
+	return errors.Join(cmp.Or(s.conflictError(h), s.suspicionError(h)), s.distrustError(h.Origin()), err)
 }
 
 // Carry holds a head that the application has seen but does not rely on, such as one that it fetched

@@ -68,13 +68,20 @@ func (f Fork) Err() error {
 	return fmt.Errorf("%w: %v", ErrConflict, f.Own)
 }
 
-// forkError names each forked log once.
+func (s *state) distrustError(origin string) error {
+	if log, known := s.logs.ByOrigin(origin); known && log.Distrusted {
+		return fmt.Errorf("%w: %q", ErrDistrusted, origin)
+	}
+	return nil
+}
+
+// forkError names each forked log once. Distrust ends a bystander's alarm, but not a victim's.
 func (s *state) forkError() error {
 	var all []error
 	named := map[string]bool{}
 	own, _ := s.sortForks()
 	for _, fork := range own {
-		if !named[fork.Evidence.Origin()] {
+		if !named[fork.Evidence.Origin()] && (!fork.Own.IsZero() || s.distrustError(fork.Evidence.Origin()) == nil) {
 			all, named[fork.Evidence.Origin()] = append(all, fork.Err()), true
 		}
 	}

@@ -114,6 +114,7 @@ func (c *Client) Refresh(ctx context.Context) error {
 
 // OpenHeld verifies a checkpoint like [head.Logs.OpenHeld], and looks for a newer directory before it refuses.
 // If the client has evidence against this very head, it returns the head and an error that wraps [ErrConflict].
+// It does likewise with [ErrDistrusted].
 func (c *Client) OpenHeld(ctx context.Context, checkpoint []byte) (h head.Head, err error) {
 	refreshErr := c.RefreshUntil(ctx, func(logs *head.Logs) bool {
 		h, err = logs.OpenHeld(checkpoint)
@@ -123,7 +124,7 @@ func (c *Client) OpenHeld(ctx context.Context, checkpoint []byte) (h head.Head, 
 		err = errors.Join(err, refreshErr)
 	}
 	s := c.current()
-	return h, cmp.Or(err, s.conflictError(h))
+	return h, cmp.Or(err, errors.Join(s.conflictError(h), s.distrustError(h.Origin())))
 }
 
 // RefreshUntil is [Client.Refresh] for heads that may be under a new key. One relay's directory may be

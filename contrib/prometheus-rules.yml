@@ -4,16 +4,16 @@ groups:
   - name: treepollen-logs
     rules:
       - alert: LogForked
-        # This fires for as long as the evidence is kept. Silence it once it is handled.
-        expr: max by (origin) (treepollen_log_forks) > 0
+        # This fires until the directory marks the log as distrusted.
+        expr: max by (origin) (treepollen_log_forks) > 0 unless on (origin) treepollen_log_distrusted == 1
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.origin }} has signed two histories"}
       - alert: LogOverBudget
-        expr: max by (origin) (treepollen_log_over_budget) == 1
+        expr: max by (origin) (treepollen_log_over_budget) == 1 unless on (origin) treepollen_log_distrusted == 1
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.origin }} signs enough heads to tag its clients"}
       - alert: LogWithholdsProofs
-        expr: max by (origin) (treepollen_log_withholding) == 1
+        expr: max by (origin) (treepollen_log_withholding) == 1 unless on (origin) treepollen_log_distrusted == 1
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.origin }} does not prove heads that it signed"}
       - alert: LogUnreachable

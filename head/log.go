@@ -53,6 +53,7 @@ type LogConfig struct {
 	HeadsPerHour int      `toml:"heads_per_hour,omitempty" json:"heads_per_hour,omitempty"`
 	Poll         string   `toml:"poll,omitempty" json:"poll,omitempty"` // a duration, such as "2s"
 	Retired      bool     `toml:"retired,omitempty" json:"retired,omitempty"`
+	Distrusted   bool     `toml:"distrusted,omitempty" json:"distrusted,omitempty"`
 	MinIndex     int64    `toml:"min_index,omitempty" json:"min_index,omitempty"`
 	Pin          string   `toml:"pin,omitempty" json:"pin,omitempty"` // a checkpoint's size and root, with a space between
 }
@@ -70,6 +71,7 @@ type Log struct {
 	HeadsPerHour int
 	Poll         time.Duration // the log's own interval between polls, or 0 for the network's
 	Retired      bool          // its heads are taken and compared, but it is not blamed, nor polled on a timer
+	Distrusted   bool          // clients refuse its heads and nodes raise no alarm about it, but its forks are still proven
 	MinIndex     int64         // entries below this are pruned, and their tiles are not owed
 	Pin          Tree          // where auditors begin if they have no branch of their own; its size is 0 if none is pinned
 
@@ -114,7 +116,7 @@ func newLog(c LogConfig) (*Log, *fieldError) {
 	sum := sha256.Sum256([]byte(c.Origin))
 	l := &Log{
 		Origin: c.Origin, URL: c.URL, API: c.API, HeadsPerHour: c.HeadsPerHour, Retired: c.Retired, MinIndex: c.MinIndex,
-		id: LogID(sum[:]), config: c,
+		Distrusted: c.Distrusted, id: LogID(sum[:]), config: c,
 	}
 	if c.Poll != "" {
 		var err error

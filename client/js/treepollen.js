@@ -71,6 +71,16 @@ export class ForkError extends Error {
   }
 }
 
+/** Thrown by add for any head of a log that the directory marks as distrusted. */
+export class DistrustedError extends Error {
+  name = "DistrustedError";
+
+  constructor(origin, cause) {
+    super(`the log is marked as distrusted, so rely on none of its heads: ${origin}`, cause && { cause });
+    this.origin = origin;
+  }
+}
+
 export class Client {
   #options;
   #queue = Promise.resolve();
@@ -131,6 +141,7 @@ export class Client {
     // A bystander's other heads are spared. A program that stops at the error would never hand in a second fork.
     const suspicion = forks.find((fork) => fork.own || (isSideOf(fork, head) && !state.public?.includes(treeName(head))));
     if (suspicion) throw new ForkError([{ ...suspicion, own: undefined }], [], unsaved);
+    if ((await this.#network()).logs.entry(head.origin)?.distrusted) throw new DistrustedError(head.origin, unsaved);
     if (unsaved) throw unsaved;
     return head;
   }
@@ -168,13 +179,15 @@ export class Client {
       return Object.assign(state, { public: union(state.public, sides) });
     });
 
-    const forks = (await verifiedForks(network.logs, state.forks)).filter((fork) => state.logs.includes(fork.origin));
+    // Distrust ends a bystander's alarm, but not a victim's.
+    const alarms = ({ origin, own }) => state.logs.includes(origin) && (own || !network.logs.entry(origin)?.distrusted);
+    const forks = (await verifiedForks(network.logs, state.forks)).filter(alarms);
     for (const outcome of round.outcomes) {
       if (forks.some((fork) => fork.own === outcome.head.checkpoint)) outcome.cause = "conflicts";
     }
     if (forks.length > 0) throw new ForkError(forks, round.outcomes, unsaved);
     if (unsaved) throw unsaved;
-    const unverified = state.forks.find(({ origin }) => state.logs.includes(origin));
+    const unverified = state.forks.find(alarms);
     if (unverified) throw new Error(`the state has evidence against ${unverified.origin} that no known key verifies now`);
     return round.outcomes;
   }

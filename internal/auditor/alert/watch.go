@@ -76,7 +76,7 @@ func (w *Watcher) Run(ctx context.Context) {
 		status := w.status()
 		w.lookAtNode(status)
 		for _, log := range status.Logs {
-			if w.proofs != nil {
+			if w.proofs != nil && !log.Distrusted {
 				w.lookAtLog(log)
 			}
 		}

@@ -116,10 +116,17 @@ func (f *pollinateFlags) conclude(cmd *cobra.Command, c *client.Client, err erro
 	switch {
 	case slices.ContainsFunc(forks, func(fork client.Fork) bool { return !fork.Own.IsZero() }):
 		return exitError{err, exitConflict}
-	case len(forks) > 0:
+	case slices.ContainsFunc(forks, func(fork client.Fork) bool { return !isDistrusted(c.Logs(), fork.Evidence.Origin()) }):
 		return exitError{err, exitForked}
+	case len(forks) > 0:
+		fmt.Fprintln(out, "warning: a log that you have used has forked, and is now distrusted")
 	}
 	return err
+}
+
+func isDistrusted(logs *head.Logs, origin string) bool {
+	log, known := logs.ByOrigin(origin)
+	return known && log.Distrusted
 }
 
 // A reading gives the heads in a file or in a log's answer, and an error for each part that these logs do not verify.
@@ -144,7 +151,10 @@ func (c *collector) keep(h head.Head, relied bool) {
 		return
 	}
 	if c.relied[string(h.Bytes())] = relied; relied {
-		_ = c.client.Add(h) // The round tells of a fork, and Carry of a failed save.
+		// The round tells of a fork, and Carry of a failed save.
+		if err := c.client.Add(h); errors.Is(err, client.ErrDistrusted) {
+			c.complain(fmt.Errorf("%w: %v", client.ErrDistrusted, h))
+		}
 	}
 	if err := c.client.Carry(h); err != nil {
 		c.problems = append(c.problems, fmt.Errorf("%v is not kept, so only this run offers it: %w", h, err))

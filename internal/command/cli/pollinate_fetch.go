@@ -30,7 +30,7 @@ func fetchHeads(ctx context.Context, logs *head.Logs, got func(head.Head, error)
 	var mu sync.Mutex
 	var fetches sync.WaitGroup
 	for _, log := range logs.All() {
-		if log.URL == "" || log.Retired {
+		if log.URL == "" || log.Retired || log.Distrusted {
 			continue
 		}
 		fetches.Go(func() {

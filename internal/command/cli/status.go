@@ -121,6 +121,9 @@ func logState(log api.LogStatus) string {
 	if log.Withholding {
 		problems = append(problems, "withholding proofs")
 	}
+	if log.Distrusted {
+		problems = append(problems, "distrusted")
+	}
 	if log.Retired {
 		problems = append(problems, "retired")
 	}

@@ -113,7 +113,7 @@ func (s Status) Warnings(now time.Time) (found []Warning) {
 		add(len(troubled) > 0, "Some "+role+"s have a problem.", "A fork may wait unseen at %s. The list of nodes says why.", listed(troubled))
 	}
 	for _, log := range s.Logs {
-		if log.PollError != "" && !log.Retired {
+		if log.PollError != "" && !log.Retired && !log.Distrusted {
 			failing = append(failing, log.Origin)
 		}
 	}

@@ -64,6 +64,8 @@ type LogStatus struct {
 	Throttled bool `json:"throttled"`
 	// Retired is set for a log that is not blamed, nor polled on a timer.
 	Retired bool `json:"retired"`
+	// Distrusted is set for a log whose heads clients refuse. It raises no alarm.
+	Distrusted bool `json:"distrusted"`
 	// FirstFork is when the oldest evidence was first seen.
 	FirstFork time.Time `json:"first_fork,omitzero"`
 	// LastPoll is when the log last answered, and PollError why it did not since.

@@ -41,6 +41,7 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 		origin := prometheus.Labels{"origin": log.Origin}
 		gauge("log_size", "The size of the branch that this node follows.", log.Size, origin)
 		gauge("log_forks", "Pieces of evidence against the log.", int64(log.Forks), origin)
+		gauge("log_distrusted", "1 while the directory marks the log as distrusted.", number[log.Distrusted], origin)
 		gauge("log_unresolved_heads", "Public heads with no verdict.", int64(log.Unresolved), origin)
 		gauge("log_heads_last_hour", "Public heads that the log signed in the last hour.", int64(log.HeadsLastHour), origin)
 		gauge("log_over_budget", "1 while the log is reported for its head rate.", number[log.OverBudget], origin)

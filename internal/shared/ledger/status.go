@@ -28,7 +28,7 @@ func (l *Ledger) Status(ready bool) api.Status {
 		status.AddProblems("two editions of the directory have one number, so the keeper must compare them and sign the next")
 	}
 	for _, log := range d.Logs().All() {
-		s := api.LogStatus{Origin: log.Origin, HeadsPerHour: log.HeadsPerHour, Retired: log.Retired}
+		s := api.LogStatus{Origin: log.Origin, HeadsPerHour: log.HeadsPerHour, Retired: log.Retired, Distrusted: log.Distrusted}
 		s.Rate, s.RateDetail = l.reportedRate(log.ID())
 		s.OverBudget = s.Rate == api.RateProven || s.Rate == api.RateSuspected
 		s.Forks, s.FirstFork = l.ForkCount(log.ID())

@@ -43,8 +43,8 @@ type Summary struct {
 	api.Status
 	Now     time.Time
 	Notices []api.Warning
-	// Forked and Suspect are the logs that the banners name.
-	Forked, Suspect []api.LogStatus
+	// Forked are the logs with evidence. Alarming are those of them that are still trusted, and Suspect the trusted ones with lesser faults.
+	Forked, Alarming, Suspect []api.LogStatus
 	// Query is the request's, encoded. The page reloads by its address, since a browser
 	// that is at a fragment would otherwise only scroll.
 	Query string
@@ -65,7 +65,12 @@ func Summarize(status api.Status) Summary {
 	for _, log := range s.Logs {
 		if log.Forks > 0 {
 			s.Forked = append(s.Forked, log)
-		} else if log.OverBudget || log.Withholding {
+		}
+		switch {
+		case log.Distrusted:
+		case log.Forks > 0:
+			s.Alarming = append(s.Alarming, log)
+		case log.OverBudget || log.Withholding:
 			s.Suspect = append(s.Suspect, log)
 		}
 	}

@@ -1,0 +1,120 @@
+// The types of treepollen.js. docs/client.md has the rules.
+
+export interface Tree {
+  size: bigint;
+  /** In base64. */
+  root: string;
+}
+
+/** A head whose signature has been verified. */
+export interface Head extends Tree {
+  origin: string;
+  /** Its canonical form. */
+  checkpoint: string;
+}
+
+export interface Evidence {
+  origin: string;
+  size: bigint;
+  heads: [Head, Head];
+  /** For `treepollen verify`. */
+  json: string;
+}
+
+export interface Fork extends Evidence {
+  /** The checkpoint of yours that conflicts, if any. */
+  own?: string;
+}
+
+/** What a round did with one head. */
+export interface Outcome {
+  head: Head;
+  rounds: number;
+  status: "durable" | "refused" | "retry";
+  /** Set once the head is proven and let go. */
+  coveredBy?: Head;
+  /** Why the head is kept. */
+  cause?: "not-taken" | "waiting" | "no-proof" | "no-quorum" | "bad-proof" | "unknown-key" | "ticket-lost" | "unjudged" | "conflicts";
+  overBudget: boolean;
+}
+
+export interface Options {
+  /** The public key that signs the network's directory. */
+  keeper: string;
+  /** The URL of any node. */
+  directory: string;
+  /** Such as localStorage. By default, memory. */
+  storage?: {
+    getItem(key: string): string | null | Promise<string | null>;
+    setItem(key: string, value: string): unknown;
+  };
+  /** URLs to use in place of the directory's. */
+  relays?: string[];
+  /** Milliseconds to wait for the auditors' verdicts. */
+  wait?: number;
+  /** Milliseconds for one request, or each part of a long answer. */
+  timeout?: number;
+}
+
+export class Client {
+  constructor(options: Options);
+  /** Verifies a checkpoint and holds it. Rely on it only if this does not throw. */
+  add(checkpoint: string): Promise<Head>;
+  /** Is add for each head in the text of a file. */
+  addFile(text: string): Promise<Head[]>;
+  /** Runs one round. */
+  pollinate(): Promise<Outcome[]>;
+  /** Looks for a newer directory, as each round does. */
+  refresh(relays?: string[]): Promise<true>;
+}
+
+export class ForkError extends Error {
+  private constructor();
+  /** Whether one of your own heads conflicts. */
+  conflict: boolean;
+  forks: Fork[];
+  outcomes: Outcome[];
+}
+
+export class DistrustedError extends Error {
+  private constructor();
+  origin: string;
+}
+
+/** An entry of a logs file. */
+export interface LogEntry {
+  origin: string;
+  key?: string;
+  keys?: string[];
+  api?: string;
+  distrusted?: boolean;
+}
+
+export class Logs {
+  constructor(entries: LogEntry[]);
+  entry(origin: string): LogEntry | undefined;
+  open(note: string, options?: { outsized?: boolean }): Promise<Head>;
+  openHeld(note: string): Promise<Head>;
+}
+
+export interface NodeEntry {
+  name: string;
+  key: string;
+  url?: string;
+}
+
+export interface Directory {
+  signed: string;
+  keeper: string;
+  serial: bigint;
+  quorum: number;
+  logs: LogEntry[];
+  relays: NodeEntry[];
+  auditors: NodeEntry[];
+}
+
+export function openDirectory(signed: string, keeper: string): Promise<Directory>;
+export function openFile(logs: Logs, text: string): Promise<{ heads: Head[]; error?: Error }>;
+export function verifyEvidence(logs: Logs, evidence: string | object): Promise<Evidence>;
+export function consistent(from: Tree, to: Tree, proof: string[]): Promise<boolean>;
+export function cosigned(note: string, auditors: NodeEntry[], need: number): Promise<boolean>;

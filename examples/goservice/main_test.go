@@ -1,0 +1,47 @@
+package main
+
+import (
+	"bytes"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
+	"testing"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/command/cli"
+	"keelstone.example/treepollen/internal/command/localnet"
+	"keelstone.example/treepollen/internal/machine/must"
+	"keelstone.example/treepollen/internal/rig/simlog"
+	"keelstone.example/treepollen/internal/shared/directory"
+	"keelstone.example/treepollen/test/harness"
+)
+
+func TestMain(m *testing.M) { harness.Main(m) }
+
+func TestAClientGetsItsProofThroughTheSite(t *testing.T) {
+	log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 1000})
+	logServer := httptest.NewServer(log)
+	t.Cleanup(logServer.Close)
+	network := harness.Start(t, localnet.Config{
+		Dir: t.TempDir(), Relays: 3, Auditors: 1, Logs: []head.LogConfig{{Origin: log.Origin(), Key: log.Key(), URL: logServer.URL}},
+	})
+	site := httptest.NewServer(newSite(network.Relays[0].URL[len("http://"):]))
+	defer site.Close()
+	get := func(path string) []byte {
+		_, body := harness.Do(http.DefaultClient, must.Get(http.NewRequestWithContext(t.Context(), http.MethodGet, site.URL+path, nil)))
+		return body
+	}
+	harness.Await(t, "the site gives pollen", func() bool { return bytes.HasPrefix(get("/gossip/v1/pollen"), log.Head().Note) })
+	if got := get("/gossip/v1/status"); string(got) != "the site\n" {
+		t.Errorf("a route that clients do not need gives %s", got)
+	}
+
+	var said bytes.Buffer
+	status := cli.Main([]string{
+		"pollinate", "--state", filepath.Join(t.TempDir(), "state"), "--keeper", directory.FormatKey(network.Directory.Keeper()),
+		"--directory", site.URL + "/gossip", "--relay", site.URL + "/gossip",
+	}, nil, &said, &said)
+	if status != 0 || !bytes.Contains(said.Bytes(), []byte("proven, let go")) {
+		t.Errorf("pollinate exits %d:\n%s", status, &said)
+	}
+}
