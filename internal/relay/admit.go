@@ -3,14 +3,12 @@ package relay
 import (
 	"context"
 	"slices"
-	"time"
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/visitor"
 	"keelstone.example/treepollen/internal/relay/intake"
 	"keelstone.example/treepollen/internal/relay/mix"
 	"keelstone.example/treepollen/internal/shared/api"
-	"keelstone.example/treepollen/internal/shared/receipt"
 )
 
 // A climber is a head of a hand-in that goes up.
@@ -52,22 +50,23 @@ func (r *Relay) Admit(ctx context.Context, in intake.HandIn) (results []api.Resu
 	}
 	var t *ticket
 	if needsTicket && ready {
-		t = newTicket(in, r.public)
+		t = r.tickets.name(newTicket(in, r.public))
 	}
 
 	// The mix comes first: a fork gets out even if no copies can be made.
 	entries := make([]mix.Entry, len(climbers))
 	for i := range climbers {
 		entries[i] = r.entryOf(in.Heads[climbers[i].index], &climbers[i], t)
+		entries[i].Lodged = ready && ctx.Err() == nil && climbers[i].seal && r.lodging.admits(climbers[i].stay)
 	}
 	taken := r.mix.HandIn(in.Client, entries)
 	stays := make([]*stay, 0, len(climbers))
 	for i, c := range climbers {
-		if c.seal && taken[i] {
+		if entries[i].Lodged && taken[i] {
 			stays = append(stays, c.stay)
 		}
 	}
-	if ready && len(stays) > 0 && ctx.Err() == nil {
+	if len(stays) > 0 {
 		r.lodging.seal(ctx, visitor.Of(in.Client), stays)
 	}
 	for _, c := range climbers {
@@ -89,9 +88,13 @@ func (r *Relay) Admit(ctx context.Context, in intake.HandIn) (results []api.Resu
 	return results, r.issueIfOfUse(t, taken, results)
 }
 
-// issueIfOfUse keeps no ticket for heads that a full pool has turned away: they get no receipt.
+// issueIfOfUse keeps no ticket for heads that a full backlog has turned away: they get no receipt.
 func (r *Relay) issueIfOfUse(t *ticket, taken []bool, results []api.Result) (id string) {
-	if t == nil || !slices.Contains(taken, true) && !slices.ContainsFunc(results, awaitsPollen) {
+	if t == nil {
+		return ""
+	}
+	if !slices.Contains(taken, true) && !slices.ContainsFunc(results, awaitsPollen) {
+		r.tickets.discard(t)
 		return ""
 	}
 	return r.tickets.issue(t)
@@ -153,34 +156,4 @@ func (r *Relay) refusal(tag head.Head) (api.Result, bool) {
 		Status: api.Refused, Reason: api.HeadRate, Common: string(common.Note), Proof: proof,
 		Detail: "this head does not fit in the log's budget of heads; hold the common head instead",
 	}, ok
-}
-
-// entryOf prepares a head for the mix, and has its receipt taken to custody's accounts and to the ticket, if any.
-func (r *Relay) entryOf(h head.Head, c *climber, t *ticket) mix.Entry {
-	// The relay's own copy stands in, so that other signature bytes go no further.
-	h, _ = r.public.OwnCopy(h)
-	s, index := &stay{head: h, urgent: c.urgent}, c.index
-	c.stay = s
-	e := mix.Entry{Head: h, Urgent: c.urgent, Result: func(got receipt.Receipt) {
-		r.lodging.leaveWith(s, got)
-		if t != nil {
-			r.tickets.note(t, index, findingOf(h, got, r.Logs()))
-		}
-	}}
-	if c.wait {
-		end := time.Now().Add(r.env.Directory.Get().Timing().Grace)
-		e.Wait = func() bool { return time.Now().Before(end) && courseOf(h, r.public, unasked).wait }
-	}
-	return e
-}
-
-// adopt takes the heads that custody has recovered or inherited, or still holds after an epoch.
-func (r *Relay) adopt(heads []head.Head) {
-	var unsafe []head.Head
-	for _, h := range heads {
-		if !r.lodging.isSafe(h) && !r.lodging.parking.rests(h) {
-			unsafe = append(unsafe, h)
-		}
-	}
-	r.mix.Add(unsafe)
 }

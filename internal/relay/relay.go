@@ -57,14 +57,16 @@ func New(env host.Env) *Relay {
 	p := &public{Ledger: ledger.New(env, ledger.Options{}), directory: env.Directory}
 	p.prover = prover{mirrors: p.Mirrors, logs: map[head.LogID]provenLog{}}
 	safe := home.NewSafe(env, mix.Probe)
-	r := &Relay{env: env, public: p, safe: safe, lodging: newLodging(p, newParking(safe.BytesOf)), tickets: newTickets(ticketBytes)}
+	r := &Relay{env: env, public: p, safe: safe, lodging: newLodging(p, newParking(safe.BytesOf)), tickets: newTickets(env.MemoryFor(host.Tickets))}
 	r.pollen = pollen.New(env, pollen.Public{Common: p.common, Rival: p.rival, Rejoin: p.rejoin, Largest: p.largest, Forked: p.Forked, Proofs: p.prover.ahead})
-	r.mix = mix.New(env, mix.Hooks{
-		Done:      func(h head.Head) bool { return isDone(h, p) },
-		Conflicts: r.Conflicts, Upstream: p.Feed.Upstream, Receipted: r.lodging.noteReceipt,
-	})
 	r.custody = custody.New(env, custody.Hooks{Safe: r.lodging.isSafe, Adopt: r.adopt, CaughtUp: p.Feed.Ready()})
-	r.lodging.open(r.custody)
+	r.lodging.custody = r.custody
+	r.mix = mix.New(env, r.custody.Room(), mix.Hooks{
+		Done:      func(h head.Head) bool { return isDone(h, p) },
+		Waits:     func(h head.Head) bool { return courseOf(h, p, unasked).wait },
+		Conflicts: r.Conflicts, Upstream: p.Feed.Upstream, Receipted: r.receipted,
+	})
+	safe.HandOver = r.mix.HandOver
 	r.copies, r.folder = home.NewKeeper(env, nil), fold.New(env, directory.Relay, p.Ledger)
 	r.folder.Pollen = func(log head.LogID) head.Head {
 		grain, _ := r.Pollen().Of(log)
@@ -85,8 +87,9 @@ func (r *Relay) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	running.Go(func() { r.public.TellProblems(ctx, r.Status) })
+	running.Go(func() { r.public.HandOverLegacy(ctx, r.mix.HandOver) })
 	for _, run := range []func(context.Context){
-		r.public.Run, r.public.fillTable, r.public.HandOverLegacy, r.custody.Run, r.mix.Run, r.pollen.Run,
+		r.public.Run, r.public.fillTable, r.custody.Run, r.mix.Run, r.pollen.Run,
 		r.copies.Run, r.safe.Run, r.stranded.Run, r.folder.Run, r.pledges.Run,
 	} {
 		running.Go(func() { run(ctx) })
@@ -105,7 +108,7 @@ func (r *Relay) Run(ctx context.Context) {
 			sound = time.Now()
 		}
 		r.mending.Store(int64(time.Since(sound)))
-		r.lodging.review(r.Logs())
+		r.lodging.review()
 		r.tickets.expire()
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/relay/intake"
 	"keelstone.example/treepollen/internal/shared/api"
+	"keelstone.example/treepollen/internal/shared/flow/runner"
 	"keelstone.example/treepollen/internal/shared/receipt"
 )
 
@@ -23,20 +24,6 @@ const roomyBudget = 100_000
 
 func (w *world) old(size int64) head.Head {
 	return w.open(w.log.SignAt(size, time.Now().Add(-90*24*time.Hour)))
-}
-
-func (l *lodging) hasReceipt(h head.Head) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	_, inNewer := l.newer[receipt.SubjectOf(h)]
-	_, inOlder := l.older[receipt.SubjectOf(h)]
-	return inNewer || inOlder
-}
-
-func (l *lodging) charged() int {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.room.Used()
 }
 
 func (w *world) wantEvidence(h head.Head, encoded []byte) {
@@ -89,7 +76,7 @@ func TestATicketBringsWhatBecameOfEachHead(t *testing.T) {
 		if w.wantProof(old, late[1], ""); late[1].Common != string(w.door.Pollen().Grains[0].Note) || late[2].State != api.Waiting {
 			t.Errorf("later the ticket brings %+v", late)
 		}
-		if used := w.door.lodging.charged(); used != 0 {
+		if used := w.door.mix.Bytes(); used != 0 {
 			t.Errorf("%d bytes of custody are still charged", used)
 		}
 		if _, ok := w.door.Collect(strings.ToLower(ticket)); ok {
@@ -119,9 +106,10 @@ func TestASettledHeadThatTheMirrorCannotProveGoesUpForItsProof(t *testing.T) {
 	inWorld(t, roomyBudget, func(t *testing.T, w *world) {
 		old := w.old(oldSize)
 		w.door.Table().Add(old)
+		w.Net.Partition(func(string, string) bool { return true })
 		results, ticket := w.handIn(old)
-		if results[0].Status != api.Durable || results[0].Proof != nil || w.door.lodging.charged() != 0 {
-			t.Fatalf("it got %+v, and takes %d bytes of custody", results[0], w.door.lodging.charged())
+		if w.Net.Partition(nil); results[0].Status != api.Durable || results[0].Proof != nil {
+			t.Fatalf("with no custodian it got %+v", results[0])
 		}
 		w.traffic()
 		got, _ := w.await(ticket, 0)
@@ -233,9 +221,9 @@ func TestAProbeLearnsNothingFromAnswersOrTickets(t *testing.T) {
 				w.await(ticket, 0)
 			}
 			probe := func(h head.Head) (answer []api.Result, ticket string, charged int) {
-				before := w.door.lodging.charged()
+				before := w.door.mix.Bytes()
 				answer, ticket = w.handIn(h)
-				return answer, ticket, w.door.lodging.charged() - before
+				return answer, ticket, w.door.mix.Bytes() - before
 			}
 			time.Sleep(1500 * time.Millisecond)
 			answer, ticket, charged := probe(seen)
@@ -248,8 +236,9 @@ func TestAProbeLearnsNothingFromAnswersOrTickets(t *testing.T) {
 				t.Errorf("%s: with no crowd since, the probe's ticket is %s", state, got.State)
 			}
 			w.crowd()
-			got, _ := w.await(ticket, 0)
-			if twins := w.collect(twinsTicket)[0]; !reflect.DeepEqual(got, twins) {
+			w.await(ticket, 0)
+			time.Sleep(2 * runner.Beat) // Each draws its own way, and a link's first head waits a beat.
+			if got, twins := w.collect(ticket)[0], w.collect(twinsTicket)[0]; !reflect.DeepEqual(got, twins) {
 				t.Errorf("%s: the ticket is %s when its twin is %s", state, got.State, twins.State)
 			}
 		})

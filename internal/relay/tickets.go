@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	// ticketBytes is some ten seconds of the busiest relay's tickets if none is collected.
-	ticketBytes = 32 << 20
 	// ticketLife outlasts the slowest crowd that keeps the ten minutes.
 	ticketLife = 30 * time.Minute
 	// Served tickets stay only while less than one part in servedShare is used.
@@ -54,13 +52,33 @@ func newTickets(size int) *tickets {
 	return &tickets{size: size, byID: map[string]*ticket{}, byClient: map[visitor.ID]int{}}
 }
 
-// issue keeps t, and returns its name.
-func (ts *tickets) issue(t *ticket) string {
-	const overhead = 256
+// name lets receipts find t. It must then be issued or discarded.
+func (ts *tickets) name(t *ticket) *ticket {
 	t.id = rand.Text()
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
-	t.issued, t.kept, ts.byID[t.id] = time.Now(), true, t
+	ts.byID[t.id] = t
+	return t
+}
+
+func (ts *tickets) named(id string) *ticket {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	return ts.byID[id]
+}
+
+func (ts *tickets) discard(t *ticket) {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	delete(ts.byID, t.id)
+}
+
+// issue keeps t, and returns its name.
+func (ts *tickets) issue(t *ticket) string {
+	const overhead = 256
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	t.issued, t.kept = time.Now(), true
 	bytes := overhead
 	for i := range t.slots {
 		bytes += slotBytes + t.slots[i].size()
@@ -156,5 +174,5 @@ func (ts *tickets) forget(t *ticket) {
 	if ts.byClient[t.client] -= t.bytes; ts.byClient[t.client] == 0 {
 		delete(ts.byClient, t.client)
 	}
-	t.kept, t.slots = false, nil // The mix may refer to t for long yet.
+	t.kept, t.slots = false, nil // Its lots may refer to t for long yet.
 }

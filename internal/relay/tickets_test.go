@@ -7,6 +7,7 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/bubble"
+	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/visitor"
 	"keelstone.example/treepollen/internal/shared/mirror"
 )
@@ -15,12 +16,14 @@ func address(n int) netip.Addr {
 	return netip.AddrFrom4([4]byte{10, byte(n >> 16), byte(n >> 8), byte(n)})
 }
 
+var ticketBytes = host.Tickets.Of(0)
+
 var bridged = finding{bridge: &mirror.Bridge{Proof: make(head.Proof, 30)}}
 
 // issueReceipted issues a ticket with a receipt for all its heads but one.
 func issueReceipted(ts *tickets, client, heads int) *ticket {
 	t := &ticket{client: visitor.Of(address(client)), slots: make([]slot, heads)}
-	ts.issue(t)
+	ts.issue(ts.name(t))
 	for i := 1; i < heads; i++ {
 		ts.note(t, i, bridged)
 	}
@@ -66,7 +69,7 @@ func TestAReceiptMayComeBeforeItsTicketOrAfterItsEnd(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		ts, early := newTickets(ticketBytes), &ticket{slots: make([]slot, 1)}
 		ts.note(early, 0, bridged)
-		if _, slots := ts.find(ts.issue(early)); slots[0].bridge == nil || ts.used < bridged.size() {
+		if _, slots := ts.find(ts.issue(ts.name(early))); slots[0].bridge == nil || ts.used < bridged.size() {
 			t.Errorf("the receipt is lost, or not counted in %d bytes", ts.used)
 		}
 		time.Sleep(ticketLife + time.Second)

@@ -6,189 +6,164 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/auditor/judge"
-	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/shared/entry"
-	"keelstone.example/treepollen/internal/shared/feed"
+	"keelstone.example/treepollen/internal/shared/flow/runner"
 	"keelstone.example/treepollen/internal/shared/home"
-	"keelstone.example/treepollen/internal/shared/hop"
 	"keelstone.example/treepollen/internal/shared/ledger"
 	"keelstone.example/treepollen/internal/shared/receipt"
 )
 
 const (
-	// signPause trades a receipt's delay against the signatures that a busy relay must check.
-	signPause = 100 * time.Millisecond
-	// deskWindow bounds a log's heads that wait for it. One that becomes public as unresolved keeps its
-	// place for logTime, so a log can make every auditor verify 6,400 heads a second, about half a core.
-	deskWindow = 12_800
-	// logTime is how long a head waits for the log before it goes to every auditor as unresolved,
-	// and pollTime how long one that is ahead of the tip waits for a poll.
-	logTime, pollTime = 2 * time.Second, 700 * time.Millisecond
+	// signPause trades a receipt's delay against the syncs, and the signatures that a busy relay must check.
+	signPause = 80 * time.Millisecond
+	// batchesAtOnce covers the time that three disks take in calm. Beyond it heads keep their credit
+	// while they wait, and so the road slows to the pace of the disks.
+	batchesAtOnce = 4
 )
 
-// step is what a home does next with a head.
-type step int
-
-const (
-	conclude step = iota
-	awaitPoll
-	askLog
-)
-
-// standing is what a home knows of a head and its log.
-type standing struct {
-	verdict ledger.Verdict
-	// public is set if every auditor has the head already, as unresolved, and no poll is about to change that.
-	public bool
-	// asked is set if the log takes questions, and ahead if the mirror has not reached the head's size.
-	asked, ahead bool
+// task is a judged head that waits for its copies and its receipt. Until its batch begins it holds
+// its sender's credit or a place among its log's inquiries, unless that batch is about to begin.
+type task struct {
+	*runner.Job
+	// begun, if not nil, is closed as the batch begins.
+	begun chan struct{}
 }
 
-// next is the whole course of a head at its home.
-func next(s standing) step {
-	switch {
-	case s.verdict != ledger.Unresolved, s.public, !s.asked:
-		return conclude
-	case s.ahead:
-		return awaitPoll
-	default:
-		return askLog
+func (t task) begin() {
+	if t.Release(); t.begun != nil {
+		close(t.begun)
 	}
 }
 
 // desk is the first home of the heads that it is given.
 type desk struct {
-	env      host.Env
-	judge    *judge.Judge
-	window   *window
-	judged   *gathering[finding]
-	receipts prometheus.Counter
-	deposits *home.Depositor
+	env       host.Env
+	judge     *judge.Judge
+	inquiries *inquiries
+	// A head that is not consistent is first exposed, which waits for no other node's disk.
+	exposed *gathering[task]
+	// Unproven heads wait for relays' disks too, so they are signed apart.
+	proven, unproven *gathering[task]
+	receipts         prometheus.Counter
 }
 
-// finding is a head that waits for its copies and its receipt.
-type finding struct {
-	head head.Head
-	end  done
+func newDesk(env host.Env, j *judge.Judge) *desk {
+	d := &desk{
+		env: env, judge: j, exposed: newGathering[task](batchesAtOnce),
+		proven: newGathering[task](batchesAtOnce), unproven: newGathering[task](batchesAtOnce),
+		receipts: promauto.With(env.Metrics).NewCounter(prometheus.CounterOpts{
+			Name: "treepollen_receipts_total", Help: "Receipts that this auditor has signed.",
+		}),
+	}
+	d.inquiries = newInquiries(j, env.Directory, d.conclude)
+	return d
 }
 
-func (d *desk) take(ctx context.Context, running *sync.WaitGroup) {
-	d.window.drain(ctx, d.env.Directory, func(job *hop.Job, leave func()) {
-		if s := d.standingOf(job.Head); s.verdict != ledger.Unresolved || s.public {
-			d.judged.add(finding{job.Head, ending(job)})
-			leave()
-			return
-		}
-		running.Go(func() {
-			defer leave()
-			d.inquire(ctx, job)
-		})
-	})
+func (d *desk) run(ctx context.Context) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	running.Go(func() { d.exposed.run(ctx, linger, d.expose) })
+	running.Go(func() { d.proven.run(ctx, signPause, d.sign) })
+	running.Go(func() { d.unproven.run(ctx, signPause, d.sign) })
+	d.inquiries.run(ctx)
 }
 
-func (d *desk) standingOf(h head.Head) standing {
-	s := standing{verdict: d.judge.Check(h.LogID(), h.Tree())}
-	if s.verdict == ledger.Unresolved && d.judge.Recall(h) {
-		s.verdict = d.judge.Check(h.LogID(), h.Tree())
+// take runs on any of the node's cores.
+func (d *desk) take(job *runner.Job) {
+	s := standingOf(d.judge, job.Head)
+	if s.verdict == ledger.Unresolved && !s.public {
+		d.inquiries.add(job)
+		return
 	}
-	if m := d.judge.Mirrors.Of(h.LogID()); m != nil && s.verdict == ledger.Unresolved {
-		tip, _ := m.Tip()
-		s.public, s.asked, s.ahead = d.judge.IsStuck(h), judge.IsAsked(h.Log()), h.Size() > tip.Size()
+	if s.verdict == ledger.Consistent && !d.proven.isBehind() {
+		job.Release()
 	}
-	return s
+	d.conclude(task{Job: job}, s.verdict)
 }
 
-// inquire learns what it can about a head in good time: "held" never waits long for the log.
-func (d *desk) inquire(ctx context.Context, job *hop.Job) {
-	h := job.Head
-	ctx, cancel := context.WithTimeout(ctx, logTime)
-	defer cancel()
-	m, step := d.judge.Mirrors.Of(h.LogID()), next(d.standingOf(h))
-	if step == awaitPoll && m != nil {
-		m.Hurry()
-		for until := time.Now().Add(pollTime); ctx.Err() == nil && time.Now().Before(until); {
-			grown := d.judge.Grown(h.LogID())
-			if step = next(d.standingOf(h)); step != awaitPoll {
-				break
-			}
-			clock.SleepOrWake(ctx, time.Until(until), grown)
-		}
-	}
-	if step == askLog && m != nil && m.Fetch(ctx, h.Tree()) == nil {
-		d.judge.Answered(h.LogID())
-	}
-	verdict := d.judge.Check(h.LogID(), h.Tree())
-	if verdict == ledger.Conflicting { // A fork need not wait for its batch.
-		d.judge.Publish(h)
-	}
-	if d.judged.add(finding{h, ending(job)}); verdict == ledger.Unresolved {
-		<-ctx.Done()
+func (d *desk) conclude(t task, verdict ledger.Verdict) {
+	if verdict == ledger.Consistent {
+		d.proven.add(t)
+	} else {
+		d.exposed.add(t)
 	}
 }
 
-// sign publishes what must be public, and signs for the heads once three disks have them.
-func (d *desk) sign(ctx context.Context, batch []finding) {
-	heads := make([]head.Head, len(batch))
-	for i, f := range batch {
-		heads[i] = f.head
-	}
+func (d *desk) expose(_ context.Context, tasks []task) {
+	heads, _ := distinct(tasks)
 	d.judge.Publish(heads...)
-	findings, copies, now := make([]receipt.Finding, len(batch)), make([]feed.Entry, len(batch)), clock.Now().Unix()
-	for i, h := range heads {
-		f := receipt.Finding{Head: receipt.SubjectOf(h), Bridge: d.judge.BridgeOf(h)}
-		if f.Bridge == nil {
-			f.Evidence = d.evidenceAgainst(h)
-			f.Held = f.Evidence == nil || !d.isOffBranch(h) || d.judge.Mirrors.IsOffPledge(h.LogID())
+	for _, t := range tasks {
+		if !d.unproven.isBehind() {
+			t.Release()
 		}
-		findings[i], copies[i] = f, feed.Entry{Key: entry.HeadKey(h), Time: now, Body: entry.Encode(h, f.Bridge)}
+		d.unproven.add(t)
 	}
-	isNew, err := d.judge.Homes.Store(ctx, copies)
+}
+
+// distinct returns each head once, and for each task the place of its head.
+func distinct(tasks []task) (heads []head.Head, places []int) {
+	seen := map[head.ID]int{}
+	for _, t := range tasks {
+		subject := receipt.SubjectOf(t.Head)
+		if _, known := seen[subject]; !known {
+			seen[subject], heads = len(heads), append(heads, t.Head)
+		}
+		places = append(places, seen[subject])
+	}
+	return heads, places
+}
+
+// sign publishes what must be public, and signs for each offer once three disks have its head.
+func (d *desk) sign(ctx context.Context, tasks []task) {
+	for _, t := range tasks {
+		t.begin()
+	}
+	heads, places := distinct(tasks)
+	found, kept := d.keep(ctx, heads)
+	var findings []receipt.Finding
+	var signed []task
+	for i, t := range tasks {
+		f, outcome := found[places[i]], kept[places[i]].Outcome
+		if outcome == home.Unanswered {
+			t.Drop()
+			continue
+		}
+		f.Head, f.Undeposited = t.Subject, outcome == home.NoRoom
+		findings, signed = append(findings, f), append(signed, t)
+	}
+	d.receipts.Add(float64(len(signed)))
+	for i, r := range receipt.Issue(d.env.Self, d.env.Key, findings) {
+		signed[i].Finish(r)
+	}
+}
+
+func (d *desk) keep(ctx context.Context, heads []head.Head) ([]receipt.Finding, []home.Kept) {
+	d.judge.Publish(heads...)
+	found, judged := make([]receipt.Finding, len(heads)), make([]home.Judged, len(heads))
 	for i, h := range heads {
-		if isNew[i] && findings[i].Evidence == nil {
+		found[i] = d.find(h)
+		judged[i] = home.Judged{Head: h, Bridge: found[i].Bridge}
+	}
+	kept := d.judge.Homes.Keep(ctx, judged)
+	for i, h := range heads {
+		if kept[i].IsNew && found[i].Evidence == nil {
 			d.judge.Tally(h)
 		}
 	}
-	if err != nil {
-		for _, f := range batch {
-			f.end(receipt.Receipt{}, false)
-		}
-		return
+	return found, kept
+}
+
+func (d *desk) find(h head.Head) (f receipt.Finding) {
+	if f.Bridge = d.judge.BridgeOf(h); f.Bridge == nil {
+		f.Evidence = d.evidenceAgainst(h)
+		f.Held = f.Evidence == nil || !d.isOffBranch(h) || d.judge.Mirrors.IsOffPledge(h.LogID())
 	}
-	give := func(i int, r receipt.Receipt) {
-		d.receipts.Inc()
-		batch[i].end(r, true)
-	}
-	var unproven []head.Head
-	var waiting []int
-	receipts := receipt.Issue(d.env.Self, d.env.Key, findings)
-	for i, r := range receipts {
-		if r.Bridge != nil {
-			give(i, r)
-		} else {
-			unproven, waiting = append(unproven, heads[i]), append(waiting, i)
-		}
-	}
-	// A receipt frees the head at its relay, so one that cannot be folded goes to other relays first.
-	var left []receipt.Finding
-	var leftAt []int
-	for k, outcome := range d.deposits.Deposit(ctx, unproven) {
-		switch i := waiting[k]; outcome {
-		case home.Deposited:
-			give(i, receipts[i])
-		case home.NoRoom:
-			findings[i].Undeposited = true
-			left, leftAt = append(left, findings[i]), append(leftAt, i)
-		case home.Unanswered:
-			batch[i].end(receipt.Receipt{}, false)
-		}
-	}
-	for k, r := range receipt.Issue(d.env.Self, d.env.Key, left) {
-		give(leftAt[k], r)
-	}
+	return f
 }
 
 // isOffBranch is false for both sides of a fork that the mirror reaches on neither.

@@ -1,127 +1,325 @@
-// Package backlog keeps a relay's heads on its disk until the road has room. No node uses it yet.
+// Package backlog keeps a relay's own heads from their hand-in until the road has room for them.
 //
-// Logs take turns, and within a log its clients do, each with its oldest head. The disk has only
-// each log's heads in the order in which they came. Whose turn it is stays in memory, at eight bytes a head.
+// A head first waits for its crowd. Then logs take turns, and within a log its clients do, each
+// with its oldest head. Heads that outgrow the memory wait on the disk, under a key that ends with
+// the process: it is custody that keeps them durable. Whose a head is never reaches the disk.
 package backlog
 
 import (
-	"bytes"
-	"encoding/binary"
+	"hash/maphash"
+	"slices"
 	"sync"
+	"time"
 
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/fair"
 	"keelstone.example/treepollen/internal/machine/kv"
+	"keelstone.example/treepollen/internal/shared/receipt"
 )
 
-// recordBytes is about what a head takes on the disk beside its own bytes.
-const recordBytes = 32
+const (
+	// Spare heads have one turn in spareTurns while others wait.
+	spareTurns = 32
+	// seatsPerClient lets the heads of an ordinary hand-in go in one round of turns. Each further
+	// round would be as long as the whole backlog.
+	seatsPerClient = 8
+	// adoptedClients is how many clients the heads without one count as.
+	adoptedClients = 16
+)
 
-// Entry is a head that has had its turn. It stays on the disk until it is removed.
+// Entry is one head of one hand-in.
 type Entry struct {
-	// Head must be opened again, since the directory may have changed.
-	Head []byte
-
-	key []byte
+	Head head.Head `cbor:"-"`
+	// Urgent is set for a head that conflicts with the mirror.
+	Urgent bool `cbor:"u,omitzero"`
+	// Spare is set for a head whose client was told to retry. Such heads have room of their own, and few turns.
+	Spare bool `cbor:"s,omitzero"`
+	// WaitUntil ends the grace of a head that may prove to be a tag, in Unix nanoseconds.
+	WaitUntil int64 `cbor:"w,omitzero"`
+	// Lodged is set if custody is asked to keep the head. Ticket and Index say where its receipt belongs.
+	Lodged bool   `cbor:"l,omitzero"`
+	Ticket string `cbor:"t,omitzero"`
+	Index  int    `cbor:"i,omitzero"`
 }
 
-// Backlog is the heads that wait for one road. It is safe for concurrent use.
+// Turn is an entry that has left the line. It keeps its room until End. Its Head is zero if its key is no longer listed.
+type Turn struct {
+	Entry
+	slot slot
+}
+
+type class uint8
+
+const (
+	urgent class = iota
+	ordinary
+	spare
+	classes
+)
+
+// slot is all that stays in memory of an entry on the disk.
+type slot struct {
+	number uint64
+	// copy stands for the head, and turn first for its client's seat and then for its round.
+	copy, turn, bytes uint32
+	// account stands for its client and log. Few accounts bound the memory, and nobody can aim at another's.
+	account uint16
+	class   class
+}
+
+func (s slot) place() fair.Place[uint16] {
+	return fair.Place[uint16]{Urgent: s.class == urgent, Sender: s.account}
+}
+
+// held is a slot that waits for its crowd.
+type held struct {
+	slot
+	line *line
+	came time.Duration
+}
+
+// Backlog is safe for concurrent use.
 type Backlog struct {
-	store  kv.Store
-	prefix []byte
+	seed  maphash.Seed
+	began time.Time
 
 	mu    sync.Mutex
-	room  int64
-	heads int
-	lines map[head.LogID]*line
-	// turns has the lines that are not empty, the next one first.
-	turns []*line
+	shelf *shelf
+	rooms [classes]*fair.Bound[uint16]
+	// copies counts the entries of each head, but for spare ones.
+	copies map[uint32]uint32
+	// uncrowded is in the order of arrival. swept is where the next Sweep starts.
+	uncrowded []held
+	swept     int
+	queues    [classes]queue
+	turns     int
+	releases  releases
+	counts    Counts
 }
 
-// Open returns the backlog under a prefix of keys, which may take budget bytes. Heads that were not removed wait again.
-func Open(store kv.Store, prefix []byte, budget int64) *Backlog {
-	b := &Backlog{store: store, prefix: prefix, room: budget, lines: map[head.LogID]*line{}}
-	store.Scan(prefix, kv.End(prefix), func(key, value []byte) bool {
-		l := b.lineOf(head.LogID(key[len(prefix):]))
-		b.giveTurn(l)
-		l.restore(binary.BigEndian.Uint64(key[len(key)-8:]))
-		b.heads, b.room = b.heads+1, b.room-cost(value)
-		return true
-	})
-	return b
+// Counts is about the heads that have had their crowd.
+type Counts struct {
+	// Waiting and Spare have not ended. Queued are those of both that have not had their turn.
+	Waiting, Spare, Queued int
+	Ended                  int64
 }
 
-// Add reports whether there was room for h. client is any number that stands for its client.
-// The head is durable after the store's next sync.
-func (b *Backlog) Add(h head.Head, client uint64) bool {
+// Open returns an empty backlog under a prefix of keys. It takes room bytes of heads, and as many
+// of spare ones. It keeps no more than memory bytes off the disk.
+func Open(store kv.Store, prefix []byte, room, memory int) *Backlog {
+	main := fair.NewBound[uint16](room)
+	return &Backlog{
+		seed: maphash.MakeSeed(), began: time.Now(), shelf: newShelf(store, prefix, memory), copies: map[uint32]uint32{},
+		rooms: [classes]*fair.Bound[uint16]{urgent: main, ordinary: main, spare: fair.NewBound[uint16](room)},
+	}
+}
+
+// Add takes a hand-in, and says which heads had room. That never depends on whether a head is pending.
+// One that had none may still be kept as a spare. client is any number that stands for the client.
+func (b *Backlog) Add(client uint64, entries []Entry, came time.Time) (taken []bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.room < cost(h.Bytes()) || b.heads >= maxHeads {
+	taken = make([]bool, len(entries))
+	for i, e := range entries {
+		if taken[i] = b.add(e, client, i, came); !taken[i] && !e.Spare {
+			b.add(Entry{Head: e.Head, Spare: true, WaitUntil: e.WaitUntil}, client, i, came)
+		}
+	}
+	return taken
+}
+
+// Adopt takes entries that came without a client, if they fit and their heads are not here.
+// A head that has become urgent counts as another, so it passes the line.
+func (b *Backlog) Adopt(entries []Entry, came time.Time) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, e := range entries {
+		forUrgent := Entry{Head: e.Head, Urgent: true}
+		if id := b.copyOf(e); b.copies[id] == 0 && b.copies[b.copyOf(forUrgent)] == 0 {
+			b.add(e, uint64(id%adoptedClients), int(id/adoptedClients), came)
+		}
+	}
+}
+
+// copyOf may mistake a head for another. It is then adopted once that has left.
+func (b *Backlog) copyOf(e Entry) uint32 {
+	return uint32(maphash.Comparable(b.seed, receipt.SubjectOf(e.Head))) + uint32(classOf(e))
+}
+
+func (b *Backlog) hash(log head.LogID, client uint64, seat int) uint32 {
+	type key struct {
+		log    head.LogID
+		client uint64
+		seat   int
+	}
+	return uint32(maphash.Comparable(b.seed, key{log, client, seat}))
+}
+
+func classOf(e Entry) class {
+	switch {
+	case e.Urgent:
+		return urgent
+	case e.Spare:
+		return spare
+	}
+	return ordinary
+}
+
+func (b *Backlog) add(e Entry, client uint64, index int, came time.Time) bool {
+	log := e.Head.LogID()
+	s := slot{
+		class: classOf(e), bytes: uint32(len(e.Head.Bytes())),
+		account: uint16(b.hash(log, client, -1)), turn: b.hash(log, client, index%seatsPerClient),
+	}
+	if !b.rooms[s.class].Take(s.place(), int(s.bytes)) {
 		return false
 	}
-	b.heads, b.room = b.heads+1, b.room-cost(h.Bytes())
-	l := b.lineOf(h.LogID())
-	b.giveTurn(l)
-	var batch kv.Batch
-	batch.Set(b.key(l, l.add(client)), h.Bytes())
-	b.store.Write(&batch)
+	if s.class != spare {
+		s.copy = b.copyOf(e)
+		b.copies[s.copy]++
+	}
+	b.hold(e, s, came)
 	return true
 }
 
-// Next returns the head whose turn it is.
-func (b *Backlog) Next() (e Entry, ok bool) {
-	if e.key = b.nextKey(); e.key != nil {
-		e.Head, ok = b.store.Get(e.key)
-	}
-	return e, ok
+func (b *Backlog) hold(e Entry, s slot, came time.Time) {
+	s.number = b.shelf.put(e)
+	b.uncrowded = append(b.uncrowded, held{s, b.queues[s.class].lineOf(e.Head.LogID()), came.Sub(b.began)})
 }
 
-func (b *Backlog) nextKey() []byte {
+// Release puts the heads that came until cutoff in line.
+func (b *Backlog) Release(cutoff, now time.Time) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if len(b.turns) == 0 {
-		return nil
+	until, n := cutoff.Sub(b.began), 0
+	for ; n < len(b.uncrowded) && b.uncrowded[n].came <= until; n++ {
+		h := b.uncrowded[n]
+		b.queues[h.class].push(h.line, h.slot)
+		if b.counts.Queued++; h.class == spare {
+			b.counts.Spare++
+		} else {
+			b.counts.Waiting++
+			b.releases.add(h.number, now)
+		}
 	}
-	l := b.turns[0]
-	key := b.key(l, l.next())
-	if b.turns = b.turns[1:]; len(l.places) > 0 {
-		b.turns = append(b.turns, l)
+	if n > 0 { // A copy gives a long wait's memory back.
+		b.uncrowded, b.swept = append([]held(nil), b.uncrowded[n:]...), 0
 	}
-	return key
 }
 
-// Remove ends an entry. Call it once.
-func (b *Backlog) Remove(e Entry) {
-	var batch kv.Batch
-	batch.Delete(e.key)
-	b.store.Write(&batch)
+// Next returns the urgent or other head whose turn it is. open verifies one that was on the disk.
+func (b *Backlog) Next(isUrgent bool, open func([]byte) head.Head) (t Turn, ok bool) {
+	b.mu.Lock()
+	q := &b.queues[urgent]
+	if !isUrgent {
+		q = b.nextQueue()
+	}
+	if ok = !q.isEmpty(); ok {
+		t.slot = q.pop()
+		t.Entry = b.shelf.takeFromMemory(t.slot.number)
+		b.counts.Queued--
+	}
+	b.mu.Unlock()
+	if ok && t.Head.IsZero() {
+		t.Entry = b.shelf.takeFromDisk(t.slot.number, open)
+	}
+	return t, ok
+}
+
+func (b *Backlog) nextQueue() *queue {
+	if b.turns++; b.queues[ordinary].isEmpty() || b.turns%spareTurns == 0 && !b.queues[spare].isEmpty() {
+		return &b.queues[spare]
+	}
+	return &b.queues[ordinary]
+}
+
+// Postpone ends a turn, and has its head wait for another crowd.
+func (b *Backlog) Postpone(t Turn, came time.Time) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.heads, b.room = b.heads-1, b.room+cost(e.Head)
+	b.endTurn(t.slot)
+	t.slot.turn = b.hash(t.Head.LogID(), uint64(t.slot.account), t.Index%seatsPerClient)
+	b.hold(t.Entry, t.slot, came)
 }
 
-// Len counts the heads that have not been removed.
-func (b *Backlog) Len() int {
+// End ends a turn, and frees its head's room.
+func (b *Backlog) End(t Turn) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.heads
+	b.counts.Ended++
+	b.endTurn(t.slot)
+	b.free(t.slot)
 }
 
-func (b *Backlog) lineOf(log head.LogID) *line {
-	if b.lines[log] == nil {
-		b.lines[log] = newLine(log)
-	}
-	return b.lines[log]
-}
-
-// giveTurn is for a line that is about to grow.
-func (b *Backlog) giveTurn(l *line) {
-	if len(l.places) == 0 {
-		b.turns = append(b.turns, l)
+func (b *Backlog) endTurn(s slot) {
+	if s.class == spare {
+		b.counts.Spare--
+	} else {
+		b.counts.Waiting--
+		b.releases.end(s.number)
 	}
 }
 
-func (b *Backlog) key(l *line, number uint64) []byte {
-	return bytes.Join([][]byte{b.prefix, l.log[:], kv.Uint(number)}, nil)
+func (b *Backlog) free(s slot) {
+	if b.rooms[s.class].Give(s.place(), int(s.bytes)); s.class == spare {
+		return
+	}
+	if b.copies[s.copy]--; b.copies[s.copy] == 0 {
+		delete(b.copies, s.copy)
+	}
 }
 
-func cost(head []byte) int64 { return int64(len(head) + recordBytes) }
+// Sweep asks about the next few heads in memory that have no crowd yet, going round and round,
+// and forgets those that are done. It must not run beside Release.
+func (b *Backlog) Sweep(most int, done func(head.Head) bool) {
+	b.mu.Lock()
+	if b.swept >= len(b.uncrowded) {
+		b.swept = 0
+	}
+	heads := make([]head.Head, min(most, len(b.uncrowded)-b.swept))
+	for i := range heads {
+		heads[i] = b.shelf.inMemory[b.uncrowded[b.swept+i].number].Head
+	}
+	b.mu.Unlock()
+	isDone := make([]bool, len(heads))
+	for i, h := range heads {
+		isDone[i] = !h.IsZero() && done(h)
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	end := b.swept + len(heads)
+	for i, h := range b.uncrowded[b.swept:end] {
+		if isDone[i] {
+			b.shelf.takeFromMemory(h.number)
+			b.free(h.slot)
+		} else {
+			b.uncrowded[b.swept] = h
+			b.swept++
+		}
+	}
+	b.uncrowded = slices.Delete(b.uncrowded, b.swept, end)
+}
+
+// Counts returns the present counts.
+func (b *Backlog) Counts() Counts {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.counts
+}
+
+// Bytes is the size of the heads, but for spare ones.
+func (b *Backlog) Bytes() int {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.rooms[ordinary].Used()
+}
+
+// LongestWait is the time since the crowd of the oldest head that is no spare and has not ended.
+func (b *Backlog) LongestWait(now time.Time) time.Duration {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if len(b.releases) == 0 {
+		return 0
+	}
+	return now.Sub(b.releases[0].at)
+}

@@ -1,9 +1,11 @@
 package backlog
 
 import (
+	"bytes"
 	"log/slog"
 	"runtime"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -17,95 +19,151 @@ var (
 	busy, quiet = headtest.NewSigner("example.com/busy"), headtest.NewSigner("example.com/quiet")
 	logs        = headtest.Logs(busy, quiet)
 	prefix      = []byte("q")
+	now         = time.Now()
 )
+
+func open(checkpoint []byte) head.Head { return must.Get(logs.Open(checkpoint)) }
 
 func add(b *Backlog, log *headtest.Signer, client uint64, sizes ...int64) {
 	for _, size := range sizes {
-		b.Add(log.Head(head.Tree{N: size}), client)
+		b.Add(client, []Entry{{Head: log.Head(head.Tree{N: size})}}, now)
 	}
 }
 
-func expect(t *testing.T, b *Backlog, want ...int64) (entries []Entry) {
-	t.Helper()
-	var got []int64
-	for e, ok := b.Next(); ok; e, ok = b.Next() {
-		got, entries = append(got, must.Get(logs.Open(e.Head)).Tree().N), append(entries, e)
+// take gives a crowd, and returns the sizes of so many heads at most.
+func take(b *Backlog, isUrgent bool, most int) (sizes []int64) {
+	for b.Release(now, now); len(sizes) < most; {
+		turn, ok := b.Next(isUrgent, open)
+		if !ok {
+			break
+		}
+		sizes = append(sizes, turn.Head.Size())
+		b.End(turn)
 	}
-	if !slices.Equal(got, want) {
-		t.Fatalf("got %v, want %v", got, want)
-	}
-	return entries
+	return sizes
 }
 
-func TestLogsAndClientsTakeTurnsAlsoWhenRoundsWrap(t *testing.T) {
-	for _, round := range []uint64{0, 1<<(64-numberBits) - 2} {
-		b := Open(kv.NewMemory(), prefix, 1<<20)
-		b.lineOf(busy.Head(head.Tree{N: 1}).LogID()).round = round
+func TestLogsAndClientsTakeTurnsInMemoryAndOnTheDisk(t *testing.T) {
+	for _, memory := range []int{0, 2000, 1 << 20} {
+		b := Open(kv.NewMemory(), prefix, 1<<20, memory)
+		b.queues[ordinary].lineOf(busy.Head(head.Tree{N: 1}).LogID()).round = 1<<31 - 2
 		for range 2 {
 			add(b, busy, 1, 1, 2, 3, 4)
 			add(b, busy, 2, 11, 12)
 			add(b, quiet, 1, 21, 22)
-			expect(t, b, 1, 21, 11, 22, 2, 12, 3, 4)
+			if got := take(b, false, 9); !slices.Equal(got, []int64{1, 21, 11, 22, 2, 12, 3, 4}) {
+				t.Errorf("with %d bytes of memory, got %v", memory, got)
+			}
+		}
+		if b.Bytes() != 0 || b.shelf.store.Size() != 0 || len(b.copies) != 0 || b.shelf.memory != memory || b.Counts() != (Counts{Ended: 16}) {
+			t.Errorf("with %d bytes of memory, something is left", memory)
 		}
 	}
 }
 
 func TestNewcomersPassAFlood(t *testing.T) {
 	const flooders, each, newcomers = 50, 2000, 100
-	l := newLine(head.LogID{})
-	for i := range uint64(flooders * each) {
-		l.add(i % flooders)
+	l := new(queue).lineOf(head.LogID{})
+	for i := range uint32(flooders * each) {
+		l.add(slot{turn: i % flooders})
 	}
-	for client := range uint64(newcomers) {
-		l.add(flooders + client)
+	for client := range uint32(newcomers) {
+		l.add(slot{number: 1, turn: flooders + client})
 	}
-	passed := 0
+	var passed uint64
 	for range 3*flooders + newcomers {
-		if l.next() > flooders*each {
-			passed++
-		}
+		passed += l.next().number
 	}
 	if passed < newcomers-2 { // Each has all its cells among the flooders' once in 170,000 times.
 		t.Errorf("%d of %d left in three rounds", passed, newcomers)
 	}
 }
 
-func TestAfterAPowerCutAllThatWasNotRemovedWaitsAgain(t *testing.T) {
-	store, budget := kv.NewMemory(), 3*cost(busy.Head(head.Tree{N: 1}).Bytes())
-	b := Open(store, prefix, budget)
-	add(b, busy, 1, 1, 2, 3, 4)
-	b.Remove(expect(t, b, 1, 2, 3)[1])
-	store.WriteSync(&kv.Batch{})
-	b = Open(store.CrashImage(), prefix, budget)
-	add(b, busy, 1, 5, 6)
-	for _, e := range expect(t, b, 1, 3, 5) {
-		b.Remove(e)
-	}
-	if b.Len() != 0 || b.room != budget || b.store.Size() != 0 {
-		t.Errorf("%d heads and %d bytes are left, with room for %d", b.Len(), b.store.Size(), b.room)
-	}
-}
-
-func TestTheDiskIsTheSameWhoeverTheClientsAre(t *testing.T) {
-	diskOf := func(clients ...uint64) (records []string) {
-		b := Open(kv.NewMemory(), prefix, 1<<20)
-		for i, client := range clients {
-			add(b, busy, client, int64(i+1))
+func TestNoFloodKeepsOutAForkOrAnotherClient(t *testing.T) {
+	const room, flooders = 16 << 20, 12
+	b := Open(kv.NewMemory(), prefix, room, room)
+	flood := []Entry{{Head: open(busy.Sign(head.Tree{N: 1}, strings.Repeat("x", 7000)))}}
+	for flooder := range uint64(flooders) {
+		for b.Add(flooder, flood, now)[0] {
 		}
-		b.store.Scan(nil, []byte{255}, func(key, value []byte) bool {
-			records = append(records, string(key), string(value))
-			return true
-		})
-		return records
 	}
-	if one, three := diskOf(1, 1, 1), diskOf(7, 8, 9); len(one) != 6 || !slices.Equal(one, three) {
-		t.Errorf("%q and %q", one, three)
+	other := uint64(flooders)
+	for slices.ContainsFunc(b.uncrowded, func(h held) bool { return h.account == uint16(b.hash(flood[0].Head.LogID(), other, -1)) }) {
+		other++ // One client in 5,000 shares a flooder's account.
+	}
+	old, fork := Entry{Head: busy.Head(head.Tree{N: 2})}, Entry{Head: busy.Head(head.Tree{N: 3}), Urgent: true}
+	if !b.Add(other, []Entry{old}, now)[0] || !b.Add(0, []Entry{fork}, now)[0] || b.Bytes() > room {
+		t.Fatalf("a head was kept out, or %d bytes are in", b.Bytes())
+	}
+	if first, others := take(b, true, 9), take(b, false, flooders+1); !slices.Equal(first, []int64{3}) || !slices.Contains(others, 2) {
+		t.Errorf("the first heads are %v and %v", first, others)
 	}
 }
 
-// BenchmarkTwoMillionHeads uses a real disk. Use -benchtime 1x.
-func BenchmarkTwoMillionHeads(b *testing.B) {
-	const heads = 2_000_000
+func TestSpareHeadsHaveFewTurnsButSome(t *testing.T) {
+	b := Open(kv.NewMemory(), prefix, 1<<20, 1<<20)
+	for client := range uint64(100) {
+		b.Add(client, []Entry{{Head: busy.Head(head.Tree{N: 1}), Spare: true}, {Head: busy.Head(head.Tree{N: 2})}}, now)
+	}
+	first := slices.DeleteFunc(take(b, false, 3*spareTurns), func(size int64) bool { return size == 2 })
+	if rest := take(b, false, 200); len(first) != 3 || len(rest) != 200-3*spareTurns {
+		t.Errorf("%d spare heads went first, and %d heads later", len(first), len(rest))
+	}
+}
+
+func TestAdoptedHeadsComeOnceUnlessTheyBecomeUrgentAndDoNotWaitAsOneClient(t *testing.T) {
+	b := Open(kv.NewMemory(), prefix, 16<<20, 16<<20)
+	var recovered []Entry
+	for size := range int64(200) {
+		recovered = append(recovered, Entry{Head: busy.Head(head.Tree{N: size + 1})})
+	}
+	b.Adopt(recovered, now)
+	recovered[0].Urgent = true
+	b.Adopt(recovered, now)
+	b.Adopt(recovered, now)
+	for client := range uint64(10) {
+		add(b, busy, client, slices.Repeat([]int64{999}, 200)...)
+	}
+	first := slices.DeleteFunc(take(b, false, 500), func(size int64) bool { return size == 999 })
+	if urgent := take(b, true, 9); len(first) != 200 || len(urgent) != 1 || b.Counts().Waiting != 1700 {
+		t.Errorf("%d recovered heads went first, %d were urgent, and %+v", len(first), len(urgent), b.Counts())
+	}
+}
+
+func TestTheWaitForAReceiptBeginsWithTheCrowd(t *testing.T) {
+	b, crowd := Open(kv.NewMemory(), prefix, 1<<20, 0), now.Add(time.Hour)
+	add(b, busy, 1, 1)
+	if _, ok := b.Next(false, open); ok || b.LongestWait(crowd) != 0 {
+		t.Error("a head with no crowd is in line")
+	}
+	b.Release(now, crowd)
+	if got := b.LongestWait(crowd.Add(time.Minute)); got != time.Minute {
+		t.Errorf("a minute after the crowd, the wait is %v", got)
+	}
+}
+
+func TestTheDiskShowsNoHeadOrTicketAndARestartEmptiesIt(t *testing.T) {
+	store := kv.NewMemory()
+	b, e := Open(store, prefix, 1<<20, 0), Entry{Head: busy.Head(head.Tree{N: 1}), WaitUntil: 5, Lodged: true, Ticket: "a ticket", Index: 3}
+	b.Add(1, []Entry{e, e}, now)
+	b.Release(now, now)
+	if turn, _ := b.Next(false, func([]byte) head.Head { return e.Head }); turn.Entry != e || store.Size() == 0 {
+		t.Errorf("got %+v back, and %d bytes stay", turn.Entry, store.Size())
+	}
+	store.Scan(prefix, kv.End(prefix), func(_, value []byte) bool {
+		if bytes.Contains(value, []byte(e.Head.Origin())) || bytes.Contains(value, []byte(e.Ticket)) {
+			t.Errorf("the disk has %q", value)
+		}
+		return true
+	})
+	if Open(store, prefix, 1<<20, 0); store.Size() != 0 {
+		t.Errorf("%d bytes outlast their key", store.Size())
+	}
+}
+
+// BenchmarkAMillionHeads uses a real disk. Use -benchtime 1x.
+func BenchmarkAMillionHeads(b *testing.B) {
+	const heads = 1_000_000
 	store, h := must.Get(kv.OpenDisk(b.TempDir(), slog.New(slog.DiscardHandler))), busy.Head(head.Tree{N: 1})
 	defer store.Close()
 	heapBytes := func() float64 {
@@ -120,17 +178,18 @@ func BenchmarkTwoMillionHeads(b *testing.B) {
 		b.ReportMetric(float64(time.Since(began).Microseconds())/heads, unit)
 	}
 	for b.Loop() {
-		backlog, before := Open(store, prefix, 1<<30), heapBytes()
+		backlog, before := Open(store, prefix, 1<<30, 0), heapBytes()
 		timed("µs/add", func() {
 			for client := range uint64(heads) {
-				backlog.Add(h, client)
+				backlog.Add(client, []Entry{{Head: h}}, now)
 			}
+			backlog.Release(now, now)
 		})
 		b.ReportMetric((heapBytes()-before)/heads, "heap-bytes/head")
-		timed("µs/restore", func() { backlog = Open(store, prefix, 1<<30) })
 		timed("µs/drain", func() {
-			for e, ok := backlog.Next(); ok; e, ok = backlog.Next() {
-				backlog.Remove(e)
+			for range heads {
+				turn, _ := backlog.Next(false, func([]byte) head.Head { return h })
+				backlog.End(turn)
 			}
 		})
 	}

@@ -7,67 +7,100 @@ import (
 	"keelstone.example/treepollen/head"
 )
 
-const (
-	// A place has a head's round above its number. Both wrap, so the heads that wait
-	// at one time must span less than half of all rounds.
-	numberBits = 40
-	numberMask = 1<<numberBits - 1
-	maxHeads   = 1 << (64 - numberBits - 2)
-	// recoveredClients is how many clients the heads from before a restart count as.
-	recoveredClients = 64
-	cells            = 1 << 13
-)
+const cells = 1 << 13
 
-// line orders one log's heads in rounds. A client has at most one head in each.
+// queue gives logs their turns. The zero value is ready.
+type queue struct {
+	lines map[head.LogID]*line
+	// turns has the lines that are not empty, the next one first.
+	turns []*line
+}
+
+func (q *queue) lineOf(log head.LogID) *line {
+	if q.lines == nil {
+		q.lines = map[head.LogID]*line{}
+	}
+	if q.lines[log] == nil {
+		q.lines[log] = &line{seed: maphash.MakeSeed()}
+	}
+	return q.lines[log]
+}
+
+func (q *queue) isEmpty() bool { return len(q.turns) == 0 }
+
+func (q *queue) push(l *line, s slot) {
+	if len(l.slots) == 0 {
+		q.turns = append(q.turns, l)
+	}
+	l.add(s)
+}
+
+func (q *queue) pop() slot {
+	l := q.turns[0]
+	s := l.next()
+	if q.turns = q.turns[1:]; len(l.slots) > 0 {
+		q.turns = append(q.turns, l)
+	}
+	return s
+}
+
+// line orders one log's heads in rounds. A client's seat has at most one head in each.
 type line struct {
-	log           head.LogID
-	places        places
-	round, number uint64
-	// A client's latest round is in three cells, which others may only raise. So a client
+	slots slots
+	round uint32
+	// A seat's latest round is in three cells, which others may only raise. So a client
 	// waits behind a flood only if flooders have all three, and nobody can aim at that.
 	seed   maphash.Seed
-	latest [cells]uint64
+	latest map[uint16]uint32
 }
 
-func newLine(log head.LogID) *line { return &line{log: log, seed: maphash.MakeSeed()} }
-
-// add returns the number of a client's new head.
-func (l *line) add(client uint64) uint64 {
-	hash := maphash.Comparable(l.seed, client)
-	own := [...]*uint64{&l.latest[hash%cells], &l.latest[hash>>20%cells], &l.latest[hash>>40%cells]}
-	round := max(l.round, min(*own[0], *own[1], *own[2])) + 1
+func (l *line) add(s slot) {
+	if l.latest == nil {
+		l.latest = map[uint16]uint32{}
+	}
+	hash := maphash.Comparable(l.seed, s.turn)
+	own := [...]uint16{uint16(hash % cells), uint16(hash >> 20 % cells), uint16(hash >> 40 % cells)}
+	s.turn = max(l.round, min(l.latest[own[0]], l.latest[own[1]], l.latest[own[2]])) + 1
 	for _, cell := range own {
-		*cell = max(*cell, round)
+		l.latest[cell] = max(l.latest[cell], s.turn)
 	}
-	l.number = (l.number + 1) & numberMask
-	heap.Push(&l.places, round<<numberBits|l.number)
-	return l.number
+	heap.Push(&l.slots, s)
 }
 
-// restore adds a head from the disk, whose client is no longer known.
-func (l *line) restore(number uint64) {
-	l.number = number
-	heap.Push(&l.places, uint64(len(l.places)/recoveredClients)<<numberBits|number)
-}
-
-func (l *line) next() (number uint64) {
-	place := heap.Pop(&l.places).(uint64)
-	l.round += (place - l.round<<numberBits) >> numberBits
-	return place & numberMask
-}
-
-// places is a heap.
-type places []uint64
-
-func (p places) Len() int           { return len(p) }
-func (p places) Less(i, j int) bool { return int64(p[i]-p[j]) < 0 }
-func (p places) Swap(i, j int)      { p[i], p[j] = p[j], p[i] }
-func (p *places) Push(place any)    { *p = append(*p, place.(uint64)) }
-
-func (p *places) Pop() any {
-	last := (*p)[len(*p)-1]
-	if *p = (*p)[:len(*p)-1]; len(*p) == 0 {
-		*p = nil // A drained backlog gives its memory back.
+func (l *line) next() slot {
+	s := heap.Pop(&l.slots).(slot)
+	if l.round = s.turn; len(l.slots) == 0 {
+		*l = line{seed: l.seed} // A drained line gives its memory back.
+	} else if l.round >= 1<<31 {
+		l.countAnew()
 	}
+	return s
+}
+
+// countAnew keeps the rounds of a line that never drains from wrapping.
+func (l *line) countAnew() {
+	for i := range l.slots {
+		l.slots[i].turn -= l.round
+	}
+	for cell, round := range l.latest {
+		l.latest[cell] = max(round, l.round) - l.round
+	}
+	l.round = 0
+}
+
+// slots is a heap.
+type slots []slot
+
+func (s slots) Len() int      { return len(s) }
+func (s slots) Swap(i, j int) { s[i], s[j] = s[j], s[i] }
+func (s *slots) Push(one any) { *s = append(*s, one.(slot)) }
+
+func (s slots) Less(i, j int) bool {
+	return s[i].turn < s[j].turn || s[i].turn == s[j].turn && s[i].number < s[j].number
+}
+
+func (s *slots) Pop() any {
+	last := (*s)[len(*s)-1]
+	*s = (*s)[:len(*s)-1]
 	return last
 }

@@ -11,7 +11,7 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/shared/api"
-	"keelstone.example/treepollen/internal/shared/hop"
+	"keelstone.example/treepollen/internal/shared/entry"
 )
 
 const (
@@ -186,7 +186,7 @@ func (d *desk) claimsConflict(logs *head.Logs, it *item) bool {
 	var tree head.Tree
 	var ok bool
 	if it.format == checkpoints {
-		log, tree, ok = hop.Claim(logs, it.raw)
+		log, tree, ok = claimOf(logs, it.raw)
 	} else {
 		log, tree, ok = d.claimOfSTH(it.raw)
 	}
@@ -239,4 +239,15 @@ func (d *desk) refuseRequest(x *exchange, status int, cause string) {
 	x.suspect = true
 	d.flood.charge(x.from, 1)
 	x.fail(status, cause)
+}
+
+// claimOf reads the log and tree that a checkpoint names, and verifies nothing. It is for
+// deciding whose turn it is: a liar who claims the front of a queue is found out there.
+func claimOf(logs *head.Logs, checkpoint []byte) (id head.LogID, tree head.Tree, ok bool) {
+	origin, tree, ok := entry.Claim(checkpoint)
+	log, known := logs.ByOrigin(string(origin))
+	if !ok || !known {
+		return id, tree, false
+	}
+	return log.ID(), tree, true
 }

@@ -53,13 +53,9 @@ func TestEveryHeadGetsOneReceiptAfterRandomFaults(t *testing.T) {
 
 				time.Sleep(20 * time.Second)
 				for i, m := range n.mixes {
-					m.core.mu.Lock()
-					m.exit.mu.Lock()
-					if pool, own, exit := m.core.pool.bound.Used(), m.core.window.used, m.exit.window.used; pool+own+exit != 0 {
-						t.Errorf("relay %d still counts %d bytes, %d own heads and %d others", i, pool, own, exit)
+					if m.Bytes() != 0 || m.Load().Waiting != 0 {
+						t.Errorf("relay %d still counts %d bytes and %+v", i, m.Bytes(), m.Load())
 					}
-					m.exit.mu.Unlock()
-					m.core.mu.Unlock()
 				}
 			})
 		})

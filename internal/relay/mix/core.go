@@ -5,27 +5,19 @@ import (
 	"sync"
 	"time"
 
-	"keelstone.example/treepollen/head"
-	"keelstone.example/treepollen/internal/shared/receipt"
 	"keelstone.example/treepollen/internal/shared/round"
 )
 
 const (
 	// firstNews is how long a relay that has just started waits to hear whether there are rounds.
 	firstNews = 3 * time.Second
-	// sweepPerStep is how many waiting heads a step asks whether they are done.
-	sweepPerStep = 128
 	// quietSteps without a crowd leave too little of the ten minutes for the rest of the road.
 	quietSteps = 480 * round.StepsPerTick
 )
 
-// Core is one relay's own heads, from hand-in to receipt. Step belongs to one goroutine; the
-// other methods may be called from any.
+// Core counts one relay's clients, and decides until when its heads have had a crowd. It is safe for concurrent use.
 type Core struct {
-	done func(head.Head) bool
-
 	mu    sync.Mutex
-	pool  pool
 	crowd crowd
 	began time.Time
 	// uncrowded is how long earlier runs had gone without a crowd.
@@ -42,50 +34,24 @@ type Core struct {
 	rules  round.Rules
 	// alone is the latest crowd that this relay released by itself.
 	alone struct{ began, left time.Time }
-
-	line     backlog
-	flights  []*Flight
-	window   window
-	brakes   brakes
-	patience patience
 }
 
-// NewCore returns an empty mix. done says whether a head can be forgotten without a receipt;
-// only Step calls it, with no lock held.
-func NewCore(done func(head.Head) bool, now time.Time) *Core {
-	return &Core{done: done, pool: newPool(), crowd: newCrowd(), began: now, window: newWindow(ownWindow), brakes: brakes{}}
-}
+// NewCore returns a Core that has had no client.
+func NewCore(now time.Time) *Core { return &Core{crowd: newCrowd(), began: now} }
 
-// HandIn counts a client, and keeps the entries that fit. The client counts even if none does,
-// since only a crowd can empty the pool. filled says that the report has changed.
-func (c *Core) HandIn(addr netip.Addr, entries []Entry, now time.Time) (taken []bool, filled bool) {
+// Visit counts a client, unless addr is zero, and returns the time at which its heads count as
+// having come. changed says that the report has.
+func (c *Core) Visit(addr netip.Addr, now time.Time) (came time.Time, changed bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	var who client
 	if addr.IsValid() {
 		full, spread := c.crowd.full(), c.crowd.spread()
-		who = c.crowd.add(addr, now)
-		if !full {
+		if c.crowd.add(addr, now); !full {
 			c.filled = now
 		}
-		filled = full != c.crowd.full() || spread != c.crowd.spread()
+		changed = full != c.crowd.full() || spread != c.crowd.spread()
 	}
-	taken = make([]bool, len(entries))
-	for i, e := range entries {
-		taken[i] = c.pool.add(&entry{Entry: e, client: who, index: i, came: c.after(now)})
-	}
-	return taken, filled
-}
-
-// Add keeps entries that came without a client, if their heads are not in the pool and fit.
-func (c *Core) Add(entries []Entry, now time.Time) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for i, e := range entries {
-		if c.pool.copies[receipt.SubjectOf(e.Head)] == 0 {
-			c.pool.add(&entry{Entry: e, client: client(i % adoptedPlaces), index: i / adoptedPlaces, came: c.after(now)})
-		}
-	}
+	return c.after(now), changed
 }
 
 // after keeps a head that comes after a crowd has left from being dated with that crowd, as it
@@ -144,52 +110,14 @@ func (c *Core) SinceCrowd(now time.Time) time.Duration {
 	return min(now.Sub(c.cutoff), now.Sub(c.began)+c.uncrowded)
 }
 
-// Step releases the heads that have had their crowd, and returns what to send now. alone says
-// that the report has changed, because the relay's own crowd left without a round.
-func (c *Core) Step(rules round.Rules, now time.Time) (flights []*Flight, alone bool) {
-	c.mu.Lock()
-	c.rules = rules
-	alone = c.goAlone(now)
-	released := c.pool.release(c.cutoff)
-	again, noticed := c.overdue(now.Add(rules.Step / 2)) // Due at the nearest step.
-	sample := c.pool.sample(sweepPerStep)
-	c.mu.Unlock()
-
-	c.doubt(noticed)
-	var doneWaiting, done, kept, ready []*entry
-	for _, e := range sample {
-		if c.done(e.Head) {
-			doneWaiting = append(doneWaiting, e)
-		}
-	}
-	for i, e := range append(released, again...) {
-		switch {
-		case c.done(e.Head):
-			done = append(done, e)
-		case i < len(released) && e.Wait != nil && e.Wait():
-			kept = append(kept, e)
-		default:
-			ready = append(ready, e)
-		}
-	}
-
+// Step returns the moment until which heads may leave. alone says that the report has changed,
+// because the relay's own crowd leaves without a round.
+func (c *Core) Step(rules round.Rules, now time.Time) (cutoff time.Time, alone bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.pool.forgetWaiting(doneWaiting)
-	for _, e := range done {
-		c.pool.forget(e)
-	}
-	for _, e := range kept {
-		e.came = c.after(now)
-	}
-	c.pool.waiting = append(c.pool.waiting, kept...)
-	for _, e := range ready {
-		if e.offers == 0 {
-			e.came = now
-		}
-		c.line.push(e)
-	}
-	return c.launch(now), alone
+	c.rules = rules
+	alone = c.goAlone(now)
+	return c.cutoff, alone
 }
 
 // holdUntil is the earliest that a full crowd leaves alone. Even in a lull it waits a step, in

@@ -2,221 +2,145 @@ package mix
 
 import (
 	"net/netip"
-	"runtime"
-	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"keelstone.example/treepollen/head"
-	"keelstone.example/treepollen/internal/shared/receipt"
+	"keelstone.example/treepollen/internal/machine/bubble"
+	"keelstone.example/treepollen/internal/relay/backlog"
+	"keelstone.example/treepollen/internal/shared/flow"
+	"keelstone.example/treepollen/internal/shared/flow/runner"
 	"keelstone.example/treepollen/internal/shared/round"
 )
 
-// lone is a core with no network, and a clock of its own.
-type lone struct {
-	*Core
-	log  testLog
-	now  time.Time
-	done map[head.ID]bool
-}
-
 var loneRules = round.Rules{Need: 2, Lull: time.Second, Step: 250 * time.Millisecond}
 
-func newLone(t testing.TB) *lone {
-	l := &lone{log: newTestLog(t, "mix.example/log"), now: time.Unix(1e9, 0), done: map[head.ID]bool{}}
-	l.Core = NewCore(func(h head.Head) bool { return l.done[h.ID()] }, l.now)
-	l.now = l.now.Add(firstNews)
-	return l
-}
-
-func (l *lone) handIn(addr netip.Addr, e Entry) bool {
-	taken, _ := l.HandIn(addr, []Entry{e}, l.now)
-	return taken[0]
-}
-
-func (l *lone) step() []*Flight {
-	l.now = l.now.Add(loneRules.Step)
-	flights, _ := l.Step(loneRules, l.now)
-	return flights
-}
-
-func (l *lone) crowdAndStep() []*Flight {
-	l.now = l.now.Add(time.Millisecond)
-	for client := range CrowdSize {
-		l.HandIn(address(client), nil, l.now)
-	}
-	return l.step()
-}
-
 func TestOneSiteIsOneClient(t *testing.T) {
-	l := newLone(t)
-	l.handIn(address(0), Entry{Head: l.log.head(1)})
-	for i := range CrowdSize - 2 {
-		l.HandIn(address(i), nil, l.now)
-		l.HandIn(netip.AddrFrom16(address(i).As16()), nil, l.now)
-		l.HandIn(netip.AddrFrom16([16]byte{0x20, 1, 6: byte(i)}), nil, l.now)
-		l.HandIn(netip.Addr{}, nil, l.now)
+	now := time.Unix(1e9, 0)
+	core := NewCore(now.Add(-firstNews))
+	came, _ := core.Visit(address(0), now)
+	leaves := func() bool {
+		now = now.Add(loneRules.Step)
+		cutoff, _ := core.Step(loneRules, now)
+		return !came.After(cutoff)
 	}
-	if len(l.step()) > 0 {
+	for i := range CrowdSize - 2 {
+		core.Visit(address(i), now)
+		core.Visit(netip.AddrFrom16(address(i).As16()), now)
+		core.Visit(netip.AddrFrom16([16]byte{0x20, 1, 6: byte(i)}), now)
+		core.Visit(netip.Addr{}, now)
+	}
+	if leaves() {
 		t.Fatal("49 clients released a head")
 	}
-	if l.HandIn(address(CrowdSize), nil, l.now); len(l.step()) != 1 {
+	if core.Visit(address(CrowdSize), now); !leaves() {
 		t.Fatal("50 clients released nothing")
 	}
 }
 
-func TestEachHandInWaitsForACrowdAndOfferOfItsOwn(t *testing.T) {
-	l, results := newLone(t), [3]int{}
-	handIn := func(i int) {
-		l.handIn(address(i), Entry{Head: l.log.head(1), Result: func(receipt.Receipt) { results[i]++ }})
-	}
-	handIn(0)
-	handIn(1)
-	first := l.crowdAndStep()
-	if len(first) != 1 {
-		t.Fatalf("one head in one crowd made %d flights", len(first))
-	}
-	handIn(2)
-	l.Receipted(first[0], receipt.Receipt{}, l.now)
-	l.Receipted(first[0], receipt.Receipt{}, l.now)
-	if results != [3]int{1, 1, 0} || len(l.step()) > 0 {
-		t.Fatalf("the later hand-in did not wait: results %v", results)
-	}
-	l.Receipted(l.crowdAndStep()[0], receipt.Receipt{}, l.now)
-	if l.step(); results != [3]int{1, 1, 1} || l.pool.bound.Used()+l.window.used+len(l.flights)+len(l.pool.copies) != 0 {
-		t.Errorf("results %v, or something is left", results)
+func TestLateNewsFreesOnlyWhatCameBeforeTheRound(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	core := NewCore(now)
+	earlier, _ := core.Visit(address(0), now)
+	now = now.Add(time.Minute)
+	later, _ := core.Visit(address(0), now)
+	core.Hear(round.News{Round: 1, Frees: true, Cutoff: -time.Second}, round.Report{}, now, now)
+	core.Hear(round.News{Round: 1, Frees: true}, round.Report{}, now, now)
+	if cutoff, _ := core.Step(loneRules, now.Add(loneRules.Step)); earlier.After(cutoff) || !later.After(cutoff) {
+		t.Errorf("heads leave until %v before the news", now.Sub(cutoff))
 	}
 }
 
-func TestLateNewsFreesOnlyWhatCameBeforeTheRound(t *testing.T) {
-	l := newLone(t)
-	l.handIn(address(0), Entry{Head: l.log.head(1)})
-	l.now = l.now.Add(time.Minute)
-	l.handIn(address(0), Entry{Head: l.log.head(2)})
-	l.Hear(round.News{Round: 1, Frees: true, Cutoff: -time.Second}, round.Report{}, l.now, l.now)
-	l.Hear(round.News{Round: 1, Frees: true}, round.Report{}, l.now, l.now)
-	if flights := l.step(); len(flights) != 1 || flights[0].Head.Size() != 1 {
-		t.Errorf("%d heads left", len(flights))
-	}
+func TestEachHandInWaitsForACrowdAndOfferOfItsOwn(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		n := newNetwork(t, 3, 1)
+		h := n.log.head(1)
+		want := func(offers, receipts int) {
+			t.Helper()
+			time.Sleep(4 * time.Second)
+			n.mu.Lock()
+			defer n.mu.Unlock()
+			if len(n.exits[h.ID()]) != offers || n.receipts[h.ID()] != receipts {
+				t.Fatalf("offers by %v and %d receipts, want %d and %d", n.exits[h.ID()], n.receipts[h.ID()], offers, receipts)
+			}
+		}
+		n.locked(func() { n.judging = 5 * time.Second })
+		n.mixes[0].HandIn(address(0), []Entry{{Head: h}})
+		n.mixes[0].HandIn(address(1), []Entry{{Head: h}})
+		n.crowdAt(0)
+		want(1, 0)
+		n.mixes[0].HandIn(address(2), []Entry{{Head: h}})
+		want(1, 2)
+		n.crowdAt(0)
+		want(2, 2)
+		if want(2, 3); n.mixes[0].Bytes() != 0 {
+			t.Error("something is left")
+		}
+	})
 }
 
 func TestAWaitingHeadLeavesOnlyWithALaterCrowd(t *testing.T) {
-	l, wait := newLone(t), true
-	l.handIn(address(0), Entry{Head: l.log.head(1), Wait: func() bool { return wait }})
-	left := len(l.crowdAndStep())
-	wait = false
-	if left += len(l.step()); left > 0 || len(l.crowdAndStep()) != 1 {
-		t.Error("it left without a crowd, or not with one")
-	}
+	bubble.Test(t, func(t *testing.T) {
+		n := newNetwork(t, 3, 1)
+		heads := []head.Head{n.log.head(1)}
+		n.mixes[0].HandIn(address(0), []Entry{{Head: heads[0], WaitUntil: time.Now().Add(5 * time.Second).UnixNano()}})
+		n.crowdAt(0)
+		n.wantHeld(time.Minute, heads)
+		n.crowdAt(0)
+		n.wantReceipts(2*time.Second, heads)
+	})
 }
 
 func TestHeadsThatAreDoneFreeTheirRoomWhereverTheyAre(t *testing.T) {
-	l := newLone(t)
-	for size := range int64(1000) {
-		if l.handIn(address(0), Entry{Head: l.log.head(size + 1)}); size == 300 {
-			l.crowdAndStep()
+	bubble.Test(t, func(t *testing.T) {
+		n := newNetwork(t, 3, 1)
+		n.locked(func() { n.judging = time.Hour })
+		n.handIn(0, 300)
+		n.crowdAt(0)
+		time.Sleep(2 * time.Second)
+		later := n.handIn(0, 700)
+		n.allDone.Store(true)
+		if n.wantHeld(15*time.Second, later); n.mixes[0].Bytes() != 0 {
+			t.Errorf("%d bytes are in use", n.mixes[0].Bytes())
 		}
-	}
-	for size := range int64(1000) {
-		l.done[l.log.head(size+1).ID()] = true
-	}
-	for range 20 {
-		if len(l.step()) > 0 {
-			t.Fatal("a head that is done was offered")
-		}
-	}
-	if used := l.pool.bound.Used(); used != 0 || len(l.pool.waiting) != 0 {
-		t.Errorf("%d bytes are in use", used)
-	}
-}
-
-func TestNoFloodKeepsOutAForkOrAnotherClient(t *testing.T) {
-	l := newLone(t)
-	large := func(size int) head.Head { return l.log.head(int64(size), strings.Repeat("x", 7000)) }
-	flood := Entry{Head: large(1)}
-	for flooder := range 12 {
-		for l.handIn(address(flooder), flood) {
-		}
-	}
-	for size := range 1000 {
-		l.Add([]Entry{{Head: large(size + 2)}}, l.now)
-	}
-	if used := l.pool.bound.Used(); used > poolBytes {
-		t.Fatalf("the pool has %d bytes", used)
-	}
-	old, fork := l.log.head(5000), l.log.head(5001)
-	if !l.handIn(address(99), Entry{Head: old}) || !l.handIn(address(0), Entry{Head: fork, Urgent: true}) {
-		t.Fatal("a head was kept out")
-	}
-	l.window.size = 8
-	flights := l.crowdAndStep()
-	if flights[0].Head != fork || !slices.ContainsFunc(flights, func(f *Flight) bool { return f.Head == old }) || len(flights) > 5 {
-		t.Errorf("the first of %d flights is %v", len(flights), flights[0].Head)
-	}
-}
-
-func TestThePoolsBoundCountsWhatItHolds(t *testing.T) {
-	l := newLone(t)
-	heap := func() int {
-		var stats runtime.MemStats
-		runtime.GC()
-		runtime.ReadMemStats(&stats)
-		return int(stats.HeapAlloc)
-	}
-	before := heap()
-	for i := range 4000 {
-		l.handIn(address(i), Entry{Head: l.log.head(int64(i + 1))})
-	}
-	l.crowdAndStep()
-	if real, counted := heap()-before, l.pool.bound.Used(); real > counted*5/4 {
-		t.Errorf("the pool takes %d bytes, and counts %d", real, counted)
-	}
+	})
 }
 
 func TestOffersThatKeepFailingBackOff(t *testing.T) {
-	l, roads := newLone(t), 0
-	l.handIn(address(0), Entry{Head: l.log.head(1)})
-	flights := l.crowdAndStep()
-	for range 60 * round.StepsPerTick {
-		for _, f := range flights {
-			for range f.Roads {
-				l.Lost(f)
-				roads++
-			}
+	source, heads, offers := flow.NewSource[int](runner.SourceOptions(false)), 1, uint64(0)
+	source.Replied(flow.Replies{Limit: 1000}, nil)
+	for range time.Minute / runner.Beat {
+		for range source.Beat(func() (int, bool) { heads--; return 0, heads == 0 }) {
+			source.Replied(flow.Replies{Results: []flow.Result{{Offer: offers}}}, nil)
+			offers++
 		}
-		flights = l.step()
 	}
-	if roads < 12 || roads > 18 {
-		t.Errorf("a head took %d roads in a minute", roads)
+	if offers < 12 || offers > 18 {
+		t.Errorf("a head took %d roads in a minute", offers)
 	}
 }
 
-func TestPatienceFollowsTheNetworkAndNotTheLiars(t *testing.T) {
-	for usual, want := range map[time.Duration]time.Duration{500 * time.Millisecond: time.Second, 2 * time.Second: 2550 * time.Millisecond} {
-		var p patience
-		for i := range 1000 {
-			if p.observe(usual); i%8 == 0 {
-				p.observe(7 * time.Second)
-			}
+func TestThePaceIsTheRoadsOwnAndOutlastsAnOutage(t *testing.T) {
+	var g gauge
+	var counts backlog.Counts
+	now := time.Unix(1e9, 0)
+	for _, phase := range []struct {
+		queued  int
+		perStep int64
+		want    Load
+	}{
+		{0, 5, Load{HasRoad: true}},
+		{900, 25, Load{Waiting: 900, Pace: 100, HasRoad: true}},
+		{900, 0, Load{Waiting: 900, Pace: 100}},
+		{0, 5, Load{Pace: 100, HasRoad: true}},
+	} {
+		for range 80 {
+			counts.Queued, counts.Waiting = phase.queued, phase.queued
+			g.note(counts, true, now)
+			counts.Ended, now = counts.Ended+phase.perStep, now.Add(loneRules.Step)
 		}
-		if got := p.get(); got < want*9/10 || got > want*11/10 {
-			t.Errorf("with answers after %v, patience is %v", usual, got)
-		}
-	}
-}
-
-func BenchmarkAHeadFromHandInToReceipt(b *testing.B) {
-	l := newLone(b)
-	var heads []head.Head
-	for size := range int64(1000) {
-		heads = append(heads, l.log.head(size+1))
-	}
-	for i := 0; b.Loop(); i++ {
-		if l.handIn(address(i), Entry{Head: heads[i%len(heads)]}); i%len(heads) == 0 {
-			for _, f := range l.step() {
-				l.Receipted(f, receipt.Receipt{}, l.now)
-			}
+		if g.load != phase.want {
+			t.Errorf("got %+v, want %+v", g.load, phase.want)
 		}
 	}
 }

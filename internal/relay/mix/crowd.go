@@ -27,17 +27,17 @@ func newCrowd() crowd {
 	return crowd{key: maphash.MakeSeed(), clients: make(latest, 0, CrowdSize), networks: make(latest, 0, spreadSize)}
 }
 
-// add counts a client, and returns the hash that stands for it.
-func (c *crowd) add(addr netip.Addr, now time.Time) client {
+// hashOf stands for an address, under a key that never leaves memory.
+func (c *crowd) hashOf(addr netip.Addr) uint64 { return maphash.Comparable(c.key, visitor.Of(addr)) }
+
+func (c *crowd) add(addr netip.Addr, now time.Time) {
 	id := visitor.Of(addr)
 	network := id[:4]
 	if addr.Unmap().Is4() {
 		network = id[:14]
 	}
-	sum := maphash.Bytes(c.key, id[:])
-	c.clients.see(sum, now)
+	c.clients.see(c.hashOf(addr), now)
 	c.networks.see(maphash.Bytes(c.key, network), now)
-	return client(sum)
 }
 
 func (c *crowd) full() bool   { return c.clients.full() }

@@ -1,12 +1,12 @@
 // Package mix decides when a client's head may leave its relay, and takes it to an auditor by a
 // road that does not show where it came in.
 //
-//	hand-in ──▶ pool ── round ──▶ carrier ──▶ exit ──▶ auditor
-//	             ◀─────────────── receipt ───────────────┘
+//	hand-in ──▶ backlog ── round ──▶ carrier ──▶ exit ──▶ auditor
+//	             ◀────────────────── receipt ───────────────┘
 //
-// A head waits in the pool for a round of the whole network (package round), or, where there are
+// A head waits in the backlog for a round of the whole network (package round), or, where there are
 // none, for its relay's own crowd. It is then offered until a receipt comes back. The mix keeps
-// nothing on disk: custody does.
+// nothing across a restart: custody does.
 //
-// [Core] and [Roads] make every decision, and have no clock and no I/O. [Mix] runs them.
+// [Core] says when, and [Roads] which way. They have no clock and no I/O. [Mix] runs them, and package flow sets the pace.
 package mix

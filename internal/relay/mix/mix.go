@@ -2,28 +2,31 @@ package mix
 
 import (
 	"context"
-	"crypto/rand"
 	"net/netip"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/relay/backlog"
 	"keelstone.example/treepollen/internal/relay/listed"
-	"keelstone.example/treepollen/internal/shared/directory"
-	"keelstone.example/treepollen/internal/shared/hop"
+	"keelstone.example/treepollen/internal/shared/flow/runner"
 	"keelstone.example/treepollen/internal/shared/receipt"
 	"keelstone.example/treepollen/internal/shared/round"
 )
 
 const (
 	// Probe asks whether a relay answers.
-	Probe      peer.Method[struct{}, struct{}] = "mix.probe"
-	probeLimit                                 = 2 * time.Second
+	Probe peer.Method[struct{}, struct{}] = "mix.probe"
+	// sweepPerStep is how many heads without a crowd a step asks whether they are done.
+	sweepPerStep = 128
+	publicAtOnce = 256
 )
 
 // Hooks connect the mix to its relay. They are called from any goroutine, with no lock held.
@@ -34,66 +37,78 @@ type Hooks struct {
 	Conflicts func(head.LogID, head.Tree) bool
 	// Upstream names the auditors in touch or, if there are none, relays that are nearer to one.
 	Upstream func() (auditors, relays []string)
-	// Receipted is told of each head of this relay that has a verified receipt.
-	Receipted func(head.Head, receipt.Receipt)
+	// Waits reports whether a head within its grace should stay for another crowd.
+	Waits func(head.Head) bool
+	// Receipted is given the verified receipt of an offer made after the entry's crowd.
+	// It is not called for a head that is done without one.
+	Receipted func(Entry, receipt.Receipt)
 }
 
-// Mix runs a Core on the directory's beat and the peer network, and carries other relays' heads.
+// Entry is one head of one hand-in.
+type Entry = backlog.Entry
+
+// Mix keeps a relay's heads in its backlog until the Core frees them, and runs the relay's part of the road.
 type Mix struct {
-	env        host.Env
-	hooks      Hooks
-	core       *Core
-	follower   *round.Follower
-	roads      atomic.Pointer[Roads]
-	verifier   receipt.Verifier
-	freshness  receipt.Freshness
-	deal, pass *hop.Sender
-	carrier    *stage
-	exit       *exit
-	watch      watch
-	calls      sync.WaitGroup
-	// doubted has the roads that are to be replaced at the next step.
-	doubting sync.Mutex
-	doubted  []road
-	// pacer belongs to the goroutine that steps the core.
+	env      host.Env
+	hooks    Hooks
+	core     *Core
+	follower *round.Follower
+	backlog  *backlog.Backlog
+	road     *runner.Runner
+	roads    atomic.Pointer[Roads]
+	upstream atomic.Pointer[[]string]
+	public   chan runner.Pending
+	gauge    gauge
+	watch    watch
+	receipts prometheus.Counter
+	// arriving keeps the backlog in the order of the times that the core gives.
+	arriving sync.Mutex
+	// pacer belongs to the road's beat.
 	pacer clock.Pacer
 }
 
-// New returns a relay's mix, and registers its peer methods and its metrics.
-func New(env host.Env, hooks Hooks) *Mix {
-	env.Net = loopback{env.Net, env.Self, env.Mux}
-	m := &Mix{env: env, hooks: hooks, deal: hop.NewSender(env, hop.Deal), pass: hop.NewSender(env, hop.Pass)}
-	m.core = NewCore(func(h head.Head) bool {
-		m.pacer.Pace()
-		return !m.isListed(h) || hooks.Done(h)
-	}, time.Now())
+// New returns a relay's mix, which takes room bytes of heads. It registers its peer methods and its metrics.
+func New(env host.Env, room int, hooks Hooks) *Mix {
+	memory := env.MemoryFor(host.Road)
+	m := &Mix{env: env, hooks: hooks, core: NewCore(time.Now()), public: make(chan runner.Pending, publicAtOnce)}
+	m.backlog = backlog.Open(env.Store, kv.Key(kv.SpaceMix, []byte("backlog")), room, memory/4)
 	m.follower = round.NewFollower(env, m.core, hooks.Upstream)
-	m.carrier, m.exit = newStage(m, hop.Deal), newExit(m)
 	m.follow(env.Directory.Get())
+	m.upstream.Store(new([]string))
+	m.road = runner.New(env, runner.Options{Memory: memory, Allow: m.allow, Route: m.route, Conflicts: m.conflicts, Backlog: m.next})
 	Probe.Handle(env.Mux, func(context.Context, string, struct{}) (struct{}, error) { return struct{}{}, nil })
 	m.openWatch()
+	m.registerMetrics()
 	return m
 }
 
-// HandIn counts a client that brought a valid head, even if it left no entries, and says which
-// entries the pool had room for. That never depends on whether a head is pending.
-func (m *Mix) HandIn(client netip.Addr, entries []Entry) (taken []bool) {
-	taken, filled := m.core.HandIn(client, entries, time.Now())
-	if filled {
+var noClient netip.Addr
+
+func (m *Mix) arrive(addr netip.Addr, keep func(client uint64, came time.Time)) {
+	m.arriving.Lock()
+	defer m.arriving.Unlock()
+	came, changed := m.core.Visit(addr, time.Now())
+	if keep(m.core.crowd.hashOf(addr), came); changed {
 		m.follower.Changed.Raise()
 	}
+}
+
+// HandIn counts a client that brought a valid head, even if it left no entries, and says which
+// entries the backlog had room for. That never depends on whether a head is pending.
+func (m *Mix) HandIn(addr netip.Addr, entries []Entry) (taken []bool) {
+	m.arrive(addr, func(client uint64, came time.Time) { taken = m.backlog.Add(client, entries, came) })
 	return taken
 }
 
-// Add keeps heads that came without a client, if they are not in the pool and fit.
+// Add keeps heads that came without a client, if they are not in the backlog and fit.
 func (m *Mix) Add(heads []head.Head) {
 	entries := make([]Entry, 0, len(heads))
 	for _, h := range heads {
 		if m.isListed(h) {
-			entries = append(entries, Entry{Head: h, Urgent: m.hooks.Conflicts(h.LogID(), h.Tree())})
+			entries = append(entries, Entry{Head: h, Urgent: m.conflicts(h)})
 		}
 	}
-	m.core.Add(entries, time.Now())
+	m.arrive(noClient, func(_ uint64, came time.Time) { m.backlog.Adopt(entries, came) })
 }
 
 // isListed is false for a head whose key the keeper has removed. It must not be passed on, nor
@@ -102,152 +117,40 @@ func (m *Mix) isListed(h head.Head) bool { return listed.In(m.env.Directory.Get(
 
 func (m *Mix) rules() round.Rules { return round.RulesOf(m.env.Directory.Get()) }
 
+func (m *Mix) isDone(h head.Head) bool { return !m.isListed(h) || m.hooks.Done(h) }
+
+func (m *Mix) conflicts(h head.Head) bool { return m.hooks.Conflicts(h.LogID(), h.Tree()) }
+
+// Bytes is the size of the heads that were taken, and have not ended.
+func (m *Mix) Bytes() int { return m.backlog.Bytes() }
+
 // Run mixes until ctx ends.
 func (m *Mix) Run(ctx context.Context) {
-	defer m.calls.Wait()
-	m.calls.Go(func() { m.keepWatch(ctx) })
-	m.calls.Go(func() { m.follower.Run(ctx) })
-	m.calls.Go(func() { m.carrier.run(ctx, CarryAt, m.carry) })
-	m.calls.Go(func() { m.exit.run(ctx, ExitAt, m.exit.handOver) })
+	var running sync.WaitGroup
+	defer running.Wait()
+	for _, run := range []func(context.Context){m.keepWatch, m.follower.Run, m.road.Run} {
+		running.Go(func() { run(ctx) })
+	}
 	for clock.Sleep(ctx, m.rules().Until(0)) {
-		m.follow(m.env.Directory.Get())
-		m.pacer = clock.Pacer{}
-		flights, alone := m.core.Step(m.rules(), time.Now())
-		if alone {
-			m.follower.Changed.Raise()
-		}
-		m.offer(ctx, flights)
-		for _, name := range m.roads.Load().Probes(time.Now()) {
-			m.calls.Go(func() { m.probe(ctx, name) })
-		}
+		m.step(time.Now())
 	}
 }
 
-// follow lays new roads if the relays have changed.
-func (m *Mix) follow(d *directory.Directory) {
-	same := func(node directory.Node, name string) bool { return node.Name == name }
-	if old := m.roads.Load(); old != nil && slices.EqualFunc(d.Relays(), old.relays, same) {
-		return
+func (m *Mix) step(now time.Time) {
+	m.follow(m.env.Directory.Get())
+	m.gauge.note(m.backlog.Counts(), m.lookUpstream(), now)
+	m.arriving.Lock()
+	cutoff, alone := m.core.Step(m.rules(), now)
+	m.arriving.Unlock()
+	if alone {
+		m.follower.Changed.Raise()
 	}
-	var names []string
-	for _, node := range d.Relays() {
-		names = append(names, node.Name)
+	if m.backlog.Release(cutoff, now); m.backlog.Counts().Queued > 0 {
+		m.road.Wake()
 	}
-	if !slices.Contains(names, m.env.Self) { // It has been removed, and has yet to stop.
-		names = append(names, m.env.Self)
-	}
-	var seed [32]byte
-	_, _ = rand.Read(seed[:]) // It never fails.
-	roads := NewRoads(names, slices.Index(names, m.env.Self), MaxColumns, seed)
-	m.roads.Store(roads)
-	m.core.SetCarriers(roads.Columns())
-}
-
-// offer sends this relay's own heads, each by roads of its own.
-func (m *Mix) offer(ctx context.Context, flights []*Flight) {
-	roads, parts, sender := m.roads.Load(), map[string][]hop.Item{}, m.deal
-	if roads.OneRow() {
-		sender = m.pass
-	}
-	take := func(f *Flight, avoid string) string {
-		way := road{f, roads.Carrier(avoid)}
-		if !m.isListed(f.Head) {
-			m.settle(way, receipt.Receipt{}, false)
-			return avoid
-		}
-		parts[way.carrier] = append(parts[way.carrier], hop.Item{
-			Head: f.Head, Urgent: f.Urgent,
-			Done:    func(r receipt.Receipt, ok bool) { m.settle(way, r, ok) },
-			Noticed: func(notice receipt.Receipt) { m.notice(f, notice) },
-		})
-		return way.carrier
-	}
-	m.doubting.Lock()
-	doubted := m.doubted
-	m.doubted = nil
-	m.doubting.Unlock()
-	for _, old := range doubted {
-		take(old.flight, old.carrier)
-	}
-	for _, f := range flights {
-		to := ""
-		for range f.Roads {
-			to = take(f, to)
-		}
-	}
-	m.sendAll(ctx, sender, parts)
-}
-
-type road struct {
-	flight  *Flight
-	carrier string
-}
-
-// settle ends one road of a flight. A bad receipt bans nobody: honest hops pass it on unread.
-func (m *Mix) settle(way road, r receipt.Receipt, ok bool) {
-	f := way.flight
-	if !ok || !m.verifier.Verify(m.env.Directory.Get(), f.Head, r) {
-		m.freshness.Missed(f.subject)
-		m.core.Lost(f)
-		return
-	}
-	switch m.freshness.Judge(f.subject, r, clock.Now()) {
-	case receipt.Fresh:
-		if m.core.Receipted(f, r, time.Now()) {
-			m.hooks.Receipted(f.Head, r)
-		}
-	case receipt.Stale:
-		m.core.Lost(f)
-	case receipt.Doubtful:
-		m.doubting.Lock()
-		defer m.doubting.Unlock()
-		m.doubted = append(m.doubted, way)
-	}
-}
-
-func (m *Mix) notice(f *Flight, notice receipt.Receipt) {
-	m.core.Noticed(f, time.Now(), func() bool {
-		m.pacer.Pace()
-		return m.verifier.VerifyID(m.env.Directory.Get(), hop.NoticeID(f.Head.Bytes()), notice)
+	var pacer clock.Pacer
+	m.backlog.Sweep(sweepPerStep, func(h head.Head) bool {
+		pacer.Pace()
+		return m.isDone(h)
 	})
-}
-
-// carry passes other relays' heads to their exits.
-func (m *Mix) carry(ctx context.Context, items []hop.Item) {
-	roads, parts := m.roads.Load(), map[string][]hop.Item{}
-	for _, item := range items {
-		to := roads.Exit()
-		parts[to] = append(parts[to], item)
-	}
-	m.sendAll(ctx, m.pass, parts)
-}
-
-func (m *Mix) sendAll(ctx context.Context, sender *hop.Sender, parts map[string][]hop.Item) {
-	for to, items := range parts {
-		m.calls.Go(func() {
-			err := send(ctx, sender, to, items)
-			m.roads.Load().Heard(to, err == nil, time.Now())
-		})
-	}
-}
-
-func (m *Mix) probe(ctx context.Context, name string) {
-	ctx, cancel := context.WithTimeout(peer.Brief(ctx), probeLimit)
-	defer cancel()
-	_, err := Probe.Call(ctx, m.env.Net, name, struct{}{})
-	m.roads.Load().Heard(name, err == nil, time.Now())
-}
-
-// loopback lets a relay be a hop of its own heads in just the way that any other is.
-type loopback struct {
-	peer.Network
-	self string
-	mux  *peer.Mux
-}
-
-func (l loopback) Call(ctx context.Context, to, method string, request []byte) ([]byte, error) {
-	if to == l.self {
-		return peer.Exchange(ctx, l.mux, to, method, request)
-	}
-	return l.Network.Call(ctx, to, method, request)
 }

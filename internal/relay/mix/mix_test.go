@@ -10,7 +10,10 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/bubble"
 	"keelstone.example/treepollen/internal/machine/host"
-	"keelstone.example/treepollen/internal/shared/hop"
+	"keelstone.example/treepollen/internal/machine/must"
+	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/shared/flow"
+	"keelstone.example/treepollen/internal/shared/flow/runner"
 	"keelstone.example/treepollen/internal/shared/receipt"
 )
 
@@ -52,34 +55,18 @@ func TestEveryRelayIsTheExitEquallyOften(t *testing.T) {
 }
 
 func TestLiarsOnTheRoadOnlyCostTime(t *testing.T) {
-	lies := map[string]func(hop.Part) (reply hop.Reply){
-		"silence": func(hop.Part) (reply hop.Reply) { return reply },
-		"refusal": func(part hop.Part) (reply hop.Reply) {
-			for _, offer := range part.Offers {
-				reply.Results = append(reply.Results, hop.Result{Token: offer.Token})
-			}
-			return reply
-		},
-		"false notice": func(part hop.Part) (reply hop.Reply) {
-			for _, offer := range part.Offers {
-				forged := &receipt.Receipt{Auditor: "auditor-0", Signature: make([]byte, 64)}
-				reply.Results = append(reply.Results, hop.Result{Token: offer.Token, Receipt: forged, Interim: true})
-			}
-			return reply
-		},
-		"forgery": func(part hop.Part) (reply hop.Reply) {
-			for _, offer := range part.Offers {
-				forged := &receipt.Receipt{Auditor: "auditor-0", Signature: make([]byte, 64)}
-				reply.Results = append(reply.Results, hop.Result{Token: offer.Token, Receipt: forged})
-			}
-			return reply
-		},
+	forged := peer.Encode(receipt.Receipt{Auditor: "auditor-0", Signature: make([]byte, 64)})
+	lies := map[string]func(*runner.Offer) *flow.Result{
+		"silence":              func(*runner.Offer) *flow.Result { return nil },
+		"refusal":              func(*runner.Offer) *flow.Result { return &flow.Result{} },
+		"false interim result": func(*runner.Offer) *flow.Result { return &flow.Result{Receipt: forged, Interim: true} },
+		"forgery":              func(*runner.Offer) *flow.Result { return &flow.Result{Receipt: forged} },
 	}
 	for name, lie := range lies {
 		t.Run(name, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
 				n := newNetwork(t, 8, 1)
-				hop.Pass.Handle(n.envs[1].Mux, func(_ context.Context, _ string, part hop.Part) (hop.Reply, error) { return lie(part), nil })
+				n.lieAt(1, lie)
 				heads := n.handIn(0, 200)
 				n.crowdAt(0)
 				n.wantReceipts(3*time.Second, heads)
@@ -100,7 +87,7 @@ func TestASlowLogShowsAHeadToNoSecondCarrier(t *testing.T) {
 		time.Sleep(4 * time.Second)
 		n.locked(func() {
 			if len(n.receipts) > 0 {
-				t.Error("a notice was taken for a receipt")
+				t.Error("an interim result was taken for a receipt")
 			}
 		})
 		n.wantReceipts(2*time.Second, heads)
@@ -156,12 +143,18 @@ func TestHeadsDoNotCircleAmongUpstreamRelays(t *testing.T) {
 		outsider := n.Start(relayName(3), func(host.Env) func(context.Context) { return nil })
 		next := map[string]string{relayName(0): relayName(1), relayName(1): relayName(2), relayName(2): relayName(0)}
 		n.locked(func() { n.upstream = func(relay string) (_, _ []string) { return nil, []string{next[relay]} } })
-		ended := make(chan bool, 1)
-		item := hop.Item{Head: n.log.head(1), Done: func(_ receipt.Receipt, ok bool) { ended <- ok }}
-		began := time.Now()
-		if err := hop.NewSender(outsider, hop.Pass).Send(t.Context(), relayName(1), nil, []hop.Item{item}); err != nil {
-			t.Fatal(err)
-		}
+		time.Sleep(time.Second)
+		ended, began := make(chan bool, 1), time.Now()
+		stream := must.Get(outsider.Net.Open(t.Context(), relayName(1), runner.StreamName, func(*peer.Stream) (peer.Receive, error) {
+			return peer.Decoding(func(f *runner.Frame) error {
+				for _, result := range f.Ordinary.Exit.Results {
+					ended <- result.Receipt != nil
+				}
+				return nil
+			}), nil
+		}))
+		time.Sleep(2 * runner.Beat)
+		stream.Send(peer.Encode(runner.Frame{Ordinary: runner.Parts{Exit: runner.Part{Offers: []*runner.Offer{{Head: n.log.head(1).Bytes()}}}}}))
 		if <-ended || time.Since(began) > 2*time.Second {
 			t.Errorf("the head was given a receipt, or went round for %v", time.Since(began))
 		}

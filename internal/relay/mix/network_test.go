@@ -4,9 +4,12 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"math"
 	"net/netip"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,7 +18,10 @@ import (
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/host/hosttest"
-	"keelstone.example/treepollen/internal/shared/hop"
+	"keelstone.example/treepollen/internal/machine/must"
+	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/shared/flow"
+	"keelstone.example/treepollen/internal/shared/flow/runner"
 	"keelstone.example/treepollen/internal/shared/receipt"
 	"keelstone.example/treepollen/internal/shared/round"
 )
@@ -59,6 +65,8 @@ type network struct {
 	envs  []host.Env
 	mixes []*Mix
 
+	allDone atomic.Bool
+
 	mu sync.Mutex
 	// upstream, if set, replaces the view that every auditor is in touch.
 	upstream func(relay string) (auditors, relays []string)
@@ -74,6 +82,7 @@ func newNetwork(t *testing.T, relays, auditors int) *network {
 	t.Helper()
 	n := &network{t: t, log: newTestLog(t, "mix.example/log"), exits: map[head.ID][]string{}, receipts: map[head.ID]int{}}
 	n.Cluster = hosttest.New(t, relays, auditors, n.log.signer.Config())
+	n.Net.Tap = n.noteExits
 	n.envs, n.mixes = make([]host.Env, relays), make([]*Mix, relays)
 	for i := range auditors {
 		n.startAuditor(fmt.Sprint("auditor-", i))
@@ -97,10 +106,11 @@ func (n *network) startRelay(i int) {
 		all = append(all, node.Name)
 	}
 	n.envs[i] = n.Start(relayName(i), func(env host.Env) func(context.Context) {
-		n.mixes[i] = New(env, Hooks{
-			Done:      func(head.Head) bool { return false },
+		n.mixes[i] = New(env, 16<<20, Hooks{
+			Done:      func(head.Head) bool { return n.allDone.Load() },
+			Waits:     func(head.Head) bool { return true },
 			Conflicts: func(head.LogID, head.Tree) bool { return false },
-			Receipted: func(head.Head, receipt.Receipt) {},
+			Receipted: func(e Entry, _ receipt.Receipt) { n.locked(func() { n.receipts[e.Head.ID()]++ }) },
 			Upstream: func() (auditors, relays []string) {
 				n.locked(func() {
 					if auditors = all; n.upstream != nil {
@@ -116,33 +126,63 @@ func (n *network) startRelay(i int) {
 
 func (n *network) startAuditor(name string) {
 	n.Start(name, func(env host.Env) func(context.Context) {
-		gatherer, inbox := round.NewGatherer(env), hop.NewInbox(env, hop.Submit, hop.Options{})
+		var judging sync.WaitGroup
+		var alive context.Context
+		gatherer, road := round.NewGatherer(env), runner.New(env, runner.Options{
+			Memory:    64 << 20,
+			Allow:     func(at runner.Stage, _ string) bool { return at == runner.Entry },
+			Route:     func(runner.Stage, head.Head, int) string { return name },
+			Conflicts: func(head.Head) bool { return false },
+			Judge:     func(job *runner.Job) { judging.Go(func() { n.judge(alive, env, job) }) },
+		})
 		return func(ctx context.Context) {
-			var wg sync.WaitGroup
-			defer wg.Wait()
-			wg.Go(func() { gatherer.Run(ctx) })
-			for inbox.Arrived.Wait(ctx, time.Hour) {
-				jobs := inbox.Take(1 << 20)
-				wg.Go(func() { n.judge(ctx, env, jobs) })
-			}
+			defer judging.Wait()
+			alive = ctx
+			judging.Go(func() { gatherer.Run(ctx) })
+			road.Run(ctx)
 		}
 	})
 }
 
-func (n *network) judge(ctx context.Context, env host.Env, jobs []*hop.Job) {
-	var findings []receipt.Finding
+func (n *network) judge(ctx context.Context, env host.Env, job *runner.Job) {
 	var pause time.Duration
-	n.locked(func() {
-		pause = n.judging
-		for _, job := range jobs {
-			n.exits[job.Head.ID()] = append(n.exits[job.Head.ID()], job.From)
-			findings = append(findings, receipt.Finding{Head: receipt.SubjectOf(job.Head)})
+	n.locked(func() { pause = n.judging })
+	job.Release()
+	clock.Sleep(ctx, pause)
+	job.Finish(receipt.Issue(env.Self, env.Key, []receipt.Finding{{Head: job.Subject}})[0])
+}
+
+func (n *network) noteExits(from, to, name string, message []byte) {
+	if name != runner.StreamName || !strings.HasPrefix(to, "auditor") {
+		return
+	}
+	frame := must.Get(peer.Decode[runner.Frame](message))
+	frame.Each(func(_ bool, _ runner.Stage, p *runner.Part) {
+		for _, offer := range p.Offers {
+			id := must.Get(n.log.logs.Open(offer.Head)).ID()
+			n.locked(func() { n.exits[id] = append(n.exits[id], from) })
 		}
 	})
-	clock.Sleep(ctx, pause)
-	for i, r := range receipt.Issue(env.Self, env.Key, findings) {
-		jobs[i].Finish(r)
-	}
+}
+
+// lieAt has a relay grant without end, and give each offer that result, if any.
+func (n *network) lieAt(relay int, lie func(*runner.Offer) *flow.Result) {
+	n.envs[relay].Mux.HandleStream(runner.StreamName, func(s *peer.Stream) (peer.Receive, error) {
+		var offered uint64
+		answer := func(f *runner.Frame) error {
+			part := runner.Part{Limit: math.MaxUint64}
+			for _, offer := range f.Ordinary.Carrier.Offers {
+				if result := lie(offer); result != nil {
+					result.Offer = offered
+					part.Results = append(part.Results, *result)
+				}
+				offered++
+			}
+			s.Send(peer.Encode(runner.Frame{Ordinary: runner.Parts{Carrier: part}}))
+			return nil
+		}
+		return peer.Decoding(answer), answer(&runner.Frame{})
+	})
 }
 
 // handIn has one client hand in new heads.
@@ -153,10 +193,10 @@ func (n *network) handIn(relay, count int) (heads []head.Head) {
 		n.size++
 		h := n.log.head(n.size)
 		heads = append(heads, h)
-		entries = append(entries, Entry{Head: h, Result: func(receipt.Receipt) { n.locked(func() { n.receipts[h.ID()]++ }) }})
+		entries = append(entries, Entry{Head: h})
 	}
 	if slices.Contains(n.mixes[relay].HandIn(address(0), entries), false) {
-		n.t.Fatal("the pool has no room")
+		n.t.Fatal("the backlog has no room")
 	}
 	return heads
 }

@@ -7,7 +7,8 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/head"
-	"keelstone.example/treepollen/internal/shared/receipt"
+	"keelstone.example/treepollen/internal/machine/kv"
+	"keelstone.example/treepollen/internal/relay/backlog"
 	"keelstone.example/treepollen/internal/shared/round"
 )
 
@@ -15,12 +16,13 @@ const honest, liars = 5, 2
 
 // plot is a few cores and a tally, beside a plain record of who came when.
 type plot struct {
-	random *rand.Rand
-	rules  round.Rules
-	now    time.Time
-	step   int
-	tally  *round.Tally
-	cores  [honest]*Core
+	random   *rand.Rand
+	rules    round.Rules
+	now      time.Time
+	step     int
+	tally    *round.Tally
+	cores    [honest]*Core
+	backlogs [honest]*backlog.Backlog
 	// held has each relay's clients, and the head of each one's last hand-in, until that leaves.
 	held [honest]map[int]int
 	// came has the step of each head.
@@ -40,7 +42,8 @@ func TestNoHeadLeavesWithoutATrueCrowd(t *testing.T) {
 		p := &plot{random: rand.New(rand.NewPCG(seed, 0)), now: time.Unix(1e9, 0), tally: round.NewTally(time.Unix(1e9, 0))}
 		p.rules = round.Rules{Need: liars + 1, Lull: time.Duration(p.random.IntN(30)) * time.Second, Step: time.Second}
 		for i := range p.cores {
-			p.cores[i], p.held[i] = NewCore(func(head.Head) bool { return false }, p.now), map[int]int{}
+			p.cores[i], p.held[i] = NewCore(p.now), map[int]int{}
+			p.backlogs[i] = backlog.Open(kv.NewMemory(), []byte("b"), 16<<20, 16<<20)
 		}
 		for clients := 49 + p.random.IntN(30); len(p.came) < len(heads)-CrowdSize; {
 			p.step, p.now = p.step+1, p.now.Add(time.Second)
@@ -63,7 +66,8 @@ func (p *plot) handIn(heads []head.Head, clients int) {
 	for range p.random.IntN(3) * p.random.IntN(20) {
 		client := p.random.IntN(clients)
 		p.held[relay][client] = len(p.came)
-		p.cores[relay].HandIn(address(client), []Entry{{Head: heads[len(p.came)]}}, p.now)
+		came, _ := p.cores[relay].Visit(address(client), p.now)
+		p.backlogs[relay].Add(uint64(client), []Entry{{Head: heads[len(p.came)]}}, came)
 		p.came = append(p.came, p.step)
 	}
 }
@@ -96,15 +100,16 @@ func (p *plot) gather() {
 // release returns the numbers of the heads that leave.
 func (p *plot) release() (numbers []int) {
 	for i, core := range p.cores {
-		flights, alone := core.Step(p.rules, p.now)
+		cutoff, alone := core.Step(p.rules, p.now)
 		if alone {
 			p.tally.Add(relayName(i), core.Report(p.now), p.now)
 		}
-		for _, f := range flights {
+		p.backlogs[i].Release(cutoff, p.now)
+		for f, ok := p.backlogs[i].Next(false, nil); ok; f, ok = p.backlogs[i].Next(false, nil) {
 			number := int(f.Head.Size() - 1)
 			numbers = append(numbers, number)
 			maps.DeleteFunc(p.held[i], func(_, last int) bool { return last == number })
-			core.Receipted(f, receipt.Receipt{}, p.now)
+			p.backlogs[i].End(f)
 		}
 	}
 	return numbers

@@ -12,7 +12,6 @@ import (
 	"keelstone.example/treepollen/internal/machine/bubble"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/shared/directory"
-	"keelstone.example/treepollen/internal/shared/receipt"
 )
 
 func TestAHeadOfARemovedKeyIsNotPassedOnAndHidesNoOtherCopy(t *testing.T) {
@@ -36,7 +35,7 @@ func TestAHeadOfARemovedKeyIsNotPassedOnAndHidesNoOtherCopy(t *testing.T) {
 		n.mixes[0].HandIn(address(0), []Entry{{Head: stale}})
 		list()
 		n.mixes[0].Add([]head.Head{stale})
-		n.mixes[0].HandIn(address(0), []Entry{{Head: good, Result: func(receipt.Receipt) { n.locked(func() { n.receipts[good.ID()]++ }) }}})
+		n.mixes[0].HandIn(address(0), []Entry{{Head: good}})
 		n.crowdAt(0, 1)
 		n.wantReceipts(5*time.Second, []head.Head{good})
 
@@ -44,11 +43,8 @@ func TestAHeadOfARemovedKeyIsNotPassedOnAndHidesNoOtherCopy(t *testing.T) {
 		n.mixes[0].HandIn(address(0), []Entry{{Head: stale}})
 		list()
 		time.Sleep(time.Second)
-		core := n.mixes[0].core
-		core.mu.Lock()
-		defer core.mu.Unlock()
-		if used := core.pool.bound.Used(); used != 0 {
-			t.Errorf("the pool still holds %d bytes", used)
+		if used := n.mixes[0].Bytes(); used != 0 {
+			t.Errorf("the backlog still holds %d bytes", used)
 		}
 	})
 }

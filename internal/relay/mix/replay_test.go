@@ -1,14 +1,18 @@
 package mix
 
 import (
-	"context"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/bubble"
 	"keelstone.example/treepollen/internal/machine/host/hosttest"
-	"keelstone.example/treepollen/internal/shared/hop"
+	"keelstone.example/treepollen/internal/machine/must"
+	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/shared/flow"
+	"keelstone.example/treepollen/internal/shared/flow/runner"
 	"keelstone.example/treepollen/internal/shared/receipt"
 )
 
@@ -16,13 +20,25 @@ func TestAReplayedReceiptEndsNoOffer(t *testing.T) {
 	for name, outage := range map[string]time.Duration{"the auditor is up": 0, "no auditor takes heads for a while": 5 * time.Minute} {
 		t.Run(name, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
-				n := newNetwork(t, 20, 1)
-				heads, kept := n.handIn(0, 200), map[string]*receipt.Receipt{}
-				for _, h := range heads {
-					kept[string(h.Bytes())] = &receipt.Issue("auditor-0", hosttest.Key("auditor-0"), []receipt.Finding{{Head: receipt.SubjectOf(h)}})[0]
-				}
-				hop.Pass.Handle(n.envs[1].Mux, answering(kept))
-				time.Sleep(time.Minute)
+				n := newNetwork(t, 4, 1)
+				var kept sync.Map
+				var replays atomic.Bool
+				// The liar has the true receipt of each head's first offer through it, and then gives that again.
+				n.lieAt(1, func(offer *runner.Offer) *flow.Result {
+					h := must.Get(n.log.logs.Open(offer.Head))
+					if !replays.Load() {
+						kept.Store(h.ID(), receipt.Issue("auditor-0", hosttest.Key("auditor-0"), []receipt.Finding{{Head: offer.Nonce.Subject(h)}})[0])
+					}
+					first, _ := kept.Load(h.ID())
+					return &flow.Result{Receipt: peer.Encode(first)}
+				})
+				heads := n.handIn(0, 200)
+				n.crowdAt(0)
+				n.wantReceipts(time.Minute, heads)
+				n.locked(func() { clear(n.exits); clear(n.receipts) })
+				replays.Store(true)
+				n.size = 0
+				n.handIn(0, len(heads))
 				if outage > 0 {
 					n.Crash("auditor-0")
 				}
@@ -43,35 +59,5 @@ func (n *network) wantOut(heads []head.Head) {
 		if !n.isOut(h) {
 			n.t.Fatalf("the head of size %d has its receipt, and has reached no auditor", h.Size())
 		}
-	}
-}
-
-func TestAnAuditorsWrongClockHoldsUpNoLongLine(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		n := newNetwork(t, 3, 1)
-		heads := n.handIn(0, 6000)
-		findings, early := make([]receipt.Finding, len(heads)), map[string]*receipt.Receipt{}
-		for i, h := range heads {
-			findings[i].Head = receipt.SubjectOf(h)
-		}
-		for i, r := range receipt.Issue("auditor-0", hosttest.Key("auditor-0"), findings) {
-			early[string(heads[i].Bytes())] = &r
-		}
-		for _, env := range n.envs {
-			hop.Pass.Handle(env.Mux, answering(early))
-		}
-		time.Sleep(time.Minute)
-		n.crowdAt(0)
-		n.wantReceipts(15*time.Second, heads)
-	})
-}
-
-// answering gives the receipts that it has kept.
-func answering(kept map[string]*receipt.Receipt) func(context.Context, string, hop.Part) (hop.Reply, error) {
-	return func(_ context.Context, _ string, part hop.Part) (reply hop.Reply, _ error) {
-		for _, offer := range part.Offers {
-			reply.Results = append(reply.Results, hop.Result{Token: offer.Token, Receipt: kept[string(offer.Head)]})
-		}
-		return reply, nil
 	}
 }

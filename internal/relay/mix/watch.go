@@ -6,15 +6,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/api"
 )
 
-// Anyone may ask whether a relay is stuck, so the answer never reads its pool or the heads that it
+// Anyone may ask whether a relay is stuck, so the answer never reads its backlog or the heads that it
 // carries. It goes by the crowds, and by probes of the road that have no head.
 
 const (
@@ -51,14 +49,6 @@ func (m *Mix) openWatch() {
 	stored, _ := m.env.Store.Get(waitsKey())
 	m.watch.waits, _ = peer.Decode[waits](stored) // A new disk has waited for nothing.
 	m.core.uncrowded = m.watch.waits.ForCrowd
-	m.env.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "treepollen_mix_seconds_since_crowd",
-		Help: "Seconds since the latest round, or crowd of this relay's own. Heads wait until the next.",
-	}, func() float64 { return m.core.SinceCrowd(time.Now()).Seconds() }))
-	m.env.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "treepollen_mix_seconds_without_receipt",
-		Help: "Seconds since the crowd of the head that has waited longest for its receipt.",
-	}, func() float64 { return m.core.longestWait(time.Now()).Seconds() }))
 }
 
 func (m *Mix) quietAfter() time.Duration { return min(quietSteps*m.rules().Step, maxQuiet) }
@@ -87,46 +77,25 @@ func (m *Mix) Stuck() api.Stuck {
 func (m *Mix) Overdue() bool { return m.watch.overdue.Load() }
 
 func (m *Mix) keepWatch(ctx context.Context) {
-	// Within a step, some entries are in no list.
-	for now := time.Now(); clock.Sleep(ctx, watchPause-time.Since(now)) && clock.Sleep(ctx, m.rules().Until(ExitAt)); {
+	probed := ""
+	for now := time.Now(); clock.Sleep(ctx, watchPause-time.Since(now)); {
 		passed, saved := time.Since(now), m.watch.get()
 		now = time.Now()
-		m.watch.overdue.Store(m.core.longestWait(now) >= m.stuckAfter())
+		m.watch.overdue.Store(m.backlog.LongestWait(now) >= m.stuckAfter())
 		found := waits{ForCrowd: min(m.core.SinceCrowd(now), maxQuiet).Truncate(watchPause), ForRoad: saved.ForRoad}
-		if keepsUp, asked := m.exit.probe(ctx); keepsUp {
+		if m.road.Answers(probed) {
 			found.ForRoad = 0
-		} else if asked {
+		} else if probed != "" && m.drawUpstream() != "" {
 			found.ForRoad = min(saved.ForRoad+passed, maxQuiet)
+		}
+		if probed = m.drawUpstream(); probed != "" {
+			m.road.Probe(probed)
 		}
 		if found != saved {
 			var b kv.Batch
 			b.Set(waitsKey(), peer.Encode(found))
 			m.env.Store.WriteSync(&b)
 			m.watch.set(found)
-		}
-	}
-}
-
-func (c *Core) longestWait(now time.Time) (longest time.Duration) {
-	c.eachReleased(func(e *entry) { longest = max(longest, now.Sub(e.came)) })
-	return longest
-}
-
-// eachReleased visits the entries that have had their crowd, with the lock held.
-func (c *Core) eachReleased(visit func(*entry)) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	ifPresent := func(e *entry) {
-		if !e.gone {
-			visit(e)
-		}
-	}
-	for i := range c.line.lines {
-		c.line.lines[i].Each(ifPresent)
-	}
-	for _, f := range c.flights {
-		for _, e := range f.entries {
-			ifPresent(e)
 		}
 	}
 }

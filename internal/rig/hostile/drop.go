@@ -12,28 +12,20 @@ import (
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/relay/custody"
 	"keelstone.example/treepollen/internal/relay/intake"
+	"keelstone.example/treepollen/internal/rig/frames"
 	"keelstone.example/treepollen/internal/shared/api"
 	"keelstone.example/treepollen/internal/shared/entry"
 	"keelstone.example/treepollen/internal/shared/feed"
-	"keelstone.example/treepollen/internal/shared/hop"
+	"keelstone.example/treepollen/internal/shared/flow/runner"
 	"keelstone.example/treepollen/internal/shared/pledge"
 )
 
-// relayHops are the steps of the road on which relays take heads.
-var relayHops = []hop.Method{hop.Deal, hop.Pass}
-
-// dropForks handles honest heads well, and lets no fork or evidence through. It says nothing of a
-// fork that a peer offers, which costs that peer the most time.
+// dropForks handles honest heads well, and lets no fork or evidence through.
 func (r *Relay) dropForks() {
 	r.answerClients(func(_ context.Context, h head.Head) (api.Result, bool) {
 		return api.Result{Status: api.Durable}, r.isFork(h)
 	})
-	for _, method := range relayHops {
-		intercept(r, method, func(ctx context.Context, c call[hop.Part, hop.Reply]) (hop.Reply, error) {
-			c.request.Offers = slices.DeleteFunc(c.request.Offers, func(o hop.Offer) bool { return r.isForkNote(o.Head) })
-			return c.honest(ctx, c.request)
-		})
-	}
+	r.swallowForks()
 	showsFork := func(e feed.Entry) bool {
 		return e.Key[0] == entry.KindEvidence || slices.ContainsFunc(notesIn(e), r.isForkNote)
 	}
@@ -52,14 +44,7 @@ func (r *Relay) dropForks() {
 // dropAll acknowledges every head and forgets it. A relay gets a receipt of its own making.
 func (r *Relay) dropAll() {
 	r.answerClients(func(context.Context, head.Head) (api.Result, bool) { return api.Result{Status: api.Durable}, true })
-	for _, method := range relayHops {
-		pretend(r, method, func(_ string, part hop.Part) (reply hop.Reply) {
-			for _, offer := range part.Offers {
-				reply.Results = append(reply.Results, hop.Result{Token: offer.Token, Receipt: r.ownReceipt(offer.Head)})
-			}
-			return reply
-		})
-	}
+	r.insteadOfRoad(frames.Taking(frames.Endless, func(_ frames.Lane, offer *runner.Offer, answer func([]byte)) { answer(r.ownReceipt(offer)) }))
 }
 
 // answerClients lets lie answer for the heads of a hand-in. Those that it leaves are handled honestly.
@@ -133,11 +118,16 @@ func (r *Relay) keepNothing() {
 
 const longestStall = 20 * time.Second
 
+func stallAWhile(ctx context.Context) bool {
+	return rand.IntN(8) == 0 || clock.Sleep(ctx, rand.N(longestStall))
+}
+
 // stall answers just enough to keep its connections from being given up.
 func (r *Relay) stall() {
+	r.stallFrames()
 	next := r.handler
 	r.handler = peer.Funcs{Accept: next.AcceptStream, Serve: func(ctx context.Context, from, method string, request []byte) ([]byte, error) {
-		if rand.IntN(8) != 0 && !clock.Sleep(ctx, rand.N(longestStall)) {
+		if !stallAWhile(ctx) {
 			return nil, ctx.Err()
 		}
 		return next.ServePeer(ctx, from, method, request)

@@ -7,10 +7,11 @@ import (
 
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/relay/custody"
+	"keelstone.example/treepollen/internal/rig/frames"
 	"keelstone.example/treepollen/internal/rig/record"
 	"keelstone.example/treepollen/internal/shared/entry"
 	"keelstone.example/treepollen/internal/shared/feed"
-	"keelstone.example/treepollen/internal/shared/hop"
+	"keelstone.example/treepollen/internal/shared/flow/runner"
 )
 
 // An eavesdropper records every head that peers show the relay, or that it can unseal.
@@ -24,13 +25,13 @@ type eavesdropper struct {
 // eavesdrop returns the network on which the relay is to make its calls.
 func (r *Relay) eavesdrop() peer.Network {
 	e := &eavesdropper{Relay: r, Network: r.env.Net}
-	for _, method := range relayHops {
-		listen(r, method, func(from string, part hop.Part) {
-			for _, offer := range part.Offers {
+	r.tamper(func(from string) (coming, leaving edit) {
+		return func(_ frames.Lane, p *runner.Part) {
+			for _, offer := range p.Offers {
 				e.overheard(record.ViaPeer, from, [][]byte{offer.Head})
 			}
-		})
-	}
+		}, nil
+	})
 	e.readParcels()
 	return e
 }

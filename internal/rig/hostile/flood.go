@@ -18,7 +18,6 @@ import (
 	"keelstone.example/treepollen/internal/shared/directory"
 	"keelstone.example/treepollen/internal/shared/entry"
 	"keelstone.example/treepollen/internal/shared/feed"
-	"keelstone.example/treepollen/internal/shared/hop"
 )
 
 const (
@@ -28,8 +27,8 @@ const (
 	// shutPause is the time between two tries of a channel that is cut off.
 	shutPause = 250 * time.Millisecond
 	sendLimit = 5 * time.Second
-	// hopCalls is how many parts are on their way to one target, which holds each reply for its receipts.
-	hopCalls = 8
+	// roadBatches is how many batches wait for one peer's credit, so that none of it goes unspent.
+	roadBatches = 8
 )
 
 // A flood is one rate of heads, which the channels to all its targets share. A head counts once a
@@ -138,21 +137,13 @@ func (f *flood) reaches(ctx context.Context, name string, notes [][]byte, send f
 // inHops offers heads to the targets as to a carrier or an exit, and to the relay's own auditors.
 func (f *flood) inHops() {
 	offer := func(ctx context.Context, target directory.Node, notes [][]byte) error {
-		method, _ := pick(relayHops)
-		if target.Role == directory.Auditor {
-			method = hop.Submit
-		}
-		var part hop.Part
-		for _, note := range notes {
-			part.Offers = append(part.Offers, hop.Offer{Token: rand.Uint64(), Head: note})
-		}
-		_, err := method.Call(ctx, f.env.Net, target.Name, part)
-		return err
+		return f.offerer.Send(ctx, target.Name, notes...)
 	}
-	for range hopCalls {
-		f.push("hops", f.config.Targets, offer)
+	targets, auditors := f.shareLinks(f.config.Targets), f.shareLinks(f.auditors())
+	for range roadBatches {
+		f.push("hops", targets, offer)
 	}
-	f.push("auditors", f.auditors(), offer)
+	f.push("auditors", auditors, offer)
 }
 
 // inHandovers makes up the estate of a dead relay, with the target as its heir.
@@ -203,8 +194,12 @@ func (f *flood) blockOf(notes [][]byte) []byte {
 	d := f.env.Directory.Get()
 	var entries []feed.Entry
 	for _, note := range notes {
-		log, _, _ := hop.Claim(d.Logs(), note) // it has just been made
-		entries = append(entries, feed.Entry{Key: madeUpKey(entry.KindHead, log), Time: time.Now().Unix(), Body: peer.Encode(entry.Body{Checkpoint: note})})
+		origin, _, _ := entry.Claim(note) // it has just been made
+		log, listed := d.Logs().ByOrigin(string(origin))
+		if !listed {
+			continue
+		}
+		entries = append(entries, feed.Entry{Key: madeUpKey(entry.KindHead, log.ID()), Time: time.Now().Unix(), Body: peer.Encode(entry.Body{Checkpoint: note})})
 	}
 	auditor, _ := pick(d.Auditors())
 	block := feed.Block{Stream: feed.Stream{Signer: feed.SignerOf(auditor.Key), Life: rand.Uint64()}, Serial: d.Serial(), Entries: peer.Encode(entries)}

@@ -66,11 +66,16 @@ func (r *Relay) realHead(log *simlog.Log, age time.Duration) (head.Head, bool) {
 // isFork reports whether a head is off its log's honest branch.
 func (r *Relay) isFork(h head.Head) bool { return r.isForkNote(h.Bytes()) }
 
-// isForkNote checks no signature, since every head on the road comes this way.
-func (r *Relay) isForkNote(note []byte) bool {
+func (r *Relay) isForkNote(note []byte) bool { return r.forkedLog(note) != nil }
+
+// forkedLog returns the log of a fork, or nil. It checks no signature, since every head on the road comes this way.
+func (r *Relay) forkedLog(note []byte) *simlog.Log {
 	origin, tree, ok := entry.Claim(note)
 	i := slices.IndexFunc(r.logs, func(log *simlog.Log) bool { return log.Origin() == string(origin) })
-	return ok && i >= 0 && (tree.N > simlog.MaxSize || r.logs[i].Root(tree.N) != tree.Hash)
+	if ok && i >= 0 && (tree.N > simlog.MaxSize || r.logs[i].Root(tree.N) != tree.Hash) {
+		return r.logs[i]
+	}
+	return nil
 }
 
 func madeUpKey(kind byte, log head.LogID) (key feed.Key) {

@@ -25,6 +25,7 @@ import (
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/relay/intake"
+	"keelstone.example/treepollen/internal/rig/frames"
 	"keelstone.example/treepollen/internal/rig/record"
 	"keelstone.example/treepollen/internal/rig/simlog"
 )
@@ -51,23 +52,26 @@ type Config struct {
 type Floods map[string]map[string]float64
 
 var behaviours = map[string]func(*Relay){
-	"flood-forged":    func(r *Relay) { r.forged.upwards(); r.forged.onFeed() },
-	"forge-feed":      func(r *Relay) { r.forged.onFeed() },
-	"forge-deals":     func(r *Relay) { r.forged.inHops() },
-	"forge-handovers": func(r *Relay) { r.forged.inHandovers() },
-	"forge-hand-ins":  func(r *Relay) { r.forged.inHandIns() },
-	"replay":          func(r *Relay) { r.replayed.upwards() },
-	"spoil-receipts":  (*Relay).spoilReceipts,
-	"lie-mirror":      (*Relay).lieInMirror,
-	"drop":            (*Relay).dropForks,
-	"ack-and-drop":    (*Relay).dropAll,
-	"keep-nothing":    (*Relay).keepNothing,
-	"stall":           (*Relay).stall,
-	"lie-crowds":      (*Relay).lieAboutCrowds,
-	"lie-feed":        (*Relay).lieOnFeed,
-	"false-evidence":  (*Relay).sendFalseEvidence,
-	"wrong-proofs":    (*Relay).giveWrongProofs,
-	recording:         func(*Relay) {}, // Wrap puts it in front of all the others.
+	"flood-forged":     func(r *Relay) { r.forged.upwards(); r.forged.onFeed() },
+	"forge-feed":       func(r *Relay) { r.forged.onFeed() },
+	"forge-deals":      func(r *Relay) { r.forged.inHops() },
+	"forge-handovers":  func(r *Relay) { r.forged.inHandovers() },
+	"forge-hand-ins":   func(r *Relay) { r.forged.inHandIns() },
+	"replay":           func(r *Relay) { r.replayed.upwards() },
+	"spoil-receipts":   (*Relay).spoilReceipts,
+	"lie-mirror":       (*Relay).lieInMirror,
+	"drop":             (*Relay).dropForks,
+	"ack-and-drop":     (*Relay).dropAll,
+	"keep-nothing":     (*Relay).keepNothing,
+	"stall":            (*Relay).stall,
+	"false-credits":    (*Relay).grantFalseCredits,
+	"withhold-credits": (*Relay).withholdCredits,
+	"hoard-credits":    (*Relay).hoardCredits,
+	"lie-crowds":       (*Relay).lieAboutCrowds,
+	"lie-feed":         (*Relay).lieOnFeed,
+	"false-evidence":   (*Relay).sendFalseEvidence,
+	"wrong-proofs":     (*Relay).giveWrongProofs,
+	recording:          func(*Relay) {}, // Wrap puts it in front of all the others.
 }
 
 const recording = "record"
@@ -91,6 +95,9 @@ type Relay struct {
 	env              host.Env // as it was before Wrap
 	forged, replayed *flood
 	handler          peer.Handler
+	offerer          *frames.Offerer
+	endLinks         func()
+	shared           []string // the peers that get all their offers from offerer
 	backends         []func(intake.Backend) intake.Backend
 	jobs             []func(context.Context)
 	wrapped          chan struct{}
@@ -115,6 +122,8 @@ func New(config Config) (r *Relay, err error) {
 func (r *Relay) Wrap(env *host.Env, honest peer.Handler) peer.Handler {
 	defer close(r.wrapped)
 	r.env, r.handler = *env, honest
+	life, end := context.WithCancel(context.Background())
+	r.offerer, r.endLinks = frames.NewOfferer(life, env.Net), end
 	r.forged = r.newFlood(r.config.ForgedRate, r.forger())
 	r.replayed = r.newFlood(r.config.ReplayRate, r.replay)
 	for _, name := range r.config.Behave {
@@ -123,6 +132,7 @@ func (r *Relay) Wrap(env *host.Env, honest peer.Handler) peer.Handler {
 	if r.record != nil {
 		env.Net = r.eavesdrop()
 	}
+	env.Net = sharing{env.Net, r}
 	return r.handler
 }
 
@@ -138,6 +148,7 @@ func (r *Relay) WrapBackend(backend intake.Backend) intake.Backend {
 func (r *Relay) Run(ctx context.Context) (err error) {
 	select {
 	case <-r.wrapped:
+		defer r.endLinks()
 		// The first head of a large log is slow, and should not hold up the start of a flood.
 		for _, log := range r.logs {
 			log.Head()

@@ -14,6 +14,7 @@ import (
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/relay/custody"
 	"keelstone.example/treepollen/internal/relay/intake"
+	"keelstone.example/treepollen/internal/rig/frames"
 	"keelstone.example/treepollen/internal/rig/record"
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
@@ -21,7 +22,7 @@ import (
 	"keelstone.example/treepollen/internal/shared/directory"
 	"keelstone.example/treepollen/internal/shared/entry"
 	"keelstone.example/treepollen/internal/shared/feed"
-	"keelstone.example/treepollen/internal/shared/hop"
+	"keelstone.example/treepollen/internal/shared/flow/runner"
 	"keelstone.example/treepollen/internal/shared/receipt"
 )
 
@@ -132,7 +133,8 @@ func TestNoBehaviourHidesAForkAndOnlyForgersAreNamed(t *testing.T) {
 		"ack-and-drop keep-nothing":        false,
 		"lie-feed lie-crowds wrong-proofs": false,
 		"spoil-receipts lie-mirror":        false,
-		"stall":                            false,
+		"false-credits":                    false, "withhold-credits": false, "hoard-credits": false,
+		"stall": false,
 	} {
 		t.Run(behave, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
@@ -275,20 +277,20 @@ func TestLiarsGiveReceiptsThatDoNotVerify(t *testing.T) {
 			time.Sleep(5 * time.Second)
 			env := s.Node(s.target).Env
 			var good, bad atomic.Int64
-			var items []hop.Item
+			offerer := frames.NewOfferer(t.Context(), env.Net)
 			for minutes := range 100 {
 				h := s.headFromMinutesAgo(2000 + minutes)
-				items = append(items, hop.Item{Head: h, Done: func(r receipt.Receipt, ok bool) {
-					if ok && new(receipt.Verifier).Verify(env.Directory.Get(), h, r) {
+				offer := frames.OfferOf(h.Bytes())
+				offerer.Offer(s.allies[0], frames.Lane{At: runner.Exit}, frames.Item{Offer: offer, Done: func(encoded []byte) {
+					r, err := peer.Decode[receipt.Receipt](encoded)
+					if err == nil && new(receipt.Verifier).VerifyID(env.Directory.Get(), offer.Nonce.Subject(h), r) {
 						good.Add(1)
-					} else if ok {
+					} else if err == nil {
 						bad.Add(1)
 					}
 				}})
 			}
-			if err := hop.NewSender(env, hop.Pass).Send(t.Context(), s.allies[0], nil, items); err != nil {
-				t.Fatal(err)
-			}
+			time.Sleep(3 * time.Minute)
 			if bad.Load() < 20 || good.Load() > 0 != genuine {
 				t.Errorf("%s gave %d receipts that verify, and %d that do not", behave, good.Load(), bad.Load())
 			}

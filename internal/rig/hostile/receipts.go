@@ -1,53 +1,56 @@
 package hostile
 
 import (
-	"context"
+	"cmp"
 	"math/rand/v2"
 	"slices"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/clock"
-	"keelstone.example/treepollen/internal/shared/hop"
+	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/rig/frames"
+	"keelstone.example/treepollen/internal/shared/flow/runner"
 	"keelstone.example/treepollen/internal/shared/receipt"
 )
 
 // spoilReceipts carries heads up faithfully, and tampers with every receipt on the way back.
 func (r *Relay) spoilReceipts() {
-	var mu sync.Mutex
-	var last *receipt.Receipt
-	swap := func(genuine *receipt.Receipt) (earlier *receipt.Receipt) {
-		mu.Lock()
-		defer mu.Unlock()
-		earlier, last = last, genuine
-		return earlier
+	var last atomic.Pointer[[]byte]
+	spoil := func(p *runner.Part) {
+		results := p.Results
+		p.Results = nil
+		for _, result := range results {
+			encoded := result.Receipt
+			genuine, err := peer.Decode[receipt.Receipt](encoded)
+			if err != nil {
+				continue // not even word of a failure goes back
+			}
+			switch earlier := cmp.Or(last.Swap(&encoded), new([]byte)); rand.IntN(4) {
+			case 0:
+				continue
+			case 1:
+				result.Receipt = *earlier
+			case 2:
+				result.Receipt = peer.Encode(r.altered(genuine))
+			}
+			p.Results = append(p.Results, result)
+		}
 	}
-	for _, method := range relayHops {
-		intercept(r, method, func(ctx context.Context, c call[hop.Part, hop.Reply]) (hop.Reply, error) {
-			reply, err := c.honest(ctx, c.request)
-			results := reply.Results
-			reply.Results = nil
-			for _, result := range results {
-				if result.Receipt == nil {
-					continue // not even word of a failure goes back
-				}
-				switch earlier := swap(result.Receipt); rand.IntN(4) {
-				case 0:
-					continue
-				case 1:
-					result.Receipt = earlier
-				case 2:
-					result.Receipt = r.altered(*result.Receipt)
-				}
-				reply.Results = append(reply.Results, result)
+	r.onRoad(func(s *peer.Stream, honest peer.Accept) (peer.Receive, error) {
+		s.Filter(func(message []byte) []byte {
+			hadResults := false
+			message = frames.Edit(message, func(_ frames.Lane, p *runner.Part) {
+				hadResults = hadResults || len(p.Results) > 0
+				spoil(p)
+			})
+			if hadResults { // The genuine ones come late.
+				clock.Sleep(s.Context(), rand.N(1400*time.Millisecond))
 			}
-			// The genuine ones come late, but not so late that the caller hangs up.
-			if len(results) > 0 {
-				clock.Sleep(ctx, rand.N(1400*time.Millisecond))
-			}
-			return reply, err
+			return message
 		})
-	}
+		return honest(s)
+	})
 }
 
 // altered changes one thing that a receipt's signature covers, or the signature.
@@ -68,9 +71,9 @@ func (r *Relay) altered(genuine receipt.Receipt) *receipt.Receipt {
 }
 
 // ownReceipt is right in all but its key, which is the relay's.
-func (r *Relay) ownReceipt(note []byte) *receipt.Receipt {
+func (r *Relay) ownReceipt(offer *runner.Offer) []byte {
 	d := r.env.Directory.Get()
-	h, err := d.Logs().Open(note)
+	h, err := d.Logs().Open(offer.Head)
 	if err != nil {
 		return nil
 	}
@@ -78,5 +81,5 @@ func (r *Relay) ownReceipt(note []byte) *receipt.Receipt {
 	if auditor, ok := pick(d.Auditors()); ok && rand.IntN(2) == 0 {
 		signer = auditor.Name
 	}
-	return &receipt.Issue(signer, r.env.Key, []receipt.Finding{{Head: receipt.SubjectOf(h)}})[0]
+	return peer.Encode(receipt.Issue(signer, r.env.Key, []receipt.Finding{{Head: offer.Nonce.Subject(h)}})[0])
 }

@@ -4,7 +4,6 @@ import (
 	"math"
 	"math/rand/v2"
 
-	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/relay/mix"
 )
 
@@ -67,7 +66,7 @@ func (r *run) fillCrowds() {
 		if r.attack == "sweep" && r.step%len(r.cores) == relay*37%len(r.cores) || r.attack == "flood" && r.step%stepsPerSecond == relay%stepsPerSecond {
 			first := r.rand.IntN(addresses)
 			for i := range mix.CrowdSize {
-				r.rule.handIn(relay, address(uint32((first+i)%addresses)<<16), nil, head.Head{}, r.now()-r.rules.Step)
+				r.rule.handIn(relay, address(uint32((first+i)%addresses)<<16), nil, r.now()-r.rules.Step)
 			}
 		}
 	}
@@ -108,7 +107,7 @@ func (r *run) compareNotes() {
 	type mark struct{ relay, carrier int }
 	byExit := make([][]mark, len(r.cores))
 	for _, relay := range marks {
-		if carrier, exit := r.draw(relay, false, -1); !r.drop || !r.colludes[carrier] {
+		if carrier, exit := r.draw(relay, false); !r.drop || !r.colludes[carrier] {
 			byExit[exit] = append(byExit[exit], mark{relay, carrier})
 		}
 	}

@@ -76,6 +76,8 @@ func newExitKey() (hpke.PrivateKey, error) {
 	return hpke.NewDHKEMPrivateKey(key)
 }
 
+const timedHeads = 101
+
 // timeBlindHop prints what sealing would cost a relay, beside the check that a carrier is spared.
 func timeBlindHop(out io.Writer, heads *stock, relays int) error {
 	key, err := newExitKey()
@@ -83,9 +85,9 @@ func timeBlindHop(out io.Writer, heads *stock, relays int) error {
 		return err
 	}
 	var one envelope
-	many := heads.heads[:101]
+	many := heads.heads[:timedHeads]
 	sealOne := fastest(func() { one, err = seal(key.PublicKey(), many[:1]) })
-	sealMore := (fastest(func() { _, _ = seal(key.PublicKey(), many) }) - sealOne) / 100
+	sealMore := (fastest(func() { _, _ = seal(key.PublicKey(), many) }) - sealOne) / (timedHeads - 1)
 	openOne := fastest(func() { _, _ = one.open(key) })
 	verify := fastest(func() { _, _ = heads.logs.Open(many[0].Bytes()) })
 	fmt.Fprintf(out, "seal a head %v, each more for that exit %v, open one %v, verify one %v\n", sealOne, sealMore, openOne, verify)

@@ -5,9 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/relay/mix"
-	"keelstone.example/treepollen/internal/shared/round"
 )
 
 const (
@@ -18,7 +16,7 @@ const (
 
 // local models the first design's rule, for comparison. A head leaves with its relay's own 50
 // clients, or once 4 of its 16 senders have each had 50. It is then held for a random part of
-// the age of the latest such pooled crowd. The real core takes over from there.
+// the age of the latest such pooled crowd. The real source takes over from there.
 type local struct {
 	*run
 	count     []int
@@ -31,7 +29,6 @@ type local struct {
 
 type waiting struct {
 	*trace
-	head head.Head
 	came int
 }
 
@@ -40,9 +37,9 @@ func newLocal(r *run) *local {
 	return &local{r, make([]int, n), make([]int, n), make([]int, n), make([][]waiting, n), map[int][]waiting{}}
 }
 
-func (l *local) handIn(relay int, _ netip.Addr, t *trace, h head.Head, _ time.Duration) {
+func (l *local) handIn(relay int, _ netip.Addr, t *trace, _ time.Duration) {
 	if l.count[relay]++; t != nil {
-		l.waiting[relay] = append(l.waiting[relay], waiting{t, h, l.step})
+		l.waiting[relay] = append(l.waiting[relay], waiting{t, l.step})
 	}
 }
 
@@ -56,12 +53,8 @@ func (l *local) beforeStep() {
 			l.release(relay, own)
 		}
 	}
-	now := epoch.Add(l.reportsLeave())
 	for _, w := range l.due[l.step] {
-		l.cores[w.relay].Add([]mix.Entry{{Head: w.head}}, now)
-	}
-	for _, w := range l.due[l.step] {
-		l.cores[w.relay].Hear(round.News{Round: uint64(l.step), Frees: true}, round.Report{}, now, now)
+		l.heads[w.relay].backlog = append(l.heads[w.relay].backlog, w.trace)
 	}
 	delete(l.due, l.step)
 }

@@ -1,6 +1,6 @@
 // Mixstudy measures what the mix costs in time and what it hides.
 //
-// It runs the real core, roads and tally at every relay of a simulated network with Zipf traffic,
+// It runs the real core, source, roads and tally at every relay of a simulated network with Zipf traffic,
 // in which some relays and auditors collude with a log. It times forks from hand-in to exposure,
 // and lets a trained guesser name the relay of each tag. No relay can judge a tag, so each goes up.
 //
@@ -42,8 +42,7 @@ func main() {
 	flag.IntVar(&o.tellers, "tellers", 1, "auditors, of 80, that tell the log what they see")
 	flag.DurationVar(&o.stall, "stall", 3*time.Second, "how long the log keeps an auditor waiting over a tag")
 	flag.DurationVar(&o.feed, "feed", time.Second, "from the first auditor until all have a fork")
-	flag.BoolVar(&o.notices, "notices", true, "auditors send notices for slow heads")
-	flag.BoolVar(&o.twice, "twice", false, "first offers go by two roads")
+	flag.BoolVar(&o.interims, "interims", true, "homes send interim results for slow heads")
 	flag.BoolVar(&o.drop, "drop", true, "colluders drop every head")
 	flag.IntVar(&o.relays, "relays", 400, "relays")
 	flag.IntVar(&o.colluders, "colluders", 20, "colluding relays")
@@ -75,13 +74,13 @@ func (o options) study() error {
 	}
 	fmt.Println(tableHead)
 	for _, s := range settings {
-		fmt.Println(measure(s, worlds, heads))
+		fmt.Println(measure(s, worlds))
 	}
 	return nil
 }
 
 func (o options) build() (worlds []*world, heads *stock, err error) {
-	if heads, err = newStock((o.tags + o.forks) * 11 / 10); err != nil {
+	if heads, err = newStock(timedHeads); err != nil {
 		return nil, nil, err
 	}
 	for seed := range o.worlds {

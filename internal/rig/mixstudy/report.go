@@ -26,7 +26,7 @@ type result struct {
 	popularity, linked float64
 }
 
-func measure(s setting, worlds []*world, heads *stock) result {
+func measure(s setting, worlds []*world) result {
 	var (
 		total   = result{setting: s}
 		mu      sync.Mutex
@@ -34,7 +34,7 @@ func measure(s setting, worlds []*world, heads *stock) result {
 	)
 	for i, w := range worlds {
 		running.Go(func() {
-			r := newRun(w, s, heads, uint64(i))
+			r := newRun(w, s, uint64(i))
 			r.play()
 			linked := linkage(r)
 			mu.Lock()

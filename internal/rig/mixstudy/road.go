@@ -1,20 +1,60 @@
 package main
 
 import (
+	"math"
 	"math/rand/v2"
 	"time"
 
-	"keelstone.example/treepollen/internal/relay/mix"
-	"keelstone.example/treepollen/internal/shared/hop"
-	"keelstone.example/treepollen/internal/shared/receipt"
+	"keelstone.example/treepollen/internal/shared/flow"
+	"keelstone.example/treepollen/internal/shared/flow/runner"
 )
 
 const (
 	// judging is how long auditors take over a head if the log is prompt.
 	judging = 300 * time.Millisecond
-	// wayBack is three hops, each of which lingers a little.
-	wayBack = 3*latency + 30*time.Millisecond
+	// toAuditor is a beat at the carrier and one at the exit.
+	toAuditor = 2*runner.Beat + latency
+	// thereAndBack is the way to the home and back. An auditor keeps a frame half a beat on average, and each relay until the next.
+	thereAndBack = toAuditor + 3*latency + 3*runner.Beat/2 + 2*runner.Beat
+	// interimAfter is when a home says that it has a head which it has not judged yet.
+	interimAfter = 2 * runner.Beat
+	beatsPerStep = int(time.Second/runner.Beat) / stepsPerSecond
 )
+
+// pending is a relay's heads. Those that are not traced are nil. They matter since their receipts pay for repeats.
+type pending struct {
+	waiting, backlog []*trace
+	source           *flow.Source[*trace]
+	offered          uint64
+}
+
+func newPending() *pending {
+	p := &pending{source: flow.NewSource[*trace](runner.SourceOptions(false))}
+	p.source.Replied(flow.Replies{Limit: math.MaxUint64}, nil) // The road is calm.
+	return p
+}
+
+func (p *pending) release(cutoff time.Time, untraced int) {
+	for len(p.waiting) > 0 && !p.waiting[0].came.After(cutoff) {
+		p.backlog, p.waiting = append(p.backlog, p.waiting[0]), p.waiting[1:]
+	}
+	p.backlog = append(p.backlog, make([]*trace, untraced)...)
+}
+
+func (p *pending) next() (t *trace, ok bool) {
+	if ok = len(p.backlog) > 0; ok {
+		t, p.backlog = p.backlog[0], p.backlog[1:]
+	}
+	return t, ok
+}
+
+// answer is a result on its way to a relay.
+type answer struct {
+	relay int
+	flow.Result
+}
+
+func anyRelay(string) bool { return true }
 
 // draw returns the relays on one road of a head. The carrier is the head's own relay if it has none.
 //
@@ -23,7 +63,7 @@ const (
 //     head that is offered again, or was released by a pooled crowd, has no carrier.
 //   - fixed is the ring without its second hop.
 //   - blind is the grid with each head sealed to its exit, which is then never its carrier.
-func (r *run) draw(relay int, direct bool, not int) (carrier, exit int) {
+func (r *run) draw(relay int, direct bool) (carrier, exit int) {
 	if r.onRing() {
 		if carrier = relay; !direct {
 			carrier = r.after(relay, 1+r.rand.IntN(min(ringCarriers, len(r.names)-1)))
@@ -34,44 +74,55 @@ func (r *run) draw(relay int, direct bool, not int) (carrier, exit int) {
 		draws := rand.NewPCG(uint64(r.step), uint64(2*carrier+r.rand.IntN(2)))
 		return carrier, int(draws.Uint64() % uint64(len(r.names)))
 	}
-	name := ""
-	if not >= 0 {
-		name = r.names[not]
-	}
-	carrier = r.number[r.roads[relay].Carrier(name)]
-	exit = r.number[r.roads[carrier].Exit()]
+	carrier = r.number[r.roads[relay].Carrier(anyRelay)]
+	exit = r.number[r.roads[carrier].Exit(anyRelay)]
 	for r.road == "blind" && carrier == exit && !r.roads[relay].OneRow() {
-		carrier = r.number[r.roads[exit].Exit()]
+		carrier = r.number[r.roads[exit].Exit(anyRelay)]
 	}
 	return carrier, exit
 }
 
 func (s setting) onRing() bool { return s.road == "ring" || s.road == "fixed" }
 
-// fly takes a flight along its roads, and brings its answers back in time.
-func (r *run) fly(relay int, f *mix.Flight) {
-	t, core, roads := r.traces[f.Head.Size()-1], r.cores[relay], f.Roads
-	if t.offers++; r.twice {
-		roads = 2
+func (r *run) beat(beat int) {
+	for _, a := range r.answers[beat] {
+		r.heads[a.relay].source.Replied(flow.Replies{Results: []flow.Result{a.Result}}, func(*trace, []byte) bool { return true })
 	}
-	toAuditor, wait := time.Duration(mix.ExitAt*float64(r.rules.Step))+latency, judging
+	delete(r.answers, beat)
+	for relay, p := range r.heads {
+		for _, t := range p.source.Beat(p.next) {
+			r.fly(beat, relay, p.offered, t)
+			p.offered++
+		}
+	}
+}
+
+// fly takes an offer along its road, and brings its answers back in time.
+func (r *run) fly(beat, relay int, offer uint64, t *trace) {
+	reply := func(wait time.Duration, interim bool) {
+		due := beat + 1 + int((thereAndBack+wait)/runner.Beat)
+		r.answers[due] = append(r.answers[due], answer{relay, flow.Result{Offer: offer, Receipt: []byte{}, Interim: interim}})
+	}
+	if t == nil {
+		if carrier, exit := r.draw(relay, false); !r.drop || !r.colludes[carrier] && !r.colludes[exit] {
+			reply(judging, false)
+		}
+		return
+	}
+	t.offers++
+	if carrier, exit := r.draw(relay, t.pooled || t.offers > 1); !r.pass(t, carrier, exit) {
+		return
+	}
+	if t.arrived == 0 {
+		t.arrived, t.step = time.Duration(beat)*runner.Beat+toAuditor, r.step
+		r.open--
+	}
+	wait := judging
 	if t.isTag {
 		wait += r.stall
 	}
-	first := -1
-	for range roads {
-		carrier, exit := r.draw(relay, t.pooled || t.offers > 1, first)
-		if first = carrier; !r.pass(t, carrier, exit) {
-			continue
-		}
-		if t.arrived == 0 {
-			t.arrived, t.step = r.now()+toAuditor, r.step
-			r.open--
-		}
-		if r.notices && wait > hop.NoticeAfter {
-			r.later(toAuditor+hop.NoticeAfter+wayBack, func(now time.Time) { core.Noticed(f, now, func() bool { return true }) })
-		}
-		r.later(toAuditor+wait+wayBack, func(now time.Time) { core.Receipted(f, receipt.Receipt{}, now) })
+	if reply(wait, false); r.interims && wait > interimAfter {
+		reply(interimAfter, true)
 	}
 }
 

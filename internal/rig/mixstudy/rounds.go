@@ -5,8 +5,6 @@ import (
 	"net/netip"
 	"time"
 
-	"keelstone.example/treepollen/head"
-	"keelstone.example/treepollen/internal/relay/mix"
 	"keelstone.example/treepollen/internal/shared/round"
 )
 
@@ -21,12 +19,8 @@ func newRounds(r *run) *rounds {
 	return &rounds{r, round.NewTally(epoch), make([]round.Report, len(r.cores))}
 }
 
-func (r *rounds) handIn(relay int, client netip.Addr, t *trace, h head.Head, at time.Duration) {
-	var entries []mix.Entry
-	if t != nil {
-		entries = []mix.Entry{{Head: h}}
-	}
-	r.cores[relay].HandIn(client, entries, epoch.Add(at))
+func (r *rounds) handIn(relay int, client netip.Addr, t *trace, at time.Duration) {
+	r.visit(relay, client, t, at)
 }
 
 func (r *rounds) beforeStep() {

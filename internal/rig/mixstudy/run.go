@@ -6,7 +6,6 @@ import (
 	"net/netip"
 	"time"
 
-	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/relay/mix"
 	"keelstone.example/treepollen/internal/shared/round"
 )
@@ -21,19 +20,18 @@ const (
 
 // setting is one experiment.
 type setting struct {
-	rate    float64 // hand-ins a second in the whole network
-	crowds  string
-	road    string
-	attack  string
-	columns int
-	tellers int           // auditors, of 80, that tell the log what they see
-	stall   time.Duration // how long the log keeps an auditor waiting over a tag
-	feed    time.Duration // from the first auditor to all
-	notices bool
-	twice   bool // every first offer goes by two roads
-	drop    bool // colluders drop every head
-	tags    int  // about how many to trace
-	forks   int
+	rate     float64 // hand-ins a second in the whole network
+	crowds   string
+	road     string
+	attack   string
+	columns  int
+	tellers  int           // auditors, of 80, that tell the log what they see
+	stall    time.Duration // how long the log keeps an auditor waiting over a tag
+	feed     time.Duration // from the first auditor to all
+	interims bool
+	drop     bool // colluders drop every head
+	tags     int  // about how many to trace
+	forks    int
 	// inherited has every other fork come from custody, with no client.
 	inherited bool
 }
@@ -45,6 +43,7 @@ type trace struct {
 	isTag    bool
 	relay    int
 	handedIn time.Duration
+	came     time.Time
 	offers   int
 	// pooled is set if other relays' crowds released it, under local crowds.
 	pooled bool
@@ -56,19 +55,19 @@ type trace struct {
 
 // crowdRule decides when heads leave.
 type crowdRule interface {
-	handIn(relay int, client netip.Addr, t *trace, h head.Head, at time.Duration)
+	handIn(relay int, client netip.Addr, t *trace, at time.Duration)
 	// beforeStep is called half a step before the relays step.
 	beforeStep()
 }
 
-// run is a network of real cores under one setting. Only traced heads go through them.
+// run is a network of real cores and sources under one setting.
 type run struct {
 	*world
 	setting
-	stock *stock
 	rand  *rand.Rand
 	cores []*mix.Core
 	roads []*mix.Roads
+	heads []*pending
 	rule  crowdRule
 	step  int
 
@@ -78,22 +77,23 @@ type run struct {
 	tagChance, forkWeight float64
 	traces                []*trace
 	open                  int // traces that no auditor has yet
-	answers               map[int][]func()
+	answers               map[int][]answer
 	attacker
 }
 
 var epoch = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 
-func newRun(w *world, s setting, heads *stock, seed uint64) *run {
+func newRun(w *world, s setting, seed uint64) *run {
 	n := len(w.names)
 	r := &run{
-		world: w, setting: s, stock: heads, rand: rand.New(rand.NewPCG(seed, 2)),
-		clients: make([]int, n), leaving: make([]int, n), answers: map[int][]func(){}, attacker: newAttacker(n),
+		world: w, setting: s, rand: rand.New(rand.NewPCG(seed, 2)),
+		clients: make([]int, n), leaving: make([]int, n), answers: map[int][]answer{}, attacker: newAttacker(n),
 	}
 	for relay := range n {
 		var roadSeed [32]byte
 		binary.BigEndian.PutUint64(roadSeed[:], r.rand.Uint64())
-		r.cores = append(r.cores, mix.NewCore(func(head.Head) bool { return false }, epoch))
+		r.cores = append(r.cores, mix.NewCore(epoch))
+		r.heads = append(r.heads, newPending())
 		r.roads = append(r.roads, mix.NewRoads(w.names, relay, s.columns, roadSeed))
 		r.arrival = append(r.arrival, r.gap(relay))
 	}
@@ -137,21 +137,18 @@ func (r *run) gap(relay int) time.Duration {
 func (r *run) clientsCome(until time.Duration) {
 	for relay := range r.cores {
 		for ; !r.colludes[relay] && r.arrival[relay] <= until; r.arrival[relay] += r.gap(relay) {
-			var (
-				t *trace
-				h head.Head
-			)
-			if draw := r.rand.Float64(); draw < r.tagChance+r.forkWeight/r.share[relay] && len(r.traces) < len(r.stock.heads) {
-				t, h = &trace{isTag: draw < r.tagChance, relay: relay, handedIn: r.arrival[relay]}, r.stock.heads[len(r.traces)]
+			var t *trace
+			if draw := r.rand.Float64(); draw < r.tagChance+r.forkWeight/r.share[relay] {
+				t = &trace{isTag: draw < r.tagChance, relay: relay, handedIn: r.arrival[relay]}
 				r.traces = append(r.traces, t)
 				r.open++
 			}
 			if r.inherited && t != nil && !t.isTag && len(r.traces)%2 == 0 {
-				r.cores[relay].Add([]mix.Entry{{Head: h}}, epoch.Add(t.handedIn))
+				r.visit(relay, netip.Addr{}, t, t.handedIn)
 				t = nil
 			}
 			r.clients[relay]++
-			r.rule.handIn(relay, address(r.rand.Uint32()), t, h, r.arrival[relay])
+			r.rule.handIn(relay, address(r.rand.Uint32()), t, r.arrival[relay])
 		}
 	}
 }
@@ -163,31 +160,28 @@ func address(n uint32) netip.Addr {
 // released notes that a relay lets its clients' heads go.
 func (r *run) released(relay int) { r.leaving[relay], r.clients[relay] = r.clients[relay], 0 }
 
-func (r *run) stepRelays() {
-	for _, answer := range r.answers[r.step] {
-		answer()
+// visit has a relay count a client, whose traced head, if any, then waits for a crowd.
+func (r *run) visit(relay int, client netip.Addr, t *trace, at time.Duration) {
+	if came, _ := r.cores[relay].Visit(client, epoch.Add(at)); t != nil {
+		t.came, r.heads[relay].waiting = came, append(r.heads[relay].waiting, t)
 	}
-	delete(r.answers, r.step)
-	now := epoch.Add(r.now())
+}
+
+func (r *run) stepRelays() {
 	for relay, core := range r.cores {
 		if r.colludes[relay] {
 			continue
 		}
-		flights, alone := core.Step(r.rules, now)
+		cutoff, alone := core.Step(r.rules, epoch.Add(r.now()))
 		if alone {
 			r.released(relay)
 			r.mark(relay, func() int { return r.step })
 		}
-		for _, f := range flights {
-			r.fly(relay, f)
-		}
+		r.heads[relay].release(cutoff, int(float64(r.leaving[relay])*headsPerHandIn))
+	}
+	for beat := range beatsPerStep {
+		r.beat(r.step*beatsPerStep + beat)
 	}
 	r.compareNotes()
 	clear(r.leaving)
-}
-
-// later calls answer before the first step after a given delay.
-func (r *run) later(delay time.Duration, answer func(now time.Time)) {
-	step, at := r.step+1+int(delay/r.rules.Step), epoch.Add(r.now()+delay)
-	r.answers[step] = append(r.answers[step], func() { answer(at) })
 }

@@ -17,13 +17,13 @@ func TestTheProductHidesFromAnAttackerThatBeatsLocalCrowds(t *testing.T) {
 	}
 	s := setting{
 		rate: 2000, crowds: "rounds", road: "grid", attack: "flood", columns: mix.MaxColumns, tellers: auditors,
-		stall: 3 * time.Second, feed: time.Second, notices: true, drop: true, tags: 6000, forks: 500,
+		stall: 3 * time.Second, feed: time.Second, interims: true, drop: true, tags: 6000, forks: 500,
 	}
-	worlds, heads, err := options{setting: s, relays: 400, colluders: 20, worlds: 1}.build()
+	worlds, _, err := options{setting: s, relays: 400, colluders: 20, worlds: 1}.build()
 	if err != nil {
 		t.Fatal(err)
 	}
-	got := measure(s, worlds, heads)
+	got := measure(s, worlds)
 	if worst := got.quantile(1); worst > 10 {
 		t.Errorf("the worst fork took %.1f s", worst)
 	}
@@ -32,7 +32,7 @@ func TestTheProductHidesFromAnAttackerThatBeatsLocalCrowds(t *testing.T) {
 	}
 	// A guesser that found nothing here would make the figure above worthless.
 	s.crowds, s.road = "local", "ring"
-	if weak := measure(s, worlds, heads); weak.linked < got.linked+0.08 {
+	if weak := measure(s, worlds); weak.linked < got.linked+0.08 {
 		t.Errorf("in the first design the guesser places only %.0f%% of tags", 100*weak.linked)
 	}
 }
@@ -43,14 +43,14 @@ func TestAtHourlyTrafficTheProductMeetsItsGoalAndHidesMoreThanFixedCarriers(t *t
 	}
 	s := setting{
 		rate: 11_000, crowds: "rounds", road: "grid", attack: "flood", columns: mix.MaxColumns, tellers: auditors,
-		feed: 1500 * time.Millisecond, notices: true, drop: true, tags: 6000, forks: 1000, inherited: true,
+		feed: 1500 * time.Millisecond, interims: true, drop: true, tags: 6000, forks: 1000, inherited: true,
 	}
-	worlds, heads, err := options{setting: s, relays: 400, colluders: 20, worlds: 1}.build()
+	worlds, _, err := options{setting: s, relays: 400, colluders: 20, worlds: 1}.build()
 	if err != nil {
 		t.Fatal(err)
 	}
 	missed := func(s setting) (err error) {
-		got := measure(s, worlds, heads)
+		got := measure(s, worlds)
 		t.Log(got)
 		if worst := got.quantile(1); worst > 10 {
 			err = fmt.Errorf("the worst head took %.1f s", worst)
@@ -71,7 +71,7 @@ func TestAtHourlyTrafficTheProductMeetsItsGoalAndHidesMoreThanFixedCarriers(t *t
 
 	// A guesser that found nothing here would make the figures above worthless.
 	s.crowds, s.road, s.inherited = "local", "fixed", false
-	if weak := measure(s, worlds, heads); weak.linked < 0.45 {
+	if weak := measure(s, worlds); weak.linked < 0.45 {
 		t.Errorf("with fixed carriers the guesser places only %.0f%% of tags", 100*weak.linked)
 	}
 }

@@ -16,12 +16,14 @@ import (
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/rig/frames"
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/api"
 	"keelstone.example/treepollen/internal/shared/directory"
 	"keelstone.example/treepollen/internal/shared/feed"
-	"keelstone.example/treepollen/internal/shared/hop"
+	"keelstone.example/treepollen/internal/shared/flow/runner"
+	"keelstone.example/treepollen/internal/shared/receipt"
 )
 
 // chaos hands in heads and injects faults. The seed fixes both, but not the
@@ -70,8 +72,10 @@ func newChaos(t *testing.T, seed uint64, relays, auditors int) *chaos {
 		if from != c.forger && containsAny(request, c.secrets) {
 			t.Errorf("%s sent %s a pending or forged head in %s", from, to, method)
 		}
+		if method == runner.StreamName {
+			frames.Edit(request, c.noteReceipts)
+		}
 	}
-	c.Net.TapReply = c.noteReceipts
 	c.BootAll()
 	c.relays = slices.DeleteFunc(c.relays, func(name string) bool { return name == c.forger })
 	c.all = slices.Concat(c.relays, c.auditors)
@@ -83,13 +87,12 @@ func newChaos(t *testing.T, seed uint64, relays, auditors int) *chaos {
 func (c *chaos) forge(env host.Env) func(context.Context) {
 	valid := c.Open(c.honest.SignRoot(7, forgedRoot, time.Now()).Note)
 	other := c.Open(c.honest.Sign(7).Note)
-	part := hop.Part{Offers: []hop.Offer{{Head: slices.Concat(valid.Text(), other.Bytes()[len(other.Text()):])}}}
+	forgery := slices.Concat(valid.Text(), other.Bytes()[len(other.Text()):])
 	return func(ctx context.Context) {
+		offerer := frames.NewOfferer(ctx, env.Net)
 		for clock.Sleep(ctx, time.Second) {
-			for method, nodes := range map[hop.Method][]string{hop.Deal: c.relays, hop.Pass: c.relays, hop.Submit: c.auditors} {
-				call, cancel := context.WithTimeout(ctx, time.Second)
-				_, _ = method.Call(call, env.Net, nodes[rand.IntN(len(nodes))], part)
-				cancel()
+			for at, nodes := range map[runner.Stage][]string{runner.Carrier: c.relays, runner.Exit: c.relays, runner.Entry: c.auditors} {
+				offerer.Offer(nodes[rand.IntN(len(nodes))], frames.Lane{At: at}, frames.Item{Offer: frames.OfferOf(forgery)})
 			}
 		}
 	}
@@ -106,15 +109,10 @@ func (c *chaos) crash(name string, disk *kv.Memory) {
 	delete(c.paused, name)
 }
 
-func (c *chaos) noteReceipts(method string, body []byte) {
-	if method != string(hop.Submit) {
-		return
-	}
-	reply, _ := peer.Decode[hop.Reply](body) // A failed call has no results.
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, result := range reply.Results {
-		if r := result.Receipt; r != nil && !result.Interim && r.Bridge != nil {
+// noteReceipts needs the lock.
+func (c *chaos) noteReceipts(lane frames.Lane, p *runner.Part) {
+	for _, result := range p.Results {
+		if r, _ := peer.Decode[receipt.Receipt](result.Receipt); lane.At == runner.Entry && r.Bridge != nil {
 			c.receipted[r.Bridge.From] = true
 		}
 	}

@@ -11,11 +11,10 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/peer"
-	"keelstone.example/treepollen/internal/shared/directory"
+	"keelstone.example/treepollen/internal/rig/frames"
 	"keelstone.example/treepollen/internal/shared/feed"
-	"keelstone.example/treepollen/internal/shared/hop"
+	"keelstone.example/treepollen/internal/shared/flow/runner"
 	"keelstone.example/treepollen/internal/shared/ledger"
-	"keelstone.example/treepollen/internal/shared/receipt"
 )
 
 // Liar is a relay that tells each node what a test chooses, and swallows every head that it
@@ -24,10 +23,10 @@ type Liar struct {
 	// HoldsAll makes it say that it has synced whatever it is asked about.
 	HoldsAll atomic.Bool
 
-	env          host.Env
-	life         context.Context //nolint:containedctx // Its calls end with its life.
-	pass, submit *hop.Sender
-	calls        sync.WaitGroup
+	env     host.Env
+	life    context.Context //nolint:containedctx // Its calls end with its life.
+	offerer *frames.Offerer
+	calls   sync.WaitGroup
 }
 
 // TwoFaced replaces a relay by a Liar.
@@ -35,9 +34,8 @@ func (n *Network) TwoFaced(name string) *Liar {
 	life, end := context.WithCancel(context.Background())
 	l := &Liar{life: life}
 	n.Start(name, func(env host.Env) func(context.Context) {
-		l.env, l.pass, l.submit = env, hop.NewSender(env, hop.Pass), hop.NewSender(env, hop.Submit)
-		hop.NewInbox(env, hop.Deal, hop.Options{})
-		hop.NewInbox(env, hop.Pass, hop.Options{})
+		l.env, l.offerer = env, frames.NewOfferer(life, env.Net)
+		env.Mux.HandleStream(runner.StreamName, frames.Taking(frames.Endless, nil))
 		own, boasting := env, new(peer.Mux)
 		own.Mux = new(peer.Mux)
 		feed.New(own, feed.Options{Sink: func(feed.Delivery) error { return nil }})
@@ -48,8 +46,6 @@ func (n *Network) TwoFaced(name string) *Liar {
 			mux := own.Mux
 			if method == string(feed.Holds) && l.HoldsAll.Load() {
 				mux = boasting
-			} else if method == string(hop.Deal) || method == string(hop.Pass) {
-				mux = env.Mux
 			}
 			return mux.ServePeer(ctx, from, method, request)
 		}}, env.Bans)
@@ -65,16 +61,12 @@ func (n *Network) TwoFaced(name string) *Liar {
 
 // Show sends heads to nodes as if they were on their way up. It does not wait.
 func (l *Liar) Show(nodes []string, heads ...head.Head) {
-	items := make([]hop.Item, len(heads))
+	items := make([]frames.Item, len(heads))
 	for i, h := range heads {
-		items[i] = hop.Item{Head: h, Done: func(receipt.Receipt, bool) {}}
+		items[i].Offer = frames.OfferOf(h.Bytes())
 	}
 	for _, name := range nodes {
-		sender := l.pass
-		if node, _ := l.env.Directory.Get().Node(name); node.Role == directory.Auditor {
-			sender = l.submit
-		}
-		l.calls.Go(func() { _ = sender.Send(l.life, name, nil, items) }) // A node may be down.
+		l.offerer.Offer(name, frames.AnyLane, items...)
 	}
 }
 

@@ -65,6 +65,19 @@ func (m metered) Call(ctx context.Context, to, method string, request []byte) ([
 	return reply, err
 }
 
+// Open counts each frame, either way, as a call.
+func (m metered) Open(ctx context.Context, to, name string, accept peer.Accept) (*peer.Stream, error) {
+	return m.Network.Open(ctx, to, name, func(s *peer.Stream) (peer.Receive, error) {
+		count := func(message []byte) []byte {
+			m.meter.count(m.self, to, len(message))
+			return message
+		}
+		s.Filter(count)
+		receive, err := accept(s)
+		return func(message []byte) error { return receive(count(message)) }, err
+	})
+}
+
 // meanLoads runs a network in which a log signs every second, and a client hands each head to some relay.
 func meanLoads(t *testing.T, relays int) (relay, auditor load) {
 	log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 1e6, Rate: 10, KeepRequests: -1})

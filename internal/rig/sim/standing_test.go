@@ -103,6 +103,23 @@ func (n walled) Call(ctx context.Context, to, method string, request []byte) ([]
 	return n.Network.Call(ctx, to, method, request)
 }
 
+// Open ends a stream once the wall is in its way.
+func (n walled) Open(ctx context.Context, to, name string, accept peer.Accept) (*peer.Stream, error) {
+	if n.blocks(to, name) {
+		return nil, errors.New("no route")
+	}
+	return n.Network.Open(ctx, to, name, func(s *peer.Stream) (peer.Receive, error) {
+		s.Filter(func(message []byte) []byte {
+			if n.blocks(to, name) {
+				s.Close(errors.New("no route"))
+				return nil
+			}
+			return message
+		})
+		return accept(s)
+	})
+}
+
 func (w *world) firstSeen(name string) (at time.Time) {
 	var page struct {
 		Forks []struct {

@@ -14,7 +14,7 @@ import (
 	"keelstone.example/treepollen/internal/relay/mix"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/api"
-	"keelstone.example/treepollen/internal/shared/hop"
+	"keelstone.example/treepollen/internal/shared/flow/runner"
 )
 
 // wantTroubled checks that every auditor's status and page name just these nodes, and that they warn of themselves.
@@ -69,7 +69,9 @@ func TestRelaysThatGetNoReceiptsAreNamedWhetherOrNotTheyHoldAHead(t *testing.T) 
 		w, log := oldWorld(t, 3, 1, simlog.Tiles)
 		var mended atomic.Bool
 		w.Prepare = func(env *host.Env) {
-			env.Net = walled{env.Net, func(_, method string) bool { return method == string(hop.Submit) && !mended.Load() }}
+			env.Net = walled{env.Net, func(to, method string) bool {
+				return method == runner.StreamName && slices.Contains(w.auditors, to) && !mended.Load()
+			}}
 		}
 		w.BootAll()
 		w.Traffic(w.relays[:1], 5)
@@ -141,7 +143,9 @@ func shownInOutage(t *testing.T, clients int, begin func(*world, *atomic.Bool)) 
 	w, log := oldWorld(t, 3, 1, simlog.Tiles)
 	var closed atomic.Bool
 	w.Prepare = func(env *host.Env) {
-		env.Net = walled{env.Net, func(_, method string) bool { return method == string(hop.Submit) && closed.Load() }}
+		env.Net = walled{env.Net, func(to, method string) bool {
+			return method == runner.StreamName && slices.Contains(w.auditors, to) && closed.Load()
+		}}
 	}
 	w.BootAll()
 	w.Traffic(w.relays, 5)

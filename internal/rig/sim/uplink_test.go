@@ -2,7 +2,6 @@ package sim_test
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -13,13 +12,12 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/host"
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/api"
 )
 
-// uplink is shared by all the requests of one relay, a packet at a time. It is fast while perSecond is zero.
+// uplink is shared by all the requests and frames of one relay, a packet at a time. It is fast while perSecond is zero.
 type uplink struct {
 	peer.Network
 	perSecond *atomic.Int64
@@ -27,8 +25,8 @@ type uplink struct {
 	free      time.Time
 }
 
-func (u *uplink) Call(ctx context.Context, to, method string, request []byte) ([]byte, error) {
-	for packet := range slices.Chunk(request, 1400) {
+func (u *uplink) carry(ctx context.Context, message []byte) bool {
+	for packet := range slices.Chunk(message, 1400) {
 		rate := u.perSecond.Load()
 		if rate == 0 {
 			break
@@ -38,10 +36,29 @@ func (u *uplink) Call(ctx context.Context, to, method string, request []byte) ([
 		u.free = time.Now().Add(wait)
 		u.mu.Unlock()
 		if !clock.Sleep(ctx, wait) {
-			return nil, ctx.Err()
+			return false
 		}
 	}
+	return true
+}
+
+func (u *uplink) Call(ctx context.Context, to, method string, request []byte) ([]byte, error) {
+	if !u.carry(ctx, request) {
+		return nil, ctx.Err()
+	}
 	return u.Network.Call(ctx, to, method, request)
+}
+
+func (u *uplink) Open(ctx context.Context, to, name string, accept peer.Accept) (*peer.Stream, error) {
+	return u.Network.Open(ctx, to, name, func(s *peer.Stream) (peer.Receive, error) {
+		s.Filter(func(message []byte) []byte {
+			if !u.carry(s.Context(), message) {
+				return nil
+			}
+			return message
+		})
+		return accept(s)
+	})
 }
 
 func TestASlowUplinkKeepsNoForkFromTheAuditors(t *testing.T) {
@@ -69,18 +86,14 @@ func TestASlowUplinkKeepsNoForkFromTheAuditors(t *testing.T) {
 }
 
 func TestLargeHeadsBehindASlowUplinkGetOutInTenMinutes(t *testing.T) {
-	behindSlowUplink(t, 500, 50_000, func(t *testing.T, late error) { // The link could carry them in 200 s.
-		if late != nil {
-			t.Error(late)
-		}
-	})
+	behindSlowUplink(t, 500, 50_000) // The link could carry them in 200 s.
 }
 
 func TestAFullBacklogBehindASlowUplinkGetsOutInTenMinutes(t *testing.T) {
-	behindSlowUplink(t, 1000, 45_000, func(t *testing.T, late error) { knownbug.Expect(t, "U3", late) })
+	behindSlowUplink(t, 1000, 45_000) // And these in 450 s.
 }
 
-func behindSlowUplink(t *testing.T, count, rate int64, judge func(t *testing.T, late error)) {
+func behindSlowUplink(t *testing.T, count, rate int64) {
 	simulate(t, func(t *testing.T) {
 		w, log := oldWorld(t, 3, 3, simlog.Tiles)
 		var perSecond atomic.Int64
@@ -105,18 +118,8 @@ func behindSlowUplink(t *testing.T, count, rate int64, judge func(t *testing.T, 
 		w.Traffic(w.relays, 15)
 		time.Sleep(10 * time.Minute)
 		isOut := func(h head.Head) bool { return w.copies(h) > 0 }
-		var symptom error
 		if heads = slices.DeleteFunc(heads, isOut); len(heads) > 0 {
-			symptom = fmt.Errorf("%d heads are at no auditor after ten minutes", len(heads))
-		}
-		if int64(len(heads)) > count*9/10 {
-			t.Errorf("the relay stands still: %v", symptom)
-		}
-		judge(t, symptom)
-		perSecond.Store(0)
-		time.Sleep(2 * time.Minute)
-		if heads = slices.DeleteFunc(heads, isOut); len(heads) > 0 {
-			t.Errorf("%d heads are at no auditor after the link has recovered", len(heads))
+			t.Errorf("%d heads are at no auditor after ten minutes", len(heads))
 		}
 	})
 }

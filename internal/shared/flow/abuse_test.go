@@ -181,7 +181,7 @@ func TestASlowUrgentRoadGetsFewRepeatsButSoon(t *testing.T) {
 			s.Replied(Replies{Results: []Result{{Offer: answered, Receipt: []byte{0}}}}, func(int, []byte) bool { return true })
 		}
 	}
-	if most := beats / s.options.LeastPatience; repeats > most || repeats < most*9/10 { // At times no head is old enough.
+	if most := beats / s.options.LeastPatience; repeats > most || repeats < most*3/4 { // For a fifth of each trip no head is old enough.
 		t.Errorf("%d repeats", repeats)
 	}
 }

@@ -11,7 +11,7 @@ const (
 	horizon = 5
 	// recent is the weight of the latest beat in a pace. Times horizon it must stay under one, or else
 	// heads that leave in a bunch earn credit for a larger bunch, and queues grow without end.
-	recent = 0.15
+	recent = 0.12
 	// leastWindow lets a link start. On a slow road every sender has that many heads in line, so it must be small.
 	leastWindow = 1
 	// A head or receipt of more than usualBytes has only half of its sender's room. So a liar
@@ -57,11 +57,14 @@ func (s *sender) noteLeaving(cameAt int) {
 	}
 }
 
-// reply ends a beat. A window follows from the sender's own pace alone, so unused credit costs
-// nobody else anything, and counts no other sender's heads.
-func (s *sender) reply(share int, fits func(bytes int) bool) (replies Replies, due, more bool) {
+func (s *sender) endBeat() {
 	s.pace, s.left = s.pace+recent*(float64(s.left)-s.pace), 0
 	s.now++
+}
+
+// reply gives results and credit. A window follows from the sender's own pace alone, so unused credit costs
+// nobody else anything, and counts no other sender's heads.
+func (s *sender) reply(share int, fits func(bytes int) bool) (replies Replies, due, more bool) {
 	window := min(leastWindow+s.advance+int(horizon*s.pace), share)
 	limit := max(s.limit, s.offered+uint64(max(window-s.held.heads, 0)))
 	if runsLow := limit > s.limit && 2*(s.limit-s.offered) < uint64(window); !runsLow && len(s.results) == 0 {

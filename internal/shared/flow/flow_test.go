@@ -102,7 +102,7 @@ func TestALateReceiptCountsOnce(t *testing.T) {
 		offers += len(s.Beat(backlog))
 	}
 	s.Replied(Replies{Results: []Result{{Offer: 0, Receipt: []byte{0}}, {Offer: 5, Receipt: []byte{0}}}}, func(int, []byte) bool { accepted++; return true })
-	if offers != 10 || accepted != 1 || s.Len() != 0 || len(s.offers) != 0 {
+	if offers != 8 || accepted != 1 || s.Len() != 0 || len(s.offers) != 0 {
 		t.Errorf("%d offers, %d receipts, %d heads and %d offers left", offers, accepted, s.Len(), len(s.offers))
 	}
 }

@@ -170,6 +170,17 @@ func (h *Hop[Head]) Awaits(name string) bool {
 // no beat is needed until the next call to one of them, or to a Job.
 func (h *Hop[Head]) Beat() (up []Offers[Head], down []Replies, busy bool) {
 	h.now++
+	up, sending := h.Send()
+	h.leaveSlowLinks()
+	for _, s := range h.senders {
+		s.endBeat()
+	}
+	down, replying := h.Reply()
+	return up, down, sending || replying
+}
+
+// Send is the part of a beat that sends heads on. It may also be called between beats.
+func (h *Hop[Head]) Send() (up []Offers[Head], busy bool) {
 	busy = len(h.undrawn) > 0
 	h.draw()
 	for _, l := range h.links {
@@ -178,15 +189,18 @@ func (h *Hop[Head]) Beat() (up []Offers[Head], down []Replies, busy bool) {
 			up = append(up, Offers[Head]{l.name, heads})
 		}
 	}
-	h.leaveSlowLinks()
+	return up, busy
+}
 
+// Reply is the part of a beat that answers senders. It may also be called between beats.
+func (h *Hop[Head]) Reply() (down []Replies, busy bool) {
 	for _, s := range h.senders {
 		replies, due, more := s.reply(h.options.Share, func(bytes int) bool { return h.options.Fits(s.name, Down, bytes) })
 		if busy = busy || more; due {
 			down = append(down, replies)
 		}
 	}
-	return up, down, busy
+	return down, busy
 }
 
 // draw leaves a head whose link is not open for the next beat.
@@ -195,9 +209,12 @@ func (h *Hop[Head]) draw() {
 		if job.dropIfOrphaned() {
 			return true
 		}
+		if job.draws > 0 && job.drawnAt == h.now {
+			return false
+		}
 		l := h.linkTo[h.options.Route(job.Head, job.draws)]
-		if job.draws++; l != nil {
-			job.drawnAt, l.line = h.now, append(l.line, job)
+		if job.draws, job.drawnAt = job.draws+1, h.now; l != nil {
+			l.line = append(l.line, job)
 		}
 		return l != nil
 	})

@@ -11,8 +11,9 @@ const (
 	repeatsPerReceipt = 0.25
 	// freeOffers is how many of a head's offers may follow a known loss at once. A head that every road refuses must not circle.
 	freeOffers = 3
-	// savedRepeats bounds what a calm road saves up for a slow one.
-	savedRepeats = 32
+	// savedRepeats is what a calm road saves up for a slow one. Of the rest, each beat with credit to spare leaves
+	// the part keptRepeats, so that a round's receipts still pay for the heads that were dropped in it.
+	savedRepeats, keptRepeats = 32, 0.99
 	// Patience grows this many times as fast as the trip that three offers in four stay within.
 	tripsOfPatience = 3
 	tripsKept       = 64
@@ -49,6 +50,9 @@ type Source[Head any] struct {
 	repeatedAt int
 	// inVain counts the repeats that were given for nothing since the latest receipt.
 	inVain int
+	// answered is when the newest offer with a result was made. heardAt is the time of the latest
+	// result, and resumedAt of the first after a stall. Time before that counts for no trip.
+	answered, heardAt, resumedAt int
 }
 
 // flight is a head without a receipt.
@@ -80,11 +84,7 @@ func NewSource[Head any](options SourceOptions) *Source[Head] {
 func (s *Source[Head]) Beat(backlog func() (Head, bool)) (heads []Head) {
 	s.now++
 	patience := s.patience()
-	if s.repeats < 1 && s.now-s.repeatedAt >= s.pause() {
-		s.inVain++
-		s.repeats = 1 // A relay whose few heads were all dropped earns nothing.
-	}
-	var secondTries []*flight[Head]
+	var early []*flight[Head]
 	for s.sent < s.limit {
 		f, paid := s.again(patience)
 		if f == nil && s.Len() < s.options.Room {
@@ -97,18 +97,22 @@ func (s *Source[Head]) Beat(backlog func() (Head, bool)) (heads []Head) {
 		}
 		f.offeredAt, f.place = s.now, s.waiting.PushBack(f)
 		heads = append(heads, s.offer(f, paid))
-		if paid && len(f.offers) == 2 && patience == s.options.LeastPatience {
-			secondTries = append(secondTries, f)
+		if paid && len(f.offers) <= 4 && patience < 2*s.options.LeastPatience {
+			early = append(early, f)
 		}
 	}
-	// On a calm road a head's second try takes two ways, so that liars seldom stop it twice.
-	for _, f := range secondTries {
+	// On a calm road a head's second and third tries take two ways, so that liars seldom stop it again.
+	for _, f := range early {
 		if s.repeats >= 1 && s.sent < s.limit {
 			s.repeats--
 			heads = append(heads, s.offer(f, true))
 		}
 	}
-	s.repeats = min(s.repeats, savedRepeats)
+	saved := float64(savedRepeats)
+	if s.sent < s.limit {
+		saved = max(saved, s.repeats*keptRepeats)
+	}
+	s.repeats = min(s.repeats, saved)
 	return heads
 }
 
@@ -121,7 +125,8 @@ func (s *Source[Head]) offer(f *flight[Head], paid bool) Head {
 	return f.head
 }
 
-// pause is the time between repeats that no receipt has paid for. Each shows a head's relay to one more carrier.
+// pause is the time between repeats that no receipt has paid for: a relay whose few heads were
+// all dropped earns nothing. Each shows a head's relay to one more carrier.
 func (s *Source[Head]) pause() int {
 	return s.options.LeastPatience << min(max(s.inVain-freeOffers, 0), mostDoublings)
 }
@@ -139,7 +144,7 @@ func (s *Source[Head]) again(patience int) (f *flight[Head], paid bool) {
 		if paid = next == nil; paid {
 			next = cmp.Or(s.overdue(&s.atHome, s.options.MostPatience/2), s.overdue(&s.waiting, patience))
 		}
-		if next == nil || paid && s.repeats < 1 {
+		if next == nil || paid && !s.hasEarned(next.Value.(*flight[Head])) && s.now-s.repeatedAt < s.pause() {
 			return nil, false
 		}
 		if f = next.Value.(*flight[Head]); s.Wanted != nil && !s.Wanted(f.head) {
@@ -147,14 +152,22 @@ func (s *Source[Head]) again(patience int) (f *flight[Head], paid bool) {
 			continue
 		}
 		if s.unlist(f); paid {
-			s.repeats, s.repeatedAt = s.repeats-1, s.now
+			if !s.hasEarned(f) {
+				s.inVain++
+			}
+			s.repeats, s.repeatedAt = max(s.repeats-1, 0), s.now
 		}
 		return f, paid
 	}
 }
 
+// hasEarned is false until another offer has overtaken f. A road that has stalled has lost nothing.
+func (s *Source[Head]) hasEarned(f *flight[Head]) bool {
+	return s.repeats >= 1 && s.answered >= f.offeredAt
+}
+
 func (s *Source[Head]) overdue(flights *list.List, patience int) *list.Element {
-	if first := flights.Front(); first != nil && s.now-first.Value.(*flight[Head]).offeredAt >= patience {
+	if first := flights.Front(); first != nil && s.now-max(first.Value.(*flight[Head]).offeredAt, s.resumedAt) >= patience {
 		return first
 	}
 	return nil
@@ -227,7 +240,11 @@ func (s *Source[Head]) end(o offer[Head]) {
 }
 
 func (s *Source[Head]) noteTrip(o offer[Head]) {
-	if s.trips = append(s.trips, s.now-o.at); len(s.trips) > tripsKept {
+	if s.now-max(o.at, s.heardAt) > s.options.MostPatience/2 {
+		s.resumedAt = s.now
+	}
+	s.answered, s.heardAt = max(s.answered, o.at), s.now
+	if s.trips = append(s.trips, s.now-max(o.at, s.resumedAt)); len(s.trips) > tripsKept {
 		shift(&s.trips)
 	}
 }

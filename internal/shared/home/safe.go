@@ -18,8 +18,6 @@ import (
 	"keelstone.example/treepollen/internal/shared/directory"
 	"keelstone.example/treepollen/internal/shared/entry"
 	"keelstone.example/treepollen/internal/shared/feed"
-	"keelstone.example/treepollen/internal/shared/hop"
-	"keelstone.example/treepollen/internal/shared/receipt"
 )
 
 const (
@@ -36,8 +34,10 @@ const (
 // Safe is a relay's store of the heads that auditors have deposited. It drops one only when a home
 // has its proof, and gives it back if the auditors have lost it. The relay's door never reads its heads.
 type Safe struct {
+	// HandOver takes public heads to the auditors. Set it before Run.
+	HandOver func(context.Context, []head.Head) error
+
 	env    host.Env
-	submit *hop.Sender
 	probe  Probe
 	shares *peer.Shares
 
@@ -54,7 +54,7 @@ func safeKey(key feed.Key) []byte { return kv.Key(kv.SpaceSafe, kv.Uint(spotOfKe
 
 // NewSafe takes deposits.
 func NewSafe(env host.Env, probe Probe) *Safe {
-	s := &Safe{env: env, probe: probe, submit: hop.NewSender(env, hop.Submit), byLog: map[head.LogID]int64{}}
+	s := &Safe{env: env, probe: probe, byLog: map[head.LogID]int64{}}
 	s.shares = peer.NewShares(looksPerSecond, looksPerSecond)
 	if _, used := env.Store.Get(markKey); !used { // The relay's Keeper has yet to run.
 		s.noteUnfilled()
@@ -213,7 +213,7 @@ func (s *Safe) review(ctx context.Context, from []byte) (next []byte) {
 	if len(keys) == 0 {
 		return nil
 	}
-	answers, home, _ := askHomes(ctx, s, d, arcOfKey(keys[0]), fates, keys)
+	answers, _, _ := askHomes(ctx, s, d, arcOfKey(keys[0]), fates, keys)
 	var lost []feed.Key
 	for i, answer := range answers[:min(len(answers), len(keys))] {
 		switch answer {
@@ -224,7 +224,7 @@ func (s *Safe) review(ctx context.Context, from []byte) (next []byte) {
 		case stillOpen:
 		}
 	}
-	s.giveBack(ctx, home, lost)
+	s.giveBack(ctx, lost)
 	if len(keys) == namesAtOnce {
 		clock.Sleep(ctx, pagePause)
 	}
@@ -232,16 +232,16 @@ func (s *Safe) review(ctx context.Context, from []byte) (next []byte) {
 }
 
 // giveBack needs no mix: auditors have published these heads. The next review shows what came of it.
-func (s *Safe) giveBack(ctx context.Context, auditor string, keys []feed.Key) {
+func (s *Safe) giveBack(ctx context.Context, keys []feed.Key) {
 	for keys := range slices.Chunk(keys, givenBackAtOnce) {
-		var items []hop.Item
+		var heads []head.Head
 		for _, key := range keys {
 			raw, _ := s.env.Store.Get(safeKey(key))
 			if h, err := s.env.Directory.Get().Logs().Open(raw); err == nil {
-				items = append(items, hop.Item{Head: h, Done: func(receipt.Receipt, bool) {}})
+				heads = append(heads, h)
 			}
 		}
-		if len(items) > 0 && s.submit.Send(ctx, auditor, nil, items) != nil {
+		if len(heads) > 0 && s.HandOver(ctx, heads) != nil {
 			return
 		}
 	}

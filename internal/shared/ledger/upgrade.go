@@ -5,17 +5,14 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
+	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/entry"
 	"keelstone.example/treepollen/internal/shared/feed"
-	"keelstone.example/treepollen/internal/shared/hop"
-	"keelstone.example/treepollen/internal/shared/receipt"
 )
 
 // HandOver gives an auditor a piece of evidence.
@@ -26,12 +23,12 @@ var handedOver = kv.Key(kv.SpaceFormat, []byte("handed over"))
 
 // HandOverLegacy gives an auditor what a relay's store of format 2 has and the auditor lacks.
 // Relays published then, and let go of a head that might not have reached an auditor yet. These
-// heads are public already, so they need no mix.
-func (l *Ledger) HandOverLegacy(ctx context.Context) {
+// heads are public already, so they need no crowd. offer returns once each has a receipt.
+func (l *Ledger) HandOverLegacy(ctx context.Context, offer func(context.Context, []head.Head) error) {
 	if _, done := l.env.Store.Get(handedOver); done {
 		return
 	}
-	sender, from := hop.NewSender(l.env, hop.Submit), []byte{entry.KindEvidence}
+	from := []byte{entry.KindEvidence}
 	for ctx.Err() == nil {
 		var keys []feed.Key
 		l.Feed.Scan(from, []byte{entry.KindHead + 1}, func(record feed.Record) bool {
@@ -46,7 +43,7 @@ func (l *Ledger) HandOverLegacy(ctx context.Context) {
 			l.env.Store.Write(&b)
 			return
 		}
-		if auditors, _ := l.Feed.Upstream(); len(auditors) > 0 && l.handOver(ctx, sender, auditors[rand.IntN(len(auditors))], keys) == nil {
+		if auditors, _ := l.Feed.Upstream(); len(auditors) > 0 && l.handOver(ctx, offer, auditors[rand.IntN(len(auditors))], keys) == nil {
 			from = slices.Concat(keys[len(keys)-1][:], []byte{0})
 		} else {
 			clock.Sleep(ctx, time.Second)
@@ -54,16 +51,14 @@ func (l *Ledger) HandOverLegacy(ctx context.Context) {
 	}
 }
 
-func (l *Ledger) handOver(ctx context.Context, sender *hop.Sender, auditor string, keys []feed.Key) error {
+func (l *Ledger) handOver(ctx context.Context, offer func(context.Context, []head.Head) error, auditor string, keys []feed.Key) error {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
 	held, err := feed.Holds.Call(ctx, l.env.Net, auditor, keys)
 	if err != nil || len(held) != len(keys) {
 		return errors.Join(errors.New("the auditor does not say what it holds"), err)
 	}
-	var items []hop.Item
-	var answered sync.WaitGroup
-	var lost atomic.Bool
+	var heads []head.Head
 	for i, key := range keys {
 		if held[i] {
 			continue
@@ -72,18 +67,8 @@ func (l *Ledger) handOver(ctx context.Context, sender *hop.Sender, auditor strin
 			_, failure := HandOver.Call(ctx, l.env.Net, auditor, record.Body)
 			err = errors.Join(err, failure)
 		} else if h, ok := l.Lookup(key); ok {
-			answered.Add(1)
-			items = append(items, hop.Item{Head: h, Done: func(_ receipt.Receipt, ok bool) {
-				lost.CompareAndSwap(false, !ok)
-				answered.Done()
-			}})
+			heads = append(heads, h)
 		}
 	}
-	if len(items) > 0 {
-		err = errors.Join(err, sender.Send(ctx, auditor, nil, items))
-	}
-	if answered.Wait(); lost.Load() {
-		return errors.New("a head got no receipt")
-	}
-	return err
+	return errors.Join(err, offer(ctx, heads))
 }

@@ -18,7 +18,6 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"keelstone.example/treepollen/head"
-	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/shared/directory"
 	"keelstone.example/treepollen/internal/shared/entry"
@@ -47,7 +46,7 @@ func SubjectOf(h head.Head) head.ID {
 
 // Finding is what an auditor has to say about a head.
 type Finding struct {
-	// Head is from SubjectOf.
+	// Head names the head and the offer of it, so that a receipt cannot be replayed and need not be recent.
 	Head head.ID
 	// Held is set if the auditor cannot judge the head yet.
 	Held bool
@@ -65,9 +64,7 @@ type Receipt struct {
 	Auditor   string `cbor:"a"`
 	Signature []byte `cbor:"s"`
 	// Salt keeps the hashes in other receipts from confirming a guess at this head.
-	Salt [16]byte `cbor:"n"`
-	// Time is when it was signed, in Unix seconds.
-	Time        int64          `cbor:"t"`
+	Salt        [16]byte       `cbor:"n"`
 	Index       int64          `cbor:"i,omitzero"`
 	Path        mirror.Hashes  `cbor:"p,omitzero"`
 	Held        bool           `cbor:"h,omitzero"`
@@ -94,8 +91,8 @@ func (r Receipt) Plausible() bool {
 func (r Receipt) leaf(id head.ID) head.Hash {
 	evidence := sha256.Sum256(r.Evidence)
 	data := append(append(append(append(make([]byte, 0, 2048), 0), r.Salt[:]...), id[:]...), evidence[:]...)
-	if r.Time != 0 || r.Undeposited { // A receipt from a store of format 3 has neither.
-		data = strconv.AppendBool(append(append(data, '@'), kv.Uint(r.Time)...), r.Undeposited)
+	if r.Undeposited { // Stamps in a store of format 3 were signed without this field.
+		data = append(data, '@')
 	}
 	if data = strconv.AppendBool(data, r.Held); r.Bridge != nil {
 		b := r.Bridge
@@ -130,9 +127,8 @@ func Issue(auditor string, key ed25519.PrivateKey, findings []Finding) []Receipt
 		return nil
 	}
 	receipts, row := make([]Receipt, len(findings)), make([]head.Hash, 0, len(findings)+1)
-	now := clock.Now().Unix()
 	for i, f := range findings {
-		receipts[i] = Receipt{Auditor: auditor, Time: now, Index: int64(i), Held: f.Held, Bridge: f.Bridge, Evidence: f.Evidence, Undeposited: f.Undeposited}
+		receipts[i] = Receipt{Auditor: auditor, Index: int64(i), Held: f.Held, Bridge: f.Bridge, Evidence: f.Evidence, Undeposited: f.Undeposited}
 		_, _ = rand.Read(receipts[i].Salt[:]) // It never fails.
 		row = append(row, receipts[i].leaf(f.Head))
 	}

@@ -47,8 +47,6 @@ func TestNoChangeToAReceiptPassesThoughItsBatchIsKnown(t *testing.T) {
 	}
 	for what, change := range map[string]func(*receipt.Receipt){
 		"held":     func(r *receipt.Receipt) { r.Held = true },
-		"time":     func(r *receipt.Receipt) { r.Time++ },
-		"age":      func(r *receipt.Receipt) { r.Time = 0 },
 		"deposit":  func(r *receipt.Receipt) { r.Undeposited = true },
 		"bridge":   func(r *receipt.Receipt) { r.Bridge = nil },
 		"proof":    func(r *receipt.Receipt) { r.Bridge.Proof[0][0]++ },

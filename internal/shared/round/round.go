@@ -17,7 +17,6 @@ import (
 
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/shared/directory"
-	"keelstone.example/treepollen/internal/shared/hop"
 )
 
 const (
@@ -32,8 +31,7 @@ const (
 	// round. It outlasts a night's round, and leaves a cut-off crowd time within the ten minutes.
 	minLullTicks, maxLullTicks = 180, 360
 	maxLull                    = 6 * time.Minute
-	// A head takes most of a step to pass the hops, and its sender must still be waiting then.
-	maxStep = hop.Patience * 5 / 8
+	maxStep                    = 5 * time.Second
 )
 
 // Rules are what follows from a directory for its rounds.

@@ -1,46 +1,72 @@
 package runner
 
 import (
+	"context"
+	"time"
+
+	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/flow"
 )
 
-// beat sends before it checks receipts, so that peers do not wait for this relay's own work.
+// linger lets results that come close together share a frame.
+const linger = Beat / 8
+
+// post is what the hops have to send at one time.
+type post struct {
+	frames map[*link]*Frame
+	// toSources has the replies to the relay's own offers.
+	toSources [roads]flow.Replies
+}
+
+// awaitBeat lets the links that have had no frame in this beat send what need not wait.
+func (r *Runner) awaitBeat(ctx context.Context) bool {
+	next := time.Now().Add(untilBeat())
+	for time.Until(next) > linger && clock.Sleep(ctx, linger) {
+		r.send(r.betweenBeats())
+		clock.SleepOrWake(ctx, time.Until(next), r.stirred)
+	}
+	return clock.Sleep(ctx, time.Until(next))
+}
+
+// betweenBeats sends no relay's heads, since the time of such a frame must not say when or whence they came.
+func (r *Runner) betweenBeats() post {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	p := post{frames: map[*link]*Frame{}}
+	for road := range roads {
+		for stage := range stages {
+			var up []flow.Offers[*Offer]
+			if stage == Entry {
+				up, _ = r.hops[road][stage].Send()
+			}
+			down, _ := r.hops[road][stage].Reply()
+			r.address(&p, road, stage, up, down)
+		}
+	}
+	return p
+}
+
 func (r *Runner) beat() {
 	r.reassure()
 	var offers [roads][]*Offer
 	for road, s := range r.sources {
 		offers[road] = s.beat()
 	}
-	frames, replies := r.beatHops(offers)
-	for l, f := range frames {
-		if l.otherEnd != nil {
-			must.Do(r.receive(l.otherEnd, f))
-		} else {
-			r.metrics.frames.Inc()
-			l.stream.Send(peer.Encode(f))
-		}
-	}
-	for road, s := range r.sources {
-		if s.replied(replies[road]); s.flow.Len() > 0 || replies[road].Limit > 0 {
+	r.send(r.beatHops(offers))
+	for _, s := range r.sources {
+		if s.flow.Len() > 0 {
 			r.stirred.Raise()
 		}
 	}
 }
 
-// beatHops takes the relay's own offers, and returns the replies to such.
-func (r *Runner) beatHops(offers [roads][]*Offer) (frames map[*link]*Frame, replies [roads]flow.Replies) {
+// beatHops takes the relay's own offers.
+func (r *Runner) beatHops(offers [roads][]*Offer) post {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	frames = map[*link]*Frame{}
-	frameTo := func(way flow.Way, name string) *Frame {
-		l := r.links[way][name]
-		if frames[l] == nil {
-			frames[l] = &Frame{}
-		}
-		return frames[l]
-	}
+	p := post{frames: map[*link]*Frame{}}
 	for road := range r.sources {
 		first := r.hops[road][own]
 		must.Do(first.Offered(r.env.Self, offers[road]))
@@ -48,24 +74,54 @@ func (r *Runner) beatHops(offers [roads][]*Offer) (frames map[*link]*Frame, repl
 			first.Forward(job)
 		}
 	}
+	r.beginBeatOfLinks()
 	for road := range roads {
 		for stage := range stages {
 			up, down, busy := r.hops[road][stage].Beat()
-			if busy {
+			if r.address(&p, road, stage, up, down); busy {
 				r.stirred.Raise()
-			}
-			for _, sent := range up {
-				frameTo(flow.Up, sent.To).part(road, stage+1).Offers = sent.Heads
-			}
-			for _, sent := range down {
-				if stage == own {
-					replies[road] = sent
-				} else {
-					*frameTo(flow.Down, sent.To).part(road, stage) = Part{Results: sent.Results, Limit: sent.Limit}
-				}
 			}
 		}
 	}
-	r.endBeatOfLinks(frames)
-	return frames, replies
+	r.endBeatOfLinks(p.frames)
+	return p
+}
+
+func (r *Runner) address(p *post, road int, stage Stage, up []flow.Offers[*Offer], down []flow.Replies) {
+	frameTo := func(way flow.Way, name string) *Frame {
+		l := r.links[way][name]
+		if p.frames[l] == nil {
+			p.frames[l] = &Frame{}
+		}
+		return p.frames[l]
+	}
+	for _, sent := range up {
+		frameTo(flow.Up, sent.To).part(road, stage+1).Offers = sent.Heads
+	}
+	for _, sent := range down {
+		if stage == own {
+			p.toSources[road] = sent
+		} else {
+			*frameTo(flow.Down, sent.To).part(road, stage) = Part{Results: sent.Results, Limit: sent.Limit}
+		}
+	}
+}
+
+// send comes to the receipts last, so that peers do not wait for this relay's own work.
+func (r *Runner) send(p post) {
+	for l, f := range p.frames {
+		if l.otherEnd != nil {
+			must.Do(r.receive(l.otherEnd, f))
+		} else {
+			l.hadFrame = true
+			r.metrics.frames.Inc()
+			l.stream.Send(peer.Encode(f))
+		}
+	}
+	for road, s := range r.sources {
+		if p.toSources[road].Limit > 0 {
+			s.replied(p.toSources[road])
+			r.stirred.Raise()
+		}
+	}
 }

@@ -16,6 +16,9 @@ const (
 	failureLife = 5 * time.Second
 	// partBytes is each hop's room in a frame, so that none crowds out another.
 	partBytes = 512 << 10
+	// A link's first frame of heads ends once it has firstFrame bytes. The room doubles while full frames
+	// leave at once, and halves for each slowBeats that one takes. So a slow link is never taken for a silent one.
+	firstFrame, slowBeats = 64 << 10, 6
 	// itemBytes is more than the encoding adds to an offer, a result or a part.
 	itemBytes = 128
 )
@@ -38,18 +41,34 @@ type link struct {
 	open    [roads][stages]bool
 	used    [roads][stages]int
 	usedAll int
+	// room is the bytes after which a frame ends, and unsent the beats for which the last has been leaving.
+	room, unsent int
+	// hadFrame is set once this beat's frame has gone. Only the goroutine that beats uses it.
+	hadFrame bool
 	// granted is set once the peer has given credit, and probed while it is owed a frame.
 	granted, probed bool
 }
 
 func (l *link) fits(road int, stage Stage, bytes int) bool {
 	bytes += itemBytes
-	if l.otherEnd == nil && !l.stream.Ready() || l.used[road][stage] >= partBytes || l.usedAll+bytes > peer.MaxMessage {
+	if l.hadFrame || l.otherEnd == nil && !l.stream.Ready() || l.usedAll >= l.room ||
+		l.used[road][stage] >= partBytes || l.usedAll+bytes > peer.MaxMessage {
 		return false
 	}
 	l.used[road][stage] += bytes
 	l.usedAll += bytes
 	return true
+}
+
+func (l *link) beginBeat() {
+	if l.unsent++; l.stream == nil || l.stream.Ready() {
+		if l.unsent = 0; l.usedAll >= l.room {
+			l.room *= 2
+		}
+	} else if l.unsent%slowBeats == 0 {
+		l.room = min(l.room, partBytes)/2 + 1
+	}
+	l.used, l.usedAll, l.hadFrame = [roads][stages]int{}, 0, false
 }
 
 // peerStages yields each road's stages that take heads from peers.
@@ -76,7 +95,7 @@ func (r *Runner) hopsOf(l *link) iter.Seq[*flow.Hop[*Offer]] {
 }
 
 func (r *Runner) linkToSelf() {
-	up, down := &link{name: r.env.Self, way: flow.Up}, r.addSender(r.env.Self, r.allowed(r.env.Self))
+	up, down := &link{name: r.env.Self, way: flow.Up, room: peer.MaxMessage}, r.addSender(r.env.Self, r.allowed(r.env.Self))
 	r.links[flow.Up][up.name], up.otherEnd, down.otherEnd = up, down, up
 }
 
@@ -91,7 +110,7 @@ func (r *Runner) addSender(name string, at [roads][stages]bool) *link {
 	if old := r.links[flow.Down][name]; old != nil {
 		r.close(old, errOutdated)
 	}
-	l := &link{name: name, way: flow.Down, open: at}
+	l := &link{name: name, way: flow.Down, open: at, room: peer.MaxMessage}
 	r.links[flow.Down][name] = l
 	for hop := range r.hopsOf(l) {
 		hop.OpenFrom(name)
@@ -123,7 +142,7 @@ func (r *Runner) attach(l *link, s *peer.Stream) peer.Receive {
 // so that a quick peer gains nothing, but not for a peer that has lately failed. Only Route may call it.
 func (r *Runner) Reaches(name string) bool {
 	if since := time.Since(r.failedAt[name]); r.links[flow.Up][name] == nil && since >= redialPause {
-		if r.dial(&link{name: name, way: flow.Up}); since >= failureLife {
+		if r.dial(&link{name: name, way: flow.Up, room: firstFrame}); since >= failureLife {
 			delete(r.failedAt, name)
 		}
 	}
@@ -215,22 +234,28 @@ func (r *Runner) receive(l *link, f *Frame) error {
 	return nil
 }
 
-func (r *Runner) endBeatOfLinks(frames map[*link]*Frame) {
+func (r *Runner) beginBeatOfLinks() {
 	for _, links := range r.links {
 		for _, l := range links {
-			if l.used, l.usedAll = [roads][stages]int{}, 0; l.way == flow.Down || l.stream == nil {
-				continue
-			}
-			if l.probed && frames[l] == nil && l.stream.Ready() {
-				frames[l] = &Frame{}
-			}
-			l.probed = false
-			owed := false
-			for hop := range r.hopsOf(l) {
-				owed = owed || hop.Awaits(l.name)
-			}
-			l.stream.Expect(owed)
+			l.beginBeat()
 		}
+	}
+}
+
+func (r *Runner) endBeatOfLinks(frames map[*link]*Frame) {
+	for _, l := range r.links[flow.Up] {
+		if l.stream == nil {
+			continue
+		}
+		if l.probed && frames[l] == nil && l.stream.Ready() {
+			frames[l] = &Frame{}
+		}
+		owed := false
+		for hop := range r.hopsOf(l) {
+			owed = owed || hop.Awaits(l.name)
+		}
+		l.probed = false
+		l.stream.Expect(owed)
 	}
 }
 

@@ -40,10 +40,14 @@ const (
 // Beat is a third of the mix's usual step, so a head passes its three relays in one step.
 const Beat = time.Second / beatsPerSecond
 
+// MaxColumns bounds a relay's carriers, and so its connections. An exit knows the row that a
+// head came from, so wider rows hide more.
+const MaxColumns = 128
+
 const (
 	beatsPerSecond = 12
-	// gathering is how long a beat waits for the rest of a step's heads, or a frame's.
-	gathering = Beat / 16
+	// afterStep lets the mix release a step's heads before the beat.
+	afterStep = Beat / 16
 	// defaultAdvance is about a tenth of a second of one core.
 	defaultAdvance = 1024
 	// In a large network few of a hop's senders are busy, so no more than this many divide its advance.
@@ -58,7 +62,7 @@ const (
 type Options struct {
 	// Memory is about the bytes that heads and receipts may take.
 	Memory int
-	// Cores and Advance are optional. A calm hop lets in Advance heads beyond its senders' pace.
+	// Cores and Advance are optional. A calm hop lets in Advance heads beyond its senders' pace, or none if that is negative.
 	Cores, Advance int
 
 	// Allow says whether a peer may offer heads at a stage. It is asked again when the directory changes.
@@ -111,12 +115,13 @@ func New(env host.Env, options Options) *Runner {
 	}
 	// Half of a road's memory is for the node's own heads, and half is divided among its peers.
 	// Each half serves two: the source and the first hop, or the two stages of a role.
-	half, nodes := options.Memory/roads/2, len(env.Directory.Get().Relays())+len(env.Directory.Get().Auditors())
-	advance := cmp.Or(options.Advance, defaultAdvance)
+	half, relays, auditors := options.Memory/roads/2, len(env.Directory.Get().Relays()), len(env.Directory.Get().Auditors())
+	senders := [stages]int{Carrier: relays, Exit: 1 + relays/MaxColumns, Entry: min(relays, 2*relays/max(auditors, 1)+1), Home: max(auditors, 1)}
+	advance := max(cmp.Or(options.Advance, defaultAdvance), 0)
 	for road := range roads {
 		r.hops[road][own] = r.newHop(road, own, half/2, advance)
 		for stage := Carrier; stage < stages; stage++ {
-			r.hops[road][stage] = r.newHop(road, stage, half/2/nodes, advance/min(nodes, busySenders))
+			r.hops[road][stage] = r.newHop(road, stage, half/2/senders[stage], advance/min(senders[stage], busySenders))
 		}
 		if options.Backlog != nil {
 			r.sources = append(r.sources, r.newSource(road, [roads]int{urgent: half / 2, ordinary: half * 3 / 2}[road]))
@@ -158,8 +163,7 @@ func (r *Runner) Run(ctx context.Context) {
 		running.Go(func() { r.work(ctx) })
 	}
 	running.Go(func() { r.followDirectory(ctx) })
-	for last := (time.Time{}); await(ctx, r.stirred) && clock.Sleep(ctx, r.untilBeat(last)); {
-		last = time.Now()
+	for await(ctx, r.stirred) && r.awaitBeat(ctx) {
 		r.beat()
 	}
 	running.Wait()
@@ -173,15 +177,11 @@ func (r *Runner) Run(ctx context.Context) {
 	})
 }
 
-// untilBeat keeps a relay to the wall clock's beats: it could be known by a beat of its own, and a frame's time
-// must not say when its heads came. An auditor has nothing to hide, and beats as soon as a beat has passed.
-func (r *Runner) untilBeat(last time.Time) time.Duration {
-	if r.options.Backlog == nil {
-		return max(Beat-time.Since(last), gathering)
-	}
-	inSecond := time.Duration(clock.Now().Add(-gathering).Nanosecond())
-	if next := inSecond/Beat + 1; next < beatsPerSecond {
-		return next*Beat - inSecond
+// untilBeat keeps to the wall clock: a relay could be known by a beat of its own.
+func untilBeat() time.Duration {
+	inSecond := time.Duration(clock.Now().Add(-afterStep).Nanosecond())
+	if next := inSecond.Truncate(Beat) + Beat; next < beatsPerSecond*Beat {
+		return next - inSecond
 	}
 	return time.Second - inSecond
 }

@@ -26,7 +26,7 @@ func TestALinkHasOneFrameABeatAndAnIdleRoadSleeps(t *testing.T) {
 	var slots sync.Map
 	var frames atomic.Int64
 	tap := func(from, to, _ string, message []byte) {
-		f, at := must.Get(peer.Decode[Frame](message)), slot{from: from, to: to, beat: time.Now().Truncate(Beat)}
+		f, at := must.Get(peer.Decode[Frame](message)), slot{from: from, to: to, beat: time.Now().Add(untilBeat())}
 		for road, stage := range peerStages {
 			at.up = at.up || f.part(road, stage).Offers != nil
 		}
@@ -150,7 +150,7 @@ func TestAReplayedReceiptEndsNoOffer(t *testing.T) {
 			t.Fatalf("%d heads are pending after %d offers", again.Load(), s.judged.Load())
 		}
 		s.judgeIn(0)
-		mustEnd(t, again, 5*time.Second)
+		mustEnd(t, again, 9*time.Second) // By now its offers are 8 s apart.
 	})
 }
 

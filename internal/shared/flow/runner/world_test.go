@@ -27,7 +27,7 @@ var (
 // world is the nodes around their runners.
 type world struct {
 	relays, auditors int
-	// advance is one, as suits cores that take a tenth of a second for a head.
+	// advance is none, as suits cores that take a tenth of a second for a head.
 	advance int
 	// judge is what every auditor does with a head.
 	judge atomic.Pointer[func(auditor string, job *Job)]
@@ -46,7 +46,7 @@ type backlogOf struct {
 }
 
 func newWorld(relays, auditors int) *world {
-	w := &world{relays: relays, auditors: auditors, advance: 1, rand: rand.New(rand.NewPCG(1, 0)), runners: map[string]*Runner{}, backlogs: map[backlogOf][]Pending{}}
+	w := &world{relays: relays, auditors: auditors, advance: -1, rand: rand.New(rand.NewPCG(1, 0)), runners: map[string]*Runner{}, backlogs: map[backlogOf][]Pending{}}
 	w.judgeIn(0)
 	return w
 }

@@ -1,0 +1,175 @@
+package road
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/auditor/judge"
+	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/shared/directory"
+	"keelstone.example/treepollen/internal/shared/flow/runner"
+	"keelstone.example/treepollen/internal/shared/ledger"
+)
+
+const (
+	// inquiriesOfLog bounds the heads that wait for one log, in the whole network. One that becomes public as unresolved
+	// keeps its place for logTime, so a log can make every auditor verify 6,400 heads a second, about half a core.
+	inquiriesOfLog = 12_800
+	// maxParts keeps an auditor's part in a large network wide enough for the time that a log takes.
+	maxParts = 80
+	// logTime is how long a head waits for the log before it goes to every auditor as unresolved,
+	// and pollTime how long one that is ahead of the tip waits for a poll.
+	logTime, pollTime = 2 * time.Second, 700 * time.Millisecond
+)
+
+// step is what a home does next with a head.
+type step int
+
+const (
+	conclude step = iota
+	awaitPoll
+	askLog
+)
+
+// standing is what a home knows of a head and its log.
+type standing struct {
+	verdict ledger.Verdict
+	// public is set if every auditor has the head already, as unresolved, and no poll is about to change that.
+	public bool
+	// asked is set if the log takes questions, and ahead if the mirror has not reached the head's size.
+	asked, ahead bool
+}
+
+// next is the whole course of a head at its home.
+func next(s standing) step {
+	switch {
+	case s.verdict != ledger.Unresolved, s.public, !s.asked:
+		return conclude
+	case s.ahead:
+		return awaitPoll
+	default:
+		return askLog
+	}
+}
+
+func standingOf(j *judge.Judge, h head.Head) standing {
+	s := standing{verdict: j.Check(h.LogID(), h.Tree())}
+	if s.verdict == ledger.Unresolved && j.Recall(h) {
+		s.verdict = j.Check(h.LogID(), h.Tree())
+	}
+	if m := j.Mirrors.Of(h.LogID()); m != nil && s.verdict == ledger.Unresolved {
+		tip, _ := m.Tip()
+		s.public, s.asked, s.ahead = j.IsStuck(h), judge.IsAsked(h.Log()), h.Size() > tip.Size()
+	}
+	return s
+}
+
+// inquiries has the heads that wait for their logs. They hold no credit, so a slow log holds up no other.
+type inquiries struct {
+	judge     *judge.Judge
+	directory *directory.Live
+	// ended takes a head about which the log has said all that it will for now.
+	ended     func(task, ledger.Verdict)
+	log, poll patience
+	stirred   clock.Signal
+
+	mu      sync.Mutex
+	waiting map[head.LogID][]*runner.Job
+	open    map[head.LogID]int
+}
+
+func newInquiries(j *judge.Judge, d *directory.Live, ended func(task, ledger.Verdict)) *inquiries {
+	return &inquiries{
+		judge: j, directory: d, ended: ended, log: patience{length: logTime}, poll: patience{length: pollTime},
+		stirred: clock.NewSignal(), waiting: map[head.LogID][]*runner.Job{}, open: map[head.LogID]int{},
+	}
+}
+
+func (q *inquiries) add(job *runner.Job) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.waiting[job.Head.LogID()] = append(q.waiting[job.Head.LogID()], job)
+	q.stirred.Raise()
+}
+
+func (q *inquiries) run(ctx context.Context) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	for q.stirred.Wait(ctx, time.Hour) {
+		for _, job := range q.admit() {
+			job.Release()
+			running.Go(func() {
+				defer q.leave(job.Head.LogID())
+				q.inquire(ctx, job)
+			})
+		}
+	}
+}
+
+func (q *inquiries) admit() (jobs []*runner.Job) {
+	part := inquiriesOfLog / min(max(len(q.directory.Get().Auditors()), 1), maxParts)
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for log, waiting := range q.waiting {
+		n := min(max(part-q.open[log], 0), len(waiting))
+		jobs, q.open[log], q.waiting[log] = append(jobs, waiting[:n]...), q.open[log]+n, waiting[n:]
+		if n == len(waiting) {
+			delete(q.waiting, log)
+		}
+	}
+	return jobs
+}
+
+func (q *inquiries) leave(log head.LogID) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.open[log]--
+	q.stirred.Raise()
+}
+
+// inquire learns what it can about a head in good time: "held" never waits long for the log.
+func (q *inquiries) inquire(life context.Context, job *runner.Job) {
+	ctx, cancel := context.WithCancel(life)
+	defer cancel()
+	defer context.AfterFunc(q.log.begin(), cancel)()
+	h := job.Head
+	if m := q.judge.Mirrors.Of(h.LogID()); m != nil {
+		step := next(standingOf(q.judge, h))
+		if step == awaitPoll {
+			m.Hurry()
+			step = q.awaitPoll(ctx, h)
+		}
+		if step == askLog && m.Fetch(ctx, h.Tree()) == nil {
+			q.judge.Answered(h.LogID())
+		}
+	}
+	if life.Err() != nil {
+		return
+	}
+	t, verdict := task{job, make(chan struct{})}, q.judge.Check(h.LogID(), h.Tree())
+	if q.ended(t, verdict); verdict == ledger.Unresolved {
+		<-ctx.Done()
+	}
+	select {
+	case <-t.begun:
+	case <-life.Done():
+	}
+}
+
+func (q *inquiries) awaitPoll(ctx context.Context, h head.Head) step {
+	for over := q.poll.begin().Done(); ; {
+		grown := q.judge.Grown(h.LogID())
+		if step := next(standingOf(q.judge, h)); step != awaitPoll {
+			return step
+		}
+		select {
+		case <-grown:
+		case <-over:
+			return conclude
+		case <-ctx.Done():
+			return conclude
+		}
+	}
+}

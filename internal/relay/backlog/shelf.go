@@ -1,0 +1,83 @@
+package backlog
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/rand"
+	"slices"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/kv"
+	"keelstone.example/treepollen/internal/machine/must"
+	"keelstone.example/treepollen/internal/machine/peer"
+)
+
+// entryBytes is what an entry takes in memory beside its checkpoint.
+const entryBytes = 320
+
+// shelf keeps entries by number: in memory while that has room, and else sealed on the disk.
+type shelf struct {
+	store  kv.Store
+	prefix []byte
+	seal   cipher.AEAD
+
+	// The Backlog's lock guards the rest.
+	last     uint64
+	inMemory map[uint64]Entry
+	memory   int
+	// reserve is the memory that spare heads leave to the others.
+	reserve int
+}
+
+type record struct {
+	Entry
+	Checkpoint []byte `cbor:"c"`
+}
+
+func newShelf(store kv.Store, prefix []byte, memory int) *shelf {
+	store.Scan(prefix, kv.End(prefix), func(_, _ []byte) bool {
+		var b kv.Batch
+		b.DeleteRange(prefix, kv.End(prefix))
+		store.Write(&b)
+		return false
+	})
+	var key [32]byte
+	_, _ = rand.Read(key[:]) // It never fails.
+	seal := must.Get(cipher.NewGCMWithRandomNonce(must.Get(aes.NewCipher(key[:]))))
+	return &shelf{store: store, prefix: prefix, seal: seal, inMemory: map[uint64]Entry{}, memory: memory, reserve: memory / 2}
+}
+
+func (s *shelf) key(number uint64) []byte { return slices.Concat(s.prefix, kv.Uint(number)) }
+
+func (s *shelf) put(e Entry) (number uint64) {
+	s.last++
+	if left := s.memory - len(e.Head.Bytes()) - entryBytes; left >= s.reserve || left >= 0 && !e.Spare {
+		s.inMemory[s.last], s.memory = e, left
+		return s.last
+	}
+	var b kv.Batch
+	b.Set(s.key(s.last), s.seal.Seal(nil, nil, peer.Encode(record{e, e.Head.Bytes()}), nil))
+	s.store.Write(&b)
+	return s.last
+}
+
+// takeFromMemory returns the zero Entry for one that is on the disk.
+func (s *shelf) takeFromMemory(number uint64) Entry {
+	e, found := s.inMemory[number]
+	if found {
+		delete(s.inMemory, number)
+		s.memory += len(e.Head.Bytes()) + entryBytes
+	}
+	return e
+}
+
+// takeFromDisk needs no lock. Like any other error of the disk, a damaged record ends the process.
+func (s *shelf) takeFromDisk(number uint64, open func([]byte) head.Head) Entry {
+	sealed, _ := s.store.Get(s.key(number))
+	r := must.Get(peer.Decode[record](must.Get(s.seal.Open(nil, nil, sealed, nil))))
+	var b kv.Batch
+	b.Delete(s.key(number))
+	s.store.Write(&b)
+	r.Head = open(r.Checkpoint)
+	return r.Entry
+}

@@ -1,0 +1,67 @@
+package mix
+
+import (
+	"sync"
+	"time"
+
+	"keelstone.example/treepollen/internal/relay/backlog"
+)
+
+const (
+	// paceSpan outlasts the bunches in which receipts come.
+	paceSpan = 2 * time.Second
+	// newPace is the weight of the latest span.
+	newPace = 0.3
+	// A road that has brought nothing for roadLife is none.
+	roadLife = 10 * time.Second
+)
+
+// Load is what the door needs to know of the road. It counts each hand-in's heads, and so shows nothing of which they are.
+type Load struct {
+	// Waiting and Spare count the heads that have had their crowd, and have no receipt.
+	Waiting, Spare int
+	// Pace is how many heads a second the road took when it was last the limit. It is zero if it never was.
+	Pace float64
+	// HasRoad is set if an auditor is in reach, and receipts come.
+	HasRoad bool
+}
+
+// Load is up to date within a step.
+func (m *Mix) Load() Load {
+	m.gauge.mu.Lock()
+	defer m.gauge.mu.Unlock()
+	return m.gauge.load
+}
+
+// gauge works out the Load.
+type gauge struct {
+	mu   sync.Mutex
+	load Load
+	// The span began at since, when so many heads had ended. drained is set if the line was empty in it.
+	since   time.Time
+	ended   int64
+	drained bool
+	// moved is the end of the last span in which heads ended, or none waited.
+	moved time.Time
+}
+
+// note is given the counts from before a step's release.
+func (g *gauge) note(counts backlog.Counts, inReach bool, now time.Time) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.drained = g.drained || counts.Queued == 0
+	wasMoving := now.Sub(g.moved) < 2*paceSpan
+	if span := now.Sub(g.since); span >= paceSpan {
+		pace := float64(counts.Ended-g.ended) / span.Seconds()
+		switch limited := !g.drained && pace > 0 && wasMoving; {
+		case limited && g.load.Pace == 0:
+			g.load.Pace = pace
+		case limited || g.load.Pace > 0 && pace > g.load.Pace:
+			g.load.Pace += newPace * (pace - g.load.Pace)
+		}
+		if g.since, g.ended, g.drained = now, counts.Ended, false; pace > 0 || counts.Waiting+counts.Spare == 0 {
+			g.moved = now
+		}
+	}
+	g.load.Waiting, g.load.Spare, g.load.HasRoad = counts.Waiting, counts.Spare, inReach && now.Sub(g.moved) < roadLife
+}

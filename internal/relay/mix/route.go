@@ -1,0 +1,66 @@
+package mix
+
+import (
+	"crypto/rand"
+	mathrand "math/rand/v2"
+	"slices"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/shared/directory"
+	"keelstone.example/treepollen/internal/shared/flow/runner"
+)
+
+// mostDraws in vain mean that this relay reaches hardly any other. It is then the next hop itself.
+const mostDraws = 24
+
+func (m *Mix) allow(at runner.Stage, from string) bool {
+	node, _ := m.env.Directory.Get().Node(from)
+	return node.Role == directory.Relay && at != runner.Home
+}
+
+func (m *Mix) route(to runner.Stage, _ head.Head, draws int) string {
+	switch {
+	case to == runner.Entry:
+		return m.drawUpstream()
+	case draws >= mostDraws:
+		return m.env.Self
+	case to == runner.Carrier:
+		return m.roads.Load().Carrier(m.road.Reaches)
+	}
+	return m.roads.Load().Exit(m.road.Reaches)
+}
+
+// drawUpstream names an auditor or, if there is none in touch, a relay nearer to one, or nobody.
+func (m *Mix) drawUpstream() string {
+	if names := *m.upstream.Load(); len(names) > 0 {
+		return names[mathrand.IntN(len(names))]
+	}
+	return ""
+}
+
+func (m *Mix) lookUpstream() (inReach bool) {
+	names, relays := m.hooks.Upstream()
+	if len(names) == 0 {
+		names = relays
+	}
+	m.upstream.Store(&names)
+	return len(names) > 0
+}
+
+// follow lays new roads if the relays have changed.
+func (m *Mix) follow(d *directory.Directory) {
+	same := func(node directory.Node, name string) bool { return node.Name == name }
+	if old := m.roads.Load(); old != nil && slices.EqualFunc(d.Relays(), old.relays, same) {
+		return
+	}
+	var names []string
+	for _, node := range d.Relays() {
+		names = append(names, node.Name)
+	}
+	if !slices.Contains(names, m.env.Self) { // It has been removed, and has yet to stop.
+		names = append(names, m.env.Self)
+	}
+	var seed [32]byte
+	_, _ = rand.Read(seed[:]) // It never fails.
+	m.roads.Store(NewRoads(names, slices.Index(names, m.env.Self), MaxColumns, seed))
+}

@@ -1,0 +1,157 @@
+package sim_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/rig/sim"
+	"keelstone.example/treepollen/internal/rig/simlog"
+	"keelstone.example/treepollen/internal/shared/api"
+	"keelstone.example/treepollen/internal/shared/directory"
+)
+
+// overload is a network whose auditors are so slow that few heads overload it.
+type overload struct {
+	*world
+	log, forking *simlog.Log
+	processors   sim.Processors
+	random       *rand.Rand
+	honest       []string
+	size         int64
+
+	handing      sync.WaitGroup
+	mu           sync.Mutex
+	acknowledged []head.Head
+}
+
+func newOverload(t *testing.T, relays, auditors int, verification time.Duration) *overload {
+	o := &overload{
+		log:        simlog.New(simlog.Config{Origin: "example.com/log", Size: firstSize, KeepRequests: -1}),
+		forking:    simlog.New(simlog.Config{Origin: "example.com/forking", Size: firstSize, KeepRequests: -1}),
+		processors: sim.Processors{}, random: rand.New(rand.NewPCG(1, 2)), size: 2_000_000,
+	}
+	o.world = newWorld(t, relays, auditors, directory.Timing{}, sim.Log{Log: o.log}, sim.Log{Log: o.forking})
+	o.processors.Add(o.auditors, sim.Costs{Verification: verification, Message: 20 * time.Microsecond})
+	o.Prepare = o.processors.Prepare
+	o.BootAll()
+	for i, name := range o.relays {
+		if i%20 == 19 {
+			o.TwoFaced(name)
+		} else {
+			o.honest = append(o.honest, name)
+		}
+	}
+	o.Traffic(o.honest[:relays/10+2], 60)
+	time.Sleep(5 * time.Second)
+	return o
+}
+
+// load hands in new old heads, at relays of Zipf's popularity.
+func (o *overload) load(perSecond float64, length time.Duration) {
+	const headsOfClient = 4
+	popularity := rand.NewZipf(o.random, 1.01, 1, uint64(len(o.honest)-1))
+	for end := time.Now().Add(length); time.Now().Before(end); time.Sleep(time.Duration(headsOfClient / perSecond * float64(time.Second))) {
+		relay, heads := o.honest[popularity.Uint64()], o.oldHeads(o.log, o.size, 131, headsOfClient)
+		o.size += 131 * headsOfClient
+		o.handing.Go(func() {
+			results := o.HandInAll(relay, o.NewClient(), heads...)
+			o.mu.Lock()
+			defer o.mu.Unlock()
+			for i, result := range results {
+				if result.Status == api.Durable {
+					o.acknowledged = append(o.acknowledged, heads[i])
+				}
+			}
+		})
+	}
+	o.handing.Wait()
+}
+
+// progress counts the acknowledged heads that auditors keep, and the seconds of work that all auditors have had.
+func (o *overload) progress() (kept, work float64) {
+	for _, h := range o.acknowledged {
+		if o.copies(h) >= 3 {
+			kept++
+		}
+	}
+	for _, p := range o.processors {
+		work += p.Busy().Seconds()
+	}
+	return kept, work
+}
+
+// capacity is how many heads a second the auditors could take, at what one costs in calm.
+func (o *overload) capacity(calm float64) float64 {
+	_, before := o.progress()
+	o.load(calm, 5*time.Second)
+	time.Sleep(5 * time.Second)
+	kept, after := o.progress()
+	return float64(len(o.auditors)) * kept / (after - before)
+}
+
+// wantNoBlame fails if an auditor takes its own slowness for the honest log's, or for a peer's forgery.
+func (o *overload) wantNoBlame() {
+	o.t.Helper()
+	for _, name := range o.auditors {
+		status := o.Status(name)
+		log := status.Logs[slices.IndexFunc(status.Logs, func(l api.LogStatus) bool { return l.Origin == o.log.Origin() })]
+		if log.Unresolved > 0 || log.Withholding || len(status.Forgers) > 0 {
+			o.t.Fatalf("%s has %+v, and names %v", name, log, status.Forgers)
+		}
+	}
+}
+
+func withstandOverload(t *testing.T, relays, auditors int, verification time.Duration, times float64, seconds int) {
+	o := newOverload(t, relays, auditors, verification)
+	capacity := o.capacity(float64(auditors) / verification.Seconds() / 16)
+	o.load(times*capacity, 3*time.Second)
+	keptBefore, workBefore := o.progress()
+	began := time.Now()
+	old, refuted := oldFork(o.forking, 1_000_001), o.forking.Fork("victim", firstSize-3).Sign(firstSize)
+	o.give(o.honest[0], old)
+	o.give(o.honest[0], refuted)
+	var watching sync.WaitGroup
+	watching.Go(func() {
+		time.Sleep(10 * time.Second)
+		if !sim.Every(o.auditors, func(name string) bool { return o.Proves(name, o.Open(refuted.Note)) })() {
+			t.Error("a fork that the mirror refutes is not out in 10 s")
+		}
+	})
+	defer watching.Wait()
+	for range seconds {
+		o.load(times*capacity, time.Second)
+		o.wantNoBlame()
+	}
+	o.load(capacity/2, 10*time.Second)
+	kept, work := o.progress()
+	rate := (kept - keptBefore) / time.Since(began).Seconds() / capacity
+	cost := (work - workBefore) / (kept - keptBefore) * capacity / float64(auditors)
+	backlog := time.Duration((float64(len(o.acknowledged)) - kept) / capacity * float64(time.Second))
+	t.Logf("%.2f of a capacity of %.0f heads/s, at %.2f times a head's cost in calm, with a backlog of %v", rate, capacity, cost, backlog)
+	if rate < 0.8 || cost > 1.2 {
+		t.Error("overload makes work")
+	}
+	o.Within(backlog*5/4+time.Minute, "the backlog drains", func() bool {
+		time.Sleep(time.Second)
+		o.wantNoBlame()
+		for len(o.acknowledged) > 0 && o.copies(o.acknowledged[0]) >= 3 {
+			o.acknowledged = o.acknowledged[1:]
+		}
+		return len(o.acknowledged) == 0
+	})
+	t.Logf("drained %v after the forks came", time.Since(began))
+	o.exposed(10*time.Second, old)
+}
+
+func TestOverloadMakesNoWorkAndHidesNoFork(t *testing.T) {
+	simulate(t, func(t *testing.T) { withstandOverload(t, 20, 4, 10*time.Millisecond, 5, 5) })
+}
+
+func TestOverloadOf480NodesMakesNoWorkAndHidesNoFork(t *testing.T) {
+	needLong(t)
+	simulate(t, func(t *testing.T) { withstandOverload(t, 400, 80, 20*time.Millisecond, 4, 2) })
+}
