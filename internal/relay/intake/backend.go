@@ -20,6 +20,8 @@ type Backend interface {
 	Table() *Table
 	// Conflicts reports whether a tree, which nobody has verified yet, conflicts with the mirror.
 	Conflicts(log head.LogID, tree head.Tree) bool
+	// Takes reports whether the road has room for a client's heads. Those that conflict need none.
+	Takes(client netip.Addr) bool
 	// Admit blocks until the heads are durable, for a few seconds at most, and
 	// returns one result for each. With a ctx that has ended it still mixes them.
 	Admit(ctx context.Context, in HandIn) (results []api.Result, ticket string)

@@ -58,6 +58,7 @@ type fakeBackend struct {
 	tickets  map[string][]api.Collected
 	backlog  atomic.Int64
 	notReady atomic.Bool
+	full     atomic.Bool
 	logs     atomic.Pointer[head.Logs]
 	pollen   atomic.Pointer[Pollen]
 	outcome  func(context.Context, head.Head) api.Result // durable if nil
@@ -108,6 +109,8 @@ func (b *fakeBackend) Logs() *head.Logs { return b.logs.Load() }
 func (b *fakeBackend) Pollen() *Pollen  { return b.pollen.Load() }
 
 func (b *fakeBackend) Backlog(heads int) { b.backlog.Store(int64(heads)) }
+
+func (b *fakeBackend) Takes(netip.Addr) bool { return !b.full.Load() }
 
 func (b *fakeBackend) Table() *Table { return b.table }
 

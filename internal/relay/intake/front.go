@@ -32,6 +32,7 @@ type front struct {
 	// ctx ends when requests in flight have to give up.
 	ctx     context.Context
 	desk    *desk // nil without a backend
+	porch   *porch
 	other   http.Handler
 	reads   *queue
 	proxies visitor.Proxies
@@ -49,7 +50,7 @@ func newFront(ctx context.Context, config Config) *front {
 		limits: bounds, memory: newMemory(bounds.otherMessages), handInMemory: newMemory(bounds.handIns),
 		metrics: newMetrics(config.Metrics), log: config.Log,
 	}
-	if config.Backend != nil {
+	if f.porch = newPorch(f); config.Backend != nil {
 		f.desk = newDesk(config.Backend, bounds, f.metrics)
 	}
 	if f.other == nil {
@@ -96,6 +97,9 @@ func (f *front) answer(request *fasthttp.RequestCtx) {
 	f.guard(func() { read = f.route(request, x) })
 	if x.status == 0 {
 		x.fail(http.StatusInternalServerError, "internal error")
+	}
+	if x.shed {
+		f.porch.noteExcess()
 	}
 	if c.suspect = x.suspect; !read {
 		c.unread.Store(true)

@@ -21,7 +21,7 @@ const (
 	turnHeads = 8
 	// turnBytes is what a turn takes, however long its heads: the memory of hand-ins has counted those.
 	turnBytes  = 8 << 10
-	shortQueue = minSources * turnBytes
+	shortQueue = fewSources * turnBytes
 	// Heads that were turned away unread are read with one part in lateParts of a core.
 	lateParts = 16
 )
@@ -58,18 +58,21 @@ func (d *desk) decide(ctx context.Context, x *exchange, pollen *Pollen) (ticket 
 	}
 	logs := d.backend.Logs()
 	// Proofs are built outside the queue, so a client that wants many takes its turns for them here.
-	if table := d.backend.Table(); table.IsFor(logs) && (pollen == nil || len(x.items) <= turnHeads) {
-		for i := range x.items {
-			x.items[i].lookUp(table)
-		}
+	if pollen == nil || len(x.items) <= turnHeads {
+		d.lookUp(x, logs)
 	}
+	hasRoom := false
 	if unread := x.unread(); len(unread) > 0 {
-		d.check(x, logs, unread)
+		hasRoom = d.backend.Takes(x.client)
+		d.check(x, logs, unread, hasRoom)
 		d.backend.Backlog(d.checks.backlog() * turnHeads / 2 / turnBytes)
 	}
 	if unread := x.unread(); len(unread) > 0 {
 		d.metrics.shed.Add(float64(len(unread)))
 		flooding := d.flood.flooding(x.from, x.suspect)
+		if !hasRoom {
+			unread = slices.DeleteFunc(unread, func(it *item) bool { return !it.conflicts && !flooding })
+		}
 		// A few heads may be from an honest client that shares the flooder's address.
 		if !flooding || len(unread) <= 2*turnHeads {
 			d.readLater(ctx, x, logs, unread)
@@ -83,6 +86,15 @@ func (d *desk) decide(ctx context.Context, x *exchange, pollen *Pollen) (ticket 
 		x.shed, pollen = true, nil
 	}
 	return d.admit(ctx, x, pollen), true
+}
+
+// lookUp finds the items that are settled.
+func (d *desk) lookUp(x *exchange, logs *head.Logs) {
+	if table := d.backend.Table(); table.IsFor(logs) {
+		for i := range x.items {
+			x.items[i].lookUp(table)
+		}
+	}
 }
 
 // ended is a ctx with which the backend mixes heads, and makes no copies.
@@ -113,8 +125,8 @@ func (d *desk) admit(ctx context.Context, x *exchange, pollen *Pollen) (ticket s
 	return ticket
 }
 
-// check verifies as many items as the queue has room for.
-func (d *desk) check(x *exchange, logs *head.Logs, items []*item) {
+// check verifies as many items as the queue has room for. Without room on the road, those are the conflicts alone.
+func (d *desk) check(x *exchange, logs *head.Logs, items []*item, hasRoom bool) {
 	if d.flood.flooding(x.from, x.suspect) {
 		return
 	}
@@ -148,7 +160,7 @@ func (d *desk) check(x *exchange, logs *head.Logs, items []*item) {
 	if looked {
 		rest = addConflicts(items)
 	}
-	welcome := !d.checks.isCrowded() && (x.hasLeft == nil || !x.hasLeft())
+	welcome := hasRoom && !d.checks.isCrowded() && (x.hasLeft == nil || !x.hasLeft())
 	for turn := range slices.Chunk(rest, perTurn) {
 		if added := welcome && add(place{Sender: x.from}, turn); !added && !looked {
 			addConflicts(turn)

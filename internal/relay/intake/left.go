@@ -16,7 +16,11 @@ type socketState struct {
 	ended     bool // It will send no more, but may still listen.
 	reset     bool
 	roundTrip time.Duration
+	silent    time.Duration // since its last bytes came
 }
+
+// isLate reports whether a new connection waited so long to be accepted that more come than the relay can read.
+func (s socketState) isLate() bool { return s.silent > 2*maxRound }
 
 // control reports whether the connection is a socket, and use has had it.
 func (c *conn) control(use func(fd uintptr)) bool {

@@ -19,6 +19,7 @@ const (
 	// A source keeps fewConnections until they have gone staleAfter without an answer.
 	fewConnections = 4
 	staleAfter     = time.Second
+	maxWait        = 3 * time.Second
 	roomPause      = 2 * time.Millisecond
 	// evictionSample is how many connections are compared to choose one to close.
 	evictionSample = 32
@@ -34,6 +35,7 @@ type listener struct {
 	limit   int
 	proxies visitor.Proxies
 	evicted func()
+	porch   *porch // may be nil
 	start   time.Time
 	serving sync.WaitGroup
 	failure error // of the last Accept
@@ -65,23 +67,53 @@ func newListener(ln net.Listener, limit int, trusted visitor.Proxies, evicted fu
 }
 
 func (l *listener) Accept() (net.Conn, error) {
+	for {
+		socket, err := l.next()
+		if l.failure = err; errors.Is(err, net.ErrClosed) {
+			return nil, err
+		} else if err != nil {
+			time.Sleep(acceptBackoff) // out of descriptors or memory, which passes
+			continue
+		}
+		c := &conn{Conn: socket, listener: l}
+		if addr, ok := socket.RemoteAddr().(*net.TCPAddr); ok {
+			c.peer = visitor.Plain(addr.AddrPort().Addr())
+		}
+		if l.awaitRoom(c) {
+			l.serving.Add(1)
+			return c, nil
+		}
+		_ = socket.Close()
+		l.evicted()
+	}
+}
+
+// next returns the next connection that gets past the porch.
+func (l *listener) next() (net.Conn, error) {
+	for ; l.porch.isOpen(); time.Sleep(roomPause) {
+		if socket, err := l.porch.admit(l.Listener); err != nil {
+			break
+		} else if socket != nil {
+			return socket, nil
+		}
+	}
 	socket, err := l.Listener.Accept()
-	for err != nil && !errors.Is(err, net.ErrClosed) {
-		time.Sleep(acceptBackoff) // out of descriptors or memory, which passes
-		socket, err = l.Listener.Accept()
+	if l.porch != nil && (&conn{Conn: socket}).state().isLate() {
+		l.porch.noteExcess()
 	}
-	if l.failure = err; err != nil {
-		return nil, err
-	}
-	c := &conn{Conn: socket, listener: l}
-	if addr, ok := socket.RemoteAddr().(*net.TCPAddr); ok {
-		c.peer = visitor.Plain(addr.AddrPort().Addr())
-	}
+	return socket, err
+}
+
+// awaitRoom gives up on a client that has waited for maxWait. If the kernel's queue
+// grew longer than that, each would leave just as its turn came.
+func (l *listener) awaitRoom(c *conn) bool {
 	for !l.add(c) {
+		if c.state().silent > maxWait {
+			return false
+		}
 		time.Sleep(roomPause)
 	}
-	l.serving.Add(1)
-	return c, nil
+	return true
 }
 
 // add counts c, if there is room or some can be made.

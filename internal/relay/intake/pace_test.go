@@ -7,12 +7,14 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/bubble"
+	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/machine/visitor"
+	"keelstone.example/treepollen/internal/shared/api"
 )
 
 func TestAtTenTimesAnyPaceClientsAreServedSoonOrTurnedAwayAtOnce(t *testing.T) {
-	const length = 3 * time.Second
-	for _, turn := range []time.Duration{time.Millisecond, 10 * time.Millisecond, 25 * time.Millisecond} {
+	const length, patience = 8 * time.Second, 4 * time.Second
+	for _, turn := range []time.Duration{2 * time.Millisecond, 10 * time.Millisecond, 25 * time.Millisecond} {
 		bubble.Test(t, func(t *testing.T) {
 			q := newQueue(usual.queue, usual.sources)
 			startWorker(t, q, 1)
@@ -22,7 +24,7 @@ func TestAtTenTimesAnyPaceClientsAreServedSoonOrTurnedAwayAtOnce(t *testing.T) {
 				clients.Go(func() {
 					came := time.Now()
 					ok := q.do(visitor.Of(client(n)), turnBytes, func() { time.Sleep(turn) })
-					if took := time.Since(came); took > time.Second || !ok && took > 0 {
+					if took := time.Since(came); took > min(patience, 400*turn) || !ok && took > 0 {
 						slow.Add(1)
 					} else if ok {
 						served.Add(1)
@@ -34,5 +36,17 @@ func TestAtTenTimesAnyPaceClientsAreServedSoonOrTurnedAwayAtOnce(t *testing.T) {
 				t.Errorf("at %v a turn, %d clients were served in time and %d waited too long", turn, served.Load(), slow.Load())
 			}
 		})
+	}
+}
+
+func TestAFullRoadCostsNoCheckButOfAConflict(t *testing.T) {
+	r := startRelay(t)
+	r.settle(note(1))
+	r.full.Store(true)
+	r.handIn(note(2)).want(t, 503, api.Retry)
+	r.handIn(note(1), note(2), noteLog.Fork("victim", 100).Sign(200).Note).want(t, 503, api.Durable, api.Retry, api.Durable)
+	must.Do(r.stop())
+	if r.wantCalls(t, "Admit 1 0 200"); r.verified() != 1 {
+		t.Errorf("%d heads were checked", r.verified())
 	}
 }

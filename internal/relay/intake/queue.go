@@ -16,10 +16,12 @@ const (
 	// maxRound is how long a newcomer may expect to wait for its turn. Past that there are more
 	// clients than the cores can serve, and a quick "retry" gets each to its next relay sooner.
 	maxRound = 250 * time.Millisecond
-	// minSample is how long a job must have waited before the turns since then show the queue's pace.
+	// The turns since a job came show the queue's pace once it has waited for minSample.
 	minSample = maxRound / 5
-	// minSources are always let wait, so that neither a pause nor a few flooders turn anybody away.
-	minSources = 32
+	// fewSources are always let wait, and manySources for longPause, so that neither a few flooders
+	// nor a pause of the machine turn anybody away.
+	fewSources, manySources = 32, 128
+	longPause               = 3 * maxRound
 )
 
 type place = fair.Place[source]
@@ -93,11 +95,12 @@ func (q *queue) isCrowded() bool {
 // all its other work. The caller holds q.mu.
 func (q *queue) crowded() bool {
 	sources, _ := q.rest.All()
-	if sources >= q.maxSources || sources < minSources || len(q.newcomers) == 0 {
+	if sources >= q.maxSources || sources < fewSources || len(q.newcomers) == 0 {
 		return sources >= q.maxSources
 	}
 	waited, turns := time.Since(q.newcomers[0].at), q.turns-q.newcomers[0].turns
-	return waited > minSample && time.Duration(sources)*waited > time.Duration(turns)*maxRound
+	sure := waited > longPause || waited > minSample && sources >= manySources
+	return sure && time.Duration(sources)*waited > time.Duration(turns)*maxRound
 }
 
 // do waits for a source's turn to run something, unless there is no room.

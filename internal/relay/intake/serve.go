@@ -64,6 +64,8 @@ func Serve(ctx context.Context, ln net.Listener, config Config) error {
 		secure := config.TLS.Clone()
 		secure.NextProtos = []string{"http/1.1"}
 		streams = secureListener{bounded, secure}
+	} else {
+		bounded.porch = f.porch
 	}
 	_ = server.Serve(streams) // It hides the listener's failure.
 

@@ -1,0 +1,6 @@
+package relay
+
+import "net/netip"
+
+// Takes implements intake.Backend.
+func (r *Relay) Takes(netip.Addr) bool { return true }

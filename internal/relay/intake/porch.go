@@ -1,0 +1,105 @@
+package intake
+
+import (
+	"bufio"
+	"bytes"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"keelstone.example/treepollen/internal/shared/api"
+)
+
+// To say "retry" costs a tenth of a hand-in, so at ten times its capacity a relay would do nothing
+// else. It says so wordsAtOnce times, and then once in each wordsInterval.
+const (
+	wordsAtOnce   = 512
+	wordsInterval = 50 * time.Millisecond
+)
+
+// A porch hangs up on new connections whose hand-ins the desk would turn away, once those are too many
+// for words. It takes three system calls and no goroutine. All that it is not sure of goes on to the server.
+type porch struct {
+	front *front
+
+	mu sync.Mutex
+	// restedAt is when all words are back.
+	restedAt time.Time
+
+	// The rest belongs to the goroutine that accepts.
+	peeked [smallMessage]byte
+	source bytes.Reader
+	reader *bufio.Reader
+	header fasthttp.RequestHeader
+}
+
+func newPorch(f *front) *porch {
+	return &porch{front: f, reader: bufio.NewReaderSize(nil, smallMessage)}
+}
+
+// noteExcess counts a client that was turned away, or that waited too long to be accepted.
+func (p *porch) noteExcess() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	owed := min(max(0, time.Until(p.restedAt)), wordsAtOnce*wordsInterval+time.Second)
+	p.restedAt = time.Now().Add(owed + wordsInterval)
+}
+
+// isOpen is false for a nil porch.
+func (p *porch) isOpen() bool {
+	if p == nil {
+		return false
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return time.Until(p.restedAt) > wordsAtOnce*wordsInterval
+}
+
+// turnsAway reports whether a connection that begins with these bytes is done with.
+func (p *porch) turnsAway(peer netip.Addr, request []byte, isLate func() bool) (away bool) {
+	f, header := p.front, &p.header
+	p.source.Reset(request)
+	p.reader.Reset(&p.source)
+	if header.Read(p.reader) != nil {
+		return false
+	}
+	body, isProxy := request[len(request)-p.reader.Buffered():], f.proxies.Trust(peer)
+	path, _, _ := bytes.Cut(header.RequestURI(), []byte("?"))
+	// A connection that a proxy keeps alive is for many clients.
+	if !header.IsPost() || string(path) != api.PollinatePath || header.ContentLength() != len(body) || isProxy && !header.ConnectionClose() {
+		return false
+	}
+	if isProxy {
+		peer = f.proxies.Client(peer, header.PeekAll("X-Forwarded-For"))
+	}
+	x := newExchange(peer, nil, nil)
+	defer x.release()
+	x.body = append(x.body, body...)
+	f.guard(func() { away = p.sheds(x, isLate) })
+	if away {
+		p.noteExcess()
+	}
+	return away
+}
+
+func (p *porch) sheds(x *exchange, isLate func() bool) bool {
+	d := p.front.desk
+	hasRoom := d.backend.Takes(x.client)
+	if hasRoom && !d.checks.isCrowded() && !isLate() {
+		return false
+	}
+	logs := d.backend.Logs()
+	x.split()
+	d.lookUp(x, logs)
+	unread := x.unread()
+	if len(unread) == 0 || slices.ContainsFunc(unread, func(it *item) bool { return d.claimsConflict(logs, it) }) {
+		return false
+	}
+	if d.metrics.shed.Add(float64(len(unread))); hasRoom {
+		d.readLater(p.front.ctx, x, logs, unread)
+	}
+	return true
+}

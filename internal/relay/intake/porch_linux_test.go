@@ -1,0 +1,100 @@
+package intake
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"keelstone.example/treepollen/internal/machine/must"
+	"keelstone.example/treepollen/internal/machine/visitor"
+)
+
+func requestOf(path, header string, body []byte) []byte {
+	return fmt.Appendf(nil, "POST %s HTTP/1.1\r\nHost: relay\r\n%sContent-Length: %d\r\n\r\n%s", path, header, len(body), body)
+}
+
+func never() bool { return false }
+
+func TestThePorchTurnsAwayOnlyWhatTheDeskWould(t *testing.T) {
+	const path = "/v1/pollinate?pollen=1"
+	backend, proxy := newFakeBackend(), client(2)
+	backend.settle(note(1))
+	f := newFront(t.Context(), Config{Backend: backend, TrustedProxies: visitor.Proxies{must.Get(proxy.Prefix(32))}})
+	ordinary := requestOf(path, "", slices.Concat(note(1), note(2)))
+	if f.porch.turnsAway(client(1), ordinary, never) {
+		t.Error("a relay with room turned a hand-in away")
+	}
+	if !f.porch.turnsAway(client(1), ordinary, func() bool { return true }) || f.desk.late.backlog() == 0 {
+		t.Error("a hand-in that waited too long was let in, or its head was not kept for later")
+	}
+	backend.full.Store(true)
+	if !f.porch.turnsAway(client(1), ordinary, never) || !f.porch.turnsAway(proxy, requestOf(path, "Connection: close\r\n", note(2)), never) {
+		t.Error("a full relay let a hand-in in")
+	}
+	if f.porch.turnsAway(proxy, ordinary, never) {
+		t.Error("a proxy lost a connection that it keeps alive")
+	}
+	for name, request := range map[string][]byte{
+		"a conflict":          requestOf(path, "", slices.Concat(note(2), noteLog.Fork("victim", 100).Sign(200).Note)),
+		"a settled head":      requestOf(path, "", note(1)),
+		"another route":       requestOf("/v1/evidence", "", note(2)),
+		"part of a body":      ordinary[:len(ordinary)-1],
+		"part of a header":    ordinary[:20],
+		"nothing":             nil,
+		"two requests in one": slices.Concat(ordinary, ordinary),
+	} {
+		if f.porch.turnsAway(client(1), request, never) {
+			t.Errorf("%s was turned away", name)
+		}
+	}
+}
+
+func TestARelayThatIsOutOfWordsHangsUpButHearsAConflict(t *testing.T) {
+	backend := newFakeBackend()
+	backend.full.Store(true)
+	ln := newListener(must.Get(net.Listen("tcp", "127.0.0.1:0")), usual.connections, nil, func() {})
+	defer ln.closeAll()
+	defer ln.Close()
+	ln.porch = newFront(t.Context(), Config{Backend: backend}).porch
+	for retries := 0; !ln.porch.isOpen() || retries < wordsAtOnce; retries++ {
+		if ln.porch.isOpen() {
+			t.Fatalf("the porch opened after %d retries", retries)
+		}
+		ln.porch.noteExcess()
+	}
+	send := func(body []byte) net.Conn {
+		conn := must.Get(net.Dial("tcp", ln.Addr().String()))
+		t.Cleanup(func() { _ = conn.Close() })
+		must.Do(conn.SetDeadline(time.Now().Add(time.Minute)))
+		must.Get(conn.Write(requestOf("/v1/pollinate", "", body)))
+		return conn
+	}
+	fork := noteLog.Fork("victim", 100).Sign(200).Note
+	ordinary := send(note(2))
+	send(fork)
+	admitted := must.Get(ln.porch.admit(ln.Listener))
+	defer admitted.Close()
+	if body := must.Get(io.ReadAll(must.Get(http.ReadRequest(bufio.NewReader(admitted))).Body)); !slices.Equal(body, fork) {
+		t.Errorf("the server got %q", body)
+	}
+	if _, err := io.ReadAll(ordinary); !errors.Is(err, syscall.ECONNRESET) {
+		t.Errorf("the other client got %v", err)
+	}
+}
+
+func FuzzPorch(f *testing.F) {
+	f.Add(requestOf("/v1/pollinate", "X-Forwarded-For: 192.0.2.1\r\n", note(2)))
+	backend := newFakeBackend()
+	backend.full.Store(true)
+	p := newFront(f.Context(), Config{Backend: backend}).porch
+	f.Fuzz(func(_ *testing.T, request []byte) {
+		p.turnsAway(client(1), request[:min(len(request), smallMessage)], never)
+	})
+}
