@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"sync"
 
 	"keelstone.example/treepollen/internal/rig/plan"
 )
@@ -34,3 +35,26 @@ func (f *Fleet) dealCores() error {
 	}
 	return pin(os.Getpid(), cores[:driverCores])
 }
+
+// KeepApart deals the nodes in turn to the last count cores that this process may use, and keeps it to the others.
+func (f *Fleet) KeepApart(count int) error {
+	cores, err := givenCores()
+	if err != nil {
+		return err
+	}
+	left := len(cores) - count
+	if left < 1 {
+		return fmt.Errorf("%d cores for the nodes and one for the clients are more than the %d that there are", count, len(cores))
+	}
+	for i, n := range f.nodes {
+		n.change(func() {
+			if n.cores = cores[left+i%count:][:1]; n.process != nil {
+				n.report(pin(n.process.Pid(), n.cores))
+			}
+		})
+	}
+	return pin(os.Getpid(), cores[:left])
+}
+
+// givenCores are those from before the first KeepApart.
+var givenCores = sync.OnceValues(allowedCores)

@@ -1,0 +1,162 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"keelstone.example/treepollen/internal/rig/scenario"
+	"keelstone.example/treepollen/internal/shared/directory"
+)
+
+const (
+	// calm comes before the hard time, and forks go on for as long after it.
+	calm = 15 * time.Second
+	// soon is how long a fork may take when nothing is ahead of it.
+	soon = 10 * time.Second
+)
+
+// A story is a hard time between two easy ones.
+type story struct {
+	before, during, after float64 // shares of the capacity
+	length, tail          time.Duration
+	// patience is how long the last load goes on while forks are not out.
+	patience time.Duration
+	oneRelay bool // has all the clients
+	fault    func(options) scenario.Fault
+	logQuota int
+}
+
+type overloadCase struct {
+	story
+	judge func(*verdict)
+}
+
+var cases = map[string]overloadCase{
+	"burst-2": burst(2, nil), "burst-5": burst(5, nil), "burst-10": burst(10, nil),
+	"kill-2": burst(2, killTwo), "kill-5": burst(5, killTwo), "kill-10": burst(10, killTwo),
+	"one-relay": {story{before: 0.5, during: 10, after: 2. / 3, length: time.Minute, patience: 2 * time.Minute, oneRelay: true}, judgeOneRelay},
+	"outage":    {story{before: 0.5, during: 0.5, after: 0.5, length: 5 * time.Minute, patience: 10 * time.Minute, fault: killAuditors}, judgeOutage},
+	"partition": {story{before: 0.5, during: 0.5, after: 0.5, length: 2 * time.Minute, patience: 3 * time.Minute, fault: partition}, judgeHeal},
+	"power-cut": {story{before: 0.5, during: 0.5, after: 0.5, length: 5 * time.Second, patience: 3 * time.Minute, fault: cutPower}, judgeHeal},
+	"cold":      {story{before: 2. / 3, during: 2. / 3, after: 2. / 3, length: 2 * time.Minute, patience: time.Minute, logQuota: 75}, judgeCold},
+}
+
+func burst(times float64, fault func(options) scenario.Fault) overloadCase {
+	return overloadCase{story{before: 0.5, during: times, after: 2. / 3, length: 2 * time.Minute, patience: 2 * time.Minute, fault: fault}, judgeBurst}
+}
+
+// A fault's At counts from the start of the hard time, and it lasts to the end of that.
+func killTwo(o options) scenario.Fault {
+	return scenario.Fault{Kind: scenario.Kill, At: span(time.Minute / time.Duration(o.shorten)), Nodes: []string{"relay-1", "auditor-1"}}
+}
+
+func killAuditors(options) scenario.Fault {
+	return scenario.Fault{Kind: scenario.Kill, Nodes: []string{"auditors"}}
+}
+
+func cutPower(options) scenario.Fault {
+	return scenario.Fault{Kind: scenario.PowerLoss, Nodes: []string{"relays", "auditors"}}
+}
+
+func partition(o options) scenario.Fault {
+	f := scenario.Fault{Kind: scenario.Partition}
+	for role, count := range map[string]int{"relay": o.relays, "auditor": o.auditors} {
+		f.Nodes = append(f.Nodes, fmt.Sprintf("%s-[1-%d]", role, count/2))
+		f.From = append(f.From, fmt.Sprintf("%s-[%d-%d]", role, count/2+1, count))
+	}
+	return f
+}
+
+// A verdict gathers the figures of one trial.
+type verdict struct {
+	*result
+	capacity capacity
+	end      time.Duration // of the hard time
+	figures  []string
+	missed   bool
+}
+
+func (o options) try(ctx context.Context, c overloadCase, of capacity) (*verdict, error) {
+	c.length, c.tail = max(time.Second, c.length/time.Duration(o.shorten)), calm
+	r, err := o.play(ctx, c.story, of.handIns)
+	if err != nil {
+		return nil, err
+	}
+	v := &verdict{result: r, capacity: of, end: calm + c.length}
+	c.judge(v)
+	memory := r.peakMiB(directory.Relay)
+	v.want(memory <= 256, "relays %d MiB", memory)
+	if len(r.troubles) > 0 {
+		v.want(false, "%q", r.troubles)
+	}
+	return v, nil
+}
+
+func (v *verdict) want(met bool, format string, values ...any) {
+	if !met {
+		v.missed, format = true, "MISSED "+format
+	}
+	v.figures = append(v.figures, fmt.Sprintf(format, values...))
+}
+
+// wantOut wants some forks out within a limit, which begins no earlier than since.
+func (v *verdict) wantOut(which string, since, limit time.Duration, among func(*fork) bool) {
+	waits := v.exposures(since, among)
+	v.want(quantile(waits, 1) <= limit.Seconds(), "%d %s forks out in %.1f s", len(waits), which, quantile(waits, 1))
+}
+
+func acknowledged(f *fork) bool { return f.answer == durable }
+func answered(f *fork) bool     { return f.answer != silence }
+func refuted(f *fork) bool      { return f.refuted && answered(f) }
+
+func judgeBurst(v *verdict) {
+	during := v.between(calm, v.end)
+	acks, receipts := during.acknowledged/v.capacity.handIns, during.receipts/v.capacity.receipts
+	v.want(acks >= 0.9, "acknowledged %.2f", acks)
+	v.want(receipts >= 0.9, "receipts %.2f", receipts)
+	judgeForksOfABurst(v)
+}
+
+func judgeForksOfABurst(v *verdict) {
+	v.wantOut("acknowledged", v.end, 2*time.Minute, acknowledged)
+	// What a relay took just before it died waits for its lease. Silence from a living one is no excuse.
+	v.wantOut("refuted", 0, soon, func(f *fork) bool { return f.refuted && !v.isStruck(f.relay, f.at) })
+	turnedAway := v.exposures(0, func(f *fork) bool { return !f.refuted && f.answer == retry })
+	v.want(true, "%d of %d old forks out after retry", countFinite(turnedAway), len(turnedAway))
+}
+
+func judgeOneRelay(v *verdict) {
+	during := v.between(calm, v.end)
+	acks, told := during.acknowledged/v.capacity.handIns, during.toldAtOnce/(during.offered-during.acknowledged)
+	v.want(acks >= 0.8, "acknowledged %.2f", acks)
+	v.want(told >= 0.99, "%.1f%% of the rest told in 1 s", 100*told)
+	judgeForksOfABurst(v)
+}
+
+func judgeOutage(v *verdict) {
+	during := v.between(calm, v.end)
+	v.want(during.acknowledged >= 0.99*during.offered, "%.1f%% acknowledged", 100*during.acknowledged/during.offered)
+	// At half of the capacity, a backlog lasts this long even at twice the full rate.
+	after := v.between(v.ready, v.ready+(v.end-calm)/3)
+	v.want(after.receipts >= v.capacity.receipts, "receipts %.2f", after.receipts/v.capacity.receipts)
+	v.want(after.firstOffers >= 0.9*after.offers, "%.1f%% repeated", 100-100*after.firstOffers/after.offers)
+	v.wantOut("answered", v.end, 10*time.Minute, answered)
+	v.wantOut("refuted", v.ready, soon, refuted)
+}
+
+func judgeHeal(v *verdict) {
+	cut := v.between(calm, v.ready)
+	behind := max(0, cut.acknowledged/v.capacity.handIns-cut.receipts/v.capacity.receipts)
+	backlog := time.Duration(behind * float64(v.ready-calm))
+	v.want(true, "ready in %.1f s, with %.0f s of backlog", (v.ready - v.end).Seconds(), backlog.Seconds())
+	v.wantOut("acknowledged", v.ready, soon+backlog, acknowledged)
+	// A power cut may lose what was never acknowledged.
+	v.wantOut("answered", v.ready, soon+backlog, func(f *fork) bool { return answered(f) && !v.isStruck(f.relay, f.at) })
+}
+
+func judgeCold(v *verdict) {
+	v.wantOut("answered", 0, soon, answered)
+	growth := v.lateGrowth()
+	v.want(growth <= 1.2, "memory grew %.2f times in the last third, auditors %d MiB", growth, v.peakMiB(directory.Auditor))
+}

@@ -1,0 +1,134 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/rig/plan"
+	"keelstone.example/treepollen/internal/rig/scenario"
+)
+
+const (
+	clientPatience = 5 * time.Second
+	// maxUnderWay leaves the logs their part of 20,000 open files. A client beyond it counts as unanswered.
+	maxUnderWay = 15_000
+	forkEvery   = time.Second
+	// Only the first logs are large enough for forks of any age.
+	forkedLogs = 8
+)
+
+type answer string
+
+const silence, retry, durable answer = "silence", "retry", "durable"
+
+// A fork is a victim's head, which is handed in once.
+type fork struct {
+	note    string
+	relay   *plan.Node
+	at      time.Duration
+	refuted bool // by the relay's mirror
+	answer  answer
+	held    []time.Duration // since when by each auditor, or zero
+}
+
+func (f *fork) exposure(since time.Duration) float64 {
+	if slices.Contains(f.held, 0) {
+		return math.Inf(1)
+	}
+	return max(0, slices.Max(f.held)-max(since, f.at)).Seconds()
+}
+
+// arrive offers an open load: clients come at random, whether or not earlier ones were answered.
+func (t *trial) arrive(ctx context.Context) {
+	random, underWay := t.plan.Rand("arrivals"), make(chan struct{}, maxUnderWay)
+	for due := time.Duration(0); ctx.Err() == nil; due += time.Duration(random.ExpFloat64() / t.plan.Scenario.Load.RateAt(due) * float64(time.Second)) {
+		time.Sleep(due - t.now())
+		t.count(due, counts{offered: 1})
+		own := rand.New(rand.NewPCG(random.Uint64(), 0))
+		select {
+		case underWay <- struct{}{}:
+			t.running.Go(func() {
+				switch got := send(t.request(own)); {
+				case got == durable:
+					t.count(due, counts{acknowledged: 1})
+				case got == retry && t.now()-due <= time.Second:
+					t.count(due, counts{toldAtOnce: 1})
+				}
+				<-underWay
+			})
+		default:
+		}
+	}
+}
+
+// request draws a client of an honest relay.
+func (t *trial) request(random *rand.Rand, heads ...[]byte) (*plan.Node, []byte) {
+	for {
+		if to, request := t.clients.Request(random, heads...); t.oneRelay {
+			return t.plan.Nodes[0], request
+		} else if to.Malicious == nil {
+			return to, request
+		}
+	}
+}
+
+// send reads no more of the answer than its status, so that clients cost less than the relay.
+func send(to *plan.Node, request []byte) answer {
+	deadline := time.Now().Add(clientPatience)
+	conn, err := (&net.Dialer{Deadline: deadline, KeepAlive: -1}).Dial("tcp", strings.TrimPrefix(to.URL, "http://"))
+	if err != nil {
+		return silence
+	}
+	defer conn.Close()
+	var status [len("HTTP/1.1 200")]byte
+	// Any failure leaves the status empty.
+	_ = conn.SetDeadline(deadline)
+	_ = conn.(*net.TCPConn).SetLinger(0) // Without TIME_WAIT, the ports do not run out.
+	_, _ = conn.Write(request)
+	if _, err := io.ReadFull(conn, status[:]); errors.Is(err, syscall.ECONNRESET) {
+		return retry // as the protocol has it
+	}
+	_, _ = io.Copy(io.Discard, struct{ io.Reader }{conn})
+	switch string(status[:]) {
+	case "HTTP/1.1 200":
+		return durable
+	case "HTTP/1.1 503":
+		return retry
+	}
+	return silence
+}
+
+// playVictims hands in forks until the scenario's end: in turn one that mirrors refute, and one that is too old for them.
+func (t *trial) playVictims(ctx context.Context) {
+	random := t.plan.Rand("victims")
+	for n, at := 0, calm/3; at < t.plan.Scenario.Duration.Duration && clock.Sleep(ctx, at-t.now()); n, at = n+1, at+forkEvery {
+		log, refuted := t.logs[t.plan.Logs[n/2%forkedLogs]], n%2 == 0
+		signed := t.zero // Mirrors have this size even if they have since been cut off.
+		if !refuted {
+			signed = t.zero.Add(-scenario.AgeAt(24*time.Hour, random.Float64()) / 4)
+		}
+		size := log.SizeAt(signed)
+		note := log.Fork(fmt.Sprint("victim-", n), size-1).SignAt(size, signed).Note
+		to, request := t.request(random, note)
+		f := &fork{note: string(note), relay: to, at: at, refuted: refuted, answer: silence, held: make([]time.Duration, len(t.plan.Auditors()))}
+		t.mu.Lock()
+		t.forks = append(t.forks, f)
+		t.mu.Unlock()
+		t.running.Go(func() {
+			got := send(to, request)
+			t.mu.Lock()
+			defer t.mu.Unlock()
+			f.answer = got
+		})
+	}
+}

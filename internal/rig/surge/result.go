@@ -1,0 +1,127 @@
+package main
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"keelstone.example/treepollen/internal/rig/fleet"
+	"keelstone.example/treepollen/internal/rig/plan"
+	"keelstone.example/treepollen/internal/shared/directory"
+)
+
+// A result is what was seen of one trial. Its times count from the first client.
+type result struct {
+	plan     *plan.Plan
+	usage    []fleet.Usage
+	troubles []string
+	ready    time.Duration // when all nodes were, after the hard time
+
+	mu      sync.Mutex
+	seconds map[time.Duration]*counts
+	forks   []*fork
+}
+
+// counts are for one second, or the means of several. A hand-in counts when it was due.
+type counts struct {
+	offered, acknowledged, toldAtOnce float64
+	receipts, offers, firstOffers     float64
+}
+
+func (c counts) String() string {
+	return fmt.Sprintf("offered %.0f, acknowledged %.0f, retry within 1 s %.0f, receipts %.0f, offers %.0f, first %.0f",
+		c.offered, c.acknowledged, c.toldAtOnce, c.receipts, c.offers, c.firstOffers)
+}
+
+func (c *counts) add(more counts, weight float64) {
+	c.offered += weight * more.offered
+	c.acknowledged += weight * more.acknowledged
+	c.toldAtOnce += weight * more.toldAtOnce
+	c.receipts += weight * more.receipts
+	c.offers += weight * more.offers
+	c.firstOffers += weight * more.firstOffers
+}
+
+func (r *result) count(at time.Duration, more counts) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if at = at.Truncate(time.Second); r.seconds[at] == nil {
+		r.seconds[at] = new(counts)
+	}
+	r.seconds[at].add(more, 1)
+}
+
+// between leaves out seconds past the trial's end.
+func (r *result) between(from, to time.Duration) (mean counts) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	var sum counts
+	var seconds float64
+	for at, c := range r.seconds {
+		if from <= at && at < to {
+			sum.add(*c, 1)
+			seconds++
+		}
+	}
+	mean.add(sum, 1/max(seconds, 1))
+	return mean
+}
+
+// exposures gives the seconds until each of some forks was at every auditor, counted from its
+// hand-in or from since, whichever is later. One that never was takes for ever.
+func (r *result) exposures(since time.Duration, among func(*fork) bool) (waits []float64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, f := range r.forks {
+		if among(f) {
+			waits = append(waits, f.exposure(since))
+		}
+	}
+	return waits
+}
+
+// isStruck reports whether a node was down at a time, or soon after.
+func (r *result) isStruck(n *plan.Node, at time.Duration) bool {
+	return slices.ContainsFunc(r.plan.Faults, func(f plan.Fault) bool {
+		return !f.OfLinks() && slices.Contains(f.Nodes, n) && f.At-soon < at && at < r.ready
+	})
+}
+
+func (r *result) peakMiB(role directory.Role) (peak int64) {
+	for _, u := range r.usage {
+		if u.Role == string(role) && !u.Malicious {
+			peak = max(peak, u.Memory>>20)
+		}
+	}
+	return peak
+}
+
+// lateGrowth compares the most memory that each node had by the end with that by two thirds of the way.
+func (r *result) lateGrowth() float64 {
+	var early, late int64
+	for _, u := range r.usage {
+		var most int64
+		for i, point := range u.Timeline {
+			if most = max(most, point.Memory); i == fleet.Points*2/3 {
+				early += most
+			}
+		}
+		late += most
+	}
+	return float64(late) / float64(early)
+}
+
+// quantile of no values is NaN, which meets no goal.
+func quantile(values []float64, q float64) float64 {
+	if len(values) == 0 {
+		return math.NaN()
+	}
+	slices.Sort(values)
+	return values[int(math.Ceil(q*float64(len(values)-1)))]
+}
+
+func countFinite(values []float64) int {
+	return len(slices.DeleteFunc(slices.Clone(values), func(v float64) bool { return math.IsInf(v, 1) }))
+}
