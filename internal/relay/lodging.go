@@ -104,11 +104,10 @@ func (l *lodging) forgetOlder() {
 
 // isSafe reports whether custody may free a head.
 func (l *lodging) isSafe(h head.Head) bool {
-	return l.hasReceipt(h) || isSafe(h, l.public)
+	return l.hasReceipt(receipt.SubjectOf(h)) || isSafe(h, l.public)
 }
 
-func (l *lodging) hasReceipt(h head.Head) bool {
-	subject := receipt.SubjectOf(h)
+func (l *lodging) hasReceipt(subject head.ID) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	_, inNewer := l.newer[subject]

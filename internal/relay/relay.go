@@ -59,7 +59,7 @@ func New(env host.Env) *Relay {
 	safe := home.NewSafe(env, mix.Probe)
 	r := &Relay{env: env, public: p, safe: safe, lodging: newLodging(p, newParking(safe.BytesOf)), tickets: newTickets(env.MemoryFor(host.Tickets))}
 	r.pollen = pollen.New(env, pollen.Public{Common: p.common, Rival: p.rival, Rejoin: p.rejoin, Largest: p.largest, Forked: p.Forked, Proofs: p.prover.ahead})
-	r.custody = custody.New(env, custody.Hooks{Safe: r.lodging.isSafe, Adopt: r.adopt, CaughtUp: p.Feed.Ready()})
+	r.custody = custody.New(env, custody.Hooks{Safe: r.lodging.isSafe, Adopt: r.adopt, Fate: r.fate, CaughtUp: p.Feed.Ready()})
 	r.lodging.custody = r.custody
 	r.mix = mix.New(env, r.custody.Room(), mix.Hooks{
 		Done:      func(h head.Head) bool { return isDone(h, p) },

@@ -148,7 +148,7 @@ func TestTagsOfAReportedLog(t *testing.T) {
 		got, _ := w.await(ticket, 3)
 		w.wantEvidence(fork, got.Evidence)
 		w.wantProof(pollen, w.collect(ticket)[4], "")
-		if _, public := w.door.public.OwnCopy(ahead); public || w.door.lodging.hasReceipt(ahead) {
+		if _, public := w.door.public.OwnCopy(ahead); public || w.door.lodging.hasReceipt(receipt.SubjectOf(ahead)) {
 			t.Error("a tag went up though the mirror reached it within the grace")
 		}
 	})

@@ -40,3 +40,8 @@ func (r *Relay) adopt(heads []head.Head) {
 	}
 	r.mix.Add(unsafe)
 }
+
+// fate asks the mix first, which lets a head go only after its receipt is noted.
+func (r *Relay) fate(subject head.ID) (mixed, receipted bool) {
+	return r.mix.Has(subject), r.lodging.hasReceipt(subject)
+}

@@ -13,7 +13,7 @@ type PipeEnd struct {
 	Carry func(message []byte, arrive func())
 }
 
-// Pipe opens a stream to handler. It serves Streamers other than TLS.
+// Pipe opens a stream to handler. It serves Networks other than TLS.
 func Pipe(from, to PipeEnd, handler Handler, name string, accept Accept) (*Stream, error) {
 	near := &streams{ctx: from.Context, hangUp: from.HangUp, peer: to.Node}
 	far := &streams{ctx: to.Context, hangUp: to.HangUp, peer: from.Node, handler: handler}

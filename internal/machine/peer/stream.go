@@ -177,6 +177,3 @@ func (s *Stream) count() (ping, silent bool) {
 	s.ticks++
 	return s.ticks == 2, s.ticks >= silentTicks // The first tick may come just after a message.
 }
-
-// Streamer is a Network.
-type Streamer = Network

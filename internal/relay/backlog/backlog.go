@@ -134,16 +134,23 @@ func (b *Backlog) Adopt(entries []Entry, came time.Time) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for _, e := range entries {
-		forUrgent := Entry{Head: e.Head, Urgent: true}
-		if id := b.copyOf(e); b.copies[id] == 0 && b.copies[b.copyOf(forUrgent)] == 0 {
+		subject := receipt.SubjectOf(e.Head)
+		if id := b.copyOf(subject, classOf(e)); b.copies[id] == 0 && b.copies[b.copyOf(subject, urgent)] == 0 {
 			b.add(e, uint64(id%adoptedClients), int(id/adoptedClients), came)
 		}
 	}
 }
 
+// Has reports whether a head is here, and not only as a spare. No answer to a client may depend on it.
+func (b *Backlog) Has(subject head.ID) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.copies[b.copyOf(subject, ordinary)] > 0 || b.copies[b.copyOf(subject, urgent)] > 0
+}
+
 // copyOf may mistake a head for another. It is then adopted once that has left.
-func (b *Backlog) copyOf(e Entry) uint32 {
-	return uint32(maphash.Comparable(b.seed, receipt.SubjectOf(e.Head))) + uint32(classOf(e))
+func (b *Backlog) copyOf(subject head.ID, c class) uint32 {
+	return uint32(maphash.Comparable(b.seed, subject)) + uint32(c)
 }
 
 func (b *Backlog) hash(log head.LogID, client uint64, seat int) uint32 {
@@ -175,7 +182,7 @@ func (b *Backlog) add(e Entry, client uint64, index int, came time.Time) bool {
 		return false
 	}
 	if s.class != spare {
-		s.copy = b.copyOf(e)
+		s.copy = b.copyOf(receipt.SubjectOf(e.Head), s.class)
 		b.copies[s.copy]++
 	}
 	b.hold(e, s, came)

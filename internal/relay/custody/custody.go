@@ -51,6 +51,9 @@ type Hooks struct {
 	// that are still unsafe and older than an epoch. Those that a crowded heir
 	// leaves with their custodians come again more seldom.
 	Adopt func([]head.Head)
+	// Fate, unless nil, says by a head's subject whether the mix has it, and whether it has had its
+	// receipt. Custody then need not keep a long backlog in memory.
+	Fate func(subject head.ID) (mixed, receipted bool)
 	// CaughtUp, unless nil, is closed once the relay has the network's directory, and not just its disk's.
 	CaughtUp <-chan struct{}
 }

@@ -91,6 +91,9 @@ type candidate struct {
 	movedTo []int
 }
 
+// staysFor reports whether the parcel is kept for so many bytes of heads that need it.
+func (c candidate) staysFor(size int) bool { return c.whole && 3*size >= c.size }
+
 // isReplaced holds the rule for freeing. A parcel that was never acknowledged
 // promised nothing, so this relay's own disk is enough to replace it, unless it is
 // a stand-in that custodians have: that may be the only other copy of acknowledged heads.
@@ -178,7 +181,8 @@ func (o *owner) plan(d *directory.Directory, candidates []candidate) epochPlan {
 	for _, c := range candidates {
 		o.sort(c.record, d.Logs())
 		var homeless []unplaced
-		size, keep := 0, false
+		size := o.wake(c, d.Logs())
+		keep := size > 0
 		for h, raw := range c.all {
 			pacer.Pace()
 			id := copyOf(raw)
@@ -187,7 +191,7 @@ func (o *owner) plan(d *directory.Directory, candidates []candidate) epochPlan {
 			} else if !found && (keep && !h.IsZero() || isNeeded(h, raw)) { // Once a parcel stays, all its heads do.
 				homeless = append(homeless, unplaced{h, raw, id})
 				size += entrySize(raw)
-				keep = c.whole && 3*size >= c.size
+				keep = c.staysFor(size)
 			}
 		}
 		for _, h := range homeless {
@@ -197,7 +201,9 @@ func (o *owner) plan(d *directory.Directory, candidates []candidate) epochPlan {
 				c.moveTo(homes[h.id])
 			}
 		}
-		if !keep {
+		if keep {
+			o.rest(c.record)
+		} else {
 			plan.replaced = append(plan.replaced, c)
 		}
 	}

@@ -78,6 +78,7 @@ type tally struct {
 type record struct {
 	placed
 	cargo
+	resting resting
 	size    int
 	keyName Name
 	// key is nil if this process did not seal the parcel.
@@ -313,6 +314,9 @@ func (o *owner) untrack(r *record) {
 	o.letGo(r.key)
 	o.bytes -= int64(r.size)
 	o.count(r.heads, -1)
+	for log, bytes := range r.resting.byLog {
+		o.byLog[log] -= bytes
+	}
 }
 
 // reload gives a record another cargo. It needs o.mu.

@@ -121,6 +121,9 @@ func (m *Mix) isDone(h head.Head) bool { return !m.isListed(h) || m.hooks.Done(h
 
 func (m *Mix) conflicts(h head.Head) bool { return m.hooks.Conflicts(h.LogID(), h.Tree()) }
 
+// Has reports whether the backlog has a head, by its subject. No answer to a client may depend on it.
+func (m *Mix) Has(subject head.ID) bool { return m.backlog.Has(subject) }
+
 // Bytes is the size of the heads that were taken, and have not ended.
 func (m *Mix) Bytes() int { return m.backlog.Bytes() }
 

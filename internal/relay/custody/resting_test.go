@@ -1,0 +1,88 @@
+package custody
+
+import (
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/shared/receipt"
+)
+
+type fate struct{ mixed, receipted bool }
+
+// withRestingHeads gives the first relay 6 MB of heads that its mix has.
+func withRestingHeads(t *testing.T, story func(w *world, heads []head.Head, set func([]head.Head, fate))) {
+	simulate(t, 5, func(w *world) {
+		var fates sync.Map
+		set := func(heads []head.Head, f fate) {
+			for _, h := range heads {
+				fates.Store(receipt.SubjectOf(h), f)
+			}
+		}
+		w.crash(first)
+		w.fate = func(subject head.ID) (mixed, receipted bool) {
+			found, _ := fates.Load(subject)
+			f, _ := found.(fate)
+			return f.mixed, f.receipted
+		}
+		w.start(first)
+		var heads []head.Head
+		for range 30 {
+			heads = append(heads, w.acknowledged(first, 20, strings.Repeat("x", 10_000))...)
+		}
+		set(heads, fate{mixed: true})
+		if time.Sleep(3 * epoch); w.inMemory() > len(heads)/10 {
+			t.Fatalf("%d of %d heads are in memory", w.inMemory(), len(heads))
+		}
+		story(w, heads, set)
+	})
+}
+
+func (w *world) inMemory() int {
+	return len(slices.Concat(w.relay(first).owner.pendingSince(time.Now())...))
+}
+
+func TestRestingHeadsAreFreedByReceiptsAndMixedAgainIfTheMixLetsGo(t *testing.T) {
+	withRestingHeads(t, func(w *world, heads []head.Head, set func([]head.Head, fate)) {
+		r := w.relay(first)
+		w.mu.Lock()
+		clear(r.pending)
+		w.mu.Unlock()
+		set(heads[:1], fate{})
+		time.Sleep(3 * epoch)
+		w.checkPendingAt(heads[:1], first)
+
+		set(heads[1:], fate{receipted: true})
+		w.settle(heads)
+		time.Sleep(3 * epoch)
+		r.owner.mu.Lock()
+		defer r.owner.mu.Unlock()
+		if left := r.owner.byLog[heads[0].LogID()]; left != 0 || r.owner.bytes > manyHeads {
+			t.Errorf("the log counts for %d bytes, of %d", left, r.owner.bytes)
+		}
+	})
+}
+
+func TestRestingHeadsOutliveTheirParcelsAndCustodians(t *testing.T) {
+	withRestingHeads(t, func(w *world, heads []head.Head, set func([]head.Head, fate)) {
+		open := slices.Clone(heads[300:])
+		for some := range slices.Chunk(heads[:300], 5) {
+			set(some[1:], fate{receipted: true})
+			w.settle(some[1:])
+			open = append(open, some[0])
+		}
+		for _, custodian := range w.heirs(first) {
+			time.Sleep(3 * epoch)
+			w.wipe(custodian)
+			w.start(custodian)
+		}
+		time.Sleep(3 * epoch)
+		w.wipe(first)
+		w.start(first)
+		time.Sleep(epoch)
+		w.checkPendingAt(open, first)
+	})
+}
