@@ -59,7 +59,7 @@ type Finding struct {
 	Undeposited bool
 }
 
-// Receipt is a Finding with its signature. Only Verifier.Verify makes it worth anything.
+// Receipt is a Finding with its signature. Only Verifier.VerifyID makes it worth anything.
 type Receipt struct {
 	Auditor   string `cbor:"a"`
 	Signature []byte `cbor:"s"`
@@ -73,17 +73,8 @@ type Receipt struct {
 	Undeposited bool           `cbor:"u,omitzero"`
 }
 
-// Size is about how many bytes r takes.
-func (r Receipt) Size() int {
-	size := 128 + len(r.Auditor) + len(r.Signature) + len(r.Evidence) + len(r.Path)*tlog.HashSize
-	if r.Bridge != nil {
-		size += (len(r.Bridge.Proof) + 3) * tlog.HashSize
-	}
-	return size
-}
-
-// Plausible reports whether r is no larger than an honest receipt can be.
-func (r Receipt) Plausible() bool {
+// plausible reports whether r is no larger than an honest receipt can be.
+func (r Receipt) plausible() bool {
 	return len(r.Signature) == ed25519.SignatureSize && len(r.Auditor) < 256 && len(r.Evidence) <= maxEvidence &&
 		len(r.Path) <= maxHashes && (r.Bridge == nil || len(r.Bridge.Proof) <= maxHashes)
 }
@@ -162,23 +153,10 @@ type signed struct {
 	root head.Hash
 }
 
-// Verify reports whether an auditor of d has signed r for h.
-func (v *Verifier) Verify(d *directory.Directory, h head.Head, r Receipt) bool {
-	if v.VerifyID(d, SubjectOf(h), r) {
-		return true
-	}
-	if len(entry.SignersOf(h.Bytes())) == 1 {
-		return false
-	}
-	// The auditor leaves out a signer that has left the directory since h was opened.
-	h, err := d.Logs().Open(h.Bytes())
-	return err == nil && v.VerifyID(d, SubjectOf(h), r)
-}
-
-// VerifyID is Verify for whatever a Finding named.
+// VerifyID reports whether an auditor of d has signed r for what a Finding named.
 func (v *Verifier) VerifyID(d *directory.Directory, id head.ID, r Receipt) bool {
 	auditor, _ := d.Node(r.Auditor)
-	if auditor.Role != directory.Auditor || !r.Plausible() {
+	if auditor.Role != directory.Auditor || !r.plausible() {
 		return false
 	}
 	batch := signed{[ed25519.PublicKeySize]byte(auditor.Key), r.root(id)}

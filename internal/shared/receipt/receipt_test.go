@@ -30,7 +30,7 @@ func TestAReceiptIsGoodForItsOwnHeadAlone(t *testing.T) {
 		heads, receipts := issue("auditor-0", count)
 		for i, h := range heads {
 			for k, r := range receipts {
-				if v.Verify(d, h, r) != (i == k) {
+				if v.VerifyID(d, receipt.SubjectOf(h), r) != (i == k) {
 					t.Errorf("of %d, receipt %d for head %d: %v", count, k, i, i != k)
 				}
 			}
@@ -42,7 +42,7 @@ func TestNoChangeToAReceiptPassesThoughItsBatchIsKnown(t *testing.T) {
 	d := hosttest.New(t, 3, 2, log.Config()).Directory()
 	heads, receipts := issue("auditor-0", 3)
 	var v receipt.Verifier
-	if !v.Verify(d, heads[1], receipts[1]) {
+	if !v.VerifyID(d, receipt.SubjectOf(heads[1]), receipts[1]) {
 		t.Fatal("the receipt does not verify")
 	}
 	for what, change := range map[string]func(*receipt.Receipt){
@@ -56,11 +56,11 @@ func TestNoChangeToAReceiptPassesThoughItsBatchIsKnown(t *testing.T) {
 		"index":    func(r *receipt.Receipt) { r.Index = 0 },
 	} {
 		r, _ := peer.Decode[receipt.Receipt](peer.Encode(receipts[1]))
-		if change(&r); v.Verify(d, heads[1], r) {
+		if change(&r); v.VerifyID(d, receipt.SubjectOf(heads[1]), r) {
 			t.Errorf("a receipt passes with another %s", what)
 		}
 	}
-	if heads, receipts = issue("relay-0", 1); v.Verify(d, heads[0], receipts[0]) {
+	if heads, receipts = issue("relay-0", 1); v.VerifyID(d, receipt.SubjectOf(heads[0]), receipts[0]) {
 		t.Error("a relay's word passes for a receipt")
 	}
 }

@@ -25,8 +25,6 @@ type Network struct {
 	Delay time.Duration
 	// Tap, if set before any call, sees every request that is delivered.
 	Tap func(from, to, method string, request []byte)
-	// TapReply likewise sees every reply that arrives.
-	TapReply func(method string, reply []byte)
 
 	mu        sync.RWMutex
 	endpoints map[string]*Endpoint
@@ -179,9 +177,7 @@ func (e *Endpoint) deliver(to, method string, request []byte) (result outcome, a
 	if !target.awake() || !e.travel() || !e.awake() {
 		return outcome{err: errDown}, true
 	}
-	if _, lost = n.reach(e.name, to); !lost && n.TapReply != nil {
-		n.TapReply(method, result.reply)
-	}
+	_, lost = n.reach(e.name, to)
 	return result, !lost
 }
 
