@@ -55,9 +55,11 @@ func (r *Relay) Admit(ctx context.Context, in intake.HandIn) (results []api.Resu
 
 	// The mix comes first: a fork gets out even if no copies can be made.
 	entries := make([]mix.Entry, len(climbers))
+	late := len(climbers) > 0 && (r.welcome(in.Client, len(climbers)) != acknowledge || ctx.Err() != nil)
 	for i := range climbers {
 		entries[i] = r.entryOf(in.Heads[climbers[i].index], &climbers[i], t)
-		entries[i].Lodged = ready && ctx.Err() == nil && climbers[i].seal && r.lodging.admits(climbers[i].stay)
+		entries[i].Spare = late && !climbers[i].urgent
+		entries[i].Lodged = ready && !entries[i].Spare && ctx.Err() == nil && climbers[i].seal && r.lodging.admits(climbers[i].stay)
 	}
 	taken := r.mix.HandIn(in.Client, entries)
 	stays := make([]*stay, 0, len(climbers))

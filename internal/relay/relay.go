@@ -41,6 +41,9 @@ type Relay struct {
 	mix     *mix.Mix
 	pollen  *pollen.Gatherer
 	tickets *tickets
+	// Admission goes by clients and load alone.
+	clients *tally
+	load    func() mix.Load
 	// copies makes up for missing auditors. The door never reads it.
 	copies   *home.Keeper
 	safe     *home.Safe
@@ -57,7 +60,7 @@ func New(env host.Env) *Relay {
 	p := &public{Ledger: ledger.New(env, ledger.Options{}), directory: env.Directory}
 	p.prover = prover{mirrors: p.Mirrors, logs: map[head.LogID]provenLog{}}
 	safe := home.NewSafe(env, mix.Probe)
-	r := &Relay{env: env, public: p, safe: safe, lodging: newLodging(p, newParking(safe.BytesOf)), tickets: newTickets(env.MemoryFor(host.Tickets))}
+	r := &Relay{env: env, clients: newTally(), public: p, safe: safe, lodging: newLodging(p, newParking(safe.BytesOf)), tickets: newTickets(env.MemoryFor(host.Tickets))}
 	r.pollen = pollen.New(env, pollen.Public{Common: p.common, Rival: p.rival, Rejoin: p.rejoin, Largest: p.largest, Forked: p.Forked, Proofs: p.prover.ahead})
 	r.custody = custody.New(env, custody.Hooks{Safe: r.lodging.isSafe, Adopt: r.adopt, Fate: r.fate, CaughtUp: p.Feed.Ready()})
 	r.lodging.custody = r.custody
@@ -68,6 +71,7 @@ func New(env host.Env) *Relay {
 	})
 	safe.HandOver = r.mix.HandOver
 	r.copies, r.folder = home.NewKeeper(env, nil), fold.New(env, directory.Relay, p.Ledger)
+	r.load = r.mix.Load
 	r.folder.Pollen = func(log head.LogID) head.Head {
 		grain, _ := r.Pollen().Of(log)
 		return grain.Head
