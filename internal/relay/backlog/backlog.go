@@ -99,9 +99,13 @@ type Backlog struct {
 
 // Counts is about the heads that have had their crowd.
 type Counts struct {
-	// Waiting and Spare have not ended. Queued are those of both that have not had their turn.
-	Waiting, Spare, Queued int
-	Ended                  int64
+	// Urgent, Spare and the others, Waiting, have not ended. Queued are those that have not had their turn.
+	Urgent, Waiting, Spare, Queued int
+	Ended                          int64
+}
+
+func (c *Counts) of(of class) *int {
+	return [classes]*int{urgent: &c.Urgent, ordinary: &c.Waiting, spare: &c.Spare}[of]
 }
 
 // Open returns an empty backlog under a prefix of keys. It takes room bytes of heads, and as many
@@ -202,10 +206,8 @@ func (b *Backlog) Release(cutoff, now time.Time) {
 	for ; n < len(b.uncrowded) && b.uncrowded[n].came <= until; n++ {
 		h := b.uncrowded[n]
 		b.queues[h.class].push(h.line, h.slot)
-		if b.counts.Queued++; h.class == spare {
-			b.counts.Spare++
-		} else {
-			b.counts.Waiting++
+		*b.counts.of(h.class)++
+		if b.counts.Queued++; h.class != spare {
 			b.releases.add(h.number, now)
 		}
 	}
@@ -259,10 +261,7 @@ func (b *Backlog) End(t Turn) {
 }
 
 func (b *Backlog) endTurn(s slot) {
-	if s.class == spare {
-		b.counts.Spare--
-	} else {
-		b.counts.Waiting--
+	if *b.counts.of(s.class)--; s.class != spare {
 		b.releases.end(s.number)
 	}
 }

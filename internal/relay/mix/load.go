@@ -12,13 +12,15 @@ const (
 	paceSpan = 2 * time.Second
 	// newPace is the weight of the latest span.
 	newPace = 0.3
+	// So few heads may be late for other reasons than a full road.
+	fewHeads = 256
 	// A road that has brought nothing for roadLife is none.
 	roadLife = 10 * time.Second
 )
 
 // Load is what the door needs to know of the road. It counts each hand-in's heads, and so shows nothing of which they are.
 type Load struct {
-	// Waiting and Spare count the heads that have had their crowd, and have no receipt.
+	// Waiting and Spare count the heads that have had their crowd, have no receipt, and are not urgent.
 	Waiting, Spare int
 	// Pace is how many heads a second the road took when it was last the limit. It is zero if it never was.
 	Pace float64
@@ -37,10 +39,12 @@ func (m *Mix) Load() Load {
 type gauge struct {
 	mu   sync.Mutex
 	load Load
-	// The span began at since, when so many heads had ended. drained is set if the line was empty in it.
+	// The span began at since, when so many heads had ended. drained is set if the line was empty in it,
+	// and fewest is the least that were without a receipt.
 	since   time.Time
 	ended   int64
 	drained bool
+	fewest  int
 	// moved is the end of the last span in which heads ended, or none waited.
 	moved time.Time
 }
@@ -50,16 +54,18 @@ func (g *gauge) note(counts backlog.Counts, inReach bool, now time.Time) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.drained = g.drained || counts.Queued == 0
+	g.fewest = min(g.fewest, counts.Waiting+counts.Spare)
 	wasMoving := now.Sub(g.moved) < 2*paceSpan
 	if span := now.Sub(g.since); span >= paceSpan {
 		pace := float64(counts.Ended-g.ended) / span.Seconds()
-		switch limited := !g.drained && pace > 0 && wasMoving; {
+		queuedOnRoad := g.fewest > max(fewHeads, 2*int(counts.Ended-g.ended))
+		switch limited := (!g.drained || queuedOnRoad) && pace > 0 && wasMoving; {
 		case limited && g.load.Pace == 0:
 			g.load.Pace = pace
 		case limited || g.load.Pace > 0 && pace > g.load.Pace:
 			g.load.Pace += newPace * (pace - g.load.Pace)
 		}
-		if g.since, g.ended, g.drained = now, counts.Ended, false; pace > 0 || counts.Waiting+counts.Spare == 0 {
+		if g.since, g.ended, g.drained, g.fewest = now, counts.Ended, false, counts.Waiting+counts.Spare; pace > 0 || counts.Waiting+counts.Spare == 0 {
 			g.moved = now
 		}
 	}

@@ -16,7 +16,7 @@ func (m *Mix) registerMetrics() {
 		func() float64 { return m.core.SinceCrowd(time.Now()).Seconds() })
 	gauge("treepollen_mix_seconds_without_receipt", "Seconds since the crowd of the head that has waited longest for its receipt.",
 		func() float64 { return m.backlog.LongestWait(time.Now()).Seconds() })
-	gauge("treepollen_mix_backlog_heads", "Heads that have had their crowd and have no receipt, but for spare ones.",
+	gauge("treepollen_mix_backlog_heads", "Heads that have had their crowd and have no receipt, but for spare and urgent ones.",
 		func() float64 { return float64(m.Load().Waiting) })
 	gauge("treepollen_mix_spare_heads", "Heads that got retry, have had their crowd and have no receipt.",
 		func() float64 { return float64(m.Load().Spare) })
