@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"strings"
@@ -17,6 +18,7 @@ type planFlags struct {
 	seed      uint64
 	machines  string
 	firstPort int
+	host      string // of a run on this machine; empty draws one
 }
 
 func (f *planFlags) register(cmd *cobra.Command) {
@@ -34,6 +36,7 @@ func (f *planFlags) plan(cmd *cobra.Command, path string) (*plan.Plan, error) {
 		s.Seed = f.seed
 	}
 	machines := plan.ThisMachine()
+	machines[0].Host = cmp.Or(f.host, machines[0].Host)
 	if f.machines != "" {
 		if machines, err = plan.ParseMachines(f.machines); err != nil {
 			return nil, err

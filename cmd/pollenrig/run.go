@@ -114,6 +114,7 @@ func (f *runFlags) configure(cmd *cobra.Command, path string) (config run.Config
 		Machine: f.index, Data: f.data, Out: f.out, Stores: f.stores, OwnCores: f.ownCores, WholeSettle: f.wholeSettle, Overtime: f.overtime,
 		Log: slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)),
 	}
+	f.host = run.HostOf(f.stores)
 	if config.Plan, err = f.plan(cmd, path); err != nil {
 		return config, err
 	}

@@ -38,11 +38,17 @@ func newConn(socket net.Conn, secure *tls.Config, bytes *atomic.Int64) *conn {
 	return c
 }
 
-// reset closes c, and leaves no port in TIME_WAIT. One driver stands for millions of machines, and has the ports of one.
-func (c *conn) reset() {
-	if tcp, ok := c.socket.(*net.TCPConn); ok {
+// dialAny makes a connection that ends with a reset, which leaves no port in TIME_WAIT.
+// One driver stands for millions of machines, and has the ports of one.
+func dialAny(address string, deadline time.Time) (net.Conn, error) {
+	socket, err := (&net.Dialer{Deadline: deadline, KeepAlive: -1}).Dial("tcp", address)
+	if tcp, ok := socket.(*net.TCPConn); ok {
 		_ = tcp.SetLinger(0)
 	}
+	return socket, err
+}
+
+func (c *conn) discard() {
 	_ = c.socket.Close()
 	readers.Put(c.reader)
 }

@@ -19,7 +19,7 @@ type history struct {
 	until  time.Time // clients fetch no head after this
 	afresh bool
 	// signed saves signatures, and limits nothing: a head that is not here is made anew.
-	signed [1 << 14]atomic.Pointer[signedHead]
+	signed [1 << 17]atomic.Pointer[signedHead]
 }
 
 type signedHead struct {

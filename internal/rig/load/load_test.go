@@ -4,21 +4,16 @@ import (
 	"bufio"
 	"bytes"
 	"context"
-	"fmt"
 	"io"
 	"math"
 	"math/rand/v2"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
-	"runtime/debug"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"github.com/valyala/fasthttp"
 
 	"keelstone.example/treepollen/client"
 	"keelstone.example/treepollen/internal/rig/plan"
@@ -140,45 +135,6 @@ func newClients(t testing.TB, text string, writers int, serve func(rank int) str
 func answerFor(body []byte, status string) string {
 	result := `{"status":"` + status + `"}`
 	return `{"heads":[` + result + strings.Repeat(","+result, bytes.Count(body, []byte("\n\n"))-1) + `]}`
-}
-
-// BenchmarkOffer measures what one driver can offer. Its relays are stand-ins in this process,
-// which acknowledge everything at once. There are few, as both ends of each connection take a file.
-func BenchmarkOffer(b *testing.B) {
-	defer debug.SetGCPercent(debug.SetGCPercent(400)) // as pollenrig does
-	const text = `version = 1
-warmup = "2s"
-duration = "5s"
-network = { relays = 20, auditors = 1 }
-load = { rate = %d, bad_heads = 0, new_connections = 0 }`
-	for _, rate := range []int{11_000, 110_000} {
-		b.Run(fmt.Sprint(rate), func(b *testing.B) {
-			c, _ := newClients(b, fmt.Sprintf(text, rate), 1+rate/RatePerRecord, func(int) string { return instantRelay(b) })
-			ctx, cancel := context.WithDeadline(b.Context(), c.config.Zero.Add(6*time.Second))
-			defer cancel()
-			c.Run(ctx)
-			tallies, err := c.Tallies()
-			sum, sumErr := Sum(tallies)
-			if err != nil || sumErr != nil {
-				b.Fatal(err, sumErr)
-			}
-			b.ReportMetric(float64(sum.Acknowledged-sum.Retried)/5, "first-tries/s")
-			b.ReportMetric(float64(sum.P50.Microseconds())/1000, "p50-ms")
-			b.ReportMetric(float64(sum.P99.Microseconds())/1000, "p99-ms")
-		})
-	}
-}
-
-func instantRelay(b *testing.B) (url string) {
-	ln, err := new(net.ListenConfig).Listen(b.Context(), "tcp", "127.0.0.1:0")
-	if err != nil {
-		b.Fatal(err)
-	}
-	b.Cleanup(func() { _ = ln.Close() })
-	go func() {
-		_ = fasthttp.Serve(ln, func(r *fasthttp.RequestCtx) { r.SetBodyString(answerFor(r.PostBody(), "durable")) })
-	}()
-	return "http://" + ln.Addr().String()
 }
 
 func FuzzReadResponse(f *testing.F) {

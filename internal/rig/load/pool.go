@@ -108,7 +108,11 @@ func (p *pool) dial(deadline time.Time) (*conn, error) {
 	if at := p.refused.Load(); at != nil && time.Since(*at) < memory {
 		return nil, syscall.ECONNREFUSED
 	}
-	dialed, err := (&net.Dialer{Deadline: deadline, KeepAlive: -1}).Dial("tcp", p.address)
+	dial := dialTCP
+	if p.tls != nil { // Its writes come in a row, so Nagle's algorithm must be off.
+		dial = dialAny
+	}
+	dialed, err := dial(p.address, deadline)
 	if errors.Is(err, syscall.ECONNREFUSED) {
 		p.refused.Store(new(time.Now()))
 	}
@@ -151,7 +155,7 @@ func (p *pool) leave(c *conn, keep bool) {
 	}
 	p.mu.Unlock()
 	if c != nil && !keep {
-		c.reset()
+		c.discard()
 	}
 }
 

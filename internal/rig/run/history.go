@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -26,14 +27,32 @@ const (
 // past says what a set of stores has been taught.
 type past struct {
 	Network string    `json:"network"` // all of the scenario that the stores depend on
-	Epoch   time.Time `json:"epoch"`   // of the logs
+	Host    string    `json:"host"`
+	Epoch   time.Time `json:"epoch"` // of the logs
 	Through time.Time `json:"through"`
+}
+
+func pastOf(stores string) (saved past, err error) {
+	data, err := os.ReadFile(filepath.Join(stores, pastFile))
+	if err == nil {
+		err = json.Unmarshal(data, &saved)
+	}
+	return saved, err
+}
+
+// HostOf returns the loopback address at which saved stores expect their peers, if there are any.
+func HostOf(stores string) string {
+	if saved, err := pastOf(stores); stores != "" && err == nil && net.ParseIP(saved.Host).IsLoopback() {
+		return saved.Host
+	}
+	return ""
 }
 
 // readPast reports whether there are stores to start from.
 func (m *machine) readPast() (found bool, err error) {
 	s := m.Plan.Scenario
-	m.past = past{fmt.Sprintf("seed %d, %+v, logs %+v", s.Seed, s.Network, s.Logs), m.epoch, m.epoch.Add(-s.Network.History.Duration)}
+	network := fmt.Sprintf("seed %d, %+v, logs %+v, from %s", s.Seed, s.Network, s.Logs, m.Plan.Nodes[0].URL)
+	m.past = past{network, m.Plan.Machines[0].Host, m.epoch, m.epoch.Add(-s.Network.History.Duration)}
 	switch {
 	case s.Network.History.Duration > 0 && !m.alone():
 		return false, errors.New("network.history needs a run without --machines or --drivers")
@@ -45,11 +64,7 @@ func (m *machine) readPast() (found bool, err error) {
 	if entries, err := os.ReadDir(m.Stores); errors.Is(err, fs.ErrNotExist) || err == nil && len(entries) == 0 {
 		return false, nil
 	}
-	var saved past
-	data, err := os.ReadFile(filepath.Join(m.Stores, pastFile))
-	if err == nil {
-		err = json.Unmarshal(data, &saved)
-	}
+	saved, err := pastOf(m.Stores)
 	if err != nil {
 		return false, fmt.Errorf("%s is neither empty nor a finished set of stores: %w", m.Stores, err)
 	}

@@ -125,3 +125,17 @@ func (b *Branch) Node(level int, n int64) Hash {
 		return tlog.NodeHash(b.Node(level-1, 2*n), b.Node(level-1, 2*n+1))
 	}
 }
+
+// tile returns the hashes of a tile, one after another.
+func (b *Branch) tile(t tlog.Tile) []byte {
+	data, start := make([]byte, t.W*tlog.HashSize), t.N*tileWidth
+	hash := func(i int) Hash { return b.Node(t.L*tileHeight, start+int64(i)) }
+	if t.L == 0 && start+int64(t.W) <= b.forkAt {
+		leaves := b.log.cycle.leaves(start)
+		hash = func(i int) Hash { return leaves[i] }
+	}
+	for i := range t.W {
+		*(*Hash)(data[i*tlog.HashSize:]) = hash(i)
+	}
+	return data
+}

@@ -35,14 +35,15 @@ const (
 type cycle struct {
 	seed  Hash
 	parts [periodTiles]atomic.Pointer[[tileWidth / partWidth]Hash]
+	tiles [periodTiles]atomic.Pointer[[tileWidth]Hash] // those that were served
 	table [maxLevel - tileHeight + 1][periodTiles]atomic.Pointer[Hash]
 }
 
 // recentCycles lets logs with the same entries share their table, which takes 0.1 s to fill.
-var recentCycles [256]atomic.Pointer[cycle]
+var recentCycles [64]atomic.Pointer[cycle]
 
 func cycleOf(seed Hash) *cycle {
-	slot := &recentCycles[seed[0]]
+	slot := &recentCycles[int(seed[0])%len(recentCycles)]
 	c := slot.Load()
 	if c == nil || c.seed != seed {
 		c = &cycle{seed: seed}
@@ -84,6 +85,20 @@ func (c *cycle) part(start int64) Hash {
 		slot.Store(parts)
 	}
 	return parts[(start-first)/partWidth]
+}
+
+// leaves returns the hashes of the tile that begins at start.
+func (c *cycle) leaves(start int64) *[tileWidth]Hash {
+	slot := &c.tiles[start/tileWidth%periodTiles]
+	leaves := slot.Load()
+	if leaves == nil {
+		leaves = new([tileWidth]Hash)
+		for i := range leaves {
+			leaves[i] = c.subtree(0, start+int64(i))
+		}
+		slot.Store(leaves)
+	}
+	return leaves
 }
 
 func (c *cycle) join(level int, start int64) Hash {
