@@ -158,6 +158,24 @@ func TestTwoCoreSet(t *testing.T) {
 	}
 }
 
+func TestRunsStartFromSavedStores(t *testing.T) {
+	const name = "two-cores/history"
+	q := newQueue(t)
+	defer q.Wait()
+	q.run(name, coresFor(name), func(t *testing.T) {
+		stores := t.TempDir()
+		for range 2 { // The first run makes them.
+			out := recordDir(t)
+			if err := runAndLogCost(t, rig(t, name, out, "--stores", stores)); err != nil {
+				t.Fatal(err)
+			}
+			if c := passed(t, out).Cost; min(c.RelayCPU, c.AuditorCPU, c.RigCPU) <= 0 || min(c.Frames, c.Syncs, c.PeerBytes, c.ClientBytes, c.LogRequests) <= 0 {
+				t.Errorf("a part was not counted: %v", c)
+			}
+		}
+	})
+}
+
 func TestSixtyRelaySet(t *testing.T) {
 	requireLong(t)
 	if runtime.NumCPU() < 16 {

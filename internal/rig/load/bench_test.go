@@ -82,7 +82,7 @@ func BenchmarkOffer(b *testing.B) {
 warmup = "5s"
 duration = "5s"
 network = { relays = %d, auditors = 1 }
-load = { rate = %d, bad_heads = 0 }`, standIns, min(20_000, 800*runtime.NumCPU()))
+load = { rate = %d, bad_heads = 0 }`, standIns, min(20_000, 1250*runtime.NumCPU()))
 	for _, age := range []string{"cold", "mature"} {
 		b.Run(age, func(b *testing.B) {
 			urls := startStandIns(b, age)

@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-// dialTCP saves a third of package net's work for each connection: four system calls, a context,
+// dialTCP spares each connection some of package net's system calls, a context,
 // and on loopback a trip through the poller.
 func dialTCP(address string, deadline time.Time) (net.Conn, error) {
 	to, err := netip.ParseAddrPort(address)

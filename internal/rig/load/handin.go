@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"iter"
 	"net/http"
 	"net/netip"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -144,9 +146,11 @@ var allDurable = slices.Repeat([]record.Result{{Status: record.Durable}}, 256)
 // its 10 KB would cost the driver more than the hand-in costs the relay.
 func (a *attempt) read(h *handIn) (answer record.Answer, proofs int) {
 	proofs = a.count(`"proof":`)
-	if !h.audited && a.count(`"status":"durable"`) == len(h.heads) && a.count(`evidence"`)+a.count(`_budget"`) == 0 {
-		_, rest, _ := bytes.Cut(a.body, []byte(`ticket":"`))
-		ticket, _, _ := bytes.Cut(rest, []byte(`"`))
+	if !h.audited && a.count(`"status":"durable"`) == len(h.heads) && a.count(`evidence":`)+a.count(`_budget":`) == 0 {
+		var ticket []byte
+		for rest := range a.after(`"ticket":"`) {
+			ticket, _, _ = bytes.Cut(rest, []byte(`"`))
+		}
 		return record.Answer{Heads: allDurable[:len(h.heads)], Ticket: string(ticket)}, proofs
 	}
 	if json.Unmarshal(a.body, &answer) != nil {
@@ -155,9 +159,27 @@ func (a *attempt) read(h *handIn) (answer record.Answer, proofs int) {
 	return answer, proofs
 }
 
-// count leaves out a leading quote, since a search is fastest when it begins with a rare byte.
-func (a *attempt) count(text string) int {
-	return bytes.Count(a.body, bytes.TrimPrefix([]byte(text), []byte(`"`)))
+// after yields what follows each copy of field. It searches for the field's colon, which base64 lacks.
+func (a *attempt) after(field string) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		colon := strings.IndexByte(field, ':')
+		for rest := a.body; len(rest) > colon; rest = rest[1:] {
+			skip := bytes.IndexByte(rest[colon:], ':')
+			if skip < 0 {
+				return
+			}
+			if rest = rest[skip:]; bytes.HasPrefix(rest, []byte(field)) && !yield(rest[len(field):]) {
+				return
+			}
+		}
+	}
+}
+
+func (a *attempt) count(field string) (n int) {
+	for range a.after(field) {
+		n++
+	}
+	return n
 }
 
 func appendRequest(b []byte, h *handIn, target string, body ...[]byte) []byte {

@@ -10,11 +10,15 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"regexp"
 	"strconv"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/rig/record"
 )
 
@@ -47,6 +51,65 @@ func TestClientsHoldHeadsOfEveryAge(t *testing.T) {
 	}
 	if math.Abs(overAnHour/draws-0.49) > 0.03 || math.Abs(overAMonth/draws-0.086) > 0.02 || len(distinct) < draws*6/10 {
 		t.Errorf("of %d heads, %v are over an hour old, %v over a month, and %d distinct", draws, overAnHour, overAMonth, len(distinct))
+	}
+}
+
+func TestEachClientOfALogThatSignsAfreshHasItsOwnHead(t *testing.T) {
+	c, _ := newClients(t, strings.Replace(oneLog, "relays = 3", `relays = 3, afresh = ["only"]`, 1), 1, nowhere)
+	log, random, distinct := c.histories[0], rand.New(rand.NewPCG(1, 1)), map[head.ID]bool{}
+	const draws = 200
+	for range draws {
+		h, err := c.config.Plan.Editions[0].Directory.Logs().Open(log.draw(random, c.config.Zero))
+		if err != nil || h.Tree().Hash != log.sim.Root(h.Size()) {
+			t.Fatalf("%v is not the log's (%v)", h, err)
+		}
+		distinct[h.ID()] = true
+	}
+	if len(distinct) != draws {
+		t.Errorf("%d of %d heads are distinct", len(distinct), draws)
+	}
+}
+
+// The relays turn each head away once, and forget their first ticket.
+func TestTeachingGoesOnUntilEveryHeadIsProven(t *testing.T) {
+	var mu sync.Mutex
+	var tickets [][]string
+	seen, proven := map[string]bool{}, map[string]bool{}
+	relay := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		mu.Lock()
+		defer mu.Unlock()
+		var answer record.Answer
+		if ticket, err := strconv.Atoi(string(body)); err != nil {
+			var taken []string
+			for _, note := range regexp.MustCompile(`(?sU).+\n\n.+\n`).FindAllString(string(body), -1) {
+				if seen[note] {
+					answer.Heads, taken = append(answer.Heads, record.Result{Status: record.Durable}), append(taken, note)
+				} else {
+					answer.Heads, taken, seen[note] = append(answer.Heads, record.Result{Status: record.Retry}), append(taken, ""), true
+				}
+			}
+			answer.Ticket, tickets = strconv.Itoa(len(tickets)), append(tickets, taken)
+		} else if ticket > 0 {
+			for _, note := range tickets[ticket] {
+				answer.Heads, proven[note] = append(answer.Heads, record.Result{State: "consistent"}), true
+			}
+		}
+		_ = json.NewEncoder(w).Encode(answer)
+	}))
+	defer relay.Close()
+	c, _ := newClients(t, oneLog, 1, func(int) string { return relay.URL })
+	log, taught := c.histories[0].sim, new(atomic.Int64)
+	to := log.Config().Epoch
+	if err := c.Teach(t.Context(), to.Add(-199*time.Second), to, taught); err != nil || taught.Load() != 200 {
+		t.Fatalf("taught %d heads, want 200 (%v)", taught.Load(), err)
+	}
+	mu.Lock()
+	defer mu.Unlock()
+	for age := range time.Duration(200) {
+		if !proven[string(log.HeadAt(to.Add(-age*time.Second)).Note)] {
+			t.Fatalf("the head that is %d s old has no proof", age)
+		}
 	}
 }
 

@@ -6,8 +6,11 @@ import (
 	"net/http/httptest"
 	"os"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
+
+	"keelstone.example/treepollen/internal/machine/must"
 )
 
 func TestARequestKeepsItsConnectionAfterItsClientLeaves(t *testing.T) {
@@ -41,5 +44,17 @@ func TestARequestKeepsItsConnectionAfterItsClientLeaves(t *testing.T) {
 	p.turns.Release(1)
 	if err := get("/third", time.Minute); err != nil || r.status != http.StatusOK {
 		t.Errorf("the third request got %d, %v", r.status, err)
+	}
+}
+
+func TestAClosedPortIsKnownNotToHaveBeenSentTheRequest(t *testing.T) {
+	// A connection's own end holds a port at which nothing listens.
+	relay := httptest.NewServer(nil)
+	defer relay.Close()
+	holder := must.Get(dialAny(relay.Listener.Addr().String(), time.Time{}))
+	defer holder.Close()
+	err := newPool("http://"+holder.LocalAddr().String(), 1).do([]byte("x"), true, time.Minute, new(response))
+	if !neverSent(err) || !errors.Is(err, syscall.ECONNREFUSED) {
+		t.Errorf("the request ended with %v", err)
 	}
 }

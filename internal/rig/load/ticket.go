@@ -149,7 +149,7 @@ func (t *ticket) collect() (waiting bool) {
 
 // states skims the answer to a ticket for the state of each head.
 func (a *attempt) states() (states []string) {
-	for _, rest := range bytes.Split(a.body, []byte(`"state":"`))[1:] {
+	for rest := range a.after(`"state":"`) {
 		state, _, _ := bytes.Cut(rest, []byte(`"`))
 		states = append(states, string(state))
 	}
