@@ -162,7 +162,7 @@ func TestRunsStartFromSavedStores(t *testing.T) {
 	const name = "two-cores/history"
 	q := newQueue(t)
 	defer q.Wait()
-	q.run(name, coresFor(name), func(t *testing.T) {
+	q.run(name, coresFor(name)+1, func(t *testing.T) { // TLS and ECDSA cost more.
 		stores := t.TempDir()
 		for range 2 { // The first run makes them.
 			out := recordDir(t)

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	lessonHeads, lessonsPerCore = 64, 8
+	lessonHeads, lessonsPerCore = 64, 16
 	// lessonLimit is the network's own promise.
 	lessonLimit = 10 * time.Minute
 	lessonPause = 500 * time.Millisecond

@@ -95,11 +95,7 @@ func (a *answer) sendTile(path string) {
 		http.NotFound(a.w, a.r)
 		return
 	}
-	data := make([]byte, 0, tile.W*tlog.HashSize)
-	for i := range int64(tile.W) {
-		hash := a.branch.Node(tile.L*tileHeight, tile.N*tileWidth+i)
-		data = append(data, hash[:]...)
-	}
+	data := a.branch.tile(tile)
 	if a.quirks[CorruptTiles] {
 		data[len(data)-1] ^= 1
 	}
