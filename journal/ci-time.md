@@ -63,6 +63,20 @@ Which of those cost the time is unmeasured; it has the first run's settings agai
 
 So the schedule alone cannot reach 25 minutes. That needs a road that keeps up, and a cheaper hand-in.
 
+## Cheaper simulations
+
+At fa74eb9 CI took 32 minutes: 14, 9 and 9. On three cores, with the profiler on, `internal/rig/sim` then took 588 s of CPU, and now takes 432.
+
+| Change | Share of the first profile |
+|---|---|
+| Logs with the same entries share their table of hashes, which each test filled anew | 7.5%, now gone |
+| The nodes of one process check each head's Ed25519 signature once, with the standard library | 7.4%, now 1.5 |
+| A simulated call's goroutine grows its stack in one step | all growing was 8.7%, now 4.9 |
+| The collector waits for 128 MiB more garbage | 9.7%; what is left was not read off |
+
+The growth test gained only 9%, in 40 simulated seconds of 400 relays. Its profile is timers, goroutines and calls, with no peak.
+It ended 136 s after all else in its phase, so the small scenarios no longer wait for it, and the floods follow it on its cores.
+
 ## What failed, and wrong guesses
 
 - **That the `two-cores` scenarios fit two cores.** aee4ff0 pinned each to two or four. `fork-shapes` fell behind for good, and again on 2.8 shared cores.
