@@ -80,8 +80,11 @@ func (f frame) writeTo(w *bufio.Writer) error {
 	return err
 }
 
-// SentFrames and SentBytes count what this process has sent to peers, before TLS.
-var SentFrames, SentBytes atomic.Int64
+// These count what this process has sent to peers, before TLS.
+var (
+	SentFrames atomic.Int64
+	SentBytes  atomic.Int64
+)
 
 // writers each hold one TLS record. They are shared, since most connections are quiet or brief.
 var writers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 16<<10) }}

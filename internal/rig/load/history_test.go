@@ -106,8 +106,8 @@ func TestTeachingGoesOnUntilEveryHeadIsProven(t *testing.T) {
 	}
 	mu.Lock()
 	defer mu.Unlock()
-	for age := range time.Duration(200) {
-		if !proven[string(log.HeadAt(to.Add(-age*time.Second)).Note)] {
+	for age := range 200 {
+		if !proven[string(log.HeadAt(to.Add(-time.Duration(age)*time.Second)).Note)] {
 			t.Fatalf("the head that is %d s old has no proof", age)
 		}
 	}
