@@ -39,7 +39,9 @@ Both are of [H10](h10-one-lying-poll.md)'s kind. Each showed in simulation and w
 **The log went dark, and the fork became pollen.** An auditor without answers cosigned whatever any other had polled. It now goes only as far as a majority has polled or cosigned.
 So the pollen stands still if a log answers fewer auditors than a quorum, which looks the same. Tests: `TestAForkThatOneAuditorPolledIsNoPollenThoughTheLogGoesDark`, `TestAnAuditorThatTheLogShunsCosignsWhatMostHavePolled`.
 
-Tips still follow in the dark. An honest log's last head also reaches one auditor first, and its hashes must not stay on one disk.
+Retiring the log did the same, since one auditor's poll then set the limit for all. Without a majority, each now asks the log itself (simulated only: `TestAForkThatOneAuditorPolledIsNoPollenThoughTheLogIsRetired`).
+
+Tips still follow, for a dark or retired log. An honest log's last head also reaches one auditor first, and its hashes must not stay on one disk.
 
 **Restarts spread the fork.** A starting auditor's refill took any larger tip. After four restarts, all five auditors were on the fork of an idle log.
 The refill now gives the first polls 3 s, and no other auditor moves a tip that this one's polls show. Test: `TestRestartsLeadNoAuditorOntoAForkThatAnotherPolled`.

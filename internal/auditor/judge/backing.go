@@ -93,7 +93,7 @@ func (j *Judge) seekBacking(ctx context.Context) {
 		for _, log := range j.env.Directory.Get().Logs().All() {
 			asking.Go(func() {
 				j.agreeOnOutlook(ctx, log.ID())
-				j.agreeOnCeiling(ctx, log)
+				j.raiseCeiling(ctx, log)
 			})
 		}
 	}
@@ -114,27 +114,4 @@ func (j *Judge) agreeOnOutlook(ctx context.Context, log head.LogID) {
 			o.agreed, o.agreedAt = size, began
 		}
 	})
-}
-
-// agreeOnCeiling learns how far most auditors have polled a log that does not answer this one.
-func (j *Judge) agreeOnCeiling(ctx context.Context, log *head.Log) {
-	m := j.Mirrors.Of(log.ID())
-	if m == nil || !IsAsked(log) {
-		return
-	}
-	tip, _ := m.Tip()
-	ceiling := j.ceiling(log, 0)
-	if _, answering := m.Served(0); answering || tip.Size() <= ceiling {
-		return
-	}
-	var trees []head.Tree
-	for _, h := range j.Common(log, offeredAtOnce) {
-		if h.Size() > ceiling {
-			trees = append(trees, h.Tree())
-		}
-	}
-	if len(trees) > 0 {
-		size := j.backedByMost(ctx, backingRequest{Log: log.ID(), Trees: trees, ToCosign: true})
-		j.with(log.ID(), func(d *docket) { d.polledByMost = max(d.polledByMost, size) })
-	}
 }

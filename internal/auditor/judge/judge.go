@@ -76,10 +76,9 @@ type docket struct {
 	suspect   feed.Key
 	reviewing bool
 	// ahead is the head above the tip that was last tried as the outlook's top.
-	ahead   feed.Key
-	outlook outlook
-	// polledByMost is as far as a majority of the auditors has said that the log showed them the branch.
-	polledByMost int64
+	ahead     feed.Key
+	outlook   outlook
+	confirmed confirmation
 	// offered is the size of the last cosignature for relays. The log has been asked about milestones above it.
 	offered    int64
 	milestones []feed.Key

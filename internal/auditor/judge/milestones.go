@@ -50,25 +50,6 @@ func (j *Judge) ToCosign(log *head.Log, offered, cosigned int64) (heads []head.H
 	return append(heads, newest...)
 }
 
-// ceiling is as far as the log had shown its branch to this auditor, age ago. So no quorum rests on
-// one lying answer. An auditor that gets no answers takes the word of a majority.
-func (j *Judge) ceiling(log *head.Log, age time.Duration) int64 {
-	m := j.Mirrors.Of(log.ID())
-	switch {
-	case m == nil || log.URL == "":
-	case log.Retired: // A witness call may have taken the tip past its last checkpoint.
-		if last := j.commonUpTo(log, polled, head.MaxTreeSize, 1); len(last) > 0 {
-			size, _ := m.Served(age)
-			return max(size, last[0].Size())
-		}
-	default:
-		size, _ := m.Served(age)
-		j.with(log.ID(), func(d *docket) { size = max(size, d.polledByMost) })
-		return size
-	}
-	return head.MaxTreeSize
-}
-
 // milestones returns the roundest that are above one size and not above another, in order.
 func (j *Judge) milestones(log *head.Log, above, upTo int64) (records []feed.Record) {
 	if above <= 0 || above >= upTo {

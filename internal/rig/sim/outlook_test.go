@@ -226,3 +226,18 @@ func TestANewAuditorTakesTheHashesThatALogNoLongerShows(t *testing.T) {
 		w.everyAuditor(20*time.Second, "has the whole branch", func(name string) bool { return w.logStatus(name).Size == 1000 })
 	})
 }
+
+func TestAForkThatOneAuditorPolledIsNoPollenThoughTheLogIsRetired(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		log := logOfSize(simlog.RFC6962, 1000)
+		w := newWorld(t, 3, 5, directory.Timing{}, sim.Log{Log: log})
+		w.behind(provingFork(log, "1100")).BootAll()
+		w.pollenReaches(20*time.Second, 1000)
+		view := log.Fork("victim", 1000).Lead(100)
+		log.Show(view, "victim", w.auditors[0])
+		w.held(10*time.Second, view.Head())
+		w.amend(w.auditors[0], retire)
+		time.Sleep(time.Minute)
+		w.pollenReaches(0, 1000)
+	})
+}

@@ -1,0 +1,83 @@
+package judge
+
+import (
+	"context"
+	"time"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/shared/mirror"
+)
+
+// confirmation is what stands in for an auditor's own polls, where a log is retired or does not answer it.
+type confirmation struct {
+	size int64
+	// wanted is the size that has been sought since then, and next is when to try again.
+	wanted      int64
+	since, next time.Time
+}
+
+// isDue pauses the longer, the longer a size has been sought. A dark log's last head may never be confirmed.
+func (c *confirmation) isDue(wanted int64) bool {
+	now := time.Now()
+	if wanted != c.wanted {
+		c.wanted, c.since = wanted, now
+	} else if now.Before(c.next) {
+		return false
+	}
+	c.next = now.Add(min(now.Sub(c.since)/2, maxRetry))
+	return true
+}
+
+// ceiling is as far as the log had shown its branch to this auditor, age ago. So no quorum rests on
+// one lying answer. An auditor that gets no answers takes the word of a majority.
+func (j *Judge) ceiling(log *head.Log, age time.Duration) int64 {
+	m := j.Mirrors.Of(log.ID())
+	if m == nil || log.URL == "" || log.Retired && len(j.commonUpTo(log, polled, head.MaxTreeSize, 1)) == 0 {
+		return head.MaxTreeSize
+	}
+	size, _ := m.Served(age)
+	j.with(log.ID(), func(d *docket) { size = max(size, d.confirmed.size) })
+	return size
+}
+
+// raiseCeiling seeks to confirm the heads that only other auditors have polled.
+func (j *Judge) raiseCeiling(ctx context.Context, log *head.Log) {
+	m := j.Mirrors.Of(log.ID())
+	if m == nil {
+		return
+	}
+	tip, _ := m.Tip()
+	ceiling := j.ceiling(log, 0)
+	j.with(log.ID(), func(d *docket) { ceiling = max(ceiling, d.offered) })
+	if _, answering := m.Served(0); answering && !log.Retired || tip.Size() <= ceiling {
+		return
+	}
+	var trees []head.Tree
+	for _, h := range j.commonUpTo(log, polled, head.MaxTreeSize, offeredAtOnce) {
+		if h.Size() > ceiling {
+			trees = append(trees, h.Tree())
+		}
+	}
+	due := false
+	if j.with(log.ID(), func(d *docket) { due = len(trees) > 0 && d.confirmed.isDue(trees[len(trees)-1].N) }); !due {
+		return
+	}
+	size := j.backedByMost(ctx, backingRequest{Log: log.ID(), Trees: trees, ToCosign: true})
+	if wanted := trees[len(trees)-1]; log.Retired && size < wanted.N && showsNow(ctx, m, wanted) {
+		size = wanted.N
+	}
+	j.with(log.ID(), func(d *docket) { d.confirmed.size = max(d.confirmed.size, size) })
+}
+
+// showsNow reports whether the head that a log serves extends a tree. Unlike a poll it publishes
+// nothing, which the other auditors would have to confirm in turn.
+func showsNow(ctx context.Context, m *mirror.Mirror, tree head.Tree) bool {
+	ctx, cancel := context.WithTimeout(ctx, askLimit)
+	defer cancel()
+	latest, err := m.AskLatest(ctx)
+	if err != nil || latest.Size() < tree.N {
+		return false
+	}
+	link, err := m.AskBetween(ctx, tree, latest)
+	return err == nil && link.From == tree
+}
