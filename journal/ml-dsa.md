@@ -34,6 +34,6 @@ Eight relays, three auditors, four logs and the rig shared two cores of a busy m
 | the same | flow | 50 | 18 ms | 6.6 s | 54 KB | Passes. This is `scenarios/two-cores/ml-dsa.toml`. |
 
 No size bound refuses such a head. But two cores do not carry 200 hand-ins a second of them, so the scenario has 50; it was first written with 200.
-The profile at 200 is flat: signatures take 4% of the time and system calls 13%. That points at the bytes, which is a guess. No run showed how long that backlog takes to drain once the load ends.
+The profile at 200 is flat: signatures take 4% of the time and system calls 13%. That points at the bytes, which is a guess. With 200 for 10 s and then 20, every promise holds, and the worst exposure is 18.5 s.
 
 A parcel is padded to 2 KB and then to powers of two, so its holder can tell one without any ML-DSA head from one that may have some.

@@ -41,6 +41,7 @@ func TestAnMLDSALogUnderTheNetworksPolicy(t *testing.T) {
 	must.Do(err)
 	log.signer, log.config.Key = must.Get(formats.NewMLDSASigner(private)), public
 	log.serve()
+	log.config.URL, log.config.URLs = log.config.URL+"gone/", []string{log.config.URL}
 	n := startNetwork(t, log.config)
 	auditor := n.Auditors[0]
 
@@ -57,7 +58,7 @@ func TestAnMLDSALogUnderTheNetworksPolicy(t *testing.T) {
 	n.save("policy", policy)
 	pollinate := func(want int, checkpoint []byte) string {
 		file := n.save("file.tlog-proof", proof.TLogProof{Index: 7, Hashes: [][32]byte{{1}}, Checkpoint: checkpoint, ExtraData: []byte("x")}.Marshal())
-		return n.run(want, "pollinate", "--state", "state", "--logs", "policy", "--policy", "policy", "--relay", n.Relays[0].URL, "--wait", "0", file)
+		return n.run(want, "pollinate", "--state", "state", "--logs", "policy", "--policy", "policy", "--relay", n.Relays[0].URL, "--wait", "0", "--no-fetch", file)
 	}
 	n.handIn(common)
 	await(t, "the policy's quorum proves the head", func() bool { return strings.Contains(pollinate(0, common), "proven, let go") })
