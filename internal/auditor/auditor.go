@@ -50,15 +50,16 @@ type Auditor struct {
 func New(env host.Env) *Auditor {
 	j := judge.New(env)
 	refiller := mirror.NewRefiller(j.Mirrors)
-	j.Homes.Restoring = home.Restoring{CopyHashes: refiller.From, Founder: j.Feed.IsFounder, CaughtUp: j.CaughtUp, Upgraded: j.Feed.Upgraded()}
-	j.Homes.Restoring.GiveHashes, j.Homes.Restoring.OwesHashes = refiller.Archives.Trade, j.Mirrors.HasArchivesToTrade
+	homes := &j.Homes.Auditor
+	homes.CopyHashes, homes.GiveHashes, homes.OwesHashes = refiller.From, refiller.Archives.Trade, j.Mirrors.HasArchivesToTrade
+	homes.Founder, homes.Upgraded = j.Feed.IsFounder, j.Feed.Upgraded()
 	custody.AnswerProbes(env)
 	a := &Auditor{
 		Judge: j, env: env, started: clock.Now(), road: road.New(env, j), witness: witness.New(env, j), pledges: pledge.Hold(env),
 		folder: fold.New(env, directory.Auditor, j.Ledger), gatherer: round.NewGatherer(env),
 		archives: refiller.Archives, stranded: home.NewStranded(j.Homes, j.Feed),
 	}
-	a.folder.Homes, j.Homes.Restoring.Copied = j, a.folder.Copied
+	a.folder.Homes, homes.Copied = j, a.folder.Copied
 	j.ShowAsMetrics(a.Status)
 	return a
 }
@@ -95,7 +96,7 @@ func (a *Auditor) Status() api.Status {
 	}
 	// Settled heads never come up, so only the rounds show clients that bring no others.
 	status.Quiet = clock.Now().Sub(a.started) > quietAfter && clock.Now().Sub(status.LastFromClients) > quietAfter && !a.gatherer.ClosedWithin(quietAfter)
-	status.Nodes = a.roll(d)
+	status.Nodes, status.Refill = a.roll(d), a.Judge.Homes.Refill()
 	return status
 }
 

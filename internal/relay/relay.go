@@ -44,9 +44,8 @@ type Relay struct {
 	// Admission goes by clients and load alone.
 	clients *tally
 	load    func() mix.Load
-	// copies makes up for missing auditors. The door never reads it.
+	// copies has the heads that auditors have left here. The door never reads it.
 	copies   *home.Keeper
-	safe     *home.Safe
 	stranded *home.Stranded
 	pledges  *pledge.Holder
 	folder   *fold.Folder
@@ -59,8 +58,8 @@ type Relay struct {
 func New(env host.Env) *Relay {
 	p := &public{Ledger: ledger.New(env, ledger.Options{}), directory: env.Directory}
 	p.prover = prover{mirrors: p.Mirrors, logs: map[head.LogID]provenLog{}}
-	safe := home.NewSafe(env, mix.Probe)
-	r := &Relay{env: env, clients: newTally(), public: p, safe: safe, lodging: newLodging(p, newParking(safe.BytesOf)), tickets: newTickets(env.MemoryFor(host.Tickets))}
+	copies := home.NewKeeper(env)
+	r := &Relay{env: env, clients: newTally(), public: p, copies: copies, lodging: newLodging(p, newParking(copies.Unresolved)), tickets: newTickets(env.MemoryFor(host.Tickets))}
 	r.pollen = pollen.New(env, pollen.Public{Common: p.common, Rival: p.rival, Rejoin: p.rejoin, Largest: p.largest, Forked: p.Forked, Proofs: p.prover.ahead})
 	r.custody = custody.New(env, custody.Hooks{Safe: r.lodging.isSafe, Adopt: r.adopt, Fate: r.fate, CaughtUp: p.Feed.Ready()})
 	r.lodging.custody = r.custody
@@ -69,8 +68,7 @@ func New(env host.Env) *Relay {
 		Waits:     func(h head.Head) bool { return courseOf(h, p, unasked).wait },
 		Conflicts: r.Conflicts, Upstream: p.Feed.Upstream, Receipted: r.receipted,
 	})
-	safe.HandOver = r.mix.HandOver
-	r.copies, r.folder = home.NewKeeper(env, nil), fold.New(env, directory.Relay, p.Ledger)
+	r.folder = fold.New(env, directory.Relay, p.Ledger)
 	r.load = r.mix.Load
 	r.folder.Pollen = func(log head.LogID) head.Head {
 		grain, _ := r.Pollen().Of(log)
@@ -94,7 +92,7 @@ func (r *Relay) Run(ctx context.Context) {
 	running.Go(func() { r.public.HandOverLegacy(ctx, r.mix.HandOver) })
 	for _, run := range []func(context.Context){
 		r.public.Run, r.public.fillTable, r.custody.Run, r.mix.Run, r.pollen.Run,
-		r.copies.Run, r.safe.Run, r.stranded.Run, r.folder.Run, r.pledges.Run,
+		r.copies.Run, r.stranded.Run, r.folder.Run, r.pledges.Run,
 	} {
 		running.Go(func() { run(ctx) })
 	}
@@ -134,7 +132,7 @@ func (r *Relay) Handler() http.Handler {
 
 // restored also waits for auditors' pledges and deposits, and the copies that make up for missing auditors. Hand-ins need not.
 func (r *Relay) restored() bool {
-	return r.Ready() && r.copies.Restored() && r.pledges.Restored() && r.safe.Restored() && r.stranded.Replaceable()
+	return r.Ready() && r.copies.Restored() && r.pledges.Restored() && r.stranded.Replaceable()
 }
 
 // Status describes the relay.
@@ -146,7 +144,8 @@ func (r *Relay) Status() api.Status {
 			status.AddProblems(problem)
 		}
 	}
-	status.AddProblems(r.safe.Problem(), r.copies.Problem(), r.stranded.Problem())
+	status.Refill = r.copies.Refill()
+	status.AddProblems(r.copies.Problem(), r.stranded.Problem())
 	return status
 }
 

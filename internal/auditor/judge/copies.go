@@ -10,6 +10,7 @@ import (
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/entry"
 	"keelstone.example/treepollen/internal/shared/feed"
+	"keelstone.example/treepollen/internal/shared/home"
 	"keelstone.example/treepollen/internal/shared/ledger"
 	"keelstone.example/treepollen/internal/shared/mirror"
 )
@@ -27,6 +28,8 @@ const (
 type doubt struct {
 	key  feed.Key
 	came time.Time
+	// given is set if a relay gave it back.
+	given head.Head
 }
 
 // kept looks at a copy from another home, which may follow another branch, or be lost before
@@ -40,8 +43,13 @@ func (j *Judge) kept(h head.Head, bridged bool) {
 		}
 		j.publish(feed.Unresolved, p)
 	case verdict == ledger.Unresolved && !bridged:
-		j.with(h.LogID(), func(*docket) { j.doubtful = append(j.doubtful, doubt{entry.HeadKey(h), time.Now()}) })
+		j.with(h.LogID(), func(*docket) { j.doubtful = append(j.doubtful, doubt{key: entry.HeadKey(h), came: time.Now()}) })
 	}
+}
+
+func (j *Judge) countUnresolved(log head.LogID) (count int) {
+	j.with(log, func(d *docket) { count = d.unresolved })
+	return count
 }
 
 // publishUnproven makes sure that a copy without a proof is public.
@@ -53,6 +61,13 @@ func (j *Judge) publishUnproven(e feed.Entry) {
 	if h, bridge, err := entry.Open(j.env.Directory.Get().Logs(), e); err == nil && bridge == nil {
 		j.Publish(h)
 	}
+}
+
+// proveAgain is for a head that only a relay had left, without its proof. Nothing else would give it one.
+func (j *Judge) proveAgain(h head.Head) {
+	j.with(h.LogID(), func(*docket) {
+		j.doubtful = append(j.doubtful, doubt{key: entry.HeadKey(h), came: time.Now(), given: h})
+	})
 }
 
 func (j *Judge) doChores(ctx context.Context) {
@@ -70,13 +85,16 @@ func (j *Judge) doChores(ctx context.Context) {
 		doubts := j.doubtful[:due]
 		j.resolved, j.doubtful = nil, j.doubtful[due:]
 		j.mu.Unlock()
-		if len(resolved) > 0 {
-			working.Go(func() { j.clear(ctx, resolved) })
-		}
 		for _, d := range doubts {
 			if e, held := j.Homes.Get(d.key); held {
 				j.publishUnproven(e)
 			}
+			if !d.given.IsZero() {
+				resolved = append(resolved, d.given)
+			}
+		}
+		if len(resolved) > 0 {
+			working.Go(func() { j.clear(ctx, resolved) })
 		}
 	}
 }
@@ -93,19 +111,22 @@ func (j *Judge) BridgeOf(h head.Head) *mirror.Bridge {
 
 // clear gives the homes the proofs of heads that were unresolved, and then lets the other auditors drop them.
 func (j *Judge) clear(ctx context.Context, heads []head.Head) {
-	var copies, notices []feed.Entry
-	var keys []feed.Key
+	var proven []home.Judged
 	for _, h := range heads {
 		if bridge := j.BridgeOf(h); bridge != nil {
-			key, at := entry.HeadKey(h), clock.Now().Unix()
-			copies, keys = append(copies, feed.Entry{Key: key, Time: at, Body: entry.Encode(h, bridge)}), append(keys, key)
-			notices = append(notices, feed.Entry{Key: entry.As(entry.KindCleared, key), Time: at, Body: peer.Encode(bestKnown(*bridge))})
+			proven = append(proven, home.Judged{Head: h, Bridge: bridge})
 		}
 	}
-	if _, err := j.Homes.Store(ctx, copies); err == nil {
-		j.Feed.Publish(feed.Unresolved, notices)
-		j.dismiss(keys, false)
+	var notices []feed.Entry
+	var keys []feed.Key
+	for i, kept := range j.Homes.Keep(ctx, proven) {
+		if key := entry.HeadKey(proven[i].Head); kept.Outcome == home.Deposited {
+			notices = append(notices, feed.Entry{Key: entry.As(entry.KindCleared, key), Time: clock.Now().Unix(), Body: peer.Encode(bestKnown(*proven[i].Bridge))})
+			keys = append(keys, key)
+		}
 	}
+	j.Feed.Publish(feed.Unresolved, notices)
+	j.dismiss(keys, false)
 }
 
 // Recall teaches the mirror the proof in this auditor's copy of h, if it has one.

@@ -1,15 +1,16 @@
 package judge
 
 import (
-	"context"
 	"testing"
 	"time"
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/bubble"
 	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/shared/entry"
 	"keelstone.example/treepollen/internal/shared/feed"
+	"keelstone.example/treepollen/internal/shared/home"
 	"keelstone.example/treepollen/internal/shared/ledger"
 )
 
@@ -19,7 +20,10 @@ func TestAForkThatOvertakesItsEvidenceKeepsItsDate(t *testing.T) {
 			a.Take(ledger.News{Author: "auditor-1", Lane: feed.Unresolved, Heads: []ledger.Public{{Head: fork, Time: at}}})
 		},
 		"as a home's copy": func(a *alone, fork head.Head, at int64) {
-			_, _ = a.Homes.Store(context.Background(), []feed.Entry{{Key: entry.HeadKey(fork), Time: at, Body: entry.Encode(fork, nil)}})
+			var b kv.Batch
+			key := entry.HeadKey(fork)
+			b.Set(kv.Key(kv.SpaceHome, kv.Uint(home.SpotOf(fork.LogID(), fork.Size())), key[:]), append(kv.Uint(at), entry.Encode(fork, nil)...))
+			a.env.Store.Write(&b)
 			a.kept(fork, false)
 		},
 	} {

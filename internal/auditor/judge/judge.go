@@ -92,7 +92,8 @@ func New(env host.Env) *Judge {
 	j := &Judge{env: env, budget: budget.New(env.Store), logs: map[head.LogID]*docket{}, unsought: clock.NewSignal()}
 	j.refill.began = clock.Now().Unix()
 	j.doubted.seed = maphash.MakeSeed()
-	j.Homes = home.NewKeeper(env, j.kept)
+	j.Homes = home.NewKeeper(env)
+	j.Homes.Auditor.Kept, j.Homes.Auditor.GivenBack, j.Homes.Auditor.Unresolved = j.kept, j.proveAgain, j.countUnresolved
 	j.Ledger = ledger.New(env, ledger.Options{Judge: j, DownFor: j.Homes.DownFor})
 	j.scanOpen(nil, nil, func(key feed.Key, _ []byte) bool {
 		j.with(entry.LogOf(key), func(d *docket) { d.unresolved++ })

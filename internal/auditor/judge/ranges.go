@@ -2,7 +2,6 @@ package judge
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
@@ -31,7 +30,7 @@ func (j *Judge) isPresent(name string) bool {
 func (j *Judge) tendRanges(ctx context.Context) {
 	for {
 		d := j.env.Directory.Get()
-		j.Mirrors.SetRanges(fmt.Sprint(home.ArcsOf(d, j.env.Self, j.isPresent), " of ", len(d.Auditors())))
+		j.Mirrors.SetRanges(string(home.ShardsOf(d, j.env.Self, j.isPresent)))
 		if !clock.Sleep(ctx, lookPause) {
 			return
 		}

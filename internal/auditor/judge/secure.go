@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"keelstone.example/treepollen/head"
-	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/shared/entry"
 	"keelstone.example/treepollen/internal/shared/feed"
@@ -31,17 +30,18 @@ func (j *Judge) lacksCopy(key feed.Key) bool {
 
 // Secure implements fold.Homes.
 func (j *Judge) Secure(ctx context.Context, heads []head.Head) []bool {
-	copies := make([]feed.Entry, len(heads))
+	judged, done := make([]home.Judged, len(heads)), make([]bool, len(heads))
 	for i, h := range heads {
-		if j.lacksCopy(entry.HeadKey(h)) { // Its own copy will stay even if no other can be made.
+		if j.lacksCopy(entry.HeadKey(h)) { // Its own copy may stay even if no other can be made.
 			j.Feed.Mark(&kv.Batch{}, recovered, entry.HeadKey(h))
 		}
-		var held bool
-		if copies[i], held = j.Homes.Get(entry.HeadKey(h)); !held {
-			copies[i] = feed.Entry{Key: entry.HeadKey(h), Time: clock.Now().Unix(), Body: entry.Encode(h, j.BridgeOf(h))}
-		}
+		j.Recall(h)
+		judged[i] = home.Judged{Head: h, Bridge: j.BridgeOf(h)}
 	}
-	return j.Homes.Secure(ctx, heads, copies)
+	for i, kept := range j.Homes.Keep(ctx, judged) {
+		done[i] = kept.Outcome == home.Deposited
+	}
+	return done
 }
 
 // CopyOf implements fold.Homes.

@@ -13,10 +13,7 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/auditor/judge"
 	"keelstone.example/treepollen/internal/machine/host"
-	"keelstone.example/treepollen/internal/shared/feed"
 	"keelstone.example/treepollen/internal/shared/flow/runner"
-	"keelstone.example/treepollen/internal/shared/home"
-	"keelstone.example/treepollen/internal/shared/ledger"
 )
 
 // memory is for the heads and receipts on the road.
@@ -31,10 +28,6 @@ type Road struct {
 
 // New answers relays and other auditors.
 func New(env host.Env, j *judge.Judge) *Road {
-	home.NewDepositor(j.Homes, home.Public{CaughtUp: j.CaughtUp, Holds: func(key feed.Key) (public, open bool) {
-		record, public := j.Feed.Get(key)
-		return public, public && ledger.VerdictOf(record) != ledger.Consistent
-	}})
 	e, d := newEntrance(env, j), newDesk(env, j)
 	return &Road{entry: e, desk: d, runner: runner.New(env, runner.Options{
 		Memory: memory, Allow: e.allow, Route: e.route, Conflicts: e.conflicts, Arrived: e.arrived, Judge: d.take,

@@ -1,9 +1,9 @@
 package sim_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
-	"math/bits"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -14,7 +14,6 @@ import (
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/host/hosttest"
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/shared/directory"
@@ -28,7 +27,7 @@ type slowHomes struct {
 }
 
 func (n slowHomes) Call(ctx context.Context, to, method string, request []byte) ([]byte, error) {
-	if n.slow.Load() && method == "home.unproven" {
+	if n.slow.Load() && method == "home.pull" && strings.HasPrefix(to, "auditor") && bytes.Contains(request, []byte("Fetch")) {
 		clock.Sleep(ctx, 2*time.Second)
 	}
 	return n.Network.Call(ctx, to, method, request)
@@ -116,11 +115,9 @@ func TestManyRelaysThatJoinAreReadyOnlyWithTheirDeposits(t *testing.T) {
 
 // keepersHaveAll reports whether each deposit is at those of its four keepers that are among w.relays.
 func (w *world) keepersHaveAll(heads []head.Head) bool {
-	ring := w.Names(directory.Relay)
 	for _, h := range heads {
-		first, _ := bits.Mul64(uint64(home.SpotOf(h.LogID(), h.Size())), uint64(len(ring)))
-		for i := range 4 {
-			if name := ring[(int(first)+i)%len(ring)]; slices.Contains(w.relays, name) && !slices.Contains(w.keepers(h), name) {
+		for _, name := range w.Directory().Shards(directory.Relay)[home.SpotOf(h.LogID(), h.Size()).Shard()].Present {
+			if slices.Contains(w.relays, name) && !slices.Contains(w.keepers(h), name) {
 				return false
 			}
 		}
@@ -223,6 +220,8 @@ func TestAJoinBesideTwoDeadRelaysLeavesFullSafesReady(t *testing.T) {
 		time.Sleep(time.Minute)
 		w.addNodes(directory.Relay, []string{"relay-100"}, true)
 		w.Within(time.Minute, "the used disks are ready", sim.Every(live, w.readyUnderLastEdition))
-		knownbug.Expect(t, "Y6", w.unreadyAfter(time.Minute, []string{"relay-100"}))
+		if err := w.unreadyAfter(time.Minute, []string{"relay-100"}); err != nil {
+			t.Error(err)
+		}
 	})
 }

@@ -16,6 +16,8 @@ import (
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/api"
 	"keelstone.example/treepollen/internal/shared/directory"
+	"keelstone.example/treepollen/internal/shared/entry"
+	"keelstone.example/treepollen/internal/shared/home"
 )
 
 // darkWorld has a log that answers nothing until dark is cleared.
@@ -26,13 +28,15 @@ func darkWorld(t *testing.T, relays, auditors int) (w *world, log *simlog.Log, d
 	return w, log, dark
 }
 
-// safes counts the relays that would have h in the clear after a power cut.
+// safes counts the relays that would have h in the clear, and without a proof, after a power cut.
 func (w *world) safes(h head.Head) int { return len(w.keepers(h)) }
 
 func (w *world) keepers(h head.Head) (names []string) {
+	named := entry.HeadKey(h)
+	key := kv.Key(kv.SpaceHome, kv.Uint(home.SpotOf(h.LogID(), h.Size())), named[:])
 	for _, name := range w.relays {
-		w.Disk(name).CrashImage().Scan(kv.Key(kv.SpaceSafe), kv.End(kv.Key(kv.SpaceSafe)), func(_, value []byte) bool {
-			if string(value) == string(h.Bytes()) {
+		w.Disk(name).CrashImage().Scan(key, kv.End(key), func(_, value []byte) bool {
+			if body, _ := entry.Decode(value[8:]); body.Bridge == nil && string(body.Checkpoint) == string(h.Bytes()) {
 				names = append(names, name)
 			}
 			return true

@@ -30,7 +30,7 @@ func TestARelayOfANetworkWithTwoAuditorsFoldsItsHeads(t *testing.T) {
 			})
 			return none
 		}
-		if disks := slices.DeleteFunc(slices.Clone(w.all), hasNone); len(disks) != 3 {
+		if disks := slices.DeleteFunc(slices.Clone(w.all), hasNone); len(disks) != len(w.all) {
 			t.Errorf("the head's copies are at %v", disks)
 		}
 	})

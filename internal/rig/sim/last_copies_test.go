@@ -11,7 +11,6 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/host"
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
@@ -53,7 +52,9 @@ func TestAProvenHeadOutlivesTheDisksOfItsThreeHomes(t *testing.T) {
 		for _, name := range w.auditors {
 			w.Boot(name)
 		}
-		knownbug.Expect(t, "Y2", w.missed(log, size))
+		if err := w.missed(log, size); err != nil {
+			t.Error(err)
+		}
 	})
 }
 

@@ -75,7 +75,7 @@ func TestANewDiskWithAnOldDirectoryIsReadyOnlyWithItsDeposits(t *testing.T) {
 		// The new disk has copied what it can before it hears of the edition that lists the log.
 		w.Prepare = func(env *host.Env) {
 			prepare(env)
-			env.Net = walled{env.Net, func(_, method string) bool { return method == "home.unproven" }}
+			env.Net = walled{env.Net, func(to, method string) bool { return method == "home.pull" && slices.Contains(w.auditors, to) }}
 		}
 		w.wipe(subject)
 		time.Sleep(time.Second)

@@ -41,8 +41,8 @@ func TestWipingAuditorsInTurnLosesNoOldHeadAndDelaysNoLaterFork(t *testing.T) {
 		// Copies come more slowly than the feed, as they do when they are many.
 		w.Prepare = func(env *host.Env) {
 			env.Net = walled{env.Net, func(_, method string) bool {
-				if method == "home.keep" {
-					time.Sleep(time.Second)
+				if method == "home.pull" {
+					time.Sleep(time.Second / 5) // There is a call for each shard.
 				}
 				return false
 			}}

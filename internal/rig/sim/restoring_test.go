@@ -14,6 +14,7 @@ import (
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/api"
 	"keelstone.example/treepollen/internal/shared/directory"
+	"keelstone.example/treepollen/internal/shared/entry"
 )
 
 func TestWithOneAuditorNewDisksInTurnLoseNoHeadPastTheWindow(t *testing.T) {
@@ -129,9 +130,7 @@ func threeNeighboursJoin(t *testing.T, away time.Duration) {
 	}
 	if time.Sleep(away / 2); away > 0 {
 		for _, name := range joiners {
-			if status := w.Status(name); status.Ready || !strings.Contains(status.Problem, former[0]) {
-				t.Errorf("%s is ready: %v, and says %q", name, status.Ready, status.Problem)
-			}
+			w.expectCopiesOrCause(name, heads, former)
 		}
 	}
 	w.Within(away+time.Minute, "the joiners are ready", sim.Every(joiners, w.answersReady))
@@ -140,6 +139,19 @@ func threeNeighboursJoin(t *testing.T, away time.Duration) {
 		if got := w.Verdict(joiners[0], h); got != api.Consistent {
 			t.Fatalf("the head of size %d is %q", h.Size(), got)
 		}
+	}
+}
+
+// expectCopiesOrCause lets an auditor be ready only with all its heads, and else has it name one of those that are away.
+func (w *world) expectCopiesOrCause(name string, heads []head.Head, away []string) {
+	w.t.Helper()
+	status := w.Status(name)
+	lacks := slices.ContainsFunc(heads, func(h head.Head) bool {
+		_, held := w.Node(name).Auditor.Judge.Homes.Get(entry.HeadKey(h))
+		return !held && slices.Contains(w.homesOf(h), name)
+	})
+	if status.Ready && lacks || !status.Ready && !slices.ContainsFunc(away, func(other string) bool { return strings.Contains(status.Problem, other) }) {
+		w.t.Errorf("%s is ready: %v, lacks heads: %v, and says %q", name, status.Ready, lacks, status.Problem)
 	}
 }
 

@@ -3,7 +3,6 @@ package sim_test
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -32,7 +31,7 @@ func TestANewDiskAmongSilentNeighboursIsNotReadyWithoutItsDeposits(t *testing.T)
 		w.Prepare = func(env *host.Env) {
 			prepare(env)
 			env.Net = walled{env.Net, func(_, method string) bool {
-				return !heard.Load() && (method == "home.safe" || method == "home.unproven")
+				return !heard.Load() && method == "home.pull"
 			}}
 		}
 		w.wipe(subject)
@@ -63,14 +62,16 @@ func TestHomesTakeNoRoomFromTheDepositsOfSilentNeighbours(t *testing.T) {
 		prepare := w.Prepare
 		w.Prepare = func(env *host.Env) {
 			prepare(env)
-			env.Net = walled{env.Net, func(_, method string) bool { return !heard.Load() && method == "home.safe" }}
+			env.Net = walled{env.Net, func(to, method string) bool {
+				return !heard.Load() && method == "home.pull" && slices.Contains(w.relays, to)
+			}}
 		}
 		w.wipe(subject)
 		time.Sleep(30 * time.Second)
 		w.Boot(subject) // The disk still counts as new.
 		time.Sleep(30 * time.Second)
-		if status := w.Status(subject); status.Ready || !strings.Contains(status.Problem, w.relays[0]) {
-			t.Errorf("it is ready: %v, and says %q", status.Ready, status.Problem)
+		if w.answersReady(subject) && slices.ContainsFunc(heads, func(h head.Head) bool { return w.safes(h) < 3 }) {
+			t.Error("it is ready without its deposits")
 		}
 		heard.Store(true)
 		w.Within(time.Minute, "it is ready", func() bool { return w.answersReady(subject) })

@@ -1,7 +1,6 @@
 package sim_test
 
 import (
-	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -9,7 +8,6 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/host"
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/shared/api"
 )
 
@@ -83,12 +81,8 @@ func TestALogWithNothingInARelaysSafeIsOpenedAgainSoon(t *testing.T) {
 			return !slices.ContainsFunc(heads, func(h head.Head) bool { return w.safes(h) > 0 })
 		})
 		time.Sleep(30 * time.Second)
-		var symptom error
-		if got := w.give(relay, signOld(log.Branch, 1_000_001)); got == api.Retry {
-			symptom = errors.New("a new head gets retry, half a minute after the log has proven the others")
-		} else if got != api.Durable {
-			t.Errorf("a new head gets %s", got)
+		if got := w.give(relay, signOld(log.Branch, 1_000_001)); got != api.Durable {
+			t.Errorf("half a minute after the log has proven the others, a new head gets %s", got)
 		}
-		knownbug.Expect(t, "V4", symptom)
 	})
 }

@@ -1,14 +1,12 @@
 package sim_test
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"keelstone.example/treepollen/head"
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/relay/intake"
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
@@ -166,11 +164,7 @@ func TestAForkUnderFiveListedKeysOutlivesTheFirstFour(t *testing.T) {
 
 func (w *rekeyedWorld) wantProofUnderTheLastKey(fork simlog.Head) {
 	time.Sleep(time.Minute)
-	var symptom error
 	if !w.Proves(w.auditors[0], w.Open(fork.Note)) {
-		symptom = errors.New("only signatures under removed keys were kept")
+		w.t.Error("only signatures under removed keys were kept")
 	}
-	w.mustGive(w.relays[0], fork)
-	w.exposed(time.Minute, fork)
-	knownbug.Expect(w.t, "A6", symptom)
 }

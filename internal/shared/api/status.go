@@ -14,6 +14,8 @@ type Status struct {
 	Version string `json:"version"`
 	// Problem says, for people, why the node cannot do its job.
 	Problem string `json:"problem,omitempty"`
+	// Refill is set while the node is getting the old heads of its shards.
+	Refill *Refill `json:"refill,omitempty"`
 	// Quiet is set while there is too little traffic to expose a fork in time: a
 	// relay's crowds are slow to form, or an auditor has long seen no round and no head from a client.
 	Quiet bool `json:"quiet"`
@@ -31,6 +33,15 @@ type Status struct {
 	Nodes []NodeStatus `json:"nodes,omitempty"`
 	// Forgers are the peers that have sent this node a forgery since it started.
 	Forgers []string `json:"forgers"`
+}
+
+// Refill is how far a node has got with its old heads.
+type Refill struct {
+	// Done counts those of its Shards that it has.
+	Shards int `json:"shards"`
+	Done   int `json:"done"`
+	// Heads counts those that it has fetched so far.
+	Heads int64 `json:"heads"`
 }
 
 // Stuck is what a relay's heads wait for.

@@ -10,11 +10,13 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/shared/directory"
 	"keelstone.example/treepollen/internal/shared/entry"
 	"keelstone.example/treepollen/internal/shared/feed"
+	"keelstone.example/treepollen/internal/shared/replica"
 )
 
-// find gives a keeper's copies of one size, in order.
+// find gives a node's copies of one size, in order.
 const find peer.Method[search, found] = "home.find"
 
 const (
@@ -32,14 +34,19 @@ type search struct {
 }
 
 type found struct {
-	Copies []feed.Entry
-	// Restored is set if the keeper had all its copies before it looked.
-	Restored bool
+	Records []replica.Record
+	// Sure is set if the node had all its copies before it looked.
+	Sure bool
 }
 
 func (k *Keeper) search(s search) found {
-	restored := k.sure.Load() == k.dutyOf(k.env.Directory.Get())
-	return found{Copies: k.OfSize(s.Log, max(s.Size, 0), s.After, FoundAtOnce), Restored: restored}
+	l, sure := k.layout(), k.isSure()
+	if l.isAuditor(k.env.Self) && !k.Auditor.Founder() { // Relays may lack the oldest and the newest heads.
+		k.handover.with(func() {
+			sure = sure && k.handover.roster == l.roster && len(k.needs(l, SpotOf(s.Log, s.Size).Shard())) == 0
+		})
+	}
+	return found{Records: k.recordsOfSize(s.Log, max(s.Size, 0), s.After, FoundAtOnce), Sure: sure}
 }
 
 func (k *Keeper) serveFind(_ context.Context, _ string, s search) (found, error) {
@@ -47,14 +54,14 @@ func (k *Keeper) serveFind(_ context.Context, _ string, s search) (found, error)
 }
 
 // Find returns the first copies of one size after a key, wherever they are kept. Any auditor may
-// have stood in for the homes, so all are asked. The list is complete unless the keepers that
+// have stood in for the homes, so all are asked. The list is complete unless the nodes that
 // cannot tell are enough to have made a receipt among themselves, as beyond a partition.
 func (k *Keeper) Find(ctx context.Context, log head.LogID, size int64, after feed.Key) (copies []feed.Entry, complete bool) {
-	d, s := k.env.Directory.Get(), search{Log: log, Size: size, After: after}
-	copies, unsure := k.ask(ctx, auditorsFrom(d, 0, len(d.Auditors()), anyone), s)
-	if 0 < unsure && unsure < Copies {
-		spare, unsureRelays := k.ask(ctx, spareRelays(d, maxSpare, anyone), s)
-		copies, unsure = append(copies, spare...), unsure+unsureRelays
+	l, s := k.layout(), search{Log: log, Size: size, After: after}
+	copies, unsure := k.ask(ctx, l.auditors(), s)
+	if unsure > 0 {
+		atRelays, unsureRelays := k.ask(peer.Brief(ctx), l.Shards(directory.Relay)[SpotOf(log, size).Shard()].Present, s)
+		copies, unsure = append(copies, atRelays...), unsure+unsureRelays
 	}
 	// Of two copies, the one with a bridge is longer.
 	slices.SortFunc(copies, func(a, b feed.Entry) int {
@@ -67,7 +74,7 @@ func (k *Keeper) Find(ctx context.Context, log head.LogID, size int64, after fee
 	return copies[:min(len(copies), FoundAtOnce)], unsure < Copies
 }
 
-// ask gathers some keepers' copies, and counts the keepers that are silent or not restored.
+// ask gathers some nodes' copies, and counts the nodes that are silent or not restored.
 func (k *Keeper) ask(ctx context.Context, names []string, s search) (copies []feed.Entry, unsure int) {
 	ctx, cancel := context.WithTimeout(ctx, findLimit)
 	defer cancel()
@@ -82,38 +89,37 @@ func (k *Keeper) ask(ctx context.Context, names []string, s search) (copies []fe
 	}
 	asking.Wait()
 	for _, answer := range answers {
-		if copies = append(copies, answer.Copies...); !answer.Restored {
+		for _, r := range answer.Records {
+			copies = append(copies, k.entryOf(r.Key, r.Value))
+		}
+		if !answer.Sure {
 			unsure++
 		}
 	}
 	return copies, unsure
 }
 
-// askOne believes a relay only as far as serveKeep does.
+// askOne believes a relay only as far as its records verify.
 func (k *Keeper) askOne(ctx context.Context, name string, s search) found {
+	l := k.layout()
 	answer, err := find.Call(ctx, k.env.Net, name, s)
 	if err != nil {
 		if !errors.Is(err, peer.ErrRefused) && !errors.Is(err, context.Canceled) {
-			k.Failed(name)
+			k.peers.fail(name, !l.isAuditor(name))
 		}
 		return found{}
 	}
-	d := k.env.Directory.Get()
-	if isAuditor(d, name) {
+	if l.isAuditor(name) && !slices.ContainsFunc(answer.Records, func(r replica.Record) bool { return len(r.Key) != keySize || len(r.Value) < timeSize }) {
 		return answer
 	}
-	var verified []feed.Entry
-	for _, e := range answer.Copies[:min(len(answer.Copies), FoundAtOnce)] {
-		h, bridge, err := entry.Open(d.Logs(), e)
-		if err != nil || h.LogID() != s.Log || h.Size() != s.Size || e.Key != entry.HeadKey(h) || bytes.Compare(e.Key[:], s.After[:]) <= 0 {
-			continue
+	var verified []replica.Record
+	for _, r := range answer.Records[:min(len(answer.Records), FoundAtOnce)] {
+		c, err := k.check(l, name, r)
+		if err == nil && bytes.HasPrefix(r.Key[spotSize:], entry.SizePrefix(entry.KindHead, s.Log, s.Size)) && bytes.Compare(r.Key[spotSize:], s.After[:]) > 0 {
+			verified = append(verified, replica.Record{Key: r.Key, Value: c.value()})
 		}
-		if !k.isStamped(d, e) {
-			bridge = nil
-		}
-		verified = append(verified, feed.Entry{Key: e.Key, Time: e.Time, Body: entry.Encode(h, bridge)})
 	}
-	return found{Copies: verified, Restored: answer.Restored}
+	return found{Records: verified, Sure: answer.Sure}
 }
 
 // FindOne is Find for one head.

@@ -1,20 +1,17 @@
 package home
 
 import (
-	"context"
 	"errors"
 	"testing"
 	"time"
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/bubble"
-	"keelstone.example/treepollen/internal/machine/host"
-	"keelstone.example/treepollen/internal/machine/host/hosttest"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/directory"
 	"keelstone.example/treepollen/internal/shared/entry"
-	"keelstone.example/treepollen/internal/shared/feed"
+	"keelstone.example/treepollen/internal/shared/replica"
 )
 
 func rekey(spec *directory.Spec) {
@@ -23,20 +20,14 @@ func rekey(spec *directory.Spec) {
 
 func TestAStolenFormerKeyLeavesAListedLogItsRoom(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		c := hosttest.New(t, 3, 1, log.Config())
-		c.Amend(rekey)
-		var safe *Safe
-		c.Start("relay-0", func(env host.Env) func(context.Context) {
-			env.DiskBudget = 120_000
-			safe = NewSafe(env, "probe")
-			return nil
-		})
-		var heads [][]byte
+		h := newHomes(t, 3, 1)
+		h.Amend(rekey)
+		h.budget = 120_000
+		h.boot("relay-0")
 		for size := range int64(200) {
-			heads = append(heads, log.Head(head.Tree{N: 1 + size}).Bytes())
+			_ = h.bring("relay-1", "relay-0", recordOf(Judged{Head: log.Head(head.Tree{N: 1 + size})})) // Most find no room.
 		}
-		must.Get(safe.take(heads, safe.hasRoomAgain))
-		if used := safe.BytesOf(log.Head(head.Tree{N: 1}).LogID()); used == 0 || used > 5000 {
+		if used := h.keepers["relay-0"].room.open; used == 0 || used > 5000 {
 			t.Errorf("they take %d of 30,000 bytes", used)
 		}
 	})
@@ -48,9 +39,8 @@ func TestARelayCannotPlantACopyUnderAFormerKey(t *testing.T) {
 		h.Amend(rekey)
 		h.boot("auditor-0")
 		signed := log.Head(head.Tree{N: 1})
-		planted := feed.Entry{Key: entry.HeadKey(signed), Body: entry.Encode(signed, nil)}
-		_, err := keepFormer.Call(t.Context(), h.keepers["relay-0"].env.Net, "auditor-0", []feed.Entry{planted})
-		if _, held := h.keepers["auditor-0"].Get(planted.Key); held || !errors.Is(err, errUnstamped) {
+		err := h.bring("relay-0", "auditor-0", recordOf(Judged{Head: signed}))
+		if _, held := h.keepers["auditor-0"].Get(entry.HeadKey(signed)); held || !errors.Is(err, replica.ErrNotYet) {
 			t.Errorf("the copy is held: %v; the answer: %v", held, err)
 		}
 	})
@@ -59,17 +49,14 @@ func TestARelayCannotPlantACopyUnderAFormerKey(t *testing.T) {
 func TestACopyUnderAListedKeyReplacesOneUnderAFormerKey(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		h := newHomes(t, 3, 3)
-		copyOf := func(signed head.Head) []feed.Entry {
-			return []feed.Entry{{Key: entry.HeadKey(signed), Body: entry.Encode(signed, nil)}}
-		}
 		old := log.Head(head.Tree{N: 1})
-		must.Get(h.keepers["auditor-0"].Store(t.Context(), copyOf(old)))
+		must.Do(h.keep(h.keepers["auditor-0"], old))
 		d := h.Amend(rekey)
 		for _, k := range h.keepers {
 			_ = k.env.Directory.Offer(d.Bytes()) // It may have it already.
 		}
 		next := simlog.New(simlog.Config{Origin: log.Config().Origin, KeyOf: "another"})
-		must.Get(h.keepers["auditor-0"].Store(t.Context(), copyOf(must.Get(d.Logs().Open(next.SignRoot(1, head.Hash{}, time.Now()).Note)))))
+		must.Do(h.keep(h.keepers["auditor-0"], must.Get(d.Logs().Open(next.SignRoot(1, head.Hash{}, time.Now()).Note))))
 		for _, name := range []string{"auditor-0", "auditor-1", "auditor-2"} {
 			own, _ := h.keepers[name].Get(entry.HeadKey(old))
 			if _, _, err := entry.Open(d.Logs(), own); err != nil {

@@ -2,30 +2,42 @@ package home
 
 import (
 	"context"
+	"errors"
+	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/head/headtest"
 	"keelstone.example/treepollen/internal/machine/bubble"
+	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/host/hosttest"
 	"keelstone.example/treepollen/internal/machine/kv"
+	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/shared/directory"
 	"keelstone.example/treepollen/internal/shared/entry"
 	"keelstone.example/treepollen/internal/shared/feed"
 	"keelstone.example/treepollen/internal/shared/mirror"
+	"keelstone.example/treepollen/internal/shared/placement"
+	"keelstone.example/treepollen/internal/shared/replica"
 )
 
 var log = headtest.NewSigner("example.com/log")
+
+const mendPause = 5 * time.Second
+
+func isAuditor(name string) bool { return !strings.HasPrefix(name, "relay") }
 
 type homes struct {
 	*hosttest.Cluster
 	t       *testing.T
 	keepers map[string]*Keeper
 	keys    []feed.Key
+	budget  int64
 }
 
 func newHomes(t *testing.T, relays, auditors int) *homes {
@@ -44,7 +56,8 @@ func newDistantHomes(t *testing.T, relays, auditors int, delay time.Duration) *h
 
 func (h *homes) boot(name string) {
 	h.Start(name, func(env host.Env) func(context.Context) {
-		h.keepers[name] = NewKeeper(env, nil)
+		env.DiskBudget = h.budget
+		h.keepers[name] = NewKeeper(env)
 		return h.keepers[name].Run
 	})
 }
@@ -54,12 +67,43 @@ func (h *homes) lose(name string) {
 	delete(h.keepers, name)
 }
 
+func proven(signed head.Head) Judged {
+	return Judged{Head: signed, Bridge: &mirror.Bridge{From: signed.Tree(), To: signed.Tree()}}
+}
+
+func recordOf(j Judged) replica.Record {
+	return replica.Record{Key: recordKey(entry.HeadKey(j.Head)), Value: append(kv.Uint(clock.Now().Unix()), entry.Encode(j.Head, j.Bridge)...)}
+}
+
+func (h *homes) keep(k *Keeper, signed head.Head) error {
+	if k.Keep(h.t.Context(), []Judged{proven(signed)})[0].Outcome != Deposited {
+		return errors.New("too few copies were made")
+	}
+	return nil
+}
+
+// bring gives a node a record as if it had pulled that.
+func (h *homes) bring(from, to string, r replica.Record) error {
+	k := h.keepers[to]
+	return k.take(h.t.Context(), from, []replica.Record{r}, k.replica.Put)[0].Err
+}
+
+// probe has a node find out which of some others are down.
+func (h *homes) probe(k *Keeper, names []string) {
+	for _, name := range names {
+		if name != k.env.Self {
+			k.Failed(name)
+		}
+	}
+	time.Sleep(callLimit)
+}
+
 // store has the first live home of a new head keep it.
 func (h *homes) store() error {
 	signed := log.Head(head.Tree{N: int64(1 + 300*len(h.keys))})
 	key := entry.HeadKey(signed)
 	lead := Of(h.Directory(), spotOfKey(key), 1, func(name string) bool { return h.keepers[name] != nil })[0]
-	_, err := h.keepers[lead].Store(h.t.Context(), []feed.Entry{{Key: key, Body: entry.Encode(signed, nil)}})
+	err := h.keep(h.keepers[lead], signed)
 	if err == nil {
 		h.keys = append(h.keys, key)
 	}
@@ -74,7 +118,7 @@ func (h *homes) expectCopies() {
 			if _, held := k.Get(key); held {
 				copies++
 			}
-			if isAuditor(h.Directory(), name) {
+			if isAuditor(name) {
 				if _, found, _ := k.FindOne(h.t.Context(), key); !found {
 					h.t.Fatalf("%s does not find size %d", name, entry.SizeOf(key))
 				}
@@ -90,7 +134,7 @@ func TestLosingTwoKeepersAgainAndAgainLosesNoHead(t *testing.T) {
 	for _, auditors := range []int{1, 2, 3, 9} {
 		bubble.Test(t, func(t *testing.T) {
 			h, random := newHomes(t, 4, auditors), rand.New(rand.NewPCG(uint64(auditors), 0))
-			names := append(auditorsFrom(h.Directory(), 0, auditors, anyone), spareRelays(h.Directory(), Copies-auditors, anyone)...)
+			names := append(namesOf(h.Directory().Auditors()), newLayout(h.Directory(), "").spares()...)
 			for range 6 {
 				for range 10 {
 					if err := h.store(); err != nil {
@@ -191,9 +235,8 @@ func TestTooFewDisksIsAFailure(t *testing.T) {
 func TestRelaysMakeUpForAuditorsOutOfReachAndPassTheCopiesOn(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		h := newHomes(t, 7, 3)
-		d := h.Directory()
 		h.Net.Partition(func(from, to string) bool {
-			return isAuditor(d, from) && isAuditor(d, to) && (from == "auditor-0") != (to == "auditor-0")
+			return isAuditor(from) && isAuditor(to) && (from == "auditor-0") != (to == "auditor-0")
 		})
 		for range 30 {
 			if err := h.store(); err != nil {
@@ -201,9 +244,12 @@ func TestRelaysMakeUpForAuditorsOutOfReachAndPassTheCopiesOn(t *testing.T) {
 			}
 		}
 		time.Sleep(lostAfter + 3*mendPause)
+		h.expectCopies()
+		h.Net.Partition(nil)
+		time.Sleep(3 * mendPause)
 		for name, k := range h.keepers {
 			for _, key := range h.keys {
-				if _, held := k.Get(key); held != isAuditor(d, name) {
+				if _, held := k.Get(key); held != slices.Contains(k.layout().own, spotOfKey(key).Shard()) {
 					t.Fatalf("%s has size %d: %v", name, entry.SizeOf(key), held)
 				}
 			}
@@ -215,16 +261,15 @@ func TestARelayCannotVouchForABridge(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		h := newHomes(t, 3, 1)
 		signed, auditor := log.Head(head.Tree{N: 4}), h.keepers["auditor-0"]
-		claim := []feed.Entry{{Key: entry.HeadKey(signed), Body: entry.Encode(signed, &mirror.Bridge{From: signed.Tree(), To: signed.Tree()})}}
+		claim := []replica.Record{recordOf(proven(signed))}
 		for _, stamped := range []bool{false, true} {
 			if stamped {
 				claim = auditor.stamp(claim)
 			}
-			if err := h.keepers["relay-0"].send(t.Context(), "auditor-0", claim, callLimit); err != nil {
-				t.Fatal(err)
-			}
-			if e, held := auditor.Get(claim[0].Key); !held || nameOf(e).Bridged != stamped {
-				t.Errorf("with a stamp %v, the auditor has the head %v and its bridge %v", stamped, held, nameOf(e).Bridged)
+			must.Do(h.bring("relay-0", "auditor-0", claim[0]))
+			e, held := auditor.Get(entry.HeadKey(signed))
+			if body, _ := entry.Decode(e.Body); !held || (body.Bridge != nil) != stamped {
+				t.Errorf("with a stamp %v, the auditor has the head %v and its bridge %v", stamped, held, body.Bridge != nil)
 			}
 		}
 	})
@@ -257,12 +302,14 @@ func TestCopiesFollowAChangeOfAuditors(t *testing.T) {
 	})
 }
 
-func TestArcsShareTheCircleWithoutAGap(t *testing.T) {
-	for _, auditors := range []int{2, 3, 7, 80, 100} {
-		for arc := 1; arc < auditors; arc++ {
-			if start := arcStart(arc, auditors); arcOf(start, auditors) != arc || arcOf(start-1, auditors) != arc-1 {
-				t.Errorf("arc %d of %d does not start at %d", arc, auditors, start)
-			}
+func TestAuditorsLeadEquallyManyShards(t *testing.T) {
+	for _, auditors := range []int{2, 3, 8, 12, 80} {
+		d, led := hosttest.New(t, 3, auditors, log.Config()).Directory(), map[string]int{}
+		for shard := range Spot(placement.Shards) {
+			led[Of(d, shard<<56, 1, anyone)[0]]++
+		}
+		if most := slices.Max(slices.Collect(maps.Values(led))); most > placement.Shards/auditors+1 {
+			t.Errorf("one of %d auditors leads %d shards", auditors, most)
 		}
 	}
 }
@@ -273,7 +320,7 @@ func TestAStandInPutsCopiesWhereTheyAreLookedFor(t *testing.T) {
 		for size := int64(1); size < 30_000; size += 300 {
 			signed := log.Head(head.Tree{N: size})
 			h.keys = append(h.keys, entry.HeadKey(signed))
-			if _, err := h.keepers["auditor-0"].Store(t.Context(), []feed.Entry{{Key: entry.HeadKey(signed), Body: entry.Encode(signed, nil)}}); err != nil {
+			if err := h.keep(h.keepers["auditor-0"], signed); err != nil {
 				t.Fatal(err)
 			}
 			h.expectCopies()
@@ -303,7 +350,7 @@ func TestAHomeThatWasOutOfReachIsOfferedOnlyWhatItMissed(t *testing.T) {
 				for range n {
 					signed := log.Head(head.Tree{N: int64(1 + 300*len(h.keys))})
 					h.keys = append(h.keys, entry.HeadKey(signed))
-					if _, err := h.keepers[name].Store(t.Context(), []feed.Entry{{Key: entry.HeadKey(signed), Body: entry.Encode(signed, nil)}}); err != nil {
+					if err := h.keep(h.keepers[name], signed); err != nil {
 						t.Fatal(err)
 					}
 				}
@@ -313,15 +360,17 @@ func TestAHomeThatWasOutOfReachIsOfferedOnlyWhatItMissed(t *testing.T) {
 			h.Net.Partition(func(from, to string) bool { return from == "auditor-0" || to == "auditor-0" })
 			storeAt("auditor-1", 10)
 			time.Sleep(away)
-			missed, k := h.keys[40:], h.keepers["auditor-0"]
-			lacks.Handle(k.env.Mux, func(ctx context.Context, from string, names []name) (lack, error) {
-				for _, n := range names {
-					if away < lostAfter && !slices.Contains(missed, n.Key) { // Later a stand-in has the whole arc, and offers that.
-						t.Errorf("%s offers size %d, which came before the absence", from, entry.SizeOf(n.Key))
+			for _, k := range h.keepers {
+				pull.Handle(k.env.Mux, func(ctx context.Context, from string, request replica.Request) (replica.Reply, error) {
+					reply, err := k.servePull(ctx, from, request)
+					for _, r := range reply.Records {
+						if from == "auditor-0" && slices.Contains(h.keepers[from].layout().own, r.Key[0]) && !slices.Contains(h.keys[40:], headKey(r.Key)) {
+							t.Errorf("%s sends size %d, which came before the absence", k.env.Self, entry.SizeOf(headKey(r.Key)))
+						}
 					}
-				}
-				return k.serveLacks(ctx, from, names)
-			})
+					return reply, err
+				})
+			}
 			h.Net.Partition(nil)
 			time.Sleep(3 * mendPause)
 			h.expectAtHomes()
@@ -337,7 +386,7 @@ func TestAWipedAuditorThatReachesNoOtherNeverSaysThatAHeadIsUnknown(t *testing.T
 		}
 		h.lose("auditor-0")
 		h.Net.Partition(func(from, to string) bool {
-			return isAuditor(h.Directory(), from) && isAuditor(h.Directory(), to) && (from == "auditor-0" || to == "auditor-0")
+			return isAuditor(from) && isAuditor(to) && (from == "auditor-0" || to == "auditor-0")
 		})
 		h.boot("auditor-0")
 		time.Sleep(10 * lostAfter)

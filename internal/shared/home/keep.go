@@ -1,13 +1,38 @@
 package home
 
 import (
+	"bytes"
 	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/kv"
+	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/shared/directory"
 	"keelstone.example/treepollen/internal/shared/entry"
-	"keelstone.example/treepollen/internal/shared/feed"
 	"keelstone.example/treepollen/internal/shared/mirror"
+	"keelstone.example/treepollen/internal/shared/replica"
+)
+
+// keep stores an auditor's records, and gives the places of those that found no room.
+const keep peer.Method[push, []int] = "home.keep"
+
+type push struct {
+	Records []replica.Record
+	// Repeats is set if the holder may have some already, and Unhurried if no receipt waits for its sync.
+	Repeats, Unhurried bool `cbor:",omitempty"`
+}
+
+const (
+	// keepLimit ends the search for disks when the relay has given up on its receipt.
+	keepLimit = 8 * time.Second
+	// relayLimit is short, since a relay may stall on purpose.
+	relayLimit  = 2 * time.Second
+	maxTransfer = 512 << 10
 )
 
 // Judged is a head with its proof, if it has one.
@@ -16,6 +41,16 @@ type Judged struct {
 	Bridge *mirror.Bridge
 }
 
+// Outcome says whether a head may have its receipt.
+type Outcome int
+
+// The outcomes.
+const (
+	Unanswered Outcome = iota // Too few nodes were within reach.
+	Deposited                 // Enough of them have synced the head.
+	NoRoom                    // It has no proof, and its log has filled its room at honest relays.
+)
+
 // Kept is what came of keeping a head.
 type Kept struct {
 	// IsNew is set if this node had no copy.
@@ -23,24 +58,217 @@ type Kept struct {
 	Outcome Outcome
 }
 
-// Keep puts heads on all the disks that a receipt counts on.
+// errand is one record's way to its disks.
+type errand struct {
+	replica.Record
+	*Kept
+	proven, gained bool
+	tried, took    []string
+	full           int
+}
+
+// Keep puts heads on all the disks that a receipt counts on: three auditors', or relays' for those out of reach,
+// and not all in one zone. A head without a proof goes to 3+f relays first, and to no auditor if they refuse it,
+// or it could take the room of one that they have promised to keep. A proven one follows to the relays at leisure.
 func (k *Keeper) Keep(ctx context.Context, heads []Judged) []Kept {
-	copies, kept := make([]feed.Entry, len(heads)), make([]Kept, len(heads))
-	for i, j := range heads {
-		copies[i] = feed.Entry{Key: entry.HeadKey(j.Head), Time: clock.Now().Unix(), Body: entry.Encode(j.Head, j.Bridge)}
+	l, kept := k.layout(), make([]Kept, len(heads))
+	if !l.isAuditor(k.env.Self) {
+		return kept
 	}
-	isNew, err := k.Store(ctx, copies)
-	var unproven []head.Head
-	var places []int
+	ctx, cancel := context.WithTimeout(ctx, keepLimit)
+	defer cancel()
+	errands := make([]*errand, len(heads))
 	for i, j := range heads {
-		if kept[i].IsNew = isNew[i]; err == nil && j.Bridge != nil {
-			kept[i].Outcome = Deposited
-		} else if err == nil {
-			unproven, places = append(unproven, j.Head), append(places, i)
+		errands[i] = k.newErrand(j, &kept[i])
+	}
+	errands = k.deposit(ctx, l, errands)
+	k.keepAtAuditors(ctx, l, errands)
+	k.spread(ctx, l, slices.DeleteFunc(slices.Clone(errands), l.isSafe), directory.Relay, func(e *errand) int {
+		return max(l.relaysFor(len(l.withRole(directory.Auditor, e.took))), 1)
+	})
+	for _, e := range errands {
+		if l.isSafe(e) {
+			e.Outcome = Deposited
 		}
 	}
-	for i, outcome := range k.depositor.Deposit(ctx, unproven) {
-		kept[places[i]].Outcome = outcome
-	}
+	k.post(slices.DeleteFunc(errands, func(e *errand) bool { return !e.proven || !e.gained }))
 	return kept
+}
+
+func (k *Keeper) newErrand(j Judged, kept *Kept) *errand {
+	e := &errand{Kept: kept, proven: j.Bridge != nil}
+	e.Key, e.Value = recordKey(entry.HeadKey(j.Head)), append(kv.Uint(clock.Now().Unix()), entry.Encode(j.Head, j.Bridge)...)
+	if !e.proven {
+		own, held := k.disk.Get(e.Key)
+		if e.IsNew = !held; held {
+			e.Value = rules{}.Merge(e.Value, own)
+		}
+	}
+	return e
+}
+
+func (l *layout) isSafe(e *errand) bool {
+	auditors := len(l.withRole(directory.Auditor, e.took))
+	return len(e.took)-auditors >= l.relaysFor(auditors) && l.exposure(e.took, l.edition.Holders[e.Key[0]].Present) == nil
+}
+
+// deposit brings the heads without a proof to relays, and returns the errands that can go on.
+func (k *Keeper) deposit(ctx context.Context, l *layout, errands []*errand) []*errand {
+	wanted := Copies + l.edition.Liars
+	k.spread(ctx, l, slices.DeleteFunc(slices.Clone(errands), func(e *errand) bool { return e.proven }), directory.Relay, func(*errand) int { return wanted })
+	return slices.DeleteFunc(errands, func(e *errand) bool {
+		if !e.proven && len(e.took) < wanted && e.full > l.edition.Liars {
+			e.Outcome = NoRoom
+		}
+		return !e.proven && len(e.took) < wanted
+	})
+}
+
+func (k *Keeper) keepAtAuditors(ctx context.Context, l *layout, errands []*errand) {
+	offers := make([]replica.Offer, len(errands))
+	for i, e := range errands {
+		offers[i].Record = e.Record
+	}
+	k.locked(func() { k.replica.Put(offers) })
+	for i, e := range errands {
+		e.IsNew, e.gained, e.took = offers[i].IsNew, offers[i].Gained, append(e.took, k.env.Self)
+	}
+	var syncing sync.WaitGroup
+	defer syncing.Wait()
+	syncing.Go(k.sync)
+	k.spread(ctx, l, errands, directory.Auditor, func(e *errand) int {
+		if bytes.IndexByte(l.own, e.Key[0]) >= 0 {
+			return Copies
+		}
+		k.peers.stirred.Raise() // This auditor will let its copy go.
+		return Copies + 1
+	})
+}
+
+// spread pushes each record to the first nodes of a role that take it, until it is at as many as it wants.
+func (k *Keeper) spread(ctx context.Context, l *layout, errands []*errand, role directory.Role, wants func(*errand) int) {
+	for ctx.Err() == nil {
+		parts := map[string][]*errand{}
+		for _, e := range errands {
+			for _, name := range k.nextHolders(l, e, role, wants(e)) {
+				e.tried, parts[name] = append(e.tried, name), append(parts[name], e)
+			}
+		}
+		if len(parts) == 0 {
+			break
+		}
+		var sending sync.WaitGroup
+		var mu sync.Mutex
+		for to, part := range parts {
+			sending.Go(func() { k.deliver(ctx, l, to, part, &mu) })
+		}
+		sending.Wait()
+	}
+	for _, e := range errands {
+		for _, name := range l.Shards(role)[e.Key[0]].Present {
+			if (e.gained || e.IsNew) && e.full <= l.edition.Liars && !slices.Contains(e.took, name) {
+				k.peers.owe(name)
+			}
+		}
+	}
+}
+
+func (k *Keeper) nextHolders(l *layout, e *errand, role directory.Role, wanted int) []string {
+	if e.full > l.edition.Liars {
+		return nil
+	}
+	isUntried := func(name string) bool { return !slices.Contains(e.tried, name) }
+	names := l.more(e.Key[0], role, e.took, wanted, func(name string) bool { return isUntried(name) && k.peers.isPrompt(name) })
+	if len(names) == 0 && role == directory.Relay {
+		return l.more(e.Key[0], role, e.took, wanted, isUntried)
+	}
+	return names
+}
+
+// deliver pushes to one node, and notes its answer in the errands, which need mu.
+func (k *Keeper) deliver(ctx context.Context, l *layout, to string, errands []*errand, mu *sync.Mutex) {
+	p, limit := push{}, callLimit
+	for _, e := range errands {
+		p.Records, p.Repeats = append(p.Records, e.Record), p.Repeats || !e.IsNew
+	}
+	if !l.isAuditor(to) {
+		p.Records, limit = k.stamp(p.Records), relayLimit
+	}
+	refused, err := k.send(ctx, to, p, limit)
+	if err != nil {
+		return
+	}
+	mu.Lock()
+	defer mu.Unlock()
+	for i, e := range errands {
+		if refused[i] {
+			e.full++
+		} else {
+			e.took = append(e.took, to)
+		}
+	}
+}
+
+// send makes messages of a push, and stops at the first that fails.
+func (k *Keeper) send(ctx context.Context, to string, p push, limit time.Duration) (refused map[int]bool, err error) {
+	refused = map[int]bool{}
+	for all, first := p.Records, 0; first < len(all); first += len(p.Records) {
+		end := first
+		for size := 0; end < len(all) && size < maxTransfer; end++ {
+			size += len(all[end].Value)
+		}
+		p.Records = all[first:end]
+		call, cancel := context.WithTimeout(ctx, limit)
+		places, err := keep.Call(call, k.env.Net, to, p)
+		if cancel(); err != nil {
+			if ctx.Err() == nil {
+				k.peers.fail(to, !k.layout().isAuditor(to))
+			}
+			return nil, err
+		}
+		for _, i := range places[:min(len(places), len(p.Records))] {
+			refused[first+i] = true
+		}
+	}
+	return refused, nil
+}
+
+func (k *Keeper) serveKeep(ctx context.Context, from string, p push) (refused []int, err error) {
+	if !k.layout().isAuditor(from) {
+		return nil, errors.New("only auditors push copies")
+	}
+	var lacking []replica.Record
+	var places []int
+	for i, r := range p.Records {
+		if !p.Repeats || !k.has(r) {
+			lacking, places = append(lacking, r), append(places, i)
+		}
+	}
+	offers := k.take(ctx, from, lacking, func(offers []replica.Offer) {
+		if i := slices.IndexFunc(offers, func(o replica.Offer) bool { return o.Err != nil }); i >= 0 {
+			err = offers[i].Err
+		}
+		k.replica.Put(offers)
+	})
+	if err != nil {
+		if !errors.Is(err, replica.ErrNotYet) {
+			k.env.Bans.Forged(from)
+		}
+		return nil, err
+	}
+	for i, o := range offers {
+		if o.Err != nil {
+			refused = append(refused, places[i])
+		}
+	}
+	if !p.Unhurried {
+		k.sync()
+	}
+	return refused, nil
+}
+
+// has reports whether a record would add nothing here.
+func (k *Keeper) has(r replica.Record) bool {
+	own, held := k.disk.Get(r.Key)
+	return held && bytes.Equal(rules{}.Merge(own, r.Value), own)
 }

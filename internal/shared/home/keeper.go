@@ -1,9 +1,13 @@
+// Package home keeps the heads that have a receipt, each at the three auditors and 3+f relays that hold its shard.
+//
+// The auditor that judged a head pushes its copies (keep.go). Whatever a holder misses, it pulls from the others
+// (links.go), by the rules of package replica. A holder that stays away gets a stand-in, which is one more holder.
+// A relay keeps the heads without a proof for good, and the proven ones while it has room (room.go).
+// Its door never reads them. Auditors fold proven heads, and then keep their hashes instead (hashes.go).
 package home
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -11,246 +15,204 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/host"
-	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/machine/peer"
-	"keelstone.example/treepollen/internal/shared/entry"
-	"keelstone.example/treepollen/internal/shared/feed"
+	"keelstone.example/treepollen/internal/shared/api"
 	"keelstone.example/treepollen/internal/shared/receipt"
+	"keelstone.example/treepollen/internal/shared/replica"
 )
 
-const (
-	// keep stores copies, and gives the keeper's life once they are synced.
-	keep peer.Method[[]feed.Entry, uint64] = "home.keep"
-	// lacks says which of the copies the keeper wants.
-	lacks peer.Method[[]name, lack] = "home.lacks"
-	// mended asks whether the keeper has given the caller all that it should have.
-	mended peer.Method[newcomer, mending] = "home.mended"
+const callLimit = 3 * time.Second
 
-	callLimit = 3 * time.Second
-	// storeLimit ends the search for disks when the relay has given up on its receipt.
-	storeLimit = 8 * time.Second
-	// A message has at most so many copies, in about so many bytes.
-	copiesAtOnce, maxTransfer = 256, 512 << 10
-	// unstampedRate is how many copies a second a relay may bring that no listed auditor has stamped.
-	unstampedRate = 100
-)
+// Auditor is what an auditor adds to its Keeper.
+type Auditor struct {
+	// Kept is told of each head that another node has brought.
+	Kept func(h head.Head, bridged bool)
+	// GivenBack is also told of those that a relay has brought without a proof.
+	GivenBack func(head.Head)
+	// Unresolved counts a log's heads that have no verdict.
+	Unresolved func(head.LogID) int
+	// CopyHashes takes another node's hashes. Those of old heads are many, and are needed only if
+	// heads were folded without this disk: until then each copy has its proof.
+	CopyHashes func(ctx context.Context, from string, ofOldHeads bool) error
+	// GiveHashes gives a spare relay the hashes of heads that have no copies, and OwesHashes reports whether there are any.
+	GiveHashes func(ctx context.Context, relay string) error
+	OwesHashes func() bool
+	// Founder reports whether this auditor found the network new.
+	Founder func() bool
+	// Copied reports whether the heads that relays have settled are among the copies.
+	Copied func() bool
+	// Upgraded is set for a store from before homes. It is not empty, but may be an old backup.
+	Upgraded bool
+}
 
-// Keeper is one node's copies.
+func noAuditor() Auditor {
+	return Auditor{
+		Kept: func(head.Head, bool) {}, GivenBack: func(head.Head) {}, Unresolved: func(head.LogID) int { return 0 },
+		CopyHashes: func(context.Context, string, bool) error { return nil },
+		OwesHashes: func() bool { return false }, Founder: func() bool { return false }, Copied: func() bool { return true },
+	}
+}
+
+// Keeper is one node's part of the store.
 type Keeper struct {
-	Restoring Restoring
+	// Auditor's fields may be set before Run.
+	Auditor Auditor
 
-	env host.Env
-	// kept is told of each head that another node has brought.
-	kept func(h head.Head, bridged bool)
+	env        host.Env
+	lastLayout atomic.Pointer[layout]
 	// life names this run, since the disk may be another than in the last.
-	life  uint64
-	peers peers
-	// writing keeps a copy without a bridge from replacing one that has it.
-	writing sync.Mutex
+	life uint64
+	// firstDuty is the only one for which the network can be new.
+	firstDuty uint64
 
-	changed clock.Signal
-	// restored is the duty for which this node has all that it can get, and sure that for which it lacks nothing.
-	restored, sure atomic.Uint64
-	// hearsAll is set once any relay may have copies that no auditor has.
-	hearsAll atomic.Bool
-	mu       sync.Mutex
-	passes   map[string]pass
-	// problem says why this one cannot be restored.
-	problem string
-	// withheld is what this keeper could not give to each under its directory, and owed what others could not give to it.
-	withheld map[string]arrears
-	owed     map[string]arrears
-	debts    debts
-	handover handover
-	// turn is held while many copies are offered.
-	turn chan struct{}
-	// waiting has the turns of the keepers that wait for their pass. It needs mu.
-	waiting map[string]chan struct{}
+	mu      sync.Mutex
+	replica *replica.Replica
+	under   *layout // the replica's
+	since   time.Time
+	disk    disk
+	room    room
+	// prepared is closed once the replica has read the disk.
+	prepared chan struct{}
 
-	depositor *Depositor
-	stamps    receipt.Verifier
-	unstamped *peer.Shares
+	peers     peers
+	outbox    outbox
+	handover  handover
+	reviewing sync.Mutex
+	state     atomic.Pointer[state]
+	pulled    atomic.Int64
+
+	stamps           receipt.Verifier
+	unstamped, turns *peer.Shares
 }
 
-// NewKeeper answers other keepers. kept may be nil. A relay's door never reads these copies.
-func NewKeeper(env host.Env, kept func(h head.Head, bridged bool)) *Keeper {
+// NewKeeper answers other nodes.
+func NewKeeper(env host.Env) *Keeper {
 	k := &Keeper{
-		env: env, kept: kept, life: rand.Uint64() | 1, changed: clock.NewSignal(), turn: make(chan struct{}, 1),
-		passes: map[string]pass{}, waiting: map[string]chan struct{}{}, withheld: map[string]arrears{}, owed: map[string]arrears{},
-		unstamped: peer.NewShares(unstampedRate, copiesAtOnce),
-		peers:     peers{down: map[string]time.Time{}, lives: map[string]uint64{}, born: map[string]time.Time{}},
+		Auditor: noAuditor(), env: env, life: rand.Uint64() | 1, disk: disk{store: env.Store}, prepared: make(chan struct{}),
+		unstamped: peer.NewShares(unstampedRate, unstampedBurst), turns: peer.NewShares(answerShare, answerBurst),
+		peers: peers{known: map[string]*acquaintance{}, stirred: clock.NewSignal()},
 	}
-	keep.Handle(env.Mux, guarded(k, k.serveKeep))
-	keepFormer.Handle(env.Mux, guarded(k, k.serveKeepFormer))
-	lacks.Handle(env.Mux, guarded(k, k.serveLacks))
-	mended.Handle(env.Mux, guarded(k, k.serveMended))
-	withheld.Handle(env.Mux, guarded(k, k.serveWithheld))
-	taken.Handle(env.Mux, guarded(k, k.serveTaken))
-	find.Handle(env.Mux, guarded(k, k.serveFind))
+	k.under, k.since = k.layout(), time.Now()
+	k.firstDuty = k.under.duty
+	k.state.Store(&state{})
+	k.handover.moved, k.outbox.filled = clock.NewSignal(), clock.NewSignal()
+	k.adoptMark()
+	k.replica = replica.New(replica.Config{Self: env.Self, Rules: rules{&k.room}, Disk: &k.disk, Life: k.life}, k.under.edition)
+	k.moveSafe()
+	k.measureRoom()
+	keep.Handle(env.Mux, k.serveKeep)
+	greet.Handle(env.Mux, k.serveGreet)
+	pull.Handle(env.Mux, k.servePull)
+	find.Handle(env.Mux, k.serveFind)
+	askHashes.Handle(env.Mux, k.serveHashes)
 	return k
-}
-
-// guarded lets in auditors, and relays where they make up copies for an auditor, or may have done so.
-func guarded[Request, Reply any](k *Keeper, serve func(context.Context, string, Request) (Reply, error)) func(context.Context, string, Request) (Reply, error) {
-	return func(ctx context.Context, from string, request Request) (reply Reply, err error) {
-		d := k.env.Directory.Get()
-		mayHold := len(d.Auditors()) < Copies || k.hearsAll.Load() || slices.Contains(spareRelays(d, maxSpare, anyone), from)
-		if !isAuditor(d, from) && (!isAuditor(d, k.env.Self) || !mayHold) {
-			return reply, errors.New("the caller keeps no copies")
-		}
-		return serve(ctx, from, request)
-	}
 }
 
 // Run replaces lost copies until ctx ends.
 func (k *Keeper) Run(ctx context.Context) {
+	k.adoptUpgrade()
 	var running sync.WaitGroup
 	defer running.Wait()
-	running.Go(func() { k.probeDown(ctx) })
-	running.Go(func() { k.stayRestored(ctx) })
-	running.Go(func() { k.handOver(ctx) })
-	k.mend(ctx)
+	running.Go(func() { k.tendHashes(ctx) })
+	if k.room.isLimited() {
+		running.Go(func() { k.tendRoom(ctx) })
+	} else {
+		running.Go(func() { k.emptyOutbox(ctx) })
+	}
+	k.tendLinks(ctx)
 }
 
-func (k *Keeper) serveKeep(ctx context.Context, from string, copies []feed.Entry) (uint64, error) {
-	heads, copies, err := k.take(ctx, from, k.env.Directory.Get().Logs(), copies)
-	if err != nil {
-		return 0, err
+// locked is the only way to the replica, and brings it the edition in use.
+func (k *Keeper) locked(use func()) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if l := k.layout(); l.Directory != k.under.Directory {
+		k.under, k.since = l, time.Now()
+		k.replica.SetEdition(l.edition)
+		k.replica.SetFloor(k.floor())
 	}
-	for i, h := range heads {
-		if k.kept != nil {
-			k.kept(h, nameOf(copies[i]).Bridged)
+	use()
+}
+
+// state is how far the store has got with its duty.
+type state struct {
+	duty uint64
+	// unready counts the shards that wait. Others may be ready and still unsure, while too few holders answer.
+	unready, unsure int
+	problem         string
+}
+
+// review makes known what the replica says, once that is on the disk.
+func (k *Keeper) review() {
+	k.reviewing.Lock()
+	defer k.reviewing.Unlock()
+	s, founder := state{}, k.Auditor.Founder()
+	k.locked(func() {
+		if s.duty = k.under.duty; founder && k.under.duty == k.firstDuty {
+			k.replica.Found()
 		}
-	}
-	return k.life, nil
-}
-
-// take verifies and stores the copies that this node wants, durably, and returns them with their heads.
-func (k *Keeper) take(ctx context.Context, from string, logs *head.Logs, copies []feed.Entry) ([]head.Head, []feed.Entry, error) {
-	d := k.env.Directory.Get()
-	atRelay := !isAuditor(d, k.env.Self)
-	if atRelay && k.env.Store.Size() > k.env.Budget() {
-		return nil, nil, errors.New("the relay's disk budget is spent")
-	}
-	var heads []head.Head
-	copies = slices.DeleteFunc(copies, func(e feed.Entry) bool {
-		own, held := k.Get(e.Key)
-		return !k.gains(e, own, held)
+		var silent []string
+		for _, shard := range k.under.own {
+			if !k.replica.Complete(shard) {
+				s.unsure++
+			}
+			if !k.replica.Ready(shard) {
+				s.unready, silent = s.unready+1, append(silent, k.replica.Silent(shard)...)
+			}
+		}
+		if time.Since(k.since) > lostAfter {
+			s.problem = waitingFor(silent)
+		}
 	})
-	for i, e := range copies {
-		h, bridge, err := entry.Open(logs, e)
-		if err != nil {
-			if !entry.Unverifiable(err) {
-				k.env.Bans.Forged(from)
-			}
-			return nil, nil, fmt.Errorf("a copy does not verify: %w", err)
+	if s != *k.state.Load() {
+		if s.unready == 0 {
+			k.sync()
+			k.pulled.Store(0)
 		}
-		// A bridge to a tree that this node does not know is worth only the word of its maker.
-		if !isAuditor(d, from) && !k.isStamped(d, e) {
-			if bridge, err = nil, k.unstamped.Wait(ctx, from, 1); err != nil {
-				return nil, nil, err
-			}
-		}
-		if heads = append(heads, h); !atRelay {
-			e.Body = entry.Encode(h, bridge)
-		}
-		copies[i] = feed.Entry{Key: entry.HeadKey(h), Time: min(e.Time, clock.Now().Unix()), Body: e.Body}
-	}
-	k.write(copies, false)
-	k.env.Store.WriteSync(&kv.Batch{})
-	if k.noteStrays(d, from, copies); atRelay {
-		k.changed.Raise()
-	}
-	return heads, copies, nil
-}
-
-// Store puts copies on this auditor's disk and on two more: their homes', or the next that answer.
-// It says which were new here, and fails if there are too few disks.
-func (k *Keeper) Store(ctx context.Context, copies []feed.Entry) (isNew []bool, err error) {
-	isNew = k.write(copies, true)
-	var syncing sync.WaitGroup
-	defer syncing.Wait()
-	syncing.Go(func() { k.env.Store.WriteSync(&kv.Batch{}) })
-
-	d := k.env.Directory.Get()
-	if !isAuditor(d, k.env.Self) {
-		return isNew, errors.New("this node is no auditor")
-	}
-	ctx, cancel := context.WithTimeout(ctx, storeLimit)
-	defer cancel()
-	defer k.noteStrays(d, k.env.Self, copies)
-	// Arcs whose homes are down share their stand-ins, and so their messages.
-	arcs, groups := map[string]int{}, map[string][]feed.Entry{}
-	for _, e := range copies {
-		if !nameOf(e).Bridged { // A relay that joined the signatures itself would lose the stamp.
-			if own, _ := k.Get(e.Key); len(nameOf(own).Signers) > len(nameOf(e).Signers) {
-				e = own
-			}
-		}
-		arc := arcOf(spotOfKey(e.Key), len(d.Auditors()))
-		first := strings.Join(auditorsFrom(d, arc, 1, k.Up), "")
-		arcs[first], groups[first] = arc, append(groups[first], e)
-	}
-	var spreading errgroup.Group
-	for first, copies := range groups {
-		spreading.Go(func() error {
-			missing := k.spread(ctx, copies, Copies-1, func(n int, up func(string) bool) []string { return auditorsFrom(d, arcs[first], n, up) })
-			if k.spread(ctx, copies, relaysFor(d, missing), func(n int, up func(string) bool) []string { return spareRelays(d, n, up) }) > 0 {
-				return errors.New("too few copies could be made")
-			}
-			return nil
-		})
-	}
-	return isNew, spreading.Wait()
-}
-
-// spread sends copies to the first nodes that pick names and that take them. It returns how many more it wanted.
-func (k *Keeper) spread(ctx context.Context, copies []feed.Entry, wanted int, pick func(n int, up func(string) bool) []string) int {
-	tried, results := []string{k.env.Self}, make(chan error)
-	for calls := 0; ; calls-- {
-		for _, to := range pick(wanted-calls, func(name string) bool { return ctx.Err() == nil && k.Up(name) && !slices.Contains(tried, name) }) {
-			tried, calls = append(tried, to), calls+1
-			go func() { results <- k.send(ctx, to, copies, callLimit) }()
-		}
-		if calls == 0 {
-			return wanted
-		}
-		if <-results == nil {
-			wanted--
-		}
+		k.state.Store(&s)
 	}
 }
 
-func (k *Keeper) send(ctx context.Context, to string, copies []feed.Entry, limit time.Duration) error {
-	return k.inParts(to, copies, func(part []feed.Entry) error {
-		call, cancel := context.WithTimeout(ctx, limit)
-		life, err := keep.Call(call, k.env.Net, to, part)
-		if cancel(); ctx.Err() == nil {
-			k.note(to, life, err)
-		}
-		return err
-	})
+func waitingFor(names []string) string {
+	if names = slices.Compact(slices.Sorted(slices.Values(names))); len(names) == 0 {
+		return ""
+	}
+	return "this disk is new to its copies, and cannot know that it has them until these nodes answer or leave the directory: " +
+		strings.Join(names[:min(len(names), maxWalk)], ", ")
 }
 
-// inParts makes messages of copies for a keeper, and stops at the first that fails.
-func (k *Keeper) inParts(to string, copies []feed.Entry, send func(part []feed.Entry) error) error {
-	if !isAuditor(k.env.Directory.Get(), to) {
-		copies = k.stamp(copies)
+// Restored reports whether this node has the copies and hashes that others count on it for.
+func (k *Keeper) Restored() bool {
+	l, s := k.layout(), k.state.Load()
+	return s.duty == l.duty && s.unready == 0 && k.handover.restored.Load() == l.roster
+}
+
+// isSure reports whether this node lacks no copy.
+func (k *Keeper) isSure() bool {
+	s := k.state.Load()
+	return s.duty == k.layout().duty && s.unsure == 0
+}
+
+// Problem says why the restoring cannot end. It is empty while it goes on, and afterwards.
+func (k *Keeper) Problem() string {
+	if problem := k.state.Load().problem; problem != "" {
+		return problem
 	}
-	for len(copies) > 0 {
-		n := 0
-		for size := 0; n < min(len(copies), copiesAtOnce) && size < maxTransfer; n++ {
-			size += len(copies[n].Body)
-		}
-		if err := send(copies[:n]); err != nil {
-			return err
-		}
-		copies = copies[n:]
+	return k.handover.why()
+}
+
+// Refill says how far the copies have come, or is nil if all are here.
+func (k *Keeper) Refill() *api.Refill {
+	l, s := k.layout(), k.state.Load()
+	refill := &api.Refill{Shards: len(l.own), Heads: k.pulled.Load()}
+	if s.duty == l.duty {
+		refill.Done = len(l.own) - s.unready
 	}
-	return nil
+	if refill.Done == refill.Shards {
+		return nil
+	}
+	return refill
 }

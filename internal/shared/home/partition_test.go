@@ -18,7 +18,7 @@ func (h *homes) cut(side ...string) {
 
 func (h *homes) put(at string, size int64) (feed.Key, error) {
 	signed := log.Head(head.Tree{N: size})
-	_, err := h.keepers[at].Store(h.t.Context(), []feed.Entry{{Key: entry.HeadKey(signed), Body: entry.Encode(signed, nil)}})
+	err := h.keep(h.keepers[at], signed)
 	return entry.HeadKey(signed), err
 }
 
@@ -110,7 +110,7 @@ func TestCopiesOutliveCutsRestartsAndWipes(t *testing.T) {
 		bubble.Test(t, func(t *testing.T) {
 			n := []int{3, 4, 6, 12}[seed%4]
 			h, r := newDistantHomes(t, 4, n, 40*time.Millisecond), rand.New(rand.NewPCG(seed, 1))
-			all, size := auditorsFrom(h.Directory(), 0, n, anyone), int64(1)
+			all, size := namesOf(h.Directory().Auditors()), int64(1)
 			for range 3 {
 				for range 12 {
 					h.disturb(r, all)
@@ -143,8 +143,8 @@ func TestAHeadOfTheOtherSideIsFoundRightAfterAPartition(t *testing.T) {
 		ring := Of(h.Directory(), SpotOf(log.Head(head.Tree{N: 1}).Log().ID(), 1), 12, anyone)
 		home, far := h.keepers[ring[0]], ring[7:10]
 		h.cut(far...)
-		home.probe(t.Context(), ring[1:])
-		h.keepers[far[0]].probe(t.Context(), ring)
+		h.probe(home, ring[1:])
+		h.probe(h.keepers[far[0]], ring)
 		key, err := h.put(far[0], 1)
 		if err != nil {
 			t.Fatal(err)

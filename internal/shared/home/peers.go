@@ -1,29 +1,141 @@
 package home
 
 import (
-	"context"
-	"maps"
+	"slices"
 	"sync"
 	"time"
 
+	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/clock"
 )
 
-// probePause is how often a peer that is down is tried again.
-const probePause = time.Second
+const (
+	// lostAfter is how long a holder may be down before it gets a stand-in.
+	lostAfter = 15 * time.Second
+	// shunTime is how long a relay that has failed a push is asked last.
+	shunTime = 30 * time.Second
+	// clearingTime lets the proofs of resolved heads reach the relays.
+	clearingTime = 2*postPause + time.Second
+)
 
-// peers is what this node has seen of the other keepers.
+// peers is what this node has seen of the others.
 type peers struct {
 	mu    sync.Mutex
-	down  map[string]time.Time
-	lives map[string]uint64
-	// born is when each peer's present life was first seen.
-	born map[string]time.Time
-	// upsets counts the peers that went down or were seen to have started.
+	known map[string]*acquaintance
+	// upsets counts the auditors that went down or were seen to have started.
 	upsets uint64
+	// doubts counts the events after which any holder may have what this node lacks.
+	doubts uint64
+	// stirred is raised when the node may need other links.
+	stirred clock.Signal
 }
 
-// Upsets changes whenever a keeper may have lost its disk.
+type acquaintance struct {
+	downSince, shunnedUntil time.Time
+	// reported is set if another node has lost it, until it answers here.
+	reported bool
+	// owed counts the pushes that it has missed.
+	owed uint64
+	// standsInFor is what its greetings say.
+	standsInFor []string
+	// last is its latest answer to a greeting, and before the one before.
+	last, before welcome
+	answered     time.Time
+	// greeted is the state in its last greeting. called wakes its link.
+	greeted uint64
+	called  clock.Signal
+}
+
+func (p *peers) with(name string, use func(a *acquaintance)) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.known[name] == nil {
+		p.known[name] = &acquaintance{called: clock.NewSignal()}
+	}
+	use(p.known[name])
+}
+
+func (p *peers) all(match func(a *acquaintance) bool) (names []string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for name, a := range p.known {
+		if match(a) {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+func (a *acquaintance) downFor() time.Duration {
+	if a.downSince.IsZero() {
+		return 0
+	}
+	return time.Since(a.downSince) + 1
+}
+
+func (p *peers) lost() []string {
+	return p.all(func(a *acquaintance) bool { return a.downFor() >= lostAfter })
+}
+
+func (p *peers) isPrompt(name string) (prompt bool) {
+	p.with(name, func(a *acquaintance) {
+		prompt = a.downSince.IsZero() && (a.shunnedUntil.IsZero() || time.Now().After(a.shunnedUntil))
+	})
+	return prompt
+}
+
+func (p *peers) isSure(name string) (sure bool) {
+	p.with(name, func(a *acquaintance) {
+		sure = a.downSince.IsZero() && a.last.Unsure == 0 && time.Since(a.answered) < 2*lostAfter
+	})
+	return sure
+}
+
+func (p *peers) owe(name string) { p.with(name, func(a *acquaintance) { a.owed++ }) }
+
+func (p *peers) report(name string) {
+	p.with(name, func(a *acquaintance) {
+		if !a.reported && time.Since(a.answered) > lostAfter {
+			a.reported = true
+			a.called.Raise()
+			p.stirred.Raise()
+		}
+	})
+}
+
+func (p *peers) fail(name string, isRelay bool) {
+	p.with(name, func(a *acquaintance) {
+		if a.downSince.IsZero() {
+			a.downSince = time.Now()
+			a.called.Raise()
+			if p.stirred.Raise(); isRelay {
+				a.shunnedUntil = time.Now().Add(shunTime)
+			} else {
+				p.upsets++
+			}
+		}
+		if a.reported && a.downFor() < lostAfter {
+			a.downSince = time.Now().Add(-lostAfter)
+		}
+	})
+}
+
+func (p *peers) hear(name string, isAuditor bool, w welcome) {
+	p.with(name, func(a *acquaintance) {
+		if isAuditor && w.Life != a.last.Life {
+			if p.upsets++; a.last.Life != 0 { // It may have pushed some heads to only some holders.
+				p.doubts++
+			}
+		}
+		if !a.downSince.IsZero() || a.reported {
+			p.stirred.Raise()
+		}
+		a.downSince, a.reported, a.before, a.last, a.answered = time.Time{}, false, a.last, w, time.Now()
+	})
+}
+
+// Upsets changes whenever an auditor may have lost its disk.
 func (k *Keeper) Upsets() uint64 {
 	k.peers.mu.Lock()
 	defer k.peers.mu.Unlock()
@@ -34,76 +146,26 @@ func (k *Keeper) Upsets() uint64 {
 func (k *Keeper) Up(name string) bool { return k.DownFor(name) == 0 }
 
 // DownFor is how long calls to a node have been failing, or zero.
-func (k *Keeper) DownFor(name string) time.Duration {
-	k.peers.mu.Lock()
-	defer k.peers.mu.Unlock()
-	if since, down := k.peers.down[name]; down {
-		return time.Since(since) + 1
-	}
-	return 0
+func (k *Keeper) DownFor(name string) (down time.Duration) {
+	k.peers.with(name, func(a *acquaintance) { down = a.downFor() })
+	return down
 }
 
-// Failed notes that a call to a node did not work. It is passed by until it answers again.
-func (k *Keeper) Failed(name string) {
+// Failed notes that a call to an auditor did not work. It is passed by until it answers again.
+func (k *Keeper) Failed(name string) { k.peers.fail(name, false) }
+
+// Unresolved is how many heads of a log the auditors have no verdict on. When it falls, relays have room again.
+// Every relay is told, whatever it holds.
+func (k *Keeper) Unresolved(log head.LogID) int64 {
+	count := 0
 	k.peers.mu.Lock()
 	defer k.peers.mu.Unlock()
-	if _, down := k.peers.down[name]; !down {
-		k.peers.down[name] = time.Now()
-		k.peers.upsets++
-	}
-}
-
-func (k *Keeper) note(name string, life uint64, err error) {
-	if err != nil {
-		k.Failed(name)
-		return
-	}
-	k.peers.mu.Lock()
-	defer k.peers.mu.Unlock()
-	delete(k.peers.down, name)
-	if k.peers.lives[name] != life {
-		k.peers.lives[name], k.peers.born[name] = life, time.Now()
-		k.peers.upsets++
-	}
-}
-
-func (k *Keeper) lives() map[string]uint64 {
-	k.peers.mu.Lock()
-	defer k.peers.mu.Unlock()
-	return maps.Clone(k.peers.lives)
-}
-
-// ageOf is for how long a node's life has been known.
-func (k *Keeper) ageOf(name string, life uint64) time.Duration {
-	k.peers.mu.Lock()
-	defer k.peers.mu.Unlock()
-	if k.peers.lives[name] != life {
-		return 0
-	}
-	return time.Since(k.peers.born[name])
-}
-
-// probeDown tries each node that is down, until ctx ends.
-func (k *Keeper) probeDown(ctx context.Context) {
-	for clock.Sleep(ctx, probePause) {
-		var names []string
-		k.peers.mu.Lock()
-		for name := range k.peers.down {
-			if _, listed := k.env.Directory.Get().Node(name); listed {
-				names = append(names, name)
-			} else {
-				delete(k.peers.down, name)
-			}
+	for _, a := range k.peers.known {
+		if age := time.Since(a.answered); age < clearingTime {
+			count = max(count, a.last.Unresolved[log], a.before.Unresolved[log])
+		} else if age < time.Minute {
+			count = max(count, a.last.Unresolved[log])
 		}
-		k.peers.mu.Unlock()
-		k.probe(ctx, names)
 	}
-}
-
-func (k *Keeper) probe(ctx context.Context, names []string) {
-	var probing sync.WaitGroup
-	defer probing.Wait()
-	for _, name := range names {
-		probing.Go(func() { _, _ = k.lacking(ctx, name, nil) })
-	}
+	return int64(count)
 }

@@ -37,7 +37,7 @@ func TestNoSideOfAPartitionDeniesAHeadOfTheOther(t *testing.T) {
 					side = append(side, "relay-0", "relay-1", "relay-2")
 				}
 				h.cut(side...)
-				h.keepers[ring[8]].probe(t.Context(), ring)
+				h.probe(h.keepers[ring[8]], ring)
 				key := must.Get(h.put(ring[8], 1))
 				for range 2 {
 					if _, kept, complete := h.keepers[ring[0]].FindOne(t.Context(), key); complete && !kept {
@@ -94,7 +94,7 @@ func TestReplacingEachKeeperOnceTheLastIsRestoredLosesNoHead(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		h := newDistantHomes(t, 3, 1, 20*time.Millisecond)
 		must.Do(h.store())
-		for _, name := range append(spareRelays(h.Directory(), 2, anyone), "auditor-0") {
+		for _, name := range append(newLayout(h.Directory(), "").spares(), "auditor-0") {
 			h.lose(name)
 			h.boot(name)
 			h.awaitRestored(lostAfter, name)
@@ -125,7 +125,7 @@ func TestAuditorsAreNotRestoredUntilTheCopiesHaveFollowedANewDirectory(t *testin
 			h.boot(name)
 		}
 		for _, leaver := range []string{"auditor-0", "auditor-1", "auditor-2"} {
-			h.awaitRestored(2*lostAfter, auditorsFrom(h.Directory(), 0, 6, anyone)...)
+			h.awaitRestored(2*lostAfter, namesOf(h.Directory().Auditors())...)
 			h.expectAtHomes()
 			h.lose(leaver)
 			amend(func(spec *directory.Spec) {
@@ -183,14 +183,14 @@ func TestARelayThatBecomesASpareIsRestoredOnlyWithItsCopies(t *testing.T) {
 		h := newDistantHomes(t, 5, 1, 20*time.Millisecond)
 		must.Do(h.store())
 		time.Sleep(2 * mendPause)
-		leavers := spareRelays(h.Directory(), 2, anyone)
+		leavers := newLayout(h.Directory(), "").spares()
 		next := h.Amend(func(spec *directory.Spec) {
 			spec.Nodes = slices.DeleteFunc(spec.Nodes, func(n directory.Node) bool { return slices.Contains(leavers, n.Name) })
 		})
 		for _, name := range leavers {
 			h.lose(name)
 		}
-		spares := spareRelays(next, 2, anyone)
+		spares := newLayout(next, "").spares()
 		for _, name := range spares {
 			must.Do(h.keepers[name].env.Directory.Offer(next.Bytes()))
 		}

@@ -2,43 +2,50 @@ package home
 
 import (
 	"crypto/sha256"
+	"slices"
 
 	"github.com/fxamacker/cbor/v2"
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/directory"
-	"keelstone.example/treepollen/internal/shared/entry"
-	"keelstone.example/treepollen/internal/shared/feed"
 	"keelstone.example/treepollen/internal/shared/mirror"
 	"keelstone.example/treepollen/internal/shared/receipt"
+	"keelstone.example/treepollen/internal/shared/replica"
 )
 
 // Relays are not trusted, so an auditor stamps the copies that it leaves with them. A stamp is
 // signed like a receipt, under a name that no head has.
-func stampID(body entry.Body) head.ID {
-	body.Stamp = nil
-	return sha256.Sum256(append([]byte("treepollen copy 1\n"), peer.Encode(body)...))
+func stampID(b body) head.ID {
+	b.Stamp = nil
+	return sha256.Sum256(append([]byte("treepollen copy 1\n"), peer.Encode(b)...))
 }
 
-func (k *Keeper) stamp(copies []feed.Entry) []feed.Entry {
-	bodies, findings := make([]entry.Body, len(copies)), make([]receipt.Finding, len(copies))
-	for i, e := range copies {
-		bodies[i], _ = entry.Decode(e.Body) // The relay verifies it.
-		findings[i].Head = stampID(bodies[i])
-	}
-	stamped := make([]feed.Entry, len(copies))
-	for i, stamp := range receipt.Issue(k.env.Self, k.env.Key, findings) {
-		bodies[i].Stamp = peer.Encode(stamp)
-		stamped[i] = feed.Entry{Key: copies[i].Key, Time: copies[i].Time, Body: peer.Encode(bodies[i])}
+const (
+	// stampedAtOnce records share a signature, and each has a path to it.
+	stampedAtOnce = 16
+	maxStamp      = 1024
+)
+
+func (k *Keeper) stamp(records []replica.Record) []replica.Record {
+	stamped := make([]replica.Record, 0, len(records))
+	for part := range slices.Chunk(records, stampedAtOnce) {
+		parsed, findings := make([]record, len(part)), make([]receipt.Finding, len(part))
+		for i, r := range part {
+			parsed[i] = parse(r.Value)
+			findings[i].Head = stampID(parsed[i].body)
+		}
+		for i, stamp := range receipt.Issue(k.env.Self, k.env.Key, findings) {
+			parsed[i].Stamp = peer.Encode(stamp)
+			stamped = append(stamped, replica.Record{Key: part[i].Key, Value: parsed[i].value()})
+		}
 	}
 	return stamped
 }
 
-func (k *Keeper) isStamped(d *directory.Directory, e feed.Entry) bool {
-	body, _ := entry.Decode(e.Body)
-	stamp, err := decodeStamp(body.Stamp)
-	return err == nil && k.stamps.VerifyID(d, stampID(body), stamp)
+func (k *Keeper) isStamped(d *directory.Directory, b body) bool {
+	stamp, err := decodeStamp(b.Stamp)
+	return err == nil && len(b.Stamp) <= maxStamp && k.stamps.VerifyID(d, stampID(b), stamp)
 }
 
 // arrayStamp is a stamp in a store of format 3.

@@ -7,9 +7,6 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/host/hosttest"
 	"keelstone.example/treepollen/internal/machine/must"
-	"keelstone.example/treepollen/internal/machine/peer"
-	"keelstone.example/treepollen/internal/shared/entry"
-	"keelstone.example/treepollen/internal/shared/feed"
 )
 
 // stampOfFormat3 was made by auditor-0, for the log's head of size 1.
@@ -19,7 +16,7 @@ const stampOfFormat3 = "iGlhdWRpdG9yLTBYQC85zYjgjHSQIsbetXxUsMPSm4LvC4X5ifsCFzB+
 func TestAStampFromAStoreOfFormat3StillCountsForItsOwnHead(t *testing.T) {
 	d, stamp := hosttest.New(t, 3, 1, log.Config()).Directory(), must.Get(base64.StdEncoding.DecodeString(stampOfFormat3))
 	for size, want := range map[int64]bool{1: true, 2: false} {
-		stored := feed.Entry{Body: peer.Encode(entry.Body{Checkpoint: log.Head(head.Tree{N: size}).Bytes(), Stamp: stamp})}
+		stored := body{Checkpoint: log.Head(head.Tree{N: size}).Bytes(), Stamp: stamp}
 		if got := new(Keeper).isStamped(d, stored); got != want {
 			t.Errorf("the head of size %d is stamped: %v", size, got)
 		}

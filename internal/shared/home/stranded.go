@@ -21,11 +21,17 @@ import (
 	"keelstone.example/treepollen/internal/shared/feed"
 )
 
-// holds says for each key whether the node has it, as a public record, a copy or a deposit.
+// holds says for each key whether the node has it, as a public record or a copy.
 const holds peer.Method[[]feed.Key, []bool] = "home.holds"
 
 // verifiedUnderKey has log keys that suffice to verify all this node's records.
-var verifiedUnderKey = kv.Key(kv.SpaceHome, []byte("keys"))
+var verifiedUnderKey = noteKey("keys")
+
+const (
+	namesAtOnce    = 1024
+	looksPerSecond = 2 * namesAtOnce
+	seekPause      = 5 * time.Second
+)
 
 // Stranded watches over the records whose key the directory names not even as a former one. No new
 // disk can verify and take those, so a node that has the last of them must not look replaceable.
@@ -79,7 +85,7 @@ func (s *Stranded) Run(ctx context.Context) {
 		for ctx.Err() == nil && d == s.env.Directory.Get() && !slices.ContainsFunc(samples, isFolded) {
 			pause := d.Timing().Tick
 			if others = s.seek(ctx, d, samples, others); !s.Replaceable() {
-				pause = mendPause
+				pause = seekPause
 			}
 			clock.SleepOrWake(ctx, pause, changed)
 		}
@@ -89,8 +95,7 @@ func (s *Stranded) Run(ctx context.Context) {
 func (s *Stranded) has(key feed.Key) bool {
 	_, public := s.public.Get(key)
 	_, copied := s.copies.Get(key)
-	_, deposited := s.env.Store.Get(safeKey(key))
-	return public || copied || deposited
+	return public || copied
 }
 
 func (s *Stranded) serveHolds(ctx context.Context, from string, keys []feed.Key) ([]bool, error) {
@@ -125,28 +130,28 @@ func (s *Stranded) find(d *directory.Directory) (samples []sample) {
 	return samples
 }
 
-// scan picks all stranded evidence, and the last head of each signer and arc.
+// scan picks all stranded evidence, and the last head of each signer and shard.
 func (s *Stranded) scan(d *directory.Directory) (samples []sample) {
 	groups, isStranded := map[string]sample{}, map[string]bool{}
-	look := func(key feed.Key, checkpoint []byte, arcs int) bool {
-		signers := fmt.Sprint(entry.LogOf(key), entry.SignersOf(checkpoint))
+	look := func(key feed.Key, r record, shard int) bool {
+		signers := fmt.Sprint(entry.LogOf(key), r.signers())
 		if _, tried := isStranded[signers]; !tried {
-			_, err := d.Known().Open(checkpoint)
-			isStranded[signers] = lacksKey(err)
+			isStranded[signers] = !slices.ContainsFunc(r.checkpoints(), func(checkpoint []byte) bool {
+				_, err := d.Known().Open(checkpoint)
+				return !lacksKey(err)
+			})
 		}
 		if isStranded[signers] {
-			origin, _, _ := entry.Claim(checkpoint)
-			groups[fmt.Sprint(signers, arcs, arcOf(spotOfKey(key), arcs))] = sample{key: key, origin: string(origin)}
+			origin, _, _ := entry.Claim(r.Checkpoint)
+			groups[fmt.Sprint(signers, shard)] = sample{key: key, origin: string(origin)}
 		}
 		return true
 	}
-	lookInto := func(e feed.Entry, arcs int) bool {
-		body, _ := entry.Decode(e.Body) // It was verified when it came.
-		return look(e.Key, body.Checkpoint, arcs)
-	}
-	s.public.Scan([]byte{entry.KindHead}, []byte{entry.KindHead + 1}, func(r feed.Record) bool { return lookInto(r.Entry, 0) })
-	s.copies.scan(kv.Key(kv.SpaceHome), kv.End(kv.Key(kv.SpaceHome)), func(e feed.Entry) bool { return lookInto(e, len(d.Auditors())) })
-	scanSafe(s.env.Store, kv.Key(kv.SpaceSafe), func(key feed.Key, checkpoint []byte) bool { return look(key, checkpoint, len(d.Relays())) })
+	s.public.Scan([]byte{entry.KindHead}, []byte{entry.KindHead + 1}, func(r feed.Record) bool {
+		public, _ := entry.Decode(r.Body) // It was verified when it came.
+		return look(r.Key, record{body: body{Checkpoint: public.Checkpoint}}, -1)
+	})
+	s.copies.disk.Scan(nil, func(key, value []byte) bool { return look(headKey(key), parse(value), int(key[0])) })
 	s.public.Scan([]byte{entry.KindEvidence}, []byte{entry.KindEvidence + 1}, func(r feed.Record) bool {
 		if _, err := evidence.Parse(d.Known(), r.Body); lacksKey(err) {
 			var piece struct{ Origin string }
@@ -191,7 +196,7 @@ func (s *Stranded) ask(ctx context.Context, d *directory.Directory, name string,
 	ctx, cancel := context.WithTimeout(ctx, callLimit)
 	defer cancel()
 	weight := 1
-	if isAuditor(d, name) {
+	if node, _ := d.Node(name); node.Role == directory.Auditor {
 		weight += d.Sizing().F
 	}
 	for part := range slices.Chunk(samples, namesAtOnce) {
@@ -213,7 +218,7 @@ func (s *Stranded) conclude(alone []sample) {
 	problem := ""
 	if len(alone) > 0 {
 		problem = fmt.Sprintf("this node may have the last records of %q under a key that the directory has lost; "+
-			"the keeper must list that log and key again for one edition, or the operator give them up by emptying this disk", alone[0].origin)
+			"the keeper must list it again, with that log, for one edition, or the operator give them up by emptying this disk", alone[0].origin)
 	}
 	s.problem.Store(&problem)
 }

@@ -4,15 +4,17 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"strconv"
 )
 
 // limits are the same at all nodes.
 type limits struct {
-	pageBytes int // of records end a reply
-	maxHave   int // bounds a request, and with it how many records its answer passes over
+	pageBytes  int // of records end a reply
+	maxHave    int // bounds a request, and how many records its answer passes over
+	fewRecords uint64
 }
 
-var usualLimits = limits{pageBytes: 1 << 20, maxHave: 1 << 14}
+var usualLimits = limits{pageBytes: 1 << 20, maxHave: 1 << 14, fewRecords: 256}
 
 // Request asks one of three questions, each narrower than the one before.
 type Request struct {
@@ -25,12 +27,15 @@ type Request struct {
 type Compare struct {
 	Shards []byte // in ascending order
 	Known  Digest
+	// Leaving is set if the asker may let records go on this answer.
+	Leaving bool `cbor:",omitempty"`
 }
 
-// Fetch asks for the records of a span, except those that the asker has.
+// Fetch asks for the records of a span, except those that the asker has or does without.
 type Fetch struct {
-	Span Span
-	Have []Digest
+	Span  Span
+	Have  []Digest
+	Floor int64 `cbor:",omitempty"`
 }
 
 // Summary is what a node says of one shard.
@@ -43,15 +48,16 @@ type Summary struct {
 
 // Reply has the fields for its request.
 type Reply struct {
-	Serial    uint64    `cbor:",omitempty"`
+	Edition   uint64    `cbor:",omitempty"`
 	Summaries []Summary `cbor:",omitempty"`
 
-	Life    uint64   `cbor:",omitempty"`
-	Buckets []Digest `cbor:",omitempty"`
-	Records []Record `cbor:",omitempty"` // in order; the span may have more if they fill a page
+	Life    uint64          `cbor:",omitempty"`
+	Buckets map[byte]Digest `cbor:",omitempty"`
+	Records []Record        `cbor:",omitempty"` // in order
+	Next    []byte          `cbor:",omitempty"` // where the span goes on, if it does
 }
 
-// Answer serves a listed node. It reads about a page, and the buckets that have changed.
+// Answer serves a listed node. It reads a bounded number of records.
 func (r *Replica) Answer(from string, request Request) (Reply, error) {
 	switch {
 	case request.Compare != nil && ascends(request.Compare.Shards):
@@ -59,7 +65,11 @@ func (r *Replica) Answer(from string, request Request) (Reply, error) {
 	case request.Detail != nil:
 		r.digest(*request.Detail)
 		s := &r.shards[*request.Detail]
-		return Reply{Life: s.life, Buckets: slices.Clone(s.buckets[:])}, nil
+		reply := Reply{Life: s.life, Buckets: map[byte]Digest{}}
+		for bucket := range s.buckets {
+			reply.Buckets[bucket] = s.bucket(bucket)
+		}
+		return reply, nil
 	case request.Fetch != nil && ascends(request.Fetch.Span.Buckets) && len(request.Fetch.Have) <= r.maxHave:
 		return r.page(*request.Fetch), nil
 	}
@@ -71,13 +81,13 @@ func ascends(list []byte) bool {
 }
 
 func (r *Replica) summarise(from string, c Compare) Reply {
-	reply := Reply{Serial: r.edition.Serial}
+	reply := Reply{Edition: r.edition.ID}
 	for _, shard := range c.Shards {
 		s := &r.shards[shard]
-		if r.holds(shard) && !slices.Contains(r.circle(shard), from) {
+		if r.holds(shard) && !slices.Contains(s.circle, from) {
 			s.guests[from] = true
 		}
-		reply.Summaries = append(reply.Summaries, Summary{r.digest(shard), s.life, s.complete, s.took[from]})
+		reply.Summaries = append(reply.Summaries, Summary{r.digest(shard), s.life, s.complete || r.mark.Former[shard], s.took[from]})
 	}
 	if summariesDigest(reply.Summaries) == c.Known {
 		reply.Summaries = nil
@@ -86,7 +96,11 @@ func (r *Replica) summarise(from string, c Compare) Reply {
 }
 
 func summariesDigest(summaries []Summary) Digest {
-	data, _ := binary.Append(nil, binary.BigEndian, summaries) // They have a fixed size.
+	data := make([]byte, 0, 48*len(summaries))
+	for _, s := range summaries {
+		data = append(append(data, s.Digest[:]...), s.Took[:]...)
+		data = strconv.AppendBool(binary.BigEndian.AppendUint64(data, s.Life), s.Complete)
+	}
 	return digestOf(data)
 }
 
@@ -95,13 +109,15 @@ func (r *Replica) page(f Fetch) Reply {
 	for _, digest := range f.Have {
 		have[digest] = true
 	}
-	reply, size := Reply{Life: r.shards[f.Span.Shard].life}, 0
+	reply, size, seen := Reply{Life: r.shards[f.Span.Shard].life}, 0, 0
 	r.scan(f.Span, func(key, value []byte) bool {
-		if len(have) == 0 || !have[recordDigest(key, value)] {
+		if seen++; size >= r.pageBytes || seen > 2*r.maxHave {
+			reply.Next = slices.Clone(key)
+		} else if !r.config.Rules.IsBelow(f.Floor, value) && (len(have) == 0 || !have[r.recordDigest(key, value)]) {
 			both := slices.Concat(key, value)
 			reply.Records, size = append(reply.Records, Record{slices.Clip(both[:len(key)]), both[len(key):]}), size+len(both)
 		}
-		return size < r.pageBytes
+		return reply.Next == nil
 	})
 	return reply
 }

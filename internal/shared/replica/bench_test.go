@@ -36,7 +36,6 @@ func (d *realDisk) Scan(lo []byte, visit func(key, value []byte) bool) {
 }
 func (d *realDisk) Get(key []byte) ([]byte, bool) { return d.Disk.Get(kv.Key('x', key)) }
 func (d *realDisk) Delete([][]byte)               { panic("a holder deletes nothing") }
-func (d *realDisk) DeleteShard(byte)              { panic("a holder deletes nothing") }
 func (d *realDisk) Mark() Mark                    { return d.mark }
 func (d *realDisk) SetMark(m Mark)                { d.mark = m }
 
@@ -94,7 +93,7 @@ func refill(r *Replica, sources []*Replica) int64 {
 			answered := peer.Encode(must.Get(source.Answer(r.config.Self, must.Get(peer.Decode[Request](asked)))))
 			wire.Add(int64(len(asked) + len(answered)))
 			reply := must.Get(peer.Decode[Reply](answered))
-			records := Verify(r.config.Rules, reply.Records)
+			records := verify(r, reply.Records)
 			mu.Lock()
 			must.Do(p.Take(reply, records))
 		}

@@ -1,11 +1,16 @@
 package replica
 
-import "keelstone.example/treepollen/internal/shared/placement"
+import (
+	"keelstone.example/treepollen/internal/shared/placement"
+)
 
-// Mark says for which shards a disk has been complete, and a holder ever since. An empty disk's is zero.
+// Mark is what a disk remembers of its shards. An empty disk's is zero.
 type Mark struct {
-	Serial   uint64
+	Serial uint64
+	// Complete is set if the disk has been complete, and a holder ever since.
 	Complete [placement.Shards]bool
+	// Former is set if it was so until an edition moved the shard, and no present holder can vouch yet.
+	Former [placement.Shards]bool
 }
 
 // standing is how far a holder has got with one peer, in this run and edition.
@@ -14,7 +19,7 @@ type standing int
 const (
 	awaited standing = iota
 	silent
-	// heard means that the holder has all that the peer had.
+	// heard means that the holder has all that it can take from the peer.
 	heard
 	// vouching is heard, of a peer that was complete.
 	vouching
@@ -23,40 +28,77 @@ const (
 // Complete reports whether the node holds a shard, and has what others count on it for.
 func (r *Replica) Complete(shard byte) bool { return r.shards[shard].complete }
 
-// Unheard names the peers that an incomplete holder has yet to take everything from.
-func (r *Replica) Unheard(shard byte) (names []string) {
-	for _, name := range r.circle(shard) {
-		if r.holds(shard) && !r.Complete(shard) && r.shards[shard].standing[name] < heard {
+// Ready reports whether the node is complete, or was so on this disk and has heard all who answer.
+func (r *Replica) Ready(shard byte) bool {
+	return r.Complete(shard) || r.mark.Complete[shard] && !r.isSomeone(r.with(shard, awaited, awaited))
+}
+
+// Silent names the peers that an incomplete holder has not heard, since they do not answer.
+func (r *Replica) Silent(shard byte) []string { return r.with(shard, silent, silent) }
+
+// Awaits reports whether some shard waits for a peer that has not been found silent.
+func (r *Replica) Awaits(peer string) bool {
+	for i := range r.shards {
+		if r.shards[i].lacks(peer, awaited) {
+			return true
+		}
+	}
+	return false
+}
+
+// Found is for a node that knows the network to be new, so that the silent have nothing.
+func (r *Replica) Found() {
+	for i := range r.shards {
+		if shard := byte(i); !r.Complete(shard) && r.isPlaced(shard) && !r.isSomeone(r.with(shard, awaited, awaited)) {
+			r.shards[i].complete = true
+		}
+	}
+	r.saveMark()
+}
+
+// with names those of the circle whose standing is in a range.
+func (r *Replica) with(shard byte, least, most standing) (names []string) {
+	s := &r.shards[shard]
+	for _, name := range s.circle {
+		if standing := s.standing[name]; least <= standing && standing <= most {
 			names = append(names, name)
 		}
 	}
 	return names
 }
 
+func (r *Replica) auditorsAmong(names []string) (count int) {
+	for _, name := range names {
+		if r.edition.Auditors[name] {
+			count++
+		}
+	}
+	return count
+}
+
+// isSomeone is false for relays that may all be liars. They can neither hold a node up nor vouch for it.
+func (r *Replica) isSomeone(names []string) bool {
+	return len(names) > r.edition.Liars || r.auditorsAmong(names) > 0
+}
+
 // mayComplete is the rule. A holder has heard everyone who answers. If some do not, then someone
 // complete vouches for it, or its own disk does and it has heard half.
 func (r *Replica) mayComplete(shard byte) bool {
-	// Relays that may all be liars can neither hold a node up nor vouch for it.
-	someone := r.edition.Liars + 1
-	var weight, count [vouching + 1]int
-	for _, name := range r.circle(shard) {
-		standing := r.shards[shard].standing[name]
-		if count[standing]++; r.edition.Auditors[name] {
-			weight[standing] += someone
-		} else {
-			weight[standing]++
-		}
-	}
-	if weight[awaited] >= someone {
+	if r.isSomeone(r.with(shard, awaited, awaited)) {
 		return false
 	}
-	return weight[awaited]+weight[silent] < someone || weight[vouching] >= someone ||
-		r.mark.Complete[shard] && count[heard]+count[vouching] >= count[awaited]+count[silent]
+	unheard := r.with(shard, awaited, silent)
+	return !r.isSomeone(unheard) || r.isSomeone(r.with(shard, vouching, vouching)) ||
+		r.mark.Complete[shard] && len(r.with(shard, heard, vouching)) >= len(unheard)
 }
 
-func (p *Pull) hear(shard byte, theirs Summary) {
+// hear ends a comparison. Records that could not be taken hold nobody up, but their peer must not let them go.
+func (p *Pull) hear(shard byte, theirs Summary, tookAll bool) {
 	s := &p.r.shards[shard]
-	if s.took[p.peer] = theirs.Digest; theirs.Complete {
+	if delete(s.guests, p.peer); tookAll {
+		s.took[p.peer] = theirs.Digest
+	}
+	if s.short = s.short || !tookAll; theirs.Complete {
 		p.note(shard, vouching)
 	} else {
 		p.note(shard, max(heard, s.standing[p.peer]))
@@ -74,17 +116,19 @@ func (p *Pull) note(shard byte, standing standing) {
 func (r *Replica) carryMark() {
 	r.mark = r.config.Disk.Mark()
 	next, follows := Mark{Serial: r.edition.Serial}, r.edition.Serial-r.mark.Serial <= 1
-	for shard := range r.shards {
-		next.Complete[shard] = r.mark.Complete[shard] && follows && r.holds(byte(shard))
-		r.shards[shard].complete = r.shards[shard].complete && next.Complete[shard]
+	for i := range r.shards {
+		placed := r.isPlaced(byte(i))
+		next.Complete[i] = follows && placed && r.mark.Complete[i]
+		next.Former[i] = follows && !placed && (r.mark.Complete[i] || r.mark.Former[i])
+		r.shards[i].complete = r.shards[i].complete && next.Complete[i]
 	}
 	r.setMark(next)
 }
 
 func (r *Replica) saveMark() {
 	next := r.mark
-	for shard := range r.shards {
-		next.Complete[shard] = next.Complete[shard] || r.shards[shard].complete
+	for i := range r.shards {
+		next.Complete[i] = next.Complete[i] || r.shards[i].complete && r.isPlaced(byte(i))
 	}
 	r.setMark(next)
 }

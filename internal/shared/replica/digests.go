@@ -3,71 +3,124 @@ package replica
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/binary"
+	"math/bits"
 	"slices"
 )
 
 const buckets = 256
 
-// digests are worked out when they are asked for, and never stored, so they cannot disagree with a disk.
-// A sum of the records' hashes would need no reading, but a log could sign heads that cancel out in it.
-type digests struct {
-	whole   Digest
-	buckets [buckets]Digest
-	changed [buckets]bool
-	dirty   bool
+// Digest stands for a record, a bucket or a shard. That of nothing is zero.
+type Digest [16]byte
+
+func digestOf(data []byte) Digest {
+	hash := sha256.Sum256(data)
+	return Digest(hash[:])
 }
 
-func (d *digests) touch(bucket byte) { d.changed[bucket], d.dirty = true, true }
-
-func (d *digests) mayHave(bucket byte) bool {
-	return d.changed[bucket] || d.buckets[bucket] != Digest{}
+// A sum of records' hashes follows each write without a read. A log could sign heads that cancel out
+// in it, but not in the count, so a node that merely lacks records always differs.
+type sum struct {
+	words [4]uint64
+	count uint64
 }
 
-// Prepare brings one shard's digests up to date, and reports whether it found any to do. A start or a flood
-// leaves seconds of that work, which the next summary would otherwise do in one call.
+func (s *sum) add(hash [sha256.Size]byte, op func(a, b, carry uint64) (uint64, uint64)) {
+	var carry uint64
+	for i := range s.words {
+		s.words[i], carry = op(s.words[i], binary.BigEndian.Uint64(hash[8*i:]), carry)
+	}
+	s.count, _ = op(s.count, 1, 0)
+}
+
+func (s *sum) digest() Digest {
+	if s.count == 0 {
+		return Digest{}
+	}
+	data := binary.BigEndian.AppendUint64(make([]byte, 0, 40), s.count)
+	for _, word := range s.words {
+		data = binary.BigEndian.AppendUint64(data, word)
+	}
+	return digestOf(data)
+}
+
+// sums are read anew in each run, and never stored, so they cannot disagree with a disk.
+type sums struct {
+	unread  bool
+	whole   sum
+	buckets map[byte]*sum
+}
+
+func (s *sums) mayHave(bucket byte) bool { return s.unread || s.buckets[bucket] != nil }
+
+func (s *sums) bucket(bucket byte) Digest {
+	if s.buckets[bucket] == nil {
+		return Digest{}
+	}
+	return s.buckets[bucket].digest()
+}
+
+func (r *Replica) hash(key, value []byte) [sha256.Size]byte {
+	r.scratch = r.config.Rules.State(append(binary.AppendUvarint(r.scratch[:0], uint64(len(key))), key...), value)
+	return sha256.Sum256(r.scratch)
+}
+
+func (r *Replica) recordDigest(key, value []byte) Digest {
+	hash := r.hash(key, value)
+	return Digest(hash[:])
+}
+
+func (r *Replica) count(key, value []byte, op func(a, b, carry uint64) (uint64, uint64)) {
+	s := &r.shards[key[0]].sums
+	if s.unread || value == nil {
+		return
+	}
+	if s.buckets == nil {
+		s.buckets = map[byte]*sum{}
+	}
+	if s.buckets[key[1]] == nil {
+		s.buckets[key[1]] = &sum{}
+	}
+	hash := r.hash(key, value)
+	s.whole.add(hash, op)
+	s.buckets[key[1]].add(hash, op)
+}
+
+// change goes with every write and deletion.
+func (r *Replica) change(key, from, to []byte) {
+	r.count(key, from, bits.Sub64)
+	r.count(key, to, bits.Add64)
+	r.config.Rules.Changed(key, from, to)
+}
+
+// Prepare reads one shard's sums, and reports whether it found any to do. A start
+// leaves seconds of that work, which the first summary would otherwise do in one call.
 func (r *Replica) Prepare() bool {
-	for range r.shards {
-		if r.prepared++; r.shards[r.prepared].dirty {
-			r.digest(r.prepared)
+	for shard := range r.shards {
+		if r.shards[shard].unread {
+			r.digest(byte(shard))
 			return true
 		}
 	}
 	return false
 }
 
-// digest reads the buckets that have changed since it was last called.
 func (r *Replica) digest(shard byte) Digest {
-	d := &r.shards[shard].digests
-	if !d.dirty {
-		return d.whole
+	s := &r.shards[shard]
+	if s.unread {
+		s.unread = false
+		r.scanShard(shard, func(key, value []byte) { r.count(key, value, bits.Add64) })
 	}
-	var all []byte
-	for bucket, changed := range d.changed {
-		if changed {
-			d.buckets[bucket] = r.readBucket(shard, byte(bucket))
-		}
-		if d.buckets[bucket] != (Digest{}) {
-			all = append(all, d.buckets[bucket][:]...)
-		}
-	}
-	if *d = (digests{buckets: d.buckets}); len(all) > 0 {
-		d.whole = digestOf(all)
-	}
-	return d.whole
+	return s.whole.digest()
 }
 
-func (r *Replica) readBucket(shard, bucket byte) Digest {
-	hash, empty := sha256.New(), true
-	var digest Digest
-	r.scan(Span{Shard: shard, Buckets: []byte{bucket}}, func(key, value []byte) bool {
-		digest, empty = recordDigest(key, value), false
-		hash.Write(digest[:])
-		return true
+func (r *Replica) scanShard(shard byte, visit func(key, value []byte)) {
+	r.config.Disk.Scan([]byte{shard}, func(key, value []byte) bool {
+		if key[0] == shard {
+			visit(key, value)
+		}
+		return key[0] == shard
 	})
-	if empty {
-		return Digest{}
-	}
-	return Digest(hash.Sum(nil))
 }
 
 // Span is the keys of some buckets, from From on and, unless To is empty, below To.

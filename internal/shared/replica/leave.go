@@ -2,10 +2,14 @@ package replica
 
 import "slices"
 
+// patience is how often a relay may fail to confirm before it is taken for a liar.
+const patience = 100
+
 // leaving is how far a node has got with letting one state of a shard go.
 type leaving struct {
 	digest    Digest
 	confirmed map[string]bool
+	refusals  map[string]int
 	// after is the last pull of the first round, or zero during that round.
 	after uint64
 }
@@ -13,26 +17,47 @@ type leaving struct {
 // confirm is the rule. A node lets a shard go when every present holder, an auditor among them, has said
 // twice that it is complete and has all of it. With one round, a holder could confirm, lose its disk,
 // hear another that is still empty, and then find this node empty too.
+// Relays that never confirm are passed by in the end, if they are so few that all may be liars.
 func (p *Pull) confirm(shard byte, theirs Summary) {
-	r, s, own := p.r, &p.r.shards[shard], p.r.digest(shard)
-	if p.number <= r.stale || own == (Digest{}) {
+	r, l, own := p.r, &p.r.shards[shard].leaving, p.r.digest(shard)
+	holders := r.edition.Holders[shard].Present
+	if p.number <= r.stale || !slices.Contains(holders, p.peer) {
 		return
 	}
-	has := theirs.Complete && (theirs.Digest == own || theirs.Took == own)
-	if !has || s.leaving.digest != own {
-		s.leaving = leaving{digest: own, confirmed: map[string]bool{}}
+	if l.confirmed == nil || l.digest != own {
+		*l = leaving{digest: own, confirmed: map[string]bool{}, refusals: map[string]int{}}
 	}
-	s.leaving.confirmed[p.peer] = has && p.number > s.leaving.after
-	holders := r.edition.Holders[shard].Present
+	if theirs.Complete && (own == Digest{} || theirs.Digest == own || theirs.Took == own) {
+		l.confirmed[p.peer] = p.number > l.after
+	} else if l.refusals[p.peer]++; l.refusals[p.peer] <= patience {
+		l.after, l.confirmed[p.peer] = 0, false
+	}
+	open := slices.DeleteFunc(slices.Clone(holders), func(name string) bool { return l.confirmed[name] })
+	sure := slices.DeleteFunc(slices.Clone(holders), func(name string) bool { return !l.confirmed[name] })
+	if r.isSomeone(sure) {
+		next := r.mark
+		next.Former[shard] = false
+		r.setMark(next)
+	}
 	switch {
-	case slices.ContainsFunc(holders, func(name string) bool { return !s.leaving.confirmed[name] }):
-	case !slices.ContainsFunc(holders, func(name string) bool { return r.edition.Auditors[name] }):
-	case s.leaving.after == 0:
-		s.leaving.after = r.pulls
-		clear(s.leaving.confirmed)
+	case r.auditorsAmong(sure) == 0, r.isSomeone(open), slices.ContainsFunc(open, func(name string) bool { return l.refusals[name] <= patience }):
+	case l.after == 0:
+		l.after = r.pulls
+		clear(l.confirmed)
 	default:
-		r.config.Disk.DeleteShard(shard)
-		s.digests, s.leaving = digests{}, leaving{}
-		s.life++
+		r.letGo(shard)
 	}
+}
+
+func (r *Replica) letGo(shard byte) {
+	var keys [][]byte
+	r.scanShard(shard, func(key, value []byte) {
+		r.config.Rules.Changed(key, value, nil)
+		keys = append(keys, slices.Clone(key))
+	})
+	r.config.Disk.Delete(keys)
+	s := &r.shards[shard]
+	s.sums, s.leaving = sums{}, leaving{}
+	clear(s.took)
+	s.life++
 }

@@ -161,7 +161,7 @@ func (t *trial) advance(k *talk) (goesOn bool, err error) {
 // lie claims to be complete with nothing, and to have taken everything, or sends nonsense.
 func (t *trial) lie(k *talk) {
 	if compare := k.request.Compare; compare != nil && t.random.IntN(4) > 0 {
-		k.reply.Serial, k.reply.Summaries = k.pull.r.edition.Serial, nil
+		k.reply.Edition, k.reply.Summaries = k.pull.r.edition.ID, nil
 		for _, shard := range compare.Shards {
 			k.reply.Summaries = append(k.reply.Summaries, Summary{Complete: true, Took: k.pull.r.digest(shard)})
 		}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 )
 
@@ -13,6 +14,9 @@ var ErrChanged = errors.New("the peer may no longer have what it said")
 // Pull is one comparison with one peer, and the fetching of what differs. Send each request of
 // Next, and give its reply to Take or call Fail. Make one at a time for each peer.
 type Pull struct {
+	// Yielded is set if a shard was left to another peer for now, so that the next pull must look again.
+	Yielded bool
+
 	r      *Replica
 	peer   string
 	number uint64
@@ -33,7 +37,7 @@ func (r *Replica) Pull(peer string) *Pull {
 	r.pulls++
 	p := &Pull{r: r, peer: peer, number: r.pulls, known: r.told[peer]}
 	for shard := range r.shards {
-		if slices.Contains(r.peersOf(byte(shard)), peer) {
+		if s := &r.shards[shard]; s.guests[peer] || slices.Contains(s.circle, peer) || slices.Contains(r.awaitedBy(byte(shard)), peer) {
 			p.unasked = append(p.unasked, byte(shard))
 		}
 	}
@@ -43,18 +47,32 @@ func (r *Replica) Pull(peer string) *Pull {
 // Next returns the request to send, or false when the pull is over.
 func (p *Pull) Next() (Request, bool) {
 	if len(p.unasked) > 0 {
-		return Request{Compare: &Compare{p.unasked, summariesDigest(p.known)}}, true
+		leaving := slices.ContainsFunc(p.unasked, func(shard byte) bool { return !p.r.isPlaced(shard) })
+		return Request{Compare: &Compare{p.unasked, summariesDigest(p.known), leaving}}, true
 	}
-	// Two peers would bring the same pages. The next pull looks again.
-	for len(p.differ) > 0 && p.shard().filler != nil && p.shard().filler != p {
-		p.differ = p.differ[1:]
+	for len(p.differ) > 0 {
+		if d := p.differ[0]; d.summary.Digest == p.r.digest(d.span.Shard) {
+			p.finishShard()
+			p.r.saveMark()
+		} else if p.mustYield() {
+			p.stopFilling()
+			p.differ, p.Yielded = p.differ[1:], true
+		} else {
+			break
+		}
 	}
 	if len(p.differ) == 0 {
 		return Request{}, false
 	}
 	span := &p.differ[0].span
 	if span.Buckets == nil {
-		return Request{Detail: new(span.Shard)}, true
+		// The digests of a few records cost less than a round trip for those of the buckets.
+		if p.shard().whole.count > p.r.fewRecords {
+			return Request{Detail: new(span.Shard)}, true
+		}
+		for bucket := range buckets {
+			span.Buckets = append(span.Buckets, byte(bucket))
+		}
 	}
 	var have []Digest
 	span.To = nil
@@ -63,26 +81,42 @@ func (p *Pull) Next() (Request, bool) {
 			span.To = slices.Clone(key)
 			return false
 		}
-		have = append(have, recordDigest(key, value))
+		have = append(have, p.r.recordDigest(key, value))
 		return true
 	})
-	return Request{Fetch: &Fetch{*span, have}}, true
+	return Request{Fetch: &Fetch{*span, have, p.r.floor}}, true
+}
+
+// Split deals the shards that are left among at most n pulls, which can go on side by side.
+func (p *Pull) Split(n int) (parts []*Pull) {
+	for differ := range slices.Chunk(p.differ, max((len(p.differ)+n-1)/n, 1)) {
+		parts = append(parts, &Pull{r: p.r, peer: p.peer, number: p.number, differ: differ})
+	}
+	p.differ = nil
+	return parts
+}
+
+// mustYield keeps two peers from bringing the same pages. An auditor hears auditors first, since their word needs no further check.
+func (p *Pull) mustYield() bool {
+	s, auditors := p.shard(), p.r.edition.Auditors
+	return s.filler != nil && s.filler != p || !s.complete && auditors[p.r.config.Self] && !auditors[p.peer] &&
+		slices.ContainsFunc(s.circle, func(name string) bool { return auditors[name] && s.standing[name] == awaited })
 }
 
 func (p *Pull) shard() *shard { return &p.r.shards[p.differ[0].span.Shard] }
 
-// Take handles a reply, with what [Verify] made of its records. An error ends the pull. Any but ErrChanged proves that the peer lies.
-func (p *Pull) Take(reply Reply, records Verified) (err error) {
+// Take handles a reply, with an offer for each of its records. An error ends the pull. Any but ErrChanged proves that the peer lies.
+func (p *Pull) Take(reply Reply, offers []Offer) (err error) {
 	switch {
 	case len(p.unasked) > 0:
 		err = p.takeSummaries(reply)
 	case reply.Life != p.differ[0].summary.Life:
-		p.end()
+		p.End()
 		return ErrChanged
 	case p.differ[0].span.Buckets == nil:
-		err = p.takeBuckets(reply.Buckets)
+		p.takeBuckets(reply.Buckets)
 	default:
-		err = p.takePage(records)
+		err = p.takePage(offers, reply.Next)
 	}
 	if err != nil {
 		p.Fail()
@@ -93,16 +127,21 @@ func (p *Pull) Take(reply Reply, records Verified) (err error) {
 
 // Fail ends a pull from a peer that has been silent for so long that nobody should wait for it.
 func (p *Pull) Fail() {
-	p.end()
+	p.End()
 	for shard := range p.r.shards {
-		if p.r.shards[shard].standing[p.peer] == awaited {
+		s := &p.r.shards[shard]
+		if delete(s.guests, p.peer); s.leaving.refusals != nil {
+			s.leaving.refusals[p.peer]++
+		}
+		if s.standing[p.peer] == awaited {
 			p.note(byte(shard), silent)
 		}
 	}
 	p.r.saveMark()
 }
 
-func (p *Pull) end() {
+// End gives a pull up.
+func (p *Pull) End() {
 	if len(p.differ) > 0 {
 		p.stopFilling()
 	}
@@ -123,7 +162,7 @@ func (p *Pull) takeSummaries(reply Reply) error {
 	if len(summaries) != len(p.unasked) {
 		return fmt.Errorf("%w: %d summaries of %d shards", ErrMalformed, len(summaries), len(p.unasked))
 	}
-	if p.r.told[p.peer] = summaries; reply.Serial != p.r.edition.Serial {
+	if p.r.told[p.peer] = summaries; reply.Edition != p.r.edition.ID {
 		p.number = 0 // Its records count, but its word is about other holders.
 	}
 	for i, shard := range p.unasked {
@@ -140,11 +179,8 @@ func (p *Pull) takeSummary(shard byte, theirs Summary) {
 	switch {
 	case !p.r.holds(shard):
 		p.confirm(shard, theirs)
-	case theirs.Digest == Digest{}:
-		delete(s.guests, p.peer)
-		p.hear(shard, theirs)
-	case theirs.Digest == s.took[p.peer] || theirs.Digest == p.r.digest(shard):
-		p.hear(shard, theirs)
+	case theirs.Digest == Digest{} || theirs.Digest == s.took[p.peer] || theirs.Digest == p.r.digest(shard):
+		p.hear(shard, theirs, true)
 	default:
 		if s.standing[p.peer] == silent {
 			p.note(shard, awaited)
@@ -153,44 +189,43 @@ func (p *Pull) takeSummary(shard byte, theirs Summary) {
 	}
 }
 
-func (p *Pull) takeBuckets(theirs []Digest) error {
-	if len(theirs) != buckets {
-		return fmt.Errorf("%w: %d buckets", ErrMalformed, len(theirs))
-	}
+func (p *Pull) takeBuckets(theirs map[byte]Digest) {
 	span := &p.differ[0].span
-	p.r.digest(span.Shard)
-	for bucket, own := range p.shard().buckets {
-		if theirs[bucket] != own && theirs[bucket] != (Digest{}) {
-			span.Buckets = append(span.Buckets, byte(bucket))
+	for _, bucket := range slices.Sorted(maps.Keys(theirs)) {
+		if theirs[bucket] != p.shard().bucket(bucket) && theirs[bucket] != (Digest{}) {
+			span.Buckets = append(span.Buckets, bucket)
 		}
 	}
 	if span.Buckets == nil {
 		p.finishShard()
 	}
-	return nil
 }
 
-func (p *Pull) takePage(page Verified) error {
-	d, size := &p.differ[0], 0
-	var last []byte
-	for i, record := range page.records {
-		if !d.span.has(record.Key) || bytes.Compare(record.Key, last) <= 0 {
-			return fmt.Errorf("%w: a record is out of order, or was not asked for", ErrMalformed)
-		}
-		if err := page.errs[i]; err != nil && !errors.Is(err, ErrNotYet) {
-			return err
-		}
-		last, size = record.Key, size+len(record.Key)+len(record.Value)
+func (p *Pull) takePage(page []Offer, next []byte) error {
+	d := &p.differ[0]
+	if len(next) > 0 && (!d.span.has(next) || bytes.Equal(next, d.span.From)) {
+		return fmt.Errorf("%w: a page leads nowhere", ErrMalformed)
 	}
-	errs, gained := p.r.put(page)
-	whole := errors.Join(errs...) == nil
-	d.lacking = d.lacking || !whole
+	for _, o := range page {
+		if !d.span.has(o.Key) {
+			return fmt.Errorf("%w: a record was not asked for", ErrMalformed)
+		}
+		if o.Err != nil && !errors.Is(o.Err, ErrNotYet) {
+			return o.Err
+		}
+	}
+	p.r.put(page, true)
+	gained := 0
+	for _, o := range page {
+		if d.lacking = d.lacking || o.Err != nil; o.Gained {
+			gained += len(o.Key) + len(o.Value)
+		}
+	}
 	p.stopFilling()
 	switch {
-	case size >= p.r.pageBytes:
-		d.span.From = append(slices.Clone(last), 0)
-		// Only a full page of sound records earns this, so a liar cannot keep the others out by stalling.
-		if gained && whole && p.shard().filler == nil {
+	case len(next) > 0:
+		// Only many new records earn this, so a liar cannot keep the others out by stalling.
+		if d.span.From = next; 2*gained >= p.r.pageBytes && p.shard().filler == nil {
 			p.shard().filler = p
 		}
 	case d.span.To != nil:
@@ -202,8 +237,8 @@ func (p *Pull) takePage(page Verified) error {
 }
 
 func (p *Pull) finishShard() {
-	if d := p.differ[0]; !d.lacking {
-		p.hear(d.span.Shard, d.summary)
-	}
+	p.stopFilling()
+	d := p.differ[0]
+	p.hear(d.span.Shard, d.summary, !d.lacking)
 	p.differ = p.differ[1:]
 }

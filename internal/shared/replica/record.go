@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
 )
@@ -22,56 +20,41 @@ var (
 
 // Rules say what records mean.
 type Rules interface {
-	// Verify needs nothing but the record, and may run beside any other call. Any error but ErrNotYet means a forgery.
-	Verify(r Record) error
-	// Merge gives the value that has all that two values of one key have. Their order, and repeats, must make no difference.
-	Merge(key, a, b []byte) []byte
-	// Folded reports whether the node, by its own knowledge, can do without a record.
-	Folded(r Record) bool
-	// HasRoom reports whether a new record may be written.
-	HasRoom(r Record) bool
+	// State appends to dst all that matters of a value. Two values of one key with the same state are as good as each other.
+	State(dst, value []byte) []byte
+	// Merge gives a value that has all that both have, and own itself if that has. Their order must not change its state.
+	Merge(own, other []byte) []byte
+	// IsBelow reports whether a node with that floor does without a value.
+	IsBelow(floor int64, value []byte) bool
+	// HasRoom reports whether a new record may be written. One that is pulled had room elsewhere.
+	HasRoom(r Record, pulled bool) bool
+	// Changed is told of each change before it is written. A missing value is nil.
+	Changed(key, from, to []byte)
 }
 
-// Disk is the replica's only way to its records, and nothing else may change them. A change is durable when its call returns.
+// Disk is the replica's only way to its records, and nothing else may change them. A crash may lose the
+// last changes, in order, so the caller syncs before it passes on what the replica says.
 type Disk interface {
 	Get(key []byte) (value []byte, held bool)
 	// Scan visits the keys from lo on, in order, until visit returns false. The slices are valid only during a visit.
 	Scan(lo []byte, visit func(key, value []byte) bool)
 	Write(records []Record)
 	Delete(keys [][]byte)
-	DeleteShard(shard byte)
 	Mark() Mark
 	SetMark(m Mark)
 }
 
-// Verified is records that have been through [Verify].
-type Verified struct {
-	records []Record
-	errs    []error
+// Offer is a record on its way in. The caller verifies it, which needs no Replica and so can use every core.
+type Offer struct {
+	Record
+	// Err is nil for a sound record. Any other than ErrNotYet means a forgery. The replica sets that one for want of room.
+	Err error
+	// The replica sets Gained if it wrote the record, and IsNew if it had none of that key.
+	Gained, IsNew bool
 }
 
-// Verify is the costly part of taking records. It needs no Replica, so that it can run on every core.
-func Verify(rules Rules, records []Record) Verified {
-	v := Verified{records, make([]error, len(records))}
-	for i, record := range records {
-		if len(record.Key) < 2 {
-			v.errs[i] = fmt.Errorf("%w: a key has no shard and bucket", ErrMalformed)
-		} else {
-			v.errs[i] = rules.Verify(record)
-		}
+func (o *Offer) checkKey() {
+	if len(o.Key) < 2 {
+		o.Err = fmt.Errorf("%w: a key has no shard and bucket", ErrMalformed)
 	}
-	return v
-}
-
-// Digest stands for a record, a bucket or a shard. That of nothing is zero.
-type Digest [16]byte
-
-func digestOf(data []byte) Digest {
-	sum := sha256.Sum256(data)
-	return Digest(sum[:len(Digest{})])
-}
-
-func recordDigest(key, value []byte) Digest {
-	var room [1024]byte
-	return digestOf(append(append(binary.AppendUvarint(room[:0], uint64(len(key))), key...), value...))
 }

@@ -1,7 +1,7 @@
 // Package replica keeps the same records at all holders of a shard.
 //
 // A record verifies itself, so it can come from anyone, and two values of one
-// key merge, so their order does not matter. Holders compare digests for ever,
+// key merge, so their order does not matter. Holders compare digests,
 // and each pulls what it lacks. A new disk, an old backup and a new duty are
 // only large differences.
 //
@@ -10,7 +10,7 @@
 //
 // The package has no clock, network or goroutine. Its caller makes a [Pull] for
 // each of the [Replica.Peers] now and then, carries the messages, and says when
-// a peer is silent. Calls must not overlap, except those of [Verify].
+// a peer is silent. Calls must not overlap.
 package replica
 
 import (
@@ -24,6 +24,7 @@ import (
 // Edition is what a replica needs of the directory.
 type Edition struct {
 	Serial   uint64
+	ID       uint64           // the same for two editions only if they have the same holders
 	Holders  *placement.Table // auditors and relays together
 	Auditors map[string]bool
 	Liars    int // how many of a shard's relays may lie
@@ -41,11 +42,12 @@ type Config struct {
 // Replica is one node's part of the store.
 type Replica struct {
 	limits
-	config   Config
-	edition  Edition
-	mark     Mark // as on the disk
-	shards   [placement.Shards]shard
-	prepared byte // the shard that Prepare last looked at
+	config  Config
+	edition Edition
+	mark    Mark // as on the disk
+	shards  [placement.Shards]shard
+	floor   int64
+	scratch []byte
 	// told has each peer's last summary, which it need not send again.
 	told map[string][]Summary
 	// pulls counts those begun, and so orders them with other events. The first stale ones are from earlier editions.
@@ -53,9 +55,16 @@ type Replica struct {
 }
 
 type shard struct {
-	digests
+	sums
 	life     uint64 // changes whenever records may have gone
 	complete bool
+	// short is set once some record could not be taken.
+	short bool
+	// standIns hold the shard for the while that some holders are lost.
+	standIns []string
+	// circle names the other present and previous holders, and the stand-ins.
+	circle   []string
+	held     bool
 	standing map[string]standing
 	// took has, for each peer, the last digest of which this run has taken everything.
 	took map[string]Digest
@@ -73,9 +82,7 @@ func New(config Config, edition Edition) *Replica {
 		s := &r.shards[i]
 		s.life = config.Life
 		config.Disk.Scan([]byte{byte(i)}, func(key, _ []byte) bool {
-			for bucket := 0; bucket < buckets && key[0] == byte(i); bucket++ {
-				s.touch(byte(bucket))
-			}
+			s.unread = key[0] == byte(i)
 			return false
 		})
 	}
@@ -83,101 +90,145 @@ func New(config Config, edition Edition) *Replica {
 	return r
 }
 
-// SetEdition changes the holders. A node stays complete for the shards that it keeps.
+// SetEdition changes the holders. A node stays complete for the shards that it keeps, unless it left records that it may now take.
 func (r *Replica) SetEdition(edition Edition) {
 	r.edition, r.stale, r.told = edition, r.pulls, map[string][]Summary{}
 	for i := range r.shards {
 		s := &r.shards[i]
 		s.standing, s.took, s.guests, s.leaving = map[string]standing{}, map[string]Digest{}, map[string]bool{}, leaving{}
+		s.complete, s.short, s.standIns = s.complete && !s.short, false, nil
+		r.drawCircle(byte(i))
 	}
 	r.carryMark()
 }
 
-func (r *Replica) holds(shard byte) bool {
+// SetStandIns adds holders to a shard, in place of those added before. Each node has its own idea of them.
+func (r *Replica) SetStandIns(shard byte, names []string) (changed bool) {
+	s := &r.shards[shard]
+	if slices.Equal(s.standIns, names) {
+		return false
+	}
+	s.standIns, s.leaving = names, leaving{}
+	if r.drawCircle(shard); !r.holds(shard) {
+		s.complete = false
+		clear(s.standing)
+	}
+	return true
+}
+
+// SetFloor says which records the node does without. It removes none.
+func (r *Replica) SetFloor(floor int64) { r.floor = floor }
+
+// isPlaced reports whether the edition gives this node a shard.
+func (r *Replica) isPlaced(shard byte) bool {
 	return slices.Contains(r.edition.Holders[shard].Present, r.config.Self)
 }
 
-// circle names the other present and previous holders.
-func (r *Replica) circle(shard byte) []string {
-	holders := r.edition.Holders[shard]
-	return slices.DeleteFunc(slices.Concat(holders.Present, holders.Previous), func(name string) bool { return name == r.config.Self })
+func (r *Replica) holds(shard byte) bool { return r.shards[shard].held }
+
+func (r *Replica) drawCircle(shard byte) {
+	s, holders := &r.shards[shard], r.edition.Holders[shard]
+	s.circle, s.held = nil, r.isPlaced(shard) || slices.Contains(s.standIns, r.config.Self)
+	if !s.held {
+		return
+	}
+	for _, name := range slices.Concat(holders.Present, holders.Previous, s.standIns) {
+		if name != r.config.Self && !slices.Contains(s.circle, name) {
+			s.circle = append(s.circle, name)
+		}
+	}
 }
 
-func (r *Replica) peersOf(shard byte) []string {
-	switch {
-	case r.holds(shard):
-		return slices.AppendSeq(r.circle(shard), maps.Keys(r.shards[shard].guests))
-	case r.digest(shard) != Digest{}:
+// awaitedBy names the holders that must confirm a shard, if this node has one to let go.
+func (r *Replica) awaitedBy(shard byte) []string {
+	if s := &r.shards[shard]; !s.held && (s.unread || s.whole.count > 0 || r.mark.Former[shard]) {
 		return r.edition.Holders[shard].Present
 	}
 	return nil
 }
 
+// Wants reports whether the node has business with a peer, even if nothing has changed since they last compared.
+func (r *Replica) Wants(peer string) bool {
+	for i := range r.shards {
+		if s := &r.shards[i]; s.guests[peer] || s.lacks(peer, silent) || slices.Contains(r.awaitedBy(byte(i)), peer) {
+			return true
+		}
+	}
+	return false
+}
+
+// lacks reports whether an incomplete shard has got no further than most with one of its circle.
+func (s *shard) lacks(peer string, most standing) bool {
+	return !s.complete && slices.Contains(s.circle, peer) && s.standing[peer] <= most
+}
+
+// IsGuest reports whether a peer that is no holder has asked to be pulled from.
+func (r *Replica) IsGuest(peer string) bool {
+	for i := range r.shards {
+		if r.shards[i].guests[peer] {
+			return true
+		}
+	}
+	return false
+}
+
 // Peers names the nodes to pull from.
 func (r *Replica) Peers() (names []string) {
-	for shard := range r.shards {
-		names = append(names, r.peersOf(byte(shard))...)
+	for i := range r.shards {
+		s := &r.shards[i]
+		if i == 0 || !slices.Equal(s.circle, r.shards[i-1].circle) {
+			names = append(names, s.circle...)
+		}
+		names = slices.AppendSeq(append(names, r.awaitedBy(byte(i))...), maps.Keys(s.guests))
 	}
 	slices.Sort(names)
 	return slices.Compact(names)
 }
 
 // Put stores records of any shard; the holders fetch those that are not this node's.
-// A record whose error is nil is on the disk, or folded.
-func (r *Replica) Put(v Verified) []error {
-	errs, _ := r.put(v)
-	return errs
-}
+// A record whose Err stays nil is on the disk, or below the floor.
+func (r *Replica) Put(offers []Offer) { r.put(offers, false) }
 
-func (r *Replica) put(v Verified) (errs []error, gained bool) {
-	errs = slices.Clone(v.errs)
-	writes, latest := make([]Record, 0, len(v.records)), make(map[string][]byte, len(v.records))
-	for i, record := range v.records {
-		if errs[i] != nil {
+func (r *Replica) put(offers []Offer, pulled bool) {
+	writes, latest := make([]Record, 0, len(offers)), make(map[string][]byte, len(offers))
+	for i := range offers {
+		o := &offers[i]
+		if o.checkKey(); o.Err != nil {
 			continue
 		}
-		own, held := latest[string(record.Key)]
-		if !held && r.shards[record.Key[0]].mayHave(record.Key[1]) {
-			own, held = r.config.Disk.Get(record.Key)
+		own, held := latest[string(o.Key)]
+		if !held && r.shards[o.Key[0]].mayHave(o.Key[1]) {
+			own, held = r.config.Disk.Get(o.Key)
 		}
 		switch {
 		case held:
-			if record.Value = r.config.Rules.Merge(record.Key, own, record.Value); bytes.Equal(record.Value, own) {
+			if o.Value = r.config.Rules.Merge(own, o.Value); bytes.Equal(o.Value, own) {
 				continue
 			}
-		case r.config.Rules.Folded(record):
+		case r.config.Rules.IsBelow(r.floor, o.Value):
 			continue
-		case !r.config.Rules.HasRoom(record):
-			errs[i] = ErrNotYet
+		case !r.config.Rules.HasRoom(o.Record, pulled):
+			o.Err = ErrNotYet
 			continue
+		default:
+			own, o.IsNew = nil, true
 		}
-		writes, latest[string(record.Key)] = append(writes, record), record.Value
-	}
-	for _, record := range writes {
-		r.shards[record.Key[0]].touch(record.Key[1])
+		r.change(o.Key, own, o.Value)
+		writes, latest[string(o.Key)], o.Gained = append(writes, o.Record), o.Value, true
 	}
 	if len(writes) > 0 {
 		r.config.Disk.Write(writes)
 	}
-	return errs, len(writes) > 0
 }
 
-// Fold deletes the folded among a page of records. It returns where to go on, or nil at the end.
-func (r *Replica) Fold(from []byte) (next []byte) {
-	const page = 1024
-	var folded [][]byte
-	seen := 0
-	r.config.Disk.Scan(from, func(key, value []byte) bool {
-		if seen++; seen > page {
-			next = slices.Clone(key)
-		} else if r.config.Rules.Folded(Record{key, value}) {
-			folded = append(folded, slices.Clone(key))
-			r.shards[key[0]].touch(key[1])
+// Drop deletes records that the node, by its own knowledge, can do without. It spares those that have changed.
+func (r *Replica) Drop(records []Record) {
+	var keys [][]byte
+	for _, record := range records {
+		if own, held := r.config.Disk.Get(record.Key); held && bytes.Equal(own, record.Value) {
+			r.change(record.Key, own, nil)
+			keys = append(keys, record.Key)
 		}
-		return next == nil
-	})
-	if len(folded) > 0 {
-		r.config.Disk.Delete(folded)
 	}
-	return next
+	r.config.Disk.Delete(keys)
 }

@@ -21,8 +21,8 @@ func filled(liars int, holders ...string) *world {
 
 func TestASteadyStateCostsOneSmallCallAndNoDisk(t *testing.T) {
 	w := filled(0, "a1", "a2", "a3")
-	w.nodes["a1"].rules.folded = keyAt(0, 3)
-	w.nodes["a1"].Fold(nil)
+	w.nodes["a1"].SetFloor(2)
+	w.nodes["a1"].Drop([]Record{record(keyAt(0, 3), 1)})
 	w.rounds(3)
 	uses := w.nodes["a1"].disk.uses + w.nodes["a2"].disk.uses
 	request, _ := w.nodes["a1"].Pull("a2").Next()
@@ -85,14 +85,14 @@ func TestWhenAHolderIsComplete(t *testing.T) {
 			w.start("a1", emptyDisk(), w.edition)
 		}
 		n := w.nodes["a1"]
-		w.pull("a1", c.heard...)
-		for _, other := range n.Unheard(0) {
-			if !slices.Contains(c.awaited, other) {
+		for _, other := range n.with(0, awaited, silent) {
+			if !slices.Contains(c.awaited, other) && !slices.Contains(c.heard, other) {
 				n.Pull(other).Fail()
 			}
 		}
-		if n.Complete(0) != c.complete || !c.complete && len(n.Unheard(0)) != len(others)-len(c.heard) {
-			t.Errorf("%s: complete is %v, and it waits for %v", name, n.Complete(0), n.Unheard(0))
+		w.pull("a1", c.heard...)
+		if n.Complete(0) != c.complete || !c.complete && len(n.with(0, awaited, silent)) != len(others)-len(c.heard) {
+			t.Errorf("%s: complete is %v, and it waits for %v", name, n.Complete(0), n.with(0, awaited, silent))
 		}
 	}
 }
@@ -112,8 +112,8 @@ func TestARecordThatCannotBeTakenYetIsNotPassedForGood(t *testing.T) {
 		w.start("a1", emptyDisk(), w.edition)
 		n := w.nodes["a1"]
 		*n.rules = rules
-		if w.rounds(2); n.Complete(0) || len(n.disk.facts) != 19 {
-			t.Errorf("%+v: complete is %v, with %d records", rules, n.Complete(0), len(n.disk.facts))
+		if w.rounds(2); n.shards[0].took["a2"] != (Digest{}) || len(n.disk.facts) != 19 {
+			t.Errorf("%+v: it has %d records, or would let a peer drop the other", rules, len(n.disk.facts))
 		}
 		*n.rules = factRules{}
 		if w.rounds(1); !n.Complete(0) || len(n.disk.facts) != 20 {
@@ -201,9 +201,52 @@ func TestAHolderThatLosesItsDiskAfterConfirmingStillFindsTheShard(t *testing.T) 
 	}
 }
 
+func TestOneLiarDelaysALeaverButTwoRelaysStopIt(t *testing.T) {
+	for refusing, left := range map[int]int{1: 0, 2: 1} {
+		relays := []string{"r1", "r2", "r3", "r4"}
+		w := filled(1, append(relays, "a1")...)
+		w.start("r-stand-in", emptyDisk(), w.edition)
+		must.Do(w.put("r-stand-in", record(keyAt(0, 99), 1)))
+		for _, name := range relays[:refusing] {
+			w.nodes[name].rules.unwelcome = keyAt(0, 99)
+		}
+		if w.rounds(patience / 2); len(w.nodes["r-stand-in"].disk.facts) != 1 {
+			t.Error("it does not wait for every holder")
+		}
+		if w.rounds(patience); len(w.nodes["r-stand-in"].disk.facts) != left {
+			t.Errorf("beside %d relays that refuse, it has %d records", refusing, 1-left)
+		}
+	}
+}
+
+func TestAFormerHolderVouchesOnlyUntilAPresentOneCan(t *testing.T) {
+	w := newWorld(0, "a1", "r-old", "r1", "r2")
+	w.assign("a1", "r-old")
+	w.rounds(2)
+	w.assign("a1", "r1", "r2")
+	for _, want := range []bool{true, false} {
+		w.start("r1", emptyDisk(), w.edition)
+		w.nodes["r1"].Pull("a1").Fail()
+		if w.pull("r1", "r2", "r-old"); w.nodes["r1"].Complete(0) != want {
+			t.Errorf("complete is %v", !want)
+		}
+		w.pull("r-old", "r1")
+	}
+}
+
+func TestAPeerUnderARivalEditionVouchesForNobody(t *testing.T) {
+	w := filled(0, "a1", "a2")
+	rival := w.edition
+	rival.ID++
+	w.start("a1", emptyDisk(), rival)
+	if w.pull("a1", "a2"); w.nodes["a1"].Complete(0) || len(w.nodes["a1"].disk.facts) != 20 {
+		t.Error("it is complete, or has not taken the records")
+	}
+}
+
 func FuzzNoMessageRemovesARecord(f *testing.F) {
 	f.Add(peer.Encode(Request{Fetch: &Fetch{Span: Span{Buckets: []byte{0, 1, 3}}}}), uint8(0))
-	f.Add(peer.Encode(Reply{Serial: 1, Summaries: []Summary{{Complete: true}}}), uint8(0))
+	f.Add(peer.Encode(Reply{Edition: 1, Summaries: []Summary{{Complete: true}}}), uint8(0))
 	f.Add(peer.Encode(Reply{Life: 2 << 32, Records: []Record{record(keyAt(0, 0), 4), {}}}), uint8(2))
 	f.Fuzz(func(t *testing.T, message []byte, after uint8) {
 		w := filled(1, "a1", "r1")

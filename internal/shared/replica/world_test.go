@@ -20,7 +20,7 @@ func keyAt(shard byte, i int) string {
 	return string([]byte{shard, byte(i % 5 * 3 / 2)}) + fmt.Sprint(i)
 }
 
-type factRules struct{ unknown, folded, unwelcome string }
+type factRules struct{ unknown, unwelcome string }
 
 func (f *factRules) Verify(r Record) error {
 	if len(r.Value) < 2 || r.Value[0] != ^r.Value[1] {
@@ -31,9 +31,19 @@ func (f *factRules) Verify(r Record) error {
 	}
 	return nil
 }
-func (*factRules) Merge(_, a, b []byte) []byte { return append(record("", a[0]|b[0]).Value, a[2:]...) }
-func (f *factRules) Folded(r Record) bool      { return string(r.Key) == f.folded }
-func (f *factRules) HasRoom(r Record) bool     { return string(r.Key) != f.unwelcome }
+func (*factRules) State(dst, value []byte) []byte         { return append(dst, value[0]) }
+func (*factRules) Merge(a, b []byte) []byte               { return append(record("", a[0]|b[0]).Value, a[2:]...) }
+func (*factRules) IsBelow(floor int64, value []byte) bool { return int64(value[0]) < floor }
+func (f *factRules) HasRoom(r Record, _ bool) bool        { return string(r.Key) != f.unwelcome }
+func (*factRules) Changed(_, _, _ []byte)                 {}
+
+func verify(r *Replica, records []Record) (offers []Offer) {
+	rules, _ := r.config.Rules.(interface{ Verify(r Record) error })
+	for _, record := range records {
+		offers = append(offers, Offer{Record: record, Err: rules.Verify(record)})
+	}
+	return offers
+}
 
 type mapDisk struct {
 	facts map[string]byte
@@ -74,9 +84,6 @@ func (d *mapDisk) Delete(keys [][]byte) {
 	}
 }
 
-func (d *mapDisk) DeleteShard(shard byte) {
-	maps.DeleteFunc(d.facts, func(key string, _ byte) bool { return key[0] == shard })
-}
 func (d *mapDisk) Mark() Mark     { return d.mark }
 func (d *mapDisk) SetMark(m Mark) { d.mark, d.uses = m, d.uses+1 }
 
@@ -117,7 +124,7 @@ func (w *world) sign(shard byte, present ...string) {
 	table := *w.edition.Holders
 	previous := slices.Concat(table[shard].Present, table[shard].Previous)
 	table[shard] = placement.Holders{Present: present, Previous: slices.DeleteFunc(previous, func(name string) bool { return slices.Contains(present, name) })}
-	w.edition.Serial, w.edition.Holders = w.edition.Serial+1, &table
+	w.edition.Serial, w.edition.ID, w.edition.Holders = w.edition.Serial+1, w.edition.ID+1, &table
 }
 
 // assign gives shard 0 to some nodes, and tells everyone.
@@ -128,8 +135,10 @@ func (w *world) assign(present ...string) {
 	}
 }
 
-func (w *world) put(name string, records ...Record) error {
-	return errors.Join(w.nodes[name].Put(Verify(w.nodes[name].rules, records))...)
+func (w *world) put(name string, r Record) error {
+	offers := verify(w.nodes[name].Replica, []Record{r})
+	w.nodes[name].Put(offers)
+	return offers[0].Err
 }
 
 func (w *world) fill(name string, count int) {
@@ -138,7 +147,7 @@ func (w *world) fill(name string, count int) {
 	}
 }
 
-func take(p *Pull, reply Reply) error { return p.Take(reply, Verify(p.r.config.Rules, reply.Records)) }
+func take(p *Pull, reply Reply) error { return p.Take(reply, verify(p.r, reply.Records)) }
 
 // call makes a pull's next call, if it has one.
 func (w *world) call(p *Pull) (made bool, err error) {

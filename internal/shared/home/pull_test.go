@@ -2,8 +2,6 @@ package home
 
 import (
 	"context"
-	"math/rand/v2"
-	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -12,21 +10,22 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/bubble"
+	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/shared/entry"
 	"keelstone.example/treepollen/internal/shared/feed"
-	"keelstone.example/treepollen/internal/shared/mirror"
+	"keelstone.example/treepollen/internal/shared/replica"
 )
 
 // unsigned makes copies for tests that never send one.
-func unsigned(count int) (copies []feed.Entry) {
-	body := entry.Encode(log.Head(head.Tree{N: 1}), nil)
+func unsigned(count int) (copies []replica.Record) {
+	value := recordOf(proven(log.Head(head.Tree{N: 1}))).Value
 	for i := range count {
 		var key feed.Key
 		copy(key[:], entry.SizePrefix(entry.KindHead, head.LogID{}, int64(1+100*i)))
-		copies = append(copies, feed.Entry{Key: key, Body: body})
+		copies = append(copies, replica.Record{Key: recordKey(key), Value: value})
 	}
 	return copies
 }
@@ -48,15 +47,15 @@ func TestARestartCostsNoLookUpForEachCopy(t *testing.T) {
 		boot := func(name string) {
 			h.Start(name, func(env host.Env) func(context.Context) {
 				env.Store = countedStore{env.Store, &lookUps}
-				h.keepers[name] = NewKeeper(env, nil)
+				h.keepers[name] = NewKeeper(env)
 				return h.keepers[name].Run
 			})
 		}
-		for _, name := range h.ring(3) {
-			h.keepers[name].write(copies, false)
+		for name, k := range h.keepers {
+			k.disk.Write(copies)
 			h.Disk(name).WriteSync(&kv.Batch{})
 		}
-		for _, name := range h.ring(3) {
+		for name := range h.keepers {
 			boot(name)
 		}
 		time.Sleep(time.Minute)
@@ -76,55 +75,19 @@ func TestAKeeperThatTakesItsCopiesSlowlyDelaysNoOther(t *testing.T) {
 		h := newHomes(t, 3, 3)
 		must.Do(h.store())
 		h.lose("auditor-0")
-		h.boot("auditor-0")
-		slow := h.keepers["auditor-0"]
-		keep.Handle(slow.env.Mux, func(ctx context.Context, from string, copies []feed.Entry) (uint64, error) {
-			time.Sleep(8 * time.Second)
-			return slow.serveKeep(ctx, from, copies)
+		giver := h.keepers["auditor-2"]
+		pull.Handle(giver.env.Mux, func(ctx context.Context, from string, request replica.Request) (replica.Reply, error) {
+			if from == "auditor-0" {
+				clock.Sleep(ctx, 8*time.Second)
+			}
+			return giver.servePull(ctx, from, request)
 		})
+		h.boot("auditor-0")
 		time.Sleep(time.Second)
 		h.boot("auditor-1")
-		restarted := h.keepers["auditor-1"]
-		time.Sleep(time.Second)
-		if answer, _ := h.keepers["auditor-2"].serveMended(t.Context(), "auditor-1", newcomer{Life: restarted.life, Roster: rosterOf(h.Directory())}); !answer.Done {
-			t.Error("a restarted auditor waits for the copies of another")
-		}
+		h.awaitRestored(time.Second, "auditor-1")
 		h.awaitRestored(time.Minute, "auditor-0", "auditor-1")
 		h.expectAtHomes()
-	})
-}
-
-func TestReadingAlongTheStoreWantsWhatLookUpsWant(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		signed, r := log.Head(head.Tree{N: 1}), rand.New(rand.NewPCG(1, 1))
-		bridged := entry.Encode(signed, &mirror.Bridge{From: signed.Tree(), To: signed.Tree()})
-		h := newHomes(t, 3, 1)
-		h.Close()
-		k := h.keepers["auditor-0"]
-		for round := range 24 {
-			k.env.Store = kv.NewMemory()
-			var names []name
-			for _, e := range unsigned(3000) {
-				if r.IntN(8) <= round%8 {
-					names = append(names, name{Key: e.Key, Bridged: r.IntN(2) == 0})
-				}
-				if r.IntN(2) == 0 {
-					e.Body = bridged
-				}
-				if r.IntN(3) <= round%3 {
-					k.write([]feed.Entry{e}, false)
-				}
-			}
-			slices.SortFunc(names, func(a, b name) int { return slices.Compare(storeKey(a.Key), storeKey(b.Key)) })
-			if round%2 == 0 {
-				names = slices.Concat(names[:100], names[99:], names)
-			}
-			for i, wanted := range k.wantsEach(names) {
-				if wanted != k.wants(names[i]) {
-					t.Fatalf("round %d: name %d is wanted: %v", round, i, wanted)
-				}
-			}
-		}
 	})
 }
 
@@ -137,7 +100,8 @@ func TestCopiesUnderARemovedKeyKeepNoOthersFromANewDisk(t *testing.T) {
 		for size := int64(2); size < 40; size += 2 {
 			h.keys = append(h.keys, must.Get(h.put("auditor-1", size)))
 			signed := must.Get(former.Open(must.Get(note.Sign(&note.Note{Text: string(log.Head(head.Tree{N: size + 1}).Text())}, must.Get(note.NewSigner(private))))))
-			h.keepers["auditor-1"].write([]feed.Entry{{Key: entry.HeadKey(signed), Body: entry.Encode(signed, nil)}}, true)
+			k := h.keepers["auditor-1"]
+			k.locked(func() { k.replica.Put([]replica.Offer{{Record: recordOf(Judged{Head: signed})}}) })
 		}
 		h.lose("auditor-2")
 		h.lose("auditor-0")

@@ -1,0 +1,149 @@
+package home
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/bubble"
+	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/machine/host/hosttest"
+	"keelstone.example/treepollen/internal/machine/kv"
+	"keelstone.example/treepollen/internal/machine/must"
+	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/shared/directory"
+	"keelstone.example/treepollen/internal/shared/entry"
+	"keelstone.example/treepollen/internal/shared/feed"
+	"keelstone.example/treepollen/internal/shared/replica"
+)
+
+// newZonedHomes has nine relays and nine auditors, under three values of one label.
+func newZonedHomes(t *testing.T, label func(*directory.Node) *string) (h *homes, groups [3][]string) {
+	h = &homes{Cluster: hosttest.New(t, 9, 9, log.Config()), t: t, keepers: map[string]*Keeper{}}
+	h.Amend(func(spec *directory.Spec) {
+		for i := range spec.Nodes {
+			*label(&spec.Nodes[i]), groups[i%3] = fmt.Sprint("g", i%3), append(groups[i%3], spec.Nodes[i].Name)
+		}
+	})
+	for _, name := range slices.Concat(groups[:]...) {
+		h.boot(name)
+	}
+	h.awaitRestored(lostAfter, slices.Concat(groups[:]...)...)
+	return h, groups
+}
+
+func TestNoReceiptCountsOnOneZoneOrOperator(t *testing.T) {
+	for _, label := range []func(*directory.Node) *string{
+		func(n *directory.Node) *string { return &n.Zone }, func(n *directory.Node) *string { return &n.Operator },
+	} {
+		bubble.Test(t, func(t *testing.T) {
+			h, groups := newZonedHomes(t, label)
+			inside, outside := only(groups[0], isAuditor)[0], only(groups[1], isAuditor)[0]
+			mayLie := only(groups[1], func(name string) bool { return !isAuditor(name) })[0]
+			h.cut(append(groups[0], mayLie)...)
+			h.probe(h.keepers[inside], slices.Concat(groups[:]...))
+			h.probe(h.keepers[outside], slices.Concat(groups[:]...))
+			for size := int64(1); size < 3000; size += 300 {
+				if _, err := h.put(inside, size); err == nil {
+					t.Errorf("size %d is kept by one group and a relay", size)
+				}
+				if _, err := h.put(outside, size+1); err != nil {
+					t.Errorf("the other two do not go on: %v", err)
+				}
+			}
+		})
+	}
+}
+
+func TestARelayDropsItsOldestProvenHeadsOnlyBesideThreeAuditors(t *testing.T) {
+	for _, away := range []bool{false, true} {
+		bubble.Test(t, func(t *testing.T) {
+			h := newHomes(t, 3, 3)
+			h.budget = 400_000
+			h.boot("relay-0")
+			h.awaitRestored(lostAfter, "relay-0")
+			open := log.Head(head.Tree{N: 2})
+			if h.keepers["auditor-0"].Keep(t.Context(), []Judged{{Head: open}}); away {
+				h.lose("auditor-2")
+				time.Sleep(lostAfter)
+			}
+			for range 200 {
+				must.Do(h.store())
+				time.Sleep(time.Second / 10)
+			}
+			time.Sleep(mendPause)
+			for range 2 {
+				_, hasOpen := h.keepers["relay-0"].Get(entry.HeadKey(open))
+				_, hasOldest := h.keepers["relay-0"].Get(h.keys[0])
+				_, hasNewest := h.keepers["relay-0"].Get(h.keys[199])
+				if !hasOpen || hasOldest != away || !hasNewest {
+					t.Errorf("an auditor is away: %v. The relay has the unproven: %v, the oldest: %v, the newest: %v", away, hasOpen, hasOldest, hasNewest)
+				}
+				h.Disk("relay-0").WriteSync(&kv.Batch{})
+				h.boot("relay-0")
+				h.awaitRestored(lostAfter, "relay-0")
+			}
+		})
+	}
+}
+
+type countedNet struct {
+	peer.Network
+	count func(to, method string)
+}
+
+func (n countedNet) Call(ctx context.Context, to, method string, request []byte) ([]byte, error) {
+	n.count(to, method)
+	return n.Network.Call(ctx, to, method, request)
+}
+
+func TestBusyHoldersCompareNothingAndRelaysGetFewMessages(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		h := newHomes(t, 3, 3)
+		var pulls, pushes atomic.Int64
+		for name := range h.keepers {
+			h.Start(name, func(env host.Env) func(context.Context) {
+				env.Net = countedNet{env.Net, func(to, method string) {
+					if method == string(pull) {
+						pulls.Add(1)
+					} else if method == string(keep) && to == "relay-0" {
+						pushes.Add(1)
+					}
+				}}
+				h.keepers[name] = NewKeeper(env)
+				return h.keepers[name].Run
+			})
+		}
+		time.Sleep(2 * time.Minute)
+		pulls.Store(0)
+		var last feed.Key
+		for size := range int64(600) {
+			last = must.Get(h.put("auditor-0", 1+300*size))
+			time.Sleep(time.Second / 10)
+		}
+		time.Sleep(2 * postPause)
+		if at := h.holding(last); pulls.Load() > 0 || pushes.Load() > 32 || len(at) != 6 {
+			t.Errorf("a minute costs %d pulls, and %d pushes to a relay; the last head is at %v", pulls.Load(), pushes.Load(), at)
+		}
+	})
+}
+
+func FuzzNoRecordOfARelayProvesAHead(f *testing.F) {
+	signed := log.Head(head.Tree{N: 1})
+	own := recordOf(Judged{Head: signed})
+	f.Add(own.Key, recordOf(proven(signed)).Value)
+	f.Add(own.Key, append(slices.Clone(own.Value), peer.Encode(signed.Bytes())...))
+	f.Add([]byte{1}, []byte{})
+	f.Fuzz(func(t *testing.T, key, value []byte) {
+		l := newLayout(hosttest.New(t, 3, 1, log.Config()).Directory(), "auditor-0")
+		c, err := new(Keeper).check(l, "relay-0", replica.Record{Key: key, Value: value})
+		if err == nil && bytes.Equal(key, own.Key) && !bytes.Equal(rules{}.Merge(own.Value, c.value()), own.Value) {
+			t.Errorf("the record changes to %+v", c.record)
+		}
+	})
+}

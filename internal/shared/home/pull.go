@@ -1,0 +1,109 @@
+package home
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/shared/replica"
+)
+
+const pull peer.Method[replica.Request, replica.Reply] = "home.pull"
+
+const (
+	// pullLimit allows for a peer that is still reading its disk.
+	pullLimit = 30 * time.Second
+	// So many shards are fetched from a peer at once, to hide round trips and use the cores.
+	auditorLanes, relayLanes = 8, 4
+	// A relay's questions may take so many microseconds of each second.
+	answerShare, answerBurst = 100_000, 1_000_000
+)
+
+// pullFrom compares with a peer, and takes what differs. It reports whether it left nothing for later.
+func (k *Keeper) pullFrom(ctx context.Context, name string) (whole bool, err error) {
+	var p *replica.Pull
+	k.locked(func() { p = k.replica.Pull(name) })
+	if _, err := k.step(ctx, name, p); err != nil {
+		return false, err
+	}
+	lanes := auditorLanes
+	if k.room.isLimited() {
+		lanes = relayLanes
+	}
+	parts := p.Split(lanes)
+	pulling, ctx := errgroup.WithContext(ctx)
+	for _, part := range parts {
+		pulling.Go(func() error {
+			defer k.locked(part.End)
+			for {
+				if more, err := k.step(ctx, name, part); !more {
+					return err
+				}
+			}
+		})
+	}
+	err = pulling.Wait()
+	return err == nil && !slices.ContainsFunc(parts, func(part *replica.Pull) bool { return part.Yielded }), err
+}
+
+// step makes a pull's next call, if it has one.
+func (k *Keeper) step(ctx context.Context, name string, p *replica.Pull) (more bool, err error) {
+	var request replica.Request
+	if k.locked(func() { request, more = p.Next() }); !more {
+		return false, nil
+	}
+	call, cancel := context.WithTimeout(ctx, pullLimit)
+	defer cancel()
+	reply, err := pull.Call(call, k.env.Net, name, request)
+	if err != nil {
+		return false, err
+	}
+	for _, o := range k.take(ctx, name, reply.Records, func(offers []replica.Offer) { err = p.Take(reply, offers) }) {
+		if o.Gained {
+			k.pulled.Add(1)
+		}
+	}
+	if err != nil && !errors.Is(err, replica.ErrChanged) {
+		k.env.Bans.Forged(name)
+	}
+	return err == nil, err
+}
+
+func (k *Keeper) servePull(ctx context.Context, from string, request replica.Request) (reply replica.Reply, err error) {
+	select {
+	case <-k.prepared:
+	case <-ctx.Done():
+		return reply, ctx.Err()
+	}
+	isRelay := !k.layout().isAuditor(from)
+	if isRelay {
+		if err := k.turns.Wait(ctx, from, 1); err != nil {
+			return reply, err
+		}
+	}
+	var spent time.Duration
+	var isGuest bool
+	k.locked(func() {
+		began := time.Now()
+		reply, err = k.replica.Answer(from, request)
+		spent, isGuest = time.Since(began), request.Compare != nil && k.replica.IsGuest(from)
+	})
+	if isGuest {
+		k.peers.with(from, func(a *acquaintance) { a.called.Raise() })
+		k.peers.stirred.Raise()
+	}
+	if request.Compare != nil && request.Compare.Leaving {
+		k.sync()
+	}
+	if isRelay {
+		if !k.room.isLimited() {
+			reply.Records = k.stamp(reply.Records)
+		}
+		_ = k.turns.Wait(context.WithoutCancel(ctx), from, int(min(spent.Microseconds(), answerBurst))) // Hanging up is no way out.
+	}
+	return reply, err
+}

@@ -1,0 +1,150 @@
+package home
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/kv"
+	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/shared/entry"
+	"keelstone.example/treepollen/internal/shared/feed"
+)
+
+// A record's key is its spot and then the head's key. Its value is the time at which it came, an entry.Body,
+// and a checkpoint for each further signer: any key may be dropped later, and not all fit in one checkpoint.
+const (
+	spotSize, timeSize = 8, 8
+	keySize            = spotSize + feed.KeySize
+)
+
+func spotOfKey(key feed.Key) Spot { return SpotOf(entry.LogOf(key), entry.SizeOf(key)) }
+
+func recordKey(key feed.Key) []byte { return append(kv.Uint(spotOfKey(key)), key[:]...) }
+
+func headKey(key []byte) feed.Key { return feed.Key(key[spotSize:]) }
+
+// body is an entry.Body whose bridge stays encoded.
+type body struct {
+	_             struct{} `cbor:",toarray"`
+	Checkpoint    []byte
+	Stamp, Bridge cbor.RawMessage
+}
+
+type record struct {
+	time int64
+	body
+	further [][]byte
+}
+
+// parse gives the zero record for a value that is none.
+func parse(value []byte) (r record) {
+	if len(value) < timeSize {
+		return r
+	}
+	rest, err := cbor.UnmarshalFirst(value[timeSize:], &r.body)
+	for err == nil && len(rest) > 0 {
+		var checkpoint []byte
+		rest, err = cbor.UnmarshalFirst(rest, &checkpoint)
+		r.further = append(r.further, checkpoint)
+	}
+	if r.time = timeOf(value); err != nil {
+		return record{}
+	}
+	return r
+}
+
+func timeOf(value []byte) int64 { return int64(binary.BigEndian.Uint64(value)) }
+
+func (r record) value() []byte {
+	value := append(kv.Uint(r.time), peer.Encode(r.body)...)
+	for _, checkpoint := range r.further {
+		value = append(value, peer.Encode(checkpoint)...)
+	}
+	return value
+}
+
+// isProven tells a bridge from CBOR's null.
+func (r record) isProven() bool { return len(r.Bridge) > 1 }
+
+func (r record) checkpoints() [][]byte { return append([][]byte{r.Checkpoint}, r.further...) }
+
+func (r record) signers() entry.Signers {
+	signers := entry.SignersOf(r.Checkpoint)
+	for _, checkpoint := range r.further {
+		signers = append(signers, entry.SignersOf(checkpoint)...)
+	}
+	slices.Sort(signers)
+	return slices.Compact(signers)
+}
+
+// add keeps a checkpoint of the same head if it has a new signer.
+func (r *record) add(checkpoint []byte) (gains bool) {
+	if gains = entry.SignersOf(checkpoint).AddsTo(r.signers()); r.Checkpoint == nil {
+		r.Checkpoint = checkpoint
+	} else if gains {
+		r.further = append(r.further, checkpoint)
+	}
+	return gains
+}
+
+// entryOf gives a record with one checkpoint, which has as many listed signers as fit.
+func (k *Keeper) entryOf(key, value []byte) feed.Entry {
+	r := parse(value)
+	e := feed.Entry{Key: headKey(key), Time: r.time, Body: value[timeSize:]}
+	if len(r.further) == 0 {
+		return e
+	}
+	var best head.Head
+	logs := k.env.Directory.Get().Logs()
+	for _, checkpoint := range r.checkpoints() {
+		if h, err := logs.Open(checkpoint); err == nil && best.IsZero() {
+			best = h
+		} else if err == nil {
+			best = logs.Join(best, h)
+		}
+	}
+	if !best.IsZero() {
+		r.Checkpoint = best.Bytes()
+	}
+	e.Body = peer.Encode(r.body)
+	return e
+}
+
+// rules tell the replica what records mean.
+type rules struct{ *room }
+
+// State leaves out the time, the stamp and the bridge's end: one is as good as another.
+func (rules) State(dst, value []byte) []byte {
+	r := parse(value)
+	for _, signer := range r.signers() {
+		dst = binary.BigEndian.AppendUint32(dst, signer)
+	}
+	if r.isProven() {
+		dst = append(dst, 1)
+	}
+	return dst
+}
+
+// Merge unites the signatures, and prefers a proof.
+func (rules) Merge(own, other []byte) []byte {
+	merged, lesser := parse(own), parse(other)
+	gains := lesser.isProven() && !merged.isProven()
+	if gains {
+		merged, lesser = lesser, merged
+		merged.time = max(merged.time, lesser.time)
+	}
+	for _, checkpoint := range lesser.checkpoints() {
+		gains = merged.add(checkpoint) || gains
+	}
+	if !gains {
+		return own
+	}
+	return merged.value()
+}
+
+func (rules) IsBelow(floor int64, value []byte) bool {
+	return timeOf(value) < floor && parse(value).isProven()
+}

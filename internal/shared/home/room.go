@@ -1,0 +1,152 @@
+package home
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/shared/entry"
+	"keelstone.example/treepollen/internal/shared/replica"
+)
+
+const (
+	// Of a relay's disk budget, heads without a proof may take one part in openShare, and proven ones one in provenShare.
+	openShare, provenShare = 4, 8
+	// A listed log's heads under former keys may take one part in formerShare of the first, since such a key may be stolen.
+	formerShare = 6
+	// overhead is about a key and a stamp. It is fixed, so that all relays are full at the same head.
+	overhead = 400
+	// A relay looks for heads to drop this often in a window.
+	sweepsPerWindow = 56
+)
+
+// floorKey has the time before which this relay does without proven heads.
+var floorKey = noteKey("floor")
+
+// room is a relay's account of its records. An auditor's is zero, and has no limit. It needs the Keeper's lock.
+type room struct {
+	budget       int64
+	open, proven int64
+	openByLog    map[head.LogID]int64
+	// spent is set while the whole store is over the budget.
+	spent   bool
+	crowded clock.Signal
+}
+
+func (r *room) isLimited() bool { return r.budget > 0 }
+
+func (r *room) isCrowded() bool { return r.proven > r.budget/provenShare }
+
+func (r record) openSize() (size int64) {
+	for _, checkpoint := range r.checkpoints() {
+		size += int64(len(checkpoint))
+	}
+	return size + overhead
+}
+
+// HasRoom lets a log's heads without a proof take less than the room that is left. Those that are pulled had
+// room once, and come in another order, so they get more.
+func (r *room) HasRoom(offered replica.Record, pulled bool) bool {
+	if !r.isLimited() {
+		return true
+	}
+	rec := parse(offered.Value)
+	if rec.isProven() {
+		return !r.spent || !r.isCrowded()
+	}
+	limit, own := r.budget/openShare, r.openByLog[entry.LogOf(headKey(offered.Key))]+rec.openSize()
+	if pulled {
+		return r.open+rec.openSize() <= limit && own <= limit*2/3
+	}
+	return own <= limit-r.open
+}
+
+func (r *room) Changed(key, from, to []byte) {
+	if !r.isLimited() {
+		return
+	}
+	r.charge(key, from, -1)
+	if r.charge(key, to, 1); r.isCrowded() {
+		r.crowded.Raise()
+	}
+}
+
+func (r *room) charge(key, value []byte, sign int64) {
+	if rec := parse(value); rec.isProven() {
+		r.proven += sign * int64(keySize+len(value))
+	} else if value != nil {
+		r.open += sign * rec.openSize()
+		r.openByLog[entry.LogOf(headKey(key))] += sign * rec.openSize()
+	}
+}
+
+func (k *Keeper) measureRoom() {
+	if k.under.isAuditor(k.env.Self) {
+		return
+	}
+	k.room = room{budget: k.env.Budget(), openByLog: map[head.LogID]int64{}, crowded: clock.NewSignal()}
+	k.disk.Scan(nil, func(key, value []byte) bool {
+		k.room.Changed(key, nil, value)
+		return true
+	})
+	k.replica.SetFloor(k.floor())
+}
+
+// floor is zero where relays make up the copies for good.
+func (k *Keeper) floor() int64 {
+	if len(k.under.Auditors()) < Copies {
+		return 0
+	}
+	return readNote[int64](k.env.Store, floorKey)
+}
+
+// tendRoom drops a relay's proven heads once they are a window old, or the oldest sooner if it is crowded.
+// Three auditors then have them or their hashes.
+func (k *Keeper) tendRoom(ctx context.Context) {
+	for k.room.crowded.Wait(ctx, k.layout().Timing().Window/sweepsPerWindow) && clock.Sleep(ctx, time.Second) {
+		l := k.layout()
+		if slices.ContainsFunc(l.own, func(shard byte) bool { return len(Of(l.Directory, Spot(shard)<<56, Copies, k.peers.isSure)) < Copies }) {
+			continue
+		}
+		floor := max(clock.Now().Add(-l.Timing().Window).Unix(), k.floorForRoom())
+		k.locked(func() {
+			writeNote(k.env.Store, floorKey, max(floor, min(k.floor(), clock.Now().Unix())))
+			floor = k.floor()
+			k.replica.SetFloor(floor)
+		})
+		var pacer clock.Pacer
+		k.sweep(func(_, value []byte) bool { return rules{}.IsBelow(floor, value) }, func() bool {
+			pacer.Pace()
+			return ctx.Err() == nil
+		})
+	}
+}
+
+// floorForRoom is the time that leaves a quarter of the proven heads' room free, if that is full.
+func (k *Keeper) floorForRoom() int64 {
+	var excess int64
+	k.locked(func() {
+		if k.room.isCrowded() {
+			excess = k.room.proven - k.room.budget/provenShare*3/4
+		}
+	})
+	if excess == 0 {
+		return 0
+	}
+	bytesAt := map[int64]int64{}
+	k.disk.Scan(nil, func(_, value []byte) bool {
+		if r := parse(value); r.isProven() {
+			bytesAt[r.time] += int64(keySize + len(value))
+		}
+		return true
+	})
+	for _, at := range slices.Sorted(maps.Keys(bytesAt)) {
+		if excess -= bytesAt[at]; excess <= 0 {
+			return min(at+1, clock.Now().Unix())
+		}
+	}
+	return 0
+}

@@ -1,0 +1,134 @@
+package home
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/shared/entry"
+	"keelstone.example/treepollen/internal/shared/feed"
+	"keelstone.example/treepollen/internal/shared/mirror"
+	"keelstone.example/treepollen/internal/shared/replica"
+)
+
+const (
+	// unstampedRate is how many records a second a relay may bring that no listed auditor has stamped.
+	unstampedRate, unstampedBurst = 100, 256
+	maxFurther                    = 64
+)
+
+// checked is a record with only what this node could verify.
+type checked struct {
+	record
+	// head is zero if all its keys have left the directory.
+	head head.Head
+	// vouched is set if an auditor has sent or stamped it.
+	vouched bool
+}
+
+// check verifies a record from another node.
+func (k *Keeper) check(l *layout, from string, offered replica.Record) (c checked, err error) {
+	sent := parse(offered.Value)
+	if len(offered.Key) != keySize || !bytes.Equal(offered.Key, recordKey(headKey(offered.Key))) || sent.Checkpoint == nil || len(sent.further) > maxFurther {
+		return c, replica.ErrMalformed
+	}
+	var tree head.Tree
+	for _, checkpoint := range sent.checkpoints() {
+		known, listed, err := l.open(headKey(offered.Key), checkpoint)
+		if entry.Unverifiable(err) {
+			continue
+		} else if err != nil {
+			return c, fmt.Errorf("a copy does not verify: %w", err)
+		}
+		if c.add(known.Bytes()); c.head.IsZero() {
+			c.head, tree = listed, known.Tree()
+		}
+	}
+	if c.Checkpoint == nil {
+		return c, replica.ErrNotYet
+	}
+	c.time = min(max(sent.time, 0), clock.Now().Unix())
+	// A bridge to a tree that this node does not know is worth only the word of its maker.
+	if c.vouched = l.isAuditor(from) || k.isStamped(l.Directory, sent.body); !c.vouched {
+		return c, nil
+	}
+	if c.Bridge = sent.Bridge; k.room.isLimited() {
+		c.Stamp = sent.Stamp
+	}
+	if c.isProven() {
+		if b, err := peer.Decode[mirror.Bridge](c.Bridge); err != nil || b.From != tree && b.To != tree || b.Check() != nil {
+			return c, entry.ErrWrongKey
+		}
+	}
+	return c, nil
+}
+
+// open verifies a checkpoint under all known keys, and under the listed ones if it can.
+func (l *layout) open(key feed.Key, checkpoint []byte) (known, listed head.Head, err error) {
+	listed, err = l.Logs().Open(checkpoint)
+	if known = listed; err != nil || !bytes.Equal(listed.Bytes(), checkpoint) {
+		if known, err = l.Known().Open(checkpoint); err != nil {
+			return known, listed, err
+		}
+	}
+	if entry.HeadKey(known) != key {
+		err = entry.Misnamed(key, entry.HeadKey(known), checkpoint, known.Bytes())
+	}
+	return known, listed, err
+}
+
+// take verifies records with no lock held, and then has put give them to the replica.
+func (k *Keeper) take(ctx context.Context, from string, records []replica.Record, put func([]replica.Offer)) []replica.Offer {
+	l, offers, all := k.layout(), make([]replica.Offer, len(records)), make([]checked, len(records))
+	var pacer clock.Pacer
+	for i, r := range records {
+		pacer.Pace()
+		o := &offers[i]
+		if all[i], o.Err = k.check(l, from, r); o.Err == nil && !all[i].vouched && k.unstamped.Wait(ctx, from, 1) != nil {
+			o.Err = replica.ErrNotYet
+		}
+		o.Key, o.Value = r.Key, all[i].value()
+	}
+	spent := len(records) > 0 && k.room.isLimited() && k.isCrowded() && k.env.Store.Size() > k.env.Budget()
+	k.locked(func() {
+		k.room.spent = spent
+		k.limitFormer(offers, all)
+		put(offers)
+	})
+	for i, o := range offers {
+		if o.Gained && !all[i].head.IsZero() {
+			if k.Auditor.Kept(all[i].head, all[i].isProven()); !all[i].isProven() && !l.isAuditor(from) {
+				k.Auditor.GivenBack(all[i].head)
+			}
+		}
+	}
+	return offers
+}
+
+func (k *Keeper) isCrowded() (crowded bool) {
+	k.locked(func() { crowded = k.room.isCrowded() })
+	return crowded
+}
+
+// limitFormer holds back heads under keys that have left the directory. They still go to new disks, since a key
+// may be listed again. It may also have left because it was stolen, so a relay's word brings in only few.
+func (k *Keeper) limitFormer(offers []replica.Offer, all []checked) {
+	var taken int64
+	for i, c := range all {
+		if offers[i].Err != nil || c.vouched || !c.head.IsZero() {
+			continue
+		}
+		log := entry.LogOf(headKey(offers[i].Key))
+		// A new disk may succeed the auditor whose stamps they have.
+		welcome := !k.under.Lists(log) && !k.replica.Complete(offers[i].Key[0])
+		if taken += c.openSize(); k.room.isLimited() {
+			welcome = !k.under.Lists(log) || k.room.openByLog[log]+taken <= k.room.budget/openShare/formerShare
+		}
+		if !welcome {
+			offers[i].Err = replica.ErrNotYet
+		}
+	}
+}
