@@ -216,15 +216,11 @@ func (b *Backlog) Release(cutoff, now time.Time) {
 	}
 }
 
-// Next returns the urgent or other head whose turn it is. open verifies one that was on the disk.
-func (b *Backlog) Next(isUrgent bool, open func([]byte) head.Head) (t Turn, ok bool) {
+// Next returns the urgent or other head whose turn it is, among the logs that have room on the road.
+// open verifies one that was on the disk.
+func (b *Backlog) Next(isUrgent bool, hasRoom func(head.LogID) bool, open func([]byte) head.Head) (t Turn, ok bool) {
 	b.mu.Lock()
-	q := &b.queues[urgent]
-	if !isUrgent {
-		q = b.nextQueue()
-	}
-	if ok = !q.isEmpty(); ok {
-		t.slot = q.pop()
+	if t.slot, ok = b.pop(isUrgent, hasRoom); ok {
 		t.Entry = b.shelf.takeFromMemory(t.slot.number)
 		b.counts.Queued--
 	}
@@ -235,11 +231,22 @@ func (b *Backlog) Next(isUrgent bool, open func([]byte) head.Head) (t Turn, ok b
 	return t, ok
 }
 
-func (b *Backlog) nextQueue() *queue {
-	if b.turns++; b.queues[ordinary].isEmpty() || b.turns%spareTurns == 0 && !b.queues[spare].isEmpty() {
-		return &b.queues[spare]
+func (b *Backlog) pop(isUrgent bool, hasRoom func(head.LogID) bool) (slot, bool) {
+	if isUrgent {
+		return b.queues[urgent].pop(hasRoom)
 	}
-	return &b.queues[ordinary]
+	first, second := ordinary, spare
+	if b.turns%spareTurns == spareTurns-1 {
+		first, second = spare, ordinary
+	}
+	s, ok := b.queues[first].pop(hasRoom)
+	if !ok {
+		s, ok = b.queues[second].pop(hasRoom)
+	}
+	if ok {
+		b.turns++
+	}
+	return s, ok
 }
 
 // Postpone ends a turn, and has its head wait for another crowd.

@@ -22,6 +22,8 @@ var (
 	now         = time.Now()
 )
 
+func anyLog(head.LogID) bool { return true }
+
 func open(checkpoint []byte) head.Head { return must.Get(logs.Open(checkpoint)) }
 
 func add(b *Backlog, log *headtest.Signer, client uint64, sizes ...int64) {
@@ -33,7 +35,7 @@ func add(b *Backlog, log *headtest.Signer, client uint64, sizes ...int64) {
 // take gives a crowd, and returns the sizes of so many heads at most.
 func take(b *Backlog, isUrgent bool, most int) (sizes []int64) {
 	for b.Release(now, now); len(sizes) < most; {
-		turn, ok := b.Next(isUrgent, open)
+		turn, ok := b.Next(isUrgent, anyLog, open)
 		if !ok {
 			break
 		}
@@ -133,7 +135,7 @@ func TestAdoptedHeadsComeOnceUnlessTheyBecomeUrgentAndDoNotWaitAsOneClient(t *te
 func TestTheWaitForAReceiptBeginsWithTheCrowd(t *testing.T) {
 	b, crowd := Open(kv.NewMemory(), prefix, 1<<20, 0), now.Add(time.Hour)
 	add(b, busy, 1, 1)
-	if _, ok := b.Next(false, open); ok || b.LongestWait(crowd) != 0 {
+	if _, ok := b.Next(false, anyLog, open); ok || b.LongestWait(crowd) != 0 {
 		t.Error("a head with no crowd is in line")
 	}
 	b.Release(now, crowd)
@@ -147,7 +149,7 @@ func TestTheDiskShowsNoHeadOrTicketAndARestartEmptiesIt(t *testing.T) {
 	b, e := Open(store, prefix, 1<<20, 0), Entry{Head: busy.Head(head.Tree{N: 1}), WaitUntil: 5, Lodged: true, Ticket: "a ticket", Index: 3}
 	b.Add(1, []Entry{e, e}, now)
 	b.Release(now, now)
-	if turn, _ := b.Next(false, func([]byte) head.Head { return e.Head }); turn.Entry != e || store.Size() == 0 {
+	if turn, _ := b.Next(false, anyLog, func([]byte) head.Head { return e.Head }); turn.Entry != e || store.Size() == 0 {
 		t.Errorf("got %+v back, and %d bytes stay", turn.Entry, store.Size())
 	}
 	store.Scan(prefix, kv.End(prefix), func(_, value []byte) bool {
@@ -188,7 +190,7 @@ func BenchmarkAMillionHeads(b *testing.B) {
 		b.ReportMetric((heapBytes()-before)/heads, "heap-bytes/head")
 		timed("µs/drain", func() {
 			for range heads {
-				turn, _ := backlog.Next(false, func([]byte) head.Head { return h })
+				turn, _ := backlog.Next(false, anyLog, func([]byte) head.Head { return h })
 				backlog.End(turn)
 			}
 		})

@@ -21,12 +21,10 @@ func (q *queue) lineOf(log head.LogID) *line {
 		q.lines = map[head.LogID]*line{}
 	}
 	if q.lines[log] == nil {
-		q.lines[log] = &line{seed: maphash.MakeSeed()}
+		q.lines[log] = &line{log: log, seed: maphash.MakeSeed()}
 	}
 	return q.lines[log]
 }
-
-func (q *queue) isEmpty() bool { return len(q.turns) == 0 }
 
 func (q *queue) push(l *line, s slot) {
 	if len(l.slots) == 0 {
@@ -35,17 +33,22 @@ func (q *queue) push(l *line, s slot) {
 	l.add(s)
 }
 
-func (q *queue) pop() slot {
-	l := q.turns[0]
-	s := l.next()
-	if q.turns = q.turns[1:]; len(l.slots) > 0 {
-		q.turns = append(q.turns, l)
+func (q *queue) pop(hasRoom func(head.LogID) bool) (s slot, ok bool) {
+	for i := 0; i < len(q.turns) && !ok; i++ {
+		l := q.turns[0]
+		if ok = hasRoom(l.log); ok {
+			s = l.next()
+		}
+		if q.turns = q.turns[1:]; len(l.slots) > 0 {
+			q.turns = append(q.turns, l)
+		}
 	}
-	return s
+	return s, ok
 }
 
 // line orders one log's heads in rounds. A client's seat has at most one head in each.
 type line struct {
+	log   head.LogID
 	slots slots
 	round uint32
 	// A seat's latest round is in three cells, which others may only raise. So a client
@@ -70,7 +73,7 @@ func (l *line) add(s slot) {
 func (l *line) next() slot {
 	s := heap.Pop(&l.slots).(slot)
 	if l.round = s.turn; len(l.slots) == 0 {
-		*l = line{seed: l.seed} // A drained line gives its memory back.
+		*l = line{log: l.log, seed: l.seed} // A drained line gives its memory back.
 	} else if l.round >= 1<<31 {
 		l.countAnew()
 	}

@@ -75,7 +75,7 @@ func New(env host.Env, room int, hooks Hooks) *Mix {
 	m.follower = round.NewFollower(env, m.core, hooks.Upstream)
 	m.follow(env.Directory.Get())
 	m.upstream.Store(new([]string))
-	m.road = runner.New(env, runner.Options{Memory: memory, Allow: m.allow, Route: m.route, Conflicts: m.conflicts, Backlog: m.next})
+	m.road = runner.New(env, runner.Options{Memory: memory, Allow: m.allow, Route: m.route, Conflicts: m.conflicts, Backlog: m.next, Closed: m.isCutOff})
 	Probe.Handle(env.Mux, func(context.Context, string, struct{}) (struct{}, error) { return struct{}{}, nil })
 	m.openWatch()
 	m.registerMetrics()
@@ -148,7 +148,7 @@ func (m *Mix) step(now time.Time) {
 	if alone {
 		m.follower.Changed.Raise()
 	}
-	if m.backlog.Release(cutoff, now); m.backlog.Counts().Queued > 0 {
+	if m.backlog.Release(cutoff, now); m.backlog.Counts().Queued+len(m.public) > 0 {
 		m.road.Wake()
 	}
 	var pacer clock.Pacer

@@ -12,6 +12,7 @@ import (
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/shared/directory"
 	"keelstone.example/treepollen/internal/shared/flow"
 	"keelstone.example/treepollen/internal/shared/flow/runner"
 	"keelstone.example/treepollen/internal/shared/receipt"
@@ -206,5 +207,54 @@ func TestQuietFollowsTheCrowdsAlone(t *testing.T) {
 		n.crowdAt(2, 3)
 		time.Sleep(time.Second)
 		want(false)
+	})
+}
+
+func TestARelayThatWasCutOffIsNotTheExitOfItsOwnHeads(t *testing.T) {
+	for _, noticed := range []bool{false, true} {
+		bubble.Test(t, func(t *testing.T) {
+			n := newNetwork(t, 8, 1)
+			n.Net.Partition(func(from, to string) bool { return from == relayName(0) || to == relayName(0) })
+			heads := n.handIn(0, 400)
+			n.crowdAt(0)
+			time.Sleep(10 * time.Second)
+			n.locked(func() {
+				n.upstream = func(relay string) (auditors, _ []string) {
+					if relay != relayName(0) || !noticed {
+						auditors = []string{"auditor-0"}
+					}
+					return auditors, nil
+				}
+			})
+			time.Sleep(time.Minute)
+			n.Net.Partition(nil)
+			n.locked(func() { n.upstream = nil })
+			n.wantReceipts(5*time.Second, heads)
+			n.locked(func() {
+				if own := slices.DeleteFunc(heads, func(h head.Head) bool { return n.exits[h.ID()][0] != relayName(0) }); len(own) > 150 {
+					t.Errorf("it was the exit of %d of its 400 heads", len(own))
+				}
+			})
+		})
+	}
+}
+
+func TestALogThatEveryRoadRefusesHoldsUpNoOther(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		n, unknown := newNetwork(t, 4, 1), newTestLog(t, "mix.example/new")
+		must.Do(n.envs[0].Directory.Offer(n.Amend(func(spec *directory.Spec) { spec.Logs = append(spec.Logs, unknown.signer.Config()) }).Bytes()))
+		n.lieAt(1, func(offer *runner.Offer) *flow.Result {
+			if len(offer.Head) > 1000 {
+				return &flow.Result{}
+			}
+			return nil
+		})
+		for i := range 160 {
+			n.mixes[0].HandIn(address(i), []Entry{{Head: unknown.head(int64(i+1), strings.Repeat("x", 60_000))}})
+		}
+		time.Sleep(time.Minute)
+		heads := n.handIn(0, 100)
+		n.crowdAt(0)
+		n.wantReceipts(30*time.Second, heads)
 	})
 }

@@ -159,8 +159,9 @@ func (n *network) noteExits(from, to, name string, message []byte) {
 	frame := must.Get(peer.Decode[runner.Frame](message))
 	frame.Each(func(_ bool, _ runner.Stage, p *runner.Part) {
 		for _, offer := range p.Offers {
-			id := must.Get(n.log.logs.Open(offer.Head)).ID()
-			n.locked(func() { n.exits[id] = append(n.exits[id], from) })
+			if h, err := n.log.logs.Open(offer.Head); err == nil {
+				n.locked(func() { n.exits[h.ID()] = append(n.exits[h.ID()], from) })
+			}
 		}
 	})
 }

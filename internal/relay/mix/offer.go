@@ -13,13 +13,13 @@ import (
 )
 
 // next gives the road the head whose turn it is. The backlog has only such as have had their crowd.
-func (m *Mix) next(urgent bool) (runner.Pending, bool) {
+func (m *Mix) next(urgent bool, hasRoom func(head.LogID) bool) (runner.Pending, bool) {
 	if !urgent && len(m.public) > 0 {
 		return <-m.public, true
 	}
 	for {
 		m.pacer.Pace()
-		switch turn, ok := m.backlog.Next(urgent, m.open); {
+		switch turn, ok := m.backlog.Next(urgent, hasRoom, m.open); {
 		case !ok:
 			return runner.Pending{}, false
 		case turn.Head.IsZero() || m.isDone(turn.Head):

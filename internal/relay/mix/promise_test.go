@@ -97,6 +97,8 @@ func (p *plot) gather() {
 	}
 }
 
+func anyLog(head.LogID) bool { return true }
+
 // release returns the numbers of the heads that leave.
 func (p *plot) release() (numbers []int) {
 	for i, core := range p.cores {
@@ -105,7 +107,7 @@ func (p *plot) release() (numbers []int) {
 			p.tally.Add(relayName(i), core.Report(p.now), p.now)
 		}
 		p.backlogs[i].Release(cutoff, p.now)
-		for f, ok := p.backlogs[i].Next(false, nil); ok; f, ok = p.backlogs[i].Next(false, nil) {
+		for f, ok := p.backlogs[i].Next(false, anyLog, nil); ok; f, ok = p.backlogs[i].Next(false, anyLog, nil) {
 			number := int(f.Head.Size() - 1)
 			numbers = append(numbers, number)
 			maps.DeleteFunc(p.held[i], func(_, last int) bool { return last == number })

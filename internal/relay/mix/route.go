@@ -7,6 +7,7 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/shared/directory"
+	"keelstone.example/treepollen/internal/shared/flow"
 	"keelstone.example/treepollen/internal/shared/flow/runner"
 )
 
@@ -19,16 +20,28 @@ func (m *Mix) allow(at runner.Stage, from string) bool {
 }
 
 func (m *Mix) route(to runner.Stage, _ head.Head, draws int) string {
+	// A head that is drawn again stays here only if this relay leads on. Or else, cut off, it would
+	// gather all its own heads as their exit, and an auditor would know whose they are.
+	isUp := func(name string) bool {
+		if name == m.env.Self && draws > 0 {
+			return slices.ContainsFunc(*m.upstream.Load(), m.road.IsSteady)
+		}
+		return m.road.Reaches(name)
+	}
 	switch {
+	case draws >= mostDraws && m.isCutOff():
+		return flow.Nowhere
 	case to == runner.Entry:
 		return m.drawUpstream()
-	case draws >= mostDraws:
+	case draws%mostDraws == mostDraws-1 && isUp(m.env.Self):
 		return m.env.Self
 	case to == runner.Carrier:
-		return m.roads.Load().Carrier(m.road.Reaches)
+		return m.roads.Load().Carrier(isUp)
 	}
-	return m.roads.Load().Exit(m.road.Reaches)
+	return m.roads.Load().Exit(isUp)
 }
+
+func (m *Mix) isCutOff() bool { return len(*m.upstream.Load()) == 0 }
 
 // drawUpstream names an auditor or, if there is none in touch, a relay nearer to one, or nobody.
 func (m *Mix) drawUpstream() string {

@@ -85,7 +85,7 @@ func (m *Mix) keepWatch(ctx context.Context) {
 		found := waits{ForCrowd: min(m.core.SinceCrowd(now), maxQuiet).Truncate(watchPause), ForRoad: saved.ForRoad}
 		if m.road.Answers(probed) {
 			found.ForRoad = 0
-		} else if probed != "" && m.drawUpstream() != "" {
+		} else if probed != "" && !m.isCutOff() {
 			found.ForRoad = min(saved.ForRoad+passed, maxQuiet)
 		}
 		if probed = m.drawUpstream(); probed != "" {

@@ -8,6 +8,9 @@ import (
 // sharesRemembered times a peer's share bounds the ways back that a hop keeps for one link.
 const sharesRemembered = 16
 
+// Nowhere, from Route, has a head reported lost. It is no node's name.
+const Nowhere = " "
+
 // Way is a direction on a link.
 type Way int
 
@@ -212,7 +215,12 @@ func (h *Hop[Head]) draw() {
 		if job.draws > 0 && job.drawnAt == h.now {
 			return false
 		}
-		l := h.linkTo[h.options.Route(job.Head, job.draws)]
+		to := h.options.Route(job.Head, job.draws)
+		if to == Nowhere {
+			job.Answer(nil)
+			return true
+		}
+		l := h.linkTo[to]
 		if job.draws, job.drawnAt = job.draws+1, h.now; l != nil {
 			l.line = append(l.line, job)
 		}

@@ -36,6 +36,8 @@ type SourceOptions struct {
 type Source[Head any] struct {
 	// Wanted, if set, is asked before a head is offered again. One that is not is forgotten.
 	Wanted func(Head) bool
+	// Group, if set, names a head's log. Groups take turns with the heads that roads keep refusing.
+	Group func(Head) any
 
 	options     SourceOptions
 	now         int
@@ -44,6 +46,10 @@ type Source[Head any] struct {
 	// Each flight is in one of these lists. waiting is in the order of the latest offers,
 	// and atHome has those with an interim result.
 	waiting, atHome, lost list.List
+	// refused has each group's flights that were lost too often to be free, and turns those lists, the next first.
+	refused map[any]*list.List
+	turns   []*list.List
+	flights int
 
 	trips      []int
 	repeats    float64
@@ -57,10 +63,11 @@ type Source[Head any] struct {
 
 // flight is a head without a receipt.
 type flight[Head any] struct {
-	head      Head
-	offers    []uint64
-	offeredAt int
-	place     *list.Element
+	head   Head
+	offers []uint64
+	since  int
+	in     *list.List
+	place  *list.Element
 }
 
 type offer[Head any] struct {
@@ -77,7 +84,7 @@ const offersKept = 32
 
 // NewSource returns a Source with no credit.
 func NewSource[Head any](options SourceOptions) *Source[Head] {
-	return &Source[Head]{options: options, offers: map[uint64]offer[Head]{}, repeats: freeOffers + 1}
+	return &Source[Head]{options: options, offers: map[uint64]offer[Head]{}, refused: map[any]*list.List{}, repeats: freeOffers + 1}
 }
 
 // Beat returns the heads to offer now. It calls backlog only for heads that it can send at once.
@@ -90,12 +97,13 @@ func (s *Source[Head]) Beat(backlog func() (Head, bool)) (heads []Head) {
 		if f == nil && s.Len() < s.options.Room {
 			if head, ok := backlog(); ok {
 				f = &flight[Head]{head: head}
+				s.flights++
 			}
 		}
 		if f == nil {
 			break
 		}
-		f.offeredAt, f.place = s.now, s.waiting.PushBack(f)
+		s.move(f, &s.waiting)
 		heads = append(heads, s.offer(f, paid))
 		if paid && len(f.offers) <= 4 && patience < 2*s.options.LeastPatience {
 			early = append(early, f)
@@ -132,7 +140,7 @@ func (s *Source[Head]) pause() int {
 }
 
 // Len is the number of heads that are out of the backlog and have no receipt.
-func (s *Source[Head]) Len() int { return s.waiting.Len() + s.atHome.Len() + s.lost.Len() }
+func (s *Source[Head]) Len() int { return s.flights }
 
 // again returns a head to offer once more, or nil. One that is known to be lost doubles no work, and is free.
 func (s *Source[Head]) again(patience int) (f *flight[Head], paid bool) {
@@ -144,6 +152,9 @@ func (s *Source[Head]) again(patience int) (f *flight[Head], paid bool) {
 		if paid = next == nil; paid {
 			next = cmp.Or(s.overdue(&s.atHome, s.options.MostPatience/2), s.overdue(&s.waiting, patience))
 		}
+		if next == nil {
+			next = s.nextRefused(patience)
+		}
 		if next == nil || paid && !s.hasEarned(next.Value.(*flight[Head])) && s.now-s.repeatedAt < s.pause() {
 			return nil, false
 		}
@@ -151,7 +162,10 @@ func (s *Source[Head]) again(patience int) (f *flight[Head], paid bool) {
 			s.forget(f)
 			continue
 		}
-		if s.unlist(f); paid {
+		if len(s.turns) > 0 && f.in == s.turns[0] {
+			s.endTurn()
+		}
+		if paid {
 			if !s.hasEarned(f) {
 				s.inVain++
 			}
@@ -161,13 +175,35 @@ func (s *Source[Head]) again(patience int) (f *flight[Head], paid bool) {
 	}
 }
 
+func (s *Source[Head]) nextRefused(patience int) *list.Element {
+	for range s.turns {
+		if next := s.overdue(s.turns[0], patience); next != nil {
+			return next
+		}
+		s.endTurn()
+	}
+	return nil
+}
+
+func (s *Source[Head]) endTurn() { s.turns = append(s.turns[1:], s.turns[0]) }
+
+// Resume says that the road has opened again. The heads that it refused are offered at once.
+func (s *Source[Head]) Resume() {
+	for _, flights := range s.turns {
+		for flights.Len() > 0 {
+			s.move(flights.Front().Value.(*flight[Head]), &s.lost)
+		}
+	}
+	s.inVain = 0
+}
+
 // hasEarned is false until another offer has overtaken f. A road that has stalled has lost nothing.
 func (s *Source[Head]) hasEarned(f *flight[Head]) bool {
-	return s.repeats >= 1 && s.answered >= f.offeredAt
+	return s.repeats >= 1 && s.answered >= f.since
 }
 
 func (s *Source[Head]) overdue(flights *list.List, patience int) *list.Element {
-	if first := flights.Front(); first != nil && s.now-max(first.Value.(*flight[Head]).offeredAt, s.resumedAt) >= patience {
+	if first := flights.Front(); first != nil && s.now-max(first.Value.(*flight[Head]).since, s.resumedAt) >= patience {
 		return first
 	}
 	return nil
@@ -208,22 +244,35 @@ func (s *Source[Head]) Replied(replies Replies, accept func(Head, []byte) bool) 
 		delete(s.offers, result.Offer)
 		if f := o.flight; result.Receipt != nil && accept(f.head, result.Receipt) {
 			s.end(o)
-		} else if result.Offer == f.offers[len(f.offers)-1] && len(f.offers) < freeOffers {
-			s.unlist(f)
-			f.place = s.lost.PushBack(f)
+		} else if result.Offer == f.offers[len(f.offers)-1] {
+			s.move(f, s.listForLost(f))
 		} else if o.reassured {
-			s.unlist(f)
-			f.offeredAt, f.place = s.now, s.waiting.PushBack(f)
+			s.move(f, &s.waiting)
 		}
 	}
+}
+
+func (s *Source[Head]) listForLost(f *flight[Head]) *list.List {
+	if len(f.offers) < freeOffers {
+		return &s.lost
+	}
+	var group any
+	if s.Group != nil {
+		group = s.Group(f.head)
+	}
+	if s.refused[group] == nil {
+		s.refused[group] = list.New()
+		s.turns = append(s.turns, s.refused[group])
+	}
+	return s.refused[group]
 }
 
 // reassure lets a head wait for its log. Another road would be no faster, and a log that is
 // slow on purpose could have its tag shown to more carriers.
 func (s *Source[Head]) reassure(o offer[Head]) offer[Head] {
 	s.noteTrip(o)
-	s.unlist(o.flight)
-	o.reassured, o.flight.offeredAt, o.flight.place = true, s.now, s.atHome.PushBack(o.flight)
+	s.move(o.flight, &s.atHome)
+	o.reassured = true
 	return o
 }
 
@@ -249,14 +298,17 @@ func (s *Source[Head]) noteTrip(o offer[Head]) {
 	}
 }
 
-func (s *Source[Head]) unlist(f *flight[Head]) {
-	s.waiting.Remove(f.place) // A list ignores another's element.
-	s.atHome.Remove(f.place)
-	s.lost.Remove(f.place)
+// move begins a flight's wait in a list.
+func (s *Source[Head]) move(f *flight[Head], to *list.List) {
+	if f.in != nil {
+		f.in.Remove(f.place)
+	}
+	f.in, f.place, f.since = to, to.PushBack(f), s.now
 }
 
 func (s *Source[Head]) forget(f *flight[Head]) {
-	s.unlist(f)
+	f.in.Remove(f.place)
+	s.flights--
 	for _, number := range f.offers {
 		delete(s.offers, number)
 	}

@@ -83,7 +83,7 @@ func byRunners(b *testing.B, relay, auditor host.Env, judged chan<- unsigned, do
 		Judge: func(job *Job) { judged <- unsigned{job.Subject, job.Finish} },
 	}
 	untilTheEnd(b, New(auditor, options).Run)
-	options.Backlog = func(urgent bool) (Pending, bool) {
+	options.Backlog = func(urgent bool, _ func(head.LogID) bool) (Pending, bool) {
 		if urgent || len(backlog) == 0 {
 			return Pending{}, false
 		}

@@ -53,6 +53,8 @@ type Offer struct {
 	Detours uint8 `cbor:"d,omitzero"`
 	// verified is set once this node has checked Head.
 	verified head.Head
+	// lastCarrier is shared by the offers of one of this node's own heads.
+	lastCarrier *string
 }
 
 // Nonce is new for each offer, so an earlier receipt is of no use, and no two offers are linked.

@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"iter"
@@ -45,8 +46,10 @@ type link struct {
 	room, unsent int
 	// hadFrame is set once this beat's frame has gone. Only the goroutine that beats uses it.
 	hadFrame bool
-	// granted is set once the peer has given credit, and probed while it is owed a frame.
-	granted, probed bool
+	// grantedSince is when the peer first gave credit.
+	grantedSince time.Time
+	// probed is set while the peer is owed a frame.
+	probed bool
 }
 
 func (l *link) fits(road int, stage Stage, bytes int) bool {
@@ -150,6 +153,15 @@ func (r *Runner) Reaches(name string) bool {
 	return !failed
 }
 
+// IsSteady is Reaches, but false until the peer has answered for so long that others have been tried again too.
+func (r *Runner) IsSteady(name string) bool {
+	if !r.Reaches(name) {
+		return false
+	}
+	since := r.links[flow.Up][name].grantedSince
+	return !since.IsZero() && time.Since(since) >= 2*redialPause
+}
+
 // Probe sends a peer a frame with no head. Answers then says what came of it.
 func (r *Runner) Probe(name string) {
 	r.locked(func() {
@@ -167,7 +179,7 @@ func (r *Runner) Answers(name string) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	l := r.links[flow.Up][name]
-	return l != nil && l.granted
+	return l != nil && !l.grantedSince.IsZero()
 }
 
 func (r *Runner) dial(l *link) {
@@ -218,7 +230,7 @@ func (r *Runner) receive(l *link, f *Frame) error {
 	for road, stage := range peerStages {
 		switch p := f.part(road, stage); {
 		case l.way == flow.Up && p.Limit > 0:
-			l.granted = true
+			l.grantedSince = cmp.Or(l.grantedSince, time.Now())
 			delete(r.failedAt, l.name)
 			r.openTo(l, road, stage-1)
 			r.hops[road][stage-1].Replied(l.name, flow.Replies{Results: p.Results, Limit: p.Limit})

@@ -74,7 +74,10 @@ type Options struct {
 	Conflicts func(head.Head) bool
 
 	// Backlog, at a relay, returns its next head for a road. After a false, call Wake once there is one.
-	Backlog func(urgent bool) (Pending, bool)
+	// It passes over the logs that have no room, so one whose heads stay out long keeps no other's in.
+	Backlog func(urgent bool, hasRoom func(head.LogID) bool) (Pending, bool)
+	// Closed, if set, stops a relay's own offers while it is true. Call Wake when that ends.
+	Closed func() bool
 	// Arrived, at an auditor, is told of each head that a relay has brought.
 	Arrived func(h head.Head, urgent bool)
 	// Judge, at an auditor, takes a head that is at its home. Credit follows the time until the
@@ -143,13 +146,28 @@ func (r *Runner) newHop(road int, stage Stage, bytesEach, advance int) *flow.Hop
 			return stage == own && way == flow.Down || r.links[way][name].fits(road, stage, bytes)
 		},
 		Route: func(o *Offer, draws int) string {
-			to := r.options.Route(stage+1, o.verified, draws)
-			if to != "" && r.Reaches(to) {
+			to := r.draw(stage+1, o, draws)
+			if to != "" && to != flow.Nowhere && r.Reaches(to) {
 				r.openTo(r.links[flow.Up][to], road, stage)
 			}
 			return to
 		},
 	})
+}
+
+// draw tries to give each offer of a head another carrier than the last.
+func (r *Runner) draw(stage Stage, o *Offer, draws int) (to string) {
+	const tries = 8
+	for range tries {
+		if to = r.options.Route(stage, o.verified, draws); stage != Carrier {
+			return to
+		}
+		if to != *o.lastCarrier {
+			break
+		}
+	}
+	*o.lastCarrier = to
+	return to
 }
 
 // Wake says that Backlog has a head.

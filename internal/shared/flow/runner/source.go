@@ -20,6 +20,9 @@ import (
 // flightBytes is what a pending head takes beside its own bytes.
 const flightBytes = 512
 
+// A log may have logShare times the room that is free.
+const logShare = 3
+
 // Pending is one of a relay's own heads. Its functions hold up the beat, so they must not wait.
 type Pending struct {
 	Head head.Head
@@ -34,8 +37,9 @@ func (p Pending) bytes() int { return len(p.Head.Bytes()) + flightBytes }
 // flight is the copies of one head that left the backlog in one beat. A later copy has a flight of its own:
 // its receipt must be signed after it came, and must not come sooner because another client had the head.
 type flight struct {
-	head   head.Head
-	copies []Pending
+	head        head.Head
+	copies      []Pending
+	lastCarrier string
 }
 
 // SourceOptions is how a relay repeats its offers on a road, but for its room. A calm trip takes up to nine beats.
@@ -52,6 +56,8 @@ type source struct {
 	leaving map[head.ID]*flight
 	// room is the bytes that are left for heads without a receipt.
 	room    int
+	byLog   map[head.LogID]int
+	closed  bool
 	offered uint64
 	// nonces has a random key, and turns an offer's number into its nonce.
 	nonces   cipher.Block
@@ -61,13 +67,14 @@ type source struct {
 func (r *Runner) newSource(road, room int) *source {
 	var key [16]byte
 	_, _ = rand.Read(key[:]) // It never fails.
-	s := &source{runner: r, road: road, room: max(room, leastBytes), nonces: must.Get(aes.NewCipher(key[:]))}
+	s := &source{runner: r, road: road, byLog: map[head.LogID]int{}, room: max(room, leastBytes), nonces: must.Get(aes.NewCipher(key[:]))}
 	s.flow = flow.NewSource[*flight](SourceOptions(road == urgent))
+	s.flow.Group = func(f *flight) any { return f.head.LogID() }
 	s.flow.Wanted = func(f *flight) bool {
 		f.copies = slices.DeleteFunc(f.copies, func(p Pending) bool {
 			unwanted := p.Wanted != nil && !p.Wanted()
 			if unwanted {
-				s.room += p.bytes()
+				s.charge(p, -1)
 			}
 			return unwanted
 		})
@@ -83,10 +90,25 @@ func (s *source) nonce(number uint64) (n Nonce) {
 	return n
 }
 
+func (s *source) charge(p Pending, sign int) {
+	s.room -= sign * p.bytes()
+	s.byLog[p.Head.LogID()] += sign * p.bytes()
+}
+
+func (s *source) hasRoom(log head.LogID) bool { return s.byLog[log] < logShare*s.room }
+
 func (s *source) beat() (offers []*Offer) {
+	if closed := s.runner.options.Closed; closed != nil && closed() {
+		s.closed = true
+		return nil
+	}
+	if s.closed {
+		s.closed = false
+		s.flow.Resume()
+	}
 	s.leaving = map[head.ID]*flight{}
 	for _, f := range s.flow.Beat(s.next) {
-		offers = append(offers, &Offer{Head: f.head.Bytes(), Nonce: s.nonce(s.offered), verified: f.head})
+		offers = append(offers, &Offer{Head: f.head.Bytes(), Nonce: s.nonce(s.offered), verified: f.head, lastCarrier: &f.lastCarrier})
 		s.offered++
 	}
 	s.runner.metrics.offers.Add(float64(len(offers)))
@@ -97,17 +119,17 @@ func (s *source) beat() (offers []*Offer) {
 
 func (s *source) next() (*flight, bool) {
 	for s.room > 0 {
-		p, ok := s.runner.options.Backlog(s.road == urgent)
+		p, ok := s.runner.options.Backlog(s.road == urgent, s.hasRoom)
 		if !ok {
 			break
 		}
-		s.room -= p.bytes()
+		s.charge(p, 1)
 		subject := receipt.SubjectOf(p.Head)
 		if f := s.leaving[subject]; f != nil {
 			f.copies = append(f.copies, p)
 			continue
 		}
-		s.leaving[subject] = &flight{p.Head, []Pending{p}}
+		s.leaving[subject] = &flight{head: p.Head, copies: []Pending{p}}
 		return s.leaving[subject], true
 	}
 	return nil, false
@@ -140,7 +162,7 @@ func (s *source) replied(replies flow.Replies) {
 		s.flow.Replied(flow.Replies{Results: []flow.Result{c.Result}}, func(f *flight, _ []byte) bool {
 			if c.valid && !c.Interim {
 				for _, p := range f.copies {
-					s.room += p.bytes()
+					s.charge(p, -1)
 					p.Done(c.receipt)
 				}
 			}

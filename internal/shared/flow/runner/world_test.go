@@ -77,7 +77,7 @@ func (w *world) newRunner(env host.Env) *Runner {
 		Conflicts: func(h head.Head) bool { return h.Size() == fork.Size() },
 	}
 	if isRelay {
-		options.Backlog = func(urgent bool) (Pending, bool) { return w.next(backlogOf{env.Self, urgent}) }
+		options.Backlog = func(urgent bool, _ func(head.LogID) bool) (Pending, bool) { return w.next(backlogOf{env.Self, urgent}) }
 	} else {
 		options.Judge = func(job *Job) { w.judged.Add(1); (*w.judge.Load())(env.Self, job); job.Release() }
 	}
