@@ -140,3 +140,26 @@ func TestAHeadThatIsAtItsHomeWaitsForItsReceipt(t *testing.T) {
 		}
 	}
 }
+
+func TestABurstStaysInTheBacklogHoweverMuchCreditTheFirstHopGives(t *testing.T) {
+	const perBeat = 2
+	s, backlog := sourceOf(100_000)
+	s.options = SourceOptions{Room: math.MaxInt, LeastPatience: 1000, MostPatience: 1000}
+	var answered uint64
+	for now := range 60 * span {
+		due := perBeat
+		s.Beat(func() (int, bool) {
+			if due--; due < 0 && now < 50*span {
+				return 0, false
+			}
+			return backlog()
+		})
+		for range perBeat {
+			s.Replied(Replies{Results: []Result{{Offer: answered, Receipt: []byte{0}}}}, func(int, []byte) bool { return true })
+			answered++
+		}
+	}
+	if s.Len() < leastOut || s.Len() > leastOut+spansOut*span*perBeat {
+		t.Errorf("%d heads are on the road", s.Len())
+	}
+}

@@ -51,6 +51,7 @@ type Source[Head any] struct {
 	turns   []*list.List
 	flights int
 
+	window     window
 	trips      []int
 	repeats    float64
 	repeatedAt int
@@ -84,17 +85,18 @@ const offersKept = 32
 
 // NewSource returns a Source with no credit.
 func NewSource[Head any](options SourceOptions) *Source[Head] {
-	return &Source[Head]{options: options, offers: map[uint64]offer[Head]{}, refused: map[any]*list.List{}, repeats: freeOffers + 1}
+	return &Source[Head]{options: options, offers: map[uint64]offer[Head]{}, refused: map[any]*list.List{}, repeats: freeOffers + 1, window: window{best: firstBest}}
 }
 
 // Beat returns the heads to offer now. It calls backlog only for heads that it can send at once.
 func (s *Source[Head]) Beat(backlog func() (Head, bool)) (heads []Head) {
 	s.now++
+	s.window.beat(s.now)
 	patience := s.patience()
 	var early []*flight[Head]
 	for s.sent < s.limit {
 		f, paid := s.again(patience)
-		if f == nil && s.Len() < s.options.Room {
+		if f == nil && s.Len() < s.options.Room && s.waiting.Len() < s.window.size() {
 			if head, ok := backlog(); ok {
 				f = &flight[Head]{head: head}
 				s.flights++
@@ -292,6 +294,7 @@ func (s *Source[Head]) noteTrip(o offer[Head]) {
 	if s.now-max(o.at, s.heardAt) > s.options.MostPatience/2 {
 		s.resumedAt = s.now
 	}
+	s.window.noteAnswer()
 	s.answered, s.heardAt = max(s.answered, o.at), s.now
 	if s.trips = append(s.trips, s.now-max(o.at, s.resumedAt)); len(s.trips) > tripsKept {
 		shift(&s.trips)
