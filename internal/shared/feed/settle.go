@@ -21,7 +21,6 @@ const (
 	minReviewPause  = 5 * time.Second
 	maxReviewPause  = 30 * time.Second
 	wideReviewEvery = 8
-	settleQuorum    = 2 // Plus f, for neighbours that lie.
 )
 
 // settler finds out which entries the ring neighbours have synced. It asks
@@ -125,9 +124,8 @@ func (s *settler) reviewSpare() int {
 
 // settle marks and returns the keys that enough neighbours hold.
 func (s *settler) settle(ctx context.Context, keys []Key, spare int) []Key {
-	need := settleQuorum + s.env.Directory.Get().Sizing().F
-	neighbours := s.liveAfter(min(need+spare, widelyAsked), need)
-	keys = s.heldBy(ctx, neighbours, need, keys)
+	quorum := s.env.Directory.Get().SettlingQuorum(s.env.Self)
+	keys = s.heldBy(ctx, s.liveAfter(min(quorum.Total+spare, widelyAsked), quorum), quorum, keys)
 	if len(keys) > 0 {
 		var b kv.Batch
 		for _, key := range keys {
@@ -139,8 +137,8 @@ func (s *settler) settle(ctx context.Context, keys []Key, spare int) []Key {
 	return keys
 }
 
-// heldBy asks nodes about keys, and returns those that at least need of them hold.
-func (s *settler) heldBy(ctx context.Context, nodes []string, need int, keys []Key) (enough []Key) {
+// heldBy asks nodes about keys, and returns those that a quorum of them holds.
+func (s *settler) heldBy(ctx context.Context, nodes []string, quorum directory.CustodyQuorum, keys []Key) (enough []Key) {
 	type answer struct {
 		from string
 		held []bool
@@ -154,7 +152,7 @@ func (s *settler) heldBy(ctx context.Context, nodes []string, need int, keys []K
 			answers <- answer{name, held}
 		}()
 	}
-	counts := make([]int, len(keys))
+	holders := make([][]string, len(keys))
 	for i := 0; i < len(nodes) && len(enough) < len(keys); i++ {
 		a := <-answers
 		if len(a.held) != len(keys) {
@@ -163,8 +161,8 @@ func (s *settler) heldBy(ctx context.Context, nodes []string, need int, keys []K
 		}
 		delete(s.down, a.from)
 		for i, held := range a.held {
-			if held {
-				if counts[i]++; counts[i] == need {
+			if held && !quorum.IsMetBy(holders[i]) {
+				if holders[i] = append(holders[i], a.from); quorum.IsMetBy(holders[i]) {
 					enough = append(enough, keys[i])
 				}
 			}
@@ -175,16 +173,18 @@ func (s *settler) heldBy(ctx context.Context, nodes []string, need int, keys []K
 
 // liveAfter walks the ring past nodes that lately failed to answer, and
 // falls back on those if the others are too few.
-func (s *settler) liveAfter(count, need int) []string {
+func (s *settler) liveAfter(count int, quorum directory.CustodyQuorum) []string {
 	var live, down []string
 	for _, node := range s.env.Directory.Get().After(s.env.Self, directory.Relay) {
 		if since, failed := s.down[node.Name]; failed && time.Since(since) < downtime {
 			down = append(down, node.Name)
+		} else if quorum.CrowdsOut(node.Name, live, count) {
+			continue
 		} else if live = append(live, node.Name); len(live) == count {
 			break
 		}
 	}
-	if len(live) < need {
+	if !quorum.IsMetBy(live) {
 		live = append(live, down[:min(len(down), widelyAsked)]...)
 	}
 	return live
