@@ -165,7 +165,7 @@ func (k *Keeper) beginTerm(l *layout, last mark) map[string]*partner {
 	serial, _ := k.env.Store.Get(serialKey)
 	wasAway := last.isStale(l) || !slices.Equal(serial, kv.Uint(l.Serial()))
 	for _, name := range slices.Concat(l.auditors(), l.spares()) {
-		if name == self || !l.isAuditor(self) && !(l.isAuditor(name) && slices.Contains(l.spares(), self)) {
+		if name == self || !l.isAuditor(self) && (!l.isAuditor(name) || !slices.Contains(l.spares(), self)) {
 			continue
 		}
 		bothAuditors := l.isAuditor(self) && l.isAuditor(name)

@@ -199,11 +199,12 @@ func (n *link) run(ctx context.Context) {
 		l := n.layout()
 		longest := l.greetPause(n.env.Self, n.name)
 		wanted, awaited := n.business()
-		if awaited || n.state.Load().unready > 0 || err != nil && l.isAuditor(n.name) && l.isAuditor(n.env.Self) {
+		switch {
+		case awaited, n.state.Load().unready > 0, err != nil && l.isAuditor(n.name) && l.isAuditor(n.env.Self):
 			longest = probePause
-		} else if err != nil {
+		case err != nil:
 			longest = min(longest, lostAfter/3)
-		} else if !wanted && n.compared != (cause{}) {
+		case !wanted && n.compared != (cause{}):
 			pause = longest
 		}
 		pause = min(2*pause, longest)

@@ -102,6 +102,8 @@ type layout struct {
 	*directory.Directory
 	edition replica.Edition
 	own     []byte // the shards that it gives this node
+	// fellows has their other present and previous holders.
+	fellows map[string]bool
 	// roster changes with the auditors' shards, and duty with whatever may give a node other records.
 	roster, duty uint64
 	// labels has zones, operators or both, if there are enough of them to lose one.
@@ -109,7 +111,7 @@ type layout struct {
 }
 
 func newLayout(d *directory.Directory, self string) *layout {
-	l := &layout{Directory: d, edition: replica.Edition{
+	l := &layout{Directory: d, fellows: map[string]bool{}, edition: replica.Edition{
 		Serial: d.Serial(), Holders: new(placement.Table), Auditors: map[string]bool{}, Liars: d.Sizing().F,
 	}}
 	auditors, relays := d.Shards(directory.Auditor), d.Shards(directory.Relay)
@@ -121,6 +123,9 @@ func newLayout(d *directory.Directory, self string) *layout {
 		}
 		if slices.Contains(both.Present, self) {
 			l.own = append(l.own, byte(i))
+			for _, name := range slices.Concat(both.Present, both.Previous) {
+				l.fellows[name] = true
+			}
 		}
 	}
 	l.roster = hashOf(peer.Encode([]any{auditors, l.spares()})) | 1

@@ -19,8 +19,10 @@ const (
 	pullLimit = 30 * time.Second
 	// So many shards are fetched from a peer at once, to hide round trips and use the cores.
 	auditorLanes, relayLanes = 8, 4
-	// A relay's questions may take so many microseconds of each second.
+	// Comparing with a relay, whoever asks, may take so many microseconds of each second.
 	answerShare, answerBurst = 100_000, 1_000_000
+	// checkTime is about what it takes to verify a record.
+	checkTime = 50 * time.Microsecond
 )
 
 // pullFrom compares with a peer, and takes what differs. It reports whether it left nothing for later.
@@ -53,7 +55,7 @@ func (k *Keeper) pullFrom(ctx context.Context, name string) (whole bool, err err
 // step makes a pull's next call, if it has one.
 func (k *Keeper) step(ctx context.Context, name string, p *replica.Pull) (more bool, err error) {
 	var request replica.Request
-	if k.locked(func() { request, more = p.Next() }); !more {
+	if k.charge(name, k.timed(func() { request, more = p.Next() })); !more {
 		return false, nil
 	}
 	call, cancel := context.WithTimeout(ctx, pullLimit)
@@ -62,11 +64,15 @@ func (k *Keeper) step(ctx context.Context, name string, p *replica.Pull) (more b
 	if err != nil {
 		return false, err
 	}
+	var wasted time.Duration
 	for _, o := range k.take(ctx, name, reply.Records, func(offers []replica.Offer) { err = p.Take(reply, offers) }) {
 		if o.Gained {
 			k.pulled.Add(1)
+		} else {
+			wasted += checkTime
 		}
 	}
+	k.charge(name, wasted)
 	if err != nil && !errors.Is(err, replica.ErrChanged) {
 		k.env.Bans.Forged(name)
 	}
@@ -79,18 +85,11 @@ func (k *Keeper) servePull(ctx context.Context, from string, request replica.Req
 	case <-ctx.Done():
 		return reply, ctx.Err()
 	}
-	isRelay := !k.layout().isAuditor(from)
-	if isRelay {
-		if err := k.turns.Wait(ctx, from, 1); err != nil {
-			return reply, err
-		}
-	}
-	var spent time.Duration
+	k.charge(from, time.Microsecond) // It first waits out its earlier questions.
 	var isGuest bool
-	k.locked(func() {
-		began := time.Now()
+	spent := k.timed(func() {
 		reply, err = k.replica.Answer(from, request)
-		spent, isGuest = time.Since(began), request.Compare != nil && k.replica.IsGuest(from)
+		isGuest = request.Compare != nil && k.replica.IsGuest(from)
 	})
 	if isGuest {
 		k.peers.with(from, func(a *acquaintance) { a.called.Raise() })
@@ -99,11 +98,32 @@ func (k *Keeper) servePull(ctx context.Context, from string, request replica.Req
 	if request.Compare != nil && request.Compare.Leaving {
 		k.sync()
 	}
-	if isRelay {
-		if !k.room.isLimited() {
-			reply.Records = k.stamp(reply.Records)
-		}
-		_ = k.turns.Wait(context.WithoutCancel(ctx), from, int(min(spent.Microseconds(), answerBurst))) // Hanging up is no way out.
+	began := time.Now()
+	if !k.room.isLimited() && !k.layout().isAuditor(from) {
+		reply.Records = k.stamp(reply.Records)
 	}
+	k.charge(from, spent+time.Since(began))
 	return reply, err
+}
+
+// timed is locked, and says for how long.
+func (k *Keeper) timed(use func()) (spent time.Duration) {
+	k.locked(func() {
+		began := time.Now()
+		use()
+		spent = time.Since(began)
+	})
+	return spent
+}
+
+// charge waits until a relay has earned the time that it took, even if it hangs up. Those that share no shard with this node earn together.
+func (k *Keeper) charge(name string, spent time.Duration) {
+	l := k.layout()
+	if l.isAuditor(name) || spent == 0 {
+		return
+	}
+	if !l.fellows[name] {
+		name = ""
+	}
+	_ = k.turns.Wait(context.Background(), name, int(min(spent.Microseconds(), answerBurst))) // It fails only beyond the burst.
 }
