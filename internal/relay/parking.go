@@ -16,11 +16,11 @@ const (
 	parkedShare = 8
 )
 
-// parking has the heads that auditors hold, but that no relay's safe had room for. They stay in
+// parking has the heads that auditors hold, but that relays had no room for. They stay in
 // custody, and out of the mix. A log with many gets no more acknowledgements.
 type parking struct {
-	// inSafe is how many bytes of a log this relay's own safe has.
-	inSafe func(head.LogID) int64
+	// unresolved counts the heads of a log that auditors have no verdict on. Each that gets its proof frees room.
+	unresolved func(head.LogID) int64
 
 	mu    sync.Mutex
 	heads map[head.ID]*parked
@@ -40,21 +40,22 @@ type parked struct {
 	charged   int
 	rest      time.Duration
 	due, seen time.Time
-	// inSafe is from the last receipt. Once half of that has found its proofs, the rest is over.
-	inSafe int64
-	// Less will do once in each rest. So a log that proves its heads one by one at most doubles the offers.
-	hastened bool
+	// unresolved is the most since the last receipt. A rest ends early when that falls, and once more when it halves.
+	// So a log that steers the count at most triples the offers.
+	unresolved int64
+	hastened   int
+	woken      bool
 }
 
-func newParking(inSafe func(head.LogID) int64) *parking {
-	return &parking{inSafe: inSafe, heads: map[head.ID]*parked{}, byLog: map[parkedLog]int{}}
+func newParking(unresolved func(head.LogID) int64) *parking {
+	return &parking{unresolved: unresolved, heads: map[head.ID]*parked{}, byLog: map[parkedLog]int{}}
 }
 
 // note takes a head's receipt.
 func (p *parking) note(h head.Head, r receipt.Receipt, inCustody bool) {
-	var inSafe int64
+	var unresolved int64
 	if r.Undeposited {
-		inSafe = p.inSafe(h.LogID())
+		unresolved = p.unresolved(h.LogID())
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -70,10 +71,9 @@ func (p *parking) note(h head.Head, r receipt.Receipt, inCustody bool) {
 		at = &parked{of: parkedLog{h.LogID(), r.Evidence != nil}}
 		p.heads[receipt.SubjectOf(h)] = at
 	}
-	at.hastened = at.hastened || inSafe < at.inSafe
-	if at.seen, at.inSafe = now, inSafe; !now.Before(at.due) {
+	if at.seen, at.unresolved, at.woken = now, unresolved, false; !now.Before(at.due) {
 		at.rest = min(max(2*at.rest, firstRest), longestRest)
-		at.due, at.hastened = now.Add(at.rest), false
+		at.due, at.hastened = now.Add(at.rest), 0
 	}
 	if inCustody {
 		p.charge(at, len(h.Bytes()))
@@ -83,17 +83,18 @@ func (p *parking) note(h head.Head, r receipt.Receipt, inCustody bool) {
 // rests is told of a head that custody has, and reports whether it should stay out of the mix.
 func (p *parking) rests(h head.Head) bool {
 	p.mu.Lock()
+	defer p.mu.Unlock()
 	at := p.heads[receipt.SubjectOf(h)]
 	if at == nil {
-		p.mu.Unlock()
 		return false
 	}
 	p.charge(at, len(h.Bytes()))
 	at.seen = time.Now()
-	early, before, hastened := at.seen.Before(at.due), at.inSafe, at.hastened
-	p.mu.Unlock() // The safe may be waiting for its disk.
-	left := p.inSafe(h.LogID())
-	return early && 2*left >= before && (hastened || left >= before)
+	left := p.unresolved(h.LogID())
+	if at.unresolved = max(at.unresolved, left); !at.woken && (at.hastened == 0 && left < at.unresolved || at.hastened == 1 && 2*left < at.unresolved) {
+		at.woken, at.hastened = true, at.hastened+1
+	}
+	return !at.woken && at.seen.Before(at.due)
 }
 
 // admits reports whether a log may add a head to a custody with that much room. Parked heads leave half
