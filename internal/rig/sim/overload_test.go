@@ -105,23 +105,32 @@ func (o *overload) wantNoBlame() {
 	}
 }
 
+// mustGetOut hands a fork to the busiest relay, and returns a function that waits for the outcome.
+func (o *overload) mustGetOut(what string, fork simlog.Head, limit time.Duration) (wait func()) {
+	var watching sync.WaitGroup
+	watching.Go(func() {
+		began, h := time.Now(), o.Open(fork.Note)
+		o.give(o.honest[0], fork)
+		for !sim.Every(o.auditors, func(name string) bool { return o.Proves(name, h) })() {
+			if time.Since(began) >= limit {
+				o.t.Errorf("%s is not out in %v", what, limit)
+				return
+			}
+			time.Sleep(500 * time.Millisecond)
+		}
+		o.t.Logf("%s is out in %v", what, time.Since(began))
+	})
+	return watching.Wait
+}
+
 func withstandOverload(t *testing.T, relays, auditors int, verification time.Duration, times float64, seconds int) {
 	o := newOverload(t, relays, auditors, verification)
 	capacity := o.capacity(float64(auditors) / verification.Seconds() / 16)
 	o.load(times*capacity, 3*time.Second)
 	keptBefore, workBefore := o.progress()
 	began := time.Now()
-	old, refuted := oldFork(o.forking, 1_000_001), o.forking.Fork("victim", firstSize-3).Sign(firstSize)
-	o.give(o.honest[0], old)
-	o.give(o.honest[0], refuted)
-	var watching sync.WaitGroup
-	watching.Go(func() {
-		time.Sleep(10 * time.Second)
-		if !sim.Every(o.auditors, func(name string) bool { return o.Proves(name, o.Open(refuted.Note)) })() {
-			t.Error("a fork that the mirror refutes is not out in 10 s")
-		}
-	})
-	defer watching.Wait()
+	defer o.mustGetOut("a fork that the mirror refutes", o.forking.Fork("victim", firstSize-3).Sign(firstSize), 10*time.Second)()
+	defer o.mustGetOut("an old fork", oldFork(o.forking, 1_000_001), 20*time.Second)()
 	for range seconds {
 		o.load(times*capacity, time.Second)
 		o.wantNoBlame()
@@ -144,7 +153,6 @@ func withstandOverload(t *testing.T, relays, auditors int, verification time.Dur
 		return len(o.acknowledged) == 0
 	})
 	t.Logf("drained %v after the forks came", time.Since(began))
-	o.exposed(10*time.Second, old)
 }
 
 func TestOverloadMakesNoWorkAndHidesNoFork(t *testing.T) {
