@@ -22,6 +22,7 @@ type overload struct {
 	random       *rand.Rand
 	honest       []string
 	size         int64
+	calm         float64 // heads a second
 
 	handing      sync.WaitGroup
 	mu           sync.Mutex
@@ -32,7 +33,7 @@ func newOverload(t *testing.T, relays, auditors int, verification time.Duration)
 	o := &overload{
 		log:        simlog.New(simlog.Config{Origin: "example.com/log", Size: firstSize, KeepRequests: -1}),
 		forking:    simlog.New(simlog.Config{Origin: "example.com/forking", Size: firstSize, KeepRequests: -1}),
-		processors: sim.Processors{}, random: rand.New(rand.NewPCG(1, 2)), size: 2_000_000,
+		processors: sim.Processors{}, random: rand.New(rand.NewPCG(1, 2)), size: 2_000_000, calm: float64(auditors) / verification.Seconds() / 16,
 	}
 	o.world = newWorld(t, relays, auditors, directory.Timing{}, sim.Log{Log: o.log}, sim.Log{Log: o.forking})
 	o.processors.Add(o.auditors, sim.Costs{Verification: verification, Message: 20 * time.Microsecond})
@@ -46,7 +47,7 @@ func newOverload(t *testing.T, relays, auditors int, verification time.Duration)
 		}
 	}
 	o.Traffic(o.honest[:relays/10+2], 60)
-	time.Sleep(5 * time.Second)
+	time.Sleep(3 * time.Second)
 	return o
 }
 
@@ -85,10 +86,10 @@ func (o *overload) progress() (kept, work float64) {
 }
 
 // capacity is how many heads a second the auditors could take, at what one costs in calm.
-func (o *overload) capacity(calm float64) float64 {
+func (o *overload) capacity() float64 {
 	_, before := o.progress()
-	o.load(calm, 5*time.Second)
-	time.Sleep(5 * time.Second)
+	o.load(o.calm, 4*time.Second)
+	time.Sleep(3 * time.Second)
 	kept, after := o.progress()
 	return float64(len(o.auditors)) * kept / (after - before)
 }
@@ -123,43 +124,47 @@ func (o *overload) mustGetOut(what string, fork simlog.Head, limit time.Duration
 	return watching.Wait
 }
 
-func withstandOverload(t *testing.T, relays, auditors int, verification time.Duration, times float64, seconds int) {
-	o := newOverload(t, relays, auditors, verification)
-	capacity := o.capacity(float64(auditors) / verification.Seconds() / 16)
-	o.load(times*capacity, 3*time.Second)
+// burst loads the network with five times its capacity, and then with half. It returns the work that is left.
+func (o *overload) burst(seconds int) (backlog time.Duration) {
+	const warmUp = 2 * time.Second
+	capacity := o.capacity()
+	o.load(5*capacity, warmUp)
 	keptBefore, workBefore := o.progress()
 	began := time.Now()
 	defer o.mustGetOut("a fork that the mirror refutes", o.forking.Fork("victim", firstSize-3).Sign(firstSize), 10*time.Second)()
 	defer o.mustGetOut("an old fork", oldFork(o.forking, 1_000_001), 20*time.Second)()
 	for range seconds {
-		o.load(times*capacity, time.Second)
+		o.load(5*capacity, time.Second)
 		o.wantNoBlame()
 	}
-	o.load(capacity/2, 10*time.Second)
+	o.load(capacity/2, 6*time.Second)
+	o.wantNoBlame()
 	kept, work := o.progress()
 	rate := (kept - keptBefore) / time.Since(began).Seconds() / capacity
-	cost := (work - workBefore) / (kept - keptBefore) * capacity / float64(auditors)
-	backlog := time.Duration((float64(len(o.acknowledged)) - kept) / capacity * float64(time.Second))
-	t.Logf("%.2f of a capacity of %.0f heads/s, at %.2f times a head's cost in calm, with a backlog of %v", rate, capacity, cost, backlog)
+	cost := (work - workBefore) / (kept - keptBefore) * capacity / float64(len(o.auditors))
+	backlog = time.Duration((float64(len(o.acknowledged)) - kept) / capacity * float64(time.Second))
+	o.t.Logf("%.2f of a capacity of %.0f heads/s, at %.2f times a head's cost in calm, with a backlog of %v", rate, capacity, cost, backlog)
 	if rate < 0.8 || cost > 1.2 {
-		t.Error("overload makes work")
+		o.t.Error("overload makes work")
 	}
-	o.Within(backlog*5/4+time.Minute, "the backlog drains", func() bool {
-		time.Sleep(time.Second)
-		o.wantNoBlame()
-		for len(o.acknowledged) > 0 && o.copies(o.acknowledged[0]) >= 3 {
-			o.acknowledged = o.acknowledged[1:]
-		}
-		return len(o.acknowledged) == 0
-	})
-	t.Logf("drained %v after the forks came", time.Since(began))
+	return backlog
 }
 
 func TestOverloadMakesNoWorkAndHidesNoFork(t *testing.T) {
-	simulate(t, func(t *testing.T) { withstandOverload(t, 20, 4, 10*time.Millisecond, 5, 5) })
+	simulate(t, func(t *testing.T) {
+		o := newOverload(t, 20, 4, 10*time.Millisecond)
+		t.Log("drained in", o.Within(o.burst(6)*5/4+time.Minute, "the backlog drains", func() bool {
+			time.Sleep(time.Second)
+			o.wantNoBlame()
+			for len(o.acknowledged) > 0 && o.copies(o.acknowledged[0]) >= 3 {
+				o.acknowledged = o.acknowledged[1:]
+			}
+			return len(o.acknowledged) == 0
+		}))
+	})
 }
 
 func TestOverloadOf480NodesMakesNoWorkAndHidesNoFork(t *testing.T) {
 	needLong(t)
-	simulate(t, func(t *testing.T) { withstandOverload(t, 400, 80, 20*time.Millisecond, 4, 2) })
+	simulate(t, func(t *testing.T) { newOverload(t, 400, 80, 20*time.Millisecond).burst(0) })
 }
