@@ -86,7 +86,7 @@ func (o options) try(ctx context.Context, c overloadCase, of capacity) (*verdict
 	v := &verdict{result: r, capacity: of, end: calm + c.length}
 	c.judge(v)
 	memory := r.peakMiB(directory.Relay)
-	v.want(memory <= 256, "relays %d MiB", memory)
+	v.want(memory <= 256, "relays %d MiB, auditors %d", memory, r.peakMiB(directory.Auditor))
 	if len(r.troubles) > 0 {
 		v.want(false, "%q", r.troubles)
 	}
@@ -158,5 +158,5 @@ func judgeHeal(v *verdict) {
 func judgeCold(v *verdict) {
 	v.wantOut("answered", 0, soon, answered)
 	growth := v.lateGrowth()
-	v.want(growth <= 1.2, "memory grew %.2f times in the last third, auditors %d MiB", growth, v.peakMiB(directory.Auditor))
+	v.want(growth <= 1.2, "memory grew %.2f times in the last third", growth)
 }

@@ -64,6 +64,7 @@ func run(ctx context.Context) (missed error) {
 	flag.Var(&known, "capacity", "skips the search: `HAND-INS,RECEIPTS` a second, as it printed them")
 	flag.BoolVar(&o.verbose, "verbose", false, "print each ten seconds of a trial, and its late forks")
 	flag.StringVar(&o.profiles, "keep", "", "a folder for the nodes' logs, and CPU profiles from the middle of each trial")
+	searchOnly := flag.Bool("search-only", false, "print the capacity for the cases, and run none")
 	flag.Parse()
 	o.liar = strings.FieldsFunc(*liar, func(r rune) bool { return r == ',' })
 	if flag.NArg() == 0 || slices.ContainsFunc(flag.Args(), func(name string) bool { return cases[name].judge == nil }) {
@@ -80,6 +81,9 @@ func run(ctx context.Context) (missed error) {
 			if found[c.oneRelay] = measured; err != nil {
 				return err
 			}
+		}
+		if *searchOnly {
+			continue
 		}
 		v, err := o.try(ctx, c, found[c.oneRelay])
 		if err != nil {
