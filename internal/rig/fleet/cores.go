@@ -37,6 +37,7 @@ func (f *Fleet) dealCores() error {
 }
 
 // KeepApart deals the nodes in turn to the last count cores that this process may use, and keeps it to the others.
+// Of several, the first is for the busiest relay alone.
 func (f *Fleet) KeepApart(count int) error {
 	cores, err := givenCores()
 	if err != nil {
@@ -48,7 +49,10 @@ func (f *Fleet) KeepApart(count int) error {
 	}
 	for i, n := range f.nodes {
 		n.change(func() {
-			if n.cores = cores[left+i%count:][:1]; n.process != nil {
+			if n.cores = cores[left:][:1]; i > 0 && count > 1 {
+				n.cores = cores[left+1+(i-1)%(count-1):][:1]
+			}
+			if n.process != nil {
 				n.report(pin(n.process.Pid(), n.cores))
 			}
 		})

@@ -150,7 +150,7 @@ func (t *trial) watch(ctx context.Context, o options) {
 	for n := range t.plan.Auditors() {
 		t.running.Go(func() { t.followFeed(ctx, n) })
 	}
-	for _, n := range t.plan.Nodes {
+	for _, n := range t.plan.HonestRelays() {
 		t.running.Go(func() { t.followMetrics(ctx, n) })
 	}
 	if o.verbose {

@@ -85,7 +85,7 @@ func (t *trial) followMetrics(ctx context.Context, n *plan.Node) {
 			}
 			return value - before
 		}
-		grown := counts{receipts: growth("receipts"), offers: growth("road_offers"), firstOffers: growth("road_first_offers")}
+		grown := counts{receipts: growth("mix_receipts"), offers: growth("road_offers"), firstOffers: growth("road_first_offers")}
 		for length := until - since; since < until; since += time.Second {
 			var part counts
 			part.add(grown, 1/length.Seconds())
@@ -111,9 +111,10 @@ func (t *trial) reportedLogs(ctx context.Context) (reports []string) {
 }
 
 func (t *trial) profile(ctx context.Context, n *plan.Node, dir string) {
-	if clock.Sleep(ctx, calm+t.length/2) {
-		profile := get(ctx, "http://"+n.MetricsListen+"/debug/pprof/profile?seconds=5")
-		if err := os.WriteFile(filepath.Join(dir, n.Name+".pprof"), profile, 0o600); err != nil {
+	clock.Sleep(ctx, calm+t.length/2)
+	for kind, path := range map[string]string{"cpu": "profile?seconds=5", "heap": "heap"} {
+		profile := get(ctx, "http://"+n.MetricsListen+"/debug/pprof/"+path)
+		if err := os.WriteFile(filepath.Join(dir, n.Name+"."+kind), profile, 0o600); err != nil {
 			fmt.Fprintln(os.Stderr, "surge:", err)
 		}
 	}
@@ -128,7 +129,7 @@ func (t *trial) printProgress(ctx context.Context) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, f := range t.forks {
-		if f.refuted && f.exposure(0) > soon.Seconds() {
+		if f.refuted && t.during > 1 && f.exposure(0) > soon.Seconds() {
 			fmt.Printf("  the refuted fork of %v got %s at %s, and was out in %.1f s\n", f.at, f.answer, f.relay.Name, f.exposure(0))
 		}
 	}
