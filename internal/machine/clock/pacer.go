@@ -4,7 +4,8 @@ import "time"
 
 const (
 	minSlice = 150 * time.Microsecond
-	maxSlice = 500 * time.Microsecond
+	// maxSlice is what Go gives a goroutine that does not pace itself.
+	maxSlice = 10 * time.Millisecond
 	// breather is the pause where the network poller cannot end it.
 	breather = time.Millisecond
 )

@@ -149,6 +149,7 @@ func (q *queue) next(closing bool) (job, bool) {
 // work runs jobs until ctx has ended and none is left. It uses one part in parts of a core at most.
 func (q *queue) work(ctx context.Context, parts int, guard func(run func())) {
 	var worked time.Duration
+	var pacer clock.Pacer // New work must not crowd out the road, which finishes the old.
 	for {
 		closing := ctx.Err() != nil
 		j, ok := q.next(closing)
@@ -161,8 +162,10 @@ func (q *queue) work(ctx context.Context, parts int, guard func(run func())) {
 			case <-q.wake:
 			case <-ctx.Done():
 			}
+			pacer = clock.Pacer{}
 			continue
 		}
+		pacer.Pace()
 		start := time.Now()
 		if guard(j.run); j.done != nil {
 			j.done.Done()
