@@ -53,24 +53,7 @@ func (r *Relay) Admit(ctx context.Context, in intake.HandIn) (results []api.Resu
 		t = r.tickets.name(newTicket(in, r.public))
 	}
 
-	// The mix comes first: a fork gets out even if no copies can be made.
-	entries := make([]mix.Entry, len(climbers))
-	late := len(climbers) > 0 && (r.welcome(in.Client, len(climbers)) != acknowledge || ctx.Err() != nil)
-	for i := range climbers {
-		entries[i] = r.entryOf(in.Heads[climbers[i].index], &climbers[i], t)
-		entries[i].Spare = late && !climbers[i].urgent
-		entries[i].Lodged = ready && !entries[i].Spare && ctx.Err() == nil && climbers[i].seal && r.lodging.admits(climbers[i].stay)
-	}
-	taken := r.mix.HandIn(in.Client, entries)
-	stays := make([]*stay, 0, len(climbers))
-	for i, c := range climbers {
-		if entries[i].Lodged && taken[i] {
-			stays = append(stays, c.stay)
-		}
-	}
-	if len(stays) > 0 {
-		r.lodging.seal(ctx, visitor.Of(in.Client), stays)
-	}
+	taken := r.sendUp(ctx, in, climbers, t, ready)
 	for _, c := range climbers {
 		if c.seal && !c.stay.sealed {
 			results[c.index].Status = api.Retry
@@ -88,6 +71,31 @@ func (r *Relay) Admit(ctx context.Context, in intake.HandIn) (results []api.Resu
 		}
 	}
 	return results, r.issueIfOfUse(t, taken, results)
+}
+
+// sendUp seals the climbers that may be acknowledged, and says which the mix has taken.
+// The mix comes first: a fork gets out even if no copies can be made.
+func (r *Relay) sendUp(ctx context.Context, in intake.HandIn, climbers []climber, t *ticket, ready bool) (taken []bool) {
+	waits := ctx.Err() == nil
+	hasRoom := len(climbers) > 0 && r.welcome(in.Client, len(climbers)) == acknowledge && waits
+	entries := make([]mix.Entry, len(climbers))
+	for i := range climbers {
+		c := &climbers[i]
+		entries[i] = r.entryOf(in.Heads[c.index], c, t)
+		entries[i].Spare = !hasRoom && !c.urgent
+		entries[i].Lodged = ready && waits && !entries[i].Spare && c.seal && r.lodging.admits(c.stay)
+	}
+	taken = r.mix.HandIn(in.Client, entries)
+	stays := make([]*stay, 0, len(climbers))
+	for i, c := range climbers {
+		if entries[i].Lodged && taken[i] {
+			stays = append(stays, c.stay)
+		}
+	}
+	if len(stays) > 0 {
+		r.lodging.seal(ctx, visitor.Of(in.Client), stays)
+	}
+	return taken
 }
 
 // issueIfOfUse keeps no ticket for heads that a full backlog has turned away: they get no receipt.

@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// sealingBytes bounds the hand-ins that wait for custodians. If those are stuck,
+	// The hand-ins that wait for custodians have one part in sealingShare of the connections' memory. If those are stuck,
 	// there must be connections left for settled heads, so each counts handInBytes more.
-	sealingBytes = 8 << 20
+	sealingShare = 11
 	handInBytes  = 6 << 10
 	// A receipt is remembered for receiptEpochs at least, or maxReceipts: many seconds of a whole core.
 	receiptEpochs = 5
@@ -53,9 +53,9 @@ type stay struct {
 	sealed bool // for the caller of seal
 }
 
-func newLodging(public knowledge, parking *parking) *lodging {
+func newLodging(public knowledge, parking *parking, connectionMemory int) *lodging {
 	return &lodging{
-		public: public, parking: parking, sealing: fair.NewBound[visitor.ID](sealingBytes),
+		public: public, parking: parking, sealing: fair.NewBound[visitor.ID](connectionMemory / sealingShare),
 		newer: map[head.ID]struct{}{}, newerSince: time.Now(),
 	}
 }

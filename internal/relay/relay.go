@@ -59,7 +59,8 @@ func New(env host.Env) *Relay {
 	p := &public{Ledger: ledger.New(env, ledger.Options{}), directory: env.Directory}
 	p.prover = prover{mirrors: p.Mirrors, logs: map[head.LogID]provenLog{}}
 	copies := home.NewKeeper(env)
-	r := &Relay{env: env, clients: newTally(), public: p, copies: copies, lodging: newLodging(p, newParking(copies.Unresolved)), tickets: newTickets(env.MemoryFor(host.Tickets))}
+	r := &Relay{env: env, clients: newTally(), public: p, copies: copies, tickets: newTickets(env.MemoryFor(host.Tickets))}
+	r.lodging = newLodging(p, newParking(copies.Unresolved), env.MemoryFor(host.Connections))
 	r.pollen = pollen.New(env, pollen.Public{Common: p.common, Rival: p.rival, Rejoin: p.rejoin, Largest: p.largest, Forked: p.Forked, Proofs: p.prover.ahead})
 	r.custody = custody.New(env, custody.Hooks{Safe: r.lodging.isSafe, Adopt: r.adopt, Fate: r.fate, CaughtUp: p.Feed.Ready()})
 	r.lodging.custody = r.custody

@@ -7,7 +7,7 @@
 // with a tag learns nothing from how soon it is answered.
 //
 // All costly work waits in a bounded queue that takes client addresses in turn.
-// What does not fit gets a quick "retry".
+// What does not fit gets a quick "retry" or, once even those are too many, a reset.
 //
 // A client's address is handed to the Backend and hashed in memory. It is
 // never logged, stored or counted in a metric.
