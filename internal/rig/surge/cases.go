@@ -73,6 +73,7 @@ type verdict struct {
 	*result
 	capacity capacity
 	end      time.Duration // of the hard time
+	slack    float64
 	figures  []string
 	missed   bool
 }
@@ -83,7 +84,7 @@ func (o options) try(ctx context.Context, c overloadCase, of capacity) (*verdict
 	if err != nil {
 		return nil, err
 	}
-	v := &verdict{result: r, capacity: of, end: calm + c.length}
+	v := &verdict{result: r, capacity: of, slack: o.slack, end: calm + c.length}
 	c.judge(v)
 	memory := r.peakMiB(directory.Relay)
 	v.want(memory <= 256, "relays %d MiB, auditors %d", memory, r.peakMiB(directory.Auditor))
@@ -103,7 +104,7 @@ func (v *verdict) want(met bool, format string, values ...any) {
 // wantOut wants some forks out within a limit, which begins no earlier than since.
 func (v *verdict) wantOut(which string, since, limit time.Duration, among func(*fork) bool) {
 	waits := v.exposures(since, among)
-	v.want(quantile(waits, 1) <= limit.Seconds(), "%d %s forks out in %.1f s", len(waits), which, quantile(waits, 1))
+	v.want(quantile(waits, 1) <= v.slack*limit.Seconds(), "%d %s forks out in %.1f s", len(waits), which, quantile(waits, 1))
 }
 
 func acknowledged(f *fork) bool { return f.answer == durable }
@@ -113,8 +114,8 @@ func refuted(f *fork) bool      { return f.refuted && answered(f) }
 func judgeBurst(v *verdict) {
 	during := v.between(calm, v.end)
 	acks, receipts := during.acknowledged/v.capacity.handIns, during.receipts/v.capacity.receipts
-	v.want(acks >= 0.9, "acknowledged %.2f", acks)
-	v.want(receipts >= 0.9, "receipts %.2f", receipts)
+	v.want(acks >= 0.9/v.slack, "acknowledged %.2f", acks)
+	v.want(receipts >= 0.9/v.slack, "receipts %.2f", receipts)
 	judgeForksOfABurst(v)
 }
 

@@ -30,7 +30,7 @@ type options struct {
 	liar                    []string
 	seed                    uint64
 	shorten                 int
-	guess                   float64
+	guess, slack            float64
 	halvings                int
 	verbose                 bool
 }
@@ -61,6 +61,7 @@ func run(ctx context.Context) (missed error) {
 	flag.IntVar(&o.shorten, "shorten", 1, "divides the length of each burst and fault")
 	flag.Float64Var(&o.guess, "guess", 50, "the hand-ins a second at which the search for the capacity begins")
 	flag.IntVar(&o.halvings, "halvings", 3, "how often that search halves its last doubling")
+	flag.Float64Var(&o.slack, "slack", 1, "eases the goals of a burst, and all limits on time, by this factor, for a shared machine")
 	flag.Var(&known, "capacity", "skips the search: `HAND-INS,RECEIPTS` a second, as it printed them")
 	flag.BoolVar(&o.verbose, "verbose", false, "print each ten seconds of a trial, and its late forks")
 	flag.StringVar(&o.profiles, "keep", "", "a folder for the nodes' logs, and profiles from the middle of each trial")
@@ -70,8 +71,8 @@ func run(ctx context.Context) (missed error) {
 	if flag.NArg() == 0 || slices.ContainsFunc(flag.Args(), func(name string) bool { return cases[name].judge == nil }) {
 		return fmt.Errorf("name some of the cases %v", slices.Sorted(maps.Keys(cases)))
 	}
-	if o.relays < 4 || o.auditors < 2 || o.cores < 1 || o.shorten < 1 || o.guess < leastRate {
-		return fmt.Errorf("it takes 4 relays, 2 auditors, a -guess of %d, and positive -cores and -shorten", leastRate)
+	if o.relays < 4 || o.auditors < 2 || o.cores < 1 || o.shorten < 1 || o.slack < 1 || o.guess < leastRate {
+		return fmt.Errorf("it takes 4 relays, 2 auditors, a -guess of %d, and 1 or more of -cores, -shorten and -slack", leastRate)
 	}
 	found := map[bool]capacity{false: known, true: known}
 	for _, name := range flag.Args() {
