@@ -15,8 +15,8 @@ import (
 const (
 	// The hand-ins that wait for custodians have one part in sealingShare of the connections' memory. If those are stuck,
 	// there must be connections left for settled heads, so each counts handInBytes more.
-	sealingShare = 11
-	handInBytes  = 6 << 10
+	sealingShare = 8
+	handInBytes  = 9 << 10
 	// A receipt is remembered for receiptEpochs at least, or maxReceipts: many seconds of a whole core.
 	receiptEpochs = 5
 	maxReceipts   = 200_000
