@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/visitor"
+	"keelstone.example/treepollen/internal/relay/mix"
 )
 
 const (
@@ -17,8 +18,8 @@ const (
 	spareWork = 150 * time.Second
 	// leastPace, in heads a second, keeps room for the largest hand-in however slow the road has been.
 	leastPace = 20
-	// In the second half of a line, a client may have had one part in clientShare of what is left.
-	clientShare = 64
+	// A client that has lately added fewHeads more than others brings bulk.
+	fewHeads = 64
 )
 
 // A welcome is what becomes of a hand-in's heads that must go up.
@@ -30,40 +31,32 @@ const (
 	turnAway            // "retry", and they are not even checked
 )
 
-// A strain is how far a relay is behind. It counts each hand-in's heads, whoever else has them.
-type strain struct {
-	waiting, spare int     // heads, acknowledged and not
-	pace           float64 // heads a second that the road takes, or 0 if it has taken all so far
-	hasRoad        bool
-}
-
-// welcomeOf decides what a client gets who has lately added so many heads. It sees no head, so it
-// shows nothing of one. A head that conflicts with the mirror needs no welcome.
-func welcomeOf(s strain, lately int) welcome {
-	fits := func(heads int, work time.Duration) bool {
-		limit := int(max(s.pace, leastPace) * work.Seconds())
-		return heads < limit/2 || heads+clientShare*lately < limit
+// welcomeOf sees no head, so it shows nothing of one. A head that conflicts with the mirror needs no welcome.
+func welcomeOf(load mix.Load, isBulk bool) welcome {
+	fits := func(heads, bulk int, work time.Duration) bool {
+		limit := int(max(load.Pace, leastPace) * work.Seconds())
+		if isBulk {
+			return heads < limit/2
+		}
+		// Clients take turns, so no amount of bulk holds this one up.
+		return heads-bulk < limit
 	}
 	switch {
-	case !s.hasRoad || s.pace == 0 || fits(s.waiting, acknowledgedWork):
+	case !load.HasRoad || load.Pace == 0 || fits(load.Waiting, load.WaitingBulk, acknowledgedWork):
 		return acknowledge
-	case fits(s.spare, spareWork):
+	case fits(load.Spare, load.SpareBulk, spareWork):
 		return mixOnly
 	default:
 		return turnAway
 	}
 }
 
-// welcome decides for a client, and counts the heads that it adds.
-func (r *Relay) welcome(client netip.Addr, heads int) welcome {
-	load := r.load()
-	return welcomeOf(strain{load.Waiting, load.Spare, load.Pace, load.HasRoad}, r.clients.add(visitor.Of(client), heads))
+// Takes implements intake.Backend.
+func (r *Relay) Takes(client netip.Addr) bool {
+	return welcomeOf(r.load(), r.clients.add(visitor.Of(client), 0)) != turnAway
 }
 
-// Takes implements intake.Backend.
-func (r *Relay) Takes(client netip.Addr) bool { return r.welcome(client, 0) != turnAway }
-
-// tallyCells is many more than the flooders that clientShare holds back.
+// tallyCells makes it rare for a client to share both of its own with flooders.
 const tallyCells = 1 << 12
 
 // A tally counts the heads that each client has lately added, in fixed memory and without keeping an
@@ -73,13 +66,14 @@ type tally struct {
 
 	mu     sync.Mutex
 	cells  [tallyCells]int32
+	total  int
 	halved time.Time
 }
 
 func newTally() *tally { return &tally{seed: maphash.MakeSeed(), halved: time.Now()} }
 
-// add returns the client's count from before.
-func (t *tally) add(client visitor.ID, heads int) int {
+// add reports whether the client had many heads before these.
+func (t *tally) add(client visitor.ID, heads int) (isBulk bool) {
 	hash := maphash.Comparable(t.seed, client)
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -87,10 +81,12 @@ func (t *tally) add(client visitor.ID, heads int) int {
 		for i := range t.cells {
 			t.cells[i] >>= periods
 		}
-		t.halved = time.Now()
+		t.total, t.halved = t.total>>periods, time.Now()
 	}
 	first, second := &t.cells[hash%tallyCells], &t.cells[hash>>32%tallyCells]
 	before := min(*first, *second)
 	*first, *second = max(*first, before+int32(heads)), max(*second, before+int32(heads))
-	return int(before)
+	t.total += heads
+	const noise = 4 // times a cell's part of all heads
+	return int(before) > fewHeads+noise*t.total/tallyCells
 }

@@ -1,85 +1,96 @@
 package relay
 
 import (
-	"math/rand/v2"
+	"fmt"
 	"net/netip"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
+	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/bubble"
 	"keelstone.example/treepollen/internal/machine/visitor"
+	"keelstone.example/treepollen/internal/relay/intake"
 	"keelstone.example/treepollen/internal/relay/mix"
 	"keelstone.example/treepollen/internal/shared/api"
 )
 
 func TestWelcome(t *testing.T) {
+	road := func(waiting, waitingBulk, spare, spareBulk int) mix.Load {
+		return mix.Load{Waiting: waiting, WaitingBulk: waitingBulk, Spare: spare, SpareBulk: spareBulk, Pace: 1000, HasRoad: true}
+	}
 	for name, c := range map[string]struct {
-		strain
-		lately int
-		want   welcome
+		load        mix.Load
+		usual, bulk welcome
 	}{
-		"no road":                   {strain{1e7, 1e7, 1000, false}, 1e6, acknowledge},
-		"a road that has taken all": {strain{1e5, 0, 0, true}, 1e6, acknowledge},
-		"a busy site in calm":       {strain{2000, 0, 1000, true}, 1e6, acknowledge},
-		"a flooder":                 {strain{16_000, 0, 1000, true}, 1000, mixOnly},
-		"a flooder that goes on":    {strain{16_000, 80_000, 1000, true}, 2000, turnAway},
-		"another client meanwhile":  {strain{16_000, 80_000, 1000, true}, 12, acknowledge},
-		"a minute's work":           {strain{60_000, 0, 1000, true}, 0, mixOnly},
-		"ten minutes' work":         {strain{30_000, 570_000, 1000, true}, 0, turnAway},
-		"only spare work":           {strain{0, 1e7, 1000, true}, 0, acknowledge},
-		"a road that barely moved":  {strain{api.MaxHeads, 0, 0.1, true}, api.MaxHeads, acknowledge},
+		"no road":                   {mix.Load{Waiting: 1e7, Spare: 1e7, Pace: 1000}, acknowledge, acknowledge},
+		"a road that has taken all": {mix.Load{Waiting: 1e5, HasRoad: true}, acknowledge, acknowledge},
+		"a road that barely moved":  {mix.Load{Waiting: api.MaxHeads, Pace: 0.1, HasRoad: true}, acknowledge, acknowledge},
+		"calm":                      {road(2000, 1000, 0, 0), acknowledge, acknowledge},
+		"a flood":                   {road(16_000, 15_000, 0, 0), acknowledge, mixOnly},
+		"a flood that came at once": {road(1e7, 1e7-100, 1e7, 1e7), acknowledge, turnAway},
+		"a minute's work":           {road(60_000, 0, 0, 0), mixOnly, mixOnly},
+		"that and a flood":          {road(60_000, 0, 1e7, 1e7), mixOnly, turnAway},
+		"ten minutes' work":         {road(30_000, 0, 570_000, 0), turnAway, turnAway},
+		"only spare work":           {road(0, 0, 1e7, 0), acknowledge, acknowledge},
 	} {
-		if got := welcomeOf(c.strain, c.lately); got != c.want {
-			t.Errorf("%s: got %d, want %d", name, got, c.want)
+		if usual, bulk := welcomeOf(c.load, false), welcomeOf(c.load, true); usual != c.usual || bulk != c.bulk {
+			t.Errorf("%s: got %d and for bulk %d, want %d and %d", name, usual, bulk, c.usual, c.bulk)
 		}
 	}
 }
 
-func TestLessStrainNeverGivesAWorseWelcome(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 1))
-	for range 10_000 {
-		s, lately := strain{random.IntN(1e5), random.IntN(1e6), 1 + 5000*random.Float64(), true}, random.IntN(1000)
-		less := strain{random.IntN(s.waiting + 1), random.IntN(s.spare + 1), s.pace * (1 + random.Float64()), true}
-		if welcomeOf(less, random.IntN(lately+1)) > welcomeOf(s, lately) {
-			t.Fatalf("%+v is worse than %+v", less, s)
-		}
+func TestTheTallyFindsFloodersInAnyCrowdAndForgetsThem(t *testing.T) {
+	const flooders = 20
+	id := func(n int) visitor.ID {
+		return visitor.Of(netip.AddrFrom4([4]byte{10, byte(n >> 16), byte(n >> 8), byte(n)}))
 	}
-}
-
-func TestFloodersKeepTheRoadBusyAndNobodyElseOut(t *testing.T) {
-	const pace, handIn = 1000, 4
-	for _, flooders := range []int{1, 12, 50} {
+	for _, crowd := range []int{5000, 200_000} {
 		bubble.Test(t, func(t *testing.T) {
-			s, clients, refused := strain{pace: pace, hasRoad: true}, newTally(), 0
-			come := func(n int) welcome {
-				client := visitor.Of(netip.AddrFrom4([4]byte{10, byte(n >> 16), byte(n >> 8), byte(n)}))
-				got := welcomeOf(s, clients.add(client, 0))
-				if line := map[welcome]*int{acknowledge: &s.waiting, mixOnly: &s.spare}[got]; line != nil {
-					*line += handIn
-					clients.add(client, handIn)
+			clients, mistaken := newTally(), 0
+			for n := range crowd {
+				if clients.add(id(n%flooders), 1); clients.add(id(flooders+n), 4) {
+					mistaken++
 				}
-				return got
+				time.Sleep(time.Minute / time.Duration(crowd))
 			}
-			// In each step the road takes one hand-in, and flooders bring ten.
-			for step := range 120 * pace / handIn {
-				for n := range 10 {
-					come((10*step + n) % flooders)
-				}
-				if step%4 == 0 && come(flooders+step) != acknowledge {
-					refused++
-				}
-				if s.waiting -= handIn; s.waiting < 0 || s.waiting > 60*pace {
-					t.Fatalf("beside %d flooders, %d heads wait", flooders, s.waiting)
-				}
-				time.Sleep(time.Second * handIn / pace)
+			// One client in 10,000 shares both its cells with flooders.
+			if mistaken > crowd/200 || !clients.add(id(0), 0) {
+				t.Errorf("%d of %d clients were taken for flooders, or a flooder was not", mistaken, crowd)
 			}
-			// One client in 1,700 shares both its cells with 50 flooders.
-			if refused > 30 {
-				t.Errorf("%d flooders kept out %d of 7,500 other clients", flooders, refused)
+			if time.Sleep(10 * time.Minute); clients.add(id(0), 0) {
+				t.Error("a flooder is never forgotten")
 			}
 		})
 	}
+}
+
+func TestAFloodBetweenTwoCrowdsKeepsNobodyElseOut(t *testing.T) {
+	inWorld(t, roomyBudget, func(t *testing.T, w *world) {
+		for n := range int64(40) {
+			flood := slices.Repeat([]head.Head{w.open(w.log.Sign(oldSize + n))}, 32)
+			w.door.Admit(t.Context(), intake.HandIn{Client: address(0), Heads: flood})
+		}
+		w.door.load = func() mix.Load {
+			slow := w.door.mix.Load()
+			slow.Pace, slow.HasRoad = leastPace, true
+			return slow
+		}
+		for i := range 3 {
+			w.Endpoint(fmt.Sprint("auditor-", i)).Pause()
+			defer w.Endpoint(fmt.Sprint("auditor-", i)).Resume()
+		}
+		w.traffic()
+		w.within(5*time.Minute, "the flood has had its crowd", func() bool { return w.door.load().Waiting == 40*32 })
+		if got, _ := w.handIn(w.open(w.log.Sign(oldSize))); got[0].Status != api.Durable {
+			t.Errorf("another client got %+v", got)
+		}
+		again := intake.HandIn{Client: address(0), Heads: []head.Head{w.open(w.log.Sign(oldSize))}}
+		if got, _ := w.door.Admit(t.Context(), again); got[0].Status != api.Retry {
+			t.Errorf("the flooder got %+v", got)
+		}
+	})
 }
 
 func TestAFullRoadTakesAConflictMixesAnOldForkAndShowsNothingPending(t *testing.T) {

@@ -77,12 +77,16 @@ func (r *Relay) Admit(ctx context.Context, in intake.HandIn) (results []api.Resu
 // The mix comes first: a fork gets out even if no copies can be made.
 func (r *Relay) sendUp(ctx context.Context, in intake.HandIn, climbers []climber, t *ticket, ready bool) (taken []bool) {
 	waits := ctx.Err() == nil
-	hasRoom := len(climbers) > 0 && r.welcome(in.Client, len(climbers)) == acknowledge && waits
+	var isBulk, hasRoom bool
+	if len(climbers) > 0 {
+		isBulk = r.clients.add(visitor.Of(in.Client), len(climbers))
+		hasRoom = waits && welcomeOf(r.load(), isBulk) == acknowledge
+	}
 	entries := make([]mix.Entry, len(climbers))
 	for i := range climbers {
 		c := &climbers[i]
 		entries[i] = r.entryOf(in.Heads[c.index], c, t)
-		entries[i].Spare = !hasRoom && !c.urgent
+		entries[i].Bulk, entries[i].Spare = isBulk, !hasRoom && !c.urgent
 		entries[i].Lodged = ready && waits && !entries[i].Spare && c.seal && r.lodging.admits(c.stay)
 	}
 	taken = r.mix.HandIn(in.Client, entries)

@@ -34,6 +34,8 @@ type Entry struct {
 	Urgent bool `cbor:"u,omitzero"`
 	// Spare is set for a head whose client was told to retry. Such heads have room of their own, and few turns.
 	Spare bool `cbor:"s,omitzero"`
+	// Bulk is set if its client has many heads, so that a newcomer need not wait for this one.
+	Bulk bool `cbor:"-"`
 	// WaitUntil ends the grace of a head that may prove to be a tag, in Unix nanoseconds.
 	WaitUntil int64 `cbor:"w,omitzero"`
 	// Lodged is set if custody is asked to keep the head. Ticket and Index say where its receipt belongs.
@@ -65,6 +67,7 @@ type slot struct {
 	// account stands for its client and log. Few accounts bound the memory, and nobody can aim at another's.
 	account uint16
 	class   class
+	bulk    bool
 }
 
 func (s slot) place() fair.Place[uint16] {
@@ -101,11 +104,18 @@ type Backlog struct {
 type Counts struct {
 	// Urgent, Spare and the others, Waiting, have not ended. Queued are those that have not had their turn.
 	Urgent, Waiting, Spare, Queued int
-	Ended                          int64
+	// Of Waiting and Spare, so many are bulk.
+	WaitingBulk, SpareBulk int
+	Ended                  int64
 }
 
-func (c *Counts) of(of class) *int {
-	return [classes]*int{urgent: &c.Urgent, ordinary: &c.Waiting, spare: &c.Spare}[of]
+func (c *Counts) add(s slot, heads int) {
+	*[classes]*int{urgent: &c.Urgent, ordinary: &c.Waiting, spare: &c.Spare}[s.class] += heads
+	if s.bulk && s.class == ordinary {
+		c.WaitingBulk += heads
+	} else if s.bulk && s.class == spare {
+		c.SpareBulk += heads
+	}
 }
 
 // Open returns an empty backlog under a prefix of keys. It takes room bytes of heads, and as many
@@ -179,7 +189,7 @@ func classOf(e Entry) class {
 func (b *Backlog) add(e Entry, client uint64, index int, came time.Time) bool {
 	log := e.Head.LogID()
 	s := slot{
-		class: classOf(e), bytes: uint32(len(e.Head.Bytes())),
+		class: classOf(e), bulk: e.Bulk, bytes: uint32(len(e.Head.Bytes())),
 		account: uint16(b.hash(log, client, -1)), turn: b.hash(log, client, index%seatsPerClient),
 	}
 	if !b.rooms[s.class].Take(s.place(), int(s.bytes)) {
@@ -206,7 +216,7 @@ func (b *Backlog) Release(cutoff, now time.Time) {
 	for ; n < len(b.uncrowded) && b.uncrowded[n].came <= until; n++ {
 		h := b.uncrowded[n]
 		b.queues[h.class].push(h.line, h.slot)
-		*b.counts.of(h.class)++
+		b.counts.add(h.slot, 1)
 		if b.counts.Queued++; h.class != spare {
 			b.releases.add(h.number, now)
 		}
@@ -268,7 +278,7 @@ func (b *Backlog) End(t Turn) {
 }
 
 func (b *Backlog) endTurn(s slot) {
-	if *b.counts.of(s.class)--; s.class != spare {
+	if b.counts.add(s, -1); s.class != spare {
 		b.releases.end(s.number)
 	}
 }

@@ -22,6 +22,8 @@ const (
 type Load struct {
 	// Waiting and Spare count the heads that have had their crowd, have no receipt, and are not urgent.
 	Waiting, Spare int
+	// WaitingBulk and SpareBulk are those of them that were handed in as Bulk.
+	WaitingBulk, SpareBulk int
 	// Pace is how many heads a second the road took when it was last the limit. It is zero if it never was.
 	Pace float64
 	// HasRoad is set if an auditor is in reach, and receipts come.
@@ -69,5 +71,6 @@ func (g *gauge) note(counts backlog.Counts, inReach bool, now time.Time) {
 			g.moved = now
 		}
 	}
+	g.load.WaitingBulk, g.load.SpareBulk = counts.WaitingBulk, counts.SpareBulk
 	g.load.Waiting, g.load.Spare, g.load.HasRoad = counts.Waiting, counts.Spare, inReach && now.Sub(g.moved) < roadLife
 }
