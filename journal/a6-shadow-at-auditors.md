@@ -52,3 +52,8 @@ A checkpoint may have four lines of its log, though a log may list more keys, so
 `TestAnIrregularForkUnderTwoListedKeysOutlivesTheFirst` and `TestAForkUnderFiveListedKeysOutlivesTheFirstFour` are expected to fail.
 
 **Tests.** `two_signers_test.go` (sim), where each of six ways failed before for one of the keys, and `TestAForkHandedInUnderTwoKeysOutlivesTheFirst` (e2e).
+
+## The rest
+
+A record of the [one store](one-store.md) keeps a checkpoint for each further signer, beside the first, so no format changed. A reader gets the one that verifies under the listed keys,
+joined with the others as far as they fit. Both tests have lost their marks.

@@ -20,3 +20,9 @@ A relay could ask the homes, or the safes at the head's spot, whether there is r
 
 **Tests.** `TestALogIsOpenedAgainSoonAfterItsHeadsHaveTheirProofs` and `TestALogWithConflictingHeadsInTheSafesIsOpenedAgainSoon` (sim).
 `TestALogWithNothingInARelaysSafeIsOpenedAgainSoon` (sim) shows what is left, and is marked as expected to fail.
+
+## The rest
+
+Auditors now tell every relay that greets them how many heads of each log are unresolved. That names no head's relay, and needs nothing of the log at the relay.
+A rest ends when the count falls, and once more when it halves. The first version had no such limit, and a log could have caused an offer every 15 s with one head.
+A fall counts only after 5 s, or the offer could come before the proofs have freed the room. The third test has lost its mark.

@@ -14,3 +14,8 @@ Keeping a head at relays for a while only moves the moment from which it is at i
 **What bounds it.** A head without a proof stays on 3+f relays. A lost home's copies are made again from 15 s on, and the hashes of folded heads after ten minutes. A log that answers gives the hashes again, though not its signature on the lost head.
 
 **Test.** `TestAProvenHeadOutlivesTheDisksOfItsThreeHomes` (sim), marked as expected to fail.
+
+## Fixed by the one store
+
+A proven head is now a record at the 3+f relays of its shard too, in room of its own, so it takes none from a possible fork. See [one-store.md](one-store.md) for the cost.
+The test has lost its mark. What is left: the relays get the head up to 2 s after the receipt, and drop it after the window or when that room is full.

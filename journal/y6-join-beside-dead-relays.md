@@ -21,3 +21,8 @@ That needs a new message between relays, and was not built. Nor was anything for
 **Cost.** None known.
 
 **Test.** `TestAJoinBesideTwoDeadRelaysLeavesFullSafesReady` (sim). Its last step, that the new relay is ready, is expected to fail.
+
+## Fixed by the one store
+
+The cause was that homes could not tell which heads were deposited. Now a head without a proof goes to its relays first, and to no home if they refuse it; it is public and in custody anyway.
+So a home has what the relays have, and can vouch for a new one. The test has lost its mark.
