@@ -59,13 +59,14 @@ type node struct {
 // has shut down, or an error if the node cannot start or go on.
 func Run(ctx context.Context, nodeDir string, options Options) error {
 	for {
-		if err := runUnderOneKey(ctx, nodeDir, options); !errors.Is(err, errRekeyed) {
+		if err := RunUnderOneKey(ctx, nodeDir, options); !errors.Is(err, ErrRekeyed) {
 			return err
 		}
 	}
 }
 
-func runUnderOneKey(ctx context.Context, nodeDir string, options Options) (err error) {
+// RunUnderOneKey is Run that returns [ErrRekeyed], where Run would start anew.
+func RunUnderOneKey(ctx context.Context, nodeDir string, options Options) (err error) {
 	folder, err := nodedir.Load(nodeDir)
 	if err != nil {
 		return err

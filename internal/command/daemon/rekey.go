@@ -10,11 +10,15 @@ import (
 	"keelstone.example/treepollen/internal/machine/clock"
 )
 
-// rekeySpread is the time within which nodes switch, so that few of them start anew at once.
-const rekeySpread = 15 * time.Second
+// Nodes switch at random moments, about one of each role in rekeyGap, so that few start anew at once.
+const rekeyGap, leastRekeySpread = time.Second, 15 * time.Second
 
-// errRekeyed ends a life whose key the directory has replaced.
-var errRekeyed = errors.New("the directory lists this node's new key")
+// ErrRekeyed ends a life whose key the directory has replaced.
+var ErrRekeyed = errors.New("the directory lists this node's new key")
+
+func (n *node) rekeySpread() time.Duration {
+	return max(leastRekeySpread, rekeyGap*time.Duration(len(n.live.Get().After(n.self.Name, n.self.Role))))
+}
 
 // awaitNewKey ends this life once the directory names another key that the folder has.
 func (n *node) awaitNewKey(ctx context.Context) error {
@@ -28,7 +32,7 @@ func (n *node) awaitNewKey(ctx context.Context) error {
 				return nil
 			}
 		}
-		if !clock.Sleep(ctx, watchInterval+rand.N(rekeySpread-watchInterval)) {
+		if !clock.Sleep(ctx, watchInterval+rand.N(n.rekeySpread()-watchInterval)) {
 			return nil
 		}
 		folder, err := nodedir.Load(n.folder.Dir)
@@ -37,7 +41,7 @@ func (n *node) awaitNewKey(ctx context.Context) error {
 		}
 		if err == nil {
 			n.log.Info("starting anew under the new key")
-			return errRekeyed
+			return ErrRekeyed
 		}
 		if !warned {
 			warned = true

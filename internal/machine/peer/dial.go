@@ -84,7 +84,7 @@ func (t *TLS) routeTo(node directory.Node) *route {
 		retryAt := old.retryAt
 		old.mu.Unlock()
 		switch {
-		case old.node.Addr != node.Addr || !old.node.Key.Equal(node.Key):
+		case old.node.Addr != node.Addr || !node.HasKey(old.node.Key):
 			old.fail(errors.New("the peer's entry has changed"))
 		case old.ctx.Err() == nil || time.Now().Before(retryAt):
 			return old

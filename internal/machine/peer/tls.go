@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/big"
+	mathrand "math/rand/v2"
 	"net/netip"
 	"sync"
 	"time"
@@ -22,6 +23,7 @@ const (
 	idleLimit      = 2 * time.Minute
 	briefIdleLimit = 500 * time.Millisecond
 	briefIdleDials = 4
+	oldKeyGrace    = 30 * time.Second
 )
 
 // TLSConfig says who a node is and whom it may talk to.
@@ -46,12 +48,13 @@ type TLS struct {
 	routes  map[string]*route
 	callers map[string]*caller
 	// foreign says when each peer last spoke another protocol.
-	foreign map[string]time.Time
+	foreign  map[string]time.Time
+	expiries map[string]time.Time
 }
 
 // NewTLS makes a node's Network. It connects to a peer at the first call.
 func NewTLS(config TLSConfig) (*TLS, error) {
-	t := &TLS{config: config, routes: map[string]*route{}, callers: map[string]*caller{}, foreign: map[string]time.Time{}}
+	t := &TLS{config: config, routes: map[string]*route{}, callers: map[string]*caller{}, foreign: map[string]time.Time{}, expiries: map[string]time.Time{}}
 	var err error
 	if t.certificate, err = certify(config.Key); err == nil && config.OldKey != nil {
 		t.oldCertificate, err = certify(config.OldKey)
@@ -92,10 +95,21 @@ func (t *TLS) welcome(name string) (directory.Node, error) {
 // stillWelcome fails once a connected peer is banned, removed or has lost a key that it may have shown.
 func (t *TLS) stillWelcome(connected directory.Node) error {
 	node, err := t.welcome(connected.Name)
-	if err == nil && (!node.HasKey(connected.Key) || connected.OldKey != nil && !node.HasKey(connected.OldKey)) {
+	if err == nil && (!node.HasKey(connected.Key) || connected.OldKey != nil && !node.HasKey(connected.OldKey) && t.hasExpired(connected.OldKey)) {
 		return errors.New("the peer's key has changed")
 	}
 	return err
+}
+
+// hasExpired gives the open connections of each old key a random last while. One
+// edition may drop every old key, and all connections would otherwise end at once.
+func (t *TLS) hasExpired(oldKey ed25519.PublicKey) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.expiries[string(oldKey)].IsZero() {
+		t.expiries[string(oldKey)] = time.Now().Add(mathrand.N(oldKeyGrace))
+	}
+	return !time.Now().Before(t.expiries[string(oldKey)])
 }
 
 // pinnedTo configures either end of a connection with node. The server name is

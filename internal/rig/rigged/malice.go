@@ -18,6 +18,14 @@ func runDaemon(ctx context.Context, config Config, options daemon.Options) error
 	if len(config.Malice.Behave) == 0 {
 		return daemon.Run(ctx, config.Dir, options)
 	}
+	for {
+		if err := runMalicious(ctx, config, options); !errors.Is(err, daemon.ErrRekeyed) {
+			return err
+		}
+	}
+}
+
+func runMalicious(ctx context.Context, config Config, options daemon.Options) error {
 	node, err := nodedir.LoadConfig(config.Dir)
 	if err != nil {
 		return err
@@ -36,7 +44,7 @@ func runDaemon(ctx context.Context, config Config, options daemon.Options) error
 	ctx, cancel := context.WithCancel(ctx)
 	ended := make(chan error)
 	go func() { ended <- relay.Run(ctx) }()
-	err = daemon.Run(ctx, config.Dir, options)
+	err = daemon.RunUnderOneKey(ctx, config.Dir, options)
 	cancel()
 	return errors.Join(err, <-ended)
 }

@@ -33,6 +33,13 @@ func (w *world) step(at string, change func(*directory.Spec)) {
 
 func (w *world) awaitEdition() {
 	w.t.Helper()
+	defer func() {
+		for _, name := range w.all {
+			if status := w.Status(name); w.t.Failed() && !status.Ready {
+				w.t.Logf("%s has edition %d, the refill %+v and the problem %q", name, status.Directory, status.Refill, status.Problem)
+			}
+		}
+	}()
 	w.Within(time.Minute, "all are ready under the last edition", sim.Every(w.all, func(name string) bool {
 		return w.Status(name).Directory == w.Directory().Serial() && w.answersReady(name)
 	}))
@@ -205,6 +212,30 @@ func (w *world) succeed(names []string, leaving bool) {
 	}
 }
 
+// dismiss removes the leaving nodes as soon as all are ready.
+func (w *world) dismiss(leavers []string) {
+	w.t.Helper()
+	w.all = append(w.all, leavers...)
+	w.awaitEdition()
+	w.step(w.relays[0], func(spec *directory.Spec) {
+		spec.Nodes = slices.DeleteFunc(spec.Nodes, func(n directory.Node) bool { return n.Leaving })
+	})
+	for _, name := range leavers {
+		w.Crash(name)
+	}
+}
+
+func TestAuditorsThatAllLeaveHandOnTheHashesOfFoldedHeads(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, log, heads := foldedWorld(t, 3, simlog.Tiles)
+		log.Set(simlog.Dark)
+		leavers := w.auditors
+		w.succeed(leavers, true)
+		w.dismiss(leavers)
+		w.mustHaveRootsOnceReady(heads)
+	})
+}
+
 func TestOneEditionReplacesAZone(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		w, log, heads := zonedWorld(t)
@@ -226,14 +257,7 @@ func TestNeighboursThatCouldNotBeRemovedAtOnceCanLeave(t *testing.T) {
 				leavers, forks := slices.Concat(relays, w.auditors[:2]), w.forkAtEach(log, 500_000, relays)
 				w.succeed(leavers, true)
 				if then == "they are removed" {
-					w.all = append(w.all, leavers...)
-					w.awaitEdition()
-					w.step(w.relays[0], func(spec *directory.Spec) {
-						spec.Nodes = slices.DeleteFunc(spec.Nodes, func(n directory.Node) bool { return n.Leaving })
-					})
-					for _, name := range leavers {
-						w.Crash(name)
-					}
+					w.dismiss(leavers)
 				} else {
 					w.Traffic(relays, 60)
 				}

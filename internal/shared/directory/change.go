@@ -33,12 +33,12 @@ func CheckStep(old, next *Directory) error {
 	if len(old.Auditors()) <= maxRemoved && added > maxRemoved && len(gone.among(namesOf(old.Auditors()))) > 0 {
 		return fmt.Errorf("with under three auditors, adding %d relays while an auditor is removed or replaced could lose acknowledged heads: add them first", added)
 	}
-	// Only nodes that stay on the ring hand on the hashes of folded heads.
+	// A leaving relay does not hand on the hashes that it keeps in place of an auditor.
 	offRing := maps.Clone(gone)
 	for _, node := range next.spec.Nodes {
 		offRing[node.Name] = gone[node.Name] || node.Leaving
 	}
-	if l, lost := old.lostHashes(offRing); lost {
+	if l, lost := old.lostHashes(offRing); lost && len(old.Auditors()) <= maxRemoved {
 		return fmt.Errorf("without %v: take fewer of them at a time", l)
 	}
 	if l, lost := old.lossWithout(gone); lost {

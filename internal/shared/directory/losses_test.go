@@ -103,8 +103,8 @@ func TestALeavingNodeHoldsNothingAndIsStillAPeer(t *testing.T) {
 			}
 		}
 	}
-	if CheckStep(d, edited(t, d, d.Auditors()[:3], leave)) == nil {
-		t.Error("all homes of a shard leave, with its hashes")
+	if few := mustSign(t, specOf(9, 1)); CheckStep(few, edited(t, few, few.Relays()[:3], leave)) == nil {
+		t.Error("all relays leave that keep a sole auditor's hashes")
 	}
 }
 

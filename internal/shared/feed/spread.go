@@ -2,6 +2,7 @@ package feed
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"keelstone.example/treepollen/internal/machine/clock"
@@ -20,7 +21,9 @@ func (f *Feed) passEditions(ctx context.Context) {
 		current, stop := context.WithCancel(peer.Brief(ctx))
 		var passing sync.WaitGroup
 		if d != started {
-			for _, name := range names(first(d.After(f.env.Self, directory.Relay), editionPeers)) {
+			// Nobody follows a leaving auditor, and it may follow only others that leave.
+			leaving := slices.DeleteFunc(slices.Clone(d.Authors()), func(n directory.Node) bool { return !n.Leaving })
+			for _, name := range names(append(leaving, first(d.After(f.env.Self, directory.Relay), editionPeers)...)) {
 				passing.Go(func() { f.passEdition(current, name) })
 			}
 		}
