@@ -74,6 +74,8 @@ type Keeper struct {
 	since   time.Time
 	disk    disk
 	room    room
+	// refused names the peers with records that this relay is counted on for, and had no room for.
+	refused map[string]int
 	// prepared is closed once the replica has read the disk.
 	prepared chan struct{}
 
@@ -93,7 +95,7 @@ func NewKeeper(env host.Env) *Keeper {
 	k := &Keeper{
 		Auditor: noAuditor(), env: env, life: rand.Uint64() | 1, disk: disk{store: env.Store}, prepared: make(chan struct{}),
 		unstamped: peer.NewShares(unstampedRate, unstampedBurst), turns: peer.NewShares(answerShare, answerBurst),
-		peers: peers{known: map[string]*acquaintance{}, stirred: clock.NewSignal()},
+		peers: peers{known: map[string]*acquaintance{}, stirred: clock.NewSignal()}, refused: map[string]int{},
 	}
 	k.under, k.since = k.layout(), time.Now()
 	k.firstDuty = k.under.duty
@@ -133,6 +135,7 @@ func (k *Keeper) locked(use func()) {
 		k.under, k.since = l, time.Now()
 		k.replica.SetEdition(l.edition)
 		k.replica.SetFloor(k.floor())
+		clear(k.refused)
 	}
 	use()
 }
@@ -166,6 +169,9 @@ func (k *Keeper) review() {
 		if time.Since(k.since) > lostAfter {
 			s.problem = waitingFor(silent)
 		}
+		if len(k.refused) > 0 {
+			s.problem = noRoom
+		}
 	})
 	if s != *k.state.Load() {
 		if s.unready == 0 {
@@ -175,6 +181,8 @@ func (k *Keeper) review() {
 		k.state.Store(&s)
 	}
 }
+
+const noRoom = "this relay has no room for heads that it keeps in place of missing auditors: it needs a larger disk_budget, or the network three auditors"
 
 func waitingFor(names []string) string {
 	if names = slices.Compact(slices.Sorted(slices.Values(names))); len(names) == 0 {
@@ -187,7 +195,7 @@ func waitingFor(names []string) string {
 // Restored reports whether this node has the copies and hashes that others count on it for.
 func (k *Keeper) Restored() bool {
 	l, s := k.layout(), k.state.Load()
-	return s.duty == l.duty && s.unready == 0 && k.handover.restored.Load() == l.roster
+	return s.duty == l.duty && s.unready == 0 && s.problem != noRoom && k.handover.restored.Load() == l.roster
 }
 
 // isSure reports whether this node lacks no copy.

@@ -107,8 +107,10 @@ func (k *Keeper) tendLinks(ctx context.Context) {
 		isListed := func(name string) bool { _, listed := l.Node(name); return listed }
 		nowLost, nowReported := k.peers.lost(), k.peers.all(func(a *acquaintance) bool { return a.reported && a.downFor() >= lostAfter })
 		if l.Directory != under || !slices.Equal(nowLost, lost) || !slices.Equal(nowReported, reported) {
+			// A lost auditor may have had heads in its outbox, and no longer says who has missed a push.
+			doubt := slices.ContainsFunc(nowLost, func(name string) bool { return l.isAuditor(name) && !slices.Contains(lost, name) })
 			under, lost, reported = l.Directory, nowLost, nowReported
-			k.appoint(l, lost, reported)
+			k.appoint(l, lost, reported, doubt)
 		}
 		names := only(k.peers.all(func(a *acquaintance) bool { return a.reported || a.downFor() > 0 }), isListed)
 		pause := time.Minute
@@ -140,8 +142,8 @@ func (k *Keeper) tendLinks(ctx context.Context) {
 
 // appoint gives the lost holders their stand-ins, and has the links look again where something has changed.
 // A node stands in only if a holder has reported the loss, or one that is cut off would take on every shard.
-func (k *Keeper) appoint(l *layout, lost, reported []string) {
-	duties, changed := map[string][]string{}, false
+func (k *Keeper) appoint(l *layout, lost, reported []string, changed bool) {
+	duties := map[string][]string{}
 	for i := range placement.Shards {
 		shard := byte(i)
 		placed, absent := slices.Contains(l.own, shard), reported

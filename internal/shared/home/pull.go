@@ -28,7 +28,8 @@ const (
 // pullFrom compares with a peer, and takes what differs. It reports whether it left nothing for later.
 func (k *Keeper) pullFrom(ctx context.Context, name string) (whole bool, err error) {
 	var p *replica.Pull
-	k.locked(func() { p = k.replica.Pull(name) })
+	var refused int
+	k.locked(func() { p, refused = k.replica.Pull(name), k.refused[name] })
 	if _, err := k.step(ctx, name, p); err != nil {
 		return false, err
 	}
@@ -49,7 +50,32 @@ func (k *Keeper) pullFrom(ctx context.Context, name string) (whole bool, err err
 		})
 	}
 	err = pulling.Wait()
-	return err == nil && !slices.ContainsFunc(parts, func(part *replica.Pull) bool { return part.Yielded }), err
+	if err != nil || slices.ContainsFunc(parts, func(part *replica.Pull) bool { return part.Yielded }) {
+		return false, err
+	}
+	k.locked(func() {
+		if whole = k.refused[name] == refused; whole {
+			delete(k.refused, name)
+		}
+	})
+	if !whole || refused > 0 {
+		k.review()
+	}
+	return whole, nil
+}
+
+// countedOn counts the sound offers that no three auditors keep, so that this relay must. It needs the lock.
+func (k *Keeper) countedOn(from string, offers []replica.Offer) (count int) {
+	l := k.under
+	if !k.room.isLimited() || len(l.Auditors()) >= Copies || !l.fellows[from] {
+		return 0
+	}
+	for _, o := range offers {
+		if o.Err == nil && slices.Contains(l.own, o.Key[0]) && (l.isAuditor(from) || parse(o.Value).isProven()) {
+			count++
+		}
+	}
+	return count
 }
 
 // step makes a pull's next call, if it has one.
@@ -65,7 +91,14 @@ func (k *Keeper) step(ctx context.Context, name string, p *replica.Pull) (more b
 		return false, err
 	}
 	var wasted time.Duration
-	for _, o := range k.take(ctx, name, reply.Records, func(offers []replica.Offer) { err = p.Take(reply, offers) }) {
+	put := func(offers []replica.Offer) {
+		offered := k.countedOn(name, offers)
+		err = p.Take(reply, offers)
+		if refused := offered - k.countedOn(name, offers); refused > 0 {
+			k.refused[name] += refused
+		}
+	}
+	for _, o := range k.take(ctx, name, reply.Records, put) {
 		if o.Gained {
 			k.pulled.Add(1)
 		} else {

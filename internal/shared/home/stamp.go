@@ -7,6 +7,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/directory"
 	"keelstone.example/treepollen/internal/shared/mirror"
@@ -16,9 +17,19 @@ import (
 
 // Relays are not trusted, so an auditor stamps the copies that it leaves with them. A stamp is
 // signed like a receipt, under a name that no head has.
-func stampID(b body) head.ID {
+type stamp struct {
+	Receipt receipt.Receipt `cbor:"r"`
+	// Time is the record's, which decides when it goes. A stamp of format 3 has none.
+	Time *int64 `cbor:"t"`
+}
+
+func stampID(b body, time *int64) head.ID {
 	b.Stamp = nil
-	return sha256.Sum256(append([]byte("treepollen copy 1\n"), peer.Encode(b)...))
+	data := append([]byte("treepollen copy 1\n"), peer.Encode(b)...)
+	if time != nil {
+		data = append(data, kv.Uint(*time)...)
+	}
+	return sha256.Sum256(data)
 }
 
 const (
@@ -33,19 +44,19 @@ func (k *Keeper) stamp(records []replica.Record) []replica.Record {
 		parsed, findings := make([]record, len(part)), make([]receipt.Finding, len(part))
 		for i, r := range part {
 			parsed[i] = parse(r.Value)
-			findings[i].Head = stampID(parsed[i].body)
+			findings[i].Head = stampID(parsed[i].body, &parsed[i].time)
 		}
-		for i, stamp := range receipt.Issue(k.env.Self, k.env.Key, findings) {
-			parsed[i].Stamp = peer.Encode(stamp)
+		for i, signed := range receipt.Issue(k.env.Self, k.env.Key, findings) {
+			parsed[i].Stamp = peer.Encode(stamp{signed, &parsed[i].time})
 			stamped = append(stamped, replica.Record{Key: part[i].Key, Value: parsed[i].value()})
 		}
 	}
 	return stamped
 }
 
-func (k *Keeper) isStamped(d *directory.Directory, b body) bool {
-	stamp, err := decodeStamp(b.Stamp)
-	return err == nil && len(b.Stamp) <= maxStamp && k.stamps.VerifyID(d, stampID(b), stamp)
+func (k *Keeper) stampOf(d *directory.Directory, b body) (s stamp, valid bool) {
+	s, err := decodeStamp(b.Stamp)
+	return s, err == nil && len(b.Stamp) <= maxStamp && k.stamps.VerifyID(d, stampID(b, s.Time), s.Receipt)
 }
 
 // arrayStamp is a stamp in a store of format 3.
@@ -60,9 +71,9 @@ type arrayStamp struct {
 	Held, Bridge, Evidence cbor.RawMessage
 }
 
-func decodeStamp(encoded []byte) (receipt.Receipt, error) {
+func decodeStamp(encoded []byte) (stamp, error) {
 	if s, err := peer.Decode[arrayStamp](encoded); err == nil {
-		return receipt.Receipt{Auditor: s.Auditor, Signature: s.Signature, Salt: s.Salt, Index: s.Index, Path: s.Path}, nil
+		return stamp{Receipt: receipt.Receipt{Auditor: s.Auditor, Signature: s.Signature, Salt: s.Salt, Index: s.Index, Path: s.Path}}, nil
 	}
-	return peer.Decode[receipt.Receipt](encoded)
+	return peer.Decode[stamp](encoded)
 }

@@ -50,9 +50,15 @@ func (k *Keeper) check(l *layout, from string, offered replica.Record) (c checke
 	if c.Checkpoint == nil {
 		return c, replica.ErrNotYet
 	}
+	if c.vouched = l.isAuditor(from); !c.vouched {
+		var s stamp
+		if s, c.vouched = k.stampOf(l.Directory, sent.body); c.vouched && s.Time != nil {
+			sent.time = *s.Time
+		}
+	}
 	c.time = min(max(sent.time, 0), clock.Now().Unix())
 	// A bridge to a tree that this node does not know is worth only the word of its maker.
-	if c.vouched = l.isAuditor(from) || k.isStamped(l.Directory, sent.body); !c.vouched {
+	if !c.vouched {
 		return c, nil
 	}
 	if c.Bridge = sent.Bridge; k.room.isLimited() {

@@ -11,6 +11,8 @@ type Mark struct {
 	Complete [placement.Shards]bool
 	// Former is set if it was so until an edition moved the shard, and no present holder can vouch yet.
 	Former [placement.Shards]bool
+	// Lapsed is set if it was so until an edition that it has missed, and is a holder now.
+	Lapsed [placement.Shards]bool
 }
 
 // standing is how far a holder has got with one peer, in this run and edition.
@@ -82,14 +84,16 @@ func (r *Replica) isSomeone(names []string) bool {
 }
 
 // mayComplete is the rule. A holder has heard everyone who answers. If some do not, then someone
-// complete vouches for it, or its own disk does and it has heard half.
+// complete vouches for it, or its own disk does and it has heard half. After a missed
+// edition, the silent must also be too few to have been all of its honest holders.
 func (r *Replica) mayComplete(shard byte) bool {
 	if r.isSomeone(r.with(shard, awaited, awaited)) {
 		return false
 	}
 	unheard := r.with(shard, awaited, silent)
+	isUsed := r.mark.Complete[shard] || r.mark.Lapsed[shard] && len(unheard) < len(r.edition.Holders[shard].Present)-r.edition.Liars
 	return !r.isSomeone(unheard) || r.isSomeone(r.with(shard, vouching, vouching)) ||
-		r.mark.Complete[shard] && len(r.with(shard, heard, vouching)) >= len(unheard)
+		isUsed && len(r.with(shard, heard, vouching)) >= len(unheard)
 }
 
 // hear ends a comparison. Records that could not be taken hold nobody up, but their peer must not let them go.
@@ -120,6 +124,7 @@ func (r *Replica) carryMark() {
 		placed := r.isPlaced(byte(i))
 		next.Complete[i] = follows && placed && r.mark.Complete[i]
 		next.Former[i] = follows && !placed && (r.mark.Complete[i] || r.mark.Former[i])
+		next.Lapsed[i] = placed && !next.Complete[i] && (r.mark.Complete[i] || r.mark.Lapsed[i])
 		r.shards[i].complete = r.shards[i].complete && next.Complete[i]
 	}
 	r.setMark(next)

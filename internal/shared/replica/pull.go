@@ -224,8 +224,8 @@ func (p *Pull) takePage(page []Offer, next []byte) error {
 	p.stopFilling()
 	switch {
 	case len(next) > 0:
-		// Only many new records earn this, so a liar cannot keep the others out by stalling.
-		if d.span.From = next; 2*gained >= p.r.pageBytes && p.shard().filler == nil {
+		// A relay could keep the others out by stalling.
+		if d.span.From = next; p.r.edition.Auditors[p.peer] && 2*gained >= p.r.pageBytes && p.shard().filler == nil {
 			p.shard().filler = p
 		}
 	case d.span.To != nil:
