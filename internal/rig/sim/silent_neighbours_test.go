@@ -3,6 +3,7 @@ package sim_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -40,6 +41,9 @@ func TestANewDiskAmongSilentNeighboursIsNotReadyWithoutItsDeposits(t *testing.T)
 			if w.answersReady(subject) && lacking() > 0 {
 				symptom = fmt.Errorf("%s is ready after %v, and lacks %d deposits", subject, time.Since(began), lacking())
 			}
+		}
+		if problem := w.Status(subject).Problem; !strings.Contains(problem, w.relays[1]) {
+			t.Errorf("it does not name a silent neighbour: %q", problem)
 		}
 		heard.Store(true)
 		w.Within(5*time.Minute, "the safe is refilled", func() bool { return lacking() == 0 && w.answersReady(subject) })

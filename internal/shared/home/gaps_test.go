@@ -1,20 +1,17 @@
 package home
 
 import (
-	"context"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/bubble"
-	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/shared/directory"
 	"keelstone.example/treepollen/internal/shared/entry"
-	"keelstone.example/treepollen/internal/shared/feed"
 	"keelstone.example/treepollen/internal/shared/replica"
 )
 
@@ -53,73 +50,6 @@ func TestASkippedSerialBesideADeadNodeLeavesTheRestRestored(t *testing.T) {
 	}
 }
 
-// lieAt has a relay's pages pass through change.
-func (h *homes) lieAt(relay string, change func(context.Context, *replica.Reply)) {
-	k := h.keepers[relay]
-	pull.Handle(k.env.Mux, func(ctx context.Context, from string, request replica.Request) (replica.Reply, error) {
-		reply, err := k.servePull(ctx, from, request)
-		if request.Fetch != nil {
-			change(ctx, &reply)
-		}
-		return reply, err
-	})
-}
-
-// refillFromFirst gives a node a new disk, which hears one peer a second before the others.
-func (h *homes) refillFromFirst(name, first string) {
-	h.lose(name)
-	h.Net.Partition(func(from, to string) bool { return from == name && to != first })
-	h.boot(name)
-	time.Sleep(time.Second)
-	h.Net.Partition(nil)
-}
-
-func (h *homes) relaysOf(key feed.Key) []string {
-	return h.Directory().Shards(directory.Relay)[spotOfKey(key).Shard()].Present
-}
-
-func TestARelayThatTricklesFullPagesKeepsNoOtherPeerOut(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		h := newHomes(t, 7, 3)
-		var key feed.Key
-		for size := range int64(100) {
-			signed := log.Head(head.Tree{N: 1 + size}, strings.Repeat("x", 60_000))
-			key = entry.HeadKey(signed)
-			must.Do(h.keep(h.keepers["auditor-0"], signed))
-		}
-		time.Sleep(mendPause)
-		liar, subject := h.relaysOf(key)[0], h.relaysOf(key)[1]
-		var pages atomic.Int64
-		h.lieAt(liar, func(ctx context.Context, _ *replica.Reply) {
-			if pages.Add(1) > 1 {
-				clock.Sleep(ctx, 8*time.Second)
-			}
-		})
-		h.refillFromFirst(subject, liar)
-		h.awaitRestored(lostAfter, subject)
-	})
-}
-
-func TestARelayCannotBackdateACopyOffANewDisk(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		h := newHomes(t, 7, 3)
-		h.offer(h.Amend(func(spec *directory.Spec) { spec.Timing.Window = time.Hour }))
-		key := must.Get(h.put("auditor-0", 1))
-		time.Sleep(mendPause)
-		liar, subject := h.relaysOf(key)[0], h.relaysOf(key)[1]
-		h.lieAt(liar, func(_ context.Context, reply *replica.Reply) {
-			for _, r := range reply.Records {
-				clear(r.Value[:timeSize])
-			}
-		})
-		h.refillFromFirst(subject, liar)
-		time.Sleep(3 * time.Minute)
-		if !slices.Contains(h.holding(key), subject) {
-			t.Error("the new disk has dropped a head of three minutes ago")
-		}
-	})
-}
-
 func TestBesideFewAuditorsARelayWithoutRoomForItsCopiesIsNotRestored(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		h := newHomes(t, 3, 1)
@@ -143,5 +73,56 @@ func TestBesideFewAuditorsARelayWithoutRoomForItsCopiesIsNotRestored(t *testing.
 		h.budget = 0
 		h.boot("relay-0")
 		h.awaitRestored(lostAfter, "relay-0")
+	})
+}
+
+func TestARelayKeepsAProvenHeadForAWindowAndAnUnprovenOneForGood(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const window = 10 * time.Minute
+		h := newHomes(t, 3, 3)
+		h.Amend(func(spec *directory.Spec) { spec.Timing.Window = window })
+		for name := range h.keepers {
+			h.boot(name)
+		}
+		time.Sleep(time.Minute)
+		key, open := must.Get(h.put("auditor-0", 1)), log.Head(head.Tree{N: 2})
+		h.keepers["auditor-0"].Keep(t.Context(), []Judged{{Head: open}})
+		for _, want := range []int{6, 3} {
+			if time.Sleep(window * 9 / 10); len(h.holding(key)) != want || len(h.holding(entry.HeadKey(open))) != 6 {
+				t.Errorf("the proven head is at %v, and the other at %v", h.holding(key), h.holding(entry.HeadKey(open)))
+			}
+		}
+	})
+}
+
+func TestAUsedDiskWithManyRecordsSoonGetsJustThoseThatItLacks(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		h := newHomes(t, 3, 1)
+		var common, lacked []replica.Record
+		first := recordOf(Judged{Head: log.Head(head.Tree{N: 1})})
+		for i := range uint64(40_000) { // They share a bucket, and are too many for one request.
+			common = append(common, replica.Record{Key: slices.Concat(first.Key[:keySize-8], kv.Uint(i)), Value: first.Value})
+		}
+		for size := range int64(20) {
+			lacked = append(lacked, recordOf(Judged{Head: log.Head(head.Tree{N: 1 + 100*size})}))
+		}
+		for name, k := range h.keepers {
+			if k.disk.Write(common); name != "relay-0" {
+				k.disk.Write(lacked)
+			}
+			h.Disk(name).WriteSync(&kv.Batch{})
+			h.Crash(name)
+		}
+		for name := range h.keepers {
+			h.boot(name)
+		}
+		// A common record would not verify, and so end any pull that brought it.
+		h.awaitRestored(lostAfter, "relay-0")
+		after := disk{store: h.Disk("relay-0").CrashImage()}
+		for _, r := range lacked {
+			if _, held := after.Get(r.Key); !held {
+				t.Errorf("size %d is missing", entry.SizeOf(headKey(r.Key)))
+			}
+		}
 	})
 }

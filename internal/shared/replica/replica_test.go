@@ -106,6 +106,23 @@ func TestAMissedEditionVoidsTheMark(t *testing.T) {
 	}
 }
 
+func TestAfterAMissedEditionAUsedDiskMustHearOneOfItsHolders(t *testing.T) {
+	for silent, want := range map[int]bool{1: true, 2: false} {
+		w := newWorld(0, "a1", "a2", "a3", "a4", "a5")
+		w.assign("a1", "a2")
+		w.rounds(2)
+		w.sign(0, "a3", "a4")
+		w.assign("a1", "a5")
+		others := []string{"a3", "a4", "a5", "a2"}
+		for _, name := range others[:silent] {
+			w.nodes["a1"].Pull(name).Fail()
+		}
+		if w.pull("a1", others[silent:]...); w.nodes["a1"].Complete(0) != want {
+			t.Errorf("beside %d silent holders, complete is %v", silent, !want)
+		}
+	}
+}
+
 func TestARecordThatCannotBeTakenYetIsNotPassedForGood(t *testing.T) {
 	for _, rules := range []factRules{{unknown: keyAt(0, 0)}, {unwelcome: keyAt(0, 0)}} {
 		w := filled(0, "a1", "a2", "a3")

@@ -1,0 +1,86 @@
+package home
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/bubble"
+	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/must"
+	"keelstone.example/treepollen/internal/shared/directory"
+	"keelstone.example/treepollen/internal/shared/entry"
+	"keelstone.example/treepollen/internal/shared/feed"
+	"keelstone.example/treepollen/internal/shared/replica"
+)
+
+// lieAt has a relay's pages pass through change.
+func (h *homes) lieAt(relay string, change func(context.Context, *replica.Reply)) {
+	k := h.keepers[relay]
+	pull.Handle(k.env.Mux, func(ctx context.Context, from string, request replica.Request) (replica.Reply, error) {
+		reply, err := k.servePull(ctx, from, request)
+		if request.Fetch != nil {
+			change(ctx, &reply)
+		}
+		return reply, err
+	})
+}
+
+// refillFromFirst gives a node a new disk, which hears one peer a second before the others.
+func (h *homes) refillFromFirst(name, first string) {
+	h.lose(name)
+	h.Net.Partition(func(from, to string) bool { return from == name && to != first })
+	h.boot(name)
+	time.Sleep(time.Second)
+	h.Net.Partition(nil)
+}
+
+func (h *homes) relaysOf(key feed.Key) []string {
+	return h.Directory().Shards(directory.Relay)[spotOfKey(key).Shard()].Present
+}
+
+func TestARelayThatTricklesFullPagesKeepsNoOtherPeerOut(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		h := newHomes(t, 7, 3)
+		var key feed.Key
+		for size := range int64(100) {
+			signed := log.Head(head.Tree{N: 1 + size}, strings.Repeat("x", 60_000))
+			key = entry.HeadKey(signed)
+			must.Do(h.keep(h.keepers["auditor-0"], signed))
+		}
+		time.Sleep(mendPause)
+		liar, subject := h.relaysOf(key)[0], h.relaysOf(key)[1]
+		var pages atomic.Int64
+		h.lieAt(liar, func(ctx context.Context, _ *replica.Reply) {
+			if pages.Add(1) > 1 {
+				clock.Sleep(ctx, 8*time.Second)
+			}
+		})
+		h.refillFromFirst(subject, liar)
+		h.awaitRestored(lostAfter, subject)
+	})
+}
+
+func TestARelayCannotBackdateACopyOffANewDisk(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		h := newHomes(t, 7, 3)
+		h.offer(h.Amend(func(spec *directory.Spec) { spec.Timing.Window = time.Hour }))
+		key := must.Get(h.put("auditor-0", 1))
+		time.Sleep(mendPause)
+		liar, subject := h.relaysOf(key)[0], h.relaysOf(key)[1]
+		h.lieAt(liar, func(_ context.Context, reply *replica.Reply) {
+			for _, r := range reply.Records {
+				clear(r.Value[:timeSize])
+			}
+		})
+		h.refillFromFirst(subject, liar)
+		time.Sleep(3 * time.Minute)
+		if !slices.Contains(h.holding(key), subject) {
+			t.Error("the new disk has dropped a head of three minutes ago")
+		}
+	})
+}
