@@ -70,6 +70,8 @@ type network struct {
 	mu sync.Mutex
 	// upstream, if set, replaces the view that every auditor is in touch.
 	upstream func(relay string) (auditors, relays []string)
+	// done, if set, says which heads need no receipt.
+	done func(head.Head) bool
 	// judging is how long auditors take over a head.
 	judging time.Duration
 	// exits has, for each head, the relays that auditors got it from.
@@ -100,6 +102,12 @@ func (n *network) locked(do func()) {
 	do()
 }
 
+func (n *network) isDone(h head.Head) bool {
+	var done func(head.Head) bool
+	n.locked(func() { done = n.done })
+	return n.allDone.Load() || done != nil && done(h)
+}
+
 func (n *network) startRelay(i int) {
 	var all []string
 	for _, node := range n.Directory().Auditors() {
@@ -107,7 +115,7 @@ func (n *network) startRelay(i int) {
 	}
 	n.envs[i] = n.Start(relayName(i), func(env host.Env) func(context.Context) {
 		n.mixes[i] = New(env, 16<<20, Hooks{
-			Done:      func(head.Head) bool { return n.allDone.Load() },
+			Done:      n.isDone,
 			Waits:     func(head.Head) bool { return true },
 			Conflicts: func(head.LogID, head.Tree) bool { return false },
 			Receipted: func(e Entry, _ receipt.Receipt) { n.locked(func() { n.receipts[e.Head.ID()]++ }) },

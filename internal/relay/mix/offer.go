@@ -17,19 +17,18 @@ func (m *Mix) next(urgent bool, hasRoom func(head.LogID) bool) (runner.Pending, 
 	if !urgent && len(m.public) > 0 {
 		return <-m.public, true
 	}
-	for {
-		m.pacer.Pace()
-		switch turn, ok := m.backlog.Next(urgent, hasRoom, m.open); {
-		case !ok:
-			return runner.Pending{}, false
-		case turn.Head.IsZero() || m.isDone(turn.Head):
-			m.backlog.End(turn)
-		case clock.Now().UnixNano() < turn.WaitUntil && m.hooks.Waits(turn.Head):
-			m.postpone(turn)
-		default:
-			return m.pendingOf(turn), true
-		}
+	m.pacer.Pace()
+	switch turn, ok := m.backlog.Next(urgent, hasRoom, m.open); {
+	case !ok:
+		return runner.Pending{}, false
+	case turn.Head.IsZero() || m.isDone(turn.Head):
+		m.backlog.End(turn)
+	case clock.Now().UnixNano() < turn.WaitUntil && m.hooks.Waits(turn.Head):
+		m.postpone(turn)
+	default:
+		return m.pendingOf(turn), true
 	}
+	return runner.Pending{}, true
 }
 
 // open returns no head if its key has left the directory.

@@ -19,6 +19,8 @@ const (
 	tripsKept       = 64
 	// While no receipt comes at all, the time between repeats doubles, but no more often than this.
 	mostDoublings = 3
+	// So does the time between one head's offers after quickOffers, whatever the other heads earn.
+	quickOffers = 7
 )
 
 // SourceOptions describes a Source. Times are in beats.
@@ -69,6 +71,8 @@ type flight[Head any] struct {
 	since  int
 	in     *list.List
 	place  *list.Element
+	// due is the earliest time for a repeat that is not free.
+	due int
 }
 
 type offer[Head any] struct {
@@ -131,6 +135,9 @@ func (s *Source[Head]) offer(f *flight[Head], paid bool) Head {
 		delete(s.offers, shift(&f.offers))
 	}
 	f.offers, s.offers[s.sent] = append(f.offers, s.sent), offer[Head]{flight: f, at: s.now, paid: paid}
+	if doublings := len(f.offers) - quickOffers; doublings > 0 {
+		f.due = s.now + s.options.LeastPatience<<min(doublings, mostDoublings)
+	}
 	s.sent++
 	return f.head
 }
@@ -162,6 +169,10 @@ func (s *Source[Head]) again(patience int) (f *flight[Head], paid bool) {
 		}
 		if f = next.Value.(*flight[Head]); s.Wanted != nil && !s.Wanted(f.head) {
 			s.forget(f)
+			continue
+		}
+		if paid && s.now < f.due {
+			s.move(f, f.in)
 			continue
 		}
 		if len(s.turns) > 0 && f.in == s.turns[0] {

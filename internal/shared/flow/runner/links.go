@@ -229,6 +229,8 @@ func (r *Runner) receive(l *link, f *Frame) error {
 	r.stirred.Raise()
 	for road, stage := range peerStages {
 		switch p := f.part(road, stage); {
+		case slices.ContainsFunc(p.Results, isOversize):
+			return peer.ErrMalformed
 		case l.way == flow.Up && p.Limit > 0:
 			l.grantedSince = cmp.Or(l.grantedSince, time.Now())
 			delete(r.failedAt, l.name)
@@ -245,6 +247,9 @@ func (r *Runner) receive(l *link, f *Frame) error {
 	}
 	return nil
 }
+
+// isOversize is true of no honest result. One that fitted no frame would hold up all behind it.
+func isOversize(result flow.Result) bool { return len(result.Receipt) > leastBytes/2 }
 
 func (r *Runner) beginBeatOfLinks() {
 	for _, links := range r.links {

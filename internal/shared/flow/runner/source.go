@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"time"
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/clock"
@@ -20,11 +21,16 @@ import (
 // flightBytes is what a pending head takes beside its own bytes.
 const flightBytes = 512
 
+// longestDraw bounds a beat's time at the backlog. Heads that need no offer of their own take no credit,
+// and no frame leaves meanwhile.
+const longestDraw = Beat * 5 / 2
+
 // A log may have logShare times the room that is free.
 const logShare = 3
 
 // Pending is one of a relay's own heads. Its functions hold up the beat, so they must not wait.
 type Pending struct {
+	// Head is zero if the one whose turn it was needs no offer now.
 	Head head.Head
 	// Done is called once, with a verified receipt that was signed after Backlog returned the head.
 	Done func(receipt.Receipt)
@@ -54,6 +60,7 @@ type source struct {
 	flow   *flow.Source[*flight]
 	// leaving has this beat's new flights.
 	leaving map[head.ID]*flight
+	began   time.Time
 	// room is the bytes that are left for heads without a receipt.
 	room    int
 	byLog   map[head.LogID]int
@@ -106,7 +113,7 @@ func (s *source) beat() (offers []*Offer) {
 		s.closed = false
 		s.flow.Resume()
 	}
-	s.leaving = map[head.ID]*flight{}
+	s.leaving, s.began = map[head.ID]*flight{}, time.Now()
 	for _, f := range s.flow.Beat(s.next) {
 		offers = append(offers, &Offer{Head: f.head.Bytes(), Nonce: s.nonce(s.offered), verified: f.head, lastCarrier: &f.lastCarrier})
 		s.offered++
@@ -119,9 +126,16 @@ func (s *source) beat() (offers []*Offer) {
 
 func (s *source) next() (*flight, bool) {
 	for s.room > 0 {
+		if time.Since(s.began) > longestDraw {
+			s.runner.Wake()
+			break
+		}
 		p, ok := s.runner.options.Backlog(s.road == urgent, s.hasRoom)
 		if !ok {
 			break
+		}
+		if p.Head.IsZero() {
+			continue
 		}
 		s.charge(p, 1)
 		subject := receipt.SubjectOf(p.Head)
