@@ -8,12 +8,10 @@ import (
 )
 
 const (
-	// A rate is sustained if, after the calm's length at that rate, old forks still get out promptly
-	// and nearly all hand-ins are acknowledged. A backlog that grows by a tenth fails that.
-	stepTime, promptly = 12 * time.Second, 3 * time.Second
-	// On top of that, a fork waits for its crowd while up to crowdsWorth clients come to the network.
-	crowdsWorth = 200
-	// Below leastRate, that wait hides any backlog.
+	// A rate is sustained if nearly all hand-ins are acknowledged, and in the step's second half the relays'
+	// backlogs are at some time under shortBacklog of work. A road that takes a tenth too little fails that.
+	stepTime, shortBacklog = 18 * time.Second, 2500 * time.Millisecond
+	// Below leastRate, a step has too few crowds.
 	leastRate = 20
 )
 
@@ -36,17 +34,19 @@ func (o options) measureCapacity(ctx context.Context, oneRelay bool) (best capac
 		if rate < leastRate {
 			return best, fmt.Errorf("the network does not sustain %.0f hand-ins a second", tooMuch)
 		}
-		limit := promptly + time.Duration(crowdsWorth/rate*float64(time.Second))
-		r, err := o.play(ctx, story{before: 1, during: 1, after: 1, length: stepTime, patience: limit, oneRelay: oneRelay}, rate)
+		r, err := o.play(ctx, story{before: 1, during: 1, after: 1, length: stepTime, tail: metricsEvery, oneRelay: oneRelay}, rate)
 		if err != nil {
 			return best, err
 		}
 		step := r.between(calm, calm+stepTime)
-		waits := r.exposures(0, func(f *fork) bool { return !f.refuted && f.at >= calm })
-		if o.verbose {
-			fmt.Printf("at %.0f: %v, old forks out in %.1f s\n", rate, step, quantile(waits, 0.5))
+		backlog := math.Inf(1)
+		for at := calm + stepTime/2; at < calm+stepTime; at += metricsEvery {
+			backlog = min(backlog, r.between(at, at+metricsEvery).backlog/step.receipts)
 		}
-		if step.acknowledged >= 0.99*step.offered && quantile(waits, 0.5) <= limit.Seconds() {
+		if o.verbose {
+			fmt.Printf("at %.0f: %v, a backlog of %.1f s\n", rate, step, backlog)
+		}
+		if step.acknowledged >= 0.99*step.offered && backlog <= shortBacklog.Seconds() {
 			best = capacity{rate, step.receipts}
 		} else {
 			tooMuch = rate

@@ -104,7 +104,7 @@ func (v *verdict) want(met bool, format string, values ...any) {
 // wantOut wants some forks out within a limit, which begins no earlier than since.
 func (v *verdict) wantOut(which string, since, limit time.Duration, among func(*fork) bool) {
 	waits := v.exposures(since, among)
-	v.want(quantile(waits, 1) <= v.slack*limit.Seconds(), "%d %s forks out in %.1f s", len(waits), which, quantile(waits, 1))
+	v.want(worst(waits) <= v.slack*limit.Seconds(), "%d %s forks out in %.1f s", len(waits), which, worst(waits))
 }
 
 func acknowledged(f *fork) bool { return f.answer == durable }

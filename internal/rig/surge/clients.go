@@ -5,10 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"math/rand/v2"
 	"net"
-	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -39,13 +37,6 @@ type fork struct {
 	refuted bool // by the relay's mirror
 	answer  answer
 	held    []time.Duration // since when by each auditor, or zero
-}
-
-func (f *fork) exposure(since time.Duration) float64 {
-	if slices.Contains(f.held, 0) {
-		return math.Inf(1)
-	}
-	return max(0, slices.Max(f.held)-max(since, f.at)).Seconds()
 }
 
 // arrive offers an open load: clients come at random, whether or not earlier ones were answered.

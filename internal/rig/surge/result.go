@@ -17,17 +17,18 @@ type result struct {
 	plan     *plan.Plan
 	usage    []fleet.Usage
 	troubles []string
-	ready    time.Duration // when all nodes were, after the hard time
 
 	mu      sync.Mutex
 	seconds map[time.Duration]*counts
 	forks   []*fork
+	ready   time.Duration // when all nodes were, after the hard time
 }
 
 // counts are for one second, or the means of several. A hand-in counts when it was due.
 type counts struct {
 	offered, acknowledged, toldAtOnce float64
 	receipts, offers, firstOffers     float64
+	backlog                           float64 // heads
 }
 
 func (c counts) String() string {
@@ -40,6 +41,7 @@ func (c *counts) add(more counts, weight float64) {
 	c.acknowledged += weight * more.acknowledged
 	c.toldAtOnce += weight * more.toldAtOnce
 	c.receipts += weight * more.receipts
+	c.backlog += weight * more.backlog
 	c.offers += weight * more.offers
 	c.firstOffers += weight * more.firstOffers
 }
@@ -76,10 +78,24 @@ func (r *result) exposures(since time.Duration, among func(*fork) bool) (waits [
 	defer r.mu.Unlock()
 	for _, f := range r.forks {
 		if among(f) {
-			waits = append(waits, f.exposure(since))
+			waits = append(waits, r.exposureOf(f, since))
 		}
 	}
 	return waits
+}
+
+// exposureOf gives an auditor that was down its time from when it was ready again.
+func (r *result) exposureOf(f *fork, since time.Duration) (seconds float64) {
+	for i, held := range f.held {
+		from := max(since, f.at)
+		if held == 0 {
+			return math.Inf(1)
+		} else if r.isStruck(r.plan.Auditors()[i], f.at) {
+			from = max(from, r.ready)
+		}
+		seconds = max(seconds, (held - from).Seconds())
+	}
+	return seconds
 }
 
 // isStruck reports whether a node was down at a time, or soon after.
@@ -113,13 +129,12 @@ func (r *result) lateGrowth() float64 {
 	return float64(late) / float64(early)
 }
 
-// quantile of no values is NaN, which meets no goal.
-func quantile(values []float64, q float64) float64 {
+// worst of no values is NaN, which meets no goal.
+func worst(values []float64) float64 {
 	if len(values) == 0 {
 		return math.NaN()
 	}
-	slices.Sort(values)
-	return values[int(math.Ceil(q*float64(len(values)-1)))]
+	return slices.Max(values)
 }
 
 func countFinite(values []float64) int {

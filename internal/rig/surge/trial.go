@@ -132,7 +132,9 @@ func (t *trial) drive(ctx context.Context, o options, nodes *fleet.Fleet) error 
 			t.troubles = append(t.troubles, err.Error())
 		}
 	}
+	t.mu.Lock()
 	t.ready = t.now()
+	t.mu.Unlock()
 	end := t.plan.Scenario.Duration.Duration
 	clock.Sleep(ctx, end-t.now())
 	for t.now() < end+t.patience && clock.Sleep(ctx, time.Second) {

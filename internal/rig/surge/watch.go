@@ -72,10 +72,13 @@ func (t *trial) followMetrics(ctx context.Context, n *plan.Node) {
 	last, since := map[string]float64{}, time.Duration(0)
 	for clock.Sleep(ctx, metricsEvery-t.now()%metricsEvery) {
 		page, until := string(get(ctx, "http://"+n.MetricsListen+"/metrics")), t.now().Round(time.Second)
-		growth := func(name string) float64 {
-			_, rest, _ := strings.Cut(page, "\ntreepollen_"+name+"_total ")
+		read := func(name string) (float64, error) {
+			_, rest, _ := strings.Cut(page, "\ntreepollen_"+name+" ")
 			number, _, _ := strings.Cut(rest, "\n")
-			value, err := strconv.ParseFloat(number, 64)
+			return strconv.ParseFloat(number, 64)
+		}
+		growth := func(name string) float64 {
+			value, err := read(name + "_total")
 			if err != nil {
 				return 0
 			}
@@ -86,8 +89,9 @@ func (t *trial) followMetrics(ctx context.Context, n *plan.Node) {
 			return value - before
 		}
 		grown := counts{receipts: growth("mix_receipts"), offers: growth("road_offers"), firstOffers: growth("road_first_offers")}
+		backlog, _ := read("mix_backlog_heads") // A dead relay has none.
 		for length := until - since; since < until; since += time.Second {
-			var part counts
+			part := counts{backlog: backlog}
 			part.add(grown, 1/length.Seconds())
 			t.count(since, part)
 		}
@@ -129,8 +133,8 @@ func (t *trial) printProgress(ctx context.Context) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, f := range t.forks {
-		if f.refuted && t.during > 1 && f.exposure(0) > soon.Seconds() {
-			fmt.Printf("  the refuted fork of %v got %s at %s, and was out in %.1f s\n", f.at, f.answer, f.relay.Name, f.exposure(0))
+		if f.refuted && t.during > 1 && t.exposureOf(f, 0) > soon.Seconds() {
+			fmt.Printf("  the refuted fork of %v got %s at %s, and was out in %.1f s\n", f.at, f.answer, f.relay.Name, t.exposureOf(f, 0))
 		}
 	}
 }
