@@ -47,11 +47,15 @@ func Misnamed(key, own feed.Key, sent, verified []byte) error {
 
 // Open verifies the head in an entry, and its bridge.
 func Open(logs *head.Logs, e feed.Entry) (head.Head, *mirror.Bridge, error) {
+	return OpenKnown(logs, e, head.Head{})
+}
+
+// OpenKnown is Open, but checks no signature if the entry has the very bytes of h, which logs have verified.
+func OpenKnown(logs *head.Logs, e feed.Entry, h head.Head) (head.Head, *mirror.Bridge, error) {
 	body, err := Decode(e.Body)
-	if err != nil {
-		return head.Head{}, nil, err
+	if err == nil && (h.IsZero() || !bytes.Equal(h.Bytes(), body.Checkpoint)) {
+		h, err = logs.Open(body.Checkpoint)
 	}
-	h, err := logs.Open(body.Checkpoint)
 	if err != nil {
 		return head.Head{}, nil, err
 	}

@@ -65,7 +65,7 @@ type page struct {
 	logs   *head.Logs
 	recent []head.Head // by size
 	// latest has the heads that were stored last, which spares their first readers a second check.
-	latest  [8]head.Head
+	latest  [32]keyedHead
 	cover   head.Head
 	bridges []waitingBridge
 	forks   forks
@@ -165,18 +165,31 @@ func (l *Ledger) Lookup(key feed.Key) (head.Head, bool) {
 	if !ok {
 		return head.Head{}, false
 	}
-	logs, h := l.env.Directory.Get().Logs(), head.Head{}
-	l.with(entry.LogOf(key), func(p *page) {
-		if at := slices.IndexFunc(p.latest[:], func(h head.Head) bool { return !h.IsZero() && entry.HeadKey(h) == key }); at >= 0 {
-			h = p.latest[at]
-		}
-	})
-	// A new directory has new logs, and may lack the key.
-	if log, _ := logs.ByID(entry.LogOf(key)); !h.IsZero() && h.Log() == log {
+	logs := l.env.Directory.Get().Logs()
+	if h := l.atHand(logs, key); !h.IsZero() {
 		return h, true
 	}
 	h, _, err := entry.Open(logs, record.Entry)
 	return h, err == nil
+}
+
+type keyedHead struct {
+	key  feed.Key
+	head head.Head
+}
+
+// atHand returns the head of a key if it was stored lately, and verified by these logs.
+func (l *Ledger) atHand(logs *head.Logs, key feed.Key) (h head.Head) {
+	l.with(entry.LogOf(key), func(p *page) {
+		if at := slices.IndexFunc(p.latest[:], func(k keyedHead) bool { return k.key == key }); at >= 0 {
+			h = p.latest[at].head
+		}
+	})
+	// A new directory has new logs, and may lack the key.
+	if log, _ := logs.ByID(entry.LogOf(key)); h.IsZero() || h.Log() != log {
+		return head.Head{}
+	}
+	return h
 }
 
 // OwnCopy returns this node's copy of h if that can stand in for h, and else h.

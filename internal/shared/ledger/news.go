@@ -85,7 +85,7 @@ func (l *Ledger) verify(news *News, logs *head.Logs, e feed.Entry) error {
 		if news.Lane == feed.Unresolved && l.holdsExactly(e) {
 			return nil
 		}
-		h, bridge, err := entry.Open(logs, e)
+		h, bridge, err := entry.OpenKnown(logs, e, l.atHand(logs, entry.As(entry.KindHead, e.Key)))
 		if news.Author == "" && bridge != nil && bridge.From != h.Tree() {
 			bridge = nil // It would let a relay choose the branch.
 		}
@@ -168,7 +168,7 @@ func (l *Ledger) appendHeads(heads []Public) (isNew []bool) {
 			l.metrics.heads.Inc()
 			l.with(p.Head.LogID(), func(page *page) {
 				copy(page.latest[1:], page.latest[:])
-				page.latest[0] = stored[i]
+				page.latest[0] = keyedHead{additions[i].Key, stored[i]}
 			})
 		}
 		l.notePublic(p)
