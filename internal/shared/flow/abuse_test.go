@@ -185,3 +185,15 @@ func TestASlowUrgentRoadGetsFewRepeatsButSoon(t *testing.T) {
 		t.Errorf("%d repeats", repeats)
 	}
 }
+
+func TestALightSendersHeadPassesAFlood(t *testing.T) {
+	h := newCarrier(1000)
+	h.senderOf["a"].limit = 100
+	carry(t, h, "a", make([]int, 100)...)
+	h.Beat()
+	carry(t, h, "b", 7)
+	h.Replied("next", Replies{Limit: 2})
+	if up, _, _ := h.Beat(); len(up) != 1 || !slices.Equal(up[0].Heads, []int{0, 7}) {
+		t.Errorf("sent %v", up)
+	}
+}

@@ -6,7 +6,9 @@ type Job[Head any] struct {
 
 	wayBack
 	bytes, cameAt, draws, drawnAt int
-	released                      bool
+	// round orders it in its link's line.
+	round    uint64
+	released bool
 }
 
 // From names the peer that offered the head.

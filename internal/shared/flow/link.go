@@ -1,6 +1,9 @@
 package flow
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 const (
 	// A head is drawn again once it has waited leastWait beats, and lagsOfWait times the usual lag.
@@ -12,8 +15,12 @@ const (
 
 // link is the sending end of one stream.
 type link[Head any] struct {
-	name        string
+	name string
+	// line has each sender's heads in rounds, one in each. round is that of the last head sent, and latest of each sender's last in line.
 	line        []*Job[Head]
+	round       uint64
+	latest      map[*sender]uint64
+	unsorted    bool
 	sent, limit uint64
 	grantedAt   int
 	unanswered  map[uint64]wayBack
@@ -21,12 +28,26 @@ type link[Head any] struct {
 	oldest uint64
 }
 
+// join lets a light sender's heads pass a flood.
+func (l *link[Head]) join(job *Job[Head]) {
+	if len(l.line) == 0 {
+		clear(l.latest)
+	}
+	job.round = max(l.round, l.latest[job.from]) + 1
+	l.unsorted = l.unsorted || len(l.line) > 0 && job.round < l.line[len(l.line)-1].round
+	l.line, l.latest[job.from] = append(l.line, job), job.round
+}
+
 // send takes the heads that have credit and fit the frame.
 func (l *link[Head]) send(options *Options[Head]) (heads []Head) {
+	if l.unsorted {
+		slices.SortStableFunc(l.line, func(a, b *Job[Head]) int { return cmp.Compare(a.round, b.round) })
+		l.unsorted = false
+	}
 	var jobs []*Job[Head]
 	for len(l.line) > 0 && l.sent+uint64(len(jobs)) < l.limit && options.Fits(l.name, Up, l.line[0].bytes) {
 		if job := shift(&l.line); !job.dropIfOrphaned() {
-			jobs = append(jobs, job)
+			jobs, l.round = append(jobs, job), job.round
 		}
 	}
 	slices.SortFunc(jobs, func(a, b *Job[Head]) int { return options.Order(a.Head, b.Head) })
