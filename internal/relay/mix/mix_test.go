@@ -148,14 +148,14 @@ func TestHeadsDoNotCircleAmongUpstreamRelays(t *testing.T) {
 		ended, began := make(chan bool, 1), time.Now()
 		stream := must.Get(outsider.Net.Open(t.Context(), relayName(1), runner.StreamName, func(*peer.Stream) (peer.Receive, error) {
 			return peer.Decoding(func(f *runner.Frame) error {
-				for _, result := range f.Ordinary.Exit.Results {
+				for _, result := range f.Ordinary.Carrier.Results {
 					ended <- result.Receipt != nil
 				}
 				return nil
 			}), nil
 		}))
 		time.Sleep(2 * runner.Beat)
-		stream.Send(peer.Encode(runner.Frame{Ordinary: runner.Parts{Exit: runner.Part{Offers: []*runner.Offer{{Head: n.log.head(1).Bytes()}}}}}))
+		stream.Send(peer.Encode(runner.Frame{Ordinary: runner.Parts{Carrier: runner.Part{Offers: []*runner.Offer{{Head: n.log.head(1).Bytes()}}}}}))
 		if <-ended || time.Since(began) > 2*time.Second {
 			t.Errorf("the head was given a receipt, or went round for %v", time.Since(began))
 		}

@@ -25,10 +25,9 @@ type Roads struct {
 // NewRoads returns the roads of relays[self], in rows of at most maxColumns. Outside tests, seed
 // must be secret and random.
 func NewRoads(relays []string, self, maxColumns int, seed [32]byte) *Roads {
-	rows := (len(relays) + maxColumns - 1) / maxColumns
 	return &Roads{
 		rand:   rand.New(rand.NewChaCha8(seed)), //nolint:gosec // ChaCha8 is a cryptographic generator.
-		relays: relays, self: self, columns: (len(relays) + rows - 1) / rows,
+		relays: relays, self: self, columns: columnsFor(len(relays), maxColumns),
 	}
 }
 
@@ -37,6 +36,11 @@ func (r *Roads) Columns() int { return r.columns }
 
 // OneRow reports whether each carrier is its own exit, as in a small network.
 func (r *Roads) OneRow() bool { return r.columns == len(r.relays) }
+
+func columnsFor(relays, maxColumns int) int {
+	rows := (relays + maxColumns - 1) / maxColumns
+	return (relays + rows - 1) / rows
+}
 
 // Carrier draws the first hop of one of this relay's heads, which may be the relay itself.
 // Columns are drawn by their size. For a carrier that is not up, the next of its column stands in.

@@ -15,8 +15,12 @@ import (
 const mostDraws = 24
 
 func (m *Mix) allow(at runner.Stage, from string) bool {
-	node, _ := m.env.Directory.Get().Node(from)
-	return node.Role == directory.Relay && at != runner.Home
+	d := m.env.Directory.Get()
+	columnOf := func(name string) int {
+		return slices.IndexFunc(d.Relays(), func(node directory.Node) bool { return node.Name == name }) % columnsFor(len(d.Relays()), MaxColumns)
+	}
+	node, _ := d.Node(from)
+	return node.Role == directory.Relay && at != runner.Home && (at != runner.Exit || columnOf(from) == columnOf(m.env.Self))
 }
 
 func (m *Mix) route(to runner.Stage, _ head.Head, draws int) string {

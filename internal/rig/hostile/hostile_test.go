@@ -281,7 +281,7 @@ func TestLiarsGiveReceiptsThatDoNotVerify(t *testing.T) {
 			for minutes := range 100 {
 				h := s.headFromMinutesAgo(2000 + minutes)
 				offer := frames.OfferOf(h.Bytes())
-				offerer.Offer(s.allies[0], frames.Lane{At: runner.Exit}, frames.Item{Offer: offer, Done: func(encoded []byte) {
+				offerer.Offer(s.allies[0], frames.Lane{At: runner.Carrier}, frames.Item{Offer: offer, Done: func(encoded []byte) {
 					r, err := peer.Decode[receipt.Receipt](encoded)
 					if err == nil && new(receipt.Verifier).VerifyID(env.Directory.Get(), offer.Nonce.Subject(h), r) {
 						good.Add(1)

@@ -92,7 +92,7 @@ func (h *Hop[Head]) CloseFrom(name string) {
 // OpenTo begins a stream to a next hop, in place of any earlier one.
 func (h *Hop[Head]) OpenTo(name string) {
 	h.CloseTo(name)
-	h.linkTo[name] = &link[Head]{name: name, grantedAt: h.now, latest: map[*sender]uint64{}, unanswered: map[uint64]wayBack{}}
+	h.linkTo[name] = &link[Head]{name: name, grantedAt: h.now, latest: map[string]uint64{}, unanswered: map[uint64]wayBack{}}
 	h.links = append(h.links, h.linkTo[name])
 }
 

@@ -19,7 +19,7 @@ type link[Head any] struct {
 	// line has each sender's heads in rounds, one in each. round is that of the last head sent, and latest of each sender's last in line.
 	line        []*Job[Head]
 	round       uint64
-	latest      map[*sender]uint64
+	latest      map[string]uint64
 	unsorted    bool
 	sent, limit uint64
 	grantedAt   int
@@ -33,9 +33,9 @@ func (l *link[Head]) join(job *Job[Head]) {
 	if len(l.line) == 0 {
 		clear(l.latest)
 	}
-	job.round = max(l.round, l.latest[job.from]) + 1
+	job.round = max(l.round, l.latest[job.From()]) + uint64(max(job.Rounds, 1))
 	l.unsorted = l.unsorted || len(l.line) > 0 && job.round < l.line[len(l.line)-1].round
-	l.line, l.latest[job.from] = append(l.line, job), job.round
+	l.line, l.latest[job.From()] = append(l.line, job), job.round
 }
 
 // send takes the heads that have credit and fit the frame.

@@ -99,6 +99,8 @@ func (r *Runner) serve(job *flow.Job[*Offer], stage Stage) {
 		return
 	case r.options.Judge == nil:
 		stage, o.Detours = Exit, o.Detours+1
+		// It takes turns with carriers, each of which stands for a row of relays.
+		job.Rounds = min(len(r.env.Directory.Get().Relays()), MaxColumns)
 	case r.options.Arrived != nil:
 		r.options.Arrived(o.verified, road == urgent)
 	}
