@@ -33,6 +33,9 @@ type Options[Head any] struct {
 	Fits func(peer string, way Way, bytes int) bool
 	// Route draws a head's next hop, after so many draws in vain. It must not look at credit.
 	Route func(h Head, draws int) string
+	// Next, if set, takes the heads for which Route names Self. They stay in their senders' credit and turns.
+	Self string
+	Next *Hop[Head]
 	// Order sorts the heads of a frame, so that their order tells nothing of when or whence they came.
 	Order func(a, b Head) int
 }
@@ -218,6 +221,11 @@ func (h *Hop[Head]) draw() {
 		to := h.options.Route(job.Head, job.draws)
 		if to == Nowhere {
 			job.Answer(nil)
+			return true
+		}
+		if next := h.options.Next; next != nil && to == h.options.Self {
+			job.draws, job.drawnAt = 1, h.now // It waits a beat, as at any other node.
+			next.Forward(job)
 			return true
 		}
 		l := h.linkTo[to]

@@ -48,10 +48,6 @@ const (
 	beatsPerSecond = 12
 	// afterStep lets the mix release a step's heads before the beat.
 	afterStep = Beat / 16
-	// defaultAdvance is about a tenth of a second of one core.
-	defaultAdvance = 1024
-	// In a large network few of a hop's senders are busy, so no more than this many divide its advance.
-	busySenders = 32
 	// leastBytes lets any sender have the largest receipt, which is evidence.
 	leastBytes = 2 << 20
 	// bytesPerHead is about what a usual head and its receipt take.
@@ -120,11 +116,12 @@ func New(env host.Env, options Options) *Runner {
 	// Each half serves two: the source and the first hop, or the two stages of a role.
 	half, relays, auditors := options.Memory/roads/2, len(env.Directory.Get().Relays()), len(env.Directory.Get().Auditors())
 	senders := [stages]int{Carrier: relays, Exit: 1 + relays/MaxColumns, Entry: min(relays, 2*relays/max(auditors, 1)+1), Home: max(auditors, 1)}
-	advance := max(cmp.Or(options.Advance, defaultAdvance), 0)
+	advance := max(cmp.Or(options.Advance, measureAdvance(env)), 0)
 	for road := range roads {
 		r.hops[road][own] = r.newHop(road, own, half/2, advance)
-		for stage := Carrier; stage < stages; stage++ {
-			r.hops[road][stage] = r.newHop(road, stage, half/2/senders[stage], advance/min(senders[stage], busySenders))
+		for stage := Home; stage > own; stage-- {
+			among := [roads]int{urgent: busySenders, ordinary: min(senders[stage], busySenders)}[road]
+			r.hops[road][stage] = r.newHop(road, stage, half/2/senders[stage], advance/among)
 		}
 		if options.Backlog != nil {
 			r.sources = append(r.sources, r.newSource(road, [roads]int{urgent: half / 2, ordinary: half * 3 / 2}[road]))
@@ -138,7 +135,12 @@ func New(env host.Env, options Options) *Runner {
 
 func (r *Runner) newHop(road int, stage Stage, bytesEach, advance int) *flow.Hop[*Offer] {
 	bytesEach = max(bytesEach, leastBytes)
+	var exit *flow.Hop[*Offer]
+	if stage == Carrier {
+		exit = r.hops[road][Exit]
+	}
 	return flow.NewHop(flow.Options[*Offer]{
+		Self: r.env.Self, Next: exit,
 		Share: bytesEach / bytesPerHead, Bytes: bytesEach, Advance: advance,
 		Size:  func(o *Offer) int { return len(o.Head) },
 		Order: func(a, b *Offer) int { return bytes.Compare(a.Nonce[:], b.Nonce[:]) },
