@@ -3,7 +3,7 @@
 **Problem.** Overload outlasts its cause (K48, K70, U3). Each hop gives a head up after 8 s and ignores its late receipt, so delay makes work:
 auditors got 620 heads a second and signed 130 receipts. Tuning the brake did not help, since its floor holds for each log and relay.
 
-**Decision.** `internal/shared/flow` is the core of the replacement. [Streams, a runner and a backlog](road-streams-and-runner.md) go round it. No node uses any of them yet. The core has five mechanisms:
+**Decision.** `internal/shared/flow` is the core of the replacement. [Streams, a runner and a backlog](road-streams-and-runner.md) go round it. This entry is from before any node used them. The core has five mechanisms:
 
 1. A sender's credit is five beats of its own recent pace at that hop, plus one, within a share of heads and bytes.
 2. Every queue on the road is first in, first out. Fairness comes from the credit, and from the order of the backlog at the head's own relay.
@@ -89,15 +89,4 @@ Each drop costs an urgent fork 15 beats. At 250 ms two drops use up its 10 s, an
 - A liar's large false receipts can push out a true one with evidence, whose head is then offered again.
 - Two stalling exits in a column of four stop its carrier, which its senders then pass by.
 
-## Left to wire
-
-1. **Streams.** Add `peer.Streamer` to `peer.Network`, and `AcceptStream` to every wrapper of a network or handler (`daemon.Wrap`, the simulation, the hostile relays). Then drop `Options.Streams`.
-2. **One `runner.Runner` for each node,** with `Memory` from the node's limit. `Allow` and `Route` come from the mix's grid at relays, and from the placement at auditors, where later draws must reach stand-ins. `Conflicts` asks the mirror.
-3. **Pooled crowds are not built.** A frame has no counterpart of `hop.Part.Note`, and a carrier forwards at once. It needs a field in `frame`, and a hook in `serve` that releases a job and forwards it once its crowd is there. The promise of 50 clients rests on this.
-4. **The relay.** Open a `backlog.Backlog` for each road, under a new space of `kv`. The mix adds a head once it has its crowd, and calls `Wake`. `Options.Backlog` opens the next entry, and `Done` removes it and tells custody and tickets.
-   The mix must still merge equal heads, move a head that begins to conflict to the urgent road, and add again one whose receipt is `Undeposited`. A hand-in may share only an offer that leaves after it.
-5. **The door** admits by `Backlog.Len` over the pace of `Done`, with a share for each client: the backlog's own budget is first come, first served. It does no work for a client that has left. None of this is built.
-6. **The auditor.** `Judge` does the work that needs a core, bounds the jobs that wait for a log or a disk, and signs `Job.Subject`. A look-up for kept heads belongs before `Logs().Open` in `serve`, where `hop.Inbox` has a cache and the runner has none.
-7. **U2.** Receipts name an offer's nonce, so the entry can no longer give one to several relays. Whatever checks a receipt later must be given its subject, which `Done` does not pass yet.
-8. **Delete** `shared/hop` but for `Claim` and what other packages borrow, the notices, `receipt.Freshness`, the mix's brake, windows, flights and `Roads`, the auditors' windows and loads, and `byCalls` in the runner's benchmark.
-9. **Status and proof.** The runner has no metrics. The simulation needs a cost for CPU, and the hostile relays and the mix's study must speak frames. Then come the overload runs on real processes, and the marks of K48, U2 and U3 can go.
+[The switch](road-switch.md) says what became of these weak points, and what changed once nodes used the core.

@@ -1,6 +1,6 @@
 # Streams, the runner and the backlog
 
-**Problem.** [Flow control](road-flow-control.md) has no I/O. It needs an ordered stream for each link, something that beats and verifies, and a backlog that outgrows memory. These are built and tested. No node uses them yet.
+**Problem.** [Flow control](road-flow-control.md) has no I/O. It needs an ordered stream for each link, something that beats and verifies, and a backlog that outgrows memory. These are built and tested. This entry is from before [the switch](road-switch.md), which changed the backlog.
 The options below were weighed by reasoning, and only the chosen ones were built.
 
 ## Streams (`machine/peer`)

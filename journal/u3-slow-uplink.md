@@ -22,3 +22,9 @@ Ending the lease for a long backlog would set heirs to work, and show them the h
 
 **Tests.** `TestARelayThatAnswersButCannotSendLosesItsLease` and `TestARelayWithTooFewCustodiansKeepsItsLease` (custody); `TestASlowUplinkKeepsNoForkFromTheAuditors` (sim, long);
 `TestLargeHeadsBehindASlowUplinkGetOutInTenMinutes` (sim). `TestAFullBacklogBehindASlowUplinkGetsOutInTenMinutes` (sim) shows what is left, and is marked as expected to fail.
+
+## On the new road
+
+At first it was worse: 123 of the 500 heads and 306 of the 1,000 were still in after ten minutes. A frame of 512 KiB needs over 10 s there, which ends its stream as silent.
+A link's first frame now ends at 64 KiB. That doubles while full frames leave within a beat, and halves for each half second that one takes. Both tests pass, and the mark is gone.
+A link that cannot carry its backlog in ten minutes still keeps it.
