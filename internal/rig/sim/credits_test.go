@@ -48,7 +48,7 @@ func creditsSeen(t *testing.T, pending int) (seen []string) {
 		if pending > 0 {
 			heads[0] = w.Open(log.Fork(fmt.Sprint("victim", second), firstSize-3).Sign(firstSize).Note)
 		}
-		part := runner.Parts{Exit: runner.Part{Offers: []*runner.Offer{frames.OfferOf(probe)}}}
+		part := runner.Parts{Carrier: runner.Part{Offers: []*runner.Offer{frames.OfferOf(probe)}}}
 		link.Send(peer.Encode(runner.Frame{Urgent: part, Ordinary: part}))
 		if got := w.giveAll(victim, heads); got[api.Durable] != pending {
 			t.Fatal(got)

@@ -46,13 +46,14 @@ type sender struct {
 	results []Result
 	// advance is credit beyond its pace, up to mostAdvance, so that a round's heads pass a calm road at once.
 	advance, mostAdvance int
+	isSource             bool
 	now                  int
 }
 
 // noteLeaving ends the advance with the first head that had to queue. Each that did not earns some back.
 func (s *sender) noteLeaving(cameAt int) {
 	s.left++
-	if s.advance = min(s.advance+1, s.mostAdvance); s.now-cameAt > horizon {
+	if s.advance = min(s.advance+1, s.mostAdvance); s.now-cameAt > horizon && !s.isSource {
 		s.advance = 0
 	}
 }

@@ -27,6 +27,8 @@ type Options[Head any] struct {
 	Share, Bytes int
 	// Advance is the credit that a sender has beyond its pace, while its heads do not queue.
 	Advance int
+	// First is set at a relay's own hop, where the advance never ends: the source has its window.
+	First bool
 	// Size is a head's bytes.
 	Size func(Head) int
 	// Fits takes room in this beat's frame to a peer, if that can be sent and has any.
@@ -36,6 +38,8 @@ type Options[Head any] struct {
 	// Next, if set, takes the heads for which Route names Self. They stay in their senders' credit and turns.
 	Self string
 	Next *Hop[Head]
+	// SameLog, if set, lets logs take turns among one sender's heads.
+	SameLog func(a, b Head) bool
 	// Order sorts the heads of a frame, so that their order tells nothing of when or whence they came.
 	Order func(a, b Head) int
 }
@@ -66,7 +70,7 @@ func (h *Hop[Head]) OpenFrom(name string) {
 	if h.heldFor[name] == nil {
 		h.heldFor[name] = &holding{room: h.options.Bytes}
 	}
-	h.senderOf[name] = &sender{name: name, held: h.heldFor[name], advance: h.options.Advance, mostAdvance: h.options.Advance}
+	h.senderOf[name] = &sender{name: name, held: h.heldFor[name], advance: h.options.Advance, mostAdvance: h.options.Advance, isSource: h.options.First}
 	h.senders = append(h.senders, h.senderOf[name])
 }
 
@@ -230,7 +234,7 @@ func (h *Hop[Head]) draw() {
 		}
 		l := h.linkTo[to]
 		if job.draws, job.drawnAt = job.draws+1, h.now; l != nil {
-			l.join(job)
+			l.join(job, h.options.SameLog)
 		}
 		return l != nil
 	})

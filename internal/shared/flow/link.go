@@ -11,6 +11,8 @@ const (
 	// The usual lag leaves out the slowest link in this many. More would let a liar that is
 	// generous with credit collect the heads of slower, honest links, and learn their relay.
 	slowestIn = 5
+	// A wait of fewRounds is not worth a search of the line.
+	fewRounds = 2
 )
 
 // link is the sending end of one stream.
@@ -29,13 +31,31 @@ type link[Head any] struct {
 }
 
 // join lets a light sender's heads pass a flood.
-func (l *link[Head]) join(job *Job[Head]) {
+func (l *link[Head]) join(job *Job[Head], sameLog func(a, b Head) bool) {
 	if len(l.line) == 0 {
 		clear(l.latest)
 	}
 	job.round = max(l.round, l.latest[job.From()]) + uint64(max(job.Rounds, 1))
 	l.unsorted = l.unsorted || len(l.line) > 0 && job.round < l.line[len(l.line)-1].round
 	l.line, l.latest[job.From()] = append(l.line, job), job.round
+	if sameLog != nil && job.round-l.round > fewRounds {
+		l.advanceIfOnlyOfItsLog(job, sameLog)
+	}
+}
+
+// advanceIfOnlyOfItsLog gives the newest job its sender's next turn. The sender gains none.
+func (l *link[Head]) advanceIfOnlyOfItsLog(job *Job[Head], sameLog func(a, b Head) bool) {
+	earlier := slices.Backward(l.line[:len(l.line)-1])
+	for _, other := range earlier {
+		if other.from == job.from && sameLog(other.Head, job.Head) {
+			return
+		}
+	}
+	for _, other := range earlier {
+		if other.from == job.from && other.round < job.round {
+			other.round, job.round, l.unsorted = job.round, other.round, true
+		}
+	}
 }
 
 // send takes the heads that have credit and fit the frame.

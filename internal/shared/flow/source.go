@@ -89,7 +89,7 @@ const offersKept = 32
 
 // NewSource returns a Source with no credit.
 func NewSource[Head any](options SourceOptions) *Source[Head] {
-	return &Source[Head]{options: options, offers: map[uint64]offer[Head]{}, refused: map[any]*list.List{}, repeats: freeOffers + 1, window: window{best: firstBest}}
+	return &Source[Head]{options: options, offers: map[uint64]offer[Head]{}, refused: map[any]*list.List{}, repeats: freeOffers + 1}
 }
 
 // Beat returns the heads to offer now. It calls backlog only for heads that it can send at once.
@@ -100,10 +100,10 @@ func (s *Source[Head]) Beat(backlog func() (Head, bool)) (heads []Head) {
 	var early []*flight[Head]
 	for s.sent < s.limit {
 		f, paid := s.again(patience)
-		if f == nil && s.Len() < s.options.Room && s.waiting.Len() < s.window.size() {
+		if f == nil && s.Len() < s.options.Room && s.window.admits(s.waiting.Len()) {
 			if head, ok := backlog(); ok {
 				f = &flight[Head]{head: head}
-				s.flights++
+				s.flights, s.window.unspent = s.flights+1, 0
 			}
 		}
 		if f == nil {

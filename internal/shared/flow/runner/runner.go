@@ -141,9 +141,10 @@ func (r *Runner) newHop(road int, stage Stage, bytesEach, advance int) *flow.Hop
 	}
 	return flow.NewHop(flow.Options[*Offer]{
 		Self: r.env.Self, Next: exit,
-		Share: bytesEach / bytesPerHead, Bytes: bytesEach, Advance: advance,
-		Size:  func(o *Offer) int { return len(o.Head) },
-		Order: func(a, b *Offer) int { return bytes.Compare(a.Nonce[:], b.Nonce[:]) },
+		Share: bytesEach / bytesPerHead, Bytes: bytesEach, Advance: advance, First: stage == own,
+		Size:    func(o *Offer) int { return len(o.Head) },
+		SameLog: func(a, b *Offer) bool { return a.verified.LogID() == b.verified.LogID() },
+		Order:   func(a, b *Offer) int { return bytes.Compare(a.Nonce[:], b.Nonce[:]) },
 		Fits: func(name string, way flow.Way, bytes int) bool {
 			return stage == own && way == flow.Down || r.links[way][name].fits(road, stage, bytes)
 		},
