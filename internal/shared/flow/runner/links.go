@@ -236,6 +236,9 @@ func (r *Runner) receive(l *link, f *Frame) error {
 			delete(r.failedAt, l.name)
 			r.openTo(l, road, stage-1)
 			r.hops[road][stage-1].Replied(l.name, flow.Replies{Results: p.Results, Limit: p.Limit})
+			if r.options.Dropped != nil && slices.ContainsFunc(p.Results, func(r flow.Result) bool { return r.Receipt == nil }) {
+				r.options.Dropped(l.name)
+			}
 		case slices.Contains(p.Offers, nil):
 			return peer.ErrMalformed
 		case l.way == flow.Down && len(p.Offers) > 0:
