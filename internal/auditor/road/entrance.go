@@ -2,7 +2,6 @@ package road
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -20,26 +19,23 @@ import (
 // forksOfLog bounds the forks that wait to be exposed at the entry. Their homes expose the others.
 const forksOfLog = 64
 
-// passedByFor outlasts some of a relay's repeats, which would else all meet the home that has failed their head.
-const passedByFor = time.Minute
-
 // entrance takes heads from relays.
 type entrance struct {
 	env   host.Env
 	judge *judge.Judge
 	forks *gathering[head.Head]
+	homes ranking
 
-	mu        sync.Mutex
-	exposing  map[head.LogID][]head.ID
-	counts    map[head.LogID]int
-	last      time.Time
-	droppedAt map[string]time.Time
+	mu       sync.Mutex
+	exposing map[head.LogID][]head.ID
+	counts   map[head.LogID]int
+	last     time.Time
 }
 
 func newEntrance(env host.Env, j *judge.Judge) *entrance {
 	return &entrance{
-		env: env, judge: j, forks: newGathering[head.Head](1),
-		exposing: map[head.LogID][]head.ID{}, counts: map[head.LogID]int{}, droppedAt: map[string]time.Time{},
+		env: env, judge: j, forks: newGathering[head.Head](1), homes: ranking{},
+		exposing: map[head.LogID][]head.ID{}, counts: map[head.LogID]int{},
 	}
 }
 
@@ -77,16 +73,5 @@ func (e *entrance) run(ctx context.Context) {
 // can stand in, so that a fork gets out where no home can be reached.
 func (e *entrance) route(_ runner.Stage, h head.Head, draws int) string {
 	homes := append(home.Of(e.env.Directory.Get(), home.SpotOf(h.LogID(), h.Size()), home.Copies, e.judge.Homes.Up), e.env.Self)
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	maps.DeleteFunc(e.droppedAt, func(_ string, at time.Time) bool { return time.Since(at) > passedByFor })
-	slices.SortStableFunc(homes, func(a, b string) int { return e.droppedAt[a].Compare(e.droppedAt[b]) })
-	return homes[draws%len(homes)]
-}
-
-// dropped puts a home last. It may take heads, yet be unable to reach the disks for their copies.
-func (e *entrance) dropped(by string) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	e.droppedAt[by] = time.Now()
+	return e.homes.draw(homes, draws)
 }

@@ -30,7 +30,7 @@ type Road struct {
 func New(env host.Env, j *judge.Judge) *Road {
 	e, d := newEntrance(env, j), newDesk(env, j)
 	return &Road{entry: e, desk: d, runner: runner.New(env, runner.Options{
-		Memory: memory, Allow: e.allow, Route: e.route, Dropped: e.dropped, Conflicts: e.conflicts, Arrived: e.arrived, Judge: d.take,
+		Memory: memory, Allow: e.allow, Route: e.route, Ended: e.homes.ended, Conflicts: e.conflicts, Arrived: e.arrived, Judge: d.take,
 	})}
 }
 

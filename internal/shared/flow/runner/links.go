@@ -236,8 +236,8 @@ func (r *Runner) receive(l *link, f *Frame) error {
 			delete(r.failedAt, l.name)
 			r.openTo(l, road, stage-1)
 			r.hops[road][stage-1].Replied(l.name, flow.Replies{Results: p.Results, Limit: p.Limit})
-			if r.options.Dropped != nil && slices.ContainsFunc(p.Results, func(r flow.Result) bool { return r.Receipt == nil }) {
-				r.options.Dropped(l.name)
+			if r.options.Ended != nil {
+				r.tellEnds(l.name, p.Results)
 			}
 		case slices.Contains(p.Offers, nil):
 			return peer.ErrMalformed
@@ -253,6 +253,14 @@ func (r *Runner) receive(l *link, f *Frame) error {
 
 // isOversize is true of no honest result. One that fitted no frame would hold up all behind it.
 func isOversize(result flow.Result) bool { return len(result.Receipt) > leastBytes/2 }
+
+func (r *Runner) tellEnds(by string, results []flow.Result) {
+	for _, result := range results {
+		if !result.Interim {
+			r.options.Ended(by, result.Receipt != nil)
+		}
+	}
+}
 
 func (r *Runner) beginBeatOfLinks() {
 	for _, links := range r.links {

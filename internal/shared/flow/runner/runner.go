@@ -54,7 +54,7 @@ const (
 	bytesPerHead = 2 << 10
 )
 
-// Options describes a node's part in the road. Allow, Route and Dropped are called with a lock held.
+// Options describes a node's part in the road. Allow, Route and Ended are called with a lock held.
 type Options struct {
 	// Memory is about the bytes that heads and receipts may take.
 	Memory int
@@ -66,8 +66,8 @@ type Options struct {
 	// Route draws the node for a head's next stage, after so many draws in vain. It may name this node,
 	// or none. A relay that is offered a head at Entry passes it on as an exit does.
 	Route func(to Stage, h head.Head, draws int) string
-	// Dropped, if set, is told of a next hop that has ended an offer without a receipt.
-	Dropped func(by string)
+	// Ended, if set, is told of each offer that a next hop has ended.
+	Ended func(by string, receipted bool)
 	// Conflicts says whether a head goes on by the urgent road. A peer's opinion lasts one hop.
 	Conflicts func(head.Head) bool
 
