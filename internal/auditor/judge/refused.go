@@ -87,6 +87,16 @@ func (j *Judge) refusedLinks(key feed.Key) (links []mirror.Bridge) {
 	return links
 }
 
+// hasRefusedLinks spares most logs a scan for each open head.
+func (j *Judge) hasRefusedLinks(log head.LogID) (has bool) {
+	prefix := kv.Key(kv.SpaceJudge, entry.Prefix(entry.KindRefused, log))
+	j.env.Store.Scan(prefix, kv.End(prefix), func(_, _ []byte) bool {
+		has = true
+		return false
+	})
+	return has
+}
+
 // dropRefused has b delete a head's links, and returns them. It needs j.deciding.
 func (j *Judge) dropRefused(b *kv.Batch, key feed.Key) []mirror.Bridge {
 	links := j.refusedLinks(key)

@@ -175,12 +175,23 @@ func (j *Judge) examineLinks(log head.LogID, keys []feed.Key) {
 	conflicts := func(prefix mirror.Bridge) bool {
 		return prefix.From != prefix.To && j.Check(log, prefix.From) == ledger.Conflicting
 	}
+	if len(keys) == 0 || !j.HasRoomForEvidence(log) {
+		return
+	}
+	anyRefused := j.hasRefusedLinks(log)
 	for _, key := range keys {
 		record, held := j.Feed.Get(key)
-		if _, pinned := j.Opponent(key); !held || pinned || !j.HasRoomForEvidence(log) {
+		if !held {
 			continue
 		}
-		if prefixes := j.heldPrefixes(record); slices.ContainsFunc(prefixes, conflicts) {
+		prefixes := prefixesOf([]mirror.Bridge{linkIn(record)})
+		if anyRefused {
+			prefixes = j.heldPrefixes(record)
+		}
+		if !slices.ContainsFunc(prefixes, conflicts) {
+			continue
+		}
+		if _, pinned := j.Opponent(key); !pinned && j.HasRoomForEvidence(log) {
 			if h, ok := j.Lookup(key); ok {
 				j.refute(h, prefixes)
 			}
