@@ -84,3 +84,18 @@ func TestARelayCannotBackdateACopyOffANewDisk(t *testing.T) {
 		}
 	})
 }
+
+func TestARelayCannotFillAnothersRoomWithUnstampedHeads(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		h := newHomes(t, 3, 3)
+		h.budget = 120_000
+		h.boot("relay-0")
+		h.awaitRestored(lostAfter, "relay-0")
+		for size := range int64(100) {
+			_ = h.bring("relay-1", "relay-0", recordOf(Judged{Head: log.Head(head.Tree{N: 1 + size})})) // Most find no room.
+		}
+		if kept := h.keepers["auditor-0"].Keep(t.Context(), []Judged{{Head: log.Head(head.Tree{N: 1000})}}); kept[0].Outcome != Deposited {
+			t.Error("the log's next head without a proof gets no receipt")
+		}
+	})
+}

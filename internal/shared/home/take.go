@@ -101,6 +101,7 @@ func (k *Keeper) take(ctx context.Context, from string, records []replica.Record
 	spent := len(records) > 0 && k.room.isLimited() && k.isCrowded() && k.env.Store.Size() > k.env.Budget()
 	k.locked(func() {
 		k.room.spent = spent
+		k.limitUnstamped(offers, all)
 		k.limitFormer(offers, all)
 		put(offers)
 	})
@@ -117,6 +118,19 @@ func (k *Keeper) take(ctx context.Context, from string, records []replica.Record
 func (k *Keeper) isCrowded() (crowded bool) {
 	k.locked(func() { crowded = k.room.isCrowded() })
 	return crowded
+}
+
+// limitUnstamped keeps a liar from filling a complete relay's room with any old heads. Auditors take them all, and stamp them.
+func (k *Keeper) limitUnstamped(offers []replica.Offer, all []checked) {
+	open := k.room.open
+	for i, c := range all {
+		if !k.room.isLimited() || offers[i].Err != nil || c.vouched || !k.replica.Complete(offers[i].Key[0]) {
+			continue
+		}
+		if open += c.openSize(); open > k.room.budget/openShare/formerShare {
+			offers[i].Err = replica.ErrNotYet
+		}
+	}
 }
 
 // limitFormer holds back heads under keys that have left the directory. They still go to new disks, since a key
