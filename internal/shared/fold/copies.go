@@ -91,7 +91,7 @@ func (f *Folder) copySettled(ctx context.Context) {
 		}
 		// A head waits for the next, so that the proof in its copy leads there.
 		due := slices.DeleteFunc(slices.Clone(waiting), f.isNewest)
-		slices.Reverse(due) // Heads for which the safes have no room must not hold up new ones.
+		slices.Reverse(due) // Heads for which relays have no room must not hold up new ones.
 		for keys := range slices.Chunk(due, pageSize) {
 			// The first pass tries all: a head that fails is still among this auditor's copies, which relays wait for.
 			if f.secure(ctx, keys); f.copied.Load() && !slices.ContainsFunc(keys, f.isSecured) {

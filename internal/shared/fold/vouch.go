@@ -44,7 +44,7 @@ func (f *Folder) vouch(ctx context.Context, from string, trees []Tree) ([]bool, 
 	return kept, nil
 }
 
-// keepsUnresolved says for each tree whether this auditor has an unresolved head of it, and has put that in relays' safes.
+// keepsUnresolved says for each tree whether this auditor has an unresolved head of it, and has put that in the store.
 func (f *Folder) keepsUnresolved(ctx context.Context, trees []Tree) []bool {
 	keys, kept := make([]feed.Key, len(trees)), make([]bool, len(trees))
 	var lacking []feed.Key
