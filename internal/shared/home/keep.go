@@ -62,6 +62,7 @@ type Kept struct {
 type errand struct {
 	replica.Record
 	*Kept
+	stamped        replica.Record // for relays
 	proven, gained bool
 	tried, took    []string
 	full           int
@@ -91,7 +92,7 @@ func (k *Keeper) Keep(ctx context.Context, heads []Judged) []Kept {
 			e.Outcome = Deposited
 		}
 	}
-	k.post(slices.DeleteFunc(errands, func(e *errand) bool { return !e.proven || !e.gained }))
+	k.post(slices.DeleteFunc(errands, func(e *errand) bool { return !e.gained }))
 	return kept
 }
 
@@ -140,13 +141,16 @@ func (k *Keeper) keepAtAuditors(ctx context.Context, l *layout, errands []*erran
 		if bytes.IndexByte(l.own, e.Key[0]) >= 0 {
 			return Copies
 		}
-		k.peers.stirred.Raise() // This auditor will let its copy go.
+		k.peers.standIn()
 		return Copies + 1
 	})
 }
 
 // spread pushes each record to the first nodes of a role that take it, until it is at as many as it wants.
 func (k *Keeper) spread(ctx context.Context, l *layout, errands []*errand, role directory.Role, wants func(*errand) int) {
+	if role == directory.Relay {
+		k.stampErrands(errands)
+	}
 	for ctx.Err() == nil {
 		parts := map[string][]*errand{}
 		for _, e := range errands {
@@ -164,13 +168,26 @@ func (k *Keeper) spread(ctx context.Context, l *layout, errands []*errand, role 
 		}
 		sending.Wait()
 	}
-	for _, e := range errands {
-		for _, name := range l.Shards(role)[e.Key[0]].Present {
-			if (e.gained || e.IsNew) && e.full <= l.edition.Liars && !slices.Contains(e.took, name) {
-				k.peers.owe(name)
-			}
-		}
+}
+
+// stampErrands sorts them, since neighbours share their relays, which then check few signatures.
+func (k *Keeper) stampErrands(errands []*errand) {
+	slices.SortFunc(errands, func(a, b *errand) int { return bytes.Compare(a.Key, b.Key) })
+	errands = slices.DeleteFunc(slices.Clone(errands), func(e *errand) bool { return e.stamped.Key != nil })
+	records := make([]replica.Record, len(errands))
+	for i, e := range errands {
+		records[i] = e.Record
 	}
+	for i, stamped := range k.stamp(records) {
+		errands[i].stamped = stamped
+	}
+}
+
+func (l *layout) recordFor(to string, e *errand) replica.Record {
+	if l.isAuditor(to) {
+		return e.Record
+	}
+	return e.stamped
 }
 
 func (k *Keeper) nextHolders(l *layout, e *errand, role directory.Role, wanted int) []string {
@@ -189,10 +206,10 @@ func (k *Keeper) nextHolders(l *layout, e *errand, role directory.Role, wanted i
 func (k *Keeper) deliver(ctx context.Context, l *layout, to string, errands []*errand, mu *sync.Mutex) {
 	p, limit := push{}, callLimit
 	for _, e := range errands {
-		p.Records, p.Repeats = append(p.Records, e.Record), p.Repeats || !e.IsNew
+		p.Records, p.Repeats = append(p.Records, l.recordFor(to, e)), p.Repeats || !e.IsNew
 	}
 	if !l.isAuditor(to) {
-		p.Records, limit = k.stamp(p.Records), relayLimit
+		limit = relayLimit
 	}
 	refused, err := k.send(ctx, to, p, limit)
 	if err != nil {
@@ -234,7 +251,8 @@ func (k *Keeper) send(ctx context.Context, to string, p push, limit time.Duratio
 }
 
 func (k *Keeper) serveKeep(ctx context.Context, from string, p push) (refused []int, err error) {
-	if !k.layout().isAuditor(from) {
+	l := k.layout()
+	if !l.isAuditor(from) {
 		return nil, errors.New("only auditors push copies")
 	}
 	var lacking []replica.Record
@@ -259,6 +277,8 @@ func (k *Keeper) serveKeep(ctx context.Context, from string, p push) (refused []
 	for i, o := range offers {
 		if o.Err != nil {
 			refused = append(refused, places[i])
+		} else if o.Gained && bytes.IndexByte(l.own, o.Key[0]) < 0 {
+			k.peers.standIn()
 		}
 	}
 	if !p.Unhurried {

@@ -11,6 +11,7 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/bubble"
+	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/host/hosttest"
 	"keelstone.example/treepollen/internal/machine/kv"
@@ -130,6 +131,33 @@ func TestBusyHoldersCompareNothingAndRelaysGetFewMessages(t *testing.T) {
 		if at := h.holding(last); pulls.Load() > 0 || pushes.Load() > 32 || len(at) != 6 {
 			t.Errorf("a minute costs %d pulls, and %d pushes to a relay; the last head is at %v", pulls.Load(), pushes.Load(), at)
 		}
+	})
+}
+
+func TestAHomeThatIsTooSlowForPushesGetsThemLaterAndNobodyCompares(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		h := newHomes(t, 3, 5)
+		time.Sleep(2 * time.Minute)
+		ring := h.ring(2)
+		for name, k := range h.keepers {
+			pull.Handle(k.env.Mux, func(ctx context.Context, from string, request replica.Request) (replica.Reply, error) {
+				t.Errorf("%s compares with %s", from, name)
+				return k.servePull(ctx, from, request)
+			})
+		}
+		slow := h.keepers[ring[1]]
+		keep.Handle(slow.env.Mux, func(ctx context.Context, from string, p push) ([]int, error) {
+			if !clock.Sleep(ctx, callLimit+time.Second) {
+				return nil, ctx.Err()
+			}
+			return slow.serveKeep(ctx, from, p)
+		})
+		for size := range int64(20) {
+			h.keys = append(h.keys, must.Get(h.put(ring[0], 1+size)))
+			time.Sleep(time.Second)
+		}
+		time.Sleep(lostAfter)
+		h.expectAtHomes()
 	})
 }
 

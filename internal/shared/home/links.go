@@ -73,7 +73,7 @@ func (k *Keeper) serveGreet(_ context.Context, from string, g greeting) (welcome
 		w.Unsure = s.unsure
 	}
 	k.peers.with(from, func(a *acquaintance) {
-		if w.Owed = a.owed; g.State != a.greeted {
+		if w.Owed, a.greetedAt = a.owed, time.Now(); g.State != a.greeted {
 			a.greeted = g.State
 			a.called.Raise()
 		}
@@ -113,11 +113,14 @@ func (k *Keeper) tendLinks(ctx context.Context) {
 			k.appoint(l, lost, reported, doubt)
 		}
 		names := only(k.peers.all(func(a *acquaintance) bool { return a.reported || a.downFor() > 0 }), isListed)
-		pause := time.Minute
-		if k.review(); len(names) > 0 || !k.isSure() {
+		pause, lingers := time.Minute, k.peers.lingers()
+		if k.review(); len(names) > 0 || lingers || !k.isSure() {
 			pause = probePause
 		}
-		k.locked(func() { names = append(names, k.replica.Peers()...) })
+		k.locked(func() {
+			k.replica.Linger(lingers)
+			names = append(names, k.replica.Peers()...)
+		})
 		for name, stop := range stops {
 			if !slices.Contains(names, name) {
 				stop()

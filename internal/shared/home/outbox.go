@@ -1,28 +1,34 @@
 package home
 
 import (
-	"bytes"
 	"context"
 	"slices"
 	"sync"
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/clock"
-	"keelstone.example/treepollen/internal/shared/directory"
-	"keelstone.example/treepollen/internal/shared/replica"
 )
 
 const (
 	// postPause makes few and large messages of the proven heads that go to relays.
 	postPause = 2 * time.Second
-	postLimit = 10 * time.Second
+	postLimit = time.Minute
+	// maxWaiting bounds the bytes for one holder. Past it, that one must find what it lacks by comparing.
+	maxWaiting = 4 << 20
 )
 
-// outbox has the proven heads that three disks have, and their relays not yet.
+// outbox has the heads that are safe, for the holders that lack them: the relays of proven ones, and any that were passed by.
 type outbox struct {
 	mu      sync.Mutex
 	errands []*errand
+	queues  map[string]*queue
 	filled  clock.Signal
+}
+
+// queue is what waits for one holder. A slow one only gets larger messages.
+type queue struct {
+	push
+	bytes int
 }
 
 func (k *Keeper) post(errands []*errand) {
@@ -33,51 +39,80 @@ func (k *Keeper) post(errands []*errand) {
 	}
 }
 
-// emptyOutbox sends each head once. A relay that misses some is told so, and pulls them.
 func (k *Keeper) emptyOutbox(ctx context.Context) {
 	var sending sync.WaitGroup
 	defer sending.Wait()
-	for k.outbox.filled.Wait(ctx, time.Hour) && clock.Sleep(ctx, postPause) {
-		k.outbox.mu.Lock()
-		errands := k.outbox.errands
-		k.outbox.errands = nil
-		k.outbox.mu.Unlock()
-		for to, p := range k.sort(errands) {
-			sending.Go(func() {
-				if !k.Up(to) {
-					k.peers.owe(to)
-				} else if _, err := k.send(ctx, to, *p, postLimit); err != nil {
-					k.peers.owe(to)
-				}
-			})
+	o := &k.outbox
+	for o.queues = map[string]*queue{}; o.filled.Wait(ctx, time.Hour) && clock.Sleep(ctx, postPause); {
+		o.mu.Lock()
+		errands := o.errands
+		o.errands = nil
+		o.mu.Unlock()
+		k.stampErrands(errands)
+		for _, to := range k.enqueue(errands) {
+			sending.Go(func() { k.drain(ctx, to) })
 		}
 	}
 }
 
-// sort makes a push for each relay. One that replaces a head without a proof is synced, since it frees room.
-func (k *Keeper) sort(errands []*errand) map[string]*push {
-	// Neighbours share their relays, which then check few stamps.
-	slices.SortFunc(errands, func(a, b *errand) int { return bytes.Compare(a.Key, b.Key) })
-	records := make([]replica.Record, len(errands))
+// enqueue takes errands in order, and names the holders whose queues are new.
+func (k *Keeper) enqueue(errands []*errand) (begun []string) {
+	l, lost, o := k.layout(), k.peers.lost(), &k.outbox
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	var holders []string
 	for i, e := range errands {
-		records[i] = e.Record
-	}
-	l, lost, pushes := k.layout(), k.peers.lost(), map[string]*push{}
-	var relays []string
-	for i, r := range k.stamp(records) {
-		if shard := r.Key[0]; i == 0 || shard != records[i-1].Key[0] {
-			relays = l.withRole(directory.Relay, slices.Concat(l.edition.Holders[shard].Present, l.standIns(shard, lost)))
+		if shard := e.Key[0]; i == 0 || shard != errands[i-1].Key[0] {
+			holders = slices.Concat(l.edition.Holders[shard].Present, l.standIns(shard, lost))
 		}
-		for _, to := range relays {
-			if slices.Contains(errands[i].took, to) {
+		for _, to := range holders {
+			if slices.Contains(e.took, to) {
 				continue
 			}
-			if pushes[to] == nil {
-				pushes[to] = &push{Unhurried: true}
+			if o.queues[to] == nil {
+				o.queues[to], begun = &queue{push: push{Unhurried: true}}, append(begun, to)
 			}
-			p := pushes[to]
-			p.Records, p.Unhurried = append(p.Records, r), p.Unhurried && errands[i].IsNew
+			if q, r := o.queues[to], l.recordFor(to, e); q.bytes < maxWaiting {
+				q.Records, q.bytes = append(q.Records, r), q.bytes+len(r.Value)
+				// One that replaces a head without a proof is synced, since it frees room.
+				q.Unhurried, q.Repeats = q.Unhurried && e.IsNew && e.proven, q.Repeats || slices.Contains(e.tried, to)
+			} else {
+				k.peers.owe(to)
+			}
 		}
 	}
-	return pushes
+	return begun
+}
+
+// drain sends a holder's queue until it is empty. What a lost holder misses, it pulls when it is back.
+func (k *Keeper) drain(ctx context.Context, to string) {
+	for p, more := k.outbox.next(to); more; p, more = k.outbox.next(to) {
+		if !k.insist(ctx, to, p) {
+			k.peers.owe(to)
+		}
+	}
+}
+
+func (k *Keeper) insist(ctx context.Context, to string, p push) bool {
+	for began := time.Now(); k.DownFor(to) < lostAfter && time.Since(began) < postLimit; p.Repeats = true {
+		if k.Up(to) {
+			if _, err := k.send(ctx, to, p, postLimit); err == nil {
+				return true
+			}
+		}
+		if !clock.Sleep(ctx, postPause) {
+			break
+		}
+	}
+	return false
+}
+
+func (o *outbox) next(to string) (p push, more bool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	p, o.queues[to] = o.queues[to].push, &queue{push: push{Unhurried: true}}
+	if len(p.Records) == 0 {
+		delete(o.queues, to)
+	}
+	return p, len(p.Records) > 0
 }

@@ -14,6 +14,8 @@ const (
 	lostAfter = 15 * time.Second
 	// shunTime is how long a relay that has failed a push is asked last.
 	shunTime = 30 * time.Second
+	// A stand-in offers its records to the holders once it has got none for calmTime, or else after longestLinger.
+	calmTime, longestLinger = 30 * time.Second, 10 * time.Minute
 	// clearingTime lets the proofs of resolved heads reach the relays.
 	clearingTime = 2*postPause + time.Second
 )
@@ -26,12 +28,14 @@ type peers struct {
 	upsets uint64
 	// doubts counts the events after which any holder may have what this node lacks.
 	doubts uint64
+	// stoodIn is when this node last took a record of others' shards, with no calm since standsSince.
+	stoodIn, standsSince time.Time
 	// stirred is raised when the node may need other links.
 	stirred clock.Signal
 }
 
 type acquaintance struct {
-	downSince, shunnedUntil time.Time
+	downSince, shunnedUntil, greetedAt time.Time
 	// reported is set if another node has lost it, until it answers here.
 	reported bool
 	// owed counts the pushes that it has missed.
@@ -74,8 +78,26 @@ func (a *acquaintance) downFor() time.Duration {
 	return time.Since(a.downSince) + 1
 }
 
+func (p *peers) standIn() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if time.Since(p.stoodIn) >= calmTime {
+		p.standsSince = time.Now()
+		p.stirred.Raise()
+	}
+	p.stoodIn = time.Now()
+}
+
+// lingers keeps the holders that were too slow for a push from having to compare as well.
+func (p *peers) lingers() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return time.Since(p.stoodIn) < calmTime && time.Since(p.standsSince) < longestLinger
+}
+
+// lost leaves out those that still greet this node: they are only slow, and have their disks.
 func (p *peers) lost() []string {
-	return p.all(func(a *acquaintance) bool { return a.downFor() >= lostAfter })
+	return p.all(func(a *acquaintance) bool { return a.downFor() >= lostAfter && time.Since(a.greetedAt) >= lostAfter })
 }
 
 func (p *peers) isPrompt(name string) (prompt bool) {

@@ -47,6 +47,7 @@ type Replica struct {
 	mark    Mark // as on the disk
 	shards  [placement.Shards]shard
 	floor   int64
+	lingers bool
 	scratch []byte
 	// told has each peer's last summary, which it need not send again.
 	told map[string][]Summary
@@ -116,6 +117,9 @@ func (r *Replica) SetStandIns(shard byte, names []string) (changed bool) {
 	return true
 }
 
+// Linger puts off the letting go of records that the node took as a stand-in.
+func (r *Replica) Linger(lingers bool) { r.lingers = lingers }
+
 // SetFloor says which records the node does without. It removes none.
 func (r *Replica) SetFloor(floor int64) { r.floor = floor }
 
@@ -141,7 +145,7 @@ func (r *Replica) drawCircle(shard byte) {
 
 // awaitedBy names the holders that must confirm a shard, if this node has one to let go.
 func (r *Replica) awaitedBy(shard byte) []string {
-	if s := &r.shards[shard]; !s.held && (s.unread || s.whole.count > 0 || r.mark.Former[shard]) {
+	if s := &r.shards[shard]; !s.held && (s.unread || s.whole.count > 0 && !r.lingers || r.mark.Former[shard]) {
 		return r.edition.Holders[shard].Present
 	}
 	return nil
