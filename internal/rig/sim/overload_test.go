@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -21,6 +22,7 @@ type overload struct {
 	processors   sim.Processors
 	random       *rand.Rand
 	honest       []string
+	forks        []head.Head
 	size         int64
 	calm         float64 // heads a second
 
@@ -106,13 +108,19 @@ func (o *overload) wantNoBlame() {
 	}
 }
 
-// mustGetOut hands a fork to the busiest relay, and returns a function that waits for the outcome.
-func (o *overload) mustGetOut(what string, fork simlog.Head, limit time.Duration) (wait func()) {
+// mustGetOut hands some forks of a kind to the busiest relay, and returns a function that waits for the first to be out.
+// One that draws a liar waits for its repeat, so the first shows how long the road itself takes.
+func (o *overload) mustGetOut(what string, limit time.Duration, fork func(i int64) simlog.Head) (wait func()) {
+	var forks []head.Head
+	for i := range int64(5) {
+		forks = append(forks, o.Open(fork(i).Note))
+	}
+	o.forks = append(o.forks, forks...)
 	var watching sync.WaitGroup
 	watching.Go(func() {
-		began, h := time.Now(), o.Open(fork.Note)
-		o.give(o.honest[0], fork)
-		for !sim.Every(o.auditors, func(name string) bool { return o.Proves(name, h) })() {
+		began := time.Now()
+		o.HandInAll(o.honest[0], o.NewClient(), forks...)
+		for !slices.ContainsFunc(forks, o.isProven) {
 			if time.Since(began) >= limit {
 				o.t.Errorf("%s is not out in %v", what, limit)
 				return
@@ -124,6 +132,10 @@ func (o *overload) mustGetOut(what string, fork simlog.Head, limit time.Duration
 	return watching.Wait
 }
 
+func (o *overload) isProven(h head.Head) bool {
+	return sim.Every(o.auditors, func(name string) bool { return o.Proves(name, h) })()
+}
+
 // burst loads the network with five times its capacity, and then with half. It returns the work that is left.
 func (o *overload) burst(seconds int) (backlog time.Duration) {
 	const warmUp = 2 * time.Second
@@ -131,8 +143,10 @@ func (o *overload) burst(seconds int) (backlog time.Duration) {
 	o.load(5*capacity, warmUp)
 	keptBefore, workBefore := o.progress()
 	began := time.Now()
-	defer o.mustGetOut("a fork that the mirror refutes", o.forking.Fork("victim", firstSize-3).Sign(firstSize), 10*time.Second)()
-	defer o.mustGetOut("an old fork", oldFork(o.forking, 1_000_001), 20*time.Second)()
+	defer o.mustGetOut("a fork that the mirror refutes", 10*time.Second, func(i int64) simlog.Head {
+		return o.forking.Fork(fmt.Sprint("refuted", i), firstSize-3).Sign(firstSize)
+	})()
+	defer o.mustGetOut("an old fork", 20*time.Second, func(i int64) simlog.Head { return oldFork(o.forking, 1_000_001+1000*i) })()
 	for range seconds {
 		o.load(5*capacity, time.Second)
 		o.wantNoBlame()
@@ -159,7 +173,7 @@ func TestOverloadMakesNoWorkAndHidesNoFork(t *testing.T) {
 			for len(o.acknowledged) > 0 && o.copies(o.acknowledged[0]) >= 3 {
 				o.acknowledged = o.acknowledged[1:]
 			}
-			return len(o.acknowledged) == 0
+			return len(o.acknowledged) == 0 && !slices.ContainsFunc(o.forks, func(h head.Head) bool { return !o.isProven(h) })
 		}))
 	})
 }
