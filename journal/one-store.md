@@ -1,6 +1,7 @@
-# One replicated store: the core
+# One replicated store
 
-**Problem.** Homes' copies, safes and settled copies each have their own refill, and their own idea of "restored". `internal/shared/replica` is to replace them. **No node uses it yet.**
+**Problem.** Homes' copies, safes and settled copies each had their own refill, and their own idea of "restored". `internal/shared/replica` replaces them.
+The first four sections are about the core as it was first built. [Wiring it in](#wiring-it-in) overturned some of that.
 
 ## Finding differences
 
@@ -47,17 +48,49 @@ It passed at the first try, which proved little: of ten deliberate faults in the
 
 ## Wiring it in
 
-1. **Record.** The key is a home's: spot, then `feed.Key`. Its first byte is the shard. The value is the time and an `entry.Body`, in one spelling.
-2. **Merge** must be a true join, or digests never agree: signatures unite in a fixed order, the least of several under one key; a bridge beats none, and of two bridges a fixed order picks one.
-   Take the later time, and let `Verify` answer `ErrNotYet` to one in the future. The earlier would let a relay get a head folded. A bridge from a relay may lead to a fork, so it needs its auditor's stamp.
-3. **Verify** uses `d.Known()`; an unknown key is `ErrNotYet`. The limits on a relay's word under former keys become `HasRoom`. **Folded** is true only if this node has the hashes, or for a relay's oldest proven heads when its room is full.
-4. **Edition** joins `d.Shards(Auditor)` and `d.Shards(Relay)`, with `Liars` from `Sizing().F`. `home.Of` then reads the table. A short form has no table, and the node is unready until it gets the whole.
-   For an edition without places, deal one with `placement.Deal` and no `Last`: without zones that needs no secret. `sign` must then start from that table too.
-5. **Driver.** One mutex; a loop for each of `Peers()`; `Prepare` between calls; `Fail` after a few silent seconds; a ban on any error but `ErrChanged`; `peer.Shares` on `Answer`; a longer pause after pulls that gain nothing.
-   A head's first copies are still pushed, into `Put`. `Disk.Write` syncs under the lock, so gather writes before it.
-6. **Readiness** is `Complete` for every held shard, and `Unheard` gives the `problem`. `restore`, `give`, `mend`, `turn`, `debts`, `neighbours`, `moves`, `refill`, `withheld` and the safe's review can go. Hashes keep their own way until they are records too, and so does `handover`.
-7. **Migration.** `Put` a page of homes' copies, deposits or settled copies, then delete that page. A kill between the two repeats a merge. Do not pull before it ends.
-   Former holders that the table does not name act as stand-ins, which nobody waits for. So for the first table, add the holders by arcs to `Previous`; safes' keepers need that most.
+| The plan | What was built, and why |
+|---|---|
+| Digests are read anew for each changed bucket | Sums that follow each write. By calculation, with five million records each write would have read 300. A count beside the sum keeps heads that cancel out from hiding a plain lack. |
+| Holders compare for ever | They greet, and compare only with cause. Busy holders always differ by the heads under way. |
+| A merge picks one of two times and bridges | Digests cover only the signers, and whether there is a proof. Stored copies then need no migration, and stamps stay at relays. |
+| A record that cannot be taken leaves a node incomplete | It only keeps the giver from letting go. One forgotten key would have kept every new disk unready. |
+| Stand-ins are only nodes with a shard to let go | Simulations need lost copies made again, so a holder reports a lost one to its stand-in. At first any node appointed itself, and one that was cut off took on every shard. |
+| Only present holders vouch | A previous one does until a present one can. Otherwise many relays that join without auditors never get ready. |
+| A leaver needs every holder | After 100 refusals it passes by up to f relays. |
+| Peers compare serials | They compare a hash of the holders. A hash of the edition kept a sole auditor under another keeper's signature unready. |
+| Homes first, then relays | Relays first for a head without a proof, which was [Y6](y6-join-beside-dead-relays.md)'s cause. |
 
-**Expect trouble here.** `TestARelayOnANewDiskIsNotReadyWithoutItsCopiesWhileTheSoleAuditorIsDown` and its neighbour assert a wait that ends now, since relays refill each other.
-Feeds, counts and the search for rivals need to hear of pulled records: hook `Disk.Write`. A relay with no room for unproven heads stays incomplete. Two editions under one serial look alike to `Reply.Serial`.
+**What failed.**
+
+- Only auditors could vouch for one of three auditors, since relays drop proven heads. A home that might be dead then kept the others unready. Now relays vouch, and only look-ups ask for more.
+- An auditor gave a proof to any copy that its mirror could prove. With two auditors on unlinked branches, relays then dropped a head that one of them held as unresolved. Now it does so only for heads that a relay gave back.
+- A missed push made the holder compare. With 60 relays at 2,000 hand-ins a second, pulls took 12% of saturated auditors and 6% of relays. Now the outbox sends just the missed records again, and a stand-in waits for calm.
+  `TestAHomeThatIsTooSlowForPushesGetsThemLaterAndNobodyCompares` covers that; the gain at that load was not measured by itself.
+- The first holder of each set did all its judging: one of eight auditors led 96 shards, and now leads 32.
+- An independent test found [further gaps](store-gaps.md), and [void stamps](st1-void-stamps.md).
+
+Not solved: a backup cannot tell that it is one. Without "its own disk and half", a network that restarts beside one dead auditor would have no complete holder in that auditor's shards.
+
+## Cost
+
+Each old head is now verified and written at 3+f relays too. 60 relays, 12 auditors, 14 logs and 200 hand-ins a second for 24 s, on six nearly saturated cores with stores in memory, before the outbox resent anything:
+
+| | Median relay, % of a core | Median auditor | CPU ms a hand-in | Syncs a hand-in |
+|---|---|---|---|---|
+| fa74eb9 | 3.1, 3.2 | 21.8, 21.6 | not reported | not reported |
+| the new road, the old store | 3.6 | 21.4 | 25.4, 25.5 | 12.5, 12.7 |
+| and the one store | 4.1 | 19.8 | 25.7, 30.9 | 11.9, 10.8 |
+
+The second run of both later rows still had heads out at its end, and its medians are left out. At 400 a second neither drained: 13.5 ms against 14.0, and once 68.6, which is unexplained.
+
+`go test ./internal/shared/home -run - -bench Refill -benchtime 1x -v -heads 2000000`, one run: a new disk takes 40 s, or 50,000 signed heads a second, and a restart 9 s.
+The three auditors share six cores, the stores are in memory, there is no socket, and the bridges are empty.
+
+## Size, and the hashes
+
+`home` went from 3,438 lines to 2,985, and `replica` from 811 to 1,027. So the code that runs has grown by 570 lines: it is **not smaller**.
+It does more (proven heads at relays, zones, progress), and one rule for completeness replaces those for auditors, spare relays and safes.
+
+The hashes should not follow. Their own way takes about 860 lines: `home/hashes.go` 363, and the mirror's archives 201, crumbs 186 and refill 109.
+A hash does not verify itself: it means something only under a tip, and auditors may follow different branches. As records they would need a bridge each, which is the copy that folding removes.
+For the same reason `fold` still asks auditors to vouch before a relay drops a settled head. Settled heads that need copies are ordinary records.
