@@ -64,4 +64,4 @@ Former keys, the signing time and the default quorum are named fields now. Hand-
 
 ## Losses
 
-Nodes do not yet count zones when they acknowledge, so `sign` lists every zone or operator with three nodes as a loss, however well the table is spread. Judge by the table once receipts and custody do.
+`sign` first listed every zone or operator with three nodes as a loss. It now [judges by the placement](large-editions.md#removing-many).

@@ -54,7 +54,7 @@ func (v *vault) age(elapsed time.Duration) (overdue []*account) {
 			a.silence = max(a.silence, pace.lease)
 		}
 		switch {
-		case a.chased || a.silence < pace.lease/2:
+		case a.chased || a.silence < pace.lease/2 && !v.leftToSwitch(a.tenant, a.silence):
 		case len(a.items) == 0:
 			if time.Since(a.heardAt) >= pace.lease/2 || !v.isListed(t) {
 				delete(v.accounts, t)
@@ -101,7 +101,7 @@ func (v *vault) chase(ctx context.Context, a *account) {
 		pace := paceOf(v.env)
 		if left := pace.lease - silence; left > 0 {
 			next := time.Now().Add(min(max(left, pace.beat/4), pace.epoch))
-			if silence >= pace.lease/2 && left > pace.beat {
+			if (silence >= pace.lease/2 || v.leftToSwitch(a.tenant, silence)) && left > pace.beat {
 				v.remind(ctx, a.tenant, min(left, callTimeout))
 			}
 			clock.Sleep(ctx, time.Until(next))

@@ -2,6 +2,7 @@ package custody
 
 import (
 	"crypto/ed25519"
+	"time"
 
 	"keelstone.example/treepollen/internal/machine/host"
 )
@@ -48,4 +49,11 @@ func (v *vault) accountsOf(t tenant) (found []*account) {
 		}
 	}
 	return found
+}
+
+// leftToSwitch reports whether an owner is on leave under its old key. It is reminded at once,
+// since its next life may not know this relay, and the leave would end with that key's listing.
+func (v *vault) leftToSwitch(t tenant, silence time.Duration) bool {
+	owner, _ := v.env.Directory.Get().Node(t.name)
+	return silence < 0 && owner.OldKey.Equal(ed25519.PublicKey(t.key[:]))
 }
