@@ -10,23 +10,14 @@ Stricter checks found those with R, and following leads or testing fixes those w
 |---|---|---|---|---|
 | K48 | With too few cores the network falls behind, and forks wait | open: where the load ended, it caught up and had lost no acknowledged head | `TestSixtyRelaySet`, `TestSmall` (scenarios) | [k48](k48-overload.md) |
 | K70 | After a burst or an outage, the backlog sustains itself | open: the new road is not wired in | expected to fail, for its cause: `TestALateReceiptCounts` (hop) | [road](road-flow-control.md) |
-| K71 | An overloaded relay serves clients that have left | open | expected to fail, for its cause: `TestAClientThatLeftTheKernelsQueueCostsNoParcel` (intake) | [road](road-flow-control.md) |
-| U3 | A relay on a slow link kept its heads from its heirs, or never got large ones out | partly fixed: on a link just fast enough for its epochs, a long backlog takes over ten minutes | `TestARelayThatAnswersButCannotSendLosesItsLease` (custody), `TestASlowUplinkKeepsNoForkFromTheAuditors`, `TestLargeHeadsBehindASlowUplinkGetOutInTenMinutes`; expected to fail: `TestAFullBacklogBehindASlowUplinkGetsOutInTenMinutes` (sim) | [u3](u3-slow-uplink.md) |
-| U2 | A replayed receipt freed a head that reached no auditor | partly fixed: a replay within 30 s still passes | `TestAReplayedReceiptEndsNoOffer`, `TestAnAuditorsWrongClockHoldsUpNoLongLine`; expected to fail: `TestAReceiptThatIsReplayedSoonEndsNoOffer` (mix) | [u2](u2-replayed-receipt.md) |
-| Y2 | A proven old head is kept by three auditors and no relay | open: relays must fold such heads | expected to fail: `TestAProvenHeadOutlivesTheDisksOfItsThreeHomes` (sim) | [y2](y2-three-homes.md) |
-| A6 | A head under one key hid the same fork under another | partly fixed: not the second signature of an irregular head, or any fifth | `TestAHeadUnderARemovedKeyHidesNoForkUnderTheListedOne`, `TestAForkHandedInUnderTwoListedKeysAtOnceOutlivesEither`, `TestTheReceiptForOneSignatureDoesNotFreeTheOther`, `TestWithOneAuditorBothSignaturesOfAnUnresolvedForkOutliveNewDisks`, `TestASecondSignatureOfASettledHeadGoesUpIfThatMayBeAFork` (sim); expected to fail: `TestAnIrregularForkUnderTwoListedKeysOutlivesTheFirst`, `TestAForkUnderFiveListedKeysOutlivesTheFirstFour` (sim) | [A6](a6-shadow-at-auditors.md) |
-| K83 | A log can lead auditors onto a fork that only a client brought | open: the price of K75's fix | expected to fail: `TestAuditorsFollowAnIdleLogPastTheForkThatItProvedForAClient`, `TestTwoHeadsThatALogProvesToDifferentAuditorsAreNotBothConsistent` (sim) | [k75](k75-heads-above-the-tip.md) |
-| K25 | One auditor key cosigned two branches | partly fixed: not if every holder and relay has forgotten it | `TestACosignatureAtAnyRelayBindsWhenEveryHolderHasForgotten`; expected to fail: `TestAPledgeBindsThoughEveryCopyIsLost` (witness) | [k25](k25-one-key-two-branches.md) |
-| T2 | A new auditor that was restarted before its first pledge never cosigned while a holder was dead | partly fixed: a backup from before the first pledge counts as a new key, if no holder or relay remembers | `TestARunThatPledgedNothingLeavesTheKeyNew`, `TestAWaitForTheLastCopyOfAPledgeShowsAsAProblem`; expected to fail: `TestAPledgeBindsABackupFromBeforeTheFirst` (witness) | [t2](t2-restart-before-the-first-pledge.md) |
+| U3 | A relay on a slow link kept its heads from its heirs, or never got large ones out | fixed where the link can carry the backlog in ten minutes | `TestAFullBacklogBehindASlowUplinkGetsOutInTenMinutes` (sim); the rest has no test | [u3](u3-slow-uplink.md) |
 | K28 | An honest log was reported as tagging | partly fixed: stale polls with neither signed times nor HTTP dates | `TestAStaleFirstAnswerDatesNoHead`, `TestStaleFirstAnswersOfDifferentSizesDateNoHead`, `TestReplaysOfFoldedHeadsCountOnce`, `TestACacheThatGoesStaleInMidRunGetsNoLogReported`; expected to fail: `TestACacheThatStaysStaleGetsNoLogReported` (sim) | [k28](k28-honest-log-reported-as-tagging.md) |
 | K54 | The clock was read once | partly fixed: a correction is followed only slowly | `TestAClockThatIsCorrectedAfterTheStartIsFollowed`; expected to fail: `TestAClockThatWasAYearBehindAtTheStartIsFollowed` (clock) | [k54](k54-editions-clock-cgo.md) |
-| V4 | Relays answered `retry` for a log long after its outage | partly fixed: not at a relay whose safe has nothing unproven of that log | `TestALogIsOpenedAgainSoonAfterItsHeadsHaveTheirProofs`, `TestALogWithConflictingHeadsInTheSafesIsOpenedAgainSoon`; expected to fail: `TestALogWithNothingInARelaysSafeIsOpenedAgainSoon` (sim) | [v4](v4-closed-after-outage.md) |
-| Y6 | With full safes and two dead relays, adding a relay made every live relay unready. | partly fixed, and tried again: the new relay stays unready, and so do the others after a removal or a join that raises f | `TestAJoinBesideTwoDeadRelaysLeavesFullSafesReady` (sim); expected to fail: its last step | [y6](y6-join-beside-dead-relays.md) |
 | C17 | An owner stays short of copies beside a crowded custodian | open | expected to fail in some runs: `TestACustodianWithRoomForOneSetOfStandInsKeepsIt` (custody) | [c17](c17-short-beside-a-crowded-custodian.md) |
 | B9 | On a slow link, a client with a backlog never got another verdict | partly fixed: not below about 55 kbit/s, and a relay's 15 s write limit may cut in below about 200 | `TestABacklogIsProvenOverASlowLink`, `TestARelayCannotDragItsAnswerOutForLong` (client), `TestJavaScriptWaitsWhileAnAnswerKeepsComing` (clients); expected to fail: `TestABacklogIsProvenOverAVerySlowLink` | [b9](b9-slow-link.md) |
 | K84 | An erased key share stays in its holder's raw files | open | expected to fail: `TestAnErasedShareLeavesTheRawFiles` (custody) | [custody](custody-second-look.md) |
 | K85 | Heads wait while their owner cannot fetch them from the last few custodians | open: they come out once it stops | expected to fail: `TestHeadsGetOutThoughTheirOwnerCannotFetchThemFromTheLastFewCustodians` (custody) | [custody](custody-second-look.md) |
-| K86 | Heads above a retired log's stale checkpoint stay unresolved | open | expected to fail: `TestAHeadAboveARetiredLogsStaleCheckpointGetsItsVerdict` (sim) | [k75](k75-heads-above-the-tip.md) |
+| ST1 | A proof at relays counts for nothing once its auditor's key has left the directory | open | expected to fail: `TestAProofAtRelaysOutlivesTheKeysAndDisksOfItsHomes` (sim) | [st1](st1-void-stamps.md) |
 | K58 | Nobody independent had checked that the tests are as strict as before | compared, and what was looser without need is restored; the `full-*` scenarios were not run again | `TestUnresolvedHeadsMustReachEveryAuditor`, `TestOnlyTheLossOfAllThreeHomesExcusesAnOldHead` (check) | [k58](k58-strictness.md) |
 
 [K58](k58-strictness.md) also lists the limits that the redesign added to the docs. Each counts as a bug. Those that no row here names have no test yet.
@@ -37,6 +28,8 @@ The [threat model](../docs/threat-model.md#what-no-design-avoids) says why no de
 
 | Id | What happens | State | Test | Journal |
 |---|---|---|---|---|
+| K25 | One auditor key cosigned two branches | fixed while any node that answers has the cosignature | `TestACosignatureAtAnyRelayBindsWhenEveryHolderHasForgotten`; expected to fail: `TestAPledgeBindsThoughEveryCopyIsLost` (witness) | [k25](k25-one-key-two-branches.md) |
+| T2 | A new auditor that was restarted before its first pledge never cosigned while a holder was dead | fixed while any node that answers has the cosignature | `TestARunThatPledgedNothingLeavesTheKeyNew`, `TestAWaitForTheLastCopyOfAPledgeShowsAsAProblem`; expected to fail: `TestAPledgeBindsABackupFromBeforeTheFirst` (witness) | [t2](t2-restart-before-the-first-pledge.md) |
 | K38 | Other relays could read pending heads | partly fixed: not with three relays, where the fix lost forks and was undone, or for a relay cut off from all others, where no fix can exist | `TestACustodianThatAloneCannotReachAnOwnerKeepsItsShare`; open: `TestNoneOfThreeRelaysOpensAnothersParcel`, `TestNoOtherRelayReadsTheHeadsOfOneThatIsOnlyCutOff` (custody) | [k38](k38-reading-parcels.md) |
 | K64 | 49 addresses fill a crowd; a colluding first hop learns a head's relay; a rare head links a client | open: no fix keeps the other promises | `TestOnePartysAddressesMakeNoCrowdAroundAVictim` (mix) | [k64](k64-filled-crowds.md) |
 | K65 | With too few clients, forks miss ten minutes | open: promise 4 requires it; the floor is about 20 hand-ins/s | `TestAHeadGetsOutInTenMinutesHoweverFewClientsCome` (mix) | [k65](k65-too-few-clients.md) |
@@ -51,6 +44,20 @@ The [threat model](../docs/threat-model.md#what-no-design-avoids) says why no de
 
 | Id | What happens | State | Test | Journal |
 |---|---|---|---|---|
+| K71 | An overloaded relay serves clients that have left | fixed | `TestAClientThatLeftTheKernelsQueueCostsNoParcel` (intake) | [switch](road-switch.md) |
+| U2 | A replayed receipt freed a head that reached no auditor | fixed | `TestAReplayedReceiptEndsNoOffer` (mix, runner) | [u2](u2-replayed-receipt.md) |
+| Y2 | A proven old head is kept by three auditors and no relay | fixed | `TestAProvenHeadOutlivesTheDisksOfItsThreeHomes` (sim) | [y2](y2-three-homes.md) |
+| A6 | A head under one key hid the same fork under another | fixed | `TestAHeadUnderARemovedKeyHidesNoForkUnderTheListedOne`, `TestAForkHandedInUnderTwoListedKeysAtOnceOutlivesEither`, `TestTheReceiptForOneSignatureDoesNotFreeTheOther`, `TestWithOneAuditorBothSignaturesOfAnUnresolvedForkOutliveNewDisks`, `TestASecondSignatureOfASettledHeadGoesUpIfThatMayBeAFork` (sim); `TestAnIrregularForkUnderTwoListedKeysOutlivesTheFirst`, `TestAForkUnderFiveListedKeysOutlivesTheFirstFour` (sim) | [A6](a6-shadow-at-auditors.md) |
+| V4 | Relays answered `retry` for a log long after its outage | fixed | `TestALogIsOpenedAgainSoonAfterItsHeadsHaveTheirProofs`, `TestALogWithConflictingHeadsInTheSafesIsOpenedAgainSoon`; `TestALogWithNothingInARelaysSafeIsOpenedAgainSoon` (sim) | [v4](v4-closed-after-outage.md) |
+| Y6 | With full safes and two dead relays, adding a relay made every live relay unready. | fixed | `TestAJoinBesideTwoDeadRelaysLeavesFullSafesReady` (sim); its last step | [y6](y6-join-beside-dead-relays.md) |
+| K83 | A log can lead auditors onto a fork that only a client brought | fixed | `TestAuditorsFollowAnIdleLogPastTheForkThatItProvedForAClient`, `TestTwoHeadsThatALogProvesToDifferentAuditorsAreNotBothConsistent` (sim) | [k83](k83-led-onto-a-fork.md) |
+| K86 | Heads above a retired log's stale checkpoint stay unresolved | fixed | `TestAHeadAboveARetiredLogsStaleCheckpointGetsItsVerdict` (sim) | [k83](k83-led-onto-a-fork.md) |
+| K97 | A fork that one auditor polled became pollen when the log went dark or was retired | fixed | `TestAForkThatOneAuditorPolledIsNoPollenThoughTheLogGoesDark` (sim) | [k83](k83-led-onto-a-fork.md) |
+| K98 | Restarts put every auditor on a fork that one had polled | fixed | `TestRestartsLeadNoAuditorOntoAForkThatAnotherPolled` (sim) | [k83](k83-led-onto-a-fork.md) |
+| ST2 | Beside few auditors, a relay without room said ready, and new disks in turn lost heads | fixed | `TestBesideFewAuditorsARelayWithoutRoomForItsCopiesIsNotRestored` (home) | [store-gaps](store-gaps.md) |
+| ST3 | A skipped serial beside a dead auditor left every node unready | fixed | `TestASkippedSerialBesideADeadNodeLeavesTheRestRestored` (home) | [store-gaps](store-gaps.md) |
+| ST4 | A lost auditor's last heads stayed on two disks for hours | fixed | `TestAHeadInTheOutboxOfALostAuditorReachesItsRelays` (home) | [store-gaps](store-gaps.md) |
+| ST5 | A lying relay could stall a refill, backdate copies, or fill another's room | fixed | `home/liars_test.go` | [store-gaps](store-gaps.md) |
 | K68 | Three lying heirs made custodians delete an acknowledged fork | fixed | `TestNoNumberOfLiarsMakesACustodianDeleteItsCopy`, `TestTheMostLiarsThatTheRuleAllowsAndTwoCrashesLoseNothing` (custody), `TestLiarsInTheWorstPlaces` (scenarios) | [k68](k68-lying-heirs.md) |
 | K69 | Three colluding custodians opened a relay's parcels | fixed | `TestUnderOnePercentOfNetworksHaveARelayAtRisk`, `TestTheMostLiarsThatTheRuleAllowsOpenNothing` (custody) | [k69](k69-epoch-keys.md) |
 | C15 | Removing a dead relay while all heirs are crowded kept the others unready | fixed | `TestRelaysAreReadyAfterARemovalThoughAllHeirsAreCrowded` (custody) | [c15](c15-unready-with-crowded-heirs.md) |

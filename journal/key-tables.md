@@ -8,3 +8,16 @@
 | A published head with the very bytes of one that was just stored is not checked again. Each log keeps 32 such heads, where it kept 8. | Not measured alone. The two paths had taken about a tenth of the relays' time. |
 
 The second holds only public heads, so it tells nothing of a client's. ECDSA has no tables yet.
+
+## What did not help
+
+The one-core auditors were the limit, at 80% of their cores. A fifth of their time went to copying each other's old tiles, as each does once when its branch begins.
+I guessed that a new network would have nothing to copy if it made those visits sooner. One run of `honest-logs` each, on 32 cores with the stores in memory and a little other work:
+
+| Visits | Auditors' CPU for a hand-in | Seconds of copying and serving, in 15 s of all twelve |
+|---|---|---|
+| **In turn, a poll's interval apart** | 4.56 ms | 20.5 |
+| In turn, with a rest of a quarter of the visit | 4.79 ms | 21.4 |
+| All at once for 5 s, then in turn | 4.49 ms | 15.5 |
+
+Neither is kept. I did not find why the visits were still going 20 s after the start.
