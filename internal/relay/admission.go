@@ -16,6 +16,8 @@ const (
 	acknowledgedWork = 30 * time.Second
 	// It mixes spareWork more with "retry". At two thirds of its capacity, that is out within ten minutes.
 	spareWork = 150 * time.Second
+	// A longer backlog, as after an outage, still lets in one part in trickleShare of the pace, up to trickleWork.
+	trickleShare, trickleWork = 3, 6 * time.Minute
 	// leastPace, in heads a second, keeps room for the largest hand-in however slow the road has been.
 	leastPace = 20
 	// A client that has lately added fewHeads more than others brings bulk.
@@ -27,12 +29,13 @@ type welcome int
 
 const (
 	acknowledge welcome = iota
+	trickle             // acknowledged too, but the next must wait
 	mixOnly             // "retry", and they go up behind the acknowledged ones
 	turnAway            // "retry", and they are not even checked
 )
 
 // welcomeOf sees no head, so it shows nothing of one. A head that conflicts with the mirror needs no welcome.
-func welcomeOf(load mix.Load, isBulk bool) welcome {
+func welcomeOf(load mix.Load, isBulk, trickleIsDue bool) welcome {
 	fits := func(heads, bulk int, work time.Duration) bool {
 		limit := int(max(load.Pace, leastPace) * work.Seconds())
 		if isBulk {
@@ -44,6 +47,8 @@ func welcomeOf(load mix.Load, isBulk bool) welcome {
 	switch {
 	case !load.HasRoad || load.Pace == 0 || fits(load.Waiting, load.WaitingBulk, acknowledgedWork):
 		return acknowledge
+	case trickleIsDue && !isBulk && float64(load.Waiting-load.WaitingBulk) < load.Pace*trickleWork.Seconds():
+		return trickle
 	case fits(load.Spare, load.SpareBulk, spareWork):
 		return mixOnly
 	default:
@@ -53,7 +58,19 @@ func welcomeOf(load mix.Load, isBulk bool) welcome {
 
 // Takes implements intake.Backend.
 func (r *Relay) Takes(client netip.Addr) bool {
-	return welcomeOf(r.load(), r.clients.add(visitor.Of(client), 0)) != turnAway
+	got, _ := r.welcome(client, 0)
+	return got != turnAway
+}
+
+// welcome decides for a client, and counts the heads that it adds.
+func (r *Relay) welcome(client netip.Addr, heads int) (got welcome, isBulk bool) {
+	load, now, due := r.load(), time.Now(), r.trickleDue.Load()
+	isBulk = r.clients.add(visitor.Of(client), heads)
+	if got = welcomeOf(load, isBulk, due == nil || now.After(*due)); got == trickle && heads > 0 {
+		next := now.Add(time.Duration(float64(trickleShare*heads) / max(load.Pace, 1) * float64(time.Second)))
+		r.trickleDue.Store(&next)
+	}
+	return got, isBulk
 }
 
 // tallyCells makes it rare for a client to share both of its own with flooders.

@@ -35,7 +35,7 @@ func TestWelcome(t *testing.T) {
 		"ten minutes' work":         {road(30_000, 0, 570_000, 0), turnAway, turnAway},
 		"only spare work":           {road(0, 0, 1e7, 0), acknowledge, acknowledge},
 	} {
-		if usual, bulk := welcomeOf(c.load, false), welcomeOf(c.load, true); usual != c.usual || bulk != c.bulk {
+		if usual, bulk := welcomeOf(c.load, false, false), welcomeOf(c.load, true, true); usual != c.usual || bulk != c.bulk {
 			t.Errorf("%s: got %d and for bulk %d, want %d and %d", name, usual, bulk, c.usual, c.bulk)
 		}
 	}
@@ -97,7 +97,7 @@ func TestAFullRoadTakesAConflictMixesAnOldForkAndShowsNothingPending(t *testing.
 	inWorld(t, roomyBudget, func(t *testing.T, w *world) {
 		pending := w.open(w.log.Sign(oldSize))
 		w.handIn(pending)
-		w.door.load = func() mix.Load { return mix.Load{Waiting: 60_000, Pace: 1000, HasRoad: true} }
+		w.door.load = func() mix.Load { return mix.Load{Waiting: 600_000, Pace: 1000, HasRoad: true} }
 
 		oldFork := w.open(w.log.Fork("old", 5).Sign(oldSize))
 		again, ticket := w.handIn(pending)
@@ -113,6 +113,23 @@ func TestAFullRoadTakesAConflictMixesAnOldForkAndShowsNothingPending(t *testing.
 		conflict := w.open(w.log.Fork("young", 5).Sign(settled.Size()))
 		if got, _ := w.handIn(conflict, settled); w.door.Takes(address(1)) || got[0].Status != api.Durable || got[1].Status != api.Durable {
 			t.Errorf("a conflict and a settled head got %+v", got)
+		}
+	})
+}
+
+func TestALongBacklogStillLetsInAThirdOfThePace(t *testing.T) {
+	inWorld(t, roomyBudget, func(t *testing.T, w *world) {
+		const pace, seconds = 6, 20
+		w.door.load = func() mix.Load { return mix.Load{Waiting: 200 * pace, Pace: pace, HasRoad: true} }
+		acknowledged := 0
+		for start := time.Now(); time.Since(start) < seconds*time.Second; time.Sleep(20 * time.Millisecond) {
+			old := w.open(w.log.HeadAt(start.Add(-time.Duration(2+w.clients.Load()) * time.Hour)))
+			if got, _ := w.handIn(old); got[0].Status == api.Durable {
+				acknowledged++
+			}
+		}
+		if acknowledged < pace*seconds/4 || acknowledged > pace*seconds/3 {
+			t.Errorf("%d heads were acknowledged while the road took %d", acknowledged, pace*seconds)
 		}
 	})
 }

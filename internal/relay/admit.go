@@ -79,8 +79,9 @@ func (r *Relay) sendUp(ctx context.Context, in intake.HandIn, climbers []climber
 	waits := ctx.Err() == nil
 	var isBulk, hasRoom bool
 	if len(climbers) > 0 {
-		isBulk = r.clients.add(visitor.Of(in.Client), len(climbers))
-		hasRoom = waits && welcomeOf(r.load(), isBulk) == acknowledge
+		var got welcome
+		got, isBulk = r.welcome(in.Client, len(climbers))
+		hasRoom = waits && got <= trickle
 	}
 	entries := make([]mix.Entry, len(climbers))
 	for i := range climbers {

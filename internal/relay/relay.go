@@ -41,9 +41,10 @@ type Relay struct {
 	mix     *mix.Mix
 	pollen  *pollen.Gatherer
 	tickets *tickets
-	// Admission goes by clients and load alone.
-	clients *tally
-	load    func() mix.Load
+	// Admission goes by these three alone.
+	clients    *tally
+	load       func() mix.Load
+	trickleDue atomic.Pointer[time.Time]
 	// copies has the heads that auditors have left here. The door never reads it.
 	copies   *home.Keeper
 	stranded *home.Stranded
