@@ -39,3 +39,5 @@ So all three homes of some consistent heads had lost their disks. Refilling is n
 
 The mark cannot tell a slower product from a slower machine. We looked for a sign of starvation in the kernel's counters,
 but a run that passes leaves only 6% of the machine idle, beside its waits for the disk.
+
+**On the new road,** a relay [acknowledges only what it can get out](door-and-admission.md). [The overload cases](overload-cases.md) have the runs.

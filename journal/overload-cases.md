@@ -1,0 +1,89 @@
+# The overload cases, run by run
+
+docs/overload.md defines the cases. Each row is one run of `surge` with seed 1. Acknowledgements and receipts are shares of the capacity. Bold misses its goal.
+"Never" means not at every auditor when the run gave up, two to ten minutes after its hard time. One relay lies: 8% of twelve, or 12% of eight.
+
+## Capacity
+
+| Code | Layout | Hand-ins and receipts a second |
+|---|---|---|
+| fa74eb9 | 12 relays and 4 auditors on one core | 83 and 277; at one relay, 141 and 354 |
+| the new road, before and after the one store | the same | 71 and 216; then 42 and 90 |
+| b626edb | 8 relays and 3 auditors, a core each | 892 and 2,697; at one relay, 707 and 2,106 |
+| be90989 | one core | 119 and 363, and beside it 85 and 280; at one relay, 48 and 172 |
+| be90989 | a core each | 951 and 3,034; at one relay, 990 and 2,858 |
+
+The first three rows judged a rate by how soon old forks got out. At low rates that mostly measures the wait for a crowd, and beside a liar it found no capacity at all.
+The others go by the relays' backlogs. On one core the search is still noisy, and the cases below are held to the higher figure.
+
+## Before: fa74eb9, one core
+
+| Case | Liar | Acknowledged | Receipts | Acknowledged forks | Refuted forks |
+|---|---|---|---|---|---|
+| burst-2 | stall | 2.00 | **0.55** | **never** | **16.6 s** |
+| burst-10 | stall | 3.70 | **0.21** | **never** | **never** |
+| one-relay, 30 s | none | **0.65**, **2.5%** told | | 34 s | **never** |
+| outage | drop | all | **0.93** | **never** | 0 s |
+| partition | stall | | | **29 s** | |
+| power-cut | stall | | | 6.9 s | |
+
+## After: be90989, on an idle 32-core AMD EPYC
+
+Five networks ran side by side. Those on one core had their data in memory, and their three drivers shared a core.
+
+| Case | Liar | Acknowledged | Receipts | Acknowledged forks | Refuted forks | Old forks out after `retry` |
+|---|---|---|---|---|---|---|
+| *A core each* | | | | | | |
+| burst-2 | stall | 1.54 | 1.22 | 10 s | 6.6 s | 0 of 12 |
+| burst-5 | false-credits | 1.75 | 1.30 | 41 s | 7.1 s | 1 of 43 |
+| burst-10 | stall | 1.83 | 1.26 | 28 s | 4.7 s | 1 of 52 |
+| kill-10 | false-credits | 1.43 | 1.07 | 30 s | 6.5 s | 3 of 52 |
+| one-relay | drop | 1.24, **68%** told | | 3.2 s | **never** | 0 of 28 |
+| outage | hoard-credits | **83%** | 1.18, 3.0% repeated | 144 s | 2.6 s | |
+| partition | drop | | | **10.4 s** | | |
+| power-cut | stall | | | 1.5 s | | |
+| cold | drop | | | 3.4 s | | |
+| *One core* | | | | | | |
+| burst-2 | stall | 1.07 | **0.85** | 31 s | 7.7 s | 1 of 32 |
+| burst-5 | false-credits | 1.36 | 1.08 | 28 s | **28.5 s** | 4 of 52 |
+| burst-10 | stall | 1.07 | **0.67** | 5.7 s | 8.8 s | 0 of 63 |
+| kill-2 | drop | 0.94 | 0.91 | 34 s | 6.9 s | 3 of 25 |
+| kill-5 | drop | 1.01 | **0.80** | 62 s | **15.3 s** | 3 of 48 |
+| kill-10 | false-credits | 1.05 | **0.68** | 7.7 s | **83.7 s** | 1 of 52 |
+| one-relay | drop | 2.39, all told | | 15 s | 6.9 s | 5 of 27 |
+| outage | hoard-credits | all | 1.07, 7.8% repeated | 190 s | 0 s | |
+| partition | drop | | | **never** | | |
+| power-cut | stall | cut off by the time limit | | | | |
+| cold | drop | | | 9.5 s | | |
+
+No log was reported. Relays peaked at 225 MiB, and auditors at 556.
+
+- **Not explained:** the fork that was missing 195 s after the heal on one core, and the late refuted forks there.
+- One relay at 9,900 a second: we did not find out whether the relay or the three cores of its clients fell behind. At 7,070 with five such cores, all were told.
+- The outage's 83% is probably the busiest relay's disk budget. We did not check.
+- In the partition with a core each, only 26 of 145 forks were acknowledged, and all 145 came out.
+- A run ends once its acknowledged forks are out, so the last column is a lower bound.
+
+## On the way
+
+| Code | Case | Result |
+|---|---|---|
+| first admission, one core | burst-10, stall | 1.71, receipts 0.95, forks 50 s and 9.6 s; but 25,000 heads queued on the road |
+| b626edb, one core | outage of 150 s, hoard-credits | **41%** repeated: relays kept offering with no auditor |
+| b626edb, one core | power-cut, drop | **13.7 s**; the partition after it was stopped unfinished |
+| b626edb, a core each | burst-10 of 60 s, stall | 2.37, receipts 1.32, forks 38 s and 3.6 s |
+| b626edb, a core each | one-relay | 1.00, all told, refuted **40 s**: [the door starved the road](door-and-admission.md) |
+| longer slices, one core for clients | one-relay at 6,000 | 1.52, **29%** told, refuted 8.6 s |
+| 105f28c, one core, held to 71 | burst-10, stall | 1.09, receipts **0.65**, forks 16 s and **11.6 s** |
+| the same | kill-5, false-credits | 0.92, receipts **0.62**, 40 s; the tool wrongly waited for the dead auditor |
+| be90989, 6 relays and 3 auditors on one core | burst-10 of 30 s | 2.43, receipts 1.04, forks 21 s and 4.8 s |
+
+## An independent driver
+
+It shares no code with the product. be90989 ran on one core of a busy machine, at the fixed rates that broke d59e502: 40 a second in calm.
+
+| Run | Result |
+|---|---|
+| 600 a second for two minutes | Passes: all 63 acknowledged forks in time. Two young forks that got `retry` were not out at its end. |
+| 300 a second, a relay and an auditor killed | **Fails:** 2 of 47 were up to 25 s late. |
+| No auditor for five minutes | **Fails:** it allows one minute, and 76 of 178 took longer. Thirty were not out when we stopped it, 260 s after the return, nor were 5 of 24 sampled heads. |
