@@ -67,6 +67,8 @@ func (q question) after(err error, gap, silence, limit time.Duration) (next ques
 		if source.WasTurnedAway(err) {
 			q.TurnedAway++
 		}
+		// The pace already spaces requests. Pauses that grew with the time in line would give every turn to the polls.
+		q.Pause = min(q.Pause, bounded(q.Failed/2+time.Duration(q.TurnedAway)*minRetry))
 		return q, q.Waited >= limit && (silence >= limit || q.TurnedAway >= maxTurnedAway)
 	}
 	q.Failed += gap

@@ -78,3 +78,12 @@ func TestTimeWithoutFailuresIsNoWithholding(t *testing.T) {
 		}
 	}
 }
+
+func TestWaitingInLineLengthensNoPause(t *testing.T) {
+	var q question
+	for range 100 {
+		if q, _ = q.after(source.ErrThrottled, q.Pause, 0, 10*time.Minute); q.Pause != minRetry {
+			t.Fatalf("a question that never reached the log pauses for %v", q.Pause)
+		}
+	}
+}
