@@ -3,6 +3,7 @@ package sim_test
 import (
 	"fmt"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -42,4 +43,24 @@ func TestALogThatAllowsAllAuditorsOneRequestASecondHasItsHeadsJudged(t *testing.
 			})
 		}
 	}
+}
+
+// Stored proofs lead to an auditor's tips, so a tip that stayed private would make them useless to the others.
+func TestAPolledHeadWhoseProofComesAfterTheNextHeadBecomesCommon(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		var proven atomic.Int64
+		log := logOfSize(simlog.RFC6962, 5000)
+		w := newWorld(t, 3, 3, directory.Timing{}, sim.Log{Log: log})
+		w.behind(refusing(http.StatusTooManyRequests, "", func(r *http.Request) bool {
+			query := r.URL.Query()
+			return query.Has("second") && query.Get("second") != fmt.Sprint(proven.Load())
+		})).BootAll()
+		w.pollenReaches(time.Minute, 5000)
+		late := log.Grow(7)
+		time.Sleep(10 * time.Second)
+		log.Grow(7)
+		time.Sleep(30 * time.Second)
+		proven.Store(late.Size)
+		w.pollenReaches(2*time.Minute, late.Size)
+	})
 }

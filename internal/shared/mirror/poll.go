@@ -155,6 +155,11 @@ func (p *poller) poll(ctx context.Context, log *head.Log) {
 		p.hashes, p.linked = backoff{}, time.Now()
 	}
 	p.report(ctx, polled, err)
+	p.passOn(polled)
+}
+
+// passOn gives a head to OnPoll, unless that is far behind.
+func (p *poller) passOn(polled head.Head) {
 	select {
 	case p.polled <- polled:
 	default:
@@ -203,7 +208,12 @@ func (p *poller) follow(ctx context.Context, log *head.Log, polled head.Head) er
 		p.pledged.CompareAndSwap(pledged, nil)
 	}
 	if !p.early.IsZero() && p.early.Tree() != polled.Tree() {
-		if !unserved(p.advance(ctx, log, p.early)) || time.Since(p.earlySince) >= p.set.timing().Grace {
+		before := p.reached()
+		err := p.advance(ctx, log, p.early)
+		if err == nil && p.early.Size() > before {
+			p.passOn(p.early) // Proofs will lead to this tip, so the other nodes must learn of it.
+		}
+		if !unserved(err) || time.Since(p.earlySince) >= p.set.timing().Grace {
 			p.early = head.Head{}
 		}
 	}
