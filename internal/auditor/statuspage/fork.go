@@ -63,7 +63,9 @@ func (p *site) forkView(key feed.Key, e evidence.Evidence) forkView {
 		held, _ := p.judge.Feed.Get(entry.HeadKey(h))
 		b, verdict := &f.Branches[i], p.judge.Shown(entry.HeadKey(h), ledger.VerdictOf(held))
 		b.Size, b.Root, b.Checkpoint = h.FullSize(), e.Roots()[i], string(h.Bytes())
-		b.Followed, b.Conflicts = verdict == ledger.Consistent, verdict == ledger.Conflicting
+		if ledger.VerdictOf(held) != ledger.Unresolved { // A provisional verdict rests on no poll.
+			b.Followed, b.Conflicts = verdict == ledger.Consistent, verdict == ledger.Conflicting
+		}
 		if h.FullSize() > e.FullSize() {
 			b.Y = aheadY
 		}

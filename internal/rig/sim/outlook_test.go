@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -69,6 +70,25 @@ func TestAVerdictAboveTheCheckpointIsProvisionalUntilAPollPassesIt(t *testing.T)
 		cache.Grow(300)
 		time.Sleep(5 * time.Second)
 		want(1500, false)
+	})
+}
+
+func TestTheStatusPageClaimsToHaveSeenNoSideOfAForkAboveTheCheckpoint(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, log, cache := staleWorld(t, nil)
+		takesASide := func() bool {
+			return strings.Contains(w.Request(w.auditors[0], http.MethodGet, "/", nil).Body.String(), "as this auditor saw it")
+		}
+		fork := log.Fork("victim", 1200).Sign(1400)
+		w.mustGive(w.relays[0], fork)
+		w.giveAmongCrowds(log.Head())
+		w.allFind(time.Minute, log.Head(), api.Consistent)
+		w.exposed(time.Minute, fork)
+		if takesASide() {
+			t.Error("the page says that the auditor saw a head that only a client brought")
+		}
+		cache.Grow(500)
+		w.Within(time.Minute, "the page names the polled side", takesASide)
 	})
 }
 
