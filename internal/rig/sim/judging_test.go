@@ -2,6 +2,7 @@ package sim_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -12,6 +13,7 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/api"
@@ -396,7 +398,20 @@ func TestALogWithoutAURLThatCallsTooOftenIsNeverWithinItsBudget(t *testing.T) {
 }
 
 // Without signed times or dates in its headers, this looks like a log that stood still and then signed a burst of tags.
-// So it is refused like one, and that must cost neither a proof nor a fork.
+func TestACacheThatStaysStaleGetsNoLogReported(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, _ := replayedAfterStalePolls(t, simlog.Tiles, 5, nil)
+		time.Sleep(30 * time.Second)
+		var symptom error
+		if w.logStatus(w.auditors[0]).OverBudget {
+			symptom = errors.New("an honest log is reported as suspected")
+			w.wantRate(api.RateSuspected)
+		}
+		knownbug.Expect(t, "K28", symptom)
+	})
+}
+
+// Such a log's covered heads are refused, and that must cost neither a proof nor a fork.
 func TestALogWhoseCacheFeignsABurstIsOnlySuspectedAndItsClientsLoseNothing(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		w, log := replayedAfterStalePolls(t, simlog.Tiles, 5, nil)
