@@ -34,4 +34,4 @@ A refused client gets its proof, and a fork still comes out. By reading, each he
 
 **Cost.** Tags among the entries of that step, or of ten minutes of old answers, are dated only by their signed times.
 
-**Tests.** `TestALogThatCallsEveryHeadOldIsDatedInTheEnd` (mirror). `TestAStaleFirstAnswerDatesNoHead`, `TestStaleFirstAnswersOfDifferentSizesDateNoHead`, `TestReplaysOfFoldedHeadsCountOnce`, `TestAnIdleLogThatSignsAgainIsNeitherRefusedNorReported` (sim). Also in sim: `TestACacheThatGoesStaleInMidRunGetsNoLogReported`, `TestALogWhoseCacheFeignsABurstIsOnlySuspectedAndItsClientsLoseNothing`, `TestEveryNodeSaysHowWellTaggingIsKnown`.
+**Tests.** `TestALogThatCallsEveryHeadOldIsDatedInTheEnd` (mirror). `TestAStaleFirstAnswerDatesNoHead`, `TestStaleFirstAnswersOfDifferentSizesDateNoHead`, `TestReplaysOfFoldedHeadsCountOnce`, `TestAnIdleLogThatSignsAgainIsNeitherRefusedNorReported` (sim). Also in sim: `TestACacheThatGoesStaleInMidRunGetsNoLogReported`, `TestALogWhoseCacheFeignsABurstIsOnlySuspectedAndItsClientsLoseNothing`, `TestEveryNodeSaysHowWellTaggingIsKnown`. `TestACacheThatStaysStaleGetsNoLogReported` is marked for what stays.

@@ -45,3 +45,25 @@ So it is still slower than b7e22d2.
 **Cost.** Such a log is polled every 6 to 8 s. A fork above its tip is held at once, but may be proven 30 s later. In the first minute of steady refusals, a log gets about one request a second from each auditor.
 
 **Tests.** `TestALogThatAllowsAllAuditorsOneRequestASecondHasItsHeadsJudged` (sim), `TestPausesDoubleIfALogOnlyRefusesAndStatesNone` (source).
+
+## The test with five auditors failed by chance
+
+It missed its 180 s in 5 of 400 runs. Traces of every request, question and clearing showed two causes.
+
+| Cause | Fix |
+|---|---|
+| A question paused for half the time that it had waited, even if it had only queued in its own auditor. Polls do not slow down so. The last questions got one try in 20 to 30 s, and often lost it. | The pause of a throttled question grows by 2 s each time that the log turns it away. |
+| A polled head whose proof came only after the next head became that auditor's tip, but was never published as polled. A stored proof led to it, and homes keep a head's first proof. Another auditor dropped both heads on the word of later proofs, never learned that tip, and so called the stored head `unresolved` for good. | Such a tip is published like any polled head, so every auditor keeps it and links it. |
+
+| | Runs | Failed | Longest of the others |
+|---|---|---|---|
+| before | 400 | 5 | 149 s |
+| shorter pauses | about 1,900 | 1 | 97 s |
+| and published tips | 578 | 0 | 93 s |
+
+**Wrong guesses.** That the provisional verdicts starved the polls: no traced question had an outlook. And that the pauses were all: the failure that stayed lay far beyond every passing run, which pointed to a lasting state.
+
+**What stays, by reading.** Of a log over its budget only some polled heads are published, so a stored proof can still lead to a tip that another auditor lacks.
+One trace also had an auditor whose polls all lost for three minutes. It followed the others' tips.
+
+**Tests.** `TestWaitingInLineLengthensNoPause` (judge), `TestAPolledHeadWhoseProofComesAfterTheNextHeadBecomesCommon` (sim).
