@@ -44,7 +44,7 @@ The [threat model](../docs/threat-model.md#what-no-design-avoids) says why no de
 
 | Id | What happens | State | Test | Journal |
 |---|---|---|---|---|
-| K71 | An overloaded relay serves clients that have left | fixed | `TestAClientThatLeftTheKernelsQueueCostsNoParcel` (intake) | [switch](road-switch.md) |
+| K71 | An overloaded relay serves clients that have left | fixed | `TestAClientThatLeftTheKernelsQueueCostsNoParcel` (intake) | [door](door-and-admission.md) |
 | U2 | A replayed receipt freed a head that reached no auditor | fixed | `TestAReplayedReceiptEndsNoOffer` (mix, runner) | [u2](u2-replayed-receipt.md) |
 | Y2 | A proven old head is kept by three auditors and no relay | fixed | `TestAProvenHeadOutlivesTheDisksOfItsThreeHomes` (sim) | [y2](y2-three-homes.md) |
 | A6 | A head under one key hid the same fork under another | fixed | `TestAHeadUnderARemovedKeyHidesNoForkUnderTheListedOne`, `TestAForkHandedInUnderTwoListedKeysAtOnceOutlivesEither`, `TestTheReceiptForOneSignatureDoesNotFreeTheOther`, `TestWithOneAuditorBothSignaturesOfAnUnresolvedForkOutliveNewDisks`, `TestASecondSignatureOfASettledHeadGoesUpIfThatMayBeAFork` (sim); `TestAnIrregularForkUnderTwoListedKeysOutlivesTheFirst`, `TestAForkUnderFiveListedKeysOutlivesTheFirstFour` (sim) | [A6](a6-shadow-at-auditors.md) |
@@ -58,6 +58,8 @@ The [threat model](../docs/threat-model.md#what-no-design-avoids) says why no de
 | ST3 | A skipped serial beside a dead auditor left every node unready | fixed | `TestASkippedSerialBesideADeadNodeLeavesTheRestRestored` (home) | [store-gaps](store-gaps.md) |
 | ST4 | A lost auditor's last heads stayed on two disks for hours | fixed | `TestAHeadInTheOutboxOfALostAuditorReachesItsRelays` (home) | [store-gaps](store-gaps.md) |
 | ST5 | A lying relay could stall a refill, backdate copies, or fill another's room | fixed | `home/liars_test.go` | [store-gaps](store-gaps.md) |
+| K99 | Under a strict rate limit, questions backed off while polls took the turns | fixed | `TestWaitingInLineLengthensNoPause` (judge) | [k82](k82-one-request-a-second.md) |
+| K100 | A proof to another auditor's late tip left its head unresolved for good | fixed for logs within their budget | `TestAPolledHeadWhoseProofComesAfterTheNextHeadBecomesCommon` (sim) | [k82](k82-one-request-a-second.md) |
 | K68 | Three lying heirs made custodians delete an acknowledged fork | fixed | `TestNoNumberOfLiarsMakesACustodianDeleteItsCopy`, `TestTheMostLiarsThatTheRuleAllowsAndTwoCrashesLoseNothing` (custody), `TestLiarsInTheWorstPlaces` (scenarios) | [k68](k68-lying-heirs.md) |
 | K69 | Three colluding custodians opened a relay's parcels | fixed | `TestUnderOnePercentOfNetworksHaveARelayAtRisk`, `TestTheMostLiarsThatTheRuleAllowsOpenNothing` (custody) | [k69](k69-epoch-keys.md) |
 | C15 | Removing a dead relay while all heirs are crowded kept the others unready | fixed | `TestRelaysAreReadyAfterARemovalThoughAllHeirsAreCrowded` (custody) | [c15](c15-unready-with-crowded-heirs.md) |
@@ -112,7 +114,7 @@ The [threat model](../docs/threat-model.md#what-no-design-avoids) says why no de
 | K63 | No scenario slowed a link, hung a disk or folded during faults | fixed | `TestTwoCoreSet` (scenarios); `TestOnlyAHeadThatCanHaveBeenFoldedMayBeGone` (check) | [k63](k63-faults.md) |
 | V3 | A relay on a new disk did not get its deposits back | fixed | `TestFullSafesKeepTheirDepositsThroughNewDisksInTurn`, `TestANewDiskAmongSilentNeighboursIsNotReadyWithoutItsDeposits`, `TestHomesTakeNoRoomFromTheDepositsOfSilentNeighbours` (sim) | [v3](v3-safe-refill.md) |
 | F10 | A wiped auditor listed a fork again, and dated it anew | fixed | `TestANewDiskListsNoForkAgain`, `TestEvidenceThatANewDiskMakesAgainKeepsItsDate` (sim) | [f10](f10-forks-listed-again.md) |
-| F13 | Floods took a relay past 256 MiB | fixed for every flood tried; the bounds are still separate | `TestFloodsTogetherDoNotFillARelay`, `TestFloodsFromThousandsOfAddressesDoNotFillARelay`, `TestUnfinishedHandshakesDoNotFillARelay` (floods), `TestNoHeaderMakesAConnectionLarge` (intake) | [f13](f13-floods-together.md) |
+| F13 | Floods took a relay past 256 MiB | fixed; the bounds are shares of one limit | `TestFloodsTogetherDoNotFillARelay`, `TestFloodsFromThousandsOfAddressesDoNotFillARelay`, `TestUnfinishedHandshakesDoNotFillARelay` (floods), `TestNoHeaderMakesAConnectionLarge` (intake) | [f13](f13-floods-together.md) |
 | S2 | A Rekor log hid a fork behind white space or control characters in its checkpoint | fixed | `TestNothingAroundASignatureHidesAHeldHead`, `TestAHeadWithASignedTabIsTaken` (head), `TestBothClientsTakeIrregularHeadsAlike` (clients), `TestTheParcelsOfAReleaseOutliveAnUpgrade` (e2e) | [s2](s2-around-the-signature.md) |
 | R4 | A wiped auditor is slow to get the hashes of folded heads | fixed | `TestTheEndsOfTilesAreRefilledInSeconds` (mirror); `TestTwoCoreSet` (scenarios) | [r4](r4-slow-crumbs.md) |
 | K1 | Old heads were rationed, so honest traffic kept acknowledged forks from the auditors | fixed | `TestTwoCoreSet` (old-heads, log-idle), `TestSixtyRelaySet` (scenarios), `TestAForkFromMonthsAgoIsExposed`, `TestEightPacedAddressesDelayNoOldFork` (sim) | [k1](k1-rationed-old-heads.md) |

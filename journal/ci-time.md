@@ -93,3 +93,8 @@ While other work shared it, acknowledgements once took 500 ms in place of 22, an
 The kernel showed tasks stalled on I/O for 28% of that time. With syncs at 2 ms, the first and the last passed, and `old-heads` was as fast as at d59e502.
 
 The sixty-relay scenarios cannot share the machine until [the road](k48-overload.md) costs less.
+
+## A test of floods that starved
+
+Under the race detector, at a load of 240, `TestFloodsStayWithinTheBoundAndEvictNobodyElse` took 36 s for one case, and its modest visitor got 400, apparently for being slower than the server allows.
+It sets its limits in real time, so its package now runs with the floods, on cores of their own. The test is unchanged.
