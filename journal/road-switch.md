@@ -63,7 +63,13 @@ One run each, on six cores of a busy machine.
 | `two-cores/flood-replay`, which uses all six cores | 11.7 s | 6.8 s; 10 to 22 s in five runs once relays also kept every old head |
 
 K70's own case has 12 relays and 4 auditors on one core, 40 hand-ins a second, and no auditor for five minutes. Before, 55 of 193 forks were missing 680 s after the auditors' return.
-With the switch alone, all 193 were proven about 280 s after it, and no relay took over 120 MiB.
+With the switch alone, all 193 were proven about 280 s after it, and no relay took over 120 MiB. That run ended before the busiest relay had drained, and one of 283 sampled heads, from that relay, was at no auditor yet.
+
+Once relays also kept every old head, and senders took equal turns, the same core gave only 190 receipts a second for a load of 160. The backlog shrank steadily, but 26 acknowledged forks were still in 490 s after the return, when the run was stopped.
+The busiest relay had half of the backlog, and a tenth of the road.
+
+Giving heads that have waited 90 s eight turns at their carriers raised one relay's part of a simulated road to 55 to 62%, where an equal part is 25%. On real processes, 33 forks were in after 300 s against 43, in one run each and beside other changes.
+That did not justify telling carriers of a head's wait, or giving liars eight turns, so it is not in the tree.
 
 ## What is weak
 
