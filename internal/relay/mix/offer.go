@@ -17,10 +17,12 @@ func (m *Mix) next(urgent bool, hasRoom func(head.LogID) bool) (runner.Pending, 
 	if !urgent && len(m.public) > 0 {
 		return <-m.public, true
 	}
-	m.pacer.Pace()
-	switch turn, ok := m.backlog.Next(urgent, hasRoom, m.open); {
-	case !ok:
+	turn, ok := m.backlog.Next(urgent, hasRoom, m.open)
+	if !ok {
 		return runner.Pending{}, false
+	}
+	m.pacer.Pace()
+	switch {
 	case turn.Head.IsZero() || m.isDone(turn.Head):
 		m.backlog.End(turn)
 	case clock.Now().UnixNano() < turn.WaitUntil && m.hooks.Waits(turn.Head):
