@@ -146,7 +146,8 @@ func TestHeirsWithNewKeysOpenTheParcelsOfARelayThatDiedUnderItsOld(t *testing.T)
 			simulate(t, func(t *testing.T) {
 				w, log := newRekeying(t, relays)
 				forks := w.forkAtEach(log, 100_000, w.relays[:1])
-				w.Net.Partition(func(from, to string) bool { return from == w.relays[0] || to == w.relays[0] })
+				owner := w.relays[0]
+				w.Net.Partition(func(from, to string) bool { return from == owner || to == owner })
 				w.listNewKeys()
 				w.Crash(w.relays[0])
 				w.SetDisk(w.relays[1], kv.NewMemory())
