@@ -1,6 +1,6 @@
 # The journal
 
-One file for each bug, and one for each key decision of the design, with what failed. This page lists the bugs.
+This folder has a file for each key decision of the design, with what failed, and `bugs` has one for each bug. This page lists the bugs.
 Ids up to K67 were known of the release b7e22d2, and up to K82 of d59e502; testing their fixes found the later ones. Those with N are of the redesign and its fixes. Independent tests found most others: of the core (A, C, D, E, J, O, T, V), the clients (B, L, M, F, S) and the operator's tools (I, P, Q).
 Stricter checks found those with R, and following leads or testing fixes those with G, H, U, W, X, Y and Z. A test's package is in brackets. The tests of open bugs are marked with `internal/machine/knownbug`.
 
@@ -8,19 +8,19 @@ Stricter checks found those with R, and following leads or testing fixes those w
 
 | Id | What happens | State | Test | Journal |
 |---|---|---|---|---|
-| K48 | With too few cores the network falls behind, and forks wait | open: where the load ended, it caught up and had lost no acknowledged head | `TestSixtyRelaySet`, `TestSmall` (scenarios) | [k48](k48-overload.md) |
+| K48 | With too few cores the network falls behind, and forks wait | open: where the load ended, it caught up and had lost no acknowledged head | `TestSixtyRelaySet`, `TestSmall` (scenarios) | [k48](bugs/k48-overload.md) |
 | K70 | After a burst or an outage, the backlog sustains itself | open: the new road is not wired in | expected to fail, for its cause: `TestALateReceiptCounts` (hop) | [road](road-flow-control.md) |
-| U3 | A relay on a slow link kept its heads from its heirs, or never got large ones out | fixed where the link can carry the backlog in ten minutes | `TestAFullBacklogBehindASlowUplinkGetsOutInTenMinutes` (sim); the rest has no test | [u3](u3-slow-uplink.md) |
-| K28 | An honest log was reported as tagging | partly fixed: stale polls with neither signed times nor HTTP dates | `TestAStaleFirstAnswerDatesNoHead`, `TestStaleFirstAnswersOfDifferentSizesDateNoHead`, `TestReplaysOfFoldedHeadsCountOnce`, `TestACacheThatGoesStaleInMidRunGetsNoLogReported`; expected to fail: `TestACacheThatStaysStaleGetsNoLogReported` (sim) | [k28](k28-honest-log-reported-as-tagging.md) |
-| K54 | The clock was read once | partly fixed: a correction is followed only slowly | `TestAClockThatIsCorrectedAfterTheStartIsFollowed`; expected to fail: `TestAClockThatWasAYearBehindAtTheStartIsFollowed` (clock) | [k54](k54-editions-clock-cgo.md) |
-| C17 | An owner stays short of copies beside a crowded custodian | open | expected to fail in some runs: `TestACustodianWithRoomForOneSetOfStandInsKeepsIt` (custody) | [c17](c17-short-beside-a-crowded-custodian.md) |
-| B9 | On a slow link, a client with a backlog never got another verdict | partly fixed: not below about 55 kbit/s, and a relay's 15 s write limit may cut in below about 200 | `TestABacklogIsProvenOverASlowLink`, `TestARelayCannotDragItsAnswerOutForLong` (client), `TestJavaScriptWaitsWhileAnAnswerKeepsComing` (clients); expected to fail: `TestABacklogIsProvenOverAVerySlowLink` | [b9](b9-slow-link.md) |
+| U3 | A relay on a slow link kept its heads from its heirs, or never got large ones out | fixed where the link can carry the backlog in ten minutes | `TestAFullBacklogBehindASlowUplinkGetsOutInTenMinutes` (sim); the rest has no test | [u3](bugs/u3-slow-uplink.md) |
+| K28 | An honest log was reported as tagging | partly fixed: stale polls with neither signed times nor HTTP dates | `TestAStaleFirstAnswerDatesNoHead`, `TestStaleFirstAnswersOfDifferentSizesDateNoHead`, `TestReplaysOfFoldedHeadsCountOnce`, `TestACacheThatGoesStaleInMidRunGetsNoLogReported`; expected to fail: `TestACacheThatStaysStaleGetsNoLogReported` (sim) | [k28](bugs/k28-honest-log-reported-as-tagging.md) |
+| K54 | The clock was read once | partly fixed: a correction is followed only slowly | `TestAClockThatIsCorrectedAfterTheStartIsFollowed`; expected to fail: `TestAClockThatWasAYearBehindAtTheStartIsFollowed` (clock) | [k54](bugs/k54-editions-clock-cgo.md) |
+| C17 | An owner stays short of copies beside a crowded custodian | open | expected to fail in some runs: `TestACustodianWithRoomForOneSetOfStandInsKeepsIt` (custody) | [c17](bugs/c17-short-beside-a-crowded-custodian.md) |
+| B9 | On a slow link, a client with a backlog never got another verdict | partly fixed: not below about 55 kbit/s, and a relay's 15 s write limit may cut in below about 200 | `TestABacklogIsProvenOverASlowLink`, `TestARelayCannotDragItsAnswerOutForLong` (client), `TestJavaScriptWaitsWhileAnAnswerKeepsComing` (clients); expected to fail: `TestABacklogIsProvenOverAVerySlowLink` | [b9](bugs/b9-slow-link.md) |
 | K84 | An erased key share stays in its holder's raw files | open | expected to fail: `TestAnErasedShareLeavesTheRawFiles` (custody) | [custody](custody-second-look.md) |
 | K85 | Heads wait while their owner cannot fetch them from the last few custodians | open: they come out once it stops | expected to fail: `TestHeadsGetOutThoughTheirOwnerCannotFetchThemFromTheLastFewCustodians` (custody) | [custody](custody-second-look.md) |
-| ST1 | A proof at relays counts for nothing once its auditor's key has left the directory | open | expected to fail: `TestAProofAtRelaysOutlivesTheKeysAndDisksOfItsHomes` (sim) | [st1](st1-void-stamps.md) |
-| K58 | Nobody independent had checked that the tests are as strict as before | compared, and what was looser without need is restored; the `full-*` scenarios were not run again | `TestUnresolvedHeadsMustReachEveryAuditor`, `TestOnlyTheLossOfAllThreeHomesExcusesAnOldHead` (check) | [k58](k58-strictness.md) |
+| ST1 | A proof at relays counts for nothing once its auditor's key has left the directory | open | expected to fail: `TestAProofAtRelaysOutlivesTheKeysAndDisksOfItsHomes` (sim) | [st1](bugs/st1-void-stamps.md) |
+| K58 | Nobody independent had checked that the tests are as strict as before | compared, and what was looser without need is restored; the `full-*` scenarios were not run again | `TestUnresolvedHeadsMustReachEveryAuditor`, `TestOnlyTheLossOfAllThreeHomesExcusesAnOldHead` (check) | [k58](bugs/k58-strictness.md) |
 
-[K58](k58-strictness.md) also lists the limits that the redesign added to the docs. Each counts as a bug. Those that no row here names have no test yet.
+[K58](bugs/k58-strictness.md) also lists the limits that the redesign added to the docs. Each counts as a bug. Those that no row here names have no test yet.
 
 ## Limits
 
@@ -28,68 +28,68 @@ The [threat model](../docs/threat-model.md#what-no-design-avoids) says why no de
 
 | Id | What happens | State | Test | Journal |
 |---|---|---|---|---|
-| K25 | One auditor key cosigned two branches | fixed while any node that answers has the cosignature | `TestACosignatureAtAnyRelayBindsWhenEveryHolderHasForgotten`; expected to fail: `TestAPledgeBindsThoughEveryCopyIsLost` (witness) | [k25](k25-one-key-two-branches.md) |
-| T2 | A new auditor that was restarted before its first pledge never cosigned while a holder was dead | fixed while any node that answers has the cosignature | `TestARunThatPledgedNothingLeavesTheKeyNew`, `TestAWaitForTheLastCopyOfAPledgeShowsAsAProblem`; expected to fail: `TestAPledgeBindsABackupFromBeforeTheFirst` (witness) | [t2](t2-restart-before-the-first-pledge.md) |
-| K38 | Other relays could read pending heads | partly fixed: not with three relays, where the fix lost forks and was undone, or for a relay cut off from all others, where no fix can exist | `TestACustodianThatAloneCannotReachAnOwnerKeepsItsShare`; open: `TestNoneOfThreeRelaysOpensAnothersParcel`, `TestNoOtherRelayReadsTheHeadsOfOneThatIsOnlyCutOff` (custody) | [k38](k38-reading-parcels.md) |
-| K64 | 49 addresses fill a crowd; a colluding first hop learns a head's relay; a rare head links a client | open: no fix keeps the other promises | `TestOnePartysAddressesMakeNoCrowdAroundAVictim` (mix) | [k64](k64-filled-crowds.md) |
-| K65 | With too few clients, forks miss ten minutes | open: promise 4 requires it; the floor is about 20 hand-ins/s | `TestAHeadGetsOutInTenMinutesHoweverFewClientsCome` (mix) | [k65](k65-too-few-clients.md) |
-| K66 | A malicious relay can acknowledge and drop | open: it costs one round | `TestLyingRelayCannotTakeTheEvidence`; open: `TestARelayThatAcknowledgesAndDropsCostsNoRound` (client) | [k66](k66-acknowledge-and-drop.md) |
-| K67, L10 | Evidence stops at 4,096 pieces a log | open: no fix can exist, and the design requires a bound; a stranger cannot use up the room | `TestAStormOfForksIsBoundedAndDelaysNoOtherLog` (sim); expected to fail: `TestEveryForkOfAStormHasItsEvidence` (ledger) | [k67](k67-evidence-bound.md) |
-| F8 | Forked CT heads that Google's library verifies were refused | partly fixed: MD5 and SHA-1 stay refused | `TestBytesAfterACTHeadsSignatureHideNoHead`, `TestACTHeadSignedWithAnotherHashIsTaken` (head), `TestBothClientsTakeIrregularHeadsAlike` (clients); expected to fail: `TestACTHeadSignedWithABrokenHashIsTaken` | [f8](f8-ct-signatures.md) |
-| J5 | A log that is pruned past the auditors' tip is followed no further | open: no proof exists | expected to fail: `TestALogThatIsPrunedPastTheTipIsFollowed` (mirror) | [j5](j5-pruned-past-the-tip.md) |
-| W4 | Three kinds of refused proof were not compared later, so provable forks were missed | partly fixed: a head keeps only 8 refused proofs, and a proof is compared with those of the nearest 32 heads on each side only | `TestARefusedProofIsComparedWithWhatComesLater` (sim), `TestRepeatedCallsStoreFewLinksAndNoneInTheRecord`, `TestARefusedProofBehindManyOpenHeadsIsHeldAgainstTheGrownMirror` (judge); expected to fail: `TestNoNumberOfRefusedProofsCrowdsOutTheOneThatShowsAFork` (judge) | [w4](w4-refused-proofs-missed.md) |
-| K54 (editions) | Two editions under one serial split the network | a limit where the later would remove or move over two relays or auditors | `TestNodesWithTwoEditionsUnderOneSerialComeTogether` (editions), `TestTwoEditionsUnderOneSerial` (directory) | [k54](k54-editions-clock-cgo.md) |
+| K25 | One auditor key cosigned two branches | fixed while any node that answers has the cosignature | `TestACosignatureAtAnyRelayBindsWhenEveryHolderHasForgotten`; expected to fail: `TestAPledgeBindsThoughEveryCopyIsLost` (witness) | [k25](bugs/k25-one-key-two-branches.md) |
+| T2 | A new auditor that was restarted before its first pledge never cosigned while a holder was dead | fixed while any node that answers has the cosignature | `TestARunThatPledgedNothingLeavesTheKeyNew`, `TestAWaitForTheLastCopyOfAPledgeShowsAsAProblem`; expected to fail: `TestAPledgeBindsABackupFromBeforeTheFirst` (witness) | [t2](bugs/t2-restart-before-the-first-pledge.md) |
+| K38 | Other relays could read pending heads | partly fixed: not with three relays, where the fix lost forks and was undone, or for a relay cut off from all others, where no fix can exist | `TestACustodianThatAloneCannotReachAnOwnerKeepsItsShare`; open: `TestNoneOfThreeRelaysOpensAnothersParcel`, `TestNoOtherRelayReadsTheHeadsOfOneThatIsOnlyCutOff` (custody) | [k38](bugs/k38-reading-parcels.md) |
+| K64 | 49 addresses fill a crowd; a colluding first hop learns a head's relay; a rare head links a client | open: no fix keeps the other promises | `TestOnePartysAddressesMakeNoCrowdAroundAVictim` (mix) | [k64](bugs/k64-filled-crowds.md) |
+| K65 | With too few clients, forks miss ten minutes | open: promise 4 requires it; the floor is about 20 hand-ins/s | `TestAHeadGetsOutInTenMinutesHoweverFewClientsCome` (mix) | [k65](bugs/k65-too-few-clients.md) |
+| K66 | A malicious relay can acknowledge and drop | open: it costs one round | `TestLyingRelayCannotTakeTheEvidence`; open: `TestARelayThatAcknowledgesAndDropsCostsNoRound` (client) | [k66](bugs/k66-acknowledge-and-drop.md) |
+| K67, L10 | Evidence stops at 4,096 pieces a log | open: no fix can exist, and the design requires a bound; a stranger cannot use up the room | `TestAStormOfForksIsBoundedAndDelaysNoOtherLog` (sim); expected to fail: `TestEveryForkOfAStormHasItsEvidence` (ledger) | [k67](bugs/k67-evidence-bound.md) |
+| F8 | Forked CT heads that Google's library verifies were refused | partly fixed: MD5 and SHA-1 stay refused | `TestBytesAfterACTHeadsSignatureHideNoHead`, `TestACTHeadSignedWithAnotherHashIsTaken` (head), `TestBothClientsTakeIrregularHeadsAlike` (clients); expected to fail: `TestACTHeadSignedWithABrokenHashIsTaken` | [f8](bugs/f8-ct-signatures.md) |
+| J5 | A log that is pruned past the auditors' tip is followed no further | open: no proof exists | expected to fail: `TestALogThatIsPrunedPastTheTipIsFollowed` (mirror) | [j5](bugs/j5-pruned-past-the-tip.md) |
+| W4 | Three kinds of refused proof were not compared later, so provable forks were missed | partly fixed: a head keeps only 8 refused proofs, and a proof is compared with those of the nearest 32 heads on each side only | `TestARefusedProofIsComparedWithWhatComesLater` (sim), `TestRepeatedCallsStoreFewLinksAndNoneInTheRecord`, `TestARefusedProofBehindManyOpenHeadsIsHeldAgainstTheGrownMirror` (judge); expected to fail: `TestNoNumberOfRefusedProofsCrowdsOutTheOneThatShowsAFork` (judge) | [w4](bugs/w4-refused-proofs-missed.md) |
+| K54 (editions) | Two editions under one serial split the network | a limit where the later would remove or move over two relays or auditors | `TestNodesWithTwoEditionsUnderOneSerialComeTogether` (editions), `TestTwoEditionsUnderOneSerial` (directory) | [k54](bugs/k54-editions-clock-cgo.md) |
 
 ## Fixed
 
 | Id | What happens | State | Test | Journal |
 |---|---|---|---|---|
 | K71 | An overloaded relay serves clients that have left | fixed | `TestAClientThatLeftTheKernelsQueueCostsNoParcel` (intake) | [door](door-and-admission.md) |
-| U2 | A replayed receipt freed a head that reached no auditor | fixed | `TestAReplayedReceiptEndsNoOffer` (mix, runner) | [u2](u2-replayed-receipt.md) |
-| Y2 | A proven old head is kept by three auditors and no relay | fixed | `TestAProvenHeadOutlivesTheDisksOfItsThreeHomes` (sim) | [y2](y2-three-homes.md) |
-| A6 | A head under one key hid the same fork under another | fixed | `TestAHeadUnderARemovedKeyHidesNoForkUnderTheListedOne`, `TestAForkHandedInUnderTwoListedKeysAtOnceOutlivesEither`, `TestTheReceiptForOneSignatureDoesNotFreeTheOther`, `TestWithOneAuditorBothSignaturesOfAnUnresolvedForkOutliveNewDisks`, `TestASecondSignatureOfASettledHeadGoesUpIfThatMayBeAFork` (sim); `TestAnIrregularForkUnderTwoListedKeysOutlivesTheFirst`, `TestAForkUnderFiveListedKeysOutlivesTheFirstFour` (sim) | [A6](a6-shadow-at-auditors.md) |
-| V4 | Relays answered `retry` for a log long after its outage | fixed | `TestALogIsOpenedAgainSoonAfterItsHeadsHaveTheirProofs`, `TestALogWithConflictingHeadsInTheSafesIsOpenedAgainSoon`; `TestALogWithNothingInARelaysSafeIsOpenedAgainSoon` (sim) | [v4](v4-closed-after-outage.md) |
-| Y6 | With full safes and two dead relays, adding a relay made every live relay unready. | fixed | `TestAJoinBesideTwoDeadRelaysLeavesFullSafesReady` (sim); its last step | [y6](y6-join-beside-dead-relays.md) |
-| K83 | A log can lead auditors onto a fork that only a client brought | fixed | `TestAuditorsFollowAnIdleLogPastTheForkThatItProvedForAClient`, `TestTwoHeadsThatALogProvesToDifferentAuditorsAreNotBothConsistent` (sim) | [k83](k83-led-onto-a-fork.md) |
-| K86 | Heads above a retired log's stale checkpoint stay unresolved | fixed | `TestAHeadAboveARetiredLogsStaleCheckpointGetsItsVerdict` (sim) | [k83](k83-led-onto-a-fork.md) |
-| K97 | A fork that one auditor polled became pollen when the log went dark or was retired | fixed | `TestAForkThatOneAuditorPolledIsNoPollenThoughTheLogGoesDark` (sim) | [k83](k83-led-onto-a-fork.md) |
-| K98 | Restarts put every auditor on a fork that one had polled | fixed | `TestRestartsLeadNoAuditorOntoAForkThatAnotherPolled` (sim) | [k83](k83-led-onto-a-fork.md) |
+| U2 | A replayed receipt freed a head that reached no auditor | fixed | `TestAReplayedReceiptEndsNoOffer` (mix, runner) | [u2](bugs/u2-replayed-receipt.md) |
+| Y2 | A proven old head is kept by three auditors and no relay | fixed | `TestAProvenHeadOutlivesTheDisksOfItsThreeHomes` (sim) | [y2](bugs/y2-three-homes.md) |
+| A6 | A head under one key hid the same fork under another | fixed | `TestAHeadUnderARemovedKeyHidesNoForkUnderTheListedOne`, `TestAForkHandedInUnderTwoListedKeysAtOnceOutlivesEither`, `TestTheReceiptForOneSignatureDoesNotFreeTheOther`, `TestWithOneAuditorBothSignaturesOfAnUnresolvedForkOutliveNewDisks`, `TestASecondSignatureOfASettledHeadGoesUpIfThatMayBeAFork` (sim); `TestAnIrregularForkUnderTwoListedKeysOutlivesTheFirst`, `TestAForkUnderFiveListedKeysOutlivesTheFirstFour` (sim) | [A6](bugs/a6-shadow-at-auditors.md) |
+| V4 | Relays answered `retry` for a log long after its outage | fixed | `TestALogIsOpenedAgainSoonAfterItsHeadsHaveTheirProofs`, `TestALogWithConflictingHeadsInTheSafesIsOpenedAgainSoon`; `TestALogWithNothingInARelaysSafeIsOpenedAgainSoon` (sim) | [v4](bugs/v4-closed-after-outage.md) |
+| Y6 | With full safes and two dead relays, adding a relay made every live relay unready. | fixed | `TestAJoinBesideTwoDeadRelaysLeavesFullSafesReady` (sim); its last step | [y6](bugs/y6-join-beside-dead-relays.md) |
+| K83 | A log can lead auditors onto a fork that only a client brought | fixed | `TestAuditorsFollowAnIdleLogPastTheForkThatItProvedForAClient`, `TestTwoHeadsThatALogProvesToDifferentAuditorsAreNotBothConsistent` (sim) | [k83](bugs/k83-led-onto-a-fork.md) |
+| K86 | Heads above a retired log's stale checkpoint stay unresolved | fixed | `TestAHeadAboveARetiredLogsStaleCheckpointGetsItsVerdict` (sim) | [k83](bugs/k83-led-onto-a-fork.md) |
+| K97 | A fork that one auditor polled became pollen when the log went dark or was retired | fixed | `TestAForkThatOneAuditorPolledIsNoPollenThoughTheLogGoesDark` (sim) | [k83](bugs/k83-led-onto-a-fork.md) |
+| K98 | Restarts put every auditor on a fork that one had polled | fixed | `TestRestartsLeadNoAuditorOntoAForkThatAnotherPolled` (sim) | [k83](bugs/k83-led-onto-a-fork.md) |
 | ST2 | Beside few auditors, a relay without room said ready, and new disks in turn lost heads | fixed | `TestBesideFewAuditorsARelayWithoutRoomForItsCopiesIsNotRestored` (home) | [store-gaps](store-gaps.md) |
 | ST3 | A skipped serial beside a dead auditor left every node unready | fixed | `TestASkippedSerialBesideADeadNodeLeavesTheRestRestored` (home) | [store-gaps](store-gaps.md) |
 | ST4 | A lost auditor's last heads stayed on two disks for hours | fixed | `TestAHeadInTheOutboxOfALostAuditorReachesItsRelays` (home) | [store-gaps](store-gaps.md) |
 | ST5 | A lying relay could stall a refill, backdate copies, or fill another's room | fixed | `home/liars_test.go` | [store-gaps](store-gaps.md) |
-| K99 | Under a strict rate limit, questions backed off while polls took the turns | fixed | `TestWaitingInLineLengthensNoPause` (judge) | [k82](k82-one-request-a-second.md) |
-| K100 | A proof to another auditor's late tip left its head unresolved for good | fixed for logs within their budget | `TestAPolledHeadWhoseProofComesAfterTheNextHeadBecomesCommon` (sim) | [k82](k82-one-request-a-second.md) |
-| K68 | Three lying heirs made custodians delete an acknowledged fork | fixed | `TestNoNumberOfLiarsMakesACustodianDeleteItsCopy`, `TestTheMostLiarsThatTheRuleAllowsAndTwoCrashesLoseNothing` (custody), `TestLiarsInTheWorstPlaces` (scenarios) | [k68](k68-lying-heirs.md) |
-| K69 | Three colluding custodians opened a relay's parcels | fixed | `TestUnderOnePercentOfNetworksHaveARelayAtRisk`, `TestTheMostLiarsThatTheRuleAllowsOpenNothing` (custody) | [k69](k69-epoch-keys.md) |
-| C15 | Removing a dead relay while all heirs are crowded kept the others unready | fixed | `TestRelaysAreReadyAfterARemovalThoughAllHeirsAreCrowded` (custody) | [c15](c15-unready-with-crowded-heirs.md) |
-| K72 | Removing a forked log, or its key, ended its clients' alarms | fixed | `TestNoEditionEndsAnAlarm` | [k72](k72-removal-ends-alarm.md) |
-| K73 | `Add` returned nil for a head known to be forked | fixed | `TestSavedEvidenceIsToldBeforeAnyRound` | [k73](k73-add-hid-a-known-fork.md) |
-| K74 | `logs import` guessed APIs, skipped in silence, and advised joining checksum databases | fixed | `TestAForkOfAnImportedLogWithOnlyTilesIsProven`, `TestImportFollowsEitherRekorWithAnyKey`, `TestImportLeavesNothingOutInSilence`, `TestTwoChecksumDatabasesAreNeverJoined` | [k74](k74-guessed-apis.md) |
-| K78 | A round could start at the last round's relay | fixed | `TestNoRoundStartsWhereTheLastDid` | [k78](k78-same-first-relay.md) |
-| K79 | The cron line called a fetched log a used one | fixed | `TestCronCommand` | [k79](k79-fetching-is-no-use.md) |
-| K76 | Pages were green while a relay's heads were stuck | fixed | `TestRelaysWithNoCrowdAreNamedWhetherOrNotTheyHoldAHead`, `TestRelaysThatGetNoReceiptsAreNamedWhetherOrNotTheyHoldAHead` | [k76](k76-green-while-stuck.md) |
-| K77 | A banner led to another log's evidence, a page showed two states, and an unreachable auditor looked healthy | fixed | `TestEachBannerLeadsToItsOwnEvidenceAndNoReloadClosesIt`, `TestThePageShowsOneStateWhileHeadsAreJudged`, `TestANodeThatCannotBeCalledIsNamedAndCallsNoOtherSilent` | [k77](k77-pages-at-odds.md) |
-| K30 | A log whose tags nothing dates looked within its budget | shown as unknown | `TestALogWithoutAURLThatCallsTooOftenIsNeverWithinItsBudget`, `TestEveryNodeSaysHowWellTaggingIsKnown` | [k30](k30-tags-not-caught.md) |
-| C11 | The same, behind a checkpoint below the tip | shown as unknown | `TestACacheThatStaysBelowANewDisksTipGetsNoLogReported` | [c11](c11-checkpoint-below-the-tip.md) |
-| K31 | A restart ended a report, or kept it from other auditors | fixed | `TestAReportOfTaggingOutlivesARestartAndAStepOfTheClock`, `TestReportsSpreadThoughTheirAuditorStoppedAtOnce` | [k31](k31-reports-that-end.md) |
-| K75 | Heads above a stale checkpoint got no verdict | fixed | `TestHeadsAboveAStaleCheckpointGetTheirVerdicts`, `TestAHeadThatOneAuditorPolledIsNoPollenThoughTheLogProvesItToAll` (sim) | [k75](k75-heads-above-the-tip.md) |
-| K80 | A current head left one auditor's feed | fixed | `TestAHeadThatRelaysHaveStaysPublicWhenAnotherAuditorClearsIt` (judge) | [k80](k80-cleared-current-head.md) |
-| K81 | Front ends that answer strictly in turn held auditors back | fixed | `TestFrontEndsThatAnswerStrictlyInTurnHoldNoAuditorBack` (sim) | [k81](k81-front-ends-in-turn.md) |
-| K82 | A log that allows one request a second had heads left unresolved | fixed, but slower than b7e22d2 | `TestALogThatAllowsAllAuditorsOneRequestASecondHasItsHeadsJudged` (sim) | [k82](k82-one-request-a-second.md) |
-| B11 | A log's own `poll` interval stopped its pollen | fixed | `TestThePollenOfASlowlyPolledLogKeepsUp` (sim) | [b11](b11-slow-poll-pollen.md) |
-| B12 | The pollen of a busy log missed its quorum | fixed | `TestEveryAuditorCosignsTheSameHeadsOfABusyLog`, `TestThePollenOfABusyLogWithoutTilesKeepsMoving`, `TestThePollenOfABusyLogGetsAQuorumAboveEight` (sim) | [b12](b12-busy-log-pollen.md) |
-| K21 | Honest heads were never proven to a client | fixed | `TestLogsTakeTurnsInAFullPollenThatHasNoRoomForAll` (pollen), `TestEveryAuditorCosignsTheSameHeadsOfABusyLog` (sim) | [k21](k21-never-proven.md) |
-| T1 | An auditor that was away when a log without a url got its branch took a fork for it; two first calls began two branches | fixed | `TestFirstCallsAtOneMomentBeginOneBranch`, `TestRivalFirstCallsEndInOneBranchThoughVotesAreLost`, `TestAPinLetsOneAuditorBeginAndBindsThoseThatWereAway` (sim) | [t1](t1-away-while-a-branch-began.md) |
-| T3 | A disk that was short of its pledge's holders took a fork for its branch | fixed | `TestAnEmptyDiskThatReachesNoHolderFollowsNoPollOntoAFork`, `TestAnOldDiskThatReachesNoHolderFollowsNoPollPastItsPledge`, `TestAnAuditorWhoseBranchConflictsWithItsPledgeTakesNoSide` (sim) | [t3](t3-empty-disk-short-of-keepers.md) |
-| G9 | After a log's key was removed, a wiped auditor took a polled fork for its branch | fixed | `TestAPledgeUnderARemovedKeyOutlastsALogThatGoesOnLying`, `TestAnOldPinDoesNotReplaceAPledgeUnderARemovedKey` (sim) | [g9](g9-polled-past-a-removed-key.md) |
-| G10 | A sole auditor's successor began below its last cosigned head | fixed | `TestASoleAuditorsSuccessorBeginsAtItsLastCosignedHead`, `TestARelayCannotMakeUpAPredecessor` (sim) | [g10](g10-successor-begins-too-low.md) |
-| I6 | New disks in turn, while a log or key was unlisted, lost its heads, hashes and evidence | fixed: if the directory has lost the key, the last holder is not ready | `TestTheHeadsOfALogThatAnEarlierReleaseRemovedOutliveNewDisksInTurn`, `TestTheLastNodeWithAForkUnderAForgottenKeyIsNotReadyUntilAnEditionListsThat` (sim) | [i6](i6-disks-while-unlisted.md) |
-| Q8 | With under three auditors, new disks in turn lost settled and folded heads, also after auditors were removed | fixed: a sole auditor whose hashes exceed the archives is not ready | `TestTheOnlyAuditorIsNotReadyWhileItAloneHasTheHashesOfFoldedHeads`, `TestAHeadThatThreeAuditorsFoldedOutlivesTheDiskOfTheLastOne` (sim) | [q8](q8-settled-heads.md) |
-| M1 | Clients of `treepollen/1` never got an old head proven, filled up, and could then miss a fork | closed: they must be upgraded, and the code for them is gone | none | [m1](m1-old-clients.md) |
-| S8 | A client of `treepollen/1` with a long list of relays still fills up | closed with M1 | none | [s8](s8-old-client-many-relays.md) |
-| Z1 | Whoever shared a client's address could ask whether it handed a head in | fixed | `TestAClientThatNeverCollectsLeavesNoTraceAtItsAddress` (relay) | [z1](z1-neighbour-asks-for-a-proof.md) |
-| W6 | An irregular head keeps a wiped auditor of f14c0f3 unready | closed: earlier releases no longer talk to this one | `TestANewAuditorAmongReleasedOnesGivesNoAllClear` (e2e) | [w6](w6-old-auditor-and-irregular-heads.md) |
+| K99 | Under a strict rate limit, questions backed off while polls took the turns | fixed | `TestWaitingInLineLengthensNoPause` (judge) | [k82](bugs/k82-one-request-a-second.md) |
+| K100 | A proof to another auditor's late tip left its head unresolved for good | fixed for logs within their budget | `TestAPolledHeadWhoseProofComesAfterTheNextHeadBecomesCommon` (sim) | [k82](bugs/k82-one-request-a-second.md) |
+| K68 | Three lying heirs made custodians delete an acknowledged fork | fixed | `TestNoNumberOfLiarsMakesACustodianDeleteItsCopy`, `TestTheMostLiarsThatTheRuleAllowsAndTwoCrashesLoseNothing` (custody), `TestLiarsInTheWorstPlaces` (scenarios) | [k68](bugs/k68-lying-heirs.md) |
+| K69 | Three colluding custodians opened a relay's parcels | fixed | `TestUnderOnePercentOfNetworksHaveARelayAtRisk`, `TestTheMostLiarsThatTheRuleAllowsOpenNothing` (custody) | [k69](bugs/k69-epoch-keys.md) |
+| C15 | Removing a dead relay while all heirs are crowded kept the others unready | fixed | `TestRelaysAreReadyAfterARemovalThoughAllHeirsAreCrowded` (custody) | [c15](bugs/c15-unready-with-crowded-heirs.md) |
+| K72 | Removing a forked log, or its key, ended its clients' alarms | fixed | `TestNoEditionEndsAnAlarm` | [k72](bugs/k72-removal-ends-alarm.md) |
+| K73 | `Add` returned nil for a head known to be forked | fixed | `TestSavedEvidenceIsToldBeforeAnyRound` | [k73](bugs/k73-add-hid-a-known-fork.md) |
+| K74 | `logs import` guessed APIs, skipped in silence, and advised joining checksum databases | fixed | `TestAForkOfAnImportedLogWithOnlyTilesIsProven`, `TestImportFollowsEitherRekorWithAnyKey`, `TestImportLeavesNothingOutInSilence`, `TestTwoChecksumDatabasesAreNeverJoined` | [k74](bugs/k74-guessed-apis.md) |
+| K78 | A round could start at the last round's relay | fixed | `TestNoRoundStartsWhereTheLastDid` | [k78](bugs/k78-same-first-relay.md) |
+| K79 | The cron line called a fetched log a used one | fixed | `TestCronCommand` | [k79](bugs/k79-fetching-is-no-use.md) |
+| K76 | Pages were green while a relay's heads were stuck | fixed | `TestRelaysWithNoCrowdAreNamedWhetherOrNotTheyHoldAHead`, `TestRelaysThatGetNoReceiptsAreNamedWhetherOrNotTheyHoldAHead` | [k76](bugs/k76-green-while-stuck.md) |
+| K77 | A banner led to another log's evidence, a page showed two states, and an unreachable auditor looked healthy | fixed | `TestEachBannerLeadsToItsOwnEvidenceAndNoReloadClosesIt`, `TestThePageShowsOneStateWhileHeadsAreJudged`, `TestANodeThatCannotBeCalledIsNamedAndCallsNoOtherSilent` | [k77](bugs/k77-pages-at-odds.md) |
+| K30 | A log whose tags nothing dates looked within its budget | shown as unknown | `TestALogWithoutAURLThatCallsTooOftenIsNeverWithinItsBudget`, `TestEveryNodeSaysHowWellTaggingIsKnown` | [k30](bugs/k30-tags-not-caught.md) |
+| C11 | The same, behind a checkpoint below the tip | shown as unknown | `TestACacheThatStaysBelowANewDisksTipGetsNoLogReported` | [c11](bugs/c11-checkpoint-below-the-tip.md) |
+| K31 | A restart ended a report, or kept it from other auditors | fixed | `TestAReportOfTaggingOutlivesARestartAndAStepOfTheClock`, `TestReportsSpreadThoughTheirAuditorStoppedAtOnce` | [k31](bugs/k31-reports-that-end.md) |
+| K75 | Heads above a stale checkpoint got no verdict | fixed | `TestHeadsAboveAStaleCheckpointGetTheirVerdicts`, `TestAHeadThatOneAuditorPolledIsNoPollenThoughTheLogProvesItToAll` (sim) | [k75](bugs/k75-heads-above-the-tip.md) |
+| K80 | A current head left one auditor's feed | fixed | `TestAHeadThatRelaysHaveStaysPublicWhenAnotherAuditorClearsIt` (judge) | [k80](bugs/k80-cleared-current-head.md) |
+| K81 | Front ends that answer strictly in turn held auditors back | fixed | `TestFrontEndsThatAnswerStrictlyInTurnHoldNoAuditorBack` (sim) | [k81](bugs/k81-front-ends-in-turn.md) |
+| K82 | A log that allows one request a second had heads left unresolved | fixed, but slower than b7e22d2 | `TestALogThatAllowsAllAuditorsOneRequestASecondHasItsHeadsJudged` (sim) | [k82](bugs/k82-one-request-a-second.md) |
+| B11 | A log's own `poll` interval stopped its pollen | fixed | `TestThePollenOfASlowlyPolledLogKeepsUp` (sim) | [b11](bugs/b11-slow-poll-pollen.md) |
+| B12 | The pollen of a busy log missed its quorum | fixed | `TestEveryAuditorCosignsTheSameHeadsOfABusyLog`, `TestThePollenOfABusyLogWithoutTilesKeepsMoving`, `TestThePollenOfABusyLogGetsAQuorumAboveEight` (sim) | [b12](bugs/b12-busy-log-pollen.md) |
+| K21 | Honest heads were never proven to a client | fixed | `TestLogsTakeTurnsInAFullPollenThatHasNoRoomForAll` (pollen), `TestEveryAuditorCosignsTheSameHeadsOfABusyLog` (sim) | [k21](bugs/k21-never-proven.md) |
+| T1 | An auditor that was away when a log without a url got its branch took a fork for it; two first calls began two branches | fixed | `TestFirstCallsAtOneMomentBeginOneBranch`, `TestRivalFirstCallsEndInOneBranchThoughVotesAreLost`, `TestAPinLetsOneAuditorBeginAndBindsThoseThatWereAway` (sim) | [t1](bugs/t1-away-while-a-branch-began.md) |
+| T3 | A disk that was short of its pledge's holders took a fork for its branch | fixed | `TestAnEmptyDiskThatReachesNoHolderFollowsNoPollOntoAFork`, `TestAnOldDiskThatReachesNoHolderFollowsNoPollPastItsPledge`, `TestAnAuditorWhoseBranchConflictsWithItsPledgeTakesNoSide` (sim) | [t3](bugs/t3-empty-disk-short-of-keepers.md) |
+| G9 | After a log's key was removed, a wiped auditor took a polled fork for its branch | fixed | `TestAPledgeUnderARemovedKeyOutlastsALogThatGoesOnLying`, `TestAnOldPinDoesNotReplaceAPledgeUnderARemovedKey` (sim) | [g9](bugs/g9-polled-past-a-removed-key.md) |
+| G10 | A sole auditor's successor began below its last cosigned head | fixed | `TestASoleAuditorsSuccessorBeginsAtItsLastCosignedHead`, `TestARelayCannotMakeUpAPredecessor` (sim) | [g10](bugs/g10-successor-begins-too-low.md) |
+| I6 | New disks in turn, while a log or key was unlisted, lost its heads, hashes and evidence | fixed: if the directory has lost the key, the last holder is not ready | `TestTheHeadsOfALogThatAnEarlierReleaseRemovedOutliveNewDisksInTurn`, `TestTheLastNodeWithAForkUnderAForgottenKeyIsNotReadyUntilAnEditionListsThat` (sim) | [i6](bugs/i6-disks-while-unlisted.md) |
+| Q8 | With under three auditors, new disks in turn lost settled and folded heads, also after auditors were removed | fixed: a sole auditor whose hashes exceed the archives is not ready | `TestTheOnlyAuditorIsNotReadyWhileItAloneHasTheHashesOfFoldedHeads`, `TestAHeadThatThreeAuditorsFoldedOutlivesTheDiskOfTheLastOne` (sim) | [q8](bugs/q8-settled-heads.md) |
+| M1 | Clients of `treepollen/1` never got an old head proven, filled up, and could then miss a fork | closed: they must be upgraded, and the code for them is gone | none | [m1](bugs/m1-old-clients.md) |
+| S8 | A client of `treepollen/1` with a long list of relays still fills up | closed with M1 | none | [s8](bugs/s8-old-client-many-relays.md) |
+| Z1 | Whoever shared a client's address could ask whether it handed a head in | fixed | `TestAClientThatNeverCollectsLeavesNoTraceAtItsAddress` (relay) | [z1](bugs/z1-neighbour-asks-for-a-proof.md) |
+| W6 | An irregular head keeps a wiped auditor of f14c0f3 unready | closed: earlier releases no longer talk to this one | `TestANewAuditorAmongReleasedOnesGivesNoAllClear` (e2e) | [w6](bugs/w6-old-auditor-and-irregular-heads.md) |
 | K90 | An auditor that had just inherited a branch cosigned a rival first head | fixed | `TestAFirstCallIsTiedToABranchThatHasNoPublicHeadYet` (sim) | [pins](pins-and-first-calls.md) |
 | K91 | A head off a polled log's pin was cosigned before the first poll | fixed | `TestAPinBindsAWitnessCallThatComesBeforeTheFirstPoll` (sim) | [pins](pins-and-first-calls.md) |
 | K92 | A retired log with a pin got no branch, and a lone fork no evidence | fixed | `TestARetiredLogIsFollowedFromItsPin` (sim) | [pins](pins-and-first-calls.md) |
@@ -97,246 +97,246 @@ The [threat model](../docs/threat-model.md#what-no-design-avoids) says why no de
 | K94 | A pin above the tip froze auditors that had cosigned nothing | fixed | `TestAPinAboveTheTipStopsNoBranchThatHasBegun` (sim) | [pins](pins-and-first-calls.md) |
 | K95 | One lying relay kept every new log without a url from beginning | fixed | `TestARelayThatBoastsOfAPledgeKeepsNoLogFromBeginning` (pledge) | [pins](pins-and-first-calls.md) |
 | K96 | An auditor that its standby had passed gave even an honest log 503 for good | fixed | `TestAnAuditorThatItsStandbyHasPassedGoesOnWithAnHonestLog`, `TestAnAuditorThatFollowsAForkOfItsStandbysPledgeCosignsNeitherAndSaysWhy` (sim) | [loose chains](loose-chains.md) |
-| C16 | A relay stops cleanly and loses its disk, and all its custodians get new disks within two minutes: its waiting heads are lost | fixed, where f+1 of its custodians run this release and answer the new disk | `TestDisksReplacedInTurnWaitForAnOwnerThatStoppedCleanly` (custody) | [c16](c16-clean-stop.md) |
-| F18 | An honest head that was open when its key was dropped stayed unresolved | fixed | `TestAnHonestHeadThatIsOpenWhenItsKeyIsDroppedGetsItsVerdict` (sim) | [f18](f18-open-when-its-key-is-dropped.md) |
-| F19 | After a log's old key was dropped, one new auditor disk left forks unproven once the log was dark | fixed | `TestHeadsUnderADroppedKeyExposeRivalsAfterANewDisk` (sim) | [f19](f19-dropped-key-and-new-disk.md) |
-| I11 | hashes of folded heads from before a log had tiles were not copied to their new homes | fixed | `TestCrumbsFromBeforeALogHadTilesAreRefilled` (mirror) | [I11](i11-a-log-gets-tiles.md) |
-| O1 | if a home was down during an edition that removed the other two, all said ready before its folded heads were copied | fixed | `TestAllAreReadyOnlyWithTheHashesOfAHomeThatMissedAnEdition` (sim) | [O1](o1-a-home-misses-an-edition.md) |
-| O3 | a wiped auditor whose pledge was above the others' tips said ready without the hashes of folded heads | fixed | `TestAWipedAuditorWhosePledgeIsAboveAllTipsGetsItsHashes`, `TestAWipedAuditorWhosePledgePassedItsOwnTipByGetsItsHashes` (sim) | [O3](o3-pledge-above-the-tips.md) |
-| W3 | One auditor called both sides of an unproven fork `consistent` | fixed | `TestNoAuditorCallsBothSidesOfAnUnprovenForkConsistent`, `TestAuditorsOfABusyLogWithoutTilesTakeEachOthersProofs` (sim), `TestACopyFromAnotherBranchOfAPolledLogIsNotConsistent`, `TestAProofToAnUnknownTreeOfAPolledLogClearsNoHead` (judge) | [w3](w3-both-sides-consistent.md) |
-| Y3 | Relays that joined side by side said ready with empty safes. | fixed | `TestManyRelaysThatJoinWithoutAuditorsAreReadyOnlyWithTheirDeposits`, `TestRelaysThatWereDownWhileManyJoinedAreReadyOnlyWithTheirDeposits` (sim) | [y3](y3-empty-joiners.md) |
-| Y4 | Any change of the relays made all of them unready for a scan of the homes' copies. | fixed | `TestRemovingARelayDoesNotMakeTheOthersWaitForTheHomes` (sim) | [y4](y4-relay-change-waits-for-homes.md) |
-| Y5 | Relays' disks replaced while a log was unlisted lost its deposits, and said ready without them once it was listed again. | fixed, for removals that this release signs | `TestDisksReplacedWhileALogWasUnlistedAreReadyOnlyWithItsDeposits` (sim), `TestAStolenFormerKeyLeavesAListedLogItsRoom` (home) | [y5](y5-unlisted-deposits.md) |
-| C10 | While an auditor was down, a rolling upgrade from f14c0f3 waited at a node that lacked its pledge | fixed | `TestAHolderWithoutAPledgeWaitsForASilentOne` (pledge) | [c10](c10-upgrade-waits-for-older-keepers.md) |
-| D5 | After an upgrade from b7e22d2 with a holder down, healthy nodes stayed unready | fixed | `TestARelayIsRestoredByAnUpgradedAuditorWhileAnotherHolderIsDown`, `TestAnUpgradedAuditorIsRestoredAfterARestartWhileAHolderIsDown` (home) | [d5](d5-upgrade-with-a-holder-down.md) |
-| D7 | Relays' disks replaced in quick turn, each once the last says ready, lost heads that were still in custody | fixed | `TestWipingRelaysInTurnLosesNoHeadInCustody` (sim), `TestAReadyCustodianLeavesEveryHeadWithItsCopies`, `TestDisksReplacedInTurnWaitForASilentOwner` (custody) | [d7](d7-custody-in-turn.md) |
-| H8 | The polls of a retired log that still grew kept each other going | fixed | `TestARetiredLogThatGrowsIsLeftAloneOnceItsHeadsAreJudged` (sim) | [h8](h8-polls-keep-going.md) |
-| K63 | No scenario slowed a link, hung a disk or folded during faults | fixed | `TestTwoCoreSet` (scenarios); `TestOnlyAHeadThatCanHaveBeenFoldedMayBeGone` (check) | [k63](k63-faults.md) |
-| V3 | A relay on a new disk did not get its deposits back | fixed | `TestFullSafesKeepTheirDepositsThroughNewDisksInTurn`, `TestANewDiskAmongSilentNeighboursIsNotReadyWithoutItsDeposits`, `TestHomesTakeNoRoomFromTheDepositsOfSilentNeighbours` (sim) | [v3](v3-safe-refill.md) |
-| F10 | A wiped auditor listed a fork again, and dated it anew | fixed | `TestANewDiskListsNoForkAgain`, `TestEvidenceThatANewDiskMakesAgainKeepsItsDate` (sim) | [f10](f10-forks-listed-again.md) |
-| F13 | Floods took a relay past 256 MiB | fixed; the bounds are shares of one limit | `TestFloodsTogetherDoNotFillARelay`, `TestFloodsFromThousandsOfAddressesDoNotFillARelay`, `TestUnfinishedHandshakesDoNotFillARelay` (floods), `TestNoHeaderMakesAConnectionLarge` (intake) | [f13](f13-floods-together.md) |
-| S2 | A Rekor log hid a fork behind white space or control characters in its checkpoint | fixed | `TestNothingAroundASignatureHidesAHeldHead`, `TestAHeadWithASignedTabIsTaken` (head), `TestBothClientsTakeIrregularHeadsAlike` (clients), `TestTheParcelsOfAReleaseOutliveAnUpgrade` (e2e) | [s2](s2-around-the-signature.md) |
-| R4 | A wiped auditor is slow to get the hashes of folded heads | fixed | `TestTheEndsOfTilesAreRefilledInSeconds` (mirror); `TestTwoCoreSet` (scenarios) | [r4](r4-slow-crumbs.md) |
-| K1 | Old heads were rationed, so honest traffic kept acknowledged forks from the auditors | fixed | `TestTwoCoreSet` (old-heads, log-idle), `TestSixtyRelaySet` (scenarios), `TestAForkFromMonthsAgoIsExposed`, `TestEightPacedAddressesDelayNoOldFork` (sim) | [k1](k1-rationed-old-heads.md) |
-| K2 | A dead relay's old heads were rationed, and got no new copies | fixed | `TestAnOldEstateGetsNewCopiesAsDisksFail`, `TestAnEstateTooLargeForItsHeirsSurvivesTwoMoreCrashes` (custody) | [k2](k2-heir-ration.md) |
-| K3, C7 | Heads that only a removed relay or auditor had sent out reached no auditor | fixed | `TestAForkThatOnlyARemovedAuditorSawIsProven` (sim) | [k3](k3-departed-publisher.md) |
-| K4 | A refilled auditor lacked heads, and later forks reached none | fixed | `TestAuditorsThatAllLoseTheirDisksGetTheSettledHeadsBackFromRelays` (sim) | [k4](k4-refill.md) |
-| K5, P5, P6 | New disks and backups lost the hashes of folded heads | fixed | `TestWipingAuditorsInTurnLosesNoHash` (sim) | [k5](k5-hashes-lost.md) |
-| K6 | A damaged manifest left a ready auditor without some heads for good | fixed | `TestADamagedManifestLeavesNoGap` (kv) | [k6](k6-damaged-manifest.md) |
-| K7 | Replacing relays as the guide said lost an acknowledged fork | fixed | `TestReplacingRelaysAsSoonAsAllAreReadyLosesNothing` (custody) | [k7](k7-replacing-relays.md) |
-| K8 | A relisted log did not get its evidence and heads back | fixed | `TestAnAuditorThatCaughtUpWhileALogWasUnlistedGetsItsForkAndHeads` (sim) | [k8](k8-relisted-log.md) |
-| K9 | A node that could not take a directory went deaf, in silence | fixed | `TestAnAuditorThatCannotTakeADirectoryStillHearsForksAndSaysSo` (sim) | [k9](k9-deaf-without-directory.md) |
-| K10 | A relay in a crash loop, or otherwise doing no work, kept its lease | fixed | `TestARelayThatLivesButDoesNoWorkLosesItsLease` (custody) | [k10](k10-lease-without-work.md) |
-| K11 | A wiped relay on a slow link said ready, and never got its heads back | fixed | `TestAWipedOwnerOnASlowLinkIsReadyOnlyWithAllItsHeads` (custody) | [k11](k11-slow-link.md) |
-| K12 | Heads of a removed key were passed on, filled the pool and hid a good copy | fixed | `TestAHeadOfARemovedKeyIsNotPassedOnAndHidesNoOtherCopy` (mix), `TestACopyUnderARemovedKeyReplacesNoneUnderAListedKey` (custody) | [k12](k12-removed-key.md) |
-| K13 | A flood left a fork with `retry`, and kept nowhere | fixed | `TestNoFloodKeepsOutAHeadThatConflictsWithTheMirror` (sim) | [k13](k13-full-pool.md) |
-| K14 | A rolling upgrade lost every fork | fixed | `TestANewAuditorAmongReleasedOnesGivesNoAllClear` (e2e) | [k14](k14-rolling-upgrade.md) |
-| K15 | After its receipt, an unresolved or conflicting head was on no relay | fixed | `TestAHeldHeadOutlivesAllAuditorsAndTwoRelays`, `TestALogThatOverflowsTheSafesLosesNoHeadAndShutsOutNoOtherLog` (sim) | [k15](k15-held-heads.md) |
-| K16 | Two groups of auditors witnessed two histories, and no fork was reported | fixed | `TestTwoWitnessedHistoriesAreAForkThoughTheyShareNoSize` (witness) | [k16](k16-two-witnessed-histories.md) |
-| K17 | A witness dropped a fork that it answered with 409 or 422 | fixed | `TestARefusedCallStillShowsItsFork` (witness) | [k17](k17-refused-calls.md) |
-| K18 | Provable forks stayed unresolved, as after a lost tile or a rollback | fixed | `TestALogThatGoesBackOnAnotherBranchIsProvenToHaveForked`, `TestAForkIsProvenThroughAnotherPairWhenTheLinkToTheTipIsRefused`, `TestEveryShapeOfForkIsProvenOnEveryAPI` (sim) | [k18](k18-unresolved-forks.md) |
-| K19 | Signed heads that other verifiers take were refused | fixed | `TestWhatOtherParsersTakeBecomesEvidence`, `TestACTHeadNeedsNoTrueLogID` (head), `TestALogIDOfZerosNamesNoLog` (intake) | [k19](k19-spellings.md) |
-| K20 | A CT hand-in earned itself a 429 before its fork was read | fixed | `TestHeadsOfAnUnlistedLogDoNotHideTheLast` (intake) | [k20](k20-ct-neighbours.md) |
-| K22 | The cron client offered a fork to nobody when anything else failed | fixed | `TestPollinateOffersItsHeadsWhateverElseFails` (cli), `TestHeadsAreOfferedWhenNothingCanBeWritten` (client), `TestLyingRelayCannotTakeTheEvidenceFromJavaScript` (clients) | [k22](k22-client-offers-regardless.md) |
-| K23 | The client erased or misplaced a held head | fixed | `TestNoBitErrorErasesAHead`, `TestTheStateFileStaysWhereItWasOpened` (client) | [k23](k23-client-state.md) |
-| K24 | An auditor on an empty disk took a client's head, or a lie, for its branch | fixed | `TestAnAuditorOnAnEmptyDiskTakesNoClientsHeadForItsBranch`, `TestALieAtTheFirstPollAfterALostDiskIsTheFork`, `TestALieAtTheFirstPollAfterARestoreIsTheFork` (sim) | [k24](k24-branch-after-a-lost-disk.md) |
-| K26 | A list could add a key to a known log | fixed | `TestAStrangersListCannotAddAKey` (cli), `TestAListChangesAKnownLogOnlyWhenAsked` (loglist) | [k26](k26-list-adds-key.md) |
-| K27 | Nodes said ready on a stale peer, or when removed or cut off | fixed | `TestANodeThatIsCutOffFromAllIsNotReady` (sim) | [k27](k27-false-ready.md) |
-| K29 | An honest log was reported as withholding | fixed | `TestTilesThatComeBackInTimeAreNotWithheld`, `TestARetiredOrPrunedLogIsNotReported` (sim), `TestAPartialTilesAddressMayGiveTheFullTile` (source) | [k29](k29-honest-log-reported-as-withholding.md) |
-| K32 | A restarted witness said that it had never cosigned | fixed | `TestARestartedWitnessNeverSaysThatItHasCosignedNothing` (witness) | [k32](k32-never-cosigned.md) |
-| K33 | `verify` passed false evidence, and failed true evidence | fixed | `TestVerifyReadsOnlyTheDocumentedNames`, `TestVerifyReadsWhatJudgePrinted`, `TestVerifyReadsEveryFileThatCarriesEvidence` (cli) | [k33](k33-verify-fields.md) |
-| K34 | A head signed with two listed keys kept one signature | fixed | `TestAHeadVerifiesUnderEachListedKeyThatSignedIt`, `TestASecondKeyMakesNoHeadTooLong` (head), `TestAHeadNamedByAnUnknownKeyIsNoForgery` (entry) | [k34](k34-two-keys.md) |
-| K35 | No alert for a fork under a log's new key or within an episode; undelivered alerts were given up | fixed | `TestAForkUnderALogsNewKeyRaisesAnAlert`, `TestAStormOfForksIsOneAlertAnHourAndLeavesNoForkUntold` (alert) | [k35](k35-fork-alerts.md) |
-| K36 | Nodes looked healthy with too little traffic, a fork or dead relays | fixed | `TestThePageGivesNoAllClearThatItCannotKnow` (statuspage), `TestStatusPage` (browser) | [k36](k36-false-health.md) |
-| K37 | A lone head left on crowds that had ended before it came | fixed | `TestLateNewsFreesOnlyWhatCameBeforeTheRound` (mix) | [k37](k37-stale-crowd.md) |
-| K39 | A relay published a head itself, and its timing and refunds showed pending heads | fixed (the store's cache as a timing channel is unmeasured) | `TestAProbeLearnsNothingFromAnswersOrTickets` (relay), `TestEveryRelayIsTheExitEquallyOften` (mix) | [k39](k39-signs-of-a-head.md) |
-| K40 | The nginx example logged failed hand-ins and spooled large ones | fixed | `TestOddHandInsLeaveNoTraceOnTheSitesDisk` (nginx) | [k40](k40-nginx-traces.md) |
-| K41 | A head of size 2^62 made every auditor spin | fixed | `TestHeadsOfTheLargestSizesStopNoAuditor` (sim) | [k41](k41-size-2-62.md) |
-| K42 | Floods filled a node's memory, or shut hand-ins out | fixed | `TestFloodsNeitherFillARelayNorKeepClientsOut`, `TestFloodsOfTheLargestEvidenceFillNeitherRole` (floods), `TestFloodsStayWithinTheBoundAndEvictNobodyElse` (daemon) | [k42](k42-floods.md) |
-| K43 | Idle connections used up a node's open files | fixed | `TestIdleConnectionsLeaveANodeItsOpenFiles` (floods), `TestUnfinishedHandshakesAreBoundedAndShutNoPeerOut` (peer) | [k43](k43-open-files.md) |
-| K43 (peer port) | Unfinished handshakes had no bound | fixed | `TestUnfinishedHandshakesAreBoundedAndShutNoPeerOut` (peer) | [k43](k43-peer-handshakes.md) |
-| K44 | The mix's pool and a relay's disk grew without bound | fixed; with under three auditors, the few relays that make up the copies must grow with the logs | `TestAFloodOfWitnessCallsNeverReachesARelaysDisk`, `TestARelayOfANetworkWithTwoAuditorsFoldsItsHeads` (sim) | [k44](k44-relay-growth.md) |
-| K45 | An 8 KB answer made the client take over 700 MiB | fixed | `TestAnAnswerOfTinyValuesTakesLittleMemory` (client), `TestLyingRelayCannotTakeTheEvidenceFromJavaScript` (clients) | [k45](k45-answer-memory.md) |
-| K46 | With hung keepers, witness calls waited 20 s for their 503 | fixed | `TestHungHoldersCostEachCallTwoSeconds` (witness) | [k46](k46-hung-keepers.md) |
-| K47 | Cosigning or pollen stopped in silence | fixed | `TestCosigningResumesWhenALongPollIsCorrected`, `TestTheCosignaturesOfThousandsOfLogsComeInPages` (witness), `TestThePollenOfAnIdleCTLogIsRenewed`, `TestPollenComesBackWhenALogSignsItsStandingTreeWithANewKey` (sim) | [k47](k47-silent-stops.md) |
-| K47 (keeper's serial) | Cosigning stopped in silence after a new keeper began at serial 1 | fixed | `TestANewKeeperMustNumberOn` (daemon) | [k47](k47-keeper-serial.md) |
-| K48 (failed sync) | A failed sync ended in a fatal error of the runtime | fixed | `TestASyncThatFailsAsTheLogChangesEndsTheProcessInOrder` (kv) | [k48](k48-failed-sync.md) |
-| K49 | A renewed certificate was not taken after `chown` | fixed | `TestAFileIsTakenOnceItCanBeRead` (daemon) | [k49](k49-certificate-after-chown.md) |
-| K50 | SIGTERM cut requests off; SIGHUP ended a node | fixed | `TestASlowRequestOutlastsSIGHUPAndSIGTERM` (e2e) | [k50](k50-signals.md) |
-| K51 | `poll_failing` stuck after a url was removed, and failures never slowed the polls | fixed | `TestALogWhoseURLIsRemovedHasNoFailingPoll` (sim), `TestLastingFailuresSlowThePolls` (mirror) | [k51](k51-failing-polls.md) |
-| K52 | `logs import` failed as a whole on one entry | fixed | `TestACTKeyOfAnotherLogIsLeftOutInAnySpelling`, `TestEmptyListsAreLists` (loglist) | [k52](k52-import-fails-whole.md) |
-| K53 | The witness gave 422 to a stranger's bad size 0 | fixed | `TestABadEmptyTreeOfAStrangerIsNotJudged` (witness) | [k53](k53-witness-status.md) |
-| K53 (operator's tools) | `keygen` refused a folder that lost its key; a relay ignored its alert settings; a keeper change froze `quorum` | fixed | `TestKeygenReplacesOnlyWhatAFolderHasLost` (cli), `TestARelayUsesTheSinksThatAlertTestTries` (daemon), `TestAChangeOfKeeperKeepsOnlyAChosenQuorum` (directory) | [k53](k53-operator-tools.md) |
-| K55 | The docs of the release contradicted each other in 16 places | fixed | by reading | [k55](k55-contradictions.md) |
-| K56 | Uploads held open took a hand-in's room | fixed | `TestUploadsHeldOpenLeaveRoomForAHandIn`, `TestWaitingTicketsAndLongHeadsLeaveRoomForAHandIn` (intake) | [k56](k56-room-for-hand-ins.md) |
-| K57 | A small shortage starved the busiest relay, and failed CI | fixed; a large one is K48 | `TestACrowdedRoadStarvesNoRelay` (mix) | [k57](k57-starved-relay.md) |
+| C16 | A relay stops cleanly and loses its disk, and all its custodians get new disks within two minutes: its waiting heads are lost | fixed, where f+1 of its custodians run this release and answer the new disk | `TestDisksReplacedInTurnWaitForAnOwnerThatStoppedCleanly` (custody) | [c16](bugs/c16-clean-stop.md) |
+| F18 | An honest head that was open when its key was dropped stayed unresolved | fixed | `TestAnHonestHeadThatIsOpenWhenItsKeyIsDroppedGetsItsVerdict` (sim) | [f18](bugs/f18-open-when-its-key-is-dropped.md) |
+| F19 | After a log's old key was dropped, one new auditor disk left forks unproven once the log was dark | fixed | `TestHeadsUnderADroppedKeyExposeRivalsAfterANewDisk` (sim) | [f19](bugs/f19-dropped-key-and-new-disk.md) |
+| I11 | hashes of folded heads from before a log had tiles were not copied to their new homes | fixed | `TestCrumbsFromBeforeALogHadTilesAreRefilled` (mirror) | [I11](bugs/i11-a-log-gets-tiles.md) |
+| O1 | if a home was down during an edition that removed the other two, all said ready before its folded heads were copied | fixed | `TestAllAreReadyOnlyWithTheHashesOfAHomeThatMissedAnEdition` (sim) | [O1](bugs/o1-a-home-misses-an-edition.md) |
+| O3 | a wiped auditor whose pledge was above the others' tips said ready without the hashes of folded heads | fixed | `TestAWipedAuditorWhosePledgeIsAboveAllTipsGetsItsHashes`, `TestAWipedAuditorWhosePledgePassedItsOwnTipByGetsItsHashes` (sim) | [O3](bugs/o3-pledge-above-the-tips.md) |
+| W3 | One auditor called both sides of an unproven fork `consistent` | fixed | `TestNoAuditorCallsBothSidesOfAnUnprovenForkConsistent`, `TestAuditorsOfABusyLogWithoutTilesTakeEachOthersProofs` (sim), `TestACopyFromAnotherBranchOfAPolledLogIsNotConsistent`, `TestAProofToAnUnknownTreeOfAPolledLogClearsNoHead` (judge) | [w3](bugs/w3-both-sides-consistent.md) |
+| Y3 | Relays that joined side by side said ready with empty safes. | fixed | `TestManyRelaysThatJoinWithoutAuditorsAreReadyOnlyWithTheirDeposits`, `TestRelaysThatWereDownWhileManyJoinedAreReadyOnlyWithTheirDeposits` (sim) | [y3](bugs/y3-empty-joiners.md) |
+| Y4 | Any change of the relays made all of them unready for a scan of the homes' copies. | fixed | `TestRemovingARelayDoesNotMakeTheOthersWaitForTheHomes` (sim) | [y4](bugs/y4-relay-change-waits-for-homes.md) |
+| Y5 | Relays' disks replaced while a log was unlisted lost its deposits, and said ready without them once it was listed again. | fixed, for removals that this release signs | `TestDisksReplacedWhileALogWasUnlistedAreReadyOnlyWithItsDeposits` (sim), `TestAStolenFormerKeyLeavesAListedLogItsRoom` (home) | [y5](bugs/y5-unlisted-deposits.md) |
+| C10 | While an auditor was down, a rolling upgrade from f14c0f3 waited at a node that lacked its pledge | fixed | `TestAHolderWithoutAPledgeWaitsForASilentOne` (pledge) | [c10](bugs/c10-upgrade-waits-for-older-keepers.md) |
+| D5 | After an upgrade from b7e22d2 with a holder down, healthy nodes stayed unready | fixed | `TestARelayIsRestoredByAnUpgradedAuditorWhileAnotherHolderIsDown`, `TestAnUpgradedAuditorIsRestoredAfterARestartWhileAHolderIsDown` (home) | [d5](bugs/d5-upgrade-with-a-holder-down.md) |
+| D7 | Relays' disks replaced in quick turn, each once the last says ready, lost heads that were still in custody | fixed | `TestWipingRelaysInTurnLosesNoHeadInCustody` (sim), `TestAReadyCustodianLeavesEveryHeadWithItsCopies`, `TestDisksReplacedInTurnWaitForASilentOwner` (custody) | [d7](bugs/d7-custody-in-turn.md) |
+| H8 | The polls of a retired log that still grew kept each other going | fixed | `TestARetiredLogThatGrowsIsLeftAloneOnceItsHeadsAreJudged` (sim) | [h8](bugs/h8-polls-keep-going.md) |
+| K63 | No scenario slowed a link, hung a disk or folded during faults | fixed | `TestTwoCoreSet` (scenarios); `TestOnlyAHeadThatCanHaveBeenFoldedMayBeGone` (check) | [k63](bugs/k63-faults.md) |
+| V3 | A relay on a new disk did not get its deposits back | fixed | `TestFullSafesKeepTheirDepositsThroughNewDisksInTurn`, `TestANewDiskAmongSilentNeighboursIsNotReadyWithoutItsDeposits`, `TestHomesTakeNoRoomFromTheDepositsOfSilentNeighbours` (sim) | [v3](bugs/v3-safe-refill.md) |
+| F10 | A wiped auditor listed a fork again, and dated it anew | fixed | `TestANewDiskListsNoForkAgain`, `TestEvidenceThatANewDiskMakesAgainKeepsItsDate` (sim) | [f10](bugs/f10-forks-listed-again.md) |
+| F13 | Floods took a relay past 256 MiB | fixed; the bounds are shares of one limit | `TestFloodsTogetherDoNotFillARelay`, `TestFloodsFromThousandsOfAddressesDoNotFillARelay`, `TestUnfinishedHandshakesDoNotFillARelay` (floods), `TestNoHeaderMakesAConnectionLarge` (intake) | [f13](bugs/f13-floods-together.md) |
+| S2 | A Rekor log hid a fork behind white space or control characters in its checkpoint | fixed | `TestNothingAroundASignatureHidesAHeldHead`, `TestAHeadWithASignedTabIsTaken` (head), `TestBothClientsTakeIrregularHeadsAlike` (clients), `TestTheParcelsOfAReleaseOutliveAnUpgrade` (e2e) | [s2](bugs/s2-around-the-signature.md) |
+| R4 | A wiped auditor is slow to get the hashes of folded heads | fixed | `TestTheEndsOfTilesAreRefilledInSeconds` (mirror); `TestTwoCoreSet` (scenarios) | [r4](bugs/r4-slow-crumbs.md) |
+| K1 | Old heads were rationed, so honest traffic kept acknowledged forks from the auditors | fixed | `TestTwoCoreSet` (old-heads, log-idle), `TestSixtyRelaySet` (scenarios), `TestAForkFromMonthsAgoIsExposed`, `TestEightPacedAddressesDelayNoOldFork` (sim) | [k1](bugs/k1-rationed-old-heads.md) |
+| K2 | A dead relay's old heads were rationed, and got no new copies | fixed | `TestAnOldEstateGetsNewCopiesAsDisksFail`, `TestAnEstateTooLargeForItsHeirsSurvivesTwoMoreCrashes` (custody) | [k2](bugs/k2-heir-ration.md) |
+| K3, C7 | Heads that only a removed relay or auditor had sent out reached no auditor | fixed | `TestAForkThatOnlyARemovedAuditorSawIsProven` (sim) | [k3](bugs/k3-departed-publisher.md) |
+| K4 | A refilled auditor lacked heads, and later forks reached none | fixed | `TestAuditorsThatAllLoseTheirDisksGetTheSettledHeadsBackFromRelays` (sim) | [k4](bugs/k4-refill.md) |
+| K5, P5, P6 | New disks and backups lost the hashes of folded heads | fixed | `TestWipingAuditorsInTurnLosesNoHash` (sim) | [k5](bugs/k5-hashes-lost.md) |
+| K6 | A damaged manifest left a ready auditor without some heads for good | fixed | `TestADamagedManifestLeavesNoGap` (kv) | [k6](bugs/k6-damaged-manifest.md) |
+| K7 | Replacing relays as the guide said lost an acknowledged fork | fixed | `TestReplacingRelaysAsSoonAsAllAreReadyLosesNothing` (custody) | [k7](bugs/k7-replacing-relays.md) |
+| K8 | A relisted log did not get its evidence and heads back | fixed | `TestAnAuditorThatCaughtUpWhileALogWasUnlistedGetsItsForkAndHeads` (sim) | [k8](bugs/k8-relisted-log.md) |
+| K9 | A node that could not take a directory went deaf, in silence | fixed | `TestAnAuditorThatCannotTakeADirectoryStillHearsForksAndSaysSo` (sim) | [k9](bugs/k9-deaf-without-directory.md) |
+| K10 | A relay in a crash loop, or otherwise doing no work, kept its lease | fixed | `TestARelayThatLivesButDoesNoWorkLosesItsLease` (custody) | [k10](bugs/k10-lease-without-work.md) |
+| K11 | A wiped relay on a slow link said ready, and never got its heads back | fixed | `TestAWipedOwnerOnASlowLinkIsReadyOnlyWithAllItsHeads` (custody) | [k11](bugs/k11-slow-link.md) |
+| K12 | Heads of a removed key were passed on, filled the pool and hid a good copy | fixed | `TestAHeadOfARemovedKeyIsNotPassedOnAndHidesNoOtherCopy` (mix), `TestACopyUnderARemovedKeyReplacesNoneUnderAListedKey` (custody) | [k12](bugs/k12-removed-key.md) |
+| K13 | A flood left a fork with `retry`, and kept nowhere | fixed | `TestNoFloodKeepsOutAHeadThatConflictsWithTheMirror` (sim) | [k13](bugs/k13-full-pool.md) |
+| K14 | A rolling upgrade lost every fork | fixed | `TestANewAuditorAmongReleasedOnesGivesNoAllClear` (e2e) | [k14](bugs/k14-rolling-upgrade.md) |
+| K15 | After its receipt, an unresolved or conflicting head was on no relay | fixed | `TestAHeldHeadOutlivesAllAuditorsAndTwoRelays`, `TestALogThatOverflowsTheSafesLosesNoHeadAndShutsOutNoOtherLog` (sim) | [k15](bugs/k15-held-heads.md) |
+| K16 | Two groups of auditors witnessed two histories, and no fork was reported | fixed | `TestTwoWitnessedHistoriesAreAForkThoughTheyShareNoSize` (witness) | [k16](bugs/k16-two-witnessed-histories.md) |
+| K17 | A witness dropped a fork that it answered with 409 or 422 | fixed | `TestARefusedCallStillShowsItsFork` (witness) | [k17](bugs/k17-refused-calls.md) |
+| K18 | Provable forks stayed unresolved, as after a lost tile or a rollback | fixed | `TestALogThatGoesBackOnAnotherBranchIsProvenToHaveForked`, `TestAForkIsProvenThroughAnotherPairWhenTheLinkToTheTipIsRefused`, `TestEveryShapeOfForkIsProvenOnEveryAPI` (sim) | [k18](bugs/k18-unresolved-forks.md) |
+| K19 | Signed heads that other verifiers take were refused | fixed | `TestWhatOtherParsersTakeBecomesEvidence`, `TestACTHeadNeedsNoTrueLogID` (head), `TestALogIDOfZerosNamesNoLog` (intake) | [k19](bugs/k19-spellings.md) |
+| K20 | A CT hand-in earned itself a 429 before its fork was read | fixed | `TestHeadsOfAnUnlistedLogDoNotHideTheLast` (intake) | [k20](bugs/k20-ct-neighbours.md) |
+| K22 | The cron client offered a fork to nobody when anything else failed | fixed | `TestPollinateOffersItsHeadsWhateverElseFails` (cli), `TestHeadsAreOfferedWhenNothingCanBeWritten` (client), `TestLyingRelayCannotTakeTheEvidenceFromJavaScript` (clients) | [k22](bugs/k22-client-offers-regardless.md) |
+| K23 | The client erased or misplaced a held head | fixed | `TestNoBitErrorErasesAHead`, `TestTheStateFileStaysWhereItWasOpened` (client) | [k23](bugs/k23-client-state.md) |
+| K24 | An auditor on an empty disk took a client's head, or a lie, for its branch | fixed | `TestAnAuditorOnAnEmptyDiskTakesNoClientsHeadForItsBranch`, `TestALieAtTheFirstPollAfterALostDiskIsTheFork`, `TestALieAtTheFirstPollAfterARestoreIsTheFork` (sim) | [k24](bugs/k24-branch-after-a-lost-disk.md) |
+| K26 | A list could add a key to a known log | fixed | `TestAStrangersListCannotAddAKey` (cli), `TestAListChangesAKnownLogOnlyWhenAsked` (loglist) | [k26](bugs/k26-list-adds-key.md) |
+| K27 | Nodes said ready on a stale peer, or when removed or cut off | fixed | `TestANodeThatIsCutOffFromAllIsNotReady` (sim) | [k27](bugs/k27-false-ready.md) |
+| K29 | An honest log was reported as withholding | fixed | `TestTilesThatComeBackInTimeAreNotWithheld`, `TestARetiredOrPrunedLogIsNotReported` (sim), `TestAPartialTilesAddressMayGiveTheFullTile` (source) | [k29](bugs/k29-honest-log-reported-as-withholding.md) |
+| K32 | A restarted witness said that it had never cosigned | fixed | `TestARestartedWitnessNeverSaysThatItHasCosignedNothing` (witness) | [k32](bugs/k32-never-cosigned.md) |
+| K33 | `verify` passed false evidence, and failed true evidence | fixed | `TestVerifyReadsOnlyTheDocumentedNames`, `TestVerifyReadsWhatJudgePrinted`, `TestVerifyReadsEveryFileThatCarriesEvidence` (cli) | [k33](bugs/k33-verify-fields.md) |
+| K34 | A head signed with two listed keys kept one signature | fixed | `TestAHeadVerifiesUnderEachListedKeyThatSignedIt`, `TestASecondKeyMakesNoHeadTooLong` (head), `TestAHeadNamedByAnUnknownKeyIsNoForgery` (entry) | [k34](bugs/k34-two-keys.md) |
+| K35 | No alert for a fork under a log's new key or within an episode; undelivered alerts were given up | fixed | `TestAForkUnderALogsNewKeyRaisesAnAlert`, `TestAStormOfForksIsOneAlertAnHourAndLeavesNoForkUntold` (alert) | [k35](bugs/k35-fork-alerts.md) |
+| K36 | Nodes looked healthy with too little traffic, a fork or dead relays | fixed | `TestThePageGivesNoAllClearThatItCannotKnow` (statuspage), `TestStatusPage` (browser) | [k36](bugs/k36-false-health.md) |
+| K37 | A lone head left on crowds that had ended before it came | fixed | `TestLateNewsFreesOnlyWhatCameBeforeTheRound` (mix) | [k37](bugs/k37-stale-crowd.md) |
+| K39 | A relay published a head itself, and its timing and refunds showed pending heads | fixed (the store's cache as a timing channel is unmeasured) | `TestAProbeLearnsNothingFromAnswersOrTickets` (relay), `TestEveryRelayIsTheExitEquallyOften` (mix) | [k39](bugs/k39-signs-of-a-head.md) |
+| K40 | The nginx example logged failed hand-ins and spooled large ones | fixed | `TestOddHandInsLeaveNoTraceOnTheSitesDisk` (nginx) | [k40](bugs/k40-nginx-traces.md) |
+| K41 | A head of size 2^62 made every auditor spin | fixed | `TestHeadsOfTheLargestSizesStopNoAuditor` (sim) | [k41](bugs/k41-size-2-62.md) |
+| K42 | Floods filled a node's memory, or shut hand-ins out | fixed | `TestFloodsNeitherFillARelayNorKeepClientsOut`, `TestFloodsOfTheLargestEvidenceFillNeitherRole` (floods), `TestFloodsStayWithinTheBoundAndEvictNobodyElse` (daemon) | [k42](bugs/k42-floods.md) |
+| K43 | Idle connections used up a node's open files | fixed | `TestIdleConnectionsLeaveANodeItsOpenFiles` (floods), `TestUnfinishedHandshakesAreBoundedAndShutNoPeerOut` (peer) | [k43](bugs/k43-open-files.md) |
+| K43 (peer port) | Unfinished handshakes had no bound | fixed | `TestUnfinishedHandshakesAreBoundedAndShutNoPeerOut` (peer) | [k43](bugs/k43-peer-handshakes.md) |
+| K44 | The mix's pool and a relay's disk grew without bound | fixed; with under three auditors, the few relays that make up the copies must grow with the logs | `TestAFloodOfWitnessCallsNeverReachesARelaysDisk`, `TestARelayOfANetworkWithTwoAuditorsFoldsItsHeads` (sim) | [k44](bugs/k44-relay-growth.md) |
+| K45 | An 8 KB answer made the client take over 700 MiB | fixed | `TestAnAnswerOfTinyValuesTakesLittleMemory` (client), `TestLyingRelayCannotTakeTheEvidenceFromJavaScript` (clients) | [k45](bugs/k45-answer-memory.md) |
+| K46 | With hung keepers, witness calls waited 20 s for their 503 | fixed | `TestHungHoldersCostEachCallTwoSeconds` (witness) | [k46](bugs/k46-hung-keepers.md) |
+| K47 | Cosigning or pollen stopped in silence | fixed | `TestCosigningResumesWhenALongPollIsCorrected`, `TestTheCosignaturesOfThousandsOfLogsComeInPages` (witness), `TestThePollenOfAnIdleCTLogIsRenewed`, `TestPollenComesBackWhenALogSignsItsStandingTreeWithANewKey` (sim) | [k47](bugs/k47-silent-stops.md) |
+| K47 (keeper's serial) | Cosigning stopped in silence after a new keeper began at serial 1 | fixed | `TestANewKeeperMustNumberOn` (daemon) | [k47](bugs/k47-keeper-serial.md) |
+| K48 (failed sync) | A failed sync ended in a fatal error of the runtime | fixed | `TestASyncThatFailsAsTheLogChangesEndsTheProcessInOrder` (kv) | [k48](bugs/k48-failed-sync.md) |
+| K49 | A renewed certificate was not taken after `chown` | fixed | `TestAFileIsTakenOnceItCanBeRead` (daemon) | [k49](bugs/k49-certificate-after-chown.md) |
+| K50 | SIGTERM cut requests off; SIGHUP ended a node | fixed | `TestASlowRequestOutlastsSIGHUPAndSIGTERM` (e2e) | [k50](bugs/k50-signals.md) |
+| K51 | `poll_failing` stuck after a url was removed, and failures never slowed the polls | fixed | `TestALogWhoseURLIsRemovedHasNoFailingPoll` (sim), `TestLastingFailuresSlowThePolls` (mirror) | [k51](bugs/k51-failing-polls.md) |
+| K52 | `logs import` failed as a whole on one entry | fixed | `TestACTKeyOfAnotherLogIsLeftOutInAnySpelling`, `TestEmptyListsAreLists` (loglist) | [k52](bugs/k52-import-fails-whole.md) |
+| K53 | The witness gave 422 to a stranger's bad size 0 | fixed | `TestABadEmptyTreeOfAStrangerIsNotJudged` (witness) | [k53](bugs/k53-witness-status.md) |
+| K53 (operator's tools) | `keygen` refused a folder that lost its key; a relay ignored its alert settings; a keeper change froze `quorum` | fixed | `TestKeygenReplacesOnlyWhatAFolderHasLost` (cli), `TestARelayUsesTheSinksThatAlertTestTries` (daemon), `TestAChangeOfKeeperKeepsOnlyAChosenQuorum` (directory) | [k53](bugs/k53-operator-tools.md) |
+| K55 | The docs of the release contradicted each other in 16 places | fixed | by reading | [k55](bugs/k55-contradictions.md) |
+| K56 | Uploads held open took a hand-in's room | fixed | `TestUploadsHeldOpenLeaveRoomForAHandIn`, `TestWaitingTicketsAndLongHeadsLeaveRoomForAHandIn` (intake) | [k56](bugs/k56-room-for-hand-ins.md) |
+| K57 | A small shortage starved the busiest relay, and failed CI | fixed; a large one is K48 | `TestACrowdedRoadStarvesNoRelay` (mix) | [k57](bugs/k57-starved-relay.md) |
 | K59 | No independent check had malicious relays, overload and faults together | fixed: three runs of 20 relays with one liar, load spikes and 170 faults passed, before most of these fixes | the rig | none |
 | K60 | A figure against etcd came from one better run | fixed: [performance](../docs/performance.md) gives all three runs | none | none |
-| K61 | The checker excused some broken promises | fixed; the journal lists the narrow cases that it cannot judge | `TestNoLogsHeadsAreOutsideTheFirstPromise`, `TestNoFaultExcusesTheEndOfAReport`, `TestRecovery` (check) | [k61](k61-excuses.md) |
-| K62 | Seeds that failed were left out, and two tests eased | fixed | `TestLiarsBuryNothingInManyPlots` (sim), `two-cores/changes-and-tags` | [k62](k62-seeds.md) |
-| N1, P4, P7 | A look-up denied a head that silent homes or the other side of a partition had | fixed | `TestNoSideOfAPartitionDeniesAHeadOfTheOther` (home) | [n1](n1-denied-across-a-partition.md) |
-| N2, C4, P2 | Replacing auditors, each once the last was ready, lost old heads | fixed | `TestWipingAuditorsInTurnLosesNoOldHeadAndDelaysNoLaterFork` (sim) | [n2](n2-ready-before-copies.md) |
-| N3 | A restarted auditor under load took over a minute to be ready | fixed; each copy still costs 6 µs | `TestARestartCostsNoLookUpForEachCopy`, `TestAKeeperThatTakesItsCopiesSlowlyDelaysNoOther` (home) | [n3](n3-slow-to-be-ready.md) |
-| C1 | One failed link between two auditors stranded the forks of quiet relays | fixed | `TestAFailedLinkBetweenAuditorsStrandsNoQuietRelay` (mix) | [c1](c1-split-count.md) |
-| C2 | One auditor that could not reach a log kept forks unproven, and got the log reported | fixed | `TestAHomeThatCannotReachTheLogHidesNoForkAndGetsNoLogBlamed` (sim) | [c2](c2-blind-home.md) |
-| C3, P3 | `sign` let three auditors go at once, which lost heads | fixed | `TestAStepRemovesAtMostTwoAuditors` (directory) | [c3](c3-removing-auditors.md) |
-| C5 | A fork that auditors only held was lost with their disks (K15 on real processes) | fixed | `TestAHeldHeadOutlivesAllAuditorsAndTwoRelays` (sim) | [k15](k15-held-heads.md) |
-| C6 | Replays of one public fork shut every other head out of a relay | fixed | `TestAFloodOfUrgentHeadsKeepsNoCrowdOut` (fair) | [c6](c6-fork-replays.md) |
-| C8 | A kill during a witness call froze the branch of a log without a url | fixed | `TestACrashBeforeThePledgeDoesNotFreezeTheBranch` (witness) | [c8](c8-frozen-branch.md) |
-| C9 | A quiet relay whose two auditors were cut off from the others never released | fixed | `TestARelayWhoseAuditorsAreBothCutOffFromTheOthersTakesAStandIn` (feed) | [c9](c9-auditor-pair.md) |
-| D1 | A backup or lost disk just after a witness call froze the branch of a log without a url | fixed | `TestABackupFromBeforeTheLastWitnessCallDoesNotFreezeTheBranch`, `TestADiskThatIsLostAfterAWitnessCallDoesNotFreezeTheOtherAuditors` (sim) | [d1](d1-branch-behind-its-pledge.md) |
-| D2 | After a log's key was replaced, an auditor on an empty disk took a fork for its branch | fixed | `TestAnEmptyDiskTakesNoForkForItsBranchAfterALogsKeyIsReplaced` (sim) | [d2](d2-branch-after-a-new-key.md) |
-| D3 | An auditor that joined left honest heads of a retired log unresolved | fixed | `TestAnAuditorThatJoinsHasTheVerdictsOnARetiredLog` (sim) | [d3](d3-joiner-and-a-retired-log.md) |
-| E1 | New disks lost the hashes of round sizes, and of a log's last tile | fixed | `TestWipingAuditorsInTurnLosesNoRootAtARoundSizeOrInTheLastTile` (sim) | [e1](e1-round-sizes.md) |
-| E2 | With one or two auditors, `sign` let all three copies of old heads go | fixed | `TestBelowThreeAuditorsAStepRemovesAtMostTwoNodes` (directory) | [e2](e2-removing-both-roles.md) |
-| E4 | An auditor whose own network was down reported an honest log as withholding | fixed | `TestAnAuditorWhoseOwnNetworkIsDownBlamesNoLog` (sim) | [e4](e4-own-outage.md) |
-| T4 | One edition that added many relays and replaced the only auditor lost every old head | fixed: `sign` refuses that edition | `TestBelowThreeAuditorsAStepDoesNotBothAddManyRelaysAndRemoveAnAuditor` (directory) | [t4](t4-grow-and-swap.md) |
-| T5 | Heads that a sole auditor recovered from relays got no copies, and new disks in turn lost them | fixed | `TestAHeadThatASoleAuditorRecoversFromRelaysOutlivesNewDisksInTurn`, `TestAHeadThatAnEarlierReleaseRecoveredOutlivesNewDisksInTurn` (sim) | [t5](t5-recovered-heads-had-no-copies.md) |
-| V1 | Replacing three relays by the guide lost acknowledged forks | fixed, by undoing the trustees | `TestThreeRelaysAreReplacedAsSoonAsTheyAreReadyWithNoAuditorsHelp` (custody) | [v1](v1-trustee-ready.md) |
-| V2 | Trustees kept a wiped owner's fork from its heir | fixed, by undoing the trustees | `TestTheLastCopyAmongThreeRelaysIsOpenedThoughAuditorsReachItsWipedOwner` (custody) | [v2](v2-trustee-wiped-owner.md) |
-| V5 | One slow custodian ended the leases of healthy relays | fixed | `TestACustodianThatTakesNoParcelEndsNoOtherRelaysLease` (custody) | [v5](v5-slow-custodian.md) |
-| V6 | The last of three relays could not open its copies once the auditor was replaced | fixed, by undoing the trustees | `TestThreeRelaysAreReplacedAsSoonAsTheyAreReadyWithNoAuditorsHelp` (custody) | [v6](v6-trustee-replaced.md) |
-| L1 | The JavaScript client took a spelling that relays refuse | fixed | `TestJavaScriptVerifiesAsGoDoes` (clients), `TestVerifyReadsEveryFileThatCarriesEvidence` (cli) | [l1](l1-js-spelling.md) |
-| L2 | A second report with the same first head was dropped | fixed | `TestTwoReportsThatBeginWithOneHeadAreBothKept` (sim) | [l2](l2-evidence-dropped.md) |
-| L3 | Evidence under a former key hid new forks from clients | fixed | `TestTheBriefListHasAForkUnderTheLogsPresentKey` (ledger) | [l3](l3-stale-brief.md) |
-| L4 | A log with long heads blinded its victim and filled a relay's memory | fixed | `TestEvidenceInAnAnswerIsBounded` (relay) | [l4](l4-long-answers.md) |
-| L5 | Pollen froze when witness calls ran ahead of the log's checkpoint | fixed | `TestPollenFollowsACheckpointThatLagsBehindTheWitnessCalls` (sim) | [l5](l5-pollen-behind-witness-calls.md) |
-| L6 | `check` failed a healthy relay of a network with over 256 logs | fixed | `TestTheHandInFitsHoweverManyLogsThereAre` (checkup) | [l6](l6-check-many-logs.md) |
-| L7 | An auditor on an empty disk took a known fork of a retired log for its branch | fixed | `TestAnAuditorOnAnEmptyDiskKeepsTheBranchOfARetiredLog` (sim) | [l7](l7-retired-log-branch.md) |
-| L8 | Heads of an unlisted log kept a client's fork from every relay | fixed | `TestHeadsOfAnUnlistedLogDoNotUseUpTheRelaysPatience` (client) | [l8](l8-unlisted-heads.md) |
-| L9 | The JavaScript client did not notice two of its own heads conflicting | fixed | `TestLyingRelayCannotTakeTheEvidenceFromJavaScript` (clients) | [l9](l9-js-own-heads.md) |
-| M2 | A waiting cron client locked its next run out, so a forked head was not kept | fixed | `TestPollinateKeepsItsHeadWhileAnEarlierRunWaits` (cli), `TestAWaitingRoundAndTheNextRunBothKeepTheirResults` (client) | [m2](m2-long-lock.md) |
-| M3 | The nginx example hid the site's own requests from its log | fixed | `TestTheSitesOwnRequestsAreLogged` (nginx) | [m3](m3-nginx-site-log.md) |
-| M4 | Following a step of the clock raised a false `quiet` alert | fixed, by undoing that part of K54 | `TestAClockThatIsCorrectedAfterTheStartIsFollowed` (clock) | [m4](m4-following-the-clock.md) |
-| F1 | A lying relay froze the JavaScript client | fixed | `TestARunOfSpacesDoesNotFreezeJavaScript` (clients) | [f1](f1-js-frozen-by-spaces.md) |
-| F2 | Extra JSON members took a forked CT head's place | fixed | `TestNoMemberOfACTHeadTakesTheHeadsPlace` (cli) | [f2](f2-decoys-in-a-ct-head.md) |
-| F3 | The JavaScript client kept a proven head after a change of keys | fixed | `TestJavaScriptLetsAProvenHeadGoAndAccusesOnlyHeldOnes` (clients) | [f3](f3-js-keeps-a-proven-head.md) |
-| F4 | The JavaScript client accused a proven head after overlapping rounds | fixed | `TestJavaScriptLetsAProvenHeadGoAndAccusesOnlyHeldOnes` (clients) | [f4](f4-js-accuses-a-proven-head.md) |
-| F5 | A state file that was moved during the wait hid a conflict | fixed | `TestARoundWhoseFileIsMovedOrRestoredKeepsItsHeadAndReportsItsFork` (client) | [f5](f5-state-replaced.md) |
-| F6 | Behind the nginx example, four slow readers shut every client out | fixed | `TestSlowReadersKeepNoPlaceAtTheRelay` (nginx) | [f6](f6-nginx-slow-readers.md) |
-| F7 | Held uploads kept a full client's fork from the relay | fixed: its heads are mixed, though it gets 503 while the flood lasts | `TestAHandInThatFindsNoMemoryIsStillMixed` (intake) | [f7](f7-no-memory-no-mix.md) |
-| F9 | `verify --key` failed a true page that had a fork of a log with a space in its origin | fixed | `TestABareKeyPassesOverALogThatItCannotName` (cli) | [f9](f9-verify-with-a-bare-key.md) |
-| F11 | A relay's padding of the directory filled the JavaScript client's storage | fixed | `TestJavaScriptKeepsNothingUnsignedOfADirectoryOrARekorHead` (clients) | [f11](f11-padded-directory.md) |
-| F12 | A relay refused a pushed directory of over 1 MiB | fixed | `TestTheLargestDirectoryReachesItsHandler` (intake) | [f12](f12-large-directory-push.md) |
-| F14 | A Rekor log hid a fork behind another name in its signature line | fixed in our clients and commands; a relay takes only the respelled line | `TestAHeldRekorHeadMayHaveAnyKeyName` (head) | [f14](f14-renamed-signature-line.md) |
-| S1 | An ill-typed extra member let a decoy take a CT head's place | fixed | `TestNothingUnsignedKeepsAHeadOfAFileFromBeingRead` (cli) | [s1](s1-unsigned-members.md) |
-| S3 | A junk line under another name hid an ECDSA log's fork | fixed | `TestNothingAroundASignatureHidesAHeldHead` (head) | [s3](s3-junk-line-first.md) |
-| S4 | With a failing storage, the JavaScript client dropped a head if it also needed a directory | fixed | `TestJavaScriptHoldsAHeadThoughItCannotStoreTheDirectory` (clients) | [s4](s4-storage-and-directory.md) |
-| S5 | Released Go clients were no longer told that their own head conflicts | fixed | `TestATicketSaysThatEitherOfTwoRivalsMayBeThePublicOne` (relay) | [s5](s5-held-evidence.md) |
-| S6 | Nodes with no auditor in common never settled two editions under one serial | fixed | `TestRelaysSettleTwoEditionsWithoutAnAuditor` (editions) | [s6](s6-editions-never-meet.md) |
-| S7 | Half of an even list of relays was never asked for all cosignatures | fixed | `TestEachOfTwoRelaysIsAskedForAllCosignatures` (client) | [s7](s7-full-pollen-turns.md) |
-| S9 | A cleared storage hid a `ForkError` | fixed | `TestLyingRelayCannotTakeTheEvidenceFromJavaScript` (clients) | [s9](s9-cleared-storage.md) |
-| S10 | With the keys of two CT logs, `verify` passed their honest heads as a fork | fixed | `TestTheKeysOfTwoCTLogsProveNoForkBetweenThem` (cli) | [s10](s10-two-ct-keys.md) |
-| P1 | After an upgrade with one or two auditors, their lost disks lost what the release had acknowledged | fixed | `TestWhatTheReleaseAcknowledgedOutlivesTheOnlyAuditorsDisk` (e2e) | [p1](p1-upgrade-few-auditors.md) |
-| P8 | With one of four relays dead and one new, auditors were never ready | fixed | `TestHalfOfTheRelaysDisksAreEnoughAndWithFewerTheAuditorNamesTheSilent` (feed) | [p8](p8-never-ready.md) |
-| P9 | The steps for a lost keeper key failed after an earlier hand-over | fixed | `TestReadersFollowHandOversAndDropTheOldKey` (directory) | [p9](p9-lost-keeper-key.md) |
-| Q1, E3 | A node whose standard error was not read hung, and looked healthy | fixed | `TestANodeWorksAndStopsThoughNobodyReadsItsLog` (daemon), `TestANodeOutlivesTheReaderOfItsLog` (treepollen) | [q1](q1-blocked-log.md) |
-| Q2 | An auditor that joined took a client's fork for its branch | fixed | `TestAJoinerTakesNoForkForItsBranchBeforeAnOlderAuditorHasAnswered` (sim) | [q2](q2-joiner-takes-a-fork.md) |
-| Q3 | With one auditor, new disks in turn lost folded heads | fixed | `TestWithOneAuditorNewDisksInTurnLoseNoHeadPastTheWindow` (sim) | [q3](q3-one-auditor-folds.md) |
-| Q4 | Removing a relay raised false alerts, which silenced true ones | fixed | `TestARelayCallsMendingAProblemOnlyIfItLasts` (sim), `TestOneProblemSilencesNoOther` (alert) | [q4](q4-false-problem.md) |
-| Q5 | A new keeper's first `sign` skipped the check on removals | fixed after a hand-over; after a lost key there is nothing to check against | `TestANewKeepersFirstEditionIsCheckedLikeAnyOther` (nodedir) | [q5](q5-first-edition-unchecked.md) |
-| Q6 | An edition that replaced all auditors stayed at one relay | fixed | `TestAnEditionThatReplacesTheOnlyAuditorReachesEveryRelay` (sim) | [q6](q6-edition-stuck.md) |
-| Q7 | Auditors of a busy network raised `quiet` | fixed | `TestAuditorsAreQuietOnlyWithoutCrowds` (sim) | [q7](q7-false-quiet.md) |
-| Q9, E5 | With under three auditors, a relay that took over the copies said ready without them | fixed | `TestARelayThatBecomesASpareIsRestoredOnlyWithItsCopies` (home) | [q9](q9-new-spares.md) |
-| Q10 | New disks in turn erased an auditor's pledge | fixed | `TestAPledgeOutlivesNewDisksInTurn` (witness) | [q10](q10-disks-in-turn-erase-a-pledge.md) |
-| Q11, E6 | After going below three auditors, one lost disk lost the forks of folded heads | fixed: `sign` refuses that edition | `TestAStepDoesNotGoBelowThreeAuditors` (directory) | [q11](q11-down-to-one-auditor.md) |
-| Q12 | After the window was raised, backups never got the hashes of folded heads | fixed | `TestAnAuditorIsReadyOnlyWithTheHashesOfHeadsThatWereFoldedWithoutIt` (sim) | [q12](q12-longer-window.md) |
-| R1 | A log that stalled pressed the brake, and so placed its tags | fixed | `TestALogThatBeginsToStallDoesNotPressTheBrake` (mix) | [r1](r1-stall-presses-the-brake.md) |
-| R2 | A fork beyond a frozen view was held, but never proven | fixed | `TestLiarsBuryNothingInManyPlots`, seed 154 (sim) | [r2](r2-fork-beyond-a-frozen-view.md) |
-| R3 | A head was conflicting, but no evidence named it | fixed | `TestLiarsBuryNothingInManyPlots`, seed 125 (sim) | [r3](r3-conflicting-without-evidence.md) |
-| G1 | A ticket gave the honest head of a forked log without a url the same verdict as the forked one | fixed: both are `conflicting` with the reason `unresolved` | `TestATicketSaysThatEitherOfTwoRivalsMayBeThePublicOne` (relay) | [g1](g1-honest-head-called-conflicting.md) |
-| G2 | In the JavaScript client, a storage error hid a `ForkError` | fixed | `TestLyingRelayCannotTakeTheEvidenceFromJavaScript` (clients) | [g2](g2-js-storage-hides-fork.md) |
-| G3 | `up` killed nodes that were still finishing requests | fixed | `TestUpLetsItsNodesFinishTheirRequests` (treepollen) | [g3](g3-up-cuts-requests.md) |
-| G4 | A store of a later format was written to before it was refused | fixed | `TestAnotherFormatIsRefusedAndLeftAlone` (kv) | [g4](g4-later-format-written.md) |
-| G5 | Killed nodes and keepers left drafts of the directory | fixed | `TestDraftsOfAKilledNodeOrKeeperAreRemoved` (daemon) | [g5](g5-directory-drafts.md) |
-| G6 | A directory with a field of a later release was refused by a node that went on saying ready | fixed | `TestASignedDirectoryMayHaveFieldsOfALaterRelease` (directory), `TestANodeThatCannotReadTheKeepersNewEditionSaysSo` (sim) | [g6](g6-fields-of-a-later-release.md) |
-| H1 | An auditor on an empty disk said ready though its heads' homes were silent | fixed | `TestAnEmptyDiskWaitsForItsHomesUntilTheyLeaveTheDirectory` (home), `TestThreeNewNeighboursAreReadyOnlyWithTheirCopiesOrNameTheCause` (sim) | [h1](h1-ready-without-homes.md) |
-| H2 | Auditors that were all restored from backups said "no forks" | fixed | `TestAuditorsThatAreAllRestoredFromBackupsGiveNoAllClear` (sim) | [h2](h2-all-from-backups.md) |
-| H3 | A home that ran, but was away for a window, lacked the hashes of folded heads | fixed | `TestAHomeThatRanButWasAwayForAWindowGetsTheHashesOfFoldedHeads` (sim) | [h3](h3-away-for-a-window.md) |
-| H4 | A relay's feed lacked the heads of a fork | fixed | `TestEveryFeedListsBothHeadsOfAFork` (sim) | [h4](h4-feed-without-forks.md) |
-| H5 | A settled head that stayed unresolved left the relays after the window | fixed | `TestASettledHeadThatStaysUnresolvedStaysOnThreeRelays` (sim) | [h5](h5-settled-and-unresolved.md) |
-| H6 | Heads of one size that came at once hid an earlier rival | fixed | `TestManyTwinsThatComeAtOnceHideNoEarlierRival` (judge) | [h6](h6-rival-behind-twins.md) |
-| U1 | The deposits of a dead but listed relay were not copied again | fixed | `TestTheDepositsOfADeadRelayAreCopiedAgain` (sim) | [u1](u1-dead-safe.md) |
-| U4 | Padding saved the sender of a misnamed entry from its ban | fixed, as far as a node can tell | `TestPaddingMakesNoMisnamedEntryInnocent` (entry) | [u4](u4-padded-forgery.md) |
-| W1 | A restored auditor followed another past its own pledge, onto a fork | fixed | `TestARestoredAuditorFollowsNoOtherPastItsPledgeOntoAFork` (sim) | [w1](w1-past-the-pledge.md) |
+| K61 | The checker excused some broken promises | fixed; the journal lists the narrow cases that it cannot judge | `TestNoLogsHeadsAreOutsideTheFirstPromise`, `TestNoFaultExcusesTheEndOfAReport`, `TestRecovery` (check) | [k61](bugs/k61-excuses.md) |
+| K62 | Seeds that failed were left out, and two tests eased | fixed | `TestLiarsBuryNothingInManyPlots` (sim), `two-cores/changes-and-tags` | [k62](bugs/k62-seeds.md) |
+| N1, P4, P7 | A look-up denied a head that silent homes or the other side of a partition had | fixed | `TestNoSideOfAPartitionDeniesAHeadOfTheOther` (home) | [n1](bugs/n1-denied-across-a-partition.md) |
+| N2, C4, P2 | Replacing auditors, each once the last was ready, lost old heads | fixed | `TestWipingAuditorsInTurnLosesNoOldHeadAndDelaysNoLaterFork` (sim) | [n2](bugs/n2-ready-before-copies.md) |
+| N3 | A restarted auditor under load took over a minute to be ready | fixed; each copy still costs 6 µs | `TestARestartCostsNoLookUpForEachCopy`, `TestAKeeperThatTakesItsCopiesSlowlyDelaysNoOther` (home) | [n3](bugs/n3-slow-to-be-ready.md) |
+| C1 | One failed link between two auditors stranded the forks of quiet relays | fixed | `TestAFailedLinkBetweenAuditorsStrandsNoQuietRelay` (mix) | [c1](bugs/c1-split-count.md) |
+| C2 | One auditor that could not reach a log kept forks unproven, and got the log reported | fixed | `TestAHomeThatCannotReachTheLogHidesNoForkAndGetsNoLogBlamed` (sim) | [c2](bugs/c2-blind-home.md) |
+| C3, P3 | `sign` let three auditors go at once, which lost heads | fixed | `TestAStepRemovesAtMostTwoAuditors` (directory) | [c3](bugs/c3-removing-auditors.md) |
+| C5 | A fork that auditors only held was lost with their disks (K15 on real processes) | fixed | `TestAHeldHeadOutlivesAllAuditorsAndTwoRelays` (sim) | [k15](bugs/k15-held-heads.md) |
+| C6 | Replays of one public fork shut every other head out of a relay | fixed | `TestAFloodOfUrgentHeadsKeepsNoCrowdOut` (fair) | [c6](bugs/c6-fork-replays.md) |
+| C8 | A kill during a witness call froze the branch of a log without a url | fixed | `TestACrashBeforeThePledgeDoesNotFreezeTheBranch` (witness) | [c8](bugs/c8-frozen-branch.md) |
+| C9 | A quiet relay whose two auditors were cut off from the others never released | fixed | `TestARelayWhoseAuditorsAreBothCutOffFromTheOthersTakesAStandIn` (feed) | [c9](bugs/c9-auditor-pair.md) |
+| D1 | A backup or lost disk just after a witness call froze the branch of a log without a url | fixed | `TestABackupFromBeforeTheLastWitnessCallDoesNotFreezeTheBranch`, `TestADiskThatIsLostAfterAWitnessCallDoesNotFreezeTheOtherAuditors` (sim) | [d1](bugs/d1-branch-behind-its-pledge.md) |
+| D2 | After a log's key was replaced, an auditor on an empty disk took a fork for its branch | fixed | `TestAnEmptyDiskTakesNoForkForItsBranchAfterALogsKeyIsReplaced` (sim) | [d2](bugs/d2-branch-after-a-new-key.md) |
+| D3 | An auditor that joined left honest heads of a retired log unresolved | fixed | `TestAnAuditorThatJoinsHasTheVerdictsOnARetiredLog` (sim) | [d3](bugs/d3-joiner-and-a-retired-log.md) |
+| E1 | New disks lost the hashes of round sizes, and of a log's last tile | fixed | `TestWipingAuditorsInTurnLosesNoRootAtARoundSizeOrInTheLastTile` (sim) | [e1](bugs/e1-round-sizes.md) |
+| E2 | With one or two auditors, `sign` let all three copies of old heads go | fixed | `TestBelowThreeAuditorsAStepRemovesAtMostTwoNodes` (directory) | [e2](bugs/e2-removing-both-roles.md) |
+| E4 | An auditor whose own network was down reported an honest log as withholding | fixed | `TestAnAuditorWhoseOwnNetworkIsDownBlamesNoLog` (sim) | [e4](bugs/e4-own-outage.md) |
+| T4 | One edition that added many relays and replaced the only auditor lost every old head | fixed: `sign` refuses that edition | `TestBelowThreeAuditorsAStepDoesNotBothAddManyRelaysAndRemoveAnAuditor` (directory) | [t4](bugs/t4-grow-and-swap.md) |
+| T5 | Heads that a sole auditor recovered from relays got no copies, and new disks in turn lost them | fixed | `TestAHeadThatASoleAuditorRecoversFromRelaysOutlivesNewDisksInTurn`, `TestAHeadThatAnEarlierReleaseRecoveredOutlivesNewDisksInTurn` (sim) | [t5](bugs/t5-recovered-heads-had-no-copies.md) |
+| V1 | Replacing three relays by the guide lost acknowledged forks | fixed, by undoing the trustees | `TestThreeRelaysAreReplacedAsSoonAsTheyAreReadyWithNoAuditorsHelp` (custody) | [v1](bugs/v1-trustee-ready.md) |
+| V2 | Trustees kept a wiped owner's fork from its heir | fixed, by undoing the trustees | `TestTheLastCopyAmongThreeRelaysIsOpenedThoughAuditorsReachItsWipedOwner` (custody) | [v2](bugs/v2-trustee-wiped-owner.md) |
+| V5 | One slow custodian ended the leases of healthy relays | fixed | `TestACustodianThatTakesNoParcelEndsNoOtherRelaysLease` (custody) | [v5](bugs/v5-slow-custodian.md) |
+| V6 | The last of three relays could not open its copies once the auditor was replaced | fixed, by undoing the trustees | `TestThreeRelaysAreReplacedAsSoonAsTheyAreReadyWithNoAuditorsHelp` (custody) | [v6](bugs/v6-trustee-replaced.md) |
+| L1 | The JavaScript client took a spelling that relays refuse | fixed | `TestJavaScriptVerifiesAsGoDoes` (clients), `TestVerifyReadsEveryFileThatCarriesEvidence` (cli) | [l1](bugs/l1-js-spelling.md) |
+| L2 | A second report with the same first head was dropped | fixed | `TestTwoReportsThatBeginWithOneHeadAreBothKept` (sim) | [l2](bugs/l2-evidence-dropped.md) |
+| L3 | Evidence under a former key hid new forks from clients | fixed | `TestTheBriefListHasAForkUnderTheLogsPresentKey` (ledger) | [l3](bugs/l3-stale-brief.md) |
+| L4 | A log with long heads blinded its victim and filled a relay's memory | fixed | `TestEvidenceInAnAnswerIsBounded` (relay) | [l4](bugs/l4-long-answers.md) |
+| L5 | Pollen froze when witness calls ran ahead of the log's checkpoint | fixed | `TestPollenFollowsACheckpointThatLagsBehindTheWitnessCalls` (sim) | [l5](bugs/l5-pollen-behind-witness-calls.md) |
+| L6 | `check` failed a healthy relay of a network with over 256 logs | fixed | `TestTheHandInFitsHoweverManyLogsThereAre` (checkup) | [l6](bugs/l6-check-many-logs.md) |
+| L7 | An auditor on an empty disk took a known fork of a retired log for its branch | fixed | `TestAnAuditorOnAnEmptyDiskKeepsTheBranchOfARetiredLog` (sim) | [l7](bugs/l7-retired-log-branch.md) |
+| L8 | Heads of an unlisted log kept a client's fork from every relay | fixed | `TestHeadsOfAnUnlistedLogDoNotUseUpTheRelaysPatience` (client) | [l8](bugs/l8-unlisted-heads.md) |
+| L9 | The JavaScript client did not notice two of its own heads conflicting | fixed | `TestLyingRelayCannotTakeTheEvidenceFromJavaScript` (clients) | [l9](bugs/l9-js-own-heads.md) |
+| M2 | A waiting cron client locked its next run out, so a forked head was not kept | fixed | `TestPollinateKeepsItsHeadWhileAnEarlierRunWaits` (cli), `TestAWaitingRoundAndTheNextRunBothKeepTheirResults` (client) | [m2](bugs/m2-long-lock.md) |
+| M3 | The nginx example hid the site's own requests from its log | fixed | `TestTheSitesOwnRequestsAreLogged` (nginx) | [m3](bugs/m3-nginx-site-log.md) |
+| M4 | Following a step of the clock raised a false `quiet` alert | fixed, by undoing that part of K54 | `TestAClockThatIsCorrectedAfterTheStartIsFollowed` (clock) | [m4](bugs/m4-following-the-clock.md) |
+| F1 | A lying relay froze the JavaScript client | fixed | `TestARunOfSpacesDoesNotFreezeJavaScript` (clients) | [f1](bugs/f1-js-frozen-by-spaces.md) |
+| F2 | Extra JSON members took a forked CT head's place | fixed | `TestNoMemberOfACTHeadTakesTheHeadsPlace` (cli) | [f2](bugs/f2-decoys-in-a-ct-head.md) |
+| F3 | The JavaScript client kept a proven head after a change of keys | fixed | `TestJavaScriptLetsAProvenHeadGoAndAccusesOnlyHeldOnes` (clients) | [f3](bugs/f3-js-keeps-a-proven-head.md) |
+| F4 | The JavaScript client accused a proven head after overlapping rounds | fixed | `TestJavaScriptLetsAProvenHeadGoAndAccusesOnlyHeldOnes` (clients) | [f4](bugs/f4-js-accuses-a-proven-head.md) |
+| F5 | A state file that was moved during the wait hid a conflict | fixed | `TestARoundWhoseFileIsMovedOrRestoredKeepsItsHeadAndReportsItsFork` (client) | [f5](bugs/f5-state-replaced.md) |
+| F6 | Behind the nginx example, four slow readers shut every client out | fixed | `TestSlowReadersKeepNoPlaceAtTheRelay` (nginx) | [f6](bugs/f6-nginx-slow-readers.md) |
+| F7 | Held uploads kept a full client's fork from the relay | fixed: its heads are mixed, though it gets 503 while the flood lasts | `TestAHandInThatFindsNoMemoryIsStillMixed` (intake) | [f7](bugs/f7-no-memory-no-mix.md) |
+| F9 | `verify --key` failed a true page that had a fork of a log with a space in its origin | fixed | `TestABareKeyPassesOverALogThatItCannotName` (cli) | [f9](bugs/f9-verify-with-a-bare-key.md) |
+| F11 | A relay's padding of the directory filled the JavaScript client's storage | fixed | `TestJavaScriptKeepsNothingUnsignedOfADirectoryOrARekorHead` (clients) | [f11](bugs/f11-padded-directory.md) |
+| F12 | A relay refused a pushed directory of over 1 MiB | fixed | `TestTheLargestDirectoryReachesItsHandler` (intake) | [f12](bugs/f12-large-directory-push.md) |
+| F14 | A Rekor log hid a fork behind another name in its signature line | fixed in our clients and commands; a relay takes only the respelled line | `TestAHeldRekorHeadMayHaveAnyKeyName` (head) | [f14](bugs/f14-renamed-signature-line.md) |
+| S1 | An ill-typed extra member let a decoy take a CT head's place | fixed | `TestNothingUnsignedKeepsAHeadOfAFileFromBeingRead` (cli) | [s1](bugs/s1-unsigned-members.md) |
+| S3 | A junk line under another name hid an ECDSA log's fork | fixed | `TestNothingAroundASignatureHidesAHeldHead` (head) | [s3](bugs/s3-junk-line-first.md) |
+| S4 | With a failing storage, the JavaScript client dropped a head if it also needed a directory | fixed | `TestJavaScriptHoldsAHeadThoughItCannotStoreTheDirectory` (clients) | [s4](bugs/s4-storage-and-directory.md) |
+| S5 | Released Go clients were no longer told that their own head conflicts | fixed | `TestATicketSaysThatEitherOfTwoRivalsMayBeThePublicOne` (relay) | [s5](bugs/s5-held-evidence.md) |
+| S6 | Nodes with no auditor in common never settled two editions under one serial | fixed | `TestRelaysSettleTwoEditionsWithoutAnAuditor` (editions) | [s6](bugs/s6-editions-never-meet.md) |
+| S7 | Half of an even list of relays was never asked for all cosignatures | fixed | `TestEachOfTwoRelaysIsAskedForAllCosignatures` (client) | [s7](bugs/s7-full-pollen-turns.md) |
+| S9 | A cleared storage hid a `ForkError` | fixed | `TestLyingRelayCannotTakeTheEvidenceFromJavaScript` (clients) | [s9](bugs/s9-cleared-storage.md) |
+| S10 | With the keys of two CT logs, `verify` passed their honest heads as a fork | fixed | `TestTheKeysOfTwoCTLogsProveNoForkBetweenThem` (cli) | [s10](bugs/s10-two-ct-keys.md) |
+| P1 | After an upgrade with one or two auditors, their lost disks lost what the release had acknowledged | fixed | `TestWhatTheReleaseAcknowledgedOutlivesTheOnlyAuditorsDisk` (e2e) | [p1](bugs/p1-upgrade-few-auditors.md) |
+| P8 | With one of four relays dead and one new, auditors were never ready | fixed | `TestHalfOfTheRelaysDisksAreEnoughAndWithFewerTheAuditorNamesTheSilent` (feed) | [p8](bugs/p8-never-ready.md) |
+| P9 | The steps for a lost keeper key failed after an earlier hand-over | fixed | `TestReadersFollowHandOversAndDropTheOldKey` (directory) | [p9](bugs/p9-lost-keeper-key.md) |
+| Q1, E3 | A node whose standard error was not read hung, and looked healthy | fixed | `TestANodeWorksAndStopsThoughNobodyReadsItsLog` (daemon), `TestANodeOutlivesTheReaderOfItsLog` (treepollen) | [q1](bugs/q1-blocked-log.md) |
+| Q2 | An auditor that joined took a client's fork for its branch | fixed | `TestAJoinerTakesNoForkForItsBranchBeforeAnOlderAuditorHasAnswered` (sim) | [q2](bugs/q2-joiner-takes-a-fork.md) |
+| Q3 | With one auditor, new disks in turn lost folded heads | fixed | `TestWithOneAuditorNewDisksInTurnLoseNoHeadPastTheWindow` (sim) | [q3](bugs/q3-one-auditor-folds.md) |
+| Q4 | Removing a relay raised false alerts, which silenced true ones | fixed | `TestARelayCallsMendingAProblemOnlyIfItLasts` (sim), `TestOneProblemSilencesNoOther` (alert) | [q4](bugs/q4-false-problem.md) |
+| Q5 | A new keeper's first `sign` skipped the check on removals | fixed after a hand-over; after a lost key there is nothing to check against | `TestANewKeepersFirstEditionIsCheckedLikeAnyOther` (nodedir) | [q5](bugs/q5-first-edition-unchecked.md) |
+| Q6 | An edition that replaced all auditors stayed at one relay | fixed | `TestAnEditionThatReplacesTheOnlyAuditorReachesEveryRelay` (sim) | [q6](bugs/q6-edition-stuck.md) |
+| Q7 | Auditors of a busy network raised `quiet` | fixed | `TestAuditorsAreQuietOnlyWithoutCrowds` (sim) | [q7](bugs/q7-false-quiet.md) |
+| Q9, E5 | With under three auditors, a relay that took over the copies said ready without them | fixed | `TestARelayThatBecomesASpareIsRestoredOnlyWithItsCopies` (home) | [q9](bugs/q9-new-spares.md) |
+| Q10 | New disks in turn erased an auditor's pledge | fixed | `TestAPledgeOutlivesNewDisksInTurn` (witness) | [q10](bugs/q10-disks-in-turn-erase-a-pledge.md) |
+| Q11, E6 | After going below three auditors, one lost disk lost the forks of folded heads | fixed: `sign` refuses that edition | `TestAStepDoesNotGoBelowThreeAuditors` (directory) | [q11](bugs/q11-down-to-one-auditor.md) |
+| Q12 | After the window was raised, backups never got the hashes of folded heads | fixed | `TestAnAuditorIsReadyOnlyWithTheHashesOfHeadsThatWereFoldedWithoutIt` (sim) | [q12](bugs/q12-longer-window.md) |
+| R1 | A log that stalled pressed the brake, and so placed its tags | fixed | `TestALogThatBeginsToStallDoesNotPressTheBrake` (mix) | [r1](bugs/r1-stall-presses-the-brake.md) |
+| R2 | A fork beyond a frozen view was held, but never proven | fixed | `TestLiarsBuryNothingInManyPlots`, seed 154 (sim) | [r2](bugs/r2-fork-beyond-a-frozen-view.md) |
+| R3 | A head was conflicting, but no evidence named it | fixed | `TestLiarsBuryNothingInManyPlots`, seed 125 (sim) | [r3](bugs/r3-conflicting-without-evidence.md) |
+| G1 | A ticket gave the honest head of a forked log without a url the same verdict as the forked one | fixed: both are `conflicting` with the reason `unresolved` | `TestATicketSaysThatEitherOfTwoRivalsMayBeThePublicOne` (relay) | [g1](bugs/g1-honest-head-called-conflicting.md) |
+| G2 | In the JavaScript client, a storage error hid a `ForkError` | fixed | `TestLyingRelayCannotTakeTheEvidenceFromJavaScript` (clients) | [g2](bugs/g2-js-storage-hides-fork.md) |
+| G3 | `up` killed nodes that were still finishing requests | fixed | `TestUpLetsItsNodesFinishTheirRequests` (treepollen) | [g3](bugs/g3-up-cuts-requests.md) |
+| G4 | A store of a later format was written to before it was refused | fixed | `TestAnotherFormatIsRefusedAndLeftAlone` (kv) | [g4](bugs/g4-later-format-written.md) |
+| G5 | Killed nodes and keepers left drafts of the directory | fixed | `TestDraftsOfAKilledNodeOrKeeperAreRemoved` (daemon) | [g5](bugs/g5-directory-drafts.md) |
+| G6 | A directory with a field of a later release was refused by a node that went on saying ready | fixed | `TestASignedDirectoryMayHaveFieldsOfALaterRelease` (directory), `TestANodeThatCannotReadTheKeepersNewEditionSaysSo` (sim) | [g6](bugs/g6-fields-of-a-later-release.md) |
+| H1 | An auditor on an empty disk said ready though its heads' homes were silent | fixed | `TestAnEmptyDiskWaitsForItsHomesUntilTheyLeaveTheDirectory` (home), `TestThreeNewNeighboursAreReadyOnlyWithTheirCopiesOrNameTheCause` (sim) | [h1](bugs/h1-ready-without-homes.md) |
+| H2 | Auditors that were all restored from backups said "no forks" | fixed | `TestAuditorsThatAreAllRestoredFromBackupsGiveNoAllClear` (sim) | [h2](bugs/h2-all-from-backups.md) |
+| H3 | A home that ran, but was away for a window, lacked the hashes of folded heads | fixed | `TestAHomeThatRanButWasAwayForAWindowGetsTheHashesOfFoldedHeads` (sim) | [h3](bugs/h3-away-for-a-window.md) |
+| H4 | A relay's feed lacked the heads of a fork | fixed | `TestEveryFeedListsBothHeadsOfAFork` (sim) | [h4](bugs/h4-feed-without-forks.md) |
+| H5 | A settled head that stayed unresolved left the relays after the window | fixed | `TestASettledHeadThatStaysUnresolvedStaysOnThreeRelays` (sim) | [h5](bugs/h5-settled-and-unresolved.md) |
+| H6 | Heads of one size that came at once hid an earlier rival | fixed | `TestManyTwinsThatComeAtOnceHideNoEarlierRival` (judge) | [h6](bugs/h6-rival-behind-twins.md) |
+| U1 | The deposits of a dead but listed relay were not copied again | fixed | `TestTheDepositsOfADeadRelayAreCopiedAgain` (sim) | [u1](bugs/u1-dead-safe.md) |
+| U4 | Padding saved the sender of a misnamed entry from its ban | fixed, as far as a node can tell | `TestPaddingMakesNoMisnamedEntryInnocent` (entry) | [u4](bugs/u4-padded-forgery.md) |
+| W1 | A restored auditor followed another past its own pledge, onto a fork | fixed | `TestARestoredAuditorFollowsNoOtherPastItsPledgeOntoAFork` (sim) | [w1](bugs/w1-past-the-pledge.md) |
 | first-seen | A wiped auditor dated a fork before it had come | fixed | `TestFirstSeenOutlivesALostDisk` (sim) | [first-seen](first-seen-too-early.md) |
 | rivals-twice | Two rivals of one size were sometimes listed as two forks | fixed | `TestRivalsOfOneSizeAreOnePieceInEitherOrder` (ledger) | [rivals-twice](rivals-twice.md) |
 | unlucky-walks | A test of the way up failed by chance | fixed | `TestUpstreamLeadsToAnAuditorDespiteALiar` (feed) | [unlucky-walks](unlucky-walks.md) |
-| A1 | A new disk with an old directory file said ready without its deposits | fixed | `TestANewDiskWithAnOldDirectoryIsReadyOnlyWithItsDeposits` (sim) | [a1](a1-safe-under-old-directory.md) |
-| A2 | Removing relays left deposits on no relay, while all said ready | fixed | `TestRelaysAreReadyOnlyOnceTheDepositsOfRemovedOnesHaveMoved` (sim) | [a2](a2-deposits-of-removed-relays.md) |
-| B1 | Forks of a retired log were not proven, though it still served its hashes | fixed | `TestARetiredLogThatStillAnswersHasItsHeadsJudged` (sim) | [b1](b1-retired-log-never-asked.md) |
-| B2 | After a log's change of key, the documented clients refused every head | fixed | `TestJavaScriptReplacesAStaleOrDamagedDirectory` (clients) | [b2](b2-new-key-refused.md) |
-| B3 | `verify` with the keys of two logs blamed an honest log | fixed | `TestTheKeyOfAnotherLogBlamesNobody` (cli) | [b3](b3-keys-of-two-logs.md) |
-| B4 | Unsigned bytes hid a forked head from `pollinate` and `judge` | fixed | `TestNothingInAnAnswerHidesAForkedHead` (cli) | [b4](b4-fetched-answers.md) |
-| B5 | A damaged stored directory stopped the JavaScript client for good | fixed | `TestJavaScriptReplacesAStaleOrDamagedDirectory` (clients) | [b5](b5-js-damaged-directory.md) |
-| B6 | `submit` sent the names of looked-up Go modules | fixed | `TestNoLookUpOfAnInputIsSent` (cli) | [b6](b6-look-ups-sent.md) |
-| I1 | A directory without an auditor crashed every relay | fixed | `TestRelaysKeepAForkThroughAnEditionWithoutAuditors` (sim) | [i1](i1-no-auditor.md) |
-| S11 | A first `sign` took a source without its hand-over | fixed | `TestTheFirstSignAfterAHandOverNeedsTheHandOverLine` (cli) | [s11](s11-sign-without-hand-over.md) |
-| X1 | The proof in a refused witness call was forgotten, so a provable fork was missed | fixed | `TestTwoBranchesThatBeganApartAreAForkOnceTheirHashesShowIt` (sim) | [x1](x1-refused-proofs.md) |
-| X2 | After all auditors were replaced, a client's fork became the branch of a log without a url | fixed | `TestAuditorsThatReplaceAllOthersTakeNoForkForTheirBranch` (sim) | [x2](x2-all-auditors-replaced.md) |
-| Y1, I4 | Past nine auditors, a new home said ready without the hashes of folded heads | fixed | `TestAuditorsOfAGrownDirectoryAreReadyOnlyWithTheirOldHeads` (sim) | [y1](y1-far-homes.md) |
-| Z2 | A head that got `retry` could be probed for from its client's address | fixed | `TestAHandInThatGotRetryLeavesNoTraceAtItsAddress` (relay) | [z2](z2-retry-left-a-trace.md) |
-| A3 | Parked heads made every heir crowded, so a dead relay's forks missed ten minutes | fixed | `TestCrowdedHeirsMixAnEstateThatTheyCannotKeep` (custody) | [a3](a3-crowded-heirs.md) |
-| A4 | With many deposits, a plain restart kept a relay unready for over a minute | fixed | `TestAUsedDiskWithManyDepositsSoonHasThoseThatItLacked` (home) | [a4](a4-slow-restart.md) |
-| D6 | A fork joined after a checkpoint without its last newline was dropped | fixed | `TestJSONAfterACheckpointWithoutItsLastNewlineIsRead` (cli) | [d6](d6-json-glued-to-a-signature.md) |
+| A1 | A new disk with an old directory file said ready without its deposits | fixed | `TestANewDiskWithAnOldDirectoryIsReadyOnlyWithItsDeposits` (sim) | [a1](bugs/a1-safe-under-old-directory.md) |
+| A2 | Removing relays left deposits on no relay, while all said ready | fixed | `TestRelaysAreReadyOnlyOnceTheDepositsOfRemovedOnesHaveMoved` (sim) | [a2](bugs/a2-deposits-of-removed-relays.md) |
+| B1 | Forks of a retired log were not proven, though it still served its hashes | fixed | `TestARetiredLogThatStillAnswersHasItsHeadsJudged` (sim) | [b1](bugs/b1-retired-log-never-asked.md) |
+| B2 | After a log's change of key, the documented clients refused every head | fixed | `TestJavaScriptReplacesAStaleOrDamagedDirectory` (clients) | [b2](bugs/b2-new-key-refused.md) |
+| B3 | `verify` with the keys of two logs blamed an honest log | fixed | `TestTheKeyOfAnotherLogBlamesNobody` (cli) | [b3](bugs/b3-keys-of-two-logs.md) |
+| B4 | Unsigned bytes hid a forked head from `pollinate` and `judge` | fixed | `TestNothingInAnAnswerHidesAForkedHead` (cli) | [b4](bugs/b4-fetched-answers.md) |
+| B5 | A damaged stored directory stopped the JavaScript client for good | fixed | `TestJavaScriptReplacesAStaleOrDamagedDirectory` (clients) | [b5](bugs/b5-js-damaged-directory.md) |
+| B6 | `submit` sent the names of looked-up Go modules | fixed | `TestNoLookUpOfAnInputIsSent` (cli) | [b6](bugs/b6-look-ups-sent.md) |
+| I1 | A directory without an auditor crashed every relay | fixed | `TestRelaysKeepAForkThroughAnEditionWithoutAuditors` (sim) | [i1](bugs/i1-no-auditor.md) |
+| S11 | A first `sign` took a source without its hand-over | fixed | `TestTheFirstSignAfterAHandOverNeedsTheHandOverLine` (cli) | [s11](bugs/s11-sign-without-hand-over.md) |
+| X1 | The proof in a refused witness call was forgotten, so a provable fork was missed | fixed | `TestTwoBranchesThatBeganApartAreAForkOnceTheirHashesShowIt` (sim) | [x1](bugs/x1-refused-proofs.md) |
+| X2 | After all auditors were replaced, a client's fork became the branch of a log without a url | fixed | `TestAuditorsThatReplaceAllOthersTakeNoForkForTheirBranch` (sim) | [x2](bugs/x2-all-auditors-replaced.md) |
+| Y1, I4 | Past nine auditors, a new home said ready without the hashes of folded heads | fixed | `TestAuditorsOfAGrownDirectoryAreReadyOnlyWithTheirOldHeads` (sim) | [y1](bugs/y1-far-homes.md) |
+| Z2 | A head that got `retry` could be probed for from its client's address | fixed | `TestAHandInThatGotRetryLeavesNoTraceAtItsAddress` (relay) | [z2](bugs/z2-retry-left-a-trace.md) |
+| A3 | Parked heads made every heir crowded, so a dead relay's forks missed ten minutes | fixed | `TestCrowdedHeirsMixAnEstateThatTheyCannotKeep` (custody) | [a3](bugs/a3-crowded-heirs.md) |
+| A4 | With many deposits, a plain restart kept a relay unready for over a minute | fixed | `TestAUsedDiskWithManyDepositsSoonHasThoseThatItLacked` (home) | [a4](bugs/a4-slow-restart.md) |
+| D6 | A fork joined after a checkpoint without its last newline was dropped | fixed | `TestJSONAfterACheckpointWithoutItsLastNewlineIsRead` (cli) | [d6](bugs/d6-json-glued-to-a-signature.md) |
 | stall-at-the-limit | A restart could briefly end a report of withholding | fixed | `TestAStalledMirrorIsReportedAlsoAfterARestart` (sim) | [stall-at-the-limit](stall-at-the-limit.md) |
-| G7 | New disks in turn at its keepers erased the pledge of an auditor that was down, which then cosigned a second branch. | fixed | `TestAPledgeOutlivesNewDisksInTurnWhileItsAuditorIsDown` (witness) | [G7](g7-pledge-while-its-auditor-is-down.md) |
-| G8 | After a log's key was removed, an auditor on an old or empty disk followed another past its pledge, onto a fork. | fixed | `TestAPledgeUnderARemovedKeyDecidesWhichAuditorIsFollowed` (sim) | [G8](g8-pledge-under-a-removed-key.md) |
-| I2 | A dead sole auditor's successor never asked the relays that had its copies | fixed | `TestADeadAuditorsSuccessorsGetTheCopiesOfRelaysThatOthersHaveDisplaced` (sim) | [i2](i2-displaced-spares.md) |
-| I3 | While the sole auditor was down, relays on new disks said ready without their copies | fixed | `TestARelayOnANewDiskIsNotReadyWithoutItsCopiesWhileTheSoleAuditorIsDown`, `TestARelayThatTakesOverCopiesIsNotReadyWhileTheSoleAuditorIsDown` (sim) | [i3](i3-spares-ready-without-copies.md) |
-| I5, I7 | A sole auditor said ready before its settled heads had copies | fixed | `TestASoleAuditorIsReadyOnlyOnceTheHeadsThatItRecoveredHaveCopies` (sim) | [i5](i5-ready-before-settled-copies.md) |
-| J1 | A pruned tile got an honest log reported as withholding | fixed | `TestAPauseGetsNoPrunedLogReported`, `TestMinIndexEndsAReportOfPrunedTiles` (sim) | [j1](j1-pruned-tile-reported.md) |
-| J2 | An auditor that could not reach a log never got proofs that the others had, and reported it | fixed | `TestAHomeThatCannotReachTheLogGetsProofsThatOthersHadAlready` (sim) | [j2](j2-blind-lead.md) |
-| J3 | Two stale answers to a wiped auditor got an honest log reported as tagging | fixed | `TestAnswersBelowTheTipThatAStartFoundDateNothing` (mirror) | [j3](j3-two-stale-answers.md) |
-| J4 | Short outages added up to a report of withholding | fixed | `TestShortOutagesDoNotAddUpForAHeadAheadOfTheCheckpoint` (sim) | [j4](j4-outages-add-up.md) |
-| O2 | the hashes of folded heads in a gap of a tiled log were not copied to their new homes | fixed | `TestCrumbsInAGapAreRefilled` (mirror) | [O2](o2-hashes-in-a-gap.md) |
-| W2 | An auditor that was away followed a refused proof onto a fork, and cosigned it (from the fix for X1) | fixed | `TestAProofThatOneAuditorRefusedMovesNoOthersBranch` (sim), `TestTheLinkToAConflictingHeadIsNotPassedOn` (judge) | [w2](w2-refused-proof-followed.md) |
-| W5, E7 | A retired log that was down at first was never asked for its own head again | fixed | `TestARetiredLogThatWasDownAtFirstHasALargerForkProven` (sim) | [w5](w5-retired-log-down-at-first.md) |
-| E8 | One witness call began a retired log's branch at a fork | fixed | `TestAWitnessCallBeginsNoBranchOfARetiredLogThatAnswers` (sim) | [e8](e8-witness-call-to-a-retired-log.md) |
-| E9 | Honest heads left the auditors of a retired log on different tips | fixed | `TestAllAuditorsReachARetiredLogsLastHead` (sim) | [e9](e9-tips-apart.md) |
-| E10 | Auditors called two conflicting heads of a retired log consistent | fixed | `TestAClientsHeadDoesNotMoveARetiredLogsBranch` (sim) | [e10](e10-two-tips-of-a-retired-log.md) |
-| Z3 | The commands dropped a forked head of joined files, and `judge` said "consistent" | fixed | `TestEveryHeadOfJoinedFilesIsRead`, `TestTextBesideAHeadIsNotSent`, `TestJudgeCallsNoFileConsistentThatItReadInPart` (cli) | [z3](z3-joined-files.md) |
-| Z4 | JavaScript refused heads under a new key while its one named node was down | fixed | `TestJavaScriptAsksRelaysForANewKeyWhileItsNodeIsDown` (clients) | [z4](z4-js-node-down.md) |
-| Z5 | `verify` with several keys still blamed an honest log | fixed | `TestOfSeveralKeysVerifyBlamesOnlyTheSigner` (cli) | [z5](z5-both-heads-by-another-key.md) |
-| Z6 | `pollinate` did not ask again after an unreadable answer | fixed | `TestAnUnreadableAnswerIsAskedForAgain` (cli) | [z6](z6-unreadable-answer.md) |
-| D4 | The guard for an unlisted log never held back a relay, so new disks in turn lost its heads | fixed; what I6 leaves stays open | `TestARelayOnANewDiskStopsShortOfTheSoleAuditorsCopiesOfAnUnlistedLog` (sim) | [d4](d4-relays-passed-the-guard.md) |
-| H7 | A witness call during the search for a retired log's branch began it at a fork | fixed | `TestAWitnessCallDuringTheSearchBeginsNoBranchOfARetiredLog` (sim) | [h7](h7-call-during-the-search.md) |
-| H9 | A first witness call of a retired log ran out of time | fixed | `TestAFirstCallDoesNotWaitTwiceForARetiredLogThatHangs` (sim) | [h9](h9-two-waits-in-one-call.md) |
-| A10 | Relays folded away the pollen of an idle log | fixed | `TestThePollenOfAnIdleLogIsNotFolded` (sim) | [a10](a10-folded-pollen.md) |
-| A5 | After a log's key was replaced, a fork under the new key got evidence with a head under the removed one, and after a restart none | fixed | `TestAForkUnderANewKeyIsSetAgainstAHeadUnderThatKey` (sim) | [A5](a5-evidence-under-two-keys.md) |
-| A7 | A stop kept an auditor's last unresolved heads and refused proofs from the others | fixed | `TestRefusedHeadsReachEveryAuditorThoughTheirsStopsAtOnce`, `TestARefusedProofReachesEveryAuditorThoughItsOwnStopsAtOnce` (sim) | [a7](a7-heads-lost-with-an-unsealed-block.md) |
-| A8 | With a tick of about 48 s or more, no head reached an auditor | fixed | `TestTheLongestTickKeepsNoForkFromTheAuditors` (sim), `TestNoTickMakesALullOutlastTheTenMinutes` (round) | [a8](a8-long-tick.md) |
-| A9 | Replays of old heads, or one head far ahead, stopped the pollen of a witnessed log without a `url` for an hour | fixed | `TestNeitherReplaysNorAHeadFarAheadStopThePollenOfAWitnessedLog` (sim) | [a9](a9-replays-stop-witnessed-pollen.md) |
-| B10 | A forked log could switch off its warning with one more head that some clients cannot verify | fixed while an ordinary piece, or for a victim a recent regular head, exists | `TestALaterPieceThatSomeClientsCannotVerifyHidesNoOther` (ledger), `TestJavaScriptVerifiesEvidenceWithALongIrregularHead` (clients), `TestEvidenceSetsAForkAgainstARegularHeadIfThereIsOne` (sim) | [b10](b10-hidden-warning.md) |
-| B7 | One relay with an old directory made clients drop a forked head under a log's new key | fixed; a Go program must call `Client.OpenHeld` | `TestPollinateLooksPastARelayWithAnOldDirectory` (cli), `TestOpenHeldAsksOnUntilTheHeadOpens` (client), `TestJavaScriptLooksPastARelayWithAnOldDirectory` (clients) | [b7](b7-old-directory.md) |
-| B8 | Joined files lost a forked head in silence | fixed | `TestJoinedFilesAreReadHoweverEachWasSaved`, `TestJudgeReadsAListOfLogsInJSON` (cli), `TestASigsumAnswerWithTwoHeadsIsRefused` (head) | [b8](b8-joined-files.md) |
-| D10 | Honest heads under a former key stayed unresolved on a new disk | fixed | `TestHonestHeadsUnderAFormerKeyDoNotStayUnresolvedOnANewDisk` (sim) | [d10](d10-open-under-a-former-key.md) |
-| D8 | While all heirs were crowded, a dead relay's parcels got no new copies, so later new disks lost acknowledged heads | fixed | `TestAnEstateThatNoHeirCanAdoptGetsNewCopies`, `TestALiarCannotHaveACrowdedHeirKeepAParcelInAnothersName` (custody) | [d8](d8-crowded-heirs-copies.md) |
-| D9 | An honest log that was removed and listed again was reported as tagging | fixed | `TestALogThatIsListedAgainIsNotHeldToTheDefaultBudget` (sim) | [d9](d9-relisted-log-reported.md) |
-| E11 | Handed-in heads above the tip stopped the pollen of a witnessed log without a url for an hour | fixed | `TestHeadsThatUseUpTheBudgetDoNotStopThePollenOfAWitnessedLog` (sim) | [e11](e11-heads-above-the-tip.md) |
-| E12 | an auditor that had missed an edition stayed unready while two far ones were dead (from O1's fix; in no release) | fixed | `TestAnAuditorThatMissedAnEditionGetsReadyThoughTwoFarOnesAreDead` (sim) | [E12](e12-far-auditors-dead.md) |
-| E13 | with under three auditors, new disks in turn lost the archive of a removed log | fixed | `TestWithOneAuditorTheArchiveOfAnUnlistedLogOutlivesNewDisksInTurn` (sim) | [E13](e13-archives-of-removed-logs.md) |
-| E14 | A retired log that was down when its branch began was never asked again | fixed | `TestARetiredLogThatWasDownWhenItsBranchBeganIsAskedAgain` (sim) | [e14](e14-retired-log-down-at-first.md) |
-| I10 | After one of 4 to 6 relays was replaced, or seven became six, waiting parcels lacked escrow for the present relays, so two crashes lost acknowledged heads | fixed | `TestOneCopyAndANewRelayOpenEveryParcel`, `TestParcelsGetEscrowWhenSevenRelaysBecomeSix`, `TestAParcelInFlightDuringAnEditionIsSealedAgainBeforeReady` (custody) | [i10](i10-escrow-for-former-relays.md) |
-| I12 | A relay that was listed before it started made all others unready for a scan of the homes | fixed | `TestARelayThatIsListedBeforeItStartsDoesNotMakeTheOthersWaitForTheHomes` (sim) | [i12](i12-listed-before-it-starts.md) |
-| I13 | A space between a checkpoint and a joined CT head dropped that head | fixed | `TestJoinedFilesAreReadHoweverEachWasSaved` (cli) | [i13](i13-space-between-files.md) |
-| I14 | A relay that restarted after an edition said ready though it had failed to reseal parcels whose escrow was for a removed relay, so two crashes lost heads | fixed | `TestARestartedOwnerIsUnreadyWhileItsEscrowIsForARemovedRelay` (custody) | [i14](i14-ready-with-stale-escrow.md) |
-| I8 | After a log was removed, auditors that joined stayed unready for a window | fixed, for removals that this release signs | `TestAuditorsThatJoinAfterALogWasRemovedGetReady` (sim) | [i8](i8-joiners-after-a-removal.md) |
-| I9 | A witness call hid a fork of a retired log that answers slowly | fixed | `TestAFirstCallHidesNoForkOfARetiredLogThatAnswersSlowly` (sim) | [i9](i9-slow-retired-log.md) |
-| X4 | A block that came twice held the next one up for a second | fixed | `TestABlockThatCameTwiceDelaysNoOther`, `TestNoBlockWaitsForARestingPoll` (feed) | [x4](x4-block-that-came-twice.md) |
-| C12 | Beside a relay that had just died, disks replaced in turn lost its heads if each swap took a few seconds | fixed, except for a backup restored while every other live owner restarts | `TestDisksReplacedSlowlyWaitForASilentOwner` (custody) | [c12](c12-slow-swaps.md) |
-| C13 | A new disk greeted only the relays in its `directory` file, so disks replaced in turn lost the heads of a relay that had joined since | fixed | `TestNewDisksWithAnOldDirectoryWaitForARelayThatHasJoined` (sim) | [c13](c13-greeting-old-directory.md) |
-| C14 | An owner that was short of custodians freed the only other copy of acknowledged heads | fixed | `TestStandInsOutlastARestartOfTheirCustodian`, `TestACustodianWithRoomForOneSetOfStandInsKeepsIt` (custody) | [c14](c14-stand-ins.md) |
-| D11 | After a change of key, a fork under the new key got no evidence that verified | fixed with A5 and A6 | `TestAForkUnderANewKeyIsSetAgainstAHeadUnderThatKey`, `TestAHeadUnderARemovedKeyHidesNoForkUnderTheListedOne` (sim) | [d11](d11-fork-under-the-new-key.md) |
-| E15 | A backlog of witness calls stopped the pollen of a log without a url for an hour | fixed | `TestThePollenOfAWitnessedLogGoesOnAfterABacklogOfCalls` (sim) | [e15](e15-backlog-of-calls.md) |
-| F15 | Dropping a log's old key erased a fork under its new key | fixed | `TestAForkAboveTheTipOutlivesTheKeyOfItsOpponent` (sim) | [f15](f15-fork-above-the-tip.md) |
-| F16 | A history that was rewritten under a new key got no evidence and no alert | fixed | `TestAHistoryThatIsRewrittenUnderANewKeyIsNotPassedOverInSilence` (sim) | [f16](f16-rewritten-under-a-new-key.md) |
-| F17 | A head that could not be read was passed over in silence | fixed | `TestWhatLooksLikeAHeadIsNotPassedOverInSilence`, `TestBothHeadsOfASigsumAnswerAreKept` (cli) | [f17](f17-passed-over-in-silence.md) |
-| H10 | With B11's first fix, one lying answer to one poll put every auditor and the pollen on a fork | fixed by undoing that fix; never released | `TestABranchShownToOneAuditorDoesNotBecomeThePollenOfASlowlyPolledLog` (sim) | [h10](h10-one-lying-poll.md) |
-| H11 | A retired log that had answered was polled again after a restart | fixed | `TestARetiredLogThatHasAnsweredIsNotPolledAfterARestart` (sim) | [h11](h11-polled-after-a-restart.md) |
-| J6 | A history that was rewritten under a new key through witness calls raised no alert | fixed | `TestEachLogThatCallsWithARewrittenHistoryUnderANewKeyIsNamed` (sim) | [j6](j6-rewritten-through-calls.md) |
-| J7 | The alert for a rewritten history named one log only | fixed | `TestEachLogThatCallsWithARewrittenHistoryUnderANewKeyIsNamed` (sim) | [j7](j7-one-log-only.md) |
-| X5 | With under three auditors, a slow relay took over a minute to be ready | fixed | `TestNoBehaviourHidesAForkAndOnlyForgersAreNamed` (hostile) | [x5](x5-slow-relay-unready.md) |
+| G7 | New disks in turn at its keepers erased the pledge of an auditor that was down, which then cosigned a second branch. | fixed | `TestAPledgeOutlivesNewDisksInTurnWhileItsAuditorIsDown` (witness) | [G7](bugs/g7-pledge-while-its-auditor-is-down.md) |
+| G8 | After a log's key was removed, an auditor on an old or empty disk followed another past its pledge, onto a fork. | fixed | `TestAPledgeUnderARemovedKeyDecidesWhichAuditorIsFollowed` (sim) | [G8](bugs/g8-pledge-under-a-removed-key.md) |
+| I2 | A dead sole auditor's successor never asked the relays that had its copies | fixed | `TestADeadAuditorsSuccessorsGetTheCopiesOfRelaysThatOthersHaveDisplaced` (sim) | [i2](bugs/i2-displaced-spares.md) |
+| I3 | While the sole auditor was down, relays on new disks said ready without their copies | fixed | `TestARelayOnANewDiskIsNotReadyWithoutItsCopiesWhileTheSoleAuditorIsDown`, `TestARelayThatTakesOverCopiesIsNotReadyWhileTheSoleAuditorIsDown` (sim) | [i3](bugs/i3-spares-ready-without-copies.md) |
+| I5, I7 | A sole auditor said ready before its settled heads had copies | fixed | `TestASoleAuditorIsReadyOnlyOnceTheHeadsThatItRecoveredHaveCopies` (sim) | [i5](bugs/i5-ready-before-settled-copies.md) |
+| J1 | A pruned tile got an honest log reported as withholding | fixed | `TestAPauseGetsNoPrunedLogReported`, `TestMinIndexEndsAReportOfPrunedTiles` (sim) | [j1](bugs/j1-pruned-tile-reported.md) |
+| J2 | An auditor that could not reach a log never got proofs that the others had, and reported it | fixed | `TestAHomeThatCannotReachTheLogGetsProofsThatOthersHadAlready` (sim) | [j2](bugs/j2-blind-lead.md) |
+| J3 | Two stale answers to a wiped auditor got an honest log reported as tagging | fixed | `TestAnswersBelowTheTipThatAStartFoundDateNothing` (mirror) | [j3](bugs/j3-two-stale-answers.md) |
+| J4 | Short outages added up to a report of withholding | fixed | `TestShortOutagesDoNotAddUpForAHeadAheadOfTheCheckpoint` (sim) | [j4](bugs/j4-outages-add-up.md) |
+| O2 | the hashes of folded heads in a gap of a tiled log were not copied to their new homes | fixed | `TestCrumbsInAGapAreRefilled` (mirror) | [O2](bugs/o2-hashes-in-a-gap.md) |
+| W2 | An auditor that was away followed a refused proof onto a fork, and cosigned it (from the fix for X1) | fixed | `TestAProofThatOneAuditorRefusedMovesNoOthersBranch` (sim), `TestTheLinkToAConflictingHeadIsNotPassedOn` (judge) | [w2](bugs/w2-refused-proof-followed.md) |
+| W5, E7 | A retired log that was down at first was never asked for its own head again | fixed | `TestARetiredLogThatWasDownAtFirstHasALargerForkProven` (sim) | [w5](bugs/w5-retired-log-down-at-first.md) |
+| E8 | One witness call began a retired log's branch at a fork | fixed | `TestAWitnessCallBeginsNoBranchOfARetiredLogThatAnswers` (sim) | [e8](bugs/e8-witness-call-to-a-retired-log.md) |
+| E9 | Honest heads left the auditors of a retired log on different tips | fixed | `TestAllAuditorsReachARetiredLogsLastHead` (sim) | [e9](bugs/e9-tips-apart.md) |
+| E10 | Auditors called two conflicting heads of a retired log consistent | fixed | `TestAClientsHeadDoesNotMoveARetiredLogsBranch` (sim) | [e10](bugs/e10-two-tips-of-a-retired-log.md) |
+| Z3 | The commands dropped a forked head of joined files, and `judge` said "consistent" | fixed | `TestEveryHeadOfJoinedFilesIsRead`, `TestTextBesideAHeadIsNotSent`, `TestJudgeCallsNoFileConsistentThatItReadInPart` (cli) | [z3](bugs/z3-joined-files.md) |
+| Z4 | JavaScript refused heads under a new key while its one named node was down | fixed | `TestJavaScriptAsksRelaysForANewKeyWhileItsNodeIsDown` (clients) | [z4](bugs/z4-js-node-down.md) |
+| Z5 | `verify` with several keys still blamed an honest log | fixed | `TestOfSeveralKeysVerifyBlamesOnlyTheSigner` (cli) | [z5](bugs/z5-both-heads-by-another-key.md) |
+| Z6 | `pollinate` did not ask again after an unreadable answer | fixed | `TestAnUnreadableAnswerIsAskedForAgain` (cli) | [z6](bugs/z6-unreadable-answer.md) |
+| D4 | The guard for an unlisted log never held back a relay, so new disks in turn lost its heads | fixed; what I6 leaves stays open | `TestARelayOnANewDiskStopsShortOfTheSoleAuditorsCopiesOfAnUnlistedLog` (sim) | [d4](bugs/d4-relays-passed-the-guard.md) |
+| H7 | A witness call during the search for a retired log's branch began it at a fork | fixed | `TestAWitnessCallDuringTheSearchBeginsNoBranchOfARetiredLog` (sim) | [h7](bugs/h7-call-during-the-search.md) |
+| H9 | A first witness call of a retired log ran out of time | fixed | `TestAFirstCallDoesNotWaitTwiceForARetiredLogThatHangs` (sim) | [h9](bugs/h9-two-waits-in-one-call.md) |
+| A10 | Relays folded away the pollen of an idle log | fixed | `TestThePollenOfAnIdleLogIsNotFolded` (sim) | [a10](bugs/a10-folded-pollen.md) |
+| A5 | After a log's key was replaced, a fork under the new key got evidence with a head under the removed one, and after a restart none | fixed | `TestAForkUnderANewKeyIsSetAgainstAHeadUnderThatKey` (sim) | [A5](bugs/a5-evidence-under-two-keys.md) |
+| A7 | A stop kept an auditor's last unresolved heads and refused proofs from the others | fixed | `TestRefusedHeadsReachEveryAuditorThoughTheirsStopsAtOnce`, `TestARefusedProofReachesEveryAuditorThoughItsOwnStopsAtOnce` (sim) | [a7](bugs/a7-heads-lost-with-an-unsealed-block.md) |
+| A8 | With a tick of about 48 s or more, no head reached an auditor | fixed | `TestTheLongestTickKeepsNoForkFromTheAuditors` (sim), `TestNoTickMakesALullOutlastTheTenMinutes` (round) | [a8](bugs/a8-long-tick.md) |
+| A9 | Replays of old heads, or one head far ahead, stopped the pollen of a witnessed log without a `url` for an hour | fixed | `TestNeitherReplaysNorAHeadFarAheadStopThePollenOfAWitnessedLog` (sim) | [a9](bugs/a9-replays-stop-witnessed-pollen.md) |
+| B10 | A forked log could switch off its warning with one more head that some clients cannot verify | fixed while an ordinary piece, or for a victim a recent regular head, exists | `TestALaterPieceThatSomeClientsCannotVerifyHidesNoOther` (ledger), `TestJavaScriptVerifiesEvidenceWithALongIrregularHead` (clients), `TestEvidenceSetsAForkAgainstARegularHeadIfThereIsOne` (sim) | [b10](bugs/b10-hidden-warning.md) |
+| B7 | One relay with an old directory made clients drop a forked head under a log's new key | fixed; a Go program must call `Client.OpenHeld` | `TestPollinateLooksPastARelayWithAnOldDirectory` (cli), `TestOpenHeldAsksOnUntilTheHeadOpens` (client), `TestJavaScriptLooksPastARelayWithAnOldDirectory` (clients) | [b7](bugs/b7-old-directory.md) |
+| B8 | Joined files lost a forked head in silence | fixed | `TestJoinedFilesAreReadHoweverEachWasSaved`, `TestJudgeReadsAListOfLogsInJSON` (cli), `TestASigsumAnswerWithTwoHeadsIsRefused` (head) | [b8](bugs/b8-joined-files.md) |
+| D10 | Honest heads under a former key stayed unresolved on a new disk | fixed | `TestHonestHeadsUnderAFormerKeyDoNotStayUnresolvedOnANewDisk` (sim) | [d10](bugs/d10-open-under-a-former-key.md) |
+| D8 | While all heirs were crowded, a dead relay's parcels got no new copies, so later new disks lost acknowledged heads | fixed | `TestAnEstateThatNoHeirCanAdoptGetsNewCopies`, `TestALiarCannotHaveACrowdedHeirKeepAParcelInAnothersName` (custody) | [d8](bugs/d8-crowded-heirs-copies.md) |
+| D9 | An honest log that was removed and listed again was reported as tagging | fixed | `TestALogThatIsListedAgainIsNotHeldToTheDefaultBudget` (sim) | [d9](bugs/d9-relisted-log-reported.md) |
+| E11 | Handed-in heads above the tip stopped the pollen of a witnessed log without a url for an hour | fixed | `TestHeadsThatUseUpTheBudgetDoNotStopThePollenOfAWitnessedLog` (sim) | [e11](bugs/e11-heads-above-the-tip.md) |
+| E12 | an auditor that had missed an edition stayed unready while two far ones were dead (from O1's fix; in no release) | fixed | `TestAnAuditorThatMissedAnEditionGetsReadyThoughTwoFarOnesAreDead` (sim) | [E12](bugs/e12-far-auditors-dead.md) |
+| E13 | with under three auditors, new disks in turn lost the archive of a removed log | fixed | `TestWithOneAuditorTheArchiveOfAnUnlistedLogOutlivesNewDisksInTurn` (sim) | [E13](bugs/e13-archives-of-removed-logs.md) |
+| E14 | A retired log that was down when its branch began was never asked again | fixed | `TestARetiredLogThatWasDownWhenItsBranchBeganIsAskedAgain` (sim) | [e14](bugs/e14-retired-log-down-at-first.md) |
+| I10 | After one of 4 to 6 relays was replaced, or seven became six, waiting parcels lacked escrow for the present relays, so two crashes lost acknowledged heads | fixed | `TestOneCopyAndANewRelayOpenEveryParcel`, `TestParcelsGetEscrowWhenSevenRelaysBecomeSix`, `TestAParcelInFlightDuringAnEditionIsSealedAgainBeforeReady` (custody) | [i10](bugs/i10-escrow-for-former-relays.md) |
+| I12 | A relay that was listed before it started made all others unready for a scan of the homes | fixed | `TestARelayThatIsListedBeforeItStartsDoesNotMakeTheOthersWaitForTheHomes` (sim) | [i12](bugs/i12-listed-before-it-starts.md) |
+| I13 | A space between a checkpoint and a joined CT head dropped that head | fixed | `TestJoinedFilesAreReadHoweverEachWasSaved` (cli) | [i13](bugs/i13-space-between-files.md) |
+| I14 | A relay that restarted after an edition said ready though it had failed to reseal parcels whose escrow was for a removed relay, so two crashes lost heads | fixed | `TestARestartedOwnerIsUnreadyWhileItsEscrowIsForARemovedRelay` (custody) | [i14](bugs/i14-ready-with-stale-escrow.md) |
+| I8 | After a log was removed, auditors that joined stayed unready for a window | fixed, for removals that this release signs | `TestAuditorsThatJoinAfterALogWasRemovedGetReady` (sim) | [i8](bugs/i8-joiners-after-a-removal.md) |
+| I9 | A witness call hid a fork of a retired log that answers slowly | fixed | `TestAFirstCallHidesNoForkOfARetiredLogThatAnswersSlowly` (sim) | [i9](bugs/i9-slow-retired-log.md) |
+| X4 | A block that came twice held the next one up for a second | fixed | `TestABlockThatCameTwiceDelaysNoOther`, `TestNoBlockWaitsForARestingPoll` (feed) | [x4](bugs/x4-block-that-came-twice.md) |
+| C12 | Beside a relay that had just died, disks replaced in turn lost its heads if each swap took a few seconds | fixed, except for a backup restored while every other live owner restarts | `TestDisksReplacedSlowlyWaitForASilentOwner` (custody) | [c12](bugs/c12-slow-swaps.md) |
+| C13 | A new disk greeted only the relays in its `directory` file, so disks replaced in turn lost the heads of a relay that had joined since | fixed | `TestNewDisksWithAnOldDirectoryWaitForARelayThatHasJoined` (sim) | [c13](bugs/c13-greeting-old-directory.md) |
+| C14 | An owner that was short of custodians freed the only other copy of acknowledged heads | fixed | `TestStandInsOutlastARestartOfTheirCustodian`, `TestACustodianWithRoomForOneSetOfStandInsKeepsIt` (custody) | [c14](bugs/c14-stand-ins.md) |
+| D11 | After a change of key, a fork under the new key got no evidence that verified | fixed with A5 and A6 | `TestAForkUnderANewKeyIsSetAgainstAHeadUnderThatKey`, `TestAHeadUnderARemovedKeyHidesNoForkUnderTheListedOne` (sim) | [d11](bugs/d11-fork-under-the-new-key.md) |
+| E15 | A backlog of witness calls stopped the pollen of a log without a url for an hour | fixed | `TestThePollenOfAWitnessedLogGoesOnAfterABacklogOfCalls` (sim) | [e15](bugs/e15-backlog-of-calls.md) |
+| F15 | Dropping a log's old key erased a fork under its new key | fixed | `TestAForkAboveTheTipOutlivesTheKeyOfItsOpponent` (sim) | [f15](bugs/f15-fork-above-the-tip.md) |
+| F16 | A history that was rewritten under a new key got no evidence and no alert | fixed | `TestAHistoryThatIsRewrittenUnderANewKeyIsNotPassedOverInSilence` (sim) | [f16](bugs/f16-rewritten-under-a-new-key.md) |
+| F17 | A head that could not be read was passed over in silence | fixed | `TestWhatLooksLikeAHeadIsNotPassedOverInSilence`, `TestBothHeadsOfASigsumAnswerAreKept` (cli) | [f17](bugs/f17-passed-over-in-silence.md) |
+| H10 | With B11's first fix, one lying answer to one poll put every auditor and the pollen on a fork | fixed by undoing that fix; never released | `TestABranchShownToOneAuditorDoesNotBecomeThePollenOfASlowlyPolledLog` (sim) | [h10](bugs/h10-one-lying-poll.md) |
+| H11 | A retired log that had answered was polled again after a restart | fixed | `TestARetiredLogThatHasAnsweredIsNotPolledAfterARestart` (sim) | [h11](bugs/h11-polled-after-a-restart.md) |
+| J6 | A history that was rewritten under a new key through witness calls raised no alert | fixed | `TestEachLogThatCallsWithARewrittenHistoryUnderANewKeyIsNamed` (sim) | [j6](bugs/j6-rewritten-through-calls.md) |
+| J7 | The alert for a rewritten history named one log only | fixed | `TestEachLogThatCallsWithARewrittenHistoryUnderANewKeyIsNamed` (sim) | [j7](bugs/j7-one-log-only.md) |
+| X5 | With under three auditors, a slow relay took over a minute to be ready | fixed | `TestNoBehaviourHidesAForkAndOnlyForgersAreNamed` (hostile) | [x5](bugs/x5-slow-relay-unready.md) |
 
 ## The scripts of the known bugs
 

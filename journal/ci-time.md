@@ -92,7 +92,7 @@ The disk is not reserved. `malicious` writes 50 MB/s and `flood-replay` 120, and
 While other work shared it, acknowledgements once took 500 ms in place of 22, and `old-heads`, `lost-homes` and `dense-faults` missed their share.
 The kernel showed tasks stalled on I/O for 28% of that time. With syncs at 2 ms, the first and the last passed, and `old-heads` was as fast as at d59e502.
 
-The sixty-relay scenarios cannot share the machine until [the road](k48-overload.md) costs less.
+The sixty-relay scenarios cannot share the machine until [the road](bugs/k48-overload.md) costs less.
 
 ## A test of floods that starved
 

@@ -1,6 +1,6 @@
 # Custody: finding heirs without agreement
 
-[K68](k68-lying-heirs.md) replaced these heirs: each custodian now inherits its own copies.
+[K68](bugs/k68-lying-heirs.md) replaced these heirs: each custodian now inherits its own copies.
 
 ## The problem
 

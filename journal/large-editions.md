@@ -21,7 +21,7 @@ An auditor pledges nothing between the edition and its switch: holders file a pl
 - *It is enough that custodians merge an owner's accounts when the new key calls.* The simulation passed, since its restarts are crashes. On real processes 2 of 21 relays lapsed as the overlap ended.
   A clean stop takes two minutes' leave, and the next life does not know a far custodian, which therefore sent no reminder. It now does (`TestAFarCustodianDoesNotInheritFromARelayThatOnlyChangedItsKey`).
 
-Still open: [proofs at relays end with their auditor's key](st1-void-stamps.md).
+Still open: [proofs at relays end with their auditor's key](bugs/st1-void-stamps.md).
 
 ## Removing many
 

@@ -58,7 +58,7 @@ It passed at the first try, which proved little: of ten deliberate faults in the
 | Only present holders vouch | A previous one does until a present one can. Otherwise many relays that join without auditors never get ready. |
 | A leaver needs every holder | After 100 refusals it passes by up to f relays. |
 | Peers compare serials | They compare a hash of the holders. A hash of the edition kept a sole auditor under another keeper's signature unready. |
-| Homes first, then relays | Relays first for a head without a proof, which was [Y6](y6-join-beside-dead-relays.md)'s cause. |
+| Homes first, then relays | Relays first for a head without a proof, which was [Y6](bugs/y6-join-beside-dead-relays.md)'s cause. |
 
 **What failed.**
 
@@ -67,7 +67,7 @@ It passed at the first try, which proved little: of ten deliberate faults in the
 - A missed push made the holder compare. With 60 relays at 2,000 hand-ins a second, pulls took 12% of saturated auditors and 6% of relays. Now the outbox sends just the missed records again, and a stand-in waits for calm.
   `TestAHomeThatIsTooSlowForPushesGetsThemLaterAndNobodyCompares` covers that; the gain at that load was not measured by itself.
 - The first holder of each set did all its judging: one of eight auditors led 96 shards, and now leads 32.
-- An independent test found [further gaps](store-gaps.md), and [void stamps](st1-void-stamps.md).
+- An independent test found [further gaps](store-gaps.md), and [void stamps](bugs/st1-void-stamps.md).
 
 Not solved: a backup cannot tell that it is one. Without "its own disk and half", a network that restarts beside one dead auditor would have no complete holder in that auditor's shards.
 

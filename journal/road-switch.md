@@ -30,7 +30,7 @@ Pooled crowds needed nothing: [rounds](mix-rounds.md) had replaced them, and not
 | A log that stalls for 2 s would get its tag a second carrier | The **interim result** | One carrier. Deleting notices outright needs a patience of over 3 s, for each drop |
 | A dropped head waited three trips, and a tenth were dropped again | A second of patience, two ways, never the last carrier. A round's receipts pay for its drops | 200 heads pass one liar in eight within 3 s, as before |
 | A stall spent all saved repeats | Only an offer that others have overtaken is repeated from savings | |
-| Frames too large for a slow link | See [U3](u3-slow-uplink.md) | |
+| Frames too large for a slow link | See [U3](bugs/u3-slow-uplink.md) | |
 | A relay that was cut off was the exit of 400 of its 400 heads | A new draw takes the relay itself only while it leads on. Without an auditor it offers nothing | Under 150, where chance gives 94 |
 | A log that every road refused filled the source: 100 of 100 other heads stayed in | A log has three quarters of the room at most | 29 of 100 still waited, behind its repeats |
 | The same | Refused heads wait apart, and their logs take turns | None |

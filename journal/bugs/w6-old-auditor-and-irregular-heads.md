@@ -11,4 +11,4 @@ It still served forks, heads and witness calls.
 
 **Test.** None.
 
-**Closed** by [`treepollen/3`](peer-protocol-3.md): nodes of earlier releases no longer talk to new ones, and say so.
+**Closed** by [`treepollen/3`](../peer-protocol-3.md): nodes of earlier releases no longer talk to new ones, and say so.

@@ -6,7 +6,7 @@
 
 **Cause.** Auditors accused the head again only by the mirror's root at its size. The mirror has none above its tip, and few for a log without a `url`.
 
-**Fix.** They also use the proofs of the outdated piece, which they read under the [former keys](../docs/directory.md#former-keys). So the edition must come from this release's `sign`.
+**Fix.** They also use the proofs of the outdated piece, which they read under the [former keys](../../docs/directory.md#former-keys). So the edition must come from this release's `sign`.
 
 **Cost.** Each outdated piece is verified at each start and edition.
 

@@ -55,5 +55,5 @@ A checkpoint may have four lines of its log, though a log may list more keys, so
 
 ## The rest
 
-A record of the [one store](one-store.md) keeps a checkpoint for each further signer, beside the first, so no format changed. A reader gets the one that verifies under the listed keys,
+A record of the [one store](../one-store.md) keeps a checkpoint for each further signer, beside the first, so no format changed. A reader gets the one that verifies under the listed keys,
 joined with the others as far as they fit. Both tests have lost their marks.

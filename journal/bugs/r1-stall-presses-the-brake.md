@@ -5,7 +5,7 @@
 **How it showed.** A log that kept auditors waiting for 3 s placed 29% of its tags at their relays, against 22% with no stall, and the worst fork took 13.5 s, against 3.5.
 The study runs the real core on a simulated clock. It was not shown on real processes.
 
-**Cause.** The [brake](braking-the-road.md) holds heads back only at busy relays, so a delay names the relay. The log could press it in two ways.
+**Cause.** The [brake](../braking-the-road.md) holds heads back only at busy relays, so a delay names the relay. The log could press it in two ways.
 
 1. When a stall begins, no receipt comes for seconds. The tenth of flights that liars drop end after one second, and were then "most" of all outcomes.
 2. A stall of 3 s and the road take 3.6 s, and the brake allowed 3.5.

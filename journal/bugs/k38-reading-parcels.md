@@ -6,7 +6,7 @@
 
 **Cause.** One share opened a parcel in a small network, and each custodian judged silence alone.
 
-**Fix.** The redesign brought [escrow](custody-escrow.md) and two crowds for a round, from four relays on. Now a custodian also asks the owner through other relays before it gives a share away.
+**Fix.** The redesign brought [escrow](../custody-escrow.md) and two crowds for a round, from four relays on. Now a custodian also asks the owner through other relays before it gives a share away.
 The owner signs that it is at work and knows each of those parcels, and says which are freed.
 
 **What was tried.** A vote of the other custodians would let liars keep a dead owner's heads from its heirs. It would also keep the lease of a wiped owner that cannot reach its last copy. The signature has neither fault.

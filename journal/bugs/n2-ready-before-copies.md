@@ -4,7 +4,7 @@
 
 **How it showed.** Wiping each auditor once the last said ready lost 358 of 400 sampled heads. Removing auditors one edition at a time lost some too.
 
-**Cause.** Ready had been [cut loose from the copies](homes-and-receipts.md) to meet the minute allowed for a recovery. Nothing else showed when they were back, and a new directory reset nothing.
+**Cause.** Ready had been [cut loose from the copies](../homes-and-receipts.md) to meet the minute allowed for a recovery. Nothing else showed when they were back, and a new directory reset nothing.
 
 **Fix.** `/readyz` waits for the copies, at the start and after each change of auditors; the lists do not. A disk records that it was restored. One that never was needs, for each arc,
 a holder that was, or all holders (`home/restore.go`). Relays that make up copies wait likewise.

@@ -39,4 +39,4 @@ Under the first flood the relay still collects garbage about five times a second
 **Tests.** `TestUnfinishedHandshakesDoNotFillARelay` and `TestFloodsFromThousandsOfAddressesDoNotFillARelay` (test/floods), `TestFloodsTogetherDoNotFillARelay` (test/floods; 283 MiB before, 190 after), `TestHeadersOfTinyFieldsDoNotFillAnAuditor` (test/floods), `TestNoHeaderMakesAConnectionLarge` and `TestALongHeaderMeansWhatAShortOneDoes` (internal/relay/intake),
 `TestAHandInThatTheFullPoolTurnsAwayGetsNoTicket` (internal/relay).
 
-**Later,** the bounds became [shares of one limit](door-and-admission.md#memory).
+**Later,** the bounds became [shares of one limit](../door-and-admission.md#memory).

@@ -23,7 +23,7 @@ An auditor that had lost its disk, together with every keeper that answered, sti
 
 Every relay now stores the largest cosignature that it has gathered of each auditor and log, and a starting auditor asks all relays for its own (`pledge/cosignatures.go`). With real processes, an auditor that was wiped with its five holders cosigned a fork at d59e502. Now the sixth relay's copy makes it refuse. The same helps against old backups, and with [T2](t2-restart-before-the-first-pledge.md).
 
-A cosignature counts only if it is larger than the pledged tree, and then replaces that. The union of both would stop an auditor whose mirror cannot link them, as [it once did](pledges.md).
+A cosignature counts only if it is larger than the pledged tree, and then replaces that. The union of both would stop an auditor whose mirror cannot link them, as [it once did](../pledges.md).
 
 **What is left.** Relays learn a cosignature at their next poll, and only of a head that may become pollen. If every node that answers has lost it or gone back to before it, nothing tells that world from one in which it was never made. When all those disks are empty, an auditor without `data/new-key` could refuse for good. That was not built: it would also stop every network whose operator empties all data folders on purpose, and would not help against backups.
 

@@ -1,6 +1,6 @@
 # K48: a failed sync ended in a fatal error of the runtime
 
-**Found by** a test of a broken disk, and admitted in [store-and-transport.md](store-and-transport.md). This is only that part of K48.
+**Found by** a test of a broken disk, and admitted in [store-and-transport.md](../store-and-transport.md). This is only that part of K48.
 
 **How it showed.** `fatal error: sync: unlock of unlocked mutex` and status 2, in place of "the disk failed" and status 1.
 

@@ -8,7 +8,7 @@
 
 **Fix.** In a JSON head, whatever follows the signature's two numbers is cut. What is left is an ordinary head, so other nodes see no change.
 
-SHA-224, SHA-384 and SHA-512 are taken as [irregular heads](../docs/formats.md#irregular-heads). Passed on as it came, such a head is a forgery to earlier releases:
+SHA-224, SHA-384 and SHA-512 are taken as [irregular heads](../../docs/formats.md#irregular-heads). Passed on as it came, such a head is a forgery to earlier releases:
 they would cut off the sender, and an heir would drop it. So its canonical form has a key ID of its own. They take that for a key which they have yet to learn, give no receipt,
 and keep it dormant in custody. Its identity includes the hash, so it never stands in for a twin that they can read.
 

@@ -8,7 +8,7 @@
 
 **Fix.** For a head that one holds, Go and JavaScript try every word of base64 after the last blank line under every key of the log. Names, key IDs and spaces play no part. In JSON, a size, a root and a blank line mark a checkpoint.
 
-A control character in the signed text was still refused, as were bytes that are not UTF-8. Such a head is now [irregular](../docs/formats.md#irregular-heads): its text travels in base64
+A control character in the signed text was still refused, as were bytes that are not UTF-8. Such a head is now [irregular](../../docs/formats.md#irregular-heads): its text travels in base64
 under a plain origin, size and root, so no page, log line or series of heads sees those bytes. Its key ID makes it `unknown-key` to earlier releases, for the reasons in [F8](f8-ct-signatures.md).
 A holder also tries the text exactly as it stands, since the log may have signed a CRLF or a line of one tab.
 

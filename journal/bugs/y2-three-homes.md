@@ -17,5 +17,5 @@ Keeping a head at relays for a while only moves the moment from which it is at i
 
 ## Fixed by the one store
 
-A proven head is now a record at the 3+f relays of its shard too, in room of its own, so it takes none from a possible fork. See [one-store.md](one-store.md) for the cost.
+A proven head is now a record at the 3+f relays of its shard too, in room of its own, so it takes none from a possible fork. See [one-store.md](../one-store.md) for the cost.
 The test has lost its mark. What is left: the relays get the head up to 2 s after the receipt, and drop it after the window or when that room is full.

@@ -7,7 +7,7 @@ was printed: heads that `relay-1` had acknowledged were at no auditor after 3 mi
 and the nodes' CPU shares match CI's. A VM whose host is busy loses up to a third of its time, so we take it that CI's was. We could not measure that there.
 Nothing points to what ran before it; CI now syncs the disk first anyway.
 
-**Cause.** Every relay [braked](braking-the-road.md) each log at the same delay, and none below 32 heads. So the road was shared equally among 780 pairs of relay and log.
+**Cause.** Every relay [braked](../braking-the-road.md) each log at the same delay, and none below 32 heads. So the road was shared equally among 780 pairs of relay and log.
 Most pairs need less than their share, and the whole shortage fell on the few that need more. On a loaded machine the auditors signed 5,600 receipts a second,
 and `relay-1`, with a fifth of all clients and 38,000 heads waiting, got 75. Also, a client with three heads of one log waited for the whole backlog three times.
 

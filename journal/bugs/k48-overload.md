@@ -13,7 +13,7 @@ Nearly every head gets a notice, and many a second offer.
 A relay with a full pool has a live heap of 100 to 130 MiB, beside thousands of connections, under a limit of 200. In `random-faults` on 29 shared cores, the busiest relay then collected
 garbage about once a second, one step of its mix took up to 39 s, and it got no receipt for 110 s, until the clients stopped. [F13](f13-floods-together.md) has since cut its connections, and the tickets of heads that found no room. What that does here is not measured.
 
-**Tried.** The [brake](braking-the-road.md) ended the collapse, and [sharing it among clients](k57-starved-relay.md) lets the scenario pass on 22 cores. It still failed when the host took a third of 32.
+**Tried.** The [brake](../braking-the-road.md) ended the collapse, and [sharing it among clients](k57-starved-relay.md) lets the scenario pass on 22 cores. It still failed when the host took a third of 32.
 The profiles of both roles are flat, so no single saving would do.
 
 A starved relay spends most of its core on clients, since receipts and the mix give way to them every half millisecond. We let them work for as long as they had waited.
@@ -40,4 +40,4 @@ So all three homes of some consistent heads had lost their disks. Refilling is n
 The mark cannot tell a slower product from a slower machine. We looked for a sign of starvation in the kernel's counters,
 but a run that passes leaves only 6% of the machine idle, beside its waits for the disk.
 
-**On the new road,** a relay [acknowledges only what it can get out](door-and-admission.md). [The overload cases](overload-cases.md) have the runs.
+**On the new road,** a relay [acknowledges only what it can get out](../door-and-admission.md). [The overload cases](../overload-cases.md) have the runs.

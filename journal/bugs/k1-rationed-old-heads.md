@@ -6,7 +6,7 @@
 
 **Cause.** Every head became public at every node, so old heads had an hourly ration, and a fork among them waited with the rest. The rig's clients had held only recent heads, so no test saw it.
 
-**Fix.** There is no ration. After its crowd, an old head goes to three home auditors, and their receipt frees it. [Homes and receipts](homes-and-receipts.md) has the design and what failed.
+**Fix.** There is no ration. After its crowd, an old head goes to three home auditors, and their receipt frees it. [Homes and receipts](../homes-and-receipts.md) has the design and what failed.
 
 **Cost.** A new peer protocol and store format, and auditors need a core and more disk. Clients need a ticket to get an old head's proof. `CHANGELOG.md` has the steps.
 

@@ -9,7 +9,7 @@ version. Unit tests inside the product's packages were not compared. The page de
 
 | Test | Finding |
 |---|---|
-| `TestANodesLoadGrowsFarSlowerThanTheNetwork` | Only imports and a comment changed. The product was changed to pass it ([feeds-signed-blocks.md](feeds-signed-blocks.md)). |
+| `TestANodesLoadGrowsFarSlowerThanTheNetwork` | Only imports and a comment changed. The product was changed to pass it ([feeds-signed-blocks.md](../feeds-signed-blocks.md)). |
 | `TestTheCheckerNamesEachBrokenPromise` | Nine sabotages, up from eight. Two moved from `tripwire` to the new `at-the-door`, and one of those became another edit. Runs now take turns, one for 8 cores, which is stricter: a missed deadline no longer passes for a sabotage's doing. |
 | `ack_within` | No old scenario's value was raised or removed. It was added to `full-hourly` and to new scenarios, and must now also hold in the worst minute. |
 
@@ -22,7 +22,7 @@ age on new connections.
 | Where | What 731bd34 did | Now |
 |---|---|---|
 | `check/spread.go` | Excused every published honest head of a log that withholds or has no URL. | Those in the sample, and those that stay unresolved, must be on every auditor's own feed. The record names the sample. `TestUnresolvedHeadsMustReachEveryAuditor` |
-| `check/homes.go` | Excused a head that was lost with its homes even if nobody had found it consistent. | A look-up or its ticket must have. The excuse stays where the ticket could not tell: see [the checker](../docs/checker.md#the-loss-of-all-three-homes). |
+| `check/homes.go` | Excused a head that was lost with its homes even if nobody had found it consistent. | A look-up or its ticket must have. The excuse stays where the ticket could not tell: see [the checker](../../docs/checker.md#the-loss-of-all-three-homes). |
 | `check/privacy.go` | Excused all pollen of a log without a URL. | Auditors must list it. |
 | the forks of old scenarios | `same-size` and `smaller` forks had been seconds old, and got any age up to 120 days. | Each series has one with `age = "1s"` beside it, and both `at-the-ack` files have a young twin. The blow in `small` is still at a fork of any age. |
 | the six old `full-*` scenarios | Ten of the 20 forgers lied in other ways instead. | Twenty forge again, beside the ten liars. These files have only been planned since, not run, so their figures are for ten of each. |
