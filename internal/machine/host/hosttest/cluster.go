@@ -115,7 +115,9 @@ func (c *Cluster) Start(name string, build func(host.Env) func(context.Context))
 		Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
 		NoteKeyUsed: func() error { c.usedKeys.Store(name, true); return nil },
 	}
-	endpoint := c.Net.Join(name, env.Mux, env.Bans)
+	built := make(chan struct{})
+	defer close(built)
+	endpoint := c.Net.Join(name, after(built, env.Mux), env.Bans)
 	env.Net = endpoint
 	ctx, stop := context.WithCancel(context.Background())
 	c.mu.Lock()
@@ -125,6 +127,20 @@ func (c *Cluster) Start(name string, build func(host.Env) func(context.Context))
 		c.stopped.Go(func() { run(ctx) })
 	}
 	return env
+}
+
+// after holds peers back until a node is built, as a real one serves none before.
+func after(built <-chan struct{}, handler peer.Handler) peer.Handler {
+	return peer.Funcs{
+		Serve: func(ctx context.Context, from, method string, request []byte) ([]byte, error) {
+			<-built
+			return handler.ServePeer(ctx, from, method, request)
+		},
+		Accept: func(s *peer.Stream) (peer.Receive, error) {
+			<-built
+			return handler.AcceptStream(s)
+		},
+	}
 }
 
 // Crash cuts a node's power, if it runs: its disk keeps only what was synced.
