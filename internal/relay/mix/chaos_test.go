@@ -6,8 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/bubble"
+	"keelstone.example/treepollen/internal/machine/must"
 )
 
 // fault strikes a node other than relay 0, or cuts the network, and returns what undoes that.
@@ -33,6 +36,18 @@ func (n *network) fault(random *rand.Rand) (undo func()) {
 	return func() { n.Net.Partition(nil) }
 }
 
+// carried counts the heads that a relay's hops hold.
+func (n *network) carried(relay int) float64 {
+	n.t.Helper()
+	for _, family := range must.Get(n.envs[relay].Metrics.(prometheus.Gatherer).Gather()) {
+		if family.GetName() == "treepollen_road_heads" {
+			return family.GetMetric()[0].GetGauge().GetValue()
+		}
+	}
+	n.t.Fatal("the road does not count its heads")
+	return 0
+}
+
 func TestEveryHeadGetsOneReceiptAfterRandomFaults(t *testing.T) {
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
@@ -53,8 +68,8 @@ func TestEveryHeadGetsOneReceiptAfterRandomFaults(t *testing.T) {
 
 				time.Sleep(20 * time.Second)
 				for i, m := range n.mixes {
-					if m.Bytes() != 0 || m.Load().Waiting != 0 {
-						t.Errorf("relay %d still counts %d bytes and %+v", i, m.Bytes(), m.Load())
+					if m.Bytes() != 0 || m.Load().Waiting != 0 || n.carried(i) != 0 {
+						t.Errorf("relay %d still counts %d bytes, %+v and %v carried heads", i, m.Bytes(), m.Load(), n.carried(i))
 					}
 				}
 			})

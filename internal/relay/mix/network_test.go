@@ -74,6 +74,8 @@ type network struct {
 	done func(head.Head) bool
 	// judging is how long auditors take over a head.
 	judging time.Duration
+	// serve, if set, runs while a head still holds its credit. After a false, the head is dropped.
+	serve func(context.Context, head.Head) bool
 	// exits has, for each head, the relays that auditors got it from.
 	exits    map[head.ID][]string
 	receipts map[head.ID]int
@@ -154,7 +156,12 @@ func (n *network) startAuditor(name string) {
 
 func (n *network) judge(ctx context.Context, env host.Env, job *runner.Job) {
 	var pause time.Duration
-	n.locked(func() { pause = n.judging })
+	var serve func(context.Context, head.Head) bool
+	n.locked(func() { pause, serve = n.judging, n.serve })
+	if serve != nil && !serve(ctx, job.Head) {
+		job.Drop()
+		return
+	}
 	job.Release()
 	clock.Sleep(ctx, pause)
 	job.Finish(receipt.Issue(env.Self, env.Key, []receipt.Finding{{Head: job.Subject}})[0])

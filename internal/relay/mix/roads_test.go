@@ -1,8 +1,14 @@
 package mix
 
 import (
+	"context"
 	"math"
+	"sync"
 	"testing"
+	"time"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/bubble"
 )
 
 func allRoads(relays, columns int) (names []string, roads map[string]*Roads) {
@@ -21,17 +27,54 @@ func TestTheExitIsEvenFromEveryRelayOfAnyGrid(t *testing.T) {
 	for _, relays := range []int{3, 5, 6, 11, 17, 23} {
 		names, roads := allRoads(relays, 5)
 		for _, from := range names {
-			exits := map[string]int{}
+			first, second := map[string]int{}, map[string]int{}
 			for range each * relays {
-				exits[roads[roads[from].Carrier(allUp)].Exit(allUp)]++
+				carrier := roads[from].Carrier(allUp)
+				other := carrier
+				for other == carrier {
+					other = roads[from].Carrier(allUp)
+				}
+				first[roads[carrier].Exit(allUp)]++
+				second[roads[other].Exit(allUp)]++
 			}
 			for _, exit := range names {
-				if math.Abs(float64(exits[exit]-each)) > each/5 {
-					t.Errorf("of %d relays, %s exits at %s %d times, want %d", relays, from, exit, exits[exit], each)
+				// A second road avoids the first one's column, which favours short columns a little.
+				if math.Abs(float64(first[exit]-each)) > each/5 || math.Abs(float64(second[exit]-each)) > each/3 {
+					t.Errorf("of %d relays, %s exits at %s %d and %d times, want %d", relays, from, exit, first[exit], second[exit], each)
 				}
 			}
 		}
 	}
+}
+
+func TestASecondRoadIsAnotherAndAsEven(t *testing.T) {
+	const relays, each = 5, 400
+	bubble.Test(t, func(t *testing.T) {
+		n := newNetwork(t, relays, 1)
+		var seen sync.Map
+		n.locked(func() {
+			n.serve = func(_ context.Context, h head.Head) bool {
+				_, again := seen.LoadOrStore(h.ID(), true)
+				return again
+			}
+		})
+		heads := n.handIn(0, relays*each)
+		n.crowdAt(0)
+		n.wantReceipts(time.Minute, heads)
+		second, same := map[string]int{}, 0
+		n.locked(func() {
+			for _, exits := range n.exits {
+				if second[exits[1]]++; exits[0] == exits[1] {
+					same++
+				}
+			}
+		})
+		for i := range relays {
+			if math.Abs(float64(second[relayName(i)]-each)) > each/3 || same > each/10 {
+				t.Fatalf("the second exits are %v, and %d were also the first", second, same)
+			}
+		}
+	})
 }
 
 func allUp(string) bool { return true }
