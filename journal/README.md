@@ -9,7 +9,8 @@ Stricter checks found those with R, and following leads or testing fixes those w
 | Id | What happens | State | Test | Journal |
 |---|---|---|---|---|
 | K48 | With too few cores the network falls behind, and forks wait | open: where the load ended, it caught up and had lost no acknowledged head | `TestSixtyRelaySet`, `TestSmall` (scenarios) | [k48](bugs/k48-overload.md) |
-| K70 | After a burst or an outage, the backlog sustains itself | open: the new road is not wired in | expected to fail, for its cause: `TestALateReceiptCounts` (hop) | [road](road-flow-control.md) |
+| K70 | After a burst or an outage, the backlog sustained itself | partly fixed: it shrinks, but near capacity the busiest relay drains too slowly (K89) | `TestALateReceiptCountsOnce` (flow), `TestOverloadMakesNoWorkAndHidesNoFork` (sim) | [switch](road-switch.md), [cases](overload-cases.md) |
+| K89 | A small shortage starves the busiest relays, and a slow door keeps a burst's first clients waiting | open | expected to fail: `TestACrowdedRoadStarvesNoRelay` (mix), `TestTheFirstClientsOfABurstAreServedWithinASecond` (intake) | [second look](admission-second-look.md) |
 | U3 | A relay on a slow link kept its heads from its heirs, or never got large ones out | fixed where the link can carry the backlog in ten minutes | `TestAFullBacklogBehindASlowUplinkGetsOutInTenMinutes` (sim); the rest has no test | [u3](bugs/u3-slow-uplink.md) |
 | K28 | An honest log was reported as tagging | partly fixed: stale polls with neither signed times nor HTTP dates | `TestAStaleFirstAnswerDatesNoHead`, `TestStaleFirstAnswersOfDifferentSizesDateNoHead`, `TestReplaysOfFoldedHeadsCountOnce`, `TestACacheThatGoesStaleInMidRunGetsNoLogReported`; expected to fail: `TestACacheThatStaysStaleGetsNoLogReported` (sim) | [k28](bugs/k28-honest-log-reported-as-tagging.md) |
 | K54 | The clock was read once | partly fixed: a correction is followed only slowly | `TestAClockThatIsCorrectedAfterTheStartIsFollowed`; expected to fail: `TestAClockThatWasAYearBehindAtTheStartIsFollowed` (clock) | [k54](bugs/k54-editions-clock-cgo.md) |
@@ -169,7 +170,7 @@ The [threat model](../docs/threat-model.md#what-no-design-avoids) says why no de
 | K53 (operator's tools) | `keygen` refused a folder that lost its key; a relay ignored its alert settings; a keeper change froze `quorum` | fixed | `TestKeygenReplacesOnlyWhatAFolderHasLost` (cli), `TestARelayUsesTheSinksThatAlertTestTries` (daemon), `TestAChangeOfKeeperKeepsOnlyAChosenQuorum` (directory) | [k53](bugs/k53-operator-tools.md) |
 | K55 | The docs of the release contradicted each other in 16 places | fixed | by reading | [k55](bugs/k55-contradictions.md) |
 | K56 | Uploads held open took a hand-in's room | fixed | `TestUploadsHeldOpenLeaveRoomForAHandIn`, `TestWaitingTicketsAndLongHeadsLeaveRoomForAHandIn` (intake) | [k56](bugs/k56-room-for-hand-ins.md) |
-| K57 | A small shortage starved the busiest relay, and failed CI | fixed; a large one is K48 | `TestACrowdedRoadStarvesNoRelay` (mix) | [k57](bugs/k57-starved-relay.md) |
+| K57 | A small shortage starved the busiest relay, and failed CI | back with the new road, as K89 | `TestACrowdedRoadStarvesNoRelay` (mix) | [k57](bugs/k57-starved-relay.md) |
 | K59 | No independent check had malicious relays, overload and faults together | fixed: three runs of 20 relays with one liar, load spikes and 170 faults passed, before most of these fixes | the rig | none |
 | K60 | A figure against etcd came from one better run | fixed: [performance](../docs/performance.md) gives all three runs | none | none |
 | K61 | The checker excused some broken promises | fixed; the journal lists the narrow cases that it cannot judge | `TestNoLogsHeadsAreOutsideTheFirstPromise`, `TestNoFaultExcusesTheEndOfAReport`, `TestRecovery` (check) | [k61](bugs/k61-excuses.md) |
