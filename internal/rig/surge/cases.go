@@ -1,8 +1,10 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"keelstone.example/treepollen/internal/rig/scenario"
@@ -22,6 +24,8 @@ type story struct {
 	length, tail          time.Duration
 	// patience is how long the last load goes on while forks are not out.
 	patience time.Duration
+	// overtime follows, with few clients, to tell a late fork from a lost one.
+	overtime time.Duration
 	oneRelay bool // has all the clients
 	fault    func(options) scenario.Fault
 	logQuota int
@@ -80,6 +84,7 @@ type verdict struct {
 
 func (o options) try(ctx context.Context, c overloadCase, of capacity) (*verdict, error) {
 	c.length, c.tail = max(time.Second, c.length/time.Duration(o.shorten)), calm
+	c.overtime = 10 * time.Minute
 	r, err := o.play(ctx, c.story, of.handIns)
 	if err != nil {
 		return nil, err
@@ -88,6 +93,9 @@ func (o options) try(ctx context.Context, c overloadCase, of capacity) (*verdict
 	c.judge(v)
 	memory := r.peakMiB(directory.Relay)
 	v.want(memory <= 256, "relays %d MiB, auditors %d", memory, r.peakMiB(directory.Auditor))
+	if v.missed {
+		v.want(true, "%.0f heads waited as the run ended at %v", r.between(r.ended-calm, r.ended-calm/3).backlog, r.ended.Round(time.Second))
+	}
 	if len(r.troubles) > 0 {
 		v.want(false, "%q", r.troubles)
 	}
@@ -105,6 +113,11 @@ func (v *verdict) want(met bool, format string, values ...any) {
 func (v *verdict) wantOut(which string, since, limit time.Duration, among func(*fork) bool) {
 	waits := v.exposures(since, among)
 	v.want(worst(waits) <= v.slack*limit.Seconds(), "%d %s forks out in %.1f s", len(waits), which, worst(waits))
+	late := slices.DeleteFunc(slices.Clone(v.forks), func(f *fork) bool { return !among(f) || v.exposureOf(f, since) <= v.slack*limit.Seconds() })
+	if len(late) > 0 {
+		f := slices.MaxFunc(late, func(a, b *fork) int { return cmp.Compare(v.exposureOf(a, since), v.exposureOf(b, since)) })
+		v.want(true, "%d late, and the worst came at %v, got %s from %s and was at the auditors at %v", len(late), f.at, f.answer, f.relay.Name, f.sightings())
+	}
 }
 
 func acknowledged(f *fork) bool { return f.answer == durable }

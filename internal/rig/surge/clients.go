@@ -39,10 +39,21 @@ type fork struct {
 	held    []time.Duration // since when by each auditor, or zero
 }
 
+func (f *fork) sightings() (times []string) {
+	for _, held := range f.held {
+		if held == 0 {
+			times = append(times, "never")
+		} else {
+			times = append(times, held.Round(time.Second).String())
+		}
+	}
+	return times
+}
+
 // arrive offers an open load: clients come at random, whether or not earlier ones were answered.
 func (t *trial) arrive(ctx context.Context) {
 	random, underWay := t.plan.Rand("arrivals"), make(chan struct{}, maxUnderWay)
-	for due := time.Duration(0); ctx.Err() == nil; due += time.Duration(random.ExpFloat64() / t.plan.Scenario.Load.RateAt(due) * float64(time.Second)) {
+	for due := time.Duration(0); ctx.Err() == nil; due += time.Duration(random.ExpFloat64() / t.rateAt(due) * float64(time.Second)) {
 		time.Sleep(due - t.now())
 		t.count(due, counts{offered: 1})
 		own := rand.New(rand.NewPCG(random.Uint64(), 0))

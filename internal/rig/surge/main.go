@@ -63,7 +63,7 @@ func run(ctx context.Context) (missed error) {
 	flag.IntVar(&o.halvings, "halvings", 3, "how often that search halves its last doubling")
 	flag.Float64Var(&o.slack, "slack", 1, "eases the goals of a burst, and all limits on time, by this factor, for a shared machine")
 	flag.Var(&known, "capacity", "skips the search: `HAND-INS,RECEIPTS` a second, as it printed them")
-	flag.BoolVar(&o.verbose, "verbose", false, "print each ten seconds of a trial, and its late forks")
+	flag.BoolVar(&o.verbose, "verbose", false, "print each ten seconds of a trial")
 	flag.StringVar(&o.profiles, "keep", "", "a folder for the nodes' logs, and profiles from the middle of each trial")
 	searchOnly := flag.Bool("search-only", false, "print the capacity for the cases, and run none")
 	flag.Parse()

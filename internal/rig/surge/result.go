@@ -22,6 +22,7 @@ type result struct {
 	seconds map[time.Duration]*counts
 	forks   []*fork
 	ready   time.Duration // when all nodes were, after the hard time
+	ended   time.Duration
 }
 
 // counts are for one second, or the means of several. A hand-in counts when it was due.
@@ -32,8 +33,8 @@ type counts struct {
 }
 
 func (c counts) String() string {
-	return fmt.Sprintf("offered %.0f, acknowledged %.0f, retry within 1 s %.0f, receipts %.0f, offers %.0f, first %.0f",
-		c.offered, c.acknowledged, c.toldAtOnce, c.receipts, c.offers, c.firstOffers)
+	return fmt.Sprintf("offered %.0f, acknowledged %.0f, retry within 1 s %.0f, receipts %.0f, offers %.0f, first %.0f, backlog %.0f",
+		c.offered, c.acknowledged, c.toldAtOnce, c.receipts, c.offers, c.firstOffers, c.backlog)
 }
 
 func (c *counts) add(more counts, weight float64) {
@@ -84,14 +85,14 @@ func (r *result) exposures(since time.Duration, among func(*fork) bool) (waits [
 	return waits
 }
 
-// exposureOf gives an auditor that was down its time from when it was ready again.
+// exposureOf counts the waits before and after an auditor was down each by itself.
 func (r *result) exposureOf(f *fork, since time.Duration) (seconds float64) {
 	for i, held := range f.held {
 		from := max(since, f.at)
 		if held == 0 {
 			return math.Inf(1)
-		} else if r.isStruck(r.plan.Auditors()[i], f.at) {
-			from = max(from, r.ready)
+		} else if down, ok := r.downAt(r.plan.Auditors()[i]); ok && held > down {
+			seconds, from = max(seconds, (down-from).Seconds()), max(from, r.ready)
 		}
 		seconds = max(seconds, (held - from).Seconds())
 	}
@@ -100,9 +101,17 @@ func (r *result) exposureOf(f *fork, since time.Duration) (seconds float64) {
 
 // isStruck reports whether a node was down at a time, or soon after.
 func (r *result) isStruck(n *plan.Node, at time.Duration) bool {
-	return slices.ContainsFunc(r.plan.Faults, func(f plan.Fault) bool {
-		return !f.OfLinks() && slices.Contains(f.Nodes, n) && f.At-soon < at && at < r.ready
-	})
+	down, ok := r.downAt(n)
+	return ok && down-soon < at && at < r.ready
+}
+
+func (r *result) downAt(n *plan.Node) (time.Duration, bool) {
+	for _, f := range r.plan.Faults {
+		if !f.OfLinks() && slices.Contains(f.Nodes, n) {
+			return f.At, true
+		}
+	}
+	return 0, false
 }
 
 func (r *result) peakMiB(role directory.Role) (peak int64) {

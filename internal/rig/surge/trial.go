@@ -34,6 +34,15 @@ type trial struct {
 
 func (t *trial) now() time.Duration { return time.Since(t.zero) }
 
+// rateAt is a tenth in overtime, so that backlogs drain and crowds still come.
+func (t *trial) rateAt(at time.Duration) float64 {
+	rate := t.plan.Scenario.Load.RateAt(at)
+	if t.overtime > 0 && at > t.plan.Scenario.Duration.Duration+t.patience {
+		return rate / 10
+	}
+	return rate
+}
+
 func span(d time.Duration) scenario.Span { return scenario.Span{Duration: d} }
 
 func (o options) scenarioOf(s story, capacity float64) *scenario.Scenario {
@@ -137,13 +146,14 @@ func (t *trial) drive(ctx context.Context, o options, nodes *fleet.Fleet) error 
 	t.mu.Unlock()
 	end := t.plan.Scenario.Duration.Duration
 	clock.Sleep(ctx, end-t.now())
-	for t.now() < end+t.patience && clock.Sleep(ctx, time.Second) {
+	for t.now() < end+t.patience+t.overtime && clock.Sleep(ctx, time.Second) {
 		// An overloaded relay may have dropped an old fork that it did not acknowledge.
 		owed := t.exposures(0, func(f *fork) bool { return acknowledged(f) || answered(f) && (f.refuted || t.during <= 1) })
 		if countFinite(owed) == len(owed) {
 			break
 		}
 	}
+	t.ended = t.now()
 	t.troubles = append(t.troubles, t.reportedLogs(ctx)...)
 	return ctx.Err()
 }

@@ -130,11 +130,4 @@ func (t *trial) printProgress(ctx context.Context) {
 		waits := t.exposures(0, acknowledged)
 		fmt.Printf("  %v: %v; %d acknowledged forks wait\n", at, t.between(at, at+every), len(waits)-countFinite(waits))
 	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for _, f := range t.forks {
-		if f.refuted && t.during > 1 && t.exposureOf(f, 0) > soon.Seconds() {
-			fmt.Printf("  the refuted fork of %v got %s at %s, and was out in %.1f s\n", f.at, f.answer, f.relay.Name, t.exposureOf(f, 0))
-		}
-	}
 }
