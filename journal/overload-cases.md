@@ -58,11 +58,35 @@ Five networks ran side by side. Those on one core had their data in memory, and 
 
 No log was reported. Relays peaked at 225 MiB, and auditors at 556.
 
-- **Not explained:** the fork that was missing 195 s after the heal on one core, and the late refuted forks there.
+- [A second look](#a-second-look) is about the forks that were late or never out.
 - One relay at 9,900 a second: we did not find out whether the relay or the three cores of its clients fell behind. At 7,070 with five such cores, all were told.
 - The outage's 83% is probably the busiest relay's disk budget. We did not check.
 - In the partition with a core each, only 26 of 145 forks were acknowledged, and all 145 came out.
 - A run ends once its acknowledged forks are out, so the last column is a lower bound.
+
+## A second look
+
+7206547 ran on a busy machine, once for each row. No record of the earlier runs was at hand, so their causes are inferred from these.
+
+| Run | Result |
+|---|---|
+| partition, drop, at 119 | All 145 forks out, the last 36 s after the nodes were ready. |
+| the same at 200 | One acknowledged fork was missing 195 s after the heal. It came at second 134, and its relay was still offering heads of second 108. 10,000 heads waited. |
+| the same at 260, cut for a minute | The last acknowledged fork took about 140 s after the heal, and the oldest head 293 s. With a tenth of the clients, every backlog drained to zero. |
+| kill-10, false-credits, at 119 | Refuted forks 8.6 s, acknowledged ones 68 s. |
+| All auditors paused four times for 5 s; 8 nodes on two cores, 300 hand-ins a second | Each relay passed the roll call within 6 s. Backlogs were still draining at the end. One young fork was not out after 148 s. |
+
+- **The partition's fork was probably only late.** After a heal, receipts fell from 380 a second to none for 20 s, and then stayed near 100. We suspect the store's mending, and did not profile it.
+  Relays acknowledge everything while no receipts come. Fourteen logs then take equal turns, so the busiest one waits far more than three times the 30 s that admission aims at.
+- **A relay that "stopped answering"** probably said `retry`: the roll call counts only an acknowledgement. Both reports are older than the rule that acknowledges a third of the pace. We did not repeat the outage of 110 s.
+- **The 83.7 s may be the tool's mistake.** If a fork was over 10 s old when an auditor died without it, that auditor's whole minute counted. It no longer does.
+- **A young fork can be slow.** The one above got `retry` during a pause, when the mirror could not have reached its size. Only custody offers a head again as urgent, and it has no spare heads.
+  `TestAForkThatTheMirrorRefutesAfterItsRetryPassesTheBacklog` (sim) shows 80 to 111 s, and is marked K48. By reading, a head that rests in custody keeps its place too.
+- **Not reproduced:** one-relay's "never". The tool judges a fork that got no answer, and does not wait for it. It now prints the worst fork's answer, and when each auditor had it.
+- **Not explained:** a relay's oldest head was overtaken by heads that came a minute or two later, and left as the backlog drained. A collision in its line's cells would do that.
+  Spare heads also reached 39,000 at a pace of about 130, which allows 20,000.
+
+**Wrong guess:** that repeats of overdue heads starve the refused ones. The five busiest relays had no refused head when the run at 200 ended.
 
 ## On the way
 

@@ -148,7 +148,8 @@ func (t *trial) drive(ctx context.Context, o options, nodes *fleet.Fleet) error 
 	clock.Sleep(ctx, end-t.now())
 	for t.now() < end+t.patience+t.overtime && clock.Sleep(ctx, time.Second) {
 		// An overloaded relay may have dropped an old fork that it did not acknowledge.
-		owed := t.exposures(0, func(f *fork) bool { return acknowledged(f) || answered(f) && (f.refuted || t.during <= 1) })
+		overloaded := t.during > 1 || t.now() > end+t.patience
+		owed := t.exposures(0, func(f *fork) bool { return acknowledged(f) || answered(f) && (f.refuted || !overloaded) })
 		if countFinite(owed) == len(owed) {
 			break
 		}
