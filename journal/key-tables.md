@@ -20,4 +20,13 @@ I guessed that a new network would have nothing to copy if it made those visits 
 | In turn, with a rest of a quarter of the visit | 4.79 ms | 21.4 |
 | All at once for 5 s, then in turn | 4.49 ms | 15.5 |
 
-Neither is kept. I did not find why the visits were still going 20 s after the start.
+Neither is kept. By calculation, each auditor gains tiles faster than another may copy them, so a visit that starts under load hardly ends.
+
+## No visits for a network's first auditors
+
+On a shared disk the visits did more harm. Four minutes into a run, at a tenth of the load, they still took 14 of the auditors' 27 s of CPU, and the disk stood at its limit of 440 MB/s.
+An auditor of the first edition, on its first disk, has lost nothing and taken over nothing, so it now owes no visits. Like any auditor, it takes its fellow homes' hashes before it is ready.
+The copying then left the profile. The disk stays at its limit under the full load, now mostly by the relays' writes.
+
+A backup from before an auditor's first cosignature passes for a first disk, as in T2. It gets its fellow homes' hashes, but not those that only stand-ins have.
+A log that is added later still causes the visits.

@@ -87,6 +87,8 @@ func New(env host.Env, options Options) *Ledger {
 	grew := l.grew
 	mirrors := mirror.Options{
 		Upstream: func() (auditors, relays []string) { return l.Feed.Upstream() },
+		// The mark of a new key goes with the first disk. A founder that starts late is refilled by its fellow homes.
+		Founder: func() bool { return env.KeyIsNew && env.Directory.Get().Serial() == 1 },
 		OnGrow: func(m *mirror.Mirror, first, last int64) {
 			if tip, ok := m.Tip(); ok {
 				grew(tip.LogID(), first, last)

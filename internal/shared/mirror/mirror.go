@@ -124,7 +124,9 @@ func (m *Mirror) begin(tip head.Head, p patch) {
 	m.epoch++
 	m.addGap(span{0, tip.Size()})
 	m.absorbLineage(m.lineage)
-	m.oweVisits()
+	if founder := m.set.options.Founder; m.epoch > 1 || founder == nil || !founder() {
+		m.oweVisits()
+	}
 	m.save()
 	m.warm()
 }

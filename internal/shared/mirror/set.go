@@ -32,6 +32,9 @@ type Options struct {
 	Upstream func() (auditors, relays []string)
 	// CutOff reports whether this auditor has lost all its peers.
 	CutOff func() bool
+	// Founder, if set, reports whether this auditor has lost no old hashes, and taken over nobody's.
+	// Its first branch then needs no visits to the others.
+	Founder func() bool
 	// Home reports whether this auditor keeps the old hashes around a size.
 	Home func(log head.LogID, size int64) bool
 }
