@@ -8,7 +8,7 @@ Stricter checks found those with R, and following leads or testing fixes those w
 
 | Id | What happens | State | Test | Journal |
 |---|---|---|---|---|
-| K48 | With too few cores the network falls behind, and forks wait | open: where the load ended, it caught up and had lost no acknowledged head | `TestSixtyRelaySet`, `TestSmall` (scenarios) | [k48](bugs/k48-overload.md) |
+| K48 | With too few cores the network falls behind, and forks wait | open: where the load ended, it caught up and had lost no acknowledged head | expected to fail: `TestAForkThatTheMirrorRefutesAfterItsRetryPassesTheBacklog` (sim); `TestSixtyRelaySet`, `TestSmall` (scenarios) | [k48](bugs/k48-overload.md) |
 | K70 | After a burst or an outage, the backlog sustained itself | partly fixed: it shrinks, but near capacity the busiest relay drains too slowly (K89) | `TestALateReceiptCountsOnce` (flow), `TestOverloadMakesNoWorkAndHidesNoFork` (sim) | [switch](road-switch.md), [cases](overload-cases.md) |
 | K89 | A small shortage starves the busiest relays, and a slow door keeps a burst's first clients waiting | open | expected to fail: `TestACrowdedRoadStarvesNoRelay` (mix), `TestTheFirstClientsOfABurstAreServedWithinASecond` (intake) | [second look](admission-second-look.md) |
 | U3 | A relay on a slow link kept its heads from its heirs, or never got large ones out | fixed where the link can carry the backlog in ten minutes | `TestAFullBacklogBehindASlowUplinkGetsOutInTenMinutes` (sim); the rest has no test | [u3](bugs/u3-slow-uplink.md) |
