@@ -48,11 +48,13 @@ func WithPassingWrites(on bool) Option {
 }
 
 // WithLargeCache suits a store of gigabytes that is read at random, as an auditor's is: the
-// files' indexes and filters alone are more than the usual cache.
+// files' indexes and filters alone are more than the usual cache. Each merge rewrites much of such a store, so it also makes those rarer.
 func WithLargeCache(on bool) Option {
 	return func(o *pebble.Options) {
 		if on {
 			o.CacheSize = largeCache
+			o.MemTableSize *= 2
+			o.L0CompactionThreshold *= 2
 		}
 	}
 }
