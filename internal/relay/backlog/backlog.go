@@ -20,6 +20,8 @@ import (
 const (
 	// Spare heads have one turn in spareTurns while others wait.
 	spareTurns = 32
+	// sparesOut bounds those that take free turns on a congested road, where they would keep back other relays' acknowledged heads.
+	sparesOut = 32
 	// seatsPerClient lets the heads of an ordinary hand-in go in one round of turns. Each further
 	// round would be as long as the whole backlog.
 	seatsPerClient = 8
@@ -83,6 +85,9 @@ type held struct {
 
 // Backlog is safe for concurrent use.
 type Backlog struct {
+	// Congested, if set before the first use, reports whether heads queue on the road.
+	Congested func() bool
+
 	seed  maphash.Seed
 	began time.Time
 
@@ -96,6 +101,8 @@ type Backlog struct {
 	swept     int
 	queues    [classes]queue
 	turns     int
+	// sparesOut counts the spare heads whose turns have begun and not ended.
+	sparesOut int
 	releases  releases
 	counts    Counts
 }
@@ -250,11 +257,14 @@ func (b *Backlog) pop(isUrgent bool, hasRoom func(head.LogID) bool) (slot, bool)
 		first, second = spare, ordinary
 	}
 	s, ok := b.queues[first].pop(hasRoom)
-	if !ok {
+	if !ok && (second != spare || b.sparesOut < sparesOut || b.Congested == nil || !b.Congested()) {
 		s, ok = b.queues[second].pop(hasRoom)
 	}
 	if ok {
 		b.turns++
+	}
+	if ok && s.class == spare {
+		b.sparesOut++
 	}
 	return s, ok
 }
@@ -280,6 +290,8 @@ func (b *Backlog) End(t Turn) {
 func (b *Backlog) endTurn(s slot) {
 	if b.counts.add(s, -1); s.class != spare {
 		b.releases.end(s.number)
+	} else {
+		b.sparesOut--
 	}
 }
 

@@ -196,3 +196,27 @@ func BenchmarkAMillionHeads(b *testing.B) {
 		})
 	}
 }
+
+func TestSpareHeadsTakeLittleOfACongestedRoad(t *testing.T) {
+	b, congested := Open(kv.NewMemory(), prefix, 1<<20, 1<<20), true
+	b.Congested = func() bool { return congested }
+	for client := range uint64(100) {
+		b.Add(client, []Entry{{Head: busy.Head(head.Tree{N: 1}), Spare: true}}, now)
+	}
+	b.Release(now, now)
+	var out []Turn
+	begin := func(want int) {
+		t.Helper()
+		for turn, ok := b.Next(false, anyLog, open); ok; turn, ok = b.Next(false, anyLog, open) {
+			out = append(out, turn)
+		}
+		if len(out) != want {
+			t.Fatalf("%d spare heads have left, want %d", len(out), want)
+		}
+	}
+	begin(sparesOut)
+	b.End(out[0])
+	begin(sparesOut + 1)
+	congested = false
+	begin(100)
+}

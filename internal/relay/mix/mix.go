@@ -76,6 +76,7 @@ func New(env host.Env, room int, hooks Hooks) *Mix {
 	m.follow(env.Directory.Get())
 	m.upstream.Store(new([]string))
 	m.road = runner.New(env, runner.Options{Memory: memory, Allow: m.allow, Route: m.route, Conflicts: m.conflicts, Backlog: m.next, Closed: m.isCutOff})
+	m.backlog.Congested = m.road.Congested
 	Probe.Handle(env.Mux, func(context.Context, string, struct{}) (struct{}, error) { return struct{}{}, nil })
 	m.openWatch()
 	m.registerMetrics()

@@ -240,6 +240,9 @@ func (s *Source[Head]) patience() int {
 	return min(s.options.LeastPatience+tripsOfPatience*queued, s.options.MostPatience)
 }
 
+// Congested reports whether recent heads have queued on the road.
+func (s *Source[Head]) Congested() bool { return s.patience() > s.options.LeastPatience }
+
 // Replied takes the first hop's frame. accept verifies a result, and is not asked about a head again once it has agreed to a final one.
 func (s *Source[Head]) Replied(replies Replies, accept func(Head, []byte) bool) {
 	s.limit = max(s.limit, replies.Limit)

@@ -178,6 +178,9 @@ func (r *Runner) draw(stage Stage, o *Offer, draws int) (to string) {
 // Wake says that Backlog has a head.
 func (r *Runner) Wake() { r.stirred.Raise() }
 
+// Congested, at a relay, reports whether its heads queue on the ordinary road.
+func (r *Runner) Congested() bool { return r.sources[ordinary].congested.Load() }
+
 // Run moves heads until ctx ends.
 func (r *Runner) Run(ctx context.Context) {
 	r.locked(func() { r.ctx = ctx })

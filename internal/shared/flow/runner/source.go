@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"keelstone.example/treepollen/head"
@@ -55,6 +56,8 @@ func SourceOptions(urgent bool) flow.SourceOptions {
 
 // source offers a relay's heads on one road. Only the goroutine that beats uses it.
 type source struct {
+	congested atomic.Bool
+
 	runner *Runner
 	road   int
 	flow   *flow.Source[*flight]
@@ -113,6 +116,7 @@ func (s *source) beat() (offers []*Offer) {
 		s.closed = false
 		s.flow.Resume()
 	}
+	s.congested.Store(s.flow.Congested())
 	s.leaving, s.began = map[head.ID]*flight{}, time.Now()
 	for _, f := range s.flow.Beat(s.next) {
 		offers = append(offers, &Offer{Head: f.head.Bytes(), Nonce: s.nonce(s.offered), verified: f.head, lastCarrier: &f.lastCarrier})
