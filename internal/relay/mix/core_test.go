@@ -144,3 +144,24 @@ func TestThePaceIsTheRoadsOwnAndOutlastsAnOutage(t *testing.T) {
 		}
 	}
 }
+
+func TestThePaceOutlastsAShortStallButNotALongOne(t *testing.T) {
+	var g gauge
+	var counts backlog.Counts
+	now := time.Unix(1e9, 0)
+	run := func(length time.Duration, queued int, perStep int64) float64 {
+		for range length / loneRules.Step {
+			counts.Queued, counts.Waiting = queued, queued
+			g.note(counts, true, now)
+			counts.Ended, now = counts.Ended+perStep, now.Add(loneRules.Step)
+		}
+		return g.load.Pace * loneRules.Step.Seconds()
+	}
+	run(time.Minute, 0, 100)
+	if pace := run(30*time.Second, 900, 1); pace < 70 {
+		t.Errorf("after a short stall, the pace has fallen from 100 a step to %.0f", pace)
+	}
+	if pace := run(5*time.Minute, 900, 1); pace > 10 {
+		t.Errorf("after five minutes at 1 a step, the pace is still %.0f", pace)
+	}
+}

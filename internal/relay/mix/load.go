@@ -10,8 +10,9 @@ import (
 const (
 	// paceSpan outlasts the bunches in which receipts come.
 	paceSpan = 2 * time.Second
-	// newPace is the weight of the latest span.
-	newPace = 0.3
+	// The latest span has the weight rise if it was faster than the pace, and else fall. A short
+	// stall must turn no client away: each would bring its heads to a second relay.
+	rise, fall = 0.3, 0.02
 	// So few heads may be late for other reasons than a full road.
 	fewHeads = 256
 	// A road that has brought nothing for roadLife is none.
@@ -49,6 +50,8 @@ type gauge struct {
 	fewest  int
 	// moved is the end of the last span in which heads ended, or none waited.
 	moved time.Time
+	// calm is how many heads a second the road has taken while it was not the limit.
+	calm float64
 }
 
 // note is given the counts from before a step's release.
@@ -63,9 +66,11 @@ func (g *gauge) note(counts backlog.Counts, inReach bool, now time.Time) {
 		queuedOnRoad := g.fewest > max(fewHeads, 2*int(counts.Ended-g.ended))
 		switch limited := (!g.drained || queuedOnRoad) && pace > 0 && wasMoving; {
 		case limited && g.load.Pace == 0:
-			g.load.Pace = pace
-		case limited || g.load.Pace > 0 && pace > g.load.Pace:
-			g.load.Pace += newPace * (pace - g.load.Pace)
+			g.load.Pace = max(pace, g.calm)
+		case g.load.Pace == 0 && pace > 0:
+			g.calm = towards(g.calm, pace)
+		case limited || pace > g.load.Pace:
+			g.load.Pace = towards(g.load.Pace, pace)
 		}
 		if g.since, g.ended, g.drained, g.fewest = now, counts.Ended, false, counts.Waiting+counts.Spare; pace > 0 || counts.Waiting+counts.Spare == 0 {
 			g.moved = now
@@ -73,4 +78,11 @@ func (g *gauge) note(counts backlog.Counts, inReach bool, now time.Time) {
 	}
 	g.load.WaitingBulk, g.load.SpareBulk = counts.WaitingBulk, counts.SpareBulk
 	g.load.Waiting, g.load.Spare, g.load.HasRoad = counts.Waiting, counts.Spare, inReach && now.Sub(g.moved) < roadLife
+}
+
+func towards(known, latest float64) float64 {
+	if latest > known {
+		return known + rise*(latest-known)
+	}
+	return known + fall*(latest-known)
 }
