@@ -126,7 +126,7 @@ func (m *machine) invalidHeads() [][]byte {
 func (m *machine) scanDisks() error {
 	needles := observe.Needles{Heads: m.invalidHeads(), Clients: []netip.Prefix{load.Addresses}}
 	var scans errgroup.Group
-	scans.SetLimit(min(8, runtime.GOMAXPROCS(0)))
+	scans.SetLimit(min(16, runtime.GOMAXPROCS(0)))
 	for name, paths := range m.fleet.Files() {
 		scans.Go(func() error { return observe.Scan(m.records[0], name, needles, paths...) })
 	}
