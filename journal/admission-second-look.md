@@ -11,7 +11,7 @@ Changes to the road and the door had weakened four checks, and two faults of adm
 | The road takes three quarters of 20 relays' heads | **Open.** 16% of the first minute's heads have no receipt 35 s after it. | `TestACrowdedRoadStarvesNoRelay` (mix) |
 | A burst at ten times the door's pace | **Open.** At 10 ms a turn, 202 of 419 served clients wait over a second. At 1 ms none does. | `TestTheFirstClientsOfABurstAreServedWithinASecond` (intake) |
 
-**The crowded road** is [K57](k57-starved-relay.md) again. Relays get equal turns, so the busiest bear the whole shortage. At 575 heads a second, the busiest was offered 160 and got out 52,
+**The crowded road** is [K57](bugs/k57-starved-relay.md) again. Relays get equal turns, so the busiest bear the whole shortage. At 575 heads a second, the busiest was offered 160 and got out 52,
 while the seventeen quietest had no backlog to speak of. The test runs at half of that rate, to save time. No fix was tried: turns that follow a relay's own word would also favour a liar.
 
 **The door** lets 128 clients wait before it trusts its pace, [so that a pause turns nobody away](door-and-admission.md). On a slow relay they wait up to 4 s.
