@@ -2,6 +2,7 @@ package head
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 )
 
@@ -35,6 +36,15 @@ func (ls *Logs) WithVerifier(v Ed25519Verifier) *Logs {
 		_ = again.add(l.config) // It has passed before.
 	}
 	return again
+}
+
+// With returns the same logs, and those of more that are valid and not yet listed. These use crypto/ed25519.
+func (ls *Logs) With(more []LogConfig) *Logs {
+	wider := &Logs{all: ls.All(), byOrigin: maps.Clone(ls.byOrigin), byID: maps.Clone(ls.byID), byCTLogID: maps.Clone(ls.byCTLogID), outsized: ls.outsized}
+	for _, c := range more {
+		_ = wider.add(c)
+	}
+	return wider
 }
 
 // WithOutsized returns the same logs, with room for heads of up to [MaxLongSize] and trees of

@@ -13,6 +13,7 @@ package directory
 import (
 	"crypto/ed25519"
 	"slices"
+	"sync"
 	"time"
 
 	"keelstone.example/treepollen/head"
@@ -72,6 +73,7 @@ type Directory struct {
 	keeper   ed25519.PublicKey
 	logs     *head.Logs
 	known    *head.Logs
+	carried  func() *head.Logs
 	byName   map[string]int
 	authors  []Node
 	rings    map[Role]ring
@@ -97,6 +99,7 @@ func build(spec Spec, signed []byte) (*Directory, error) {
 		byName: make(map[string]int, len(spec.Nodes)),
 		rings:  map[Role]ring{Relay: newRing(spec, Relay), Auditor: newRing(spec, Auditor)},
 	}
+	d.carried = sync.OnceValue(d.withCanaries)
 	if len(spec.Former) > 0 {
 		if known, err := spec.logsWith(spec.Former); err == nil { // A later release may name keys that this one cannot read.
 			d.known = known
@@ -115,6 +118,7 @@ func build(spec Spec, signed []byte) (*Directory, error) {
 func (d *Directory) WithVerifier(v head.Ed25519Verifier) *Directory {
 	quick := *d
 	quick.verifier, quick.logs = v, d.logs.WithVerifier(v)
+	quick.carried = sync.OnceValue(quick.withCanaries)
 	return &quick
 }
 
