@@ -11,8 +11,21 @@ An owner that restarted meanwhile has forgotten what was confirmed. It reports a
 
 **What was weighed.** The owner cannot find the loss in the report, since the same call frees those parcels. Taking every empty disk for lost would miss backups, and make a new network wait for each relay that is not yet up.
 
-**What is left.** A backup still passes for an intact disk if every owner that answers has restarted while the relay was down. For an owner that stopped cleanly, see [C16](c16-clean-stop.md).
-
 **Cost.** A slow swap beside a dead relay now takes the 18 s of a quick one. So does a plain restart there, if the relay crashed between freeing a parcel and saying so, or if it is new to a restarted owner.
 
 **Tests.** `TestDisksReplacedSlowlyWaitForASilentOwner` (custody) fails without the fix, for empty disks, backups and restarted owners. `TestASlowRestartDoesNotWaitForASilentOwner` bounds the wait. On real processes the case above lost nothing.
+
+## Backups that no owner could tell from intact disks
+
+A backup still passed for an intact disk if every owner that answered had restarted meanwhile. That was known by reading.
+`TestBackupsThatNoOwnerCanTellFromIntactDisksWaitForTheHeirs` then lost a head with 3, 4 and 9 relays. It also found a second case:
+with three relays, backups so new that they lack only the dead relay's last parcel.
+
+| Option | Result |
+|---|---|
+| A restarted owner's answer counts for nothing | Misses the second case |
+| Always wait for a silent owner | Each plain restart beside a dead relay would take 18 s |
+| **Compare with the silent owner's other custodians** | Chosen: it asks about the very parcels at risk |
+
+In `custody.compare` the relay names what it holds, and a fellow says whether it has more that it has yet to inherit.
+The cost is that a relay which was down while an owner sealed its last parcels waits too, though it has lost nothing.

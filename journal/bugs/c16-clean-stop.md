@@ -14,8 +14,16 @@
 - The greeted owners could tell of the leases that they hold as custodians. In a large ring, replaced in ring order, all that would know have new disks themselves. And one liar would be believed.
 - A new disk could ask the custodians to end the long lease. Then one liar could show a restarting relay's heads to its heirs.
 
-**What is left.** The question is asked once for each owner. Unless f+1 custodians that remember the stop answer it, the relay waits only a lease and an epoch, as before. Earlier releases neither ask nor answer.
-
 **Cost.** Beside a relay that has just stopped cleanly, a disk that has lost copies is unready for up to two minutes and an epoch, instead of 18 s. It takes hand-ins meanwhile. An owner that asks for the long lease and then keeps silent can cause that wait by itself. Any node of the network can ask whether a relay stopped cleanly.
 
 **Tests.** In custody, `TestDisksReplacedInTurnWaitForAnOwnerThatStoppedCleanly` (3, 4, 9 and 16 relays) and `TestANewDiskWaitsForALeaveOnlyUntilTheOwnerIsBack` fail without the fix. `TestALeaveDoesNotDelayAPlainRestart` and `TestOneLiarCannotInventALeave` bound the wait. On real processes, with three relays and a lease of 6 s, a fork was lost without the fix. With it the first new disk was ready after 63 s, and the fork was proven.
+
+## Heirs that come late
+
+The question was asked once, and only about a clean stop. `TestANewDiskWaitsForHeirsThatAreLate` lost a head in both of its cases:
+the last custodian missed the question, or it restarted twice and so counted the silence from zero.
+
+`custody.leave` is gone. The new disk now keeps asking whether the fellows have yet to inherit something that it lacks
+(see [C12](c12-slow-swaps.md)), so the reason for their delay does not matter. One fellow is believed for a lease and an epoch,
+and more than may lie for two minutes and an epoch. A fellow that falls silent keeps its last answer.
+One that never answers is down, and its loss counts together with the others.

@@ -42,9 +42,10 @@ func (v *vault) greet(ctx context.Context, caughtUp <-chan struct{}) {
 func (v *vault) awaitOwners(ctx context.Context) {
 	began, waiting, silent := time.Now(), v.ownersToGreet(), map[tenant]bool{}
 	var heard, lost bool
-	var leaves sync.WaitGroup
-	defer leaves.Wait()
-	awaited := map[tenant]bool{}
+	var heirs sync.WaitGroup
+	defer heirs.Wait()
+	awaited, over := map[tenant]bool{}, make(chan struct{})
+	defer close(over)
 	for pause := firstGreetingPause; ; pause = min(2*pause, paceOf(v.env).beat) {
 		replies := v.remindAll(ctx, waiting)
 		for t := range waiting {
@@ -59,9 +60,9 @@ func (v *vault) awaitOwners(ctx context.Context) {
 		}
 		lost = lost || v.forgot.Load()
 		for t := range silent {
-			if lost && !awaited[t] {
+			if !awaited[t] {
 				awaited[t] = true
-				leaves.Go(func() { v.awaitLeave(ctx, t) })
+				heirs.Go(func() { v.awaitHeirs(ctx, t, over) })
 			}
 		}
 		liars := 0

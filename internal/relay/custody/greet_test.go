@@ -180,7 +180,7 @@ func TestOneLiarCannotInventALeave(t *testing.T) {
 		ring, pace := w.ring(first), paceOf(w.relay(first).env)
 		w.acknowledged(first, 1)
 		w.wipe(first)
-		alwaysAnswer(w.relay(ring[1]).env, Leave, LeaveReply{Left: time.Hour})
+		alwaysAnswer(w.relay(ring[1]).env, Compare, CompareReply{Lacking: true})
 		w.swap(ring[0], kv.NewMemory(), pace.patience()+pace.epoch)
 	})
 }

@@ -19,8 +19,8 @@ var (
 var (
 	// Remind asks an owner to renew its lease now, and whether the caller has its copies.
 	Remind = peer.Method[RemindRequest, RemindReply]("custody.remind")
-	// Leave asks another custodian whether a silent owner stopped cleanly.
-	Leave = peer.Method[LeaveRequest, LeaveReply]("custody.leave")
+	// Compare asks another custodian of a silent owner whether the caller lacks anything.
+	Compare = peer.Method[CompareRequest, CompareReply]("custody.compare")
 	// Probe asks whether a node is alive.
 	Probe = peer.Method[Empty, Empty]("custody.probe")
 	// Reveal asks a key holder for its shares of a lapsed owner's keys.
@@ -96,14 +96,15 @@ type RemindReply struct {
 	Lost bool
 }
 
-// LeaveRequest names an owner.
-type LeaveRequest struct {
+// CompareRequest names an owner, and the parcels and keys that the caller holds for it.
+type CompareRequest struct {
 	Name  string
 	Owner OwnerKey
+	Held  []Name
 }
 
-// LeaveReply says for how long the custodian has yet to wait before the owner's usual lease begins.
-type LeaveReply struct{ Left time.Duration }
+// CompareReply says whether the caller lacks a copy or share of a parcel that is yet to be inherited.
+type CompareReply struct{ Lacking bool }
 
 // RevealRequest names an owner and some of its keys.
 type RevealRequest struct {

@@ -104,7 +104,7 @@ func newVault(env host.Env, shelf *shelf, heir *heir) *vault {
 	Lease.Handle(env.Mux, v.serveLease)
 	Fetch.Handle(env.Mux, v.serveFetch)
 	Entrust.Handle(env.Mux, v.serveEntrust)
-	Leave.Handle(env.Mux, v.serveLeave)
+	Compare.Handle(env.Mux, v.serveCompare)
 	Reveal.Handle(env.Mux, v.serveReveal)
 	Lacks.Handle(env.Mux, v.serveLacks)
 	Bequeath.Handle(env.Mux, v.serveBequeath)
