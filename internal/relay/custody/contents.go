@@ -164,6 +164,6 @@ func (c cargo) under(logs *head.Logs) (sorted cargo) {
 // owner's directory was, and refuses one. Then the parcel has to be opened again.
 func verifyContents(d *directory.Directory, contents []byte) (c cargo, complete bool) {
 	raws := slices.Collect(entries(contents))
-	c = cargo{dormant: raws}.under(d.Logs())
+	c = cargo{dormant: raws}.under(d.Carried())
 	return c, len(c.heads) == len(raws) || d.Serial() >= binary.BigEndian.Uint64(contents)
 }

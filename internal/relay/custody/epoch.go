@@ -179,9 +179,9 @@ func (o *owner) plan(d *directory.Directory, candidates []candidate) epochPlan {
 	}
 	var pacer clock.Pacer
 	for _, c := range candidates {
-		o.sort(c.record, d.Logs())
+		o.sort(c.record, d.Carried())
 		var homeless []unplaced
-		size := o.wake(c, d.Logs())
+		size := o.wake(c, d.Carried())
 		keep := size > 0
 		for h, raw := range c.all {
 			pacer.Pace()
