@@ -1,44 +1,79 @@
 package load
 
 import (
-	"cmp"
 	"errors"
 	"net"
 	"net/netip"
-	"os"
-	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
+
+	"keelstone.example/treepollen/internal/machine/rawsocket"
 )
 
-// dialTCP spares each connection some of package net's system calls, a context,
-// and on loopback a trip through the poller.
+// dialTCP is dialAny at half the cost. The connection is for one goroutine at a time.
 func dialTCP(address string, deadline time.Time) (net.Conn, error) {
 	to, err := netip.ParseAddrPort(address)
 	if err != nil || !to.Addr().Is4() {
 		return dialAny(address, deadline)
 	}
-	fd, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM|syscall.SOCK_NONBLOCK|syscall.SOCK_CLOEXEC, 0)
+	fd, err := rawsocket.Dial(to)
 	if err != nil {
 		return nil, err
 	}
-	_ = syscall.SetsockoptLinger(fd, syscall.SOL_SOCKET, syscall.SO_LINGER, &syscall.Linger{Onoff: 1}) // as in dialAny
-	peer := &syscall.SockaddrInet4{Port: int(to.Port()), Addr: to.Addr().As4()}
-	failure := syscall.Connect(fd, peer)
-	file := os.NewFile(uintptr(fd), address)
-	raw, err := file.SyscallConn()
-	if err = cmp.Or(err, file.SetDeadline(deadline)); err == nil && errors.Is(failure, syscall.EINPROGRESS) {
-		err = raw.Write(func(uintptr) bool {
-			failure = syscall.Connect(fd, peer) // A second call reports on the first.
-			return !errors.Is(failure, syscall.EALREADY)
-		})
+	_ = unix.SetsockoptLinger(int(fd), unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1}) // as in dialAny
+	s := &socket{fd: fd, deadline: deadline}
+	if _, err := s.Write(nil); err != nil {
+		return nil, errors.Join(err, s.Close())
 	}
-	if err = cmp.Or(err, failure); err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return socket{file}, nil
+	return s, nil
 }
 
-type socket struct{ *os.File }
+type socket struct {
+	fd       rawsocket.FD
+	deadline time.Time
+	// asked is set from a write until the next read, which need not try before it waits.
+	asked bool
+}
 
-func (socket) LocalAddr() net.Addr  { return nil }
-func (socket) RemoteAddr() net.Addr { return nil }
+func (s *socket) Write(p []byte) (sent int, err error) {
+	for s.asked = true; err == nil; {
+		var n int
+		n, err = s.fd.Send(p[sent:], false)
+		if sent += n; errors.Is(err, rawsocket.ErrWouldBlock) {
+			err = sockets.await(s.fd, unix.POLLOUT, s.deadline)
+		} else if sent == len(p) {
+			break
+		}
+	}
+	return sent, err
+}
+
+func (s *socket) Read(p []byte) (int, error) {
+	for {
+		if !s.asked {
+			if n, err := s.fd.Read(p); !errors.Is(err, rawsocket.ErrWouldBlock) {
+				return n, err
+			}
+		}
+		s.asked = false
+		if err := sockets.await(s.fd, unix.POLLIN, s.deadline); err != nil {
+			return 0, err
+		}
+	}
+}
+
+func (s *socket) Close() error {
+	defer func() { s.fd = -1 }()
+	return s.fd.Close()
+}
+
+func (s *socket) SetDeadline(t time.Time) error {
+	s.deadline = t
+	return nil
+}
+
+func (s *socket) SetReadDeadline(t time.Time) error  { return s.SetDeadline(t) }
+func (s *socket) SetWriteDeadline(t time.Time) error { return s.SetDeadline(t) }
+func (*socket) LocalAddr() net.Addr                  { return nil }
+func (*socket) RemoteAddr() net.Addr                 { return nil }

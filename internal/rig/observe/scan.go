@@ -35,10 +35,11 @@ func Scan(w *record.Writer, node string, needles Needles, paths ...string) error
 	search := newHeadSearch(needles.Heads)
 	scan := record.Scan{Node: node}
 	sighting := record.Sighting{Node: node, Via: record.ViaDisk}
+	var buffer bytes.Buffer
 	visit := func(path string, entry fs.DirEntry, err error) error {
 		var data []byte
 		if err == nil && entry.Type().IsRegular() {
-			data, err = os.ReadFile(path)
+			data, err = readInto(&buffer, path)
 		}
 		if errors.Is(err, fs.ErrNotExist) {
 			return nil // a running store deletes files
@@ -63,36 +64,56 @@ func Scan(w *record.Writer, node string, needles Needles, paths ...string) error
 	return nil
 }
 
-// headSearch finds many heads in one pass, by 8 bytes of each one's signature.
-type headSearch struct {
-	maybe    [1 << 16]bool
-	byAnchor map[uint64][][]byte
+// readInto is os.ReadFile without new memory, which would cost more than the search.
+func readInto(buffer *bytes.Buffer, path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	buffer.Reset()
+	_, err = buffer.ReadFrom(file)
+	return buffer.Bytes(), err
 }
 
-// anchor is the distance of those bytes from the end of a head.
-const anchor = 32
+// headSearch finds many heads in one pass, a word at a time. It knows each
+// by a word of its signature, for each way in which a head can lie across words.
+type headSearch struct {
+	maybe    [1 << filterBits]bool
+	byAnchor map[uint64][]anchored
+}
+
+type anchored struct {
+	head  []byte
+	toEnd int // from the start of the word
+}
+
+// anchor is the greatest distance of such a word from the end of a head.
+const anchor, wordSize, filterBits = 32, 8, 18
+
+func filterIndex(word uint64) uint64 { return word * 0x9e3779b97f4a7c15 >> (64 - filterBits) }
 
 func newHeadSearch(heads [][]byte) *headSearch {
-	s := &headSearch{byAnchor: map[uint64][][]byte{}}
+	s := &headSearch{byAnchor: map[uint64][]anchored{}}
 	for _, head := range heads {
-		if len(head) >= anchor {
-			key := binary.LittleEndian.Uint64(head[len(head)-anchor:])
-			s.maybe[uint16(key)] = true
-			s.byAnchor[key] = append(s.byAnchor[key], head)
+		for toEnd := anchor; toEnd > anchor-wordSize && len(head) >= anchor; toEnd-- {
+			word := binary.LittleEndian.Uint64(head[len(head)-toEnd:])
+			s.maybe[filterIndex(word)] = true
+			s.byAnchor[word] = append(s.byAnchor[word], anchored{head, toEnd})
 		}
 	}
 	return s
 }
 
 func (s *headSearch) in(data []byte) (heads [][]byte) {
-	for end := anchor; end <= len(data); end++ {
-		key := binary.LittleEndian.Uint64(data[end-anchor:])
-		if !s.maybe[uint16(key)] {
+	for at := 0; at+wordSize <= len(data); at += wordSize {
+		word := binary.LittleEndian.Uint64(data[at:])
+		if !s.maybe[filterIndex(word)] {
 			continue
 		}
-		for _, head := range s.byAnchor[key] {
-			if bytes.HasSuffix(data[:end], head) {
-				heads = append(heads, head)
+		for _, a := range s.byAnchor[word] {
+			if end := at + a.toEnd; end <= len(data) && bytes.HasSuffix(data[:end], a.head) {
+				heads = append(heads, a.head)
 			}
 		}
 	}

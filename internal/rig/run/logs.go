@@ -37,13 +37,13 @@ func (m *machine) serveLogs(ctx context.Context) (stop func(), err error) {
 		return func() {}, nil
 	}
 	m.answerMachines(mux)
-	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 10 * time.Second}
+	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 10 * time.Second, ConnState: sendWhenIdle}
 	for _, address := range m.Plan.LogListen(m.Machine) {
 		ln, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
 		if err != nil {
 			return nil, errors.Join(err, server.Close())
 		}
-		go func() { _ = server.Serve(ln) }() // it ends at Close
+		go func() { _ = server.Serve(oneWriteListener{ln}) }() // it ends at Close
 	}
 	return func() { _ = server.Close() }, nil
 }

@@ -1,6 +1,7 @@
 package simlog
 
 import (
+	"bytes"
 	"net/http"
 	"strconv"
 	"strings"
@@ -97,6 +98,7 @@ func (a *answer) sendTile(path string) {
 	}
 	data := a.branch.tile(tile)
 	if a.quirks[CorruptTiles] {
+		data = bytes.Clone(data)
 		data[len(data)-1] ^= 1
 	}
 	if a.sometimes(ShortTiles) {

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"math/bits"
 	"sync/atomic"
 	"time"
 
@@ -84,7 +85,14 @@ func (b *Branch) Root(size int64) Hash {
 	if size == 0 {
 		return sha256.Sum256(nil)
 	}
-	return must.Get(tlog.TreeHash(size, b))
+	level := bits.TrailingZeros64(uint64(size))
+	root := b.Node(level, size>>level-1)
+	for level++; size>>level > 0; level++ {
+		if n := size >> level; n%2 == 1 {
+			root = tlog.NodeHash(b.Node(level, n-1), root)
+		}
+	}
+	return root
 }
 
 // Tree returns size together with its root.
@@ -126,16 +134,15 @@ func (b *Branch) Node(level int, n int64) Hash {
 	}
 }
 
-// tile returns the hashes of a tile, one after another.
+// tile returns the hashes of a tile, one after another. The caller must not modify them.
 func (b *Branch) tile(t tlog.Tile) []byte {
-	data, start := make([]byte, t.W*tlog.HashSize), t.N*tileWidth
-	hash := func(i int) Hash { return b.Node(t.L*tileHeight, start+int64(i)) }
+	start := t.N * tileWidth
 	if t.L == 0 && start+int64(t.W) <= b.forkAt {
-		leaves := b.log.cycle.leaves(start)
-		hash = func(i int) Hash { return leaves[i] }
+		return b.log.cycle.leaves(start)[:t.W*tlog.HashSize]
 	}
+	data := make([]byte, t.W*tlog.HashSize)
 	for i := range t.W {
-		*(*Hash)(data[i*tlog.HashSize:]) = hash(i)
+		*(*Hash)(data[i*tlog.HashSize:]) = b.Node(t.L*tileHeight, start+int64(i))
 	}
 	return data
 }

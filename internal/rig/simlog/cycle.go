@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -35,9 +36,14 @@ const (
 type cycle struct {
 	seed  Hash
 	parts [periodTiles]atomic.Pointer[[tileWidth / partWidth]Hash]
-	tiles [periodTiles]atomic.Pointer[[tileWidth]Hash] // those that were served
-	table [maxLevel - tileHeight + 1][periodTiles]atomic.Pointer[Hash]
+	tiles [periodTiles]atomic.Pointer[fullTile] // those that were served
+	table [maxLevel - tileHeight + 1][periodTiles]struct {
+		once sync.Once
+		hash Hash
+	}
 }
+
+type fullTile [tileWidth * tlog.HashSize]byte
 
 // recentCycles lets logs with the same entries share their table, which takes 0.1 s to fill.
 var recentCycles [64]atomic.Pointer[cycle]
@@ -66,12 +72,8 @@ func (c *cycle) subtree(level int, start int64) Hash {
 		return c.join(level, start)
 	}
 	slot := &c.table[level-tileHeight][start/tileWidth]
-	if known := slot.Load(); known != nil {
-		return *known
-	}
-	hash := c.join(level, start)
-	slot.Store(&hash)
-	return hash
+	slot.once.Do(func() { slot.hash = c.join(level, start) })
+	return slot.hash
 }
 
 func (c *cycle) part(start int64) Hash {
@@ -88,13 +90,13 @@ func (c *cycle) part(start int64) Hash {
 }
 
 // leaves returns the hashes of the tile that begins at start.
-func (c *cycle) leaves(start int64) *[tileWidth]Hash {
+func (c *cycle) leaves(start int64) *fullTile {
 	slot := &c.tiles[start/tileWidth%periodTiles]
 	leaves := slot.Load()
 	if leaves == nil {
-		leaves = new([tileWidth]Hash)
-		for i := range leaves {
-			leaves[i] = c.subtree(0, start+int64(i))
+		leaves = new(fullTile)
+		for i := range tileWidth {
+			*(*Hash)(leaves[i*tlog.HashSize:]) = c.subtree(0, start+int64(i))
 		}
 		slot.Store(leaves)
 	}
