@@ -132,13 +132,15 @@ func (j *Judge) clear(ctx context.Context, heads []head.Head) {
 // Recall teaches the mirror the proof in this auditor's copy of h, if it has one.
 func (j *Judge) Recall(h head.Head) bool { return j.recall(entry.HeadKey(h)) }
 
-func (j *Judge) recall(key feed.Key) bool {
+func (j *Judge) recall(key feed.Key) bool { return j.graft(entry.LogOf(key), j.storedBridge(key)) }
+
+func (j *Judge) storedBridge(key feed.Key) *mirror.Bridge {
 	e, held := j.Homes.Get(key)
 	if !held {
-		return false
+		return nil
 	}
 	body, _ := entry.Decode(e.Body)
-	return j.graft(entry.LogOf(key), body.Bridge)
+	return body.Bridge
 }
 
 // tendCopies folds the copies that are older than the window: their hashes go into the mirror,

@@ -19,13 +19,22 @@ type doubtedSizes struct {
 // add notes the size of a key, and reports whether it may have been noted before. Call it after
 // the head is stored, so that of two twins the second finds the first.
 func (s *doubtedSizes) add(key feed.Key) bool {
+	word, mask := s.bitsOf(key)
+	return word.Or(mask)&mask == mask
+}
+
+func (s *doubtedSizes) has(key feed.Key) bool {
+	word, mask := s.bitsOf(key)
+	return word.Load()&mask == mask
+}
+
+func (s *doubtedSizes) bitsOf(key feed.Key) (word *atomic.Uint64, mask uint64) {
 	type logSize struct {
 		log  [8]byte
 		size int64
 	}
 	hash := maphash.Comparable(s.seed, logSize{entry.LogOf(key), entry.SizeOf(key)})
-	mask := uint64(1)<<(hash%64) | 1<<(hash>>6%64)
-	return s.bits[hash>>12%uint64(len(s.bits))].Or(mask)&mask == mask
+	return &s.bits[hash>>12%uint64(len(s.bits))], 1<<(hash%64) | 1<<(hash>>6%64)
 }
 
 // loadDoubted notes the heads that have a verdict against them.

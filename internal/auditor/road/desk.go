@@ -15,6 +15,7 @@ import (
 	"keelstone.example/treepollen/internal/shared/flow/runner"
 	"keelstone.example/treepollen/internal/shared/home"
 	"keelstone.example/treepollen/internal/shared/ledger"
+	"keelstone.example/treepollen/internal/shared/mirror"
 	"keelstone.example/treepollen/internal/shared/receipt"
 )
 
@@ -30,6 +31,7 @@ const (
 // its sender's credit or a place among its log's inquiries, unless that batch is about to begin.
 type task struct {
 	*runner.Job
+	bridge *mirror.Bridge
 	// begun, if not nil, is closed as the batch begins.
 	begun chan struct{}
 }
@@ -83,7 +85,7 @@ func (d *desk) take(job *runner.Job) {
 	if s.verdict == ledger.Consistent && !d.proven.isBehind() {
 		job.Release()
 	}
-	d.conclude(task{Job: job}, s.verdict)
+	d.conclude(task{Job: job, bridge: s.bridge}, s.verdict)
 }
 
 func (d *desk) conclude(t task, verdict ledger.Verdict) {
@@ -96,7 +98,7 @@ func (d *desk) conclude(t task, verdict ledger.Verdict) {
 
 func (d *desk) expose(_ context.Context, tasks []task) {
 	heads, _ := distinct(tasks)
-	d.judge.Publish(heads...)
+	d.judge.PublishJudged(heads)
 	for _, t := range tasks {
 		if !d.unproven.isBehind() {
 			t.Release()
@@ -106,12 +108,12 @@ func (d *desk) expose(_ context.Context, tasks []task) {
 }
 
 // distinct returns each head once, and for each task the place of its head.
-func distinct(tasks []task) (heads []head.Head, places []int) {
+func distinct(tasks []task) (heads []home.Judged, places []int) {
 	seen := map[head.ID]int{}
 	for _, t := range tasks {
 		subject := receipt.SubjectOf(t.Head)
 		if _, known := seen[subject]; !known {
-			seen[subject], heads = len(heads), append(heads, t.Head)
+			seen[subject], heads = len(heads), append(heads, home.Judged{Head: t.Head, Bridge: t.bridge})
 		}
 		places = append(places, seen[subject])
 	}
@@ -142,17 +144,19 @@ func (d *desk) sign(ctx context.Context, tasks []task) {
 	}
 }
 
-func (d *desk) keep(ctx context.Context, heads []head.Head) ([]receipt.Finding, []home.Kept) {
-	d.judge.Publish(heads...)
-	found, judged := make([]receipt.Finding, len(heads)), make([]home.Judged, len(heads))
-	for i, h := range heads {
-		found[i] = d.find(h)
-		judged[i] = home.Judged{Head: h, Bridge: found[i].Bridge}
+func (d *desk) keep(ctx context.Context, heads []home.Judged) ([]receipt.Finding, []home.Kept) {
+	d.judge.PublishJudged(heads)
+	found := make([]receipt.Finding, len(heads))
+	for i, judged := range heads {
+		if found[i].Bridge = judged.Bridge; judged.Bridge == nil {
+			found[i] = d.find(judged.Head)
+			heads[i].Bridge = found[i].Bridge
+		}
 	}
-	kept := d.judge.Homes.Keep(ctx, judged)
-	for i, h := range heads {
+	kept := d.judge.Homes.Keep(ctx, heads)
+	for i, judged := range heads {
 		if kept[i].IsNew && found[i].Evidence == nil {
-			d.judge.Tally(h)
+			d.judge.Tally(judged.Head)
 		}
 	}
 	return found, kept

@@ -11,6 +11,7 @@ import (
 	"keelstone.example/treepollen/internal/shared/directory"
 	"keelstone.example/treepollen/internal/shared/flow/runner"
 	"keelstone.example/treepollen/internal/shared/ledger"
+	"keelstone.example/treepollen/internal/shared/mirror"
 )
 
 const (
@@ -36,6 +37,7 @@ const (
 // standing is what a home knows of a head and its log.
 type standing struct {
 	verdict ledger.Verdict
+	bridge  *mirror.Bridge
 	// public is set if every auditor has the head already, as unresolved, and no poll is about to change that.
 	public bool
 	// asked is set if the log takes questions, and ahead if the mirror has not reached the head's size.
@@ -55,10 +57,8 @@ func next(s standing) step {
 }
 
 func standingOf(j *judge.Judge, h head.Head) standing {
-	s := standing{verdict: j.Check(h.LogID(), h.Tree())}
-	if s.verdict == ledger.Unresolved && j.Recall(h) {
-		s.verdict = j.Check(h.LogID(), h.Tree())
-	}
+	var s standing
+	s.verdict, s.bridge = j.Examine(h)
 	if m := j.Mirrors.Of(h.LogID()); m != nil && s.verdict == ledger.Unresolved {
 		tip, _ := m.Tip()
 		s.public, s.asked, s.ahead = j.IsStuck(h), judge.IsAsked(h.Log()), h.Size() > tip.Size()
@@ -141,14 +141,15 @@ func (q *inquiries) inquire(life context.Context, job *runner.Job) {
 			m.Hurry()
 			step = q.awaitPoll(ctx, h)
 		}
-		if step == askLog && m.Fetch(ctx, h.Tree()) == nil {
+		if step == askLog && m.Consult(ctx, h.Tree()) == nil {
 			q.judge.Answered(h.LogID())
 		}
 	}
 	if life.Err() != nil {
 		return
 	}
-	t, verdict := task{job, make(chan struct{})}, q.judge.Check(h.LogID(), h.Tree())
+	verdict, bridge := q.judge.Examine(h)
+	t := task{Job: job, bridge: bridge, begun: make(chan struct{})}
 	if q.ended(t, verdict); verdict == ledger.Unresolved {
 		<-ctx.Done()
 	}

@@ -125,6 +125,14 @@ func (n *node) serve(ctx context.Context, store *kv.Disk) error {
 		return err
 	}
 	defer n.env.LogClient.CloseIdleConnections()
+	if n.self.Role == directory.Auditor {
+		scratch, err := openScratch(n.folder.Path(nodedir.StoreDir))
+		if err != nil {
+			return err
+		}
+		defer scratch.Close()
+		n.env.Scratch = scratch
+	}
 	if err := n.awaitShards(ctx); err != nil || !n.live.Get().IsWhole() {
 		return err
 	}

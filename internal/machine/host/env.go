@@ -6,6 +6,7 @@ package host
 import (
 	"cmp"
 	"crypto/ed25519"
+	"io"
 	"log/slog"
 	"net/http"
 	"time"
@@ -34,6 +35,8 @@ type Env struct {
 	// clears it durably for later runs, and must succeed before the first cosignature.
 	KeyIsNew    bool
 	NoteKeyUsed func() error
+	// Scratch is an auditor's file for what it can fetch again. Without one it uses memory.
+	Scratch Scratch
 	// LogClient makes the requests to logs.
 	LogClient *http.Client
 	Log       *slog.Logger
@@ -56,6 +59,12 @@ type Env struct {
 	// Cores and Processor are set by a simulation, in which work would otherwise take no time.
 	Cores     int
 	Processor func(Work)
+}
+
+// Scratch is a file that begins empty in each run, and is never synced. It may lose or damage anything.
+type Scratch interface {
+	io.ReaderAt
+	io.WriterAt
 }
 
 // Work is something that costs a processor time.

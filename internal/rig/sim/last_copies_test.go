@@ -187,6 +187,10 @@ func upgradedAfterFolding(t *testing.T, budget int64) (*world, *simlog.Log, []he
 	}
 	time.Sleep(time.Minute)
 	// An earlier release leaves the hashes, no copy, and no record of the mirror's size at an upgrade.
+	for _, h := range heads {
+		w.Node(w.auditors[0]).Auditor.Judge.Recall(h)
+	}
+	w.Disk(w.auditors[0]).WriteSync(&kv.Batch{})
 	for _, name := range w.all {
 		w.Crash(name)
 		var b kv.Batch

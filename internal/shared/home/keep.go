@@ -18,16 +18,26 @@ import (
 	"keelstone.example/treepollen/internal/shared/replica"
 )
 
-// keep stores an auditor's records, and gives the places of those that found no room.
-const keep peer.Method[push, []int] = "home.keep"
+// keep stores an auditor's records.
+const keep peer.Method[push, shortfall] = "home.keep"
 
 type push struct {
 	Records []replica.Record
+	// Known has the digests, end to end, of records that the holder need only confirm.
+	Known []byte `cbor:",omitempty"`
 	// Repeats is set if the holder may have some already, and Unhurried if no receipt waits for its sync.
 	Repeats, Unhurried bool `cbor:",omitempty"`
 }
 
+// shortfall gives the places of a push's records that found no room, and of its digests that the holder did not know.
+type shortfall struct {
+	Refused, Unknown []int `cbor:",omitempty"`
+}
+
 const (
+	digestSize = len(replica.Digest{})
+	// rememberedHeads, or up to twice as many, cost an auditor no read and no copy when they come again.
+	rememberedHeads = 1 << 19
 	// keepLimit ends the search for disks when the relay has given up on its receipt.
 	keepLimit = 8 * time.Second
 	// relayLimit is short, since a relay may stall on purpose.
@@ -64,8 +74,10 @@ type errand struct {
 	*Kept
 	stamped        replica.Record // for relays
 	proven, gained bool
-	tried, took    []string
-	full           int
+	// known is its digest, for as long as the other homes may know it by that.
+	known       []byte
+	tried, took []string
+	full        int
 }
 
 // Keep puts heads on all the disks that a receipt counts on: three auditors', or relays' for those out of reach,
@@ -133,6 +145,9 @@ func (k *Keeper) keepAtAuditors(ctx context.Context, l *layout, errands []*erran
 	k.locked(func() { k.replica.Put(offers) })
 	for i, e := range errands {
 		e.IsNew, e.gained, e.took = offers[i].IsNew, offers[i].Gained, append(e.took, k.env.Self)
+		if offers[i].Remembered {
+			e.known = offers[i].Digest[:]
+		}
 	}
 	var syncing sync.WaitGroup
 	defer syncing.Wait()
@@ -204,56 +219,78 @@ func (k *Keeper) nextHolders(l *layout, e *errand, role directory.Role, wanted i
 
 // deliver pushes to one node, and notes its answer in the errands, which need mu.
 func (k *Keeper) deliver(ctx context.Context, l *layout, to string, errands []*errand, mu *sync.Mutex) {
-	p, limit := push{}, callLimit
-	for _, e := range errands {
-		p.Records, p.Repeats = append(p.Records, l.recordFor(to, e)), p.Repeats || !e.IsNew
-	}
+	limit := callLimit
 	if !l.isAuditor(to) {
 		limit = relayLimit
 	}
-	refused, err := k.send(ctx, to, p, limit)
-	if err != nil {
-		return
-	}
-	mu.Lock()
-	defer mu.Unlock()
-	for i, e := range errands {
-		if refused[i] {
+	for byDigest := l.isAuditor(to); len(errands) > 0; byDigest = false {
+		var p push
+		var whole, known []*errand
+		for _, e := range errands {
+			if byDigest && e.known != nil {
+				p.Known, known = append(p.Known, e.known...), append(known, e)
+			} else {
+				p.Records, p.Repeats, whole = append(p.Records, l.recordFor(to, e)), p.Repeats || !e.IsNew, append(whole, e)
+			}
+		}
+		short, err := k.send(ctx, to, p, limit)
+		if err != nil {
+			return
+		}
+		refused, taken := pick(whole, short.Refused)
+		errands, known = pick(known, short.Unknown)
+		mu.Lock()
+		for _, e := range refused {
 			e.full++
-		} else {
+		}
+		for _, e := range slices.Concat(taken, known) {
 			e.took = append(e.took, to)
 		}
+		mu.Unlock()
 	}
 }
 
+// pick parts the errands at some places from the rest.
+func pick(errands []*errand, places []int) (picked, rest []*errand) {
+	slices.Sort(places)
+	for i, e := range errands {
+		if _, found := slices.BinarySearch(places, i); found {
+			picked = append(picked, e)
+		} else {
+			rest = append(rest, e)
+		}
+	}
+	return picked, rest
+}
+
 // send makes messages of a push, and stops at the first that fails.
-func (k *Keeper) send(ctx context.Context, to string, p push, limit time.Duration) (refused map[int]bool, err error) {
-	refused = map[int]bool{}
-	for all, first := p.Records, 0; first < len(all); first += len(p.Records) {
+func (k *Keeper) send(ctx context.Context, to string, p push, limit time.Duration) (total shortfall, err error) {
+	for all, first := p.Records, 0; first < len(all) || len(p.Known) > 0; first, p.Known = first+len(p.Records), nil {
 		end := first
 		for size := 0; end < len(all) && size < maxTransfer; end++ {
 			size += len(all[end].Value)
 		}
 		p.Records = all[first:end]
 		call, cancel := context.WithTimeout(ctx, limit)
-		places, err := keep.Call(call, k.env.Net, to, p)
+		short, err := keep.Call(call, k.env.Net, to, p)
 		if cancel(); err != nil {
 			if ctx.Err() == nil {
 				k.peers.fail(to, !k.layout().isAuditor(to))
 			}
-			return nil, err
+			return shortfall{}, err
 		}
-		for _, i := range places[:min(len(places), len(p.Records))] {
-			refused[first+i] = true
+		for _, i := range short.Refused[:min(len(short.Refused), len(p.Records))] {
+			total.Refused = append(total.Refused, first+i)
 		}
+		total.Unknown = append(total.Unknown, short.Unknown[:min(len(short.Unknown), len(p.Known)/digestSize)]...)
 	}
-	return refused, nil
+	return total, nil
 }
 
-func (k *Keeper) serveKeep(ctx context.Context, from string, p push) (refused []int, err error) {
+func (k *Keeper) serveKeep(ctx context.Context, from string, p push) (short shortfall, err error) {
 	l := k.layout()
 	if !l.isAuditor(from) {
-		return nil, errors.New("only auditors push copies")
+		return short, errors.New("only auditors push copies")
 	}
 	var lacking []replica.Record
 	var places []int
@@ -272,23 +309,41 @@ func (k *Keeper) serveKeep(ctx context.Context, from string, p push) (refused []
 		if !errors.Is(err, replica.ErrNotYet) {
 			k.env.Bans.Forged(from)
 		}
-		return nil, err
+		return short, err
 	}
 	for i, o := range offers {
 		if o.Err != nil {
-			refused = append(refused, places[i])
+			short.Refused = append(short.Refused, places[i])
 		} else if o.Gained && bytes.IndexByte(l.own, o.Key[0]) < 0 {
 			k.peers.standIn()
 		}
 	}
-	if !p.Unhurried {
+	if short.Unknown = k.unknown(p.Known); !p.Unhurried {
 		k.sync()
 	}
-	return refused, nil
+	return short, nil
+}
+
+func (k *Keeper) unknown(digests []byte) (places []int) {
+	k.locked(func() {
+		for i := range len(digests) / digestSize {
+			if !k.replica.Remembers(replica.Digest(digests[i*digestSize:])) {
+				places = append(places, i)
+			}
+		}
+	})
+	return places
+}
+
+func (k *Keeper) remembered() int {
+	if k.layout().isAuditor(k.env.Self) {
+		return rememberedHeads
+	}
+	return 0
 }
 
 // has reports whether a record would add nothing here.
-func (k *Keeper) has(r replica.Record) bool {
-	own, held := k.disk.Get(r.Key)
-	return held && bytes.Equal(rules{}.Merge(own, r.Value), own)
+func (k *Keeper) has(r replica.Record) (has bool) {
+	k.locked(func() { has = k.replica.Has(r) })
+	return has
 }

@@ -146,9 +146,9 @@ func TestAHomeThatIsTooSlowForPushesGetsThemLaterAndNobodyCompares(t *testing.T)
 			})
 		}
 		slow := h.keepers[ring[1]]
-		keep.Handle(slow.env.Mux, func(ctx context.Context, from string, p push) ([]int, error) {
+		keep.Handle(slow.env.Mux, func(ctx context.Context, from string, p push) (shortfall, error) {
 			if !clock.Sleep(ctx, callLimit+time.Second) {
-				return nil, ctx.Err()
+				return shortfall{}, ctx.Err()
 			}
 			return slow.serveKeep(ctx, from, p)
 		})

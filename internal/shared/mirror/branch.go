@@ -35,6 +35,8 @@ func (b *branch) frontier() int64 { return b.tail.Span.Lo }
 
 func (b *branch) edgeOf(level int) place { return edgeAt(level, b.frontier()) }
 
+func (b *branch) reaches(s span) bool { return !b.tip.IsZero() && s.Hi >= 0 && s.Hi <= b.size() }
+
 func (b *branch) isEdge(at place) bool { return at == b.edgeOf(at.level) }
 
 func (b *branch) inMemory(at place) *tile {
@@ -85,10 +87,10 @@ func (b *branch) stored(at place) ([]byte, bool) {
 
 // lacking lists a finished tile, and those above it without which it cannot be
 // verified. The list is empty if that would take an unfinished one.
-func (b *branch) lacking(at place) (places []place) {
-	for r := b.reader(); at.index < b.edgeOf(at.level).index; at = at.parent() {
+func (b *branch) lacking(at place, get func(place, node) (head.Hash, bool)) (places []place) {
+	for ; at.index < b.edgeOf(at.level).index; at = at.parent() {
 		places = append(places, at)
-		if _, known := r.node(at.parent(), at.slot()); known {
+		if _, known := get(at.parent(), at.slot()); known {
 			return places
 		}
 	}
@@ -110,12 +112,7 @@ func (b *branch) prove(from, to int64) (head.Proof, bool) {
 }
 
 func (b *branch) bridge(from int64, to head.Tree) (Bridge, bool) {
-	root, ok := b.rootAt(from)
-	if !ok {
-		return Bridge{}, false
-	}
-	proof, ok := b.prove(from, to.N)
-	return Bridge{From: head.Tree{N: from, Hash: root}, To: to, Proof: proof}, ok
+	return makeBridge(from, to, b.reader().hash)
 }
 
 // start throws the branch away and begins another with p, a verified patch of

@@ -67,18 +67,40 @@ func (m *Mirror) agedTip(v *view) head.Tree {
 	return a.aged
 }
 
-// BridgeFrom returns the bridge from size to a tip that is old enough for every
-// node to have it, or else to the tip. It works whenever RootAt does.
+func makeBridge(from int64, to head.Tree, hashOf func(span) (head.Hash, bool)) (Bridge, bool) {
+	root, ok := hashOf(span{0, from})
+	if !ok || from > to.N {
+		return Bridge{}, false
+	}
+	proof, ok := makeProof(from, to.N, hashOf)
+	return Bridge{From: head.Tree{N: from, Hash: root}, To: to, Proof: proof}, ok
+}
+
+// endFor is a tip that is old enough for every node to have it, or else the tip.
+func (m *Mirror) endFor(v *view, size int64) head.Tree {
+	if to := m.agedTip(v); to.N > size && v.shows(to.N) {
+		return to
+	}
+	return v.shown.Tree()
+}
+
+// BridgeFrom returns the bridge from size to a tip that every node is likely to have. It works whenever
+// RootAt does, and for a while after Consult.
 func (m *Mirror) BridgeFrom(size int64) (Bridge, bool) {
 	v := m.view.Load()
 	if !v.shows(size) {
 		return Bridge{}, false
 	}
-	to := m.agedTip(v)
-	if to.N <= size || !v.shows(to.N) {
-		to = v.shown.Tree()
-	}
-	return v.bridge(size, to)
+	r := m.spoolReader(v.branch)
+	defer r.close()
+	return makeBridge(size, m.endFor(v, size), r.hash)
+}
+
+// Renew makes b end where BridgeFrom would, if it hangs from the branch. It keeps nothing of b, which need not be checked.
+func (m *Mirror) Renew(b Bridge) (Bridge, bool) {
+	to := m.endFor(m.view.Load(), b.From.N)
+	proof, ok := m.ProveVia(b, to.N)
+	return Bridge{From: b.From, To: to, Proof: proof}, ok
 }
 
 // BridgeTo returns the bridge from size to another node's tip, if the mirror has that, and else to its own.
@@ -90,7 +112,9 @@ func (m *Mirror) BridgeTo(size int64, tip head.Tree) (Bridge, bool) {
 	if tip.N < size || !v.shows(tip.N) || !v.contains(tip) {
 		tip = v.shown.Tree()
 	}
-	return v.bridge(size, tip)
+	r := m.spoolReader(v.branch)
+	defer r.close()
+	return makeBridge(size, tip, r.hash)
 }
 
 // Graft keeps the hashes of b that hang from the branch, and reports whether

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"keelstone.example/treepollen/head"
@@ -11,7 +12,11 @@ import (
 	"keelstone.example/treepollen/internal/shared/source"
 )
 
-var errMisfit = errors.New("the log's hashes do not fit the branch that this node follows")
+var (
+	errMisfit = errors.New("the log's hashes do not fit the branch that this node follows")
+	// errUnspooled is no failure of the log, so it counts like a question that only queued.
+	errUnspooled = fmt.Errorf("a tile was lost before it could be kept: %w", source.ErrThrottled)
+)
 
 // linkLevel is the level of a place that stands for the link from the size in its index.
 const linkLevel = -1
@@ -28,10 +33,26 @@ type flight struct {
 	err   error
 }
 
-// Fetch asks the log for just what RootAt(tree.N) lacks, and keeps it. The root of
-// tree is only a guess that may save a request. Concurrent calls share requests.
+// Fetch is Consult, and then keeps the tiles in the branch, so that RootAt(tree.N) works.
 // The hashes are durable with the store's next sync.
 func (m *Mirror) Fetch(ctx context.Context, tree head.Tree) error {
+	if err := m.Consult(ctx, tree); err != nil {
+		return err
+	}
+	r := m.spoolReader(m.view.Load().branch)
+	defer r.close()
+	if _, known := r.hash(span{0, tree.N}); !known {
+		return errUnspooled
+	}
+	if p := r.patch(); len(p.tiles) > 0 {
+		m.update(0, func() bool { return m.branch.graft(p) })
+	}
+	return nil
+}
+
+// Consult asks the log for just what BridgeFrom(tree.N) lacks. The root of tree is only
+// a guess that may save a request. Concurrent calls share requests.
+func (m *Mirror) Consult(ctx context.Context, tree head.Tree) error {
 	log, err := m.askable()
 	if err != nil {
 		return err
@@ -40,19 +61,20 @@ func (m *Mirror) Fetch(ctx context.Context, tree head.Tree) error {
 	if !v.shows(tree.N) || tree.N < 0 {
 		return errNotReached
 	}
-	if _, known := v.rootAt(tree.N); known {
+	if m.canBridge(tree.N) { // This reads the tiles above, so that the lock seldom waits for the disk.
 		return nil
 	}
 	at, _ := dividing(tree.N)
-	v.lacking(at) // reads the tiles above, so that the lock seldom waits for the disk
 	client := m.source(log)
 
 	m.mu.Lock()
-	if _, known := m.branch.rootAt(tree.N); known {
+	r := m.spoolReader(m.branch)
+	_, known := r.hash(span{0, tree.N})
+	places, fetch := m.branch.lacking(at, r.node), m.fetchTile(client)
+	if r.close(); known {
 		m.mu.Unlock()
 		return nil
 	}
-	places, fetch := m.branch.lacking(at), fetchTile(client)
 	if !source.HasTiles(log) || len(places) == 0 {
 		tip := m.shown.Tree()
 		places, fetch = []place{{linkLevel, tree.N}}, func(ctx context.Context, _ place) (patch, error) {
@@ -67,19 +89,28 @@ func (m *Mirror) Fetch(ctx context.Context, tree head.Tree) error {
 	m.mu.Unlock()
 
 	err = m.land(ctx, flights, nil)
-	if _, known := m.RootAt(tree.N); known {
+	if m.canBridge(tree.N) {
 		return nil
 	}
 	return cmp.Or(err, errMisfit)
 }
 
+func (m *Mirror) canBridge(size int64) bool {
+	r := m.spoolReader(m.view.Load().branch)
+	defer r.close()
+	_, known := r.hash(span{0, size})
+	return known
+}
+
 type fetcher func(context.Context, place) (patch, error)
 
-// fetchTile gets finished tiles. They are verified as they are grafted.
-func fetchTile(client *source.Source) fetcher {
+// fetchTile gets finished tiles. The low ones from before the branch began go to the spool,
+// if that takes them. The others are verified as they are grafted. It needs the lock.
+func (m *Mirror) fetchTile(client *source.Source) fetcher {
+	began := m.began
 	return func(ctx context.Context, at place) (patch, error) {
 		data, err := client.FullTile(ctx, at.level, at.index)
-		if err != nil {
+		if err != nil || at.level < spooledLevels && at.entries().Hi <= began && m.set.spool.put(data) {
 			return patch{}, err
 		}
 		return patch{tiles: map[place]*tile{at: slotsTile(data)}}, nil

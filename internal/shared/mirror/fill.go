@@ -80,9 +80,9 @@ func (m *Mirror) fill(ctx context.Context, log *head.Log, entries span) (asked i
 	tiles := gaps.newestTiles(min(batchTiles, int(m.intake.Tokens())/tileWidth))
 	var places []place
 	for _, at := range tiles {
-		places = append(places, m.branch.lacking(at)...)
+		places = append(places, m.branch.lacking(at, m.branch.reader().node)...)
 	}
-	flights := m.board(ctx, places, fetchTile(client))
+	flights := m.board(ctx, places, m.fetchTile(client))
 	m.mu.Unlock()
 	if len(tiles) == 0 {
 		return entries.Hi, false

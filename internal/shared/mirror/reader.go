@@ -27,7 +27,7 @@ type visit struct {
 func (b *branch) reader() *reader { return &reader{b: b} }
 
 func (r *reader) hash(s span) (head.Hash, bool) {
-	if r.b.tip.IsZero() || s.Hi < 0 || s.Hi > r.b.size() {
+	if !r.b.reaches(s) {
 		return head.Hash{}, false
 	}
 	return subtreeHash(s, r.b.tail, r.node)

@@ -45,6 +45,7 @@ type Set struct {
 	options Options
 	syncer  *syncer
 	cache   tileCache
+	spool   *spool
 	// followers and copiers are the peers' shares. They are apart so that a
 	// relay's first hour does not hold up its tips.
 	followers, copiers *peer.Shares
@@ -69,6 +70,7 @@ func NewSet(env host.Env, options Options) *Set {
 		env:       env,
 		options:   options,
 		syncer:    newSyncer(env.Store),
+		spool:     newSpool(env.Scratch, spooledTiles),
 		mirrors:   map[head.LogID]*Mirror{},
 		followers: peer.NewShares(shareRate, shareBurst),
 		copiers:   peer.NewShares(shareRate, shareBurst),

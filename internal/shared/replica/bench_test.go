@@ -120,7 +120,7 @@ func BenchmarkRefill(b *testing.B) {
 		disk := &realDisk{Disk: must.Get(kv.OpenDisk(b.TempDir(), slog.New(slog.DiscardHandler), kv.WithLargeCache(true)))}
 		b.Cleanup(func() { disk.Close() })
 		fill(disk)
-		return New(Config{name, &signedRules{check: func() bool { return verify(key, signature) }}, disk, 1}, edition)
+		return New(Config{Self: name, Rules: &signedRules{check: func() bool { return verify(key, signature) }}, Disk: disk, Life: 1}, edition)
 	}
 	timed := func(what string, work func() int64) {
 		began := time.Now()

@@ -70,9 +70,9 @@ func (r *Replica) recordDigest(key, value []byte) Digest {
 	return Digest(hash[:])
 }
 
-func (r *Replica) count(key, value []byte, op func(a, b, carry uint64) (uint64, uint64)) {
+func (r *Replica) count(key []byte, hash [sha256.Size]byte, op func(a, b, carry uint64) (uint64, uint64)) {
 	s := &r.shards[key[0]].sums
-	if s.unread || value == nil {
+	if s.unread {
 		return
 	}
 	if s.buckets == nil {
@@ -81,15 +81,22 @@ func (r *Replica) count(key, value []byte, op func(a, b, carry uint64) (uint64, 
 	if s.buckets[key[1]] == nil {
 		s.buckets[key[1]] = &sum{}
 	}
-	hash := r.hash(key, value)
 	s.whole.add(hash, op)
 	s.buckets[key[1]].add(hash, op)
 }
 
 // change goes with every write and deletion.
 func (r *Replica) change(key, from, to []byte) {
-	r.count(key, from, bits.Sub64)
-	r.count(key, to, bits.Add64)
+	if from != nil {
+		hash := r.hash(key, from)
+		r.count(key, hash, bits.Sub64)
+		r.recent.remove(Digest(hash[:]))
+	}
+	if to != nil {
+		hash := r.hash(key, to)
+		r.count(key, hash, bits.Add64)
+		r.recent.add(Digest(hash[:]))
+	}
 	r.config.Rules.Changed(key, from, to)
 }
 
@@ -109,7 +116,7 @@ func (r *Replica) digest(shard byte) Digest {
 	s := &r.shards[shard]
 	if s.unread {
 		s.unread = false
-		r.scanShard(shard, func(key, value []byte) { r.count(key, value, bits.Add64) })
+		r.scanShard(shard, func(key, value []byte) { r.count(key, r.hash(key, value), bits.Add64) })
 	}
 	return s.whole.digest()
 }

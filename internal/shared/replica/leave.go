@@ -52,7 +52,7 @@ func (p *Pull) confirm(shard byte, theirs Summary) {
 func (r *Replica) letGo(shard byte) {
 	var keys [][]byte
 	r.scanShard(shard, func(key, value []byte) {
-		r.config.Rules.Changed(key, value, nil)
+		r.change(key, value, nil)
 		keys = append(keys, slices.Clone(key))
 	})
 	r.config.Disk.Delete(keys)

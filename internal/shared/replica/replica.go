@@ -15,6 +15,7 @@ package replica
 
 import (
 	"bytes"
+	"hash/maphash"
 	"maps"
 	"slices"
 
@@ -37,6 +38,8 @@ type Config struct {
 	Disk  Disk
 	// Life is drawn at random for each run, so that peers notice a disk that was changed while they read it.
 	Life uint64
+	// Remembered records, or up to twice as many, are recognised without the disk, at about 20 bytes each.
+	Remembered int
 }
 
 // Replica is one node's part of the store.
@@ -49,6 +52,7 @@ type Replica struct {
 	floor   int64
 	lingers bool
 	scratch []byte
+	recent  recent
 	// told has each peer's last summary, which it need not send again.
 	told map[string][]Summary
 	// pulls counts those begun, and so orders them with other events. The first stale ones are from earlier editions.
@@ -78,7 +82,7 @@ type shard struct {
 
 // New starts a replica on any disk: its own, an old one or an empty one.
 func New(config Config, edition Edition) *Replica {
-	r := &Replica{limits: usualLimits, config: config}
+	r := &Replica{limits: usualLimits, config: config, recent: recent{room: config.Remembered, seed: maphash.MakeSeed()}}
 	for i := range r.shards {
 		s := &r.shards[i]
 		s.life = config.Life
@@ -194,11 +198,17 @@ func (r *Replica) Peers() (names []string) {
 func (r *Replica) Put(offers []Offer) { r.put(offers, false) }
 
 func (r *Replica) put(offers []Offer, pulled bool) {
-	writes, latest := make([]Record, 0, len(offers)), make(map[string][]byte, len(offers))
+	writes, latest := []Record(nil), map[string][]byte{}
 	for i := range offers {
 		o := &offers[i]
 		if o.checkKey(); o.Err != nil {
 			continue
+		}
+		if r.recent.room > 0 {
+			if o.Digest = r.recordDigest(o.Key, o.Value); r.recent.has(o.Digest) {
+				o.Remembered = true
+				continue
+			}
 		}
 		own, held := latest[string(o.Key)]
 		if !held && r.shards[o.Key[0]].mayHave(o.Key[1]) {
@@ -207,6 +217,7 @@ func (r *Replica) put(offers []Offer, pulled bool) {
 		switch {
 		case held:
 			if o.Value = r.config.Rules.Merge(own, o.Value); bytes.Equal(o.Value, own) {
+				r.recent.add(r.recordDigest(o.Key, own))
 				continue
 			}
 		case r.config.Rules.IsBelow(r.floor, o.Value):

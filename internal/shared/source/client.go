@@ -30,7 +30,7 @@ func NewClient(options ClientOptions) *http.Client {
 		dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(options.DialFrom, 0))
 	}
 	n := network{dial: dialer.DialContext, lookUp: net.DefaultResolver.LookupNetIP, proxy: http.ProxyFromEnvironment}
-	return &http.Client{Timeout: time.Minute, Transport: newTransport(n, options.UserAgent)}
+	return &http.Client{Transport: newTransport(n, options.UserAgent)}
 }
 
 var anonymousClient = sync.OnceValue(func() *http.Client { return NewClient(ClientOptions{}) })

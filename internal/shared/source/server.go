@@ -1,6 +1,7 @@
 package source
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +16,8 @@ import (
 
 const (
 	requestTimeout = 15 * time.Second
+	// tileBytes is the room made at once for a body, if that is longer or of unknown length.
+	tileBytes = 8 << 10
 	// One resource is requested up to attempts times, at doubling distances.
 	attempts   = 6
 	firstRetry = 20 * time.Millisecond
@@ -130,8 +133,9 @@ func (s *server) send(ctx context.Context, r request) (status int, a answer, err
 	}
 	defer response.Body.Close()
 	// Reading error pages too keeps the connection reusable.
-	body, err := io.ReadAll(io.LimitReader(response.Body, r.limit+1))
-	return response.StatusCode, answer{body: body, header: response.Header}, err
+	body := bytes.NewBuffer(make([]byte, 0, min(uint64(response.ContentLength), tileBytes)+bytes.MinRead))
+	_, err = body.ReadFrom(io.LimitReader(response.Body, r.limit+1))
+	return response.StatusCode, answer{body: body.Bytes(), header: response.Header}, err
 }
 
 // retryBudget lets good answers pay for the retries of senseless ones. A flaky

@@ -1,0 +1,68 @@
+package mirror
+
+import (
+	"bytes"
+	"errors"
+	"testing"
+
+	"keelstone.example/treepollen/internal/rig/simlog"
+)
+
+func (n *member) wantBridge(size int64) {
+	n.w.t.Helper()
+	if b, ok := n.BridgeFrom(size); !ok || b.From != n.w.log.Tree(size) || b.To != n.w.log.Tree(b.To.N) || b.Check() != nil {
+		n.w.t.Errorf("size %d has no sound bridge", size)
+	}
+}
+
+func TestOldTilesAreAskedForOnceAndStayOutOfTheStore(t *testing.T) {
+	inWorld(t, logURL, simlog.Config{Size: 1e9}, func(t *testing.T, w *world) {
+		auditor := w.start("auditor-0")
+		asked := len(w.hashRequests("auditor-0"))
+		for size := int64(5<<24 + 1); size <= 5<<24+tileWidth; size++ {
+			if err := auditor.Consult(t.Context(), w.log.Tree(size)); err != nil || auditor.knows(size) {
+				t.Fatalf("size %d is in the branch, or failed: %v", size, err)
+			}
+			auditor.wantBridge(size)
+		}
+		if err := auditor.Fetch(t.Context(), w.log.Tree(5<<24+7)); err != nil {
+			t.Fatal(err)
+		}
+		auditor.wantProvable(5<<24 + 7)
+		if uris := w.hashRequests("auditor-0")[asked:]; len(uris) != 3 {
+			t.Errorf("requests: %q", uris)
+		}
+	})
+}
+
+func TestTheSpoolForgetsItsOldestAndItsDamagedTiles(t *testing.T) {
+	s := newSpool(nil, 3)
+	slots := func(i byte) []byte { return bytes.Repeat([]byte{i}, tileWidth*hashSize) }
+	for i := range byte(5) {
+		s.put(slots(i))
+	}
+	damaged := s.get(slotsTile(slots(3)).hash(rootNode))
+	damaged[100]++
+	_, _ = s.file.WriteAt(damaged[:], 0)
+	for i, want := range []bool{false, false, true, false, true} {
+		got := s.get(slotsTile(slots(byte(i))).hash(rootNode))
+		if (got != nil) != want || want && !bytes.Equal(got.slots(), slots(byte(i))) {
+			t.Errorf("tile %d is wrong, or is there: %t", i, got != nil)
+		}
+	}
+}
+
+type fullFile struct{ memoryFile }
+
+func (*fullFile) WriteAt([]byte, int64) (int, error) { return 0, errors.New("no space left") }
+
+func TestWithoutRoomInTheSpoolTilesGoToTheStore(t *testing.T) {
+	inWorld(t, logURL, simlog.Config{Size: 1e9}, func(t *testing.T, w *world) {
+		auditor := w.start("auditor-0")
+		auditor.set.spool.file = new(fullFile)
+		if err := auditor.Consult(t.Context(), w.log.Tree(12345)); err != nil {
+			t.Fatal(err)
+		}
+		auditor.wantProvable(12345)
+	})
+}
