@@ -1,13 +1,18 @@
 // The signed directory, by the rules of docs/directory.md.
 
-import { fromBase64, toBase64, utf8 } from "./bytes.js";
-import { ed25519 } from "./keys.js";
+import { fromBase64, sha256, toBase64, toHex, utf8 } from "./bytes.js";
+import { isJoint, signedBy } from "./keepers.js";
 
 const SIGNATURE = "# treepollen directory signature: ", HANDOVER = "# treepollen keeper hand-over: ";
+const SHARDS = "\n[shards]\n";
 const MAX_HANDOVERS = 16;
 
-async function signedBy(key, message, signature) {
-  return (await (await ed25519(fromBase64(key))).verify(utf8(message), fromBase64(signature))) !== null;
+// A group's signature covers the shards through their hash.
+async function covered(body, signature) {
+  const at = body.indexOf(SHARDS);
+  if (at < 0 || !isJoint(signature)) return body;
+  const short = body.slice(0, at), hash = toHex(await sha256(utf8(body.slice(at + SHARDS.length))));
+  return short.includes(`\nshards_hash = '${hash}'\n`) ? short : body;
 }
 
 // A regular expression would take hours over a stranger's long run of spaces.
@@ -23,16 +28,17 @@ export async function openDirectory(signed, keeper) {
   if (!first.startsWith(SIGNATURE)) throw new Error("not a signed directory");
   for (const line of lines.filter((line) => line.startsWith(HANDOVER)).slice(0, MAX_HANDOVERS)) {
     const [from, to, signature] = line.slice(HANDOVER.length).split(" ");
-    if (from === keeper && (await signedBy(from, `treepollen keeper hand-over\n${to}`, signature))) keeper = to;
+    if (from === keeper && (await signedBy(from, `treepollen keeper hand-over\n${to}`, fromBase64(signature)))) keeper = to;
   }
   const body = lines.map((line) => (line[0] === "[" ? "\n" : "") + line + "\n").join("");
-  if (!(await signedBy(keeper, `treepollen directory\n${body}`, first.slice(SIGNATURE.length)))) {
-    throw new Error("the directory was changed after signing, or signed by another keeper");
+  const signature = fromBase64(first.slice(SIGNATURE.length));
+  if (!(await signedBy(keeper, `treepollen directory\n${await covered(body, signature)}`, signature))) {
+    throw new Error("the directory was changed after signing, or signed by another keeper or too few");
   }
   const { version, serial, quorum, log, node } = parseTables(lines);
   if (version !== 1n) throw new Error(`the directory has version ${version}, but this client reads version 1`);
   const withRole = (role) => node.filter((entry) => entry.role === role);
-  const tidy = `${SIGNATURE}${toBase64(fromBase64(first.slice(SIGNATURE.length)))}\n${body}`;
+  const tidy = `${SIGNATURE}${toBase64(signature)}\n${body}`;
   return { signed: tidy, keeper, serial, quorum: Number(quorum ?? 0), logs: log, relays: withRole("relay"), auditors: withRole("auditor") };
 }
 

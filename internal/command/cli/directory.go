@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"io"
 
 	"github.com/spf13/cobra"
 
@@ -23,7 +24,9 @@ func newDirectoryCommand() *cobra.Command {
   directory.toml   the source, to edit by hand
   directory        the latest signed edition
 
-"treepollen init" makes such a folder, and so does "treepollen directory init".`,
+"treepollen init" makes such a folder, and so does "treepollen directory init".
+Where several keepers must sign, each has a folder, and they use propose, review,
+approve and pull in place of sign.`,
 		Example: `  cat entry.toml >> net/directory.toml
   treepollen directory sign --dir net
   treepollen directory push --dir net http://127.0.0.1:7000`,
@@ -38,6 +41,11 @@ func newDirectoryCommand() *cobra.Command {
 		newDirectoryPolicyCommand(&keeper),
 		newDirectoryPushCommand(&keeper),
 		newDirectoryHandoverCommand(&keeper),
+		newDirectoryProposeCommand(&keeper),
+		newDirectoryReviewCommand(&keeper),
+		newDirectoryApproveCommand(&keeper),
+		newDirectoryPullCommand(&keeper),
+		newDirectoryKeyCommand(&keeper),
 	)
 	return cmd
 }
@@ -87,15 +95,28 @@ to remove more than two relays or two auditors in one edition, or to reorder the
 			if err != nil {
 				return err
 			}
-			for _, change := range changes {
-				fmt.Fprintln(cmd.OutOrStdout(), plaintext.Escape(change))
-			}
-			fmt.Fprintf(cmd.OutOrStdout(), "Signed %s.\n", describeDirectory(d))
-			printRisks(cmd.OutOrStdout(), d)
-			warnOfFewRelays(cmd.ErrOrStderr(), len(d.Relays()))
+			printLines(cmd.OutOrStdout(), changes)
+			printSigned(cmd, d)
 			return nil
 		},
 	}
-	cmd.Flags().BoolVar(&force, "force", false, "sign a change that may lose acknowledged heads")
+	addSigningFlags(cmd, keeper, &force)
 	return cmd
+}
+
+func addSigningFlags(cmd *cobra.Command, keeper *nodedir.Keeper, force *bool) {
+	cmd.Flags().BoolVar(force, "force", false, "sign a change that may lose acknowledged heads")
+	cmd.Flags().BoolVar(&keeper.TakeUnsigned, "unsigned", false, "take new entries that their own keys have not signed")
+}
+
+func printLines(out io.Writer, lines []string) {
+	for _, line := range lines {
+		fmt.Fprintln(out, plaintext.Escape(line))
+	}
+}
+
+func printSigned(cmd *cobra.Command, d *directory.Directory) {
+	fmt.Fprintf(cmd.OutOrStdout(), "Signed %s.\n", describeDirectory(d))
+	printRisks(cmd.OutOrStdout(), d)
+	warnOfFewRelays(cmd.ErrOrStderr(), len(d.Relays()))
 }

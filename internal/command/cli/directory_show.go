@@ -40,7 +40,7 @@ may be the keeper's folder or a node's.`,
 			if err != nil {
 				return err
 			}
-			printDirectory(cmd.OutOrStdout(), d, key)
+			printDirectory(cmd.OutOrStdout(), d)
 			return nil
 		},
 	}
@@ -56,11 +56,7 @@ func findKeeperKey(keeper nodedir.Keeper, text string) (ed25519.PublicKey, error
 		config, err := nodedir.LoadConfig(keeper.Dir)
 		return config.Keeper, err
 	}
-	key, err := keeper.Key()
-	if err != nil {
-		return nil, err
-	}
-	return nodedir.Public(key), nil
+	return keeper.Signer()
 }
 
 func isNodeFolder(dir string) bool {
@@ -119,9 +115,13 @@ func printRisks(out io.Writer, d *directory.Directory) {
 	}
 }
 
-func printDirectory(out io.Writer, d *directory.Directory, keeper ed25519.PublicKey) {
+func printDirectory(out io.Writer, d *directory.Directory) {
 	sizes := custody.SizesFor(len(d.Relays()))
-	fmt.Fprintf(out, "%s\nkeeper:  %s\nquorum:  %d\ntiming:  %v\n", describeDirectory(d), directory.FormatKey(keeper), d.Quorum(), d.Timing())
+	fmt.Fprintf(out, "%s\nkeeper:  %s\n", describeDirectory(d), directory.FormatKey(d.Keeper()))
+	if group := d.Keepers(); !group.IsZero() {
+		fmt.Fprintf(out, "  which stands for any %d of:\n  %s\n", group.Needed, strings.Join(group.Members, "\n  "))
+	}
+	fmt.Fprintf(out, "quorum:  %d\ntiming:  %v\n", d.Quorum(), d.Timing())
 	fmt.Fprintf(out, "custody: %d copies beside the relay's own; it takes %d to open one\n\n", sizes.Copies, sizes.Threshold)
 	var logs, nodes [][]any
 	for _, log := range d.Logs().All() {

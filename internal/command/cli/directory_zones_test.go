@@ -67,8 +67,9 @@ func TestAnEditionFromAnOldBackupIsNotPushedOverTheLaterPlaces(t *testing.T) {
 	backup := must.Get(os.ReadFile(edition))
 	sign()
 	for i := range 3 {
-		joiner := directory.Node{Name: fmt.Sprint("new-", i), Role: directory.Relay, Key: nodedir.Public(nodedir.NewKey()), Addr: fmt.Sprint("127.0.0.1:", i+1)}
-		appendToSource(dir, string(must.Get(joiner.Source())))
+		key := nodedir.NewKey()
+		joiner := directory.Node{Name: fmt.Sprint("new-", i), Role: directory.Relay, Key: nodedir.Public(key), Addr: fmt.Sprint("127.0.0.1:", i+1)}
+		appendToSource(dir, string(must.Get(joiner.SignedSource(key, nil))))
 	}
 	sign()
 	live := directory.NewLive(must.Get(nodedir.ReadDirectory(edition, keeper)), nil)

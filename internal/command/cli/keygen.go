@@ -100,10 +100,9 @@ func (f *keygenFlags) write(dir string) (entry []byte, err error) {
 	}
 	f.config.Name, f.config.Listen = f.node.Name, cmp.Or(f.config.Listen, "127.0.0.1:7000")
 	f.config.PeerListen = cmp.Or(f.config.PeerListen, listenAddrFor(f.node.Addr))
-	if entry, err = f.node.Source(); err != nil {
+	if entry, err = f.node.SignedSource(key, nil); err != nil {
 		return nil, err
 	}
-	entry = append([]byte("\n"), entry...) // so that it can be appended to any file
 	if err := nodedir.Complete(dir, f.config, key); err != nil {
 		return nil, err
 	}

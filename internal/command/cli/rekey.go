@@ -31,11 +31,10 @@ under its old key until the directory lists the new one, and then switches by it
 			if err != nil {
 				return err
 			}
-			entry, err := node.Source()
+			entry, err := node.SignedSource(folder.Key, folder.OldKey)
 			if err != nil {
 				return err
 			}
-			entry = append([]byte("\n"), entry...)
 			if err := safefile.Replace(folder.Path(entryFile), entry, 0o644); err != nil {
 				return err
 			}

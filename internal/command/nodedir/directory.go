@@ -37,6 +37,11 @@ func (f *Folder) Directory(log *slog.Logger) (*directory.Directory, error) {
 		}
 		return given, nil
 	case given.Serial() > saved.Serial():
+		// The pinned key may have handed over since, and then counts no more than it does while the node runs.
+		if !given.IsKeptAfter(saved) {
+			log.Warn("ignoring the directory file: a former keeper signed it")
+			return saved, nil
+		}
 		return given, nil
 	default:
 		return saved, nil

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/safefile"
+	"keelstone.example/treepollen/internal/machine/tomlfile"
 	"keelstone.example/treepollen/internal/shared/directory"
 )
 
@@ -21,18 +22,22 @@ const (
 )
 
 // Keeper is the folder of whoever keeps a network's directory.
-type Keeper struct{ Dir string }
+type Keeper struct {
+	Dir string
+	// TakeUnsigned admits new entries that their own keys have not signed.
+	TakeUnsigned bool
+	// Instead lets the keeper approve a proposal in place of one that was given up.
+	Instead bool
+}
 
 func (k Keeper) path(name string) string { return filepath.Join(k.Dir, name) }
 
 // Create writes the keeper's key and the first source. It overwrites nothing.
 func (k Keeper) Create(key ed25519.PrivateKey, spec directory.Spec) error {
-	spec.Timing = spec.Timing.WithDefaults()
-	source, err := spec.Source()
+	source, err := firstSource(spec)
 	if err != nil {
 		return err
 	}
-	source = append([]byte("# After a change, run \"treepollen directory sign\" in this folder.\n"), source...)
 	if err := refuseExisting(k.Dir, KeeperKeyFile, SourceFile, DirectoryFile); err != nil {
 		return err
 	}
@@ -49,6 +54,12 @@ func (k Keeper) Create(key ed25519.PrivateKey, spec directory.Spec) error {
 	return nil
 }
 
+func firstSource(spec directory.Spec) ([]byte, error) {
+	spec.Timing = spec.Timing.WithDefaults()
+	source, err := spec.Source()
+	return append([]byte("# After a change, run \"treepollen directory sign\" in this folder.\n"), source...), err
+}
+
 // Key reads the keeper's private key.
 func (k Keeper) Key() (ed25519.PrivateKey, error) {
 	key, err := ReadKey(k.path(KeeperKeyFile))
@@ -58,48 +69,132 @@ func (k Keeper) Key() (ed25519.PrivateKey, error) {
 	return key, err
 }
 
-// Sign makes the source the next edition, and lists what changed. Without
-// force it refuses a change that could lose acknowledged heads.
-func (k Keeper) Sign(force bool) (*directory.Directory, []string, error) {
+// Signer is the key that the folder's edition verifies under: that of the group which it names,
+// or the one that it was pulled under, or else the keeper's own.
+func (k Keeper) Signer() (ed25519.PublicKey, error) {
 	key, err := k.Key()
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	// Two editions under one serial would split the network.
+	signed, _ := ReadFile(k.path(DirectoryFile)) // Whoever opens the edition hears of an error.
+	if group, ok := directory.ClaimedGroup(signed); ok {
+		return group, nil
+	}
+	if pinned, err := ReadFile(k.path(pinnedFile)); err == nil {
+		return directory.ParseKey(string(pinned))
+	}
+	return Public(key), nil
+}
+
+// Group reads the keepers that the source names.
+func (k Keeper) Group() (directory.Group, error) {
+	source, err := ReadFile(k.path(SourceFile))
+	if err != nil {
+		return directory.Group{}, err
+	}
+	return directory.GroupIn(k.path(SourceFile), source)
+}
+
+// edition is nil if the folder has none yet.
+func (k Keeper) edition() (*directory.Directory, error) {
+	signer, err := k.Signer()
+	if err != nil {
+		return nil, err
+	}
+	d, err := ReadDirectory(k.path(DirectoryFile), signer)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
+	return d, err
+}
+
+// locked runs work with the folder's key and edition, one process at a time: two editions under one serial would split the network.
+func (k Keeper) locked(work func(key ed25519.PrivateKey, own *directory.Directory) error) error {
+	key, err := k.Key()
+	if err != nil {
+		return err
+	}
 	held, err := lock(k.Dir, "another process is signing")
 	if err != nil {
-		return nil, nil, err
+		return err
 	}
 	defer held.Close()
 	safefile.RemoveDrafts(k.path(DirectoryFile))
-	source, err := ReadFile(k.path(SourceFile))
+	own, err := k.edition()
+	if err != nil {
+		return err
+	}
+	return work(key, own)
+}
+
+// source reads the source, and verifies the entries that are new since last, which may be nil.
+func (k Keeper) source(last *directory.Directory) (spec directory.Spec, source []byte, err error) {
+	if source, err = ReadFile(k.path(SourceFile)); err != nil {
+		return spec, nil, err
+	}
+	if spec, err = directory.ParseSource(k.path(SourceFile), source); err != nil {
+		return spec, nil, err
+	}
+	listed := directory.ListedBefore(source, spec)
+	if last != nil {
+		listed = last.Spec().Nodes
+	}
+	if err := spec.CheckApplicants(listed, k.TakeUnsigned); err != nil {
+		return spec, nil, tomlfile.New(k.path(SourceFile), source).Locate(withUnsignedHint(err))
+	}
+	return spec, source, nil
+}
+
+func withUnsignedHint(err error) error {
+	if errors.Is(err, directory.ErrUnsignedEntry) {
+		return fmt.Errorf("%w (--unsigned takes it all the same)", err)
+	}
+	return err
+}
+
+func unlessForced(err error, force bool) error {
+	if err == nil || force {
+		return nil
+	}
+	return fmt.Errorf("%w (--force signs it all the same)", err)
+}
+
+// Sign makes the source the next edition, and lists what changed. Without
+// force it refuses a change that could lose acknowledged heads.
+func (k Keeper) Sign(force bool) (next *directory.Directory, changes []string, err error) {
+	err = k.locked(func(key ed25519.PrivateKey, old *directory.Directory) error {
+		next, changes, err = k.sign(key, old, force)
+		return err
+	})
+	return next, changes, err
+}
+
+func (k Keeper) sign(key ed25519.PrivateKey, old *directory.Directory, force bool) (*directory.Directory, []string, error) {
+	if old != nil && !old.Keepers().IsZero() {
+		return nil, nil, directory.ErrSeveralKeepers
+	}
+	spec, source, err := k.source(old)
 	if err != nil {
 		return nil, nil, err
 	}
-	spec, err := directory.ParseSource(k.path(SourceFile), source)
-	if err != nil {
-		return nil, nil, err
-	}
-	old, err := ReadDirectory(k.path(DirectoryFile), Public(key))
-	if err == nil {
-		spec.Serial = max(spec.Serial, old.Serial()+1)
-		spec.Former = append(old.KnownKeys(), spec.Former...)
-		spec.Placement = old.Spec().Placement
-	} else if !errors.Is(err, fs.ErrNotExist) {
-		return nil, nil, err
+	if old != nil {
+		spec = spec.After(old)
 	}
 	next, err := directory.SignAt(spec, key, time.Now())
 	if err != nil {
 		return nil, nil, err
 	}
 	var changes []string
+	if old != nil && !next.IsKeptAfter(old) {
+		return nil, nil, fmt.Errorf("the keeper of directory %d, %s, has not handed over to you", old.Serial(), directory.FormatKey(old.Keeper()))
+	}
 	if old != nil {
 		changes, err = directory.Changes(old, next), directory.CheckStep(old, next)
 	} else {
 		err = directory.CheckFirstStep(source, next)
 	}
-	if err = cmp.Or(err, k.checkStart(spec)); err != nil && !force {
-		return nil, nil, fmt.Errorf("%w (--force signs it all the same)", err)
+	if err := unlessForced(cmp.Or(err, k.checkStart(spec)), force); err != nil {
+		return nil, nil, err
 	}
 	return next, changes, safefile.Replace(k.path(DirectoryFile), next.Bytes(), 0o644)
 }
@@ -119,7 +214,11 @@ func (k Keeper) HandOver(next ed25519.PublicKey) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	d, err := ReadDirectory(k.path(DirectoryFile), Public(key))
+	signer, err := k.Signer()
+	if err != nil {
+		return nil, err
+	}
+	d, err := ReadDirectory(k.path(DirectoryFile), signer)
 	if err != nil {
 		return nil, err
 	}

@@ -109,6 +109,7 @@ func InitNetwork(network Network) ([]Member, error) {
 			Name: p.Name, Role: p.Role, Key: Public(keys[i]), Zone: p.Zone,
 			Addr: cmp.Or(p.Addr, p.PeerListen), URL: cmp.Or(p.URL, "http://"+p.Listen),
 		}
+		spec.SetEntrySignature(node.Name, node.SignEntry(keys[i], nil))
 		member := Member{Name: p.Name, Role: p.Role, URL: node.URL, Zone: p.Zone, Dir: filepath.Join(dir, p.Name)}
 		if p.MetricsListen != "" {
 			member.Metrics = "http://" + p.MetricsListen + "/metrics"
@@ -122,7 +123,7 @@ func InitNetwork(network Network) ([]Member, error) {
 	if err := refuseExisting(dir, names...); err != nil {
 		return nil, err
 	}
-	if err := (Keeper{dir}).Create(keeper, spec); err != nil {
+	if err := (Keeper{Dir: dir}).Create(keeper, spec); err != nil {
 		return nil, err
 	}
 	if err := network.write(d, Public(keeper), keys); err != nil {

@@ -173,15 +173,17 @@ func lock(path, whenBusy string) (io.Closer, error) {
 
 // ReadFile reads a settings, key or directory file. It refuses one that is
 // larger than any of those can be.
-func ReadFile(path string) ([]byte, error) {
+func ReadFile(path string) ([]byte, error) { return readUpTo(path, directory.MaxSize) }
+
+func readUpTo(path string, limit int) ([]byte, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	data, err := io.ReadAll(io.LimitReader(file, directory.MaxSize+1))
-	if len(data) > directory.MaxSize {
-		return nil, fmt.Errorf("%s: larger than the limit of %d bytes", path, directory.MaxSize)
+	data, err := io.ReadAll(io.LimitReader(file, int64(limit)+1))
+	if len(data) > limit {
+		return nil, fmt.Errorf("%s: larger than the limit of %d bytes", path, limit)
 	}
 	return data, err
 }

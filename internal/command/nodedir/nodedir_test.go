@@ -67,7 +67,7 @@ func TestStartsFromTheNewestGoodDirectory(t *testing.T) {
 	folder := must.Get(Load(must.Get(InitNetwork(network))[0].Dir))
 	defer must.Get(folder.Claim()).Close()
 	sign := func() []byte {
-		d, _, err := Keeper{network.Dir}.Sign(false)
+		d, _, err := Keeper{Dir: network.Dir}.Sign(false)
 		must.Do(err)
 		return d.Bytes()
 	}
@@ -96,7 +96,7 @@ func TestOneClaimAtATime(t *testing.T) {
 }
 
 func TestKeeperSignsARiskyStepOnlyByForce(t *testing.T) {
-	keeper := Keeper{t.TempDir()}
+	keeper := Keeper{Dir: t.TempDir()}
 	must.Get(InitNetwork(networkIn(keeper.Dir)))
 	source := must.Get(os.ReadFile(keeper.path(SourceFile)))
 	must.Do(os.WriteFile(keeper.path(SourceFile), append([]byte("salt = 'new'\n"), source...), 0o644))

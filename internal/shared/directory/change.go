@@ -4,12 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"reflect"
 	"slices"
 	"strconv"
 	"strings"
-
-	"keelstone.example/treepollen/head"
 )
 
 // maxRemoved is the number of crashes that an acknowledged head survives.
@@ -129,48 +126,4 @@ func removed(old, next *Directory) nameSet {
 		}
 	}
 	return gone
-}
-
-// Changes describes how next differs from old, one line for each difference.
-func Changes(old, next *Directory) []string {
-	settings := func(d *Directory) []any { return []any{d.Salt(), d.Quorum(), d.Timing()} }
-	var changes []string
-	for i, name := range []string{"salt", "quorum", "timing"} {
-		if settings(old)[i] != settings(next)[i] {
-			changes = append(changes, fmt.Sprintf("changed %s to %v", name, settings(next)[i]))
-		}
-	}
-	// An applicant's entry can bring one into the source.
-	known := old.KnownKeys()
-	for _, key := range next.spec.Former {
-		if !slices.Contains(known, key) {
-			changes = append(changes, "added a former key of log "+key.Origin)
-		}
-	}
-	return slices.Concat(changes,
-		differences(old.spec.Logs, next.spec.Logs, func(log head.LogConfig) string { return "log " + log.Origin }),
-		differences(old.spec.Nodes, next.spec.Nodes, func(node Node) string { return string(node.Role) + " " + node.Name }),
-	)
-}
-
-func differences[Entry any](old, next []Entry, label func(Entry) string) []string {
-	gone := make(map[string]Entry, len(old))
-	for _, entry := range old {
-		gone[label(entry)] = entry
-	}
-	var lines []string
-	for _, entry := range next {
-		if before, ok := gone[label(entry)]; !ok {
-			lines = append(lines, "added "+label(entry))
-		} else if !reflect.DeepEqual(before, entry) {
-			lines = append(lines, "changed "+label(entry))
-		}
-		delete(gone, label(entry))
-	}
-	for _, entry := range old {
-		if _, ok := gone[label(entry)]; ok {
-			lines = append(lines, "removed "+label(entry))
-		}
-	}
-	return lines
 }

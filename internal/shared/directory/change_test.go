@@ -3,13 +3,13 @@ package directory_test
 import (
 	"bytes"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
 
-	"keelstone.example/treepollen/internal/machine/host/hosttest"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/shared/directory"
 )
@@ -17,17 +17,17 @@ import (
 func withAuditors(spec directory.Spec, first, last int) directory.Spec {
 	spec.Nodes = nil
 	for i := range 3 {
-		spec.Nodes = append(spec.Nodes, hosttest.Node(fmt.Sprint("relay-", i), directory.Relay))
+		spec.Nodes = append(spec.Nodes, nodeNamed(fmt.Sprint("relay-", i), directory.Relay))
 	}
 	for i := first; i <= last; i++ {
-		spec.Nodes = append(spec.Nodes, hosttest.Node(fmt.Sprint("auditor-", i), directory.Auditor))
+		spec.Nodes = append(spec.Nodes, nodeNamed(fmt.Sprint("auditor-", i), directory.Auditor))
 	}
 	return spec
 }
 
 func TestAStepRemovesAtMostTwoAuditors(t *testing.T) {
 	from := func(first int) *directory.Directory {
-		return must.Get(directory.Sign(withAuditors(directory.Spec{}, first, 6), hosttest.Key("keeper")))
+		return must.Get(directory.Sign(withAuditors(directory.Spec{}, first, 6), keyNamed("keeper")))
 	}
 	if two, three := directory.CheckStep(from(1), from(3)), directory.CheckStep(from(1), from(4)); two != nil || three == nil {
 		t.Errorf("removing two: %v; removing three: %v", two, three)
@@ -36,7 +36,7 @@ func TestAStepRemovesAtMostTwoAuditors(t *testing.T) {
 
 func TestAStepDoesNotGoBelowThreeAuditors(t *testing.T) {
 	upTo := func(last int) *directory.Directory {
-		return must.Get(directory.Sign(withAuditors(directory.Spec{}, 1, last), hosttest.Key("keeper")))
+		return must.Get(directory.Sign(withAuditors(directory.Spec{}, 1, last), keyNamed("keeper")))
 	}
 	for step, safe := range map[[2]int]bool{{4, 3}: true, {4, 2}: false, {3, 2}: false, {3, 1}: false, {2, 1}: true} {
 		if err := directory.CheckStep(upTo(step[0]), upTo(step[1])); (err == nil) != safe {
@@ -46,13 +46,13 @@ func TestAStepDoesNotGoBelowThreeAuditors(t *testing.T) {
 }
 
 func TestBelowThreeAuditorsAStepDoesNotBothAddManyRelaysAndRemoveAnAuditor(t *testing.T) {
-	old := must.Get(directory.Sign(withAuditors(directory.Spec{}, 1, 1), hosttest.Key("keeper")))
+	old := must.Get(directory.Sign(withAuditors(directory.Spec{}, 1, 1), keyNamed("keeper")))
 	for auditor, safe := range map[int]bool{1: true, 2: false} {
 		next := withAuditors(directory.Spec{}, auditor, auditor)
 		for i := range 8 {
-			next.Nodes = append(next.Nodes, hosttest.Node(fmt.Sprint("new-", i), directory.Relay))
+			next.Nodes = append(next.Nodes, nodeNamed(fmt.Sprint("new-", i), directory.Relay))
 		}
-		if err := directory.CheckStep(old, must.Get(directory.Sign(next, hosttest.Key("keeper")))); (err == nil) != safe {
+		if err := directory.CheckStep(old, must.Get(directory.Sign(next, keyNamed("keeper")))); (err == nil) != safe {
 			t.Errorf("with auditor %d: %v", auditor, err)
 		}
 	}
@@ -65,9 +65,9 @@ func TestBelowThreeAuditorsAStepRemovesAtMostTwoNodes(t *testing.T) {
 	}{{1, 1, true}, {1, 2, false}, {2, 0, true}, {2, 1, false}} {
 		old, next := withAuditors(directory.Spec{}, 1, c.auditors), withAuditors(directory.Spec{}, 5, 7)
 		for i := range c.relays {
-			next.Nodes[i] = hosttest.Node(fmt.Sprint("new-", i), directory.Relay)
+			next.Nodes[i] = nodeNamed(fmt.Sprint("new-", i), directory.Relay)
 		}
-		err := directory.CheckStep(must.Get(directory.Sign(old, hosttest.Key("keeper"))), must.Get(directory.Sign(next, hosttest.Key("keeper"))))
+		err := directory.CheckStep(must.Get(directory.Sign(old, keyNamed("keeper"))), must.Get(directory.Sign(next, keyNamed("keeper"))))
 		if (err == nil) != c.safe {
 			t.Errorf("replacing %+v: %v", c, err)
 		}
@@ -75,7 +75,7 @@ func TestBelowThreeAuditorsAStepRemovesAtMostTwoNodes(t *testing.T) {
 }
 
 func TestAChangeOfKeeperKeepsOnlyAChosenQuorum(t *testing.T) {
-	old, next := hosttest.Key("old"), hosttest.Key("next")
+	old, next := keyNamed("old"), keyNamed("next")
 	for chosen, want := range map[int]int{0: 3, 1: 1} {
 		d := must.Get(directory.Sign(withAuditors(directory.Spec{Quorum: chosen}, 1, 1), old))
 		for how, source := range map[string][]byte{
@@ -92,7 +92,7 @@ func TestAChangeOfKeeperKeepsOnlyAChosenQuorum(t *testing.T) {
 
 func TestTwoEditionsUnderOneSerial(t *testing.T) {
 	sign := func(serial uint64, auditors int, at time.Time) *directory.Directory {
-		return must.Get(directory.SignAt(withAuditors(directory.Spec{Serial: serial}, 1, auditors), hosttest.Key("keeper"), at))
+		return must.Get(directory.SignAt(withAuditors(directory.Spec{Serial: serial}, 1, auditors), keyNamed("keeper"), at))
 	}
 	agree := func(a, b *directory.Live) error {
 		err := errors.Join(a.Settle(b.Get().Bytes()), b.Settle(a.Get().Bytes()))
@@ -128,4 +128,15 @@ func TestTwoEditionsUnderOneSerial(t *testing.T) {
 	if err := agree(a, b); err != nil {
 		t.Errorf("after the next edition: %v", err)
 	}
+}
+
+// hosttest has these two, but whatever this package's tests import ends up in the go.sum of the client's users.
+func keyNamed(name string) ed25519.PrivateKey {
+	seed := sha256.Sum256([]byte(name))
+	return ed25519.NewKeyFromSeed(seed[:])
+}
+
+func nodeNamed(name string, role directory.Role) directory.Node {
+	key := ed25519.PublicKey(keyNamed(name)[ed25519.SeedSize:])
+	return directory.Node{Name: name, Role: role, Key: key, Addr: name + ".test:1", URL: "http://" + name + ".test"}
 }

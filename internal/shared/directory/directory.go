@@ -2,7 +2,7 @@
 // and the timing that they share.
 //
 // The directory is a TOML file with a serial number, signed by one key, the
-// keeper's. Nodes pin that key, so the file can travel through anyone: a node
+// keeper's or a [Group]'s. Nodes pin that key, so the file can travel through anyone: a node
 // takes it only if the signature holds and the serial is higher than its own.
 //
 // Signing gives each new node a place on a ring, from which relays take their
@@ -11,6 +11,7 @@
 package directory
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"slices"
 	"sync"
@@ -53,6 +54,10 @@ type Spec struct {
 	Timing Timing
 	Logs   []head.LogConfig
 	Nodes  []Node
+
+	Keepers Group // zero if one keeper signs
+	// EntrySignatures, by node name, are in a source only.
+	EntrySignatures map[string]EntrySignature
 
 	Handovers []string  // from earlier keepers to the present one, oldest first
 	Former    []LogKey  // of earlier editions; signing drops those that are listed
@@ -133,6 +138,17 @@ func (d *Directory) Short() []byte { return d.short }
 
 // Keeper is the key that signed this edition: the pinned one, or one that it handed over to.
 func (d *Directory) Keeper() ed25519.PublicKey { return d.keeper }
+
+// Keepers is the group that signed this edition, or zero. Do not modify the result.
+func (d *Directory) Keepers() Group { return d.spec.Keepers }
+
+// Content is the file without its signature, which differs by which keepers of a group gave it.
+func (d *Directory) Content() []byte { return content(d.signed) }
+
+// SameEdition reports whether the two differ at most in their signers, or in that one is the short form.
+func (d *Directory) SameEdition(other *Directory) bool {
+	return d.keeper.Equal(other.keeper) && bytes.Equal(content(d.short), content(other.short))
+}
 
 // Spec returns a copy of the content, with the defaults filled in.
 func (d *Directory) Spec() Spec {

@@ -23,20 +23,45 @@ const (
 // HandOver returns the source of the edition after d, for the keeper with the key next to sign.
 func (d *Directory) HandOver(keeper ed25519.PrivateKey, next ed25519.PublicKey) (Spec, error) {
 	switch {
+	case !d.Keepers().IsZero():
+		return Spec{}, ErrSeveralKeepers
 	case !d.keeper.Equal(keeper.Public()):
 		return Spec{}, errors.New("only the keeper who signed the directory can hand it over")
-	case d.keeper.Equal(next) || slices.ContainsFunc(d.spec.Handovers, func(line string) bool { return strings.HasPrefix(line, FormatKey(next)) }):
+	case d.keeper.Equal(next) || d.wasKeptBy(next):
 		return Spec{}, errors.New("that key has kept the directory already; the next keeper needs a new one")
 	}
-	signature := ed25519.Sign(keeper, []byte(handoverContext+FormatKey(next)))
+	signature := ed25519.Sign(keeper, handoverMessage(next))
 	spec := d.Spec()
 	if d.quorumIsDefault {
 		spec.Quorum = 0
 	}
 	spec.Serial++
 	spec.Former = d.KnownKeys()
-	spec.Handovers = append(spec.Handovers, FormatKey(d.keeper)+" "+FormatKey(next)+" "+base64.StdEncoding.EncodeToString(signature))
+	spec.Handovers = append(spec.Handovers, handoverLine(d.keeper, next, signature))
 	return spec, nil
+}
+
+// wasKeptBy reports whether key has handed over. If it came back, its old hand-over would count again.
+func (d *Directory) wasKeptBy(key ed25519.PublicKey) bool {
+	return slices.ContainsFunc(d.spec.Handovers, func(line string) bool { return strings.HasPrefix(line, FormatKey(key)) })
+}
+
+// IsKeptAfter reports whether d has old's keeper, or a hand-over from that one.
+func (d *Directory) IsKeptAfter(old *Directory) bool {
+	return successor(old.keeper, d.spec.Handovers).Equal(d.keeper)
+}
+
+func handoverMessage(to ed25519.PublicKey) []byte { return []byte(handoverContext + FormatKey(to)) }
+
+func handoverLine(from, to ed25519.PublicKey, signature []byte) string {
+	return FormatKey(from) + " " + FormatKey(to) + " " + base64.StdEncoding.EncodeToString(signature)
+}
+
+func handoverComments(handovers ...string) (comments []byte) {
+	for _, line := range handovers {
+		comments = append(comments, handoverPrefix+line+"\n"...)
+	}
+	return comments
 }
 
 func handoversIn(file []byte) (handovers []string) {
@@ -55,7 +80,7 @@ func successor(keeper ed25519.PublicKey, handovers []string) ed25519.PublicKey {
 		to, encoded, _ := strings.Cut(rest, " ")
 		next, keyErr := ParseKey(to)
 		signature, err := base64.StdEncoding.DecodeString(encoded)
-		if ok && keyErr == nil && err == nil && ed25519.Verify(keeper, []byte(handoverContext+to), signature) {
+		if ok && keyErr == nil && err == nil && checkSignature(keeper, handoverMessage(next), signature) == nil {
 			keeper = next
 		}
 	}

@@ -73,7 +73,7 @@ func (l *Live) take(data []byte, onRival func(old, next *Directory) error) error
 	if !keeper.Equal(old.directory.Keeper()) {
 		return fmt.Errorf("%w: the keeper has just changed", ErrNotNewer)
 	}
-	if old.directory.IsWhole() && !next.IsWhole() && next.Serial() >= old.directory.Serial() && !bytes.Equal(next.short, old.directory.short) {
+	if old.directory.IsWhole() && !next.IsWhole() && next.Serial() >= old.directory.Serial() && !next.SameEdition(old.directory) {
 		return ErrShort
 	}
 	if err := checkSuccessor(old.directory, next, onRival); err != nil {
@@ -96,7 +96,7 @@ func (l *Live) take(data []byte, onRival func(old, next *Directory) error) error
 }
 
 func checkSuccessor(old, next *Directory, onRival func(old, next *Directory) error) error {
-	same := bytes.Equal(next.short, old.short)
+	same := next.SameEdition(old)
 	switch {
 	case next.Serial() > old.Serial(), same && len(next.signed) > len(old.signed):
 		return nil

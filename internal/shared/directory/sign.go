@@ -3,14 +3,17 @@ package directory
 import (
 	"bytes"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
 
 	"keelstone.example/treepollen/internal/machine/tomlfile"
+	"keelstone.example/treepollen/internal/shared/placement"
 )
 
 // MaxSize is the largest signed file, chosen to fit in one message to a peer.
@@ -27,6 +30,9 @@ var (
 	ErrBadSignature = errors.New("bad signature: the file was changed after signing, or signed by another keeper")
 	ErrTooLarge     = fmt.Errorf("a directory may not be larger than %d bytes", MaxSize)
 )
+
+// ErrSeveralKeepers refuses one keeper what takes a [Proposal].
+var ErrSeveralKeepers = errors.New(`this directory names several keepers, so every change, also of keepers, begins with "directory propose"`)
 
 // An UnreadableError is an edition that the keeper has signed, but that this release cannot use.
 type UnreadableError struct {
@@ -45,22 +51,15 @@ func Sign(spec Spec, keeper ed25519.PrivateKey) (*Directory, error) {
 // SignAt is Sign with a time, by which nodes choose between two editions under one serial.
 func SignAt(spec Spec, keeper ed25519.PrivateKey, now time.Time) (*Directory, error) {
 	public, _ := keeper.Public().(ed25519.PublicKey)
-	chosen := spec.Quorum != 0
-	spec = spec.withDefaults(public)
-	if _, err := spec.validate(); err != nil {
+	if !spec.Keepers.IsZero() {
+		return nil, ErrSeveralKeepers
+	}
+	doc, err := spec.draft(public, func(s Spec) placement.Lot { return s.lot(keeper) }, now)
+	if err != nil {
 		return nil, err
 	}
 	if err := checkHandovers(spec.Handovers, public); err != nil {
 		return nil, err
-	}
-	spec.Former = spec.usableFormer()
-	spec.Placement = spec.placed(spec.lot(keeper))
-	doc := spec.document()
-	if !chosen {
-		doc.DefaultQuorum = spec.Quorum
-	}
-	if !now.IsZero() {
-		doc.SignedAt = now.UTC().Format(time.RFC3339Nano)
 	}
 	signed, err := doc.sign(spec.Handovers, keeper)
 	if err != nil {
@@ -72,6 +71,25 @@ func SignAt(spec Spec, keeper ed25519.PrivateKey, now time.Time) (*Directory, er
 	}
 	d.spec.Predictable = spec.Predictable
 	return d, nil
+}
+
+// draft validates s, fills in its defaults and places its nodes.
+func (s Spec) draft(keeper ed25519.PublicKey, lotFor func(Spec) placement.Lot, now time.Time) (*document, error) {
+	chosen := s.Quorum != 0
+	s = s.withDefaults(keeper)
+	if _, err := s.validate(); err != nil {
+		return nil, err
+	}
+	s.Former, s.EntrySignatures = s.usableFormer(), nil
+	s.Placement = s.placed(lotFor(s))
+	doc := s.document()
+	if !chosen {
+		doc.DefaultQuorum = s.Quorum
+	}
+	if !now.IsZero() {
+		doc.SignedAt = now.UTC().Format(time.RFC3339Nano)
+	}
+	return doc, nil
 }
 
 // sign signs the short form, and then the whole with that signature in it.
@@ -89,10 +107,31 @@ func (doc *document) sign(handovers []string, keeper ed25519.PrivateKey) ([]byte
 	return append(signatureLine(ed25519.Sign(keeper, signedMessage(tidy(body)))), tidy(body)...), nil
 }
 
-func shortForm(signed []byte, signature string) []byte {
+func content(signed []byte) []byte {
 	_, body, _ := bytes.Cut(signed, []byte("\n"))
-	body, _, _ = bytes.Cut(body, []byte(shardsHeading))
-	return append([]byte(signaturePrefix+signature+"\n"), body...)
+	return body
+}
+
+// shortForm keeps the file's own signature if the short form has none, as with a group.
+func shortForm(signed []byte, signature string) []byte {
+	short, _, _ := bytes.Cut(signed, []byte(shardsHeading))
+	if signature == "" {
+		return slices.Clip(short)
+	}
+	return append([]byte(signaturePrefix+signature+"\n"), content(short)...)
+}
+
+func shardsHash(shards []byte) string { return fmt.Sprintf("%x", sha256.Sum256(shards)) }
+
+// covered is the part of body that signature must cover. A group's covers the shards through their hash.
+func covered(body, signature []byte) []byte {
+	if _, _, isJoint := splitJoint(signature); isJoint {
+		short, shards, _ := bytes.Cut(body, []byte(shardsHeading))
+		if bytes.Contains(short, []byte("\nshards_hash = '"+shardsHash(shards)+"'\n")) {
+			return short
+		}
+	}
+	return body
 }
 
 // Open checks the keeper's signature, and only then parses the file.
@@ -153,11 +192,12 @@ func verify(data []byte, keeper ed25519.PublicKey) ([]byte, ed25519.PublicKey, e
 		return nil, nil, ErrUnsigned
 	}
 	signature, err := base64.StdEncoding.DecodeString(string(encoded))
-	if err != nil || len(keeper) != ed25519.PublicKeySize {
+	if err != nil {
 		return nil, nil, ErrBadSignature
 	}
-	if keeper = successor(keeper, handoversIn(body)); !ed25519.Verify(keeper, signedMessage(body), signature) {
-		return nil, nil, ErrBadSignature
+	keeper = successor(keeper, handoversIn(body))
+	if err := checkSignature(keeper, signedMessage(covered(body, signature)), signature); err != nil {
+		return nil, nil, err
 	}
 	return append(signatureLine(signature), body...), keeper, nil
 }

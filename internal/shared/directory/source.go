@@ -23,6 +23,12 @@ type document struct {
 	// source, as when the keeper changes, must not fix that while the auditors grow.
 	DefaultQuorum int    `toml:"default_quorum,omitempty"`
 	SignedAt      string `toml:"signed_at,omitempty"`
+
+	Keepers       []string `toml:"keepers,omitempty"`
+	KeepersNeeded int      `toml:"keepers_needed,omitempty"`
+	// ShardsHash lets a group sign both forms at once. A signature inside the signed text would take a second turn.
+	ShardsHash string `toml:"shards_hash,omitempty"`
+
 	// Placed vouches for the last three fields. An applicant's entry can bring tables into a source, but cannot reach up here.
 	Placed      bool              `toml:"placed,omitempty"`
 	Timing      map[string]string `toml:"timing,omitempty"`
@@ -44,6 +50,7 @@ type entry struct {
 	Operator string `toml:"operator,omitempty"`
 	Zone     string `toml:"zone,omitempty"`
 	Leaving  bool   `toml:"leaving,omitempty"`
+	EntrySignature
 }
 
 // ParseSource reads and validates the unsigned file that the keeper edits.
@@ -70,6 +77,11 @@ func ParseSource(filename string, data []byte) (Spec, error) {
 		spec.Placement = impliedPlacement(data, spec)
 	}
 	spec.Handovers = handoversIn(data)
+	for _, e := range doc.Nodes {
+		if e.EntrySignature != (EntrySignature{}) {
+			spec.SetEntrySignature(e.Name, e.EntrySignature)
+		}
+	}
 	return spec, nil
 }
 
@@ -81,7 +93,7 @@ func (doc *document) spec() (Spec, error) {
 	if err != nil {
 		return Spec{}, err
 	}
-	spec := Spec{Serial: doc.Serial, Salt: doc.Salt, Quorum: doc.Quorum, Timing: timing, Logs: doc.Logs, Former: doc.Former}
+	spec := Spec{Serial: doc.Serial, Salt: doc.Salt, Quorum: doc.Quorum, Timing: timing, Logs: doc.Logs, Former: doc.Former, Keepers: doc.group()}
 	if spec.Placement, err = doc.placement(); err != nil {
 		return Spec{}, err
 	}
@@ -102,8 +114,30 @@ func (doc *document) spec() (Spec, error) {
 // Source is the file that ParseSource reads back as s.
 func (s Spec) Source() ([]byte, error) { return s.document().text(s.Handovers) }
 
+// Source is the edition as a keeper edits it, without what signing takes from the last edition.
+func (d *Directory) Source() ([]byte, error) {
+	spec := d.Spec()
+	spec.Serial, spec.Former, spec.Placement = 0, nil, Placement{}
+	if d.quorumIsDefault {
+		spec.Quorum = 0
+	}
+	if !spec.Keepers.IsZero() {
+		spec.Handovers = nil
+	}
+	return spec.Source()
+}
+
+// After gives s what it inherits as the edition that follows last.
+func (s Spec) After(last *Directory) Spec {
+	s.Serial = max(s.Serial, last.Serial()+1)
+	s.Former = append(last.KnownKeys(), s.Former...)
+	s.Placement = last.spec.Placement
+	return s
+}
+
 func (s Spec) document() *document {
 	doc := &document{Version: formatVersion, Serial: s.Serial, Salt: s.Salt, Quorum: s.Quorum, Logs: s.Logs, Former: s.Former}
+	doc.Keepers, doc.KeepersNeeded = s.Keepers.Members, s.Keepers.Needed
 	doc.setPlacement(s.Placement)
 	doc.Timing = make(map[string]string)
 	for _, field := range s.Timing.intervals() {
@@ -112,30 +146,22 @@ func (s Spec) document() *document {
 		}
 	}
 	for _, node := range s.Nodes {
-		doc.Nodes = append(doc.Nodes, node.entry())
+		doc.Nodes = append(doc.Nodes, node.entry(s.EntrySignatures[node.Name]))
 	}
 	return doc
 }
 
 func (doc *document) text(handovers []string) ([]byte, error) {
-	var comments []byte
-	for _, line := range handovers {
-		comments = append(comments, handoverPrefix+line+"\n"...)
-	}
 	fields, err := toml.Marshal(doc)
-	return append(comments, fields...), err
+	return append(handoverComments(handovers...), fields...), err
 }
 
-func (n Node) entry() entry {
+func (n Node) entry(signature EntrySignature) entry {
 	return entry{
 		Name: n.Name, Role: n.Role, Key: FormatKey(n.Key), OldKey: FormatKey(n.OldKey),
 		Addr: n.Addr, URL: n.URL, Operator: n.Operator, Zone: n.Zone, Leaving: n.Leaving,
+		EntrySignature: signature,
 	}
-}
-
-// Source is the node's [[node]] table, ready to append to a source file.
-func (n Node) Source() ([]byte, error) {
-	return toml.Marshal(map[string][]entry{"node": {n.entry()}})
 }
 
 // FormatKey spells a public key as the directory and node.toml do.

@@ -62,7 +62,7 @@ func fieldError(table string, index int, key, format string, args ...any) error 
 }
 
 func (s Spec) validate() (*head.Logs, error) {
-	if err := cmp.Or(s.validateNodes(), s.validateSettings(), s.Timing.WithDefaults().validate()); err != nil {
+	if err := cmp.Or(s.Keepers.validate(), s.validateNodes(), s.validateSettings(), s.Timing.WithDefaults().validate()); err != nil {
 		return nil, err
 	}
 	logs, err := head.NewLogs(s.Logs)

@@ -118,7 +118,7 @@ func (s *Settler) edition() Edition {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if d := s.env.Directory.Get(); d != s.of {
-		s.of, s.own = d, Edition{Serial: d.Serial(), Digest: sha256.Sum256(d.Bytes())}
+		s.of, s.own = d, Edition{Serial: d.Serial(), Digest: sha256.Sum256(d.Content())}
 		clear(s.traded)
 	}
 	return s.own

@@ -122,3 +122,10 @@ export async function round({ options, add, storage: name, full }) {
   const end = await client.pollinate().then((outcomes) => ({ outcomes, forks: [] }), (error) => (error instanceof ForkError ? error : Promise.reject(error)));
   return { conflict: end.conflict, causes: end.outcomes.map((outcome) => outcome.cause ?? ""), evidence: end.forks.map((fork) => fork.json) };
 }
+
+// refreshed gives the serial that a returning client stores.
+export async function refreshed(options) {
+  const storage = { getItem: () => localStorage.getItem("refreshed"), setItem: (_, value) => localStorage.setItem("refreshed", value) };
+  await new Client({ ...options, storage }).refresh();
+  return JSON.parse(storage.getItem()).directory.serial;
+}
