@@ -16,7 +16,6 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/head/headtest"
 	"keelstone.example/treepollen/internal/machine/must"
-	"keelstone.example/treepollen/internal/rig/simlog"
 )
 
 // forked is the text of a head that conflicts with good.
@@ -136,9 +135,8 @@ func TestTheGoCommandsLargestHeadIsEvidence(t *testing.T) {
 
 // An RFC 6962 signature does not cover the text, so its spelling must not travel.
 func TestOddSpellingsOfACTHeadLeaveNoMark(t *testing.T) {
-	log := simlog.New(simlog.Config{Origin: "ct.example", API: simlog.StaticCT, Size: 42})
-	logs := must.Get(head.NewLogs([]head.LogConfig{{Origin: log.Origin(), Key: log.Key()}}))
-	raw := string(log.Head().Note)
+	logs, sth := ctLog(ctKey, 3)
+	raw := string(must.Get(logs.OpenSTH(sth)).Bytes())
 	want := must.Get(logs.Open([]byte(raw)))
 	for _, odd := range []string{withSpareBits(raw), strings.Replace(raw, "\n42\n", "\n042\n", 1)} {
 		if h, err := logs.Open([]byte(odd)); err != nil || h.ID() != want.ID() || string(h.Bytes()) != string(want.Bytes()) {
@@ -180,10 +178,9 @@ func TestPublicPackagesUseNoOtherCryptography(t *testing.T) {
 }
 
 func TestAMissingMemberOfACTHeadIsNamed(t *testing.T) {
-	log := simlog.New(simlog.Config{Origin: "ct.example", API: simlog.RFC6962, Size: 42})
-	logs := must.Get(head.NewLogs([]head.LogConfig{{Origin: log.Origin(), Key: log.Key()}}))
+	logs, sth := ctLog(ctKey, 3)
 	for _, member := range []string{"tree_size", "timestamp", "sha256_root_hash", "tree_head_signature"} {
-		data := strings.Replace(string(must.Get(json.Marshal(log.STH(log.Head())))), member, "other", 1)
+		data := strings.Replace(string(must.Get(json.Marshal(sth))), member, "other", 1)
 		if _, err := logs.OpenAny([]byte(data)); reasonOf(err) != head.Malformed || !strings.Contains(err.Error(), member+" is missing") {
 			t.Errorf("without %s: %v", member, err)
 		}

@@ -12,9 +12,9 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"fmt"
+	"math/big"
 	"slices"
 
-	"filippo.io/edwards25519"
 	"golang.org/x/mod/sumdb/note"
 
 	"keelstone.example/treepollen/head"
@@ -87,14 +87,23 @@ func WithHash(sth head.STH, key crypto.Signer, number byte) head.STH {
 func (s *Signer) SignAlmost(tree head.Tree) []byte {
 	signed, seed := s.Sign(tree), seedOf(s.config.Origin)
 	expanded, at := sha512.Sum512(seed[:]), bytes.LastIndexByte(signed, ' ')+1
-	secret := must.Get(edwards25519.NewScalar().SetBytesWithClamping(expanded[:32]))
-	public := new(edwards25519.Point).ScalarBaseMult(secret).Bytes()
+	expanded[0], expanded[31] = expanded[0]&0xf8, expanded[31]&0x3f|0x40
+	secret, public := littleEndian(expanded[:32]), []byte(ed25519.NewKeyFromSeed(seed[:])[ed25519.SeedSize:])
 	r := slices.Clone(public) // The nonce is the secret itself.
 	r[31] ^= 0x80
 	digest := sha512.Sum512(slices.Concat(r, public, s.Head(tree).Text()))
-	k := must.Get(edwards25519.NewScalar().SetUniformBytes(digest[:]))
-	line := slices.Concat(binary.BigEndian.AppendUint32(nil, s.signer.KeyHash()), r, k.MultiplyAdd(k, secret, secret).Bytes())
+	order, _ := new(big.Int).SetString("1000000000000000000000000000000014def9dea2f79cd65812631a5cf5d3ed", 16)
+	k := littleEndian(digest[:])
+	scalar := k.Mul(k, secret).Add(k, secret).Mod(k, order).FillBytes(make([]byte, 32))
+	slices.Reverse(scalar)
+	line := slices.Concat(binary.BigEndian.AppendUint32(nil, s.signer.KeyHash()), r, scalar)
 	return append(base64.StdEncoding.AppendEncode(signed[:at], line), '\n')
+}
+
+func littleEndian(number []byte) *big.Int {
+	number = slices.Clone(number)
+	slices.Reverse(number)
+	return new(big.Int).SetBytes(number)
 }
 
 // Head signs a checkpoint and opens it.

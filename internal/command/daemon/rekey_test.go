@@ -22,9 +22,9 @@ func TestANodeSwitchesToItsNewKeyAndStillReachesAPeerThatMissedTheEdition(t *tes
 		t.Fatal("a second run has made another key")
 	}
 	keeper := nodedir.Keeper{Dir: filepath.Dir(relay.Dir)}
-	path, old := filepath.Join(keeper.Dir, nodedir.SourceFile), directory.FormatKey(entry.OldKey)
-	source := strings.Replace(string(must.Get(os.ReadFile(path))), old, directory.FormatKey(entry.Key)+"'\nold_key = '"+old, 1)
-	must.Do(os.WriteFile(path, []byte(source), 0o644))
+	path, folder := filepath.Join(keeper.Dir, nodedir.SourceFile), must.Get(nodedir.Load(auditor.Dir))
+	relays, _, _ := strings.Cut(string(must.Get(os.ReadFile(path))), "[[node]]\nname = 'auditor-1'")
+	must.Do(os.WriteFile(path, append([]byte(relays), must.Get(entry.SignedSource(folder.Key, folder.OldKey))...), 0o644))
 	second, _, err := keeper.Sign(false)
 	must.Do(err)
 

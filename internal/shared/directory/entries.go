@@ -65,7 +65,7 @@ func (s Spec) CheckApplicants(listed []Node, takeUnsigned bool) error {
 			case text == "" && !takeUnsigned:
 				return fieldError("node", i, "", "the new entry of %s %w by its %s: ask its operator for the one that keygen or rekey wrote", node.Name, ErrUnsignedEntry, field)
 			case text != "" && (err != nil || !ed25519.Verify(key, node.entryMessage(), signature)):
-				return fieldError("node", i, "", "the entry of %s was changed after its %s signed it: ask its operator to send it again", node.Name, field)
+				return fieldError("node", i, "", "the entry of %s was changed after its %s signed it: ask its operator to send it again, or delete the signature if the change is yours", node.Name, field)
 			}
 		}
 	}
