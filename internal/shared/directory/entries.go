@@ -46,15 +46,15 @@ func (s *Spec) SetEntrySignature(name string, signature EntrySignature) {
 	s.EntrySignatures[name] = signature
 }
 
-// CheckApplicants verifies each entry that brings a key which the last edition did not list under that name.
+// CheckApplicants verifies each entry that brings a key which the last edition did not list.
 // The others are the keepers' to edit. With takeUnsigned, only a wrong signature is an error.
 func (s Spec) CheckApplicants(listed []Node, takeUnsigned bool) error {
-	known := make(map[string]Node, len(listed))
+	known := make(map[string]bool, len(listed))
 	for _, node := range listed {
-		known[node.Name] = node
+		known[string(node.Key)], known[string(node.OldKey)] = true, true
 	}
 	for i, node := range s.Nodes {
-		if was := known[node.Name]; was.HasKey(node.Key) && (node.OldKey == nil || was.HasKey(node.OldKey)) {
+		if known[string(node.Key)] && (node.OldKey == nil || known[string(node.OldKey)]) {
 			continue
 		}
 		signed := s.EntrySignatures[node.Name]
