@@ -118,11 +118,13 @@ func (f *Feed) takeRun(ctx context.Context, from string, run []Block) (taken int
 	defer done()
 	delivery := Delivery{From: from, Author: author.Name, Lane: stream.Lane}
 	run = slices.DeleteFunc(run, f.shelf.has)
-	for _, b := range run {
+	urgent := make([]bool, len(run))
+	for i, b := range run {
 		if !author.Signed(b.Message(), b.Signature) {
 			return 0, f.cutOff(from, errors.New("a block's signature is wrong"))
 		}
 		entries, malformed := b.entries()
+		urgent[i] = isUrgent(b, entries)
 		delivery.Entries, err = append(delivery.Entries, entries...), errors.Join(err, malformed)
 	}
 	if len(delivery.Entries) > 0 {
@@ -137,9 +139,12 @@ func (f *Feed) takeRun(ctx context.Context, from string, run []Block) (taken int
 	if err != nil && serial == f.env.Directory.Get().Serial() && author.Name != f.env.Self {
 		_ = f.cutOff(author.Name, err)
 	}
-	for _, b := range run {
-		f.shelf.put(b, false)
+	for i, b := range run {
+		f.shelf.put(b, false, urgent[i])
 		f.noteReport(b)
+	}
+	if !f.options.Auditor {
+		f.noteWrite()
 	}
 	return len(run), nil
 }

@@ -105,6 +105,8 @@ type Feed struct {
 	sessions map[string]session
 	compared map[string]comparison
 	parent   string
+	// firstAuditor is the first of the steady ones.
+	firstAuditor string
 	// scanned is set once this life has had a snapshot, or needs none to begin with.
 	scanned    bool
 	lastCalled time.Time
@@ -157,7 +159,7 @@ func (f *Feed) Run(ctx context.Context) {
 	for ctx.Err() == nil {
 		changed := f.env.Directory.Changed()
 		f.shelf.tidy(signersOf(f.env.Directory.Get()))
-		clock.SleepOrWake(ctx, time.Minute, changed)
+		clock.SleepOrWake(ctx, clock.UntilBeat(time.Minute), changed)
 	}
 }
 

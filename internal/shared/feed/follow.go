@@ -16,7 +16,7 @@ const (
 	steadyAuditors = 2
 	// standInsAtOnce is how many auditors a relay that has none tries together.
 	standInsAtOnce = 8
-	// A pause between a relay's polls lets many auditors' blocks share a reply. Exposure does not wait for it.
+	// A pause between the starts of a relay's polls lets a flood of urgent blocks share replies. Exposure does not wait for it.
 	pausePerAuditor = 50 * time.Millisecond
 	maxPause        = time.Second
 	minRetry        = 50 * time.Millisecond
@@ -35,6 +35,8 @@ type link struct {
 	// failing is since when it has not been connected. tried is set by the first outcome.
 	failing time.Time
 	tried   bool
+	// brought is when it last had blocks to give.
+	brought time.Time
 	// woken ends the rest of a lane's poll. quiet, which is the poll's own, means that its last page had no news.
 	woken [lanes]clock.Signal
 	quiet bool
@@ -88,13 +90,13 @@ func (f *Feed) followAuditors(ctx context.Context) {
 				start(spare[next%len(spare)], true)
 			}
 		}
-		for _, name := range steady {
-			if f.links[name] == nil {
+		for _, name := range slices.Backward(steady) {
+			if f.firstAuditor = name; f.links[name] == nil {
 				start(name, false)
 			}
 		}
 		f.mu.Unlock()
-		clock.SleepOrWake(ctx, time.Second, changed)
+		clock.SleepOrWake(ctx, clock.UntilBeat(time.Second), changed)
 	}
 }
 
@@ -155,6 +157,7 @@ func (f *Feed) poll(ctx context.Context, name string, lane Lane, l *link) error 
 		have := f.vectorFor(name, want)
 		if want.Have = have; !want.Own {
 			want.Base, want.Turn, want.Have, told = want.Turn, rand.Uint64()|1, have.since(told), have
+			want.Beat = f.beatFor(name)
 		}
 		if want.Roll = want.Own && lane == Main && time.Since(rolled) >= rollEvery-time.Duration(f.rests())*holdTime; want.Roll {
 			rolled = time.Now()
@@ -166,6 +169,9 @@ func (f *Feed) poll(ctx context.Context, name string, lane Lane, l *link) error 
 		level := f.isLevel(name, page)
 		f.mu.Lock()
 		l.Health, l.ready, l.level, l.tried = Health{Connected: true, LastHeard: clock.Now()}, page.Standing.Ready, level, true
+		if len(page.Blocks) > 0 {
+			l.brought = l.LastHeard
+		}
 		serial := f.env.Directory.Get().Serial()
 		if l.outdated++; page.Serial >= serial {
 			l.outdated = 0
@@ -188,7 +194,7 @@ func (f *Feed) poll(ctx context.Context, name string, lane Lane, l *link) error 
 		if want.Wait = true; page.Serial > serial { // No poll is held then.
 			clock.Sleep(ctx, maxPause)
 		} else if !want.Own && !page.More || repeats {
-			clock.Sleep(ctx, min(pausePerAuditor*time.Duration(1+len(f.env.Directory.Get().Auditors())), maxPause))
+			clock.Sleep(ctx, min(pausePerAuditor*time.Duration(1+len(f.env.Directory.Get().Auditors())), maxPause)-time.Since(page.asked))
 		}
 	}
 }

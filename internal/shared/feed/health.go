@@ -69,7 +69,7 @@ func (f *Feed) Problem() string {
 // checkReach finds out whether peers can call this node. One failed round proves little, since a
 // peer pauses between its dials to a node that was down.
 func (f *Feed) checkReach(ctx context.Context) {
-	for suspicion := ""; clock.Sleep(ctx, callBackPause); {
+	for suspicion := ""; clock.AwaitBeat(ctx, callBackPause); {
 		problem := f.askForCall(ctx)
 		f.mu.Lock()
 		if suspicion != "" && problem != "" && clock.Now().Sub(f.lastCalled) >= uncalledLimit {

@@ -59,6 +59,8 @@ type Want struct {
 	Wait       bool   `cbor:",omitzero"` // Wait a few seconds for a block.
 	Trade      bool   `cbor:",omitzero"` // Send Page.Have.
 	Roll       bool   `cbor:",omitzero"` // Send Page.Roll.
+	// Beat, unless zero, lets blocks that have only heads wait for the next multiple of it on the clock.
+	Beat time.Duration `cbor:",omitzero"`
 	// Spell, unless zero, is the last Page.Spell. Another ends the wait.
 	Spell uint64 `cbor:",omitzero"`
 }

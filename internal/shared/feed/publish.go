@@ -67,7 +67,7 @@ func (f *Feed) sealBlocks(ctx context.Context, lane Lane) {
 				b.Stream, b.Number = f.newStream(lane, latest), 0
 			}
 			b.Signature = ed25519.Sign(f.env.Key, b.Message())
-			f.shelf.put(b, true)
+			f.shelf.put(b, true, report || isUrgent(b, entries[:count]))
 			if f.noteReport(b); lane == Unresolved {
 				f.spells.noteBlock()
 			}
@@ -77,7 +77,7 @@ func (f *Feed) sealBlocks(ctx context.Context, lane Lane) {
 		if time.Since(lastAt) < sealPause[lane] {
 			clock.Sleep(ctx, sealPause[lane])
 		}
-		f.outbox[lane].filled.Wait(ctx, time.Second)
+		f.outbox[lane].filled.Wait(ctx, clock.UntilBeat(time.Second))
 	}
 }
 

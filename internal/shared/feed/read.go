@@ -53,10 +53,3 @@ func (s *Store) End() uint64 {
 	defer s.mu.Unlock()
 	return s.durable
 }
-
-// Grew is closed after the next Append that stores something.
-func (s *Store) Grew() <-chan struct{} {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.grew
-}

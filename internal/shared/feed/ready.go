@@ -140,7 +140,7 @@ func (f *Feed) catchUp(ctx context.Context) {
 		changed := f.env.Directory.Changed()
 		if f.Lags() {
 			f.retake(ctx)
-		} else if clock.SleepOrWake(ctx, stragglerWait, changed) && vouching() {
+		} else if clock.SleepOrWake(ctx, clock.UntilBeat(stragglerWait), changed) && vouching() {
 			f.ready.beginAgain()
 			f.inquire(ctx, vouching)
 		}

@@ -41,6 +41,7 @@ type Key [KeySize]byte
 const (
 	kindEvidence = 'e'
 	kindHead     = 'h'
+	kindPolled   = 'p'
 )
 
 // MarshalBinary spares CBOR a walk over the array, byte by byte.

@@ -92,19 +92,11 @@ func (f *Feed) servePull(ctx context.Context, from string, want Want) (page Page
 		want.Spell, nextSpell = spell, nil
 	}
 	if page.Closed = !f.carries(want.Lane); !page.Closed {
-		var news <-chan struct{}
-		page, news = f.shelf.pageFor(want.Have, want.Lane, signer)
-		if want.Wait && len(page.Blocks) == 0 && want.Spell == spell && want.Serial >= f.env.Directory.Get().Serial() {
-			select {
-			case <-news:
-			case <-nextSpell:
-			case <-changed:
-			case <-time.After(time.Until(time.Now().Add(holdTime + minHold).Truncate(holdTime))):
-			case <-ctx.Done():
-			}
+		if want.Wait && want.Spell == spell && want.Serial >= f.env.Directory.Get().Serial() {
+			f.hold(ctx, want, signer, nextSpell, changed)
 			spell, spellOver, _ = f.spells.latest()
-			page, _ = f.shelf.pageFor(want.Have, want.Lane, signer)
 		}
+		page = f.shelf.pageFor(want.Have, want.Lane, signer)
 	}
 	d := f.env.Directory.Get()
 	if page.Serial = d.Serial(); want.Serial < page.Serial {

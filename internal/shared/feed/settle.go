@@ -11,8 +11,11 @@ import (
 )
 
 const (
-	// settlePause is time for news to reach the neighbours, and keeps an idle relay's calls few.
-	settlePause     = time.Second
+	// Neighbours are asked at most each settlePause, settleLag after the beat that brings them the same heads.
+	settlePause = time.Second
+	settleLag   = 250 * time.Millisecond
+	// A spare is asked for doubtTime after the nearest neighbours were not enough.
+	doubtTime       = time.Minute
 	settleTries     = 8
 	holdsLimit      = 3 * time.Second
 	spareAsked      = 1
@@ -31,6 +34,7 @@ type settler struct {
 	down        map[string]time.Time
 	reviewFrom  []byte
 	idleReviews int
+	doubted     time.Time
 }
 
 func newSettler(f *Feed) *settler {
@@ -41,18 +45,18 @@ func (s *settler) run(ctx context.Context) {
 	review := time.NewTimer(0)
 	defer review.Stop()
 	for ctx.Err() == nil {
-		grew := s.Grew()
 		if s.takeNews(); len(s.tries) == 0 {
 			select {
-			case <-grew:
+			case <-s.wrote:
 			case <-review.C:
 				review.Reset(s.review(ctx))
 			case <-ctx.Done():
 			}
 			continue
 		}
-		clock.Sleep(ctx, settlePause)
+		clock.Sleep(ctx, clock.UntilPhase(settlePause, settleLag))
 		s.takeNews()
+		s.syncIfNeeded()
 		s.settleNews(ctx)
 		select {
 		case <-review.C:
@@ -75,15 +79,21 @@ func (s *settler) takeNews() {
 
 func (s *settler) settleNews(ctx context.Context) {
 	var keys []Key
-	spare := spareAsked
+	spare := 0
 	for key, tries := range s.tries {
 		keys = append(keys, key)
-		spare = max(spare, spareAsked+tries/2)
+		if time.Since(s.doubted) < doubtTime {
+			spare = max(spare, spareAsked+tries/2)
+		}
 		if s.tries[key]++; tries+1 == settleTries {
 			delete(s.tries, key)
 		}
 	}
-	for _, key := range s.settle(ctx, keys, spare) {
+	settled := s.settle(ctx, keys, spare)
+	if len(settled) < len(keys) {
+		s.doubted = time.Now()
+	}
+	for _, key := range settled {
 		delete(s.tries, key)
 	}
 }
@@ -131,7 +141,7 @@ func (s *settler) settle(ctx context.Context, keys []Key, spare int) []Key {
 		for _, key := range keys {
 			b.Delete(tableKey(tableUnsettled, key[:]))
 		}
-		s.disk.WriteSync(&kv.Batch{}) // Their blocks too, which show an auditor with an old disk what it lacks.
+		s.syncIfNeeded() // Their blocks too, which show an auditor with an old disk what it lacks.
 		s.Mark(&b, Settled, keys...)
 	}
 	return keys

@@ -34,7 +34,8 @@ type shelf struct {
 	streams map[Stream]*shelved
 	used    [lanes]int
 	// news is closed at the next block of a lane: [1] for this node's own, [0] for any.
-	news [lanes][2]chan struct{}
+	news       [lanes][2]chan struct{}
+	urgentNews chan struct{}
 }
 
 type shelved struct {
@@ -49,6 +50,7 @@ type keptBlock struct {
 	number  uint64
 	arrived int64 // Unix milliseconds
 	size    int
+	urgent  bool
 }
 
 func (s Stream) key(table byte) []byte {
@@ -58,7 +60,7 @@ func (s Stream) key(table byte) []byte {
 func (s Stream) blockKey(number uint64) []byte { return append(s.key(tableBlocks), kv.Uint(number)...) }
 
 func openShelf(disk kv.Store, auditor bool) *shelf {
-	s := &shelf{disk: disk, streams: map[Stream]*shelved{}, bound: [lanes]int{laneBytes, laneBytes}}
+	s := &shelf{disk: disk, streams: map[Stream]*shelved{}, bound: [lanes]int{laneBytes, laneBytes}, urgentNews: make(chan struct{})}
 	if auditor {
 		s.bound[Unresolved] = auditorUnresolvedMax
 	}
@@ -75,7 +77,7 @@ func openShelf(disk kv.Store, auditor bool) *shelf {
 				gone, _ := peer.Decode[Spans](value)
 				s.of(stream).seen, s.of(stream).gone = gone, gone
 			} else if len(key) == streamKeySize+8 && len(value) > 8 {
-				s.index(stream, keptBlock{binary.BigEndian.Uint64(key[streamKeySize:]), int64(binary.BigEndian.Uint64(value)), len(value) + blockOverhead})
+				s.index(stream, keptBlock{binary.BigEndian.Uint64(key[streamKeySize:]), int64(binary.BigEndian.Uint64(value)), len(value) + blockOverhead, true})
 			}
 			return true
 		})
@@ -111,7 +113,7 @@ func (s *shelf) has(b Block) bool {
 }
 
 // put keeps a block. The node's own is synced before anyone sees it; another's can be fetched again.
-func (s *shelf) put(block Block, own bool) {
+func (s *shelf) put(block Block, own, urgent bool) {
 	now, lane := clock.Now().UnixMilli(), block.Stream.Lane
 	value := append(kv.Uint(now), peer.Encode(block)...)
 	var b, dropped kv.Batch
@@ -124,7 +126,7 @@ func (s *shelf) put(block Block, own bool) {
 	defer s.mu.Unlock()
 	// Nodes would otherwise hand a forgotten life back and forth for ever.
 	stale := s.streams[block.Stream] == nil || len(s.streams[block.Stream].kept) == 0
-	s.index(block.Stream, keptBlock{block.Number, now, len(value) + blockOverhead})
+	s.index(block.Stream, keptBlock{block.Number, now, len(value) + blockOverhead, urgent})
 	if stale && !own && s.superseded(block.Stream) {
 		s.dropFirst(&dropped, block.Stream)
 	}
@@ -133,6 +135,10 @@ func (s *shelf) put(block Block, own bool) {
 	}
 	if dropped.Len() > 0 {
 		s.disk.Write(&dropped)
+	}
+	if urgent && lane == Main {
+		close(s.urgentNews)
+		s.urgentNews = make(chan struct{})
 	}
 	for i := range s.news[lane] {
 		if i == 0 || own {
@@ -254,37 +260,49 @@ func (s *shelf) vector(lane Lane, signer Signer) Vector {
 	return v
 }
 
-// pageFor gives blocks that a vector lacks, and a channel that is closed when there may be more.
-// The signer is anySigner or this node's. Streams come in random order, so each gets its turn.
-func (s *shelf) pageFor(have Vector, lane Lane, signer Signer) (page Page, news <-chan struct{}) {
-	var keys [][]byte
+// lack is a page whose blocks have yet to be read.
+type lack struct {
+	Page
+	keys   [][]byte
+	urgent bool
+	// news is closed when there may be more, and urgentNews when that is urgent.
+	news, urgentNews <-chan struct{}
+}
+
+// lackOf finds blocks that a vector lacks. The signer is anySigner or this node's.
+// Streams come in random order, so each gets its turn.
+func (s *shelf) lackOf(have Vector, lane Lane, signer Signer) lack {
 	size, late := 0, clock.Now().Add(-overdue).UnixMilli()
-	page.Gone = Vector{}
 	s.mu.Lock()
-	news = s.news[lane][min(signer, 1)]
+	defer s.mu.Unlock()
+	l := lack{Page: Page{Gone: Vector{}}, news: s.news[lane][min(signer, 1)], urgentNews: s.urgentNews}
 	for stream, t := range s.streams {
 		if !stream.within(lane, signer) {
 			continue
 		}
 		if gone := t.gone.minus(have[stream]); len(gone) > 0 {
-			page.Gone[stream] = gone
+			l.Gone[stream] = gone
 		}
 		for _, span := range t.seen.minus(have[stream]) {
-			for i, _ := t.find(span[0]); i < len(t.kept) && t.kept[i].number < span[1] && !page.More; i++ {
-				if page.More = size >= pageBytes; !page.More {
-					keys, size = append(keys, stream.blockKey(t.kept[i].number)), size+t.kept[i].size
-					page.Overdue = page.Overdue || t.kept[i].arrived < late
+			for i, _ := t.find(span[0]); i < len(t.kept) && t.kept[i].number < span[1] && !l.More; i++ {
+				if l.More = size >= pageBytes; !l.More {
+					l.keys, size = append(l.keys, stream.blockKey(t.kept[i].number)), size+t.kept[i].size
+					l.Overdue, l.urgent = l.Overdue || t.kept[i].arrived < late, l.urgent || t.kept[i].urgent
 				}
 			}
 		}
 	}
-	s.mu.Unlock()
-	for _, key := range keys {
+	return l
+}
+
+func (s *shelf) pageFor(have Vector, lane Lane, signer Signer) Page {
+	l := s.lackOf(have, lane, signer)
+	for _, key := range l.keys {
 		if value, kept := s.disk.Get(key); kept {
-			page.Blocks = append(page.Blocks, value[8:])
+			l.Blocks = append(l.Blocks, value[8:])
 		} else {
-			page.More = true // It has just gone, which the next page will say.
+			l.More = true // It has just gone, which the next page will say.
 		}
 	}
-	return page, news
+	return l.Page
 }

@@ -134,12 +134,12 @@ func TestAFloodPushesOutOnlyItsOwnBlocks(t *testing.T) {
 	s := openShelf(disk, false)
 	s.bound[Main] = 100 << 10
 	quiet, loud := Stream{Signer: 1}, Stream{Signer: 2}
-	s.put(Block{Stream: quiet}, false)
+	s.put(Block{Stream: quiet}, false, false)
 	for i := range uint64(1000) {
-		s.put(Block{Stream: loud, Number: i, Entries: make([]byte, 1000)}, false)
+		s.put(Block{Stream: loud, Number: i, Entries: make([]byte, 1000)}, false, false)
 	}
 	s = openShelf(disk, false)
-	page, _ := s.pageFor(nil, Main, anySigner)
+	page := s.pageFor(nil, Main, anySigner)
 	if gone := page.Gone[loud]; s.used[Main] > 100<<10 || len(page.Gone) != 1 || len(gone) != 1 || int(gone[0][1])+len(page.Blocks) != 1001 {
 		t.Errorf("%d bytes in %d blocks are kept, and %v is gone", s.used[Main], len(page.Blocks), page.Gone)
 	}

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"sync"
 
+	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/kv"
 )
 
@@ -19,9 +20,10 @@ type Store struct {
 	last      uint64 // The last position used.
 	evidence  Digest
 	unsettled []Key // New, and not yet taken by the settler.
-	grew      chan struct{}
-	syncing   int    // Appends that are written and not yet synced.
-	durable   uint64 // Only positions up to here are shown to peers.
+	wrote     clock.Signal
+	// Of so many writes, the first so many are synced.
+	writes, synced uint64
+	durable        uint64 // Only positions up to here are shown to peers.
 }
 
 // Digest stands for a set of keys, so that two nodes see at a glance whether they list the same evidence.
@@ -36,7 +38,7 @@ func (d *Digest) flip(key Key) {
 }
 
 func openStore(disk kv.Store, settles func(Key) bool) *Store {
-	s := &Store{disk: disk, settles: settles, grew: make(chan struct{})}
+	s := &Store{disk: disk, settles: settles, wrote: clock.NewSignal()}
 	if value, _ := disk.Get(tableKey(tableLast, nil)); len(value) == 8 {
 		s.last = binary.BigEndian.Uint64(value)
 	}
@@ -81,36 +83,26 @@ type Addition struct {
 	Along func(*kv.Batch)
 }
 
-// Append stores the entries that are new, and returns once they are durable.
+// Append stores the entries that are new, and returns once they are durable. Entries that
+// settle are the exception: nothing rests on them before the settler's sync.
 func (s *Store) Append(additions []Addition) {
-	if len(additions) == 0 {
-		return
-	}
 	var b kv.Batch
-	written := map[Key]bool{}
+	written, mustSync := map[Key]bool{}, false
 	s.mu.Lock()
 	for _, a := range additions {
 		written[a.Key] = written[a.Key] || s.add(&b, a)
+		mustSync = mustSync || s.settles == nil || !s.settles(a.Key) || a.Marks&Settled != 0
 	}
-	last, changed := s.last, b.Len() > 0
-	if changed {
-		b.Set(tableKey(tableLast, nil), kv.Uint(last))
+	if b.Len() > 0 {
+		b.Set(tableKey(tableLast, nil), kv.Uint(s.last))
 		s.disk.Write(&b)
-		s.syncing++
+		s.writes++
+		s.wrote.Raise()
 	}
 	s.mu.Unlock()
-	if !changed {
+	if mustSync {
 		s.syncIfNeeded()
-		return
 	}
-
-	s.disk.WriteSync(&kv.Batch{})
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.durable = max(s.durable, last)
-	s.syncing--
-	close(s.grew)
-	s.grew = make(chan struct{})
 }
 
 func (s *Store) add(b *kv.Batch, a Addition) bool {
@@ -156,11 +148,22 @@ func (s *Store) unlist(b *kv.Batch, record Record) {
 // read a moment before it is.
 func (s *Store) syncIfNeeded() {
 	s.mu.Lock()
-	needed := s.syncing > 0
+	writes, last, needed := s.writes, s.last, s.synced < s.writes
 	s.mu.Unlock()
-	if needed {
-		s.disk.WriteSync(&kv.Batch{})
+	if !needed {
+		return
 	}
+	s.disk.WriteSync(&kv.Batch{})
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.synced, s.durable = max(s.synced, writes), max(s.durable, last)
+}
+
+// noteWrite makes syncIfNeeded cover what the caller has written.
+func (s *Store) noteWrite() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.writes++
 }
 
 // Mark sets marks on the records of keys, in one write with b.

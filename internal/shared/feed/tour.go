@@ -37,7 +37,7 @@ type contact struct {
 func (f *Feed) tour(ctx context.Context) {
 	var visits sync.WaitGroup
 	defer visits.Wait()
-	for step, next := 0, rand.N(1<<16); clock.Sleep(ctx, time.Second); step++ {
+	for step, next := 0, rand.N(1<<16); clock.AwaitBeat(ctx, time.Second); step++ {
 		auditors := f.inTouch()
 		// An auditor that cannot take a directory cannot pass it on either.
 		whole := len(auditors) > 0 && !f.troubled() && len(f.followed(func(l *link) bool { return l.Connected && l.outdated > 1 })) == 0
@@ -71,7 +71,7 @@ func (f *Feed) tour(ctx context.Context) {
 func (f *Feed) compareWithAuditors(ctx context.Context) {
 	var visits sync.WaitGroup
 	defer visits.Wait()
-	for calm := time.Duration(0); clock.Sleep(ctx, time.Second); calm += time.Second {
+	for calm := time.Duration(0); clock.AwaitBeat(ctx, time.Second); calm += time.Second {
 		if auditors := f.inTouch(); len(auditors) > 0 && (calm >= calmPause || f.troubled()) {
 			visits.Go(func() { f.visit(ctx, auditors[rand.N(len(auditors))]) })
 			calm = 0
@@ -125,7 +125,7 @@ func (f *Feed) trade(ctx context.Context, name string, lane Lane) (last Page, wh
 		if lane == Main && page.More && last.Serial == 0 {
 			_ = f.compareEvidence(ctx, name, page, 0) // It must not wait for a backlog.
 		}
-		ours, _ := f.shelf.pageFor(page.Have, lane, anySigner)
+		ours := f.shelf.pageFor(page.Have, lane, anySigner)
 		if len(ours.Blocks) > 0 && f.give(ctx, name, Gift{Blocks: ours.Blocks}) != nil {
 			ours = Page{}
 		}

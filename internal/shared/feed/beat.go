@@ -1,0 +1,69 @@
+package feed
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"keelstone.example/treepollen/internal/machine/clock"
+)
+
+// Heads come down to all relays together, on a beat, and cost each one reply, one sync and one round
+// of questions to its neighbours. Anything else is urgent, and goes at once.
+const (
+	minBeat = 200 * time.Millisecond
+	maxBeat = 2 * time.Second
+	// backupBeats is how many beats a relay's other auditors keep the heads back that its first one brings.
+	backupBeats = 3
+)
+
+func isUrgent(b Block, entries []Entry) bool {
+	return len(entries) == 0 || len(b.Missing) > 0 ||
+		slices.ContainsFunc(entries, func(e Entry) bool { return e.Key[0] != kindHead && e.Key[0] != kindPolled })
+}
+
+// beatFor is a relay's Want.Beat for an auditor. While auditors miss each other, any head may be one that they need.
+func (f *Feed) beatFor(auditor string) time.Duration {
+	if !f.ready.isDone() || f.troubled() {
+		return 0
+	}
+	beat := min(max(f.env.Directory.Get().Timing().Poll, minBeat), maxBeat)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if l := f.links[f.firstAuditor]; auditor != f.firstAuditor && l != nil && l.Connected && l.ready && clock.Now().Sub(l.brought) < backupBeats*beat {
+		return backupBeats * beat
+	}
+	return beat
+}
+
+// hold keeps a poll waiting until it has something to bring, and for that thing's beat.
+func (f *Feed) hold(ctx context.Context, want Want, signer Signer, nextSpell, newDirectory <-chan struct{}) {
+	limit := minHold + clock.UntilPhase(holdTime, -minHold)
+	if want.Beat > 0 {
+		limit = clock.UntilBeat(maxBeat) + (backupBeats-1)*maxBeat
+	}
+	end := time.NewTimer(limit)
+	defer end.Stop()
+	await := func(news <-chan struct{}, beat <-chan time.Time) bool {
+		select {
+		case <-news:
+			return true
+		case <-beat:
+		case <-nextSpell:
+		case <-newDirectory:
+		case <-end.C:
+		case <-ctx.Done():
+		}
+		return false
+	}
+	lack := f.shelf.lackOf(want.Have, want.Lane, signer)
+	if len(lack.keys) == 0 {
+		if !await(lack.news, nil) {
+			return
+		}
+		lack = f.shelf.lackOf(want.Have, want.Lane, signer)
+	}
+	if want.Beat > 0 && !lack.urgent && !lack.More {
+		await(lack.urgentNews, time.After(clock.UntilBeat(want.Beat)))
+	}
+}
