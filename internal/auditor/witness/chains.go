@@ -187,7 +187,7 @@ func (w *Witness) pledgeChains(ctx context.Context, after int64) error {
 
 // rest waits for some polls, or for a new directory, which may have a shorter poll or more logs.
 func (w *Witness) rest(ctx context.Context, polls int, changed <-chan struct{}) bool {
-	return clock.SleepOrWake(ctx, time.Duration(polls)*w.env.Directory.Get().Timing().Poll, changed)
+	return clock.SleepOrWake(ctx, clock.UntilBeat(time.Duration(polls)*w.env.Directory.Get().Timing().Poll), changed)
 }
 
 // tieChains asks logs where the pledged trees lie that the judge cannot ask

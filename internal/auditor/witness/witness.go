@@ -29,6 +29,7 @@ const (
 	keptPerLog     = 12
 	examinedAtOnce = 4
 	maxWaiting     = 4096
+	maxSweep       = 4 * time.Second
 )
 
 // Witness is one auditor's cosigner.
@@ -106,11 +107,23 @@ func (w *Witness) Run(ctx context.Context) {
 	tying.Go(func() { w.tieChains(ctx) })
 	for ctx.Err() == nil {
 		changed := w.env.Directory.Changed()
+		timing := w.env.Directory.Get().Timing()
+		pause := Sweep(timing)
 		if err := w.inTurn(ctx, func() error { return w.cosignNewest(ctx) }); err != nil && ctx.Err() == nil {
 			w.env.Log.Debug("not cosigning", "err", err)
+			pause = timing.Poll
 		}
-		w.rest(ctx, 1, changed)
+		clock.SleepOrWake(ctx, clock.UntilBeat(pause), changed)
 	}
+}
+
+// Sweep is the beat on which all auditors cosign unasked, so that relays know when to ask.
+// It is two polls, unless those are slow.
+func Sweep(timing directory.Timing) time.Duration {
+	if 2*timing.Poll > maxSweep {
+		return timing.Poll
+	}
+	return 2 * timing.Poll
 }
 
 // Problem says why the auditor cannot cosign until an operator acts. It is empty otherwise.

@@ -35,7 +35,9 @@ const (
 
 type fullPollen struct {
 	gathered atomic.Pointer[fullGrains]
-	shown    atomic.Pointer[intake.Pollen]
+	shown    atomic.Pointer[func() *intake.Pollen]
+	// Most relays never meet such a client. Until one has, the lines wait unverified.
+	everWanted atomic.Bool
 	// shown is made of these two.
 	grains *fullGrains
 	usual  *intake.Pollen
@@ -43,7 +45,15 @@ type fullPollen struct {
 
 type fullGrains struct {
 	under  *directory.Directory
-	grains map[head.LogID]intake.Grain
+	grains func() map[head.LogID]intake.Grain
+}
+
+func (f *fullPollen) get() *intake.Pollen {
+	f.everWanted.Store(true)
+	if shown := f.shown.Load(); shown != nil {
+		return (*shown)()
+	}
+	return nil
 }
 
 func (g *Gatherer) gatherFull(ctx context.Context) {
@@ -57,11 +67,15 @@ func (g *Gatherer) gatherFull(ctx context.Context) {
 		if auditors := len(d.Auditors()); auditors <= fewAuditors || auditors > maxFullAuditors {
 			continue
 		}
-		full := &fullGrains{d, map[head.LogID]intake.Grain{}}
-		for log, lines := range g.askAll(ctx, d) {
-			if grain, ok := g.fullest(d, lines); ok {
-				full.grains[log] = grain
+		var chosen []candidate
+		for _, lines := range g.askAll(ctx, d) {
+			if c, ok := g.fullest(d, lines); ok {
+				chosen = append(chosen, c)
 			}
+		}
+		full := &fullGrains{d, sync.OnceValue(func() map[head.LogID]intake.Grain { return verified(d, chosen) })}
+		if g.full.everWanted.Load() {
+			full.grains()
 		}
 		g.full.gathered.Store(full)
 	}
@@ -111,24 +125,38 @@ func (g *Gatherer) askAll(ctx context.Context, d *directory.Directory) map[head.
 	return all
 }
 
+// candidate is a head with its unverified lines, by auditor.
+type candidate struct {
+	head  head.Head
+	lines map[string][]byte
+}
+
 // fullest picks the largest of the settled heads that most auditors have cosigned.
-func (g *Gatherer) fullest(d *directory.Directory, lines map[feed.Key]map[string][]byte) (intake.Grain, bool) {
-	quorum, _ := d.Cosigners() // There are auditors.
+func (g *Gatherer) fullest(d *directory.Directory, lines map[feed.Key]map[string][]byte) (candidate, bool) {
 	best := slices.SortedFunc(maps.Keys(lines), func(a, b feed.Key) int {
 		return cmp.Or(len(lines[b])-len(lines[a]), bytes.Compare(b[:], a[:]))
 	})
 	for _, key := range best {
 		if h, ok := g.public.Common(key); ok {
-			note := slices.Clone(h.Bytes())
-			for _, auditor := range slices.Sorted(maps.Keys(lines[key])) {
-				if name, valid := quorum.Verify(h, lines[key][auditor]); valid && name == auditor {
-					note = append(note, lines[key][auditor]...)
-				}
-			}
-			return intake.Grain{Head: h, Note: note}, len(lines[key]) >= d.Quorum()
+			return candidate{h, lines[key]}, len(lines[key]) >= d.Quorum()
 		}
 	}
-	return intake.Grain{}, false
+	return candidate{}, false
+}
+
+func verified(d *directory.Directory, chosen []candidate) map[head.LogID]intake.Grain {
+	quorum, _ := d.Cosigners() // There are auditors.
+	grains := map[head.LogID]intake.Grain{}
+	for _, c := range chosen {
+		note := slices.Clone(c.head.Bytes())
+		for _, auditor := range slices.Sorted(maps.Keys(c.lines)) {
+			if name, valid := quorum.Verify(c.head, c.lines[auditor]); valid && name == auditor {
+				note = append(note, c.lines[auditor]...)
+			}
+		}
+		grains[c.head.LogID()] = intake.Grain{Head: c.head, Note: note}
+	}
+	return grains
 }
 
 // showFull puts the full grains in the place of the usual ones.
@@ -141,11 +169,14 @@ func (g *Gatherer) showFull() {
 		f.shown.Store(nil)
 		return
 	}
-	full := &intake.Pollen{Forked: usual.Forked, Grains: slices.Clone(usual.Grains), IsFull: true}
-	for i, grain := range full.Grains {
-		if fuller, ok := gathered.grains[grain.Head.LogID()]; ok {
-			full.Grains[i] = fuller
+	shown := sync.OnceValue(func() *intake.Pollen {
+		full := &intake.Pollen{Forked: usual.Forked, Grains: slices.Clone(usual.Grains), IsFull: true}
+		for i, grain := range full.Grains {
+			if fuller, ok := gathered.grains()[grain.Head.LogID()]; ok {
+				full.Grains[i] = fuller
+			}
 		}
-	}
-	f.shown.Store(full)
+		return full
+	})
+	f.shown.Store(&shown)
 }

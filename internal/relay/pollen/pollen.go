@@ -97,15 +97,18 @@ func (g *Gatherer) Run(ctx context.Context) {
 	var gathering sync.WaitGroup
 	defer gathering.Wait()
 	gathering.Go(func() { g.gatherFull(ctx) })
-	var asked time.Time
+	var nextSweep, nextPoll time.Time
 	for ctx.Err() == nil {
 		d := g.env.Directory.Get()
 		renewed := d != g.directory
 		if renewed {
 			g.reset(d)
 		}
-		if g.quorum != nil && (renewed || time.Since(asked) >= d.Timing().Poll) {
-			asked = time.Now()
+		timing, now := d.Timing(), time.Now()
+		if sweep := witness.Sweep(timing); g.quorum != nil && (renewed || !now.Before(nextSweep) || !now.Before(nextPoll) && g.stalest() >= sweep) {
+			// By then the auditors have made their pledges, and the heads are settled.
+			wait := clock.UntilPhase(sweep, timing.Poll/4)
+			nextSweep, nextPoll = time.Now().Add(wait), now.Add(timing.Poll)
 			g.ask(ctx)
 			g.passOn()
 		}
@@ -114,8 +117,20 @@ func (g *Gatherer) Run(ctx context.Context) {
 			g.show(forked)
 		}
 		g.showFull()
-		clock.Sleep(ctx, min(d.Timing().Tick, d.Timing().Poll))
+		pause := clock.UntilBeat(min(timing.Tick, timing.Poll))
+		if g.quorum != nil {
+			pause = min(pause, time.Until(nextSweep))
+		}
+		clock.Sleep(ctx, pause)
 	}
+}
+
+// stalest is the longest that a log's pollen has been behind without moving.
+func (g *Gatherer) stalest() (longest time.Duration) {
+	for _, since := range g.staleSince {
+		longest = max(longest, time.Since(since))
+	}
+	return longest
 }
 
 func (g *Gatherer) reset(d *directory.Directory) {
@@ -129,9 +144,7 @@ func (g *Gatherer) reset(d *directory.Directory) {
 // some log has gone without a quorum.
 func (g *Gatherer) auditors() (names []string) {
 	want := g.directory.Quorum() + spareAuditors
-	for _, since := range g.staleSince {
-		want = max(want, min(g.directory.Quorum()+spareAuditors+int(time.Since(since)/(widenPolls*g.directory.Timing().Poll)), g.mostAsked()))
-	}
+	want = max(want, min(want+int(g.stalest()/(widenPolls*g.directory.Timing().Poll)), g.mostAsked()))
 	var resting []string
 	// The first are those that the relay follows, so one connection serves for both.
 	for _, auditor := range feed.AuditorsFor(g.directory, g.env.Self) {
@@ -202,10 +215,15 @@ func (g *Gatherer) forPollen(auditor string, batch witness.Batch) []witness.Cosi
 func (g *Gatherer) passOn() {
 	for name, s := range g.sources {
 		auditor, _ := g.directory.Node(name)
-		for _, lines := range s.lines {
+		for log, lines := range s.lines {
 			for _, c := range slices.Backward(lines) {
 				g.OnCosignature(auditor, c.Key, c.Line)
 			}
+			// The pollen never goes back, so older lines have had their use.
+			for len(lines) > 1 && entry.SizeOf(lines[0].Key) < g.grains[log].Head.Size() {
+				lines = lines[1:]
+			}
+			s.lines[log] = lines
 		}
 	}
 }
@@ -295,7 +313,7 @@ func (g *Gatherer) cosigned(h head.Head, lines [][]byte) (note []byte, met bool)
 }
 
 func (g *Gatherer) show(forked []string) {
-	pollen := &intake.Pollen{Forked: forked, Fuller: g.full.shown.Load}
+	pollen := &intake.Pollen{Forked: forked, Fuller: g.full.get}
 	for _, log := range g.directory.Logs().All() {
 		if grain, ok := g.grains[log.ID()]; ok {
 			pollen.Grains = append(pollen.Grains, grain)

@@ -16,7 +16,7 @@ const (
 
 // TellProblems keeps the auditors told of what the node's public status says is wrong, until ctx ends.
 func (l *Ledger) TellProblems(ctx context.Context, status func() api.Status) {
-	for ready := time.Now(); ctx.Err() == nil; clock.Sleep(ctx, problemPause) {
+	for ready := time.Now(); ctx.Err() == nil; clock.AwaitBeat(ctx, problemPause) {
 		s := status()
 		problem := s.Trouble()
 		if s.Ready {

@@ -25,11 +25,13 @@ type Holder struct {
 	mu sync.Mutex
 	// cosigned has the sizes of the stored cosignatures, by their keys in the store.
 	cosigned map[string]int64
+	// marks has the marks of the pledges that this life has stored, by auditor.
+	marks map[string]Mark
 }
 
 // Hold makes the node a holder.
 func Hold(env host.Env) *Holder {
-	h := &Holder{env: env, cosigned: map[string]int64{}}
+	h := &Holder{env: env, cosigned: map[string]int64{}, marks: map[string]Mark{}}
 	getCosignatures.Handle(env.Mux, h.serveCosignatures)
 	listAuditors.Handle(env.Mux, h.serveAuditors)
 	Put.Handle(env.Mux, h.put)
@@ -61,11 +63,16 @@ func (h *Holder) put(_ context.Context, from string, p Pledge) (lost uint64, err
 
 func (h *Holder) store(auditor ed25519.PublicKey, p Pledge) (lost uint64) {
 	h.mu.Lock()
-	if held := load(h.env.Store, auditor).Mark; !p.covers(held) {
+	held, known := h.marks[string(auditor)]
+	if !known {
+		held = load(h.env.Store, auditor).Mark
+	}
+	if !p.covers(held) {
 		h.mu.Unlock()
 		return held.Number
 	}
 	h.env.Store.Write(storing(auditor, p))
+	h.marks[string(auditor)] = p.Mark
 	h.mu.Unlock()
 	h.env.Store.WriteSync(&kv.Batch{})
 	return 0
