@@ -11,7 +11,7 @@ import (
 // Heads come down to all relays together, on a beat, and cost each one reply, one sync and one round
 // of questions to its neighbours. Anything else is urgent, and goes at once.
 const (
-	minBeat = 200 * time.Millisecond
+	minBeat = 250 * time.Millisecond
 	maxBeat = 2 * time.Second
 	// backupBeats is how many beats a relay's other auditors keep the heads back that its first one brings.
 	backupBeats = 3
@@ -22,16 +22,27 @@ func isUrgent(b Block, entries []Entry) bool {
 		slices.ContainsFunc(entries, func(e Entry) bool { return e.Key[0] != kindHead && e.Key[0] != kindPolled })
 }
 
+func (f *Feed) usualBeat() time.Duration {
+	return min(max(f.env.Directory.Get().Timing().Poll, minBeat), maxBeat)
+}
+
+func (f *Feed) beat() time.Duration {
+	if f.bustle.isBusy() {
+		return minBeat
+	}
+	return f.usualBeat()
+}
+
 // beatFor is a relay's Want.Beat for an auditor. While auditors miss each other, any head may be one that they need.
 func (f *Feed) beatFor(auditor string) time.Duration {
 	if !f.ready.isDone() || f.troubled() {
 		return 0
 	}
-	beat := min(max(f.env.Directory.Get().Timing().Poll, minBeat), maxBeat)
+	beat, backup := f.beat(), backupBeats*f.usualBeat()
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if l := f.links[f.firstAuditor]; auditor != f.firstAuditor && l != nil && l.Connected && l.ready && clock.Now().Sub(l.brought) < backupBeats*beat {
-		return backupBeats * beat
+	if l := f.links[f.firstAuditor]; auditor != f.firstAuditor && l != nil && l.Connected && l.ready && clock.Now().Sub(l.brought) < backup {
+		return backup
 	}
 	return beat
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/kv"
 )
@@ -85,4 +86,23 @@ func TestAHeadThatARelayHasVouchedForOrListedSurvivesAPowerCut(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestABusyRelaySettlesHeadsBeforeItsQuietNeighboursBeat(t *testing.T) {
+	simulate(t, 12, 20, func(n *testNet) {
+		n.Net.Delay = oneWay / 2
+		n.boot()
+		busy := n.feed(relay(0))
+		go func() {
+			for clock.Sleep(n.t.Context(), time.Second/(2*busyHandIns)) {
+				busy.NoteHandIn()
+			}
+		}()
+		time.Sleep(2 * doubtTime)
+		for i := range 30 {
+			key := n.publish(auditor(i%20), kindHead, fmt.Sprint(i))
+			n.await("settled", 2*minBeat, n.relays[:1], func(f *Feed) bool { r, _ := f.Get(key); return r.Marks&Settled != 0 })
+			time.Sleep(time.Duration(i) * 70 * time.Millisecond)
+		}
+	})
 }

@@ -144,6 +144,7 @@ func (f *Feed) takeRun(ctx context.Context, from string, run []Block) (taken int
 		f.noteReport(b)
 	}
 	if !f.options.Auditor {
+		f.bustle.noteBlocks(run)
 		f.noteWrite()
 	}
 	return len(run), nil

@@ -89,6 +89,7 @@ type Feed struct {
 	spells   *spells
 	ready    *readiness
 	roll     roll
+	bustle   bustle
 	skips    skips
 	upgraded bool
 

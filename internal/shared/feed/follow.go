@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math/rand/v2"
@@ -194,7 +195,8 @@ func (f *Feed) poll(ctx context.Context, name string, lane Lane, l *link) error 
 		if want.Wait = true; page.Serial > serial { // No poll is held then.
 			clock.Sleep(ctx, maxPause)
 		} else if !want.Own && !page.More || repeats {
-			clock.Sleep(ctx, min(pausePerAuditor*time.Duration(1+len(f.env.Directory.Get().Auditors())), maxPause)-time.Since(page.asked))
+			pause := pausePerAuditor * time.Duration(1+len(f.env.Directory.Get().Auditors()))
+			clock.Sleep(ctx, min(pause, maxPause, cmp.Or(want.Beat/2, pause))-time.Since(page.asked))
 		}
 	}
 }

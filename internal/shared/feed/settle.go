@@ -11,9 +11,9 @@ import (
 )
 
 const (
-	// Neighbours are asked at most each settlePause, settleLag after the beat that brings them the same heads.
-	settlePause = time.Second
-	settleLag   = 250 * time.Millisecond
+	// Neighbours are asked settleLag after the beat that brings them the same heads, and again within retryPause.
+	settleLag  = 300 * time.Millisecond
+	retryPause = time.Second
 	// A spare is asked for doubtTime after the nearest neighbours were not enough.
 	doubtTime       = time.Minute
 	settleTries     = 8
@@ -38,7 +38,7 @@ type settler struct {
 }
 
 func newSettler(f *Feed) *settler {
-	return &settler{Feed: f, tries: map[Key]int{}, down: map[string]time.Time{}}
+	return &settler{Feed: f, tries: map[Key]int{}, down: map[string]time.Time{}, doubted: time.Now()}
 }
 
 func (s *settler) run(ctx context.Context) {
@@ -54,7 +54,11 @@ func (s *settler) run(ctx context.Context) {
 			}
 			continue
 		}
-		clock.Sleep(ctx, clock.UntilPhase(settlePause, settleLag))
+		pause := s.beat()
+		if s.doubts() {
+			pause = min(pause, retryPause)
+		}
+		clock.Sleep(ctx, clock.UntilPhase(pause, settleLag))
 		s.takeNews()
 		s.syncIfNeeded()
 		s.settleNews(ctx)
@@ -82,21 +86,24 @@ func (s *settler) settleNews(ctx context.Context) {
 	spare := 0
 	for key, tries := range s.tries {
 		keys = append(keys, key)
-		if time.Since(s.doubted) < doubtTime {
+		if s.doubts() {
 			spare = max(spare, spareAsked+tries/2)
 		}
 		if s.tries[key]++; tries+1 == settleTries {
 			delete(s.tries, key)
 		}
 	}
-	settled := s.settle(ctx, keys, spare)
-	if len(settled) < len(keys) {
-		s.doubted = time.Now()
-	}
-	for _, key := range settled {
+	for _, key := range s.settle(ctx, keys, spare, s.bustle.takeBlocks()) {
 		delete(s.tries, key)
 	}
+	for _, tries := range s.tries {
+		if tries > 1 { // The first try may come early, for a head from a busy neighbour.
+			s.doubted = time.Now()
+		}
+	}
 }
+
+func (s *settler) doubts() bool { return time.Since(s.doubted) < doubtTime }
 
 // review asks about one page of the unsettled entries, and says when to go on.
 func (s *settler) review(ctx context.Context) time.Duration {
@@ -113,13 +120,13 @@ func (s *settler) review(ctx context.Context) time.Duration {
 		s.reviewFrom = slices.Clone(keys[len(keys)-1][:])
 	}
 	keys = slices.DeleteFunc(keys, func(key Key) bool { _, news := s.tries[key]; return news })
-	if len(keys) > 0 && len(s.settle(ctx, keys, s.reviewSpare())) == 0 {
+	if len(keys) > 0 && len(s.settle(ctx, keys, s.reviewSpare(), nil)) == 0 {
 		// Neighbours that started later have only the last few heads.
 		s.idleReviews++
 		return min(minReviewPause*time.Duration(s.idleReviews), maxReviewPause)
 	}
 	if s.idleReviews = 0; full {
-		return settlePause
+		return retryPause
 	}
 	return minReviewPause
 }
@@ -133,9 +140,9 @@ func (s *settler) reviewSpare() int {
 }
 
 // settle marks and returns the keys that enough neighbours hold.
-func (s *settler) settle(ctx context.Context, keys []Key, spare int) []Key {
+func (s *settler) settle(ctx context.Context, keys []Key, spare int, blocks [][]byte) []Key {
 	quorum := s.env.Directory.Get().SettlingQuorum(s.env.Self)
-	keys = s.heldBy(ctx, s.liveAfter(min(quorum.Total+spare, widelyAsked), quorum), quorum, keys)
+	keys = s.heldBy(ctx, s.liveAfter(min(quorum.Total+spare, widelyAsked), quorum), quorum, keys, blocks)
 	if len(keys) > 0 {
 		var b kv.Batch
 		for _, key := range keys {
@@ -147,8 +154,8 @@ func (s *settler) settle(ctx context.Context, keys []Key, spare int) []Key {
 	return keys
 }
 
-// heldBy asks nodes about keys, and returns those that a quorum of them holds.
-func (s *settler) heldBy(ctx context.Context, nodes []string, quorum directory.CustodyQuorum, keys []Key) (enough []Key) {
+// heldBy asks nodes about keys, and returns those that a quorum of them holds. One that lacks some is given the blocks.
+func (s *settler) heldBy(ctx context.Context, nodes []string, quorum directory.CustodyQuorum, keys []Key, blocks [][]byte) (enough []Key) {
 	type answer struct {
 		from string
 		held []bool
@@ -159,6 +166,9 @@ func (s *settler) heldBy(ctx context.Context, nodes []string, quorum directory.C
 	for _, name := range nodes {
 		go func() {
 			held, _ := Holds.Call(asking, s.env.Net, name, keys)
+			if len(blocks) > 0 && slices.Contains(held, false) && s.give(asking, name, Gift{Blocks: blocks}) == nil {
+				held, _ = Holds.Call(asking, s.env.Net, name, keys)
+			}
 			answers <- answer{name, held}
 		}()
 	}
@@ -166,7 +176,7 @@ func (s *settler) heldBy(ctx context.Context, nodes []string, quorum directory.C
 	for i := 0; i < len(nodes) && len(enough) < len(keys); i++ {
 		a := <-answers
 		if len(a.held) != len(keys) {
-			s.down[a.from] = time.Now()
+			s.down[a.from], s.doubted = time.Now(), time.Now()
 			continue
 		}
 		delete(s.down, a.from)
