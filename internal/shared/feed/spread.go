@@ -21,6 +21,9 @@ func (f *Feed) passEditions(ctx context.Context) {
 		current, stop := context.WithCancel(peer.Brief(ctx))
 		var passing sync.WaitGroup
 		if d != started {
+			for _, name := range f.inTouch() { // The polls would tell them too, but may be held for seconds.
+				passing.Go(func() { _ = f.offerEdition(current, name) })
+			}
 			// Nobody follows a leaving auditor, and it may follow only others that leave.
 			leaving := slices.DeleteFunc(slices.Clone(d.Authors()), func(n directory.Node) bool { return !n.Leaving })
 			for _, name := range names(append(leaving, first(d.After(f.env.Self, directory.Relay), editionPeers)...)) {
@@ -39,8 +42,13 @@ func (f *Feed) passEditions(ctx context.Context) {
 // passEdition tries ever more rarely, until the relay has been offered this node's directory.
 func (f *Feed) passEdition(ctx context.Context, relay string) {
 	for pause := stragglerWait; clock.Sleep(ctx, pause); pause = min(2*pause, lapTime) {
-		if _, _, err := f.pull(ctx, relay, Want{Lane: Main, Have: f.shelf.vector(Main, anySigner)}); err == nil {
+		if f.offerEdition(ctx, relay) == nil {
 			return
 		}
 	}
+}
+
+func (f *Feed) offerEdition(ctx context.Context, name string) error {
+	_, _, err := f.pull(ctx, name, Want{Lane: Main, Have: f.shelf.vector(Main, anySigner)})
+	return err
 }
