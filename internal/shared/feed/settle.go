@@ -42,6 +42,7 @@ func newSettler(f *Feed) *settler {
 }
 
 func (s *settler) run(ctx context.Context) {
+	s.settling.Store(true)
 	review := time.NewTimer(0)
 	defer review.Stop()
 	for ctx.Err() == nil {

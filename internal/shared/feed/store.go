@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"sync"
+	"sync/atomic"
 
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/kv"
@@ -15,6 +16,8 @@ type Store struct {
 	disk    kv.Store
 	settles func(Key) bool
 	lives   []life
+	// settling is set once a settler runs.
+	settling atomic.Bool
 
 	mu        sync.Mutex
 	last      uint64 // The last position used.
@@ -91,7 +94,7 @@ func (s *Store) Append(additions []Addition) {
 	s.mu.Lock()
 	for _, a := range additions {
 		written[a.Key] = written[a.Key] || s.add(&b, a)
-		mustSync = mustSync || s.settles == nil || !s.settles(a.Key) || a.Marks&Settled != 0
+		mustSync = mustSync || !s.settling.Load() || !s.settles(a.Key) || a.Marks&Settled != 0
 	}
 	if b.Len() > 0 {
 		b.Set(tableKey(tableLast, nil), kv.Uint(s.last))

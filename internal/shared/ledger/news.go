@@ -133,7 +133,7 @@ func (l *Ledger) keep(news News) {
 	}
 }
 
-// KeepHeads stores public heads, durably, and says which were new.
+// KeepHeads stores public heads, and says which were new. They are durable, but a relay's only by the time they settle.
 func (l *Ledger) KeepHeads(heads []Public) (isNew []bool) {
 	isNew = l.appendHeads(heads)
 	for i := range heads {
