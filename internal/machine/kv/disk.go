@@ -21,8 +21,8 @@ type Disk struct {
 	dir string
 	log *slog.Logger
 
-	filter filter
-	chain  chain
+	filters filters
+	chain   chain
 
 	opened       atomic.Bool
 	watchdog     watchdog
@@ -36,8 +36,8 @@ type Disk struct {
 // Close flushes and closes the store. Nothing may use it afterwards.
 func (d *Disk) Close() error {
 	defer d.stopWatchdog()
-	d.filter.closing.Store(true)
-	d.filter.scans.Wait()
+	d.filters.closing.Store(true)
+	d.filters.scans.Wait()
 	return d.db.Close()
 }
 
@@ -57,7 +57,7 @@ func (d *Disk) check(err error) {
 
 // Get implements Store.
 func (d *Disk) Get(key []byte) ([]byte, bool) {
-	if d.filter.lacks(key) {
+	if d.filters.lacks(key) {
 		return nil, false
 	}
 	value, closer, err := d.db.Get(key)
@@ -112,8 +112,8 @@ func (d *Disk) commit(b *Batch, durability *pebble.WriteOptions) {
 	}()
 	d.link()
 	defer d.link() // This commit may be the one that begins a log.
-	d.filter.writing.RLock()
-	defer d.filter.writing.RUnlock()
+	d.filters.writing.RLock()
+	defer d.filters.writing.RUnlock()
 	batch := d.db.NewBatch()
 	for _, c := range b.changes {
 		switch c.kind {

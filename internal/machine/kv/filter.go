@@ -3,6 +3,7 @@ package kv
 import (
 	"bytes"
 	"hash/maphash"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -10,23 +11,23 @@ import (
 )
 
 const (
-	// A sketch takes 1 MiB. With 1.6 million keys, it still knows most others to be absent.
-	sketchWords = 1 << 17
-	// A sketch cannot forget deleted keys, so it is replaced after this many new ones.
-	sketchLife = 1 << 19
+	// A sketch takes 1 to 32 MiB.
+	minSketchWords = 1 << 17
+	maxSketchWords = 1 << 22
+	// A sketch begins with up to so many keys for each word. It cannot forget deleted ones, so it is replaced after as many again.
+	keysPerWord = 4
 )
 
 // sketch is a Bloom filter that sets three bits of one word for each key.
 type sketch struct {
-	prefix []byte
-	seed   maphash.Seed
-	added  atomic.Int64
-	words  [sketchWords]atomic.Uint64
+	seed  maphash.Seed
+	added atomic.Int64
+	words []atomic.Uint64
 }
 
 func (s *sketch) bitsOf(key []byte) (*atomic.Uint64, uint64) {
 	sum := maphash.Bytes(s.seed, key)
-	return &s.words[(sum>>18)%sketchWords], 1<<(sum%64) | 1<<((sum>>6)%64) | 1<<((sum>>12)%64)
+	return &s.words[(sum>>18)%uint64(len(s.words))], 1<<(sum%64) | 1<<((sum>>6)%64) | 1<<((sum>>12)%64)
 }
 
 // add reports whether the key seemed absent before.
@@ -35,64 +36,102 @@ func (s *sketch) add(key []byte) bool {
 	return word.Or(bits)&bits != bits
 }
 
-func (s *sketch) covers(key []byte) bool { return s != nil && bytes.HasPrefix(key, s.prefix) }
+func (s *sketch) life() int64 { return keysPerWord * int64(len(s.words)) }
 
-// filter tells that a key is absent without Pebble, which would ask each of its
-// memtables and files. The zero value knows of no absent key.
+// filter knows the keys with one prefix.
 type filter struct {
-	// complete has every key with its prefix.
+	prefix []byte
+	// complete has every such key, and next those written since its scan began.
 	complete atomic.Pointer[sketch]
+	next     *sketch
 	scanning atomic.Bool
-	closing  atomic.Bool
-	scans    sync.WaitGroup
+}
 
+// filters tell that a key is absent without Pebble, which would ask each of its
+// memtables and files. The zero value knows of no absent key.
+type filters struct {
+	list    atomic.Value // of []*filter
+	closing atomic.Bool
+	scans   sync.WaitGroup
 	// writing is shared by commits, so that a scan either sees a commit, or has
 	// its sketch in next before that begins.
 	writing sync.RWMutex
-	next    *sketch
 }
 
-func (f *filter) lacks(key []byte) bool {
-	s := f.complete.Load()
-	if !s.covers(key) {
-		return false
+func (fs *filters) all() []*filter {
+	list, _ := fs.list.Load().([]*filter)
+	return list
+}
+
+func (fs *filters) of(prefix []byte) *filter {
+	fs.writing.Lock()
+	defer fs.writing.Unlock()
+	for _, f := range fs.all() {
+		if bytes.Equal(f.prefix, prefix) {
+			return f
+		}
 	}
-	word, bits := s.bitsOf(key)
-	return word.Load()&bits != bits
+	f := &filter{prefix: prefix}
+	fs.list.Store(append(slices.Clip(fs.all()), f))
+	return f
 }
 
-// note must be told of a key before it can be read, with d.filter.writing held.
+func (fs *filters) lacks(key []byte) bool {
+	for _, f := range fs.all() {
+		if s := f.complete.Load(); s != nil && bytes.HasPrefix(key, f.prefix) {
+			word, bits := s.bitsOf(key)
+			return word.Load()&bits != bits
+		}
+	}
+	return false
+}
+
+// note must be told of a key before it can be read, with d.filters.writing held.
 func (d *Disk) note(key []byte) {
-	f := &d.filter
-	s := f.complete.Load()
-	if s.covers(key) && s.add(key) && s.added.Add(1) >= sketchLife {
-		d.ExpectMisses(s.prefix)
-	}
-	if f.next != s && f.next.covers(key) {
-		f.next.add(key)
+	for _, f := range d.filters.all() {
+		if !bytes.HasPrefix(key, f.prefix) {
+			continue
+		}
+		s := f.complete.Load()
+		if s != nil && s.add(key) && s.added.Add(1) >= s.life() {
+			d.renew(f, len(s.words))
+		}
+		if f.next != s {
+			f.next.add(key)
+		}
 	}
 }
 
-// ExpectMisses implements Store. It reads the keys in the background.
-func (d *Disk) ExpectMisses(prefix []byte) {
-	f := &d.filter
+// ExpectMisses implements Store.
+func (d *Disk) ExpectMisses(prefix []byte) { d.renew(d.filters.of(prefix), minSketchWords) }
+
+// renew reads f's keys into a new sketch, in the background.
+func (d *Disk) renew(f *filter, words int) {
 	if f.scanning.Swap(true) {
 		return
 	}
-	f.scans.Go(func() {
+	d.filters.scans.Go(func() {
 		defer f.scanning.Store(false)
-		s := &sketch{prefix: prefix, seed: maphash.MakeSeed()}
-		f.writing.Lock()
-		f.next = s
-		f.writing.Unlock()
-		var pacer clock.Pacer
-		d.Scan(prefix, End(prefix), func(key, _ []byte) bool {
-			pacer.Pace()
-			s.add(key)
-			return !f.closing.Load()
-		})
-		if !f.closing.Load() {
-			f.complete.Store(s)
+		if needed := d.sketch(f, words) / keysPerWord; needed > words && words < maxSketchWords {
+			d.sketch(f, min(2*needed, maxSketchWords))
 		}
 	})
+}
+
+func (d *Disk) sketch(f *filter, words int) (keys int) {
+	s := &sketch{seed: maphash.MakeSeed(), words: make([]atomic.Uint64, words)}
+	d.filters.writing.Lock()
+	f.next = s
+	d.filters.writing.Unlock()
+	var pacer clock.Pacer
+	d.Scan(f.prefix, End(f.prefix), func(key, _ []byte) bool {
+		pacer.Pace()
+		s.add(key)
+		keys++
+		return !d.filters.closing.Load()
+	})
+	if !d.filters.closing.Load() {
+		f.complete.Store(s)
+	}
+	return keys
 }

@@ -36,11 +36,11 @@ func TestTheFilterHidesNoKeyWhileItIsRebuilt(t *testing.T) {
 		})
 	}
 	writing.Wait()
-	disk.filter.scans.Wait()
+	disk.filters.scans.Wait()
 	for n := range each {
 		wantHeld(n%writers, n)
 	}
-	if !disk.filter.lacks(key(writers, 0)) && !disk.filter.lacks(key(writers, 1)) {
+	if !disk.filters.lacks(key(writers, 0)) && !disk.filters.lacks(key(writers, 1)) {
 		t.Error("the filter does not know absent keys")
 	}
 	if _, ok := disk.Get(Key(SpaceFormat)); !ok {
@@ -56,15 +56,44 @@ func TestAWornFilterForgetsDeletedKeys(t *testing.T) {
 		b.Set(key, nil)
 		b.Delete(key)
 		disk.Write(&b)
-		disk.filter.scans.Wait()
+		disk.filters.scans.Wait()
 	}
 	disk.ExpectMisses(Key('t'))
-	disk.filter.scans.Wait()
-	disk.filter.complete.Load().added.Store(sketchLife - 2)
+	disk.filters.scans.Wait()
+	disk.filters.of(Key('t')).complete.Load().added.Store(keysPerWord*minSketchWords - 2)
 	for _, last := range []bool{false, true} {
-		key := Key('t', Uint(disk.filter.complete.Load().added.Load()))
-		if churn(key); disk.filter.lacks(key) != last {
+		key := Key('t', Uint(disk.filters.of(Key('t')).complete.Load().added.Load()))
+		if churn(key); disk.filters.lacks(key) != last {
 			t.Errorf("at the last key of the sketch's life: %v; forgotten: %v", last, !last)
 		}
+	}
+}
+
+func TestEachPrefixHasAFilterThatFitsItsKeys(t *testing.T) {
+	const keys = 2000
+	disk := must.Get(OpenDisk("store", slog.New(slog.DiscardHandler), WithFS(vfs.NewMem())))
+	defer disk.Close()
+	var b Batch
+	for n := range keys {
+		b.Set(Key('t', Uint(n)), nil)
+		b.Set(Key('u', Uint(n)), nil)
+	}
+	disk.ExpectMisses(Key('u'))
+	disk.Write(&b)
+	disk.renew(disk.filters.of(Key('t')), 1)
+	disk.filters.scans.Wait()
+	known := 0
+	for n := range 2 * keys {
+		for _, key := range [][]byte{Key('t', Uint(n)), Key('u', Uint(n))} {
+			if _, ok := disk.Get(key); ok != (n < keys) {
+				t.Fatalf("key %x is found: %v", key, ok)
+			}
+			if disk.filters.lacks(key) {
+				known++
+			}
+		}
+	}
+	if known < 2*keys*9/10 {
+		t.Errorf("the filters know %d of %d absent keys", known, 2*keys)
 	}
 }

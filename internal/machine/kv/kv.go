@@ -19,8 +19,8 @@ type Store interface {
 	// WriteSync applies b, and returns when it and all earlier writes are
 	// durable. Readers may see b before then. Concurrent calls share a sync.
 	WriteSync(b *Batch)
-	// ExpectMisses makes Get faster for absent keys with this prefix. It serves
-	// one prefix, and changes no answer.
+	// ExpectMisses makes Get faster for absent keys with this prefix. It takes
+	// 1 MiB or more for each prefix, and changes no answer.
 	ExpectMisses(prefix []byte)
 	// Size is about how many bytes the store takes.
 	Size() int64
