@@ -26,6 +26,7 @@ import (
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/directory"
 	"keelstone.example/treepollen/internal/shared/home"
+	"keelstone.example/treepollen/internal/shared/quickverify"
 	"keelstone.example/treepollen/internal/shared/receipt"
 	"keelstone.example/treepollen/internal/shared/source"
 )
@@ -67,7 +68,7 @@ func threeHomes(b *testing.B, count int, apart int64) (first *Judge, notes [][]b
 		scratch := must.Get(os.Create(filepath.Join(b.TempDir(), "scratch")))
 		b.Cleanup(func() { c.Close(); must.Do(disk.Close()); must.Do(scratch.Close()) })
 		c.Start(node.Name, func(env host.Env) func(context.Context) {
-			env.Store, env.Scratch, env.Directory = disk, scratch, directory.NewLive(c.Directory(), nil)
+			env.Store, env.Scratch, env.Directory = disk, scratch, directory.NewLive(c.Directory().WithVerifier(quickverify.Ed25519), nil)
 			first = New(env)
 			return first.Run
 		})

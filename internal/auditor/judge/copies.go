@@ -73,7 +73,7 @@ func (j *Judge) proveAgain(h head.Head) {
 func (j *Judge) doChores(ctx context.Context) {
 	var working sync.WaitGroup
 	defer working.Wait()
-	for clock.Sleep(ctx, chorePause) {
+	for clock.AwaitBeat(ctx, chorePause) {
 		j.reportExcesses()
 		j.reopenRenewed(&working)
 		j.sendMarks(ctx, &working)
@@ -134,13 +134,19 @@ func (j *Judge) Recall(h head.Head) bool { return j.recall(entry.HeadKey(h)) }
 
 func (j *Judge) recall(key feed.Key) bool { return j.graft(entry.LogOf(key), j.storedBridge(key)) }
 
+// storedBridge also looks at the other copies of that size, since any proof from there decides a head.
 func (j *Judge) storedBridge(key feed.Key) *mirror.Bridge {
-	e, held := j.Homes.Get(key)
-	if !held {
-		return nil
+	if e, held := j.Homes.Get(key); held {
+		if body, _ := entry.Decode(e.Body); body.Bridge != nil {
+			return body.Bridge
+		}
 	}
-	body, _ := entry.Decode(e.Body)
-	return body.Bridge
+	for _, e := range j.Homes.OfSize(entry.LogOf(key), entry.SizeOf(key), feed.Key{}, twinsCompared) {
+		if body, _ := entry.Decode(e.Body); body.Bridge != nil {
+			return body.Bridge
+		}
+	}
+	return nil
 }
 
 // tendCopies folds the copies that are older than the window: their hashes go into the mirror,

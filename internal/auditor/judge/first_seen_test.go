@@ -23,7 +23,10 @@ func TestAForkThatOvertakesItsEvidenceKeepsItsDate(t *testing.T) {
 			var b kv.Batch
 			key := entry.HeadKey(fork)
 			b.Set(kv.Key(kv.SpaceHome, kv.Uint(home.SpotOf(fork.LogID(), fork.Size())), key[:]), append(kv.Uint(at), entry.Encode(fork, nil)...))
-			a.env.Store.Write(&b)
+			a.env.Store.WriteSync(&b)
+			began := a.refill.began
+			a.restart() // so that its homes know of the copy
+			a.refill.began = began
 			a.kept(fork, false)
 		},
 	} {

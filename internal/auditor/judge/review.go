@@ -35,7 +35,7 @@ const (
 func (j *Judge) review(ctx context.Context) {
 	var reviewing sync.WaitGroup
 	defer reviewing.Wait()
-	for clock.Sleep(ctx, reviewPause) {
+	for clock.AwaitBeat(ctx, reviewPause) {
 		for _, log := range j.env.Directory.Get().Logs().All() {
 			// A fork makes heads public whose proofs only their homes have, even of a log that nobody asks.
 			start := false

@@ -44,7 +44,7 @@ func (j *Judge) VerdictOnCopy(e feed.Entry) ledger.Verdict {
 	verdict := j.Check(log, tree)
 	body, _ := entry.Decode(e.Body)
 	if bridge := body.Bridge; verdict == ledger.Unresolved && bridge != nil && bridge.From == tree && bridge.Check() == nil &&
-		slices.ContainsFunc(treesOver(*bridge), func(over head.Tree) bool { return j.vouches(log, over) }) {
+		(j.vouches(log, bridge.To) || slices.ContainsFunc(treesOver(*bridge), func(over head.Tree) bool { return j.vouches(log, over) })) {
 		return ledger.Consistent
 	}
 	return verdict

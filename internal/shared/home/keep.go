@@ -15,6 +15,7 @@ import (
 	"keelstone.example/treepollen/internal/shared/directory"
 	"keelstone.example/treepollen/internal/shared/entry"
 	"keelstone.example/treepollen/internal/shared/mirror"
+	"keelstone.example/treepollen/internal/shared/placement"
 	"keelstone.example/treepollen/internal/shared/replica"
 )
 
@@ -74,8 +75,10 @@ type errand struct {
 	*Kept
 	stamped        replica.Record // for relays
 	proven, gained bool
-	// known is its digest, for as long as the other homes may know it by that.
-	known       []byte
+	// A record that this node remembers gets a Value only for a holder that does not know its digest.
+	remembered  bool
+	digest      replica.Digest
+	judged      Judged
 	tried, took []string
 	full        int
 }
@@ -90,11 +93,7 @@ func (k *Keeper) Keep(ctx context.Context, heads []Judged) []Kept {
 	}
 	ctx, cancel := context.WithTimeout(ctx, keepLimit)
 	defer cancel()
-	errands := make([]*errand, len(heads))
-	for i, j := range heads {
-		errands[i] = k.newErrand(j, &kept[i])
-	}
-	errands = k.deposit(ctx, l, errands)
+	errands := k.deposit(ctx, l, k.newErrands(heads, kept))
 	k.keepAtAuditors(ctx, l, errands)
 	k.spread(ctx, l, slices.DeleteFunc(slices.Clone(errands), l.isSafe), directory.Relay, func(e *errand) int {
 		return max(l.relaysFor(len(l.withRole(directory.Auditor, e.took))), 1)
@@ -108,16 +107,37 @@ func (k *Keeper) Keep(ctx context.Context, heads []Judged) []Kept {
 	return kept
 }
 
-func (k *Keeper) newErrand(j Judged, kept *Kept) *errand {
-	e := &errand{Kept: kept, proven: j.Bridge != nil}
-	e.Key, e.Value = recordKey(entry.HeadKey(j.Head)), append(kv.Uint(clock.Now().Unix()), entry.Encode(j.Head, j.Bridge)...)
-	if !e.proven {
-		own, held := k.disk.Get(e.Key)
-		if e.IsNew = !held; held {
-			e.Value = rules{}.Merge(e.Value, own)
+func (k *Keeper) newErrands(heads []Judged, kept []Kept) []*errand {
+	errands := make([]*errand, len(heads))
+	for i, j := range heads {
+		e := &errand{Kept: &kept[i], judged: j, proven: j.Bridge != nil, took: make([]string, 0, Copies)}
+		e.Key = recordKey(entry.HeadKey(j.Head))
+		errands[i], e.digest = e, replica.DigestFor(e.Key, appendState(nil, entry.SignersOf(j.Head.Bytes()), e.proven))
+	}
+	k.locked(func() {
+		for _, e := range errands {
+			e.remembered = e.proven && k.replica.Remembers(e.digest)
+		}
+	})
+	for _, e := range errands {
+		if !e.remembered {
+			e.Record = e.record()
+		}
+		if !e.proven {
+			own, held := k.disk.Get(e.Key)
+			if e.IsNew = !held; held {
+				e.Value = rules{}.Merge(e.Value, own)
+			}
 		}
 	}
-	return e
+	return errands
+}
+
+func (e *errand) record() replica.Record {
+	if e.Value != nil {
+		return e.Record
+	}
+	return replica.Record{Key: e.Key, Value: slices.Concat(kv.Uint(clock.Now().Unix()), entry.Encode(e.judged.Head, e.judged.Bridge))}
 }
 
 func (l *layout) isSafe(e *errand) bool {
@@ -138,16 +158,16 @@ func (k *Keeper) deposit(ctx context.Context, l *layout, errands []*errand) []*e
 }
 
 func (k *Keeper) keepAtAuditors(ctx context.Context, l *layout, errands []*errand) {
-	offers := make([]replica.Offer, len(errands))
-	for i, e := range errands {
-		offers[i].Record = e.Record
+	var offers []replica.Offer
+	var offered []*errand
+	for _, e := range errands {
+		if e.took = append(e.took, k.env.Self); !e.remembered {
+			offers, offered = append(offers, replica.Offer{Record: e.Record}), append(offered, e)
+		}
 	}
 	k.locked(func() { k.replica.Put(offers) })
-	for i, e := range errands {
-		e.IsNew, e.gained, e.took = offers[i].IsNew, offers[i].Gained, append(e.took, k.env.Self)
-		if offers[i].Remembered {
-			e.known = offers[i].Digest[:]
-		}
+	for i, e := range offered {
+		e.IsNew, e.gained = offers[i].IsNew, offers[i].Gained
 	}
 	var syncing sync.WaitGroup
 	defer syncing.Wait()
@@ -168,9 +188,18 @@ func (k *Keeper) spread(ctx context.Context, l *layout, errands []*errand, role 
 	}
 	for ctx.Err() == nil {
 		parts := map[string][]*errand{}
+		var firstHolders [placement.Shards][]string
 		for _, e := range errands {
-			for _, name := range k.nextHolders(l, e, role, wants(e)) {
-				e.tried, parts[name] = append(e.tried, name), append(parts[name], e)
+			names := firstHolders[e.Key[0]]
+			if len(e.tried) > 0 || names == nil {
+				names = k.nextHolders(l, e, role, wants(e))
+			}
+			if len(e.tried) == 0 {
+				firstHolders[e.Key[0]] = names
+			}
+			e.tried = append(e.tried, names...)
+			for _, name := range names {
+				parts[name] = append(parts[name], e)
 			}
 		}
 		if len(parts) == 0 {
@@ -191,7 +220,7 @@ func (k *Keeper) stampErrands(errands []*errand) {
 	errands = slices.DeleteFunc(slices.Clone(errands), func(e *errand) bool { return e.stamped.Key != nil })
 	records := make([]replica.Record, len(errands))
 	for i, e := range errands {
-		records[i] = e.Record
+		records[i] = e.record()
 	}
 	for i, stamped := range k.stamp(records) {
 		errands[i].stamped = stamped
@@ -200,7 +229,7 @@ func (k *Keeper) stampErrands(errands []*errand) {
 
 func (l *layout) recordFor(to string, e *errand) replica.Record {
 	if l.isAuditor(to) {
-		return e.Record
+		return e.record()
 	}
 	return e.stamped
 }
@@ -227,8 +256,8 @@ func (k *Keeper) deliver(ctx context.Context, l *layout, to string, errands []*e
 		var p push
 		var whole, known []*errand
 		for _, e := range errands {
-			if byDigest && e.known != nil {
-				p.Known, known = append(p.Known, e.known...), append(known, e)
+			if byDigest && e.remembered {
+				p.Known, known = append(p.Known, e.digest[:]...), append(known, e)
 			} else {
 				p.Records, p.Repeats, whole = append(p.Records, l.recordFor(to, e)), p.Repeats || !e.IsNew, append(whole, e)
 			}

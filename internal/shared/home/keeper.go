@@ -102,7 +102,7 @@ func NewKeeper(env host.Env) *Keeper {
 	k.state.Store(&state{})
 	k.handover.moved, k.outbox.filled = clock.NewSignal(), clock.NewSignal()
 	k.adoptMark()
-	k.replica = replica.New(replica.Config{Self: env.Self, Rules: rules{&k.room}, Disk: &k.disk, Life: k.life, Remembered: k.remembered()}, k.under.edition)
+	k.replica = replica.New(replica.Config{Self: env.Self, Rules: rules{&k.room}, Disk: &k.disk, Life: k.life, Remembered: k.remembered(), Stem: stemSize}, k.under.edition)
 	k.moveSafe()
 	k.measureRoom()
 	keep.Handle(env.Mux, k.serveKeep)

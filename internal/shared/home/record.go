@@ -18,6 +18,8 @@ import (
 const (
 	spotSize, timeSize = 8, 8
 	keySize            = spotSize + feed.KeySize
+	// stemSize takes in the spot, the kind, the log and the size.
+	stemSize = spotSize + 1 + len(head.LogID{}) + 8
 )
 
 func spotOfKey(key feed.Key) Spot { return SpotOf(entry.LogOf(key), entry.SizeOf(key)) }
@@ -119,10 +121,14 @@ type rules struct{ *room }
 // State leaves out the time, the stamp and the bridge's end: one is as good as another.
 func (rules) State(dst, value []byte) []byte {
 	r := parse(value)
-	for _, signer := range r.signers() {
+	return appendState(dst, r.signers(), r.isProven())
+}
+
+func appendState(dst []byte, signers entry.Signers, proven bool) []byte {
+	for _, signer := range signers {
 		dst = binary.BigEndian.AppendUint32(dst, signer)
 	}
-	if r.isProven() {
+	if proven {
 		dst = append(dst, 1)
 	}
 	return dst

@@ -77,9 +77,21 @@ func (k *Keeper) sync() {
 	}
 }
 
+// surelyLacks spares the disk a search for a size that has no copy. A look-up never waits for the lock.
+func (k *Keeper) surelyLacks(key []byte) bool {
+	if !k.mu.TryLock() {
+		return false
+	}
+	defer k.mu.Unlock()
+	return !k.replica.MayHave(key)
+}
+
 // Get returns this node's copy of a head.
 func (k *Keeper) Get(key feed.Key) (feed.Entry, bool) {
 	at := recordKey(key)
+	if k.surelyLacks(at) {
+		return feed.Entry{}, false
+	}
 	if value, _ := k.disk.Get(at); len(value) >= timeSize {
 		return k.entryOf(at, value), true
 	}
@@ -97,6 +109,9 @@ func (k *Keeper) OfSize(log head.LogID, size int64, after feed.Key, limit int) (
 func (k *Keeper) recordsOfSize(log head.LogID, size int64, after feed.Key, limit int) (records []replica.Record) {
 	spot := kv.Uint(SpotOf(log, size))
 	prefix := slices.Concat(spot, entry.SizePrefix(entry.KindHead, log, size))
+	if k.surelyLacks(prefix) {
+		return nil
+	}
 	k.disk.Scan(slices.MaxFunc([][]byte{prefix, slices.Concat(spot, after[:], []byte{0})}, bytes.Compare), func(key, value []byte) bool {
 		if !bytes.HasPrefix(key, prefix) {
 			return false

@@ -1,15 +1,6 @@
 package mirror
 
-import (
-	"slices"
-	"sync"
-	"time"
-
-	"keelstone.example/treepollen/head"
-)
-
-// spreadPolls is how many polls it takes until every node has a tip, with room for some that fail.
-const spreadPolls = 5
+import "keelstone.example/treepollen/head"
 
 // Bridge is a consistency proof between two trees. Unlike a Link it has no signature: it is
 // worth something only to a node whose own branch has To, or a subtree on the way there.
@@ -48,25 +39,6 @@ func (b Bridge) patch() patch {
 	return p
 }
 
-// agedTips remembers a tip that has had time to reach every node.
-type agedTips struct {
-	mu          sync.Mutex
-	aged, aging head.Tree
-	since       time.Time
-}
-
-// agedTip returns that tip, or an empty tree. It must be called before each change of the tip.
-func (m *Mirror) agedTip(v *view) head.Tree {
-	log, listed := m.log()
-	a := v.tips
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if now := time.Now(); listed && !v.shown.IsZero() && now.Sub(a.since) >= spreadPolls*m.set.interval(log) {
-		a.aged, a.aging, a.since = a.aging, v.shown.Tree(), now
-	}
-	return a.aged
-}
-
 func makeBridge(from int64, to head.Tree, hashOf func(span) (head.Hash, bool)) (Bridge, bool) {
 	root, ok := hashOf(span{0, from})
 	if !ok || from > to.N {
@@ -74,47 +46,6 @@ func makeBridge(from int64, to head.Tree, hashOf func(span) (head.Hash, bool)) (
 	}
 	proof, ok := makeProof(from, to.N, hashOf)
 	return Bridge{From: head.Tree{N: from, Hash: root}, To: to, Proof: proof}, ok
-}
-
-// endFor is a tip that is old enough for every node to have it, or else the tip.
-func (m *Mirror) endFor(v *view, size int64) head.Tree {
-	if to := m.agedTip(v); to.N > size && v.shows(to.N) {
-		return to
-	}
-	return v.shown.Tree()
-}
-
-// BridgeFrom returns the bridge from size to a tip that every node is likely to have. It works whenever
-// RootAt does, and for a while after Consult.
-func (m *Mirror) BridgeFrom(size int64) (Bridge, bool) {
-	v := m.view.Load()
-	if !v.shows(size) {
-		return Bridge{}, false
-	}
-	r := m.spoolReader(v.branch)
-	defer r.close()
-	return makeBridge(size, m.endFor(v, size), r.hash)
-}
-
-// Renew makes b end where BridgeFrom would, if it hangs from the branch. It keeps nothing of b, which need not be checked.
-func (m *Mirror) Renew(b Bridge) (Bridge, bool) {
-	to := m.endFor(m.view.Load(), b.From.N)
-	proof, ok := m.ProveVia(b, to.N)
-	return Bridge{From: b.From, To: to, Proof: proof}, ok
-}
-
-// BridgeTo returns the bridge from size to another node's tip, if the mirror has that, and else to its own.
-func (m *Mirror) BridgeTo(size int64, tip head.Tree) (Bridge, bool) {
-	v := m.view.Load()
-	if !v.shows(size) {
-		return Bridge{}, false
-	}
-	if tip.N < size || !v.shows(tip.N) || !v.contains(tip) {
-		tip = v.shown.Tree()
-	}
-	r := m.spoolReader(v.branch)
-	defer r.close()
-	return makeBridge(size, tip, r.hash)
 }
 
 // Graft keeps the hashes of b that hang from the branch, and reports whether
@@ -131,31 +62,6 @@ func (m *Mirror) Graft(b Bridge) bool {
 	})
 	_, known := m.RootAt(b.From.N)
 	return known
-}
-
-// ProveVia returns the verified proof from b.From to the branch at size to, made
-// of b's hashes and the mirror's. It keeps nothing of b, which need not be checked.
-func (m *Mirror) ProveVia(b Bridge, to int64) (head.Proof, bool) {
-	spans, hashes, ok := b.pieces()
-	v := m.view.Load()
-	if !ok || b.From.N > to || !v.shows(to) {
-		return nil, false
-	}
-	own := v.reader()
-	root, ok := own.hash(span{0, to})
-	if !ok {
-		return nil, false
-	}
-	proof, ok := makeProof(b.From.N, to, func(s span) (head.Hash, bool) {
-		if i := slices.Index(spans, s); i >= 0 {
-			return hashes[i], true
-		}
-		return own.hash(s)
-	})
-	if !ok || head.CheckConsistency(b.From, head.Tree{N: to, Hash: root}, proof) != nil {
-		return nil, false
-	}
-	return proof, true
 }
 
 // Prefixes returns a bridge to b.To from each size whose root the proof gives. b must have passed Check.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
 	"keelstone.example/treepollen/head"
@@ -12,11 +11,7 @@ import (
 	"keelstone.example/treepollen/internal/shared/source"
 )
 
-var (
-	errMisfit = errors.New("the log's hashes do not fit the branch that this node follows")
-	// errUnspooled is no failure of the log, so it counts like a question that only queued.
-	errUnspooled = fmt.Errorf("a tile was lost before it could be kept: %w", source.ErrThrottled)
-)
+var errMisfit = errors.New("the log's hashes do not fit the branch that this node follows")
 
 // linkLevel is the level of a place that stands for the link from the size in its index.
 const linkLevel = -1
@@ -36,16 +31,19 @@ type flight struct {
 // Fetch is Consult, and then keeps the tiles in the branch, so that RootAt(tree.N) works.
 // The hashes are durable with the store's next sync.
 func (m *Mirror) Fetch(ctx context.Context, tree head.Tree) error {
-	if err := m.Consult(ctx, tree); err != nil {
+	b, err := m.consult(ctx, tree)
+	if err != nil {
 		return err
 	}
+	// Whole tiles also decide the open heads beside this one.
 	r := m.spoolReader(m.view.Load().branch)
 	defer r.close()
-	if _, known := r.hash(span{0, tree.N}); !known {
-		return errUnspooled
-	}
+	r.hash(span{0, tree.N})
 	if p := r.patch(); len(p.tiles) > 0 {
 		m.update(0, func() bool { return m.branch.graft(p) })
+	}
+	if !m.Graft(b) {
+		return errMisfit
 	}
 	return nil
 }
@@ -53,53 +51,61 @@ func (m *Mirror) Fetch(ctx context.Context, tree head.Tree) error {
 // Consult asks the log for just what BridgeFrom(tree.N) lacks. The root of tree is only
 // a guess that may save a request. Concurrent calls share requests.
 func (m *Mirror) Consult(ctx context.Context, tree head.Tree) error {
+	_, err := m.consult(ctx, tree)
+	return err
+}
+
+func (m *Mirror) consult(ctx context.Context, tree head.Tree) (Bridge, error) {
 	log, err := m.askable()
 	if err != nil {
-		return err
+		return Bridge{}, err
 	}
-	v := m.view.Load()
-	if !v.shows(tree.N) || tree.N < 0 {
-		return errNotReached
+	if !m.view.Load().shows(tree.N) || tree.N < 0 {
+		return Bridge{}, errNotReached
 	}
-	if m.canBridge(tree.N) { // This reads the tiles above, so that the lock seldom waits for the disk.
+	if b, known := m.BridgeFrom(tree.N); known { // This reads the tiles above, so that the lock seldom waits for the disk.
+		return b, nil
+	}
+	err = m.land(ctx, m.boardFor(ctx, log, tree), nil)
+	if b, known := m.BridgeFrom(tree.N); known {
+		return b, nil
+	}
+	return Bridge{}, cmp.Or(err, errMisfit)
+}
+
+// boardFor looks again under the lock, since a flight may have landed meanwhile.
+func (m *Mirror) boardFor(ctx context.Context, log *head.Log, tree head.Tree) []*flight {
+	client := m.source(log)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	r := m.spoolReader(m.branch)
+	defer r.close()
+	_, cached := m.set.bridges.get(m.view.Load(), tree.N)
+	if _, known := r.hash(span{0, tree.N}); known || cached {
 		return nil
 	}
 	at, _ := dividing(tree.N)
-	client := m.source(log)
-
-	m.mu.Lock()
-	r := m.spoolReader(m.branch)
-	_, known := r.hash(span{0, tree.N})
-	places, fetch := m.branch.lacking(at, r.node), m.fetchTile(client)
-	if r.close(); known {
-		m.mu.Unlock()
-		return nil
+	if places := m.branch.lacking(at, r.node); source.HasTiles(log) && len(places) > 0 {
+		return m.board(ctx, places, m.fetchTile(client))
 	}
-	if !source.HasTiles(log) || len(places) == 0 {
-		tip := m.shown.Tree()
-		places, fetch = []place{{linkLevel, tree.N}}, func(ctx context.Context, _ place) (patch, error) {
-			from, proof, err := client.Link(ctx, tree, tip)
-			if err != nil {
-				return patch{}, err
-			}
-			return Bridge{From: from, To: tip, Proof: proof}.patch(), nil
-		}
-	}
-	flights := m.board(ctx, places, fetch)
-	m.mu.Unlock()
-
-	err = m.land(ctx, flights, nil)
-	if m.canBridge(tree.N) {
-		return nil
-	}
-	return cmp.Or(err, errMisfit)
+	return m.board(ctx, []place{{linkLevel, tree.N}}, m.fetchLink(client, tree))
 }
 
-func (m *Mirror) canBridge(size int64) bool {
-	r := m.spoolReader(m.view.Load().branch)
-	defer r.close()
-	_, known := r.hash(span{0, size})
-	return known
+// fetchLink gets the proof from tree to the tip. One from before the branch began stays out of it, like
+// a spooled tile. It needs the lock.
+func (m *Mirror) fetchLink(client *source.Source, tree head.Tree) fetcher {
+	tip, staysOut := m.shown.Tree(), tree.N < m.began
+	return func(ctx context.Context, _ place) (patch, error) {
+		from, proof, err := client.Link(ctx, tree, tip)
+		if err != nil {
+			return patch{}, err
+		}
+		b := Bridge{From: from, To: tip, Proof: proof}
+		if _, hangs := m.Renew(b); hangs && staysOut {
+			return patch{}, nil
+		}
+		return b.patch(), nil
+	}
 }
 
 type fetcher func(context.Context, place) (patch, error)
@@ -110,7 +116,7 @@ func (m *Mirror) fetchTile(client *source.Source) fetcher {
 	began := m.began
 	return func(ctx context.Context, at place) (patch, error) {
 		data, err := client.FullTile(ctx, at.level, at.index)
-		if err != nil || at.level < spooledLevels && at.entries().Hi <= began && m.set.spool.put(data) {
+		if err != nil || at.level < spooledLevels && at.entries().Hi <= began && m.set.spool.put(m.shelf.log, at, data) {
 			return patch{}, err
 		}
 		return patch{tiles: map[place]*tile{at: slotsTile(data)}}, nil

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/recent"
 )
 
 // memory holds some of a branch's finished tiles, authenticated, so that they
@@ -84,11 +85,10 @@ func (r *resident) wrote(at place, t *tile, edge place) {
 	r.outlines[at] = &top
 }
 
-// tileCache keeps the tiles that an auditor used last. A tile that is not used
-// while a generation fills is dropped with the one before.
+// tileCache keeps the tiles that an auditor used last.
 type tileCache struct {
-	mu         sync.Mutex
-	young, old map[cacheKey]*tile
+	mu    sync.Mutex
+	tiles recent.Map[cacheKey, *tile]
 }
 
 type cacheKey struct {
@@ -114,13 +114,7 @@ func (c *cached) writes() int {
 func (c *cached) tile(at place) *tile {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	key := cacheKey{c, at}
-	t, young := c.young[key]
-	if !young {
-		if t = c.old[key]; t != nil {
-			c.put(key, t)
-		}
-	}
+	t, _ := c.tiles.Get(cacheKey{c, at})
 	return t
 }
 
@@ -128,7 +122,7 @@ func (c *cached) read(at place, t *tile, writes int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if writes == c.written {
-		c.put(cacheKey{c, at}, t)
+		c.tiles.Put(cacheKey{c, at}, t)
 	}
 }
 
@@ -136,12 +130,5 @@ func (c *cached) wrote(at place, t *tile, _ place) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.written++
-	c.put(cacheKey{c, at}, t)
-}
-
-func (c *tileCache) put(key cacheKey, t *tile) {
-	if c.young == nil || len(c.young) >= cachedTiles {
-		c.young, c.old = map[cacheKey]*tile{}, c.young
-	}
-	c.young[key] = t
+	c.tiles.Put(cacheKey{c, at}, t)
 }

@@ -94,8 +94,9 @@ type Mirror struct {
 	served  served
 	stall   stall
 	client  *source.Source
-	// clientOf is the configuration that client was made for.
-	clientOf head.LogConfig
+	// clientOf is the configuration that client was made for, and clientFor the last log that had it.
+	clientOf  head.LogConfig
+	clientFor *head.Log
 }
 
 // Began is the size at which the branch began.

@@ -46,6 +46,7 @@ type Set struct {
 	syncer  *syncer
 	cache   tileCache
 	spool   *spool
+	bridges *bridgeCache
 	// followers and copiers are the peers' shares. They are apart so that a
 	// relay's first hour does not hold up its tips.
 	followers, copiers *peer.Shares
@@ -71,12 +72,14 @@ func NewSet(env host.Env, options Options) *Set {
 		options:   options,
 		syncer:    newSyncer(env.Store),
 		spool:     newSpool(env.Scratch, spooledTiles),
+		bridges:   newBridgeCache(options.Auditor),
 		mirrors:   map[head.LogID]*Mirror{},
 		followers: peer.NewShares(shareRate, shareBurst),
 		copiers:   peer.NewShares(shareRate, shareBurst),
 		gapped:    clock.NewSignal(),
 		begun:     clock.NewSignal(),
 	}
+	s.cache.tiles.Room = cachedTiles
 	Follow.Handle(env.Mux, s.serveFollow)
 	GetHashes.Handle(env.Mux, s.serveHashes)
 	if options.Auditor {
@@ -270,6 +273,10 @@ func (m *Mirror) announce(ctx context.Context) {
 func (m *Mirror) source(log *head.Log) *source.Source {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if m.clientFor == log {
+		return m.client
+	}
+	m.clientFor = log
 	if config := log.Config(); m.client == nil || !reflect.DeepEqual(config, m.clientOf) {
 		m.client, m.clientOf = source.New(log, m.set.env.LogClient), config
 	}

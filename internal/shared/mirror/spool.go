@@ -15,7 +15,7 @@ import (
 const (
 	// spooledLevels have nearly all the tiles. A log of 10^9 entries has 60 above them.
 	spooledLevels = 2
-	// spooledTiles take 1.1 GiB of disk, and 12 MB of memory.
+	// spooledTiles take 1.1 GiB of disk, and about 25 MB of memory.
 	spooledTiles = 1 << 17
 	// topNodes are spooled with a tile, so that a path through it takes 11 hashes and not 255.
 	topNodes = 32
@@ -49,7 +49,7 @@ func (t *flatTile) hash(n node) head.Hash {
 // spool has the tiles that an auditor last fetched for old heads. A head needs 8 of a tile's hashes, and its
 // record keeps those. The rest only spare the log a second request, so they are written once, in a ring, and never synced.
 //
-// A tile is found by its root. So whoever has authenticated that root can trust the tile, and a false one is never found.
+// A tile's name includes its root. So whoever has authenticated that root can trust the tile, and a false one is never found.
 type spool struct {
 	file   host.Scratch
 	room   int64
@@ -57,9 +57,15 @@ type spool struct {
 	broken atomic.Bool
 
 	mu     sync.RWMutex
-	places map[head.Hash]spooled
-	roots  []head.Hash // by place in the file
+	places map[tileName]spooled
+	names  []tileName // by place in the file
 	added  int64
+}
+
+type tileName struct {
+	log  head.LogID
+	at   place
+	root head.Hash
 }
 
 type spooled struct {
@@ -72,50 +78,50 @@ func newSpool(file host.Scratch, room int64) *spool {
 	if file == nil {
 		file = new(memoryFile)
 	}
-	return &spool{file: file, room: room, seed: maphash.MakeSeed(), places: map[head.Hash]spooled{}}
+	return &spool{file: file, room: room, seed: maphash.MakeSeed(), places: map[tileName]spooled{}}
 }
 
 // put takes the slots of a finished tile, which need not be verified. After a failed write it takes none, and has none.
-func (s *spool) put(slots []byte) (taken bool) {
+func (s *spool) put(log head.LogID, where place, slots []byte) (taken bool) {
 	if s.broken.Load() {
 		return false
 	}
 	t, _ := flatTiles.Get().(*flatTile)
 	defer flatTiles.Put(t)
 	t.fill(slots)
-	root := t.hash(rootNode)
-	at := spooled{s.reserve(root), maphash.Bytes(s.seed, t[:])}
+	name := tileName{log, where, t.hash(rootNode)}
+	at := spooled{s.reserve(name), maphash.Bytes(s.seed, t[:])}
 	if _, err := s.file.WriteAt(t[:], at.offset); err != nil {
 		s.broken.Store(true)
 		return false
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.places[root] = at
+	s.places[name] = at
 	return true
 }
 
-// reserve gives a root the next place, and forgets the tile that was there.
-func (s *spool) reserve(root head.Hash) (offset int64) {
+// reserve gives a tile the next place, and forgets the one that was there.
+func (s *spool) reserve(name tileName) (offset int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	place := s.added % s.room
 	offset = place * int64(len(flatTile{}))
 	if s.added++; s.added <= s.room {
-		s.roots = append(s.roots, root)
+		s.names = append(s.names, name)
 		return offset
 	}
-	if oldest := s.roots[place]; s.places[oldest].offset == offset {
+	if oldest := s.names[place]; s.places[oldest].offset == offset {
 		delete(s.places, oldest)
 	}
-	s.roots[place] = root
+	s.names[place] = name
 	return offset
 }
 
 // get returns nil, or a tile to give back to flatTiles.
-func (s *spool) get(root head.Hash) *flatTile {
+func (s *spool) get(name tileName) *flatTile {
 	s.mu.RLock()
-	at, ok := s.places[root]
+	at, ok := s.places[name]
 	s.mu.RUnlock()
 	if !ok || s.broken.Load() {
 		return nil
@@ -190,7 +196,7 @@ func (r *spoolReader) load(at place) bool {
 	if !known {
 		return false
 	}
-	r.tiles[at.level], r.index[at.level] = r.spool.get(root), at.index
+	r.tiles[at.level], r.index[at.level] = r.spool.get(tileName{r.b.shelf.log, at, root}), at.index
 	return r.holds(at)
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"testing"
 
+	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/rig/simlog"
 )
 
@@ -39,13 +40,13 @@ func TestTheSpoolForgetsItsOldestAndItsDamagedTiles(t *testing.T) {
 	s := newSpool(nil, 3)
 	slots := func(i byte) []byte { return bytes.Repeat([]byte{i}, tileWidth*hashSize) }
 	for i := range byte(5) {
-		s.put(slots(i))
+		s.put(head.LogID{}, place{}, slots(i))
 	}
-	damaged := s.get(slotsTile(slots(3)).hash(rootNode))
+	damaged := s.get(tileName{root: slotsTile(slots(3)).hash(rootNode)})
 	damaged[100]++
 	_, _ = s.file.WriteAt(damaged[:], 0)
 	for i, want := range []bool{false, false, true, false, true} {
-		got := s.get(slotsTile(slots(byte(i))).hash(rootNode))
+		got := s.get(tileName{root: slotsTile(slots(byte(i))).hash(rootNode)})
 		if (got != nil) != want || want && !bytes.Equal(got.slots(), slots(byte(i))) {
 			t.Errorf("tile %d is wrong, or is there: %t", i, got != nil)
 		}
@@ -65,4 +66,30 @@ func TestWithoutRoomInTheSpoolTilesGoToTheStore(t *testing.T) {
 		}
 		auditor.wantProvable(12345)
 	})
+}
+
+func TestABridgeFollowsTheTipWithoutAnotherRequest(t *testing.T) {
+	for _, api := range []simlog.API{simlog.Tiles, simlog.RFC6962} {
+		inWorld(t, logURL, simlog.Config{API: api, Size: 1<<20 - 3000}, func(t *testing.T, w *world) {
+			auditor, sizes := w.start("auditor-0"), []int64{0, 1, 256, 12345, 1 << 19, w.log.Size() - 1, w.log.Size()}
+			for _, size := range sizes {
+				if err := auditor.Consult(t.Context(), w.log.Tree(size)); err != nil {
+					t.Fatal(err)
+				}
+			}
+			for range 4 * spreadPolls {
+				w.log.Grow(300)
+				wait(poll)
+				for _, size := range sizes {
+					auditor.wantBridge(size)
+				}
+			}
+			if _, ok := auditor.Renew(w.bridge(w.log.Fork("fork", 5), 99_999, w.log.Size())); ok {
+				t.Errorf("%s: a bridge of a fork was renewed", api)
+			}
+			if _, ok := auditor.BridgeFrom(99_999); ok {
+				t.Errorf("%s: a bridge of a fork was kept", api)
+			}
+		})
+	}
 }

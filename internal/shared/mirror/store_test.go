@@ -17,6 +17,7 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/kv"
+	"keelstone.example/treepollen/internal/machine/recent"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/directory"
 )
@@ -256,7 +257,7 @@ func TestConcurrentQuestionsLoseNoHashes(t *testing.T) {
 			group.Go(func() {
 				for size := 1000 + i; size < 1800; size += 8 {
 					auditor.set.cache.mu.Lock()
-					auditor.set.cache.young, auditor.set.cache.old = nil, nil
+					auditor.set.cache.tiles = recent.Map[cacheKey, *tile]{Room: cachedTiles}
 					auditor.set.cache.mu.Unlock()
 					if auditor.knows(size - 8); !auditor.Graft(w.bridge(w.log.Branch, size, 1e6)) {
 						t.Errorf("size %d was not grafted", size)

@@ -48,10 +48,13 @@ func (s *sum) digest() Digest {
 type sums struct {
 	unread  bool
 	whole   sum
-	buckets map[byte]*sum
+	buckets map[byte]*bucketSum
 }
 
-func (s *sums) mayHave(bucket byte) bool { return s.unread || s.buckets[bucket] != nil }
+type bucketSum struct {
+	sum
+	stems stems
+}
 
 func (s *sums) bucket(bucket byte) Digest {
 	if s.buckets[bucket] == nil {
@@ -60,8 +63,12 @@ func (s *sums) bucket(bucket byte) Digest {
 	return s.buckets[bucket].digest()
 }
 
+func appendKey(dst, key []byte) []byte {
+	return append(binary.AppendUvarint(dst, uint64(len(key))), key...)
+}
+
 func (r *Replica) hash(key, value []byte) [sha256.Size]byte {
-	r.scratch = r.config.Rules.State(append(binary.AppendUvarint(r.scratch[:0], uint64(len(key))), key...), value)
+	r.scratch = r.config.Rules.State(appendKey(r.scratch[:0], key), value)
 	return sha256.Sum256(r.scratch)
 }
 
@@ -76,13 +83,15 @@ func (r *Replica) count(key []byte, hash [sha256.Size]byte, op func(a, b, carry 
 		return
 	}
 	if s.buckets == nil {
-		s.buckets = map[byte]*sum{}
+		s.buckets = map[byte]*bucketSum{}
 	}
 	if s.buckets[key[1]] == nil {
-		s.buckets[key[1]] = &sum{}
+		s.buckets[key[1]] = &bucketSum{}
 	}
 	s.whole.add(hash, op)
 	s.buckets[key[1]].add(hash, op)
+	word, mask := r.bitsOf(key)
+	s.buckets[key[1]].stems[word] |= mask
 }
 
 // change goes with every write and deletion.
@@ -90,12 +99,12 @@ func (r *Replica) change(key, from, to []byte) {
 	if from != nil {
 		hash := r.hash(key, from)
 		r.count(key, hash, bits.Sub64)
-		r.recent.remove(Digest(hash[:]))
+		r.recent.Delete(r.shorten(Digest(hash[:])))
 	}
 	if to != nil {
 		hash := r.hash(key, to)
 		r.count(key, hash, bits.Add64)
-		r.recent.add(Digest(hash[:]))
+		r.remember(Digest(hash[:]))
 	}
 	r.config.Rules.Changed(key, from, to)
 }

@@ -2,55 +2,63 @@ package replica
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"hash/crc32"
 	"hash/maphash"
 )
 
-// recent has the digests of the records that were last written or offered, so that another offer needs no disk.
-// One that is not used while a generation fills is forgotten with the one before.
-type recent struct {
-	room int
-	// seed keeps a log from signing heads whose short forms are equal.
-	seed       maphash.Seed
-	young, old map[uint64]struct{}
-}
+// Most offers are of a record that came a short while ago, or of one that never came. Neither needs the disk.
 
-func (r *recent) add(d Digest) {
-	if r.room == 0 {
-		return
-	}
-	if r.young == nil || len(r.young) >= r.room {
-		r.young, r.old = map[uint64]struct{}{}, r.young
-	}
-	r.young[maphash.Comparable(r.seed, d)] = struct{}{}
-}
+// shortDigest is seeded, so that no log can sign heads for which two are equal.
+type shortDigest uint64
 
-func (r *recent) remove(d Digest) {
-	short := maphash.Comparable(r.seed, d)
-	delete(r.young, short)
-	delete(r.old, short)
-}
+func (r *Replica) shorten(d Digest) shortDigest { return shortDigest(maphash.Comparable(r.seed, d)) }
 
-func (r *recent) has(d Digest) bool {
-	short := maphash.Comparable(r.seed, d)
-	if _, young := r.young[short]; young {
-		return true
-	}
-	_, old := r.old[short]
-	if old {
-		r.add(d)
-	}
-	return old
+func (r *Replica) remember(d Digest) { r.recent.Put(r.shorten(d), struct{}{}) }
+
+// DigestFor names the records of a key that have a State.
+func DigestFor(key, state []byte) Digest {
+	hash := sha256.Sum256(append(appendKey(make([]byte, 0, 128), key), state...))
+	return Digest(hash[:])
 }
 
 // Remembers reports whether the record of a digest is known to be on the disk. It may be there even if not.
-func (r *Replica) Remembers(d Digest) bool { return r.recent.has(d) }
+func (r *Replica) Remembers(d Digest) bool {
+	_, ok := r.recent.Get(r.shorten(d))
+	return ok
+}
 
 // Has reports whether a record, which need not be verified, would add nothing.
 func (r *Replica) Has(record Record) bool {
-	own, held := r.config.Disk.Get(record.Key)
+	own, held := r.get(record.Key)
 	if !held || !bytes.Equal(r.config.Rules.Merge(own, record.Value), own) {
 		return false
 	}
-	r.recent.add(r.recordDigest(record.Key, own))
+	r.remember(r.recordDigest(record.Key, own))
 	return true
+}
+
+// stems is a Bloom filter of one bucket. With 300 records, as among five million at one of 12 auditors, it still knows four in five others to be absent.
+type stems [16]uint64
+
+func (r *Replica) bitsOf(key []byte) (word uint32, mask uint64) {
+	hash := crc32.ChecksumIEEE(key[:min(len(key), r.config.Stem)])
+	return hash >> 12 % uint32(len(stems{})), 1<<(hash%64) | 1<<(hash>>6%64)
+}
+
+// MayHave is false only if no record has the stem of a key.
+func (r *Replica) MayHave(key []byte) bool {
+	if len(key) < 2 {
+		return false
+	}
+	s := &r.shards[key[0]]
+	word, mask := r.bitsOf(key)
+	return s.unread || s.buckets[key[1]] != nil && s.buckets[key[1]].stems[word]&mask == mask
+}
+
+func (r *Replica) get(key []byte) (value []byte, held bool) {
+	if !r.MayHave(key) {
+		return nil, false
+	}
+	return r.config.Disk.Get(key)
 }

@@ -51,9 +51,6 @@ type Offer struct {
 	Err error
 	// The replica sets Gained if it wrote the record, and IsNew if it had none of that key.
 	Gained, IsNew bool
-	// Remembered is set if it knew the record by Digest alone, as other holders then may.
-	Remembered bool
-	Digest     Digest
 }
 
 func (o *Offer) checkKey() {

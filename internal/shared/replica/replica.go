@@ -19,6 +19,7 @@ import (
 	"maps"
 	"slices"
 
+	"keelstone.example/treepollen/internal/machine/recent"
 	"keelstone.example/treepollen/internal/shared/placement"
 )
 
@@ -40,6 +41,8 @@ type Config struct {
 	Life uint64
 	// Remembered records, or up to twice as many, are recognised without the disk, at about 20 bytes each.
 	Remembered int
+	// Stem is the length of the start of a key by which records are looked up.
+	Stem int
 }
 
 // Replica is one node's part of the store.
@@ -52,7 +55,8 @@ type Replica struct {
 	floor   int64
 	lingers bool
 	scratch []byte
-	recent  recent
+	recent  recent.Map[shortDigest, struct{}]
+	seed    maphash.Seed
 	// told has each peer's last summary, which it need not send again.
 	told map[string][]Summary
 	// pulls counts those begun, and so orders them with other events. The first stale ones are from earlier editions.
@@ -82,7 +86,8 @@ type shard struct {
 
 // New starts a replica on any disk: its own, an old one or an empty one.
 func New(config Config, edition Edition) *Replica {
-	r := &Replica{limits: usualLimits, config: config, recent: recent{room: config.Remembered, seed: maphash.MakeSeed()}}
+	r := &Replica{limits: usualLimits, config: config, seed: maphash.MakeSeed()}
+	r.recent.Room = config.Remembered
 	for i := range r.shards {
 		s := &r.shards[i]
 		s.life = config.Life
@@ -204,20 +209,14 @@ func (r *Replica) put(offers []Offer, pulled bool) {
 		if o.checkKey(); o.Err != nil {
 			continue
 		}
-		if r.recent.room > 0 {
-			if o.Digest = r.recordDigest(o.Key, o.Value); r.recent.has(o.Digest) {
-				o.Remembered = true
-				continue
-			}
-		}
 		own, held := latest[string(o.Key)]
-		if !held && r.shards[o.Key[0]].mayHave(o.Key[1]) {
-			own, held = r.config.Disk.Get(o.Key)
+		if !held {
+			own, held = r.get(o.Key)
 		}
 		switch {
 		case held:
 			if o.Value = r.config.Rules.Merge(own, o.Value); bytes.Equal(o.Value, own) {
-				r.recent.add(r.recordDigest(o.Key, own))
+				r.remember(r.recordDigest(o.Key, own))
 				continue
 			}
 		case r.config.Rules.IsBelow(r.floor, o.Value):

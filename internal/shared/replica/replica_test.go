@@ -188,6 +188,9 @@ func TestAStandInWaitsUntilHoldersAreCompleteAndHaveItsRecords(t *testing.T) {
 		if w.pull("a-stand-in", "a1", "a2", "a1", "a2"); len(w.nodes["a-stand-in"].disk.facts) != records {
 			t.Fatalf("%s, it has %d records", when, len(w.nodes["a-stand-in"].disk.facts))
 		}
+		if remembers := w.nodes["a-stand-in"].Remembers(DigestFor([]byte(keyAt(0, 0)), []byte{1})); remembers != (records > 0) {
+			t.Fatalf("%s, it remembers the first: %t", when, remembers)
+		}
 	}
 	for name := range w.nodes {
 		w.fill(name, 1)

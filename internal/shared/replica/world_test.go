@@ -115,7 +115,7 @@ func newWorld(liars int, names ...string) *world {
 func (w *world) start(name string, disk *mapDisk, edition Edition) {
 	w.lives += 1 << 32
 	rules := &factRules{}
-	w.nodes[name] = node{New(Config{name, rules, disk, w.lives, 8}, edition), disk, rules}
+	w.nodes[name] = node{New(Config{Self: name, Rules: rules, Disk: disk, Life: w.lives, Remembered: 8, Stem: 4}, edition), disk, rules}
 	w.nodes[name].limits = limits{pageBytes: 12, maxHave: 4}
 }
 
