@@ -22,20 +22,21 @@ type socketState struct {
 // isLate reports whether a new connection waited so long to be accepted that more come than the relay can read.
 func (s socketState) isLate() bool { return s.silent > 2*maxRound }
 
-// control reports whether the connection is a socket, and use has had it.
-func (c *conn) control(use func(fd uintptr)) bool {
-	tcp, ok := c.Conn.(*net.TCPConn)
-	if !ok {
-		return false
-	}
-	raw, err := tcp.SyscallConn()
-	return err == nil && raw.Control(use) == nil
+// A kernelSocket is a connection on a system that tells more of it than package net does.
+type kernelSocket interface {
+	state() socketState
+	// holdTheEnd keeps the end of what is written until the stream is closed, so that one packet carries both.
+	holdTheEnd()
 }
 
-func (c *conn) state() (s socketState) {
-	c.control(func(fd uintptr) { s = stateOf(fd) })
-	return s
+func stateOf(stream net.Conn) socketState {
+	if s, ok := stream.(kernelSocket); ok {
+		return s.state()
+	}
+	return socketState{}
 }
+
+func (c *conn) state() socketState { return stateOf(c.Conn) }
 
 // hasLeft reports whether the client gave up while its first request waited in the kernel. One that
 // has only closed its sending half looks the same, until the first byte of its answer brings no reset.

@@ -38,7 +38,6 @@ type listener struct {
 	porch   *porch // may be nil
 	start   time.Time
 	serving sync.WaitGroup
-	failure error // of the last Accept
 
 	mu       sync.Mutex
 	open     []*conn
@@ -63,13 +62,13 @@ type conn struct {
 }
 
 func newListener(ln net.Listener, limit int, trusted visitor.Proxies, evicted func()) *listener {
-	return &listener{Listener: ln, limit: limit, proxies: trusted, evicted: evicted, start: time.Now(), bySource: make(map[source]int)}
+	return &listener{Listener: lean(ln), limit: limit, proxies: trusted, evicted: evicted, start: time.Now(), bySource: make(map[source]int)}
 }
 
 func (l *listener) Accept() (net.Conn, error) {
 	for {
 		socket, err := l.next()
-		if l.failure = err; errors.Is(err, net.ErrClosed) {
+		if errors.Is(err, net.ErrClosed) {
 			return nil, err
 		} else if err != nil {
 			time.Sleep(acceptBackoff) // out of descriptors or memory, which passes
@@ -98,7 +97,7 @@ func (l *listener) next() (net.Conn, error) {
 		}
 	}
 	socket, err := l.Listener.Accept()
-	if l.porch != nil && (&conn{Conn: socket}).state().isLate() {
+	if l.porch != nil && stateOf(socket).isLate() {
 		l.porch.noteExcess()
 	}
 	return socket, err
@@ -213,15 +212,20 @@ func noteState(stream net.Conn, state fasthttp.ConnState) {
 }
 
 // beginLastAnswer saves a packet on a connection that is closed after the next answer.
-func (c *conn) beginLastAnswer() { c.corked.Store(c.control(cork)) }
+func (c *conn) beginLastAnswer() {
+	if s, ok := c.Conn.(kernelSocket); ok {
+		s.holdTheEnd()
+		c.corked.Store(true)
+	}
+}
 
 // Close first discards what the client of a refused request still sends. Closing on
 // unread bytes resets the connection, and the client would lose the answer that says why.
 func (c *conn) Close() error {
 	const limit = 16 << 20
-	if tcp, ok := c.Conn.(*net.TCPConn); ok && (c.unread.Load() || c.corked.Load()) && tcp.CloseWrite() == nil && c.unread.Load() {
-		_ = tcp.SetReadDeadline(time.Now().Add(lingerTime))
-		_, _ = io.CopyN(io.Discard, tcp, limit)
+	if tcp, ok := c.Conn.(interface{ CloseWrite() error }); ok && (c.unread.Load() || c.corked.Load()) && tcp.CloseWrite() == nil && c.unread.Load() {
+		_ = c.SetReadDeadline(time.Now().Add(lingerTime))
+		_, _ = io.CopyN(io.Discard, c.Conn, limit)
 	}
 	return c.Conn.Close()
 }

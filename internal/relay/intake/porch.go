@@ -29,11 +29,11 @@ type porch struct {
 	// restedAt is when all words are back.
 	restedAt time.Time
 
-	// The rest belongs to the goroutine that accepts.
-	peeked [smallMessage]byte
-	source bytes.Reader
-	reader *bufio.Reader
-	header fasthttp.RequestHeader
+	peeking sync.Mutex // guards the rest
+	peeked  [smallMessage]byte
+	source  bytes.Reader
+	reader  *bufio.Reader
+	header  fasthttp.RequestHeader
 }
 
 func newPorch(f *front) *porch {

@@ -20,6 +20,8 @@ import (
 
 const (
 	maxHeader = 8 << 10
+	// To accept a connection is up to a quarter of the work of a hand-in.
+	coresPerAcceptor = 4
 	// oneWrite has room for an answer with the pollen and a few proofs. A second write costs as much as the first.
 	oneWrite     = 16 << 10
 	readTimeout  = 15 * time.Second // for a whole request
@@ -50,8 +52,6 @@ type Config struct {
 // Serve answers clients on ln until ctx ends, lets the requests in flight
 // finish, and returns nil. It closes ln. No call to the Backend outlasts it.
 func Serve(ctx context.Context, ln net.Listener, config Config) error {
-	defer ln.Close()
-	defer context.AfterFunc(ctx, func() { _ = ln.Close() })()
 	work, stopWork := context.WithCancel(context.WithoutCancel(ctx))
 	f := newFront(work, config)
 	var workers sync.WaitGroup
@@ -59,6 +59,8 @@ func Serve(ctx context.Context, ln net.Listener, config Config) error {
 	f.startWorkers(&workers)
 
 	bounded, server := newListener(ln, f.limits.connections, f.proxies, f.metrics.evicted.Inc), f.newServer()
+	defer bounded.Close()
+	defer context.AfterFunc(ctx, func() { _ = bounded.Close() })()
 	var streams net.Listener = bounded
 	if config.TLS != nil {
 		secure := config.TLS.Clone()
@@ -67,7 +69,11 @@ func Serve(ctx context.Context, ln net.Listener, config Config) error {
 	} else {
 		bounded.porch = f.porch
 	}
-	_ = server.Serve(streams) // It hides the listener's failure.
+	var accepting sync.WaitGroup
+	for range 1 + runtime.GOMAXPROCS(0)/coresPerAcceptor {
+		accepting.Go(func() { _ = server.Serve(streams) }) // It ends once the listener is closed.
+	}
+	accepting.Wait()
 
 	drain, cancel := context.WithTimeout(work, drainTimeout)
 	defer cancel()
@@ -78,7 +84,7 @@ func Serve(ctx context.Context, ln net.Listener, config Config) error {
 	if ctx.Err() != nil {
 		return nil
 	}
-	return fmt.Errorf("serve clients: %w", bounded.failure)
+	return fmt.Errorf("serve clients: %w", net.ErrClosed)
 }
 
 func (f *front) newServer() *fasthttp.Server {

@@ -6,20 +6,124 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"sync"
 	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
 
-	"keelstone.example/treepollen/internal/machine/visitor"
+	"keelstone.example/treepollen/internal/machine/rawsocket"
 )
 
-// cork holds back the end of what is written until the stream is closed, so that one packet carries both.
-func cork(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_CORK, 1) }
+// A leanSocket is a connection that joins Go's poller only if it has to wait. Most never do:
+// the request is there when it is accepted, and the answer fits the kernel's buffer.
+// One goroutine uses it, and any may close it.
+type leanSocket struct {
+	local net.Addr
+	peer  netip.AddrPort
+	last  bool
 
-func stateOf(fd uintptr) socketState {
-	info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
+	reading, writing deadline
+
+	mu     sync.Mutex // held during each use of fd, whose number may be another's after Close
+	fd     rawsocket.FD
+	polled *os.File // owns fd, once it is set
+	closed bool
+}
+
+// A deadline becomes a timer only when the socket waits.
+type deadline struct {
+	at   time.Time
+	set  func(*os.File, time.Time) error
+	wait func(syscall.RawConn, func(uintptr) bool) error
+}
+
+func newLeanSocket(fd rawsocket.FD, local net.Addr, peer netip.AddrPort) *leanSocket {
+	return &leanSocket{
+		fd: fd, local: local, peer: peer,
+		reading: deadline{set: (*os.File).SetReadDeadline, wait: syscall.RawConn.Read},
+		writing: deadline{set: (*os.File).SetWriteDeadline, wait: syscall.RawConn.Write},
+	}
+}
+
+func (s *leanSocket) ifOpen(call func() error) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.closed {
+		return net.ErrClosed
+	}
+	return call()
+}
+
+// persist repeats a call for as long as it would block.
+func (s *leanSocket) persist(limit *deadline, call func() error) error {
+	if !limit.at.IsZero() && time.Until(limit.at) <= 0 {
+		return os.ErrDeadlineExceeded
+	}
+	failure := s.ifOpen(call)
+	if !errors.Is(failure, rawsocket.ErrWouldBlock) {
+		return failure
+	}
+	var raw syscall.RawConn
+	err := s.ifOpen(func() (err error) {
+		if s.polled == nil {
+			s.polled = os.NewFile(uintptr(s.fd), "client")
+		}
+		raw, err = s.polled.SyscallConn()
+		return cmp.Or(err, limit.set(s.polled, limit.at))
+	})
 	if err != nil {
+		return err
+	}
+	err = limit.wait(raw, func(uintptr) bool {
+		failure = s.ifOpen(call)
+		return !errors.Is(failure, rawsocket.ErrWouldBlock)
+	})
+	return cmp.Or(err, failure)
+}
+
+func (s *leanSocket) Read(p []byte) (n int, err error) {
+	err = s.persist(&s.reading, func() (err error) {
+		n, err = s.fd.Read(p)
+		return err
+	})
+	return n, err
+}
+
+func (s *leanSocket) Write(p []byte) (sent int, err error) {
+	err = s.persist(&s.writing, func() (err error) {
+		for n := 0; err == nil && sent < len(p); sent += n {
+			n, err = s.fd.Send(p[sent:], s.last)
+		}
+		return err
+	})
+	return sent, err
+}
+
+func (s *leanSocket) holdTheEnd() { s.last = true }
+
+func (s *leanSocket) CloseWrite() error { return s.ifOpen(s.fd.CloseWrite) }
+
+func (s *leanSocket) Close() error {
+	err := s.ifOpen(func() error {
+		s.closed = true
+		return nil
+	})
+	switch {
+	case err != nil:
+		return err
+	case s.polled != nil:
+		return s.polled.Close()
+	}
+	return s.fd.Close()
+}
+
+func (s *leanSocket) state() socketState {
+	var info *unix.TCPInfo
+	if s.ifOpen(func() (err error) {
+		info, err = unix.GetsockoptTCPInfo(int(s.fd), unix.IPPROTO_TCP, unix.TCP_INFO)
+		return err
+	}) != nil {
 		return socketState{}
 	}
 	return socketState{
@@ -28,41 +132,20 @@ func stateOf(fd uintptr) socketState {
 	}
 }
 
-// admit hangs up on waiting connections until it meets one for the server. It returns nil if none
-// waits, and an error if package net must accept the next.
-func (p *porch) admit(ln net.Listener) (socket net.Conn, err error) {
-	tcp, ok := ln.(*net.TCPListener)
-	if !ok {
-		return nil, errors.ErrUnsupported
-	}
-	raw, err := tcp.SyscallConn()
-	for socket == nil && err == nil {
-		closed := raw.Control(func(fd uintptr) { socket, err = p.admitOne(int(fd)) })
-		err = cmp.Or(closed, err)
-	}
-	if errors.Is(err, unix.EAGAIN) {
-		err = nil
-	}
-	return socket, err
+func (s *leanSocket) LocalAddr() net.Addr  { return s.local }
+func (s *leanSocket) RemoteAddr() net.Addr { return net.TCPAddrFromAddrPort(s.peer) }
+
+func (s *leanSocket) SetDeadline(t time.Time) error {
+	s.reading.at, s.writing.at = t, t
+	return nil
 }
 
-func (p *porch) admitOne(listening int) (socket net.Conn, err error) {
-	fd, from, err := syscall.Accept4(listening, unix.SOCK_CLOEXEC)
-	if err != nil {
-		return nil, err
-	}
-	var peer netip.Addr
-	switch from := from.(type) {
-	case *syscall.SockaddrInet4:
-		peer = netip.AddrFrom4(from.Addr)
-	case *syscall.SockaddrInet6:
-		peer = netip.AddrFrom16(from.Addr)
-	}
-	isLate := func() bool { return stateOf(uintptr(fd)).isLate() }
-	if n, _, err := syscall.Recvfrom(fd, p.peeked[:], unix.MSG_PEEK|unix.MSG_DONTWAIT); err == nil && p.turnsAway(visitor.Plain(peer), p.peeked[:n], isLate) {
-		return nil, unix.Close(fd) // With the request unread, that is one reset.
-	}
-	file := os.NewFile(uintptr(fd), "")
-	defer file.Close()
-	return net.FileConn(file)
+func (s *leanSocket) SetReadDeadline(t time.Time) error {
+	s.reading.at = t
+	return nil
+}
+
+func (s *leanSocket) SetWriteDeadline(t time.Time) error {
+	s.writing.at = t
+	return nil
 }

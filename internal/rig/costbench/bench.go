@@ -33,7 +33,7 @@ type bench struct {
 
 func newBench(ctx context.Context, o options) (b *bench, err error) {
 	b = &bench{options: o}
-	if b.cores, err = layOut(ctx, o.firstCore); err != nil {
+	if b.cores, err = layOut(ctx, o.firstCore, max(1, o.nodeCores)); err != nil {
 		return nil, err
 	}
 	if b.dir, err = os.MkdirTemp("", "costbench"); err != nil {

@@ -34,7 +34,7 @@ type layout struct {
 
 // layOut divides the cores from first up, and moves this process to the shared ones. On a small
 // machine some are used twice, and the figures mean little.
-func layOut(ctx context.Context, first int) (l layout, err error) {
+func layOut(ctx context.Context, first, measured int) (l layout, err error) {
 	allowed, err := allowedCores()
 	var cores []string
 	for _, core := range allowed {
@@ -48,6 +48,7 @@ func layOut(ctx context.Context, first int) (l layout, err error) {
 	for i := range l.pinned {
 		l.pinned[i] = cores[i%len(cores)]
 	}
-	l.shared = strings.Join(cores[min(pinnedCores, len(cores)-1):], ",")
+	l.pinned[0] = strings.Join(cores[:min(measured, len(cores))], ",")
+	l.shared = strings.Join(cores[min(max(pinnedCores, measured), len(cores)-1):], ",")
 	return l, exec.CommandContext(ctx, "taskset", "-a", "-p", "-c", l.shared, strconv.Itoa(os.Getpid())).Run()
 }

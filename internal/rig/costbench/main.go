@@ -43,7 +43,7 @@ type options struct {
 	product, profiles    string
 	duration             time.Duration
 	relayCount, window   int
-	rate                 int
+	rate, nodeCores      int
 	firstCore, firstPort int
 	verbose              bool
 	spacing              int64
@@ -96,6 +96,7 @@ func parseFlags(args []string) (o options, chosen []row, err error) {
 	flags.IntVar(&o.rate, "rate", 1650, "the hand-ins a second of the row target")
 	flags.IntVar(&o.window, "window", 6_000_000, "the public heads in a full window")
 	flags.Int64Var(&o.spacing, "spacing", 1, "entries from one old head to the next; from 256 up, each costs its log a tile")
+	flags.IntVar(&o.nodeCores, "cores", 1, "the cores of the measured relay")
 	flags.IntVar(&o.firstCore, "first-core", 0, "use no core below this one")
 	flags.IntVar(&o.firstPort, "first-port", 0, "listen on ports from this one up (default: any free ones)")
 	flags.BoolVar(&o.verbose, "verbose", false, "show each step of the search for the best rate")

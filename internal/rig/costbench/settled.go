@@ -5,10 +5,8 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"maps"
 	"net/http"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -46,18 +44,26 @@ func measureSettled(ctx context.Context, b *bench) error {
 		h := log.Head()
 		held, body = append(held, h), append(body, h.Note...)
 	}
-	loadOf := func(addr, path string, check check) *load {
+	loadOf := func(addr, path string, once bool, check check) *load {
 		return &load{each: len(held), next: func() []byte { return body }, dial: func(int) sender {
-			return newClient(addr).checked(path, remembering(check))
+			c := newClient(addr)
+			c.once = once
+			return c.checked(path, remembering(check))
 		}}
 	}
-	if _, err := loadOf(relay.addr, api.PollinatePath, checkResults(len(held))).run(ctx, busyHeads, 1000, settleTime); err != nil {
+	if _, err := loadOf(relay.addr, api.PollinatePath, false, checkResults(len(held))).run(ctx, busyHeads, 1000, settleTime); err != nil {
 		return err
 	}
-	checks := map[string]check{"": checkResults(len(held)), "?pollen=1": b.world.proofChecker(held)}
-	for _, query := range slices.Sorted(maps.Keys(checks)) {
-		check := checks[query]
-		loads := [2]*load{loadOf(bare.addr, api.PollinatePath+query, checkBare), loadOf(relay.addr, api.PollinatePath+query, check)}
+	for _, way := range []struct {
+		name, path string
+		once       bool
+		check      check
+	}{
+		{"kept-alive", api.PollinatePath, false, checkResults(len(held))},
+		{"kept-alive-with-pollen", api.PollinatePath + "?pollen=1", false, b.world.proofChecker(held)},
+		{"as-clients", pollenPath, true, b.world.proofChecker(held)},
+	} {
+		loads := [2]*load{loadOf(bare.addr, way.path, way.once, checkBare), loadOf(relay.addr, way.path, way.once, way.check)}
 		if err := eventually(ctx, func() error {
 			got, err := loads[1].run(ctx, headsPerHandIn, 0, spell)
 			if err == nil && got.taken < got.offered {
@@ -67,7 +73,7 @@ func measureSettled(ctx context.Context, b *bench) error {
 		}); err != nil {
 			return err
 		}
-		if err := b.takeTurns(ctx, query, [2]*node{bare, relay}, loads); err != nil {
+		if err := b.takeTurns(ctx, way.name, [2]*node{bare, relay}, loads); err != nil {
 			return err
 		}
 	}
@@ -75,11 +81,11 @@ func measureSettled(ctx context.Context, b *bench) error {
 }
 
 // takeTurns notes the rate and the cost of a relay, which is second, beside those of the bare server.
-func (b *bench) takeTurns(ctx context.Context, query string, servers [2]*node, loads [2]*load) error {
+func (b *bench) takeTurns(ctx context.Context, name string, servers [2]*node, loads [2]*load) error {
 	var profiling errgroup.Group
 	if b.profiles != "" {
 		profiling.Go(func() error {
-			return b.saveProfile(servers[1], b.row+strings.ReplaceAll(query, "?", "-"), b.duration/2)
+			return b.saveProfile(servers[1], b.row+"-"+name, b.duration/2)
 		})
 	}
 	var got [2]tally
@@ -96,7 +102,7 @@ func (b *bench) takeTurns(ctx context.Context, query string, servers [2]*node, l
 		cpu[side] += after.CPU - before.CPU
 	}
 	each := func(side int) float64 { return cpu[side].Seconds() * 1e6 * headsPerHandIn / float64(got[side].taken) }
-	b.note("%q %.0f hand-ins/s at %.1f µs, bare %.0f at %.1f µs, ratio %.2f, p99 %.0f ms", query,
+	b.note("%s %.0f hand-ins/s at %.1f µs, bare %.0f at %.1f µs, ratio %.2f, p99 %.0f ms", name,
 		got[1].rate()/headsPerHandIn, each(1), got[0].rate()/headsPerHandIn, each(0), got[1].rate()/got[0].rate(), got[1].p99())
 	return profiling.Wait()
 }

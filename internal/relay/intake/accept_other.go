@@ -7,8 +7,6 @@ import (
 	"net"
 )
 
-func cork(uintptr) {}
-
-func stateOf(uintptr) socketState { return socketState{} }
+func lean(ln net.Listener) net.Listener { return ln }
 
 func (*porch) admit(net.Listener) (net.Conn, error) { return nil, errors.ErrUnsupported }
