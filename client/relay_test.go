@@ -85,9 +85,9 @@ func (r *relay) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 		}
 	}
 	switch req.URL.RawQuery {
-	case "pollen=1":
+	case "pollen=1&brief=1":
 		answer.Pollen, answer.Forked, answer.Ticket = r.pollen, r.forked, r.ticket
-	case "pollen=1&cosigners=all":
+	case "pollen=1&brief=1&cosigners=all":
 		answer.Pollen, answer.Forked, answer.Ticket = slices.Concat(r.fullPollen, r.pollen), r.forked, r.ticket
 	}
 	switch {

@@ -130,9 +130,9 @@ func (r *round) query() string {
 	case r == nil:
 		return ""
 	case r.allCosigners:
-		return "?pollen=1&cosigners=all"
+		return "?pollen=1&brief=1&cosigners=all"
 	}
-	return "?pollen=1"
+	return "?pollen=1&brief=1"
 }
 
 func (r *round) handIn(ctx context.Context) error {

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -10,8 +11,9 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/client"
+	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/bubble"
-	"keelstone.example/treepollen/internal/machine/knownbug"
+	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/shared/api"
 )
 
@@ -27,6 +29,19 @@ func (l slowLink) RoundTrip(req *http.Request) (*http.Response, error) {
 		resp.Body = slowBody{resp.Body, req.Context(), l.rate}
 	}
 	return resp, err
+}
+
+// slowBothWays is as slow for requests, and has the relay give each a ticket of its own.
+type slowBothWays struct{ slowLink }
+
+func (l slowBothWays) RoundTrip(req *http.Request) (*http.Response, error) {
+	body, err := io.ReadAll(slowBody{req.Body, req.Context(), l.rate})
+	if err != nil {
+		return nil, err
+	}
+	req.Body = io.NopCloser(bytes.NewReader(body))
+	l.network[req.URL.Host].ticket += "+"
+	return l.slowLink.RoundTrip(req)
 }
 
 type slowBody struct {
@@ -52,26 +67,32 @@ func TestABacklogIsProvenOverASlowLink(t *testing.T) {
 }
 
 func TestABacklogIsProvenOverAVerySlowLink(t *testing.T) {
-	knownbug.Expect(t, "B9", proveBacklog(t, 2<<10))
+	if err := proveBacklog(t, 2<<10); err != nil {
+		t.Error(err)
+	}
 }
 
 // proveBacklog runs a round with a full hand-in of old heads. The error counts those that stay.
 func proveBacklog(t *testing.T, rate int) (stay error) {
 	bubble.Test(t, func(t *testing.T) {
-		var verdicts []api.Collected
 		newest, cfg := signer.Head(history.Tree(300)), config(network{}.relays("relay"), "")
 		net := network{}
-		cfg.Relays.HTTP.Transport = slowLink{net, rate}
+		cfg.Relays.HTTP.Transport = slowBothWays{slowLink{net, rate}}
 		c := open(t, cfg)
 		for n := range int64(api.MaxHeads) {
 			if err := c.Add(signer.Head(history.Tree(1 + n))); err != nil {
 				t.Fatal(err)
 			}
 		}
-		for _, held := range c.Held() {
-			verdicts = append(verdicts, api.Collected{State: api.Consistent, Common: cosigned(newest, auditorA, auditorB), Proof: history.Proof(held.Head.Size(), 300)})
+		tickets := map[string][]api.Collected{}
+		net["relay"] = ticketing(func(w http.ResponseWriter, r *http.Request) {
+			collected(tickets[string(must.Get(io.ReadAll(r.Body)))]...)(w, r)
+		})
+		net["relay"].say = func(h head.Head) api.Result {
+			r := net["relay"]
+			tickets[r.ticket] = append(tickets[r.ticket], api.Collected{State: api.Consistent, Common: cosigned(newest, auditorA, auditorB), Proof: history.Proof(h.Size(), 300)})
+			return api.Result{Status: api.Durable}
 		}
-		net["relay"] = ticketing(collected(verdicts...))
 		if _, err := c.Pollinate(t.Context()); err != nil {
 			t.Error(err)
 		}

@@ -109,7 +109,7 @@ type walker struct {
 func (w *walker) visit(ctx context.Context, url string, open []int) ([]int, error) {
 	var left []int
 	for len(open) > 0 {
-		if w.round != nil && len(open) > api.MaxHeads {
+		if w.round != nil && len(open) > w.portion(open) {
 			w.takeTurns(url, open)
 		}
 		body, n := w.pack(open)
@@ -155,7 +155,7 @@ func (w *walker) takeTurns(url string, open []int) {
 		next[logOf(i)]++
 	}
 	slices.SortFunc(open, func(a, b int) int { return turn[a] - turn[b] })
-	slices.Sort(open[:api.MaxHeads])
+	slices.Sort(open[:w.portion(open)])
 }
 
 func (w *walker) done(index int, status string) bool {
@@ -165,14 +165,25 @@ func (w *walker) done(index int, status string) bool {
 	return status == Durable && !w.round.lastChance || w.round.proven(index)
 }
 
-// pack returns a body with the first n open heads: as many as one hand-in may hold.
-func (w *walker) pack(open []int) (body []byte, n int) {
-	var parts [][]byte
-	size := 0
-	for _, index := range open[:min(len(open), api.MaxHeads)] {
-		if size += len(w.heads[index]) + 1; size > api.MaxBody && len(parts) > 0 {
+// A round hands a backlog in by portions, so that each request and its answer cross a slow link within
+// the timeouts. Their size is fixed: one that followed the link or the relay could mark the client.
+const portionHeads, portionBytes = 8, 4 << 10
+
+// portion returns how many of the first open heads one hand-in holds.
+func (w *walker) portion(open []int) (n int) {
+	for size := 0; n < min(len(open), api.MaxHeads); n++ {
+		size += len(w.heads[open[n]]) + 1
+		if size > api.MaxBody && n > 0 || w.round != nil && size > portionBytes && n >= portionHeads {
 			break
 		}
+	}
+	return n
+}
+
+// pack returns a body with the first n open heads.
+func (w *walker) pack(open []int) (body []byte, n int) {
+	var parts [][]byte
+	for _, index := range open[:w.portion(open)] {
 		parts = append(parts, w.heads[index])
 	}
 	return bytes.Join(parts, []byte("\n")), len(parts)

@@ -2,7 +2,10 @@
 
 import { consistent, cosigned, inSeries, parseJSON, verifyEvidence } from "./verify.js";
 
-const MAX_HEADS = 256, MAX_BODY = 1 << 20, FIRST_COLLECT_MS = 2000, FIRST_WAIT_MS = 40_000, LONGEST_WAIT_MS = 480_000;
+// A backlog goes in portions, so that each request and its answer cross a slow link within the
+// timeouts. Their size is fixed: one that followed the link or the relay could mark the client.
+const PORTION_HEADS = 8, PORTION_BYTES = 4 << 10;
+const MAX_BODY = 1 << 20, FIRST_COLLECT_MS = 2000, FIRST_WAIT_MS = 40_000, LONGEST_WAIT_MS = 480_000;
 
 export const orNull = (promise) => promise.catch(() => null);
 const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
@@ -48,15 +51,15 @@ export class Round {
     for (const relay of relays) {
       for (const left = open(toAll); left.length > 0; ) {
         let size = 0;
-        const over = left.findIndex(({ head }, i) => (size += new Blob([inSeries(head)]).size + 1) > MAX_BODY && i > 0);
-        if (!(await this.#offer(relay, left.splice(0, Math.min(MAX_HEADS, over < 0 ? left.length : over))))) break;
+        const over = left.findIndex(({ head }, i) => (size += new Blob([inSeries(head)]).size + 1) > (i < PORTION_HEADS ? MAX_BODY : PORTION_BYTES) && i > 0);
+        if (!(await this.#offer(relay, left.splice(0, over < 0 ? left.length : over)))) break;
       }
     }
     return open().length === 0;
   }
 
   async #offer(relay, outcomes) {
-    const answer = await this.#ask(relay, "/v1/pollinate?pollen=1", outcomes.map(({ head }) => inSeries(head)).join("\n"));
+    const answer = await this.#ask(relay, "/v1/pollinate?pollen=1&brief=1", outcomes.map(({ head }) => inSeries(head)).join("\n"));
     if (!oneEach(answer.heads, outcomes)) return false;
     this.#forked.set(relay, listOf(answer.forked));
     const ticket = typeof answer.ticket === "string" && answer.ticket, open = new Map();

@@ -16,6 +16,7 @@ import (
 	"keelstone.example/treepollen/internal/machine/fair"
 	"keelstone.example/treepollen/internal/machine/openfiles"
 	"keelstone.example/treepollen/internal/machine/plaintext"
+	"keelstone.example/treepollen/internal/machine/squeeze"
 	"keelstone.example/treepollen/internal/machine/visitor"
 	"keelstone.example/treepollen/internal/shared/directory"
 	"keelstone.example/treepollen/internal/shared/ledger"
@@ -41,6 +42,7 @@ const (
 type guard struct {
 	proxies   visitor.Proxies
 	maxVisits int
+	directory squeeze.Memo
 
 	mu       sync.Mutex
 	used     int
@@ -168,6 +170,7 @@ func (g *guard) wrap(handler http.Handler) http.Handler {
 		served := g.inTurn(r.Context(), visitor.Of(client), func() {
 			handler.ServeHTTP(answer, r)
 			r.Body = http.NoBody
+			g.compress(answer, r)
 			hold(answer.body.Cap())
 		})
 		if !served {
@@ -177,6 +180,23 @@ func (g *guard) wrap(handler http.Handler) http.Handler {
 		w.WriteHeader(answer.status)
 		_, _ = w.Write(answer.body.Bytes())
 	})
+}
+
+func (g *guard) compress(answer *heldAnswer, r *http.Request) {
+	if !squeeze.Wanted(answer.body.Bytes(), r.Header.Get("Accept-Encoding")) || answer.header.Get("Content-Encoding") != "" {
+		return
+	}
+	if answer.header.Get("Content-Type") == "" {
+		answer.header.Set("Content-Type", http.DetectContentType(answer.body.Bytes()))
+	}
+	gzip := squeeze.Gzip
+	if r.URL.Path == "/v1/directory" {
+		gzip = g.directory.Gzip
+	}
+	answer.body = *bytes.NewBuffer(gzip(answer.body.Bytes()))
+	answer.header.Del("Content-Length")
+	answer.header.Set("Content-Encoding", "gzip")
+	answer.header.Set("Vary", "Accept-Encoding")
 }
 
 // holdBody reads a request's body into memory. It is charged as it comes, never by its claimed length.

@@ -18,7 +18,7 @@ func (n *node) servePrivate(ctx context.Context, page http.Handler) error {
 	if page != nil {
 		mux.Handle("GET /{$}", page)
 	}
-	// A gzip writer costs more memory than an idle node's metrics are worth.
+	// The guard compresses with less memory.
 	mux.Handle("GET /metrics", promhttp.HandlerFor(n.registry, promhttp.HandlerOpts{DisableCompression: true}))
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)

@@ -52,9 +52,9 @@ func (d *desk) pollinateCT(ctx context.Context, x *exchange) {
 		return
 	}
 	if s := d.snapshot(); draft05 {
-		x.writeResults(http.StatusOK, nil, s.v1Member, "")
+		x.writeCTResults(s.v1Member)
 	} else {
-		x.writeResults(http.StatusOK, nil, s.sthsMember, "")
+		x.writeCTResults(s.sthsMember)
 	}
 }
 
@@ -147,4 +147,10 @@ func (d *desk) claimOfSTH(raw []byte) (log head.LogID, tree head.Tree, ok bool) 
 	}
 	log, ok = d.snapshot().ctLogs[string(sth.LogID)]
 	return log, head.Tree{N: int64(sth.TreeSize), Hash: head.Hash(sth.Root)}, ok
+}
+
+func (x *exchange) writeCTResults(pollenMember []byte) {
+	x.beginResults(http.StatusOK, nil)
+	x.answer = append(x.answer, pollenMember...)
+	x.endResults("")
 }

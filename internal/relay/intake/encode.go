@@ -13,9 +13,9 @@ import (
 // The common answers are written by hand: encoding/json takes longer over a proof
 // than the mirror takes to build it.
 
-// writeResults encodes an api.Answer, with more members that are in JSON already.
+// beginResults encodes the heads of an api.Answer. More members may follow before endResults.
 // The route chooses the HTTP status that stands for a refused head.
-func (x *exchange) writeResults(refusedStatus int, pollen *Pollen, members []byte, ticket string) {
+func (x *exchange) beginResults(refusedStatus int, pollen *Pollen) {
 	b := append(x.begin(http.StatusOK, jsonType), `{"heads":[`...)
 	for i := range x.items {
 		result := &x.items[i].result
@@ -27,11 +27,15 @@ func (x *exchange) writeResults(refusedStatus int, pollen *Pollen, members []byt
 			x.status = refusedStatus
 		}
 	}
-	if b = append(append(b, ']'), members...); ticket != "" {
-		b = appendText(append(b, `,"ticket":`...), ticket)
-	}
-	b = append(b, "}\n"...)
+	b = append(b, ']')
 	x.answer = b
+}
+
+func (x *exchange) endResults(ticket string) {
+	if ticket != "" {
+		x.answer = appendText(append(x.answer, `,"ticket":`...), ticket)
+	}
+	x.answer = append(x.answer, "}\n"...)
 }
 
 func appendResult(b []byte, it *item, pollen *Pollen) []byte {

@@ -12,6 +12,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"keelstone.example/treepollen/internal/machine/plaintext"
+	"keelstone.example/treepollen/internal/machine/squeeze"
 	"keelstone.example/treepollen/internal/shared/api"
 	"keelstone.example/treepollen/internal/shared/directory"
 
@@ -30,13 +31,14 @@ const (
 // A front turns HTTP requests into exchanges.
 type front struct {
 	// ctx ends when requests in flight have to give up.
-	ctx     context.Context
-	desk    *desk // nil without a backend
-	porch   *porch
-	other   http.Handler
-	reads   *queue
-	proxies visitor.Proxies
-	limits  limits
+	ctx       context.Context
+	desk      *desk // nil without a backend
+	porch     *porch
+	other     http.Handler
+	reads     *queue
+	proxies   visitor.Proxies
+	limits    limits
+	directory squeeze.Memo
 	// No other route can use up the memory of hand-ins.
 	memory, handInMemory *memory
 	metrics              *metrics
@@ -76,7 +78,7 @@ func vetHeader(header *fasthttp.RequestHeader) fasthttp.RequestConfig {
 }
 
 func maxBodyOf(header *fasthttp.RequestHeader) int {
-	if string(header.RequestURI()) == "/v1/directory" {
+	if string(header.RequestURI()) == directoryPath {
 		return directory.MaxSize
 	}
 	return api.MaxBody
@@ -145,13 +147,12 @@ func (f *front) route(request *fasthttp.RequestCtx, x *exchange) (read bool) {
 	case isHandIn && isCT:
 		f.desk.pollinateCT(f.ctx, x)
 	case isHandIn:
-		var withPollen bool
-		withPollen, x.allCosigners = pollenAsked(request)
-		f.desk.pollinate(f.ctx, x, withPollen)
+		f.desk.pollinate(f.ctx, x, wishesOf(request))
+		f.compressBacklog(request, x, len(x.items))
 	case f.desk == nil:
 		f.serveOther(request, x)
 	case string(path) == api.CollectPath && request.IsPost():
-		f.desk.collect(x)
+		f.compressBacklog(request, x, f.desk.collect(x))
 	case isCT || string(path) == api.PollinatePath || string(path) == api.CollectPath:
 		x.failMethod("POST")
 	case string(path) != api.PollenPath:

@@ -43,7 +43,7 @@ func fuzzHandIn(f *testing.F, seeds [][]byte, handle func(*testing.T, *desk, *ex
 
 func FuzzCheckpoints(f *testing.F) {
 	seeds := [][]byte{note(1), slices.Concat(withJunk(note(1), 1), forged(1), note(2), ctLog.Head().Note)}
-	fuzzHandIn(f, seeds, func(t *testing.T, d *desk, x *exchange) { d.pollinate(t.Context(), x, true) })
+	fuzzHandIn(f, seeds, func(t *testing.T, d *desk, x *exchange) { d.pollinate(t.Context(), x, wishes{pollen: true}) })
 }
 
 func FuzzSTHs(f *testing.F) {

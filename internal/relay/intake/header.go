@@ -20,7 +20,7 @@ func isPlain(header *fasthttp.RequestHeader) bool {
 func slim(header *fasthttp.RequestHeader) {
 	method, target, protocol, host := header.Method(), header.RequestURI(), header.Protocol(), header.Host()
 	length, closes, expect := header.ContentLength(), header.ConnectionClose(), header.Peek("Expect")
-	forwardedFor := header.PeekAll("X-Forwarded-For")
+	forwardedFor, encodings := header.PeekAll("X-Forwarded-For"), header.Peek("Accept-Encoding")
 	*header = fasthttp.RequestHeader{}
 	header.SetMethodBytes(method)
 	header.SetRequestURIBytes(target)
@@ -34,6 +34,9 @@ func slim(header *fasthttp.RequestHeader) {
 	}
 	if len(expect) > 0 {
 		header.SetBytesV("Expect", expect)
+	}
+	if len(encodings) > 0 {
+		header.SetBytesV("Accept-Encoding", encodings)
 	}
 	if len(forwardedFor) > 0 {
 		header.SetBytesV("X-Forwarded-For", bytes.Join(forwardedFor, []byte(",")))
@@ -50,10 +53,19 @@ func freeLongTarget(request *fasthttp.RequestCtx) {
 	}
 }
 
-// pollenAsked reads a hand-in's query, and leaves none of its parts with the connection.
-func pollenAsked(request *fasthttp.RequestCtx) (withPollen, allCosigners bool) {
+// wishes are a request's query.
+type wishes struct {
+	pollen       bool
+	allCosigners bool // the full pollen
+	brief        bool // nothing that the client has no use for
+}
+
+// wishesOf leaves none of the query's parts with the connection.
+func wishesOf(request *fasthttp.RequestCtx) wishes {
 	query := fasthttp.AcquireArgs()
 	defer fasthttp.ReleaseArgs(query)
 	query.ParseBytes(request.URI().QueryString())
-	return string(query.Peek("pollen")) == "1", string(query.Peek("cosigners")) == "all"
+	return wishes{
+		pollen: string(query.Peek("pollen")) == "1", allCosigners: string(query.Peek("cosigners")) == "all", brief: string(query.Peek("brief")) == "1",
+	}
 }

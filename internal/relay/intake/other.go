@@ -14,6 +14,7 @@ func (f *front) serveOther(request *fasthttp.RequestCtx, x *exchange) {
 	header := &request.Request.Header
 	serve := func() {
 		f.runHandler(f.proxies.Note(f.ctx, connOf(request.Conn()).peer, header.PeekAll("X-Forwarded-For")), header, x)
+		f.compressOther(request, x)
 		x.holdAnswer() // before the next answer is made
 	}
 	if string(request.RequestURI()) == "/readyz" { // Readers must not make the relay look dead.

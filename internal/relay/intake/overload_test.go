@@ -147,7 +147,7 @@ func exchangeOf(from netip.Addr, body []byte) *exchange {
 func (d *desk) statusOf(from netip.Addr, body []byte) int {
 	x := exchangeOf(from, body)
 	x.suspect = true
-	d.pollinate(context.Background(), x, false)
+	d.pollinate(context.Background(), x, wishes{})
 	return x.status
 }
 
@@ -215,7 +215,7 @@ func TestAHeadThatGotRetryUnreadIsMixedInSeconds(t *testing.T) {
 		fill(d.checks, 1, 4000, false, turnBytes)
 		fill(d.late, 1, 100, false, checkBytes)
 		x := exchangeOf(client(0), slices.Concat(forged(3), note(2)))
-		if d.pollinate(t.Context(), x, true); x.status != 503 || string(x.answer) != `{"heads":[{"status":"retry"},{"status":"retry"}]}`+"\n" {
+		if d.pollinate(t.Context(), x, wishes{pollen: true}); x.status != 503 || string(x.answer) != `{"heads":[{"status":"retry"},{"status":"retry"}]}`+"\n" {
 			t.Fatalf("the hand-in got %d %s", x.status, x.answer)
 		}
 		backend.wantCalls(t)
@@ -243,7 +243,7 @@ func TestFlooderWithANewConnectionEachTimeGets429(t *testing.T) {
 	d, bad := startDesk(t, newFakeBackend()), bytes.Repeat([]byte("junk\n\n"), api.MaxHeads)
 	for range 3 * floodBurst / api.MaxHeads {
 		x := exchangeOf(client(1), bad)
-		if d.pollinate(t.Context(), x, false); x.status == 429 {
+		if d.pollinate(t.Context(), x, wishes{}); x.status == 429 {
 			return
 		}
 	}

@@ -22,10 +22,11 @@ type snapshot struct {
 	built  time.Time
 	ctLogs map[string]head.LogID // by log_id
 
-	checkpoints       []byte // the body of GET /v1/pollen
-	checkpointMembers []byte // ,"pollen":[...],"forked":[...]
-	sthsMember        []byte // ,"sths":[...]
-	v1Member          []byte // ,"v1":[...]
+	checkpoints  []byte   // the body of GET /v1/pollen
+	notes        [][]byte // of each grain, as JSON strings
+	forkedMember []byte   // ,"forked":[...]
+	sthsMember   []byte   // ,"sths":[...]
+	v1Member     []byte   // ,"v1":[...]
 }
 
 var (
@@ -52,10 +53,10 @@ func cached(last *atomic.Pointer[snapshot], pollen *Pollen) *snapshot {
 
 func newSnapshot(pollen *Pollen, now time.Time) *snapshot {
 	s := &snapshot{pollen: pollen, built: now, ctLogs: map[string]head.LogID{}}
-	notes, sths := []string{}, []head.STH{}
+	sths := []head.STH{}
 	for _, grain := range pollen.Grains {
 		s.checkpoints = append(s.checkpoints, head.InSeries(grain.Note)...)
-		notes = append(notes, string(grain.Note))
+		s.notes = append(s.notes, appendJSON(nil, string(grain.Note)))
 		if sth, ok := grain.Head.STH(); ok {
 			s.ctLogs[string(sth.LogID)] = grain.Head.LogID()
 			if signed, _ := grain.Head.Timestamp(); now.Sub(signed) < ctFreshness {
@@ -63,10 +64,24 @@ func newSnapshot(pollen *Pollen, now time.Time) *snapshot {
 			}
 		}
 	}
-	if s.checkpointMembers = appendJSON([]byte(`,"pollen":`), notes); len(pollen.Forked) > 0 {
-		s.checkpointMembers = appendJSON(append(s.checkpointMembers, `,"forked":`...), pollen.Forked)
+	if len(pollen.Forked) > 0 {
+		s.forkedMember = appendJSON([]byte(`,"forked":`), pollen.Forked)
 	}
 	s.sthsMember = appendJSON([]byte(`,"sths":`), sths)
 	s.v1Member = appendJSON([]byte(`,"v1":`), sths)
 	return s
+}
+
+// appendMembers adds the members "pollen" and "forked" to an answer.
+func (s *snapshot) appendMembers(b []byte, wanted func(common head.Head) bool) []byte {
+	if s.pollen == nil {
+		return b
+	}
+	b, count := append(b, `,"pollen":[`...), 0
+	for i, note := range s.notes {
+		if wanted(s.pollen.Grains[i].Head) {
+			b, count = append(appendComma(b, count), note...), count+1
+		}
+	}
+	return append(append(b, ']'), s.forkedMember...)
 }

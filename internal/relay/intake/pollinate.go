@@ -12,7 +12,7 @@ import (
 const tooManyHeads = "a hand-in holds at most 256 heads"
 
 // pollinate answers a hand-in of checkpoints.
-func (d *desk) pollinate(ctx context.Context, x *exchange, withPollen bool) {
+func (d *desk) pollinate(ctx context.Context, x *exchange, asked wishes) {
 	// A large body waits for its turn, or a flooder's connections would all be busy at once, and
 	// custody's every step would queue behind them. If there is no room it may still hold a fork.
 	if len(x.body) <= maxPooled || !d.checks.do(x.from, turnBytes, x.split) {
@@ -27,17 +27,30 @@ func (d *desk) pollinate(ctx context.Context, x *exchange, withPollen bool) {
 		return
 	}
 	s := &noPollen
-	if withPollen && x.allCosigners {
+	if asked.pollen && asked.allCosigners {
 		s = d.fullSnapshot()
-	} else if withPollen {
+	} else if asked.pollen {
 		s = d.snapshot()
 	}
 	if ticket, ok := d.decide(ctx, x, s.pollen); ok {
 		if x.shed {
 			s = &noPollen
 		}
-		x.writeResults(http.StatusUnprocessableEntity, s.pollen, s.checkpointMembers, ticket)
+		x.beginResults(http.StatusUnprocessableEntity, s.pollen)
+		x.answer = s.appendMembers(x.answer, func(common head.Head) bool { return !asked.brief || x.hasUseFor(common) })
+		x.endResults(ticket)
 	}
+}
+
+// hasUseFor reports whether the client can compare one of its heads with a common one:
+// by a proof, or because both have one size. It may know a key that this relay does not.
+func (x *exchange) hasUseFor(common head.Head) bool {
+	for i := range x.items {
+		if it := &x.items[i]; it.head.IsZero() || it.head.LogID() == common.LogID() && (it.result.Proof != nil || it.head.Size() == common.Size()) {
+			return true
+		}
+	}
+	return false
 }
 
 // split fills x.items from the body, up to one more than a hand-in may hold.
@@ -49,8 +62,8 @@ func (x *exchange) split() {
 	}
 }
 
-// collect answers a ticket.
-func (d *desk) collect(x *exchange) {
+// collect answers a ticket, and returns the number of its heads.
+func (d *desk) collect(x *exchange) int {
 	var heads []api.Collected
 	var known bool
 	ticket := string(bytes.TrimSpace(x.body))
@@ -64,4 +77,5 @@ func (d *desk) collect(x *exchange) {
 	default:
 		x.writeCollection(heads)
 	}
+	return len(heads)
 }

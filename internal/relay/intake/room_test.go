@@ -69,8 +69,8 @@ func TestWaitingTicketsAndLongHeadsLeaveRoomForAHandIn(t *testing.T) {
 		send      func(*desk, *exchange)
 		body      []byte
 	}{
-		"tickets":    {2000, (*desk).collect, []byte("none")},
-		"long heads": {60, func(d *desk, x *exchange) { d.pollinate(ended, x, false) }, bytes.Repeat(long, turnHeads)},
+		"tickets":    {2000, func(d *desk, x *exchange) { d.collect(x) }, []byte("none")},
+		"long heads": {60, func(d *desk, x *exchange) { d.pollinate(ended, x, wishes{}) }, bytes.Repeat(long, turnHeads)},
 	} {
 		bubble.Test(t, func(t *testing.T) {
 			d := newDesk(newFakeBackend(), usual, newMetrics(nil))
@@ -92,7 +92,7 @@ func TestWaitingTicketsAndLongHeadsLeaveRoomForAHandIn(t *testing.T) {
 func TestALargeBodyIsParsedInItsSendersTurn(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		d, x := newDesk(newFakeBackend(), usual, newMetrics(nil)), exchangeOf(client(1), bytes.Repeat(note(1), api.MaxHeads))
-		go d.pollinate(t.Context(), x, false)
+		go d.pollinate(t.Context(), x, wishes{})
 		if synctest.Wait(); len(x.items) > 0 {
 			t.Error("the body was parsed before its turn")
 		}

@@ -92,8 +92,10 @@ func (s *leanSocket) Read(p []byte) (n int, err error) {
 
 func (s *leanSocket) Write(p []byte) (sent int, err error) {
 	err = s.persist(&s.writing, func() (err error) {
-		for n := 0; err == nil && sent < len(p); sent += n {
+		for err == nil && sent < len(p) {
+			var n int
 			n, err = s.fd.Send(p[sent:], s.last)
+			sent += n
 		}
 		return err
 	})

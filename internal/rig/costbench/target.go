@@ -19,7 +19,7 @@ import (
 	"keelstone.example/treepollen/internal/shared/api"
 )
 
-const pollenPath = api.PollinatePath + "?pollen=1"
+const pollenPath = api.PollinatePath + "?pollen=1&brief=1"
 
 // measureTarget gives one relay the traffic that the network is made for, at a fixed rate: heads
 // of every age, a proof for each, and a new connection for each hand-in and each collect.

@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	pollinatePath = "/v1/pollinate?pollen=1"
+	pollinatePath = "/v1/pollinate?pollen=1&brief=1"
 	collectPath   = "/v1/collect"
 	// usualPatience is how long the client package waits for one relay.
 	usualPatience = 5 * time.Second

@@ -1,0 +1,36 @@
+package squeeze
+
+import (
+	"bytes"
+	"compress/gzip"
+	"io"
+	"strings"
+	"testing"
+
+	"keelstone.example/treepollen/internal/machine/must"
+)
+
+func TestOnlyAClientThatNamesGzipGetsIt(t *testing.T) {
+	for field, want := range map[string]bool{
+		"gzip": true, "br, GZIP , zstd": true, "gzip; q=0.5": true,
+		"": false, "identity": false, "br": false, "gzip;q=0": false, "br, gzip; Q=0.000": false, "gzipped": false,
+	} {
+		if Wanted(make([]byte, shortest), field) != want || Wanted(make([]byte, shortest-1), field) {
+			t.Errorf("%q: want %v, and never for a short answer", field, want)
+		}
+	}
+}
+
+func FuzzAnAnswerComesBackWhole(f *testing.F) {
+	f.Add("gzip;q=", uint16(0))
+	f.Add("first edition", uint16(9000))
+	f.Add("other edition", uint16(9000))
+	var memo Memo
+	f.Fuzz(func(t *testing.T, text string, times uint16) {
+		answer := []byte(strings.Repeat(text[:min(len(text), 64)], int(times)))
+		Wanted(answer, text)
+		if got := must.Get(io.ReadAll(must.Get(gzip.NewReader(bytes.NewReader(memo.Gzip(answer)))))); !bytes.Equal(got, answer) {
+			t.Errorf("got %.40q", got)
+		}
+	})
+}
