@@ -52,25 +52,3 @@ func (e *ed25519Scheme) verify(_ crypto.Hash, message, sig []byte) ([]byte, bool
 }
 
 func (*ed25519Scheme) tlsAlgorithm() byte { return tlsEd25519 }
-
-// Confirm checks h's signature with Go's standard library, unless that has opened
-// it. It can fail only if the verifier given to [Logs.WithVerifier] is wrong.
-func (h Head) Confirm() error {
-	if h.IsZero() {
-		return errors.New("no head")
-	}
-	e, ok := h.v.key.scheme.(*ed25519Scheme)
-	if !ok || e.quick == nil {
-		return nil
-	}
-	signed := h.Text()
-	if h.v.irregular {
-		outer, _ := parseText(signed, true) // This package has written it.
-		inner, _ := outer.unwrap()
-		signed = inner.text
-	}
-	if !ed25519.Verify(e.public, signed, h.signature()) {
-		return h.v.key.badSignature()
-	}
-	return nil
-}

@@ -35,6 +35,7 @@ type key struct {
 	material string
 	ctLogID  [32]byte // RFC 6962 keys only
 	scheme   scheme
+	isQuick  bool // its scheme may not be the standard library's
 }
 
 func (k *key) isCosigner() bool { return k.kind == typeCosignature || k.kind == typeMLDSA }

@@ -1,6 +1,7 @@
 package head
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -13,7 +14,8 @@ type Logs struct {
 	byID      map[LogID]*Log
 	byCTLogID map[[32]byte]*Log
 	outsized  bool
-	verifier  Ed25519Verifier
+	ed25519   Ed25519Verifier
+	ecdsa     ECDSAVerifier
 }
 
 // NewLogs checks the configurations and parses their keys.
@@ -29,9 +31,12 @@ func NewLogs(configs []LogConfig) (*Logs, error) {
 
 // WithVerifier returns the same logs, with v in place of crypto/ed25519. Package
 // evidence checks the heads that it is given again, with [Head.Confirm].
-func (ls *Logs) WithVerifier(v Ed25519Verifier) *Logs {
+func (ls *Logs) WithVerifier(v Ed25519Verifier) *Logs { return ls.WithVerifiers(v, nil) }
+
+// WithVerifiers is like [Logs.WithVerifier], and also replaces crypto/ecdsa. Either may be nil.
+func (ls *Logs) WithVerifiers(ed25519 Ed25519Verifier, ecdsa ECDSAVerifier) *Logs {
 	again := emptyLogs()
-	again.verifier, again.outsized = v, ls.outsized
+	again.ed25519, again.ecdsa, again.outsized = ed25519, ecdsa, ls.outsized
 	for _, l := range ls.all {
 		_ = again.add(l.config) // It has passed before.
 	}
@@ -45,6 +50,24 @@ func (ls *Logs) With(more []LogConfig) *Logs {
 		_ = wider.add(c)
 	}
 	return wider
+}
+
+// Confirm checks h's signatures with Go's standard library, unless that has opened
+// it. It can fail only if a verifier given to [Logs.WithVerifiers] is wrong.
+func (h Head) Confirm() error {
+	if h.IsZero() {
+		return errors.New("no head")
+	}
+	if !slices.ContainsFunc(h.v.log.keys, func(k *key) bool { return k.isQuick }) {
+		return nil
+	}
+	standard := emptyLogs().WithOutsized()
+	_ = standard.add(h.v.log.config) // It has passed before.
+	again, err := standard.Open(h.Bytes())
+	if err == nil && again.ID() != h.ID() {
+		return h.v.key.badSignature()
+	}
+	return err
 }
 
 // WithOutsized returns the same logs, with room for heads of up to [MaxLongSize] and trees of
@@ -77,8 +100,11 @@ func (ls *Logs) add(c LogConfig) *fieldError {
 		return badField("origin", "%q is already listed; if this is the same log, give its further keys in keys = [...]", other.Origin)
 	}
 	for _, k := range l.keys {
-		if e, ok := k.scheme.(*ed25519Scheme); ok && k.kind == typeEd25519 && ls.verifier != nil {
-			e.quick = ls.verifier(e.public)
+		if e, ok := k.scheme.(*ed25519Scheme); ok && k.kind == typeEd25519 && ls.ed25519 != nil {
+			e.quick, k.isQuick = ls.ed25519(e.public), true
+		}
+		if e, ok := k.scheme.(ecdsaScheme); ok && ls.ecdsa != nil {
+			k.scheme, k.isQuick = ecdsaScheme{e.key, ls.ecdsa(e.key)}, true
 		}
 		if k.kind != typeRFC6962 {
 			continue

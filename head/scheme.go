@@ -63,7 +63,7 @@ func parseSPKI(der []byte) (scheme, error) {
 		if public.Params().BitSize < minCurveBits {
 			return nil, whyUnusable(der)
 		}
-		return ecdsaScheme{public}, nil
+		return ecdsaScheme{key: public}, nil
 	case *rsa.PublicKey:
 		if bits := public.N.BitLen(); bits < minRSABits || bits > maxRSABits {
 			return nil, fmt.Errorf("an RSA key must have %d to %d bits, not %d", minRSABits, maxRSABits, bits)
@@ -75,11 +75,24 @@ func parseSPKI(der []byte) (scheme, error) {
 	return nil, whyUnusable(der)
 }
 
-type ecdsaScheme struct{ key *ecdsa.PublicKey }
+// An ECDSAVerifier is like an [Ed25519Verifier], and stands in for [ecdsa.VerifyASN1].
+type ECDSAVerifier func(*ecdsa.PublicKey) func(digest, sig []byte) bool
+
+type ecdsaScheme struct {
+	key   *ecdsa.PublicKey
+	quick func(digest, sig []byte) bool // may be nil
+}
+
+func (e ecdsaScheme) accepts(digest, sig []byte) bool {
+	if e.quick != nil {
+		return e.quick(digest, sig)
+	}
+	return ecdsa.VerifyASN1(e.key, digest, sig)
+}
 
 // verify accepts s and -s, as real logs sign with either, and keeps the smaller.
 func (e ecdsaScheme) verify(hash crypto.Hash, message, sig []byte) ([]byte, bool) {
-	if !ecdsa.VerifyASN1(e.key, digest(hash, message), sig) {
+	if !e.accepts(digest(hash, message), sig) {
 		return nil, false
 	}
 	var pair struct{ R, S *big.Int }

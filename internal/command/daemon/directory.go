@@ -18,7 +18,7 @@ func (n *node) loadDirectory() error {
 	if n.self, err = n.folder.Self(d); err != nil {
 		return err
 	}
-	n.live = directory.NewLive(d.WithVerifier(quickverify.Ed25519), n.folder.SaveDirectory)
+	n.live = directory.NewLive(d.WithQuickLogs(quickverify.Logs), n.folder.SaveDirectory)
 	// Saved now, or an older file put in its place would win at the next start.
 	if d.IsWhole() {
 		if err := n.folder.SaveDirectory(d.Bytes()); err != nil {

@@ -65,6 +65,7 @@ func Serve(ctx context.Context, ln net.Listener, config Config) error {
 	if config.TLS != nil {
 		secure := config.TLS.Clone()
 		secure.NextProtos = []string{"http/1.1"}
+		secure.DynamicRecordSizingDisabled = true // Each record is a write, and a part of an answer is of no use.
 		streams = secureListener{bounded, secure}
 	} else {
 		bounded.porch = f.porch

@@ -49,7 +49,8 @@ func TestLongAnswersAreCompressedForThoseWhoAsk(t *testing.T) {
 		fetch := func(encodings string) (answer []byte, encoding string) {
 			request := must.Get(http.NewRequest(http.MethodPost, "http://"+r.addr+path, strings.NewReader(body)))
 			request.Header = http.Header{"Accept-Encoding": {encodings}, "User-Agent": {strings.Repeat("a browser ", 60)}}
-			response := must.Get(r.http.Do(request))
+			response, err := r.http.Do(request)
+			must.Do(err)
 			defer response.Body.Close()
 			return must.Get(io.ReadAll(response.Body)), response.Header.Get("Content-Encoding")
 		}

@@ -82,7 +82,7 @@ type Directory struct {
 	byName   map[string]int
 	authors  []Node
 	rings    map[Role]ring
-	verifier head.Ed25519Verifier
+	quicken  func(*head.Logs) *head.Logs
 
 	quorumIsDefault bool
 }
@@ -118,11 +118,16 @@ func build(spec Spec, signed []byte) (*Directory, error) {
 	return d, d.checkPlacement()
 }
 
-// WithVerifier returns d with logs that check Ed25519 signatures through v. A
-// [Live] that starts from the result gives v to every later edition.
+// WithVerifier is WithQuickLogs for logs that check Ed25519 signatures through v.
 func (d *Directory) WithVerifier(v head.Ed25519Verifier) *Directory {
+	return d.WithQuickLogs(func(logs *head.Logs) *head.Logs { return logs.WithVerifier(v) })
+}
+
+// WithQuickLogs returns d with logs to which quicken has given other verifiers. A
+// [Live] that starts from the result does the same to every later edition.
+func (d *Directory) WithQuickLogs(quicken func(*head.Logs) *head.Logs) *Directory {
 	quick := *d
-	quick.verifier, quick.logs = v, d.logs.WithVerifier(v)
+	quick.quicken, quick.logs = quicken, quicken(d.logs)
 	quick.carried = sync.OnceValue(quick.withCanaries)
 	return &quick
 }

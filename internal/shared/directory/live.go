@@ -87,8 +87,8 @@ func (l *Live) take(data []byte, onRival func(old, next *Directory) error) error
 			return fmt.Errorf("saving directory %d: %w", next.Serial(), err)
 		}
 	}
-	if v := old.directory.verifier; v != nil {
-		next = next.WithVerifier(v)
+	if quicken := old.directory.quicken; quicken != nil {
+		next = next.WithQuickLogs(quicken)
 	}
 	l.current.Store(&edition{directory: next, replaced: make(chan struct{})})
 	close(old.replaced)

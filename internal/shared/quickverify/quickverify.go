@@ -1,4 +1,4 @@
-// Package quickverify checks the Ed25519 signatures of heads over twice as fast
+// Package quickverify checks Ed25519 and P-256 signatures of heads about twice as fast
 // as the standard library, and by the same rule. Those checks are the main cost
 // of a busy node. Evidence never rests on it.
 package quickverify
@@ -10,7 +10,12 @@ import (
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
+
+	"keelstone.example/treepollen/head"
 )
+
+// Logs returns the same logs, with this package's checks.
+func Logs(logs *head.Logs) *head.Logs { return logs.WithVerifiers(Ed25519, P256) }
 
 // Ed25519 is a head.Ed25519Verifier. Logs have few keys, so each gets a table like the base point's.
 // It does all its preparation at once: if use did it, the time of a check would tell of earlier ones.
