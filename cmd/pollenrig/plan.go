@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"fmt"
 	"io"
 	"strings"
@@ -18,7 +17,6 @@ type planFlags struct {
 	seed      uint64
 	machines  string
 	firstPort int
-	host      string // of a run on this machine; empty draws one
 }
 
 func (f *planFlags) register(cmd *cobra.Command) {
@@ -36,7 +34,6 @@ func (f *planFlags) plan(cmd *cobra.Command, path string) (*plan.Plan, error) {
 		s.Seed = f.seed
 	}
 	machines := plan.ThisMachine()
-	machines[0].Host = cmp.Or(f.host, machines[0].Host)
 	if f.machines != "" {
 		if machines, err = plan.ParseMachines(f.machines); err != nil {
 			return nil, err

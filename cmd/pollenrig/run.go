@@ -56,7 +56,7 @@ A machine without clients may be stopped, and given the same command again.`,
 	flags.StringVar(&f.data, "data", "", "folder for the nodes (default: temporary)")
 	flags.StringVar(&f.out, "out", "", "folder for the record (default: temporary, kept on failure)")
 	flags.StringVar(&f.product, "product", "", "a treepollen binary to run the nodes with (default: the daemon built into the rig)")
-	flags.StringVar(&f.stores, "stores", "", "folder of stores that know the scenario's history: the first run makes them, and every run starts from a copy")
+	flags.StringVar(&f.stores, "stores", "", "folder that keeps the almanac's pages of the scenario's history for later runs; put it on the file system of --data")
 	flags.StringVar(&f.profile, "cpu-profile", "", "file for a CPU profile of this process")
 	flags.BoolVar(&f.ownCores, "own-cores", false, "give each target of malicious relays, and the clients, cores that nothing else of the run uses")
 	flags.BoolVar(&f.wholeSettle, "whole-settle", false, "take all of the settling time, even if nothing is left to wait for")
@@ -114,7 +114,6 @@ func (f *runFlags) configure(cmd *cobra.Command, path string) (config run.Config
 		Machine: f.index, Data: f.data, Out: f.out, Stores: f.stores, OwnCores: f.ownCores, WholeSettle: f.wholeSettle, Overtime: f.overtime,
 		Log: slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)),
 	}
-	f.host = run.HostOf(f.stores)
 	if config.Plan, err = f.plan(cmd, path); err != nil {
 		return config, err
 	}

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"keelstone.example/treepollen/internal/auditor/editor"
 	"keelstone.example/treepollen/internal/auditor/judge"
 	"keelstone.example/treepollen/internal/auditor/road"
 	"keelstone.example/treepollen/internal/auditor/statuspage"
@@ -38,6 +39,7 @@ type Auditor struct {
 	env      host.Env
 	started  time.Time
 	road     *road.Road
+	editor   *editor.Editor
 	witness  *witness.Witness
 	pledges  *pledge.Holder
 	folder   *fold.Folder
@@ -57,9 +59,10 @@ func New(env host.Env) *Auditor {
 	a := &Auditor{
 		Judge: j, env: env, started: clock.Now(), road: road.New(env, j), witness: witness.New(env, j), pledges: pledge.Hold(env),
 		folder: fold.New(env, directory.Auditor, j.Ledger), gatherer: round.NewGatherer(env),
-		archives: refiller.Archives, stranded: home.NewStranded(j.Homes, j.Feed),
+		editor: editor.New(env, j), archives: refiller.Archives, stranded: home.NewStranded(j.Homes, j.Feed),
 	}
 	a.folder.Homes, homes.Copied = j, a.folder.Copied
+	a.road.OnProof(a.editor.Receipted)
 	j.ShowAsMetrics(a.Status)
 	return a
 }
@@ -69,7 +72,7 @@ func (a *Auditor) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	running.Go(func() { a.Judge.TellProblems(ctx, a.Status) })
-	for _, run := range []func(context.Context){a.Judge.Run, a.road.Run, a.witness.Run, a.pledges.Run, a.folder.Run, a.stranded.Run, a.gatherer.Run} {
+	for _, run := range []func(context.Context){a.Judge.Run, a.road.Run, a.editor.Run, a.witness.Run, a.pledges.Run, a.folder.Run, a.stranded.Run, a.gatherer.Run} {
 		running.Go(func() { run(ctx) })
 	}
 }

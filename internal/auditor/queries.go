@@ -50,6 +50,10 @@ func (a *Auditor) heads(ctx context.Context, q ledger.Question) (any, error) {
 	for _, e := range copies {
 		found = append(found, judged{e, a.Judge.VerdictOnCopy(e)})
 	}
+	if !slices.ContainsFunc(found, func(h judged) bool { return h.verdict == ledger.Consistent }) {
+		bound, sure := a.bound(ctx, q.Logs[0], size, q.After)
+		found, complete = append(found, bound...), complete && sure
+	}
 	slices.SortStableFunc(found, func(x, y judged) int { return ledger.CompareKeys(x.Key, y.Key) })
 	found = slices.CompactFunc(found, func(x, y judged) bool { return x.Key == y.Key })
 	if len(found) == 0 && !complete {
@@ -60,6 +64,21 @@ func (a *Auditor) heads(ctx context.Context, q ledger.Question) (any, error) {
 		page.Next = hex.EncodeToString(found[home.FoundAtOnce-1].Key[:])
 	}
 	return page, nil
+}
+
+// bound returns the heads of a size that are in the almanac.
+func (a *Auditor) bound(ctx context.Context, log *head.Log, size int64, after feed.Key) (found []judged, sure bool) {
+	heads, sure := a.editor.Find(ctx, log, size)
+	for _, h := range heads {
+		verdict := ledger.Consistent
+		if !a.editor.IsConsistent(log.ID()) {
+			verdict = a.Judge.Check(log.ID(), h.Tree())
+		}
+		if key := entry.HeadKey(h); ledger.CompareKeys(key, after) > 0 {
+			found = append(found, judged{feed.Entry{Key: key, Body: entry.Encode(h, nil)}, verdict})
+		}
+	}
+	return found, sure
 }
 
 func (a *Auditor) public(log head.LogID, size int64, after feed.Key) (found []judged) {

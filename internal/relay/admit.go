@@ -20,17 +20,23 @@ type climber struct {
 
 // Admit implements intake.Backend. It carries out the course of each head.
 func (r *Relay) Admit(ctx context.Context, in intake.HandIn) (results []api.Result, ticketID string) {
+	r.public.Feed.NoteHandIn()
+	r.library.NoteHandIn()
 	ready := r.Ready()
 	if in.Pollen != nil {
 		r.public.prover.askers.Add(1)
 	}
 	results = make([]api.Result, len(in.Heads))
 	climbers := make([]climber, 0, 8) // on the stack
-	var accused []int
+	var accused, recalled []int
 	var room extras
-	needsTicket := false
+	needsTicket, queries := false, r.recall(in)
 	for i, h := range in.Heads {
 		if h.IsZero() {
+			continue
+		}
+		if result, ok := r.answerFromAlmanac(queries[i], in.Pollen); ok {
+			results[i], recalled = result, append(recalled, i)
 			continue
 		}
 		var next course
@@ -50,7 +56,7 @@ func (r *Relay) Admit(ctx context.Context, in intake.HandIn) (results []api.Resu
 	}
 	var t *ticket
 	if needsTicket && ready {
-		t = r.tickets.name(newTicket(in, r.public))
+		t = r.ticketFor(in, recalled, results)
 	}
 
 	taken := r.sendUp(ctx, in, climbers, t, ready)

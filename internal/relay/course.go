@@ -37,7 +37,7 @@ const (
 	unproven
 )
 
-// courseOf decides a head's whole course.
+// courseOf decides the whole course of a head that has not ended in the almanac (recall.go).
 func courseOf(h head.Head, public knowledge, toPollen link) course {
 	log, settled := h.LogID(), public.Settled(h)
 	if settled && toPollen == unasked && !public.HasForked(log) {

@@ -18,8 +18,10 @@ import (
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/relay/custody"
 	"keelstone.example/treepollen/internal/relay/intake"
+	"keelstone.example/treepollen/internal/relay/library"
 	"keelstone.example/treepollen/internal/relay/mix"
 	"keelstone.example/treepollen/internal/relay/pollen"
+	"keelstone.example/treepollen/internal/shared/almanac"
 	"keelstone.example/treepollen/internal/shared/api"
 	"keelstone.example/treepollen/internal/shared/directory"
 	"keelstone.example/treepollen/internal/shared/feed"
@@ -36,6 +38,7 @@ const mendingTime = 5 * time.Minute
 type Relay struct {
 	env     host.Env
 	public  *public
+	library *library.Library
 	custody *custody.Custody
 	lodging *lodging
 	mix     *mix.Mix
@@ -61,6 +64,7 @@ func New(env host.Env) *Relay {
 	p.prover = prover{mirrors: p.Mirrors, logs: map[head.LogID]provenLog{}}
 	copies := home.NewKeeper(env)
 	r := &Relay{env: env, clients: newTally(), public: p, copies: copies, tickets: newTickets(env.MemoryFor(host.Tickets))}
+	r.library = library.New(env, p.Ledger)
 	r.lodging = newLodging(p, newParking(copies.Unresolved), env.MemoryFor(host.Connections))
 	r.pollen = pollen.New(env, pollen.Public{Common: p.common, Rival: p.rival, Rejoin: p.rejoin, Largest: p.largest, Forked: p.Forked, Proofs: p.prover.ahead})
 	r.custody = custody.New(env, custody.Hooks{Safe: r.lodging.isSafe, Adopt: r.adopt, Fate: r.fate, CaughtUp: p.Feed.Ready()})
@@ -94,7 +98,7 @@ func (r *Relay) Run(ctx context.Context) {
 	running.Go(func() { r.public.HandOverLegacy(ctx, r.mix.HandOver) })
 	for _, run := range []func(context.Context){
 		r.public.Run, r.public.fillTable, r.custody.Run, r.mix.Run, r.pollen.Run,
-		r.copies.Run, r.stranded.Run, r.folder.Run, r.pledges.Run,
+		r.library.Run, r.copies.Run, r.stranded.Run, r.folder.Run, r.pledges.Run,
 	} {
 		running.Go(func() { run(ctx) })
 	}
@@ -134,7 +138,7 @@ func (r *Relay) Handler() http.Handler {
 
 // restored also waits for auditors' pledges and deposits, and the copies that make up for missing auditors. Hand-ins need not.
 func (r *Relay) restored() bool {
-	return r.Ready() && r.copies.Restored() && r.pledges.Restored() && r.stranded.Replaceable()
+	return r.Ready() && r.copies.Restored() && r.library.Restored() && r.pledges.Restored() && r.stranded.Replaceable()
 }
 
 // Status describes the relay.
@@ -162,6 +166,9 @@ func (r *Relay) Logs() *head.Logs { return r.env.Directory.Get().Logs() }
 
 // Table implements intake.Backend.
 func (r *Relay) Table() *intake.Table { return r.public.table.Load() }
+
+// Recall implements intake.Backend.
+func (r *Relay) Recall(queries []almanac.Query) { r.library.Recall(queries) }
 
 // Conflicts implements intake.Backend.
 func (r *Relay) Conflicts(log head.LogID, tree head.Tree) bool {

@@ -52,6 +52,8 @@ type desk struct {
 	// Unproven heads wait for relays' disks too, so they are signed apart.
 	proven, unproven *gathering[task]
 	receipts         prometheus.Counter
+	// proved is told of each offer whose receipt has a proof.
+	proved func(head.Head)
 }
 
 func newDesk(env host.Env, j *judge.Judge) *desk {
@@ -136,6 +138,9 @@ func (d *desk) sign(ctx context.Context, tasks []task) {
 			continue
 		}
 		f.Head, f.Undeposited = t.Subject, outcome == home.NoRoom
+		if f.Bridge != nil {
+			d.proved(t.Head)
+		}
 		findings, signed = append(findings, f), append(signed, t)
 	}
 	d.receipts.Add(float64(len(signed)))

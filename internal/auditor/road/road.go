@@ -29,10 +29,14 @@ type Road struct {
 // New answers relays and other auditors.
 func New(env host.Env, j *judge.Judge) *Road {
 	e, d := newEntrance(env, j), newDesk(env, j)
+	d.proved = func(head.Head) {}
 	return &Road{entry: e, desk: d, runner: runner.New(env, runner.Options{
 		Memory: memory, Allow: e.allow, Route: e.route, Ended: e.homes.ended, Conflicts: e.conflicts, Arrived: e.arrived, Judge: d.take,
 	})}
 }
+
+// OnProof has tell called for each offer whose receipt has a proof. Call it before Run.
+func (r *Road) OnProof(tell func(head.Head)) { r.desk.proved = tell }
 
 // Run works until ctx ends.
 func (r *Road) Run(ctx context.Context) {

@@ -20,6 +20,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"keelstone.example/treepollen/internal/command/nodedir"
+	"keelstone.example/treepollen/internal/machine/blobs"
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/machine/peer"
@@ -178,6 +179,7 @@ func (n *node) makeEnv(store kv.Store) (*peer.TLS, error) {
 		KeyIsNew:    n.folder.HasNewKeyMark() && key.Equal(n.folder.Key),
 		Directory:   n.live,
 		Store:       store,
+		Pages:       blobs.Folder(n.folder.Path(nodedir.AlmanacDir)),
 		Net:         network,
 		Mux:         new(peer.Mux),
 		Bans:        bans,

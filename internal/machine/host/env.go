@@ -13,6 +13,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"keelstone.example/treepollen/internal/machine/blobs"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/directory"
@@ -29,6 +30,8 @@ type Env struct {
 	Net       peer.Network
 	Mux       *peer.Mux
 	Bans      *peer.Bans
+	// Pages has a relay's part of the almanac. Nil keeps that in Store.
+	Pages blobs.Store
 	// OldKey is the key that Key has replaced, if the node still has it. It opens what was sealed under that.
 	OldKey ed25519.PrivateKey
 	// KeyIsNew is set if an auditor's key had cosigned nothing at the start. NoteKeyUsed then

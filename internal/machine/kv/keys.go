@@ -15,6 +15,7 @@ const (
 	SpaceHome     = 'h'
 	SpaceJudge    = 'j'
 	SpaceMirror   = 'm'
+	SpaceAlmanac  = 'p'
 	SpaceSafe     = 'r'
 	SpaceSequence = 's'
 	SpaceWitness  = 'w'

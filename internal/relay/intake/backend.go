@@ -6,6 +6,7 @@ import (
 	"net/netip"
 
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/shared/almanac"
 	"keelstone.example/treepollen/internal/shared/api"
 )
 
@@ -18,6 +19,8 @@ type Backend interface {
 	Logs() *head.Logs
 	// Table returns the settled heads that need no signature check, or nil.
 	Table() *Table
+	// Recall looks heads up in the almanac. It may block for some milliseconds.
+	Recall([]almanac.Query)
 	// Conflicts reports whether a tree, which nobody has verified yet, conflicts with the mirror.
 	Conflicts(log head.LogID, tree head.Tree) bool
 	// Takes reports whether the road has room for a client's heads. Those that conflict need none.
@@ -39,6 +42,8 @@ type HandIn struct {
 	// Heads has a zero Head for each one that was refused or not read.
 	// The backend does not keep the slice.
 	Heads []head.Head
+	// Recalled has what Recall found of each head, or is nil if it was not asked.
+	Recalled []almanac.Query
 	// Pollen is what the client wants proofs to, or nil if it wants none.
 	Pollen *Pollen
 }

@@ -19,6 +19,7 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/rig/simlog"
+	"keelstone.example/treepollen/internal/shared/almanac"
 	"keelstone.example/treepollen/internal/shared/api"
 )
 
@@ -107,6 +108,8 @@ func (b *fakeBackend) wantCalls(t *testing.T, want ...string) {
 func (b *fakeBackend) Ready() bool      { return !b.notReady.Load() }
 func (b *fakeBackend) Logs() *head.Logs { return b.logs.Load() }
 func (b *fakeBackend) Pollen() *Pollen  { return b.pollen.Load() }
+
+func (*fakeBackend) Recall([]almanac.Query) {}
 
 func (b *fakeBackend) Backlog(heads int) { b.backlog.Store(int64(heads)) }
 

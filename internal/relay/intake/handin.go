@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/shared/almanac"
 	"keelstone.example/treepollen/internal/shared/api"
 	"keelstone.example/treepollen/internal/shared/entry"
 )
@@ -61,7 +62,7 @@ func (d *desk) decide(ctx context.Context, x *exchange, pollen *Pollen) (ticket 
 	if pollen == nil || len(x.items) <= turnHeads {
 		d.lookUp(x, logs)
 	}
-	hasRoom := false
+	recalled, hasRoom := d.recall(x), false
 	if unread := x.unread(); len(unread) > 0 {
 		hasRoom = d.backend.Takes(x.client)
 		d.check(x, logs, unread, hasRoom)
@@ -78,14 +79,14 @@ func (d *desk) decide(ctx context.Context, x *exchange, pollen *Pollen) (ticket 
 			d.readLater(ctx, x, logs, unread)
 		}
 		if flooding {
-			d.admit(ended, x, nil)
+			d.admit(ended, x, recalled, nil)
 			x.failFlooding()
 			return "", false
 		}
 		// The client must go to another relay anyway, so this one spares itself the proofs and the pollen.
 		x.shed, pollen = true, nil
 	}
-	return d.admit(ctx, x, pollen), true
+	return d.admit(ctx, x, recalled, pollen), true
 }
 
 // lookUp finds the items that are settled.
@@ -97,6 +98,26 @@ func (d *desk) lookUp(x *exchange, logs *head.Logs) {
 	}
 }
 
+// recall finds the other items in the almanac. Reading that is work, so many heads, or a flooder's, first take their turns for a check.
+func (d *desk) recall(x *exchange) []almanac.Query {
+	if len(x.items) == 0 || len(x.items) > turnHeads || x.items[0].format != checkpoints || d.flood.flooding(x.from, x.suspect) {
+		return nil
+	}
+	queries := make([]almanac.Query, len(x.items))
+	for i := range x.items {
+		if it := &x.items[i]; it.head.IsZero() && it.result.Status == "" {
+			queries[i].Raw = it.raw
+		}
+	}
+	d.backend.Recall(queries)
+	for i, q := range queries {
+		if q.Entry != nil {
+			x.items[i].head = q.Head
+		}
+	}
+	return queries
+}
+
 // ended is a ctx with which the backend mixes heads, and makes no copies.
 var ended = func() context.Context {
 	ctx, cancel := context.WithCancel(context.Background())
@@ -105,14 +126,14 @@ var ended = func() context.Context {
 }()
 
 // admit has the backend decide the valid heads. Those that were not read get "retry".
-func (d *desk) admit(ctx context.Context, x *exchange, pollen *Pollen) (ticket string) {
+func (d *desk) admit(ctx context.Context, x *exchange, recalled []almanac.Query, pollen *Pollen) (ticket string) {
 	for i := range x.items {
 		x.heads = append(x.heads, x.items[i].head)
 	}
 	var results []api.Result
 	// A visitor without a valid head is no part of a crowd.
 	if slices.ContainsFunc(x.heads, func(h head.Head) bool { return !h.IsZero() }) {
-		results, ticket = d.backend.Admit(ctx, HandIn{Client: x.client, Heads: x.heads, Pollen: pollen})
+		results, ticket = d.backend.Admit(ctx, HandIn{Client: x.client, Heads: x.heads, Recalled: recalled, Pollen: pollen})
 	}
 	for i := range x.items {
 		switch it := &x.items[i]; {

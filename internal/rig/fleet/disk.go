@@ -89,5 +89,5 @@ func (n *node) damage(path string) error {
 	default:
 		data[at] ^= 1 << n.random.IntN(8)
 	}
-	return os.WriteFile(path, data, 0o600)
+	return errors.Join(os.Remove(path), os.WriteFile(path, data, 0o600)) // Other nodes may have links to the file.
 }

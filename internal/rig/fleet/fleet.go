@@ -16,6 +16,7 @@ import (
 	"keelstone.example/treepollen/internal/command/nodedir"
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/procs"
+	"keelstone.example/treepollen/internal/rig/past"
 	"keelstone.example/treepollen/internal/rig/plan"
 	"keelstone.example/treepollen/internal/rig/scenario"
 )
@@ -27,12 +28,12 @@ const retirement = 2 * time.Second
 type Config struct {
 	Plan    *plan.Plan
 	Machine int
-	Data    string    // holds a folder for each node
-	Stores  string    // if set, the Data of an earlier fleet, from copies of which the nodes start
-	Out     string    // receives the end of each node's log
-	Epoch   time.Time // of the simulated logs
-	Rig     string    // the pollenrig binary
-	Product string    // if set, the treepollen binary, for every node that needs nothing rigged
+	Data    string        // holds a folder for each node
+	Almanac *past.Almanac // if set, what the nodes start with
+	Out     string        // receives the end of each node's log
+	Epoch   time.Time     // of the simulated logs
+	Rig     string        // the pollenrig binary
+	Product string        // if set, the treepollen binary, for every node that needs nothing rigged
 	// OwnCores keeps the targets of malicious relays, and this process, from sharing a core.
 	OwnCores bool
 }
@@ -169,7 +170,7 @@ func (f *Fleet) Files() map[string][]string {
 	files := map[string][]string{}
 	for _, n := range f.nodes {
 		if n.Malicious == nil && exists(n.dataDir()) {
-			files[n.Name] = []string{n.dataDir(), n.command.LogFile}
+			files[n.Name] = append(n.ownFiles(f.config.Almanac), n.command.LogFile)
 		}
 	}
 	return files

@@ -51,6 +51,7 @@ func (n *node) prepare(config Config, proxies []netip.Prefix) error {
 	settings := nodedir.Config{
 		Name: n.Name, Keeper: p.Keeper, DialFrom: n.DialFrom, TrustedProxies: proxies,
 		Listen: n.Listen, PeerListen: n.PeerListen, MetricsListen: n.MetricsListen,
+		DiskBudget: p.Scenario.Network.DiskBudgetMiB << 20,
 	}
 	if strings.HasPrefix(n.URL, "https:") {
 		settings.TLSCert, settings.TLSKey = filepath.Join("..", certificateFile), filepath.Join("..", keyFile)
@@ -65,8 +66,8 @@ func (n *node) prepare(config Config, proxies []netip.Prefix) error {
 	if err := n.writeFolder(p, settings); err != nil {
 		return err
 	}
-	if config.Stores != "" {
-		if err := errors.Join(os.RemoveAll(n.dataDir()), os.CopyFS(n.dataDir(), os.DirFS(filepath.Join(config.Stores, n.Name, nodedir.DataDir)))); err != nil {
+	if config.Almanac != nil {
+		if err := n.inherit(config.Almanac); err != nil {
 			return err
 		}
 	}

@@ -10,10 +10,8 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
-	"regexp"
 	"strconv"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -67,49 +65,6 @@ func TestEachClientOfALogThatSignsAfreshHasItsOwnHead(t *testing.T) {
 	}
 	if len(distinct) != draws {
 		t.Errorf("%d of %d heads are distinct", len(distinct), draws)
-	}
-}
-
-// The relays turn each head away once, and forget their first ticket.
-func TestTeachingGoesOnUntilEveryHeadIsProven(t *testing.T) {
-	var mu sync.Mutex
-	var tickets [][]string
-	seen, proven := map[string]bool{}, map[string]bool{}
-	relay := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		body, _ := io.ReadAll(r.Body)
-		mu.Lock()
-		defer mu.Unlock()
-		var answer record.Answer
-		if ticket, err := strconv.Atoi(string(body)); err != nil {
-			var taken []string
-			for _, note := range regexp.MustCompile(`(?sU).+\n\n.+\n`).FindAllString(string(body), -1) {
-				if seen[note] {
-					answer.Heads, taken = append(answer.Heads, record.Result{Status: record.Durable}), append(taken, note)
-				} else {
-					answer.Heads, taken, seen[note] = append(answer.Heads, record.Result{Status: record.Retry}), append(taken, ""), true
-				}
-			}
-			answer.Ticket, tickets = strconv.Itoa(len(tickets)), append(tickets, taken)
-		} else if ticket > 0 {
-			for _, note := range tickets[ticket] {
-				answer.Heads, proven[note] = append(answer.Heads, record.Result{State: "consistent"}), true
-			}
-		}
-		_ = json.NewEncoder(w).Encode(answer)
-	}))
-	defer relay.Close()
-	c, _ := newClients(t, oneLog, 1, func(int) string { return relay.URL })
-	log, taught := c.histories[0].sim, new(atomic.Int64)
-	to := log.Config().Epoch
-	if err := c.Teach(t.Context(), to.Add(-199*time.Second), to, taught); err != nil || taught.Load() != 200 {
-		t.Fatalf("taught %d heads, want 200 (%v)", taught.Load(), err)
-	}
-	mu.Lock()
-	defer mu.Unlock()
-	for age := range 200 {
-		if !proven[string(log.HeadAt(to.Add(-time.Duration(age)*time.Second)).Note)] {
-			t.Fatalf("the head that is %d s old has no proof", age)
-		}
 	}
 }
 

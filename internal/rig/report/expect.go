@@ -64,6 +64,9 @@ func (r *Report) expectCopies(want scenario.Expect) {
 	if want.Copies > 0 && (c.Heads == 0 || min(c.Auditors, c.Relays) < want.Copies) {
 		r.miss("of %d old heads, some are at only %d auditors or %d relays, want %d", c.Heads, c.Auditors, c.Relays, want.Copies)
 	}
+	if s := cmp.Or(r.Signatures, new(fleet.Signatures)); want.Signatures > 0 && (s.OnlyInPages == 0 || s.Relays < want.Signatures) {
+		r.miss("of %d acknowledged heads, %d are only in pages and some are at only %d relays, want some and %d", s.Heads, s.OnlyInPages, s.Relays, want.Signatures)
+	}
 	if want.MovedShares > 0 && (c.Moved == 0 || float64(c.Moved) > want.MovedShares*c.EvenShare) {
 		r.miss("the last edition moved %d copies, want 1 to %.0f", c.Moved, want.MovedShares*c.EvenShare)
 	}

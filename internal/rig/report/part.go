@@ -37,6 +37,7 @@ type Part struct {
 	Machine     int                 `json:"machine"`
 	Usage       []fleet.Usage       `json:"usage"`
 	Census      *fleet.Census       `json:"census,omitempty"`
+	Signatures  *fleet.Signatures   `json:"signatures,omitempty"`
 	Spent       Spent               `json:"spent"`
 	Tallies     []load.Tally        `json:"tallies"`
 	Seconds     []load.Second       `json:"seconds"`

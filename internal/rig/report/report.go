@@ -23,16 +23,17 @@ type Report struct {
 	Duration time.Duration `json:"duration"`
 	Passed   bool          `json:"passed"`
 
-	Check       *check.Report  `json:"check"`
-	HandIns     load.Latencies `json:"hand_ins"`
-	Targeted    load.Latencies `json:"targeted,omitzero"` // the hand-ins at relays under attack
-	Cost        Cost           `json:"cost"`
-	ByRelay     []RelayHandIns `json:"by_relay"`
-	BySecond    []load.Second  `json:"by_second"`
-	Fates       load.Fates     `json:"fates"`
-	FollowOneIn uint32         `json:"follow_one_in"`
-	Nodes       []fleet.Usage  `json:"nodes"`
-	Census      *fleet.Census  `json:"census,omitempty"`
+	Check       *check.Report     `json:"check"`
+	HandIns     load.Latencies    `json:"hand_ins"`
+	Targeted    load.Latencies    `json:"targeted,omitzero"` // the hand-ins at relays under attack
+	Cost        Cost              `json:"cost"`
+	ByRelay     []RelayHandIns    `json:"by_relay"`
+	BySecond    []load.Second     `json:"by_second"`
+	Fates       load.Fates        `json:"fates"`
+	FollowOneIn uint32            `json:"follow_one_in"`
+	Nodes       []fleet.Usage     `json:"nodes"`
+	Signatures  *fleet.Signatures `json:"signatures,omitempty"`
+	Census      *fleet.Census     `json:"census,omitempty"`
 	// Missed lists the expectations that were not met, and anything else that went wrong.
 	Missed []string `json:"missed"`
 	// Unfinished lists the machines without clients that did not see the run out.
@@ -64,7 +65,7 @@ func Judge(dirs ...string) (*Report, error) {
 	if r.ByRelay, err = byRelay(whole.Tallies); err != nil {
 		return nil, err
 	}
-	r.Cost, r.Census = costOf(whole, r.HandIns.Acknowledged), whole.Census
+	r.Cost, r.Census, r.Signatures = costOf(whole, r.HandIns.Acknowledged), whole.Census, whole.Signatures
 	r.BySecond, r.Fates, r.FollowOneIn = whole.Seconds, whole.Fates, whole.FollowOneIn
 	targeted := slices.DeleteFunc(whole.Tallies, func(t load.Tally) bool { return !slices.Contains(whole.Targets, t.Relay) })
 	if r.Targeted, err = load.Sum(targeted); err != nil {

@@ -54,6 +54,9 @@ func (r *Report) Text(brief bool) string {
 }
 
 func (r *Report) writeCensus(b *strings.Builder) {
+	if s := r.Signatures; s != nil {
+		fmt.Fprintf(b, "Signatures: each of %d acknowledged heads is at %d relays or more; %d are only in pages\n", s.Heads, s.Relays, s.OnlyInPages)
+	}
 	c := r.Census
 	if c == nil {
 		return

@@ -82,6 +82,7 @@ func (m *machine) drive(ctx context.Context) (err error) {
 
 // acknowledged has the observer look for a head, if this machine has one.
 func (m *machine) acknowledged(head []byte) {
+	m.noteAcknowledged(head)
 	if observer := m.observer.Load(); observer != nil {
 		observer.Find(head)
 	}

@@ -1,122 +1,103 @@
 package run
 
 import (
-	"context"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
-	"net"
 	"os"
 	"path/filepath"
-	"sync/atomic"
+	"slices"
+	"sync"
 	"time"
 
-	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/must"
-	"keelstone.example/treepollen/internal/rig/fleet"
-	"keelstone.example/treepollen/internal/rig/load"
+	"keelstone.example/treepollen/internal/relay/library"
+	"keelstone.example/treepollen/internal/rig/past"
 )
 
-const (
-	pastFile = "history.json"
-	// upToDate is how young the heads may be that are left to the warm-up.
-	upToDate = 30 * time.Second
-)
+const pastFile = "history.json"
 
-// past says what a set of stores has been taught.
-type past struct {
-	Network string    `json:"network"` // all of the scenario that the stores depend on
-	Host    string    `json:"host"`
-	Epoch   time.Time `json:"epoch"` // of the logs
-	Through time.Time `json:"through"`
+// history says whose pages a folder has.
+type history struct {
+	Logs  string    `json:"logs"`  // all of the scenario that the pages depend on
+	Epoch time.Time `json:"epoch"` // of the logs
 }
 
-func pastOf(stores string) (saved past, err error) {
-	data, err := os.ReadFile(filepath.Join(stores, pastFile))
+// readPast takes the logs' epoch from the saved pages, if there are any.
+func (m *machine) readPast() error {
+	s := m.Plan.Scenario
+	m.past = history{fmt.Sprintf("seed %d, %+v", s.Seed, s.AllLogs()), m.epoch}
+	switch {
+	case s.Network.History.Duration > 0 && !m.alone():
+		return errors.New("network.history needs a run without --machines or --drivers")
+	case m.Stores == "":
+		return nil
+	case s.Network.History.Duration == 0:
+		return errors.New("--stores needs a scenario with network.history")
+	}
+	path := filepath.Join(m.Stores, pastFile)
+	if entries, err := os.ReadDir(m.Stores); errors.Is(err, fs.ErrNotExist) || err == nil && len(entries) == 0 {
+		return errors.Join(os.MkdirAll(m.Stores, 0o750), os.WriteFile(path, must.Get(json.Marshal(m.past)), 0o600))
+	}
+	var saved history
+	data, err := os.ReadFile(path)
 	if err == nil {
 		err = json.Unmarshal(data, &saved)
 	}
-	return saved, err
-}
-
-// HostOf returns the loopback address at which saved stores expect their peers, if there are any.
-func HostOf(stores string) string {
-	if saved, err := pastOf(stores); stores != "" && err == nil && net.ParseIP(saved.Host).IsLoopback() {
-		return saved.Host
-	}
-	return ""
-}
-
-// readPast reports whether there are stores to start from.
-func (m *machine) readPast() (found bool, err error) {
-	s := m.Plan.Scenario
-	network := fmt.Sprintf("seed %d, %+v, logs %+v, from %s", s.Seed, s.Network, s.Logs, m.Plan.Nodes[0].URL)
-	m.past = past{network, m.Plan.Machines[0].Host, m.epoch, m.epoch.Add(-s.Network.History.Duration)}
-	switch {
-	case s.Network.History.Duration > 0 && !m.alone():
-		return false, errors.New("network.history needs a run without --machines or --drivers")
-	case m.Stores == "":
-		return false, nil
-	case s.Network.History.Duration == 0:
-		return false, errors.New("--stores needs a scenario with network.history")
-	}
-	if entries, err := os.ReadDir(m.Stores); errors.Is(err, fs.ErrNotExist) || err == nil && len(entries) == 0 {
-		return false, nil
-	}
-	saved, err := pastOf(m.Stores)
 	if err != nil {
-		return false, fmt.Errorf("%s is neither empty nor a finished set of stores: %w", m.Stores, err)
+		return fmt.Errorf("%s is neither empty nor a folder of saved pages: %w", m.Stores, err)
 	}
-	if saved.Network != m.past.Network {
-		return false, fmt.Errorf("the stores in %s are of another network: %s", m.Stores, saved.Network)
+	if saved.Logs != m.past.Logs {
+		return fmt.Errorf("the pages in %s are of other logs: %s", m.Stores, saved.Logs)
 	}
 	m.past = saved
-	return true, nil
-}
-
-// makeStores runs the network in m.Stores for as long as it takes to learn its history.
-func (m *machine) makeStores(ctx context.Context) error {
-	nodes, err := fleet.Start(fleet.Config{Plan: m.Plan, Data: m.Stores, Out: m.Out, Rig: m.Rig, Product: m.Product})
-	if err != nil {
-		return err
-	}
-	err = m.prepareNodes(ctx, nodes)
-	for _, u := range nodes.Stop() {
-		for _, trouble := range u.Troubles {
-			err = errors.Join(err, fmt.Errorf("%s: %s", u.Name, trouble))
-		}
-	}
-	if err != nil {
-		return err
-	}
-	return os.WriteFile(filepath.Join(m.Stores, pastFile), must.Get(json.Marshal(m.past)), 0o600)
-}
-
-// prepareNodes returns when the nodes are ready, and know the scenario's history up to now.
-func (m *machine) prepareNodes(ctx context.Context, nodes *fleet.Fleet) error {
-	ready, cancel := context.WithTimeout(ctx, readyLimit)
-	defer cancel()
-	if err := nodes.WaitReady(ready); err != nil || m.Plan.Scenario.Network.History.Duration == 0 {
-		return err
-	}
-	clients := load.New(load.Config{Plan: m.Plan, Logs: m.logs, Records: m.records})
-	defer clients.Close()
-	var taught atomic.Int64
-	progress := newCrew(ctx)
-	defer progress.stop()
-	progress.start(func(ctx context.Context) {
-		for more := true; more; {
-			more = clock.Sleep(ctx, 30*time.Second)
-			m.Log.Info("teaching the history", "heads", taught.Load())
-		}
-	})
-	for time.Since(m.past.Through) > upToDate {
-		now := time.Now()
-		if err := clients.Teach(ctx, m.past.Through, now, &taught); err != nil {
-			return err
-		}
-		m.past.Through = now
-	}
 	return nil
+}
+
+// bindPast returns nil for a scenario without a history.
+func (m *machine) bindPast() (a *past.Almanac, err error) {
+	network, now := m.Plan.Scenario.Network, time.Now()
+	if network.History.Duration == 0 {
+		return a, nil
+	}
+	config := past.Config{
+		Folder: cmp.Or(m.Stores, filepath.Join(m.Data, "history")), Logs: m.Plan.LastEdition().Directory.Logs(),
+		From: now.Add(-network.History.Duration), To: now,
+		// Relays leave some of their room for the pages to come.
+		Room: library.Room(cmp.Or(network.DiskBudgetMiB<<20, host.DefaultDiskBudget)) / 10 * 9,
+	}
+	for _, l := range m.Plan.Logs {
+		if !slices.Contains(network.Afresh, l.Name) && !l.NoURL {
+			config.Sims = append(config.Sims, m.logs[l])
+		}
+	}
+	if _, err = past.Bind(config); err == nil { // That may have taken minutes, in which the logs went on.
+		config.To = time.Now()
+		a, err = past.Bind(config)
+	}
+	if err == nil {
+		var heads, bytes int64
+		for _, label := range a.Pages() {
+			heads, bytes = heads+int64(label.Heads), bytes+label.Bytes
+		}
+		m.Log.Info("the history is bound", "heads", heads, "mib", bytes>>20, "after", time.Since(now).Round(time.Millisecond))
+	}
+	return a, err
+}
+
+// acknowledgements has the followed heads that relays must have in the end.
+type acknowledgements struct {
+	mu    sync.Mutex
+	heads [][]byte
+}
+
+func (m *machine) noteAcknowledged(head []byte) {
+	if m.Plan.Scenario.Expect.Signatures > 0 && time.Until(m.zero.Add(m.Plan.Scenario.Duration.Duration)) > copyTime {
+		m.acknowledgements.mu.Lock()
+		defer m.acknowledgements.mu.Unlock()
+		m.acknowledgements.heads = append(m.acknowledgements.heads, slices.Clone(head))
+	}
 }

@@ -38,7 +38,7 @@ type Config struct {
 	Start   time.Time // when the warm-up begins; zero if this machine is the only one
 	Data    string    // for the nodes' folders
 	Out     string    // for the record
-	Stores  string    // if set, keeps the stores that know the scenario's history, for later runs
+	Stores  string    // if set, keeps the pages of the scenario's history, for later runs
 	Rig     string    // the pollenrig binary
 	Product string    // the treepollen binary, if nodes are to run that
 	// WholeSettle keeps the run going even if nothing is left to wait for.
@@ -53,7 +53,7 @@ type Config struct {
 type machine struct {
 	Config
 	epoch    time.Time // when the run began
-	past     past
+	past     history
 	zero     time.Time // the end of the warm-up
 	logs     map[*plan.Log]*simlog.Log
 	records  []*record.Writer
@@ -63,6 +63,8 @@ type machine struct {
 	suspects suspects
 	askers   []*askers
 	observer atomic.Pointer[observe.Observer]
+
+	acknowledgements acknowledgements
 	// rolling counts the faults in turn that are not yet through all their nodes.
 	rolling atomic.Int32
 	// earlyEnd is set once it is known that the run needs less than its settling time.
@@ -78,8 +80,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if m.alone() {
 		m.epoch = time.Now()
 	}
-	haveStores, err := m.readPast()
-	if err != nil {
+	if err := m.readPast(); err != nil {
 		return err
 	}
 	if err := errors.Join(os.MkdirAll(m.Out, 0o750), m.openRecords()); err != nil {
@@ -91,14 +92,13 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	defer stopLogs()
-	if m.Stores != "" && !haveStores {
-		if err := m.makeStores(ctx); err != nil {
-			return err
-		}
+	almanac, err := m.bindPast()
+	if err != nil {
+		return err
 	}
 	m.declare()
 	m.fleet, err = fleet.Start(fleet.Config{
-		Plan: m.Plan, Machine: m.Machine, Data: m.Data, Stores: m.Stores, Out: m.Out,
+		Plan: m.Plan, Machine: m.Machine, Data: m.Data, Almanac: almanac, Out: m.Out,
 		Epoch: m.past.Epoch, Rig: m.Rig, Product: m.Product, OwnCores: m.OwnCores,
 	})
 	if err != nil {
@@ -109,6 +109,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	if m.part.Usage = m.fleet.Stop(); err == nil && m.Plan.TakesCensus() {
 		m.part.Census, err = m.fleet.TakeCensus(m.part.Until.Add(-copyTime))
+	}
+	if err == nil && m.Plan.Scenario.Expect.Signatures > 0 {
+		m.part.Signatures, err = m.fleet.FindSignatures(m.acknowledgements.heads)
 	}
 	if err != nil {
 		return err
@@ -128,7 +131,9 @@ func (m *machine) leads() bool { return m.Plan.Drivers[0] == m.Machine }
 func (m *machine) fixZero(ctx context.Context) error {
 	start := m.Start
 	if m.alone() {
-		if err := m.prepareNodes(ctx, m.fleet); err != nil {
+		ready, cancel := context.WithTimeout(ctx, readyLimit)
+		defer cancel()
+		if err := m.fleet.WaitReady(ready); err != nil {
 			return err
 		}
 		start = time.Now()

@@ -68,8 +68,9 @@ type Network struct {
 	LogAPI simlog.API `toml:"log_api"`
 	// Afresh names logs that sign a new time for each request, so that each client has a head of its own.
 	Afresh []string `toml:"afresh"`
-	// History is how far back the network has been handed every head before the run begins.
-	History Span `toml:"history"`
+	// History is how far back the almanac reaches when the run begins, if the relays have room.
+	History       Span  `toml:"history"`
+	DiskBudgetMiB int64 `toml:"disk_budget_mib"`
 }
 
 // Load describes the honest clients.
@@ -276,6 +277,8 @@ type Expect struct {
 	Forgers        bool     `toml:"forgers"`
 	// Copies is how many running auditors, and as many relays, must have each old head in the end.
 	Copies int `toml:"copies"`
+	// Signatures is how many running relays must have each followed head's signature in the end, in a page or in the store.
+	Signatures int `toml:"signatures"`
 	// MovedShares bounds the copies that the last change moves among auditors, in even shares.
 	MovedShares float64 `toml:"moved_shares"`
 }

@@ -51,6 +51,8 @@ func (s *Scenario) validate() error {
 	within(p, "network.standard_logs", s.Network.StandardLogs, 0, len(standardLogs))
 	p.unless(s.Network.StandardLogs+len(s.Logs) > 0, "there is no log")
 	within(p, "network.history", s.Network.History.Duration, 0, Oldest)
+	within(p, "network.disk_budget_mib", s.Network.DiskBudgetMiB, 0, 1<<20)
+	p.unless(s.Expect.Signatures == 0 || s.Network.History.Duration > 0, "expect.signatures needs network.history")
 	p.unless(s.Network.History.Duration == 0 || len(s.Malicious)+len(s.Changes) == 0, "network.history goes with neither malicious nor change")
 	within(p, "expect.ack_share", s.Expect.AckShare, 0, 1)
 	within(p, "expect.let_go", s.Expect.LetGo, 0, 1)

@@ -1,0 +1,88 @@
+package editor
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/shared/almanac"
+	"keelstone.example/treepollen/internal/shared/entry"
+	"keelstone.example/treepollen/internal/shared/feed"
+)
+
+const (
+	quoteLimit = 500 * time.Millisecond
+	// rivalTries is how often the rivals of a fork are sought while a page's holders do not answer.
+	rivalTries = 60
+)
+
+// Find returns the almanac's heads of one size, since pages outlast the copies at the homes.
+// It is sure that there are none only if more holders say so than may lie.
+func (e *Editor) Find(ctx context.Context, log *head.Log, size int64) (heads []head.Head, sure bool) {
+	d, v := e.env.Directory.Get(), e.volumes.Of(log.ID())
+	if v.Contents == nil || v.Counting(size) == nil {
+		return nil, true
+	}
+	label, denials := v.Counting(size), 0
+	for _, holder := range label.HoldersIn(d) {
+		call, cancel := context.WithTimeout(peer.Brief(ctx), quoteLimit)
+		excerpt, err := almanac.Quote.Call(call, e.env.Net, holder, almanac.Citation{Digest: label.Digest, Size: size})
+		if cancel(); err != nil {
+			continue
+		}
+		if found := v.Read(label, excerpt, log.Origin, size); found != nil {
+			for _, checkpoint := range found.Checkpoints {
+				if h, err := d.Logs().Open(checkpoint); err == nil {
+					heads = append(heads, h)
+				}
+			}
+		}
+		if denials++; len(heads) > 0 || denials > d.Sizing().F {
+			return heads, true
+		}
+	}
+	return nil, !v.IsLeased()
+}
+
+// IsConsistent reports whether a log's almanac is on this auditor's branch.
+func (e *Editor) IsConsistent(log head.LogID) bool {
+	v, m := e.volumes.Of(log), e.judge.Mirrors.Of(log)
+	return v.Contents != nil && m != nil && v.IsOn(m)
+}
+
+// publishRivals brings out the almanac's heads that have the size of a fork. Relays acknowledge those, so they would never come up.
+func (e *Editor) publishRivals(ctx context.Context) {
+	tries, done := map[feed.Key]int{}, map[head.LogID]int{}
+	for clock.AwaitBeat(ctx, shortestPause) {
+		d := e.env.Directory.Get()
+		for _, log := range d.Logs().All() {
+			count, _ := e.judge.ForkCount(log.ID())
+			if count == done[log.ID()] || !e.volumes.Of(log.ID()).IsLeased() || !slices.Contains(candidates(d, log.ID()), e.env.Self) {
+				continue
+			}
+			if e.seekRivals(ctx, log, tries) {
+				done[log.ID()] = count
+			}
+		}
+	}
+}
+
+func (e *Editor) seekRivals(ctx context.Context, log *head.Log, tries map[feed.Key]int) (all bool) {
+	all = true
+	for _, fork := range e.judge.EvidenceSince(log.ID(), 0) {
+		if tries[fork]++; tries[fork] > rivalTries {
+			continue
+		}
+		rivals, sure := e.Find(ctx, log, entry.SizeOf(fork))
+		if all = all && sure; sure {
+			tries[fork] = rivalTries
+		}
+		if len(rivals) > 0 {
+			e.judge.PublishRivals(rivals)
+		}
+	}
+	return all
+}

@@ -1,0 +1,112 @@
+package editor
+
+import (
+	"context"
+	"encoding/binary"
+	"sync"
+	"time"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/shared/almanac"
+)
+
+// suggest tells an editor of heads that have come up more than once.
+const suggest peer.Method[[]*suggestion, struct{}] = "almanac.suggest"
+
+type suggestion struct {
+	_          struct{} `cbor:",toarray"`
+	Log        head.LogID
+	Checkpoint []byte
+	Repeats    int
+}
+
+const (
+	suggestPause = 3 * time.Second
+	// maxSuggested bounds the bytes of checkpoints in one pause.
+	maxSuggested = 2 << 20
+	seenSlots    = 1 << 18
+	// A log that may sign more than maxHeadsPerHour gives each client a head of its own.
+	maxHeadsPerHour = 36_000
+)
+
+// repeats has the heads that came up again since the last pause. Most heads of a new network come once, and cost only a slot.
+type repeats struct {
+	mu     sync.Mutex
+	seen   []uint32
+	heads  map[head.ID]*suggestion
+	bytes  int
+	filled clock.Signal
+}
+
+func isBindable(h head.Head) bool {
+	return h.Size() > 0 && len(h.Bytes()) <= almanac.MaxCheckpoint && h.Log().HeadsPerHour <= maxHeadsPerHour
+}
+
+// Receipted notes that an offer of h has got its receipt, with a proof.
+func (e *Editor) Receipted(h head.Head) {
+	if !isBindable(h) {
+		return
+	}
+	r, id := &e.repeats, h.ID()
+	slot, mark := binary.BigEndian.Uint32(id[:])%seenSlots, binary.BigEndian.Uint32(id[4:])
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.seen == nil {
+		r.seen, r.heads = make([]uint32, seenSlots), map[head.ID]*suggestion{}
+	}
+	switch s := r.heads[id]; {
+	case s != nil:
+		s.Repeats++
+	case r.seen[slot] != mark:
+		r.seen[slot] = mark
+	case r.bytes < maxSuggested:
+		r.heads[id], r.bytes = &suggestion{Log: h.LogID(), Checkpoint: h.Bytes(), Repeats: 1}, r.bytes+len(h.Bytes())
+		r.filled.Raise()
+	}
+}
+
+func (e *Editor) sendRepeats(ctx context.Context) {
+	r := &e.repeats
+	for r.filled.Wait(ctx, time.Hour) && clock.Sleep(ctx, suggestPause) {
+		r.mu.Lock()
+		heads := r.heads
+		r.heads, r.bytes = map[head.ID]*suggestion{}, 0
+		r.mu.Unlock()
+		byLog, byEditor := map[head.LogID][]*suggestion{}, map[string][]*suggestion{}
+		for _, s := range heads {
+			byLog[s.Log] = append(byLog[s.Log], s)
+		}
+		for log, some := range byLog {
+			editor := e.editorOf(log)
+			byEditor[editor] = append(byEditor[editor], some...)
+		}
+		call, cancel := context.WithTimeout(ctx, suggestPause)
+		var sending sync.WaitGroup
+		for editor, some := range byEditor { // A head whose suggestion is lost will come up again.
+			if editor == e.env.Self {
+				_, _ = e.serveSuggest(call, editor, some)
+			} else if editor != "" {
+				sending.Go(func() { _, _ = suggest.Call(call, e.env.Net, editor, some) })
+			}
+		}
+		sending.Wait()
+		cancel()
+	}
+}
+
+func (e *Editor) serveSuggest(_ context.Context, from string, suggestions []*suggestion) (struct{}, error) {
+	for _, s := range suggestions {
+		if s == nil {
+			return struct{}{}, peer.ErrMalformed
+		}
+		d, err := e.deskFor(from, s.Log)
+		if err != nil {
+			return struct{}{}, err
+		}
+		d.drafts.add(from, s)
+		d.stirred.Raise()
+	}
+	return struct{}{}, nil
+}

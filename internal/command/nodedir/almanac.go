@@ -1,0 +1,4 @@
+package nodedir
+
+// AlmanacDir has a relay's pages of the almanac.
+const AlmanacDir = DataDir + "/almanac"

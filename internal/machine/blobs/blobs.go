@@ -1,0 +1,67 @@
+// Package blobs keeps large values that never change, and that a node can do without.
+// So unlike the store, it reports a disk's errors and lets the node go on.
+package blobs
+
+import (
+	"io"
+	"io/fs"
+
+	"keelstone.example/treepollen/internal/machine/kv"
+)
+
+// A Store is safe for concurrent use.
+type Store interface {
+	// List gives the length of each blob.
+	List() (map[string]int64, error)
+	// Put returns once the blob is durable. A crash leaves all of it or none.
+	Put(name string, data []byte) error
+	// ReadAt fills p, or fails.
+	ReadAt(name string, p []byte, offset int64) error
+	Delete(name string) error
+	// Veil hides how long some reads take, which shows whether anyone has read the same bytes before.
+	// Call it before them, and lift after them.
+	Veil(reads int) (lift func())
+}
+
+// In keeps blobs in a simulation's store.
+func In(store kv.Store) Store { return inStore{store} }
+
+type inStore struct{ kv.Store }
+
+func keyOf(name string) []byte { return kv.Key(kv.SpaceAlmanac, []byte("/"+name)) }
+
+func (s inStore) List() (map[string]int64, error) {
+	all, prefix := map[string]int64{}, keyOf("")
+	s.Scan(prefix, kv.End(prefix), func(key, value []byte) bool {
+		all[string(key[len(prefix):])] = int64(len(value))
+		return true
+	})
+	return all, nil
+}
+
+func (s inStore) Put(name string, data []byte) error {
+	var b kv.Batch
+	b.Set(keyOf(name), data)
+	s.WriteSync(&b)
+	return nil
+}
+
+func (s inStore) ReadAt(name string, p []byte, offset int64) error {
+	data, ok := s.Get(keyOf(name))
+	if !ok {
+		return fs.ErrNotExist
+	}
+	if copy(p, data[min(offset, int64(len(data))):]) < len(p) {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+
+func (s inStore) Delete(name string) error {
+	var b kv.Batch
+	b.Delete(keyOf(name))
+	s.Write(&b)
+	return nil
+}
+
+func (inStore) Veil(int) func() { return func() {} }

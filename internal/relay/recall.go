@@ -1,0 +1,54 @@
+package relay
+
+import (
+	"keelstone.example/treepollen/internal/relay/intake"
+	"keelstone.example/treepollen/internal/shared/almanac"
+	"keelstone.example/treepollen/internal/shared/api"
+	"keelstone.example/treepollen/internal/shared/mirror"
+)
+
+// recall gives what the almanac has of each head, unless intake has already looked.
+func (r *Relay) recall(in intake.HandIn) []almanac.Query {
+	if in.Recalled != nil {
+		return in.Recalled
+	}
+	queries := make([]almanac.Query, len(in.Heads))
+	for i, h := range in.Heads {
+		if !r.Table().Has(h) {
+			queries[i].Head = h
+		}
+	}
+	r.library.Recall(queries)
+	return queries
+}
+
+// answerFromAlmanac ends a head's course at the door. It leaves a head to its usual course if the page is not on
+// this relay's branch, or cannot give the proof that the client wants.
+func (r *Relay) answerFromAlmanac(q almanac.Query, pollen *intake.Pollen) (result api.Result, ok bool) {
+	if q.Entry == nil {
+		return result, false
+	}
+	log := q.Head.LogID()
+	m := r.public.Mirrors.Of(log)
+	if grain, asked := pollen.Of(log); m != nil && asked {
+		result.Proof, ok = q.Entry.Prove(m, grain.Head.Tree())
+	} else if m != nil && pollen == nil {
+		ok = q.Entry.IsOn(m)
+	}
+	result.Status, result.OverBudget = api.Durable, r.public.OverBudget(log)
+	return result, ok
+}
+
+// ticketFor makes a hand-in's ticket. That keeps the proofs from the almanac, since no receipt will bring them.
+func (r *Relay) ticketFor(in intake.HandIn, recalled []int, results []api.Result) *ticket {
+	t := newTicket(in, r.public)
+	for _, i := range recalled {
+		t.slots[i].settled = true
+	}
+	t = r.tickets.name(t)
+	for _, i := range recalled {
+		grain, _ := in.Pollen.Of(in.Heads[i].LogID())
+		r.tickets.note(t, i, finding{bridge: &mirror.Bridge{From: in.Heads[i].Tree(), To: grain.Head.Tree(), Proof: results[i].Proof}})
+	}
+	return t
+}

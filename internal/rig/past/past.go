@@ -1,0 +1,182 @@
+// Package past gives a new network the almanac that it would have after running for a while.
+//
+// The product's own code verifies the simulated logs' heads and binds them. A page never changes,
+// so one folder serves every relay and every later run.
+package past
+
+import (
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"runtime"
+	"sort"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/machine/safefile"
+	"keelstone.example/treepollen/internal/rig/simlog"
+	"keelstone.example/treepollen/internal/shared/almanac"
+)
+
+// Config says which heads the network knows: those signed between two times, the newest of each log first, in about so many bytes.
+type Config struct {
+	Folder   string
+	Logs     *head.Logs
+	Sims     []*simlog.Log
+	From, To time.Time
+	Room     int64
+}
+
+// An Almanac has its pages in Folder, each under its digest.
+type Almanac struct {
+	Folder  string
+	Volumes []Volume
+}
+
+// A Volume is one log's part.
+type Volume struct {
+	Log    *head.Log
+	End    head.Tree
+	Labels []almanac.Label
+}
+
+// Pages lists the labels that have a page.
+func (a *Almanac) Pages() (labels []*almanac.Label) {
+	for _, v := range a.Volumes {
+		for i := range v.Labels {
+			if v.Labels[i].Heads > 0 {
+				labels = append(labels, &v.Labels[i])
+			}
+		}
+	}
+	return labels
+}
+
+// A schedule numbers a log's heads from its epoch.
+type schedule struct {
+	*simlog.Log
+	first, last int64
+}
+
+func (s schedule) timeOf(serial int64) time.Time {
+	return s.Config().Epoch.Add(time.Duration(serial) * s.Config().Interval)
+}
+
+// above returns the first head that is larger than a size.
+func (s schedule) above(size int64) int64 {
+	return s.first + int64(sort.Search(int(s.count()), func(i int) bool { return s.SizeAt(s.timeOf(s.first+int64(i))) > size }))
+}
+
+func (s schedule) count() int64 { return s.last + 1 - s.first }
+
+func (s schedule) within(r almanac.Range) schedule {
+	return schedule{s.Log, s.above(r.Lo()), s.above(r.Hi()) - 1}
+}
+
+func (s schedule) newest(count int64) schedule {
+	return schedule{s.Log, max(s.first, s.last+1-count), s.last}
+}
+
+// bytes is about what the heads take: a signature each, and a hash for each doubling of the distance between them.
+func (s schedule) bytes() int64 {
+	distance := s.Config().Rate * s.Config().Interval.Seconds()
+	return s.count() * int64(float64(len(s.Head().Note))*0.75-20+32*math.Log2(1+distance))
+}
+
+// Bind makes the pages that the folder lacks.
+func Bind(config Config) (*Almanac, error) {
+	var schedules []schedule
+	for _, sim := range config.Sims {
+		serialAt := func(t time.Time) int64 {
+			return int64(math.Floor(float64(t.Sub(sim.Config().Epoch)) / float64(sim.Config().Interval)))
+		}
+		s := schedule{sim, serialAt(config.From), serialAt(config.To)}
+		if s.first = s.above(0); s.count() > 0 {
+			schedules = append(schedules, s)
+		}
+	}
+	depth := int64(sort.Search(math.MaxInt32, func(depth int) bool {
+		var total int64
+		for _, s := range schedules {
+			total += s.newest(int64(depth)).bytes()
+		}
+		return total > config.Room
+	}))
+	a, err := &Almanac{Folder: config.Folder}, os.MkdirAll(config.Folder, 0o750)
+	for i := 0; i < len(schedules) && err == nil; i++ {
+		var v Volume
+		v, err = config.bindLog(schedules[i].newest(depth))
+		a.Volumes = append(a.Volumes, v)
+	}
+	return a, err
+}
+
+// A leaf names a page by what goes into it.
+type leaf struct {
+	_           struct{} `cbor:",toarray"`
+	Range       almanac.Range
+	First, Last int64
+}
+
+func (s schedule) leaves(r almanac.Range) []leaf {
+	if s = s.within(r); r.Level == 0 || s.count() <= min(almanac.MaxHeads, almanac.MaxText/int64(len(s.Head().Note)+8)) {
+		return []leaf{{Range: r, First: s.newest(almanac.MaxHeads).first, Last: s.last}}
+	}
+	left, right := r.Halves()
+	return append(s.leaves(left), s.leaves(right)...)
+}
+
+func (c Config) bindLog(s schedule) (Volume, error) {
+	v := Volume{End: s.Tree(s.SizeAt(s.timeOf(s.last)))}
+	v.Log, _ = c.Logs.ByOrigin(s.Origin())
+	var leaves []leaf
+	for peak := range almanac.Peaks(v.End.N) {
+		leaves = append(s.leaves(peak), leaves...)
+	}
+	path := filepath.Join(c.Folder, v.Log.ID().String()+".labels")
+	saved, _ := os.ReadFile(path) // Without it every page is bound anew.
+	known, _ := peer.Decode[map[leaf]almanac.Label](saved)
+	v.Labels = make([]almanac.Label, len(leaves))
+	var binding errgroup.Group
+	binding.SetLimit(runtime.GOMAXPROCS(0))
+	for i, l := range leaves {
+		var isBound bool
+		if v.Labels[i], isBound = known[l]; !isBound {
+			binding.Go(func() (err error) {
+				v.Labels[i], err = c.bindPage(s, l)
+				return err
+			})
+		}
+	}
+	if err := binding.Wait(); err != nil {
+		return v, err
+	}
+	known = map[leaf]almanac.Label{}
+	for i, l := range leaves {
+		known[l] = v.Labels[i]
+	}
+	return v, safefile.Replace(path, peer.Encode(known), 0o600)
+}
+
+func (c Config) bindPage(s schedule, l leaf) (almanac.Label, error) {
+	var checkpoints [][]byte
+	for serial := l.Last; serial >= l.First; serial-- {
+		h, err := c.Logs.Open(s.HeadAt(s.timeOf(serial)).Note)
+		if err != nil {
+			return almanac.Label{}, err
+		}
+		checkpoints = append(checkpoints, h.Bytes())
+	}
+	label, page, ok := almanac.Bind(l.Range, checkpoints, func(r almanac.Range) (head.Hash, bool) { return s.Node(r.Level, r.Index), true })
+	if !ok {
+		return label, fmt.Errorf("cannot bind the sizes %d to %d of %s", l.Range.Lo()+1, l.Range.Hi(), s.Origin())
+	}
+	if page == nil {
+		return label, nil
+	}
+	return label, os.WriteFile(filepath.Join(c.Folder, label.Digest.String()), page, 0o600)
+}

@@ -1,0 +1,212 @@
+package almanac
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"hash/crc32"
+	"slices"
+
+	"golang.org/x/crypto/cryptobyte"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/shared/entry"
+)
+
+// A page is its header, and then its blocks.
+//
+//	magic, and the header's length in 4 bytes
+//	the range's level in 1 byte, its index in 8, and its hash
+//	the hashes of the peaks before the range, right to left
+//	the usual signer, with 2 bytes of length
+//	for each block, its first size in 8 bytes, and in 4 where it ends, counted from the header's end
+//	CRC-32C
+const magic = "almanac1"
+
+const (
+	// MaxHeads and MaxText bound a page's heads, and their checkpoints together.
+	MaxHeads, MaxText = 1024, 512 << 10
+	// MaxCheckpoint has room for an ML-DSA signature.
+	MaxCheckpoint = 4 << 10
+	// MaxPage allows for heads as far apart as they can be.
+	MaxPage = 3 << 20
+	// MaxHeader is how much of a page ParseIndex may need.
+	MaxHeader = 8 << 10
+	// maxOfOneSize bounds a look-up to three blocks.
+	maxOfOneSize = 2 * blockHeads
+)
+
+// ErrDamaged marks bytes that are not the page which they should be.
+var ErrDamaged = errors.New("a page of the almanac is damaged")
+
+// Digest is the SHA-256 of a page, and its name.
+type Digest [sha256.Size]byte
+
+func (d Digest) String() string { return hex.EncodeToString(d[:]) }
+
+// Bind makes the page of a range. It leaves out the checkpoints that are not in that part of that tree, or that
+// a page cannot spell. If none is left there is only a label. It fails if hashOf lacks a hash.
+func Bind(r Range, checkpoints [][]byte, hashOf HashSource) (label Label, page []byte, ok bool) {
+	label.Range = r
+	label.Hash, ok = hashOf(r)
+	lines := linesOf(r, checkpoints, hashOf)
+	if len(lines) == 0 {
+		return label, nil, ok
+	}
+	page = encode(r, lines, hashOf)
+	label.Digest, label.Heads, label.Bytes = sha256.Sum256(page), len(lines), int64(len(page))
+	return label, page, page != nil
+}
+
+func encode(r Range, lines []line, hashOf HashSource) (page []byte) {
+	page = binary.BigEndian.AppendUint64(append([]byte(magic), 0, 0, 0, 0, byte(r.Level)), uint64(r.Index))
+	for _, part := range slices.AppendSeq([]Range{r}, Peaks(r.Lo())) {
+		hash, known := hashOf(part)
+		if page = append(page, hash[:]...); !known {
+			return nil
+		}
+	}
+	page = appendSized(page, lines[0].signer)
+	var blocks []byte
+	for some := range slices.Chunk(lines, blockHeads) {
+		var whole bool
+		if blocks, whole = appendBlock(blocks, r, lines[0].signer, some, hashOf); !whole {
+			return nil
+		}
+		page = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(page, uint64(some[0].size)), uint32(len(blocks)))
+	}
+	binary.BigEndian.PutUint32(page[len(magic):], uint32(len(page)+crc32.Size))
+	return append(appendChecksum(page, 0), blocks...)
+}
+
+func linesOf(r Range, checkpoints [][]byte, hashOf HashSource) (lines []line) {
+	text, ofSize, seen := 0, map[int64]int{}, map[string]bool{}
+	for _, checkpoint := range checkpoints {
+		origin, claimed, ok := entry.Claim(checkpoint)
+		if !ok || claimed.N <= r.Lo() || claimed.N > r.Hi() || seen[string(checkpoint)] ||
+			len(checkpoint) > min(MaxCheckpoint, MaxText-text) || len(lines) == MaxHeads || ofSize[claimed.N] == maxOfOneSize {
+			continue
+		}
+		tree, _ := hashOf.treeAt(claimed.N)
+		if l, ok := lineOf(checkpoint, origin, claimed); ok && tree == claimed {
+			lines, text, seen[string(checkpoint)] = append(lines, l), text+len(checkpoint), true
+			ofSize[claimed.N]++
+		}
+	}
+	slices.SortStableFunc(lines, func(a, b line) int { return cmp.Compare(a.size, b.size) })
+	return lines
+}
+
+// An Index finds the blocks of a size in a page. It takes 1.5 bytes a head.
+type Index struct {
+	Range
+	usual  []byte
+	firsts []int64
+	bounds []uint32 // of the blocks, so one more than those
+}
+
+// ParseIndex reads the start of a page, and keeps no reference to it.
+func ParseIndex(start []byte) (*Index, error) { return parseHeader(start, func(Range, head.Hash) {}) }
+
+func parseHeader(page []byte, visit func(Range, head.Hash)) (*Index, error) {
+	rest, ok := bytes.CutPrefix(page, []byte(magic))
+	in, length := cryptobyte.String(rest), uint32(0)
+	if !ok || !in.ReadUint32(&length) || int64(length) > int64(min(len(page), MaxHeader)) {
+		return nil, ErrDamaged
+	}
+	var level uint8
+	var index uint64
+	in, ok = cutChecksum(page[:length])
+	ok = ok && in.Skip(len(magic)+4) && in.ReadUint8(&level) && in.ReadUint64(&index)
+	x := &Index{Range: Range{Level: int(level), Index: int64(index)}}
+	if !ok || !x.isValid() {
+		return nil, ErrDamaged
+	}
+	for _, part := range slices.AppendSeq([]Range{x.Range}, Peaks(x.Lo())) {
+		var hash head.Hash
+		ok = ok && in.CopyBytes(hash[:])
+		visit(part, hash)
+	}
+	var usual cryptobyte.String
+	ok = ok && in.ReadUint16LengthPrefixed(&usual)
+	count := len(in) / 12
+	x.usual, x.firsts, x.bounds = bytes.Clone(usual), make([]int64, 0, count), append(make([]uint32, 0, count+1), length)
+	for ok && !in.Empty() {
+		var first uint64
+		var end uint32
+		ok = in.ReadUint64(&first) && in.ReadUint32(&end) && end <= MaxPage && length+end > x.bounds[len(x.firsts)]
+		x.firsts, x.bounds = append(x.firsts, int64(first)), append(x.bounds, length+end)
+	}
+	if !ok || !slices.IsSorted(x.firsts) {
+		return nil, ErrDamaged
+	}
+	return x, nil
+}
+
+// Bytes is the length of the whole page.
+func (x *Index) Bytes() int64 { return int64(x.bounds[len(x.firsts)]) }
+
+// Excerpt has read fetch the bytes of the page in which the heads of a size would be.
+func (x *Index) Excerpt(size int64, read func(offset int64, length int) ([]byte, error)) (Excerpt, error) {
+	first, _ := slices.BinarySearch(x.firsts, size)
+	end, _ := slices.BinarySearch(x.firsts, size+1)
+	if first = max(first-1, 0); first >= end {
+		return Excerpt{}, nil
+	}
+	data, err := read(int64(x.bounds[first]), int(x.bounds[end]-x.bounds[first]))
+	if err != nil {
+		return Excerpt{}, err
+	}
+	return x.cut(data, first, end), nil
+}
+
+func (x *Index) cut(data []byte, first, end int) Excerpt {
+	e := Excerpt{Usual: x.usual}
+	for i := first; i < end; i++ {
+		e.Blocks = append(e.Blocks, data[x.bounds[i]-x.bounds[first]:x.bounds[i+1]-x.bounds[first]])
+	}
+	return e
+}
+
+// Unbind returns a page's label and checkpoints, and adds its hashes to those given. It checks no signature.
+func Unbind(page []byte, origin string, hashes Hashes) (label Label, checkpoints [][]byte, err error) {
+	keep := func(r Range, hash head.Hash) { hashes[r] = hash }
+	x, err := parseHeader(page, keep)
+	if err != nil || x.Bytes() != int64(len(page)) {
+		return label, nil, ErrDamaged
+	}
+	label = Label{Range: x.Range, Hash: hashes[x.Range], Digest: sha256.Sum256(page), Bytes: x.Bytes()}
+	for i, data := range x.cut(page[x.bounds[0]:], 0, len(x.firsts)).Blocks {
+		b, ok := parseBlock(data, x.Range, x.usual)
+		if !ok || len(b.lines) == 0 || b.lines[0].size != x.firsts[i] || !b.unfold(label.Hash, keep) {
+			return label, nil, ErrDamaged
+		}
+		for _, l := range b.lines {
+			tree, _ := HashSource(hashes.Of).treeAt(l.size)
+			checkpoints = append(checkpoints, l.checkpoint([]byte(origin), tree.Hash))
+		}
+	}
+	label.Heads = len(checkpoints)
+	return label, checkpoints, nil
+}
+
+// Verify checks every head of a page, as a node must before it stores it.
+func Verify(page []byte, log *head.Log, logs *head.Logs) error {
+	_, checkpoints, err := Unbind(page, log.Origin, make(Hashes, len(page)/len(head.Hash{})))
+	var pacer clock.Pacer
+	for _, checkpoint := range checkpoints {
+		pacer.Pace()
+		h, err := logs.Open(checkpoint)
+		if err != nil {
+			return err
+		}
+		if !bytes.Equal(h.Bytes(), checkpoint) {
+			return errors.New("a head in a page has a signature that this node cannot check")
+		}
+	}
+	return err
+}
