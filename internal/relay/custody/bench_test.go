@@ -11,7 +11,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -33,6 +35,7 @@ import (
 
 const (
 	custodianVariable = "TREEPOLLEN_BENCH_CUSTODIAN"
+	rateVariable      = "TREEPOLLEN_BENCH_RATE"
 	benchHeads        = 1 << 16
 	// benchSettling is how long after its hand-in a head becomes safe.
 	benchSettling = 2 * time.Second
@@ -71,14 +74,17 @@ func BenchmarkSeal(b *testing.B) {
 	}
 }
 
-// TestMain lets the test binary be one of BenchmarkSeal's custodians.
+// TestMain lets the test binary be one of a benchmark's relays.
 func TestMain(m *testing.M) {
 	name := os.Getenv(custodianVariable)
 	if name == "" {
 		os.Exit(bubble.RunRoomily(m))
 	}
+	debug.SetGCPercent(300) // About the room that a real relay gives its garbage.
 	d := must.Get(directory.Open(must.Get(os.ReadFile("directory")), hosttest.Node("keeper", directory.Relay).Key))
-	runRelay(context.Background(), d, name, ".", must.Get(net.FileListener(os.NewFile(3, "listener"))), func(head.Head) bool { return true })
+	clients := newBenchClients(must.Get(strconv.ParseFloat(os.Getenv(rateVariable), 64)))
+	c, _ := runRelay(context.Background(), d, name, ".", must.Get(net.FileListener(os.NewFile(3, "listener"))), clients.isSafe)
+	clients.run(func(heads []head.Head) error { return c.Seal(context.Background(), heads) })
 	_, _ = io.Copy(io.Discard, os.Stdin) // Ends with the benchmark's process.
 }
 
@@ -88,7 +94,13 @@ type sealBench struct {
 	handedIn [benchHeads]atomic.Int64
 }
 
-func startBench(b *testing.B, relays int, log head.LogConfig) (bench *sealBench, nearest *os.Process) {
+type benchNetwork struct {
+	directory *directory.Directory
+	listeners map[string]*net.TCPListener
+	folder    string
+}
+
+func newBenchNetwork(b *testing.B, relays int, log head.LogConfig) benchNetwork {
 	cluster, listeners, folder := hosttest.New(b, relays, 1, log), map[string]*net.TCPListener{}, b.TempDir()
 	d := cluster.Amend(func(spec *directory.Spec) {
 		spec.Nodes = slices.Clone(spec.Nodes)
@@ -99,19 +111,30 @@ func startBench(b *testing.B, relays int, log head.LogConfig) (bench *sealBench,
 		}
 	})
 	must.Get(0, os.WriteFile(filepath.Join(folder, "directory"), d.Bytes(), 0o600))
+	return benchNetwork{d, listeners, folder}
+}
+
+// spawn starts a relay whose clients will come at a rate.
+func (n benchNetwork) spawn(b *testing.B, name string, rate float64) (*os.Process, io.Writer, io.Reader) {
+	child := exec.CommandContext(b.Context(), must.Get(os.Executable()))
+	child.Dir, child.Env = n.folder, append(os.Environ(), custodianVariable+"="+name, fmt.Sprint(rateVariable, "=", rate), "GOMAXPROCS=1")
+	child.ExtraFiles, child.Stderr = []*os.File{must.Get(n.listeners[name].File())}, os.Stderr
+	in, out := must.Get(child.StdinPipe()), must.Get(child.StdoutPipe())
+	must.Do(child.Start())
+	b.Cleanup(func() { _ = child.Wait() })
+	return child.Process, in, out
+}
+
+func startBench(b *testing.B, relays int, log head.LogConfig) (bench *sealBench, nearest *os.Process) {
+	network := newBenchNetwork(b, relays, log)
+	d := network.directory
 	ring := namesOf(d.After(first, directory.Relay))
 	for _, name := range slices.Backward(ring[:min(len(ring), 2*sizesOf(d).Holders)]) {
-		child := exec.CommandContext(b.Context(), must.Get(os.Executable()))
-		child.Dir, child.Env = folder, []string{custodianVariable + "=" + name, "GOMAXPROCS=1"}
-		child.ExtraFiles = []*os.File{must.Get(listeners[name].File())}
-		must.Get(child.StdinPipe())
-		must.Get(0, child.Start())
-		b.Cleanup(func() { _ = child.Wait() })
-		nearest = child.Process
+		nearest, _, _ = network.spawn(b, name, 0)
 	}
 	bench = &sealBench{logs: d.Logs()}
 	var stopped func()
-	bench.owner, stopped = runRelay(b.Context(), d, first, folder, listeners[first], func(h head.Head) bool {
+	bench.owner, stopped = runRelay(b.Context(), d, first, network.folder, network.listeners[first], func(h head.Head) bool {
 		return time.Since(time.Unix(0, bench.handedIn[h.Size()-1].Load())) > benchSettling
 	})
 	b.Cleanup(stopped)
@@ -122,7 +145,7 @@ func startBench(b *testing.B, relays int, log head.LogConfig) (bench *sealBench,
 
 func runRelay(ctx context.Context, d *directory.Directory, name, folder string, ln net.Listener, safe func(head.Head) bool) (c *Custody, wait func()) {
 	quiet := slog.New(slog.DiscardHandler)
-	disk := must.Get(kv.OpenDisk(filepath.Join(folder, name), quiet))
+	disk := must.Get(kv.OpenDisk(filepath.Join(folder, name), quiet, kv.WithPassingWrites(true)))
 	env := host.Env{
 		Self: name, Key: hosttest.Key(name), Directory: directory.NewLive(d, nil), Store: disk,
 		Mux: &peer.Mux{}, Bans: &peer.Bans{}, Log: quiet, Metrics: prometheus.NewRegistry(),

@@ -74,6 +74,8 @@ type load struct {
 	ids   map[copyID]bool
 	size  int
 	since time.Time // When the oldest became pending. Zero for now.
+	// onBeat is set if the parcel leaves on a beat.
+	onBeat bool
 
 	sealedAs Name
 }

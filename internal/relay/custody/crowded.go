@@ -128,7 +128,7 @@ func (v *vault) serveBequeath(_ context.Context, from string, request BequeathRe
 		v.mu.Lock()
 		slot := v.slotFor(v.accountWith(p.name), p.name)
 		v.mu.Unlock()
-		if err := v.keep(open, p, bequest.Key.asShare(slot), true); err != nil {
+		if err := v.keep(open, p, StoreRequest{Share: bequest.Key.asShare(slot), Reseal: true}); err != nil {
 			return Empty{}, err
 		}
 	}

@@ -4,7 +4,7 @@
 // Keeping a parcel needs one honest relay, and keeping it secret needs many. So
 // parcels go to a few relays, and the shares of their key to more.
 //
-// As an owner a relay gathers the heads of the last few milliseconds into a padded
+// As an owner a relay gathers the heads of the last moment into a padded
 // parcel, encrypts that under the epoch's key, and gives it to its custodians. Once
 // an epoch it shares a new key among its key holders, seals the heads that are
 // still unsafe into new parcels, and only then frees the old parcels and keys.
@@ -146,8 +146,8 @@ const (
 type pace struct {
 	lease time.Duration
 	leave time.Duration // The lease of a relay that has stopped cleanly.
-	epoch time.Duration // Between resealings, each followed by a renewal.
-	beat  time.Duration // The least time between two rounds of anything.
+	epoch time.Duration // Between resealings.
+	step  time.Duration // The least time between two rounds of anything.
 }
 
 func paceOf(env host.Env) pace {
@@ -157,9 +157,12 @@ func paceOf(env host.Env) pace {
 		leave: max(lease, min(10*lease, 2*time.Minute)),
 		// An epoch costs a sync at every custodian, and a renewal none. So a short lease shortens it less.
 		epoch: max(lease/6, min(lease/2, 10*time.Second)),
-		beat:  min(max(lease/60, 10*time.Millisecond), time.Second),
+		step:  min(max(lease/60, 10*time.Millisecond), time.Second),
 	}
 }
+
+// renewal is the time between two calls that renew a lease.
+func (p pace) renewal() time.Duration { return min(p.lease/4, p.epoch/2) }
 
 // diskShare is the most that one owner may store at this custodian. The owners
 // that normally use it get half of its disk budget between them.

@@ -24,27 +24,32 @@ const (
 	resealPause = 40 * time.Millisecond
 )
 
+// runEpochs begins each epoch together with the other relays, unless it is hurried.
 func (o *owner) runEpochs(ctx context.Context) {
-	for {
+	for onBeat := false; ; {
 		o.unread = slices.DeleteFunc(o.unread, o.reclaim)
-		o.epoch(ctx)
-		o.renewAll()
+		if o.epoch(ctx, onBeat); !onBeat { // Else the next renewals free the old parcels.
+			o.renewAll()
+		}
 		pace := paceOf(o.env)
-		if !clock.Sleep(ctx, pace.beat) || !o.epochDue.Wait(ctx, pace.epoch-pace.beat) {
+		due := time.Now().Add(clock.UntilBeat(pace.epoch))
+		if !clock.Sleep(ctx, pace.step) || !o.epochDue.Wait(ctx, time.Until(due)) {
 			return
 		}
+		onBeat = !time.Now().Before(due)
 	}
 }
 
 // epoch replaces the parcels by as few as hold the heads that are still unsafe.
 // It always seals one, even an empty one, so custodians see the same whether or
 // not a head is waiting.
-func (o *owner) epoch(ctx context.Context) {
+func (o *owner) epoch(ctx context.Context, onBeat bool) {
 	candidates := o.survey()
 	d := o.env.Directory.Get() // No older than the one that any of their heads was verified under.
 	plan := o.plan(d, candidates)
 	outcomes := make([]outcome, len(plan.loads))
-	key := o.takeKey(ctx, true)
+	key := o.takeKey(ctx, true, onBeat)
+	plan.loads[0].onBeat = onBeat
 	var placing sync.WaitGroup
 	for i, l := range plan.loads {
 		if i > 0 && !clock.Sleep(ctx, resealPause) {

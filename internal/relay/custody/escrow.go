@@ -129,7 +129,7 @@ func (v *vault) serveEntrust(_ context.Context, from string, request EntrustRequ
 			return Empty{}, errNoEscrow
 		}
 		open := func() (*account, error) { return v.takeOn(tenant{request.Owner, p.owner}) }
-		if err := v.keep(open, p, share, false); err != nil && !errors.Is(err, errDuplicate) {
+		if err := v.keep(open, p, StoreRequest{Share: share}); err != nil && !errors.Is(err, errDuplicate) {
 			return Empty{}, err
 		}
 	}

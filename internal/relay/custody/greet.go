@@ -13,7 +13,7 @@ import (
 // A custodian cannot tell what its disk has lost, but its owners can. So it greets them at every start,
 // and is unready until they have made up for it. Otherwise disks that are replaced in turn would count together.
 
-// firstGreetingPause doubles with each round of greetings, up to a beat.
+// firstGreetingPause doubles with each round of greetings, up to a step.
 const firstGreetingPause = 10 * time.Millisecond
 
 // patience is how long a greeting waits for an owner that may be dead or lying. By then a dead
@@ -46,7 +46,7 @@ func (v *vault) awaitOwners(ctx context.Context) {
 	defer heirs.Wait()
 	awaited, over := map[tenant]bool{}, make(chan struct{})
 	defer close(over)
-	for pause := firstGreetingPause; ; pause = min(2*pause, paceOf(v.env).beat) {
+	for pause := firstGreetingPause; ; pause = min(2*pause, paceOf(v.env).step) {
 		replies := v.remindAll(ctx, waiting)
 		for t := range waiting {
 			reply, answered := replies[t]

@@ -10,8 +10,8 @@ import (
 	"keelstone.example/treepollen/internal/machine/clock"
 )
 
-// A parcel costs about as much with one head as with a hundred, so the pause
-// that each one owes grows with the load. Up to pauseCredit of idle time is set
+// Parcels that wait for no beat are kept apart by a pause that
+// grows with the load. Up to pauseCredit of idle time is set
 // against that, so that at a moderate load heads leave at once.
 const (
 	basePause      = 1500 * time.Microsecond
@@ -47,6 +47,9 @@ const (
 // sealGroup is the heads that share one parcel and one outcome.
 type sealGroup struct {
 	load
+	// These count repeats too, so that the time of leaving does not show that two clients had the same head.
+	handIns, offeredHeads, offeredBytes int
+
 	timeout *time.Timer
 	once    sync.Once
 	done    chan struct{}
@@ -75,8 +78,10 @@ type grouper struct {
 	timedOut atomic.Bool
 	backlog  atomic.Int64
 
-	mu    sync.Mutex
-	queue []*sealGroup
+	mu      sync.Mutex
+	queue   []*sealGroup
+	traffic traffic
+	holding bool // Set while the first group waits for a beat, and only a full one need wake it.
 }
 
 func (g *grouper) seal(ctx context.Context, heads []head.Head) error {
@@ -84,7 +89,11 @@ func (g *grouper) seal(ctx context.Context, heads []head.Head) error {
 	if err != nil {
 		return err
 	}
-	g.wake.Raise()
+	defer func() {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		g.traffic.answer(time.Now())
+	}()
 	for _, group := range joined {
 		select {
 		case <-group.done:
@@ -110,9 +119,16 @@ func (g *grouper) join(joined []*sealGroup, heads []head.Head) ([]*sealGroup, er
 			}
 			g.queue = append(g.queue, newSealGroup())
 		}
-		if last := g.queue[len(g.queue)-1]; len(joined) == 0 || joined[len(joined)-1] != last {
+		last := g.queue[len(g.queue)-1]
+		last.offeredHeads++
+		last.offeredBytes += entrySize(h.Bytes())
+		if len(joined) == 0 || joined[len(joined)-1] != last {
 			joined = append(joined, last)
+			last.handIns++
 		}
+	}
+	if g.traffic.arrive(time.Now()); !g.holding || g.isFull() {
+		g.wake.Raise()
 	}
 	return joined, nil
 }
@@ -133,11 +149,40 @@ func (g *grouper) gather(ctx context.Context, until time.Time) {
 	isSmall := func() bool {
 		g.mu.Lock()
 		defer g.mu.Unlock()
-		return len(g.queue) == 1 && g.queue[0].size < manyHeads
+		return len(g.queue) == 1 && g.queue[0].offeredBytes < manyHeads
 	}
 	for time.Now().Before(until) && isSmall() && ctx.Err() == nil {
 		g.wake.Wait(ctx, time.Until(until))
 	}
+}
+
+// isFull needs g.mu, and a group.
+func (g *grouper) isFull() bool { return len(g.queue) > 1 || g.queue[0].handIns >= fullParcel }
+
+// hold lets the first group wait for the next beat while that gathers hand-ins, and reports whether the beat came.
+func (g *grouper) hold(ctx context.Context) (onBeat bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if len(g.queue) == 0 || !g.traffic.mayHold() {
+		return false
+	}
+	g.holding = true
+	defer func() { g.holding = false }()
+	for beatAt := time.Now().Add(clock.UntilBeat(beat)); !g.isFull() && ctx.Err() == nil; {
+		end := g.traffic.giveUpAt()
+		if onBeat = !end.Before(beatAt); onBeat {
+			end = beatAt
+		}
+		if !time.Now().Before(end) {
+			g.traffic.noteWait(end)
+			return onBeat
+		}
+		g.mu.Unlock()
+		g.wake.Wait(ctx, time.Until(end))
+		g.mu.Lock()
+	}
+	g.traffic.noteNewcomers()
+	return false
 }
 
 // run commits each group without waiting for the ones before it.
@@ -149,12 +194,13 @@ func (g *grouper) run(ctx context.Context, usualDelay func() time.Duration, comm
 		if flight := usualDelay(); flight >= minGather {
 			g.gather(ctx, leftAt.Add(min(flight, maxGather)))
 		}
+		onBeat := g.hold(ctx)
 		group := g.next()
 		if group == nil {
 			g.wake.Wait(ctx, time.Hour)
 			continue
 		}
-		leftAt = time.Now()
+		leftAt, group.onBeat = time.Now(), onBeat
 		others := g.inFlight.Add(1) - 1
 		flights.Go(func() {
 			began := time.Now()
@@ -167,8 +213,8 @@ func (g *grouper) run(ctx context.Context, usualDelay func() time.Duration, comm
 		if earliest := time.Now().Add(-pauseCredit); paidAt.Before(earliest) {
 			paidAt = earliest
 		}
-		pause := min(maxPause, basePause+time.Duration(len(group.heads))*pausePerHead+time.Duration(others)*pausePerFlight)
-		if group.size < maxContents/2 {
+		pause := min(maxPause, basePause+time.Duration(group.offeredHeads)*pausePerHead+time.Duration(others)*pausePerFlight)
+		if group.offeredBytes < maxContents/2 {
 			delay := usualDelay()
 			if g.timedOut.Load() {
 				delay = sealTimeout
@@ -178,7 +224,7 @@ func (g *grouper) run(ctx context.Context, usualDelay func() time.Duration, comm
 		paidAt = paidAt.Add(pause)
 		latest := time.Now().Add(maxPause)
 		clock.Sleep(ctx, time.Until(paidAt))
-		for len(group.heads) >= busyHeads && g.backlog.Load() > flightHeads && time.Now().Before(latest) {
+		for group.offeredHeads >= busyHeads && g.backlog.Load() > flightHeads && time.Now().Before(latest) {
 			time.Sleep(gatherStep)
 		}
 	}

@@ -30,7 +30,7 @@ type epochKey struct {
 
 // newKey makes a key with one use, and begins to share it. Parcels need not wait for that
 // to leave, only to be acknowledged. It needs o.making.
-func (o *owner) newKey(ctx context.Context, d *directory.Directory, reseal bool) *epochKey {
+func (o *owner) newKey(ctx context.Context, d *directory.Directory, reseal, onBeat bool) *epochKey {
 	sizes, escrow := sizesOf(d), o.pairings(d)
 	lock, shares := newLock(o.env.Key, sizes.Threshold, cmp.Or(len(escrow), sizes.Holders), escrow...)
 	parcelQuorum, keyQuorum := d.CustodyQuorums(o.env.Self)
@@ -44,7 +44,7 @@ func (o *owner) newKey(ctx context.Context, d *directory.Directory, reseal bool)
 		o.makeCurrent(k)
 	}
 	o.mu.Unlock()
-	p := &placement{owner: o, placed: &k.placed, parcel: lock.bare(), reseal: reseal, useful: keyQuorum.Useful}
+	p := &placement{owner: o, placed: &k.placed, parcel: lock.bare(), reseal: reseal, onBeat: onBeat, useful: keyQuorum.Useful}
 	p.shareFor = func(slot int, holder string) Share {
 		k.dealt[holder] = shares[slot]
 		return shares[slot]
@@ -65,7 +65,7 @@ func (o *owner) newKey(ctx context.Context, d *directory.Directory, reseal bool)
 
 // takeKey returns the current key with one more use, or else a new one. An epoch makes a new one unless
 // it was hurried, and clients' parcels change to that once it is shared.
-func (o *owner) takeKey(ctx context.Context, reseal bool) *epochKey {
+func (o *owner) takeKey(ctx context.Context, reseal, onBeat bool) *epochKey {
 	o.making.Lock()
 	defer o.making.Unlock()
 	d := o.env.Directory.Get()
@@ -76,7 +76,7 @@ func (o *owner) takeKey(ctx context.Context, reseal bool) *epochKey {
 		return k
 	}
 	o.mu.Unlock()
-	return o.newKey(ctx, d, reseal)
+	return o.newKey(ctx, d, reseal, onBeat)
 }
 
 // isFit reports whether new heads may go under a key. A holder that takes a share renews the lease, so no

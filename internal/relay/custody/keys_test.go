@@ -59,7 +59,7 @@ func TestAnErasedShareLeavesTheRawFiles(t *testing.T) {
 	disk := must.Get(kv.OpenDisk(dir, slog.New(slog.DiscardHandler)))
 	p, shares := sealParcel(hosttest.Key(first), 2, 6, new(load).encode(1))
 	s, l := openShelf(disk), label{p.name, first}
-	s.put(l, slices.Concat(shares[0][:], p.raw))
+	s.put(l, slices.Concat(shares[0][:], p.raw), false)
 	var erasure kv.Batch
 	s.remove(l, &erasure)
 	disk.WriteSync(&erasure)
@@ -179,7 +179,7 @@ func TestParcelsOfFormerReleasesStillOpen(t *testing.T) {
 					w.wipe(first)
 					w.wipe(custodians...)
 					for slot, name := range custodians {
-						openShelf(w.Disk(name)).put(label{p.name, first}, slices.Concat(shares[slot][:], p.raw))
+						openShelf(w.Disk(name)).put(label{p.name, first}, slices.Concat(shares[slot][:], p.raw), false)
 					}
 					if w.start(custodians...); ownerReturns {
 						w.start(first)

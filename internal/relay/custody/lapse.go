@@ -17,38 +17,58 @@ const (
 	// waits before it takes the others for dead, and not itself for cut off.
 	maxLonelyLeases = 5
 	probesAtOnce    = 8
+	// calmSteps go by between two looks at the silences while no lease is near its end.
+	calmSteps = 5
 	// A key holder cannot know when the last heir is done. So the shares of an owner that
 	// stays away are kept for the directory's window, and at least for leastKeeping.
 	leastKeeping = 24 * time.Hour
 )
 
-// run counts each owner's silence. It counts beats that it was awake for, never
+// run counts each owner's silence. It counts steps that it was awake for, never
 // the clock, so time that this relay spent down or paused is no owner's fault.
 func (v *vault) run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
-	for last := time.Now(); ; {
-		if !clock.Sleep(ctx, paceOf(v.env).beat) {
+	for last, isClose := time.Now(), true; ; {
+		step := paceOf(v.env).step
+		wait := step
+		if !isClose {
+			wait = clock.UntilBeat(calmSteps * step)
+		}
+		if !clock.SleepOrWake(ctx, wait, v.env.Directory.Changed()) {
 			return
 		}
 		now := time.Now()
 		for _, a := range v.age(now.Sub(last)) {
 			running.Go(func() { v.chase(ctx, a) })
 		}
-		last = now
+		last, isClose = now, v.isCloseToALapse()
 	}
+}
+
+func (v *vault) isCloseToALapse() bool {
+	lease := paceOf(v.env).lease
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for _, a := range v.accounts {
+		if a.chased && a.silence >= 0 && a.silence < lease {
+			return true
+		}
+	}
+	return false
 }
 
 // age adds to every silence, and returns the accounts that have become overdue.
 func (v *vault) age(elapsed time.Duration) (overdue []*account) {
 	pace := paceOf(v.env)
+	elapsed = min(elapsed, (calmSteps+1)*pace.step)
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	for t, a := range v.accounts {
 		if v.isForfeit(a) {
-			a.silence += min(elapsed, 2*pace.beat)
+			a.silence += elapsed
 		} else {
-			a.silence += min(elapsed, 2*pace.beat, time.Since(a.heardAt))
+			a.silence += min(elapsed, time.Since(a.heardAt))
 		}
 		if !v.isListed(t) { // It cannot renew, so waiting would only risk the copies.
 			a.silence = max(a.silence, pace.lease)
@@ -100,8 +120,8 @@ func (v *vault) chase(ctx context.Context, a *account) {
 		}
 		pace := paceOf(v.env)
 		if left := pace.lease - silence; left > 0 {
-			next := time.Now().Add(min(max(left, pace.beat/4), pace.epoch))
-			if (silence >= pace.lease/2 || v.leftToSwitch(a.tenant, silence)) && left > pace.beat {
+			next := time.Now().Add(min(max(left, pace.step/4), pace.epoch))
+			if (silence >= pace.lease/2 || v.leftToSwitch(a.tenant, silence)) && left > pace.step {
 				v.remind(ctx, a.tenant, min(left, callTimeout))
 			}
 			clock.Sleep(ctx, time.Until(next))
@@ -125,7 +145,7 @@ func (p *pursuit) pause(pace pace) time.Duration {
 	if len(p.missing) > 0 {
 		longest = pace.lease / 6
 	}
-	return min(pace.beat<<min(p.quiet, 16), longest)
+	return min(pace.step<<min(p.quiet, 16), longest)
 }
 
 // isIdle reports whether only shares are left, and no heir has lately asked for them. The

@@ -32,6 +32,8 @@ type link struct {
 	hurriedAt  time.Time // When it last brought an epoch forward.
 	reportAt   time.Time // When its last report was asked for.
 	lostAt     time.Time // When a report last lacked a copy that it had confirmed.
+	storedAt   time.Time // When it last confirmed a parcel or share.
+	laggedAt   time.Time // When it last made a parcel need its spares.
 	needed     bool      // Its last report lacked a parcel that is short of copies.
 	openStores int
 	openBytes  int
@@ -140,18 +142,38 @@ func (o *owner) tend(ctx context.Context, l *link) {
 	for first := true; ; first = false {
 		err := o.renewLease(ctx, l)
 		o.startRecovery(ctx, l, first)
-		pace := paceOf(o.env)
-		wait := pace.lease / 4
-		if err != nil {
-			wait = min(wait, pace.beat<<min(failures, 16))
-			failures++
-		} else {
+		if failures++; err == nil {
 			failures = 0
 		}
-		if !clock.Sleep(ctx, pace.beat) || o.dropIfUseless(l) || !l.renew.Wait(ctx, wait-pace.beat) {
+		if o.dropIfUseless(l) || !o.awaitRenewal(ctx, l, failures) {
 			return
 		}
 	}
+}
+
+// awaitRenewal waits for a beat that all relays share, so that an idle one seldom wakes.
+// Renewals come just after the parcels of that beat, and a parcel or share stands in for every other one.
+func (o *owner) awaitRenewal(ctx context.Context, l *link, failures int) bool {
+	pace := paceOf(o.env)
+	earliest, wait := time.Now().Add(pace.step), clock.UntilPhase(pace.renewal(), beat)
+	if failures > 0 {
+		wait = min(wait, pace.step<<min(failures-1, 16))
+	}
+	select {
+	case <-l.renew:
+	case <-ctx.Done():
+	case <-time.After(wait):
+		if failures == 0 && o.isJustRenewed(l) {
+			l.renew.Wait(ctx, clock.UntilPhase(pace.renewal(), beat))
+		}
+	}
+	return clock.Sleep(ctx, time.Until(earliest))
+}
+
+func (o *owner) isJustRenewed(l *link) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return time.Since(l.storedAt) < 2*beat && len(l.lacked) == 0
 }
 
 // dropIfUseless forgets a far custodian that holds nothing or has long been down.

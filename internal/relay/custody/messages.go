@@ -44,7 +44,9 @@ type StoreRequest struct {
 	Share Share
 	// Reseal marks a parcel that replaces others. Only those may use the second
 	// half of an owner's disk share, so a full share can always be compacted.
-	Reseal bool
+	Reseal bool `cbor:",omitempty"`
+	// OnBeat lets the relay wait a moment for other owners' parcels, and sync once for all.
+	OnBeat bool `cbor:",omitempty"`
 }
 
 // StoreReply says that the parcel and the share are synced.

@@ -170,7 +170,7 @@ func (o *owner) commit(ctx context.Context, l *load) error {
 		o.failed.Add(1)
 		return ErrFull
 	}
-	key := o.takeKey(ctx, false)
+	key := o.takeKey(ctx, false, false)
 	reached := o.place(ctx, key, l, false)
 	o.mu.Lock()
 	defer o.mu.Unlock()

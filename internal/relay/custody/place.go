@@ -13,6 +13,8 @@ const (
 	// hedgeAfter is how long a parcel that lacks copies waits for a silent
 	// custodian before it offers that slot to the next relay as well.
 	hedgeAfter = 300 * time.Millisecond
+	// A parcel that went without spare copies gets them when all are in doubt, and spareAfter later.
+	spareAfter = 30 * time.Millisecond
 	// All custodians are in doubt after so many usual delays.
 	delaysOfDoubt = 2
 	// A custodian is blamed for a wait of so many usual delays, or of one and longSilence.
@@ -60,6 +62,7 @@ type placement struct {
 	placed *placed
 	parcel parcel
 	reseal bool
+	onBeat bool
 	// useful is how many confirmations make it copied.
 	useful int
 	// shareFor is called with the owner's mutex.
@@ -69,6 +72,7 @@ type placement struct {
 	began     time.Time
 	answers   chan answer
 	tried     []string
+	offered   int       // The slots after these are spares that have not been needed.
 	open      [][]*link // Unanswered attempts.
 	confirmed []string  // By slot.
 }
@@ -91,12 +95,12 @@ func (o *owner) place(ctx context.Context, k *epochKey, l *load, reseal bool) ou
 	o.track(r)
 	l.sealedAs = r.name
 
-	p := &placement{owner: o, placed: &r.placed, parcel: sealed, reseal: reseal, useful: sizes.LyingCustodians() + 1}
+	p := &placement{owner: o, placed: &r.placed, parcel: sealed, reseal: reseal, onBeat: l.onBeat, useful: sizes.LyingCustodians() + 1}
 	p.shareFor = func(_ int, custodian string) Share { return k.dealt[custodian] }
 	p.begin(ctx, k.under)
 	written := make(chan struct{})
 	o.tasks.Go(func() {
-		o.shelf.put(label{name: p.parcel.name}, p.parcel.raw)
+		o.shelf.put(label{name: p.parcel.name}, p.parcel.raw, p.onBeat)
 		o.noteSync()
 		close(written)
 	})
@@ -122,8 +126,41 @@ func (p *placement) begin(ctx context.Context, d *directory.Directory) {
 	slots := len(p.placed.holders)
 	p.ring, p.began, p.answers = d.After(p.env.Self, directory.Relay), time.Now(), make(chan answer, slots+maxWalk)
 	p.tried, p.open, p.confirmed = make([]string, 0, slots), make([][]*link, slots), make([]string, slots)
-	for slot := range slots {
-		p.offer(ctx, slot)
+	// A client's parcel lives for seconds, and one that has waited for a beat can wait for its spares too.
+	for thrifty := p.onBeat && !p.reseal; p.offered < slots && (!thrifty || !p.hasAskedEnough()); p.offered++ {
+		p.offer(ctx, p.offered)
+	}
+}
+
+// hasAskedEnough counts on no custodian that has lately kept a parcel waiting.
+func (p *placement) hasAskedEnough() bool {
+	if len(p.tried) < p.placed.quorum.Total {
+		return false
+	}
+	prompt, since := make([]string, 0, maxSlots), time.Now().Add(-paceOf(p.env).epoch)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, open := range p.open {
+		if len(open) > 0 && open[0].laggedAt.Before(since) && !open[0].isDown() {
+			prompt = append(prompt, open[0].name)
+		}
+	}
+	return p.placed.quorum.IsMetBy(prompt)
+}
+
+func (p *placement) hasSpares() bool { return p.offered < len(p.open) }
+
+func (p *placement) offerSpares(ctx context.Context) {
+	for ; p.hasSpares(); p.offered++ {
+		p.offer(ctx, p.offered)
+	}
+}
+
+func (p *placement) noteLaggards() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, l := range slices.Concat(p.open...) {
+		l.laggedAt = time.Now()
 	}
 }
 
@@ -139,6 +176,10 @@ func (p *placement) await(ctx context.Context, written <-chan struct{}) outcome 
 func (p *placement) collect(ctx context.Context, written <-chan struct{}) outcome {
 	timer := time.NewTimer(hedgeAfter)
 	defer timer.Stop()
+	var sparesDue <-chan time.Time
+	if p.hasSpares() {
+		sparesDue = time.After(min(delaysOfDoubt*p.delays.usual()+spareAfter, hedgeAfter-spareAfter))
+	}
 	result, quorum := unwritten, p.placed.quorum
 	if written == nil {
 		result = onOwnDisk
@@ -157,6 +198,11 @@ func (p *placement) collect(ctx context.Context, written <-chan struct{}) outcom
 			written, result = nil, onOwnDisk
 		case a := <-p.answers:
 			p.note(ctx, a)
+		case <-sparesDue:
+			if !quorum.IsMetBy(confirmed) {
+				p.noteLaggards()
+				p.offerSpares(ctx)
+			}
 		case <-timer.C:
 			if p.timeLeft() <= 0 {
 				return result
@@ -193,6 +239,7 @@ func (p *placement) note(ctx context.Context, a answer) {
 		p.confirmed[a.slot] = cmp.Or(p.confirmed[a.slot], a.link.name)
 	} else if p.confirmed[a.slot] == "" && len(p.open[a.slot]) == 0 {
 		p.offer(ctx, a.slot)
+		p.offerSpares(ctx)
 	}
 }
 
@@ -230,8 +277,9 @@ func (p *placement) offer(ctx context.Context, slot int) {
 		return
 	}
 	p.open[slot] = append(p.open[slot], l)
+	onBeat := p.onBeat && time.Since(p.began) < linger
 	p.tasks.Go(func() {
-		request := StoreRequest{Parcel: p.parcel.raw, Share: share, Reseal: p.reseal}
+		request := StoreRequest{Parcel: p.parcel.raw, Share: share, Reseal: p.reseal, OnBeat: onBeat}
 		sent := time.Now()
 		reply, err := call(ctx, p.env, p.timeLeft(), Store, l.name, request)
 		if err == nil && !p.parcel.isBare() {
@@ -284,6 +332,7 @@ func (p *placement) stored(l *link, slot int, reply StoreReply, err error) {
 		return
 	}
 	p.markUp(l)
+	l.storedAt = time.Now()
 	if len(l.holds) < 2*maxParcels {
 		l.holds = append(l.holds, p.placed.name)
 	}

@@ -109,7 +109,7 @@ func (p *pursuit) gatherKeys(ctx context.Context, estate map[Name]item) {
 	if p.add(own); len(missing) == 0 {
 		return
 	}
-	again := time.Now().Add(paceOf(p.env).beat) // Each holder counts beats of its own.
+	again := time.Now().Add(paceOf(p.env).step) // Each holder counts steps of its own.
 	p.askForShares(ctx, p.holdersToAsk())
 	if p.rounds == 0 && len(missing) > 0 && clock.Sleep(ctx, time.Until(again)) {
 		p.askForShares(ctx, p.holdersToAsk())

@@ -1,9 +1,12 @@
 package custody
 
 import (
+	"context"
 	"encoding/binary"
 	"sync"
+	"time"
 
+	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/kv"
 )
 
@@ -15,9 +18,22 @@ import (
 type shelf struct {
 	store kv.Store
 
+	gathering sync.Mutex // Guards next. It comes before mu.
+	next      *write
+
 	mu      sync.Mutex
 	last    uint64
 	numbers map[label]uint64
+}
+
+// linger is about how far apart the parcels of one beat arrive.
+const linger = 10 * time.Millisecond
+
+// write is the values that share a sync.
+type write struct {
+	batch  kv.Batch
+	due    clock.Signal
+	synced chan struct{}
 }
 
 type label struct {
@@ -66,11 +82,31 @@ func (s *shelf) get(l label) []byte {
 	return value
 }
 
-// put returns once the value is synced.
-func (s *shelf) put(l label, value []byte) {
-	var batch kv.Batch
-	s.add(l, value, &batch)
-	s.store.WriteSync(&batch)
+// put returns once the value is synced. On a beat it waits a moment for others, unless one comes that cannot wait.
+func (s *shelf) put(l label, value []byte, onBeat bool) {
+	s.gathering.Lock()
+	w, isFirst := s.next, s.next == nil
+	if isFirst {
+		w = &write{due: clock.NewSignal(), synced: make(chan struct{})}
+		s.next = w
+	}
+	s.add(l, value, &w.batch)
+	s.gathering.Unlock()
+	if !isFirst {
+		if !onBeat {
+			w.due.Raise()
+		}
+		<-w.synced
+		return
+	}
+	if onBeat {
+		w.due.Wait(context.Background(), linger)
+	}
+	s.gathering.Lock()
+	s.next = nil
+	s.gathering.Unlock()
+	s.store.WriteSync(&w.batch)
+	close(w.synced)
 }
 
 // add replaces any value under that label.

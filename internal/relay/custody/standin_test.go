@@ -32,7 +32,7 @@ func (w *world) leaveOnStandIns() []string {
 // checkHeldThroughout fails if a custodian's disk lacks one of the first relay's heads at any moment of a time.
 func (w *world) checkHeldThroughout(span time.Duration, heads []head.Head, custodians []string) {
 	w.t.Helper()
-	for began := time.Now(); time.Since(began) < span; time.Sleep(paceOf(w.relay(first).env).beat / 2) {
+	for began := time.Now(); time.Since(began) < span; time.Sleep(paceOf(w.relay(first).env).step / 2) {
 		for _, name := range custodians {
 			var held []byte
 			for _, p := range parcelsOn(w.Disk(name), first) {

@@ -213,7 +213,7 @@ func (v *vault) serveStore(_ context.Context, from string, request StoreRequest)
 			return nil, errStalled
 		}
 		return a, err
-	}, p, request.Share, request.Reseal)
+	}, p, request)
 	return reply, err
 }
 
@@ -221,16 +221,16 @@ func (v *vault) serveStore(_ context.Context, from string, request StoreRequest)
 type opener func() (*account, error)
 
 // keep returns nil once a parcel and its share are synced.
-func (v *vault) keep(open opener, p parcel, share Share, reseal bool) error {
-	a, err := v.reserve(open, p, share, reseal)
+func (v *vault) keep(open opener, p parcel, how StoreRequest) error {
+	a, err := v.reserve(open, p, how.Share, how.Reseal)
 	if a == nil {
 		return err
 	}
-	v.shelf.put(label{p.name, a.name}, slices.Concat(share[:], p.raw))
+	v.shelf.put(label{p.name, a.name}, slices.Concat(how.Share[:], p.raw), how.OnBeat)
 
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	a.put(p, share, true)
+	a.put(p, how.Share, true)
 	return nil
 }
 
