@@ -71,6 +71,9 @@ type cargo struct {
 // load is the distinct heads that will go in one parcel. The zero value is empty.
 type load struct {
 	cargo
+	resting      resting
+	restingBytes [][]byte
+
 	ids   map[copyID]bool
 	size  int
 	since time.Time // When the oldest became pending. Zero for now.
@@ -78,29 +81,44 @@ type load struct {
 	onBeat bool
 
 	sealedAs Name
+	reached  outcome
 }
 
 // add reports false if there is no room for h.
-func (l *load) add(h head.Head) bool { return l.put(h, h.Bytes()) }
+func (l *load) add(h head.Head) bool {
+	return l.put(unplaced{head: h, raw: h.Bytes(), id: copyOf(h.Bytes())})
+}
 
-// put is add for a head that is dormant if h is zero.
-func (l *load) put(h head.Head, raw []byte) bool {
-	id := copyOf(raw)
-	if l.ids[id] {
+// unplaced is a head that needs a parcel. A dormant or resting one has only its bytes.
+type unplaced struct {
+	head    head.Head
+	raw     []byte
+	id      copyID
+	resting restingHead // Zero unless it rests.
+}
+
+func (l *load) hasRoomFor(size int) bool { return serialSize+l.size+size <= maxContents }
+
+func (l *load) put(h unplaced) bool {
+	if l.ids[h.id] {
 		return true
 	}
-	if serialSize+l.size+entrySize(raw) > maxContents {
+	if !l.hasRoomFor(entrySize(h.raw)) {
 		return false
 	}
 	if l.ids == nil {
 		l.ids = map[copyID]bool{}
 	}
-	if l.ids[id] = true; h.IsZero() {
-		l.dormant = append(l.dormant, raw)
-	} else {
-		l.heads = append(l.heads, h)
+	switch l.ids[h.id] = true; {
+	case h.resting.size > 0:
+		l.resting.add(h.resting, h.raw)
+		l.restingBytes = append(l.restingBytes, h.raw)
+	case h.head.IsZero():
+		l.dormant = append(l.dormant, h.raw)
+	default:
+		l.heads = append(l.heads, h.head)
 	}
-	l.size += entrySize(raw)
+	l.size += entrySize(h.raw)
 	return true
 }
 
@@ -121,6 +139,9 @@ func (c cargo) all(yield func(head.Head, []byte) bool) {
 func (l *load) encode(serial uint64) []byte {
 	contents := binary.BigEndian.AppendUint64(make([]byte, 0, padded(serialSize+l.size)), serial)
 	for _, raw := range l.all {
+		contents = append(appendLength(contents, len(raw)), raw...)
+	}
+	for _, raw := range l.restingBytes {
 		contents = append(appendLength(contents, len(raw)), raw...)
 	}
 	return contents[:cap(contents)]

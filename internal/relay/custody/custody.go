@@ -114,7 +114,7 @@ func (c *Custody) Admits(log head.LogID, urgent bool) bool {
 	}
 	c.owner.mu.Lock()
 	defer c.owner.mu.Unlock()
-	return c.owner.byLog[log] <= times*(limit-c.owner.bytes)
+	return c.owner.byLog[logSumOf(log)] <= times*(limit-c.owner.bytes)
 }
 
 // Epoch is how long a head that is safe may go on taking room. Under load it is less.

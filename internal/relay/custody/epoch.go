@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"sync"
@@ -28,7 +29,8 @@ const (
 func (o *owner) runEpochs(ctx context.Context) {
 	for onBeat := false; ; {
 		o.unread = slices.DeleteFunc(o.unread, o.reclaim)
-		if o.epoch(ctx, onBeat); !onBeat { // Else the next renewals free the old parcels.
+		needsRoom := o.size() > diskShare(o.env)/16
+		if o.epoch(ctx, onBeat); !onBeat || needsRoom { // Else the next renewals free the old parcels.
 			o.renewAll()
 		}
 		pace := paceOf(o.env)
@@ -46,18 +48,13 @@ func (o *owner) runEpochs(ctx context.Context) {
 func (o *owner) epoch(ctx context.Context, onBeat bool) {
 	candidates := o.survey()
 	d := o.env.Directory.Get() // No older than the one that any of their heads was verified under.
-	plan := o.plan(d, candidates)
+	sealer := &resealer{owner: o, onBeat: onBeat}
+	plan := o.plan(d, candidates, func(l *load) { sealer.send(ctx, l) })
+	sealer.placing.Wait()
 	outcomes := make([]outcome, len(plan.loads))
-	key := o.takeKey(ctx, true, onBeat)
-	plan.loads[0].onBeat = onBeat
-	var placing sync.WaitGroup
 	for i, l := range plan.loads {
-		if i > 0 && !clock.Sleep(ctx, resealPause) {
-			break
-		}
-		placing.Go(func() { outcomes[i] = o.place(ctx, key, l, true) })
+		outcomes[i] = l.reached
 	}
-	placing.Wait()
 
 	var batch kv.Batch
 	o.mu.Lock()
@@ -71,9 +68,40 @@ func (o *owner) epoch(ctx context.Context, onBeat bool) {
 		}
 	}
 	o.noteStandIns(plan, outcomes)
-	o.letGo(key)
+	o.letGo(sealer.key)
 	o.mu.Unlock()
 	o.env.Store.Write(&batch)
+}
+
+// resealer places an epoch's parcels as they fill, so that a long backlog is never in memory at once.
+type resealer struct {
+	*owner
+	onBeat  bool
+	key     *epochKey
+	placing sync.WaitGroup
+}
+
+func (s *resealer) send(ctx context.Context, l *load) {
+	if s.key != nil && !clock.Sleep(ctx, resealPause) {
+		return
+	}
+	l.onBeat = s.onBeat && s.key == nil
+	var spent *epochKey
+	if s.key == nil || time.Since(s.key.madeAt) >= paceOf(s.env).epoch {
+		spent, s.key = s.key, s.takeKey(ctx, true, l.onBeat)
+	}
+	key := s.key
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.letGo(spent)
+	key.uses++
+	s.placing.Go(func() {
+		l.reached = s.place(ctx, key, l, true)
+		l.ids, l.restingBytes = nil, nil
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.letGo(key)
+	})
 }
 
 // retire gives a parcel up. It needs o.mu.
@@ -166,14 +194,16 @@ func (o *owner) stands(p *placed) bool {
 type epochPlan struct {
 	loads    []*load
 	replaced []candidate
+	// send is given each load once it is complete.
+	send func(*load)
 }
 
 // plan gives each unsafe head one home: a parcel that stays, or a new one. A
 // head never relies on a parcel older than its last acknowledgement, whose
 // copies might have been lost before that without this relay knowing yet.
-func (o *owner) plan(d *directory.Directory, candidates []candidate) epochPlan {
+func (o *owner) plan(d *directory.Directory, candidates []candidate, send func(*load)) epochPlan {
 	const stays = -1
-	plan := epochPlan{loads: []*load{{}}}
+	plan := epochPlan{loads: []*load{{}}, send: send}
 	homes, dormantRoom := map[copyID]int{}, o.dormantRoom(d)
 	isNeeded := func(h head.Head, raw []byte) bool {
 		if !h.IsZero() {
@@ -186,40 +216,46 @@ func (o *owner) plan(d *directory.Directory, candidates []candidate) epochPlan {
 	for _, c := range candidates {
 		o.sort(c.record, d.Carried())
 		var homeless []unplaced
-		size := o.wake(c, d.Carried())
-		keep := size > 0
-		for h, raw := range c.all {
+		size := o.wake(c.record, d.Carried())
+		keep := size > 0 && c.staysFor(size)
+		hasHome := func(id copyID) bool {
 			pacer.Pace()
-			id := copyOf(raw)
-			if home, found := homes[id]; found && home != stays {
+			home, found := homes[id]
+			if found && home != stays {
 				c.moveTo(home)
-			} else if !found && (keep && !h.IsZero() || isNeeded(h, raw)) { // Once a parcel stays, all its heads do.
-				homeless = append(homeless, unplaced{h, raw, id})
+			}
+			return found
+		}
+		for h, raw := range c.all {
+			if id := copyOf(raw); !hasHome(id) && (keep && !h.IsZero() || isNeeded(h, raw)) { // Once a parcel stays, all its heads do.
+				homeless = append(homeless, unplaced{head: h, raw: raw, id: id})
 				size += entrySize(raw)
 				keep = c.staysFor(size)
 			}
 		}
-		for _, h := range homeless {
-			homes[h.id] = stays
-			if !keep {
-				homes[h.id] = plan.add(h, c.since)
-				c.moveTo(homes[h.id])
+		if keep {
+			for _, h := range homeless {
+				homes[h.id] = stays
+			}
+			if time.Since(c.since) >= paceOf(o.env).epoch && o.hasLongBacklog() {
+				o.rest(c.record)
+			}
+			continue
+		}
+		for h, raw := range o.readBack(c.record, c.resting.names) {
+			if id := copyOf(raw); !hasHome(id) {
+				homeless = append(homeless, unplaced{raw: bytes.Clone(raw), id: id, resting: h})
 			}
 		}
-		if keep {
-			o.rest(c.record)
-		} else {
-			plan.replaced = append(plan.replaced, c)
+		plan.keepTogether(homeless)
+		for _, h := range homeless {
+			homes[h.id] = plan.add(h, c.since)
+			c.moveTo(homes[h.id])
 		}
+		plan.replaced = append(plan.replaced, c)
 	}
+	send(plan.last())
 	return plan
-}
-
-// unplaced is a head that needs a home. A dormant one has only its bytes.
-type unplaced struct {
-	head head.Head
-	raw  []byte
-	id   copyID
 }
 
 // sort lets a record's heads sleep or wake as the directory has changed.
@@ -239,12 +275,31 @@ func (c *candidate) moveTo(load int) {
 	}
 }
 
+func (p *epochPlan) last() *load { return p.loads[len(p.loads)-1] }
+
+func (p *epochPlan) beginLoad() {
+	p.send(p.last())
+	p.loads = append(p.loads, &load{})
+}
+
+// keepTogether makes room for the heads of one old parcel. Were they parted, a
+// custodian with room for a single new parcel might never get to free an old one.
+func (p *epochPlan) keepTogether(heads []unplaced) {
+	size := 0
+	for _, h := range heads {
+		size += entrySize(h.raw)
+	}
+	if !p.last().hasRoomFor(size) {
+		p.beginLoad()
+	}
+}
+
 // add puts h in a new parcel, and returns which.
 func (p *epochPlan) add(h unplaced, since time.Time) int {
-	for !p.loads[len(p.loads)-1].put(h.head, h.raw) {
-		p.loads = append(p.loads, &load{})
+	for !p.last().put(h) {
+		p.beginLoad()
 	}
-	if l := p.loads[len(p.loads)-1]; l.since.IsZero() || since.Before(l.since) {
+	if l := p.last(); l.since.IsZero() || since.Before(l.since) {
 		l.since = since
 	}
 	return len(p.loads) - 1

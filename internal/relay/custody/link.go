@@ -34,12 +34,15 @@ type link struct {
 	lostAt     time.Time // When a report last lacked a copy that it had confirmed.
 	storedAt   time.Time // When it last confirmed a parcel or share.
 	laggedAt   time.Time // When it last made a parcel need its spares.
+	full       bool      // It has had no room since it was last told what to free.
 	needed     bool      // Its last report lacked a parcel that is short of copies.
 	openStores int
 	openBytes  int
 }
 
 func (l *link) isDown() bool { return !l.downSince.IsZero() }
+
+func (l *link) isPassedOver() bool { return l.isDown() || l.full }
 
 // markDown has the custodian's copies replaced. It needs o.mu.
 func (o *owner) markDown(l *link) {
@@ -53,10 +56,10 @@ func (o *owner) markDown(l *link) {
 
 // markUp needs o.mu.
 func (o *owner) markUp(l *link) {
-	if l.isDown() && o.short {
+	if l.isPassedOver() && o.short {
 		o.hurry(l)
 	}
-	l.downSince = time.Time{}
+	l.downSince, l.full = time.Time{}, false
 }
 
 // hurry brings the next epoch forward, which no custodian may do often. The other key holders

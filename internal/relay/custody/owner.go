@@ -47,13 +47,13 @@ type owner struct {
 	links     map[string]*link
 	records   map[Name]*record
 	keys      map[Name]*epochKey
-	current   *epochKey            // For the parcels of clients.
-	retired   recent               // Own parcels and keys that custodians may be told to free.
-	secured   recent               // Inherited parcels that their custodians may let go.
-	bytes     int64                // The size of all records.
-	byLog     map[head.LogID]int64 // The size of their heads.
-	fresh     tally                // What was sealed since the last epoch began.
-	short     bool                 // The last epoch could not make its copies.
+	current   *epochKey        // For the parcels of clients.
+	retired   recent           // Own parcels and keys that custodians may be told to free.
+	secured   recent           // Inherited parcels that their custodians may let go.
+	bytes     int64            // The size of all records.
+	byLog     map[logSum]int64 // The size of their heads.
+	fresh     tally            // What was sealed since the last epoch began.
+	short     bool             // The last epoch could not make its copies.
 
 	began, syncedAt, epochAt time.Time
 	hurriedAt                time.Time // When a mere key holder last brought an epoch forward.
@@ -107,7 +107,7 @@ func newOwner(env host.Env, shelf *shelf, hooks Hooks) *owner {
 	o := &owner{
 		env: env, shelf: shelf, hooks: hooks, groups: grouper{wake: clock.NewSignal()}, ready: make(chan struct{}),
 		epochDue: clock.NewSignal(), fetching: make(chan struct{}, 1), began: time.Now(), links: map[string]*link{}, records: map[Name]*record{},
-		keys: map[Name]*epochKey{}, byLog: map[head.LogID]int64{},
+		keys: map[Name]*epochKey{}, byLog: map[logSum]int64{},
 	}
 	o.placedUnder, o.detours = env.Directory.Get(), peer.NewShares(detoursPerSecond, detoursPerSecond)
 	Detour.Handle(env.Mux, o.serveDetour)
@@ -265,12 +265,18 @@ func (o *owner) adopt(p parcel, contents []byte, inherited bool) bool {
 	opened, complete := verifyContents(o.env.Directory.Get(), contents)
 	opened = o.mix(opened)
 	o.mu.Lock()
+	o.reload(r, opened)
+	o.mu.Unlock()
+	if complete && !inherited && o.hooks.Fate != nil && (r.size >= keepSize || o.hasLongBacklog()) {
+		o.shelf.keepReadable(label{name: p.name}, p.raw)
+		o.rest(r)
+	}
+	o.mu.Lock()
 	defer o.mu.Unlock()
 	if !complete {
 		o.untrack(r)
 		return false
 	}
-	o.reload(r, opened)
 	r.busy = false
 	o.epochDue.Raise()
 	return true
@@ -305,6 +311,9 @@ func (o *owner) track(r *record) bool {
 	}
 	o.bytes += int64(r.size)
 	o.count(r.heads, 1)
+	for log, bytes := range r.resting.byLog {
+		o.byLog[log] += bytes
+	}
 	return true
 }
 
@@ -329,7 +338,7 @@ func (o *owner) reload(r *record, c cargo) {
 // count needs o.mu.
 func (o *owner) count(heads []head.Head, sign int64) {
 	for _, h := range heads {
-		o.byLog[h.LogID()] += sign * int64(len(h.Bytes()))
+		o.byLog[logSumOf(h.LogID())] += sign * int64(len(h.Bytes()))
 	}
 }
 

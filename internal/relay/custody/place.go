@@ -3,6 +3,7 @@ package custody
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -89,7 +90,7 @@ func (o *owner) place(ctx context.Context, k *epochKey, l *load, reseal bool) ou
 	sizes, sealed := sizesOf(k.under), k.lock.seal(k.key, l.encode(k.under.Serial()))
 	r := &record{
 		placed: placed{name: sealed.name, holders: make([]holder, sizes.Custodians), quorum: k.parcelQuorum},
-		cargo:  l.cargo, size: len(sealed.raw),
+		cargo:  l.cargo, resting: l.resting, size: len(sealed.raw),
 		key: k, keyName: k.name, since: cmp.Or(l.since, time.Now()), resealed: reseal, busy: true,
 	}
 	o.track(r)
@@ -112,7 +113,9 @@ func (o *owner) place(ctx context.Context, k *epochKey, l *load, reseal bool) ou
 
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	r.busy, r.reached = false, result
+	if r.busy, r.reached = false, result; result == unwritten {
+		r.resting.names = nil // They cannot be read back, and their old parcels stay.
+	}
 	if result == durable {
 		r.owed, r.ackedAt = true, time.Now()
 		o.sealed.Add(1)
@@ -141,7 +144,7 @@ func (p *placement) hasAskedEnough() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, open := range p.open {
-		if len(open) > 0 && open[0].laggedAt.Before(since) && !open[0].isDown() {
+		if len(open) > 0 && open[0].laggedAt.Before(since) && !open[0].isPassedOver() {
 			prompt = append(prompt, open[0].name)
 		}
 	}
@@ -308,7 +311,7 @@ func (p *placement) nextCustodian(slot int) (*link, Share) {
 				continue
 			}
 			l := p.linkTo(node.Name)
-			if l.openStores >= maxOpenStores || l.openBytes >= maxOpenStoreBytes || l.isDown() && !even.down {
+			if l.openStores >= maxOpenStores || l.openBytes >= maxOpenStoreBytes || l.isPassedOver() && !even.down {
 				continue
 			}
 			p.tried = append(p.tried, l.name)
@@ -325,6 +328,11 @@ func (p *placement) stored(l *link, slot int, reply StoreReply, err error) {
 	defer p.mu.Unlock()
 	l.openStores--
 	l.openBytes -= len(p.parcel.raw)
+	if errors.Is(err, errNoRoom) { // The copies that it has still count.
+		l.full = true
+		p.hurry(l)
+		return
+	}
 	if err != nil {
 		if p.timeLeft() > 0 || p.isPlainSilence(slices.ContainsFunc(p.placed.holders, func(h holder) bool { return h.name != "" })) {
 			p.markDown(l)

@@ -1,8 +1,8 @@
 package custody
 
 import (
+	"iter"
 	"slices"
-	"time"
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/clock"
@@ -11,59 +11,66 @@ import (
 	"keelstone.example/treepollen/internal/shared/receipt"
 )
 
-// A long backlog must not fill the memory. So a head that the mix has, in a parcel that stays,
-// rests: its record keeps only its name, and reads it from the parcel if it is needed again.
+// A long backlog must not fill the memory. So a head that the mix has rests: its record keeps
+// only its name. Its bytes are read from the parcel if they must move, and verified if the mix needs them again.
 
-// resting is a record's heads that are not in its cargo. Only epochs change it.
+// resting is the heads of a parcel that are not in its cargo. Only epochs change it once the record is at rest.
 type resting struct {
 	names []restingHead
 	// byLog is what they count for in the owner's byLog.
-	byLog map[head.LogID]int64
+	byLog map[logSum]int64
 }
 
 type restingHead struct {
 	subject head.ID
-	// sum finds it in the parcel. A collision wakes another head too.
-	sum, size uint32
+	sum     uint64 // Finds it in the parcel.
+	size    uint32
+	log     logSum
 }
 
-func sumOf(raw []byte) uint32 { return uint32(copyOf(raw)[0]) }
+// logSum is short for a log's ID. Two logs with one sum would share their room.
+type logSum uint32
 
-// rest lets the heads of a parcel that stays rest, if custody has many.
-func (o *owner) rest(r *record) {
-	if o.hooks.Fate == nil || o.size() < int64(o.env.MemoryFor(host.Road)/8) || time.Since(r.since) < paceOf(o.env).epoch {
-		return
+func sumOf(raw []byte) uint64 { return copyOf(raw)[0] }
+
+func logSumOf(log head.LogID) logSum { return logSum(sumOf(log[:])) }
+
+func (r *resting) add(h restingHead, raw []byte) {
+	if r.byLog == nil {
+		r.byLog = map[logSum]int64{}
 	}
+	r.names = append(r.names, h)
+	r.byLog[h.log] += int64(len(raw))
+}
+
+// rest lets the heads of a parcel on this relay's shelf rest.
+func (o *owner) rest(r *record) {
 	var awake []head.Head
 	var pacer clock.Pacer
-	byLog := map[head.LogID]int64{}
 	for _, h := range r.heads {
 		pacer.Pace()
-		subject := receipt.SubjectOf(h)
-		if mixed, receipted := o.hooks.Fate(subject); !mixed && !receipted {
+		subject, raw := receipt.SubjectOf(h), h.Bytes()
+		if mixed, receipted := o.hooks.Fate(subject); mixed || receipted {
+			r.resting.add(restingHead{subject, sumOf(raw), uint32(entrySize(raw)), logSumOf(h.LogID())}, raw)
+		} else {
 			awake = append(awake, h)
-			continue
 		}
-		r.resting.names = append(r.resting.names, restingHead{subject, sumOf(h.Bytes()), uint32(entrySize(h.Bytes()))})
-		byLog[h.LogID()] += int64(len(h.Bytes()))
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	for log, bytes := range r.resting.byLog {
-		byLog[log] += bytes
-	}
-	r.heads, r.resting.byLog = awake, byLog
+	r.heads = awake
 }
 
-// wake forgets the resting heads that have receipts. It takes back into the cargo those that the mix has
-// let go, or all if they are too few for the parcel to stay. It returns the size of the rest.
-func (o *owner) wake(c candidate, logs *head.Logs) (size int) {
-	if len(c.resting.names) == 0 {
-		return 0
-	}
+func (o *owner) hasLongBacklog() bool {
+	return o.hooks.Fate != nil && o.size() >= int64(o.env.MemoryFor(host.Road)/8)
+}
+
+// wake forgets the resting heads that have receipts, and takes back into the
+// cargo those that the mix has let go. It returns the size of the rest.
+func (o *owner) wake(r *record, logs *head.Logs) (size int) {
 	var pacer clock.Pacer
-	woken := map[uint32]bool{}
-	c.resting.names = slices.DeleteFunc(c.resting.names, func(h restingHead) bool {
+	var dropped []restingHead
+	r.resting.names = slices.DeleteFunc(r.resting.names, func(h restingHead) bool {
 		pacer.Pace()
 		mixed, receipted := o.hooks.Fate(h.subject)
 		switch {
@@ -71,31 +78,42 @@ func (o *owner) wake(c candidate, logs *head.Logs) (size int) {
 		case mixed:
 			size += int(h.size)
 		default:
-			woken[h.sum] = true
+			dropped = append(dropped, h)
 		}
 		return receipted || !mixed
 	})
-	if !c.staysFor(size) {
-		for _, h := range c.resting.names {
-			woken[h.sum] = true
-		}
-		c.resting.names, size = nil, 0
+	if len(dropped) == 0 {
+		return size
 	}
-	if len(woken) > 0 {
-		o.readBack(c.record, woken, logs)
+	var woken cargo
+	for _, raw := range o.readBack(r, dropped) {
+		woken.dormant = append(woken.dormant, raw)
 	}
-	return size
-}
-
-// readBack reads a parcel that this process has synced. Like any other error of the disk, damage to it ends the process.
-func (o *owner) readBack(r *record, sums map[uint32]bool, logs *head.Logs) {
-	contents := must.Get(must.Get(parseParcel(o.shelf.get(label{name: r.name}))).openAsOwner(o.env.Key))
-	raws := slices.DeleteFunc(slices.Collect(entries(contents)), func(raw []byte) bool { return !sums[sumOf(raw)] })
-	woken := cargo{dormant: raws}.under(logs)
+	woken = woken.under(logs)
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for _, h := range woken.heads {
-		r.resting.byLog[h.LogID()] -= int64(len(h.Bytes()))
+		r.resting.byLog[logSumOf(h.LogID())] -= int64(len(h.Bytes()))
 	}
 	r.cargo = cargo{slices.Concat(r.heads, woken.heads), slices.Concat(r.dormant, woken.dormant)}
+	return size
+}
+
+// readBack gives the bytes of resting heads. Like any other error of the disk, damage to their parcel ends the process.
+func (o *owner) readBack(r *record, wanted []restingHead) iter.Seq2[restingHead, []byte] {
+	return func(yield func(restingHead, []byte) bool) {
+		if len(wanted) == 0 {
+			return
+		}
+		bySum := make(map[uint64]restingHead, len(wanted))
+		for _, h := range wanted {
+			bySum[h.sum] = h
+		}
+		p := must.Get(parseParcel(o.shelf.get(label{name: r.name})))
+		for raw := range entries(must.Get(p.openAsOwner(privateKeyFor(o.env, p.owner)))) {
+			if h, found := bySum[sumOf(raw)]; found && !yield(h, raw) {
+				return
+			}
+		}
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/shared/receipt"
 )
 
@@ -60,7 +61,7 @@ func TestRestingHeadsAreFreedByReceiptsAndMixedAgainIfTheMixLetsGo(t *testing.T)
 		time.Sleep(3 * epoch)
 		r.owner.mu.Lock()
 		defer r.owner.mu.Unlock()
-		if left := r.owner.byLog[heads[0].LogID()]; left != 0 || r.owner.bytes > manyHeads {
+		if left := r.owner.byLog[logSumOf(heads[0].LogID())]; left != 0 || r.owner.bytes > manyHeads {
 			t.Errorf("the log counts for %d bytes, of %d", left, r.owner.bytes)
 		}
 	})
@@ -84,5 +85,43 @@ func TestRestingHeadsOutliveTheirParcelsAndCustodians(t *testing.T) {
 		w.start(first)
 		time.Sleep(epoch)
 		w.checkPendingAt(open, first)
+	})
+}
+
+func TestALongBacklogIsNeverInMemoryAtOnce(t *testing.T) {
+	for name, fault := range map[string]func(*world){
+		"at a start":               func(w *world) { w.start(first) },
+		"on a new disk":            func(w *world) { w.wipe(first); w.start(first) },
+		"when its copies are lost": func(w *world) { w.wipe(w.ring(first)...); w.start(w.ring(first)...) },
+		"with too few custodians":  func(w *world) { w.wipe(w.ring(first)[1:]...) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			withRestingHeads(t, func(w *world, heads []head.Head, _ func([]head.Head, fate)) {
+				fault(w)
+				most := (w.relay(first).env.MemoryFor(host.Road)/8 + maxContents) / len(heads[0].Bytes())
+				for range 2 * epoch / resealPause {
+					if time.Sleep(resealPause); w.inMemory() > most {
+						w.t.Fatalf("%d of %d heads are in memory", w.inMemory(), len(heads))
+					}
+				}
+				w.wipe(first)
+				w.start(first)
+				time.Sleep(epoch)
+				w.checkPendingAt(heads, first)
+			})
+		})
+	}
+}
+
+func TestRestingHeadsOutlastADiskThatStalls(t *testing.T) {
+	withRestingHeads(t, func(w *world, heads []head.Head, _ func([]head.Head, fate)) {
+		w.configure = func(env *host.Env) { env.Store = slowDisk{env.Store, 2 * epoch} }
+		w.start(first)
+		time.Sleep(3 * epoch)
+		w.configure = nil
+		w.wipe(first)
+		w.start(first)
+		time.Sleep(2 * epoch)
+		w.checkPendingAt(heads, first)
 	})
 }

@@ -73,6 +73,15 @@ func (s *shelf) labels(own bool) (found []label) {
 	return found
 }
 
+// keepReadable adds a value that is durable elsewhere, unless it is there.
+func (s *shelf) keepReadable(l label, value []byte) {
+	if s.get(l) == nil {
+		var batch kv.Batch
+		s.add(l, value, &batch)
+		s.store.Write(&batch)
+	}
+}
+
 // get returns nil for a parcel that is not there.
 func (s *shelf) get(l label) []byte {
 	s.mu.Lock()

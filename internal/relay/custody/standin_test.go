@@ -2,7 +2,6 @@ package custody
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -10,7 +9,6 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/host/hosttest"
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/machine/must"
 )
@@ -93,7 +91,7 @@ func TestACustodianWithRoomForOneSetOfStandInsKeepsIt(t *testing.T) {
 		if !recovered {
 			w.t.Error("all relays are back, and no epoch has made its copies")
 		} else if w.relay(first).ShortOfCopies() {
-			knownbug.Allow(w.t, "C17", errors.New("beside a crowded custodian, the owner is short of copies again"))
+			w.t.Error("beside a crowded custodian, the owner is short of copies again")
 		}
 
 		w.start(custodians...) // Now with the usual budget.

@@ -20,7 +20,7 @@ import (
 const keyShare = 32
 
 var (
-	errNoRoom    = errors.New("custody: the owner's share of this disk is full")
+	errNoRoom    = peer.Code("custody: the owner's share of this disk is full")
 	errStalled   = errors.New("custody: the owner has lost its lease")
 	errDuplicate = errors.New("custody: the parcel is still being written")
 )
