@@ -30,6 +30,7 @@ type Budget struct {
 
 // New makes a Budget that keeps its tallies on disk.
 func New(disk kv.Store) *Budget {
+	disk.ExpectMisses(kv.Key(kv.SpaceBudget))
 	return &Budget{disk: disk, current: map[windowName]*window{}, tallies: map[hourOfLog]int{}}
 }
 

@@ -32,13 +32,13 @@ const (
 type task struct {
 	*runner.Job
 	bridge *mirror.Bridge
-	// begun, if not nil, is closed as the batch begins.
-	begun chan struct{}
+	// begun, if not nil, is called as the batch begins.
+	begun func()
 }
 
 func (t task) begin() {
 	if t.Release(); t.begun != nil {
-		close(t.begun)
+		t.begun()
 	}
 }
 

@@ -100,10 +100,7 @@ func (q *inquiries) run(ctx context.Context) {
 	for q.stirred.Wait(ctx, time.Hour) {
 		for _, job := range q.admit() {
 			job.Release()
-			running.Go(func() {
-				defer q.leave(job.Head.LogID())
-				q.inquire(ctx, job)
-			})
+			running.Go(func() { q.inquire(ctx, job) })
 		}
 	}
 }
@@ -133,10 +130,12 @@ func (q *inquiries) leave(log head.LogID) {
 func (q *inquiries) inquire(life context.Context, job *runner.Job) {
 	ctx, cancel := context.WithCancel(life)
 	defer cancel()
-	defer context.AfterFunc(q.log.begin(), cancel)()
+	over := q.log.begin()
+	defer context.AfterFunc(over, cancel)()
 	h := job.Head
 	if m := q.judge.Mirrors.Of(h.LogID()); m != nil {
-		step := next(standingOf(q.judge, h))
+		tip, _ := m.Tip()
+		step := next(standing{asked: judge.IsAsked(h.Log()), ahead: h.Size() > tip.Size()})
 		if step == awaitPoll {
 			m.Hurry()
 			step = q.awaitPoll(ctx, h)
@@ -149,14 +148,11 @@ func (q *inquiries) inquire(life context.Context, job *runner.Job) {
 		return
 	}
 	verdict, bridge := q.judge.Examine(h)
-	t := task{Job: job, bridge: bridge, begun: make(chan struct{})}
-	if q.ended(t, verdict); verdict == ledger.Unresolved {
-		<-ctx.Done()
+	t := task{Job: job, bridge: bridge, begun: func() { q.leave(h.LogID()) }}
+	if leave := t.begun; verdict == ledger.Unresolved {
+		t.begun = func() { context.AfterFunc(over, leave) }
 	}
-	select {
-	case <-t.begun:
-	case <-life.Done():
-	}
+	q.ended(t, verdict)
 }
 
 func (q *inquiries) awaitPoll(ctx context.Context, h head.Head) step {

@@ -63,9 +63,9 @@ func (m *Mirror) consult(ctx context.Context, tree head.Tree) (Bridge, error) {
 	if !m.view.Load().shows(tree.N) || tree.N < 0 {
 		return Bridge{}, errNotReached
 	}
-	if b, known := m.BridgeFrom(tree.N); known { // This reads the tiles above, so that the lock seldom waits for the disk.
-		return b, nil
-	}
+	at, _ := dividing(tree.N)
+	v := m.view.Load()
+	v.lacking(at, v.reader().node) // reads the tiles above, so that the lock seldom waits for the store
 	err = m.land(ctx, m.boardFor(ctx, log, tree), nil)
 	if b, known := m.BridgeFrom(tree.N); known {
 		return b, nil
@@ -153,9 +153,9 @@ func (m *Mirror) land(ctx context.Context, flights []*flight, took func(patch)) 
 	for _, f := range flights {
 		select {
 		case <-f.done:
-			if f.err == nil {
+			if f.patch.tiles != nil {
 				arrived = append(arrived, f.patch)
-			} else if err == nil || source.IsThrottled(err) { // a failure says more than a pause
+			} else if f.err != nil && (err == nil || source.IsThrottled(err)) { // a failure says more than a pause
 				err = f.err
 			}
 		case <-ctx.Done():
@@ -174,7 +174,7 @@ func (m *Mirror) land(ctx context.Context, flights []*flight, took func(patch)) 
 				delete(m.flights, f.at)
 			}
 		}
-		return true
+		return len(arrived) > 0
 	})
 	return err
 }
