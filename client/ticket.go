@@ -79,7 +79,12 @@ func (r *round) awaitsVerdict() bool {
 }
 
 func (r *round) collect(ctx context.Context, t ticket) {
-	status, data, _ := r.relays.request(ctx, t.relay, api.CollectPath, []byte(t.text))
+	// What is skipped follows from the relay's own words, and so tells it nothing.
+	target := api.CollectTarget(t.heads, func(place int) bool {
+		_, open := t.open[place]
+		return !open
+	})
+	status, data, _ := r.relays.request(ctx, t.relay, target, []byte(t.text))
 	var collection api.Collection
 	if status == http.StatusNotFound {
 		for _, at := range t.open {

@@ -71,7 +71,8 @@ export class Round {
       await this.#judge(outcome, { common: pollen, ...said });
       if (outcome.cause === "waiting") open.set(i, outcome);
     }
-    if (ticket) this.#tickets.push({ relay, ticket, outcomes, open });
+    const answered = answer.heads.map((said) => said.status !== "durable" || Boolean(said.proof));
+    if (ticket) this.#tickets.push({ relay, ticket, outcomes, open, answered });
     return true;
   }
 
@@ -122,9 +123,12 @@ export class Round {
     }
   }
 
-  async #collect({ relay, ticket, outcomes, open }) {
-    const answer = await this.#ask(relay, "/v1/collect", ticket);
+  // What is skipped follows from the relay's own words, and so tells it nothing.
+  async #collect({ relay, ticket, outcomes, open, answered }) {
+    const skip = answered.flatMap((yes, i) => (yes ? [i] : [])).join(",");
+    const answer = await this.#ask(relay, "/v1/collect" + (skip && `?skip=${skip}`), ticket);
     if (answer.status !== 404 && !oneEach(answer.heads, outcomes)) return;
+    for (const [i, said] of listOf(answer.heads).entries()) answered[i] ||= said?.state !== "waiting";
     for (const [i, outcome] of open) {
       const said = answer.status === 404 ? null : answer.heads[i];
       if (said?.state === "waiting") continue;

@@ -68,7 +68,7 @@ func findingOf(h head.Head, r receipt.Receipt, logs *head.Logs) finding {
 }
 
 // Collect implements intake.Backend.
-func (r *Relay) Collect(id string) ([]api.Collected, bool) {
+func (r *Relay) Collect(id string, skip ...int) ([]api.Collected, bool) {
 	t, slots := r.tickets.find(id)
 	if t == nil {
 		return nil, false
@@ -79,6 +79,10 @@ func (r *Relay) Collect(id string) ([]api.Collected, bool) {
 	}
 	var room extras
 	for i, s := range slots {
+		if slices.Contains(skip, i) {
+			heads[i].State = api.Skipped
+			continue
+		}
 		got := r.collected(s, pollen)
 		if extra := len(got.Evidence) + len(got.Common); extra == 0 || room.admits(s.log) {
 			heads[i], room.bytes = got, room.bytes+extra

@@ -28,8 +28,8 @@ type Backend interface {
 	// Admit blocks until the heads are durable, for a few seconds at most, and
 	// returns one result for each. With a ctx that has ended it still mixes them.
 	Admit(ctx context.Context, in HandIn) (results []api.Result, ticket string)
-	// Collect says what has become of a ticket's heads. It does not block.
-	Collect(ticket string) ([]api.Collected, bool)
+	// Collect says what has become of a ticket's heads, except those at the places to skip. It does not block.
+	Collect(ticket string, skip ...int) ([]api.Collected, bool)
 	// Backlog says, before an Admit, about how many heads still wait for their checks.
 	Backlog(heads int)
 	// Pollen returns the common heads: the same pointer until they change.

@@ -36,8 +36,6 @@ const (
 
 // An exchange is one request and its answer, apart from the HTTP server.
 type exchange struct {
-	allCosigners bool // the client wants the full pollen
-
 	client netip.Addr
 	from   source
 	// suspect is set once the connection has carried a bad head.

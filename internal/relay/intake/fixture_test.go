@@ -159,7 +159,10 @@ func (b *fakeBackend) Admit(ctx context.Context, in HandIn) (results []api.Resul
 	return results, ticket
 }
 
-func (b *fakeBackend) Collect(ticket string) ([]api.Collected, bool) {
+func (b *fakeBackend) Collect(ticket string, skip ...int) ([]api.Collected, bool) {
+	if len(skip) > 0 {
+		b.record(fmt.Sprint("Skip ", skip))
+	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	heads, ok := b.tickets[ticket]

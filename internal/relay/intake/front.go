@@ -152,7 +152,7 @@ func (f *front) route(request *fasthttp.RequestCtx, x *exchange) (read bool) {
 	case f.desk == nil:
 		f.serveOther(request, x)
 	case string(path) == api.CollectPath && request.IsPost():
-		f.compressBacklog(request, x, f.desk.collect(x))
+		f.compressBacklog(request, x, f.desk.collect(x, wishesOf(request)))
 	case isCT || string(path) == api.PollinatePath || string(path) == api.CollectPath:
 		x.failMethod("POST")
 	case string(path) != api.PollenPath:

@@ -56,8 +56,9 @@ func freeLongTarget(request *fasthttp.RequestCtx) {
 // wishes are a request's query.
 type wishes struct {
 	pollen       bool
-	allCosigners bool // the full pollen
-	brief        bool // nothing that the client has no use for
+	allCosigners bool   // the full pollen
+	brief        bool   // only the pollen that the client has a use for
+	skip         string // places in a ticket's hand-in
 }
 
 // wishesOf leaves none of the query's parts with the connection.
@@ -67,5 +68,6 @@ func wishesOf(request *fasthttp.RequestCtx) wishes {
 	query.ParseBytes(request.URI().QueryString())
 	return wishes{
 		pollen: string(query.Peek("pollen")) == "1", allCosigners: string(query.Peek("cosigners")) == "all", brief: string(query.Peek("brief")) == "1",
+		skip: string(query.Peek("skip")),
 	}
 }

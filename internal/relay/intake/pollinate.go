@@ -63,14 +63,17 @@ func (x *exchange) split() {
 }
 
 // collect answers a ticket, and returns the number of its heads.
-func (d *desk) collect(x *exchange) int {
+func (d *desk) collect(x *exchange, asked wishes) int {
 	var heads []api.Collected
 	var known bool
 	ticket := string(bytes.TrimSpace(x.body))
+	skip, err := api.ParseSkip(asked.skip)
 	switch {
+	case err != nil:
+		x.fail(http.StatusBadRequest, err.Error())
 	case ticket == "":
 		x.fail(http.StatusBadRequest, `the body must be the "ticket" of a hand-in's answer`)
-	case !d.collects.do(x.from, turnBytes, func() { heads, known = d.backend.Collect(ticket) }):
+	case !d.collects.do(x.from, turnBytes, func() { heads, known = d.backend.Collect(ticket, skip...) }):
 		x.failBusy()
 	case !known:
 		x.fail(http.StatusNotFound, "the ticket is unknown or forgotten; hand the heads in again")

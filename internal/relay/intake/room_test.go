@@ -69,7 +69,7 @@ func TestWaitingTicketsAndLongHeadsLeaveRoomForAHandIn(t *testing.T) {
 		send      func(*desk, *exchange)
 		body      []byte
 	}{
-		"tickets":    {2000, func(d *desk, x *exchange) { d.collect(x) }, []byte("none")},
+		"tickets":    {2000, func(d *desk, x *exchange) { d.collect(x, wishes{}) }, []byte("none")},
 		"long heads": {60, func(d *desk, x *exchange) { d.pollinate(ended, x, wishes{}) }, bytes.Repeat(long, turnHeads)},
 	} {
 		bubble.Test(t, func(t *testing.T) {

@@ -64,3 +64,23 @@ func TestLongAnswersAreCompressedForThoseWhoAsk(t *testing.T) {
 		}
 	}
 }
+
+func TestACollectNamesThePlacesToSkip(t *testing.T) {
+	r := startRelay(t)
+	r.post(api.CollectTarget(api.MaxHeads, func(place int) bool { return place%255 == 0 }), []byte("T")).want(t, 404)
+	r.wantCalls(t, "Skip [0 255]")
+	for _, list := range []string{"256", "-1", "1,", "first", strings.Repeat("1,", api.MaxHeads) + "1"} {
+		r.post(api.CollectPath+"?skip="+list, []byte("T")).want(t, 400)
+	}
+	r.wantCalls(t)
+}
+
+func FuzzSkip(f *testing.F) {
+	f.Add("0,2,255")
+	f.Fuzz(func(t *testing.T, list string) {
+		places, _ := api.ParseSkip(list)
+		if len(places) > api.MaxHeads || slices.ContainsFunc(places, func(place int) bool { return place < 0 || place >= api.MaxHeads }) {
+			t.Errorf("got %v", places)
+		}
+	})
+}

@@ -41,7 +41,7 @@ func (s *socket) Write(p []byte) (sent int, err error) {
 		var n int
 		n, err = s.fd.Send(p[sent:], false)
 		if sent += n; errors.Is(err, rawsocket.ErrWouldBlock) {
-			err = sockets.await(s.fd, unix.POLLOUT, s.deadline)
+			err = sockets.await(s.fd, unix.EPOLLOUT, s.deadline)
 		} else if sent == len(p) {
 			break
 		}
@@ -57,7 +57,7 @@ func (s *socket) Read(p []byte) (int, error) {
 			}
 		}
 		s.asked = false
-		if err := sockets.await(s.fd, unix.POLLIN, s.deadline); err != nil {
+		if err := sockets.await(s.fd, unix.EPOLLIN, s.deadline); err != nil {
 			return 0, err
 		}
 	}

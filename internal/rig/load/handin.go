@@ -136,7 +136,7 @@ func (c *Clients) send(a *attempt, h *handIn, wait time.Duration) error {
 			taken++
 		}
 	}
-	c.followTicket(*h, answer.Ticket, taken, proofs, followed)
+	c.followTicket(*h, answer.Ticket, taken, proofs, followed, a.withProofs())
 	return err
 }
 
@@ -157,6 +157,20 @@ func (a *attempt) read(h *handIn) (answer record.Answer, proofs int) {
 		return record.Answer{}, 0
 	}
 	return answer, proofs
+}
+
+// withProofs skims an answer for the places of the first 64 results that have a proof, as a set of bits.
+func (a *attempt) withProofs() (places uint64) {
+	place := uint64(1)
+	for rest := range a.after(`":`) {
+		switch before := a.body[:len(a.body)-len(rest)]; {
+		case bytes.HasSuffix(before, []byte(`,{"status":`)), bytes.HasSuffix(before, []byte(`,{"state":`)):
+			place <<= 1
+		case bytes.HasSuffix(before, []byte(`"proof":`)):
+			places |= place
+		}
+	}
+	return places
 }
 
 // after yields what follows each copy of field. It searches for the field's colon, which base64 lacks.

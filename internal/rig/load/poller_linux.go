@@ -1,83 +1,107 @@
 package load
 
 import (
+	"errors"
 	"os"
 	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/machine/rawsocket"
 )
 
-// The poller rests for pollRest, and for socketRest more for each socket that waits.
-// A measured latency is too long by up to that rest, and never too short.
 const (
-	pollRest   = time.Millisecond
-	socketRest = 2 * time.Microsecond
+	// pollRest is about the most by which a measured latency is too long. None is ever too short.
+	pollRest = time.Millisecond
+	// Deadlines are looked at once in so many polls.
+	pollsPerSweep = 10
 )
 
-// A poller looks at all waiting sockets now and then. With Go's own, each answer would wake a thread
+// A poller asks now and then which sockets are ready. With Go's own, each answer would wake a thread
 // of the driver, and on loopback the relay would pay for that, as it never does for a real client.
 type poller struct {
 	mu      sync.Mutex
-	added   []waiter
+	epoll   int
+	waiting map[int32]waiter
 	running bool
 }
 
 type waiter struct {
-	unix.PollFd
 	deadline time.Time
-	ended    chan error
+	woken    chan struct{}
 }
+
+func (w waiter) isLate(now time.Time) bool { return !w.deadline.IsZero() && now.After(w.deadline) }
 
 var sockets poller
 
-// await returns once the socket is ready or broken, or else at the deadline, if that is not zero.
-func (p *poller) await(fd rawsocket.FD, events int16, deadline time.Time) error {
-	w := waiter{unix.PollFd{Fd: int32(fd), Events: events}, deadline, make(chan error, 1)}
+// await returns once the socket may be ready or broken, or else at the deadline, if that is not zero.
+func (p *poller) await(fd rawsocket.FD, events uint32, deadline time.Time) error {
+	w := waiter{deadline, make(chan struct{})}
+	p.add(int32(fd), w)
+	event := unix.EpollEvent{Events: events | unix.EPOLLONESHOT, Fd: int32(fd)}
+	err := unix.EpollCtl(p.epoll, unix.EPOLL_CTL_ADD, int(fd), &event)
+	if errors.Is(err, unix.EEXIST) {
+		err = unix.EpollCtl(p.epoll, unix.EPOLL_CTL_MOD, int(fd), &event)
+	}
+	if err != nil {
+		p.wake(event)
+		return err
+	}
+	if <-w.woken; w.isLate(time.Now()) {
+		return os.ErrDeadlineExceeded
+	}
+	return nil
+}
+
+func (p *poller) add(fd int32, w waiter) {
 	p.mu.Lock()
-	if p.added = append(p.added, w); !p.running {
+	defer p.mu.Unlock()
+	if p.waiting == nil {
+		p.epoll, p.waiting = must.Get(unix.EpollCreate1(unix.EPOLL_CLOEXEC)), map[int32]waiter{}
+	}
+	if p.waiting[fd] = w; !p.running {
 		p.running = true
 		go p.run()
 	}
-	p.mu.Unlock()
-	return <-w.ended
 }
 
 func (p *poller) run() {
-	var waiting []waiter
-	var asked []unix.PollFd
-	for {
-		time.Sleep(pollRest + time.Duration(len(waiting))*socketRest)
-		if waiting = p.gather(waiting); len(waiting) == 0 {
-			return
-		}
-		asked = asked[:0]
-		for _, w := range waiting {
-			asked = append(asked, w.PollFd)
-		}
-		_, _ = unix.Poll(asked, 0) // After a signal none is ready, until the next look.
-		now, still := time.Now(), waiting[:0]
-		for i, w := range waiting {
-			switch {
-			case !w.deadline.IsZero() && now.After(w.deadline):
-				w.ended <- os.ErrDeadlineExceeded
-			case asked[i].Revents != 0:
-				w.ended <- nil
-			default:
-				still = append(still, w)
+	ready := make([]unix.EpollEvent, 1024)
+	for p.sweep() {
+		for range pollsPerSweep {
+			time.Sleep(pollRest)
+			if n, err := unix.EpollWait(p.epoll, ready, 0); err == nil {
+				p.wake(ready[:n]...)
 			}
 		}
-		waiting = still
 	}
 }
 
-// gather appends the new waiters. If there are none at all, the next one starts the poller again.
-func (p *poller) gather(waiting []waiter) []waiter {
+func (p *poller) wake(ready ...unix.EpollEvent) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	waiting, p.added = append(waiting, p.added...), p.added[:0]
-	p.running = len(waiting) > 0
-	return waiting
+	for _, event := range ready {
+		if w, waits := p.waiting[event.Fd]; waits {
+			delete(p.waiting, event.Fd)
+			close(w.woken)
+		}
+	}
+}
+
+// sweep ends the waits that are late, and reports whether any is left. If not, the next one starts the poller again.
+func (p *poller) sweep() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	now := time.Now()
+	for fd, w := range p.waiting {
+		if w.isLate(now) {
+			delete(p.waiting, fd)
+			close(w.woken)
+		}
+	}
+	p.running = len(p.waiting) > 0
+	return p.running
 }

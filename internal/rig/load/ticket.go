@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/internal/rig/record"
+	"keelstone.example/treepollen/internal/shared/api"
 )
 
 // CollectAt is how long after its answer a client collects, for as long as a head is waiting.
@@ -73,12 +74,13 @@ type ticket struct {
 	answered time.Time
 	round    int
 	fates    Fates
+	proven   uint64   // a bit for each head that has had its proof
 	followed []int    // the heads whose fate is recorded
 	states   []string // of all heads at the last collection, if any is followed and the relay answered
 }
 
-func (c *Clients) followTicket(h handIn, text string, taken, proofs int, followed []int) {
-	t := &ticket{handIn: h, clients: c, text: []byte(text), answered: time.Now(), fates: Fates{Taken: int64(taken)}, followed: followed}
+func (c *Clients) followTicket(h handIn, text string, taken, proofs int, followed []int, proven uint64) {
+	t := &ticket{handIn: h, clients: c, text: []byte(text), answered: time.Now(), fates: Fates{Taken: int64(taken)}, followed: followed, proven: proven}
 	if text == "" && proofs > 0 {
 		t.states = slices.Repeat([]string{"consistent"}, len(h.heads))
 	}
@@ -124,7 +126,9 @@ func (t *ticket) collect() (waiting bool) {
 	a := attempts.Get().(*attempt)
 	defer attempts.Put(a)
 	t.round, t.states = t.round+1, nil
-	a.request = appendRequest(a.request[:0], &t.handIn, collectPath, t.text)
+	// The record needs the last word on every head that it follows.
+	target := api.CollectTarget(len(t.heads), func(place int) bool { return t.proven>>place&1 == 1 && !t.audited && len(t.followed) == 0 })
+	a.request = appendRequest(a.request[:0], &t.handIn, target, t.text)
 	err := t.relay.collecting.do(a.request, t.fresh, usualPatience, &a.response)
 	if err == nil && a.status == http.StatusNotFound {
 		t.fates.Forgotten++
@@ -136,7 +140,8 @@ func (t *ticket) collect() (waiting bool) {
 	if len(t.followed) > 0 {
 		t.states = a.states()
 	}
-	t.fates.LetGo[t.round] = max(0, int64(a.count(`"state":"consistent"`))-t.fates.Released())
+	t.proven |= a.withProofs()
+	t.fates.LetGo[t.round] = max(0, int64(a.count(`"state":"consistent"`)+a.count(`"state":"skipped"`))-t.fates.Released())
 	t.fates.Held, t.fates.Conflicting = int64(a.count(`"state":"held"`)), int64(a.count(`"state":"conflicting"`))
 	waiting = int64(a.count(`"state":"waiting"`)) > int64(len(t.heads))-t.fates.Taken // a head that was not taken waits for ever
 	if last := !waiting || t.round == len(CollectAt); last && (t.audited || t.fates.Conflicting > 0) {

@@ -2,6 +2,9 @@ package api
 
 import (
 	"encoding/json"
+	"errors"
+	"strconv"
+	"strings"
 
 	"golang.org/x/mod/sumdb/tlog"
 )
@@ -64,7 +67,33 @@ type Result struct {
 const (
 	Waiting = "waiting" // nothing yet
 	Held    = "held"    // auditors have it, and cannot judge it yet
+	Skipped = "skipped" // the client did not ask
 )
+
+// CollectTarget is CollectPath for a client that wants nothing of the heads at some places of its hand-in.
+func CollectTarget(heads int, skips func(place int) bool) string {
+	target, separator := CollectPath, "?skip="
+	for place := range heads {
+		if skips(place) {
+			target, separator = target+separator+strconv.Itoa(place), ","
+		}
+	}
+	return target
+}
+
+// ParseSkip reads the places that CollectTarget lists.
+func ParseSkip(list string) (places []int, err error) {
+	if list == "" {
+		return nil, nil
+	}
+	for number := range strings.SplitSeq(list, ",") {
+		place, err := strconv.Atoi(number)
+		if places = append(places, place); err != nil || place < 0 || place >= MaxHeads || len(places) > MaxHeads {
+			return nil, errors.New("skip must list places in the hand-in, from 0 to 255, as in skip=0,2")
+		}
+	}
+	return places, nil
+}
 
 // Collection is a relay's answer to a ticket.
 type Collection struct {
