@@ -32,7 +32,17 @@ func headKey(key []byte) feed.Key { return feed.Key(key[spotSize:]) }
 type body struct {
 	_             struct{} `cbor:",toarray"`
 	Checkpoint    []byte
-	Stamp, Bridge cbor.RawMessage
+	Stamp, Bridge encoded
+}
+
+// encoded is a cbor.RawMessage that points into what it was read from. A record is parsed several times on its way to the disk.
+type encoded []byte
+
+func (e encoded) MarshalCBOR() ([]byte, error) { return cbor.RawMessage(e).MarshalCBOR() }
+
+func (e *encoded) UnmarshalCBOR(data []byte) error {
+	*e = data
+	return nil
 }
 
 type record struct {

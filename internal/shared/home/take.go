@@ -64,7 +64,8 @@ func (k *Keeper) check(l *layout, from string, offered replica.Record) (c checke
 	if c.Bridge = sent.Bridge; k.room.isLimited() {
 		c.Stamp = sent.Stamp
 	}
-	if c.isProven() {
+	// A relay makes no use of a bridge, and whoever takes it from there checks it.
+	if c.isProven() && (!k.room.isLimited() || !l.isAuditor(from)) {
 		if b, err := peer.Decode[mirror.Bridge](c.Bridge); err != nil || b.From != tree && b.To != tree || b.Check() != nil {
 			return c, entry.ErrWrongKey
 		}
