@@ -179,7 +179,7 @@ func (n *node) makeEnv(store kv.Store) (*peer.TLS, error) {
 		KeyIsNew:    n.folder.HasNewKeyMark() && key.Equal(n.folder.Key),
 		Directory:   n.live,
 		Store:       store,
-		Pages:       blobs.Folder(n.folder.Path(nodedir.AlmanacDir)),
+		Pages:       blobs.NewFolder(n.folder.Path(nodedir.AlmanacDir)),
 		Net:         network,
 		Mux:         new(peer.Mux),
 		Bans:        bans,

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -22,11 +23,18 @@ const (
 )
 
 // Folder keeps each blob in a file. It makes the folder when it first needs it.
-type Folder string
+type Folder struct {
+	dir string
+	// opened spares each read the walk along dir.
+	opened atomic.Pointer[os.File]
+}
+
+// NewFolder touches no disk.
+func NewFolder(dir string) *Folder { return &Folder{dir: dir} }
 
 // List implements Store. It deletes what a crash has left, so no Put may run meanwhile.
-func (f Folder) List() (map[string]int64, error) {
-	entries, err := os.ReadDir(string(f))
+func (f *Folder) List() (map[string]int64, error) {
+	entries, err := os.ReadDir(f.dir)
 	all := make(map[string]int64, len(entries))
 	for _, entry := range entries {
 		if strings.HasPrefix(entry.Name(), ".") {
@@ -39,15 +47,15 @@ func (f Folder) List() (map[string]int64, error) {
 }
 
 // Put implements Store.
-func (f Folder) Put(name string, data []byte) error {
-	err := os.Mkdir(string(f), 0o700)
+func (f *Folder) Put(name string, data []byte) error {
+	err := os.Mkdir(f.dir, 0o700)
 	if err == nil {
-		err = safefile.SyncDir(filepath.Dir(string(f)))
+		err = safefile.SyncDir(filepath.Dir(f.dir))
 	}
 	if err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	if usage, err := vfs.Default.GetDiskUsage(string(f)); err == nil && usage.AvailBytes < reserve {
+	if usage, err := vfs.Default.GetDiskUsage(f.dir); err == nil && usage.AvailBytes < reserve {
 		return errors.New("the disk is nearly full")
 	}
 	kv.Syncs.Add(2) // the file and the folder
@@ -55,9 +63,9 @@ func (f Folder) Put(name string, data []byte) error {
 }
 
 // Delete implements Store.
-func (f Folder) Delete(name string) error { return unlessMissing(os.Remove(f.path(name))) }
+func (f *Folder) Delete(name string) error { return unlessMissing(os.Remove(f.path(name))) }
 
-func (f Folder) path(name string) string { return string(f) + string(filepath.Separator) + name }
+func (f *Folder) path(name string) string { return f.dir + string(filepath.Separator) + name }
 
 func unlessMissing(err error) error {
 	if errors.Is(err, fs.ErrNotExist) {

@@ -3,19 +3,18 @@ package blobs
 import (
 	"io"
 	"os"
+	"runtime"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
 
 // ReadAt implements Store. It opens the file each time: a cache of open files would remember who was asked for.
-func (f Folder) ReadAt(name string, p []byte, offset int64) error {
+func (f *Folder) ReadAt(name string, p []byte, offset int64) error {
 	began := time.Now()
-	fd, err := unix.Open(f.path(name), unix.O_RDONLY|unix.O_CLOEXEC|unix.O_NOATIME, 0)
-	if err != nil { // Only its owner may read a file and leave no time on the disk.
-		if fd, err = unix.Open(f.path(name), unix.O_RDONLY|unix.O_CLOEXEC, 0); err != nil {
-			return err
-		}
+	fd, err := f.open(name)
+	if err != nil {
+		return err
 	}
 	defer unix.Close(fd)
 	n, err := unix.Pread(fd, p, offset)
@@ -29,6 +28,23 @@ func (f Folder) ReadAt(name string, p []byte, offset int64) error {
 	return err
 }
 
+func (f *Folder) open(name string) (int, error) {
+	dir := f.opened.Load()
+	if dir == nil {
+		var err error
+		if dir, err = os.Open(f.dir); err != nil {
+			return 0, err
+		}
+		f.opened.Store(dir)
+	}
+	defer runtime.KeepAlive(dir)
+	fd, err := unix.Openat(int(dir.Fd()), name, unix.O_RDONLY|unix.O_CLOEXEC|unix.O_NOATIME, 0)
+	if err != nil { // Only its owner may read a file and leave no time on the disk.
+		return unix.Openat(int(dir.Fd()), name, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	}
+	return fd, nil
+}
+
 // Go's own timers wait whole milliseconds from when the process falls idle, which would show the
 // fraction that the reads took. The kernel's do not.
 type timer struct {
@@ -39,7 +55,7 @@ type timer struct {
 var idleTimers = make(chan timer, 64)
 
 // Veil implements Store.
-func (Folder) Veil(reads int) (lift func()) {
+func (*Folder) Veil(reads int) (lift func()) {
 	var t timer
 	select {
 	case t = <-idleTimers:

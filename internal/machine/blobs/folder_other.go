@@ -5,7 +5,7 @@ package blobs
 import "os"
 
 // ReadAt implements Store.
-func (f Folder) ReadAt(name string, p []byte, offset int64) error {
+func (f *Folder) ReadAt(name string, p []byte, offset int64) error {
 	file, err := os.Open(f.path(name))
 	if err != nil {
 		return err
@@ -16,4 +16,4 @@ func (f Folder) ReadAt(name string, p []byte, offset int64) error {
 }
 
 // Veil implements Store.
-func (Folder) Veil(reads int) (lift func()) { return sleepingVeil(reads) }
+func (*Folder) Veil(reads int) (lift func()) { return sleepingVeil(reads) }

@@ -84,7 +84,10 @@ func (s schedule) newest(count int64) schedule {
 // bytes is about what the heads take: a signature each, and a hash for each doubling of the distance between them.
 func (s schedule) bytes() int64 {
 	distance := s.Config().Rate * s.Config().Interval.Seconds()
-	return s.count() * int64(float64(len(s.Head().Note))*0.75-20+32*math.Log2(1+distance))
+	for distance >= 2 && math.Mod(distance, 2) == 0 { // Such sizes cut no small subtree.
+		distance /= 2
+	}
+	return s.count() * int64(float64(len(s.Head().Note))*0.75-8+32*math.Log2(1+distance))
 }
 
 // Bind makes the pages that the folder lacks.

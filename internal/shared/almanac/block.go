@@ -19,7 +19,7 @@ import (
 //	count            1 byte
 //	for each head    the size, as a varint above the last; the signer, with 2 bytes of length, or none for
 //	                 the page's usual one; the signature, likewise
-//	row              the hashes of the largest subtrees of the page that no size cuts, left to right
+//	row              the hashes of those proofs, each once, in the order of walk
 //	CRC-32C
 //
 // A root is left out, since the hashes give it.
@@ -66,20 +66,30 @@ func lineOf(checkpoint, origin []byte, tree head.Tree) (line, bool) {
 	return l, err == nil && space > 0 && bytes.Equal(l.checkpoint(origin, tree.Hash), checkpoint)
 }
 
-// fold computes the hash of r from those of its row, and shows visit every subtree on the way.
-func fold(r Range, lines []line, row func(Range) head.Hash, visit func(Range, head.Hash)) (hash head.Hash) {
-	for len(lines) > 0 && lines[0].size <= r.Lo() {
-		lines = lines[1:]
+// walk appends the subtrees below r that are in the proof of any of the lines, whose sizes are in r.
+// It leaves out those that only one line cuts, since that line's hashes give them cheaply.
+func walk(ranges []Range, r Range, lines []line) []Range {
+	if !cuts(lines, r) {
+		return ranges
 	}
-	if len(lines) == 0 || lines[0].size >= r.Hi() {
-		hash = row(r)
-	} else {
-		left, right := r.Halves()
-		hash = tlog.NodeHash(fold(left, lines, row, visit), fold(right, lines, row, visit))
+	left, right := r.Halves()
+	split := 0
+	for split < len(lines) && lines[split].size <= left.Hi() {
+		split++
 	}
-	visit(r, hash)
-	return hash
+	lower, upper := lines[:split], lines[split:]
+	if cuts(upper, right) && !cutsAlone(lower, left) || split > 0 && lower[split-1].size == left.Hi() {
+		ranges = append(ranges, left)
+	}
+	if split > 0 && !cutsAlone(upper, right) {
+		ranges = append(ranges, right)
+	}
+	return walk(walk(ranges, left, lower), right, upper)
 }
+
+func cuts(lines []line, r Range) bool { return len(lines) > 0 && lines[0].size < r.Hi() }
+
+func cutsAlone(lines []line, r Range) bool { return len(lines) == 1 && cuts(lines, r) }
 
 func appendSized(b, field []byte) []byte {
 	return append(binary.BigEndian.AppendUint16(b, uint16(len(field))), field...)
@@ -94,11 +104,10 @@ func appendBlock(b []byte, r Range, usual []byte, lines []line, hashOf HashSourc
 		}
 		b, last = appendSized(appendSized(binary.AppendUvarint(b, uint64(l.size-last)), l.signer), l.signature), l.size
 	}
-	fold(r, lines, func(part Range) head.Hash {
+	for _, part := range walk(nil, r, lines) {
 		hash, known := hashOf(part)
 		b, whole = append(b, hash[:]...), whole && known
-		return hash
-	}, func(Range, head.Hash) {})
+	}
 	return appendChecksum(b, start), whole
 }
 
@@ -136,12 +145,28 @@ func (b block) has(size int64) bool {
 	return slices.ContainsFunc(b.lines, func(l line) bool { return l.size == size })
 }
 
-// unfold shows visit every subtree, and reports whether they add up to root.
-func (b block) unfold(root head.Hash, visit func(Range, head.Hash)) bool {
-	row, whole := cryptobyte.String(b.row), true
-	got := fold(b.Range, b.lines, func(Range) (hash head.Hash) {
-		whole = row.CopyBytes(hash[:]) && whole
-		return hash
-	}, visit)
-	return whole && row.Empty() && got == root
+// A row gives the range of each of a block's hashes.
+type row struct {
+	ranges []Range
+	hashes []byte
+}
+
+// readRow appends the ranges to buffer, and reports whether there is a hash for each.
+func (b block) readRow(buffer []Range) (row, bool) {
+	buffer = walk(buffer, b.Range, b.lines)
+	return row{buffer, b.row}, len(buffer)*tlog.HashSize == len(b.row)
+}
+
+func (w row) hashAt(i int) head.Hash { return head.Hash(w.hashes[i*tlog.HashSize:]) }
+
+// hashOf gives zeros for a range that is in no proof of the block.
+func (w row) hashOf(r Range) head.Hash {
+	if i := slices.Index(w.ranges, r); i >= 0 {
+		return w.hashAt(i)
+	}
+	if !slices.ContainsFunc(w.ranges, func(part Range) bool { return part.Level == r.Level-1 && part.Index>>1 == r.Index }) {
+		return head.Hash{}
+	}
+	left, right := r.Halves()
+	return tlog.NodeHash(w.hashOf(left), w.hashOf(right))
 }

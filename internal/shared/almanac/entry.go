@@ -1,6 +1,8 @@
 package almanac
 
 import (
+	"golang.org/x/mod/sumdb/tlog"
+
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/shared/mirror"
 )
@@ -25,6 +27,8 @@ type Entry struct {
 	Checkpoints [][]byte
 
 	contents *Contents
+	page     Range
+	above    HashSource
 	// peak is the hash of the tree's last peak, and siblings are those of its way up to the page's level.
 	peak     head.Hash
 	siblings []head.Hash
@@ -38,9 +42,14 @@ func (c *Contents) Read(label *Label, excerpt Excerpt, origin string, size int64
 			continue
 		}
 		if e == nil {
-			if e = c.entryIn(b, label.Hash, size); e == nil {
+			w, whole := b.readRow(make([]Range, 0, 128)) // on the stack
+			if !whole {
 				return nil
 			}
+			if e = entryIn(b.Range, w, c.HashOf, size); e == nil {
+				return nil
+			}
+			e.contents = c
 		}
 		for _, l := range b.lines {
 			if l.size == size && len(e.Checkpoints) < maxOfOneSize {
@@ -51,27 +60,39 @@ func (c *Contents) Read(label *Label, excerpt Excerpt, origin string, size int64
 	return e
 }
 
-func (c *Contents) entryIn(b block, root head.Hash, size int64) *Entry {
-	e, peak := &Entry{Tree: head.Tree{N: size}, contents: c, siblings: make([]head.Hash, b.Level)}, lastPeak(size)
-	sound := b.unfold(root, func(r Range, hash head.Hash) {
-		if r.Level < b.Level && r.Index^1 == (size-1)>>r.Level {
-			e.siblings[r.Level] = hash
-		} else if r == peak {
-			e.peak = hash
-		}
-	})
+// entryIn fails unless the size's hashes add up to the page's. above knows the ranges from the page's level on.
+func entryIn(page Range, w row, above HashSource, size int64) *Entry {
+	e, peak := &Entry{Tree: head.Tree{N: size}, page: page, above: above, siblings: make([]head.Hash, page.Level)}, lastPeak(size)
+	if peak.Level < page.Level {
+		e.peak = w.hashOf(peak)
+	}
+	hash := e.peak
+	for level := peak.Level; level < page.Level; level++ {
+		sibling := Range{Level: level, Index: (size-1)>>level ^ 1}
+		e.siblings[level] = w.hashOf(sibling)
+		hash = join(hash, sibling, e.siblings[level])
+	}
 	tree, known := HashSource(e.hashOf).treeAt(size)
-	if e.Tree = tree; !sound || !known {
+	if root, _ := above(page); !known || peak.Level < page.Level && hash != root {
 		return nil
 	}
+	e.Tree = tree
 	return e
+}
+
+// join gives the hash of a subtree and its sibling together.
+func join(hash head.Hash, sibling Range, siblingHash head.Hash) head.Hash {
+	if sibling.Index%2 == 0 {
+		return tlog.NodeHash(siblingHash, hash)
+	}
+	return tlog.NodeHash(hash, siblingHash)
 }
 
 // hashOf serves only the steps of the entry's own proofs.
 func (e *Entry) hashOf(r Range) (head.Hash, bool) {
 	switch {
 	case r.Level >= len(e.siblings):
-		return e.contents.HashOf(r)
+		return e.above(r)
 	case r.Hi() == e.Tree.N:
 		return e.peak, true
 	default:
@@ -79,12 +100,13 @@ func (e *Entry) hashOf(r Range) (head.Hash, bool) {
 	}
 }
 
-// Prove returns the verified proof to a tree of the mirror's branch.
+// Prove returns the verified proof to a tree of the mirror's branch. It need only check the part above the page.
 func (e *Entry) Prove(m *mirror.Mirror, to head.Tree) (head.Proof, bool) {
 	if to.N <= e.Tree.N {
 		return head.Proof{}, to == e.Tree
 	}
 	proof := make(head.Proof, 0, 32)
+	root, _ := e.above(e.page)
 	for r := range steps(e.Tree.N, to.N) {
 		hash, known := e.hashOf(r)
 		if !known || r.Hi() > to.N {
@@ -92,9 +114,14 @@ func (e *Entry) Prove(m *mirror.Mirror, to head.Tree) (head.Proof, bool) {
 				return nil, false
 			}
 		}
-		proof = append(proof, hash)
+		if proof = append(proof, hash); r.Level >= e.page.Level {
+			root = join(root, r, hash)
+		}
 	}
-	return proof, head.CheckConsistency(e.Tree, to, proof) == nil
+	if e.Tree.N == e.page.Hi() || to.N < e.page.Hi() { // The page is no step of this proof.
+		return proof, head.CheckConsistency(e.Tree, to, proof) == nil
+	}
+	return proof, root == to.Hash
 }
 
 // IsOn reports whether the entry is on the mirror's branch.

@@ -172,22 +172,32 @@ func (x *Index) cut(data []byte, first, end int) Excerpt {
 	return e
 }
 
-// Unbind returns a page's label and checkpoints, and adds its hashes to those given. It checks no signature.
+// Unbind returns a page's label and checkpoints, and adds its hashes to those given, if any. It checks no signature.
 func Unbind(page []byte, origin string, hashes Hashes) (label Label, checkpoints [][]byte, err error) {
-	keep := func(r Range, hash head.Hash) { hashes[r] = hash }
-	x, err := parseHeader(page, keep)
+	above := Hashes{}
+	x, err := parseHeader(page, func(r Range, hash head.Hash) { above[r] = hash })
 	if err != nil || x.Bytes() != int64(len(page)) {
 		return label, nil, ErrDamaged
 	}
-	label = Label{Range: x.Range, Hash: hashes[x.Range], Digest: sha256.Sum256(page), Bytes: x.Bytes()}
+	label = Label{Range: x.Range, Hash: above[x.Range], Digest: sha256.Sum256(page), Bytes: x.Bytes()}
 	for i, data := range x.cut(page[x.bounds[0]:], 0, len(x.firsts)).Blocks {
 		b, ok := parseBlock(data, x.Range, x.usual)
-		if !ok || len(b.lines) == 0 || b.lines[0].size != x.firsts[i] || !b.unfold(label.Hash, keep) {
+		if !ok || len(b.lines) == 0 || b.lines[0].size != x.firsts[i] {
 			return label, nil, ErrDamaged
 		}
+		w, whole := b.readRow(nil)
+		if !whole {
+			return label, nil, ErrDamaged
+		}
+		for at := 0; hashes != nil && at < len(w.ranges); at++ {
+			hashes[w.ranges[at]] = w.hashAt(at)
+		}
 		for _, l := range b.lines {
-			tree, _ := HashSource(hashes.Of).treeAt(l.size)
-			checkpoints = append(checkpoints, l.checkpoint([]byte(origin), tree.Hash))
+			e := entryIn(b.Range, w, above.Of, l.size)
+			if e == nil {
+				return label, nil, ErrDamaged
+			}
+			checkpoints = append(checkpoints, l.checkpoint([]byte(origin), e.Tree.Hash))
 		}
 	}
 	label.Heads = len(checkpoints)
@@ -196,7 +206,7 @@ func Unbind(page []byte, origin string, hashes Hashes) (label Label, checkpoints
 
 // Verify checks every head of a page, as a node must before it stores it.
 func Verify(page []byte, log *head.Log, logs *head.Logs) error {
-	_, checkpoints, err := Unbind(page, log.Origin, make(Hashes, len(page)/len(head.Hash{})))
+	_, checkpoints, err := Unbind(page, log.Origin, nil)
 	var pacer clock.Pacer
 	for _, checkpoint := range checkpoints {
 		pacer.Pace()
