@@ -67,6 +67,22 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} has an alert that it cannot deliver"}
 
+  - name: treepollen-canaries
+    rules:
+      - alert: RelayDropsHeads
+        expr: max by (relay) (treepollen_relay_drops) == 1
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.relay }} acknowledges heads that never come out"}
+      - alert: ForksWouldBeLate
+        expr: treepollen_exposure_seconds > 600
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} finds that a fork would take over ten minutes"}
+      - alert: ExposureUnknown
+        expr: sum by (instance) (treepollen_exposure_relays{state="unknown"}) > sum by (instance) (treepollen_exposure_relays) / 10
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} cannot tell whether heads get out at over a tenth of the relays"}
+
   - name: treepollen-relays
     rules:
       - alert: RelayHasNoCrowd

@@ -12,6 +12,7 @@ import (
 
 	"keelstone.example/treepollen/internal/auditor/editor"
 	"keelstone.example/treepollen/internal/auditor/judge"
+	"keelstone.example/treepollen/internal/auditor/lookout"
 	"keelstone.example/treepollen/internal/auditor/road"
 	"keelstone.example/treepollen/internal/auditor/statuspage"
 	"keelstone.example/treepollen/internal/auditor/witness"
@@ -35,6 +36,8 @@ const quietAfter = 10 * time.Minute
 type Auditor struct {
 	// Judge is what the auditor knows.
 	Judge *judge.Judge
+	// Lookout sends the canaries. It needs a way to relays' URLs, so Run leaves it to the caller.
+	Lookout *lookout.Lookout
 
 	env      host.Env
 	started  time.Time
@@ -57,10 +60,12 @@ func New(env host.Env) *Auditor {
 	homes.Founder, homes.Upgraded = j.Feed.IsFounder, j.Feed.Upgraded()
 	custody.AnswerProbes(env)
 	a := &Auditor{
-		Judge: j, env: env, started: clock.Now(), road: road.New(env, j), witness: witness.New(env, j), pledges: pledge.Hold(env),
+		Judge: j, env: env, started: clock.Now(), witness: witness.New(env, j), pledges: pledge.Hold(env),
 		folder: fold.New(env, directory.Auditor, j.Ledger), gatherer: round.NewGatherer(env),
 		editor: editor.New(env, j), archives: refiller.Archives, stranded: home.NewStranded(j.Homes, j.Feed),
 	}
+	a.Lookout = lookout.New(env, lookout.Hooks{Roll: a.roll, RoundWithin: a.gatherer.ClosedWithin})
+	a.road = road.New(env, j, a.Lookout.Arrived)
 	a.folder.Homes, homes.Copied = j, a.folder.Copied
 	a.road.OnProof(a.editor.Receipted)
 	j.ShowAsMetrics(a.Status)
@@ -100,13 +105,14 @@ func (a *Auditor) Status() api.Status {
 	// Settled heads never come up, so only the rounds show clients that bring no others.
 	status.Quiet = clock.Now().Sub(a.started) > quietAfter && clock.Now().Sub(status.LastFromClients) > quietAfter && !a.gatherer.ClosedWithin(quietAfter)
 	status.Nodes, status.Refill = a.roll(d), a.Judge.Homes.Refill()
+	status.Exposure = a.Lookout.Describe(status.Nodes)
 	return status
 }
 
 func (a *Auditor) roll(d *directory.Directory) (nodes []api.NodeStatus) {
 	for _, heard := range a.Judge.Feed.Roll() {
 		listed, _ := d.Node(heard.Name)
-		node := api.NodeStatus{Name: heard.Name, Role: string(listed.Role), Version: heard.Version, LastHeard: heard.LastHeard, Problem: heard.Problem}
+		node := api.NodeStatus{Name: heard.Name, Role: string(listed.Role), URL: listed.URL, Version: heard.Version, LastHeard: heard.LastHeard, Problem: heard.Problem}
 		if node.Silent(clock.Now()) {
 			node.Problem = api.Unheard
 		}
@@ -126,6 +132,6 @@ func (a *Auditor) Handler() http.Handler {
 	mux.HandleFunc("GET /v1/rate", ledger.WhenReady(a.Judge.CaughtUp, a.Judge.Query(true, a.rate)))
 	mux.HandleFunc("POST /v1/evidence", a.Judge.FewAtOnce(a.takeEvidence))
 	a.witness.Register(mux)
-	statuspage.Register(mux, a.env, a.Judge, a.Status)
+	statuspage.Register(mux, a.env, a.Judge, a.Status, a.Lookout.History)
 	return mux
 }

@@ -18,10 +18,12 @@ type climber struct {
 	stay *stay
 }
 
-// Admit implements intake.Backend. It carries out the course of each head.
-func (r *Relay) Admit(ctx context.Context, in intake.HandIn) (results []api.Result, ticketID string) {
-	r.public.Feed.NoteHandIn()
-	r.library.NoteHandIn()
+// admit carries out the course of each head.
+func (r *Relay) admit(ctx context.Context, in intake.HandIn) (results []api.Result, ticketID string) {
+	if in.Client.IsValid() { // A canary makes no relay busy.
+		r.public.Feed.NoteHandIn()
+		r.library.NoteHandIn()
+	}
 	ready := r.Ready()
 	if in.Pollen != nil {
 		r.public.prover.askers.Add(1)

@@ -81,8 +81,8 @@ func (p *public) fillTable(ctx context.Context) {
 	var unsettled []feed.Key
 	for ctx.Err() == nil {
 		d, table := p.directory.Get(), p.table.Load()
-		if !table.IsFor(d.Logs()) {
-			table, position, unsettled = intake.NewTable(d.Logs()), 0, nil
+		if !table.IsFor(d.Carried()) {
+			table, position, unsettled = intake.NewTable(d.Carried()), 0, nil
 			p.table.Store(table)
 		}
 		if end := p.Feed.End(); end > position {

@@ -36,14 +36,15 @@ const mendingTime = 5 * time.Minute
 
 // Relay is one relay. It is the intake.Backend of its client routes.
 type Relay struct {
-	env     host.Env
-	public  *public
-	library *library.Library
-	custody *custody.Custody
-	lodging *lodging
-	mix     *mix.Mix
-	pollen  *pollen.Gatherer
-	tickets *tickets
+	env      host.Env
+	public   *public
+	library  *library.Library
+	custody  *custody.Custody
+	lodging  *lodging
+	mix      *mix.Mix
+	pollen   *pollen.Gatherer
+	tickets  *tickets
+	canaries *canaries
 	// Admission goes by these three alone.
 	clients    *tally
 	load       func() mix.Load
@@ -65,12 +66,14 @@ func New(env host.Env) *Relay {
 	copies := home.NewKeeper(env)
 	r := &Relay{env: env, clients: newTally(), public: p, copies: copies, tickets: newTickets(env.MemoryFor(host.Tickets))}
 	r.library = library.New(env, p.Ledger)
+	r.canaries = newCanaries(env.Self, env.Directory)
+	isSafe := func(h head.Head) bool { return r.canaries.isSpent(h) || r.lodging.isSafe(h) }
 	r.lodging = newLodging(p, newParking(copies.Unresolved), env.MemoryFor(host.Connections))
 	r.pollen = pollen.New(env, pollen.Public{Common: p.common, Rival: p.rival, Rejoin: p.rejoin, Largest: p.largest, Forked: p.Forked, Proofs: p.prover.ahead})
-	r.custody = custody.New(env, custody.Hooks{Safe: r.lodging.isSafe, Adopt: r.adopt, Fate: r.fate, CaughtUp: p.Feed.Ready()})
+	r.custody = custody.New(env, custody.Hooks{Safe: isSafe, Adopt: r.adopt, Fate: r.fate, CaughtUp: p.Feed.Ready()})
 	r.lodging.custody = r.custody
 	r.mix = mix.New(env, r.custody.Room(), mix.Hooks{
-		Done:      func(h head.Head) bool { return isDone(h, p) },
+		Done:      func(h head.Head) bool { return r.canaries.isSpent(h) || isDone(h, p) },
 		Waits:     func(h head.Head) bool { return courseOf(h, p, unasked).wait },
 		Conflicts: r.Conflicts, Upstream: p.Feed.Upstream, Receipted: r.receipted,
 	})
@@ -150,6 +153,7 @@ func (r *Relay) Status() api.Status {
 			status.AddProblems(problem)
 		}
 	}
+	status.Exposure = r.canaries.exposure()
 	status.Refill = r.copies.Refill()
 	status.AddProblems(r.copies.Problem(), r.stranded.Problem())
 	return status
@@ -162,7 +166,7 @@ func (r *Relay) Settled(h head.Head) bool { return r.public.Settled(h) }
 func (r *Relay) Ready() bool { return r.ready.Load() }
 
 // Logs implements intake.Backend.
-func (r *Relay) Logs() *head.Logs { return r.env.Directory.Get().Logs() }
+func (r *Relay) Logs() *head.Logs { return r.env.Directory.Get().Carried() }
 
 // Table implements intake.Backend.
 func (r *Relay) Table() *intake.Table { return r.public.table.Load() }

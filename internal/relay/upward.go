@@ -24,6 +24,7 @@ func (r *Relay) entryOf(h head.Head, c *climber, t *ticket) mix.Entry {
 
 // receipted takes a receipt to custody's accounts and to the ticket, if any.
 func (r *Relay) receipted(e mix.Entry, got receipt.Receipt) {
+	r.canaries.receipted(e.Head)
 	r.lodging.noteReceipt(e.Head, got, e.Lodged)
 	if t := r.tickets.named(e.Ticket); t != nil {
 		r.tickets.note(t, e.Index, findingOf(e.Head, got, r.Logs()))

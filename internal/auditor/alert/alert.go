@@ -34,6 +34,7 @@ const (
 	Withholding Kind = "withholding"
 	Quiet       Kind = "quiet"
 	Stuck       Kind = "stuck"
+	Dropping    Kind = "dropping"
 	Problem     Kind = "problem"
 	Test        Kind = "test"
 )

@@ -92,6 +92,9 @@ func (w *Watcher) lookAtNode(status api.Status) {
 		warning := status.StuckWarning()
 		w.note(Stuck, api.LogStatus{}, calm, func(a *Alert) { a.Summary = warning.Title + " " + warning.Detail })
 	}
+	if status.Exposure.State == api.Dropping {
+		w.note(Dropping, api.LogStatus{}, calm, func(a *Alert) { a.Summary = "Canaries are acknowledged and dropped. " + status.Answer() })
+	}
 	for _, problem := range status.Problems() {
 		// Each cause has its own episode. What follows a colon is names, which come and go.
 		cause, _, _ := strings.Cut(problem, ":")

@@ -50,6 +50,9 @@ func (e *entrance) conflicts(h head.Head) bool {
 
 // arrived exposes a fork that this auditor's own mirror refutes, and does not wait for its home.
 func (e *entrance) arrived(h head.Head, conflicts bool) {
+	if _, isCanary := e.env.Directory.Get().CanarySender(h); isCanary {
+		return
+	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	log := h.LogID()
@@ -70,8 +73,11 @@ func (e *entrance) run(ctx context.Context) {
 }
 
 // route names a head's homes that are up, one for each draw, and then this auditor. Any auditor
-// can stand in, so that a fork gets out where no home can be reached.
+// can stand in, so that a fork gets out where no home can be reached. A canary's home is its sender.
 func (e *entrance) route(_ runner.Stage, h head.Head, draws int) string {
+	if sender, isCanary := e.env.Directory.Get().CanarySender(h); isCanary && e.judge.Homes.Up(sender) {
+		return e.homes.draw([]string{sender, e.env.Self}, draws)
+	}
 	homes := append(home.Of(e.env.Directory.Get(), home.SpotOf(h.LogID(), h.Size()), home.Copies, e.judge.Homes.Up), e.env.Self)
 	return e.homes.draw(homes, draws)
 }

@@ -13,6 +13,7 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/auditor/judge"
 	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/shared/canary"
 	"keelstone.example/treepollen/internal/shared/flow/runner"
 )
 
@@ -23,15 +24,17 @@ const memory = 256 << 20
 type Road struct {
 	entry  *entrance
 	desk   *desk
+	perch  *perch
 	runner *runner.Runner
 }
 
-// New answers relays and other auditors.
-func New(env host.Env, j *judge.Judge) *Road {
+// New answers relays and other auditors. It gives arrived each canary that ends its way here.
+func New(env host.Env, j *judge.Judge, arrived func(canary.Canary)) *Road {
 	e, d := newEntrance(env, j), newDesk(env, j)
 	d.proved = func(head.Head) {}
-	return &Road{entry: e, desk: d, runner: runner.New(env, runner.Options{
-		Memory: memory, Allow: e.allow, Route: e.route, Ended: e.homes.ended, Conflicts: e.conflicts, Arrived: e.arrived, Judge: d.take,
+	p := &perch{env: env, arrived: arrived, others: d.take, landed: newGathering[*runner.Job](1)}
+	return &Road{entry: e, desk: d, perch: p, runner: runner.New(env, runner.Options{
+		Memory: memory, Allow: e.allow, Route: e.route, Ended: e.homes.ended, Conflicts: e.conflicts, Arrived: e.arrived, Judge: p.take,
 	})}
 }
 
@@ -44,6 +47,7 @@ func (r *Road) Run(ctx context.Context) {
 	defer running.Wait()
 	running.Go(func() { r.entry.run(ctx) })
 	running.Go(func() { r.desk.run(ctx) })
+	running.Go(func() { r.perch.run(ctx) })
 	r.runner.Run(ctx)
 }
 

@@ -187,7 +187,7 @@ func TestThePageShowsOneStateWhileHeadsAreJudged(t *testing.T) {
 			statuspage.Register(mux, node.Env, node.Auditor.Judge, func() api.Status {
 				defer meanwhile()
 				return node.Auditor.Status()
-			})
+			}, node.Auditor.Lookout.History)
 			mux.ServeHTTP(answer, httptest.NewRequest(http.MethodGet, "/", nil))
 			page, want := answer.Body.String(), step == 0
 			if strings.Contains(page, "first held") != want || strings.Contains(page, "1 unresolved") != want || strings.Contains(page, "has a verdict") == want {

@@ -11,6 +11,7 @@ import (
 	"strconv"
 
 	"keelstone.example/treepollen/internal/auditor/judge"
+	"keelstone.example/treepollen/internal/auditor/lookout"
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/shared/api"
 	"keelstone.example/treepollen/internal/shared/feed"
@@ -22,17 +23,18 @@ import (
 var markup string
 
 type site struct {
-	env    host.Env
-	judge  *judge.Judge
-	status func() api.Status
-	page   *page.Page
+	env     host.Env
+	judge   *judge.Judge
+	status  func() api.Status
+	history func() []lookout.Minute
+	page    *page.Page
 	// turn keeps a flood of visitors to one core, and one page's memory.
 	turn chan struct{}
 }
 
 // Register adds the page at the root, and the files that it offers.
-func Register(mux *http.ServeMux, env host.Env, j *judge.Judge, status func() api.Status) {
-	p := &site{env: env, judge: j, status: status, page: page.New(markup, env.Log), turn: make(chan struct{}, 1)}
+func Register(mux *http.ServeMux, env host.Env, j *judge.Judge, status func() api.Status, history func() []lookout.Minute) {
+	p := &site{env: env, judge: j, status: status, history: history, page: page.New(markup, env.Log), turn: make(chan struct{}, 1)}
 	mux.HandleFunc("GET /{$}", p.servePage)
 	mux.HandleFunc("GET /v1/logs", page.LogsFile(env.Directory))
 	mux.HandleFunc("GET /v1/evidence/{key}", j.FewAtOnce(p.serveEvidence))
@@ -58,6 +60,7 @@ func (p *site) servePage(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	v.AllNodes, v.Query = r.FormValue("nodes") == "all", r.URL.Query().Encode()
+	v.fillTable(r.FormValue("logs") == "all")
 	v.Still, v.AfterOpen = v.Still || r.FormValue("still") != "", r.FormValue("unresolved")
 	p.page.Serve(w, v)
 }

@@ -16,6 +16,8 @@ import (
 const (
 	overviewItems = 2
 	pageItems     = 20
+	// Beyond overviewLogs, it lists only the logs with something to report.
+	overviewLogs = 20
 )
 
 // selection is what a request asks for. With no log it is the overview.
@@ -29,7 +31,12 @@ type view struct {
 	page.Summary
 	Cosigner string
 	// Rows has every log, or only the selected one.
-	Rows       []logView
+	Rows []logView
+	// Table has the rows that are listed, and leaves out CalmLogs.
+	Table      []logView
+	CalmLogs   int
+	Amiss      []nodeGroup
+	Chart      chart
 	Selected   bool
 	Unresolved int
 	Roll       []roleView
@@ -68,6 +75,11 @@ type openView struct {
 	Checkpoint string
 }
 
+// IsCalm reports whether there is nothing to say against the log.
+func (l logView) IsCalm() bool {
+	return l.Forks+l.Unresolved == 0 && !l.OverBudget && !l.Withholding && !l.Throttled && l.PollError == ""
+}
+
 // Load is the share of the head budget in use, from 0 to 100.
 func (l logView) Load() int { return min(100, (100*l.HeadsLastHour+l.HeadsPerHour-1)/l.HeadsPerHour) }
 
@@ -82,6 +94,7 @@ func (p *site) view(s selection) (v view, found bool) {
 	}
 	v = view{Summary: page.Summarize(status), Selected: s.log != "", Roll: []roleView{{Role: "relay"}, {Role: "auditor"}}}
 	v.Still = v.Selected && len(v.Forked) > 0 // It cannot get worse.
+	v.Amiss, v.Chart = amiss(v.Nodes, v.Now), chartOf(p.history(), v.Now)
 	if self, listed := d.Node(p.env.Self); listed {
 		v.Cosigner = head.CosignerKey(self.Name, self.Key)
 	}
@@ -105,6 +118,15 @@ func (p *site) view(s selection) (v view, found bool) {
 		}
 	}
 	return v, !v.Selected || len(v.Rows) > 0
+}
+
+func (v *view) fillTable(all bool) {
+	for i, row := range v.Rows {
+		if all || i < overviewLogs || !row.IsCalm() {
+			v.Table = append(v.Table, row)
+		}
+	}
+	v.CalmLogs = len(v.Rows) - len(v.Table)
 }
 
 func (p *site) logView(log *head.Log, status api.LogStatus, s selection) logView {

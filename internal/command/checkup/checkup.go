@@ -187,6 +187,20 @@ func (c *checkup) peerAddress(ctx context.Context, node directory.Node, outside 
 	}
 }
 
+// canaries goes by an auditor's word, since a relay that drops may say anything.
+func (c *checkup) canaries(auditor string, e api.Exposure) {
+	switch e.State {
+	case api.OnTime:
+		c.say(OK, "canaries", "%s finds that heads get out, in %v", auditor, e)
+	case api.Late:
+		c.say(Note, "canaries", "%s finds heads %v", auditor, e)
+	case api.Dropping:
+		c.say(Fail, "canaries", "%s finds that %s. Does its URL lead to the right node?", auditor, e.Detail)
+	case api.Unknown:
+		c.say(Note, "canaries", "%s does not know whether heads get out: %s", auditor, e.Detail)
+	}
+}
+
 func (c *checkup) auditors(ctx context.Context, d *directory.Directory, node directory.Node) {
 	others := slices.DeleteFunc(slices.Clone(d.After(node.Name, directory.Auditor)), func(n directory.Node) bool { return n.URL == "" })
 	for _, auditor := range others[:min(len(others), auditorsAsked)] {
@@ -202,6 +216,9 @@ func (c *checkup) auditors(ctx context.Context, d *directory.Directory, node dir
 			c.say(Fail, "auditors", "%s has no recent news of the node: can it connect out?", auditor.Name)
 		default:
 			c.say(OK, "auditors", "%s has recent news of the node", auditor.Name)
+		}
+		if at := slices.IndexFunc(status.Nodes, func(n api.NodeStatus) bool { return n.Name == node.Name }); at >= 0 {
+			c.canaries(auditor.Name, status.Nodes[at].Exposure)
 		}
 		return
 	}

@@ -16,7 +16,8 @@ func newCheckCommand() *cobra.Command {
 		Short: "Test a node from outside, and name what is wrong",
 		Long: `Check does what clients and peers do. It asks the node for its health and its
 directory, calls its peer address, tests what it makes of its front proxy, hands
-a head in to a relay, and asks auditors when they last heard the node.
+a head in to a relay, and asks auditors when they last heard the node and
+whether their canaries come out of it.
 
 Give the URL that clients use, and run it on another machine than the node's.
 It exits 0 only if nothing failed.`,

@@ -54,6 +54,11 @@ func printStatus(out io.Writer, status api.Status, now time.Time) {
 		state = "ready"
 	}
 	fmt.Fprintln(out, plaintext.Escape(fmt.Sprintf("%s (%s): %s, directory %d, version %s", status.Name, status.Role, state, status.Directory, status.Version)))
+	if e := status.Exposure; e.Detail != "" {
+		fmt.Fprintln(out, plaintext.Escape(status.Answer()+" The cause: "+e.Detail+"."))
+	} else if e.State != "" {
+		fmt.Fprintln(out, plaintext.Escape(status.Answer()))
+	}
 	for _, w := range status.Warnings(now) {
 		fmt.Fprintln(out, plaintext.Escape("WARNING: "+w.Title+" "+w.Detail))
 	}
@@ -104,6 +109,9 @@ func nodeState(node api.NodeStatus, now time.Time) string {
 	}
 	if node.Problem != "" {
 		return "PROBLEM: " + node.Problem
+	}
+	if node.Exposure.State != "" {
+		return "up; canaries: " + node.Exposure.String()
 	}
 	return "up"
 }

@@ -64,7 +64,7 @@ func (n *node) makeAuditor() role {
 		servePublic: func(ctx context.Context) error {
 			return serveHTTP(ctx, n.ports.public, n.ports.certificate.config(), newGuard(config.TrustedProxies), handler, n.log)
 		},
-		work:   stage{untilDone(a.Run), untilDone(alerts.Run)},
+		work:   stage{untilDone(a.Run), untilDone(alerts.Run), untilDone(func(ctx context.Context) { a.Lookout.Run(ctx, n.env.LogClient) })},
 		status: a.Status,
 	}
 }

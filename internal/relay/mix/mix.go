@@ -114,7 +114,7 @@ func (m *Mix) Add(heads []head.Head) {
 
 // isListed is false for a head whose key the keeper has removed. It must not be passed on, nor
 // stand for a copy that a listed key signed. Custody keeps it in case the key comes back.
-func (m *Mix) isListed(h head.Head) bool { return listed.In(m.env.Directory.Get().Logs(), h) }
+func (m *Mix) isListed(h head.Head) bool { return listed.In(m.env.Directory.Get().Carried(), h) }
 
 func (m *Mix) rules() round.Rules { return round.RulesOf(m.env.Directory.Get()) }
 

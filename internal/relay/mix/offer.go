@@ -36,7 +36,7 @@ func (m *Mix) next(urgent bool, hasRoom func(head.LogID) bool) (runner.Pending, 
 // open returns no head if its key has left the directory.
 func (m *Mix) open(checkpoint []byte) head.Head {
 	m.env.Spend(host.Verification)
-	h, _ := m.env.Directory.Get().Logs().Open(checkpoint)
+	h, _ := m.env.Directory.Get().Carried().Open(checkpoint)
 	return h
 }
 

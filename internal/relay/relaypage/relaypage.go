@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net/http"
 	"strings"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -24,6 +25,26 @@ type view struct {
 	page.Summary
 	Private bool
 	Figures []figure
+	Backlog backlog
+}
+
+type backlog struct {
+	Heads              int64
+	Oldest, SinceCrowd time.Duration
+}
+
+func backlogOf(figures []figure) (b backlog) {
+	for _, f := range figures {
+		switch f.Name {
+		case "treepollen_mix_backlog_heads", "treepollen_mix_spare_heads":
+			b.Heads += f.Value
+		case "treepollen_mix_seconds_without_receipt":
+			b.Oldest = time.Duration(f.Value) * time.Second
+		case "treepollen_mix_seconds_since_crowd":
+			b.SinceCrowd = time.Duration(f.Value) * time.Second
+		}
+	}
+	return b
 }
 
 type figure struct {
@@ -41,7 +62,8 @@ func Public(status func() api.Status, log *slog.Logger) http.HandlerFunc {
 func Private(status func() api.Status, metrics prometheus.Gatherer, log *slog.Logger) http.HandlerFunc {
 	p := page.New(markup, log)
 	return func(w http.ResponseWriter, _ *http.Request) {
-		p.Serve(w, view{Summary: page.Summarize(status()), Private: true, Figures: figures(metrics)})
+		found := figures(metrics)
+		p.Serve(w, view{Summary: page.Summarize(status()), Private: true, Figures: found, Backlog: backlogOf(found)})
 	}
 }
 

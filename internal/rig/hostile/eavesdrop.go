@@ -1,6 +1,7 @@
 package hostile
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"keelstone.example/treepollen/internal/relay/custody"
 	"keelstone.example/treepollen/internal/rig/frames"
 	"keelstone.example/treepollen/internal/rig/record"
+	"keelstone.example/treepollen/internal/shared/directory"
 	"keelstone.example/treepollen/internal/shared/entry"
 	"keelstone.example/treepollen/internal/shared/feed"
 	"keelstone.example/treepollen/internal/shared/flow/runner"
@@ -49,7 +51,10 @@ func (e *eavesdropper) overheard(via record.Via, from string, notes [][]byte) {
 		return
 	}
 	for _, note := range notes {
-		e.record.Overheard(e.env.Self, via, from, note)
+		// Auditors' canaries are no client's heads, and nothing in the rig forges under their origins.
+		if !bytes.HasPrefix(note, []byte(directory.CanaryOrigin(""))) {
+			e.record.Overheard(e.env.Self, via, from, note)
+		}
 	}
 }
 

@@ -14,6 +14,8 @@ type Status struct {
 	Version string `json:"version"`
 	// Problem says, for people, why the node cannot do its job.
 	Problem string `json:"problem,omitempty"`
+	// Exposure is what canaries show: at a relay of itself, and at an auditor of the worst relay that is known.
+	Exposure Exposure `json:"exposure,omitzero"`
 	// Refill is set while the node is getting the old heads of its shards.
 	Refill *Refill `json:"refill,omitempty"`
 	// Quiet is set while there is too little traffic to expose a fork in time: a
@@ -111,11 +113,14 @@ type PeerStatus struct {
 type NodeStatus struct {
 	Name string `json:"name"`
 	Role string `json:"role"`
+	URL  string `json:"url,omitempty"`
 	// Version is the node's own claim. It is empty, and LastHeard zero, if there is no news.
 	Version   string    `json:"version,omitempty"`
 	LastHeard time.Time `json:"last_heard,omitzero"`
 	// Problem says, for people, why the node cannot do its job or gets no heads out.
 	Problem string `json:"problem,omitempty"`
+	// Exposure is what auditors' canaries show of a relay.
+	Exposure Exposure `json:"exposure,omitzero"`
 }
 
 // An auditor's verdicts on a head.

@@ -68,6 +68,7 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 			gauge("nodes_heard", "Those of them that an auditor has heard lately.", int64(heard), prometheus.Labels{"role": role})
 		}
 	}
+	collectExposure(status, out)
 	gauge("quiet", "1 while there is too little traffic to expose a fork in time.", number[status.Quiet], nil)
 	gauge("steady_peers", "Peers whose feeds this node streams.", int64(len(status.Peers)), nil)
 	gauge("steady_peers_connected", "Those of them that answer.", connected, nil)

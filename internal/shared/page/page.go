@@ -33,7 +33,7 @@ type Page struct {
 	log      *slog.Logger
 }
 
-// New takes markup that defines the templates "content", "links" and "evidence link".
+// New takes markup that defines the templates "answer", "content", "links" and "evidence link".
 func New(markup string, log *slog.Logger) *Page {
 	return &Page{template.Must(template.New("page").Funcs(functions()).Parse(frame + markup)), log}
 }
@@ -75,6 +75,20 @@ func Summarize(status api.Status) Summary {
 		}
 	}
 	return s
+}
+
+// AnswerTone is the class of the page's first answer, which is never green beside an alarm.
+func (s Summary) AnswerTone() string {
+	switch state := s.Exposure.State; {
+	case state == api.Dropping:
+		return "bad"
+	case state == api.Late:
+		return "warn"
+	case state == api.OnTime && len(s.Alarming)+len(s.Suspect)+len(s.Notices)+len(s.Relays(api.Unknown)) == 0:
+		return "good"
+	default:
+		return "plain"
+	}
 }
 
 // Serve answers with the page of a view.

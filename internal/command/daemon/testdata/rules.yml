@@ -28,3 +28,33 @@ tests:
         exp_alerts:
           - exp_labels: {origin: forked, severity: critical}
             exp_annotations: {summary: forked has signed two histories}
+  - interval: 1m
+    input_series:
+      - {series: 'treepollen_relay_drops{instance="a"}', values: 0 0 0 stale}
+      - {series: 'treepollen_relay_drops{instance="a", relay="liar"}', values: _x3 1x3 stale}
+      - {series: 'treepollen_relay_drops{instance="b", relay="liar"}', values: _x3 1x3 stale}
+      - {series: 'treepollen_exposure_seconds{instance="a"}', values: 0+60x20}
+      - {series: 'treepollen_exposure_seconds{instance="b"}', values: NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN}
+      - {series: 'treepollen_exposure_relays{instance="a", state="unknown"}', values: 1x20}
+      - {series: 'treepollen_exposure_relays{instance="a", state="late"}', values: 19x20}
+      - {series: 'treepollen_exposure_relays{instance="b", state="unknown"}', values: 20x20}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: RelayDropsHeads}
+      - eval_time: 3m
+        alertname: RelayDropsHeads
+        exp_alerts:
+          - exp_labels: {relay: liar, severity: critical}
+            exp_annotations: {summary: liar acknowledges heads that never come out}
+      - {eval_time: 8m, alertname: RelayDropsHeads}
+      - {eval_time: 10m, alertname: ForksWouldBeLate}
+      - eval_time: 11m
+        alertname: ForksWouldBeLate
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: a finds that a fork would take over ten minutes}
+      - {eval_time: 14m, alertname: ExposureUnknown}
+      - eval_time: 16m
+        alertname: ExposureUnknown
+        exp_alerts:
+          - exp_labels: {instance: b, severity: warning}
+            exp_annotations: {summary: b cannot tell whether heads get out at over a tenth of the relays}

@@ -20,7 +20,7 @@ type opened struct {
 }
 
 func (o *opened) open(env host.Env, note []byte) (h head.Head, err error) {
-	logs, sum := env.Directory.Get().Logs(), sha256.Sum256(note)
+	logs, sum := env.Directory.Get().Carried(), sha256.Sum256(note)
 	o.mu.Lock()
 	if o.under != logs {
 		o.under, o.newer = logs, nil

@@ -210,6 +210,6 @@ func (s *source) check(result flow.Result) (r receipt.Receipt, valid bool) {
 		return r, true
 	}
 	// A hop leaves out a signer that has left the directory since the head was opened.
-	h, err := d.Logs().Open(f.head.Bytes())
+	h, err := d.Carried().Open(f.head.Bytes())
 	return r, err == nil && n.Subject(h) != n.Subject(f.head) && names(h)
 }

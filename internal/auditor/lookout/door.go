@@ -1,0 +1,77 @@
+package lookout
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"keelstone.example/treepollen/internal/shared/api"
+)
+
+const (
+	doorTimeout = 10 * time.Second
+	// maxAnswer has room for the pollen that comes with a ticket.
+	maxAnswer = 4 << 20
+)
+
+// A door is a relay as its clients reach it.
+type door struct {
+	client *http.Client
+	url    string
+}
+
+// post follows no redirect, so that a relay cannot send an auditor to an address that the keeper has not signed.
+func (d door) post(ctx context.Context, path string, body []byte, answer any) error {
+	ctx, cancel := context.WithTimeout(ctx, doorTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, strings.TrimSuffix(d.url, "/")+path, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	request.Header["Idempotency-Key"] = nil // Go may then repeat it, if the relay has just closed an idle connection.
+	client := *d.client
+	client.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+	response, err := client.Do(request)
+	if failed, ok := errors.AsType[*url.Error](err); ok {
+		return failed.Err
+	} else if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("HTTP status %d", response.StatusCode)
+	}
+	if body, err = io.ReadAll(io.LimitReader(response.Body, maxAnswer)); err == nil && json.Unmarshal(body, answer) != nil {
+		return errors.New("the answer is not a relay's")
+	}
+	return err
+}
+
+// handIn returns no error only if the relay acknowledges the canary.
+func (d door) handIn(ctx context.Context, canary []byte, wantsTicket bool) (ticket string, err error) {
+	path := api.PollinatePath
+	if wantsTicket {
+		path += "?pollen=1"
+	}
+	var answer struct {
+		Heads  [1]struct{ Status string }
+		Ticket string
+	}
+	if err = d.post(ctx, path, canary, &answer); err == nil && answer.Heads[0].Status != api.Durable {
+		err = errors.New("the answer is no acknowledgement")
+	}
+	return clip(answer.Ticket), err
+}
+
+func (d door) collect(ctx context.Context, ticket string) (state string, err error) {
+	var answer struct{ Heads [1]struct{ State string } }
+	err = d.post(ctx, api.CollectPath, []byte(ticket), &answer)
+	return answer.Heads[0].State, err
+}

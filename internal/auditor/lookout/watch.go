@@ -1,0 +1,175 @@
+package lookout
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"keelstone.example/treepollen/internal/shared/api"
+	"keelstone.example/treepollen/internal/shared/canary"
+)
+
+const (
+	// patience is how long after its round a canary is given up. It covers several offers that liars on the road swallow.
+	patience = 30 * time.Second
+	// A relay is blamed only when so many in a row were given up.
+	missesToBlame = 2
+	// Once enoughWaiting wait for a crowd, more would show nothing but that the door is open.
+	enoughWaiting = 3
+
+	noCrowd = "heads wait for a crowd"
+)
+
+// A flight is a canary that has not come out.
+type flight struct {
+	number      int64
+	wantsTicket bool
+	ticket      string
+	// The times are zero until it happened. freed is when its round was noticed.
+	sent, acknowledged, freed time.Time
+	givenUp                   bool
+}
+
+func (f *flight) isOwed() bool { return !f.acknowledged.IsZero() && !f.givenUp }
+
+// A watch is what an auditor knows of its canaries through one relay. It does no I/O.
+type watch struct {
+	relay string
+	// phase is the part of a pause after which the relay has its turn.
+	phase   float64
+	sending sync.Mutex
+
+	mu      sync.Mutex
+	flights []*flight // oldest first
+	number  int64
+	times   canary.Times
+	// lastOut is when the latest canary to come out was sent.
+	lastOut time.Time
+	// misses counts those given up since one came out, and verdict is what was made of them.
+	misses  int
+	verdict api.Exposure
+	refusal error
+	// forgot is when the relay first could not answer a ticket, since a canary came out.
+	forgot time.Time
+}
+
+// next begins a flight, if one is due. A ticket comes with all the pollen, so it is asked for only in doubt.
+func (w *watch) next(number int64, now time.Time, longestPause time.Duration) (flight, bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	waiting := 0
+	for _, f := range w.flights {
+		if f.isOwed() && f.freed.IsZero() {
+			waiting++
+		}
+	}
+	if waiting >= enoughWaiting && now.Sub(w.flights[len(w.flights)-1].sent) < longestPause {
+		return flight{}, false
+	}
+	if len(w.flights) == canary.Kept {
+		at := 0
+		if w.flights[0].isOwed() { // It shows how long the wait is.
+			at = 1
+		}
+		w.flights = slices.Delete(w.flights, at, at+1)
+	}
+	w.number = max(number, w.number+1)
+	f := &flight{number: w.number, sent: now, wantsTicket: w.misses > 0 || slices.ContainsFunc(w.flights, (*flight).isOwed)}
+	w.flights = append(w.flights, f)
+	return *f, true
+}
+
+// answered takes the door's answer. A relay that fails openly may have lost its canaries, and is owed a new start.
+func (w *watch) answered(number int64, ticket string, refusal error, now time.Time) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.refusal = refusal; refusal != nil {
+		w.misses, w.verdict, w.times, w.forgot = 0, api.Exposure{}, canary.Times{}, time.Time{}
+	}
+	for _, f := range w.flights {
+		if refusal != nil {
+			f.givenUp = true
+		} else if f.number == number {
+			f.acknowledged, f.ticket = now, ticket
+		}
+	}
+}
+
+// arrived reports whether the canary was on its way. A replay is not.
+func (w *watch) arrived(number int64, now time.Time, pause time.Duration) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	at := slices.IndexFunc(w.flights, func(f *flight) bool { return f.number == number })
+	if at < 0 {
+		return false
+	}
+	w.times.Note(w.flights[at].sent, now, pause)
+	w.lastOut, w.misses, w.verdict, w.forgot = w.flights[at].sent, 0, api.Exposure{}, time.Time{}
+	w.flights = slices.Delete(w.flights, at, at+1)
+	for _, overtaken := range w.flights[:at] {
+		overtaken.givenUp = true // It is still timed if it comes.
+	}
+	return true
+}
+
+// overdue gives up the canaries that are long past their round, and returns the last if there have been enough.
+func (w *watch) overdue(roundWithin func(time.Duration) bool, now time.Time) (last flight, found bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, f := range w.flights {
+		if f.isOwed() && f.freed.IsZero() && roundWithin(now.Sub(f.acknowledged)) {
+			f.freed = now
+		}
+		if f.isOwed() && !f.freed.IsZero() && now.Sub(f.freed) >= patience {
+			f.givenUp = true
+			w.misses++
+			last, found = *f, w.misses >= missesToBlame && f.wantsTicket
+		}
+	}
+	return last, found
+}
+
+// mayHaveRestarted is told of a ticket that got no answer. One restart explains all those before it, and no later one.
+func (w *watch) mayHaveRestarted(lost flight, now time.Time) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.forgot.IsZero() {
+		w.forgot = now
+	}
+	return lost.sent.Before(w.forgot)
+}
+
+// conclude blames the relay for an overdue canary, unless there is an excuse.
+func (w *watch) conclude(excuse string) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	switch {
+	case w.misses == 0: // One has come out meanwhile.
+	case excuse == "":
+		w.verdict = api.Exposure{State: api.Dropping, Detail: api.Drops}
+	default:
+		w.verdict = api.Exposure{State: api.Unknown, Detail: excuse}
+	}
+}
+
+func (w *watch) finding(lateAfter time.Duration) finding {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	found := finding{Exposure: w.verdict, made: time.Now(), lastOut: w.lastOut}
+	switch oldest := slices.IndexFunc(w.flights, (*flight).isOwed); {
+	case w.refusal != nil:
+		found.Exposure = api.Exposure{State: api.Unknown, Detail: "its URL takes no canary: " + w.refusal.Error()}
+	case w.verdict.State != "":
+	case w.misses > 0:
+		found.Exposure = api.Exposure{State: api.Unknown, Detail: "a canary is missing"}
+	case oldest < 0:
+		found.Exposure = w.times.Exposure(0, lateAfter)
+	default:
+		f := w.flights[oldest]
+		found.Exposure = w.times.Exposure(found.made.Sub(f.sent), lateAfter)
+		if f.freed.IsZero() && (found.AtLeast || found.State == api.Unknown) {
+			found.Detail = noCrowd
+		}
+	}
+	return found
+}

@@ -1,0 +1,142 @@
+package relay
+
+import (
+	"context"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/relay/intake"
+	"keelstone.example/treepollen/internal/shared/api"
+	"keelstone.example/treepollen/internal/shared/canary"
+	"keelstone.example/treepollen/internal/shared/directory"
+)
+
+// numberLife lets an auditor whose clock was set back be heard again.
+const numberLife = time.Hour
+
+// canaries has the latest few that each auditor has handed in here. Any other needs neither custody
+// nor a receipt, so they take bounded room however long there is no crowd.
+type canaries struct {
+	self      string
+	directory *directory.Live
+
+	mu        sync.Mutex
+	byAuditor map[string][]trip
+}
+
+// A trip is one canary's time at this relay.
+type trip struct {
+	number     int64
+	came, left time.Time
+}
+
+func newCanaries(self string, d *directory.Live) *canaries {
+	return &canaries{self: self, directory: d, byAuditor: map[string][]trip{}}
+}
+
+// Admit implements intake.Backend. A canary takes a head's course, but as nobody's, so it adds to no crowd.
+func (r *Relay) Admit(ctx context.Context, in intake.HandIn) (results []api.Result, ticketID string) {
+	if !slices.ContainsFunc(in.Heads, r.canaries.is) {
+		return r.admit(ctx, in)
+	}
+	if len(in.Heads) == 1 && r.canaries.take(in.Heads[0]) {
+		in.Client = netip.Addr{}
+		return r.admit(ctx, in)
+	}
+	all := in.Heads
+	in.Heads, results = make([]head.Head, len(all)), make([]api.Result, len(all))
+	for i, h := range all {
+		if !r.canaries.is(h) {
+			in.Heads[i] = h
+		}
+	}
+	if slices.ContainsFunc(in.Heads, func(h head.Head) bool { return !h.IsZero() }) {
+		results, ticketID = r.admit(ctx, in)
+	}
+	for i, h := range all {
+		if r.canaries.is(h) {
+			results[i] = api.Result{Status: api.Refused, Reason: api.UnknownKey, Detail: "a canary is taken once, alone, and at its own relay"}
+		}
+	}
+	return results, ticketID
+}
+
+func (cs *canaries) is(h head.Head) bool {
+	_, isCanary := cs.directory.Get().CanarySender(h)
+	return isCanary
+}
+
+// take refuses a replay.
+func (cs *canaries) take(h head.Head) bool {
+	c, _ := canary.Of(cs.directory.Get(), h)
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	trips := cs.byAuditor[c.Auditor]
+	if c.Relay != cs.self || slices.ContainsFunc(trips, func(t trip) bool { return t.number >= c.Number && time.Since(t.came) < numberLife }) {
+		return false
+	}
+	if len(trips) == canary.Kept {
+		trips = slices.Delete(trips, 0, 1)
+	}
+	cs.byAuditor[c.Auditor] = append(trips, trip{number: c.Number, came: time.Now()})
+	return true
+}
+
+// with calls use with the trip of h, or with nil if it has none. It does nothing unless h is a canary.
+func (cs *canaries) with(h head.Head, use func(*trip)) {
+	c, isCanary := canary.Of(cs.directory.Get(), h)
+	if !isCanary {
+		return
+	}
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	trips := cs.byAuditor[c.Auditor]
+	if i := slices.IndexFunc(trips, func(t trip) bool { return t.number == c.Number }); i >= 0 && c.Relay == cs.self {
+		use(&trips[i])
+	} else {
+		use(nil)
+	}
+}
+
+// isSpent reports whether h is a canary of an earlier run or of a dead relay, or has had many after it.
+func (cs *canaries) isSpent(h head.Head) (spent bool) {
+	cs.with(h, func(t *trip) { spent = t == nil })
+	return spent
+}
+
+func (cs *canaries) receipted(h head.Head) {
+	cs.with(h, func(t *trip) {
+		if t != nil && t.left.IsZero() {
+			t.left = time.Now()
+		}
+	})
+}
+
+// exposure is this relay's own view. It goes by canaries alone.
+func (cs *canaries) exposure() api.Exposure {
+	cs.mu.Lock()
+	var trips []trip
+	for _, of := range cs.byAuditor {
+		trips = append(trips, of...)
+	}
+	cs.mu.Unlock()
+	slices.SortFunc(trips, func(a, b trip) int { return b.came.Compare(a.came) })
+	d := cs.directory.Get()
+	if len(trips) == 0 || !trips[0].left.IsZero() && time.Since(trips[0].left) > canary.LateAfter(d)/2 {
+		return api.Exposure{State: api.Unknown, Detail: "no canary has come through this relay's URL lately"}
+	}
+	var times canary.Times
+	var waited time.Duration
+	for _, t := range slices.Backward(trips) {
+		if t.left.IsZero() {
+			waited = max(waited, time.Since(t.came))
+		} else {
+			waited = 0 // Those before it were turned away, or are about to follow.
+			times.Note(t.came, t.left, canary.Pause(d))
+		}
+	}
+	return times.Exposure(waited, canary.LateAfter(d))
+}
