@@ -17,9 +17,8 @@ const (
 	backupBeats = 3
 )
 
-func isUrgent(b Block, entries []Entry) bool {
-	return len(entries) == 0 || len(b.Missing) > 0 ||
-		slices.ContainsFunc(entries, func(e Entry) bool { return e.Key[0] != kindHead && e.Key[0] != kindPolled })
+func isUrgent(entries []Entry) bool {
+	return slices.ContainsFunc(entries, func(e Entry) bool { return e.Key[0] != kindHead && e.Key[0] != kindPolled })
 }
 
 func (f *Feed) usualBeat() time.Duration {
@@ -33,9 +32,9 @@ func (f *Feed) beat() time.Duration {
 	return f.usualBeat()
 }
 
-// beatFor is a relay's Want.Beat for an auditor. While auditors miss each other, any head may be one that they need.
+// beatFor is a relay's Want.Beat for an auditor. While living auditors miss each other, any head may be one that they need.
 func (f *Feed) beatFor(auditor string) time.Duration {
-	if !f.ready.isDone() || f.troubled() {
+	if !f.ready.isDone() || f.searching() {
 		return 0
 	}
 	beat, backup := f.beat(), backupBeats*f.usualBeat()

@@ -124,7 +124,7 @@ func (f *Feed) takeRun(ctx context.Context, from string, run []Block) (taken int
 			return 0, f.cutOff(from, errors.New("a block's signature is wrong"))
 		}
 		entries, malformed := b.entries()
-		urgent[i] = isUrgent(b, entries)
+		urgent[i] = isUrgent(entries)
 		delivery.Entries, err = append(delivery.Entries, entries...), errors.Join(err, malformed)
 	}
 	if len(delivery.Entries) > 0 {
@@ -140,8 +140,7 @@ func (f *Feed) takeRun(ctx context.Context, from string, run []Block) (taken int
 		_ = f.cutOff(author.Name, err)
 	}
 	for i, b := range run {
-		f.shelf.put(b, false, urgent[i])
-		f.noteReport(b)
+		f.shelf.put(b, false, f.noteReport(b) || urgent[i])
 	}
 	if !f.options.Auditor {
 		f.bustle.noteBlocks(run)

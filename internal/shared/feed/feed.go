@@ -111,9 +111,11 @@ type Feed struct {
 	// scanned is set once this life has had a snapshot, or needs none to begin with.
 	scanned    bool
 	lastCalled time.Time
-	unreached  string
-	missed     missedEdition
-	warned     time.Time
+	// troubleChanged is when a report last named other auditors than the one before.
+	troubleChanged time.Time
+	unreached      string
+	missed         missedEdition
+	warned         time.Time
 }
 
 // New opens the node's feed and serves it to peers.

@@ -38,6 +38,9 @@ type link struct {
 	tried   bool
 	// brought is when it last had blocks to give.
 	brought time.Time
+	// unheard is its Page.Unheard, as of rolled.
+	unheard []string
+	rolled  time.Time
 	// woken ends the rest of a lane's poll. quiet, which is the poll's own, means that its last page had no news.
 	woken [lanes]clock.Signal
 	quiet bool
@@ -160,7 +163,7 @@ func (f *Feed) poll(ctx context.Context, name string, lane Lane, l *link) error 
 			want.Base, want.Turn, want.Have, told = want.Turn, rand.Uint64()|1, have.since(told), have
 			want.Beat = f.beatFor(name)
 		}
-		if want.Roll = want.Own && lane == Main && time.Since(rolled) >= rollEvery-time.Duration(f.rests())*holdTime; want.Roll {
+		if want.Roll = (want.Own || f.troubled()) && lane == Main && time.Since(rolled) >= rollEvery-time.Duration(f.rests())*holdTime; want.Roll {
 			rolled = time.Now()
 		}
 		page, fresh, err := f.pull(ctx, name, want)
@@ -172,6 +175,9 @@ func (f *Feed) poll(ctx context.Context, name string, lane Lane, l *link) error 
 		l.Health, l.ready, l.level, l.tried = Health{Connected: true, LastHeard: clock.Now()}, page.Standing.Ready, level, true
 		if len(page.Blocks) > 0 {
 			l.brought = l.LastHeard
+		}
+		if want.Roll {
+			l.unheard, l.rolled = page.Unheard, time.Now()
 		}
 		serial := f.env.Directory.Get().Serial()
 		if l.outdated++; page.Serial >= serial {

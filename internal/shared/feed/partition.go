@@ -29,13 +29,18 @@ type report struct {
 
 func (r report) troubled() bool { return len(r.missing) > 0 && clock.Now().Sub(r.arrived) < reportLife }
 
-func (f *Feed) noteReport(b Block) {
+// noteReport says whether the block names other auditors than its author did before.
+func (f *Feed) noteReport(b Block) (changed bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	last := f.reports[b.Stream.Signer]
 	if b.Stream.Lane == Main && cmp.Or(cmp.Compare(b.Stream.Life, last.life), cmp.Compare(b.Number, last.number)) > 0 {
 		f.reports[b.Stream.Signer] = report{b.Stream.Life, b.Number, b.Missing, clock.Now()}
+		if changed = !slices.Equal(b.Missing, last.missing); changed {
+			f.troubleChanged = clock.Now()
+		}
 	}
+	return changed
 }
 
 // missing lists, in order, the auditors that this one cannot reach.

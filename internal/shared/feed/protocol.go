@@ -58,7 +58,7 @@ type Want struct {
 	Own        bool   `cbor:",omitzero"` // Only blocks that the node signed itself.
 	Wait       bool   `cbor:",omitzero"` // Wait a few seconds for a block.
 	Trade      bool   `cbor:",omitzero"` // Send Page.Have.
-	Roll       bool   `cbor:",omitzero"` // Send Page.Roll.
+	Roll       bool   `cbor:",omitzero"` // Send Page.Roll, or to a relay Page.Unheard.
 	// Beat, unless zero, lets blocks that have only heads wait for the next multiple of it on the clock.
 	Beat time.Duration `cbor:",omitzero"`
 	// Spell, unless zero, is the last Page.Spell. Another ends the wait.
@@ -81,8 +81,9 @@ type Page struct {
 	Evidence Digest   `cbor:",omitzero"`
 	Standing Standing `cbor:",omitzero"`
 	// Route has the relays through which the node reaches an auditor, itself first. It is empty if there is no way.
-	Route []string   `cbor:",omitzero"`
-	Roll  []Sighting `cbor:",omitzero"`
+	Route   []string   `cbor:",omitzero"`
+	Roll    []Sighting `cbor:",omitzero"`
+	Unheard []string   `cbor:",omitzero"`
 	// Spell names the last run of the node's own Unresolved blocks. SpellOver means that no more belong to it.
 	Spell     uint64 `cbor:",omitzero"`
 	SpellOver bool   `cbor:",omitzero"`

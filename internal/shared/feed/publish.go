@@ -67,8 +67,8 @@ func (f *Feed) sealBlocks(ctx context.Context, lane Lane) {
 				b.Stream, b.Number = f.newStream(lane, latest), 0
 			}
 			b.Signature = ed25519.Sign(f.env.Key, b.Message())
-			f.shelf.put(b, true, report || isUrgent(b, entries[:count]))
-			if f.noteReport(b); lane == Unresolved {
+			f.shelf.put(b, true, f.noteReport(b) || isUrgent(entries[:count]))
+			if lane == Unresolved {
 				f.spells.noteBlock()
 			}
 			last, lastAt, entries = b, time.Now(), entries[count:]

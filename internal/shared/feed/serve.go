@@ -119,6 +119,8 @@ func (f *Feed) servePull(ctx context.Context, from string, want Want) (page Page
 	}
 	if want.Roll && f.isAuditor(from) {
 		page.Roll = append(f.roll.firstHand(f.isAuditor), Sighting{Name: f.env.Self, Version: f.options.Version, Problem: f.roll.ownProblem()})
+	} else if want.Roll && f.options.Auditor {
+		page.Unheard, size = f.unheard(), size+keyCost*len(d.Relays())
 	}
 	return page, f.charge(ctx, from, size+len(page.Directory)+blockBytes(page.Blocks))
 }

@@ -129,7 +129,7 @@ func (s *settler) review(ctx context.Context) time.Duration {
 	if s.idleReviews = 0; full {
 		return retryPause
 	}
-	return minReviewPause
+	return clock.UntilBeat(minReviewPause)
 }
 
 // reviewSpare asks widely only now and then, in case the nearest neighbours lie.

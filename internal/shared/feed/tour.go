@@ -37,10 +37,11 @@ type contact struct {
 func (f *Feed) tour(ctx context.Context) {
 	var visits sync.WaitGroup
 	defer visits.Wait()
-	for step, next := 0, rand.N(1<<16); clock.AwaitBeat(ctx, time.Second); step++ {
+	for step, next, wasShort := 0, rand.N(1<<16), false; clock.AwaitBeat(ctx, time.Second); step++ {
 		auditors := f.inTouch()
 		// An auditor that cannot take a directory cannot pass it on either.
-		whole := len(auditors) > 0 && !f.troubled() && len(f.followed(func(l *link) bool { return l.Connected && l.outdated > 1 })) == 0
+		outdated := len(f.followed(func(l *link) bool { return l.Connected && l.outdated > 1 })) > 0
+		whole := len(auditors) > 0 && !f.troubled() && !outdated
 		f.mu.Lock()
 		maps.DeleteFunc(f.contacts, func(_ string, c *contact) bool { return whole || clock.Now().Sub(c.useful) > contactLife })
 		if step%parentSteps == 0 {
@@ -52,18 +53,33 @@ func (f *Feed) tour(ctx context.Context) {
 		if whole || f.options.Auditor && len(d.Auditors()) == 1 {
 			continue
 		}
-		if !f.options.Auditor && f.split() {
+		others := f.shortLap(auditors)
+		// What has ended a short lap is news to the auditors too.
+		if !f.options.Auditor && (f.split() || wasShort && others == nil) {
 			due = append(due, auditors...)
 		}
-		others := slices.Concat(d.After(f.env.Self, directory.Relay), d.After(f.env.Self, directory.Auditor))
-		for i := 0; i < len(others); i += int(lapTime / time.Second) {
+		if wasShort = others != nil && !outdated; !wasShort {
+			others = names(slices.Concat(d.After(f.env.Self, directory.Relay), d.After(f.env.Self, directory.Auditor)))
+		}
+		for range visitsAt(step, len(others), len(d.Relays())+len(d.Auditors())-1) {
 			next++
-			due = append(due, others[next%len(others)].Name)
+			due = append(due, others[next%len(others)])
 		}
 		for _, name := range due {
 			visits.Go(func() { f.visit(peer.Brief(ctx), name) })
 		}
 	}
+}
+
+// visitsAt is how many nodes of a lap a step visits. A short lap takes no longer than one of all others.
+func visitsAt(step, lap, others int) int {
+	ceilDiv := func(a, b int) int { return (a + b - 1) / b }
+	others = max(others, 1)
+	steps := others / ceilDiv(others, int(lapTime/time.Second))
+	if lap == 0 || lap < steps && step%min(steps/lap, shortLapSteps) != 0 {
+		return 0
+	}
+	return min(ceilDiv(lap, steps), ceilDiv(others, int(lapTime/time.Second)))
 }
 
 // compareWithAuditors gets from other auditors what their authors did not give: the last blocks of
