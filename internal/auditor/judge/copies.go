@@ -120,7 +120,9 @@ func (j *Judge) clear(ctx context.Context, heads []head.Head) {
 	var notices []feed.Entry
 	var keys []feed.Key
 	for i, kept := range j.Homes.Keep(ctx, proven) {
-		if key := entry.HeadKey(proven[i].Head); kept.Outcome == home.Deposited {
+		key := entry.HeadKey(proven[i].Head)
+		// No auditor drops a head that relays have, and its notice would keep all polling the Unresolved lane.
+		if record, _ := j.Feed.Get(key); kept.Outcome == home.Deposited && record.Marks&atRelays == 0 {
 			notices = append(notices, feed.Entry{Key: entry.As(entry.KindCleared, key), Time: clock.Now().Unix(), Body: peer.Encode(bestKnown(*proven[i].Bridge))})
 			keys = append(keys, key)
 		}

@@ -26,7 +26,7 @@ func withCheck(routes http.Handler, status func() api.Status) *http.ServeMux {
 
 // logHealth logs each of the node's warnings when it begins, and when it ends.
 func (n *node) logHealth(ctx context.Context, status func() api.Status) {
-	for before := map[string]bool{}; clock.Sleep(ctx, healthPause); {
+	for before := map[string]bool{}; clock.AwaitBeat(ctx, healthPause); {
 		now := map[string]bool{}
 		for _, w := range status().Warnings(clock.Now()) {
 			if now[w.Title] = true; !before[w.Title] {

@@ -6,6 +6,8 @@ import (
 	"os"
 	"syscall"
 	"time"
+
+	"keelstone.example/treepollen/internal/machine/clock"
 )
 
 const watchInterval = time.Second
@@ -15,16 +17,9 @@ const watchInterval = time.Second
 // that is not yet the node's, can end with no trace in the file, so take is then called at each
 // look. refused hears of each failure once.
 func watchFiles(ctx context.Context, take func() error, refused func(error), paths ...string) {
-	ticker := time.NewTicker(watchInterval)
-	defer ticker.Stop()
 	seen := make([]os.FileInfo, len(paths))
 	var failure syscall.Errno
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
+	for clock.AwaitBeat(ctx, watchInterval) {
 		differs := false
 		for i, path := range paths {
 			if info, err := os.Stat(path); err == nil && !unchanged(seen[i], info) {

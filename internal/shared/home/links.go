@@ -213,11 +213,15 @@ func (n *link) run(ctx context.Context) {
 			pause = longest
 		}
 		pause = min(2*pause, longest)
-		clock.Sleep(ctx, firstPause)
+		visited, wait := time.Now(), pause-rand.N(pause/8)
+		if pause > 2*probePause { // Greetings that are due in one second share a wake-up.
+			wait = pause - time.Second + clock.UntilPhase(time.Second, -pause)
+		}
 		select {
 		case <-called:
 			pause = firstPause
-		case <-time.After(pause - firstPause - rand.N(pause/8)):
+			clock.Sleep(ctx, firstPause-time.Since(visited))
+		case <-time.After(wait):
 		case <-ctx.Done():
 		}
 	}

@@ -25,6 +25,7 @@ const (
 	// longPoll is how long Follow waits for news. A longer silence would look like a dead peer.
 	longPoll = 5 * time.Second
 	// recheck is the least time between two looks for news on behalf of one call.
+	// A part of it follows each change, so that logs which were polled together share a reply.
 	recheck = 100 * time.Millisecond
 	// maxWants bounds the sizes that one FollowRequest names, and maxNewsBytes its reply.
 	maxWants     = 64
@@ -131,7 +132,7 @@ func (s *Set) serveFollow(ctx context.Context, from string, request FollowReques
 		request.Positions = slices.DeleteFunc(request.Positions, func(p Position) bool { return s.IsOffPledge(p.Log) })
 	}
 	for deadline := time.Now().Add(longPoll); ; {
-		changed := s.changes.next()
+		changed, looked := s.changes.next(), time.Now()
 		reply, useful, cost := s.news(request.Positions)
 		reply.Anchors = anchors
 		if err := s.followers.Wait(ctx, from, min(cost, shareBurst)); err != nil {
@@ -140,7 +141,7 @@ func (s *Set) serveFollow(ctx context.Context, from string, request FollowReques
 		if useful || !request.Wait || !time.Now().Before(deadline) {
 			return reply, nil
 		}
-		if !clock.Sleep(ctx, recheck) || !clock.SleepOrWake(ctx, time.Until(deadline), changed) {
+		if !clock.SleepOrWake(ctx, time.Until(deadline), changed) || !clock.Sleep(ctx, max(recheck-time.Since(looked), recheck/5)) {
 			return FollowReply{}, ctx.Err()
 		}
 	}

@@ -250,13 +250,15 @@ func (m *Mirror) announce(ctx context.Context) {
 		m.mu.Lock()
 		linger := m.hidden() && !m.shown.IsZero()
 		grown := m.branch.grown
+		changed := polled.IsZero() || m.hidden() || len(grown) > 0
 		m.branch.grown = nil
 		m.mu.Unlock()
 		if linger && !clock.Sleep(ctx, min(m.set.timing().Poll/20, maxLinger)) {
 			return
 		}
-		m.show()
-		m.set.changes.raise()
+		if m.show(); changed {
+			m.set.changes.raise()
+		}
 
 		if onGrow := m.set.options.OnGrow; onGrow != nil {
 			for _, sizes := range grown {
