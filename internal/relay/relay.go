@@ -75,7 +75,7 @@ func New(env host.Env) *Relay {
 	r.mix = mix.New(env, r.custody.Room(), mix.Hooks{
 		Done:      func(h head.Head) bool { return r.canaries.isSpent(h) || isDone(h, p) },
 		Waits:     func(h head.Head) bool { return courseOf(h, p, unasked).wait },
-		Conflicts: r.Conflicts, Upstream: p.Feed.Upstream, Receipted: r.receipted,
+		Conflicts: r.Conflicts, Nearing: p.Nearing, Upstream: p.Feed.Upstream, Receipted: r.receipted,
 	})
 	r.folder = fold.New(env, directory.Relay, p.Ledger)
 	r.load = r.mix.Load

@@ -7,7 +7,11 @@ import (
 	"keelstone.example/treepollen/head"
 )
 
-const cells = 1 << 13
+const (
+	cells = 1 << 13
+	// Beyond crowdedCells, others may have all of a seat's cells by chance. One round is forgiven, since it would double the wait.
+	crowdedCells = cells / 32
+)
 
 // queue gives logs their turns. The zero value is ready.
 type queue struct {
@@ -66,6 +70,9 @@ func (l *line) add(s slot) {
 	s.turn = max(l.round, min(l.latest[own[0]], l.latest[own[1]], l.latest[own[2]])) + 1
 	for _, cell := range own {
 		l.latest[cell] = max(l.latest[cell], s.turn)
+	}
+	if len(l.latest) > crowdedCells {
+		s.turn = max(s.turn-1, l.round+1)
 	}
 	heap.Push(&l.slots, s)
 }

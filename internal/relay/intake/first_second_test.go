@@ -1,20 +1,18 @@
 package intake
 
 import (
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/bubble"
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/visitor"
 )
 
 func TestTheFirstClientsOfABurstAreServedWithinASecond(t *testing.T) {
 	const length = 3 * time.Second
-	for turn, isSlow := range map[time.Duration]bool{time.Millisecond: false, 10 * time.Millisecond: true, 25 * time.Millisecond: true} {
+	for _, turn := range []time.Duration{time.Millisecond, 10 * time.Millisecond, 25 * time.Millisecond} {
 		bubble.Test(t, func(t *testing.T) {
 			q := newQueue(usual.queue, usual.sources)
 			startWorker(t, q, 1)
@@ -38,14 +36,8 @@ func TestTheFirstClientsOfABurstAreServedWithinASecond(t *testing.T) {
 			if clients.Wait(); served.Load() < int64(length/turn) {
 				t.Errorf("at %v a turn, only %d clients were served", turn, served.Load())
 			}
-			var late error
 			if slow.Load() > 0 {
-				late = fmt.Errorf("at %v a turn, %d of %d clients waited over a second", turn, slow.Load(), served.Load())
-			}
-			if isSlow {
-				knownbug.Expect(t, "K89", late)
-			} else if late != nil {
-				t.Error(late)
+				t.Errorf("at %v a turn, %d of %d clients waited over a second", turn, slow.Load(), served.Load())
 			}
 		})
 	}

@@ -13,7 +13,7 @@ import (
 )
 
 func TestAtTenTimesAnyPaceClientsAreServedSoonOrTurnedAwayAtOnce(t *testing.T) {
-	const length, patience = 8 * time.Second, 4 * time.Second
+	const length, patience = 8 * time.Second, time.Second
 	for _, turn := range []time.Duration{2 * time.Millisecond, 10 * time.Millisecond, 25 * time.Millisecond} {
 		bubble.Test(t, func(t *testing.T) {
 			q := newQueue(usual.queue, usual.sources)

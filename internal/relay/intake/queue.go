@@ -2,6 +2,7 @@ package intake
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -42,6 +43,9 @@ type queue struct {
 	turns        int // that sources have had
 	// newcomers has an arrival for each first job, in the order of their turns.
 	newcomers []arrival
+	// gaps has the latest times between two turns while sources waited, and lastTurn is zero once none does.
+	gaps     [5]time.Duration
+	lastTurn time.Time
 }
 
 type arrival struct {
@@ -98,9 +102,32 @@ func (q *queue) crowded() bool {
 	if sources >= q.maxSources || sources < fewSources || len(q.newcomers) == 0 {
 		return sources >= q.maxSources
 	}
+	if time.Duration(sources)*q.usualGap() > longPause {
+		return true
+	}
 	waited, turns := time.Since(q.newcomers[0].at), q.turns-q.newcomers[0].turns
 	sure := waited > longPause || waited > minSample && sources >= manySources
 	return sure && time.Duration(sources)*waited > time.Duration(turns)*maxRound
+}
+
+// usualGap is a median, so a pause of the machine does not move it, and a slow one shows within three turns.
+func (q *queue) usualGap() time.Duration {
+	gaps := q.gaps
+	slices.Sort(gaps[:])
+	return gaps[len(gaps)/2]
+}
+
+func (q *queue) noteTurn() {
+	q.turns++
+	if !q.lastTurn.IsZero() {
+		q.gaps[q.turns%len(q.gaps)] = time.Since(q.lastTurn)
+	}
+	if sources, _ := q.rest.All(); sources > 0 {
+		q.lastTurn = time.Now()
+	} else {
+		q.lastTurn = time.Time{}
+		clear(q.gaps[:])
+	}
 }
 
 // do waits for a source's turn to run something, unless there is no room.
@@ -135,7 +162,7 @@ func (q *queue) next(closing bool) (job, bool) {
 	}
 	q.urgentsTurn = !j.at.Urgent
 	if !j.at.Urgent {
-		q.turns++
+		q.noteTurn()
 	}
 	if j.first {
 		q.newcomers = q.newcomers[1:]

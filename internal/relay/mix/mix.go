@@ -35,6 +35,8 @@ type Hooks struct {
 	Done func(head.Head) bool
 	// Conflicts reports whether a tree is off this relay's branch.
 	Conflicts func(head.LogID, head.Tree) bool
+	// Nearing reports whether the mirror will be able to judge a head once it has grown.
+	Nearing func(head.Head) bool
 	// Upstream names the auditors in touch or, if there are none, relays that are nearer to one.
 	Upstream func() (auditors, relays []string)
 	// Waits reports whether a head within its grace should stay for another crowd.
@@ -54,6 +56,7 @@ type Mix struct {
 	core     *Core
 	follower *round.Follower
 	backlog  *backlog.Backlog
+	young    *young
 	road     *runner.Runner
 	roads    atomic.Pointer[Roads]
 	upstream atomic.Pointer[[]string]
@@ -70,12 +73,14 @@ type Mix struct {
 // New returns a relay's mix, which takes room bytes of heads. It registers its peer methods and its metrics.
 func New(env host.Env, room int, hooks Hooks) *Mix {
 	memory := env.MemoryFor(host.Road)
-	m := &Mix{env: env, hooks: hooks, core: NewCore(time.Now()), public: make(chan runner.Pending, publicAtOnce)}
+	m := &Mix{env: env, hooks: hooks, core: NewCore(time.Now()), young: newYoung(memory / 16), public: make(chan runner.Pending, publicAtOnce)}
 	m.backlog = backlog.Open(env.Store, kv.Key(kv.SpaceMix, []byte("backlog")), room, memory/4)
 	m.follower = round.NewFollower(env, m.core, hooks.Upstream)
 	m.follow(env.Directory.Get())
 	m.upstream.Store(new([]string))
-	m.road = runner.New(env, runner.Options{Memory: memory, Allow: m.allow, Route: m.route, Conflicts: m.conflicts, Backlog: m.next, Closed: m.isCutOff})
+	m.road = runner.New(env, runner.Options{
+		Memory: memory, Allow: m.allow, Route: m.route, Conflicts: m.conflicts, Backlog: m.next, Waiting: m.waiting, Closed: m.isCutOff,
+	})
 	m.backlog.Congested = m.road.Congested
 	Probe.Handle(env.Mux, func(context.Context, string, struct{}) (struct{}, error) { return struct{}{}, nil })
 	m.openWatch()
@@ -97,7 +102,18 @@ func (m *Mix) arrive(addr netip.Addr, keep func(client uint64, came time.Time)) 
 // HandIn counts a client that brought a valid head, even if it left no entries, and says which
 // entries the backlog had room for. That never depends on whether a head is pending.
 func (m *Mix) HandIn(addr netip.Addr, entries []Entry) (taken []bool) {
-	m.arrive(addr, func(client uint64, came time.Time) { taken = m.backlog.Add(client, entries, came) })
+	var ahead []head.Head
+	for _, e := range entries {
+		if m.hooks.Nearing(e.Head) {
+			ahead = append(ahead, e.Head)
+		}
+	}
+	m.arrive(addr, func(client uint64, came time.Time) {
+		for _, h := range ahead {
+			m.young.add(client, h)
+		}
+		taken = m.backlog.Add(client, entries, came)
+	})
 	return taken
 }
 
@@ -142,7 +158,11 @@ func (m *Mix) Run(ctx context.Context) {
 
 func (m *Mix) step(now time.Time) {
 	m.follow(m.env.Directory.Get())
-	m.gauge.note(m.backlog.Counts(), m.lookUpstream(), now)
+	counts := m.backlog.Counts()
+	// With no line to pass, a second copy would only show the head to another carrier.
+	if m.gauge.note(counts, m.lookUpstream(), now); counts.Queued > 0 {
+		m.hurryRefuted()
+	}
 	m.arriving.Lock()
 	cutoff, alone := m.core.Step(m.rules(), now)
 	m.arriving.Unlock()

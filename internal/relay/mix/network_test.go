@@ -119,6 +119,7 @@ func (n *network) startRelay(i int) {
 		n.mixes[i] = New(env, 16<<20, Hooks{
 			Done:      n.isDone,
 			Waits:     func(head.Head) bool { return true },
+			Nearing:   func(head.Head) bool { return false },
 			Conflicts: func(head.LogID, head.Tree) bool { return false },
 			Receipted: func(e Entry, _ receipt.Receipt) { n.locked(func() { n.receipts[e.Head.ID()]++ }) },
 			Upstream: func() (auditors, relays []string) {

@@ -33,6 +33,11 @@ func (m *Mix) next(urgent bool, hasRoom func(head.LogID) bool) (runner.Pending, 
 	return runner.Pending{}, true
 }
 
+func (m *Mix) waiting() (heads, bulk int) {
+	counts := m.backlog.Counts()
+	return counts.Waiting, counts.WaitingBulk
+}
+
 // open returns no head if its key has left the directory.
 func (m *Mix) open(checkpoint []byte) head.Head {
 	m.env.Spend(host.Verification)

@@ -2,7 +2,6 @@ package mix
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -10,7 +9,6 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/bubble"
 	"keelstone.example/treepollen/internal/machine/clock"
-	"keelstone.example/treepollen/internal/machine/knownbug"
 )
 
 // limitRoad has all auditors together take so many heads a second, in the order in which they come.
@@ -69,11 +67,9 @@ func TestACrowdedRoadStarvesNoRelay(t *testing.T) {
 			})
 			return heads
 		}
-		var starved error
 		if waiting() > 0 {
-			starved = fmt.Errorf("%d of the first minute's %d heads have no receipt 35 s after it", waiting(), offered)
+			t.Errorf("%d of the first minute's %d heads have no receipt 35 s after it", waiting(), offered)
 		}
-		knownbug.Expect(t, "K89", starved)
 		if time.Sleep(time.Minute); waiting() != 0 {
 			t.Errorf("%d of them still have none a minute after the last hand-in", waiting())
 		}

@@ -1,11 +1,9 @@
 package sim_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/shared/api"
 )
 
@@ -38,10 +36,8 @@ func TestAForkThatTheMirrorRefutesAfterItsRetryPassesTheBacklog(t *testing.T) {
 			time.Sleep(time.Second)
 			return o.isProven(fork)
 		})
-		var late error
 		if took > 20*time.Second {
-			late = fmt.Errorf("the fork was proven %v after the log had reached its size", took)
+			t.Errorf("the fork was proven %v after the log had reached its size", took)
 		}
-		knownbug.Expect(t, "K48", late)
 	})
 }

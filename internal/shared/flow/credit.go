@@ -46,6 +46,7 @@ type sender struct {
 	results []Result
 	// advance is credit beyond its pace, up to mostAdvance, so that a round's heads pass a calm road at once.
 	advance, mostAdvance int
+	need                 Need
 	isSource             bool
 	now                  int
 }

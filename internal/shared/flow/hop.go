@@ -57,6 +57,9 @@ type Hop[Head any] struct {
 	heldFor  map[string]*holding
 
 	arrived, undrawn []*Job[Head]
+
+	yardstick  Need
+	measuredAt int
 }
 
 // NewHop returns a hop with no streams.
@@ -124,7 +127,7 @@ func (h *Hop[Head]) Offered(from string, heads []Head) error {
 		return ErrNoCredit
 	}
 	for _, head := range heads {
-		job := &Job[Head]{Head: head, wayBack: wayBack{from: s, offer: s.offered}, cameAt: s.now, bytes: h.options.Size(head)}
+		job := &Job[Head]{Head: head, wayBack: wayBack{from: s, offer: s.offered}, cameAt: s.now, stride: h.stride(s), bytes: h.options.Size(head)}
 		if s.offered++; s.held.take(job.bytes) {
 			s.held.heads++
 			h.arrived = append(h.arrived, job)
@@ -247,7 +250,7 @@ func (h *Hop[Head]) leaveSlowLinks() {
 			if longest == 0 {
 				longest = longestWait(h.links, h.now) // It sorts, so a calm hop never asks.
 			} else {
-				h.undrawn = append(h.undrawn, shift(&l.line))
+				h.undrawn = append(h.undrawn, l.leave())
 			}
 		}
 	}

@@ -8,9 +8,9 @@ type Job[Head any] struct {
 
 	wayBack
 	bytes, cameAt, draws, drawnAt int
-	// round orders it in its link's line.
-	round    uint64
-	released bool
+	// round orders it in its link's line, a stride after its sender's last.
+	round, stride uint64
+	released      bool
 }
 
 // From names the peer that offered the head.

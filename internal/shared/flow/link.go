@@ -12,7 +12,7 @@ const (
 	// generous with credit collect the heads of slower, honest links, and learn their relay.
 	slowestIn = 5
 	// A wait of fewRounds is not worth a search of the line.
-	fewRounds = 2
+	fewRounds = 2 * wholeRound
 )
 
 // link is the sending end of one stream.
@@ -35,12 +35,23 @@ func (l *link[Head]) join(job *Job[Head], sameLog func(a, b Head) bool) {
 	if len(l.line) == 0 {
 		clear(l.latest)
 	}
-	job.round = max(l.round, l.latest[job.From()]) + uint64(max(job.Rounds, 1))
+	if job.round > 0 {
+		job.round += l.round
+	} else {
+		job.round = max(l.round, l.latest[job.From()]) + job.stride*uint64(max(job.Rounds, 1))
+	}
 	l.unsorted = l.unsorted || len(l.line) > 0 && job.round < l.line[len(l.line)-1].round
-	l.line, l.latest[job.From()] = append(l.line, job), job.round
+	l.line, l.latest[job.From()] = append(l.line, job), max(l.latest[job.From()], job.round)
 	if sameLog != nil && job.round-l.round > fewRounds {
 		l.advanceIfOnlyOfItsLog(job, sameLog)
 	}
+}
+
+// leave takes the first head out. It keeps its distance from the front, or each new draw would send it to the back.
+func (l *link[Head]) leave() *Job[Head] {
+	job := shift(&l.line)
+	job.round = max(job.round, l.round+1) - l.round
+	return job
 }
 
 // advanceIfOnlyOfItsLog gives the newest job its sender's next turn. The sender gains none.

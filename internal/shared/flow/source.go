@@ -17,6 +17,7 @@ const (
 	// Patience grows this many times as fast as the trip that three offers in four stay within.
 	tripsOfPatience = 3
 	tripsKept       = 64
+	smallestBurst   = 8
 	// While no receipt comes at all, the time between repeats doubles, but no more often than this.
 	mostDoublings = 3
 	// So does the time between one head's offers after quickOffers, whatever the other heads earn.
@@ -40,6 +41,10 @@ type Source[Head any] struct {
 	Wanted func(Head) bool
 	// Group, if set, names a head's log. Groups take turns with the heads that roads keep refusing.
 	Group func(Head) any
+	// Backlog counts the relay's heads that want a receipt. Bulk of them are a flood from a few addresses, which wins it no turns.
+	Backlog, Bulk int
+	// UsualDrain is from the Yardstick of the relay's own senders.
+	UsualDrain int
 
 	options     SourceOptions
 	now         int
@@ -53,24 +58,26 @@ type Source[Head any] struct {
 	turns   []*list.List
 	flights int
 
-	window     window
-	trips      []int
-	repeats    float64
-	repeatedAt int
+	window                window
+	trips                 []int
+	repeats               float64
+	repeatedAt, emptiedAt int
 	// inVain counts the repeats that were given for nothing since the latest receipt.
 	inVain int
 	// answered is when the newest offer with a result was made. heardAt is the time of the latest
 	// result, and resumedAt of the first after a stall. Time before that counts for no trip.
 	answered, heardAt, resumedAt int
+	// oldestHeardAt is the time of the latest result for an offer about as old as any that waits.
+	answers, oldestHeardAt int
 }
 
 // flight is a head without a receipt.
 type flight[Head any] struct {
-	head   Head
-	offers []uint64
-	since  int
-	in     *list.List
-	place  *list.Element
+	head                 Head
+	offers               []uint64
+	since, answersBefore int
+	in                   *list.List
+	place                *list.Element
 	// due is the earliest time for a repeat that is not free.
 	due int
 }
@@ -97,13 +104,16 @@ func (s *Source[Head]) Beat(backlog func() (Head, bool)) (heads []Head) {
 	s.now++
 	s.window.beat(s.now)
 	patience := s.patience()
+	most := s.mostOut()
 	var early []*flight[Head]
 	for s.sent < s.limit {
 		f, paid := s.again(patience)
-		if f == nil && s.Len() < s.options.Room && s.window.admits(s.waiting.Len()) {
+		if f == nil && s.Len() < s.options.Room && s.waiting.Len() < most && s.window.admits(s.waiting.Len()) {
 			if head, ok := backlog(); ok {
 				f = &flight[Head]{head: head}
 				s.flights, s.window.unspent = s.flights+1, 0
+			} else if patience < 2*s.options.LeastPatience {
+				s.emptiedAt = s.now
 			}
 		}
 		if f == nil {
@@ -236,8 +246,25 @@ func (s *Source[Head]) patience() int {
 		return s.options.LeastPatience
 	}
 	usual := slices.Sorted(slices.Values(s.trips))[len(s.trips)*3/4]
+	usual = max(usual, s.burstsAge())
 	queued := max(usual-s.options.LeastPatience*3/4, 0)
 	return min(s.options.LeastPatience+tripsOfPatience*queued, s.options.MostPatience)
+}
+
+// burstsAge is the age of the oldest offers, if their results are still coming and too many are out for liars to hold.
+// The trips that have ended are the quick ones, and would have the rest taken for dropped.
+func (s *Source[Head]) burstsAge() int {
+	place := s.waiting.Front()
+	oldest := place.Value.(*flight[Head])
+	if s.now-s.oldestHeardAt > s.options.LeastPatience || s.oldestHeardAt <= oldest.since {
+		return 0
+	}
+	for range max((s.answers-oldest.answersBefore)/2, smallestBurst) {
+		if place = place.Next(); place == nil {
+			return 0
+		}
+	}
+	return s.now - max(place.Value.(*flight[Head]).since, s.resumedAt)
 }
 
 // Congested reports whether recent heads have queued on the road.
@@ -309,6 +336,9 @@ func (s *Source[Head]) noteTrip(o offer[Head]) {
 		s.resumedAt = s.now
 	}
 	s.window.noteAnswer()
+	if s.answers++; s.waiting.Len() > 0 && o.at < s.waiting.Front().Value.(*flight[Head]).since+s.options.LeastPatience {
+		s.oldestHeardAt = s.now
+	}
 	s.answered, s.heardAt = max(s.answered, o.at), s.now
 	if s.trips = append(s.trips, s.now-max(o.at, s.resumedAt)); len(s.trips) > tripsKept {
 		shift(&s.trips)
@@ -320,7 +350,7 @@ func (s *Source[Head]) move(f *flight[Head], to *list.List) {
 	if f.in != nil {
 		f.in.Remove(f.place)
 	}
-	f.in, f.place, f.since = to, to.PushBack(f), s.now
+	f.in, f.place, f.since, f.answersBefore = to, to.PushBack(f), s.now, s.answers
 }
 
 func (s *Source[Head]) forget(f *flight[Head]) {

@@ -4,7 +4,8 @@ const (
 	// A source may have spansOut spans of its best recent pace unanswered, and leastOut heads more.
 	span, spansOut, leastOut = 12, 3, 32
 	// Each span leaves the part keptBest of the best.
-	keptBest = 0.85
+	keptBest    = 0.85
+	spansInMean = 4
 	// guessedBest stands for a pace at first, and halves with each span that shows the true one.
 	guessedBest = 512
 )
@@ -14,13 +15,14 @@ const (
 type window struct {
 	answers, spansShown int
 	// unspent counts the answers since the last new head.
-	unspent int
-	best    float64
+	unspent    int
+	best, mean float64
 }
 
 func (w *window) beat(now int) {
 	if now%span == 0 {
 		w.spansShown += min(w.answers, 1)
+		w.mean += (float64(w.answers) - w.mean) / float64(min(max(w.spansShown, 1), spansInMean))
 		w.answers, w.best = 0, w.best*keptBest
 	}
 }

@@ -67,7 +67,8 @@ func (r *Runner) beatHops(offers [roads][]*Offer) post {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	p := post{frames: map[*link]*Frame{}}
-	for road := range r.sources {
+	for road, s := range r.sources {
+		s.flow.UsualDrain = int(r.hops[road][Carrier].Yardstick().Drain)
 		first := r.hops[road][own]
 		must.Do(first.Offered(r.env.Self, offers[road]))
 		for job := first.Take(); job != nil; job = first.Take() {
@@ -96,7 +97,10 @@ func (r *Runner) address(p *post, road int, stage Stage, up []flow.Offers[*Offer
 		return p.frames[l]
 	}
 	for _, sent := range up {
-		frameTo(flow.Up, sent.To).part(road, stage+1).Offers = sent.Heads
+		part := frameTo(flow.Up, sent.To).part(road, stage+1)
+		if part.Offers = sent.Heads; stage == own {
+			part.Need = r.sources[road].flow.Need()
+		}
 	}
 	for _, sent := range down {
 		if stage == own {

@@ -26,9 +26,10 @@ type Parts struct {
 	Home    Part `cbor:",omitzero"`
 }
 
-// Part has offers on the way up, and the rest on the way down.
+// Part has offers and a need on the way up, and the rest on the way down.
 type Part struct {
 	Offers  []*Offer      `cbor:",omitzero"`
+	Need    flow.Need     `cbor:",omitzero"`
 	Results []flow.Result `cbor:",omitzero"`
 	Limit   uint64        `cbor:",omitzero"`
 }

@@ -242,6 +242,9 @@ func (r *Runner) receive(l *link, f *Frame) error {
 		case slices.Contains(p.Offers, nil):
 			return peer.ErrMalformed
 		case l.way == flow.Down && len(p.Offers) > 0:
+			if stage == Carrier && road == ordinary {
+				r.hops[road][stage].Needs(l.name, p.Need)
+			}
 			if err := r.hops[road][stage].Offered(l.name, p.Offers); err != nil {
 				return err
 			}

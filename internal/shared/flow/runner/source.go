@@ -117,6 +117,9 @@ func (s *source) beat() (offers []*Offer) {
 		s.flow.Resume()
 	}
 	s.congested.Store(s.flow.Congested())
+	if waiting := s.runner.options.Waiting; waiting != nil && s.road == ordinary {
+		s.flow.Backlog, s.flow.Bulk = waiting()
+	}
 	s.leaving, s.began = map[head.ID]*flight{}, time.Now()
 	for _, f := range s.flow.Beat(s.next) {
 		offers = append(offers, &Offer{Head: f.head.Bytes(), Nonce: s.nonce(s.offered), verified: f.head, lastCarrier: &f.lastCarrier})
