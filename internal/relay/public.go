@@ -103,6 +103,6 @@ func (p *public) fillTable(ctx context.Context) {
 			}
 			return true
 		})
-		clock.Sleep(ctx, d.Timing().Tick)
+		clock.AwaitBeat(ctx, d.Timing().Tick)
 	}
 }

@@ -90,7 +90,9 @@ func simulate(t *testing.T, test func(*testing.T, *bench)) {
 func (b *bench) Status() api.Status {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return api.Status{Role: "relay", Quiet: b.node.Quiet, Stuck: b.node.Stuck, Problem: b.node.Problem, Logs: []api.LogStatus{b.log}}
+	status := b.node
+	status.Role, status.Logs = "relay", []api.LogStatus{b.log}
+	return status
 }
 
 func (b *bench) NewestEvidence(string) json.RawMessage {

@@ -142,6 +142,19 @@ func (b *board) othersGotOut(relay string, since time.Time) bool {
 	return false
 }
 
+// manyAreBusy reports whether more relays say "retry" than can be liars.
+func (b *board) manyAreBusy() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	busy, detail := 0, refuses+errBusy.Error()
+	for _, f := range b.findings {
+		if f.Detail == detail {
+			busy++
+		}
+	}
+	return busy > max(len(b.findings)/10, 1)
+}
+
 // describe gives each relay of the roll its exposure.
 func (b *board) describe(roll []api.NodeStatus) {
 	oldest := time.Now().Add(-b.life())

@@ -7,8 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
-	"net/url"
 	"strings"
 	"time"
 
@@ -20,6 +20,8 @@ const (
 	// maxAnswer has room for the pollen that comes with a ticket.
 	maxAnswer = 4 << 20
 )
+
+var errBusy = errors.New("it tells clients to retry")
 
 // A door is a relay as its clients reach it.
 type door struct {
@@ -39,17 +41,28 @@ func (d door) post(ctx context.Context, path string, body []byte, answer any) er
 	client := *d.client
 	client.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 	response, err := client.Do(request)
-	if failed, ok := errors.AsType[*url.Error](err); ok {
-		return failed.Err
-	} else if err != nil {
-		return err
+	if err != nil {
+		return causeOf(err)
 	}
 	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
+	if response.StatusCode == http.StatusServiceUnavailable {
+		return errBusy
+	} else if response.StatusCode != http.StatusOK {
 		return fmt.Errorf("HTTP status %d", response.StatusCode)
 	}
 	if body, err = io.ReadAll(io.LimitReader(response.Body, maxAnswer)); err == nil && json.Unmarshal(body, answer) != nil {
 		return errors.New("the answer is not a relay's")
+	}
+	return causeOf(err)
+}
+
+// causeOf leaves out the addresses of the auditor's own network, since findings are public.
+func causeOf(err error) error {
+	if failed, ok := errors.AsType[*net.DNSError](err); ok {
+		return fmt.Errorf("%s does not resolve", failed.Name)
+	}
+	for errors.Unwrap(err) != nil {
+		err = errors.Unwrap(err)
 	}
 	return err
 }

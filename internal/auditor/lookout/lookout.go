@@ -142,7 +142,7 @@ func (l *Lookout) send(ctx context.Context, w *watch) {
 
 // inquire blames a relay for a lost canary only if nothing else explains it.
 func (l *Lookout) inquire(ctx context.Context, w *watch, lost flight) {
-	w.conclude(l.excuse(ctx, w, lost))
+	w.conclude(lost, l.excuse(ctx, w, lost))
 	l.post(w)
 }
 
@@ -160,6 +160,8 @@ func (l *Lookout) excuse(ctx context.Context, w *watch, lost flight) string {
 	switch state, err := l.doorOf(w).collect(ctx, lost.ticket); {
 	case err != nil && w.mayHaveRestarted(lost, time.Now()):
 		return "canaries are missing, and it may have restarted"
+	case state == api.Waiting && (w.wasBusy(time.Now()) || l.board.manyAreBusy()):
+		return overloaded
 	case state == api.Held:
 		return "canaries are missing, and it says that other auditors took them"
 	default:

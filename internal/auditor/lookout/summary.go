@@ -15,21 +15,16 @@ const Span = time.Hour
 // Describe adds to the roll what canaries show of each relay, and returns the worst that is known.
 func (l *Lookout) Describe(roll []api.NodeStatus) api.Exposure {
 	l.board.describe(roll)
-	var slowest, dropping api.Exposure
+	var dropping api.Exposure
 	reasons, commonest := map[string]int{}, ""
 	for i := range roll {
-		switch e := roll[i].Exposure; {
-		case e.State == api.Dropping:
-			roll[i].Problem, dropping = cmp.Or(roll[i].Problem, api.Drops), api.Exposure{State: api.Dropping}
-		case e.Seconds > slowest.Seconds:
-			slowest = e
-		case e.State == api.Unknown:
-			if reasons[e.Detail]++; reasons[e.Detail] > reasons[commonest] {
-				commonest = e.Detail
-			}
+		if e := roll[i].Exposure; e.State == api.Dropping {
+			roll[i].Problem, dropping.State = cmp.Or(roll[i].Problem, api.Drops), api.Dropping
+		} else if reasons[e.Detail]++; reasons[e.Detail] > reasons[commonest] {
+			commonest = e.Detail
 		}
 	}
-	return cmp.Or(dropping, slowest, api.Exposure{State: api.Unknown, Detail: commonest})
+	return cmp.Or(dropping, api.Status{Nodes: roll}.Slowest(), api.Exposure{State: api.Unknown, Detail: commonest})
 }
 
 // Minute is the worst that canaries showed in one minute.

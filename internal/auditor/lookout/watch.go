@@ -1,6 +1,7 @@
 package lookout
 
 import (
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -16,8 +17,12 @@ const (
 	missesToBlame = 2
 	// Once enoughWaiting wait for a crowd, more would show nothing but that the door is open.
 	enoughWaiting = 3
+	// drainTime is how long a relay may need for its backlog, after it has said "retry".
+	drainTime = 5 * time.Minute
 
-	noCrowd = "heads wait for a crowd"
+	noCrowd    = "heads wait for a crowd"
+	overloaded = "heads wait on an overloaded road"
+	refuses    = "its URL takes no canary: "
 )
 
 // A flight is a canary that has not come out.
@@ -49,6 +54,7 @@ type watch struct {
 	misses  int
 	verdict api.Exposure
 	refusal error
+	busy    time.Time
 	// forgot is when the relay first could not answer a ticket, since a canary came out.
 	forgot time.Time
 }
@@ -83,6 +89,9 @@ func (w *watch) next(number int64, now time.Time, longestPause time.Duration) (f
 func (w *watch) answered(number int64, ticket string, refusal error, now time.Time) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if errors.Is(refusal, errBusy) {
+		w.busy = now
+	}
 	if w.refusal = refusal; refusal != nil {
 		w.misses, w.verdict, w.times, w.forgot = 0, api.Exposure{}, canary.Times{}, time.Time{}
 	}
@@ -139,14 +148,22 @@ func (w *watch) mayHaveRestarted(lost flight, now time.Time) bool {
 	return lost.sent.Before(w.forgot)
 }
 
+func (w *watch) wasBusy(now time.Time) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return now.Sub(w.busy) < drainTime
+}
+
 // conclude blames the relay for an overdue canary, unless there is an excuse.
-func (w *watch) conclude(excuse string) {
+func (w *watch) conclude(lost flight, excuse string) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	switch {
 	case w.misses == 0: // One has come out meanwhile.
 	case excuse == "":
 		w.verdict = api.Exposure{State: api.Dropping, Detail: api.Drops}
+	case excuse == overloaded:
+		w.verdict = api.Exposure{State: api.Unknown, Seconds: time.Since(lost.sent).Round(time.Second).Seconds(), AtLeast: true, Detail: excuse}
 	default:
 		w.verdict = api.Exposure{State: api.Unknown, Detail: excuse}
 	}
@@ -158,7 +175,7 @@ func (w *watch) finding(lateAfter time.Duration) finding {
 	found := finding{Exposure: w.verdict, made: time.Now(), lastOut: w.lastOut}
 	switch oldest := slices.IndexFunc(w.flights, (*flight).isOwed); {
 	case w.refusal != nil:
-		found.Exposure = api.Exposure{State: api.Unknown, Detail: "its URL takes no canary: " + w.refusal.Error()}
+		found.Exposure = api.Exposure{State: api.Unknown, Detail: refuses + w.refusal.Error()}
 	case w.verdict.State != "":
 	case w.misses > 0:
 		found.Exposure = api.Exposure{State: api.Unknown, Detail: "a canary is missing"}

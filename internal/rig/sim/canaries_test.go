@@ -255,7 +255,7 @@ func TestARestartGetsNoRelayBlamed(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		w.Crowd(w.relays[2], 60)
 		w.wantNoBlameFor(2*time.Minute, "after a restart that lost three canaries")
-		if !w.allSee(api.Unknown, w.relays[:2]...)() {
+		if !w.allSee(api.Unknown, w.relays[:2]...)() || !strings.Contains(w.Status(w.auditors[0]).Answer(), "At 2 of 3 relays that is not known") {
 			t.Errorf("the auditor claims to know: %+v", w.Status(w.auditors[0]).Nodes)
 		}
 	})

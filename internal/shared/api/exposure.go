@@ -86,12 +86,42 @@ func (s Status) Answer() string {
 	}
 	switch {
 	case s.Exposure.Seconds > 0:
-		return "A fork handed in " + where + " would take " + s.Exposure.Time() + " to reach the auditors."
+		return "A fork handed in " + where + " would take " + s.Exposure.Time() + " to reach the auditors." + s.untimed()
 	case s.Exposure.State == Dropping:
-		return "A fork handed in at " + listed(s.Relays(Dropping)) + " would not come out."
+		answer := "A fork handed in at " + listed(s.Relays(Dropping)) + " would not come out."
+		if others := s.Slowest(); others.Seconds > 0 {
+			answer += " Elsewhere it would take " + others.Time() + "."
+		}
+		return answer
 	default:
 		return "How long a fork would take is not known."
 	}
+}
+
+// Slowest is the Exposure with the longest time, which passes over the relays that drop.
+func (s Status) Slowest() Exposure {
+	slowest := s.Exposure
+	for _, node := range s.Nodes {
+		if node.Exposure.Seconds > slowest.Seconds {
+			slowest = node.Exposure
+		}
+	}
+	return slowest
+}
+
+func (s Status) untimed() string {
+	untimed, relays := 0, 0
+	for _, node := range s.Nodes {
+		if node.Role == "relay" {
+			if relays++; node.Exposure.Seconds == 0 {
+				untimed++
+			}
+		}
+	}
+	if untimed == 0 {
+		return ""
+	}
+	return fmt.Sprintf(" At %d of %d relays that is not known.", untimed, relays)
 }
 
 // Relays names the relays in the roll that have an outlook.

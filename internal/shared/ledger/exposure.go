@@ -13,10 +13,7 @@ func collectExposure(status api.Status, out chan<- prometheus.Metric) {
 	gauge := func(name, help string, value float64, labels prometheus.Labels) {
 		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("treepollen_"+name, help, nil, labels), prometheus.GaugeValue, value)
 	}
-	seconds := status.Exposure.Seconds
-	for _, node := range status.Nodes {
-		seconds = max(seconds, node.Exposure.Seconds)
-	}
+	seconds := status.Slowest().Seconds
 	if seconds == 0 {
 		seconds = math.NaN()
 	}
