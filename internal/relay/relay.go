@@ -114,7 +114,7 @@ func (r *Relay) Run(ctx context.Context) {
 	}
 	r.ready.Store(true)
 	r.env.Log.Info("caught up; taking hand-ins")
-	for sound := time.Now(); clock.Sleep(ctx, r.env.Directory.Get().Timing().Tick); {
+	for sound := time.Now(); clock.AwaitBeat(ctx, r.env.Directory.Get().Timing().Tick); {
 		if r.custody.Problem() == "" {
 			sound = time.Now()
 		}
