@@ -206,6 +206,10 @@ func (stored storedState) isAllOf(data []byte) bool {
 	for _, fork := range stored.Forks {
 		read[fork.Own] = true
 	}
+	// The search for heads is slow, and the directory can be nearly all of the file.
+	if signed, err := json.Marshal(stored.Directory.Signed); err == nil {
+		data = bytes.Replace(data, signed, []byte(`""`), 1)
+	}
 	return strict.Decode(new(storedState)) == nil && !slices.ContainsFunc(headsIn(data), func(h storedHead) bool { return !read[h.Checkpoint] })
 }
 

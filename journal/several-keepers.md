@@ -37,3 +37,15 @@ Signatures stay out of editions, where they would add 103 bytes a node that do n
 A user's build had none of the server's modules, but `go.sum` had Pebble, Prometheus and the rest. The guess was that the client needed a module of its own.
 The cause was that `go mod tidy` follows the tests of imported packages, and those used `hosttest`, `simlog` and a curve library. Without these three imports one module is enough, and `go test ./...` still reaches everything.
 The server's requirements stay in the module graph, so they can raise the version of a module that the user has too.
+
+## Speed with 1,000 nodes and 140 logs
+
+Wall time on two cores of a busy machine, with files in memory, over three or four runs. Clients hold the large directory, and hand one head to a network of seven nodes.
+
+| Step | Cause | Before | After |
+|---|---|---|---|
+| `sign` with 140 former keys | All keys were parsed again for each former one. Now one try usually settles all. | 684 to 775 ms | 97 to 123 ms |
+| JavaScript's `add` and a round | Each step verified and parsed the directory. Now the last one is kept. | 180 to 236 ms | 67 to 98 ms |
+| `pollinate` | The search for heads in the state file also ran over the directory. | 148 to 173 ms | 75 to 99 ms |
+
+The first two were timed alternately. Bisecting the former keys lost: when none is usable it took 0.9 to 1.4 s, against 0.7.

@@ -86,6 +86,7 @@ export class Client {
   #queue = Promise.resolve();
   #last; // the state after the last change, as JSON
   #unsaved = false;
+  #verified; // the stored directory that was last opened, since every step of a round needs it
 
   /**
    * @param keeper    the public key that signs the network's directory
@@ -227,7 +228,12 @@ export class Client {
   // With another pinned key, the stored directory counts only if that key leads to it. A damaged one counts as none.
   async #directory({ directory: stored }) {
     if (!stored) return null;
-    const under = (keeper) => orNull(openDirectory(stored.signed, keeper));
+    const { signed } = stored;
+    const under = (keeper) => {
+      const last = this.#verified;
+      if (!last || last.signed !== signed || last.keeper !== keeper) this.#verified = { signed, keeper, directory: orNull(openDirectory(signed, keeper)) };
+      return this.#verified.directory;
+    };
     return (stored.pinned === this.#options.keeper && (await under(stored.keeper))) || under(this.#options.keeper);
   }
 

@@ -68,9 +68,14 @@ func (s Spec) logsWith(former []LogKey) (*head.Logs, error) {
 // usableFormer leaves out the keys that are listed, and those that could not be, such as another log's CT key.
 func (s Spec) usableFormer() (usable []LogKey) {
 	listed := s.listedKeys()
-	for _, f := range s.Former {
-		if len(usable) == maxFormer || slices.Contains(listed, f) {
-			continue
+	unlisted := slices.DeleteFunc(slices.Clone(s.Former), func(f LogKey) bool { return slices.Contains(listed, f) })
+	// Each try parses every key, and nearly always all are usable.
+	if _, err := s.logsWith(unlisted); err == nil {
+		return unlisted[:min(len(unlisted), maxFormer)]
+	}
+	for _, f := range unlisted {
+		if len(usable) == maxFormer {
+			break
 		}
 		if _, err := s.logsWith(append(usable, f)); err == nil {
 			usable = append(usable, f)
