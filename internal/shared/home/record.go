@@ -51,18 +51,18 @@ type record struct {
 	further [][]byte
 }
 
-// parse gives the zero record for a value that is none. It copies nothing, since each comparison parses whole shards.
-func parse(value []byte) record {
-	const threeItems = 0x83
-	if len(value) <= timeSize || value[timeSize] != threeItems {
-		return record{}
+// parse gives the zero record for a value that is none.
+func parse(value []byte) (r record) {
+	if len(value) < timeSize {
+		return r
 	}
-	items := cborItems{rest: value[timeSize+1:]}
-	r := record{time: timeOf(value), body: body{Checkpoint: items.bytes(), Stamp: items.raw(), Bridge: items.raw()}}
-	for len(items.rest) > 0 {
-		r.further = append(r.further, items.bytes())
+	rest, err := cbor.UnmarshalFirst(value[timeSize:], &r.body)
+	for err == nil && len(rest) > 0 {
+		var checkpoint []byte
+		rest, err = cbor.UnmarshalFirst(rest, &checkpoint)
+		r.further = append(r.further, checkpoint)
 	}
-	if items.failed {
+	if r.time = timeOf(value); err != nil {
 		return record{}
 	}
 	return r
