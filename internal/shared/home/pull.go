@@ -90,7 +90,10 @@ func (k *Keeper) step(ctx context.Context, name string, p *replica.Pull) (more b
 	if err != nil {
 		return false, err
 	}
-	var wasted time.Duration
+	// After a partition, several peers bring the same records at once.
+	brought := len(reply.Records)
+	reply.Records = slices.DeleteFunc(reply.Records, k.has)
+	wasted := time.Duration(brought-len(reply.Records)) * checkTime
 	put := func(offers []replica.Offer) {
 		offered := k.countedOn(name, offers)
 		err = p.Take(reply, offers)

@@ -56,7 +56,7 @@ type spool struct {
 	seed   maphash.Seed
 	broken atomic.Bool
 
-	mu     sync.RWMutex
+	mu     sync.Mutex
 	places map[tileName]spooled
 	names  []tileName // by place in the file
 	added  int64
@@ -120,9 +120,9 @@ func (s *spool) reserve(name tileName) (offset int64) {
 
 // get returns nil, or a tile to give back to flatTiles.
 func (s *spool) get(name tileName) *flatTile {
-	s.mu.RLock()
+	s.mu.Lock()
 	at, ok := s.places[name]
-	s.mu.RUnlock()
+	s.mu.Unlock()
 	if !ok || s.broken.Load() {
 		return nil
 	}
