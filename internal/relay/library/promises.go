@@ -87,7 +87,9 @@ func (s *shelf) promise(request almanac.Request, room int64) []almanac.Answer {
 		p, bytes := s.pages[wanted.Digest], min(max(wanted.Bytes, int64(len(wanted.Page))), almanac.MaxPage)
 		added := bytes
 		if p != nil && p.binds(now) && p.log == request.Log {
-			added = 0
+			if added = 0; p.renewal == request.Renewal {
+				bytes = 0
+			}
 		}
 		if added > 0 && own+added > share || request.Renewal != 0 && renewed+bytes > share/8*7 {
 			continue
