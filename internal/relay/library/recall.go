@@ -27,7 +27,6 @@ type lead struct {
 
 // Recall answers queries. If it reads the disk it takes some milliseconds, however quick that is.
 func (l *Library) Recall(queries []almanac.Query) {
-	defer l.recallSettled(queries)
 	c := l.catalog.Load()
 	if len(c.volumes) == 0 || c.Directory != l.env.Directory.Get() {
 		return
