@@ -121,7 +121,7 @@ func (l *Library) Run(ctx context.Context) {
 func (l *Library) follow(ctx context.Context) bool {
 	auditors, _ := l.public.Feed.Upstream()
 	for _, name := range auditors {
-		for range l.env.Directory.Get().Logs().All() {
+		for range len(l.env.Directory.Get().Logs().All()) + 1 {
 			volumes, more, err := l.volumes.Ask(ctx, name, l.env.Directory.Get().Logs().All())
 			for _, v := range volumes {
 				l.adopt(v)
