@@ -1,8 +1,6 @@
 package road
 
 import (
-	"context"
-
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/shared/canary"
 	"keelstone.example/treepollen/internal/shared/flow/runner"
@@ -14,7 +12,6 @@ type perch struct {
 	env     host.Env
 	arrived func(canary.Canary)
 	others  func(*runner.Job)
-	landed  *gathering[*runner.Job]
 }
 
 func (p *perch) take(job *runner.Job) {
@@ -24,17 +21,5 @@ func (p *perch) take(job *runner.Job) {
 		return
 	}
 	p.arrived(c)
-	p.landed.add(job)
-}
-
-func (p *perch) run(ctx context.Context) {
-	p.landed.run(ctx, linger, func(_ context.Context, jobs []*runner.Job) {
-		findings := make([]receipt.Finding, len(jobs))
-		for i, job := range jobs {
-			findings[i] = receipt.Finding{Head: job.Subject, Held: true}
-		}
-		for i, r := range receipt.Issue(p.env.Self, p.env.Key, findings) {
-			jobs[i].Finish(r)
-		}
-	})
+	job.Finish(receipt.Finding{Held: true})
 }

@@ -129,23 +129,18 @@ func (d *desk) sign(ctx context.Context, tasks []task) {
 	}
 	heads, places := distinct(tasks)
 	found, kept := d.keep(ctx, heads)
-	var findings []receipt.Finding
-	var signed []task
 	for i, t := range tasks {
 		f, outcome := found[places[i]], kept[places[i]].Outcome
 		if outcome == home.Unanswered {
 			t.Drop()
 			continue
 		}
-		f.Head, f.Undeposited = t.Subject, outcome == home.NoRoom
+		f.Undeposited = outcome == home.NoRoom
 		if f.Bridge != nil {
 			d.proved(t.Head)
 		}
-		findings, signed = append(findings, f), append(signed, t)
-	}
-	d.receipts.Add(float64(len(signed)))
-	for i, r := range receipt.Issue(d.env.Self, d.env.Key, findings) {
-		signed[i].Finish(r)
+		d.receipts.Inc()
+		t.Finish(f)
 	}
 }
 

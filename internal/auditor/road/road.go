@@ -24,7 +24,6 @@ const memory = 256 << 20
 type Road struct {
 	entry  *entrance
 	desk   *desk
-	perch  *perch
 	runner *runner.Runner
 }
 
@@ -32,8 +31,8 @@ type Road struct {
 func New(env host.Env, j *judge.Judge, arrived func(canary.Canary)) *Road {
 	e, d := newEntrance(env, j), newDesk(env, j)
 	d.proved = func(head.Head) {}
-	p := &perch{env: env, arrived: arrived, others: d.take, landed: newGathering[*runner.Job](1)}
-	return &Road{entry: e, desk: d, perch: p, runner: runner.New(env, runner.Options{
+	p := &perch{env: env, arrived: arrived, others: d.take}
+	return &Road{entry: e, desk: d, runner: runner.New(env, runner.Options{
 		Memory: memory, Allow: e.allow, Route: e.route, Ended: e.homes.ended, Conflicts: e.conflicts, Arrived: e.arrived, Judge: p.take,
 	})}
 }
@@ -47,7 +46,6 @@ func (r *Road) Run(ctx context.Context) {
 	defer running.Wait()
 	running.Go(func() { r.entry.run(ctx) })
 	running.Go(func() { r.desk.run(ctx) })
-	running.Go(func() { r.perch.run(ctx) })
 	r.runner.Run(ctx)
 }
 

@@ -116,6 +116,16 @@ func (s *Stream) Expect(owed bool) {
 	}
 }
 
+// Ping asks the peer for a sign of life.
+func (s *Stream) Ping() { s.ask(frame{call: s.number, kind: kindPing}) }
+
+// Unheard reports whether the peer has been silent since the last message or ping.
+func (s *Stream) Unheard() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.unheard
+}
+
 // Close ends the stream at both ends. The peer learns the cause as it does a call's error.
 func (s *Stream) Close(cause error) {
 	if s.end(cause) {
@@ -157,7 +167,7 @@ func (s *Stream) tick() {
 	case silent:
 		s.Close(ErrSilent)
 	case ping:
-		s.ask(frame{call: s.number, kind: kindPing})
+		s.Ping()
 	}
 }
 

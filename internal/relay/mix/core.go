@@ -103,6 +103,13 @@ func (c *Core) free(cutoff time.Time) {
 	}
 }
 
+// HasCrowd reports whether a full crowd waits.
+func (c *Core) HasCrowd() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.crowd.full()
+}
+
 // SinceCrowd is how long the oldest head may have waited, whether or not there is one.
 func (c *Core) SinceCrowd(now time.Time) time.Duration {
 	c.mu.Lock()

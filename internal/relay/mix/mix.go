@@ -16,6 +16,7 @@ import (
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/relay/backlog"
 	"keelstone.example/treepollen/internal/relay/listed"
+	"keelstone.example/treepollen/internal/shared/directory"
 	"keelstone.example/treepollen/internal/shared/flow/runner"
 	"keelstone.example/treepollen/internal/shared/receipt"
 	"keelstone.example/treepollen/internal/shared/round"
@@ -63,9 +64,12 @@ type Mix struct {
 	public   chan runner.Pending
 	gauge    gauge
 	watch    watch
+	// stirred is raised by a crowd, and by news of a round.
+	stirred  clock.Signal
 	receipts prometheus.Counter
 	// arriving keeps the backlog in the order of the times that the core gives.
 	arriving sync.Mutex
+	followed *directory.Directory
 	// pacer belongs to the road's beat.
 	pacer clock.Pacer
 }
@@ -76,6 +80,7 @@ func New(env host.Env, room int, hooks Hooks) *Mix {
 	m := &Mix{env: env, hooks: hooks, core: NewCore(time.Now()), young: newYoung(memory / 16), public: make(chan runner.Pending, publicAtOnce)}
 	m.backlog = backlog.Open(env.Store, kv.Key(kv.SpaceMix, []byte("backlog")), room, memory/4)
 	m.follower = round.NewFollower(env, m.core, hooks.Upstream)
+	m.stirred = m.follower.Heard
 	m.follow(env.Directory.Get())
 	m.upstream.Store(new([]string))
 	m.road = runner.New(env, runner.Options{
@@ -95,6 +100,7 @@ func (m *Mix) arrive(addr netip.Addr, keep func(client uint64, came time.Time)) 
 	defer m.arriving.Unlock()
 	came, changed := m.core.Visit(addr, time.Now())
 	if keep(m.core.crowd.hashOf(addr), came); changed {
+		m.stirred.Raise()
 		m.follower.Changed.Raise()
 	}
 }
@@ -151,12 +157,23 @@ func (m *Mix) Run(ctx context.Context) {
 	for _, run := range []func(context.Context){m.keepWatch, m.follower.Run, m.road.Run} {
 		running.Go(func() { run(ctx) })
 	}
-	for clock.Sleep(ctx, m.rules().Until(0)) {
-		m.step(time.Now())
+	for busy := true; m.awaitStep(ctx, busy); {
+		busy = m.step(time.Now())
 	}
 }
 
-func (m *Mix) step(now time.Time) {
+// awaitStep passes over the steps within a second in which nothing can leave.
+func (m *Mix) awaitStep(ctx context.Context, busy bool) bool {
+	if rules := m.rules(); !busy {
+		next := time.Now().Add(clock.UntilBeat(max(min(rules.Step*round.StepsPerTick, time.Second.Truncate(rules.Step)), rules.Step)))
+		if clock.SleepOrWake(ctx, time.Until(next), m.stirred); time.Until(next) <= 0 {
+			return ctx.Err() == nil
+		}
+	}
+	return clock.Sleep(ctx, m.rules().Until(0))
+}
+
+func (m *Mix) step(now time.Time) (busy bool) {
 	m.follow(m.env.Directory.Get())
 	counts := m.backlog.Counts()
 	// With no line to pass, a second copy would only show the head to another carrier.
@@ -169,9 +186,15 @@ func (m *Mix) step(now time.Time) {
 	if alone {
 		m.follower.Changed.Raise()
 	}
-	if m.backlog.Release(cutoff, now); m.backlog.Counts().Queued+len(m.public) > 0 {
+	m.backlog.Release(cutoff, now)
+	if busy = m.backlog.Counts().Queued+len(m.public) > 0; busy {
 		m.road.Wake()
 	}
+	m.sweep()
+	return busy || m.isCutOff() || m.core.HasCrowd()
+}
+
+func (m *Mix) sweep() {
 	var pacer clock.Pacer
 	m.backlog.Sweep(sweepPerStep, func(h head.Head) bool {
 		pacer.Pace()

@@ -144,7 +144,7 @@ func (n *network) startAuditor(name string) {
 			Allow:     func(at runner.Stage, _ string) bool { return at == runner.Entry },
 			Route:     func(runner.Stage, head.Head, int) string { return name },
 			Conflicts: func(head.Head) bool { return false },
-			Judge:     func(job *runner.Job) { judging.Go(func() { n.judge(alive, env, job) }) },
+			Judge:     func(job *runner.Job) { judging.Go(func() { n.judge(alive, job) }) },
 		})
 		return func(ctx context.Context) {
 			defer judging.Wait()
@@ -155,7 +155,7 @@ func (n *network) startAuditor(name string) {
 	})
 }
 
-func (n *network) judge(ctx context.Context, env host.Env, job *runner.Job) {
+func (n *network) judge(ctx context.Context, job *runner.Job) {
 	var pause time.Duration
 	var serve func(context.Context, head.Head) bool
 	n.locked(func() { pause, serve = n.judging, n.serve })
@@ -165,7 +165,7 @@ func (n *network) judge(ctx context.Context, env host.Env, job *runner.Job) {
 	}
 	job.Release()
 	clock.Sleep(ctx, pause)
-	job.Finish(receipt.Issue(env.Self, env.Key, []receipt.Finding{{Head: job.Subject}})[0])
+	job.Finish(receipt.Finding{})
 }
 
 func (n *network) noteExits(from, to, name string, message []byte) {

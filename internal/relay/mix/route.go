@@ -66,6 +66,10 @@ func (m *Mix) lookUpstream() (inReach bool) {
 
 // follow lays new roads if the relays have changed.
 func (m *Mix) follow(d *directory.Directory) {
+	if d == m.followed {
+		return
+	}
+	m.followed = d
 	same := func(node directory.Node, name string) bool { return node.Name == name }
 	if old := m.roads.Load(); old != nil && slices.EqualFunc(d.Relays(), old.relays, same) {
 		return

@@ -2,6 +2,7 @@ package flow
 
 import (
 	"cmp"
+	"math"
 	"slices"
 )
 
@@ -20,7 +21,10 @@ const (
 )
 
 // holding is what a hop holds for one peer. It outlives the peer's streams, so a new one gains nothing.
-type holding struct{ heads, bytes, room int }
+type holding struct {
+	heads, bytes, room int
+	latest             *sender
+}
 
 func (h *holding) take(bytes int) bool {
 	room := h.room
@@ -48,25 +52,45 @@ type sender struct {
 	advance, mostAdvance int
 	need                 Need
 	isSource             bool
-	now                  int
+	agenda               *agenda
+	// pacedAt is the beat that left is about, and listed is set while it is on the agenda.
+	pacedAt int
+	listed  bool
+}
+
+// agenda has the senders that a hop may owe something, so that idle ones cost nothing.
+type agenda struct {
+	beats   int
+	senders []*sender
+}
+
+func (s *sender) list() {
+	if !s.listed {
+		s.listed, s.agenda.senders = true, append(s.agenda.senders, s)
+	}
 }
 
 // noteLeaving ends the advance with the first head that had to queue. Each that did not earns some back.
 func (s *sender) noteLeaving(cameAt int) {
+	s.catchUp()
 	s.left++
-	if s.advance = min(s.advance+1, s.mostAdvance); s.now-cameAt > horizon && !s.isSource {
+	s.held.latest.list()
+	if s.advance = min(s.advance+1, s.mostAdvance); s.agenda.beats-cameAt > horizon && !s.isSource {
 		s.advance = 0
 	}
 }
 
-func (s *sender) endBeat() {
-	s.pace, s.left = s.pace+recent*(float64(s.left)-s.pace), 0
-	s.now++
+func (s *sender) catchUp() {
+	if beats := s.agenda.beats - s.pacedAt; beats > 0 {
+		s.pace = (s.pace + recent*(float64(s.left)-s.pace)) * math.Pow(1-recent, float64(beats-1))
+		s.left, s.pacedAt = 0, s.agenda.beats
+	}
 }
 
 // reply gives results and credit. A window follows from the sender's own pace alone, so unused credit costs
 // nobody else anything, and counts no other sender's heads.
 func (s *sender) reply(share int, fits func(bytes int) bool) (replies Replies, due, more bool) {
+	s.catchUp()
 	window := min(leastWindow+s.advance+int(horizon*s.pace), share)
 	limit := max(s.limit, s.offered+uint64(max(window-s.held.heads, 0)))
 	if runsLow := limit > s.limit && 2*(s.limit-s.offered) < uint64(window); !runsLow && len(s.results) == 0 {
@@ -99,6 +123,7 @@ type wayBack struct {
 func (w *wayBack) reassure(interim []byte) {
 	if !w.told && !w.from.closed && len(interim) <= usualBytes && w.from.held.take(len(interim)) {
 		w.from.results = append(w.from.results, Result{Offer: w.offer, Receipt: interim, Interim: true})
+		w.from.list()
 	}
 	w.told = true
 }
@@ -111,4 +136,5 @@ func (w *wayBack) answer(receipt []byte) {
 		receipt = nil
 	}
 	w.from.results = append(w.from.results, Result{Offer: w.offer, Receipt: receipt})
+	w.from.list()
 }

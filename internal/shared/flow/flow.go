@@ -37,6 +37,7 @@ type Result struct {
 	// Receipt is nil if none will come. No hop verifies it.
 	Receipt []byte `cbor:"r,omitzero"`
 	// Interim leaves the offer open. Its Receipt says only that the head has reached its home.
+	// Without a Receipt, it says that a hop on the way does not answer.
 	Interim bool `cbor:"i,omitzero"`
 }
 

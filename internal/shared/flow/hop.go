@@ -56,7 +56,10 @@ type Hop[Head any] struct {
 	linkTo   map[string]*link[Head]
 	heldFor  map[string]*holding
 
+	agenda           agenda
 	arrived, undrawn []*Job[Head]
+	// lined is false if no link has a line.
+	lined bool
 
 	yardstick  Need
 	measuredAt int
@@ -73,7 +76,11 @@ func (h *Hop[Head]) OpenFrom(name string) {
 	if h.heldFor[name] == nil {
 		h.heldFor[name] = &holding{room: h.options.Bytes}
 	}
-	h.senderOf[name] = &sender{name: name, held: h.heldFor[name], advance: h.options.Advance, mostAdvance: h.options.Advance, isSource: h.options.First}
+	h.senderOf[name] = &sender{
+		name: name, held: h.heldFor[name], advance: h.options.Advance, mostAdvance: h.options.Advance, isSource: h.options.First, agenda: &h.agenda,
+	}
+	h.heldFor[name].latest = h.senderOf[name]
+	h.senderOf[name].list()
 	h.senders = append(h.senders, h.senderOf[name])
 }
 
@@ -120,14 +127,24 @@ func (h *Hop[Head]) CloseTo(name string) {
 	}
 }
 
+// Doubt says that a next hop may have lost the heads for which it has given no result.
+func (h *Hop[Head]) Doubt(name string) {
+	if l := h.linkTo[name]; l != nil {
+		for _, offer := range slices.Sorted(maps.Keys(l.unanswered)) {
+			l.end(Result{Offer: offer, Interim: true})
+		}
+	}
+}
+
 // Offered takes a sender's frame. After an error, close the stream.
 func (h *Hop[Head]) Offered(from string, heads []Head) error {
 	s := h.senderOf[from]
 	if s == nil || uint64(len(heads)) > s.limit-s.offered {
 		return ErrNoCredit
 	}
+	s.list()
 	for _, head := range heads {
-		job := &Job[Head]{Head: head, wayBack: wayBack{from: s, offer: s.offered}, cameAt: s.now, stride: h.stride(s), bytes: h.options.Size(head)}
+		job := &Job[Head]{Head: head, wayBack: wayBack{from: s, offer: s.offered}, cameAt: h.agenda.beats, stride: h.stride(s), bytes: h.options.Size(head)}
 		if s.offered++; s.held.take(job.bytes) {
 			s.held.heads++
 			h.arrived = append(h.arrived, job)
@@ -184,10 +201,10 @@ func (h *Hop[Head]) Awaits(name string) bool {
 func (h *Hop[Head]) Beat() (up []Offers[Head], down []Replies, busy bool) {
 	h.now++
 	up, sending := h.Send()
-	h.leaveSlowLinks()
-	for _, s := range h.senders {
-		s.endBeat()
+	if h.lined {
+		h.leaveSlowLinks()
 	}
+	h.agenda.beats++
 	down, replying := h.Reply()
 	return up, down, sending || replying
 }
@@ -195,24 +212,32 @@ func (h *Hop[Head]) Beat() (up []Offers[Head], down []Replies, busy bool) {
 // Send is the part of a beat that sends heads on. It may also be called between beats.
 func (h *Hop[Head]) Send() (up []Offers[Head], busy bool) {
 	busy = len(h.undrawn) > 0
-	h.draw()
+	if h.draw(); !h.lined {
+		return nil, busy
+	}
+	h.lined = false
 	for _, l := range h.links {
-		busy = busy || len(l.line) > 0
 		if heads := l.send(&h.options); heads != nil {
 			up = append(up, Offers[Head]{l.name, heads})
 		}
+		h.lined = h.lined || len(l.line) > 0
 	}
-	return up, busy
+	return up, true
 }
 
 // Reply is the part of a beat that answers senders. It may also be called between beats.
 func (h *Hop[Head]) Reply() (down []Replies, busy bool) {
-	for _, s := range h.senders {
+	h.agenda.senders = slices.DeleteFunc(h.agenda.senders, func(s *sender) bool {
+		if s.closed {
+			return true
+		}
 		replies, due, more := s.reply(h.options.Share, func(bytes int) bool { return h.options.Fits(s.name, Down, bytes) })
 		if busy = busy || more; due {
 			down = append(down, replies)
 		}
-	}
+		s.listed = more || s.left > 0
+		return !s.listed
+	})
 	return down, busy
 }
 
@@ -238,6 +263,7 @@ func (h *Hop[Head]) draw() {
 		l := h.linkTo[to]
 		if job.draws, job.drawnAt = job.draws+1, h.now; l != nil {
 			l.join(job, h.options.SameLog)
+			h.lined = true
 		}
 		return l != nil
 	})

@@ -112,7 +112,7 @@ func (s *Source[Head]) Beat(backlog func() (Head, bool)) (heads []Head) {
 			if head, ok := backlog(); ok {
 				f = &flight[Head]{head: head}
 				s.flights, s.window.unspent = s.flights+1, 0
-			} else if patience < 2*s.options.LeastPatience {
+			} else if patience < 3*s.options.LeastPatience {
 				s.emptiedAt = s.now
 			}
 		}
@@ -279,7 +279,11 @@ func (s *Source[Head]) Replied(replies Replies, accept func(Head, []byte) bool) 
 			continue
 		}
 		if result.Interim {
-			if !o.reassured && accept(o.flight.head, result.Receipt) {
+			if f := o.flight; result.Receipt == nil {
+				if result.Offer == f.offers[len(f.offers)-1] && f.in == &s.waiting {
+					s.move(f, s.listForLost(f))
+				}
+			} else if !o.reassured && accept(o.flight.head, result.Receipt) {
 				s.offers[result.Offer] = s.reassure(o)
 			}
 			continue

@@ -26,8 +26,8 @@ type Crowds interface {
 // Follower is a relay's part: it reports crowds, brings news of rounds, and does both for
 // relays that reach no auditor.
 type Follower struct {
-	// Changed is to be raised when the report has changed.
-	Changed clock.Signal
+	// Changed is to be raised when the report has changed. Heard is raised with the news of each round.
+	Changed, Heard clock.Signal
 
 	env      host.Env
 	crowds   Crowds
@@ -39,7 +39,7 @@ type Follower struct {
 
 // NewFollower returns the Follower of env's relay.
 func NewFollower(env host.Env, crowds Crowds, upstream func() (auditors, relays []string)) *Follower {
-	f := &Follower{Changed: clock.NewSignal(), env: env, crowds: crowds, upstream: upstream}
+	f := &Follower{Changed: clock.NewSignal(), Heard: clock.NewSignal(), env: env, crowds: crowds, upstream: upstream}
 	f.serial.Store(uint64(clock.Now().UnixNano()))
 	gate, carried := newGate(env), new(atomic.Int64)
 	Method.Handle(env.Mux, func(ctx context.Context, from string, q Question) (Answer, error) {
@@ -86,7 +86,11 @@ func (f *Follower) ask(ctx context.Context, wait bool) bool {
 		return false
 	}
 	f.crowds.Hear(a.News, q.Report, sent, time.Now())
-	return a.News.Round != q.Report.Round
+	if a.News.Round == q.Report.Round {
+		return false
+	}
+	f.Heard.Raise()
+	return true
 }
 
 // send hands q upstream, and returns the answer if it is an auditor's.

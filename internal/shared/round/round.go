@@ -62,8 +62,7 @@ func RulesOf(d *directory.Directory) Rules {
 // Until is the time until the next moment that lies a given part of the way through a step.
 // Steps follow the wall clock: a relay with a beat of its own could be recognised by it.
 func (r Rules) Until(part float64) time.Duration {
-	since := time.Duration(clock.Now().UnixNano()) - time.Duration(part*float64(r.Step))
-	return r.Step - since%r.Step
+	return clock.UntilPhase(r.Step, time.Duration(part*float64(r.Step)))
 }
 
 // Report is what a relay says of its clients since the latest round.

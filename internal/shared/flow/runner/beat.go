@@ -23,11 +23,11 @@ type post struct {
 // awaitBeat lets the links that have had no frame in this beat send what need not wait.
 func (r *Runner) awaitBeat(ctx context.Context) bool {
 	next := time.Now().Add(untilBeat())
-	for time.Until(next) > linger && clock.Sleep(ctx, linger) {
+	for clock.SleepOrWake(ctx, time.Until(next), r.hurried) && time.Until(next) > linger && clock.Sleep(ctx, linger) {
+		r.sign(false)
 		r.send(r.betweenBeats())
-		clock.SleepOrWake(ctx, time.Until(next), r.stirred)
 	}
-	return clock.Sleep(ctx, time.Until(next))
+	return (time.Until(next) <= 0 || clock.Sleep(ctx, time.Until(next))) && ctx.Err() == nil
 }
 
 // betweenBeats sends no relay's heads, since the time of such a frame must not say when or whence they came.
@@ -41,7 +41,10 @@ func (r *Runner) betweenBeats() post {
 			if stage == Entry {
 				up, _ = r.hops[road][stage].Send()
 			}
-			down, _ := r.hops[road][stage].Reply()
+			var down []flow.Replies
+			if road == urgent || !r.traffic.steady {
+				down, _ = r.hops[road][stage].Reply()
+			}
 			r.address(&p, road, stage, up, down)
 		}
 	}
@@ -49,7 +52,9 @@ func (r *Runner) betweenBeats() post {
 }
 
 func (r *Runner) beat() {
-	r.reassure()
+	wave := clock.Now().Add(Beat).Truncate(time.Second * beatsPerWave / beatsPerSecond)
+	r.sign(!wave.Equal(r.lastWave))
+	r.lastWave = wave
 	var offers [roads][]*Offer
 	for road, s := range r.sources {
 		offers[road] = s.beat()
@@ -75,7 +80,10 @@ func (r *Runner) beatHops(offers [roads][]*Offer) post {
 			first.Forward(job)
 		}
 	}
-	r.beginBeatOfLinks()
+	r.traffic.beat()
+	for _, l := range r.active {
+		l.beginBeat()
+	}
 	for road := range roads {
 		for stage := range stages {
 			up, down, busy := r.hops[road][stage].Beat()

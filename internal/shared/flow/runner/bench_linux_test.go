@@ -17,16 +17,11 @@ import (
 )
 
 // BenchmarkOneHop reports the CPU of both ends of a link over TLS, for so many distinct heads a beat.
-// That includes one check of each head and receipt. The auditor signs once a beat. Use -benchtime 1x.
+// That includes one check of each head and receipt. Use -benchtime 1x.
 func BenchmarkOneHop(b *testing.B) {
 	for _, perBeat := range []int{1, 10, 200} {
 		b.Run(fmt.Sprint(perBeat), func(b *testing.B) { measure(b, perBeat) })
 	}
-}
-
-type unsigned struct {
-	subject head.ID
-	finish  func(receipt.Receipt)
 }
 
 func measure(b *testing.B, perBeat int) {
@@ -36,12 +31,12 @@ func measure(b *testing.B, perBeat int) {
 		heads[i] = log.Head(head.Tree{N: int64(i + 1)})
 	}
 	var missing atomic.Int64
-	envs, judged := onLoopback(b), make(chan unsigned, 2*len(heads))
-	send := byRunners(b, envs["relay-0"], envs["auditor-0"], judged, func() { missing.Add(-1) })
+	envs := onLoopback(b)
+	send := byRunners(b, envs["relay-0"], envs["auditor-0"], len(heads), func() { missing.Add(-1) })
 	run := func(heads []head.Head) {
 		missing.Store(int64(len(heads)))
 		for batches := slices.Collect(slices.Chunk(heads, perBeat)); missing.Load() > 0; time.Sleep(Beat) {
-			if signAll(envs["auditor-0"], judged); len(batches) > 0 {
+			if len(batches) > 0 {
 				send(batches[0])
 				batches = batches[1:]
 			}
@@ -62,25 +57,13 @@ func cpuTime() int64 {
 	return used.Utime.Nano() + used.Stime.Nano()
 }
 
-func signAll(auditor host.Env, judged <-chan unsigned) {
-	jobs := make([]unsigned, len(judged))
-	findings := make([]receipt.Finding, len(jobs))
-	for i := range jobs {
-		jobs[i] = <-judged
-		findings[i] = receipt.Finding{Head: jobs[i].subject, Bridge: &mirror.Bridge{Proof: make(head.Proof, 24)}}
-	}
-	for i, r := range receipt.Issue(auditor.Self, auditor.Key, findings) {
-		jobs[i].finish(r)
-	}
-}
-
 // byRunners also takes each head through its three other hops, within the two nodes.
-func byRunners(b *testing.B, relay, auditor host.Env, judged chan<- unsigned, done func()) func([]head.Head) {
-	backlog := make(chan head.Head, cap(judged))
+func byRunners(b *testing.B, relay, auditor host.Env, room int, done func()) func([]head.Head) {
+	backlog := make(chan head.Head, room)
 	options := Options{
 		Memory: 256 << 20, Route: newWorld(1, 1).route,
 		Allow: func(Stage, string) bool { return true }, Conflicts: func(head.Head) bool { return false },
-		Judge: func(job *Job) { judged <- unsigned{job.Subject, job.Finish} },
+		Judge: func(job *Job) { job.Finish(receipt.Finding{Bridge: &mirror.Bridge{Proof: make(head.Proof, 24)}}) },
 	}
 	untilTheEnd(b, New(auditor, options).Run)
 	options.Backlog = func(urgent bool, _ func(head.LogID) bool) (Pending, bool) {

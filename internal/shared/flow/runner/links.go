@@ -50,6 +50,16 @@ type link struct {
 	grantedSince time.Time
 	// probed is set while the peer is owed a frame.
 	probed bool
+	// owed is set while the peer owes results or credit, and unheard counts the beats of its silence.
+	owed, active bool
+	unheard      int
+}
+
+func (r *Runner) activate(l *link) *link {
+	if !l.active {
+		l.active, r.active = true, append(r.active, l)
+	}
+	return l
 }
 
 func (l *link) fits(road int, stage Stage, bytes int) bool {
@@ -136,7 +146,7 @@ func (r *Runner) accept(s *peer.Stream) (receive peer.Receive, err error) {
 }
 
 func (r *Runner) attach(l *link, s *peer.Stream) peer.Receive {
-	l.stream = s
+	r.activate(l).stream = s
 	context.AfterFunc(s.Context(), func() { r.locked(func() { r.close(l, context.Cause(s.Context())) }) })
 	return peer.Decoding(func(f *Frame) error { return r.receive(l, f) })
 }
@@ -150,7 +160,7 @@ func (r *Runner) Reaches(name string) bool {
 		}
 	}
 	_, failed := r.failedAt[name]
-	return !failed
+	return !failed && !r.links[flow.Up][name].isMute()
 }
 
 // IsSteady is Reaches, but false until the peer has answered for so long that others have been tried again too.
@@ -169,7 +179,7 @@ func (r *Runner) Probe(name string) {
 			return
 		}
 		if r.Reaches(name) {
-			r.links[flow.Up][name].probed = true
+			r.activate(r.links[flow.Up][name]).probed = true
 		}
 	})
 }
@@ -197,7 +207,7 @@ func (r *Runner) dial(l *link) {
 
 func (r *Runner) openTo(l *link, road int, stage Stage) {
 	if !l.open[road][stage] {
-		l.open[road][stage] = true
+		r.activate(l).open[road][stage] = true
 		r.hops[road][stage].OpenTo(l.name)
 	}
 }
@@ -226,7 +236,8 @@ func (r *Runner) receive(l *link, f *Frame) error {
 	if r.links[l.way][l.name] != l {
 		return errOutdated
 	}
-	r.stirred.Raise()
+	r.stir()
+	l.unheard = 0
 	for road, stage := range peerStages {
 		switch p := f.part(road, stage); {
 		case slices.ContainsFunc(p.Results, isOversize):
@@ -236,6 +247,9 @@ func (r *Runner) receive(l *link, f *Frame) error {
 			delete(r.failedAt, l.name)
 			r.openTo(l, road, stage-1)
 			r.hops[road][stage-1].Replied(l.name, flow.Replies{Results: p.Results, Limit: p.Limit})
+			if road == urgent {
+				r.hurried.Raise()
+			}
 			if r.options.Ended != nil {
 				r.tellEnds(l.name, p.Results)
 			}
@@ -248,6 +262,7 @@ func (r *Runner) receive(l *link, f *Frame) error {
 			if err := r.hops[road][stage].Offered(l.name, p.Offers); err != nil {
 				return err
 			}
+			r.traffic.heads += len(p.Offers)
 			r.arrived.Raise()
 		}
 	}
@@ -265,29 +280,26 @@ func (r *Runner) tellEnds(by string, results []flow.Result) {
 	}
 }
 
-func (r *Runner) beginBeatOfLinks() {
-	for _, links := range r.links {
-		for _, l := range links {
-			l.beginBeat()
-		}
-	}
-}
-
 func (r *Runner) endBeatOfLinks(frames map[*link]*Frame) {
-	for _, l := range r.links[flow.Up] {
-		if l.stream == nil {
-			continue
+	r.active = slices.DeleteFunc(r.active, func(l *link) bool {
+		if r.links[l.way][l.name] != l {
+			return true
 		}
-		if l.probed && frames[l] == nil && l.stream.Ready() {
-			frames[l] = &Frame{}
+		if l.probed && l.stream != nil {
+			if l.probed = false; frames[l] == nil && l.stream.Ready() {
+				frames[l] = &Frame{}
+			}
 		}
-		owed := false
-		for hop := range r.hopsOf(l) {
-			owed = owed || hop.Awaits(l.name)
+		if frames[l] != nil {
+			l.unheard = max(l.unheard, 0)
 		}
-		l.probed = false
-		l.stream.Expect(owed)
-	}
+		owed := r.listen(l)
+		if owed && l.unheard > 0 && l.unheard <= muteAfter {
+			r.stirred.Raise()
+		}
+		l.active = owed || frames[l] != nil || l.usedAll > 0 || l.unsent > 0
+		return !l.active
+	})
 }
 
 // followDirectory ends the streams of senders whose stages have changed. They open new ones.

@@ -89,11 +89,12 @@ type Options struct {
 type Runner struct {
 	env     host.Env
 	options Options
-	// stirred asks for a beat, and arrived for a core.
-	stirred, arrived clock.Signal
-	sources          []*source
-	opened           opened
-	metrics          metrics
+	// stirred asks for a beat, hurried for what need not wait for one, and arrived for a core.
+	stirred, hurried, arrived clock.Signal
+	sources                   []*source
+	opened                    opened
+	metrics                   metrics
+	lastWave                  time.Time
 
 	mu      sync.Mutex
 	ctx     context.Context // Set by Run.
@@ -103,7 +104,10 @@ type Runner struct {
 	links [2]map[string]*link
 	// failedAt has the next hops that have sent nothing since their last stream ended.
 	failedAt map[string]time.Time
-	// judging has the latest jobs that Judge was given.
+	// active has the links that a beat must look at.
+	active  []*link
+	traffic traffic
+	// judging has the jobs that are owed a signature.
 	judging   []*Job
 	lastRoad  int
 	lastStage [roads]Stage
@@ -113,7 +117,7 @@ type Runner struct {
 func New(env host.Env, options Options) *Runner {
 	options.Cores = cmp.Or(options.Cores, env.Cores, runtime.GOMAXPROCS(0))
 	r := &Runner{
-		env: env, options: options, stirred: clock.NewSignal(), arrived: clock.NewSignal(),
+		env: env, options: options, stirred: clock.NewSignal(), hurried: clock.NewSignal(), arrived: clock.NewSignal(),
 		links: [2]map[string]*link{{}, {}}, failedAt: map[string]time.Time{}, opened: opened{room: options.Memory / 8},
 	}
 	// Half of a road's memory is for the node's own heads, and half is divided among its peers.
@@ -150,7 +154,7 @@ func (r *Runner) newHop(road int, stage Stage, bytesEach, advance int) *flow.Hop
 		SameLog: func(a, b *Offer) bool { return a.verified.LogID() == b.verified.LogID() },
 		Order:   func(a, b *Offer) int { return bytes.Compare(a.Nonce[:], b.Nonce[:]) },
 		Fits: func(name string, way flow.Way, bytes int) bool {
-			return stage == own && way == flow.Down || r.links[way][name].fits(road, stage, bytes)
+			return stage == own && way == flow.Down || r.activate(r.links[way][name]).fits(road, stage, bytes)
 		},
 		Route: func(o *Offer, draws int) string {
 			to := r.draw(stage+1, o, draws)
@@ -219,7 +223,13 @@ func (r *Runner) locked(change func()) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	change()
-	r.stirred.Raise()
+	r.stir()
+}
+
+func (r *Runner) stir() {
+	if r.stirred.Raise(); !r.traffic.steady {
+		r.hurried.Raise()
+	}
 }
 
 func await(ctx context.Context, signal <-chan struct{}) bool {

@@ -78,9 +78,9 @@ func TestReplayedForksLeaveHalfForTheRest(t *testing.T) {
 func TestAHeadThatWaitsForItsLogSlowsNoOtherAndItsLateReceiptCounts(t *testing.T) {
 	simulate(t, func(t *testing.T, s simulation) {
 		slow, waiting := log.Head(head.Tree{N: 3}), make(chan *Job, 50)
-		s.judgeBy(func(auditor string, job *Job) {
+		s.judgeBy(func(_ string, job *Job) {
 			if job.Head.ID() != slow.ID() {
-				job.Finish(sign(auditor, job.Subject, nil))
+				job.Finish(receipt.Finding{})
 				return
 			}
 			waiting <- job
@@ -89,7 +89,7 @@ func TestAHeadThatWaitsForItsLogSlowsNoOtherAndItsLateReceiptCounts(t *testing.T
 		time.Sleep(30 * time.Second)
 		mustEnd(t, s.handIn("relay-0", false, usual, 200), 10*time.Second)
 		first := <-waiting
-		first.Finish(sign("auditor-0", first.Subject, nil))
+		first.Finish(receipt.Finding{})
 		mustEnd(t, late, time.Second)
 	})
 }
@@ -136,11 +136,11 @@ func TestAReplayedReceiptEndsNoOffer(t *testing.T) {
 		var kept atomic.Pointer[receipt.Receipt]
 		var subjects sync.Map
 		s.judgeBy(func(auditor string, job *Job) {
-			if _, seen := subjects.LoadOrStore(job.Subject, true); seen {
+			if _, seen := subjects.LoadOrStore(job.subject, true); seen {
 				t.Error("two offers had one nonce")
 			}
-			kept.CompareAndSwap(nil, new(sign(auditor, job.Subject, nil)))
-			job.Finish(*kept.Load())
+			kept.CompareAndSwap(nil, &receipt.Issue(auditor, hosttest.Key(auditor), []receipt.Finding{{Head: job.subject}})[0])
+			job.runner.locked(func() { job.dropped = true; job.job.Answer(peer.Encode(kept.Load())) })
 		})
 		mustEnd(t, s.handIn("relay-0", false, usual, 1), 5*time.Second)
 		s.Crash("relay-0")
@@ -156,7 +156,7 @@ func TestAReplayedReceiptEndsNoOffer(t *testing.T) {
 
 func TestTheLargestReceiptsGetThrough(t *testing.T) {
 	simulate(t, func(t *testing.T, s simulation) {
-		s.judgeBy(func(auditor string, job *Job) { job.Finish(sign(auditor, job.Subject, make([]byte, 12*head.MaxSize))) })
+		s.judgeBy(func(_ string, job *Job) { job.Finish(receipt.Finding{Evidence: make([]byte, 12*head.MaxSize)}) })
 		mustEnd(t, s.handIn("relay-0", true, fork, 10), 20*time.Second)
 	})
 }

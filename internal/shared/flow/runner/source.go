@@ -7,12 +7,10 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"keelstone.example/treepollen/head"
-	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/flow"
@@ -167,17 +165,7 @@ func (s *source) replied(replies flow.Replies) {
 	for i, result := range replies.Results {
 		results[i].Result = result
 	}
-	var checking sync.WaitGroup
-	for some := range slices.Chunk(results, len(results)/s.runner.options.Cores+1) {
-		checking.Go(func() {
-			var pacer clock.Pacer
-			for i := range some {
-				some[i].receipt, some[i].valid = s.check(some[i].Result)
-				pacer.Pace()
-			}
-		})
-	}
-	checking.Wait()
+	s.runner.onAllCores(len(results), func(i int) { results[i].receipt, results[i].valid = s.check(results[i].Result) })
 	s.flow.Replied(flow.Replies{Limit: replies.Limit}, nil)
 	for _, c := range results {
 		s.flow.Replied(flow.Replies{Results: []flow.Result{c.Result}}, func(f *flight, _ []byte) bool {

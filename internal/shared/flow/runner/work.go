@@ -2,61 +2,59 @@ package runner
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/flow"
-	"keelstone.example/treepollen/internal/shared/receipt"
 )
 
 // mostDetours ends a head's way among relays that each take another to be nearer to an auditor.
 const mostDetours = 8
 
-// Job is a verified head at its home. Finish or Drop it exactly once.
-type Job struct {
-	Head head.Head
-	// Subject is what the receipt must name.
-	Subject head.ID
-
-	runner *Runner
-	job    *flow.Job[*Offer]
-	came   time.Time
-	ended  bool
-}
-
-// Release takes the job out of its sender's share before it ends, so whoever keeps it must bound it.
-func (j *Job) Release() { j.runner.locked(j.job.Release) }
-
-// Finish sends a receipt back.
-func (j *Job) Finish(r receipt.Receipt) { j.end(peer.Encode(r)) }
-
-// Drop tells the head's relay to try another road.
-func (j *Job) Drop() { j.end(nil) }
-
-func (j *Job) end(encoded []byte) {
-	j.runner.locked(func() {
-		j.ended = true
-		j.job.Answer(encoded)
-	})
-}
-
 // work is one core's loop.
 func (r *Runner) work(ctx context.Context) {
 	for await(ctx, r.arrived) {
 		var pacer clock.Pacer
-		for job, stage := r.take(); job != nil && ctx.Err() == nil; job, stage = r.take() {
-			r.arrived.Raise() // There may be more, for another core.
-			r.serve(job, stage)
+		referred := false
+		for job, road, stage := r.take(); job != nil && ctx.Err() == nil; job, road, stage = r.take() {
+			if r.options.Cores > 1 {
+				r.arrived.Raise() // There may be more, for another core.
+			}
+			r.serve(job, road, stage)
 			pacer.Pace()
+			referred = referred || stage == Entry && r.options.Judge != nil
+		}
+		if referred {
+			r.hurried.Raise()
 		}
 	}
 }
 
+// onAllCores calls do with each number below count.
+func (r *Runner) onAllCores(count int, do func(int)) {
+	const fewest = 64
+	part := max(count/r.options.Cores+1, fewest)
+	doPart := func(from int) {
+		var pacer clock.Pacer
+		for i := from; i < min(from+part, count); i++ {
+			do(i)
+			pacer.Pace()
+		}
+	}
+	var doing sync.WaitGroup
+	defer doing.Wait()
+	for from := part; from < count; from += part {
+		doing.Go(func() { doPart(from) })
+	}
+	doPart(0)
+}
+
 // take serves the roads in turn, and a road's stages in turn. Anyone can replay
 // a fork, so the urgent road gets no more than every second turn.
-func (r *Runner) take() (*flow.Job[*Offer], Stage) {
+func (r *Runner) take() (job *flow.Job[*Offer], road int, at Stage) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for range roads {
@@ -65,14 +63,14 @@ func (r *Runner) take() (*flow.Job[*Offer], Stage) {
 			stage := (r.lastStage[r.lastRoad] + 1) % stages
 			r.lastStage[r.lastRoad] = stage
 			if job := r.hops[r.lastRoad][stage].Take(); job != nil {
-				return job, stage
+				return job, r.lastRoad, stage
 			}
 		}
 	}
-	return nil, 0
+	return nil, 0, 0
 }
 
-func (r *Runner) serve(job *flow.Job[*Offer], stage Stage) {
+func (r *Runner) serve(job *flow.Job[*Offer], cameBy int, stage Stage) {
 	o := job.Head
 	if o.verified.IsZero() {
 		h, err := r.opened.open(r.env, o.Head)
@@ -83,7 +81,7 @@ func (r *Runner) serve(job *flow.Job[*Offer], stage Stage) {
 		o.verified, o.Head = h, h.Bytes()
 	}
 	if stage == Home {
-		j := &Job{Head: o.verified, Subject: o.Nonce.Subject(o.verified), runner: r, job: job, came: time.Now()}
+		j := &Job{Head: o.verified, subject: o.Nonce.Subject(o.verified), runner: r, job: job, urgent: cameBy == urgent, since: time.Now()}
 		r.locked(func() { r.judging = append(r.judging, j) })
 		r.options.Judge(j)
 		return

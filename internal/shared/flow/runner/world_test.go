@@ -51,17 +51,13 @@ func newWorld(relays, auditors int) *world {
 	return w
 }
 
-func sign(auditor string, subject head.ID, evidence []byte) receipt.Receipt {
-	return receipt.Issue(auditor, hosttest.Key(auditor), []receipt.Finding{{Head: subject, Evidence: evidence}})[0]
-}
-
 func (w *world) judgeBy(judge func(auditor string, job *Job)) { w.judge.Store(&judge) }
 
 // judgeIn has each head keep a core for so long.
 func (w *world) judgeIn(cost time.Duration) {
-	w.judgeBy(func(auditor string, job *Job) {
+	w.judgeBy(func(_ string, job *Job) {
 		time.Sleep(cost)
-		job.Finish(sign(auditor, job.Subject, nil))
+		job.Finish(receipt.Finding{})
 	})
 }
 
