@@ -148,7 +148,7 @@ func (d *desk) keep(ctx context.Context, heads []home.Judged) ([]receipt.Finding
 	d.judge.PublishJudged(heads)
 	found := make([]receipt.Finding, len(heads))
 	for i, judged := range heads {
-		if found[i].Bridge = judged.Bridge; judged.Bridge == nil {
+		if found[i].Bridge = judged.Bridge; judged.Bridge == nil || d.judge.Mirrors.IsOffPledge(judged.Head.LogID()) {
 			found[i] = d.find(judged.Head)
 			heads[i].Bridge = found[i].Bridge
 		}
