@@ -58,9 +58,9 @@ func (fd FD) Accept() (FD, netip.AddrPort, error) {
 	return FD(socket), netip.AddrPortFrom(peer, swapPort(from.Port)), nil
 }
 
-// IsReadable reports whether a call of Accept or Read may be worth its cost.
-func (fd FD) IsReadable() bool {
-	asked, noWait := unix.PollFd{Fd: int32(fd), Events: unix.POLLIN}, unix.Timespec{}
+// IsReady reports whether a call that needs an event of poll(2) may be worth its cost.
+func (fd FD) IsReady(event int16) bool {
+	asked, noWait := unix.PollFd{Fd: int32(fd), Events: event}, unix.Timespec{}
 	ready, err := result(unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&asked)), 1, uintptr(unsafe.Pointer(&noWait)), 0, 0, 0))
 	return ready > 0 || err != nil
 }

@@ -41,7 +41,7 @@ func (l *leanListener) Close() error { return errors.Join(l.Listener.Close(), l.
 
 func (l *leanListener) Accept() (net.Conn, error) {
 	for {
-		if l.raw.Read(func(fd uintptr) bool { return rawsocket.FD(fd).IsReadable() }) != nil {
+		if l.raw.Read(func(fd uintptr) bool { return rawsocket.FD(fd).IsReady(unix.POLLIN) }) != nil {
 			return nil, net.ErrClosed
 		}
 		if s, err := l.take(); err != nil {
@@ -56,7 +56,7 @@ func (l *leanListener) Accept() (net.Conn, error) {
 func (l *leanListener) take() (s *leanSocket, failure error) {
 	if l.raw.Control(func(listening uintptr) {
 		if fd, peer, err := rawsocket.FD(listening).Accept(); err == nil {
-			s = newLeanSocket(fd, l.Addr(), peer)
+			s = &leanSocket{fd: fd, local: l.Addr(), peer: peer}
 		} else if !errors.Is(err, rawsocket.ErrWouldBlock) && !errors.Is(err, unix.ECONNABORTED) {
 			failure = err
 		}

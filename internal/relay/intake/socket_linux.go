@@ -1,13 +1,11 @@
 package intake
 
 import (
-	"cmp"
 	"errors"
 	"net"
 	"net/netip"
 	"os"
 	"sync"
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -23,27 +21,13 @@ type leanSocket struct {
 	peer  netip.AddrPort
 	last  bool
 
-	reading, writing deadline
+	// A deadline becomes a timer only when the socket waits.
+	readBy, writeBy time.Time
 
 	mu     sync.Mutex // held during each use of fd, whose number may be another's after Close
 	fd     rawsocket.FD
 	polled *os.File // owns fd, once it is set
 	closed bool
-}
-
-// A deadline becomes a timer only when the socket waits.
-type deadline struct {
-	at   time.Time
-	set  func(*os.File, time.Time) error
-	wait func(syscall.RawConn, func(uintptr) bool) error
-}
-
-func newLeanSocket(fd rawsocket.FD, local net.Addr, peer netip.AddrPort) *leanSocket {
-	return &leanSocket{
-		fd: fd, local: local, peer: peer,
-		reading: deadline{set: (*os.File).SetReadDeadline, wait: syscall.RawConn.Read},
-		writing: deadline{set: (*os.File).SetWriteDeadline, wait: syscall.RawConn.Write},
-	}
 }
 
 func (s *leanSocket) ifOpen(call func() error) error {
@@ -56,34 +40,39 @@ func (s *leanSocket) ifOpen(call func() error) error {
 }
 
 // persist repeats a call for as long as it would block.
-func (s *leanSocket) persist(limit *deadline, call func() error) error {
-	if !limit.at.IsZero() && time.Until(limit.at) <= 0 {
+func (s *leanSocket) persist(event int16, deadline time.Time, call func() error) error {
+	if !deadline.IsZero() && time.Until(deadline) <= 0 {
 		return os.ErrDeadlineExceeded
 	}
-	failure := s.ifOpen(call)
-	if !errors.Is(failure, rawsocket.ErrWouldBlock) {
-		return failure
+	for {
+		if err := s.ifOpen(call); !errors.Is(err, rawsocket.ErrWouldBlock) {
+			return err
+		}
+		if err := s.await(event, deadline); err != nil {
+			return err
+		}
 	}
-	var raw syscall.RawConn
-	err := s.ifOpen(func() (err error) {
+}
+
+func (s *leanSocket) await(event int16, deadline time.Time) error {
+	if err := s.ifOpen(func() error {
 		if s.polled == nil {
 			s.polled = os.NewFile(uintptr(s.fd), "client")
 		}
-		raw, err = s.polled.SyscallConn()
-		return cmp.Or(err, limit.set(s.polled, limit.at))
-	})
-	if err != nil {
+		return s.polled.SetDeadline(deadline)
+	}); err != nil {
 		return err
 	}
-	err = limit.wait(raw, func(uintptr) bool {
-		failure = s.ifOpen(call)
-		return !errors.Is(failure, rawsocket.ErrWouldBlock)
-	})
-	return cmp.Or(err, failure)
+	raw, _ := s.polled.SyscallConn() // It fails only without a file.
+	isReady := func(fd uintptr) bool { return rawsocket.FD(fd).IsReady(event) }
+	if event == unix.POLLIN {
+		return raw.Read(isReady)
+	}
+	return raw.Write(isReady)
 }
 
 func (s *leanSocket) Read(p []byte) (n int, err error) {
-	err = s.persist(&s.reading, func() (err error) {
+	err = s.persist(unix.POLLIN, s.readBy, func() (err error) {
 		n, err = s.fd.Read(p)
 		return err
 	})
@@ -91,7 +80,7 @@ func (s *leanSocket) Read(p []byte) (n int, err error) {
 }
 
 func (s *leanSocket) Write(p []byte) (sent int, err error) {
-	err = s.persist(&s.writing, func() (err error) {
+	err = s.persist(unix.POLLOUT, s.writeBy, func() (err error) {
 		for err == nil && sent < len(p) {
 			var n int
 			n, err = s.fd.Send(p[sent:], s.last)
@@ -138,16 +127,16 @@ func (s *leanSocket) LocalAddr() net.Addr  { return s.local }
 func (s *leanSocket) RemoteAddr() net.Addr { return net.TCPAddrFromAddrPort(s.peer) }
 
 func (s *leanSocket) SetDeadline(t time.Time) error {
-	s.reading.at, s.writing.at = t, t
+	s.readBy, s.writeBy = t, t
 	return nil
 }
 
 func (s *leanSocket) SetReadDeadline(t time.Time) error {
-	s.reading.at = t
+	s.readBy = t
 	return nil
 }
 
 func (s *leanSocket) SetWriteDeadline(t time.Time) error {
-	s.writing.at = t
+	s.writeBy = t
 	return nil
 }
