@@ -42,7 +42,9 @@ const (
 type guard struct {
 	proxies   visitor.Proxies
 	maxVisits int
-	directory squeeze.Memo
+
+	neverCompresses bool
+	directory       squeeze.Memo
 
 	mu       sync.Mutex
 	used     int
@@ -183,7 +185,7 @@ func (g *guard) wrap(handler http.Handler) http.Handler {
 }
 
 func (g *guard) compress(answer *heldAnswer, r *http.Request) {
-	if !squeeze.Wanted(answer.body.Bytes(), r.Header.Get("Accept-Encoding")) || answer.header.Get("Content-Encoding") != "" {
+	if g.neverCompresses || !squeeze.Wanted(answer.body.Bytes(), r.Header.Get("Accept-Encoding")) {
 		return
 	}
 	if answer.header.Get("Content-Type") == "" {

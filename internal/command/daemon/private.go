@@ -18,10 +18,12 @@ func (n *node) servePrivate(ctx context.Context, page http.Handler) error {
 	if page != nil {
 		mux.Handle("GET /{$}", page)
 	}
-	// The guard compresses with less memory.
+	// A gzip writer costs more memory than an idle node's metrics are worth.
 	mux.Handle("GET /metrics", promhttp.HandlerFor(n.registry, promhttp.HandlerOpts{DisableCompression: true}))
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
-	return serveHTTP(ctx, n.ports.private, nil, newGuard(nil), mux, n.log)
+	g := newGuard(nil)
+	g.neverCompresses = true
+	return serveHTTP(ctx, n.ports.private, nil, g, mux, n.log)
 }

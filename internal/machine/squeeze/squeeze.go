@@ -3,11 +3,14 @@ package squeeze
 
 import (
 	"bytes"
+	"compress/gzip"
+	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 
-	"github.com/klauspost/compress/gzip"
+	"keelstone.example/treepollen/internal/machine/must"
 )
 
 // shortest is the length from which compression saves a packet or two.
@@ -27,11 +30,20 @@ func Wanted(answer []byte, acceptEncoding string) bool {
 	return false
 }
 
-// Gzip compresses an answer. It keeps no large tables, so many may call it at once.
+// A writer takes over a MiB, so callers bound how many run at once.
+var writers = sync.Pool{New: func() any { return must.Get(gzip.NewWriterLevel(nil, gzip.BestSpeed)) }}
+
+// Gzip compresses an answer in parts that can be unpacked as they arrive. Go's reader would
+// otherwise show nothing before it has 32 KiB, and a client on a slow link would take that for a stall.
 func Gzip(answer []byte) []byte {
-	packed := bytes.NewBuffer(make([]byte, 0, len(answer)/2))
-	w, _ := gzip.NewWriterLevel(packed, gzip.StatelessCompression) // Neither that level nor a write to memory fails.
-	_, _ = w.Write(answer)
+	const partSize = 8 << 10
+	packed, w := bytes.NewBuffer(make([]byte, 0, len(answer)/2)), writers.Get().(*gzip.Writer)
+	defer writers.Put(w)
+	w.Reset(packed)
+	for part := range slices.Chunk(answer, partSize) {
+		_, _ = w.Write(part) // A write to memory does not fail.
+		_ = w.Flush()
+	}
 	_ = w.Close()
 	return packed.Bytes()
 }

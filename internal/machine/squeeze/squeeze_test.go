@@ -3,7 +3,9 @@ package squeeze
 import (
 	"bytes"
 	"compress/gzip"
+	"encoding/base64"
 	"io"
+	"math/rand/v2"
 	"strings"
 	"testing"
 
@@ -33,4 +35,18 @@ func FuzzAnAnswerComesBackWhole(f *testing.F) {
 			t.Errorf("got %.40q", got)
 		}
 	})
+}
+
+// A client's timeout starts anew only with bytes that it has unpacked.
+func TestAnAnswerCanBeUnpackedAsItArrives(t *testing.T) {
+	noise := make([]byte, 64<<10)
+	must.Get(rand.NewChaCha8([32]byte{}).Read(noise))
+	link := bytes.NewReader(Gzip(base64.StdEncoding.AppendEncode(nil, noise)))
+	unpacked, part := must.Get(gzip.NewReader(link)), make([]byte, 8<<10)
+	for range 8 {
+		before := link.Len()
+		if must.Get(io.ReadFull(unpacked, part)); before-link.Len() > len(part) {
+			t.Fatalf("%d bytes had to arrive for %d", before-link.Len(), len(part))
+		}
+	}
 }

@@ -16,7 +16,7 @@ func wantsGzip(request *fasthttp.RequestCtx, x *exchange) bool {
 }
 
 // compressBacklog compresses the verdicts on many heads, which repeat each other. That is work, so it
-// takes a turn. An ordinary answer is left as it is: it would lose a third, and take twice the time.
+// takes a turn. An ordinary answer is left as it is: to compress it would double the cost of its connection.
 func (f *front) compressBacklog(request *fasthttp.RequestCtx, x *exchange, heads int) {
 	if heads > turnHeads && wantsGzip(request, x) {
 		x.holdAnswer()

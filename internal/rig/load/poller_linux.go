@@ -69,7 +69,7 @@ func (p *poller) add(fd int32, w waiter) {
 }
 
 func (p *poller) run() {
-	ready := make([]unix.EpollEvent, 1024)
+	ready := make([]unix.EpollEvent, 2*connections)
 	for p.sweep() {
 		for range pollsPerSweep {
 			time.Sleep(pollRest)
