@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// sharesRemembered times a peer's share bounds the ways back that a hop keeps for one link.
+// sharesRemembered times a peer's share bounds the ways back that a hop keeps for one link, or more if it has far more senders than links.
 const sharesRemembered = 16
 
 // Nowhere, from Route, has a head reported lost. It is no node's name.
@@ -36,8 +36,9 @@ type Options[Head any] struct {
 	// Route draws a head's next hop, after so many draws in vain. It must not look at credit.
 	Route func(h Head, draws int) string
 	// Next, if set, takes the heads for which Route names Self. They stay in their senders' credit and turns.
-	Self string
-	Next *Hop[Head]
+	Self       string
+	Next       *Hop[Head]
+	IsOnlyNext func() bool
 	// SameLog, if set, lets logs take turns among one sender's heads.
 	SameLog func(a, b Head) bool
 	// Order sorts the heads of a frame, so that their order tells nothing of when or whence they came.
@@ -216,8 +217,9 @@ func (h *Hop[Head]) Send() (up []Offers[Head], busy bool) {
 		return nil, busy
 	}
 	h.lined = false
+	remembered := sharesRemembered * h.options.Share * max(len(h.senders)/(2*len(h.links)+1), 1)
 	for _, l := range h.links {
-		if heads := l.send(&h.options); heads != nil {
+		if heads := l.send(&h.options, remembered); heads != nil {
 			up = append(up, Offers[Head]{l.name, heads})
 		}
 		h.lined = h.lined || len(l.line) > 0
@@ -256,7 +258,10 @@ func (h *Hop[Head]) draw() {
 			return true
 		}
 		if next := h.options.Next; next != nil && to == h.options.Self {
-			job.draws, job.drawnAt = 1, h.now // It waits a beat, as at any other node.
+			// It waits a beat, as at any other node, unless there is no other.
+			if job.draws, job.drawnAt = 1, h.now; h.options.IsOnlyNext() {
+				job.drawnAt--
+			}
 			next.Forward(job)
 			return true
 		}

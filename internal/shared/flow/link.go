@@ -69,8 +69,8 @@ func (l *link[Head]) advanceIfOnlyOfItsLog(job *Job[Head], sameLog func(a, b Hea
 	}
 }
 
-// send takes the heads that have credit and fit the frame.
-func (l *link[Head]) send(options *Options[Head]) (heads []Head) {
+// send takes the heads that have credit and fit the frame. It reports the oldest offers lost beyond those remembered.
+func (l *link[Head]) send(options *Options[Head], remembered int) (heads []Head) {
 	if l.unsorted {
 		slices.SortStableFunc(l.line, func(a, b *Job[Head]) int { return cmp.Compare(a.round, b.round) })
 		l.unsorted = false
@@ -87,7 +87,7 @@ func (l *link[Head]) send(options *Options[Head]) (heads []Head) {
 		heads, l.unanswered[l.sent] = append(heads, job.Head), job.wayBack
 		l.sent++
 	}
-	for ; len(l.unanswered) > sharesRemembered*options.Share; l.oldest++ {
+	for ; len(l.unanswered) > remembered; l.oldest++ {
 		l.end(Result{Offer: l.oldest})
 	}
 	return heads

@@ -8,7 +8,6 @@ package receipt
 
 import (
 	"crypto/ed25519"
-	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
@@ -111,36 +110,6 @@ func (r Receipt) root(id head.ID) head.Hash {
 }
 
 func message(root head.Hash) []byte { return append([]byte("treepollen receipt 1\n"), root[:]...) }
-
-// Issue signs findings together, and returns a receipt for each.
-func Issue(auditor string, key ed25519.PrivateKey, findings []Finding) []Receipt {
-	if len(findings) == 0 {
-		return nil
-	}
-	receipts, row := make([]Receipt, len(findings)), make([]head.Hash, 0, len(findings)+1)
-	for i, f := range findings {
-		receipts[i] = Receipt{Auditor: auditor, Index: int64(i), Held: f.Held, Bridge: f.Bridge, Evidence: f.Evidence, Undeposited: f.Undeposited}
-		_, _ = rand.Read(receipts[i].Salt[:]) // It never fails.
-		row = append(row, receipts[i].leaf(f.Head))
-	}
-	for level := 0; len(row) > 1; level++ {
-		if len(row)%2 == 1 {
-			row = append(row, head.Hash{})
-		}
-		for i := range receipts {
-			receipts[i].Path = append(receipts[i].Path, row[i>>level^1])
-		}
-		for i := range len(row) / 2 {
-			row[i] = tlog.NodeHash(row[2*i], row[2*i+1])
-		}
-		row = row[:len(row)/2]
-	}
-	signature := ed25519.Sign(key, message(row[0]))
-	for i := range receipts {
-		receipts[i].Signature = signature
-	}
-	return receipts
-}
 
 // Verifier checks receipts, and each batch's signature once. The zero value is ready.
 type Verifier struct {

@@ -2,6 +2,8 @@ package runner
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/clock"
@@ -12,6 +14,9 @@ import (
 
 // linger lets results that come close together share a frame.
 const linger = Beat / 8
+
+// fewFrames are not worth waking another core.
+const fewFrames = 8
 
 // post is what the hops have to send at one time.
 type post struct {
@@ -121,15 +126,16 @@ func (r *Runner) address(p *post, road int, stage Stage, up []flow.Offers[*Offer
 
 // send comes to the receipts last, so that peers do not wait for this relay's own work.
 func (r *Runner) send(p post) {
-	for l, f := range p.frames {
-		if l.otherEnd != nil {
-			must.Do(r.receive(l.otherEnd, f))
+	links := slices.Collect(maps.Keys(p.frames))
+	r.onAllCores(len(links), fewFrames, func(i int) {
+		if l := links[i]; l.otherEnd != nil {
+			must.Do(r.receive(l.otherEnd, p.frames[l]))
 		} else {
 			l.hadFrame = true
 			r.metrics.frames.Inc()
-			l.stream.Send(peer.Encode(f))
+			l.stream.Send(peer.Encode(p.frames[l]))
 		}
-	}
+	})
 	for road, s := range r.sources {
 		if p.toSources[road].Limit > 0 {
 			s.replied(p.toSources[road])

@@ -31,7 +31,7 @@ func measure(b *testing.B, perBeat int) {
 		heads[i] = log.Head(head.Tree{N: int64(i + 1)})
 	}
 	var missing atomic.Int64
-	envs := onLoopback(b)
+	envs := onLoopback(b, 3)
 	send := byRunners(b, envs["relay-0"], envs["auditor-0"], len(heads), func() { missing.Add(-1) })
 	run := func(heads []head.Head) {
 		missing.Store(int64(len(heads)))

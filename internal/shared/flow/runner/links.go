@@ -16,7 +16,7 @@ const (
 	redialPause = time.Second
 	failureLife = 5 * time.Second
 	// partBytes is each hop's room in a frame, so that none crowds out another.
-	partBytes = 512 << 10
+	partBytes = peer.MaxMessage / 4
 	// A link's first frame of heads ends once it has firstFrame bytes. The room doubles while full frames
 	// leave at once, and halves for each slowBeats that one takes. So a slow link is never taken for a silent one.
 	firstFrame, slowBeats = 64 << 10, 6
@@ -63,8 +63,11 @@ func (r *Runner) activate(l *link) *link {
 }
 
 func (l *link) fits(road int, stage Stage, bytes int) bool {
+	if l.otherEnd != nil {
+		return true
+	}
 	bytes += itemBytes
-	if l.hadFrame || l.otherEnd == nil && !l.stream.Ready() || l.usedAll >= l.room ||
+	if l.hadFrame || !l.stream.Ready() || l.usedAll >= l.room ||
 		l.used[road][stage] >= partBytes || l.usedAll+bytes > peer.MaxMessage {
 		return false
 	}
@@ -79,7 +82,7 @@ func (l *link) beginBeat() {
 			l.room *= 2
 		}
 	} else if l.unsent%slowBeats == 0 {
-		l.room = min(l.room, partBytes)/2 + 1
+		l.room = min(l.room, partBytes/2)/2 + 1
 	}
 	l.used, l.usedAll, l.hadFrame = [roads][stages]int{}, 0, false
 }

@@ -15,10 +15,10 @@ import (
 	"keelstone.example/treepollen/internal/shared/directory"
 )
 
-// onLoopback serves three relays and two auditors over real TLS.
-func onLoopback(t testing.TB) map[string]host.Env {
+// onLoopback serves some relays and two auditors over real TLS.
+func onLoopback(t testing.TB, relays int) map[string]host.Env {
 	listeners, envs := map[string]net.Listener{}, map[string]host.Env{}
-	d := hosttest.New(t, 3, 2, log.Config()).Amend(func(spec *directory.Spec) {
+	d := hosttest.New(t, relays, 2, log.Config()).Amend(func(spec *directory.Spec) {
 		for i, node := range spec.Nodes {
 			listeners[node.Name] = must.Get(peer.Listen("tcp", "127.0.0.1:0"))
 			spec.Nodes[i].Addr = listeners[node.Name].Addr().String()
@@ -45,7 +45,7 @@ func untilTheEnd(t testing.TB, run func(context.Context)) {
 
 func TestHeadsTravelOverTLS(t *testing.T) {
 	w := newWorld(3, 2)
-	for _, env := range onLoopback(t) {
+	for _, env := range onLoopback(t, 3) {
 		r := w.newRunner(env)
 		untilTheEnd(t, r.Run)
 	}

@@ -126,7 +126,8 @@ func New(env host.Env, options Options) *Runner {
 	senders := [stages]int{Carrier: relays, Exit: 1 + relays/MaxColumns, Entry: min(relays, 2*relays/max(auditors, 1)+1), Home: max(auditors, 1)}
 	advance := max(cmp.Or(options.Advance, measureAdvance(env)), 0)
 	for road := range roads {
-		r.hops[road][own] = r.newHop(road, own, half/2, advance)
+		// The receipts for all of a source's heads may come in one wave, and stay for a beat.
+		r.hops[road][own] = r.newHop(road, own, [roads]int{urgent: half / 2, ordinary: 3 * half}[road], 2*advance)
 		for stage := Home; stage > own; stage-- {
 			among := [roads]int{urgent: busySenders, ordinary: min(senders[stage], busySenders)}[road]
 			r.hops[road][stage] = r.newHop(road, stage, half/2/senders[stage], advance/among)
@@ -148,7 +149,7 @@ func (r *Runner) newHop(road int, stage Stage, bytesEach, advance int) *flow.Hop
 		exit = r.hops[road][Exit]
 	}
 	return flow.NewHop(flow.Options[*Offer]{
-		Self: r.env.Self, Next: exit,
+		Self: r.env.Self, Next: exit, IsOnlyNext: func() bool { return len(r.env.Directory.Get().Relays()) <= MaxColumns },
 		Share: bytesEach / bytesPerHead, Bytes: bytesEach, Advance: advance, First: stage == own,
 		Size:    func(o *Offer) int { return len(o.Head) },
 		SameLog: func(a, b *Offer) bool { return a.verified.LogID() == b.verified.LogID() },

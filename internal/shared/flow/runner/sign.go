@@ -70,8 +70,10 @@ func (r *Runner) sign(isWave bool) {
 	if len(jobs) == 0 {
 		return
 	}
-	receipts, encoded := receipt.Issue(r.env.Self, r.env.Key, findings), make([][]byte, len(jobs))
-	r.onAllCores(len(jobs), func(i int) { encoded[i] = peer.Encode(&receipts[i]) })
+	batch, encoded := receipt.NewBatch(len(jobs)), make([][]byte, len(jobs))
+	r.onAllCores(len(jobs), fewReceipts, func(i int) { batch.Set(i, findings[i]) })
+	batch.Sign(r.env.Self, r.env.Key)
+	r.onAllCores(len(jobs), fewReceipts, func(i int) { encoded[i] = peer.Encode(new(batch.Receipt(i))) })
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for i, j := range jobs {

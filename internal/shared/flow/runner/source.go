@@ -165,7 +165,7 @@ func (s *source) replied(replies flow.Replies) {
 	for i, result := range replies.Results {
 		results[i].Result = result
 	}
-	s.runner.onAllCores(len(results), func(i int) { results[i].receipt, results[i].valid = s.check(results[i].Result) })
+	s.runner.onAllCores(len(results), fewReceipts, func(i int) { results[i].receipt, results[i].valid = s.check(results[i].Result) })
 	s.flow.Replied(flow.Replies{Limit: replies.Limit}, nil)
 	for _, c := range results {
 		s.flow.Replied(flow.Replies{Results: []flow.Result{c.Result}}, func(f *flight, _ []byte) bool {

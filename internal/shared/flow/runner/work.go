@@ -14,6 +14,9 @@ import (
 // mostDetours ends a head's way among relays that each take another to be nearer to an auditor.
 const mostDetours = 8
 
+// fewReceipts are not worth waking another core.
+const fewReceipts = 64
+
 // work is one core's loop.
 func (r *Runner) work(ctx context.Context) {
 	for await(ctx, r.arrived) {
@@ -33,9 +36,8 @@ func (r *Runner) work(ctx context.Context) {
 	}
 }
 
-// onAllCores calls do with each number below count.
-func (r *Runner) onAllCores(count int, do func(int)) {
-	const fewest = 64
+// onAllCores calls do with each number below count. A core takes no fewer than fewest.
+func (r *Runner) onAllCores(count, fewest int, do func(int)) {
 	part := max(count/r.options.Cores+1, fewest)
 	doPart := func(from int) {
 		var pacer clock.Pacer
