@@ -43,6 +43,7 @@ func main() {
 	flag.DurationVar(&o.stall, "stall", 3*time.Second, "how long the log keeps an auditor waiting over a tag")
 	flag.DurationVar(&o.feed, "feed", time.Second, "from the first auditor until all have a fork")
 	flag.BoolVar(&o.interims, "interims", true, "homes send interim results for slow heads")
+	flag.BoolVar(&o.waves, "waves", true, "results return in waves, as on a busy road")
 	flag.BoolVar(&o.drop, "drop", true, "colluders drop every head")
 	flag.IntVar(&o.relays, "relays", 400, "relays")
 	flag.IntVar(&o.colluders, "colluders", 20, "colluding relays")

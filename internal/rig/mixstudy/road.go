@@ -97,15 +97,33 @@ func (r *run) beat(beat int) {
 	}
 }
 
+// inWave is the beat at which a result is back on a busy road. Each of four hops keeps it until its next beat.
+func inWave(beat int, wait time.Duration) int {
+	const hopsBack, lateAfter = 4, 5 * runner.Beat
+	waveAfter := func(wait time.Duration) int {
+		ready := beat + 1 + int((toAuditor+latency+wait)/runner.Beat)
+		return ready/beatsPerStep*beatsPerStep + beatsPerStep - 1
+	}
+	if first := waveAfter(interimAfter); waveAfter(wait) <= first {
+		return first + hopsBack
+	}
+	return waveAfter(wait+lateAfter) + hopsBack
+}
+
 // fly takes an offer along its road, and brings its answers back in time.
 func (r *run) fly(beat, relay int, offer uint64, t *trace) {
 	reply := func(wait time.Duration, interim bool) {
 		due := beat + 1 + int((thereAndBack+wait)/runner.Beat)
+		if r.waves {
+			due = inWave(beat, wait)
+		}
 		r.answers[due] = append(r.answers[due], answer{relay, flow.Result{Offer: offer, Receipt: []byte{}, Interim: interim}})
 	}
 	if t == nil {
 		if carrier, exit := r.draw(relay, false); !r.drop || !r.colludes[carrier] && !r.colludes[exit] {
-			reply(judging, false)
+			if reply(judging, false); r.waves && r.interims {
+				reply(interimAfter, true)
+			}
 		}
 		return
 	}

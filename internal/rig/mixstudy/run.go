@@ -20,18 +20,18 @@ const (
 
 // setting is one experiment.
 type setting struct {
-	rate     float64 // hand-ins a second in the whole network
-	crowds   string
-	road     string
-	attack   string
-	columns  int
-	tellers  int           // auditors, of 80, that tell the log what they see
-	stall    time.Duration // how long the log keeps an auditor waiting over a tag
-	feed     time.Duration // from the first auditor to all
-	interims bool
-	drop     bool // colluders drop every head
-	tags     int  // about how many to trace
-	forks    int
+	rate            float64 // hand-ins a second in the whole network
+	crowds          string
+	road            string
+	attack          string
+	columns         int
+	tellers         int           // auditors, of 80, that tell the log what they see
+	stall           time.Duration // how long the log keeps an auditor waiting over a tag
+	feed            time.Duration // from the first auditor to all
+	interims, waves bool
+	drop            bool // colluders drop every head
+	tags            int  // about how many to trace
+	forks           int
 	// inherited has every other fork come from custody, with no client.
 	inherited bool
 }
