@@ -65,12 +65,12 @@ func (p *prover) prove(from head.Tree, via *mirror.Bridge, grain intake.Grain) (
 	to := grain.Head
 	proof, ok := head.Proof(nil), from.N == 0 || from.N == to.Size()
 	if m := p.mirrors.Of(to.LogID()); m != nil && !ok && from.N < to.Size() {
-		if via != nil {
-			proof, ok = m.ProveVia(*via, to.Size())
+		if via != nil && via.From == from {
+			if joined, verified := m.Join(*via, to.Tree()); verified {
+				return joined, true
+			}
 		}
-		if !ok {
-			proof, ok = m.Prove(from.N, to.Size())
-		}
+		proof, ok = m.Prove(from.N, to.Size())
 	}
 	if !ok || head.CheckConsistency(from, to.Tree(), proof) != nil {
 		return nil, false

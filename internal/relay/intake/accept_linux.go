@@ -40,13 +40,20 @@ func lean(ln net.Listener) net.Listener {
 func (l *leanListener) Close() error { return errors.Join(l.Listener.Close(), l.file.Close()) }
 
 func (l *leanListener) Accept() (net.Conn, error) {
+	waited := false
+	isReady := func(fd uintptr) bool {
+		ready := rawsocket.FD(fd).IsReady(unix.POLLIN)
+		waited = waited || !ready
+		return ready
+	}
 	for {
-		if l.raw.Read(func(fd uintptr) bool { return rawsocket.FD(fd).IsReady(unix.POLLIN) }) != nil {
+		if l.raw.Read(isReady) != nil {
 			return nil, net.ErrClosed
 		}
 		if s, err := l.take(); err != nil {
 			return nil, err
 		} else if s != nil {
+			s.awaited = waited
 			return s, nil
 		}
 	}

@@ -92,7 +92,7 @@ func (f *front) answer(request *fasthttp.RequestCtx) {
 	}
 	x := newExchange(client, c.Conn, f.memory)
 	c.exchange, x.suspect = x, c.suspect
-	if request.ConnRequestNum() == 1 && request.Conn() == net.Conn(c) { // With TLS, the handshake has shown that it is there.
+	if request.ConnRequestNum() == 1 && request.Conn() == net.Conn(c) && hasQueued(c.Conn) { // With TLS, the handshake has shown that it is there.
 		x.hasLeft = c.hasLeft
 	}
 	read := false

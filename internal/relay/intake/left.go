@@ -25,6 +25,7 @@ func (s socketState) isLate() bool { return s.silent > 2*maxRound }
 // A kernelSocket is a connection on a system that tells more of it than package net does.
 type kernelSocket interface {
 	state() socketState
+	hasQueued() bool
 	// holdTheEnd keeps the end of what is written until the stream is closed, so that one packet carries both.
 	holdTheEnd()
 }
@@ -34,6 +35,12 @@ func stateOf(stream net.Conn) socketState {
 		return s.state()
 	}
 	return socketState{}
+}
+
+// hasQueued reports whether a connection is known to have waited behind others. Only then is its state worth a system call.
+func hasQueued(stream net.Conn) bool {
+	s, ok := stream.(kernelSocket)
+	return ok && s.hasQueued()
 }
 
 func (c *conn) state() socketState { return stateOf(c.Conn) }

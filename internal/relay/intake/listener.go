@@ -97,7 +97,7 @@ func (l *listener) next() (net.Conn, error) {
 		}
 	}
 	socket, err := l.Listener.Accept()
-	if l.porch != nil && stateOf(socket).isLate() {
+	if l.porch != nil && hasQueued(socket) && stateOf(socket).isLate() {
 		l.porch.noteExcess()
 	}
 	return socket, err

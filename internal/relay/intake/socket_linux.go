@@ -17,9 +17,10 @@ import (
 // the request is there when it is accepted, and the answer fits the kernel's buffer.
 // One goroutine uses it, and any may close it.
 type leanSocket struct {
-	local net.Addr
-	peer  netip.AddrPort
-	last  bool
+	local   net.Addr
+	peer    netip.AddrPort
+	last    bool
+	awaited bool // the listener was idle when it came
 
 	// A deadline becomes a timer only when the socket waits.
 	readBy, writeBy time.Time
@@ -90,6 +91,8 @@ func (s *leanSocket) Write(p []byte) (sent int, err error) {
 	})
 	return sent, err
 }
+
+func (s *leanSocket) hasQueued() bool { return !s.awaited }
 
 func (s *leanSocket) holdTheEnd() { s.last = true }
 

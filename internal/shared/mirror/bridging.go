@@ -148,8 +148,20 @@ func (v *view) proveVia(b Bridge, to int64) (head.Proof, bool) {
 	if !ok {
 		return nil, false
 	}
-	proof, ok := b.proofTo(to, own)
-	if !ok || head.CheckConsistency(b.From, head.Tree{N: to, Hash: root}, proof) != nil {
+	return b.verifiedTo(head.Tree{N: to, Hash: root}, own)
+}
+
+// Join is ProveVia for a caller that has the larger tree. The proof is verified against that.
+func (m *Mirror) Join(b Bridge, to head.Tree) (head.Proof, bool) {
+	if v := m.view.Load(); v.shows(to.N) {
+		return b.verifiedTo(to, v.reader())
+	}
+	return nil, false
+}
+
+func (b Bridge) verifiedTo(to head.Tree, own *reader) (head.Proof, bool) {
+	proof, ok := b.proofTo(to.N, own)
+	if !ok || head.CheckConsistency(b.From, to, proof) != nil {
 		return nil, false
 	}
 	return proof, true
