@@ -150,7 +150,6 @@ func (f *Feed) Run(ctx context.Context) {
 		jobs = append(jobs, f.compareWithAuditors, f.watchDepartures)
 		for lane := range lanes {
 			running.Go(func() { f.sealBlocks(ctx, lane) })
-			running.Go(func() { f.keepAwake(ctx, lane) })
 		}
 	}
 	if f.options.Settles != nil {

@@ -41,9 +41,11 @@ type link struct {
 	// unheard is its Page.Unheard, as of rolled.
 	unheard []string
 	rolled  time.Time
-	// woken ends the rest of a lane's poll. quiet, which is the poll's own, means that its last page had no news.
-	woken [lanes]clock.Signal
-	quiet bool
+	// asked, which is the poll's own, is when its last call began.
+	asked time.Time
+	// woken ends the rest of a lane's poll. inTurn, which is the poll's own, means that its last rest was whole.
+	woken  [lanes]clock.Signal
+	inTurn bool
 }
 
 // AuditorsFor lists the auditors in the order in which a node turns to them. Relays are dealt evenly.
@@ -78,6 +80,9 @@ func (f *Feed) followAuditors(ctx context.Context) {
 		running.Go(func() { f.follow(ctx, name, Main, l) })
 		if f.options.Auditor {
 			running.Go(func() { f.follow(ctx, name, Unresolved, &link{woken: l.woken}) })
+			for lane := range lanes {
+				running.Go(func() { f.tell(ctx, name, lane) })
+			}
 		}
 	}
 	var d *directory.Directory
@@ -143,6 +148,9 @@ func (f *Feed) follow(ctx context.Context, name string, lane Lane, l *link) {
 		f.mu.Lock()
 		if l.Connected {
 			l.failing = clock.Now()
+			if time.Since(l.asked) > holdTime+2*minHold { // That was no restart, so one more round of pings is proof enough.
+				l.failing = l.failing.Add(-missingAfter * 2 / 3)
+			}
 		}
 		l.Connected, l.level, l.tried = false, false, true
 		f.mu.Unlock()
@@ -166,6 +174,7 @@ func (f *Feed) poll(ctx context.Context, name string, lane Lane, l *link) error 
 		if want.Roll = (want.Own || f.troubled()) && lane == Main && time.Since(rolled) >= rollEvery-time.Duration(f.rests())*holdTime; want.Roll {
 			rolled = time.Now()
 		}
+		l.asked = time.Now()
 		page, fresh, err := f.pull(ctx, name, want)
 		if err != nil {
 			return err

@@ -38,6 +38,7 @@ func (f *Feed) noteReport(b Block) (changed bool) {
 		f.reports[b.Stream.Signer] = report{b.Stream.Life, b.Number, b.Missing, clock.Now()}
 		if changed = !slices.Equal(b.Missing, last.missing); changed {
 			f.troubleChanged = clock.Now()
+			f.endRests()
 		}
 	}
 	return changed

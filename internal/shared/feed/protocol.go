@@ -23,8 +23,8 @@ const (
 	Ping peer.Method[bool, Standing] = "feed.ping"
 	// Pull gives blocks that the caller lacks.
 	Pull peer.Method[Want, Page] = "feed.pull"
-	// Wake has an auditor poll the caller for a lane now.
-	Wake peer.Method[Lane, struct{}] = "feed.wake"
+	// Wake tells an auditor of what its resting poll of the caller would bring.
+	Wake peer.Method[News, struct{}] = "feed.wake"
 	// Give takes what the caller thinks that the node lacks.
 	Give peer.Method[Gift, struct{}] = "feed.give"
 	// ListKeys gives the keys of listed records.
@@ -93,8 +93,17 @@ type Page struct {
 	ahead bool
 }
 
+// News has an author's latest blocks of Main. Without any, or under another directory, the hearer polls the lane.
+type News struct {
+	Lane   Lane     `cbor:",omitzero"`
+	Serial uint64   `cbor:",omitzero"`
+	Blocks [][]byte `cbor:",omitzero"`
+}
+
 // Gift is what a caller pushes.
 type Gift struct {
+	// Serial is the least that a node's directory must have to take Blocks.
+	Serial    uint64   `cbor:",omitzero"`
 	Directory []byte   `cbor:",omitzero"`
 	Blocks    [][]byte `cbor:",omitzero"`
 	Evidence  []Entry  `cbor:",omitzero"`

@@ -87,6 +87,22 @@ func TestNoBlockWaitsForARestingPoll(t *testing.T) {
 	})
 }
 
+func TestAnAuthorBringsItsBlocksToRestingPollsInOneTrip(t *testing.T) {
+	simulateResting(t, 4, func(n *testNet, _ *atomic.Int32) {
+		for i := range 20 {
+			n.awaitKey(n.publish(auditor(i%4), kindEvidence, fmt.Sprint(i)), oneWay+10*time.Millisecond, n.auditors...)
+			time.Sleep(1300 * time.Millisecond)
+		}
+	})
+}
+
+func TestASilentAuditorIsMissedAsSoonAsWithoutRests(t *testing.T) {
+	simulateResting(t, 2, func(n *testNet, _ *atomic.Int32) {
+		n.Net.Partition(func(from, to string) bool { return from == auditor(0) || to == auditor(0) })
+		n.await("troubled", 2*holdTime+missingAfter, n.auditors[:1], (*Feed).troubled)
+	})
+}
+
 func TestALostWakeCostsAtMostARest(t *testing.T) {
 	simulateResting(t, 2, func(n *testNet, _ *atomic.Int32) {
 		n.Net.Partition(func(from, to string) bool { return from == auditor(0) || to == auditor(0) && from != auditor(1) })

@@ -33,7 +33,7 @@ type session struct {
 
 func (f *Feed) serve() {
 	Ping.Handle(f.env.Mux, f.servePing)
-	Wake.Handle(f.env.Mux, f.serveWake)
+	handle(f, Wake, f.serveWake)
 	handle(f, Pull, f.servePull)
 	handle(f, Give, f.serveGive)
 	handle(f, ListKeys, f.serveKeys)
@@ -149,6 +149,9 @@ func (f *Feed) serveGive(ctx context.Context, from string, gift Gift) (none stru
 	}
 	if len(gift.Directory) > 0 {
 		f.takeDirectory(from, gift.Directory)
+	}
+	if gift.Serial > f.env.Directory.Get().Serial() { // It would have to skip the entries of new logs.
+		gift.Blocks = nil
 	}
 	if _, err := f.takeBlocks(ctx, from, gift.Blocks); err != nil {
 		return none, err

@@ -167,7 +167,7 @@ func (s *settler) heldBy(ctx context.Context, nodes []string, quorum directory.C
 	for _, name := range nodes {
 		go func() {
 			held, _ := Holds.Call(asking, s.env.Net, name, keys)
-			if len(blocks) > 0 && slices.Contains(held, false) && s.give(asking, name, Gift{Blocks: blocks}) == nil {
+			if len(blocks) > 0 && slices.Contains(held, false) && s.give(asking, name, Gift{Serial: s.env.Directory.Get().Serial(), Blocks: blocks}) == nil {
 				held, _ = Holds.Call(asking, s.env.Net, name, keys)
 			}
 			answers <- answer{name, held}

@@ -148,13 +148,6 @@ func (s *shelf) put(block Block, own, urgent bool) {
 	}
 }
 
-// ownMainNews is closed at this node's next block of Main.
-func (s *shelf) ownMainNews() <-chan struct{} {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.news[Main][1]
-}
-
 // largest picks the stream that must make room, so that a flood pushes out only itself.
 func (s *shelf) largest(lane Lane) (largest Stream) {
 	most := 0
