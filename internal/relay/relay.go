@@ -79,6 +79,7 @@ func New(env host.Env) *Relay {
 	})
 	r.folder = fold.New(env, directory.Relay, p.Ledger)
 	r.load = r.mix.Load
+	r.folder.IsBound = r.library.Covers
 	r.folder.Pollen = func(log head.LogID) head.Head {
 		grain, _ := r.Pollen().Of(log)
 		return grain.Head

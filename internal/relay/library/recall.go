@@ -53,6 +53,12 @@ func (l *Library) Recall(queries []almanac.Query) {
 	}
 }
 
+// Covers reports whether a size is in the range of a page that counts, here or elsewhere.
+func (l *Library) Covers(log head.LogID, size int64) bool {
+	v := l.catalog.Load().volumes[log]
+	return v.IsLeased() && v.Counting(size) != nil
+}
+
 func (l *Library) leadFor(c *catalog, q *almanac.Query) (found lead, ok bool) {
 	found = lead{Query: q, log: q.Head.Log(), size: q.Head.Size()}
 	if q.Head.IsZero() {

@@ -38,6 +38,8 @@ const (
 	// An early fold drops one head in earlyShare, but none that a budget still counts.
 	earlyShare = 10
 	minAge     = time.Hour
+	// A relay drops a head at boundAge if the almanac has taken it over, in a third of the room.
+	boundAge = 6 * time.Hour
 	// A pass rests after each page, and for each head in it that is due. At full speed it would look
 	// like load, for which the node takes more memory. It hurries after one part in restShare of its period.
 	pageSize  = 256
@@ -52,6 +54,8 @@ type Folder struct {
 	Homes Homes
 	// Pollen gives a relay's pollen of a log, or the zero head.
 	Pollen func(head.LogID) head.Head
+	// IsBound, if set, reports whether a page of the almanac that counts has a size.
+	IsBound func(log head.LogID, size int64) bool
 
 	env    host.Env
 	role   directory.Role
@@ -140,7 +144,7 @@ func (f *Folder) pass(ctx context.Context, age time.Duration, limit int, hurry t
 			switch since := now.Sub(time.Unix(listing.Time, 0)); {
 			case listing.Key[0] == formerLink:
 				links = append(links, listing.Key)
-			case listing.Key[0] == entry.KindHead && since > age && !f.needed(listing.Key):
+			case listing.Key[0] == entry.KindHead && (since > age || since > boundAge && f.isBound(listing.Key)) && !f.needed(listing.Key):
 				heads = append(heads, listing.Key)
 			}
 		}
@@ -161,6 +165,10 @@ func (f *Folder) pass(ctx context.Context, age time.Duration, limit int, hurry t
 		}
 		return ctx.Err() == nil && (limit < 0 || dropped < limit)
 	})
+}
+
+func (f *Folder) isBound(key feed.Key) bool {
+	return f.IsBound != nil && f.IsBound(entry.LogOf(key), entry.SizeOf(key))
 }
 
 // needed reports whether a head is in evidence, covers the rest, may be the pollen, or has yet to get its copies.
