@@ -53,10 +53,10 @@ func (l *Library) Recall(queries []almanac.Query) {
 	}
 }
 
-// Covers reports whether a size is in the range of a page that counts, here or elsewhere.
+// Covers reports whether a size is in the range of a page that is here and counts.
 func (l *Library) Covers(log head.LogID, size int64) bool {
 	v := l.catalog.Load().volumes[log]
-	return v.IsLeased() && v.Counting(size) != nil
+	return v.IsLeased() && v.Counting(size) != nil && l.shelf.get(v.Counting(size).Digest) != nil
 }
 
 func (l *Library) leadFor(c *catalog, q *almanac.Query) (found lead, ok bool) {
@@ -79,7 +79,7 @@ func (l *Library) leadFor(c *catalog, q *almanac.Query) (found lead, ok bool) {
 	if p != nil {
 		found.index = p.Index
 	}
-	return found, p != nil
+	return found, p != nil && p.MayHave(found.size)
 }
 
 func (q lead) match(logs *head.Logs, e *almanac.Entry) bool {

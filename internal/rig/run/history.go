@@ -29,7 +29,7 @@ type history struct {
 // readPast takes the logs' epoch from the saved pages, if there are any.
 func (m *machine) readPast() error {
 	s := m.Plan.Scenario
-	m.past = history{fmt.Sprintf("seed %d, %+v", s.Seed, s.AllLogs()), m.epoch}
+	m.past = history{fmt.Sprintf("seed %d, logs %+v", s.Seed, s.AllLogs()), m.epoch}
 	switch {
 	case s.Network.History.Duration > 0 && !m.alone():
 		return errors.New("network.history needs a run without --machines or --drivers")

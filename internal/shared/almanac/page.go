@@ -23,7 +23,7 @@ import (
 //	the range's level in 1 byte, its index in 8, and its hash
 //	the hashes of the peaks before the range, right to left
 //	the usual signer, with 2 bytes of length
-//	for each block, its first size in 8 bytes, and in 4 where it ends, counted from the header's end
+//	for each block, its first size in 8 bytes, a filter of its sizes in 8, and in 4 where it ends, counted from the header's end
 //	CRC-32C
 const magic = "almanac1"
 
@@ -35,7 +35,7 @@ const (
 	// MaxPage allows for heads as far apart as they can be.
 	MaxPage = 3 << 20
 	// MaxHeader is how much of a page ParseIndex may need.
-	MaxHeader = 8 << 10
+	MaxHeader = 10 << 10
 	// maxOfOneSize bounds a look-up to three blocks.
 	maxOfOneSize = 2 * blockHeads
 )
@@ -77,10 +77,21 @@ func encode(r Range, lines []line, hashOf HashSource) (page []byte) {
 		if blocks, whole = appendBlock(blocks, r, lines[0].signer, some, hashOf); !whole {
 			return nil
 		}
-		page = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(page, uint64(some[0].size)), uint32(len(blocks)))
+		var filter uint64
+		for _, l := range some {
+			filter |= bitsOf(l.size)
+		}
+		page = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(page, uint64(some[0].size)), filter)
+		page = binary.BigEndian.AppendUint32(page, uint32(len(blocks)))
 	}
 	binary.BigEndian.PutUint32(page[len(magic):], uint32(len(page)+crc32.Size))
 	return append(appendChecksum(page, 0), blocks...)
+}
+
+// bitsOf gives a size two bits of a block's filter, which spares 19 of 20 absent sizes their read.
+func bitsOf(size int64) uint64 {
+	mixed := uint64(size) * 0x9e3779b97f4a7c15
+	return 1<<(mixed>>58) | 1<<(mixed>>52&63)
 }
 
 func linesOf(r Range, checkpoints [][]byte, hashOf HashSource) (lines []line) {
@@ -101,12 +112,13 @@ func linesOf(r Range, checkpoints [][]byte, hashOf HashSource) (lines []line) {
 	return lines
 }
 
-// An Index finds the blocks of a size in a page. It takes 1.5 bytes a head.
+// An Index finds the blocks of a size in a page. It takes 2.5 bytes a head.
 type Index struct {
 	Range
-	usual  []byte
-	firsts []int64
-	bounds []uint32 // of the blocks, so one more than those
+	usual   []byte
+	firsts  []int64
+	filters []uint64
+	bounds  []uint32 // of the blocks, so one more than those
 }
 
 // ParseIndex reads the start of a page, and keeps no reference to it.
@@ -133,13 +145,14 @@ func parseHeader(page []byte, visit func(Range, head.Hash)) (*Index, error) {
 	}
 	var usual cryptobyte.String
 	ok = ok && in.ReadUint16LengthPrefixed(&usual)
-	count := len(in) / 12
+	count := len(in) / 20
+	x.filters = make([]uint64, 0, count)
 	x.usual, x.firsts, x.bounds = bytes.Clone(usual), make([]int64, 0, count), append(make([]uint32, 0, count+1), length)
 	for ok && !in.Empty() {
-		var first uint64
+		var first, filter uint64
 		var end uint32
-		ok = in.ReadUint64(&first) && in.ReadUint32(&end) && end <= MaxPage && length+end > x.bounds[len(x.firsts)]
-		x.firsts, x.bounds = append(x.firsts, int64(first)), append(x.bounds, length+end)
+		ok = in.ReadUint64(&first) && in.ReadUint64(&filter) && in.ReadUint32(&end) && end <= MaxPage && length+end > x.bounds[len(x.firsts)]
+		x.firsts, x.filters, x.bounds = append(x.firsts, int64(first)), append(x.filters, filter), append(x.bounds, length+end)
 	}
 	if !ok || !slices.IsSorted(x.firsts) {
 		return nil, ErrDamaged
@@ -150,11 +163,25 @@ func parseHeader(page []byte, visit func(Range, head.Hash)) (*Index, error) {
 // Bytes is the length of the whole page.
 func (x *Index) Bytes() int64 { return int64(x.bounds[len(x.firsts)]) }
 
+func (x *Index) blocksOf(size int64) (first, end int) {
+	first, _ = slices.BinarySearch(x.firsts, size)
+	end, _ = slices.BinarySearch(x.firsts, size+1)
+	if bits := bitsOf(size); first > 0 && x.filters[first-1]&bits == bits {
+		first--
+	}
+	return first, end
+}
+
+// MayHave reports whether the page is worth reading for a size.
+func (x *Index) MayHave(size int64) bool {
+	first, end := x.blocksOf(size)
+	return first < end
+}
+
 // Excerpt has read fetch the bytes of the page in which the heads of a size would be.
 func (x *Index) Excerpt(size int64, read func(offset int64, length int) ([]byte, error)) (Excerpt, error) {
-	first, _ := slices.BinarySearch(x.firsts, size)
-	end, _ := slices.BinarySearch(x.firsts, size+1)
-	if first = max(first-1, 0); first >= end {
+	first, end := x.blocksOf(size)
+	if first == end {
 		return Excerpt{}, nil
 	}
 	data, err := read(int64(x.bounds[first]), int(x.bounds[end]-x.bounds[first]))

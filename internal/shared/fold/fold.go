@@ -54,7 +54,7 @@ type Folder struct {
 	Homes Homes
 	// Pollen gives a relay's pollen of a log, or the zero head.
 	Pollen func(head.LogID) head.Head
-	// IsBound, if set, reports whether a page of the almanac that counts has a size.
+	// IsBound, if set, reports whether this relay answers for a size from the almanac.
 	IsBound func(log head.LogID, size int64) bool
 
 	env    host.Env
