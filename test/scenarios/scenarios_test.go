@@ -19,7 +19,7 @@ var (
 	twoCoreSet = []string{
 		"two-cores/log-quota", "two-cores/lost-homes", "two-cores/old-heads", "two-cores/dense-faults", "two-cores/hung-disks",
 		"two-cores/folding-faults", "two-cores/one-auditor", "two-cores/tags-known-hour", "two-cores/flood-witness",
-		"two-cores/large-editions", "two-cores/zones-in-turn",
+		"two-cores/large-editions", "two-cores/zones-in-turn", "two-cores/almanac",
 		"two-cores/lost-auditors", "two-cores/three-relays", "two-cores/replay-faults", "two-cores/rolling-wipes",
 		"two-cores/slow-links", "two-cores/log-dark", "two-cores/flood-replay", "two-cores/no-crowd-faults",
 		"two-cores/changes-and-tags", "two-cores/random-faults", "no-crowd", "two-cores/log-no-url", "two-cores/log-idle",
