@@ -82,15 +82,13 @@ type network struct {
 	size     int64
 }
 
-func newNetwork(t *testing.T, relays, auditors int, taps ...func(from, to, name string, message []byte)) *network {
+func newNetwork(t *testing.T, relays, auditors int, prepare ...func(*hosttest.Cluster)) *network {
 	t.Helper()
 	n := &network{t: t, log: newTestLog(t, "mix.example/log"), exits: map[head.ID][]string{}, receipts: map[head.ID]int{}}
 	n.Cluster = hosttest.New(t, relays, auditors, n.log.signer.Config())
-	n.Net.Tap = func(from, to, name string, message []byte) {
-		n.noteExits(from, to, name, message)
-		for _, tap := range taps {
-			tap(from, to, name, message)
-		}
+	n.Net.Tap = n.noteExits
+	for _, step := range prepare {
+		step(n.Cluster)
 	}
 	n.envs, n.mixes = make([]host.Env, relays), make([]*Mix, relays)
 	for i := range auditors {

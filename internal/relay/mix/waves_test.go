@@ -10,6 +10,7 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/bubble"
 	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/host/hosttest"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/flow/runner"
@@ -30,7 +31,7 @@ func (n *network) rounds(count, relays, headsEach int) (heads []head.Head) {
 func TestARoundsResultsComeBackInOneFrameALink(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		var up, down atomic.Int64
-		n := newNetwork(t, 8, 3, func(_, _, name string, message []byte) {
+		count := func(_, _, name string, message []byte) {
 			if name != runner.StreamName {
 				return
 			}
@@ -39,7 +40,8 @@ func TestARoundsResultsComeBackInOneFrameALink(t *testing.T) {
 			} else if part.Limit > 0 {
 				down.Add(1)
 			}
-		})
+		}
+		n := newNetwork(t, 8, 3, func(c *hosttest.Cluster) { c.Net.Tap = count })
 		n.locked(func() {
 			n.serve = func(ctx context.Context, h head.Head) bool {
 				return clock.Sleep(ctx, time.Duration(h.Size()%25)*10*time.Millisecond)

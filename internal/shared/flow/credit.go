@@ -60,8 +60,9 @@ type sender struct {
 
 // agenda has the senders that a hop may owe something, so that idle ones cost nothing.
 type agenda struct {
-	beats   int
-	senders []*sender
+	// queuedAt is when a head last left that had had to queue.
+	beats, queuedAt int
+	senders         []*sender
 }
 
 func (s *sender) list() {
@@ -76,7 +77,7 @@ func (s *sender) noteLeaving(cameAt int) {
 	s.left++
 	s.held.latest.list()
 	if s.advance = min(s.advance+1, s.mostAdvance); s.agenda.beats-cameAt > horizon && !s.isSource {
-		s.advance = 0
+		s.advance, s.agenda.queuedAt = 0, s.agenda.beats
 	}
 }
 

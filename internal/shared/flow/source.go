@@ -45,6 +45,8 @@ type Source[Head any] struct {
 	Backlog, Bulk int
 	// UsualDrain is from the Yardstick of the relay's own senders.
 	UsualDrain int
+	// Clear is set while the heads that the relay carries do not queue.
+	Clear bool
 
 	options     SourceOptions
 	now         int
@@ -108,7 +110,7 @@ func (s *Source[Head]) Beat(backlog func() (Head, bool)) (heads []Head) {
 	var early []*flight[Head]
 	for s.sent < s.limit {
 		f, paid := s.again(patience)
-		if f == nil && s.Len() < s.options.Room && s.waiting.Len() < most && s.window.admits(s.waiting.Len()) {
+		if f == nil && s.Len() < s.options.Room && s.waiting.Len() < most && s.window.admits(s.waiting.Len(), s.Clear) {
 			if head, ok := backlog(); ok {
 				f = &flight[Head]{head: head}
 				s.flights, s.window.unspent = s.flights+1, 0

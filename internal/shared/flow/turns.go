@@ -18,6 +18,7 @@ const (
 	shortTrip, leastInShortage = 2, 2
 	// A backlog takes no more than mostTrips, so that windows stay open if trips are long for another reason.
 	mostTrips = 16
+	queueLife = 10 * span
 )
 
 // Need is a relay's word about the heads that have had their crowd.
@@ -55,6 +56,11 @@ func (h *Hop[Head]) Yardstick() Need {
 	return h.yardstick
 }
 
+// HasQueues reports whether heads have lately had to queue here. If not, long trips have another cause than a full road.
+func (h *Hop[Head]) HasQueues() bool {
+	return h.agenda.queuedAt > 0 && h.agenda.beats-h.agenda.queuedAt < queueLife
+}
+
 // stride is the part of a round that one of a sender's heads takes. Turns follow its backlog, from one for the
 // yardstick up to the yardstick's rank. That is what the busiest relay needs if traffic
 // falls off with rank, so a liar's word gets it about as much as that relay has.
@@ -77,7 +83,9 @@ func (s *Source[Head]) Need() Need {
 
 func (s *Source[Head]) isKeptBack() bool { return s.now-s.emptiedAt > shortTrip*span }
 
-func (s *Source[Head]) inShortage() bool { return s.UsualDrain > shortTrip && s.isKeptBack() }
+func (s *Source[Head]) inShortage() bool {
+	return !s.Clear && s.UsualDrain > shortTrip && s.isKeptBack()
+}
 
 // mostOut gives each relay in a shortage a window in proportion to its backlog, so that all wait about
 // equally long, and in their backlogs. While trips are quicker than shortTrip, all windows grow.

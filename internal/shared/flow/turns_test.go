@@ -43,3 +43,53 @@ func TestAHeadThatIsDrawnAgainKeepsItsPlace(t *testing.T) {
 		t.Errorf("sent %v", up)
 	}
 }
+
+// On a starved machine trips are long however few heads are out, so a smaller window would only leave the road idle.
+func TestSlowTripsKeepHeadsBackOnlyWhereHeadsQueue(t *testing.T) {
+	const perBeat = 10
+	for _, isClear := range []bool{false, true} {
+		s := NewSource[int](SourceOptions{Room: math.MaxInt, LeastPatience: span, MostPatience: 20 * span})
+		s.Replied(Replies{Limit: math.MaxUint64}, nil)
+		due, queued, offers := map[int][]Result{}, 0, uint64(0)
+		for now := range 60 * span {
+			queued += perBeat
+			s.Clear, s.Backlog, s.UsualDrain = isClear, queued+s.Len(), int(s.Need().Drain)
+			for range s.Beat(func() (int, bool) { queued--; return 0, queued >= 0 }) {
+				back := now + span/2 + int(offers*7%(5*span))
+				due[back] = append(due[back], Result{Offer: offers, Receipt: []byte{1}})
+				offers++
+			}
+			queued = max(queued, 0)
+			s.Replied(Replies{Results: due[now]}, func(int, []byte) bool { return true })
+		}
+		if isClear != (queued == 0) {
+			t.Errorf("clear %v: %d heads are kept back", isClear, queued)
+		}
+	}
+}
+
+func TestAHopHasQueuesOnlyForAWhileAfterAHeadHasWaited(t *testing.T) {
+	h := newCarrier(8)
+	carry(t, h, "a", 1)
+	for beat := range 2 * queueLife {
+		if beat == span {
+			h.Replied("next", Replies{Limit: 1})
+		}
+		if h.Beat(); beat < span && h.HasQueues() || beat == 2*span && !h.HasQueues() {
+			t.Fatalf("at beat %d: %v", beat, h.HasQueues())
+		}
+	}
+	if h.HasQueues() {
+		t.Error("it has queues for good")
+	}
+}
+
+func TestADoubtedOfferIsRepeatedAndItsLateReceiptCounts(t *testing.T) {
+	s, backlog := sourceOf(1)
+	s.Beat(backlog)
+	s.Replied(Replies{Results: []Result{{Interim: true}}}, nil)
+	again := s.Beat(backlog)
+	if s.Replied(Replies{Results: []Result{{Receipt: []byte{1}}}}, func(int, []byte) bool { return true }); len(again) != 1 || s.Len() != 0 {
+		t.Errorf("offered %v, and %d heads are left", again, s.Len())
+	}
+}

@@ -3,6 +3,8 @@ package flow
 const (
 	// A source may have spansOut spans of its best recent pace unanswered, and leastOut heads more.
 	span, spansOut, leastOut = 12, 3, 32
+	// Where nothing queues, trips may be that many times as long.
+	timesIfClear = 3
 	// Each span leaves the part keptBest of the best.
 	keptBest    = 0.85
 	spansInMean = 4
@@ -34,6 +36,10 @@ func (w *window) noteAnswer() {
 }
 
 // admits lets some heads go also while the window shrinks, since the next may be another client's fork.
-func (w *window) admits(unanswered int) bool {
-	return w.unspent >= 2 || unanswered < leastOut+spansOut*max(int(w.best), guessedBest>>w.spansShown)
+func (w *window) admits(unanswered int, isClear bool) bool {
+	best := int(w.best)
+	if isClear {
+		best *= timesIfClear
+	}
+	return w.unspent >= 2 || unanswered < leastOut+spansOut*max(best, guessedBest>>w.spansShown)
 }

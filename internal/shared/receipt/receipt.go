@@ -113,6 +113,8 @@ func message(root head.Hash) []byte { return append([]byte("treepollen receipt 1
 
 // Verifier checks receipts, and each batch's signature once. The zero value is ready.
 type Verifier struct {
+	keys keys
+
 	mu           sync.Mutex
 	newer, older map[signed]struct{}
 }
@@ -132,7 +134,7 @@ func (v *Verifier) VerifyID(d *directory.Directory, id head.ID, r Receipt) bool 
 	v.mu.Lock()
 	known := slices.ContainsFunc([]map[signed]struct{}{v.newer, v.older}, func(m map[signed]struct{}) bool { _, ok := m[batch]; return ok })
 	v.mu.Unlock()
-	if known || !ed25519.Verify(auditor.Key, message(batch.root), r.Signature) {
+	if known || !v.keys.verify(batch.key, message(batch.root), r.Signature) {
 		return known || auditor.OldKey != nil && ed25519.Verify(auditor.OldKey, message(batch.root), r.Signature)
 	}
 	v.mu.Lock()

@@ -78,7 +78,8 @@ func (r *Runner) beatHops(offers [roads][]*Offer) post {
 	defer r.mu.Unlock()
 	p := post{frames: map[*link]*Frame{}}
 	for road, s := range r.sources {
-		s.flow.UsualDrain = int(r.hops[road][Carrier].Yardstick().Drain)
+		carrier := r.hops[road][Carrier]
+		s.flow.Clear, s.flow.UsualDrain = !carrier.HasQueues(), int(carrier.Yardstick().Drain)
 		first := r.hops[road][own]
 		must.Do(first.Offered(r.env.Self, offers[road]))
 		for job := first.Take(); job != nil; job = first.Take() {
