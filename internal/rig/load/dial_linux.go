@@ -32,8 +32,7 @@ func dialTCP(address string, deadline time.Time) (net.Conn, error) {
 type socket struct {
 	fd       rawsocket.FD
 	deadline time.Time
-	// asked is set from a write until the next read, which need not try before it waits.
-	asked bool
+	asked    bool // from a write until the next read
 }
 
 func (s *socket) Write(p []byte) (sent int, err error) {
@@ -50,13 +49,14 @@ func (s *socket) Write(p []byte) (sent int, err error) {
 }
 
 func (s *socket) Read(p []byte) (int, error) {
-	for {
-		if !s.asked {
-			if n, err := s.fd.Read(p); !errors.Is(err, rawsocket.ErrWouldBlock) {
-				return n, err
-			}
-		}
+	if s.asked {
 		s.asked = false
+		time.Sleep(pollRest) // By then most answers are there, and need no poller.
+	}
+	for {
+		if n, err := s.fd.Read(p); !errors.Is(err, rawsocket.ErrWouldBlock) {
+			return n, err
+		}
 		if err := sockets.await(s.fd, unix.EPOLLIN, s.deadline); err != nil {
 			return 0, err
 		}
