@@ -7,7 +7,16 @@
 | A fixed-base table for each log's Ed25519 key, from curve25519-voi's own operations | A head takes 29 µs, against 48 with an expanded key and 56 to 80 with the standard library (`go test -bench Open -cpu 1 ./internal/shared/quickverify`, two runs each) |
 | A published head with the very bytes of one that was just stored is not checked again. Each log keeps 32 such heads, where it kept 8. | Not measured alone. The two paths had taken about a tenth of the relays' time. |
 
-The second holds only public heads, so it tells nothing of a client's. ECDSA has no tables yet.
+The second holds only public heads, so it tells nothing of a client's.
+
+## ECDSA
+
+A P-256 key gets its multiples for each hexadecimal digit, as points of `filippo.io/nistec`. A head takes 59 µs, against 95 with the standard library (one run, 1,000 heads in turn).
+A table by bytes would save about 14 µs more, by the profile. It would take 780 KB a key in place of 92, and a list of CT logs has over a hundred keys.
+Half of the time is nistec's general addition, which also computes a doubling each time. Its cheaper one is not exported.
+
+The tests build signatures backwards from a chosen point, so that sums meet infinity and their own table entries, and x passes the order.
+`Head.Confirm` now opens the whole head again with the standard library, and so needs no code for each scheme. CIRCL already unpacks an ML-DSA key when it is parsed.
 
 ## What did not help
 

@@ -39,3 +39,26 @@ A fresh process that starts at the full rate can stall for a second or two. The 
 Once a backlog forms, retries make it worse, and the rig sheds hand-ins past 100,000 under way. The
 report shows that, and the rig's own lateness, so that neither is taken for the product's. Spread a
 peak over several drivers.
+
+## With a connection for each request
+
+With tickets and new connections, the rig took 1.3 ms a hand-in. The goal was 0.4 ms. These are `BenchmarkOffer/cold` at 13,800 a second, on eleven cores of a busy machine.
+
+| The clients' sockets | µs a hand-in, in each run |
+|---|---|
+| On Go's poller | 387, 419, 425, 435, 445, and one collapse |
+| One `poll` of all that wait, each millisecond (439e4c4) | 342 |
+| An epoll of their own, asked each millisecond | 299, 345, 353, 369 (which fell behind), 431, 442 |
+| **The same, after one plain read a millisecond later** | 280, 299, 310 |
+
+I expected `poll` to win, since it registers nothing. But real relays keep hundreds of clients waiting, and it then took 8% of the rig.
+Half of what is left is the kernel's, and a fifth is signing old heads.
+
+| Other change | Gain, in profiles of one small run each |
+|---|---|
+| The search of the disks reads a word at a time, into one buffer | from 4.0 to 2.0 s |
+| A log's root is computed directly, from a flat table | from 2.3 to 1.5 s |
+| A log's answer is one write, of a tile that is not copied first | none at the rig that could be told from noise |
+
+The whole rig took 0.5 ms a hand-in against a mature network at 5,000 a second, and 0.8 ms against a new one at 2,500. So the goal is missed. Each request to a log costs
+about 0.1 ms in net/http, and a new network makes two for each hand-in. At 600 a second the rig still takes 1.4 ms, since every event wakes a thread.
