@@ -10,6 +10,12 @@ import (
 // recall gives what the almanac has of each head, unless intake has already looked.
 func (r *Relay) recall(in intake.HandIn) []almanac.Query {
 	if in.Recalled != nil {
+		for i, h := range in.Heads { // Some have been verified since.
+			if q := &in.Recalled[i]; !h.IsZero() {
+				q.Head = h
+				q.Match(r.Logs())
+			}
+		}
 		return in.Recalled
 	}
 	queries := make([]almanac.Query, len(in.Heads))

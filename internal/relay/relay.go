@@ -156,7 +156,7 @@ func (r *Relay) Status() api.Status {
 	}
 	status.Exposure = r.canaries.exposure()
 	status.Refill = r.copies.Refill()
-	status.AddProblems(r.copies.Problem(), r.stranded.Problem())
+	status.AddProblems(r.copies.Problem(), r.library.Problem(), r.stranded.Problem())
 	return status
 }
 

@@ -20,6 +20,8 @@ const (
 	// A desk works after these pauses, with and without news.
 	shortestPause, longestPause = 2 * time.Second, time.Minute
 	renewalPause                = almanac.Lease / 3
+	// A holder that has been silent for lostAfter is taken for lost.
+	lostAfter = 15 * time.Second
 )
 
 // A desk has one log's volume. Only its own goroutine changes that.
@@ -32,8 +34,8 @@ type desk struct {
 	announcer atomic.Pointer[string]
 
 	// life is that of the contents while this auditor edits them, and else zero.
-	life    uint64
-	renewAt time.Time
+	life               uint64
+	renewAt, renewedAt time.Time
 	// restsUntil follows a binding that failed.
 	restsUntil time.Time
 	// troubled is since when some page has not counted, and unplaced has that time for each.
@@ -72,7 +74,7 @@ func (d *desk) run(ctx context.Context) {
 		wait := pause
 		if d.life != 0 && listed {
 			if clock.Sleep(ctx, shortestPause); d.volumes.Of(d.id).Contents != nil {
-				wait = min(wait, time.Until(d.renewAt))
+				wait = min(wait, time.Until(d.renewAt), lostAfter)
 			}
 		}
 		select {
@@ -129,12 +131,26 @@ func (s sitting) work(ctx context.Context) {
 	}
 	if c := s.volumes.Of(s.id).Contents; c != nil && (!c.HasKeysOf(s.log) || s.judge.Check(s.id, c.End) == ledger.Conflicting) {
 		s.keep(almanac.Volume{})
-	} else if c != nil && (!time.Now().Before(s.renewAt) || c.Roster != almanac.RosterOf(s.directory)) {
+	} else if c != nil && (!time.Now().Before(s.renewAt) || c.Roster != almanac.RosterOf(s.directory) || s.hasLostHolders(c)) {
 		s.renew(ctx, c)
 	}
 	if s.link(ctx) {
 		s.bindDrafts(ctx)
 	}
+}
+
+// hasLostHolders reports whether more holders have fallen silent than a page has to spare. In a large network
+// an auditor hears only some relays, but enough of them to notice a zone.
+func (s sitting) hasLostHolders(c *almanac.Contents) bool {
+	lost, isNews := map[uint16]bool{}, false
+	for place, relay := range s.directory.Relays() {
+		if down := s.judge.Homes.DownFor(relay.Name); down >= lostAfter {
+			lost[uint16(place)], isNews = true, isNews || down < time.Since(s.renewedAt)
+		}
+	}
+	return isNews && len(lost) > s.directory.Sizing().F && slices.ContainsFunc(c.Labels, func(l almanac.Label) bool {
+		return slices.ContainsFunc(l.Holders, func(place uint16) bool { return lost[place] })
+	})
 }
 
 // link reports whether the contents are on this auditor's branch. After a lost disk only the log may know.
@@ -157,6 +173,7 @@ func (s sitting) link(ctx context.Context) bool {
 // renew asks again for every promise, and so replaces the holders that are gone. A page that has not counted for a whole lease is given up.
 func (s sitting) renew(ctx context.Context, c *almanac.Contents) {
 	began, labels := time.Now(), slices.Clone(c.Labels)
+	s.renewedAt = began
 	var errands []*errand
 	for i := range slices.Backward(labels) {
 		if labels[i].Heads > 0 {
@@ -164,12 +181,12 @@ func (s sitting) renew(ctx context.Context, c *almanac.Contents) {
 		}
 	}
 	s.place(ctx, errands, rand.Uint64()|1)
-	unplaced := map[almanac.Digest]time.Time{}
+	unplaced, isCutOff := map[almanac.Digest]time.Time{}, s.isCutOff(errands, began)
 	for _, e := range errands {
 		since, before := s.unplaced[e.label.Digest]
 		switch {
 		case e.label.Counts():
-		case !before:
+		case !before || isCutOff:
 			unplaced[e.label.Digest] = began
 		case began.Sub(since) < almanac.Lease:
 			unplaced[e.label.Digest] = since
@@ -179,6 +196,8 @@ func (s sitting) renew(ctx context.Context, c *almanac.Contents) {
 	}
 	if len(s.unplaced) == 0 || len(unplaced) < len(s.unplaced) {
 		s.troubled = began
+	} else if isCutOff && began.Sub(s.troubled) > longestPause {
+		s.troubled = began.Add(-longestPause)
 	}
 	if s.unplaced, s.renewAt = unplaced, began.Add(renewalPause); len(unplaced) > 0 {
 		s.renewAt = time.Now().Add(min(time.Since(s.troubled)+shortestPause, renewalPause))

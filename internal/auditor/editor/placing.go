@@ -152,6 +152,23 @@ func (s sitting) fetch(ctx context.Context, relays home.Relays, label *almanac.L
 	return almanac.Fetch(ctx, s.env.Net, label.Digest, slices.DeleteFunc(relays.Around(label.Spot(s.id)), s.shuns), s.shun)
 }
 
+// isCutOff reports whether half the relays that were asked since a time were silent. Then the editor cannot tell that a page is lost.
+func (d *desk) isCutOff(errands []*errand, since time.Time) bool {
+	answered, silent := map[string]bool{}, 0
+	for _, e := range errands {
+		for _, name := range e.tried {
+			answered[name] = true
+		}
+	}
+	for name, until := range d.shunned {
+		if until.After(since) {
+			delete(answered, name)
+			silent++
+		}
+	}
+	return silent >= len(answered)
+}
+
 func (d *desk) shun(name string) { d.shunned[name] = time.Now().Add(shunTime) }
 
 func (d *desk) shuns(name string) bool {

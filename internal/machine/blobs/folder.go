@@ -58,7 +58,8 @@ func (f *Folder) Put(name string, data []byte) error {
 	if usage, err := vfs.Default.GetDiskUsage(f.dir); err == nil && usage.AvailBytes < reserve {
 		return errors.New("the disk is nearly full")
 	}
-	kv.Syncs.Add(2) // the file and the folder
+	f.opened.Store(nil) // The folder may have been replaced.
+	kv.Syncs.Add(2)     // the file and the folder
 	return safefile.Replace(f.path(name), data, 0o600)
 }
 

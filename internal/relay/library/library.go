@@ -45,6 +45,7 @@ type Library struct {
 	handIns  atomic.Int64
 	stirred  clock.Signal
 	restored atomic.Bool
+	lacking  atomic.Bool
 }
 
 // A catalog has the volumes that suit one directory.
@@ -64,6 +65,7 @@ func New(env host.Env, public *ledger.Ledger) *Library {
 	l.recalled = metrics.NewCounter(prometheus.CounterOpts{Name: "treepollen_almanac_heads_total", Help: "Heads from clients that were found in the almanac."})
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "treepollen_almanac_bytes", Help: "The size of this relay's pages of the almanac."},
 		func() float64 { return float64(l.shelf.size()) })
+	l.volumes.ServeNeighbours()
 	almanac.Keep.Handle(env.Mux, l.serveKeep)
 	almanac.Get.Handle(env.Mux, l.serveGet)
 	almanac.Quote.Handle(env.Mux, l.serveQuote)
@@ -77,8 +79,16 @@ func (l *Library) NoteHandIn() {
 	}
 }
 
-// Restored reports whether the relay has the pages that others count on it for, as far as anyone within reach can give them.
+// Restored reports whether the relay has the pages that others count on it for, or no other holder has them.
 func (l *Library) Restored() bool { return l.restored.Load() }
+
+// Problem says why the relay is not restored, once it has tried.
+func (l *Library) Problem() string {
+	if l.Restored() || !l.lacking.Load() {
+		return ""
+	}
+	return "pages of the almanac that this relay has promised are missing: their other holders do not answer, or this disk has no room"
+}
 
 // Run follows the contents and tends the pages until ctx ends.
 func (l *Library) Run(ctx context.Context) {
@@ -87,7 +97,7 @@ func (l *Library) Run(ctx context.Context) {
 	case <-l.public.Feed.Ready():
 	case <-ctx.Done():
 	}
-	s := newStock(l)
+	s, started := newStock(l), time.Now()
 	for pause := shortestPause; ctx.Err() == nil; {
 		changed := l.env.Directory.Changed()
 		current := l.follow(ctx)
@@ -95,8 +105,17 @@ func (l *Library) Run(ctx context.Context) {
 		c, suits := l.open()
 		s.plan(c)
 		rest := max(shortestPause, min(restShare*time.Since(began), longestPause/4))
-		whole := s.restore(ctx, c)
-		if auditors, _ := l.public.Feed.Upstream(); current || len(auditors) == 0 || pause == longestPause {
+		var heard []almanac.Volume
+		if !l.Restored() {
+			if clear(s.shunned); !current {
+				heard = l.askNeighbours(ctx, c.Directory)
+			}
+		}
+		whole := s.restore(ctx, c, heard)
+		l.lacking.Store(!whole)
+		auditors, _ := l.public.Feed.Upstream()
+		// After a lease, nobody counts on a promise that this run has not made.
+		if whole && (current || len(auditors) == 0 || pause == longestPause) || time.Since(started) > almanac.Lease {
 			l.restored.Store(true)
 		}
 		s.scrub()

@@ -1,11 +1,9 @@
 package library
 
 import (
-	"bytes"
 	"sync"
 
 	"keelstone.example/treepollen/head"
-	"keelstone.example/treepollen/internal/machine/vouched"
 	"keelstone.example/treepollen/internal/shared/almanac"
 	"keelstone.example/treepollen/internal/shared/entry"
 )
@@ -45,8 +43,7 @@ func (l *Library) Recall(queries []almanac.Query) {
 	defer buffers.Put(buffer)
 	for _, at := range leads {
 		if excerpt, err := l.shelf.excerpt(at.label.Digest, at.index, at.size, buffer[:]); err == nil {
-			if e := at.contents.Read(at.label, excerpt, at.log.Origin, at.size); e != nil && at.match(c.Logs(), e) {
-				at.Entry = e
+			if at.OfSize = at.contents.Read(at.label, excerpt, at.log.Origin, at.size); at.Match(c.Logs()) {
 				l.recalled.Inc()
 			}
 		}
@@ -80,16 +77,4 @@ func (l *Library) leadFor(c *catalog, q *almanac.Query) (found lead, ok bool) {
 		found.index = p.Index
 	}
 	return found, p != nil && p.MayHave(found.size)
-}
-
-func (q lead) match(logs *head.Logs, e *almanac.Entry) bool {
-	for _, checkpoint := range e.Checkpoints {
-		if q.Head.IsZero() {
-			q.Head, _ = logs.Reopen(q.Raw, vouched.For(checkpoint))
-		}
-		if bytes.Equal(q.Head.Bytes(), checkpoint) {
-			return true
-		}
-	}
-	return false
 }

@@ -95,7 +95,7 @@ func (s *stock) plan(c *catalog) {
 
 // rank puts the pages in the public order: by the answers that each should give for a byte.
 func (s *stock) rank(c *catalog) {
-	self := slices.IndexFunc(c.Relays(), func(n directory.Node) bool { return n.Name == s.env.Self })
+	self := s.placeIn(c)
 	missed, now := map[head.LogID][]int64{}, s.handIns.Load()
 	s.items = nil
 	for _, log := range c.Logs().All() {
@@ -113,7 +113,7 @@ func (s *stock) rank(c *catalog) {
 			}
 			if label.Counts() {
 				share := math.Log1p(float64(label.Heads)/newer) / ageSpan / float64(len(c.Logs().All()))
-				s.items = append(s.items, item{Label: label, log: log, share: share, isOwed: self >= 0 && slices.Contains(label.Holders, uint16(self))})
+				s.items = append(s.items, item{Label: label, log: log, share: share, isOwed: isHolder(self, label)})
 			}
 			newer += float64(label.Heads)
 		}
@@ -123,16 +123,13 @@ func (s *stock) rank(c *catalog) {
 	s.planned, s.missed = c, missed
 }
 
-// restore fetches the pages that the relay has promised and lost, and reports whether it has them all.
-func (s *stock) restore(ctx context.Context, c *catalog) (whole bool) {
-	whole = true
-	for _, it := range s.items {
-		if it.isOwed && s.shelf.get(it.Digest) == nil && ctx.Err() == nil {
-			whole = s.fetch(ctx, c, it) && whole
-			s.shelf.promise(almanac.Request{Log: it.log.ID(), Pages: []almanac.Wanted{{Digest: it.Digest}}}, math.MaxInt64)
-		}
-	}
-	return whole
+// placeIn is negative for a relay that is not listed.
+func (s *stock) placeIn(c *catalog) int {
+	return slices.IndexFunc(c.Relays(), func(n directory.Node) bool { return n.Name == s.env.Self })
+}
+
+func isHolder(place int, label *almanac.Label) bool {
+	return place >= 0 && slices.Contains(label.Holders, uint16(place))
 }
 
 // fill fetches the pages that have become worth it, and reports whether it ran out of time.
@@ -159,10 +156,10 @@ func (s *stock) pays(c *catalog, it item) bool {
 }
 
 func (s *stock) fetch(ctx context.Context, c *catalog, it item) bool {
-	if time.Now().Before(s.shunned[s.env.Self]) {
+	if s.shuns(s.env.Self) {
 		return false
 	}
-	holders := slices.DeleteFunc(it.HoldersIn(c.Directory), func(name string) bool { return name == s.env.Self || time.Now().Before(s.shunned[name]) })
+	holders := slices.DeleteFunc(it.HoldersIn(c.Directory), func(name string) bool { return name == s.env.Self || s.shuns(name) })
 	rand.Shuffle(len(holders), func(i, j int) { holders[i], holders[j] = holders[j], holders[i] })
 	data := almanac.Fetch(ctx, s.env.Net, it.Digest, holders, s.shun)
 	if data == nil {
@@ -177,15 +174,17 @@ func (s *stock) fetch(ctx context.Context, c *catalog, it item) bool {
 
 func (s *stock) shun(name string) { s.shunned[name] = time.Now().Add(shunTime) }
 
+func (s *stock) shuns(name string) bool { return time.Now().Before(s.shunned[name]) }
+
 // scrub reads the pages in turn. The door cannot report damage: that would show what a client brought.
 func (s *stock) scrub() {
 	if len(s.unread) == 0 {
 		s.unread = s.shelf.digests()
 	}
-	due := min(int(min(time.Since(s.scrubbed), longestPause)/scrubPause), len(s.unread))
-	for _, digest := range s.unread[:due] {
-		s.shelf.read(digest)
+	for due := min(time.Since(s.scrubbed), longestPause) / scrubPause; due > 0 && len(s.unread) > 0; s.unread = s.unread[1:] {
+		if s.shelf.read(s.unread[0]) != nil { // Damage seldom comes alone, so it takes no turn.
+			due--
+		}
 		s.scrubbed = time.Now()
 	}
-	s.unread = s.unread[due:]
 }

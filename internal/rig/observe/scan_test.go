@@ -3,6 +3,9 @@ package observe
 import (
 	"slices"
 	"testing"
+
+	"keelstone.example/treepollen/internal/rig/simlog"
+	"keelstone.example/treepollen/internal/shared/almanac"
 )
 
 func TestAHeadIsFoundAtEveryOffset(t *testing.T) {
@@ -16,5 +19,15 @@ func TestAHeadIsFoundAtEveryOffset(t *testing.T) {
 		if data[before] ^= 1; len(search.in(data))+len(search.in(data[:len(data)-1])) > 0 {
 			t.Errorf("at %d, another head was taken for it", before)
 		}
+	}
+}
+
+func TestAHeadIsFoundInAPage(t *testing.T) {
+	log, whole := simlog.New(simlog.Config{Origin: "log.example", Size: 8}), almanac.Range{Level: 3}
+	bound := log.Sign(8)
+	_, page, _ := almanac.Bind(whole, [][]byte{bound.Note}, almanac.Hashes{whole: log.Root(8)}.Of)
+	found := inPage(page, [][]byte{log.Tag(simlog.TagSignature, bound, 1).Note, bound.Note})
+	if len(found) != 1 || !slices.Equal(found[0], bound.Note) {
+		t.Errorf("found %q", found)
 	}
 }

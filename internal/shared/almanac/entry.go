@@ -1,10 +1,15 @@
 package almanac
 
 import (
+	"bytes"
+	"slices"
+
 	"golang.org/x/mod/sumdb/tlog"
 
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/vouched"
 	"keelstone.example/treepollen/internal/shared/mirror"
+	"keelstone.example/treepollen/internal/shared/receipt"
 )
 
 // An Excerpt is the part of a page that has the heads of one size.
@@ -17,8 +22,31 @@ type Excerpt struct {
 type Query struct {
 	Raw  []byte
 	Head head.Head
-	// Entry is set if a page that counts has the head with the same signature. Then so is Head.
+	// Entry is set if a page that counts has the head. Then so is Head.
 	Entry *Entry
+	// OfSize is what such a page has of the head's size.
+	OfSize *Entry
+}
+
+// Match sets Entry if OfSize has the head. Raw needs the very same signature. A verified head needs only
+// the same signers, so that a tag in its signature's bytes never leaves the relay.
+func (q *Query) Match(logs *head.Logs) bool {
+	if q.OfSize != nil && q.Entry == nil && slices.ContainsFunc(q.OfSize.Checkpoints, func(bound []byte) bool { return q.is(logs, bound) }) {
+		q.Entry = q.OfSize
+	}
+	return q.Entry != nil
+}
+
+func (q *Query) is(logs *head.Logs, bound []byte) (same bool) {
+	if q.Head.IsZero() {
+		q.Head, same = logs.Reopen(q.Raw, vouched.For(bound))
+		return same
+	}
+	if bytes.Equal(q.Head.Bytes(), bound) {
+		return true
+	}
+	twin, ok := logs.Reopen(bound, vouched.For(bound))
+	return ok && receipt.SubjectOf(twin) == receipt.SubjectOf(q.Head)
 }
 
 // An Entry is what the almanac has of one size.

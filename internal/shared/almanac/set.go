@@ -97,6 +97,11 @@ func (s *Set) Serve(caughtUp func(head.LogID) <-chan struct{}) {
 	})
 }
 
+// ServeNeighbours lets a relay that reaches no auditor learn from this one what it has promised.
+func (s *Set) ServeNeighbours() {
+	follow.Handle(s.env.Mux, s.serveFollow)
+}
+
 func (s *Set) serveFollow(ctx context.Context, from string, positions []position) (reply updates, err error) {
 	if err := s.shares.Wait(ctx, from, len(positions)*positionCost); err != nil {
 		return reply, err
@@ -128,8 +133,8 @@ func (s *Set) serveFollow(ctx context.Context, from string, positions []position
 	return reply, s.shares.Wait(ctx, from, sent)
 }
 
-// Ask returns an auditor's volumes of some logs, and links them to the mirrors. It puts none of them in the Set.
-func (s *Set) Ask(ctx context.Context, auditor string, logs []*head.Log) (volumes []Volume, more bool, err error) {
+// Ask returns another node's volumes of some logs, and links them to the mirrors. It puts none of them in the Set.
+func (s *Set) Ask(ctx context.Context, name string, logs []*head.Log) (volumes []Volume, more bool, err error) {
 	var positions []position
 	had := map[head.LogID]*Contents{}
 	for _, log := range logs {
@@ -145,7 +150,7 @@ func (s *Set) Ask(ctx context.Context, auditor string, logs []*head.Log) (volume
 	asked := time.Now()
 	call, cancel := context.WithTimeout(ctx, 2*CallLimit)
 	defer cancel()
-	reply, err := follow.Call(call, s.env.Net, auditor, positions)
+	reply, err := follow.Call(call, s.env.Net, name, positions)
 	for _, u := range reply.Logs {
 		c, bad := s.apply(had[u.Log], u)
 		if err = errors.Join(err, bad); bad != nil {

@@ -1,0 +1,152 @@
+package sim_test
+
+import (
+	"bytes"
+	"context"
+	"testing"
+	"time"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/relay/intake"
+	"keelstone.example/treepollen/internal/rig/simlog"
+	"keelstone.example/treepollen/internal/shared/almanac"
+	"keelstone.example/treepollen/internal/shared/api"
+	"keelstone.example/treepollen/internal/shared/home"
+)
+
+func (w *world) wantPageOnceReady(name string, h head.Head) {
+	w.t.Helper()
+	w.Within(3*time.Minute, name+" is ready", func() bool { return w.Status(name).Ready })
+	if len(w.pageHolders(h, []string{name})) == 0 {
+		w.t.Fatalf("%s is ready without its page", name)
+	}
+}
+
+// Busy relays go on acknowledging from a page for the rest of its lease.
+func TestAWipedHolderGetsItsPagesWithoutAuditors(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, _, heads := pagedWorld(t, 8, simlog.Tiles)
+		time.Sleep(5 * time.Second)
+		for _, name := range w.auditors {
+			w.Crash(name)
+		}
+		for _, name := range w.pageHolders(heads[0], w.relays[3:]) {
+			w.wipe(name)
+			w.wantPageOnceReady(name, heads[0])
+		}
+	})
+}
+
+func (w *world) editorOf(h head.Head) string {
+	return home.Of(w.Directory(), home.SpotNamed(h.LogID(), []byte("almanac")), 1, func(string) bool { return true })[0]
+}
+
+func TestAWipedHolderGetsItsPagesFromAuditorsThatHaveForgottenTheLease(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, _, heads := pagedWorld(t, 8, simlog.Tiles)
+		time.Sleep(5 * time.Second)
+		for _, name := range w.auditors {
+			w.Crash(name)
+		}
+		for _, name := range without(w.auditors, w.editorOf(heads[0])) {
+			w.Boot(name)
+		}
+		name := w.pageHolders(heads[0], w.relays[3:])[0]
+		w.wipe(name)
+		w.wantPageOnceReady(name, heads[0])
+	})
+}
+
+func TestAWipedHolderWaitsForTheOtherHolders(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, _, heads := pagedWorld(t, 8, simlog.Tiles)
+		name := w.pageHolders(heads[0], w.relays[3:])[0]
+		w.stallPages(name, 30*time.Second)
+		w.wipe(name)
+		w.wantPageOnceReady(name, heads[0])
+	})
+}
+
+func TestATagInTheSignatureOfABoundHeadNeverLeavesTheRelay(t *testing.T) {
+	for _, kind := range []simlog.API{simlog.Tiles, simlog.StaticCT} {
+		t.Run(string(kind), func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				w, log := oldWorld(t, 3, 3, kind)
+				w.startBusy()
+				base := signOld(log.Branch, 5_000_000)
+				heads := append(w.oldHeads(log, 5_000_001, 37, popularCount), w.Open(base.Note))
+				w.makePopular(heads)
+				w.untilRecalled(w.relays[0], heads)
+				tag := w.Open(log.Tag(simlog.TagSignature, base, 1).Note)
+				if bytes.Equal(tag.Bytes(), w.Open(base.Note).Bytes()) {
+					t.Fatal("the tag has the bytes of its base")
+				}
+				for _, name := range w.all[1:] { // A head that needed to leave would get "retry".
+					w.Crash(name)
+				}
+				w.endAtTheDoor(w.relays[0], []head.Head{tag})
+				// The door looks first, and checks the signature afterwards.
+				relay, queries := w.Node(w.relays[0]).Relay, []almanac.Query{{Raw: tag.Bytes()}}
+				if relay.Recall(queries); queries[0].Entry != nil {
+					t.Fatal("another signature is taken unchecked")
+				}
+				results, _ := relay.Admit(t.Context(), intake.HandIn{Client: w.NewClient(), Heads: []head.Head{tag}, Recalled: queries})
+				if results[0].Status != api.Durable {
+					t.Errorf("the answer is %+v", results[0])
+				}
+			})
+		})
+	}
+}
+
+func TestAnEditorThatIsCutOffGivesUpNoPage(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, _, heads := pagedWorld(t, 3, simlog.Tiles)
+		editor := w.editorOf(heads[0])
+		for _, name := range without(w.all, editor) { // To the editor that is the same, and the time passes sooner.
+			w.Crash(name)
+		}
+		time.Sleep(2 * almanac.Lease)
+		for _, name := range without(w.all, editor) {
+			w.Boot(name)
+		}
+		w.untilRecalled(w.relays[0], heads)
+	})
+}
+
+func TestLostHoldersAreReplacedLongBeforeTheNextRenewal(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, _, heads := pagedWorld(t, 12, simlog.Tiles)
+		time.Sleep(5 * time.Second)
+		lost := w.pageHolders(heads[0], w.relays)[1:]
+		for _, name := range lost {
+			w.Crash(name)
+		}
+		w.Within(2*time.Minute, "the page has new holders, or has stopped counting", func() bool {
+			return len(w.pageHolders(heads[0], without(w.relays, lost...))) >= 3 || w.recalled(w.relays[0], heads[0]) == 0
+		})
+	})
+}
+
+// stalledPages is a network on which no page comes before a time.
+type stalledPages struct {
+	peer.Network
+	until time.Time
+}
+
+func (n stalledPages) Call(ctx context.Context, to, method string, request []byte) ([]byte, error) {
+	if method == string(almanac.Get) && time.Now().Before(n.until) {
+		return nil, context.DeadlineExceeded
+	}
+	return n.Network.Call(ctx, to, method, request)
+}
+
+func (w *world) stallPages(name string, length time.Duration) {
+	w.Prepare = func(env *host.Env) {
+		if env.Self == name {
+			env.Net = stalledPages{env.Net, time.Now().Add(length)}
+		}
+	}
+}
