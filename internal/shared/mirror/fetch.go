@@ -110,14 +110,18 @@ func (m *Mirror) fetchLink(client *source.Source, tree head.Tree) fetcher {
 
 type fetcher func(context.Context, place) (patch, error)
 
-// fetchTile gets finished tiles. The low ones from before the branch began go to the spool,
-// if that takes them. The others are verified as they are grafted. It needs the lock.
+// fetchTile gets finished tiles. The low ones from before the branch began go to the spool.
+// The others are verified as they are grafted. It needs the lock.
 func (m *Mirror) fetchTile(client *source.Source) fetcher {
 	began := m.began
 	return func(ctx context.Context, at place) (patch, error) {
 		data, err := client.FullTile(ctx, at.level, at.index)
-		if err != nil || at.level < spooledLevels && at.entries().Hi <= began && m.set.spool.put(m.shelf.log, at, data) {
+		if err != nil {
 			return patch{}, err
+		}
+		if at.level < spooledLevels && at.entries().Hi <= began {
+			m.set.spool.put(m.shelf.log, at, data)
+			return patch{}, nil
 		}
 		return patch{tiles: map[place]*tile{at: slotsTile(data)}}, nil
 	}

@@ -2,14 +2,13 @@ package mirror
 
 import (
 	"hash/maphash"
-	"slices"
 	"sync"
-	"sync/atomic"
 
 	"golang.org/x/mod/sumdb/tlog"
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/machine/recent"
 )
 
 const (
@@ -17,6 +16,8 @@ const (
 	spooledLevels = 2
 	// spooledTiles take 1.1 GiB of disk, and about 25 MB of memory.
 	spooledTiles = 1 << 17
+	// passingTiles take 38 MB of memory.
+	passingTiles = 1 << 12
 	// topNodes are spooled with a tile, so that a path through it takes 11 hashes and not 255.
 	topNodes = 32
 )
@@ -47,105 +48,52 @@ func (t *flatTile) hash(n node) head.Hash {
 }
 
 // spool has the tiles that an auditor last fetched for old heads. A head needs 8 of a tile's hashes, and its
-// record keeps those. The rest only spare the log a second request, so they are written once, in a ring, and never synced.
-//
-// A tile's name includes its root. So whoever has authenticated that root can trust the tile, and a false one is never found.
+// record keeps those. The rest only spare the log a request. Most tiles of level 0 are never needed
+// again, so such a one stays in memory for a while, and is written only if it has to be fetched a second time.
 type spool struct {
-	file   host.Scratch
-	room   int64
-	seed   maphash.Seed
-	broken atomic.Bool
+	memory, disk *ring
 
-	mu     sync.Mutex
-	places map[tileName]spooled
-	names  []tileName // by place in the file
-	added  int64
+	mu      sync.Mutex
+	fetched recent.Map[uint64, struct{}]
 }
 
+// tileName includes the root. So whoever has authenticated that can trust the tile, and a false one is never found.
 type tileName struct {
 	log  head.LogID
 	at   place
 	root head.Hash
 }
 
-type spooled struct {
-	offset int64
-	// sum shows a tile that was overwritten or damaged.
-	sum uint64
-}
-
 func newSpool(file host.Scratch, room int64) *spool {
-	if file == nil {
-		file = new(memoryFile)
-	}
-	return &spool{file: file, room: room, seed: maphash.MakeSeed(), places: map[tileName]spooled{}}
+	return &spool{memory: newRing(nil, passingTiles), disk: newRing(file, room), fetched: recent.Map[uint64, struct{}]{Room: int(room)}}
 }
 
-// put takes the slots of a finished tile, which need not be verified. After a failed write it takes none, and has none.
-func (s *spool) put(log head.LogID, where place, slots []byte) (taken bool) {
-	if s.broken.Load() {
-		return false
-	}
+// put takes the slots of a finished tile, which need not be verified.
+func (s *spool) put(log head.LogID, at place, slots []byte) {
 	t, _ := flatTiles.Get().(*flatTile)
 	defer flatTiles.Put(t)
 	t.fill(slots)
-	name := tileName{log, where, t.hash(rootNode)}
-	at := spooled{s.reserve(name), maphash.Bytes(s.seed, t[:])}
-	if _, err := s.file.WriteAt(t[:], at.offset); err != nil {
-		s.broken.Store(true)
-		return false
+	name := tileName{log, at, t.hash(rootNode)}
+	if at.level == 0 && s.noteFetch(name) || s.disk.put(name, t) != nil {
+		_ = s.memory.put(name, t) // It never fails.
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.places[name] = at
-	return true
 }
 
-// reserve gives a tile the next place, and forgets the one that was there.
-func (s *spool) reserve(name tileName) (offset int64) {
+func (s *spool) noteFetch(name tileName) (isFirst bool) {
+	short := maphash.Comparable(s.memory.seed, name)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	place := s.added % s.room
-	offset = place * int64(len(flatTile{}))
-	if s.added++; s.added <= s.room {
-		s.names = append(s.names, name)
-		return offset
-	}
-	if oldest := s.names[place]; s.places[oldest].offset == offset {
-		delete(s.places, oldest)
-	}
-	s.names[place] = name
-	return offset
+	_, again := s.fetched.Get(short)
+	s.fetched.Put(short, struct{}{})
+	return !again
 }
 
 // get returns nil, or a tile to give back to flatTiles.
 func (s *spool) get(name tileName) *flatTile {
-	s.mu.Lock()
-	at, ok := s.places[name]
-	s.mu.Unlock()
-	if !ok || s.broken.Load() {
-		return nil
+	if t := s.memory.get(name); t != nil {
+		return t
 	}
-	t, _ := flatTiles.Get().(*flatTile)
-	if _, err := s.file.ReadAt(t[:], at.offset); err != nil || maphash.Bytes(s.seed, t[:]) != at.sum {
-		flatTiles.Put(t)
-		return nil
-	}
-	return t
-}
-
-// memoryFile stands in for the file in a simulation. It is read as it was written.
-type memoryFile struct{ writes sync.Map }
-
-func (f *memoryFile) WriteAt(data []byte, offset int64) (int, error) {
-	f.writes.Store(offset, slices.Clone(data))
-	return len(data), nil
-}
-
-func (f *memoryFile) ReadAt(data []byte, offset int64) (int, error) {
-	stored, _ := f.writes.Load(offset)
-	written, _ := stored.([]byte)
-	return copy(data, written), nil
+	return s.disk.get(name)
 }
 
 // spoolReader is a reader that goes on into the spool where the branch ends. Close it after use.

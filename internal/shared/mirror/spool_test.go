@@ -40,15 +40,29 @@ func TestTheSpoolForgetsItsOldestAndItsDamagedTiles(t *testing.T) {
 	s := newSpool(nil, 3)
 	slots := func(i byte) []byte { return bytes.Repeat([]byte{i}, tileWidth*hashSize) }
 	for i := range byte(5) {
-		s.put(head.LogID{}, place{}, slots(i))
+		s.put(head.LogID{}, place{level: 1}, slots(i))
 	}
-	damaged := s.get(tileName{root: slotsTile(slots(3)).hash(rootNode)})
+	damaged := s.get(tileName{at: place{level: 1}, root: slotsTile(slots(3)).hash(rootNode)})
 	damaged[100]++
-	_, _ = s.file.WriteAt(damaged[:], 0)
+	_, _ = s.disk.file.WriteAt(damaged[:], 0)
 	for i, want := range []bool{false, false, true, false, true} {
-		got := s.get(tileName{root: slotsTile(slots(byte(i))).hash(rootNode)})
+		got := s.get(tileName{at: place{level: 1}, root: slotsTile(slots(byte(i))).hash(rootNode)})
 		if (got != nil) != want || want && !bytes.Equal(got.slots(), slots(byte(i))) {
 			t.Errorf("tile %d is wrong, or is there: %t", i, got != nil)
+		}
+	}
+}
+
+func TestALowTileIsWrittenOnlyWhenItIsFetchedAgain(t *testing.T) {
+	s, slots := newSpool(nil, spooledTiles), make([]byte, tileWidth*hashSize)
+	first := tileName{root: slotsTile(slots).hash(rootNode)}
+	for fetches := range int64(2) {
+		s.put(head.LogID{}, first.at, slots)
+		for i := range int64(passingTiles) {
+			s.put(head.LogID{}, place{0, 1 + fetches*passingTiles + i}, slots)
+		}
+		if stays := s.get(first) != nil; stays != (fetches == 1) || s.disk.added != fetches {
+			t.Errorf("after %d earlier fetches it stays: %t, and %d tiles were written", fetches, stays, s.disk.added)
 		}
 	}
 }
@@ -57,14 +71,14 @@ type fullFile struct{ memoryFile }
 
 func (*fullFile) WriteAt([]byte, int64) (int, error) { return 0, errors.New("no space left") }
 
-func TestWithoutRoomInTheSpoolTilesGoToTheStore(t *testing.T) {
+func TestASpoolWithoutRoomOnTheDiskStillProvesHeads(t *testing.T) {
 	inWorld(t, logURL, simlog.Config{Size: 1e9}, func(t *testing.T, w *world) {
 		auditor := w.start("auditor-0")
-		auditor.set.spool.file = new(fullFile)
+		auditor.set.spool.disk.file = new(fullFile)
 		if err := auditor.Consult(t.Context(), w.log.Tree(12345)); err != nil {
 			t.Fatal(err)
 		}
-		auditor.wantProvable(12345)
+		auditor.wantBridge(12345)
 	})
 }
 
