@@ -44,7 +44,7 @@ func (c *cannedTiles) RoundTrip(r *http.Request) (*http.Response, error) {
 	stored, _ := c.tiles.Load(r.URL.Path)
 	body, canned := stored.([]byte)
 	if !canned {
-		response := must.Get(c.log.RoundTrip(r)) //nolint:bodyclose // It is in memory.
+		response := must.Get(c.log.RoundTrip(r))
 		body = must.Get(io.ReadAll(response.Body))
 		c.tiles.Store(r.URL.Path, body)
 	}
