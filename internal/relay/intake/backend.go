@@ -21,6 +21,8 @@ type Backend interface {
 	Table() *Table
 	// Recall looks heads up in the almanac. It may block for some milliseconds.
 	Recall([]almanac.Query)
+	// MayRecall reports, without blocking, whether Recall is likely to find a checkpoint.
+	MayRecall(raw []byte) bool
 	// Conflicts reports whether a tree, which nobody has verified yet, conflicts with the mirror.
 	Conflicts(log head.LogID, tree head.Tree) bool
 	// Takes reports whether the road has room for a client's heads. Those that conflict need none.

@@ -60,6 +60,7 @@ type fakeBackend struct {
 	backlog  atomic.Int64
 	notReady atomic.Bool
 	full     atomic.Bool
+	recalls  atomic.Bool
 	logs     atomic.Pointer[head.Logs]
 	pollen   atomic.Pointer[Pollen]
 	outcome  func(context.Context, head.Head) api.Result // durable if nil
@@ -108,6 +109,8 @@ func (b *fakeBackend) wantCalls(t *testing.T, want ...string) {
 func (b *fakeBackend) Ready() bool      { return !b.notReady.Load() }
 func (b *fakeBackend) Logs() *head.Logs { return b.logs.Load() }
 func (b *fakeBackend) Pollen() *Pollen  { return b.pollen.Load() }
+
+func (b *fakeBackend) MayRecall([]byte) bool { return b.recalls.Load() }
 
 func (*fakeBackend) Recall([]almanac.Query) {}
 

@@ -98,6 +98,10 @@ func (p *porch) sheds(x *exchange, isLate func() bool) bool {
 	if len(unread) == 0 || slices.ContainsFunc(unread, func(it *item) bool { return d.claimsConflict(logs, it) }) {
 		return false
 	}
+	// Heads in the almanac need neither the road nor a check.
+	if len(x.items) <= turnHeads && !slices.ContainsFunc(unread, func(it *item) bool { return !d.backend.MayRecall(it.raw) }) && !isLate() {
+		return false
+	}
 	if d.metrics.shed.Add(float64(len(unread))); hasRoom {
 		d.readLater(p.front.ctx, x, logs, unread)
 	}

@@ -54,6 +54,9 @@ func TestThePorchTurnsAwayOnlyWhatTheDeskWould(t *testing.T) {
 			t.Errorf("%s was turned away", name)
 		}
 	}
+	if backend.recalls.Store(true); f.porch.turnsAway(client(1), ordinary, never) {
+		t.Error("a head in the almanac was turned away")
+	}
 }
 
 func TestARelayThatIsOutOfWordsHangsUpButHearsAConflict(t *testing.T) {

@@ -1,11 +1,13 @@
 package library
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
 
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/shared/almanac"
 	"keelstone.example/treepollen/internal/shared/directory"
 	"keelstone.example/treepollen/internal/shared/home"
@@ -29,8 +31,13 @@ func (p promise) binds(now time.Time) bool { return now.Before(p.until) }
 // Room is the part of a relay's disk budget that pages may take.
 func Room(budget int64) int64 { return budget / 2 }
 
+// pagesPerMemory keeps the pages' indexes within a sixth of the relay's memory.
+const pagesPerMemory = 24
+
 // room gives way to the store.
-func (l *Library) room() int64 { return min(Room(l.env.Budget()), l.env.Budget()-l.env.Store.Size()) }
+func (l *Library) room() int64 {
+	return min(Room(l.env.Budget()), l.env.Budget()-l.env.Store.Size(), pagesPerMemory*cmp.Or(l.env.Memory, host.DefaultMemory))
+}
 
 // promisedRoom lets the relays keep a few times as much between them as one can use, and leaves each most of its room for the best pages.
 func (l *Library) promisedRoom(d *directory.Directory) int64 {

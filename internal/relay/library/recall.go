@@ -50,6 +50,16 @@ func (l *Library) Recall(queries []almanac.Query) {
 	}
 }
 
+// MayRecall reports, from memory, whether a page here is likely to have a checkpoint.
+func (l *Library) MayRecall(raw []byte) bool {
+	c := l.catalog.Load()
+	if len(c.volumes) == 0 {
+		return false
+	}
+	_, ok := l.leadFor(c, &almanac.Query{Raw: raw})
+	return ok
+}
+
 // Covers reports whether a size is in the range of a page that is here and counts.
 func (l *Library) Covers(log head.LogID, size int64) bool {
 	v := l.catalog.Load().volumes[log]

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"keelstone.example/treepollen/internal/machine/host/hosttest"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/machine/must"
+	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/rig/past"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/almanac"
@@ -153,6 +155,48 @@ func TestAFullRoomPromisesTheNewestPagesAndKeepsItsWord(t *testing.T) {
 		}
 		f.shelf = newShelf(f.env)
 		f.shelf.load()
+	}
+}
+
+// A holder answers for every relay, and counts the pages that it gives.
+type holder struct {
+	peer.Network
+	*fixture
+	given int
+}
+
+func (h *holder) Call(_ context.Context, _, _ string, request []byte) ([]byte, error) {
+	pages, digest := h.bound.Pages(), must.Get(peer.Decode[almanac.Digest](request))
+	h.given++
+	return peer.Encode(h.page(pages[slices.IndexFunc(pages, func(l *almanac.Label) bool { return l.Digest == digest })])), nil
+}
+
+func TestARelayFetchesOnlyThePagesThatPay(t *testing.T) {
+	f := newFixture(t, 3000)
+	f.stockUp(f.sim.Branch)
+	for _, digest := range f.shelf.digests() {
+		f.shelf.drop(digest)
+	}
+	source, s := &holder{fixture: f}, newStock(f.Library)
+	f.env.Net = source
+	fetched := func() int {
+		c, _ := f.open()
+		s.plan(c)
+		s.fill(t.Context(), c, time.Now().Add(time.Hour))
+		return source.given
+	}
+	if s.replaced = (time.Time{}); fetched() != 0 {
+		t.Error("a relay without clients fetches pages")
+	}
+	f.public.KeepHeads([]ledger.Public{{Head: must.Get(f.logs().Open(f.aged(2000))), Time: time.Now().Add(-2 * replacingAge).Unix()}})
+	if s.replaced = (time.Time{}); fetched() != 1 || !f.MayRecall(f.aged(2000)) {
+		t.Errorf("it has fetched %d pages, want the one that replaces its public head", source.given)
+	}
+	if f.handIns.Add(300); fetched() == 1 || source.given == len(f.bound.Pages()) {
+		t.Errorf("after a few clients it has fetched %d of %d pages", source.given, len(f.bound.Pages()))
+	}
+	if f.handIns.Add(1e6); fetched() != len(f.bound.Pages()) {
+		t.Errorf("after many it has fetched %d of %d", source.given, len(f.bound.Pages()))
 	}
 }
 

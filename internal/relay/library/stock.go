@@ -13,6 +13,8 @@ import (
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/shared/almanac"
 	"keelstone.example/treepollen/internal/shared/directory"
+	"keelstone.example/treepollen/internal/shared/entry"
+	"keelstone.example/treepollen/internal/shared/feed"
 )
 
 // A relay fetches a page once the want of it has cost as much as the page does. It goes by a model of
@@ -25,6 +27,9 @@ const (
 	settledHeads = 16
 	// These are in units of one head in a page that is fetched, verified and written.
 	missCost, pageCost = 10, 40
+
+	// A page also pays if it lets the relay fold heads that it has had for replacingAge, which it looks for that often.
+	replacingAge = 3 * time.Hour
 
 	// fetchShare leaves clients three quarters of a core.
 	fetchShare = 4
@@ -54,10 +59,11 @@ type stock struct {
 	shunned  map[string]time.Time
 	unread   []almanac.Digest
 	scrubbed time.Time
+	replaced time.Time
 }
 
 func newStock(l *Library) *stock {
-	return &stock{Library: l, planned: &catalog{}, shunned: map[string]time.Time{}, scrubbed: time.Now()}
+	return &stock{Library: l, planned: &catalog{}, shunned: map[string]time.Time{}, scrubbed: time.Now(), replaced: time.Now()}
 }
 
 // plan chooses the pages that fit, and drops the others.
@@ -134,9 +140,9 @@ func isHolder(place int, label *almanac.Label) bool {
 
 // fill fetches the pages that have become worth it, and reports whether it ran out of time.
 func (s *stock) fill(ctx context.Context, c *catalog, deadline time.Time) (more bool) {
-	room := s.room()
+	room, replacing := s.room(), time.Since(s.replaced) > replacingAge
 	for _, it := range s.items {
-		if !it.isWanted || s.shelf.get(it.Digest) != nil || s.shelf.size()+it.Bytes > room || !s.pays(c, it) {
+		if !it.isWanted || s.shelf.get(it.Digest) != nil || s.shelf.size()+it.Bytes > room || !s.pays(c, it) && (!replacing || !s.replaces(it)) {
 			continue
 		}
 		began := time.Now()
@@ -147,7 +153,19 @@ func (s *stock) fill(ctx context.Context, c *catalog, deadline time.Time) (more 
 			break
 		}
 	}
+	if replacing {
+		s.replaced = time.Now()
+	}
 	return false
+}
+
+func (s *stock) replaces(it item) (some bool) {
+	above := func(size int64) []byte { return entry.SizePrefix(entry.KindHead, it.log.ID(), size+1) }
+	s.public.Feed.Scan(above(it.Range.Lo()), above(it.Range.Hi()), func(record feed.Record) bool {
+		some = clock.Now().Sub(time.Unix(record.Time, 0)) > replacingAge
+		return false
+	})
+	return some
 }
 
 func (s *stock) pays(c *catalog, it item) bool {
