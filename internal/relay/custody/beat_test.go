@@ -180,3 +180,11 @@ func TestAWaitIsTheSameWhetherOrNotOthersBringThatHead(t *testing.T) {
 		t.Error("the waits differ")
 	}
 }
+
+func TestFullParcelsFollowEachOtherWithoutAPause(t *testing.T) {
+	simulate(t, 3, func(w *world) {
+		if took := timed(func() { w.acknowledged(first, 600, bulky) }); took > roundTrip+basePause {
+			t.Errorf("ten parcels took %v", took)
+		}
+	})
+}

@@ -210,18 +210,18 @@ func (g *grouper) run(ctx context.Context, usualDelay func() time.Duration, comm
 			group.timeout.Stop()
 			group.finish(err)
 		})
+		if group.offeredBytes >= maxContents/2 { // A pause would bound the rate, and make no parcel much larger.
+			continue
+		}
 		if earliest := time.Now().Add(-pauseCredit); paidAt.Before(earliest) {
 			paidAt = earliest
 		}
 		pause := min(maxPause, basePause+time.Duration(group.offeredHeads)*pausePerHead+time.Duration(others)*pausePerFlight)
-		if group.offeredBytes < maxContents/2 {
-			delay := usualDelay()
-			if g.timedOut.Load() {
-				delay = sealTimeout
-			}
-			pause = max(pause, (delay-longRoundTrip)/slowFlights)
+		delay := usualDelay()
+		if g.timedOut.Load() {
+			delay = sealTimeout
 		}
-		paidAt = paidAt.Add(pause)
+		paidAt = paidAt.Add(max(pause, (delay-longRoundTrip)/slowFlights))
 		latest := time.Now().Add(maxPause)
 		clock.Sleep(ctx, time.Until(paidAt))
 		for group.offeredHeads >= busyHeads && g.backlog.Load() > flightHeads && time.Now().Before(latest) {
