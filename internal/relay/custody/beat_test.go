@@ -188,3 +188,22 @@ func TestFullParcelsFollowEachOtherWithoutAPause(t *testing.T) {
 		}
 	})
 }
+
+func TestShortBreaksInSteadyTrafficDoNotEndTheBeat(t *testing.T) {
+	simulate(t, 3, func(w *world) {
+		const rate, spells = 150, 40
+		handIn, sealed := w.sealing(first, w.newHeads(1)), &w.relay(first).owner.sealed
+		arrivals(0, rate, 2*trafficSpan, handIn)
+		before := sealed.Load()
+		took := timed(func() {
+			for seed := range uint64(spells) {
+				arrivals(seed, rate, time.Second, handIn)
+				time.Sleep(time.Duration(100+3*seed) * time.Millisecond)
+			}
+		})
+		parcels := sealed.Load() - before
+		if t.Log(parcels, "parcels"); parcels > 2*int64(took/beat) {
+			t.Errorf("%d parcels in %d beats", parcels, took/beat)
+		}
+	})
+}
