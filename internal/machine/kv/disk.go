@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // lastWords is how long a failed store has to say why it stops.
@@ -17,9 +18,11 @@ const lastWords = 5 * time.Second
 
 // Disk is the Store of a real node, on Pebble.
 type Disk struct {
-	db  *pebble.DB
-	dir string
-	log *slog.Logger
+	db   *pebble.DB
+	reel *Reel
+	fs   vfs.FS
+	dir  string
+	log  *slog.Logger
 
 	filters filters
 	chain   chain
@@ -38,6 +41,7 @@ func (d *Disk) Close() error {
 	defer d.stopWatchdog()
 	d.filters.closing.Store(true)
 	d.filters.scans.Wait()
+	d.reel.close()
 	return d.db.Close()
 }
 
@@ -135,4 +139,4 @@ func (d *Disk) commit(b *Batch, durability *pebble.WriteOptions) {
 }
 
 // Size implements Store.
-func (d *Disk) Size() int64 { return int64(d.db.Metrics().DiskSpaceUsage()) }
+func (d *Disk) Size() int64 { return int64(d.db.Metrics().DiskSpaceUsage()) + d.reel.size() }

@@ -70,6 +70,7 @@ func OpenDisk(dir string, log *slog.Logger, options ...Option) (*Disk, error) {
 		return nil, err
 	}
 	d.markFormat()
+	d.reel = openReel(d)
 	return d, nil
 }
 
@@ -161,6 +162,7 @@ func (d *Disk) open(options []Option) (err error) {
 		}
 	}
 	o.FS = failStopFS{o.FS, d}
+	d.fs = o.FS
 	if err := d.peekAtFormat(*o); err != nil {
 		return err
 	}

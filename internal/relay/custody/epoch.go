@@ -70,7 +70,7 @@ func (o *owner) epoch(ctx context.Context, onBeat bool) {
 	o.noteStandIns(plan, outcomes)
 	o.letGo(sealer.key)
 	o.mu.Unlock()
-	o.env.Store.Write(&batch)
+	o.shelf.store.Write(&batch)
 }
 
 // resealer places an epoch's parcels as they fill, so that a long backlog is never in memory at once.

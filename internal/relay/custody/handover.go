@@ -130,7 +130,7 @@ func (p *pursuit) bury(name Name, held item) {
 	}
 	p.drop(p.account, name, &batch)
 	p.mu.Unlock()
-	p.env.Store.Write(&batch)
+	p.shelf.store.Write(&batch)
 }
 
 // send reads out parcels, a message at a time, and reports whether all went out before the owner was back.

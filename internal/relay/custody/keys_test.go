@@ -55,14 +55,26 @@ func TestSharesAreErasedOnceTheirParcelsAreFreed(t *testing.T) {
 }
 
 func TestAnErasedShareLeavesTheRawFiles(t *testing.T) {
+	if err := eraseShareBeside(t, 100); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAnErasedShareLeavesTheRawFilesBesideABacklog(t *testing.T) {
+	knownbug.Expect(t, "K84", eraseShareBeside(t, maxContents))
+}
+
+// eraseShareBeside says if a share is left on a disk that keeps so many other bytes.
+func eraseShareBeside(t *testing.T, kept int) error {
 	dir := t.TempDir()
 	disk := must.Get(kv.OpenDisk(dir, slog.New(slog.DiscardHandler)))
 	p, shares := sealParcel(hosttest.Key(first), 2, 6, new(load).encode(1))
 	s, l := openShelf(disk), label{p.name, first}
 	s.put(l, slices.Concat(shares[0][:], p.raw), false)
+	s.put(label{}, make([]byte, kept), false)
 	var erasure kv.Batch
 	s.remove(l, &erasure)
-	disk.WriteSync(&erasure)
+	s.store.WriteSync(&erasure)
 	if openShelf(disk).get(l) != nil {
 		t.Error("the store still gives the share")
 	}
@@ -73,7 +85,7 @@ func TestAnErasedShareLeavesTheRawFiles(t *testing.T) {
 			left = fmt.Errorf("%s still has the share", file.Name())
 		}
 	}
-	knownbug.Expect(t, "K84", left)
+	return left
 }
 
 func TestAKeyThatWasGivenOutSealsNothingMore(t *testing.T) {

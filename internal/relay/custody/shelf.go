@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"sync"
@@ -10,13 +11,12 @@ import (
 	"keelstone.example/treepollen/internal/machine/kv"
 )
 
-// A shelf keeps parcels on disk in their order of arrival. Under their names, which
-// are random, the store would rewrite all older ones to sort each few new ones in.
+// A shelf keeps parcels on disk in their order of arrival.
 //
 // A key is a running number and a label. The value is the parcel, behind its share
 // if it is another relay's.
 type shelf struct {
-	store kv.Store
+	store shelfStore
 
 	gathering sync.Mutex // Guards next. It comes before mu.
 	next      *write
@@ -25,6 +25,36 @@ type shelf struct {
 	last    uint64
 	numbers map[label]uint64
 }
+
+// shelfStore is a real node's reel, or a simulated node's store.
+type shelfStore interface {
+	Get(key []byte) ([]byte, bool)
+	Scan(lo, hi []byte, visit func(key, value []byte) bool)
+	Write(b *kv.Batch)
+	WriteSync(b *kv.Batch)
+}
+
+// moveToReel takes over the parcels that earlier releases kept in the store. After a crash it goes on.
+func moveToReel(disk *kv.Disk) {
+	var copies, erasure kv.Batch
+	move := func() {
+		if copies.Len() > 0 {
+			disk.Reel().WriteSync(&copies)
+			disk.WriteSync(&erasure)
+		}
+		copies, erasure = kv.Batch{}, kv.Batch{}
+	}
+	disk.Scan(shelfPrefix, kv.End(shelfPrefix), func(key, value []byte) bool {
+		copies.Set(bytes.Clone(key), bytes.Clone(value))
+		if erasure.Delete(bytes.Clone(key)); copies.Len() == movedAtOnce {
+			move()
+		}
+		return true
+	})
+	move()
+}
+
+const movedAtOnce = 32
 
 // linger is about how far apart the parcels of one beat arrive.
 const linger = 10 * time.Millisecond
@@ -51,7 +81,11 @@ func (l label) key(number uint64) []byte {
 
 func openShelf(store kv.Store) *shelf {
 	s := &shelf{store: store, numbers: map[label]uint64{}}
-	store.Scan(shelfPrefix, kv.End(shelfPrefix), func(key, _ []byte) bool {
+	if disk, isReal := store.(*kv.Disk); isReal {
+		moveToReel(disk)
+		s.store = disk.Reel()
+	}
+	s.store.Scan(shelfPrefix, kv.End(shelfPrefix), func(key, _ []byte) bool {
 		if key = key[len(shelfPrefix):]; len(key) >= numberSize+hashSize {
 			s.last = binary.BigEndian.Uint64(key)
 			s.numbers[label{Name(key[numberSize:]), string(key[numberSize+hashSize:])}] = s.last

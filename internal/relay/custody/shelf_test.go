@@ -2,9 +2,11 @@ package custody
 
 import (
 	"bytes"
+	"log/slog"
 	"testing"
 
 	"keelstone.example/treepollen/internal/machine/kv"
+	"keelstone.example/treepollen/internal/machine/must"
 )
 
 func TestAShelfKeepsTheOrderOfArrivalOverRestarts(t *testing.T) {
@@ -34,4 +36,29 @@ func TestAShelfKeepsTheOrderOfArrivalOverRestarts(t *testing.T) {
 	if own, others := shelf.labels(true), shelf.labels(false); len(own) != 2 || len(others) != 3 || shelf.get(labelOf(2)) != nil {
 		t.Errorf("the shelf has %d own parcels and %d others, and gives %v for a removed one", len(own), len(others), shelf.get(labelOf(2)))
 	}
+}
+
+func TestParcelsMoveFromTheStoreToTheReelAlsoAfterAnInterruption(t *testing.T) {
+	const count = 2*movedAtOnce + 1
+	disk := must.Get(kv.OpenDisk(t.TempDir(), slog.New(slog.DiscardHandler)))
+	defer disk.Close()
+	var old kv.Batch
+	for n := range byte(count) {
+		if old.Set(label{Name{n}, first}.key(uint64(n)+1), []byte{n}); n == 3 {
+			disk.Reel().WriteSync(&old)
+		}
+	}
+	disk.WriteSync(&old)
+	for range 2 {
+		shelf := openShelf(disk)
+		for n := range byte(count) {
+			if got := shelf.get(label{Name{n}, first}); !bytes.Equal(got, []byte{n}) {
+				t.Fatalf("parcel %d is %v", n, got)
+			}
+		}
+	}
+	disk.Scan(shelfPrefix, kv.End(shelfPrefix), func(_, _ []byte) bool {
+		t.Error("the store still has a parcel")
+		return false
+	})
 }

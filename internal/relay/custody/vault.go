@@ -329,7 +329,7 @@ func (v *vault) release(a *account, names []Name) {
 	}
 	v.mu.Unlock()
 	if batch.Len() > 0 {
-		v.env.Store.Write(&batch)
+		v.shelf.store.Write(&batch)
 	}
 }
 

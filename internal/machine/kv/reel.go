@@ -1,0 +1,259 @@
+package kv
+
+import (
+	"bytes"
+	"encoding/binary"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// maxUnwritten bounds what waits in memory for the next sync.
+const maxUnwritten = 1 << 20
+
+// Reel keeps values that mostly live for seconds, in append-only files beside a Disk's. It writes
+// each once, where the Disk would write it two or three times. All keys are in memory.
+//
+// Its methods are a Store's, but it has no DeleteRange, and a crash may cut a batch short. Damage
+// loses the rest of one file, so it suits only values that are checked against copies elsewhere.
+type Reel struct {
+	disk *Disk
+
+	flushing sync.Mutex   // Guards the next group. It comes before mu.
+	removing sync.RWMutex // Read-held while a file is read. It comes before mu.
+	cleaning sync.Mutex
+	cleaners sync.WaitGroup
+
+	writer  vfs.File
+	flushed uint64
+
+	mu        sync.Mutex
+	places    map[string]*place
+	files     map[uint64]*reelFile
+	last      *reelFile // Takes the new records.
+	spare     *reelFile // Waits to be overwritten.
+	unwritten []byte
+	held      []*place // Those in unwritten.
+	batches   uint64
+}
+
+// place is where a value's record is.
+type place struct {
+	file         *reelFile
+	offset, size int64
+	value        []byte // Set until it can be read there.
+}
+
+// grave marks the record at an offset of a file as deleted. It is kept for as long as that file.
+type grave struct {
+	key    string
+	file   uint64
+	offset int64
+}
+
+// Reel returns the disk's store for values that mostly live for seconds.
+func (d *Disk) Reel() *Reel { return d.reel }
+
+// Get returns a copy of the value at key.
+func (r *Reel) Get(key []byte) ([]byte, bool) {
+	r.removing.RLock()
+	defer r.removing.RUnlock()
+	r.mu.Lock()
+	p := r.places[string(key)]
+	if p == nil {
+		r.mu.Unlock()
+		return nil, false
+	}
+	at := *p
+	r.mu.Unlock()
+	if at.value != nil {
+		return bytes.Clone(at.value), true
+	}
+	return r.read(at), true
+}
+
+// Scan visits the keys in [lo, hi) in order until visit returns false.
+func (r *Reel) Scan(lo, hi []byte, visit func(key, value []byte) bool) {
+	r.mu.Lock()
+	keys := slices.Sorted(maps.Keys(r.places))
+	r.mu.Unlock()
+	for _, key := range keys {
+		if key < string(lo) || key >= string(hi) {
+			continue
+		}
+		if value, found := r.Get([]byte(key)); found && !visit([]byte(key), value) {
+			return
+		}
+	}
+}
+
+// Write applies b. A crash may lose it, with all later writes.
+func (r *Reel) Write(b *Batch) {
+	if batch, unwritten := r.apply(b); unwritten > maxUnwritten {
+		r.flush(batch, false)
+	}
+}
+
+// WriteSync applies b, and returns when it and all earlier writes are durable. Concurrent calls share a sync.
+func (r *Reel) WriteSync(b *Batch) {
+	batch, _ := r.apply(b)
+	r.flush(batch, false)
+}
+
+func (r *Reel) apply(b *Batch) (batch uint64, unwritten int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	size := 0
+	for _, c := range b.changes {
+		size += recordHeader + len(c.key) + max(len(c.value), graveSize)
+	}
+	r.unwritten = slices.Grow(r.unwritten, size)
+	for _, c := range b.changes {
+		switch old := r.places[string(c.key)]; {
+		case c.kind == removeRange:
+			panic("kv: a reel has no ranges")
+		case c.kind == set:
+			r.set(string(c.key), c.value)
+		case old != nil:
+			delete(r.places, string(c.key))
+			r.bury(string(c.key), old)
+		}
+	}
+	r.batches++
+	return r.batches, len(r.unwritten)
+}
+
+// set needs r.mu.
+func (r *Reel) set(key string, value []byte) {
+	p := &place{file: r.last, offset: r.last.size}
+	p.size = r.append(set, key, value)
+	p.value, r.held = r.unwritten[len(r.unwritten)-len(value):], append(r.held, p)
+	r.index(key, p)
+}
+
+// index needs r.mu.
+func (r *Reel) index(key string, p *place) {
+	if old := r.places[key]; old != nil {
+		r.bury(key, old)
+	}
+	r.places[key] = p
+	p.file.live += p.size
+}
+
+// bury needs r.mu.
+func (r *Reel) bury(key string, p *place) {
+	p.file.live -= p.size
+	r.mark(grave{key, p.file.number, p.offset})
+}
+
+// mark needs r.mu.
+func (r *Reel) mark(g grave) {
+	r.append(remove, g.key, binary.BigEndian.AppendUint64(Uint(g.file), uint64(g.offset)))
+	r.last.graves = append(r.last.graves, g)
+}
+
+// append needs r.mu.
+func (r *Reel) append(kind changeKind, key string, value []byte) (size int64) {
+	before := len(r.unwritten)
+	r.unwritten = appendRecord(r.unwritten, r.last.salt, change{kind, []byte(key), value})
+	size = int64(len(r.unwritten) - before)
+	r.last.size += size
+	return size
+}
+
+// flush returns once a batch is synced.
+func (r *Reel) flush(batch uint64, endFile bool) {
+	r.flushing.Lock()
+	defer r.flushing.Unlock()
+	if r.flushed >= batch {
+		return
+	}
+	r.mu.Lock()
+	file, records, held := r.last, r.unwritten, r.held
+	r.flushed, r.unwritten, r.held = r.batches, nil, nil
+	if endFile = file.size > 0 && (endFile || file.size >= max(fullFile, file.length) || time.Since(file.began) >= fileSpan); endFile {
+		r.beginFile(file.number + 1)
+	}
+	r.mu.Unlock()
+	if len(records) > 0 {
+		r.write(file, records)
+	}
+	r.mu.Lock()
+	for _, p := range held {
+		p.value = nil
+	}
+	file.ended = endFile
+	r.mu.Unlock()
+	if endFile {
+		r.disk.check(r.writer.Close())
+		r.writer = nil
+		r.cleaners.Go(func() { r.clean(2 * fileSpan) })
+	}
+}
+
+func (r *Reel) close() {
+	r.cleaners.Wait()
+	batch, _ := r.apply(&Batch{})
+	r.flush(batch, true)
+	r.clean(0)
+	if r.cleaners.Wait(); r.writer != nil {
+		r.disk.check(r.writer.Close())
+	}
+	if r.spare != nil {
+		r.disk.check(r.disk.fs.Remove(r.path(r.spare)))
+	}
+}
+
+func (r *Reel) size() (bytes int64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, f := range r.files {
+		bytes += f.size
+	}
+	return bytes
+}
+
+// clean gives up the files that have no values left, and those of some age that are at least half empty.
+func (r *Reel) clean(age time.Duration) {
+	r.cleaning.Lock()
+	defer r.cleaning.Unlock()
+	r.mu.Lock()
+	spent := slices.DeleteFunc(slices.Sorted(maps.Keys(r.files)), func(number uint64) bool {
+		f := r.files[number]
+		return !f.ended || f.live > 0 && (time.Since(f.began) < age || 2*f.live > max(f.size, f.length))
+	})
+	r.mu.Unlock()
+	for _, number := range spent {
+		r.discard(r.vacate(number))
+	}
+}
+
+// vacate moves what is still needed out of a file.
+func (r *Reel) vacate(number uint64) *reelFile {
+	r.mu.Lock()
+	file, live := r.files[number], map[string]*place{}
+	for key, p := range r.places {
+		if p.file == file {
+			live[key] = p
+		}
+	}
+	for _, g := range file.graves {
+		if g.file != number && r.files[g.file] != nil {
+			r.mark(g)
+		}
+	}
+	r.mu.Unlock()
+	for key, p := range live {
+		value := r.read(*p)
+		r.mu.Lock()
+		if r.places[key] == p {
+			r.set(key, value)
+		}
+		r.mu.Unlock()
+	}
+	r.WriteSync(&Batch{}) // Also for the writes that emptied the file.
+	return file
+}
