@@ -73,6 +73,7 @@ func (fd FD) Peek(p []byte) (int, error) { return fd.receive(p, unix.MSG_PEEK) }
 
 func (fd FD) receive(p []byte, flags uintptr) (int, error) {
 	n, err := fd.transfer(unix.SYS_RECVFROM, p, flags)
+	fd.afterReceive()
 	if n == 0 && err == nil && len(p) > 0 {
 		return 0, io.EOF
 	}
@@ -85,6 +86,7 @@ func (fd FD) Send(p []byte, last bool) (int, error) {
 	if last {
 		flags |= unix.MSG_MORE
 	}
+	fd.beforeSend()
 	return fd.transfer(unix.SYS_SENDTO, p, flags)
 }
 

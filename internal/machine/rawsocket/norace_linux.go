@@ -1,0 +1,6 @@
+//go:build !race
+
+package rawsocket
+
+func (FD) beforeSend()   {}
+func (FD) afterReceive() {}
