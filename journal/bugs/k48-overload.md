@@ -41,3 +41,19 @@ The mark cannot tell a slower product from a slower machine. We looked for a sig
 but a run that passes leaves only 6% of the machine idle, beside its waits for the disk.
 
 **On the new road,** a relay [acknowledges only what it can get out](../door-and-admission.md). [The overload cases](../overload-cases.md) have the runs.
+
+## A partition's first seconds
+
+For 10 s after a cut, almost nothing left the relays. Half of all offers went to carriers on the other side, and filled their sources' windows until the streams timed out.
+
+A next hop that owes a result is now pinged after a second of silence, and passed by after two. Its offers are repeated at once, but stay open, so a late receipt counts.
+Ending the stream after 2 s would be simpler, but would lose those receipts whenever a node pauses.
+
+With 20 relays and 7 auditors at 200 hand-ins a second, one run each: 10 s after the cut the backlog was 3,829 heads before, and 254 after. The second run also had cheaper auditors.
+A stall of 3 s is left, in which homes wait for their copies. `TestHeadsLeaveWithinSecondsOfAPartition` (mix) has the case.
+
+## A young fork that got `retry`
+
+A head's place was chosen at its hand-in, when the mirror may not have reached its size. The mix now remembers the heads that are ahead of the mirror, in a bounded room with a share for each client,
+and adds an urgent copy of one that the mirror refutes while there is a line. Sweeping the whole backlog instead would read it from the disk.
+`TestAForkThatTheMirrorRefutesAfterItsRetryPassesTheBacklog` (sim) is no longer marked. The slow drain at the busiest relay was [K89](k89-shortage.md).

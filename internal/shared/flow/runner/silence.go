@@ -26,7 +26,7 @@ func (r *Runner) listen(l *link) (owed bool) {
 		l.stream.Expect(owed)
 	}
 	switch l.unheard++; {
-	case !owed:
+	case !owed, l.unsent > 0 && l.unheard <= pingAfter: // A ping would wait behind the frame.
 		l.unheard = 0
 	case l.unheard > pingAfter && !l.stream.Unheard():
 		l.unheard = math.MinInt32 // It is only slow. The count starts again with the next frame.
