@@ -26,6 +26,7 @@ A wave's receipts and interim results share one signature, and a head that is ju
 | A carrier in a network of one row no longer waits a beat as its own exit | 323 frames down for 277 up | under 1.1 for each | `TestARoundsResultsComeBackInOneFrameALink`. Forks are out 83 ms sooner. |
 | A beat looks only at the senders and links that have something to do | 2% of a relay's time | not in the profile's top | profiles |
 | A mix with no crowd and no line | 4 wake-ups a second | 1 | by reading |
+| Results ask for no sign of life | a ping and its answer, on a link that then rests for 4 s | none | by reading; it matters where rounds are far apart |
 | A table for each busy auditor's key | | | not measured by itself |
 
 Rounds cost 0.05 calls a hand-in at that size, so they are unchanged.
@@ -33,7 +34,19 @@ Rounds cost 0.05 calls a hand-in at that size, so they are unchanged.
 **Cost.** On a busy road a receipt comes up to 0.5 s later, or 0.9 s if its log was slow. That delays a ticket's proof, and neither an acknowledgement nor a fork.
 The mix study places 20.3 to 20.9% of tags with waves, as it did before; watching without waves it places 20.2 to 20.5%. At 11,000 a second its worst fork of 100 takes 3.1 s in place of 3.6, because steadier trips let dropped heads be repeated sooner.
 
-BEATS
+## The length of a beat
+
+With waves, frames follow the rounds and not the beats. One simulated run each, of 60 relays and 12 auditors at 2,000 hand-ins a second, with no delay on the wire and each entry as its own home.
+
+| Beat | Frames a hand-in | From hand-in to home, mean |
+|---|---|---|
+| 250 ms | 2.47 | 0.80 s |
+| 125 ms | 2.48 | 0.65 s |
+| **83 ms** | 2.46 | 0.60 s |
+| 42 ms | 2.49 | 0.56 s |
+
+A longer beat saves nothing. A shorter one is under the delay between continents, which by reasoning would split each wave. An acknowledgement waits for neither.
+
 ## An auditor's cores
 
 `BenchmarkKnownHeads` leaves out judging and the store, and includes the relays' ends of the streams. One core takes 48,000 known heads a second. Four took 68,000, and take 106,000 now that leaves, receipts and frames are made on all cores.

@@ -95,14 +95,25 @@ func (s *Stream) Context() context.Context { return s.ctx }
 func (s *Stream) Ready() bool { return !s.sending.Load() && s.ctx.Err() == nil }
 
 // Send never waits. If the stream is not Ready, or the message is too large, the stream ends.
-func (s *Stream) Send(message []byte) {
+func (s *Stream) Send(message []byte) { s.sendBy(s.ask, message) }
+
+// Reply is Send for a message that the peer need not answer, so it costs no ping.
+func (s *Stream) Reply(message []byte) { s.sendBy(s.tell, message) }
+
+func (s *Stream) tell(f frame) {
+	if s.ctx.Err() == nil {
+		s.streams.post(f)
+	}
+}
+
+func (s *Stream) sendBy(post func(frame), message []byte) {
 	switch {
 	case len(message) > MaxMessage:
 		s.Close(errTooLarge)
 	case s.sending.Swap(true):
 		s.Close(errNotReady)
 	default:
-		s.ask(frame{call: s.number, kind: kindMessage, body: message, of: s})
+		post(frame{call: s.number, kind: kindMessage, body: message, of: s})
 	}
 }
 

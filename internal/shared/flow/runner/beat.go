@@ -132,9 +132,8 @@ func (r *Runner) send(p post) {
 		if l := links[i]; l.otherEnd != nil {
 			must.Do(r.receive(l.otherEnd, p.frames[l]))
 		} else {
-			l.hadFrame = true
 			r.metrics.frames.Inc()
-			l.stream.Send(peer.Encode(p.frames[l]))
+			l.send(peer.Encode(p.frames[l]))
 		}
 	})
 	for road, s := range r.sources {

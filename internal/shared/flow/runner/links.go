@@ -76,6 +76,14 @@ func (l *link) fits(road int, stage Stage, bytes int) bool {
 	return true
 }
 
+func (l *link) send(frame []byte) {
+	if l.hadFrame = true; l.way == flow.Up {
+		l.stream.Send(frame)
+	} else {
+		l.stream.Reply(frame)
+	}
+}
+
 func (l *link) beginBeat() {
 	if l.unsent++; l.stream == nil || l.stream.Ready() {
 		if l.unsent = 0; l.usedAll >= l.room {

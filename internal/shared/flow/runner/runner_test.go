@@ -14,6 +14,7 @@ import (
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/directory"
+	"keelstone.example/treepollen/internal/shared/flow"
 	"keelstone.example/treepollen/internal/shared/receipt"
 )
 
@@ -45,6 +46,22 @@ func TestALinkHasOneFrameABeatAndAnIdleRoadSleeps(t *testing.T) {
 		}
 		mustEnd(t, s.handIn("relay-0", true, fork, 1), 12*Beat)
 	}, func(c *hosttest.Cluster) { c.Net.Tap = tap })
+}
+
+func TestNoLinkAwaitsASignOfLifeOnceItsHeadsHaveEnded(t *testing.T) {
+	simulate(t, func(t *testing.T, s simulation) {
+		mustEnd(t, s.handIn("relay-0", false, usual, 20), 10*time.Second)
+		time.Sleep(time.Second)
+		for name, r := range s.runners {
+			r.locked(func() {
+				for _, l := range r.links[flow.Down] {
+					if l.stream != nil && l.stream.Unheard() {
+						t.Errorf("%s will ping %s", name, l.name)
+					}
+				}
+			})
+		}
+	})
 }
 
 func TestOverloadUsesEveryCoreAndDelaysNoFork(t *testing.T) {
