@@ -224,3 +224,17 @@ func TestNoOwnerKeepsARestartedCustodianUnready(t *testing.T) {
 		})
 	}
 }
+
+func TestACustodianThatItsOwnerNoLongerUsesIsSoonReady(t *testing.T) {
+	simulateLease(t, 12, shortLease, func(w *world) {
+		near, far := w.ring(first)[0], w.ring(first)[w.sizes().Custodians]
+		w.crash(near)
+		w.acknowledged(first, 1)
+		time.Sleep(time.Second)
+		w.crash(far)
+		w.start(near)
+		time.Sleep(2 * shortLease)
+		w.start(far)
+		w.awaitReady(far, 2*time.Second)
+	})
+}

@@ -29,6 +29,7 @@ type link struct {
 	recovering bool      // A goroutine fetches what is lacked.
 	downSince  time.Time // Zero while it answers.
 	answeredAt time.Time // When it last renewed the lease, or asked for that.
+	remindedAt time.Time // When it last asked.
 	hurriedAt  time.Time // When it last brought an epoch forward.
 	reportAt   time.Time // When its last report was asked for.
 	lostAt     time.Time // When a report last lacked a copy that it had confirmed.
@@ -134,7 +135,7 @@ func (o *owner) serveRemind(_ context.Context, from string, request RemindReques
 		return RemindReply{}, errNotRunning
 	}
 	l := o.linkTo(from)
-	l.answeredAt = time.Now()
+	l.answeredAt, l.remindedAt = time.Now(), time.Now()
 	l.renew.Raise()
 	return o.welcome(l, request.Up), nil
 }
@@ -184,7 +185,7 @@ func (o *owner) isJustRenewed(l *link) bool {
 func (o *owner) dropIfUseless(l *link) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	useless := len(l.holds) == 0
+	useless := len(l.holds) == 0 && time.Since(l.remindedAt) > callTimeout // One that greets must learn that its report was seen.
 	if l.isDown() {
 		useless = time.Since(l.downSince) > paceOf(o.env).lease
 	}
