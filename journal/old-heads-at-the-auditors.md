@@ -66,7 +66,7 @@ So a core keeps about 14,000 new copies a second, against a goal of 20,000. The 
 | 15% | signatures: at the entry and at each home |
 | 7% | the checker's look-ups and status calls |
 
-Requests, tile hashes and signatures alone take 0.4 ms. To go lower, auditors must ask for less: all of them fetch the same tiles of level 1, which was 16% of the requests for tiles with 12 auditors.
+Requests, tile hashes and signatures alone take 0.4 ms. To go lower, auditors must ask for less: all of them fetch the same tiles of level 1, and those repeats were 16% of the requests for tiles with 12 auditors.
 Homes by 65,536 sizes would end that, but would move every stored record. Records are most of the remaining writes. They have about 30 hashes each, and Pebble writes them at least twice.
 
 Crumbs, the ends of tiles and their copying stay: once a head is folded they are all that is left of it. They are now paths, so an auditor that adds a log has almost none to copy.
