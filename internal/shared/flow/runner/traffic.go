@@ -6,8 +6,8 @@ const (
 	// Traffic is steady after steadySpells in a row that each brought headsInSpell.
 	spell                      = 2 * time.Second
 	steadySpells, headsInSpell = 2, 16
-	// longestSpell lets rounds be far apart.
-	longestSpell = 30 * time.Second
+	// longestSpell lets rounds be some seconds apart.
+	longestSpell = 4 * spell
 )
 
 // traffic says whether results are worth gathering. On a quiet road each would only wait, and still go alone.
