@@ -29,6 +29,7 @@ const (
 	shortestPause, longestPause = 2 * time.Second, 2 * time.Minute
 	busyHandIns                 = 256
 	// A round is followed by a rest of restShare times its computing, so that long contents take no more of a core than short ones.
+	// Soon after a start the rest is shorter, since the door waits for the first contents.
 	restShare = 500
 )
 
@@ -104,7 +105,7 @@ func (l *Library) Run(ctx context.Context) {
 		began := time.Now()
 		c, suits := l.open()
 		s.plan(c)
-		rest := max(shortestPause, min(restShare*time.Since(began), longestPause/4))
+		rest := max(shortestPause, min(restShare*time.Since(began), longestPause/4, time.Since(started)/4))
 		var heard []almanac.Volume
 		if !l.Restored() {
 			if clear(s.shunned); !current {
