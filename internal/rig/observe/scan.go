@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/internal/rig/record"
-	"keelstone.example/treepollen/internal/shared/almanac"
 )
 
 // Needles are what Scan looks for.
@@ -63,17 +62,6 @@ func Scan(w *record.Writer, node string, needles Needles, paths ...string) error
 	w.Scan(scan)
 	w.Sighting(sighting)
 	return nil
-}
-
-// inPage finds heads in a page of the almanac, which does not spell them out.
-func inPage(data []byte, heads [][]byte) [][]byte {
-	_, bound, err := almanac.Unbind(data, "", nil)
-	if err != nil {
-		return nil
-	}
-	return slices.DeleteFunc(slices.Clone(heads), func(head []byte) bool {
-		return !slices.ContainsFunc(bound, func(withoutOrigin []byte) bool { return bytes.HasSuffix(head, withoutOrigin) })
-	})
 }
 
 // readInto is os.ReadFile without new memory, which would cost more than the search.
