@@ -15,7 +15,6 @@ Stricter checks found those with R, and following leads or testing fixes those w
 | K28 | An honest log was reported as tagging | partly fixed: stale polls with neither signed times nor HTTP dates | `TestAStaleFirstAnswerDatesNoHead`, `TestStaleFirstAnswersOfDifferentSizesDateNoHead`, `TestReplaysOfFoldedHeadsCountOnce`, `TestACacheThatGoesStaleInMidRunGetsNoLogReported`; expected to fail: `TestACacheThatStaysStaleGetsNoLogReported` (sim) | [k28](bugs/k28-honest-log-reported-as-tagging.md) |
 | K54 | The clock was read once | partly fixed: a correction is followed only slowly | `TestAClockThatIsCorrectedAfterTheStartIsFollowed`; expected to fail: `TestAClockThatWasAYearBehindAtTheStartIsFollowed` (clock) | [k54](bugs/k54-editions-clock-cgo.md) |
 | C17 | An owner stays short of copies beside a crowded custodian | open | expected to fail in some runs: `TestACustodianWithRoomForOneSetOfStandInsKeepsIt` (custody) | [c17](bugs/c17-short-beside-a-crowded-custodian.md) |
-| B9 | On a slow link, a client with a backlog never got another verdict | partly fixed: not below about 55 kbit/s, and a relay's 15 s write limit may cut in below about 200 | `TestABacklogIsProvenOverASlowLink`, `TestARelayCannotDragItsAnswerOutForLong` (client), `TestJavaScriptWaitsWhileAnAnswerKeepsComing` (clients); expected to fail: `TestABacklogIsProvenOverAVerySlowLink` | [b9](bugs/b9-slow-link.md) |
 | K84 | An erased key share stays in its holder's raw files | open | expected to fail: `TestAnErasedShareLeavesTheRawFiles` (custody) | [custody](custody-second-look.md) |
 | K85 | Heads wait while their owner cannot fetch them from the last few custodians | open: they come out once it stops | expected to fail: `TestHeadsGetOutThoughTheirOwnerCannotFetchThemFromTheLastFewCustodians` (custody) | [custody](custody-second-look.md) |
 | ST1 | A proof at relays counts for nothing once its auditor's key has left the directory | open | expected to fail: `TestAProofAtRelaysOutlivesTheKeysAndDisksOfItsHomes` (sim) | [st1](bugs/st1-void-stamps.md) |
@@ -45,6 +44,7 @@ The [threat model](../docs/threat-model.md#what-no-design-avoids) says why no de
 
 | Id | What happens | State | Test | Journal |
 |---|---|---|---|---|
+| B9 | On a slow link, a client with a backlog never got another verdict | fixed: 250 heads at 16 kbit/s | `TestABacklogIsProvenOverAVerySlowLink` (client), `TestAnAnswerCanBeUnpackedAsItArrives` (squeeze), `TestJavaScriptHandsABacklogInByPortions` (clients) | [b9](bugs/b9-slow-link.md) |
 | K71 | An overloaded relay serves clients that have left | fixed | `TestAClientThatLeftTheKernelsQueueCostsNoParcel` (intake) | [door](door-and-admission.md) |
 | U2 | A replayed receipt freed a head that reached no auditor | fixed | `TestAReplayedReceiptEndsNoOffer` (mix, runner) | [u2](bugs/u2-replayed-receipt.md) |
 | Y2 | A proven old head is kept by three auditors and no relay | fixed | `TestAProvenHeadOutlivesTheDisksOfItsThreeHomes` (sim) | [y2](bugs/y2-three-homes.md) |
