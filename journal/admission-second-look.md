@@ -1,6 +1,6 @@
 # A second look at admission and at sharing the road (K89)
 
-Changes to the road and the door had weakened four checks, and two faults of admission had no test of a whole network. All figures are simulated. [K89](bugs/k89-shortage.md) has the later fix of the open rows.
+Changes to the road and the door had weakened four checks, and two faults of admission had no test of a whole network. All figures are simulated. [K89](bugs/k89-shortage.md) says what became of the open rows.
 
 | Case | Result | Test |
 |---|---|---|

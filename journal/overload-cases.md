@@ -111,3 +111,12 @@ It shares no code with the product. be90989 ran on one core of a busy machine, a
 | 600 a second for two minutes | Passes: all 63 acknowledged forks in time. Two young forks that got `retry` were not out at its end. |
 | 300 a second, a relay and an auditor killed | **Fails:** 2 of 47 were up to 25 s late. |
 | No auditor for five minutes | **Fails:** it allows one minute, and 76 of 178 took longer. Thirty were not out when we stopped it, 260 s after the return, nor were 5 of 24 sampled heads. |
+
+## With waves: 198e4d7, one core
+
+The capacity was 283 hand-ins and 827 receipts a second, beside a relay that stalls. Other tests shared the clients' cores.
+
+| Case | Outcome |
+|---|---|
+| burst-10 | Acknowledged 0.91; receipts **0.46**; acknowledged forks out in 52 s, and refuted ones in 7.6 s. One of 60 old forks that got `retry` came out. |
+| partition | **Stopped undrained** about nine minutes after the heal, with 18,000 heads waiting. The store's comparisons then took 40% of two auditors' time and 27% of two relays'. |

@@ -4,9 +4,10 @@
 nearly all at three relays (`TestACrowdedRoadStarvesNoRelay`, simulated). First in, first out over the whole network would end 24.5 s after it.
 The busiest honest relay looks just like a flooding liar, so whatever helps it must be bounded.
 
-**Fix.** Each frame of offers has its relay's word: its backlog in fifties, and the seconds that this would take. A hop believes only what more senders say than can be liars.
+**Partly fixed.** Each frame of offers says how long its relay's backlog is, and turns follow that. The busiest relay ends 39 to 45 s behind in place of 67, and 396 to 841 heads are left, so the test stays marked.
+A window that made quiet relays wait too passed the test, but let a flood delay everybody. It is in 1ab8f36 and 198e4d7, and [left the tree again](#why-the-window-went-k110).
 
-Each row has the kept changes above it. Figures are heads left after 35 s, over one to eight runs.
+Each row has the bold changes above it. Figures are heads left after 35 s, over one to eight runs.
 
 | Change | Left | |
 |---|---|---|
@@ -29,9 +30,21 @@ Each row has the kept changes above it. Figures are heads left after 35 s, over 
 drew the same link, and put the head at the back, up to 14 times. Longer patience in a shortage saved few repeats, since most came in the first burst.
 
 **The window can feed itself.** If trips take over 2 s for any other reason, a smaller window lowers the pace, and so the window. With trips of 0.5 to 5.5 s and no queue anywhere,
-3,998 heads of 7,200 were kept back after a minute. So it binds only while heads queue at the relay's own hop, and otherwise the usual window is three times as wide. Then none is (`TestSlowTripsKeepHeadsBackOnlyWhereHeadsQueue`).
+3,998 heads of 7,200 were kept back after a minute. So it bound only while heads queued at the relay's own hop.
+Of that, a rule for the usual window is left: it is three times as wide where nothing queues (`TestSlowTripsKeepHeadsBackOnlyWhereHeadsQueue`).
 
-**Cost.** In a shortage, a quiet relay's old fork now waits as long as a busy one's. Beyond 128 relays, rows still take equal turns at the exits.
+## Why the window went (K110)
+
+A second reader flooded a road of 500 heads a second from 3 of 60 relays, beside an honest load of 60%. The flooders took whatever room honest relays left, and kept trips long, so honest windows shrank further.
+I had guarded against false words, and not against relays that ignore the window. Every honest relay was 30 s behind after 50 s, and falling.
+
+| Variant | Outcome |
+|---|---|
+| No window beside an outsized claim | Cures that run. A liar would claim less. |
+| No window while a few senders have most of the traffic | Rejected by reasoning. The three busiest honest relays have 39% of it. |
+| **No window; the neediest fifth share a bounded number of turns; a sender that has not used its last turn goes first** | Backlogs level off: 3 s at quiet relays and 31 s at the busiest, in two runs. Equal turns give 2 s and 23 s. |
+
+So turns by backlog cost the busiest relay 8 s under a flood, and save it 25 s in a shortage. `TestFloodingRelaysLeaveTheQuietOnesNoBacklog` (mix) has the flood. Beyond 128 relays, rows still take equal turns at the exits.
 
 ## The door
 

@@ -176,10 +176,8 @@ func (m *Mix) awaitStep(ctx context.Context, busy bool) bool {
 func (m *Mix) step(now time.Time) (busy bool) {
 	m.follow(m.env.Directory.Get())
 	counts := m.backlog.Counts()
-	// With no line to pass, a second copy would only show the head to another carrier.
-	if m.gauge.note(counts, m.lookUpstream(), now); counts.Queued > 0 {
-		m.hurryRefuted()
-	}
+	m.gauge.note(counts, m.lookUpstream(), now)
+	m.hurryRefuted(counts.Queued > 0)
 	m.arriving.Lock()
 	cutoff, alone := m.core.Step(m.rules(), now)
 	m.arriving.Unlock()

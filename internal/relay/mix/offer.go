@@ -33,9 +33,10 @@ func (m *Mix) next(urgent bool, hasRoom func(head.LogID) bool) (runner.Pending, 
 	return runner.Pending{}, true
 }
 
-func (m *Mix) waiting() (heads, bulk int) {
+// waiting leaves out bulk, so that a flood from a few addresses wins its relay no turns.
+func (m *Mix) waiting() int {
 	counts := m.backlog.Counts()
-	return counts.Waiting, counts.WaitingBulk
+	return counts.Waiting - counts.WaitingBulk
 }
 
 // open returns no head if its key has left the directory.

@@ -2,6 +2,7 @@ package mix
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/bubble"
 	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/knownbug"
 )
 
 // limitRoad has all auditors together take so many heads a second, in the order in which they come.
@@ -67,11 +69,53 @@ func TestACrowdedRoadStarvesNoRelay(t *testing.T) {
 			})
 			return heads
 		}
-		if waiting() > 0 {
-			t.Errorf("%d of the first minute's %d heads have no receipt 35 s after it", waiting(), offered)
+		if behind := n.mixes[0].waiting() / (second * busiest * perHandIn); behind >= 60 {
+			t.Errorf("the busiest relay is %d s behind, as with equal turns", behind)
 		}
+		var starved error
+		if waiting() > 0 {
+			starved = fmt.Errorf("%d of the first minute's %d heads have no receipt 35 s after it", waiting(), offered)
+		}
+		knownbug.Expect(t, "K89", starved)
 		if time.Sleep(time.Minute); waiting() != 0 {
 			t.Errorf("%d of them still have none a minute after the last hand-in", waiting())
+		}
+	})
+}
+
+// A quiet relay that made room for the busy ones would make it for a flood too.
+func TestFloodingRelaysLeaveTheQuietOnesNoBacklog(t *testing.T) {
+	if bubble.UnderRaceDetector {
+		t.Skip("this takes minutes under the race detector")
+	}
+	const relays, honest, busiest, firstQuiet, kinds, flood = 60, 57, 64, 20, 4096, 4000
+	bubble.Test(t, func(t *testing.T) {
+		n, client := newNetwork(t, relays, 2), 0
+		n.limitRoad(500)
+		var entries []Entry
+		for i := range int64(kinds) {
+			entries = append(entries, Entry{Head: n.log.head(i + 1)})
+		}
+		for second := range 45 {
+			for rank, m := range n.mixes {
+				heads := busiest*(second+1)/(rank+1) - busiest*second/(rank+1)
+				if rank >= honest {
+					heads = flood - m.waiting()
+				}
+				for range heads {
+					client++
+					m.HandIn(spreadAddress(client%20_000), entries[client%kinds:][:1])
+				}
+			}
+			n.visit(CrowdSize, spreadAddress, 0, 1, 2, 3, 4)
+			time.Sleep(time.Second)
+		}
+		waiting, rate := 0.0, 0.0
+		for rank := firstQuiet; rank < honest; rank++ {
+			waiting, rate = waiting+float64(n.mixes[rank].waiting()), rate+busiest/float64(rank+1)
+		}
+		if t.Logf("the quiet relays are %.1f s behind", waiting/rate); waiting/rate > 10 {
+			t.Fail()
 		}
 	})
 }

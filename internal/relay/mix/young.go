@@ -60,9 +60,10 @@ func (y *young) all() map[head.ID]youngHead {
 }
 
 // hurryRefuted adds an urgent copy of each young head that the mirror now refutes.
-func (m *Mix) hurryRefuted() {
+// With no line to pass, that would only show the head to another carrier.
+func (m *Mix) hurryRefuted(hasLine bool) {
 	for id, h := range m.young.all() {
-		if !m.hooks.Nearing(h.Head) && m.young.remove(id) && m.conflicts(h.Head) {
+		if !m.hooks.Nearing(h.Head) && m.young.remove(id) && hasLine && m.conflicts(h.Head) {
 			m.Add([]head.Head{h.Head})
 		}
 	}

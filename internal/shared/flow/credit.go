@@ -50,7 +50,7 @@ type sender struct {
 	results []Result
 	// advance is credit beyond its pace, up to mostAdvance, so that a round's heads pass a calm road at once.
 	advance, mostAdvance int
-	need                 Need
+	need                 uint32
 	isSource             bool
 	agenda               *agenda
 	// pacedAt is the beat that left is about, and listed is set while it is on the agenda.

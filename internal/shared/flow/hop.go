@@ -62,8 +62,7 @@ type Hop[Head any] struct {
 	// lined is false if no link has a line.
 	lined bool
 
-	yardstick  Need
-	measuredAt int
+	scale scale
 }
 
 // NewHop returns a hop with no streams.

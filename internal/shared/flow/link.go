@@ -30,7 +30,7 @@ type link[Head any] struct {
 	oldest uint64
 }
 
-// join lets a light sender's heads pass a flood.
+// join lets a light sender's heads pass a flood. One that has not used its last turn goes first.
 func (l *link[Head]) join(job *Job[Head], sameLog func(a, b Head) bool) {
 	if len(l.line) == 0 {
 		clear(l.latest)
@@ -38,11 +38,11 @@ func (l *link[Head]) join(job *Job[Head], sameLog func(a, b Head) bool) {
 	if job.round > 0 {
 		job.round += l.round
 	} else {
-		job.round = max(l.round, l.latest[job.From()]) + job.stride*uint64(max(job.Rounds, 1))
+		job.round = max(l.round-min(l.round, wholeRound), l.latest[job.From()]) + job.stride*uint64(max(job.Rounds, 1))
 	}
 	l.unsorted = l.unsorted || len(l.line) > 0 && job.round < l.line[len(l.line)-1].round
 	l.line, l.latest[job.From()] = append(l.line, job), max(l.latest[job.From()], job.round)
-	if sameLog != nil && job.round-l.round > fewRounds {
+	if sameLog != nil && job.round > l.round+fewRounds {
 		l.advanceIfOnlyOfItsLog(job, sameLog)
 	}
 }
@@ -78,7 +78,7 @@ func (l *link[Head]) send(options *Options[Head], remembered int) (heads []Head)
 	var jobs []*Job[Head]
 	for len(l.line) > 0 && l.sent+uint64(len(jobs)) < l.limit && options.Fits(l.name, Up, l.line[0].bytes) {
 		if job := shift(&l.line); !job.dropIfOrphaned() {
-			jobs, l.round = append(jobs, job), job.round
+			jobs, l.round = append(jobs, job), max(l.round, job.round)
 		}
 	}
 	slices.SortFunc(jobs, func(a, b *Job[Head]) int { return options.Order(a.Head, b.Head) })

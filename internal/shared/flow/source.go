@@ -41,10 +41,6 @@ type Source[Head any] struct {
 	Wanted func(Head) bool
 	// Group, if set, names a head's log. Groups take turns with the heads that roads keep refusing.
 	Group func(Head) any
-	// Backlog counts the relay's heads that want a receipt. Bulk of them are a flood from a few addresses, which wins it no turns.
-	Backlog, Bulk int
-	// UsualDrain is from the Yardstick of the relay's own senders.
-	UsualDrain int
 	// Clear is set while the heads that the relay carries do not queue.
 	Clear bool
 
@@ -60,10 +56,10 @@ type Source[Head any] struct {
 	turns   []*list.List
 	flights int
 
-	window                window
-	trips                 []int
-	repeats               float64
-	repeatedAt, emptiedAt int
+	window     window
+	trips      []int
+	repeats    float64
+	repeatedAt int
 	// inVain counts the repeats that were given for nothing since the latest receipt.
 	inVain int
 	// answered is when the newest offer with a result was made. heardAt is the time of the latest
@@ -106,16 +102,13 @@ func (s *Source[Head]) Beat(backlog func() (Head, bool)) (heads []Head) {
 	s.now++
 	s.window.beat(s.now)
 	patience := s.patience()
-	most := s.mostOut()
 	var early []*flight[Head]
 	for s.sent < s.limit {
 		f, paid := s.again(patience)
-		if f == nil && s.Len() < s.options.Room && s.waiting.Len() < most && s.window.admits(s.waiting.Len(), s.Clear) {
+		if f == nil && s.Len() < s.options.Room && s.window.admits(s.waiting.Len(), s.Clear) {
 			if head, ok := backlog(); ok {
 				f = &flight[Head]{head: head}
 				s.flights, s.window.unspent = s.flights+1, 0
-			} else if patience < 3*s.options.LeastPatience {
-				s.emptiedAt = s.now
 			}
 		}
 		if f == nil {

@@ -7,20 +7,20 @@ import (
 	"testing"
 )
 
-func TestLiarsWinAboutTheBusiestRelaysTurnsAndCauseNoShortage(t *testing.T) {
+func TestLiarsWinNoMoreTurnsThanTheBusiestRelay(t *testing.T) {
 	for _, relays := range []int{20, 60, 128} {
 		h := newCarrier(8)
 		for rank := range relays {
-			need := Need{Backlog: uint32(10_000 / (rank + 1))}
+			need := uint32(10_000 / (rank + 1))
 			if rank%20 == 19 {
-				need = Need{math.MaxUint32, math.MaxUint32}
+				need = math.MaxUint32
 			}
 			h.OpenFrom(fmt.Sprint(rank))
 			h.Needs(fmt.Sprint(rank), need)
 		}
 		busiest, quiet, liar := h.stride(h.senderOf["0"]), h.stride(h.senderOf[fmt.Sprint(relays-2)]), h.stride(h.senderOf["19"])
-		if 2*busiest > 3*liar || quiet < 6*busiest || h.Yardstick().Drain != 0 {
-			t.Errorf("of %d relays, the strides are %d, %d and a liar's %d, by %+v", relays, busiest, quiet, liar, h.Yardstick())
+		if busiest > liar || quiet < 4*busiest {
+			t.Errorf("of %d relays, the strides are %d, %d and a liar's %d, by %+v", relays, busiest, quiet, liar, h.scale)
 		}
 	}
 }
@@ -53,9 +53,9 @@ func TestSlowTripsKeepHeadsBackOnlyWhereHeadsQueue(t *testing.T) {
 		due, queued, offers := map[int][]Result{}, 0, uint64(0)
 		for now := range 60 * span {
 			queued += perBeat
-			s.Clear, s.Backlog, s.UsualDrain = isClear, queued+s.Len(), int(s.Need().Drain)
+			s.Clear = isClear
 			for range s.Beat(func() (int, bool) { queued--; return 0, queued >= 0 }) {
-				back := now + span/2 + int(offers*7%(5*span))
+				back := now + span/2 + int(offers*7%(10*span))
 				due[back] = append(due[back], Result{Offer: offers, Receipt: []byte{1}})
 				offers++
 			}

@@ -6,8 +6,7 @@ const (
 	// Where nothing queues, trips may be that many times as long.
 	timesIfClear = 3
 	// Each span leaves the part keptBest of the best.
-	keptBest    = 0.85
-	spansInMean = 4
+	keptBest = 0.85
 	// guessedBest stands for a pace at first, and halves with each span that shows the true one.
 	guessedBest = 512
 )
@@ -17,14 +16,13 @@ const (
 type window struct {
 	answers, spansShown int
 	// unspent counts the answers since the last new head.
-	unspent    int
-	best, mean float64
+	unspent int
+	best    float64
 }
 
 func (w *window) beat(now int) {
 	if now%span == 0 {
 		w.spansShown += min(w.answers, 1)
-		w.mean += (float64(w.answers) - w.mean) / float64(min(max(w.spansShown, 1), spansInMean))
 		w.answers, w.best = 0, w.best*keptBest
 	}
 }

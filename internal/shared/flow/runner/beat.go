@@ -78,8 +78,7 @@ func (r *Runner) beatHops(offers [roads][]*Offer) post {
 	defer r.mu.Unlock()
 	p := post{frames: map[*link]*Frame{}}
 	for road, s := range r.sources {
-		carrier := r.hops[road][Carrier]
-		s.flow.Clear, s.flow.UsualDrain = !carrier.HasQueues(), int(carrier.Yardstick().Drain)
+		s.flow.Clear = !r.hops[road][Carrier].HasQueues()
 		first := r.hops[road][own]
 		must.Do(first.Offered(r.env.Self, offers[road]))
 		for job := first.Take(); job != nil; job = first.Take() {
@@ -113,7 +112,7 @@ func (r *Runner) address(p *post, road int, stage Stage, up []flow.Offers[*Offer
 	for _, sent := range up {
 		part := frameTo(flow.Up, sent.To).part(road, stage+1)
 		if part.Offers = sent.Heads; stage == own {
-			part.Need = r.sources[road].flow.Need()
+			part.Need = r.sources[road].need
 		}
 	}
 	for _, sent := range down {

@@ -29,7 +29,7 @@ type Parts struct {
 // Part has offers and a need on the way up, and the rest on the way down.
 type Part struct {
 	Offers  []*Offer      `cbor:",omitzero"`
-	Need    flow.Need     `cbor:",omitzero"`
+	Need    uint32        `cbor:",omitzero"`
 	Results []flow.Result `cbor:",omitzero"`
 	Limit   uint64        `cbor:",omitzero"`
 }

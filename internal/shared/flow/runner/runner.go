@@ -74,8 +74,8 @@ type Options struct {
 	// Backlog, at a relay, returns its next head for a road. After a false, call Wake once there is one.
 	// It passes over the logs that have no room, so one whose heads stay out long keeps no other's in.
 	Backlog func(urgent bool, hasRoom func(head.LogID) bool) (Pending, bool)
-	// Waiting, if set, counts the heads that want a receipt, and those of them that are bulk.
-	Waiting func() (heads, bulk int)
+	// Waiting, if set, counts the heads that the relay wants turns for.
+	Waiting func() int
 	// Closed, if set, stops a relay's own offers while it is true. Call Wake when that ends.
 	Closed func() bool
 	// Arrived, at an auditor, is told of each head that a relay has brought.

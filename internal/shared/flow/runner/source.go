@@ -67,6 +67,7 @@ type source struct {
 	byLog   map[head.LogID]int
 	closed  bool
 	offered uint64
+	need    uint32
 	// nonces has a random key, and turns an offer's number into its nonce.
 	nonces   cipher.Block
 	verifier receipt.Verifier
@@ -116,7 +117,7 @@ func (s *source) beat() (offers []*Offer) {
 	}
 	s.congested.Store(s.flow.Congested())
 	if waiting := s.runner.options.Waiting; waiting != nil && s.road == ordinary {
-		s.flow.Backlog, s.flow.Bulk = waiting()
+		s.need = flow.Need(waiting())
 	}
 	s.leaving, s.began = map[head.ID]*flight{}, time.Now()
 	for _, f := range s.flow.Beat(s.next) {
