@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
+	"math/bits"
 	"net/http"
 	"slices"
 	"sync/atomic"
@@ -126,8 +127,11 @@ func (t *ticket) collect() (waiting bool) {
 	a := attempts.Get().(*attempt)
 	defer attempts.Put(a)
 	t.round, t.states = t.round+1, nil
-	// The record needs the last word on every head that it follows.
-	target := api.CollectTarget(len(t.heads), func(place int) bool { return t.proven>>place&1 == 1 && !t.audited && len(t.followed) == 0 })
+	skip := t.proven
+	if t.audited || len(t.followed) > 0 { // The record needs the last word on every head that it follows.
+		skip = 0
+	}
+	target := api.CollectTarget(len(t.heads), func(place int) bool { return skip>>place&1 == 1 })
 	a.request = appendRequest(a.request[:0], &t.handIn, target, t.text)
 	err := t.relay.collecting.do(a.request, t.fresh, usualPatience, &a.response)
 	if err == nil && a.status == http.StatusNotFound {
@@ -141,7 +145,8 @@ func (t *ticket) collect() (waiting bool) {
 		t.states = a.states()
 	}
 	t.proven |= a.withProofs()
-	t.fates.LetGo[t.round] = max(0, int64(a.count(`"state":"consistent"`)+a.count(`"state":"skipped"`))-t.fates.Released())
+	skipped := min(a.count(`"state":"skipped"`), bits.OnesCount64(skip))
+	t.fates.LetGo[t.round] = max(0, int64(a.count(`"state":"consistent"`)+skipped)-t.fates.Released())
 	t.fates.Held, t.fates.Conflicting = int64(a.count(`"state":"held"`)), int64(a.count(`"state":"conflicting"`))
 	waiting = int64(a.count(`"state":"waiting"`)) > int64(len(t.heads))-t.fates.Taken // a head that was not taken waits for ever
 	if last := !waiting || t.round == len(CollectAt); last && (t.audited || t.fates.Conflicting > 0) {
