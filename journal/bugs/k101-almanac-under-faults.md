@@ -8,7 +8,7 @@ an RFC 6962 log. It verified every proof with its own code, mixed in forgeries, 
 | K101 | A wiped holder was ready with none of its pages, while busy relays went on acknowledging from them. That took silent holders, or auditors that were down or had just restarted. Disks that are replaced in turn could so have lost every placed copy. | It waits for silent holders, for a lease at most. It restores by contents that have no lease, and takes those from its neighbours if no auditor answers. |
 | K102 | A bound head with other signature bytes went up. Such a tag counts against no budget, and once relays folded bound heads after six hours, public heads could carry one too. | A verified head matches by its identity and signers, as a settled one does. |
 | K103 | An editor that reached no relay for a lease gave up all of its log's pages, though the relays still had them. | It gives up nothing while half of those it asks are silent. |
-| K104 | After `data/almanac` was deleted, a running relay read from the deleted folder for good, and fetched its pages again and again. | A write opens the folder anew. Scrubbing goes straight on past a damaged page. |
+| K104 | After `data/almanac` was deleted, a running relay read from the deleted folder for good, and fetched its pages again and again. | A write opens the folder anew. Scrubbing goes straight on past a damaged page, and comes before restoring, which a quiet relay does only every two minutes. |
 | K105 | After the loss of a zone, heads were acknowledged from a page with two copies until the next renewal, up to ten minutes later. | The editor renews once it sees more than f relays silent for 15 s. All pages had four copies after 94 s, in one run. |
 
 ## Options not taken

@@ -106,6 +106,7 @@ func (l *Library) Run(ctx context.Context) {
 		c, suits := l.open()
 		s.plan(c)
 		rest := max(shortestPause, min(restShare*time.Since(began), longestPause/4, time.Since(started)/4))
+		s.scrub()
 		var heard []almanac.Volume
 		if !l.Restored() {
 			if clear(s.shunned); !current {
@@ -119,7 +120,6 @@ func (l *Library) Run(ctx context.Context) {
 		if whole && (current || len(auditors) == 0 || pause == longestPause) || time.Since(started) > almanac.Lease {
 			l.restored.Store(true)
 		}
-		s.scrub()
 		if s.fill(ctx, c, time.Now().Add(rest)) {
 			continue
 		}

@@ -8,6 +8,7 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/relay/intake"
 	"keelstone.example/treepollen/internal/rig/simlog"
@@ -127,6 +128,23 @@ func TestLostHoldersAreReplacedLongBeforeTheNextRenewal(t *testing.T) {
 		w.Within(2*time.Minute, "the page has new holders, or has stopped counting", func() bool {
 			return len(w.pageHolders(heads[0], without(w.relays, lost...))) >= 3 || w.recalled(w.relays[0], heads[0]) == 0
 		})
+	})
+}
+
+func TestAQuietHolderMendsAPageInTheRoundThatFindsItsDamage(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, _, heads := pagedWorld(t, 8, simlog.Tiles)
+		time.Sleep(10 * time.Second)
+		quiet := w.pageHolders(heads[0], w.relays[3:])[:1]
+		var b kv.Batch
+		w.Disk(quiet[0]).Scan(kv.Key(kv.SpaceAlmanac), kv.End(kv.Key(kv.SpaceAlmanac)), func(key, page []byte) bool {
+			b.Set(bytes.Clone(key), make([]byte, len(page)))
+			return true
+		})
+		w.Disk(quiet[0]).WriteSync(&b)
+		if time.Sleep(150 * time.Second); len(w.pageHolders(heads[0], quiet)) == 0 {
+			t.Error("the page is still missing")
+		}
 	})
 }
 
