@@ -51,3 +51,5 @@ sealing for 90 ms. Now each share has one place in the median (0b3956a).
 ## A saturated core
 
 While many heads wait for their checks, a parcel now gathers for up to 10 ms. [The fourth round on new heads](new-heads-on-one-core.md#the-fourth-round) has the options and their rates.
+
+Steady traffic now waits for [a beat](custody-beat.md).

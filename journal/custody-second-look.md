@@ -61,3 +61,4 @@ auditor before crowds came, and every acknowledged one arrived afterwards. Most 
 - Erasing is a delete in the store. A quiet relay's raw files held up to 193 shares, until the store dropped a log file after about four minutes.
 - With 200 relays, an owner on a new disk could not fetch a parcel that only four custodians had. It kept its lease at the key holders,
   so the head waited for all ten minutes of the test. Four liars would look the same to it.
+  The test's custodians name the parcel and return nothing, which is exactly what those liars would do. To give out the key would let them read it.

@@ -1,12 +1,14 @@
-# C17: an owner stays short of copies beside a crowded custodian (open)
+# C17: an owner stayed short of copies beside a crowded custodian
 
-**Found by** repeated runs of [C14](c14-stand-ins.md)'s test, which failed in one run of seven. It shows as often without C14's fix.
+**Found by** repeated runs of [C14](c14-stand-ins.md)'s test.
 
-**How it shows.** Of three relays, one has a small `disk_budget` that is nearly full of another's parcels. That owner's epochs find too few custodians on and off, and in 12 of 33 simulated runs for good within 20 minutes.
-Its status says `short_of_copies`. No head was lost. With the usual budget at all three, 0 of 31 runs showed it. It was not tried on real processes.
+**How it showed.** Of three relays, one had a small `disk_budget` that was nearly full of another's parcels. That owner's epochs found too few custodians on and off, and in 12 of 33 simulated runs for good.
+Its status said `short_of_copies`. No head was lost.
 
-**Cause, by reading.** An epoch stores new parcels before it frees the old ones, and the custodian has no room for both.
+**First guess.** An epoch stores new parcels before it frees the old ones, and the custodian has no room for both. So an old parcel's heads now stay together, and each new parcel frees whole old ones. That left 4 failures in 30 runs.
 
-**Why it is open.** There was no time for a fix. Give every relay of a small network the same budget.
+**Cause.** In those, every head already had its copies. The owner took a custodian without room for one that is down, stopped counting its copies, and sealed everything again. That found no room again.
 
-**Test.** `TestACustodianWithRoomForOneSetOfStandInsKeepsIt` (custody) is marked for this symptom. It still fails if no epoch succeeds, or if the owner is short once all have room.
+**Fix.** A full custodian is passed over for new parcels, and its copies still count.
+
+**Test.** `TestACustodianWithRoomForOneSetOfStandInsKeepsIt` (custody) passed 60 of 60 runs without its mark. It was not tried on real processes.
