@@ -300,3 +300,17 @@ func TestPublicHeadsAreBoundThoughTheyNeverComeUp(t *testing.T) {
 		w.endAtTheDoor(w.relays[0], heads)
 	})
 }
+
+func TestAPageThatOverflowsIsSplit(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, log, heads := pagedWorld(t, 3, simlog.Tiles)
+		more := w.oldHeads(log, 4_999_500, 2, almanac.MaxHeads+100)
+		w.Within(3*time.Minute, "more heads are bound than one page holds", func() bool {
+			w.giveAll(w.relays[0], more)
+			time.Sleep(3 * time.Second)
+			return w.recalled(w.relays[0], more...) > almanac.MaxHeads
+		})
+		w.untilRecalled(w.relays[0], heads)
+		w.endAtTheDoor(w.relays[0], heads)
+	})
+}
