@@ -21,10 +21,11 @@ func mountRelay(site *http.ServeMux, path, relayAddr string) {
 	proxy := &httputil.ReverseProxy{
 		Rewrite: func(r *httputil.ProxyRequest) {
 			r.SetURL(&url.URL{Scheme: "http", Host: relayAddr})
-			r.Out.Header = http.Header{} // The site's cookies and credentials are none of the relay's business.
+			// The site's cookies and credentials are none of the relay's business.
+			r.Out.Header = http.Header{"Accept-Encoding": r.In.Header["Accept-Encoding"]}
 			r.SetXForwarded()
 		},
-		Transport: &http.Transport{MaxConnsPerHost: 850, MaxIdleConnsPerHost: 256, IdleConnTimeout: 4 * time.Second},
+		Transport: &http.Transport{MaxConnsPerHost: 850, MaxIdleConnsPerHost: 256, IdleConnTimeout: 4 * time.Second, DisableCompression: true},
 	}
 	for _, route := range clientRoutes {
 		site.Handle(path+route, http.StripPrefix(path, proxy))

@@ -11,6 +11,7 @@ import (
 	"keelstone.example/treepollen/internal/command/cli"
 	"keelstone.example/treepollen/internal/command/localnet"
 	"keelstone.example/treepollen/internal/machine/must"
+	"keelstone.example/treepollen/internal/machine/squeeze"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/directory"
 	"keelstone.example/treepollen/test/harness"
@@ -43,5 +44,22 @@ func TestAClientGetsItsProofThroughTheSite(t *testing.T) {
 	}, nil, &said, &said)
 	if status != 0 || !bytes.Contains(said.Bytes(), []byte("proven, let go")) {
 		t.Errorf("pollinate exits %d:\n%s", status, &said)
+	}
+}
+
+func TestTheSitePassesOnCompressionAndNoCookie(t *testing.T) {
+	relay := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Accept-Encoding") != "gzip" || r.Header.Get("Cookie") != "" {
+			t.Errorf("the relay got %v", r.Header)
+		}
+		w.Header().Set("Content-Encoding", "gzip")
+		_, _ = w.Write(squeeze.Gzip([]byte("the directory")))
+	}))
+	defer relay.Close()
+	request, answer := httptest.NewRequest(http.MethodGet, "/gossip/v1/directory", nil), httptest.NewRecorder()
+	request.Header = http.Header{"Accept-Encoding": {"gzip"}, "Cookie": {"user=alice"}}
+	newSite(relay.Listener.Addr().String()).ServeHTTP(answer, request)
+	if answer.Header().Get("Content-Encoding") != "gzip" {
+		t.Errorf("the site has unpacked the answer: %q", answer.Body)
 	}
 }
