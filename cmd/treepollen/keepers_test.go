@@ -83,6 +83,8 @@ func TestARunningNetworkMovesToTwoOfThreeKeepersAndReplacesAStolenKey(t *testing
 	u.fails("directory handover --dir bob --to "+first, "directory propose")
 
 	u.run("directory pull --dir carol --keeper " + first + " " + url)
+	u.edit("carol/directory.toml", regexp.QuoteMeta(first), u.says("directory key --dir carol"))
+	u.fails("directory propose --dir carol replace", "directory key --own")
 	u.nameKeepers(2, "carol", "bob", "dave")
 	u.run("directory propose --dir carol replace")
 	u.says(u.approval("carol", "replace", "removed keeper "+first), "change of keepers needs 1 more")

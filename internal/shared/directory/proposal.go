@@ -92,6 +92,8 @@ func (f proposalFile) draft(last *Directory) (*Proposal, error) {
 		return nil, errors.New("the source names no keepers: put keepers and keepers_needed above its first table")
 	case last != nil && last.wasKeptBy(spec.Keepers.Key()):
 		return nil, errors.New("these very keepers have handed the directory over before: give one of them a new key")
+	case last != nil && !last.Keepers().IsZero() && spec.Keepers.Has(last.keeper):
+		return nil, fmt.Errorf(`keepers: %s is the group's key, with which nobody can sign: "directory key --own" prints a keeper's`, FormatKey(last.keeper))
 	case last == nil && spec.Serial > 1, last != nil && !last.IsWhole():
 		return nil, errors.New(`a proposal needs the whole of the last edition: get it with "directory pull", or sign one alone if you have just taken over`)
 	}
