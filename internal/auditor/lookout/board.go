@@ -130,6 +130,13 @@ func (b *board) post(relay string, f finding) {
 	}
 }
 
+func (b *board) blames(relay string) bool {
+	life := b.life()
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.findings[relay].State == api.Dropping && time.Since(b.findings[relay].made) < life
+}
+
 // othersGotOut reports whether a canary that was sent since a time has come out of any other relay.
 func (b *board) othersGotOut(relay string, since time.Time) bool {
 	b.mu.Lock()

@@ -113,11 +113,21 @@ func (l *Lookout) assign(relays []string) map[string]*watch {
 	defer l.mu.Unlock()
 	for _, relay := range relays {
 		if watches[relay] = l.watches[relay]; watches[relay] == nil {
-			watches[relay] = &watch{relay: relay, phase: rand.Float64() / 2}
+			watches[relay] = l.takeOver(relay)
 		}
 	}
 	l.watches = watches
 	return watches
+}
+
+// takeOver begins a watch. A new sender is no reason to clear a relay that drops.
+func (l *Lookout) takeOver(relay string) *watch {
+	w := &watch{relay: relay, phase: rand.Float64() / 2}
+	if l.board.blames(relay) {
+		w.misses, w.verdict = missesToBlame, api.Exposure{State: api.Dropping, Detail: api.Drops}
+		l.post(w)
+	}
+	return w
 }
 
 func (l *Lookout) watched() map[string]*watch {
@@ -152,7 +162,7 @@ func (l *Lookout) excuse(ctx context.Context, w *watch, lost flight) string {
 		return "canaries are missing, and it has a known problem"
 	}
 	if !l.board.othersGotOut(w.relay, lost.acknowledged) {
-		return "canaries are missing at every relay, though there are crowds"
+		return "canaries are missing, and no later one has come out of another relay"
 	}
 	if lost.ticket == "" {
 		return ""

@@ -138,14 +138,15 @@ func (w *watch) overdue(roundWithin func(time.Duration) bool, now time.Time) (la
 	return last, found
 }
 
-// mayHaveRestarted is told of a ticket that got no answer. One restart explains all those before it, and no later one.
+// mayHaveRestarted is told of a ticket that got no answer. One restart explains all those before it. Another
+// is believed only after a long wait for a crowd, in which no canary could have come out to clear the relay.
 func (w *watch) mayHaveRestarted(lost flight, now time.Time) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.forgot.IsZero() {
 		w.forgot = now
 	}
-	return lost.sent.Before(w.forgot)
+	return lost.sent.Before(w.forgot) || lost.freed.Sub(lost.acknowledged) >= patience
 }
 
 func (w *watch) wasBusy(now time.Time) bool {

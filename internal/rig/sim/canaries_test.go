@@ -40,20 +40,25 @@ const (
 type doors struct {
 	*world
 	manners sync.Map
+	running sync.WaitGroup
 	stop    map[string]context.CancelFunc
 }
 
 // sendCanaries runs each auditor's lookout.
 func (w *world) sendCanaries() *doors {
 	d := &doors{world: w, stop: map[string]context.CancelFunc{}}
-	var running sync.WaitGroup
-	w.t.Cleanup(running.Wait)
+	w.t.Cleanup(d.running.Wait)
 	for _, name := range w.auditors {
-		ctx, stop := context.WithCancel(w.t.Context())
-		d.stop[name] = stop
-		running.Go(func() { w.Node(name).Auditor.Lookout.Run(ctx, &http.Client{Transport: d}) })
+		d.start(name)
 	}
 	return d
+}
+
+func (d *doors) start(auditor string) {
+	ctx, stop := context.WithCancel(d.t.Context())
+	d.stop[auditor] = stop
+	lookout := d.Node(auditor).Auditor.Lookout
+	d.running.Go(func() { lookout.Run(ctx, &http.Client{Transport: d}) })
 }
 
 func (d *doors) RoundTrip(r *http.Request) (*http.Response, error) {
@@ -258,6 +263,56 @@ func TestARestartGetsNoRelayBlamed(t *testing.T) {
 		if !w.allSee(api.Unknown, w.relays[:2]...)() || !strings.Contains(w.Status(w.auditors[0]).Answer(), "At 2 of 3 relays that is not known") {
 			t.Errorf("the auditor claims to know: %+v", w.Status(w.auditors[0]).Nodes)
 		}
+	})
+}
+
+func TestWithRareCrowdsNoFaultGetsARelayBlamed(t *testing.T) {
+	faults := map[string]func(w *world){
+		"a restart": func(w *world) { w.Boot(w.relays[0]) },
+		"a short cut": func(w *world) {
+			w.Net.Partition(func(from, to string) bool { return (from == w.relays[0]) != (to == w.relays[0]) })
+		},
+	}
+	for name, fault := range faults {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				w, _ := oldWorld(t, 4, 1, simlog.Tiles)
+				w.BootAll()
+				w.sendCanaries()
+				for range 8 {
+					time.Sleep(100 * time.Second)
+					fault(w)
+					time.Sleep(5 * time.Second)
+					for _, relay := range w.relays[1:] {
+						w.Crowd(relay, 60)
+					}
+					time.Sleep(5 * time.Second)
+					w.Net.Partition(func(_, _ string) bool { return false })
+					w.wantNoBlameFor(time.Minute, "after "+name+" at each crowd")
+				}
+			})
+		})
+	}
+}
+
+func TestARelayThatDropsStaysNamedWhenItsSenderRestarts(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, _ := oldWorld(t, 4, 3, simlog.Tiles)
+		w.BootAll()
+		w.Traffic(w.relays, 4)
+		d, liar, sender := w.sendCanaries(), w.relays[0], w.auditors[0]
+		d.manners.Store(liar, swallows)
+		w.Within(3*time.Minute, "the liar is named", w.allSee(api.Dropping, liar))
+		d.stop[sender]()
+		w.Boot(sender)
+		d.start(sender)
+		for start := time.Now(); time.Since(start) < 2*time.Minute; time.Sleep(time.Second) {
+			if status := w.Status(w.auditors[1]); !slices.Equal(status.Relays(api.Dropping), []string{liar}) {
+				t.Fatalf("after %v: %+v", time.Since(start), status.Nodes)
+			}
+		}
+		d.manners.Store(liar, openDoor)
+		w.Within(time.Minute, "the mended relay is cleared", w.allSee(api.Dropping))
 	})
 }
 
