@@ -17,7 +17,7 @@ func TestTheProductHidesFromAnAttackerThatBeatsLocalCrowds(t *testing.T) {
 	}
 	s := setting{
 		rate: 2000, crowds: "rounds", road: "grid", attack: "flood", columns: mix.MaxColumns, tellers: auditors,
-		stall: 3 * time.Second, feed: time.Second, interims: true, drop: true, tags: 6000, forks: 500,
+		stall: 3 * time.Second, feed: time.Second, interims: true, waves: true, drop: true, tags: 6000, forks: 500,
 	}
 	worlds, _, err := options{setting: s, relays: 400, colluders: 20, worlds: 1}.build()
 	if err != nil {
@@ -43,7 +43,7 @@ func TestAtHourlyTrafficTheProductMeetsItsGoalAndHidesMoreThanFixedCarriers(t *t
 	}
 	s := setting{
 		rate: 11_000, crowds: "rounds", road: "grid", attack: "flood", columns: mix.MaxColumns, tellers: auditors,
-		feed: 1500 * time.Millisecond, interims: true, drop: true, tags: 6000, forks: 1000, inherited: true,
+		feed: 1500 * time.Millisecond, interims: true, waves: true, drop: true, tags: 6000, forks: 1000, inherited: true,
 	}
 	worlds, _, err := options{setting: s, relays: 400, colluders: 20, worlds: 1}.build()
 	if err != nil {
