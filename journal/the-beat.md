@@ -61,8 +61,23 @@ A relay told its auditors of a new directory only when a held poll ended. A test
 
 The first short tour made one visit in 5 s, which among 11 nodes was slower than the whole tour: up to 30 s to find an auditor behind two relays. Its lap now takes no longer than the whole one.
 
-480 nodes did not become ready within 100 s on 11 cores. 140 took 54 s on three, with 12% in handshakes and about as much in tours: auditors that start one after another
-report each other missing.
+## A large network's start
+
+480 nodes did not become ready within 100 s on 11 cores, and took 35 to 45 s on 32. Among 240, a relay spent 25% on handshakes at the start, and still toured once all were ready.
+Any one report started every node's tour. By reading, rests made such reports likelier: a resting poll counts as silence, so one failed call is enough. Three changes followed:
+
+- A tour needs an auditor to miss, or be missed by, an eighth of the auditors and at least three. Being missed by half of those that some author reaches also does.
+- A new disk makes no lap of over 100 nodes in its first minute.
+- An auditor with a new key asks the relays for its cosignatures twelve at a time.
+
+The first version had only the rule of half, and waited out a rest before it heeded a failed call. With one auditor cut off from 33 others, on three cores near saturation,
+its worst fork took 21.7 s, against 3.9 before. So a failed call still counts during a rest. The next version took 7.9 s; the last ran only in simulation.
+There, in 24 runs each, that auditor got a fork after a median of 7.8 s and at worst 14 s. Without the rule it was 8.4 and 16.4 s, and at 94fe855 10.3 and 18.4 s.
+
+Their gain is not shown. With that first version, 140 nodes on three cores were ready after 54 s before, 73 s with the first two, and 50 s with all three, one run each and with other changes between.
+In the last, tours and polls made 1,800 of 25,000 dials. Pledges made 6,200, custody 7,600, the feed's pings 3,600, greetings 2,600 and the pollen 2,300.
+
+In `TestANodesLoadGrowsFarSlowerThanTheNetwork`, from 50 to 400 relays, a relay goes from 18 to 24 calls a second and an auditor from 35 to 41. That was from 48 to 75.
 
 ## What is left
 

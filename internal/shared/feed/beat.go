@@ -34,7 +34,7 @@ func (f *Feed) beat() time.Duration {
 
 // beatFor is a relay's Want.Beat for an auditor. While living auditors miss each other, any head may be one that they need.
 func (f *Feed) beatFor(auditor string) time.Duration {
-	if !f.ready.isDone() || f.searching() {
+	if !f.ready.isDone() || f.searching() && f.mayBeCut() {
 		return 0
 	}
 	beat, backup := f.beat(), backupBeats*f.usualBeat()

@@ -81,6 +81,28 @@ func (f *Feed) troubled() bool {
 	return false
 }
 
+// mayBeCut reports whether an auditor misses many, or is missed by many or by half of those that some author reaches.
+// Fewer show only a bad link or a slow moment, which the others bridge.
+func (f *Feed) mayBeCut() bool {
+	auditors, missedBy := len(f.env.Directory.Get().Auditors()), map[Signer]int{}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	var troubled []report
+	for _, r := range f.reports {
+		if r.troubled() {
+			troubled = append(troubled, r)
+			for _, signer := range r.missing {
+				missedBy[signer]++
+			}
+		}
+	}
+	many := max(3, auditors/8) // Resting polls find a cut out late, so half alone would be slow.
+	return slices.ContainsFunc(troubled, func(r report) bool {
+		return len(r.missing) >= many ||
+			slices.ContainsFunc(r.missing, func(s Signer) bool { return missedBy[s] >= many || 2*missedBy[s] >= auditors-len(r.missing) })
+	})
+}
+
 // split reports whether two living auditors reach neither each other nor a common third.
 func (f *Feed) split() bool {
 	auditors := len(f.env.Directory.Get().Auditors())

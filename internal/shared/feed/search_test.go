@@ -3,6 +3,7 @@ package feed
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -54,4 +55,27 @@ func TestAnAuditorThatSeemedDeadIsFoundBehindTwoRelays(t *testing.T) {
 			t.Log(took + n.awaitKey(there, 2*time.Minute-took, n.auditors...))
 		})
 	}
+}
+
+func TestAFewBadLinksBetweenAuditorsStartNoTour(t *testing.T) {
+	simulate(t, 6, 8, func(n *testNet) {
+		var visits atomic.Int32
+		n.adapt = func(env *host.Env) {
+			env.Net = spy{env.Net, func(to, method string, _ []byte) {
+				if method == string(Pull) && slices.Contains(n.relays, to) {
+					visits.Add(1)
+				}
+			}}
+		}
+		n.boot()
+		time.Sleep(2 * holdTime) // Auditors that start together visit the relays again, to vouch for each other.
+		n.connect([][]string{without(n.all(), auditor(0)), without(n.all(), auditor(1), auditor(2))})
+		visits.Store(0)
+		time.Sleep(time.Minute)
+		n.await("troubled", 0, n.all(), (*Feed).troubled)
+		n.awaitKey(n.publish(auditor(0), kindEvidence, "fork"), 20*time.Second, n.all()...)
+		if visits.Load() > 0 {
+			t.Errorf("%d visits to relays", visits.Load())
+		}
+	})
 }

@@ -22,6 +22,8 @@ const (
 	// contactLife outlasts the pause between reports, which keep a path through a partition in use.
 	contactLife = 3 * reportEvery
 	parentSteps = 5
+	// A new disk makes no lap of over foundingLap nodes in its first foundingSteps.
+	foundingSteps, foundingLap = 60, 100
 	// calmPause is the time between an auditor's visits to others while all is well.
 	calmPause = 5 * time.Second
 )
@@ -37,11 +39,12 @@ type contact struct {
 func (f *Feed) tour(ctx context.Context) {
 	var visits sync.WaitGroup
 	defer visits.Wait()
+	isNew := f.ready.blank.Load()
 	for step, next, wasShort := 0, rand.N(1<<16), false; clock.AwaitBeat(ctx, time.Second); step++ {
 		auditors := f.inTouch()
 		// An auditor that cannot take a directory cannot pass it on either.
 		outdated := len(f.followed(func(l *link) bool { return l.Connected && l.outdated > 1 })) > 0
-		whole := len(auditors) > 0 && !f.troubled() && !outdated
+		whole := len(auditors) > 0 && !f.mayBeCut() && !outdated
 		f.mu.Lock()
 		maps.DeleteFunc(f.contacts, func(_ string, c *contact) bool { return whole || clock.Now().Sub(c.useful) > contactLife })
 		if step%parentSteps == 0 {
@@ -60,6 +63,10 @@ func (f *Feed) tour(ctx context.Context) {
 		}
 		if wasShort = others != nil && !outdated; !wasShort {
 			others = names(slices.Concat(d.After(f.env.Self, directory.Relay), d.After(f.env.Self, directory.Auditor)))
+		}
+		// Where all nodes are new, those that are missing have yet to start, and dials would hold them up.
+		if isNew && step < foundingSteps && len(others) > foundingLap {
+			others = nil
 		}
 		for range visitsAt(step, len(others), len(d.Relays())+len(d.Auditors())-1) {
 			next++

@@ -18,7 +18,8 @@ import (
 )
 
 const (
-	callLimit = 2 * time.Second
+	callLimit              = 2 * time.Second
+	dialsAtOnce, dialPause = 12, 200 * time.Millisecond
 	// maxLives bounds Earlier. A pledge of a life that has dropped out is merely
 	// taken in again.
 	maxLives = 256
@@ -108,6 +109,32 @@ func callAll[Request, Reply any](ctx context.Context, net peer.Network, closed <
 		case <-closed:
 			cancel()
 		case <-ctx.Done():
+		}
+	}()
+	return answers
+}
+
+// callInTurn is callAll for a whole network. New auditors come many at a time, and all their handshakes at once
+// would miss the limit and be made again. So they dial a few at a time, and pass a silent node after dialPause.
+func callInTurn[Request, Reply any](ctx context.Context, b *Book, nodes []string, method peer.Method[Request, Reply], request Request) <-chan answer[Reply] {
+	if !b.env.KeyIsNew {
+		return callAll(ctx, b.env.Net, b.closed, nodes, method, request)
+	}
+	answers, free := make(chan answer[Reply], len(nodes)), make(chan struct{}, len(nodes))
+	go func() {
+		for i := range nodes {
+			if i >= dialsAtOnce {
+				select {
+				case <-free:
+				case <-time.After(dialPause):
+				case <-b.closed:
+				}
+			}
+			node := nodes[(i+int(b.public[0])*len(nodes)/256)%len(nodes)] // Auditors begin at different nodes.
+			go func() {
+				answers <- <-callAll(ctx, b.env.Net, b.closed, []string{node}, method, request)
+				free <- struct{}{}
+			}()
 		}
 	}()
 	return answers

@@ -81,7 +81,7 @@ func (b *Book) askRelays(ctx context.Context, d *directory.Directory) (wait func
 			relays = append(relays, relay.Name)
 		}
 	}
-	answers := callAll(peer.Brief(ctx), b.env.Net, b.closed, relays, getCosignatures, struct{}{})
+	answers := callInTurn(peer.Brief(ctx), b, relays, getCosignatures, struct{}{})
 	return func() {
 		for from, kept := range replies(ctx, answers) {
 			s.relays[from] = true

@@ -117,7 +117,7 @@ func genuine(auditor ed25519.PublicKey, p Pledge) Pledge {
 }
 
 func (b *Book) ask(ctx context.Context, nodes []string) {
-	for from, p := range replies(ctx, callAll(ctx, b.env.Net, b.closed, b.search.unheard(nodes), Get, struct{}{})) {
+	for from, p := range replies(ctx, callInTurn(ctx, b, b.search.unheard(nodes), Get, struct{}{})) {
 		b.search.heard[from] = genuine(b.public, p)
 	}
 }
