@@ -8,14 +8,13 @@ Stricter checks found those with R, and following leads or testing fixes those w
 
 | Id | What happens | State | Test | Journal |
 |---|---|---|---|---|
-| K48 | With too few cores the network falls behind, and forks wait | open: where the load ended, it caught up and had lost no acknowledged head | expected to fail: `TestAForkThatTheMirrorRefutesAfterItsRetryPassesTheBacklog` (sim); `TestSixtyRelaySet`, `TestSmall` (scenarios) | [k48](bugs/k48-overload.md) |
-| K70 | After a burst or an outage, the backlog sustained itself | partly fixed: it shrinks, but near capacity the busiest relay drains too slowly (K89) | `TestALateReceiptCountsOnce` (flow), `TestOverloadMakesNoWorkAndHidesNoFork` (sim) | [switch](road-switch.md), [cases](overload-cases.md) |
-| K89 | A small shortage starves the busiest relays, and a slow door keeps a burst's first clients waiting | open | expected to fail: `TestACrowdedRoadStarvesNoRelay` (mix), `TestTheFirstClientsOfABurstAreServedWithinASecond` (intake) | [second look](admission-second-look.md) |
+| K84 | An erased key share stays in its holder's raw files | open: about two minutes, and longer beside a backlog | `TestAnErasedShareLeavesTheRawFiles`; expected to fail: `TestAnErasedShareLeavesTheRawFilesBesideABacklog` (custody) | [files](custody-files.md) |
+| K89 | A small shortage starves the busiest relays, and a slow door kept a burst's first clients waiting | the door is fixed; the road partly: the busiest relay is 39 to 45 s behind, and was 67 | expected to fail: `TestACrowdedRoadStarvesNoRelay` (mix); `TestTheFirstClientsOfABurstAreServedWithinASecond` (intake), `TestAHeadThatIsDrawnAgainKeepsItsPlace` (flow) | [k89](bugs/k89-shortage.md) |
+| K48 | With too few cores the network falls behind, and forks wait | open: where the load ended, it caught up and had lost no acknowledged head | expected to fail on a slow machine: `TestSixtyRelaySet`, `TestSmall` (scenarios) | [k48](bugs/k48-overload.md) |
+| K70 | After a burst or an outage, the backlog sustained itself | partly fixed: it shrinks, but near capacity the busiest relay drains too slowly (K89), and on one core the store's mending after a partition held up the drain (no test) | `TestALateReceiptCountsOnce` (flow), `TestOverloadMakesNoWorkAndHidesNoFork` (sim) | [switch](road-switch.md), [cases](overload-cases.md) |
 | U3 | A relay on a slow link kept its heads from its heirs, or never got large ones out | fixed where the link can carry the backlog in ten minutes | `TestAFullBacklogBehindASlowUplinkGetsOutInTenMinutes` (sim); the rest has no test | [u3](bugs/u3-slow-uplink.md) |
 | K28 | An honest log was reported as tagging | partly fixed: stale polls with neither signed times nor HTTP dates | `TestAStaleFirstAnswerDatesNoHead`, `TestStaleFirstAnswersOfDifferentSizesDateNoHead`, `TestReplaysOfFoldedHeadsCountOnce`, `TestACacheThatGoesStaleInMidRunGetsNoLogReported`; expected to fail: `TestACacheThatStaysStaleGetsNoLogReported` (sim) | [k28](bugs/k28-honest-log-reported-as-tagging.md) |
 | K54 | The clock was read once | partly fixed: a correction is followed only slowly | `TestAClockThatIsCorrectedAfterTheStartIsFollowed`; expected to fail: `TestAClockThatWasAYearBehindAtTheStartIsFollowed` (clock) | [k54](bugs/k54-editions-clock-cgo.md) |
-| C17 | An owner stays short of copies beside a crowded custodian | open | expected to fail in some runs: `TestACustodianWithRoomForOneSetOfStandInsKeepsIt` (custody) | [c17](bugs/c17-short-beside-a-crowded-custodian.md) |
-| K84 | An erased key share stays in its holder's raw files | open | expected to fail: `TestAnErasedShareLeavesTheRawFiles` (custody) | [custody](custody-second-look.md) |
 | K85 | Heads wait while their owner cannot fetch them from the last few custodians | open: they come out once it stops | expected to fail: `TestHeadsGetOutThoughTheirOwnerCannotFetchThemFromTheLastFewCustodians` (custody) | [custody](custody-second-look.md) |
 | ST1 | A proof at relays counts for nothing once its auditor's key has left the directory | open | expected to fail: `TestAProofAtRelaysOutlivesTheKeysAndDisksOfItsHomes` (sim) | [st1](bugs/st1-void-stamps.md) |
 | K58 | Nobody independent had checked that the tests are as strict as before | compared, and what was looser without need is restored; the `full-*` scenarios were not run again | `TestUnresolvedHeadsMustReachEveryAuditor`, `TestOnlyTheLossOfAllThreeHomesExcusesAnOldHead` (check) | [k58](bugs/k58-strictness.md) |
@@ -44,6 +43,23 @@ The [threat model](../docs/threat-model.md#what-no-design-avoids) says why no de
 
 | Id | What happens | State | Test | Journal |
 |---|---|---|---|---|
+| | One dead auditor, or one missed link, kept all nodes touring | fixed in simulation | `TestADeadAuditorKeepsNobodyTouringTheLiving`, `TestAFewBadLinksBetweenAuditorsStartNoTour` (feed; only the second was seen to fail without its fix) | [beat](the-beat.md) |
+| | Honest heads kept all auditors polling the Unresolved lane | fixed | `TestAnHonestLogsHeadsKeepNoAuditorPollingTheUnresolvedLane` (sim) | [beat](the-beat.md) |
+| | A relay told its auditors of a new directory only when a held poll ended | fixed | `TestRemovingARelayDoesNotMakeTheOthersWaitForTheHomes` (sim) | [beat](the-beat.md) |
+| K104 | Deleted or damaged pages were mended late or never | fixed | `TestAFolderThatWasDeletedWorksAgain` (blobs), `TestOneTurnOfScrubbingFindsThatAllPagesAreGone` (library), `TestAQuietHolderMendsAPageInTheRoundThatFindsItsDamage` (sim) | [k101](bugs/k101-almanac-under-faults.md) |
+| K103 | An editor that was cut off gave up all its pages | fixed | `TestAnEditorThatIsCutOffGivesUpNoPage` (sim) | [k101](bugs/k101-almanac-under-faults.md) |
+| K101 | A wiped relay was ready without the almanac pages that it had promised | fixed | `TestAWipedHolderGetsItsPagesWithoutAuditors`, `TestAWipedHolderGetsItsPagesFromAuditorsThatHaveForgottenTheLease`, `TestAWipedHolderWaitsForTheOtherHolders` (sim) | [k101](bugs/k101-almanac-under-faults.md) |
+| K123 | A group's own key was taken as one of its keepers | fixed | `TestARunningNetworkMovesToTwoOfThreeKeepersAndReplacesAStolenKey` (cmd/treepollen) | [k120](bugs/k120-first-use.md) |
+| K122 | With rare crowds, an honest relay that restarted twice was named as dropping | fixed | `TestWithRareCrowdsNoFaultGetsARelayBlamed` (sim) | [k120](bugs/k120-first-use.md) |
+| K121 | A relay that drops was cleared whenever its sender restarted or changed | fixed | `TestARelayThatDropsStaysNamedWhenItsSenderRestarts` (sim) | [k120](bugs/k120-first-use.md) |
+| K120 | The Go service example unpacked compressed answers | fixed | `TestTheSitePassesOnCompressionAndNoCookie` (goservice) | [k120](bugs/k120-first-use.md) |
+| | Custody read all heads into memory at a start, or to replace copies | fixed | `TestALongBacklogIsNeverInMemoryAtOnce` (custody) | [beat](custody-beat.md) |
+| C17 | An owner stayed short of copies beside a crowded custodian | fixed | `TestACustodianWithRoomForOneSetOfStandInsKeepsIt` (custody) | [c17](bugs/c17-short-beside-a-crowded-custodian.md) |
+| C16 | A new disk did not wait for heirs that came late | fixed | `TestANewDiskWaitsForHeirsThatAreLate` (custody) | [c16](bugs/c16-clean-stop.md) |
+| C12 | Backups that no live owner could tell from intact disks lost a dead relay's heads | fixed | `TestBackupsThatNoOwnerCanTellFromIntactDisksWaitForTheHeirs` (custody), `TestBackupsRestoredInTurnWhileAllRestartKeepADeadRelaysFork` (e2e) | [c12](bugs/c12-slow-swaps.md) |
+| K48 (partition) | Almost nothing left relays in a partition's first 10 s | fixed; 3 s are left | `TestHeadsLeaveWithinSecondsOfAPartition` (mix) | [k48](bugs/k48-overload.md) |
+| K48 (young fork) | A fork that the mirror refuted after its `retry` stayed spare | fixed | `TestAForkThatTheMirrorRefutesAfterItsRetryPassesTheBacklog` (sim) | [k48](bugs/k48-overload.md) |
+| K110 | A flood made quiet relays wait (never released) | fixed | `TestFloodingRelaysLeaveTheQuietOnesNoBacklog` (mix) | [k89](bugs/k89-shortage.md) |
 | B9 | On a slow link, a client with a backlog never got another verdict | fixed: 250 heads at 16 kbit/s | `TestABacklogIsProvenOverAVerySlowLink` (client), `TestAnAnswerCanBeUnpackedAsItArrives` (squeeze), `TestJavaScriptHandsABacklogInByPortions` (clients) | [b9](bugs/b9-slow-link.md) |
 | K71 | An overloaded relay serves clients that have left | fixed | `TestAClientThatLeftTheKernelsQueueCostsNoParcel` (intake) | [door](door-and-admission.md) |
 | U2 | A replayed receipt freed a head that reached no auditor | fixed | `TestAReplayedReceiptEndsNoOffer` (mix, runner) | [u2](bugs/u2-replayed-receipt.md) |
@@ -98,7 +114,6 @@ The [threat model](../docs/threat-model.md#what-no-design-avoids) says why no de
 | K94 | A pin above the tip froze auditors that had cosigned nothing | fixed | `TestAPinAboveTheTipStopsNoBranchThatHasBegun` (sim) | [pins](pins-and-first-calls.md) |
 | K95 | One lying relay kept every new log without a url from beginning | fixed | `TestARelayThatBoastsOfAPledgeKeepsNoLogFromBeginning` (pledge) | [pins](pins-and-first-calls.md) |
 | K96 | An auditor that its standby had passed gave even an honest log 503 for good | fixed | `TestAnAuditorThatItsStandbyHasPassedGoesOnWithAnHonestLog`, `TestAnAuditorThatFollowsAForkOfItsStandbysPledgeCosignsNeitherAndSaysWhy` (sim) | [loose chains](loose-chains.md) |
-| C16 | A relay stops cleanly and loses its disk, and all its custodians get new disks within two minutes: its waiting heads are lost | fixed, where f+1 of its custodians run this release and answer the new disk | `TestDisksReplacedInTurnWaitForAnOwnerThatStoppedCleanly` (custody) | [c16](bugs/c16-clean-stop.md) |
 | F18 | An honest head that was open when its key was dropped stayed unresolved | fixed | `TestAnHonestHeadThatIsOpenWhenItsKeyIsDroppedGetsItsVerdict` (sim) | [f18](bugs/f18-open-when-its-key-is-dropped.md) |
 | F19 | After a log's old key was dropped, one new auditor disk left forks unproven once the log was dark | fixed | `TestHeadsUnderADroppedKeyExposeRivalsAfterANewDisk` (sim) | [f19](bugs/f19-dropped-key-and-new-disk.md) |
 | I11 | hashes of folded heads from before a log had tiles were not copied to their new homes | fixed | `TestCrumbsFromBeforeALogHadTilesAreRefilled` (mirror) | [I11](bugs/i11-a-log-gets-tiles.md) |
@@ -325,7 +340,6 @@ The [threat model](../docs/threat-model.md#what-no-design-avoids) says why no de
 | I8 | After a log was removed, auditors that joined stayed unready for a window | fixed, for removals that this release signs | `TestAuditorsThatJoinAfterALogWasRemovedGetReady` (sim) | [i8](bugs/i8-joiners-after-a-removal.md) |
 | I9 | A witness call hid a fork of a retired log that answers slowly | fixed | `TestAFirstCallHidesNoForkOfARetiredLogThatAnswersSlowly` (sim) | [i9](bugs/i9-slow-retired-log.md) |
 | X4 | A block that came twice held the next one up for a second | fixed | `TestABlockThatCameTwiceDelaysNoOther`, `TestNoBlockWaitsForARestingPoll` (feed) | [x4](bugs/x4-block-that-came-twice.md) |
-| C12 | Beside a relay that had just died, disks replaced in turn lost its heads if each swap took a few seconds | fixed, except for a backup restored while every other live owner restarts | `TestDisksReplacedSlowlyWaitForASilentOwner` (custody) | [c12](bugs/c12-slow-swaps.md) |
 | C13 | A new disk greeted only the relays in its `directory` file, so disks replaced in turn lost the heads of a relay that had joined since | fixed | `TestNewDisksWithAnOldDirectoryWaitForARelayThatHasJoined` (sim) | [c13](bugs/c13-greeting-old-directory.md) |
 | C14 | An owner that was short of custodians freed the only other copy of acknowledged heads | fixed | `TestStandInsOutlastARestartOfTheirCustodian`, `TestACustodianWithRoomForOneSetOfStandInsKeepsIt` (custody) | [c14](bugs/c14-stand-ins.md) |
 | D11 | After a change of key, a fork under the new key got no evidence that verified | fixed with A5 and A6 | `TestAForkUnderANewKeyIsSetAgainstAHeadUnderThatKey`, `TestAHeadUnderARemovedKeyHidesNoForkUnderTheListedOne` (sim) | [d11](bugs/d11-fork-under-the-new-key.md) |
