@@ -14,6 +14,7 @@ import (
 // A climber is a head of a hand-in that goes up.
 type climber struct {
 	index int // in the hand-in
+	head  head.Head
 	course
 	stay *stay
 }
@@ -44,7 +45,7 @@ func (r *Relay) admit(ctx context.Context, in intake.HandIn) (results []api.Resu
 		var next course
 		var toPollen link
 		if results[i], next, toPollen = r.answer(h, in.Pollen); next.up {
-			climbers = append(climbers, climber{index: i, course: next})
+			climbers = append(climbers, climber{index: i, head: queries[i].BoundCopy(r.Logs(), h), course: next})
 		}
 		if next.accuse {
 			accused = append(accused, i)
@@ -94,7 +95,7 @@ func (r *Relay) sendUp(ctx context.Context, in intake.HandIn, climbers []climber
 	entries := make([]mix.Entry, len(climbers))
 	for i := range climbers {
 		c := &climbers[i]
-		entries[i] = r.entryOf(in.Heads[c.index], c, t)
+		entries[i] = r.entryOf(c.head, c, t)
 		entries[i].Bulk, entries[i].Spare = isBulk, !hasRoom && !c.urgent
 		entries[i].Lodged = ready && waits && !entries[i].Spare && c.seal && r.lodging.admits(c.stay)
 	}

@@ -28,4 +28,10 @@ all 6,057 acknowledged heads reached an auditor.
 ## Wrong guesses
 
 - 414 heads once seemed lost with a zone. The heirs had them: the load had a crowd at only one relay, and a round needed two.
-- After K102's fix, a tag still went up. The relay had just started and had no pollen, so the ticket needed a receipt for its proof. That stays.
+- After K102's fix, a tag still went up. The relay had just started and had no pollen, so the ticket needed a receipt for its proof.
+  Such a head now goes up as the page's copy, at the cost of one more signature check if the bytes differ. Test: `TestABoundHeadThatNeedsAReceiptGoesUpWithoutItsTag` (sim).
+
+## What is left of K105
+
+A page counts until its lease ends, whatever has become of its holders. A relay that had lost every other node still acknowledged from its page after five minutes, and no longer after the lease.
+`TestNoHeadIsAcknowledgedFromAPageThatHasLostItsHolders` (sim) is expected to fail.

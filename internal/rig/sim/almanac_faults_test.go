@@ -3,11 +3,14 @@ package sim_test
 import (
 	"bytes"
 	"context"
+	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/relay/intake"
@@ -102,6 +105,37 @@ func TestATagInTheSignatureOfABoundHeadNeverLeavesTheRelay(t *testing.T) {
 	}
 }
 
+func TestABoundHeadThatNeedsAReceiptGoesUpWithoutItsTag(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, log := oldWorld(t, 3, 3, simlog.Tiles)
+		base := signOld(log.Branch, 5_000_000)
+		tag := w.Open(log.Tag(simlog.TagSignature, base, 1).Note)
+		mark := tag.Bytes()[bytes.LastIndexByte(tag.Bytes(), ' '):]
+		var leaked atomic.Bool
+		w.Net.Tap = func(_, _, _ string, message []byte) {
+			if bytes.Contains(message, mark) {
+				leaked.Store(true)
+			}
+		}
+		w.startBusy()
+		heads := append(w.oldHeads(log, 5_000_001, 37, popularCount), w.Open(base.Note))
+		w.makePopular(heads)
+		w.untilRecalled(w.relays[0], heads)
+		relay, beforeTheFirstPollen := w.Node(w.relays[0]).Relay, new(intake.Pollen)
+		results, ticket := relay.Admit(t.Context(), intake.HandIn{Client: w.NewClient(), Heads: []head.Head{tag}, Pollen: beforeTheFirstPollen})
+		if results[0].Status != api.Durable || ticket == "" {
+			t.Fatalf("the answer is %+v, with the ticket %q", results[0], ticket)
+		}
+		time.Sleep(30 * time.Second)
+		if got, _ := relay.Collect(ticket); got[0].State != api.Consistent {
+			t.Errorf("the ticket brings %+v", got[0])
+		}
+		if leaked.Load() {
+			t.Error("the tag has left the relay")
+		}
+	})
+}
+
 func TestAnEditorThatIsCutOffGivesUpNoPage(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		w, _, heads := pagedWorld(t, 3, simlog.Tiles)
@@ -128,6 +162,26 @@ func TestLostHoldersAreReplacedLongBeforeTheNextRenewal(t *testing.T) {
 		w.Within(2*time.Minute, "the page has new holders, or has stopped counting", func() bool {
 			return len(w.pageHolders(heads[0], without(w.relays, lost...))) >= 3 || w.recalled(w.relays[0], heads[0]) == 0
 		})
+	})
+}
+
+func TestNoHeadIsAcknowledgedFromAPageThatHasLostItsHolders(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, _, heads := pagedWorld(t, 8, simlog.Tiles)
+		time.Sleep(5 * time.Second)
+		for _, name := range w.all[1:] {
+			w.Crash(name)
+		}
+		time.Sleep(5 * time.Minute)
+		isAcknowledged := func() bool { return w.HandIn(w.relays[0], w.NewClient(), heads[0]).Status == api.Durable }
+		var symptom error
+		if isAcknowledged() {
+			symptom = fmt.Errorf("%s acknowledges from its page five minutes after it lost all other nodes", w.relays[0])
+		}
+		knownbug.Expect(t, "K105", symptom)
+		if time.Sleep(almanac.Lease); isAcknowledged() {
+			t.Error("the page counts beyond its lease")
+		}
 	})
 }
 

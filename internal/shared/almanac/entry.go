@@ -49,6 +49,20 @@ func (q *Query) is(logs *head.Logs, bound []byte) (same bool) {
 	return ok && receipt.SubjectOf(twin) == receipt.SubjectOf(q.Head)
 }
 
+// BoundCopy returns the page's copy of the verified head h, or else h. It checks other signature bytes
+// before it gives them: a relay that sent up a damaged one would be taken for a forger.
+func (q *Query) BoundCopy(logs *head.Logs, h head.Head) head.Head {
+	if q.Entry == nil || slices.ContainsFunc(q.Entry.Checkpoints, func(bound []byte) bool { return bytes.Equal(bound, h.Bytes()) }) {
+		return h
+	}
+	for _, bound := range q.Entry.Checkpoints {
+		if twin, err := logs.Open(bound); err == nil && receipt.SubjectOf(twin) == receipt.SubjectOf(h) {
+			return twin
+		}
+	}
+	return h
+}
+
 // An Entry is what the almanac has of one size.
 type Entry struct {
 	Tree        head.Tree
