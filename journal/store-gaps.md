@@ -15,7 +15,11 @@ processes under 36 faults, had passed with all six.
 **Not chosen.** Keeping the whole mark over a missed edition would let a node be complete without hearing anyone who held its shard meanwhile.
 Dating a relay's record anew on arrival would let two relays pass it back and forth for good.
 
-**Left.** A liar can still fill a relay during that relay's refill, at 100 heads a second. Auditors take unstamped heads without a bound.
+**Left.** A liar can still fill a relay during that relay's refill, at 100 heads a second. Auditors take unstamped heads without a bound (K132):
+`TestARelayCannotBringAnAuditorUnstampedHeadsWithoutEnd` (home) is expected to fail. A plain bound would also turn away the last copies of heads whose stamps are void.
 A relay does not fetch a proof from below its floor, so an unproven copy of such a head stays until the auditors have folded theirs.
+
+**Full relays beside a lost auditor (K133).** With one auditor of three down and a `disk_budget` of 4 MiB, a relay answered only `retry` after about 230 heads of 20 KB. It was ready and named no problem.
+It took heads again once the auditor was back. `TestFullRelaysBesideALostAuditorTakeHeadsOrSayWhyNot` (sim) is expected to fail.
 
 **A test that had gone slack.** `expectCopies` counted three copies at any nodes, which the relays now always supply. It wants three auditors again.

@@ -63,7 +63,8 @@ It missed its 180 s in 5 of 400 runs. Traces of every request, question and clea
 
 **Wrong guesses.** That the provisional verdicts starved the polls: no traced question had an outlook. And that the pauses were all: the failure that stayed lay far beyond every passing run, which pointed to a lasting state.
 
-**What stays, by reading.** Of a log over its budget only some polled heads are published, so a stored proof can still lead to a tip that another auditor lacks.
+**What stays.** Of a log over its budget only some polled heads are published, so a stored proof can still lead to a tip that another auditor lacks.
+It shows for a head just below that tip, whose proof passes no size that the other knows: `TestAProofToAnUnpublishedTipCountsAtEveryAuditor` (sim) is expected to fail.
 One trace also had an auditor whose polls all lost for three minutes. It followed the others' tips.
 
 **Tests.** `TestWaitingInLineLengthensNoPause` (judge), `TestAPolledHeadWhoseProofComesAfterTheNextHeadBecomesCommon` (sim).

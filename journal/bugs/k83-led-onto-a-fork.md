@@ -47,3 +47,6 @@ Tips still follow, for a dark or retired log. An honest log's last head also rea
 The refill now gives the first polls 3 s, and no other auditor moves a tip that this one's polls show. Test: `TestRestartsLeadNoAuditorOntoAForkThatAnotherPolled`.
 
 **Wrong guess.** That this rule suits a new auditor too. Behind a log that had gone back, it never got the later hashes, so it is exempt: `TestANewAuditorTakesTheHashesThatALogNoLongerShows`.
+
+**What that leaves (K130).** A new auditor takes the larger tip of one that the log lied to, though its own polls show the true log. It then calls the log's next true head conflicting.
+`TestANewAuditorTakesNoTipFromOneThatTheLogLiedTo` (sim) is expected to fail. Telling that from a log that went back would need the tips of a majority, which is not built.

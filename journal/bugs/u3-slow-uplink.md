@@ -27,4 +27,5 @@ Ending the lease for a long backlog would set heirs to work, and show them the h
 
 At first it was worse: 123 of the 500 heads and 306 of the 1,000 were still in after ten minutes. A frame of 512 KiB needs over 10 s there, which ends its stream as silent.
 A link's first frame now ends at 64 KiB. That doubles while full frames leave within a beat, and halves for each half second that one takes. Both tests pass, and the mark is gone.
-A link that cannot carry its backlog in ten minutes still keeps it.
+A link that cannot carry its backlog in ten minutes can still keep it too long. At 20 to 45 KB/s the rest came out all at once, in the fifth to the tenth minute, probably from heirs (one run at each of eight settings).
+At 16 KB/s, 269 of 500 heads were still in after ten minutes. `TestHeirsCarryABacklogThatItsUplinkCannot` (sim) is allowed to fail so, and requires that all come out once the link is fast again.

@@ -2,6 +2,7 @@ package sim_test
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -12,6 +13,7 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/api"
@@ -86,14 +88,25 @@ func TestASlowUplinkKeepsNoForkFromTheAuditors(t *testing.T) {
 }
 
 func TestLargeHeadsBehindASlowUplinkGetOutInTenMinutes(t *testing.T) {
-	behindSlowUplink(t, 500, 50_000) // The link could carry them in 200 s.
+	behindSlowUplink(t, 500, 50_000, wantNoneLate) // The link could carry them in 200 s.
 }
 
 func TestAFullBacklogBehindASlowUplinkGetsOutInTenMinutes(t *testing.T) {
-	behindSlowUplink(t, 1000, 45_000) // And these in 450 s.
+	behindSlowUplink(t, 1000, 45_000, wantNoneLate) // And these in 450 s.
 }
 
-func behindSlowUplink(t *testing.T, count, rate int64) {
+func TestHeirsCarryABacklogThatItsUplinkCannot(t *testing.T) {
+	behindSlowUplink(t, 500, 16_000, func(t *testing.T, late error) { knownbug.Allow(t, "U3", late) }) // These need 625 s.
+}
+
+func wantNoneLate(t *testing.T, late error) {
+	t.Helper()
+	if late != nil {
+		t.Error(late)
+	}
+}
+
+func behindSlowUplink(t *testing.T, count, rate int64, judge func(t *testing.T, late error)) {
 	simulate(t, func(t *testing.T) {
 		w, log := oldWorld(t, 3, 3, simlog.Tiles)
 		var perSecond atomic.Int64
@@ -118,8 +131,15 @@ func behindSlowUplink(t *testing.T, count, rate int64) {
 		w.Traffic(w.relays, 15)
 		time.Sleep(10 * time.Minute)
 		isOut := func(h head.Head) bool { return w.copies(h) > 0 }
+		var late error
 		if heads = slices.DeleteFunc(heads, isOut); len(heads) > 0 {
-			t.Errorf("%d heads are at no auditor after ten minutes", len(heads))
+			late = fmt.Errorf("%d heads are at no auditor after ten minutes", len(heads))
 		}
+		judge(t, late)
+		perSecond.Store(0)
+		w.Within(5*time.Minute, "a fast link brings the rest", func() bool {
+			heads = slices.DeleteFunc(heads, isOut)
+			return len(heads) == 0
+		})
 	})
 }

@@ -2,6 +2,7 @@ package home
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/bubble"
 	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/shared/directory"
 	"keelstone.example/treepollen/internal/shared/entry"
@@ -97,5 +99,25 @@ func TestARelayCannotFillAnothersRoomWithUnstampedHeads(t *testing.T) {
 		if kept := h.keepers["auditor-0"].Keep(t.Context(), []Judged{{Head: log.Head(head.Tree{N: 1000})}}); kept[0].Outcome != Deposited {
 			t.Error("the log's next head without a proof gets no receipt")
 		}
+	})
+}
+
+func TestARelayCannotBringAnAuditorUnstampedHeadsWithoutEnd(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		h := newHomes(t, 3, 3)
+		h.awaitRestored(lostAfter, "auditor-0")
+		const count = 3000 // Half a minute's worth stands for "no bound".
+		kept := 0
+		for size := range int64(count) {
+			signed := log.Head(head.Tree{N: 1 + size})
+			if h.bring("relay-1", "auditor-0", recordOf(Judged{Head: signed})) == nil {
+				kept++
+			}
+		}
+		var symptom error
+		if kept == count {
+			symptom = fmt.Errorf("a complete auditor has taken all %d heads on one relay's word", count)
+		}
+		knownbug.Expect(t, "K132", symptom)
 	})
 }
