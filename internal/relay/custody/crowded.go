@@ -107,7 +107,7 @@ func (v *vault) slotFor(a *account, name Name) byte {
 }
 
 // serveBequeath charges a parcel to the relay that brings it, since nothing proves whose it was.
-func (v *vault) serveBequeath(_ context.Context, from string, request BequeathRequest) (Empty, error) {
+func (v *vault) serveBequeath(ctx context.Context, from string, request BequeathRequest) (Empty, error) {
 	if _, ok := relayNamed(v.env.Directory.Get(), from); !ok {
 		return Empty{}, errNotRelay
 	}
@@ -128,7 +128,7 @@ func (v *vault) serveBequeath(_ context.Context, from string, request BequeathRe
 		v.mu.Lock()
 		slot := v.slotFor(v.accountWith(p.name), p.name)
 		v.mu.Unlock()
-		if err := v.keep(open, p, StoreRequest{Share: bequest.Key.asShare(slot), Reseal: true}); err != nil {
+		if err := v.keep(ctx, open, p, StoreRequest{Share: bequest.Key.asShare(slot), Reseal: true}); err != nil {
 			return Empty{}, err
 		}
 	}

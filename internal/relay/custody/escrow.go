@@ -115,7 +115,7 @@ func (p *pursuit) entrust(ctx context.Context, names []Name) {
 
 // serveEntrust makes this relay a custodian like any other: it gives its share
 // away only once it has itself found the owner silent for a lease.
-func (v *vault) serveEntrust(_ context.Context, from string, request EntrustRequest) (Empty, error) {
+func (v *vault) serveEntrust(ctx context.Context, from string, request EntrustRequest) (Empty, error) {
 	if _, ok := relayNamed(v.env.Directory.Get(), from); !ok {
 		return Empty{}, errNotRelay
 	}
@@ -129,7 +129,7 @@ func (v *vault) serveEntrust(_ context.Context, from string, request EntrustRequ
 			return Empty{}, errNoEscrow
 		}
 		open := func() (*account, error) { return v.takeOn(tenant{request.Owner, p.owner}) }
-		if err := v.keep(open, p, StoreRequest{Share: share}); err != nil && !errors.Is(err, errDuplicate) {
+		if err := v.keep(ctx, open, p, StoreRequest{Share: share}); err != nil && !errors.Is(err, errDuplicate) {
 			return Empty{}, err
 		}
 	}

@@ -70,8 +70,8 @@ func eraseShareBeside(t *testing.T, kept int) error {
 	disk := must.Get(kv.OpenDisk(dir, slog.New(slog.DiscardHandler)))
 	p, shares := sealParcel(hosttest.Key(first), 2, 6, new(load).encode(1))
 	s, l := openShelf(disk), label{p.name, first}
-	s.put(l, slices.Concat(shares[0][:], p.raw), false)
-	s.put(label{}, make([]byte, kept), false)
+	s.put(t.Context(), l, slices.Concat(shares[0][:], p.raw), false)
+	s.put(t.Context(), label{}, make([]byte, kept), false)
 	var erasure kv.Batch
 	s.remove(l, &erasure)
 	s.store.WriteSync(&erasure)
@@ -191,7 +191,7 @@ func TestParcelsOfFormerReleasesStillOpen(t *testing.T) {
 					w.wipe(first)
 					w.wipe(custodians...)
 					for slot, name := range custodians {
-						openShelf(w.Disk(name)).put(label{p.name, first}, slices.Concat(shares[slot][:], p.raw), false)
+						openShelf(w.Disk(name)).put(t.Context(), label{p.name, first}, slices.Concat(shares[slot][:], p.raw), false)
 					}
 					if w.start(custodians...); ownerReturns {
 						w.start(first)

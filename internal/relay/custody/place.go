@@ -101,7 +101,7 @@ func (o *owner) place(ctx context.Context, k *epochKey, l *load, reseal bool) ou
 	p.begin(ctx, k.under)
 	written := make(chan struct{})
 	o.tasks.Go(func() {
-		o.shelf.put(label{name: p.parcel.name}, p.parcel.raw, p.onBeat)
+		o.shelf.put(ctx, label{name: p.parcel.name}, p.parcel.raw, p.onBeat)
 		o.noteSync()
 		close(written)
 	})

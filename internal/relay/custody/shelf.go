@@ -126,7 +126,7 @@ func (s *shelf) get(l label) []byte {
 }
 
 // put returns once the value is synced. On a beat it waits a moment for others, unless one comes that cannot wait.
-func (s *shelf) put(l label, value []byte, onBeat bool) {
+func (s *shelf) put(ctx context.Context, l label, value []byte, onBeat bool) {
 	s.gathering.Lock()
 	w, isFirst := s.next, s.next == nil
 	if isFirst {
@@ -143,7 +143,7 @@ func (s *shelf) put(l label, value []byte, onBeat bool) {
 		return
 	}
 	if onBeat {
-		w.due.Wait(context.Background(), linger)
+		w.due.Wait(ctx, linger)
 	}
 	s.gathering.Lock()
 	s.next = nil

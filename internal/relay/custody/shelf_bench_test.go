@@ -36,7 +36,7 @@ func BenchmarkShelf(b *testing.B) {
 					s.store = disk
 				}
 				measure(b, func(n int) {
-					s.put(label{name: shortHash(kv.Uint(n + lifetime))}, parcels, false)
+					s.put(b.Context(), label{name: shortHash(kv.Uint(n + lifetime))}, parcels, false)
 					var freed kv.Batch
 					s.remove(label{name: shortHash(kv.Uint(n))}, &freed)
 					s.store.Write(&freed)

@@ -15,7 +15,7 @@ func TestAShelfKeepsTheOrderOfArrivalOverRestarts(t *testing.T) {
 	for n := byte(0); n < 20; n += 4 {
 		shelf := openShelf(disk)
 		for i := range byte(4) {
-			shelf.put(labelOf(n+i), []byte{n + i}, false)
+			shelf.put(t.Context(), labelOf(n+i), []byte{n + i}, false)
 		}
 	}
 	var batch kv.Batch

@@ -202,12 +202,12 @@ func (v *vault) renew(t tenant) (*account, error) {
 // isForfeit needs v.mu.
 func (v *vault) isForfeit(a *account) bool { return a.stalled >= stalledLeases*paceOf(v.env).lease }
 
-func (v *vault) serveStore(_ context.Context, from string, request StoreRequest) (reply StoreReply, err error) {
+func (v *vault) serveStore(ctx context.Context, from string, request StoreRequest) (reply StoreReply, err error) {
 	p, err := parseParcel(request.Parcel)
 	if err != nil || request.Share != (Share{}) && !p.fits(request.Share) {
 		return reply, errMalformed
 	}
-	err = v.keep(func() (*account, error) {
+	err = v.keep(ctx, func() (*account, error) {
 		a, err := v.renew(tenant{from, p.owner})
 		if reply.Forfeit = err == nil && v.isForfeit(a); reply.Forfeit && !request.Reseal { // A client's heads would go straight to the heirs.
 			return nil, errStalled
@@ -221,12 +221,12 @@ func (v *vault) serveStore(_ context.Context, from string, request StoreRequest)
 type opener func() (*account, error)
 
 // keep returns nil once a parcel and its share are synced.
-func (v *vault) keep(open opener, p parcel, how StoreRequest) error {
+func (v *vault) keep(ctx context.Context, open opener, p parcel, how StoreRequest) error {
 	a, err := v.reserve(open, p, how.Share, how.Reseal)
 	if a == nil {
 		return err
 	}
-	v.shelf.put(label{p.name, a.name}, slices.Concat(how.Share[:], p.raw), how.OnBeat)
+	v.shelf.put(ctx, label{p.name, a.name}, slices.Concat(how.Share[:], p.raw), how.OnBeat)
 
 	v.mu.Lock()
 	defer v.mu.Unlock()

@@ -85,9 +85,11 @@ func TestARelayNeverAsksALogAndFetchesNothingForAPendingHead(t *testing.T) {
 				asked, heads := len(questionsTo(log)), slices.Concat(w.oldHeads(log, 1001, 70_001, 50), w.oldHeads(log, firstSize-300, 13, 50))
 				w.Node(w.relays[0]).Relay.Admit(t.Context(), intake.HandIn{Client: w.NewClient(), Heads: heads, Pollen: w.Node(w.relays[0]).Relay.Pollen()})
 				time.Sleep(81 * time.Second)
+				mu.Lock()
 				if got := questionsTo(log)[asked:]; len(got) > 0 || len(usual) == 0 {
 					t.Errorf("the relay made %d kinds of call, and the log was asked %v", len(usual), got)
 				}
+				mu.Unlock()
 				w.Close()
 				for _, r := range log.Requests() {
 					if slices.Contains(w.relays, r.Requester) {
