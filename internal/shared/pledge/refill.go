@@ -3,6 +3,7 @@ package pledge
 import (
 	"context"
 	"crypto/ed25519"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -17,6 +18,8 @@ const (
 	refillTries = 3
 	refillPause = 100 * time.Millisecond
 	copyPause   = 2 * time.Second
+	// searchWidth is how many nodes a holder asks at once when any may have the pledge.
+	searchWidth = 64
 )
 
 // Run fetches the pledges that an old or empty disk lacks, and those that an edition gives this node to hold.
@@ -78,8 +81,18 @@ func (h *Holder) copyFromHolders(ctx context.Context, auditor directory.Node) {
 	s, d := search{heard: map[string]Pledge{h.env.Self: {}}}, h.env.Directory.Get()
 	holds := func() bool { return load(h.env.Store, auditor.Key).Mark.Number > 0 }
 	s.askForCopies(ctx, h.env.Net, auditor.Key, holdersOf(d, auditor.Name))
-	if len(s.newest()) == 0 && d.Serial() > 1 && !holds() { // An edition may have replaced every holder.
-		s.askForCopies(ctx, h.env.Net, auditor.Key, everyone(d))
+	if len(s.newest()) == 0 && d.Serial() > 1 { // An edition may have replaced every holder.
+		// In a new network all holders search, each in its own order, until their auditors pledge.
+		nodes := everyone(d)
+		rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+		for some := range slices.Chunk(nodes, searchWidth) {
+			if holds() {
+				break
+			}
+			if s.askForCopies(ctx, h.env.Net, auditor.Key, some); ctx.Err() != nil {
+				return
+			}
+		}
 	}
 	for tries := 0; ; tries++ {
 		d = h.env.Directory.Get()

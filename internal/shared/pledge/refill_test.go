@@ -2,7 +2,9 @@ package pledge_test
 
 import (
 	"context"
+	"maps"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -90,4 +92,45 @@ func TestARunningNodeThatBecomesAHolderCopiesADeadAuditorsPledge(t *testing.T) {
 			t.Error("the new holder lacks the pledge")
 		}
 	})
+}
+
+func TestAHolderSearchesALargeNetworkInPartsUntilItsAuditorPledges(t *testing.T) {
+	const relays = 300
+	for _, pledges := range []bool{false, true} {
+		bubble.Test(t, func(t *testing.T) {
+			cluster := hosttest.New(t, relays, 1)
+			d := cluster.Amend(func(*directory.Spec) {})
+			var mu sync.Mutex
+			asked, atOnce := map[string]bool{}, map[int64]int{}
+			cluster.Net.Tap = func(_, to, method string, _ []byte) {
+				mu.Lock()
+				defer mu.Unlock()
+				if method == "pledge.copy" {
+					asked[to] = true
+					atOnce[time.Now().UnixNano()]++
+				}
+			}
+			for _, relay := range d.Relays() {
+				startHolder(cluster, relay.Name, d)
+			}
+			pledge.NewBook(runHolder(cluster, "auditor-0").env)
+			holder := runHolder(cluster, d.PledgeHolders("auditor-0")[0])
+			if pledges {
+				time.Sleep(5 * cluster.Net.Delay) // The auditor and the other holders have answered.
+				p := pledge.Pledge{Mark: pledge.Mark{Life: 1, Number: 1}, Serial: d.Serial()}
+				must.Get(holder.env.Mux.ServePeer(t.Context(), "auditor-0", string(pledge.Put), peer.Encode(p)))
+			}
+			if time.Sleep(time.Minute); !holder.Restored() {
+				t.Error("the holder is unready")
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			if most := slices.Max(slices.Collect(maps.Values(atOnce))); most > relays/4 {
+				t.Errorf("it asked %d nodes at once", most)
+			}
+			if askedAll := len(asked) == relays; askedAll == pledges {
+				t.Errorf("it asked %d of %d nodes (the auditor pledged: %v)", len(asked), relays, pledges)
+			}
+		})
+	}
 }
