@@ -63,7 +63,18 @@ func (a *Auditor) heads(ctx context.Context, q ledger.Question) (any, error) {
 	if page.Partial = !complete; page.Next == "" && len(found) >= home.FoundAtOnce {
 		page.Next = hex.EncodeToString(found[home.FoundAtOnce-1].Key[:])
 	}
+	page.Root = a.coveredRoot(log, size)
 	return page, nil
+}
+
+// coveredRoot is what stays of a folded head. It is nil unless this auditor could fold one of that size.
+func (a *Auditor) coveredRoot(log head.LogID, size int64) []byte {
+	if m := a.Judge.Mirrors.Of(log); m != nil {
+		if root, known := m.RootAt(size); known && a.Judge.Covers(log, head.Tree{N: size, Hash: root}) {
+			return root[:]
+		}
+	}
+	return nil
 }
 
 // bound returns the heads of a size that are in the almanac.

@@ -1,6 +1,9 @@
 package check_test
 
 import (
+	"encoding/base64"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -166,14 +169,31 @@ func TestOnlyAHeadThatCanHaveBeenFoldedMayBeGone(t *testing.T) {
 		unresolved(r, head)
 		r.judges("auditor-1", record.ViaHeads, "consistent", head)
 	}
+	rootStays := func(before func(*run, []byte), spoil func(*record.Root)) func(*run, []byte) {
+		return func(r *run, head []byte) {
+			before(r, head)
+			lines := strings.Split(string(head), "\n")
+			root := record.Root{Node: "auditor-2", Origin: lines[0]}
+			root.Size, _ = strconv.ParseUint(lines[1], 10, 64)
+			root.Hash, _ = base64.StdEncoding.DecodeString(lines[2])
+			spoil(&root)
+			r.Root(root)
+		}
+	}
+	intact := func(*record.Root) {}
 	const notFound = "an acknowledged head is found"
-	lost := []string{"1."}
+	lost, dropped := []string{"1."}, []string{"1.", spreads, notFound}
 	tellAll(t, []story{
 		{"its ticket had a proof", nil, gone(sampled, ticket("consistent"))},
 		{"its ticket was lost, and no look-up found it", lost, gone(sampled, ticket(""))},
 		{"the same in a dark log", lost, gone(dark, ticket(""))},
 		{"the same, but it may have been handed in a window before", nil, gone(outside, ticket(""))},
-		{"a dark log never proved it", []string{"1.", spreads, notFound}, gone(dark, unresolved)},
+		{"a dark log never proved it", dropped, gone(dark, unresolved)},
+		{"an auditor keeps its root", nil, gone(dark, rootStays(unresolved, intact))},
+		{"another root", dropped, gone(dark, rootStays(unresolved, func(r *record.Root) { r.Hash[0]++ }))},
+		{"that root at another size", dropped, gone(dark, rootStays(unresolved, func(r *record.Root) { r.Size++ }))},
+		{"its root, but the head never came", lost, gone(dark, rootStays(ticket(""), intact))},
+		{"its root, but within the window", []string{"1.", notFound}, gone(long, rootStays(proven, intact))},
 		{"the proofs of other heads were still to be folded", nil, gone(justDark, unresolved)},
 		{"a dark log had proved it", nil, gone(dark, proven)},
 		{"younger than the window", []string{"1.", notFound}, gone(long, proven)},

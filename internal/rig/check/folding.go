@@ -25,13 +25,22 @@ func (f *facts) mayBeFolded(h *head) bool {
 		return true
 	case len(h.held) > 0:
 		// An unresolved head can be proven and dropped between two look-ups, but not if nobody has its hashes.
-		// A dark log's last proofs go into the mirrors a window later, as their heads are folded, or a little after that.
+		// Most of a dark log's proofs go into the mirrors a window later, as their heads are folded, or a little after that.
 		tooLate := known && !h.log.Dark.IsZero() && arrived.Sub(h.log.Dark) > 2*h.log.Window
-		return !tooLate || !h.staysUnresolved() || slices.ContainsFunc(f.auditors, func(auditor string) bool { return !h.listed[auditor] })
+		return !tooLate || !h.staysUnresolved() || f.keepsRootOf(h) ||
+			slices.ContainsFunc(f.auditors, func(auditor string) bool { return !h.listed[auditor] })
 	}
 	// Look-ups begin at the acknowledgement. They miss only a head that was nearly a window old by then.
 	ack, _ := f.firstOutcome(h, record.Durable)
 	return isOldBy(ack.Answered) && f.ticketCannotTell(h, f.End)
+}
+
+// keepsRootOf reports whether an auditor has in the end what folding leaves of a head. Another home's spool or
+// another head's proof can prove it at any time, and one that is a window old by then is folded at once.
+func (f *facts) keepsRootOf(h *head) bool {
+	return slices.ContainsFunc(f.Roots, func(r record.Root) bool {
+		return r.Size == h.Size && r.Origin == h.Origin && slices.Equal(r.Hash, h.Root[:]) && f.honest(r.Node)
+	})
 }
 
 // arrivalOf returns when the network first had a head, if the record has all its hand-ins.

@@ -2,9 +2,11 @@ package observe
 
 import (
 	"context"
+	"maps"
 	"math/rand/v2"
 	"net/url"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -27,12 +29,14 @@ type finder struct {
 
 	mu     sync.Mutex
 	sought map[string]*quarry // by note
+	gone   map[string]bool    // the places of heads that the sweep missed, and that may have had no proof
 }
 
 type quarry struct {
 	note        []byte
 	since, next time.Time
 	found, busy bool
+	proven      bool
 }
 
 // Find has the observer look for a head until an auditor shows it, and again in the sweep.
@@ -66,6 +70,7 @@ func (f *finder) run(ctx context.Context) {
 				if awaited {
 					gap = time.Since(q.since) / 20
 				}
+				q.proven = shown != nil && shown.Verdict == "consistent"
 				q.found, q.busy, q.next = shown != nil && !awaited, false, time.Now().Add(gap)
 			})
 		}
@@ -114,8 +119,10 @@ func (f *finder) sweep(ctx context.Context) {
 				if answers == lastOpinions || answers > 0 && n >= len(first) {
 					break
 				}
-				if _, err := f.auditors[i].lookUp(ctx, q.note, true); err == nil {
-					answers++
+				if shown, err := f.auditors[i].lookUp(ctx, q.note, true); err == nil {
+					if answers++; shown == nil && !q.proven {
+						f.noteGone(placeOf(q.note))
+					}
 				} else {
 					mute.Store(i, true)
 				}
@@ -123,6 +130,36 @@ func (f *finder) sweep(ctx context.Context) {
 		})
 	}
 	lookups.Wait()
+}
+
+func (f *finder) noteGone(places ...string) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, place := range places {
+		f.gone[place] = true
+	}
+}
+
+// askForRoots tells a folded head from a lost one, after the sweep. Only its homes need to have the root, so every auditor is asked.
+func (f *finder) askForRoots(ctx context.Context) {
+	places := slices.Collect(maps.Keys(f.gone))
+	var all sync.WaitGroup
+	for _, w := range f.auditors {
+		all.Go(func() {
+			eachPlace(places, func(origin, size string) bool { return w.askForRoot(ctx, origin, size) == nil })
+		})
+	}
+	all.Wait()
+}
+
+func (w *watcher) askForRoot(ctx context.Context, origin, digits string) error {
+	_, err := w.pages(ctx, "/v1/heads", url.Values{"origin": {origin}, "size": {digits}}, "", func(p page) bool {
+		if size, err := strconv.ParseUint(digits, 10, 64); err == nil && len(p.Root) > 0 {
+			w.record.Root(record.Root{Node: w.node.Name, Origin: origin, Size: size, Hash: p.Root})
+		}
+		return false
+	})
+	return err
 }
 
 // lookUp asks the auditor for the heads of a note's size, and records whether that head is one.

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 
 	"keelstone.example/treepollen/internal/rig/record"
@@ -41,6 +42,59 @@ func TestTheSweepTellsAMissFromNoAnswer(t *testing.T) {
 			facts, err := record.Read(dir)
 			if err != nil || len(facts.Lookups) != len(c.want) || len(c.want) > 0 && facts.Lookups[0].Found != c.want[0] {
 				t.Errorf("got %+v (%v), want %v", facts.Lookups, err, c.want)
+			}
+		})
+	}
+}
+
+// observeFolding returns the record of an observer that has one auditor for each handler.
+func observeFolding(t *testing.T, play func(*Observer), auditors ...http.HandlerFunc) *record.Record {
+	t.Helper()
+	var nodes []record.Node
+	for _, handler := range auditors {
+		server := httptest.NewServer(handler)
+		defer server.Close()
+		nodes = append(nodes, record.Node{Name: server.URL, Role: record.Auditor, URL: server.URL})
+	}
+	dir := t.TempDir()
+	w, err := record.Create(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	play(New(w, Config{Nodes: nodes, Lookups: nodes, Folds: true}))
+	if err := w.Close(); err != nil {
+		t.Fatal(err)
+	}
+	facts, err := record.Read(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return facts
+}
+
+func TestEveryAuditorIsAskedForTheRootOfAHeadThatIsGone(t *testing.T) {
+	h := simlog.New(simlog.Config{Origin: "example.com/log", Size: 9}).Head()
+	for name, see := range map[string]func(*Observer){
+		"sought":    func(o *Observer) { o.Find(h.Note) },
+		"on a feed": func(o *Observer) { o.watchers[0].pollFeed(t.Context()) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			var folded atomic.Bool
+			other := func(w http.ResponseWriter, _ *http.Request) {
+				var p page
+				if !folded.Load() {
+					p.Heads = []listed{{string(h.Note), "unresolved"}}
+				}
+				_ = json.NewEncoder(w).Encode(p)
+			}
+			home := func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(page{Root: h.Root[:]}) }
+			roots := observeFolding(t, func(o *Observer) {
+				see(o)
+				folded.Store(true)
+				o.Sweep(t.Context())
+			}, other, other, other, home).Roots
+			if len(roots) != 1 || roots[0].Size != 9 || simlog.Hash(roots[0].Hash) != h.Root {
+				t.Errorf("got %+v", roots)
 			}
 		})
 	}

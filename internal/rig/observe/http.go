@@ -28,6 +28,7 @@ type page struct {
 	Forks   []json.RawMessage
 	Next    string
 	Partial bool // some home did not answer
+	Root    []byte
 }
 
 func (w *watcher) get(ctx context.Context, path string, query url.Values) ([]byte, error) {

@@ -32,6 +32,8 @@ type Config struct {
 	Lookups []record.Node
 	// AwaitsVerdicts has Find go on while a head is unresolved, since no feed tells when that ends.
 	AwaitsVerdicts bool
+	// Folds has Sweep ask for the roots of the heads that are gone.
+	Folds bool
 	// Follows samples the unresolved heads on feeds, of which a dark log has thousands a second. Optional.
 	Follows func(origin string, size int64, note []byte) bool
 }
@@ -69,6 +71,7 @@ func New(w *record.Writer, config Config) *Observer {
 		}
 	}
 	o.finder.sought, o.finder.awaitsVerdicts = map[string]*quarry{}, config.AwaitsVerdicts
+	o.finder.gone = map[string]bool{}
 	for _, node := range config.Lookups {
 		o.finder.auditors = append(o.finder.auditors, newWatcher(o, node, 0))
 	}
@@ -117,6 +120,9 @@ func (o *Observer) Sweep(ctx context.Context) {
 		})
 	}
 	all.Wait()
+	if o.config.Folds {
+		o.finder.askForRoots(ctx)
+	}
 }
 
 func sleepUntil(ctx context.Context, t time.Time) bool {

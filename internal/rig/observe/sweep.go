@@ -56,6 +56,9 @@ func (w *watcher) sweep(ctx context.Context, watched []string) {
 	complete = complete && eachPlace(w.toAskAbout(watched, holds), func(origin, size string) bool {
 		return list(record.ViaHeads, "/v1/heads", url.Values{"origin": {origin}, "size": {size}})
 	})
+	if complete {
+		w.noteGone(holds)
+	}
 	var evidence []record.Ref
 	for origin, log := range w.logs {
 		_, err := w.pages(ctx, "/v1/forks", url.Values{"origin": {origin}}, "", func(p page) bool {
@@ -75,6 +78,19 @@ func (w *watcher) sweep(ctx context.Context, watched []string) {
 		w.record.Sighting(record.Sighting{Node: w.node.Name, At: now, Via: record.ViaHeads, Refs: slices.Collect(maps.Keys(holds)), Final: true})
 		w.record.Sighting(record.Sighting{Node: w.node.Name, At: now, Via: record.ViaForks, Refs: evidence, Final: true})
 	}
+}
+
+// noteGone tells the finder of the heads that were unresolved on this feed, and that the auditor no longer shows.
+func (w *watcher) noteGone(holds map[record.Ref]bool) {
+	var places []string
+	w.mu.Lock()
+	for ref := range w.seen[way{record.ViaFeed, "unresolved"}] {
+		if !holds[ref] {
+			places = append(places, w.places[ref])
+		}
+	}
+	w.mu.Unlock()
+	w.finder.noteGone(places...)
 }
 
 // eachPlace asks about a few places at once, since each question may go on to other auditors.

@@ -104,5 +104,6 @@ func (r *Record) Merge(part *Record) {
 	r.Told = append(r.Told, part.Told...)
 	r.Fates = append(r.Fates, part.Fates...)
 	r.Lookups = append(r.Lookups, part.Lookups...)
+	r.Roots = append(r.Roots, part.Roots...)
 	r.Asked = append(r.Asked, part.Asked...)
 }

@@ -56,6 +56,7 @@ type Record struct {
 	Probes    []Probe    `json:"probes,omitempty"`
 	Scans     []Scan     `json:"scans,omitempty"`
 	Lookups   []Lookup   `json:"lookups,omitempty"`
+	Roots     []Root     `json:"roots,omitempty"`
 	Asked     []Asked    `json:"asked,omitempty"`
 }
 
@@ -227,6 +228,13 @@ type Lookup struct {
 	Head  Ref
 	Asked time.Time
 	Found bool `json:",omitempty"`
+}
+
+// Root is a root whose hashes an auditor kept after the last sweep. It was asked only for the size.
+type Root struct {
+	Node, Origin string
+	Size         uint64
+	Hash         []byte
 }
 
 // Asked is what nodes asked of one log in the whole run. A range is old if no mirror has it.

@@ -144,6 +144,9 @@ func (w *Writer) Fate(f Fate) { queue(w, &w.queued.Fates, f) }
 // Lookup records whether an auditor found a head in the last sweep.
 func (w *Writer) Lookup(l Lookup) { queue(w, &w.queued.Lookups, l) }
 
+// Root records that an auditor keeps a root.
+func (w *Writer) Root(r Root) { queue(w, &w.queued.Roots, r) }
+
 // Asked records what a log was asked.
 func (w *Writer) Asked(a Asked) { queue(w, &w.queued.Asked, a) }
 

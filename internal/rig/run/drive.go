@@ -29,7 +29,7 @@ func (m *machine) watching() observe.Config {
 		}
 	}
 	config := observe.Config{
-		OffBranch: m.offBranch, CosignedEvery: m.Plan.CosignedEvery(),
+		OffBranch: m.offBranch, CosignedEvery: m.Plan.CosignedEvery(), Folds: m.Plan.Folds(),
 		Follows: func(origin string, size int64, note []byte) bool {
 			least, known := current[origin]
 			return known && size >= least || follows(note) || forged[string(note)]

@@ -321,3 +321,56 @@ func TestTheHashesOfAFoldedHeadOutliveAllItsHomes(t *testing.T) {
 		})
 	}
 }
+
+func TestAHeadThatIsProvenLongAfterItsLogWentDarkLeavesItsRoot(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		log := simlog.New(simlog.Config{Origin: "example.com/log", Size: firstSize})
+		w := newWorld(t, 3, 3, directory.Timing{Window: shortWindow}, sim.Log{Log: log}).startBusy()
+		at := func(size int64) head.Head { return w.Open(signOld(log.Branch, size).Note) }
+		keeping := func(size int64) (count int) {
+			for _, name := range w.auditors {
+				var page api.Heads
+				w.Get(name, fmt.Sprint("/v1/heads?origin=example.com/log&size=", size), &page)
+				if root := log.Root(size); slices.Equal(page.Root, root[:]) {
+					count++
+				}
+			}
+			return count
+		}
+		// The first head leaves a tile of level 1 in its lead's spool. A whole number of tiles needs no other.
+		const first, unprovable = 1<<16 + 7, 1<<15 + 7
+		size := int64(1<<16 + 130*256)
+		for w.homesOf(at(size))[0] == w.homesOf(at(first))[0] {
+			size += 256
+		}
+		early := signOld(log.Branch, first)
+		w.mustGive(w.relays[0], early)
+		w.allFind(time.Minute, early, api.Consistent)
+		log.Set(simlog.Dark)
+		time.Sleep(3 * shortWindow)
+		if keeping(size) > 0 {
+			t.Fatal("a mirror has the root already, so this tests nothing")
+		}
+		lead := w.Node(w.homesOf(at(size))[0]).Auditor.Judge
+		if verdict, _ := lead.Examine(at(size)); verdict != ledger.Unresolved {
+			t.Fatal("its lead can judge it alone, so this tests nothing")
+		}
+
+		late, stuck := signOld(log.Branch, size), signOld(log.Branch, unprovable)
+		w.mustGive(w.relays[0], late)
+		w.mustGive(w.relays[0], stuck)
+		w.allFind(time.Minute, late, api.Consistent)
+		w.everyAuditor(3*shortWindow, "folds the head", func(name string) bool { return w.Verdict(name, w.Open(late.Note)) == "" })
+		for _, name := range w.auditors {
+			w.Boot(name) // That loses the spool.
+			time.Sleep(shortWindow)
+		}
+		w.allFind(time.Minute, stuck, api.Unresolved)
+		if keeping(size) != home.Copies || keeping(unprovable) != 0 {
+			t.Errorf("%d auditors show the folded head's root, and %d the unresolved one's", keeping(size), keeping(unprovable))
+		}
+		rival := oldFork(log, size)
+		w.mustGive(w.relays[0], rival)
+		w.exposed(time.Minute, rival)
+	})
+}

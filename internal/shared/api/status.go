@@ -146,6 +146,8 @@ type Heads struct {
 	Next string `json:"next,omitempty"`
 	// Partial is set by /v1/heads if no home of the size answered or the auditor may be cut off: old heads may be missing.
 	Partial bool `json:"partial,omitempty"`
+	// Root is set by /v1/heads to the root at that size, if this auditor keeps the hashes from there to a public head.
+	Root []byte `json:"root,omitempty"`
 }
 
 // Forks is the answer to GET /v1/forks. Each is one evidence object.
