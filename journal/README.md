@@ -8,6 +8,7 @@ Stricter checks found those with R, and following leads or testing fixes those w
 
 | Id | What happens | State | Test | Journal |
 |---|---|---|---|---|
+| K111 | The rig reports a folded head as lost | partly fixed: not for a head that no look-up saw and whose ticket was lost | `TestOnlyAHeadThatCanHaveBeenFoldedMayBeGone` (check); the rest has no test | [k111](bugs/k111-folded-unseen.md) |
 | K133 | Full relays beside a lost auditor answer `retry`, and say ready | open | expected to fail: `TestFullRelaysBesideALostAuditorTakeHeadsOrSayWhyNot` (sim) | [gaps](store-gaps.md) |
 | K132 | An auditor keeps a lying relay's heads without a bound | open | expected to fail: `TestARelayCannotBringAnAuditorUnstampedHeadsWithoutEnd` (home) | [gaps](store-gaps.md) |
 | K131 | A relay on a short fork proves no newer head | open | expected to fail: `TestARelayThatFollowedAShortForkProvesNewerHeads` (sim) | [h10](bugs/h10-one-lying-poll.md) |

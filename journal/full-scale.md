@@ -84,7 +84,7 @@ I would next cap the rig's retries, and then try a machine twice the size.
 
 ## With homes and rounds
 
-174 VMs with 708 cores in three regions. The figures that stand are in [performance](../docs/performance.md#exposure-at-full-scale).
+174 VMs with 708 cores in three regions. The figures that stand are in [performance](figures-of-the-first-road.md#exposure-at-full-scale).
 
 | Try | Result | Cause | Change |
 |---|---|---|---|
