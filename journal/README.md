@@ -8,6 +8,7 @@ Stricter checks found those with R, and following leads or testing fixes those w
 
 | Id | What happens | State | Test | Journal |
 |---|---|---|---|---|
+| K134 | After backups of b7e22d2 were restored in turn, an auditor showed a proven head as unresolved | open: seen once on a busy machine, and not diagnosed | fails in some runs, and is not marked: `TestOldHeadsOutliveAnInterruptedUpgradeAndThenEveryDisk` (e2e) | |
 | K111 | The rig reports a folded head as lost | partly fixed: not for a head that no look-up saw and whose ticket was lost | `TestOnlyAHeadThatCanHaveBeenFoldedMayBeGone` (check); the rest has no test | [k111](bugs/k111-folded-unseen.md) |
 | K133 | Full relays beside a lost auditor answer `retry`, and say ready | open | expected to fail: `TestFullRelaysBesideALostAuditorTakeHeadsOrSayWhyNot` (sim) | [gaps](store-gaps.md) |
 | K132 | An auditor keeps a lying relay's heads without a bound | open | expected to fail: `TestARelayCannotBringAnAuditorUnstampedHeadsWithoutEnd` (home) | [gaps](store-gaps.md) |
