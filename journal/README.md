@@ -200,7 +200,7 @@ The [threat model](../docs/threat-model.md#what-no-design-avoids) says why no de
 | K62 | Seeds that failed were left out, and two tests eased | fixed | `TestLiarsBuryNothingInManyPlots` (sim), `two-cores/changes-and-tags` | [k62](bugs/k62-seeds.md) |
 | N1, P4, P7 | A look-up denied a head that silent homes or the other side of a partition had | fixed | `TestNoSideOfAPartitionDeniesAHeadOfTheOther` (home) | [n1](bugs/n1-denied-across-a-partition.md) |
 | N2, C4, P2 | Replacing auditors, each once the last was ready, lost old heads | fixed | `TestWipingAuditorsInTurnLosesNoOldHeadAndDelaysNoLaterFork` (sim) | [n2](bugs/n2-ready-before-copies.md) |
-| N3 | A restarted auditor under load took over a minute to be ready | fixed; each copy still costs 6 µs | `TestARestartCostsNoLookUpForEachCopy`, `TestAKeeperThatTakesItsCopiesSlowlyDelaysNoOther` (home) | [n3](bugs/n3-slow-to-be-ready.md) |
+| N3 | A restarted auditor under load took over a minute to be ready | fixed; each copy still costs 6 µs | `TestARestartCostsNoLookUpForEachCopy`, `TestAHolderThatTakesItsCopiesSlowlyDelaysNoOther` (home) | [n3](bugs/n3-slow-to-be-ready.md) |
 | C1 | One failed link between two auditors stranded the forks of quiet relays | fixed | `TestAFailedLinkBetweenAuditorsStrandsNoQuietRelay` (mix) | [c1](bugs/c1-split-count.md) |
 | C2 | One auditor that could not reach a log kept forks unproven, and got the log reported | fixed | `TestAHomeThatCannotReachTheLogHidesNoForkAndGetsNoLogBlamed` (sim) | [c2](bugs/c2-blind-home.md) |
 | C3, P3 | `sign` let three auditors go at once, which lost heads | fixed | `TestAStepRemovesAtMostTwoAuditors` (directory) | [c3](bugs/c3-removing-auditors.md) |

@@ -9,7 +9,7 @@ It was tested against the standard library, but nobody else had ever read it.
 ## Options
 
 `Logs.Open` of one head on one core of a busy AMD EPYC, five runs in turn
-(`go test ./internal/shared/quickverify -bench Open -cpu 1`, and the same from the commit before):
+(`go test ./internal/machine/quickverify -bench Open -cpu 1`, and the same from the commit before):
 
 | | median µs | range |
 |---|---|---|

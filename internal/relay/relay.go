@@ -50,7 +50,7 @@ type Relay struct {
 	load       func() mix.Load
 	trickleDue atomic.Pointer[time.Time]
 	// copies has the heads that auditors have left here. The door never reads it.
-	copies   *home.Keeper
+	copies   *home.Holder
 	stranded *home.Stranded
 	pledges  *pledge.Holder
 	folder   *fold.Folder
@@ -63,7 +63,7 @@ type Relay struct {
 func New(env host.Env) *Relay {
 	p := &public{Ledger: ledger.New(env, ledger.Options{}), directory: env.Directory}
 	p.prover = prover{mirrors: p.Mirrors, logs: map[head.LogID]provenLog{}}
-	copies := home.NewKeeper(env)
+	copies := home.NewHolder(env)
 	r := &Relay{env: env, clients: newTally(), public: p, copies: copies, tickets: newTickets(env.MemoryFor(host.Tickets))}
 	r.library = library.New(env, p.Ledger)
 	r.canaries = newCanaries(env.Self, env.Directory)

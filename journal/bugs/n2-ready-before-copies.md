@@ -14,5 +14,5 @@ a holder that was, or all holders (`home/restore.go`). Relays that make up copie
 **Cost.** Recovery takes as long as the copies: about 0.3 ms of CPU for each, in a simulation of 3,000. The earlier run at full size took minutes, and was not repeated. On a machine with ten times
 more load than cores, `lost-auditors` and `one-auditor` missed the minute. Each auditor is briefly unready after a change of auditors. An empty disk whose other homes are silent [waits for them](h1-ready-without-homes.md).
 
-**Tests.** `TestWipingAuditorsInTurnLosesNoOldHeadAndDelaysNoLaterFork` (sim); `TestReplacingEachKeeperOnceTheLastIsRestoredLosesNoHead` and
+**Tests.** `TestWipingAuditorsInTurnLosesNoOldHeadAndDelaysNoLaterFork` (sim); `TestReplacingEachHolderOnceTheLastIsRestoredLosesNoHead` and
 `TestAuditorsAreNotRestoredUntilTheCopiesHaveFollowedANewDirectory` (home).

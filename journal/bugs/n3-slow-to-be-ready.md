@@ -17,5 +17,5 @@ No message changed, so either release serves the other, the older one at its old
 
 **Cost.** Up to four transfers at once to a keeper that lacks many copies.
 
-**Tests.** `TestARestartCostsNoLookUpForEachCopy` and `TestAKeeperThatTakesItsCopiesSlowlyDelaysNoOther` fail without the fix. `TestReadingAlongTheStoreWantsWhatLookUpsWant` and
+**Tests.** `TestARestartCostsNoLookUpForEachCopy` and `TestAHolderThatTakesItsCopiesSlowlyDelaysNoOther` fail without the fix. `TestReadingAlongTheStoreWantsWhatLookUpsWant` and
 `TestCopiesUnderARemovedKeyKeepNoOthersFromANewDisk` guard it (home).

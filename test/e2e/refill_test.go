@@ -18,6 +18,7 @@ import (
 	"keelstone.example/treepollen/internal/command/nodedir"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/machine/must"
+	"keelstone.example/treepollen/internal/machine/quickverify"
 	"keelstone.example/treepollen/internal/rig/procstat"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/api"
@@ -25,7 +26,6 @@ import (
 	"keelstone.example/treepollen/internal/shared/feed"
 	"keelstone.example/treepollen/internal/shared/home"
 	"keelstone.example/treepollen/internal/shared/mirror"
-	"keelstone.example/treepollen/internal/shared/quickverify"
 	"keelstone.example/treepollen/test/harness"
 )
 

@@ -35,7 +35,7 @@ const (
 // Judge is an auditor's ledger, its copies as a home, and what it makes of both.
 type Judge struct {
 	*ledger.Ledger
-	Homes *home.Keeper
+	Homes *home.Holder
 
 	env     host.Env
 	budget  *budget.Budget
@@ -92,7 +92,7 @@ func New(env host.Env) *Judge {
 	j := &Judge{env: env, budget: budget.New(env.Store), logs: map[head.LogID]*docket{}, unsought: clock.NewSignal()}
 	j.refill.began = clock.Now().Unix()
 	j.doubted.seed = maphash.MakeSeed()
-	j.Homes = home.NewKeeper(env)
+	j.Homes = home.NewHolder(env)
 	j.Homes.Auditor.Kept, j.Homes.Auditor.GivenBack, j.Homes.Auditor.Unresolved = j.kept, j.proveAgain, j.countUnresolved
 	j.Ledger = ledger.New(env, ledger.Options{Judge: j, DownFor: j.Homes.DownFor})
 	j.scanOpen(nil, nil, func(key feed.Key, _ []byte) bool {

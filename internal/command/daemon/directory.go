@@ -6,8 +6,8 @@ import (
 	"errors"
 
 	"keelstone.example/treepollen/internal/command/nodedir"
+	"keelstone.example/treepollen/internal/machine/quickverify"
 	"keelstone.example/treepollen/internal/shared/directory"
-	"keelstone.example/treepollen/internal/shared/quickverify"
 )
 
 func (n *node) loadDirectory() error {

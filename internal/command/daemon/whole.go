@@ -4,9 +4,9 @@ import (
 	"context"
 	"net/http"
 
+	"keelstone.example/treepollen/internal/command/editions"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/api"
-	"keelstone.example/treepollen/internal/shared/editions"
 	"keelstone.example/treepollen/internal/shared/ledger"
 )
 

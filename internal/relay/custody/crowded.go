@@ -39,17 +39,17 @@ func (p *pursuit) spread(ctx context.Context, d *directory.Directory, owner Owne
 		place = d.Relays()[i].Name
 	}
 	ring, sizes := d.After(place, directory.Relay), sizesOf(d)
-	var keepers atomic.Int64
+	var takers atomic.Int64
 	for left := firstOf(ring, sizes.Custodians+maxWalk); ; {
-		next := firstOf(left, max(sizes.Custodians, sizes.Copies+1)-int(keepers.Load()))
+		next := firstOf(left, max(sizes.Custodians, sizes.Copies+1)-int(takers.Load()))
 		if len(next) == 0 {
-			return int(keepers.Load()) >= min(sizes.Copies+1, len(ring))
+			return int(takers.Load()) >= min(sizes.Copies+1, len(ring))
 		}
 		var giving sync.WaitGroup
 		for _, node := range next {
 			giving.Go(func() {
 				if p.bequeath(peer.Brief(ctx), node.Name, names) {
-					keepers.Add(1)
+					takers.Add(1)
 				}
 			})
 		}

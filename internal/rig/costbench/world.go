@@ -10,8 +10,8 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/must"
+	"keelstone.example/treepollen/internal/machine/quickverify"
 	"keelstone.example/treepollen/internal/rig/simlog"
-	"keelstone.example/treepollen/internal/shared/quickverify"
 )
 
 const (

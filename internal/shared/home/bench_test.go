@@ -29,10 +29,10 @@ func BenchmarkRefill(b *testing.B) {
 		b.Cleanup(func() { c.Crash(name); must.Do(opened.Close()) })
 		disks[name] = opened
 	}
-	start := func(name string) (k *Keeper) {
+	start := func(name string) (k *Holder) {
 		c.Start(name, func(env host.Env) func(context.Context) {
 			env.Store = disks[name]
-			k = NewKeeper(env)
+			k = NewHolder(env)
 			k.Auditor.Founder = func() bool { return name != "auditor-0" }
 			return k.Run
 		})
@@ -57,8 +57,8 @@ func BenchmarkRefill(b *testing.B) {
 		})
 	}
 	must.Do(signing.Wait())
-	await := func(keepers ...*Keeper) {
-		for slices.ContainsFunc(keepers, func(k *Keeper) bool { return !k.Restored() }) {
+	await := func(holders ...*Holder) {
+		for slices.ContainsFunc(holders, func(k *Holder) bool { return !k.Restored() }) {
 			time.Sleep(10 * time.Millisecond)
 		}
 	}

@@ -39,7 +39,7 @@ type found struct {
 	Sure bool
 }
 
-func (k *Keeper) search(s search) found {
+func (k *Holder) search(s search) found {
 	l, sure := k.layout(), k.isSure()
 	if l.isAuditor(k.env.Self) && !k.Auditor.Founder() { // Relays may lack the oldest and the newest heads.
 		k.handover.with(func() {
@@ -49,14 +49,14 @@ func (k *Keeper) search(s search) found {
 	return found{Records: k.recordsOfSize(s.Log, max(s.Size, 0), s.After, FoundAtOnce), Sure: sure}
 }
 
-func (k *Keeper) serveFind(_ context.Context, _ string, s search) (found, error) {
+func (k *Holder) serveFind(_ context.Context, _ string, s search) (found, error) {
 	return k.search(s), nil
 }
 
 // Find returns the first copies of one size after a key, wherever they are kept. Any auditor may
 // have stood in for the homes, so all are asked. The list is complete unless the nodes that
 // cannot tell are enough to have made a receipt among themselves, as beyond a partition.
-func (k *Keeper) Find(ctx context.Context, log head.LogID, size int64, after feed.Key) (copies []feed.Entry, complete bool) {
+func (k *Holder) Find(ctx context.Context, log head.LogID, size int64, after feed.Key) (copies []feed.Entry, complete bool) {
 	l, s := k.layout(), search{Log: log, Size: size, After: after}
 	copies, unsure := k.ask(ctx, l.auditors(), s)
 	if unsure > 0 {
@@ -75,7 +75,7 @@ func (k *Keeper) Find(ctx context.Context, log head.LogID, size int64, after fee
 }
 
 // ask gathers some nodes' copies, and counts the nodes that are silent or not restored.
-func (k *Keeper) ask(ctx context.Context, names []string, s search) (copies []feed.Entry, unsure int) {
+func (k *Holder) ask(ctx context.Context, names []string, s search) (copies []feed.Entry, unsure int) {
 	ctx, cancel := context.WithTimeout(ctx, findLimit)
 	defer cancel()
 	answers := make([]found, len(names))
@@ -100,7 +100,7 @@ func (k *Keeper) ask(ctx context.Context, names []string, s search) (copies []fe
 }
 
 // askOne believes a relay only as far as its records verify.
-func (k *Keeper) askOne(ctx context.Context, name string, s search) found {
+func (k *Holder) askOne(ctx context.Context, name string, s search) found {
 	l := k.layout()
 	answer, err := find.Call(ctx, k.env.Net, name, s)
 	if err != nil {
@@ -123,7 +123,7 @@ func (k *Keeper) askOne(ctx context.Context, name string, s search) found {
 }
 
 // FindOne is Find for one head.
-func (k *Keeper) FindOne(ctx context.Context, key feed.Key) (e feed.Entry, kept, complete bool) {
+func (k *Holder) FindOne(ctx context.Context, key feed.Key) (e feed.Entry, kept, complete bool) {
 	before := key
 	for i := feed.KeySize - 1; i >= 0; i-- {
 		if before[i]--; before[i] != 0xff {

@@ -16,7 +16,7 @@ import (
 )
 
 func (h *homes) offer(d *directory.Directory) (live []string) {
-	for name, k := range h.keepers {
+	for name, k := range h.holders {
 		_ = k.env.Directory.Offer(d.Bytes()) // It may have it already.
 		live = append(live, name)
 	}
@@ -31,7 +31,7 @@ func TestAHeadInTheOutboxOfALostAuditorReachesItsRelays(t *testing.T) {
 		key := must.Get(h.put("auditor-0", 1))
 		h.lose("auditor-0")
 		time.Sleep(3 * lostAfter)
-		if at := h.holding(key); len(at) != len(h.keepers) {
+		if at := h.holding(key); len(at) != len(h.holders) {
 			t.Errorf("the head is only at %v", at)
 		}
 	})
@@ -60,7 +60,7 @@ func TestBesideFewAuditorsARelayWithoutRoomForItsCopiesIsNotRestored(t *testing.
 		h.lose("relay-0")
 		for range 2 {
 			h.boot("relay-0")
-			k := h.keepers["relay-0"]
+			k := h.holders["relay-0"]
 			for began := time.Now(); time.Since(began) < 2*lostAfter; time.Sleep(firstPause / 2) {
 				if k.Restored() {
 					t.Fatal("it is restored without its copies")
@@ -81,12 +81,12 @@ func TestARelayKeepsAProvenHeadForAWindowAndAnUnprovenOneForGood(t *testing.T) {
 		const window = 10 * time.Minute
 		h := newHomes(t, 3, 3)
 		h.Amend(func(spec *directory.Spec) { spec.Timing.Window = window })
-		for name := range h.keepers {
+		for name := range h.holders {
 			h.boot(name)
 		}
 		time.Sleep(time.Minute)
 		key, open := must.Get(h.put("auditor-0", 1)), log.Head(head.Tree{N: 2})
-		h.keepers["auditor-0"].Keep(t.Context(), []Judged{{Head: open}})
+		h.holders["auditor-0"].Keep(t.Context(), []Judged{{Head: open}})
 		for _, want := range []int{6, 3} {
 			if time.Sleep(window * 9 / 10); len(h.holding(key)) != want || len(h.holding(entry.HeadKey(open))) != 6 {
 				t.Errorf("the proven head is at %v, and the other at %v", h.holding(key), h.holding(entry.HeadKey(open)))
@@ -106,14 +106,14 @@ func TestAUsedDiskWithManyRecordsSoonGetsJustThoseThatItLacks(t *testing.T) {
 		for size := range int64(20) {
 			lacked = append(lacked, recordOf(Judged{Head: log.Head(head.Tree{N: 1 + 100*size})}))
 		}
-		for name, k := range h.keepers {
+		for name, k := range h.holders {
 			if k.disk.Write(common); name != "relay-0" {
 				k.disk.Write(lacked)
 			}
 			h.Disk(name).WriteSync(&kv.Batch{})
 			h.Crash(name)
 		}
-		for name := range h.keepers {
+		for name := range h.holders {
 			h.boot(name)
 		}
 		// A common record would not verify, and so end any pull that brought it.

@@ -98,15 +98,15 @@ func (h *handover) why() (problem string) {
 	return problem
 }
 
-func (k *Keeper) noteFolded() { writeNote(k.env.Store, foldedKey, true) }
+func (k *Holder) noteFolded() { writeNote(k.env.Store, foldedKey, true) }
 
-func (k *Keeper) hasFolded() bool {
+func (k *Holder) hasFolded() bool {
 	_, folded := k.env.Store.Get(foldedKey)
 	return folded
 }
 
 // HandedOver reports whether the auditors that answer have this one's hashes of folded heads.
-func (k *Keeper) HandedOver() (done bool) {
+func (k *Holder) HandedOver() (done bool) {
 	roster := k.layout().roster
 	k.handover.with(func() {
 		done = k.handover.roster == roster
@@ -117,7 +117,7 @@ func (k *Keeper) HandedOver() (done bool) {
 	return done || !k.hasFolded()
 }
 
-func (k *Keeper) serveHashes(_ context.Context, from string, n newcomer) (g giving, err error) {
+func (k *Holder) serveHashes(_ context.Context, from string, n newcomer) (g giving, err error) {
 	h, isAuditor, owes := &k.handover, k.layout().isAuditor(from), k.Auditor.OwesHashes()
 	g = giving{Folded: k.hasFolded(), Blank: readNote[mark](k.env.Store, markKey).Roster == 0 || !isAuditor && !k.Auditor.Copied()}
 	h.with(func() {
@@ -138,7 +138,7 @@ func (k *Keeper) serveHashes(_ context.Context, from string, n newcomer) (g givi
 }
 
 // tendHashes restores the hashes at the start, after each change of the roster, and after a window out of touch.
-func (k *Keeper) tendHashes(ctx context.Context) {
+func (k *Holder) tendHashes(ctx context.Context) {
 	for ctx.Err() == nil {
 		l, last := k.layout(), readNote[mark](k.env.Store, markKey)
 		term, end := context.WithCancel(peer.Brief(ctx))
@@ -158,7 +158,7 @@ func (k *Keeper) tendHashes(ctx context.Context) {
 	}
 }
 
-func (k *Keeper) beginTerm(l *layout, last mark) map[string]*partner {
+func (k *Holder) beginTerm(l *layout, last mark) map[string]*partner {
 	self, partners := k.env.Self, map[string]*partner{}
 	untaken := readNote[[]string](k.env.Store, untakenKey)
 	// Under an edition that this disk has missed, the window may have been shorter.
@@ -190,7 +190,7 @@ func (l *layout) isNear(auditor string) bool {
 
 // hasHashes is the rule. Everyone who answers has given. For each shard, an empty disk also needs one holder that has all,
 // or if it is an auditor's, then whatever all of them have.
-func (k *Keeper) hasHashes(l *layout, blank bool, waited time.Duration) bool {
+func (k *Holder) hasHashes(l *layout, blank bool, waited time.Duration) bool {
 	h, founder := &k.handover, k.Auditor.Founder()
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -217,7 +217,7 @@ func (k *Keeper) hasHashes(l *layout, blank bool, waited time.Duration) bool {
 }
 
 // needs names the holders of a shard's hashes that this node has yet to hear. It needs the handover's lock.
-func (k *Keeper) needs(l *layout, shard byte) (names []string) {
+func (k *Holder) needs(l *layout, shard byte) (names []string) {
 	homes := l.Shards(directory.Auditor)[shard]
 	for _, name := range slices.Concat(homes.Present, homes.Previous, l.spares()) {
 		switch p := k.handover.partners[name]; {
@@ -232,7 +232,7 @@ func (k *Keeper) needs(l *layout, shard byte) (names []string) {
 }
 
 // stayMarked notes that the disk has its hashes, until the roster changes or the node is back from a window out of touch.
-func (k *Keeper) stayMarked(ctx context.Context, roster uint64) {
+func (k *Holder) stayMarked(ctx context.Context, roster uint64) {
 	for last := (mark{}); ctx.Err() == nil; {
 		changed, l := k.env.Directory.Changed(), k.layout()
 		switch {
@@ -258,7 +258,7 @@ func (k *Keeper) stayMarked(ctx context.Context, roster uint64) {
 }
 
 // isCutOff reports whether some shard of this auditor has other homes, and none of them answers.
-func (k *Keeper) isCutOff(l *layout) bool {
+func (k *Holder) isCutOff(l *layout) bool {
 	return slices.ContainsFunc(l.own, func(shard byte) bool {
 		others := only(l.Shards(directory.Auditor)[shard].Present, func(name string) bool { return name != k.env.Self })
 		return len(others) > 0 && !slices.ContainsFunc(others, k.Up)
@@ -266,7 +266,7 @@ func (k *Keeper) isCutOff(l *layout) bool {
 }
 
 // trade goes on until a partner has given all, and taken all. An auditor looks after a spare for good.
-func (k *Keeper) trade(ctx context.Context, l *layout, name string, p *partner) {
+func (k *Holder) trade(ctx context.Context, l *layout, name string, p *partner) {
 	h, state := &k.handover, awaited
 	var untaken bool
 	h.with(func() { untaken = slices.Contains(h.untaken, name) })
@@ -321,7 +321,7 @@ func (g giving) worth() progress {
 }
 
 // mustWait puts an auditor's copies before its hashes, since it may fold some meanwhile. A spare waits to be given them.
-func (k *Keeper) mustWait(name string, g giving) (waits bool) {
+func (k *Holder) mustWait(name string, g giving) (waits bool) {
 	if k.room.isLimited() {
 		return !g.Done
 	}
@@ -329,7 +329,7 @@ func (k *Keeper) mustWait(name string, g giving) (waits bool) {
 	return waits
 }
 
-func (k *Keeper) takeHashes(ctx context.Context, l *layout, name string, g giving, untaken bool) error {
+func (k *Holder) takeHashes(ctx context.Context, l *layout, name string, g giving, untaken bool) error {
 	if g.Folded {
 		k.noteFolded()
 	}
@@ -339,7 +339,7 @@ func (k *Keeper) takeHashes(ctx context.Context, l *layout, name string, g givin
 	return nil
 }
 
-func (k *Keeper) report(name string, p *partner, state progress) {
+func (k *Holder) report(name string, p *partner, state progress) {
 	h := &k.handover
 	h.with(func() {
 		if i := slices.Index(h.untaken, name); i >= 0 && state >= gaveLittle {
@@ -355,7 +355,7 @@ func (k *Keeper) report(name string, p *partner, state progress) {
 }
 
 // supply gives a spare the hashes that it lacks.
-func (k *Keeper) supply(ctx context.Context, relay string, p *partner) {
+func (k *Holder) supply(ctx context.Context, relay string, p *partner) {
 	var life uint64
 	if k.handover.with(func() { life = p.asked }); k.Auditor.OwesHashes() && k.Auditor.GiveHashes(ctx, relay) == nil {
 		k.handover.with(func() { p.given = life })

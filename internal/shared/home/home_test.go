@@ -35,7 +35,7 @@ func isAuditor(name string) bool { return !strings.HasPrefix(name, "relay") }
 type homes struct {
 	*hosttest.Cluster
 	t       *testing.T
-	keepers map[string]*Keeper
+	holders map[string]*Holder
 	keys    []feed.Key
 	budget  int64
 }
@@ -45,7 +45,7 @@ func newHomes(t *testing.T, relays, auditors int) *homes {
 }
 
 func newDistantHomes(t *testing.T, relays, auditors int, delay time.Duration) *homes {
-	h := &homes{Cluster: hosttest.New(t, relays, auditors, log.Config()), t: t, keepers: map[string]*Keeper{}}
+	h := &homes{Cluster: hosttest.New(t, relays, auditors, log.Config()), t: t, holders: map[string]*Holder{}}
 	h.Net.Delay = delay
 	for _, node := range slices.Concat(h.Directory().Relays(), h.Directory().Auditors()) {
 		h.boot(node.Name)
@@ -57,14 +57,14 @@ func newDistantHomes(t *testing.T, relays, auditors int, delay time.Duration) *h
 func (h *homes) boot(name string) {
 	h.Start(name, func(env host.Env) func(context.Context) {
 		env.DiskBudget = h.budget
-		h.keepers[name] = NewKeeper(env)
-		return h.keepers[name].Run
+		h.holders[name] = NewHolder(env)
+		return h.holders[name].Run
 	})
 }
 
 func (h *homes) lose(name string) {
 	h.SetDisk(name, kv.NewMemory())
-	delete(h.keepers, name)
+	delete(h.holders, name)
 }
 
 func proven(signed head.Head) Judged {
@@ -75,7 +75,7 @@ func recordOf(j Judged) replica.Record {
 	return replica.Record{Key: recordKey(entry.HeadKey(j.Head)), Value: append(kv.Uint(clock.Now().Unix()), entry.Encode(j.Head, j.Bridge)...)}
 }
 
-func (h *homes) keep(k *Keeper, signed head.Head) error {
+func (h *homes) keep(k *Holder, signed head.Head) error {
 	if k.Keep(h.t.Context(), []Judged{proven(signed)})[0].Outcome != Deposited {
 		return errors.New("too few copies were made")
 	}
@@ -84,12 +84,12 @@ func (h *homes) keep(k *Keeper, signed head.Head) error {
 
 // bring gives a node a record as if it had pulled that.
 func (h *homes) bring(from, to string, r replica.Record) error {
-	k := h.keepers[to]
+	k := h.holders[to]
 	return k.take(h.t.Context(), from, []replica.Record{r}, k.replica.Put)[0].Err
 }
 
 // probe has a node find out which of some others are down.
-func (h *homes) probe(k *Keeper, names []string) {
+func (h *homes) probe(k *Holder, names []string) {
 	for _, name := range names {
 		if name != k.env.Self {
 			k.Failed(name)
@@ -102,8 +102,8 @@ func (h *homes) probe(k *Keeper, names []string) {
 func (h *homes) store() error {
 	signed := log.Head(head.Tree{N: int64(1 + 300*len(h.keys))})
 	key := entry.HeadKey(signed)
-	lead := Of(h.Directory(), spotOfKey(key), 1, func(name string) bool { return h.keepers[name] != nil })[0]
-	err := h.keep(h.keepers[lead], signed)
+	lead := Of(h.Directory(), spotOfKey(key), 1, func(name string) bool { return h.holders[name] != nil })[0]
+	err := h.keep(h.holders[lead], signed)
 	if err == nil {
 		h.keys = append(h.keys, key)
 	}
@@ -114,7 +114,7 @@ func (h *homes) expectCopies() {
 	h.t.Helper()
 	for _, key := range h.keys {
 		copies := 0
-		for name, k := range h.keepers {
+		for name, k := range h.holders {
 			if _, held := k.Get(key); held {
 				copies++
 			}
@@ -128,13 +128,13 @@ func (h *homes) expectCopies() {
 			h.t.Fatalf("size %d has %d copies", entry.SizeOf(key), copies)
 		}
 		// Relays drop theirs after a window.
-		if at := only(h.holding(key), isAuditor); len(at) < min(Copies, len(only(slices.Collect(maps.Keys(h.keepers)), isAuditor))) {
+		if at := only(h.holding(key), isAuditor); len(at) < min(Copies, len(only(slices.Collect(maps.Keys(h.holders)), isAuditor))) {
 			h.t.Fatalf("of the auditors, only %v have size %d", at, entry.SizeOf(key))
 		}
 	}
 }
 
-func TestLosingTwoKeepersAgainAndAgainLosesNoHead(t *testing.T) {
+func TestLosingTwoHoldersAgainAndAgainLosesNoHead(t *testing.T) {
 	for _, auditors := range []int{1, 2, 3, 9} {
 		bubble.Test(t, func(t *testing.T) {
 			h, random := newHomes(t, 4, auditors), rand.New(rand.NewPCG(uint64(auditors), 0))
@@ -185,11 +185,11 @@ func TestAnAuditorIsRestoredOnlyWithItsCopies(t *testing.T) {
 			}
 		}
 		h.lose("auditor-0")
-		for h.boot("auditor-0"); !h.keepers["auditor-0"].Restored(); {
+		for h.boot("auditor-0"); !h.holders["auditor-0"].Restored(); {
 			time.Sleep(time.Millisecond)
 		}
 		for _, key := range h.keys {
-			if _, held := h.keepers["auditor-0"].Get(key); !held {
+			if _, held := h.holders["auditor-0"].Get(key); !held {
 				t.Fatalf("size %d is missing", entry.SizeOf(key))
 			}
 		}
@@ -197,7 +197,7 @@ func TestAnAuditorIsRestoredOnlyWithItsCopies(t *testing.T) {
 }
 
 // After an absence its peers wait a moment before they dial it again, though it can call them.
-func TestAnAuditorWaitsForKeepersThatCannotCallItYet(t *testing.T) {
+func TestAnAuditorWaitsForHoldersThatCannotCallItYet(t *testing.T) {
 	for _, auditors := range []int{1, 3} {
 		for _, mute := range []time.Duration{time.Second, 5 * time.Minute} {
 			bubble.Test(t, func(t *testing.T) {
@@ -210,7 +210,7 @@ func TestAnAuditorWaitsForKeepersThatCannotCallItYet(t *testing.T) {
 				h.Net.Partition(func(_, to string) bool { return to == "auditor-0" })
 				defer time.AfterFunc(mute, func() { h.Net.Partition(nil) }).Stop()
 				h.boot("auditor-0")
-				k := h.keepers["auditor-0"]
+				k := h.holders["auditor-0"]
 				for began := time.Now(); !k.Restored(); time.Sleep(10 * time.Millisecond) {
 					if waited := time.Since(began); waited > 2*lostAfter && k.Problem() == "" && !k.Restored() || waited > mute+lostAfter {
 						t.Fatalf("after %v it still waits, and says %q", waited, k.Problem())
@@ -251,7 +251,7 @@ func TestRelaysMakeUpForAuditorsOutOfReachAndPassTheCopiesOn(t *testing.T) {
 		h.expectCopies()
 		h.Net.Partition(nil)
 		time.Sleep(3 * mendPause)
-		for name, k := range h.keepers {
+		for name, k := range h.holders {
 			for _, key := range h.keys {
 				if _, held := k.Get(key); held != slices.Contains(k.layout().own, spotOfKey(key).Shard()) {
 					t.Fatalf("%s has size %d: %v", name, entry.SizeOf(key), held)
@@ -264,7 +264,7 @@ func TestRelaysMakeUpForAuditorsOutOfReachAndPassTheCopiesOn(t *testing.T) {
 func TestARelayCannotVouchForABridge(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		h := newHomes(t, 3, 1)
-		signed, auditor := log.Head(head.Tree{N: 4}), h.keepers["auditor-0"]
+		signed, auditor := log.Head(head.Tree{N: 4}), h.holders["auditor-0"]
 		claim := []replica.Record{recordOf(proven(signed))}
 		for _, stamped := range []bool{false, true} {
 			if stamped {
@@ -293,7 +293,7 @@ func TestCopiesFollowAChangeOfAuditors(t *testing.T) {
 				spec.Nodes = append(spec.Nodes, hosttest.Node(name, directory.Auditor))
 			}
 		})
-		for _, k := range h.keepers {
+		for _, k := range h.holders {
 			if err := k.env.Directory.Offer(next.Bytes()); err != nil {
 				t.Fatal(err)
 			}
@@ -324,7 +324,7 @@ func TestAStandInPutsCopiesWhereTheyAreLookedFor(t *testing.T) {
 		for size := int64(1); size < 30_000; size += 300 {
 			signed := log.Head(head.Tree{N: size})
 			h.keys = append(h.keys, entry.HeadKey(signed))
-			if err := h.keep(h.keepers["auditor-0"], signed); err != nil {
+			if err := h.keep(h.holders["auditor-0"], signed); err != nil {
 				t.Fatal(err)
 			}
 			h.expectCopies()
@@ -339,7 +339,7 @@ func (h *homes) expectAtHomes() {
 	h.t.Helper()
 	for _, key := range h.keys {
 		for _, name := range Of(h.Directory(), spotOfKey(key), Copies, anyone) {
-			if _, held := h.keepers[name].Get(key); !held {
+			if _, held := h.holders[name].Get(key); !held {
 				h.t.Fatalf("%s lacks size %d", name, entry.SizeOf(key))
 			}
 		}
@@ -354,7 +354,7 @@ func TestAHomeThatWasOutOfReachIsOfferedOnlyWhatItMissed(t *testing.T) {
 				for range n {
 					signed := log.Head(head.Tree{N: int64(1 + 300*len(h.keys))})
 					h.keys = append(h.keys, entry.HeadKey(signed))
-					if err := h.keep(h.keepers[name], signed); err != nil {
+					if err := h.keep(h.holders[name], signed); err != nil {
 						t.Fatal(err)
 					}
 				}
@@ -364,11 +364,11 @@ func TestAHomeThatWasOutOfReachIsOfferedOnlyWhatItMissed(t *testing.T) {
 			h.Net.Partition(func(from, to string) bool { return from == "auditor-0" || to == "auditor-0" })
 			storeAt("auditor-1", 10)
 			time.Sleep(away)
-			for _, k := range h.keepers {
+			for _, k := range h.holders {
 				pull.Handle(k.env.Mux, func(ctx context.Context, from string, request replica.Request) (replica.Reply, error) {
 					reply, err := k.servePull(ctx, from, request)
 					for _, r := range reply.Records {
-						if from == "auditor-0" && slices.Contains(h.keepers[from].layout().own, r.Key[0]) && !slices.Contains(h.keys[40:], headKey(r.Key)) {
+						if from == "auditor-0" && slices.Contains(h.holders[from].layout().own, r.Key[0]) && !slices.Contains(h.keys[40:], headKey(r.Key)) {
 							t.Errorf("%s sends size %d, which came before the absence", k.env.Self, entry.SizeOf(headKey(r.Key)))
 						}
 					}
@@ -394,12 +394,12 @@ func TestAWipedAuditorThatReachesNoOtherNeverSaysThatAHeadIsUnknown(t *testing.T
 		})
 		h.boot("auditor-0")
 		time.Sleep(10 * lostAfter)
-		if _, kept, complete := h.keepers["auditor-0"].FindOne(t.Context(), h.keys[0]); complete && !kept {
+		if _, kept, complete := h.holders["auditor-0"].FindOne(t.Context(), h.keys[0]); complete && !kept {
 			t.Error("it says that no home has the head")
 		}
 		h.Net.Partition(nil)
 		time.Sleep(3 * mendPause)
-		if _, kept, complete := h.keepers["auditor-0"].FindOne(t.Context(), h.keys[0]); !complete || !kept || !h.keepers["auditor-0"].Restored() {
+		if _, kept, complete := h.holders["auditor-0"].FindOne(t.Context(), h.keys[0]); !complete || !kept || !h.holders["auditor-0"].Restored() {
 			t.Errorf("after the heal: kept %v, complete %v", kept, complete)
 		}
 	})

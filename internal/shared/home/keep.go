@@ -86,7 +86,7 @@ type errand struct {
 // Keep puts heads on all the disks that a receipt counts on: three auditors', or relays' for those out of reach,
 // and not all in one zone. A head without a proof goes to 3+f relays first, and to no auditor if they refuse it,
 // or it could take the room of one that they have promised to keep. A proven one follows to the relays at leisure.
-func (k *Keeper) Keep(ctx context.Context, heads []Judged) []Kept {
+func (k *Holder) Keep(ctx context.Context, heads []Judged) []Kept {
 	l, kept := k.layout(), make([]Kept, len(heads))
 	if !l.isAuditor(k.env.Self) {
 		return kept
@@ -107,7 +107,7 @@ func (k *Keeper) Keep(ctx context.Context, heads []Judged) []Kept {
 	return kept
 }
 
-func (k *Keeper) newErrands(heads []Judged, kept []Kept) []*errand {
+func (k *Holder) newErrands(heads []Judged, kept []Kept) []*errand {
 	errands := make([]*errand, len(heads))
 	for i, j := range heads {
 		e := &errand{Kept: &kept[i], judged: j, proven: j.Bridge != nil, took: make([]string, 0, Copies)}
@@ -146,7 +146,7 @@ func (l *layout) isSafe(e *errand) bool {
 }
 
 // deposit brings the heads without a proof to relays, and returns the errands that can go on.
-func (k *Keeper) deposit(ctx context.Context, l *layout, errands []*errand) []*errand {
+func (k *Holder) deposit(ctx context.Context, l *layout, errands []*errand) []*errand {
 	wanted := Copies + l.edition.Liars
 	k.spread(ctx, l, slices.DeleteFunc(slices.Clone(errands), func(e *errand) bool { return e.proven }), directory.Relay, func(*errand) int { return wanted })
 	return slices.DeleteFunc(errands, func(e *errand) bool {
@@ -157,7 +157,7 @@ func (k *Keeper) deposit(ctx context.Context, l *layout, errands []*errand) []*e
 	})
 }
 
-func (k *Keeper) keepAtAuditors(ctx context.Context, l *layout, errands []*errand) {
+func (k *Holder) keepAtAuditors(ctx context.Context, l *layout, errands []*errand) {
 	var offers []replica.Offer
 	var offered []*errand
 	for _, e := range errands {
@@ -182,7 +182,7 @@ func (k *Keeper) keepAtAuditors(ctx context.Context, l *layout, errands []*erran
 }
 
 // spread pushes each record to the first nodes of a role that take it, until it is at as many as it wants.
-func (k *Keeper) spread(ctx context.Context, l *layout, errands []*errand, role directory.Role, wants func(*errand) int) {
+func (k *Holder) spread(ctx context.Context, l *layout, errands []*errand, role directory.Role, wants func(*errand) int) {
 	if role == directory.Relay {
 		k.stampErrands(errands)
 	}
@@ -215,7 +215,7 @@ func (k *Keeper) spread(ctx context.Context, l *layout, errands []*errand, role 
 }
 
 // stampErrands sorts them, since neighbours share their relays, which then check few signatures.
-func (k *Keeper) stampErrands(errands []*errand) {
+func (k *Holder) stampErrands(errands []*errand) {
 	slices.SortFunc(errands, func(a, b *errand) int { return bytes.Compare(a.Key, b.Key) })
 	errands = slices.DeleteFunc(slices.Clone(errands), func(e *errand) bool { return e.stamped.Key != nil })
 	records := make([]replica.Record, len(errands))
@@ -234,7 +234,7 @@ func (l *layout) recordFor(to string, e *errand) replica.Record {
 	return e.stamped
 }
 
-func (k *Keeper) nextHolders(l *layout, e *errand, role directory.Role, wanted int) []string {
+func (k *Holder) nextHolders(l *layout, e *errand, role directory.Role, wanted int) []string {
 	if e.full > l.edition.Liars {
 		return nil
 	}
@@ -247,7 +247,7 @@ func (k *Keeper) nextHolders(l *layout, e *errand, role directory.Role, wanted i
 }
 
 // deliver pushes to one node, and notes its answer in the errands, which need mu.
-func (k *Keeper) deliver(ctx context.Context, l *layout, to string, errands []*errand, mu *sync.Mutex) {
+func (k *Holder) deliver(ctx context.Context, l *layout, to string, errands []*errand, mu *sync.Mutex) {
 	limit := callLimit
 	if !l.isAuditor(to) {
 		limit = relayLimit
@@ -293,7 +293,7 @@ func pick(errands []*errand, places []int) (picked, rest []*errand) {
 }
 
 // send makes messages of a push, and stops at the first that fails.
-func (k *Keeper) send(ctx context.Context, to string, p push, limit time.Duration) (total shortfall, err error) {
+func (k *Holder) send(ctx context.Context, to string, p push, limit time.Duration) (total shortfall, err error) {
 	for all, first := p.Records, 0; first < len(all) || len(p.Known) > 0; first, p.Known = first+len(p.Records), nil {
 		end := first
 		for size := 0; end < len(all) && size < maxTransfer; end++ {
@@ -316,7 +316,7 @@ func (k *Keeper) send(ctx context.Context, to string, p push, limit time.Duratio
 	return total, nil
 }
 
-func (k *Keeper) serveKeep(ctx context.Context, from string, p push) (short shortfall, err error) {
+func (k *Holder) serveKeep(ctx context.Context, from string, p push) (short shortfall, err error) {
 	l := k.layout()
 	if !l.isAuditor(from) {
 		return short, errors.New("only auditors push copies")
@@ -353,7 +353,7 @@ func (k *Keeper) serveKeep(ctx context.Context, from string, p push) (short shor
 	return short, nil
 }
 
-func (k *Keeper) unknown(digests []byte) (places []int) {
+func (k *Holder) unknown(digests []byte) (places []int) {
 	k.locked(func() {
 		for i := range len(digests) / digestSize {
 			if !k.replica.Remembers(replica.Digest(digests[i*digestSize:])) {
@@ -364,7 +364,7 @@ func (k *Keeper) unknown(digests []byte) (places []int) {
 	return places
 }
 
-func (k *Keeper) remembered() int {
+func (k *Holder) remembered() int {
 	if k.layout().isAuditor(k.env.Self) {
 		return rememberedHeads
 	}
@@ -372,7 +372,7 @@ func (k *Keeper) remembered() int {
 }
 
 // has reports whether a record would add nothing here.
-func (k *Keeper) has(r replica.Record) (has bool) {
+func (k *Holder) has(r replica.Record) (has bool) {
 	k.locked(func() { has = k.replica.Has(r) })
 	return has
 }

@@ -25,7 +25,7 @@ import (
 
 // newZonedHomes has nine relays and nine auditors, under three values of one label.
 func newZonedHomes(t *testing.T, label func(*directory.Node) *string) (h *homes, groups [3][]string) {
-	h = &homes{Cluster: hosttest.New(t, 9, 9, log.Config()), t: t, keepers: map[string]*Keeper{}}
+	h = &homes{Cluster: hosttest.New(t, 9, 9, log.Config()), t: t, holders: map[string]*Holder{}}
 	h.Amend(func(spec *directory.Spec) {
 		for i := range spec.Nodes {
 			*label(&spec.Nodes[i]), groups[i%3] = fmt.Sprint("g", i%3), append(groups[i%3], spec.Nodes[i].Name)
@@ -47,8 +47,8 @@ func TestNoReceiptCountsOnOneZoneOrOperator(t *testing.T) {
 			inside, outside := only(groups[0], isAuditor)[0], only(groups[1], isAuditor)[0]
 			mayLie := only(groups[1], func(name string) bool { return !isAuditor(name) })[0]
 			h.cut(append(groups[0], mayLie)...)
-			h.probe(h.keepers[inside], slices.Concat(groups[:]...))
-			h.probe(h.keepers[outside], slices.Concat(groups[:]...))
+			h.probe(h.holders[inside], slices.Concat(groups[:]...))
+			h.probe(h.holders[outside], slices.Concat(groups[:]...))
 			for size := int64(1); size < 3000; size += 300 {
 				if _, err := h.put(inside, size); err == nil {
 					t.Errorf("size %d is kept by one group and a relay", size)
@@ -69,7 +69,7 @@ func TestARelayDropsItsOldestProvenHeadsOnlyBesideThreeAuditors(t *testing.T) {
 			h.boot("relay-0")
 			h.awaitRestored(lostAfter, "relay-0")
 			open := log.Head(head.Tree{N: 2})
-			if h.keepers["auditor-0"].Keep(t.Context(), []Judged{{Head: open}}); away {
+			if h.holders["auditor-0"].Keep(t.Context(), []Judged{{Head: open}}); away {
 				h.lose("auditor-2")
 				time.Sleep(lostAfter)
 			}
@@ -79,9 +79,9 @@ func TestARelayDropsItsOldestProvenHeadsOnlyBesideThreeAuditors(t *testing.T) {
 			}
 			time.Sleep(mendPause)
 			for range 2 {
-				_, hasOpen := h.keepers["relay-0"].Get(entry.HeadKey(open))
-				_, hasOldest := h.keepers["relay-0"].Get(h.keys[0])
-				_, hasNewest := h.keepers["relay-0"].Get(h.keys[199])
+				_, hasOpen := h.holders["relay-0"].Get(entry.HeadKey(open))
+				_, hasOldest := h.holders["relay-0"].Get(h.keys[0])
+				_, hasNewest := h.holders["relay-0"].Get(h.keys[199])
 				if !hasOpen || hasOldest != away || !hasNewest {
 					t.Errorf("an auditor is away: %v. The relay has the unproven: %v, the oldest: %v, the newest: %v", away, hasOpen, hasOldest, hasNewest)
 				}
@@ -107,7 +107,7 @@ func TestBusyHoldersCompareNothingAndRelaysGetFewMessages(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		h := newHomes(t, 3, 3)
 		var pulls, pushes atomic.Int64
-		for name := range h.keepers {
+		for name := range h.holders {
 			h.Start(name, func(env host.Env) func(context.Context) {
 				env.Net = countedNet{env.Net, func(to, method string) {
 					if method == string(pull) {
@@ -116,8 +116,8 @@ func TestBusyHoldersCompareNothingAndRelaysGetFewMessages(t *testing.T) {
 						pushes.Add(1)
 					}
 				}}
-				h.keepers[name] = NewKeeper(env)
-				return h.keepers[name].Run
+				h.holders[name] = NewHolder(env)
+				return h.holders[name].Run
 			})
 		}
 		time.Sleep(2 * time.Minute)
@@ -139,13 +139,13 @@ func TestAHomeThatIsTooSlowForPushesGetsThemLaterAndNobodyCompares(t *testing.T)
 		h := newHomes(t, 3, 5)
 		time.Sleep(2 * time.Minute)
 		ring := h.ring(2)
-		for name, k := range h.keepers {
+		for name, k := range h.holders {
 			pull.Handle(k.env.Mux, func(ctx context.Context, from string, request replica.Request) (replica.Reply, error) {
 				t.Errorf("%s compares with %s", from, name)
 				return k.servePull(ctx, from, request)
 			})
 		}
-		slow := h.keepers[ring[1]]
+		slow := h.holders[ring[1]]
 		keep.Handle(slow.env.Mux, func(ctx context.Context, from string, p push) (shortfall, error) {
 			if !clock.Sleep(ctx, callLimit+time.Second) {
 				return shortfall{}, ctx.Err()
@@ -169,7 +169,7 @@ func FuzzNoRecordOfARelayProvesAHead(f *testing.F) {
 	f.Add([]byte{1}, []byte{})
 	f.Fuzz(func(t *testing.T, key, value []byte) {
 		l := newLayout(hosttest.New(t, 3, 1, log.Config()).Directory(), "auditor-0")
-		c, err := new(Keeper).check(l, "relay-0", replica.Record{Key: key, Value: value})
+		c, err := new(Holder).check(l, "relay-0", replica.Record{Key: key, Value: value})
 		if err == nil && bytes.Equal(key, own.Key) && !bytes.Equal(rules{}.Merge(own.Value, c.value()), own.Value) {
 			t.Errorf("the record changes to %+v", c.record)
 		}

@@ -22,7 +22,7 @@ import (
 
 // lieAt has a relay's pages pass through change.
 func (h *homes) lieAt(relay string, change func(context.Context, *replica.Reply)) {
-	k := h.keepers[relay]
+	k := h.holders[relay]
 	pull.Handle(k.env.Mux, func(ctx context.Context, from string, request replica.Request) (replica.Reply, error) {
 		reply, err := k.servePull(ctx, from, request)
 		if request.Fetch != nil {
@@ -52,7 +52,7 @@ func TestARelayThatTricklesFullPagesKeepsNoOtherPeerOut(t *testing.T) {
 		for size := range int64(100) {
 			signed := log.Head(head.Tree{N: 1 + size}, strings.Repeat("x", 60_000))
 			key = entry.HeadKey(signed)
-			must.Do(h.keep(h.keepers["auditor-0"], signed))
+			must.Do(h.keep(h.holders["auditor-0"], signed))
 		}
 		time.Sleep(mendPause)
 		liar, subject := h.relaysOf(key)[0], h.relaysOf(key)[1]
@@ -96,7 +96,7 @@ func TestARelayCannotFillAnothersRoomWithUnstampedHeads(t *testing.T) {
 		for size := range int64(100) {
 			_ = h.bring("relay-1", "relay-0", recordOf(Judged{Head: log.Head(head.Tree{N: 1 + size})})) // Most find no room.
 		}
-		if kept := h.keepers["auditor-0"].Keep(t.Context(), []Judged{{Head: log.Head(head.Tree{N: 1000})}}); kept[0].Outcome != Deposited {
+		if kept := h.holders["auditor-0"].Keep(t.Context(), []Judged{{Head: log.Head(head.Tree{N: 1000})}}); kept[0].Outcome != Deposited {
 			t.Error("the log's next head without a proof gets no receipt")
 		}
 	})

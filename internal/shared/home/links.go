@@ -66,7 +66,7 @@ func (l *layout) greetPause(from, to string) time.Duration {
 	return 20 * time.Second
 }
 
-func (k *Keeper) serveGreet(_ context.Context, from string, g greeting) (welcome, error) {
+func (k *Holder) serveGreet(_ context.Context, from string, g greeting) (welcome, error) {
 	l := k.layout()
 	w := welcome{Life: k.life, Edition: l.edition.ID, Unsure: len(l.own), Unresolved: map[head.LogID]int{}}
 	if s := k.state.Load(); s.duty == l.duty {
@@ -92,7 +92,7 @@ func (k *Keeper) serveGreet(_ context.Context, from string, g greeting) (welcome
 }
 
 // tendLinks keeps a link to each peer of the replica, and to each node that is down, until ctx ends.
-func (k *Keeper) tendLinks(ctx context.Context) {
+func (k *Holder) tendLinks(ctx context.Context) {
 	for more := true; more && ctx.Err() == nil; {
 		k.locked(func() { more = k.replica.Prepare() })
 	}
@@ -131,7 +131,7 @@ func (k *Keeper) tendLinks(ctx context.Context) {
 			if stops[name] == nil {
 				linked, stop := context.WithCancel(ctx)
 				stops[name] = stop
-				running.Go(func() { (&link{Keeper: k, name: name}).run(linked) })
+				running.Go(func() { (&link{Holder: k, name: name}).run(linked) })
 			}
 		}
 		select {
@@ -145,7 +145,7 @@ func (k *Keeper) tendLinks(ctx context.Context) {
 
 // appoint gives the lost holders their stand-ins, and has the links look again where something has changed.
 // A node stands in only if a holder has reported the loss, or one that is cut off would take on every shard.
-func (k *Keeper) appoint(l *layout, lost, reported []string, changed bool) {
+func (k *Holder) appoint(l *layout, lost, reported []string, changed bool) {
 	duties := map[string][]string{}
 	for i := range placement.Shards {
 		shard := byte(i)
@@ -180,7 +180,7 @@ func (k *Keeper) appoint(l *layout, lost, reported []string, changed bool) {
 
 // link is this node's dealings with one other.
 type link struct {
-	*Keeper
+	*Holder
 	name string
 	// compared is what the last whole comparison went by.
 	compared             cause

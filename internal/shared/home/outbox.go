@@ -31,7 +31,7 @@ type queue struct {
 	bytes int
 }
 
-func (k *Keeper) post(errands []*errand) {
+func (k *Holder) post(errands []*errand) {
 	k.outbox.mu.Lock()
 	defer k.outbox.mu.Unlock()
 	if k.outbox.errands = append(k.outbox.errands, errands...); len(errands) > 0 {
@@ -39,7 +39,7 @@ func (k *Keeper) post(errands []*errand) {
 	}
 }
 
-func (k *Keeper) emptyOutbox(ctx context.Context) {
+func (k *Holder) emptyOutbox(ctx context.Context) {
 	var sending sync.WaitGroup
 	defer sending.Wait()
 	o := &k.outbox
@@ -56,7 +56,7 @@ func (k *Keeper) emptyOutbox(ctx context.Context) {
 }
 
 // enqueue takes errands in order, and names the holders whose queues are new.
-func (k *Keeper) enqueue(errands []*errand) (begun []string) {
+func (k *Holder) enqueue(errands []*errand) (begun []string) {
 	l, lost, o := k.layout(), k.peers.lost(), &k.outbox
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -85,7 +85,7 @@ func (k *Keeper) enqueue(errands []*errand) (begun []string) {
 }
 
 // drain sends a holder's queue until it is empty. What a lost holder misses, it pulls when it is back.
-func (k *Keeper) drain(ctx context.Context, to string) {
+func (k *Holder) drain(ctx context.Context, to string) {
 	for p, more := k.outbox.next(to); more; p, more = k.outbox.next(to) {
 		if !k.insist(ctx, to, p) {
 			k.peers.owe(to)
@@ -93,7 +93,7 @@ func (k *Keeper) drain(ctx context.Context, to string) {
 	}
 }
 
-func (k *Keeper) insist(ctx context.Context, to string, p push) bool {
+func (k *Holder) insist(ctx context.Context, to string, p push) bool {
 	for began := time.Now(); k.DownFor(to) < lostAfter && time.Since(began) < postLimit; p.Repeats = true {
 		if k.Up(to) {
 			if _, err := k.send(ctx, to, p, postLimit); err == nil {

@@ -18,12 +18,12 @@ func (h *homes) cut(side ...string) {
 
 func (h *homes) put(at string, size int64) (feed.Key, error) {
 	signed := log.Head(head.Tree{N: size})
-	err := h.keep(h.keepers[at], signed)
+	err := h.keep(h.holders[at], signed)
 	return entry.HeadKey(signed), err
 }
 
 func (h *homes) holding(key feed.Key) (names []string) {
-	for name, k := range h.keepers {
+	for name, k := range h.holders {
 		if _, held := k.Get(key); held {
 			names = append(names, name)
 		}
@@ -37,7 +37,7 @@ func TestACutOffHomeDoesNotDenyAHead(t *testing.T) {
 		ring := Of(h.Directory(), SpotOf(log.Head(head.Tree{N: 1}).Log().ID(), 1), 9, anyone)
 		h.cut(ring[0])
 		key, err := h.put(ring[1], 1)
-		if _, kept, complete := h.keepers[ring[0]].FindOne(t.Context(), key); err != nil || complete && !kept {
+		if _, kept, complete := h.holders[ring[0]].FindOne(t.Context(), key); err != nil || complete && !kept {
 			t.Errorf("denied; %v", err)
 		}
 	})
@@ -61,7 +61,7 @@ func TestWipedHomesThatAreCutOffDoNotDenyAHead(t *testing.T) {
 				h.cut(ring[0])
 			}
 			time.Sleep(3 * lostAfter)
-			if _, kept, complete := h.keepers[ring[0]].FindOne(t.Context(), key); complete && !kept {
+			if _, kept, complete := h.holders[ring[0]].FindOne(t.Context(), key); complete && !kept {
 				t.Errorf("%s: denied", how)
 			}
 		})
@@ -141,10 +141,10 @@ func TestAHeadOfTheOtherSideIsFoundRightAfterAPartition(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		h := newHomes(t, 3, 12)
 		ring := Of(h.Directory(), SpotOf(log.Head(head.Tree{N: 1}).Log().ID(), 1), 12, anyone)
-		home, far := h.keepers[ring[0]], ring[7:10]
+		home, far := h.holders[ring[0]], ring[7:10]
 		h.cut(far...)
 		h.probe(home, ring[1:])
-		h.probe(h.keepers[far[0]], ring)
+		h.probe(h.holders[far[0]], ring)
 		key, err := h.put(far[0], 1)
 		if err != nil {
 			t.Fatal(err)

@@ -158,27 +158,27 @@ func (p *peers) hear(name string, isAuditor bool, w welcome) {
 }
 
 // Upsets changes whenever an auditor may have lost its disk.
-func (k *Keeper) Upsets() uint64 {
+func (k *Holder) Upsets() uint64 {
 	k.peers.mu.Lock()
 	defer k.peers.mu.Unlock()
 	return k.peers.upsets
 }
 
 // Up reports whether the last call to a node worked, or there was none.
-func (k *Keeper) Up(name string) bool { return k.DownFor(name) == 0 }
+func (k *Holder) Up(name string) bool { return k.DownFor(name) == 0 }
 
 // DownFor is how long calls to a node have been failing, or zero.
-func (k *Keeper) DownFor(name string) (down time.Duration) {
+func (k *Holder) DownFor(name string) (down time.Duration) {
 	k.peers.with(name, func(a *acquaintance) { down = a.downFor() })
 	return down
 }
 
 // Failed notes that a call to an auditor did not work. It is passed by until it answers again.
-func (k *Keeper) Failed(name string) { k.peers.fail(name, false) }
+func (k *Holder) Failed(name string) { k.peers.fail(name, false) }
 
 // Unresolved is how many heads of a log the auditors have no verdict on. When it falls, relays have room again.
 // Every relay is told, whatever it holds.
-func (k *Keeper) Unresolved(log head.LogID) int64 {
+func (k *Holder) Unresolved(log head.LogID) int64 {
 	count := 0
 	k.peers.mu.Lock()
 	defer k.peers.mu.Unlock()

@@ -146,7 +146,7 @@ func newLayout(d *directory.Directory, self string) *layout {
 	return l
 }
 
-func (k *Keeper) layout() *layout {
+func (k *Holder) layout() *layout {
 	d, l := k.env.Directory.Get(), k.lastLayout.Load()
 	if l == nil || l.Directory != d {
 		l = newLayout(d, k.env.Self)

@@ -26,7 +26,7 @@ const (
 )
 
 // pullFrom compares with a peer, and takes what differs. It reports whether it left nothing for later.
-func (k *Keeper) pullFrom(ctx context.Context, name string) (whole bool, err error) {
+func (k *Holder) pullFrom(ctx context.Context, name string) (whole bool, err error) {
 	var p *replica.Pull
 	var refused int
 	k.locked(func() { p, refused = k.replica.Pull(name), k.refused[name] })
@@ -65,7 +65,7 @@ func (k *Keeper) pullFrom(ctx context.Context, name string) (whole bool, err err
 }
 
 // countedOn counts the sound offers that no three auditors keep, so that this relay must. It needs the lock.
-func (k *Keeper) countedOn(from string, offers []replica.Offer) (count int) {
+func (k *Holder) countedOn(from string, offers []replica.Offer) (count int) {
 	l := k.under
 	if !k.room.isLimited() || len(l.Auditors()) >= Copies || !l.fellows[from] {
 		return 0
@@ -79,7 +79,7 @@ func (k *Keeper) countedOn(from string, offers []replica.Offer) (count int) {
 }
 
 // step makes a pull's next call, if it has one.
-func (k *Keeper) step(ctx context.Context, name string, p *replica.Pull) (more bool, err error) {
+func (k *Holder) step(ctx context.Context, name string, p *replica.Pull) (more bool, err error) {
 	var request replica.Request
 	if k.charge(name, k.timed(func() { request, more = p.Next() })); !more {
 		return false, nil
@@ -115,7 +115,7 @@ func (k *Keeper) step(ctx context.Context, name string, p *replica.Pull) (more b
 	return err == nil, err
 }
 
-func (k *Keeper) servePull(ctx context.Context, from string, request replica.Request) (reply replica.Reply, err error) {
+func (k *Holder) servePull(ctx context.Context, from string, request replica.Request) (reply replica.Reply, err error) {
 	select {
 	case <-k.prepared:
 	case <-ctx.Done():
@@ -143,7 +143,7 @@ func (k *Keeper) servePull(ctx context.Context, from string, request replica.Req
 }
 
 // timed is locked, and says for how long.
-func (k *Keeper) timed(use func()) (spent time.Duration) {
+func (k *Holder) timed(use func()) (spent time.Duration) {
 	k.locked(func() {
 		began := time.Now()
 		use()
@@ -153,7 +153,7 @@ func (k *Keeper) timed(use func()) (spent time.Duration) {
 }
 
 // charge waits until a relay has earned the time that it took, even if it hangs up. Those that share no shard with this node earn together.
-func (k *Keeper) charge(name string, spent time.Duration) {
+func (k *Holder) charge(name string, spent time.Duration) {
 	l := k.layout()
 	if l.isAuditor(name) || spent == 0 {
 		return

@@ -47,15 +47,15 @@ func TestARestartCostsNoLookUpForEachCopy(t *testing.T) {
 		boot := func(name string) {
 			h.Start(name, func(env host.Env) func(context.Context) {
 				env.Store = countedStore{env.Store, &lookUps}
-				h.keepers[name] = NewKeeper(env)
-				return h.keepers[name].Run
+				h.holders[name] = NewHolder(env)
+				return h.holders[name].Run
 			})
 		}
-		for name, k := range h.keepers {
+		for name, k := range h.holders {
 			k.disk.Write(copies)
 			h.Disk(name).WriteSync(&kv.Batch{})
 		}
-		for name := range h.keepers {
+		for name := range h.holders {
 			boot(name)
 		}
 		time.Sleep(time.Minute)
@@ -64,18 +64,18 @@ func TestARestartCostsNoLookUpForEachCopy(t *testing.T) {
 		lookUps.Store(0)
 		boot("auditor-0")
 		h.awaitRestored(callLimit, "auditor-0")
-		if _, held := h.keepers["auditor-0"].Get(missed); !held || lookUps.Load() > int64(len(copies)/100) {
+		if _, held := h.holders["auditor-0"].Get(missed); !held || lookUps.Load() > int64(len(copies)/100) {
 			t.Errorf("it has the copy that it missed: %v, after %d look-ups", held, lookUps.Load())
 		}
 	})
 }
 
-func TestAKeeperThatTakesItsCopiesSlowlyDelaysNoOther(t *testing.T) {
+func TestAHolderThatTakesItsCopiesSlowlyDelaysNoOther(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		h := newHomes(t, 3, 3)
 		must.Do(h.store())
 		h.lose("auditor-0")
-		giver := h.keepers["auditor-2"]
+		giver := h.holders["auditor-2"]
 		pull.Handle(giver.env.Mux, func(ctx context.Context, from string, request replica.Request) (replica.Reply, error) {
 			if from == "auditor-0" {
 				clock.Sleep(ctx, 8*time.Second)
@@ -100,7 +100,7 @@ func TestCopiesUnderARemovedKeyKeepNoOthersFromANewDisk(t *testing.T) {
 		for size := int64(2); size < 40; size += 2 {
 			h.keys = append(h.keys, must.Get(h.put("auditor-1", size)))
 			signed := must.Get(former.Open(must.Get(note.Sign(&note.Note{Text: string(log.Head(head.Tree{N: size + 1}).Text())}, must.Get(note.NewSigner(private))))))
-			k := h.keepers["auditor-1"]
+			k := h.holders["auditor-1"]
 			k.locked(func() { k.replica.Put([]replica.Offer{{Record: recordOf(Judged{Head: signed})}}) })
 		}
 		h.lose("auditor-2")
@@ -108,7 +108,7 @@ func TestCopiesUnderARemovedKeyKeepNoOthersFromANewDisk(t *testing.T) {
 		h.boot("auditor-0")
 		h.awaitRestored(2*lostAfter, "auditor-0")
 		for _, key := range h.keys {
-			if _, held := h.keepers["auditor-0"].Get(key); !held {
+			if _, held := h.holders["auditor-0"].Get(key); !held {
 				t.Fatalf("size %d is missing", entry.SizeOf(key))
 			}
 		}

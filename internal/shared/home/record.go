@@ -103,7 +103,7 @@ func (r *record) add(checkpoint []byte) (gains bool) {
 }
 
 // entryOf gives a record with one checkpoint, which has as many listed signers as fit.
-func (k *Keeper) entryOf(key, value []byte) feed.Entry {
+func (k *Holder) entryOf(key, value []byte) feed.Entry {
 	r := parse(value)
 	e := feed.Entry{Key: headKey(key), Time: r.time, Body: value[timeSize:]}
 	if len(r.further) == 0 {

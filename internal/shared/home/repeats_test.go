@@ -16,7 +16,7 @@ func TestARepeatIsCopiedOnlyToAHomeThatLacksIt(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		h, signed := newHomes(t, 3, 3), log.Head(head.Tree{N: 1})
 		time.Sleep(time.Minute)
-		first, second, third := h.keepers["auditor-0"], h.keepers["auditor-1"], h.keepers["auditor-2"]
+		first, second, third := h.holders["auditor-0"], h.holders["auditor-1"], h.holders["auditor-2"]
 		must.Do(h.keep(first, signed))
 		keep.Handle(second.env.Mux, func(ctx context.Context, from string, p push) (shortfall, error) {
 			if len(p.Records) > 0 {

@@ -15,7 +15,7 @@ import (
 
 func (h *homes) awaitRestored(limit time.Duration, names ...string) {
 	h.t.Helper()
-	for began := time.Now(); slices.ContainsFunc(names, func(name string) bool { return !h.keepers[name].Restored() }); time.Sleep(time.Millisecond) {
+	for began := time.Now(); slices.ContainsFunc(names, func(name string) bool { return !h.holders[name].Restored() }); time.Sleep(time.Millisecond) {
 		if time.Since(began) > limit {
 			h.t.Fatalf("%v are not restored after %v", names, limit)
 		}
@@ -37,10 +37,10 @@ func TestNoSideOfAPartitionDeniesAHeadOfTheOther(t *testing.T) {
 					side = append(side, "relay-0", "relay-1", "relay-2")
 				}
 				h.cut(side...)
-				h.probe(h.keepers[ring[8]], ring)
+				h.probe(h.holders[ring[8]], ring)
 				key := must.Get(h.put(ring[8], 1))
 				for range 2 {
-					if _, kept, complete := h.keepers[ring[0]].FindOne(t.Context(), key); complete && !kept {
+					if _, kept, complete := h.holders[ring[0]].FindOne(t.Context(), key); complete && !kept {
 						t.Error("the side with the homes denies the head")
 					}
 					time.Sleep(time.Minute)
@@ -56,7 +56,7 @@ func TestTwoDeadAuditorsDoNotKeepALookUpFromSayingNone(t *testing.T) {
 		ring := h.ring(9)
 		h.lose(ring[0])
 		h.lose(ring[1])
-		if copies, complete := h.keepers[ring[5]].Find(t.Context(), log.Head(head.Tree{N: 1}).LogID(), 1, [33]byte{}); len(copies) > 0 || !complete {
+		if copies, complete := h.holders[ring[5]].Find(t.Context(), log.Head(head.Tree{N: 1}).LogID(), 1, [33]byte{}); len(copies) > 0 || !complete {
 			t.Errorf("%d copies, complete: %v", len(copies), complete)
 		}
 	})
@@ -77,7 +77,7 @@ func TestEmptyDisksDoNotRestoreEachOther(t *testing.T) {
 			}
 			time.Sleep(5 * time.Minute)
 			for _, name := range ring[:2] {
-				if k := h.keepers[name]; k.Restored() || k.Problem() == "" {
+				if k := h.holders[name]; k.Restored() || k.Problem() == "" {
 					t.Errorf("of %d, %s is restored: %v, and says %q", auditors, name, k.Restored(), k.Problem())
 				}
 			}
@@ -90,7 +90,7 @@ func TestEmptyDisksDoNotRestoreEachOther(t *testing.T) {
 	}
 }
 
-func TestReplacingEachKeeperOnceTheLastIsRestoredLosesNoHead(t *testing.T) {
+func TestReplacingEachHolderOnceTheLastIsRestoredLosesNoHead(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		h := newDistantHomes(t, 3, 1, 20*time.Millisecond)
 		must.Do(h.store())
@@ -111,7 +111,7 @@ func TestAuditorsAreNotRestoredUntilTheCopiesHaveFollowedANewDirectory(t *testin
 		}
 		amend := func(change func(*directory.Spec)) {
 			next := h.Amend(change)
-			for _, k := range h.keepers {
+			for _, k := range h.holders {
 				must.Do(k.env.Directory.Offer(next.Bytes()))
 			}
 		}
@@ -145,7 +145,7 @@ func TestABackupFromBeforeHomesDeniesNoHead(t *testing.T) {
 		h.lose(ring[0])
 		h.bootUpgraded(ring[0])
 		h.awaitRestored(2*lostAfter, ring[0])
-		if _, kept, complete := h.keepers[ring[4]].FindOne(t.Context(), key); complete && !kept {
+		if _, kept, complete := h.holders[ring[4]].FindOne(t.Context(), key); complete && !kept {
 			t.Error("the head is denied")
 		}
 	})
@@ -162,7 +162,7 @@ func TestAnEmptyDiskWaitsForItsHomesUntilTheyLeaveTheDirectory(t *testing.T) {
 			}
 			h.boot(ring[0])
 			time.Sleep(11 * time.Minute)
-			k := h.keepers[ring[0]]
+			k := h.holders[ring[0]]
 			if _, _, complete := k.FindOne(t.Context(), key); complete || k.Restored() || !strings.Contains(k.Problem(), ring[1]) {
 				t.Errorf("of %d auditors, it denies the head: %v, is restored: %v, and says %q", auditors, complete, k.Restored(), k.Problem())
 			}
@@ -170,7 +170,7 @@ func TestAnEmptyDiskWaitsForItsHomesUntilTheyLeaveTheDirectory(t *testing.T) {
 				spec.Quorum = 1 + (auditors-2)/2
 				spec.Nodes = slices.DeleteFunc(spec.Nodes, func(n directory.Node) bool { return slices.Contains(ring[1:Copies], n.Name) })
 			})
-			for _, other := range h.keepers {
+			for _, other := range h.holders {
 				must.Do(other.env.Directory.Offer(next.Bytes()))
 			}
 			h.awaitRestored(2*lostAfter, ring[0])
@@ -192,9 +192,9 @@ func TestARelayThatBecomesASpareIsRestoredOnlyWithItsCopies(t *testing.T) {
 		}
 		spares := newLayout(next, "").spares()
 		for _, name := range spares {
-			must.Do(h.keepers[name].env.Directory.Offer(next.Bytes()))
+			must.Do(h.holders[name].env.Directory.Offer(next.Bytes()))
 		}
-		defer time.AfterFunc(time.Second, func() { must.Do(h.keepers["auditor-0"].env.Directory.Offer(next.Bytes())) }).Stop()
+		defer time.AfterFunc(time.Second, func() { must.Do(h.holders["auditor-0"].env.Directory.Offer(next.Bytes())) }).Stop()
 		h.awaitRestored(lostAfter, spares...)
 		if at := h.holding(h.keys[0]); len(at) < Copies {
 			t.Errorf("the head is only at %v", at)

@@ -26,7 +26,7 @@ const (
 // floorKey has the time before which this relay does without proven heads.
 var floorKey = noteKey("floor")
 
-// room is a relay's account of its records. An auditor's is zero, and has no limit. It needs the Keeper's lock.
+// room is a relay's account of its records. An auditor's is zero, and has no limit. It needs the Holder's lock.
 type room struct {
 	budget       int64
 	open, proven int64
@@ -83,7 +83,7 @@ func (r *room) charge(key, value []byte, sign int64) {
 	}
 }
 
-func (k *Keeper) measureRoom() {
+func (k *Holder) measureRoom() {
 	if k.under.isAuditor(k.env.Self) {
 		return
 	}
@@ -96,7 +96,7 @@ func (k *Keeper) measureRoom() {
 }
 
 // floor is zero where relays make up the copies for good.
-func (k *Keeper) floor() int64 {
+func (k *Holder) floor() int64 {
 	if len(k.under.Auditors()) < Copies {
 		return 0
 	}
@@ -105,7 +105,7 @@ func (k *Keeper) floor() int64 {
 
 // tendRoom drops a relay's proven heads once they are a window old, or the oldest sooner if it is crowded.
 // Three auditors then have them or their hashes.
-func (k *Keeper) tendRoom(ctx context.Context) {
+func (k *Holder) tendRoom(ctx context.Context) {
 	for k.room.crowded.Wait(ctx, k.layout().Timing().Window/sweepsPerWindow) && clock.Sleep(ctx, time.Second) {
 		l := k.layout()
 		if slices.ContainsFunc(l.own, func(shard byte) bool { return len(Of(l.Directory, Spot(shard)<<56, Copies, k.peers.isSure)) < Copies }) {
@@ -126,7 +126,7 @@ func (k *Keeper) tendRoom(ctx context.Context) {
 }
 
 // floorForRoom is the time that leaves a quarter of the proven heads' room free, if that is full.
-func (k *Keeper) floorForRoom() int64 {
+func (k *Holder) floorForRoom() int64 {
 	var excess int64
 	k.locked(func() {
 		if k.room.isCrowded() {

@@ -38,7 +38,7 @@ const (
 	maxStamp      = 1024
 )
 
-func (k *Keeper) stamp(records []replica.Record) []replica.Record {
+func (k *Holder) stamp(records []replica.Record) []replica.Record {
 	stamped := make([]replica.Record, 0, len(records))
 	for part := range slices.Chunk(records, stampedAtOnce) {
 		parsed, findings := make([]record, len(part)), make([]receipt.Finding, len(part))
@@ -54,7 +54,7 @@ func (k *Keeper) stamp(records []replica.Record) []replica.Record {
 	return stamped
 }
 
-func (k *Keeper) stampOf(d *directory.Directory, b body) (s stamp, valid bool) {
+func (k *Holder) stampOf(d *directory.Directory, b body) (s stamp, valid bool) {
 	s, err := decodeStamp(b.Stamp)
 	return s, err == nil && len(b.Stamp) <= maxStamp && k.stamps.VerifyID(d, stampID(b, s.Time), s.Receipt)
 }

@@ -17,7 +17,7 @@ func TestAStampFromAStoreOfFormat3StillCountsForItsOwnHead(t *testing.T) {
 	d, stamp := hosttest.New(t, 3, 1, log.Config()).Directory(), must.Get(base64.StdEncoding.DecodeString(stampOfFormat3))
 	for size, want := range map[int64]bool{1: true, 2: false} {
 		stored := body{Checkpoint: log.Head(head.Tree{N: size}).Bytes(), Stamp: stamp}
-		if _, got := new(Keeper).stampOf(d, stored); got != want {
+		if _, got := new(Holder).stampOf(d, stored); got != want {
 			t.Errorf("the head of size %d is stamped: %v", size, got)
 		}
 	}

@@ -30,7 +30,7 @@ func writeNote(store kv.Store, key []byte, note any) {
 
 var shardsKey = noteKey("shards")
 
-// disk is the replica's way to the node's store. Its counts need the Keeper's lock.
+// disk is the replica's way to the node's store. Its counts need the Holder's lock.
 type disk struct {
 	store           kv.Store
 	written, synced uint64
@@ -69,7 +69,7 @@ func (d *disk) SetMark(m replica.Mark) {
 }
 
 // sync makes durable all that the replica has written. It holds no lock meanwhile, so callers share it.
-func (k *Keeper) sync() {
+func (k *Holder) sync() {
 	var written, synced uint64
 	if k.locked(func() { written, synced = k.disk.written, k.disk.synced }); synced < written {
 		k.env.Store.WriteSync(&kv.Batch{})
@@ -78,7 +78,7 @@ func (k *Keeper) sync() {
 }
 
 // surelyLacks spares the disk a search for a size that has no copy. A look-up never waits for the lock.
-func (k *Keeper) surelyLacks(key []byte) bool {
+func (k *Holder) surelyLacks(key []byte) bool {
 	if !k.mu.TryLock() {
 		return false
 	}
@@ -87,7 +87,7 @@ func (k *Keeper) surelyLacks(key []byte) bool {
 }
 
 // Get returns this node's copy of a head.
-func (k *Keeper) Get(key feed.Key) (feed.Entry, bool) {
+func (k *Holder) Get(key feed.Key) (feed.Entry, bool) {
 	at := recordKey(key)
 	if k.surelyLacks(at) {
 		return feed.Entry{}, false
@@ -99,14 +99,14 @@ func (k *Keeper) Get(key feed.Key) (feed.Entry, bool) {
 }
 
 // OfSize returns up to limit of this node's copies of one size, after a key.
-func (k *Keeper) OfSize(log head.LogID, size int64, after feed.Key, limit int) (copies []feed.Entry) {
+func (k *Holder) OfSize(log head.LogID, size int64, after feed.Key, limit int) (copies []feed.Entry) {
 	for _, r := range k.recordsOfSize(log, size, after, limit) {
 		copies = append(copies, k.entryOf(r.Key, r.Value))
 	}
 	return copies
 }
 
-func (k *Keeper) recordsOfSize(log head.LogID, size int64, after feed.Key, limit int) (records []replica.Record) {
+func (k *Holder) recordsOfSize(log head.LogID, size int64, after feed.Key, limit int) (records []replica.Record) {
 	spot := kv.Uint(SpotOf(log, size))
 	prefix := slices.Concat(spot, entry.SizePrefix(entry.KindHead, log, size))
 	if k.surelyLacks(prefix) {
@@ -124,7 +124,7 @@ func (k *Keeper) recordsOfSize(log head.LogID, size int64, after feed.Key, limit
 
 // sweep shows goes each record in turn, and deletes those for which it returns true.
 // It calls rest after each page, and stops if that returns false.
-func (k *Keeper) sweep(goes func(key, value []byte) bool, rest func() bool) {
+func (k *Holder) sweep(goes func(key, value []byte) bool, rest func() bool) {
 	const pageSize = 256
 	for from := []byte{}; ; {
 		var going []replica.Record
@@ -149,7 +149,7 @@ func (k *Keeper) sweep(goes func(key, value []byte) bool, rest func() bool) {
 // Fold shows folds each copy in turn, a page at a time, and deletes those for which it returns true.
 // It calls rest after each page, and stops if that returns false. Relays keep no hashes of old
 // heads, so with under three auditors it deletes none.
-func (k *Keeper) Fold(folds func(feed.Entry) bool, rest func() bool) {
+func (k *Holder) Fold(folds func(feed.Entry) bool, rest func() bool) {
 	noted := false
 	k.sweep(func(key, value []byte) bool {
 		goes := folds(k.entryOf(key, value)) && len(k.env.Directory.Get().Auditors()) >= Copies

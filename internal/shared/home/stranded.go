@@ -37,7 +37,7 @@ const (
 // disk can verify and take those, so a node that has the last of them must not look replaceable.
 type Stranded struct {
 	env    host.Env
-	copies *Keeper
+	copies *Holder
 	public *feed.Feed
 	shares *peer.Shares
 	// problem is nil until the first look is over.
@@ -52,8 +52,8 @@ type sample struct {
 	words int
 }
 
-// NewStranded watches over the store of a keeper's node.
-func NewStranded(copies *Keeper, public *feed.Feed) *Stranded {
+// NewStranded watches over the store of a holder's node.
+func NewStranded(copies *Holder, public *feed.Feed) *Stranded {
 	s := &Stranded{env: copies.env, copies: copies, public: public, shares: peer.NewShares(looksPerSecond, looksPerSecond)}
 	holds.Handle(s.env.Mux, s.serveHolds)
 	return s

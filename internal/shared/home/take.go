@@ -30,7 +30,7 @@ type checked struct {
 }
 
 // check verifies a record from another node.
-func (k *Keeper) check(l *layout, from string, offered replica.Record) (c checked, err error) {
+func (k *Holder) check(l *layout, from string, offered replica.Record) (c checked, err error) {
 	sent := parse(offered.Value)
 	if len(offered.Key) != keySize || !bytes.Equal(offered.Key, recordKey(headKey(offered.Key))) || sent.Checkpoint == nil || len(sent.further) > maxFurther {
 		return c, replica.ErrMalformed
@@ -88,7 +88,7 @@ func (l *layout) open(key feed.Key, checkpoint []byte) (known, listed head.Head,
 }
 
 // take verifies records with no lock held, and then has put give them to the replica.
-func (k *Keeper) take(ctx context.Context, from string, records []replica.Record, put func([]replica.Offer)) []replica.Offer {
+func (k *Holder) take(ctx context.Context, from string, records []replica.Record, put func([]replica.Offer)) []replica.Offer {
 	l, offers, all := k.layout(), make([]replica.Offer, len(records)), make([]checked, len(records))
 	var pacer clock.Pacer
 	for i, r := range records {
@@ -116,13 +116,13 @@ func (k *Keeper) take(ctx context.Context, from string, records []replica.Record
 	return offers
 }
 
-func (k *Keeper) isCrowded() (crowded bool) {
+func (k *Holder) isCrowded() (crowded bool) {
 	k.locked(func() { crowded = k.room.isCrowded() })
 	return crowded
 }
 
 // limitUnstamped keeps a liar from filling a complete relay's room with any old heads. Auditors take them all, and stamp them.
-func (k *Keeper) limitUnstamped(offers []replica.Offer, all []checked) {
+func (k *Holder) limitUnstamped(offers []replica.Offer, all []checked) {
 	open := k.room.open
 	for i, c := range all {
 		if !k.room.isLimited() || offers[i].Err != nil || c.vouched || !k.replica.Complete(offers[i].Key[0]) {
@@ -136,7 +136,7 @@ func (k *Keeper) limitUnstamped(offers []replica.Offer, all []checked) {
 
 // limitFormer holds back heads under keys that have left the directory. They still go to new disks, since a key
 // may be listed again. It may also have left because it was stolen, so a relay's word brings in only few.
-func (k *Keeper) limitFormer(offers []replica.Offer, all []checked) {
+func (k *Holder) limitFormer(offers []replica.Offer, all []checked) {
 	var taken int64
 	for i, c := range all {
 		if offers[i].Err != nil || c.vouched || !c.head.IsZero() {

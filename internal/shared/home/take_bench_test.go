@@ -12,10 +12,10 @@ import (
 	"keelstone.example/treepollen/internal/machine/host/hosttest"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/machine/must"
+	"keelstone.example/treepollen/internal/machine/quickverify"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/directory"
 	"keelstone.example/treepollen/internal/shared/mirror"
-	"keelstone.example/treepollen/internal/shared/quickverify"
 	"keelstone.example/treepollen/internal/shared/replica"
 )
 
@@ -23,12 +23,12 @@ import (
 func BenchmarkARelayTakesAProvenHead(b *testing.B) {
 	sim := simlog.New(simlog.Config{Origin: "example.com/log", Size: 1e9})
 	c := hosttest.New(b, 3, 3, head.LogConfig{Origin: sim.Origin(), Key: sim.Key()})
-	keeperOf := func(name string) (k *Keeper) {
+	holderOf := func(name string) (k *Holder) {
 		c.Start(name, func(env host.Env) func(context.Context) {
 			store := must.Get(kv.OpenDisk(b.TempDir(), slog.New(slog.DiscardHandler)))
 			b.Cleanup(func() { must.Do(store.Close()) })
 			env.Store, env.Directory = store, directory.NewLive(c.Directory().WithVerifier(quickverify.Ed25519), nil)
-			k = NewKeeper(env)
+			k = NewHolder(env)
 			return nil
 		})
 		return k
@@ -38,7 +38,7 @@ func BenchmarkARelayTakesAProvenHead(b *testing.B) {
 		h := must.Get(c.Directory().Logs().Open(sim.Sign(1 + random.Int64N(9e8)).Note))
 		records[i] = recordOf(Judged{Head: h, Bridge: &mirror.Bridge{From: h.Tree(), To: sim.Tree(1e9), Proof: sim.Proof(h.Size(), 1e9)}})
 	}
-	relay, stamped := keeperOf("relay-0"), keeperOf("auditor-0").stamp(records)
+	relay, stamped := holderOf("relay-0"), holderOf("auditor-0").stamp(records)
 	b.ReportAllocs()
 	b.ResetTimer()
 	for some := range slices.Chunk(stamped, 16) {

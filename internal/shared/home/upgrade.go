@@ -19,7 +19,7 @@ var (
 )
 
 // adoptMark keeps a restored store of format 3 from passing for an empty disk.
-func (k *Keeper) adoptMark() {
+func (k *Holder) adoptMark() {
 	store, l := k.env.Store, k.under
 	_, adopted := store.Get(shardsKey)
 	_, unfilled := store.Get(unfilledKey)
@@ -30,7 +30,7 @@ func (k *Keeper) adoptMark() {
 	}
 }
 
-func (k *Keeper) markComplete() {
+func (k *Holder) markComplete() {
 	m := replica.Mark{Serial: k.under.Serial()}
 	for shard, holders := range k.under.edition.Holders {
 		m.Complete[shard] = slices.Contains(holders.Present, k.env.Self) || slices.Contains(holders.Previous, k.env.Self)
@@ -39,7 +39,7 @@ func (k *Keeper) markComplete() {
 }
 
 // adoptUpgrade does the same for an auditor's store of format 2, which has hashes and no copies.
-func (k *Keeper) adoptUpgrade() {
+func (k *Holder) adoptUpgrade() {
 	if _, noted := k.env.Store.Get(upgradedKey); !noted && !k.Auditor.Upgraded {
 		return
 	}
@@ -55,7 +55,7 @@ func (k *Keeper) adoptUpgrade() {
 }
 
 // moveSafe makes records of a relay's deposits. It must come before the room has its limits.
-func (k *Keeper) moveSafe() {
+func (k *Holder) moveSafe() {
 	const pageBytes = 1 << 20
 	for from := kv.Key(kv.SpaceSafe); ; {
 		var moved kv.Batch

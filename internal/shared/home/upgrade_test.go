@@ -18,9 +18,9 @@ import (
 
 func (h *homes) bootUpgraded(name string) {
 	h.Start(name, func(env host.Env) func(context.Context) {
-		h.keepers[name] = NewKeeper(env)
-		h.keepers[name].Auditor.Upgraded = true
-		return h.keepers[name].Run
+		h.holders[name] = NewHolder(env)
+		h.holders[name].Auditor.Upgraded = true
+		return h.holders[name].Run
 	})
 }
 
@@ -57,7 +57,7 @@ func TestAnUpgradedAuditorIsRestoredAfterARestartWhileAHolderIsDown(t *testing.T
 		h.lose(ring[0]) // An empty disk is no upgraded one.
 		h.boot(ring[0])
 		time.Sleep(time.Minute)
-		if k := h.keepers[ring[0]]; k.Restored() || !strings.Contains(k.Problem(), ring[2]) {
+		if k := h.holders[ring[0]]; k.Restored() || !strings.Contains(k.Problem(), ring[2]) {
 			t.Errorf("an empty disk says %q", k.Problem())
 		}
 	})
@@ -94,7 +94,7 @@ func TestDepositsOfFormat3BecomeRecordsThoughTheRelayDiesMeanwhile(t *testing.T)
 		}
 		relays := namesOf(h.Directory().Relays())
 		for i, name := range relays {
-			disk, env := kv.NewMemory(), h.keepers[name].env
+			disk, env := kv.NewMemory(), h.holders[name].env
 			if disk.WriteSync(&common); i > 0 {
 				disk.WriteSync(&later)
 			}
@@ -102,7 +102,7 @@ func TestDepositsOfFormat3BecomeRecordsThoughTheRelayDiesMeanwhile(t *testing.T)
 			for writes := range 6 {
 				var dying sync.WaitGroup
 				env.Store = dyingStore{disk, &writes}
-				dying.Go(func() { NewKeeper(env) })
+				dying.Go(func() { NewHolder(env) })
 				dying.Wait()
 			}
 		}
@@ -111,7 +111,7 @@ func TestDepositsOfFormat3BecomeRecordsThoughTheRelayDiesMeanwhile(t *testing.T)
 		}
 		h.awaitRestored(15*time.Second, relays[0])
 		for _, name := range relays {
-			k, count := h.keepers[name], 0
+			k, count := h.holders[name], 0
 			(&disk{store: h.Disk(name).CrashImage()}).Scan(nil, func(_, _ []byte) bool { count++; return true })
 			if count != many+len(h.keys) || len(k.env.Bans.Forgers()) > 0 {
 				t.Errorf("%s has %d deposits, and has verified those of %v again", name, count, k.env.Bans.Forgers())

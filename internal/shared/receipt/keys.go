@@ -4,7 +4,7 @@ import (
 	"crypto/ed25519"
 	"sync"
 
-	"keelstone.example/treepollen/internal/shared/quickverify"
+	"keelstone.example/treepollen/internal/machine/quickverify"
 )
 
 const (

@@ -14,8 +14,8 @@ import (
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/machine/quickverify"
 	"keelstone.example/treepollen/internal/shared/placement"
-	"keelstone.example/treepollen/internal/shared/quickverify"
 )
 
 var (

@@ -26,7 +26,7 @@ import (
 
 const callLimit = 3 * time.Second
 
-// Auditor is what an auditor adds to its Keeper.
+// Auditor is what an auditor adds to its Holder.
 type Auditor struct {
 	// Kept is told of each head that another node has brought.
 	Kept func(h head.Head, bridged bool)
@@ -56,8 +56,8 @@ func noAuditor() Auditor {
 	}
 }
 
-// Keeper is one node's part of the store.
-type Keeper struct {
+// Holder is one node's part of the store.
+type Holder struct {
 	// Auditor's fields may be set before Run.
 	Auditor Auditor
 
@@ -90,9 +90,9 @@ type Keeper struct {
 	unstamped, turns *peer.Shares
 }
 
-// NewKeeper answers other nodes.
-func NewKeeper(env host.Env) *Keeper {
-	k := &Keeper{
+// NewHolder answers other nodes.
+func NewHolder(env host.Env) *Holder {
+	k := &Holder{
 		Auditor: noAuditor(), env: env, life: rand.Uint64() | 1, disk: disk{store: env.Store}, prepared: make(chan struct{}),
 		unstamped: peer.NewShares(unstampedRate, unstampedBurst), turns: peer.NewShares(answerShare, answerBurst),
 		peers: peers{known: map[string]*acquaintance{}, stirred: clock.NewSignal()}, refused: map[string]int{},
@@ -114,7 +114,7 @@ func NewKeeper(env host.Env) *Keeper {
 }
 
 // Run replaces lost copies until ctx ends.
-func (k *Keeper) Run(ctx context.Context) {
+func (k *Holder) Run(ctx context.Context) {
 	k.adoptUpgrade()
 	var running sync.WaitGroup
 	defer running.Wait()
@@ -128,7 +128,7 @@ func (k *Keeper) Run(ctx context.Context) {
 }
 
 // locked is the only way to the replica, and brings it the edition in use.
-func (k *Keeper) locked(use func()) {
+func (k *Holder) locked(use func()) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if l := k.layout(); l.Directory != k.under.Directory {
@@ -149,7 +149,7 @@ type state struct {
 }
 
 // review makes known what the replica says, once that is on the disk.
-func (k *Keeper) review() {
+func (k *Holder) review() {
 	k.reviewing.Lock()
 	defer k.reviewing.Unlock()
 	s, founder := state{}, k.Auditor.Founder()
@@ -193,19 +193,19 @@ func waitingFor(names []string) string {
 }
 
 // Restored reports whether this node has the copies and hashes that others count on it for.
-func (k *Keeper) Restored() bool {
+func (k *Holder) Restored() bool {
 	l, s := k.layout(), k.state.Load()
 	return s.duty == l.duty && s.unready == 0 && s.problem != noRoom && k.handover.restored.Load() == l.roster
 }
 
 // isSure reports whether this node lacks no copy.
-func (k *Keeper) isSure() bool {
+func (k *Holder) isSure() bool {
 	s := k.state.Load()
 	return s.duty == k.layout().duty && s.unsure == 0
 }
 
 // Problem says why the restoring cannot end. It is empty while it goes on, and afterwards.
-func (k *Keeper) Problem() string {
+func (k *Holder) Problem() string {
 	if problem := k.state.Load().problem; problem != "" {
 		return problem
 	}
@@ -213,7 +213,7 @@ func (k *Keeper) Problem() string {
 }
 
 // Refill says how far the copies have come, or is nil if all are here.
-func (k *Keeper) Refill() *api.Refill {
+func (k *Holder) Refill() *api.Refill {
 	l, s := k.layout(), k.state.Load()
 	refill := &api.Refill{Shards: len(l.own), Heads: k.pulled.Load()}
 	if s.duty == l.duty {
