@@ -99,3 +99,17 @@ ten times the traffic now means ten times the old heads to mix and judge, where 
 
 One run of each kind was all that the time allowed, and the low rates shared their machines with other runs. I lost the first partition run's records to
 my own script, and a profile of the second by looking too late. Schedule the profile with the run.
+
+## With beats, credits and the almanac
+
+### The question for many machines
+
+On one 32-core machine, f91a7f5 passes `full-daily`: at 460 hand-ins a second the worst of 180 forks took 26.3 s, and none was turned away.
+Its honest nodes took 25 cores for that, and the load was 157. Sixty relays already overload such a machine at 11,000 a second.
+So one machine can answer for the low rates, and cannot answer this:
+
+**With a core for each node and 80 ms between zones, do 480 nodes meet their goals at 11,000 and 110,000 hand-ins a second, and through a partition,
+a power cut and a lost zone? Do 1,000 nodes at 25,000? If not, which node gives first, and what is in its profile?**
+
+I expect about 100 busy cores at 11,000 a second, and as many again for the tunnels. So the first cluster has 30 eight-core machines with 16 nodes each, each node held to one thread,
+and three for the clients and logs. The peak and the 1,000 nodes get more only while they run. Each run takes its profiles by itself.

@@ -126,12 +126,16 @@ func (p *Plan) key(name string) (ed25519.PublicKey, ed25519.PrivateKey) {
 func (p *Plan) Rand(purpose string) *rand.Rand { return rand.New(rand.NewChaCha8(p.secret(purpose))) }
 
 // placeNodes deals nodes to the emptiest machines. The order is shuffled, or the busiest relays
-// would all be in the region that is listed first.
+// would all be in the region that is listed first. Machines are dealt into zones in turn, as nodes are.
 func (p *Plan) placeNodes(role directory.Role, count int) {
 	hosts := doing(p.Machines, string(role))
 	var own []int
 	if large := p.Scenario.Network.Large; role == directory.Relay && len(hosts) > large {
 		own, hosts = hosts[:large], hosts[large:]
+	}
+	zones, zoneOf := p.Scenario.Network.Zones, map[int]int{}
+	for i, index := range hosts {
+		zoneOf[index] = i % max(zones, 1)
 	}
 	p.Rand("placement").Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })
 	load := make([]int, len(p.Machines))
@@ -139,14 +143,18 @@ func (p *Plan) placeNodes(role directory.Role, count int) {
 		load[n.Machine]++
 	}
 	for rank := 1; rank <= count; rank++ {
-		index := slices.MinFunc(hosts, func(a, b int) int { return load[a] - load[b] })
+		fitting := hosts
+		if zones > 0 && len(hosts) >= zones {
+			fitting = slices.DeleteFunc(slices.Clone(hosts), func(index int) bool { return zoneOf[index] != (rank-1)%zones })
+		}
+		index := slices.MinFunc(fitting, func(a, b int) int { return load[a] - load[b] })
 		if rank <= len(own) {
 			index = own[rank-1]
 		}
 		load[index]++
 		n := p.newNode(fmt.Sprintf("%s-%d", role, rank), role, index)
 		n.Large = role == directory.Relay && rank <= p.Scenario.Network.Large
-		if zones := p.Scenario.Network.Zones; zones > 0 {
+		if zones > 0 {
 			n.Zone = fmt.Sprint("zone-", (rank-1)%zones+1)
 		}
 		p.Nodes = append(p.Nodes, n)
@@ -271,8 +279,8 @@ func (p *Plan) checkAfresh() error {
 
 func (p *Plan) checkExpectations() error {
 	expect := p.Scenario.Expect
-	if p.TakesCensus() && len(p.Machines) > 1 {
-		return errors.New("expect: copies and moved_shares need a run on one machine")
+	if (p.TakesCensus() || expect.Signatures > 0) && len(p.Machines) > 1 {
+		return errors.New("expect: signatures, copies and moved_shares need a run on one machine")
 	}
 	for _, name := range slices.Concat(expect.OverBudget, expect.Withholding, expect.MayReport) {
 		if _, err := p.log(name); err != nil {

@@ -2,6 +2,7 @@ package run
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -12,13 +13,19 @@ import (
 	"sync"
 	"time"
 
+	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/relay/library"
 	"keelstone.example/treepollen/internal/rig/past"
+	"keelstone.example/treepollen/internal/rig/plan"
 )
 
-const pastFile = "history.json"
+const (
+	pastFile = "history.json"
+	// pastEnds is how long before an agreed start the history ends, so that all machines bind the same pages.
+	pastEnds = 3 * time.Minute
+)
 
 // history says whose pages a folder has.
 type history struct {
@@ -31,10 +38,10 @@ func (m *machine) readPast() error {
 	s := m.Plan.Scenario
 	m.past = history{fmt.Sprintf("seed %d, logs %+v", s.Seed, s.AllLogs()), m.epoch}
 	switch {
-	case s.Network.History.Duration > 0 && !m.alone():
-		return errors.New("network.history needs a run without --machines or --drivers")
 	case m.Stores == "":
 		return nil
+	case !m.alone() || len(s.Malicious) > 0:
+		return errors.New("--stores needs a run without --machines, --drivers or malicious relays")
 	case s.Network.History.Duration == 0:
 		return errors.New("--stores needs a scenario with network.history")
 	}
@@ -57,11 +64,17 @@ func (m *machine) readPast() error {
 	return nil
 }
 
-// bindPast returns nil for a scenario without a history.
-func (m *machine) bindPast() (a *past.Almanac, err error) {
+// bindPast returns nil for a scenario without a history, and on a machine without nodes.
+func (m *machine) bindPast(ctx context.Context) (a *past.Almanac, err error) {
 	network, now := m.Plan.Scenario.Network, time.Now()
-	if network.History.Duration == 0 {
+	if network.History.Duration == 0 || !slices.ContainsFunc(m.Plan.Nodes, func(n *plan.Node) bool { return n.Machine == m.Machine }) {
 		return a, nil
+	}
+	if !m.alone() {
+		now = m.Start.Add(-pastEnds)
+		if !clock.Sleep(ctx, time.Until(now)) {
+			return nil, context.Cause(ctx)
+		}
 	}
 	config := past.Config{
 		Folder: cmp.Or(m.Stores, filepath.Join(m.Data, "history")), Logs: m.Plan.LastEdition().Directory.Logs(),
@@ -74,7 +87,7 @@ func (m *machine) bindPast() (a *past.Almanac, err error) {
 			config.Sims = append(config.Sims, m.logs[l])
 		}
 	}
-	if _, err = past.Bind(config); err == nil { // That may have taken minutes, in which the logs went on.
+	if _, err = past.Bind(config); err == nil && m.alone() { // That may have taken minutes, in which the logs went on.
 		config.To = time.Now()
 		a, err = past.Bind(config)
 	}

@@ -92,7 +92,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	defer stopLogs()
-	almanac, err := m.bindPast()
+	almanac, err := m.bindPast(ctx)
 	if err != nil {
 		return err
 	}

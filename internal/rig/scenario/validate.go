@@ -53,7 +53,7 @@ func (s *Scenario) validate() error {
 	within(p, "network.history", s.Network.History.Duration, 0, Oldest)
 	within(p, "network.disk_budget_mib", s.Network.DiskBudgetMiB, 0, 1<<20)
 	p.unless(s.Expect.Signatures == 0 || s.Network.History.Duration > 0, "expect.signatures needs network.history")
-	p.unless(s.Network.History.Duration == 0 || len(s.Malicious)+len(s.Changes) == 0, "network.history goes with neither malicious nor change")
+	p.unless(s.Network.History.Duration == 0 || len(s.Changes) == 0, "network.history does not go with change")
 	within(p, "expect.ack_share", s.Expect.AckShare, 0, 1)
 	within(p, "expect.let_go", s.Expect.LetGo, 0, 1)
 	within(p, "expect.copies", s.Expect.Copies, 0, s.Network.Auditors)
