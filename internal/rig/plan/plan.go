@@ -148,6 +148,9 @@ func (p *Plan) placeNodes(role directory.Role, count int) {
 			fitting = slices.DeleteFunc(slices.Clone(hosts), func(index int) bool { return zoneOf[index] != (rank-1)%zones })
 		}
 		index := slices.MinFunc(fitting, func(a, b int) int { return load[a] - load[b] })
+		if empty := slices.IndexFunc(hosts, func(i int) bool { return load[i] == 0 }); load[index] > 0 && empty >= 0 {
+			index = hosts[empty] // The zones are not quite equal.
+		}
 		if rank <= len(own) {
 			index = own[rank-1]
 		}

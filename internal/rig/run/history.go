@@ -87,7 +87,7 @@ func (m *machine) bindPast(ctx context.Context) (a *past.Almanac, err error) {
 			config.Sims = append(config.Sims, m.logs[l])
 		}
 	}
-	if _, err = past.Bind(config); err == nil && m.alone() { // That may have taken minutes, in which the logs went on.
+	if a, err = past.Bind(config); err == nil && m.alone() { // That may have taken minutes, in which the logs went on.
 		config.To = time.Now()
 		a, err = past.Bind(config)
 	}
