@@ -17,9 +17,9 @@ import (
 // coresFor gives a run about half as much again as it uses (journal/ci-time.md). On too few cores even
 // a sound product misses deadlines, which would also pass for a sabotage's doing.
 func coresFor(name string) int {
-	const handInsPerCore, idleRelaysPerCore, floodedHeadsPerCore = 80, 30, 250
+	const handInsOfFirstCore, idleRelaysPerCore, floodedHeadsPerCore = 50, 30, 1000
 	s := must.Get(scenario.Read(pathOf(name)))
-	cores := 1 + math.Ceil(s.Load.PeakRate()/handInsPerCore)
+	cores := 1 + math.Ceil(math.Sqrt(s.Load.PeakRate()/handInsOfFirstCore)) // More hand-ins share their frames and syncs.
 	for _, flood := range s.Floods {
 		cores += math.Ceil(flood.Rate / floodedHeadsPerCore)
 	}
