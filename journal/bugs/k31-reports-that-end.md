@@ -15,8 +15,7 @@ By itself that would let a node that was away bring a lapsed report back. Such a
 
 **A report stayed with an auditor that stopped at once,** between storing it and sealing its block. That held for tagging and for withholding. Each start now publishes the standing ones again.
 
-**The count of forks** counts pieces of evidence. It did not fall after a lost disk in a simulation with 18 forks, proven while the log was dark (`TestALostDiskLowersNoCountOfForks`, sim).
-By reading, a new disk can skip a piece only if each of its heads off the branch is in another piece, so no forked head loses its evidence. It can [count more](f10-forks-listed-again.md).
+**The count of forks** counts pieces of evidence. After a lost disk it could be [lower](evidence-in-another-order.md), and can be [higher](f10-forks-listed-again.md).
 
 **Cost.** Three calls to each auditor in touch, after a start with a stored report or when a report comes late. One small sync a minute for each standing report.
 

@@ -297,7 +297,7 @@ func (j *Judge) accuse(h head.Head, verdict ledger.Verdict) (evidence.Evidence, 
 			return !ok
 		})
 	}
-	if verdict == ledger.Unresolved && len(twins) > 0 && j.mayBeProvenAlready(h) {
+	if verdict == ledger.Unresolved && len(twins) > 0 && j.mayBeProvenAlready(h, twins) {
 		return evidence.Evidence{}, false
 	}
 	for _, twin := range twins {

@@ -20,10 +20,15 @@ type refill struct {
 	over  atomic.Bool
 }
 
-// mayBeProvenAlready reports whether h was public before this run, and the refill goes on.
-func (j *Judge) mayBeProvenAlready(h head.Head) bool {
+// mayBeProvenAlready reports whether the refill goes on, and h was public before this run or the evidence of its size is on its way back.
+func (j *Judge) mayBeProvenAlready(h head.Head, twins []head.Head) bool {
 	if j.refill.over.Load() {
 		return false
+	}
+	for _, twin := range twins {
+		if _, pinned := j.Opponent(entry.HeadKey(twin)); pinned && !j.Feed.HasVitals() {
+			return true
+		}
 	}
 	record, held := j.Feed.Get(entry.HeadKey(h))
 	return held && record.Time < j.refill.began

@@ -117,17 +117,20 @@ func (f *forks) add(p pin) {
 	}
 }
 
-// isNews reports whether a piece has a head off the branch that is in no other piece, or is set
-// against the branch for the first time.
+// isNews reports whether a piece links a forked head or a rival to heads that it was not linked with. That holds in
+// any order, so a new disk takes back all that it had. A piece is also news if it has a head off the branch that is in
+// no other piece, or is set against the branch for the first time.
 func (f *forks) isNews(e evidence.Evidence, off [2]bool) (news bool) {
 	if e.IsOutsized() {
 		return !f.hasOutsized
 	}
 	pair, known, refutes := e.Heads(), false, false
+	rivals, linked := pair[0].Size() == pair[1].Size(), f.leads(entry.HeadKey(pair[1]), entry.HeadKey(pair[0]))
 	// Rivals of one size that met before the mirror knew either prove no more the other way round.
-	if pair[0].Size() == pair[1].Size() && f.isTaken(pair[1]) && f.opponents[entry.HeadKey(pair[1])] == entry.HeadKey(pair[0]) {
+	if rivals && f.isTaken(pair[1]) && f.opponents[entry.HeadKey(pair[1])] == entry.HeadKey(pair[0]) {
 		return false
 	}
+	news = (rivals || off[0]) && !linked
 	for i, h := range pair {
 		_, pinned := f.opponents[entry.HeadKey(h)]
 		refutes = refutes || off[i] && !off[1-i] && !f.refuted[entry.HeadKey(h)]
@@ -139,6 +142,17 @@ func (f *forks) isNews(e evidence.Evidence, off [2]bool) (news bool) {
 		room /= 2
 	}
 	return (news || refutes) && !f.isTaken(pair[0]) && len(f.accused) < room
+}
+
+// leads reports whether a chain of pieces goes from one head to another, each from its first head to its second.
+func (f *forks) leads(from, to feed.Key) bool {
+	for range len(f.accused) {
+		if _, taken := f.accused[from]; !taken || from == to {
+			break
+		}
+		from = f.opponents[from]
+	}
+	return from == to
 }
 
 func (f *forks) isTaken(first head.Head) bool {

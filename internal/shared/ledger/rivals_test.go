@@ -25,3 +25,21 @@ func TestRivalsOfOneSizeAreOnePieceInEitherOrder(t *testing.T) {
 		t.Error("a third head is no news")
 	}
 }
+
+func TestANewDiskTakesBackEveryPieceInAnyOrder(t *testing.T) {
+	honest, a, b, c := signed(5, 1), signed(5, 2), signed(5, 3), signed(5, 4)
+	// In this order each brings a new head.
+	shown := [][2]head.Head{{a, b}, {b, c}, {honest, a}}
+	for _, order := range [][3]int{{0, 1, 2}, {0, 2, 1}, {1, 0, 2}, {1, 2, 0}, {2, 0, 1}, {2, 1, 0}} {
+		for _, knowsBranch := range []bool{false, true} {
+			f := newForks()
+			for _, i := range order {
+				e, off := pieceOf(shown[i][0], shown[i][1]).Evidence, [2]bool{!knowsBranch || shown[i][0].ID() != honest.ID(), true}
+				if !f.isNews(e, off) {
+					t.Errorf("piece %d is dropped in the order %v, knowing the branch: %v", i, order, knowsBranch)
+				}
+				f.pin(e, off)
+			}
+		}
+	}
+}
