@@ -2,6 +2,7 @@ package home
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"github.com/fxamacker/cbor/v2"
@@ -161,6 +162,10 @@ func (rules) Merge(own, other []byte) []byte {
 	return merged.value()
 }
 
-func (rules) IsBelow(floor int64, value []byte) bool {
-	return timeOf(value) < floor && parse(value).isProven()
+// Height is the time of a proven head. No node does without another.
+func (rules) Height(value []byte) int64 {
+	if r := parse(value); r.isProven() {
+		return r.time
+	}
+	return math.MaxInt64
 }

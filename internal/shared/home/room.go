@@ -118,7 +118,7 @@ func (k *Holder) tendRoom(ctx context.Context) {
 			k.replica.SetFloor(floor)
 		})
 		var pacer clock.Pacer
-		k.sweep(func(_, value []byte) bool { return rules{}.IsBelow(floor, value) }, func() bool {
+		k.sweep(func(_, value []byte) bool { return timeOf(value) < floor && parse(value).isProven() }, func() bool {
 			pacer.Pace()
 			return ctx.Err() == nil
 		})

@@ -12,9 +12,11 @@ type limits struct {
 	pageBytes  int // of records end a reply
 	maxHave    int // bounds a request, and how many records its answer passes over
 	fewRecords uint64
+	// A read passes over up to longestGap records, which cost about as much as a seek, and is planned for longestRun.
+	longestGap, longestRun int
 }
 
-var usualLimits = limits{pageBytes: 1 << 20, maxHave: 1 << 14, fewRecords: 256}
+var usualLimits = limits{pageBytes: 1 << 20, maxHave: 1 << 14, fewRecords: 256, longestGap: 16, longestRun: 1024}
 
 // Request asks one of three questions, each narrower than the one before.
 type Request struct {
@@ -63,7 +65,7 @@ func (r *Replica) Answer(from string, request Request) (Reply, error) {
 	case request.Compare != nil && ascends(request.Compare.Shards):
 		return r.summarise(from, *request.Compare), nil
 	case request.Detail != nil:
-		r.digest(*request.Detail)
+		r.read(*request.Detail)
 		s := &r.shards[*request.Detail]
 		reply := Reply{Life: s.life, Buckets: map[byte]Digest{}}
 		for bucket := range s.buckets {
@@ -109,15 +111,23 @@ func (r *Replica) page(f Fetch) Reply {
 	for _, digest := range f.Have {
 		have[digest] = true
 	}
+	isWanted := func(l listing) bool { return !isBelow(f.Floor, l.height) && !have[l.digest] }
 	reply, size, seen := Reply{Life: r.shards[f.Span.Shard].life}, 0, 0
-	r.scan(f.Span, func(key, value []byte) bool {
-		if seen++; size >= r.pageBytes || seen > 2*r.maxHave {
+	visit := func(key, value []byte) bool {
+		switch seen++; {
+		case !f.Span.has(key):
+		case size >= r.pageBytes || seen > 2*r.maxHave:
 			reply.Next = slices.Clone(key)
-		} else if !r.config.Rules.IsBelow(f.Floor, value) && (len(have) == 0 || !have[r.recordDigest(key, value)]) {
+		case len(have) == 0 && f.Floor == 0 || isWanted(listing{height: r.height(value), digest: r.recordDigest(key, value)}):
 			both := slices.Concat(key, value)
 			reply.Records, size = append(reply.Records, Record{slices.Clip(both[:len(key)]), both[len(key):]}), size+len(both)
 		}
 		return reply.Next == nil
-	})
+	}
+	for part := range r.runsOf(f.Span, isWanted) {
+		if r.scan(f.Span, part, visit); reply.Next != nil {
+			break
+		}
+	}
 	return reply
 }

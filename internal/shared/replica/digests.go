@@ -53,7 +53,8 @@ type sums struct {
 
 type bucketSum struct {
 	sum
-	stems stems
+	stems    stems
+	listings []listing
 }
 
 func (s *sums) bucket(bucket byte) Digest {
@@ -77,7 +78,7 @@ func (r *Replica) recordDigest(key, value []byte) Digest {
 	return Digest(hash[:])
 }
 
-func (r *Replica) count(key []byte, hash [sha256.Size]byte, op func(a, b, carry uint64) (uint64, uint64)) {
+func (r *Replica) count(key, value []byte, hash [sha256.Size]byte) {
 	s := &r.shards[key[0]].sums
 	if s.unread {
 		return
@@ -88,22 +89,44 @@ func (r *Replica) count(key []byte, hash [sha256.Size]byte, op func(a, b, carry 
 	if s.buckets[key[1]] == nil {
 		s.buckets[key[1]] = &bucketSum{}
 	}
-	s.whole.add(hash, op)
-	s.buckets[key[1]].add(hash, op)
+	b, l := s.buckets[key[1]], listing{placeOf(key), r.height(value), Digest(hash[:])}
+	s.whole.add(hash, bits.Add64)
+	b.add(hash, bits.Add64)
 	word, mask := r.bitsOf(key)
-	s.buckets[key[1]].stems[word] |= mask
+	b.stems[word] |= mask
+	if n := len(b.listings); n == cap(b.listings) { // Doubling would waste a third of the memory.
+		b.listings = append(make([]listing, 0, n+n/8+2), b.listings...)
+	}
+	at, _ := b.find(l)
+	b.listings = slices.Insert(b.listings, at, l)
+}
+
+func (r *Replica) discount(key []byte, hash [sha256.Size]byte) {
+	s := &r.shards[key[0]].sums
+	b := s.buckets[key[1]]
+	if b == nil {
+		return
+	}
+	if at, found := b.find(listing{place: placeOf(key), digest: Digest(hash[:])}); found {
+		s.whole.add(hash, bits.Sub64)
+		b.add(hash, bits.Sub64)
+		b.listings = slices.Delete(b.listings, at, at+1)
+	}
+	if b.count == 0 {
+		delete(s.buckets, key[1])
+	}
 }
 
 // change goes with every write and deletion.
 func (r *Replica) change(key, from, to []byte) {
 	if from != nil {
 		hash := r.hash(key, from)
-		r.count(key, hash, bits.Sub64)
+		r.discount(key, hash)
 		r.recent.Delete(r.shorten(Digest(hash[:])))
 	}
 	if to != nil {
 		hash := r.hash(key, to)
-		r.count(key, hash, bits.Add64)
+		r.count(key, to, hash)
 		r.remember(Digest(hash[:]))
 	}
 	r.config.Rules.Changed(key, from, to)
@@ -114,20 +137,23 @@ func (r *Replica) change(key, from, to []byte) {
 func (r *Replica) Prepare() bool {
 	for shard := range r.shards {
 		if r.shards[shard].unread {
-			r.digest(byte(shard))
+			r.read(byte(shard))
 			return true
 		}
 	}
 	return false
 }
 
-func (r *Replica) digest(shard byte) Digest {
-	s := &r.shards[shard]
-	if s.unread {
+func (r *Replica) read(shard byte) {
+	if s := &r.shards[shard]; s.unread {
 		s.unread = false
-		r.scanShard(shard, func(key, value []byte) { r.count(key, r.hash(key, value), bits.Add64) })
+		r.scanShard(shard, func(key, value []byte) { r.count(key, value, r.hash(key, value)) })
 	}
-	return s.whole.digest()
+}
+
+func (r *Replica) digest(shard byte) Digest {
+	r.read(shard)
+	return r.shards[shard].whole.digest()
 }
 
 func (r *Replica) scanShard(shard byte, visit func(key, value []byte)) {
@@ -149,21 +175,4 @@ type Span struct {
 func (s Span) has(key []byte) bool {
 	return len(key) >= 2 && key[0] == s.Shard && bytes.IndexByte(s.Buckets, key[1]) >= 0 &&
 		bytes.Compare(key, s.From) >= 0 && (len(s.To) == 0 || bytes.Compare(key, s.To) < 0)
-}
-
-// scan reads adjacent buckets in one go.
-func (r *Replica) scan(s Span, visit func(key, value []byte) bool) {
-	more := true
-	for i := 0; i < len(s.Buckets) && more; i++ {
-		if i > 0 && s.Buckets[i] == s.Buckets[i-1]+1 {
-			continue
-		}
-		r.config.Disk.Scan(slices.MaxFunc([][]byte{{s.Shard, s.Buckets[i]}, s.From}, bytes.Compare), func(key, value []byte) bool {
-			if !s.has(key) || bytes.IndexByte(s.Buckets, key[1])-i != int(key[1]-s.Buckets[i]) {
-				return false
-			}
-			more = visit(key, value)
-			return more
-		})
-	}
 }

@@ -74,16 +74,9 @@ func (p *Pull) Next() (Request, bool) {
 			span.Buckets = append(span.Buckets, byte(bucket))
 		}
 	}
-	var have []Digest
 	span.To = nil
-	p.r.scan(*span, func(key, value []byte) bool {
-		if len(have) == p.r.maxHave {
-			span.To = slices.Clone(key)
-			return false
-		}
-		have = append(have, p.r.recordDigest(key, value))
-		return true
-	})
+	have, end := p.r.digestsIn(*span)
+	span.To = end
 	return Request{Fetch: &Fetch{*span, have, p.r.floor}}, true
 }
 

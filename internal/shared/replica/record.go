@@ -24,8 +24,8 @@ type Rules interface {
 	State(dst, value []byte) []byte
 	// Merge gives a value that has all that both have, and own itself if that has. Their order must not change its state.
 	Merge(own, other []byte) []byte
-	// IsBelow reports whether a node with that floor does without a value.
-	IsBelow(floor int64, value []byte) bool
+	// Height is the highest floor at which a node still wants a value.
+	Height(value []byte) int64
 	// HasRoom reports whether a new record may be written. One that is pulled had room elsewhere.
 	HasRoom(r Record, pulled bool) bool
 	// Changed is told of each change before it is written. A missing value is nil.

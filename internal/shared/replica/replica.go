@@ -219,7 +219,7 @@ func (r *Replica) put(offers []Offer, pulled bool) {
 				r.remember(r.recordDigest(o.Key, own))
 				continue
 			}
-		case r.config.Rules.IsBelow(r.floor, o.Value):
+		case r.floor > 0 && isBelow(r.floor, r.height(o.Value)):
 			continue
 		case !r.config.Rules.HasRoom(o.Record, pulled):
 			o.Err = ErrNotYet

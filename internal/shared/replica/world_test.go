@@ -31,11 +31,11 @@ func (f *factRules) Verify(r Record) error {
 	}
 	return nil
 }
-func (*factRules) State(dst, value []byte) []byte         { return append(dst, value[0]) }
-func (*factRules) Merge(a, b []byte) []byte               { return append(record("", a[0]|b[0]).Value, a[2:]...) }
-func (*factRules) IsBelow(floor int64, value []byte) bool { return int64(value[0]) < floor }
-func (f *factRules) HasRoom(r Record, _ bool) bool        { return string(r.Key) != f.unwelcome }
-func (*factRules) Changed(_, _, _ []byte)                 {}
+func (*factRules) State(dst, value []byte) []byte  { return append(dst, value[0]) }
+func (*factRules) Merge(a, b []byte) []byte        { return append(record("", a[0]|b[0]).Value, a[2:]...) }
+func (*factRules) Height(value []byte) int64       { return int64(value[0]) }
+func (f *factRules) HasRoom(r Record, _ bool) bool { return string(r.Key) != f.unwelcome }
+func (*factRules) Changed(_, _, _ []byte)          {}
 
 func verify(r *Replica, records []Record) (offers []Offer) {
 	rules, _ := r.config.Rules.(interface{ Verify(r Record) error })
@@ -49,6 +49,7 @@ type mapDisk struct {
 	facts map[string]byte
 	mark  Mark
 	uses  int
+	read  int // records
 }
 
 func (d *mapDisk) Get(key []byte) ([]byte, bool) {
@@ -66,6 +67,7 @@ func (d *mapDisk) Scan(lo []byte, visit func(key, value []byte) bool) {
 	}
 	slices.Sort(keys)
 	for _, key := range keys {
+		d.read++
 		if r := record(key, d.facts[key]); !visit(r.Key, r.Value) {
 			return
 		}
@@ -116,7 +118,7 @@ func (w *world) start(name string, disk *mapDisk, edition Edition) {
 	w.lives += 1 << 32
 	rules := &factRules{}
 	w.nodes[name] = node{New(Config{Self: name, Rules: rules, Disk: disk, Life: w.lives, Remembered: 8, Stem: 4}, edition), disk, rules}
-	w.nodes[name].limits = limits{pageBytes: 12, maxHave: 4}
+	w.nodes[name].limits = limits{pageBytes: 12, maxHave: 4, longestGap: 1, longestRun: 3}
 }
 
 // sign makes an edition in which a shard has other holders.
