@@ -25,7 +25,6 @@ type runFlags struct {
 	start                               int64
 	data, out, product, stores, profile string
 	ownCores, wholeSettle               bool
-	overtime                            time.Duration
 }
 
 func newRunCommand() *cobra.Command {
@@ -60,8 +59,6 @@ A machine without clients may be stopped, and given the same command again.`,
 	flags.StringVar(&f.profile, "cpu-profile", "", "file for a CPU profile of this process")
 	flags.BoolVar(&f.ownCores, "own-cores", false, "give each target of malicious relays, and the clients, cores that nothing else of the run uses")
 	flags.BoolVar(&f.wholeSettle, "whole-settle", false, "take all of the settling time, even if nothing is left to wait for")
-	flags.DurationVar(&f.overtime, "overtime", 0, "if the settling time is not enough, fail, but go on for up to this long with a tenth of the clients, to tell late from lost")
-	cmd.MarkFlagsMutuallyExclusive("overtime", "machines", "drivers")
 	cmd.MarkFlagsMutuallyExclusive("stores", "machines", "drivers")
 	cmd.MarkFlagsRequiredTogether("machines", "index", "start")
 	cmd.MarkFlagsMutuallyExclusive("drivers", "machines")
@@ -111,7 +108,7 @@ func (f *runFlags) run(cmd *cobra.Command, path string) error {
 
 func (f *runFlags) configure(cmd *cobra.Command, path string) (config run.Config, err error) {
 	config = run.Config{
-		Machine: f.index, Data: f.data, Out: f.out, Stores: f.stores, OwnCores: f.ownCores, WholeSettle: f.wholeSettle, Overtime: f.overtime,
+		Machine: f.index, Data: f.data, Out: f.out, Stores: f.stores, OwnCores: f.ownCores, WholeSettle: f.wholeSettle,
 		Log: slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)),
 	}
 	if config.Plan, err = f.plan(cmd, path); err != nil {

@@ -10,7 +10,6 @@ import (
 	"runtime"
 	"testing"
 
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/rig/report"
 )
 
@@ -122,25 +121,8 @@ func mustFail(t *testing.T, name string, flags ...string) *report.Report {
 	return r
 }
 
-// mustPassOrCatchUp is for the runs that take most of a machine, and fall behind when it is slow
-// or shared. That is excused only if everything comes out once the load is light.
-func mustPassOrCatchUp(t *testing.T, name string) *report.Report {
-	t.Helper()
-	out := recordDir(t)
-	err := runAndLogCost(t, rig(t, name, out, "--overtime", "6m"))
-	if err == nil {
-		return passed(t, out)
-	}
-	r, judging := report.Judge(out)
-	if exit, ran := errors.AsType[*exec.ExitError](err); !ran || exit.ExitCode() != 1 || judging != nil || r.Overload() == nil {
-		t.Fatal(errors.Join(err, judging))
-	}
-	knownbug.Allow(t, "K48", r.Overload())
-	return r
-}
-
 func TestSmall(t *testing.T) {
-	r := mustPassOrCatchUp(t, "small")
+	r := mustPass(t, "small")
 	for _, f := range r.Check.Forks {
 		if f.Holding != 2 {
 			t.Errorf("%v: want it held at both auditors", f)
@@ -183,6 +165,6 @@ func TestSixtyRelaySet(t *testing.T) {
 		t.Skip("72 nodes under load need 16 cores")
 	}
 	for _, name := range sixtyRelaySet {
-		t.Run(name, func(t *testing.T) { mustPassOrCatchUp(t, name) })
+		t.Run(name, func(t *testing.T) { mustPass(t, name) })
 	}
 }

@@ -67,7 +67,6 @@ type Clients struct {
 
 	nextAudit atomic.Int64 // in Unix nanoseconds
 	underWay  atomic.Int64
-	thinned   atomic.Bool
 	tickets   tickets
 	handIns   sync.WaitGroup
 }
@@ -117,12 +116,6 @@ func (c *Clients) Run(ctx context.Context) {
 	c.handIns.Wait()
 }
 
-// thinning leaves enough clients for crowds.
-const thinning = 10
-
-// Thin lets only one client in ten come from now on.
-func (c *Clients) Thin() { c.thinned.Store(true) }
-
 // Close gives up the tickets, and closes the kept-alive connections.
 func (c *Clients) Close() {
 	c.tickets.closed.Store(true)
@@ -149,7 +142,7 @@ func (c *Clients) arrive(ctx context.Context, random *rand.Rand, share float64) 
 		arrives := gap < longestGap.Seconds()
 		due = due.Add(time.Duration(min(gap, longestGap.Seconds()) * float64(time.Second)))
 		time.Sleep(time.Until(due))
-		if arrives && (!c.thinned.Load() || random.IntN(thinning) == 0) {
+		if arrives {
 			c.launch(ctx, c.draw(random, due))
 		}
 	}

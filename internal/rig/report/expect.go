@@ -18,22 +18,14 @@ func (r *Report) miss(format string, args ...any) {
 	r.Missed = append(r.Missed, fmt.Sprintf(format, args...))
 }
 
-func (r *Report) missTime(format string, args ...any) {
-	r.miss(format, args...)
-	r.missedTimes++
-}
-
 func (r *Report) expect(whole Part, facts *record.Record) {
 	want := whole.Scenario.Expect
-	if whole.Late != "" {
-		r.missTime("the settling time was not enough: %s", whole.Late)
-	}
 	r.expectForks(want, whole.Forks)
 	if h := r.HandIns; float64(h.InTime) < want.AckShare*float64(h.Offered) {
-		r.missTime("%.3f%% of hand-ins were acknowledged in time, want %.3f%%", 100*float64(h.InTime)/float64(h.Offered), 100*want.AckShare)
+		r.miss("%.3f%% of hand-ins were acknowledged in time, want %.3f%%", 100*float64(h.InTime)/float64(h.Offered), 100*want.AckShare)
 	}
 	if least, from := worstMinute(r.BySecond, func(s load.Second) int64 { return s.Offered - s.Late }); want.AckWithin.Duration > 0 && least < 100*want.AckShare {
-		r.missTime("in the minute from second %d, %.3f%% of hand-ins were acknowledged in time, want %.3f%%", from, least, 100*want.AckShare)
+		r.miss("in the minute from second %d, %.3f%% of hand-ins were acknowledged in time, want %.3f%%", from, least, 100*want.AckShare)
 	}
 	if share := percent(r.Fates.Released(), r.Fates.Taken); share < 100*want.LetGo {
 		r.miss("%.3f%% of heads were let go, want %.3f%%", share, 100*want.LetGo)
@@ -101,7 +93,7 @@ func (r *Report) expectForks(want scenario.Expect, planned int) {
 		late := slices.DeleteFunc(slices.Clone(r.Check.Forks), func(f check.Exposure) bool { return took(f) <= limit })
 		if limit > 0 && len(late) > 0 {
 			worst := slices.MaxFunc(late, func(a, b check.Exposure) int { return cmp.Compare(took(a), took(b)) })
-			r.missTime("%s of %d forks is over %v; the worst is %s at %v", what, len(late), limit, worst.Name, took(worst).Round(time.Millisecond))
+			r.miss("%s of %d forks is over %v; the worst is %s at %v", what, len(late), limit, worst.Name, took(worst).Round(time.Millisecond))
 		}
 	}
 	over("the exposure", want.Exposure.Duration, ExposureOf)

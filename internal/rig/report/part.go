@@ -43,8 +43,6 @@ type Part struct {
 	Seconds     []load.Second       `json:"seconds"`
 	Forgers     map[string][]string `json:"forgers"` // whom each node's status named at the end
 	Troubles    []string            `json:"troubles"`
-	// Late is what the run still waited for when its overtime began.
-	Late string `json:"late,omitempty"`
 }
 
 // NewPart returns a part with nothing measured yet.

@@ -38,9 +38,6 @@ type Report struct {
 	Missed []string `json:"missed"`
 	// Unfinished lists the machines without clients that did not see the run out.
 	Unfinished []int `json:"unfinished,omitempty"`
-
-	// missedTimes is how many of Missed are limits on time.
-	missedTimes int
 }
 
 // Judge reports on the run whose folders are dirs, or lie below them.

@@ -23,7 +23,6 @@ const (
 	// mirrored is an age at which nodes have polled a head.
 	mirrored  = 5 * time.Second
 	maxVisits = 20
-	nextTry   = 10 * time.Second
 )
 
 // A forgery is a fork's branch and its victim's head. Every machine arrives at the same.
@@ -134,15 +133,11 @@ func (m *machine) playVictim(ctx context.Context, c *crew, f plan.Fork) {
 		Served:     f.Shape == scenario.Rewritten || f.Shape == scenario.Split,
 		AheadUntil: m.aheadUntil(f, forged.victim.Size),
 	})
-	acknowledged := m.handInOnce(ctx, f, forged.victim.Note)
+	m.handInOnce(ctx, f, forged.victim.Note)
 	now := time.Now()
 	for _, fault := range f.OnAck {
 		c.start(func(ctx context.Context) { m.fleet.Strike(ctx, fault, now) })
 		c.start(func(ctx context.Context) { m.recordFault(ctx, fault, now) })
-	}
-	// A fork that a full relay turned away depends on its client's next try.
-	for !acknowledged && m.awaitOvertime(ctx) && clock.Sleep(ctx, nextTry) {
-		acknowledged = m.handInOnce(ctx, f, forged.victim.Note)
 	}
 }
 
@@ -180,7 +175,7 @@ func (m *machine) aheadUntil(f plan.Fork, size int64) (at time.Time) {
 
 // handInOnce stops at the first answer, whatever it is. Only a relay that is down sends the victim
 // on to the next, and only a fault that awaits an acknowledgement makes it insist on one.
-func (m *machine) handInOnce(ctx context.Context, f plan.Fork, head []byte) (acknowledged bool) {
+func (m *machine) handInOnce(ctx context.Context, f plan.Fork, head []byte) {
 	random, relay, honest := m.Plan.Rand("victim of "+f.Name), f.Relay, m.Plan.HonestRelays()
 	victim := m.clients.Someone(random)
 	if f.FromFlooder {
@@ -189,14 +184,13 @@ func (m *machine) handInOnce(ctx context.Context, f plan.Fork, head []byte) (ack
 	for range maxVisits {
 		status := m.clients.Once(relay, victim, head)
 		if status == http.StatusOK || status != 0 && len(f.OnAck) == 0 || !clock.Sleep(ctx, 50*time.Millisecond) {
-			return status == http.StatusOK
+			return
 		}
 		if len(f.OnAck) == 0 {
 			relay = honest[random.IntN(len(honest))]
 		}
 	}
 	m.Log.Error("a victim gave up", "fork", f.Name)
-	return false
 }
 
 // watchForks tells the observer of each victim's head, whichever machine hands it in.

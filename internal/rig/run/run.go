@@ -43,9 +43,7 @@ type Config struct {
 	Product string    // the treepollen binary, if nodes are to run that
 	// WholeSettle keeps the run going even if nothing is left to wait for.
 	WholeSettle bool
-	// Overtime is how long a run on one machine may go on after its settling time. See playOvertime.
-	Overtime time.Duration
-	Log      *slog.Logger
+	Log         *slog.Logger
 
 	OwnCores bool // see fleet.Config
 }
@@ -69,14 +67,12 @@ type machine struct {
 	rolling atomic.Int32
 	// earlyEnd is set once it is known that the run needs less than its settling time.
 	earlyEnd atomic.Pointer[time.Time]
-	// overtimeBegun is closed when the settling time has not been enough.
-	overtimeBegun chan struct{}
 }
 
 // Run returns an error only if the part could not be carried out. What the record shows is for
 // package report to say.
 func Run(ctx context.Context, config Config) (err error) {
-	m := &machine{overtimeBegun: make(chan struct{}), Config: config, epoch: config.Start, logs: map[*plan.Log]*simlog.Log{}, part: report.NewPart(config.Plan, config.Machine)}
+	m := &machine{Config: config, epoch: config.Start, logs: map[*plan.Log]*simlog.Log{}, part: report.NewPart(config.Plan, config.Machine)}
 	if m.alone() {
 		m.epoch = time.Now()
 	}

@@ -37,10 +37,7 @@ func (m *machine) settle(ctx context.Context) error {
 	if m.until(ctx, m.lastEvent()) {
 		m.Log.Info("settling")
 	}
-	if err := m.awaitEnd(ctx); err != nil {
-		return err
-	}
-	return m.playOvertime(ctx)
+	return m.awaitEnd(ctx)
 }
 
 func (m *machine) awaitEnd(ctx context.Context) error {
@@ -78,7 +75,7 @@ func (m *machine) end() time.Time {
 		return *early
 	}
 	s := m.Plan.Scenario
-	return m.zero.Add(s.Duration.Duration + s.Settle.Duration + m.overtime())
+	return m.zero.Add(s.Duration.Duration + s.Settle.Duration)
 }
 
 func (m *machine) endAt(at time.Time) {
