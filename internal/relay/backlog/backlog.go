@@ -234,8 +234,8 @@ func (b *Backlog) Release(cutoff, now time.Time) {
 }
 
 // Next returns the urgent or other head whose turn it is, among the logs that have room on the road.
-// open verifies one that was on the disk.
-func (b *Backlog) Next(isUrgent bool, hasRoom func(head.LogID) bool, open func([]byte) head.Head) (t Turn, ok bool) {
+// One that was on the disk is read under logs.
+func (b *Backlog) Next(isUrgent bool, hasRoom func(head.LogID) bool, logs *head.Logs) (t Turn, ok bool) {
 	b.mu.Lock()
 	if t.slot, ok = b.pop(isUrgent, hasRoom); ok {
 		t.Entry = b.shelf.takeFromMemory(t.slot.number)
@@ -243,7 +243,7 @@ func (b *Backlog) Next(isUrgent bool, hasRoom func(head.LogID) bool, open func([
 	}
 	b.mu.Unlock()
 	if ok && t.Head.IsZero() {
-		t.Entry = b.shelf.takeFromDisk(t.slot.number, open)
+		t.Entry = b.shelf.takeFromDisk(t.slot.number, logs)
 	}
 	return t, ok
 }

@@ -35,7 +35,7 @@ func add(b *Backlog, log *headtest.Signer, client uint64, sizes ...int64) {
 // take gives a crowd, and returns the sizes of so many heads at most.
 func take(b *Backlog, isUrgent bool, most int) (sizes []int64) {
 	for b.Release(now, now); len(sizes) < most; {
-		turn, ok := b.Next(isUrgent, anyLog, open)
+		turn, ok := b.Next(isUrgent, anyLog, logs)
 		if !ok {
 			break
 		}
@@ -135,7 +135,7 @@ func TestAdoptedHeadsComeOnceUnlessTheyBecomeUrgentAndDoNotWaitAsOneClient(t *te
 func TestTheWaitForAReceiptBeginsWithTheCrowd(t *testing.T) {
 	b, crowd := Open(kv.NewMemory(), prefix, 1<<20, 0), now.Add(time.Hour)
 	add(b, busy, 1, 1)
-	if _, ok := b.Next(false, anyLog, open); ok || b.LongestWait(crowd) != 0 {
+	if _, ok := b.Next(false, anyLog, logs); ok || b.LongestWait(crowd) != 0 {
 		t.Error("a head with no crowd is in line")
 	}
 	b.Release(now, crowd)
@@ -149,7 +149,11 @@ func TestTheDiskShowsNoHeadOrTicketAndARestartEmptiesIt(t *testing.T) {
 	b, e := Open(store, prefix, 1<<20, 0), Entry{Head: busy.Head(head.Tree{N: 1}), WaitUntil: 5, Lodged: true, Ticket: "a ticket", Index: 3}
 	b.Add(1, []Entry{e, e}, now)
 	b.Release(now, now)
-	if turn, _ := b.Next(false, anyLog, func([]byte) head.Head { return e.Head }); turn.Entry != e || store.Size() == 0 {
+	turn, _ := b.Next(false, anyLog, logs)
+	if !bytes.Equal(turn.Head.Bytes(), e.Head.Bytes()) {
+		t.Errorf("got the head %v back", turn.Head)
+	}
+	if turn.Head = e.Head; turn.Entry != e || store.Size() == 0 {
 		t.Errorf("got %+v back, and %d bytes stay", turn.Entry, store.Size())
 	}
 	store.Scan(prefix, kv.End(prefix), func(_, value []byte) bool {
@@ -190,7 +194,7 @@ func BenchmarkAMillionHeads(b *testing.B) {
 		b.ReportMetric((heapBytes()-before)/heads, "heap-bytes/head")
 		timed("µs/drain", func() {
 			for range heads {
-				turn, _ := backlog.Next(false, anyLog, func([]byte) head.Head { return h })
+				turn, _ := backlog.Next(false, anyLog, logs)
 				backlog.End(turn)
 			}
 		})
@@ -207,7 +211,7 @@ func TestSpareHeadsTakeLittleOfACongestedRoad(t *testing.T) {
 	var out []Turn
 	begin := func(want int) {
 		t.Helper()
-		for turn, ok := b.Next(false, anyLog, open); ok; turn, ok = b.Next(false, anyLog, open) {
+		for turn, ok := b.Next(false, anyLog, logs); ok; turn, ok = b.Next(false, anyLog, logs) {
 			out = append(out, turn)
 		}
 		if len(out) != want {

@@ -4,12 +4,15 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/rand"
+	"hash/maphash"
 	"slices"
+	"strings"
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/machine/vouched"
 )
 
 // entryBytes is what an entry takes in memory beside its checkpoint.
@@ -20,6 +23,7 @@ type shelf struct {
 	store  kv.Store
 	prefix []byte
 	seal   cipher.AEAD
+	seed   maphash.Seed
 
 	// The Backlog's lock guards the rest.
 	last     uint64
@@ -32,6 +36,8 @@ type shelf struct {
 type record struct {
 	Entry
 	Checkpoint []byte `cbor:"c"`
+	// Keys stands for those that its log had when it was verified.
+	Keys uint64 `cbor:"k"`
 }
 
 func newShelf(store kv.Store, prefix []byte, memory int) *shelf {
@@ -44,10 +50,15 @@ func newShelf(store kv.Store, prefix []byte, memory int) *shelf {
 	var key [32]byte
 	_, _ = rand.Read(key[:]) // It never fails.
 	seal := must.Get(cipher.NewGCMWithRandomNonce(must.Get(aes.NewCipher(key[:]))))
-	return &shelf{store: store, prefix: prefix, seal: seal, inMemory: map[uint64]Entry{}, memory: memory, reserve: memory / 2}
+	return &shelf{store: store, prefix: prefix, seal: seal, seed: maphash.MakeSeed(), inMemory: map[uint64]Entry{}, memory: memory, reserve: memory / 2}
 }
 
 func (s *shelf) key(number uint64) []byte { return slices.Concat(s.prefix, kv.Uint(number)) }
+
+func (s *shelf) keysOf(h head.Head) uint64 {
+	log := h.Log().Config()
+	return maphash.String(s.seed, strings.Join(append(log.Keys, log.Key), "\n"))
+}
 
 func (s *shelf) put(e Entry) (number uint64) {
 	s.last++
@@ -56,7 +67,7 @@ func (s *shelf) put(e Entry) (number uint64) {
 		return s.last
 	}
 	var b kv.Batch
-	b.Set(s.key(s.last), s.seal.Seal(nil, nil, peer.Encode(record{e, e.Head.Bytes()}), nil))
+	b.Set(s.key(s.last), s.seal.Seal(nil, nil, peer.Encode(record{e, e.Head.Bytes(), s.keysOf(e.Head)}), nil))
 	s.store.Write(&b)
 	return s.last
 }
@@ -72,12 +83,16 @@ func (s *shelf) takeFromMemory(number uint64) Entry {
 }
 
 // takeFromDisk needs no lock. Like any other error of the disk, a damaged record ends the process.
-func (s *shelf) takeFromDisk(number uint64, open func([]byte) head.Head) Entry {
+func (s *shelf) takeFromDisk(number uint64, logs *head.Logs) Entry {
 	sealed, _ := s.store.Get(s.key(number))
 	r := must.Get(peer.Decode[record](must.Get(s.seal.Open(nil, nil, sealed, nil))))
 	var b kv.Batch
 	b.Delete(s.key(number))
 	s.store.Write(&b)
-	r.Head = open(r.Checkpoint)
+	// The seal shows that this process has verified the head. That holds while its log has the same keys.
+	var ok bool
+	if r.Head, ok = logs.Reopen(r.Checkpoint, vouched.For(r.Checkpoint)); !ok || s.keysOf(r.Head) != r.Keys {
+		r.Head, _ = logs.Open(r.Checkpoint)
+	}
 	return r.Entry
 }

@@ -6,7 +6,6 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/clock"
-	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/relay/backlog"
 	"keelstone.example/treepollen/internal/shared/flow/runner"
 	"keelstone.example/treepollen/internal/shared/receipt"
@@ -17,7 +16,7 @@ func (m *Mix) next(urgent bool, hasRoom func(head.LogID) bool) (runner.Pending, 
 	if !urgent && len(m.public) > 0 {
 		return <-m.public, true
 	}
-	turn, ok := m.backlog.Next(urgent, hasRoom, m.open)
+	turn, ok := m.backlog.Next(urgent, hasRoom, m.env.Directory.Get().Carried())
 	if !ok {
 		return runner.Pending{}, false
 	}
@@ -37,13 +36,6 @@ func (m *Mix) next(urgent bool, hasRoom func(head.LogID) bool) (runner.Pending, 
 func (m *Mix) waiting() int {
 	counts := m.backlog.Counts()
 	return counts.Waiting - counts.WaitingBulk
-}
-
-// open returns no head if its key has left the directory.
-func (m *Mix) open(checkpoint []byte) head.Head {
-	m.env.Spend(host.Verification)
-	h, _ := m.env.Directory.Get().Carried().Open(checkpoint)
-	return h
 }
 
 func (m *Mix) postpone(turn backlog.Turn) {
