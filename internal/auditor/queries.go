@@ -47,6 +47,7 @@ func (a *Auditor) heads(ctx context.Context, q ledger.Question) (any, error) {
 	found := a.public(log, size, q.After)
 	copies, complete := a.Judge.Homes.Find(ctx, log, size, q.After)
 	found = append(a.public(log, size, q.After), found...)
+	a.Judge.LinkCopies(ctx, copies...)
 	for _, e := range copies {
 		found = append(found, judged{e, a.Judge.VerdictOnCopy(e)})
 	}
@@ -144,6 +145,7 @@ func (a *Auditor) gather(ctx context.Context, keys []feed.Key) ([]judged, error)
 		finding.Go(func() error {
 			e, kept, complete := a.Judge.Homes.FindOne(ctx, key)
 			if kept {
+				a.Judge.LinkCopies(ctx, e)
 				found[i] = judged{e, a.Judge.VerdictOnCopy(e)}
 			} else if !complete {
 				return fmt.Errorf("too many nodes that may have some head are away; %w", ledger.ErrUnavailable)

@@ -63,8 +63,11 @@ It missed its 180 s in 5 of 400 runs. Traces of every request, question and clea
 
 **Wrong guesses.** That the provisional verdicts starved the polls: no traced question had an outlook. And that the pauses were all: the failure that stayed lay far beyond every passing run, which pointed to a lasting state.
 
-**What stays.** Of a log over its budget only some polled heads are published, so a stored proof can still lead to a tip that another auditor lacks.
-It shows for a head just below that tip, whose proof passes no size that the other knows: `TestAProofToAnUnpublishedTipCountsAtEveryAuditor` (sim) is expected to fail.
+**K100.** Of a log over its budget only some polled heads are published, so a stored proof could still lead to a tip that another auditor lacks.
+A look-up that meets such a proof now borrows one to its own tip from the head's homes, and keeps it. That costs up to five calls, once for each size.
+Publishing those tips was rejected, since a tagging log could then fill every relay. So was asking the log, since anyone could then spend its rate limit by look-ups.
+While no home that has the link answers, the head still shows as unresolved. Test: `TestAProofToAnUnpublishedTipCountsAtEveryAuditor` (sim).
+
 One trace also had an auditor whose polls all lost for three minutes. It followed the others' tips.
 
 **Tests.** `TestWaitingInLineLengthensNoPause` (judge), `TestAPolledHeadWhoseProofComesAfterTheNextHeadBecomesCommon` (sim).

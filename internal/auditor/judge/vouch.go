@@ -2,12 +2,15 @@ package judge
 
 import (
 	"cmp"
+	"context"
 	"math/bits"
 	"slices"
+	"sync"
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/shared/entry"
 	"keelstone.example/treepollen/internal/shared/feed"
+	"keelstone.example/treepollen/internal/shared/home"
 	"keelstone.example/treepollen/internal/shared/ledger"
 	"keelstone.example/treepollen/internal/shared/mirror"
 )
@@ -48,4 +51,31 @@ func (j *Judge) VerdictOnCopy(e feed.Entry) ledger.Verdict {
 		return ledger.Consistent
 	}
 	return verdict
+}
+
+// LinkCopies prepares the verdicts on copies of one size. A copy's proof may end at a tip that was never
+// published, as those of a log over its budget are not. Its homes then lend one to this auditor's tip.
+func (j *Judge) LinkCopies(ctx context.Context, copies ...feed.Entry) {
+	i := slices.IndexFunc(copies, func(e feed.Entry) bool {
+		body, _ := entry.Decode(e.Body)
+		return body.Bridge != nil && j.VerdictOnCopy(e) == ledger.Unresolved
+	})
+	if i < 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, callLimit)
+	defer cancel()
+	key := copies[i].Key
+	var asking sync.WaitGroup
+	for _, name := range home.Of(j.env.Directory.Get(), home.SpotOf(entry.LogOf(key), entry.SizeOf(key)), home.Searched, j.Homes.Up) {
+		if name == j.env.Self {
+			continue
+		}
+		asking.Go(func() {
+			if got, err := j.requestLoan(ctx, name, key); err == nil && j.graft(entry.LogOf(key), got.Bridge) {
+				cancel()
+			}
+		})
+	}
+	asking.Wait()
 }

@@ -1,11 +1,9 @@
 package sim_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/api"
@@ -35,14 +33,10 @@ func TestAProofToAnUnpublishedTipCountsAtEveryAuditor(t *testing.T) {
 		log.Show(fresh, lead)
 		time.Sleep(10 * time.Minute)
 
-		var symptom error
 		for _, name := range w.auditors {
-			if verdict := w.Verdict(name, w.Open(subject.Note)); verdict == api.Unresolved && name != lead {
-				symptom = fmt.Errorf("%s calls a head unresolved ten minutes after %s proved it", name, lead)
-			} else if verdict != api.Consistent {
-				t.Errorf("%s calls the head %q", name, verdict)
+			if verdict := w.Verdict(name, w.Open(subject.Note)); verdict != api.Consistent {
+				t.Errorf("%s calls the head %q ten minutes after %s proved it", name, verdict, lead)
 			}
 		}
-		knownbug.Expect(t, "K100", symptom)
 	})
 }
