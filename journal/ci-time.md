@@ -17,7 +17,7 @@ Each run of CI now prints its own table.
 | Floods and the timing test | 5 | 4.2 minutes of real time |
 | Sixty-relay scenarios | not measured | about 7.5 minutes of real time, on the whole machine |
 
-| Small scenario | Hand-ins a second | Cores: mean, peak | Reserved before | Now |
+| Small scenario | Hand-ins a second | Cores: mean, peak | Reserved before | Then |
 |---|---|---|---|---|
 | `old-heads` | 30 | 0.6 | 16 | 2 |
 | `dense-faults` | 60 | 1.9 | 8 | 2 |
@@ -76,6 +76,22 @@ At fa74eb9 CI took 32 minutes: 14, 9 and 9. On three cores, with the profiler on
 
 The growth test gained only 9%, in 40 simulated seconds of 400 relays. Its profile is timers, goroutines and calls, with no peak.
 It ended 136 s after all else in its phase, so the small scenarios no longer wait for it, and the floods follow it on its cores.
+
+## Reservations for a cheaper product
+
+At fd2d520 CI took 28 minutes: 10, 9.5 and 8.5. The small scenarios used 9.5 of their 28 cores on average, since their reservations were those of the table above.
+
+| Hand-ins a second | Cores used, mean of a run | Reserved before | Now |
+|---|---|---|---|
+| 100 | 0.9 to 2.6 | 3 | 3 |
+| 200 | 0.6 to 2.8 | 4 | 3 |
+| 400 | 2.2 to 3.8 | 6 | 4 |
+| 200, and 2,000 flooded heads | 2.9 | 12 | 5 |
+
+That should save about 2.5 minutes. Two more ways were left:
+
+- **No race detection in the standard library's curve arithmetic.** Four simulations took 18.5 s of CPU in place of 21.5, in one run each. That would be about 20 s of CI, for a blind spot.
+- **Two sixty-relay scenarios at once.** `young-forks` and `malicious-liars` use 10.5 cores together, which would save 70 s. But the first must acknowledge within 2 s, and they would share a disk. Not tried.
 
 ## What failed, and wrong guesses
 
