@@ -88,6 +88,9 @@ func (n *node) prepare(config Config, proxies []netip.Prefix) error {
 	if runtime.NumCPU() > 1 && !n.Large {   // The design gives a node one core. One that has only that decides for itself.
 		n.command.Env = []string{"GOMAXPROCS=1"}
 	}
+	if n.Large { // As docs/configuration.md advises.
+		n.command.Env = []string{fmt.Sprintf("GOMEMLIMIT=%dMiB", 200*runtime.NumCPU())}
+	}
 	n.usage = Usage{Name: n.Name, Role: string(n.Role), Host: p.Machines[n.Machine].Host, Malicious: n.Malicious != nil}
 	n.random = p.Rand("damage " + n.Name)
 	return nil
