@@ -68,7 +68,11 @@ func (m *machine) drive(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	// The sweep may take all the time that other machines keep their nodes up.
+	if !m.alone() { // Later, other machines' nodes are gone, or are those of the next run.
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, m.end().Add(Linger))
+		defer cancel()
+	}
 	m.part.Fates = m.clients.Fates()
 	for _, a := range m.askers {
 		m.records[0].Asked(a.summary())
