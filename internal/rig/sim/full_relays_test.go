@@ -1,13 +1,11 @@
 package sim_test
 
 import (
-	"errors"
 	"strings"
 	"testing"
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/host"
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/api"
 )
@@ -26,11 +24,9 @@ func TestFullRelaysBesideALostAuditorTakeHeadsOrSayWhyNot(t *testing.T) {
 			}
 			time.Sleep(time.Second)
 		}
-		var symptom error
 		if status := w.Status(w.relays[0]); refusals == 120 && status.Ready && status.Problem == "" && status.Stuck == "" {
-			symptom = errors.New("the relay has answered only retry for two minutes, but is ready and names no problem")
+			t.Error("the relay has answered only retry for two minutes, but is ready and names no problem")
 		}
-		knownbug.Expect(t, "K133", symptom)
 		w.Boot(w.auditors[0])
 		next := log.Sign(1_000_001, strings.Repeat("x", 20_000))
 		w.Within(10*time.Minute, "the relay takes heads once the auditor is back", func() bool { return w.give(w.relays[0], next) == api.Durable })

@@ -209,6 +209,9 @@ func (k *Holder) Problem() string {
 	if problem := k.state.Load().problem; problem != "" {
 		return problem
 	}
+	if k.isFullForAbsentAuditors() {
+		return fullBesideFewAuditors
+	}
 	return k.handover.why()
 }
 

@@ -108,7 +108,7 @@ func (k *Holder) floor() int64 {
 func (k *Holder) tendRoom(ctx context.Context) {
 	for k.room.crowded.Wait(ctx, k.layout().Timing().Window/sweepsPerWindow) && clock.Sleep(ctx, time.Second) {
 		l := k.layout()
-		if slices.ContainsFunc(l.own, func(shard byte) bool { return len(Of(l.Directory, Spot(shard)<<56, Copies, k.peers.isSure)) < Copies }) {
+		if k.lacksAuditors(l) {
 			continue
 		}
 		floor := max(clock.Now().Add(-l.Timing().Window).Unix(), k.floorForRoom())
@@ -123,6 +123,24 @@ func (k *Holder) tendRoom(ctx context.Context) {
 			return ctx.Err() == nil
 		})
 	}
+}
+
+// lacksAuditors reports whether some shard of this relay has fewer than three complete auditors.
+func (k *Holder) lacksAuditors(l *layout) bool {
+	return slices.ContainsFunc(l.own, func(shard byte) bool { return len(Of(l.Directory, Spot(shard)<<56, Copies, k.peers.isSure)) < Copies })
+}
+
+const fullBesideFewAuditors = "this relay is full of heads that it keeps while fewer than three auditors answer, so new ones may get retry: bring the auditors back, or give it a larger disk_budget"
+
+// isFullForAbsentAuditors is for a relay that could drop heads if the listed auditors answered.
+func (k *Holder) isFullForAbsentAuditors() bool {
+	l := k.layout()
+	return k.isFull() && len(l.Auditors()) >= Copies && k.lacksAuditors(l)
+}
+
+// isFull reports whether this is a relay that takes no more proven heads.
+func (k *Holder) isFull() bool {
+	return k.room.isLimited() && k.isCrowded() && k.env.Store.Size() > k.env.Budget()
 }
 
 // floorForRoom is the time that leaves a quarter of the proven heads' room free, if that is full.

@@ -99,7 +99,7 @@ func (k *Holder) take(ctx context.Context, from string, records []replica.Record
 		}
 		o.Key, o.Value = r.Key, all[i].value()
 	}
-	spent := len(records) > 0 && k.room.isLimited() && k.isCrowded() && k.env.Store.Size() > k.env.Budget()
+	spent := len(records) > 0 && k.isFull()
 	k.locked(func() {
 		k.room.spent = spent
 		k.limitUnstamped(offers, all)
