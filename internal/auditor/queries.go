@@ -46,6 +46,7 @@ func (a *Auditor) heads(ctx context.Context, q ledger.Question) (any, error) {
 	// Public heads are read before and after, since one may leave for its homes meanwhile.
 	found := a.public(log, size, q.After)
 	copies, complete := a.Judge.Homes.Find(ctx, log, size, q.After)
+	a.Judge.RecoverVerdict(ctx, log, size)
 	found = append(a.public(log, size, q.After), found...)
 	a.Judge.LinkCopies(ctx, copies...)
 	for _, e := range copies {

@@ -8,21 +8,27 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/shared/entry"
+	"keelstone.example/treepollen/internal/shared/feed"
+	"keelstone.example/treepollen/internal/shared/ledger"
 )
 
 // refillLimit keeps an auditor that cannot get ready from holding evidence back.
 const refillLimit = 30 * time.Second
 
+// recoverLimit keeps a stalled home from holding up a look-up.
+const recoverLimit = 2 * callLimit
+
 // refill is the start of a run, when heads can come back before their evidence and the mirror do.
 // Rivals that were paired then would list a known fork again, with the honest head first.
 type refill struct {
 	began int64
-	over  atomic.Bool
+	// ended is zero while it goes on.
+	ended atomic.Int64
 }
 
 // mayBeProvenAlready reports whether the refill goes on, and h was public before this run or the evidence of its size is on its way back.
 func (j *Judge) mayBeProvenAlready(h head.Head, twins []head.Head) bool {
-	if j.refill.over.Load() {
+	if j.refill.ended.Load() != 0 {
 		return false
 	}
 	for _, twin := range twins {
@@ -41,8 +47,29 @@ func (j *Judge) endRefill(ctx context.Context) {
 			return
 		}
 	}
-	j.refill.over.Store(true)
+	j.refill.ended.Store(clock.Now().Unix())
 	for _, log := range j.env.Directory.Get().Logs().All() {
 		j.reopen(log.ID())
+	}
+}
+
+// RecoverVerdict asks the homes about a size whose head has come back without its verdict. Only they
+// take its hashes onto a new disk, and a look-up cannot wait until the review gets there.
+func (j *Judge) RecoverVerdict(ctx context.Context, log head.LogID, size int64) {
+	ended := j.refill.ended.Load()
+	var open feed.Key
+	j.firstOfSize(log, size, func(record feed.Record, _ head.Hash) bool {
+		if ledger.VerdictOf(record) == ledger.Unresolved && (ended == 0 || record.Time <= ended) {
+			open = record.Key
+		}
+		return open == feed.Key{}
+	})
+	if open == (feed.Key{}) {
+		return
+	}
+	if h, ok := j.Lookup(open); ok {
+		ctx, cancel := context.WithTimeout(ctx, recoverLimit)
+		defer cancel()
+		j.askHomes(ctx, h)
 	}
 }
