@@ -61,6 +61,15 @@ func (p *public) rival(key feed.Key) (head.Head, bool) {
 	return h, ok && p.Check(h.LogID(), h.Tree()) == ledger.Conflicting
 }
 
+func (p *public) mayBeRival(h head.Head) bool {
+	m := p.Mirrors.Of(h.LogID())
+	if m == nil || !p.HasForked(h.LogID()) {
+		return false
+	}
+	tip, begun := m.Tip()
+	return begun && (h.Size() > tip.Size() || p.Check(h.LogID(), h.Tree()) == ledger.Conflicting)
+}
+
 func (p *public) rejoin(h head.Head) {
 	if m := p.Mirrors.Of(h.LogID()); m != nil {
 		m.Rejoin(h)

@@ -69,7 +69,7 @@ func New(env host.Env) *Relay {
 	r.canaries = newCanaries(env.Self, env.Directory)
 	isSafe := func(h head.Head) bool { return r.canaries.isSpent(h) || r.lodging.isSafe(h) }
 	r.lodging = newLodging(p, newParking(copies.Unresolved), env.MemoryFor(host.Connections))
-	r.pollen = pollen.New(env, pollen.Public{Common: p.common, Rival: p.rival, Rejoin: p.rejoin, Largest: p.largest, Forked: p.Forked, Proofs: p.prover.ahead})
+	r.pollen = pollen.New(env, pollen.Public{Common: p.common, Rival: p.rival, Rejoin: p.rejoin, MayBeRival: p.mayBeRival, Largest: p.largest, Forked: p.Forked, Proofs: p.prover.ahead})
 	r.custody = custody.New(env, custody.Hooks{Safe: isSafe, Adopt: r.adopt, Fate: r.fate, CaughtUp: p.Feed.Ready()})
 	r.lodging.custody = r.custody
 	r.mix = mix.New(env, r.custody.Room(), mix.Hooks{

@@ -48,5 +48,21 @@ The refill now gives the first polls 3 s, and no other auditor moves a tip that 
 
 **Wrong guess.** That this rule suits a new auditor too. Behind a log that had gone back, it never got the later hashes, so it is exempt: `TestANewAuditorTakesTheHashesThatALogNoLongerShows`.
 
-**What that leaves (K130).** A new auditor takes the larger tip of one that the log lied to, though its own polls show the true log. It then calls the log's next true head conflicting.
-`TestANewAuditorTakesNoTipFromOneThatTheLogLiedTo` (sim) is expected to fail. Telling that from a log that went back would need the tips of a majority, which is not built.
+## K130: the new auditor's exemption
+
+A new auditor took the larger tip of one that the log had lied to, though its own polls showed the true log. It then called the next true head conflicting.
+
+| Way | Against it |
+|---|---|
+| No exemption | The wrong guess above. |
+| Ask all auditors about each larger tip | By calculation, up to 80³ calls when 80 auditors start on a busy log. Not built. |
+| Count the tips that the refill brings anyway, and want a majority of all auditors | Three old auditors could not give their hashes to four new ones. Not built. |
+| The same, but a quorum will do, and one never does | Chosen (`mirror/offers.go`). A quorum could make that tip pollen anyway. |
+
+Two more ways led past the rule, and now go through it: a first poll that was still fetching its hashes, and one that came before the pledge was read. Both were found by reading.
+A mirror without a tip also gives its first poll 10 s from the reading of its pledge, where it had 3 s from the start.
+
+**Cost.** No calls. A log that hangs delays a new auditor's readiness by 7 s more. If a log has gone back and only one auditor has its later hashes, a new auditor does not get them, and leaves those heads unresolved: that looks just like the lie.
+An auditor that the log does not answer at all still takes another's tip.
+
+**Test.** `TestANewAuditorTakesNoTipFromOneThatTheLogLiedTo` (sim).

@@ -61,7 +61,7 @@ func inGardenOf(t *testing.T, auditors int, test func(*garden), otherLogs ...hea
 func (g *garden) boot() {
 	g.Start("relay-0", func(env host.Env) func(context.Context) {
 		noRival := func(feed.Key) (head.Head, bool) { return head.Head{}, false }
-		g.Gatherer = New(env, Public{Common: g.common, Rival: noRival, Largest: g.largest, Proofs: func(head.Head) intake.Proofs { return nil }, Forked: func() []string {
+		g.Gatherer = New(env, Public{Common: g.common, Rival: noRival, MayBeRival: func(head.Head) bool { return false }, Largest: g.largest, Proofs: func(head.Head) intake.Proofs { return nil }, Forked: func() []string {
 			g.mu.Lock()
 			defer g.mu.Unlock()
 			return g.forked

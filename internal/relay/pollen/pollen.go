@@ -34,8 +34,6 @@ const (
 	restTime = 30 * time.Second
 	// One more auditor is asked for each widenPolls polls that some log's pollen is behind.
 	widenPolls = 3
-	// rejoinPolls is how long a branch may go without a quorum before it gives way to a rival that has one.
-	rejoinPolls = 2 * widenPolls
 )
 
 // Public is what a relay knows in public.
@@ -45,6 +43,8 @@ type Public struct {
 	// Rival returns the head of a key, if it conflicts with that branch, and Rejoin moves the branch there.
 	Rival  func(feed.Key) (head.Head, bool)
 	Rejoin func(head.Head)
+	// MayBeRival reports whether a head's log has forked, and the head lies above that branch or conflicts with it.
+	MayBeRival func(head.Head) bool
 	// Largest is the size of a log's largest public head on that branch.
 	Largest func(head.LogID) (int64, bool)
 	// Forked lists the logs with a proven fork.
@@ -73,6 +73,7 @@ type Gatherer struct {
 	offered map[head.LogID]int
 	// staleSince is when a log's pollen was first seen to be behind its public heads.
 	staleSince map[head.LogID]time.Time
+	unreached  map[head.LogID]unreached
 }
 
 // source is what one auditor has said.
@@ -136,7 +137,7 @@ func (g *Gatherer) stalest() (longest time.Duration) {
 func (g *Gatherer) reset(d *directory.Directory) {
 	g.quorum, _ = d.Cosigners() // Without auditors there is no pollen.
 	g.directory, g.sources = d, map[string]*source{}
-	g.offered = map[head.LogID]int{}
+	g.offered, g.unreached = map[head.LogID]int{}, map[head.LogID]unreached{}
 	g.grains, g.staleSince = map[head.LogID]intake.Grain{}, map[head.LogID]time.Time{}
 }
 
@@ -235,6 +236,7 @@ func (g *Gatherer) choose() (moved bool) {
 			g.grains[log.ID()], moved = grain, true
 			delete(g.staleSince, log.ID())
 		}
+		g.rejoinIfLeftBehind(log.ID())
 		largest, known := g.public.Largest(log.ID())
 		held := g.grains[log.ID()].Head
 		behind := known && (held.IsZero() || held.Size() < largest)
@@ -276,20 +278,6 @@ func (g *Gatherer) better(log head.LogID) (intake.Grain, bool) {
 		g.rejoinIfOutvoted(key, lines[key])
 	}
 	return intake.Grain{}, false
-}
-
-// rejoinIfOutvoted brings back a relay that has followed an auditor to which the log lied.
-func (g *Gatherer) rejoinIfOutvoted(key feed.Key, lines [][]byte) {
-	log := entry.LogOf(key)
-	if since, stale := g.staleSince[log]; !stale || time.Since(since) < g.wideningTime()+rejoinPolls*g.directory.Timing().Poll {
-		return
-	}
-	if rival, ok := g.public.Rival(key); ok {
-		if _, met := g.cosigned(rival, lines); met {
-			g.public.Rejoin(rival)
-			delete(g.staleSince, log)
-		}
-	}
 }
 
 // succeeds reports whether h is a larger tree than held, or the same one signed later.

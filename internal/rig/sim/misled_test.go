@@ -1,13 +1,13 @@
 package sim_test
 
 import (
-	"fmt"
+	"net/http"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"keelstone.example/treepollen/head"
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/relay/intake"
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
@@ -28,22 +28,34 @@ func misledWorld(t *testing.T, kind simlog.API) (*world, *simlog.Log) {
 }
 
 func TestANewAuditorTakesNoTipFromOneThatTheLogLiedTo(t *testing.T) {
-	simulate(t, func(t *testing.T) {
-		w, log := misledWorld(t, simlog.Tiles)
-		const joiner = "auditor-new"
-		w.addNodes(directory.Auditor, []string{joiner}, true)
-		w.Within(time.Minute, "the new auditor is ready", func() bool { return w.Status(joiner).Ready })
-		time.Sleep(30 * time.Second)
-		next := log.Grow(200)
-		time.Sleep(time.Minute)
-		var symptom error
-		if size := w.logStatus(joiner).Size; size == 1100 {
-			symptom = fmt.Errorf("the new auditor is on the fork, and calls the true head %s", w.Verdict(joiner, w.Open(next.Note)))
-		} else if size != next.Size {
-			t.Fatalf("the new auditor is at %d", size)
+	for _, kind := range []simlog.API{simlog.Tiles, simlog.RFC6962} {
+		for _, firstAnswer := range []time.Duration{0, 4 * time.Second} {
+			t.Run(string(kind)+" answers after "+firstAnswer.String(), func(t *testing.T) {
+				simulate(t, func(t *testing.T) {
+					w, log := misledWorld(t, kind)
+					const joiner = "auditor-new"
+					var asked atomic.Bool
+					w.frontOf(joiner, func(*http.Request) *http.Response {
+						if !asked.Swap(true) {
+							time.Sleep(firstAnswer)
+						}
+						return nil
+					})
+					w.addNodes(directory.Auditor, []string{joiner}, true)
+					w.Within(time.Minute, "the new auditor is ready", func() bool { return w.Status(joiner).Ready })
+					time.Sleep(30 * time.Second)
+					next := log.Grow(200)
+					time.Sleep(time.Minute)
+					// A change of auditors makes the others ask for tips too.
+					for _, name := range w.auditors[1:] {
+						if size, verdict := w.logStatus(name).Size, w.Verdict(name, w.Open(next.Note)); size != next.Size || verdict != api.Consistent {
+							t.Errorf("%s is at %d, and calls the true head %q", name, size, verdict)
+						}
+					}
+				})
+			})
 		}
-		knownbug.Expect(t, "K130", symptom)
-	})
+	}
 }
 
 func TestARelayThatFollowedAShortForkProvesNewerHeads(t *testing.T) {
@@ -65,11 +77,42 @@ func TestARelayThatFollowedAShortForkProvesNewerHeads(t *testing.T) {
 					t.Fatalf("the answer is %+v", results[0])
 				}
 				time.Sleep(10 * time.Minute)
-				var symptom error
 				if got, kept := relay.Collect(ticket); kept && got[0].State == api.Waiting {
-					symptom = fmt.Errorf("a true head has no proof after ten minutes, and the mirror is at %d", w.logStatus(name).Size)
+					t.Error("a true head has no proof after ten minutes")
 				}
-				knownbug.Expect(t, "K131", symptom)
+				if size := w.logStatus(name).Size; size != log.Head().Size {
+					t.Errorf("the mirror is at %d", size)
+				}
+			})
+		})
+	}
+}
+
+func TestForkedHeadsGetTheirVerdictsAfterOneLyingPoll(t *testing.T) {
+	for _, kind := range []simlog.API{simlog.Tiles, simlog.RFC6962} {
+		t.Run(string(kind), func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				const poll = 20 * time.Second
+				log := logOfSize(kind, 1000)
+				w := newWorld(t, 3, 5, directory.Timing{}, sim.Log{Log: log})
+				w.Amend(func(spec *directory.Spec) { spec.Logs[0].Poll = poll.String() })
+				w.startBusy()
+				time.Sleep(poll)
+				view := log.Fork("victim", 1000).Lead(100)
+				polled, brought := view.Head(), view.Sign(1050)
+				// The worst place for the lie is the auditor that the others ask about these heads.
+				misled := w.homesOf(w.Open(brought.Note))[0]
+				log.Show(view, misled)
+				w.held(2*poll, polled)
+				w.mustGive(w.relays[0], brought)
+				w.Within(poll, "it proves the client's head", func() bool { return w.Verdict(misled, w.Open(brought.Note)) == api.Consistent })
+				log.Show(log.Branch, misled)
+				log.Grow(200)
+				for _, forked := range []simlog.Head{polled, brought} {
+					t.Log(w.everyAuditor(4*poll, "calls the forked head conflicting", func(name string) bool {
+						return name == misled || w.Verdict(name, w.Open(forked.Note)) == api.Conflicting
+					}))
+				}
 			})
 		})
 	}

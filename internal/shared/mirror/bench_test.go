@@ -57,7 +57,7 @@ func benchFollow(b *testing.B, auditor, relay *Mirror, timed bool) {
 		defer b.StopTimer()
 	}
 	tip, err := relay.set.env.Directory.Get().Logs().Open(news.Tip)
-	if err != nil || relay.take(p, tip, *news.Row) != nil {
+	if err != nil || relay.take("auditor-0", p, tip, *news.Row) != nil {
 		b.Fatal("the reply does not fit")
 	}
 }

@@ -157,12 +157,14 @@ func (s *Set) takeReply(source string, mirrors []*Mirror, open map[head.LogID]Po
 		if hashes += news.Row.hashes(); hashes > pageHashes+tileWidth+(maxWants+3*len(mirrors))*pathHashes {
 			return false, errBadRow
 		}
-		if err := m.take(asked, tip, *news.Row); errors.Is(err, errOffPledge) {
+		if err := m.take(source, asked, tip, *news.Row); errors.Is(err, errOffPledge) {
 			continue
 		} else if err != nil {
 			return false, err
 		}
-		changed = append(changed, m)
+		if m.hasBegun() {
+			changed = append(changed, m)
+		}
 	}
 	for _, m := range mirrors {
 		if trusted && !s.options.Auditor {
@@ -173,6 +175,12 @@ func (s *Set) takeReply(source string, mirrors []*Mirror, open map[head.LogID]Po
 		}
 	}
 	return len(changed) > 0, err
+}
+
+func (m *Mirror) hasBegun() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return !m.branch.tip.IsZero()
 }
 
 // position says where the mirror is, with up to room wants. A relay that has long been
@@ -205,7 +213,7 @@ func (m *Mirror) wantingPledge(p Position, room int) Position {
 }
 
 // take moves the mirror by a row that answers asked. The new tip does not show yet.
-func (m *Mirror) take(asked Position, tip head.Head, row Row) error {
+func (m *Mirror) take(source string, asked Position, tip head.Head, row Row) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	b := m.branch
@@ -219,21 +227,18 @@ func (m *Mirror) take(asked Position, tip head.Head, row Row) error {
 	if !ok || !p.contains(tip.Tree()) {
 		return errBadRow
 	}
-	switch from := b.frontier(); {
+	switch mayMove := (b.tip.IsZero() || tip.Size() > b.size()) && m.keepsPledge(p); {
+	case mayMove && m.followsLog():
+		m.weigh(source, offer{tip, p})
 	case b.tip.IsZero():
-		if !m.keepsPledge(p) {
+		if !mayMove {
 			return errOffPledge
 		}
 		m.begin(tip, p)
 	case asked.Tip.N < 0 && !m.stuckSince.IsZero():
 		m.logger.Warn("no auditor could extend the mirror, so it starts again at an auditor's head")
 		m.begin(tip, p)
-	case tip.Size() > b.size() && !m.followsLog() && m.keepsPledge(p) && b.extend(tip, p):
-		m.gaps.add(span{from, tip.Size()})
-		m.closeGaps(p, row.Held)
-		if m.gaps.overlaps(span{from, tip.Size()}) {
-			m.set.gapped.Raise()
-		}
+	case mayMove && m.extendBy(offer{tip, p}, row.Held):
 	default:
 		b.absorb(p)
 	}

@@ -69,8 +69,10 @@ type Mirror struct {
 	// hashes are still to be fetched.
 	began int64
 	gaps  spanSet
-	// isNew is set if a poll of this run began the branch, for want of a disk or a pledge.
+	// isNew is set if this run began the branch of a log that answers, for want of a disk or a pledge.
 	isNew bool
+	// offers has the larger tips that other auditors have shown to such a branch.
+	offers map[string]offer
 	// untiled is set for good once the log has had no tiles, and scanned once wasUntiled has looked.
 	untiled, scanned bool
 	// anchor is a tree of a branch that has yet to begin, for want of a head that verifies.

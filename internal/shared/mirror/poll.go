@@ -306,6 +306,7 @@ func (p *poller) commit(base head.Tree, h head.Head, fetched patch, missed bool)
 		return errDiverged
 	}
 	p.closeGaps(fetched, nil)
+	p.dropPassedOffers()
 	p.save()
 	return nil
 }

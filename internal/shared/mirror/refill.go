@@ -17,22 +17,25 @@ import (
 const linkWait = 10 * time.Second
 
 // firstPollWait is how long a start leaves it to the log to move the tip, before another auditor may.
-const firstPollWait = 3 * time.Second
+// It leaves it longer to begin a branch.
+const firstPollWait, firstTipWait = 3 * time.Second, 10 * time.Second
 
 // Refiller lets a starting auditor take at once, and know that it has, what Run copies at leisure.
 type Refiller struct {
 	Archives *Archives
 
-	set *Set
-	// pollsDue is when the first polls have had their time.
-	pollsDue time.Time
+	set     *Set
+	started time.Time
+	// tipsDue counts from its first call.
+	tipsDue func() time.Time
 	// turns keeps two peers from sending the same hashes.
 	turns sync.Map // *Mirror → chan struct{}
 }
 
 // NewRefiller makes the Refiller of an auditor's mirrors.
 func NewRefiller(s *Set) *Refiller {
-	return &Refiller{set: s, pollsDue: time.Now().Add(firstPollWait), Archives: &Archives{set: s, trades: map[head.LogID]map[string]trade{}}}
+	tipsDue := sync.OnceValue(func() time.Time { return time.Now().Add(firstTipWait) })
+	return &Refiller{set: s, started: time.Now(), tipsDue: tipsDue, Archives: &Archives{set: s, trades: map[head.LogID]map[string]trade{}}}
 }
 
 // From returns once this auditor has the hashes that another can give it, with or without the
@@ -52,7 +55,7 @@ func (r *Refiller) From(ctx context.Context, source string, crumbs bool) error {
 	}
 	for _, m := range s.all() {
 		if log, listed := m.log(); listed && s.polls(log) {
-			clock.SleepOrWake(ctx, time.Until(r.pollsDue), m.tried)
+			clock.SleepOrWake(ctx, time.Until(r.pollDue(ctx, m)), m.tried)
 		}
 	}
 	for behind := s.allKept(); len(behind) > 0; {
@@ -79,6 +82,14 @@ func (r *Refiller) From(ctx context.Context, source string, crumbs bool) error {
 		}
 	}
 	return ctx.Err()
+}
+
+// pollDue is when a mirror's first poll has had its time. Without a tip, that begins only once the pledge is read.
+func (r *Refiller) pollDue(ctx context.Context, m *Mirror) time.Time {
+	if m.awaitPledge(ctx); m.hasBegun() {
+		return r.started.Add(firstPollWait)
+	}
+	return r.tipsDue()
 }
 
 func (r *Refiller) refill(ctx context.Context, m *Mirror, source string, crumbs bool) error {

@@ -80,16 +80,6 @@ func (m *Mirror) StandsStill() bool {
 	return !s.grew.IsZero() && s.last.Sub(s.grew) >= m.Patience() && time.Since(s.last) < m.Patience()
 }
 
-// followsLog reports whether polls work and have shown the tip. Another auditor's tip must then not
-// move it: the log may have lied to that one. A new auditor must take what the others know, since
-// the log may have gone back. It needs the lock.
-func (m *Mirror) followsLog() bool {
-	log, listed := m.log()
-	_, ahead := m.pledgeAhead()
-	return listed && m.set.polls(log) && !ahead && !m.isNew && m.health.Err == "" &&
-		time.Since(m.served.last) < m.Patience() && m.served.has(m.branch.tip.Tree())
-}
-
 // Interval is the time between this auditor's polls.
 func (m *Mirror) Interval() time.Duration {
 	if log, listed := m.log(); listed {

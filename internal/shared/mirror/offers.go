@@ -1,0 +1,93 @@
+package mirror
+
+import (
+	"maps"
+	"time"
+
+	"keelstone.example/treepollen/head"
+)
+
+// A log may have lied to any one auditor, so no other auditor moves a tip that polls can move. But a
+// log may also have gone back, and then only the others have its later hashes. So a new auditor
+// notes their tips, and takes the largest that enough of them share.
+
+// offer is another auditor's tip, with the verified hashes that lead there from this one's.
+type offer struct {
+	tip    head.Head
+	hashes patch
+}
+
+// followsLog reports whether polls have shown the tip, or are about to move it. It needs the lock.
+func (m *Mirror) followsLog() bool {
+	log, listed := m.log()
+	if _, ahead := m.pledgeAhead(); !listed || !m.set.polls(log) || ahead || len(m.served.answers) == 0 || time.Since(m.served.last) >= m.Patience() {
+		return false
+	}
+	if m.health.Declined && !m.health.Diverged { // The last poll came before the pledge was read.
+		return true
+	}
+	return m.health.Err == "" && (m.branch.tip.IsZero() || m.served.has(m.branch.tip.Tree()))
+}
+
+// weigh notes an auditor's offer, and takes the largest that has enough backers. It needs the lock.
+func (m *Mirror) weigh(auditor string, latest offer) {
+	b := m.branch
+	if !b.tip.IsZero() {
+		b.absorb(latest.hashes)
+		if !m.isNew {
+			return
+		}
+	}
+	if m.offers == nil {
+		m.offers = map[string]offer{}
+	}
+	m.offers[auditor] = latest
+	m.dropPassedOffers()
+	var best offer
+	for _, o := range m.offers {
+		if (best.tip.IsZero() || o.tip.Size() > best.tip.Size()) && m.backers(o.tip.Tree()) >= m.set.enoughBackers() {
+			best = o
+		}
+	}
+	switch {
+	case best.tip.IsZero():
+	case b.tip.IsZero():
+		m.begin(best.tip, best.hashes)
+		m.isNew = true
+	default:
+		m.extendBy(best, nil)
+	}
+	m.dropPassedOffers()
+}
+
+func (m *Mirror) backers(tree head.Tree) (count int) {
+	for _, o := range m.offers {
+		if o.tip.Size() >= tree.N && o.hashes.contains(tree) {
+			count++
+		}
+	}
+	return count
+}
+
+// enoughBackers is as many as could make a head pollen, or else most of the others, but never one.
+func (s *Set) enoughBackers() int {
+	return max(min(len(s.OtherAuditors())/2+1, s.env.Directory.Get().Quorum()), 2)
+}
+
+// dropPassedOffers needs the lock.
+func (m *Mirror) dropPassedOffers() {
+	maps.DeleteFunc(m.offers, func(_ string, o offer) bool { return o.tip.Size() <= m.branch.size() })
+}
+
+// extendBy moves the tip to an offer, if that extends it. Its sender has nothing more to give within held. It needs the lock.
+func (m *Mirror) extendBy(o offer, held spanSet) bool {
+	grown := span{m.branch.frontier(), o.tip.Size()}
+	if !m.branch.extend(o.tip, o.hashes) {
+		return false
+	}
+	m.gaps.add(grown)
+	if m.closeGaps(o.hashes, held); m.gaps.overlaps(grown) {
+		m.set.gapped.Raise()
+	}
+	return true
+}
