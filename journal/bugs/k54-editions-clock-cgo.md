@@ -2,16 +2,26 @@
 
 **Found by** reading the docs, which admitted all three.
 
-## A node read the clock only at its start: partly fixed
+## A node read the clock only at its start: fixed
 
 A node that started before its machine had the time, or whose machine slept, stayed wrong until a restart. Following a step at once was built, and [undone](m4-following-the-clock.md).
 Now the node's clock runs 5% fast or 1% slow until it agrees with the wall clock. It never steps, so no wait ends at once and no two hours of a log's heads fall into one.
 
-**Cost.** Meanwhile, times that are measured by that clock are off by as much. An hour takes 20 hours to make up, or 100 to lose, so a clock that was off by days still needs a restart.
-Ending the node instead was rejected: nothing restarts the nodes of `treepollen up`. Nor can it tell a correction from a wild step that is soon undone, and following that would fold every head early.
-So a node that is over five minutes from its machine's clock has a `problem` that asks for a restart. It stays ready.
+**Cost.** Meanwhile, times that are measured by that clock are off by as much. An hour takes 20 hours to make up, or 100 to lose.
 
-**Tests.** `TestAClockThatIsCorrectedAfterTheStartIsFollowed`, `TestAWildClockThatIsSoonMendedLeavesNoTrace` (clock). `TestAClockThatWasAYearBehindAtTheStartIsFollowed` is marked as a known bug.
+**A step of over five minutes** is followed by starting anew within the process, as for a new key. The clock steps between the two lives, which is no different from a restart.
+
+| Way | Against it |
+|---|---|
+| End the process | Nothing restarts the nodes of `treepollen up`. |
+| A `problem` that asks for a restart | The node stays wrong until somebody reads it. |
+| Start anew at any large step | A wild step would fold every head early. |
+| Compare with other nodes' own clocks | After a machine with a whole network has slept, all are wrong alike. |
+| Start anew once the step has lasted 15 to 30 minutes, and most of up to seven auditors' machines agree | Chosen (`daemon/clockstep.go`). |
+
+A node asks only after such a step. It is wrong for that half hour, and says so. A wild step that all those machines share, and that lasts, is followed.
+
+**Tests.** `TestAClockThatIsCorrectedAfterTheStartIsFollowed`, `TestAWildClockThatIsSoonMendedLeavesNoTrace`, `TestAClockThatWasAYearBehindAtTheStartIsFollowed` (clock), `TestANodeStartsAnewOnlyForAStepThatLastsAndThatOtherMachinesShare` (daemon).
 
 ## Built with cgo, a relay could pass 256 MiB
 

@@ -8,6 +8,6 @@
 
 **Fix.** Following is removed. It was never released.
 
-**Cost.** K54's second fix follows a step only slowly.
+**Cost.** K54's second fix follows a small step slowly, and a large one by starting anew.
 
 **Test.** `TestAClockThatIsCorrectedAfterTheStartIsFollowed` (clock) shows that the clock takes no step. No test repeats the alert.

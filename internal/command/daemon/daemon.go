@@ -22,6 +22,7 @@ import (
 	"keelstone.example/treepollen/internal/command/editions"
 	"keelstone.example/treepollen/internal/command/nodedir"
 	"keelstone.example/treepollen/internal/machine/blobs"
+	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/machine/peer"
@@ -60,13 +61,15 @@ type node struct {
 // has shut down, or an error if the node cannot start or go on.
 func Run(ctx context.Context, nodeDir string, options Options) error {
 	for {
-		if err := RunUnderOneKey(ctx, nodeDir, options); !errors.Is(err, ErrRekeyed) {
+		if err := RunUnderOneKey(ctx, nodeDir, options); errors.Is(err, errClockCorrected) {
+			clock.Step()
+		} else if !errors.Is(err, ErrRekeyed) {
 			return err
 		}
 	}
 }
 
-// RunUnderOneKey is Run that returns [ErrRekeyed], where Run would start anew.
+// RunUnderOneKey is Run that returns an error, such as [ErrRekeyed], where Run would start anew.
 func RunUnderOneKey(ctx context.Context, nodeDir string, options Options) (err error) {
 	folder, err := nodedir.Load(nodeDir)
 	if err != nil {
@@ -142,6 +145,7 @@ func (n *node) serve(ctx context.Context, store *kv.Disk) error {
 		peers = n.options.Wrap(n.env, peers)
 	}
 	role, settler := n.makeRole(), editions.New(*n.env)
+	steps := watchSteps(*n.env, clock.Machine)
 	n.registerMetrics(func() bool { return role.status().Ready })
 
 	n.log.Info("started", "role", n.self.Role, "directory", n.live.Get().Serial(),
@@ -152,7 +156,7 @@ func (n *node) serve(ctx context.Context, store *kv.Disk) error {
 		stage{role.servePublic},
 		role.work,
 		stage{func(ctx context.Context) error { return network.Serve(ctx, n.ports.peer, peers) }},
-		stage{n.watchDirectoryFile, n.reportDirectoryChanges, n.awaitNewKey, untilDone(settler.Run), n.watchCertificate,
+		stage{n.watchDirectoryFile, n.reportDirectoryChanges, n.awaitNewKey, steps.awaitCorrection, untilDone(settler.Run), n.watchCertificate,
 			func(ctx context.Context) error { return n.servePrivate(ctx, role.privatePage) },
 			untilDone(func(ctx context.Context) { n.logHealth(ctx, role.status) }),
 			func(ctx context.Context) error { return fitMemory(ctx, store) }},

@@ -1,6 +1,6 @@
 // Package clock is the source of the times that a node stores or sends.
 //
-// It counts on from the wall time at start, and never steps: that would squeeze two hours
+// It counts on from the wall time at start, and never steps while a node runs: that would squeeze two hours
 // of a log's heads into one, or end every wait at once. When the wall clock has
 // stepped, it runs a little fast or slow until the two agree.
 package clock
@@ -10,6 +10,9 @@ import (
 	"sync/atomic"
 	"time"
 )
+
+// MaxLag takes Now over an hour to make up.
+const MaxLag = 5 * time.Minute
 
 var (
 	start       = time.Now()
@@ -32,8 +35,16 @@ func Now() time.Time {
 }
 
 // Lag is how far Now has yet to go after a step of the wall clock. It is negative if Now is ahead.
-func Lag() time.Duration {
-	return time.Since(Now()) + time.Duration(skew.Load())
+func Lag() time.Duration { return Machine().Sub(Now()) }
+
+// Machine is the wall time as the machine has it.
+func Machine() time.Time { return time.Now().Add(time.Duration(skew.Load())) }
+
+// Step makes up the lag at once. No node may be running.
+func Step() {
+	now := time.Now()
+	correction := now.Sub(wallAtStart.Add(now.Sub(start)))
+	slewing.Store(&slew{from: correction, to: correction})
 }
 
 // SetSkew makes Now wrong by d, as on a machine whose clock was set wrongly.

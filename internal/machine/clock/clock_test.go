@@ -1,12 +1,10 @@
 package clock
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/bubble"
-	"keelstone.example/treepollen/internal/machine/knownbug"
 )
 
 // startedWrong runs a test as if the wall clock had been wrong at the start.
@@ -55,13 +53,14 @@ func TestAWildClockThatIsSoonMendedLeavesNoTrace(t *testing.T) {
 func TestAClockThatWasAYearBehindAtTheStartIsFollowed(t *testing.T) {
 	startedWrong(t, -365*24*time.Hour, func(t *testing.T) {
 		pass(t, 24*time.Hour)
-		var symptom error
-		if behind := time.Since(Now()); behind != 0 {
-			symptom = fmt.Errorf("a day later the node is still %v behind", behind)
-			if gained := 365*24*time.Hour - behind; behind < 0 || gained < 70*time.Minute {
-				t.Fatalf("the node has gained %v in a day", gained)
-			}
+		if gained := 365*24*time.Hour - Lag(); gained < 70*time.Minute {
+			t.Fatalf("the node has gained %v in a day", gained)
 		}
-		knownbug.Expect(t, "K54", symptom)
+		if Step(); Lag() != 0 {
+			t.Errorf("the next life begins %v behind", Lag())
+		}
+		if pass(t, time.Hour); time.Since(Now()) != 0 {
+			t.Errorf("an hour later it is %v behind", time.Since(Now()))
+		}
 	})
 }

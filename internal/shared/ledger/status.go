@@ -10,9 +10,6 @@ import (
 	"keelstone.example/treepollen/internal/shared/api"
 )
 
-// maxClockLag takes a node over an hour to make up.
-const maxClockLag = 5 * time.Minute
-
 // Status describes what both roles know. The node is ready or not by its role's measure.
 func (l *Ledger) Status(ready bool) api.Status {
 	d, problem := l.env.Directory.Get(), l.Feed.Problem()
@@ -21,8 +18,8 @@ func (l *Ledger) Status(ready bool) api.Status {
 		Name: l.env.Self, Version: l.env.Version, Role: string(self.Role), Ready: ready && problem == "" && !l.Feed.Lags(), Problem: problem, Directory: d.Serial(),
 		Logs: []api.LogStatus{}, Peers: []api.PeerStatus{}, Forgers: append([]string{}, l.env.Bans.Forgers()...),
 	}
-	if lag := clock.Lag().Abs(); lag > maxClockLag {
-		status.AddProblems("it must be restarted, since the machine's clock has stepped: the two differ by " + lag.Round(time.Minute).String())
+	if lag := clock.Lag().Abs(); lag > clock.MaxLag {
+		status.AddProblems("the machine's clock has stepped, which the node follows within half an hour if other machines agree: the two differ by " + lag.Round(time.Minute).String())
 	}
 	if l.env.Directory.IsSplit() {
 		status.AddProblems("two editions of the directory have one number, so the keeper must compare them and sign the next")
