@@ -34,6 +34,7 @@ func TestANewAuditorTakesNoTipFromOneThatTheLogLiedTo(t *testing.T) {
 				simulate(t, func(t *testing.T) {
 					w, log := misledWorld(t, kind)
 					const joiner = "auditor-new"
+					misled := w.auditors[0]
 					var asked atomic.Bool
 					w.frontOf(joiner, func(*http.Request) *http.Response {
 						if !asked.Swap(true) {
@@ -47,7 +48,7 @@ func TestANewAuditorTakesNoTipFromOneThatTheLogLiedTo(t *testing.T) {
 					next := log.Grow(200)
 					time.Sleep(time.Minute)
 					// A change of auditors makes the others ask for tips too.
-					for _, name := range w.auditors[1:] {
+					for _, name := range without(w.auditors, misled) {
 						if size, verdict := w.logStatus(name).Size, w.Verdict(name, w.Open(next.Note)); size != next.Size || verdict != api.Consistent {
 							t.Errorf("%s is at %d, and calls the true head %q", name, size, verdict)
 						}

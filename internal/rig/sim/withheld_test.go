@@ -19,8 +19,13 @@ func TestAReportOfWithholdingSpreadsThoughItsAuditorStopsAtOnce(t *testing.T) {
 		lead := w.homesOf(h)[0]
 		w.mustGive(w.relays[0], old)
 		w.held(10*time.Second, old)
-		for _, name := range without(w.auditors, lead) { // So that they have no reports of their own.
+		others := without(w.auditors, lead)
+		for _, name := range others { // So that their own reports come much later.
 			w.Crash(name)
+		}
+		time.Sleep(45 * time.Second)
+		for _, name := range others {
+			w.Boot(name)
 		}
 		for began := time.Now(); len(w.Node(lead).Auditor.Judge.Withheld(h.LogID())) == 0; time.Sleep(time.Millisecond) {
 			if time.Since(began) > 2*time.Minute {
@@ -28,9 +33,7 @@ func TestAReportOfWithholdingSpreadsThoughItsAuditorStopsAtOnce(t *testing.T) {
 			}
 		}
 		w.Crash(lead)
-		for _, name := range w.auditors {
-			w.Boot(name)
-		}
+		w.Boot(lead)
 		w.reportedAsWithholding(20 * time.Second)
 	})
 }

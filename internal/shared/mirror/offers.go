@@ -69,9 +69,9 @@ func (m *Mirror) backers(tree head.Tree) (count int) {
 	return count
 }
 
-// enoughBackers is as many as could make a head pollen, or else most of the others, but never one.
+// enoughBackers is as many as could make a head pollen, or else all the others, but never one.
 func (s *Set) enoughBackers() int {
-	return max(min(len(s.OtherAuditors())/2+1, s.env.Directory.Get().Quorum()), 2)
+	return max(min(len(s.OtherAuditors()), s.env.Directory.Get().Quorum()), 2)
 }
 
 // dropPassedOffers needs the lock.
