@@ -113,3 +113,35 @@ a power cut and a lost zone? Do 1,000 nodes at 25,000? If not, which node gives 
 
 I expect about 100 busy cores at 11,000 a second, and as many again for the tunnels. So the first cluster has 30 eight-core machines with 16 nodes each, each node held to one thread,
 and three for the clients and logs. The peak and the 1,000 nodes get more only while they run. Each run takes its profiles by itself.
+
+### The first cluster
+
+One run each, on eight-core AMD EPYC VMs. Their traffic goes through tunnels, which took about 1.5 cores of each.
+
+| Code | Run | Machines for nodes, clients | Worst fork | Acknowledged in time |
+|---|---|---|---|---|
+| c0e0430 | `hourly-short` | 30, 3 | 7.6 s, at the busiest relay; median 1.6 s | 97.4% in 1 s |
+| c0e0430 | `partition` | 30, 3 | six were not out a minute after the load had ended | 85% in 2 s |
+| c0e0430 | `power-cuts` | 30, 3 | over two minutes, and some not out; 34 of 1,251 recoveries took over a minute | 68% in 2 s |
+| 530f757 | `peak` | 52, 18 | over two minutes, and some not out | 48% in 2 s; 99.2% or more for its first 15 s |
+| 530f757 | `peak-mature`, cut to one minute | 52, 18 | 43.6 s; median 3.8 s | 99.88% in 2 s |
+| 3294aa9 | `hourly-short`, cut to one minute | 51, 9 | 11.6 s, at the busiest relay; the next 3.8 s | 99.04% in 1 s |
+| 3294aa9 with a custody beat of 125 ms | the same | 51, 9 | 3.2 s | 99.53% in 1 s |
+| 3294aa9 | `zone-lost` | 51, 9 | 14.3 s, and nothing lost | 96.8% in 5 s in the worst minute, where 97% is wanted |
+
+I stopped a first `peak` in its first seconds: the rig gave large relays eight cores, but the memory of one.
+
+- **The busiest relay decides the hourly goal.** With `ack_within = "1s"` the rig's client gives up after half a second. Two round trips, a full door and custody take about that,
+  so nearly half of that relay's clients left unanswered. A fifth of its core went to the collector.
+- **A wrong guess: custody's beat.** I took it for the cause of those timeouts. Half the beat saved 29 ms at the median and a ninth of the timeouts, for 8% more CPU at relays. It stays at 250 ms.
+- **Three machines were too few for the clients and logs.** They ran out of descriptors in the partition, and with nine the tail of 30 s was gone.
+- **A slow log multiplied the auditors' work** in every run that collapsed. That is K140.
+- **A false alarm.** The partition's report had wrong verdicts and heads that left without a crowd. I had started the runs back to back, with the same keys and ports.
+  The six heads that I looked up were all first seen in the run before, and the auditor called heads conflicting 50 s before this run's first fork. Its last sweep also ran on into the next run.
+  The rig now ends that sweep in time, and each run gets its own ports.
+
+### The question for a second cluster
+
+**Does the code with K140's fix recover from the partition and the power cuts, and hold the peak? What are the figures of the whole `hourly`, of `peak-mature` and of 1,000 nodes?**
+One machine cannot say, for the reason above. A tunnel's two threads were near 100% at the peak, so this cluster has four-core machines, and the auditors have their own.
+It has 384 cores for the runs at 11,000 a second, and 668 for the others.
