@@ -120,3 +120,24 @@ The capacity was 283 hand-ins and 827 receipts a second, beside a relay that sta
 |---|---|
 | burst-10 | Acknowledged 0.91; receipts **0.46**; acknowledged forks out in 52 s, and refuted ones in 7.6 s. One of 60 old forks that got `retry` came out. |
 | partition | **Stopped undrained** about nine minutes after the heal, with 18,000 heads waiting. The store's comparisons then took 40% of two auditors' time and 27% of two relays'. |
+
+## All eleven cases on one core
+
+docs/overload.md has the table. `partition` and `one-relay` ran b76e5b2. The others ran 9bd3610 with the change of b98da3b, so without the store's cheaper comparisons (5ac3be3).
+The capacity is f91a7f5's, whose `burst-10` got 0.56 of the receipts. Up to three networks ran side by side, and their clients shared one core, which may explain `one-relay`'s 80%.
+Builds and tests ran beside them, mostly at a low priority.
+
+We profiled all 16 nodes at once. The core was never idle in the first two rows.
+
+| When | Where the time went |
+|---|---|
+| In `burst-10` | The door 22%, of which hanging up on clients is 10; the store's copies 9% and comparisons 11%. The rest is flat. Auditors get 29% of the core. |
+| Five minutes after the outage, at 330 to 520 receipts a second | Flat: no part of the product has over a tenth. |
+| After the partition's heal, at under 25 receipts a second | The store's mending 35%; feeds and their evidence 23%; the road 3%. |
+
+- **Wrong guess:** that the bound on spare heads leaves the road idle after an outage. There is no idle time to win.
+- The capacity comes from 18 s of a new network, so it probably leaves out most of the comparisons' cost.
+- The partition's last fork took 55 and 57 s before 5ac3be3, and 32 s at b76e5b2. Receipts still nearly stop for 20 s after the heal.
+- **Not explained:** `kill-5` ended with 61,000 heads waiting, at about 150 receipts a second, even with a tenth of the clients. We have no profile of it.
+- Of 251 old forks that got `retry` in the bursts, kills and `one-relay`, 6 were out when their runs ended.
+- `power-cut` met its goals, but waited its whole overtime for a fork that was answered and never acknowledged. The case allows a power cut to lose those.

@@ -33,12 +33,9 @@ Near its end, an auditor spent over a third of its CPU on copying tile ends in t
 The lost heads that `two-cores/lost-auditors` reports on an overloaded machine have another cause. In the record that we read, the first wiped auditor took 16 s to refill, and the other three were wiped after 11.
 So all three homes of some consistent heads had lost their disks. Refilling is now [quicker](n3-slow-to-be-ready.md), and the scenario is unchanged.
 
-**Test.** `TestSixtyRelaySet` and `TestSmall` (test/scenarios) run unchanged, and are marked. A run that is still waiting at the end of its settling time has failed, and gets up to six minutes of overtime with a tenth of the clients.
-`Report.Overload` excuses it only if every head and fork is then out, every node answers, under 90% of its proofs came within 4 s, 99% of its hand-ins were acknowledged, and it missed nothing but limits on time.
-`TestOnlyLatenessOnACrowdedRoadIsOverload` (report) checks that. `TestTwoCoreSet` has no mark.
-
-The mark cannot tell a slower product from a slower machine. We looked for a sign of starvation in the kernel's counters,
-but a run that passes leaves only 6% of the machine idle, beside its waits for the disk.
+**Test.** `TestSixtyRelaySet` and `TestSmall` (test/scenarios) were marked, and a late run got six minutes of overtime. That mark could not tell a slower product from a slower machine.
+It went in e064422, once the set had passed three times without needing it. `TestAFullRelayReadsAForkThatItsMirrorCannotJudge` (intake) is marked for the old fork that is turned away.
+The slow drain shows only in `surge`, whose runs are too long for CI.
 
 **On the new road,** a relay [acknowledges only what it can get out](../door-and-admission.md). [The overload cases](../overload-cases.md) have the runs.
 
