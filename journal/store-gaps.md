@@ -20,6 +20,6 @@ Dating a relay's record anew on arrival would let two relays pass it back and fo
 A relay does not fetch a proof from below its floor, so an unproven copy of such a head stays until the auditors have folded theirs.
 
 **Full relays beside a lost auditor (K133).** With one auditor of three down and a `disk_budget` of 4 MiB, a relay answered only `retry` after about 230 heads of 20 KB. It was ready and named no problem.
-It took heads again once the auditor was back. `TestFullRelaysBesideALostAuditorTakeHeadsOrSayWhyNot` (sim) is expected to fail.
+It took heads again once the auditor was back. A receipt needs that room, so it still answers `retry`, but its `problem` now says why. `TestFullRelaysBesideALostAuditorTakeHeadsOrSayWhyNot` (sim) checks that.
 
 **A test that had gone slack.** `expectCopies` counted three copies at any nodes, which the relays now always supply. It wants three auditors again.

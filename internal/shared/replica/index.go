@@ -59,13 +59,14 @@ func (r *Replica) listed(s Span) iter.Seq2[byte, []listing] {
 // digestsIn lists this node's records from the start of a span, and says where it stopped if they are too many.
 func (r *Replica) digestsIn(s Span) (have []Digest, end []byte) {
 	for bucket, listings := range r.listed(s) {
-		if len(have)+len(listings) <= r.maxHave {
+		switch {
+		case len(have)+len(listings) <= r.maxHave:
 			for _, l := range listings {
 				have = append(have, l.digest)
 			}
-		} else if len(have) > 0 {
+		case len(have) > 0:
 			return have, []byte{s.Shard, bucket}
-		} else {
+		default:
 			return r.digestsOnDisk(s, bucket)
 		}
 	}
