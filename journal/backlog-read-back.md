@@ -11,7 +11,7 @@ Reading back is now 7.5% of the profile, half of it the store's look-up. Trustin
 |---|---|---|
 | f91a7f5, before | 2,983 (56 ms), 2,713 (71 ms) | 8,286, 4,663 |
 | b76e5b2, after | 4,376 (44 ms), 4,123 (46 ms) | 10,547, 12,850 |
-| d59e502 | 4,335 (44 ms) | 7,195 |
+| d59e502 | 4,335 (44 ms); with 192 in flight, 4,325 (70 ms) | 7,195, 12,548 |
 
 b76e5b2 also has cheaper comparisons of the store. This change alone gave 3,952 (41 ms), beside 12,459 puts of etcd (56 ms), so the goal of twice etcd is missed.
 
