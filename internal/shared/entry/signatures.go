@@ -19,7 +19,7 @@ type Signers []uint32
 // SignersOf reads a canonical checkpoint's signature lines, and verifies nothing.
 func SignersOf(checkpoint []byte) (signers Signers) {
 	const idInBase64 = 8
-	for line := range bytes.Lines(checkpoint[bytes.LastIndex(checkpoint, []byte("\n\n"))+1:]) {
+	for line := range bytes.Lines(fromLastBlankLine(checkpoint)) {
 		var id [6]byte
 		encoded := line[bytes.LastIndexByte(line, ' ')+1:]
 		if n, _ := base64.StdEncoding.Decode(id[:], encoded[:min(len(encoded), idInBase64)]); n == len(id) {
@@ -28,6 +28,17 @@ func SignersOf(checkpoint []byte) (signers Signers) {
 	}
 	slices.Sort(signers)
 	return signers
+}
+
+// fromLastBlankLine searches forward, since only that has vector code.
+func fromLastBlankLine(text []byte) []byte {
+	for {
+		at := bytes.Index(text, []byte("\n\n"))
+		if at < 0 {
+			return text
+		}
+		text = text[at+1:]
+	}
 }
 
 // AddsTo reports whether s has a signer that others lacks.

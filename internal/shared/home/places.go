@@ -185,22 +185,31 @@ func (l *layout) relaysFor(auditors int) int {
 // exposure finds a zone or operator whose loss would leave no honest one among some holders, though it
 // would among those that were placed. It returns a test for the nodes outside it, or nil.
 func (l *layout) exposure(holders, placed []string) (isOutside func(name string) bool) {
-	hasHonest := func(names []string) bool {
-		return len(names) > l.edition.Liars || slices.ContainsFunc(names, l.isAuditor)
-	}
 	for _, labelOf := range l.labels {
 		for _, holder := range holders {
-			lost, _ := l.Node(holder)
-			isOutside = func(name string) bool {
-				node, _ := l.Node(name)
-				return labelOf(node) != labelOf(lost)
-			}
-			if labelOf(lost) != "" && !hasHonest(only(holders, isOutside)) && hasHonest(only(placed, isOutside)) {
-				return isOutside
+			node, _ := l.Node(holder)
+			if lost := labelOf(node); lost != "" && !l.outlasts(holders, labelOf, lost) && l.outlasts(placed, labelOf, lost) {
+				return func(name string) bool {
+					node, _ := l.Node(name)
+					return labelOf(node) != lost
+				}
 			}
 		}
 	}
 	return nil
+}
+
+// outlasts reports whether some holders still have an honest one, once those with a label are lost.
+func (l *layout) outlasts(holders []string, labelOf func(directory.Node) string, lost string) bool {
+	left := 0
+	for _, name := range holders {
+		if node, _ := l.Node(name); labelOf(node) != lost {
+			if left++; left > l.edition.Liars || l.isAuditor(name) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // more names the next usable nodes of a role, until with those of have there are count, and no exposure.
