@@ -15,6 +15,7 @@ import (
 	"strconv"
 	"time"
 
+	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/procs"
 )
 
@@ -70,6 +71,8 @@ func (b *bench) start(ctx context.Context, cores, addr string, command ...string
 	c := procs.Command{Path: "taskset", Args: append([]string{"-c", cores}, command...), LogFile: output}
 	if cores == b.cores.shared {
 		c.Env = []string{"GOMAXPROCS=4"} // With more threads, a peer spends more on looking for work than on the work.
+	} else if cores == b.cores.pinned[0] && b.nodeCores > 1 {
+		c.Env = []string{fmt.Sprintf("GOMEMLIMIT=%d", int64(b.nodeCores)*host.DefaultMemory)} // as docs/configuration.md advises
 	}
 	if _, err := exec.LookPath(command[0]); err != nil {
 		return nil, err

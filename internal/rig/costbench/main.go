@@ -32,6 +32,7 @@ var rows = []row{
 	{"new", newHeads{}.measure},
 	{"new-ecdsa", newHeads{ecdsa: true}.measure},
 	{"auditor", newHeads{atAuditors: true}.measure},
+	{"auditor-known", newHeads{atAuditors: true, known: true}.measure},
 	{"settled", measureSettled},
 	{"target", measureTarget},
 	{"overload", overload{}.measure},

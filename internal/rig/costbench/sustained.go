@@ -24,6 +24,9 @@ import (
 // sampleEvery is how many acknowledged hand-ins there are for each that is looked up at an auditor.
 const sampleEvery = 500
 
+// knownHandIns have more heads than an auditor keeps whole in memory.
+const knownHandIns = 4 * shuffled
+
 // drainLimit is how long custody may take to empty after a load.
 const drainLimit = 30 * time.Second
 
@@ -33,6 +36,8 @@ type newHeads struct {
 	// atAuditors pins each of the three auditors, so that each stores every head, and spreads the
 	// load over all relays. Otherwise one relay is pinned, and takes all.
 	atAuditors bool
+	// known draws the hand-ins from knownHandIns, which the homes have all been given before.
+	known bool
 }
 
 func (row newHeads) measure(ctx context.Context, b *bench) error {
@@ -54,8 +59,16 @@ func (row newHeads) measure(ctx context.Context, b *bench) error {
 	}
 	var sampled sample
 	l := b.unseenLoad(doors, logs, &sampled)
+	if row.known {
+		l.next = b.world.repeated(logs, knownHandIns)
+	}
 	if row.atAuditors {
 		l.next = b.keepingUp(ctx, l.next)
+	}
+	for row.known && b.world.drawn.Load() < knownHandIns {
+		if _, err := l.run(ctx, slices.Max(ladder), 0, time.Second); err != nil {
+			return err
+		}
 	}
 	inFlight, err := l.climb(ctx, b)
 	if err != nil {

@@ -2,6 +2,8 @@ package main
 
 import (
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -67,8 +69,16 @@ func (w *world) old(log *simlog.Log, n int64) simlog.Head {
 
 // unseen returns a maker of hand-ins, each with an old head of every log, that no node has seen.
 func (w *world) unseen(logs []*simlog.Log) func() []byte {
+	return w.repeated(logs, math.MaxInt64)
+}
+
+// repeated is unseen for so many hand-ins, and then draws evenly from those.
+func (w *world) repeated(logs []*simlog.Log, count int64) func() []byte {
 	return func() (body []byte) {
 		n := w.drawn.Add(1)
+		if n > count {
+			n = 1 + rand.Int64N(count)
+		}
 		for _, log := range logs {
 			body = append(body, w.old(log, n).Note...)
 		}
