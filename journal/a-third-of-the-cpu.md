@@ -28,3 +28,20 @@ All three ran without `--drivers 4`, and the rig ran out of descriptors, so they
 One relay takes 173 to 185 µs for each, against 102 to 140 at d59e502. 94fe855 was not measured, so the change that did it is not known.
 In one profile, 24% went to `backlog.takeFromDisk`: the door acknowledges faster than the road answers, the backlog outgrows its memory, and each head is read back and verified again.
 Another 6% went to the relay's copies in the store, which d59e502 did not have. Nothing has been tried yet.
+
+## What is left at full size
+
+These are shares of CPU profiles from networks of 480 nodes, with one run for each column. The auditors are a sample.
+
+| | Cold, 11,000 a second | Cold peak | Mature peak |
+|---|---|---|---|
+| The busiest relay: cores in use | 0.85 of 1 | 3.8 of 8 | 3.4 of 8 |
+| Checking heads | 17% | 15% | 6% |
+| System calls | 13% | 17% | 18% |
+| Reading the almanac, with its system calls | 5% | 13% | 23% |
+| Auditors: checking heads | 11% | 11% | 12% |
+| System calls | 16% | 10% | 11% |
+| Besides | tiles, 13% | reviewing open heads, 16%; taking the feed, 14% | tiles, 11% |
+
+At 11,000 a second the busiest relay is short of memory too. Over one stretch of 8 s its heap stood at 142 of 151 MB, it collected 2.4 times a second, and it said "retry" to 9% of hand-ins.
+The collector took 12% of its time. Tickets held 34 of its 113 live MB, and 11 of those were the almanac's proofs, which the clients already had.
