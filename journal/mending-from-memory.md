@@ -5,7 +5,7 @@
 Each bucket now lists its records in memory, at 24 bytes each: 120 MB for five million. The asker reads nothing, and the giver only around what it sends.
 Digests of 8 bytes were not tried, since a log could make two collide. A request still has 16 bytes for each record of a differing bucket.
 
-That was not enough. Dozens of pulled pages were verified at once, and receipts queued behind them. Verifying one at a time was tried too, and is not in the product.
+That was not enough. Dozens of pulled pages were verified at once, and receipts queued behind them. A node that is ready now verifies one at a time.
 
 `surge -cores 1 -capacity 283,250 partition`, one run each, on a shared AMD EPYC. Other commits came between the rows.
 

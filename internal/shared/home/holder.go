@@ -78,6 +78,8 @@ type Holder struct {
 	refused map[string]int
 	// prepared is closed once the replica has read the disk.
 	prepared chan struct{}
+	// mending is full while a pulled page has its turn.
+	mending chan struct{}
 
 	peers     peers
 	outbox    outbox
@@ -95,7 +97,7 @@ func NewHolder(env host.Env) *Holder {
 	k := &Holder{
 		Auditor: noAuditor(), env: env, life: rand.Uint64() | 1, disk: disk{store: env.Store}, prepared: make(chan struct{}),
 		unstamped: peer.NewShares(unstampedRate, unstampedBurst), turns: peer.NewShares(answerShare, answerBurst),
-		peers: peers{known: map[string]*acquaintance{}, stirred: clock.NewSignal()}, refused: map[string]int{},
+		peers: peers{known: map[string]*acquaintance{}, stirred: clock.NewSignal()}, refused: map[string]int{}, mending: make(chan struct{}, 1),
 	}
 	k.under, k.since = k.layout(), time.Now()
 	k.firstDuty = k.under.duty

@@ -85,7 +85,7 @@ func (h *homes) keep(k *Holder, signed head.Head) error {
 // bring gives a node a record as if it had pulled that.
 func (h *homes) bring(from, to string, r replica.Record) error {
 	k := h.holders[to]
-	return k.take(h.t.Context(), from, []replica.Record{r}, k.replica.Put)[0].Err
+	return k.take(h.t.Context(), from, []replica.Record{r}, k.replica.Put, func() {})[0].Err
 }
 
 // probe has a node find out which of some others are down.

@@ -333,7 +333,7 @@ func (k *Holder) serveKeep(ctx context.Context, from string, p push) (short shor
 			err = offers[i].Err
 		}
 		k.replica.Put(offers)
-	})
+	}, func() {})
 	if err != nil {
 		if !errors.Is(err, replica.ErrNotYet) {
 			k.env.Bans.Forged(from)

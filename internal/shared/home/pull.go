@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -90,6 +91,7 @@ func (k *Holder) step(ctx context.Context, name string, p *replica.Pull) (more b
 	if err != nil {
 		return false, err
 	}
+	endTurn := k.awaitTurn(reply)
 	// After a partition, several peers bring the same records at once.
 	brought := len(reply.Records)
 	reply.Records = slices.DeleteFunc(reply.Records, k.has)
@@ -101,7 +103,7 @@ func (k *Holder) step(ctx context.Context, name string, p *replica.Pull) (more b
 			k.refused[name] += refused
 		}
 	}
-	for _, o := range k.take(ctx, name, reply.Records, put) {
+	for _, o := range k.take(ctx, name, reply.Records, put, endTurn) {
 		if o.Gained {
 			k.pulled.Add(1)
 		} else {
@@ -113,6 +115,15 @@ func (k *Holder) step(ctx context.Context, name string, p *replica.Pull) (more b
 		k.env.Bans.Forged(name)
 	}
 	return err == nil, err
+}
+
+// awaitTurn has a node that is ready verify one page at a time, so that receipts do not queue behind dozens. A refill uses every core.
+func (k *Holder) awaitTurn(reply replica.Reply) (end func()) {
+	if len(reply.Records) == 0 || k.Refill() != nil {
+		return func() {}
+	}
+	k.mending <- struct{}{}
+	return sync.OnceFunc(func() { <-k.mending })
 }
 
 func (k *Holder) servePull(ctx context.Context, from string, request replica.Request) (reply replica.Reply, err error) {

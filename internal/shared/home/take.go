@@ -87,15 +87,17 @@ func (l *layout) open(key feed.Key, checkpoint []byte) (known, listed head.Head,
 	return known, listed, err
 }
 
-// take verifies records with no lock held, and then has put give them to the replica.
-func (k *Holder) take(ctx context.Context, from string, records []replica.Record, put func([]replica.Offer)) []replica.Offer {
+// take verifies records with no lock held, and then has put give them to the replica. It calls endTurn before anything that may wait.
+func (k *Holder) take(ctx context.Context, from string, records []replica.Record, put func([]replica.Offer), endTurn func()) []replica.Offer {
 	l, offers, all := k.layout(), make([]replica.Offer, len(records)), make([]checked, len(records))
 	var pacer clock.Pacer
 	for i, r := range records {
 		pacer.Pace()
 		o := &offers[i]
-		if all[i], o.Err = k.check(l, from, r); o.Err == nil && !all[i].vouched && k.unstamped.Wait(ctx, from, 1) != nil {
-			o.Err = replica.ErrNotYet
+		if all[i], o.Err = k.check(l, from, r); o.Err == nil && !all[i].vouched {
+			if endTurn(); k.unstamped.Wait(ctx, from, 1) != nil {
+				o.Err = replica.ErrNotYet
+			}
 		}
 		o.Key, o.Value = r.Key, all[i].value()
 	}
@@ -106,6 +108,7 @@ func (k *Holder) take(ctx context.Context, from string, records []replica.Record
 		k.limitFormer(offers, all)
 		put(offers)
 	})
+	endTurn()
 	for i, o := range offers {
 		if o.Gained && !all[i].head.IsZero() {
 			if k.Auditor.Kept(all[i].head, all[i].isProven()); !all[i].isProven() && !l.isAuditor(from) {
