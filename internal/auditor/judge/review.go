@@ -25,6 +25,8 @@ const (
 	// A round looks at so many open heads of a log, and asks about so many of them.
 	scannedAtOnce, askedAtOnce = 2048, 16
 	askLimit                   = 20 * time.Second
+	// sampledInPass is about how many heads of other homes are read in one pass through a log's open heads.
+	sampledInPass = 64
 	// leadsTime is how long the other homes leave a head to its lead, which may be unable to reach the log.
 	leadsTime = 10 * time.Second
 	// homesTime is how long other auditors wait for the word that a head is cleared.
@@ -100,8 +102,9 @@ func (j *Judge) reviewSome(ctx context.Context, log *head.Log, after feed.Key) (
 	var asking sync.WaitGroup
 	var answered atomic.Bool
 	scanned, asked, borrowed := 0, 0, false
+	oneIn := 1 + max(j.countUnresolved(log.ID()), 0)/sampledInPass
 	j.scanOpenAfter(log.ID(), after, func(key feed.Key, value []byte) bool {
-		if q := decodeQuestion(value); q.isDue() {
+		if q := decodeQuestion(value); q.isDue() && (rand.N(oneIn) == 0 || !j.isLeftToHomes(key)) {
 			var ask func(context.Context, feed.Key) error
 			record, _ := j.Feed.Get(key)
 			placed, placeable := j.placeOf(key)
@@ -134,6 +137,19 @@ func (j *Judge) reviewSome(ctx context.Context, log *head.Log, after feed.Key) (
 		clock.Sleep(ctx, reviewPause*time.Duration(1+asked/4))
 	}
 	return last, more
+}
+
+// isLeftToHomes reports, without a read, whether an open head is old, in no evidence, and at home elsewhere.
+// Every auditor has all such heads of a slow log, and nearly always just waits for the word that clears them.
+func (j *Judge) isLeftToHomes(key feed.Key) bool {
+	log, size := entry.LogOf(key), entry.SizeOf(key)
+	m := j.Mirrors.Of(log)
+	if _, pinned := j.Opponent(key); m == nil || pinned {
+		return false
+	}
+	tip, _ := m.Tip()
+	after, _ := m.Seen(size)
+	return size < tip.Size() && clock.Now().Sub(after) > time.Hour && !j.leads(home.SpotOf(log, size)) && !j.IsHome(log, size)
 }
 
 // errNotAsked is for a head about which the log was not asked.

@@ -12,6 +12,7 @@ import (
 	"keelstone.example/treepollen/internal/shared/flow/runner"
 	"keelstone.example/treepollen/internal/shared/ledger"
 	"keelstone.example/treepollen/internal/shared/mirror"
+	"keelstone.example/treepollen/internal/shared/source"
 )
 
 const (
@@ -20,6 +21,8 @@ const (
 	inquiriesOfLog = 12_800
 	// maxParts keeps an auditor's part in a large network wide enough for the time that a log takes.
 	maxParts = 80
+	// maxLate is well above the requests that may be open with a log, so the questions beyond it have mostly sent none.
+	maxLate = 256
 	// logTime is how long a head waits for the log before it goes to every auditor as unresolved,
 	// and pollTime how long one that is ahead of the tip waits for a poll.
 	logTime, pollTime = 2 * time.Second, 700 * time.Millisecond
@@ -78,12 +81,14 @@ type inquiries struct {
 	mu      sync.Mutex
 	waiting map[head.LogID][]*runner.Job
 	open    map[head.LogID]int
+	// late counts the questions that go on though their heads wait no longer.
+	late map[head.LogID]int
 }
 
 func newInquiries(j *judge.Judge, d *directory.Live, ended func(task, ledger.Verdict)) *inquiries {
 	return &inquiries{
 		judge: j, directory: d, ended: ended, log: patience{length: logTime}, poll: patience{length: pollTime},
-		stirred: clock.NewSignal(), waiting: map[head.LogID][]*runner.Job{}, open: map[head.LogID]int{},
+		stirred: clock.NewSignal(), waiting: map[head.LogID][]*runner.Job{}, open: map[head.LogID]int{}, late: map[head.LogID]int{},
 	}
 }
 
@@ -128,25 +133,63 @@ func (q *inquiries) leave(log head.LogID) {
 
 // inquire learns what it can about a head in good time: "held" never waits long for the log.
 func (q *inquiries) inquire(life context.Context, job *runner.Job) {
-	ctx, cancel := context.WithCancel(life)
-	defer cancel()
-	over := q.log.begin()
-	defer context.AfterFunc(over, cancel)()
-	h := job.Head
+	h, over := job.Head, q.log.begin()
 	if m := q.judge.Mirrors.Of(h.LogID()); m != nil {
 		tip, _ := m.Tip()
 		step := next(standing{asked: judge.IsAsked(h.Log()), ahead: h.Size() > tip.Size()})
 		if step == awaitPoll {
 			m.Hurry()
-			step = q.awaitPoll(ctx, h)
+			step = q.awaitPoll(life, h)
 		}
-		if step == askLog && m.Consult(ctx, h.Tree()) == nil {
-			q.judge.Answered(h.LogID())
+		if step == askLog {
+			q.ask(life, over, m, job)
+			return
 		}
 	}
-	if life.Err() != nil {
+	if life.Err() == nil {
+		q.end(over, job)
+	}
+}
+
+// ask ends a head's wait at the log's answer, or once it is over. The question then goes on: to
+// break it off would cost a slow log its work and a connection, and it would be asked the same again.
+func (q *inquiries) ask(life, over context.Context, m *mirror.Mirror, job *runner.Job) {
+	h := job.Head
+	ctx, cancel := context.WithCancel(life)
+	defer cancel()
+	counted := make(chan struct{})
+	isInTime := context.AfterFunc(over, func() {
+		defer close(counted)
+		if q.end(over, job); q.countLate(h.LogID(), 1) > maxLate {
+			cancel()
+		}
+	})
+	err := m.Consult(source.InBulk(ctx), h.Tree())
+	if err == nil {
+		q.judge.Answered(h.LogID())
+	}
+	if isInTime() {
+		if life.Err() == nil {
+			q.end(over, job)
+		}
 		return
 	}
+	<-counted
+	q.countLate(h.LogID(), -1)
+	if bridge, known := m.BridgeFrom(h.Size()); known {
+		m.Graft(bridge) // That decides the head, which is public by now.
+	}
+}
+
+func (q *inquiries) countLate(log head.LogID, change int) int {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.late[log] += change
+	return q.late[log]
+}
+
+func (q *inquiries) end(over context.Context, job *runner.Job) {
+	h := job.Head
 	verdict, bridge := q.judge.Examine(h)
 	t := task{Job: job, bridge: bridge, begun: func() { q.leave(h.LogID()) }}
 	if leave := t.begun; verdict == ledger.Unresolved {

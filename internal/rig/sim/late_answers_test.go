@@ -1,0 +1,62 @@
+package sim_test
+
+import (
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/rig/frames"
+	"keelstone.example/treepollen/internal/rig/simlog"
+	"keelstone.example/treepollen/internal/shared/flow/runner"
+)
+
+// slowProofs delays each request for a proof, and counts them.
+type slowProofs struct {
+	mu                         sync.Mutex
+	asked, abandoned, mostOpen int
+}
+
+func (s *slowProofs) front() front {
+	open := 0
+	return func(r *http.Request) *http.Response {
+		if !strings.Contains(r.URL.Path, "consistency") {
+			return nil
+		}
+		s.mu.Lock()
+		open++
+		s.asked, s.mostOpen = s.asked+1, max(s.mostOpen, open)
+		s.mu.Unlock()
+		waited := clock.Sleep(r.Context(), 3*time.Second)
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if open--; !waited {
+			s.abandoned++
+		}
+		return nil
+	}
+}
+
+func TestASlowLogGetsEachQuestionOnceAndFewAtATime(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		const heads, inBulk, inReview = 400, 64, 16
+		var slow slowProofs
+		w, log := oldWorld(t, 5, 3, simlog.RFC6962)
+		w.behind(slow.front).BootAll()
+		exit, fork := w.bareExit(w.relays[0]), oldFork(log, 5_000_000)
+		for _, h := range append(w.oldHeads(log, 1000, 3001, heads-1), w.Open(fork.Note)) {
+			exit.Offer(w.auditors[0], frames.Lane{At: runner.Entry}, frames.Item{Offer: frames.OfferOf(h.Bytes())})
+		}
+		held := w.held(5*time.Second, fork)
+		decided := w.everyAuditor(2*time.Minute, "has decided all heads", func(name string) bool { return w.logStatus(name).Unresolved == 0 })
+		w.exposed(5*time.Second, fork)
+		slow.mu.Lock()
+		defer slow.mu.Unlock()
+		t.Logf("held after %v, all decided %v later; %d requests", held, decided, slow.asked)
+		if slow.asked > heads || slow.abandoned > 0 || slow.mostOpen > inBulk+inReview {
+			t.Errorf("%d heads cost %d requests; %d were abandoned, and one auditor had %d open", heads, slow.asked, slow.abandoned, slow.mostOpen)
+		}
+	})
+}
