@@ -76,7 +76,7 @@ func TestATicketIsFollowedUntilNothingWaits(t *testing.T) {
 			answer := `{"heads":[{"status":"durable","proof":[]},{"status":"durable"},{"status":"durable"}],"ticket":"T"}`
 			if string(body) == "T" {
 				collections.Add(1)
-				answer = `{"heads":[{"state":"consistent"},{"state":"consistent"},{"state":"conflicting","evidence":{}}]}`
+				answer = `{"heads":[{"state":"consistent","proof":[]},{"state":"consistent","proof":[]},{"state":"conflicting","evidence":{}}]}`
 			}
 			_, _ = io.WriteString(w, answer)
 		}))

@@ -128,7 +128,7 @@ func (t *ticket) collect() (waiting bool) {
 	defer attempts.Put(a)
 	t.round, t.states = t.round+1, nil
 	skip := t.proven
-	if t.audited || len(t.followed) > 0 { // The record needs the last word on every head that it follows.
+	if !t.audited && len(t.followed) > 0 { // The record lacks their proofs, so it needs the last word on them.
 		skip = 0
 	}
 	target := api.CollectTarget(len(t.heads), func(place int) bool { return skip>>place&1 == 1 })
@@ -141,29 +141,39 @@ func (t *ticket) collect() (waiting bool) {
 	if err != nil || a.status != http.StatusOK {
 		return true
 	}
-	if len(t.followed) > 0 {
-		t.states = a.states()
+	skipsAsAsked := true
+	if t.audited || len(t.followed) > 0 {
+		t.states, skipsAsAsked = a.states(skip)
 	}
 	t.proven |= a.withProofs()
-	skipped := min(a.count(`"state":"skipped"`), bits.OnesCount64(skip))
-	t.fates.LetGo[t.round] = max(0, int64(a.count(`"state":"consistent"`)+skipped)-t.fates.Released())
+	t.fates.LetGo[t.round] = max(0, int64(bits.OnesCount64(t.proven))-t.fates.Released())
 	t.fates.Held, t.fates.Conflicting = int64(a.count(`"state":"held"`)), int64(a.count(`"state":"conflicting"`))
 	waiting = int64(a.count(`"state":"waiting"`)) > int64(len(t.heads))-t.fates.Taken // a head that was not taken waits for ever
-	if last := !waiting || t.round == len(CollectAt); last && (t.audited || t.fates.Conflicting > 0) {
+	if last := !waiting || t.round == len(CollectAt); t.audited || last && t.fates.Conflicting > 0 {
 		var answer record.Answer
-		_ = json.Unmarshal(a.body, &answer) // the record shows an answer without results as wrong
+		if skipsAsAsked { // The record shows an answer without results as wrong.
+			_ = json.Unmarshal(a.body, &answer)
+		}
 		t.relay.record.Collected(t.relay.Name, t.heads, answer.Heads, t.audited)
 	}
 	return waiting
 }
 
-// states skims the answer to a ticket for the state of each head.
-func (a *attempt) states() (states []string) {
+// states skims the answer to a ticket for the state of each head. Those to skip have had their proofs.
+func (a *attempt) states(skip uint64) (states []string, skipsAsAsked bool) {
+	var skipped uint64
 	for rest := range a.after(`"state":"`) {
 		state, _, _ := bytes.Cut(rest, []byte(`"`))
+		place := uint64(1) << len(states)
+		if string(state) == "skipped" {
+			skipped |= place
+		}
+		if skip&place != 0 {
+			state = []byte("consistent")
+		}
 		states = append(states, string(state))
 	}
-	return states
+	return states, skipped == skip
 }
 
 // Collecting reports whether a client of the duration still follows its ticket.

@@ -106,7 +106,7 @@ func (w *Writer) HandIn(h HandIn) {
 	}
 }
 
-// Collected records the last answer to a ticket: its evidence, and if it is audited its proofs.
+// Collected records an answer to a ticket: its evidence, and if it is audited its proofs.
 func (w *Writer) Collected(relay string, heads [][]byte, results []Result, audited bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
