@@ -189,6 +189,8 @@ func (r Relays) Report(ctx context.Context, auditor string, e evidence.Evidence)
 	status, data, err := r.request(ctx, auditor, reportPath, body)
 	if err == nil && status/100 != 2 {
 		err = rejection(status, data)
+	} else if err == nil {
+		err = api.CheckReported(data)
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", auditor, err)

@@ -126,3 +126,13 @@ func TestIdleClientHearsOfAForkButBelievesNoRumour(t *testing.T) {
 		t.Errorf("got %+v, %v", o, err)
 	}
 }
+
+func TestOnlyAnAuditorsAnswerMakesAReport(t *testing.T) {
+	_, e := evidence.Judge(victim, public, evidence.Link{Proof: history.Proof(10, 20)})
+	for answer, want := range map[string]bool{`{"forked": "` + e.Origin() + `"}`: true, "": false, "{}": false, "<p>Sign in": false} {
+		relays := network{"auditor": {routes: map[string]http.HandlerFunc{"/v1/evidence": answering(http.StatusOK, answer).broken}}}.relays()
+		if err := relays.Report(t.Context(), "http://auditor", e); (err == nil) != want {
+			t.Errorf("after %q: %v", answer, err)
+		}
+	}
+}

@@ -25,6 +25,8 @@ const (
 	// of an answer. A relay that drags its answer out can still take no more than maxTimeouts.
 	progressBytes = 8 << 10
 	maxTimeouts   = 12
+	// Buffers hide how far a request has come, so a long one gets its timeouts in advance, for as long as a relay reads.
+	maxSendTimeouts = 3
 )
 
 // request makes one request to a node: a POST if there is a body. After an error the status is 0.
@@ -34,7 +36,8 @@ func (r Relays) request(ctx context.Context, node, path string, body []byte) (st
 	defer cancel()
 	ctx, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
-	stall := time.AfterFunc(timeout, func() { giveUp(context.DeadlineExceeded) })
+	sending := timeout * time.Duration(min(len(body)/progressBytes, maxSendTimeouts))
+	stall := time.AfterFunc(sending+timeout, func() { giveUp(context.DeadlineExceeded) })
 	defer stall.Stop()
 
 	req, err := http.NewRequestWithContext(ctx, http.MethodPost, strings.TrimRight(node, "/")+path, bytes.NewReader(body))

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -110,6 +111,23 @@ func TestARelayCannotDragItsAnswerOutForLong(t *testing.T) {
 			relays.HTTP.Transport = slowLink{network{"relay": answering(http.StatusOK, strings.Repeat(" ", 1<<20))}, rate}
 			if _, err := relays.Submit(t.Context(), [][]byte{public.Bytes()}); err == nil || time.Since(start) > limit {
 				t.Errorf("at %d bytes a second, after %v: %v", rate, time.Since(start), err)
+			}
+		})
+	}
+}
+
+func TestALongRequestHasTimeToCrossASlowUplink(t *testing.T) {
+	large := signer.Sign(history.Tree(10), strings.Repeat("x", 3200)) // as long as one with ML-DSA
+	for _, c := range []struct {
+		heads, rate int
+		arrives     bool
+		within      time.Duration
+	}{{8, 2 << 10, true, 15 * time.Second}, {1, 1, false, client.DefaultTimeout}, {api.MaxHeads, 1, false, 20 * time.Second}} {
+		bubble.Test(t, func(t *testing.T) {
+			relays, start := network{}.relays("relay"), time.Now()
+			relays.HTTP.Transport = slowBothWays{slowLink{network{"relay": ticketing(nil)}, c.rate}}
+			if _, err := relays.Submit(t.Context(), slices.Repeat([][]byte{large}, c.heads)); (err == nil) != c.arrives || time.Since(start) > c.within {
+				t.Errorf("%+v, after %v: %v", c, time.Since(start), err)
 			}
 		})
 	}

@@ -29,7 +29,7 @@ const DefaultTimeout = 5 * time.Second
 type Relays struct {
 	URLs    []string      // tried in order
 	HTTP    *http.Client  // nil means http.DefaultClient; redirects and cookies are always off
-	Timeout time.Duration // for one request, or each part of a long answer; zero means DefaultTimeout
+	Timeout time.Duration // for one request, or each part of a long request or answer; zero means DefaultTimeout
 	Header  http.Header   // added to every request
 }
 

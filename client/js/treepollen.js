@@ -12,6 +12,8 @@ const RELAYS_PER_ROUND = 8, MAX_ANSWER = 8 << 20, MAX_VALUES = 1 << 17;
 // The verdicts on a backlog outlast one timeout on a slow link, so it starts anew with each PROGRESS
 // of an answer. A relay that drags its answer out can still take no more than MAX_TIMEOUTS.
 const PROGRESS = 8 << 10, MAX_TIMEOUTS = 12;
+// Buffers hide how far a request has come, so a long one gets its timeouts in advance, for as long as a relay reads.
+const MAX_SEND_TIMEOUTS = 3;
 
 // Parsed, a value of three bytes can take a hundred.
 function valuesIn(json) {
@@ -94,7 +96,7 @@ export class Client {
    * @param storage   with getItem and setItem, as localStorage has; by default, memory
    * @param relays    URLs to use in place of the directory's
    * @param wait      milliseconds to wait for the auditors' verdicts; by default 40 s, and longer while a head stays unproven
-   * @param timeout   milliseconds for one request, or each part of a long answer
+   * @param timeout   milliseconds for one request, or each part of a long request or answer
    */
   constructor({ keeper, directory, storage, relays, wait, timeout = 5000 }) {
     if (!keeper || !directory) throw new Error("a client needs the keeper's key and a node's URL");
@@ -281,7 +283,8 @@ export class Client {
   async #request(node, path, body) {
     const { timeout } = this.#options, abort = new AbortController(), end = performance.now() + MAX_TIMEOUTS * timeout;
     const giveUp = () => abort.abort(new DOMException("the node took too long", "TimeoutError"));
-    let stall = setTimeout(giveUp, timeout);
+    const sending = timeout * Math.min(Math.floor((body?.length ?? 0) / PROGRESS), MAX_SEND_TIMEOUTS);
+    let stall = setTimeout(giveUp, sending + timeout);
     try {
       const response = await fetch(node.replace(/\/+$/, "") + path, {
         method: body ? "POST" : "GET", body, signal: abort.signal,

@@ -10,6 +10,7 @@ import (
 
 	"keelstone.example/treepollen/evidence"
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/shared/api"
 	"keelstone.example/treepollen/internal/shared/entry"
 	"keelstone.example/treepollen/internal/shared/feed"
 	"keelstone.example/treepollen/internal/shared/ledger"
@@ -31,7 +32,7 @@ func (a *Auditor) takeEvidence(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	a.Judge.Report(a.Judge.TurnIfTaken(e))
-	ledger.WriteJSON(w, http.StatusOK, map[string]string{"forked": e.Origin()})
+	ledger.WriteJSON(w, http.StatusOK, api.Reported{Forked: e.Origin()})
 }
 
 // NewestEvidence returns the evidence against a log that came last and is light enough for an alert, or nil.

@@ -27,7 +27,9 @@ With 250 old heads, real nodes, and a proxy that carries 16 kbit/s each way:
 The simulated link passed the second row. Go's gzip reader gives out nothing before it has 32 KiB or a flush, so the client saw a stall.
 
 **Cost.** A relay that drags out its answers can hold each portion for 60 s, so a round with 250 heads for about a quarter of an hour. A silent relay costs 5 s, as before.
-Eight ML-DSA heads are 27 KB, and by calculation need about 50 kbit/s.
 
-**Tests.** `TestABacklogIsProvenOverASlowLink`, `TestABacklogIsProvenOverAVerySlowLink`, `TestARelayCannotDragItsAnswerOutForLong` (client), `TestAnAnswerCanBeUnpackedAsItArrives` (squeeze),
+**Third fix.** Eight ML-DSA heads are 27 KB, and met the 5 s below about 50 kbit/s. Each whole 8 KB of a request now adds a timeout, up to the 15 s for which a relay reads.
+On the simulated link they pass at 16 kbit/s. A silent relay costs such a request 20 s, and an ordinary portion still 5 s.
+
+**Tests.** `TestABacklogIsProvenOverASlowLink`, `TestABacklogIsProvenOverAVerySlowLink`, `TestARelayCannotDragItsAnswerOutForLong`, `TestALongRequestHasTimeToCrossASlowUplink` (client), `TestAnAnswerCanBeUnpackedAsItArrives` (squeeze),
 `TestJavaScriptWaitsWhileAnAnswerKeepsComing`, `TestJavaScriptHandsABacklogInByPortions` (test/clients).

@@ -6,11 +6,15 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/head/headtest"
+	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/shared/api"
 )
@@ -41,6 +45,26 @@ func TestJavaScriptHandsABacklogInByPortions(t *testing.T) {
 		defer mu.Unlock()
 		if heads != len(backlog) || longest > 4<<10 {
 			t.Errorf("%d heads came, in up to %d bytes; the round threw %s", heads, longest, failure)
+		}
+	})
+}
+
+func TestJavaScriptGivesALongRequestTimeToArrive(t *testing.T) {
+	signer := headtest.NewSigner("log.example")
+	_, options := twoEditions(t, signer)
+	large := string(signer.Sign(head.Tree{N: 1}, strings.Repeat("x", 27_000)))
+	inEachEngine(t, func(t *testing.T, js engine) {
+		var arrived atomic.Bool
+		relay := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+			if len(must.Get(io.ReadAll(r.Body))) > 0 && clock.Sleep(r.Context(), 3*time.Second) {
+				arrived.Store(true)
+			}
+		}))
+		defer relay.Close()
+		options["relays"], options["timeout"] = []string{relay.URL}, 2500
+		failure := call[string](t, js, "brokenRound", map[string]any{"options": options, "add": []string{large}, "fails": "setItem", "after": 1e9})
+		if !arrived.Load() {
+			t.Errorf("the client gave up, and the round threw %s", failure)
 		}
 	})
 }

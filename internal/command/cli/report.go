@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"keelstone.example/treepollen/internal/machine/plaintext"
+	"keelstone.example/treepollen/internal/shared/api"
 )
 
 func newReportCommand() *cobra.Command {
@@ -31,8 +32,12 @@ of over 64 KiB, or of a size from 2^62, has no other way: "judge" makes its evid
 			var failures []error
 			for _, auditor := range auditors {
 				for _, piece := range pieces {
-					if _, err := askNode(cmd.Context(), http.MethodPost, auditor, "/v1/evidence", piece.data); err != nil {
-						failures = append(failures, fmt.Errorf("%s is not reported: %w", piece.name, err))
+					answer, err := askNode(cmd.Context(), http.MethodPost, auditor, "/v1/evidence", piece.data)
+					if err == nil {
+						err = api.CheckReported(answer)
+					}
+					if err != nil {
+						failures = append(failures, fmt.Errorf("%s is not reported to %s: %w", piece.name, auditor, err))
 					} else {
 						fmt.Fprintln(cmd.OutOrStdout(), plaintext.Escape(piece.name+" is with "+auditor))
 					}

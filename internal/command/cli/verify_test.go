@@ -65,9 +65,14 @@ func TestReportSendsEachPieceAndNamesRefusals(t *testing.T) {
 	auditor := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if string(must.Get(io.ReadAll(r.Body))) != piece || r.URL.Path != "/v1/evidence" {
 			http.Error(w, `{"error": "no fork"}`, http.StatusUnprocessableEntity)
+			return
 		}
+		must.Get(io.WriteString(w, `{"forked": "log.example"}`))
 	}))
 	defer auditor.Close()
+	portal := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { must.Get(io.WriteString(w, "<p>Sign in")) }))
+	defer portal.Close()
+	expectRun(t, piece, 1, "not an auditor's", "report", "--auditor", portal.URL, "-")
 	expectRun(t, `{"evidence":`+piece+`}`, 0, "is with", "report", "--auditor", auditor.URL, "-")
 	expectRun(t, `{"roots": []}`, 1, "422: no fork", "report", "--auditor", auditor.URL, "-")
 }
