@@ -25,10 +25,18 @@ The first rule was two canaries missing 30 s after their round. Each further con
 
 - **A partition** leaves a relay without a crowd, while its sender sees rounds. So a silent relay is not blamed.
 - **A stand-in** signs for a canary when its sender is off the road. Refusing would keep the relay repeating it, and raise its own alarm. So the sender asks the ticket.
-- **A restart** forgets canaries and tickets. That excuse counts once, or invented tickets would pass for ever.
+- **A restart** forgets canaries and tickets. At first that excuse counted once, or invented tickets would pass for ever. With rounds a minute apart, a restart before each of two then got an honest relay named (`TestARestartBeforeEachRoundGetsNoRelayBlamed`).
+  Now the sender tries each ticket at once. One that is unknown then is invented, and one that is forgotten later always excuses. That costs one request for each canary in doubt. A liar can forget tickets to stay `unknown`, as it already could by answering `held`.
+  Keeping canaries across a restart was set aside: heirs would still drop them.
 - **A flood.** The guess was that a canary's own turn in the backlog made it immune. With 8 relays and 3 auditors on three cores, at ten times the load that they acknowledged, most took 1 to 6 s,
   but one took 57 s. Nobody was blamed in that run, but `TestAFloodGetsNoRelayBlamed` showed that two such would do it. Now a waiting ticket is an excuse while relays say `retry`.
   Counting relays of unknown state instead would let two droppers excuse each other.
+
+With rounds a minute apart, a dropper among three relays was often not named, or was cleared again. A round frees three canaries of each relay, and the dropper's last was compared
+with the others' that happened to arrive last. Now its first is compared with their newest. The first half alone left 25 of 100 simulated runs failing.
+
+**Open (K140).** A relay that turns half a minute before such a round may lose only one canary in it, and is then named after over two minutes.
+`TestWithRoundsAMinuteApartADropperIsNamedWithinTwoMinutes` shows both. Blame for one lost canary would be quicker, but any loss on the road would then name a relay.
 
 The first page said "about 2 s" while two of four relays had never had a crowd. A wait with no arrival now counts as a lower bound, and the answer names how many relays are not timed.
 

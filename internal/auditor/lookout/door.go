@@ -21,7 +21,10 @@ const (
 	maxAnswer = 4 << 20
 )
 
-var errBusy = errors.New("it tells clients to retry")
+var (
+	errBusy     = errors.New("it tells clients to retry")
+	errNotFound = errors.New("HTTP status 404")
+)
 
 // A door is a relay as its clients reach it.
 type door struct {
@@ -45,9 +48,13 @@ func (d door) post(ctx context.Context, path string, body []byte, answer any) er
 		return causeOf(err)
 	}
 	defer response.Body.Close()
-	if response.StatusCode == http.StatusServiceUnavailable {
+	switch response.StatusCode {
+	case http.StatusOK:
+	case http.StatusServiceUnavailable:
 		return errBusy
-	} else if response.StatusCode != http.StatusOK {
+	case http.StatusNotFound:
+		return errNotFound
+	default:
 		return fmt.Errorf("HTTP status %d", response.StatusCode)
 	}
 	if body, err = io.ReadAll(io.LimitReader(response.Body, maxAnswer)); err == nil && json.Unmarshal(body, answer) != nil {
@@ -67,7 +74,8 @@ func causeOf(err error) error {
 	return err
 }
 
-// handIn returns no error only if the relay acknowledges the canary.
+// handIn returns no error only if the relay acknowledges the canary. A ticket that the relay does not know
+// a moment later is none, so one that it forgets afterwards may show a restart.
 func (d door) handIn(ctx context.Context, canary []byte, wantsTicket bool) (ticket string, err error) {
 	path := api.PollinatePath
 	if wantsTicket {
@@ -80,7 +88,12 @@ func (d door) handIn(ctx context.Context, canary []byte, wantsTicket bool) (tick
 	if err = d.post(ctx, path, canary, &answer); err == nil && answer.Heads[0].Status != api.Durable {
 		err = errors.New("the answer is no acknowledgement")
 	}
-	return clip(answer.Ticket), err
+	if ticket = clip(answer.Ticket); err == nil && ticket != "" {
+		if _, failure := d.collect(ctx, ticket); errors.Is(failure, errNotFound) {
+			ticket = ""
+		}
+	}
+	return ticket, err
 }
 
 func (d door) collect(ctx context.Context, ticket string) (state string, err error) {

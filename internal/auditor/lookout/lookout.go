@@ -168,7 +168,7 @@ func (l *Lookout) excuse(ctx context.Context, w *watch, lost flight) string {
 		return ""
 	}
 	switch state, err := l.doorOf(w).collect(ctx, lost.ticket); {
-	case err != nil && w.mayHaveRestarted(lost, time.Now()):
+	case err != nil:
 		return "canaries are missing, and it may have restarted"
 	case state == api.Waiting && (w.wasBusy(time.Now()) || l.board.manyAreBusy()):
 		return overloaded

@@ -1,6 +1,7 @@
 package lookout
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"sync"
@@ -55,8 +56,6 @@ type watch struct {
 	verdict api.Exposure
 	refusal error
 	busy    time.Time
-	// forgot is when the relay first could not answer a ticket, since a canary came out.
-	forgot time.Time
 }
 
 // next begins a flight, if one is due. A ticket comes with all the pollen, so it is asked for only in doubt.
@@ -93,7 +92,7 @@ func (w *watch) answered(number int64, ticket string, refusal error, now time.Ti
 		w.busy = now
 	}
 	if w.refusal = refusal; refusal != nil {
-		w.misses, w.verdict, w.times, w.forgot = 0, api.Exposure{}, canary.Times{}, time.Time{}
+		w.misses, w.verdict, w.times = 0, api.Exposure{}, canary.Times{}
 	}
 	for _, f := range w.flights {
 		if refusal != nil {
@@ -113,7 +112,10 @@ func (w *watch) arrived(number int64, now time.Time, pause time.Duration) bool {
 		return false
 	}
 	w.times.Note(w.flights[at].sent, now, pause)
-	w.lastOut, w.misses, w.verdict, w.forgot = w.flights[at].sent, 0, api.Exposure{}, time.Time{}
+	w.misses, w.verdict = 0, api.Exposure{}
+	if sent := w.flights[at].sent; sent.After(w.lastOut) { // Those of one round come in any order.
+		w.lastOut = sent
+	}
 	w.flights = slices.Delete(w.flights, at, at+1)
 	for _, overtaken := range w.flights[:at] {
 		overtaken.givenUp = true // It is still timed if it comes.
@@ -122,9 +124,11 @@ func (w *watch) arrived(number int64, now time.Time, pause time.Duration) bool {
 }
 
 // overdue gives up the canaries that are long past their round, and returns the last if there have been enough.
+// Those of one round left together, so it is dated like the first of them.
 func (w *watch) overdue(roundWithin func(time.Duration) bool, now time.Time) (last flight, found bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	var first time.Time
 	for _, f := range w.flights {
 		if f.isOwed() && f.freed.IsZero() && roundWithin(now.Sub(f.acknowledged)) {
 			f.freed = now
@@ -133,20 +137,11 @@ func (w *watch) overdue(roundWithin func(time.Duration) bool, now time.Time) (la
 			f.givenUp = true
 			w.misses++
 			last, found = *f, w.misses >= missesToBlame && f.wantsTicket
+			first = cmp.Or(first, f.acknowledged)
 		}
 	}
+	last.acknowledged = first
 	return last, found
-}
-
-// mayHaveRestarted is told of a ticket that got no answer. One restart explains all those before it. Another
-// is believed only after a long wait for a crowd, in which no canary could have come out to clear the relay.
-func (w *watch) mayHaveRestarted(lost flight, now time.Time) bool {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if w.forgot.IsZero() {
-		w.forgot = now
-	}
-	return lost.sent.Before(w.forgot) || lost.freed.Sub(lost.acknowledged) >= patience
 }
 
 func (w *watch) wasBusy(now time.Time) bool {

@@ -18,6 +18,7 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/relay/intake"
 	"keelstone.example/treepollen/internal/rig/simlog"
@@ -289,6 +290,55 @@ func TestWithRareCrowdsNoFaultGetsARelayBlamed(t *testing.T) {
 					time.Sleep(5 * time.Second)
 					w.Net.Partition(func(_, _ string) bool { return false })
 					w.wantNoBlameFor(time.Minute, "after "+name+" at each crowd")
+				}
+			})
+		})
+	}
+}
+
+func TestARestartBeforeEachRoundGetsNoRelayBlamed(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, _ := oldWorld(t, 3, 1, simlog.Tiles)
+		w.BootAll()
+		w.sendCanaries()
+		for range 6 {
+			w.wantNoBlameFor(55*time.Second, "with rounds a minute apart")
+			w.Boot(w.relays[0])
+			time.Sleep(time.Second)
+			w.Crowd(w.relays[1], 60)
+		}
+	})
+}
+
+func TestWithRoundsAMinuteApartADropperIsNamedWithinTwoMinutes(t *testing.T) {
+	for _, beforeRound := range []time.Duration{5 * time.Second, 30 * time.Second} {
+		t.Run(beforeRound.String(), func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				w, _ := oldWorld(t, 3, 1, simlog.Tiles)
+				w.BootAll()
+				d, liar := w.sendCanaries(), w.relays[0]
+				isNamedAfter := func(rounds int) bool {
+					for range rounds {
+						time.Sleep(beforeRound)
+						w.Crowd(w.relays[1], 60)
+						time.Sleep(time.Minute - beforeRound)
+					}
+					return w.allSee(api.Dropping, liar)()
+				}
+				time.Sleep(11 * time.Second) // The liar then turns just after a canary.
+				if isNamedAfter(2) {
+					t.Fatal("an honest relay is named")
+				}
+				d.manners.Store(liar, swallows)
+				if inTime := isNamedAfter(2); !inTime && beforeRound == 30*time.Second {
+					knownbug.Allow(t, "K140", errors.New("the liar is not named after two minutes"))
+				} else if !inTime {
+					t.Error("the liar is not named after two minutes")
+				}
+				for round := 3; round <= 5; round++ {
+					if !isNamedAfter(1) {
+						t.Errorf("the liar is not named after round %d", round)
+					}
 				}
 			})
 		})
