@@ -31,17 +31,7 @@ all 6,057 acknowledged heads reached an auditor.
 - After K102's fix, a tag still went up. The relay had just started and had no pollen, so the ticket needed a receipt for its proof.
   Such a head now goes up as the page's copy, at the cost of one more signature check if the bytes differ. Test: `TestABoundHeadThatNeedsAReceiptGoesUpWithoutItsTag` (sim).
 
-## The rest of K105: the roll
+## What is left of K105
 
-A page still counted until its lease ended, whatever had become of its holders. A relay that had lost every other node acknowledged from its page for half an hour.
-
-| Option | Result |
-|---|---|
-| Ask the holders at each hand-in. | Not built. It alone is exact, but tells them which page a client's head is in. |
-| Each relay probes its pages' holders. | Not built. A busy relay's pages are at all relays. |
-| Shorter leases. | Not built. A renewal is a call for each log and relay. |
-| Relays check in at their auditor, and auditors take the rolls of those 1, 2, 4, ... places on. | Chosen. A relay makes one call in 5 s. The reply has a byte for each relay, and each of 80 auditors makes 7 calls in 2 s. |
-
-Holders that were lost in the last 30 s still count. A paused auditor can date a check-in late, by the length of its pause.
-A relay that lacks one promised page is off the roll for all, until it has that or the editor renews. The cost of the calls was not measured.
-Tests: `TestNoHeadIsAcknowledgedFromAPageThatHasLostItsHolders`, `TestTheDoorNoticesLostHoldersWithoutTheEditor` and `TestPagesGoOnCountingWhenTheirRelaysAuditorDies` (sim).
+A page counts until its lease ends, whatever has become of its holders. A relay that had lost every other node still acknowledged from its page after five minutes, and no longer after the lease.
+`TestNoHeadIsAcknowledgedFromAPageThatHasLostItsHolders` (sim) is expected to fail.

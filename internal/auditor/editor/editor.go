@@ -10,7 +10,6 @@ package editor
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
@@ -32,17 +31,16 @@ const absentAfter = time.Minute
 
 // Editor is one auditor's work on the almanac.
 type Editor struct {
-	env      host.Env
-	judge    *judge.Judge
-	volumes  *almanac.Set
-	register *almanac.Register
-	repeats  repeats
-	desks    sync.Map
+	env     host.Env
+	judge   *judge.Judge
+	volumes *almanac.Set
+	repeats repeats
+	desks   sync.Map
 }
 
 // New answers other nodes.
 func New(env host.Env, j *judge.Judge) *Editor {
-	e := &Editor{env: env, judge: j, volumes: almanac.NewSet(env, j.Mirrors), register: almanac.NewRegister(env), repeats: repeats{filled: clock.NewSignal()}}
+	e := &Editor{env: env, judge: j, volumes: almanac.NewSet(env, j.Mirrors), repeats: repeats{filled: clock.NewSignal()}}
 	e.volumes.Serve(func(log head.LogID) <-chan struct{} { return e.deskOf(log).caughtUp })
 	announce.Handle(env.Mux, e.serveAnnounce)
 	suggest.Handle(env.Mux, e.serveSuggest)
@@ -57,7 +55,6 @@ func (e *Editor) Run(ctx context.Context) {
 	defer running.Wait()
 	running.Go(func() { e.sendRepeats(ctx) })
 	running.Go(func() { e.publishRivals(ctx) })
-	running.Go(func() { e.register.Run(ctx, e.hasPages) })
 	for begun := map[head.LogID]bool{}; ctx.Err() == nil; {
 		changed := e.env.Directory.Changed()
 		for _, log := range e.env.Directory.Get().Logs().All() {
@@ -68,10 +65,6 @@ func (e *Editor) Run(ctx context.Context) {
 		}
 		clock.SleepOrWake(ctx, time.Hour, changed)
 	}
-}
-
-func (e *Editor) hasPages() bool {
-	return slices.ContainsFunc(e.env.Directory.Get().Logs().All(), func(log *head.Log) bool { return e.volumes.Of(log.ID()).Contents != nil })
 }
 
 func (e *Editor) deskOf(log head.LogID) *desk {

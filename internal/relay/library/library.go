@@ -1,14 +1,11 @@
 // Package library is a relay's part of the almanac. It keeps the pages that editors have asked it to (promises.go),
-// fetches those that will pay for themselves (stock.go), and finds heads in them for the door (recall.go)
-// while their other holders are there (roll.go).
+// fetches those that will pay for themselves (stock.go), and finds heads in them for the door (recall.go).
 //
 // The door only reads. All that the library learns of clients is how many have come.
 package library
 
 import (
 	"context"
-	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -50,17 +47,12 @@ type Library struct {
 	stirred  clock.Signal
 	restored atomic.Bool
 	lacking  atomic.Bool
-	// hasPages is set while the relay has every page that the contents name it a holder of.
-	hasPages atomic.Bool
-	roll     atomic.Pointer[almanac.Roll]
 }
 
 // A catalog has the volumes that suit one directory.
 type catalog struct {
 	*directory.Directory
 	volumes map[head.LogID]almanac.Volume
-	roster  uint64
-	place   int // of this relay; negative if it is not listed
 }
 
 // New answers other nodes, once Run has read the disk.
@@ -106,10 +98,7 @@ func (l *Library) Run(ctx context.Context) {
 	case <-l.public.Feed.Ready():
 	case <-ctx.Done():
 	}
-	var checkingIn sync.WaitGroup
-	defer checkingIn.Wait()
-	checkingIn.Go(func() { l.checkIn(ctx) })
-	s, started, hasContents := newStock(l), time.Now(), false
+	s, started := newStock(l), time.Now()
 	for pause := shortestPause; ctx.Err() == nil; {
 		changed := l.env.Directory.Changed()
 		current := l.follow(ctx)
@@ -124,9 +113,7 @@ func (l *Library) Run(ctx context.Context) {
 				heard = l.askNeighbours(ctx, c.Directory)
 			}
 		}
-		whole, missing := s.restore(ctx, c, heard)
-		hasContents = hasContents || current
-		l.hasPages.Store(hasContents && !missing)
+		whole := s.restore(ctx, c, heard)
 		l.lacking.Store(!whole)
 		auditors, _ := l.public.Feed.Upstream()
 		// After a lease, nobody counts on a promise that this run has not made.
@@ -192,11 +179,10 @@ func (l *Library) adopt(v almanac.Volume) {
 
 // open shows the door the volumes that suit the directory, and reports whether all do, and are on the branch.
 func (l *Library) open() (c *catalog, all bool) {
-	d := l.env.Directory.Get()
-	place := slices.IndexFunc(d.Relays(), func(n directory.Node) bool { return n.Name == l.env.Self })
-	c, all = &catalog{d, map[head.LogID]almanac.Volume{}, almanac.RosterOf(d), place}, true
+	c, all = &catalog{l.env.Directory.Get(), map[head.LogID]almanac.Volume{}}, true
+	roster := almanac.RosterOf(c.Directory)
 	for _, log := range c.Logs().All() {
-		if v := l.volumes.Of(log.ID()); v.IsLeased() && v.Roster == c.roster && v.HasKeysOf(log) {
+		if v := l.volumes.Of(log.ID()); v.IsLeased() && v.Roster == roster && v.HasKeysOf(log) {
 			v.Prepare()
 			m := l.public.Mirrors.Of(log.ID())
 			c.volumes[log.ID()], all = v, all && m != nil && v.IsOn(m)

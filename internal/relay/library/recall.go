@@ -43,8 +43,7 @@ func (l *Library) Recall(queries []almanac.Query) {
 	defer buffers.Put(buffer)
 	for _, at := range leads {
 		if excerpt, err := l.shelf.excerpt(at.label.Digest, at.index, at.size, buffer[:]); err == nil {
-			at.OfSize, at.LacksCopies = at.contents.Read(at.label, excerpt, at.log.Origin, at.size), !l.hasCopies(c, at.label)
-			if at.Match(c.Logs()) && !at.LacksCopies {
+			if at.OfSize = at.contents.Read(at.label, excerpt, at.log.Origin, at.size); at.Match(c.Logs()) {
 				l.recalled.Inc()
 			}
 		}
@@ -57,18 +56,14 @@ func (l *Library) MayRecall(raw []byte) bool {
 	if len(c.volumes) == 0 {
 		return false
 	}
-	found, ok := l.leadFor(c, &almanac.Query{Raw: raw})
-	return ok && l.hasCopies(c, found.label)
+	_, ok := l.leadFor(c, &almanac.Query{Raw: raw})
+	return ok
 }
 
 // Covers reports whether a size is in the range of a page that is here and counts.
 func (l *Library) Covers(log head.LogID, size int64) bool {
-	c := l.catalog.Load()
-	if !c.volumes[log].IsLeased() {
-		return false
-	}
-	label := c.volumes[log].Counting(size)
-	return label != nil && l.shelf.get(label.Digest) != nil && l.hasCopies(c, label)
+	v := l.catalog.Load().volumes[log]
+	return v.IsLeased() && v.Counting(size) != nil && l.shelf.get(v.Counting(size).Digest) != nil
 }
 
 func (l *Library) leadFor(c *catalog, q *almanac.Query) (found lead, ok bool) {

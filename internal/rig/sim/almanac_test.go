@@ -58,13 +58,7 @@ func (w *world) recalled(relay string, heads ...head.Head) (count int) {
 
 func (w *world) untilRecalled(relay string, heads []head.Head) {
 	w.t.Helper()
-	w.Within(3*time.Minute, relay+" finds the heads in the almanac", func() bool {
-		return !slices.ContainsFunc(heads, func(h head.Head) bool {
-			query := []almanac.Query{{Raw: h.Bytes()}}
-			w.Node(relay).Relay.Recall(query)
-			return query[0].Entry == nil || query[0].LacksCopies
-		})
-	})
+	w.Within(3*time.Minute, relay+" finds the heads in the almanac", func() bool { return w.recalled(relay, heads...) == len(heads) })
 }
 
 // pageHolders names those of some relays that have h's signature in a page.
