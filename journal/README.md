@@ -8,21 +8,18 @@ Stricter checks found those with R, and following leads or testing fixes those w
 
 | Id | What happens | State | Test | Journal |
 |---|---|---|---|---|
-| K134 | After backups of b7e22d2 were restored in turn, an auditor showed a proven head as unresolved | open: seen once on a busy machine, and not diagnosed | fails in some runs, and is not marked: `TestOldHeadsOutliveAnInterruptedUpgradeAndThenEveryDisk` (e2e) | |
+| K142 | After an upgrade from d59e502 with repeated kills, an auditor stayed unready, waiting for one relay | open: seen once, and not diagnosed | fails in some runs, and is not marked: `TestTheParcelsOfAReleaseOutliveAnUpgrade` (e2e) | |
+| K141 | At full size, a slow log multiplies the auditors' work | partly fixed; not measured at full size since | `TestASlowLogGetsEachQuestionOnceAndFewAtATime`; the rest has no test | [slow log](a-slow-log-got-more-work.md) |
+| K140 | With rounds a minute apart, naming a dropper can take over two minutes | open | `TestWithRoundsAMinuteApartADropperIsNamedWithinTwoMinutes` (sim) | [canaries](canaries.md) |
+| K48 | With too few cores the network falls behind, and forks wait | open: the scenarios no longer excuse it; on one core 8 of 11 overload cases miss a goal | expected to fail: `TestAFullRelayReadsAForkThatItsMirrorCannotJudge` (intake) | [k48](bugs/k48-overload.md) |
 | K111 | The rig reports a folded head as lost | partly fixed: not for a head that no look-up saw and whose ticket was lost | `TestOnlyAHeadThatCanHaveBeenFoldedMayBeGone` (check); the rest has no test | [k111](bugs/k111-folded-unseen.md) |
-| K133 | Full relays beside a lost auditor answer `retry`, and say ready | open | expected to fail: `TestFullRelaysBesideALostAuditorTakeHeadsOrSayWhyNot` (sim) | [gaps](store-gaps.md) |
 | K132 | An auditor keeps a lying relay's heads without a bound | open | expected to fail: `TestARelayCannotBringAnAuditorUnstampedHeadsWithoutEnd` (home) | [gaps](store-gaps.md) |
-| K131 | A relay on a short fork proves no newer head | open | expected to fail: `TestARelayThatFollowedAShortForkProvesNewerHeads` (sim) | [h10](bugs/h10-one-lying-poll.md) |
-| K130 | A new auditor takes the tip of one that the log lied to | open | expected to fail: `TestANewAuditorTakesNoTipFromOneThatTheLogLiedTo` (sim) | [k83](bugs/k83-led-onto-a-fork.md) |
 | K105 | A page counts after its holders are lost | partly fixed: for about two minutes if its editor sees the loss, and else until its lease ends | `TestLostHoldersAreReplacedLongBeforeTheNextRenewal`; expected to fail: `TestNoHeadIsAcknowledgedFromAPageThatHasLostItsHolders` (sim) | [k101](bugs/k101-almanac-under-faults.md) |
-| K100 | A proof to another auditor's tip left its head unresolved for good | partly fixed: not for logs over their budget | `TestAPolledHeadWhoseProofComesAfterTheNextHeadBecomesCommon`; expected to fail: `TestAProofToAnUnpublishedTipCountsAtEveryAuditor` (sim) | [k82](bugs/k82-one-request-a-second.md) |
 | U3 | A relay on a slow link kept its heads from its heirs, or never got large ones out | partly fixed: not where the link needs over ten minutes for the backlog | `TestAFullBacklogBehindASlowUplinkGetsOutInTenMinutes`; expected to fail in some runs: `TestHeirsCarryABacklogThatItsUplinkCannot` (sim) | [u3](bugs/u3-slow-uplink.md) |
 | K84 | An erased key share stays in its holder's raw files | open: about two minutes, and longer beside a backlog | `TestAnErasedShareLeavesTheRawFiles`; expected to fail: `TestAnErasedShareLeavesTheRawFilesBesideABacklog` (custody) | [files](custody-files.md) |
 | K89 | A small shortage starves the busiest relays, and a slow door kept a burst's first clients waiting | the door is fixed; the road partly: the busiest relay is 39 to 45 s behind, and was 67 | expected to fail: `TestACrowdedRoadStarvesNoRelay` (mix); `TestTheFirstClientsOfABurstAreServedWithinASecond` (intake), `TestAHeadThatIsDrawnAgainKeepsItsPlace` (flow) | [k89](bugs/k89-shortage.md) |
-| K48 | With too few cores the network falls behind, and forks wait | open: where the load ended, it caught up and had lost no acknowledged head | expected to fail on a slow machine: `TestSixtyRelaySet`, `TestSmall` (scenarios) | [k48](bugs/k48-overload.md) |
 | K70 | After a burst or an outage, the backlog sustained itself | partly fixed: it shrinks, but near capacity the busiest relay drains too slowly (K89), and on one core the store's mending after a partition held up the drain (no test) | `TestALateReceiptCountsOnce` (flow), `TestOverloadMakesNoWorkAndHidesNoFork` (sim) | [switch](road-switch.md), [cases](overload-cases.md) |
 | K28 | An honest log was reported as tagging | partly fixed: stale polls with neither signed times nor HTTP dates | `TestAStaleFirstAnswerDatesNoHead`, `TestStaleFirstAnswersOfDifferentSizesDateNoHead`, `TestReplaysOfFoldedHeadsCountOnce`, `TestACacheThatGoesStaleInMidRunGetsNoLogReported`; expected to fail: `TestACacheThatStaysStaleGetsNoLogReported` (sim) | [k28](bugs/k28-honest-log-reported-as-tagging.md) |
-| K54 | The clock was read once | partly fixed: a correction is followed only slowly | `TestAClockThatIsCorrectedAfterTheStartIsFollowed`; expected to fail: `TestAClockThatWasAYearBehindAtTheStartIsFollowed` (clock) | [k54](bugs/k54-editions-clock-cgo.md) |
 | K85 | Heads wait while their owner cannot fetch them from the last few custodians | open: they come out once it stops | expected to fail: `TestHeadsGetOutThoughTheirOwnerCannotFetchThemFromTheLastFewCustodians` (custody) | [custody](custody-second-look.md) |
 | ST1 | A proof at relays counts for nothing once its auditor's key has left the directory | open | expected to fail: `TestAProofAtRelaysOutlivesTheKeysAndDisksOfItsHomes` (sim) | [st1](bugs/st1-void-stamps.md) |
 | K58 | Nobody independent had checked that the tests are as strict as before | compared, and what was looser without need is restored; the `full-*` scenarios were not run again | `TestUnresolvedHeadsMustReachEveryAuditor`, `TestOnlyTheLossOfAllThreeHomesExcusesAnOldHead` (check) | [k58](bugs/k58-strictness.md) |
@@ -51,6 +48,12 @@ The [threat model](../docs/threat-model.md#what-no-design-avoids) says why no de
 
 | Id | What happens | State | Test | Journal |
 |---|---|---|---|---|
+| K134 | After backups of b7e22d2 were restored in turn, an auditor showed a proven head as unresolved | fixed | `TestAReadyAuditorOnANewDiskShowsNoProvenHeadAsUnresolved` (sim) | [k134](bugs/k134-restored-verdicts.md) |
+| K133 | Full relays beside a lost auditor answer `retry`, and name no problem | fixed: they name it | `TestFullRelaysBesideALostAuditorTakeHeadsOrSayWhyNot` (sim) | [gaps](store-gaps.md) |
+| K100 | A proof to another auditor's tip left its head unresolved for good | fixed, while a home has the link | `TestAPolledHeadWhoseProofComesAfterTheNextHeadBecomesCommon`, `TestAProofToAnUnpublishedTipCountsAtEveryAuditor` (sim) | [k82](bugs/k82-one-request-a-second.md) |
+| K131 | A relay on a short fork proved no newer head | fixed | `TestARelayThatFollowedAShortForkProvesNewerHeads` (sim) | [h10](bugs/h10-one-lying-poll.md) |
+| K130 | A new auditor took the tip of one that the log lied to | fixed | `TestANewAuditorTakesNoTipFromOneThatTheLogLiedTo` (sim) | [k83](bugs/k83-led-onto-a-fork.md) |
+| K54 | The clock was read once | fixed | `TestAClockThatWasAYearBehindAtTheStartIsFollowed` (clock), `TestANodeStartsAnewOnlyForAStepThatLastsAndThatOtherMachinesShare` (daemon) | [k54](bugs/k54-editions-clock-cgo.md) |
 | K102 | A tag in the signature of a bound head left its relay | fixed | `TestATagInTheSignatureOfABoundHeadNeverLeavesTheRelay`, `TestABoundHeadThatNeedsAReceiptGoesUpWithoutItsTag` (sim) | [k101](bugs/k101-almanac-under-faults.md) |
 | | One dead auditor, or one missed link, kept all nodes touring | fixed in simulation | `TestADeadAuditorKeepsNobodyTouringTheLiving`, `TestAFewBadLinksBetweenAuditorsStartNoTour` (feed; only the second was seen to fail without its fix) | [beat](the-beat.md) |
 | | Honest heads kept all auditors polling the Unresolved lane | fixed | `TestAnHonestLogsHeadsKeepNoAuditorPollingTheUnresolvedLane` (sim) | [beat](the-beat.md) |

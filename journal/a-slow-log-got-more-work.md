@@ -1,6 +1,6 @@
 # A slow log got more work
 
-Runs of 400 relays and 80 auditors did not recover from a partition or a power cut (K140). The logs' servers ran out of
+Runs of 400 relays and 80 auditors did not recover from a partition or a power cut (K141). The logs' servers ran out of
 descriptors, and one auditor had 3,800 sockets. Auditors held up to 13,600 unresolved heads, and 24,000 after a peak of 110,000 hand-ins a second.
 
 ## Causes

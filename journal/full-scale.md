@@ -135,13 +135,17 @@ I stopped a first `peak` in its first seconds: the rig gave large relays eight c
   so nearly half of that relay's clients left unanswered. A fifth of its core went to the collector.
 - **A wrong guess: custody's beat.** I took it for the cause of those timeouts. Half the beat saved 29 ms at the median and a ninth of the timeouts, for 8% more CPU at relays. It stays at 250 ms.
 - **Three machines were too few for the clients and logs.** They ran out of descriptors in the partition, and with nine the tail of 30 s was gone.
-- **A slow log multiplied the auditors' work** in every run that collapsed. That is K140.
+- **A slow log multiplied the auditors' work** in every run that collapsed. That is K141.
 - **A false alarm.** The partition's report had wrong verdicts and heads that left without a crowd. I had started the runs back to back, with the same keys and ports.
   The six heads that I looked up were all first seen in the run before, and the auditor called heads conflicting 50 s before this run's first fork. Its last sweep also ran on into the next run.
   The rig now ends that sweep in time, and each run gets its own ports.
 
 ### The question for a second cluster
 
-**Does the code with K140's fix recover from the partition and the power cuts, and hold the peak? What are the figures of the whole `hourly`, of `peak-mature` and of 1,000 nodes?**
+**Does the code with K141's fix recover from the partition and the power cuts, and hold the peak? What are the figures of the whole `hourly`, of `peak-mature` and of 1,000 nodes?**
 One machine cannot say, for the reason above. A tunnel's two threads were near 100% at the peak, so this cluster has four-core machines, and the auditors have their own.
 It has 384 cores for the runs at 11,000 a second, and 668 for the others.
+
+That question is still open. Four runs were started on the 384 cores, but their records were not collected. The others were not run.
+
+On one machine, 260dd13 had a worst fork of 73 s in `full-night`. That run failed as undecided, since its last sweep lacked answers. The new limit of 20 s on that sweep is the likely cause.
