@@ -15,6 +15,7 @@ import (
 	"keelstone.example/treepollen/internal/command/localnet"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/rig/simlog"
+	"keelstone.example/treepollen/internal/shared/api"
 	"keelstone.example/treepollen/test/harness"
 )
 
@@ -37,6 +38,7 @@ func upgradeWithPendingHeads(u *upgrade, killed bool) {
 	const neverReturns, losesItsDisk, returns = 0, 1, 2
 	u.restart(u.Nodes()...)
 	u.awaitMirrors()
+	u.awaitDisksThatCount()
 	var forks []simlog.Head
 	for _, owner := range []int{neverReturns, losesItsDisk, returns} {
 		at := u.log.Size()/2 + int64(1000*owner)
@@ -79,6 +81,25 @@ func upgradeWithPendingHeads(u *upgrade, killed bool) {
 		u.awaitProof(fork)
 	}
 	u.wantStoreRefusedByTheRelease(u.Auditors[0])
+}
+
+// awaitDisksThatCount ends the founding of a network with one auditor. Until a relay of the last release has
+// dealt with an answer of a ready auditor, its disk cannot be told from a lost one, and no status shows that.
+// A relay's polls follow each other: the first answer may be an old one, and the third shows the second dealt with.
+func (u *upgrade) awaitDisksThatCount() {
+	if u.from == firstRelease { // Its disks count once they are ready.
+		return
+	}
+	for range 3 {
+		since := time.Now()
+		for _, relay := range u.Relays {
+			u.await(relay.Name+" hears the auditor again", func() bool {
+				return slices.ContainsFunc(u.statusOf(relay).Peers, func(p api.PeerStatus) bool {
+					return p.Name == u.Auditors[0].Name && p.LastHeard.After(since)
+				})
+			})
+		}
+	}
 }
 
 func (u *upgrade) wantStoreRefusedByTheRelease(node *localnet.Node) {
