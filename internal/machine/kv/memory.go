@@ -9,11 +9,14 @@ import (
 
 // Memory is a Store for simulations, which knows what a power cut would leave.
 type Memory struct {
-	mu              sync.Mutex
-	current, synced *btree.BTreeG[pair]
+	mu               sync.Mutex
+	current, synced  *btree.BTreeG[pair]
+	size, syncedSize int64
 }
 
 type pair struct{ key, value []byte }
+
+func (p pair) size() int64 { return int64(len(p.key) + len(p.value)) }
 
 // NewMemory returns an empty store.
 func NewMemory() *Memory {
@@ -25,7 +28,7 @@ func NewMemory() *Memory {
 func (m *Memory) CrashImage() *Memory {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return &Memory{current: m.synced.Clone(), synced: m.synced.Clone()}
+	return &Memory{current: m.synced.Clone(), synced: m.synced.Clone(), size: m.syncedSize, syncedSize: m.syncedSize}
 }
 
 // Get implements Store.
@@ -61,16 +64,23 @@ func (m *Memory) Write(b *Batch) {
 	for _, c := range b.changes {
 		switch c.kind {
 		case set:
-			m.current.ReplaceOrInsert(pair{bytes.Clone(c.key), bytes.Clone(c.value)})
+			p := pair{bytes.Clone(c.key), bytes.Clone(c.value)}
+			old, _ := m.current.ReplaceOrInsert(p)
+			m.size += p.size() - old.size()
 		case remove:
-			m.current.Delete(pair{key: c.key})
+			m.remove(c.key)
 		case removeRange:
 			m.current.Clone().AscendRange(pair{key: c.key}, pair{key: c.value}, func(p pair) bool {
-				m.current.Delete(p)
+				m.remove(p.key)
 				return true
 			})
 		}
 	}
+}
+
+func (m *Memory) remove(key []byte) {
+	old, _ := m.current.Delete(pair{key: key})
+	m.size -= old.size()
 }
 
 // WriteSync implements Store.
@@ -78,17 +88,15 @@ func (m *Memory) WriteSync(b *Batch) {
 	m.Write(b)
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.synced = m.current.Clone()
+	m.synced, m.syncedSize = m.current.Clone(), m.size
 }
 
 // ExpectMisses implements Store.
 func (*Memory) ExpectMisses([]byte) {}
 
 // Size implements Store.
-func (m *Memory) Size() (size int64) {
-	m.snapshot().Ascend(func(p pair) bool {
-		size += int64(len(p.key) + len(p.value))
-		return true
-	})
-	return size
+func (m *Memory) Size() int64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.size
 }
