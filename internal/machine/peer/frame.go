@@ -42,6 +42,8 @@ type frame struct {
 	taken chan struct{}
 	// of is the stream that sends a message.
 	of *Stream
+	// loan has the body of a message that was read.
+	loan *loan
 }
 
 var errTooLarge = fmt.Errorf("a message is over %d bytes", MaxMessage)
@@ -62,11 +64,18 @@ func readFrame(r io.Reader, admit func(kind frameKind, size int) error) (frame, 
 	if err := admit(kind, int(size)); err != nil {
 		return frame{}, err
 	}
-	rest := make([]byte, methodSize+int(size))
+	f := frame{call: binary.BigEndian.Uint32(header[4:]), kind: kind}
+	var rest []byte
+	if kind == kindMessage {
+		rest, f.loan = borrow(methodSize + int(size))
+	} else {
+		rest = make([]byte, methodSize+int(size))
+	}
 	if _, err := io.ReadFull(r, rest); err != nil {
 		return frame{}, err
 	}
-	return frame{call: binary.BigEndian.Uint32(header[4:]), kind: kind, method: string(rest[:methodSize]), body: rest[methodSize:]}, nil
+	f.method, f.body = string(rest[:methodSize]), rest[methodSize:]
+	return f, nil
 }
 
 func (f frame) writeTo(w *bufio.Writer) error {

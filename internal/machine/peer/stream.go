@@ -26,7 +26,7 @@ var errNotReady = errors.New("the stream's last message has not left yet")
 type Accept func(s *Stream) (Receive, error)
 
 // Receive takes a stream's messages in order. It must not wait, since the peer's calls wait for it.
-// An error ends the stream.
+// It must not keep the bytes, which are reused. An error ends the stream.
 type Receive func(message []byte) error
 
 // Decoding makes a Receive for messages from Encode.

@@ -1,6 +1,7 @@
 package peer_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"runtime"
@@ -27,7 +28,7 @@ func accepting(t *testing.T, ends chan<- end) peer.Accept {
 		ends <- e
 		return func(message []byte) error {
 			select {
-			case e.messages <- message:
+			case e.messages <- bytes.Clone(message):
 			case <-t.Context().Done():
 			}
 			return nil

@@ -88,6 +88,7 @@ func (c *streams) remove(s *Stream) bool {
 
 // take is given the connection's stream frames, one at a time.
 func (c *streams) take(f frame) {
+	defer f.loan.end()
 	c.deaf.Store(true)
 	defer c.deaf.Store(false)
 	if f.kind == kindOpen {

@@ -93,7 +93,7 @@ func (r *Relay) stallFrames() {
 		close(earlier)
 		return func(message []byte) error {
 			before, taken := earlier, make(chan struct{})
-			earlier = taken
+			earlier, message = taken, slices.Clone(message)
 			go func() {
 				defer close(taken)
 				awake := stallAWhile(s.Context())
