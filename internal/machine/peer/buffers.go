@@ -1,8 +1,11 @@
 package peer
 
 import (
+	"bytes"
 	"slices"
 	"sync"
+
+	"github.com/fxamacker/cbor/v2"
 )
 
 // Buffers are reused from leastLent bytes to a little over mostLent, which the largest parcel fits.
@@ -43,4 +46,20 @@ func (l *loan) end() {
 	if l != nil {
 		l.from.Put(l)
 	}
+}
+
+var drafts = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+// encodeOnLoan is Encode into borrowed bytes.
+func encodeOnLoan(message any) ([]byte, *loan) {
+	draft, _ := drafts.Get().(*bytes.Buffer)
+	if err := cbor.MarshalToBuffer(message, draft); err != nil {
+		panic(err)
+	}
+	encoded, l := borrow(draft.Len())
+	if copy(encoded, draft.Bytes()) <= mostLent {
+		draft.Reset()
+		drafts.Put(draft)
+	}
+	return encoded, l
 }

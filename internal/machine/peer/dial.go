@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -200,12 +201,15 @@ func (r *route) call(ctx context.Context, method string, request []byte) ([]byte
 		return nil, err
 	}
 	number, waiter := r.begin(ctx.Value(briefKey{}) != nil)
-	queue := r.queue
+	queue, taken := r.queue, make(chan struct{})
 	for {
 		select {
-		case queue <- frame{call: number, kind: kindRequest, method: method, body: request}:
+		case queue <- frame{call: number, kind: kindRequest, method: method, body: request, taken: taken}:
 			queue = nil
 		case f := <-waiter:
+			if queue == nil && !r.awaitTaken(ctx, taken) {
+				return nil, cmp.Or(ctx.Err(), context.Cause(r.ctx))
+			}
 			return f.result()
 		case <-ctx.Done():
 			if queue != nil {
@@ -216,6 +220,23 @@ func (r *route) call(ctx context.Context, method string, request []byte) ([]byte
 			return nil, context.Cause(r.ctx)
 		}
 	}
+}
+
+// awaitTaken reports whether a request's bytes are free. A peer that replies
+// before it has read them must not be sent what they hold next.
+func (r *route) awaitTaken(ctx context.Context, taken <-chan struct{}) bool {
+	select {
+	case <-taken:
+		return true
+	default:
+	}
+	select {
+	case <-taken:
+		return true
+	case <-ctx.Done():
+	case <-r.ctx.Done():
+	}
+	return false
 }
 
 func (r *route) begin(brief bool) (uint32, chan frame) {

@@ -19,7 +19,7 @@ const MaxMessage = 4 << 20
 
 // Caller sends a request to a node and waits for the reply. After an error the
 // request may or may not have been handled. A node that stays silent for 10 s
-// with calls open counts as gone.
+// with calls open counts as gone. After a reply, nothing may use the request's bytes any more.
 type Caller interface {
 	Call(ctx context.Context, to, method string, request []byte) ([]byte, error)
 }
@@ -73,10 +73,12 @@ type Method[Request, Reply any] string
 
 // Call calls the method on the node called to.
 func (m Method[Request, Reply]) Call(ctx context.Context, net Caller, to string, request Request) (reply Reply, err error) {
-	encoded, err := net.Call(ctx, to, string(m), Encode(request))
+	body, lent := encodeOnLoan(request)
+	encoded, err := net.Call(ctx, to, string(m), body)
 	if err != nil {
-		return reply, err
+		return reply, err // The request may still be on its way out.
 	}
+	lent.end()
 	err = fromPeer.Unmarshal(encoded, &reply)
 	return reply, err
 }
