@@ -3,6 +3,7 @@ package relay
 import (
 	"encoding/json"
 	"slices"
+	"unsafe"
 
 	"keelstone.example/treepollen/evidence"
 	"keelstone.example/treepollen/head"
@@ -104,7 +105,8 @@ func (r *Relay) collected(s slot, pollen *intake.Pollen) api.Collected {
 	}
 	if grain, ok := pollen.Of(s.log); ok && s.valid {
 		if proof, ok := r.public.prover.prove(s.tree, s.bridge, grain); ok {
-			c := api.Collected{State: api.Consistent, Common: string(grain.Note), Proof: proof}
+			common := unsafe.String(unsafe.SliceData(grain.Note), len(grain.Note)) // Pollen is never modified.
+			c := api.Collected{State: api.Consistent, Common: common, Proof: proof}
 			if !s.settled && r.public.OverBudget(s.log) {
 				c.Reason = api.HeadRate
 			}

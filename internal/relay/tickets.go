@@ -102,10 +102,14 @@ func (ts *tickets) note(t *ticket, index int, f finding) {
 
 // find returns a ticket and a copy of its slots, for a collect.
 func (ts *tickets) find(id string) (*ticket, []slot) {
+	return ts.appendSlots(make([]slot, 0, 8), id) // This is inlined, so a few stay on the caller's stack.
+}
+
+func (ts *tickets) appendSlots(slots []slot, id string) (*ticket, []slot) {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
 	if t := ts.byID[id]; t != nil {
-		return t, slices.Clone(t.slots)
+		return t, append(slots, t.slots...)
 	}
 	return nil, nil
 }

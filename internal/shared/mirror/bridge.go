@@ -14,6 +14,10 @@ func (b Bridge) Check() error { return head.CheckConsistency(b.From, b.To, b.Pro
 
 // pieces pairs the hashes of the proof with their subtrees. It checks only the shape.
 func (b Bridge) pieces() ([]span, []head.Hash, bool) {
+	return b.piecesIn(make([]span, 0, 64)) // on the caller's stack, as in proofSpans
+}
+
+func (b Bridge) piecesIn(room []span) ([]span, []head.Hash, bool) {
 	switch {
 	case b.From.N < 0 || b.From.N > b.To.N || b.To.N > head.MaxTreeSize:
 		return nil, nil, false
@@ -22,7 +26,7 @@ func (b Bridge) pieces() ([]span, []head.Hash, bool) {
 	case b.From.N == 0 || b.From.N == b.To.N:
 		return []span{{0, b.To.N}}, []head.Hash{b.To.Hash}, true
 	}
-	spans, hashes := fillSpans(make([]span, 0, len(b.Proof)+1), b.From.N, b.To.N), []head.Hash(b.Proof)
+	spans, hashes := fillSpans(room, b.From.N, b.To.N), []head.Hash(b.Proof)
 	if spans[0].Lo == 0 {
 		hashes = append([]head.Hash{b.From.Hash}, hashes...)
 	}
