@@ -17,7 +17,11 @@ import (
 type Signers []uint32
 
 // SignersOf reads a canonical checkpoint's signature lines, and verifies nothing.
-func SignersOf(checkpoint []byte) (signers Signers) {
+func SignersOf(checkpoint []byte) Signers {
+	return fillSigners(make(Signers, 0, 4), checkpoint) // This is inlined, so they may stay on the caller's stack.
+}
+
+func fillSigners(signers Signers, checkpoint []byte) Signers {
 	const idInBase64 = 8
 	for line := range bytes.Lines(fromLastBlankLine(checkpoint)) {
 		var id [6]byte

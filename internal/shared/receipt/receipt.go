@@ -37,7 +37,8 @@ const (
 func SubjectOf(h head.Head) head.ID {
 	id := h.ID()
 	data := append(make([]byte, 0, 2*len(id)), id[:]...)
-	for _, signer := range entry.SignersOf(h.Bytes()) {
+	afterText := h.Bytes()[max(len(h.Text())-1, 0):] // The text is seldom in the processor's cache.
+	for _, signer := range entry.SignersOf(afterText) {
 		data = binary.BigEndian.AppendUint32(data, signer)
 	}
 	return sha256.Sum256(data)

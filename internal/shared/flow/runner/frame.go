@@ -2,7 +2,6 @@ package runner
 
 import (
 	"crypto/sha256"
-	"slices"
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/shared/flow"
@@ -64,5 +63,6 @@ type Nonce [16]byte
 // Subject is what the receipt for this offer of h names.
 func (n Nonce) Subject(h head.Head) head.ID {
 	id := receipt.SubjectOf(h)
-	return sha256.Sum256(slices.Concat([]byte("treepollen offer 1\n"), id[:], n[:]))
+	data := append(make([]byte, 0, 128), "treepollen offer 1\n"...) // on the stack
+	return sha256.Sum256(append(append(data, id[:]...), n[:]...))
 }

@@ -157,38 +157,32 @@ func (s *source) next() (*flight, bool) {
 
 // replied checks receipts on all cores.
 func (s *source) replied(replies flow.Replies) {
-	type checked struct {
-		flow.Result
-		receipt receipt.Receipt
-		valid   bool
-	}
-	results := make([]checked, len(replies.Results))
-	for i, result := range replies.Results {
-		results[i].Result = result
-	}
-	s.runner.onAllCores(len(results), fewReceipts, func(i int) { results[i].receipt, results[i].valid = s.check(results[i].Result) })
+	receipts := make([]*receipt.Receipt, len(replies.Results))
+	s.runner.onAllCores(len(receipts), fewReceipts, func(i int) { receipts[i] = s.check(replies.Results[i]) })
 	s.flow.Replied(flow.Replies{Limit: replies.Limit}, nil)
-	for _, c := range results {
-		s.flow.Replied(flow.Replies{Results: []flow.Result{c.Result}}, func(f *flight, _ []byte) bool {
-			if c.valid && !c.Interim {
+	for i, result := range replies.Results {
+		s.flow.Replied(flow.Replies{Results: replies.Results[i : i+1]}, func(f *flight, _ []byte) bool {
+			valid := receipts[i] != nil
+			if valid && !result.Interim {
 				for _, p := range f.copies {
 					s.charge(p, -1)
-					p.Done(c.receipt)
+					p.Done(*receipts[i])
 				}
 			}
-			return c.valid
+			return valid
 		})
 	}
 }
 
-func (s *source) check(result flow.Result) (r receipt.Receipt, valid bool) {
+// check returns nil unless the result has a valid receipt.
+func (s *source) check(result flow.Result) *receipt.Receipt {
 	f, open := s.flow.Offered(result.Offer)
 	if !open {
-		return r, false
+		return nil
 	}
-	r, err := peer.Decode[receipt.Receipt](result.Receipt)
-	if err != nil {
-		return r, false
+	r, err := peer.Decode[*receipt.Receipt](result.Receipt)
+	if err != nil || r == nil {
+		return nil
 	}
 	d, n := s.runner.env.Directory.Get(), s.nonce(result.Offer)
 	names := func(h head.Head) bool {
@@ -196,12 +190,14 @@ func (s *source) check(result flow.Result) (r receipt.Receipt, valid bool) {
 		if result.Interim {
 			subject = interimOf(subject)
 		}
-		return s.verifier.VerifyID(d, subject, r)
+		return s.verifier.VerifyID(d, subject, *r)
 	}
 	if names(f.head) {
-		return r, true
+		return r
 	}
 	// A hop leaves out a signer that has left the directory since the head was opened.
-	h, err := d.Carried().Open(f.head.Bytes())
-	return r, err == nil && n.Subject(h) != n.Subject(f.head) && names(h)
+	if h, err := d.Carried().Open(f.head.Bytes()); err != nil || n.Subject(h) == n.Subject(f.head) || !names(h) {
+		return nil
+	}
+	return r
 }
