@@ -78,14 +78,17 @@ func readInto(buffer *bytes.Buffer, path string) ([]byte, error) {
 
 // headSearch finds many heads in one pass, a word at a time. It knows each
 // by a word of its signature, for each way in which a head can lie across words.
+// Thousands of forgeries may share that word, so it only says where to look.
 type headSearch struct {
 	maybe    [1 << filterBits]bool
-	byAnchor map[uint64][]anchored
+	byAnchor map[uint64][]extent
+	heads    map[string][]byte
 }
 
-type anchored struct {
-	head  []byte
-	toEnd int // from the start of the word
+// An extent is where a head would lie around a word.
+type extent struct {
+	length int
+	toEnd  int // from the start of the word
 }
 
 // anchor is the greatest distance of such a word from the end of a head.
@@ -94,12 +97,15 @@ const anchor, wordSize, filterBits = 32, 8, 18
 func filterIndex(word uint64) uint64 { return word * 0x9e3779b97f4a7c15 >> (64 - filterBits) }
 
 func newHeadSearch(heads [][]byte) *headSearch {
-	s := &headSearch{byAnchor: map[uint64][]anchored{}}
+	s := &headSearch{byAnchor: map[uint64][]extent{}, heads: map[string][]byte{}}
 	for _, head := range heads {
+		s.heads[string(head)] = head
 		for toEnd := anchor; toEnd > anchor-wordSize && len(head) >= anchor; toEnd-- {
 			word := binary.LittleEndian.Uint64(head[len(head)-toEnd:])
 			s.maybe[filterIndex(word)] = true
-			s.byAnchor[word] = append(s.byAnchor[word], anchored{head, toEnd})
+			if e := (extent{len(head), toEnd}); !slices.Contains(s.byAnchor[word], e) {
+				s.byAnchor[word] = append(s.byAnchor[word], e)
+			}
 		}
 	}
 	return s
@@ -111,9 +117,11 @@ func (s *headSearch) in(data []byte) (heads [][]byte) {
 		if !s.maybe[filterIndex(word)] {
 			continue
 		}
-		for _, a := range s.byAnchor[word] {
-			if end := at + a.toEnd; end <= len(data) && bytes.HasSuffix(data[:end], a.head) {
-				heads = append(heads, a.head)
+		for _, e := range s.byAnchor[word] {
+			if end := at + e.toEnd; e.length <= end && end <= len(data) {
+				if head, found := s.heads[string(data[end-e.length:end])]; found {
+					heads = append(heads, head)
+				}
 			}
 		}
 	}

@@ -1,6 +1,8 @@
 package observe
 
 import (
+	"bytes"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -29,5 +31,36 @@ func TestAHeadIsFoundInAPage(t *testing.T) {
 	found := inPage(page, [][]byte{log.Tag(simlog.TagSignature, bound, 1).Note, bound.Note})
 	if len(found) != 1 || !slices.Equal(found[0], bound.Note) {
 		t.Errorf("found %q", found)
+	}
+}
+
+// forgeriesOf returns heads that differ from one in a single byte, far from its end.
+func forgeriesOf(genuine []byte) (forgeries [][]byte) {
+	for at := range len(genuine) - anchor {
+		forgery := slices.Clone(genuine)
+		forgery[at]++
+		forgeries = append(forgeries, forgery)
+	}
+	return forgeries
+}
+
+func TestForgeriesThatEndAlikeAreToldApart(t *testing.T) {
+	genuine := simlog.New(simlog.Config{Origin: "log.example", Size: 8}).Sign(8).Note
+	forgeries := append(forgeriesOf(genuine), slices.Concat([]byte("longer"), genuine))
+	search := newHeadSearch(forgeries)
+	for _, forgery := range forgeries {
+		if found := search.in(slices.Concat(genuine, forgery, genuine)); len(found) != 1 || !slices.Equal(found[0], forgery) {
+			t.Errorf("for %q, it found %q", forgery, found)
+		}
+	}
+}
+
+func BenchmarkSearchAmongGenuineHeads(b *testing.B) {
+	genuine := make([]byte, 3300)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(genuine) // It never fails.
+	search, disk := newHeadSearch(forgeriesOf(genuine)), bytes.Repeat(genuine, 100)
+	b.SetBytes(int64(len(disk)))
+	for b.Loop() {
+		search.in(disk)
 	}
 }
