@@ -27,7 +27,7 @@ type checkpoint struct {
 // parseCheckpoint takes every spelling that the go command or transparency-dev/formats
 // takes. A log could fork their users with any that it refused.
 func parseCheckpoint(raw []byte, outsized bool) (checkpoint, error) {
-	end := bytes.LastIndex(raw, []byte(blankLine))
+	end := lastBlankLine(raw)
 	if first, _ := cutLine(raw); bytes.IndexByte(first, '\r') >= 0 {
 		return checkpoint{}, refuse(Malformed, "its lines end in a carriage return (CR); save it with LF or CRLF")
 	}
@@ -41,6 +41,14 @@ func parseCheckpoint(raw []byte, outsized bool) (checkpoint, error) {
 	c, err := parseText(unescaped(text), outsized)
 	c.signatures = signatures
 	return c, err
+}
+
+// lastBlankLine searches backward only if there are several, since that is slow over a long signature.
+func lastBlankLine(raw []byte) int {
+	if first := bytes.Index(raw, []byte(blankLine)); first < 0 || !bytes.Contains(raw[first+1:], []byte(blankLine)) {
+		return first
+	}
+	return bytes.LastIndex(raw, []byte(blankLine))
 }
 
 func notText() error {
