@@ -35,8 +35,17 @@ The first rule was two canaries missing 30 s after their round. Each further con
 With rounds a minute apart, a dropper among three relays was often not named, or was cleared again. A round frees three canaries of each relay, and the dropper's last was compared
 with the others' that happened to arrive last. Now its first is compared with their newest. The first half alone left 25 of 100 simulated runs failing.
 
-**Open (K140).** A relay that turns half a minute before such a round may lose only one canary in it, and is then named after over two minutes.
-`TestWithRoundsAMinuteApartADropperIsNamedWithinTwoMinutes` shows both. Blame for one lost canary would be quicker, but any loss on the road would then name a relay.
+**K140.** A relay that turned half a minute before such a round lost only one canary in it, and was named a round later. The worst case was two pauses, a round and the 30 s: 130 s, before any other auditor knew.
+
+| Option | Worst case | Against |
+|---|---|---|
+| Blame for one lost canary | 110 s | Any loss on the road would name a relay. |
+| Two canaries at once | 110 s | Relay and auditor place a round's cutoff a little differently, and both could fall in that gap. |
+| A pause of 10 s | 110 s | It doubles the cost, and a shorter stall gets a busy relay blamed. |
+| 10 s only while two wait for a crowd (built) | 110 s | With rare rounds, five canaries a minute in place of three. |
+
+These times are worked out. They leave 10 s, and random reads need up to 20 s to reach a hundred auditors. So an auditor that learns of a new dropper nudges two others to read its findings, at most once in 2 s.
+The nudge carries no finding: ages count from a question, and a delayed push could undo a later clearing.
 
 The first page said "about 2 s" while two of four relays had never had a crowd. A wait with no arrival now counts as a lower bound, and the answer names how many relays are not timed.
 

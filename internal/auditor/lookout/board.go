@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/api"
@@ -19,6 +20,8 @@ import (
 const (
 	// read asks an auditor for all the findings that it has, its own or not.
 	read peer.Method[struct{}, []row] = "canary.findings"
+	// nudge asks an auditor to read the caller's findings now.
+	nudge peer.Method[struct{}, struct{}] = "canary.nudge"
 
 	// A finding that nobody has renewed for freshPauses, and the time that a door can take, says nothing.
 	freshPauses = 3
@@ -46,32 +49,74 @@ type row struct {
 // its calls do not grow with the network.
 type board struct {
 	env host.Env
+	// newBlame has a token when a relay has been found to drop since the last nudges.
+	newBlame chan struct{}
 
 	mu       sync.Mutex
 	findings map[string]finding
 }
 
 func newBoard(env host.Env) *board {
-	b := &board{env: env, findings: map[string]finding{}}
+	b := &board{env: env, newBlame: make(chan struct{}, 1), findings: map[string]finding{}}
 	read.Handle(env.Mux, func(_ context.Context, from string, _ struct{}) ([]row, error) {
-		if node, _ := env.Directory.Get().Node(from); node.Role != directory.Auditor {
-			return nil, errors.New("only auditors trade findings")
+		if err := b.admit(from); err != nil {
+			return nil, err
 		}
 		return b.rows(time.Now()), nil
+	})
+	nudge.Handle(env.Mux, func(ctx context.Context, from string, _ struct{}) (_ struct{}, err error) {
+		if err = b.admit(from); err == nil {
+			b.readFrom(ctx, from)
+		}
+		return struct{}{}, err
 	})
 	return b
 }
 
-func (b *board) readAnother(ctx context.Context) {
-	others := b.env.Directory.Get().After(b.env.Self, directory.Auditor)
-	if len(others) == 0 {
-		return
+func (b *board) admit(caller string) error {
+	if node, _ := b.env.Directory.Get().Node(caller); node.Role != directory.Auditor {
+		return errors.New("only auditors trade findings")
 	}
+	return nil
+}
+
+// spreadBlame hurries the news that a relay drops. Auditor i nudges 2i and 2i+1, who do likewise, so
+// it reaches all from anywhere. The random reads make up for those that are down.
+func (b *board) spreadBlame(ctx context.Context) {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	for clock.Sleep(ctx, canary.Pause(b.env.Directory.Get())/looksPerPause) {
+		select {
+		case <-ctx.Done():
+			return
+		case <-b.newBlame:
+		}
+		auditors := b.env.Directory.Get().Auditors()
+		self := slices.IndexFunc(auditors, func(n directory.Node) bool { return n.Name == b.env.Self })
+		for i := 2 * self; self >= 0 && i <= 2*self+1; i++ {
+			if next := i % len(auditors); next != self {
+				calls.Go(func() {
+					ctx, cancel := context.WithTimeout(ctx, doorTimeout)
+					defer cancel()
+					_, _ = nudge.Call(ctx, b.env.Net, auditors[next].Name, struct{}{}) // It only saves time.
+				})
+			}
+		}
+	}
+}
+
+func (b *board) readAnother(ctx context.Context) {
+	if others := b.env.Directory.Get().After(b.env.Self, directory.Auditor); len(others) > 0 {
+		b.readFrom(ctx, others[rand.IntN(len(others))].Name)
+	}
+}
+
+func (b *board) readFrom(ctx context.Context, auditor string) {
 	ctx, cancel := context.WithTimeout(ctx, doorTimeout)
 	defer cancel()
 	// Ages count from the question, so that no finding gets younger by travelling.
 	asked := time.Now()
-	if rows, err := read.Call(ctx, b.env.Net, others[rand.IntN(len(others))].Name, struct{}{}); err == nil {
+	if rows, err := read.Call(ctx, b.env.Net, auditor, struct{}{}); err == nil {
 		b.merge(rows, asked)
 	}
 }
@@ -126,6 +171,12 @@ func (b *board) post(relay string, f finding) {
 	defer b.mu.Unlock()
 	if !f.made.Before(b.findings[relay].made) {
 		f.Detail = strings.ToValidUTF8(clip(f.Detail), "")
+		if f.State == api.Dropping && b.findings[relay].State != api.Dropping {
+			select {
+			case b.newBlame <- struct{}{}:
+			default:
+			}
+		}
 		b.findings[relay] = f
 	}
 }

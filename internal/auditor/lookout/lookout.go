@@ -61,17 +61,13 @@ func (l *Lookout) Run(ctx context.Context, client *http.Client) {
 			}
 		}
 	})
+	running.Go(func() { l.board.spreadBlame(ctx) })
 	// The first pause lets the roll fill.
 	for clock.Sleep(ctx, canary.Pause(l.env.Directory.Get())) {
 		d := l.env.Directory.Get()
 		roll := l.hooks.Roll(d)
 		for _, w := range l.assign(share(d, l.env.Self, roll)) {
-			running.Go(func() {
-				if clock.Sleep(ctx, time.Duration(w.phase*float64(canary.Pause(d)))) && w.sending.TryLock() {
-					defer w.sending.Unlock()
-					l.send(ctx, w)
-				}
-			})
+			running.Go(func() { l.takeTurn(ctx, w, canary.Pause(d)) })
 		}
 		l.Describe(roll)
 		l.history.note(roll, clock.Now())
@@ -141,7 +137,23 @@ func (l *Lookout) doorOf(w *watch) door {
 	return door{l.client, relay.URL}
 }
 
+// takeTurn sends one pause's canaries. While rounds are rare there are two, so that a relay that
+// begins to drop loses enough of them in one round.
+func (l *Lookout) takeTurn(ctx context.Context, w *watch, pause time.Duration) {
+	if !clock.Sleep(ctx, time.Duration(w.phase*float64(pause))) {
+		return
+	}
+	l.send(ctx, w)
+	if w.roundsAreRare() && clock.Sleep(ctx, pause/2) && w.roundsAreRare() {
+		l.send(ctx, w)
+	}
+}
+
 func (l *Lookout) send(ctx context.Context, w *watch) {
+	if !w.sending.TryLock() {
+		return
+	}
+	defer w.sending.Unlock()
 	if f, due := w.next(clock.Now().UnixNano(), time.Now(), canary.LateAfter(l.env.Directory.Get())); due {
 		signed := canary.Canary{Auditor: l.env.Self, Relay: w.relay, Number: f.number}.Sign(l.env.Key)
 		ticket, err := l.doorOf(w).handIn(ctx, signed, f.wantsTicket)

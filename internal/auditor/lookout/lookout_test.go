@@ -48,15 +48,15 @@ const (
 	turnedAway
 )
 
-// lookOut runs the auditors' lookouts, with a round every 20 s and relays that give each canary its fate.
+// lookOut runs the auditors' lookouts, with regular rounds and relays that give each canary its fate.
 // It returns a function that lists, for each auditor, the relays that it blames.
-func lookOut(t *testing.T, relays, auditors int, fate func(relay string) time.Duration) (blamed func() []string) {
+func lookOut(t *testing.T, relays, auditors int, roundsApart time.Duration, fate func(relay string) time.Duration) (blamed func() []string) {
 	cluster, start := hosttest.New(t, relays, auditors), time.Now()
 	d := cluster.Directory()
 	var lookouts []*Lookout
 	for _, auditor := range d.Auditors() {
 		cluster.Start(auditor.Name, func(env host.Env) func(context.Context) {
-			l := New(env, Hooks{Roll: allHeard, RoundWithin: func(age time.Duration) bool { return time.Since(start)%(20*time.Second) <= age }})
+			l := New(env, Hooks{Roll: allHeard, RoundWithin: func(age time.Duration) bool { return time.Since(start)%roundsApart <= age }})
 			lookouts = append(lookouts, l)
 			doors := inMemory(func(w http.ResponseWriter, r *http.Request) {
 				if r.URL.Path == api.CollectPath {
@@ -87,7 +87,7 @@ func lookOut(t *testing.T, relays, auditors int, fate func(relay string) time.Du
 func TestAHundredAuditorsNameADropperWithinTwoMinutes(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		turns := time.Now().Add(30 * time.Second)
-		blamed := lookOut(t, 200, 100, func(relay string) time.Duration {
+		blamed := lookOut(t, 200, 100, 20*time.Second, func(relay string) time.Duration {
 			if relay == "relay-7" && time.Now().After(turns) {
 				return dropped
 			}
@@ -96,6 +96,47 @@ func TestAHundredAuditorsNameADropperWithinTwoMinutes(t *testing.T) {
 		time.Sleep(time.Until(turns) + 2*time.Minute)
 		if got := blamed(); !slices.Equal(got, []string{"relay-7"}) {
 			t.Errorf("the auditors blame %q", got)
+		}
+	})
+}
+
+// One relay turns every few seconds of a minute, and each has a phase of its own.
+func TestWithRoundsAMinuteApartAllAuditorsNameADropperWheneverItTurns(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const droppers, apart = 20, 3 * time.Second
+		start, turns := time.Now(), map[string]time.Time{}
+		for i := range droppers {
+			turns[fmt.Sprint("relay-", i)] = start.Add(2*time.Minute + time.Duration(i)*apart)
+		}
+		blamed := lookOut(t, 40, 40, time.Minute, func(relay string) time.Duration {
+			if at, drops := turns[relay]; drops && time.Now().After(at) {
+				return dropped
+			}
+			return time.Minute - time.Since(start)%time.Minute + time.Second
+		})
+		for i := range droppers {
+			due := fmt.Sprint("relay-", i)
+			time.Sleep(time.Until(turns[due]) + 2*time.Minute)
+			for _, list := range blamed() {
+				if got := strings.Fields(list); !slices.Contains(got, due) || slices.ContainsFunc(got, func(relay string) bool { return turns[relay].IsZero() }) {
+					t.Fatalf("two minutes after %s turned, an auditor blames %q", due, got)
+				}
+			}
+		}
+	})
+}
+
+func TestBlameReachesAllAuditorsAtOnce(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		blamed := lookOut(t, 8, 25, 20*time.Second, func(relay string) time.Duration {
+			return map[string]time.Duration{"relay-7": dropped}[relay]
+		})
+		for start := time.Now(); slices.Equal(blamed(), []string{""}) && time.Since(start) < 3*time.Minute; {
+			time.Sleep(time.Second)
+		}
+		time.Sleep(time.Second)
+		if got := blamed(); !slices.Equal(got, []string{"relay-7"}) {
+			t.Errorf("a second after the first, the auditors blame %q", got)
 		}
 	})
 }
@@ -118,7 +159,7 @@ func TestAFloodGetsNoRelayBlamed(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
 				start := time.Now()
-				blamed := lookOut(t, 8, 2, func(relay string) time.Duration { return fate(relay, time.Since(start)) })
+				blamed := lookOut(t, 8, 2, 20*time.Second, func(relay string) time.Duration { return fate(relay, time.Since(start)) })
 				for ; time.Since(start) < 5*time.Minute; time.Sleep(time.Second) {
 					if got := blamed(); !slices.Equal(got, []string{""}) {
 						t.Fatalf("after %v the auditors blame %q", time.Since(start), got)

@@ -16,8 +16,8 @@ const (
 	patience = 30 * time.Second
 	// A relay is blamed only when so many in a row were given up.
 	missesToBlame = 2
-	// Once enoughWaiting wait for a crowd, more would show nothing but that the door is open.
-	enoughWaiting = 3
+	// Once enoughWaiting wait for a crowd, which takes a minute, more would show little but that the door is open.
+	enoughWaiting = 6
 	// drainTime is how long a relay may need for its backlog, after it has said "retry".
 	drainTime = 5 * time.Minute
 
@@ -58,17 +58,27 @@ type watch struct {
 	busy    time.Time
 }
 
-// next begins a flight, if one is due. A ticket comes with all the pollen, so it is asked for only in doubt.
-func (w *watch) next(number int64, now time.Time, longestPause time.Duration) (flight, bool) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	waiting := 0
+func (w *watch) waitingForACrowd() (waiting int) {
 	for _, f := range w.flights {
 		if f.isOwed() && f.freed.IsZero() {
 			waiting++
 		}
 	}
-	if waiting >= enoughWaiting && now.Sub(w.flights[len(w.flights)-1].sent) < longestPause {
+	return waiting
+}
+
+// roundsAreRare reports whether a whole pause has gone by without one.
+func (w *watch) roundsAreRare() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.waitingForACrowd() > 1
+}
+
+// next begins a flight, if one is due. A ticket comes with all the pollen, so it is asked for only in doubt.
+func (w *watch) next(number int64, now time.Time, longestPause time.Duration) (flight, bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.waitingForACrowd() >= enoughWaiting && now.Sub(w.flights[len(w.flights)-1].sent) < longestPause {
 		return flight{}, false
 	}
 	if len(w.flights) == canary.Kept {

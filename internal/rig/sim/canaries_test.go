@@ -18,7 +18,6 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/host"
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/relay/intake"
 	"keelstone.example/treepollen/internal/rig/simlog"
@@ -311,7 +310,7 @@ func TestARestartBeforeEachRoundGetsNoRelayBlamed(t *testing.T) {
 }
 
 func TestWithRoundsAMinuteApartADropperIsNamedWithinTwoMinutes(t *testing.T) {
-	for _, beforeRound := range []time.Duration{5 * time.Second, 30 * time.Second} {
+	for _, beforeRound := range []time.Duration{5 * time.Second, 15 * time.Second, 30 * time.Second} {
 		t.Run(beforeRound.String(), func(t *testing.T) {
 			simulate(t, func(t *testing.T) {
 				w, _ := oldWorld(t, 3, 1, simlog.Tiles)
@@ -330,9 +329,7 @@ func TestWithRoundsAMinuteApartADropperIsNamedWithinTwoMinutes(t *testing.T) {
 					t.Fatal("an honest relay is named")
 				}
 				d.manners.Store(liar, swallows)
-				if inTime := isNamedAfter(2); !inTime && beforeRound == 30*time.Second {
-					knownbug.Allow(t, "K140", errors.New("the liar is not named after two minutes"))
-				} else if !inTime {
+				if !isNamedAfter(2) {
 					t.Error("the liar is not named after two minutes")
 				}
 				for round := 3; round <= 5; round++ {
