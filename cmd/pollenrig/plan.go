@@ -76,7 +76,7 @@ func printPlan(w io.Writer, p *plan.Plan) error {
 	}
 	fmt.Fprintf(table, "\nThe run takes %d ports from %d.\n", p.Ports(), p.Machines[0].FirstPort)
 	fmt.Fprintf(table, "Times count from the end of a warm-up of %v. Over many machines, the run ends by %v.\n",
-		s.Warmup, s.Duration.Duration+s.Settle.Duration+run.Linger)
+		s.Warmup, s.Duration.Duration+s.Settle.Duration+run.Linger(p))
 	for _, f := range p.Forks {
 		fmt.Fprintf(table, "%v\t%s: %s, of %s, at %s\n", f.At, f.Name, f.Shape, f.Log.Name, f.Relay.Name)
 	}

@@ -70,7 +70,7 @@ func (m *machine) drive(ctx context.Context) (err error) {
 	}
 	if !m.alone() { // Later, other machines' nodes are gone, or are those of the next run.
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithDeadline(ctx, m.end().Add(Linger))
+		ctx, cancel = context.WithDeadline(ctx, m.end().Add(Linger(m.Plan)))
 		defer cancel()
 	}
 	m.part.Fates = m.clients.Fates()

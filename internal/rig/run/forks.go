@@ -167,7 +167,7 @@ func (m *machine) aheadUntil(f plan.Fork, size int64) (at time.Time) {
 	if f.Shape != scenario.Larger {
 		return at
 	}
-	for at = m.zero.Add(f.At); m.logs[f.Log].SizeAt(at) < size && at.Before(m.end().Add(Linger)); {
+	for at = m.zero.Add(f.At); m.logs[f.Log].SizeAt(at) < size && at.Before(m.end().Add(Linger(m.Plan))); {
 		at = at.Add(time.Second)
 	}
 	return at

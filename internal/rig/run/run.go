@@ -25,11 +25,13 @@ import (
 	"keelstone.example/treepollen/internal/rig/simlog"
 )
 
-const (
-	readyLimit = 2 * time.Minute
-	// Linger keeps nodes and logs up after the settling time, for other machines' last look at them.
-	Linger = 20 * time.Second
-)
+const readyLimit = 2 * time.Minute
+
+// Linger is how long nodes and logs stay up after the settling time, for other machines' last look at them.
+// That look takes longer in a large network.
+func Linger(p *plan.Plan) time.Duration {
+	return min(max(20*time.Second, time.Duration(len(p.Nodes))*time.Second/8), time.Minute)
+}
 
 // Config says which part to carry out.
 type Config struct {
@@ -137,7 +139,7 @@ func (m *machine) fixZero(ctx context.Context) error {
 	}
 	m.zero = start.Add(m.Plan.Scenario.Warmup.Duration)
 	m.part.Until = m.zero.Add(m.Plan.Scenario.Duration.Duration)
-	if time.Now().After(m.end().Add(Linger)) {
+	if time.Now().After(m.end().Add(Linger(m.Plan))) {
 		return fmt.Errorf("the run that starts at %v is over", start)
 	}
 	if m.isDriver() && time.Now().After(m.zero.Add(time.Second)) {
@@ -200,7 +202,7 @@ func (m *machine) play(ctx context.Context) error {
 		m.part.Troubles = append(m.part.Troubles, "a fault in turn did not get through its nodes")
 	}
 	if !m.alone() {
-		clock.Sleep(ctx, time.Until(m.end().Add(Linger)))
+		clock.Sleep(ctx, time.Until(m.end().Add(Linger(m.Plan))))
 	}
 	return context.Cause(ctx)
 }
