@@ -19,6 +19,28 @@ While its evidence is still coming back, an auditor also pairs no head whose riv
 
 **Cost.** Two pairs of one size may get a third piece between them. A piece is checked by a walk along its chain, in memory.
 
-**Limits.** A piece that begins with a head of the branch, against a known fork of another size, still depends on the order: anyone can make those without end.
-
 **Tests.** `TestANewDiskTakesBackEveryPieceInAnyOrder` (ledger) fails every time without the fix. The simulation passed 1,000 runs with it.
+
+## It failed again
+
+CI counted 18 and then 17 once more. The guess that a forest is the same in any order was wrong, since a piece is also named by its first head.
+Auditors that meet rivals at one moment pair them in different ways, and so does a new disk. One (a, b) then shuts out both (b, a) and (a, c).
+In 196 runs, 45 of the 588 wipes changed the list of pieces. A test that forces such pairings showed four faults.
+
+| Fault | Fix |
+|---|---|
+| A node refused a piece that its peer keeps, because it was no news here. | A piece from an auditor's list of keys is kept if its key is free. The same two heads the other way round stand for it, unless the list has both keys. So each of the peer's pieces has its own counterpart. A relay's list counts so only while the node catches up. |
+| An unresolved head that came only within a refused piece was never paired. | It is judged, as a [conflicting one](r3-conflicting-without-evidence.md) is. |
+| The pass over open heads skipped the first of each size, and left it to the second. If that was in a piece, the first stayed without evidence until the log answered. | The pass goes back for it. |
+| The auditor was ready up to 0.25 s before it paired the heads that had waited for the refill. | If any has waited, it is ready only afterwards. |
+
+| Option that lost, none built | Against it |
+|---|---|
+| Keep every piece with a free key | Two rivals that two auditors pair at once would count as two forks. |
+| Name rivals' pieces by both heads | Released stores have the old keys, and one fork against two tips would count twice. |
+
+**Cost.** Three or more heads of one size can end with a piece more than they need. Such pieces use only the first half of the room.
+
+**Limits.** Past 2,048 pieces of a log the order still matters. A piece may come back with another second head; the former one then gets its own, unless it is consistent.
+
+**Tests.** `TestWhoeverHasReadAPeersListHasAsManyPieces` (ledger), `TestANewDiskThatPairsRivalsAnotherWayIsReadyOnlyWithAsMuchEvidence` (sim).

@@ -90,17 +90,36 @@ func (j *Judge) reopen(log head.LogID) {
 	if m == nil {
 		return
 	}
-	previous := int64(-1)
+	var previous feed.Key
+	// The first head of a size shows as a twin only at the second, which pairs nothing if it is in a piece.
+	var passedOver bool
+	var firstTwins []feed.Key
 	j.decideWhere(prefix, kv.End(prefix), func(key feed.Key) bool {
 		size := entry.SizeOf(key)
 		_, known := m.RootAt(size)
 		_, opposed := j.Opponent(key)
-		twin := size == previous
-		previous = size
-		return known || opposed || twin
+		twin := size == entry.SizeOf(previous)
+		if twin && passedOver {
+			firstTwins = append(firstTwins, previous)
+		}
+		previous, passedOver = key, !known && !opposed && !twin
+		return !passedOver
 	})
+	j.decideKeys(firstTwins)
 	j.reexamine(log, 0, scannedAtOnce)
 	j.accuseAgain(log)
+}
+
+func (j *Judge) decideKeys(keys []feed.Key) {
+	for keys := range slices.Chunk(keys, feed.MaxEntries) {
+		var heads []head.Head
+		for _, key := range keys {
+			if h, ok := j.Lookup(key); ok {
+				heads = append(heads, h)
+			}
+		}
+		j.decide(heads)
+	}
 }
 
 func (j *Judge) decideWhere(lo, hi []byte, worthOpening func(feed.Key) bool) {

@@ -221,7 +221,7 @@ func (j *Judge) prove(pieces []ledger.Piece, firstHand bool) {
 	}
 	for i, h := range heads {
 		verdict := j.verdictOn(h)
-		if _, pinned := j.Opponent(entry.HeadKey(h)); verdict == ledger.Conflicting && !pinned {
+		if _, pinned := j.Opponent(entry.HeadKey(h)); verdict != ledger.Consistent && !pinned {
 			// Its piece was dropped, so it needs one of its own. One that was open is being decided anyway.
 			if isNew[i] {
 				j.decide([]head.Head{h})

@@ -2,6 +2,7 @@ package judge
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -24,20 +25,27 @@ type refill struct {
 	began int64
 	// ended is zero while it goes on.
 	ended atomic.Int64
+	// heldBack is set once a head has waited for the end, and paired once all such heads have had their turn.
+	heldBack, paired atomic.Bool
 }
+
+// Refilled reports whether no head waits for its evidence to be made again.
+func (j *Judge) Refilled() bool { return !j.refill.heldBack.Load() || j.refill.paired.Load() }
 
 // mayBeProvenAlready reports whether the refill goes on, and h was public before this run or the evidence of its size is on its way back.
 func (j *Judge) mayBeProvenAlready(h head.Head, twins []head.Head) bool {
 	if j.refill.ended.Load() != 0 {
 		return false
 	}
-	for _, twin := range twins {
-		if _, pinned := j.Opponent(entry.HeadKey(twin)); pinned && !j.Feed.HasVitals() {
-			return true
-		}
-	}
 	record, held := j.Feed.Get(entry.HeadKey(h))
-	return held && record.Time < j.refill.began
+	waits := held && record.Time < j.refill.began || !j.Feed.HasVitals() && slices.ContainsFunc(twins, func(twin head.Head) bool {
+		_, pinned := j.Opponent(entry.HeadKey(twin))
+		return pinned
+	})
+	if waits {
+		j.refill.heldBack.Store(true)
+	}
+	return waits
 }
 
 // endRefill pairs the rivals that are still open once the auditor is ready.
@@ -51,6 +59,7 @@ func (j *Judge) endRefill(ctx context.Context) {
 	for _, log := range j.env.Directory.Get().Logs().All() {
 		j.reopen(log.ID())
 	}
+	j.refill.paired.Store(true)
 }
 
 // RecoverVerdict asks the homes about a size whose head has come back without its verdict. Only they

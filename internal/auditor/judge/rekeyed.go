@@ -3,7 +3,6 @@ package judge
 import (
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 
 	"keelstone.example/treepollen/evidence"
@@ -29,15 +28,7 @@ func (j *Judge) accuseAgain(log head.LogID) {
 		}
 		return true
 	})
-	for keys := range slices.Chunk(keys, feed.MaxEntries) {
-		var heads []head.Head
-		for _, key := range keys {
-			if h, ok := j.Lookup(key); ok {
-				heads = append(heads, h)
-			}
-		}
-		j.decide(heads)
-	}
+	j.decideKeys(keys)
 	for _, key := range outdated {
 		record, _ := j.Feed.Get(key)
 		if e, err := evidence.Parse(j.env.Directory.Get().Known(), record.Body); err == nil && !e.IsOutsized() {

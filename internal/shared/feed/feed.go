@@ -45,6 +45,8 @@ type Delivery struct {
 	Author  string
 	Lane    Lane
 	Entries []Entry
+	// Evidence has the keys of the evidence that From keeps, if the entries were fetched by its list.
+	Evidence map[Key]bool
 }
 
 // Sink verifies entries and stores them durably. It may get one many times, and must skip those of

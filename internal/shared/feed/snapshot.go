@@ -159,6 +159,7 @@ func (f *Feed) copyRange(ctx context.Context, name string, r KeyRange, seen func
 			return err
 		}
 		seen(page.Keys)
+		evidence := evidenceIn(page.Keys)
 		for lacked := slices.DeleteFunc(page.Keys, f.hasTaken); len(lacked) > 0; {
 			asked := first(lacked, MaxKeys)
 			fetched, err := call(ctx, f, name, Fetch, asked)
@@ -166,7 +167,7 @@ func (f *Feed) copyRange(ctx context.Context, name string, r KeyRange, seen func
 				err = errors.New("the peer's records do not match the keys")
 			}
 			if err == nil {
-				err = errors.Join(f.takeRecords(name, lane, fetched.Entries), f.charge(ctx, name, pageBytes))
+				err = errors.Join(f.takeListed(name, lane, fetched.Entries, evidence), f.charge(ctx, name, pageBytes))
 			}
 			if err != nil {
 				return err
@@ -178,10 +179,24 @@ func (f *Feed) copyRange(ctx context.Context, name string, r KeyRange, seen func
 	return nil
 }
 
+func evidenceIn(keys []Key) map[Key]bool {
+	evidence := map[Key]bool{}
+	for _, key := range keys {
+		if key[0] == kindEvidence {
+			evidence[key] = true
+		}
+	}
+	return evidence
+}
+
 // takeRecords delivers unsigned entries. A relay's word counts only for evidence, which proves itself,
 // and for heads that an auditor has asked it for, which that judges anew.
 func (f *Feed) takeRecords(from string, lane Lane, entries []Entry) error {
-	d, unsigned := Delivery{From: from, Author: from, Lane: lane}, [lanes]byte{Main: kindEvidence, Unresolved: kindHead}[lane]
+	return f.takeListed(from, lane, entries, nil)
+}
+
+func (f *Feed) takeListed(from string, lane Lane, entries []Entry, evidence map[Key]bool) error {
+	d, unsigned := Delivery{From: from, Author: from, Lane: lane, Evidence: evidence}, [lanes]byte{Main: kindEvidence, Unresolved: kindHead}[lane]
 	if !f.isAuditor(from) {
 		d.Author = ""
 	}

@@ -27,6 +27,8 @@ const (
 type Piece struct {
 	evidence.Evidence
 	Time int64
+	// Among has the keys of a peer's evidence, if the piece is copied from there.
+	Among map[feed.Key]bool
 }
 
 // Entry gives p as it travels and is stored.
@@ -117,9 +119,10 @@ func (f *forks) add(p pin) {
 	}
 }
 
-// isNews reports whether a piece links a forked head or a rival to heads that it was not linked with. That holds in
-// any order, so a new disk takes back all that it had. A piece is also news if it has a head off the branch that is in
-// no other piece, or is set against the branch for the first time.
+func (f *forks) takes(p Piece, off [2]bool) bool { return f.isNews(p.Evidence, off) || f.lacks(p) }
+
+// isNews reports whether a piece links a forked head or a rival to heads that it was not linked with. A piece is
+// also news if it has a head off the branch that is in no other piece, or is set against the branch for the first time.
 func (f *forks) isNews(e evidence.Evidence, off [2]bool) (news bool) {
 	if e.IsOutsized() {
 		return !f.hasOutsized
@@ -127,7 +130,7 @@ func (f *forks) isNews(e evidence.Evidence, off [2]bool) (news bool) {
 	pair, known, refutes := e.Heads(), false, false
 	rivals, linked := pair[0].Size() == pair[1].Size(), f.leads(entry.HeadKey(pair[1]), entry.HeadKey(pair[0]))
 	// Rivals of one size that met before the mirror knew either prove no more the other way round.
-	if rivals && f.isTaken(pair[1]) && f.opponents[entry.HeadKey(pair[1])] == entry.HeadKey(pair[0]) {
+	if rivals && f.hasTurned(pair) {
 		return false
 	}
 	news = (rivals || off[0]) && !linked
@@ -142,6 +145,21 @@ func (f *forks) isNews(e evidence.Evidence, off [2]bool) (news bool) {
 		room /= 2
 	}
 	return (news || refutes) && !f.isTaken(pair[0]) && len(f.accused) < room
+}
+
+// lacks reports whether a peer keeps p, and nothing stands for it here. What is news depends on the order of
+// arrival, and this does not: a node that has read a peer's list has at least as many pieces.
+func (f *forks) lacks(p Piece) bool {
+	pair := p.Heads()
+	if p.IsOutsized() || !p.Among[keyOf(p.Evidence)] || f.isTaken(pair[0]) || len(f.accused) >= MaxEvidence/2 {
+		return false
+	}
+	// The same two heads the other way round stand for p, unless they stand for another of the peer's.
+	return !f.hasTurned(pair) || p.Among[entry.EvidenceKey(pair[1])]
+}
+
+func (f *forks) hasTurned(pair [2]head.Head) bool {
+	return f.isTaken(pair[1]) && f.opponents[entry.HeadKey(pair[1])] == entry.HeadKey(pair[0])
 }
 
 // leads reports whether a chain of pieces goes from one head to another, each from its first head to its second.
@@ -211,7 +229,7 @@ func (l *Ledger) KeepEvidence(pieces []Piece) (kept []Piece) {
 		pair, news := p.Heads(), false
 		off := l.offBranch(pair)
 		l.with(pair[0].LogID(), func(page *page) {
-			if news = page.forks.isNews(p.Evidence, off); news {
+			if news = page.forks.takes(p, off); news {
 				page.pin(p.Evidence, off)
 			}
 		})
@@ -273,7 +291,7 @@ func (l *Ledger) loadEvidence() {
 			})
 		} else if !entry.Unverifiable(err) {
 			if damaged = append(damaged, record.Key); err == nil && e.IsOutsized() {
-				moved = append(moved, Piece{e, record.Time})
+				moved = append(moved, Piece{Evidence: e, Time: record.Time})
 			}
 		}
 		return true

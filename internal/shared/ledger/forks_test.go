@@ -23,7 +23,7 @@ import (
 
 func pieceOf(a, b head.Head) Piece {
 	_, e := evidence.Judge(a, b, evidence.Link{})
-	return Piece{e, clock.Now().Unix()}
+	return Piece{Evidence: e, Time: clock.Now().Unix()}
 }
 
 func numbered(size int64, n int) head.Head {

@@ -46,7 +46,7 @@ func (l *Ledger) keepFormerEvidence(d *directory.Directory, author string, skipp
 			counts[log] = l.storedPieces(log)
 		}
 		if counts[log]++; counts[log] <= MaxEvidence+1 {
-			additions = append(additions, feed.Addition{Entry: Piece{piece, e.Time}.Entry()})
+			additions = append(additions, feed.Addition{Entry: Piece{Evidence: piece, Time: e.Time}.Entry()})
 		}
 	}
 	if len(additions) == 0 {

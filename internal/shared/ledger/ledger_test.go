@@ -53,7 +53,7 @@ func signed(size int64, root byte) head.Head {
 
 func fork(size int64, first, second byte) feed.Entry {
 	_, e := evidence.Judge(signed(size, first), signed(size, second), evidence.Link{})
-	return Piece{e, clock.Now().Unix()}.Entry()
+	return Piece{Evidence: e, Time: clock.Now().Unix()}.Entry()
 }
 
 func TestARelayStoresOnlyWhatAuditorsPublishForItAndEvidence(t *testing.T) {
@@ -130,7 +130,7 @@ func TestEvidenceOfTheLargestReleasedSizeSurvivesTheUpgrade(t *testing.T) {
 			pair[i] = must.Get(logs.Open(signer.Sign(head.Tree{N: 1 << 62, Hash: head.Hash{byte(i)}})))
 		}
 		_, e := evidence.Judge(pair[0], pair[1], evidence.Link{})
-		stored := Piece{e, 7}.Entry()
+		stored := Piece{Evidence: e, Time: 7}.Entry()
 		stored.Key = entry.EvidenceKey(pair[0])
 		r.Feed.Append([]feed.Addition{{Entry: stored}})
 		for range 2 {

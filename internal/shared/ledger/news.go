@@ -69,6 +69,11 @@ func (l *Ledger) sinkFor(take func(News)) func(feed.Delivery) error {
 				return fmt.Errorf("an entry for %s: %w", log.Origin, err)
 			}
 		}
+		if d.Author != "" || !l.CaughtUp() {
+			for i := range news.Evidence {
+				news.Evidence[i].Among = d.Evidence
+			}
+		}
 		for _, e := range skipped {
 			l.Feed.Skipped(edition, e.Key)
 		}
@@ -112,7 +117,7 @@ func (l *Ledger) verify(news *News, logs *head.Logs, e feed.Entry) error {
 			verified, _ := piece.MarshalJSON() // Only the zero Evidence fails.
 			return entry.Misnamed(e.Key, keyOf(piece), e.Body, verified)
 		}
-		news.Evidence = append(news.Evidence, Piece{piece, e.Time})
+		news.Evidence = append(news.Evidence, Piece{Evidence: piece, Time: e.Time})
 	case entry.KindRate, entry.KindWithheld, entry.KindCleared:
 		news.Notices = append(news.Notices, e)
 	}

@@ -1,10 +1,13 @@
 package ledger
 
 import (
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"keelstone.example/treepollen/evidence"
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/shared/feed"
 )
 
 func TestRivalsOfOneSizeAreOnePieceInEitherOrder(t *testing.T) {
@@ -41,5 +44,48 @@ func TestANewDiskTakesBackEveryPieceInAnyOrder(t *testing.T) {
 				f.pin(e, off)
 			}
 		}
+	}
+}
+
+func TestWhoeverHasReadAPeersListHasAsManyPieces(t *testing.T) {
+	var all []Piece
+	for first := range byte(4) {
+		for second := range byte(4) {
+			if first != second {
+				all = append(all, pieceOf(signed(5, first), signed(5, second)))
+			}
+		}
+	}
+	random := rand.New(rand.NewPCG(1, 2))
+	offer := func(f *forks, pieces []Piece) (kept []Piece) {
+		for _, i := range random.Perm(len(pieces)) {
+			if off := [2]bool{true, true}; f.takes(pieces[i], off) {
+				f.pin(pieces[i].Evidence, off)
+				kept = append(kept, pieces[i])
+			}
+		}
+		return kept
+	}
+	some := func() []Piece {
+		return slices.DeleteFunc(slices.Clone(all), func(Piece) bool { return random.IntN(4) > 0 })
+	}
+	for round := range 1000 {
+		own, peers, keys := newForks(), newForks(), map[feed.Key]bool{}
+		offer(&own, some())
+		listed := offer(&peers, some())
+		for i, p := range listed {
+			keys[keyOf(p.Evidence)], listed[i].Among = true, keys
+		}
+		if offer(&own, listed); len(own.pins) < len(listed) {
+			t.Fatalf("round %d: %d pieces, where the peer has %d", round, len(own.pins), len(listed))
+		}
+	}
+}
+
+func TestAPeersOnlyPieceIsNotKeptBothWaysRound(t *testing.T) {
+	f, off, turned := newForks(), [2]bool{true, true}, pieceOf(signed(5, 2), signed(5, 1))
+	f.pin(pieceOf(signed(5, 1), signed(5, 2)).Evidence, off)
+	if turned.Among = (map[feed.Key]bool{keyOf(turned.Evidence): true}); f.takes(turned, off) {
+		t.Error("one fork counts twice")
 	}
 }
