@@ -43,6 +43,8 @@ type Standing struct {
 	// Current means that it is an auditor which made sure, Age ago, that it missed no fork.
 	Current bool          `cbor:",omitzero"`
 	Age     time.Duration `cbor:",omitzero"`
+	// NewDisk names the disk of a relay that is Blank only because that has never caught up.
+	NewDisk uint64 `cbor:",omitzero"`
 }
 
 // Want asks for the blocks of a lane.

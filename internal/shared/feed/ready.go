@@ -2,6 +2,7 @@ package feed
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -30,6 +31,7 @@ type readiness struct {
 	done                      chan struct{}
 	changed                   clock.Signal
 	blank, hasVitals, founder atomic.Bool
+	diskName                  uint64
 
 	mu sync.Mutex
 	// began is when the latest inquiry did, and confirmed when the last that succeeded did.
@@ -50,7 +52,9 @@ func newReadiness(disk kv.Store) *readiness {
 		heard: map[string]Standing{}, vitals: map[string]Standing{}, tried: map[string]bool{}, ahead: map[string]bool{},
 	}
 	_, caughtUp := disk.Get(tableKey(tableCaughtUp, nil))
-	r.blank.Store(!caughtUp)
+	if r.blank.Store(!caughtUp); !caughtUp {
+		r.diskName = diskName(disk)
+	}
 	return r
 }
 
@@ -196,7 +200,7 @@ func (f *Feed) inquire(ctx context.Context, wanted func() bool) bool {
 func (f *Feed) confirm(heardAuditor bool) {
 	f.ready.mu.Lock()
 	f.ready.confirmed = f.ready.began
-	allNew := f.ready.blank.Load()
+	allNew, heard := f.ready.blank.Load(), maps.Clone(f.ready.heard)
 	for _, standing := range f.ready.vitals {
 		allNew = allNew && standing.Blank
 	}
@@ -209,6 +213,7 @@ func (f *Feed) confirm(heardAuditor bool) {
 	}
 	if f.options.Auditor {
 		f.ready.founder.Store(allNew)
+		f.noteDisks(heard)
 		f.markDisk()
 	}
 	close(f.ready.done)

@@ -299,3 +299,32 @@ func TestHalfOfTheRelaysDisksAreEnoughAndWithFewerTheAuditorNamesTheSilent(t *te
 		})
 	}
 }
+
+// Of five relays, one hears the new network's auditor ready, two do not, and two never start.
+func TestAnAuditorCountsTheNewDisksBesideWhichItCaughtUp(t *testing.T) {
+	for name, lost := range map[string][]string{"the same disks": nil, "a relay's is lost": {relay(1)}, "its own is lost": {auditor(0)}} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 5, 1, func(n *testNet) {
+				alive := without(n.all(), relay(3), relay(4))
+				n.connect([][]string{{auditor(0), relay(0)}}, [2]string{auditor(0), relay(1)}, [2]string{auditor(0), relay(2)})
+				n.start(alive...)
+				n.await("counting", time.Minute, []string{auditor(0), relay(0)}, func(f *Feed) bool { return !f.isBlank() })
+				if !n.feed(relay(1)).isBlank() || !n.feed(relay(2)).isBlank() {
+					n.t.Fatal("a relay that cannot call has heard the auditor")
+				}
+				for _, name := range alive {
+					n.Crash(name)
+				}
+				for _, name := range lost {
+					n.SetDisk(name, kv.NewMemory())
+				}
+				n.Net.Partition(nil)
+				if n.start(alive...); lost == nil {
+					n.awaitReady(10*time.Second, auditor(0))
+				} else {
+					n.staysUnready(auditor(0))
+				}
+			})
+		})
+	}
+}

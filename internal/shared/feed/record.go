@@ -20,6 +20,7 @@ const (
 	tableLast      = 'n' // → the last position used
 	tableSkipped   = 's' // first byte of a log's ID → the digest of the keys under which entries were skipped
 	tableCaughtUp  = 'd' // → nothing, once this disk has caught up
+	tableDiskNames = 'k' // nothing, or at an auditor a relay's name → the name of that node's new disk
 )
 
 func tableKey(table byte, rest []byte) []byte { return kv.Key(kv.SpaceFeed, []byte{table}, rest) }

@@ -15,6 +15,9 @@ const copies = 3
 // standing is this node's word on its own knowledge.
 func (f *Feed) standing() Standing {
 	s := Standing{Blank: f.isBlank(), Ready: f.ready.isDone()}
+	if s.Blank && !f.options.Auditor && !f.Lags() {
+		s.NewDisk = f.ready.diskName
+	}
 	if s.Current = s.Ready && !s.Blank && f.options.Auditor; !s.Current {
 		return s
 	}
@@ -65,7 +68,7 @@ func (f *Feed) mustVouch() bool {
 }
 
 // tally counts a group of peers by what is known of them.
-type tally struct{ all, heard, withDisk, ready, current, foreign, pending int }
+type tally struct{ all, heard, withDisk, withKnownDisk, ready, current, foreign, pending int }
 
 func count(n *int, yes bool) {
 	if yes {
@@ -84,6 +87,7 @@ func (f *Feed) tally(group []string, heard map[string]Standing, patient bool) (t
 		t.all++
 		count(&t.heard, isHeard)
 		count(&t.withDisk, isHeard && !standing.Blank)
+		count(&t.withKnownDisk, standing.Blank && f.knowsDisk(name, standing))
 		count(&t.ready, standing.Ready && (!standing.Blank || !f.isAuditor(name)))
 		count(&t.current, standing.Current)
 		count(&t.foreign, slices.Contains(foreign, name))
@@ -114,7 +118,7 @@ func auditorCaughtUp(auditors, relays tally) bool {
 // relaysVouch reports whether a fork that most relays had was at one that is heard, or is nowhere.
 // Any half meets any majority, but an empty relay is no part of one. Where most are empty, the network is new.
 func relaysVouch(relays tally) bool {
-	return 2*relays.withDisk >= relays.all || relays.heard == relays.all || 2*(relays.heard-relays.withDisk) > relays.all
+	return 2*(relays.withDisk+relays.withKnownDisk) >= relays.all || relays.heard == relays.all || 2*(relays.heard-relays.withDisk) > relays.all
 }
 
 // relayCaughtUp asks less, since a relay must take hand-ins while no auditor can be reached.
