@@ -11,13 +11,30 @@ import (
 )
 
 // Nodes switch at random moments, about one of each role in rekeyGap, so that few start anew at once.
-const rekeyGap, leastRekeySpread = time.Second, 15 * time.Second
+const rekeyGap, leastRekeySpread = 400 * time.Millisecond, 15 * time.Second
 
 // ErrRekeyed ends a life whose key the directory has replaced.
 var ErrRekeyed = errors.New("the directory lists this node's new key")
 
 func (n *node) rekeySpread() time.Duration {
 	return max(leastRekeySpread, rekeyGap*time.Duration(len(n.live.Get().After(n.self.Name, n.self.Role))))
+}
+
+// awaitTurn waits only while the old key counts. Afterwards no peer would hear this node.
+func (n *node) awaitTurn(ctx context.Context, wait time.Duration) bool {
+	for turn := time.After(wait); ; {
+		changed := n.live.Changed()
+		if self, _ := n.live.Get().Node(n.self.Name); !self.OldKey.Equal(n.self.Key) {
+			return true
+		}
+		select {
+		case <-changed:
+		case <-turn:
+			return true
+		case <-ctx.Done():
+			return false
+		}
+	}
 }
 
 // awaitNewKey ends this life once the directory names another key that the folder has.
@@ -32,7 +49,7 @@ func (n *node) awaitNewKey(ctx context.Context) error {
 				return nil
 			}
 		}
-		if !clock.Sleep(ctx, watchInterval+rand.N(n.rekeySpread()-watchInterval)) {
+		if !clock.Sleep(ctx, watchInterval) || !n.awaitTurn(ctx, rand.N(n.rekeySpread()-watchInterval)) {
 			return nil
 		}
 		folder, err := nodedir.Load(n.folder.Dir)

@@ -6,8 +6,12 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
+	"keelstone.example/treepollen/head/headtest"
 	"keelstone.example/treepollen/internal/command/nodedir"
+	"keelstone.example/treepollen/internal/machine/bubble"
+	"keelstone.example/treepollen/internal/machine/host/hosttest"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/shared/directory"
 )
@@ -32,4 +36,23 @@ func TestANodeSwitchesToItsNewKeyAndStillReachesAPeerThatMissedTheEdition(t *tes
 	auditor.awaitLog("role=auditor directory=2")
 	relay.start()
 	relay.awaitLog("took a newer directory")
+}
+
+func TestANodeWaitsForItsTurnOnlyWhileItsOldKeyCounts(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := hosttest.New(t, 3, 1, headtest.NewSigner("log.example/a").Config())
+		var self directory.Node
+		overlap := c.Amend(func(s *directory.Spec) {
+			self = s.Nodes[0]
+			s.Nodes[0].Key, s.Nodes[0].OldKey = hosttest.Node("new", self.Role).Key, self.Key
+		})
+		ended := c.Amend(func(s *directory.Spec) { s.Nodes[0].OldKey = nil })
+		n, began := &node{self: self, live: directory.NewLive(overlap, func([]byte) error { return nil })}, time.Now()
+		time.AfterFunc(time.Minute, func() { must.Do(n.live.Offer(ended.Bytes())) })
+		for _, turn := range []time.Duration{time.Second, time.Hour} {
+			if want := min(turn, time.Minute); !n.awaitTurn(t.Context(), turn) || time.Since(began) != want {
+				t.Errorf("with a turn after %v, the node switched at %v, want %v", turn, time.Since(began), want)
+			}
+		}
+	})
 }
