@@ -15,12 +15,12 @@ import (
 
 func TestLostDiskIsRefilledFromPeers(t *testing.T) {
 	inWorld(t, logURL, simlog.Config{Size: 1e9}, func(t *testing.T, w *world) {
-		keeper := w.start("auditor-0")
+		giver := w.start("auditor-0")
 		w.start("auditor-1")
 		w.log.Grow(100000)
 		wait(poll)
-		keeper.Learn(w.link(w.log.Branch, 12345, w.log.Size()))
-		keeper.Learn(w.link(w.log.Branch, 1e6+12345, w.log.Size()))
+		giver.Learn(w.link(w.log.Branch, 12345, w.log.Size()))
+		giver.Learn(w.link(w.log.Branch, 1e6+12345, w.log.Size()))
 
 		w.SetDisk("auditor-1", kv.NewMemory())
 		w.log.Grow(10)
@@ -109,11 +109,11 @@ func TestLyingAuditorChangesNothing(t *testing.T) {
 
 func TestAuditorThatWasAwayCopiesWhatOthersPolled(t *testing.T) {
 	inWorld(t, logURL, simlog.Config{API: simlog.RFC6962, Size: 1e6 + 1, Rate: 10}, func(t *testing.T, w *world) {
-		keeper := w.start("auditor-0")
+		giver := w.start("auditor-0")
 		w.start("auditor-1")
 		w.Crash("auditor-1")
 		wait(time.Minute)
-		missed := keeper.lastPolled().Size()
+		missed := giver.lastPolled().Size()
 		wait(time.Minute)
 		back := w.start("auditor-1")
 		wait(time.Minute)
@@ -184,13 +184,13 @@ func TestServingIsBounded(t *testing.T) {
 func TestCrumbsAreCopiedOnceAndOnlyToTheirHomes(t *testing.T) {
 	inWorld(t, logURL, simlog.Config{Size: 1e9}, func(t *testing.T, w *world) {
 		const links = crumbsPage + 100
-		keeper := w.start("auditor-0")
+		giver := w.start("auditor-0")
 		for i := range int64(links) {
-			keeper.Learn(w.link(w.log.Branch, 12345+i*1e6, w.log.Size()))
+			giver.Learn(w.link(w.log.Branch, 12345+i*1e6, w.log.Size()))
 		}
 		var asked atomic.Int64
 		var ends sync.Map
-		GetHashes.Handle(keeper.env.Mux, func(ctx context.Context, from string, request HashesRequest) (Row, error) {
+		GetHashes.Handle(giver.env.Mux, func(ctx context.Context, from string, request HashesRequest) (Row, error) {
 			for _, s := range request.Spans {
 				if !request.Crumbs {
 					break
@@ -201,7 +201,7 @@ func TestCrumbsAreCopiedOnceAndOnlyToTheirHomes(t *testing.T) {
 					t.Errorf("the ends of tiles are copied again, or with the tiles: %v", s)
 				}
 			}
-			return keeper.set.serveHashes(ctx, from, request)
+			return giver.set.serveHashes(ctx, from, request)
 		})
 		w.start("auditor-1")
 		w.Crash("auditor-1") // before it has been to auditor-0

@@ -14,9 +14,9 @@ import (
 func TestThousandsOfCrumbsAreRefilledInOneGoAndWithinAMinute(t *testing.T) {
 	inWorld(t, logURL, simlog.Config{Size: 1e9}, func(t *testing.T, w *world) {
 		const links = 3000
-		keeper := w.start("auditor-0")
+		giver := w.start("auditor-0")
 		for i := range int64(links) {
-			keeper.Learn(w.link(w.log.Branch, 12345+i*300_000, w.log.Size()))
+			giver.Learn(w.link(w.log.Branch, 12345+i*300_000, w.log.Size()))
 		}
 		late, began := w.start("auditor-1"), time.Now()
 		if err := NewRefiller(late.set).From(t.Context(), "auditor-0", true); err != nil || time.Since(began) > time.Minute {
@@ -50,19 +50,19 @@ func scattered(count int64) (sizes []int64) {
 
 func TestTheEndsOfTilesAreRefilledInSeconds(t *testing.T) {
 	inWorld(t, logURL, simlog.Config{Size: 1e9}, func(t *testing.T, w *world) {
-		sizes, keeper := scattered(1000), w.start("auditor-0")
+		sizes, giver := scattered(1000), w.start("auditor-0")
 		wait(poll)
-		keeper.fetchAll(sizes)
+		giver.fetchAll(sizes)
 		late, began := w.start("auditor-1"), time.Now()
 		if err := NewRefiller(late.set).From(t.Context(), "auditor-0", true); err != nil || time.Since(began) > 10*time.Second {
 			t.Fatalf("after %v: %v", time.Since(began), err)
 		}
-		late.wantEnds(keeper, sizes)
+		late.wantEnds(giver, sizes)
 	})
 }
 
-// wantEnds checks for the sizes of the node's ranges and no others, and for the keeper's ends of tiles around them.
-func (n *member) wantEnds(keeper *member, sizes []int64) {
+// wantEnds checks for the sizes of the node's ranges and no others, and for the giver's ends of tiles around them.
+func (n *member) wantEnds(giver *member, sizes []int64) {
 	n.w.t.Helper()
 	for _, size := range sizes {
 		if size%tileWidth != 0 && n.knows(size) != isHome(head.LogID{}, size) {
@@ -70,7 +70,7 @@ func (n *member) wantEnds(keeper *member, sizes []int64) {
 		}
 		around := edgeAt(1, size).entries()
 		for end := around.Lo; end <= around.Hi; end += tileWidth {
-			if keeper.knows(end) && !n.knows(end) {
+			if giver.knows(end) && !n.knows(end) {
 				n.w.t.Fatalf("it lacks size %d", end)
 			}
 		}
@@ -79,17 +79,17 @@ func (n *member) wantEnds(keeper *member, sizes []int64) {
 
 func TestCrumbsInAGapAreRefilled(t *testing.T) {
 	inWorld(t, logURL, simlog.Config{Size: 1000}, func(t *testing.T, w *world) {
-		keeper, late := w.start("auditor-0"), w.start("auditor-1")
+		giver, late := w.start("auditor-0"), w.start("auditor-1")
 		wait(poll)
 		w.log.Grow(1e9)
 		wait(4 * poll)
 		sizes := scattered(100)
-		keeper.fetchAll(sizes)
+		giver.fetchAll(sizes)
 		w.log.Set(simlog.Dark)
 		if err := NewRefiller(late.set).From(t.Context(), "auditor-0", true); err != nil {
 			t.Fatal(err)
 		}
-		late.wantEnds(keeper, sizes[1:])
+		late.wantEnds(giver, sizes[1:])
 	})
 }
 
@@ -103,10 +103,10 @@ func TestCrumbsFromBeforeALogHadTilesAreRefilled(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, logURL, simlog.Config{Size: 1000}, func(t *testing.T, w *world) {
-				keeper, late := w.start("auditor-0"), w.start("auditor-1")
+				giver, late := w.start("auditor-0"), w.start("auditor-1")
 				setURL := func(url string) {
 					next := w.Amend(func(spec *directory.Spec) { spec.Logs[0].URL = url })
-					for _, n := range []*member{keeper, late} {
+					for _, n := range []*member{giver, late} {
 						if err := n.env.Directory.Offer(next.Bytes()); err != nil {
 							t.Fatal(err)
 						}
@@ -119,12 +119,12 @@ func TestCrumbsFromBeforeALogHadTilesAreRefilled(t *testing.T) {
 				setURL("")
 				from := w.log.Size()
 				w.log.Grow(1e9)
-				for _, n := range []*member{keeper, late} {
+				for _, n := range []*member{giver, late} {
 					n.Learn(w.link(w.log.Branch, from, w.log.Size()))
 				}
 				setURL(logURL)
 				sizes := scattered(100)[1:]
-				keeper.fetchAll(sizes)
+				giver.fetchAll(sizes)
 				w.log.Set(simlog.Dark)
 				if c.oldStore {
 					var b kv.Batch
@@ -136,7 +136,7 @@ func TestCrumbsFromBeforeALogHadTilesAreRefilled(t *testing.T) {
 				if err := NewRefiller(late.set).From(t.Context(), "auditor-0", true); err != nil {
 					t.Fatal(err)
 				}
-				late.wantEnds(keeper, sizes)
+				late.wantEnds(giver, sizes)
 			})
 		})
 	}
