@@ -93,6 +93,18 @@ That should save about 2.5 minutes. Two more ways were left:
 - **No race detection in the standard library's curve arithmetic.** Four simulations took 18.5 s of CPU in place of 21.5, in one run each. That would be about 20 s of CI, for a blind spot.
 - **Two sixty-relay scenarios at once.** `young-forks` and `malicious-liars` use 10.5 cores together, which would save 70 s. But the first must acknowledge within 2 s, and they would share a disk. Not tried.
 
+## Waits and waste
+
+CI then took 1,692 s: 625, 567 and about 500. Each figure below is from one run on seven busy cores.
+
+| Change | Gain by itself |
+|---|---|
+| Two tests of `test/scenarios` that `go test ./...` runs in full no longer run again while the small scenarios wait. | They took 54 and 7 s. |
+| Two simulations of 480 nodes start first. One takes 1,004 s of CPU. | Not measured. |
+| A simulated store counts its size as it is written, and no longer walks all its keys. | 16% of the first 74 s of CPU of the test of a log that signs every second |
+
+The profiles of the short simulations and of that 480-node test are flat: calls, timers and CBOR.
+
 ## What failed, and wrong guesses
 
 - **That the `two-cores` scenarios fit two cores.** aee4ff0 pinned each to two or four. `fork-shapes` fell behind for good, and again on 2.8 shared cores.

@@ -180,6 +180,12 @@ func TestOnlyAHeadThatCanHaveBeenFoldedMayBeGone(t *testing.T) {
 			r.Root(root)
 		}
 	}
+	unwatched := func(d time.Duration) func(*run, []byte) {
+		return func(r *run, head []byte) {
+			ticket("")(r, head)
+			r.Lookup(record.Lookup{Node: "auditor-2", Head: r.Ref(head), Asked: r.now, Unwatched: d})
+		}
+	}
 	intact := func(*record.Root) {}
 	const notFound = "an acknowledged head is found"
 	lost, dropped := []string{"1."}, []string{"1.", spreads, notFound}
@@ -193,6 +199,9 @@ func TestOnlyAHeadThatCanHaveBeenFoldedMayBeGone(t *testing.T) {
 		{"another root", dropped, gone(dark, rootStays(unresolved, func(r *record.Root) { r.Hash[0]++ }))},
 		{"that root at another size", dropped, gone(dark, rootStays(unresolved, func(r *record.Root) { r.Size++ }))},
 		{"its root, but the head never came", lost, gone(dark, rootStays(ticket(""), intact))},
+		{"its root, and no look-up was answered for a window", nil, gone(sampled, rootStays(unwatched(window), intact))},
+		{"its root, but look-ups would have seen it", lost, gone(sampled, rootStays(unwatched(window/2), intact))},
+		{"no look-up was answered, and no root is left", lost, gone(sampled, unwatched(window))},
 		{"its root, but within the window", []string{"1.", notFound}, gone(long, rootStays(proven, intact))},
 		{"the proofs of other heads were still to be folded", nil, gone(justDark, unresolved)},
 		{"a dark log had proved it", nil, gone(dark, proven)},

@@ -82,6 +82,7 @@ type head struct {
 	listed     map[string]bool // the auditors that had it themselves, and did not only find it
 	proven     time.Time       // when a lookup last found it consistent
 	missed     bool            // by a lookup of the last sweep
+	unwatched  time.Duration   // by lookups, at the longest
 	held       map[string]time.Time
 	kept       map[string]bool   // the auditors whose final sweep lists it
 	leaks      []record.Sighting // the first public sighting, and all others in the clear

@@ -30,9 +30,11 @@ func (f *facts) mayBeFolded(h *head) bool {
 		return !tooLate || !h.staysUnresolved() || f.keepsRootOf(h) ||
 			slices.ContainsFunc(f.auditors, func(auditor string) bool { return !h.listed[auditor] })
 	}
-	// Look-ups begin at the acknowledgement. They miss only a head that was nearly a window old by then.
+	// Look-ups begin at the acknowledgement. They miss only a head that was nearly a window old by then,
+	// or one that came and went while they were held up. That has left its root.
 	ack, _ := f.firstOutcome(h, record.Durable)
-	return isOldBy(ack.Answered) && f.ticketCannotTell(h, f.End)
+	missable := isOldBy(ack.Answered) || isOldBy(ack.Answered.Add(h.unwatched)) && f.keepsRootOf(h)
+	return missable && f.ticketCannotTell(h, f.End)
 }
 
 // keepsRootOf reports whether an auditor has in the end what folding leaves of a head. Another home's spool or

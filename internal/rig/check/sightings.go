@@ -59,7 +59,7 @@ func (f *facts) gatherLookups() {
 		if h := f.open(l.Head).head; h != nil && l.Found {
 			h.kept[l.Node] = true
 		} else if h != nil {
-			h.missed = true
+			h.missed, h.unwatched = true, max(h.unwatched, l.Unwatched)
 		}
 	}
 }

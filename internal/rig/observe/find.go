@@ -26,6 +26,7 @@ const (
 type finder struct {
 	auditors       []*watcher
 	awaitsVerdicts bool
+	window         time.Duration
 
 	mu     sync.Mutex
 	sought map[string]*quarry // by note
@@ -37,6 +38,13 @@ type quarry struct {
 	since, next time.Time
 	found, busy bool
 	proven      bool
+	// absent is when the last look-up began that got the answer no.
+	absent    time.Time
+	unwatched time.Duration
+}
+
+func (q *quarry) noteAbsent(asked time.Time) {
+	q.unwatched, q.absent = max(q.unwatched, time.Since(q.absent)), asked
 }
 
 // Find has the observer look for a head until an auditor shows it, and again in the sweep.
@@ -45,7 +53,7 @@ func (o *Observer) Find(note []byte) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if now := time.Now(); !o.isVictim(note) && f.sought[string(note)] == nil {
-		f.sought[string(note)] = &quarry{note: note, since: now, next: now.Add(firstLookup)}
+		f.sought[string(note)] = &quarry{note: note, since: now, absent: now, next: now.Add(firstLookup)}
 	}
 }
 
@@ -61,11 +69,14 @@ func (f *finder) run(ctx context.Context) {
 	for len(f.auditors) > 0 && sleepUntil(ctx, time.Now().Add(firstLookup/2)) {
 		for _, q := range f.take(func(q *quarry) bool { return !q.found && !q.busy && q.next.Before(time.Now()) }) {
 			lookups.start(func() {
-				shown := f.ask(ctx, q.note)
+				shown := f.ask(ctx, q)
 				f.mu.Lock()
 				defer f.mu.Unlock()
 				// The gaps grow, so that heads which wait for a crowd do not become a load of their own.
 				gap := max(2*firstLookup, time.Since(q.since)/4)
+				if f.window > 0 {
+					gap = min(gap, f.window/4)
+				}
 				awaited := f.awaitsVerdicts && shown != nil && shown.Verdict == "unresolved"
 				if awaited {
 					gap = time.Since(q.since) / 20
@@ -79,10 +90,10 @@ func (f *finder) run(ctx context.Context) {
 }
 
 // ask goes on to other auditors while those that it draws are down.
-func (f *finder) ask(ctx context.Context, note []byte) *listed {
+func (f *finder) ask(ctx context.Context, q *quarry) *listed {
 	const tries = 5
 	for _, i := range rand.Perm(len(f.auditors))[:min(tries, len(f.auditors))] {
-		if shown, err := f.auditors[i].lookUp(ctx, note, false); err == nil {
+		if shown, err := f.auditors[i].lookUp(ctx, q, false); err == nil {
 			return shown
 		}
 	}
@@ -119,7 +130,7 @@ func (f *finder) sweep(ctx context.Context) {
 				if answers == lastOpinions || answers > 0 && n >= len(first) {
 					break
 				}
-				if shown, err := f.auditors[i].lookUp(ctx, q.note, true); err == nil {
+				if shown, err := f.auditors[i].lookUp(ctx, q, true); err == nil {
 					if answers++; shown == nil && !q.proven {
 						f.noteGone(placeOf(q.note))
 					}
@@ -163,7 +174,8 @@ func (w *watcher) askForRoot(ctx context.Context, origin, digits string) error {
 }
 
 // lookUp asks the auditor for the heads of a note's size, and records whether that head is one.
-func (w *watcher) lookUp(ctx context.Context, note []byte, final bool) (shown *listed, err error) {
+func (w *watcher) lookUp(ctx context.Context, q *quarry, final bool) (shown *listed, err error) {
+	note := q.note
 	origin, size, _ := strings.Cut(placeOf(note), "\n")
 	asked, found, partial := time.Now(), false, false
 	_, err = w.pages(ctx, "/v1/heads", url.Values{"origin": {origin}, "size": {size}}, "", func(p page) bool {
@@ -177,8 +189,11 @@ func (w *watcher) lookUp(ctx context.Context, note []byte, final bool) (shown *l
 	if err == nil && partial && !found {
 		err = errRefused
 	}
+	if err == nil && !found && !q.found {
+		q.noteAbsent(asked)
+	}
 	if err == nil && final {
-		w.record.Lookup(record.Lookup{Node: w.node.Name, Head: w.record.Ref(note), Asked: asked, Found: found})
+		w.record.Lookup(record.Lookup{Node: w.node.Name, Head: w.record.Ref(note), Asked: asked, Found: found, Unwatched: q.unwatched})
 	}
 	return shown, err
 }

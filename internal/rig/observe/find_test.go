@@ -1,12 +1,16 @@
 package observe
 
 import (
+	"context"
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/rig/record"
 	"keelstone.example/treepollen/internal/rig/simlog"
 )
@@ -61,7 +65,7 @@ func observeFolding(t *testing.T, play func(*Observer), auditors ...http.Handler
 	if err != nil {
 		t.Fatal(err)
 	}
-	play(New(w, Config{Nodes: nodes, Lookups: nodes, Folds: true}))
+	play(New(w, Config{Nodes: nodes, Lookups: nodes, Window: time.Minute}))
 	if err := w.Close(); err != nil {
 		t.Fatal(err)
 	}
@@ -95,6 +99,42 @@ func TestEveryAuditorIsAskedForTheRootOfAHeadThatIsGone(t *testing.T) {
 			}, other, other, other, home).Roots
 			if len(roots) != 1 || roots[0].Size != 9 || simlog.Hash(roots[0].Hash) != h.Root {
 				t.Errorf("got %+v", roots)
+			}
+		})
+	}
+}
+
+// lacking is an auditor without heads, which hangs for a while.
+type lacking struct{ hangsFrom, hangsTo time.Time }
+
+func (a lacking) RoundTrip(r *http.Request) (*http.Response, error) {
+	if now := time.Now(); now.After(a.hangsFrom) && !sleepUntil(r.Context(), a.hangsTo) {
+		return nil, r.Context().Err()
+	}
+	w := httptest.NewRecorder()
+	_, err := w.WriteString("{}")
+	return w.Result(), err
+}
+
+func TestTheRecordSaysForHowLongNoLookUpWasAnswered(t *testing.T) {
+	const window = 15 * time.Second
+	h := simlog.New(simlog.Config{Origin: "example.com/log", Size: 9}).Head()
+	for _, hang := range []time.Duration{0, 20 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			dir, from := t.TempDir(), time.Now().Add(10*time.Second)
+			w := must.Get(record.Create(dir))
+			o := New(w, Config{
+				Lookups: []record.Node{{Name: "auditor", URL: "http://auditor.test"}}, Window: window,
+				Client: &http.Client{Transport: lacking{from, from.Add(hang)}},
+			})
+			ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+			defer cancel()
+			o.Find(h.Note)
+			o.Run(ctx)
+			o.Sweep(t.Context())
+			must.Do(w.Close())
+			if got := must.Get(record.Read(dir)).Lookups; len(got) != 1 || got[0].Unwatched < hang || got[0].Unwatched > hang+window/2 {
+				t.Errorf("after a hang of %v, got %+v", hang, got)
 			}
 		})
 	}

@@ -32,8 +32,8 @@ type Config struct {
 	Lookups []record.Node
 	// AwaitsVerdicts has Find go on while a head is unresolved, since no feed tells when that ends.
 	AwaitsVerdicts bool
-	// Folds has Sweep ask for the roots of the heads that are gone.
-	Folds bool
+	// Window is set if heads are folded. Find then looks a few times in each, and Sweep asks for the roots of the heads that are gone.
+	Window time.Duration
 	// Follows samples the unresolved heads on feeds, of which a dark log has thousands a second. Optional.
 	Follows func(origin string, size int64, note []byte) bool
 }
@@ -71,7 +71,7 @@ func New(w *record.Writer, config Config) *Observer {
 		}
 	}
 	o.finder.sought, o.finder.awaitsVerdicts = map[string]*quarry{}, config.AwaitsVerdicts
-	o.finder.gone = map[string]bool{}
+	o.finder.gone, o.finder.window = map[string]bool{}, config.Window
 	for _, node := range config.Lookups {
 		o.finder.auditors = append(o.finder.auditors, newWatcher(o, node, 0))
 	}
@@ -120,7 +120,7 @@ func (o *Observer) Sweep(ctx context.Context) {
 		})
 	}
 	all.Wait()
-	if o.config.Folds {
+	if o.config.Window > 0 {
 		o.finder.askForRoots(ctx)
 	}
 }

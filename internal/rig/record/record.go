@@ -228,6 +228,8 @@ type Lookup struct {
 	Head  Ref
 	Asked time.Time
 	Found bool `json:",omitempty"`
+	// Unwatched is the longest time in which a head that no look-up saw can have come and gone.
+	Unwatched time.Duration `json:",omitempty"`
 }
 
 // Root is a root whose hashes an auditor kept after the last sweep. It was asked only for the size.

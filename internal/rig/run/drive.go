@@ -29,7 +29,7 @@ func (m *machine) watching() observe.Config {
 		}
 	}
 	config := observe.Config{
-		OffBranch: m.offBranch, CosignedEvery: m.Plan.CosignedEvery(), Folds: m.Plan.Folds(),
+		OffBranch: m.offBranch, CosignedEvery: m.Plan.CosignedEvery(),
 		Follows: func(origin string, size int64, note []byte) bool {
 			least, known := current[origin]
 			return known && size >= least || follows(note) || forged[string(note)]
@@ -37,6 +37,9 @@ func (m *machine) watching() observe.Config {
 	}
 	// The checker excuses the loss of a head with its three homes only once it has seen it resolved.
 	config.AwaitsVerdicts = m.auditorsThatLoseDisks() >= 3
+	if m.Plan.Folds() {
+		config.Window = m.Plan.Scenario.Network.Window.Duration
+	}
 	if m.Plan.IsCalm() {
 		config.AuditorEvery, config.RelayEvery = calmPolls, calmPolls
 	}
