@@ -33,4 +33,28 @@ passed its disk's 440 MB/s. These runs of [the network benchmark](custody-beat.m
 
 The files can take twice the room of their parcels. Damage looks like the end of a file, so a start does not report it. Owners find what is missing, as on an old disk.
 
-An erased share now leaves the raw files within about two minutes (calculated), or at a clean stop. In a file that is mostly backlog it stays, so K84 is still open.
+## Erased shares (K84)
+
+A file stayed until half of it was freed, and so did the erased shares in it. There were two more such places: the end of a reused file that was
+not wholly overwritten, and the store's tables after an upgrade.
+
+| Option | Cost |
+|---|---|
+| Files of their own for shares | A second sync for each parcel, since each brings its share. Not built |
+| Copy on every file that has an erased share | A draining backlog is written again and again. Not built |
+| Overwrite at each erasure, with no sync | A dirty page for each parcel, though nearly all files go within a minute anyway. A torn record would lose the rest of its file. Not built |
+| **Overwrite the freed records of a file that stays, at most every 40 s** | Two syncs for such a file, and one that it shares with parcels. None without a backlog |
+
+One byte marks a record as blanked, and is synced before the zeros are written. Otherwise a power cut could leave a bad checksum in the middle of a file.
+To skip every record with a bad checksum would be wrong: a torn copy would be skipped, and the deletion of its original obeyed.
+After an upgrade, the store rewrites the tables that had parcels.
+
+`go test ./internal/machine/kv -run SoonLeaves -v` looks at the raw files every 30 s for ten simulated minutes:
+
+| Values that stay | Longest stay of a deleted one, before | After |
+|---|---|---|
+| None | 78 s | 78 s |
+| 45% | 588 s, the whole run | 90 s |
+| 80% | not run | 84 s |
+
+By calculation the worst case is about two minutes: a file's age of 40 s, its wait as the spare, and that age again in its next use.

@@ -2,6 +2,7 @@ package kv
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -137,6 +138,9 @@ func (d *Disk) commit(b *Batch, durability *pebble.WriteOptions) {
 	d.check(batch.Commit(durability))
 	d.check(batch.Close())
 }
+
+// Purge rewrites the files that have keys in [lo, hi), so that deleted values leave the disk.
+func (d *Disk) Purge(lo, hi []byte) { d.check(d.db.Compact(context.Background(), lo, hi, false)) }
 
 // Size implements Store.
 func (d *Disk) Size() int64 { return int64(d.db.Metrics().DiskSpaceUsage()) + d.reel.size() }

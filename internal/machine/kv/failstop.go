@@ -74,6 +74,11 @@ func (f failStopFile) Write(p []byte) (_ int, err error) {
 	return f.File.Write(p)
 }
 
+func (f failStopFile) WriteAt(p []byte, offset int64) (_ int, err error) {
+	defer f.disk.written(f.disk.watchdog.begin(), &err)
+	return f.File.WriteAt(p, offset)
+}
+
 func (f failStopFile) Sync() (err error) {
 	defer f.disk.written(f.disk.watchdog.begin(), &err)
 	Syncs.Add(1)

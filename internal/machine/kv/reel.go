@@ -19,6 +19,7 @@ const maxUnwritten = 1 << 20
 //
 // Its methods are a Store's, but it has no DeleteRange, and a crash may cut a batch short. Damage
 // loses the rest of one file, so it suits only values that are checked against copies elsewhere.
+// While it is synced every few seconds, a deleted value leaves its files within about two minutes.
 type Reel struct {
 	disk *Disk
 
@@ -145,7 +146,7 @@ func (r *Reel) index(key string, p *place) {
 
 // bury needs r.mu.
 func (r *Reel) bury(key string, p *place) {
-	p.file.live -= p.size
+	p.file.free(p)
 	r.mark(grave{key, p.file.number, p.offset})
 }
 
@@ -185,7 +186,7 @@ func (r *Reel) flush(batch uint64, endFile bool) {
 	for _, p := range held {
 		p.value = nil
 	}
-	file.ended = endFile
+	file.ended, file.staleEnd = endFile, file.size < file.length
 	r.mu.Unlock()
 	if endFile {
 		r.disk.check(r.writer.Close())
@@ -217,17 +218,30 @@ func (r *Reel) size() (bytes int64) {
 }
 
 // clean gives up the files that have no values left, and those of some age that are at least half empty.
+// It scrubs the others of that age.
 func (r *Reel) clean(age time.Duration) {
 	r.cleaning.Lock()
 	defer r.cleaning.Unlock()
 	r.mu.Lock()
-	spent := slices.DeleteFunc(slices.Sorted(maps.Keys(r.files)), func(number uint64) bool {
-		f := r.files[number]
-		return !f.ended || f.live > 0 && (time.Since(f.began) < age || 2*f.live > max(f.size, f.length))
-	})
+	var spent []uint64
+	var staying []*reelFile
+	for _, number := range slices.Sorted(maps.Keys(r.files)) {
+		switch f := r.files[number]; {
+		case !f.ended || f.live > 0 && time.Since(f.began) < age:
+		case 2*f.live > max(f.size, f.length):
+			if time.Since(f.scrubbedAt) >= age { // A busy reel is cleaned several times a second.
+				staying = append(staying, f)
+			}
+		default:
+			spent = append(spent, number)
+		}
+	}
 	r.mu.Unlock()
 	for _, number := range spent {
 		r.discard(r.vacate(number))
+	}
+	for _, f := range staying {
+		r.scrub(f)
 	}
 }
 

@@ -22,6 +22,7 @@ const (
 	reelName = "%012d-%08x.reel"
 	// A record is a checksum (4 bytes), its kind (1), the lengths of key (2) and value (4), the key and the value.
 	recordHeader = 11
+	kindAt       = 4
 	graveSize    = 16
 )
 
@@ -39,6 +40,16 @@ type reelFile struct {
 	size, live, length int64
 	graves             []grave
 	ended              bool
+	// dead has the deleted records that are yet to be scrubbed. staleEnd is set if the bytes after size are too.
+	dead                []extent
+	staleEnd, hasBlanks bool
+	scrubbedAt          time.Time // Guarded by the reel's cleaning.
+}
+
+// free needs the reel's mutex.
+func (f *reelFile) free(p *place) {
+	f.live -= p.size
+	f.dead = append(f.dead, extent{p.offset, p.size})
 }
 
 func appendRecord(to []byte, salt uint32, c change) []byte {
@@ -56,10 +67,13 @@ func parseRecord(data []byte, salt uint32) (c change, size int64) {
 	}
 	valueAt := recordHeader + int64(binary.BigEndian.Uint16(data[5:]))
 	size = valueAt + int64(binary.BigEndian.Uint32(data[7:]))
+	if size <= int64(len(data)) && changeKind(data[kindAt]) == blanked {
+		return change{kind: blanked, value: data[recordHeader:size]}, size
+	}
 	if size > int64(len(data)) || binary.BigEndian.Uint32(data) != crc32.Update(salt, castagnoli, data[4:size]) {
 		return c, 0
 	}
-	c = change{changeKind(data[4]), data[recordHeader:valueAt], data[valueAt:size]}
+	c = change{changeKind(data[kindAt]), data[recordHeader:valueAt], data[valueAt:size]}
 	if c.kind != set && (c.kind != remove || len(c.value) != graveSize) {
 		return change{}, 0
 	}
@@ -88,24 +102,34 @@ func openReel(d *Disk) *Reel {
 	return r
 }
 
-func (r *Reel) replay(f *reelFile) {
+func (r *Reel) openToChange(f *reelFile) vfs.File {
 	file, err := r.disk.fs.OpenReadWrite(r.path(f), vfs.WriteCategoryUnspecified)
 	r.disk.check(err)
-	file = failStopFile{file, r.disk}
+	return failStopFile{file, r.disk}
+}
+
+func (r *Reel) replay(f *reelFile) {
+	file := r.openToChange(f)
 	data, err := io.ReadAll(file)
 	r.disk.check(errors.Join(err, file.SyncData(), file.Close())) // The last process may have ended before its sync.
 	for f.length = int64(len(data)); ; {
 		c, size := parseRecord(data[f.size:], f.salt)
 		if size == 0 {
+			f.staleEnd = !isBlank(data[f.size:])
 			return
 		}
-		if key := string(c.key); c.kind == set {
+		switch key := string(c.key); c.kind {
+		case set:
 			r.index(key, &place{file: f, offset: f.size, size: size})
-		} else {
+		case blanked:
+			if f.hasBlanks = true; !isBlank(c.value) {
+				f.dead = append(f.dead, extent{f.size, size})
+			}
+		default:
 			g := grave{key, binary.BigEndian.Uint64(c.value), int64(binary.BigEndian.Uint64(c.value[8:]))}
 			if p := r.places[key]; p != nil && p.file.number == g.file && p.offset == g.offset {
 				delete(r.places, key)
-				p.file.live -= p.size
+				p.file.free(p)
 			}
 			f.graves = append(f.graves, g)
 		}
@@ -172,7 +196,8 @@ func (r *Reel) discard(f *reelFile) {
 	defer r.removing.Unlock()
 	r.mu.Lock()
 	// One that was not wholly overwritten would keep the deleted values in its end for good.
-	isSpare := r.spare == nil && f.size >= max(fullFile/4, f.length) && f.size <= 2*fullFile
+	// A blanked record has no checksum, and would pass under any salt.
+	isSpare := r.spare == nil && !f.hasBlanks && f.size >= max(fullFile/4, f.length) && f.size <= 2*fullFile
 	delete(r.files, f.number)
 	r.mu.Unlock()
 	if !isSpare {

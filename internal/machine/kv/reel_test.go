@@ -141,7 +141,7 @@ func FuzzParseRecord(f *testing.F) {
 	f.Add(appendRecord(nil, 1, change{set, []byte("key"), []byte("value")}))
 	f.Add(appendRecord(nil, 1, change{remove, []byte("key"), make([]byte, graveSize)}))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if c, size := parseRecord(data, 1); size > 0 && !bytes.Equal(appendRecord(nil, 1, c), data[:size]) {
+		if c, size := parseRecord(data, 1); size > 0 && c.kind != blanked && !bytes.Equal(appendRecord(nil, 1, c), data[:size]) {
 			t.Error("a record has two spellings")
 		}
 	})

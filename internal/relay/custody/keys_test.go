@@ -61,7 +61,9 @@ func TestAnErasedShareLeavesTheRawFiles(t *testing.T) {
 }
 
 func TestAnErasedShareLeavesTheRawFilesBesideABacklog(t *testing.T) {
-	knownbug.Expect(t, "K84", eraseShareBeside(t, maxContents))
+	if err := eraseShareBeside(t, maxContents); err != nil {
+		t.Error(err)
+	}
 }
 
 // eraseShareBeside says if a share is left on a disk that keeps so many other bytes.
@@ -79,9 +81,33 @@ func eraseShareBeside(t *testing.T, kept int) error {
 		t.Error("the store still gives the share")
 	}
 	must.Do(disk.Close())
-	var left error
+	return searchFiles(dir, shares[0])
+}
+
+func TestAShareThatAnEarlierReleaseErasedLeavesTheStoresFiles(t *testing.T) {
+	dir := t.TempDir()
+	_, shares := newLock(hosttest.Key(first), 2, 6)
+	var kept, erasure kv.Batch
+	kept.Set(label{Name{1}, first}.key(1), shares[0][:])
+	kept.Set(label{Name{2}, first}.key(2), shares[1][:])
+	erasure.Delete(label{Name{1}, first}.key(1))
+	for _, life := range []func(*kv.Disk){
+		func(disk *kv.Disk) { disk.WriteSync(&kept) },
+		func(disk *kv.Disk) { disk.WriteSync(&erasure) },
+		func(disk *kv.Disk) { openShelf(disk) },
+	} {
+		disk := must.Get(kv.OpenDisk(dir, slog.New(slog.DiscardHandler)))
+		life(disk)
+		must.Do(disk.Close())
+	}
+	if err := searchFiles(dir, shares[0]); err != nil {
+		t.Error(err)
+	}
+}
+
+func searchFiles(dir string, share Share) (left error) {
 	for _, file := range must.Get(os.ReadDir(dir)) {
-		if bytes.Contains(must.Get(os.ReadFile(filepath.Join(dir, file.Name()))), shares[0][:]) {
+		if bytes.Contains(must.Get(os.ReadFile(filepath.Join(dir, file.Name()))), share[:]) {
 			left = fmt.Errorf("%s still has the share", file.Name())
 		}
 	}

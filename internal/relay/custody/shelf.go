@@ -37,10 +37,12 @@ type shelfStore interface {
 // moveToReel takes over the parcels that earlier releases kept in the store. After a crash it goes on.
 func moveToReel(disk *kv.Disk) {
 	var copies, erasure kv.Batch
+	moved := false
 	move := func() {
 		if copies.Len() > 0 {
 			disk.Reel().WriteSync(&copies)
 			disk.WriteSync(&erasure)
+			moved = true
 		}
 		copies, erasure = kv.Batch{}, kv.Batch{}
 	}
@@ -51,7 +53,9 @@ func moveToReel(disk *kv.Disk) {
 		}
 		return true
 	})
-	move()
+	if move(); moved {
+		disk.Purge(shelfPrefix, kv.End(shelfPrefix)) // They have shares.
+	}
 }
 
 const movedAtOnce = 32
