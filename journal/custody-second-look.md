@@ -56,9 +56,42 @@ auditor before crowds came, and every acknowledged one arrived afterwards. Most 
 - Drawing 30,000 rings for each size put 0.25% of networks at risk at 400 relays, and 0.12% at 1,000. That is under the test's bound.
   It counts 5% rounded down. One more liar puts 55% at risk at 30 relays, 14% at 50, and 3% at 70.
 
-## What stays
+## Erased shares stayed on the disk (K84)
 
-- Erasing is a delete in the store. A quiet relay's raw files held up to 193 shares, until the store dropped a log file after about four minutes.
-- With 200 relays, an owner on a new disk could not fetch a parcel that only four custodians had. It kept its lease at the key holders,
-  so the head waited for all ten minutes of the test. Four liars would look the same to it.
-  The test's custodians name the parcel and return nothing, which is exactly what those liars would do. To give out the key would let them read it.
+Erasing was a delete in the store. A quiet relay's raw files held up to 193 shares, until the store dropped a log file after about four minutes.
+[The files for parcels](custody-files.md) bound that time.
+
+## Parcels that only a few custodians had (K85)
+
+With 200 relays, an owner on a new disk could not fetch a parcel that only four custodians had. It kept its lease at the key holders,
+so the head waited for all ten minutes of the test. Four liars would look the same to it, so I first took this for a limit of any design.
+That holds only for the key. The parcel is sealed, and can go to its owner by any way.
+
+| Option | Result |
+|---|---|
+| The owner gives out a key for that one parcel | Rejected: a liar would get any parcel opened that it kept after it was freed, or that was in flight at the crash |
+| The few copy the parcel to the other custodians, as with escrow | Rejected: one liar's made-up parcels would make honest custodians count against the owner's lease |
+| The owner tests its own link, and gives up its lease if that is slow | Rejected: one liar's made-up names would open a slow relay's parcels. It also does nothing for a cut link |
+| The owner fetches through other relays | Rejected: it does not know what a custodian has that is cut off, and liars could hold its turn |
+| **A custodian without the key gives the parcel back through the key holders** | Chosen. A holder that keeps its share back is in touch with the owner. Only the custodian that calls is affected by its own lies |
+
+Both ends sign, so a way can only delay. The owner keeps one unfinished parcel for each custodian. A key holder that is no custodian now sees such a parcel, sealed.
+
+Two more changes were needed. Each figure is from the simulation, with two parcels of 256 KiB and a lease of 12 s, from the owner's start until it has all heads:
+
+| Fault | Before | Giving back | And the two changes |
+|---|---|---|---|
+| Cut off from the only 1 of 20, or 4 of 80 or 400 | not in 9 minutes | 14 to 16 s | 14 to 16 s |
+| Their replies are lost | not in 9 minutes | not in 9 minutes | 70 to 72 s |
+| 5 KB/s to the owner, 1 of 20 | not in 9 minutes | not in 9 minutes | 224 to 280 s |
+| 20 KB/s, 4 of 80 | not run | not run | 144 to 196 s |
+| Cut off from all 8 custodians of 400, and 7 holders lie | not run | 80 s | 80 s |
+
+- An owner that never got a custodian's report still renewed the lease there. It now says that it is stalled until it has one.
+- Fetches that came too late took most of a slow link. They now rest while pieces come from that custodian.
+
+At 5 KB/s with 4 of 80, the owner loses its lease and the heirs get the key, before and after.
+
+**What stays.** The heads wait for as long as the owner's link needs for the parcels, and several custodians can send the same one at once.
+No design can open them sooner. Suppose that four liars confirmed a parcel and now deny it, and a fifth custodian lost its disk with the owner. Every other relay then sees
+the same as if the sixth were a liar, and the only one that got a parcel in flight at the crash.

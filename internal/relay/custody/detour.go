@@ -43,18 +43,26 @@ func (r DetourReply) message(to DetourRequest) []byte {
 	return slices.Concat([]byte("treepollen detour 1\n"), peer.Encode(to), peer.Encode(r.Free))
 }
 
-func (o *owner) serveDetour(ctx context.Context, from string, request DetourRequest) (reply DetourReply, err error) {
+// admitDetour paces what a relay brings for an owner, be that this relay or another.
+func (o *owner) admitDetour(ctx context.Context, from, owner string) error {
 	d := o.env.Directory.Get()
-	if _, ok := relayNamed(d, from); !ok || len(request.Held)+len(request.Keys) > maxParcels {
+	if _, ok := relayNamed(d, from); !ok {
+		return errNotRelay
+	}
+	if _, ok := relayNamed(d, owner); owner != o.env.Self && (!ok || from == owner) {
+		return errNotOwner
+	}
+	return o.detours.Wait(ctx, from, 1)
+}
+
+func (o *owner) serveDetour(ctx context.Context, from string, request DetourRequest) (reply DetourReply, err error) {
+	if len(request.Held)+len(request.Keys) > maxParcels {
 		return reply, errNotRelay
 	}
-	if err := o.detours.Wait(ctx, from, 1); err != nil {
+	if err := o.admitDetour(ctx, from, request.Owner); err != nil {
 		return reply, err
 	}
 	if request.Owner != o.env.Self {
-		if _, ok := relayNamed(d, request.Owner); !ok || from == request.Owner {
-			return reply, errNotOwner
-		}
 		return call(peer.Brief(ctx), o.env, callTimeout, Detour, request.Owner, request)
 	}
 	o.mu.Lock()

@@ -23,7 +23,7 @@ func (p *pursuit) inheritAll(ctx context.Context) {
 	searched := p.hasSearched()
 	p.gatherKeys(ctx, estate)
 
-	var escrowed []Name
+	var escrowed, locked []Name
 	left, settled := map[OwnerKey][]Name{}, true
 	for _, name := range p.inTurn(d, estate) {
 		if ctx.Err() != nil || p.isOver() {
@@ -35,6 +35,8 @@ func (p *pursuit) inheritAll(ctx context.Context) {
 		case keyless:
 			if settled = settled && searched; held.escrow {
 				escrowed = append(escrowed, name)
+			} else {
+				locked = append(locked, name)
 			}
 		case mixed:
 			if held.share[0] != unvouchedKey {
@@ -46,6 +48,9 @@ func (p *pursuit) inheritAll(ctx context.Context) {
 	}
 	if p.rounds >= entrustAfter && len(escrowed) > 0 {
 		p.entrust(ctx, escrowed)
+	}
+	if p.rounds >= entrustAfter && len(locked) > 0 {
+		p.giveBack(ctx, locked)
 	}
 	for owner, names := range left {
 		settled = p.spread(ctx, d, owner, names) && settled

@@ -2,7 +2,6 @@ package custody
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -12,7 +11,6 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/host/hosttest"
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/shared/directory"
@@ -180,11 +178,7 @@ func TestHeadsGetOutThoughTheirOwnerCannotFetchThemFromTheLastFewCustodians(t *t
 		}
 		w.start(first)
 		time.Sleep((stalledLeases + 4) * shortLease)
-		var waits error
-		if len(w.pendingAt(heads[0])) == 0 {
-			waits = errors.New("the head is in no relay's mix")
-		}
-		knownbug.Expect(t, "K85", waits)
+		w.checkPendingAt(heads, first)
 		w.crash(first)
 		time.Sleep(shortLease + handover)
 		w.checkNotLost(heads)

@@ -106,6 +106,9 @@ type pursuit struct {
 	quiet    int // Rounds since one adopted a parcel. Each doubles the pause.
 	lonely   int
 	pardoned bool
+
+	givingBack atomic.Bool
+	passes     sync.WaitGroup
 }
 
 // chase runs until the owner is heard from, or none of its parcels and shares is left.
@@ -113,6 +116,9 @@ func (v *vault) chase(ctx context.Context, a *account) {
 	v.mu.Lock()
 	p := &pursuit{vault: v, account: a, renewals: a.renewals, rests: map[Name]rest{}}
 	v.mu.Unlock()
+	ctx, cancel := context.WithCancel(ctx)
+	defer p.passes.Wait()
+	defer cancel()
 	for ctx.Err() == nil {
 		silence, over := p.status()
 		if over {

@@ -201,7 +201,7 @@ func (o *owner) dropIfUseless(l *link) bool {
 func (o *owner) renewLease(ctx context.Context, l *link) error {
 	request := LeaseRequest{Owner: ownerKeyOf(o.env.Key)}
 	o.mu.Lock()
-	request.Stalled = o.isStalled(l)
+	request.Stalled = o.isStalled(l) || l.reportAt.IsZero() // Its reports may be lost, and name what this relay lacks.
 	request.Free = o.spentKeys(l.formerKeys)
 	began, known := time.Now(), len(l.holds)
 	for _, name := range l.holds {

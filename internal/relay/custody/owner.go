@@ -62,6 +62,8 @@ type owner struct {
 	// placedUnder is the directory of the last epoch that made its copies.
 	placedUnder *directory.Directory
 
+	assemblies map[string]assembly // By custodian.
+
 	paired      []pairing
 	pairedUnder *directory.Directory
 
@@ -107,10 +109,11 @@ func newOwner(env host.Env, shelf *shelf, hooks Hooks) *owner {
 	o := &owner{
 		env: env, shelf: shelf, hooks: hooks, groups: grouper{wake: clock.NewSignal()}, ready: make(chan struct{}),
 		epochDue: clock.NewSignal(), fetching: make(chan struct{}, 1), began: time.Now(), links: map[string]*link{}, records: map[Name]*record{},
-		keys: map[Name]*epochKey{}, byLog: map[logSum]int64{},
+		keys: map[Name]*epochKey{}, byLog: map[logSum]int64{}, assemblies: map[string]assembly{},
 	}
 	o.placedUnder, o.detours = env.Directory.Get(), peer.NewShares(detoursPerSecond, detoursPerSecond)
 	Detour.Handle(env.Mux, o.serveDetour)
+	GiveBack.Handle(env.Mux, o.serveGiveBack)
 	return o
 }
 

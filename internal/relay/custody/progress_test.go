@@ -33,18 +33,22 @@ type downlink struct {
 	free      time.Time
 }
 
+func (d *downlink) carry(message []byte) {
+	for packet := range slices.Chunk(message, 4<<10) {
+		d.mu.Lock()
+		wait := max(time.Until(d.free), 0) + time.Duration(len(packet))*time.Second/time.Duration(d.perSecond)
+		d.free = time.Now().Add(wait)
+		d.mu.Unlock()
+		clock.Sleep(d.ctx, wait)
+	}
+}
+
 func (d *downlink) Call(ctx context.Context, to, method string, request []byte) ([]byte, error) {
 	reply, err := d.Network.Call(ctx, to, method, request)
 	arrived := make(chan struct{})
 	go func() {
 		defer close(arrived)
-		for packet := range slices.Chunk(reply, 4<<10) {
-			d.mu.Lock()
-			wait := max(time.Until(d.free), 0) + time.Duration(len(packet))*time.Second/time.Duration(d.perSecond)
-			d.free = time.Now().Add(wait)
-			d.mu.Unlock()
-			clock.Sleep(d.ctx, wait)
-		}
+		d.carry(reply)
 	}()
 	select {
 	case <-arrived:

@@ -18,7 +18,7 @@ const (
 func (o *owner) startRecovery(ctx context.Context, l *link, first bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if l.recovering || len(l.lacked) == 0 || l.isDown() {
+	if l.recovering || len(l.lacked) == 0 || l.isDown() || o.getsPiecesFrom(l.name) {
 		if first {
 			close(l.asked)
 		}
