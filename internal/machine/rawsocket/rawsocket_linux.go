@@ -94,6 +94,14 @@ func (fd FD) transfer(call uintptr, p []byte, flags uintptr) (int, error) {
 	return result(unix.RawSyscall6(call, uintptr(fd), uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)), flags, 0, 0))
 }
 
+// Info returns what the kernel knows of a TCP connection.
+func (fd FD) Info() (info unix.TCPInfo, err error) {
+	size := uint32(unix.SizeofTCPInfo)
+	_, err = result(unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(fd),
+		unix.IPPROTO_TCP, unix.TCP_INFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0))
+	return info, err
+}
+
 // CloseWrite ends the stream that is sent.
 func (fd FD) CloseWrite() error {
 	_, err := result(unix.RawSyscall(unix.SYS_SHUTDOWN, uintptr(fd), unix.SHUT_WR, 0))

@@ -197,12 +197,13 @@ func (d *desk) readLater(ctx context.Context, x *exchange, logs *head.Logs, item
 	client := x.client
 	anyConflicts := slices.ContainsFunc(items, func(it *item) bool { return it.conflicts })
 	for _, it := range items {
-		kept := &item{format: it.format, raw: bytes.Clone(it.raw)}
+		format, raw := it.format, bytes.Clone(it.raw)
 		at := place{Urgent: it.conflicts, Sender: x.from}
-		fits := d.late.add(job{at: at, bytes: len(kept.raw) + checkBytes, run: func() {
+		fits := d.late.add(job{at: at, bytes: len(raw) + checkBytes, run: func() {
 			if ctx.Err() != nil {
 				return
 			}
+			kept := &item{format: format, raw: raw}
 			if d.open(logs, kept, false); !kept.head.IsZero() {
 				d.backend.Admit(ended, HandIn{Client: client, Heads: []head.Head{kept.head}})
 			}

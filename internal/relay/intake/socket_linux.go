@@ -112,18 +112,17 @@ func (s *leanSocket) Close() error {
 	return s.fd.Close()
 }
 
-func (s *leanSocket) state() socketState {
-	var info *unix.TCPInfo
-	if s.ifOpen(func() (err error) {
-		info, err = unix.GetsockoptTCPInfo(int(s.fd), unix.IPPROTO_TCP, unix.TCP_INFO)
-		return err
-	}) != nil {
-		return socketState{}
-	}
-	return socketState{
-		ended: info.State != unix.BPF_TCP_ESTABLISHED, reset: info.State == unix.BPF_TCP_CLOSE,
-		roundTrip: time.Duration(info.Rtt) * time.Microsecond, silent: time.Duration(info.Last_data_recv) * time.Millisecond,
-	}
+func (s *leanSocket) state() (state socketState) {
+	_ = s.ifOpen(func() error { // A closed socket has the zero state.
+		if info, err := s.fd.Info(); err == nil {
+			state = socketState{
+				ended: info.State != unix.BPF_TCP_ESTABLISHED, reset: info.State == unix.BPF_TCP_CLOSE,
+				roundTrip: time.Duration(info.Rtt) * time.Microsecond, silent: time.Duration(info.Last_data_recv) * time.Millisecond,
+			}
+		}
+		return nil
+	})
+	return state
 }
 
 func (s *leanSocket) LocalAddr() net.Addr  { return s.local }
