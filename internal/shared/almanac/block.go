@@ -118,13 +118,17 @@ type block struct {
 	row   []byte
 }
 
-func parseBlock(data []byte, r Range, usual []byte) (b block, ok bool) {
+func parseBlock(data []byte, r Range, usual []byte) (block, bool) {
+	return parseBlockIn(make([]line, blockHeads), data, r, usual) // This is inlined, so the lines may stay on the caller's stack.
+}
+
+func parseBlockIn(room []line, data []byte, r Range, usual []byte) (b block, ok bool) {
 	content, ok := cutChecksum(data)
 	in, count := cryptobyte.String(content), uint8(0)
 	if !ok || !in.ReadUint8(&count) || count > blockHeads {
 		return b, false
 	}
-	b, last := block{Range: r, lines: make([]line, count)}, r.Lo()
+	b, last := block{Range: r, lines: room[:count]}, r.Lo()
 	for i := range b.lines {
 		var signer, signature cryptobyte.String
 		step, n := binary.Uvarint(in)
@@ -161,7 +165,7 @@ func (w row) hashAt(i int) head.Hash { return head.Hash(w.hashes[i*tlog.HashSize
 
 // hashOf gives zeros for a range that is in no proof of the block.
 func (w row) hashOf(r Range) head.Hash {
-	if i := slices.Index(w.ranges, r); i >= 0 {
+	if i := slices.IndexFunc(w.ranges, func(part Range) bool { return part.Index == r.Index && part.Level == r.Level }); i >= 0 {
 		return w.hashAt(i)
 	}
 	if !slices.ContainsFunc(w.ranges, func(part Range) bool { return part.Level == r.Level-1 && part.Index>>1 == r.Index }) {
