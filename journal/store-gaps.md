@@ -19,6 +19,19 @@ Dating a relay's record anew on arrival would let two relays pass it back and fo
 `TestARelayCannotBringAnAuditorUnstampedHeadsWithoutEnd` (home) is expected to fail. A plain bound would also turn away the last copies of heads whose stamps are void.
 A relay does not fetch a proof from below its floor, so an unproven copy of such a head stays until the auditors have folded theirs.
 
+**Why K132 stays.** This is by reading; no option was built. An auditor treats a head that a relay brings back like one from the road: it publishes it as unresolved, proves it if it can,
+and folds it after the window. Each distinct head is kept once, so a liar can bring only as many as the logs have signed. Those that stay for good are the ones that cannot be proven, and any of them may be half of a fork.
+
+| Option | Why not |
+|---|---|
+| A quota for each relay, or each log | After all homes have lost their disks, an honest relay brings the same records as a liar. What is over the quota may be a fork's last copy. |
+| The same, only at a complete auditor | It can be complete while the one relay with a head is silent. |
+| Wait for f+1 relays to bring a head | Two crashes can leave one honest holder beside f liars, who withhold it. |
+| Refuse what the mirror proves consistent | That drops no fork, but bounds only heads that are folded anyway, and look-ups would lose heads that have a receipt. |
+| A rate that falls with each head | It is still no bound, and delays an honest relay's fork past ten minutes. |
+
+None would bound the auditor's disk either: the same liar can send the same heads up the road, as if clients had brought them, and promise 2 makes the auditor keep them.
+
 **Full relays beside a lost auditor (K133).** With one auditor of three down and a `disk_budget` of 4 MiB, a relay answered only `retry` after about 230 heads of 20 KB. It was ready and named no problem.
 It took heads again once the auditor was back. A receipt needs that room, so it still answers `retry`, but its `problem` now says why. `TestFullRelaysBesideALostAuditorTakeHeadsOrSayWhyNot` (sim) checks that.
 

@@ -31,7 +31,41 @@ all 6,057 acknowledged heads reached an auditor.
 - After K102's fix, a tag still went up. The relay had just started and had no pollen, so the ticket needed a receipt for its proof.
   Such a head now goes up as the page's copy, at the cost of one more signature check if the bytes differ. Test: `TestABoundHeadThatNeedsAReceiptGoesUpWithoutItsTag` (sim).
 
-## What is left of K105
+## The rest of K105: absent holders
 
-A page counts until its lease ends, whatever has become of its holders. A relay that had lost every other node still acknowledged from its page after five minutes, and no longer after the lease.
-`TestNoHeadIsAcknowledgedFromAPageThatHasLostItsHolders` (sim) is expected to fail.
+A page still counted until its lease ended, whatever had become of its holders. A relay that had lost every other node acknowledged from its page for half an hour.
+
+| Option | Result |
+|---|---|
+| Ask the holders at each hand-in. | Not built. It alone leaves no delay, but tells them which page a client's head is in. |
+| Each relay probes its pages' holders. | Not built. A busy relay's pages are at all relays. |
+| Go by the store's greetings or custody's leases. | Not built. They show a relay only its fellows and neighbours. |
+| Shorter leases. | Not built. A renewal is a call for each log and relay. |
+| Only require that an auditor is in reach. | Not built. It would pass the old test, and miss every loss beside living auditors. |
+| A new roll: relays check in every 5 s, and auditors take the rolls of those 1, 2, 4, ... places on every 2 s (6f9cf6e, taken back in f08ec9a). | Each reply had a byte for each relay. With 900 relays an auditor's calls and bytes broke the growth test's bound, and two almanac tests failed. It also made `MayRecall` go by the roll, though a bound head needs no signature check either way; e25185b, never merged, undid that. |
+| Use the roll that auditors already keep for their status, and name the absent in the replies to polls. | Chosen. No new periodic call, and no byte while nobody is absent. Otherwise a poll has a sum each way, and a bit for each relay when the list changes. |
+
+The mean auditor in `TestANodesLoadGrowsFarSlowerThanTheNetwork`, one run each:
+
+| Relays | Calls a second, before | after | Bytes a second, before | after |
+|---|---|---|---|---|
+| 50 | 35.1 | 35.1 | 20,107 | 20,139 |
+| 400 | 41.2 | 41.2 | 25,761 | 25,755 |
+| 900 | not run | 56.0 | 1.92 times those with 50, in an earlier run | 38,560: 1.92 times |
+
+In those runs no auditor took a relay for absent after the first 20 s. In `two-cores/almanac`, which replaces every disk within 24 s, 236 to 286 of about 1,980 checked heads stayed only in pages, against 398 to 488 before (three runs each, alternately).
+
+| Part | Test (sim) that fails ten runs of ten without it |
+|---|---|
+| The door counts holders. | `TestNoHeadIsAcknowledgedFromAPageThatHasLostItsHolders`, `TestTheDoorNoticesLostHoldersWithoutTheEditor` |
+| A relay asks for the contents when another returns. Under newer ones, a holder without the page may owe nothing. That is one small call at each relay with an almanac. | `TestAQuietRelayDoesNotCountHoldersThatAreBackWithoutThePage` |
+
+**Why 30 s twice.** In a large network a healthy relay's sighting can be 21 s old. Shorter times would turn pages off under overload, which adds to it.
+
+**Left, by reading.**
+
+- Holders that were lost in the last 35 s still count, or in the last minute on the word of an auditor that has fallen silent since.
+- A relay may rest for up to 30 s before it asks for the contents after a return.
+- A wiped holder knows what it owes only from the contents. If its auditors have lost those too, it is not absent, while other relays may have them until their lease ends.
+- The editor still replaces holders only at a renewal, or once it sees more than f silent. So a page can be of no use for ten minutes.
+- In a partition, or without auditors, old heads now go up within a minute. What that costs at full size is not measured.

@@ -1,11 +1,13 @@
 // Package library is a relay's part of the almanac. It keeps the pages that editors have asked it to (promises.go),
-// fetches those that will pay for themselves (stock.go), and finds heads in them for the door (recall.go).
+// fetches those that will pay for themselves (stock.go), and finds heads in them for the door (recall.go),
+// which acknowledges them while their other holders are there (copies.go).
 //
 // The door only reads. All that the library learns of clients is how many have come.
 package library
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -53,6 +55,7 @@ type Library struct {
 type catalog struct {
 	*directory.Directory
 	volumes map[head.LogID]almanac.Volume
+	place   int // of this relay; negative if it is not listed
 }
 
 // New answers other nodes, once Run has read the disk.
@@ -62,6 +65,7 @@ func New(env host.Env, public *ledger.Ledger) *Library {
 		shares: peer.NewShares(servedRate, 2*almanac.MaxPage), stirred: clock.NewSignal(),
 	}
 	l.catalog.Store(&catalog{})
+	public.Feed.LackPagesUntil(time.Now().Add(almanac.Term)) // Any disk may be new.
 	metrics := promauto.With(env.Metrics)
 	l.recalled = metrics.NewCounter(prometheus.CounterOpts{Name: "treepollen_almanac_heads_total", Help: "Heads from clients that were found in the almanac."})
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "treepollen_almanac_bytes", Help: "The size of this relay's pages of the almanac."},
@@ -113,20 +117,26 @@ func (l *Library) Run(ctx context.Context) {
 				heard = l.askNeighbours(ctx, c.Directory)
 			}
 		}
-		whole := s.restore(ctx, c, heard)
+		whole, missing := s.restore(ctx, c, heard)
 		l.lacking.Store(!whole)
 		auditors, _ := l.public.Feed.Upstream()
 		// After a lease, nobody counts on a promise that this run has not made.
 		if whole && (current || len(auditors) == 0 || pause == longestPause) || time.Since(started) > almanac.Lease {
 			l.restored.Store(true)
 		}
+		s.tellLack(missing)
 		if s.fill(ctx, c, time.Now().Add(rest)) {
 			continue
 		}
 		if pause = min(2*pause, longestPause); current && suits && whole && len(c.volumes) == len(c.Logs().All()) {
 			pause = longestPause
 		}
+		var returned clock.Signal
+		if len(c.volumes) > 0 { // A holder that is back has the pages of its own contents, which may be newer.
+			returned = l.public.Feed.Returned()
+		}
 		select {
+		case <-returned:
 		case <-changed:
 			pause = shortestPause / 2
 		case <-l.stirred:
@@ -179,7 +189,9 @@ func (l *Library) adopt(v almanac.Volume) {
 
 // open shows the door the volumes that suit the directory, and reports whether all do, and are on the branch.
 func (l *Library) open() (c *catalog, all bool) {
-	c, all = &catalog{l.env.Directory.Get(), map[head.LogID]almanac.Volume{}}, true
+	d := l.env.Directory.Get()
+	place := slices.IndexFunc(d.Relays(), func(n directory.Node) bool { return n.Name == l.env.Self })
+	c, all = &catalog{d, map[head.LogID]almanac.Volume{}, place}, true
 	roster := almanac.RosterOf(c.Directory)
 	for _, log := range c.Logs().All() {
 		if v := l.volumes.Of(log.ID()); v.IsLeased() && v.Roster == roster && v.HasKeysOf(log) {

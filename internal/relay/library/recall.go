@@ -43,7 +43,8 @@ func (l *Library) Recall(queries []almanac.Query) {
 	defer buffers.Put(buffer)
 	for _, at := range leads {
 		if excerpt, err := l.shelf.excerpt(at.label.Digest, at.index, at.size, buffer[:]); err == nil {
-			if at.OfSize = at.contents.Read(at.label, excerpt, at.log.Origin, at.size); at.Match(c.Logs()) {
+			at.OfSize, at.LacksCopies = at.contents.Read(at.label, excerpt, at.log.Origin, at.size), !l.hasCopies(c, at.label)
+			if at.Match(c.Logs()) && !at.LacksCopies {
 				l.recalled.Inc()
 			}
 		}

@@ -17,26 +17,27 @@ import (
 // neighbourLimit bounds how long a silent neighbour delays a start.
 const neighbourLimit = 2 * time.Second
 
-// restore fetches the pages that the relay has promised and lost, and reports whether it has all that may yet be had.
+// restore fetches the pages that the relay has promised and lost, and reports whether it has all that may yet be had, and whether any is missing.
 // It goes by contents without a lease too: auditors forget that at a start, and other relays may still have it.
-func (s *stock) restore(ctx context.Context, c *catalog, heard []almanac.Volume) (whole bool) {
+func (s *stock) restore(ctx context.Context, c *catalog, heard []almanac.Volume) (whole, missing bool) {
 	for _, log := range c.Logs().All() {
 		heard = append(heard, s.volumes.Of(log.ID()))
 	}
-	roster, self, whole := almanac.RosterOf(c.Directory), s.placeIn(c), true
+	roster, whole := almanac.RosterOf(c.Directory), true
 	for _, v := range heard {
 		if v.Contents == nil || v.Roster != roster {
 			continue
 		}
 		if log, listed := c.Logs().ByID(v.Log); listed && v.HasKeysOf(log) {
 			for i := range slices.Backward(v.Labels) {
-				if label := &v.Labels[i]; isHolder(self, label) && s.shelf.get(label.Digest) == nil && ctx.Err() == nil {
+				if label := &v.Labels[i]; isHolder(c.place, label) && s.shelf.get(label.Digest) == nil && ctx.Err() == nil {
 					whole = s.restorePage(ctx, c, item{Label: label, log: log}) && whole
+					missing = missing || s.shelf.get(label.Digest) == nil
 				}
 			}
 		}
 	}
-	return whole
+	return whole, missing
 }
 
 // restorePage fails while a holder that may have the page is silent, or this disk takes none.

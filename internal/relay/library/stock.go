@@ -12,7 +12,6 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/shared/almanac"
-	"keelstone.example/treepollen/internal/shared/directory"
 	"keelstone.example/treepollen/internal/shared/entry"
 	"keelstone.example/treepollen/internal/shared/feed"
 )
@@ -60,6 +59,9 @@ type stock struct {
 	unread   []almanac.Digest
 	scrubbed time.Time
 	replaced time.Time
+
+	wasMissing bool
+	lackEnds   time.Time
 }
 
 func newStock(l *Library) *stock {
@@ -101,7 +103,6 @@ func (s *stock) plan(c *catalog) {
 
 // rank puts the pages in the public order: by the answers that each should give for a byte.
 func (s *stock) rank(c *catalog) {
-	self := s.placeIn(c)
 	missed, now := map[head.LogID][]int64{}, s.handIns.Load()
 	s.items = nil
 	for _, log := range c.Logs().All() {
@@ -119,7 +120,7 @@ func (s *stock) rank(c *catalog) {
 			}
 			if label.Counts() {
 				share := math.Log1p(float64(label.Heads)/newer) / ageSpan / float64(len(c.Logs().All()))
-				s.items = append(s.items, item{Label: label, log: log, share: share, isOwed: isHolder(self, label)})
+				s.items = append(s.items, item{Label: label, log: log, share: share, isOwed: isHolder(c.place, label)})
 			}
 			newer += float64(label.Heads)
 		}
@@ -127,11 +128,6 @@ func (s *stock) rank(c *catalog) {
 	}
 	slices.SortStableFunc(s.items, func(a, b item) int { return cmp.Compare(b.share*float64(a.Bytes), a.share*float64(b.Bytes)) })
 	s.planned, s.missed = c, missed
-}
-
-// placeIn is negative for a relay that is not listed.
-func (s *stock) placeIn(c *catalog) int {
-	return slices.IndexFunc(c.Relays(), func(n directory.Node) bool { return n.Name == s.env.Self })
 }
 
 func isHolder(place int, label *almanac.Label) bool {

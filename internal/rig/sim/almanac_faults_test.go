@@ -3,14 +3,12 @@ package sim_test
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/host"
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/relay/intake"
@@ -165,6 +163,9 @@ func TestLostHoldersAreReplacedLongBeforeTheNextRenewal(t *testing.T) {
 	})
 }
 
+// noticingTime is 30 s of silence, and a poll to tell of it.
+const noticingTime = 40 * time.Second
+
 func TestNoHeadIsAcknowledgedFromAPageThatHasLostItsHolders(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		w, _, heads := pagedWorld(t, 8, simlog.Tiles)
@@ -172,15 +173,96 @@ func TestNoHeadIsAcknowledgedFromAPageThatHasLostItsHolders(t *testing.T) {
 		for _, name := range w.all[1:] {
 			w.Crash(name)
 		}
-		time.Sleep(5 * time.Minute)
-		isAcknowledged := func() bool { return w.HandIn(w.relays[0], w.NewClient(), heads[0]).Status == api.Durable }
-		var symptom error
-		if isAcknowledged() {
-			symptom = fmt.Errorf("%s acknowledges from its page five minutes after it lost all other nodes", w.relays[0])
+		time.Sleep(noticingTime)
+		if w.HandIn(w.relays[0], w.NewClient(), heads[0]).Status == api.Durable {
+			t.Errorf("%s acknowledges from its page after it has lost all other nodes", w.relays[0])
 		}
-		knownbug.Expect(t, "K105", symptom)
-		if time.Sleep(almanac.Lease); isAcknowledged() {
-			t.Error("the page counts beyond its lease")
+	})
+}
+
+// noPromises is a network on which editors cannot replace a holder, and pages do not move.
+type noPromises struct {
+	peer.Network
+	begun *atomic.Bool
+}
+
+func (n noPromises) Call(ctx context.Context, to, method string, request []byte) ([]byte, error) {
+	if n.begun.Load() && (method == string(almanac.Keep) || method == string(almanac.Get)) {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	return n.Network.Call(ctx, to, method, request)
+}
+
+func (w *world) isAnsweredFromAPage(relay string, h head.Head) bool {
+	query := []almanac.Query{{Raw: h.Bytes()}}
+	w.Node(relay).Relay.Recall(query)
+	return query[0].Entry != nil && !query[0].LacksCopies
+}
+
+func TestTheDoorNoticesLostHoldersWithoutTheEditor(t *testing.T) {
+	for loss, lose := range map[string]func(*world, string){"dead": func(w *world, name string) { w.Crash(name) }, "wiped": func(w *world, name string) { w.wipe(name) }} {
+		t.Run(loss, func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				var begun atomic.Bool
+				w, _, heads := pagedWorld(t, 8, simlog.Tiles, func(w *world) {
+					w.Prepare = func(env *host.Env) { env.Net = noPromises{env.Net, &begun} }
+				})
+				begun.Store(true)
+				lost := w.pageHolders(heads[0], w.relays[1:])[1:]
+				for _, name := range lost {
+					lose(w, name)
+				}
+				if time.Sleep(noticingTime); w.isAnsweredFromAPage(w.relays[0], heads[0]) {
+					t.Fatal("a page with two copies counts")
+				}
+				for _, name := range lost {
+					w.Boot(name)
+				}
+				begun.Store(false)
+				w.untilRecalled(w.relays[0], heads)
+				if holders := w.pageHolders(heads[0], w.relays); len(holders) < 3+w.Directory().Sizing().F {
+					t.Errorf("the page counts again with only %v", holders)
+				}
+			})
+		})
+	}
+}
+
+// Its holders owe nothing under the new contents, so they are no longer absent.
+func TestAQuietRelayDoesNotCountHoldersThatAreBackWithoutThePage(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, _, heads := pagedWorld(t, 8, simlog.Tiles)
+		time.Sleep(10 * time.Second)
+		quiet := w.pageHolders(heads[0], w.relays[3:])[0]
+		w.untilRecalled(quiet, heads)
+		w.Prepare = func(env *host.Env) { env.Net = stalledPages{env.Net, time.Now().Add(time.Hour)} }
+		for _, name := range w.pageHolders(heads[0], without(w.relays, quiet)) {
+			w.wipe(name)
+		}
+		w.Within(noticingTime, "the loss is noticed", func() bool { return !w.isAnsweredFromAPage(quiet, heads[0]) })
+		w.Net.Partition(func(from, to string) bool { return from == w.editorOf(heads[0]) && to == quiet })
+		w.Boot(w.editorOf(heads[0])) // A start brings the renewal forward.
+		for second := range 150 {
+			if time.Sleep(time.Second); w.isAnsweredFromAPage(quiet, heads[0]) {
+				t.Fatalf("the only copy of a page counts after %d s", second)
+			}
+		}
+	})
+}
+
+func TestPagesGoOnCountingWhenTheirRelaysAuditorDies(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, _, heads := pagedWorld(t, 8, simlog.Tiles)
+		for _, name := range w.auditors {
+			w.Crash(name)
+			for began := time.Now(); time.Since(began) < noticingTime; time.Sleep(time.Second) {
+				if !w.isAnsweredFromAPage(w.relays[0], heads[0]) {
+					t.Fatalf("the page does not count %v after %s died", time.Since(began), name)
+				}
+			}
+			w.Boot(name)
+			w.Within(time.Minute, name+" is ready", func() bool { return w.Status(name).Ready })
 		}
 	})
 }

@@ -58,7 +58,9 @@ func (w *world) recalled(relay string, heads ...head.Head) (count int) {
 
 func (w *world) untilRecalled(relay string, heads []head.Head) {
 	w.t.Helper()
-	w.Within(3*time.Minute, relay+" finds the heads in the almanac", func() bool { return w.recalled(relay, heads...) == len(heads) })
+	w.Within(3*time.Minute, relay+" finds the heads in the almanac", func() bool {
+		return !slices.ContainsFunc(heads, func(h head.Head) bool { return !w.isAnsweredFromAPage(relay, h) })
+	})
 }
 
 // pageHolders names those of some relays that have h's signature in a page.

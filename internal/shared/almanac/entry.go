@@ -26,6 +26,8 @@ type Query struct {
 	Entry *Entry
 	// OfSize is what such a page has of the head's size.
 	OfSize *Entry
+	// LacksCopies is set if too many of that page's holders may be absent. Then it acknowledges nothing.
+	LacksCopies bool
 }
 
 // Match sets Entry if OfSize has the head. Raw needs the very same signature. A verified head needs only
