@@ -62,6 +62,9 @@ In those runs no auditor took a relay for absent after the first 20 s. In `two-c
 
 **Why 30 s twice.** In a large network a healthy relay's sighting can be 21 s old. Shorter times would turn pages off under overload, which adds to it.
 
+**K151.** The extra round after a return made `TestAQuietHolderMendsAPageInTheRoundThatFindsItsDamage` fail 15 runs of 100, against none before. Scrubbing stopped at the end of a lap through the pages,
+however many turns were due, so a quiet relay could take two minutes more to find damage. It now goes on into the next lap. Test: `TestScrubbingGoesOnPastTheEndOfALap` (library).
+
 **Left, by reading.**
 
 - Holders that were lost in the last 35 s still count, or in the last minute on the word of an auditor that has fallen silent since.

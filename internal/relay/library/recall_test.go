@@ -200,6 +200,17 @@ func TestARelayFetchesOnlyThePagesThatPay(t *testing.T) {
 	}
 }
 
+func TestScrubbingGoesOnPastTheEndOfALap(t *testing.T) {
+	f := newFixture(t, 3000)
+	f.stockUp(f.sim.Branch)
+	s, pages := newStock(f.Library), f.shelf.digests()
+	s.unread, s.scrubbed = pages[1:], time.Now().Add(-longestPause)
+	must.Do(f.shelf.files.Delete(pages[0].String()))
+	if s.scrub(); f.shelf.get(pages[0]) != nil {
+		t.Errorf("a round with time for all %d pages has missed a lost one", len(pages))
+	}
+}
+
 const benchHeads = 300_000
 
 // ofEveryAge spreads them evenly over the logarithm, from the hour that a relay has in memory.

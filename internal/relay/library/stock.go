@@ -192,10 +192,11 @@ func (s *stock) shuns(name string) bool { return time.Now().Before(s.shunned[nam
 
 // scrub reads the pages in turn. The door cannot report damage: that would show what a client brought.
 func (s *stock) scrub() {
-	if len(s.unread) == 0 {
-		s.unread = s.shelf.digests()
+	due := int(min(time.Since(s.scrubbed), longestPause) / scrubPause)
+	if len(s.unread) < due {
+		s.unread = append(s.unread, s.shelf.digests()...)
 	}
-	for due := min(time.Since(s.scrubbed), longestPause) / scrubPause; due > 0 && len(s.unread) > 0; s.unread = s.unread[1:] {
+	for ; due > 0 && len(s.unread) > 0; s.unread = s.unread[1:] {
 		if s.shelf.read(s.unread[0]) != nil { // Damage seldom comes alone, so it takes no turn.
 			due--
 		}
