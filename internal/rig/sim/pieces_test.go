@@ -17,9 +17,10 @@ func (w *world) pairAt(name string, first, second head.Head) {
 
 func TestANewDiskThatPairsRivalsAnotherWayIsReadyOnlyWithAsMuchEvidence(t *testing.T) {
 	for what, c := range map[string]struct{ shown, remade []string }{
-		"one piece takes a key and turns another round": {[]string{"ba", "ac"}, []string{"ab"}},
-		"the new pieces link the heads of an old one":   {[]string{"ab", "ca", "bd"}, []string{"ab", "bc"}},
-		"a new piece leaves the first head by key out":  {[]string{"ab", "cd"}, []string{"ab", "ca"}},
+		"one piece takes a key and turns another round":   {[]string{"ba", "ac"}, []string{"ab"}},
+		"the new pieces link the heads of an old one":     {[]string{"ab", "ca", "bd"}, []string{"ab", "bc"}},
+		"a new piece leaves the first head by key out":    {[]string{"ab", "cd"}, []string{"ab", "ca"}},
+		"two new pieces have the heads of three old ones": {[]string{"dc", "ac", "bd"}, []string{"db", "ac"}},
 	} {
 		t.Run(what, func(t *testing.T) {
 			simulate(t, func(t *testing.T) { pairAnotherWay(t, c.shown, c.remade) })
@@ -37,7 +38,12 @@ func pairAnotherWay(t *testing.T, shown, remade []string) {
 		for _, victim := range []byte(pair) {
 			heads[victim] = w.Open(signOld(log.Fork(string(victim), 993), 1000).Note)
 		}
-		w.pairAt(name, heads[pair[0]], heads[pair[1]])
+		// An auditor that got the heads before the piece would pair them its own way.
+		w.Net.Partition(func(string, string) bool { return true })
+		for _, auditor := range w.auditors {
+			w.pairAt(auditor, heads[pair[0]], heads[pair[1]])
+		}
+		w.Net.Partition(nil)
 		time.Sleep(20 * time.Second)
 	}
 	before := w.logStatus(name).Forks
