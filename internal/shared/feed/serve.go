@@ -162,7 +162,7 @@ func (f *Feed) serveGive(ctx context.Context, from string, gift Gift) (none stru
 	if _, err := f.takeBlocks(ctx, from, gift.Blocks); err != nil {
 		return none, err
 	}
-	return none, f.takeRecords(from, Main, gift.Evidence)
+	return none, f.takeRecords(from, Main, gift.Evidence, nil)
 }
 
 func (f *Feed) serveHolds(ctx context.Context, from string, keys []Key) ([]bool, error) {

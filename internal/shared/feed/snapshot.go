@@ -167,7 +167,7 @@ func (f *Feed) copyRange(ctx context.Context, name string, r KeyRange, seen func
 				err = errors.New("the peer's records do not match the keys")
 			}
 			if err == nil {
-				err = errors.Join(f.takeListed(name, lane, fetched.Entries, evidence), f.charge(ctx, name, pageBytes))
+				err = errors.Join(f.takeRecords(name, lane, fetched.Entries, evidence), f.charge(ctx, name, pageBytes))
 			}
 			if err != nil {
 				return err
@@ -191,11 +191,7 @@ func evidenceIn(keys []Key) map[Key]bool {
 
 // takeRecords delivers unsigned entries. A relay's word counts only for evidence, which proves itself,
 // and for heads that an auditor has asked it for, which that judges anew.
-func (f *Feed) takeRecords(from string, lane Lane, entries []Entry) error {
-	return f.takeListed(from, lane, entries, nil)
-}
-
-func (f *Feed) takeListed(from string, lane Lane, entries []Entry, evidence map[Key]bool) error {
+func (f *Feed) takeRecords(from string, lane Lane, entries []Entry, evidence map[Key]bool) error {
 	d, unsigned := Delivery{From: from, Author: from, Lane: lane, Evidence: evidence}, [lanes]byte{Main: kindEvidence, Unresolved: kindHead}[lane]
 	if !f.isAuditor(from) {
 		d.Author = ""
