@@ -25,7 +25,9 @@ While its evidence is still coming back, an auditor also pairs no head whose riv
 
 CI counted 18 and then 17 once more. The guess that a forest is the same in any order was wrong, since a piece is also named by its first head.
 Auditors that meet rivals at one moment pair them in different ways, and so does a new disk. One (a, b) then shuts out both (b, a) and (a, c).
-In 196 runs, 45 of the 588 wipes changed the list of pieces. A test that forces such pairings showed four faults.
+In 196 runs, 45 of the 588 wipes changed the list of pieces. But none of over 1,300 runs lowered the total.
+So a variant had 60 sizes, and compared each size's count. That fell in 6 of 300 runs before the fix, and in none of 300 after it.
+A test that forces such pairings showed four faults. Each of its cases failed 10 of 10 runs before, and none of 62 after.
 
 | Fault | Fix |
 |---|---|
