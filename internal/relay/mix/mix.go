@@ -70,8 +70,6 @@ type Mix struct {
 	// arriving keeps the backlog in the order of the times that the core gives.
 	arriving sync.Mutex
 	followed *directory.Directory
-	// pacer belongs to the road's beat.
-	pacer clock.Pacer
 }
 
 // New returns a relay's mix, which takes room bytes of heads. It registers its peer methods and its metrics.

@@ -20,7 +20,6 @@ func (m *Mix) next(urgent bool, hasRoom func(head.LogID) bool) (runner.Pending, 
 	if !ok {
 		return runner.Pending{}, false
 	}
-	m.pacer.Pace()
 	switch {
 	case turn.Head.IsZero() || m.isDone(turn.Head):
 		m.backlog.End(turn)

@@ -37,13 +37,12 @@ func (r *Runner) work(ctx context.Context) {
 }
 
 // onAllCores calls do with each number below count. A core takes no fewer than fewest.
+// It has no pacer: a beat that gives way to a full door starves the road.
 func (r *Runner) onAllCores(count, fewest int, do func(int)) {
 	part := max(count/r.options.Cores+1, fewest)
 	doPart := func(from int) {
-		var pacer clock.Pacer
 		for i := from; i < min(from+part, count); i++ {
 			do(i)
-			pacer.Pace()
 		}
 	}
 	var doing sync.WaitGroup
