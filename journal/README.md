@@ -8,19 +8,17 @@ Stricter checks found those with R, and following leads or testing fixes those w
 
 | Id | What happens | State | Test | Journal |
 |---|---|---|---|---|
-| K142 | After an upgrade from d59e502 with repeated kills, an auditor stayed unready, waiting for one relay | open: seen once, and not diagnosed | fails in some runs, and is not marked: `TestTheParcelsOfAReleaseOutliveAnUpgrade` (e2e) | |
+| K144 | A verdict that only one auditor had goes with its disk | open | expected to fail: `TestAVerdictOnARivalOutlivesTheDiskOfTheOnlyAuditorThatTheLogAnswered` (sim) | [k144](bugs/k144-verdict-on-one-disk.md) |
+| K143 | An auditor that its log does not answer follows a misled one | open | expected to fail: `TestANewAuditorThatTheLogShunsTakesNoTipFromOneThatItLiedTo` (sim) | [k143](bugs/k143-shunned-and-misled.md) |
+| K142 | An auditor that restarted soon after a network's founding waited for a dead relay | fixed, unless d59e502 founded it or the auditor lost its disk in those seconds: then it cannot know | `TestAnAuditorCountsTheNewDisksBesideWhichItCaughtUp` (feed) | [k142](bugs/k142-half-founded.md) |
 | K141 | At full size, a slow log multiplies the auditors' work | partly fixed; not measured at full size since | `TestASlowLogGetsEachQuestionOnceAndFewAtATime`; the rest has no test | [slow log](a-slow-log-got-more-work.md) |
-| K140 | With rounds a minute apart, naming a dropper can take over two minutes | open | `TestWithRoundsAMinuteApartADropperIsNamedWithinTwoMinutes` (sim) | [canaries](canaries.md) |
 | K48 | With too few cores the network falls behind, and forks wait | open: the scenarios no longer excuse it; on one core 8 of 11 overload cases miss a goal | expected to fail: `TestAFullRelayReadsAForkThatItsMirrorCannotJudge` (intake) | [k48](bugs/k48-overload.md) |
-| K111 | The rig reports a folded head as lost | partly fixed: not for a head that no look-up saw and whose ticket was lost | `TestOnlyAHeadThatCanHaveBeenFoldedMayBeGone` (check); the rest has no test | [k111](bugs/k111-folded-unseen.md) |
 | K132 | An auditor keeps a lying relay's heads without a bound | open | expected to fail: `TestARelayCannotBringAnAuditorUnstampedHeadsWithoutEnd` (home) | [gaps](store-gaps.md) |
-| K105 | A page counts after its holders are lost | partly fixed: for about two minutes if its editor sees the loss, and else until its lease ends | `TestLostHoldersAreReplacedLongBeforeTheNextRenewal`; expected to fail: `TestNoHeadIsAcknowledgedFromAPageThatHasLostItsHolders` (sim) | [k101](bugs/k101-almanac-under-faults.md) |
+| K105 | A page counts after its holders are lost | fixed, but for the 35 s to a minute that it takes to notice | `TestNoHeadIsAcknowledgedFromAPageThatHasLostItsHolders`, `TestTheDoorNoticesLostHoldersWithoutTheEditor` (sim) | [k101](bugs/k101-almanac-under-faults.md) |
 | U3 | A relay on a slow link kept its heads from its heirs, or never got large ones out | partly fixed: not where the link needs over ten minutes for the backlog | `TestAFullBacklogBehindASlowUplinkGetsOutInTenMinutes`; expected to fail in some runs: `TestHeirsCarryABacklogThatItsUplinkCannot` (sim) | [u3](bugs/u3-slow-uplink.md) |
-| K84 | An erased key share stays in its holder's raw files | open: about two minutes, and longer beside a backlog | `TestAnErasedShareLeavesTheRawFiles`; expected to fail: `TestAnErasedShareLeavesTheRawFilesBesideABacklog` (custody) | [files](custody-files.md) |
 | K89 | A small shortage starves the busiest relays, and a slow door kept a burst's first clients waiting | the door is fixed; the road partly: the busiest relay is 39 to 45 s behind, and was 67 | expected to fail: `TestACrowdedRoadStarvesNoRelay` (mix); `TestTheFirstClientsOfABurstAreServedWithinASecond` (intake), `TestAHeadThatIsDrawnAgainKeepsItsPlace` (flow) | [k89](bugs/k89-shortage.md) |
 | K70 | After a burst or an outage, the backlog sustained itself | partly fixed: it shrinks, but near capacity the busiest relay drains too slowly (K89), and on one core the store's mending after a partition held up the drain (no test) | `TestALateReceiptCountsOnce` (flow), `TestOverloadMakesNoWorkAndHidesNoFork` (sim) | [switch](road-switch.md), [cases](overload-cases.md) |
 | K28 | An honest log was reported as tagging | partly fixed: stale polls with neither signed times nor HTTP dates | `TestAStaleFirstAnswerDatesNoHead`, `TestStaleFirstAnswersOfDifferentSizesDateNoHead`, `TestReplaysOfFoldedHeadsCountOnce`, `TestACacheThatGoesStaleInMidRunGetsNoLogReported`; expected to fail: `TestACacheThatStaysStaleGetsNoLogReported` (sim) | [k28](bugs/k28-honest-log-reported-as-tagging.md) |
-| K85 | Heads wait while their owner cannot fetch them from the last few custodians | open: they come out once it stops | expected to fail: `TestHeadsGetOutThoughTheirOwnerCannotFetchThemFromTheLastFewCustodians` (custody) | [custody](custody-second-look.md) |
 | ST1 | A proof at relays counts for nothing once its auditor's key has left the directory | open | expected to fail: `TestAProofAtRelaysOutlivesTheKeysAndDisksOfItsHomes` (sim) | [st1](bugs/st1-void-stamps.md) |
 | K58 | Nobody independent had checked that the tests are as strict as before | compared, and what was looser without need is restored; the `full-*` scenarios were not run again | `TestUnresolvedHeadsMustReachEveryAuditor`, `TestOnlyTheLossOfAllThreeHomesExcusesAnOldHead` (check) | [k58](bugs/k58-strictness.md) |
 
@@ -48,6 +46,13 @@ The [threat model](../docs/threat-model.md#what-no-design-avoids) says why no de
 
 | Id | What happens | State | Test | Journal |
 |---|---|---|---|---|
+| K111 | The rig reported a folded head as lost | fixed | `TestOnlyAHeadThatCanHaveBeenFoldedMayBeGone` (check), `TestTheRecordSaysForHowLongNoLookUpWasAnswered` (observe) | [k111](bugs/k111-folded-unseen.md) |
+| K140 | With rounds a minute apart, naming a dropper could take over two minutes | fixed | `TestWithRoundsAMinuteApartADropperIsNamedWithinTwoMinutes` (sim), `TestWithRoundsAMinuteApartAllAuditorsNameADropperWheneverItTurns` (lookout) | [canaries](canaries.md) |
+| K145 | A new disk counted fewer forks, and could leave a rival without evidence | fixed | `TestWhoeverHasReadAPeersListHasAsManyPieces` (ledger), `TestANewDiskThatPairsRivalsAnotherWayIsReadyOnlyWithAsMuchEvidence` (sim) | [order](bugs/evidence-in-another-order.md) |
+| K158 | A node waited for its turn to switch under a key that no longer counted | fixed | `TestANodeWaitsForItsTurnOnlyWhileItsOldKeyCounts` (daemon) | [k158](bugs/k158-dead-key.md) |
+| K151 | A quiet relay found a damaged page a round late | fixed | `TestScrubbingGoesOnPastTheEndOfALap` (library) | [k101](bugs/k101-almanac-under-faults.md) |
+| K85 | Heads waited while their owner could not fetch them from the last few custodians | fixed; they still wait for as long as the owner's link needs for the parcels | `TestHeadsGetOutThoughTheirOwnerCannotFetchThemFromTheLastFewCustodians`, `TestParcelsThatAnOwnerCannotFetchAreGivenBack` (custody) | [custody](custody-second-look.md) |
+| K84 | An erased key share stayed in its holder's raw files, beside a backlog without a bound in time | fixed: it is gone within about two minutes | `TestAnErasedShareLeavesTheRawFilesBesideABacklog` (custody), `TestADeletedValueSoonLeavesAReelsFiles` (kv) | [files](custody-files.md) |
 | K134 | After backups of b7e22d2 were restored in turn, an auditor showed a proven head as unresolved | fixed | `TestAReadyAuditorOnANewDiskShowsNoProvenHeadAsUnresolved` (sim) | [k134](bugs/k134-restored-verdicts.md) |
 | K133 | Full relays beside a lost auditor answer `retry`, and name no problem | fixed: they name it | `TestFullRelaysBesideALostAuditorTakeHeadsOrSayWhyNot` (sim) | [gaps](store-gaps.md) |
 | K100 | A proof to another auditor's tip left its head unresolved for good | fixed, while a home has the link | `TestAPolledHeadWhoseProofComesAfterTheNextHeadBecomesCommon`, `TestAProofToAnUnpublishedTipCountsAtEveryAuditor` (sim) | [k82](bugs/k82-one-request-a-second.md) |

@@ -146,6 +146,29 @@ I stopped a first `peak` in its first seconds: the rig gave large relays eight c
 One machine cannot say, for the reason above. A tunnel's two threads were near 100% at the peak, so this cluster has four-core machines, and the auditors have their own.
 It has 384 cores for the runs at 11,000 a second, and 668 for the others.
 
-That question is still open. Four runs were started on the 384 cores, but their records were not collected. The others were not run.
+A first try started four runs on the 384 cores, but I did not collect their records.
 
-On one machine, 260dd13 had a worst fork of 73 s in `full-night`. That run failed as undecided, since its last sweep lacked answers. The new limit of 20 s on that sweep is the likely cause.
+On one machine, 260dd13 had a worst fork of 73 s in `full-night`. That run failed as undecided, since its last sweep lacked answers. A limit of 20 s on that sweep was the likely cause. It is now a minute at this size.
+
+### The second cluster
+
+One run each of e8947d7, on 96 four-core VMs: 12 for clients and logs, 27 for auditors, and 57 with seven relays each.
+
+| Run | Worst fork | Acknowledged in 2 s | Verdict |
+|---|---|---|---|
+| `power-cuts` | 18.2 s, with the 5 s without power and the start; median 2.1 s | 89.5%, and all but 13 of 1.1 million in the end | passed |
+| `partition` | 104 s after the heal; 3 of 112 took over 10 s; median 1.8 s | 95.4%, and all in the end | failed; some of relay-4's heads were still not out when it ended |
+
+So K141's fix ends the collapse. What is left is at the four busiest relays, while the median relay uses 11% of a core.
+
+- **They had no core of their own.** Relay-1 got 65% of one beside six neighbours and the tunnel, with hundreds of clients in line.
+- **Their road starved.** In four of six dumps, the beat was waiting in its pacer for the door. It had 6 to 8% of the relay's CPU.
+  By its count of frames, relay-1 beat about twice a second, and offered 790 heads a second from a backlog of up to 48,000.
+- **A backlog's memory costs CPU.** The collector took 18% of relay-1's CPU before the partition, and 48% after it.
+
+### The question for a third cluster
+
+**If the busiest relays have a core each, does a beat without a pacer get their heads out sooner, and what does it cost their clients? What are the figures of the partition, the peak, the whole `hourly` and 1,000 nodes then?**
+One machine could not say. With 8 relays and 3 auditors at 4,000 hand-ins a second, the whole network fell behind with either beat:
+52, 93 and 88% were acknowledged within a second with the pacer, and 85, 88 and 88% without.
+The cluster is the second's, with the ten busiest relays at a higher priority than their neighbours. It grows only for the peak and the 1,000 nodes.
