@@ -39,6 +39,17 @@ The slow drain shows only in `surge`, whose runs are too long for CI.
 
 **On the new road,** a relay [acknowledges only what it can get out](../door-and-admission.md). [The overload cases](../overload-cases.md) have the runs.
 
+## The old fork that is dropped unread
+
+No design was found. A relay drops heads unread only when it has 30 s of acknowledged heads and 150 s of spare ones. A fork that the mirror cannot judge looks like any other old head, even after its signature check.
+So keeping it means keeping all, and while more come than the road takes, any room fills. These were rejected by reasoning:
+
+| Design | Why not |
+|---|---|
+| Keep such heads in the 4 MiB for unread ones, until the road has room | That passes the marked test. But it holds about 6,000 heads, one second of the busiest relay's, and the next fork is lost as before. |
+| Put them on the disk | More spare heads by another name. They would be out after the ten minutes, and delay those that could be in time. |
+| Keep a random sample | A fork's chance stays the road's share of all heads. |
+
 ## A partition's first seconds
 
 For 10 s after a cut, almost nothing left the relays. Half of all offers went to carriers on the other side, and filled their sources' windows until the streams timed out.
