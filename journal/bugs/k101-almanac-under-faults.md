@@ -54,6 +54,7 @@ The mean auditor in `TestANodesLoadGrowsFarSlowerThanTheNetwork`, one run each:
 | 900 | not run | 56.0 | 1.92 times those with 50, in an earlier run | 38,560: 1.92 times |
 
 In those runs no auditor took a relay for absent after the first 20 s. In `two-cores/almanac`, which replaces every disk within 24 s, 236 to 286 of about 1,980 checked heads stayed only in pages, against 398 to 488 before (three runs each, alternately).
+Without faults, 12 relays and 5 auditors with a day of history took 300 hand-ins a second on three cores. A hand-in cost 2.98, 4.03 and 3.48 ms before, and 2.85, 3.60 and 3.24 ms after. Clients let go of 65 to 66% of heads at once in all six runs.
 
 | Part | Test (sim) that fails ten runs of ten without it |
 |---|---|
