@@ -28,4 +28,19 @@ Ending the lease for a long backlog would set heirs to work, and show them the h
 At first it was worse: 123 of the 500 heads and 306 of the 1,000 were still in after ten minutes. A frame of 512 KiB needs over 10 s there, which ends its stream as silent.
 A link's first frame now ends at 64 KiB. That doubles while full frames leave within a beat, and halves for each half second that one takes. Both tests pass, and the mark is gone.
 A link that cannot carry its backlog in ten minutes can still keep it too long. At 20 to 45 KB/s the rest came out all at once, in the fifth to the tenth minute, probably from heirs (one run at each of eight settings).
-At 16 KB/s, 269 of 500 heads were still in after ten minutes. `TestHeirsCarryABacklogThatItsUplinkCannot` (sim) is allowed to fail so, and requires that all come out once the link is fast again.
+At 16 KB/s, 269 of 500 heads were still in after ten minutes.
+
+## A trial that grows with the backlog
+
+A long wait does not say whether the link or the road is slow. A parcel does, since it takes no road. So each epoch's first parcel is padded until its copies
+are a 160th of the backlog. A link that cannot send those in 1.5 s needs over four minutes for the backlog, and the first fix then ends its lease.
+
+| Option | Result, with 500 heads of 20 KB and three relays |
+|---|---|
+| No padding | 302 heads are late at 16 KB/s (one run) |
+| Pad by all that is in custody | None is late at twelve rates from 8 to 42 KB/s. Rejected: parked heads, or an outage of the auditors, would cost a slow relay its lease for nothing |
+| **Pad by the mix's heads, while the road works** | None is late at the same rates: one run each, and 30 at 16 KB/s |
+
+**Cost.** A relay with a backlog sends up to 256 KiB more to each custodian in an epoch. That is not measured at full size.
+The padding ends there, so a backlog above about 80 MB with three relays, or 330 MB with eight custodians, is tried as if it were that size. The default `disk_budget` admits less.
+`TestHeirsCarryABacklogThatItsUplinkCannot` (sim) is the test.

@@ -76,6 +76,7 @@ type load struct {
 
 	ids   map[copyID]bool
 	size  int
+	least int       // The parcel is padded to this size.
 	since time.Time // When the oldest became pending. Zero for now.
 	// onBeat is set if the parcel leaves on a beat.
 	onBeat bool
@@ -137,7 +138,7 @@ func (c cargo) all(yield func(head.Head, []byte) bool) {
 }
 
 func (l *load) encode(serial uint64) []byte {
-	contents := binary.BigEndian.AppendUint64(make([]byte, 0, padded(serialSize+l.size)), serial)
+	contents := binary.BigEndian.AppendUint64(make([]byte, 0, padded(max(serialSize+l.size, l.least))), serial)
 	for _, raw := range l.all {
 		contents = append(appendLength(contents, len(raw)), raw...)
 	}

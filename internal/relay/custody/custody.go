@@ -54,6 +54,8 @@ type Hooks struct {
 	// Fate, unless nil, says by a head's subject whether the mix has it, and whether it has had its
 	// receipt. Custody then need not keep a long backlog in memory.
 	Fate func(subject head.ID) (mixed, receipted bool)
+	// Queued, unless nil, is the size of the heads that wait for a road that works.
+	Queued func() int
 	// CaughtUp, unless nil, is closed once the relay has the network's directory, and not just its disk's.
 	CaughtUp <-chan struct{}
 }

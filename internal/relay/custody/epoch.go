@@ -85,7 +85,9 @@ func (s *resealer) send(ctx context.Context, l *load) {
 	if s.key != nil && !clock.Sleep(ctx, resealPause) {
 		return
 	}
-	l.onBeat = s.onBeat && s.key == nil
+	if s.key == nil {
+		l.onBeat, l.least = s.onBeat, s.trialSize()
+	}
 	var spent *epochKey
 	if s.key == nil || time.Since(s.key.madeAt) >= paceOf(s.env).epoch {
 		spent, s.key = s.key, s.takeKey(ctx, true, l.onBeat)

@@ -12,6 +12,8 @@ const (
 	// chokeLimit outlasts a spell of overload, in which heirs would only add work, and leaves them
 	// time within the ten minutes. chokeSlack keeps one lucky epoch from renewing the lease.
 	chokeLimit, chokeSlack = 3 * time.Minute, 30 * time.Second
+	// drainLimit is so short because the backlog shrinks while the owner chokes and its lease runs out.
+	drainLimit = 4 * time.Minute
 )
 
 // noteEpoch adds up the time in which enough custodians answer, and yet a parcel reaches no honest one,
@@ -28,6 +30,16 @@ func (o *owner) noteEpoch(d *directory.Directory, worst outcome) {
 		took = -took
 	}
 	o.choked, o.epochAt = min(max(o.choked+took, 0), chokeLimit+chokeSlack), time.Now()
+}
+
+// trialSize is the least size of an epoch's first parcel. An uplink that cannot send its copies in time could
+// not get the backlog out within drainLimit either. So the owner chokes, however busy the road is.
+func (o *owner) trialSize() int {
+	if o.hooks.Queued == nil {
+		return 0
+	}
+	backlog := min(o.hooks.Queued(), int(o.size())) // The mix counts a head at each hand-in.
+	return min(backlog/int(drainLimit/sealTimeout)/o.sizes().Custodians, maxContents)
 }
 
 func (o *owner) noteSync() {

@@ -2,7 +2,6 @@ package sim_test
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -13,7 +12,6 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/host"
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/api"
@@ -88,25 +86,18 @@ func TestASlowUplinkKeepsNoForkFromTheAuditors(t *testing.T) {
 }
 
 func TestLargeHeadsBehindASlowUplinkGetOutInTenMinutes(t *testing.T) {
-	behindSlowUplink(t, 500, 50_000, wantNoneLate) // The link could carry them in 200 s.
+	behindSlowUplink(t, 500, 50_000) // The link could carry them in 200 s.
 }
 
 func TestAFullBacklogBehindASlowUplinkGetsOutInTenMinutes(t *testing.T) {
-	behindSlowUplink(t, 1000, 45_000, wantNoneLate) // And these in 450 s.
+	behindSlowUplink(t, 1000, 45_000) // And these in 450 s.
 }
 
 func TestHeirsCarryABacklogThatItsUplinkCannot(t *testing.T) {
-	behindSlowUplink(t, 500, 16_000, func(t *testing.T, late error) { knownbug.Allow(t, "U3", late) }) // These need 625 s.
+	behindSlowUplink(t, 500, 16_000) // These need 625 s.
 }
 
-func wantNoneLate(t *testing.T, late error) {
-	t.Helper()
-	if late != nil {
-		t.Error(late)
-	}
-}
-
-func behindSlowUplink(t *testing.T, count, rate int64, judge func(t *testing.T, late error)) {
+func behindSlowUplink(t *testing.T, count, rate int64) {
 	simulate(t, func(t *testing.T) {
 		w, log := oldWorld(t, 3, 3, simlog.Tiles)
 		var perSecond atomic.Int64
@@ -131,11 +122,9 @@ func behindSlowUplink(t *testing.T, count, rate int64, judge func(t *testing.T, 
 		w.Traffic(w.relays, 15)
 		time.Sleep(10 * time.Minute)
 		isOut := func(h head.Head) bool { return w.copies(h) > 0 }
-		var late error
 		if heads = slices.DeleteFunc(heads, isOut); len(heads) > 0 {
-			late = fmt.Errorf("%d heads are at no auditor after ten minutes", len(heads))
+			t.Errorf("%d heads are at no auditor after ten minutes", len(heads))
 		}
-		judge(t, late)
 		perSecond.Store(0)
 		w.Within(5*time.Minute, "a fast link brings the rest", func() bool {
 			heads = slices.DeleteFunc(heads, isOut)
