@@ -111,7 +111,7 @@ func (r *Reel) apply(b *Batch) (batch uint64, unwritten int) {
 	for _, c := range b.changes {
 		size += recordHeader + len(c.key) + max(len(c.value), graveSize)
 	}
-	r.unwritten = slices.Grow(r.unwritten, size)
+	r.makeRoom(size)
 	for _, c := range b.changes {
 		switch old := r.places[string(c.key)]; {
 		case c.kind == removeRange:
@@ -125,6 +125,19 @@ func (r *Reel) apply(b *Batch) (batch uint64, unwritten int) {
 	}
 	r.batches++
 	return r.batches, len(r.unwritten)
+}
+
+// makeRoom moves the held values along with their buffer, or they would keep each outgrown one alive. It needs r.mu.
+func (r *Reel) makeRoom(size int) {
+	if size <= cap(r.unwritten)-len(r.unwritten) {
+		return
+	}
+	r.unwritten = slices.Grow(r.unwritten, size)
+	start := r.last.size - int64(len(r.unwritten))
+	for _, p := range r.held {
+		end := int(p.offset + p.size - start)
+		p.value = r.unwritten[end-len(p.value) : end]
+	}
 }
 
 // set needs r.mu.
