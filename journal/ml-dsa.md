@@ -33,7 +33,29 @@ Eight relays, three auditors, four logs and the rig shared two cores of a busy m
 | the same, with half the flood of old heads | hop | 50 | 15 ms | 7.7 s | 52 KB | Passes. |
 | the same | flow | 50 | 18 ms | 6.6 s | 54 KB | Passes. This is `scenarios/two-cores/ml-dsa.toml`. |
 
-No size bound refuses such a head. But two cores do not carry 200 hand-ins a second of them, so the scenario has 50; it was first written with 200.
-The profile at 200 is flat: signatures take 4% of the time and system calls 13%. That points at the bytes, which is a guess. With 200 for 10 s and then 20, every promise holds, and the worst exposure is 18.5 s.
+No size bound refuses such a head. With 200 for 10 s and then 20, every promise held, and the worst exposure was 18.5 s.
+
+## Why 200 fails on two cores
+
+The scenario was first written with 200 hand-ins a second, and has 50. At 200 the nodes spend 7.5 ms on a hand-in and the rig 1.5, so with the liar both cores are full.
+Each hand-in moves about 170 KB between nodes, and writes 360 KB. These runs of the whole scenario had two cores of a busy machine, and stores on its disk.
+
+| Rig | Runs | Worst exposure of each that passed | The others |
+|---|---|---|---|
+| before its search was mended | 4 | 5.4, 9.3, 12.5 and 22 s | |
+| after | 9 | 6.3, 7.4, 9.8, 10, 14 and 25 s | One left four forks undecided. In one, the attacked relay named no forger. One was ended while a head had waited 93 s. |
+
+The load goes on while a run settles. A run that falls behind loses leases, and its relays reach 400 MiB, well over their 256. At 280 the one run failed too.
+
+| Found | Change | Gain |
+|---|---|---|
+| The rig compared each head on a disk with every forgery that ended alike. | One look-up | From 43 s of CPU to 2, after the nodes have stopped |
+| A checkpoint's blank line was sought backward, through the signature. | Forward | That search was 1.7% of the nodes' CPU. The cost line shows no gain. |
+| Parcels that waited for a sync kept each outgrown buffer of the reel alive: 47 MB of an overloaded relay's heap of 167. | They move with the buffer. | In the test, 0.6 MB had kept 3.2 MB alive. The runs above lack this change. |
+
+The rest of the profile is flat. Of both cores, the stores take 15%, peers' frames 10%, and verifying ML-DSA 6%.
+Not tried: a custodian still has a waiting parcel four times, in its frame, decoded, joined to its share, and in the reel.
+
+`cost/ml-dsa.toml` has no figure. With its 72 nodes on three cores, at 100 hand-ins a second, it was ended after twelve minutes without a report. Unit tests shared the cores for ten of those.
 
 A parcel is padded to 2 KB and then to powers of two, so its holder can tell one without any ML-DSA head from one that may have some.
