@@ -17,7 +17,7 @@ An auditor pledges nothing between the edition and its switch: holders file a pl
 **Wrong guesses.**
 
 - *15 s is spread enough.* With 72 nodes on three cores, starts took seconds and the busiest honest relay lost a lease. Each of the two editions also ended every connection at once.
-  The spread is now a second for each node of the role. Connections outlive the first edition, and end over 30 s after the second. These were not measured apart.
+  The spread became a second for each node of the role, and [then 0.4 s](bugs/k158-dead-key.md). Connections outlive the first edition, and end over 30 s after the second. These were not measured apart.
 - *It is enough that custodians merge an owner's accounts when the new key calls.* The simulation passed, since its restarts are crashes. On real processes 2 of 21 relays lapsed as the overlap ended.
   A clean stop takes two minutes' leave, and the next life does not know a far custodian, which therefore sent no reminder. It now does (`TestAFarCustodianDoesNotInheritFromARelayThatOnlyChangedItsKey`).
 
@@ -44,7 +44,7 @@ Three shared cores of an AMD EPYC, on a busy machine, with stores in memory. One
 **The full size did not pass there.** 72 nodes take all three cores at that load, and crowds form slowly. `zone-lost` and `auditor-joins` lost nothing, but their worst forks took 40 and 43 s.
 The joiner moved 1.14 even shares. `all-rekeyed` ran twice, and had not drained two minutes after the second edition: restarted auditors stayed unready.
 
-Scenarios were changed after they failed, all before CI used them:
+Scenarios were changed after they failed, all before CI used them. The first and the last change are [undone](zones-at-size.md):
 
 - The small ones went from 150 hand-ins a second to 50, and to 35 for two cores. At 150, `large-editions` had a worst fork of 4 s before the one store, and of 80 s with it.
   The cores were full, and the new auditor took over two minutes for 7,700 heads. By reading, busy shards always differ, and cost two round trips for each peer. That is not fixed here.

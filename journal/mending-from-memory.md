@@ -32,3 +32,4 @@ In the last, the scan took 7% of the CPU just after the heal, and verifying and 
 
 That is 35% of the four cores' rate, which misses the goal of half, and 60% for the cores that it got.
 Before that, the three relays and two auditors were busy for 18.5 minutes with the relays' part of the heads. That was not profiled.
+[Later runs](zones-at-size.md#five-million-heads) had more cores.
