@@ -53,7 +53,9 @@ The load goes on while a run settles. A run that falls behind loses leases, and 
 | A checkpoint's blank line was sought backward, through the signature. | Forward | That search was 1.7% of the nodes' CPU. The cost line shows no gain. |
 | Parcels that waited for a sync kept each outgrown buffer of the reel alive: 47 MB of an overloaded relay's heap of 167. | They move with the buffer. | In the test, 0.6 MB had kept 3.2 MB alive. The runs above lack this change. |
 
-The rest of the profile is flat. Of both cores, the stores take 15%, peers' frames 10%, and verifying ML-DSA 6%.
+With all three changes and three cores, four runs of four passed at 200, with worst exposures of 4.4 to 7.8 s.
+
+The rest of the profile is flat. Of two cores, the stores take 15%, peers' frames 10%, and verifying ML-DSA 6%.
 Not tried: a custodian still has a waiting parcel four times, in its frame, decoded, joined to its share, and in the reel.
 
 `cost/ml-dsa.toml` has no figure. With its 72 nodes on three cores, at 100 hand-ins a second, it was ended after twelve minutes without a report. Unit tests shared the cores for ten of those.
