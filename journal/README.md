@@ -8,6 +8,8 @@ Stricter checks found those with R, and following leads or testing fixes those w
 
 | Id | What happens | State | Test | Journal |
 |---|---|---|---|---|
+| K163 | Beside a liar, a new relay stayed unready for over 90 s | open: seen twice in about 330 starts, cause unknown | none | [last-check](last-check.md#a-slow-start) |
+| K159 | On full cores, an edition starts an overload that outlasts it | open, cause unknown | none; `zones/third-replaced` at 1,000 a second on eight cores | [zones-at-size](zones-at-size.md) |
 | K144 | A verdict that only one auditor had goes with its disk | open | expected to fail: `TestAVerdictOnARivalOutlivesTheDiskOfTheOnlyAuditorThatTheLogAnswered` (sim) | [k144](bugs/k144-verdict-on-one-disk.md) |
 | K143 | An auditor that its log does not answer follows a misled one | open | expected to fail: `TestANewAuditorThatTheLogShunsTakesNoTipFromOneThatItLiedTo` (sim) | [k143](bugs/k143-shunned-and-misled.md) |
 | K142 | An auditor that restarted soon after a network's founding waited for a dead relay | fixed, unless d59e502 founded it or the auditor lost its disk in those seconds: then it cannot know | `TestAnAuditorCountsTheNewDisksBesideWhichItCaughtUp` (feed) | [k142](bugs/k142-half-founded.md) |

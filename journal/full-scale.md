@@ -171,4 +171,22 @@ So K141's fix ends the collapse. What is left is at the four busiest relays, whi
 **If the busiest relays have a core each, does a beat without a pacer get their heads out sooner, and what does it cost their clients? What are the figures of the partition, the peak, the whole `hourly` and 1,000 nodes then?**
 One machine could not say. With 8 relays and 3 auditors at 4,000 hand-ins a second, the whole network fell behind with either beat:
 52, 93 and 88% were acknowledged within a second with the pacer, and 85, 88 and 88% without.
-The cluster is the second's, with the ten busiest relays at a higher priority than their neighbours. It grows only for the peak and the 1,000 nodes.
+
+### The third cluster
+
+It had the second's size, but some of its processors were older, and its hosts took 18 to 41% of the cores, against 6%. My script also failed to raise the busiest relays' priority.
+8a7764e ran `partition` with each beat. Both runs were overloaded before the partition began, and had not recovered when they ended, still under load.
+
+| Beat | Acknowledged at all | Forks over 10 s after the heal, most of them not out | CPU for a hand-in |
+|---|---|---|---|
+| without the pacer | 32% | 44 of 112 | 33 ms |
+| with it | 43% | 50 of 112 | 26 ms |
+
+That does not compare the beats. It does show K48 at full size: with about half the CPU, the network did far less than half the work, while the clients' retries made nearly four times the requests.
+
+I also started one 32-core VM for the zone scenarios, with no question that needed it, and gave it back after about a minute.
+
+### The question for a fourth cluster
+
+The third's question stands, and there is a new one: **was that collapse the machines', or the newer code's?**
+The four busiest relays now get a VM each, and are pinned to one core of it. That makes 400 cores. The peak and the 1,000 nodes get 620 afterwards, if these runs are healthy.
