@@ -17,7 +17,6 @@ Stricter checks found those with R, and following leads or testing fixes those w
 | K48 | With too few cores the network falls behind, and forks wait | open: the scenarios no longer excuse it; on one core 8 of 11 overload cases miss a goal | expected to fail: `TestAFullRelayReadsAForkThatItsMirrorCannotJudge` (intake) | [k48](bugs/k48-overload.md) |
 | K132 | An auditor keeps a lying relay's heads without a bound | open | expected to fail: `TestARelayCannotBringAnAuditorUnstampedHeadsWithoutEnd` (home) | [gaps](store-gaps.md) |
 | K105 | A page counts after its holders are lost | fixed, but for the 35 s to a minute that it takes to notice | `TestNoHeadIsAcknowledgedFromAPageThatHasLostItsHolders`, `TestTheDoorNoticesLostHoldersWithoutTheEditor` (sim) | [k101](bugs/k101-almanac-under-faults.md) |
-| U3 | A relay on a slow link kept its heads from its heirs, or never got large ones out | partly fixed: not where the link needs over ten minutes for the backlog | `TestAFullBacklogBehindASlowUplinkGetsOutInTenMinutes`; expected to fail in some runs: `TestHeirsCarryABacklogThatItsUplinkCannot` (sim) | [u3](bugs/u3-slow-uplink.md) |
 | K89 | A small shortage starves the busiest relays, and a slow door kept a burst's first clients waiting | the door is fixed; the road partly: the busiest relay is 39 to 45 s behind, and was 67 | expected to fail: `TestACrowdedRoadStarvesNoRelay` (mix); `TestTheFirstClientsOfABurstAreServedWithinASecond` (intake), `TestAHeadThatIsDrawnAgainKeepsItsPlace` (flow) | [k89](bugs/k89-shortage.md) |
 | K70 | After a burst or an outage, the backlog sustained itself | partly fixed: it shrinks, but near capacity the busiest relay drains too slowly (K89), and on one core the store's mending after a partition held up the drain (no test) | `TestALateReceiptCountsOnce` (flow), `TestOverloadMakesNoWorkAndHidesNoFork` (sim) | [switch](road-switch.md), [cases](overload-cases.md) |
 | K28 | An honest log was reported as tagging | partly fixed: stale polls with neither signed times nor HTTP dates | `TestAStaleFirstAnswerDatesNoHead`, `TestStaleFirstAnswersOfDifferentSizesDateNoHead`, `TestReplaysOfFoldedHeadsCountOnce`, `TestACacheThatGoesStaleInMidRunGetsNoLogReported`; expected to fail: `TestACacheThatStaysStaleGetsNoLogReported` (sim) | [k28](bugs/k28-honest-log-reported-as-tagging.md) |
@@ -48,6 +47,7 @@ The [threat model](../docs/threat-model.md#what-no-design-avoids) says why no de
 
 | Id | What happens | State | Test | Journal |
 |---|---|---|---|---|
+| U3 | A relay on a slow link kept its heads from its heirs, or never got large ones out | fixed; not measured at full size | `TestAFullBacklogBehindASlowUplinkGetsOutInTenMinutes`, `TestHeirsCarryABacklogThatItsUplinkCannot` (sim) | [u3](bugs/u3-slow-uplink.md) |
 | K111 | The rig reported a folded head as lost | fixed | `TestOnlyAHeadThatCanHaveBeenFoldedMayBeGone` (check), `TestTheRecordSaysForHowLongNoLookUpWasAnswered` (observe) | [k111](bugs/k111-folded-unseen.md) |
 | K140 | With rounds a minute apart, naming a dropper could take over two minutes | fixed | `TestWithRoundsAMinuteApartADropperIsNamedWithinTwoMinutes` (sim), `TestWithRoundsAMinuteApartAllAuditorsNameADropperWheneverItTurns` (lookout) | [canaries](canaries.md) |
 | K145 | A new disk counted fewer forks, and could leave a rival without evidence | fixed | `TestWhoeverHasReadAPeersListHasAsManyPieces` (ledger), `TestANewDiskThatPairsRivalsAnotherWayIsReadyOnlyWithAsMuchEvidence` (sim) | [order](bugs/evidence-in-another-order.md) |

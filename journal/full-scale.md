@@ -190,3 +190,13 @@ I also started one 32-core VM for the zone scenarios, with no question that need
 
 The third's question stands, and there is a new one: **was that collapse the machines', or the newer code's?**
 The four busiest relays now get a VM each, and are pinned to one core of it. That makes 400 cores. The peak and the 1,000 nodes get 620 afterwards, if these runs are healthy.
+
+### The fourth cluster
+
+Its hosts took 4 to 9% of most machines' cores, and the network did not collapse. It ran `hourly-short` with 3fd5c1e, and then the same with the pacer put back.
+[The beat without a pacer won](the-beat-goes-first.md). Without a partition, these runs point to the third cluster's machines, but do not clear the newer code.
+
+### The question for a fifth cluster
+
+**Does the newer code recover from the partition? What does the median relay cost among 900, where it takes 8.7% of a core among 400?**
+The 1,000 nodes need 664 cores, by the fourth cluster's load. I leave out the cold peak: auditors take 38% of their cores at a tenth of its rate, and nothing has made them much cheaper since it failed.
