@@ -13,7 +13,7 @@ Stricter checks found those with R, and following leads or testing fixes those w
 | K144 | A verdict that only one auditor had goes with its disk | open | expected to fail: `TestAVerdictOnARivalOutlivesTheDiskOfTheOnlyAuditorThatTheLogAnswered` (sim) | [k144](bugs/k144-verdict-on-one-disk.md) |
 | K143 | An auditor that its log does not answer follows a misled one | open | expected to fail: `TestANewAuditorThatTheLogShunsTakesNoTipFromOneThatItLiedTo` (sim) | [k143](bugs/k143-shunned-and-misled.md) |
 | K142 | An auditor that restarted soon after a network's founding waited for a dead relay | fixed, unless d59e502 founded it or the auditor lost its disk in those seconds: then it cannot know | `TestAnAuditorCountsTheNewDisksBesideWhichItCaughtUp` (feed) | [k142](bugs/k142-half-founded.md) |
-| K141 | At full size, a slow log multiplies the auditors' work | partly fixed; not measured at full size since | `TestASlowLogGetsEachQuestionOnceAndFewAtATime`; the rest has no test | [slow log](a-slow-log-got-more-work.md) |
+| K141 | At full size, a slow log multiplies the auditors' work | partly fixed: every auditor still examines and compares each unresolved head | `TestASlowLogGetsEachQuestionOnceAndFewAtATime`; the rest has no test | [slow log](a-slow-log-got-more-work.md) |
 | K48 | With too few cores the network falls behind, and forks wait | open: the scenarios no longer excuse it; on one core 8 of 11 overload cases miss a goal | expected to fail: `TestAFullRelayReadsAForkThatItsMirrorCannotJudge` (intake) | [k48](bugs/k48-overload.md) |
 | K132 | An auditor keeps a lying relay's heads without a bound | open | expected to fail: `TestARelayCannotBringAnAuditorUnstampedHeadsWithoutEnd` (home) | [gaps](store-gaps.md) |
 | K105 | A page counts after its holders are lost | fixed, but for the 35 s to a minute that it takes to notice | `TestNoHeadIsAcknowledgedFromAPageThatHasLostItsHolders`, `TestTheDoorNoticesLostHoldersWithoutTheEditor` (sim) | [k101](bugs/k101-almanac-under-faults.md) |

@@ -126,3 +126,7 @@ The sixty-relay scenarios cannot share the machine until [the road](bugs/k48-ove
 
 Under the race detector, at a load of 240, `TestFloodsStayWithinTheBoundAndEvictNobodyElse` took 36 s for one case, and its modest visitor got 400, apparently for being slower than the server allows.
 It sets its limits in real time, so its package now runs with the floods, on cores of their own. The test is unchanged.
+
+## The whole run
+
+On an idle 32-core machine, 9e8d40a passed in 1,500 s, where e8947d7 had taken 1,692. Its first phase took 588 s, the small scenarios 422, and the sixty-relay set the rest.

@@ -159,7 +159,7 @@ One run each of e8947d7, on 96 four-core VMs: 12 for clients and logs, 27 for au
 | `power-cuts` | 18.2 s, with the 5 s without power and the start; median 2.1 s | 89.5%, and all but 13 of 1.1 million in the end | passed |
 | `partition` | 104 s after the heal; 3 of 112 took over 10 s; median 1.8 s | 95.4%, and all in the end | failed; some of relay-4's heads were still not out when it ended |
 
-So K141's fix ends the collapse. What is left is at the four busiest relays, while the median relay uses 11% of a core.
+So with K141's fix these two runs did not collapse. What is left is at the four busiest relays, while the median relay uses 11% of a core.
 
 - **They had no core of their own.** Relay-1 got 65% of one beside six neighbours and the tunnel, with hundreds of clients in line.
 - **Their road starved.** In four of six dumps, the beat was waiting in its pacer for the door. It had 6 to 8% of the relay's CPU.
@@ -194,9 +194,22 @@ The four busiest relays now get a VM each, and are pinned to one core of it. Tha
 ### The fourth cluster
 
 Its hosts took 4 to 9% of most machines' cores, and the network did not collapse. It ran `hourly-short` with 3fd5c1e, and then the same with the pacer put back.
-[The beat without a pacer won](the-beat-goes-first.md). Without a partition, these runs point to the third cluster's machines, but do not clear the newer code.
+[The beat without a pacer did better](the-beat-goes-first.md), though the other's run began worse. Without a partition, these runs point to the third cluster's machines, but do not clear the newer code.
 
 ### The question for a fifth cluster
 
 **Does the newer code recover from the partition? What does the median relay cost among 900, where it takes 8.7% of a core among 400?**
 The 1,000 nodes need 664 cores, by the fourth cluster's load. I leave out the cold peak: auditors take 38% of their cores at a tenth of its rate, and nothing has made them much cheaper since it failed.
+
+### The fifth cluster
+
+One run each of 3fd5c1e, on 166 four-core VMs. **I lost the records of 20 of the 21 drivers:** they were too large to copy together, and I gave the machines back before I had looked.
+So these runs have no fork times and no verdicts. The nodes' figures are whole, and the clients' are of one driver.
+
+| Run | Acknowledged | Median relay; auditor | Also |
+|---|---|---|---|
+| `thousand` | 8% at all, 1.5% in 1 s | 17%; 47% of a core | The relays' machines, with ten each, were 8% idle. That is overload, and says little of a relay's cost. |
+| `partition` | 99.95% at all, 94% in 2 s | 16%; 78% | Just after the heal, the three busiest relays had 45,000 to 83,000 heads waiting. |
+
+In `partition`, one auditor then had 29,500 unresolved heads, where it had 12 in the second cluster. Its CPU went to examining and comparing them, and the largest auditor reached 1,139 MiB.
+That is [what is left of K141](a-slow-log-got-more-work.md#open). Auditors' disks were large from the first seconds, before the partition. I do not know what set it off, or whether the newer code has a part in it.
