@@ -32,6 +32,7 @@ git checkout "$(git log -1 --format=%h --diff-filter=A -- test/lastcheck/main.go
 | b5e5a82 | 3 | 45,333 | 622 | 56 | 0 | 40, 35, 79, 35 s |
 | 2bc9c3f | 4 | 46,954 | 671 | 56 | 0 | 34, 33, 64, 56 s |
 | 0368535 | 5 | 53,199 | 703 | 56 | 0 | 43, 57, 64, 112 s |
+| 9e8d40a | 6 | 36,338 | 448 | 56 | 0 | 31, 28, 67, 19 s |
 
 The other 80 rows are not judged. They include full size, zones, folding, the almanac, power cuts, full disks, clocks, timing channels, the road's anonymity
 and most of the clients' rules. A row holds if no observation broke it, which does not try each of its clauses. Of the flood's heads, one in a hundred is followed.

@@ -29,6 +29,7 @@ Whether the nodes or only the rig failed to recover is not known. A run of `zone
 `third-replaced` at 1,000 **failed** from its edition on, when 96 nodes ran. 26% were acknowledged in time, 42 forks were late, and a hand-in cost 24 ms of CPU, against 6 in `zones-in-turn`.
 It had not drained two minutes after the load ended: some acknowledged heads and a fork were at no auditor, so their survival is undecided.
 So an edition can push a network without spare CPU into an overload that outlasts it. The cause is not known.
+The runs at 2,000 on 32 cores are in [performance](../docs/performance.md#sixty-relays-and-twelve-auditors).
 
 ## The small scenarios
 
