@@ -69,6 +69,7 @@ type verified struct {
 	key       *key
 	log       *Log
 	canonical []byte
+	unchecked []byte // signature lines: see AsHeld
 	textLen   int
 	irregular bool
 }

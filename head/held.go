@@ -22,6 +22,14 @@ var paddedLineEnd = regexp.MustCompile(` +\n`)
 // name, key ID or neighbours. The result is a head like any other. It may cost a
 // check for each signature and key, so it is not for input from the network.
 func (ls *Logs) OpenHeld(raw []byte) (Head, error) {
+	h, err := ls.openHeld(raw)
+	if err != nil {
+		return Head{}, err
+	}
+	return h.withUnchecked(paddedLineEnd.ReplaceAll(tidy(raw), []byte("\n"))), nil
+}
+
+func (ls *Logs) openHeld(raw []byte) (Head, error) {
 	h, refusal := ls.Open(raw)
 	if refusal == nil || len(raw) > maxHeldSize {
 		return h, refusal
@@ -45,6 +53,14 @@ func (ls *Logs) OpenHeld(raw []byte) (Head, error) {
 // Join returns h with the signatures of twin too, which is the same head under other keys. It
 // then stays valid while any of them is listed. If they do not fit together, it returns h.
 func (ls *Logs) Join(h, twin Head) Head {
+	joined := ls.joinChecked(h, twin)
+	if h.fields().unchecked == nil && twin.fields().unchecked == nil {
+		return joined
+	}
+	return joined.withUnchecked(h.AsHeld(), twin.AsHeld())
+}
+
+func (ls *Logs) joinChecked(h, twin Head) Head {
 	if bytes.Equal(h.Bytes(), twin.Bytes()) {
 		return h
 	}
