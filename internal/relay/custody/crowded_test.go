@@ -8,6 +8,7 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/machine/host/hosttest"
 	"keelstone.example/treepollen/internal/machine/must"
 )
 
@@ -17,8 +18,8 @@ func (w *world) spendTrickle(name string) {
 	h.turn <- struct{}{}
 	defer func() { <-h.turn }()
 	for _, from := range append(w.ring(name), name) {
-		h.allowanceOf(from).trickle.AllowN(time.Now(), maxContents)
-		h.allowanceOf(bequestMark+from).trickle.AllowN(time.Now(), maxContents)
+		h.allowanceOf(tenant{from, ownerKeyOf(hosttest.Key(from))}).trickle.AllowN(time.Now(), maxContents)
+		h.allowanceOf(tenant{name: bequestMark + from}).trickle.AllowN(time.Now(), maxContents)
 	}
 }
 

@@ -206,13 +206,13 @@ type epochPlan struct {
 func (o *owner) plan(d *directory.Directory, candidates []candidate, send func(*load)) epochPlan {
 	const stays = -1
 	plan := epochPlan{loads: []*load{{}}, send: send}
-	homes, dormantRoom := map[copyID]int{}, o.dormantRoom(d)
+	homes, room := map[copyID]int{}, dormantRoom(o.env, o.stoodFor(d))
 	isNeeded := func(h head.Head, raw []byte) bool {
 		if !h.IsZero() {
 			return !o.hooks.Safe(h)
 		}
-		dormantRoom -= int64(len(raw))
-		return dormantRoom >= 0
+		room -= int64(len(raw))
+		return room >= 0
 	}
 	var pacer clock.Pacer
 	for _, c := range candidates {

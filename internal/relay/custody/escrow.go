@@ -25,8 +25,9 @@ import (
 // for every other relay, masked so that only that relay can read it. One copy and
 // any second relay, even one with an empty disk, then open it.
 
-// maxUnlisted is how many owners that the directory lacks a custodian takes on from others.
-const maxUnlisted = 2
+// On one relay's word, a custodian keeps the parcels of maxUnlisted owners that the directory lacks,
+// and the shares that are left of maxEntrusted.
+const maxUnlisted, maxEntrusted = 2, 64
 
 // maxOwnerName bounds the name that another relay gives for an owner.
 const maxOwnerName = 255
@@ -125,10 +126,10 @@ func (v *vault) serveEntrust(ctx context.Context, from string, request EntrustRe
 			return Empty{}, err
 		}
 		share, found := v.escrowedIn(p, request.Owner)
-		if !found || request.Owner == "" || isBequest(request.Owner) || len(request.Owner) > maxOwnerName {
+		if !found || p.isBare() || request.Owner == "" || isBequest(request.Owner) || len(request.Owner) > maxOwnerName {
 			return Empty{}, errNoEscrow
 		}
-		open := func() (*account, error) { return v.takeOn(tenant{request.Owner, p.owner}) }
+		open := func() (*account, error) { return v.takeOn(tenant{request.Owner, p.owner}, from) }
 		if err := v.keep(ctx, open, p, StoreRequest{Share: share}); err != nil && !errors.Is(err, errDuplicate) {
 			return Empty{}, err
 		}
@@ -150,19 +151,20 @@ func (v *vault) escrowedIn(p parcel, owner string) (Share, bool) {
 	return Share{}, false
 }
 
-// takeOn returns an owner's account without renewing its lease. It needs v.mu.
-func (v *vault) takeOn(t tenant) (*account, error) {
-	unlisted := 0
+// takeOn returns an owner's account for what another relay brings, without renewing its lease. It needs v.mu.
+func (v *vault) takeOn(t tenant, from string) (*account, error) {
+	entrusted, withParcels := 0, 0
 	for other, a := range v.accounts {
-		if !v.isListed(other) && !isBequest(other.name) && a.parcels > 0 {
-			unlisted++
+		if other != t && a.entrustedBy == from && !v.isListed(other) {
+			entrusted++
+			withParcels += min(a.parcels, 1)
 		}
 	}
-	if v.accounts[t] == nil && !v.isListed(t) && unlisted >= maxUnlisted {
+	if !v.isListed(t) && (withParcels >= maxUnlisted || entrusted >= maxEntrusted) {
 		return nil, errNoRoom
 	}
-	isNew := v.accounts[t] == nil
-	a := v.accountOf(t)
-	a.entrusted = a.entrusted || isNew
-	return a, nil
+	if v.accounts[t] == nil {
+		v.accountOf(t).entrustedBy = from
+	}
+	return v.accounts[t], nil
 }

@@ -87,7 +87,7 @@ func (p *pursuit) advance(name Name, held item) progress {
 		return keyless
 	}
 	rest := p.rests[name]
-	state := p.heir.inherit(p.account.name, int(held.size), &rest, func() (parcel, []byte, error) {
+	state := p.heir.inherit(p.payer(), int(held.size), &rest, func() (parcel, []byte, error) {
 		kept, err := p.parcel(name)
 		if err != nil {
 			return kept, nil, err
@@ -99,6 +99,16 @@ func (p *pursuit) advance(name Name, held item) progress {
 		p.quiet = 0
 	}
 	return state
+}
+
+// payer is whose allowance the estate draws on. Anyone can make up an owner that the directory lacks.
+func (p *pursuit) payer() tenant {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if a := p.account; a.entrustedBy != "" && !p.isListed(a.tenant) {
+		return tenant{name: bequestMark + a.entrustedBy}
+	}
+	return p.account.tenant
 }
 
 func (p *pursuit) keyFor(held item) (Key, bool) {

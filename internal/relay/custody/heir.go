@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"keelstone.example/treepollen/internal/shared/directory"
 )
 
 const (
@@ -21,8 +23,8 @@ type progress int
 
 const (
 	keyless progress = iota
-	waiting          // It has the key, but no allowance, or too old a directory.
-	mixed            // The heads are in its mix, but its custody has no room for them.
+	waiting          // It has the key, but no allowance.
+	mixed            // The heads are in its mix, but its custody has no room for them, or some are dormant.
 	adopted          // The next epoch seals them as its own.
 	secured          // Every head is safe, or durable in its own custody.
 )
@@ -35,7 +37,7 @@ type heir struct {
 	// turn is held while a parcel is verified, and guards allowances. Each estate waits for it
 	// with one parcel at a time, so they are served in turn, on one core between them.
 	turn       chan struct{}
-	allowances map[string]allowance
+	allowances map[tenant]allowance
 }
 
 // allowance is one estate's share of an heir, which no other can disturb. A liar can make up an
@@ -53,6 +55,14 @@ type rest struct {
 	due    time.Time
 	// genuine is set if it held no forgery, and so may be passed on.
 	genuine bool
+	// dormantUnder is the directory under which it has had dormant heads since dormantSince.
+	dormantUnder *directory.Directory
+	dormantSince time.Time
+}
+
+// lasts reports whether the rest goes on, and so does its cause.
+func (r *rest) lasts(d *directory.Directory, crowded bool) bool {
+	return time.Now().Before(r.due) && (r.dormantUnder == d || r.dormantUnder == nil && crowded)
 }
 
 func (r *rest) progress() progress {
@@ -73,13 +83,13 @@ func cost(contents []byte) (size int) {
 func isRefilled(l *rate.Limiter) bool { return l.Tokens() >= float64(l.Burst()) }
 
 func newHeir(o *owner) *heir {
-	return &heir{owner: o, turn: make(chan struct{}, 1), allowances: map[string]allowance{}}
+	return &heir{owner: o, turn: make(chan struct{}, 1), allowances: map[tenant]allowance{}}
 }
 
 // allowanceOf needs the turn.
-func (h *heir) allowanceOf(estate string) allowance {
+func (h *heir) allowanceOf(estate tenant) allowance {
 	if _, found := h.allowances[estate]; !found {
-		maps.DeleteFunc(h.allowances, func(_ string, a allowance) bool { return isRefilled(a.work) && isRefilled(a.trickle) })
+		maps.DeleteFunc(h.allowances, func(_ tenant, a allowance) bool { return isRefilled(a.work) && isRefilled(a.trickle) })
 		share := diskShare(h.owner.env)
 		h.allowances[estate] = allowance{
 			work:    rate.NewLimiter(rate.Limit(float64(share)/refillTime.Seconds()), int(share)),
@@ -89,16 +99,18 @@ func (h *heir) allowanceOf(estate string) allowance {
 	return h.allowances[estate]
 }
 
-// inherit opens a parcel of some size, unless it has to wait.
-func (h *heir) inherit(estate string, size int, r *rest, open func() (parcel, []byte, error)) progress {
+// inherit opens a parcel of some size, unless it has to wait. Only heads that verify enter this relay's own
+// custody. A parcel with dormant ones stays in the room of whoever brought it, and displaces nothing.
+func (h *heir) inherit(estate tenant, size int, r *rest, open func() (parcel, []byte, error)) progress {
 	h.turn <- struct{}{}
 	defer func() { <-h.turn }()
+	o, d := h.owner, h.owner.env.Directory.Get()
 	from, now, reserved := h.allowanceOf(estate), time.Now(), 0
-	crowded := h.owner.size() > diskShare(h.owner.env)/4
+	crowded := o.size() > diskShare(o.env)/4
 	if r.length > 0 { // Half of the allowance stays for the parcels that have had no turn.
 		reserved = from.work.Burst() / 2
 	}
-	if !h.owner.isRunning() || crowded && now.Before(r.due) || from.work.Tokens() < float64(reserved+size) {
+	if !o.isRunning() || r.lasts(d, crowded) || from.work.Tokens() < float64(reserved+size) {
 		return r.progress()
 	}
 	p, contents, err := open()
@@ -107,21 +119,24 @@ func (h *heir) inherit(estate string, size int, r *rest, open func() (parcel, []
 		return keyless
 	}
 	from.work.AllowN(now, cost(contents))
-	if crowded && !from.trickle.AllowN(now, cost(contents)) && !h.mixOnly(r, contents) || !h.owner.adopt(p, contents, true) {
+	opened, complete := verifyContents(d, contents)
+	r.genuine = len(opened.heads)+len(opened.dormant) == len(slices.Collect(entries(contents)))
+	unsafe := cargo{heads: o.mix(opened).heads}
+	if len(opened.dormant) == 0 || !r.genuine {
+		r.dormantUnder = nil
+	} else if r.dormantUnder != d {
+		r.dormantUnder, r.dormantSince = d, now
+	}
+	sleeps := r.dormantUnder != nil && dormantRoom(o.env, time.Since(r.dormantSince)) > 0
+	if sleeps || !complete || crowded && len(unsafe.heads) > 0 && !from.trickle.AllowN(now, cost(contents)) {
+		r.length = min(max(2*r.length, paceOf(o.env).lease), longestRest)
+		r.due = time.Now().Add(r.length)
 		return r.progress()
 	}
+	o.track(&record{placed: placed{name: p.name}, cargo: unsafe, keyName: p.keyName, size: len(p.raw), since: now, owed: true, inherited: true})
+	o.epochDue.Raise()
 	h.inherited.Add(1)
 	return adopted
-}
-
-// mixOnly gives the mix a parcel's heads, and reports whether all are safe, so that to adopt it takes no room.
-func (h *heir) mixOnly(r *rest, contents []byte) (takesNoRoom bool) {
-	opened, _ := verifyContents(h.owner.env.Directory.Get(), contents)
-	r.genuine = len(opened.heads)+len(opened.dormant) == len(slices.Collect(entries(contents)))
-	r.length = min(max(2*r.length, paceOf(h.owner.env).lease), longestRest)
-	r.due = time.Now().Add(r.length)
-	left := h.owner.mix(opened)
-	return len(left.heads)+len(left.dormant) == 0
 }
 
 // progressOf says what has become of another relay's parcel here. It says nothing of this relay's own parcels.

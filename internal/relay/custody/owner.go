@@ -230,16 +230,21 @@ func (o *owner) followDirectory(ctx context.Context) {
 	}
 }
 
-// dormantRoom is how many bytes of dormant heads may be kept under d.
-func (o *owner) dormantRoom(d *directory.Directory) int64 {
+// stoodFor is for how long epochs have seen d.
+func (o *owner) stoodFor(d *directory.Directory) time.Duration {
 	if d.Serial() != o.serial {
 		o.serial, o.serialSince = d.Serial(), time.Now()
 	}
-	switch stood := time.Since(o.serialSince); {
-	case stood < steadyEpochs*paceOf(o.env).epoch:
+	return time.Since(o.serialSince)
+}
+
+// dormantRoom is how many bytes of dormant heads may be kept under a directory that has stood for so long.
+func dormantRoom(env host.Env, stood time.Duration) int64 {
+	switch {
+	case stood < steadyEpochs*paceOf(env).epoch:
 		return math.MaxInt64
-	case stood < d.Timing().Window:
-		return diskShare(o.env) / dormantShare
+	case stood < env.Directory.Get().Timing().Window:
+		return diskShare(env) / dormantShare
 	}
 	return 0
 }
@@ -247,21 +252,20 @@ func (o *owner) dormantRoom(d *directory.Directory) int64 {
 // reclaim takes back one of this relay's parcels, and reports whether it did.
 func (o *owner) reclaim(p parcel) bool {
 	contents, err := p.openAsOwner(privateKeyFor(o.env, p.owner))
-	if err != nil || !o.adopt(p, contents, false) {
+	if err != nil || !o.adopt(p, contents) {
 		return false
 	}
 	o.recovered.Add(1)
 	return true
 }
 
-// adopt makes the heads of an opened parcel pending here, for the next epoch to
+// adopt makes the heads of one of this relay's own parcels pending again, for the next epoch to
 // reseal. It reports false if the parcel has to be opened again later.
-func (o *owner) adopt(p parcel, contents []byte, inherited bool) bool {
+func (o *owner) adopt(p parcel, contents []byte) bool {
 	r := &record{
 		placed: placed{name: p.name}, keyName: p.keyName, size: len(p.raw), since: time.Now(),
-		busy: true, owed: true, inherited: inherited, reclaimed: !inherited,
+		busy: true, owed: true, reclaimed: true, staleEscrow: o.hasStaleEscrow(p),
 	}
-	r.staleEscrow = !inherited && o.hasStaleEscrow(p)
 	if !o.track(r) {
 		return true
 	}
@@ -270,7 +274,7 @@ func (o *owner) adopt(p parcel, contents []byte, inherited bool) bool {
 	o.mu.Lock()
 	o.reload(r, opened)
 	o.mu.Unlock()
-	if complete && !inherited && o.hooks.Fate != nil && (r.size >= keepSize || o.hasLongBacklog()) {
+	if complete && o.hooks.Fate != nil && (r.size >= keepSize || o.hasLongBacklog()) {
 		o.shelf.keepReadable(label{name: p.name}, p.raw)
 		o.rest(r)
 	}

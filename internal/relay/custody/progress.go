@@ -112,7 +112,7 @@ func (v *vault) isHandingOver() bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	for t, a := range v.accounts {
-		if a.parcels > 0 && a.settledUnder != v.env.Directory.Get() && !a.entrusted && !isBequest(t.name) && !v.isListed(t) {
+		if a.parcels > 0 && a.settledUnder != v.env.Directory.Get() && a.entrustedBy == "" && !isBequest(t.name) && !v.isListed(t) {
 			return true
 		}
 	}

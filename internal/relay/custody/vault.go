@@ -65,8 +65,8 @@ type account struct {
 	chased   bool
 	// stalled is for how long the owner has kept calling without getting its work done.
 	stalled time.Duration
-	// entrusted is set if the account was opened on another custodian's word.
-	entrusted bool
+	// entrustedBy is the custodian on whose word the account was opened, if any.
+	entrustedBy string
 	// lapsed is set while this relay's latest look has found the owner gone. Only then does it give shares out.
 	lapsed bool
 	// asked is raised when an heir asks for shares, as one last did at askedAt.
@@ -193,7 +193,7 @@ func (v *vault) renew(t tenant) (*account, error) {
 	if a.heardAt = time.Now(); v.isForfeit(a) {
 		a.silence = max(a.silence, 0) // Its leave ends too.
 	} else {
-		a.silence, a.entrusted, a.lapsed, a.settledUnder = 0, false, false, nil
+		a.silence, a.entrustedBy, a.lapsed, a.settledUnder = 0, "", false, nil
 		a.renewals++
 	}
 	return a, nil
@@ -282,7 +282,7 @@ func (v *vault) hasRoom(a *account, size int64, reseal bool) bool {
 	}
 	d := v.env.Directory.Get()
 	isAmong := func(owners []directory.Node, a *account) bool {
-		return slices.ContainsFunc(owners, func(n directory.Node) bool { return n.Name == a.name })
+		return slices.ContainsFunc(owners, func(n directory.Node) bool { return n.Name == a.name && n.HasKey(ed25519.PublicKey(a.key[:])) })
 	}
 	regulars, pool := v.before(sizesOf(d).Custodians), v.env.Budget()/8
 	if isAmong(regulars, a) || a.bytes+size <= pool/int64(len(d.Relays())) ||
