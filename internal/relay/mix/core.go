@@ -90,7 +90,8 @@ func (c *Core) Hear(news round.News, report round.Report, sent, now time.Time) {
 		return
 	}
 	c.round = news.Round
-	if cutoff := sent.Add(news.Cutoff); news.Frees && cutoff.After(c.roundCutoff) {
+	// A cutoff that is yet to come would free heads that no crowd has followed.
+	if cutoff := sent.Add(news.Cutoff); news.Frees && cutoff.After(c.roundCutoff) && !cutoff.After(now) {
 		c.roundCutoff = cutoff
 		c.free(cutoff)
 	}

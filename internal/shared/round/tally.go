@@ -9,6 +9,9 @@ import (
 // Lease is the furthest ahead that a relay can promise to hold a crowd, since it may crash.
 const Lease = maxHold + time.Second
 
+// oldestCrowd is how long before the gatherer began a crowd may have left. It keeps sums of durations from overflowing.
+const oldestCrowd = 365 * 24 * time.Hour
+
 // Tally is the gatherer's count. It has no clock, no I/O and no lock.
 type Tally struct {
 	began  time.Time
@@ -33,7 +36,7 @@ func NewTally(now time.Time) *Tally {
 
 // Add counts a relay's report. Replays and late reports do no harm.
 func (t *Tally) Add(relay string, r Report, now time.Time) {
-	if !r.Crowd || r.Round != t.round {
+	if !r.Crowd || r.Round != t.round || r.Until < -oldestCrowd {
 		return
 	}
 	c := t.crowds[relay]

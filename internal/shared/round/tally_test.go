@@ -1,6 +1,7 @@
 package round
 
 import (
+	"math"
 	"testing"
 	"time"
 )
@@ -102,4 +103,16 @@ func TestASmallerDirectoryClosesNoRoundOnOldClaims(t *testing.T) {
 		t.Fatal("two crowds closed a round of four")
 	}
 	wantNoRound(t, tally, 1)
+}
+
+func TestACrowdOfAnyDateGivesACutoffInThePast(t *testing.T) {
+	for until := time.Duration(math.MinInt64); until < 0; until /= 2 {
+		tally := NewTally(start)
+		say(tally, "honest", 1, Report{})
+		say(tally, "liar", 1, Report{Until: until})
+		tally.Close(rules, at(1))
+		if late := tally.News(at(1)).Cutoff - time.Hour; late > 0 {
+			t.Fatalf("after a crowd dated %v, a relay that asks an hour later frees the heads of the next %v", until, late)
+		}
+	}
 }
