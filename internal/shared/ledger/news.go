@@ -58,7 +58,7 @@ func (l *Ledger) sinkFor(take func(News)) func(feed.Delivery) error {
 				continue
 			}
 			// A relay's word on the time counts only when it restores what this node has lost.
-			if now := clock.Now().Unix(); e.Time > now || d.Author == "" && l.CaughtUp() {
+			if now := clock.Now().Unix(); e.Time < 0 || e.Time > now || d.Author == "" && l.CaughtUp() {
 				e.Time = now
 			}
 			if log, listed := edition.Logs().ByID(entry.LogOf(e.Key)); !listed {
