@@ -371,8 +371,9 @@ func (k *Holder) remembered() int {
 	return 0
 }
 
-// has reports whether a record would add nothing here.
+// has reports whether a record, which need not be verified, claims just what is here.
 func (k *Holder) has(r replica.Record) (has bool) {
-	k.locked(func() { has = k.replica.Has(r) })
+	digest := replica.DigestFor(r.Key, rules{}.State(nil, r.Value))
+	k.locked(func() { has = k.replica.Has(r.Key, digest) })
 	return has
 }

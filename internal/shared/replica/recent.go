@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"hash/crc32"
 	"hash/maphash"
@@ -28,13 +27,13 @@ func (r *Replica) Remembers(d Digest) bool {
 	return ok
 }
 
-// Has reports whether a record, which need not be verified, would add nothing.
-func (r *Replica) Has(record Record) bool {
-	own, held := r.get(record.Key)
-	if !held || !bytes.Equal(r.config.Rules.Merge(own, record.Value), own) {
+// Has reports whether the record of a key has a digest. So a repeat is told without merging what nobody has verified.
+func (r *Replica) Has(key []byte, d Digest) bool {
+	own, held := r.get(key)
+	if !held || r.recordDigest(key, own) != d {
 		return false
 	}
-	r.remember(r.recordDigest(record.Key, own))
+	r.remember(d)
 	return true
 }
 
