@@ -29,11 +29,16 @@ type question struct {
 	routes []route  // the preferred first
 	keys   []string // in base64 DER, or verifier keys
 	isCT   bool
+	// shardKeys count only for Rekor v1, which gives each tree an origin of its own.
+	shardKeys []string
 }
 
 // entry is the log's entry under some origin.
 func (q question) entry(c head.LogConfig, origin string) head.LogConfig {
 	keys := slices.Clone(q.keys)
+	if c.API == head.APIRekor {
+		keys = append(keys, q.shardKeys...)
+	}
 	for i, key := range keys {
 		// A bare key would also count as a CT log's, which no two logs may share.
 		if spelled, err := head.VerifierKey(origin, key); err == nil && !q.isCT && c.API != head.APIRekor {

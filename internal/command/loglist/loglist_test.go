@@ -163,7 +163,7 @@ func TestSigstoresTrustedRoot(t *testing.T) {
 	logs := must.Get(head.NewLogs(list.Logs))
 	old, _ := logs.ByOrigin("ct.example/old")
 	now, _ := logs.ByOrigin("ct.example/now")
-	if len(list.Logs) != 7 || len(list.Skipped) != 0 || now.URL != "" || !old.Retired || now.Retired || len(now.Config().Keys) != 1 {
+	if len(list.Logs) != 8 || len(list.Skipped) != 0 || now.URL != "" || !old.Retired || now.Retired || now.Config().Key != ctKey("second") || len(now.Config().Keys) != 0 {
 		t.Errorf("got %+v", list)
 	}
 	v1 := headtest.OpenReal(t, logs, "rekor-v1/rekor-1193-649584076.checkpoint").Log()

@@ -79,11 +79,7 @@ func (m *Merger) append(c head.LogConfig) {
 
 // claimKeys records the CT keys of c, in whatever spelling, unless it returns another log that has one.
 func (m *Merger) claimKeys(c head.LogConfig) (owner string) {
-	logs, err := head.NewLogs([]head.LogConfig{c})
-	if err != nil {
-		return "" // The caller checks the whole set.
-	}
-	ids := logs.All()[0].CTLogIDs()
+	ids := ctLogIDsOf(c)
 	for _, id := range ids {
 		if owner, taken := m.ctOwners[id]; taken && owner != c.Origin {
 			return owner
@@ -95,12 +91,25 @@ func (m *Merger) claimKeys(c head.LogConfig) (owner string) {
 	return ""
 }
 
+func ctLogIDsOf(c head.LogConfig) [][32]byte {
+	logs, err := head.NewLogs([]head.LogConfig{c})
+	if err != nil {
+		return nil // The caller checks the whole set.
+	}
+	return logs.All()[0].CTLogIDs()
+}
+
 func (m *Merger) revisit(old *head.LogConfig, listed head.LogConfig) {
 	if mine, theirs := databaseOf(*old), databaseOf(listed); mine != theirs {
 		m.notef("left out: %q is another checksum database than %q; they share an origin, so a network can follow only one of them", theirs, mine)
 		return
 	}
 	updated := withKeysOf(*old, listed)
+	if len(ctLogIDsOf(listed)) == 1 && len(ctLogIDsOf(updated)) > 1 {
+		m.notef("kept as it was: a CT log has one key for life, so the keys of %q are those of several logs, which as one would seem to fork; "+
+			"give each key that the list lacks there an entry with another origin and no url, and import again", old.Origin)
+		return
+	}
 	updated.HeadsPerHour = max(cmp.Or(old.HeadsPerHour, head.DefaultHeadsPerHour), listed.HeadsPerHour)
 	if listed.URL != "" && (old.URL == "" || isSameServer(*old, listed) && apiOf(*old) != apiOf(listed)) {
 		updated.URL, updated.API = listed.URL, listed.API

@@ -1,6 +1,8 @@
 package loglist
 
 import (
+	"cmp"
+	"crypto/sha256"
 	"encoding/base64"
 	"fmt"
 	"regexp"
@@ -25,7 +27,8 @@ type sigstoreLog struct {
 		DER       []byte `json:"rawBytes"`
 		Algorithm any    `json:"keyDetails"`
 		Valid     struct {
-			End time.Time `json:"end"`
+			Start time.Time `json:"start"`
+			End   time.Time `json:"end"`
 		} `json:"validFor"`
 	} `json:"publicKey"`
 }
@@ -33,45 +36,73 @@ type sigstoreLog struct {
 // unusableAlgorithm matches what a key's bytes need not show, such as its padding or the tree's hash.
 var unusableAlgorithm = regexp.MustCompile(`PSS|_PH$|^LM|^ML_DSA_(65|87)|^SHA3|^SHA2_(384|512)$`)
 
-func (s sigstoreLog) key() (string, error) {
+func (s sigstoreLog) key() string { return base64.StdEncoding.EncodeToString(s.Key.DER) }
+
+func (s sigstoreLog) checkKey() error {
 	for _, name := range []string{fmt.Sprint(s.Key.Algorithm), fmt.Sprint(s.Hash)} {
 		if unusableAlgorithm.MatchString(name) {
-			return "", fmt.Errorf("%.60s is not supported", strings.ReplaceAll(name, "_", "-"))
+			return fmt.Errorf("%.60s is not supported", strings.ReplaceAll(name, "_", "-"))
 		}
 	}
-	key := base64.StdEncoding.EncodeToString(s.Key.DER)
-	_, err := head.VerifierKey("any", key)
-	return key, err
+	_, err := head.VerifierKey("any", s.key())
+	return err
 }
 
+func (s sigstoreLog) hasExpired() bool {
+	return !s.Key.Valid.End.IsZero() && s.Key.Valid.End.Before(time.Now())
+}
+
+// inServiceFirst orders entries: those in service, those to come, and those that have expired, each the latest first.
+func inServiceFirst(a, b sigstoreLog) int {
+	rank := func(s sigstoreLog) int {
+		switch {
+		case s.hasExpired():
+			return 2
+		case s.Key.Valid.Start.After(time.Now()):
+			return 1
+		}
+		return 0
+	}
+	return cmp.Or(cmp.Compare(rank(a), rank(b)), b.Key.Valid.Start.Compare(a.Key.Valid.Start))
+}
+
+// addSigstore gives each address to the key that is in service there. The file does not say whether another key at that
+// address signed the same tree. If it did not, the two as one log would prove a fork.
 func (l *List) addSigstore(filename string, entries []sigstoreLog, isCT bool) {
-	// The file lists a log once for each key.
 	var origins []string
 	byOrigin := map[string][]sigstoreLog{}
 	for _, entry := range entries {
 		origin := originOf(entry.URL)
-		if byOrigin[origin] = append(byOrigin[origin], entry); len(byOrigin[origin]) == 1 {
-			origins = append(origins, origin)
+		switch err := entry.checkKey(); {
+		case origin == "":
+			l.skip(filename, entry.URL, `is no "baseUrl" such as https://log.example`)
+		case err != nil:
+			l.skip(filename, origin, fmt.Sprintf("has a key that cannot be used: %v", err))
+		default:
+			if byOrigin[origin] == nil {
+				origins = append(origins, origin)
+			}
+			byOrigin[origin] = append(byOrigin[origin], entry)
 		}
 	}
 	for _, origin := range origins {
-		q, retired := question{where: filename, isCT: isCT}, true
-		for _, entry := range byOrigin[origin] {
-			switch key, err := entry.key(); {
-			case origin == "":
-				l.skip(filename, entry.URL, `is no "baseUrl" such as https://log.example`)
-			case err != nil:
-				l.skip(filename, origin, fmt.Sprintf("has a key that cannot be used: %v", err))
+		sharing := slices.SortedStableFunc(slices.Values(byOrigin[origin]), inServiceFirst)
+		q := question{where: filename, isCT: isCT, keys: []string{sharing[0].key()}}
+		seen := map[string]bool{q.keys[0]: true}
+		for _, other := range sharing[1:] {
+			switch {
+			case seen[other.key()]:
+			case isCT: // Its heads name it by its key's hash, so any origin will do.
+				id := sha256.Sum256(other.Key.DER)
+				l.add(filename, head.LogConfig{Origin: fmt.Sprintf("%s/%x", origin, id[:8]), Key: other.key(), HeadsPerHour: ctHeadsPerHour, Retired: other.hasExpired()})
 			default:
-				end := entry.Key.Valid.End
-				if retired = retired && !end.IsZero() && end.Before(time.Now()); !slices.Contains(q.keys, key) {
-					q.keys = append(q.keys, key)
-				}
+				q.shardKeys = append(q.shardKeys, other.key())
+				l.notef("%s: %q has a further key, %s, which may be another log's. It is taken only for Rekor v1, whose heads name their tree; "+
+					`else add it to "keys" if it signed the same tree`, filename, origin, other.key())
 			}
+			seen[other.key()] = true
 		}
-		if len(q.keys) > 0 {
-			l.addSigstoreLog(q, strings.TrimRight(byOrigin[origin][0].URL, "/")+"/", retired)
-		}
+		l.addSigstoreLog(q, strings.TrimRight(sharing[0].URL, "/")+"/", sharing[0].hasExpired())
 	}
 }
 
