@@ -36,6 +36,7 @@ type Reel struct {
 	files     map[uint64]*reelFile
 	last      *reelFile // Takes the new records.
 	spare     *reelFile // Waits to be overwritten.
+	closing   bool      // No later write would overwrite the spare's end.
 	unwritten []byte
 	held      []*place // Those in unwritten.
 	batches   uint64
@@ -209,6 +210,9 @@ func (r *Reel) flush(batch uint64, endFile bool) {
 }
 
 func (r *Reel) close() {
+	r.mu.Lock()
+	r.closing = true
+	r.mu.Unlock()
 	r.cleaners.Wait()
 	batch, _ := r.apply(&Batch{})
 	r.flush(batch, true)

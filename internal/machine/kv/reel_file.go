@@ -155,8 +155,9 @@ func (r *Reel) write(f *reelFile, records []byte) {
 // create overwrites a spare file if there is one, since a sync then needs no commit of the file system's journal.
 func (r *Reel) create(f *reelFile) {
 	r.mu.Lock()
-	spare := r.spare
-	if r.spare = nil; spare != nil {
+	var spare *reelFile
+	if r.spare != nil && !r.closing {
+		spare, r.spare = r.spare, nil
 		f.length = spare.size
 	}
 	r.mu.Unlock()

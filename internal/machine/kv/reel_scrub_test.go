@@ -85,6 +85,23 @@ func TestADeletedValueSoonLeavesAReelsFiles(t *testing.T) {
 	}
 }
 
+func TestACleanStopLeavesNoDeletedValueInAReelsFiles(t *testing.T) {
+	for count := 2; count < 40; count += 3 {
+		fs := vfs.NewMem()
+		disk := openOn(fs, "store")
+		for n := range count {
+			var b Batch
+			b.Set([]byte("latest"), append(make([]byte, fullFile/10), secret(n)...))
+			disk.Reel().WriteSync(&b)
+			disk.Reel().cleaners.Wait()
+		}
+		must.Do(disk.Close())
+		if found := secretsOn(fs); len(found) != 1 || !found[string(secret(count-1))] {
+			t.Errorf("after %d values under one key, the files have %v", count, found)
+		}
+	}
+}
+
 // watchedFS calls back after each write in place.
 type watchedFS struct {
 	vfs.FS
