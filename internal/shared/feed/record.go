@@ -85,6 +85,7 @@ func decodeRecord(key Key, value []byte) (Record, bool) {
 	if len(value) < recordHeaderSize {
 		return Record{}, false
 	}
-	entry := Entry{Key: key, Time: int64(binary.BigEndian.Uint64(value[8:])), Body: value[recordHeaderSize:]}
+	// A store of format 4 may have a liar's date that no JSON can carry.
+	entry := Entry{Key: key, Time: max(int64(binary.BigEndian.Uint64(value[8:])), 0), Body: value[recordHeaderSize:]}
 	return Record{Entry: entry, Marks: Marks(value[16]), Position: binary.BigEndian.Uint64(value)}, true
 }
