@@ -4,8 +4,10 @@
 package main
 
 import (
+	"bytes"
 	"flag"
 	"fmt"
+	"io"
 	"log"
 	"net/http"
 	"net/http/httputil"
@@ -16,7 +18,7 @@ import (
 // clientRoutes leaves out the relay's page and status.
 var clientRoutes = []string{"/v1/pollinate", "/v1/pollen", "/v1/collect", "/v1/forks", "/v1/directory", "/v1/check"}
 
-// mountRelay is the part to copy. Keep these routes out of your access log, and of any middleware that sets a cookie.
+// mountRelay and whenComplete are the part to copy. Keep these routes out of your access log, and of any middleware that sets a cookie.
 func mountRelay(site *http.ServeMux, path, relayAddr string) {
 	proxy := &httputil.ReverseProxy{
 		Rewrite: func(r *httputil.ProxyRequest) {
@@ -25,11 +27,26 @@ func mountRelay(site *http.ServeMux, path, relayAddr string) {
 			r.Out.Header = http.Header{"Accept-Encoding": r.In.Header["Accept-Encoding"]}
 			r.SetXForwarded()
 		},
+		ErrorLog:  log.New(io.Discard, "", 0), // Its lines would name a client whose request breaks off.
 		Transport: &http.Transport{MaxConnsPerHost: 850, MaxIdleConnsPerHost: 256, IdleConnTimeout: 4 * time.Second, DisableCompression: true},
 	}
 	for _, route := range clientRoutes {
-		site.Handle(path+route, http.StripPrefix(path, proxy))
+		site.Handle(path+route, http.StripPrefix(path, whenComplete(proxy)))
 	}
+}
+
+// whenComplete reads a request to its end first, so that an unfinished one takes no connection to the relay.
+func whenComplete(next http.Handler) http.Handler {
+	const relayLimit = 1 << 20
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, err := io.ReadAll(io.LimitReader(r.Body, relayLimit+1)) // The relay refuses a longer one.
+		if err != nil {
+			http.Error(w, "the request broke off", http.StatusBadRequest)
+			return
+		}
+		r.Body, r.ContentLength, r.TransferEncoding = io.NopCloser(bytes.NewReader(body)), int64(len(body)), nil
+		next.ServeHTTP(w, r)
+	})
 }
 
 func newSite(relayAddr string) http.Handler {

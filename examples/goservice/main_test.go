@@ -2,9 +2,14 @@ package main
 
 import (
 	"bytes"
+	"fmt"
+	"io"
+	"log"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 
 	"keelstone.example/treepollen/head"
@@ -61,5 +66,29 @@ func TestTheSitePassesOnCompressionAndNoCookie(t *testing.T) {
 	newSite(relay.Listener.Addr().String()).ServeHTTP(answer, request)
 	if answer.Header().Get("Content-Encoding") != "gzip" {
 		t.Errorf("the site has unpacked the answer: %q", answer.Body)
+	}
+}
+
+func TestAnUnfinishedHandInReachesNeitherTheRelayNorTheSitesLog(t *testing.T) {
+	var logged bytes.Buffer
+	defer log.SetOutput(log.Writer())
+	log.SetOutput(&logged)
+	var connections atomic.Int64
+	relay := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { _, _ = io.Copy(io.Discard, r.Body) }))
+	relay.Config.ConnState = func(net.Conn, http.ConnState) { connections.Add(1) }
+	relay.Start()
+	site := httptest.NewServer(newSite(relay.Listener.Addr().String()))
+	client := must.Get(net.Dial("tcp", site.Listener.Addr().String())).(*net.TCPConn)
+	defer client.Close()
+	must.Get(fmt.Fprint(client, "POST /gossip/v1/pollinate HTTP/1.1\r\nHost: site\r\nContent-Length: 100\r\n\r\nhalf"))
+	must.Do(client.CloseWrite())
+	must.Get(io.ReadAll(client))
+	site.Close()
+	relay.Close()
+	if connections.Load() > 0 {
+		t.Error("it took one of the connections to the relay")
+	}
+	if logged.Len() > 0 {
+		t.Errorf("the site logged %s", &logged)
 	}
 }
