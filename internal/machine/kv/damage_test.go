@@ -85,6 +85,9 @@ func TestOnlyDamageMovesAStoreAside(t *testing.T) {
 		}
 	}
 	overwrite := func(path string) error { return os.WriteFile(path, bytes.Repeat([]byte("rubbish\n"), 50), 0o600) }
+	cutInALine := func(path string) error {
+		return os.Truncate(path, int64(bytes.Index(must.Get(os.ReadFile(path)), []byte("BytewiseComparator"))))
+	}
 	failing := func(err error) func(string) []kv.Option {
 		return func(string) []kv.Option {
 			return []kv.Option{kv.WithFS(errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
@@ -101,6 +104,8 @@ func TestOnlyDamageMovesAStoreAside(t *testing.T) {
 	}{
 		"a garbled manifest":     {spoil("MANIFEST-*", overwrite), true},
 		"a lost marker":          {spoil("marker.manifest.*", os.Remove), true},
+		"a lost format marker":   {spoil("marker.format-version.*", os.Remove), true},
+		"options cut short":      {spoil("OPTIONS-*", cutInALine), true},
 		"an unknown error":       {failing(errors.New("something new")), false},
 		"an I/O error":           {failing(&os.PathError{Op: "open", Path: "MANIFEST-1", Err: syscall.EIO}), false},
 		"a lost mount":           {failing(&os.PathError{Op: "open", Path: "/mnt", Err: syscall.ENOENT}), false},

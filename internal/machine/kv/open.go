@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -28,6 +29,7 @@ const damageMarker = "DAMAGED"
 
 var (
 	errNoManifest = errors.New("the store has tables, but no list of them")
+	errNoSettings = errors.New("the store's options are cut short, or its format marker is lost")
 	errFormat     = errors.New("run the release that wrote it, or move the folder away, and the node fills a new one from its peers")
 )
 
@@ -111,8 +113,28 @@ func isDamage(err error) bool {
 		return strings.HasPrefix(name, "MANIFEST-") || strings.HasSuffix(name, ".sst")
 	}
 	// Pebble has no error values for a table that is missing or cut short.
-	return pebble.IsCorruptionError(err) || errors.Is(err, errNoManifest) || errors.Is(err, errGap) ||
+	return pebble.IsCorruptionError(err) || errors.Is(err, errNoManifest) || errors.Is(err, errNoSettings) || errors.Is(err, errGap) ||
 		strings.Contains(err.Error(), "unknown to the objstorage provider") || strings.Contains(err.Error(), "object size mismatch")
+}
+
+// checkSettings looks for damage to the two files that have no checksum.
+func checkSettings(dir string) error {
+	files, _ := os.ReadDir(dir) // What cannot be read shows no damage.
+	var hasOptions, hasMarker bool
+	for _, file := range files {
+		hasMarker = hasMarker || strings.HasPrefix(file.Name(), "marker.format-version.")
+		if !strings.HasPrefix(file.Name(), "OPTIONS-") {
+			continue
+		}
+		hasOptions = true
+		if text, err := os.ReadFile(filepath.Join(dir, file.Name())); err == nil && !bytes.HasSuffix(text, []byte("\n")) {
+			return errNoSettings
+		}
+	}
+	if hasOptions && !hasMarker { // The marker is written first.
+		return errNoSettings
+	}
+	return nil
 }
 
 func markDamaged(dir string, log *slog.Logger) {
@@ -167,7 +189,7 @@ func (d *Disk) open(options []Option) (err error) {
 		return err
 	}
 	if d.db, err = pebble.Open(d.dir, o); err != nil {
-		return err
+		return errors.Join(err, checkSettings(d.dir))
 	}
 	if found, marked := d.Get(Key(SpaceFormat)); marked {
 		err = d.checkFormat(found) // The peek may have failed.
