@@ -96,9 +96,7 @@ func openPlaces(ctx context.Context, logs *head.Logs, log *head.Log, names []str
 			}
 			url, client = "file:///", &http.Client{Transport: http.NewFileTransport(http.Dir(name))}
 		}
-		there := *log
-		there.URL = url
-		p := place{name, source.New(&there, client)}
+		p := place{name, source.At(log, client, url)}
 		_, _ = p.Latest(ctx, logs) // If it has a checkpoint, that size opens other ways to the same hashes.
 		opened = append(opened, p)
 	}

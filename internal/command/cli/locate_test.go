@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"net/http"
 	"net/http/httptest"
 	"testing"
 
@@ -33,4 +34,20 @@ func TestLocateFindsTheFirstEntryThatDiffers(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestLocateAsksOnlyThePlacesThatItIsGiven(t *testing.T) {
+	log := simlog.New(simlog.Config{Origin: "log.example", Size: 1000})
+	private := httptest.NewServer(log)
+	defer private.Close()
+	public := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		t.Errorf("the log was asked for %s", r.URL)
+	}))
+	defer public.Close()
+	fork := expectRun(t, string(log.Fork("hidden", 300).Sign(311).Note), 0, "one of 0 to 310;",
+		"judge", "--logs", scratchFile(t, []byte(log.TOML(private.URL, 120))), "--ask", scratchFile(t, log.Head().Note), "-")
+	logs := scratchFile(t, fmt.Appendf(nil, "%s\nurls = [%q]\n", log.TOML(public.URL, 120), public.URL+"/further"))
+	absent := httptest.NewServer(http.NotFoundHandler())
+	defer absent.Close()
+	expectRun(t, fork, 1, "no place gave the hashes", "locate", "--logs", logs, "-", private.URL, absent.URL)
 }

@@ -57,6 +57,7 @@ type Source struct {
 	cache  tileCache
 	signed signedSizes
 	pruned prunedRange
+	hasURL bool
 	stale  atomic.Int64
 	last   atomic.Pointer[poll]
 }
@@ -65,10 +66,15 @@ type Source struct {
 // tell the log who is asking. Only one from [NewClient] follows redirects to
 // other hosts.
 func New(log *head.Log, client *http.Client) *Source {
+	return At(log, client, append([]string{log.URL}, log.Config().URLs...)...)
+}
+
+// At is [New] for a copy of the log. It asks none of the log's own addresses.
+func At(log *head.Log, client *http.Client, urls ...string) *Source {
 	if client == nil {
 		client = anonymousClient()
 	}
-	return &Source{log: log, server: newServer(append([]string{log.URL}, log.Config().URLs...), client)}
+	return &Source{log: log, hasURL: urls[0] != "", server: newServer(urls, client)}
 }
 
 // PausedUntil is the end of the last pause that the log asked of questions. Polls
@@ -95,7 +101,7 @@ func (s *Source) Link(ctx context.Context, claim, to head.Tree) (head.Tree, head
 	case HasTiles(s.log):
 		l, _, err := s.linkByTiles(ctx, claim.N, to)
 		return l.from, l.proof, err
-	case s.log.URL == "":
+	case !s.hasURL:
 		return head.Tree{}, nil, errNoURL
 	default:
 		l, err := s.linkByProof(asQuestion(ctx), claim, to)
