@@ -2,6 +2,8 @@
 // on the arguments given, such as a key of a fixed size. Outside input never belongs here.
 package must
 
+import "sync"
+
 // Do panics unless err is nil.
 func Do(err error) {
 	if err != nil {
@@ -13,4 +15,12 @@ func Do(err error) {
 func Get[T any](value T, err error) T {
 	Do(err)
 	return value
+}
+
+// Wait is to be deferred in place of group.Wait, which would hold back a panic for as long as the group runs.
+func Wait(group *sync.WaitGroup) {
+	if cause := recover(); cause != nil {
+		panic(cause)
+	}
+	group.Wait()
 }
