@@ -16,13 +16,13 @@
 package client
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -43,6 +43,7 @@ var (
 	ErrConflict   = errors.New("your head conflicts with another that its log signed")
 	ErrForked     = errors.New("a log that you use has forked")
 	ErrDistrusted = errors.New("the log is marked as distrusted, so rely on none of its heads")
+	ErrSetAside   = errors.New("a head that you rely on cannot be proven, since no key that signed it is listed now")
 	ErrFull       = errors.New("the client holds too many unproven heads of this log")
 	ErrLocked     = errors.New("another client is using this state file")
 	ErrClosed     = errors.New("the client is closed")
@@ -78,16 +79,12 @@ type Client struct {
 	file   *stateFile // nil in memory-only mode
 	state  state
 	closed bool
-}
-
-// Held is a head that the client has not seen proven.
-type Held struct {
-	Head   head.Head
-	Rounds int // in which it was offered to relays
+	untold []string // logs that have become distrusted with no alarm before, until a round has said so
 }
 
 // Open locks and reads the state file, which need not exist yet. It makes no request.
 func Open(config Config) (*Client, error) {
+	config.Keeper = strings.TrimSpace(config.Keeper) // It may have been read from a file.
 	if config.Keeper == "" && (config.Logs == nil || config.Auditors == nil || len(config.Relays.URLs) == 0) {
 		return nil, errors.New("a client needs a keeper's key, or else logs, a quorum of auditors and at least one relay")
 	}
@@ -143,7 +140,7 @@ func (c *Client) Close() error {
 //
 // The error wraps [ErrConflict] if a round has found this head to conflict. It wraps [ErrForked] if the log has
 // lied to this client before, or if the head is in saved evidence and not known to be its public side.
-// It wraps [ErrDistrusted] for any head of a distrusted log.
+// It wraps [ErrDistrusted] for any head of a distrusted log, and [ErrSetAside] if its key is not listed.
 // The head is held all the same, so go on with the rounds. Only they tell of the log's other forks.
 func (c *Client) Add(h head.Head) error {
 	err := c.update(func(s *state) error {
@@ -151,6 +148,9 @@ func (c *Client) Add(h head.Head) error {
 		return s.admit(h)
 	})
 	s := c.current()
+	if s.hasSetAside(h) && !s.holds(h) {
+		err = errors.Join(fmt.Errorf("%w: %v", ErrSetAside, h), err)
+	}
 	return errors.Join(cmp.Or(s.conflictError(h), s.suspicionError(h)), s.distrustError(h.Origin()), err)
 }
 
@@ -158,41 +158,6 @@ func (c *Client) Add(h head.Head) error {
 // only to pass it on. Unlike [Client.Add], it does not make the head's log one that the client uses.
 func (c *Client) Carry(h head.Head) error {
 	return c.update(func(s *state) error { return s.admit(h) })
-}
-
-func (s *state) admit(h head.Head) error {
-	if _, ok := s.logs.ByOrigin(h.Origin()); !ok {
-		return fmt.Errorf("the client does not know the log %q", h.Origin())
-	}
-	s.hold(Held{Head: h})
-	return nil
-}
-
-// Held returns the heads that the client holds.
-func (c *Client) Held() []Held { return slices.Clone(c.current().held) }
-
-// SetAside counts the heads in the state file that the known logs do not
-// verify. They stay in the file, and are used again once their key is back.
-func (c *Client) SetAside() int { return len(c.current().headsAside) }
-
-func (s *state) holds(h head.Head) bool { return s.placeOf(h) >= 0 }
-
-func (s *state) placeOf(h head.Head) int {
-	return slices.IndexFunc(s.held, func(held Held) bool { return held.Head.ID() == h.ID() })
-}
-
-// hold keeps the heads sorted, so that their order tells nothing.
-func (s *state) hold(h Held) {
-	if i := s.placeOf(h.Head); i >= 0 {
-		s.held[i].Head = s.logs.Join(s.held[i].Head, h.Head)
-		return
-	}
-	at, _ := slices.BinarySearchFunc(s.held, h, func(a, b Held) int { return bytes.Compare(a.Head.Bytes(), b.Head.Bytes()) })
-	s.held = slices.Insert(s.held, at, h)
-}
-
-func (s *state) hasSetAside(h head.Head) bool {
-	return slices.ContainsFunc(s.headsAside, func(aside storedHead) bool { return aside.Checkpoint == string(h.Bytes()) })
 }
 
 func (s *state) use(origin string) { s.used = union(s.used, origin) }

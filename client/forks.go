@@ -75,6 +75,31 @@ func (s *state) distrustError(origin string) error {
 	return nil
 }
 
+// noteDistrust remembers the logs in use that a new edition distrusts, unless rounds have told of their fork.
+func (c *Client) noteDistrust(old, next *state) {
+	for _, origin := range next.used {
+		wasTold := old.distrustError(origin) != nil || slices.ContainsFunc(old.forks, func(f Fork) bool { return f.Evidence.Origin() == origin })
+		if !wasTold && next.distrustError(origin) != nil {
+			c.untold = union(c.untold, origin)
+		}
+	}
+}
+
+// tellDistrust names each distrusted log in use that is news, or of which the round had a head.
+// Add may have taken that head under an older edition.
+func (c *Client) tellDistrust(outcomes []Outcome) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var all []error
+	for _, origin := range c.state.used {
+		if slices.Contains(c.untold, origin) || slices.ContainsFunc(outcomes, func(o Outcome) bool { return o.Head.Origin() == origin }) {
+			all = append(all, c.state.distrustError(origin))
+		}
+	}
+	c.untold = nil
+	return errors.Join(all...)
+}
+
 // forkError names each forked log once. Distrust ends a bystander's alarm, but not a victim's.
 func (s *state) forkError() error {
 	var all []error
@@ -159,12 +184,13 @@ func (s *state) acquit(proven map[head.ID]bool) map[head.ID]*evidence.Evidence {
 // fetchNews gets the evidence behind a relay's list of forked logs. Whether it
 // asks does not depend on which logs the client uses, or on its own conflicts. A
 // client with nothing to hand in has seen no list, and always asks.
-func (r *round) fetchNews(ctx context.Context, s state) {
+func (r *round) fetchNews(ctx context.Context, s state) error {
 	isNews := func(origin string) bool { return !s.hasFork(origin, head.Head{}) }
-	for _, relay := range r.relays.URLs {
-		if len(r.outcomes) > 0 && !slices.ContainsFunc(r.forked[relay], isNews) {
-			continue
-		}
+	first := slices.IndexFunc(r.relays.URLs, func(relay string) bool { return len(r.outcomes) == 0 || slices.ContainsFunc(r.forked[relay], isNews) })
+	if first < 0 {
+		return nil
+	}
+	for _, relay := range slices.Concat(r.relays.URLs[first:], r.relays.URLs[:first]) {
 		var page api.Forks
 		if status, data, _ := r.relays.request(ctx, relay, newsPath, nil); status != http.StatusOK || strictjson.Unmarshal(data, &page) != nil {
 			continue
@@ -174,8 +200,12 @@ func (r *round) fetchNews(ctx context.Context, s state) {
 				r.forks = append(r.forks, Fork{Evidence: e})
 			}
 		}
-		return
+		return nil
 	}
+	if len(r.outcomes) > 0 {
+		return nil // A rumour that no relay backs is no news.
+	}
+	return errors.New("no relay gave the news of forks")
 }
 
 // Report sends evidence to the auditor at a URL, which verifies and spreads it.

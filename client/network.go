@@ -114,7 +114,7 @@ func (c *Client) Refresh(ctx context.Context) error {
 
 // OpenHeld verifies a checkpoint like [head.Logs.OpenHeld], and looks for a newer directory before it refuses.
 // If the client has evidence against this very head, it returns the head and an error that wraps [ErrConflict].
-// It does likewise with [ErrDistrusted].
+// It does likewise with [ErrDistrusted]. With either error it has added the head, which may be the only sign of a fork.
 func (c *Client) OpenHeld(ctx context.Context, checkpoint []byte) (h head.Head, err error) {
 	refreshErr := c.RefreshUntil(ctx, func(logs *head.Logs) bool {
 		h, err = logs.OpenHeld(checkpoint)
@@ -123,8 +123,10 @@ func (c *Client) OpenHeld(ctx context.Context, checkpoint []byte) (h head.Head, 
 	if err != nil && refreshErr != nil {
 		err = errors.Join(err, refreshErr)
 	}
-	s := c.current()
-	return h, cmp.Or(err, errors.Join(s.conflictError(h), s.distrustError(h.Origin())))
+	if s := c.current(); err == nil && cmp.Or(s.conflictError(h), s.distrustError(h.Origin())) != nil {
+		err = c.Add(h)
+	}
+	return h, err
 }
 
 // RefreshUntil is [Client.Refresh] for heads that may be under a new key. One relay's directory may be
@@ -170,18 +172,18 @@ func (c *Client) refreshFrom(ctx context.Context, addresses ...string) error {
 }
 
 func (c *Client) fetchDirectory(ctx context.Context, address string) error {
-	serial, path := c.Serial(), directoryPath
+	d, path := c.current().directory, directoryPath
 	if strings.HasSuffix(address, "/directory") {
 		path = ""
 	}
-	if serial > 0 {
-		path += fmt.Sprintf("?after=%d", serial)
+	if d != nil {
+		path += "?" + d.QueryForNewer().Encode()
 	}
 	status, data, err := c.config.Relays.request(ctx, address, path, nil)
 	switch {
 	case err != nil:
 		return err
-	case status == http.StatusNoContent && serial > 0:
+	case status == http.StatusNoContent && d != nil:
 		return nil
 	case status != http.StatusOK:
 		return rejection(status, data)
@@ -197,12 +199,12 @@ func (c *Client) UseDirectory(signed []byte) error {
 		if err != nil {
 			// An edition from before a hand-over is old, not forged.
 			pinned, _ := directory.ParseKey(c.config.Keeper)
-			if old, _ := directory.Open(signed, pinned); old != nil && s.directory != nil && old.Serial() < s.directory.Serial() {
+			if old, _ := directory.Open(signed, pinned); old != nil && s.directory != nil && old.Serial() <= s.directory.Serial() {
 				return nil
 			}
 			return err
 		}
-		if s.directory != nil && d.Serial() <= s.directory.Serial() {
+		if s.directory != nil && !d.Supersedes(s.directory) {
 			return nil
 		}
 		stored, err := s.store()
@@ -210,7 +212,12 @@ func (c *Client) UseDirectory(signed []byte) error {
 			return err
 		}
 		stored.Directory = storedDirectory{Pinned: c.config.Keeper, Keeper: directory.FormatKey(d.Keeper()), Signed: string(d.Bytes())}
-		*s, err = c.config.restore(stored)
-		return err
+		next, err := c.config.restore(stored)
+		if err != nil {
+			return err
+		}
+		c.noteDistrust(s, &next)
+		*s = next
+		return nil
 	})
 }

@@ -71,6 +71,8 @@ func (r *relay) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 		r.asked = append(r.asked, req.URL.RequestURI())
 		if route := r.routes[req.URL.Path]; route != nil {
 			route(w, req)
+		} else if req.URL.Path == "/v1/forks" && r.forked == nil {
+			serving(api.Forks{})(w, req)
 		} else {
 			http.NotFound(w, req)
 		}

@@ -51,6 +51,7 @@ type round struct {
 	tickets  []ticket
 	forks    []Fork              // verified in this round
 	forked   map[string][]string // by relay: the logs that it says have forked
+	accused  []bool              // by outcome: an earlier round has told of its conflict
 	// lastChance is set if the state cannot be saved. No later round may then make up
 	// for a relay that acknowledges a head and drops it, so unproven heads go to all.
 	lastChance bool
@@ -63,9 +64,10 @@ type round struct {
 // the verdicts on the rest.
 //
 // The error wraps [ErrConflict] or [ErrForked] while [Client.Forks] has evidence,
-// and [ErrFull] while a log's heads pile up. Any other error means that some head
-// was not taken, that the state is not saved, or that the directory is out of date. The
-// outcomes are valid either way.
+// [ErrSetAside] while a head of a log in use has no listed key, and [ErrFull] while a log's heads pile up.
+// It wraps [ErrDistrusted] if the round had a head of such a log, or is the first to tell anything of it.
+// Any other error means that some head was not taken, that the state is not saved, or that no node
+// gave the directory or the news of forks. The outcomes are valid either way.
 func (c *Client) Pollinate(ctx context.Context) ([]Outcome, error) {
 	var refreshErr error
 	if !c.refreshed.Load() {
@@ -82,19 +84,16 @@ func (c *Client) Pollinate(ctx context.Context) ([]Outcome, error) {
 		// Relays that have left the network may still run, and serve their last directory.
 		refreshErr = c.refreshFrom(ctx, c.config.Directory)
 	}
-	r.fetchNews(ctx, c.current())
+	newsErr := r.fetchNews(ctx, c.current())
 	// Evidence goes to the disk before the wait.
 	if err = c.update(r.apply); !errors.Is(err, ErrClosed) && len(r.tickets) > 0 {
 		c.release()
 		r.followTickets(ctx, cmp.Or(c.config.Wait, r.patience()))
 		err = c.update(r.apply)
 	}
-	lacksKeys := func(o Outcome) bool { return o.Cause == NoQuorum || o.Cause == UnknownKey }
-	if handInErr == nil && len(r.relays.URLs) > 0 && !slices.ContainsFunc(r.outcomes, lacksKeys) {
-		refreshErr = nil // The directory in use did its job.
-	}
 	s := c.current()
-	return r.outcomes, errors.Join(s.forkError(), refreshErr, handInErr, err, s.fullError(cmp.Or(c.config.HeadsPerLog, DefaultHeadsPerLog)))
+	fullErr := s.fullError(cmp.Or(c.config.HeadsPerLog, DefaultHeadsPerLog))
+	return r.outcomes, errors.Join(s.forkError(), c.tellDistrust(r.outcomes), s.asideError(), refreshErr, handInErr, newsErr, err, fullErr)
 }
 
 // startRound moves on to the next first relay before any is asked, so that
@@ -109,6 +108,7 @@ func (c *Client) startRound() (*round, error) {
 		for i := range s.held {
 			s.held[i].Rounds++
 			r.outcomes = append(r.outcomes, Outcome{Held: s.held[i], Cause: NotTaken})
+			r.accused = append(r.accused, s.conflictError(s.held[i].Head) != nil)
 		}
 		// The usual pollen may lack the auditors that this client has chosen, but it is fresher.
 		r.allCosigners = c.config.Auditors != nil && isFullTurn(s.rounds, len(c.config.Relays.URLs)) && slices.ContainsFunc(s.held, func(h Held) bool { return h.Rounds > 1 })
@@ -233,6 +233,7 @@ func (r *round) apply(s *state) error {
 		if proven[o.Head.ID()] = r.proven(i); r.proven(i) {
 			s.notePublic(o.Head)
 			s.notePublic(o.CoveredBy)
+			s.headsAside = slices.DeleteFunc(s.headsAside, func(aside storedHead) bool { return aside.hasTreeOf(o.Head) || aside.hasTreeOf(o.CoveredBy) })
 		}
 	}
 	s.held = slices.DeleteFunc(s.held, func(h Held) bool { return proven[h.Head.ID()] })

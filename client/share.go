@@ -66,7 +66,10 @@ func (s *state) keepFrom(released state) {
 		s.network = released.network
 	}
 	for _, h := range released.held {
-		s.hold(h)
+		s.take(h)
+	}
+	for _, aside := range released.headsAside {
+		s.keep(aside)
 	}
 	for _, fork := range released.forks {
 		s.addFork(fork)

@@ -42,6 +42,7 @@ type state struct {
 
 func (s state) clone() state {
 	s.held, s.used, s.forks = slices.Clone(s.held), slices.Clone(s.used), slices.Clone(s.forks)
+	s.headsAside = slices.Clone(s.headsAside)
 	return s
 }
 
@@ -95,13 +96,9 @@ func (config Config) restore(stored storedState) (s state, err error) {
 	}
 	s.rounds, s.first, s.used, s.public = stored.Rounds, stored.First, union(stored.Logs), stored.Public
 	for _, entry := range stored.Heads {
-		if h, err := s.logs.Open([]byte(entry.Checkpoint)); err == nil {
-			s.hold(Held{Head: h, Rounds: entry.Rounds})
-			if stored.Version < stateVersion {
-				s.use(h.Origin())
-			}
-		} else {
-			s.headsAside = append(s.headsAside, entry)
+		s.keep(entry)
+		if origin, _, _ := strings.Cut(entry.Checkpoint, "\n"); stored.Version < stateVersion {
+			s.use(origin)
 		}
 	}
 	for _, entry := range stored.Forks {
@@ -117,7 +114,7 @@ func (config Config) restore(stored storedState) (s state, err error) {
 func (s *state) store() (storedState, error) {
 	stored := storedState{Version: stateVersion, Rounds: s.rounds, First: s.first, Heads: []storedHead{}, Logs: s.used, Public: s.public, Directory: s.stored}
 	for _, h := range s.held {
-		stored.Heads = append(stored.Heads, storedHead{Checkpoint: string(h.Head.Bytes()), Rounds: h.Rounds})
+		stored.Heads = append(stored.Heads, h.stored())
 	}
 	for _, fork := range s.forks {
 		data, err := fork.Evidence.MarshalJSON()

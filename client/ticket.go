@@ -36,14 +36,19 @@ func newTicket(relay string, answer *api.Answer, indexes []int) ticket {
 	return t
 }
 
+// isWorthWaiting lets no wait delay a new alarm. Later rounds do wait: the head may be the fork's public side.
+func (r *round) isWorthWaiting(at int) bool {
+	return !r.proven(at) && (r.outcomes[at].Conflict == nil || r.accused[at])
+}
+
 // patience doubles with each round in which a head has gone unproven, from its third on. Only a
 // ticket can prove an old head, so a fixed wait would never do where crowds are slower than that.
 func (r *round) patience() time.Duration {
 	rounds := 0
 	for _, t := range r.tickets {
 		for _, at := range t.open {
-			if o := r.outcomes[at]; o.Conflict == nil && !r.proven(at) && !r.lastChance {
-				rounds = max(rounds, o.Rounds)
+			if r.isWorthWaiting(at) && !r.lastChance {
+				rounds = max(rounds, r.outcomes[at].Rounds)
 			}
 		}
 	}
@@ -69,7 +74,7 @@ func (r *round) followTickets(ctx context.Context, wait time.Duration) {
 func (r *round) awaitsVerdict() bool {
 	r.tickets = slices.DeleteFunc(r.tickets, func(t ticket) bool {
 		for _, at := range t.open {
-			if !r.proven(at) && r.outcomes[at].Conflict == nil {
+			if r.isWorthWaiting(at) {
 				return false
 			}
 		}

@@ -4,7 +4,7 @@ import { fromBase64, sha256, toBase64, toHex, utf8 } from "./bytes.js";
 import { isJoint, signedBy } from "./keepers.js";
 
 const SIGNATURE = "# treepollen directory signature: ", HANDOVER = "# treepollen keeper hand-over: ";
-const SHARDS = "\n[shards]\n";
+const SHARDS = "\n[shards]\n", SIGNED_AT = "# Signed at ";
 const MAX_HANDOVERS = 16;
 
 // A group's signature covers the shards through their hash.
@@ -22,11 +22,28 @@ function trimEnd(line) {
   return line.slice(0, end);
 }
 
+// Hand-overs name a key in its one spelling. One that was read from a file ends in a newline.
+export function keeperKey(text) {
+  if (!/^[A-Za-z0-9+/]{43}=?$/.test(String(text).trim())) throw new Error("the keeper's key must be 32 bytes in base64");
+  return toBase64(fromBase64(String(text).trim()));
+}
+
+// Of two editions under one serial, nodes take the one with more hand-overs, or else the later signed.
+export function supersedes(next, old) {
+  const time = ({ signedAt = "" }) => signedAt.replace(/[.Z]/g, ""); // With no zeros at their ends, these sort as texts.
+  if (next.serial !== old.serial) return next.serial > old.serial;
+  return next.handovers !== old.handovers ? next.handovers > old.handovers : time(next) > time(old);
+}
+
+export const queryForNewer = ({ serial, signedAt }) => `?after=${serial}` + (signedAt ? `&signed=${encodeURIComponent(signedAt)}` : "");
+
 /** Verifies a directory that `keeper`, or a key that it handed over to, has signed; or throws. The result's `signed` has nothing that a carrier added. */
 export async function openDirectory(signed, keeper) {
   const [first = "", ...lines] = signed.replace(/^\ufeff/, "").split("\n").map(trimEnd).filter(Boolean);
   if (!first.startsWith(SIGNATURE)) throw new Error("not a signed directory");
-  for (const line of lines.filter((line) => line.startsWith(HANDOVER)).slice(0, MAX_HANDOVERS)) {
+  const handovers = lines.filter((line) => line.startsWith(HANDOVER));
+  keeper = keeperKey(keeper);
+  for (const line of handovers.slice(0, MAX_HANDOVERS)) {
     const [from, to, signature] = line.slice(HANDOVER.length).split(" ");
     if (from === keeper && (await signedBy(from, `treepollen keeper hand-over\n${to}`, fromBase64(signature)))) keeper = to;
   }
@@ -35,11 +52,12 @@ export async function openDirectory(signed, keeper) {
   if (!(await signedBy(keeper, `treepollen directory\n${await covered(body, signature)}`, signature))) {
     throw new Error("the directory was changed after signing, or signed by another keeper or too few");
   }
-  const { version, serial, quorum, log, node } = parseTables(lines);
+  const { version, serial, quorum, log, node, signed_at } = parseTables(lines);
+  const signedAt = lines.findLast((line) => line.startsWith(SIGNED_AT))?.slice(SIGNED_AT.length) ?? signed_at;
   if (version !== 1n) throw new Error(`the directory has version ${version}, but this client reads version 1`);
   const withRole = (role) => node.filter((entry) => entry.role === role);
   const tidy = `${SIGNATURE}${toBase64(signature)}\n${body}`;
-  return { signed: tidy, keeper, serial, quorum: Number(quorum ?? 0), logs: log, relays: withRole("relay"), auditors: withRole("auditor") };
+  return { signed: tidy, keeper, serial, signedAt, handovers: handovers.length, quorum: Number(quorum ?? 0), logs: log, relays: withRole("relay"), auditors: withRole("auditor") };
 }
 
 // parseTables reads only as much TOML as `treepollen directory sign` writes: one value a line.

@@ -20,6 +20,8 @@ const CURVE_HASHES = { "P-384": "SHA-384", "P-521": "SHA-512" };
 const UNUSABLE = { "0609608648016503040312": "ML-DSA-65", "0609608648016503040313": "ML-DSA-87", "06032b6571": "Ed448", "06092a864886f70d01010a": "RSA-PSS" };
 const ML_DSA_SPKI = "30820532300b06096086480165030403110382052100";
 const ED25519_SPKI = "302a300506032b6570032100", RSA_ALGORITHM = fromBase64("MA0GCSqGSIb3DQEBAQUA");
+// Any text may stand around the block, and headers within it.
+const PEM_BLOCK = /-----BEGIN (?:RSA )?PUBLIC KEY-----[ \t\r]*(?:\n[^\n:]*:[^\n]*)*([^-]*)-----END /;
 
 const importKey = (format, bytes, algorithm) => crypto.subtle.importKey(format, bytes, algorithm, false, ["verify"]);
 
@@ -105,7 +107,7 @@ export async function parseLogKey(log, text) {
     if (key.kind === COSIGNATURE && !log.origin.startsWith(key.name)) throw new Error(`${key.name}: this is a witness's cosigning key`);
     return [key];
   }
-  const der = asSPKI(fromBase64(text.replace(/-----(BEGIN|END) (RSA )?PUBLIC KEY-----/g, "")));
+  const der = asSPKI(fromBase64(PEM_BLOCK.exec(text)?.[1] ?? text));
   const [host, shard] = log.origin.split(" - "); // as Rekor v1 names its logs
   if (toHex(der).startsWith(ML_DSA_SPKI)) return [await newKey(host, ML_DSA, der.subarray(ML_DSA_SPKI.length / 2))];
   const isRSA = equal(der.subarray(4, 4 + RSA_ALGORITHM.length), RSA_ALGORITHM);

@@ -8,6 +8,7 @@ const PORTION_HEADS = 8, PORTION_BYTES = 4 << 10;
 const MAX_BODY = 1 << 20, FIRST_COLLECT_MS = 2000, FIRST_WAIT_MS = 40_000, LONGEST_WAIT_MS = 480_000;
 
 export const orNull = (promise) => promise.catch(() => null);
+export const rotated = (list, by) => [...list.slice(by), ...list.slice(0, by)];
 const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 
 // Evidence is stored with the keys that verified it, so that no later directory can take it back.
@@ -23,11 +24,13 @@ export class Round {
   outcomes = [];
   #tickets = [];
   #forks = [];
+  #known; // the verified evidence of earlier rounds
   #forked = new Map();
   #network;
   #request;
 
-  constructor(network, request) {
+  constructor(network, request, known = []) {
+    this.#known = known;
     this.#network = network;
     this.#request = request;
   }
@@ -35,7 +38,7 @@ export class Round {
   async #ask(...request) {
     const answer = await orNull(this.#request(...request));
     const json = await orNull((async () => parseJSON(answer.text))());
-    return { ...json, status: answer?.status };
+    return { ...json, status: answer?.status, isJSON: json !== null };
   }
 
   // handIn reports whether every head was acknowledged or proven. If rounds cannot be counted, the
@@ -63,15 +66,15 @@ export class Round {
     if (!oneEach(answer.heads, outcomes)) return false;
     this.#forked.set(relay, listOf(answer.forked));
     const ticket = typeof answer.ticket === "string" && answer.ticket, open = new Map();
+    const answered = answer.heads.map((said) => said.status !== "durable" || Boolean(said.proof));
     for (const [i, outcome] of outcomes.entries()) {
       const said = answer.heads[i];
       const pollen = listOf(answer.pollen).find((note) => typeof note === "string" && note.startsWith(outcome.head.origin + "\n"));
       outcome.status = ["durable", "refused"].includes(said.status) ? said.status : "retry";
       if (said.status === "durable") outcome.cause = ticket ? "waiting" : "no-proof";
       await this.#judge(outcome, { common: pollen, ...said });
-      if (outcome.cause === "waiting") open.set(i, outcome);
+      if (!answered[i]) open.set(i, outcome);
     }
-    const answered = answer.heads.map((said) => said.status !== "durable" || Boolean(said.proof));
     if (ticket) this.#tickets.push({ relay, ticket, outcomes, open, answered });
     return true;
   }
@@ -106,17 +109,23 @@ export class Round {
   }
 
   #keep({ origin, json }, own) {
-    this.#forks.push({ origin, own, evidence: json, log: keysOf(this.#network.logs, origin) });
+    const fork = { origin, own, evidence: json, log: keysOf(this.#network.logs, origin) };
+    if (![...this.#known, ...this.#forks].some((kept) => saysTheSame(kept, fork))) this.#forks.push(fork);
+  }
+
+  // No wait delays a new alarm. Later rounds do wait: the head may be the fork's public side.
+  #awaited({ open }) {
+    return [...open.values()].filter(({ head, coveredBy }) => !coveredBy && !this.#forks.some(({ own }) => own === head.checkpoint));
   }
 
   // Only a ticket can prove an old head, so a fixed wait would never do where crowds are slower than that.
   patience() {
-    const rounds = this.#tickets.flatMap(({ open }) => [...open.values()]).reduce((most, { rounds }) => Math.max(most, rounds), 2);
+    const rounds = this.#tickets.flatMap((ticket) => this.#awaited(ticket)).reduce((most, { rounds }) => Math.max(most, rounds), 2);
     return Math.min(FIRST_WAIT_MS * 2 ** (rounds - 2), LONGEST_WAIT_MS);
   }
 
   async followTickets(wait) {
-    const end = Date.now() + wait, waiting = () => this.#tickets.filter(({ open }) => open.size > 0);
+    const end = Date.now() + wait, waiting = () => this.#tickets.filter((ticket) => this.#awaited(ticket).length > 0);
     for (let gap = FIRST_COLLECT_MS; waiting().length > 0 && Date.now() < end; gap *= 1.5) {
       await sleep(Math.min(gap, end - Date.now()));
       for (const ticket of waiting()) await this.#collect(ticket); // At once, they would share a slow link, and all time out.
@@ -132,44 +141,53 @@ export class Round {
     for (const [i, outcome] of open) {
       const said = answer.status === 404 ? null : answer.heads[i];
       if (said?.state === "waiting") continue;
-      outcome.cause = !said ? "ticket-lost" : said.state === "held" ? "unjudged" : "bad-proof";
+      if (!outcome.coveredBy) outcome.cause = !said ? "ticket-lost" : said.state === "held" ? "unjudged" : "bad-proof";
       if (said) await this.#judge(outcome, said);
       open.delete(i);
     }
   }
 
   // Whether it asks does not depend on which logs the client uses, or on its own conflicts.
-  async fetchNews(relays, known) {
-    const isNews = (origin) => !known.some((fork) => fork.origin === origin && !fork.own);
-    for (const relay of relays.filter((relay) => this.outcomes.length === 0 || this.#forked.get(relay)?.some(isNews))) {
+  // It gives false if the round has heard from no relay.
+  async fetchNews(relays) {
+    const isNews = (origin) => !this.#known.some((fork) => fork.origin === origin && !fork.own);
+    const first = relays.findIndex((relay) => this.outcomes.length === 0 || this.#forked.get(relay)?.some(isNews));
+    if (first < 0) return true;
+    for (const relay of rotated(relays, first)) {
       const page = await this.#ask(relay, "/v1/forks?brief=1");
       for (const piece of listOf(page.forks)) {
         const evidence = await orNull(verifyEvidence(this.#network.logs, piece));
         if (evidence) this.#keep(evidence);
       }
-      if (page.status === 200) return;
+      if (page.status === 200 && page.isJSON) return true;
     }
+    return this.outcomes.length > 0; // A rumour that no relay backs is no news.
+  }
+
+  #proven() {
+    return this.outcomes.flatMap(({ head, coveredBy }) => (coveredBy ? [head, coveredBy] : []));
   }
 
   // publicSides names the sides of these forks that the round has proven.
   publicSides(forks) {
-    const proven = this.outcomes.flatMap(({ head, coveredBy }) => (coveredBy ? [head, coveredBy] : []));
-    return proven.filter((head) => forks.some((fork) => isSideOf(fork, head))).map(treeName);
+    return this.#proven().filter((head) => forks.some((fork) => isSideOf(fork, head))).map(treeName);
   }
 
   // apply lets the proven heads go. They are on a fork's public side, so evidence is not against them,
   // nor against one that another round has let go.
   apply(state) {
-    const proven = new Set(this.outcomes.filter((outcome) => outcome.coveredBy).map(({ head }) => textOf(head.checkpoint)));
-    state.heads = state.heads.filter((held) => !proven.has(textOf(held.checkpoint)));
-    const held = new Set(state.heads.map(({ checkpoint }) => textOf(checkpoint)));
-    const forks = [...state.forks, ...this.#forks].map((fork) => (fork.own && !held.has(textOf(fork.own)) ? { ...fork, own: undefined } : fork));
+    const proven = new Set(this.#proven().map(({ checkpoint }) => treeOf(checkpoint)));
+    state.heads = state.heads.filter((held) => !proven.has(treeOf(held.checkpoint)));
+    const held = new Set(state.heads.map(({ checkpoint }) => treeOf(checkpoint)));
+    const forks = [...state.forks, ...this.#forks].map((fork) => (fork.own && !held.has(treeOf(fork.own)) ? { ...fork, own: undefined } : fork));
     const newestFirst = forks.reverse();
-    state.forks = newestFirst.filter((fork, i) => i === newestFirst.findIndex(({ origin, own }) => origin === fork.origin && own === fork.own)).reverse();
+    state.forks = newestFirst.filter((fork, i) => i === newestFirst.findIndex((other) => saysTheSame(other, fork))).reverse();
   }
 }
 
 // The signature lines of a head's canonical form change with its log's keys.
-const textOf = (checkpoint) => checkpoint.slice(0, checkpoint.lastIndexOf("\n\n"));
+export const textOf = (checkpoint = "") => checkpoint.slice(0, checkpoint.lastIndexOf("\n\n"));
+const treeOf = (checkpoint) => textOf(checkpoint).split("\n", 3).join("\n");
+export const saysTheSame = (a, b) => a.origin === b.origin && textOf(a.own) === textOf(b.own);
 const listOf = (value) => (Array.isArray(value) ? value : []);
 const oneEach = (results, heads) => listOf(results).length === heads.length && results.every((result) => result && typeof result === "object");

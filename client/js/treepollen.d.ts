@@ -72,6 +72,7 @@ export class ForkError extends Error {
   private constructor();
   /** Whether one of your own heads conflicts. */
   conflict: boolean;
+  /** The pieces against your own heads come first. */
   forks: Fork[];
   outcomes: Outcome[];
 }
@@ -79,6 +80,15 @@ export class ForkError extends Error {
 export class DistrustedError extends Error {
   private constructor();
   origin: string;
+  outcomes: Outcome[];
+}
+
+/** A round left something undone. */
+export class RoundError extends Error {
+  private constructor();
+  outcomes: Outcome[];
+  /** The checkpoints that no listed key verifies. They stay stored. */
+  setAside: string[];
 }
 
 /** An entry of a logs file. */
@@ -107,6 +117,10 @@ export interface Directory {
   signed: string;
   keeper: string;
   serial: bigint;
+  /** In RFC 3339, if the edition says. */
+  signedAt?: string;
+  /** How often a keeper has handed over. */
+  handovers: number;
   quorum: number;
   logs: LogEntry[];
   relays: NodeEntry[];

@@ -1,9 +1,10 @@
 // A client of a treepollen network, for browsers and Node. It follows the rules
 // of the Go package: see docs/client.md.
 
-import { openDirectory } from "./directory.js";
+import { keeperKey, openDirectory, queryForNewer, supersedes } from "./directory.js";
 import { openFile } from "./files.js";
-import { Round, isSideOf, keysOf, orNull, treeName } from "./round.js";
+import { Round, isSideOf, keysOf, orNull, rotated, saysTheSame, textOf, treeName } from "./round.js";
+import { asHeld, joined, openToHold } from "./unchecked.js";
 import { Logs, consistent, cosigned, hasTree, verifyEvidence } from "./verify.js";
 
 export { Logs, consistent, cosigned, openDirectory, openFile, verifyEvidence };
@@ -36,11 +37,14 @@ const union = (set = [], more = []) => [...new Set([...set, ...more])].sort();
 
 // merge adds what state lacks.
 function merge(state, more) {
-  const held = new Set(state.heads.map(({ checkpoint }) => checkpoint));
-  state.heads.push(...more.heads.filter(({ checkpoint }) => !held.has(checkpoint)));
+  for (const held of more.heads) {
+    const twin = state.heads.find(({ checkpoint }) => textOf(checkpoint) === textOf(held.checkpoint) && joined(checkpoint, held.checkpoint));
+    if (twin) twin.checkpoint = joined(twin.checkpoint, held.checkpoint);
+    else state.heads.push(held);
+  }
   state.heads.sort((a, b) => (a.checkpoint < b.checkpoint ? -1 : 1));
   Object.assign(state, { logs: union(state.logs, more.logs), public: union(state.public, more.public) });
-  state.forks.push(...more.forks.filter((fork) => !state.forks.some(({ origin, own }) => origin === fork.origin && own === fork.own)));
+  state.forks.push(...more.forks.filter((fork) => !state.forks.some((kept) => saysTheSame(kept, fork))));
   if (more.rounds >= state.rounds) Object.assign(state, { rounds: more.rounds, first: more.first });
   const storedIsLater = state.directory?.pinned === more.directory?.pinned && state.directory?.serial > more.directory?.serial;
   if (more.directory && !storedIsLater) state.directory = more.directory;
@@ -59,7 +63,6 @@ async function keepKeys(forks, logs) {
   }
 }
 
-const rotated = (list, by) => [...list.slice(by), ...list.slice(0, by)];
 const startingPast = (last, urls) => rotated(urls, Math.max(0, urls.findIndex((url) => url !== last)));
 
 /** Thrown by a round while there is verified evidence against a log that the client uses, and by add for a head that it casts doubt on. */
@@ -67,25 +70,43 @@ export class ForkError extends Error {
   name = "ForkError";
 
   constructor(forks, outcomes, cause) {
-    const own = forks.find((fork) => fork.own);
+    const owns = forks.filter((fork) => fork.own), [own] = owns;
+    forks = [...owns, ...forks.filter((fork) => !owns.some(({ origin }) => origin === fork.origin))];
     super(`${own ? "your head conflicts with another that its log signed" : "a log that you use has forked"}: ${(own ?? forks[0]).origin}`, cause && { cause });
     Object.assign(this, { conflict: Boolean(own), forks, outcomes });
   }
 }
 
-/** Thrown by add for any head of a log that the directory marks as distrusted. */
+/** Thrown by add for any head of a log that the directory marks as distrusted, and by a round that has such a head, or is the first to tell anything of that log. */
 export class DistrustedError extends Error {
   name = "DistrustedError";
 
-  constructor(origin, cause) {
+  constructor(origin, outcomes, cause) {
     super(`the log is marked as distrusted, so rely on none of its heads: ${origin}`, cause && { cause });
-    this.origin = origin;
+    Object.assign(this, { origin, outcomes });
   }
+}
+
+/** Thrown by a round that left something undone. `setAside` has the checkpoints that no listed key verifies. */
+export class RoundError extends Error {
+  name = "RoundError";
+
+  constructor(problems, outcomes, setAside) {
+    super(problems.join("; "));
+    Object.assign(this, { outcomes, setAside });
+  }
+}
+
+// All clients take turns, also those of another copy of this module: two storage objects may be one storage.
+const QUEUE = Symbol.for("treepollen.queue");
+function inTurn(run) {
+  const locks = globalThis.navigator?.locks;
+  return (globalThis[QUEUE] = orNull(globalThis[QUEUE] ?? Promise.resolve()).then(() => (locks ? locks.request("treepollen", run) : run())));
 }
 
 export class Client {
   #options;
-  #queue = Promise.resolve();
+  #untold = new Set(); // logs that have become distrusted with no alarm before, until a round has said so
   #last; // the state after the last change, as JSON
   #unsaved = false;
   #verified; // the stored directory that was last opened, since every step of a round needs it
@@ -102,12 +123,12 @@ export class Client {
     if (!keeper || !directory) throw new Error("a client needs the keeper's key and a node's URL");
     let kept = null;
     storage ??= { getItem: () => kept, setItem: (_, value) => (kept = value) };
-    this.#options = { keeper, directory, storage, relays, wait, timeout };
+    this.#options = { keeper: keeperKey(keeper), directory, storage, relays, wait, timeout };
   }
 
   /** Verifies a checkpoint and holds it. Rely on it only if this does not throw. After a ForkError, or if only the storage fails, the next round still offers it. */
   async add(checkpoint) {
-    return this.#hold(await this.#open((logs) => logs.openHeld(checkpoint)));
+    return this.#hold(await this.#open((logs) => openToHold(logs, checkpoint)));
   }
 
   /** Is add for each head in the text of a file, such as a tlog-proof or a Sigstore bundle. It holds all that verify before it throws for any. */
@@ -136,7 +157,7 @@ export class Client {
 
   async #hold(head) {
     let unsaved;
-    const hold = (state) => (merge(state, { heads: [{ checkpoint: head.checkpoint, rounds: 0 }], logs: [head.origin], forks: [] }), state);
+    const hold = (state) => (merge(state, { heads: [{ checkpoint: asHeld(head), rounds: 0 }], logs: [head.origin], forks: [] }), state);
     const state = await this.#update(hold, (error) => (unsaved = error));
     const forks = await verifiedForks((await this.#network()).logs, state.forks.filter(({ origin }) => origin === head.origin));
     const against = forks.filter(({ own }) => own && hasTree(own, head));
@@ -144,7 +165,7 @@ export class Client {
     // A bystander's other heads are spared. A program that stops at the error would never hand in a second fork.
     const suspicion = forks.find((fork) => fork.own || (isSideOf(fork, head) && !state.public?.includes(treeName(head))));
     if (suspicion) throw new ForkError([{ ...suspicion, own: undefined }], [], unsaved);
-    if ((await this.#network()).logs.entry(head.origin)?.distrusted) throw new DistrustedError(head.origin, unsaved);
+    if ((await this.#network()).logs.entry(head.origin)?.distrusted) throw new DistrustedError(head.origin, [], unsaved);
     if (unsaved) throw unsaved;
     return head;
   }
@@ -157,24 +178,30 @@ export class Client {
     const before = await this.#network();
     const last = await update((state) => ({ rounds: state.rounds++, first: state.first }));
     const tried = this.#relays(before, last);
-    const refreshed = await orNull(this.#refresh(tried, () => {}));
+    const problems = [];
+    await this.#refresh(tried, () => {}).catch(({ message }) => problems.push(message));
     const network = await this.#network();
     const relays = network.serial === before.serial ? tried : this.#relays(network, last);
 
-    const round = new Round(network, (...request) => this.#request(...request));
     const began = await update((state) => (state.heads.forEach((held) => held.rounds++), Object.assign(state, { first: relays[0] })));
+    const round = new Round(network, (...request) => this.#request(...request), await verifiedForks(network.logs, began.forks));
     const apply = (state) => {
       if (state.rounds < began.rounds) merge(state, began); // The storage was cleared meanwhile.
       round.apply(state);
       return state;
     };
+    const unlisted = [];
     for (const held of began.heads) {
-      const head = await orNull(network.logs.open(held.checkpoint)); // One under a removed key waits for it.
+      const head = await orNull(network.logs.openHeld(held.checkpoint));
       if (head) round.outcomes.push({ head, rounds: held.rounds, status: "retry", cause: "not-taken", overBudget: false });
+      else unlisted.push(held.checkpoint); // It waits for its key.
     }
-    // Relays that have left the network may still run, and serve their last directory.
-    if (!(await round.handIn(relays, Boolean(unsaved))) && refreshed) await orNull(this.#refresh([], () => {}));
-    await round.fetchNews(relays, await verifiedForks(network.logs, await update((state) => state.forks)));
+    if (!(await round.handIn(relays, Boolean(unsaved)))) {
+      // Relays that have left the network may still run, and serve their last directory.
+      if (problems.length === 0) await orNull(this.#refresh([], () => {}));
+      problems.push("no relay took some of the heads");
+    }
+    if (!(await round.fetchNews(relays))) problems.push("no relay gave the news of forks");
     await update(apply);
     await round.followTickets(this.#options.wait ?? round.patience());
     const state = await update(async (state) => {
@@ -182,17 +209,31 @@ export class Client {
       return Object.assign(state, { public: union(state.public, sides) });
     });
 
+    const setAside = unlisted.filter((aside) => state.heads.some(({ checkpoint }) => checkpoint === aside));
+    const origins = union(setAside.map((checkpoint) => checkpoint.split("\n", 1)[0]));
+    if (origins.length > 0) problems.unshift(`a head that you rely on cannot be proven, since no key that signed it is listed now: ${origins.join(", ")}`);
+    const latest = await this.#directory(state);
+    await this.#raiseAlarms(state, latest ? new Logs(latest.logs) : network.logs, round.outcomes, unsaved);
+    if (problems.length > 0) throw new RoundError(problems, round.outcomes, setAside);
+    return round.outcomes;
+  }
+
+  async #raiseAlarms(state, logs, outcomes, unsaved) {
+    const isDistrusted = (origin) => logs.entry(origin)?.distrusted;
     // Distrust ends a bystander's alarm, but not a victim's.
-    const alarms = ({ origin, own }) => state.logs.includes(origin) && (own || !network.logs.entry(origin)?.distrusted);
-    const forks = (await verifiedForks(network.logs, state.forks)).filter(alarms);
-    for (const outcome of round.outcomes) {
-      if (forks.some((fork) => fork.own === outcome.head.checkpoint)) outcome.cause = "conflicts";
+    const alarms = ({ origin, own }) => state.logs.includes(origin) && (own || !isDistrusted(origin));
+    const forks = (await verifiedForks(logs, state.forks)).filter(alarms);
+    for (const outcome of outcomes) {
+      if (forks.some(({ own }) => textOf(own) === textOf(outcome.head.checkpoint))) outcome.cause = "conflicts";
+      if (isDistrusted(outcome.head.origin)) this.#untold.add(outcome.head.origin); // add may have taken it under an older edition.
     }
-    if (forks.length > 0) throw new ForkError(forks, round.outcomes, unsaved);
+    if (forks.length > 0) throw new ForkError(forks, outcomes, unsaved);
+    const distrusted = [...this.#untold].find(isDistrusted);
+    this.#untold.delete(distrusted);
+    if (distrusted) throw new DistrustedError(distrusted, outcomes, unsaved);
     if (unsaved) throw unsaved;
     const unverified = state.forks.find(alarms);
     if (unverified) throw new Error(`the state has evidence against ${unverified.origin} that no known key verifies now`);
-    return round.outcomes;
   }
 
   /** Looks for a newer directory, as each round does, and gives true or throws. */
@@ -206,25 +247,38 @@ export class Client {
       // Any log can show a head that never opens. That must not send all its clients to one server.
       if (i === relays.length && failures.length < i) return true;
       try {
-        await this.#update(async (state) => {
-          const old = await this.#directory(state);
-          if (old) Object.assign(state.directory, { serial: Number(old.serial), signed: old.signed }); // An earlier release may have stored a relay's padding.
-          const { status, text } = await this.#request(node, "/v1/directory" + (old ? `?after=${old.serial}` : ""));
-          if (status === 204 && old) return;
-          if (status !== 200) throw new Error(`HTTP ${status}`);
-          // What is left of a damaged directory still keeps a former keeper and an older edition out.
-          const known = old ?? (state.directory?.pinned === this.#options.keeper ? state.directory : null);
-          const next = await openDirectory(text, known?.keeper ?? this.#options.keeper);
-          if (!old && next.serial < known?.serial) throw new Error("an older edition");
-          if (old) await keepKeys(state.forks, new Logs(old.logs));
-          if (!old || next.serial > old.serial) state.directory = { pinned: this.#options.keeper, keeper: next.keeper, serial: Number(next.serial), signed: next.signed };
-        }, onUnsaved);
+        // No lock is held while a node takes its time.
+        const old = await this.#storedDirectory();
+        const { status, text } = await this.#request(node, "/v1/directory" + (old ? queryForNewer(old) : ""));
+        if (status !== 200 && !(status === 204 && old)) throw new Error(`HTTP ${status}`);
+        await this.#update((state) => this.#useDirectory(state, status === 204 ? old.signed : text), onUnsaved);
         if (i === relays.length || (await enough())) return true;
       } catch (error) {
         failures.push(`${node}: ${error.message}`);
       }
     }
     throw new Error(`fetching the directory: ${failures.join("; ")}`);
+  }
+
+  async #useDirectory(state, signed) {
+    const { keeper: pinned } = this.#options, old = await this.#directory(state);
+    if (old) Object.assign(state.directory, { serial: Number(old.serial), signed: old.signed }); // An earlier release may have stored a relay's padding.
+    if (signed === old?.signed) return;
+    // What is left of a damaged directory still keeps a former keeper and an older edition out.
+    const known = old ?? (state.directory?.pinned === pinned ? state.directory : null);
+    const next = await openDirectory(signed, known?.keeper ?? pinned);
+    if (!old && next.serial < known?.serial) throw new Error("an older edition");
+    if (old && !supersedes(next, old)) return;
+    const before = new Logs(old?.logs ?? []);
+    await keepKeys(state.forks, before);
+    for (const { origin } of next.logs.filter((log) => log.distrusted && state.logs.includes(log.origin))) {
+      if (!before.entry(origin)?.distrusted && !state.forks.some((fork) => fork.origin === origin)) this.#untold.add(origin);
+    }
+    state.directory = { pinned, keeper: next.keeper, serial: Number(next.serial), signed: next.signed };
+  }
+
+  #storedDirectory() {
+    return this.#update((state) => this.#directory(state), () => {});
   }
 
   // With another pinned key, the stored directory counts only if that key leads to it. A damaged one counts as none.
@@ -240,8 +294,7 @@ export class Client {
   }
 
   async #network() {
-    const stored = () => this.#update((state) => this.#directory(state), () => {});
-    const directory = (await stored()) ?? (await this.#refresh([], () => {}).then(stored));
+    const directory = (await this.#storedDirectory()) ?? (await this.#refresh([], () => {}).then(() => this.#storedDirectory()));
     return { ...directory, logs: new Logs(directory.logs) };
   }
 
@@ -275,8 +328,7 @@ export class Client {
       }
       return result;
     };
-    const locks = globalThis.navigator?.locks;
-    return (this.#queue = orNull(this.#queue).then(() => (locks ? locks.request("treepollen", run) : run())));
+    return inTurn(run);
   }
 
   // A redirect could lead to the log, and a cookie or a cached ETag is a tag.

@@ -21,44 +21,100 @@ var startsLikeObject = regexp.MustCompile(`^\s*\{\s*"`)
 // Without padding, a signature's end shows only before JSON, a tlog-proof or a byte order mark.
 var gluedSignature = regexp.MustCompile(`(\n\r?\n(?:— .*\n)*— \S+ [A-Za-z0-9+/]+)(?:(=+)[ \t\r]*([^=\s]|$)|[ \t\r]*([{[\x{feff}]|c2sp\.org/tlog-proof@))`)
 
-// signOfAHead matches once in each checkpoint, CT head and Sigsum answer, and in a text in UTF-16.
-var signOfAHead = regexp.MustCompile(`\n\r?\n— |"tree_head_signature|\nsignature=|(?:\x00[^\x00]){16}`)
+// These match the end of a file that lacks its last newline, and a copy from a terminal.
+var (
+	sigsumEnd   = regexp.MustCompile(`(?m)^((?:node|root)_hash=[[:xdigit:]]{64}|(?:signature=|cosignature=[[:xdigit:]]+ \d+ )[[:xdigit:]]{128}) *\n?`)
+	flatEnd     = regexp.MustCompile(`(\\n— \S+ [A-Za-z0-9+/=]+\\n) *([^ —"\\\n])`)
+	linePadding = regexp.MustCompile(`[ \t\r]+\n`)
+)
 
-func signsIn(data []byte) int { return len(signOfAHead.FindAllIndex(data, -1)) }
+// mended undoes what saving and joining do to files. A log may have signed such bytes, so it is only a second reading.
+func mended(data []byte) []byte {
+	data = linePadding.ReplaceAll(data, []byte("\n"))
+	return flatEnd.ReplaceAll(sigsumEnd.ReplaceAll(data, []byte("$1\n")), []byte("$1\n$2"))
+}
 
-// ErrPassedOver comes with a file's heads if there may be one more, which could be a fork.
-var ErrPassedOver = errors.New("beside its head, it holds something like another, which cannot be read")
+// A reading is one way to cut a file into pieces.
+type reading struct {
+	pieces  [][]byte
+	heads   []head.Head // the distinct ones that verify
+	failure error
+}
+
+func (r *reading) add(logs *head.Logs, h head.Head) {
+	if i := slices.IndexFunc(r.heads, func(other head.Head) bool { return other.ID() == h.ID() }); i >= 0 {
+		r.heads[i] = logs.Join(r.heads[i], h)
+	} else {
+		r.heads = append(r.heads, h)
+	}
+}
+
+func spelled(heads []head.Head, spell func(head.Head) []byte) (notes [][]byte) {
+	for _, h := range heads {
+		notes = append(notes, spell(h))
+	}
+	return notes
+}
 
 // Open returns the distinct heads that verify, under any reading of a file.
 // The error is that of a part that does not.
 func Open(logs *head.Logs, data []byte) (heads []head.Head, failure error) {
-	pieces, failure := partsIn(logs, data)
+	r := read(logs, data)
+	return r.heads, r.failure
+}
+
+func read(logs *head.Logs, data []byte) reading {
+	r := readExactly(logs, data)
+	if r.failure == nil {
+		return r
+	}
+	tidy := mended(data)
+	if bytes.Equal(tidy, data) {
+		return r
+	}
+	second, had := readExactly(logs, tidy), len(r.heads)
+	for _, h := range second.heads {
+		r.add(logs, h)
+	}
+	if second.failure == nil {
+		return reading{pieces: spelled(r.heads, head.Head.AsHeld), heads: r.heads}
+	}
+	r.pieces = append(r.pieces, spelled(r.heads[had:], head.Head.AsHeld)...)
+	return r
+}
+
+func readExactly(logs *head.Logs, data []byte) (r reading) {
+	r.pieces, r.failure = partsIn(logs, data)
+	pieces := r.pieces
 	// Only its signature shows that a text which looks like several parts is one head.
 	whole, err := OpenWhole(logs, data)
 	if err == nil {
-		if heads = append(heads, whole); len(pieces) == 1 {
-			pieces, failure = nil, nil
+		r.add(logs, whole)
+		if len(pieces) == 1 {
+			pieces, r.failure = nil, nil
 		}
 	}
 	explained := 0
 	for _, piece := range pieces {
 		h, err := logs.OpenAny(piece)
 		if err != nil {
-			failure = cmp.Or(failure, err)
+			r.failure = cmp.Or(r.failure, err)
 			continue
 		}
 		explained += signsIn(piece)
-		if i := slices.IndexFunc(heads, func(other head.Head) bool { return other.ID() == h.ID() }); i >= 0 {
-			heads[i] = logs.Join(heads[i], h)
-		} else {
-			heads = append(heads, h)
+		r.add(logs, h)
+	}
+	if !whole.IsZero() || r.failure == nil {
+		// What the log has signed may look like anything.
+		if signsIn(data) > max(explained, signsIn(whole.Bytes())) {
+			r.failure = ErrPassedOver
 		}
+		r.failure = cmp.Or(checkAllRead(data, spelled(r.heads, head.Head.Bytes)), r.failure)
 	}
-	// What the log has signed may look like anything.
-	if (err == nil || failure == nil) && signsIn(data) > max(explained, signsIn(whole.Bytes())) {
-		failure = ErrPassedOver
+	if !whole.IsZero() {
+		r.pieces = spelled(r.heads, head.Head.AsHeld)
 	}
-	return heads, failure
+	return r
 }
 
 // OpenWhole reads a file as one checkpoint, after the proof or record that may come before it.
@@ -69,20 +125,22 @@ func OpenWhole(logs *head.Logs, data []byte) (head.Head, error) {
 // Find returns a file's heads for [head.Logs.OpenAny]. If the whole file is one, a part of it that fails is no
 // error, unless it is like a head. With nil for logs, the checkpoints have nothing private, and may be sent unverified.
 func Find(logs *head.Logs, data []byte) (pieces [][]byte, err error) {
-	if pieces, err = partsIn(logs, data); logs == nil {
-		return withoutPrivate(pieces), err
+	if logs == nil {
+		return findUnverified(data)
 	}
-	heads, failure := Open(logs, data)
-	if _, broken := OpenWhole(logs, data); broken == nil {
-		pieces, err = nil, nil
-		for _, h := range heads {
-			pieces = append(pieces, h.Bytes())
-		}
+	r := read(logs, data)
+	if len(r.pieces) > 0 && !errors.Is(r.failure, ErrPassedOver) {
+		return r.pieces, nil // A piece that fails tells why.
 	}
-	if errors.Is(failure, ErrPassedOver) {
-		err = failure
+	return r.pieces, r.failure
+}
+
+func findUnverified(data []byte) (pieces [][]byte, err error) {
+	if pieces, err = partsIn(nil, data); err != nil {
+		return nil, err
 	}
-	return pieces, err
+	pieces = withoutPrivate(pieces)
+	return pieces, checkAllRead(data, pieces)
 }
 
 // partsIn reads JSON and checkpoints in any order. What is neither comes out as a piece that fails to open.

@@ -115,7 +115,7 @@ func checkpointIn(text string) []byte {
 func canonicalOr(logs *head.Logs, checkpoint []byte) []byte {
 	if logs != nil {
 		if h, err := logs.OpenHeld(checkpoint); err == nil {
-			return h.Bytes()
+			return h.AsHeld()
 		}
 	}
 	return checkpoint

@@ -62,7 +62,7 @@ func TestJavaScriptRefusesADistrustedLog(t *testing.T) {
 	distrusted["relays"] = []any{distrusted["directory"]}
 	inEachEngine(t, func(t *testing.T, js engine) {
 		for note, want := range map[string]string{
-			public:                 ",forked,,the log is marked as distrusted, so rely on none of its heads: " + config.Origin,
+			public:                 ",forked" + strings.Repeat(",the log is marked as distrusted, so rely on none of its heads: "+config.Origin, 2), // It is never proven.
 			string(hidden.Bytes()): ",conflict,conflict,conflict",
 		} {
 			steps := []visit{{Options: trusted, Note: note}, {Options: trusted}, {Options: distrusted}, {Options: distrusted, Note: note}}

@@ -147,10 +147,11 @@ type input struct {
 }
 
 func (c *collector) keep(h head.Head, relied bool) {
-	if was, given := c.relied[string(h.Bytes())]; given && (was || !relied) {
+	if was, given := c.relied[string(h.AsHeld())]; given && (was || !relied) {
 		return
 	}
-	if c.relied[string(h.Bytes())] = relied; relied {
+	c.relied[string(h.AsHeld())] = relied
+	if relied {
 		// The round tells of a fork, and Carry of a failed save.
 		if err := c.client.Add(h); errors.Is(err, client.ErrDistrusted) {
 			c.complain(fmt.Errorf("%w: %v", client.ErrDistrusted, h))

@@ -80,7 +80,7 @@ func headsInAnswer(logs *head.Logs, log *head.Log, answer []byte) ([]head.Head, 
 		return nil, cmp.Or(unread, errors.New("the head is of another log"))
 	}
 	// Rekor's other shards need not be listed, and a head's own lines need not be heads.
-	if _, err := headfile.OpenWhole(logs, answer); err == nil || log.API == head.APIRekor {
+	if _, err := headfile.OpenWhole(logs, answer); err == nil && !errors.Is(unread, headfile.ErrPassedOver) || log.API == head.APIRekor {
 		unread = nil
 	}
 	return heads, unread

@@ -17,9 +17,12 @@ import (
 // pollinateWithRoot gives the arguments for a trusted root with one private log, and a relay that takes one head.
 func pollinateWithRoot(t *testing.T, entry string) []string {
 	_, auditor := headtest.NewCosigner("auditor")
+	relay := serveLog(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Write([]byte(map[string]string{"/v1/pollinate": `{"heads": [{"status": "durable"}]}`, "/v1/forks": `{"forks": []}`}[r.URL.Path]))
+	}))
 	return []string{
 		"pollinate", "--state", filepath.Join(t.TempDir(), "state"), "--logs", scratchFile(t, []byte(`{"tlogs": [`+entry+`]}`)),
-		"--relay", serveOnly(t, "/v1/pollinate", `{"heads": [{"status": "durable"}]}`), "--auditor", auditor, "--quorum", "1",
+		"--relay", relay, "--auditor", auditor, "--quorum", "1",
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"strconv"
 
 	"keelstone.example/treepollen/internal/shared/api"
 	"keelstone.example/treepollen/internal/shared/directory"
@@ -82,7 +81,7 @@ func WriteError(w http.ResponseWriter, code int, cause string) {
 func (l *Ledger) serveDirectory(w http.ResponseWriter, r *http.Request) {
 	d := l.env.Directory.Get()
 	w.Header().Set("Access-Control-Allow-Origin", "*")
-	if after, err := strconv.ParseUint(r.URL.Query().Get("after"), 10, 64); err == nil && after >= d.Serial() {
+	if !d.IsNewsTo(r.URL.Query()) {
 		w.WriteHeader(http.StatusNoContent)
 		return
 	}

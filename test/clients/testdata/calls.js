@@ -1,6 +1,6 @@
 // What the Go tests call, in Node and in Chromium. Each takes and gives JSON.
 
-import { Client, ForkError, Logs, consistent, cosigned, openDirectory, openFile, verifyEvidence } from "../../../client/js/treepollen.js";
+import { Client, DistrustedError, ForkError, Logs, RoundError, consistent, cosigned, openDirectory, openFile, verifyEvidence } from "../../../client/js/treepollen.js";
 import { Round } from "../../../client/js/round.js";
 
 const each = (cases, check) => Promise.all(cases.map((one) => check(one).catch(() => "")));
@@ -112,6 +112,46 @@ export async function visits(steps) {
   return ends;
 }
 
+// modelled is visits in the words of the model.
+export async function modelled(stories) {
+  const nameOf = (error) => {
+    if (error instanceof ForkError) return error.conflict ? "conflict" : "forked";
+    if (error instanceof RoundError && error.setAside.length > 0) return "set aside";
+    return error instanceof DistrustedError ? "distrusted" : "failed";
+  };
+  const ends = [];
+  for (const steps of stories) {
+    let kept = null;
+    for (const { options, note, file } of steps) {
+      const client = new Client({ ...options, storage: { getItem: () => kept, setItem: (_, value) => (kept = value) } });
+      ends.push(await (note ? client.add(note) : file ? client.addFile(file) : client.pollinate()).then(() => "ok", nameOf));
+    }
+  }
+  return ends;
+}
+
+// sharedStorage adds the notes at once, each by its own client and its own view of one slow storage. It counts the stored heads.
+export async function sharedStorage({ options, notes }) {
+  let kept = null;
+  const later = (value) => new Promise((resolve) => setTimeout(resolve, 10, value));
+  const clients = notes.map(() => new Client({ ...options, storage: { getItem: () => later(kept), setItem: async (_, value) => (kept = await later(value)) } }));
+  await clients[0].refresh();
+  await Promise.all(clients.map((client, i) => client.add(notes[i])));
+  return JSON.parse(kept).heads.length;
+}
+
+// firstEvidence adds each step's note and runs a round. It gives what the documented snippet prints after each.
+export async function firstEvidence(steps) {
+  let kept = null;
+  const storage = { getItem: () => kept, setItem: (_, value) => (kept = value) }, printed = [];
+  for (const { options, note } of steps) {
+    const client = new Client({ ...options, storage });
+    if (note) await client.add(note).catch(() => {});
+    await client.pollinate().catch((error) => printed.push(`${error.conflict} ${error.forks[0].size}`));
+  }
+  return printed;
+}
+
 // round is one visit of a page, or one run of a program.
 export async function round({ options, add, storage: name, full }) {
   const storage = { getItem: (key) => localStorage.getItem(name + key), setItem: (key, value) => localStorage.setItem(name + key, value) };
@@ -119,7 +159,7 @@ export async function round({ options, add, storage: name, full }) {
   const client = new Client({ ...options, storage });
   for (const note of add ?? []) await client.add(note);
   if (full) return client.pollinate().catch((error) => ({ causes: [error.message] }));
-  const end = await client.pollinate().then((outcomes) => ({ outcomes, forks: [] }), (error) => (error instanceof ForkError ? error : Promise.reject(error)));
+  const end = await client.pollinate().then((outcomes) => ({ outcomes, forks: [] }), (error) => (error instanceof ForkError || error instanceof RoundError ? { forks: [], ...error } : Promise.reject(error)));
   return { conflict: end.conflict, causes: end.outcomes.map((outcome) => outcome.cause ?? ""), evidence: end.forks.map((fork) => fork.json) };
 }
 

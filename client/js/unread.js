@@ -1,0 +1,28 @@
+// Where one of several joined files ends is a guess. This search shares none of the guesses,
+// so a wrong one gives an error, and loses no head in silence.
+
+import { fromBase64, fromHex, toBase64, toHex } from "./bytes.js";
+
+// This matches once in each checkpoint, CT head and Sigsum tree head.
+const SIGN_OF_A_HEAD = /\n[ \t\r]*\n— |\\n\\n(?:—|\\u2014) |"tree_head_signature|\nsignature=/gi;
+// This matches a checkpoint's size and root, or the root of a CT head or of a Sigsum head.
+const SPELLED_TREE = /[\r\n][ \t]*(\d+)[ \t]*[\r\n]\s*([a-z0-9+/]{43}=)|sha256_root_hash"\s*:\s*"([a-z0-9+/]{43}=)|root_hash=([0-9a-f]{64})/gi;
+const JSON_ESCAPE = /(?<!\\)\\+([nrt/"]|u00[0-9a-fA-F]{2})/g;
+const SHORTEST_ENCODED_HEAD = 128;
+
+export const signsIn = (text) => text.match(SIGN_OF_A_HEAD)?.length ?? 0;
+
+// mentionsIn gives the trees that a text spells, also behind JSON's escapes, UTF-16 and base64. Only a checkpoint's has a size.
+function mentionsIn(raw) {
+  const text = raw.replaceAll("\0", "").replace(JSON_ESCAPE, (_, name) => JSON.parse(`"\\${name}"`));
+  const words = text.split(/[^A-Za-z0-9+/]+/).filter(({ length }) => length >= SHORTEST_ENCODED_HEAD);
+  const plain = [...text.matchAll(SPELLED_TREE)].map(([, size = "", note, ct, hex]) => ({ size: size.replace(/^0+(?=\d)/, ""), root: toBase64(hex ? fromHex(hex) : fromBase64(note ?? ct)) }));
+  return [...plain, ...words.flatMap((word) => mentionsIn(atob(word.slice(0, word.length & ~3))))];
+}
+
+/** Names the first root that a text spells, and none of the heads that were read from it. */
+export function unreadRoot(text, heads) {
+  const known = new Set(heads.flatMap(({ checkpoint }) => mentionsIn(checkpoint)).flatMap(({ size, root }) => [size + root, root]));
+  const unread = mentionsIn(text).find(({ size, root }) => !known.has(size + root));
+  return unread && `${unread.root} (${toHex(fromBase64(unread.root))})`;
+}

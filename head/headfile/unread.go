@@ -1,0 +1,86 @@
+package headfile
+
+import (
+	"bytes"
+	"encoding/base64"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"regexp"
+	"strconv"
+
+	"keelstone.example/treepollen/head"
+)
+
+// Where one of several joined files ends is a guess. This search shares none of the guesses,
+// so a wrong one gives an error, and loses no head in silence.
+
+// ErrPassedOver comes with a file's heads if there may be one more, which could be a fork.
+var ErrPassedOver = errors.New("beside its head, it holds something like another, which cannot be read")
+
+var (
+	// signOfAHead matches once in each checkpoint, CT head and Sigsum answer, and in a text in UTF-16.
+	signOfAHead = regexp.MustCompile(`\n[ \t\r]*\n— |"tree_head_signature|\nsignature=|(?:\x00[^\x00]){16}`)
+	// spelledTree matches a checkpoint's size and root, or the root of a CT head or of a Sigsum head.
+	spelledTree = regexp.MustCompile(`[\r\n][ \t]*0*(\d+)[ \t]*[\r\n]\s*([A-Za-z0-9+/]{43}=)|(?i:sha256_root_hash)"\s*:\s*"([A-Za-z0-9+/]{43}=)|root_hash=([[:xdigit:]]{64})`)
+	jsonEscape  = regexp.MustCompile(`\\+(?:[nrt/"]|u00[[:xdigit:]]{2})`)
+	base64Word  = regexp.MustCompile(`[A-Za-z0-9+/]{16,}`)
+)
+
+// shortestEncodedHead is less than any signed checkpoint takes in base64.
+const shortestEncodedHead = 128
+
+func signsIn(data []byte) int { return len(signOfAHead.FindAllIndex(data, -1)) }
+
+// A mention is a tree that a text spells. Only a checkpoint's has a size.
+type mention struct {
+	size string
+	root head.Hash
+}
+
+// mentionsIn looks through JSON's escapes, UTF-16 and base64.
+func mentionsIn(data []byte) []mention {
+	text := jsonEscape.ReplaceAllFunc(bytes.ReplaceAll(data, []byte{0}, nil), unescape)
+	found := plainMentions(text)
+	for _, word := range base64Word.FindAll(text, -1) {
+		if len(word) >= shortestEncodedHead {
+			decoded, _ := base64.RawStdEncoding.AppendDecode(nil, word) // Its end may be cut.
+			found = append(found, mentionsIn(decoded)...)
+		}
+	}
+	return found
+}
+
+func unescape(escape []byte) []byte {
+	name := bytes.TrimLeft(escape, `\`)
+	if text, err := strconv.Unquote(`"\` + string(name) + `"`); err == nil {
+		return []byte(text)
+	}
+	return name
+}
+
+func plainMentions(text []byte) (found []mention) {
+	for _, match := range spelledTree.FindAllSubmatch(text, -1) {
+		// One of the three has matched, and so decodes.
+		root, _ := base64.StdEncoding.DecodeString(string(match[2]) + string(match[3]))
+		root, _ = hex.AppendDecode(root, match[4])
+		found = append(found, mention{string(match[1]), head.Hash(root)})
+	}
+	return found
+}
+
+// checkAllRead names the first tree that data spells, and none of the texts that were read from it.
+func checkAllRead(data []byte, read [][]byte) error {
+	known := map[mention]bool{}
+	for _, text := range read {
+		for _, m := range mentionsIn(text) {
+			known[m], known[mention{root: m.root}] = true, true
+		}
+	}
+	for _, m := range mentionsIn(data) {
+		if !known[m] {
+			return fmt.Errorf("%w: give the part with the root %v (%x) as a file of its own", ErrPassedOver, m.root, m.root[:])
+		}
+	}
+	return nil
+}
