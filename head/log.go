@@ -76,7 +76,7 @@ type Log struct {
 	Pin          Tree          // where auditors begin if they have no branch of their own; its size is 0 if none is pinned
 
 	id     LogID
-	keys   []*key // in order of preference
+	keys   []*key // in the order of compareKeys
 	config LogConfig
 }
 
@@ -133,10 +133,10 @@ func newLog(c LogConfig) (*Log, *fieldError) {
 	if err := l.addKeys(); err != nil {
 		return nil, err
 	}
-	if l.API == APIRFC6962 && l.keys[0].kind != typeRFC6962 {
+	if l.API == APIRFC6962 && !l.hasKeyOf(typeRFC6962) {
 		return nil, badField("api", "%q needs the key of a CT log: ECDSA or RSA in DER, not Ed25519 or a key for notes", l.API)
 	}
-	if l.API == APISigsum && l.keys[0].kind != typeEd25519 {
+	if l.API == APISigsum && !l.hasKeyOf(typeEd25519) {
 		return nil, badField("api", "%q needs an Ed25519 key", l.API)
 	}
 	return l, nil
@@ -216,11 +216,14 @@ func (l *Log) addKeys() *fieldError {
 	for _, k := range others {
 		_ = l.addKey(k) // It may be listed in its own right.
 	}
+	slices.SortFunc(l.keys, compareKeys)
 	return nil
 }
 
-// addKey puts RFC 6962 keys first, so that a checkpoint with both kinds of
-// signature is the same head as its JSON form.
+func (l *Log) hasKeyOf(kind byte) bool {
+	return slices.ContainsFunc(l.keys, func(k *key) bool { return k.kind == kind })
+}
+
 func (l *Log) addKey(k *key) error {
 	if slices.ContainsFunc(l.keys, func(o *key) bool { return o.name == k.name && o.id == k.id }) {
 		return errors.New("the same key is listed twice")
@@ -228,11 +231,7 @@ func (l *Log) addKey(k *key) error {
 	if k.kind == typeMLDSA && len(l.Origin) > maxMLDSAName {
 		return fmt.Errorf("ML-DSA-44 signs only origins of at most %d bytes", maxMLDSAName)
 	}
-	at := slices.IndexFunc(l.keys, func(o *key) bool { return o.kind != typeRFC6962 })
-	if at < 0 || k.kind != typeRFC6962 {
-		at = len(l.keys)
-	}
-	l.keys = slices.Insert(l.keys, at, k)
+	l.keys = append(l.keys, k)
 	return nil
 }
 

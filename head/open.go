@@ -119,10 +119,10 @@ func (l *Log) parseSignature(line []byte) (signature, error) {
 	return signature{}, nil
 }
 
-// verify checks all signatures, and keeps one for each key, in the log's order of
-// keys, so that the order of the lines does not matter. The first gives the identity.
+// verify checks all signatures, and keeps one for each key, in the order of
+// compareKeys, so that the order of the lines does not matter. The first gives the identity.
 func (l *Log) verify(c checkpoint, signatures []signature) (Head, error) {
-	slices.SortStableFunc(signatures, func(a, b signature) int { return slices.Index(l.keys, a.key) - slices.Index(l.keys, b.key) })
+	slices.SortStableFunc(signatures, compareSignatures)
 	var h Head
 	for i, s := range signatures {
 		message, canonical, ok := s.key.verify(c, s.bytes)

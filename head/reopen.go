@@ -23,17 +23,21 @@ func (ls *Logs) Reopen(raw []byte, before vouched.Checkpoint) (Head, bool) {
 	if err != nil || len(signatures) != 1 {
 		return Head{}, false
 	}
-	s := signatures[0]
+	if h, ok := log.unchecked(c, signatures[0]); ok && bytes.Equal(h.Bytes(), before.Bytes()) {
+		return h, true
+	}
+	return Head{}, false
+}
+
+// unchecked gives the head of a signature that was verified before.
+func (l *Log) unchecked(c checkpoint, s signature) (Head, bool) {
 	unchecking := *s.key
 	unchecking.scheme = speller{s.key.scheme}
 	message, canonical, ok := unchecking.verify(c, s.bytes)
 	if !ok {
 		return Head{}, false
 	}
-	if h := log.headOf(c, signature{s.key, canonical}, message); bytes.Equal(h.Bytes(), before.Bytes()) {
-		return h, true
-	}
-	return Head{}, false
+	return l.headOf(c, signature{s.key, canonical}, message), true
 }
 
 // A speller gives a signature its canonical spelling, and takes it for valid.

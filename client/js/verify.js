@@ -1,7 +1,7 @@
 // Heads, cosignatures, proofs and evidence, by the rules of docs/formats.md.
 // Sizes are BigInt. Hashes are base64, in its one standard spelling.
 
-import { bigEndian, concat, equal, fromBase64, sha256, toBase64, toBigInt, utf8 } from "./bytes.js";
+import { bigEndian, concat, equal, fromBase64, sha256, toBase64, toBigInt, toHex, utf8 } from "./bytes.js";
 import { COSIGNATURE, ED25519, ML_DSA, RFC6962, newKey, parseLogKey } from "./keys.js";
 
 const EMPTY_ROOT = "47DEQpj8HBSa+/TImW+5JCeuQeRkm5NMpJWZG3hSuFU=";
@@ -63,6 +63,11 @@ function verifyIrregular(key, head, signature) {
 // Other keys sign the tree, but neither its spelling nor any extension line.
 const signsText = ({ kind }) => kind !== RFC6962 && kind !== ML_DSA;
 
+// The canonical order of keys, which never follows the order in which they are listed.
+const rankOf = ({ kind }) => ({ [RFC6962]: 0, [COSIGNATURE]: 2, [ML_DSA]: 3 })[kind] ?? 1;
+const placeOf = (key) => toHex(concat([rankOf(key)], key.id, utf8(key.name)));
+const compareKeys = (a, b) => (placeOf(a) < placeOf(b) ? -1 : 1);
+
 // verifySubtree checks the CosignedSubtree of c2sp.org/tlog-cosignature, for a whole tree.
 async function verifySubtree(key, { origin, size, root }, signature) {
   const counted = (text) => concat([utf8(text).length], utf8(text)), time = signature.subarray(0, 8);
@@ -102,7 +107,7 @@ export class Logs {
       const ways = await Promise.all([log.key, ...(log.keys ?? [])].filter(Boolean).map((text) => parseLogKey(log, text)));
       const all = [...ways.map(([usual]) => usual), ...ways.flatMap(([, ...other]) => other)];
       const keys = all.filter((key) => key === all.find(({ name, id }) => name === key.name && equal(id, key.id)));
-      this.#keys.set(origin, keys.sort((a, b) => (b.kind === RFC6962) - (a.kind === RFC6962)));
+      this.#keys.set(origin, keys.sort(compareKeys));
     }
     return this.#keys.get(origin);
   }
@@ -166,7 +171,7 @@ export class Logs {
       const irregular = key.kind === RFC6962 ? canonical[8] !== TLS_SHA256 : signsText(key) && own !== regular; // Such a line stands alone.
       const line = signatureLine(key.name, irregular ? key.irregularID : key.id, canonical);
       if (i === 0) [kept, head.checkpoint] = [irregular ? null : signed, `${signed}\n${line}`];
-      else if (!irregular && key !== own[i - 1].key && signed === kept && utf8(head.checkpoint + line).length <= ORDINARY.bytes) head.checkpoint += line;
+      else if (!irregular && key !== own[i - 1].key && kept && (signed === kept || !signsText(key)) && utf8(head.checkpoint + line).length <= ORDINARY.bytes) head.checkpoint += line;
     }
     if (utf8(head.checkpoint).length > limits.bytes) throw new Error("the head is too large for the network to carry");
     return head;

@@ -61,12 +61,24 @@ func (a *Auditor) heads(ctx context.Context, q ledger.Question) (any, error) {
 	if len(found) == 0 && !complete {
 		return nil, fmt.Errorf("too many nodes that may have a head of that size are away; %w", ledger.ErrUnavailable)
 	}
-	page := a.pageOf(found[:min(len(found), home.FoundAtOnce)])
+	page := a.pageOf(a.withoutRenamed(found[:min(len(found), home.FoundAtOnce)], found))
 	if page.Partial = !complete; page.Next == "" && len(found) >= home.FoundAtOnce {
 		page.Next = hex.EncodeToString(found[home.FoundAtOnce-1].Key[:])
 	}
 	page.Root = a.coveredRoot(log, size)
 	return page, nil
+}
+
+// withoutRenamed leaves out a copy under a former name, if its head is public, or among all, under the present one.
+func (a *Auditor) withoutRenamed(heads, all []judged) []judged {
+	return slices.DeleteFunc(slices.Clone(heads), func(h judged) bool {
+		present := entry.PresentKey(a.env.Directory.Get().Logs(), h.Entry)
+		if present == h.Key {
+			return false
+		}
+		_, public := a.Judge.Feed.Get(present)
+		return public || slices.ContainsFunc(all, func(other judged) bool { return other.Key == present })
+	})
 }
 
 // coveredRoot is what stays of a folded head. It is nil unless this auditor could fold one of that size.

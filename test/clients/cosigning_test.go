@@ -20,9 +20,9 @@ func TestBothClientsReadALogThatSignsAsACosigner(t *testing.T) {
 	text, classic, lattice := log.Sign(history.Tree(5), at)
 	extended, extendedClassic, _ := log.Sign(history.Tree(5), at, "mark")
 	canonical := map[string]string{
-		text + classic: text + classic, text + lattice: text + lattice, text + classic + lattice: text + lattice + classic,
+		text + classic: text + classic, text + lattice: text + lattice, text + lattice + classic: text + classic + lattice,
 		extended + extendedClassic: extended + extendedClassic, extended + classic: "",
-		extended + lattice: text + lattice, extended + extendedClassic + lattice: text + lattice,
+		extended + lattice: text + lattice, extended + extendedClassic + lattice: extended + extendedClassic + lattice,
 		strings.Replace(extended, "mark", "\x01", 1) + lattice: text + lattice,
 		strings.Replace(text, "\n5\n", "\n005\n", 1) + lattice: text + lattice,
 		strings.Replace(text, "\n5\n", "\n6\n", 1) + lattice:   "",

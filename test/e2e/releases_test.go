@@ -20,9 +20,10 @@ type release struct {
 }
 
 var (
-	firstRelease = &release{commit: "b7e22d2"}
-	lastRelease  = &release{commit: "d59e502"}
-	releases     = []*release{firstRelease, lastRelease}
+	firstRelease  = &release{commit: "b7e22d2"}
+	secondRelease = &release{commit: "d59e502"}
+	lastRelease   = &release{commit: "a584703"}
+	releases      = []*release{firstRelease, secondRelease}
 )
 
 func withReleases(t *testing.T) {
@@ -59,6 +60,7 @@ func (r *release) program(t *testing.T) string {
 }
 
 func removeReleases() {
+	must.Do(os.RemoveAll(lastRelease.source))
 	for _, r := range releases {
 		must.Do(os.RemoveAll(r.source))
 	}

@@ -72,8 +72,17 @@ func (b *Budget) count(name windowName, h head.Head, at time.Time, show bool) (e
 	defer b.mu.Unlock()
 	w := b.windowOf(name)
 	// Past twice the budget, more heads would show nothing and take memory.
-	if full := len(w.heads) > 2*h.Log().HeadsPerHour; (full && !w.has[entry.HeadKey(h)] || w.add(at, entry.HeadKey(h))) && show && len(w.heads) > h.Log().HeadsPerHour {
-		return w.keys(min(h.Log().HeadsPerHour+1, maxShown))
+	c, allowed := counted{entry.HeadKey(h), h.Form()}, h.Log().HeadsPerHour
+	if w.has[c.key] {
+		return nil
+	}
+	before := w.checkpoints
+	full := before > 2*allowed
+	if !full {
+		w.add(at, c)
+	}
+	if show && w.checkpoints > allowed && (full || w.checkpoints > before) {
+		return w.keys(min(allowed+1, maxShown))
 	}
 	return nil
 }
@@ -82,7 +91,7 @@ func (b *Budget) count(name windowName, h head.Head, at time.Time, show bool) (e
 func (b *Budget) LastHour(log head.LogID) int {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return len(b.windowOf(windowName{log: log}).heads)
+	return b.windowOf(windowName{log: log}).checkpoints
 }
 
 // maxShown keeps a report within one entry.

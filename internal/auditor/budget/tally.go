@@ -2,6 +2,7 @@ package budget
 
 import (
 	"encoding/binary"
+	"slices"
 	"strconv"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 type Mark struct {
 	Period Period
 	Key    feed.Key
+	Form   head.Form
 }
 
 // Name identifies p among a log's periods.
@@ -28,7 +30,7 @@ type hourOfLog struct {
 	period Period
 }
 
-// A mark's key is the log, the period and the head. Its value is when it came.
+// A mark's key is the log, the period and the head. Its value is when it came, and the head's form.
 func (h hourOfLog) prefix() []byte { return kv.Key(kv.SpaceBudget, h.log[:], h.period.Name()) }
 
 // maxTallies bounds the counts in memory, since a log can date each head in another hour.
@@ -36,15 +38,32 @@ const maxTallies = 1 << 16
 
 const markKeySize = 1 + len(head.LogID{}) + 17 + feed.KeySize
 
+// marked gives a head for each of a period's first checkpoints.
 func (b *Budget) marked(hour hourOfLog, limit int) (keys []feed.Key) {
+	var heads []counted
+	var c census
 	prefix := hour.prefix()
-	b.disk.Scan(prefix, kv.End(prefix), func(key, _ []byte) bool {
+	b.disk.Scan(prefix, kv.End(prefix), func(key, value []byte) bool {
 		if len(key) == markKeySize {
-			keys = append(keys, feed.Key(key[len(prefix):]))
+			heads = append(heads, counted{feed.Key(key[len(prefix):]), formIn(value)})
+			c.change(heads[len(heads)-1], 1)
 		}
-		return len(keys) < limit
+		return c.checkpoints < limit
 	})
+	for _, h := range heads {
+		if c.counts(h) {
+			keys = append(keys, h.key)
+		}
+	}
 	return keys
+}
+
+// formIn gives 0 for the marks of earlier releases, which name no form.
+func formIn(value []byte) head.Form {
+	if len(value) < 16 {
+		return 0
+	}
+	return head.Form(binary.BigEndian.Uint64(value[8:]))
 }
 
 // Tally counts a mark, unless it was counted before. With show, it returns the heads of a period
@@ -65,8 +84,11 @@ func (b *Budget) Tally(log *head.Log, m Mark, show bool) (excess []feed.Key) {
 	}
 	if b.tallies[hour]++; b.tallies[hour] <= allowed+1 {
 		var batch kv.Batch
-		batch.Set(key, kv.Uint(clock.Now().Unix()))
+		batch.Set(key, slices.Concat(kv.Uint(clock.Now().Unix()), kv.Uint(uint64(m.Form))))
 		b.disk.Write(&batch)
+	}
+	if b.tallies[hour] == allowed+1 { // Until here each mark has passed for a checkpoint.
+		b.tallies[hour] = len(b.marked(hour, allowed+1))
 	}
 	if b.tallies[hour] <= allowed || !show {
 		return nil
@@ -78,7 +100,7 @@ func (b *Budget) Tally(log *head.Log, m Mark, show bool) (excess []feed.Key) {
 func (b *Budget) Forget(before time.Time) {
 	var batch kv.Batch
 	b.disk.Scan(kv.Key(kv.SpaceBudget), kv.End(kv.Key(kv.SpaceBudget)), func(key, value []byte) bool {
-		if len(key) == markKeySize && len(value) == 8 && int64(binary.BigEndian.Uint64(value)) < before.Unix() {
+		if len(key) == markKeySize && len(value) >= 8 && int64(binary.BigEndian.Uint64(value)) < before.Unix() {
 			batch.Delete(append([]byte(nil), key...))
 		}
 		return true

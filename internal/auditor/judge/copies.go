@@ -38,7 +38,7 @@ func (j *Judge) kept(h head.Head, bridged bool) {
 	switch verdict := j.Check(h.LogID(), h.Tree()); {
 	case verdict == ledger.Conflicting:
 		p := now(h)
-		if e, held := j.Homes.Get(entry.HeadKey(h)); held { // On a new disk the copy can overtake the evidence, and must not date it anew.
+		if e, held := j.copyOf(entry.HeadKey(h)); held { // On a new disk the copy can overtake the evidence, and must not date it anew.
 			p.Time = e.Time
 		}
 		j.publish(feed.Unresolved, p)
@@ -54,11 +54,12 @@ func (j *Judge) countUnresolved(log head.LogID) (count int) {
 
 // publishUnproven makes sure that a copy without a proof is public.
 func (j *Judge) publishUnproven(e feed.Entry) {
+	logs := j.env.Directory.Get().Logs()
 	body, _ := entry.Decode(e.Body)
-	if record, public := j.Feed.Get(e.Key); public && !entry.AddsSigner(body.Checkpoint, record.Entry) {
+	if record, public := j.Feed.Get(entry.PresentKey(logs, e)); public && !entry.AddsSigner(body.Checkpoint, record.Entry) {
 		return
 	}
-	if h, bridge, err := entry.Open(j.env.Directory.Get().Logs(), e); err == nil && bridge == nil {
+	if h, bridge, err := entry.Open(logs, e); err == nil && bridge == nil {
 		j.Publish(h)
 	}
 }
@@ -86,7 +87,7 @@ func (j *Judge) doChores(ctx context.Context) {
 		j.resolved, j.doubtful = nil, j.doubtful[due:]
 		j.mu.Unlock()
 		for _, d := range doubts {
-			if e, held := j.Homes.Get(d.key); held {
+			if e, held := j.copyOf(d.key); held {
 				j.publishUnproven(e)
 			}
 			if !d.given.IsZero() {

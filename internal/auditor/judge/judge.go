@@ -124,6 +124,7 @@ func (j *Judge) Run(ctx context.Context) {
 	// A crash may have kept heads from their verdicts, and a new directory may bring back a log.
 	for ctx.Err() == nil {
 		changed := j.env.Directory.Changed()
+		j.refileAll()
 		for _, log := range j.env.Directory.Get().Logs().All() {
 			j.reopen(log.ID())
 		}

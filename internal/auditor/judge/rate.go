@@ -140,7 +140,7 @@ func (j *Judge) Tally(h head.Head) {
 	defer j.mu.Unlock()
 	for _, period := range periods {
 		if len(j.marks) < maxMarks {
-			j.marks = append(j.marks, budget.Mark{Period: period, Key: entry.HeadKey(h)})
+			j.marks = append(j.marks, budget.Mark{Period: period, Key: entry.HeadKey(h), Form: h.Form()})
 		}
 	}
 }

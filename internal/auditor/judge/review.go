@@ -109,6 +109,8 @@ func (j *Judge) reviewSome(ctx context.Context, log *head.Log, after feed.Key) (
 			record, _ := j.Feed.Get(key)
 			placed, placeable := j.placeOf(key)
 			switch movesTip := log.Retired && record.Marks&polled != 0; {
+			case entry.PresentKey(j.env.Directory.Get().Logs(), record.Entry) != record.Key:
+				ask = j.refileLate
 			case j.awaitsPoll(log, record), placed && !movesTip:
 			case placeable && !movesTip:
 				ask = j.askAhead

@@ -241,7 +241,7 @@ func Verify(page []byte, log *head.Log, logs *head.Logs) error {
 		if err != nil {
 			return err
 		}
-		if !bytes.Equal(h.Bytes(), checkpoint) {
+		if !entry.IsCanonical(h, checkpoint) {
 			return errors.New("a head in a page has a signature that this node cannot check")
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/machine/vouched"
 	"keelstone.example/treepollen/internal/shared/feed"
 	"keelstone.example/treepollen/internal/shared/mirror"
 )
@@ -34,18 +35,29 @@ func Decode(body []byte) (Body, error) { return peer.Decode[Body](body) }
 // ErrWrongKey marks an entry that no honest node would pass on.
 var ErrWrongKey = errors.New("an entry is not what its key says")
 
-// Misnamed is the error for an entry whose content gives the key own. That is no forgery if it has
-// signatures that this node leaves out: a head's identity may follow one of those. Its log and size cannot.
-func Misnamed(key, own feed.Key, sent, verified []byte) error {
-	signatures := func(text []byte) int { return bytes.Count(text, []byte("\u2014 ")) }
-	outsized := key == OutsizedEvidenceKey(LogOf(own)) || own == OutsizedEvidenceKey(LogOf(key))
-	if signatures(sent) > signatures(verified) && LogOf(key) == LogOf(own) && (SizeOf(key) == SizeOf(own) || outsized) {
-		return &head.Refusal{Reason: head.UnknownKey, Detail: "the entry is named by a key that this node does not know"}
+// IsOtherName reports whether an honest node may have named a body by key, though own is its name here.
+// The identity of a head with several signatures follows the first that a node knows. Its log and size do not.
+func IsOtherName(key, own feed.Key, signed []byte) bool {
+	heads := 1
+	if own[0] == KindEvidence {
+		heads = 2
 	}
-	return ErrWrongKey
+	outsized := key == OutsizedEvidenceKey(LogOf(own)) || own == OutsizedEvidenceKey(LogOf(key))
+	return bytes.Count(signed, []byte("\u2014 ")) > heads && LogOf(key) == LogOf(own) && (SizeOf(key) == SizeOf(own) || outsized)
 }
 
-// Open verifies the head in an entry, and its bridge.
+// PresentKey gives the name that a stored head has under logs, or else the one that it has. It checks no signature.
+func PresentKey(logs *head.Logs, stored feed.Entry) feed.Key {
+	body, _ := Decode(stored.Body) // One that is damaged has no signers.
+	if len(SignersOf(body.Checkpoint)) > 1 {
+		if id, listed := logs.Identify(vouched.For(body.Checkpoint)); listed {
+			return key(KindHead, LogOf(stored.Key), SizeOf(stored.Key), id)
+		}
+	}
+	return stored.Key
+}
+
+// Open verifies the head in an entry, and its bridge. Store it under its [HeadKey], which need not be the entry's.
 func Open(logs *head.Logs, e feed.Entry) (head.Head, *mirror.Bridge, error) {
 	return OpenKnown(logs, e, head.Head{})
 }
@@ -59,8 +71,8 @@ func OpenKnown(logs *head.Logs, e feed.Entry, h head.Head) (head.Head, *mirror.B
 	if err != nil {
 		return head.Head{}, nil, err
 	}
-	if HeadKey(h) != As(KindHead, e.Key) {
-		return head.Head{}, nil, Misnamed(e.Key, HeadKey(h), body.Checkpoint, h.Bytes())
+	if HeadKey(h) != As(KindHead, e.Key) && !IsOtherName(e.Key, HeadKey(h), body.Checkpoint) {
+		return head.Head{}, nil, ErrWrongKey
 	}
 	if b := body.Bridge; b != nil && (b.From != h.Tree() && b.To != h.Tree() || b.Check() != nil) {
 		return head.Head{}, nil, ErrWrongKey

@@ -20,7 +20,7 @@ func TestAHeadNamedByAnUnknownKeyIsNoForgery(t *testing.T) {
 	ctOnly := must.Get(both.Open(ct.Head().Note))
 	plain := signer.Head(ctOnly.Tree())
 	h := must.Get(both.Open(slices.Concat(plain.Bytes(), ctOnly.Bytes()[len(ctOnly.Text())+1:])))
-	if _, _, err := Open(headtest.Logs(signer), feed.Entry{Key: HeadKey(h), Body: Encode(h, nil)}); !Unverifiable(err) {
+	if got, _, err := Open(headtest.Logs(signer), feed.Entry{Key: HeadKey(h), Body: Encode(h, nil)}); got.ID() != plain.ID() {
 		t.Errorf("got %v", err)
 	}
 	if _, _, err := Open(headtest.Logs(signer), feed.Entry{Key: HeadKey(h), Body: Encode(plain, nil)}); !errors.Is(err, ErrWrongKey) {

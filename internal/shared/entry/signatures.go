@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"slices"
+	"strings"
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/shared/feed"
@@ -78,3 +79,21 @@ func Join(logs *head.Logs, h head.Head, other []byte) (joined head.Head, gains b
 }
 
 func lineCount(h head.Head) int { return bytes.Count(h.Bytes(), []byte("\n")) }
+
+// HasName reports whether any one of h's signatures, alone, would give it the name key.
+func HasName(logs *head.Logs, h head.Head, key feed.Key) bool {
+	text := h.Bytes()[:len(h.Text())+1]
+	for line := range bytes.Lines(h.Bytes()[len(text):]) {
+		if alone, err := logs.Open(slices.Concat(text, line)); err == nil && HeadKey(alone) == key {
+			return true
+		}
+	}
+	return false
+}
+
+// IsCanonical reports whether a checkpoint is h's own, but for the order of its signature lines, which differs between releases.
+func IsCanonical(h head.Head, checkpoint []byte) bool {
+	text := h.Bytes()[:len(h.Text())+1]
+	sorted := func(note []byte) []string { return slices.Sorted(strings.Lines(string(note[len(text):]))) }
+	return bytes.Equal(h.Bytes(), checkpoint) || bytes.HasPrefix(checkpoint, text) && slices.Equal(sorted(h.Bytes()), sorted(checkpoint))
+}

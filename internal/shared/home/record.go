@@ -114,12 +114,12 @@ func (k *Holder) entryOf(key, value []byte) feed.Entry {
 	logs := k.env.Directory.Get().Logs()
 	for _, checkpoint := range r.checkpoints() {
 		if h, err := logs.Open(checkpoint); err == nil && best.IsZero() {
-			best = h
+			best, r.Checkpoint = h, checkpoint
 		} else if err == nil {
 			best = logs.Join(best, h)
 		}
 	}
-	if !best.IsZero() {
+	if entry.HeadKey(best) == e.Key { // If not, it lacks the signature that names the record.
 		r.Checkpoint = best.Bytes()
 	}
 	e.Body = peer.Encode(r.body)

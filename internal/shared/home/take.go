@@ -43,7 +43,10 @@ func (k *Holder) check(l *layout, from string, offered replica.Record) (c checke
 		} else if err != nil {
 			return c, fmt.Errorf("a copy does not verify: %w", err)
 		}
-		if c.add(known.Bytes()); c.head.IsZero() {
+		if !entry.IsCanonical(known, checkpoint) { // A stamp covers the order of the lines.
+			checkpoint = known.Bytes()
+		}
+		if c.add(checkpoint); c.head.IsZero() {
 			c.head, tree = listed, known.Tree()
 		}
 	}
@@ -81,10 +84,15 @@ func (l *layout) open(key feed.Key, checkpoint []byte) (known, listed head.Head,
 			return known, listed, err
 		}
 	}
-	if entry.HeadKey(known) != key {
-		err = entry.Misnamed(key, entry.HeadKey(known), checkpoint, known.Bytes())
+	// A record keeps the name that it was made under, so one of its signatures must give that.
+	switch own := entry.HeadKey(known); {
+	case own == key, entry.HasName(l.Known(), known, key):
+		return known, listed, nil
+	case !entry.IsCanonical(known, checkpoint) && entry.IsOtherName(key, own, checkpoint):
+		return known, listed, &head.Refusal{Reason: head.UnknownKey, Detail: "the record is named by a key that this node does not know"}
+	default:
+		return known, listed, entry.ErrWrongKey
 	}
-	return known, listed, err
 }
 
 // take verifies records with no lock held, and then has put give them to the replica. It calls endTurn before anything that may wait.

@@ -63,8 +63,10 @@ type forks struct {
 	first     int64
 	// odd has the pieces with an irregular or outsized head, which some clients cannot verify.
 	odd map[feed.Key]bool
-	// accused has the first head of each piece, from before it is stored.
-	accused map[feed.Key]struct{}
+	// accused leads from the first head of each piece to the piece's key, from before it is stored.
+	accused map[feed.Key]feed.Key
+	// keys has those keys. A piece keeps its key when its first head gets another name.
+	keys map[feed.Key]bool
 	// hasOutsized is set for the piece with an outsized head, likewise. That pins no head, since no receipt could carry it.
 	hasOutsized bool
 	// hasHeavy means that this piece is above lightBytes.
@@ -77,7 +79,7 @@ type forks struct {
 
 func newForks() forks {
 	return forks{
-		verified: map[feed.Key][32]byte{}, seen: map[feed.Key]int64{}, accused: map[feed.Key]struct{}{},
+		verified: map[feed.Key][32]byte{}, seen: map[feed.Key]int64{}, accused: map[feed.Key]feed.Key{}, keys: map[feed.Key]bool{},
 		opponents: map[feed.Key]feed.Key{}, refuted: map[feed.Key]bool{}, odd: map[feed.Key]bool{},
 	}
 }
@@ -87,15 +89,18 @@ type pin struct {
 	key  feed.Key
 	pair [2]head.Head
 	off  [2]bool
+	// signed is pair with the signatures that it came with, whose keys may be listed again.
+	signed [2]head.Head
 }
 
-func (p *page) pin(e evidence.Evidence, off [2]bool) {
-	if p.forks.pin(e, off); !areListed(p.logs, e.Heads()) {
-		p.logs = nil // The directory has changed since e was verified.
+func (p *page) pin(piece pin) {
+	p.forks.add(piece)
+	if now, listed := piece.under(p.logs); !listed || now != piece {
+		p.logs = nil // The directory has changed since the piece was verified.
 	}
 }
 
-func (f *forks) pin(e evidence.Evidence, off [2]bool) { f.add(pin{keyOf(e), e.Heads(), off}) }
+func pinOf(e evidence.Evidence, off [2]bool) pin { return pin{keyOf(e), e.Heads(), off, e.Heads()} }
 
 func (f *forks) add(p pin) {
 	f.pins = append(f.pins, p)
@@ -107,7 +112,9 @@ func (f *forks) add(p pin) {
 		f.hasOutsized = true
 		return
 	}
-	f.accused[entry.HeadKey(pair[0])] = struct{}{}
+	f.accused[entry.HeadKey(pair[0])], f.keys[p.key] = p.key, true
+	// A copy of the first head with fewer signatures may have the piece's name, and can get no other piece.
+	f.opponents[entry.As(entry.KindHead, p.key)] = entry.HeadKey(pair[1])
 	for i, h := range pair {
 		key := entry.HeadKey(h)
 		if _, pinned := f.opponents[key]; !pinned || i == 0 {
@@ -175,7 +182,7 @@ func (f *forks) leads(from, to feed.Key) bool {
 
 func (f *forks) isTaken(first head.Head) bool {
 	_, taken := f.accused[entry.HeadKey(first)]
-	return taken
+	return taken || f.keys[entry.EvidenceKey(first)]
 }
 
 // TurnIfTaken turns a piece round if another has its first head, and so its key, unless that
@@ -230,7 +237,7 @@ func (l *Ledger) KeepEvidence(pieces []Piece) (kept []Piece) {
 		off := l.offBranch(pair)
 		l.with(pair[0].LogID(), func(page *page) {
 			if news = page.forks.takes(p, off); news {
-				page.pin(p.Evidence, off)
+				page.pin(pinOf(p.Evidence, off))
 			}
 		})
 		if l.placing.Unlock(); news {
@@ -283,14 +290,15 @@ func (l *Ledger) loadEvidence() {
 			return true
 		}
 		e, err := evidence.Parse(logs, record.Body)
-		if err == nil && keyOf(e) == record.Key {
+		if err == nil && isKeyOf(e, record.Entry) {
 			off := l.offBranch(e.Heads())
 			l.with(entry.LogOf(record.Key), func(p *page) {
-				p.pin(e, off)
+				p.pin(pin{record.Key, e.Heads(), off, e.Heads()})
 				p.forks.show(record.Entry)
 			})
 		} else if !entry.Unverifiable(err) {
-			if damaged = append(damaged, record.Key); err == nil && e.IsOutsized() {
+			damaged = append(damaged, record.Key)
+			if err == nil && e.IsOutsized() {
 				moved = append(moved, Piece{Evidence: e, Time: record.Time})
 			}
 		}
@@ -300,6 +308,12 @@ func (l *Ledger) loadEvidence() {
 		l.KeepEvidence(moved)
 	}
 	l.Feed.Remove(&kv.Batch{}, damaged...)
+}
+
+// isKeyOf reports whether a stored piece is under a name that it has, or had under other keys.
+func isKeyOf(e evidence.Evidence, stored feed.Entry) bool {
+	own := keyOf(e)
+	return own == stored.Key || entry.SizeOf(own) == entry.SizeOf(stored.Key) && entry.IsOtherName(stored.Key, own, stored.Body)
 }
 
 func (l *Ledger) isVerified(record feed.Record) (verified bool) {
@@ -339,15 +353,18 @@ func (l *Ledger) Opponents(key feed.Key) (keys []feed.Key) {
 
 // EvidenceOn returns the JSON of a kept piece that has the head of a key, or nil.
 func (l *Ledger) EvidenceOn(key feed.Key) []byte {
-	opponent, pinned := l.Opponent(key)
-	if !pinned {
-		return nil
+	var pieces []feed.Key
+	l.with(entry.LogOf(key), func(p *page) {
+		if opponent, pinned := p.forks.opponents[key]; pinned {
+			pieces = []feed.Key{cmp.Or(p.forks.accused[key], entry.As(entry.KindEvidence, key)), p.forks.accused[opponent]}
+		}
+	})
+	for _, piece := range pieces {
+		if record, held := l.Feed.Get(piece); held {
+			return record.Body
+		}
 	}
-	record, held := l.Feed.Get(entry.As(entry.KindEvidence, key))
-	if !held {
-		record, _ = l.Feed.Get(entry.As(entry.KindEvidence, opponent))
-	}
-	return record.Body
+	return nil
 }
 
 // ForkCount returns how many pieces of evidence a log has, and when the first was seen.

@@ -39,7 +39,7 @@ func (l *Ledger) keepFormerEvidence(d *directory.Directory, author string, skipp
 			continue
 		}
 		piece, err := evidence.Parse(d.Known(), e.Body)
-		if err != nil || keyOf(piece) != e.Key || !Fits(piece) {
+		if err != nil || !isKeyOf(piece, e) || !Fits(piece) {
 			continue
 		}
 		if _, counted := counts[log]; !counted {

@@ -116,6 +116,7 @@ func New(env host.Env, options Options) *Ledger {
 // Load takes in what is on disk, verifies under the directory, and is not in memory yet.
 func (l *Ledger) Load() {
 	for _, log := range l.env.Directory.Get().Logs().All() {
+		l.refileAtRelay(log.ID())
 		l.findRecent(log.ID(), 0, head.MaxTreeSize)
 		l.loadReports(log.ID())
 	}

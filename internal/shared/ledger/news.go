@@ -113,9 +113,8 @@ func (l *Ledger) verify(news *News, logs *head.Logs, e feed.Entry) error {
 		if err != nil {
 			return err
 		}
-		if keyOf(piece) != e.Key {
-			verified, _ := piece.MarshalJSON() // Only the zero Evidence fails.
-			return entry.Misnamed(e.Key, keyOf(piece), e.Body, verified)
+		if own := keyOf(piece); own != e.Key && !entry.IsOtherName(e.Key, own, e.Body) {
+			return entry.ErrWrongKey
 		}
 		news.Evidence = append(news.Evidence, Piece{Evidence: piece, Time: e.Time})
 	case entry.KindRate, entry.KindWithheld, entry.KindCleared:

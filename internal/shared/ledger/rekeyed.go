@@ -15,20 +15,29 @@ import (
 // A log can sign the same message with a new key, which is no new head. So what is under a key that has
 // left the directory stays on disk only until the same comes under a listed one, and is not kept in memory.
 
-// isListed reports whether a head, which may have been opened under another directory, verifies under logs.
-func isListed(logs *head.Logs, h head.Head) bool {
+// under gives a head, which may have been opened under another directory, as it is under logs. That is no head if it does not verify.
+func under(logs *head.Logs, h head.Head) head.Head {
 	log, listed := logs.ByID(h.LogID())
 	if h.IsZero() || !listed {
-		return false
+		return head.Head{}
 	}
 	if log == h.Log() {
-		return true
+		return h
 	}
 	if now, then := log.Config(), h.Log().Config(); now.Key == then.Key && slices.Equal(now.Keys, then.Keys) {
-		return true
+		return h
 	}
-	_, err := logs.WithOutsized().Open(h.Bytes())
-	return err == nil
+	h, _ = logs.WithOutsized().Open(h.Bytes())
+	return h
+}
+
+func isListed(logs *head.Logs, h head.Head) bool { return !under(logs, h).IsZero() }
+
+func (p pin) under(logs *head.Logs) (now pin, listed bool) {
+	for i, h := range p.signed {
+		p.pair[i] = under(logs, h)
+	}
+	return p, !p.pair[0].IsZero() && !p.pair[1].IsZero()
 }
 
 func areListed(logs *head.Logs, pair [2]head.Head) bool {
@@ -44,13 +53,19 @@ func (p *page) keepListed(log head.LogID, logs *head.Logs) {
 	if _, listed := logs.ByID(log); !listed {
 		return
 	}
-	p.recent = slices.DeleteFunc(slices.Clone(p.recent), func(h head.Head) bool { return !isListed(logs, h) })
-	if !isListed(logs, p.cover) {
-		p.cover = head.Head{}
+	p.recent, p.cover = slices.Clone(p.recent), under(logs, p.cover)
+	for i, h := range p.recent {
+		p.recent[i] = under(logs, h)
 	}
+	p.recent = slices.DeleteFunc(p.recent, head.Head.IsZero)
 	old := p.forks
-	pins := slices.DeleteFunc(slices.Clone(old.pins), func(pin pin) bool { return !areListed(logs, pin.pair) })
-	if len(pins) == len(old.pins) {
+	var pins []pin
+	for _, then := range old.pins {
+		if now, listed := then.under(logs); listed {
+			pins = append(pins, now)
+		}
+	}
+	if slices.Equal(pins, old.pins) {
 		return
 	}
 	p.forks = newForks()

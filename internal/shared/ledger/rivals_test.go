@@ -20,7 +20,7 @@ func TestRivalsOfOneSizeAreOnePieceInEitherOrder(t *testing.T) {
 	}
 	const honest, victim, other = 1, 2, 3
 	f := newForks()
-	f.pin(piece(honest, victim), [2]bool{true, true})
+	f.add(pinOf(piece(honest, victim), [2]bool{true, true}))
 	if f.isNews(piece(victim, honest), [2]bool{true, false}) {
 		t.Error("the same two heads are news once the mirror knows one")
 	}
@@ -41,7 +41,7 @@ func TestANewDiskTakesBackEveryPieceInAnyOrder(t *testing.T) {
 				if !f.isNews(e, off) {
 					t.Errorf("piece %d is dropped in the order %v, knowing the branch: %v", i, order, knowsBranch)
 				}
-				f.pin(e, off)
+				f.add(pinOf(e, off))
 			}
 		}
 	}
@@ -60,7 +60,7 @@ func TestWhoeverHasReadAPeersListHasAsManyPieces(t *testing.T) {
 	offer := func(f *forks, pieces []Piece) (kept []Piece) {
 		for _, i := range random.Perm(len(pieces)) {
 			if off := [2]bool{true, true}; f.takes(pieces[i], off) {
-				f.pin(pieces[i].Evidence, off)
+				f.add(pinOf(pieces[i].Evidence, off))
 				kept = append(kept, pieces[i])
 			}
 		}
@@ -84,7 +84,7 @@ func TestWhoeverHasReadAPeersListHasAsManyPieces(t *testing.T) {
 
 func TestAPeersOnlyPieceIsNotKeptBothWaysRound(t *testing.T) {
 	f, off, turned := newForks(), [2]bool{true, true}, pieceOf(signed(5, 2), signed(5, 1))
-	f.pin(pieceOf(signed(5, 1), signed(5, 2)).Evidence, off)
+	f.add(pinOf(pieceOf(signed(5, 1), signed(5, 2)).Evidence, off))
 	if turned.Among = (map[feed.Key]bool{keyOf(turned.Evidence): true}); f.takes(turned, off) {
 		t.Error("one fork counts twice")
 	}
