@@ -130,7 +130,7 @@ func (j *Judge) seek(ctx context.Context, logs []*head.Log, turn int) bool {
 			mirrors = append(mirrors, m)
 		}
 	}
-	j.Mirrors.Inherit(ctx, j.Mirrors.OtherAuditors(), mirrors)
+	j.Mirrors.Inherit(ctx, j.Mirrors.Sources(), mirrors)
 	logs = slices.DeleteFunc(logs, func(log *head.Log) bool { return !j.SeeksBranch(log) })
 	tips := j.tipsAtRelays(ctx, logs...)
 	var wanted []*head.Log

@@ -7,6 +7,7 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/shared/directory"
 	"keelstone.example/treepollen/internal/shared/mirror"
 )
 
@@ -24,7 +25,8 @@ func (j *Judge) tipsAtRelays(ctx context.Context, logs ...*head.Log) map[head.Lo
 	for _, log := range logs {
 		request.Positions = append(request.Positions, mirror.Position{Log: log.ID(), Tip: head.Tree{N: -1}})
 	}
-	d, relays := j.env.Directory.Get(), j.Feed.RelaySample()
+	d := j.env.Directory.Get()
+	relays := append(d.Leavers(directory.Relay), j.Feed.RelaySample()...)
 	replies := askEach(ctx, j, relays, relaysLimit, mirror.Follow, request)
 	type tip struct {
 		log  head.LogID

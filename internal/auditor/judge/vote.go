@@ -26,7 +26,7 @@ const (
 	outbidPause = 200 * time.Millisecond
 )
 
-var errNoMajority = errors.New("a majority of the auditors must agree on its first head, or the directory must pin one")
+var errNoMajority = errors.New("a majority of the auditors, and of any that are leaving, must agree on its first head, or the directory must pin one")
 
 // ballot orders motions. The lot is random, so that a lost disk cannot repeat one.
 type ballot struct{ Round, Lot uint64 }
@@ -90,6 +90,7 @@ type outcome struct {
 }
 
 // move asks every auditor, and returns once a majority has answered, or one that has a branch.
+// Those that are leaving may have chosen before their successors came, so a majority of them must answer too.
 func (j *Judge) move(ctx context.Context, d *directory.Directory, asked motion) (o outcome, err error) {
 	ctx, cancel := context.WithTimeout(ctx, callLimit)
 	defer cancel()
@@ -98,17 +99,19 @@ func (j *Judge) move(ctx context.Context, d *directory.Directory, asked motion) 
 		from string
 		err  error
 	}
-	answers := make(chan answer, len(d.Auditors()))
+	answers := make(chan answer, len(d.Authors())+1)
 	own, err := j.serveVote(ctx, j.env.Self, asked)
 	answers <- answer{own, j.env.Self, err}
-	others := d.After(j.env.Self, directory.Auditor)
+	others := d.Sources(j.env.Self, directory.Auditor)
 	for _, auditor := range others {
 		go func() {
-			v, err := askVote.Call(ctx, j.env.Net, auditor.Name, asked)
-			answers <- answer{v, auditor.Name, err}
+			v, err := askVote.Call(ctx, j.env.Net, auditor, asked)
+			answers <- answer{v, auditor, err}
 		}()
 	}
 	missing, agreed := len(d.Auditors())/2+1, true
+	leavers := len(d.Leavers(directory.Auditor))
+	missingLeavers := min(leavers/2+1, leavers)
 	for range len(others) + 1 {
 		a := <-answers
 		if a.err != nil {
@@ -120,7 +123,12 @@ func (j *Judge) move(ctx context.Context, d *directory.Directory, asked motion) 
 		if a.Accepted.compare(o.latest.Accepted) > 0 {
 			o.latest = a.vote
 		}
-		if missing--; missing == 0 {
+		if d.IsLeaving(a.from) {
+			missingLeavers--
+		} else {
+			missing--
+		}
+		if missing <= 0 && missingLeavers <= 0 {
 			o.carried = agreed
 			return o, nil
 		}

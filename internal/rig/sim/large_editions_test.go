@@ -196,7 +196,7 @@ func (w *world) zone(zone string, among []string) []string {
 // succeed lists and starts a successor for each of some nodes, and removes those or lets them leave.
 func (w *world) succeed(names []string, leaving bool) {
 	w.t.Helper()
-	w.step(without(w.relays, names...)[0], func(spec *directory.Spec) {
+	w.step(append(without(w.relays, names...), w.relays...)[0], func(spec *directory.Spec) {
 		for i, node := range spec.Nodes {
 			if slices.Contains(names, node.Name) {
 				successor := hosttest.Node("new-"+node.Name, node.Role)

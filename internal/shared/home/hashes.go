@@ -3,7 +3,10 @@ package home
 import (
 	"context"
 	"errors"
+	"fmt"
+	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,8 +29,7 @@ type giving struct {
 	// Folded means that of some old heads only the hashes are left, and Blank that this disk is not restored itself.
 	Folded, Blank bool
 	// Done means that this node has the hashes of an auditor that asks, or has given its own to a relay.
-	// Unable means that it has tried in vain.
-	Done, Unable bool
+	Done bool
 }
 
 const errOtherRoster peer.Code = "the auditors have other shards here"
@@ -76,12 +78,15 @@ type handover struct {
 	partners map[string]*partner
 	untaken  []string
 	problem  string
+	began    time.Time
 }
 
 type partner struct {
 	progress progress
-	// isTaking is set while it is getting on with this auditor's hashes.
+	// isTaking is set while this auditor waits for it to take its hashes.
 	isTaking bool
+	// failure is why the hashes that it counts on this auditor for could not be taken.
+	failure error
 	// A spare has asked in one life, and been given all in another.
 	asked, given uint64
 	called       clock.Signal
@@ -93,9 +98,26 @@ func (h *handover) with(use func()) {
 	use()
 }
 
-func (h *handover) why() (problem string) {
-	h.with(func() { problem = h.problem })
-	return problem
+// handoverProblem says whom the hashes have long been waiting for.
+func (k *Holder) handoverProblem() string {
+	if l := k.layout(); l.isAuditor(k.env.Self) && len(l.Auditors()) == 0 {
+		return "it is leaving, and the directory lists no auditor to take its hashes"
+	}
+	h, handedOver := &k.handover, k.HandedOver()
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	var takers []string
+	for _, name := range slices.Sorted(maps.Keys(h.partners)) {
+		if p := h.partners[name]; p.failure != nil && p.progress == awaited {
+			return fmt.Sprintf("it cannot take another auditor's hashes: %s: %v", name, p.failure)
+		} else if p.isTaking {
+			takers = append(takers, name)
+		}
+	}
+	if h.problem != "" || handedOver || len(takers) == 0 || time.Since(h.began) <= lostAfter {
+		return h.problem
+	}
+	return "these auditors have yet to take its hashes: " + strings.Join(takers[:min(len(takers), maxWalk)], ", ")
 }
 
 func (k *Holder) noteFolded() { writeNote(k.env.Store, foldedKey, true) }
@@ -106,15 +128,16 @@ func (k *Holder) hasFolded() bool {
 }
 
 // HandedOver reports whether the auditors that answer have this one's hashes of folded heads.
+// One that is leaving waits for all auditors, and for all its hashes.
 func (k *Holder) HandedOver() (done bool) {
-	roster := k.layout().roster
+	l := k.layout()
 	k.handover.with(func() {
-		done = k.handover.roster == roster
+		done = k.handover.roster == l.roster && len(l.Auditors()) > 0
 		for _, p := range k.handover.partners {
 			done = done && !p.isTaking
 		}
 	})
-	return done || !k.hasFolded()
+	return done || !k.hasFolded() && !l.IsLeaving(k.env.Self)
 }
 
 func (k *Holder) serveHashes(_ context.Context, from string, n newcomer) (g giving, err error) {
@@ -126,7 +149,7 @@ func (k *Holder) serveHashes(_ context.Context, from string, n newcomer) (g givi
 			err = errOtherRoster
 			return
 		}
-		if g.Done, g.Unable = !slices.Contains(h.untaken, from), p.progress == passedBy; !isAuditor {
+		if g.Done = !slices.Contains(h.untaken, from); !isAuditor {
 			g.Done = !owes || p.given == n.Life
 		}
 		if p.asked != n.Life {
@@ -169,7 +192,7 @@ func (k *Holder) beginTerm(l *layout, last mark) map[string]*partner {
 			continue
 		}
 		bothAuditors := l.isAuditor(self) && l.isAuditor(name)
-		partners[name] = &partner{isTaking: bothAuditors, called: clock.NewSignal()}
+		partners[name] = &partner{isTaking: l.takesFrom(name, self), called: clock.NewSignal()}
 		if bothAuditors && (last.Roster != l.roster || wasAway && l.isNear(name)) && !slices.Contains(untaken, name) {
 			untaken = append(untaken, name)
 		}
@@ -177,8 +200,15 @@ func (k *Holder) beginTerm(l *layout, last mark) map[string]*partner {
 	untaken = only(untaken, l.isAuditor)
 	writeNote(k.env.Store, untakenKey, untaken) // It is synced with the mark, without which the next start repeats this.
 	h := &k.handover
-	h.with(func() { h.roster, h.partners, h.untaken, h.problem = l.roster, partners, untaken, "" })
+	h.with(func() {
+		h.roster, h.partners, h.untaken, h.problem, h.began = l.roster, partners, untaken, "", time.Now()
+	})
 	return partners
+}
+
+// takesFrom reports whether a node is to keep the hashes of an auditor.
+func (l *layout) takesFrom(taker, giver string) bool {
+	return l.isAuditor(taker) && l.isAuditor(giver) && !l.IsLeaving(taker)
 }
 
 // isNear reports whether an auditor shares one of this node's shards, or would soon stand in there.
@@ -268,7 +298,7 @@ func (k *Holder) isCutOff(l *layout) bool {
 // trade goes on until a partner has given all, and taken all. An auditor looks after a spare for good.
 func (k *Holder) trade(ctx context.Context, l *layout, name string, p *partner) {
 	h, state := &k.handover, awaited
-	var untaken bool
+	var untaken, hasTaken bool
 	h.with(func() { untaken = slices.Contains(h.untaken, name) })
 	for gave, took := time.Now(), time.Now(); ; {
 		call, cancel := context.WithTimeout(ctx, callLimit)
@@ -278,17 +308,26 @@ func (k *Holder) trade(ctx context.Context, l *layout, name string, p *partner) 
 		if err == nil || errors.Is(err, errOtherRoster) {
 			patience = lostAfter
 		}
-		if err == nil && !g.Unable {
-			took = time.Now()
+		if err == nil {
+			took, hasTaken = time.Now(), g.Done
 		}
-		h.with(func() { p.isTaking = l.isAuditor(name) && !g.Done && time.Since(took) < patience })
+		isAwaited := time.Since(took) < patience || l.IsLeaving(k.env.Self)
+		h.with(func() { p.isTaking = l.takesFrom(name, k.env.Self) && !hasTaken && isAwaited })
 		if given := g.worth(); err == nil && state < given {
 			if k.mustWait(name, g) {
 				if state, gave = awaited, time.Now(); k.room.isLimited() {
 					gave = took
 				}
-			} else if k.report(name, p, awaited); k.takeHashes(ctx, l, name, g, untaken) == nil {
-				state = given
+			} else {
+				k.report(name, p, awaited)
+				all := untaken && (g.Folded || l.IsLeaving(name)) && l.takesFrom(k.env.Self, name)
+				failure := k.takeHashes(ctx, l, name, g, all)
+				if failure == nil {
+					state = given
+				} else if all {
+					state, gave = awaited, time.Now()
+					h.with(func() { p.failure = failure })
+				}
 			}
 		}
 		pause := probePause / 5
@@ -329,12 +368,12 @@ func (k *Holder) mustWait(name string, g giving) (waits bool) {
 	return waits
 }
 
-func (k *Holder) takeHashes(ctx context.Context, l *layout, name string, g giving, untaken bool) error {
+func (k *Holder) takeHashes(ctx context.Context, l *layout, name string, g giving, all bool) error {
 	if g.Folded {
 		k.noteFolded()
 	}
-	if ofOldHeads := g.Folded && untaken; ofOldHeads || !l.isAuditor(name) || l.isNear(name) {
-		return k.Auditor.CopyHashes(ctx, name, ofOldHeads)
+	if all || !l.isAuditor(name) || l.isNear(name) {
+		return k.Auditor.CopyHashes(ctx, name, all)
 	}
 	return nil
 }

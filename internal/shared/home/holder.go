@@ -214,7 +214,7 @@ func (k *Holder) Problem() string {
 	if k.isFullForAbsentAuditors() {
 		return fullBesideFewAuditors
 	}
-	return k.handover.why()
+	return k.handoverProblem()
 }
 
 // Refill says how far the copies have come, or is nil if all are here.

@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"iter"
-	"maps"
 	"slices"
 
 	"keelstone.example/treepollen/head"
@@ -161,9 +160,7 @@ func (l *layout) isAuditor(name string) bool {
 }
 
 // auditors also names those that are leaving, and may still have copies.
-func (l *layout) auditors() []string {
-	return slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(namesOf(l.Auditors()), maps.Keys(l.edition.Auditors)))))
-}
+func (l *layout) auditors() []string { return slices.Sorted(slices.Values(namesOf(l.Authors()))) }
 
 func (l *layout) withRole(role directory.Role, names []string) []string {
 	return only(names, func(name string) bool { return l.isAuditor(name) == (role == directory.Auditor) })

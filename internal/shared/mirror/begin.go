@@ -117,7 +117,7 @@ func (m *Mirror) pledgeAhead() (tree head.Tree, ahead bool) {
 
 // keepsPledge reports whether the tip may move by p, which may come from an auditor on another branch. It needs the lock.
 func (m *Mirror) keepsPledge(p patch) bool {
-	if log, listed := m.log(); listed && log.URL == "" && len(m.set.env.Directory.Get().Auditors()) == 1 {
+	if log, listed := m.log(); listed && log.URL == "" && len(m.set.env.Directory.Get().Authors()) == 1 {
 		return true // Only its own witness calls can have given p.
 	}
 	pledged, ahead := m.pledgeAhead()

@@ -26,7 +26,7 @@ func (m *Mirror) oweVisits() {
 		return
 	}
 	var batch kv.Batch
-	for _, name := range m.set.OtherAuditors() {
+	for _, name := range m.set.Sources() {
 		batch.Set(m.shelf.key(kindVisit, []byte(name)), nil)
 	}
 	m.shelf.store.Write(&batch)
@@ -63,7 +63,7 @@ func (s *Set) reclaim(ctx context.Context) {
 				m.followRanges(*ranges)
 			}
 		}
-		for _, name := range s.OtherAuditors() {
+		for _, name := range s.Sources() {
 			if s.visit(peer.Brief(ctx), name) && !clock.Sleep(ctx, s.timing().Poll) {
 				return
 			}
@@ -99,14 +99,47 @@ func (s *Set) visit(ctx context.Context, name string) (owed bool) {
 }
 
 // copyCrumbs takes an auditor's old tiles of this one's ranges, and the roots at the ends of all others.
+// If some hang from nothing here, it takes the rest, and returns errUnlinked.
 func (m *Mirror) copyCrumbs(ctx context.Context, from string) error {
-	sparse := m.sparse(ctx)
+	sparse, c := m.sparse(ctx), crumbCopy{Mirror: m, from: from}
 	for _, s := range slices.Backward(sparse) {
-		if err := m.copyTiles(ctx, from, s.Lo/tileWidth, s.Hi/tileWidth+1); err != nil {
+		if err := c.copyTiles(ctx, s.Lo/tileWidth, s.Hi/tileWidth+1); err != nil {
 			return err
 		}
 	}
-	return m.copyEnds(ctx, from, sparse[len(sparse)-1].Hi)
+	if err := c.copyEnds(ctx, sparse[len(sparse)-1].Hi); err != nil || !c.isPartial {
+		return err
+	}
+	return errUnlinked
+}
+
+// crumbCopy is one pass through another auditor's crumbs.
+type crumbCopy struct {
+	*Mirror
+	from      string
+	isPartial bool
+}
+
+// copyRow asks for some hashes, and keeps those that hang from the branch. The newest need not, since the two tips differ.
+func (c *crumbCopy) copyRow(ctx context.Context, spans spanSet, ends bool) (Row, error) {
+	row, err := c.getHashes(ctx, c.from, HashesRequest{Log: c.shelf.log, Spans: spans, Crumbs: true, Ends: ends})
+	if err != nil {
+		return row, err
+	}
+	linked := c.update(0, func() bool {
+		p, ok := row.patch(c.branch)
+		if !ok || len(p.tiles) == 0 {
+			return ok
+		}
+		touches := c.branch.graft(p)
+		owed := spans.within(span{0, min(max(c.agedSize(), c.began), c.branch.size())})
+		c.isPartial = c.isPartial || !c.branch.hasPieces(row, owed)
+		return touches
+	})
+	if !linked {
+		return row, errUnlinked
+	}
+	return row, nil
 }
 
 // isBare reports whether the branch is only a root, as when it begins at a pledge. Nothing can hang from it yet.
@@ -127,30 +160,23 @@ func (m *Mirror) sparse(ctx context.Context) []span {
 	return append([]span{{0, m.began}}, m.gaps.within(span{m.began, m.branch.size()})...)
 }
 
-func (m *Mirror) copyTiles(ctx context.Context, from string, first, below int64) error {
+func (c *crumbCopy) copyTiles(ctx context.Context, first, below int64) error {
 	for below > first {
-		indexes, err := m.listCrumbs(ctx, from, below)
+		indexes, err := c.listCrumbs(ctx, c.from, below)
 		if err != nil {
 			return err
 		}
 		if below = 0; len(indexes) == crumbsPage {
 			below = indexes[crumbsPage-1]
 		}
-		indexes = slices.DeleteFunc(indexes, func(index int64) bool { return index < first || m.needsNoCrumb(index) })
+		indexes = slices.DeleteFunc(indexes, func(index int64) bool { return index < first || c.needsNoCrumb(index) })
 		for chunk := range slices.Chunk(indexes, crumbsPerCall) {
-			request := HashesRequest{Log: m.shelf.log, Crumbs: true}
+			var spans spanSet
 			for _, index := range chunk {
-				request.Spans.add(place{0, index}.entries())
+				spans.add(place{0, index}.entries())
 			}
-			row, err := m.getHashes(ctx, from, request)
-			if err != nil {
+			if _, err := c.copyRow(ctx, spans, false); err != nil {
 				return err
-			}
-			if !m.update(0, func() bool {
-				p, ok := row.patch(m.branch)
-				return ok && m.branch.graft(p)
-			}) {
-				return errUnlinked
 			}
 		}
 	}

@@ -9,17 +9,11 @@ import (
 // upper tiles whole and for all ranges: they are one hash in 256.
 
 // copyEnds takes what an auditor has above level 0, up to a size.
-func (m *Mirror) copyEnds(ctx context.Context, from string, below int64) error {
-	for spans := m.lackingEnds(below); len(spans) > 0; spans = m.lackingEnds(below) {
-		row, err := m.getHashes(ctx, from, HashesRequest{Log: m.shelf.log, Spans: spans, Crumbs: true, Ends: true})
+func (c *crumbCopy) copyEnds(ctx context.Context, below int64) error {
+	for spans := c.lackingEnds(below); len(spans) > 0; spans = c.lackingEnds(below) {
+		row, err := c.copyRow(ctx, spans, true)
 		if err != nil {
 			return err
-		}
-		if !m.update(0, func() bool {
-			p, ok := row.patch(m.branch)
-			return ok && (len(p.tiles) == 0 || m.branch.graft(p))
-		}) {
-			return errUnlinked
 		}
 		next := max(spans[0].Lo, row.wholeFrom())
 		if next >= below {

@@ -57,7 +57,7 @@ func (s *Set) follow(ctx context.Context) {
 // upstream names the nodes to take hashes from, and reports whether they are auditors.
 func (s *Set) upstream() (names []string, auditors bool) {
 	if s.options.Auditor {
-		return s.OtherAuditors(), true
+		return s.Sources(), true
 	}
 	if s.options.Upstream == nil {
 		return nil, false
@@ -79,7 +79,7 @@ func (s *Set) catchUp(ctx context.Context) {
 	// A new directory may have a shorter poll.
 	for source := ""; clock.SleepOrWake(ctx, spreadPolls*s.timing().Poll, s.env.Directory.Changed()); {
 		behind := slices.DeleteFunc(s.all(), (*Mirror).isCurrent)
-		if names := s.OtherAuditors(); len(names) > 0 && len(behind) > 0 {
+		if names := s.Sources(); len(names) > 0 && len(behind) > 0 {
 			source = after(names, source)
 			_, _ = s.ask(peer.Brief(ctx), source, behind, false) // the next round asks another
 		}
@@ -137,7 +137,7 @@ func (s *Set) takeReply(source string, mirrors []*Mirror, open map[head.LogID]Po
 	}()
 	unlinked, hashes := map[*Mirror]bool{}, 0
 	for _, news := range reply.News {
-		tip, err := s.openTip(news.Tip)
+		tip, err := s.openTip(news.Tip, trusted && s.options.Auditor)
 		if head.IsForged(err) {
 			s.env.Bans.Forged(source)
 			return false, err
@@ -227,7 +227,7 @@ func (m *Mirror) take(source string, asked Position, tip head.Head, row Row) err
 	if !ok || !p.contains(tip.Tree()) {
 		return errBadRow
 	}
-	switch mayMove := (b.tip.IsZero() || tip.Size() > b.size()) && m.keepsPledge(p); {
+	switch mayMove := (b.tip.IsZero() || tip.Size() > b.size()) && m.keepsPledge(p) && m.heedsKeyOf(tip); {
 	case mayMove && m.followsLog():
 		m.weigh(source, offer{tip, p})
 	case b.tip.IsZero():

@@ -25,14 +25,30 @@ func (s *Set) allKept() (mirrors []*Mirror) {
 	return mirrors
 }
 
-// openTip takes a former key only for a log that has no other.
-func (s *Set) openTip(raw []byte) (head.Head, error) {
+// openTip takes a former key only for restoring: from this node's disk, or from one auditor to another.
+func (s *Set) openTip(raw []byte, restoring bool) (head.Head, error) {
 	d := s.env.Directory.Get()
 	tip, err := d.Logs().Open(raw)
-	if err != nil && s.options.Auditor {
-		if former, err := d.Known().Open(raw); err == nil && !d.Lists(former.LogID()) {
+	if err != nil && restoring {
+		if former, err := d.Known().Open(raw); err == nil {
 			return former, nil
 		}
 	}
 	return tip, err
+}
+
+// hasFormerKey reports whether a tip's log is listed, but not its key, which may have been stolen.
+func (s *Set) hasFormerKey(tip head.Head) bool {
+	logs := s.env.Directory.Get().Logs()
+	if log, listed := logs.ByID(tip.LogID()); !listed || log == tip.Log() {
+		return false
+	}
+	_, err := logs.Open(tip.Bytes())
+	return err != nil
+}
+
+// heedsKeyOf lets a former key restore a branch that a disk has lost, but move no other. It needs the lock.
+func (m *Mirror) heedsKeyOf(tip head.Head) bool {
+	_, isBelowPledge := m.pledgeAhead()
+	return m.branch.tip.IsZero() || isBelowPledge || !m.set.hasFormerKey(tip)
 }

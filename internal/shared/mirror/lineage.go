@@ -9,17 +9,12 @@ import (
 // that one knows the pledged size. So a pledge carries its lineage: the hashes that lead from
 // earlier trees to it.
 
-// Lineage returns the hashes that open l.To at l.From, and at a size that is older than any other
-// auditor's tip should be, but newer than all folded heads. If l.To is not on the branch, l must have
+// Lineage returns the hashes that open l.To at l.From, and at agedSize. If l.To is not on the branch, l must have
 // passed Check, and before is the lineage of the last pledge.
 func (m *Mirror) Lineage(l Link, before []byte) []byte {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	aged, polled := m.timeline.sizeAt(clock.Now().Add(-min(m.set.timing().Window/2, denseFor)))
-	if !polled {
-		aged = m.began
-	}
-	b, o := m.branch, order{sizes: []int64{l.From.N, aged}}
+	b, o := m.branch, order{sizes: []int64{l.From.N, m.agedSize()}}
 	if len(m.set.OtherAuditors()) < 2 { // Relays' archives must hang from it.
 		o.sizes = append(o.sizes, m.legacy())
 	}
@@ -35,6 +30,14 @@ func (m *Mirror) Lineage(l Link, before []byte) []byte {
 		}
 	}
 	return b.row(l.To.Size(), o).stored()
+}
+
+// agedSize is a size that is older than any other auditor's tip should be, but newer than all folded heads. It needs the lock.
+func (m *Mirror) agedSize() int64 {
+	if aged, polled := m.timeline.sizeAt(clock.Now().Add(-min(m.set.timing().Window/2, denseFor))); polled {
+		return aged
+	}
+	return m.began
 }
 
 // TakeLineage keeps what hangs from the branch of a Lineage, which need not be verified.

@@ -1,8 +1,10 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -23,6 +25,8 @@ const firstPollWait, firstTipWait = 3 * time.Second, 10 * time.Second
 // Refiller lets a starting auditor take at once, and know that it has, what Run copies at leisure.
 type Refiller struct {
 	Archives *Archives
+	// Forked, if set, names the logs that are proven to have forked. Their auditors may be on two branches.
+	Forked func() []string
 
 	set     *Set
 	started time.Time
@@ -38,9 +42,9 @@ func NewRefiller(s *Set) *Refiller {
 	return &Refiller{set: s, started: time.Now(), tipsDue: tipsDue, Archives: &Archives{set: s, trades: map[head.LogID]map[string]trade{}}}
 }
 
-// From returns once this auditor has the hashes that another can give it, with or without the
-// crumbs. No log can hold it up for long. A relay has only its archives to give.
-func (r *Refiller) From(ctx context.Context, source string, crumbs bool) error {
+// From returns once this auditor has the hashes that another can give it. A relay has only its archives to give.
+// With all, the other counts on this one to keep them: the crumbs come too, and it is an error if any cannot be linked.
+func (r *Refiller) From(ctx context.Context, source string, all bool) error {
 	s := r.set
 	for _, m := range s.allKept() { // Each change of auditors comes by here.
 		m.mu.Lock()
@@ -71,17 +75,49 @@ func (r *Refiller) From(ctx context.Context, source string, crumbs bool) error {
 	for left, until := s.allKept(), time.Now().Add(linkWait); len(left) > 0; {
 		var unlinked []*Mirror
 		for _, m := range left {
-			if err := r.refill(ctx, m, source, crumbs); errors.Is(err, errUnlinked) {
+			if err := r.refill(ctx, m, source, all); errors.Is(err, errUnlinked) {
 				unlinked = append(unlinked, m)
 			} else if err != nil {
 				return err
 			}
 		}
 		if left = unlinked; len(left) > 0 && (time.Now().After(until) || !clock.Sleep(ctx, followEvery)) {
+			if origins := r.linkable(left); all && len(origins) > 0 {
+				return fmt.Errorf("nothing links the two auditors' branches, or the pins, of the logs %q", origins)
+			}
 			break
 		}
 	}
 	return ctx.Err()
+}
+
+// linkable names the logs that may yet link two auditors' branches. A wait for any other would never end.
+func (r *Refiller) linkable(mirrors []*Mirror) (origins []string) {
+	for _, m := range mirrors {
+		if log, listed := m.log(); listed && (r.Forked == nil || !slices.Contains(r.Forked(), log.Origin)) {
+			origins = append(origins, log.Origin)
+		}
+	}
+	return origins
+}
+
+// reach returns errUnlinked if another auditor's tip is beyond this one's, and neither that auditor nor the polls lead there.
+func (m *Mirror) reach(ctx context.Context, source string) error {
+	mirrors := []*Mirror{m}
+	open, reply, err := m.set.call(ctx, source, mirrors, false)
+	if err != nil || len(reply.News) == 0 {
+		return err
+	}
+	if _, err := m.set.takeReply(source, mirrors, open, reply); err != nil && !errors.Is(err, errUnlinked) {
+		return err
+	}
+	theirs, err := m.set.openTip(reply.News[0].Tip, true)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.shown.IsZero() || err == nil && theirs.Size() > m.branch.size() && !m.followsLog() {
+		return errUnlinked
+	}
+	return nil
 }
 
 // pollDue is when a mirror's first poll has had its time. Without a tip, that begins only once the pledge is read.
@@ -92,7 +128,7 @@ func (r *Refiller) pollDue(ctx context.Context, m *Mirror) time.Time {
 	return r.tipsDue()
 }
 
-func (r *Refiller) refill(ctx context.Context, m *Mirror, source string, crumbs bool) error {
+func (r *Refiller) refill(ctx context.Context, m *Mirror, source string, all bool) error {
 	stored, _ := r.turns.LoadOrStore(m, make(chan struct{}, 1))
 	turn, _ := stored.(chan struct{})
 	select {
@@ -101,16 +137,20 @@ func (r *Refiller) refill(ctx context.Context, m *Mirror, source string, crumbs 
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+	var unreached error
+	if all {
+		unreached = m.reach(ctx, source)
+	}
 	for shrank := true; shrank; {
 		var err error
 		if shrank, err = m.copyPage(ctx, source); err != nil {
 			return err
 		}
 	}
-	if _, begun := m.Tip(); !begun || !crumbs {
-		return nil
+	if _, begun := m.Tip(); !begun || !all {
+		return unreached
 	}
-	if err := m.copyCrumbs(ctx, source); err != nil {
+	if err := cmp.Or(m.copyCrumbs(ctx, source), unreached); err != nil {
 		return err
 	}
 	var done kv.Batch

@@ -153,6 +153,18 @@ func (r Row) patch(b *branch) (patch, bool) {
 	return p, true
 }
 
+// hasPieces reports whether the branch has the pieces of a row that end within some spans. The row must have passed patch.
+func (b *branch) hasPieces(r Row, spans spanSet) bool {
+	own, has := b.reader(), true
+	r.eachPiece(func(p piece) {
+		if has && spans.overlaps(span{p.Hi - 1, p.Hi}) {
+			hash, _ := own.hash(p.span)
+			has = hash == p.hash
+		}
+	})
+	return has
+}
+
 // eachPiece visits the pieces, left to right, and reports whether they are aligned and reach the tail.
 func (r Row) eachPiece(visit func(piece)) bool {
 	size, next, data := r.Tail.Span.Hi, r.Lo, r.Pieces

@@ -19,7 +19,7 @@ func (p *poller) sendScout(ctx context.Context, log *head.Log, h head.Head) {
 	if scout == nil || scout.reached()-scout.Began() > scoutEntries {
 		env := p.set.env
 		env.Store, env.Mux = kv.NewMemory(), new(peer.Mux)
-		scout = &poller{Mirror: NewSet(env, Options{Auditor: true}).open(log, env.Directory.Get().Logs())}
+		scout = &poller{Mirror: NewSet(env, Options{Auditor: true}).open(log)}
 		p.scout.Store(scout)
 	}
 	client := p.source(log) // The two share the log's pace.

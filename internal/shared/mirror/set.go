@@ -107,7 +107,7 @@ func (s *Set) among(logs *head.Logs, id head.LogID) *Mirror {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.mirrors[id] == nil {
-		s.mirrors[id] = s.open(log, logs)
+		s.mirrors[id] = s.open(log)
 	}
 	return s.mirrors[id]
 }
@@ -122,7 +122,7 @@ func (s *Set) all() (mirrors []*Mirror) {
 	return mirrors
 }
 
-func (s *Set) open(log *head.Log, logs *head.Logs) *Mirror {
+func (s *Set) open(log *head.Log) *Mirror {
 	shelf := shelf{store: s.env.Store, log: log.ID()}
 	var memory memory = newResident()
 	if s.options.Auditor {
@@ -149,7 +149,7 @@ func (s *Set) open(log *head.Log, logs *head.Logs) *Mirror {
 		current:   time.Now(),
 		served:    served{last: time.Now()},
 	}
-	m.load(logs)
+	m.load()
 	m.noteLegacy()
 	m.branch.grown = nil
 	m.publish()
@@ -194,6 +194,7 @@ func (m *Mirror) start(ctx context.Context, group *sync.WaitGroup) {
 		group.Go(func() { (&poller{Mirror: m}).run(ctx) })
 		group.Go(func() { m.fillGaps(ctx) })
 		group.Go(func() { m.meetStrangers(ctx) })
+		group.Go(func() { m.keepLinks(ctx) })
 		return
 	}
 	group.Go(func() {
@@ -231,6 +232,9 @@ func (s *Set) OtherAuditors() (names []string) {
 	}
 	return names
 }
+
+// Sources names the auditors that may have hashes for this one, also those that are leaving.
+func (s *Set) Sources() []string { return s.env.Directory.Get().Sources(s.env.Self, directory.Auditor) }
 
 // maxLinger is how long a new tip waits for those of the other logs, which were
 // polled at the same moment, so that one disk sync serves them all.

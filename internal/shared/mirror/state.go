@@ -31,7 +31,7 @@ type stored struct {
 }
 
 // load restores the mirror. It trusts the log's signature and nothing else.
-func (m *Mirror) load(logs *head.Logs) {
+func (m *Mirror) load() {
 	if m.set.options.Auditor {
 		m.timeline.load()
 		m.loadStall()
@@ -47,32 +47,46 @@ func (m *Mirror) load(logs *head.Logs) {
 		return
 	}
 	saved, err := peer.Decode[state](data)
-	tip, tipErr := logs.Open(saved.Tip)
+	tip, tipErr := m.set.openTip(saved.Tip, true)
 	if err != nil || tipErr != nil || tip.LogID() != m.shelf.log {
 		m.logger.Warn("the mirror's tip does not verify; starting again")
+		m.setAside(saved.Tail)
 		return
 	}
 	m.began = min(max(saved.Began, 0), tip.Size())
 	m.gaps = saved.Gaps.within(span{0, tip.Size()})
-	p, ok := m.storedEdge(tip.Tree(), saved.Tail)
-	if !ok {
+	p, ok := rightEdge{m.stored.edge, saved.Tail}.patch(tip.Size())
+	if !ok || !p.contains(tip.Tree()) {
 		m.logger.Warn("the mirror's newest hashes are damaged; keeping only its tip")
 		p = rootPatch(tip.Tree())
 		m.gaps.add(span{0, tip.Size()})
 	}
 	m.branch.start(tip, p)
+	if pin := tip.Log().Pin; pin.N > 0 && m.set.hasFormerKey(tip) && !m.branch.contains(pin) {
+		m.logger.Warn("the mirror's tip has a removed key, and is not known to extend the pin; starting again")
+		m.setAside(saved.Tail)
+		m.branch, m.began, m.gaps = newBranch(m.shelf, m.branch.memory.fresh()), 0, nil
+		return
+	}
 	m.stored.state, m.shown = saved, tip
 	m.boundGaps()
 	m.warm()
 }
 
-// storedEdge returns the stored right edge of tree, if it adds up to the root.
-func (m *Mirror) storedEdge(tree head.Tree, end tail) (patch, bool) {
-	if !end.fits(tree.N) {
+// rightEdge is the unfinished tiles of a tree as they are stored, and its tail.
+type rightEdge struct {
+	Tiles [levels][]byte
+	Tail  tail
+}
+
+// patch checks the shape alone.
+func (e rightEdge) patch(size int64) (patch, bool) {
+	end := e.Tail
+	if size < 0 || size > head.MaxTreeSize || !end.fits(size) {
 		return patch{}, false
 	}
 	p := patch{tiles: map[place]*tile{}, tail: end}
-	for level, data := range m.stored.edge {
+	for level, data := range e.Tiles {
 		t := decodeTile(data)
 		if t == nil || t.width() != int(end.Span.Lo>>(tileHeight*level)%tileWidth) {
 			return patch{}, false
@@ -81,7 +95,7 @@ func (m *Mirror) storedEdge(tree head.Tree, end tail) (patch, bool) {
 			p.tiles[edgeAt(level, end.Span.Lo)] = t
 		}
 	}
-	return p, p.contains(tree)
+	return p, true
 }
 
 // fits reports whether a tree of size entries can end in t.

@@ -141,11 +141,8 @@ func (b *Book) takeIn(pledges []Pledge) (claims []Claim) {
 	return claims
 }
 
-func everyone(d *directory.Directory) (names []string) {
-	for _, node := range slices.Concat(d.Auditors(), d.Relays()) {
-		names = append(names, node.Name)
-	}
-	return names
+func everyone(d *directory.Directory) []string {
+	return append(d.Sources("", directory.Auditor), d.Sources("", directory.Relay)...)
 }
 
 func (s *search) unheard(nodes []string) []string {

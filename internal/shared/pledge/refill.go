@@ -31,7 +31,7 @@ func (h *Holder) Run(ctx context.Context) {
 		changed := h.env.Directory.Changed()
 		d := h.env.Directory.Get()
 		h.noteAuditors(d)
-		toHold := slices.DeleteFunc(slices.Clone(d.Auditors()), func(a directory.Node) bool { return !slices.Contains(holdersOf(d, a.Name), h.env.Self) })
+		toHold := slices.DeleteFunc(slices.Clone(d.Authors()), func(a directory.Node) bool { return !slices.Contains(holdersOf(d, a.Name), h.env.Self) })
 		var asking sync.WaitGroup
 		for _, auditor := range toHold {
 			if !slices.ContainsFunc(held, func(a directory.Node) bool { return a.Key.Equal(auditor.Key) }) {

@@ -36,7 +36,7 @@ func (h *Holder) noteAuditors(d *directory.Directory) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	var b kv.Batch
-	for _, auditor := range d.Auditors() {
+	for _, auditor := range d.Authors() {
 		if _, noted := h.env.Store.Get(storeKey(auditor.Key)); !noted {
 			b.Set(storeKey(auditor.Key), nil)
 		}
@@ -92,18 +92,27 @@ func takeCensus(ctx context.Context, env host.Env, d *directory.Directory, log h
 	c := census{vouched: map[auditorKey]int{}, holding: map[auditorKey][]string{}}
 	c.add(env.Self, knownAuditors(env.Store, log))
 	others := slices.DeleteFunc(everyone(d), func(name string) bool { return name == env.Self })
-	missing := len(d.Relays())/2 + 1
+	// Two predecessors may always be dead. A leaving auditor is heard in the vote.
+	predecessors := d.Predecessors(directory.Relay)
+	missing, missingPredecessors := len(d.Relays())/2+1, min(len(predecessors)/2+1, len(predecessors)-2)
+	hurry := sync.OnceFunc(func() { time.AfterFunc(surveyPatience, cancel) })
 	for from, known := range replies(ctx, callAll(ctx, env.Net, ctx.Done(), others, listAuditors, log)) {
 		c.add(from, known)
-		if node, _ := d.Node(from); node.Role != directory.Relay {
-			continue
+		if node, _ := d.Node(from); node.Role == directory.Relay && !node.Leaving {
+			missing--
 		}
-		if missing--; missing == 0 {
-			time.AfterFunc(surveyPatience, cancel)
+		if slices.Contains(predecessors, from) {
+			missingPredecessors--
+		}
+		if missing <= 0 && missingPredecessors <= 0 {
+			hurry()
 		}
 	}
 	if missing > 0 {
 		return c, errors.New("too few relays answer")
+	}
+	if missingPredecessors > 0 {
+		return c, errors.New("too few of the leaving and earlier relays answer")
 	}
 	return c, nil
 }
@@ -120,7 +129,7 @@ func Survey(ctx context.Context, env host.Env, log head.LogID) (Claim, error) {
 	var asking sync.WaitGroup
 	for key, holders := range c.holding {
 		// Any relay can make up a key, and sign a pledge with it.
-		listed := slices.ContainsFunc(d.Auditors(), func(a directory.Node) bool { return auditorKey(a.Key) == key })
+		listed := slices.ContainsFunc(d.Authors(), func(a directory.Node) bool { return auditorKey(a.Key) == key })
 		if !listed && c.vouched[key] <= max(d.Sizing().F, len(d.Relays())/10) {
 			continue
 		}

@@ -43,7 +43,11 @@ func NewGatherer(env host.Env) *Gatherer {
 		env: env, gate: newGate(env), queue: map[string]Question{}, fresh: make(chan struct{}),
 		reported: clock.NewSignal(), lost: clock.NewSignal(), switched: clock.NewSignal(),
 	}
-	g.follow(env.Directory.Get().Auditors()[0].Name)
+	first := env.Self // All auditors may be leaving.
+	if auditors := env.Directory.Get().Auditors(); len(auditors) > 0 {
+		first = auditors[0].Name
+	}
+	g.follow(first)
 	ping.Handle(env.Mux, func(context.Context, string, struct{}) (string, error) { return g.leader(), nil })
 	Method.Handle(env.Mux, g.serveRelay)
 	gather.Handle(env.Mux, g.serveAuditor)

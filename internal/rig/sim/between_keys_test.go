@@ -1,0 +1,54 @@
+package sim_test
+
+import (
+	"fmt"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"keelstone.example/treepollen/internal/rig/simlog"
+	"keelstone.example/treepollen/internal/shared/directory"
+)
+
+func TestHashesOutliveAKeyThatIsReplacedWhileItsLogIsDown(t *testing.T) {
+	for _, kind := range []simlog.API{simlog.Tiles, simlog.RFC6962} {
+		for _, how := range []string{"restarts", "new disks", "restarts under a new pin"} {
+			t.Run(fmt.Sprint(kind, ", ", how), func(t *testing.T) {
+				simulate(t, func(t *testing.T) { replaceKeyOfDarkLog(t, kind, how) })
+			})
+		}
+	}
+}
+
+func replaceKeyOfDarkLog(t *testing.T, kind simlog.API, how string) {
+	w, before, heads := foldedWorld(t, 3, kind)
+	after := simlog.New(simlog.Config{Origin: before.Origin(), API: kind, Size: before.Size() + 20_000_000, KeyOf: "example.com/new-key"})
+	before.Set(simlog.Dark)
+	var isBack atomic.Bool
+	w.behind(func() front {
+		return func(r *http.Request) *http.Response {
+			if !isBack.Load() {
+				return nil
+			}
+			return answerTo(after, "auditor", r)
+		}
+	})
+	w.amend(w.relays[0], func(spec *directory.Spec) {
+		spec.Logs[0].Key = after.Key()
+		if how == "restarts under a new pin" {
+			pinning(after.Tree(after.Size()))(spec)
+		}
+	})
+	w.awaitEdition()
+	if how == "new disks" {
+		w.wipeInTurn(w.auditors)
+	} else {
+		w.BootAll()
+		w.awaitEdition()
+	}
+	isBack.Store(true)
+	w.everyAuditor(2*time.Minute, "follows the new key, and has the roots", func(name string) bool {
+		return w.logStatus(name).Size == after.Size() && w.lacksRoots(name, heads) == nil
+	})
+}

@@ -1,0 +1,69 @@
+package mirror
+
+import (
+	"context"
+	"slices"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/kv"
+	"keelstone.example/treepollen/internal/machine/peer"
+)
+
+// The stored tiles hang from the tip's right edge. If an edition leaves an auditor unable to go on from
+// its tip, it sets that edge aside. Once the log has linked it to the next branch, the tiles hang again.
+
+func (m *Mirror) asides() []rightEdge {
+	data, _ := m.shelf.store.Get(m.shelf.key(kindAside))
+	asides, _ := peer.Decode[[]rightEdge](data) // Having none is normal.
+	return asides
+}
+
+// setAside moves the stored edge out of the way of the next branch.
+func (m *Mirror) setAside(end tail) {
+	if m.set.options.Auditor {
+		var batch kv.Batch
+		batch.Set(m.shelf.key(kindAside), peer.Encode(append(m.asides(), rightEdge{m.stored.edge, end})))
+		batch.Delete(m.shelf.key(kindState))
+		m.shelf.store.Write(&batch)
+	}
+}
+
+// keepLinks gets the links to the edges that were set aside, and to the pin, without which no new auditor could take this branch.
+func (m *Mirror) keepLinks(ctx context.Context) {
+	var failing backoff
+	unhung := m.asides()
+	for clock.SleepOrWake(ctx, max(m.set.timing().Poll, failing.left()), m.set.env.Directory.Changed()) {
+		if log, listed := m.log(); listed {
+			unhung = slices.DeleteFunc(unhung, func(edge rightEdge) bool { return m.hang(ctx, edge) })
+			hasPin := m.linkTo(ctx, log.Pin)
+			failing.note(m.hasBegun() && (len(unhung) > 0 || !hasPin))
+		}
+	}
+}
+
+// linkTo reports whether the branch has a root at the size of a tree, if need be from the log.
+func (m *Mirror) linkTo(ctx context.Context, tree head.Tree) bool {
+	if _, known := m.RootAt(tree.N); known || tree.N == 0 {
+		return true
+	}
+	if log, listed := m.log(); !listed || log.URL == "" {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return m.Fetch(ctx, tree) == nil
+}
+
+// hang reports whether the branch now has as much of an edge as it ever will.
+func (m *Mirror) hang(ctx context.Context, edge rightEdge) bool {
+	size := edge.Tail.Span.Hi
+	p, ok := edge.patch(size)
+	if !ok {
+		return true
+	}
+	root, _ := p.hash(span{0, size})
+	isLinked := m.linkTo(ctx, head.Tree{N: size, Hash: root})
+	m.update(0, func() bool { return !m.branch.tip.IsZero() && m.branch.graft(p) })
+	return isLinked
+}
