@@ -115,6 +115,9 @@ func (w *walker) visit(ctx context.Context, url string, open []int) ([]int, erro
 		body, n := w.pack(open)
 		answer, err := w.relays.post(ctx, url, body, w.round.query())
 		if err == nil {
+			if w.mayBeTwo(open[0]) && len(answer.Heads) == 2 {
+				answer.Heads = answer.Heads[:1] // The refusal of its start stands for the item.
+			}
 			err = checkAnswer(answer, n)
 		}
 		if err != nil {
@@ -173,12 +176,15 @@ const portionHeads, portionBytes = 8, 4 << 10
 func (w *walker) portion(open []int) (n int) {
 	for size := 0; n < min(len(open), api.MaxHeads); n++ {
 		size += len(w.heads[open[n]]) + 1
-		if size > api.MaxBody && n > 0 || w.round != nil && size > portionBytes && n >= portionHeads {
+		if n > 0 && (size > api.MaxBody || w.mayBeTwo(open[n-1]) || w.mayBeTwo(open[n])) || w.round != nil && size > portionBytes && n >= portionHeads {
 			break
 		}
 	}
 	return n
 }
+
+// mayBeTwo reports whether a relay could count an unverified item as two heads. It then travels alone.
+func (w *walker) mayBeTwo(index int) bool { return w.round == nil && head.Tail(w.heads[index]) != nil }
 
 // pack returns a body with the first n open heads.
 func (w *walker) pack(open []int) (body []byte, n int) {

@@ -24,6 +24,25 @@ func answering(status int, body string) *relay {
 	}}
 }
 
+func TestAnItemThatARelayCountsAsTwoHarmsNoOther(t *testing.T) {
+	r := &relay{}
+	r.broken = func(w http.ResponseWriter, req *http.Request) {
+		var answer api.Answer
+		for _, piece := range r.got {
+			if strings.Count(piece, "log.example\n") > 1 {
+				answer.Heads = append(answer.Heads, api.Result{Status: api.Refused})
+			}
+			answer.Heads = append(answer.Heads, api.Result{Status: api.Durable})
+		}
+		r.got = nil
+		serving(answer)(w, req)
+	}
+	got, err := network{"relay": r}.relays("relay").Submit(t.Context(), [][]byte{public.Bytes(), slices.Concat(public.Text(), victim.Bytes()), public.Bytes()})
+	if err != nil || got[0].Status != client.Durable || got[1].Status != client.Refused || got[2].Status != client.Durable {
+		t.Errorf("got %+v, %v", got, err)
+	}
+}
+
 func TestSubmitGoesPastRelaysThatFail(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		net := network{

@@ -36,6 +36,18 @@ func Split(body []byte) iter.Seq[[]byte] {
 	}
 }
 
+// Tail returns the last checkpoint that starts within a piece of [Split], or nil. A head that has lost its
+// blank line reads like one whose extensions hold the next head, and only the signature tells
+// them apart. So try the tail of a piece that does not verify.
+func Tail(piece []byte) (tail []byte) {
+	for _, rest := cutLine(piece); len(rest) > 0; _, rest = cutLine(rest) {
+		if startsLikeCheckpoint(rest) {
+			tail = rest
+		}
+	}
+	return tail
+}
+
 // InSeries returns one checkpoint, such as [Head.Bytes], as it must stand in a
 // series of heads so that [Split] gives it back whole. That is the checkpoint
 // itself, unless the log has signed a blank line.

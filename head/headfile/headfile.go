@@ -99,7 +99,11 @@ func readExactly(logs *head.Logs, data []byte) (r reading) {
 		h, err := logs.OpenAny(piece)
 		if err != nil {
 			r.failure = cmp.Or(r.failure, err)
-			continue
+			h, err = logs.OpenHeld(head.Tail(piece))
+			if err != nil {
+				continue
+			}
+			r.pieces = append(r.pieces, h.AsHeld())
 		}
 		explained += signsIn(piece)
 		r.add(logs, h)

@@ -40,6 +40,17 @@ func TestAnyTwoFilesMayBeJoined(t *testing.T) {
 	}
 }
 
+func TestAHeadBehindOneWithoutItsBlankLineIsRead(t *testing.T) {
+	logs, firsts := filesAt(5)
+	_, seconds := filesAt(6)
+	text, signature, _ := strings.Cut(firsts["checkpoint"], "\n\n")
+	for _, damaged := range []string{text + "\n", text + "\n" + signature} {
+		if heads, err := headfile.Open(logs, []byte(damaged+seconds["checkpoint"])); err == nil || len(heads) != 1 || heads[0].Size() != 6 {
+			t.Errorf("behind %q: %v, %v", damaged, heads, err)
+		}
+	}
+}
+
 func TestADamagedProofStaysPrivate(t *testing.T) {
 	_, files := filesAt(5)
 	for _, format := range []string{"tlog-proof", "Sigsum proof", "go look-up"} {

@@ -65,6 +65,7 @@ type item struct {
 	raw       []byte
 	head      head.Head  // set once it is found valid
 	result    api.Result // has no status until it is decided
+	isTail    bool       // head is the valid end of raw, and result refuses what comes before it
 }
 
 func (it *item) lookUp(t *Table) {

@@ -127,6 +127,7 @@ var ended = func() context.Context {
 
 // admit has the backend decide the valid heads. Those that were not read get "retry".
 func (d *desk) admit(ctx context.Context, x *exchange, recalled []almanac.Query, pollen *Pollen) (ticket string) {
+	recalled = x.cutTails(recalled)
 	for i := range x.items {
 		x.heads = append(x.heads, x.items[i].head)
 	}
@@ -144,6 +145,19 @@ func (d *desk) admit(ctx context.Context, x *exchange, recalled []almanac.Query,
 		}
 	}
 	return ticket
+}
+
+// cutTails makes an item of each valid head that a damaged one had run into. It keeps recalled in step.
+func (x *exchange) cutTails(recalled []almanac.Query) []almanac.Query {
+	for i := len(x.items) - 1; i >= 0; i-- {
+		if it := x.items[i]; it.isTail {
+			x.items = slices.Replace(x.items, i, i+1, item{result: it.result}, item{head: it.head})
+			if i < len(recalled) {
+				recalled = slices.Replace(recalled, i, i+1, almanac.Query{}, almanac.Query{})
+			}
+		}
+	}
+	return recalled
 }
 
 // check verifies as many items as the queue has room for. Without room on the road, those are the conflicts alone.
@@ -245,6 +259,10 @@ func (d *desk) open(logs *head.Logs, it *item, first bool) (bad bool) {
 		return false
 	}
 	it.result = resultOfRefusal(err)
+	if tail := head.Tail(it.raw); tail != nil && it.format == checkpoints {
+		it.head, err = logs.Open(tail)
+		it.isTail = err == nil
+	}
 	// A CT client sends the head of every log that it knows, whether or not this
 	// network does. Those that cost no check count as one at most.
 	return it.format == checkpoints || it.result.Reason != api.UnknownKey || first || guesses > 0

@@ -1,0 +1,42 @@
+package clients
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"keelstone.example/treepollen/head/headtest"
+	"keelstone.example/treepollen/internal/command/nodedir"
+	"keelstone.example/treepollen/internal/machine/must"
+	"keelstone.example/treepollen/internal/shared/api"
+)
+
+func TestTheDocumentedJavaScriptPrintsTheVictimsEvidence(t *testing.T) {
+	if _, err := exec.LookPath("node"); err != nil {
+		t.Skip("node is not on the PATH")
+	}
+	_, strangers := forkAt(10)
+	hidden, own := forkAt(12)
+	var asked atomic.Bool
+	options := scriptedEdition(t, nodedir.NewKey(), 1, signer.Config(), func(string) api.Result {
+		if asked.Swap(true) {
+			return api.Result{Status: api.Durable, Evidence: own}
+		}
+		return api.Result{Status: api.Durable, Evidence: strangers}
+	})
+	_, snippet, _ := strings.Cut(string(must.Get(os.ReadFile("../../docs/client.md"))), "```js\n")
+	snippet, _, _ = strings.Cut(strings.Replace(snippet, "https://relay.example", fmt.Sprint(options["directory"]), 1), "\n```")
+	given := must.Get(json.Marshal([]any{options["keeper"], string(hidden.Bytes()), headtest.Files(hidden)["Sigstore bundle"]}))
+	secondRound := snippet[strings.LastIndex(snippet, "\n"):]
+	program := fmt.Sprintf(`const [keeper, checkpoint, textOfABundle] = %s;
+		const localStorage = { getItem: (key) => localStorage[key], setItem: (key, value) => (localStorage[key] = value) };
+		%s%s`, given, snippet, secondRound)
+	first, second, _ := strings.Cut(outputIn(t, "../../client/js", "node", "--input-type=module", "-e", program), "\n")
+	if !strings.HasPrefix(first, `false {"size":10,`) || !strings.HasPrefix(second, `true {"size":12,`) {
+		t.Errorf("it prints %q and %q", first, second)
+	}
+}
