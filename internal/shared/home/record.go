@@ -58,7 +58,7 @@ func parse(value []byte) (r record) {
 		return r
 	}
 	rest, err := cbor.UnmarshalFirst(value[timeSize:], &r.body)
-	for err == nil && len(rest) > 0 {
+	for err == nil && len(rest) > 0 && len(r.further) <= maxFurther {
 		var checkpoint []byte
 		rest, err = cbor.UnmarshalFirst(rest, &checkpoint)
 		r.further = append(r.further, checkpoint)

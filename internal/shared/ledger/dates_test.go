@@ -3,6 +3,8 @@ package ledger
 import (
 	"encoding/json"
 	"math"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 	"time"
 
@@ -29,5 +31,13 @@ func TestEvidenceOfAnyDateCanBeShown(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestAnAnswerThatCannotBeEncodedIsAnError(t *testing.T) {
+	answer := httptest.NewRecorder()
+	WriteJSON(answer, http.StatusOK, math.NaN())
+	if answer.Code != http.StatusInternalServerError || !json.Valid(answer.Body.Bytes()) {
+		t.Errorf("got %d: %q", answer.Code, answer.Body)
 	}
 }

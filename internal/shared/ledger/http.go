@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
@@ -64,12 +65,17 @@ func (l *Ledger) FewAtOnce(serve http.HandlerFunc) http.HandlerFunc {
 
 // WriteJSON sends an answer.
 func WriteJSON(w http.ResponseWriter, code int, answer any) {
+	var body bytes.Buffer
+	encoder := json.NewEncoder(&body)
+	encoder.SetEscapeHTML(false) // A log could make its heads six times as long.
+	if err := encoder.Encode(answer); err != nil {
+		WriteError(w, http.StatusInternalServerError, "the answer cannot be encoded: "+err.Error())
+		return
+	}
 	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	w.WriteHeader(code)
-	encoder := json.NewEncoder(w)
-	encoder.SetEscapeHTML(false) // A log could make its heads six times as long.
-	_ = encoder.Encode(answer)   //nolint:errchkjson // It fails only if the client has gone.
+	w.Write(body.Bytes())
 }
 
 // WriteError sends the cause of a refusal.
