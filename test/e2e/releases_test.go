@@ -23,7 +23,7 @@ var (
 	firstRelease  = &release{commit: "b7e22d2"}
 	secondRelease = &release{commit: "d59e502"}
 	lastRelease   = &release{commit: "a584703"}
-	releases      = []*release{firstRelease, secondRelease}
+	releases      = []*release{firstRelease, secondRelease, lastRelease}
 )
 
 func withReleases(t *testing.T) {
@@ -60,7 +60,6 @@ func (r *release) program(t *testing.T) string {
 }
 
 func removeReleases() {
-	must.Do(os.RemoveAll(lastRelease.source))
 	for _, r := range releases {
 		must.Do(os.RemoveAll(r.source))
 	}
