@@ -1,11 +1,14 @@
 package head
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
+	"encoding/base64"
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -15,10 +18,12 @@ const maxPolicyNames = 4096
 
 // Policy is a file in the format of c2sp.org/tlog-policy, or in Sigsum's, which has keys in hex.
 type Policy struct {
-	// Logs have an origin, a key and perhaps a URL, which [NewLogs] checks. Only Sigsum's have an API, since a policy states none.
+	// Logs have an origin, their keys and perhaps a URL, which [NewLogs] checks. Only Sigsum's have an API, since a policy states none.
 	Logs []LogConfig
 
 	quorum *rule // nil for "none"
+	// nameless has the witnesses whose keys are in hex. Their labels mean nothing outside the policy.
+	nameless map[*key]bool
 }
 
 // Quorum returns the witnesses that the policy requires. Only those with Ed25519 keys can count.
@@ -31,10 +36,15 @@ func (p *Policy) Quorum() (*Quorum, error) {
 		if k.kind != typeCosignature {
 			continue
 		}
+		usable[k] = true
+		if p.nameless[k] {
+			q.nameless = append(q.nameless, k)
+			continue
+		}
 		if q.keys[k.name] != nil {
 			return nil, fmt.Errorf("two of its Ed25519 keys have the name %s", k.name)
 		}
-		q.keys[k.name], usable[k] = k, true
+		q.keys[k.name] = k
 	}
 	if !q.rule.isMetBy(usable) {
 		return nil, errors.New("its quorum needs ML-DSA-44 cosignatures, which relays do not carry")
@@ -44,7 +54,8 @@ func (p *Policy) Quorum() (*Quorum, error) {
 
 // ParsePolicy reads a policy. Errors name the file, the line and the cause.
 func ParsePolicy(filename string, data []byte) (*Policy, error) {
-	p := policyParser{rules: map[string]*rule{"none": nil}, members: map[string]bool{}, publicKeys: map[string]bool{}}
+	p := policyParser{rules: map[string]*rule{"none": nil}, members: map[string]bool{}, publicKeys: map[string]bool{}, byOrigin: map[string]int{}}
+	p.nameless = map[*key]bool{}
 	number := 0
 	for line := range strings.Lines(strings.TrimPrefix(string(withUnixNewlines(data)), byteOrderMark)) {
 		number++
@@ -63,6 +74,7 @@ type policyParser struct {
 	rules      map[string]*rule // by the name of a witness or group
 	members    map[string]bool  // of any group
 	publicKeys map[string]bool
+	byOrigin   map[string]int // a log's place in Logs
 	hasQuorum  bool
 }
 
@@ -108,7 +120,15 @@ func (p *policyParser) addLog(args []string) error {
 	if c.Origin = k.name; strings.HasPrefix(c.Origin, SigsumOriginPrefix) {
 		c.API = APISigsum
 	}
-	p.Logs = append(p.Logs, c)
+	if k.kind == typeRFC6962 { // A key can have only one line, so this one stands for its notes too.
+		c.Key = base64.StdEncoding.EncodeToString([]byte(k.material))
+	}
+	if at, listed := p.byOrigin[c.Origin]; listed {
+		log := &p.Logs[at]
+		log.Keys, log.URL = append(log.Keys, c.Key), cmp.Or(log.URL, c.URL)
+	} else {
+		p.byOrigin[c.Origin], p.Logs = len(p.Logs), append(p.Logs, c)
+	}
 	return nil
 }
 
@@ -117,8 +137,9 @@ func (p *policyParser) addWitness(args []string) error {
 		return errors.New("want: witness NAME KEY [URL]")
 	}
 	name, vkey := args[0], args[1]
-	if public, ok := parseHexKey(vkey); ok {
-		vkey = CosignerKey(name, public)
+	public, isHex := parseHexKey(vkey)
+	if isHex {
+		vkey = CosignerKey(vkey, public)
 	}
 	k, err := p.newKey("witness", vkey)
 	if err != nil {
@@ -127,6 +148,7 @@ func (p *policyParser) addWitness(args []string) error {
 	if !k.isCosigner() {
 		return fmt.Errorf("a witness's key must have type 0x04 or 0x06, not 0x%02x", k.kind)
 	}
+	p.nameless[k] = isHex
 	return p.define(name, &rule{key: k})
 }
 
@@ -199,19 +221,16 @@ type Witness struct{ Key, URL string }
 
 // FormatPolicy returns a policy that takes these logs' heads once need of the witnesses have cosigned them.
 // The format has no place for a key that is not named after its log's origin, nor for one that two logs share.
-// leftOut has the origins that get no line.
+// leftOut has the origins of the logs that lose a key so, and of distrusted logs, which get no line.
 func FormatPolicy(logs *Logs, witnesses []Witness, need int) (policy []byte, leftOut []string) {
 	addLine := func(words ...string) { policy = append(policy, strings.TrimSpace(strings.Join(words, " "))+"\n"...) }
 	listed := map[string]bool{}
 	for _, log := range logs.all {
-		before := len(policy)
-		for _, k := range log.keys {
-			if k.name == log.Origin && !listed[k.material] {
-				listed[k.material] = true
-				addLine("log", spellKey(k.name, k.id, k.kind, []byte(k.material)), log.URL)
-			}
+		vkeys, whole := log.policyKeys(listed)
+		for _, vkey := range vkeys {
+			addLine("log", vkey, log.URL)
 		}
-		if len(policy) == before {
+		if !whole {
 			leftOut = append(leftOut, log.Origin)
 		}
 	}
@@ -225,4 +244,29 @@ func FormatPolicy(logs *Logs, witnesses []Witness, need int) (policy []byte, lef
 	addLine(group...)
 	addLine("quorum", "witnesses")
 	return policy, leftOut
+}
+
+// policyKeys spells the keys that a policy can list beside those in listed, and adds them there.
+// They are whole if they verify all that the log's keys do.
+func (l *Log) policyKeys(listed map[string]bool) (vkeys []string, whole bool) {
+	if l.Distrusted {
+		return nil, false
+	}
+	whole = true
+	var forCT []string
+	for _, k := range l.keys {
+		public, vkey := strings.TrimPrefix(k.material, rsaTypeName), spellKey(k.name, k.id, k.kind, []byte(k.material))
+		_, unreadable := parseVerifierKey(vkey) // Rekor has IDs of its own.
+		switch fits := k.name == l.Origin && unreadable == nil; {
+		case fits && slices.Contains(forCT, public):
+		case !fits || listed[public]:
+			whole = false
+		default:
+			listed[public], vkeys = true, append(vkeys, vkey)
+			if k.kind == typeRFC6962 {
+				forCT = append(forCT, public)
+			}
+		}
+	}
+	return vkeys, whole
 }

@@ -11,7 +11,9 @@ import (
 // Quorum is a set of cosigners, and a rule for which of them must vouch for a head.
 type Quorum struct {
 	keys map[string]*key // by name
-	rule *rule
+	// nameless keys count under any name, since a cosignature does not cover that.
+	nameless []*key
+	rule     *rule
 }
 
 // A rule asks for one key's cosignature, or else for so many of its members.
@@ -100,16 +102,23 @@ func (q *Quorum) Met(h Head, note []byte) bool {
 // member returns the key that a signature line names, or nil.
 func (q *Quorum) member(line []byte) (*key, []byte) {
 	name, encoded, ok := cutSignatureLine(line)
-	k := q.keys[string(name)]
 	// Base64 decoding would skip line breaks, and callers copy the line into notes.
-	if !ok || k == nil || bytes.ContainsAny(encoded, "\r\n") {
+	if !ok || bytes.ContainsAny(encoded, "\r\n") {
 		return nil, nil
 	}
 	id, sig, ok := decodeSignature(encoded)
-	if !ok || id != k.id || len(sig) != timestampLen+ed25519.SignatureSize {
+	if !ok || len(sig) != timestampLen+ed25519.SignatureSize {
 		return nil, nil
 	}
-	return k, sig
+	if k := q.keys[string(name)]; k != nil && k.id == id {
+		return k, sig
+	}
+	for _, k := range q.nameless {
+		if noteKeyID(string(name), k.kind, []byte(k.material)) == id {
+			return k, sig
+		}
+	}
+	return nil, nil
 }
 
 func (k *key) cosigned(h Head, sig []byte) bool {

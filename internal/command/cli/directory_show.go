@@ -15,6 +15,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/command/nodedir"
 	"keelstone.example/treepollen/internal/relay/custody"
 	"keelstone.example/treepollen/internal/shared/directory"
@@ -125,9 +126,9 @@ func printDirectory(out io.Writer, d *directory.Directory) {
 	fmt.Fprintf(out, "custody: %d copies beside the relay's own; it takes %d to open one\n\n", sizes.Copies, sizes.Threshold)
 	var logs, nodes [][]any
 	for _, log := range d.Logs().All() {
-		logs = append(logs, []any{log.Origin, log.API, log.HeadsPerHour, log.URL})
+		logs = append(logs, []any{log.Origin, log.API, log.HeadsPerHour, cmp.Or(log.URL, "-"), standingOf(log)})
 	}
-	printTable(out, "LOG\tAPI\tHEADS/HOUR\tURL", logs)
+	printTable(out, "LOG\tAPI\tHEADS/HOUR\tURL\tSTATE", logs)
 	for _, node := range slices.Concat(d.Relays(), d.Auditors()) {
 		nodes = append(nodes, []any{node.Name, node.Role, node.Addr, cmp.Or(node.URL, "-"), cmp.Or(node.Zone, "-"), cmp.Or(node.Operator, "-")})
 	}
@@ -135,4 +136,17 @@ func printDirectory(out io.Writer, d *directory.Directory) {
 	printTable(out, "NODE\tROLE\tADDR\tURL\tZONE\tOPERATOR", nodes)
 	fmt.Fprintln(out)
 	printRisks(out, d)
+}
+
+func standingOf(log *head.Log) string {
+	switch {
+	case log.Distrusted && log.Retired:
+		return "distrusted, retired"
+	case log.Distrusted:
+		return "distrusted"
+	case log.Retired:
+		return "retired"
+	default:
+		return "-"
+	}
 }

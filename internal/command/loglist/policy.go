@@ -23,7 +23,7 @@ func parsePolicy(filename string, data []byte) (list List, err error) {
 			continue
 		}
 		url := strings.TrimRight(c.URL, "/") + "/"
-		q := question{where: filename, keys: []string{c.Key}, routes: []route{{head.APITiles, url}, {head.APITiles, url + "api/v2/"}}}
+		q := question{where: filename, keys: keysOf(c), routes: []route{{head.APITiles, url}, {head.APITiles, url + "api/v2/"}}}
 		c.URL = ""
 		if logs, err := head.NewLogs([]head.LogConfig{c}); err == nil && len(logs.All()[0].CTLogIDs()) > 0 {
 			c.HeadsPerHour, q.isCT, q.routes[1] = ctHeadsPerHour, true, route{head.APIRFC6962, url}
