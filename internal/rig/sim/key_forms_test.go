@@ -7,6 +7,7 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/head/headtest"
+	"keelstone.example/treepollen/internal/relay/intake"
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/api"
@@ -69,18 +70,41 @@ func TestNoChangeOfALogsKeysLosesAHeadOrMakesAForger(t *testing.T) {
 	}
 }
 
-func changeKeysOfThreeForms(t *testing.T, editions []string) {
+func newThreeFormWorld(t *testing.T, keys string) *threeFormWorld {
 	const origin = "example.com/log"
 	w := &threeFormWorld{log: simlog.New(simlog.Config{Origin: origin, Size: firstSize}), timed: headtest.NewCosigningLog(origin, origin)}
 	w.world = newWorld(t, 3, 3, directory.Timing{}, sim.Log{Log: w.log})
-	w.Amend(w.listing(editions[0]))
+	w.Amend(w.listing(keys))
+	tip := w.signed(w.log.Head())
+	w.behind(func() front { return servingHead(func() []byte { return tip.Note }) }).BootAll()
+	time.Sleep(20 * time.Second)
+	return w
+}
+
+func TestAPendingHeadGetsItsReceiptAfterTheKeyThatNamedItIsDropped(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w := newThreeFormWorld(t, "nc")
+		fork := w.signed(oldFork(w.log, 234_567))
+		relay := w.Node(w.relays[0]).Relay
+		_, ticket := relay.Admit(t.Context(), intake.HandIn{Client: w.NewClient(), Heads: []head.Head{w.Open(fork.Note)}, Pollen: relay.Pollen()})
+		w.amend(w.relays[0], w.listing("c"))
+		time.Sleep(10 * time.Second)
+		w.Traffic(w.relays, 60)
+		w.exposed(2*time.Minute, fork)
+		w.Within(5*time.Minute, "the ticket brings the receipt's finding", func() bool {
+			collected, known := relay.Collect(ticket)
+			return known && collected[0].State != api.Waiting
+		})
+	})
+}
+
+func changeKeysOfThreeForms(t *testing.T, editions []string) {
+	w := newThreeFormWorld(t, editions[0])
+	w.Traffic(w.relays, 60)
 	w.pieces = 1
 	if len(editions[1]) < len(editions[len(editions)-1]) {
 		w.pieces = 2 // A copy that was made while a key was away is another head once that is back.
 	}
-	tip := w.signed(w.log.Head())
-	w.behind(func() front { return servingHead(func() []byte { return tip.Note }) }).startBusy()
-	time.Sleep(20 * time.Second)
 
 	old, proven, open := w.signed(signOld(w.log.Branch, 123_456)), w.signed(oldFork(w.log, 234_567)), w.signed(oldFork(w.log, 345_678))
 	w.mustGive(w.relays[0], old)
@@ -105,6 +129,13 @@ func changeKeysOfThreeForms(t *testing.T, editions []string) {
 		w.wipe(name)
 	}
 	w.wantWhole("with new disks", old, proven, open)
+	for _, name := range w.auditors {
+		w.Crash(name)
+	}
+	for _, name := range w.auditors {
+		w.wipe(name)
+	}
+	w.held(5*time.Minute, open) // Only relays have it now, under its first name.
 	w.log.Set()
 	w.exposed(5*time.Minute, open)
 	w.everyAuditor(time.Minute, "has judged all", func(name string) bool { return w.logStatus(name).Unresolved == 0 })
