@@ -11,13 +11,14 @@ import (
 )
 
 const (
-	// A relay acknowledges acknowledgedWork of its road's time. Logs take turns there, so the
-	// busiest one's heads may wait three times as long.
+	// A relay acknowledges acknowledgedWork of its road's time.
 	acknowledgedWork = 30 * time.Second
 	// It mixes spareWork more with "retry". At two thirds of its capacity, that is out within ten minutes.
 	spareWork = 150 * time.Second
-	// A longer backlog, as after an outage, still lets in one part in trickleShare of the pace, up to trickleWork.
-	trickleShare, trickleWork = 3, 6 * time.Minute
+	// It promises nothing that would keep its oldest head, or the new one, in line for longestWait with a crowd and a road.
+	longestWait = 6 * time.Minute
+	// Within that, a long backlog, as after an outage, still lets in one part in trickleShare of the pace.
+	trickleShare = 3
 	// leastPace, in heads a second, keeps room for the largest hand-in however slow the road has been.
 	leastPace = 20
 	// A client that has lately added fewHeads more than others brings bulk.
@@ -37,17 +38,18 @@ const (
 // welcomeOf sees no head, so it shows nothing of one. A head that conflicts with the mirror needs no welcome.
 func welcomeOf(load mix.Load, isBulk, trickleIsDue bool) welcome {
 	fits := func(heads, bulk int, work time.Duration) bool {
-		limit := int(max(load.Pace, leastPace) * work.Seconds())
+		limit := int(max(load.Pace*work.Seconds(), leastPace*max(work, acknowledgedWork).Seconds()))
 		if isBulk {
 			return heads < limit/2
 		}
-		// Clients take turns, so no amount of bulk holds this one up.
+		// Clients take turns, so bulk hardly holds this one up.
 		return heads-bulk < limit
 	}
+	inTime := fits(load.Waiting+load.Uncrowded, 0, longestWait-load.Oldest)
 	switch {
-	case !load.HasRoad || load.Pace == 0 || fits(load.Waiting, load.WaitingBulk, acknowledgedWork):
+	case inTime && (load.Outage || fits(load.Waiting, load.WaitingBulk, acknowledgedWork)):
 		return acknowledge
-	case trickleIsDue && !isBulk && float64(load.Waiting-load.WaitingBulk) < load.Pace*trickleWork.Seconds():
+	case inTime && trickleIsDue && !isBulk && float64(load.Waiting) < load.Pace*longestWait.Seconds():
 		return trickle
 	case fits(load.Spare, load.SpareBulk, spareWork):
 		return mixOnly

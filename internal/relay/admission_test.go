@@ -24,16 +24,22 @@ func TestWelcome(t *testing.T) {
 		load        mix.Load
 		usual, bulk welcome
 	}{
-		"no road":                   {mix.Load{Waiting: 1e7, Spare: 1e7, Pace: 1000}, acknowledge, acknowledge},
-		"a road that has taken all": {mix.Load{Waiting: 1e5, HasRoad: true}, acknowledge, acknowledge},
-		"a road that barely moved":  {mix.Load{Waiting: api.MaxHeads, Pace: 0.1, HasRoad: true}, acknowledge, acknowledge},
-		"calm":                      {road(2000, 1000, 0, 0), acknowledge, acknowledge},
-		"a flood":                   {road(16_000, 15_000, 0, 0), acknowledge, mixOnly},
-		"a flood that came at once": {road(1e7, 1e7-100, 1e7, 1e7), acknowledge, turnAway},
-		"a minute's work":           {road(60_000, 0, 0, 0), mixOnly, mixOnly},
-		"that and a flood":          {road(60_000, 0, 1e7, 1e7), mixOnly, turnAway},
-		"ten minutes' work":         {road(30_000, 0, 570_000, 0), turnAway, turnAway},
-		"only spare work":           {road(0, 0, 1e7, 0), acknowledge, acknowledge},
+		"an outage":                     {mix.Load{Waiting: 300_000, Spare: 1e7, Pace: 1000, Outage: true}, acknowledge, turnAway},
+		"a long outage":                 {mix.Load{Waiting: 360_000, Pace: 1000, Outage: true}, mixOnly, mixOnly},
+		"a road that has just stalled":  {mix.Load{Waiting: 60_000, Pace: 1000}, mixOnly, mixOnly},
+		"a road that takes nothing":     {mix.Load{Waiting: 600}, mixOnly, mixOnly},
+		"a wait for a crowd":            {mix.Load{Uncrowded: 100_000, Pace: 1000}, acknowledge, acknowledge},
+		"too many for one crowd":        {mix.Load{Uncrowded: 360_000, Pace: 1000}, mixOnly, mixOnly},
+		"a flood that has waited long":  {mix.Load{Waiting: 100_000, WaitingBulk: 100_000, Oldest: 5 * time.Minute, Pace: 1000}, mixOnly, mixOnly},
+		"one head that has waited long": {mix.Load{Waiting: 1, Oldest: time.Hour, Pace: 1000}, acknowledge, acknowledge},
+		"a road that barely moved":      {mix.Load{Waiting: api.MaxHeads, Pace: 0.1, HasRoad: true}, acknowledge, acknowledge},
+		"calm":                          {road(2000, 1000, 0, 0), acknowledge, acknowledge},
+		"a flood":                       {road(16_000, 15_000, 0, 0), acknowledge, mixOnly},
+		"a flood that came at once":     {road(180_100, 180_000, 1e7, 1e7), acknowledge, turnAway},
+		"a minute's work":               {road(60_000, 0, 0, 0), mixOnly, mixOnly},
+		"that and a flood":              {road(60_000, 0, 1e7, 1e7), mixOnly, turnAway},
+		"ten minutes' work":             {road(30_000, 0, 570_000, 0), turnAway, turnAway},
+		"only spare work":               {road(0, 0, 1e7, 0), acknowledge, acknowledge},
 	} {
 		if usual, bulk := welcomeOf(c.load, false, false), welcomeOf(c.load, true, true); usual != c.usual || bulk != c.bulk {
 			t.Errorf("%s: got %d and for bulk %d, want %d and %d", name, usual, bulk, c.usual, c.bulk)

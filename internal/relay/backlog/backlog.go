@@ -1,7 +1,9 @@
 // Package backlog keeps a relay's own heads from their hand-in until the road has room for them.
 //
 // A head first waits for its crowd. Then logs take turns, and within a log its clients do, each
-// with its oldest head. Heads that outgrow the memory wait on the disk, under a key that ends with
+// with its oldest head. Heads that have waited long get every second turn, oldest first.
+//
+// Heads that outgrow the memory wait on the disk, under a key that ends with
 // the process: it is custody that keeps them durable. Whose a head is never reaches the disk.
 package backlog
 
@@ -27,6 +29,8 @@ const (
 	seatsPerClient = 8
 	// adoptedClients is how many clients the heads without one count as.
 	adoptedClients = 16
+	// A head is overdue once it has been in line for patience. Until then a flood gains nothing by having come first.
+	patience = 30 * time.Second
 )
 
 // Entry is one head of one hand-in.
@@ -59,6 +63,8 @@ const (
 	ordinary
 	spare
 	classes
+	// taken marks the place in a line that a head has left.
+	taken
 )
 
 // slot is all that stays in memory of an entry on the disk.
@@ -107,13 +113,15 @@ type Backlog struct {
 	counts    Counts
 }
 
-// Counts is about the heads that have had their crowd.
+// Counts is about the heads that have had their crowd, but for Uncrowded.
 type Counts struct {
 	// Urgent, Spare and the others, Waiting, have not ended. Queued are those that have not had their turn.
 	Urgent, Waiting, Spare, Queued int
 	// Of Waiting and Spare, so many are bulk.
 	WaitingBulk, SpareBulk int
-	Ended                  int64
+	// Uncrowded will be Waiting once they have had their crowd.
+	Uncrowded int
+	Ended     int64
 }
 
 func (c *Counts) add(s slot, heads int) {
@@ -122,6 +130,12 @@ func (c *Counts) add(s slot, heads int) {
 		c.WaitingBulk += heads
 	} else if s.bulk && s.class == spare {
 		c.SpareBulk += heads
+	}
+}
+
+func (c *Counts) addUncrowded(s slot, heads int) {
+	if s.class == ordinary {
+		c.Uncrowded += heads
 	}
 }
 
@@ -212,6 +226,7 @@ func (b *Backlog) add(e Entry, client uint64, index int, came time.Time) bool {
 
 func (b *Backlog) hold(e Entry, s slot, came time.Time) {
 	s.number = b.shelf.put(e)
+	b.counts.addUncrowded(s, 1)
 	b.uncrowded = append(b.uncrowded, held{s, b.queues[s.class].lineOf(e.Head.LogID()), came.Sub(b.began)})
 }
 
@@ -223,12 +238,15 @@ func (b *Backlog) Release(cutoff, now time.Time) {
 	for ; n < len(b.uncrowded) && b.uncrowded[n].came <= until; n++ {
 		h := b.uncrowded[n]
 		b.queues[h.class].push(h.line, h.slot)
+		b.counts.addUncrowded(h.slot, -1)
 		b.counts.add(h.slot, 1)
 		if b.counts.Queued++; h.class != spare {
 			b.releases.add(h.number, now)
 		}
 	}
-	if n > 0 { // A copy gives a long wait's memory back.
+	overdue := b.releases.lastUntil(now.Add(-patience))
+	b.queues[urgent].overdue, b.queues[ordinary].overdue = overdue, overdue // Spare heads were promised nothing.
+	if n > 0 {                                                              // A copy gives a long wait's memory back.
 		b.uncrowded, b.swept = append([]held(nil), b.uncrowded[n:]...), 0
 	}
 }
@@ -326,6 +344,7 @@ func (b *Backlog) Sweep(most int, done func(head.Head) bool) {
 	for i, h := range b.uncrowded[b.swept:end] {
 		if isDone[i] {
 			b.shelf.takeFromMemory(h.number)
+			b.counts.addUncrowded(h.slot, -1)
 			b.free(h.slot)
 		} else {
 			b.uncrowded[b.swept] = h
@@ -347,6 +366,18 @@ func (b *Backlog) Bytes() int {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return b.rooms[ordinary].Used()
+}
+
+// LongestInLine is the time since the crowd of the oldest Waiting head that has not had its turn.
+// Unlike LongestWait, it shows nothing of what the road does with any one head.
+func (b *Backlog) LongestInLine(now time.Time) time.Duration {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	l := b.queues[ordinary].oldest(func(head.LogID) bool { return true })
+	if l == nil {
+		return 0
+	}
+	return now.Sub(b.releases.of(l.slots[0].number).at)
 }
 
 // LongestWait is the time since the crowd of the oldest head that is no spare and has not ended.

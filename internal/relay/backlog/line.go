@@ -3,6 +3,7 @@ package backlog
 import (
 	"container/heap"
 	"hash/maphash"
+	"slices"
 
 	"keelstone.example/treepollen/head"
 )
@@ -18,6 +19,10 @@ type queue struct {
 	lines map[head.LogID]*line
 	// turns has the lines that are not empty, the next one first.
 	turns []*line
+	// Heads with a number up to overdue have waited long.
+	overdue uint64
+	// byAge is set if the next turn belongs to an overdue head.
+	byAge bool
 }
 
 func (q *queue) lineOf(log head.LogID) *line {
@@ -37,7 +42,42 @@ func (q *queue) push(l *line, s slot) {
 	l.add(s)
 }
 
+// pop gives every second turn to the oldest head, if that is overdue. So whatever comes
+// later, an overdue head waits for no more than two turns for each head that came before it.
 func (q *queue) pop(hasRoom func(head.LogID) bool) (s slot, ok bool) {
+	if q.byAge {
+		s, ok = q.popOldest(hasRoom)
+	}
+	q.byAge = !ok
+	if ok {
+		return s, true
+	}
+	return q.popInTurn(hasRoom)
+}
+
+// oldest returns the line with the oldest head among some logs, or nil.
+func (q *queue) oldest(among func(head.LogID) bool) (found *line) {
+	for _, l := range q.turns {
+		if (found == nil || l.slots[0].number < found.slots[0].number) && among(l.log) {
+			found = l
+		}
+	}
+	return found
+}
+
+func (q *queue) popOldest(hasRoom func(head.LogID) bool) (slot, bool) {
+	l := q.oldest(hasRoom)
+	if l == nil || l.slots[0].number > q.overdue {
+		return slot{}, false
+	}
+	s := l.take(l.first)
+	if len(l.slots) == 0 {
+		q.turns = slices.DeleteFunc(q.turns, func(other *line) bool { return other == l })
+	}
+	return s, true
+}
+
+func (q *queue) popInTurn(hasRoom func(head.LogID) bool) (s slot, ok bool) {
 	for i := 0; i < len(q.turns) && !ok; i++ {
 		l := q.turns[0]
 		if ok = hasRoom(l.log); ok {
@@ -50,11 +90,16 @@ func (q *queue) pop(hasRoom func(head.LogID) bool) (s slot, ok bool) {
 	return s, ok
 }
 
-// line orders one log's heads in rounds. A client's seat has at most one head in each.
+// line orders one log's heads both by age and in rounds. A client's seat has at most one head in each round.
 type line struct {
-	log   head.LogID
-	slots slots
-	round uint32
+	log head.LogID
+	// slots is in the order of arrival. The first, whose position is first, has not been taken.
+	slots []slot
+	first uint32
+	// calls has a call for each of the waiting slots, and for some that were taken for their age.
+	calls   calls
+	waiting int
+	round   uint32
 	// A seat's latest round is in three cells, which others may only raise. So a client
 	// waits behind a flood only if flooders have all three, and nobody can aim at that.
 	seed   maphash.Seed
@@ -74,23 +119,48 @@ func (l *line) add(s slot) {
 	if len(l.latest) > crowdedCells {
 		s.turn = max(s.turn-1, l.round+1)
 	}
-	heap.Push(&l.slots, s)
+	heap.Push(&l.calls, call{round: s.turn, position: l.first + uint32(len(l.slots))})
+	l.slots = append(l.slots, s)
+	l.waiting++
 }
 
+// next takes the head whose round has come.
 func (l *line) next() slot {
-	s := heap.Pop(&l.slots).(slot)
-	if l.round = s.turn; len(l.slots) == 0 {
-		*l = line{log: l.log, seed: l.seed} // A drained line gives its memory back.
-	} else if l.round >= 1<<31 {
+	c := heap.Pop(&l.calls).(call)
+	for l.isSpent(c) {
+		c = heap.Pop(&l.calls).(call)
+	}
+	if l.round = c.round; l.round >= 1<<31 {
 		l.countAnew()
+	}
+	return l.take(c.position)
+}
+
+func (l *line) isSpent(c call) bool {
+	i := c.position - l.first
+	return i >= uint32(len(l.slots)) || l.slots[i].class == taken
+}
+
+func (l *line) take(position uint32) slot {
+	s := l.slots[position-l.first]
+	l.slots[position-l.first].class = taken
+	for len(l.slots) > 0 && l.slots[0].class == taken {
+		l.slots, l.first = l.slots[1:], l.first+1
+	}
+	l.waiting--
+	if l.waiting == 0 {
+		*l = line{log: l.log, seed: l.seed} // A drained line gives its memory back.
+	} else if len(l.calls) > 2*l.waiting {
+		l.calls = slices.DeleteFunc(l.calls, l.isSpent)
+		heap.Init(&l.calls)
 	}
 	return s
 }
 
 // countAnew keeps the rounds of a line that never drains from wrapping.
 func (l *line) countAnew() {
-	for i := range l.slots {
-		l.slots[i].turn -= l.round
+	for i := range l.calls {
+		l.calls[i].round -= l.round
 	}
 	for cell, round := range l.latest {
 		l.latest[cell] = max(round, l.round) - l.round
@@ -98,19 +168,22 @@ func (l *line) countAnew() {
 	l.round = 0
 }
 
-// slots is a heap.
-type slots []slot
+// A call gives the slot at a position its round. Positions wrap.
+type call struct{ round, position uint32 }
 
-func (s slots) Len() int      { return len(s) }
-func (s slots) Swap(i, j int) { s[i], s[j] = s[j], s[i] }
-func (s *slots) Push(one any) { *s = append(*s, one.(slot)) }
+// calls is a heap.
+type calls []call
 
-func (s slots) Less(i, j int) bool {
-	return s[i].turn < s[j].turn || s[i].turn == s[j].turn && s[i].number < s[j].number
+func (c calls) Len() int      { return len(c) }
+func (c calls) Swap(i, j int) { c[i], c[j] = c[j], c[i] }
+func (c *calls) Push(one any) { *c = append(*c, one.(call)) }
+
+func (c calls) Less(i, j int) bool {
+	return c[i].round < c[j].round || c[i].round == c[j].round && int32(c[i].position-c[j].position) < 0
 }
 
-func (s *slots) Pop() any {
-	last := (*s)[len(*s)-1]
-	*s = (*s)[:len(*s)-1]
+func (c *calls) Pop() any {
+	last := (*c)[len(*c)-1]
+	*c = (*c)[:len(*c)-1]
 	return last
 }

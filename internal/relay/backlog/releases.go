@@ -23,8 +23,21 @@ func (r *releases) add(number uint64, now time.Time) {
 	latest.last, latest.open = number, latest.open+1
 }
 
+// of returns the release of a head that has not ended.
+func (r *releases) of(number uint64) *release {
+	return &(*r)[sort.Search(len(*r), func(i int) bool { return (*r)[i].last >= number })]
+}
+
+// lastUntil is the number of the last head that had its crowd by a time, or zero if all those have ended.
+func (r *releases) lastUntil(t time.Time) uint64 {
+	if later := sort.Search(len(*r), func(i int) bool { return (*r)[i].at.After(t) }); later > 0 {
+		return (*r)[later-1].last
+	}
+	return 0
+}
+
 func (r *releases) end(number uint64) {
-	(*r)[sort.Search(len(*r), func(i int) bool { return (*r)[i].last >= number })].open--
+	r.of(number).open--
 	for len(*r) > 0 && (*r)[0].open == 0 {
 		*r = (*r)[1:]
 	}

@@ -65,9 +65,24 @@ func (o *owner) hasLongBacklog() bool {
 	return o.hooks.Fate != nil && o.size() >= int64(o.env.MemoryFor(host.Road)/8)
 }
 
-// wake forgets the resting heads that have receipts, and takes back into the
-// cargo those that the mix has let go. It returns the size of the rest.
+// forgetReceipted takes the heads that have receipts out of a cargo. Its parcel may outlast the relay's memory of those.
+func (o *owner) forgetReceipted(r *record) {
+	if o.hooks.Fate == nil {
+		return
+	}
+	open := slices.DeleteFunc(slices.Clone(r.heads), paced(func(h head.Head) bool {
+		_, receipted := o.hooks.Fate(receipt.SubjectOf(h))
+		return receipted
+	}))
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.reload(r, cargo{open, r.dormant})
+}
+
+// wake forgets the heads that have receipts, and takes back into the
+// cargo the resting ones that the mix has let go. It returns the size of the rest.
 func (o *owner) wake(r *record, logs *head.Logs) (size int) {
+	o.forgetReceipted(r)
 	var pacer clock.Pacer
 	var dropped []restingHead
 	r.resting.names = slices.DeleteFunc(r.resting.names, func(h restingHead) bool {

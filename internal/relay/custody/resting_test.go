@@ -125,3 +125,28 @@ func TestRestingHeadsOutlastADiskThatStalls(t *testing.T) {
 		w.checkPendingAt(heads, first)
 	})
 }
+
+func TestAHeadWithAReceiptIsNotOfferedAgainThoughItsParcelStays(t *testing.T) {
+	simulate(t, 5, func(w *world) {
+		var receipts sync.Map
+		w.crash(first)
+		w.fate = func(subject head.ID) (mixed, receipted bool) {
+			_, receipted = receipts.Load(subject)
+			return false, receipted
+		}
+		w.start(first)
+		heads := w.acknowledged(first, 10, strings.Repeat("x", 5000))
+		for _, h := range heads[:5] {
+			receipts.Store(receipt.SubjectOf(h), true)
+		}
+		time.Sleep(3 * epoch)
+		receipts.Clear()
+		r := w.relay(first)
+		w.mu.Lock()
+		clear(r.pending)
+		w.mu.Unlock()
+		time.Sleep(3 * epoch)
+		w.checkPendingAt(heads[:5])
+		w.checkPendingAt(heads[5:], first)
+	})
+}

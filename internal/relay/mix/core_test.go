@@ -7,7 +7,6 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/bubble"
-	"keelstone.example/treepollen/internal/relay/backlog"
 	"keelstone.example/treepollen/internal/shared/flow"
 	"keelstone.example/treepollen/internal/shared/flow/runner"
 	"keelstone.example/treepollen/internal/shared/round"
@@ -117,51 +116,5 @@ func TestOffersThatKeepFailingBackOff(t *testing.T) {
 	}
 	if offers < 12 || offers > 18 {
 		t.Errorf("a head took %d roads in a minute", offers)
-	}
-}
-
-func TestThePaceIsTheRoadsOwnAndOutlastsAnOutage(t *testing.T) {
-	var g gauge
-	var counts backlog.Counts
-	now := time.Unix(1e9, 0)
-	for _, phase := range []struct {
-		queued  int
-		perStep int64
-		want    Load
-	}{
-		{0, 5, Load{HasRoad: true}},
-		{900, 25, Load{Waiting: 900, Pace: 100, HasRoad: true}},
-		{900, 0, Load{Waiting: 900, Pace: 100}},
-		{0, 5, Load{Pace: 100, HasRoad: true}},
-	} {
-		for range 80 {
-			counts.Queued, counts.Waiting = phase.queued, phase.queued
-			g.note(counts, true, now)
-			counts.Ended, now = counts.Ended+phase.perStep, now.Add(loneRules.Step)
-		}
-		if g.load != phase.want {
-			t.Errorf("got %+v, want %+v", g.load, phase.want)
-		}
-	}
-}
-
-func TestThePaceOutlastsAShortStallButNotALongOne(t *testing.T) {
-	var g gauge
-	var counts backlog.Counts
-	now := time.Unix(1e9, 0)
-	run := func(length time.Duration, queued int, perStep int64) float64 {
-		for range length / loneRules.Step {
-			counts.Queued, counts.Waiting = queued, queued
-			g.note(counts, true, now)
-			counts.Ended, now = counts.Ended+perStep, now.Add(loneRules.Step)
-		}
-		return g.load.Pace * loneRules.Step.Seconds()
-	}
-	run(time.Minute, 0, 100)
-	if pace := run(30*time.Second, 900, 1); pace < 70 {
-		t.Errorf("after a short stall, the pace has fallen from 100 a step to %.0f", pace)
-	}
-	if pace := run(5*time.Minute, 900, 1); pace > 10 {
-		t.Errorf("after five minutes at 1 a step, the pace is still %.0f", pace)
 	}
 }

@@ -5,18 +5,18 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/internal/relay/backlog"
+	"keelstone.example/treepollen/internal/shared/directory"
 )
 
 const (
-	// paceSpan outlasts the bunches in which receipts come.
-	paceSpan = 2 * time.Second
-	// The latest span has the weight rise if it was faster than the pace, and else fall. A short
-	// stall must turn no client away: each would bring its heads to a second relay.
-	rise, fall = 0.3, 0.02
-	// So few heads may be late for other reasons than a full road.
-	fewHeads = 256
+	// paceSpan outlasts the bunches in which receipts come, and paceWindow the fits and starts of a full road.
+	paceSpan, paceWindow = 2 * time.Second, 30 * time.Second
+	// So few heads may be late for other reasons than a full road, and so may those of the last lateAfter.
+	fewHeads, lateAfter = 256, 4 * time.Second
 	// A road that has brought nothing for roadLife is none.
 	roadLife = 10 * time.Second
+	// auditorsPace is the heads a second that each auditor is taken to manage, until the road has been the limit.
+	auditorsPace = 400
 )
 
 // Load is what the door needs to know of the road. It counts each hand-in's heads, and so shows nothing of which they are.
@@ -25,8 +25,14 @@ type Load struct {
 	Waiting, Spare int
 	// WaitingBulk and SpareBulk are those of them that were handed in as Bulk.
 	WaitingBulk, SpareBulk int
-	// Pace is how many heads a second the road took when it was last the limit. It is zero if it never was.
+	// Uncrowded will be Waiting once they have had their crowd.
+	Uncrowded int
+	// Oldest is the longest that a Waiting head has been in line since the last outage.
+	Oldest time.Duration
+	// Pace is how many heads a second left when the road was last the limit, or lately if that is more.
 	Pace float64
+	// Outage is set while no auditor is in reach.
+	Outage bool
 	// HasRoad is set if an auditor is in reach, and receipts come.
 	HasRoad bool
 }
@@ -38,51 +44,73 @@ func (m *Mix) Load() Load {
 	return m.gauge.load
 }
 
+// presumedPace is a relay's even share of the auditors.
+func presumedPace(d *directory.Directory) float64 {
+	return auditorsPace * float64(len(d.Auditors())) / float64(max(len(d.Relays()), 1))
+}
+
 // gauge works out the Load.
 type gauge struct {
 	mu   sync.Mutex
 	load Load
-	// The span began at since, when so many heads had ended. drained is set if the line was empty in it,
-	// and fewest is the least that were without a receipt.
-	since   time.Time
-	ended   int64
-	drained bool
-	fewest  int
-	// moved is the end of the last span in which heads ended, or none waited.
-	moved time.Time
-	// calm is how many heads a second the road has taken while it was not the limit.
-	calm float64
+	// marks has one for each span of the last paceWindow, or since the last outage.
+	marks []mark
+	// limit is the pace when the road was last the limit, and lately the pace when a head last left.
+	limit, lately float64
+	// These are the last times at which the road kept up, no auditor was in reach, and heads ended or none waited.
+	keptUp, cutOff, moved time.Time
+}
+
+// mark says how many heads had ended by a time.
+type mark struct {
+	at    time.Time
+	ended int64
+}
+
+func newGauge(presumed float64, now time.Time) *gauge {
+	return &gauge{load: Load{Pace: presumed}, marks: []mark{{at: now}}, limit: presumed, keptUp: now, cutOff: now}
 }
 
 // note is given the counts from before a step's release.
-func (g *gauge) note(counts backlog.Counts, inReach bool, now time.Time) {
+func (g *gauge) note(counts backlog.Counts, inLine time.Duration, inReach bool, now time.Time) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.drained = g.drained || counts.Queued == 0
-	g.fewest = min(g.fewest, counts.Waiting+counts.Spare)
-	wasMoving := now.Sub(g.moved) < 2*paceSpan
-	if span := now.Sub(g.since); span >= paceSpan {
-		pace := float64(counts.Ended-g.ended) / span.Seconds()
-		queuedOnRoad := g.fewest > max(fewHeads, 2*int(counts.Ended-g.ended))
-		switch limited := (!g.drained || queuedOnRoad) && pace > 0 && wasMoving; {
-		case limited && g.load.Pace == 0:
-			g.load.Pace = max(pace, g.calm)
-		case g.load.Pace == 0 && pace > 0:
-			g.calm = towards(g.calm, pace)
-		case limited || pace > g.load.Pace:
-			g.load.Pace = towards(g.load.Pace, pace)
-		}
-		if g.since, g.ended, g.drained, g.fewest = now, counts.Ended, false, counts.Waiting+counts.Spare; pace > 0 || counts.Waiting+counts.Spare == 0 {
-			g.moved = now
-		}
+	open := counts.Waiting + counts.Spare
+	if !inReach || counts.Queued == 0 && float64(open) <= max(fewHeads, g.lately*lateAfter.Seconds()) {
+		g.keptUp = now
 	}
-	g.load.WaitingBulk, g.load.SpareBulk = counts.WaitingBulk, counts.SpareBulk
-	g.load.Waiting, g.load.Spare, g.load.HasRoad = counts.Waiting, counts.Spare, inReach && now.Sub(g.moved) < roadLife
+	if open == 0 {
+		g.moved = now
+	}
+	if !inReach { // An outage says nothing of the road's pace.
+		g.cutOff, g.marks = now, []mark{{now, counts.Ended}}
+	}
+	g.measure(mark{now, counts.Ended})
+	g.load = Load{
+		Waiting: counts.Waiting, Spare: counts.Spare, WaitingBulk: counts.WaitingBulk, SpareBulk: counts.SpareBulk,
+		Uncrowded: counts.Uncrowded, Oldest: min(inLine, now.Sub(g.cutOff)), Pace: max(g.limit, g.lately),
+		Outage: !inReach, HasRoad: inReach && now.Sub(g.moved) < roadLife,
+	}
 }
 
-func towards(known, latest float64) float64 {
-	if latest > known {
-		return known + rise*(latest-known)
+// measure ends a span, if it is over.
+func (g *gauge) measure(now mark) {
+	last := g.marks[len(g.marks)-1]
+	if now.at.Sub(last.at) < paceSpan {
+		return
 	}
-	return known + fall*(latest-known)
+	g.marks = append(g.marks, now)
+	for now.at.Sub(g.marks[1].at) >= paceWindow {
+		g.marks = g.marks[1:]
+	}
+	pace := float64(now.ended-g.marks[0].ended) / now.at.Sub(g.marks[0].at).Seconds()
+	if now.ended > last.ended {
+		g.lately, g.moved = pace, now.at
+	}
+	if now.at.Sub(g.keptUp) >= paceWindow {
+		g.limit, g.lately = pace, pace
+	}
+	if now.ended == 0 { // The time before the first head would only dilute the pace.
+		g.marks = []mark{now}
+	}
 }

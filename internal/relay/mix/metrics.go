@@ -20,7 +20,7 @@ func (m *Mix) registerMetrics() {
 		func() float64 { return float64(m.Load().Waiting) })
 	gauge("treepollen_mix_spare_heads", "Heads that got retry, have had their crowd and have no receipt.",
 		func() float64 { return float64(m.Load().Spare) })
-	gauge("treepollen_mix_pace_heads_per_second", "What the road took when it was last the limit, or 0.",
+	gauge("treepollen_mix_pace_heads_per_second", "The pace of the road that admission goes by.",
 		func() float64 { return m.Load().Pace })
 	m.receipts = with.NewCounter(prometheus.CounterOpts{Name: "treepollen_mix_receipts_total", Help: "This relay's own heads that have got a receipt."})
 }

@@ -62,7 +62,7 @@ type Mix struct {
 	roads    atomic.Pointer[Roads]
 	upstream atomic.Pointer[[]string]
 	public   chan runner.Pending
-	gauge    gauge
+	gauge    *gauge
 	watch    watch
 	// stirred is raised by a crowd, and by news of a round.
 	stirred  clock.Signal
@@ -77,6 +77,7 @@ func New(env host.Env, room int, hooks Hooks) *Mix {
 	memory := env.MemoryFor(host.Road)
 	m := &Mix{env: env, hooks: hooks, core: NewCore(time.Now()), young: newYoung(memory / 16), public: make(chan runner.Pending, publicAtOnce)}
 	m.backlog = backlog.Open(env.Store, kv.Key(kv.SpaceMix, []byte("backlog")), room, memory/4)
+	m.gauge = newGauge(presumedPace(env.Directory.Get()), time.Now())
 	m.follower = round.NewFollower(env, m.core, hooks.Upstream)
 	m.stirred = m.follower.Heard
 	m.follow(env.Directory.Get())
@@ -174,7 +175,7 @@ func (m *Mix) awaitStep(ctx context.Context, busy bool) bool {
 func (m *Mix) step(now time.Time) (busy bool) {
 	m.follow(m.env.Directory.Get())
 	counts := m.backlog.Counts()
-	m.gauge.note(counts, m.lookUpstream(), now)
+	m.gauge.note(counts, m.backlog.LongestInLine(now), m.lookUpstream(), now)
 	m.hurryRefuted(counts.Queued > 0)
 	m.arriving.Lock()
 	cutoff, alone := m.core.Step(m.rules(), now)

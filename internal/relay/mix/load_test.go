@@ -1,0 +1,73 @@
+package mix
+
+import (
+	"testing"
+	"time"
+
+	"keelstone.example/treepollen/internal/relay/backlog"
+)
+
+// gaugedRoad gives a gauge one step a second.
+type gaugedRoad struct {
+	*gauge
+	now   time.Time
+	ended int64
+}
+
+func newGaugedRoad(presumed float64) *gaugedRoad {
+	now := time.Unix(1e9, 0)
+	return &gaugedRoad{gauge: newGauge(presumed, now), now: now}
+}
+
+func (r *gaugedRoad) run(seconds, queued int, perSecond int64, inReach bool) Load {
+	for range seconds {
+		r.ended, r.now = r.ended+perSecond, r.now.Add(time.Second)
+		r.note(backlog.Counts{Queued: queued, Waiting: queued, Ended: r.ended}, time.Duration(queued)*time.Second, inReach, r.now)
+	}
+	return r.load
+}
+
+func TestThePaceIsTheRoadsOwnAndOutlastsAnOutage(t *testing.T) {
+	road := newGaugedRoad(300)
+	for _, phase := range []struct {
+		queued    int
+		perSecond int64
+		want      Load
+	}{
+		{0, 20, Load{Pace: 300, HasRoad: true}},
+		{900, 100, Load{Waiting: 900, Oldest: 2 * time.Minute, Pace: 100, HasRoad: true}},
+		{900, 0, Load{Waiting: 900, Pace: 100, Outage: true}},
+		{900, 100, Load{Waiting: 900, Oldest: time.Minute, Pace: 100, HasRoad: true}},
+		{0, 20, Load{Pace: 100, HasRoad: true}},
+		{0, 500, Load{Pace: 500, HasRoad: true}},
+		{900, 0, Load{Waiting: 900, Pace: 500, Outage: true}},
+	} {
+		if got := road.run(60, phase.queued, phase.perSecond, !phase.want.Outage); got != phase.want {
+			t.Errorf("got %+v, want %+v", got, phase.want)
+		}
+	}
+}
+
+func TestThePaceOutlastsAShortStallButNotALongOne(t *testing.T) {
+	for _, perSecond := range []int64{0, 1} {
+		road := newGaugedRoad(100)
+		road.run(60, 0, 100, true)
+		if pace := road.run(28, 900, perSecond, true).Pace; pace != 100 {
+			t.Errorf("after a short stall, the pace has fallen from 100 to %v", pace)
+		}
+		if pace := road.run(4, 900, perSecond, true).Pace; pace != float64(perSecond) {
+			t.Errorf("after half a minute at %d a second, the pace is %v", perSecond, pace)
+		}
+	}
+}
+
+func TestThePaceOfARoadThatGoesInFitsIsItsMean(t *testing.T) {
+	road := newGaugedRoad(1000)
+	for range 10 {
+		road.run(5, 900, 1000, true)
+		road.run(10, 900, 0, true)
+	}
+	if pace := road.load.Pace; pace < 300 || pace > 350 {
+		t.Errorf("the pace is %.0f, and 333 heads a second left", pace)
+	}
+}
