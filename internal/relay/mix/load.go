@@ -1,6 +1,7 @@
 package mix
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
@@ -11,6 +12,8 @@ import (
 const (
 	// paceSpan outlasts the bunches in which receipts come, and paceWindow the fits and starts of a full road.
 	paceSpan, paceWindow = 2 * time.Second, 30 * time.Second
+	// A presumed pace gives way sooner.
+	firstWindow = 6 * time.Second
 	// So few heads may be late for other reasons than a full road, and so may those of the last lateAfter.
 	fewHeads, lateAfter = 256, 4 * time.Second
 	// A road that has brought nothing for roadLife is none.
@@ -55,10 +58,13 @@ type gauge struct {
 	load Load
 	// marks has one for each span of the last paceWindow, or since the last outage.
 	marks []mark
-	// limit is the pace when the road was last the limit, and lately the pace when a head last left.
-	limit, lately float64
-	// These are the last times at which the road kept up, no auditor was in reach, and heads ended or none waited.
-	keptUp, cutOff, moved time.Time
+	// limit is the pace when the road was last the limit. While that is zero, presumed stands in.
+	// lately is the pace when a head last left.
+	limit, presumed, lately float64
+	// keptUp is when the road was last not the limit.
+	keptUp mark
+	// These are the last times at which no auditor was in reach, and at which heads ended or none waited.
+	cutOff, moved time.Time
 }
 
 // mark says how many heads had ended by a time.
@@ -67,8 +73,18 @@ type mark struct {
 	ended int64
 }
 
-func newGauge(presumed float64, now time.Time) *gauge {
-	return &gauge{load: Load{Pace: presumed}, marks: []mark{{at: now}}, limit: presumed, keptUp: now, cutOff: now}
+func (m mark) paceSince(earlier mark) float64 {
+	return float64(m.ended-earlier.ended) / m.at.Sub(earlier.at).Seconds()
+}
+
+func newGauge(presumed, limit float64, now time.Time) *gauge {
+	return &gauge{load: Load{Pace: cmp.Or(limit, presumed)}, marks: []mark{{at: now}}, presumed: presumed, limit: limit, keptUp: mark{at: now}, cutOff: now}
+}
+
+func (g *gauge) lastLimit() float64 {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.limit
 }
 
 // note is given the counts from before a step's release.
@@ -77,7 +93,7 @@ func (g *gauge) note(counts backlog.Counts, inLine time.Duration, inReach bool, 
 	defer g.mu.Unlock()
 	open := counts.Waiting + counts.Spare
 	if !inReach || counts.Queued == 0 && float64(open) <= max(fewHeads, g.lately*lateAfter.Seconds()) {
-		g.keptUp = now
+		g.keptUp = mark{now, counts.Ended}
 	}
 	if open == 0 {
 		g.moved = now
@@ -88,7 +104,7 @@ func (g *gauge) note(counts backlog.Counts, inLine time.Duration, inReach bool, 
 	g.measure(mark{now, counts.Ended})
 	g.load = Load{
 		Waiting: counts.Waiting, Spare: counts.Spare, WaitingBulk: counts.WaitingBulk, SpareBulk: counts.SpareBulk,
-		Uncrowded: counts.Uncrowded, Oldest: min(inLine, now.Sub(g.cutOff)), Pace: max(g.limit, g.lately),
+		Uncrowded: counts.Uncrowded, Oldest: min(inLine, now.Sub(g.cutOff)), Pace: max(cmp.Or(g.limit, g.presumed), g.lately),
 		Outage: !inReach, HasRoad: inReach && now.Sub(g.moved) < roadLife,
 	}
 }
@@ -103,12 +119,14 @@ func (g *gauge) measure(now mark) {
 	for now.at.Sub(g.marks[1].at) >= paceWindow {
 		g.marks = g.marks[1:]
 	}
-	pace := float64(now.ended-g.marks[0].ended) / now.at.Sub(g.marks[0].at).Seconds()
-	if now.ended > last.ended {
+	pace, behind, isMoving := now.paceSince(g.marks[0]), now.at.Sub(g.keptUp.at), now.ended > last.ended
+	if isMoving {
 		g.lately, g.moved = pace, now.at
 	}
-	if now.at.Sub(g.keptUp) >= paceWindow {
-		g.limit, g.lately = pace, pace
+	if behind >= paceWindow {
+		g.limit, g.lately = max(pace, 1), pace
+	} else if g.limit == 0 && behind >= firstWindow && isMoving {
+		g.limit = max(now.paceSince(g.keptUp), 1)
 	}
 	if now.ended == 0 { // The time before the first head would only dilute the pace.
 		g.marks = []mark{now}

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"keelstone.example/treepollen/internal/machine/bubble"
 	"keelstone.example/treepollen/internal/relay/backlog"
 )
 
@@ -16,7 +17,7 @@ type gaugedRoad struct {
 
 func newGaugedRoad(presumed float64) *gaugedRoad {
 	now := time.Unix(1e9, 0)
-	return &gaugedRoad{gauge: newGauge(presumed, now), now: now}
+	return &gaugedRoad{gauge: newGauge(presumed, 0, now), now: now}
 }
 
 func (r *gaugedRoad) run(seconds, queued int, perSecond int64, inReach bool) Load {
@@ -51,11 +52,12 @@ func TestThePaceIsTheRoadsOwnAndOutlastsAnOutage(t *testing.T) {
 func TestThePaceOutlastsAShortStallButNotALongOne(t *testing.T) {
 	for _, perSecond := range []int64{0, 1} {
 		road := newGaugedRoad(100)
+		road.run(60, 900, 100, true)
 		road.run(60, 0, 100, true)
 		if pace := road.run(28, 900, perSecond, true).Pace; pace != 100 {
 			t.Errorf("after a short stall, the pace has fallen from 100 to %v", pace)
 		}
-		if pace := road.run(4, 900, perSecond, true).Pace; pace != float64(perSecond) {
+		if pace := road.run(4, 900, perSecond, true).Pace; pace > 1 {
 			t.Errorf("after half a minute at %d a second, the pace is %v", perSecond, pace)
 		}
 	}
@@ -70,4 +72,19 @@ func TestThePaceOfARoadThatGoesInFitsIsItsMean(t *testing.T) {
 	if pace := road.load.Pace; pace < 300 || pace > 350 {
 		t.Errorf("the pace is %.0f, and 333 heads a second left", pace)
 	}
+}
+
+func TestASlowRoadIsSoonKnownAndARestartDoesNotHideIt(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		n := newNetwork(t, 3, 1)
+		n.limitRoad(20)
+		for client := range 1000 {
+			n.mixes[0].HandIn(spreadAddress(client), []Entry{{Head: n.log.head(int64(client + 1))}})
+		}
+		time.Sleep(25 * time.Second)
+		n.startRelay(0)
+		if pace := n.mixes[0].Load().Pace; pace < 10 || pace > 25 {
+			t.Errorf("the pace is %.0f, on a road that takes 20 heads a second", pace)
+		}
+	})
 }

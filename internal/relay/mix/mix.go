@@ -77,7 +77,6 @@ func New(env host.Env, room int, hooks Hooks) *Mix {
 	memory := env.MemoryFor(host.Road)
 	m := &Mix{env: env, hooks: hooks, core: NewCore(time.Now()), young: newYoung(memory / 16), public: make(chan runner.Pending, publicAtOnce)}
 	m.backlog = backlog.Open(env.Store, kv.Key(kv.SpaceMix, []byte("backlog")), room, memory/4)
-	m.gauge = newGauge(presumedPace(env.Directory.Get()), time.Now())
 	m.follower = round.NewFollower(env, m.core, hooks.Upstream)
 	m.stirred = m.follower.Heard
 	m.follow(env.Directory.Get())

@@ -22,7 +22,11 @@ const (
 )
 
 // waits is what a restart must not hide.
-type waits struct{ ForCrowd, ForRoad time.Duration }
+type waits struct {
+	ForCrowd, ForRoad time.Duration
+	// Pace is the road's when it was last the limit, or zero if it never was.
+	Pace float64
+}
 
 type watch struct {
 	mu    sync.Mutex
@@ -48,6 +52,7 @@ func waitsKey() []byte { return kv.Key(kv.SpaceMix, []byte("waits")) }
 func (m *Mix) openWatch() {
 	stored, _ := m.env.Store.Get(waitsKey())
 	m.watch.waits, _ = peer.Decode[waits](stored) // A new disk has waited for nothing.
+	m.gauge = newGauge(presumedPace(m.env.Directory.Get()), m.watch.waits.Pace, time.Now())
 	m.core.uncrowded = m.watch.waits.ForCrowd
 }
 
@@ -82,7 +87,7 @@ func (m *Mix) keepWatch(ctx context.Context) {
 		passed, saved := time.Since(now), m.watch.get()
 		now = time.Now()
 		m.watch.overdue.Store(m.backlog.LongestWait(now) >= m.stuckAfter())
-		found := waits{ForCrowd: min(m.core.SinceCrowd(now), maxQuiet).Truncate(watchPause), ForRoad: saved.ForRoad}
+		found := waits{ForCrowd: min(m.core.SinceCrowd(now), maxQuiet).Truncate(watchPause), ForRoad: saved.ForRoad, Pace: m.gauge.lastLimit()}
 		if m.road.Answers(probed) {
 			found.ForRoad = 0
 		} else if probed != "" && !m.isCutOff() {
