@@ -18,6 +18,7 @@ const (
 	SpaceAlmanac  = 'p'
 	SpaceSafe     = 'r'
 	SpaceSequence = 's'
+	SpaceVault    = 'v'
 	SpaceWitness  = 'w'
 	SpaceMix      = 'x'
 )

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/peer"
@@ -21,6 +20,7 @@ import (
 const (
 	// A share with one of these slots is the key itself. A parcel is passed on only if it came from its
 	// owner, or more relays than may lie have vouched for it. Else honest relays would multiply a liar's flood.
+	// Any other goes back only to the relay that brought it, should that lose its disk.
 	unvouchedKey, vouchedKey = 0xfe, 0xff
 	// bequestMark and a relay's name make the account for what it passes on. No node's name has the mark.
 	bequestMark = "/"
@@ -32,24 +32,52 @@ func (s Share) key() (key Key, whole bool) { return Key(s[1:]), s[0] >= unvouche
 
 func isBequest(account string) bool { return strings.HasPrefix(account, bequestMark) }
 
-// spread reports whether the parcels are on as many disks as at an acknowledgement. That only tells the operator.
-func (p *pursuit) spread(ctx context.Context, d *directory.Directory, owner OwnerKey, names []Name) bool {
+// source is the relay that the parcels came from.
+func (t tenant) source() string { return strings.TrimPrefix(t.name, bequestMark) }
+
+// spreading is how the relays answered that were offered an estate.
+type spreading struct{ takers, lacking, silent []string }
+
+func (s spreading) isZero() bool { return len(s.takers)+len(s.lacking)+len(s.silent) == 0 }
+
+// awaited lists the relays that must yet take the estate. It needs as many honest disks as an
+// acknowledgement, or else all that answer, and one of them another's.
+func (s spreading) awaited(d *directory.Directory, self string) []string {
+	switch sizes := sizesOf(d); {
+	case len(s.takers) > sizes.Copies-sizes.LyingCustodians():
+		return nil
+	case slices.ContainsFunc(s.takers, func(name string) bool { return name != self }):
+		return s.lacking
+	}
+	return slices.Concat(s.lacking, s.silent)
+}
+
+// spread gives the parcels to the first live relays after their owner.
+func (p *pursuit) spread(ctx context.Context, d *directory.Directory, owner OwnerKey, names []Name) (s spreading) {
 	place := hex.EncodeToString(owner[:]) // All heirs must agree on it, and not all know a removed relay's name.
 	if i := slices.IndexFunc(d.Relays(), func(n directory.Node) bool { return n.HasKey(ed25519.PublicKey(owner[:])) }); i >= 0 {
 		place = d.Relays()[i].Name
 	}
-	ring, sizes := d.After(place, directory.Relay), sizesOf(d)
-	var takers atomic.Int64
-	for left := firstOf(ring, sizes.Custodians+maxWalk); ; {
-		next := firstOf(left, max(sizes.Custodians, sizes.Copies+1)-int(takers.Load()))
+	sizes := sizesOf(d)
+	for left := firstOf(d.After(place, directory.Relay), sizes.Custodians+maxWalk); ; {
+		next := firstOf(left, max(sizes.Custodians, sizes.Copies+1)-len(s.takers))
 		if len(next) == 0 {
-			return int(takers.Load()) >= min(sizes.Copies+1, len(ring))
+			return s
 		}
+		var mu sync.Mutex
 		var giving sync.WaitGroup
 		for _, node := range next {
 			giving.Go(func() {
-				if p.bequeath(peer.Brief(ctx), node.Name, names) {
-					takers.Add(1)
+				answered, took := p.bequeath(peer.Brief(ctx), node.Name, names)
+				mu.Lock()
+				defer mu.Unlock()
+				switch {
+				case took:
+					s.takers = append(s.takers, node.Name)
+				case answered:
+					s.lacking = append(s.lacking, node.Name)
+				default:
+					s.silent = append(s.silent, node.Name)
 				}
 			})
 		}
@@ -58,12 +86,47 @@ func (p *pursuit) spread(ctx context.Context, d *directory.Directory, owner Owne
 	}
 }
 
+func (v *vault) noteStart(relay string, up time.Duration) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.startedAt[relay] = time.Now().Add(-max(up, 0))
+}
+
+func (p *pursuit) hasSourceRestarted() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.startedAt[p.account.source()].After(p.account.heardAt)
+}
+
+// awaitedTakers counts on no relay that has started since the round, perhaps on a new disk. It needs v.mu.
+func (v *vault) awaitedTakers(r round) []string {
+	s := spreading{lacking: slices.Clone(r.spreading.lacking), silent: r.spreading.silent}
+	for _, name := range slices.Concat(r.spreading.takers, s.silent) {
+		if v.startedAt[name].After(r.began) {
+			s.lacking = append(s.lacking, name)
+		} else if !slices.Contains(s.silent, name) {
+			s.takers = append(s.takers, name)
+		}
+	}
+	return s.awaited(v.env.Directory.Get(), v.env.Self)
+}
+
+// hasUnopenedBequest is for a relay that is short of copies. It needs v.mu.
+func (v *vault) hasUnopenedBequest(a *account) bool {
+	for name, held := range a.items {
+		if _, whole := held.share.key(); whole && v.passesOn(held, true) && !a.round.done[name] {
+			return true
+		}
+	}
+	return false
+}
+
 // bequeath reports whether a relay says that it has all the parcels now.
-func (p *pursuit) bequeath(ctx context.Context, to string, names []Name) bool {
+func (p *pursuit) bequeath(ctx context.Context, to string, names []Name) (answered, took bool) {
 	lacked, err := call(ctx, p.env, callTimeout, Lacks, to, Names{names})
 	isLacked := setOf(lacked.Names)
 	names = slices.DeleteFunc(slices.Clone(names), func(name Name) bool { return !isLacked[name] })
-	return err == nil && p.send(names, func(parcels Parcels) error {
+	return err == nil, err == nil && p.send(names, func(parcels Parcels) error {
 		var request BequeathRequest
 		for _, raw := range parcels.Parcels {
 			name := shortHash(raw)
@@ -104,6 +167,11 @@ func (v *vault) slotFor(a *account, name Name) byte {
 		return vouchedKey
 	}
 	return unvouchedKey
+}
+
+// passesOn reports whether a parcel may go to any relay. In a small network that is short of relays, no second one is left to vouch.
+func (v *vault) passesOn(held item, short bool) bool {
+	return held.share[0] != unvouchedKey || short && sizesOf(v.env.Directory.Get()).LyingCustodians() == 0
 }
 
 // serveBequeath charges a parcel to the relay that brings it, since nothing proves whose it was.
@@ -150,7 +218,7 @@ func (v *vault) isSpreading(up time.Duration) bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	for _, a := range v.accounts {
-		if a.chased && !a.spreadAt.IsZero() && time.Since(a.spreadAt) >= up {
+		if a.chased && a.round.passedOn && time.Since(a.round.began) >= up {
 			return up < paceOf(v.env).patience()
 		}
 	}

@@ -77,6 +77,7 @@ func New(env host.Env, hooks Hooks) *Custody {
 	AnswerProbes(env)
 	Remind.Handle(env.Mux, func(ctx context.Context, from string, request RemindRequest) (RemindReply, error) {
 		reply, err := c.owner.serveRemind(ctx, from, request)
+		c.vault.noteStart(from, request.Up)
 		reply.Mending = reply.Mending || c.vault.isSpreading(request.Up)
 		return reply, err
 	})
@@ -124,10 +125,12 @@ func (c *Custody) Epoch() time.Duration { return paceOf(c.owner.env).epoch }
 
 // ShortOfCopies reports whether the last epoch found too few custodians. Every
 // epoch seals a parcel, so this does not show whether a head is pending.
-func (c *Custody) ShortOfCopies() bool {
-	c.owner.mu.Lock()
-	defer c.owner.mu.Unlock()
-	return c.owner.short
+func (c *Custody) ShortOfCopies() bool { return c.owner.isShort() }
+
+func (o *owner) isShort() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.short
 }
 
 // Backlog says how many heads still wait for their checks. With many, parcels are fewer and larger.

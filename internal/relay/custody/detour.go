@@ -100,6 +100,9 @@ func (p *pursuit) hearsByDetour(ctx context.Context) bool {
 			if err == nil && owner.Signed(reply.message(request), reply.Signature) {
 				p.release(p.account, reply.Free)
 				heard.Store(true)
+				p.mu.Lock()
+				defer p.mu.Unlock()
+				p.noteWork(p.account)
 			}
 		})
 	}

@@ -59,7 +59,7 @@ func (o *owner) epoch(ctx context.Context, onBeat bool) {
 	var batch kv.Batch
 	o.mu.Lock()
 	if o.short = slices.Min(outcomes) != durable; !o.short {
-		o.placedUnder = d
+		o.placedUnder = o.layouts.of(d)
 	}
 	o.noteEpoch(d, slices.Min(outcomes))
 	for _, old := range plan.replaced {
@@ -166,30 +166,33 @@ func (o *owner) survey() (found []candidate) {
 	return found
 }
 
-// isWhole reports whether a parcel has all its copies, and its key all its shares. It needs o.mu.
+// isWhole reports whether a parcel has all its copies, and its key all its shares, where they belong. It needs o.mu.
 func (o *owner) isWhole(d *directory.Directory, r *record) bool {
-	return o.hasCopies(d, r) && o.hasShares(d, r)
+	return o.hasCopies(d, r) && o.hasShares(d, r) && !o.isAstray(r, 0, 0)
 }
 
 // hasCopies needs o.mu.
 func (o *owner) hasCopies(d *directory.Directory, r *record) bool {
-	return !r.ackedAt.IsZero() && r.quorum.Total >= sizesOf(d).Copies && o.stands(&r.placed) && !r.countsOnRemoved(d)
+	return !r.ackedAt.IsZero() && !o.isOutdated(d, r) && o.stands(&r.placed)
 }
 
 // hasShares needs o.mu.
 func (o *owner) hasShares(d *directory.Directory, r *record) bool {
-	return r.key != nil && sizesOf(r.key.under).Threshold == sizesOf(d).Threshold && o.stands(&r.key.placed)
+	return r.key != nil && !o.isOutdated(d, r) && o.stands(&r.key.placed)
 }
 
 // stands reports whether enough of the relays that have confirmed something still answer. It needs o.mu.
-func (o *owner) stands(p *placed) bool {
+func (o *owner) stands(p *placed) bool { return p.quorum.IsMetBy(o.liveHolders(p)) }
+
+// liveHolders needs o.mu.
+func (o *owner) liveHolders(p *placed) []string {
 	up := make([]string, 0, maxSlots)
 	for _, h := range p.holders {
 		if l := o.links[h.name]; l != nil && !l.isDown() {
 			up = append(up, h.name)
 		}
 	}
-	return p.quorum.IsMetBy(up)
+	return up
 }
 
 // epochPlan says which parcels an epoch seals, and which it then gives up.

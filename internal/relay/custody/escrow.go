@@ -98,10 +98,10 @@ func (o *owner) pairings(d *directory.Directory) []pairing {
 
 // entrust gives the other relays the parcels for which this one lacks shares.
 func (p *pursuit) entrust(ctx context.Context, names []Name) {
-	others := p.env.Directory.Get().After(p.env.Self, directory.Relay)
+	d := p.env.Directory.Get()
 	var giving sync.WaitGroup
-	for _, node := range firstOf(others, maxSlots) {
-		if node.Name == p.account.name {
+	for _, node := range slices.Concat(firstOf(d.After(p.env.Self, directory.Relay), maxSlots), leaversOf(d)) {
+		if node.Name == p.account.name || node.Name == p.env.Self {
 			continue
 		}
 		giving.Go(func() {

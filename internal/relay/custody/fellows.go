@@ -2,6 +2,7 @@ package custody
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -22,36 +23,46 @@ func (v *vault) serveCompare(ctx context.Context, from string, request CompareRe
 	}
 	d, theirs := v.env.Directory.Get(), setOf(request.Held)
 	getsEveryParcel := slices.Contains(namesOf(firstOf(Custodians(d, request.Name), sizesOf(d).Copies)), from)
-	var lacked []Name
+	lacked := map[Name]bool{}
 	v.mu.Lock()
 	for _, a := range v.accountsOf(tenant{request.Name, request.Owner}) {
+		if time.Since(a.workedAt) < request.Up-paceOf(v.env).lease { // It has had a lease to miss the caller, and answers for its parcels itself.
+			continue
+		}
 		for name, held := range a.items {
-			if a.settledUnder == nil && !held.bare && !theirs[name] && (getsEveryParcel || !theirs[held.keyName]) {
-				lacked = append(lacked, name)
+			if !held.bare && !theirs[name] && (getsEveryParcel || !theirs[held.keyName]) {
+				lacked[name] = a.round.done[name]
 			}
 		}
 	}
 	v.mu.Unlock()
-	return CompareReply{Lacking: slices.ContainsFunc(lacked, v.heir.owner.hasYetToSeal)}, nil
+	return CompareReply{Lacking: v.heir.owner.hasYetToSeal(lacked)}, nil
 }
 
-// hasYetToSeal reports whether no epoch has dealt with another relay's parcel.
-func (o *owner) hasYetToSeal(name Name) bool {
+// hasYetToSeal reports whether an epoch is still to deal with one of another relay's
+// parcels. They are given with whether the heir is done with them.
+func (o *owner) hasYetToSeal(parcels map[Name]bool) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	r := o.records[name]
-	return !o.secured.has(name) && (r == nil || len(r.standIns) == 0)
+	for name, done := range parcels {
+		if r := o.records[name]; r == nil && !done && !o.secured.has(name) || r != nil && len(r.standIns) == 0 {
+			return true
+		}
+	}
+	return false
 }
 
-// askFellows notes which of them have parcels that this disk lacks. One that is silent keeps its last answer.
-func (v *vault) askFellows(ctx context.Context, t tenant, ahead map[string]bool) {
-	request := CompareRequest{Name: t.name, Owner: t.key}
+// askFellows notes which of them have parcels that this disk lacks. One that is silent keeps
+// its last answer, unless the wait has been long and others answer.
+func (v *vault) askFellows(ctx context.Context, t tenant, ahead map[string]bool, long bool) {
+	request := CompareRequest{Name: t.name, Owner: t.key, Up: time.Since(v.began)}
 	v.mu.Lock()
 	for _, a := range v.accountsOf(t) {
 		parcels, keys := a.list()
 		request.Held = firstOf(slices.Concat(request.Held, parcels, keys), maxParcels)
 	}
 	v.mu.Unlock()
+	answers := map[string]bool{}
 	var mu sync.Mutex
 	var asking sync.WaitGroup
 	for _, fellow := range namesOf(Custodians(v.env.Directory.Get(), t.name)) {
@@ -59,22 +70,25 @@ func (v *vault) askFellows(ctx context.Context, t tenant, ahead map[string]bool)
 			reply, err := call(peer.Brief(ctx), v.env, fellowTimeout, Compare, fellow, request)
 			mu.Lock()
 			defer mu.Unlock()
-			if reply.Lacking {
-				ahead[fellow] = true
-			} else if err == nil {
-				delete(ahead, fellow)
+			if err == nil && fellow != v.env.Self {
+				answers[fellow] = reply.Lacking
 			}
 		})
 	}
 	asking.Wait()
+	if long && len(answers) > 0 {
+		clear(ahead)
+	}
+	maps.Copy(ahead, answers)
+	maps.DeleteFunc(ahead, func(_ string, lacking bool) bool { return !lacking })
 }
 
 // awaitHeirs returns once a silent owner is back or removed, or the greetings are over and its heirs have sealed
-// what this disk lacks. Any fellow is believed at first, and more than may lie until the longest lease is over.
+// what this disk lacks. Any fellow is believed at first, and more than may lie for good.
 func (v *vault) awaitHeirs(ctx context.Context, t tenant, greetingsOver <-chan struct{}) {
 	began, pace, ahead := time.Now(), paceOf(v.env), map[string]bool{}
-	ctx, cancel := context.WithTimeout(ctx, pace.leave+pace.patience())
-	defer cancel()
+	v.setBereft(t.name, true)
+	defer v.setBereft(t.name, false)
 	for v.isListed(t) && clock.SleepOrWake(ctx, pace.lease/12, greetingsOver) {
 		select {
 		case <-greetingsOver:
@@ -87,13 +101,23 @@ func (v *vault) awaitHeirs(ctx context.Context, t tenant, greetingsOver <-chan s
 			}
 			return
 		}
-		v.askFellows(ctx, t, ahead)
-		liars := 0
-		if time.Since(began) >= pace.patience() {
+		long, liars := time.Since(began) >= pace.patience(), 0
+		v.askFellows(ctx, t, ahead, long)
+		if long {
 			liars = sizesOf(v.env.Directory.Get()).LyingCustodians()
 		}
 		if greetingsOver == nil && len(ahead) <= liars {
 			return
 		}
+	}
+}
+
+func (v *vault) setBereft(owner string, waits bool) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if waits {
+		v.bereft[owner] = true
+	} else {
+		delete(v.bereft, owner)
 	}
 }

@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/shared/directory"
 )
 
 // A custodian cannot tell what its disk has lost, but its owners can. So it greets them at every start,
@@ -16,8 +18,8 @@ import (
 // firstGreetingPause doubles with each round of greetings, up to a step.
 const firstGreetingPause = 10 * time.Millisecond
 
-// patience is how long a greeting waits for an owner that may be dead or lying. By then a dead
-// one's heirs have sealed its heads again, and so has a live one that was not greeted.
+// patience is how long a greeting waits for an owner that may be dead or lying. After that a dead
+// one's other custodians answer for its parcels, and a live one is itself unready while they lack copies.
 func (p pace) patience() time.Duration { return p.lease + p.epoch }
 
 // greet counts no answer before the relay has caught up, since the directory
@@ -33,14 +35,43 @@ func (v *vault) greet(ctx context.Context, caughtUp <-chan struct{}) {
 			return
 		}
 	}
-	v.awaitOwners(ctx)
+	var telling sync.WaitGroup
+	owners := v.ownersToGreet()
+	for _, node := range Custodians(v.env.Directory.Get(), v.env.Self) { // As heirs, they may count on this disk too.
+		if t := (tenant{node.Name, OwnerKey(node.Key)}); !owners[t] {
+			telling.Go(func() { v.remind(ctx, t, fellowTimeout) })
+		}
+	}
+	v.awaitOwners(ctx, owners)
+	telling.Wait()
 	v.greeted.Store(ctx.Err() == nil)
+}
+
+func (v *vault) greetingProblem() string {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	switch {
+	case v.greeted.Load():
+		return ""
+	case len(v.bereft) > 0:
+		return "the relay may have lost copies for " + inWords(slices.Collect(maps.Keys(v.bereft))) + ", and waits for them or their heirs"
+	}
+	return "the relay is waiting for " + cmp.Or(inWords(v.mending), "other relays") + " to check the copies that it held for them"
+}
+
+func (v *vault) setMending(owners map[tenant]bool) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.mending = nil
+	for t := range owners {
+		v.mending = append(v.mending, t.name)
+	}
 }
 
 // awaitOwners asks the owners until none is mending. A silent one is waited for only if another shows
 // that this disk lost something, or if none can say, so a dead relay delays no plain restart.
-func (v *vault) awaitOwners(ctx context.Context) {
-	began, waiting, silent := time.Now(), v.ownersToGreet(), map[tenant]bool{}
+func (v *vault) awaitOwners(ctx context.Context, waiting map[tenant]bool) {
+	began, silent := time.Now(), map[tenant]bool{}
 	var heard, lost bool
 	var heirs sync.WaitGroup
 	defer heirs.Wait()
@@ -72,6 +103,7 @@ func (v *vault) awaitOwners(ctx context.Context) {
 			maps.Copy(waiting, silent)
 			clear(silent)
 		}
+		v.setMending(waiting)
 		if len(waiting) <= liars {
 			return
 		}
@@ -134,14 +166,19 @@ func (o *owner) looksNew(l *link, held []Name) bool {
 // add one. It looks at no head, so it does not show whether one is pending. It needs o.mu.
 func (o *owner) needsMoreThan(held map[Name]bool, isCustodian bool) bool {
 	d := o.env.Directory.Get()
-	couldAdd := func(name Name) bool {
-		r := o.records[name]
-		return r == nil || !held[name] && (isCustodian && !o.hasCopies(d, r) || !held[r.keyName] && !o.hasShares(d, r))
-	}
-	for name, r := range o.records {
-		if r.owed && couldAdd(name) && (len(r.standIns) == 0 || slices.ContainsFunc(r.standIns, couldAdd)) {
+	for _, r := range o.records {
+		if r.owed && o.couldAddTo(d, r, held, isCustodian) {
 			return true
 		}
 	}
 	return false
+}
+
+// couldAddTo is needsMoreThan for one parcel. It needs o.mu.
+func (o *owner) couldAddTo(d *directory.Directory, r *record, held map[Name]bool, isCustodian bool) bool {
+	couldAdd := func(name Name) bool {
+		r := o.records[name]
+		return r == nil || !held[name] && (isCustodian && !o.hasCopies(d, r) || !held[r.keyName] && !o.hasShares(d, r))
+	}
+	return couldAdd(r.name) && (len(r.standIns) == 0 || slices.ContainsFunc(r.standIns, couldAdd))
 }

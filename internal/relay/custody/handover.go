@@ -9,41 +9,64 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/kv"
+	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/directory"
 )
 
 // entrustAfter is the round by which the key holders should have given their shares.
 const entrustAfter = 1
 
+// round is what an heir's last look at an estate found.
+type round struct {
+	began time.Time
+	// done has the parcels that were opened, or never will be.
+	done map[Name]bool
+	// undecided are the relays that may yet give a missing share.
+	undecided []string
+	passedOn  bool
+	spreading spreading
+}
+
 // inheritAll is one round of a custodian's work as the heir of its own copies. It lets go of a parcel only
 // when it has itself seen each head safe, or durable in its own custody. No other relay has a say.
 func (p *pursuit) inheritAll(ctx context.Context) {
-	d, began, estate := p.env.Directory.Get(), time.Now(), p.estate()
+	d, r, estate := p.env.Directory.Get(), round{began: time.Now()}, p.estate()
 	maps.DeleteFunc(p.rests, func(name Name, _ rest) bool { return !estate[name].synced })
-	searched := p.hasSearched()
 	p.gatherKeys(ctx, estate)
+	r.undecided = p.awaitedHolders(d)
+	p.keysAreGone = p.hasSearched() && len(p.undecided) == 0 && !p.isListed(p.account.tenant)
 
-	var escrowed, locked []Name
-	left, settled := map[OwnerKey][]Name{}, true
+	var escrowed, locked, unvouched, opened, settled []Name
+	left, short := map[OwnerKey][]Name{}, p.heir.owner.isShort()
+	cannotSeal := short && p.heir.isCrowded()
 	for _, name := range p.inTurn(d, estate) {
 		if ctx.Err() != nil || p.isOver() {
 			return
 		}
-		switch held := estate[name]; p.advance(name, held) {
+		held := estate[name]
+		switch state := p.advance(name, held); state {
 		case secured:
 			p.bury(name, held)
 		case keyless:
-			if settled = settled && searched; held.escrow {
+			if held.escrow {
 				escrowed = append(escrowed, name)
 			} else {
 				locked = append(locked, name)
 			}
-		case mixed:
-			if held.share[0] != unvouchedKey {
-				left[held.owner] = append(left[held.owner], name)
+			if p.missing[held.keyName] == nil || p.hasSearched() && len(r.undecided) == 0 { // No honest relay can help to open it.
+				settled = append(settled, name)
 			}
-		case waiting, adopted:
-			settled = false
+		case worthless:
+			settled = append(settled, name)
+		case mixed, adopted:
+			opened = append(opened, name)
+			stays := state == mixed || cannotSeal && p.rests[name].genuine
+			if stays && p.passesOn(held, short) {
+				left[held.owner] = append(left[held.owner], name)
+			} else if stays {
+				unvouched = append(unvouched, name)
+			}
+		case waiting:
 		}
 	}
 	if p.rounds >= entrustAfter && len(escrowed) > 0 {
@@ -52,17 +75,36 @@ func (p *pursuit) inheritAll(ctx context.Context) {
 	if p.rounds >= entrustAfter && len(locked) > 0 {
 		p.giveBack(ctx, locked)
 	}
-	for owner, names := range left {
-		settled = p.spread(ctx, d, owner, names) && settled
+	if silence, _ := p.status(); p.keysAreGone && silence > p.keeping() { // Until then, the owner may be listed again.
+		p.release(p.account, locked)
 	}
+	for owner, names := range left {
+		s := p.spread(ctx, d, owner, names)
+		if len(s.awaited(d, p.env.Self)) == 0 {
+			settled = append(settled, names...)
+		}
+		if r.spreading.isZero() || len(s.takers) < len(r.spreading.takers) {
+			r.spreading = s
+		}
+	}
+	if len(unvouched) > 0 && p.hasSourceRestarted() {
+		p.bequeath(peer.Brief(ctx), p.account.source(), unvouched)
+	}
+	r.done, r.passedOn = setOf(slices.Concat(opened, settled)), len(left)+len(unvouched) > 0
+	p.endRound(r, settled, p.heir.owner.layouts.of(d))
+	for _, names := range left {
+		p.heir.owner.notePassedOn(names)
+	}
+}
+
+func (p *pursuit) endRound(r round, settled []Name, under layout) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.account.settledUnder, p.account.spreadAt = nil, time.Time{}
-	if settled {
-		p.account.settledUnder = d
+	if p.account.renewals == p.renewals {
+		p.account.round = r
 	}
-	if len(left) > 0 {
-		p.account.spreadAt = began
+	for _, name := range settled {
+		p.account.settle(name, under)
 	}
 }
 
@@ -140,7 +182,7 @@ func (p *pursuit) bury(name Name, held item) {
 	p.mu.Lock()
 	p.handedOver.add(name)
 	if _, found := p.account.items[held.keyName]; !found && err == nil && kept.fits(held.share) {
-		p.account.put(kept.bare(), held.share, true)
+		p.account.put(kept.bare(), held.share, true, held.under)
 		p.shelf.add(label{held.keyName, p.account.name}, slices.Concat(held.share[:], kept.header), &batch)
 	}
 	p.drop(p.account, name, &batch)

@@ -22,11 +22,12 @@ const (
 type progress int
 
 const (
-	keyless progress = iota
-	waiting          // It has the key, but no allowance.
-	mixed            // The heads are in its mix, but its custody has no room for them, or some are dormant.
-	adopted          // The next epoch seals them as its own.
-	secured          // Every head is safe, or durable in its own custody.
+	keyless   progress = iota
+	waiting            // It has the key, but no allowance.
+	worthless          // All that is not safe in it is of no log that the directory has ever listed.
+	mixed              // The heads are in its mix, but its custody has no room for them, or some are dormant.
+	adopted            // The next epoch seals them as its own.
+	secured            // Every head is safe, or durable in its own custody.
 )
 
 // heir makes the heads in lapsed owners' parcels pending here.
@@ -54,7 +55,8 @@ type rest struct {
 	length time.Duration
 	due    time.Time
 	// genuine is set if it held no forgery, and so may be passed on.
-	genuine bool
+	genuine   bool
+	worthless bool
 	// dormantUnder is the directory under which it has had dormant heads since dormantSince.
 	dormantUnder *directory.Directory
 	dormantSince time.Time
@@ -66,7 +68,10 @@ func (r *rest) lasts(d *directory.Directory, crowded bool) bool {
 }
 
 func (r *rest) progress() progress {
-	if r.genuine {
+	switch {
+	case r.worthless:
+		return worthless
+	case r.genuine:
 		return mixed
 	}
 	return waiting
@@ -106,7 +111,7 @@ func (h *heir) inherit(estate tenant, size int, r *rest, open func() (parcel, []
 	defer func() { <-h.turn }()
 	o, d := h.owner, h.owner.env.Directory.Get()
 	from, now, reserved := h.allowanceOf(estate), time.Now(), 0
-	crowded := o.size() > diskShare(o.env)/4
+	crowded := h.isCrowded()
 	if r.length > 0 { // Half of the allowance stays for the parcels that have had no turn.
 		reserved = from.work.Burst() / 2
 	}
@@ -122,6 +127,7 @@ func (h *heir) inherit(estate tenant, size int, r *rest, open func() (parcel, []
 	opened, complete := verifyContents(d, contents)
 	r.genuine = len(opened.heads)+len(opened.dormant) == len(slices.Collect(entries(contents)))
 	unsafe := cargo{heads: o.mix(opened).heads}
+	r.worthless = len(unsafe.heads) == 0 && len(cargo{dormant: opened.dormant}.under(d.Known()).heads) == 0
 	if len(opened.dormant) == 0 || !r.genuine {
 		r.dormantUnder = nil
 	} else if r.dormantUnder != d {
@@ -137,6 +143,18 @@ func (h *heir) inherit(estate tenant, size int, r *rest, open func() (parcel, []
 	o.epochDue.Raise()
 	h.inherited.Add(1)
 	return adopted
+}
+
+func (h *heir) isCrowded() bool { return h.owner.size() > diskShare(h.owner.env)/4 }
+
+func (o *owner) notePassedOn(names []Name) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, name := range names {
+		if r := o.records[name]; r != nil && r.inherited {
+			r.passedOn = true
+		}
+	}
 }
 
 // progressOf says what has become of another relay's parcel here. It says nothing of this relay's own parcels.

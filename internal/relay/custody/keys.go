@@ -18,10 +18,13 @@ type epochKey struct {
 	lock   lock
 	key    Key
 	under  *directory.Directory
+	layout layout
 	madeAt time.Time
 	dealt  map[string]Share
 	// parcelQuorum makes a parcel under this key durable.
 	parcelQuorum directory.CustodyQuorum
+	// The usual relays are those that are asked while all are up.
+	usualCustodians, usualHolders []string
 	// shared is closed once reached is set.
 	shared chan struct{}
 	// uses counts its parcels, and those who may yet seal one.
@@ -37,8 +40,9 @@ func (o *owner) newKey(ctx context.Context, d *directory.Directory, reseal, onBe
 	k := &epochKey{
 		placed: placed{name: lock.keyName, holders: make([]holder, len(shares)), quorum: keyQuorum},
 		lock:   lock, key: lock.keyOf(o.env.Key), parcelQuorum: parcelQuorum,
-		under: d, madeAt: time.Now(), dealt: map[string]Share{}, shared: make(chan struct{}), uses: 2,
+		under: d, layout: o.layouts.of(d), madeAt: time.Now(), dealt: map[string]Share{}, shared: make(chan struct{}), uses: 2,
 	}
+	k.usualCustodians, k.usualHolders = d.CustodyHolders(o.env.Self)
 	o.mu.Lock()
 	if o.keys[k.name] = k; !reseal {
 		o.makeCurrent(k)

@@ -38,6 +38,7 @@ func (v *vault) run(ctx context.Context) {
 		if !clock.SleepOrWake(ctx, wait, v.env.Directory.Changed()) {
 			return
 		}
+		v.followLayout()
 		now := time.Now()
 		for _, a := range v.age(now.Sub(last)) {
 			running.Go(func() { v.chase(ctx, a) })
@@ -74,7 +75,7 @@ func (v *vault) age(elapsed time.Duration) (overdue []*account) {
 			a.silence = max(a.silence, pace.lease)
 		}
 		switch {
-		case a.chased || a.silence < pace.lease/2 && !v.leftToSwitch(a.tenant, a.silence):
+		case a.chased || !v.needsReminder(a):
 		case len(a.items) == 0:
 			if time.Since(a.heardAt) >= pace.lease/2 || !v.isListed(t) {
 				delete(v.accounts, t)
@@ -85,6 +86,18 @@ func (v *vault) age(elapsed time.Duration) (overdue []*account) {
 		}
 	}
 	return overdue
+}
+
+// needsReminder reports whether an owner may have forgotten this relay. It needs v.mu.
+func (v *vault) needsReminder(a *account) bool {
+	pace := paceOf(v.env)
+	return a.silence >= pace.lease/2 || time.Since(a.heardAt) >= pace.renewal() && a.hasMisplaced(v.layout()) || v.leftToSwitch(a.tenant, a.silence)
+}
+
+func (p *pursuit) isReminderDue() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.needsReminder(p.account)
 }
 
 func (v *vault) remind(ctx context.Context, t tenant, limit time.Duration) (reply RemindReply, answered bool) {
@@ -127,7 +140,7 @@ func (v *vault) chase(ctx context.Context, a *account) {
 		pace := paceOf(v.env)
 		if left := pace.lease - silence; left > 0 {
 			next := time.Now().Add(min(max(left, pace.step/4), pace.epoch))
-			if (silence >= pace.lease/2 || v.leftToSwitch(a.tenant, silence)) && left > pace.step {
+			if p.isReminderDue() && left > pace.step {
 				v.remind(ctx, a.tenant, min(left, callTimeout))
 			}
 			clock.Sleep(ctx, time.Until(next))
@@ -148,7 +161,7 @@ func (v *vault) chase(ctx context.Context, a *account) {
 // its holders may find the lapse later than this relay did, and the heads wait for that round.
 func (p *pursuit) pause(pace pace) time.Duration {
 	longest := pace.lease / 2
-	if len(p.missing) > 0 {
+	if len(p.missing) > 0 && !p.keysAreGone {
 		longest = pace.lease / 6
 	}
 	return min(pace.step<<min(p.quiet, 16), longest)
@@ -170,7 +183,7 @@ func (p *pursuit) isIdle(pace pace) bool {
 
 // doze waits for an heir, and reminds an owner that may be back and have forgotten this relay.
 func (p *pursuit) doze(ctx context.Context, silence time.Duration) {
-	if silence > max(p.env.Directory.Get().Timing().Window, leastKeeping) {
+	if silence > p.keeping() {
 		p.mu.Lock()
 		_, keys := p.account.list()
 		p.mu.Unlock()
@@ -178,6 +191,10 @@ func (p *pursuit) doze(ctx context.Context, silence time.Duration) {
 	}
 	p.remind(ctx, p.account.tenant, callTimeout)
 	p.account.asked.Wait(ctx, paceOf(p.env).lease/2)
+}
+
+func (v *vault) keeping() time.Duration {
+	return max(v.env.Directory.Get().Timing().Window, leastKeeping)
 }
 
 func (p *pursuit) status() (silence time.Duration, over bool) {

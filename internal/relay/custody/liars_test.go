@@ -101,7 +101,7 @@ func (w *world) askAll(asker string, key Name) (shares []Share) {
 		if node.Name == asker {
 			continue
 		}
-		reply, _ := Reveal.Call(w.t.Context(), w.Endpoint(asker), node.Name, RevealRequest{first, ownerKeyOf(hosttest.Key(first)), []Name{key}})
+		reply, _ := Reveal.Call(w.t.Context(), w.Endpoint(asker), node.Name, RevealRequest{Name: first, Owner: ownerKeyOf(hosttest.Key(first)), Keys: []Name{key}})
 		for _, s := range reply.Shares {
 			shares = append(shares, s.Share)
 		}

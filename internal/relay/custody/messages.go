@@ -47,6 +47,8 @@ type StoreRequest struct {
 	Reseal bool `cbor:",omitempty"`
 	// OnBeat lets the relay wait a moment for other owners' parcels, and sync once for all.
 	OnBeat bool `cbor:",omitempty"`
+	// Layout is the one that the parcel is sealed for. The owner may have an edition before the relay does.
+	Layout layout
 }
 
 // StoreReply says that the parcel and the share are synced.
@@ -103,6 +105,8 @@ type CompareRequest struct {
 	Name  string
 	Owner OwnerKey
 	Held  []Name
+	// Up is how long ago the caller started.
+	Up time.Duration
 }
 
 // CompareReply says whether the caller lacks a copy or share of a parcel that is yet to be inherited.
@@ -113,6 +117,8 @@ type RevealRequest struct {
 	Name  string
 	Owner OwnerKey
 	Keys  []Name
+	// Lapsed is how long ago the caller found the lease lapsed, or zero if the owner is removed.
+	Lapsed time.Duration
 }
 
 // RevealReply has no shares while the owner has its lease.
@@ -120,6 +126,8 @@ type RevealReply struct {
 	// Holds is set if the relay keeps anything for that owner, and so is worth asking again.
 	Holds  bool
 	Shares []KeyShare
+	// Undecided is set if it keeps shares back, though the owner has not been at work there since the lapse.
+	Undecided bool
 }
 
 // KeyShare is one share of a key.

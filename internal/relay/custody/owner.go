@@ -2,6 +2,7 @@ package custody
 
 import (
 	"context"
+	"encoding/binary"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -32,6 +33,7 @@ type owner struct {
 	hooks    Hooks
 	groups   grouper
 	delays   delays
+	layouts  layouts
 	ready    chan struct{}
 	epochDue clock.Signal
 	fetching chan struct{} // Held by the one link that fetches.
@@ -59,8 +61,8 @@ type owner struct {
 	hurriedAt                time.Time // When a mere key holder last brought an epoch forward.
 	choked                   time.Duration
 	caughtUp                 bool
-	// placedUnder is the directory of the last epoch that made its copies.
-	placedUnder *directory.Directory
+	// placedUnder is the layout of the last epoch that made its copies.
+	placedUnder layout
 
 	assemblies map[string]assembly // By custodian.
 
@@ -85,8 +87,8 @@ type record struct {
 	keyName Name
 	// key is nil if this process did not seal the parcel.
 	key *epochKey
-	// staleEscrow is set for a parcel from an earlier life that was sealed for other relays.
-	staleEscrow bool
+	// serial is that of the edition under which a parcel from an earlier life was sealed.
+	serial uint64
 	// sortedUnder is the logs by which an epoch last told the dormant heads from the others.
 	sortedUnder *head.Logs
 	// since is when the oldest of the heads became pending here.
@@ -97,6 +99,8 @@ type record struct {
 	owed      bool
 	inherited bool
 	resealed  bool
+	// passedOn is set for an inherited parcel whose copies the vault sees to.
+	passedOn bool
 	// reclaimed is set for a parcel from an earlier life, until an epoch has dealt with it.
 	reclaimed bool
 	// ackedAt is when the parcel got its copies. Zero if this process did not see that.
@@ -111,7 +115,7 @@ func newOwner(env host.Env, shelf *shelf, hooks Hooks) *owner {
 		epochDue: clock.NewSignal(), fetching: make(chan struct{}, 1), began: time.Now(), links: map[string]*link{}, records: map[Name]*record{},
 		keys: map[Name]*epochKey{}, byLog: map[logSum]int64{}, assemblies: map[string]assembly{},
 	}
-	o.placedUnder, o.detours = env.Directory.Get(), peer.NewShares(detoursPerSecond, detoursPerSecond)
+	o.placedUnder, o.detours = o.layouts.of(env.Directory.Get()), peer.NewShares(detoursPerSecond, detoursPerSecond)
 	Detour.Handle(env.Mux, o.serveDetour)
 	GiveBack.Handle(env.Mux, o.serveGiveBack)
 	return o
@@ -264,7 +268,7 @@ func (o *owner) reclaim(p parcel) bool {
 func (o *owner) adopt(p parcel, contents []byte) bool {
 	r := &record{
 		placed: placed{name: p.name}, keyName: p.keyName, size: len(p.raw), since: time.Now(),
-		busy: true, owed: true, reclaimed: true, staleEscrow: o.hasStaleEscrow(p),
+		busy: true, owed: true, reclaimed: true, serial: binary.BigEndian.Uint64(contents),
 	}
 	if !o.track(r) {
 		return true

@@ -70,6 +70,7 @@ type placement struct {
 	shareFor func(slot int, relay string) Share
 
 	ring      []directory.Node
+	layout    layout
 	began     time.Time
 	answers   chan answer
 	tried     []string
@@ -127,6 +128,7 @@ func (o *owner) place(ctx context.Context, k *epochKey, l *load, reseal bool) ou
 
 func (p *placement) begin(ctx context.Context, d *directory.Directory) {
 	slots := len(p.placed.holders)
+	p.layout = p.layouts.of(d)
 	p.ring, p.began, p.answers = d.After(p.env.Self, directory.Relay), time.Now(), make(chan answer, slots+maxWalk)
 	p.tried, p.open, p.confirmed = make([]string, 0, slots), make([][]*link, slots), make([]string, slots)
 	// A client's parcel lives for seconds, and one that has waited for a beat can wait for its spares too.
@@ -282,7 +284,7 @@ func (p *placement) offer(ctx context.Context, slot int) {
 	p.open[slot] = append(p.open[slot], l)
 	onBeat := p.onBeat && time.Since(p.began) < linger
 	p.tasks.Go(func() {
-		request := StoreRequest{Parcel: p.parcel.raw, Share: share, Reseal: p.reseal, OnBeat: onBeat}
+		request := StoreRequest{Parcel: p.parcel.raw, Share: share, Reseal: p.reseal, OnBeat: onBeat, Layout: p.layout}
 		sent := time.Now()
 		reply, err := call(ctx, p.env, p.timeLeft(), Store, l.name, request)
 		if err == nil && !p.parcel.isBare() {

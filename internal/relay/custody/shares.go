@@ -19,6 +19,7 @@ const (
 	// From the round searchAfter, each round also asks searchWidth relays further round the ring. Once
 	// all have been asked, only one round in searchRest does.
 	searchAfter, searchWidth, searchRest = 4, 64, 16
+	relaysPerLiar                        = 20
 )
 
 // serveReveal gives out shares once this relay has itself found their owner gone. Any relay may ask,
@@ -33,6 +34,8 @@ func (v *vault) serveReveal(ctx context.Context, from string, request RevealRequ
 		a.askedAt, reply.Holds = time.Now(), true
 		if a.asked.Raise(); a.lapsed {
 			reply.Shares = append(reply.Shares, a.sharesOf(request.Keys)...)
+		} else if time.Since(a.workedAt) >= request.Lapsed && len(a.sharesOf(request.Keys)) > 0 {
+			reply.Undecided = true
 		}
 	}
 	return reply, nil
@@ -65,6 +68,11 @@ type keyring struct {
 	// far has the holders that the search has found, and searched counts the relays that it has asked.
 	far      []string
 	searched int
+	// undecided has the relays that were silent when last asked, or had yet to find the lapse.
+	undecided    map[string]bool
+	firstAskedAt time.Time
+	// keysAreGone is set if the owner is removed, and every relay has given all the shares that it has.
+	keysAreGone bool
 }
 
 type partialKey struct {
@@ -116,13 +124,19 @@ func (p *pursuit) gatherKeys(ctx context.Context, estate map[Name]item) {
 	}
 }
 
-// holdersToAsk lists the usual holders, and searches the rest of the ring: shares walk past
+// likelyHolders parts the other relays. Those that are leaving may have been anybody's key holders.
+func (p *pursuit) likelyHolders(d *directory.Directory) (likely []string, others []directory.Node) {
+	ring := d.After(p.account.name, directory.Relay)
+	near := firstOf(ring, sizesOf(d).Holders*3/2)
+	likely = namesOf(slices.Concat(near, leaversOf(d)))
+	return slices.DeleteFunc(likely, func(name string) bool { return name == p.account.name }), ring[len(near):]
+}
+
+// holdersToAsk lists the likely holders, and searches the rest of the ring: shares walk past
 // dead relays, and the owner's place may have been another.
 func (p *pursuit) holdersToAsk() []string {
-	d := p.env.Directory.Get()
-	ring := d.After(p.account.name, directory.Relay)
-	usual := firstOf(ring, sizesOf(d).Holders*3/2)
-	holders, others := append(namesOf(usual), p.far...), ring[len(usual):]
+	likely, others := p.likelyHolders(p.env.Directory.Get())
+	holders := slices.AppendSeq(append(likely, p.far...), maps.Keys(p.undecided))
 	if p.rounds >= searchAfter && (!p.hasSearched() || p.rounds%searchRest == 0) {
 		for i := range min(len(others), searchWidth) {
 			holders = append(holders, others[(p.searched+i)%len(others)].Name)
@@ -135,18 +149,39 @@ func (p *pursuit) holdersToAsk() []string {
 
 func (p *pursuit) hasSearched() bool { return p.searched >= len(p.env.Directory.Get().Relays()) }
 
+// awaitedHolders lists the relays that may yet give shares, unless all of them may be liars.
+func (p *pursuit) awaitedHolders(d *directory.Directory) []string {
+	likely, _ := p.likelyHolders(d)
+	likely = slices.DeleteFunc(likely, func(name string) bool { return !p.undecided[name] })
+	liars := sizesOf(d).LyingHolders()
+	if len(p.missing) == 0 || len(likely) <= liars && len(p.undecided) <= max(liars, len(d.Relays())/relaysPerLiar) {
+		return nil
+	}
+	return slices.Collect(maps.Keys(p.undecided))
+}
+
 // askForShares waits for no holder once all keys are complete.
 func (p *pursuit) askForShares(ctx context.Context, holders []string) {
 	ctx, done := context.WithCancel(peer.Brief(ctx))
 	defer done()
-	request := RevealRequest{p.account.name, p.account.key, slices.Collect(maps.Keys(p.missing))}
+	if p.firstAskedAt.IsZero() {
+		p.firstAskedAt, p.undecided = time.Now(), map[string]bool{}
+	}
+	request := RevealRequest{Name: p.account.name, Owner: p.account.key, Keys: slices.Collect(maps.Keys(p.missing))}
+	if p.isListed(p.account.tenant) {
+		request.Lapsed = time.Since(p.firstAskedAt)
+	}
 	var mu sync.Mutex
 	var asking sync.WaitGroup
 	for _, name := range holders {
 		asking.Go(func() {
-			reply, _ := call(ctx, p.env, p.probeTimeout(), Reveal, name, request) // The next round asks again.
+			reply, err := call(ctx, p.env, p.probeTimeout(), Reveal, name, request) // The next round asks again.
 			mu.Lock()
 			defer mu.Unlock()
+			delete(p.undecided, name)
+			if _, listed := relayNamed(p.env.Directory.Get(), name); listed && (err != nil || reply.Undecided) {
+				p.undecided[name] = true
+			}
 			if reply.Holds && !slices.Contains(p.far, name) {
 				p.far = append(p.far, name)
 			}

@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -37,11 +38,21 @@ type vault struct {
 	greeted atomic.Bool
 	// forgot is set once an owner frees a parcel that is not here. It frees only what this relay has confirmed.
 	forgot atomic.Bool
+	// settled is the layout under settledKey. Only run uses it.
+	settled layout
 
 	mu       sync.Mutex
 	accounts map[tenant]*account
 	// handedOver keeps crowded heirs from giving each other back what another has secured.
 	handedOver recent
+	// startedAt has the latest start of each relay that has greeted this one.
+	startedAt map[string]time.Time
+	// mending are the owners that the greeting waits for, and bereft the silent ones whose heirs it waits for.
+	mending []string
+	bereft  map[string]bool
+	// seen is the latest layout, since seenAt.
+	seen   layout
+	seenAt time.Time
 }
 
 // tenant identifies an owner.
@@ -65,6 +76,8 @@ type account struct {
 	chased   bool
 	// stalled is for how long the owner has kept calling without getting its work done.
 	stalled time.Duration
+	// workedAt is when it last said that it does, and leftAt when it first took its leave since.
+	workedAt, leftAt time.Time
 	// entrustedBy is the custodian on whose word the account was opened, if any.
 	entrustedBy string
 	// lapsed is set while this relay's latest look has found the owner gone. Only then does it give shares out.
@@ -72,10 +85,8 @@ type account struct {
 	// asked is raised when an heir asks for shares, as one last did at askedAt.
 	asked   clock.Signal
 	askedAt time.Time
-	// settledUnder is the directory under which all parcels that are left were found to lack a key, or to have their copies.
-	settledUnder *directory.Directory
-	// spreadAt is when the last round began, if that passed parcels on.
-	spreadAt time.Time
+	// round is the last one in this silence.
+	round round
 }
 
 // item is a parcel or a bare lock, with this relay's share of its key.
@@ -88,6 +99,10 @@ type item struct {
 	synced  bool
 	writing bool
 	size    int32
+	// under is the layout under which the parcel came, or was last found to need nothing more from this relay.
+	under layout
+	// sealedFor is the layout that the owner named.
+	sealedFor layout
 	// vouchers have offered a parcel that was passed on to this relay.
 	vouchers []string
 }
@@ -96,10 +111,13 @@ func newVault(env host.Env, shelf *shelf, heir *heir) *vault {
 	v := &vault{
 		env: env, shelf: shelf, heir: heir, began: time.Now(), accounts: map[tenant]*account{},
 		questions: peer.NewShares(questionsPerSecond, questionsPerSecond),
+		startedAt: map[string]time.Time{}, bereft: map[string]bool{},
 	}
+	v.loadSettled()
 	for _, l := range shelf.labels(false) {
 		v.restore(l, shelf.get(l))
 	}
+	v.followLayout()
 	Store.Handle(env.Mux, v.serveStore)
 	Lease.Handle(env.Mux, v.serveLease)
 	Fetch.Handle(env.Mux, v.serveFetch)
@@ -129,7 +147,7 @@ func (v *vault) restore(l label, value []byte) {
 	if !isBequest(t.name) {
 		t.key = p.owner
 	}
-	v.accountOf(t).put(p, share, true)
+	v.accountOf(t).put(p, share, true, v.settled)
 }
 
 // accountOf needs v.mu.
@@ -140,10 +158,14 @@ func (v *vault) accountOf(t tenant) *account {
 	return v.accounts[t]
 }
 
-func (a *account) put(p parcel, share Share, synced bool) {
+// put keeps the layout of a parcel that is here already.
+func (a *account) put(p parcel, share Share, synced bool, under layout) {
+	if held, found := a.items[p.name]; found {
+		under = held.under
+	}
 	a.add(p.name, item{
 		keyName: p.keyName, owner: p.owner, share: share, bare: p.isBare(), escrow: p.escrow,
-		synced: synced, writing: !synced, size: int32(len(p.raw)),
+		synced: synced, writing: !synced, size: int32(len(p.raw)), under: under,
 	})
 }
 
@@ -193,7 +215,7 @@ func (v *vault) renew(t tenant) (*account, error) {
 	if a.heardAt = time.Now(); v.isForfeit(a) {
 		a.silence = max(a.silence, 0) // Its leave ends too.
 	} else {
-		a.silence, a.entrustedBy, a.lapsed, a.settledUnder = 0, "", false, nil
+		a.silence, a.entrustedBy, a.lapsed, a.round = 0, "", false, round{}
 		a.renewals++
 	}
 	return a, nil
@@ -230,7 +252,10 @@ func (v *vault) keep(ctx context.Context, open opener, p parcel, how StoreReques
 
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	a.put(p, how.Share, true)
+	a.put(p, how.Share, true, v.layout())
+	held := a.items[p.name]
+	held.sealedFor = how.Layout
+	a.items[p.name] = held
 	return nil
 }
 
@@ -238,6 +263,7 @@ func (v *vault) keep(ctx context.Context, open opener, p parcel, how StoreReques
 func (v *vault) reserve(open opener, p parcel, share Share, reseal bool) (*account, error) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
+	under := v.layout() // No newer than the one under which open finds the owner listed.
 	a, err := open()
 	if err != nil {
 		return nil, err
@@ -254,7 +280,7 @@ func (v *vault) reserve(open opener, p parcel, share Share, reseal bool) (*accou
 	case !v.hasRoom(a, int64(len(p.raw)), reseal):
 		return nil, errNoRoom
 	}
-	a.put(p, share, false)
+	a.put(p, share, false, under)
 	return a, nil
 }
 
@@ -301,10 +327,12 @@ func (v *vault) serveLease(_ context.Context, from string, request LeaseRequest)
 	v.mu.Lock()
 	if a := v.accounts[tenant{from, request.Owner}]; a != nil && !request.Stalled {
 		a.stalled, a.heardAt = 0, time.Now()
+		v.noteWork(a)
 	}
 	a, err := v.renew(tenant{from, request.Owner})
 	if pace := paceOf(v.env); err == nil && request.Leaving && !v.isForfeit(a) {
-		a.silence = pace.lease - pace.leave
+		a.leftAt = cmp.Or(a.leftAt, time.Now()) // Only work earns another leave.
+		a.silence = min(pace.lease-pace.leave+time.Since(a.leftAt), 0)
 	}
 	if err == nil && slices.ContainsFunc(request.Free, func(name Name) bool { return !a.items[name].synced }) {
 		v.forgot.Store(true)

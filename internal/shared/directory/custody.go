@@ -46,3 +46,9 @@ func (s CustodySizes) LyingCustodians() int { return min(s.Copies-2, s.LyingHold
 func (d *Directory) UsesEscrow() bool {
 	return len(d.Relays()) >= fewestWithEscrow && len(d.Relays()) <= mostWithEscrow
 }
+
+// CustodyHolders names the relays that get an owner's parcels, and the shares of its keys, while all are up.
+func (d *Directory) CustodyHolders(owner string) (custodians, keyHolders []string) {
+	parcel, key := d.CustodyQuorums(owner)
+	return parcel.asked(d.After(owner, Relay)), key.asked(d.After(owner, Relay))
+}
