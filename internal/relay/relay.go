@@ -70,7 +70,7 @@ func New(env host.Env) *Relay {
 	isSafe := func(h head.Head) bool { return r.canaries.isSpent(h) || r.lodging.isSafe(h) }
 	r.lodging = newLodging(p, newParking(copies.Unresolved), env.MemoryFor(host.Connections))
 	r.pollen = pollen.New(env, pollen.Public{Common: p.common, Rival: p.rival, Rejoin: p.rejoin, MayBeRival: p.mayBeRival, Largest: p.largest, Forked: p.Forked, Proofs: p.prover.ahead})
-	r.custody = custody.New(env, custody.Hooks{Safe: isSafe, Adopt: r.adopt, Fate: r.fate, Queued: r.queued, CaughtUp: p.Feed.Ready()})
+	r.custody = custody.New(env, custody.Hooks{Safe: isSafe, Adopt: r.adopt, Fate: r.fate, Queued: r.queued, HasWayOut: r.hasWayOut, CaughtUp: p.Feed.Ready()})
 	r.lodging.custody = r.custody
 	r.mix = mix.New(env, r.custody.Room(), mix.Hooks{
 		Done:      func(h head.Head) bool { return r.canaries.isSpent(h) || isDone(h, p) },
@@ -156,7 +156,7 @@ func (r *Relay) Status() api.Status {
 	}
 	status.Exposure = r.canaries.exposure()
 	status.Refill = r.copies.Refill()
-	status.AddProblems(r.copies.Problem(), r.library.Problem(), r.stranded.Problem())
+	status.AddProblems(r.custody.SendingProblem(), r.copies.Problem(), r.library.Problem(), r.stranded.Problem())
 	return status
 }
 
@@ -185,6 +185,8 @@ func (r *Relay) Backlog(heads int) { r.custody.Backlog(heads) }
 
 // Pollen implements intake.Backend.
 func (r *Relay) Pollen() *intake.Pollen { return r.pollen.Pollen() }
+
+func (r *Relay) hasWayOut() bool { return r.mix.HasWayOut() }
 
 // queued counts nothing without a road, since heirs could then do no better.
 func (r *Relay) queued() int {

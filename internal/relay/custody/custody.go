@@ -56,6 +56,9 @@ type Hooks struct {
 	Fate func(subject head.ID) (mixed, receipted bool)
 	// Queued, unless nil, is the size of the heads that wait for a road that works.
 	Queued func() int
+	// HasWayOut, unless nil, reports whether a head could now leave for the auditors. It must not depend on
+	// whether one is pending, nor call custody.
+	HasWayOut func() bool
 	// CaughtUp, unless nil, is closed once the relay has the network's directory, and not just its disk's.
 	CaughtUp <-chan struct{}
 }

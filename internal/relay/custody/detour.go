@@ -74,6 +74,9 @@ func (o *owner) serveDetour(ctx context.Context, from string, request DetourRequ
 	if !working {
 		return DetourReply{}, errNoWord
 	}
+	if !o.hasWayOut() { // The asker's old copies may be the only ones that can get out.
+		reply.Free = nil
+	}
 	reply.Signature = ed25519.Sign(o.env.Key, reply.message(request))
 	return reply, nil
 }

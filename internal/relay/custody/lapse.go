@@ -104,7 +104,7 @@ func (v *vault) remind(ctx context.Context, t tenant, limit time.Duration) (repl
 	if !v.isListed(t) {
 		return reply, false
 	}
-	reply, err := call(peer.Brief(ctx), v.env, limit, Remind, t.name, RemindRequest{Owner: t.key, Up: time.Since(v.began)})
+	reply, err := call(peer.Brief(ctx), v.env, limit, Remind, t.name, RemindRequest{Owner: t.key, Up: time.Since(v.began), HasWayOut: v.heir.owner.hasWayOut()})
 	return reply, err == nil
 }
 

@@ -31,6 +31,7 @@ type link struct {
 	answeredAt time.Time // When it last renewed the lease, or asked for that.
 	remindedAt time.Time // When it last asked.
 	hurriedAt  time.Time // When it last brought an epoch forward.
+	wayOutAt   time.Time // When it last said that it has a way to the auditors.
 	reportAt   time.Time // When its last report was asked for.
 	lostAt     time.Time // When a report last lacked a copy that it had confirmed.
 	storedAt   time.Time // When it last confirmed a parcel or share.
@@ -136,6 +137,7 @@ func (o *owner) serveRemind(_ context.Context, from string, request RemindReques
 	}
 	l := o.linkTo(from)
 	l.answeredAt, l.remindedAt = time.Now(), time.Now()
+	l.noteWayOut(request.HasWayOut)
 	l.renew.Raise()
 	return o.welcome(l, request.Up), nil
 }
@@ -220,6 +222,7 @@ func (o *owner) renewLease(ctx context.Context, l *link) error {
 	}
 	o.markUp(l)
 	l.answeredAt = time.Now()
+	l.noteWayOut(reply.HasWayOut)
 	held := firstOf(slices.Concat(reply.Held, reply.Keys), maxParcels)
 	if o.looksNew(l, held) {
 		l.lostAt = time.Now()

@@ -68,7 +68,11 @@ type LeaseRequest struct {
 }
 
 // LeaseReply names every parcel and key of the owner that the relay still holds.
-type LeaseReply struct{ Held, Keys []Name }
+type LeaseReply struct {
+	Held, Keys []Name
+	// HasWayOut is set if the custodian could take heads to the auditors.
+	HasWayOut bool
+}
 
 // FetchRequest asks for the caller's own parcels. The reply may hold only some.
 type FetchRequest struct {
@@ -90,6 +94,8 @@ type RemindRequest struct {
 	Owner OwnerKey
 	// Up is how long ago the custodian started.
 	Up time.Duration
+	// HasWayOut is set if the custodian could take heads to the auditors.
+	HasWayOut bool
 }
 
 // RemindReply says what the custodian's start has cost the owner.

@@ -17,7 +17,7 @@ const (
 )
 
 // noteEpoch adds up the time in which enough custodians answer, and yet a parcel reaches no honest one,
-// as on a slow uplink. Time without that is set against it. It needs o.mu.
+// as on a slow uplink, or in which the relay is walled in. Other time is set against it. It needs o.mu.
 func (o *owner) noteEpoch(d *directory.Directory, worst outcome) {
 	answering := 0
 	for _, l := range o.links {
@@ -26,7 +26,8 @@ func (o *owner) noteEpoch(d *directory.Directory, worst outcome) {
 		}
 	}
 	took := min(time.Since(o.epochAt), chokeSlack)
-	if worst >= copied || answering < sizesOf(d).Shares {
+	cannotSend := worst < copied && answering >= sizesOf(d).Shares
+	if !cannotSend && !o.isWalledIn() {
 		took = -took
 	}
 	o.choked, o.epochAt = min(max(o.choked+took, 0), chokeLimit+chokeSlack), time.Now()

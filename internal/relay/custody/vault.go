@@ -324,6 +324,7 @@ func (v *vault) hasRoom(a *account, size int64, reseal bool) bool {
 }
 
 func (v *vault) serveLease(_ context.Context, from string, request LeaseRequest) (reply LeaseReply, err error) {
+	reply.HasWayOut = v.heir.owner.hasWayOut()
 	v.mu.Lock()
 	if a := v.accounts[tenant{from, request.Owner}]; a != nil && !request.Stalled {
 		a.stalled, a.heardAt = 0, time.Now()

@@ -33,6 +33,8 @@ type watch struct {
 	waits waits
 	// overdue is set if any head at all has long had no receipt.
 	overdue atomic.Bool
+	// answered is set if the last probe was.
+	answered atomic.Bool
 }
 
 func (w *watch) get() waits {
@@ -78,6 +80,9 @@ func (m *Mix) Stuck() api.Stuck {
 	}
 }
 
+// HasWayOut reports whether a node nearer to the auditors answers on the road. It depends on no head.
+func (m *Mix) HasWayOut() bool { return m.watch.answered.Load() && !m.isCutOff() }
+
 // Overdue reports whether some head has waited minutes for its receipt. That is for the operator alone.
 func (m *Mix) Overdue() bool { return m.watch.overdue.Load() }
 
@@ -88,7 +93,8 @@ func (m *Mix) keepWatch(ctx context.Context) {
 		now = time.Now()
 		m.watch.overdue.Store(m.backlog.LongestWait(now) >= m.stuckAfter())
 		found := waits{ForCrowd: min(m.core.SinceCrowd(now), maxQuiet).Truncate(watchPause), ForRoad: saved.ForRoad, Pace: m.gauge.lastLimit()}
-		if m.road.Answers(probed) {
+		m.watch.answered.Store(m.road.Answers(probed))
+		if m.watch.answered.Load() {
 			found.ForRoad = 0
 		} else if probed != "" && !m.isCutOff() {
 			found.ForRoad = min(saved.ForRoad+passed, maxQuiet)
