@@ -21,6 +21,9 @@ func (v *vault) serveCompare(ctx context.Context, from string, request CompareRe
 	if err := v.admit(ctx, from, request.Held); err != nil {
 		return CompareReply{}, err
 	}
+	if from == request.Name {
+		return CompareReply{}, errNotRelay
+	}
 	d, theirs := v.env.Directory.Get(), setOf(request.Held)
 	getsEveryParcel := slices.Contains(namesOf(firstOf(Custodians(d, request.Name), sizesOf(d).Copies)), from)
 	lacked := map[Name]bool{}
@@ -31,7 +34,7 @@ func (v *vault) serveCompare(ctx context.Context, from string, request CompareRe
 		}
 		for name, held := range a.items {
 			if !held.bare && !theirs[name] && (getsEveryParcel || !theirs[held.keyName]) {
-				lacked[name] = a.round.done[name]
+				lacked[name], a.comparedAt = a.round.done[name], time.Now()
 			}
 		}
 	}

@@ -36,7 +36,7 @@ func (p *pursuit) inheritAll(ctx context.Context) {
 	r.undecided = p.awaitedHolders(d)
 	p.keysAreGone = p.hasSearched() && len(p.undecided) == 0 && !p.isListed(p.account.tenant)
 
-	var escrowed, locked, unvouched, opened, settled []Name
+	var locked, unvouched, opened, settled []Name
 	left, short := map[OwnerKey][]Name{}, p.heir.owner.isShort()
 	cannotSeal := short && p.heir.isCrowded()
 	for _, name := range p.inTurn(d, estate) {
@@ -48,11 +48,7 @@ func (p *pursuit) inheritAll(ctx context.Context) {
 		case secured:
 			p.bury(name, held)
 		case keyless:
-			if held.escrow {
-				escrowed = append(escrowed, name)
-			} else {
-				locked = append(locked, name)
-			}
+			locked = append(locked, name)
 			if p.missing[held.keyName] == nil || p.hasSearched() && len(r.undecided) == 0 { // No honest relay can help to open it.
 				settled = append(settled, name)
 			}
@@ -69,15 +65,7 @@ func (p *pursuit) inheritAll(ctx context.Context) {
 		case waiting:
 		}
 	}
-	if p.rounds >= entrustAfter && len(escrowed) > 0 {
-		p.entrust(ctx, escrowed)
-	}
-	if p.rounds >= entrustAfter && len(locked) > 0 {
-		p.giveBack(ctx, locked)
-	}
-	if silence, _ := p.status(); p.keysAreGone && silence > p.keeping() { // Until then, the owner may be listed again.
-		p.release(p.account, locked)
-	}
+	p.seekOpeners(ctx, estate, locked)
 	for owner, names := range left {
 		s := p.spread(ctx, d, owner, names)
 		if len(s.awaited(d, p.env.Self)) == 0 {
@@ -94,6 +82,27 @@ func (p *pursuit) inheritAll(ctx context.Context) {
 	p.endRound(r, settled, p.heir.owner.layouts.of(d))
 	for _, names := range left {
 		p.heir.owner.notePassedOn(names)
+	}
+}
+
+// seekOpeners gives the parcels that lack a key to those who may be able to open them.
+func (p *pursuit) seekOpeners(ctx context.Context, estate map[Name]item, names []Name) {
+	var escrowed, locked []Name
+	for _, name := range names {
+		if estate[name].escrow {
+			escrowed = append(escrowed, name)
+		} else {
+			locked = append(locked, name)
+		}
+	}
+	if p.rounds >= entrustAfter && len(escrowed) > 0 {
+		p.entrust(ctx, escrowed)
+	}
+	if p.rounds >= entrustAfter && len(locked) > 0 {
+		p.giveBack(ctx, locked)
+	}
+	if silence, _ := p.status(); p.keysAreGone && silence > p.keeping() { // Until then, the owner may be listed again.
+		p.release(p.account, locked)
 	}
 }
 
@@ -129,7 +138,7 @@ func (p *pursuit) advance(name Name, held item) progress {
 		return keyless
 	}
 	rest := p.rests[name]
-	state := p.heir.inherit(p.payer(), int(held.size), &rest, func() (parcel, []byte, error) {
+	state := p.heir.inherit(p.payer(), int(held.size), p.urgencyOf(held), &rest, func() (parcel, []byte, error) {
 		kept, err := p.parcel(name)
 		if err != nil {
 			return kept, nil, err
@@ -141,6 +150,18 @@ func (p *pursuit) advance(name Name, held item) progress {
 		p.quiet = 0
 	}
 	return state
+}
+
+func (p *pursuit) urgencyOf(held item) urgency {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	switch {
+	case held.isMisplaced(p.layout()):
+		return awaitedHere
+	case time.Since(p.account.comparedAt) < paceOf(p.env).lease:
+		return awaitedByFellow
+	}
+	return unawaited
 }
 
 // payer is whose allowance the estate draws on. Anyone can make up an owner that the directory lacks.

@@ -46,8 +46,31 @@ type heir struct {
 type allowance struct {
 	// work bounds the bytes of heads that it can make this relay verify.
 	work *rate.Limiter
+	// spare is as much again, for parcels that a fellow custodian waits for.
+	spare *rate.Limiter
 	// trickle bounds those that are adopted while the heir's own custody is half full.
 	trickle *rate.Limiter
+}
+
+// urgency says whose readiness waits for a parcel. A liar that has spent its allowance must not hold that up.
+type urgency int
+
+const (
+	unawaited urgency = iota
+	awaitedByFellow
+	awaitedHere
+)
+
+// overdraft pays for a parcel's first turn once the work is spent.
+func (a allowance) overdraft(need urgency) *rate.Limiter {
+	switch need {
+	case awaitedHere: // Only an edition misplaces a parcel, so this is one disk's worth for each.
+		return rate.NewLimiter(0, a.work.Burst())
+	case awaitedByFellow:
+		return a.spare
+	default:
+		return a.work
+	}
 }
 
 // rest is the time until a parcel that could not be adopted is mixed again.
@@ -94,10 +117,14 @@ func newHeir(o *owner) *heir {
 // allowanceOf needs the turn.
 func (h *heir) allowanceOf(estate tenant) allowance {
 	if _, found := h.allowances[estate]; !found {
-		maps.DeleteFunc(h.allowances, func(_ tenant, a allowance) bool { return isRefilled(a.work) && isRefilled(a.trickle) })
+		maps.DeleteFunc(h.allowances, func(_ tenant, a allowance) bool {
+			return isRefilled(a.work) && isRefilled(a.spare) && isRefilled(a.trickle)
+		})
 		share := diskShare(h.owner.env)
+		refill := rate.Limit(float64(share) / refillTime.Seconds())
 		h.allowances[estate] = allowance{
-			work:    rate.NewLimiter(rate.Limit(float64(share)/refillTime.Seconds()), int(share)),
+			work:    rate.NewLimiter(refill, int(share)),
+			spare:   rate.NewLimiter(refill, int(share)),
 			trickle: rate.NewLimiter(rate.Every(time.Hour/maxContents), maxContents),
 		}
 	}
@@ -106,7 +133,7 @@ func (h *heir) allowanceOf(estate tenant) allowance {
 
 // inherit opens a parcel of some size, unless it has to wait. Only heads that verify enter this relay's own
 // custody. A parcel with dormant ones stays in the room of whoever brought it, and displaces nothing.
-func (h *heir) inherit(estate tenant, size int, r *rest, open func() (parcel, []byte, error)) progress {
+func (h *heir) inherit(estate tenant, size int, need urgency, r *rest, open func() (parcel, []byte, error)) progress {
 	h.turn <- struct{}{}
 	defer func() { <-h.turn }()
 	o, d := h.owner, h.owner.env.Directory.Get()
@@ -114,6 +141,8 @@ func (h *heir) inherit(estate tenant, size int, r *rest, open func() (parcel, []
 	crowded := h.isCrowded()
 	if r.length > 0 { // Half of the allowance stays for the parcels that have had no turn.
 		reserved = from.work.Burst() / 2
+	} else if from.work.Tokens() < float64(size) {
+		from.work = from.overdraft(need)
 	}
 	if !o.isRunning() || r.lasts(d, crowded) || from.work.Tokens() < float64(reserved+size) {
 		return r.progress()

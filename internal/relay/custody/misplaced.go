@@ -42,10 +42,15 @@ func (v *vault) followLayout() {
 	}
 }
 
-// hasMisplaced needs the vault's mutex. A parcel that may be one liar's gift does not count.
+// isMisplaced counts no parcel that may be one liar's gift.
+func (i item) isMisplaced(present layout) bool {
+	return i.under != present && i.sealedFor != present && !i.bare && i.share[0] != unvouchedKey
+}
+
+// hasMisplaced needs the vault's mutex.
 func (a *account) hasMisplaced(present layout) bool {
 	for _, held := range a.items {
-		if held.under != present && held.sealedFor != present && !held.bare && held.share[0] != unvouchedKey {
+		if held.isMisplaced(present) {
 			return true
 		}
 	}

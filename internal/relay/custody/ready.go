@@ -122,7 +122,7 @@ func (o *owner) takesCopies(name string) bool {
 	return l != nil && l.answers() && !l.full
 }
 
-func (l *link) answers() bool { return !l.isDown() && !(l.reportAt.IsZero() && l.storedAt.IsZero()) }
+func (l *link) answers() bool { return !l.isDown() && (!l.reportAt.IsZero() || !l.storedAt.IsZero()) }
 
 // copyProblem lasts while a parcel has too few copies, and a relay that answers could add one. Dead relays
 // are not waited for, as long as one other has it all: the disks of the rest may still need replacing.

@@ -58,11 +58,16 @@ func (w *world) running() (names []string) {
 	return names
 }
 
-// awaitAll returns at the first moment at which every running relay is ready.
 func (w *world) awaitAll() {
 	w.t.Helper()
+	w.await(w.running())
+}
+
+// await returns at the first moment at which all of some relays are ready.
+func (w *world) await(names []string) {
+	w.t.Helper()
 	for began := time.Now(); ; time.Sleep(20 * time.Millisecond) {
-		unready := slices.DeleteFunc(w.running(), func(name string) bool { return w.problem(name) == "" })
+		unready := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return w.problem(name) == "" })
 		if len(unready) == 0 {
 			return
 		}
@@ -185,20 +190,21 @@ func TestTheLastTwoRelaysKeepAnEstateThatNeitherCanAdopt(t *testing.T) {
 func TestAnEstateThatOnlyOneHeirHadOutlivesThatHeirsDisk(t *testing.T) {
 	simulateLease(t, 5, shortLease, func(w *world) {
 		heads, ring := w.crowdAll(), w.ring(first)
-		replace := func(name string) {
-			w.start(name)
-			w.crowd(name)
-			w.spendTrickle(name)
+		for _, name := range ring[1:] { // They keep only their shares.
+			free := LeaseRequest{Owner: ownerKeyOf(hosttest.Key(first))}
+			for _, p := range parcelsOn(w.Disk(name), first) {
+				free.Free = append(free.Free, p.name)
+			}
+			must.Get(Lease.Call(w.t.Context(), w.Endpoint(first), name, free))
 		}
 		w.wipe(first)
-		for _, name := range ring[1:] {
-			w.wipe(name)
-			replace(name)
-		}
+		time.Sleep(2 * shortLease)
 		for _, name := range ring {
 			w.awaitAll()
 			w.wipe(name)
-			replace(name)
+			w.start(name)
+			w.crowd(name)
+			w.spendTrickle(name)
 		}
 		w.awaitAll()
 		if got := w.disksWith(heads[0]); len(got) < 3 {
@@ -299,6 +305,57 @@ func TestAMadeUpEstateKeepsNoRelayUnready(t *testing.T) {
 		w.awaitReady(first, 2*time.Second)
 		w.sign(change{removed: w.ring(first)[:1]})
 		w.awaitReady(first, 2*shortLease)
+	})
+}
+
+func TestAnOwnerThatHasSpentItsAllowanceKeepsNoRelayUnready(t *testing.T) {
+	for name, step := range map[string]func(w *world){
+		"an edition": func(w *world) { w.sign(change{removed: []string{first}}) },
+		"a restart":  func(w *world) { w.start(w.ring(first)[2]) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulateLease(t, 9, shortLease, func(w *world) {
+				w.configure = func(env *host.Env) { env.DiskBudget = 16 << 20 }
+				w.start(w.running()...)
+				var l load
+				for _, h := range w.newHeads(30, bulky) {
+					l.add(h)
+				}
+				w.settle(l.heads)
+				w.stopCleanly(first)
+				refuse(w.relay(first), Remind, errNotRunning)
+				for range 2 {
+					for range 14 {
+						p, shares := sealParcel(hosttest.Key(first), 1, 1, l.encode(1))
+						for _, heir := range w.ring(first)[:2] {
+							must.Get(Store.Call(w.t.Context(), w.Endpoint(first), heir, StoreRequest{Parcel: p.raw, Share: shares[0], Reseal: true}))
+						}
+					}
+					time.Sleep(2 * shortLease)
+				}
+				step(w)
+				for _, name := range w.ring(first) {
+					w.awaitReady(name, 2*shortLease)
+				}
+			})
+		})
+	}
+}
+
+func TestAnOwnerThatFreesNothingHoldsAnEditionUpForALease(t *testing.T) {
+	simulateLease(t, 9, shortLease, func(w *world) {
+		time.Sleep(2 * shortLease)
+		custodian := w.relay(w.ring(first)[0])
+		Lease.Handle(custodian.env.Mux, func(ctx context.Context, from string, request LeaseRequest) (LeaseReply, error) {
+			if from == first {
+				request.Free = nil
+			}
+			return custodian.vault.serveLease(ctx, from, request)
+		})
+		w.sign(change{removed: w.ring(first)[7:]})
+		time.Sleep(shortLease * 3 / 4)
+		w.checkWaitsFor(custodian.env.Self, first)
+		w.awaitReady(custodian.env.Self, shortLease)
 	})
 }
 

@@ -85,6 +85,8 @@ type account struct {
 	// asked is raised when an heir asks for shares, as one last did at askedAt.
 	asked   clock.Signal
 	askedAt time.Time
+	// comparedAt is when a fellow custodian last lacked one of the parcels.
+	comparedAt time.Time
 	// round is the last one in this silence.
 	round round
 }
