@@ -13,6 +13,7 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/head/headtest"
+	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/must"
 )
 
@@ -56,13 +57,27 @@ func TestAPolicyTakesAllThatABareKeySigns(t *testing.T) {
 	ct, sth := ctLog(ctKey, 3)
 	read, leftOut := throughAPolicy(t, head.LogConfig{Origin: origin, Key: spki(ctKey)})
 	h := must.Get(ct.OpenSTH(sth))
-	digest, id := sha256.Sum256(h.Text()), sha256.Sum256(must.Get(base64.StdEncoding.DecodeString(spki(ctKey))))
-	signature := slices.Concat(id[:4], must.Get(ecdsa.SignASN1(rand.Reader, ctKey, digest[:])))
-	for _, note := range [][]byte{h.Bytes(), fmt.Appendf(nil, "%s\n— %s %s\n", h.Text(), origin, base64.StdEncoding.EncodeToString(signature))} {
+	for _, note := range [][]byte{h.Bytes(), asECDSANote(h)} {
 		if _, err := read.Open(note); err != nil || leftOut != nil {
 			t.Errorf("%q: %v, and %q are left out", note, err, leftOut)
 		}
 	}
+}
+
+func asECDSANote(h head.Head) []byte {
+	digest, id := sha256.Sum256(h.Text()), sha256.Sum256(must.Get(base64.StdEncoding.DecodeString(spki(ctKey))))
+	signature := slices.Concat(id[:4], must.Get(ecdsa.SignASN1(rand.Reader, ctKey, digest[:])))
+	return fmt.Appendf(nil, "%s\n— %s %s\n", h.Text(), origin, base64.StdEncoding.EncodeToString(signature))
+}
+
+// Other programs take a policy's key for its one type.
+func TestAPolicysLineAloneVerifiesTheNotesOfABareKey(t *testing.T) {
+	logs := must.Get(head.NewLogs([]head.LogConfig{{Origin: origin, Key: spki(ctKey)}}))
+	note := asECDSANote(signer.Head(head.Tree{N: 5}))
+	must.Get(logs.Open(note))
+	policy, _ := head.FormatPolicy(logs, nil, 0)
+	_, err := must.Get(head.NewLogs([]head.LogConfig{{Origin: origin, Key: strings.Fields(string(policy))[1]}})).Open(note)
+	knownbug.Expect(t, "K271", err)
 }
 
 func TestAWitnessInHexCountsOnceUnderAnyLabel(t *testing.T) {

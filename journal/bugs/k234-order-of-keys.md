@@ -25,4 +25,4 @@ Letting a head carry its stored name would have put several names for one head i
 At each start and edition, a node reads the public heads of each log with several keys, with no signature check; that is not measured.
 A home may keep one checkpoint under two names. A key that is dropped and listed again can give one fork a second piece. A page with lines in the old order answers for none of those heads, so they go up.
 
-**Tests.** `TestNoOrderOfKeysOrLinesChangesAHead` (head), `TestNoChangeOfALogsKeysLosesAHeadOrMakesAForger` (sim), `TestAnUpgradeKeepsWhatTheReleaseNamedByItsFirstKey` (e2e, from a584703).
+**Tests.** `TestNoOrderOfKeysOrLinesChangesAHead` (head), `TestNoChangeOfALogsKeysLosesAHeadOrMakesAForger` (sim), `TestAnUpgradeKeepsWhatTheReleaseNamedByItsFirstKey` (e2e, from a584703). `TestAClientOfEachReleaseKeepsAHeadWithTwoSignatures` (e2e) guards client states.

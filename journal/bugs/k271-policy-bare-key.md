@@ -14,4 +14,4 @@
 
 **Cost.** A log that is listed by a CT verifier key reads back as also taking notes, if its own private key signs any.
 
-**Test.** `TestAPolicyTakesAllThatABareKeySigns` (head).
+**Test.** `TestAPolicyTakesAllThatABareKeySigns` (head). `TestAPolicysLineAloneVerifiesTheNotesOfABareKey` is expected to fail, for what is left.

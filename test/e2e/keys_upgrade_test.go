@@ -2,11 +2,18 @@ package e2e
 
 import (
 	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+
+	"golang.org/x/mod/sumdb/note"
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/head/headtest"
@@ -101,4 +108,46 @@ func upgradeWithTwoKeys(u *upgrade, history string) {
 			u.t.Errorf("%s takes %v for forgers", node.Name, forgers)
 		}
 	}
+}
+
+func TestAClientOfEachReleaseKeepsAHeadWithTwoSignatures(t *testing.T) {
+	fromEachRelease(t, func(t *testing.T, from *release) {
+		dir := t.TempDir()
+		plain := headtest.NewSigner("example.com/log")
+		private, second, _ := note.GenerateKey(rand.NewChaCha8([32]byte{}), "example.com/log")
+		text := string(plain.Head(head.Tree{N: 5}).Text())
+		line := string(must.Get(note.Sign(&note.Note{Text: text}, must.Get(note.NewSigner(private))))[len(text)+1:])
+		save := func(name string, data []byte) { must.Do(os.WriteFile(filepath.Join(dir, name), data, 0o600)) }
+		list := func(keys ...string) {
+			save("logs.toml", must.Get(head.FormatLogs([]head.LogConfig{{Origin: "example.com/log", Key: keys[0], Keys: keys[1:]}})))
+		}
+		save("head", append(plain.Sign(head.Tree{N: 5}), line...))
+		_, auditor := headtest.NewCosigner("auditor")
+		offers := make(chan string, 16)
+		relay := httptest.NewServer(http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) {
+			if r.Method == http.MethodPost {
+				offers <- string(must.Get(io.ReadAll(r.Body)))
+			}
+			http.NotFound(rw, r)
+		}))
+		defer relay.Close()
+		for i, program := range []string{from.program(t), must.Get(os.Executable())} {
+			round := exec.CommandContext(t.Context(), program, "pollinate", "--state", "state.json", "--logs", "logs.toml", "--relay", relay.URL, "--auditor", auditor, "--quorum", "1")
+			round.Dir = dir
+			if i == 0 {
+				list(second, plain.Config().Key)
+				round.Args = append(round.Args, "head")
+			} else {
+				list(plain.Config().Key, second)
+			}
+			output, _ := round.CombinedOutput() // The relay refuses, so that the head stays.
+			var offer string
+			for len(offers) > 0 {
+				offer = <-offers
+			}
+			if strings.Count(offer, line) != 1 {
+				t.Fatalf("round %d offers %q:\n%s", i+1, offer, output)
+			}
+		}
+	})
 }
