@@ -87,7 +87,7 @@ func (a *Auditor) Run(ctx context.Context) {
 // be replaced. Old heads and hashes take as long as they are many, so the lists do not wait for them.
 func (a *Auditor) Ready() bool {
 	return a.Judge.CaughtUp() && a.Judge.Homes.Restored() && a.Judge.Homes.HandedOver() && a.folder.Copied() && a.pledges.Restored() &&
-		a.Judge.Refilled() && a.stranded.Replaceable() && a.archives.Problem() == ""
+		a.Judge.Feed.HandedOver() && a.Judge.Refilled() && a.stranded.Replaceable() && a.archives.Problem() == ""
 }
 
 // Status describes the auditor.
@@ -95,7 +95,7 @@ func (a *Auditor) Status() api.Status {
 	status, d := a.Judge.Status(a.Ready()), a.env.Directory.Get()
 	if a.Judge.CaughtUp() {
 		status.AddProblems(a.witness.Problem(), a.Judge.Homes.Problem(), a.stranded.Problem(), a.archives.Problem(), a.Judge.Problem())
-		status.AddProblems(a.Judge.HeldBackProblem(), a.Judge.OffPledgeProblem(), a.Judge.SearchProblem())
+		status.AddProblems(a.Judge.HeldBackProblem(), a.Judge.OffPledgeProblem(), a.Judge.SearchProblem(), a.Judge.Feed.HandOverProblem())
 	}
 	for i := range status.Logs {
 		if log, known := d.Logs().ByOrigin(status.Logs[i].Origin); known {

@@ -13,17 +13,23 @@ import (
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
+	"keelstone.example/treepollen/internal/shared/api"
 	"keelstone.example/treepollen/internal/shared/directory"
 )
 
-// cutFromSuccessors keeps the nodes that start from now on from making some calls to the leavers, for a while.
+// cutFromSuccessors stops some calls between the leavers and the nodes that start from now on, for a while.
 func (w *world) cutFromSuccessors(leavers []string, methods string, length time.Duration) {
-	until := time.Now().Add(length)
+	until := time.Now().Add(10*time.Second + length)
 	w.Prepare = func(env *host.Env) {
+		isLeaver := slices.Contains(leavers, env.Self)
 		env.Net = walled{env.Net, func(to, method string) bool {
-			return slices.Contains(leavers, to) && strings.HasPrefix(method, methods) && time.Now().Before(until)
+			return slices.Contains(leavers, to) != isLeaver && strings.HasPrefix(method, methods) && time.Now().Before(until)
 		}}
 	}
+	for _, name := range leavers {
+		w.Boot(name)
+	}
+	time.Sleep(10 * time.Second)
 }
 
 func TestSuccessorsOfAllNodesKeepTheCosignedBranch(t *testing.T) {
@@ -114,4 +120,73 @@ func TestASoleAuditorThatLeavesRestartsAndWaitsForASuccessor(t *testing.T) {
 			t.Errorf("it says ready: %v, with the problem %q", status.Ready, status.Problem)
 		}
 	})
+}
+
+func TestLeaversWaitUntilTheirPublicHeadsAreCopied(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, log := unpolledWorldAtRest(t)
+		w.mustCosign(w.auditors[0], log.Branch, 500)
+		const heads = 40
+		for size := range int64(heads) {
+			w.call(w.auditors[0], log.Branch, 0, 1000+size)
+		}
+		hasAll := func(name string) bool { return w.logStatus(name).Unresolved == heads }
+		w.everyAuditor(time.Minute, "holds the heads", hasAll)
+		leavers := w.auditors
+		w.cutFromSuccessors(leavers, "feed.", 30*time.Second)
+		w.succeed(leavers, true)
+		w.dismiss(leavers)
+		w.everyAuditor(time.Minute, "holds the heads", hasAll)
+	})
+}
+
+func TestSuccessorsAreReadyOnlyWithTheLeaversPledges(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, log := unpolledWorldAtRest(t)
+		w.mustCosign(w.auditors[0], log.Branch, 500)
+		leavers := w.all
+		w.cutFromSuccessors(leavers, "pledge.", 30*time.Second)
+		w.succeed(leavers, true)
+		time.Sleep(20 * time.Second)
+		if ready := slices.IndexFunc(w.relays, w.answersReady); ready >= 0 {
+			t.Errorf("%s is ready", w.relays[ready])
+		}
+		w.dismiss(leavers)
+	})
+}
+
+func TestTheRollHasNodesThatAreLeaving(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, _ := unpolledWorldAtRest(t)
+		leavers := []string{w.relays[0], w.auditors[0]}
+		w.succeed(leavers, true)
+		time.Sleep(time.Minute)
+		for _, name := range leavers {
+			isWell := func(n api.NodeStatus) bool { return n.Name == name && n.Problem == "" }
+			if roll := w.Status(w.auditors[0]).Nodes; !slices.ContainsFunc(roll, isWell) {
+				t.Errorf("%s is not well in %+v", name, roll)
+			}
+		}
+	})
+}
+
+func TestSuccessorsGetReadyWhileALogGrowsFast(t *testing.T) {
+	for _, kind := range []simlog.API{simlog.Tiles, simlog.RFC6962} {
+		t.Run(string(kind), func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				w, log, heads := foldedWorld(t, 3, kind)
+				w.behind(func() front {
+					return func(*http.Request) *http.Response {
+						log.Grow(37)
+						return nil
+					}
+				}).BootAll()
+				time.Sleep(time.Minute)
+				leavers := w.auditors
+				w.succeed(leavers, true)
+				w.dismiss(leavers)
+				w.mustHaveRootsOnceReady(heads)
+			})
+		})
+	}
 }

@@ -9,6 +9,11 @@ func (d *Directory) Sources(name string, role Role) []string {
 	return append(namesOf(d.After(name, role)), leavers...)
 }
 
+// Everyone names all auditors and then all relays, also those that are leaving.
+func (d *Directory) Everyone() []string {
+	return slices.Concat(namesOf(d.Auditors()), d.Leavers(Auditor), namesOf(d.Relays()), d.Leavers(Relay))
+}
+
 // Leavers names the nodes of a role that are leaving.
 func (d *Directory) Leavers(role Role) (names []string) {
 	for i := range d.spec.Nodes {

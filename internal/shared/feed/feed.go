@@ -15,6 +15,7 @@ import (
 	"context"
 	"runtime/debug"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -100,6 +101,7 @@ type Feed struct {
 	unresolvedTurn, snapshotTurn                 *semaphore.Weighted
 	streamTurns                                  sync.Map // Stream without its life → *semaphore.Weighted
 	errands                                      sync.Map
+	succession                                   atomic.Pointer[succession]
 
 	mu       sync.Mutex
 	links    map[string]*link
@@ -142,6 +144,7 @@ func New(env host.Env, options Options) *Feed {
 	f.skips.load(env.Store)
 	f.upgradeStore()
 	f.serve()
+	handle(f, hasTaken, f.serveTaken)
 	return f
 }
 
@@ -151,7 +154,7 @@ func (f *Feed) Run(ctx context.Context) {
 	defer running.Wait()
 	jobs := []func(context.Context){f.followAuditors, f.tour, f.catchUp, f.checkReach, f.passEditions}
 	if f.options.Auditor {
-		jobs = append(jobs, f.compareWithAuditors, f.watchDepartures)
+		jobs = append(jobs, f.compareWithAuditors, f.watchDepartures, f.tendSuccession)
 		for lane := range lanes {
 			running.Go(func() { f.sealBlocks(ctx, lane) })
 		}

@@ -161,6 +161,9 @@ func (f *Feed) inquire(ctx context.Context, wanted func() bool) bool {
 	for ; ctx.Err() == nil && wanted(); f.ready.changed.Wait(ctx, relaysAfter/2) {
 		d := f.env.Directory.Get()
 		auditors := append(SteadyPeers(d, f.env.Self), f.inTouch()...)
+		if f.options.Auditor {
+			auditors = d.Sources(f.env.Self, directory.Auditor)
+		}
 		auditors = slices.Compact(slices.Sorted(slices.Values(auditors)))
 		relays := names(first(d.After(f.env.Self, directory.Relay), relaySample))
 		waited := time.Since(began)
@@ -212,7 +215,7 @@ func (f *Feed) confirm(heardAuditor bool) {
 		return
 	}
 	if f.options.Auditor {
-		f.ready.founder.Store(allNew)
+		f.ready.founder.Store(allNew && len(f.env.Directory.Get().Leavers(directory.Auditor)) == 0)
 		f.noteDisks(heard)
 		f.markDisk()
 	}

@@ -2,7 +2,6 @@ package feed
 
 import (
 	"math/big"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -95,7 +94,7 @@ func (f *Feed) Roll() (all []Presence) {
 	f.roll.note(f.env.Self, f.options.Version, f.roll.ownProblem(), false)
 	d := f.env.Directory.Get()
 	f.roll.mu.Lock()
-	for _, name := range slices.Concat(names(d.Auditors()), names(d.Relays())) {
+	for _, name := range d.Everyone() {
 		all = append(all, f.roll.latest(name))
 	}
 	f.roll.mu.Unlock()

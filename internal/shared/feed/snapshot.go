@@ -17,6 +17,8 @@ const (
 	compareEvery = 10 * time.Second
 )
 
+var wholeRange = KeyRange{From: []byte{0}, To: bytes.Repeat([]byte{0xff}, KeySize+1)}
+
 var evidenceRange = kindRange(kindEvidence)
 
 func kindRange(kind byte) KeyRange { return KeyRange{From: []byte{kind}, To: []byte{kind + 1}} }
@@ -119,7 +121,7 @@ func (f *Feed) snapshot(ctx context.Context, name string, page Page) error {
 	}
 	ranges := []KeyRange{evidenceRange}
 	if f.options.Auditor {
-		ranges = append(ranges, KeyRange{From: []byte{0}, To: bytes.Repeat([]byte{0xff}, KeySize+1)})
+		ranges = append(ranges, wholeRange)
 	} else {
 		for _, kind := range f.options.Vital {
 			if kind != kindEvidence {

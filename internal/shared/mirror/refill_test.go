@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -156,6 +157,37 @@ func TestTheUpgradeOfALogThatAlwaysHadTilesAddsNothingToARefill(t *testing.T) {
 		n = w.start("auditor-0")
 		if sparse := n.sparse(t.Context()); len(sparse) != 1 || sparse[0] != (span{0, 1000}) {
 			t.Error(sparse)
+		}
+	})
+}
+
+func TestCrumbsThatHangOnlyInPartAreNotRefilled(t *testing.T) {
+	inWorld(t, logURL, simlog.Config{Size: 1<<20 + 5000}, func(t *testing.T, w *world) {
+		giver := w.start("auditor-0")
+		wait(poll)
+		var sizes []int64
+		for size := int64(1<<20 - 2000); size < 1<<20+4000; size += tileWidth {
+			sizes = append(sizes, size)
+		}
+		giver.fetchAll(sizes)
+		w.log.Set(simlog.Dark)
+		tip := w.log.Size()
+		w.log.Grow(1 << 19)
+		// The two trees have their first 2²⁰ entries in common, and nothing shows more.
+		late, link := w.start("auditor-1"), w.link(w.log.Branch, 1<<20, w.log.Size())
+		late.Adopt(link.To)
+		late.Learn(link)
+		if err := late.copyCrumbs(t.Context(), "auditor-0"); !errors.Is(err, errUnlinked) {
+			t.Errorf("a partial copy gives %v", err)
+		}
+		late.Learn(w.link(w.log.Branch, tip, w.log.Size()))
+		if err := NewRefiller(late.set).From(t.Context(), "auditor-0", true); err != nil {
+			t.Fatal(err)
+		}
+		for _, size := range sizes {
+			if isHome(head.LogID{}, size) && !late.knows(size) {
+				t.Errorf("it lacks size %d", size)
+			}
 		}
 	})
 }

@@ -19,8 +19,10 @@ var (
 
 // Holder holds the pledges of the auditors that choose this node.
 type Holder struct {
-	env      host.Env
-	restored atomic.Bool
+	env host.Env
+	// refilling counts the pledges that are being fetched, and planned is the last edition for which that has begun.
+	refilling atomic.Int64
+	planned   atomic.Pointer[directory.Directory]
 
 	mu sync.Mutex
 	// cosigned has the sizes of the stored cosignatures, by their keys in the store.

@@ -50,7 +50,7 @@ func (b *Book) Recall(ctx context.Context) ([]Claim, error) {
 	_, asked := b.holders(d)
 	b.ask(ctx, asked)
 	if !b.established && s.holdersMayHaveMoved(d) {
-		asked = everyone(d)
+		asked = d.Everyone()
 		b.ask(peer.Brief(ctx), asked)
 	}
 	awaitRelays()
@@ -139,10 +139,6 @@ func (b *Book) takeIn(pledges []Pledge) (claims []Claim) {
 		}
 	}
 	return claims
-}
-
-func everyone(d *directory.Directory) []string {
-	return append(d.Sources("", directory.Auditor), d.Sources("", directory.Relay)...)
 }
 
 func (s *search) unheard(nodes []string) []string {

@@ -27,15 +27,16 @@ func (h *Holder) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	var held []directory.Node
-	for atStart := true; ctx.Err() == nil; atStart = false {
+	for ctx.Err() == nil {
 		changed := h.env.Directory.Changed()
 		d := h.env.Directory.Get()
 		h.noteAuditors(d)
 		toHold := slices.DeleteFunc(slices.Clone(d.Authors()), func(a directory.Node) bool { return !slices.Contains(holdersOf(d, a.Name), h.env.Self) })
-		var asking sync.WaitGroup
 		for _, auditor := range toHold {
 			if !slices.ContainsFunc(held, func(a directory.Node) bool { return a.Key.Equal(auditor.Key) }) {
-				asking.Go(func() {
+				h.refilling.Add(1)
+				running.Go(func() {
+					defer h.refilling.Add(-1)
 					if !h.refill(ctx, auditor.Name) {
 						h.copyFromHolders(ctx, auditor)
 					}
@@ -43,12 +44,7 @@ func (h *Holder) Run(ctx context.Context) {
 			}
 		}
 		held = toHold
-		makesReady := atStart
-		running.Go(func() {
-			if asking.Wait(); makesReady {
-				h.restored.Store(true)
-			}
-		})
+		h.planned.Store(d)
 		select {
 		case <-changed:
 		case <-ctx.Done():
@@ -56,8 +52,10 @@ func (h *Holder) Run(ctx context.Context) {
 	}
 }
 
-// Restored reports whether Run has made up for what this disk may have lost, so that the next holder may lose its disk.
-func (h *Holder) Restored() bool { return h.restored.Load() }
+// Restored reports whether this disk has the pledges that the edition gives it, so that the next holder may lose its own.
+func (h *Holder) Restored() bool {
+	return h.planned.Load() == h.env.Directory.Get() && h.refilling.Load() == 0
+}
 
 // refill reports whether the auditor gave its pledge. One that has just started has none to give.
 func (h *Holder) refill(ctx context.Context, auditor string) bool {
@@ -83,7 +81,7 @@ func (h *Holder) copyFromHolders(ctx context.Context, auditor directory.Node) {
 	s.askForCopies(ctx, h.env.Net, auditor.Key, holdersOf(d, auditor.Name))
 	if len(s.newest()) == 0 && d.Serial() > 1 { // An edition may have replaced every holder.
 		// In a new network all holders search, each in its own order, until their auditors pledge.
-		nodes := everyone(d)
+		nodes := d.Everyone()
 		rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
 		for some := range slices.Chunk(nodes, searchWidth) {
 			if holds() {
@@ -100,6 +98,9 @@ func (h *Holder) copyFromHolders(ctx context.Context, auditor directory.Node) {
 			return
 		}
 		silent := s.decisive(s.pledgedTo(d))
+		if len(s.newest()) == 0 && d.IsLeaving(auditor.Name) { // All its holders may be leaving with it.
+			silent = s.unheard([]string{auditor.Name})
+		}
 		if len(silent) == 0 || holds() {
 			break
 		}

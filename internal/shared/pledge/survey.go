@@ -91,7 +91,7 @@ func takeCensus(ctx context.Context, env host.Env, d *directory.Directory, log h
 	defer cancel()
 	c := census{vouched: map[auditorKey]int{}, holding: map[auditorKey][]string{}}
 	c.add(env.Self, knownAuditors(env.Store, log))
-	others := slices.DeleteFunc(everyone(d), func(name string) bool { return name == env.Self })
+	others := slices.DeleteFunc(d.Everyone(), func(name string) bool { return name == env.Self })
 	// Two predecessors may always be dead. A leaving auditor is heard in the vote.
 	predecessors := d.Predecessors(directory.Relay)
 	missing, missingPredecessors := len(d.Relays())/2+1, min(len(predecessors)/2+1, len(predecessors)-2)
