@@ -47,7 +47,7 @@ type Auditor struct {
 	pledges  *pledge.Holder
 	folder   *fold.Folder
 	gatherer *round.Gatherer
-	archives *mirror.Archives
+	refiller *mirror.Refiller
 	stranded *home.Stranded
 }
 
@@ -63,7 +63,7 @@ func New(env host.Env) *Auditor {
 	a := &Auditor{
 		Judge: j, env: env, started: clock.Now(), witness: witness.New(env, j), pledges: pledge.Hold(env),
 		folder: fold.New(env, directory.Auditor, j.Ledger), gatherer: round.NewGatherer(env),
-		editor: editor.New(env, j), archives: refiller.Archives, stranded: home.NewStranded(j.Homes, j.Feed),
+		editor: editor.New(env, j), refiller: refiller, stranded: home.NewStranded(j.Homes, j.Feed),
 	}
 	a.Lookout = lookout.New(env, lookout.Hooks{Roll: a.roll, RoundWithin: a.gatherer.ClosedWithin})
 	a.road = road.New(env, j, a.Lookout.Arrived)
@@ -87,14 +87,14 @@ func (a *Auditor) Run(ctx context.Context) {
 // be replaced. Old heads and hashes take as long as they are many, so the lists do not wait for them.
 func (a *Auditor) Ready() bool {
 	return a.Judge.CaughtUp() && a.Judge.Homes.Restored() && a.Judge.Homes.HandedOver() && a.folder.Copied() && a.pledges.Restored() &&
-		a.Judge.Feed.HandedOver() && a.Judge.Refilled() && a.stranded.Replaceable() && a.archives.Problem() == ""
+		a.Judge.Feed.HandedOver() && a.Judge.Refilled() && a.stranded.Replaceable() && a.refiller.Problem() == ""
 }
 
 // Status describes the auditor.
 func (a *Auditor) Status() api.Status {
 	status, d := a.Judge.Status(a.Ready()), a.env.Directory.Get()
 	if a.Judge.CaughtUp() {
-		status.AddProblems(a.witness.Problem(), a.Judge.Homes.Problem(), a.stranded.Problem(), a.archives.Problem(), a.Judge.Problem())
+		status.AddProblems(a.witness.Problem(), a.Judge.Homes.Problem(), a.stranded.Problem(), a.refiller.Problem(), a.Judge.Problem())
 		status.AddProblems(a.Judge.HeldBackProblem(), a.Judge.OffPledgeProblem(), a.Judge.SearchProblem(), a.Judge.Feed.HandOverProblem())
 	}
 	for i := range status.Logs {

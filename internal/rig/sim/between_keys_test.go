@@ -3,6 +3,7 @@ package sim_test
 import (
 	"fmt"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -44,11 +45,36 @@ func replaceKeyOfDarkLog(t *testing.T, kind simlog.API, how string) {
 	if how == "new disks" {
 		w.wipeInTurn(w.auditors)
 	} else {
-		w.BootAll()
-		w.awaitEdition()
+		for _, name := range w.auditors {
+			w.Boot(name)
+		}
+		time.Sleep(time.Minute)
+		// Hashes that are set aside cannot go to a new disk.
+		if ready := w.answersReady(w.auditors[0]); ready != (how == "restarts") {
+			t.Errorf("it says ready: %v", ready)
+		}
 	}
 	isBack.Store(true)
 	w.everyAuditor(2*time.Minute, "follows the new key, and has the roots", func(name string) bool {
 		return w.logStatus(name).Size == after.Size() && w.lacksRoots(name, heads) == nil
+	})
+	w.awaitEdition()
+}
+
+func TestASoleAuditorsNewDiskIsNotReadyWithoutTheRelaysArchives(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, before, _ := upgradedAfterFolding(t, 1<<30)
+		after := simlog.New(simlog.Config{Origin: before.Origin(), KeyOf: "example.com/new-key"})
+		w.awaitEdition()
+		before.Set(simlog.Dark)
+		w.amend(w.relays[0], func(spec *directory.Spec) { spec.Logs[0].Key = after.Key() })
+		w.awaitEdition()
+		w.wipe(w.auditors[0])
+		time.Sleep(time.Minute)
+		if status := w.Status(w.auditors[0]); status.Ready || !strings.Contains(status.Problem, "older hashes") {
+			t.Errorf("it says ready: %v, with the problem %q", status.Ready, status.Problem)
+		}
+		w.amend(w.relays[0], func(spec *directory.Spec) { spec.Logs[0].Keys = []string{before.Key()} })
+		w.awaitEdition()
 	})
 }

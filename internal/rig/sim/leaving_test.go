@@ -20,10 +20,10 @@ import (
 // cutFromSuccessors stops some calls between the leavers and the nodes that start from now on, for a while.
 func (w *world) cutFromSuccessors(leavers []string, methods string, length time.Duration) {
 	until := time.Now().Add(10*time.Second + length)
+	parts := func(a, b string) bool { return slices.Contains(leavers, a) && strings.HasPrefix(b, "new-") }
 	w.Prepare = func(env *host.Env) {
-		isLeaver := slices.Contains(leavers, env.Self)
 		env.Net = walled{env.Net, func(to, method string) bool {
-			return slices.Contains(leavers, to) != isLeaver && strings.HasPrefix(method, methods) && time.Now().Before(until)
+			return (parts(env.Self, to) || parts(to, env.Self)) && strings.HasPrefix(method, methods) && time.Now().Before(until)
 		}}
 	}
 	for _, name := range leavers {
@@ -133,10 +133,14 @@ func TestLeaversWaitUntilTheirPublicHeadsAreCopied(t *testing.T) {
 		hasAll := func(name string) bool { return w.logStatus(name).Unresolved == heads }
 		w.everyAuditor(time.Minute, "holds the heads", hasAll)
 		leavers := w.auditors
-		w.cutFromSuccessors(leavers, "feed.", 30*time.Second)
+		w.cutFromSuccessors(leavers, "feed.", 45*time.Second)
 		w.succeed(leavers, true)
+		time.Sleep(40 * time.Second)
+		if status := w.Status(leavers[0]); status.Ready || !strings.Contains(status.Problem, "public records") {
+			t.Errorf("a leaver says ready: %v, with the problem %q", status.Ready, status.Problem)
+		}
 		w.dismiss(leavers)
-		w.everyAuditor(time.Minute, "holds the heads", hasAll)
+		w.everyAuditor(0, "holds the heads", hasAll)
 	})
 }
 

@@ -11,6 +11,7 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/shared/directory"
 )
 
 // Three auditors fold heads without leaving copies, as any did with a store of format 2, and none records which.
@@ -57,6 +58,8 @@ type Archives struct {
 	mu sync.Mutex
 	// trades has the last of each log with each relay.
 	trades map[head.LogID]map[string]trade
+	// offers has what each relay last said of its archives.
+	offers sync.Map // its name → map[head.LogID]extent
 }
 
 // A trade ends with a whole archive, or else with too little room.
@@ -75,6 +78,7 @@ func (a *Archives) Trade(ctx context.Context, relay string) error {
 	for _, archived := range sizes {
 		theirs[archived.Log] = archived
 	}
+	a.offers.Store(relay, theirs)
 	for _, m := range a.set.allKept() {
 		if err := m.takeArchive(ctx, relay, theirs[m.shelf.log].Size); err != nil {
 			return err
@@ -115,6 +119,17 @@ func (a *Archives) tradesOf(log head.LogID) map[string]trade {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	return maps.Clone(a.trades[log])
+}
+
+// untaken counts the listed relays with an archive of a log, for an auditor that has no branch to hang it from.
+func (a *Archives) untaken(log head.LogID) (relays int) {
+	for _, relay := range a.set.env.Directory.Get().Sources(a.set.env.Self, directory.Relay) {
+		stored, _ := a.offers.Load(relay)
+		if theirs, _ := stored.(map[head.LogID]extent); theirs[log].Size > 0 {
+			relays++
+		}
+	}
+	return relays
 }
 
 // Problem says what to do, if this auditor alone has hashes of folded heads.

@@ -15,8 +15,8 @@ import (
 )
 
 // linkWait is how long a peer's hashes may fail to hang from this node's. Two tips of one branch
-// share hashes within a few polls, and those of two branches may never.
-const linkWait = 10 * time.Second
+// share hashes within a few polls, and those of two branches may never. Hashes that are owed are waited for beyond that.
+const linkWait, maxLinkPause = 10 * time.Second, time.Minute
 
 // firstPollWait is how long a start leaves it to the log to move the tip, before another auditor may.
 // It leaves it longer to begin a branch.
@@ -34,6 +34,8 @@ type Refiller struct {
 	tipsDue func() time.Time
 	// turns keeps two peers from sending the same hashes.
 	turns sync.Map // *Mirror → chan struct{}
+	// unlinked has the logs that have long held up another auditor's hashes.
+	unlinked sync.Map // its name → their origins
 }
 
 // NewRefiller makes the Refiller of an auditor's mirrors.
@@ -43,7 +45,7 @@ func NewRefiller(s *Set) *Refiller {
 }
 
 // From returns once this auditor has the hashes that another can give it. A relay has only its archives to give.
-// With all, the other counts on this one to keep them: the crumbs come too, and it is an error if any cannot be linked.
+// With all, the other counts on this one to keep them: the crumbs come too, and it waits until the log has linked the two branches.
 func (r *Refiller) From(ctx context.Context, source string, all bool) error {
 	s := r.set
 	for _, m := range s.allKept() { // Each change of auditors comes by here.
@@ -72,7 +74,12 @@ func (r *Refiller) From(ctx context.Context, source string, all bool) error {
 			break
 		}
 	}
-	for left, until := s.allKept(), time.Now().Add(linkWait); len(left) > 0; {
+	return r.refillAll(ctx, source, all)
+}
+
+func (r *Refiller) refillAll(ctx context.Context, source string, all bool) error {
+	defer r.unlinked.Delete(source)
+	for left, began := r.set.allKept(), time.Now(); ; {
 		var unlinked []*Mirror
 		for _, m := range left {
 			if err := r.refill(ctx, m, source, all); errors.Is(err, errUnlinked) {
@@ -81,14 +88,38 @@ func (r *Refiller) From(ctx context.Context, source string, all bool) error {
 				return err
 			}
 		}
-		if left = unlinked; len(left) > 0 && (time.Now().After(until) || !clock.Sleep(ctx, followEvery)) {
-			if origins := r.linkable(left); all && len(origins) > 0 {
-				return fmt.Errorf("nothing links the two auditors' branches, or the pins, of the logs %q", origins)
+		left = unlinked
+		if time.Since(began) > linkWait {
+			origins := r.linkable(left)
+			if !all || len(origins) == 0 {
+				return ctx.Err()
 			}
-			break
+			r.unlinked.Store(source, origins)
+		}
+		if len(left) == 0 || !clock.Sleep(ctx, min(max(followEvery, time.Since(began)/10), maxLinkPause)) {
+			return ctx.Err()
 		}
 	}
-	return ctx.Err()
+}
+
+// Problem says for which hashes this auditor must not look replaceable, if any.
+func (r *Refiller) Problem() string {
+	var origins []string
+	for _, stored := range r.unlinked.Range {
+		unlinked, _ := stored.([]string)
+		origins = append(origins, unlinked...)
+	}
+	d := r.set.env.Directory.Get()
+	for _, m := range r.set.all() {
+		if _, begun := m.Tip(); !begun && (len(m.asides()) > 0 || r.Archives.untaken(m.shelf.log) > d.Sizing().F) {
+			origins = append(origins, r.linkable([]*Mirror{m})...)
+		}
+	}
+	if len(origins) == 0 {
+		return r.Archives.Problem()
+	}
+	slices.Sort(origins)
+	return fmt.Sprintf("it cannot link older hashes to its branch: the logs %q must serve proofs under a listed key and a true pin, or be removed", slices.Compact(origins))
 }
 
 // linkable names the logs that may yet link two auditors' branches. A wait for any other would never end.
