@@ -8,13 +8,13 @@
 
 **Fix.**
 - A former key verifies a stored tip. Between auditors it may begin a branch, or carry one through its auditor's pledge. It moves no other tip, since it may be stolen.
-- An auditor that cannot go on from its tip sets the edge aside, and grafts it once the log links it to the next branch. It is not ready while it has such an edge and no branch. Nor is a sole auditor's new disk, while it cannot take the relays' archives.
+- An auditor that cannot go on from its tip sets the edge aside, and grafts it once the log links it to the next branch. It is not ready until then. Nor is a sole auditor's new disk, while it cannot take the relays' archives.
 - A refill [waits for hashes that are owed](k236-unlinked-hashes.md).
 
 **A wrong idea** was to keep every tip. After a theft, a restart under a new pin is what frees an auditor from a thief's tip. So a tip under a former key that is not known to extend the pin is set aside.
 
 **Cost.** One new record in the mirror's space; the format's number is the same. An auditor without a pin no longer forgets a removed key's tip at a restart, and a new disk may take such a tip from another auditor while the log is dark. Speed was not measured.
 
-**What is left.** An auditor says ready once its next branch has begun, even if the log has yet to link an edge that was set aside: a thief's edge may never link. A new disk in that time loses those hashes.
+**Limit.** Once the next branch has begun, nothing waits for an edge above its tip, or of a log without a `url`: nobody can tell that from a thief's, against which the keeper has set the pin. It stays on the disk, and no new disk gets it unless it links.
 
 **Tests.** `TestHashesOutliveAKeyThatIsReplacedWhileItsLogIsDown`, `TestASoleAuditorsNewDiskIsNotReadyWithoutTheRelaysArchives` (sim).

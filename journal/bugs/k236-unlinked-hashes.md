@@ -10,12 +10,12 @@
 - A giver stopped waiting for a taker that had tried in vain.
 - No auditor kept the root at the pin, without which a successor takes no branch.
 
-**Fix.** Hashes are owed if heads may have been folded without the taker, or the giver is leaving. Those are waited for without a limit, until each older piece is on the branch. Both auditors are unready, and say why. Auditors fetch and keep the link to the pin.
+**Fix.** Hashes are owed if heads may have been folded without the taker, the giver is leaving, or an edition has made the two neighbours. Those are waited for without a limit, until each older piece is on the branch. Both auditors are unready, and say why. Auditors fetch and keep the link to the pin.
 
 The wait ends for a log that is proven to have forked, since two branches never link, and for one that the keeper removes. Only the unlinked logs are tried again, ever more rarely.
 
 **Cost.** A log that links no tips now holds up a change of auditors, until it does or is removed. `home.hashes` has lost its field `Unable`. A pin costs each auditor one question to the log. Speed was not measured.
 
-**What is left.** An auditor that stays does not wait for a silent one, which may be dead. While no head has been folded and nobody leaves, a new disk still stops waiting for unlinked hashes after 10 s, and copies them when it can.
+**Limits.** An auditor that stays does not wait for a silent one, which may be dead. Under a first edition with no folded head, a new disk still stops waiting for unlinked hashes after 10 s, and copies them when it can: a log must not keep a new network from getting ready.
 
 **Tests.** `TestLeaversWaitUntilTheLogLinksTheirBranchToTheSuccessors`, `TestSuccessorsTakeTheHashesOfADarkLogWithAPin` (sim), `TestCrumbsThatHangOnlyInPartAreNotRefilled` (mirror). `TestSuccessorsGetReadyWhileALogGrowsFast` (sim) shows that the copying ends.

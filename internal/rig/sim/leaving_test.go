@@ -194,3 +194,24 @@ func TestSuccessorsGetReadyWhileALogGrowsFast(t *testing.T) {
 		})
 	}
 }
+
+func TestAReplacementWaitsForUnlinkedHashesThoughNoHeadWasFolded(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, log := oldWorld(t, 3, 3, simlog.RFC6962)
+		var withholds atomic.Bool
+		w.behind(refusing(http.StatusInternalServerError, "", func(r *http.Request) bool { return withholds.Load() && isQuestion(r) })).BootAll()
+		time.Sleep(time.Minute)
+		polled := w.Open(log.Head().Note)
+		log.Grow(1000)
+		time.Sleep(time.Minute)
+		withholds.Store(true)
+		log.Grow(1000)
+		replaced := w.auditors[0]
+		w.succeed([]string{replaced}, false)
+		if time.Sleep(time.Minute); w.answersReady("new-" + replaced) {
+			t.Fatal("it is ready without the hashes")
+		}
+		withholds.Store(false)
+		w.mustHaveRootsOnceReady([]head.Head{polled})
+	})
+}

@@ -320,7 +320,7 @@ func (k *Holder) trade(ctx context.Context, l *layout, name string, p *partner) 
 				}
 			} else {
 				k.report(name, p, awaited)
-				all := untaken && (g.Folded || l.IsLeaving(name)) && l.takesFrom(k.env.Self, name)
+				all := untaken && k.needsAll(l, name, g)
 				failure := k.takeHashes(ctx, l, name, g, all)
 				if failure == nil {
 					state = given
@@ -366,6 +366,12 @@ func (k *Holder) mustWait(name string, g giving) (waits bool) {
 	}
 	k.locked(func() { waits = k.under.isAuditor(name) && k.replica.Awaits(name) })
 	return waits
+}
+
+// needsAll reports whether hashes would be lost unless this auditor takes another's. In a new network none would.
+func (k *Holder) needsAll(l *layout, giver string, g giving) bool {
+	mayReplace := l.Serial() > 1 && !k.Auditor.Founder() && l.isNear(giver)
+	return l.takesFrom(k.env.Self, giver) && (g.Folded || l.IsLeaving(giver) || mayReplace)
 }
 
 func (k *Holder) takeHashes(ctx context.Context, l *layout, name string, g giving, all bool) error {

@@ -33,11 +33,15 @@ func (m *Mirror) setAside(end tail) {
 func (m *Mirror) keepLinks(ctx context.Context) {
 	var failing backoff
 	unhung := m.asides()
-	for clock.SleepOrWake(ctx, max(m.set.timing().Poll, failing.left()), m.set.env.Directory.Changed()) {
+	for ; ctx.Err() == nil; clock.SleepOrWake(ctx, max(m.set.timing().Poll, failing.left()), m.set.env.Directory.Changed()) {
 		if log, listed := m.log(); listed {
 			unhung = slices.DeleteFunc(unhung, func(edge rightEdge) bool { return m.hang(ctx, edge) })
+			tip, begun := m.Tip()
+			m.awaitsLink.Store(slices.ContainsFunc(unhung, func(edge rightEdge) bool {
+				return !begun || log.URL != "" && edge.Tail.Span.Hi <= tip.Size() // A larger one may be a thief's.
+			}))
 			hasPin := m.linkTo(ctx, log.Pin)
-			failing.note(m.hasBegun() && (len(unhung) > 0 || !hasPin))
+			failing.note(begun && (len(unhung) > 0 || !hasPin))
 		}
 	}
 }

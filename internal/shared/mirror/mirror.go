@@ -47,6 +47,8 @@ type Mirror struct {
 	unsigned atomic.Pointer[head.Tree]
 	// offPledge is set if the branch has passed them by.
 	offPledge atomic.Bool
+	// awaitsLink is set while the log may yet link an edge that was set aside.
+	awaitsLink atomic.Bool
 	// scout follows the polls that they hold back.
 	scout atomic.Pointer[poller]
 	// strangers carries followers' tips that an auditor could not place.

@@ -111,7 +111,7 @@ func (r *Refiller) Problem() string {
 	}
 	d := r.set.env.Directory.Get()
 	for _, m := range r.set.all() {
-		if _, begun := m.Tip(); !begun && (len(m.asides()) > 0 || r.Archives.untaken(m.shelf.log) > d.Sizing().F) {
+		if _, begun := m.Tip(); m.awaitsLink.Load() || !begun && r.Archives.untaken(m.shelf.log) > d.Sizing().F {
 			origins = append(origins, r.linkable([]*Mirror{m})...)
 		}
 	}

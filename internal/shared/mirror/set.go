@@ -150,6 +150,7 @@ func (s *Set) open(log *head.Log) *Mirror {
 		served:    served{last: time.Now()},
 	}
 	m.load()
+	m.awaitsLink.Store(len(m.asides()) > 0)
 	m.noteLegacy()
 	m.branch.grown = nil
 	m.publish()
