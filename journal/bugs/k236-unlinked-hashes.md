@@ -14,6 +14,8 @@
 
 The wait ends for a log that is proven to have forked, since two branches never link, and for one that the keeper removes. Only the unlinked logs are tried again, ever more rarely.
 
+**What failed.** The wait first had no end beside an auditor that an idle log had misled: its larger tree did not open the joiner's bare root. `TestANewAuditorTakesNoTipFromOneThatTheLogLiedTo` showed that. A tip that is not taken now opens the taker's own.
+
 **Cost.** A log that links no tips now holds up a change of auditors, until it does or is removed. `home.hashes` has lost its field `Unable`. A pin costs each auditor one question to the log. Speed was not measured.
 
 **Limits.** An auditor that stays does not wait for a silent one, which may be dead. Under a first edition with no folded head, a new disk still stops waiting for unlinked hashes after 10 s, and copies them when it can: a log must not keep a new network from getting ready.

@@ -173,6 +173,19 @@ func (b *branch) absorb(p patch) {
 	}
 }
 
+// openTail takes the tip's subtrees from a patch of a larger tree, if that has them.
+func (b *branch) openTail(larger patch) {
+	if b.tail.Span.len() == 0 || !larger.contains(b.tip.Tree()) {
+		return
+	}
+	p := newPatch(b.size())
+	for _, s := range subtrees(b.size()) {
+		hash, _ := larger.hash(s)
+		p.add(s, hash)
+	}
+	b.absorb(p)
+}
+
 // graft adds whatever in p hangs from a hash that the branch has, so p need not
 // be verified. It reports whether the two have any hash in common.
 func (b *branch) graft(p patch) (touches bool) {

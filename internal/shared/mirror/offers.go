@@ -33,6 +33,7 @@ func (m *Mirror) followsLog() bool {
 func (m *Mirror) weigh(auditor string, latest offer) {
 	b := m.branch
 	if !b.tip.IsZero() {
+		b.openTail(latest.hashes)
 		b.absorb(latest.hashes)
 		if !m.isNew {
 			return
