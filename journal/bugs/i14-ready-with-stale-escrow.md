@@ -12,10 +12,10 @@ or the parcel lacks the escrow that the directory calls for, the relay is unread
 
 **What was weighed.** Waiting for a successful epoch at every start is simpler. But a relay that restarts beside one dead relay of three, or two of four, would then never be ready, though its parcels are no worse off than before.
 
-**What is left.** With three relays, or seven and more, parcels have no escrow and do not name their holders. There a relay that starts after a removal and finds too few custodians still says ready,
-with `short_of_copies` in its status. That takes one of three or three of seven relays failing, so the directory's rule to wait for every relay covers it, up to the next epoch.
+**The rest, fixed later.** With three relays, or seven and more, parcels have no escrow, so such a relay still said ready. Every parcel has the serial of its edition, and that has replaced the unmasking:
+one from another edition keeps its owner unready until it is sealed again. `TestARestartedOwnerWithoutEscrowIsUnreadyUntilItHasMovedItsParcels` (custody) fails without that.
 
-**Cost.** Up to 25 HMACs for each parcel taken back. A relay that starts after a removal is unready for as long as it has too few custodians, as a running one is.
+**Cost.** A relay that starts after any edition is unready for as long as it has too few custodians.
 
 **Tests.** `TestARestartedOwnerIsUnreadyWhileItsEscrowIsForARemovedRelay` (custody) fails without the fix. `TestARestartBesideDeadRelaysEndsReadyIfNoneWasRemoved` bounds the wait.
 On real processes the case above now gives 503 until the two relays are back, and loses nothing.

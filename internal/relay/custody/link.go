@@ -230,6 +230,9 @@ func (o *owner) renewLease(ctx context.Context, l *link) error {
 	l.holds = slices.Concat(held, l.holds[known:])
 	reported := setOf(held)
 	o.strikeMissing(l, reported, began)
+	if l.reportAt.IsZero() && o.isAmong(o.sizes().Custodians, l) && slices.ContainsFunc(reply.Held, func(name Name) bool { return !o.knows(name) }) {
+		o.caughtUp = false // However late a custodian's first report comes, it is part of the recovery.
+	}
 	l.reportAt, l.needed = began, o.needsMoreThan(reported, o.isAmong(o.sizes().Custodians, l))
 	l.lacked = slices.DeleteFunc(firstOf(reply.Held, maxParcels), o.knows)
 	l.formerKeys = slices.DeleteFunc(firstOf(reply.Keys, maxParcels), o.knows)

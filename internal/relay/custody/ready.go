@@ -17,7 +17,7 @@ func (c *Custody) Problem() string {
 	if c.owner.isRecovering() {
 		return "the relay is getting its parcels back from its custodians"
 	}
-	for _, check := range []func() string{c.owner.moveProblem, c.owner.copyProblem, c.vault.estateProblem, c.vault.greetingProblem} {
+	for _, check := range []func() string{c.owner.reportProblem, c.owner.moveProblem, c.owner.copyProblem, c.vault.estateProblem, c.vault.greetingProblem} {
 		if problem := check(); problem != "" {
 			return problem
 		}
@@ -68,6 +68,20 @@ func (o *owner) isRecovering() bool {
 // awaitsParcels reports whether a custodian that is in touch has parcels that this relay lacks. It needs o.mu.
 func (o *owner) awaitsParcels(l *link) bool {
 	return len(o.stillLacked(l)) > 0 && (!l.isDown() || time.Since(l.downSince) < paceOf(o.env).lease)
+}
+
+// reportProblem lasts while more custodians than may lie have yet to say what they hold, and are not plainly dead.
+func (o *owner) reportProblem() string {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	unheard := slices.DeleteFunc(namesOf(Custodians(o.env.Directory.Get(), o.env.Self)), func(name string) bool {
+		l := o.links[name]
+		return l == nil || !l.reportAt.IsZero() || l.isDown() && l.storedAt.IsZero()
+	})
+	if len(unheard) <= o.sizes().LyingCustodians() {
+		return ""
+	}
+	return "the relay waits for " + inWords(unheard) + " to list the parcels that they hold for it"
 }
 
 // moveProblem lasts until an epoch has made its copies under the present layout, and every parcel is where that says.

@@ -11,6 +11,7 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/head/headtest"
+	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/host/hosttest"
 	"keelstone.example/treepollen/internal/machine/kv"
@@ -115,6 +116,24 @@ func TestALargeParcelMovesToCustodiansThatStartLate(t *testing.T) {
 		time.Sleep(2 * shortLease)
 		w.checkNotLost(heads)
 	})
+}
+
+func TestARestartedOwnerWithoutEscrowIsUnreadyUntilItHasMovedItsParcels(t *testing.T) {
+	for _, relays := range []int{3, 7} {
+		simulateLease(t, relays, shortLease, func(w *world) {
+			ring, heads := w.ring(first), w.acknowledged(first, 1)
+			w.crash(slices.Concat(ring[2:], []string{first})...)
+			w.sign(change{removed: ring[:1], joining: newNames(1)})
+			w.start(first)
+			time.Sleep(15 * shortLease)
+			w.checkWaitsFor(first, "new-0")
+			w.start(slices.Concat(ring[2:], newNames(1))...)
+			w.awaitAll()
+			if got := w.copies(first, heads[0]); len(got) <= w.sizes().Copies {
+				w.t.Errorf("ready, and the head is only at %v", got)
+			}
+		})
+	}
 }
 
 func TestHeirsGetTheSharesOfLeavingKeyHolders(t *testing.T) {
@@ -293,6 +312,31 @@ func TestTwoOfThreeRelaysGetNewDisksAtAnyMomentAfterTheThirdCrashed(t *testing.T
 	}
 }
 
+func TestANewDiskWaitsForItsParcelsThoughTheirReportIsLate(t *testing.T) {
+	for _, delay := range []time.Duration{3 * time.Second, 17 * time.Second, 3 * shortLease, 10 * shortLease} {
+		simulateLease(t, 3, shortLease, func(w *world) {
+			ring, heads := w.ring(first), w.acknowledged(first, 350)
+			w.wipe(ring[1:]...)
+			time.Sleep(3 * shortLease)
+			custodian, until := w.relay(ring[0]), time.Now().Add(delay)
+			Lease.Handle(custodian.env.Mux, func(ctx context.Context, from string, request LeaseRequest) (LeaseReply, error) {
+				clock.Sleep(ctx, time.Until(until))
+				return custodian.vault.serveLease(ctx, from, request)
+			})
+			Fetch.Handle(custodian.env.Mux, func(ctx context.Context, from string, request FetchRequest) (Parcels, error) {
+				clock.Sleep(ctx, time.Second)
+				return custodian.vault.serveFetch(ctx, from, request)
+			})
+			w.wipe(first)
+			w.start(first)
+			w.awaitAll()
+			if !slices.Contains(w.disksWith(heads[0]), first) {
+				w.t.Errorf("a report is %v late, both are ready, and the heads are only at %v", delay, w.disksWith(heads[0]))
+			}
+		})
+	}
+}
+
 func TestAMadeUpEstateKeepsNoRelayUnready(t *testing.T) {
 	simulateLease(t, 9, shortLease, func(w *world) {
 		var l load
@@ -324,6 +368,9 @@ func TestAnOwnerThatHasSpentItsAllowanceKeepsNoRelayUnready(t *testing.T) {
 				w.settle(l.heads)
 				w.stopCleanly(first)
 				refuse(w.relay(first), Remind, errNotRunning)
+				for _, name := range w.ring(first) { // This ends its leave, which is rightly waited for.
+					must.Get(Lease.Call(w.t.Context(), w.Endpoint(first), name, LeaseRequest{Owner: ownerKeyOf(hosttest.Key(first)), Stalled: true}))
+				}
 				for range 2 {
 					for range 14 {
 						p, shares := sealParcel(hosttest.Key(first), 1, 1, l.encode(1))
