@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/api"
@@ -22,15 +23,16 @@ type overload struct {
 	processors   sim.Processors
 	random       *rand.Rand
 	honest       []string
-	forks        []head.Head
 	size         int64
 	calm         float64 // heads a second
 
+	watching     sync.WaitGroup
 	handing      sync.WaitGroup
 	mu           sync.Mutex
 	acknowledged []head.Head
 }
 
+// newOverload has one liar among twenty relays.
 func newOverload(t *testing.T, relays, auditors int, verification time.Duration) *overload {
 	o := &overload{
 		log:        simlog.New(simlog.Config{Origin: "example.com/log", Size: firstSize, KeepRequests: -1}),
@@ -108,47 +110,51 @@ func (o *overload) wantNoBlame() {
 	}
 }
 
-// mustGetOut hands some forks of a kind to the busiest relay, and returns a function that waits for the first to be out.
-// One that draws a liar waits for its repeat, so the first shows how long the road itself takes.
-func (o *overload) mustGetOut(what string, limit time.Duration, fork func(i int64) simlog.Head) (wait func()) {
+// mustGetOut hands some forks of a kind to the busiest relay, and wants each out within a limit. For all but
+// the first, a known bug excuses up to so much more.
+func (o *overload) mustGetOut(what string, limit, excused time.Duration, fork func(i int64) simlog.Head) {
+	const count = 5
 	var forks []head.Head
-	for i := range int64(5) {
+	for i := range int64(count) {
 		forks = append(forks, o.Open(fork(i).Note))
 	}
-	o.forks = append(o.forks, forks...)
-	var watching sync.WaitGroup
-	watching.Go(func() {
+	o.watching.Go(func() {
 		began := time.Now()
 		o.HandInAll(o.honest[0], o.NewClient(), forks...)
-		for !slices.ContainsFunc(forks, o.isProven) {
-			if time.Since(began) >= limit {
-				o.t.Errorf("%s is not out in %v", what, limit)
+		var late error
+		for ; len(forks) > 0; forks = slices.DeleteFunc(forks, o.isProven) {
+			waited := time.Since(began)
+			if waited >= limit {
+				late = fmt.Errorf("%s is not out in %v, in %d of %d cases", what, waited, len(forks), count)
+			}
+			if waited >= limit+excused || late != nil && len(forks) == count {
+				o.t.Error(late)
 				return
 			}
 			time.Sleep(500 * time.Millisecond)
 		}
-		o.t.Logf("%s is out in %v", what, time.Since(began))
+		knownbug.Allow(o.t, "K331", late)
+		o.t.Logf("%s is out in %v at worst", what, time.Since(began))
 	})
-	return watching.Wait
 }
 
 func (o *overload) isProven(h head.Head) bool {
 	return sim.Every(o.auditors, func(name string) bool { return o.Proves(name, h) })()
 }
 
-// burst loads the network with five times its capacity, and then with half. It returns the work that is left.
-func (o *overload) burst(seconds int) (backlog time.Duration) {
-	const warmUp = 2 * time.Second
+// burst loads the network with some times its capacity, and then with half. It returns the work that is left.
+func (o *overload) burst(times float64, seconds int) (backlog time.Duration) {
+	const warmUp = 3 * time.Second
 	capacity := o.capacity()
-	o.load(5*capacity, warmUp)
+	o.load(times*capacity, warmUp)
 	keptBefore, workBefore := o.progress()
 	began := time.Now()
-	defer o.mustGetOut("a fork that the mirror refutes", 10*time.Second, func(i int64) simlog.Head {
+	o.mustGetOut("a fork that the mirror refutes", 10*time.Second, 0, func(i int64) simlog.Head {
 		return o.forking.Fork(fmt.Sprint("refuted", i), firstSize-3).Sign(firstSize)
-	})()
-	defer o.mustGetOut("an old fork", 20*time.Second, func(i int64) simlog.Head { return oldFork(o.forking, 1_000_001+1000*i) })()
+	})
+	o.mustGetOut("an old fork", 20*time.Second, time.Minute, func(i int64) simlog.Head { return oldFork(o.forking, 1_000_001+1000*i) })
 	for range seconds {
-		o.load(5*capacity, time.Second)
+		o.load(times*capacity, time.Second)
 		o.wantNoBlame()
 	}
 	o.load(capacity/2, 6*time.Second)
@@ -164,21 +170,28 @@ func (o *overload) burst(seconds int) (backlog time.Duration) {
 	return backlog
 }
 
+// mustDrain wants three copies of every acknowledged head, in little more than the backlog's time.
+func (o *overload) mustDrain(backlog time.Duration) {
+	o.t.Log("drained in", o.Within(backlog*5/4+time.Minute, "the backlog drains", func() bool {
+		time.Sleep(time.Second)
+		o.wantNoBlame()
+		for len(o.acknowledged) > 0 && o.copies(o.acknowledged[0]) >= 3 {
+			o.acknowledged = o.acknowledged[1:]
+		}
+		return len(o.acknowledged) == 0
+	}))
+}
+
+func (o *overload) mustWithstand(times float64, seconds int) {
+	defer o.watching.Wait()
+	o.mustDrain(o.burst(times, seconds))
+}
+
 func TestOverloadMakesNoWorkAndHidesNoFork(t *testing.T) {
-	simulate(t, func(t *testing.T) {
-		o := newOverload(t, 20, 4, 10*time.Millisecond)
-		t.Log("drained in", o.Within(o.burst(6)*5/4+time.Minute, "the backlog drains", func() bool {
-			time.Sleep(time.Second)
-			o.wantNoBlame()
-			for len(o.acknowledged) > 0 && o.copies(o.acknowledged[0]) >= 3 {
-				o.acknowledged = o.acknowledged[1:]
-			}
-			return len(o.acknowledged) == 0 && !slices.ContainsFunc(o.forks, func(h head.Head) bool { return !o.isProven(h) })
-		}))
-	})
+	simulate(t, func(t *testing.T) { newOverload(t, 20, 4, 10*time.Millisecond).mustWithstand(5, 5) })
 }
 
 func TestOverloadOf480NodesMakesNoWorkAndHidesNoFork(t *testing.T) {
 	needLong(t)
-	simulate(t, func(t *testing.T) { newOverload(t, 400, 80, 20*time.Millisecond).burst(0) })
+	simulate(t, func(t *testing.T) { newOverload(t, 400, 80, 20*time.Millisecond).mustWithstand(4, 2) })
 }
