@@ -53,7 +53,7 @@ func editionAt(ctx context.Context, url string) []byte {
 }
 
 func pushDirectory(ctx context.Context, url string, signed []byte, force bool) error {
-	if err := directory.CheckPlaces(editionAt(ctx, url), signed); err != nil && !force {
+	if err := directory.CheckPush(editionAt(ctx, url), signed); err != nil && !force {
 		return fmt.Errorf("%s: %w. Save the node's %s?shards=1 as the keeper's %q, and sign again (--force pushes it all the same)",
 			url, err, directoryPath, nodedir.DirectoryFile)
 	}

@@ -60,6 +60,43 @@ func appendToSource(dir, entry string) {
 	must.Do(os.WriteFile(path, append(must.Get(os.ReadFile(path)), entry...), 0o600))
 }
 
+// serveEditions stands for a node's /v1/directory.
+func serveEditions(t *testing.T, live *directory.Live) *httptest.Server {
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet {
+			_, _ = w.Write(live.Get().Bytes())
+		} else if live.Offer(must.Get(io.ReadAll(r.Body))) == nil {
+			fmt.Fprintf(w, `{"directory": %d}`, live.Get().Serial())
+		}
+	}))
+	t.Cleanup(node.Close)
+	return node
+}
+
+func TestAnEditionFromAnOldBackupIsNotPushedOverTheRelaysThatJoinedSince(t *testing.T) {
+	dir, backup := scratchNetwork(t), t.TempDir()
+	for _, name := range []string{nodedir.DirectoryFile, nodedir.SourceFile} {
+		must.Do(os.WriteFile(filepath.Join(backup, name), must.Get(os.ReadFile(filepath.Join(dir, name))), 0o600))
+	}
+	for i := range 12 {
+		key := nodedir.NewKey()
+		joiner := directory.Node{Name: fmt.Sprint("new-", i), Role: directory.Relay, Key: nodedir.Public(key), Addr: fmt.Sprint("127.0.0.1:", i+1)}
+		appendToSource(dir, string(must.Get(joiner.SignedSource(key, nil))))
+	}
+	expectRun(t, "", 0, "Signed", "directory", "sign", "--dir", dir)
+	inUse := must.Get(nodedir.ReadDirectory(filepath.Join(dir, nodedir.DirectoryFile), nodedir.Public(must.Get(nodedir.Keeper{Dir: dir}.Key()))))
+	node := serveEditions(t, directory.NewLive(inUse, nil))
+
+	for _, name := range []string{nodedir.DirectoryFile, nodedir.SourceFile} {
+		must.Do(os.Rename(filepath.Join(backup, name), filepath.Join(dir, name)))
+	}
+	for range 2 {
+		expectRun(t, "", 0, "Signed", "directory", "sign", "--dir", dir)
+	}
+	expectRun(t, "", 1, "after number 2, which is in use", "directory", "push", "--dir", dir, node.URL)
+	expectRun(t, "", 0, "has the directory", "directory", "push", "--force", "--dir", dir, node.URL)
+}
+
 func TestAnEditionFromAnOldBackupIsNotPushedOverTheLaterPlaces(t *testing.T) {
 	dir := scratchNetwork(t)
 	edition, keeper := filepath.Join(dir, nodedir.DirectoryFile), nodedir.Public(must.Get(nodedir.Keeper{Dir: dir}.Key()))
@@ -73,14 +110,7 @@ func TestAnEditionFromAnOldBackupIsNotPushedOverTheLaterPlaces(t *testing.T) {
 	}
 	sign()
 	live := directory.NewLive(must.Get(nodedir.ReadDirectory(edition, keeper)), nil)
-	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.Method == http.MethodGet {
-			_, _ = w.Write(live.Get().Bytes())
-		} else if live.Offer(must.Get(io.ReadAll(r.Body))) == nil {
-			fmt.Fprintf(w, `{"directory": %d}`, live.Get().Serial())
-		}
-	}))
-	defer node.Close()
+	node := serveEditions(t, live)
 
 	must.Do(os.WriteFile(edition, backup, 0o600))
 	for range 4 {

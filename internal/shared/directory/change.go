@@ -44,13 +44,13 @@ func CheckStep(old, next *Directory) error {
 	return nil
 }
 
-// CheckPlaces refuses an edition that moves more of the nodes of the one in use than could crash.
-// A keeper's folder that lacks the latest editions draws such places, and cannot know it.
+// CheckPush is CheckStep from the edition in use, which the keeper's folder may lack or have passed.
+// It also refuses to move more nodes than could crash, as a folder without the latest editions would.
 // Neither file is verified, and one that cannot be read passes: that is for the node to say.
-func CheckPlaces(inUse, signed []byte) error {
+func CheckPush(inUse, signed []byte) error {
 	old, oldErr := read(tidy(inUse), nil)
 	next, nextErr := read(tidy(signed), nil)
-	if readable := oldErr == nil && nextErr == nil; !readable || old.Salt() != next.Salt() {
+	if readable := oldErr == nil && nextErr == nil; !readable || next.Serial() <= old.Serial() {
 		return nil
 	}
 	moved := map[Role]int{}
@@ -62,6 +62,9 @@ func CheckPlaces(inUse, signed []byte) error {
 	if max(moved[Relay], moved[Auditor]) > maxRemoved {
 		return fmt.Errorf("this edition does not follow from number %d, which is in use: it gives %d relays and %d auditors new places at once, "+
 			"which could lose acknowledged heads", old.Serial(), moved[Relay], moved[Auditor])
+	}
+	if err := CheckStep(old, next); err != nil {
+		return fmt.Errorf("after number %d, which is in use: %w", old.Serial(), err)
 	}
 	return nil
 }

@@ -1,0 +1,12 @@
+# K376: an edition from a keeper's backup removed twelve relays
+
+**Found by** an independent test of the operator's tools. Twelve relays joined four. The keeper's folder was then restored from a backup, signed twice and pushed, with no warning. Five and six of twelve acknowledged forks reached no auditor.
+
+**Cause.** `sign` judges the step from its folder's edition. `push` has the one in use, but counted only nodes that had moved, and none that were gone.
+
+**Fix.** `push` makes `sign`'s check too, from the node's edition. That also catches several safe editions that are pushed as one.
+
+**Cost.** An edition that needed `sign --force` needs `push --force`, as may one for a node that is several editions behind. Trusting the next serial would have spared that, but the second `sign` from the backup has the next serial too.
+A file that is copied into a node's folder is still taken (K175).
+
+**Test.** `TestAnEditionFromAnOldBackupIsNotPushedOverTheRelaysThatJoinedSince` (cli).
