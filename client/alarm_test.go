@@ -126,18 +126,18 @@ func TestNewsOfAForkKeepsNoOtherHeadFromItsRound(t *testing.T) {
 	net := network{"relay": knowingTheFork()}
 	cfg := config(net.relays("relay"), filepath.Join(t.TempDir(), "state"))
 	for i, step := range []struct {
-		head head.Head
-		want error
+		head        head.Head
+		want, round error
 	}{
-		{public, nil}, {public, nil}, {signer.Head(history.Tree(7)), nil},
-		{victim, client.ErrForked}, {signer.Head(victim.Tree(), "more"), client.ErrForked},
-		{signer.Head(history.Fork(5, 20, "second").Tree(12)), nil},
+		{public, nil, client.ErrForked}, {public, nil, client.ErrForked}, {signer.Head(history.Tree(7)), nil, client.ErrForked},
+		{signer.Head(history.Fork(5, 20, "second").Tree(12)), nil, client.ErrForked},
+		{signer.Head(victim.Tree(), "more"), client.ErrForked, client.ErrConflict}, {victim, client.ErrConflict, client.ErrConflict},
 	} {
 		c := open(t, cfg)
 		if err := c.Add(step.head); !errors.Is(err, step.want) {
 			t.Errorf("step %d: Add gives %v, want %v", i, err, step.want)
 		}
-		if _, err := c.Pollinate(t.Context()); !errors.Is(err, client.ErrForked) || !slices.Contains(net["relay"].got, string(step.head.Bytes())) {
+		if _, err := c.Pollinate(t.Context()); !errors.Is(err, step.round) || !slices.Contains(net["relay"].got, string(step.head.Bytes())) {
 			t.Errorf("step %d: the round gives %v, and the relay has %q", i, err, net["relay"].got)
 		}
 		c.Close()
@@ -156,5 +156,22 @@ func TestAnEditionInMidRoundLeavesTheVictimItsConflict(t *testing.T) {
 	}
 	if _, err := c.Pollinate(t.Context()); !errors.Is(err, client.ErrConflict) {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestADistrustIsToldOnceAcrossRestarts(t *testing.T) {
+	listed := signer.Config()
+	listed.Distrusted = true
+	cfg := pinning(t, network{"one": nodeOf(must.Get(directory.Sign(edition(2, "key", "one", listed), keeper)), "key")})
+	c := open(t, cfg)
+	must.Do(c.UseDirectory(must.Get(directory.Sign(edition(1, "key", "one", signer.Config()), keeper)).Bytes()))
+	must.Do(c.Add(signer.Head(history.Tree(30))))
+	must.Do(c.Refresh(t.Context()))
+	for _, want := range []error{client.ErrDistrusted, nil} {
+		c.Close()
+		c = open(t, cfg)
+		if _, err := c.Pollinate(t.Context()); !errors.Is(err, want) || len(c.Held()) != 1 {
+			t.Errorf("got %v, want %v", err, want)
+		}
 	}
 }

@@ -43,7 +43,7 @@ var (
 	ErrConflict   = errors.New("your head conflicts with another that its log signed")
 	ErrForked     = errors.New("a log that you use has forked")
 	ErrDistrusted = errors.New("the log is marked as distrusted, so rely on none of its heads")
-	ErrSetAside   = errors.New("a head that you rely on cannot be proven, since no key that signed it is listed now")
+	ErrSetAside   = errors.New("a head of a log that you use cannot be proven, since no key that signed it is listed now")
 	ErrFull       = errors.New("the client holds too many unproven heads of this log")
 	ErrLocked     = errors.New("another client is using this state file")
 	ErrClosed     = errors.New("the client is closed")
@@ -79,7 +79,6 @@ type Client struct {
 	file   *stateFile // nil in memory-only mode
 	state  state
 	closed bool
-	untold []string // logs that have become distrusted with no alarm before, until a round has said so
 }
 
 // Open locks and reads the state file, which need not exist yet. It makes no request.

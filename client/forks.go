@@ -75,29 +75,31 @@ func (s *state) distrustError(origin string) error {
 	return nil
 }
 
-// noteDistrust remembers the logs in use that a new edition distrusts, unless rounds have told of their fork.
-func (c *Client) noteDistrust(old, next *state) {
-	for _, origin := range next.used {
-		wasTold := old.distrustError(origin) != nil || slices.ContainsFunc(old.forks, func(f Fork) bool { return f.Evidence.Origin() == origin })
-		if !wasTold && next.distrustError(origin) != nil {
-			c.untold = union(c.untold, origin)
+// noteDistrust remembers the logs in use that a new edition distrusts. That is no news
+// after their fork, unless a head is held, which Add may have just passed.
+func (s *state) noteDistrust(old *state) {
+	for _, origin := range s.used {
+		hasForked := slices.ContainsFunc(old.forks, func(f Fork) bool { return f.Evidence.Origin() == origin })
+		hasHead := slices.ContainsFunc(s.held, func(h Held) bool { return h.Head.Origin() == origin })
+		if old.distrustError(origin) == nil && s.distrustError(origin) != nil && (hasHead || !hasForked) {
+			s.untold = union(s.untold, origin)
 		}
 	}
 }
 
-// tellDistrust names each distrusted log in use that is news, or of which the round had a head.
-// Add may have taken that head under an older edition.
-func (c *Client) tellDistrust(outcomes []Outcome) error {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	var all []error
-	for _, origin := range c.state.used {
-		if slices.Contains(c.untold, origin) || slices.ContainsFunc(outcomes, func(o Outcome) bool { return o.Head.Origin() == origin }) {
-			all = append(all, c.state.distrustError(origin))
-		}
+// tell gives a round's alarms. What an edition has brought is told once, since a lasting error would stop
+// a program for good. It counts as told only beside nothing worse, which is all that a program may look at.
+func (s *state) tell() error {
+	var distrusted []error
+	for _, origin := range s.untold {
+		distrusted = append(distrusted, s.distrustError(origin))
 	}
-	c.untold = nil
-	return errors.Join(all...)
+	forkErr := s.forkError()
+	if forkErr == nil {
+		s.untold = nil
+	}
+	worse := errors.Join(forkErr, errors.Join(distrusted...))
+	return errors.Join(worse, s.tellAside(worse != nil))
 }
 
 // forkError names each forked log once. Distrust ends a bystander's alarm, but not a victim's.

@@ -99,7 +99,7 @@ func TestNewsOfAForkRevealsNeitherLogNorHead(t *testing.T) {
 	for _, test := range []struct {
 		held head.Head
 		want error
-	}{{public, client.ErrForked}, {other.Head(history.Tree(1)), nil}, {victim, client.ErrForked}} {
+	}{{public, client.ErrForked}, {other.Head(history.Tree(1)), nil}, {victim, client.ErrConflict}} {
 		net := network{"relay": knowingTheFork()}
 		c := open(t, config(net.relays("relay"), ""))
 		for round := range 2 {

@@ -80,13 +80,17 @@ func (entry storedHead) hasTreeOf(h head.Head) bool {
 	return !h.IsZero() && strings.HasPrefix(entry.Checkpoint, strings.Join(strings.SplitAfterN(string(h.Text()), "\n", 4)[:3], ""))
 }
 
-// asideError names each log in use of which a head is set aside.
-func (s *state) asideError() error {
-	var all []error
-	for _, origin := range s.used {
-		if slices.ContainsFunc(s.headsAside, func(aside storedHead) bool { return strings.HasPrefix(aside.Checkpoint, origin+"\n") }) {
-			all = append(all, fmt.Errorf("%w: %q", ErrSetAside, origin))
+// tellAside names each log in use of which a head is newly set aside.
+func (s *state) tellAside(besideWorse bool) error {
+	var origins []string
+	for i, aside := range s.headsAside {
+		if origin, _, _ := strings.Cut(aside.Checkpoint, "\n"); !aside.Told && slices.Contains(s.used, origin) {
+			origins, s.headsAside[i].Told = union(origins, origin), !besideWorse
 		}
+	}
+	var all []error
+	for _, origin := range origins {
+		all = append(all, fmt.Errorf("%w: %q", ErrSetAside, origin))
 	}
 	return errors.Join(all...)
 }

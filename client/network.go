@@ -216,7 +216,7 @@ func (c *Client) UseDirectory(signed []byte) error {
 		if err != nil {
 			return err
 		}
-		c.noteDistrust(s, &next)
+		next.noteDistrust(s)
 		*s = next
 		return nil
 	})

@@ -65,6 +65,7 @@ func (r Relays) request(ctx context.Context, node, path string, body []byte) (st
 		return 0, nil, fmt.Errorf("no answer: %w", err)
 	}
 	defer resp.Body.Close()
+	stall.Reset(timeout) // The request may have used most of the first.
 	var answer bytes.Buffer
 	for rest := io.LimitReader(resp.Body, maxAnswer); ; stall.Reset(timeout) {
 		if n, err := answer.ReadFrom(io.LimitReader(rest, progressBytes)); err != nil {

@@ -64,8 +64,8 @@ type round struct {
 // the verdicts on the rest.
 //
 // The error wraps [ErrConflict] or [ErrForked] while [Client.Forks] has evidence,
-// [ErrSetAside] while a head of a log in use has no listed key, and [ErrFull] while a log's heads pile up.
-// It wraps [ErrDistrusted] if the round had a head of such a log, or is the first to tell anything of it.
+// [ErrSetAside] once for a head of a log in use whose key is no longer listed, and [ErrFull] while a log's heads pile up.
+// It wraps [ErrDistrusted] once, when a log in use has become distrusted.
 // Any other error means that some head was not taken, that the state is not saved, or that no node
 // gave the directory or the news of forks. The outcomes are valid either way.
 func (c *Client) Pollinate(ctx context.Context) ([]Outcome, error) {
@@ -86,14 +86,21 @@ func (c *Client) Pollinate(ctx context.Context) ([]Outcome, error) {
 	}
 	newsErr := r.fetchNews(ctx, c.current())
 	// Evidence goes to the disk before the wait.
-	if err = c.update(r.apply); !errors.Is(err, ErrClosed) && len(r.tickets) > 0 {
+	if err := c.update(r.apply); !errors.Is(err, ErrClosed) && len(r.tickets) > 0 {
 		c.release()
 		r.followTickets(ctx, cmp.Or(c.config.Wait, r.patience()))
-		err = c.update(r.apply)
 	}
+	var alarms error
+	err = c.update(func(s *state) error {
+		r.accuseUnproven(s)
+		err := r.apply(s)
+		alarms = s.tell()
+		return err
+	})
 	s := c.current()
+	alarms = cmp.Or(alarms, s.forkError()) // A client that was closed meanwhile still has its evidence.
 	fullErr := s.fullError(cmp.Or(c.config.HeadsPerLog, DefaultHeadsPerLog))
-	return r.outcomes, errors.Join(s.forkError(), c.tellDistrust(r.outcomes), s.asideError(), refreshErr, handInErr, newsErr, err, fullErr)
+	return r.outcomes, errors.Join(alarms, refreshErr, handInErr, newsErr, err, fullErr)
 }
 
 // startRound moves on to the next first relay before any is asked, so that
@@ -210,6 +217,17 @@ func (r *round) record(at int, e evidence.Evidence) {
 		fork.Own = h
 	}
 	r.forks = append(r.forks, fork)
+}
+
+// accuseUnproven holds saved evidence against each head that is a side of it. News does not
+// say which side is the public one, so this comes after the wait for proofs.
+func (r *round) accuseUnproven(s *state) {
+	for at, o := range r.outcomes {
+		i := slices.IndexFunc(s.forks, func(f Fork) bool { return isSideOf(f.Evidence, o.Head) })
+		if i >= 0 && !r.proven(at) && !slices.Contains(s.public, treeName(o.Head)) {
+			r.record(at, s.forks[i].Evidence)
+		}
+	}
 }
 
 func (r *round) explain(at int, cause Cause) {

@@ -65,6 +65,7 @@ func (s *state) keepFrom(released state) {
 	if s.rounds, s.first = released.rounds, released.first; s.directory == nil {
 		s.network = released.network
 	}
+	s.untold = union(s.untold, released.untold...)
 	for _, h := range released.held {
 		s.take(h)
 	}

@@ -132,3 +132,13 @@ func TestALongRequestHasTimeToCrossASlowUplink(t *testing.T) {
 		})
 	}
 }
+
+func TestAnAnswerDoesNotShareItsTimeoutWithTheRequest(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		relays, answer := network{}.relays("relay"), `{"heads": [{"status": "durable"}]}`+strings.Repeat(" ", 16<<10)
+		relays.HTTP.Transport = slowBothWays{slowLink{network{"relay": answering(http.StatusOK, answer)}, 2000}}
+		if _, err := relays.Submit(t.Context(), [][]byte{signer.Sign(history.Tree(10), strings.Repeat("x", 3800))}); err != nil {
+			t.Error(err)
+		}
+	})
+}

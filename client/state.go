@@ -34,6 +34,7 @@ type state struct {
 	used   []string // the origins of all heads ever given to Add, sorted
 	forks  []Fork
 	public []string // the sides of those forks that were proven, by treeName
+	untold []string // logs that have become distrusted, until a round has said so
 
 	// What the known keys do not verify is kept as it was stored.
 	headsAside []storedHead
@@ -55,12 +56,14 @@ type storedState struct {
 	Logs      []string        `json:"logs,omitempty"`
 	Forks     []storedFork    `json:"forks,omitempty"`
 	Public    []string        `json:"public,omitempty"`
+	Untold    []string        `json:"untold,omitempty"`
 	Directory storedDirectory `json:"directory,omitzero"`
 }
 
 type storedHead struct {
 	Checkpoint string `json:"checkpoint"`
 	Rounds     int    `json:"rounds"`
+	Told       bool   `json:"told,omitempty"` // a round has reported that it is set aside
 }
 
 type storedFork struct {
@@ -94,7 +97,7 @@ func (config Config) restore(stored storedState) (s state, err error) {
 	if s.network, err = config.network(stored.Directory); err != nil {
 		return state{}, err
 	}
-	s.rounds, s.first, s.used, s.public = stored.Rounds, stored.First, union(stored.Logs), stored.Public
+	s.rounds, s.first, s.used, s.public, s.untold = stored.Rounds, stored.First, union(stored.Logs), stored.Public, stored.Untold
 	for _, entry := range stored.Heads {
 		s.keep(entry)
 		if origin, _, _ := strings.Cut(entry.Checkpoint, "\n"); stored.Version < stateVersion {
@@ -112,7 +115,7 @@ func (config Config) restore(stored storedState) (s state, err error) {
 }
 
 func (s *state) store() (storedState, error) {
-	stored := storedState{Version: stateVersion, Rounds: s.rounds, First: s.first, Heads: []storedHead{}, Logs: s.used, Public: s.public, Directory: s.stored}
+	stored := storedState{Version: stateVersion, Rounds: s.rounds, First: s.first, Heads: []storedHead{}, Logs: s.used, Public: s.public, Untold: s.untold, Directory: s.stored}
 	for _, h := range s.held {
 		stored.Heads = append(stored.Heads, h.stored())
 	}

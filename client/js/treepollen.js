@@ -41,9 +41,11 @@ function merge(state, more) {
     const twin = state.heads.find(({ checkpoint }) => textOf(checkpoint) === textOf(held.checkpoint) && joined(checkpoint, held.checkpoint));
     if (twin) twin.checkpoint = joined(twin.checkpoint, held.checkpoint);
     else state.heads.push(held);
+    if (twin) twin.told = held.told;
   }
   state.heads.sort((a, b) => (a.checkpoint < b.checkpoint ? -1 : 1));
   Object.assign(state, { logs: union(state.logs, more.logs), public: union(state.public, more.public) });
+  if (more.untold) state.untold = union(state.untold, more.untold);
   state.forks.push(...more.forks.filter((fork) => !state.forks.some((kept) => saysTheSame(kept, fork))));
   if (more.rounds >= state.rounds) Object.assign(state, { rounds: more.rounds, first: more.first });
   const storedIsLater = state.directory?.pinned === more.directory?.pinned && state.directory?.serial > more.directory?.serial;
@@ -63,6 +65,17 @@ async function keepKeys(forks, logs) {
   }
 }
 
+// News of a fork does not say which side is the public one, so this comes after the wait for proofs.
+async function accuseUnproven(state, logs, outcomes) {
+  const isHeld = (head) => state.heads.some(({ checkpoint }) => hasTree(checkpoint, head));
+  for (const stored of [...state.forks]) {
+    const [fork] = await verifiedForks(logs, [stored]);
+    for (const { head } of outcomes.filter(({ head }) => fork && isSideOf(fork, head))) {
+      if (isHeld(head) && !state.public.includes(treeName(head))) merge(state, { heads: [], forks: [{ ...stored, own: head.checkpoint }] });
+    }
+  }
+}
+
 const startingPast = (last, urls) => rotated(urls, Math.max(0, urls.findIndex((url) => url !== last)));
 
 /** Thrown by a round while there is verified evidence against a log that the client uses, and by add for a head that it casts doubt on. */
@@ -77,7 +90,7 @@ export class ForkError extends Error {
   }
 }
 
-/** Thrown by add for any head of a log that the directory marks as distrusted, and by a round that has such a head, or is the first to tell anything of that log. */
+/** Thrown by add for any head of a log that the directory marks as distrusted, and once by a round when a log in use has become so. */
 export class DistrustedError extends Error {
   name = "DistrustedError";
 
@@ -106,7 +119,6 @@ function inTurn(run) {
 
 export class Client {
   #options;
-  #untold = new Set(); // logs that have become distrusted with no alarm before, until a round has said so
   #last; // the state after the last change, as JSON
   #unsaved = false;
   #verified; // the stored directory that was last opened, since every step of a round needs it
@@ -206,14 +218,18 @@ export class Client {
     await round.followTickets(this.#options.wait ?? round.patience());
     const state = await update(async (state) => {
       const sides = round.publicSides(await verifiedForks(network.logs, apply(state).forks));
-      return Object.assign(state, { public: union(state.public, sides) });
+      state.public = union(state.public, sides);
+      await accuseUnproven(state, network.logs, round.outcomes);
+      return state;
     });
 
-    const setAside = unlisted.filter((aside) => state.heads.some(({ checkpoint }) => checkpoint === aside));
+    // Nothing that a program does can prove such a head, so it is told once.
+    const setAside = unlisted.filter((aside) => state.heads.some(({ checkpoint, told }) => checkpoint === aside && !told));
     const origins = union(setAside.map((checkpoint) => checkpoint.split("\n", 1)[0]));
-    if (origins.length > 0) problems.unshift(`a head that you rely on cannot be proven, since no key that signed it is listed now: ${origins.join(", ")}`);
+    if (origins.length > 0) problems.unshift(`a head of a log that you use cannot be proven, since no key that signed it is listed now: ${origins.join(", ")}`);
     const latest = await this.#directory(state);
     await this.#raiseAlarms(state, latest ? new Logs(latest.logs) : network.logs, round.outcomes, unsaved);
+    if (setAside.length > 0) await update(({ heads }) => heads.filter((held) => setAside.includes(held.checkpoint)).forEach((held) => (held.told = true)));
     if (problems.length > 0) throw new RoundError(problems, round.outcomes, setAside);
     return round.outcomes;
   }
@@ -225,12 +241,13 @@ export class Client {
     const forks = (await verifiedForks(logs, state.forks)).filter(alarms);
     for (const outcome of outcomes) {
       if (forks.some(({ own }) => textOf(own) === textOf(outcome.head.checkpoint))) outcome.cause = "conflicts";
-      if (isDistrusted(outcome.head.origin)) this.#untold.add(outcome.head.origin); // add may have taken it under an older edition.
     }
     if (forks.length > 0) throw new ForkError(forks, outcomes, unsaved);
-    const distrusted = [...this.#untold].find(isDistrusted);
-    this.#untold.delete(distrusted);
-    if (distrusted) throw new DistrustedError(distrusted, outcomes, unsaved);
+    const distrusted = state.untold?.find(isDistrusted);
+    if (distrusted) {
+      await this.#update((state) => (state.untold = state.untold?.filter((origin) => origin !== distrusted)), (error) => (unsaved = error));
+      throw new DistrustedError(distrusted, outcomes, unsaved);
+    }
     if (unsaved) throw unsaved;
     const unverified = state.forks.find(alarms);
     if (unverified) throw new Error(`the state has evidence against ${unverified.origin} that no known key verifies now`);
@@ -272,7 +289,13 @@ export class Client {
     const before = new Logs(old?.logs ?? []);
     await keepKeys(state.forks, before);
     for (const { origin } of next.logs.filter((log) => log.distrusted && state.logs.includes(log.origin))) {
-      if (!before.entry(origin)?.distrusted && !state.forks.some((fork) => fork.origin === origin)) this.#untold.add(origin);
+      // That is no news after its fork, unless a head is held, which add may have just passed.
+      const isNews = !state.forks.some((fork) => fork.origin === origin) || state.heads.some(({ checkpoint }) => checkpoint.startsWith(origin + "\n"));
+      if (isNews && !before.entry(origin)?.distrusted) state.untold = union(state.untold, [origin]);
+    }
+    const after = new Logs(next.logs);
+    for (const held of state.heads.filter(({ told }) => told)) {
+      if (await orNull(after.openHeld(held.checkpoint))) delete held.told;
     }
     state.directory = { pinned, keeper: next.keeper, serial: Number(next.serial), signed: next.signed };
   }
@@ -337,18 +360,23 @@ export class Client {
     const giveUp = () => abort.abort(new DOMException("the node took too long", "TimeoutError"));
     const sending = timeout * Math.min(Math.floor((body?.length ?? 0) / PROGRESS), MAX_SEND_TIMEOUTS);
     let stall = setTimeout(giveUp, sending + timeout);
+    const startAnew = () => {
+      clearTimeout(stall);
+      stall = setTimeout(giveUp, Math.min(timeout, end - performance.now()));
+    };
     try {
       const response = await fetch(node.replace(/\/+$/, "") + path, {
         method: body ? "POST" : "GET", body, signal: abort.signal,
         redirect: "error", credentials: "omit", cache: "no-store", referrerPolicy: "no-referrer",
       });
+      startAnew(); // The request may have used most of the first timeout.
       const reader = response.body?.pipeThrough(new TextDecoderStream()).getReader();
       let text = "";
       for (let part, counted = 0; reader && !(part = await reader.read()).done; ) {
         if ((text += part.value).length > MAX_ANSWER) throw (await reader.cancel(), new Error("the answer is too long"));
         if (text.length - counted < PROGRESS) continue;
-        clearTimeout(stall);
-        [counted, stall] = [text.length, setTimeout(giveUp, Math.min(timeout, end - performance.now()))];
+        counted = text.length;
+        startAnew();
       }
       if (valuesIn(text) > MAX_VALUES) throw new Error("the answer has too many values");
       return { status: response.status, text };

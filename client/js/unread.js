@@ -6,7 +6,7 @@ import { fromBase64, fromHex, toBase64, toHex } from "./bytes.js";
 // This matches once in each checkpoint, CT head and Sigsum tree head.
 const SIGN_OF_A_HEAD = /\n[ \t\r]*\n— |\\n\\n(?:—|\\u2014) |"tree_head_signature|\nsignature=/gi;
 // This matches a checkpoint's size and root, or the root of a CT head or of a Sigsum head.
-const SPELLED_TREE = /[\r\n][ \t]*(\d+)[ \t]*[\r\n]\s*([a-z0-9+/]{43}=)|sha256_root_hash"\s*:\s*"([a-z0-9+/]{43}=)|root_hash=([0-9a-f]{64})/gi;
+const SPELLED_TREE = /[\r\n][ \t]*(\d+)[ \t]*[\r\n]\s*([a-z0-9+/]{43}=)|sha256_root_hash"\s*:\s*"([a-z0-9+/]{43}=)|root_hash=([0-9a-f]{64})\s*signature=/gi;
 const JSON_ESCAPE = /(?<!\\)\\+([nrt/"]|u00[0-9a-fA-F]{2})/g;
 const SHORTEST_ENCODED_HEAD = 128;
 

@@ -3,6 +3,7 @@ package headfile_test
 import (
 	"bytes"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -92,4 +93,20 @@ func FuzzOpen(f *testing.F) {
 			t.Errorf("got %v, %v", heads, err)
 		}
 	})
+}
+
+func TestARootHashWithoutASignatureIsNoHead(t *testing.T) {
+	logs, files := filesAt(5)
+	verity := `{"verity": "root_hash=` + strings.Repeat("ab", 32) + `,salt=00"}`
+	if heads, err := headfile.Open(logs, []byte("["+verity+","+strconv.Quote(files["checkpoint"])+"]")); err != nil || len(heads) != 1 {
+		t.Errorf("got %v, %v", heads, err)
+	}
+}
+
+func TestAJoinedHeadUnderAnUnknownKeyIsAnError(t *testing.T) {
+	logs, files := filesAt(5)
+	unknown := headtest.NewSigner("next").SignText("log.example\n6\n" + head.Hash{1}.String() + "\n")
+	if _, err := headfile.Find(logs, []byte(files["checkpoint"]+"["+strconv.Quote(string(unknown))+"]")); err == nil {
+		t.Error("it is dropped in silence")
+	}
 }

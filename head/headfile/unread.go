@@ -22,7 +22,7 @@ var (
 	// signOfAHead matches once in each checkpoint, CT head and Sigsum answer, and in a text in UTF-16.
 	signOfAHead = regexp.MustCompile(`\n[ \t\r]*\n— |"tree_head_signature|\nsignature=|(?:\x00[^\x00]){16}`)
 	// spelledTree matches a checkpoint's size and root, or the root of a CT head or of a Sigsum head.
-	spelledTree = regexp.MustCompile(`[\r\n][ \t]*0*(\d+)[ \t]*[\r\n]\s*([A-Za-z0-9+/]{43}=)|(?i:sha256_root_hash)"\s*:\s*"([A-Za-z0-9+/]{43}=)|root_hash=([[:xdigit:]]{64})`)
+	spelledTree = regexp.MustCompile(`[\r\n][ \t]*0*(\d+)[ \t]*[\r\n]\s*([A-Za-z0-9+/]{43}=)|(?i:sha256_root_hash)"\s*:\s*"([A-Za-z0-9+/]{43}=)|root_hash=([[:xdigit:]]{64})\s*signature=`)
 	jsonEscape  = regexp.MustCompile(`\\+(?:[nrt/"]|u00[[:xdigit:]]{2})`)
 	base64Word  = regexp.MustCompile(`[A-Za-z0-9+/]{16,}`)
 )

@@ -8,6 +8,6 @@
 
 **Fix.** A round reports distrust if it has a head of that log, or if it is the first to tell of any trouble with it. `OpenHeld` holds each head that it returns with an error, so the tutorial's program is right as it was.
 
-**Cost.** Rounds fail for as long as a distrusted log's head stays unproven.
+**Cost.** One round fails. At first all did while a head stayed unproven, which was [K386](k386-distrust-for-good.md).
 
 **Tests.** `TestBothClientsReportWhatTheModelSays` (test/clients) runs Go and JavaScript on the same seeded stories of heads, editions and outages, against a plain model. `TestJavaScriptRefusesADistrustedLog` had expected no error from a round with such a head, and now expects it.

@@ -124,3 +124,19 @@ func TestNoJavaScriptRoundStartsWhereTheLastDid(t *testing.T) {
 		}
 	})
 }
+
+func TestJavaScriptHoldsSavedEvidenceAgainstAnUnprovenHead(t *testing.T) {
+	keeper, hidden := nodedir.NewKey(), signer.Head(history.Fork(3, 20, "fork").Tree(10))
+	_, e := evidence.Judge(hidden, signer.Head(history.Tree(10)), evidence.Link{})
+	telling := scriptedEdition(t, keeper, 1, signer.Config(), func(string) api.Result {
+		return api.Result{Status: api.Durable, Evidence: must.Get(e.MarshalJSON())}
+	})
+	silent := scriptedEdition(t, keeper, 2, signer.Config(), func(string) api.Result { return api.Result{Status: api.Durable} })
+	silent["relays"] = []any{silent["directory"]}
+	steps := []visit{{Options: telling, Note: string(signer.Sign(history.Tree(5)))}, {Options: telling}, {Options: silent, Note: string(hidden.Bytes())}, {Options: silent}}
+	inEachEngine(t, func(t *testing.T, js engine) {
+		if got := strings.Join(call[[]string](t, js, "visits", steps), ","); got != ",forked,forked,conflict" {
+			t.Errorf("got %q", got)
+		}
+	})
+}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
@@ -96,18 +97,26 @@ func (e era) relay(keeper ed25519.PrivateKey, serial uint64, signedAt time.Time)
 type model struct {
 	era            era
 	held           map[int64]keySet // by size
+	told           map[int64]bool   // that the head is set aside
+	untoldDistrust bool
 	used, conflict bool
+}
+
+func (m *model) enter(e era) {
+	m.untoldDistrust = e.distrusted && (m.untoldDistrust || m.used && !m.era.distrusted)
+	m.era = e
+	maps.DeleteFunc(m.told, func(size int64, _ bool) bool { return m.held[size]&e.keys != 0 })
 }
 
 func (m *model) add(size int64, keys keySet, network era) string {
 	if m.era.keys&keys == 0 {
-		m.era = network
+		m.enter(network)
 	}
 	if m.era.keys&keys == 0 {
 		return "failed"
 	}
 	m.held[size] |= keys
-	m.used = true
+	m.used, m.told[size] = true, false
 	switch {
 	case m.conflict && size == modelSize:
 		return "conflict"
@@ -120,15 +129,14 @@ func (m *model) add(size int64, keys keySet, network era) string {
 }
 
 func (m *model) round(network era, offline bool) string {
-	concerned, aside := m.used && !m.era.distrusted, false
+	aside := false
 	if !offline {
-		m.era = network
+		m.enter(network)
 	}
 	for size, keys := range m.held {
-		concerned = concerned || keys&m.era.keys != 0
 		switch {
 		case keys&m.era.keys == 0:
-			aside = true
+			aside = aside || !m.told[size]
 		case offline:
 		case size == modelSize:
 			m.conflict = true
@@ -139,9 +147,13 @@ func (m *model) round(network era, offline bool) string {
 	switch {
 	case m.conflict:
 		return "conflict"
-	case m.era.distrusted && concerned:
+	case m.untoldDistrust:
+		m.untoldDistrust = false
 		return "distrusted"
 	case aside:
+		for size, keys := range m.held {
+			m.told[size] = keys&m.era.keys == 0
+		}
 		return "set aside"
 	case offline:
 		return "failed"
@@ -163,7 +175,7 @@ type step struct {
 }
 
 func newStory(seed uint64, server *http.ServeMux, url string) (steps []step) {
-	random, keeper, m := rand.New(rand.NewPCG(seed, 0)), nodedir.NewKey(), model{held: map[int64]keySet{}}
+	random, keeper, m := rand.New(rand.NewPCG(seed, 0)), nodedir.NewKey(), model{held: map[int64]keySet{}, told: map[int64]bool{}}
 	var network era
 	serial, told := uint64(1), fmt.Sprint("seed ", seed)
 	for i := range int64(10) {

@@ -60,7 +60,8 @@ func trimMark(data []byte) []byte { return bytes.TrimPrefix(data, []byte("\ufeff
 
 // readLogs reads a logs file, a policy, or a list in JSON such as Sigstore's trusted_root.json. Only a command
 // that is about to contact logs anyway may ask them for their API. It names those that stay silent.
-func readLogs(cmd *cobra.Command, path string, mayAsk bool) (logs *head.Logs, silent []string, err error) {
+// The files of heads may name shards that a list does not.
+func readLogs(cmd *cobra.Command, path string, mayAsk bool, headFiles ...string) (logs *head.Logs, silent []string, err error) {
 	data, err := readInput(cmd, path)
 	if err != nil {
 		return nil, nil, err
@@ -78,11 +79,22 @@ func readLogs(cmd *cobra.Command, path string, mayAsk bool) (logs *head.Logs, si
 		whom = loglist.Unstated
 	}
 	var merger loglist.Merger
-	list = list.Ask(cmd.Context(), whom)
-	merger.Add(list)
+	asked := list.Ask(cmd.Context(), whom)
+	merger.Add(asked)
+	for _, file := range headFiles {
+		merger.Add(list.ShardsNamedIn(peek(cmd, file)))
+	}
 	printNotes(cmd, merger.Notes)
 	logs, err = head.NewLogs(merger.Logs())
-	return logs, list.Silent, err
+	return logs, asked.Silent, err
+}
+
+// peek reads a file only if it can be read again. That reading reports any error.
+func peek(cmd *cobra.Command, path string) (data []byte) {
+	if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() && path != "-" {
+		data, _ = readInput(cmd, path)
+	}
+	return data
 }
 
 func printNotes(cmd *cobra.Command, notes []string) {

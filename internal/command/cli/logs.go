@@ -91,7 +91,7 @@ func writesLogs(cmd *cobra.Command, listOf func(*cobra.Command, string) (loglist
 			if err != nil {
 				return err
 			}
-			merger.Add(loglist.List{Logs: configs})
+			merger.AddBase(configs)
 		}
 		for _, arg := range args {
 			list, err := listOf(cmd, arg)
@@ -113,6 +113,9 @@ func writesLogs(cmd *cobra.Command, listOf func(*cobra.Command, string) (loglist
 func formatMerged(merger *loglist.Merger) ([]byte, error) {
 	if len(merger.Logs()) == 0 {
 		return nil, errors.New("the lists hold no usable log, and a logs file needs one")
+	}
+	if err := merger.CheckBase(); err != nil {
+		return nil, err
 	}
 	logs, err := head.NewLogs(merger.Logs())
 	if err != nil {

@@ -81,7 +81,7 @@ With 3 and 4, the verified evidence is saved beside the state file.`,
 }
 
 func (f *pollinateFlags) run(cmd *cobra.Command, paths []string) error {
-	if err := f.configure(cmd); err != nil {
+	if err := f.configure(cmd, paths); err != nil {
 		return err
 	}
 	// Nothing that fails from here on may keep the other heads from the relays.
@@ -228,7 +228,7 @@ func readingOfFile(path string, data []byte) reading {
 	}
 }
 
-func (f *pollinateFlags) configure(cmd *cobra.Command) (err error) {
+func (f *pollinateFlags) configure(cmd *cobra.Command, paths []string) (err error) {
 	switch {
 	case f.config.StateFile == "":
 		return errors.New("--state needs a file name")
@@ -251,7 +251,7 @@ func (f *pollinateFlags) configure(cmd *cobra.Command) (err error) {
 		f.config.Directory = f.directory
 	}
 	if f.logs != "" {
-		if f.config.Logs, f.silent, err = readLogs(cmd, f.logs, !f.noFetch); err != nil {
+		if f.config.Logs, f.silent, err = readLogs(cmd, f.logs, !f.noFetch, append([]string{f.config.StateFile}, paths...)...); err != nil {
 			return err
 		}
 	}

@@ -11,6 +11,7 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/head/headfile"
+	"keelstone.example/treepollen/internal/command/loglist"
 	"keelstone.example/treepollen/internal/shared/source"
 )
 
@@ -75,6 +76,11 @@ func fetchHeadsOf(ctx context.Context, logs *head.Logs, log *head.Log) (heads []
 
 // headsInAnswer reads a log's answer as a file is read, since other clients may see any head in it.
 func headsInAnswer(logs *head.Logs, log *head.Log, answer []byte) ([]head.Head, error) {
+	if log.API == head.APIRekor && !loglist.NamesItsTree(log.Origin) {
+		if shards, err := source.RekorCheckpoints(answer); err == nil && len(shards) > 1 {
+			answer = shards[0] // A closed shard is another tree under the same origin.
+		}
+	}
 	heads, unread := headfile.Open(logs, answer)
 	if heads = slices.DeleteFunc(heads, func(h head.Head) bool { return h.LogID() != log.ID() }); len(heads) == 0 {
 		return nil, cmp.Or(unread, errors.New("the head is of another log"))

@@ -67,3 +67,12 @@ func TestALogCannotDisownAGivenHeadByNamingAnotherOrigin(t *testing.T) {
 		t.Error("no relay got the head")
 	}
 }
+
+func TestARekorCannotDisownAHeadByKeepingItsShardBack(t *testing.T) {
+	key, url := headtest.RekorKeys()["Ed25519"], serveLog(t, http.NotFoundHandler())
+	given := scratchFile(t, []byte(key.Checkpoint(strings.TrimPrefix(url, "http://")+" - 123", head.Tree{N: 7})))
+	args := pollinateWithRoot(t, rootEntry(url, key.DER()))
+	expectRun(t, "", 1, "durable", append(args, given)...)
+	expectRun(t, "", 1, "durable", args...)
+	expectRun(t, "", 0, "durable", append(args, "--no-fetch")...)
+}

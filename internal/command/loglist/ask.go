@@ -83,7 +83,7 @@ func (l List) Ask(ctx context.Context, whom Whom) List {
 	}
 	_ = group.Wait() // Each finding has its own error.
 
-	settled := List{Skipped: slices.Clone(l.Skipped), Notes: slices.Clone(l.Notes), selfNamed: map[int]bool{}}
+	settled := List{Skipped: slices.Clone(l.Skipped), Notes: slices.Clone(l.Notes), selfNamed: map[int]bool{}, ctNames: l.ctNames, manyKeyed: l.manyKeyed}
 	for i, found := range findings {
 		// Where no person reviews the result, a log must not disown its heads by naming another origin.
 		// A CT log's key can have only one.
@@ -175,6 +175,8 @@ func (q question) try(ctx context.Context, c head.LogConfig) (found []head.LogCo
 			refused = errors.New("the answer is no checkpoint")
 		} else if _, err := logs.Open(checkpoint); err != nil {
 			refused = fmt.Errorf("%.80q: %w", origin, err)
+		} else if !NamesItsTree(shard.Origin) && slices.ContainsFunc(found, func(c head.LogConfig) bool { return c.Origin == shard.Origin }) {
+			return nil, fmt.Errorf("several shards sign as %.80q, so their honest heads would prove a fork", origin)
 		} else {
 			found = append(found, shard)
 		}

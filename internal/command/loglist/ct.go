@@ -59,7 +59,9 @@ func (l *List) addCT(filename, operator string, log ctLog, isTiled bool) {
 	if stated := q.routes[0]; isTiled == (stated.api == head.APITiles) {
 		c.API, c.URL = stated.api, stated.url
 	}
-	switch id := sha256.Sum256(log.Key); {
+	id := sha256.Sum256(log.Key)
+	l.ctNames.add(id, c.Origin)
+	switch {
 	case log.State["retired"] != nil || log.State["rejected"] != nil:
 		l.skip(filename, c.Origin, "is retired or rejected")
 	case log.Type == "test":

@@ -32,6 +32,8 @@ type List struct {
 
 	questions map[int]question // by place in Logs
 	selfNamed map[int]bool     // likewise: the origin is only the log's own word
+	manyKeyed []string         // origins with several keys that may each be another log's
+	ctNames   ctNames          // also of the entries that are skipped
 }
 
 // Skipped is an entry that was not taken.
@@ -120,6 +122,9 @@ func (l *List) add(where string, c head.LogConfig) {
 	if _, err := head.NewLogs([]head.LogConfig{c}); err != nil {
 		l.skip(where, c.Origin, fmt.Sprintf("cannot be used: %v", errors.Unwrap(err)))
 		return
+	}
+	for _, id := range ctLogIDsOf(c) {
+		l.ctNames.add(id, c.Origin)
 	}
 	l.Logs = append(l.Logs, c)
 }

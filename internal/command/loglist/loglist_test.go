@@ -110,7 +110,7 @@ func TestWhichCTLogsAreLeftOut(t *testing.T) {
 		entry("old", "old", retired), entry("mine", "mine", retired),
 	}, ",")+`]}]}`)))
 	var m Merger
-	m.Add(List{Logs: []head.LogConfig{{Origin: "mine", Key: ctKey("mine")}}})
+	m.AddBase([]head.LogConfig{{Origin: "mine", Key: ctKey("mine")}})
 	m.Add(list)
 	want := []string{
 		`left out: "twin" has the key of "mine"`,

@@ -21,19 +21,33 @@ type Merger struct {
 	byOrigin  map[string]int
 	ctOwners  map[[32]byte]string
 	selfNamed map[string]bool
+	inBase    map[string]bool
+	ctNames   ctNames
+	manyKeyed []string
 }
 
 // Logs returns the set so far.
 func (m *Merger) Logs() []head.LogConfig { return m.logs }
+
+// AddBase takes a keeper's own logs, which no list removes.
+func (m *Merger) AddBase(logs []head.LogConfig) {
+	m.inBase = map[string]bool{}
+	for _, c := range logs {
+		m.inBase[c.Origin] = true
+	}
+	m.Add(List{Logs: logs})
+}
 
 // Add takes the new logs of a list.
 func (m *Merger) Add(list List) {
 	if m.byOrigin == nil {
 		m.byOrigin, m.ctOwners, m.selfNamed = map[string]int{}, map[[32]byte]string{}, map[string]bool{}
 	}
+	m.manyKeyed = append(m.manyKeyed, list.manyKeyed...)
 	for i, c := range list.Logs {
 		m.take(c, list.selfNamed[i])
 	}
+	m.dropSharedKeys(list.ctNames)
 	m.Notes = append(m.Notes, list.Notes...)
 	for _, s := range list.Skipped {
 		if _, ok := m.byOrigin[s.Origin]; ok {
@@ -108,6 +122,11 @@ func (m *Merger) revisit(old *head.LogConfig, listed head.LogConfig) {
 	if len(ctLogIDsOf(listed)) == 1 && len(ctLogIDsOf(updated)) > 1 {
 		m.notef("kept as it was: a CT log has one key for life, so the keys of %q are those of several logs, which as one would seem to fork; "+
 			"give each key that the list lacks there an entry with another origin and no url, and import again", old.Origin)
+		return
+	}
+	if len(updated.Keys) > len(old.Keys) && slices.Contains(m.manyKeyed, old.Origin) {
+		m.notef("kept as it was: the keys at %q may be those of several logs, which as one would seem to fork; "+
+			`add the new one to "keys" if it signs the same tree, and else put it in the old one's place`, old.Origin)
 		return
 	}
 	updated.HeadsPerHour = max(cmp.Or(old.HeadsPerHour, head.DefaultHeadsPerHour), listed.HeadsPerHour)

@@ -94,9 +94,9 @@ func (l *List) addSigstore(filename string, entries []sigstoreLog, isCT bool) {
 			case seen[other.key()]:
 			case isCT: // Its heads name it by its key's hash, so any origin will do.
 				id := sha256.Sum256(other.Key.DER)
-				l.add(filename, head.LogConfig{Origin: fmt.Sprintf("%s/%x", origin, id[:8]), Key: other.key(), HeadsPerHour: ctHeadsPerHour, Retired: other.hasExpired()})
+				l.add(filename, head.LogConfig{Origin: origin + keySuffix(id), Key: other.key(), HeadsPerHour: ctHeadsPerHour, Retired: other.hasExpired()})
 			default:
-				q.shardKeys = append(q.shardKeys, other.key())
+				q.shardKeys, l.manyKeyed = append(q.shardKeys, other.key()), append(l.manyKeyed, origin)
 				l.notef("%s: %q has a further key, %s, which may be another log's. It is taken only for Rekor v1, whose heads name their tree; "+
 					`else add it to "keys" if it signed the same tree`, filename, origin, other.key())
 			}

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/must"
 )
 
@@ -51,4 +52,23 @@ func TestNoUpdateGivesACTLogASecondKey(t *testing.T) {
 	if logs := m.Logs(); len(logs) != 1 || len(keysOf(logs[0])) != 1 || !strings.Contains(strings.Join(m.Notes, ""), "several logs") {
 		t.Errorf("got %+v and %q", logs, m.Notes)
 	}
+}
+
+func TestNoUpdateJoinsTwoRekorsAtOneAddress(t *testing.T) {
+	m := Merger{Update: []string{"log.example"}}
+	m.AddBase(rootWith("tlogs", expired).Logs)
+	m.Add(rootWith("tlogs", expired, inService).Ask(t.Context(), Nobody))
+	if logs := m.Logs(); len(logs) != 1 || len(keysOf(logs[0])) != 1 {
+		t.Errorf("got %+v and %q", logs, m.Notes)
+	}
+}
+
+func TestACTLogKeepsItsOriginWhenItsAddressGetsAnotherKey(t *testing.T) {
+	var renamed error
+	for _, c := range rootWith("ctlogs", earlier, inService).Logs {
+		if before := rootWith("ctlogs", earlier).Logs[0]; c.Key == before.Key && c.Origin != before.Origin {
+			renamed = fmt.Errorf("%q is now %q, so its held heads no longer open", before.Origin, c.Origin)
+		}
+	}
+	knownbug.Expect(t, "K385", renamed)
 }

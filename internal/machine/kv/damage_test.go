@@ -88,6 +88,13 @@ func TestOnlyDamageMovesAStoreAside(t *testing.T) {
 	cutInALine := func(path string) error {
 		return os.Truncate(path, int64(bytes.Index(must.Get(os.ReadFile(path)), []byte("BytewiseComparator"))))
 	}
+	flipABit := func(path string) error {
+		return os.WriteFile(path, bytes.Replace(must.Get(os.ReadFile(path)), []byte("Bytewise"), []byte("Cytewise"), 1), 0o600)
+	}
+	loseBoth := func(dir string) []kv.Option {
+		spoil("OPTIONS-*", os.Remove)(dir)
+		return spoil("marker.format-version.*", os.Remove)(dir)
+	}
 	failing := func(err error) func(string) []kv.Option {
 		return func(string) []kv.Option {
 			return []kv.Option{kv.WithFS(errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
@@ -106,6 +113,8 @@ func TestOnlyDamageMovesAStoreAside(t *testing.T) {
 		"a lost marker":          {spoil("marker.manifest.*", os.Remove), true},
 		"a lost format marker":   {spoil("marker.format-version.*", os.Remove), true},
 		"options cut short":      {spoil("OPTIONS-*", cutInALine), true},
+		"a bit of the options":   {spoil("OPTIONS-*", flipABit), true},
+		"no options or marker":   {loseBoth, true},
 		"an unknown error":       {failing(errors.New("something new")), false},
 		"an I/O error":           {failing(&os.PathError{Op: "open", Path: "MANIFEST-1", Err: syscall.EIO}), false},
 		"a lost mount":           {failing(&os.PathError{Op: "open", Path: "/mnt", Err: syscall.ENOENT}), false},

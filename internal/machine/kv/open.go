@@ -29,7 +29,7 @@ const damageMarker = "DAMAGED"
 
 var (
 	errNoManifest = errors.New("the store has tables, but no list of them")
-	errNoSettings = errors.New("the store's options are cut short, or its format marker is lost")
+	errNoSettings = errors.New("the store's options are damaged, or its format marker is lost")
 	errFormat     = errors.New("run the release that wrote it, or move the folder away, and the node fills a new one from its peers")
 )
 
@@ -120,21 +120,26 @@ func isDamage(err error) bool {
 // checkSettings looks for damage to the two files that have no checksum.
 func checkSettings(dir string) error {
 	files, _ := os.ReadDir(dir) // What cannot be read shows no damage.
-	var hasOptions, hasMarker bool
+	var needsMarker, hasMarker bool
 	for _, file := range files {
 		hasMarker = hasMarker || strings.HasPrefix(file.Name(), "marker.format-version.")
+		needsMarker = needsMarker || strings.HasSuffix(file.Name(), ".sst")
 		if !strings.HasPrefix(file.Name(), "OPTIONS-") {
 			continue
 		}
-		hasOptions = true
-		if text, err := os.ReadFile(filepath.Join(dir, file.Name())); err == nil && !bytes.HasSuffix(text, []byte("\n")) {
+		needsMarker = true
+		if text, err := os.ReadFile(filepath.Join(dir, file.Name())); err == nil && !areWholeOptions(dir, text) {
 			return errNoSettings
 		}
 	}
-	if hasOptions && !hasMarker { // The marker is written first.
+	if needsMarker && !hasMarker { // The marker is written first.
 		return errNoSettings
 	}
 	return nil
+}
+
+func areWholeOptions(dir string, text []byte) bool {
+	return bytes.HasSuffix(text, []byte("\n")) && pebble.DefaultOptions().CheckCompatibility(dir, string(text)) == nil
 }
 
 func markDamaged(dir string, log *slog.Logger) {
