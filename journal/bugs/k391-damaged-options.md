@@ -6,7 +6,7 @@
 
 **Cause.** K291's check looked only for a last newline, and missed the marker only beside options.
 
-**Fix.** A store that does not open is also damaged if Pebble refuses its options, or if it has tables and no marker.
+**Fix.** A store that does not open is also damaged if Pebble refuses its options, or if it has a manifest and no format marker. A first try looked for tables, which a young store lacks.
 
 **Cost.** None.
 

@@ -29,7 +29,7 @@ func TestShardsOfOneOriginAreNotOneLog(t *testing.T) {
 	if _, taken := imported(t, `{"tlogs": [`+rootEntry(url, key.DER())+`]}`, "several shards").ByOrigin("Rekor"); taken {
 		t.Error("the import joins them")
 	}
-	bare := strings.Trim(string(asJSON(key.DER())), `"`)
+	bare := strings.Trim(asJSON(key.DER()), `"`)
 	byHand := must.Get(head.NewLogs([]head.LogConfig{{Origin: "Rekor", Key: bare, API: head.APIRekor, URL: url}}))
 	if heads, err := headsInAnswer(byHand, byHand.All()[0], []byte(answer)); err != nil || len(heads) != 1 || heads[0].Size() != 9 {
 		t.Errorf("pollinate fetches %v, %v", heads, err)

@@ -123,7 +123,7 @@ func checkSettings(dir string) error {
 	var needsMarker, hasMarker bool
 	for _, file := range files {
 		hasMarker = hasMarker || strings.HasPrefix(file.Name(), "marker.format-version.")
-		needsMarker = needsMarker || strings.HasSuffix(file.Name(), ".sst")
+		needsMarker = needsMarker || strings.HasPrefix(file.Name(), "MANIFEST-")
 		if !strings.HasPrefix(file.Name(), "OPTIONS-") {
 			continue
 		}
@@ -132,7 +132,7 @@ func checkSettings(dir string) error {
 			return errNoSettings
 		}
 	}
-	if needsMarker && !hasMarker { // The marker is written first.
+	if needsMarker && !hasMarker { // A store that was ever used has one.
 		return errNoSettings
 	}
 	return nil
