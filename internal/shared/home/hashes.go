@@ -313,21 +313,21 @@ func (k *Holder) trade(ctx context.Context, l *layout, name string, p *partner) 
 		}
 		isAwaited := time.Since(took) < patience || l.IsLeaving(k.env.Self)
 		h.with(func() { p.isTaking = l.takesFrom(name, k.env.Self) && !hasTaken && isAwaited })
-		if given := g.worth(); err == nil && state < given {
-			if k.mustWait(name, g) {
-				if state, gave = awaited, time.Now(); k.room.isLimited() {
-					gave = took
-				}
-			} else {
-				k.report(name, p, awaited)
-				all := untaken && k.needsAll(l, name, g)
-				failure := k.takeHashes(ctx, l, name, g, all)
-				if failure == nil {
-					state = given
-				} else if all {
-					state, gave = awaited, time.Now()
-					h.with(func() { p.failure = failure })
-				}
+		switch given := g.worth(); {
+		case err != nil || state >= given:
+		case k.mustWait(name, g):
+			if state, gave = awaited, time.Now(); k.room.isLimited() {
+				gave = took
+			}
+		default:
+			k.report(name, p, awaited)
+			all := untaken && k.needsAll(l, name, g)
+			failure := k.takeHashes(ctx, l, name, g, all)
+			if failure == nil {
+				state = given
+			} else if all {
+				state, gave = awaited, time.Now()
+				h.with(func() { p.failure = failure })
 			}
 		}
 		pause := probePause / 5
