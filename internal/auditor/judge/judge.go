@@ -60,6 +60,8 @@ type Judge struct {
 
 // docket is what is kept in memory about one log.
 type docket struct {
+	// unplacedPolls has the last polled heads that had no verdict when they came.
+	unplacedPolls []head.Head
 	unresolved int
 	// grown is closed, and replaced, when the mirror's tip may have moved.
 	grown chan struct{}

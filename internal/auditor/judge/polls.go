@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"slices"
 	"time"
 
 	"keelstone.example/treepollen/head"
@@ -13,6 +14,8 @@ import (
 // another head, so they publish only enough to cover each other's.
 const coverPolls = 5
 
+const maxUnplacedPolls = 256
+
 func hasTiles(log *head.Log) bool { return source.HasTiles(log) && IsAsked(log) }
 
 // Polled implements ledger.Judge.
@@ -22,6 +25,33 @@ func (j *Judge) Polled(h head.Head) {
 			d.lastPoll, d.fromPolls = h, d.fromPolls+1
 		}
 	})
+	for _, earlier := range j.placedPolls(h) {
+		j.publishPolled(earlier)
+	}
+	j.publishPolled(h)
+}
+
+// placedPolls returns the heads of earlier polls that have come onto the branch since, and keeps h if it may yet.
+// A url that lags behind witness calls serves the hashes that link a head to the tip only with a later head.
+func (j *Judge) placedPolls(h head.Head) (placed []head.Head) {
+	var heads, left []head.Head
+	j.with(h.LogID(), func(d *docket) { heads, d.unplacedPolls = d.unplacedPolls, nil })
+	heads = slices.DeleteFunc(heads, func(old head.Head) bool { return old.Tree() == h.Tree() || old.Log() != h.Log() })
+	for _, old := range heads {
+		if verdict := j.Check(h.LogID(), old.Tree()); verdict == ledger.Consistent {
+			placed = append(placed, old)
+		} else if verdict == ledger.Unresolved {
+			left = append(left, old)
+		}
+	}
+	if j.Check(h.LogID(), h.Tree()) == ledger.Unresolved {
+		left = append(left[max(len(left)+1-maxUnplacedPolls, 0):], h)
+	}
+	j.with(h.LogID(), func(d *docket) { d.unplacedPolls = left })
+	return placed
+}
+
+func (j *Judge) publishPolled(h head.Head) {
 	switch {
 	case j.Check(h.LogID(), h.Tree()) != ledger.Consistent:
 		if !j.holdsTree(h) {

@@ -49,5 +49,5 @@ func (j *Judge) OffPledgeProblem() string {
 		return ""
 	}
 	return fmt.Sprintf("it calls no head of the logs %q consistent or conflicting: its key may have cosigned another branch than the one that it follows. "+
-		"If that lasts beyond the log's next witness call, give it a new key", origins)
+		"If that lasts beyond the log's next witness call, give it a new key with no overlap", origins)
 }

@@ -24,7 +24,7 @@ func (w *Witness) bindMirrors(heard []pledge.Claim) {
 		}
 		claim := pledge.Largest(log.ID(), slices.Concat(w.chains[log.ID()], heard))
 		switch h, err := d.LogsFor(log.ID()).Open(claim.Checkpoint); {
-		case isOverruled(d, log, claim) && (claim.Tree.N > 0 || !hasTip(m)):
+		case claim.IsOverruled(d, log) && (claim.Tree.N > 0 || !hasTip(m)):
 			m.Pin(log.Pin)
 		case err != nil || len(heard) > 0 || !hasTip(m):
 			m.Bind(claim.Tree, h, claim.Lineage)
@@ -34,25 +34,30 @@ func (w *Witness) bindMirrors(heard []pledge.Claim) {
 	w.resumedUnder = d
 }
 
-// isOverruled reports whether a log's pin takes a claim's place in choosing the branch. A tree under a
-// removed key may be a thief's, and only the keeper can say so, by a new pin.
-func isOverruled(d *directory.Directory, log *head.Log, claim pledge.Claim) bool {
-	if log.Pin.N == 0 || claim.Pin == log.Config().Pin {
-		return false
-	}
-	_, err := d.LogsFor(log.ID()).Open(claim.Checkpoint)
-	return err != nil
-}
-
 // checkBranches tells each mirror whether it may conflict with a claim, as after another process has used this key.
 func (w *Witness) checkBranches() {
 	d := w.env.Directory.Get()
+	var overruled []string
 	for _, log := range d.Logs().All() {
+		if w.isOffPin(d, log) {
+			overruled = append(overruled, log.Origin)
+		}
 		if m := w.judge.Mirrors.Of(log.ID()); m != nil {
-			conflicts := func(c pledge.Claim) bool { return w.conflicts(d, c) && !isOverruled(d, log, c) }
+			conflicts := func(c pledge.Claim) bool { return w.conflicts(d, c) && !c.IsOverruled(d, log) }
 			m.SetOffPledge(slices.ContainsFunc(w.chains[log.ID()], conflicts) || w.awaitsTie(log))
 		}
 	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.overruled = overruled
+}
+
+// isOffPin reports whether a pin has overruled a claim that is not shown to be on its branch. The mirror may follow either.
+func (w *Witness) isOffPin(d *directory.Directory, log *head.Log) bool {
+	m := w.judge.Mirrors.Of(log.ID())
+	return m != nil && slices.ContainsFunc(w.chains[log.ID()], func(c pledge.Claim) bool {
+		return c.IsOverruled(d, log) && (!w.branchOf(log.ID())(c.Tree) || m.Health().Diverged || w.judge.Check(log.ID(), log.Pin) == ledger.Conflicting)
+	})
 }
 
 func (w *Witness) conflicts(d *directory.Directory, claim pledge.Claim) bool {

@@ -84,6 +84,7 @@ func (w *Witness) noteRecalled(claims []pledge.Claim) {
 	w.recalled = true
 	for _, claim := range claims {
 		w.inherited[claim.Log] = true
+		w.climbs[claim.Log] = w.climbs[claim.Log].from(claim.Tree.N) // A pledge has no times.
 	}
 }
 

@@ -18,7 +18,7 @@ import (
 // Register adds the routes of c2sp.org/tlog-witness, with the node's URL as
 // both of its prefixes.
 func (w *Witness) Register(mux *http.ServeMux) {
-	mux.HandleFunc("POST /add-checkpoint", ledger.WhenReady(w.judge.CaughtUp, w.serveAddCheckpoint))
+	mux.HandleFunc("POST /add-checkpoint", w.serveAddCheckpoint)
 	mux.HandleFunc("GET /{origin}/checkpoint", ledger.WhenReady(w.judge.CaughtUp, w.serveCheckpoint))
 }
 
@@ -63,7 +63,9 @@ func (w *Witness) addCheckpoint(ctx context.Context, from io.Reader) (line []byt
 		return nil, refusal{http.StatusBadRequest, err.Error()}
 	}
 	h, err := w.open(r.checkpoint)
-	if err != nil {
+	if err != nil && !w.judge.CaughtUp() { // A later edition may list the log or its key.
+		return nil, errCatchingUp
+	} else if err != nil {
 		return nil, err
 	}
 	if line, err = w.cosignOnRequest(ctx, r, h); err != nil {
@@ -77,6 +79,9 @@ func (w *Witness) addCheckpoint(ctx context.Context, from io.Reader) (line []byt
 }
 
 func (w *Witness) cosignOnRequest(ctx context.Context, r request, h head.Head) (line []byte, err error) {
+	if !w.judge.CaughtUp() {
+		return nil, errCatchingUp
+	}
 	if r.oldSize > h.Size() {
 		return nil, refusal{http.StatusBadRequest, "the old size is larger than the checkpoint"}
 	}
@@ -136,6 +141,7 @@ func namesListedKey(logs *head.Logs, lines []string) bool {
 
 var (
 	errNeverCosigned = refusal{http.StatusNotFound, "this auditor has cosigned no checkpoint of that log"}
+	errCatchingUp    = errors.New("the node is catching up")
 	errNotRecalled   = errors.New("this auditor has not yet heard from its peers what it cosigned before it started")
 	errLooseChain    = errors.New("the heads that this auditor cosigned earlier are not yet shown to be on one branch")
 )

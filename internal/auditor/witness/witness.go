@@ -8,6 +8,7 @@ package witness
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -71,7 +72,11 @@ type Witness struct {
 	waiting, offered map[head.LogID][]cosigned
 	// largest has each log's largest cosignature with its checkpoint. Relays keep that even while it waits.
 	largest map[head.LogID]cosigned
-	serial  int64
+	// climbs says when each log's sizes were passed.
+	climbs map[head.LogID]climb
+	serial int64
+	// overruled has the origins of the logs whose pin conflicts with what this auditor has cosigned.
+	overruled []string
 	// inherited has the logs that other lives have cosigned. It is complete once recalled is set.
 	inherited map[head.LogID]bool
 	recalled  bool
@@ -91,7 +96,7 @@ func New(env host.Env, j *judge.Judge) *Witness {
 		turn: make(chan struct{}, 1), chains: map[head.LogID][]pledge.Claim{}, tying: map[head.LogID]head.Tree{},
 		examining: make(chan struct{}, examinedAtOnce), inherited: map[head.LogID]bool{},
 		last: map[head.LogID]func() []byte{}, waiting: map[head.LogID][]cosigned{}, offered: map[head.LogID][]cosigned{},
-		largest: map[head.LogID]cosigned{}, serial: clock.Now().UnixMicro(),
+		largest: map[head.LogID]cosigned{}, climbs: map[head.LogID]climb{}, serial: clock.Now().UnixMicro(),
 	}
 	j.Mirrors.ExpectPledges()
 	Cosignatures.Handle(env.Mux, w.serveCosignatures)
@@ -126,8 +131,18 @@ func Sweep(timing directory.Timing) time.Duration {
 	return 2 * timing.Poll
 }
 
+// HasSwitched reports whether the auditor needs no key but its listed one.
+func (w *Witness) HasSwitched() bool { return w.book.HasSwitched() }
+
 // Problem says why the auditor cannot cosign until an operator acts. It is empty otherwise.
-func (w *Witness) Problem() string { return w.book.Problem() }
+func (w *Witness) Problem() string {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if problem := w.book.Problem(); problem != "" || len(w.overruled) == 0 {
+		return problem
+	}
+	return fmt.Sprintf("it cosigns no head of the logs %q: what it has cosigned under a removed key is not shown to be on the pinned branch. If that lasts, give it a new key", w.overruled)
+}
 
 func (w *Witness) cosignNewest(ctx context.Context) error {
 	d := w.env.Directory.Get()
@@ -146,8 +161,12 @@ func (w *Witness) cosignNewest(ctx context.Context) error {
 			due = due[max(len(due)-1, 0):]
 		}
 		for _, h := range due {
-			if !w.offerAgain(h) && h.Size() >= latest.N && onBranch(h.Tree()) {
+			switch isOffered := w.offerAgain(h); {
+			case isOffered || !onBranch(h.Tree()):
+			case h.Size() >= latest.N:
 				heads = append(heads, h)
+			default:
+				w.cosignPassed(h)
 			}
 		}
 	}
@@ -171,13 +190,20 @@ func (w *Witness) offerAgain(h head.Head) bool {
 	defer w.mu.Unlock()
 	log, key := h.LogID(), entry.HeadKey(h)
 	if at := indexOf(w.waiting[log], key); at >= 0 {
-		c, offered := w.waiting[log][at], w.offered[log]
-		w.serial++
-		c.serial = w.serial
-		w.offered[log] = append(offered[max(len(offered)+1-keptPerLog, 0):], c)
-		w.waiting[log] = slices.DeleteFunc(w.waiting[log], func(c cosigned) bool { return c.key == key || entry.SizeOf(c.key) < h.Size() })
+		w.offer(w.waiting[log][at])
 	}
 	return indexOf(w.offered[log], key) >= 0
+}
+
+// offer lets relays have a cosignature. It needs the lock.
+func (w *Witness) offer(c cosigned) {
+	log, size := entry.LogOf(c.key), entry.SizeOf(c.key)
+	offered := w.offered[log]
+	w.serial++
+	c.serial = w.serial
+	w.offered[log] = append(offered[max(len(offered)+1-keptPerLog, 0):], c)
+	w.waiting[log] = slices.DeleteFunc(w.waiting[log], func(old cosigned) bool { return old.key == c.key || entry.SizeOf(old.key) < size })
+	w.climbs[log] = w.climbs[log].from(size)
 }
 
 // lastOffered is the size of the last head whose cosignature relays can have, or 0.
@@ -211,7 +237,7 @@ func (w *Witness) advance(ctx context.Context, after int64, heads ...head.Head) 
 		// Another process may have cosigned a larger head since then.
 		line = w.cosigner.Cosign(h, w.lastGoodAt)
 		log, key := h.LogID(), entry.HeadKey(h)
-		w.last[log] = w.lazyNote(h, line)
+		w.last[log], w.climbs[log] = w.lazyNote(h, line), w.climbs[log].to(h.Size(), w.lastGoodAt)
 		if h.Size() > entry.SizeOf(w.largest[log].key) {
 			w.serial++
 			w.largest[log] = cosigned{key: key, line: line, serial: w.serial, checkpoint: h.Bytes()}

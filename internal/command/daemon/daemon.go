@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"os"
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -47,6 +48,9 @@ type Options struct {
 
 // node holds what Run has opened so far.
 type node struct {
+	// cannotSwitch is set while the folder fails to give the key that the directory lists.
+	cannotSwitch atomic.Bool
+
 	options  Options
 	folder   *nodedir.Folder
 	log      *slog.Logger
@@ -180,6 +184,7 @@ func (n *node) makeEnv(store kv.Store) (*peer.TLS, error) {
 		Version:     n.options.Version,
 		Key:         key,
 		OldKey:      oldKey,
+		KeyProblem:  n.keyProblem,
 		KeyIsNew:    n.folder.HasNewKeyMark() && key.Equal(n.folder.Key),
 		Directory:   n.live,
 		Store:       store,

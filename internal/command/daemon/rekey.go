@@ -37,11 +37,20 @@ func (n *node) awaitTurn(ctx context.Context, wait time.Duration) bool {
 	}
 }
 
+// keyProblem is public, so only the log has the error with its path.
+func (n *node) keyProblem() string {
+	if !n.cannotSwitch.Load() {
+		return ""
+	}
+	return "it cannot switch to the key that the directory lists: put that key in node.key, and let the node's user read its folder's files"
+}
+
 // awaitNewKey ends this life once the directory names another key that the folder has.
 func (n *node) awaitNewKey(ctx context.Context) error {
-	for warned := false; ; {
+	for {
 		changed := n.live.Changed()
 		if self, listed := n.live.Get().Node(n.self.Name); !listed || self.Key.Equal(n.self.Key) {
+			n.cannotSwitch.Store(false)
 			select {
 			case <-changed:
 				continue
@@ -60,8 +69,8 @@ func (n *node) awaitNewKey(ctx context.Context) error {
 			n.log.Info("starting anew under the new key")
 			return ErrRekeyed
 		}
-		if !warned {
-			warned = true
+		if !n.cannotSwitch.Load() {
+			n.cannotSwitch.Store(true)
 			n.log.Warn("cannot switch to the key that the directory lists", "err", err)
 		}
 	}

@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"log/slog"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -25,17 +26,37 @@ func TestANodeSwitchesToItsNewKeyAndStillReachesAPeerThatMissedTheEdition(t *tes
 	if again := rekey(); !again.Key.Equal(entry.Key) || !again.OldKey.Equal(entry.OldKey) {
 		t.Fatal("a second run has made another key")
 	}
-	keeper := nodedir.Keeper{Dir: filepath.Dir(relay.Dir)}
+	must.Do(os.WriteFile(auditor.path(nodedir.DirectoryFile), editionWith(auditor, entry), 0o644))
+	auditor.awaitLog("role=auditor directory=2")
+	relay.start()
+	relay.awaitLog("took a newer directory")
+}
+
+func editionWith(auditor testNode, entry directory.Node) []byte {
+	keeper := nodedir.Keeper{Dir: filepath.Dir(auditor.Dir)}
 	path, folder := filepath.Join(keeper.Dir, nodedir.SourceFile), must.Get(nodedir.Load(auditor.Dir))
 	relays, _, _ := strings.Cut(string(must.Get(os.ReadFile(path))), "[[node]]\nname = 'auditor-1'")
 	must.Do(os.WriteFile(path, append([]byte(relays), must.Get(entry.SignedSource(folder.Key, folder.OldKey))...), 0o644))
 	second, _, err := keeper.Sign(false)
 	must.Do(err)
+	return second.Bytes()
+}
 
-	must.Do(os.WriteFile(auditor.path(nodedir.DirectoryFile), second.Bytes(), 0o644))
-	auditor.awaitLog("role=auditor directory=2")
-	relay.start()
-	relay.awaitLog("took a newer directory")
+func TestANodeThatCannotSwitchToItsNewKeySaysSo(t *testing.T) {
+	t.Parallel()
+	_, auditor := newNetwork(t)
+	auditor.start()
+	entry := must.Get(must.Get(nodedir.Load(auditor.Dir)).Rekey(slog.Default()))
+	second := editionWith(auditor, entry)
+	must.Do(os.Remove(auditor.path(nodedir.KeyFile)))
+	must.Do(os.WriteFile(auditor.path(nodedir.DirectoryFile), second, 0o644))
+	auditor.awaitLog("cannot switch")
+	if _, status := get(entry.URL+"/v1/status", nil); !strings.Contains(status, "cannot switch") {
+		t.Errorf("the status is %s", status)
+	}
+	if code, text := get(entry.URL+"/readyz", nil); code != http.StatusServiceUnavailable || !strings.Contains(text, "cannot switch") {
+		t.Errorf("/readyz gives %d %s", code, text)
+	}
 }
 
 func TestANodeWaitsForItsTurnOnlyWhileItsOldKeyCounts(t *testing.T) {

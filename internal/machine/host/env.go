@@ -34,6 +34,8 @@ type Env struct {
 	Pages blobs.Store
 	// OldKey is the key that Key has replaced, if the node still has it. It opens what was sealed under that.
 	OldKey ed25519.PrivateKey
+	// KeyProblem, if set, says why the node has failed to switch to the key that the directory lists, or is empty.
+	KeyProblem func() string
 	// KeyIsNew is set if an auditor's key had cosigned nothing at the start. NoteKeyUsed then
 	// clears it durably for later runs, and must succeed before the first cosignature.
 	KeyIsNew    bool

@@ -105,7 +105,7 @@ func (t *TLS) routeTo(node directory.Node) *route {
 }
 
 func (t *TLS) run(r *route) {
-	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: handshakeLimit, KeepAlive: -1}, Config: t.pinnedTo(r.node)}
+	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: handshakeLimit, KeepAlive: -1}, Config: t.callerConfig(r.node)}
 	if from := t.config.DialFrom; from.IsValid() {
 		dialer.NetDialer.LocalAddr = &net.TCPAddr{IP: from.AsSlice()}
 	}

@@ -125,7 +125,7 @@ func (t *TLS) handshake(ctx context.Context, raw net.Conn, gate *handshakeGate) 
 			if !gate.allow(raw.RemoteAddr(), node.Name) {
 				return nil, errors.New("too many handshakes")
 			}
-			return t.pinnedTo(node), nil
+			return t.serverConfig(node, hello.SupportedProtos), nil
 		},
 	})
 	ctx, cancel := context.WithTimeout(ctx, handshakeLimit)

@@ -5,12 +5,16 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/asn1"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"log/slog"
 	"math/big"
 	mathrand "math/rand/v2"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -72,8 +76,20 @@ func certify(key ed25519.PrivateKey) (tls.Certificate, error) {
 	return tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key}, err
 }
 
-// certificateToShow has the old key for as long as that is listed, so that a peer which has missed the change can still learn of it.
-func (t *TLS) certificateToShow() tls.Certificate {
+// Each end of a handshake says which key it expects of the other, since either may have missed an edition.
+// A caller does so by a further ALPN name, and a server by the name of a certificate authority.
+
+// expecting names a key in a form that fits both.
+func expecting(key ed25519.PublicKey) string {
+	name, _ := asn1.Marshal(pkix.Name{CommonName: hex.EncodeToString(key)}.ToRDNSequence()) // It never fails.
+	return string(name)
+}
+
+// certificateToShow has the old key while that is listed, unless the peer expects the new one.
+func (t *TLS) certificateToShow(expected []string) tls.Certificate {
+	if slices.Contains(expected, expecting(ed25519.PublicKey(t.config.Key[ed25519.SeedSize:]))) {
+		return t.certificate
+	}
 	if self, _ := t.config.Directory.Get().Node(t.config.Self); t.config.OldKey != nil && self.HasKey(t.config.OldKey.Public()) {
 		return t.oldCertificate
 	}
@@ -112,6 +128,27 @@ func (t *TLS) hasExpired(oldKey ed25519.PublicKey) bool {
 	return !time.Now().Before(t.expiries[string(oldKey)])
 }
 
+func (t *TLS) callerConfig(node directory.Node) *tls.Config {
+	config := t.pinnedTo(node)
+	config.NextProtos = append(config.NextProtos, expecting(node.Key))
+	config.GetClientCertificate = func(request *tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		certificate := t.certificateToShow([]string{string(slices.Concat(request.AcceptableCAs...))})
+		return &certificate, nil
+	}
+	return config
+}
+
+func (t *TLS) serverConfig(node directory.Node, offered []string) *tls.Config {
+	config := t.pinnedTo(node)
+	config.Certificates = []tls.Certificate{t.certificateToShow(offered)}
+	if slices.Contains(offered, protocol) { // Another release would show no certificate, and so not prove itself foreign.
+		name := []byte(expecting(node.Key))
+		config.ClientCAs = x509.NewCertPool()
+		config.ClientCAs.AddCert(&x509.Certificate{Raw: name, RawSubject: name})
+	}
+	return config
+}
+
 // pinnedTo configures either end of a connection with node. The server name is
 // the caller's, so that a server can turn a stranger away before any signature.
 func (t *TLS) pinnedTo(node directory.Node) *tls.Config {
@@ -120,7 +157,6 @@ func (t *TLS) pinnedTo(node directory.Node) *tls.Config {
 		// The cheapest in Go, and not the hybrid: handshakes are much of an idle node's work, and no head is secret for long.
 		CurvePreferences:       []tls.CurveID{tls.CurveP256},
 		NextProtos:             []string{protocol, commonName},
-		Certificates:           []tls.Certificate{t.certificateToShow()},
 		ServerName:             t.config.Self,
 		ClientAuth:             tls.RequireAnyClientCert,
 		SessionTicketsDisabled: true,

@@ -144,8 +144,9 @@ func TestAThiefsHeadUnderARemovedKeyGetsNoLogReportedOrUnwatched(t *testing.T) {
 				w.giveAmongCrowds(fork)
 				w.exposed(time.Minute, fork)
 				w.amend(auditor, pinning(log.Tree(300)))
+				const left = `it cosigns no head of the logs ["example.com/log"]: what it has cosigned under a removed key is not shown to be on the pinned branch. If that lasts, give it a new key`
 				w.Within(time.Minute, "the heads have their verdicts", func() bool {
-					return w.Verdict(auditor, w.Open(log.Head().Note)) == api.Consistent && w.Verdict(auditor, w.Open(fork.Note)) == api.Conflicting && w.Status(auditor).Problem == ""
+					return w.Verdict(auditor, w.Open(log.Head().Note)) == api.Consistent && w.Verdict(auditor, w.Open(fork.Note)) == api.Conflicting && w.Status(auditor).Problem == left
 				})
 			})
 		})

@@ -23,7 +23,7 @@ func (l *Ledger) Routes(ready func() bool, status func() api.Status) *http.Serve
 		if !ready() || l.Feed.Lags() {
 			w.Header().Set("Retry-After", "1")
 			WriteError(w, http.StatusServiceUnavailable, cmp.Or(status().Problem, catchingUp))
-		} else if problem := l.Feed.Problem(); problem != "" {
+		} else if problem := l.hindrance(); problem != "" {
 			WriteError(w, http.StatusServiceUnavailable, problem)
 		} else {
 			_, _ = io.WriteString(w, "ready\n")

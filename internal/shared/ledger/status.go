@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -12,7 +13,7 @@ import (
 
 // Status describes what both roles know. The node is ready or not by its role's measure.
 func (l *Ledger) Status(ready bool) api.Status {
-	d, problem := l.env.Directory.Get(), l.Feed.Problem()
+	d, problem := l.env.Directory.Get(), l.hindrance()
 	self, _ := d.Node(l.env.Self)
 	status := api.Status{
 		Name: l.env.Self, Version: l.env.Version, Role: string(self.Role), Ready: ready && problem == "" && !l.Feed.Lags(), Problem: problem, Directory: d.Serial(),
@@ -46,6 +47,14 @@ func (l *Ledger) Status(ready bool) api.Status {
 		})
 	}
 	return status
+}
+
+// hindrance says what keeps a node of either role from being ready until an operator acts.
+func (l *Ledger) hindrance() string {
+	if l.env.KeyProblem == nil {
+		return l.Feed.Problem()
+	}
+	return cmp.Or(l.env.KeyProblem(), l.Feed.Problem())
 }
 
 // reportedRate goes by the reports alone. That none stands says nothing until an auditor has counted.

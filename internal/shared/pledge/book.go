@@ -36,6 +36,10 @@ var errOldKey = errors.New("the auditor has yet to switch to its new key")
 type Book struct {
 	env    host.Env
 	public ed25519.PublicKey
+	// keyIsNew says that no pledge of that key can exist.
+	keyIsNew bool
+	// old recalls for the key that this one has replaced, until the first recall ends. It is nil if there is none.
+	old *Book
 	// closed ends the calls that have outlived their readers.
 	closed chan struct{}
 	// last has the marks of this life's last pledge.
@@ -54,6 +58,8 @@ type Book struct {
 	former [][]string
 	// keyUsed is set once this life has removed the mark of a new key.
 	keyUsed bool
+	// hasPledged is set once a quorum has taken a pledge of this life.
+	hasPledged atomic.Bool
 	// awaited names the silent holders without which the recall cannot end.
 	awaited atomic.Pointer[string]
 }
@@ -64,7 +70,10 @@ func NewBook(env host.Env) *Book {
 	_, _ = rand.Read(life[:]) // It never fails.
 	b := &Book{
 		env: env, closed: make(chan struct{}), public: ed25519.PublicKey(env.Key[ed25519.SeedSize:]),
-		last: Pledge{Mark: Mark{Life: binary.BigEndian.Uint64(life[:])}}, search: &search{},
+		last: Pledge{Mark: Mark{Life: binary.BigEndian.Uint64(life[:])}}, search: &search{}, keyIsNew: env.KeyIsNew,
+	}
+	if old := oldKeyOf(env); old != nil {
+		b.old = &Book{env: env, closed: b.closed, public: old, search: &search{}}
 	}
 	getLast.Handle(env.Mux, func(_ context.Context, from string, _ struct{}) (Pledge, error) {
 		if p := b.sent.Load(); p != nil && slices.Contains(p.Holders, from) {
@@ -204,13 +213,14 @@ func (b *Book) Make(ctx context.Context, claims []Claim) error {
 	if err := awaitQuorums(ctx, b, sets, answers, func(lost uint64) bool { return lost == 0 }); err != nil {
 		return err
 	}
-	if b.env.KeyIsNew && !b.keyUsed {
+	if b.keyIsNew && !b.keyUsed {
 		if err := b.env.NoteKeyUsed(); err != nil {
 			b.env.Log.Warn("not cosigning, since the mark of a new key cannot be removed", "err", err)
 			return errors.New("the auditor cannot write to its data folder")
 		}
 		b.keyUsed = true
 	}
+	b.hasPledged.Store(true)
 	b.serial, b.established, b.former = d.Serial(), true, [][]string{p.Holders}
 	return nil
 }

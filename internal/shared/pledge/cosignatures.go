@@ -17,8 +17,8 @@ import (
 // All holders may lose their disks, or go back to backups, together with their auditor. So every
 // relay keeps the largest cosignature that it has seen of each auditor and log.
 
-// getCosignatures gives the caller's own.
-const getCosignatures peer.Method[struct{}, []cosignature] = "pledge.cosignatures"
+// getCosignatures gives an auditor those of a key.
+const getCosignatures peer.Method[ed25519.PublicKey, []cosignature] = "pledge.cosignatures"
 
 // unknownLogs is the room in a reply for logs that the directory has forgotten.
 const unknownLogs = 64
@@ -56,13 +56,13 @@ func (h *Holder) isChangingTo(key ed25519.PublicKey) bool {
 	return slices.ContainsFunc(h.env.Directory.Get().Auditors(), func(n directory.Node) bool { return n.OldKey != nil && n.Key.Equal(key) })
 }
 
-func (h *Holder) serveCosignatures(_ context.Context, from string, _ struct{}) (own []cosignature, err error) {
+func (h *Holder) serveCosignatures(_ context.Context, from string, key ed25519.PublicKey) (own []cosignature, err error) {
 	auditor, _ := h.env.Directory.Get().Node(from)
-	if auditor.Role != directory.Auditor {
+	if auditor.Role != directory.Auditor || len(key) != ed25519.PublicKeySize {
 		return nil, errNoAuditor
 	}
-	prefix := storeKey(auditor.Key)
-	h.env.Store.Scan(append(storeKey(auditor.Key), 0), kv.End(prefix), func(_, value []byte) bool {
+	prefix := storeKey(key)
+	h.env.Store.Scan(append(storeKey(key), 0), kv.End(prefix), func(_, value []byte) bool {
 		if c, err := peer.Decode[cosignature](value); err == nil {
 			own = append(own, c)
 		}
@@ -81,7 +81,7 @@ func (b *Book) askRelays(ctx context.Context, d *directory.Directory) (wait func
 			relays = append(relays, relay.Name)
 		}
 	}
-	answers := callInTurn(peer.Brief(ctx), b, relays, getCosignatures, struct{}{})
+	answers := callInTurn(peer.Brief(ctx), b, relays, getCosignatures, b.public)
 	return func() {
 		for from, kept := range replies(ctx, answers) {
 			s.relays[from] = true

@@ -87,6 +87,16 @@ func (c Claim) WithLineage(lineage []byte, logs int) Claim {
 	return c
 }
 
+// IsOverruled reports whether a log's pin takes a claim's place in choosing the branch. A tree under a
+// removed key may be a thief's, and only the keeper can say so, by a new pin.
+func (c Claim) IsOverruled(d *directory.Directory, log *head.Log) bool {
+	if log.Pin.N == 0 || c.Pin == log.Config().Pin {
+		return false
+	}
+	_, err := d.LogsFor(log.ID()).Open(c.Checkpoint)
+	return err != nil
+}
+
 // Largest returns the claim with a log's largest tree, whose size is 0 if there is none.
 func Largest(log head.LogID, claims []Claim) (largest Claim) {
 	for _, c := range claims {

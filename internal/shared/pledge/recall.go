@@ -27,6 +27,8 @@ type search struct {
 	// relays have said what they keep of the auditor's cosignatures, and cosigned has the largest.
 	relays   map[string]bool
 	cosigned map[head.LogID]Claim
+	// inherited has the claims of the key that this one has replaced.
+	inherited []Claim
 	// hasLast is set once no silent node can have the only copy of the last pledge.
 	hasLast bool
 }
@@ -55,11 +57,14 @@ func (b *Book) Recall(ctx context.Context) ([]Claim, error) {
 	}
 	awaitRelays()
 	newest, sets := s.newest(), s.pledgedTo(d)
-	if len(sets) == 0 && !b.env.KeyIsNew {
+	if len(sets) == 0 && !b.keyIsNew {
 		sets = append(sets, holdersOf(d, b.env.Self))
 	}
 	silent := s.decisive(sets)
-	s.hasLast = ctx.Err() == nil && len(silent) == 0 && (len(newest) > 0 || b.env.KeyIsNew || s.hasQuorumOf(asked))
+	s.hasLast = ctx.Err() == nil && len(silent) == 0 && (len(newest) > 0 || b.keyIsNew || s.hasQuorumOf(asked))
+	if err := b.inherit(ctx, d); err != nil {
+		return nil, err
+	}
 	if slices.ContainsFunc(newest, func(p Pledge) bool { return p.sharesSerials(d) && p.Serial > d.Serial() }) {
 		return nil, errOldDirectory
 	}
@@ -77,10 +82,10 @@ func (b *Book) Recall(ctx context.Context) ([]Claim, error) {
 		return nil, fmt.Errorf("%w: its last pledge may be at %s alone", ErrTooFewHolders, names)
 	}
 	b.awaited.Store(nil)
-	if b.search, b.recalled = nil, time.Now(); !b.established {
+	if b.search, b.old, b.recalled = nil, nil, time.Now(); !b.established {
 		b.serial = d.Serial()
 	}
-	return s.withCosigned(b.takeIn(newest)), nil
+	return s.withCosigned(append(b.takeIn(newest), s.inherited...)), nil
 }
 
 // Heard returns the claims that an unfinished recall has found, and whether the last are among them.
@@ -89,6 +94,7 @@ func (b *Book) Heard() (claims []Claim, hasLast bool) {
 	if b.search == nil {
 		return nil, false
 	}
+	claims = slices.Clone(b.search.inherited)
 	for _, p := range b.search.newest() {
 		claims = append(claims, p.Claims...)
 	}
@@ -117,7 +123,13 @@ func genuine(auditor ed25519.PublicKey, p Pledge) Pledge {
 }
 
 func (b *Book) ask(ctx context.Context, nodes []string) {
-	for from, p := range replies(ctx, callInTurn(ctx, b, b.search.unheard(nodes), Get, struct{}{})) {
+	var answers <-chan answer[Pledge]
+	if b.public.Equal(b.env.Key.Public()) {
+		answers = callInTurn(ctx, b, b.search.unheard(nodes), Get, struct{}{})
+	} else {
+		answers = callInTurn(ctx, b, b.search.unheard(nodes), getCopy, b.public)
+	}
+	for from, p := range replies(ctx, answers) {
 		b.search.heard[from] = genuine(b.public, p)
 	}
 }

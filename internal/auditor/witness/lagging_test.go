@@ -1,0 +1,55 @@
+package witness_test
+
+import (
+	"encoding/base64"
+	"encoding/binary"
+	"strings"
+	"testing"
+	"time"
+
+	"keelstone.example/treepollen/internal/machine/bubble"
+	"keelstone.example/treepollen/internal/machine/must"
+	"keelstone.example/treepollen/internal/rig/sim"
+	"keelstone.example/treepollen/internal/rig/simlog"
+)
+
+// cosignedAt reads the time of a note's last cosignature.
+func cosignedAt(note []byte) time.Time {
+	words := strings.Fields(string(note))
+	return time.Unix(int64(binary.BigEndian.Uint64(must.Get(base64.StdEncoding.DecodeString(words[len(words)-1]))[4:])), 0)
+}
+
+func TestPollenFollowsAURLThatLagsBehindWitnessCalls(t *testing.T) {
+	for _, kind := range []simlog.API{simlog.Tiles, simlog.RFC6962} {
+		t.Run(string(kind), func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				log := simlog.New(simlog.Config{Origin: "example.com/log", API: kind, Size: 1000})
+				n := sim.New(t, 4, 1, sim.Log{Log: log, HeadsPerHour: 3600})
+				n.BootAll()
+				time.Sleep(10 * time.Second)
+				const step, lead = 50, 127
+				witnessedAt := map[int64]time.Time{}
+				for range 30 {
+					witnessed := log.Size() + lead
+					expectCosigned(t, n, log.Branch, witnessed)
+					witnessedAt[witnessed] = time.Now()
+					time.Sleep(3 * time.Second)
+					log.Grow(step)
+					time.Sleep(7 * time.Second)
+					grain := n.Node("relay-0").Relay.Pollen().Grains[0]
+					for size, at := range witnessedAt {
+						if size > grain.Head.Size() && cosignedAt(grain.Note).After(at) {
+							t.Fatalf("size %d is cosigned as the largest after size %d", grain.Head.Size(), size)
+						}
+					}
+					if latest := latestCosigned(n, log).Size(); latest != witnessed {
+						t.Fatalf("the latest cosigned size is %d after size %d", latest, witnessed)
+					}
+				}
+				if size := pollenSize(n); size < log.Size()-10*step {
+					t.Errorf("the pollen has size %d of %d", size, log.Size())
+				}
+			})
+		})
+	}
+}

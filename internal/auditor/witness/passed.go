@@ -1,0 +1,58 @@
+package witness
+
+import (
+	"slices"
+	"time"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/shared/entry"
+)
+
+// Pollen must be a polled head, and witness calls may pass each one before the log's url serves it.
+// A cosignature says that nothing larger was cosigned before its time. So such a head gets the time
+// at which the auditor passed it, as if it had come with that call.
+
+// climb has the times at which this life first cosigned each size of a log, from floor on.
+type climb struct {
+	floor int64
+	steps []step
+}
+
+type step struct {
+	size int64
+	at   time.Time
+}
+
+// to notes a cosignature.
+func (c climb) to(size int64, at time.Time) climb {
+	if _, known := c.passed(size); known || size < c.floor {
+		return c
+	}
+	if len(c.steps) == maxWaiting { // Two steps become one. An earlier time claims less.
+		c.steps[1].at, c.steps = c.steps[0].at, c.steps[1:]
+	}
+	c.steps = append(c.steps, step{size, at})
+	return c
+}
+
+// from forgets the sizes below one.
+func (c climb) from(size int64) climb {
+	return climb{max(c.floor, size), slices.DeleteFunc(c.steps, func(s step) bool { return s.size < size })}
+}
+
+func (c climb) passed(size int64) (at time.Time, known bool) {
+	i := slices.IndexFunc(c.steps, func(s step) bool { return s.size >= size })
+	if i < 0 || size < c.floor {
+		return time.Time{}, false
+	}
+	return c.steps[i].at, true
+}
+
+// cosignPassed offers relays a cosignature on a prefix of the log's latest tree, whose pledge covers it.
+func (w *Witness) cosignPassed(h head.Head) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if at, known := w.climbs[h.LogID()].passed(h.Size()); known {
+		w.offer(cosigned{key: entry.HeadKey(h), line: w.cosigner.Cosign(h, at)})
+	}
+}
