@@ -14,4 +14,4 @@ and one that a fellow custodian waits for draws on a second allowance.
 
 **Tests.** `TestAMadeUpEstateKeepsNoRelayUnready` and `TestAnOwnerThatHasSpentItsAllowanceKeepsNoRelayUnready` (custody) each fail without their part.
 
-**Cost.** Two liars together can make an heir verify twice as much for one estate. They can also spend both allowances, and so delay a restarted custodian until the first refills, within 20 minutes.
+**Cost.** Two liars together can make an heir verify twice as much for one estate. They can also spend both allowances, which is [K301](k301-two-liars-delay-a-restart.md).

@@ -2,6 +2,7 @@ package custody
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/host/hosttest"
+	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/machine/peer"
@@ -352,6 +354,51 @@ func TestAMadeUpEstateKeepsNoRelayUnready(t *testing.T) {
 	})
 }
 
+// lapseWithReplays has the first relay leave two heirs nearly a full allowance of safe heads, again and again.
+func (w *world) lapseWithReplays(times int, meanwhile func()) {
+	w.configure = func(env *host.Env) { env.DiskBudget = 16 << 20 }
+	w.start(w.running()...)
+	var l load
+	for _, h := range w.newHeads(30, bulky) {
+		l.add(h)
+	}
+	w.settle(l.heads)
+	w.stopCleanly(first)
+	refuse(w.relay(first), Remind, errNotRunning)
+	for _, name := range w.ring(first) { // This ends its leave, which is rightly waited for.
+		must.Get(Lease.Call(w.t.Context(), w.Endpoint(first), name, LeaseRequest{Owner: ownerKeyOf(hosttest.Key(first)), Stalled: true}))
+	}
+	for range times {
+		for range 14 {
+			p, shares := sealParcel(hosttest.Key(first), 1, 1, l.encode(1))
+			for _, heir := range w.ring(first)[:2] {
+				must.Get(Store.Call(w.t.Context(), w.Endpoint(first), heir, StoreRequest{Parcel: p.raw, Share: shares[0], Reseal: true}))
+			}
+		}
+		time.Sleep(shortLease)
+		meanwhile()
+		time.Sleep(shortLease)
+	}
+}
+
+func TestTwoLiarsCannotSpendTheAllowanceThatARestartWaitsFor(t *testing.T) {
+	simulateLease(t, 9, shortLease, func(w *world) {
+		ring := w.ring(first)
+		w.lapseWithReplays(3, func() {
+			for _, heir := range ring[:2] {
+				must.Get(Compare.Call(w.t.Context(), w.Endpoint(ring[5]), heir, CompareRequest{Name: first, Owner: ownerKeyOf(hosttest.Key(first))}))
+			}
+		})
+		w.start(ring[2])
+		time.Sleep(2 * shortLease)
+		var symptom error
+		if problem := w.problem(ring[2]); strings.Contains(problem, "their heirs") {
+			symptom = errors.New(problem)
+		}
+		knownbug.Expect(w.t, "K301", symptom)
+	})
+}
+
 func TestAnOwnerThatHasSpentItsAllowanceKeepsNoRelayUnready(t *testing.T) {
 	for name, step := range map[string]func(w *world){
 		"an edition": func(w *world) { w.sign(change{removed: []string{first}}) },
@@ -359,27 +406,7 @@ func TestAnOwnerThatHasSpentItsAllowanceKeepsNoRelayUnready(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulateLease(t, 9, shortLease, func(w *world) {
-				w.configure = func(env *host.Env) { env.DiskBudget = 16 << 20 }
-				w.start(w.running()...)
-				var l load
-				for _, h := range w.newHeads(30, bulky) {
-					l.add(h)
-				}
-				w.settle(l.heads)
-				w.stopCleanly(first)
-				refuse(w.relay(first), Remind, errNotRunning)
-				for _, name := range w.ring(first) { // This ends its leave, which is rightly waited for.
-					must.Get(Lease.Call(w.t.Context(), w.Endpoint(first), name, LeaseRequest{Owner: ownerKeyOf(hosttest.Key(first)), Stalled: true}))
-				}
-				for range 2 {
-					for range 14 {
-						p, shares := sealParcel(hosttest.Key(first), 1, 1, l.encode(1))
-						for _, heir := range w.ring(first)[:2] {
-							must.Get(Store.Call(w.t.Context(), w.Endpoint(first), heir, StoreRequest{Parcel: p.raw, Share: shares[0], Reseal: true}))
-						}
-					}
-					time.Sleep(2 * shortLease)
-				}
+				w.lapseWithReplays(2, func() {})
 				step(w)
 				for _, name := range w.ring(first) {
 					w.awaitReady(name, 2*shortLease)
