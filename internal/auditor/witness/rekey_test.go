@@ -155,6 +155,21 @@ func TestThePollenOfALogThatHasShutDownOutlivesNewKeys(t *testing.T) {
 	}
 }
 
+func TestThePollenOfALogThatHasShutDownOutlivesLostKeys(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		n := sim.New(t, 4, 1, sim.Log{Log: simlog.New(simlog.Config{Origin: "example.com/log", Size: 100})})
+		n.BootAll()
+		n.Within(time.Minute, "there is pollen", func() bool { return pollenSize(n) == 100 })
+		listNewKeys(n, false)
+		switchKeys(n, false, func(env *host.Env) { env.LogClient.Transport = unreachable{} })
+		var symptom error
+		if time.Sleep(time.Minute); pollenSize(n) == 0 {
+			symptom = errors.New("the log has no pollen")
+		}
+		knownbug.Expect(t, "K380", symptom)
+	})
+}
+
 func TestAPinAfterATheftNamesTheRemedyThatBringsCosigningBack(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		const origin = "example.com/log"
