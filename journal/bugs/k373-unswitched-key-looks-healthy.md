@@ -6,8 +6,10 @@
 
 **Cause.** Only the daemon knew of the failure, and it wrote one log line.
 
-**Fix.** A node of either role that fails to switch is unready and has a `problem`. An auditor is also unready while it awaits its turn, since it cannot cosign then. A relay stays ready until its switch fails, since it does its job.
+**Fix.** A node of either role that fails to switch is unready and has a `problem`.
 
-**Cost.** Auditors are unready from the edition until their switch, which is up to 15 s in a small network.
+**What failed.** Making an auditor unready while it awaits its turn, which `TestForksAreNotLateWhileNodesDifferInTheirKeys` refused. One edition would make all auditors unready at once, though they go on judging.
 
-**Tests.** `TestANodeThatCannotSwitchToItsNewKeySaysSo` (daemon), `TestAnAuditorIsNotReadyUntilItHasSwitchedToItsNewKey` (witness).
+**Cost.** None. The failure shows only once the node has had its turn, within 15 s in a small network.
+
+**Tests.** `TestANodeThatCannotSwitchToItsNewKeySaysSo` (daemon).

@@ -117,19 +117,6 @@ func TestAKeyWithNoTieToTheOldOneBeginsAnew(t *testing.T) {
 	})
 }
 
-func TestAnAuditorIsNotReadyUntilItHasSwitchedToItsNewKey(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		n := sim.New(t, 4, 3, sim.Log{Log: simlog.New(simlog.Config{Origin: "example.com/log", Size: 100})})
-		n.BootAll()
-		listNewKeys(n, true)
-		if time.Sleep(time.Minute); n.Status(subject).Ready {
-			t.Error("it is ready, though it cosigns nothing")
-		}
-		switchKeys(n, true)
-		n.Within(time.Minute, "it is ready", func() bool { return n.Status(subject).Ready })
-	})
-}
-
 type unreachable struct{}
 
 func (unreachable) RoundTrip(*http.Request) (*http.Response, error) {

@@ -131,8 +131,8 @@ func Sweep(timing directory.Timing) time.Duration {
 	return 2 * timing.Poll
 }
 
-// HasSwitched reports whether the auditor needs no key but its listed one.
-func (w *Witness) HasSwitched() bool { return w.book.HasSwitched() }
+// IsTakingOver reports whether a new key has yet to pledge what the old one cosigned.
+func (w *Witness) IsTakingOver() bool { return w.book.IsTakingOver() }
 
 // Problem says why the auditor cannot cosign until an operator acts. It is empty otherwise.
 func (w *Witness) Problem() string {

@@ -47,9 +47,9 @@ func (b *Book) inherit(ctx context.Context, d *directory.Directory) error {
 	return err
 }
 
-// HasSwitched reports whether the auditor uses its listed key and, during an overlap, has pledged under
-// it. Only then may the overlap end. It is safe for concurrent use.
-func (b *Book) HasSwitched() bool {
-	self, listed := b.env.Directory.Get().Node(b.env.Self)
-	return !listed || self.Key.Equal(b.public) && (self.OldKey == nil || b.hasPledged.Load())
+// IsTakingOver reports whether the auditor has switched keys and has yet to pledge, so that the
+// overlap must last. It is safe for concurrent use.
+func (b *Book) IsTakingOver() bool {
+	self, _ := b.env.Directory.Get().Node(b.env.Self)
+	return self.Key.Equal(b.public) && self.OldKey != nil && !b.hasPledged.Load()
 }
