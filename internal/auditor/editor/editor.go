@@ -55,6 +55,7 @@ func (e *Editor) Run(ctx context.Context) {
 	defer running.Wait()
 	running.Go(func() { e.sendRepeats(ctx) })
 	running.Go(func() { e.publishRivals(ctx) })
+	running.Go(func() { e.compareUnresolved(ctx) })
 	for begun := map[head.LogID]bool{}; ctx.Err() == nil; {
 		changed := e.env.Directory.Changed()
 		for _, log := range e.env.Directory.Get().Logs().All() {

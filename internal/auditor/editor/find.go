@@ -17,6 +17,8 @@ const (
 	quoteLimit = 500 * time.Millisecond
 	// rivalTries is how often the rivals of a fork are sought while a page's holders do not answer.
 	rivalTries = 60
+	// So many of a log's unresolved heads are compared with the almanac after each pause.
+	comparedAtOnce, comparePause = 256, 10 * time.Second
 )
 
 // Find returns the almanac's heads of one size, since pages outlast the copies at the homes.
@@ -85,4 +87,34 @@ func (e *Editor) seekRivals(ctx context.Context, log *head.Log, tries map[feed.K
 		}
 	}
 	return all
+}
+
+// compareUnresolved goes round the unresolved heads, and brings out the almanac's heads that conflict with
+// one. While its homes and its log are away, a page is all that can show that fork.
+func (e *Editor) compareUnresolved(ctx context.Context) {
+	after := map[head.LogID]feed.Key{}
+	for clock.AwaitBeat(ctx, comparePause) {
+		for _, log := range e.env.Directory.Get().Logs().All() {
+			if e.volumes.Of(log.ID()).Contents == nil {
+				continue
+			}
+			keys := e.judge.Unresolved(log.ID(), after[log.ID()], comparedAtOnce)
+			delete(after, log.ID())
+			if len(keys) == comparedAtOnce {
+				after[log.ID()] = keys[len(keys)-1]
+			}
+			e.compare(ctx, log, keys)
+		}
+	}
+}
+
+func (e *Editor) compare(ctx context.Context, log *head.Log, keys []feed.Key) {
+	var last head.Tree
+	for _, key := range keys {
+		if tree, seeks := e.judge.SeeksRival(key); seeks && tree != last {
+			last = tree
+			found, _ := e.Find(ctx, log, tree.N) // The next round asks again.
+			e.judge.PublishRivals(slices.DeleteFunc(found, func(h head.Head) bool { return h.Tree() == tree }))
+		}
+	}
 }

@@ -63,21 +63,36 @@ func (j *Judge) raiseCeiling(ctx context.Context, log *head.Log) {
 		return
 	}
 	size := j.backedByMost(ctx, backingRequest{Log: log.ID(), Trees: trees, ToCosign: true})
-	if wanted := trees[len(trees)-1]; log.Retired && size < wanted.N && showsNow(ctx, m, wanted) {
-		size = wanted.N
+	if wanted := trees[len(trees)-1].N; log.Retired && size < wanted {
+		if shown := j.askShown(ctx, m); shown >= wanted {
+			size = wanted
+		}
 	}
 	j.with(log.ID(), func(d *docket) { d.confirmed.size = max(d.confirmed.size, size) })
 }
 
-// showsNow reports whether the head that a log serves extends a tree. Unlike a poll it publishes
-// nothing, which the other auditors would have to confirm in turn.
-func showsNow(ctx context.Context, m *mirror.Mirror, tree head.Tree) bool {
+// askShown returns how much of the branch is in the head that a log serves. One that extends the
+// tip is not published, since the other auditors would have to confirm it in turn. Any other is judged like a poll's.
+func (j *Judge) askShown(ctx context.Context, m *mirror.Mirror) (size int64) {
 	ctx, cancel := context.WithTimeout(ctx, askLimit)
 	defer cancel()
 	latest, err := m.AskLatest(ctx)
-	if err != nil || latest.Size() < tree.N {
-		return false
+	if err != nil {
+		return 0
 	}
-	link, err := m.AskBetween(ctx, tree, latest)
-	return err == nil && link.From == tree
+	if tip, _ := m.Tip(); latest.Size() > tip.Size() {
+		link, err := m.AskBetween(ctx, tip.Tree(), latest)
+		if err == nil && link.From == tip.Tree() {
+			return tip.Size()
+		}
+		if j.Polled(latest); err == nil {
+			j.UseLink(link, false)
+		}
+		return 0
+	}
+	if !j.vouches(latest.LogID(), latest.Tree()) {
+		j.Polled(latest)
+		return 0
+	}
+	return latest.Size()
 }

@@ -36,7 +36,7 @@ type doubt struct {
 // it has published what it could not judge.
 func (j *Judge) kept(h head.Head, bridged bool) {
 	switch verdict := j.Check(h.LogID(), h.Tree()); {
-	case verdict == ledger.Conflicting:
+	case verdict == ledger.Conflicting, verdict == ledger.Unresolved && j.hasUnpairedRival(h):
 		p := now(h)
 		if e, held := j.copyOf(entry.HeadKey(h)); held { // On a new disk the copy can overtake the evidence, and must not date it anew.
 			p.Time = e.Time
@@ -45,6 +45,18 @@ func (j *Judge) kept(h head.Head, bridged bool) {
 	case verdict == ledger.Unresolved && !bridged:
 		j.with(h.LogID(), func(*docket) { j.doubtful = append(j.doubtful, doubt{key: entry.HeadKey(h), came: time.Now()}) })
 	}
+}
+
+// hasUnpairedRival reports whether a public head that is in no evidence has h's size and another root.
+func (j *Judge) hasUnpairedRival(h head.Head) (has bool) {
+	if j.doubted.has(entry.HeadKey(h)) {
+		j.firstOfSize(h.LogID(), h.Size(), func(record feed.Record, root head.Hash) bool {
+			_, pinned := j.Opponent(record.Key)
+			has = !pinned && root != h.Root()
+			return !has
+		})
+	}
+	return has
 }
 
 func (j *Judge) countUnresolved(log head.LogID) (count int) {
@@ -144,12 +156,42 @@ func (j *Judge) storedBridge(key feed.Key) *mirror.Bridge {
 			return body.Bridge
 		}
 	}
-	for _, e := range j.Homes.OfSize(entry.LogOf(key), entry.SizeOf(key), feed.Key{}, twinsCompared) {
+	for _, e := range j.copiesToCompare(key) {
 		if body, _ := entry.Decode(e.Body); body.Bridge != nil {
 			return body.Bridge
 		}
 	}
 	return nil
+}
+
+// copiesToCompare returns the first few copies of a key's size. As in twinsOf, the first few public heads
+// are compared with all: they also get a few of the rest that have another root, and a few that have a proof.
+func (j *Judge) copiesToCompare(key feed.Key) []feed.Entry {
+	log, size := entry.LogOf(key), entry.SizeOf(key)
+	copies := j.Homes.OfSize(log, size, feed.Key{}, twinsCompared)
+	if len(copies) < twinsCompared {
+		return copies
+	}
+	var own head.Hash
+	var more bool
+	j.firstOfSize(log, size, func(record feed.Record, root head.Hash) bool {
+		own, more = root, record.Key == key
+		return !more
+	})
+	for after, proven, rivals := copies[len(copies)-1].Key, 0, 0; more; {
+		page := j.Homes.OfSize(log, size, after, scannedAtOnce)
+		for _, e := range page {
+			body, _ := entry.Decode(e.Body)
+			if tree, _ := entry.TreeOf(e); body.Bridge != nil && proven < twinsCompared {
+				copies, proven = append(copies, e), proven+1
+			} else if tree.Hash != own && rivals < twinsCompared {
+				copies, rivals = append(copies, e), rivals+1
+			}
+			after = e.Key
+		}
+		more = len(page) == scannedAtOnce
+	}
+	return copies
 }
 
 // tendCopies folds the copies that are older than the window: their hashes go into the mirror,

@@ -9,6 +9,7 @@ import (
 	"keelstone.example/treepollen/internal/auditor/budget"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/directory"
+	"keelstone.example/treepollen/internal/shared/entry"
 	"keelstone.example/treepollen/internal/shared/feed"
 	"keelstone.example/treepollen/internal/shared/home"
 	"keelstone.example/treepollen/internal/shared/ledger"
@@ -29,6 +30,15 @@ func (j *Judge) PublishRivals(heads []head.Head) {
 		rivals = append(rivals, now(h))
 	}
 	j.publish(feed.Unresolved, rivals...)
+}
+
+// SeeksRival returns the tree of a public head that is in no evidence, if this auditor leads it.
+func (j *Judge) SeeksRival(key feed.Key) (head.Tree, bool) {
+	if _, pinned := j.Opponent(key); pinned || !j.leads(home.SpotOf(entry.LogOf(key), entry.SizeOf(key))) {
+		return head.Tree{}, false
+	}
+	record, _ := j.Feed.Get(key)
+	return entry.TreeOf(record.Entry)
 }
 
 // AnswerForBudgets lets other auditors call WithinBudget.

@@ -246,14 +246,14 @@ func (j *Judge) publishRivals(fork head.Head) {
 	j.publish(feed.Unresolved, rivals...)
 }
 
-// copiesOfSize returns the first few heads of h's size that this auditor keeps as a home, and
+// copiesOfSize returns a few heads of h's size that this auditor keeps as a home, and
 // learns their proofs.
 func (j *Judge) copiesOfSize(h head.Head) (copies []head.Head) {
 	d := j.env.Directory.Get()
 	if !slices.Contains(home.Of(d, home.SpotOf(h.LogID(), h.Size()), home.Searched, j.Homes.Up), j.env.Self) {
 		return nil
 	}
-	for _, e := range j.Homes.OfSize(h.LogID(), h.Size(), feed.Key{}, twinsCompared) {
+	for _, e := range j.copiesToCompare(entry.HeadKey(h)) {
 		if e.Key == entry.HeadKey(h) {
 			continue
 		}

@@ -25,10 +25,9 @@ func refusedKey(key feed.Key, rest ...byte) []byte {
 
 // Refused takes a witness call that got no cosignature. The proof need not be valid. It never moves a branch.
 func (j *Judge) Refused(h head.Head, oldSize int64, proof head.Proof) {
-	if j.Check(h.LogID(), h.Tree()) == ledger.Consistent {
-		return
+	if j.Check(h.LogID(), h.Tree()) != ledger.Consistent {
+		j.publish(feed.Unresolved, now(h))
 	}
-	j.publish(feed.Unresolved, now(h))
 	if oldSize < 1 || oldSize >= h.Size() {
 		return
 	}
@@ -52,8 +51,30 @@ func (j *Judge) takeRefused(h head.Head, link mirror.Bridge) bool {
 	if kept {
 		j.env.Store.WriteSync(&kv.Batch{})
 	}
+	if j.vouches(h.LogID(), h.Tree()) {
+		j.graftRefused(h.Log(), link)
+	}
 	j.crossExamine(h, link)
 	return kept
+}
+
+// graftRefused teaches the mirror a link to its own branch. Anyone can fetch such links from a log
+// that has a url, so there it takes only the roots that a head may be waiting for.
+func (j *Judge) graftRefused(log *head.Log, link mirror.Bridge) {
+	for _, prefix := range link.Prefixes() {
+		if log.URL == "" || j.hasOpenOfSize(log.ID(), prefix.From.N) {
+			j.graft(log.ID(), &prefix)
+		}
+	}
+}
+
+func (j *Judge) hasOpenOfSize(log head.LogID, size int64) (has bool) {
+	prefix := entry.SizePrefix(entry.KindHead, log, size)
+	j.scanOpen(prefix, kv.End(prefix), func(feed.Key, []byte) bool {
+		has = true
+		return false
+	})
+	return has
 }
 
 // keepRefused stores a link that gives the root of a size which the head's other links do not.

@@ -77,10 +77,12 @@ func (q question) after(err error, gap, silence, limit time.Duration) (next ques
 
 // note records how a question went, and reports a log that withholds.
 func (j *Judge) note(log *head.Log, key feed.Key, q question, err error) {
-	if err == nil {
+	m, limit := j.Mirrors.Of(log.ID()), j.env.Directory.Get().Timing().Withholding
+	switch {
+	case err == nil:
 		j.Answered(log.ID())
-	} else if m := j.Mirrors.Of(log.ID()); m != nil && m.Offline() {
-		// The last failures came before this was known.
+	// The last failures came before it was known that this auditor is offline.
+	case m != nil && m.Offline(), j.isLinkedByCalls(key):
 		err = errNotAsked
 	}
 	owed := source.Owes(log, entry.SizeOf(key))
@@ -90,7 +92,10 @@ func (j *Judge) note(log *head.Log, key feed.Key, q question, err error) {
 			d.suspect = key
 		}
 	})
-	q, withheld := q.after(err, q.sinceLast(), silence, j.env.Directory.Get().Timing().Withholding)
+	if m != nil && m.GrewWithin(limit) { // The log is at work, and the silence of one pause is this auditor's own.
+		silence = min(silence, q.Waited) - m.StatedPause()
+	}
+	q, withheld := q.after(err, q.sinceLast(), silence, limit)
 	q.Last = clock.Now().UnixMilli()
 	j.deciding.Lock()
 	open := j.IsOpen(key)
@@ -141,7 +146,7 @@ func (j *Judge) Withheld(log head.LogID) (keys []feed.Key) {
 	j.Feed.Scan(prefix, kv.End(prefix), func(notice feed.Record) bool {
 		key := entry.As(entry.KindHead, notice.Key)
 		owed := !listed || source.Owes(rules, entry.SizeOf(key))
-		if record, held := j.Feed.Get(key); held && owed && ledger.VerdictOf(record) == ledger.Unresolved && !j.isProvisional(key) {
+		if record, held := j.Feed.Get(key); held && owed && ledger.VerdictOf(record) == ledger.Unresolved && !j.isProvisional(key) && !j.isLinkedByCalls(key) {
 			keys = append(keys, key)
 		} else if held || clock.Now().Sub(time.Unix(notice.Time, 0)) > time.Hour { // The head may be on its way.
 			over = append(over, notice.Key)

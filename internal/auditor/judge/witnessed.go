@@ -131,6 +131,41 @@ func (j *Judge) heldPrefixes(record feed.Record) []mirror.Bridge {
 	return prefixesOf(append(j.refusedLinks(record.Key), linkIn(record)))
 }
 
+// isLinkedByCalls reports whether the proofs of witness calls lead from the tip to a larger public head.
+// Its verdict waits for a poll, but the log has given all the proof that it owes.
+func (j *Judge) isLinkedByCalls(key feed.Key) bool {
+	log := entry.LogOf(key)
+	m := j.Mirrors.Of(log)
+	if m == nil {
+		return false
+	}
+	tip, begun := m.Tip()
+	if !begun || entry.SizeOf(key) <= tip.Size() {
+		return false
+	}
+	isTip := func(prefix mirror.Bridge) bool { return prefix.From == tip.Tree() }
+	record, _ := j.Feed.Get(key)
+	link := linkIn(record)
+	for left := scannedAtOnce; link.From.N > tip.Size() && left > 0; left-- {
+		if link = j.linkTo(log, link.From); link.From == link.To {
+			return false
+		}
+	}
+	return link.Check() == nil && slices.ContainsFunc(link.Prefixes(), isTip)
+}
+
+// linkTo is linkIn for a tree that any of the first few public heads of its size may have.
+func (j *Judge) linkTo(log head.LogID, tree head.Tree) mirror.Bridge {
+	found := mirror.Bridge{From: tree, To: tree}
+	j.firstOfSize(log, tree.N, func(record feed.Record, root head.Hash) bool {
+		if root == tree.Hash {
+			found = linkIn(record)
+		}
+		return found.From == tree
+	})
+	return found
+}
+
 // refute reports the fork if the mirror has another root for one of h's prefixes.
 func (j *Judge) refute(h head.Head, prefixes []mirror.Bridge) bool {
 	for _, prefix := range prefixes {

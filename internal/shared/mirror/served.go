@@ -97,6 +97,21 @@ func (m *Mirror) IsRationed() bool {
 	return listed && m.source(log).PollGap() > m.set.timing().Poll
 }
 
+// GrewWithin reports whether the log has shown this auditor's polls a larger size in that time.
+func (m *Mirror) GrewWithin(d time.Duration) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return time.Since(m.served.grew) < d
+}
+
+// StatedPause is the length of the pause that the log asked for last.
+func (m *Mirror) StatedPause() time.Duration {
+	if log, listed := m.log(); listed {
+		return m.source(log).StatedPause()
+	}
+	return 0
+}
+
 // Expect says that the log has served a size to another auditor.
 func (m *Mirror) Expect(size int64) {
 	m.mu.Lock()
@@ -106,26 +121,29 @@ func (m *Mirror) Expect(size int64) {
 
 // latest asks for the log's head. Front ends that answer in turn can give every poll of one auditor
 // to the stale one, so an auditor that others have left behind now and then asks again at once.
-func (m *Mirror) latest(ctx context.Context, from *source.Source) (head.Head, error) {
-	logs := m.set.env.Directory.Get().Logs()
-	m.mu.Lock()
-	before := m.served
-	m.mu.Unlock()
+func (p *poller) latest(ctx context.Context, from *source.Source) (head.Head, error) {
+	logs := p.set.env.Directory.Get().Logs()
+	p.mu.Lock()
+	before := p.served
+	p.mu.Unlock()
 	polled, err := from.Latest(ctx, logs)
 	if err != nil {
 		return polled, err
 	}
 	isStale := func() bool { return polled.Size() <= before.largest }
-	insists := isStale() && before.elsewhere > before.largest && time.Since(before.insisted) >= m.Patience()
+	insists := isStale() && before.elsewhere > before.largest && time.Since(before.insisted) >= p.Patience()
 	for asked := 1; insists && isStale() && asked < source.FrontEnds; asked++ {
 		if again, err := from.Latest(ctx, logs); err == nil {
+			if again.Tree() != polled.Tree() {
+				p.passOn(polled) // What looks stale may be a fork.
+			}
 			polled = again
 		}
 	}
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if m.served.note(polled.Tree()); insists {
-		m.served.insisted = time.Now()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.served.note(polled.Tree()); insists {
+		p.served.insisted = time.Now()
 	}
 	return polled, nil
 }

@@ -79,6 +79,8 @@ type pace struct {
 	servedAt                   time.Time
 	lastPause                  time.Duration
 	resumeUrgent, resumeOthers time.Time
+	// stated is the Retry-After that set resumeOthers.
+	stated time.Duration
 }
 
 // A turn is the right to one request.
@@ -185,7 +187,9 @@ func (p *pace) refused(t turn, stated time.Duration) {
 		p.resumeUrgent = later(p.resumeUrgent, resume)
 		resume = resume.Add(p.interval()) // the poll gets the first turn
 	}
-	p.resumeOthers = later(p.resumeOthers, resume)
+	if resume.After(p.resumeOthers) {
+		p.resumeOthers, p.stated = resume, stated
+	}
 }
 
 // guessPause is random, or it could meet the same request of another auditor again and again.
@@ -200,6 +204,12 @@ func (p *pace) pausedUntil() time.Time {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.resumeOthers
+}
+
+func (p *pace) statedPause() time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.stated
 }
 
 // pollGap leaves most of a low rate to questions, while there are any.

@@ -81,6 +81,14 @@ func At(log *head.Log, client *http.Client, urls ...string) *Source {
 // need not wait for it: they fail at once during a pause of their own.
 func (s *Source) PausedUntil() time.Time { return s.server.inUse().pace.pausedUntil() }
 
+// StatedPause is the length of that pause, if the log gave one. Of several addresses, the longest counts.
+func (s *Source) StatedPause() (pause time.Duration) {
+	for _, at := range s.server.all {
+		pause = max(pause, at.pace.statedPause())
+	}
+	return pause
+}
+
 // PollGap is the least pause between polls that leaves room for questions under the log's rate limit.
 func (s *Source) PollGap() time.Duration { return s.server.inUse().pace.pollGap() }
 
