@@ -15,6 +15,7 @@ import (
 	"keelstone.example/treepollen/internal/machine/bubble"
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/knownbug"
+	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/api"
 	"keelstone.example/treepollen/internal/shared/entry"
 	"keelstone.example/treepollen/internal/shared/home"
@@ -106,12 +107,14 @@ func TestManyForkedCopiesHideNoTrueOne(t *testing.T) {
 		a := newAlone(t)
 		for size := int64(777); size < 787; size++ {
 			var twins []head.Head
-			// The proof ends at a tip that this auditor has not seen.
-			bridge := &mirror.Bridge{From: a.log.Tree(size), To: a.log.Tree(5001), Proof: a.log.Proof(size, 5001)}
-			copies := []home.Judged{{Head: a.open(a.log.Sign(size)), Bridge: bridge}}
+			// The proofs end at tips that this auditor has not seen.
+			bridgeOn := func(b *simlog.Branch) *mirror.Bridge {
+				return &mirror.Bridge{From: b.Tree(size), To: b.Tree(5001), Proof: b.Proof(size, 5001)}
+			}
+			fork, copies := a.log.Fork("victim", 10), []home.Judged{{Head: a.open(a.log.Sign(size)), Bridge: bridgeOn(a.log.Branch)}}
 			for i := range 40 {
-				twins = append(twins, a.open(a.log.Fork("victim", 10).Sign(size, fmt.Sprint(i))))
-				copies = append(copies, home.Judged{Head: twins[i]})
+				twins = append(twins, a.open(fork.Sign(size, fmt.Sprint(i))))
+				copies = append(copies, home.Judged{Head: twins[i], Bridge: bridgeOn(fork)})
 			}
 			a.Homes.Keep(t.Context(), copies)
 			_, before := a.counts(twins[0])

@@ -57,11 +57,11 @@ func TestARefusedProofToACosignedHeadRefutesALaterFork(t *testing.T) {
 
 func TestProofsThatALogGaveToOneWitnessAreNotWithheld(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 3000})
+		log := simlog.New(simlog.Config{Origin: "example.com/log", API: simlog.RFC6962, Size: 3000})
 		w := newWorld(t, 3, 3, directory.Timing{Withholding: 30 * time.Second}, sim.Log{Log: log})
 		w.BootAll()
 		time.Sleep(10 * time.Second)
-		for size := int64(3000); size < 5000; size += 300 {
+		for size := int64(3300); size < 5000; size += 300 {
 			w.mustCosign(w.auditors[0], log.Branch, size)
 		}
 		w.notReported(2 * time.Minute)

@@ -1,0 +1,13 @@
+# K351: one 429 with a long `Retry-After` got an honest log reported
+
+**Found by** an independent test of the core, with real processes.
+
+**How it showed.** A growing log turned away each auditor's first question, for 1.5 times `withholding`. They asked no more, as told, and then reported it.
+
+**Cause.** The auditor's own silence during the pause counted as the log's.
+
+**Fix.** While polls show that the log grows, its last stated pause does not count. **Still open** for a log that has not grown within `withholding`. Until the pause ends, that looks just like a log that turns every question away, which `TestALogThatAnswersEveryQuestionWithAPauseIsReported` wants reported before then. Only a request during the pause could tell them apart, and the log has asked for none.
+
+**Cost.** A growing log that hides a proof behind pauses is reported later by one pause, at most an hour.
+
+**Tests.** `TestOneLongPauseGetsNoGrowingLogReported`, `TestAGrowingLogThatRenewsItsLongPauseIsReported`; `TestOneLongPauseGetsNoIdleLogReported` is expected to fail (sim).
