@@ -27,6 +27,13 @@ func mountRelay(site *http.ServeMux, path, relayAddr string) {
 			r.Out.Header = http.Header{"Accept-Encoding": r.In.Header["Accept-Encoding"]}
 			r.SetXForwarded()
 		},
+		// A client that reads slowly must not hold a connection to the relay.
+		ModifyResponse: func(answer *http.Response) error {
+			defer answer.Body.Close()
+			body, err := io.ReadAll(answer.Body)
+			answer.Body = io.NopCloser(bytes.NewReader(body))
+			return err
+		},
 		ErrorLog:  log.New(io.Discard, "", 0), // Its lines would name a client whose request breaks off.
 		Transport: &http.Transport{MaxConnsPerHost: 850, MaxIdleConnsPerHost: 256, IdleConnTimeout: 4 * time.Second, DisableCompression: true},
 	}
@@ -60,6 +67,6 @@ func main() {
 	listen := flag.String("listen", "127.0.0.1:8080", "the site's address")
 	relay := flag.String("relay", "127.0.0.1:7000", `"listen" in the relay's node.toml`)
 	flag.Parse()
-	server := http.Server{Addr: *listen, Handler: newSite(*relay), ReadTimeout: 15 * time.Second}
+	server := http.Server{Addr: *listen, Handler: newSite(*relay), ReadTimeout: 15 * time.Second, WriteTimeout: 2 * time.Minute}
 	log.Fatal(server.ListenAndServe())
 }

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/command/cli"
@@ -90,5 +91,23 @@ func TestAnUnfinishedHandInReachesNeitherTheRelayNorTheSitesLog(t *testing.T) {
 	}
 	if logged.Len() > 0 {
 		t.Errorf("the site logged %s", &logged)
+	}
+}
+
+func TestAClientThatReadsNothingHoldsNoConnectionToTheRelay(t *testing.T) {
+	answered := make(chan error, 1)
+	relay := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		must.Do(http.NewResponseController(w).SetWriteDeadline(time.Now().Add(time.Minute)))
+		_, err := w.Write(make([]byte, 64<<20)) // More than all sockets on the way can hold.
+		answered <- err
+	}))
+	defer relay.Close()
+	site := httptest.NewServer(newSite(relay.Listener.Addr().String()))
+	defer site.Close()
+	client := must.Get(net.Dial("tcp", site.Listener.Addr().String()))
+	defer client.Close()
+	must.Get(fmt.Fprint(client, "GET /gossip/v1/pollen HTTP/1.1\r\nHost: site\r\n\r\n"))
+	if err := <-answered; err != nil {
+		t.Errorf("the relay could not finish its answer: %v", err)
 	}
 }

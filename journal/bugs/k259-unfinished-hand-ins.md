@@ -4,8 +4,9 @@
 
 **Cause.** The proxy took one of its 850 connections as soon as a request began.
 
-**Fix.** It reads the request to its end first, as nginx does. A bound for each address would have left four addresses enough.
+**Fix.** It reads a request, and an answer, to its end before it passes it on, as nginx does. A bound for each address would have left four addresses enough.
+The first fix did that only for requests. An independent test of it then held all connections by reading no answers.
 
-**Cost.** The site holds what a client has sent, up to 1 MiB, for up to its `ReadTimeout`.
+**Cost.** The site holds each request, of up to 1 MiB, and each answer in memory, until its timeouts.
 
-**Test.** `TestAnUnfinishedHandInReachesNeitherTheRelayNorTheSitesLog` (goservice).
+**Tests.** `TestAnUnfinishedHandInReachesNeitherTheRelayNorTheSitesLog`, `TestAClientThatReadsNothingHoldsNoConnectionToTheRelay` (goservice).
