@@ -18,6 +18,7 @@ import (
 	"keelstone.example/treepollen/internal/auditor/witness"
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/relay/custody"
 	"keelstone.example/treepollen/internal/shared/api"
 	"keelstone.example/treepollen/internal/shared/directory"
@@ -76,7 +77,7 @@ func New(env host.Env) *Auditor {
 // Run works until ctx ends.
 func (a *Auditor) Run(ctx context.Context) {
 	var running sync.WaitGroup
-	defer running.Wait()
+	defer must.Wait(&running)
 	running.Go(func() { a.Judge.TellProblems(ctx, a.Status) })
 	for _, run := range []func(context.Context){a.Judge.Run, a.road.Run, a.editor.Run, a.witness.Run, a.pledges.Run, a.folder.Run, a.stranded.Run, a.gatherer.Run} {
 		running.Go(func() { run(ctx) })

@@ -16,6 +16,7 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/relay/custody"
 	"keelstone.example/treepollen/internal/relay/intake"
 	"keelstone.example/treepollen/internal/relay/library"
@@ -97,7 +98,7 @@ func New(env host.Env) *Relay {
 // Run works until ctx ends.
 func (r *Relay) Run(ctx context.Context) {
 	var running sync.WaitGroup
-	defer running.Wait()
+	defer must.Wait(&running)
 	running.Go(func() { r.public.TellProblems(ctx, r.Status) })
 	running.Go(func() { r.public.HandOverLegacy(ctx, r.mix.HandOver) })
 	for _, run := range []func(context.Context){

@@ -10,6 +10,7 @@ import (
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/kv"
+	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/shared/api"
 )
 
@@ -68,7 +69,7 @@ func (w *Watcher) Run(ctx context.Context) {
 		return
 	}
 	var running sync.WaitGroup
-	defer running.Wait()
+	defer must.Wait(&running)
 	for _, sink := range w.outbox.sinks {
 		running.Go(func() { w.outbox.deliverTo(ctx, sink) })
 	}

@@ -17,6 +17,7 @@ import (
 	"keelstone.example/treepollen/internal/auditor/judge"
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/almanac"
 	"keelstone.example/treepollen/internal/shared/directory"
@@ -52,7 +53,7 @@ func New(env host.Env, j *judge.Judge) *Editor {
 // Run keeps a desk for each log until ctx ends. That of a log which leaves the directory idles.
 func (e *Editor) Run(ctx context.Context) {
 	var running sync.WaitGroup
-	defer running.Wait()
+	defer must.Wait(&running)
 	running.Go(func() { e.sendRepeats(ctx) })
 	running.Go(func() { e.publishRivals(ctx) })
 	running.Go(func() { e.compareUnresolved(ctx) })

@@ -9,6 +9,7 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/directory"
 )
@@ -88,7 +89,7 @@ func (j *Judge) backedByMost(ctx context.Context, asked backingRequest) (size in
 // seekBacking runs apart from the reviews, which a slow log can hold up for longer than a backing lasts.
 func (j *Judge) seekBacking(ctx context.Context) {
 	var asking sync.WaitGroup
-	defer asking.Wait()
+	defer must.Wait(&asking)
 	for clock.Sleep(ctx, backingLife/4) {
 		for _, log := range j.env.Directory.Get().Logs().All() {
 			asking.Go(func() {

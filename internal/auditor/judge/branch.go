@@ -11,6 +11,7 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/kv"
+	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/shared/directory"
 	"keelstone.example/treepollen/internal/shared/entry"
 	"keelstone.example/treepollen/internal/shared/feed"
@@ -174,7 +175,7 @@ func (j *Judge) FindBranch(ctx context.Context, log *head.Log, candidate head.He
 
 func (j *Judge) findBranch(ctx context.Context, m *mirror.Mirror, log *head.Log, candidate head.Head) error {
 	var asking sync.WaitGroup
-	defer asking.Wait()
+	defer must.Wait(&asking)
 	asking.Go(func() { candidate = j.preferLastHead(ctx, m, log, candidate) })
 	if !m.KnowsPledge() {
 		return errors.New("this auditor has yet to read its last pledge")

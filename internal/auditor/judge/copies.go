@@ -7,6 +7,7 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/entry"
 	"keelstone.example/treepollen/internal/shared/feed"
@@ -85,7 +86,7 @@ func (j *Judge) proveAgain(h head.Head) {
 
 func (j *Judge) doChores(ctx context.Context) {
 	var working sync.WaitGroup
-	defer working.Wait()
+	defer must.Wait(&working)
 	for clock.AwaitBeat(ctx, chorePause) {
 		j.reportExcesses()
 		j.reopenRenewed(&working)

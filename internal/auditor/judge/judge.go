@@ -15,6 +15,7 @@ import (
 	"keelstone.example/treepollen/internal/auditor/budget"
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/shared/api"
 	"keelstone.example/treepollen/internal/shared/entry"
 	"keelstone.example/treepollen/internal/shared/feed"
@@ -62,7 +63,7 @@ type Judge struct {
 type docket struct {
 	// unplacedPolls has the last polled heads that had no verdict when they came.
 	unplacedPolls []head.Head
-	unresolved int
+	unresolved    int
 	// grown is closed, and replaced, when the mirror's tip may have moved.
 	grown chan struct{}
 	// undated has the main lane's heads of the last hour that nothing dates.
@@ -116,7 +117,7 @@ func New(env host.Env) *Judge {
 // Run works until ctx ends.
 func (j *Judge) Run(ctx context.Context) {
 	var running sync.WaitGroup
-	defer running.Wait()
+	defer must.Wait(&running)
 	unsure := j.lastOpened() // Before the feed brings newer ones.
 	running.Go(func() { j.resend(ctx, unsure) })
 	for _, run := range []func(context.Context){j.Ledger.Run, j.Homes.Run, j.review, j.doChores, j.tendCopies, j.tendRanges, j.seekBranches, j.endRefill, j.restoreDates, j.sweepLinks} {

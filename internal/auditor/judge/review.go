@@ -12,6 +12,7 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/kv"
+	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/shared/entry"
 	"keelstone.example/treepollen/internal/shared/feed"
 	"keelstone.example/treepollen/internal/shared/home"
@@ -36,7 +37,7 @@ const (
 // review goes through each log's open heads again and again, until ctx ends.
 func (j *Judge) review(ctx context.Context) {
 	var reviewing sync.WaitGroup
-	defer reviewing.Wait()
+	defer must.Wait(&reviewing)
 	for clock.AwaitBeat(ctx, reviewPause) {
 		for _, log := range j.env.Directory.Get().Logs().All() {
 			// A fork makes heads public whose proofs only their homes have, even of a log that nobody asks.

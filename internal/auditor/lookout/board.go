@@ -11,6 +11,7 @@ import (
 
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/api"
 	"keelstone.example/treepollen/internal/shared/canary"
@@ -84,7 +85,7 @@ func (b *board) admit(caller string) error {
 // it reaches all from anywhere. The random reads make up for those that are down.
 func (b *board) spreadBlame(ctx context.Context) {
 	var calls sync.WaitGroup
-	defer calls.Wait()
+	defer must.Wait(&calls)
 	for clock.Sleep(ctx, canary.Pause(b.env.Directory.Get())/looksPerPause) {
 		select {
 		case <-ctx.Done():

@@ -12,6 +12,7 @@ import (
 
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/shared/api"
 	"keelstone.example/treepollen/internal/shared/canary"
 	"keelstone.example/treepollen/internal/shared/directory"
@@ -50,7 +51,7 @@ func New(env host.Env, hooks Hooks) *Lookout {
 func (l *Lookout) Run(ctx context.Context, client *http.Client) {
 	l.client = client
 	var running sync.WaitGroup
-	defer running.Wait()
+	defer must.Wait(&running)
 	running.Go(func() {
 		for clock.AwaitBeat(ctx, canary.Pause(l.env.Directory.Get())/looksPerPause) {
 			running.Go(func() { l.board.readAnother(ctx) })

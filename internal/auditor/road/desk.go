@@ -11,6 +11,7 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/auditor/judge"
 	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/shared/entry"
 	"keelstone.example/treepollen/internal/shared/flow/runner"
 	"keelstone.example/treepollen/internal/shared/home"
@@ -70,7 +71,7 @@ func newDesk(env host.Env, j *judge.Judge) *desk {
 
 func (d *desk) run(ctx context.Context) {
 	var running sync.WaitGroup
-	defer running.Wait()
+	defer must.Wait(&running)
 	running.Go(func() { d.exposed.run(ctx, linger, d.expose) })
 	running.Go(func() { d.proven.run(ctx, signPause, d.sign) })
 	running.Go(func() { d.unproven.run(ctx, signPause, d.sign) })

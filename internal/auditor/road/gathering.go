@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/must"
 )
 
 // linger lets the rest of a frame catch up with its first head.
@@ -38,7 +39,7 @@ func (g *gathering[V]) isBehind() bool { return len(g.busy) == cap(g.busy) }
 // run gives use what has gathered, at most once in pause, until ctx ends.
 func (g *gathering[V]) run(ctx context.Context, pause time.Duration, use func(context.Context, []V)) {
 	var running sync.WaitGroup
-	defer running.Wait()
+	defer must.Wait(&running)
 	for g.added.Wait(ctx, time.Hour) && clock.Sleep(ctx, linger) {
 		g.busy <- struct{}{}
 		g.mu.Lock()

@@ -8,6 +8,7 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/auditor/judge"
 	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/shared/directory"
 	"keelstone.example/treepollen/internal/shared/flow/runner"
 	"keelstone.example/treepollen/internal/shared/ledger"
@@ -101,7 +102,7 @@ func (q *inquiries) add(job *runner.Job) {
 
 func (q *inquiries) run(ctx context.Context) {
 	var running sync.WaitGroup
-	defer running.Wait()
+	defer must.Wait(&running)
 	for q.stirred.Wait(ctx, time.Hour) {
 		for _, job := range q.admit() {
 			job.Release()

@@ -13,6 +13,7 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/auditor/judge"
 	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/shared/canary"
 	"keelstone.example/treepollen/internal/shared/flow/runner"
 )
@@ -43,7 +44,7 @@ func (r *Road) OnProof(tell func(head.Head)) { r.desk.proved = tell }
 // Run works until ctx ends.
 func (r *Road) Run(ctx context.Context) {
 	var running sync.WaitGroup
-	defer running.Wait()
+	defer must.Wait(&running)
 	running.Go(func() { r.entry.run(ctx) })
 	running.Go(func() { r.desk.run(ctx) })
 	r.runner.Run(ctx)

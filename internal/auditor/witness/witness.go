@@ -18,6 +18,7 @@ import (
 	"keelstone.example/treepollen/internal/auditor/judge"
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/shared/directory"
 	"keelstone.example/treepollen/internal/shared/entry"
 	"keelstone.example/treepollen/internal/shared/feed"
@@ -108,7 +109,7 @@ func (w *Witness) Run(ctx context.Context) {
 	defer w.book.Close()
 	w.recallEarly(ctx)
 	var tying sync.WaitGroup
-	defer tying.Wait()
+	defer must.Wait(&tying)
 	tying.Go(func() { w.tieChains(ctx) })
 	for ctx.Err() == nil {
 		changed := w.env.Directory.Changed()

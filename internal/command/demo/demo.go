@@ -19,6 +19,7 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/command/localnet"
 	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/machine/procs"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/source"
@@ -64,7 +65,7 @@ func Run(ctx context.Context, binary string, keep bool, out io.Writer) (err erro
 	defer d.network.Stop()
 
 	var clients sync.WaitGroup
-	defer clients.Wait()
+	defer must.Wait(&clients)
 	crowding, disperse := context.WithCancel(ctx)
 	defer disperse()
 	d.crowd = &crowd{network: d.network, logs: d.replicas}

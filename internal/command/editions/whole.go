@@ -8,6 +8,7 @@ import (
 
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/directory"
 )
@@ -19,7 +20,7 @@ const askEvery = 250 * time.Millisecond
 // No role may start before that, since it would not know what it holds.
 func AwaitWhole(ctx context.Context, env host.Env) {
 	var calls sync.WaitGroup
-	defer calls.Wait()
+	defer must.Wait(&calls)
 	ctx, cancel := context.WithCancel(peer.Brief(ctx))
 	defer cancel()
 	for turn := 0; ctx.Err() == nil && !env.Directory.Get().IsWhole(); turn++ {

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/shared/directory"
 )
 
@@ -43,7 +44,7 @@ func (t *TLS) Serve(ctx context.Context, ln net.Listener, handler Handler) error
 	defer context.AfterFunc(ctx, func() { _ = ln.Close() })()
 	serving, stop := context.WithCancel(ctx)
 	workers := &crew{ctx: serving, jobs: make(chan func())}
-	defer workers.running.Wait()
+	defer must.Wait(&workers.running)
 	defer stop()
 	gate := handshakeGate{limiters: map[string]*rate.Limiter{}}
 	strangers := newLobby()

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/shared/directory"
 )
 
@@ -27,7 +28,7 @@ func (p pace) patience() time.Duration { return p.lease + p.epoch }
 func (v *vault) greet(ctx context.Context, caughtUp <-chan struct{}) {
 	if caughtUp != nil {
 		var early sync.WaitGroup
-		defer early.Wait()
+		defer must.Wait(&early)
 		early.Go(func() { v.remindAll(ctx, v.ownersToGreet()) })
 		select {
 		case <-caughtUp:
@@ -74,7 +75,7 @@ func (v *vault) awaitOwners(ctx context.Context, waiting map[tenant]bool) {
 	began, silent := time.Now(), map[tenant]bool{}
 	var heard, lost bool
 	var heirs sync.WaitGroup
-	defer heirs.Wait()
+	defer must.Wait(&heirs)
 	awaited, over := map[tenant]bool{}, make(chan struct{})
 	defer close(over)
 	for pause := firstGreetingPause; ; pause = min(2*pause, paceOf(v.env).step) {

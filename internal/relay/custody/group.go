@@ -8,6 +8,7 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/must"
 )
 
 // Parcels that wait for no beat are kept apart by a pause that
@@ -188,7 +189,7 @@ func (g *grouper) hold(ctx context.Context) (onBeat bool) {
 // run commits each group without waiting for the ones before it.
 func (g *grouper) run(ctx context.Context, usualDelay func() time.Duration, commit func(*load) error) {
 	var flights sync.WaitGroup
-	defer flights.Wait()
+	defer must.Wait(&flights)
 	var paidAt, leftAt time.Time
 	for ctx.Err() == nil {
 		if flight := usualDelay(); flight >= minGather {

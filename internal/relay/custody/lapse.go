@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/directory"
 )
@@ -28,7 +29,7 @@ const (
 // the clock, so time that this relay spent down or paused is no owner's fault.
 func (v *vault) run(ctx context.Context) {
 	var running sync.WaitGroup
-	defer running.Wait()
+	defer must.Wait(&running)
 	for last, isClose := time.Now(), true; ; {
 		step := paceOf(v.env).step
 		wait := step
@@ -130,7 +131,7 @@ func (v *vault) chase(ctx context.Context, a *account) {
 	p := &pursuit{vault: v, account: a, renewals: a.renewals, rests: map[Name]rest{}}
 	v.mu.Unlock()
 	ctx, cancel := context.WithCancel(ctx)
-	defer p.passes.Wait()
+	defer must.Wait(&p.passes)
 	defer cancel()
 	for ctx.Err() == nil {
 		silence, over := p.status()

@@ -13,6 +13,7 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/directory"
 )
@@ -132,7 +133,7 @@ func (o *owner) run(ctx context.Context) {
 	}
 	o.setStartLink(func(l *link) { o.tasks.Go(func() { o.tend(ctx, l) }) })
 	defer o.takeLeave(ctx) // Last, since any other call would cancel it.
-	defer o.tasks.Wait()
+	defer must.Wait(&o.tasks)
 	defer o.setStartLink(nil)
 
 	o.tasks.Go(func() { o.groups.run(ctx, o.delays.usual, func(l *load) error { return o.commit(ctx, l) }) })

@@ -8,6 +8,7 @@ import (
 
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/fair"
+	"keelstone.example/treepollen/internal/machine/must"
 )
 
 // restAfter is the least work after which a resting worker rests: a timer costs too.
@@ -133,7 +134,7 @@ func (q *queue) noteTurn() {
 // do waits for a source's turn to run something, unless there is no room.
 func (q *queue) do(from source, bytes int, run func()) bool {
 	var done sync.WaitGroup
-	defer done.Wait()
+	defer must.Wait(&done)
 	return q.add(job{at: place{Sender: from}, bytes: bytes, run: run, done: &done})
 }
 

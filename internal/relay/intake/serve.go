@@ -16,6 +16,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/valyala/fasthttp"
+
+	"keelstone.example/treepollen/internal/machine/must"
 )
 
 const (
@@ -55,7 +57,7 @@ func Serve(ctx context.Context, ln net.Listener, config Config) error {
 	work, stopWork := context.WithCancel(context.WithoutCancel(ctx))
 	f := newFront(work, config)
 	var workers sync.WaitGroup
-	defer workers.Wait()
+	defer must.Wait(&workers)
 	f.startWorkers(&workers)
 
 	bounded, server := newListener(ln, f.limits.connections, f.proxies, f.metrics.evicted.Inc), f.newServer()

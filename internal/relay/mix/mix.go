@@ -13,6 +13,7 @@ import (
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/kv"
+	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/relay/backlog"
 	"keelstone.example/treepollen/internal/relay/listed"
@@ -151,7 +152,7 @@ func (m *Mix) Bytes() int { return m.backlog.Bytes() }
 // Run mixes until ctx ends.
 func (m *Mix) Run(ctx context.Context) {
 	var running sync.WaitGroup
-	defer running.Wait()
+	defer must.Wait(&running)
 	for _, run := range []func(context.Context){m.keepWatch, m.follower.Run, m.road.Run} {
 		running.Go(func() { run(ctx) })
 	}

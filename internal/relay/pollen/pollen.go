@@ -17,6 +17,7 @@ import (
 	"keelstone.example/treepollen/internal/auditor/witness"
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/relay/intake"
 	"keelstone.example/treepollen/internal/shared/directory"
 	"keelstone.example/treepollen/internal/shared/entry"
@@ -96,7 +97,7 @@ func (g *Gatherer) Pollen() *intake.Pollen { return g.current.Load() }
 // Run asks auditors for their cosignatures until ctx ends.
 func (g *Gatherer) Run(ctx context.Context) {
 	var gathering sync.WaitGroup
-	defer gathering.Wait()
+	defer must.Wait(&gathering)
 	gathering.Go(func() { g.gatherFull(ctx) })
 	var nextSweep, nextPoll time.Time
 	for ctx.Err() == nil {
@@ -174,7 +175,7 @@ func (g *Gatherer) ask(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
 	var asking sync.WaitGroup
-	defer asking.Wait()
+	defer must.Wait(&asking)
 	for _, name := range g.auditors() {
 		if g.sources[name] == nil {
 			g.sources[name] = &source{lines: map[head.LogID][]witness.Cosignature{}}

@@ -22,6 +22,7 @@ import (
 
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/directory"
 )
@@ -151,7 +152,7 @@ func New(env host.Env, options Options) *Feed {
 // Run keeps the feed current until ctx ends.
 func (f *Feed) Run(ctx context.Context) {
 	var running sync.WaitGroup
-	defer running.Wait()
+	defer must.Wait(&running)
 	jobs := []func(context.Context){f.followAuditors, f.tour, f.catchUp, f.checkReach, f.passEditions}
 	if f.options.Auditor {
 		jobs = append(jobs, f.compareWithAuditors, f.watchDepartures, f.tendSuccession)

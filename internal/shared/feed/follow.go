@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/shared/directory"
 )
 
@@ -72,7 +73,7 @@ func SteadyPeers(d *directory.Directory, self string) []string {
 // followAuditors keeps the steady auditors followed, and for a relay stand-ins while those fail.
 func (f *Feed) followAuditors(ctx context.Context) {
 	var running sync.WaitGroup
-	defer running.Wait()
+	defer must.Wait(&running)
 	start := func(name string, standIn bool) {
 		ctx, stop := context.WithCancel(ctx)
 		l := &link{standIn: standIn, stop: stop, failing: clock.Now(), woken: [lanes]clock.Signal{clock.NewSignal(), clock.NewSignal()}}
@@ -237,7 +238,7 @@ func (f *Feed) vectorFor(name string, want Want) Vector {
 // awaitAnswer returns when a peer is back. Its pings overlap, so that a lost one does not delay that.
 func (f *Feed) awaitAnswer(ctx context.Context, name string) {
 	var pings sync.WaitGroup
-	defer pings.Wait()
+	defer must.Wait(&pings)
 	ctx, answered := context.WithCancel(ctx)
 	defer answered()
 	for pause := minRetry; clock.Sleep(ctx, pause); pause = min(2*pause, maxRetry) {

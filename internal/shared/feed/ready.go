@@ -12,6 +12,7 @@ import (
 
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/kv"
+	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/directory"
 )
@@ -154,7 +155,7 @@ func (f *Feed) catchUp(ctx context.Context) {
 // inquire visits peers while it is wanted, and reports whether this node has heard enough of them.
 func (f *Feed) inquire(ctx context.Context, wanted func() bool) bool {
 	var asking sync.WaitGroup
-	defer asking.Wait()
+	defer must.Wait(&asking)
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	began, asked, turns := time.Now(), map[string]bool{}, semaphore.NewWeighted(auditorsAtOnce)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/machine/peer"
 )
 
@@ -28,7 +29,7 @@ func (f *Feed) recoverHeads(ctx context.Context, liars int) bool {
 		}
 	}(f.End())
 	var copying sync.WaitGroup
-	defer copying.Wait()
+	defer must.Wait(&copying)
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	results := make(chan error, len(ahead))
@@ -57,7 +58,7 @@ func (f *Feed) recoverHeads(ctx context.Context, liars int) bool {
 // Nobody can verify its blocks any more, and the last ones may have reached only relays.
 func (f *Feed) watchDepartures(ctx context.Context) {
 	var asking sync.WaitGroup
-	defer asking.Wait()
+	defer must.Wait(&asking)
 	var before map[Signer]bool
 	for ctx.Err() == nil {
 		changed, d := f.env.Directory.Changed(), f.env.Directory.Get()

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/directory"
 )
@@ -38,7 +39,7 @@ type contact struct {
 // tour visits all other nodes in turn, for as long as the network is not whole.
 func (f *Feed) tour(ctx context.Context) {
 	var visits sync.WaitGroup
-	defer visits.Wait()
+	defer must.Wait(&visits)
 	isNew := f.ready.blank.Load()
 	for step, next, wasShort := 0, rand.N(1<<16), false; clock.AwaitBeat(ctx, time.Second); step++ {
 		auditors := f.inTouch()
@@ -93,7 +94,7 @@ func visitsAt(step, lap, others int) int {
 // one that died, those of one that is out of reach, and what is gone.
 func (f *Feed) compareWithAuditors(ctx context.Context) {
 	var visits sync.WaitGroup
-	defer visits.Wait()
+	defer must.Wait(&visits)
 	for calm := time.Duration(0); clock.AwaitBeat(ctx, time.Second); calm += time.Second {
 		if auditors := f.inTouch(); len(auditors) > 0 && (calm >= calmPause || f.troubled()) {
 			visits.Go(func() { f.visit(ctx, auditors[rand.N(len(auditors))]) })

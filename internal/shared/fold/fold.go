@@ -21,6 +21,7 @@ import (
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/kv"
+	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/directory"
 	"keelstone.example/treepollen/internal/shared/entry"
@@ -82,7 +83,7 @@ func New(env host.Env, role directory.Role, l *ledger.Ledger) *Folder {
 // Run folds until ctx ends.
 func (f *Folder) Run(ctx context.Context) {
 	var copying sync.WaitGroup
-	defer copying.Wait()
+	defer must.Wait(&copying)
 	if f.role == directory.Auditor {
 		copying.Go(func() { f.copySettled(ctx) })
 	}

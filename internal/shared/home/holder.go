@@ -18,6 +18,7 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/api"
 	"keelstone.example/treepollen/internal/shared/receipt"
@@ -119,7 +120,7 @@ func NewHolder(env host.Env) *Holder {
 func (k *Holder) Run(ctx context.Context) {
 	k.adoptUpgrade()
 	var running sync.WaitGroup
-	defer running.Wait()
+	defer must.Wait(&running)
 	running.Go(func() { k.tendHashes(ctx) })
 	if k.room.isLimited() {
 		running.Go(func() { k.tendRoom(ctx) })

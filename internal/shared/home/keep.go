@@ -11,6 +11,7 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/kv"
+	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/directory"
 	"keelstone.example/treepollen/internal/shared/entry"
@@ -170,7 +171,7 @@ func (k *Holder) keepAtAuditors(ctx context.Context, l *layout, errands []*erran
 		e.IsNew, e.gained = offers[i].IsNew, offers[i].Gained
 	}
 	var syncing sync.WaitGroup
-	defer syncing.Wait()
+	defer must.Wait(&syncing)
 	syncing.Go(k.sync)
 	k.spread(ctx, l, errands, directory.Auditor, func(e *errand) int {
 		if bytes.IndexByte(l.own, e.Key[0]) >= 0 {

@@ -11,6 +11,7 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/directory"
 	"keelstone.example/treepollen/internal/shared/placement"
@@ -98,7 +99,7 @@ func (k *Holder) tendLinks(ctx context.Context) {
 	}
 	close(k.prepared)
 	var running sync.WaitGroup
-	defer running.Wait()
+	defer must.Wait(&running)
 	stops := map[string]context.CancelFunc{}
 	var under *directory.Directory
 	var lost, reported []string

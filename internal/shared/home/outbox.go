@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/must"
 )
 
 const (
@@ -41,7 +42,7 @@ func (k *Holder) post(errands []*errand) {
 
 func (k *Holder) emptyOutbox(ctx context.Context) {
 	var sending sync.WaitGroup
-	defer sending.Wait()
+	defer must.Wait(&sending)
 	o := &k.outbox
 	for o.queues = map[string]*queue{}; o.filled.Wait(ctx, time.Hour) && clock.Sleep(ctx, postPause); {
 		o.mu.Lock()

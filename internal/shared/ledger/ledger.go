@@ -12,6 +12,7 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/shared/entry"
 	"keelstone.example/treepollen/internal/shared/feed"
 	"keelstone.example/treepollen/internal/shared/mirror"
@@ -126,7 +127,7 @@ func (l *Ledger) Load() {
 // Run keeps the ledger up to date until ctx ends.
 func (l *Ledger) Run(ctx context.Context) {
 	var running sync.WaitGroup
-	defer running.Wait()
+	defer must.Wait(&running)
 	running.Go(func() { l.Feed.Run(ctx) })
 	running.Go(func() { l.Mirrors.Run(ctx) })
 	running.Go(func() { l.checkReportAges(ctx) })

@@ -9,6 +9,7 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/kv"
+	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/entry"
 	"keelstone.example/treepollen/internal/shared/feed"
@@ -151,7 +152,7 @@ func (l *Ledger) askReportAges(ctx context.Context, auditors []string) {
 	ctx, cancel := context.WithTimeout(ctx, agePause)
 	defer cancel()
 	var asking sync.WaitGroup
-	defer asking.Wait()
+	defer must.Wait(&asking)
 	for _, name := range auditors {
 		asking.Go(func() {
 			ages, _ := reportAges.Call(ctx, l.env.Net, name, struct{}{}) // Without an answer, the date stands.

@@ -13,6 +13,7 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/directory"
 	"keelstone.example/treepollen/internal/shared/source"
@@ -161,7 +162,7 @@ func (s *Set) open(log *head.Log) *Mirror {
 // that leaves the directory idles, and carries on if the log comes back.
 func (s *Set) Run(ctx context.Context) {
 	var group sync.WaitGroup
-	defer group.Wait()
+	defer must.Wait(&group)
 	group.Go(func() { s.backfill(ctx) })
 	if s.options.Auditor {
 		group.Go(func() { s.catchUp(ctx) })

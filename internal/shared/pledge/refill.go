@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/directory"
 )
@@ -25,7 +26,7 @@ const (
 // Run fetches the pledges that an old or empty disk lacks, and those that an edition gives this node to hold.
 func (h *Holder) Run(ctx context.Context) {
 	var running sync.WaitGroup
-	defer running.Wait()
+	defer must.Wait(&running)
 	var held []directory.Node
 	for ctx.Err() == nil {
 		changed := h.env.Directory.Changed()

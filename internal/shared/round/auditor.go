@@ -10,6 +10,7 @@ import (
 
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/shared/directory"
 )
 
@@ -57,7 +58,7 @@ func NewGatherer(env host.Env) *Gatherer {
 // Run closes rounds, or follows the auditor that does, until ctx ends.
 func (g *Gatherer) Run(ctx context.Context) {
 	var wg sync.WaitGroup
-	defer wg.Wait()
+	defer must.Wait(&wg)
 	wg.Go(func() {
 		for g.lost.Wait(ctx, lookAgain) {
 			g.choose(ctx)

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/directory"
 )
@@ -69,7 +70,7 @@ func (g *Gatherer) search(ctx context.Context, rest []directory.Node, n int, sui
 
 func (g *Gatherer) firstToAnswer(ctx context.Context, group []directory.Node, suits func(leader string) bool) (string, bool) {
 	var wg sync.WaitGroup
-	defer wg.Wait()
+	defer must.Wait(&wg)
 	ctx, cancel := context.WithTimeout(peer.Brief(ctx), slack)
 	defer cancel()
 	answered := make([]chan bool, len(group))

@@ -9,6 +9,7 @@ import (
 
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/shared/directory"
 )
 
@@ -57,7 +58,7 @@ func NewFollower(env host.Env, crowds Crowds, upstream func() (auditors, relays 
 // Run keeps one question waiting for news, and sends another whenever the report changes.
 func (f *Follower) Run(ctx context.Context) {
 	var wg sync.WaitGroup
-	defer wg.Wait()
+	defer must.Wait(&wg)
 	wg.Go(func() {
 		for f.Changed.Wait(ctx, time.Hour) {
 			f.ask(ctx, false)

@@ -7,6 +7,7 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/flow"
 )
@@ -46,7 +47,7 @@ func (r *Runner) onAllCores(count, fewest int, do func(int)) {
 		}
 	}
 	var doing sync.WaitGroup
-	defer doing.Wait()
+	defer must.Wait(&doing)
 	for from := part; from < count; from += part {
 		doing.Go(func() { doPart(from) })
 	}
