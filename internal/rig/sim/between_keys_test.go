@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -8,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/directory"
 )
@@ -76,5 +78,22 @@ func TestASoleAuditorsNewDiskIsNotReadyWithoutTheRelaysArchives(t *testing.T) {
 		}
 		w.amend(w.relays[0], func(spec *directory.Spec) { spec.Logs[0].Keys = []string{before.Key()} })
 		w.awaitEdition()
+	})
+}
+
+func TestAnAuditorIsNotReadyWithHashesUnderAForgottenKey(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, log, _ := foldedWorld(t, 3, simlog.Tiles)
+		next := simlog.New(simlog.Config{Origin: log.Origin(), KeyOf: "example.com/new-key"}).Key()
+		log.Set(simlog.Dark)
+		w.amend(w.relays[0], func(spec *directory.Spec) { spec.Logs[0].Key, spec.Former = next, nil })
+		time.Sleep(time.Minute)
+		w.Boot(w.auditors[0])
+		time.Sleep(time.Minute)
+		var symptom error
+		if w.answersReady(w.auditors[0]) {
+			symptom = errors.New("it is ready, though no new disk could take its hashes")
+		}
+		knownbug.Expect(t, "K320", symptom)
 	})
 }

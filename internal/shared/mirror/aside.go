@@ -38,12 +38,20 @@ func (m *Mirror) keepLinks(ctx context.Context) {
 			unhung = slices.DeleteFunc(unhung, func(edge rightEdge) bool { return m.hang(ctx, edge) })
 			tip, begun := m.Tip()
 			m.awaitsLink.Store(slices.ContainsFunc(unhung, func(edge rightEdge) bool {
-				return !begun || log.URL != "" && edge.Tail.Span.Hi <= tip.Size() // A larger one may be a thief's.
+				if !begun { // A key that the directory has forgotten holds nothing up.
+					return m.set.hasChangedKeys(log)
+				}
+				return log.URL != "" && edge.Tail.Span.Hi <= tip.Size() // A larger one may be a thief's.
 			}))
 			hasPin := m.linkTo(ctx, log.Pin)
 			failing.note(begun && (len(unhung) > 0 || !hasPin))
 		}
 	}
+}
+
+func (s *Set) hasChangedKeys(log *head.Log) bool {
+	known, _ := s.env.Directory.Get().Known().ByID(log.ID())
+	return known != nil && len(known.Config().Keys) > len(log.Config().Keys)
 }
 
 // linkTo reports whether the branch has a root at the size of a tree, if need be from the log.
