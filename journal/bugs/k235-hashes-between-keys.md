@@ -11,7 +11,7 @@
 - An auditor that cannot go on from its tip sets the edge aside, and grafts it once the log links it to the next branch. It is not ready until then. Nor is a sole auditor's new disk, while it cannot take the relays' archives.
 - A refill [waits for hashes that are owed](k236-unlinked-hashes.md).
 
-**A wrong idea** was to keep every tip. After a theft, a restart under a new pin is what frees an auditor from a thief's tip. So a tip under a former key that is not known to extend the pin is set aside.
+**A wrong idea** was to keep every tip. After a theft, a restart under a new pin is what frees an auditor from a thief's tip. So a tip under a former key is set aside if the pin is [new](k430-pin-from-before-a-theft.md), or not known to be on its branch.
 
 **Cost.** One new record in the mirror's space; the format's number is the same. An auditor without a pin no longer forgets a removed key's tip at a restart, and a new disk may take such a tip from another auditor while the log is dark. Speed was not measured.
 

@@ -16,7 +16,7 @@ import (
 
 func TestHashesOutliveAKeyThatIsReplacedWhileItsLogIsDown(t *testing.T) {
 	for _, kind := range []simlog.API{simlog.Tiles, simlog.RFC6962} {
-		for _, how := range []string{"restarts", "new disks", "restarts under a new pin"} {
+		for _, how := range []string{"restarts", "new disks", "restarts under a new pin", "restarts under an old pin"} {
 			t.Run(fmt.Sprint(kind, ", ", how), func(t *testing.T) {
 				simulate(t, func(t *testing.T) { replaceKeyOfDarkLog(t, kind, how) })
 			})
@@ -27,6 +27,12 @@ func TestHashesOutliveAKeyThatIsReplacedWhileItsLogIsDown(t *testing.T) {
 func replaceKeyOfDarkLog(t *testing.T, kind simlog.API, how string) {
 	w, before, heads := foldedWorld(t, 3, kind)
 	after := simlog.New(simlog.Config{Origin: before.Origin(), API: kind, Size: before.Size() + 20_000_000, KeyOf: "example.com/new-key"})
+	if how == "restarts under an old pin" {
+		w.amend(w.relays[0], pinning(before.Tree(before.Size())))
+		w.awaitEdition()
+		before.Grow(10)
+		time.Sleep(time.Minute)
+	}
 	before.Set(simlog.Dark)
 	var isBack atomic.Bool
 	w.behind(func() front {
@@ -52,7 +58,7 @@ func replaceKeyOfDarkLog(t *testing.T, kind simlog.API, how string) {
 		}
 		time.Sleep(time.Minute)
 		// Hashes that are set aside cannot go to a new disk.
-		if ready := w.answersReady(w.auditors[0]); ready != (how == "restarts") {
+		if ready := w.answersReady(w.auditors[0]); ready == (how == "restarts under a new pin") {
 			t.Errorf("it says ready: %v", ready)
 		}
 	}

@@ -1,6 +1,8 @@
 package mirror
 
 import (
+	"slices"
+
 	"keelstone.example/treepollen/head"
 )
 
@@ -47,8 +49,10 @@ func (s *Set) hasFormerKey(tip head.Head) bool {
 	return err != nil
 }
 
-// heedsKeyOf lets a former key restore a branch that a disk has lost, but move no other. It needs the lock.
+// heedsKeyOf lets a former key restore a branch that a disk has lost, but move no other. A pin that
+// stands in for the pledge does not tell that branch from a thief's. It needs the lock.
 func (m *Mirror) heedsKeyOf(tip head.Head) bool {
-	_, isBelowPledge := m.pledgeAhead()
-	return m.branch.tip.IsZero() || isBelowPledge || !m.set.hasFormerKey(tip)
+	pledged, isBelowPledge := m.pledgeAhead()
+	restores := (m.branch.tip.IsZero() || isBelowPledge) && (!slices.Contains(m.pins, pledged) || tip.Tree() == pledged)
+	return restores || !m.set.hasFormerKey(tip)
 }

@@ -26,6 +26,7 @@ func (s state) equal(t state) bool {
 // stored remembers what is in the store, so that only changes are written.
 type stored struct {
 	state state
+	pin   string
 	edge  [levels][]byte
 	tiles [levels]*tile
 }
@@ -42,6 +43,8 @@ func (m *Mirror) load() {
 	for level := range levels {
 		m.stored.edge[level] = m.shelf.edge(level)
 	}
+	pinned, _ := m.shelf.store.Get(m.shelf.key(kindTipPin))
+	m.stored.pin = string(pinned)
 	data, ok := m.shelf.store.Get(m.shelf.key(kindState))
 	if !ok {
 		return
@@ -62,8 +65,9 @@ func (m *Mirror) load() {
 		m.gaps.add(span{0, tip.Size()})
 	}
 	m.branch.start(tip, p)
-	if pin := tip.Log().Pin; pin.N > 0 && m.set.hasFormerKey(tip) && !m.branch.contains(pin) {
-		m.logger.Warn("the mirror's tip has a removed key, and is not known to extend the pin; starting again")
+	// A new pin overrules even a tip that extends it, since a thief may have forked above it.
+	if pin := tip.Log().Pin; pin.N > 0 && m.set.hasFormerKey(tip) && (pinOf(tip) != m.stored.pin || !m.branch.contains(pin)) {
+		m.logger.Warn("the mirror's tip has a removed key, and the pin overrules it; starting again")
 		m.setAside(saved.Tail)
 		m.branch, m.began, m.gaps = newBranch(m.shelf, m.branch.memory.fresh()), 0, nil
 		return
@@ -72,6 +76,8 @@ func (m *Mirror) load() {
 	m.boundGaps()
 	m.warm()
 }
+
+func pinOf(tip head.Head) string { return tip.Log().Config().Pin }
 
 // rightEdge is the unfinished tiles of a tree as they are stored, and its tail.
 type rightEdge struct {
@@ -136,6 +142,10 @@ func (m *Mirror) save() {
 	if now := (state{Tip: b.tip.Bytes(), Tail: b.tail, Began: m.began, Gaps: m.gaps}); !now.equal(m.stored.state) {
 		batch.Set(m.shelf.key(kindState), peer.Encode(now))
 		m.stored.state, m.stored.state.Gaps = now, slices.Clone(now.Gaps)
+	}
+	if pin := pinOf(b.tip); pin != m.stored.pin {
+		batch.Set(m.shelf.key(kindTipPin), []byte(pin))
+		m.stored.pin = pin
 	}
 	m.noteUntiled(&batch)
 	m.timeline.reach(&batch, b.size())
