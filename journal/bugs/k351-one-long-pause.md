@@ -6,8 +6,8 @@
 
 **Cause.** The auditor's own silence during the pause counted as the log's.
 
-**Fix.** While polls show that the log grows, its last stated pause does not count. **Still open** for a log that has not grown within `withholding`. Until the pause ends, that looks just like a log that turns every question away, which `TestALogThatAnswersEveryQuestionWithAPauseIsReported` wants reported before then. Only a request during the pause could tell them apart, and the log has asked for none.
+**Fix.** While polls show that the log grows, its last stated pause does not count. **Still open** for a log that no poll has shown to grow within `withholding`: an idle one, or one whose pause also stops the polls. Until the pause ends, that looks just like a log that turns every question away, which `TestALogThatAnswersEveryQuestionWithAPauseIsReported` wants reported before then. Only a request during the pause could tell them apart, and the log has asked for none.
 
 **Cost.** A growing log that hides a proof behind pauses is reported later by one pause, at most an hour.
 
-**Tests.** `TestOneLongPauseGetsNoGrowingLogReported`, `TestAGrowingLogThatRenewsItsLongPauseIsReported`; `TestOneLongPauseGetsNoIdleLogReported` is expected to fail (sim).
+**Tests.** `TestOneLongPauseGetsNoGrowingLogReported`, `TestAGrowingLogThatRenewsItsLongPauseIsReported`; `TestOneLongPauseGetsNoIdleLogReported` and `TestOneLongPauseThatAlsoStopsPollsGetsNoGrowingLogReported` are expected to fail (sim).

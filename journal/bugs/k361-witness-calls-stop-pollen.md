@@ -12,6 +12,6 @@
 
 **What was rejected.** Making a witnessed head the pollen: anyone can have a tag cosigned.
 
-**Cost.** Such pollen's cosignatures are as old as the url's lag. A cosignature may be made after one on a larger head of its branch. After a restart the pollen waits until the url reaches the pledged size. An auditor keeps up to 4,096 times and 256 heads for each such log.
+**Cost.** Such pollen's cosignatures are as old as the url's lag. A cosignature may be made after one on a larger head of its branch. After a restart the pollen waits, or [is lost](k433-pollen-below-a-witnessed-head.md), until the url reaches the pledged size. An auditor keeps up to 4,096 times and 256 heads for each such log.
 
 **Tests.** `TestPollenFollowsAURLThatLagsBehindWitnessCalls` (witness).

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -186,5 +187,73 @@ func TestAPinAfterATheftNamesTheRemedyThatBringsCosigningBack(t *testing.T) {
 		listNewKeys(n, true)
 		switchKeys(n, true)
 		n.Within(time.Minute, "the true head is the pollen", func() bool { return pollenSize(n) == 300 && n.Status(subject).Problem == "" })
+	})
+}
+
+func TestAKeyThatIsListedAgainIsBoundByWhatTheOtherCosignedMeanwhile(t *testing.T) {
+	for name, redone := range map[string]bool{"undone": false, "undone and redone": true} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 100})
+				n := sim.New(t, 4, 3, sim.Log{Log: log})
+				n.BootAll()
+				time.Sleep(5 * time.Second)
+				first := slices.Clone(n.Directory().Spec().Nodes)
+				rekey := func() {
+					listNewKeys(n, true)
+					switchKeys(n, true)
+				}
+				undo := func() {
+					push(n, func(spec *directory.Spec) { spec.Nodes = first })
+					n.Prepare = func(env *host.Env) { env.UnlistedKey = hosttest.Node("new "+env.Self, directory.Auditor).Key }
+					for _, name := range n.Names(directory.Auditor) {
+						n.Boot(name)
+					}
+				}
+				rekey()
+				time.Sleep(10 * time.Second)
+				last := undo
+				if redone {
+					undo()
+					last = rekey
+				}
+				expectCosigned(t, n, log.Branch, 111)
+				last()
+				expectRefused(t, n, log.Fork("fork", 110), 20*time.Second)
+				expectCosigned(t, n, log.Branch, 140)
+			})
+		})
+	}
+}
+
+func TestNewDisksCopyTheOldKeysPledgeDuringAnOverlap(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		n, log := cosignedWorld(t, 4, false)
+		fork := mislead(log)
+		listNewKeys(n, true)
+		for _, name := range n.Names(directory.Relay) {
+			wipe(n, name)
+			time.Sleep(30 * time.Second)
+		}
+		switchKeys(n, true)
+		expectRefused(t, n, fork, 30*time.Second)
+		expectCosigned(t, n, log.Branch, 140)
+	})
+}
+
+func TestPollenBelowAWitnessedHeadOutlivesNewKeys(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 100})
+		n := sim.New(t, 4, 1, sim.Log{Log: log})
+		n.BootAll()
+		n.Within(time.Minute, "there is pollen", func() bool { return pollenSize(n) == 100 })
+		expectCosigned(t, n, log.Branch, 111)
+		listNewKeys(n, true)
+		switchKeys(n, true)
+		var symptom error
+		if time.Sleep(time.Minute); pollenSize(n) == 0 {
+			symptom = errors.New("the log has no pollen")
+		}
+		knownbug.Expect(t, "K433", symptom)
 	})
 }

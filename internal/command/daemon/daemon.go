@@ -198,5 +198,8 @@ func (n *node) makeEnv(store kv.Store) (*peer.TLS, error) {
 		NoteKeyUsed: n.folder.RemoveNewKeyMark,
 		DiskBudget:  config.DiskBudget, FillWithHashes: config.FillWithHashes, KeepHeads: time.Duration(config.KeepHeadsHours) * time.Hour,
 	}
+	if !key.Equal(n.folder.Key) {
+		n.env.UnlistedKey = nodedir.Public(n.folder.Key)
+	}
 	return network, nil
 }

@@ -34,6 +34,8 @@ type Env struct {
 	Pages blobs.Store
 	// OldKey is the key that Key has replaced, if the node still has it. It opens what was sealed under that.
 	OldKey ed25519.PrivateKey
+	// UnlistedKey is a newer key than Key, if the node has one. An earlier edition may have listed it.
+	UnlistedKey ed25519.PublicKey
 	// KeyProblem, if set, says why the node has failed to switch to the key that the directory lists, or is empty.
 	KeyProblem func() string
 	// KeyIsNew is set if an auditor's key had cosigned nothing at the start. NoteKeyUsed then

@@ -144,3 +144,29 @@ func TestALogThatRefusesEveryPollIsNotAskedMoreForThat(t *testing.T) {
 		knownbug.Expect(t, "K288", symptom)
 	})
 }
+
+func TestOneLongPauseThatAlsoStopsPollsGetsNoGrowingLogReported(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, log := oldWorld(t, 3, 2, simlog.Tiles)
+		w.Amend(func(spec *directory.Spec) { spec.Timing.Withholding = 40 * time.Second })
+		w.behind(func() front {
+			var since atomic.Int64
+			return refusing(http.StatusTooManyRequests, "70", func(r *http.Request) bool {
+				if isOldTile(r) {
+					since.CompareAndSwap(0, time.Now().Unix())
+				}
+				return time.Now().Unix()-since.Load() < 10
+			})()
+		}).startBusy()
+		w.mustGive(w.relays[0], signOld(log.Branch, 5001))
+		var symptom error
+		for range 40 {
+			log.Grow(1)
+			time.Sleep(3 * time.Second)
+			if slices.ContainsFunc(w.auditors, func(name string) bool { return w.logStatus(name).Withholding }) {
+				symptom = errors.New("the log is reported as withholding")
+			}
+		}
+		knownbug.Expect(t, "K351", symptom)
+	})
+}

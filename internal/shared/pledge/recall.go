@@ -29,6 +29,8 @@ type search struct {
 	cosigned map[head.LogID]Claim
 	// inherited has the claims of the key that this one has replaced.
 	inherited []Claim
+	// ofOldKey shows whether that key has pledged since this one last did.
+	ofOldKey *search
 	// hasLast is set once no silent node can have the only copy of the last pledge.
 	hasLast bool
 }

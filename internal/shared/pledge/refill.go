@@ -39,7 +39,7 @@ func (h *Holder) Run(ctx context.Context) {
 				running.Go(func() {
 					defer h.refilling.Add(-1)
 					if !h.refill(ctx, auditor.Name) {
-						h.copyFromHolders(ctx, auditor)
+						h.copyUnderAnyKey(ctx, auditor)
 					}
 				})
 			}
@@ -74,12 +74,24 @@ func (h *Holder) refill(ctx context.Context, auditor string) bool {
 	return false
 }
 
+// copyUnderAnyKey copies the old key's pledge too, unless the new key has taken it over.
+func (h *Holder) copyUnderAnyKey(ctx context.Context, auditor directory.Node) {
+	for _, key := range auditor.Keys() {
+		h.copyFromHolders(ctx, auditor, key)
+		if h.holds(key) {
+			return
+		}
+	}
+}
+
+func (h *Holder) holds(key ed25519.PublicKey) bool { return load(h.env.Store, key).Mark.Number > 0 }
+
 // copyFromHolders takes the newest pledge that the other holders have. A recall counts on whoever holds
 // one, so an empty disk waits until no silent holder can have the only copy of a later pledge.
-func (h *Holder) copyFromHolders(ctx context.Context, auditor directory.Node) {
+func (h *Holder) copyFromHolders(ctx context.Context, auditor directory.Node, key ed25519.PublicKey) {
 	s, d := search{heard: map[string]Pledge{h.env.Self: {}}}, h.env.Directory.Get()
-	holds := func() bool { return load(h.env.Store, auditor.Key).Mark.Number > 0 }
-	s.askForCopies(ctx, h.env.Net, auditor.Key, holdersOf(d, auditor.Name))
+	holds := func() bool { return h.holds(key) || h.holds(auditor.Key) }
+	s.askForCopies(ctx, h.env.Net, key, holdersOf(d, auditor.Name))
 	if len(s.newest()) == 0 && d.Serial() > 1 { // An edition may have replaced every holder.
 		// In a new network all holders search, each in its own order, until their auditors pledge.
 		nodes := d.Everyone()
@@ -88,14 +100,14 @@ func (h *Holder) copyFromHolders(ctx context.Context, auditor directory.Node) {
 			if holds() {
 				break
 			}
-			if s.askForCopies(ctx, h.env.Net, auditor.Key, some); ctx.Err() != nil {
+			if s.askForCopies(ctx, h.env.Net, key, some); ctx.Err() != nil {
 				return
 			}
 		}
 	}
 	for tries := 0; ; tries++ {
 		d = h.env.Directory.Get()
-		if listed, _ := d.Node(auditor.Name); !listed.Key.Equal(auditor.Key) {
+		if listed, _ := d.Node(auditor.Name); !listed.Key.Equal(auditor.Key) || !listed.HasKey(key) {
 			return
 		}
 		silent := s.decisive(s.pledgedTo(d))
@@ -111,10 +123,10 @@ func (h *Holder) copyFromHolders(ctx context.Context, auditor directory.Node) {
 		if tries > 0 && !clock.Sleep(ctx, copyPause) {
 			return
 		}
-		s.askForCopies(ctx, h.env.Net, auditor.Key, silent)
+		s.askForCopies(ctx, h.env.Net, key, silent)
 	}
 	for _, p := range s.newest() {
-		h.store(auditor.Key, p)
+		h.store(key, p)
 	}
 }
 
