@@ -46,21 +46,23 @@ as one from a restored backup may.`,
 	return cmd
 }
 
-// editionAt is empty if the node gives none.
-func editionAt(ctx context.Context, url string) []byte {
-	held, _ := askNode(ctx, http.MethodGet, url, directoryPath+"?shards=1", nil)
-	return held
+func editionAt(ctx context.Context, url string) ([]byte, error) {
+	return askNode(ctx, http.MethodGet, url, directoryPath+"?shards=1", nil)
 }
 
 func pushDirectory(ctx context.Context, url string, signed []byte, force bool) error {
-	if err := directory.CheckPush(editionAt(ctx, url), signed); err != nil && !force {
+	inUse, err := editionAt(ctx, url)
+	if err != nil && !force {
+		return fmt.Errorf("reading the edition in use: %w", err)
+	}
+	if err := directory.CheckPush(inUse, signed); err != nil && !force {
 		return fmt.Errorf("%s: %w. Save the node's %s?shards=1 as the keeper's %q, and sign again (--force pushes it all the same)",
 			url, err, directoryPath, nodedir.DirectoryFile)
 	}
 	answer, err := askNode(ctx, http.MethodPost, url, directoryPath, signed)
 	if err != nil {
 		// Its peers may have been quicker.
-		if held := editionAt(ctx, url); len(held) > 0 && directory.SameFile(held, signed) {
+		if held, _ := editionAt(ctx, url); len(held) > 0 && directory.SameFile(held, signed) {
 			return nil
 		}
 		return err

@@ -26,6 +26,17 @@ func scratchNetwork(t *testing.T) string {
 	return dir
 }
 
+func TestPushSendsNothingThatItCouldNotCheck(t *testing.T) {
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodGet {
+			t.Error("the edition was sent")
+		}
+		w.WriteHeader(http.StatusBadGateway)
+	}))
+	defer proxy.Close()
+	expectRun(t, "", 1, "answered 502", "directory", "push", "--dir", scratchNetwork(t), proxy.URL)
+}
+
 func TestPushIsNotFooledByAWebServer(t *testing.T) {
 	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if strings.HasPrefix(r.URL.Path, "/old/") {

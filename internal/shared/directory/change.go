@@ -44,13 +44,13 @@ func CheckStep(old, next *Directory) error {
 	return nil
 }
 
-// CheckPush is CheckStep from the edition in use, which the keeper's folder may lack or have passed.
-// It also refuses to move more nodes than could crash, as a folder without the latest editions would.
+// CheckPush refuses an edition that moves or removes more nodes than the one in use can bear.
+// A keeper's folder that lacks the latest editions signs such a one, and cannot know it.
 // Neither file is verified, and one that cannot be read passes: that is for the node to say.
 func CheckPush(inUse, signed []byte) error {
 	old, oldErr := read(tidy(inUse), nil)
 	next, nextErr := read(tidy(signed), nil)
-	if readable := oldErr == nil && nextErr == nil; !readable || next.Serial() <= old.Serial() {
+	if readable := oldErr == nil && nextErr == nil; !readable || next.Serial() <= old.Serial() || old.Salt() != next.Salt() {
 		return nil
 	}
 	moved := map[Role]int{}
@@ -63,8 +63,8 @@ func CheckPush(inUse, signed []byte) error {
 		return fmt.Errorf("this edition does not follow from number %d, which is in use: it gives %d relays and %d auditors new places at once, "+
 			"which could lose acknowledged heads", old.Serial(), moved[Relay], moved[Auditor])
 	}
-	if err := CheckStep(old, next); err != nil {
-		return fmt.Errorf("after number %d, which is in use: %w", old.Serial(), err)
+	if l, lost := old.lossWithout(removed(old, next)); lost {
+		return fmt.Errorf("after number %d, which is in use, and without %v", old.Serial(), l)
 	}
 	return nil
 }
