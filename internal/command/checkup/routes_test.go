@@ -1,0 +1,45 @@
+package checkup
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/head/headtest"
+	"keelstone.example/treepollen/internal/machine/knownbug"
+	"keelstone.example/treepollen/internal/shared/api"
+)
+
+func TestTheHandInFailsIfARouteDoesNotReachTheRelay(t *testing.T) {
+	if passesWith("", nil, nil) == nil {
+		t.Fatal("a healthy relay fails")
+	}
+	knownbug.Expect(t, "K372", passesWith(api.PollinatePath, []byte("<!doctype html><title>The site</title>"), nil))
+	knownbug.Expect(t, "K372", passesWith(api.CollectPath, nil, errors.New("answered 404: not a node's answer")))
+}
+
+// passesWith checks a relay whose site answers one route itself. It returns an error if all is found to be well.
+func passesWith(route string, answer []byte, failure error) error {
+	c := &checkup{ask: func(_ context.Context, _, _, target string, _ []byte, _ ...string) ([]byte, error) {
+		switch asked, _, _ := strings.Cut(target, "?"); asked {
+		case route:
+			return answer, failure
+		case api.PollenPath:
+			return headtest.NewSigner("log.example").Sign(head.Tree{N: 1}), nil
+		case api.CollectPath:
+			return json.Marshal(api.Collection{Heads: []api.Collected{{State: api.Consistent}}})
+		default:
+			return json.Marshal(api.Answer{Heads: []api.Result{{Status: api.Durable}}, Ticket: "ticket"})
+		}
+	}}
+	c.handIn(context.Background())
+	if slices.ContainsFunc(c.findings, func(f Finding) bool { return f.Grade == Fail }) {
+		return nil
+	}
+	return fmt.Errorf("without %s, the findings are %v", route, c.findings)
+}

@@ -1,0 +1,118 @@
+package sim_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/knownbug"
+	"keelstone.example/treepollen/internal/machine/kv"
+	"keelstone.example/treepollen/internal/rig/sim"
+	"keelstone.example/treepollen/internal/rig/simlog"
+	"keelstone.example/treepollen/internal/shared/api"
+	"keelstone.example/treepollen/internal/shared/directory"
+)
+
+// quietWorld has a log whose only head is the pollen, and no clients.
+func quietWorld(t *testing.T, relays, auditors int, timing directory.Timing) (*world, *simlog.Log) {
+	log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 1000})
+	w := newWorld(t, relays, auditors, timing, sim.Log{Log: log})
+	w.BootAll()
+	w.pollenReaches(time.Minute, log.Size())
+	return w, log
+}
+
+func TestAFoldedHeadThatIsAcknowledgedIsStoredAgain(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, log := quietWorld(t, 3, 3, directory.Timing{Window: shortWindow})
+		old := log.Head()
+		for range 3 {
+			w.pollenReaches(time.Minute, log.Grow(10).Size)
+		}
+		isFound := func() bool {
+			return slices.ContainsFunc(w.relays, func(name string) bool { return w.lists(name, old) }) ||
+				slices.ContainsFunc(w.auditors, func(name string) bool { return w.Verdict(name, w.Open(old.Note)) != "" })
+		}
+		w.Within(5*shortWindow, "every node folds the head", func() bool { return !isFound() })
+		time.Sleep(5 * time.Second)
+		w.mustGive(w.relays[0], old)
+		w.Crowd(w.relays[0], 200)
+		var symptom error
+		if !comesTrue(shortWindow, isFound) {
+			symptom = errors.New("no relay lists an acknowledged head, and no auditor finds it")
+		}
+		knownbug.Expect(t, "K239", symptom)
+	})
+}
+
+// comesTrue is Within for a condition that may never hold.
+func comesTrue(limit time.Duration, holds func() bool) bool {
+	for began := time.Now(); time.Since(began) < limit; time.Sleep(time.Second / 2) {
+		if holds() {
+			return true
+		}
+	}
+	return false
+}
+
+// acknowledgedAlone hands h to the first relay some time after all other nodes are lost.
+func (w *world) acknowledgedAlone(h head.Head, after time.Duration) error {
+	for _, name := range w.all[1:] {
+		w.Crash(name)
+	}
+	time.Sleep(after)
+	if got := w.HandIn(w.relays[0], w.NewClient(), h).Status; got == api.Durable {
+		return fmt.Errorf("the only node that is left says %s after %v", got, after)
+	} else if got != api.Retry {
+		w.t.Errorf("the answer is %q", got)
+	}
+	return nil
+}
+
+func TestNoSettledHeadIsAcknowledgedOnceItsCopiesAreLost(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, log := quietWorld(t, 5, 3, directory.Timing{})
+		h := w.Open(log.Head().Note)
+		w.Within(time.Minute, "the head settles", func() bool { return w.Node(w.relays[0]).Relay.Settled(h) })
+		knownbug.Expect(t, "K170", w.acknowledgedAlone(h, 5*time.Minute))
+	})
+}
+
+func TestNoHeadIsAcknowledgedFromAPageJustAfterItsHoldersAreLost(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, _, heads := pagedWorld(t, 3, simlog.Tiles)
+		w.Within(time.Minute, "the page counts", func() bool { return w.isAnsweredFromAPage(w.relays[0], heads[0]) })
+		knownbug.Expect(t, "K105", w.acknowledgedAlone(heads[0], time.Second))
+	})
+}
+
+func TestAFoldedHeadExposesItsRivalAfterItsHomesLoseTheirDisksAtOnce(t *testing.T) {
+	t.Run("two homes", func(t *testing.T) {
+		simulate(t, func(t *testing.T) {
+			if err := missedWithoutHomes(t, 2); err != nil {
+				t.Error(err)
+			}
+		})
+	})
+	t.Run("three homes", func(t *testing.T) {
+		simulate(t, func(t *testing.T) { knownbug.Expect(t, "K174", missedWithoutHomes(t, 3)) })
+	})
+}
+
+func missedWithoutHomes(t *testing.T, lost int) error {
+	w, log, heads := foldedWorld(t, 3, simlog.Tiles)
+	time.Sleep(2 * shortWindow)
+	log.Set(simlog.Dark)
+	for _, name := range w.auditors[:lost] {
+		w.SetDisk(name, kv.NewMemory())
+	}
+	for _, name := range w.auditors[:lost] {
+		w.Boot(name)
+	}
+	w.awaitEdition()
+	w.Traffic(w.relays[:1], 10)
+	return w.missed(log, heads[1].Size())
+}
