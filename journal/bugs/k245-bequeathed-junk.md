@@ -5,7 +5,7 @@
 **Cause.** An heir adopted every entry with an unknown key as a dormant head of its own. Dormant heads have little room, and an epoch kept the newest.
 
 **Fix.** An heir adopts only heads that verify. A parcel with dormant ones stays in the account of its owner or of whoever brought it, and gets its copies as a crowded heir's does. Each edition has it opened again.
-It goes when the directory has stood for `window`, like an owner's dormant heads.
+It goes when the directory has stood for `window`, like an owner's dormant heads. [K450](k450-sole-heir.md) lets an heir adopt some again.
 
 | Option | Against it |
 |---|---|

@@ -174,6 +174,19 @@ func (v *vault) passesOn(held item, short bool) bool {
 	return held.share[0] != unvouchedKey || short && sizesOf(v.env.Directory.Get()).LyingCustodians() == 0
 }
 
+// vouchForRemoved makes this relay answer for what a removed one has brought, which can neither do that nor add to a flood. It needs v.mu.
+func (v *vault) vouchForRemoved(a *account) {
+	if _, listed := relayNamed(v.env.Directory.Get(), a.source()); listed {
+		return
+	}
+	for name, held := range a.items {
+		if held.share[0] == unvouchedKey {
+			held.share[0] = vouchedKey
+			a.items[name] = held
+		}
+	}
+}
+
 // serveBequeath charges a parcel to the relay that brings it, since nothing proves whose it was.
 func (v *vault) serveBequeath(ctx context.Context, from string, request BequeathRequest) (Empty, error) {
 	if _, ok := relayNamed(v.env.Directory.Get(), from); !ok {

@@ -24,7 +24,7 @@ type progress int
 const (
 	keyless   progress = iota
 	waiting            // It has the key, but no allowance.
-	worthless          // All that is not safe in it is of no log that the directory has ever listed.
+	worthless          // It has a forgery, or all that is not safe in it is of no log that the directory has ever listed.
 	mixed              // The heads are in its mix, but its custody has no room for them, or some are dormant.
 	adopted            // The next epoch seals them as its own.
 	secured            // Every head is safe, or durable in its own custody.
@@ -131,8 +131,8 @@ func (h *heir) allowanceOf(estate tenant) allowance {
 	return h.allowances[estate]
 }
 
-// inherit opens a parcel of some size, unless it has to wait. Only heads that verify enter this relay's own
-// custody. A parcel with dormant ones stays in the room of whoever brought it, and displaces nothing.
+// inherit opens a parcel of some size, unless it has to wait. Dormant heads enter this relay's own custody only if a
+// former key verifies them, and they displace nothing. Else their parcel stays in the room of whoever brought it.
 func (h *heir) inherit(estate tenant, size int, need urgency, r *rest, open func() (parcel, []byte, error)) progress {
 	h.turn <- struct{}{}
 	defer func() { <-h.turn }()
@@ -156,8 +156,12 @@ func (h *heir) inherit(estate tenant, size int, need urgency, r *rest, open func
 	opened, complete := verifyContents(d, contents)
 	r.genuine = len(opened.heads)+len(opened.dormant) == len(slices.Collect(entries(contents)))
 	unsafe := cargo{heads: o.mix(opened).heads}
-	r.worthless = len(unsafe.heads) == 0 && len(cargo{dormant: opened.dormant}.under(d.Known()).heads) == 0
-	if len(opened.dormant) == 0 || !r.genuine {
+	former := len(cargo{dormant: opened.dormant}.under(d.Known()).heads)
+	r.worthless = !r.genuine || len(unsafe.heads) == 0 && former == 0
+	if former > 0 && former == len(opened.dormant) && o.canAdoptDormant(cost(contents)) {
+		unsafe.dormant = opened.dormant
+	}
+	if len(opened.dormant) == len(unsafe.dormant) || !r.genuine {
 		r.dormantUnder = nil
 	} else if r.dormantUnder != d {
 		r.dormantUnder, r.dormantSince = d, now

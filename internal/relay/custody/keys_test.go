@@ -84,7 +84,7 @@ func eraseShareBeside(t *testing.T, kept int) error {
 
 func TestAShareThatAnEarlierReleaseErasedLeavesTheStoresFiles(t *testing.T) {
 	dir := t.TempDir()
-	_, shares := newLock(hosttest.Key(first), 2, 6)
+	_, shares := newLock(hosttest.Key(first), layout{}, 2, 6)
 	var kept, erasure kv.Batch
 	kept.Set(label{Name{1}, first}.key(1), shares[0][:])
 	kept.Set(label{Name{2}, first}.key(2), shares[1][:])
@@ -188,7 +188,7 @@ func TestHeadsGetOutThoughTheirOwnerCannotFetchThemFromTheLastFewCustodians(t *t
 // sealAsBefore makes a parcel of version 1 or 2, as stores of formats 2 and 3 have them.
 func sealAsBefore(threshold, slots int, contents []byte, escrow []pairing) (parcel, []Share) {
 	private := hosttest.Key(first)
-	l, shares := makeLock(private, 1, threshold, slots, escrow)
+	l, shares := makeLock(private, 1, layoutMark{}, threshold, slots, escrow)
 	raw := l.keyOf(private).cipher().Seal(slices.Clone(l.header), make([]byte, nonceSize), contents, l.header)
 	return must.Get(parseParcel(raw)), shares
 }

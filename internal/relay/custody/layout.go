@@ -12,6 +12,11 @@ import (
 // count only under the layout that they were made for. The zero value is an unknown one.
 type layout Name
 
+// A layoutMark is a layout's short form in a lock. It tells an owner with a new disk what a parcel was sealed for.
+type layoutMark [8]byte
+
+func (l layout) mark() layoutMark { return layoutMark(l[:]) }
+
 // layouts remembers the last layout, since it is asked for with every parcel.
 type layouts struct {
 	mu    sync.Mutex

@@ -3,6 +3,7 @@ package custody
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -94,5 +95,20 @@ func TestOwnersThatOneRelayMakesUpShareOnePool(t *testing.T) {
 		if err := w.entrust(ring[1], first, "removed", junkFor(first, "removed", "removed", minContents).raw); err != nil {
 			t.Errorf("the liar has left another relay no room: %v", err)
 		}
+	})
+}
+
+func TestAForgeryBesideATrueHeadKeepsNoRelayUnready(t *testing.T) {
+	simulateLease(t, 9, shortLease, func(w *world) {
+		var l load
+		heads, liar, straw := w.newHeads(2), w.ring(first)[0], hosttest.Key("nobody")
+		forged := bytes.Replace(heads[1].Bytes(), []byte(origin+"\n"), []byte(origin+"\n1"), 1)
+		l.add(heads[0])
+		l.put(unplaced{raw: forged, id: copyOf(forged)})
+		p, _ := sealParcel(straw, 1, 1, l.encode(math.MaxUint64), must.Get(pairWith(straw, hosttest.Node(first, "").Key, "nobody")))
+		must.Do(w.entrust(liar, first, "nobody", p.raw))
+		w.sign(change{removed: []string{liar}})
+		time.Sleep(shortLease)
+		w.awaitReady(first, shortLease)
 	})
 }

@@ -31,6 +31,7 @@ func (v *vault) followLayout() {
 	}
 	settles := v.settled != present
 	for _, a := range v.accounts {
+		v.vouchForRemoved(a)
 		settles = settles && !a.hasMisplaced(present)
 	}
 	v.mu.Unlock()

@@ -20,7 +20,7 @@ import (
 
 const (
 	// Every head outlives the removal of its key by steadyEpochs. After that, dormant heads
-	// may take one part in dormantShare of the disk share, for the directory's window.
+	// may take one part in dormantShare of the disk share, for the directory's window. Inherited ones have half as much again.
 	steadyEpochs = 30
 	dormantShare = 16
 	// dummyEpochs is the mean time between empty parcels.
@@ -88,8 +88,9 @@ type record struct {
 	keyName Name
 	// key is nil if this process did not seal the parcel.
 	key *epochKey
-	// serial is that of the edition under which a parcel from an earlier life was sealed.
+	// serial and mark are those of the edition under which a parcel from an earlier life was sealed.
 	serial uint64
+	mark   layoutMark
 	// sortedUnder is the logs by which an epoch last told the dormant heads from the others.
 	sortedUnder *head.Logs
 	// since is when the oldest of the heads became pending here.
@@ -249,9 +250,23 @@ func dormantRoom(env host.Env, stood time.Duration) int64 {
 	case stood < steadyEpochs*paceOf(env).epoch:
 		return math.MaxInt64
 	case stood < env.Directory.Get().Timing().Window:
-		return diskShare(env) / dormantShare
+		return diskShare(env)/dormantShare + heirsDormantRoom(env)
 	}
 	return 0
+}
+
+func heirsDormantRoom(env host.Env) int64 { return diskShare(env) / dormantShare / 2 }
+
+// canAdoptDormant reports whether so many more bytes of dormant heads leave this relay's own all their room.
+func (o *owner) canAdoptDormant(size int) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, r := range o.records {
+		for _, raw := range r.dormant {
+			size += len(raw)
+		}
+	}
+	return int64(size) <= heirsDormantRoom(o.env)
 }
 
 // reclaim takes back one of this relay's parcels, and reports whether it did.
@@ -269,7 +284,7 @@ func (o *owner) reclaim(p parcel) bool {
 func (o *owner) adopt(p parcel, contents []byte) bool {
 	r := &record{
 		placed: placed{name: p.name}, keyName: p.keyName, size: len(p.raw), since: time.Now(),
-		busy: true, owed: true, reclaimed: true, serial: binary.BigEndian.Uint64(contents),
+		busy: true, owed: true, reclaimed: true, serial: binary.BigEndian.Uint64(contents), mark: p.mark(),
 	}
 	if !o.track(r) {
 		return true

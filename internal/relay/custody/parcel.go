@@ -33,7 +33,8 @@ type Share [1 + valueSize]byte
 //
 //	version, threshold, slots   1 byte each
 //	owner's public key          32 bytes
-//	salt                        24 bytes
+//	salt                        16 bytes
+//	mark of the relays' layout  8 bytes, or more salt
 //	hash of each slot's share   16 bytes each
 //	each share, masked          32 bytes each, only in even versions
 //	nonce                       12 bytes, from version 3
@@ -44,8 +45,9 @@ const (
 	plainVersion  = 3
 	escrowVersion = 4
 	valueSize     = 32
-	saltSize      = 24
-	hashesAt      = 3 + len(OwnerKey{}) + saltSize
+	saltSize      = 16
+	markAt        = 3 + len(OwnerKey{}) + saltSize
+	hashesAt      = markAt + len(layoutMark{})
 	hashSize      = len(Name{})
 	nonceSize     = 12
 	tagSize       = 16
@@ -100,6 +102,8 @@ func parseParcel(raw []byte) (parcel, error) {
 
 func (l lock) bare() parcel { return parcel{l, l.header, l.keyName} }
 
+func (l lock) mark() layoutMark { return layoutMark(l.header[markAt:]) }
+
 func (p parcel) isBare() bool { return p.name == p.keyName }
 
 func (l lock) escrowAt() int { return hashesAt + l.slots*hashSize }
@@ -138,11 +142,11 @@ func asKey(secret group.Scalar) Key { return Key(must.Get(secret.MarshalBinary()
 func ownerKeyOf(key ed25519.PrivateKey) OwnerKey { return OwnerKey(key[ed25519.SeedSize:]) }
 
 // newLock makes a key that threshold of the shares give. escrow is empty, or has a pairing for each slot.
-func newLock(private ed25519.PrivateKey, threshold, slots int, escrow ...pairing) (lock, []Share) {
-	return makeLock(private, plainVersion, threshold, slots, escrow)
+func newLock(private ed25519.PrivateKey, under layout, threshold, slots int, escrow ...pairing) (lock, []Share) {
+	return makeLock(private, plainVersion, under.mark(), threshold, slots, escrow)
 }
 
-func makeLock(private ed25519.PrivateKey, version byte, threshold, slots int, escrow []pairing) (lock, []Share) {
+func makeLock(private ed25519.PrivateKey, version byte, mark layoutMark, threshold, slots int, escrow []pairing) (lock, []Share) {
 	l := lock{owner: ownerKeyOf(private), threshold: threshold, slots: slots, escrow: len(escrow) > 0}
 	l.header = make([]byte, hashesAt, l.size())
 	l.header[0], l.header[1], l.header[2] = version, byte(threshold), byte(slots)
@@ -150,7 +154,8 @@ func makeLock(private ed25519.PrivateKey, version byte, threshold, slots int, es
 		l.header[0]++
 	}
 	copy(l.header[3:], l.owner[:])
-	must.Get(rand.Read(l.header[hashesAt-saltSize:]))
+	must.Get(rand.Read(l.header[markAt-saltSize : markAt]))
+	copy(l.header[markAt:], mark[:])
 
 	shares := make([]Share, slots)
 	for slot, point := range secretsharing.New(rand.Reader, uint(threshold-1), l.secretOf(private)).Share(uint(slots)) {

@@ -104,11 +104,11 @@ func (o *owner) moveProblem() string {
 	return "the relay is moving its parcels to the relays that the directory names, and waits for " + inWords(holders)
 }
 
-// isOutdated reports whether a parcel may have been sealed for other relays than d has. Of an earlier life, only
-// the edition is known. The vault answers for an inherited one. It needs o.mu.
+// isOutdated reports whether a parcel may have been sealed for other relays than d has. An earlier release's has
+// no mark, only its edition. The vault answers for an inherited one. It needs o.mu.
 func (o *owner) isOutdated(d *directory.Directory, r *record) bool {
 	if r.key == nil {
-		return !r.inherited && r.serial != d.Serial()
+		return !r.inherited && r.mark != o.layouts.of(d).mark() && r.serial != d.Serial()
 	}
 	return r.key.layout != o.layouts.of(d)
 }

@@ -138,6 +138,22 @@ func TestARestartedOwnerWithoutEscrowIsUnreadyUntilItHasMovedItsParcels(t *testi
 	}
 }
 
+func TestAnEditionThatChangesNoRelayHoldsUpNoRestart(t *testing.T) {
+	for _, stop := range []func(*world, ...string){(*world).crash, (*world).wipe} {
+		simulateLease(t, 3, shortLease, func(w *world) {
+			heads := w.acknowledged(first, 1)
+			w.crash(w.ring(first)[1])
+			w.listLogs(w.signer.Config(), headtest.NewSigner("other.example/log").Config())
+			time.Sleep(2 * shortLease)
+			stop(w, first)
+			w.start(first)
+			time.Sleep(2 * shortLease)
+			w.awaitAll()
+			w.checkNotLost(heads)
+		})
+	}
+}
+
 func TestHeirsGetTheSharesOfLeavingKeyHolders(t *testing.T) {
 	for _, relays := range []int{4, 7} {
 		simulateLease(t, relays, shortLease, func(w *world) {
@@ -208,16 +224,21 @@ func TestTheLastTwoRelaysKeepAnEstateThatNeitherCanAdopt(t *testing.T) {
 	})
 }
 
+// dropCopiesAt leaves some of the first relay's custodians only their shares.
+func (w *world) dropCopiesAt(custodians []string) {
+	for _, name := range custodians {
+		free := LeaseRequest{Owner: ownerKeyOf(hosttest.Key(first))}
+		for _, p := range parcelsOn(w.Disk(name), first) {
+			free.Free = append(free.Free, p.name)
+		}
+		must.Get(Lease.Call(w.t.Context(), w.Endpoint(first), name, free))
+	}
+}
+
 func TestAnEstateThatOnlyOneHeirHadOutlivesThatHeirsDisk(t *testing.T) {
 	simulateLease(t, 5, shortLease, func(w *world) {
 		heads, ring := w.crowdAll(), w.ring(first)
-		for _, name := range ring[1:] { // They keep only their shares.
-			free := LeaseRequest{Owner: ownerKeyOf(hosttest.Key(first))}
-			for _, p := range parcelsOn(w.Disk(name), first) {
-				free.Free = append(free.Free, p.name)
-			}
-			must.Get(Lease.Call(w.t.Context(), w.Endpoint(first), name, free))
-		}
+		w.dropCopiesAt(ring[1:])
 		w.wipe(first)
 		time.Sleep(2 * shortLease)
 		for _, name := range ring {

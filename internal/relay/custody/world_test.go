@@ -105,7 +105,7 @@ func (w *world) heirs(owner string) []string {
 
 // sealParcel seals contents under a key of their own.
 func sealParcel(private ed25519.PrivateKey, threshold, slots int, contents []byte, escrow ...pairing) (parcel, []Share) {
-	l, shares := newLock(private, threshold, slots, escrow...)
+	l, shares := newLock(private, layout{}, threshold, slots, escrow...)
 	return l.seal(l.keyOf(private), contents), shares
 }
 

@@ -61,8 +61,9 @@ type gauge struct {
 	// limit is the pace when the road was last the limit. While that is zero, presumed stands in.
 	// lately is the pace when a head last left.
 	limit, presumed, lately float64
-	// keptUp is when the road was last not the limit.
+	// keptUp is when the road was last not the limit, and calm its pace then.
 	keptUp mark
+	calm   float64
 	// These are the last times at which no auditor was in reach, and at which heads ended or none waited.
 	cutOff, moved time.Time
 }
@@ -93,7 +94,7 @@ func (g *gauge) note(counts backlog.Counts, inLine time.Duration, inReach bool, 
 	defer g.mu.Unlock()
 	open := counts.Waiting + counts.Spare
 	if !inReach || counts.Queued == 0 && float64(open) <= max(fewHeads, g.lately*lateAfter.Seconds()) {
-		g.keptUp = mark{now, counts.Ended}
+		g.keptUp, g.calm = mark{now, counts.Ended}, g.lately
 	}
 	if open == 0 {
 		g.moved = now
@@ -126,7 +127,7 @@ func (g *gauge) measure(now mark) {
 	if behind >= paceWindow {
 		g.limit, g.lately = max(pace, 1), pace
 	} else if g.limit == 0 && behind >= firstWindow && isMoving {
-		g.limit = max(now.paceSince(g.keptUp), 1)
+		g.limit = max(now.paceSince(g.keptUp), g.calm, 1)
 	}
 	if now.ended == 0 { // The time before the first head would only dilute the pace.
 		g.marks = []mark{now}

@@ -50,15 +50,21 @@ func TestThePaceIsTheRoadsOwnAndOutlastsAnOutage(t *testing.T) {
 }
 
 func TestThePaceOutlastsAShortStallButNotALongOne(t *testing.T) {
-	for _, perSecond := range []int64{0, 1} {
-		road := newGaugedRoad(100)
-		road.run(60, 900, 100, true)
+	for _, c := range []struct {
+		overloadedFor int
+		perSecond     int64
+	}{{0, 0}, {0, 1}, {60, 0}, {60, 1}} {
+		road, perSecond := newGaugedRoad(100), c.perSecond
+		road.run(c.overloadedFor, 900, 100, true)
 		road.run(60, 0, 100, true)
 		if pace := road.run(28, 900, perSecond, true).Pace; pace != 100 {
 			t.Errorf("after a short stall, the pace has fallen from 100 to %v", pace)
 		}
 		if pace := road.run(4, 900, perSecond, true).Pace; pace > 1 {
 			t.Errorf("after half a minute at %d a second, the pace is %v", perSecond, pace)
+		}
+		if road.load.HasRoad != (perSecond > 0) {
+			t.Errorf("at %d a second, HasRoad is %t", perSecond, road.load.HasRoad)
 		}
 	}
 }
