@@ -8,6 +8,6 @@
 
 **Fix.** That measure is at least the pace at which the road last kept up.
 
-**Test.** `TestThePaceOutlastsAShortStallButNotALongOne` (mix) runs with and without the overload, and fails without the fix. It also checks that a stalled road counts as none.
+**Tests.** `TestThePaceOutlastsAShortStallButNotALongOne` (mix) has its former steps and limits again. `TestAStallSetsThePaceAfterHalfAMinute` runs with and without the overload, and fails without the fix.
 
 **Cost.** A road that gets slower at its first overload is known after 30 s, like any later one.

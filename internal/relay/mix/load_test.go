@@ -49,7 +49,7 @@ func TestThePaceIsTheRoadsOwnAndOutlastsAnOutage(t *testing.T) {
 	}
 }
 
-func TestThePaceOutlastsAShortStallButNotALongOne(t *testing.T) {
+func TestAStallSetsThePaceAfterHalfAMinute(t *testing.T) {
 	for _, c := range []struct {
 		overloadedFor int
 		perSecond     int64
@@ -93,4 +93,25 @@ func TestASlowRoadIsSoonKnownAndARestartDoesNotHideIt(t *testing.T) {
 			t.Errorf("the pace is %.0f, on a road that takes 20 heads a second", pace)
 		}
 	})
+}
+
+func TestThePaceOutlastsAShortStallButNotALongOne(t *testing.T) {
+	var counts backlog.Counts
+	now := time.Unix(1e9, 0)
+	g := newGauge(0, 0, now)
+	run := func(length time.Duration, queued int, perStep int64) float64 {
+		for range length / loneRules.Step {
+			counts.Queued, counts.Waiting = queued, queued
+			g.note(counts, 0, true, now)
+			counts.Ended, now = counts.Ended+perStep, now.Add(loneRules.Step)
+		}
+		return g.load.Pace * loneRules.Step.Seconds()
+	}
+	run(time.Minute, 0, 100)
+	if pace := run(30*time.Second, 900, 1); pace < 70 {
+		t.Errorf("after a short stall, the pace has fallen from 100 a step to %.0f", pace)
+	}
+	if pace := run(5*time.Minute, 900, 1); pace > 10 {
+		t.Errorf("after five minutes at 1 a step, the pace is still %.0f", pace)
+	}
 }
