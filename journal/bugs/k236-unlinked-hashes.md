@@ -12,7 +12,7 @@
 
 **Fix.** Hashes are owed if heads may have been folded without the taker, the giver is leaving, or an edition has made the two neighbours. Those are waited for without a limit, until each older piece is on the branch. Both auditors are unready, and say why. Auditors fetch and keep the link to the pin.
 
-The wait ends for a log that is proven to have forked, since two branches never link, and for one that the keeper removes. Only the unlinked logs are tried again, ever more rarely.
+The wait ends for a log that is proven to have forked, since two branches never link, and for one that the keeper removes. A [retired log](k434-last-tips-of-a-retired-log.md) need link only a part. Only the unlinked logs are tried again, ever more rarely.
 
 **What failed.** The wait first had no end beside an auditor that an idle log had misled: its larger tree did not open the joiner's bare root. `TestANewAuditorTakesNoTipFromOneThatTheLogLiedTo` showed that. A tip that is not taken now opens the taker's own.
 

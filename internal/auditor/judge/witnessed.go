@@ -145,13 +145,16 @@ func (j *Judge) isLinkedByCalls(key feed.Key) bool {
 	}
 	isTip := func(prefix mirror.Bridge) bool { return prefix.From == tip.Tree() }
 	record, _ := j.Feed.Get(key)
-	link := linkIn(record)
-	for left := scannedAtOnce; link.From.N > tip.Size() && left > 0; left-- {
-		if link = j.linkTo(log, link.From); link.From == link.To {
-			return false
+	left := scannedAtOnce
+	leadsFromTip := func(link mirror.Bridge) bool {
+		for ; link.From.N > tip.Size() && left > 0; left-- {
+			if link = j.linkTo(log, link.From); link.From == link.To {
+				return false
+			}
 		}
+		return link.Check() == nil && slices.ContainsFunc(link.Prefixes(), isTip)
 	}
-	return link.Check() == nil && slices.ContainsFunc(link.Prefixes(), isTip)
+	return leadsFromTip(linkIn(record)) || slices.ContainsFunc(j.refusedLinks(key), leadsFromTip)
 }
 
 // linkTo is linkIn for a tree that any of the first few public heads of its size may have.

@@ -4,10 +4,12 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
@@ -168,5 +170,23 @@ func TestOneLongPauseThatAlsoStopsPollsGetsNoGrowingLogReported(t *testing.T) {
 			}
 		}
 		knownbug.Expect(t, "K351", symptom)
+	})
+}
+
+func TestAProofInACallThatTheAuditorCannotAnswerIsNotWithheld(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		log := simlog.New(simlog.Config{Origin: "example.com/log", API: simlog.RFC6962, Size: 3000})
+		w := newWorld(t, 3, 3, directory.Timing{Withholding: 30 * time.Second}, sim.Log{Log: log})
+		w.BootAll()
+		time.Sleep(10 * time.Second)
+		w.Prepare = func(env *host.Env) {
+			env.Net = walled{env.Net, func(_, method string) bool { return strings.HasPrefix(method, "pledge.") }}
+		}
+		w.Boot(w.auditors[0])
+		time.Sleep(10 * time.Second)
+		if code, _ := w.call(w.auditors[0], log.Branch, 3000, 3300); code != http.StatusServiceUnavailable {
+			t.Fatalf("the call gets %d", code)
+		}
+		w.notReported(2 * time.Minute)
 	})
 }

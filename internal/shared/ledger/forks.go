@@ -228,6 +228,9 @@ func (l *Ledger) KeepEvidence(pieces []Piece) (kept []Piece) {
 		if !Fits(p.Evidence) {
 			continue
 		}
+		for _, h := range p.Heads() {
+			l.loadPiece(entry.EvidenceKey(h))
+		}
 		l.placing.Lock()
 		// Auditors put the forked head first. Anyone else may begin with a head of the branch.
 		if first := p.Heads()[0]; l.Check(first.LogID(), first.Tree()) == Consistent {
@@ -291,11 +294,7 @@ func (l *Ledger) loadEvidence() {
 		}
 		e, err := evidence.Parse(logs, record.Body)
 		if err == nil && isKeyOf(e, record.Entry) {
-			off := l.offBranch(e.Heads())
-			l.with(entry.LogOf(record.Key), func(p *page) {
-				p.pin(pin{record.Key, e.Heads(), off, e.Heads()})
-				p.forks.show(record.Entry)
-			})
+			l.pinStored(record, e)
 		} else if !entry.Unverifiable(err) {
 			damaged = append(damaged, record.Key)
 			if err == nil && e.IsOutsized() {
@@ -308,6 +307,30 @@ func (l *Ledger) loadEvidence() {
 		l.KeepEvidence(moved)
 	}
 	l.Feed.Remove(&kv.Batch{}, damaged...)
+}
+
+// loadPiece takes in a stored piece that an edition has just made verify, so that no other replaces it before loadEvidence comes by.
+func (l *Ledger) loadPiece(key feed.Key) {
+	record, held := l.Feed.Get(key)
+	if !held {
+		return
+	}
+	var isPinned bool
+	l.with(entry.LogOf(key), func(p *page) { isPinned = p.forks.keys[key] })
+	if isPinned {
+		return
+	}
+	if e, err := evidence.Parse(l.env.Directory.Get().Logs(), record.Body); err == nil && !e.IsOutsized() && isKeyOf(e, record.Entry) {
+		l.pinStored(record, e)
+	}
+}
+
+func (l *Ledger) pinStored(record feed.Record, e evidence.Evidence) {
+	off := l.offBranch(e.Heads())
+	l.with(entry.LogOf(record.Key), func(p *page) {
+		p.pin(pin{record.Key, e.Heads(), off, e.Heads()})
+		p.forks.show(record.Entry)
+	})
 }
 
 // isKeyOf reports whether a stored piece is under a name that it has, or had under other keys.

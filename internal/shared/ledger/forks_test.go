@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"net/url"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -100,6 +101,19 @@ func TestALaterPieceThatSomeClientsCannotVerifyHidesNoOther(t *testing.T) {
 					t.Errorf("%s: clients do not get the piece of size %d", name, want.Size())
 				}
 			}
+		}
+	})
+}
+
+// An edition may make a stored piece verify again, and another with its key come before it is loaded.
+func TestAStoredPieceThatIsNotYetLoadedIsNotReplaced(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r, stored := newRelay(t), fork(7, 1, 2)
+		r.Feed.Append([]feed.Addition{{Entry: stored}})
+		r.KeepEvidence([]Piece{pieceOf(signed(7, 1), signed(7, 3))})
+		listed := r.Forks(r.env.Directory.Get().Logs().All(), feed.Key{}, MaxEvidence)
+		if !slices.ContainsFunc(listed, func(f Fork) bool { return slices.Equal(f.JSON, stored.Body) }) {
+			t.Errorf("it is not among the %d listed pieces", len(listed))
 		}
 	})
 }

@@ -99,7 +99,7 @@ func (s *Set) visit(ctx context.Context, name string) (owed bool) {
 }
 
 // copyCrumbs takes an auditor's old tiles of this one's ranges, and the roots at the ends of all others.
-// If some hang from nothing here, it takes the rest, and returns errUnlinked.
+// If some hang from nothing here, it takes the rest, and returns errPartlyLinked.
 func (m *Mirror) copyCrumbs(ctx context.Context, from string) error {
 	sparse, c := m.sparse(ctx), crumbCopy{Mirror: m, from: from}
 	for _, s := range slices.Backward(sparse) {
@@ -110,7 +110,7 @@ func (m *Mirror) copyCrumbs(ctx context.Context, from string) error {
 	if err := c.copyEnds(ctx, sparse[len(sparse)-1].Hi); err != nil || !c.isPartial {
 		return err
 	}
-	return errUnlinked
+	return errPartlyLinked
 }
 
 // crumbCopy is one pass through another auditor's crumbs.

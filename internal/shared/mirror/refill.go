@@ -22,6 +22,9 @@ const linkWait, maxLinkPause = 10 * time.Second, time.Minute
 // It leaves it longer to begin a branch.
 const firstPollWait, firstTipWait = 3 * time.Second, 10 * time.Second
 
+// errPartlyLinked is errUnlinked between two branches that may have their older hashes in common.
+var errPartlyLinked = fmt.Errorf("in part: %w", errUnlinked)
+
 // Refiller lets a starting auditor take at once, and know that it has, what Run copies at leisure.
 type Refiller struct {
 	Archives *Archives
@@ -82,9 +85,11 @@ func (r *Refiller) refillAll(ctx context.Context, source string, all bool) error
 	for left, began := r.set.allKept(), time.Now(); ; {
 		var unlinked []*Mirror
 		for _, m := range left {
-			if err := r.refill(ctx, m, source, all); errors.Is(err, errUnlinked) {
+			switch err := r.refill(ctx, m, source, all); {
+			case errors.Is(err, errPartlyLinked) && m.isRetired() && time.Since(began) > linkWait: // It will link no last tips.
+			case errors.Is(err, errUnlinked):
 				unlinked = append(unlinked, m)
-			} else if err != nil {
+			case err != nil:
 				return err
 			}
 		}
@@ -100,6 +105,11 @@ func (r *Refiller) refillAll(ctx context.Context, source string, all bool) error
 			return ctx.Err()
 		}
 	}
+}
+
+func (m *Mirror) isRetired() bool {
+	log, listed := m.log()
+	return listed && log.Retired
 }
 
 // Problem says for which hashes this auditor must not look replaceable, if any.
@@ -119,7 +129,7 @@ func (r *Refiller) Problem() string {
 		return r.Archives.Problem()
 	}
 	slices.Sort(origins)
-	return fmt.Sprintf("it cannot link older hashes to its branch: the logs %q must serve proofs under a listed key and a true pin, or be removed", slices.Compact(origins))
+	return fmt.Sprintf("it cannot link older hashes to its branch: the logs %q must serve proofs under a listed key and a true pin. One that has shut down must be retired, or failing that removed", slices.Compact(origins))
 }
 
 // linkable names the logs that may yet link two auditors' branches. A wait for any other would never end.
@@ -145,8 +155,11 @@ func (m *Mirror) reach(ctx context.Context, source string) error {
 	theirs, err := m.set.openTip(reply.News[0].Tip, true)
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.shown.IsZero() || err == nil && theirs.Size() > m.branch.size() && !m.followsLog() {
+	if m.shown.IsZero() {
 		return errUnlinked
+	}
+	if err == nil && theirs.Size() > m.branch.size() && !m.followsLog() {
+		return errPartlyLinked
 	}
 	return nil
 }
