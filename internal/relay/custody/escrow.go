@@ -153,17 +153,23 @@ func (v *vault) escrowedIn(p parcel, owner string) (Share, bool) {
 
 // takeOn returns an owner's account for what another relay brings, without renewing its lease. It needs v.mu.
 func (v *vault) takeOn(t tenant, from string) (*account, error) {
-	entrusted, withParcels := 0, 0
+	entrusted, withParcels, nobodys := 0, 0, 0
 	for other, a := range v.accounts {
-		if other != t && a.entrustedBy == from && !v.isListed(other) {
+		switch {
+		case other == t || v.isListed(other) || isBequest(other.name):
+		case a.entrustedBy == from:
 			entrusted++
 			withParcels += min(a.parcels, 1)
+		case a.entrustedBy == "": // A restart forgets who brought it.
+			nobodys += min(a.parcels, 1)
 		}
 	}
-	if !v.isListed(t) && (withParcels >= maxUnlisted || entrusted >= maxEntrusted) {
+	a := v.accounts[t]
+	isNew := a == nil || a.parcels == 0 && !v.isListed(t)
+	if !v.isListed(t) && (withParcels >= maxUnlisted || entrusted >= maxEntrusted || isNew && nobodys >= len(v.env.Directory.Get().Relays())) {
 		return nil, errNoRoom
 	}
-	if v.accounts[t] == nil {
+	if isNew {
 		v.accountOf(t).entrustedBy = from
 	}
 	return v.accounts[t], nil

@@ -33,7 +33,8 @@ func (v *vault) serveCompare(ctx context.Context, from string, request CompareRe
 			continue
 		}
 		for name, held := range a.items {
-			if !held.bare && !theirs[name] && (getsEveryParcel || !theirs[held.keyName]) {
+			mayBeLost := time.Since(held.cameAt) >= request.Up-callTimeout // The caller's copy may have come that much sooner.
+			if mayBeLost && !held.bare && !theirs[name] && (getsEveryParcel || !theirs[held.keyName]) {
 				lacked[name], a.comparedAt = a.round.done[name], time.Now()
 			}
 		}

@@ -2,6 +2,7 @@ package custody
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"keelstone.example/treepollen/head/headtest"
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/host/hosttest"
+	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/shared/directory"
 )
@@ -23,9 +25,13 @@ func (w *world) shrinkDisks() {
 
 // junkFor is a parcel without heads, of an owner with any name and a made-up key, that has escrow for one heir.
 func junkFor(heir, owner, keySeed string, size int) parcel {
+	return junkUnder(1, heir, owner, keySeed, size)
+}
+
+func junkUnder(serial uint64, heir, owner, keySeed string, size int) parcel {
 	key := hosttest.Key(keySeed)
 	l := load{cargo: cargo{dormant: [][]byte{bytes.Repeat([]byte("x"), size-serialSize-6)}}, size: size - serialSize}
-	p, _ := sealParcel(key, 1, 1, l.encode(1), must.Get(pairWith(key, hosttest.Node(heir, "").Key, owner)))
+	p, _ := sealParcel(key, 1, 1, l.encode(serial), must.Get(pairWith(key, hosttest.Node(heir, "").Key, owner)))
 	return p
 }
 
@@ -110,5 +116,55 @@ func TestAForgeryBesideATrueHeadKeepsNoRelayUnready(t *testing.T) {
 		w.sign(change{removed: []string{liar}})
 		time.Sleep(shortLease)
 		w.awaitReady(first, shortLease)
+	})
+}
+
+func TestRestartsGiveMadeUpOwnersNoMoreRoom(t *testing.T) {
+	simulateLease(t, 7, shortLease, func(w *world) {
+		w.shrinkDisks()
+		liar := w.ring(first)[0]
+		for life := range 12 {
+			for i := range 5 { // Of each, the share stays.
+				_ = w.entrust(liar, first, "nobody", junkFor(first, "nobody", fmt.Sprint(life, i), minContents).raw)
+				time.Sleep(shortLease / 4)
+			}
+			w.acknowledged(first, 1) // This syncs the disk.
+			w.start(first)
+			for i := range 5 {
+				junk := junkUnder(math.MaxUint64, first, "nobody", fmt.Sprint(life, i), maxContents)
+				_ = w.entrust(liar, first, "nobody", junk.raw) // Most are refused.
+			}
+		}
+		if held, pool := w.relay(first).vault.size(), w.relay(first).env.Budget()/8; held > 2*pool {
+			t.Errorf("the custodian holds %d bytes, and its pool has %d", held, pool)
+		}
+	})
+}
+
+// Any heir learns a key of an owner that lapses.
+func TestWhatALiarSealsUnderAnOwnersOldKeyDisplacesNoDormantHead(t *testing.T) {
+	simulate(t, 7, func(w *world) {
+		w.shrinkDisks()
+		other, unknown := headtest.NewSigner("other.example/log").Config(), headtest.NewSigner("never.example/log")
+		lock, _ := newLock(hosttest.Key(first), layout{}, 1, 1)
+		heads := w.acknowledged(first, 1, bulky)
+		w.listLogs(other)
+		for range 10 {
+			var l load
+			for range 20 {
+				l.add(unknown.Head(head.Tree{N: w.serial.Add(1)}, bulky))
+			}
+			w.relay(first).owner.reclaim(lock.seal(lock.keyOf(hosttest.Key(first)), l.encode(1)))
+			time.Sleep(2 * epoch)
+		}
+		time.Sleep(steadyEpochs * epoch)
+		w.start(first)
+		w.listLogs(other, w.signer.Config())
+		time.Sleep(lease)
+		var symptom error
+		if len(w.pendingAt(heads[0])) == 0 {
+			symptom = errors.New("an acknowledged head is lost")
+		}
+		knownbug.Expect(w.t, "K458", symptom)
 	})
 }

@@ -62,7 +62,7 @@ type owner struct {
 	hurriedAt                time.Time // When a mere key holder last brought an epoch forward.
 	choked                   time.Duration
 	caughtUp                 bool
-	// placedUnder is the layout of the last epoch that made its copies.
+	// placedUnder is the layout of the last epoch that made its copies, or the one with which this relay caught up.
 	placedUnder layout
 
 	assemblies map[string]assembly // By custodian.
@@ -226,9 +226,14 @@ func (o *owner) pendingSince(t time.Time) (found [][]head.Head) {
 
 // followDirectory moves the parcels at once when the ring may have changed.
 func (o *owner) followDirectory(ctx context.Context) {
-	for {
+	for caughtUp := o.hooks.CaughtUp; ; {
 		select {
 		case <-o.env.Directory.Changed():
+			o.epochDue.Raise()
+		case <-caughtUp: // The edition that it began with says nothing of where its parcels are.
+			o.mu.Lock()
+			o.placedUnder, caughtUp = o.layouts.of(o.env.Directory.Get()), nil
+			o.mu.Unlock()
 			o.epochDue.Raise()
 		case <-ctx.Done():
 			return

@@ -154,6 +154,52 @@ func TestAnEditionThatChangesNoRelayHoldsUpNoRestart(t *testing.T) {
 	}
 }
 
+func TestANewDiskThatBeginsWithAnOldEditionWaitsForNoDeadRelay(t *testing.T) {
+	simulateLease(t, 3, shortLease, func(w *world) {
+		old, ring := w.Directory(), w.ring(first)
+		w.sign(change{joining: newNames(1)})
+		w.start(newNames(1)...)
+		w.awaitAll()
+		heads := w.acknowledged(first, 1)
+		w.wipe(append(newNames(1), ring[1])...)
+		time.Sleep(2 * shortLease)
+		w.wipe(first)
+		w.caughtUp, w.configure = make(chan struct{}), func(env *host.Env) { env.Directory = directory.NewLive(old, nil) }
+		w.start(first)
+		w.offer(w.Directory(), first)
+		close(w.caughtUp)
+		w.awaitAll()
+		w.checkNotLost(heads)
+	})
+}
+
+func TestALapsedOwnersNewParcelsHoldUpNoRestart(t *testing.T) {
+	simulateLease(t, 9, shortLease, func(w *world) {
+		ring := w.ring(first)
+		w.lapseWithReplays(0, nil)
+		const pause = 200 * time.Millisecond
+		store := func(length time.Duration) {
+			for range length / pause {
+				time.Sleep(pause)
+				p, shares := sealParcel(hosttest.Key(first), 2, 2, new(load).encode(1))
+				for _, fellow := range ring[1:6] {
+					must.Get(Store.Call(w.t.Context(), w.Endpoint(first), fellow, StoreRequest{Parcel: p.raw, Share: shares[0], Reseal: true}))
+				}
+			}
+		}
+		for _, fellow := range ring[1:6] { // This puts their rounds out of step.
+			must.Get(Lease.Call(w.t.Context(), w.Endpoint(first), fellow, LeaseRequest{Owner: ownerKeyOf(hosttest.Key(first))}))
+			store(6 * pause)
+		}
+		store((stalledLeases + 2) * shortLease)
+		w.start(ring[0])
+		store(5 * shortLease)
+		if problem := w.problem(ring[0]); problem != "" {
+			w.t.Error(problem)
+		}
+	})
+}
+
 func TestHeirsGetTheSharesOfLeavingKeyHolders(t *testing.T) {
 	for _, relays := range []int{4, 7} {
 		simulateLease(t, relays, shortLease, func(w *world) {

@@ -105,6 +105,8 @@ type item struct {
 	under layout
 	// sealedFor is the layout that the owner named.
 	sealedFor layout
+	// cameAt is zero for what the disk had at the start.
+	cameAt time.Time
 	// vouchers have offered a parcel that was passed on to this relay.
 	vouchers []string
 }
@@ -160,14 +162,15 @@ func (v *vault) accountOf(t tenant) *account {
 	return v.accounts[t]
 }
 
-// put keeps the layout of a parcel that is here already.
+// put keeps the layout and the time of a parcel that is here already.
 func (a *account) put(p parcel, share Share, synced bool, under layout) {
-	if held, found := a.items[p.name]; found {
+	held, found := a.items[p.name]
+	if found {
 		under = held.under
 	}
 	a.add(p.name, item{
 		keyName: p.keyName, owner: p.owner, share: share, bare: p.isBare(), escrow: p.escrow,
-		synced: synced, writing: !synced, size: int32(len(p.raw)), under: under,
+		synced: synced, writing: !synced, size: int32(len(p.raw)), under: under, cameAt: held.cameAt,
 	})
 }
 
@@ -283,6 +286,9 @@ func (v *vault) reserve(open opener, p parcel, share Share, reseal bool) (*accou
 		return nil, errNoRoom
 	}
 	a.put(p, share, false, under)
+	held := a.items[p.name]
+	held.cameAt = time.Now()
+	a.items[p.name] = held
 	return a, nil
 }
 

@@ -44,6 +44,7 @@ type world struct {
 	// configure, if set, changes each relay's Env before it starts.
 	configure func(*host.Env)
 	fate      func(head.ID) (mixed, receipted bool)
+	caughtUp  chan struct{}
 
 	mu     sync.Mutex
 	relays map[string]*relay
@@ -144,7 +145,7 @@ func (w *world) start(list ...string) {
 				w.configure(&env)
 			}
 			r.env = env
-			r.Custody = New(env, Hooks{Safe: w.isSafe, Fate: w.fate, Adopt: func(heads []head.Head) { w.notePending(r, heads) }})
+			r.Custody = New(env, Hooks{Safe: w.isSafe, Fate: w.fate, CaughtUp: w.caughtUp, Adopt: func(heads []head.Head) { w.notePending(r, heads) }})
 			return func(ctx context.Context) {
 				ctx, cancel := context.WithCancel(ctx)
 				defer context.AfterFunc(stopping, cancel)()
