@@ -53,3 +53,28 @@ func TestPollenFollowsAURLThatLagsBehindWitnessCalls(t *testing.T) {
 		})
 	}
 }
+
+func TestPollenFollowsALaggingURLThoughTheCallsPassTheTipBy(t *testing.T) {
+	for _, kind := range []simlog.API{simlog.Tiles, simlog.RFC6962} {
+		t.Run(string(kind), func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				log := simlog.New(simlog.Config{Origin: "example.com/log", API: kind, Size: 1000})
+				n := sim.New(t, 4, 1, sim.Log{Log: log, HeadsPerHour: 36_000})
+				n.BootAll()
+				const step, lead = 7, 59
+				for second := range 120 {
+					log.Grow(step)
+					if time.Sleep(time.Second); second > 15 {
+						expectCosigned(t, n, log.Branch, log.Size()+lead)
+					}
+				}
+				if tip := n.Status(subject).Logs[0].Size; tip > log.Size() {
+					t.Fatalf("the calls have moved the tip to %d", tip)
+				}
+				if size := pollenSize(n); size < log.Size()-30*step {
+					t.Errorf("the pollen has size %d of %d", size, log.Size())
+				}
+			})
+		})
+	}
+}

@@ -20,18 +20,19 @@ type climb struct {
 
 type step struct {
 	size int64
+	root head.Hash
 	at   time.Time
 }
 
 // to notes a cosignature.
-func (c climb) to(size int64, at time.Time) climb {
-	if _, known := c.passed(size); known || size < c.floor {
+func (c climb) to(tree head.Tree, at time.Time) climb {
+	if _, known := c.passed(tree.N); known || tree.N < c.floor {
 		return c
 	}
 	if len(c.steps) == maxWaiting { // Two steps become one. An earlier time claims less.
 		c.steps[1].at, c.steps = c.steps[0].at, c.steps[1:]
 	}
-	c.steps = append(c.steps, step{size, at})
+	c.steps = append(c.steps, step{tree.N, tree.Hash, at})
 	return c
 }
 
@@ -46,6 +47,19 @@ func (c climb) passed(size int64) (at time.Time, known bool) {
 		return time.Time{}, false
 	}
 	return c.steps[i].at, true
+}
+
+// lastStepOn is the largest size that this life has cosigned on a branch, or 0. Up to there, the branch is a prefix of the latest tree.
+func (w *Witness) lastStepOn(log head.LogID, onBranch func(head.Tree) bool) int64 {
+	w.mu.Lock()
+	steps := slices.Clone(w.climbs[log].steps)
+	w.mu.Unlock()
+	for _, s := range slices.Backward(steps) {
+		if onBranch(head.Tree{N: s.size, Hash: s.root}) {
+			return s.size
+		}
+	}
+	return 0
 }
 
 // cosignPassed offers relays a cosignature on a prefix of the log's latest tree, whose pledge covers it.

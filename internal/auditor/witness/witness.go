@@ -9,6 +9,7 @@ package witness
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -154,10 +155,14 @@ func (w *Witness) cosignNewest(ctx context.Context) error {
 	for _, log := range d.Logs().All() {
 		onBranch := w.branchOf(log.ID())
 		latest, known := w.latest(log.ID())
-		if !known || !onBranch(latest) {
+		limit := int64(math.MaxInt64)
+		if !onBranch(latest) { // Calls may have passed the tip by.
+			limit = min(w.lastStepOn(log.ID(), onBranch), latest.N-1)
+		}
+		if !known || limit == 0 {
 			continue
 		}
-		due := w.judge.ToCosign(log, w.lastOffered(log.ID()), latest.N)
+		due := w.judge.ToCosign(log, w.lastOffered(log.ID()), latest.N, limit)
 		if paused {
 			due = due[max(len(due)-1, 0):]
 		}
@@ -238,7 +243,7 @@ func (w *Witness) advance(ctx context.Context, after int64, heads ...head.Head) 
 		// Another process may have cosigned a larger head since then.
 		line = w.cosigner.Cosign(h, w.lastGoodAt)
 		log, key := h.LogID(), entry.HeadKey(h)
-		w.last[log], w.climbs[log] = w.lazyNote(h, line), w.climbs[log].to(h.Size(), w.lastGoodAt)
+		w.last[log], w.climbs[log] = w.lazyNote(h, line), w.climbs[log].to(h.Tree(), w.lastGoodAt)
 		if h.Size() > entry.SizeOf(w.largest[log].key) {
 			w.serial++
 			w.largest[log] = cosigned{key: key, line: line, serial: w.serial, checkpoint: h.Bytes()}
