@@ -32,7 +32,7 @@ type Load struct {
 	Uncrowded int
 	// Oldest is the longest that a Waiting head has been in line since the last outage.
 	Oldest time.Duration
-	// Pace is how many heads a second left when the road was last the limit, or lately if that is more.
+	// Pace is how many heads a second left when the road was last the limit, or since if that is more.
 	Pace float64
 	// Outage is set while no auditor is in reach.
 	Outage bool
@@ -58,7 +58,7 @@ type gauge struct {
 	load Load
 	// marks has one for each span of the last paceWindow, or since the last outage.
 	marks []mark
-	// limit is the pace when the road was last the limit. While that is zero, presumed stands in.
+	// limit is the pace when the road was last the limit, or its best since. While that is zero, presumed stands in.
 	// lately is the pace when a head last left.
 	limit, presumed, lately float64
 	// keptUp is when the road was last not the limit, and calm its pace then.
@@ -128,6 +128,8 @@ func (g *gauge) measure(now mark) {
 		g.limit, g.lately = max(pace, 1), pace
 	} else if g.limit == 0 && behind >= firstWindow && isMoving {
 		g.limit = max(now.paceSince(g.keptUp), g.calm, 1)
+	} else if g.limit > 0 && now.at.Sub(g.marks[0].at) >= paceWindow {
+		g.limit = max(g.limit, pace)
 	}
 	if now.ended == 0 { // The time before the first head would only dilute the pace.
 		g.marks = []mark{now}

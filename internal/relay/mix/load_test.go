@@ -115,3 +115,12 @@ func TestThePaceOutlastsAShortStallButNotALongOne(t *testing.T) {
 		t.Errorf("after five minutes at 1 a step, the pace is still %.0f", pace)
 	}
 }
+
+func TestAStallsPaceEndsOnceTheRoadHasDoneBetter(t *testing.T) {
+	road := newGaugedRoad(300)
+	road.run(60, 900, 1, true)
+	road.run(60, 0, 100, true)
+	if pace := road.run(60, 0, 5, true).Pace; pace != 100 || road.lastLimit() != 100 {
+		t.Errorf("the road has taken 100 heads a second, but the pace is %v, and %v after a restart", pace, road.lastLimit())
+	}
+}
