@@ -10,3 +10,6 @@ About fifty functions had such a deferred wait. All now defer `must.Wait`, which
 **Cost.** None measured. A piece that was stored with such a date keeps a `first_seen` of 1970.
 
 **Tests.** `TestEvidenceOfAnyDateCanBeShown`, `TestAnAnswerThatCannotBeEncodedIsAnError` (ledger), `TestADeferredWaitHoldsBackNoPanic` (must). The rig's `misdate-evidence` shows it on real processes.
+
+**Left.** A node that catches up still takes one relay's word for any date between 1970 and now, so a liar can falsify `first_seen`. A fix would keep the piece at once and then ask several nodes for its date, as auditors do for the pieces that they make.
+It was not tried. `TestOneRelayCannotBackdateEvidenceAtANodeThatCatchesUp` (ledger) is expected to fail.

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"encoding/json"
+	"fmt"
 	"math"
 	"net/http"
 	"net/http/httptest"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/bubble"
+	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/shared/feed"
 )
@@ -32,6 +34,21 @@ func TestEvidenceOfAnyDateCanBeShown(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestOneRelayCannotBackdateEvidenceAtANodeThatCatchesUp(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r, piece := newRelay(t), fork(7, 1, 2)
+		piece.Time = time.Now().AddDate(-10, 0, 0).Unix()
+		must.Do(r.deliver("", feed.Main, piece))
+		var symptom error
+		if count, first := r.ForkCount(signed(1, 1).LogID()); count != 1 {
+			t.Fatalf("%d pieces are kept", count)
+		} else if first.Unix() == piece.Time {
+			symptom = fmt.Errorf("on one relay's word, the fork was first seen at %v", first)
+		}
+		knownbug.Expect(t, "K243", symptom)
+	})
 }
 
 func TestAnAnswerThatCannotBeEncodedIsAnError(t *testing.T) {
