@@ -124,11 +124,12 @@ func (g *gauge) measure(now mark) {
 	if isMoving {
 		g.lately, g.moved = pace, now.at
 	}
-	if behind >= paceWindow {
+	switch {
+	case behind >= paceWindow:
 		g.limit, g.lately = max(pace, 1), pace
-	} else if g.limit == 0 && behind >= firstWindow && isMoving {
+	case g.limit == 0 && behind >= firstWindow && isMoving:
 		g.limit = max(now.paceSince(g.keptUp), g.calm, 1)
-	} else if g.limit > 0 && now.at.Sub(g.marks[0].at) >= paceWindow {
+	case g.limit > 0 && now.at.Sub(g.marks[0].at) >= paceWindow:
 		g.limit = max(g.limit, pace)
 	}
 	if now.ended == 0 { // The time before the first head would only dilute the pace.
