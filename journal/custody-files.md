@@ -58,3 +58,5 @@ After an upgrade, the store rewrites the tables that had parcels.
 | 80% | not run | 84 s |
 
 By calculation the worst case is about two minutes: a file's age of 40 s, its wait as the spare, and that age again in its next use.
+
+**Expected to fail,** for what is left of K84: `TestARelaysStolenKeyOpensNoParcelThatWasFreed` (custody).

@@ -13,3 +13,5 @@ An owner never requires more than another lost zone would leave, which also turn
 **Left open.** The 1% rule is not worked out for a lost zone and liars together. On an uneven ring, or under 80 relays, one zone or operator can have enough shares to open a key.
 
 **Tests.** `TestAHeadSurvivesItsRelaysZoneOrOperator` and `TestAZoneThatIsCutOffAcknowledgesNothing` (custody) fail without it. It was not tried on real processes.
+
+**Expected to fail,** for what is left of K69: `TestFivePercentOfRelaysOpenNoParcelWhereverTheyStand` (custody).

@@ -17,3 +17,5 @@ An honest head that is still unresolved after the wait is paired too, rightly: i
 **Cost.** Two old rivals that no auditor has paired wait for up to 30 s at one that has just started. Each piece that was made while catching up costs a call to each auditor.
 
 **Tests.** `TestANewDiskListsNoForkAgain`, `TestEvidenceThatANewDiskMakesAgainKeepsItsDate` (sim).
+
+**Expected to fail,** for what is left of F10: `TestAForkKeepsItsDateThoughTheNewDiskThatMadeItAgainRestarts` (sim).

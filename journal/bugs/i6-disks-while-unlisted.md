@@ -40,3 +40,5 @@ directory does not name. It asks around for all such evidence, and for one head 
 
 **Tests.** `TestTheHeadsOfALogThatAnEarlierReleaseRemovedOutliveNewDisksInTurn` and `TestTheLastNodeWithAForkUnderAForgottenKeyIsNotReadyUntilAnEditionListsThat` (sim) failed before.
 `TestTheLastNodeWithAForkUnderAKeyThatTheFirstReleaseRemovedIsNotReady` (e2e) uses b7e22d2's own `sign`.
+
+**Expected to fail,** for what is left of I6: `TestANewDiskGetsTheEvidenceUnderAKeyThatTheDirectoryHasLost` (sim).

@@ -17,3 +17,5 @@ A count at each auditor alone was rejected: tags of neighbouring sizes share the
 **Cost.** One more mark for each undated old head, as a dated one has already; unmeasured. A new network shows a log without signed times as `unknown` while its clients still bring heads from before the first poll.
 
 **Tests.** In sim: `TestBackdatedTagsStayAtTheirHomesAndAreReportedIfDated`, `TestTagsAheadOfTheLastCheckpointAreMarkedAndNeverBecomePollen`, `TestPollenIsNeverAHeadThatOnlyClientsBrought`. `TestALogWithoutAURLThatCallsTooOftenIsNeverWithinItsBudget`, `TestEveryNodeSaysHowWellTaggingIsKnown`.
+
+**Expected to fail,** for what is left of K30: `TestALogThatTagsWithOldHeadsIsReported` (sim).

@@ -21,3 +21,5 @@ If that has already lost them, a round fails and says that it has evidence which
 A client that runs no round between the fork and the removal never hears of it.
 
 **Tests.** `TestNoEditionEndsAnAlarm`, `TestEvidenceInStateOfVersion1`, `TestAnEditionInMidRoundLeavesTheVictimItsConflict` (client); `TestPollinateTellsOfItsEvidenceWithoutADirectory` (cli); `TestJavaScriptTellsOfItsEvidenceAtOnceAndForGood` (test/clients).
+
+**Expected to fail,** for what is left of K72: `TestAClientHearsOfAForkWhoseLogWasRemovedBetweenItsRounds` (client).

@@ -19,3 +19,5 @@
 **Cost.** A victim's program that exits at the error runs no round, so it must go on as the tutorial's now does. A bystander gets nil for a later head of the hidden branch, as for any head that no round has judged; its rounds still give `ErrForked`.
 
 **Tests.** `TestSavedEvidenceIsToldBeforeAnyRound`, `TestNewsOfAForkKeepsNoOtherHeadFromItsRound` (client); `TestJavaScriptTellsOfItsEvidenceAtOnceAndForGood`, `TestJavaScriptAddsABystandersOtherHeads` (test/clients).
+
+**Expected to fail,** for what is left of K73: `TestAddWarnsABystanderOfALaterHeadOfTheHiddenBranch` (client).

@@ -66,3 +66,9 @@ A mirror without a tip also gives its first poll 10 s from the reading of its pl
 An auditor that the log does not answer at all still takes another's tip.
 
 **Test.** `TestANewAuditorTakesNoTipFromOneThatTheLogLiedTo` (sim).
+
+**Expected to fail,** for what is left of K97: `TestALogThatLiesToOneAuditorAndGoesDarkMisleadsNoOther` (sim).
+
+**Expected to fail,** for what is left of K83: `TestAForkThatAnIdleLogProvesOnlyForItsVictimIsNeverConsistent` (sim).
+
+**Expected to fail,** for what is left of K130: `TestANewAuditorKnowsAProvenHeadThoughTheLogHasGoneBack` (sim).

@@ -44,3 +44,5 @@ are a 160th of the backlog. A link that cannot send those in 1.5 s needs over fo
 **Cost.** A relay with a backlog sends up to 256 KiB more to each custodian in an epoch. That is not measured at full size.
 The padding ends there, so a backlog above about 80 MB with three relays, or 330 MB with eight custodians, is tried as if it were that size. The default `disk_budget` admits less.
 `TestHeirsCarryABacklogThatItsUplinkCannot` (sim) is the test.
+
+**Allowed to fail,** for the cost in privacy, which showed in 20 of 20 runs at its 10 KB/s, and in 2 of 20 at 16: `TestAFloodOnASlowUplinkShowsNoPendingHeadToHeirs` (sim).

@@ -1,0 +1,81 @@
+package custody
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"keelstone.example/treepollen/internal/machine/host/hosttest"
+	"keelstone.example/treepollen/internal/machine/knownbug"
+)
+
+func TestAHeadOutlivesTwoCrashesThoughLiarsCrowdAmongItsCustodians(t *testing.T) {
+	const relays, liars = 30, 2 // 5%, rounded up
+	s := SizesFor(relays)
+	simulateNear(t, relays, s.Holders, func(w *world) {
+		ring := w.ring(first)
+		for _, name := range ring[:liars] {
+			w.lie(name, givesNoShares)
+		}
+		w.forgetful(ring[s.Copies:s.Custodians])
+		time.Sleep(15 * time.Second)
+		heads := w.acknowledged(first, 1)
+		w.wipe(first, ring[liars])
+		var symptom error
+		if time.Sleep(shortLease + handover); len(w.pendingAt(heads[0])) == 0 {
+			symptom = fmt.Errorf("beside %d liars, no honest relay has the head", liars)
+		}
+		knownbug.Expect(w.t, "K172", symptom)
+	})
+}
+
+func TestFivePercentOfRelaysOpenNoParcelWhereverTheyStand(t *testing.T) {
+	const relays = 400
+	simulateNear(t, relays, SizesFor(relays).Holders, func(w *world) {
+		w.acknowledged(first, 1)
+		liars := firstOf(namesOf(KeyHolders(w.Directory(), first)), min(w.sizes().Threshold, relays/20))
+		parcels := parcelsOn(w.Disk(liars[0]), first)
+		p := parcels[len(parcels)-1]
+		var symptom error
+		if _, err := p.openWithShares(w.sharesAt(p, liars)); err == nil {
+			symptom = fmt.Errorf("%d key holders open a live relay's parcel", len(liars))
+		}
+		knownbug.Expect(w.t, "K69", symptom)
+	})
+}
+
+func TestHeirsThatRestartOftenStillTakeOverFromADeadOwner(t *testing.T) {
+	simulate(t, 5, func(w *world) {
+		heads, others := w.acknowledged(first, 1), w.ring(first)
+		w.crash(first)
+		symptom := errors.New("no heir has the head after five leases")
+		for range 10 {
+			if time.Sleep(lease / 2); len(w.pendingAt(heads[0])) > 0 {
+				symptom = nil
+				break
+			}
+			w.start(others...)
+		}
+		knownbug.Expect(w.t, "K186", symptom)
+		if time.Sleep(lease + handover); len(w.pendingAt(heads[0])) == 0 {
+			w.t.Error("no heir has the head once the restarts have ended")
+		}
+	})
+}
+
+func TestARelaysStolenKeyOpensNoParcelThatWasFreed(t *testing.T) {
+	simulateNear(t, 60, 10, func(w *world) {
+		w.acknowledged(first, 1)
+		kept := w.lastParcel() // by a lying custodian
+		if time.Sleep(2 * shortLease); len(w.sharesAt(kept, w.ring(first)[:10])) > 0 {
+			w.t.Fatal("the shares are not erased")
+		}
+		var symptom error
+		if contents, _ := kept.openAsOwner(hosttest.Key(first)); bytes.Contains(contents, []byte(origin)) {
+			symptom = errors.New("the key shows the parcel's head")
+		}
+		knownbug.Expect(w.t, "K84", symptom)
+	})
+}

@@ -1,0 +1,80 @@
+package sim_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"keelstone.example/treepollen/internal/machine/knownbug"
+	"keelstone.example/treepollen/internal/machine/kv"
+	"keelstone.example/treepollen/internal/rig/simlog"
+	"keelstone.example/treepollen/internal/shared/directory"
+)
+
+func (w *world) backUp(names []string) map[string]*kv.Memory {
+	backups := map[string]*kv.Memory{}
+	for _, name := range names {
+		w.Disk(name).WriteSync(&kv.Batch{})
+		backups[name] = w.Disk(name).CrashImage()
+	}
+	return backups
+}
+
+func (w *world) restoreTogether(backups map[string]*kv.Memory) {
+	for name, backup := range backups {
+		w.SetDisk(name, backup)
+	}
+	for _, name := range w.all {
+		if backups[name] != nil {
+			w.Boot(name)
+		}
+	}
+}
+
+func TestABackupIsNotReadyWithoutAHeadThatOnlyASilentAuditorHas(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, log := oldWorld(t, 3, 3, simlog.Tiles)
+		w.BootAll()
+		time.Sleep(30 * time.Second)
+		restored, silent := w.auditors[0], w.auditors[2]
+		backups := w.backUp(without(w.all, silent))
+		old := signOld(log.Branch, 12_345)
+		h := w.Open(old.Note)
+		w.giveAmongCrowds(old)
+		w.Within(time.Minute, "the homes have the head", func() bool { return w.copies(h) == 3 })
+		time.Sleep(10 * time.Second)
+		w.Crash(silent)
+		w.restoreTogether(backups)
+		time.Sleep(2 * time.Minute)
+		var symptom error
+		if w.answersReady(restored) && !w.keepsOld(restored, h, false) {
+			symptom = errors.New("the backup says ready, while the head's last copy is at the silent auditor")
+		}
+		knownbug.Expect(t, "K173", symptom)
+		w.Boot(silent)
+		w.Within(15*time.Minute, "the silent auditor brings the head back", func() bool { return w.copies(h) == 3 })
+	})
+}
+
+func TestANewDiskGetsTheEvidenceUnderAKeyThatTheDirectoryHasLost(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, log := oldWorld(t, 3, 3, simlog.Tiles)
+		w.BootAll()
+		name, fork, logs := w.auditors[0], oldFork(log, 234_567), w.Directory().Spec().Logs
+		w.giveAmongCrowds(fork)
+		w.exposed(time.Minute, fork)
+		w.amend(name, forgetLogs)
+		time.Sleep(20 * time.Second)
+		w.wipeInTurn([]string{name})
+		time.Sleep(time.Minute)
+		w.Net.Partition(func(from, to string) bool { return (from == name) != (to == name) })
+		w.amend(name, func(spec *directory.Spec) { spec.Logs = logs })
+		var symptom error
+		if time.Sleep(time.Minute); !w.Proves(name, w.Open(fork.Note)) {
+			symptom = errors.New("the new disk said ready without the evidence")
+		}
+		knownbug.Expect(t, "I6", symptom)
+		w.Net.Partition(nil)
+		w.exposed(5*time.Minute, fork)
+	})
+}

@@ -1,0 +1,165 @@
+package sim_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"keelstone.example/treepollen/internal/machine/knownbug"
+	"keelstone.example/treepollen/internal/machine/must"
+	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/rig/sim"
+	"keelstone.example/treepollen/internal/rig/simlog"
+	"keelstone.example/treepollen/internal/shared/api"
+	"keelstone.example/treepollen/internal/shared/directory"
+	"keelstone.example/treepollen/internal/shared/pledge"
+)
+
+// astray lets the log sign its next true head, and names those of some auditors that stay on a fork of that size instead.
+func (w *world) astray(log *simlog.Log, forkSize int64, auditors ...string) (symptom error) {
+	w.t.Helper()
+	next := w.Open(log.Grow(200).Note)
+	w.everyAuditor(3*time.Minute, "reports the fork", func(name string) bool { return w.logStatus(name).Forks > 0 })
+	time.Sleep(time.Minute)
+	for _, name := range auditors {
+		switch verdict, size := w.Verdict(name, next), w.logStatus(name).Size; {
+		case verdict == api.Conflicting && size == forkSize:
+			symptom = errors.Join(symptom, fmt.Errorf("%s stays on the fork, and calls the true head conflicting", name))
+		case verdict != api.Consistent:
+			w.t.Errorf("%s is at %d, and calls the true head %q", name, size, verdict)
+		}
+	}
+	return symptom
+}
+
+func TestALogThatLiesToOneAuditorAndGoesDarkMisleadsNoOther(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, log := misledWorld(t, simlog.Tiles)
+		log.Set(simlog.Dark)
+		time.Sleep(2 * time.Minute)
+		log.Set()
+		knownbug.Expect(t, "K97", w.astray(log, 1100, w.auditors[1:]...))
+	})
+}
+
+func TestAStrangersWitnessCallKeepsNoAuditorOnAFork(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		log := logOfSize(simlog.Tiles, 1000)
+		w := newWorld(t, 3, 3, directory.Timing{}, sim.Log{Log: log})
+		w.BootAll()
+		w.pollenReaches(time.Minute, 1000)
+		w.call(w.auditors[0], log.Fork("victim", 1000), 1000, 1100)
+		knownbug.Expect(t, "K189", w.astray(log, 1100, w.auditors[0]))
+	})
+}
+
+func TestALieAtItsFirstPollKeepsNoAuditorOnAFork(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		log := logOfSize(simlog.Tiles, 1000)
+		w := newWorld(t, 3, 3, directory.Timing{}, sim.Log{Log: log})
+		log.Show(log.Fork("victim", 900).Lead(100), w.auditors[0])
+		w.BootAll()
+		time.Sleep(10 * time.Second)
+		log.Show(log.Branch, w.auditors[0])
+		knownbug.Expect(t, "K189", w.astray(log, 1100, w.auditors[0]))
+	})
+}
+
+func TestAForkThatAnIdleLogProvesOnlyForItsVictimIsNeverConsistent(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, _, branch := idleLogWithVictim(t, simlog.Tiles)
+		w.held(0, branch.Head())
+		var symptom error
+		for _, name := range w.auditors {
+			if w.Verdict(name, w.Open(branch.Head().Note)) == api.Consistent {
+				symptom = fmt.Errorf("%s calls the forked head consistent", name)
+			}
+		}
+		knownbug.Expect(t, "K83", symptom)
+	})
+}
+
+func TestTwoFirstCallsThatExtendAPinBeginOneBranch(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		log := logOfSize(simlog.Tiles, 500)
+		w := newWorld(t, 3, 3, directory.Timing{}, sim.Log{Log: log, NoURL: true})
+		w.Amend(pinning(log.Tree(300)))
+		w.BootAll()
+		time.Sleep(5 * time.Second)
+		var cosigned [2]bool
+		var calling sync.WaitGroup
+		for i, branch := range []*simlog.Branch{log.Branch, log.Fork("fork", 400)} {
+			calling.Go(func() { cosigned[i] = w.cosign(w.auditors[i], branch, int64(500+i)) })
+		}
+		calling.Wait()
+		var symptom error
+		if cosigned[0] && cosigned[1] {
+			symptom = errors.New("both branches are cosigned")
+		} else if !cosigned[0] && !cosigned[1] {
+			t.Fatal("neither branch is cosigned")
+		}
+		knownbug.Expect(t, "K190", symptom)
+	})
+}
+
+func TestAChosenFirstHeadOutlivesTheDiskOfAVoter(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		const askVote peer.Method[map[string]any, struct{}] = "judge.vote"
+		w, log := unpolledWorldAtRest(t)
+		proposer, voter, third := w.auditors[0], w.auditors[1], w.auditors[2]
+		chosen := pledge.ClaimOf(w.Open(log.Sign(500).Note))
+		motion := map[string]any{"Log": chosen.Log, "Serial": w.Directory().Serial(), "Ballot": map[string]int{"Round": 1}, "First": chosen}
+		must.Get(askVote.Call(t.Context(), w.Node(proposer).Env.Net, voter, motion))
+		must.Get(askVote.Call(t.Context(), w.Node(voter).Env.Net, proposer, motion))
+		w.Crash(proposer)
+		w.wipe(voter)
+		time.Sleep(time.Minute)
+		var symptom error
+		if w.cosign(third, log.Fork("fork", 100), 600) {
+			symptom = errors.New("a rival of the head that two of three auditors chose is cosigned")
+		}
+		knownbug.Expect(t, "K190", symptom)
+	})
+}
+
+func TestARelayThatFollowedAMisledAuditorIsSoonBackOnTheTrueBranch(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, log := misledWorld(t, simlog.Tiles)
+		name := w.relays[0]
+		w.Net.Partition(func(from, to string) bool { return from == name && slices.Contains(w.auditors[1:], to) })
+		w.Within(2*time.Minute, "the relay is on the fork", func() bool { return w.logStatus(name).Size == 1100 })
+		w.Net.Partition(nil)
+		w.pollenReaches(2*time.Minute, log.Grow(200).Size)
+		var symptom error
+		if took := w.Within(10*time.Minute, "the relay is back", func() bool { return w.logStatus(name).Size == log.Size() }); took > 30*time.Second {
+			symptom = fmt.Errorf("its mirror stays on the fork for %v after the pollen has passed that", took.Round(time.Second))
+		}
+		knownbug.Expect(t, "K192", symptom)
+	})
+}
+
+func TestANewAuditorKnowsAProvenHeadThoughTheLogHasGoneBack(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		const joiner = "auditor-new"
+		log := logOfSize(simlog.Tiles, 1000)
+		w := newWorld(t, 3, 1, directory.Timing{}, sim.Log{Log: log})
+		w.BootAll()
+		w.pollenReaches(time.Minute, 1000)
+		proven := log.Grow(500)
+		w.allFind(time.Minute, proven, api.Consistent)
+		log.Show(log.Fork("the true history", 1e6).Lead(-500))
+		w.addNodes(directory.Auditor, []string{joiner}, true)
+		w.Within(time.Minute, "the new auditor is ready", func() bool { return w.answersReady(joiner) })
+		time.Sleep(3 * time.Minute)
+		var symptom error
+		if got := w.Verdict(joiner, w.Open(proven.Note)); got == api.Unresolved {
+			symptom = errors.New("the new auditor calls the proven head unresolved")
+		} else if got != api.Consistent {
+			t.Fatalf("the head is %q", got)
+		}
+		knownbug.Expect(t, "K130", symptom)
+	})
+}
