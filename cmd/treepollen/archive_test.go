@@ -2,14 +2,12 @@ package main
 
 import (
 	"bytes"
-	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"testing"
 
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/must"
 )
 
@@ -35,9 +33,7 @@ func TestTheReleaseArchiveHasTheFilesThatItsDocsLink(t *testing.T) {
 		t.Fatalf("%v: %s", err, listing)
 	}
 	missing := slices.DeleteFunc([]string{"CHANGELOG.md", "SECURITY.md", "client"}, func(name string) bool { return bytes.Contains(listing, []byte("arm64/"+name)) })
-	var symptom error
 	if len(missing) > 0 {
-		symptom = fmt.Errorf("the archive lacks %v", missing)
+		t.Errorf("the archive lacks %v", missing)
 	}
-	knownbug.Expect(t, "K417", symptom)
 }

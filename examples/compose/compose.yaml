@@ -6,7 +6,7 @@ services:
     restart: unless-stopped
     read_only: true
     cap_drop: [ALL]
-    stop_grace_period: 30s
+    stop_grace_period: 60s
     ulimits:
       nofile: 65536
     # Docker's own port forwarding can hide clients' addresses, and a relay would then never count a crowd.

@@ -1,13 +1,11 @@
 package daemon
 
 import (
-	"fmt"
 	"os"
 	"regexp"
 	"testing"
 	"time"
 
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/must"
 )
 
@@ -16,9 +14,7 @@ func TestComposeLetsAnAuditorFinishItsRequests(t *testing.T) {
 	if setting == nil {
 		t.Fatal("the example sets no time to stop")
 	}
-	var symptom error
 	if grace := must.Get(time.ParseDuration(string(setting[1]))); grace <= drainTime {
-		symptom = fmt.Errorf("it is killed after %v, and its requests may take %v", grace, drainTime)
+		t.Errorf("it is killed after %v, and its requests may take %v", grace, drainTime)
 	}
-	knownbug.Expect(t, "K417", symptom)
 }

@@ -1,13 +1,11 @@
 package sim_test
 
 import (
-	"errors"
 	"net/http"
 	"os"
 	"regexp"
 	"testing"
 
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/shared/directory"
 )
@@ -24,9 +22,8 @@ func TestTheGuidesRemedyForDirectoryBehindWorks(t *testing.T) {
 		w.amend(w.auditors[0], func(*directory.Spec) {})
 		w.awaitEdition()
 		err := behind.Offer(w.Request(w.auditors[0], http.MethodGet, string(remedy[1]), nil).Body.Bytes())
-		if err != nil && !errors.Is(err, directory.ErrShort) {
+		if err != nil {
 			t.Fatal(err)
 		}
-		knownbug.Expect(t, "K411", err)
 	})
 }
