@@ -61,7 +61,7 @@ type Config struct {
 
 	StateFile   string        // empty keeps everything in memory only
 	HeadsPerLog int           // above this, rounds report ErrFull; zero means DefaultHeadsPerLog
-	Wait        time.Duration // zero means DefaultWait or longer; negative does not wait
+	Wait        time.Duration // zero means DefaultWait or longer; negative waits only for a head that is a side of evidence
 
 	// ShareStateFile unlocks the state file while a round waits for verdicts, so that the
 	// next run can keep its heads. It is for a program that runs one round and exits.

@@ -79,17 +79,31 @@ func (s *state) distrustError(origin string) error {
 // after their fork, unless a head is held, which Add may have just passed.
 func (s *state) noteDistrust(old *state) {
 	for _, origin := range s.used {
-		hasForked := slices.ContainsFunc(old.forks, func(f Fork) bool { return f.Evidence.Origin() == origin })
 		hasHead := slices.ContainsFunc(s.held, func(h Held) bool { return h.Head.Origin() == origin })
-		if old.distrustError(origin) == nil && s.distrustError(origin) != nil && (hasHead || !hasForked) {
+		if old.distrustError(origin) == nil && s.distrustError(origin) != nil && (hasHead || !old.hasForked(origin)) {
 			s.untold = union(s.untold, origin)
 		}
 	}
 }
 
+// noteNews remembers the logs in use of which a round has brought the first evidence. If the round
+// is cut short and the log is then distrusted, only the state knows of the fork.
+func (s *state) noteNews(news []Fork) {
+	for _, fork := range news {
+		if origin := fork.Evidence.Origin(); slices.Contains(s.used, origin) && !s.hasForked(origin) && s.distrustError(origin) == nil {
+			s.untold = union(s.untold, origin)
+		}
+	}
+}
+
+func (s *state) hasForked(origin string) bool {
+	return slices.ContainsFunc(s.forks, func(f Fork) bool { return f.Evidence.Origin() == origin })
+}
+
 // tell gives a round's alarms. What an edition has brought is told once, since a lasting error would stop
 // a program for good. It counts as told only beside nothing worse, which is all that a program may look at.
 func (s *state) tell() error {
+	s.untold = slices.DeleteFunc(slices.Clone(s.untold), func(origin string) bool { return s.distrustError(origin) == nil })
 	var distrusted []error
 	for _, origin := range s.untold {
 		distrusted = append(distrusted, s.distrustError(origin))

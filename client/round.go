@@ -86,9 +86,16 @@ func (c *Client) Pollinate(ctx context.Context) ([]Outcome, error) {
 	}
 	newsErr := r.fetchNews(ctx, c.current())
 	// Evidence goes to the disk before the wait.
-	if err := c.update(r.apply); !errors.Is(err, ErrClosed) && len(r.tickets) > 0 {
+	err = c.update(func(s *state) error {
+		s.noteNews(r.forks)
+		return r.apply(s)
+	})
+	if !errors.Is(err, ErrClosed) && len(r.tickets) > 0 {
+		saved, wait := c.current(), cmp.Or(c.config.Wait, r.patience())
 		c.release()
-		r.followTickets(ctx, cmp.Or(c.config.Wait, r.patience()))
+		r.followTickets(ctx, wait, r.isWorthWaiting)
+		// Only a ticket can clear a bystander's old head, so a short wait must not condemn it.
+		r.followTickets(ctx, DefaultWait-max(wait, 0), func(at int) bool { return r.isSuspect(&saved, at) })
 	}
 	var alarms error
 	err = c.update(func(s *state) error {
@@ -228,6 +235,14 @@ func (r *round) accuseUnproven(s *state) {
 			r.record(at, s.forks[i].Evidence)
 		}
 	}
+}
+
+// isSuspect reports whether an unproven head is a side of saved evidence, though this round brought none against it.
+func (r *round) isSuspect(s *state, at int) bool {
+	h := r.outcomes[at].Head
+	return !r.proven(at) && !slices.Contains(s.public, treeName(h)) &&
+		slices.ContainsFunc(s.forks, func(f Fork) bool { return isSideOf(f.Evidence, h) }) &&
+		!slices.ContainsFunc(r.forks, func(f Fork) bool { return f.Own.ID() == h.ID() })
 }
 
 func (r *round) explain(at int, cause Cause) {

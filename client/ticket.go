@@ -55,10 +55,10 @@ func (r *round) patience() time.Duration {
 	return min(DefaultWait<<min(max(rounds-2, 0), 4), longestWait)
 }
 
-// followTickets asks at growing gaps, until every head has its verdict or the time is up.
-func (r *round) followTickets(ctx context.Context, wait time.Duration) {
+// followTickets asks at growing gaps, until every awaited head has its verdict or the time is up.
+func (r *round) followTickets(ctx context.Context, wait time.Duration, isAwaited func(at int) bool) {
 	end := time.Now().Add(wait)
-	for gap := firstCollect; r.awaitsVerdict() && time.Until(end) > 0; gap += gap / 2 {
+	for gap := firstCollect; r.awaitsVerdict(isAwaited) && time.Until(end) > 0; gap += gap / 2 {
 		select {
 		case <-ctx.Done():
 			return
@@ -71,10 +71,10 @@ func (r *round) followTickets(ctx context.Context, wait time.Duration) {
 }
 
 // awaitsVerdict drops the tickets that can bring nothing new, and reports whether any is left.
-func (r *round) awaitsVerdict() bool {
+func (r *round) awaitsVerdict(isAwaited func(at int) bool) bool {
 	r.tickets = slices.DeleteFunc(r.tickets, func(t ticket) bool {
 		for _, at := range t.open {
-			if r.isWorthWaiting(at) {
+			if isAwaited(at) {
 				return false
 			}
 		}

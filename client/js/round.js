@@ -124,12 +124,18 @@ export class Round {
     return Math.min(FIRST_WAIT_MS * 2 ** (rounds - 2), LONGEST_WAIT_MS);
   }
 
-  async followTickets(wait) {
-    const end = Date.now() + wait, waiting = () => this.#tickets.filter((ticket) => this.#awaited(ticket).length > 0);
+  async followTickets(wait, matters = () => true) {
+    const end = Date.now() + wait, waiting = () => this.#tickets.filter((ticket) => this.#awaited(ticket).some(matters));
     for (let gap = FIRST_COLLECT_MS; waiting().length > 0 && Date.now() < end; gap *= 1.5) {
       await sleep(Math.min(gap, end - Date.now()));
       for (const ticket of waiting()) await this.#collect(ticket); // At once, they would share a slow link, and all time out.
     }
+  }
+
+  // Only a ticket can clear a bystander's old head, so a short wait must not condemn it.
+  followSuspects(waited, forks, cleared = []) {
+    const isSuspect = ({ head, cause }) => cause !== "conflicts" && !cleared.includes(treeName(head)) && forks.some((fork) => isSideOf(fork, head));
+    return this.followTickets(FIRST_WAIT_MS - Math.max(waited, 0), isSuspect);
   }
 
   // What is skipped follows from the relay's own words, and so tells it nothing.

@@ -50,7 +50,7 @@ export interface Options {
   };
   /** URLs to use in place of the directory's. */
   relays?: string[];
-  /** Milliseconds to wait for the auditors' verdicts. */
+  /** Milliseconds to wait for the auditors' verdicts. A head that is a side of evidence gets up to 40 s even so. */
   wait?: number;
   /** Milliseconds for one request, or each part of a long answer. */
   timeout?: number;

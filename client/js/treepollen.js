@@ -214,12 +214,23 @@ export class Client {
       problems.push("no relay took some of the heads");
     }
     if (!(await round.fetchNews(relays))) problems.push("no relay gave the news of forks");
-    await update(apply);
-    await round.followTickets(this.#options.wait ?? round.patience());
+    const saved = await update((state) => {
+      // If the round is cut short and the log is then distrusted, only the storage knows of the fork.
+      const known = state.forks.map(({ origin }) => origin);
+      const isNews = (origin) => state.logs.includes(origin) && !known.includes(origin) && !network.logs.entry(origin)?.distrusted;
+      const news = apply(state).forks.map(({ origin }) => origin).filter(isNews);
+      if (news.length > 0) state.untold = union(state.untold, news);
+      return state;
+    });
+    const wait = this.#options.wait ?? round.patience();
+    await round.followTickets(wait);
+    await round.followSuspects(wait, await verifiedForks(network.logs, saved.forks), saved.public);
     const state = await update(async (state) => {
       const sides = round.publicSides(await verifiedForks(network.logs, apply(state).forks));
       state.public = union(state.public, sides);
       await accuseUnproven(state, network.logs, round.outcomes);
+      const { logs = [] } = (await this.#directory(state)) ?? {};
+      state.untold = state.untold?.filter((origin) => !logs.some((log) => log.origin === origin && !log.distrusted));
       return state;
     });
 

@@ -59,8 +59,8 @@ func readUnlessInterrupted(ctx context.Context, in io.Reader) ([]byte, error) {
 func trimMark(data []byte) []byte { return bytes.TrimPrefix(data, []byte("\ufeff")) }
 
 // readLogs reads a logs file, a policy, or a list in JSON such as Sigstore's trusted_root.json. Only a command
-// that is about to contact logs anyway may ask them for their API. It names those that stay silent.
-// The files of heads may name shards that a list does not.
+// that is about to contact logs anyway may ask them for their API. It names those that stay silent,
+// and those that are wanted but cannot be followed. The files of heads may name shards that a list does not.
 func readLogs(cmd *cobra.Command, path string, mayAsk bool, headFiles ...string) (logs *head.Logs, silent []string, err error) {
 	data, err := readInput(cmd, path)
 	if err != nil {
@@ -81,8 +81,18 @@ func readLogs(cmd *cobra.Command, path string, mayAsk bool, headFiles ...string)
 	var merger loglist.Merger
 	asked := list.Ask(cmd.Context(), whom)
 	merger.Add(asked)
+	inUse := map[string]bool{}
 	for _, file := range headFiles {
-		merger.Add(list.ShardsNamedIn(peek(cmd, file)))
+		text := peek(cmd, file)
+		merger.Add(list.ShardsNamedIn(text))
+		for _, c := range merger.Dropped {
+			inUse[c.Origin] = inUse[c.Origin] || bytes.Contains(text, []byte(`"`+c.Origin+`"`))
+		}
+	}
+	for _, c := range merger.Dropped {
+		if inUse[c.Origin] || mayAsk && !c.Retired {
+			asked.Silent = append(asked.Silent, c.Origin)
+		}
 	}
 	printNotes(cmd, merger.Notes)
 	logs, err = head.NewLogs(merger.Logs())

@@ -73,7 +73,7 @@ With 3 and 4, the verified evidence is saved beside the state file.`,
 	flags.StringVar(&f.policy, "policy", "", "a tlog-policy `file` whose quorum must vouch for a head, in place of --auditor and --quorum")
 	flags.BoolVar(&f.noFetch, "no-fetch", false, "ask no log for its head")
 	flags.DurationVar(&f.config.Relays.Timeout, "timeout", client.DefaultTimeout, "how long to wait for each relay")
-	flags.DurationVar(&f.config.Wait, "wait", client.DefaultWait, "how long to wait for the auditors' verdicts; 0 does not wait, and the default grows while a head stays unproven")
+	flags.DurationVar(&f.config.Wait, "wait", client.DefaultWait, "how long to wait for the auditors' verdicts; 0 waits only for a head that is a side of evidence, and the default grows while a head stays unproven")
 	requireFlags(cmd, "state")
 	cmd.MarkFlagsRequiredTogether("auditor", "quorum")
 	cmd.MarkFlagsMutuallyExclusive("auditor", "policy")

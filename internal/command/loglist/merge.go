@@ -16,6 +16,8 @@ type Merger struct {
 	Update []string
 	// Notes tells people what was not taken, and what was changed.
 	Notes []string
+	// Dropped has the CT logs that were left out because their key is also listed for another.
+	Dropped []head.LogConfig
 
 	logs      []head.LogConfig
 	byOrigin  map[string]int
@@ -86,6 +88,7 @@ func (m *Merger) notef(format string, args ...any) {
 func (m *Merger) append(c head.LogConfig) {
 	if owner := m.claimKeys(c); owner != "" {
 		m.notef("left out: %q has the key of %q", c.Origin, owner)
+		m.noteRivalOfBase(owner, c)
 		return
 	}
 	m.byOrigin[c.Origin], m.logs = len(m.logs), append(m.logs, c)

@@ -11,9 +11,10 @@ import (
 // NamesItsTree reports whether an origin of Rekor v1 is "host - tree ID". Early releases gave all shards one origin.
 func NamesItsTree(origin string) bool { return strings.Contains(origin, " - ") }
 
-// ShardsNamedIn gives an entry for each shard of a listed Rekor of which a text has a checkpoint, also in JSON.
+// ShardsNamedIn gives an entry for each shard of a listed Rekor that a text names, also in JSON.
 // The list has no tree IDs, and a log must not disown a head by keeping its shard back.
 func (l List) ShardsNamedIn(text []byte) (shards List) {
+	shards.selfNamed = map[int]bool{}
 	for i, c := range l.Logs {
 		q := l.questions[i]
 		at := slices.IndexFunc(q.routes, func(r route) bool { return r.api == head.APIRekor })
@@ -21,9 +22,34 @@ func (l List) ShardsNamedIn(text []byte) (shards List) {
 			continue
 		}
 		c.API, c.URL, c.Retired = head.APIRekor, q.routes[at].url, true
-		for _, match := range regexp.MustCompile(`(`+regexp.QuoteMeta(c.Origin)+` - \d{1,20})[\s\\]`).FindAllSubmatch(text, -1) {
+		for _, match := range regexp.MustCompile(`(`+regexp.QuoteMeta(c.Origin)+` - \d{1,20})[\s\\"]`).FindAllSubmatch(text, -1) {
 			shards.add(q.where, q.entry(c, string(match[1])))
 		}
+		shards.addSelfNamed(q, c, text)
 	}
 	return shards
+}
+
+var (
+	shardCheckpoint = regexp.MustCompile(`(([^\s"]+) - \d{1,20})\n(?:[^\n"]+\n)+\n(?:— [^\n"]+\n)+`)
+	jsonEscapes     = strings.NewReplacer(`\n`, "\n", `\u2014`, "—")
+)
+
+// addSelfNamed takes the shards that a Rekor signs under another name than its address. Only its key shows whose they are.
+func (l *List) addSelfNamed(q question, rekor head.LogConfig, text []byte) {
+	for _, match := range shardCheckpoint.FindAllStringSubmatch(jsonEscapes.Replace(string(text)), -1) {
+		checkpoint, origin, host := match[0], match[1], match[2]
+		if host == rekor.Origin {
+			continue
+		}
+		shard := q.entry(rekor, origin)
+		logs, err := head.NewLogs([]head.LogConfig{shard})
+		if err != nil {
+			continue
+		}
+		if _, err := logs.Open([]byte(checkpoint)); err == nil {
+			l.selfNamed[len(l.Logs)] = true
+			l.Logs = append(l.Logs, shard)
+		}
+	}
 }

@@ -36,6 +36,19 @@ func (n ctNames) checkAlone(c head.LogConfig) error {
 	return nil
 }
 
+// noteRivalOfBase counts a log of the base under its key, if a list gives that key to another server.
+// Another origin alone says nothing, since a keeper may name a CT log freely.
+func (m *Merger) noteRivalOfBase(owner string, listed head.LogConfig) {
+	if !m.inBase[owner] {
+		return
+	}
+	if server := originOf(m.logs[m.byOrigin[owner]].URL); server != "" && server != listed.Origin && server != originOf(listed.URL) {
+		for _, id := range ctLogIDsOf(listed) {
+			m.ctNames.add(id, owner)
+		}
+	}
+}
+
 // dropSharedKeys leaves out each imported log whose key is also listed for another, be that one taken or not.
 func (m *Merger) dropSharedKeys(listed ctNames) {
 	for id, origins := range listed {
@@ -48,6 +61,7 @@ func (m *Merger) dropSharedKeys(listed ctNames) {
 	for _, c := range all {
 		if err := m.ctNames.checkAlone(c); err != nil && !m.inBase[c.Origin] {
 			m.notef("left out: %v", err)
+			m.Dropped = append(m.Dropped, c)
 		} else {
 			m.byOrigin[c.Origin], m.logs = len(m.logs), append(m.logs, c)
 		}

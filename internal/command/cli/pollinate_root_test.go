@@ -1,0 +1,65 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"testing"
+
+	"github.com/spf13/cobra"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/head/headtest"
+	"keelstone.example/treepollen/internal/machine/knownbug"
+	"keelstone.example/treepollen/internal/machine/must"
+	"keelstone.example/treepollen/internal/rig/simlog"
+)
+
+func TestPollinateGivesNoAllClearForACTLogThatItLeavesOut(t *testing.T) {
+	key, rekor := simlog.New(simlog.Config{Origin: "a", API: simlog.RFC6962}).Key(), headtest.RekorKeys()["Ed25519"]
+	url := serveOnly(t, "/api/v2/checkpoint", rekor.Checkpoint("rekor.example", head.Tree{N: 5}))
+	root := fmt.Sprintf(`{"tlogs": [%s], "ctlogs": [%s, %s]}`, rootEntry(url, rekor.DER()), rootEntry(url+"/a", key), rootEntry(url+"/b", key))
+	state := t.TempDir() + "/state"
+	args := append(pollinateWithRoot(t, ""), "--logs", scratchFile(t, []byte(root)), "--state", state, "--no-fetch")
+	expectRun(t, "", 0, "left out", args...)
+	must.Do(os.WriteFile(state, stateThatUses(url[len("http://"):]+"/a"), 0o600))
+	expectRun(t, "", 1, "gave no head", args...)
+}
+
+func stateThatUses(origin string) []byte {
+	return fmt.Appendf(nil, `{"version": 2, "rounds": 1, "heads": [], "logs": [%q]}`, origin)
+}
+
+func TestImportFailsIfAnotherServerHasTheKeyOfACTLogInTheBase(t *testing.T) {
+	key := simlog.New(simlog.Config{Origin: "a", API: simlog.RFC6962}).Key()
+	base := scratchFile(t, must.Get(head.FormatLogs([]head.LogConfig{{Origin: "mine", Key: key, API: head.APIRFC6962, URL: "https://a.example/"}})))
+	args := []string{"logs", "import", "--offline", "--base", base, "-"}
+	expectRun(t, `{"ctlogs": [`+rootEntry("https://a.example", key)+`]}`, 0, "has the key of", args...)
+	expectRun(t, `{"ctlogs": [`+rootEntry("https://b.example", key)+`]}`, 1, "remove it from the base", args...)
+}
+
+func TestARekorThatSignsUnderAnotherHostCannotDisownAHead(t *testing.T) {
+	key := headtest.RekorKeys()["Ed25519"]
+	args := append(pollinateWithRoot(t, rootEntry("https://rekor.example:3000", key.DER())), "--no-fetch")
+	expectRun(t, "", 0, "durable", append(args, scratchFile(t, []byte(key.Checkpoint("rekor.example - 123", head.Tree{N: 7}))))...)
+	expectRun(t, "", 0, "durable", args...)
+}
+
+func TestARekorsShardInUseIsKnownWithoutAHead(t *testing.T) {
+	root := scratchFile(t, []byte(`{"tlogs": [`+rootEntry("https://rekor.example:3000", headtest.RekorKeys()["Ed25519"].DER())+`]}`))
+	find := func(origin string) error {
+		cmd := &cobra.Command{}
+		cmd.SetContext(t.Context())
+		cmd.SetErr(t.Output())
+		logs, _, err := readLogs(cmd, root, false, scratchFile(t, stateThatUses(origin)))
+		must.Do(err)
+		if _, known := logs.ByOrigin(origin); !known {
+			return errors.New(origin + " is unknown, so no news of its fork verifies")
+		}
+		return nil
+	}
+	if err := find("rekor.example:3000 - 123"); err != nil {
+		t.Error(err)
+	}
+	knownbug.Expect(t, "K472", find("rekor.example - 123"))
+}
