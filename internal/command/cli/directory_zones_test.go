@@ -97,6 +97,17 @@ func TestAnEditionFromAnOldBackupIsNotPushedOverTheRelaysThatJoinedSince(t *test
 	expectRun(t, "", 0, "has the directory", "directory", "push", "--force", "--dir", dir, node.URL)
 }
 
+func TestAnotherSaltIsPushedOnlyByForce(t *testing.T) {
+	dir := scratchNetwork(t)
+	inUse := must.Get(nodedir.ReadDirectory(filepath.Join(dir, nodedir.DirectoryFile), nodedir.Public(must.Get(nodedir.Keeper{Dir: dir}.Key()))))
+	node, spec := serveEditions(t, directory.NewLive(inUse, nil)), inUse.Spec()
+	spec.Salt = "another"
+	must.Do(os.WriteFile(filepath.Join(dir, nodedir.SourceFile), must.Get(spec.Source()), 0o600))
+	expectRun(t, "", 0, "Signed", "directory", "sign", "--force", "--dir", dir)
+	expectRun(t, "", 1, "new places", "directory", "push", "--dir", dir, node.URL)
+	expectRun(t, "", 0, "has the directory", "directory", "push", "--force", "--dir", dir, node.URL)
+}
+
 func TestAnEditionFromAnOldBackupIsNotPushedOverTheLaterPlaces(t *testing.T) {
 	dir := scratchNetwork(t)
 	edition, keeper := filepath.Join(dir, nodedir.DirectoryFile), nodedir.Public(must.Get(nodedir.Keeper{Dir: dir}.Key()))

@@ -50,7 +50,7 @@ func CheckStep(old, next *Directory) error {
 func CheckPush(inUse, signed []byte) error {
 	old, oldErr := read(tidy(inUse), nil)
 	next, nextErr := read(tidy(signed), nil)
-	if readable := oldErr == nil && nextErr == nil; !readable || next.Serial() <= old.Serial() || old.Salt() != next.Salt() {
+	if readable := oldErr == nil && nextErr == nil; !readable || next.Serial() <= old.Serial() {
 		return nil
 	}
 	moved := map[Role]int{}
