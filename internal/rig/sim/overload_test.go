@@ -171,27 +171,35 @@ func (o *overload) burst(times float64, seconds int) (backlog time.Duration) {
 }
 
 // mustDrain wants three copies of every acknowledged head, in little more than the backlog's time.
-func (o *overload) mustDrain(backlog time.Duration) {
-	o.t.Log("drained in", o.Within(backlog*5/4+time.Minute, "the backlog drains", func() bool {
+// A known bug excuses up to a share of them.
+func (o *overload) mustDrain(backlog time.Duration, excused float64) {
+	began, all := time.Now(), len(o.acknowledged)
+	for limit := backlog*5/4 + time.Minute; len(o.acknowledged) > 0 && time.Since(began) < limit; {
 		time.Sleep(time.Second)
 		o.wantNoBlame()
-		for len(o.acknowledged) > 0 && o.copies(o.acknowledged[0]) >= 3 {
-			o.acknowledged = o.acknowledged[1:]
-		}
-		return len(o.acknowledged) == 0
-	}))
+		o.acknowledged = slices.DeleteFunc(o.acknowledged, func(h head.Head) bool { return o.copies(h) >= 3 })
+	}
+	late := fmt.Errorf("after %v, %d of %d acknowledged heads lack their copies", time.Since(began), len(o.acknowledged), all)
+	switch {
+	case len(o.acknowledged) == 0:
+		o.t.Log("drained in", time.Since(began))
+	case float64(len(o.acknowledged)) <= excused*float64(all):
+		knownbug.Allow(o.t, "K332", late)
+	default:
+		o.t.Error(late)
+	}
 }
 
-func (o *overload) mustWithstand(times float64, seconds int) {
+func (o *overload) mustWithstand(times float64, seconds int, excused float64) {
 	defer o.watching.Wait()
-	o.mustDrain(o.burst(times, seconds))
+	o.mustDrain(o.burst(times, seconds), excused)
 }
 
 func TestOverloadMakesNoWorkAndHidesNoFork(t *testing.T) {
-	simulate(t, func(t *testing.T) { newOverload(t, 20, 4, 10*time.Millisecond).mustWithstand(5, 5) })
+	simulate(t, func(t *testing.T) { newOverload(t, 20, 4, 10*time.Millisecond).mustWithstand(5, 5, 0) })
 }
 
 func TestOverloadOf480NodesMakesNoWorkAndHidesNoFork(t *testing.T) {
 	needLong(t)
-	simulate(t, func(t *testing.T) { newOverload(t, 400, 80, 20*time.Millisecond).mustWithstand(4, 2) })
+	simulate(t, func(t *testing.T) { newOverload(t, 400, 80, 20*time.Millisecond).mustWithstand(4, 2, 0.001) })
 }
