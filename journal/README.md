@@ -1,14 +1,134 @@
 # The journal
 
 This folder has a file for each key decision of the design, with what failed, and `bugs` has one for each bug. This page lists the bugs.
-Ids up to K67 were known of the release b7e22d2, and up to K82 of d59e502; testing their fixes found the later ones. Those with N are of the redesign and its fixes. Independent tests found most others: of the core (A, C, D, E, J, O, T, V), the clients (B, L, M, F, S) and the operator's tools (I, P, Q).
+Ids up to K67 were known of the release b7e22d2, up to K82 of d59e502, and up to K291 of a584703. Independent tests of that release and of its fixes found the later ones; [what those fixes cost](cost-of-the-fixes.md) has a page of its own. Those with N are of the redesign and its fixes. Independent tests found most others: of the core (A, C, D, E, J, O, T, V), the clients (B, L, M, F, S) and the operator's tools (I, P, Q).
 Stricter checks found those with R, and following leads or testing fixes those with G, H, U, W, X, Y and Z. A test's package is in brackets. The tests of open bugs are marked with `internal/machine/knownbug`.
 
 ## Open, wholly or in part
 
 | Id | What happens | State | Test | Journal |
 |---|---|---|---|---|
-| K163 | Beside a liar, a new relay stayed unready for over 90 s | open: seen twice in about 330 starts, cause unknown | none | [last-check](last-check.md#a-slow-start) |
+| K458 | A lying heir's junk pushes out an owner's dormant heads (b-custody-3) | open | `TestWhatALiarSealsUnderAnOwnersOldKeyDisplacesNoDormantHead` (custody) | [k458](bugs/k458-sealed-under-an-old-key.md) |
+| K452 | Nobody replaces the copies of a crashed sole heir's bequest | open | `TestAnEstateThatNobodyCanAdoptOutlivesItsSoleHeirsCrash` (custody) | [k452](bugs/k452-sole-heir-crashes.md) |
+| K434 | Once a busy log had shut down, no new auditor or disk got ready (caused by K236's fix) | partly fixed: a successor keeps only one auditor's last hashes of a retired log | `TestAuditorsAreReplacedAfterABusyLogHasRetired` (sim) | [k434](bugs/k434-last-tips-of-a-retired-log.md) |
+| K433 | A log whose url stays below its last witnessed head can lose its pollen | open | `TestPollenBelowAWitnessedHeadOutlivesNewKeys` (witness) | [k433](bugs/k433-pollen-below-a-witnessed-head.md) |
+| K418 | Four things on the pages mislead | open | `TestARelayThatNeverHadAClientTellsOfNoCrowd` (sim), `TestNoLogIsShownBothAsAnsweringAndAsSilent` (sim), `TestTheNameOfAnEvidenceFileStaysWithItsLog` (sim), `TestTheHeadlineSaysWhenTenMinutesAreMissed` (sim) | [k418](bugs/k418-page-wording.md) |
+| K416 | Two unusual logs are handled badly | open | `TestACTHeadUnderAListedMLDSAKeyIsNotCalledUnknown` (head), `TestALogWithTheLargestRateIsImported` (loglist) | [k416](bugs/k416-unusual-logs.md) |
+| K415 | Two figures mislead | open | `TestASmallStoresSizeIsAboutThatOfItsFiles` (kv), `TestALogIsNotShownAsOverABudgetThatHasBeenRaised` (sim) | [k415](bugs/k415-misleading-figures.md) |
+| K414 | Behind the examples, a relay's health cannot be asked | open | `TestTheSiteDoesNotAnswerForItsRelaysHealth` (test/nginx) | [k414](bugs/k414-site-answers-readyz.md) |
+| K413 | Moving a node's folder breaks its certificate's path | open | `TestACertificateInANodesFolderMovesWithIt` (cli) | [k413](bugs/k413-certificate-path.md) |
+| K412 | `directory pull` leaves an edited source, and names a backup that it did not make | open | `TestPullOfTheSameEditionRewritesAnEditedSource` (cli) | [k412](bugs/k412-pull-of-same-edition.md) |
+| K410 | An owner frees acknowledged heads of an unlisted log | open | `TestAnOwnerKeepsItsAcknowledgedHeadsWhileTheirLogIsUnlisted` (custody) | [k410](bugs/k410-dormant-heads-freed.md) |
+| K400 | A retired log's confirmations that part above the tip are not compared | open | `TestTwoConfirmationsThatPartAboveTheTipAreCompared` (judge), expected to fail | [k400](bugs/k400-confirmations-above-the-tip.md) |
+| K385 | A CT log's origin changes when its address gets another key | open | `TestACTLogKeepsItsOriginWhenItsAddressGetsAnotherKey` (loglist) | [k385](bugs/k385-renamed-ct-log.md) |
+| K380 | A log that has shut down loses its pollen if most auditors get keys with no overlap at once | open | `TestThePollenOfALogThatHasShutDownOutlivesLostKeys` (witness), expected to fail | [k380](bugs/k380-lost-keys-end-idle-pollen.md) |
+| K378 | A restored backup loses the proofs of a dark log | open | `TestAnAuditorsBackupIsAsGoodAsAnEmptyDiskWhileItsLogIsDark` (sim) | [k378](bugs/k378-backup-while-dark.md) |
+| K377 | A relay that missed a rekey has a live relay's parcels opened | open | `TestARelayThatMissedARekeyOpensNoParcelOfTheLiveOwner` (sim) | [k377](bugs/k377-missed-rekey-opens-parcels.md) |
+| K375 | The upgrade from store format 2 takes withholding reports back | open | `TestAReportOfWithholdingOutlivesTheUpgradeOfAStoreOfFormat2` (sim) | [k375](bugs/k375-upgrade-clears-withholding.md) |
+| K372 | `check` passes a relay that gets no hand-ins | open | `TestTheHandInFailsIfARouteDoesNotReachTheRelay` (checkup) | [k372](bugs/k372-check-passes-broken-proxy.md) |
+| K357 | After a thief's head, a pin did not bring cosigning back, and nothing said so | partly fixed: a running auditor follows the pin only after a restart or the new key that its `problem` asks for; the pin alone brings no pollen back | `TestAPinAfterATheftNamesTheRemedyThatBringsCosigningBack` (witness), with an expected failure for what is left | [k357](bugs/k357-pin-after-theft.md) |
+| K351 | One 429 with a long `Retry-After` got an honest log reported | partly fixed: a log that has not grown within `withholding` is still reported | `TestOneLongPauseGetsNoGrowingLogReported`, `TestAGrowingLogThatRenewsItsLongPauseIsReported`; `TestOneLongPauseGetsNoIdleLogReported` is expected to fail (sim) | [k351](bugs/k351-one-long-pause.md) |
+| K332 | After an overload of 480 nodes, the last heads can take over a minute more than the backlog's work | open | `TestOverloadOf480NodesMakesNoWorkAndHidesNoFork` (sim) | [k332](bugs/k332-last-heads-of-a-backlog.md) |
+| K331 | On a full road an old fork can miss the simulation's 20 s (also at a584703; no promise broken) | open; no fix tried | `TestOverloadMakesNoWorkAndHidesNoFork` (sim) | [k331](bugs/k331-slow-trips-on-a-full-road.md) |
+| K330 | A site that cannot call out but can make all copies goes on acknowledging | open; simulation only, no fix tried | `TestAForkThatASiteAcknowledgesWhileItCannotCallOutGetsOut` (sim) | [k330](bugs/k330-site-makes-its-own-copies.md) |
+| K320 | Auditors say ready with hashes under a key that the directory has forgotten | open | `TestAnAuditorIsNotReadyWithHashesUnderAForgottenKey` (sim, expected to fail) | [k320](bugs/k320-hashes-under-a-forgotten-key.md) |
+| K301 | Two liars can keep a restarted custodian unready for up to 20 minutes | open; comes from removing K231's timeout | `TestTwoLiarsCannotSpendTheAllowanceThatARestartWaitsFor` (custody), expected to fail | [k301](bugs/k301-two-liars-delay-a-restart.md) |
+| K288 | A log that refuses every poll gets more requests than a healthy one | open | `TestALogThatRefusesEveryPollIsNotAskedMoreForThat` (sim), expected to fail | [k288](bugs/k288-refused-polls-are-repeated.md) |
+| K285 | After a power cut, the newest head reaches no relay | open | `TestTheNewestHeadReachesTheRelaysAfterAPowerCutAtItsAuditor` (sim) | [k285](bugs/k285-unsealed-block.md) |
+| K284 | The loss of a zone that may be lost stops all acknowledgements | open | `TestHeadsAreAcknowledgedWithoutAZoneThatMayBeLost` (sim) | [k284](bugs/k284-zone-stops-acknowledgements.md) |
+| K283 | The loss of one of three zones stops cosigning and the pollen | open | `TestThePollenMovesWithoutAZoneThatMayBeLost` (sim) | [k283](bugs/k283-zone-stops-pollen.md) |
+| K279 | The chart paints late minutes as healthy | open | `TestAMinutePastTheGoalIsNotPaintedAsHealthy` (statuspage) | [k279](bugs/k279-late-bars-look-healthy.md) |
+| K278 | An auditor's page does not warn of relays that refuse hand-ins | open | `TestAnAuditorWarnsOfRelaysThatTakeNoHandIns` (sim) | [k278](bugs/k278-refusing-relays-unwarned.md) |
+| K277 | A relay's page says that heads get out when none can | open | `TestARelayWithoutAuditorsDoesNotSayThatHeadsGetOut` (sim) | [k277](bugs/k277-heads-get-out.md) |
+| K271 | A policy's key verified no note of a log with a bare ECDSA key | partly fixed: treepollen reads it back right; other programs still get only the CT key, as the format allows one line a key | `TestAPolicyTakesAllThatABareKeySigns`; marked: `TestAPolicysLineAloneVerifiesTheNotesOfABareKey` (head) | [k271](bugs/k271-policy-bare-key.md) |
+| K268 | `/v1/rate` cannot show a reported excess | open | `TestAReportShowsMoreHeadsThanALargeBudget` (budget), `TestTheHeadsOfAStandingReportOutliveAShortWindow` (sim) | [k268](bugs/k268-rate-shows-no-excess.md) |
+| K267 | An hour's count is lost with its counter | open | `TestAnHoursCountOutlivesTheDiskOfItsCounter` (sim) | [k267](bugs/k267-count-on-one-disk.md) |
+| K265 | A victim's ticket stays `held` after its fork is proven | open | `TestAHeldTicketBringsTheEvidenceThatItsRelayGetsLater` (sim) | [k265](bugs/k265-ticket-stays-held.md) |
+| K258 | Idle connections keep new clients out | open | `TestAnsweredConnectionsMakeRoomForNewClients` (intake) | [k258](bugs/k258-idle-connections.md) |
+| K254 | Slow links collapse under a backlog | open | `TestAReplyThatKeepsArrivingIsNotSilence` (peer) | [k254](bugs/k254-slow-links.md) |
+| K250 | Relays that could call only each other kept their leases and their forks | partly fixed: K330 is left | `TestASiteThatCannotCallOutLeavesItsHeadsToItsHeirs` (sim) | [k250](bugs/k250-no-way-out.md) |
+| K243 | Misdated evidence | partly fixed: a liar can backdate to 1970 | `TestOneRelayCannotBackdateEvidenceAtANodeThatCatchesUp` (ledger) | [k243](bugs/k243-misdated-evidence.md) |
+| K239 | A folded head is acknowledged, and stored nowhere | open | `TestAFoldedHeadThatIsAcknowledgedIsStoredAgain` (sim) | [k239](bugs/k239-folded-head-durable.md) |
+| K225 | `TestSurvivesHonestQuirks` (mirror) failed in 2 of 1,400 runs, cause unknown | open | none | [k81](bugs/k81-front-ends-in-turn.md) |
+| K224 | R1 and A4 are listed as fixed, each with a test that has been deleted | open | none | [r1](bugs/r1-stall-presses-the-brake.md), [a4](bugs/a4-slow-restart.md) |
+| K223 | docs/promises.md states two rules that K181 and K105 break | open | none | [promises](../docs/promises.md) |
+| K220 | A relay that reaches only one of 400 others can need over 40 s to find it, with no known bound | open: did not show in 80 runs | allowed to fail: `TestHeadsFindTheOneRelayInReach` (mix) | [k220](bugs/k220-one-relay-in-reach.md) |
+| K219 | CI met its 25 minutes only with warm caches | open | none | [ci-time](ci-time.md) |
+| K218 | The journal has figures from five commits that are not in the history | open | none | [full-scale](full-scale.md) |
+| K217 | docs/road.md says that custody reads all heads into memory at a start, and that a slow relay keeps its backlog; this page has both as fixed | open | none | [road](../docs/road.md#limits) |
+| K216 | A client whose relays are all in a lost zone gets no acknowledgement. If all that answer have an old directory, a head under a new key is refused | open | none | [threat-model](../docs/threat-model.md#limits-of-exposure) |
+| K215 | The median acknowledgement takes 114 ms, against about 16 at d59e502, and a core takes 5,400 new heads a second against 8,200 | open | none | [performance](../docs/performance.md) |
+| K214 | The goals for cost are missed: a cold hand-in takes 3.0 to 3.7 ms for 2, and a mature one 1.3 ms for 0.3 | open | none | [performance](../docs/performance.md) |
+| K213 | The goals at full size are missed: the worst fork took 40 s for 5, and 97.6% of hand-ins were acknowledged in 1 s for 99.9% | open | none | [performance](../docs/performance.md) |
+| K212 | A quorum of auditors that cosigns a hidden branch makes a client let go of its forked head | open | expected to fail: `TestAQuorumThatCosignsAHiddenBranchCannotTakeAVictimsHead` (client) | [k212](bugs/k212-quorum-on-a-hidden-branch.md) |
+| K211 | Public ports have no defence against floods from many addresses. Lying holders can turn their almanac pages off | open | none | [threat-model](../docs/threat-model.md#limits-of-operation) |
+| K210 | Behind an outgoing proxy, the guard on a log's redirects does not stop DNS rebinding. `logs import` asks whatever addresses a list has | open | none | [threat-model](../docs/threat-model.md#limits-of-operation) |
+| K209 | A former keeper's stolen key convinces whoever has not seen the hand-over. A change of keepers that was given up stays valid. A node's old key counts while it overlaps | open | expected to fail, for a part: `TestAFormerKeepersKeyConvincesNoClientThatCanReachTheHandOver` (client) | [k209](bugs/k209-former-keepers-key.md) |
+| K208 | Whoever silences honest carriers for 2 s raises the liars' share of first hops. A relay that hears of a round late stands out | open | none | [mix](../docs/mix.md#limits) |
+| K207 | Smaller leaks: `/v1/heads` and the almanac show which old heads came, a home's question tells the log, a parcel's size hints at ML-DSA, and `retry` and credit show activity | open | expected to fail, for a part: `TestAnAuditorDoesNotShowWhichOldSizeCameOnceItsHeadIsFolded` (sim) | [k207](bugs/k207-roots-show-old-sizes.md) |
+| K206 | On a slow disk, the time of an answer shows that somebody brought a nearby old head. The caches are a second channel, not measured | open | none | [almanac](almanac.md) |
+| K205 | Places on the ring can be steered: by a false zone, by a name that d59e502 listed, or by a keeper that draws again | open | none | [threat-model](../docs/threat-model.md#the-chances-of-custody) |
+| K204 | Fifty addresses at 22 of 400 relays, or 22 liars, close rounds at will. After a lull, one liar can choose when a lone head leaves | open | expected to fail, for a part: `TestTheSameFiftyAddressesAtSeveralRelaysCloseNoRound` (mix) | [k204](bugs/k204-rounds-at-will.md) |
+| K203 | Hundreds of nodes on one machine take 35 to 45 s of all its cores to start | open | none | [the-beat](the-beat.md) |
+| K202 | A client's state grows while a log withholds. One with its own choice among over five auditors may never let go of a busy log's heads. Above 256 auditors there is no full pollen | open | none | [k21](bugs/k21-never-proven.md) |
+| K201 | A relay that drags its answers holds a client for a minute a portion: a quarter of an hour for 250 heads | open | expected to fail: `TestARelayThatDragsItsAnswersHoldsNoBacklogForMinutes` (client) | [k201](bugs/k201-dragged-backlog.md) |
+| K200 | Cosigning of a log stops until an operator acts, if two processes with one key followed two branches, or a thief's head was cosigned (K357) | open | none | [loose-chains](loose-chains.md), [g9](bugs/g9-polled-past-a-removed-key.md) |
+| K199 | An auditor can stay unready while most auditors are dead. While three are dead, `/v1/heads` cannot say that a head is nowhere. With no auditor, hand-ins end in `retry` | open | expected to fail, for a part: `TestARestartedAuditorGetsReadyWhileMostAuditorsAreDead` (sim) | [k199](bugs/k199-unready-beside-dead-auditors.md) |
+| K198 | Each liar can make a hop hold 2 MiB beyond the road's share of memory. Nothing enforces the shares of the store, mirrors and peers | open | none | [road](../docs/road.md#limits) |
+| K197 | While one of three auditors is away, a relay fills its budget, goes on pulling heads that it has no room for, and then answers only `retry` | open | none | [zones-at-size](zones-at-size.md) |
+| K196 | At 200 ML-DSA hand-ins a second on two cores, relays fall behind, lose their leases, and take 400 MiB for their 256 | open | none | [ml-dsa](ml-dsa.md) |
+| K195 | Auditors have no disk budget, so a log that withholds and signs without end fills their disks. A log can make every node keep 1 GB of evidence. A removed log's hashes stay for good | open | expected to fail, for a part: `TestALogThatWithholdsCannotFillAnAuditorPastItsDiskBudget` (sim) | [k195](bugs/k195-auditors-have-no-budget.md) |
+| K194 | During a refill, the status's `done` stays 0 until the last seconds, and nothing gives the number of heads to come | open: seen with five million heads, and not with 400 in simulation | none | [zones-at-size](zones-at-size.md) |
+| K193 | Canaries miss a relay that spares them, drops only some heads or lies in tickets, and understate an old fork's time under overload. A sole auditor's restart clears a dropper | open | expected to fail, for a part: `TestARelayThatDropsStaysNamedWhenTheOnlyAuditorRestarts` (sim) | [k193](bugs/k193-restart-clears-a-dropper.md) |
+| K192 | A colluding relay can lead a relay that reaches no auditor onto a fork. One that followed a misled auditor gives no proofs for over a minute | open | expected to fail, for a part: `TestARelayThatFollowedAMisledAuditorIsSoonBackOnTheTrueBranch` (sim) | [k192](bugs/k192-relay-stays-on-a-fork.md) |
+| K191 | An all-clear can be false: auditors behind a partition stay ready while they reach any peer, and a network that has lost most relays' disks passes for new | open | expected to fail: `TestAnAuditorThatReachesOnlyOneRelayGivesNoAllClear` (sim), `TestNewDisksGiveNoAllClearWhileTheNodesWithAForkAreSilent` (sim) | [k191](bugs/k191-false-all-clear.md) |
+| K190 | A log without a url can get two cosigned branches: by two first calls that both extend its pin, or if a voter loses its disk. A departed auditor's pledge is not copied to new disks | open | expected to fail, for a part: `TestTwoFirstCallsThatExtendAPinBeginOneBranch` (sim), `TestAChosenFirstHeadOutlivesTheDiskOfAVoter` (sim) | [k190](bugs/k190-two-first-branches.md) |
+| K189 | A witness call with a signed fork, or a lie at the first poll, keeps an auditor on the fork. It then calls true heads conflicting | open | expected to fail: `TestAStrangersWitnessCallKeepsNoAuditorOnAFork` (sim), `TestALieAtItsFirstPollKeepsNoAuditorOnAFork` (sim) | [k189](bugs/k189-kept-on-a-fork.md) |
+| K188 | Relays refuse outsized heads, so their holder must make the evidence, and cannot if the log withholds. Clients fetch no piece over 320 KiB | open | none | [formats](../docs/formats.md#outsized-heads) |
+| K187 | Some forks are held but not proven: one larger than the public tree, an old one whose log withholds, and those of the smallest trees without tiles | open | expected to fail, for a part: `TestAnOldForkIsProvenThoughItsLogHasBegunToWithhold` (sim) | [k187](bugs/k187-held-but-not-proven.md) |
+| K186 | With 4 to 6 relays, acknowledged heads wait while only one is up. A custodian that restarts counts an owner's silence from zero | open | expected to fail: `TestTheLastOfFourRelaysGetsAnAcknowledgedForkOut` (sim), `TestHeirsThatRestartOftenStillTakeOverFromADeadOwner` (custody) | [k186](bugs/k186-heirs-that-cannot-take-over.md) |
+| K185 | A head that begins to conflict while it rests in custody is not moved ahead. Where over a fifth of offers vanish, a burst's last heads leave slowly | open | none | [road-switch](road-switch.md), [road-flow-control](road-flow-control.md) |
+| K184 | Across a split, a one-way path through two relays took 226 s, and longer ones can pass ten minutes | open | none | [threat-model](../docs/threat-model.md#limits-of-exposure) |
+| K183 | With all nodes on one core, receipts nearly stop for 20 s after a partition heals, and then stay at a third | open | none | [mending-from-memory](mending-from-memory.md) |
+| K182 | One liar that floods auditors can take half their time. Over 6,400 heads a second that one log does not answer for slow all logs | open | none | [road](../docs/road.md#limits) |
+| K181 | A relay far past its capacity closes connections unread, also those that bring a fork | open | none | [overload](../docs/overload.md) |
+| K180 | Logs take equal turns in a backlog, so the busiest log's heads can wait five minutes on a slow road | open | none | [the-beat-goes-first](the-beat-goes-first.md) |
+| K179 | A relay's restart loses the heads that got `retry`, and forgets its crowd so far. One fork never came out that way | open | expected to fail, for a part: `TestARelaysRestartForgetsNoneOfItsCrowd` (sim) | [k179](bugs/k179-restart-forgets-a-crowd.md) |
+| K178 | At full size the network collapsed, and did not recover within the run: at a cold peak of 110,000 a second, with 1,000 nodes, and in a partition on slow machines. Not run since K250 to K253 were fixed | open | none | [full-scale](full-scale.md) |
+| K177 | An auditor on a backup from before its first cosignature does not get the hashes that only stand-ins have | open by reading: did not show in a simulation | none | [key-tables](key-tables.md) |
+| K176 | A start takes damage in a custody file for its end, drops the rest, and reports nothing | open | expected to fail: `TestAStartDropsNoWholeRecordOfAReelInSilence` (kv) | [k176](bugs/k176-damage-ends-a-file.md) |
+| K175 | `sign` assumes that all nodes are up and ready. An edition that `push` refuses as unsafe is taken if it is copied into a node's folder | open | expected to fail, for a part: `TestAnEditionFromAnOldBackupIsNotTakenFromANodesFolder` (daemon) | [k175](bugs/k175-unsafe-edition-from-a-file.md) |
+| K174 | A proven head is lost with its three homes | open | `TestAFoldedHeadExposesItsRivalAfterItsHomesLoseTheirDisksAtOnce` (sim) | [k174](bugs/k174-three-homes-lost.md) |
+| K173 | A node on a backup says ready without what only silent nodes have, if all that answer are old or empty too | open | expected to fail: `TestABackupIsNotReadyWithoutAHeadThatOnlyASilentAuditorHas` (sim) | [k173](bugs/k173-backup-passes-for-whole.md) |
+| K172 | With 5% liars and two crashes, up to 0.59% of networks of 400 relays can lose acknowledged heads. One liar more puts 55% of networks of 30 at risk | open | expected to fail: `TestAHeadOutlivesTwoCrashesThoughLiarsCrowdAmongItsCustodians` (custody) | [k172](bugs/k172-one-liar-more.md) |
+| K171 | A relay counts as the holder of a damaged almanac page until it has checked that page; it checks one every 2 s | open by reading: in simulation, with a small almanac, it was over within 40 s | none | [almanac](../docs/almanac.md#limits) |
+| K170 | A settled head is acknowledged after its copies are lost | open | `TestNoSettledHeadIsAcknowledgedOnceItsCopiesAreLost` (sim) | [k170](bugs/k170-settled-without-copies.md) |
+| K163 | Slow first start beside a liar | its one known cause is fixed (K249); the 330 starts were not repeated | `TestACustodianThatIsCutOffFromALiveOwnerWaitsForNoHeir` (custody) | [k249](bugs/k249-heirs-of-a-live-owner.md) |
+| K145 (rest) | Past 2,048 pieces of evidence for a log, a new disk may get fewer back, and a piece may return with another second head | open | none | [evidence](bugs/evidence-in-another-order.md) |
+| K105 | A page counts until the loss of its holders is noticed | open | `TestNoHeadIsAcknowledgedFromAPageJustAfterItsHoldersAreLost` (sim) | [k105](bugs/k105-page-just-after-loss.md) |
+| K100, K130, K134 (rest) | A proven head can show as unresolved: while no home with its link answers, at a new auditor if the log has gone back, and at a restored auditor until its review | open | expected to fail, for a part: `TestANewAuditorKnowsAProvenHeadThoughTheLogHasGoneBack` (sim) | [k83](bugs/k83-led-onto-a-fork.md), [k82](bugs/k82-one-request-a-second.md), [k134](bugs/k134-restored-verdicts.md) |
+| K97 (rest) | A log that lies to one auditor and goes dark leads every auditor onto the fork for good | open | expected to fail: `TestALogThatLiesToOneAuditorAndGoesDarkMisleadsNoOther` (sim) | [k83](bugs/k83-led-onto-a-fork.md) |
+| K85 (rest) | Parcels that only a few custodians have wait until their wiped owner's link has taken them in: 280 s at 5 KB/s | open | none | [custody-second-look](custody-second-look.md) |
+| K84 (rest) | An erased key share stays in its holder's files for two minutes, and in backups for good. With 4 to 6 relays, a kept parcel's shares cannot be erased. A stolen relay key opens kept parcels | open | expected to fail, for a part: `TestARelaysStolenKeyOpensNoParcelThatWasFreed` (custody) | [custody-files](custody-files.md), [custody](../docs/custody.md#limits) |
+| K83 (rest) | An idle log can have a victim's larger, forked head shown as consistent until its next checkpoint | open | expected to fail: `TestAForkThatAnIdleLogProvesOnlyForItsVictimIsNeverConsistent` (sim) | [k83](bugs/k83-led-onto-a-fork.md) |
+| K82 (rest) | A log that allows one request a second is judged in up to 52 s, against 41 s at b7e22d2 | open | none | [k82](bugs/k82-one-request-a-second.md) |
+| K76 (rest) | Public pages stay green while one relay's own heads are stuck. A liar can hide its problem, or keep auditors' pages yellow | open | none | [k76](bugs/k76-green-while-stuck.md) |
+| K73 (rest) | `Add` gives a bystander no error for a later head of a branch that it knows to be forked | open | expected to fail: `TestAddWarnsABystanderOfALaterHeadOfTheHiddenBranch` (client) | [k73](bugs/k73-add-hid-a-known-fork.md) |
+| K72 (rest) | A client that runs no round between a fork and its log's removal never hears of the fork | open | expected to fail: `TestAClientHearsOfAForkWhoseLogWasRemovedBetweenItsRounds` (client) | [k72](bugs/k72-removal-ends-alarm.md) |
+| K69 (rest) | Colluding key holders can open a live relay's parcels in 0.04% of networks of 400. Under 80 relays, one zone or operator can have enough shares | open | expected to fail, for a part: `TestFivePercentOfRelaysOpenNoParcelWhereverTheyStand` (custody) | [custody-zones](custody-zones.md) |
+| K68 (cost) | After a lapse, 6 to 9 relays see the pending heads, and in about a third of lapses one is a liar | open | none | [k68](bugs/k68-lying-heirs.md) |
+| K61, K111 (rest) | The checker cannot see the loss of a few heads outside its sample, the number of copies, an early release in a busy network, or a hang under a minute | open | none | [checker](../docs/checker.md#what-it-cannot-see) |
+| K54 (clock) | After a large step of its clock a node is wrong for 15 to 30 minutes. A wild step that most auditors share is followed, and folds heads early | open | none | [k54](bugs/k54-editions-clock-cgo.md) |
+| K30, C11 (rest) | A log that tags with undated old heads is neither reported nor refused. One that spreads false signed times over past hours reads as within its budget | open | expected to fail: `TestALogThatTagsWithOldHeadsIsReported` (sim) | [k30](bugs/k30-tags-not-caught.md) |
+| C14 (rest) | Heads behind a stand-in can be short of copies until the next epoch | open | none | [c14](bugs/c14-stand-ins.md) |
+| Q11 (rest) | `--force` can go below three auditors, which leaves the hashes of folded heads on one or two disks | open | none | [q11](bugs/q11-down-to-one-auditor.md) |
+| B10 (rest) | A client gets no warning if every piece of evidence has a head that it cannot verify | open | none | [b10](bugs/b10-hidden-warning.md) |
+| F10 (rest) | After a lost disk, an auditor can count more forks than before, and date a fork later | open | expected to fail: `TestAForkKeepsItsDateThoughTheNewDiskThatMadeItAgainRestarts` (sim) | [f10](bugs/f10-forks-listed-again.md) |
+| I6 (rest) | If the directory has lost a log's key, a new disk gets nothing that the key signed. The last holder tries only one head of each arc to see whether others have them | open | expected to fail, for a part: `TestANewDiskGetsTheEvidenceUnderAKeyThatTheDirectoryHasLost` (sim) | [i6](bugs/i6-disks-while-unlisted.md) |
+| Q5 (rest) | After a keeper's key is lost, the first `sign` checks no removals | open | none | [q5](bugs/q5-first-edition-unchecked.md) |
+| U3 (rest) | A relay can keep a backlog that its uplink cannot carry in ten minutes, since the link's trial stops growing at a backlog of 80 to 330 MB | open | none | [u3](bugs/u3-slow-uplink.md) |
+| U3 (cost) | A flood of valid heads can cost a live relay on a slow link its lease. Its heirs then read its pending heads, with no crowd | open | allowed to fail: `TestAFloodOnASlowUplinkShowsNoPendingHeadToHeirs` (sim) | [u3](bugs/u3-slow-uplink.md) |
+| M1, S8, W6 | Closed only by ending support: clients of b7e22d2 fill up and can miss a fork. In an upgrade, old and new nodes do not talk, so forks wait for its end | open | none | [m1](bugs/m1-old-clients.md) |
 | K159 | On full cores, an edition starts an overload that outlasts it | open, cause unknown | none; `zones/third-replaced` at 1,000 a second on eight cores | [zones-at-size](zones-at-size.md) |
 | K144 | A verdict that only one auditor had goes with its disk | open | expected to fail: `TestAVerdictOnARivalOutlivesTheDiskOfTheOnlyAuditorThatTheLogAnswered` (sim) | [k144](bugs/k144-verdict-on-one-disk.md) |
 | K143 | An auditor that its log does not answer follows a misled one | open | expected to fail: `TestANewAuditorThatTheLogShunsTakesNoTipFromOneThatItLiedTo` (sim) | [k143](bugs/k143-shunned-and-misled.md) |
@@ -16,7 +136,6 @@ Stricter checks found those with R, and following leads or testing fixes those w
 | K141 | At full size, a slow log multiplies the auditors' work | partly fixed: every auditor still examines and compares each unresolved head | `TestASlowLogGetsEachQuestionOnceAndFewAtATime`; the rest has no test | [slow log](a-slow-log-got-more-work.md) |
 | K48 | With too few cores the network falls behind, and forks wait | open: the scenarios no longer excuse it; on one core 8 of 11 overload cases miss a goal | expected to fail: `TestAFullRelayReadsAForkThatItsMirrorCannotJudge` (intake) | [k48](bugs/k48-overload.md) |
 | K132 | An auditor keeps a lying relay's heads without a bound | open | expected to fail: `TestARelayCannotBringAnAuditorUnstampedHeadsWithoutEnd` (home) | [gaps](store-gaps.md) |
-| K105 | A page counts after its holders are lost | fixed, but for the 35 s to a minute that it takes to notice | `TestNoHeadIsAcknowledgedFromAPageThatHasLostItsHolders`, `TestTheDoorNoticesLostHoldersWithoutTheEditor` (sim) | [k101](bugs/k101-almanac-under-faults.md) |
 | K89 | A small shortage starves the busiest relays, and a slow door kept a burst's first clients waiting | the door is fixed; the road partly: the busiest relay is 39 to 45 s behind, and was 67 | expected to fail: `TestACrowdedRoadStarvesNoRelay` (mix); `TestTheFirstClientsOfABurstAreServedWithinASecond` (intake), `TestAHeadThatIsDrawnAgainKeepsItsPlace` (flow) | [k89](bugs/k89-shortage.md) |
 | K70 | After a burst or an outage, the backlog sustained itself | partly fixed: it shrinks, but near capacity the busiest relay drains too slowly (K89), and on one core the store's mending after a partition held up the drain (no test) | `TestALateReceiptCountsOnce` (flow), `TestOverloadMakesNoWorkAndHidesNoFork` (sim) | [switch](road-switch.md), [cases](overload-cases.md) |
 | K28 | An honest log was reported as tagging | partly fixed: stale polls with neither signed times nor HTTP dates | `TestAStaleFirstAnswerDatesNoHead`, `TestStaleFirstAnswersOfDifferentSizesDateNoHead`, `TestReplaysOfFoldedHeadsCountOnce`, `TestACacheThatGoesStaleInMidRunGetsNoLogReported`; expected to fail: `TestACacheThatStaysStaleGetsNoLogReported` (sim) | [k28](bugs/k28-honest-log-reported-as-tagging.md) |
@@ -27,7 +146,7 @@ Stricter checks found those with R, and following leads or testing fixes those w
 
 ## Limits
 
-The [threat model](../docs/threat-model.md#what-no-design-avoids) says why no design avoids what is left of these.
+The [threat model](../docs/threat-model.md#what-no-design-avoids) argues that no design avoids what is left of these. For most that is not shown in full, so they count as open.
 
 | Id | What happens | State | Test | Journal |
 |---|---|---|---|---|
@@ -47,6 +166,95 @@ The [threat model](../docs/threat-model.md#what-no-design-avoids) says why no de
 
 | Id | What happens | State | Test | Journal |
 |---|---|---|---|---|
+| K459 | A past stall stayed the road's pace (b-backlog-2) | fixed | `TestAStallsPaceEndsOnceTheRoadHasDoneBetter` (mix) | [k459](bugs/k459-pace-of-a-past-stall.md) |
+| K457 | A new disk that began with an old edition waited for dead relays (b-custody-7) | fixed | `TestANewDiskThatBeginsWithAnOldEditionWaitsForNoDeadRelay` (custody) | [k457](bugs/k457-old-edition-at-the-start.md) |
+| K456 | Each restart gave a liar more of a custodian's disk (b-custody-6) | fixed | `TestRestartsGiveMadeUpOwnersNoMoreRoom` (custody) | [k456](bugs/k456-accounts-after-a-restart.md) |
+| K455 | A liar's trickle of parcels kept a restarted custodian unready (b-custody-5) | fixed | `TestALapsedOwnersNewParcelsHoldUpNoRestart` (custody) | [k455](bugs/k455-trickle-of-parcels.md) |
+| K454 | A short stall set the pace of a relay that had never been overloaded (b-backlog-1) | fixed | `TestAStallSetsThePaceAfterHalfAMinute` (mix) | [k454](bugs/k454-first-stall.md) |
+| K453 | A forgery beside a true head kept all relays unready (b-custody-4) | fixed | `TestAForgeryBesideATrueHeadKeepsNoRelayUnready` (custody) | [k453](bugs/k453-forgery-beside-a-true-head.md) |
+| K451 | After an edition that only added a log, a restart waited for a dead relay (b-custody-2) | fixed | `TestAnEditionThatChangesNoRelayHoldsUpNoRestart` (custody) | [k451](bugs/k451-restart-after-a-new-log.md) |
+| K450 | Dormant heads were lost after their sole heir had left (b-custody-1) | fixed; the rest is K452 | `TestDormantHeadsOutliveTheirSoleHeir`, `TestAnEstateThatNobodyCanAdoptOutlivesItsSoleHeirsLeaving` (custody) | [k450](bugs/k450-sole-heir.md) |
+| K437 | A log that was growing when its witness calls began stopped its own pollen | fixed | `TestPollenFollowsALaggingURLThoughTheCallsPassTheTipBy` (witness) | [k437](bugs/k437-calls-that-pass-the-tip.md) |
+| K436 | A log was reported for a proof that was in each of its unanswered calls | fixed | `TestAProofInACallThatTheAuditorCannotAnswerIsNotWithheld` (sim) | [k436](bugs/k436-proof-in-an-unanswered-call.md) |
+| K435 | After a log's listed key changed, running nodes stopped listing proven forks | fixed | `TestAStoredPieceThatIsNotYetLoadedIsNotReplaced` (ledger) | [k435](bugs/k435-evidence-replaced-before-it-is-loaded.md) |
+| K432 | During an overlap, new disks said ready without the old key's pledge | fixed | `TestNewDisksCopyTheOldKeysPledgeDuringAnOverlap` (witness) | [k432](bugs/k432-new-disks-during-an-overlap.md) |
+| K431 | When a change of keys was undone, auditors cosigned a second history | fixed | `TestAKeyThatIsListedAgainIsBoundByWhatTheOtherCosignedMeanwhile` (witness) | [k431](bugs/k431-undone-change-of-keys.md) |
+| K430 | A true pin from before a theft freed no auditor (caused by K235's fix) | fixed | `TestAPinFromBeforeATheftFreesAuditorsThatRestartInTurn` (sim) | [k430](bugs/k430-pin-from-before-a-theft.md) |
+| K417 | The archive lacked files, and Compose stopped an auditor too soon | fixed | `TestTheReleaseArchiveHasTheFilesThatItsDocsLink` (cmd/treepollen), `TestComposeLetsAnAuditorFinishItsRequests` (daemon) | [k417](bugs/k417-packaging.md) |
+| K411 | The guide's remedy for `DirectoryBehind` did not work | fixed | `TestTheGuidesRemedyForDirectoryBehindWorks` (sim) | [k411](bugs/k411-directory-behind-remedy.md) |
+| K391 | Two more kinds of damage made every start fail | fixed | `TestOnlyDamageMovesAStoreAside` (kv) | [k391](bugs/k391-damaged-options.md) |
+| K390 | `--update` joined two Rekor v2 logs at one address | fixed | `TestNoUpdateJoinsTwoRekorsAtOneAddress` (loglist) | [k390](bugs/k390-updated-rekor.md) |
+| K389 | A round that was cut short lost the news of a distrust | fixed | `TestADistrustIsToldOnceAcrossRestarts` (client) | [k389](bugs/k389-distrust-untold.md) |
+| K388 | An attestation with `root_hash=` made an honest bundle fail | fixed | `TestARootHashWithoutASignatureIsNoHead` (headfile) | [k388](bugs/k388-verity.md) |
+| K387 | An honest removal of a key failed all later rounds | fixed | `TestBothClientsReportWhatTheModelSays` (test/clients) | [k387](bugs/k387-set-aside-for-good.md) |
+| K386 | Distrust failed a bystander's rounds for good | fixed | `TestBothClientsReportWhatTheModelSays` (test/clients) | [k386](bugs/k386-distrust-for-good.md) |
+| K376 | An edition from a keeper's backup removed twelve relays | fixed | `TestAnEditionFromAnOldBackupIsNotPushedOverTheRelaysThatJoinedSince`, `TestPushSendsNothingThatItCouldNotCheck` (cli) | [k376](bugs/k376-pushed-from-a-backup.md) |
+| K374 | New auditor keys ended the pollen of logs that had shut down | fixed | `TestThePollenOfALogThatHasShutDownOutlivesNewKeys` (witness) | [k374](bugs/k374-new-keys-end-idle-pollen.md) |
+| K373 | An auditor that could not switch to its new key cosigned nothing, and looked healthy | fixed | `TestANodeThatCannotSwitchToItsNewKeySaysSo` (daemon) | [k373](bugs/k373-unswitched-key-looks-healthy.md) |
+| K368 | A joined bundle under a new key was dropped in silence | fixed | `TestAJoinedHeadUnderAnUnknownKeyIsAnError` (headfile) | [k368](bugs/k368-joined-new-key.md) |
+| K366 | JavaScript replaced saved evidence | fixed | `TestJavaScriptKeepsItsFirstEvidenceAndPutsItsOwnFirst` (test/clients) | [k366](bugs/k366-evidence-replaced.md) |
+| K365 | A log was reported for a proof that it gave in a witness call | fixed | `TestProofsThatALogGaveToOneWitnessAreNotWithheld` (sim) | [k365](bugs/k365-witnessed-proof-called-withheld.md) |
+| K364 | An early Rekor's shards were reported as a fork | fixed for import and fetching; under a hand-written entry, a file with a closed shard's head still proves a fork | `TestShardsOfOneOriginAreNotOneLog` (cli) | [k364](bugs/k364-early-rekor-shards.md) |
+| K363 | Import kept one of two CT logs with one key | fixed | `TestNeitherOfTwoCTLogsWithOneKeyIsImported` (cli) | [k363](bugs/k363-shared-ct-key.md) |
+| K362 | A private Rekor decided whether its victim's head was handed in | fixed; a head from a pipe is still refused (exit 1) while neither log nor state names its shard | `TestARekorCannotDisownAHeadByKeepingItsShardBack` (cli) | [k362](bugs/k362-rekor-disowns.md) |
+| K361 | A log whose url lagged behind its witness calls stopped its own pollen | fixed | `TestPollenFollowsAURLThatLagsBehindWitnessCalls` (witness) | [k361](bugs/k361-witness-calls-stop-pollen.md) |
+| K360 | A victim saved evidence against its own head, and exited 0 | fixed | `TestNewsOfAForkKeepsNoOtherHeadFromItsRound` (client), `TestJavaScriptHoldsSavedEvidenceAgainstAnUnprovenHead` (test/clients) | [k360](bugs/k360-victim-of-news.md) |
+| K356 | A retired log's fork was fetched again and again, and never held | fixed, but see K400 | `TestAForkThatIsServedInPlaceOfAConfirmationIsProven` (judge) | [k356](bugs/k356-confirmation-drops-a-fork.md) |
+| K355 | A refused call's proof was dropped if its head was known | fixed | `TestARefusedProofToAKnownHeadRefutesAHeldFork` (judge), `TestARefusedProofToACosignedHeadRefutesALaterFork` (sim) | [k355](bugs/k355-refused-proof-to-a-known-head.md) |
+| K354 | At 16 kbit/s a client of 24 logs got no answer | fixed | `TestAnAnswerDoesNotShareItsTimeoutWithTheRequest` (client) | [k354](bugs/k354-shared-timeout.md) |
+| K353 | A witness call to a starting auditor lost its forked head | fixed | `TestACallToAStartingAuditorStillShowsItsFork` (witness) | [k353](bugs/k353-starting-witness-drops-head.md) |
+| K352 | A poll that asked again dropped its first answer | fixed | `TestAPollThatAsksAgainHasEachAnswerJudged` (judge) | [k352](bugs/k352-poll-drops-an-answer.md) |
+| K350 | After a planned change of keys, auditors cosigned a second history | fixed | `TestANewKeyIsBoundByWhatTheOldOneCosigned`, `TestANewKeyWaitsForTheLastCopyOfTheOldOnesPledge`, `TestAKeyWithNoTieToTheOldOneBeginsAnew` (witness) | [k350](bugs/k350-new-key-forgets-pledge.md) |
+| K340 | A round that reached nobody gave no error (a lead) | fixed | `TestBothClientsReportWhatTheModelSays` (test/clients) | [k340](bugs/k340-silent-rounds.md) |
+| K300 | A new disk said ready before its custodian's late report | fixed (simulation only) | `TestANewDiskWaitsForItsParcelsThoughTheirReportIsLate` (custody) | [k300](bugs/k300-late-report.md) |
+| K291 | Two kinds of damage made every start fail | fixed | `TestOnlyDamageMovesAStoreAside` (kv) | [k291](bugs/k291-cut-options.md) |
+| K290 | `check` fails a leaver | fixed | `TestTheRollHasNodesThatAreLeaving` (sim) | [k290](bugs/k290-leavers-in-the-roll.md) |
+| K289 | JavaScript refused a PEM key with text beside it | fixed | `TestBothClientsTakeAPEMKeyWithTextBesideIt` (test/clients) | [k289](bugs/k289-pem-with-text.md) |
+| K287 | A sole leaving auditor panics | fixed | `TestASoleAuditorThatLeavesRestartsAndWaitsForASuccessor` (sim) | [k287](bugs/k287-sole-leaver.md) |
+| K286 | A node that was down as its overlap ended was locked out | fixed | `TestANodeInItsOverlapTalksWithPeersBeforeAndAfterIt` (peer) | [k286](bugs/k286-locked-out-after-overlap.md) |
+| K282 | The Go service logged a client's address | fixed | `TestAnUnfinishedHandInReachesNeitherTheRelayNorTheSitesLog` (goservice) | [k282](bugs/k282-address-in-the-sites-log.md) |
+| K281 | `locate` showed the log its victim's size | fixed | `TestLocateAsksOnlyThePlacesThatItIsGiven` (cli) | [k281](bugs/k281-locate-asked-the-log.md) |
+| K280 | Erased shares outlived a clean stop | fixed | `TestACleanStopLeavesNoDeletedValueInAReelsFiles` (kv) | [k280](bugs/k280-shares-after-a-stop.md) |
+| K276 | JavaScript's snippet printed somebody else's evidence | fixed | `TestTheDocumentedJavaScriptPrintsTheVictimsEvidence` (test/clients) | [k276](bugs/k276-own-evidence-first.md) |
+| K275 | A witness cosigned a text without its signed extension line | fixed | `TestACosignatureCoversExtensionLinesThatAnyKeyHasSigned` (head) | [k275](bugs/k275-cosignature-without-extension.md) |
+| K274 | A client kept the edition that all nodes had left | fixed | `TestBothClientsReportWhatTheModelSays` (test/clients) | [k274](bugs/k274-losing-edition.md) |
+| K273 | A newline after the keeper's key stopped JavaScript at a hand-over | fixed | `TestAKeepersKeyFromAFileFollowsAHandOver` (test/clients) | [k273](bugs/k273-keeper-newline.md) |
+| K272 | A witness in hex counted only under the auditor's name | fixed | `TestAWitnessInHexCountsOnceUnderAnyLabel` (head) | [k272](bugs/k272-policy-hex-witness.md) |
+| K270 | A policy's second key of a log was ignored | fixed | `TestAPolicyTakesAHeadUnderEachKeyOfItsLog` (head) | [k270](bugs/k270-policy-second-key.md) |
+| K269 | A policy listed a distrusted log | fixed | `TestAPolicyTrustsNoDistrustedLog` (head) | [k269](bugs/k269-policy-trusts-distrusted-log.md) |
+| K266 | Copies without one signature line got an honest log reported | fixed | `TestACheckpointCountsOnceWhicheverSignaturesACopyHas` (budget) | [k266](bugs/k266-one-checkpoint-counted-twice.md) |
+| K264 | A bystander's true head stayed accused | fixed | `TestATicketAcquitsAnAccusedHead` (test/clients) | [k264](bugs/k264-true-head-accused.md) |
+| K263 | Joined files lost a fork in silence | fixed | `TestNoHeadOfJoinedFilesIsLostInSilence` (test/clients) | [k263](bugs/k263-joined-files.md) |
+| K262 | The round that brought a log's distrust said ok | fixed | `TestBothClientsReportWhatTheModelSays` (test/clients) | [k262](bugs/k262-distrust-hid-the-fork.md) |
+| K261 | A head was set aside in silence when its log's key was replaced | fixed | `TestBothClientsReportWhatTheModelSays` (test/clients) | [k261](bugs/k261-replaced-key.md) |
+| K260 | Import joined two logs, and auditors reported a fork | fixed; it caused K385 | `TestKeysThatShareAnAddressAreNotOneLog`, `TestNoUpdateGivesACTLogASecondKey` (loglist) | [k260](bugs/k260-two-logs-as-one.md) |
+| K259 | Behind the Go service, one address kept others out | fixed | `TestAnUnfinishedHandInReachesNeitherTheRelayNorTheSitesLog`, `TestAClientThatReadsNothingHoldsNoConnectionToTheRelay` (goservice) | [k259](bugs/k259-unfinished-hand-ins.md) |
+| K257 | A checkpoint without its blank line took the next head along | fixed (not if that head itself has extensions that look like a head's start) | `TestAHeadWithoutItsBlankLineLeavesTheNextOneWhole` (intake) | [k257](bugs/k257-damaged-neighbour.md) |
+| K256 | Many forked heads of one size hid the true one at its homes | fixed | `TestManyForkedCopiesHideNoTrueOne`, `TestACopyThatComesAfterItsPublicRivalIsPairedWithIt` (judge) | [k256](bugs/k256-twins-hide-the-true-copy.md) |
+| K255 | A head in the almanac was not compared with its rival | fixed | `TestAPageShowsAForkWhileItsHomesAndItsLogAreAway` (sim) | [k255](bugs/k255-page-hides-a-fork.md) |
+| K253 | Heads went up again after their receipts | fixed | `TestAHeadWithAReceiptIsNotOfferedAgainThoughItsParcelStays` (custody) | [k253](bugs/k253-backlog-circles.md) |
+| K252 | A fork waited behind its address's heads; admission opened in a stall | fixed | `TestNewcomersPassNoHeadWithoutEnd` (backlog), `TestWelcome` (relay), `TestASlowRoadIsSoonKnownAndARestartDoesNotHideIt` (mix) | [k252](bugs/k252-behind-its-own-address.md) |
+| K251 | Recovered heads waited behind every newcomer | fixed | `TestNewcomersPassNoHeadWithoutEnd` (backlog) | [k251](bugs/k251-recovered-heads-starve.md) |
+| K249 | A custodian waited 138 s for the heirs of a live owner | fixed: 18 s | `TestACustodianThatIsCutOffFromALiveOwnerWaitsForNoHeir` (custody) | [k249](bugs/k249-heirs-of-a-live-owner.md) |
+| K248 | A liar filled a custodian past its budget | fixed | `TestOwnersThatOneRelayMakesUpShareOnePool` (custody) | [k248](bugs/k248-filled-custody.md) |
+| K247 | A made-up parcel kept relays unready after a restart | fixed | `TestAMadeUpEstateKeepsNoRelayUnready` (custody) | [k247](bugs/k247-left-parcel.md) |
+| K246 | Junk in an honest relay's name kept its fork in | fixed | `TestJunkInARelaysNameSpendsNoneOfItsEstatesAllowance` (custody) | [k246](bugs/k246-drained-estate.md) |
+| K245 | A liar's bequest pushed out acknowledged heads | fixed; K410 and K458 are other ways to that loss | `TestWhatALiarBequeathsDisplacesNoDormantHead` (custody) | [k245](bugs/k245-bequeathed-junk.md) |
+| K244 | One record with made-up signers stopped all receipts | fixed | `TestMadeUpSignersCostLittleBeforeTheyAreRefused` (home) | [k244](bugs/k244-made-up-signers.md) |
+| K242 | A crowd dated centuries back made relays release lone heads | fixed | `TestACrowdOfAnyDateGivesACutoffInThePast` (round), `TestNewsOfACutoffThatIsYetToComeFreesNothing` (mix) | [k242](bugs/k242-backdated-crowd.md) |
+| K241 | When all leave, a fork becomes the branch | fixed | `TestSuccessorsOfAllNodesKeepTheCosignedBranch`, `TestSuccessorsAreReadyOnlyWithTheLeaversPledges` (sim) | [k241](bugs/k241-leavers-branch.md) |
+| K240 | Two JavaScript clients on one asynchronous storage lost a head | fixed within a program; separate Node processes or workers need their own storage (`getItem`/`setItem` give no lock; in docs/client.md) | `TestJavaScriptClientsOnOneStorageLoseNoHead` (test/clients) | [k240](bugs/k240-shared-storage.md) |
+| K238 | All say ready before leavers' public heads are copied | fixed | `TestLeaversWaitUntilTheirPublicHeadsAreCopied` (sim) | [k238](bugs/k238-leavers-records.md) |
+| K237 | No hashes are taken from leavers before the first fold | fixed | `TestSuccessorsTakeTheHashesThoughNoHeadWasFolded` (sim) | [k237](bugs/k237-leavers-hashes.md) |
+| K236 | Successors say ready without unlinked hashes; a partial graft counts as whole | fixed | `TestLeaversWaitUntilTheLogLinksTheirBranchToTheSuccessors`, `TestSuccessorsTakeTheHashesOfADarkLogWithAPin`, `TestAReplacementWaitsForUnlinkedHashesThoughNoHeadWasFolded` (sim), `TestCrumbsThatHangOnlyInPartAreNotRefilled` (mirror) | [k236](bugs/k236-unlinked-hashes.md) |
+| K235 | A key replaced while its log is down loses hashes at restarts or new disks | fixed, but for forgotten keys (K320) | `TestHashesOutliveAKeyThatIsReplacedWhileItsLogIsDown`, `TestASoleAuditorsNewDiskIsNotReadyWithoutTheRelaysArchives` (sim) | [k235](bugs/k235-hashes-between-keys.md) |
+| K234 | Swapping a log's keys, or dropping the first, deleted its evidence and made honest nodes ban each other | fixed | `TestNoChangeOfALogsKeysLosesAHeadOrMakesAForger` (sim), `TestAnUpgradeKeepsWhatTheReleaseNamedByItsFirstKey` (e2e) | [k234](bugs/k234-order-of-keys.md) |
+| K233 | Former custodians said ready with an absent owner's last copies | fixed | `TestFormerCustodiansAnswerForAnOwnerThatIsAway` (custody) | [k233](bugs/k233-former-custodians.md) |
+| K232 | Heirs did not ask leaving key holders | fixed | `TestHeirsGetTheSharesOfLeavingKeyHolders` (custody) | [k232](bugs/k232-leaving-key-holders.md) |
+| K231 | With long backlogs, new disks in turn lost heads | fixed | `TestTwoRelaysWithFullCustodyGetReadyForEachNewDisk` (custody) | [k231](bugs/k231-ready-before-the-heirs.md) |
+| K230 | Large parcels stayed with old custodians after zones or relays joined | fixed | `TestALargeParcelFollowsNewZones` (custody) | [k230](bugs/k230-large-parcels-stay.md) |
+| K222 | Parcels whose key is gone were kept and asked for without end | fixed for removed owners; kept on purpose while the owner is listed, or with escrow | `TestAParcelWhoseKeyIsGoneIsSeldomAskedForAndGoesInTheEnd` (custody) | [k222](bugs/k222-parcels-without-a-key.md) |
+| I14 | Ready after a removal, with too few custodians and no escrow | fixed | `TestARestartedOwnerWithoutEscrowIsUnreadyUntilItHasMovedItsParcels` (custody) | [i14](bugs/i14-ready-with-stale-escrow.md) |
 | U3 | A relay on a slow link kept its heads from its heirs, or never got large ones out | fixed; not measured at full size | `TestAFullBacklogBehindASlowUplinkGetsOutInTenMinutes`, `TestHeirsCarryABacklogThatItsUplinkCannot` (sim) | [u3](bugs/u3-slow-uplink.md) |
 | K111 | The rig reported a folded head as lost | fixed | `TestOnlyAHeadThatCanHaveBeenFoldedMayBeGone` (check), `TestTheRecordSaysForHowLongNoLookUpWasAnswered` (observe) | [k111](bugs/k111-folded-unseen.md) |
 | K140 | With rounds a minute apart, naming a dropper could take over two minutes | fixed | `TestWithRoundsAMinuteApartADropperIsNamedWithinTwoMinutes` (sim), `TestWithRoundsAMinuteApartAllAuditorsNameADropperWheneverItTurns` (lookout) | [canaries](canaries.md) |
@@ -354,7 +562,6 @@ The [threat model](../docs/threat-model.md#what-no-design-avoids) says why no de
 | I10 | After one of 4 to 6 relays was replaced, or seven became six, waiting parcels lacked escrow for the present relays, so two crashes lost acknowledged heads | fixed | `TestOneCopyAndANewRelayOpenEveryParcel`, `TestParcelsGetEscrowWhenSevenRelaysBecomeSix`, `TestAParcelInFlightDuringAnEditionIsSealedAgainBeforeReady` (custody) | [i10](bugs/i10-escrow-for-former-relays.md) |
 | I12 | A relay that was listed before it started made all others unready for a scan of the homes | fixed | `TestARelayThatIsListedBeforeItStartsDoesNotMakeTheOthersWaitForTheHomes` (sim) | [i12](bugs/i12-listed-before-it-starts.md) |
 | I13 | A space between a checkpoint and a joined CT head dropped that head | fixed | `TestJoinedFilesAreReadHoweverEachWasSaved` (cli) | [i13](bugs/i13-space-between-files.md) |
-| I14 | A relay that restarted after an edition said ready though it had failed to reseal parcels whose escrow was for a removed relay, so two crashes lost heads | fixed | `TestARestartedOwnerIsUnreadyWhileItsEscrowIsForARemovedRelay` (custody) | [i14](bugs/i14-ready-with-stale-escrow.md) |
 | I8 | After a log was removed, auditors that joined stayed unready for a window | fixed, for removals that this release signs | `TestAuditorsThatJoinAfterALogWasRemovedGetReady` (sim) | [i8](bugs/i8-joiners-after-a-removal.md) |
 | I9 | A witness call hid a fork of a retired log that answers slowly | fixed | `TestAFirstCallHidesNoForkOfARetiredLogThatAnswersSlowly` (sim) | [i9](bugs/i9-slow-retired-log.md) |
 | X4 | A block that came twice held the next one up for a second | fixed | `TestABlockThatCameTwiceDelaysNoOther`, `TestNoBlockWaitsForARestingPoll` (feed) | [x4](bugs/x4-block-that-came-twice.md) |
