@@ -231,45 +231,64 @@ func TestAPledgeUnderARemovedKeyBringsItsLineage(t *testing.T) {
 func TestAPinFromBeforeATheftFreesAuditorsThatRestartInTurn(t *testing.T) {
 	for _, kind := range []simlog.API{simlog.Tiles, simlog.RFC6962} {
 		t.Run(string(kind), func(t *testing.T) {
-			simulate(t, func(t *testing.T) {
-				const origin = "example.com/log"
-				stolen := simlog.New(simlog.Config{Origin: origin, API: kind, Size: 700, KeyOf: "example.com/stolen-key"})
-				log := simlog.New(simlog.Config{Origin: origin, API: kind, Size: 2000})
-				w := newWorld(t, 3, 3, directory.Timing{}, sim.Log{Log: stolen})
-				var isBack atomic.Bool
-				w.behind(func() front {
-					return func(r *http.Request) *http.Response {
-						if !isBack.Load() {
-							return nil
-						}
-						return answerTo(log, "auditor", r)
-					}
-				})
-				w.BootAll()
-				time.Sleep(10 * time.Second)
-				thief := stolen.Fork("thief", 800).Lead(400)
-				for _, name := range w.auditors {
-					stolen.Show(thief, name)
-				}
-				w.everyAuditor(time.Minute, "follows the thief", func(name string) bool { return w.logStatus(name).Size == 1100 })
-				time.Sleep(10 * time.Second)
-				stolen.Set(simlog.Dark)
-				w.amend(w.relays[0], func(spec *directory.Spec) {
-					spec.Logs[0].Key = log.Key()
-					pinning(log.Tree(700))(spec)
-				})
-				w.awaitEdition()
-				// While the log is dark, the others offer the thief's tip to each that restarts.
-				for _, name := range w.auditors {
-					w.Boot(name)
-					time.Sleep(30 * time.Second)
-				}
-				isBack.Store(true)
-				w.everyAuditor(2*time.Minute, "follows the log", func(name string) bool {
-					return w.Verdict(name, w.Open(log.Head().Note)) == api.Consistent
-				})
-				w.awaitEdition()
-			})
+			simulate(t, func(t *testing.T) { pinAfterTheft(t, kind, false) })
 		})
 	}
+}
+
+func TestAPinThatComesBeforeTheNewKeyFreesAnAuditorThatRestartedBetweenThem(t *testing.T) {
+	for _, kind := range []simlog.API{simlog.Tiles, simlog.RFC6962} {
+		t.Run(string(kind), func(t *testing.T) {
+			simulate(t, func(t *testing.T) { pinAfterTheft(t, kind, true) })
+		})
+	}
+}
+
+// pinAfterTheft has the auditors follow a thief, and requires that a pin and a new key free them.
+func pinAfterTheft(t *testing.T, kind simlog.API, pinComesFirst bool) {
+	const origin = "example.com/log"
+	stolen := simlog.New(simlog.Config{Origin: origin, API: kind, Size: 700, KeyOf: "example.com/stolen-key"})
+	log := simlog.New(simlog.Config{Origin: origin, API: kind, Size: 2000})
+	w := newWorld(t, 3, 3, directory.Timing{}, sim.Log{Log: stolen})
+	var isBack atomic.Bool
+	w.behind(func() front {
+		return func(r *http.Request) *http.Response {
+			if !isBack.Load() {
+				return nil
+			}
+			return answerTo(log, "auditor", r)
+		}
+	})
+	w.BootAll()
+	time.Sleep(10 * time.Second)
+	thief := stolen.Fork("thief", 800).Lead(400)
+	for _, name := range w.auditors {
+		stolen.Show(thief, name)
+	}
+	w.everyAuditor(time.Minute, "follows the thief", func(name string) bool { return w.logStatus(name).Size == 1100 })
+	time.Sleep(10 * time.Second)
+	stolen.Set(simlog.Dark)
+	if pinComesFirst {
+		w.amend(w.relays[0], pinning(log.Tree(700)))
+		w.awaitEdition()
+		for _, name := range w.auditors {
+			w.Boot(name)
+			time.Sleep(30 * time.Second)
+		}
+	}
+	w.amend(w.relays[0], func(spec *directory.Spec) {
+		spec.Logs[0].Key = log.Key()
+		pinning(log.Tree(700))(spec)
+	})
+	w.awaitEdition()
+	// While the log is dark, the others offer the thief's tip to each that restarts.
+	for _, name := range w.auditors {
+		w.Boot(name)
+		time.Sleep(30 * time.Second)
+	}
+	isBack.Store(true)
+	w.everyAuditor(2*time.Minute, "follows the log", func(name string) bool {
+		return w.Verdict(name, w.Open(log.Head().Note)) == api.Consistent
+	})
+	w.awaitEdition()
 }

@@ -139,13 +139,14 @@ func (m *Mirror) save() {
 			m.stored.edge[level], m.stored.tiles[level] = data, t
 		}
 	}
+	// A loaded tip was opened under today's pin, but not taken under it.
+	if pin := pinOf(b.tip); pin != m.stored.pin && !bytes.Equal(b.tip.Bytes(), m.stored.state.Tip) {
+		batch.Set(m.shelf.key(kindTipPin), []byte(pin))
+		m.stored.pin = pin
+	}
 	if now := (state{Tip: b.tip.Bytes(), Tail: b.tail, Began: m.began, Gaps: m.gaps}); !now.equal(m.stored.state) {
 		batch.Set(m.shelf.key(kindState), peer.Encode(now))
 		m.stored.state, m.stored.state.Gaps = now, slices.Clone(now.Gaps)
-	}
-	if pin := pinOf(b.tip); pin != m.stored.pin {
-		batch.Set(m.shelf.key(kindTipPin), []byte(pin))
-		m.stored.pin = pin
 	}
 	m.noteUntiled(&batch)
 	m.timeline.reach(&batch, b.size())
