@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"errors"
 	"fmt"
 	"net/netip"
 	"reflect"
@@ -10,6 +11,7 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/bubble"
+	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/visitor"
 	"keelstone.example/treepollen/internal/relay/intake"
 	"keelstone.example/treepollen/internal/relay/mix"
@@ -36,6 +38,7 @@ func TestWelcome(t *testing.T) {
 		"calm":                          {road(2000, 1000, 0, 0), acknowledge, acknowledge},
 		"a flood":                       {road(16_000, 15_000, 0, 0), acknowledge, mixOnly},
 		"a flood that came at once":     {road(180_100, 180_000, 1e7, 1e7), acknowledge, turnAway},
+		"a flood of nearly six minutes": {road(359_999, 359_899, 1e7, 1e7), acknowledge, turnAway},
 		"a minute's work":               {road(60_000, 0, 0, 0), mixOnly, mixOnly},
 		"that and a flood":              {road(60_000, 0, 1e7, 1e7), mixOnly, turnAway},
 		"ten minutes' work":             {road(30_000, 0, 570_000, 0), turnAway, turnAway},
@@ -45,6 +48,19 @@ func TestWelcome(t *testing.T) {
 			t.Errorf("%s: got %d and for bulk %d, want %d and %d", name, usual, bulk, c.usual, c.bulk)
 		}
 	}
+}
+
+func TestAFloodThatOvershootsItsHalfKeepsNobodyElseOut(t *testing.T) {
+	load := mix.Load{Waiting: 1e7, WaitingBulk: 1e7 - 100, Spare: 1e7, SpareBulk: 1e7, Pace: 1000, HasRoad: true}
+	usual, bulk := welcomeOf(load, false, false), welcomeOf(load, true, true)
+	if usual != acknowledge && usual != mixOnly || bulk != turnAway {
+		t.Fatalf("got %d and for bulk %d, want %d and %d", usual, bulk, acknowledge, turnAway)
+	}
+	var symptom error
+	if usual == mixOnly {
+		symptom = errors.New("an ordinary client is told to retry")
+	}
+	knownbug.Expect(t, "K481", symptom)
 }
 
 func TestTheTallyFindsFloodersInAnyCrowdAndForgetsThem(t *testing.T) {
