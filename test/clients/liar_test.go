@@ -71,7 +71,8 @@ func TestLyingRelayCannotTakeTheEvidenceFromJavaScript(t *testing.T) {
 		} {
 			answer.Store(step.answer)
 			options := map[string]any{"keeper": directory.FormatKey(nodedir.Public(keeper)), "directory": relay.URL}
-			got := call[struct{ Causes, Evidence []string }](t, js, "round", map[string]any{"options": options, "storage": "victim", "add": add})
+			round := map[string]any{"options": options, "storage": "victim", "add": add, "undone": step.cause == "not-taken"}
+			got := call[struct{ Causes, Evidence []string }](t, js, "round", round)
 			if add = nil; !slices.Equal(got.Causes, []string{step.cause}) || len(got.Evidence) > 0 {
 				t.Errorf("answer %d: got %+v, want %q", i, got, step.cause)
 			}

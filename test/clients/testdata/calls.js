@@ -152,14 +152,15 @@ export async function firstEvidence(steps) {
   return printed;
 }
 
-// round is one visit of a page, or one run of a program.
-export async function round({ options, add, storage: name, full }) {
+// round is one visit of a page, or one run of a program. It must throw a RoundError if `undone` is set, and only then.
+export async function round({ options, add, storage: name, full, undone }) {
   const storage = { getItem: (key) => localStorage.getItem(name + key), setItem: (key, value) => localStorage.setItem(name + key, value) };
   if (full) storage.setItem = () => Promise.reject(new RangeError("full"));
   const client = new Client({ ...options, storage });
   for (const note of add ?? []) await client.add(note);
   if (full) return client.pollinate().catch((error) => ({ causes: [error.message] }));
-  const end = await client.pollinate().then((outcomes) => ({ outcomes, forks: [] }), (error) => (error instanceof ForkError || error instanceof RoundError ? { forks: [], ...error } : Promise.reject(error)));
+  const end = await client.pollinate().then((outcomes) => ({ outcomes, forks: [] }), (error) => (error instanceof (undone ? RoundError : ForkError) ? { forks: [], ...error } : Promise.reject(error)));
+  if (undone && end.name !== "RoundError") throw new Error("the round did not tell what it left undone");
   return { conflict: end.conflict, causes: end.outcomes.map((outcome) => outcome.cause ?? ""), evidence: end.forks.map((fork) => fork.json) };
 }
 
