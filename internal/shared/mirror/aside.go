@@ -38,8 +38,8 @@ func (m *Mirror) keepLinks(ctx context.Context) {
 			unhung = slices.DeleteFunc(unhung, func(edge rightEdge) bool { return m.hang(ctx, edge) })
 			tip, begun := m.Tip()
 			m.awaitsLink.Store(slices.ContainsFunc(unhung, func(edge rightEdge) bool {
-				if !begun { // A key that the directory has forgotten holds nothing up.
-					return m.set.hasChangedKeys(log)
+				if !begun { // A retired log, or a key that the directory has forgotten, holds nothing up.
+					return !log.Retired && m.set.hasChangedKeys(log)
 				}
 				return log.URL != "" && edge.Tail.Span.Hi <= tip.Size() // A larger one may be a thief's.
 			}))

@@ -1,0 +1,72 @@
+package sim_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"keelstone.example/treepollen/internal/machine/knownbug"
+	"keelstone.example/treepollen/internal/machine/kv"
+	"keelstone.example/treepollen/internal/rig/sim"
+	"keelstone.example/treepollen/internal/rig/simlog"
+	"keelstone.example/treepollen/internal/shared/directory"
+)
+
+// retireUnderNewKey ends a log, and lists it with a pin and a key that it has never used.
+func (w *world) retireUnderNewKey(log *simlog.Log, pin int64) {
+	log.Set(simlog.Dark)
+	w.amend(w.relays[0], func(spec *directory.Spec) {
+		spec.Logs[0].Key = simlog.New(simlog.Config{Origin: log.Origin(), KeyOf: "example.com/new-key"}).Key()
+		spec.Logs[0].Retired = true
+		pinning(log.Tree(pin))(spec)
+	})
+	w.awaitEdition()
+}
+
+func TestAuditorsAreReadyAfterAPinHasOverruledARetiredLogsTip(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 1100})
+		w := newWorld(t, 3, 3, directory.Timing{}, sim.Log{Log: log})
+		w.BootAll()
+		time.Sleep(30 * time.Second)
+		w.everyAuditor(time.Minute, "follows the log", func(name string) bool { return w.logStatus(name).Size == 1100 })
+		w.retireUnderNewKey(log, 700)
+		for _, name := range w.auditors {
+			w.Boot(name)
+			time.Sleep(30 * time.Second)
+		}
+		w.everyAuditor(time.Minute, "is ready without the tip", func(name string) bool {
+			return w.answersReady(name) && w.logStatus(name).Size == 0
+		})
+	})
+}
+
+func TestAnOldPinOverrulesNoTipOfAnUpgradedStore(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 1500})
+		w := newWorld(t, 3, 1, directory.Timing{}, sim.Log{Log: log})
+		w.Amend(pinning(log.Tree(700)))
+		w.BootAll()
+		time.Sleep(30 * time.Second)
+		w.retireUnderNewKey(log, 700)
+		auditor, id := w.auditors[0], w.Node(w.auditors[0]).Env.Directory.Get().Logs().All()[0].ID()
+		sizeAfterRestart := func() int64 {
+			w.Boot(auditor)
+			time.Sleep(time.Minute)
+			return w.logStatus(auditor).Size
+		}
+		if size := sizeAfterRestart(); size != 1500 {
+			t.Fatalf("with its record of the pin, the auditor has size %d", size)
+		}
+		var batch kv.Batch // Stores before format 5 do not say under which pin the tip was taken.
+		batch.Delete(kv.Key(kv.SpaceMirror, id[:], []byte{'o'}))
+		w.Disk(auditor).WriteSync(&batch)
+		var symptom error
+		if size := sizeAfterRestart(); size == 0 {
+			symptom = errors.New("the true tip is set aside")
+		} else if size != 1500 {
+			t.Fatalf("the auditor has size %d", size)
+		}
+		knownbug.Expect(t, "K482", symptom)
+	})
+}
