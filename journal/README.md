@@ -8,6 +8,9 @@ Stricter checks found those with R, and following leads or testing fixes those w
 
 | Id | What happens | State | Test | Journal |
 |---|---|---|---|---|
+| K482 | An upgraded store takes an old pin for a new one | open | `TestAnOldPinOverrulesNoTipOfAnUpgradedStore` (sim) | [k482](bugs/k482-old-pin-at-the-upgrade.md) |
+| K481 | A flood that fills the six minutes keeps other clients out | open | `TestAFloodThatOvershootsItsHalfKeepsNobodyElseOut` (relay) | [k481](bugs/k481-flood-beyond-its-half.md) |
+| K472 | `pollinate` misses shards of a private Rekor that its state names | partly fixed: a shard under another name than `baseUrl`, of which no head is held | `TestARekorsShardInUseIsKnownWithoutAHead` (cli) | [k472](bugs/k472-shards-that-the-state-names.md) |
 | K458 | A lying heir's junk pushes out an owner's dormant heads (b-custody-3) | open | `TestWhatALiarSealsUnderAnOwnersOldKeyDisplacesNoDormantHead` (custody) | [k458](bugs/k458-sealed-under-an-old-key.md) |
 | K452 | Nobody replaces the copies of a crashed sole heir's bequest | open | `TestAnEstateThatNobodyCanAdoptOutlivesItsSoleHeirsCrash` (custody) | [k452](bugs/k452-sole-heir-crashes.md) |
 | K434 | Once a busy log had shut down, no new auditor or disk got ready (caused by K236's fix) | partly fixed: a successor keeps only one auditor's last hashes of a retired log | `TestAuditorsAreReplacedAfterABusyLogHasRetired` (sim) | [k434](bugs/k434-last-tips-of-a-retired-log.md) |
@@ -166,6 +169,12 @@ The [threat model](../docs/threat-model.md#what-no-design-avoids) argues that no
 
 | Id | What happens | State | Test | Journal |
 |---|---|---|---|---|
+| K483 | A retired log whose tip a pin had overruled kept all auditors unready | fixed | `TestAuditorsAreReadyAfterAPinHasOverruledARetiredLogsTip` (sim) | [k483](bugs/k483-retired-without-a-branch.md) |
+| K480 | A pin that came an edition before the new key freed no auditor | fixed | `TestAPinThatComesBeforeTheNewKeyFreesAnAuditorThatRestartedBetweenThem` (sim) | [k480](bugs/k480-pin-before-the-new-key.md) |
+| K474 | Import keeps a CT log of the base whose key another log has | fixed | `TestImportFailsIfAnotherServerHasTheKeyOfACTLogInTheBase` (cli) | [k474](bugs/k474-a-key-shared-with-the-base.md) |
+| K473 | News of a fork that was saved but never told silences a distrust | fixed | `TestADistrustIsToldIfNewsOfTheForkWasOnlySaved` (client) | [k473](bugs/k473-news-saved-but-not-told.md) |
+| K471 | `pollinate` exits 0 though it left out a CT log that a root lists twice | fixed | `TestPollinateGivesNoAllClearForACTLogThatItLeavesOut` (cli) | [k471](bugs/k471-all-clear-for-a-log-left-out.md) |
+| K470 | With `--wait 0`, a bystander's true head conflicts for good | fixed | `TestNoHeadConflictsForWantOfAWait` (client) | [k470](bugs/k470-a-bystander-that-does-not-wait.md) |
 | K459 | A past stall stayed the road's pace (b-backlog-2) | fixed | `TestAStallsPaceEndsOnceTheRoadHasDoneBetter` (mix) | [k459](bugs/k459-pace-of-a-past-stall.md) |
 | K457 | A new disk that began with an old edition waited for dead relays (b-custody-7) | fixed | `TestANewDiskThatBeginsWithAnOldEditionWaitsForNoDeadRelay` (custody) | [k457](bugs/k457-old-edition-at-the-start.md) |
 | K456 | Each restart gave a liar more of a custodian's disk (b-custody-6) | fixed | `TestRestartsGiveMadeUpOwnersNoMoreRoom` (custody) | [k456](bugs/k456-accounts-after-a-restart.md) |
