@@ -11,7 +11,7 @@ Stricter checks found those with R, and following leads or testing fixes those w
 | K482 | An upgraded store takes an old pin for a new one | open | `TestAnOldPinOverrulesNoTipOfAnUpgradedStore` (sim) | [k482](bugs/k482-old-pin-at-the-upgrade.md) |
 | K481 | A flood that fills the six minutes keeps other clients out | open | `TestAFloodThatOvershootsItsHalfKeepsNobodyElseOut` (relay) | [k481](bugs/k481-flood-beyond-its-half.md) |
 | K472 | `pollinate` misses shards of a private Rekor that its state names | partly fixed: a shard under another name than `baseUrl`, of which no head is held | `TestARekorsShardInUseIsKnownWithoutAHead` (cli) | [k472](bugs/k472-shards-that-the-state-names.md) |
-| K458 | A lying heir's junk pushes out an owner's dormant heads (b-custody-3) | open | `TestWhatALiarSealsUnderAnOwnersOldKeyDisplacesNoDormantHead` (custody) | [k458](bugs/k458-sealed-under-an-old-key.md) |
+| K458 | A lying heir's junk pushes out an owner's dormant heads | open | `TestWhatALiarSealsUnderAnOwnersOldKeyDisplacesNoDormantHead` (custody) | [k458](bugs/k458-sealed-under-an-old-key.md) |
 | K452 | Nobody replaces the copies of a crashed sole heir's bequest | open | `TestAnEstateThatNobodyCanAdoptOutlivesItsSoleHeirsCrash` (custody) | [k452](bugs/k452-sole-heir-crashes.md) |
 | K434 | Once a busy log had shut down, no new auditor or disk got ready (caused by K236's fix) | partly fixed: a successor keeps only one auditor's last hashes of a retired log | `TestAuditorsAreReplacedAfterABusyLogHasRetired` (sim) | [k434](bugs/k434-last-tips-of-a-retired-log.md) |
 | K433 | A log whose url stays below its last witnessed head can lose its pollen | open | `TestPollenBelowAWitnessedHeadOutlivesNewKeys` (witness) | [k433](bugs/k433-pollen-below-a-witnessed-head.md) |
@@ -175,14 +175,14 @@ The [threat model](../docs/threat-model.md#what-no-design-avoids) argues that no
 | K473 | News of a fork that was saved but never told silences a distrust | fixed | `TestADistrustIsToldIfNewsOfTheForkWasOnlySaved` (client) | [k473](bugs/k473-news-saved-but-not-told.md) |
 | K471 | `pollinate` exits 0 though it left out a CT log that a root lists twice | fixed | `TestPollinateGivesNoAllClearForACTLogThatItLeavesOut` (cli) | [k471](bugs/k471-all-clear-for-a-log-left-out.md) |
 | K470 | With `--wait 0`, a bystander's true head conflicts for good | fixed | `TestNoHeadConflictsForWantOfAWait` (client) | [k470](bugs/k470-a-bystander-that-does-not-wait.md) |
-| K459 | A past stall stayed the road's pace (b-backlog-2) | fixed | `TestAStallsPaceEndsOnceTheRoadHasDoneBetter` (mix) | [k459](bugs/k459-pace-of-a-past-stall.md) |
-| K457 | A new disk that began with an old edition waited for dead relays (b-custody-7) | fixed | `TestANewDiskThatBeginsWithAnOldEditionWaitsForNoDeadRelay` (custody) | [k457](bugs/k457-old-edition-at-the-start.md) |
-| K456 | Each restart gave a liar more of a custodian's disk (b-custody-6) | fixed | `TestRestartsGiveMadeUpOwnersNoMoreRoom` (custody) | [k456](bugs/k456-accounts-after-a-restart.md) |
-| K455 | A liar's trickle of parcels kept a restarted custodian unready (b-custody-5) | fixed | `TestALapsedOwnersNewParcelsHoldUpNoRestart` (custody) | [k455](bugs/k455-trickle-of-parcels.md) |
-| K454 | A short stall set the pace of a relay that had never been overloaded (b-backlog-1) | fixed | `TestAStallSetsThePaceAfterHalfAMinute` (mix) | [k454](bugs/k454-first-stall.md) |
-| K453 | A forgery beside a true head kept all relays unready (b-custody-4) | fixed | `TestAForgeryBesideATrueHeadKeepsNoRelayUnready` (custody) | [k453](bugs/k453-forgery-beside-a-true-head.md) |
-| K451 | After an edition that only added a log, a restart waited for a dead relay (b-custody-2) | fixed | `TestAnEditionThatChangesNoRelayHoldsUpNoRestart` (custody) | [k451](bugs/k451-restart-after-a-new-log.md) |
-| K450 | Dormant heads were lost after their sole heir had left (b-custody-1) | fixed; the rest is K452 | `TestDormantHeadsOutliveTheirSoleHeir`, `TestAnEstateThatNobodyCanAdoptOutlivesItsSoleHeirsLeaving` (custody) | [k450](bugs/k450-sole-heir.md) |
+| K459 | A past stall stayed the road's pace | fixed | `TestAStallsPaceEndsOnceTheRoadHasDoneBetter` (mix) | [k459](bugs/k459-pace-of-a-past-stall.md) |
+| K457 | A new disk that began with an old edition waited for dead relays | fixed | `TestANewDiskThatBeginsWithAnOldEditionWaitsForNoDeadRelay` (custody) | [k457](bugs/k457-old-edition-at-the-start.md) |
+| K456 | Each restart gave a liar more of a custodian's disk | fixed | `TestRestartsGiveMadeUpOwnersNoMoreRoom` (custody) | [k456](bugs/k456-accounts-after-a-restart.md) |
+| K455 | A liar's trickle of parcels kept a restarted custodian unready | fixed | `TestALapsedOwnersNewParcelsHoldUpNoRestart` (custody) | [k455](bugs/k455-trickle-of-parcels.md) |
+| K454 | A short stall set the pace of a relay that had never been overloaded | fixed | `TestAStallSetsThePaceAfterHalfAMinute` (mix) | [k454](bugs/k454-first-stall.md) |
+| K453 | A forgery beside a true head kept all relays unready | fixed | `TestAForgeryBesideATrueHeadKeepsNoRelayUnready` (custody) | [k453](bugs/k453-forgery-beside-a-true-head.md) |
+| K451 | After an edition that only added a log, a restart waited for a dead relay | fixed | `TestAnEditionThatChangesNoRelayHoldsUpNoRestart` (custody) | [k451](bugs/k451-restart-after-a-new-log.md) |
+| K450 | Dormant heads were lost after their sole heir had left | fixed; the rest is K452 | `TestDormantHeadsOutliveTheirSoleHeir`, `TestAnEstateThatNobodyCanAdoptOutlivesItsSoleHeirsLeaving` (custody) | [k450](bugs/k450-sole-heir.md) |
 | K437 | A log that was growing when its witness calls began stopped its own pollen | fixed | `TestPollenFollowsALaggingURLThoughTheCallsPassTheTipBy` (witness) | [k437](bugs/k437-calls-that-pass-the-tip.md) |
 | K436 | A log was reported for a proof that was in each of its unanswered calls | fixed | `TestAProofInACallThatTheAuditorCannotAnswerIsNotWithheld` (sim) | [k436](bugs/k436-proof-in-an-unanswered-call.md) |
 | K435 | After a log's listed key changed, running nodes stopped listing proven forks | fixed | `TestAStoredPieceThatIsNotYetLoadedIsNotReplaced` (ledger) | [k435](bugs/k435-evidence-replaced-before-it-is-loaded.md) |
