@@ -1,11 +1,13 @@
-# K258: idle connections keep new clients out
+# K258: idle connections kept new clients out
 
-**Open. Found by** a test of a584703 on real processes.
+**Fixed. Found by** a test of a584703 on real processes.
 
-**How it showed.** 1,650 clients a second each leave their connection open for 3 s. A third get a reset or no answer, while the relay uses 28% of a core.
+**How it showed.** 1,650 clients a second each leave their connection open for 3 s. A third got a reset or no answer, while the relay used 28% of a core.
 
-**Cause.** `victim` (intake/listener.go) spares a connection for a second after its answer, and there is room for 930.
+**Cause.** `victim` (intake/listener.go) spared a connection for a second after its answer, and there is room for 930.
 
-**A fix to try.** Let a connection that is answered and idle make room at once.
+**Fix.** A connection that has its answer, and has asked nothing since, makes room at once. A trusted proxy's keeps its second, since another client's request may be under way on it.
 
-**Tests.** `TestAnsweredConnectionsMakeRoomForNewClients` (intake) is expected to fail. It shows the listener falling behind, without the kernel's queue and its resets.
+**Cost.** At a relay with no connection to spare, a client that pauses between two requests may have to connect again.
+
+**Tests.** `TestAnsweredConnectionsMakeRoomForNewClients`, `TestAnsweredConnectionsThatAreInUseKeepTheirPlace` (intake).

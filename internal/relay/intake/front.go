@@ -100,9 +100,10 @@ func (f *front) answer(request *fasthttp.RequestCtx) {
 	if x.status == 0 {
 		x.fail(http.StatusInternalServerError, "internal error")
 	}
-	if x.shed {
+	if (x.shed || c.late) && read && fitsThePorch(&request.Request.Header) {
 		f.porch.noteExcess()
 	}
+	c.late = false
 	if c.suspect = x.suspect; !read {
 		c.unread.Store(true)
 		request.SetConnectionClose()

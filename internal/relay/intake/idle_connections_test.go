@@ -1,14 +1,13 @@
 package intake
 
 import (
-	"fmt"
+	"net/netip"
 	"testing"
 	"time"
 
 	"github.com/valyala/fasthttp"
 
 	"keelstone.example/treepollen/internal/machine/bubble"
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/must"
 )
 
@@ -29,10 +28,28 @@ func TestAnsweredConnectionsMakeRoomForNewClients(t *testing.T) {
 		}
 		ln.closeAll()
 		ln.serving.Wait()
-		var symptom error
 		if behind > staleAfter/2 {
-			symptom = fmt.Errorf("after %v, a new client waits %v behind connections that are idle", length, behind)
+			t.Errorf("after %v, a new client waits %v behind connections that are idle", length, behind)
 		}
-		knownbug.Expect(t, "K258", symptom)
 	})
+}
+
+func TestAnsweredConnectionsThatAreInUseKeepTheirPlace(t *testing.T) {
+	for name, c := range map[string]struct {
+		proxies []netip.Prefix
+		then    fasthttp.ConnState
+	}{
+		"has begun another request": {nil, fasthttp.StateActive},
+		"is a proxy's":              {[]netip.Prefix{must.Get(client(1).Prefix(32))}, fasthttp.StateIdle},
+	} {
+		bubble.Test(t, func(t *testing.T) {
+			ln, began := newListener(&pipes{from: client}, 1, c.proxies, func() {}), time.Now()
+			first := must.Get(ln.Accept())
+			noteState(first, fasthttp.StateIdle)
+			noteState(first, c.then)
+			if must.Get(ln.Accept()); time.Since(began) < staleAfter {
+				t.Errorf("a connection that %s was closed after %v", name, time.Since(began))
+			}
+		})
+	}
 }

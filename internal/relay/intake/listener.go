@@ -27,7 +27,7 @@ const (
 	lingerTime     = 2 * time.Second
 )
 
-// A listener bounds the connections in hand. It makes room by closing one that is stale, or
+// A listener bounds the connections in hand. It makes room by closing one that is idle, stale, or
 // of a source that has many, so slow connections crowd out only each other. If there is none
 // it waits, and new ones queue in the kernel: a starved relay must finish what it has begun.
 type listener struct {
@@ -52,12 +52,14 @@ type conn struct {
 	peer     netip.Addr
 	index    int          // in listener.open, or -1; guarded by listener.mu
 	active   atomic.Int64 // when it was accepted or last answered, since listener.start
+	idle     atomic.Bool  // it has its answer, and has asked nothing since
 	unread   atomic.Bool  // the client may still be sending a refused request
 	corked   atomic.Bool  // the end of the answer may not have been sent
 
 	// The rest belongs to the goroutine that serves the connection.
 	exchange  *exchange // until its answer has been written
 	suspect   bool      // see exchange
+	late      bool      // its request waited too long to be accepted
 	sentAhead int       // bytes of the next answer
 }
 
@@ -74,7 +76,7 @@ func (l *listener) Accept() (net.Conn, error) {
 			time.Sleep(acceptBackoff) // out of descriptors or memory, which passes
 			continue
 		}
-		c := &conn{Conn: socket, listener: l}
+		c := &conn{Conn: socket, listener: l, late: l.porch != nil && hasQueued(socket) && stateOf(socket).isLate()}
 		if addr, ok := socket.RemoteAddr().(*net.TCPAddr); ok {
 			c.peer = visitor.Plain(addr.AddrPort().Addr())
 		}
@@ -96,11 +98,7 @@ func (l *listener) next() (net.Conn, error) {
 			return socket, nil
 		}
 	}
-	socket, err := l.Listener.Accept()
-	if l.porch != nil && hasQueued(socket) && stateOf(socket).isLate() {
-		l.porch.noteExcess()
-	}
-	return socket, err
+	return l.Listener.Accept()
 }
 
 // awaitRoom gives up on a client that has waited for maxWait. If the kernel's queue
@@ -141,14 +139,17 @@ func (l *listener) add(c *conn) bool {
 // victim returns the connection that should make room, or nil if all seem to be in honest use.
 func (l *listener) victim() (worst *conn) {
 	for range evictionSample {
-		if c := l.open[rand.IntN(len(l.open))]; worst == nil || l.goesBefore(c, worst) {
+		if c := l.open[rand.IntN(len(l.open))]; l.mayGo(c) && (worst == nil || l.goesBefore(c, worst)) {
 			worst = c
 		}
 	}
-	if l.bySource[visitor.Of(worst.peer)] <= fewConnections && time.Since(l.start)-time.Duration(worst.active.Load()) < staleAfter {
-		return nil
-	}
 	return worst
+}
+
+// mayGo spares a proxy's idle connection, on which another client's request may be under way.
+func (l *listener) mayGo(c *conn) bool {
+	isStale := time.Since(l.start)-time.Duration(c.active.Load()) >= staleAfter
+	return isStale || l.bySource[visitor.Of(c.peer)] > fewConnections || c.idle.Load() && !l.proxies.Trust(c.peer)
 }
 
 func (c *conn) touch() { c.active.Store(int64(time.Since(c.listener.start))) }
@@ -190,10 +191,11 @@ func connOf(stream net.Conn) *conn {
 
 // noteState gives back what a connection holds, once its answer is written or it has ended.
 func noteState(stream net.Conn, state fasthttp.ConnState) {
+	c := connOf(stream)
+	c.idle.Store(state == fasthttp.StateIdle)
 	if state != fasthttp.StateIdle && state != fasthttp.StateClosed {
 		return
 	}
-	c := connOf(stream)
 	if c.exchange != nil {
 		c.exchange.release()
 		c.exchange = nil

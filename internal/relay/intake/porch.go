@@ -40,7 +40,14 @@ func newPorch(f *front) *porch {
 	return &porch{front: f, reader: bufio.NewReaderSize(nil, smallMessage)}
 }
 
-// noteExcess counts a client that was turned away, or that waited too long to be accepted.
+// fitsThePorch reports whether a request is of the kind that a porch can turn away. No other
+// kind may open it: the porch would let that flood pass, and hang up on the honest clients.
+func fitsThePorch(header *fasthttp.RequestHeader) bool {
+	path, _, _ := bytes.Cut(header.RequestURI(), []byte("?"))
+	return header.IsPost() && string(path) == api.PollinatePath && 0 < header.ContentLength() && header.ContentLength() < smallMessage
+}
+
+// noteExcess counts a hand-in that was turned away, or that waited too long to be accepted.
 func (p *porch) noteExcess() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -67,9 +74,8 @@ func (p *porch) turnsAway(peer netip.Addr, request []byte, isLate func() bool) (
 		return false
 	}
 	body, isProxy := request[len(request)-p.reader.Buffered():], f.proxies.Trust(peer)
-	path, _, _ := bytes.Cut(header.RequestURI(), []byte("?"))
 	// A connection that a proxy keeps alive is for many clients.
-	if !header.IsPost() || string(path) != api.PollinatePath || header.ContentLength() != len(body) || isProxy && !header.ConnectionClose() {
+	if !fitsThePorch(header) || header.ContentLength() != len(body) || isProxy && !header.ConnectionClose() {
 		return false
 	}
 	if isProxy {

@@ -2,6 +2,7 @@ package intake
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -12,8 +13,10 @@ import (
 	"testing"
 	"time"
 
+	"keelstone.example/treepollen/internal/machine/bubble"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/machine/visitor"
+	"keelstone.example/treepollen/internal/shared/api"
 )
 
 func requestOf(path, header string, body []byte) []byte {
@@ -89,6 +92,54 @@ func TestARelayThatIsOutOfWordsHangsUpButHearsAConflict(t *testing.T) {
 	}
 	if _, err := io.ReadAll(ordinary); !errors.Is(err, syscall.ECONNRESET) {
 		t.Errorf("the other client got %v", err)
+	}
+}
+
+// A lateSocket has waited in the kernel's queue for a second, with all that its client will send.
+type lateSocket struct{ recording }
+
+func (*lateSocket) state() socketState { return socketState{silent: time.Second} }
+func (*lateSocket) hasQueued() bool    { return true }
+func (*lateSocket) holdTheEnd()        {}
+
+// lateClients is a listener whose clients are all late, and have all sent the same.
+type lateClients struct {
+	pipes
+	request []byte
+}
+
+func (l *lateClients) Accept() (net.Conn, error) {
+	return &lateSocket{recording{Conn: must.Get(l.pipes.Accept()), sent: bytes.NewReader(l.request)}}, nil
+}
+
+// To hang up on hand-ins relieves a relay of no other flood, and so would only keep its clients out.
+func TestOnlyWhatThePorchCanTurnAwayOpensIt(t *testing.T) {
+	handIn := requestOf(api.PollinatePath, "", note(2))
+	for name, c := range map[string]struct {
+		request     []byte
+		full, opens bool
+	}{
+		"hand-ins":                       {request: handIn, opens: true},
+		"unfinished headers":             {request: handIn[:20]},
+		"unfinished bodies":              {request: handIn[:len(handIn)-1]},
+		"tickets":                        {request: requestOf(api.CollectPath, "", []byte("none"))},
+		"large hand-ins at a full relay": {request: requestOf(api.PollinatePath, "", padded(2*smallMessage)), full: true},
+	} {
+		bubble.Test(t, func(t *testing.T) {
+			backend := newFakeBackend()
+			backend.full.Store(c.full)
+			f := newFront(t.Context(), Config{Backend: backend})
+			startWorker(t, f.desk.checks, 1)
+			startWorker(t, f.desk.collects, 1)
+			ln, server := newListener(&lateClients{pipes{from: client}, c.request}, usual.connections, nil, nil), f.newServer()
+			ln.porch, server.NoDefaultDate = f.porch, true
+			for range 2 * wordsAtOnce {
+				_ = server.ServeConn(must.Get(ln.Accept()))
+			}
+			if f.porch.isOpen() != c.opens {
+				t.Errorf("after a flood of late %s, the porch is open: %v", name, !c.opens)
+			}
+		})
 	}
 }
 
