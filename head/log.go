@@ -33,13 +33,15 @@ const SumDBOrigin = "go.sum database tree"
 // DefaultHeadsPerHour is the head budget of a log that declares none.
 const DefaultHeadsPerHour = 120
 
+// MaxHeadsPerHour is the largest head budget that a log can have.
+const MaxHeadsPerHour = 100_000_000
+
 const (
-	maxHeadsPerHour = 100_000_000
-	maxOriginLen    = 1024
-	maxKeysPerLog   = 16
-	maxFurtherURLs  = 7
-	minPoll         = 10 * time.Millisecond
-	maxPoll         = time.Hour
+	maxOriginLen   = 1024
+	maxKeysPerLog  = 16
+	maxFurtherURLs = 7
+	minPoll        = 10 * time.Millisecond
+	maxPoll        = time.Hour
 )
 
 // LogConfig is one [[log]] table of a logs file.
@@ -162,8 +164,8 @@ func checkConfig(c LogConfig) *fieldError {
 		return badField("keys", "at most %d are allowed", maxKeysPerLog)
 	case !slices.Contains(apis, c.API):
 		return badField("api", "want one of %s, not %.40q", strings.Join(apis, ", "), c.API)
-	case c.HeadsPerHour < 1 || c.HeadsPerHour > maxHeadsPerHour:
-		return badField("heads_per_hour", "must be from 1 to %d, not %d", maxHeadsPerHour, c.HeadsPerHour)
+	case c.HeadsPerHour < 1 || c.HeadsPerHour > MaxHeadsPerHour:
+		return badField("heads_per_hour", "must be from 1 to %d, not %d", MaxHeadsPerHour, c.HeadsPerHour)
 	case c.MinIndex < 0 || c.MinIndex > MaxTreeSize:
 		return badField("min_index", "must be from 0 to 2^62-1, not %d", c.MinIndex)
 	}

@@ -13,6 +13,9 @@ import (
 // mldsaSPKI is all that precedes an ML-DSA-44 key in DER.
 const mldsaSPKI = "\x30\x82\x05\x32\x30\x0b\x06\x09\x60\x86\x48\x01\x65\x03\x04\x03\x11\x03\x82\x05\x21\x00"
 
+// mldsaTLSScheme is how an ML-DSA-44 signature begins in the encoding of TLS.
+const mldsaTLSScheme = "\x09\x04"
+
 // maxMLDSAName bounds a key's name and a log's origin, whose lengths are signed as one byte each.
 const maxMLDSAName = 255
 

@@ -11,7 +11,6 @@ import (
 
 	"github.com/cloudflare/circl/sign/mldsa/mldsa44"
 
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/must"
 )
 
@@ -25,11 +24,7 @@ func TestACTHeadUnderAListedMLDSAKeyIsNotCalledUnknown(t *testing.T) {
 	const schemeMLDSA44 = 0x0904
 	header := binary.BigEndian.AppendUint32(nil, schemeMLDSA44<<16|mldsa44.SignatureSize)
 	_, err := logs.OpenSTH(STH{Root: root[:], Signature: append(header, sig...), LogID: id[:]})
-	var symptom error
-	if refusal, refused := errors.AsType[*Refusal](err); refused && refusal.Reason == UnknownKey && !strings.Contains(err.Error(), "ML-DSA") {
-		symptom = err
-	} else if refused && !strings.Contains(err.Error(), "ML-DSA") {
-		t.Error(err)
+	if _, refused := errors.AsType[*Refusal](err); !refused || !strings.Contains(err.Error(), "ML-DSA") {
+		t.Errorf("the refusal misses the cause: %v", err)
 	}
-	knownbug.Expect(t, "K416", symptom)
 }

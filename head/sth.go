@@ -117,7 +117,7 @@ func (ls *Logs) OpenSTH(sth STH) (Head, error) {
 	}
 	log, ok := ls.byCTLogID[[32]byte(sth.LogID)]
 	if !ok {
-		return Head{}, refuse(UnknownKey, "no known log has this log_id")
+		return Head{}, sth.refuseKey("no known log has this log_id")
 	}
 	return log.openSTH(sth, ls.outsized)
 }
@@ -179,7 +179,15 @@ func (ls *Logs) OpenAny(data []byte) (Head, error) {
 	if refusal, _ := errors.AsType[*Refusal](err); refusal.Reason == BadSignature {
 		return Head{}, refusal
 	}
-	return Head{}, refuse(UnknownKey, "the signature verifies under the key of no known CT log")
+	return Head{}, sth.refuseKey("the signature verifies under the key of no known CT log")
+}
+
+// refuseKey refuses a CT head that no key verifies. If its algorithm is the cause, it says that instead.
+func (sth STH) refuseKey(why string) error {
+	if bytes.HasPrefix(sth.Signature, []byte(mldsaTLSScheme)) {
+		why = "this CT head is signed with ML-DSA, and such a key counts only for checkpoints"
+	}
+	return refuse(UnknownKey, "%s", why)
 }
 
 func (l *Log) openSTH(sth STH, outsized bool) (Head, error) {

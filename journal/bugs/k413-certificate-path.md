@@ -1,11 +1,13 @@
 # K413: moving a node's folder breaks its certificate's path
 
-**Open. Found by** a test of a584703 on real processes.
+**Fixed. Found by** a test of a584703 on real processes.
 
 **How it showed.** `keygen` is given a certificate inside the node's folder. After the guide's `mv`, `tls_cert` names the former place.
 
 **Cause.** `keygen` makes both paths absolute.
 
-**A fix to try.** Keep a path inside the folder relative to it.
+**Fix.** A path inside the folder is written relative to it.
 
-**Tests.** `TestACertificateInANodesFolderMovesWithIt` (cli) is expected to fail.
+**Cost.** None.
+
+**Tests.** `TestACertificateInANodesFolderMovesWithIt` (cli).

@@ -7,7 +7,6 @@ import (
 	"net/http/httptest"
 	"testing"
 
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/shared/api"
 	"keelstone.example/treepollen/test/harness"
@@ -27,7 +26,11 @@ func TestTheSiteDoesNotAnswerForItsRelaysHealth(t *testing.T) {
 	if err := answeredBySite(api.PollenPath); err != nil {
 		t.Fatal(err)
 	}
-	knownbug.Expect(t, "K414", answeredBySite("/v1/status"))
+	if err := answeredBySite("/v1/status"); err != nil {
+		t.Error(err)
+	}
 	relay.Close()
-	knownbug.Expect(t, "K414", answeredBySite("/readyz"))
+	if err := answeredBySite("/readyz"); err != nil {
+		t.Error(err)
+	}
 }

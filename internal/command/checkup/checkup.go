@@ -15,7 +15,6 @@ import (
 	"slices"
 	"time"
 
-	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/visitor"
 	"keelstone.example/treepollen/internal/shared/api"
 	"keelstone.example/treepollen/internal/shared/directory"
@@ -58,9 +57,13 @@ func (c *checkup) say(grade Grade, subject, format string, args ...any) {
 func (c *checkup) getJSON(ctx context.Context, nodeURL, path string, into any, header ...string) error {
 	body, err := c.ask(ctx, http.MethodGet, nodeURL, path, nil, header...)
 	if err == nil && json.Unmarshal(body, into) != nil {
-		err = fmt.Errorf("%s%s is not a node's answer", nodeURL, path)
+		err = notANodesAnswer(nodeURL, path)
 	}
 	return err
+}
+
+func notANodesAnswer(nodeURL, path string) error {
+	return fmt.Errorf("%s%s is not a node's answer", nodeURL, path)
 }
 
 // Run checks the node at nodeURL. It calls no other address but those that the keeper has signed.
@@ -126,24 +129,6 @@ func judgeProxy(plain, claiming visitor.Arrival, outside bool) (Grade, string) {
 func isPublic(ctx context.Context, host string) bool {
 	addrs, _ := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
 	return slices.ContainsFunc(addrs, func(a netip.Addr) bool { return a.IsGlobalUnicast() && !a.IsPrivate() })
-}
-
-// handIn hands some of the relay's common heads back to it, which tells nobody anything.
-func (c *checkup) handIn(ctx context.Context) {
-	pollen, err := c.ask(ctx, http.MethodGet, c.url, api.PollenPath, nil)
-	if err == nil && len(pollen) == 0 {
-		c.say(Note, "hand-in", "not tried: the relay has no cosigned head to give clients yet")
-		return
-	}
-	if err == nil {
-		heads := slices.Collect(head.Split(pollen))
-		_, err = c.ask(ctx, http.MethodPost, c.url, api.PollinatePath, slices.Concat(heads[:min(len(heads), api.MaxBody/head.MaxRawSize)]...))
-	}
-	if err != nil {
-		c.say(Fail, "hand-in", "%v", err)
-		return
-	}
-	c.say(OK, "hand-in", "it gives out common heads, and takes them back as durable")
 }
 
 func (c *checkup) listing(ctx context.Context, keeper ed25519.PublicKey, name string) (d *directory.Directory, node directory.Node, listed bool) {

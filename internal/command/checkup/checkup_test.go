@@ -3,8 +3,9 @@ package checkup
 import (
 	"bytes"
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
-	"net/http"
 	"net/netip"
 	"slices"
 	"strings"
@@ -51,11 +52,17 @@ func TestProxySetUpsSeenFromOutside(t *testing.T) {
 
 func TestTheHandInFitsHoweverManyLogsThereAre(t *testing.T) {
 	pollen := bytes.Repeat(headtest.NewSigner("log.example").Sign(head.Tree{N: 1}), 2*api.MaxHeads)
-	c := &checkup{ask: func(_ context.Context, method, _, _ string, body []byte, _ ...string) ([]byte, error) {
-		if heads := len(slices.Collect(head.Split(body))); method == http.MethodPost && (heads == 0 || heads > api.MaxHeads) {
+	c := &checkup{ask: func(_ context.Context, _, _, path string, body []byte, _ ...string) ([]byte, error) {
+		switch heads := len(slices.Collect(head.Split(body))); {
+		case path == api.PollenPath:
+			return pollen, nil
+		case path == api.CollectPath:
+			return nil, errors.New(api.UnknownTicket)
+		case heads == 0 || heads > api.MaxHeads:
 			return nil, fmt.Errorf("%d heads", heads)
+		default:
+			return json.Marshal(api.Answer{Heads: slices.Repeat([]api.Result{{Status: api.Durable}}, heads)})
 		}
-		return pollen, nil
 	}}
 	if c.handIn(t.Context()); c.findings[0].Grade != OK {
 		t.Error(c.findings)

@@ -11,7 +11,6 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/head/headtest"
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/shared/api"
 )
 
@@ -19,8 +18,15 @@ func TestTheHandInFailsIfARouteDoesNotReachTheRelay(t *testing.T) {
 	if passesWith("", nil, nil) == nil {
 		t.Fatal("a healthy relay fails")
 	}
-	knownbug.Expect(t, "K372", passesWith(api.PollinatePath, []byte("<!doctype html><title>The site</title>"), nil))
-	knownbug.Expect(t, "K372", passesWith(api.CollectPath, nil, errors.New("answered 404: not a node's answer")))
+	page := []byte("<!doctype html><title>The site</title>")
+	if err := errors.Join(
+		passesWith(api.PollinatePath, page, nil),
+		passesWith(api.PollinatePath, []byte(`{"heads":[{"status":"retry"}]}`), nil),
+		passesWith(api.CollectPath, page, nil),
+		passesWith(api.CollectPath, nil, errors.New("answered 404: not a node's answer")),
+	); err != nil {
+		t.Error(err)
+	}
 }
 
 // passesWith checks a relay whose site answers one route itself. It returns an error if all is found to be well.
@@ -32,7 +38,7 @@ func passesWith(route string, answer []byte, failure error) error {
 		case api.PollenPath:
 			return headtest.NewSigner("log.example").Sign(head.Tree{N: 1}), nil
 		case api.CollectPath:
-			return json.Marshal(api.Collection{Heads: []api.Collected{{State: api.Consistent}}})
+			return nil, errors.New("answered 404: " + api.UnknownTicket)
 		default:
 			return json.Marshal(api.Answer{Heads: []api.Result{{Status: api.Durable}}, Ticket: "ticket"})
 		}

@@ -4,7 +4,6 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"io"
-	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -80,6 +79,7 @@ and pushes it.`,
 		Example: `  treepollen directory approve --dir bob proposal.json "$CODE"`,
 		Args:    wantArgs(2, 2, `a proposal's file, and the code that "directory review" prints`),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			keeper.SetAside = printSetAside(cmd.OutOrStdout())
 			p, d, err := keeper.Approve(args[0], args[1], force)
 			switch {
 			case err != nil:
@@ -89,7 +89,6 @@ and pushes it.`,
 				printAwaited(cmd.OutOrStdout(), p)
 			default:
 				printSigned(cmd, d)
-				printSetAside(cmd.OutOrStdout(), keeper.SetAsidePath(d))
 			}
 			return nil
 		},
@@ -115,6 +114,7 @@ A source that you had edited is kept as directory.toml.before-SERIAL.`,
 					return err
 				}
 			}
+			keeper.SetAside = printSetAside(cmd.OutOrStdout())
 			d, err := keeper.Pull(pinned, func(key ed25519.PublicKey) (*directory.Directory, error) {
 				return findDirectory(cmd.Context(), keeper.Dir, args, key)
 			})
@@ -122,7 +122,6 @@ A source that you had edited is kept as directory.toml.before-SERIAL.`,
 				return err
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "The folder has %s.\n", describeDirectory(d))
-			printSetAside(cmd.OutOrStdout(), keeper.SetAsidePath(d))
 			return nil
 		},
 	}
@@ -190,8 +189,6 @@ func printAwaited(out io.Writer, p *directory.Proposal) {
 	fmt.Fprintf(out, "%s needs %d more of:\n  %s\n", what, awaited.Needed, strings.Join(awaited.Members, "\n  "))
 }
 
-func printSetAside(out io.Writer, path string) {
-	if _, err := os.Stat(path); err == nil {
-		fmt.Fprintf(out, "Your earlier source is in %s.\n", path)
-	}
+func printSetAside(out io.Writer) func(path string) {
+	return func(path string) { fmt.Fprintf(out, "Your earlier source is in %s.\n", path) }
 }

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -9,7 +8,6 @@ import (
 	"testing"
 
 	"keelstone.example/treepollen/internal/command/nodedir"
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/must"
 )
 
@@ -22,13 +20,13 @@ func TestPullOfTheSameEditionRewritesAnEditedSource(t *testing.T) {
 	must.Do(os.WriteFile(source, []byte(strings.Replace(read(source), "relay-1", edit, 1)), 0o600))
 	said := expectRun(t, "", 0, "The folder has", "directory", "pull", "--dir", dir, filepath.Join(dir, "relay-2", nodedir.DirectoryFile))
 
-	var kept, misnamed error
 	if strings.Contains(read(source), edit) {
-		kept = errors.New("the source does not match the edition")
+		t.Error("the source does not match the edition")
 	}
-	if named := regexp.MustCompile(`earlier source is in (.*)\.`).FindStringSubmatch(said); named != nil && read(named[1]) == earlier {
-		misnamed = errors.New("pull names a backup that it did not make")
+	if named := regexp.MustCompile(`earlier source is in (.*)\.`).FindStringSubmatch(said); named == nil || !strings.Contains(read(named[1]), edit) {
+		t.Errorf("pull does not name a backup with the edit: %s", said)
 	}
-	knownbug.Expect(t, "K412", kept)
-	knownbug.Expect(t, "K412", misnamed)
+	if read(source+".before-1") != earlier {
+		t.Error("the earlier backup is overwritten")
+	}
 }

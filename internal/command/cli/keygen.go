@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/url"
 	"path/filepath"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -94,7 +95,7 @@ func (f *keygenFlags) write(dir string) (entry []byte, err error) {
 		return nil, fmt.Errorf("--trusted-proxy: %w", err)
 	}
 	if f.config.TLSCert != "" {
-		if err := f.setUpTLS(); err != nil {
+		if err := f.setUpTLS(dir); err != nil {
 			return nil, fmt.Errorf("--tls-cert and --tls-key: %w", err)
 		}
 	}
@@ -115,7 +116,7 @@ func (f *keygenFlags) write(dir string) (entry []byte, err error) {
 }
 
 // setUpTLS names the files where they are, so that the node sees their renewals.
-func (f *keygenFlags) setUpTLS() error {
+func (f *keygenFlags) setUpTLS(dir string) error {
 	public, err := url.Parse(f.node.URL)
 	if err != nil || public.Scheme != "https" {
 		return errors.New("they need a --url that begins with https://")
@@ -128,10 +129,20 @@ func (f *keygenFlags) setUpTLS() error {
 		return err
 	}
 	f.config.Listen = cmp.Or(f.config.Listen, listenAddrFor(net.JoinHostPort(public.Hostname(), cmp.Or(public.Port(), "443"))))
-	if f.config.TLSCert, err = filepath.Abs(f.config.TLSCert); err == nil {
-		f.config.TLSKey, err = filepath.Abs(f.config.TLSKey)
+	if f.config.TLSCert, err = pathFrom(dir, f.config.TLSCert); err == nil {
+		f.config.TLSKey, err = pathFrom(dir, f.config.TLSKey)
 	}
 	return err
+}
+
+// pathFrom names a file so that a node's folder may be moved: relative to it if the file is inside, and else in full.
+func pathFrom(dir, file string) (string, error) {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return "", err
+	}
+	file, err = filepath.Abs(file)
+	return strings.TrimPrefix(file, dir+string(filepath.Separator)), err
 }
 
 // listenAddrFor takes all interfaces, since the address that peers dial may be

@@ -4,14 +4,12 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
-	"errors"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"keelstone.example/treepollen/internal/command/nodedir"
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/shared/directory"
 )
@@ -28,11 +26,8 @@ func TestACertificateInANodesFolderMovesWithIt(t *testing.T) {
 		"--keeper", directory.FormatKey(nodedir.Public(nodedir.NewKey())), "--url", "https://127.0.0.1:8443", "--tls-cert", cert, "--tls-key", key)
 	must.Do(os.Rename(dir, moved))
 
-	var symptom error
-	if got := must.Get(nodedir.LoadConfig(moved)); got.TLSCert == cert {
-		symptom = errors.New("tls_cert names the folder's former place")
-	} else if _, err := tls.LoadX509KeyPair(filepath.Join(moved, got.TLSCert), filepath.Join(moved, got.TLSKey)); err != nil {
+	got := must.Get(nodedir.LoadConfig(moved))
+	if _, err := tls.LoadX509KeyPair(filepath.Join(moved, got.TLSCert), filepath.Join(moved, got.TLSKey)); err != nil {
 		t.Error(err)
 	}
-	knownbug.Expect(t, "K413", symptom)
 }

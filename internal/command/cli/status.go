@@ -3,10 +3,13 @@ package cli
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"strings"
 	"time"
 
@@ -27,13 +30,9 @@ answers, also if the node is not ready or reports a fork.`,
   treepollen status --json https://auditor.example | jq '.logs[] | select(.forks > 0)'`,
 		Args: wantArgs(1, 1, "a node's URL"),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			body, err := askNode(cmd.Context(), http.MethodGet, args[0], "/v1/status", nil)
+			status, body, err := askStatus(cmd.Context(), args[0])
 			if err != nil {
 				return err
-			}
-			var status api.Status
-			if err := json.Unmarshal(body, &status); err != nil || status.Name == "" {
-				return fmt.Errorf("%s did not answer with a node's status", args[0])
 			}
 			if asJSON {
 				// The node's own bytes, so that a newer node's fields get through.
@@ -46,6 +45,24 @@ answers, also if the node is not ready or reports a fork.`,
 	}
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON, for programs")
 	return cmd
+}
+
+// askStatus also works through a site that passes on only the clients' routes.
+func askStatus(ctx context.Context, nodeURL string) (status api.Status, body []byte, err error) {
+	isStatus := func(data []byte) bool {
+		status = api.Status{}
+		return json.Unmarshal(data, &status) == nil && status.Name != ""
+	}
+	body, err = askNode(ctx, http.MethodGet, nodeURL, "/v1/status", nil)
+	if _, unreached := errors.AsType[*url.Error](err); unreached || isStatus(body) {
+		return status, body, err
+	}
+	var check struct{ Status json.RawMessage }
+	body, _ = askNode(ctx, http.MethodGet, nodeURL, api.CheckPath, nil) // The first error says more.
+	if json.Unmarshal(body, &check) == nil && isStatus(check.Status) {
+		return status, check.Status, nil
+	}
+	return status, nil, cmp.Or(err, fmt.Errorf("%s did not answer with a node's status", nodeURL))
 }
 
 func printStatus(out io.Writer, status api.Status, now time.Time) {

@@ -1,10 +1,8 @@
 package loglist
 
 import (
-	"errors"
 	"testing"
 
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/must"
 )
 
@@ -15,9 +13,7 @@ func TestALogWithTheLargestRateIsImported(t *testing.T) {
 	if imported("86400") != 1 {
 		t.Fatal("the log is left out at any rate")
 	}
-	var symptom error
-	if imported("2147483647") == 0 {
-		symptom = errors.New("a log with qpd 2147483647 is left out")
+	if imported("2147483647") != 1 {
+		t.Error("a log with qpd 2147483647 is left out")
 	}
-	knownbug.Expect(t, "K416", symptom)
 }

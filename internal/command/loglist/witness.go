@@ -67,7 +67,7 @@ func addWitnessLine(entries []witnessEntry, number int, line string) ([]witnessE
 		if err != nil {
 			return nil, fmt.Errorf("qpd must be a whole number of checkpoints a day, not %.40q", value)
 		}
-		config.HeadsPerHour = max(head.DefaultHeadsPerHour, int(headroom*perDay/24))
+		config.HeadsPerHour = max(head.DefaultHeadsPerHour, int(min(headroom*perDay/24, head.MaxHeadsPerHour)))
 	case "contact":
 	default:
 		return nil, fmt.Errorf("unknown field %.40q; a log has vkey, origin, qpd and contact", field)

@@ -28,6 +28,8 @@ type Keeper struct {
 	TakeUnsigned bool
 	// Instead lets the keeper approve a proposal in place of one that was given up.
 	Instead bool
+	// SetAside, if not nil, is told where an edited source has been kept before it is rewritten.
+	SetAside func(path string)
 }
 
 func (k Keeper) path(name string) string { return filepath.Join(k.Dir, name) }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/safefile"
@@ -148,10 +149,8 @@ func (k Keeper) Pull(pinned ed25519.PublicKey, fetch func(ed25519.PublicKey) (*d
 
 // adopt makes d the folder's edition in place of own. The source follows it, or the next proposal would undo the others' changes.
 func (k Keeper) adopt(own, d *directory.Directory) error {
-	if own == nil || !own.SameEdition(d) {
-		if err := k.rewriteSource(own, d); err != nil {
-			return err
-		}
+	if err := k.rewriteSource(own, d); err != nil {
+		return err
 	}
 	return safefile.Replace(k.path(DirectoryFile), d.Bytes(), 0o644)
 }
@@ -169,7 +168,7 @@ func (k Keeper) rewriteSource(own, d *directory.Directory) error {
 		unedited, _ = own.Source()
 	}
 	if len(source) > 0 && !bytes.Equal(source, unedited) {
-		if err := safefile.Replace(k.SetAsidePath(d), source, 0o644); err != nil {
+		if err := k.setAside(source, d); err != nil {
 			return err
 		}
 	}
@@ -179,7 +178,19 @@ func (k Keeper) rewriteSource(own, d *directory.Directory) error {
 	return safefile.Replace(k.path(SourceFile), source, 0o644)
 }
 
-// SetAsidePath is where a source with the keeper's own edits goes when the folder moves on to d.
-func (k Keeper) SetAsidePath(d *directory.Directory) string {
-	return k.path(fmt.Sprintf("%s.before-%d", SourceFile, d.Serial()))
+// setAside keeps a source with the keeper's own edits, under a name that no earlier one has.
+func (k Keeper) setAside(source []byte, next *directory.Directory) error {
+	first := k.path(fmt.Sprintf("%s.before-%d", SourceFile, next.Serial()))
+	path := first
+	for n := 2; ; n++ {
+		if _, err := os.Lstat(path); err != nil {
+			break
+		}
+		path = fmt.Sprintf("%s.%d", first, n)
+	}
+	err := safefile.Replace(path, source, 0o644)
+	if err == nil && k.SetAside != nil {
+		k.SetAside(path)
+	}
+	return err
 }

@@ -76,7 +76,7 @@ func (d *desk) collect(x *exchange, asked wishes) int {
 	case !d.collects.do(x.from, turnBytes, func() { heads, known = d.backend.Collect(ticket, skip...) }):
 		x.failBusy()
 	case !known:
-		x.fail(http.StatusNotFound, "the ticket is unknown or forgotten; hand the heads in again")
+		x.fail(http.StatusNotFound, api.UnknownTicket)
 	default:
 		x.writeCollection(heads)
 	}

@@ -100,6 +100,9 @@ type Collection struct {
 	Heads []Collected `json:"heads"` // one for each head of the hand-in, in order
 }
 
+// UnknownTicket is the error with which a relay answers a ticket that it does not have.
+const UnknownTicket = "the ticket is unknown or forgotten; hand the heads in again"
+
 // Collected is what has become of one head.
 type Collected struct {
 	State string `json:"state"`
