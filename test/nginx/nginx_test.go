@@ -57,10 +57,15 @@ func startSite(t *testing.T, nginx, relayURL string, changes ...string) (siteURL
 	})
 	must.Do(err)
 	t.Cleanup(func() { _ = process.Stop() })
-	if err := process.WaitReady(t.Context(), "http://"+site); err != nil {
-		said, _ := os.ReadFile(filepath.Join(dir, "error.log"))
-		t.Fatalf("%v: %s", err, said)
-	}
+	t.Cleanup(func() {
+		if said, _ := os.ReadFile(filepath.Join(dir, "error.log")); t.Failed() {
+			t.Logf("nginx said: %s", said)
+		}
+	})
+	harness.Await(t, "the site answers", func() bool {
+		answer, err := http.Get("http://" + site)
+		return err == nil && answer.Body.Close() == nil && answer.StatusCode == http.StatusOK
+	})
 	return "http://" + site, dir
 }
 
