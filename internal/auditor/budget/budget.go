@@ -3,11 +3,11 @@
 // Anyone can replay a log's old heads, so arrival proves nothing. A head counts against the log
 // only for a time in which the log provably signed it: by its signed timestamp, or because the
 // tree was smaller before and larger after. Every auditor counts the public heads of the last
-// hour. Each past hour has one auditor that counts what the homes have of it.
+// hour. Each past hour has three auditors that count what the homes have of it.
 package budget
 
 import (
-	"slices"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -26,12 +26,13 @@ type Budget struct {
 	// current has each log's public heads that were provably signed in the last hour.
 	current map[windowName]*window
 	tallies map[hourOfLog]int
+	latest  latest
 }
 
 // New makes a Budget that keeps its tallies on disk.
 func New(disk kv.Store) *Budget {
 	disk.ExpectMisses(kv.Key(kv.SpaceBudget))
-	return &Budget{disk: disk, current: map[windowName]*window{}, tallies: map[hourOfLog]int{}}
+	return &Budget{disk: disk, current: map[windowName]*window{}, tallies: map[hourOfLog]int{}, latest: latest{life: rand.Uint64() | 1}}
 }
 
 type windowName struct {
@@ -82,7 +83,7 @@ func (b *Budget) count(name windowName, h head.Head, at time.Time, show bool) (e
 		w.add(at, c)
 	}
 	if show && w.checkpoints > allowed && (full || w.checkpoints > before) {
-		return w.keys(min(allowed+1, maxShown))
+		return w.keys(allowed + 1)
 	}
 	return nil
 }
@@ -93,9 +94,6 @@ func (b *Budget) LastHour(log head.LogID) int {
 	defer b.mu.Unlock()
 	return b.windowOf(windowName{log: log}).checkpoints
 }
-
-// maxShown keeps a report within one entry.
-const maxShown = 30_000
 
 const (
 	// pollSlack allows for a tree that is seen a while after it was signed.
@@ -119,15 +117,7 @@ type Dating struct {
 	Periods []Period
 }
 
-// maxSharpSpan is the clock hours that a stretch of an hour can touch.
-const maxSharpSpan = 2
-
-// IsVague reports whether the head could be one of a burst that no period would show.
-func (d Dating) IsVague() bool {
-	return !slices.ContainsFunc(d.Periods, func(p Period) bool { return p.Span <= maxSharpSpan })
-}
-
-// Arrivals is the period of the vague heads that come in one clock hour. Anyone can fill it, so
+// Arrivals is the period of the old or undated heads that come in one clock hour. Anyone can fill it, so
 // its excess shows only that the log's rate is not known.
 func Arrivals(now time.Time) Period { return Period{First: hourOf(now)} }
 

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"keelstone.example/treepollen/head"
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/shared/entry"
@@ -29,5 +28,7 @@ func TestAReportShowsMoreHeadsThanALargeBudget(t *testing.T) {
 	} else if len(shown) <= config.HeadsPerHour {
 		symptom = fmt.Errorf("the report shows %d heads, for a budget of %d", len(shown), config.HeadsPerHour)
 	}
-	knownbug.Expect(t, "K268", symptom)
+	if symptom != nil {
+		t.Error(symptom)
+	}
 }

@@ -1,6 +1,7 @@
 package budget
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"strconv"
@@ -18,6 +19,8 @@ type Mark struct {
 	Period Period
 	Key    feed.Key
 	Form   head.Form
+	// Came is when a counter first stored it, in Unix seconds, or zero if none has.
+	Came int64
 }
 
 // Name identifies p among a log's periods.
@@ -29,6 +32,8 @@ type hourOfLog struct {
 	log    head.LogID
 	period Period
 }
+
+func (m Mark) hour() hourOfLog { return hourOfLog{entry.LogOf(m.Key), m.Period} }
 
 // A mark's key is the log, the period and the head. Its value is when it came, and the head's form.
 func (h hourOfLog) prefix() []byte { return kv.Key(kv.SpaceBudget, h.log[:], h.period.Name()) }
@@ -69,7 +74,7 @@ func formIn(value []byte) head.Form {
 // Tally counts a mark, unless it was counted before. With show, it returns the heads of a period
 // that this takes further past its budget.
 func (b *Budget) Tally(log *head.Log, m Mark, show bool) (excess []feed.Key) {
-	hour := hourOfLog{entry.LogOf(m.Key), m.Period}
+	hour := m.hour()
 	key, allowed := append(hour.prefix(), m.Key[:]...), log.HeadsPerHour*int(min(max(m.Period.Span, 1), 1<<20))
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -84,7 +89,9 @@ func (b *Budget) Tally(log *head.Log, m Mark, show bool) (excess []feed.Key) {
 	}
 	if b.tallies[hour]++; b.tallies[hour] <= allowed+1 {
 		var batch kv.Batch
-		batch.Set(key, slices.Concat(kv.Uint(clock.Now().Unix()), kv.Uint(uint64(m.Form))))
+		m.Came = cmp.Or(m.Came, clock.Now().Unix())
+		b.latest.add(m)
+		batch.Set(key, slices.Concat(kv.Uint(m.Came), kv.Uint(uint64(m.Form))))
 		b.disk.Write(&batch)
 	}
 	if b.tallies[hour] == allowed+1 { // Until here each mark has passed for a checkpoint.
@@ -93,14 +100,18 @@ func (b *Budget) Tally(log *head.Log, m Mark, show bool) (excess []feed.Key) {
 	if b.tallies[hour] <= allowed || !show {
 		return nil
 	}
-	return b.marked(hour, min(allowed+1, maxShown))
+	// A stale cache can crowd a period, so once that is past, only a whole further budget renews the suspicion.
+	if p := m.Period; !p.Signed && p.First+p.Span <= hourOf(clock.Now()) && (b.tallies[hour]-allowed-1)%(log.HeadsPerHour+1) != 0 {
+		return nil
+	}
+	return b.marked(hour, allowed+1)
 }
 
 // Forget drops the marks that came before a time, as the homes drop their heads.
 func (b *Budget) Forget(before time.Time) {
 	var batch kv.Batch
 	b.disk.Scan(kv.Key(kv.SpaceBudget), kv.End(kv.Key(kv.SpaceBudget)), func(key, value []byte) bool {
-		if len(key) == markKeySize && len(value) >= 8 && int64(binary.BigEndian.Uint64(value)) < before.Unix() {
+		if m, isMark := markIn(key, value); isMark && m.Came < before.Unix() {
 			batch.Delete(append([]byte(nil), key...))
 		}
 		return true

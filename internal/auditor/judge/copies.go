@@ -79,6 +79,7 @@ func (j *Judge) publishUnproven(e feed.Entry) {
 
 // proveAgain is for a head that only a relay had left, without its proof. Nothing else would give it one.
 func (j *Judge) proveAgain(h head.Head) {
+	j.tallyAgain(h)
 	j.with(h.LogID(), func(*docket) {
 		j.doubtful = append(j.doubtful, doubt{key: entry.HeadKey(h), came: time.Now(), given: h})
 	})
@@ -216,7 +217,8 @@ func (j *Judge) tendCopies(ctx context.Context) {
 			}
 			tree, ok := entry.TreeOf(e)
 			log := entry.LogOf(e.Key)
-			return ok && folding && e.Time < oldest.Unix() && (j.Covers(log, tree) || j.graft(log, body.Bridge) && j.Covers(log, tree))
+			return ok && folding && e.Time < oldest.Unix() && !j.ShowsRate(e.Key, e.Time) &&
+				(j.Covers(log, tree) || j.graft(log, body.Bridge) && j.Covers(log, tree))
 		}, func() bool { return clock.Sleep(ctx, pageRest) })
 		if folding {
 			due = time.Now().Add(max(window/passesPerWindow, time.Second))

@@ -53,6 +53,8 @@ type Judge struct {
 	logs map[head.LogID]*docket
 	// absences counts the last looks at which each auditor was out of reach.
 	absences map[string]int
+	// unread names the auditors whose marks this run has yet to read.
+	unread []string
 	// The chores wait for Run.
 	marks    []budget.Mark
 	resolved []head.Head
@@ -106,7 +108,9 @@ func New(env host.Env) *Judge {
 	j.loadDoubted()
 	j.convertReports()
 	j.recount()
+	j.unread = j.Mirrors.OtherAuditors()
 	tally.Handle(env.Mux, j.serveTally)
+	readMarks.Handle(env.Mux, j.serveMarks)
 	askVote.Handle(env.Mux, j.serveVote)
 	askBacking.Handle(env.Mux, j.serveBacking)
 	lend.Handle(env.Mux, j.serveLend)
@@ -124,6 +128,7 @@ func (j *Judge) Run(ctx context.Context) {
 		running.Go(func() { run(ctx) })
 	}
 	running.Go(func() { j.seekBacking(ctx) })
+	running.Go(func() { j.readCounts(ctx) })
 	// A crash may have kept heads from their verdicts, and a new directory may bring back a log.
 	for ctx.Err() == nil {
 		changed := j.env.Directory.Changed()

@@ -1,10 +1,7 @@
 package judge
 
 import (
-	"context"
-	"errors"
 	"slices"
-	"sync"
 	"time"
 
 	"keelstone.example/treepollen/head"
@@ -12,20 +9,13 @@ import (
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/machine/peer"
-	"keelstone.example/treepollen/internal/shared/directory"
 	"keelstone.example/treepollen/internal/shared/entry"
 	"keelstone.example/treepollen/internal/shared/feed"
 	"keelstone.example/treepollen/internal/shared/home"
 	"keelstone.example/treepollen/internal/shared/ledger"
 )
 
-// tally gives marks to the auditor that counts their periods.
-const tally peer.Method[[]budget.Mark, struct{}] = "judge.tally"
-
-const (
-	maxMarks  = 1 << 15
-	callLimit = 3 * time.Second
-)
+const callLimit = 3 * time.Second
 
 type arrival struct {
 	at   time.Time
@@ -102,7 +92,7 @@ func (j *Judge) count(p ledger.Public, lane feed.Lane) {
 		return
 	}
 	if j.Check(h.LogID(), h.Tree()) != ledger.Conflicting {
-		log, delay := h.LogID(), j.reportDelay(h.LogID())
+		log, delay := h.LogID(), j.reportDelay(home.SpotNamed(h.LogID(), nil))
 		j.noteExcess(log, ledger.Proven, j.budget.CountSigned(h, j.needsReport(log, ledger.Proven)), delay)
 		j.noteExcess(log, ledger.Suspected, j.budget.Count(h, dating, j.needsReport(log, ledger.Suspected)), delay)
 	}
@@ -127,64 +117,6 @@ func (j *Judge) recount() {
 			return left > 0
 		})
 	}
-}
-
-// Tally has a head that is new at its homes counted for the time in which its log signed it.
-func (j *Judge) Tally(h head.Head) {
-	dating := j.date(h)
-	periods := dating.Periods
-	if dating.IsVague() {
-		periods = append(periods, budget.Arrivals(clock.Now()))
-	}
-	j.mu.Lock()
-	defer j.mu.Unlock()
-	for _, period := range periods {
-		if len(j.marks) < maxMarks {
-			j.marks = append(j.marks, budget.Mark{Period: period, Key: entry.HeadKey(h), Form: h.Form()})
-		}
-	}
-}
-
-// sendMarks gives each counter its marks. Those that fail go to the next one next time.
-func (j *Judge) sendMarks(ctx context.Context, sending *sync.WaitGroup) {
-	j.mu.Lock()
-	marks := j.marks
-	j.marks = nil
-	j.mu.Unlock()
-	d, byCounter := j.env.Directory.Get(), map[string][]budget.Mark{}
-	for _, m := range marks {
-		for _, counter := range home.Of(d, home.SpotNamed(entry.LogOf(m.Key), m.Period.Name()), 1, j.Homes.Up) {
-			byCounter[counter] = append(byCounter[counter], m)
-		}
-	}
-	for counter, marks := range byCounter {
-		sending.Go(func() {
-			call, cancel := context.WithTimeout(ctx, callLimit)
-			defer cancel()
-			if counter == j.env.Self {
-				_, _ = j.serveTally(call, counter, marks)
-			} else if _, err := tally.Call(call, j.env.Net, counter, marks); err != nil {
-				j.Homes.Failed(counter)
-				j.mu.Lock()
-				defer j.mu.Unlock()
-				j.marks = append(j.marks, marks[:min(len(marks), maxMarks-len(j.marks))]...)
-			}
-		})
-	}
-}
-
-func (j *Judge) serveTally(_ context.Context, from string, marks []budget.Mark) (struct{}, error) {
-	d := j.env.Directory.Get()
-	if caller, _ := d.Node(from); caller.Role != directory.Auditor {
-		return struct{}{}, errors.New("only auditors count heads")
-	}
-	for _, m := range marks {
-		if log, known := d.Logs().ByID(entry.LogOf(m.Key)); known {
-			finding := findingIn(m.Period)
-			j.noteExcess(log.ID(), finding, j.budget.Tally(log, m, j.needsReport(log.ID(), finding)), 0)
-		}
-	}
-	return struct{}{}, nil
 }
 
 // convertReports moves the reports of a store of format 2 into the ledger.

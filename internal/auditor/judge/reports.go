@@ -40,8 +40,8 @@ func findingIn(p budget.Period) ledger.Finding {
 	}
 }
 
-func (j *Judge) reportDelay(log head.LogID) time.Duration {
-	if j.leads(home.SpotNamed(log, nil)) {
+func (j *Judge) reportDelay(spot home.Spot) time.Duration {
+	if j.leads(spot) {
 		return 0
 	}
 	return maxReportDelay/4 + rand.N(maxReportDelay)
@@ -81,9 +81,11 @@ func (j *Judge) report(log *head.Log, finding ledger.Finding, heads []feed.Key) 
 	} else {
 		j.env.Log.Warn("a log has signed more heads than its budget", "origin", log.Origin, "proven", finding == ledger.Proven)
 	}
-	report := ledger.NewReport(log.ID(), finding, clock.Now(), heads)
-	j.KeepOwnReport(report)
-	j.Feed.Publish(feed.Main, []feed.Entry{report})
+	parts := ledger.ReportParts(log, finding, clock.Now(), heads)
+	for _, part := range parts {
+		j.KeepOwnReport(part)
+	}
+	j.Feed.Publish(feed.Main, parts)
 }
 
 // describeRate calls a log that no report names within its budget, if an excess would have shown.

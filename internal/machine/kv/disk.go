@@ -143,4 +143,9 @@ func (d *Disk) commit(b *Batch, durability *pebble.WriteOptions) {
 func (d *Disk) Purge(lo, hi []byte) { d.check(d.db.Compact(context.Background(), lo, hi, false)) }
 
 // Size implements Store.
-func (d *Disk) Size() int64 { return int64(d.db.Metrics().DiskSpaceUsage()) + d.reel.size() }
+func (d *Disk) Size() int64 {
+	m := d.db.Metrics()
+	// Pebble counts the write-ahead log in use at the size with which it was opened.
+	grown := max(int64(m.WAL.Size)-int64(m.WAL.PhysicalSize), 0)
+	return int64(m.DiskSpaceUsage()) + grown + d.reel.size()
+}

@@ -6,7 +6,6 @@ import (
 	"os"
 	"testing"
 
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/must"
 )
 
@@ -25,5 +24,7 @@ func TestASmallStoresSizeIsAboutThatOfItsFiles(t *testing.T) {
 	if size := d.Size(); size < files/2 {
 		symptom = fmt.Errorf("the size is %d, and the files have %d bytes", size, files)
 	}
-	knownbug.Expect(t, "K415", symptom)
+	if symptom != nil {
+		t.Error(symptom)
+	}
 }

@@ -78,6 +78,7 @@ func TestALogThatTagsWithOldHeadsIsReported(t *testing.T) {
 				var symptom error
 				if status := w.logStatus(w.auditors[0]); !status.OverBudget {
 					w.allFound(0, tags)
+					w.wantRate(api.RateUnknown)
 					symptom = fmt.Errorf("after %d tags at once, the log's rate is %q", len(tags), status.Rate)
 				}
 				knownbug.Expect(t, "K30", symptom)

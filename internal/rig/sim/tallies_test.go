@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/head"
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/api"
@@ -25,7 +24,9 @@ func TestAnHoursCountOutlivesTheDiskOfItsCounter(t *testing.T) {
 	})
 	t.Run("new disks in turn", func(t *testing.T) {
 		simulate(t, func(t *testing.T) {
-			knownbug.Expect(t, "K267", excessInTwoHalves(t, func(w *world) { w.wipeInTurn(w.auditors) }))
+			if err := excessInTwoHalves(t, func(w *world) { w.wipeInTurn(w.auditors) }); err != nil {
+				t.Error(err)
+			}
 		})
 	})
 }
@@ -34,27 +35,77 @@ func excessInTwoHalves(t *testing.T, between func(*world)) error {
 	const half = defaultBudget/2 + 5
 	w, log := oldWorld(t, 3, 3, simlog.StaticCT)
 	w.BootAll()
-	hour := time.Now().Add(-3 * time.Hour).Truncate(time.Hour)
-	var heads []head.Head
-	for i := range int64(2 * half) {
-		heads = append(heads, w.Open(log.SignAt(1000+i, hour.Add(time.Duration(60+i)*time.Second)).Note))
-	}
-	handIn := func(part []head.Head) {
-		if got := w.giveAll(w.relays[0], part); got[api.Durable] != len(part) {
-			t.Fatal(got)
-		}
-		w.Crowd(w.relays[0], 200)
-		time.Sleep(20 * time.Second)
-	}
-	handIn(heads[:half])
+	heads := headsOfAPastHour(w, log, 2*half)
+	w.handInAmongACrowd(heads[:half])
 	between(w)
-	handIn(heads[half:])
+	w.handInAmongACrowd(heads[half:])
 	w.allFound(time.Minute, heads)
 	if got := w.logStatus(w.auditors[0]).Rate; got == api.RateWithin {
 		return fmt.Errorf("a log with %d heads in an hour, of %d, is %s", len(heads), defaultBudget, got)
 	}
 	w.wantRate(api.RateProven)
 	return nil
+}
+
+func TestAnHoursCountIsWholeThoughEachCounterMissedAPart(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		const third = defaultBudget/3 + 1
+		w, log := oldWorld(t, 3, 3, simlog.StaticCT)
+		w.BootAll()
+		heads := headsOfAPastHour(w, log, 3*third)
+		for i, away := range w.auditors {
+			w.Net.Partition(func(from, to string) bool { return (from == away) != (to == away) })
+			time.Sleep(30 * time.Second)
+			w.handInAmongACrowd(heads[i*third:][:third])
+			time.Sleep(20 * time.Second)
+		}
+		w.Net.Partition(func(string, string) bool { return false })
+		w.everyAuditor(2*time.Minute, "shows the excess", w.showsRate)
+	})
+}
+
+func TestNewDisksBringNoLapsedReportOfAnHourBack(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		log := simlog.New(simlog.Config{Origin: "example.com/log", API: simlog.StaticCT, Size: 5000})
+		w := newWorld(t, 3, 3, directory.Timing{Tick: 10 * time.Second, Poll: time.Minute, Lease: time.Hour}, sim.Log{Log: log})
+		w.BootAll()
+		w.handInAmongACrowd(headsOfAPastHour(w, log, defaultBudget+10))
+		w.everyAuditor(5*time.Minute, "shows the excess", w.showsRate)
+		time.Sleep(62 * time.Minute)
+		w.wipe(w.auditors[0])
+		w.Within(5*time.Minute, "the new disk is ready", func() bool { return w.answersReady(w.auditors[0]) })
+		time.Sleep(30 * time.Second)
+		w.wantRate(api.RateWithin)
+	})
+}
+
+func TestAnHoursCountOutlivesTheDiskOfTheOnlyAuditor(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, log := oldWorld(t, 3, 1, simlog.StaticCT)
+		w.BootAll()
+		heads := headsOfAPastHour(w, log, defaultBudget+10)
+		w.handInAmongACrowd(heads[:defaultBudget/2])
+		w.wipeInTurn(w.auditors)
+		w.handInAmongACrowd(heads[defaultBudget/2:])
+		w.everyAuditor(time.Minute, "shows the excess", w.showsRate)
+	})
+}
+
+func headsOfAPastHour(w *world, log *simlog.Log, count int64) (heads []head.Head) {
+	hour := time.Now().Add(-3 * time.Hour).Truncate(time.Hour)
+	for i := range count {
+		heads = append(heads, w.Open(log.SignAt(1000+i, hour.Add(time.Duration(60+i)*time.Second)).Note))
+	}
+	return heads
+}
+
+func (w *world) handInAmongACrowd(heads []head.Head) {
+	w.t.Helper()
+	if got := w.giveAll(w.relays[0], heads); got[api.Durable] != len(heads) {
+		w.t.Fatal(got)
+	}
+	w.Crowd(w.relays[0], 200)
+	time.Sleep(20 * time.Second)
 }
 
 func TestTheHeadsOfAStandingReportOutliveAShortWindow(t *testing.T) {
@@ -77,7 +128,9 @@ func TestTheHeadsOfAStandingReportOutliveAShortWindow(t *testing.T) {
 		} else if !w.showsRate(name) {
 			symptom = errors.New("the log stands reported, and /v1/rate shows no excess")
 		}
-		knownbug.Expect(t, "K268", symptom)
+		if symptom != nil {
+			t.Error(symptom)
+		}
 	})
 }
 
@@ -97,6 +150,8 @@ func TestALogIsNotShownAsOverABudgetThatHasBeenRaised(t *testing.T) {
 		if got := w.logStatus(w.auditors[0]); got.OverBudget && got.HeadsPerHour == raised && !strings.Contains(got.RateDetail, fmt.Sprint(defaultBudget)) {
 			symptom = fmt.Errorf("%d of %d is over budget, with no word of the former budget", got.HeadsLastHour, got.HeadsPerHour)
 		}
-		knownbug.Expect(t, "K415", symptom)
+		if symptom != nil {
+			t.Error(symptom)
+		}
 	})
 }

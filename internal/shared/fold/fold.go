@@ -145,6 +145,7 @@ func (f *Folder) pass(ctx context.Context, age time.Duration, limit int, hurry t
 			switch since := now.Sub(time.Unix(listing.Time, 0)); {
 			case listing.Key[0] == formerLink:
 				links = append(links, listing.Key)
+			case f.role == directory.Auditor && f.ledger.ShowsRate(listing.Key, listing.Time):
 			case listing.Key[0] == entry.KindHead && (since > age || since > boundAge && f.isBound(listing.Key)) && !f.needed(listing.Key):
 				heads = append(heads, listing.Key)
 			}

@@ -56,6 +56,9 @@ type Ledger struct {
 	// placing keeps two pieces of evidence from being given one key.
 	placing sync.Mutex
 
+	// loadingReports orders the readings of stored reports.
+	loadingReports sync.Mutex
+
 	mu   sync.Mutex
 	logs map[head.LogID]*page
 }
@@ -71,6 +74,7 @@ type page struct {
 	bridges []waitingBridge
 	forks   forks
 	reports [Findings]lastReport
+	shown   [Findings]shownExcess
 }
 
 // New opens the ledger in env's store.

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -29,6 +30,9 @@ func (l *Ledger) Status(ready bool) api.Status {
 		s := api.LogStatus{Origin: log.Origin, HeadsPerHour: log.HeadsPerHour, Retired: log.Retired, Distrusted: log.Distrusted}
 		s.Rate, s.RateDetail = l.reportedRate(log.ID())
 		s.OverBudget = s.Rate == api.RateProven || s.Rate == api.RateSuspected
+		if former := l.reportedBudget(log.ID()); s.OverBudget && former != 0 && former != log.HeadsPerHour {
+			s.RateDetail = fmt.Sprintf("it was reported under its former budget of %d, and %s", former, s.RateDetail)
+		}
 		s.Forks, s.FirstFork = l.ForkCount(log.ID())
 		if m := l.Mirrors.Of(log.ID()); m != nil {
 			tip, _ := m.Tip()
@@ -55,6 +59,13 @@ func (l *Ledger) hindrance() string {
 		return l.Feed.Problem()
 	}
 	return cmp.Or(l.env.KeyProblem(), l.Feed.Problem())
+}
+
+// reportedBudget is that of the report which stands, or zero if it names none.
+func (l *Ledger) reportedBudget(log head.LogID) (budget int) {
+	finding, _ := l.Finding(log)
+	l.with(log, func(p *page) { budget = p.shown[finding].budget })
+	return budget
 }
 
 // reportedRate goes by the reports alone. That none stands says nothing until an auditor has counted.

@@ -1,0 +1,227 @@
+package judge
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/auditor/budget"
+	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/must"
+	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/shared/directory"
+	"keelstone.example/treepollen/internal/shared/entry"
+	"keelstone.example/treepollen/internal/shared/home"
+)
+
+// Three auditors count each period. Homes send marks to the first three that are up, and each
+// counter reads from all others the marks that it has missed or lost.
+
+const (
+	// tally gives marks to an auditor that counts their periods.
+	tally peer.Method[[]budget.Mark, struct{}] = "judge.tally"
+	// readMarks returns marks of the periods that the caller counts.
+	readMarks peer.Method[marksCursor, marksPage] = "judge.marks"
+
+	maxMarks  = 1 << 15
+	readPause = time.Minute
+	// readTries is how many failures in a row show that an auditor is down.
+	readTries = 3
+)
+
+type marksCursor struct {
+	// Edition decides who counts what.
+	Edition uint64
+	At      budget.Cursor
+}
+
+type marksPage struct {
+	// Spent has the marks of periods that the sender has already found past their budget.
+	Marks, Spent []budget.Mark
+	Next         marksCursor
+	More         bool
+}
+
+func spotOf(log head.LogID, p budget.Period) home.Spot { return home.SpotNamed(log, p.Name()) }
+
+// Tally has a head that is new at its homes counted for the time in which its log signed it.
+// An old one also counts for the hour of its arrival, since a log can sign any time that it likes.
+func (j *Judge) Tally(h head.Head) {
+	dating := j.date(h)
+	if !dating.Current {
+		dating.Periods = append(dating.Periods, budget.Arrivals(clock.Now()))
+	}
+	j.mark(h, dating.Periods)
+}
+
+// tallyAgain is for a head that all auditors had lost. Only its signed time still dates it.
+func (j *Judge) tallyAgain(h head.Head) {
+	j.mark(h, budget.Date(h, time.Time{}, time.Time{}, clock.Now()).Periods)
+}
+
+func (j *Judge) mark(h head.Head, periods []budget.Period) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	for _, period := range periods {
+		if len(j.marks) < maxMarks {
+			j.marks = append(j.marks, budget.Mark{Period: period, Key: entry.HeadKey(h), Form: h.Form()})
+		}
+	}
+}
+
+// sendMarks gives each counter its marks. Those that no counter has taken go again next time.
+func (j *Judge) sendMarks(ctx context.Context, sending *sync.WaitGroup) {
+	j.mu.Lock()
+	marks := j.marks
+	j.marks = nil
+	j.mu.Unlock()
+	if len(marks) > 0 {
+		sending.Go(func() {
+			left := j.deliver(ctx, marks)
+			j.mu.Lock()
+			defer j.mu.Unlock()
+			j.marks = append(j.marks, left[:min(len(left), maxMarks-len(j.marks))]...)
+		})
+	}
+}
+
+func (j *Judge) deliver(ctx context.Context, marks []budget.Mark) (left []budget.Mark) {
+	ctx, cancel := context.WithTimeout(ctx, callLimit)
+	defer cancel()
+	counters, byCounter := map[home.Spot][]string{}, map[string][]budget.Mark{}
+	countersOf := func(m budget.Mark) []string {
+		spot := spotOf(entry.LogOf(m.Key), m.Period)
+		if counters[spot] == nil {
+			counters[spot] = home.Of(j.env.Directory.Get(), spot, home.Copies, j.Homes.Up)
+		}
+		return counters[spot]
+	}
+	for _, m := range marks {
+		for _, counter := range countersOf(m) {
+			byCounter[counter] = append(byCounter[counter], m)
+		}
+	}
+	var calls sync.WaitGroup
+	var failed sync.Map
+	for counter, marks := range byCounter {
+		calls.Go(func() {
+			if counter == j.env.Self {
+				j.countMarks(marks, true)
+			} else if _, err := tally.Call(ctx, j.env.Net, counter, marks); err != nil {
+				j.Homes.Failed(counter)
+				failed.Store(counter, true)
+			}
+		})
+	}
+	must.Wait(&calls)
+	took := func(counter string) bool {
+		_, hasFailed := failed.Load(counter)
+		return !hasFailed
+	}
+	return slices.DeleteFunc(marks, func(m budget.Mark) bool { return slices.ContainsFunc(countersOf(m), took) })
+}
+
+var errNoCounter = errors.New("only auditors count heads")
+
+func (j *Judge) serveTally(_ context.Context, from string, marks []budget.Mark) (struct{}, error) {
+	if caller, _ := j.env.Directory.Get().Node(from); caller.Role != directory.Auditor {
+		return struct{}{}, errNoCounter
+	}
+	j.countMarks(marks, true)
+	return struct{}{}, nil
+}
+
+func (j *Judge) countMarks(marks []budget.Mark, mayReport bool) {
+	logs := j.env.Directory.Get().Logs()
+	for _, m := range marks {
+		if log, known := logs.ByID(entry.LogOf(m.Key)); known {
+			finding := findingIn(m.Period)
+			if heads := j.budget.Tally(log, m, mayReport && j.needsReport(log.ID(), finding)); heads != nil {
+				j.noteExcess(log.ID(), finding, heads, j.reportDelay(spotOf(log.ID(), m.Period)))
+			}
+		}
+	}
+}
+
+func (j *Judge) serveMarks(_ context.Context, from string, c marksCursor) (page marksPage, err error) {
+	d := j.env.Directory.Get()
+	if caller, _ := d.Node(from); caller.Role != directory.Auditor {
+		return page, errNoCounter
+	}
+	if page.Next.Edition = d.Serial(); c.Edition != d.Serial() {
+		c.At = budget.Cursor{}
+	}
+	var marks []budget.Mark
+	marks, page.Next.At, page.More = j.budget.Since(c.At, func(log head.LogID, p budget.Period) bool {
+		return slices.Contains(home.Of(d, spotOf(log, p), home.Copies, func(string) bool { return true }), from)
+	})
+	spent := map[home.Spot]bool{}
+	for _, m := range marks {
+		spot := spotOf(entry.LogOf(m.Key), m.Period)
+		if _, known := spent[spot]; !known {
+			log, listed := d.Logs().ByID(entry.LogOf(m.Key))
+			spent[spot] = listed && j.budget.IsOver(log, m.Period)
+		}
+		if spent[spot] {
+			page.Spent = append(page.Spent, m)
+		} else {
+			page.Marks = append(page.Marks, m)
+		}
+	}
+	return page, nil
+}
+
+// HasCounts reports whether this auditor has read the marks of all others that answer.
+func (j *Judge) HasCounts() bool {
+	j.mu.Lock()
+	unread := slices.Clone(j.unread)
+	j.mu.Unlock()
+	return !slices.ContainsFunc(unread, j.Homes.Up)
+}
+
+func (j *Judge) readCounts(ctx context.Context) {
+	cursors := map[string]*marksCursor{}
+	for ctx.Err() == nil {
+		changed := j.env.Directory.Changed()
+		var reading sync.WaitGroup
+		for _, name := range j.Mirrors.OtherAuditors() {
+			if cursors[name] == nil {
+				cursors[name] = &marksCursor{}
+			}
+			cursor := cursors[name]
+			reading.Go(func() {
+				j.readCountsAt(ctx, name, cursor)
+				j.noteRead(func(other string) bool { return other == name })
+			})
+		}
+		must.Wait(&reading)
+		j.noteRead(func(string) bool { return true }) // Any others have left the directory.
+		clock.SleepOrWake(ctx, clock.UntilBeat(readPause), changed)
+	}
+}
+
+func (j *Judge) noteRead(isRead func(name string) bool) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.unread = slices.DeleteFunc(j.unread, isRead)
+}
+
+func (j *Judge) readCountsAt(ctx context.Context, name string, cursor *marksCursor) {
+	for failures := 0; failures < readTries; {
+		call, cancel := context.WithTimeout(ctx, readPause/4)
+		page, err := readMarks.Call(call, j.env.Net, name, *cursor)
+		if cancel(); err != nil {
+			failures++
+			clock.Sleep(ctx, time.Second)
+			continue
+		}
+		j.countMarks(page.Spent, false) // Else each new disk would bring old reports back.
+		j.countMarks(page.Marks, true)
+		if *cursor, failures = page.Next, 0; !page.More {
+			return
+		}
+	}
+}
