@@ -143,7 +143,9 @@ func TestALogThatRefusesEveryPollIsNotAskedMoreForThat(t *testing.T) {
 		if count() > healthy+1 {
 			symptom = errors.New("the log gets more requests than while it answered")
 		}
-		knownbug.Expect(t, "K288", symptom)
+		if symptom != nil {
+			t.Error(symptom)
+		}
 	})
 }
 

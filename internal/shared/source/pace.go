@@ -79,6 +79,8 @@ type pace struct {
 	servedAt                   time.Time
 	lastPause                  time.Duration
 	resumeUrgent, resumeOthers time.Time
+	// rebuffs counts the refusals without a Retry-After since the last answer.
+	rebuffs int
 	// stated is the Retry-After that set resumeOthers.
 	stated time.Duration
 }
@@ -158,6 +160,7 @@ func (p *pace) served() {
 	defer p.mu.Unlock()
 	p.fade(time.Now())
 	p.recent++
+	p.rebuffs = 0
 	p.rate, p.lastPause, p.servedAt = max(p.rate+p.gain, backOff*p.recent), 0, time.Now()
 }
 
@@ -182,6 +185,9 @@ func (p *pace) refused(t turn, stated time.Duration) {
 		}
 		p.round, p.forgetAt, p.next = p.round+1, now.Add(time.Duration(cost)*memory), now
 	}
+	if stated == 0 {
+		p.rebuffs++
+	}
 	resume := now.Add(cmp.Or(stated, p.guessPause()))
 	if t.urgent {
 		p.resumeUrgent = later(p.resumeUrgent, resume)
@@ -198,6 +204,13 @@ func (p *pace) guessPause() time.Duration {
 		return p.interval()/2 + rand.N(p.interval()+1)
 	}
 	return p.lastPause + rand.N(p.lastPause/4+1)
+}
+
+// isRebuffed reports whether the log keeps refusing, and the pauses have yet to double.
+func (p *pace) isRebuffed() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.rebuffs > 1 && p.lastPause == 0
 }
 
 func (p *pace) pausedUntil() time.Time {

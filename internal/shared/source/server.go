@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math/rand/v2"
 	"net/http"
 	"sync"
 	"time"
@@ -96,6 +97,10 @@ func (s *server) getAt(ctx context.Context, r request, accept func(answer) error
 
 func (s *server) sendInTurn(ctx context.Context, r request) (answer, error) {
 	for attempt := range attempts {
+		// A poll then gets one request, as a healthy one does. Its moment is random, or it could always lose to another auditor's.
+		if r.retries == &s.headRetries && r.at.pace.isRebuffed() && (attempt > 0 || !clock.Sleep(ctx, rand.N(time.Second))) {
+			break
+		}
 		turn, err := r.at.pace.await(ctx)
 		if attempt > 0 && IsThrottled(err) {
 			break
