@@ -17,6 +17,9 @@ import (
 // numberLife lets an auditor whose clock was set back be heard again.
 const numberLife = time.Hour
 
+// freshPauses is how long the last canary speaks for the present. It allows for one auditor taking over from another.
+const freshPauses = 3
+
 // canaries has the latest few that each auditor has handed in here. Any other needs neither custody
 // nor a receipt, so they take bounded room however long there is no crowd.
 type canaries struct {
@@ -125,7 +128,7 @@ func (cs *canaries) exposure() api.Exposure {
 	cs.mu.Unlock()
 	slices.SortFunc(trips, func(a, b trip) int { return b.came.Compare(a.came) })
 	d := cs.directory.Get()
-	if len(trips) == 0 || !trips[0].left.IsZero() && time.Since(trips[0].left) > canary.LateAfter(d)/2 {
+	if len(trips) == 0 || !trips[0].left.IsZero() && time.Since(trips[0].left) > freshPauses*canary.Pause(d) {
 		return api.Exposure{State: api.Unknown, Detail: "no canary has come through this relay's URL lately"}
 	}
 	var times canary.Times

@@ -155,7 +155,9 @@ func (r *Relay) Status() api.Status {
 			status.AddProblems(problem)
 		}
 	}
-	status.Exposure = r.canaries.exposure()
+	if status.Exposure = r.canaries.exposure(); status.Exposure.State == api.OnTime && !status.HasPeer() {
+		status.Exposure = api.Exposure{State: api.Unknown, Detail: "no auditor answers"}
+	}
 	status.Refill = r.copies.Refill()
 	status.AddProblems(r.custody.SendingProblem(), r.copies.Problem(), r.library.Problem(), r.stranded.Problem())
 	return status

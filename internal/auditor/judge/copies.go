@@ -36,6 +36,7 @@ type doubt struct {
 // kept looks at a copy from another home, which may follow another branch, or be lost before
 // it has published what it could not judge.
 func (j *Judge) kept(h head.Head, bridged bool) {
+	j.tallyAgain(h)
 	switch verdict := j.Check(h.LogID(), h.Tree()); {
 	case verdict == ledger.Conflicting, verdict == ledger.Unresolved && j.hasUnpairedRival(h):
 		p := now(h)
@@ -79,7 +80,6 @@ func (j *Judge) publishUnproven(e feed.Entry) {
 
 // proveAgain is for a head that only a relay had left, without its proof. Nothing else would give it one.
 func (j *Judge) proveAgain(h head.Head) {
-	j.tallyAgain(h)
 	j.with(h.LogID(), func(*docket) {
 		j.doubtful = append(j.doubtful, doubt{key: entry.HeadKey(h), came: time.Now(), given: h})
 	})

@@ -57,9 +57,11 @@ func (j *Judge) Tally(h head.Head) {
 	j.mark(h, dating.Periods)
 }
 
-// tallyAgain is for a head that all auditors had lost. Only its signed time still dates it.
+// tallyAgain counts a copy that a sole auditor gets back, since no other has its marks. Only its signed time still dates it.
 func (j *Judge) tallyAgain(h head.Head) {
-	j.mark(h, budget.Date(h, time.Time{}, time.Time{}, clock.Now()).Periods)
+	if len(j.env.Directory.Get().Auditors()) == 1 {
+		j.mark(h, budget.Date(h, time.Time{}, time.Time{}, clock.Now()).Periods)
+	}
 }
 
 func (j *Judge) mark(h head.Head, periods []budget.Period) {

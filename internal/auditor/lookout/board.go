@@ -52,6 +52,8 @@ type board struct {
 	env host.Env
 	// newBlame has a token when a relay has been found to drop since the last nudges.
 	newBlame chan struct{}
+	// saved names the relays that the disk blames.
+	saved []string
 
 	mu       sync.Mutex
 	findings map[string]finding
@@ -59,6 +61,7 @@ type board struct {
 
 func newBoard(env host.Env) *board {
 	b := &board{env: env, newBlame: make(chan struct{}, 1), findings: map[string]finding{}}
+	b.loadBlamed()
 	read.Handle(env.Mux, func(_ context.Context, from string, _ struct{}) ([]row, error) {
 		if err := b.admit(from); err != nil {
 			return nil, err
@@ -205,7 +208,7 @@ func (b *board) othersGotOut(relay string, since time.Time) bool {
 func (b *board) manyAreBusy() bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	busy, detail := 0, refuses+errBusy.Error()
+	busy, detail := 0, api.Refuses+errBusy.Error()
 	for _, f := range b.findings {
 		if f.Detail == detail {
 			busy++
@@ -226,6 +229,8 @@ func (b *board) describe(roll []api.NodeStatus) {
 			node.Exposure = api.Exposure{State: api.Unknown, Detail: "it has no URL in the directory"}
 		case f.made.Before(oldest):
 			node.Exposure = api.Exposure{State: api.Unknown, Detail: "there is no recent news of canaries"}
+		case f.State == api.OnTime && node.Problem == api.Unheard: // Its next canary may be minutes away.
+			node.Exposure = api.Exposure{State: api.Unknown, Detail: api.Unheard}
 		default:
 			node.Exposure = f.Exposure
 		}

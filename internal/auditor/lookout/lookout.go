@@ -54,6 +54,7 @@ func (l *Lookout) Run(ctx context.Context, client *http.Client) {
 	defer must.Wait(&running)
 	running.Go(func() {
 		for clock.AwaitBeat(ctx, canary.Pause(l.env.Directory.Get())/looksPerPause) {
+			l.board.saveBlamed()
 			running.Go(func() { l.board.readAnother(ctx) })
 			for _, w := range l.watched() {
 				if f, found := w.overdue(l.hooks.RoundWithin, time.Now()); found {

@@ -33,6 +33,8 @@ type Minute struct {
 	// Slowest and Middle are the seconds of the slowest relay that lets heads out, and of the median one.
 	Slowest, Middle float64
 	Late, Dropping  bool
+	// FewLate is set beside Late if the median relay was on time.
+	FewLate bool
 }
 
 type history struct {
@@ -43,6 +45,7 @@ type history struct {
 func (h *history) note(roll []api.NodeStatus, now time.Time) {
 	m := Minute{Began: now.Truncate(time.Minute)}
 	var seconds []float64
+	late := len(api.Status{Nodes: roll}.Relays(api.Late))
 	for _, node := range roll {
 		state := node.Exposure.State
 		if m.Late, m.Dropping = m.Late || state == api.Late, m.Dropping || state == api.Dropping; state == api.OnTime || state == api.Late {
@@ -51,6 +54,7 @@ func (h *history) note(roll []api.NodeStatus, now time.Time) {
 	}
 	if slices.Sort(seconds); len(seconds) > 0 {
 		m.Slowest, m.Middle = seconds[len(seconds)-1], seconds[(len(seconds)-1)/2]
+		m.FewLate = m.Late && 2*late <= len(seconds)
 	} else if !m.Dropping {
 		return
 	}
@@ -58,7 +62,8 @@ func (h *history) note(roll []api.NodeStatus, now time.Time) {
 	defer h.mu.Unlock()
 	h.minutes = slices.DeleteFunc(h.minutes, func(old Minute) bool {
 		if old.Began.Equal(m.Began) {
-			m = Minute{m.Began, max(m.Slowest, old.Slowest), max(m.Middle, old.Middle), m.Late || old.Late, m.Dropping || old.Dropping}
+			few := (m.FewLate || old.FewLate) && m.FewLate == m.Late && old.FewLate == old.Late
+			m = Minute{m.Began, max(m.Slowest, old.Slowest), max(m.Middle, old.Middle), m.Late || old.Late, m.Dropping || old.Dropping, few}
 		}
 		return old.Began.Equal(m.Began) || m.Began.Sub(old.Began) >= Span
 	})

@@ -23,7 +23,6 @@ const (
 
 	noCrowd    = "heads wait for a crowd"
 	overloaded = "heads wait on an overloaded road"
-	refuses    = "its URL takes no canary: "
 )
 
 // A flight is a canary that has not come out.
@@ -181,7 +180,7 @@ func (w *watch) finding(lateAfter time.Duration) finding {
 	found := finding{Exposure: w.verdict, made: time.Now(), lastOut: w.lastOut}
 	switch oldest := slices.IndexFunc(w.flights, (*flight).isOwed); {
 	case w.refusal != nil:
-		found.Exposure = api.Exposure{State: api.Unknown, Detail: refuses + w.refusal.Error()}
+		found.Exposure = api.Exposure{State: api.Unknown, Detail: api.Refuses + w.refusal.Error()}
 	case w.verdict.State != "":
 	case w.misses > 0:
 		found.Exposure = api.Exposure{State: api.Unknown, Detail: "a canary is missing"}

@@ -139,7 +139,10 @@ func chartOf(minutes []lookout.Minute, now time.Time) chart {
 			class = "overdue"
 		}
 		add(m.Slowest, class, "the slowest relay took "+api.Exposure{Seconds: m.Slowest}.Time())
-		add(m.Middle, "middle", "the median relay took "+api.Exposure{Seconds: m.Middle}.Time())
+		if !m.Late || m.FewLate {
+			class = "middle"
+		}
+		add(m.Middle, class, "the median relay took "+api.Exposure{Seconds: m.Middle}.Time())
 	}
 	return c
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/internal/auditor/lookout"
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/shared/api"
 )
 
@@ -25,5 +24,7 @@ func TestAMinutePastTheGoalIsNotPaintedAsHealthy(t *testing.T) {
 	} else if !strings.Contains(onTop, "overdue") {
 		t.Errorf("the bar has the class %q", onTop)
 	}
-	knownbug.Expect(t, "K279", symptom)
+	if symptom != nil {
+		t.Error(symptom)
+	}
 }

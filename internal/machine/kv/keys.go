@@ -14,6 +14,7 @@ const (
 	SpaceFeed     = 'f'
 	SpaceHome     = 'h'
 	SpaceJudge    = 'j'
+	SpaceLookout  = 'l'
 	SpaceMirror   = 'm'
 	SpaceAlmanac  = 'p'
 	SpaceSafe     = 'r'

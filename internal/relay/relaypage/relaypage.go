@@ -3,7 +3,9 @@
 package relaypage
 
 import (
+	"crypto/sha256"
 	_ "embed"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"strings"
@@ -26,6 +28,11 @@ type view struct {
 	Private bool
 	Figures []figure
 	Backlog backlog
+}
+
+// EvidenceFile names a log's evidence by a digest, since the name is pasted into a shell.
+func (view) EvidenceFile(origin string) string {
+	return fmt.Sprintf("forks-%.8x.json", sha256.Sum256([]byte(origin)))
 }
 
 type backlog struct {

@@ -104,7 +104,9 @@ func TestARelayThatDropsStaysNamedWhenTheOnlyAuditorRestarts(t *testing.T) {
 		if time.Sleep(10 * time.Second); !w.allSee(api.Dropping, liar)() {
 			symptom = errors.New("the restart has cleared a relay that still drops")
 		}
-		knownbug.Expect(t, "K193", symptom)
+		if symptom != nil {
+			t.Error(symptom)
+		}
 		w.Within(5*time.Minute, "the relay is named again", w.allSee(api.Dropping, liar))
 	})
 }

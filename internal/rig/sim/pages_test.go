@@ -13,7 +13,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/relay/relaypage"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/api"
@@ -56,7 +55,47 @@ func TestARelayWithoutAuditorsDoesNotSayThatHeadsGetOut(t *testing.T) {
 		w.stop[w.auditors[0]]()
 		w.Crash(w.auditors[0])
 		w.Within(2*time.Minute, "the page misses the auditors", func() bool { return strings.Contains(w.publicPage(relay), "No auditor answers") })
-		knownbug.Expect(t, "K277", saysAll(w.publicPage(relay), "Heads get out", "No auditor answers"))
+		if err := saysAll(w.publicPage(relay), "Heads get out", "No auditor answers"); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestARelaysPageIsNotGreenForLongOnceItsURLIsShut(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w := timedWorld(t, 3)
+		relay := w.relays[0]
+		claims := []string{"Heads get out", "This relay takes heads", `"banner good"`, `<h2 class="good"`}
+		w.Within(time.Minute, "the page is green", func() bool { return saysAll(w.publicPage(relay), claims...) != nil })
+		w.manners.Store(relay, shutDoor)
+		time.Sleep(80 * time.Second)
+		for _, claim := range claims {
+			if err := saysAll(w.publicPage(relay), claim); err != nil {
+				t.Error(err)
+			}
+		}
+	})
+}
+
+func TestWithoutClientsNoHeadsAreSaidToGetOutAndNoDeadRelayIsOnTime(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, log := quietWorld(t, 4, 1, directory.Timing{})
+		w.mustGive(w.relays[0], signOld(log.Branch, 500))
+		d := w.sendCanaries()
+		for range 12 {
+			for _, relay := range w.relays {
+				w.Crowd(relay, 200)
+			}
+			time.Sleep(5 * time.Second)
+		}
+		w.Within(time.Second, "all relays are on time", w.allSee(api.OnTime, w.relays...))
+		time.Sleep(110 * time.Second)
+		if err := saysAll(w.publicPage(w.relays[0]), "Heads get out"); err != nil {
+			t.Error(err)
+		}
+		d.manners.Store(w.relays[3], shutDoor)
+		w.Crash(w.relays[3])
+		w.Within(45*time.Second, "only the living are on time", w.allSee(api.OnTime, w.relays[:3]...))
 	})
 }
 
@@ -73,7 +112,9 @@ func TestAnAuditorWarnsOfRelaysThatTakeNoHandIns(t *testing.T) {
 		if len(w.Status(auditor).Warnings(time.Now())) == 0 {
 			silence = fmt.Errorf("%d of %d relays have refused canaries for five minutes, with no warning", len(shut), len(w.relays))
 		}
-		knownbug.Expect(t, "K278", silence)
+		if silence != nil {
+			t.Error(silence)
+		}
 
 		w.manners.Store(dropping, swallows)
 		w.Within(5*time.Minute, "the relay that drops is named", func() bool { return slices.Contains(w.Status(auditor).Relays(api.Dropping), dropping) })
@@ -81,7 +122,9 @@ func TestAnAuditorWarnsOfRelaysThatTakeNoHandIns(t *testing.T) {
 		if answer := w.Status(auditor).Answer(); ofOneRelay.MatchString(answer) {
 			omission = fmt.Errorf("the answer leaves them out: %q", answer)
 		}
-		knownbug.Expect(t, "K278", omission)
+		if omission != nil {
+			t.Error(omission)
+		}
 	})
 }
 
@@ -90,7 +133,9 @@ func TestARelayThatNeverHadAClientTellsOfNoCrowd(t *testing.T) {
 		w, _ := quietWorld(t, 3, 1, directory.Timing{})
 		node := w.Node(w.relays[0])
 		page := textOf(relaypage.Private(node.Relay.PrivateStatus, node.Env.Metrics.(prometheus.Gatherer), node.Env.Log))
-		knownbug.Expect(t, "K418", saysAll(page, "The last crowd was"))
+		if err := saysAll(page, "The last crowd was"); err != nil {
+			t.Error(err)
+		}
 	})
 }
 
@@ -104,7 +149,9 @@ func TestNoLogIsShownBothAsAnsweringAndAsSilent(t *testing.T) {
 			t.Fatalf("the log should serve its head and no tiles: %+v", got)
 		}
 		page := w.Request(w.auditors[0], http.MethodGet, "/", nil).Body.String()
-		knownbug.Expect(t, "K418", saysAll(page, ">answered ", ">does not answer<"))
+		if err := saysAll(page, ">answered ", ">does not answer<"); err != nil {
+			t.Error(err)
+		}
 	})
 }
 
@@ -122,7 +169,9 @@ func TestTheNameOfAnEvidenceFileStaysWithItsLog(t *testing.T) {
 	if name := fileOf("a", first); name == fileOf("b", first, second) {
 		symptom = fmt.Errorf("%s has become another log's evidence", name)
 	}
-	knownbug.Expect(t, "K418", symptom)
+	if symptom != nil {
+		t.Error(symptom)
+	}
 }
 
 func TestTheHeadlineSaysWhenTenMinutesAreMissed(t *testing.T) {
@@ -134,5 +183,7 @@ func TestTheHeadlineSaysWhenTenMinutesAreMissed(t *testing.T) {
 	if missed := wording(2 * api.ExposureGoal); missed == wording(api.ExposureGoal/2) {
 		symptom = fmt.Errorf("both within the goal and past it, the headline is %q", missed)
 	}
-	knownbug.Expect(t, "K418", symptom)
+	if symptom != nil {
+		t.Error(symptom)
+	}
 }

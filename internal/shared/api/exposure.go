@@ -26,6 +26,9 @@ func Outlooks() []Outlook { return []Outlook{OnTime, Late, Dropping, Unknown} }
 // Drops is the problem of a relay that is Dropping.
 const Drops = "it acknowledges heads that never come out, while other relays' do"
 
+// Refuses begins the Detail of a relay whose URL did not acknowledge the last canary.
+const Refuses = "its URL takes no canary: "
+
 // Exposure is what canaries show of one relay, or of all.
 type Exposure struct {
 	State Outlook `json:"state"`
@@ -46,6 +49,14 @@ func Timed(took, waited, lateAfter time.Duration) Exposure {
 		e.State = Late
 	}
 	return e
+}
+
+// usualWait is how long a canary may outwait the last ones before they say nothing of the present.
+const usualWait = 30 * time.Second
+
+// GetsOut reports whether canaries show that heads get out in time now.
+func (e Exposure) GetsOut() bool {
+	return e.State == OnTime && (!e.AtLeast || e.Seconds < usualWait.Seconds())
 }
 
 // Time gives Seconds in words.
@@ -86,13 +97,13 @@ func (s Status) Answer() string {
 	}
 	switch {
 	case s.Exposure.Seconds > 0:
-		return "A fork handed in " + where + " would take " + s.Exposure.Time() + " to reach the auditors." + s.untimed()
+		return "A fork handed in " + where + " would take " + s.Exposure.Time() + " to reach the auditors." + s.Exposure.missed() + s.untimed()
 	case s.Exposure.State == Dropping:
 		answer := "A fork handed in at " + listed(s.Relays(Dropping)) + " would not come out."
 		if others := s.Slowest(); others.Seconds > 0 {
-			answer += " Elsewhere it would take " + others.Time() + "."
+			answer += " Elsewhere it would take " + others.Time() + "." + others.missed()
 		}
-		return answer
+		return answer + s.untimed()
 	default:
 		return "How long a fork would take is not known."
 	}
@@ -109,11 +120,18 @@ func (s Status) Slowest() Exposure {
 	return slowest
 }
 
+func (e Exposure) missed() string {
+	if e.Seconds <= ExposureGoal.Seconds() {
+		return ""
+	}
+	return " That misses the goal of ten minutes."
+}
+
 func (s Status) untimed() string {
 	untimed, relays := 0, 0
 	for _, node := range s.Nodes {
 		if node.Role == "relay" {
-			if relays++; node.Exposure.Seconds == 0 {
+			if relays++; node.Exposure.Seconds == 0 && node.Exposure.State != Dropping {
 				untimed++
 			}
 		}

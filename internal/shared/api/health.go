@@ -2,6 +2,8 @@ package api
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/visitor"
@@ -79,6 +81,11 @@ func (s Status) Trouble() string {
 	}
 }
 
+// HasPeer reports whether any peer answers.
+func (s Status) HasPeer() bool {
+	return slices.ContainsFunc(s.Peers, func(p PeerStatus) bool { return p.Connected && !p.CutOff })
+}
+
 // Warnings is the one judgement of a node's health, for its page, its log and the commands.
 func (s Status) Warnings(now time.Time) (found []Warning) {
 	add := func(when bool, title, detail string, args ...any) {
@@ -96,13 +103,12 @@ func (s Status) Warnings(now time.Time) (found []Warning) {
 		found = append(found, s.StuckWarning())
 	}
 	var foreign, failing []string
-	connected := false
 	for _, peer := range s.Peers {
-		if connected = connected || peer.Connected && !peer.CutOff; peer.OtherProtocol {
+		if peer.OtherProtocol {
 			foreign = append(foreign, peer.Name)
 		}
 	}
-	add(s.Ready && s.Role == "relay" && !connected, "No auditor answers.", "News of forks, and receipts, come late or not at all.")
+	add(s.Ready && s.Role == "relay" && !s.HasPeer(), "No auditor answers.", "News of forks, and receipts, come late or not at all.")
 	add(len(foreign) > 0, "Some peers speak another protocol.", "This node must be upgraded, or else %s.", listed(foreign))
 	for _, role := range []string{"relay", "auditor"} {
 		silent, troubled := s.unwell(role, now)
@@ -112,13 +118,26 @@ func (s Status) Warnings(now time.Time) (found []Warning) {
 			"%d of %d have not been heard lately: %s. What they hold may be missing here.", len(silent), all, listed(silent))
 		add(len(troubled) > 0, "Some "+role+"s have a problem.", "A fork may wait unseen at %s. The list of nodes says why.", listed(troubled))
 	}
+	shut := s.shut(now)
+	_, relays := s.Heard("relay", now)
+	add(10*len(shut) > relays, "Some relays take no hand-ins.", "%d of %d run, but their URLs take no canary: %s. The list of nodes says why.", len(shut), relays, listed(shut))
 	for _, log := range s.Logs {
 		if log.PollError != "" && !log.Retired && !log.Distrusted {
 			failing = append(failing, log.Origin)
 		}
 	}
-	add(len(failing) > 0, "Some logs cannot be polled.", "%d of %d do not answer this node, so their forks may stay unproven: %s.", len(failing), len(s.Logs), listed(failing))
+	add(len(failing) > 0, "Some logs cannot be polled.", "%d of %d do not give this node a head that it can follow, so their forks may stay unproven: %s.", len(failing), len(s.Logs), listed(failing))
 	return found
+}
+
+// shut names the relays that are heard, and whose URLs refuse canaries.
+func (s Status) shut(now time.Time) (names []string) {
+	for _, node := range s.Nodes {
+		if !node.Silent(now) && strings.HasPrefix(node.Exposure.Detail, Refuses) {
+			names = append(names, node.Name)
+		}
+	}
+	return names
 }
 
 // unwell names the nodes of a role that are silent, and those that are heard and have a problem.

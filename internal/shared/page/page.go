@@ -84,7 +84,7 @@ func (s Summary) AnswerTone() string {
 		return "bad"
 	case state == api.Late:
 		return "warn"
-	case state == api.OnTime && len(s.Alarming)+len(s.Suspect)+len(s.Notices)+len(s.Relays(api.Unknown)) == 0:
+	case s.Exposure.GetsOut() && len(s.Alarming)+len(s.Suspect)+len(s.Notices)+len(s.Relays(api.Unknown)) == 0:
 		return "good"
 	default:
 		return "plain"
