@@ -30,7 +30,7 @@ Two ways to refuse less were run against the simulations of tagging:
 | Take every answer of unknown age for old | is not reported | is not even reported for a burst after the start: three tests fail |
 
 Signing a time is the log's own choice, so the first would make refusal optional. Neither is in. The cache answers at the log's own `url`, so it is still only the log that gets itself refused.
-A refused client gets its proof, and a fork still comes out. By reading, each head of that step that is handed in for the first time can renew the report.
+A refused client gets its proof, and a fork still comes out.
 
 **No design avoids it.** Take any run in which a log without signed times tags its clients with N heads of one history. An honest log could have signed the same N heads within its budget, long before,
 behind a cache that serves its checkpoints that much later, while somebody replays the heads. Every node gets the same bytes at the same moments in both runs.
@@ -39,3 +39,5 @@ So a rule that ever refuses the first log refuses the second, and one that spare
 **Cost.** Tags among the entries of that step, or of ten minutes of old answers, are dated only by their signed times.
 
 **Tests.** `TestALogThatCallsEveryHeadOldIsDatedInTheEnd` (mirror). `TestAStaleFirstAnswerDatesNoHead`, `TestStaleFirstAnswersOfDifferentSizesDateNoHead`, `TestReplaysOfFoldedHeadsCountOnce`, `TestAnIdleLogThatSignsAgainIsNeitherRefusedNorReported` (sim). Also in sim: `TestACacheThatGoesStaleInMidRunGetsNoLogReported`, `TestALogWhoseCacheFeignsABurstIsOnlySuspectedAndItsClientsLoseNothing`, `TestEveryNodeSaysHowWellTaggingIsKnown`. `TestACacheThatStaysStaleGetsNoLogReported` is marked for what stays.
+
+**Renewal.** Each further head of the crowded hour renewed the suspicion, so one replayed head an hour kept a log refused. Once the hour is past, that now takes a whole further budget (`TestOnlyAFurtherBudgetRenewsTheSuspicionOfAPastHour`, budget). Raising it only once was rejected: a tagger could then put all its tags into one spent hour.

@@ -6,8 +6,8 @@
 
 **Cause.** Since K82's fix, pauses double only after a minute without an answer, and a refused poll is repeated after about a second.
 
-**Fix.** None yet, and none was tried. Pauses that doubled sooner starved auditors that share a limit, so a change needs hundreds of runs of K82's test.
+**Fix.** After two bare refusals in a row, a poll gets one request, after a random wait of up to a second, until the log answers or the pauses double. Without the random wait, auditors that share a limit could lose to the same neighbour at every turn.
 
-**Cost.** None.
+**Cost.** K82's test passed 200 of 200 runs before and after. Its median went from 28.9 s to 30.3 s, and its worst from 88 s to 74 s, of 180 s allowed.
 
-**Tests.** `TestALogThatRefusesEveryPollIsNotAskedMoreForThat` (sim), expected to fail.
+**Tests.** `TestALogThatRefusesEveryPollIsNotAskedMoreForThat` (sim).

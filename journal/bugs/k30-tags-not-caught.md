@@ -19,3 +19,7 @@ A count at each auditor alone was rejected: tags of neighbouring sizes share the
 **Tests.** In sim: `TestBackdatedTagsStayAtTheirHomesAndAreReportedIfDated`, `TestTagsAheadOfTheLastCheckpointAreMarkedAndNeverBecomePollen`, `TestPollenIsNeverAHeadThatOnlyClientsBrought`. `TestALogWithoutAURLThatCallsTooOftenIsNeverWithinItsBudget`, `TestEveryNodeSaysHowWellTaggingIsKnown`.
 
 **Expected to fail,** for what is left of K30: `TestALogThatTagsWithOldHeadsIsReported` (sim).
+
+**False signed times** that were spread over past hours read as `within-budget`, since only vague heads counted for the hour of their arrival. Now every head does that is not current, and such a log reads `unknown`. The marked test demands that much. It costs one more mark for each old head, and an honest log reads `unknown` for an hour after a replay of more new old heads than its budget. Current and old heads are counted apart, so a log that splits its tags between them can have up to twice its budget.
+
+**No rule can report the rest.** Take a run in which a log signs N tags now, at old sizes, with no times or with times that give no hour more than its budget. An honest log could have signed the same bytes at those times, each between two polls, and somebody could have kept them and hand them in now. Every node sees the same in both runs. So a report or a refusal of the first is one of the second, at any stranger's wish, which `TestReplayCannotHarmAnHonestLog` forbids.

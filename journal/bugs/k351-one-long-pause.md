@@ -11,3 +11,5 @@
 **Cost.** A growing log that hides a proof behind pauses is reported later by one pause, at most an hour.
 
 **Tests.** `TestOneLongPauseGetsNoGrowingLogReported`, `TestAGrowingLogThatRenewsItsLongPauseIsReported`; `TestOneLongPauseGetsNoIdleLogReported` and `TestOneLongPauseThatAlsoStopsPollsGetsNoGrowingLogReported` are expected to fail (sim).
+
+**The ways left** each break something else. Excusing the first pause of an idle log too lets a forking log be unreported for an hour, where its test allows 12 minutes. Asking once during the pause ignores `Retry-After`, which `TestPausesWhenAsked` forbids. Excusing only pauses of up to two minutes would pass the marked tests, and change nothing under the default of ten minutes. None was built.

@@ -6,6 +6,6 @@
 
 **Cause.** b7e22d2 kept failed questions in memory alone, so its store has no such report. The first guess, that a conversion is missing, was wrong.
 
-**A fix to try.** On a store of format 2, report at the first failed question if the head has been open for longer than the limit. That could blame a log for an auditor's absence.
+**Why there is no sound fix.** Take two auditors of b7e22d2 with one open head each. One has asked about it in vain for an hour. The other was stopped before its first question, for that hour. Neither store has a word of any question, so with an idle log they are the same. Both are upgraded, and their first question fails. A rule that reports then also accuses the second log, which has failed once. Only asking for `timing.withholding` tells them apart, and that is what happens. b7e22d2 itself lost these reports at every restart. The head stays listed as unresolved meanwhile.
 
 **Tests.** `TestAReportOfWithholdingOutlivesTheUpgradeOfAStoreOfFormat2` (sim) is expected to fail. It strips today's store of what format 2 lacked, and runs no old program. Withheld tiles are not tested.

@@ -13,7 +13,7 @@ import (
 func listedLog() *head.Log { return must.Get(head.NewLogs([]head.LogConfig{log.Config()})).All()[0] }
 
 func markOf(of *head.Log, p Period, size int) Mark {
-	m := Mark{Period: p, Came: 1000}
+	m := Mark{Period: p}
 	copy(m.Key[:], entry.SizePrefix(entry.KindHead, of.ID(), int64(size)))
 	return m
 }
@@ -25,6 +25,7 @@ func TestAReaderGetsEachWantedMarkOnce(t *testing.T) {
 	store := func(from, to int) (wanted []Mark) {
 		for i := from; i < to; i++ {
 			m := markOf(listed, Period{Signed: i/2%2 == 0, First: int64(i / 2), Span: 1}, i)
+			m.Came = 1000
 			if b.Tally(listed, m, false); isWanted(listed.ID(), m.Period) {
 				wanted = append(wanted, m)
 			}

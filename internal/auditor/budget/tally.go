@@ -19,7 +19,7 @@ type Mark struct {
 	Period Period
 	Key    feed.Key
 	Form   head.Form
-	// Came is when a counter first stored it, in Unix seconds, or zero if none has.
+	// Came is when the head came, in Unix seconds. It is zero for one that has just come.
 	Came int64
 }
 
@@ -86,6 +86,9 @@ func (b *Budget) Tally(log *head.Log, m Mark, show bool) (excess []feed.Key) {
 			clear(b.tallies)
 		}
 		b.tallies[hour] = len(b.marked(hour, allowed+1))
+	}
+	if m.Came != 0 && b.tallies[hour] > allowed { // It is not new, so it renews no report.
+		return nil
 	}
 	if b.tallies[hour]++; b.tallies[hour] <= allowed+1 {
 		var batch kv.Batch

@@ -215,11 +215,13 @@ func (j *Judge) tendCopies(ctx context.Context) {
 			if body.Bridge == nil {
 				j.publishUnproven(e)
 			}
+			j.markIfUnsent(e)
 			tree, ok := entry.TreeOf(e)
 			log := entry.LogOf(e.Key)
 			return ok && folding && e.Time < oldest.Unix() && !j.ShowsRate(e.Key, e.Time) &&
 				(j.Covers(log, tree) || j.graft(log, body.Bridge) && j.Covers(log, tree))
 		}, func() bool { return clock.Sleep(ctx, pageRest) })
+		j.unsent.madeUp.Store(ctx.Err() == nil)
 		if folding {
 			due = time.Now().Add(max(window/passesPerWindow, time.Second))
 		}

@@ -54,22 +54,22 @@ func (j *Judge) Tally(h head.Head) {
 	if !dating.Current {
 		dating.Periods = append(dating.Periods, budget.Arrivals(clock.Now()))
 	}
-	j.mark(h, dating.Periods)
+	j.mark(h, dating.Periods, 0)
 }
 
 // tallyAgain counts a copy that a sole auditor gets back, since no other has its marks. Only its signed time still dates it.
 func (j *Judge) tallyAgain(h head.Head) {
 	if len(j.env.Directory.Get().Auditors()) == 1 {
-		j.mark(h, budget.Date(h, time.Time{}, time.Time{}, clock.Now()).Periods)
+		j.mark(h, budget.Date(h, time.Time{}, time.Time{}, clock.Now()).Periods, clock.Now().Unix())
 	}
 }
 
-func (j *Judge) mark(h head.Head, periods []budget.Period) {
+func (j *Judge) mark(h head.Head, periods []budget.Period, came int64) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	for _, period := range periods {
 		if len(j.marks) < maxMarks {
-			j.marks = append(j.marks, budget.Mark{Period: period, Key: entry.HeadKey(h), Form: h.Form()})
+			j.marks = append(j.marks, budget.Mark{Period: period, Key: entry.HeadKey(h), Form: h.Form(), Came: came})
 		}
 	}
 }
@@ -83,6 +83,9 @@ func (j *Judge) sendMarks(ctx context.Context, sending *sync.WaitGroup) {
 	if len(marks) > 0 {
 		sending.Go(func() {
 			left := j.deliver(ctx, marks)
+			if len(left) == 0 {
+				j.noteSent()
+			}
 			j.mu.Lock()
 			defer j.mu.Unlock()
 			j.marks = append(j.marks, left[:min(len(left), maxMarks-len(j.marks))]...)
@@ -137,14 +140,18 @@ func (j *Judge) serveTally(_ context.Context, from string, marks []budget.Mark) 
 }
 
 func (j *Judge) countMarks(marks []budget.Mark, mayReport bool) {
-	logs := j.env.Directory.Get().Logs()
+	logs, found := j.env.Directory.Get().Logs(), false
 	for _, m := range marks {
 		if log, known := logs.ByID(entry.LogOf(m.Key)); known {
 			finding := findingIn(m.Period)
 			if heads := j.budget.Tally(log, m, mayReport && j.needsReport(log.ID(), finding)); heads != nil {
 				j.noteExcess(log.ID(), finding, heads, j.reportDelay(spotOf(log.ID(), m.Period)))
+				found = true
 			}
 		}
+	}
+	if found { // After a crash, no mark might come to show it again.
+		j.reportExcesses()
 	}
 }
 

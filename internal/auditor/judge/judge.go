@@ -42,6 +42,7 @@ type Judge struct {
 	budget  *budget.Budget
 	doubted doubtedSizes
 	refill  refill
+	unsent  unsent
 	// unsought wakes the search for branches.
 	unsought clock.Signal
 	// voting orders this auditor's votes.
@@ -108,6 +109,7 @@ func New(env host.Env) *Judge {
 	j.loadDoubted()
 	j.convertReports()
 	j.recount()
+	j.loadUnsent()
 	j.unread = j.Mirrors.OtherAuditors()
 	tally.Handle(env.Mux, j.serveTally)
 	readMarks.Handle(env.Mux, j.serveMarks)

@@ -3,6 +3,7 @@ package sim_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/api"
 	"keelstone.example/treepollen/internal/shared/directory"
+	"keelstone.example/treepollen/internal/shared/entry"
 )
 
 func TestAnHoursCountOutlivesTheDiskOfItsCounter(t *testing.T) {
@@ -154,4 +156,37 @@ func TestALogIsNotShownAsOverABudgetThatHasBeenRaised(t *testing.T) {
 			t.Error(symptom)
 		}
 	})
+}
+
+func TestHeadsCountThoughTheirHomesCrashRightAfterKeepingThem(t *testing.T) {
+	for _, auditors := range []int{1, 3} {
+		t.Run(fmt.Sprint(auditors), func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				w, log := oldWorld(t, 3, auditors, simlog.StaticCT)
+				w.BootAll()
+				heads := headsOfAPastHour(w, log, defaultBudget+1)
+				w.handInAmongACrowd(heads[1:])
+				w.giveAll(w.relays[0], heads[:1])
+				w.Crowd(w.relays[0], 200)
+				lacks := func(name string) bool {
+					_, held := w.Node(name).Auditor.Judge.Homes.Get(entry.HeadKey(heads[0]))
+					return !held
+				}
+				for began := time.Now(); slices.ContainsFunc(w.auditors, lacks); time.Sleep(10 * time.Millisecond) {
+					if time.Since(began) > time.Minute {
+						t.Fatal("the last head does not reach its homes")
+					}
+				}
+				time.Sleep(20 * time.Millisecond)
+				for _, name := range w.auditors {
+					w.Crash(name)
+				}
+				for _, name := range w.auditors {
+					w.Boot(name)
+				}
+				w.allFound(time.Minute, heads)
+				w.everyAuditor(time.Minute, "shows the excess", w.showsRate)
+			})
+		})
+	}
 }

@@ -20,7 +20,7 @@ type Finding byte
 
 // The findings. Each stands by itself, so a weaker one never ends a stronger.
 const (
-	// Undated is no accusation: more heads than the budget have come that nothing dates.
+	// Undated is no accusation: more old or undated heads than the budget have come in an hour.
 	Undated Finding = iota
 	// Suspected is an excess by an auditor's polls, which a stale cache of the log's can feign.
 	Suspected

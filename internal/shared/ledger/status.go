@@ -78,6 +78,6 @@ func (l *Ledger) reportedRate(log head.LogID) (rate api.Rate, detail string) {
 	case finding == Suspected:
 		return api.RateSuspected, "only polls suggest the excess, and a stale cache in front of the log would look the same"
 	default:
-		return api.RateUnknown, "more heads than its budget have come in an hour, and nothing shows when it signed them"
+		return api.RateUnknown, "more old heads than its budget have come in an hour, and nothing shows when it really signed them"
 	}
 }
