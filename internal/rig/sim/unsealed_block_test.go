@@ -2,13 +2,11 @@ package sim_test
 
 import (
 	"bytes"
-	"errors"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/host"
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/shared/api"
 	"keelstone.example/treepollen/internal/shared/directory"
@@ -66,11 +64,8 @@ func TestTheNewestHeadReachesTheRelaysAfterAPowerCutAtItsAuditor(t *testing.T) {
 		w.Boot(name)
 		w.awaitEdition()
 		w.allFind(time.Minute, newest, api.Consistent)
-		var symptom error
-		if !comesTrue(time.Minute, func() bool { return w.lists(w.relays[0], newest) }) {
-			symptom = errors.New("the log's newest head does not reach a relay")
-		}
-		knownbug.Expect(t, "K285", symptom)
+		w.Within(time.Minute, "a relay has the log's newest head", func() bool { return w.lists(w.relays[0], newest) })
+		w.pollenReaches(time.Minute, newest.Size)
 		w.pollenReaches(time.Minute, log.Grow(5).Size)
 	})
 }
