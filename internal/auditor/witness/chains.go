@@ -84,7 +84,7 @@ func (w *Witness) noteRecalled(claims []pledge.Claim) {
 	w.recalled = true
 	for _, claim := range claims {
 		w.inherited[claim.Log] = true
-		w.climbs[claim.Log] = w.climbs[claim.Log].from(claim.Tree.N) // A pledge has no times.
+		w.climbs[claim.Log] = w.climbs[claim.Log].after(claim)
 	}
 }
 
@@ -177,7 +177,7 @@ func (w *Witness) pledgeChains(ctx context.Context, after int64) error {
 			return err
 		}
 	} else {
-		if err := w.book.Make(ctx, w.claims()); err != nil {
+		if err := w.book.Make(ctx, w.withTimes(w.claims())); err != nil {
 			return err
 		}
 		w.pledged, w.pledgedUnder = time.Now(), serial

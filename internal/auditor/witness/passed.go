@@ -6,6 +6,7 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/shared/entry"
+	"keelstone.example/treepollen/internal/shared/pledge"
 )
 
 // Pollen must be a polled head, and witness calls may pass each one before the log's url serves it.
@@ -39,6 +40,28 @@ func (c climb) to(tree head.Tree, at time.Time) climb {
 // from forgets the sizes below one.
 func (c climb) from(size int64) climb {
 	return climb{max(c.floor, size), slices.DeleteFunc(c.steps, func(s step) bool { return s.size < size })}
+}
+
+// after takes in another life's claim. Its one time stands for all that life's steps, since an earlier time claims less.
+func (c climb) after(claim pledge.Claim) climb {
+	p := claim.Passed
+	if p == nil || c.floor > 0 || len(c.steps) > 0 {
+		return c.from(claim.Tree.N)
+	}
+	return climb{floor: p.Floor}.to(p.Tree, time.Unix(p.At, 0)).to(claim.Tree, time.Unix(p.At, 0))
+}
+
+// withTimes adds to each claim the first step of its log's climb.
+func (w *Witness) withTimes(claims []pledge.Claim) []pledge.Claim {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for i, claim := range claims {
+		if c := w.climbs[claim.Log]; len(c.steps) > 0 && c.floor < claim.Tree.N && len(w.chains[claim.Log]) == 1 {
+			first := c.steps[0]
+			claims[i].Passed = &pledge.Passed{Tree: head.Tree{N: first.size, Hash: first.root}, Floor: c.floor, At: first.at.Unix()}
+		}
+	}
+	return claims
 }
 
 func (c climb) passed(size int64) (at time.Time, known bool) {

@@ -1,6 +1,8 @@
 package witness_test
 
 import (
+	"encoding/base64"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"net/http"
@@ -10,6 +12,7 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/bubble"
+	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/host/hosttest"
 	"keelstone.example/treepollen/internal/machine/knownbug"
@@ -248,12 +251,18 @@ func TestPollenBelowAWitnessedHeadOutlivesNewKeys(t *testing.T) {
 		n.BootAll()
 		n.Within(time.Minute, "there is pollen", func() bool { return pollenSize(n) == 100 })
 		expectCosigned(t, n, log.Branch, 111)
+		passed := clock.Now()
+		n.Boot(subject)
+		time.Sleep(time.Minute)
 		listNewKeys(n, true)
 		switchKeys(n, true)
-		var symptom error
-		if time.Sleep(time.Minute); pollenSize(n) == 0 {
-			symptom = errors.New("the log has no pollen")
+		if time.Sleep(time.Minute); pollenSize(n) != 100 {
+			t.Fatalf("the pollen has size %d", pollenSize(n))
 		}
-		knownbug.Expect(t, "K433", symptom)
+		words := strings.Fields(string(n.Node("relay-0").Relay.Pollen().Grains[0].Note))
+		signature := must.Get(base64.StdEncoding.DecodeString(words[len(words)-1]))
+		if at := time.Unix(int64(binary.BigEndian.Uint64(signature[4:])), 0); at.After(passed) || passed.Sub(at) > time.Minute {
+			t.Errorf("it is cosigned as the largest at %v, and was passed at %v", at, passed)
+		}
 	})
 }

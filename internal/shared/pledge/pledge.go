@@ -72,6 +72,14 @@ type Claim struct {
 	Lineage []byte `cbor:",omitempty"`
 	// Pin is what the directory pinned for the log at the time.
 	Pin string `cbor:",omitempty"`
+	// Passed lets a later life cosign heads below Tree.
+	Passed *Passed `cbor:",omitempty"`
+}
+
+// Passed names a cosigned prefix of a claim's tree. No tree larger than Floor was cosigned before the Unix time At.
+type Passed struct {
+	Tree      head.Tree
+	Floor, At int64
 }
 
 // ClaimOf is the claim for a head.
