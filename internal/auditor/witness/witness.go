@@ -33,6 +33,8 @@ const (
 	examinedAtOnce = 4
 	maxWaiting     = 4096
 	maxSweep       = 4 * time.Second
+	// failurePatience is how long sweeps may fail before that is a problem.
+	failurePatience = 15 * time.Second
 )
 
 // Witness is one auditor's cosigner.
@@ -82,6 +84,9 @@ type Witness struct {
 	// inherited has the logs that other lives have cosigned. It is complete once recalled is set.
 	inherited map[head.LogID]bool
 	recalled  bool
+	// failure is that of the last sweep, and all have failed since failingSince.
+	failure      error
+	failingSince time.Time
 }
 
 type cosigned struct {
@@ -116,12 +121,22 @@ func (w *Witness) Run(ctx context.Context) {
 		changed := w.env.Directory.Changed()
 		timing := w.env.Directory.Get().Timing()
 		pause := Sweep(timing)
-		if err := w.inTurn(ctx, func() error { return w.cosignNewest(ctx) }); err != nil && ctx.Err() == nil {
+		err := w.inTurn(ctx, func() error { return w.cosignNewest(ctx) })
+		if w.noteSweep(err); err != nil && ctx.Err() == nil {
 			w.env.Log.Debug("not cosigning", "err", err)
 			pause = timing.Poll
 		}
 		clock.SleepOrWake(ctx, clock.UntilBeat(pause), changed)
 	}
+}
+
+func (w *Witness) noteSweep(err error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.failure == nil {
+		w.failingSince = time.Now()
+	}
+	w.failure = err
 }
 
 // Sweep is the beat on which all auditors cosign unasked, so that relays know when to ask.
@@ -136,12 +151,18 @@ func Sweep(timing directory.Timing) time.Duration {
 // IsTakingOver reports whether a new key has yet to pledge what the old one cosigned.
 func (w *Witness) IsTakingOver() bool { return w.book.IsTakingOver() }
 
-// Problem says why the auditor cannot cosign until an operator acts. It is empty otherwise.
+// Problem says why the auditor cannot cosign, if so.
 func (w *Witness) Problem() string {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if problem := w.book.Problem(); problem != "" || len(w.overruled) == 0 {
+	if problem := w.book.Problem(); problem != "" {
 		return problem
+	}
+	if w.failure != nil && time.Since(w.failingSince) > failurePatience {
+		return fmt.Sprintf("it cosigns nothing, since it cannot pledge: %v", w.failure)
+	}
+	if len(w.overruled) == 0 {
+		return ""
 	}
 	return fmt.Sprintf("it cosigns no head of the logs %q: what it has cosigned under a removed key is not shown to be on the pinned branch. If that lasts, give it a new key", w.overruled)
 }

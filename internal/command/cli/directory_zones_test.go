@@ -20,7 +20,8 @@ func TestZonesAndPlacesOutliveAHandOver(t *testing.T) {
 	old, next, logs := t.TempDir(), t.TempDir(), scratchLogsFile(t, headtest.NewSigner("log.example/a").Config())
 	expectRun(t, "", 1, "not a number of zones", "init", "--dir", old, "--logs", logs, "--zones", "-1")
 	expectRun(t, "", 0, `"zone": "zone-2"`, "init", "--dir", old, "--logs", logs, "--relays", "5", "--auditors", "3", "--zones", "2", "--json")
-	const losses = "of:\n  zone zone-1 (relays: 3, auditors: 2): acknowledged heads may be lost; no new head is acknowledged; no head gets its quorum of cosignatures\n" +
+	const losses = "of:\n  zone zone-1 (relays: 3, auditors: 2): acknowledged heads may be lost; no new head is acknowledged; the pollen stands still; no head gets its quorum of cosignatures\n" +
+		"  zone zone-2 (relays: 2, auditors: 1): no head gets its quorum of cosignatures\n" +
 		"  three nodes or more that share no zone or operator: acknowledged heads may be lost\n"
 	_, before, _ := strings.Cut(expectRun(t, "", 0, losses, "directory", "show", "--dir", old), "NODE")
 

@@ -90,8 +90,9 @@ func (d *Directory) lostPledge(gone nameSet) (loss, bool) {
 // Losses says, a line for each, which zones, operators and single nodes the network cannot lose at once.
 // Of a short form, it cannot judge the shards.
 func (d *Directory) Losses() (lines []string) {
+	n := needsOf(d)
 	tell := func(what string, nodes []Node) {
-		if harms := d.harmsOfLosing(nodes); len(harms) > 0 {
+		if harms := n.harmsOfLosing(nodes); len(harms) > 0 {
 			lines = append(lines, fmt.Sprintf("%s: %s", what, strings.Join(harms, "; ")))
 		}
 	}
@@ -117,21 +118,13 @@ func (d *Directory) Losses() (lines []string) {
 
 const harmLoss = "acknowledged heads may be lost"
 
-func (d *Directory) harmsOfLosing(nodes []Node) (harms []string) {
-	gone, group := nameSet{}, Spec{Nodes: nodes}
+func (n needs) harmsOfLosing(nodes []Node) (harms []string) {
+	gone := nameSet{}
 	for _, node := range nodes {
 		gone[node.Name] = true
 	}
-	if _, lost := d.lossWithout(gone); lost {
+	if _, lost := n.lossWithout(gone); lost {
 		harms = append(harms, harmLoss)
 	}
-	if len(d.Relays())-group.count(Relay) < MinRelays {
-		harms = append(harms, "no new head is acknowledged")
-	}
-	if left := len(d.Auditors()) - group.count(Auditor); group.count(Auditor) > 0 && left == 0 {
-		harms = append(harms, "no head is judged")
-	} else if left < d.Quorum() {
-		harms = append(harms, "no head gets its quorum of cosignatures")
-	}
-	return harms
+	return append(harms, n.stoppages(gone)...)
 }

@@ -33,7 +33,11 @@ func remove(n *Node) { n.Name = "" }
 func TestAnyOfThreeZonesMayBeLostOrRemoved(t *testing.T) {
 	for _, size := range [][2]int{{6, 6}, {7, 6}, {9, 6}, {40, 9}, {60, 12}, {400, 80}, {1000, 80}} {
 		d := mustSign(t, inThreeZones(size[0], size[1]))
-		if losses := d.Losses(); len(losses) != 1 {
+		var want []string
+		if size[0] == 7 { // Four relays are left, and each needs four others.
+			want = []string{"zone zone-0 (relays: 3, auditors: 2): no new head is acknowledged"}
+		}
+		if losses := d.Losses(); !slices.Equal(losses[:len(losses)-1], want) {
 			t.Errorf("%v would not survive %q", size, losses)
 		}
 		for zones, safe := range map[string]bool{"zone-1": true, "zone-1 zone-2": false} {
@@ -114,6 +118,31 @@ func TestAuditorsLeadAboutEquallyManyShards(t *testing.T) {
 		for _, holders := range mustSign(t, inThreeZones(3, auditors)).Shards(Auditor) {
 			if led[holders.Present[0]]++; led[holders.Present[0]] > 256/auditors+2 {
 				t.Fatalf("%d auditors lead %v", auditors, led)
+			}
+		}
+	}
+}
+
+func TestThreeEqualZonesWorkWithoutAnyOne(t *testing.T) {
+	for relays := 6; relays <= 45; relays += 3 {
+		for auditors := 3; auditors <= 15; auditors += 3 {
+			d := mustSign(t, inThreeZones(relays, auditors))
+			if losses := d.Losses(); len(losses) != 1 {
+				t.Errorf("%d relays and %d auditors would not survive %q", relays, auditors, losses)
+			}
+		}
+	}
+}
+
+func TestSpreadHoldersBearAsManyCrashesUpToTwo(t *testing.T) {
+	spare := func(holders []string) int { return min(len(holders)-PledgeQuorum(len(holders)), maxRemoved) }
+	for relays := MinRelays; relays <= 12; relays++ {
+		for auditors := 1; auditors <= 7; auditors++ {
+			plain, zoned := mustSign(t, specOf(relays, auditors)), mustSign(t, inThreeZones(relays, auditors))
+			for _, name := range names(plain.Auditors()) {
+				if !slices.Equal(plain.PledgeHolders(name), plain.NearestHolders(name)) || spare(zoned.PledgeHolders(name)) < spare(zoned.NearestHolders(name)) {
+					t.Errorf("%d relays and %d auditors: %s has %v, and in zones %v", relays, auditors, name, plain.PledgeHolders(name), zoned.PledgeHolders(name))
+				}
 			}
 		}
 	}

@@ -8,16 +8,20 @@ import "slices"
 // kin is the other relays of an owner's zone, or of its operator.
 type kin struct {
 	members map[string]bool
-	// reachable is how many relays are left outside if any other zone or operator is lost. No
+	// reachable is how many relays are left outside if another group of its kind is lost. No
 	// more are asked for, so the rest go on then, and under three zones none are.
 	reachable int
 }
 
+// A groupKind names the nodes that may fail together with one, or gives "" if there are none.
+type groupKind func(Node) string
+
+func zoneOf(n Node) string     { return n.Zone }
+func operatorOf(n Node) string { return n.Operator }
+
 func kinOf(d *Directory, owner string) (all []kin) {
 	self, _ := d.Node(owner)
-	for _, groupOf := range []func(Node) string{
-		func(n Node) string { return n.Zone }, func(n Node) string { return n.Operator },
-	} {
+	for _, groupOf := range []groupKind{zoneOf, operatorOf} {
 		if groupOf(self) == "" { // It is a group of its own.
 			continue
 		}

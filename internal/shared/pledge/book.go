@@ -89,6 +89,11 @@ func (b *Book) Close() { close(b.closed) }
 
 func holdersOf(d *directory.Directory, auditor string) []string { return d.PledgeHolders(auditor) }
 
+// possibleHolders may have a pledge that was made under d, by any release.
+func possibleHolders(d *directory.Directory, auditor string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(append(holdersOf(d, auditor), d.NearestHolders(auditor)...))))
+}
+
 func quorumOf(holders []string) int { return directory.PledgeQuorum(len(holders)) }
 
 type answer[Reply any] struct {

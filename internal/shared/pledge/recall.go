@@ -53,14 +53,14 @@ func (b *Book) Recall(ctx context.Context) ([]Claim, error) {
 	}
 	_, asked := b.holders(d)
 	b.ask(ctx, asked)
-	if !b.established && s.holdersMayHaveMoved(d) {
+	if !b.established && b.holdersMayHaveMoved(d) {
 		asked = d.Everyone()
 		b.ask(peer.Brief(ctx), asked)
 	}
 	awaitRelays()
 	newest, sets := s.newest(), s.pledgedTo(d)
 	if len(sets) == 0 && !b.keyIsNew {
-		sets = append(sets, holdersOf(d, b.env.Self))
+		sets = append(sets, possibleHolders(d, b.env.Self))
 	}
 	silent := s.decisive(sets)
 	s.hasLast = ctx.Err() == nil && len(silent) == 0 && (len(newest) > 0 || b.keyIsNew || s.hasQuorumOf(asked))
@@ -171,9 +171,14 @@ func (s *search) hasQuorumOf(nodes []string) bool {
 
 // holdersMayHaveMoved reports whether the last pledge may have gone to other
 // nodes than today's holders.
-func (s *search) holdersMayHaveMoved(d *directory.Directory) bool {
-	newest := s.newest()
-	return (d.Serial() > 1 || len(newest) > 0) && !slices.ContainsFunc(newest, func(p Pledge) bool { return p.sharesSerials(d) && p.Serial == d.Serial() })
+func (b *Book) holdersMayHaveMoved(d *directory.Directory) bool {
+	newest, holders := b.search.newest(), holdersOf(d, b.env.Self)
+	if len(newest) == 0 {
+		return d.Serial() > 1 || !b.keyIsNew && !slices.Equal(holders, d.NearestHolders(b.env.Self))
+	}
+	return !slices.ContainsFunc(newest, func(p Pledge) bool {
+		return p.sharesSerials(d) && p.Serial == d.Serial() && slices.Equal(p.Holders, holders)
+	})
 }
 
 // newest returns the pledges that no other has taken in.

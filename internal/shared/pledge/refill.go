@@ -91,7 +91,7 @@ func (h *Holder) holds(key ed25519.PublicKey) bool { return load(h.env.Store, ke
 func (h *Holder) copyFromHolders(ctx context.Context, auditor directory.Node, key ed25519.PublicKey) {
 	s, d := search{heard: map[string]Pledge{h.env.Self: {}}}, h.env.Directory.Get()
 	holds := func() bool { return h.holds(key) || h.holds(auditor.Key) }
-	s.askForCopies(ctx, h.env.Net, key, holdersOf(d, auditor.Name))
+	s.askForCopies(ctx, h.env.Net, key, possibleHolders(d, auditor.Name))
 	if len(s.newest()) == 0 && d.Serial() > 1 { // An edition may have replaced every holder.
 		// In a new network all holders search, each in its own order, until their auditors pledge.
 		nodes := d.Everyone()
