@@ -34,7 +34,7 @@ func (n *node) watchDirectoryFile(ctx context.Context) error {
 	watchFiles(ctx, func() error {
 		data, err := nodedir.ReadFile(path)
 		if err == nil && !bytes.Equal(data, n.live.Get().Bytes()) {
-			err = n.live.Offer(data)
+			err = n.offerFile(data)
 		}
 		// The file that a node started with is often behind what its peers sent.
 		if first && errors.Is(err, directory.ErrNotNewer) {
@@ -44,6 +44,18 @@ func (n *node) watchDirectoryFile(ctx context.Context) error {
 		return err
 	}, func(err error) { n.log.Warn("refused the directory file", "file", path, "err", err) }, path)
 	return nil
+}
+
+func (n *node) offerFile(data []byte) error {
+	inUse := n.live.Get()
+	next, err := directory.Open(data, inUse.Keeper())
+	if err != nil {
+		return err
+	}
+	if err := directory.CheckDescent(inUse, next); err != nil {
+		return err
+	}
+	return n.live.Offer(data)
 }
 
 func (n *node) reportDirectoryChanges(ctx context.Context) error {

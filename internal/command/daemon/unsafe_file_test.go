@@ -1,8 +1,8 @@
 package daemon
 
 import (
-	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -10,7 +10,6 @@ import (
 	"testing"
 
 	"keelstone.example/treepollen/internal/command/nodedir"
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/machine/procs"
 	"keelstone.example/treepollen/internal/shared/directory"
@@ -48,9 +47,22 @@ func TestAnEditionFromAnOldBackupIsNotTakenFromANodesFolder(t *testing.T) {
 	must.Do(os.Rename(file+".new", file))
 	isTaken := func() bool { return strings.Contains(relay.log(), "took a newer directory") }
 	eventually(t, "the node reads the file", func() bool { return isTaken() || strings.Contains(relay.log(), "refused the directory file") })
-	var symptom error
 	if isTaken() {
-		symptom = errors.New("the node takes an edition that removes twelve of fifteen relays, which nobody has forced")
+		t.Fatal("the node takes an edition that removes twelve of fifteen relays, which nobody has forced")
 	}
-	knownbug.Expect(t, "K175", symptom)
+	atStart := func() uint64 {
+		return must.Get(must.Get(nodedir.Load(relay.Dir)).Directory(slog.New(slog.DiscardHandler))).Serial()
+	}
+	if atStart() != inUse.Serial() {
+		t.Fatal("a restart would take it")
+	}
+
+	must.Do(os.WriteFile(signed, inUse.Bytes(), 0o600))
+	if _, _, err := keeper.Sign(true); err != nil {
+		t.Fatal(err)
+	}
+	afterForce := sign()
+	must.Do(os.WriteFile(file+".new", afterForce.Bytes(), 0o600))
+	must.Do(os.Rename(file+".new", file))
+	relay.expectSerial(afterForce.Serial())
 }

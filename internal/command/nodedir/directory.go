@@ -42,6 +42,10 @@ func (f *Folder) Directory(log *slog.Logger) (*directory.Directory, error) {
 			log.Warn("ignoring the directory file: a former keeper signed it")
 			return saved, nil
 		}
+		if err := directory.CheckDescent(saved, given); err != nil {
+			log.Warn("ignoring the directory file", "err", err)
+			return saved, nil
+		}
 		return given, nil
 	default:
 		return saved, nil

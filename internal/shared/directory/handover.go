@@ -36,7 +36,7 @@ func (d *Directory) HandOver(keeper ed25519.PrivateKey, next ed25519.PublicKey) 
 		spec.Quorum = 0
 	}
 	spec.Serial++
-	spec.Former = d.KnownKeys()
+	spec.Former, spec.Placement = d.KnownKeys(), d.bequest()
 	spec.Handovers = append(spec.Handovers, handoverLine(d.keeper, next, signature))
 	return spec, nil
 }

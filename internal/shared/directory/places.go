@@ -24,6 +24,8 @@ type Placement struct {
 	// departed has the latest first. A removed relay's custodians must still find each other.
 	departed []seat
 	byName   bool // the edition wrote nothing down
+	// follows has the editions that led to this one, the latest first.
+	follows []ancestor
 }
 
 func (p Placement) isZero() bool { return p.places == nil }
@@ -67,7 +69,7 @@ func (s Spec) placed(lot placement.Lot) Placement {
 	if last.salt != s.Salt {
 		last.places = nil
 	}
-	next := Placement{salt: s.Salt, places: placement.Places{}, shards: map[Role]*placement.Table{}}
+	next := Placement{salt: s.Salt, places: placement.Places{}, shards: map[Role]*placement.Table{}, follows: last.follows}
 	for role, deal := range map[Role]placement.Deal{
 		Auditor: {Ceiling: 2},
 		// Some relays lie, about their zones too.
@@ -146,6 +148,9 @@ func (doc *document) placement() (p Placement, err error) {
 			return p, fieldError("former_node", i, "place", "%w", err)
 		}
 		p.departed = append(p.departed, seat{place, node.Name})
+	}
+	if doc.Shards != nil {
+		p.follows = doc.Shards.Follows
 	}
 	p.shards, err = doc.Shards.tables()
 	return p, err

@@ -13,6 +13,7 @@ const shardsHeading = "\n[shards]\n"
 type shardsPart struct {
 	// ShortSignature makes all that comes before this part an edition by itself.
 	ShortSignature string      `toml:"short_signature"`
+	Follows        []ancestor  `toml:"follows,omitempty"`
 	Auditors       []holderSet `toml:"auditors,omitempty"`
 	Relays         []holderSet `toml:"relays,omitempty"`
 }
@@ -41,7 +42,7 @@ func (p Placement) shardsPart() *shardsPart {
 	if p.shards == nil {
 		return nil
 	}
-	return &shardsPart{Auditors: setsOf(p.shards[Auditor]), Relays: setsOf(p.shards[Relay])}
+	return &shardsPart{Follows: p.follows, Auditors: setsOf(p.shards[Auditor]), Relays: setsOf(p.shards[Relay])}
 }
 
 func setsOf(table *placement.Table) (sets []holderSet) {

@@ -131,7 +131,7 @@ func (d *Directory) Source() ([]byte, error) {
 func (s Spec) After(last *Directory) Spec {
 	s.Serial = max(s.Serial, last.Serial()+1)
 	s.Former = append(last.KnownKeys(), s.Former...)
-	s.Placement = last.spec.Placement
+	s.Placement = last.bequest()
 	return s
 }
 
