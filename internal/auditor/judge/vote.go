@@ -28,33 +28,25 @@ const (
 
 var errNoMajority = errors.New("a majority of the auditors, and of any that are leaving, must agree on its first head, or the directory must pin one")
 
-// ballot orders motions. The lot is random, so that a lost disk cannot repeat one.
-type ballot struct{ Round, Lot uint64 }
-
-func (b ballot) compare(c ballot) int {
-	return cmp.Or(cmp.Compare(b.Round, c.Round), cmp.Compare(b.Lot, c.Lot))
-}
-
 // motion asks for a promise to heed no lower ballot, and to accept First if that is set. The zero ballot changes nothing.
 type motion struct {
 	Log head.LogID
 	// Serial is that of the directory whose auditors vote.
 	Serial uint64
-	Ballot ballot
+	Ballot pledge.Ballot
 	First  *pledge.Claim
 }
 
 // vote is an auditor's stand after a motion.
 type vote struct {
-	Promised, Accepted ballot
-	First              *pledge.Claim
+	pledge.Vote
 	// HasBranch is set by an auditor that votes no more.
 	HasBranch bool `cbor:",omitempty"`
 }
 
 func voteKey(log head.LogID) []byte { return kv.Key(kv.SpaceJudge, []byte("vote"), log[:]) }
 
-func (j *Judge) serveVote(_ context.Context, from string, asked motion) (vote, error) {
+func (j *Judge) serveVote(ctx context.Context, from string, asked motion) (vote, error) {
 	d, m := j.env.Directory.Get(), j.Mirrors.Of(asked.Log)
 	switch caller, _ := d.Node(from); {
 	case caller.Role != directory.Auditor || m == nil:
@@ -67,16 +59,24 @@ func (j *Judge) serveVote(_ context.Context, from string, asked motion) (vote, e
 	j.voting.Lock()
 	defer j.voting.Unlock()
 	stored, _ := j.env.Store.Get(voteKey(asked.Log))
-	v, _ := peer.Decode[vote](stored) // Having none is normal.
-	if asked.Ballot.Round > 0 && asked.Ballot.compare(v.Promised) >= 0 {
+	known, _ := peer.Decode[pledge.Vote](stored) // Having none is normal.
+	for asked.Ballot.Round > 0 && asked.Ballot.Compare(known.Promised) >= 0 {
+		v := known
 		if v.Promised = asked.Ballot; asked.First != nil {
 			v.Accepted, v.First = asked.Ballot, asked.First
 		}
-		var b kv.Batch
-		b.Set(voteKey(asked.Log), peer.Encode(v))
-		j.env.Store.WriteSync(&b)
+		var err error
+		if known, err = pledge.Cast(ctx, j.env, asked.Log, v); err != nil {
+			return vote{}, err
+		}
+		if v.Covers(known) { // Or else this disk has forgotten a vote.
+			var b kv.Batch
+			b.Set(voteKey(asked.Log), peer.Encode(v))
+			j.env.Store.WriteSync(&b)
+			break
+		}
 	}
-	return v, nil
+	return vote{Vote: known}, nil
 }
 
 // outcome is what the answers to a motion add up to.
@@ -120,7 +120,7 @@ func (j *Judge) move(ctx context.Context, d *directory.Directory, asked motion) 
 			return outcome{follower: a.from}, nil
 		}
 		o.round, agreed = max(o.round, a.Promised.Round), agreed && a.Promised == asked.Ballot
-		if a.Accepted.compare(o.latest.Accepted) > 0 {
+		if a.Accepted.Compare(o.latest.Accepted) > 0 {
 			o.latest = a.vote
 		}
 		if d.IsLeaving(a.from) {
@@ -139,7 +139,7 @@ func (j *Judge) move(ctx context.Context, d *directory.Directory, asked motion) 
 // elect returns the head that a majority has chosen, which need not be the candidate.
 func (j *Judge) elect(ctx context.Context, d *directory.Directory, round uint64, candidate pledge.Claim) (pledge.Claim, error) {
 	for range motionTries {
-		asked := motion{Log: candidate.Log, Serial: d.Serial(), Ballot: ballot{round + 1, rand.Uint64()}}
+		asked := motion{Log: candidate.Log, Serial: d.Serial(), Ballot: pledge.Ballot{Round: round + 1, Lot: rand.Uint64()}}
 		o, err := j.move(ctx, d, asked)
 		if o.carried {
 			asked.First = cmp.Or(o.latest.First, &candidate)

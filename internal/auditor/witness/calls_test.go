@@ -2,7 +2,6 @@ package witness_test
 
 import (
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -12,7 +11,8 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/bubble"
-	"keelstone.example/treepollen/internal/machine/knownbug"
+	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/machine/host/hosttest"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
@@ -274,18 +274,31 @@ func TestANewAuditorCosignsThoughAHolderNeverAnswers(t *testing.T) {
 	})
 }
 
-// This looks like a new auditor whose folder came without data.
 func TestAPledgeBindsThoughEveryCopyIsLost(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		n, log := cosignedWorld(t, 3, false)
 		fork := mislead(log)
 		wipe(n, "relay-0", "relay-1", "relay-2", subject)
 		time.Sleep(time.Minute)
-		var symptom error
 		if offer(n, fork, 130) {
-			symptom = errors.New("the auditor has cosigned a second branch")
+			t.Fatal("the auditor has cosigned a second branch")
 		}
-		knownbug.Expect(t, "K25", symptom)
+		if problem := n.Status(subject).Problem; !strings.Contains(problem, "give it a new key") {
+			t.Errorf("the problem is %q", problem)
+		}
+		listNewKeys(n, true)
+		switchKeys(n, true)
+		expectCosigned(t, n, fork, 130)
+	})
+}
+
+func TestAKeyWhoseHoldersSawItListedCosignsWithoutItsMark(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		n, log := cosignedWorld(t, 3, false)
+		listNewKeys(n, false)
+		n.Prepare = func(env *host.Env) { env.Key = hosttest.Key("new " + env.Self) }
+		wipe(n, subject)
+		expectCosigned(t, n, log.Branch, 140)
 	})
 }
 

@@ -117,11 +117,10 @@ func TestAChosenFirstHeadOutlivesTheDiskOfAVoter(t *testing.T) {
 		w.Crash(proposer)
 		w.wipe(voter)
 		time.Sleep(time.Minute)
-		var symptom error
 		if w.cosign(third, log.Fork("fork", 100), 600) {
-			symptom = errors.New("a rival of the head that two of three auditors chose is cosigned")
+			t.Fatal("a rival of the head that two of three auditors chose is cosigned")
 		}
-		knownbug.Expect(t, "K190", symptom)
+		w.mustCosign(third, log.Branch, 600)
 	})
 }
 

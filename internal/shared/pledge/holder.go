@@ -6,7 +6,9 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 
+	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/shared/directory"
@@ -19,7 +21,8 @@ var (
 
 // Holder holds the pledges of the auditors that choose this node.
 type Holder struct {
-	env host.Env
+	env     host.Env
+	started time.Time
 	// refilling counts the pledges that are being fetched, and planned is the last edition for which that has begun.
 	refilling atomic.Int64
 	planned   atomic.Pointer[directory.Directory]
@@ -33,9 +36,11 @@ type Holder struct {
 
 // Hold makes the node a holder.
 func Hold(env host.Env) *Holder {
-	h := &Holder{env: env, cosigned: map[string]int64{}, marks: map[string]Mark{}}
+	h := &Holder{env: env, started: clock.Now(), cosigned: map[string]int64{}, marks: map[string]Mark{}}
 	getCosignatures.Handle(env.Mux, h.serveCosignatures)
 	listAuditors.Handle(env.Mux, h.serveAuditors)
+	isUnused.Handle(env.Mux, h.serveUnused)
+	swapVote.Handle(env.Mux, h.serveVote)
 	Put.Handle(env.Mux, h.put)
 	Get.Handle(env.Mux, h.get)
 	getCopy.Handle(env.Mux, func(_ context.Context, _ string, auditor ed25519.PublicKey) (Pledge, error) {

@@ -83,7 +83,9 @@ func (b *Book) Recall(ctx context.Context) ([]Claim, error) {
 		}
 		return nil, fmt.Errorf("%w: its last pledge may be at %s alone", ErrTooFewHolders, names)
 	}
-	b.awaited.Store(nil)
+	if b.awaited.Store(nil); isFirst && b.mayBeForgotten(ctx, d) {
+		return nil, errForgotten
+	}
 	if b.search, b.old, b.recalled = nil, nil, time.Now(); !b.established {
 		b.serial = d.Serial()
 	}

@@ -12,7 +12,7 @@ import (
 )
 
 // Pledges go by key, since a cosignature does not cover the auditor's name.
-// An empty value says only that the key has been an auditor's.
+// A value that is no pledge says that the key has been an auditor's.
 func storeKey(auditor ed25519.PublicKey) []byte { return kv.Key(kv.SpaceWitness, auditor) }
 
 func load(disk kv.Store, auditor ed25519.PublicKey) Pledge {

@@ -36,9 +36,13 @@ func (h *Holder) noteAuditors(d *directory.Directory) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	var b kv.Batch
+	var mark []byte
+	if h.seesListing(d) {
+		mark = unusedMark
+	}
 	for _, auditor := range d.Authors() {
 		if _, noted := h.env.Store.Get(storeKey(auditor.Key)); !noted {
-			b.Set(storeKey(auditor.Key), nil)
+			b.Set(storeKey(auditor.Key), mark)
 		}
 	}
 	if b.Len() > 0 {
