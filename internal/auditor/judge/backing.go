@@ -9,6 +9,7 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/directory"
@@ -30,6 +31,21 @@ type backingRequest struct {
 	ToCosign bool `cbor:",omitempty"`
 }
 
+func offeredKey(log head.LogID) []byte { return kv.Key(kv.SpaceJudge, []byte("vouched"), log[:]) }
+
+// noteOffered keeps the tree that this auditor has cosigned for the pollen, so that it can back that under any later key.
+func (j *Judge) noteOffered(log head.LogID, size int64) {
+	var before int64
+	j.with(log, func(d *docket) { before, d.offered = d.offered, size })
+	if m := j.Mirrors.Of(log); m != nil && size > before {
+		if root, known := m.RootAt(size); known {
+			var b kv.Batch
+			b.Set(offeredKey(log), peer.Encode(head.Tree{N: size, Hash: root}))
+			j.env.Store.Write(&b)
+		}
+	}
+}
+
 func (j *Judge) serveBacking(_ context.Context, from string, asked backingRequest) (int64, error) {
 	m := j.Mirrors.Of(asked.Log)
 	if caller, _ := j.env.Directory.Get().Node(from); caller.Role != directory.Auditor || m == nil || len(asked.Trees) > offeredAtOnce {
@@ -39,6 +55,10 @@ func (j *Judge) serveBacking(_ context.Context, from string, asked backingReques
 		return 0, nil
 	}
 	reached, _ := m.Served(0)
+	stored, _ := j.env.Store.Get(offeredKey(asked.Log))
+	if tree, err := peer.Decode[head.Tree](stored); err == nil && j.vouches(asked.Log, tree) {
+		reached = max(reached, tree.N)
+	}
 	j.with(asked.Log, func(d *docket) { reached = max(reached, d.offered) })
 	for _, tree := range slices.Backward(asked.Trees) {
 		backs := j.vouches(asked.Log, tree)

@@ -153,11 +153,9 @@ func TestThePollenOfALogThatHasShutDownOutlivesLostKeys(t *testing.T) {
 		n.Within(time.Minute, "there is pollen", func() bool { return pollenSize(n) == 100 })
 		listNewKeys(n, false)
 		switchKeys(n, false, func(env *host.Env) { env.LogClient.Transport = unreachable{} })
-		var symptom error
 		if time.Sleep(time.Minute); pollenSize(n) == 0 {
-			symptom = errors.New("the log has no pollen")
+			t.Error("the log has no pollen")
 		}
-		knownbug.Expect(t, "K380", symptom)
 	})
 }
 

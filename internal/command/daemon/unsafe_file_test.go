@@ -64,5 +64,6 @@ func TestAnEditionFromAnOldBackupIsNotTakenFromANodesFolder(t *testing.T) {
 	afterForce := sign()
 	must.Do(os.WriteFile(file+".new", afterForce.Bytes(), 0o600))
 	must.Do(os.Rename(file+".new", file))
+	eventually(t, "the node takes a removal that was forced", isTaken)
 	relay.expectSerial(afterForce.Serial())
 }
