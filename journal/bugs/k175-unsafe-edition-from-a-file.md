@@ -1,11 +1,17 @@
 # K175: a node takes an unsafe edition from its folder
 
-**Open.** Known from the docs or the journal of a584703. No fix has been tried since.
+**Found by** the test behind [K376](k376-pushed-from-a-backup.md).
 
-Twelve relays join. The keeper's folder is restored from a backup and signed twice, and the edition is copied into a node's folder. The node takes it, though it removes all twelve.
+**How it showed.** Twelve relays join. The keeper's folder is restored from a backup and signed twice, and the edition is copied into a node's folder. The node took it, though it removed all twelve.
 
-**Cause.** Only [`push`](k376-pushed-from-a-backup.md) judges the step from the edition in use, and an edition does not say whether it was forced.
+**Cause.** Only `push` judged the step from the edition in use.
 
-`sign` also assumes that all nodes are up and ready. That has no test.
+**Fix.** An edition names the last 64 that led to it, in `follows`. If the one in use should be among them and is not, a node applies `push`'s check to the file, running or at a start.
 
-**Expected to fail:** `TestAnEditionFromAnOldBackupIsNotTakenFromANodesFolder` (daemon).
+**What was rejected.** Checking every file: that refuses a forced edition, and several safe ones that come as one.
+
+**What is left.** A node that is itself no further than the backup takes the file, and its peers take it from there, as after `push --force`. `sign` works offline, so it still assumes that all nodes are up and ready. Neither has a test.
+
+**Cost.** Under 2 KB in the whole edition, and nothing in the clients' short form.
+
+**Test.** `TestAnEditionFromAnOldBackupIsNotTakenFromANodesFolder` (daemon).

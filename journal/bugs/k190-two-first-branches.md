@@ -1,11 +1,23 @@
 # K190: two branches of a log without a url can both begin
 
-**Open.** Known from the docs or the journal of a584703. No fix has been tried since.
+**Partly fixed.** Known from the docs and the journal of a584703.
 
-With a pin, two first calls at one moment, to two auditors, are both cosigned if both extend it. Without one, a head that two of three auditors chose is forgotten if one is down and the other loses its disk, and a rival is cosigned.
+## A vote was on its voter's disk alone
 
-**Cause.** A [pin](../pins-and-first-calls.md) replaces the vote, and a vote is on its voter's disk alone.
+A head that two of three auditors chose was forgotten if one was down and the other lost its disk, and a rival was cosigned.
+
+**Fix.** A promise or a vote counts only once two thirds of the auditor's holders have synced it. A holder that has more answers with that, so the normal path is also the recovery, from an old disk or an empty one.
+
+**Cost.** Two more synced round trips at a log's first head. An auditor without a quorum of holders cannot vote. Votes are not copied to new holders or keys: the first pledge takes their place.
+
+**Test.** `TestAChosenFirstHeadOutlivesTheDiskOfAVoter` (sim).
+
+## Two first calls that extend a pin
+
+**Open.** Two first calls at one moment, to two auditors, are both cosigned if both extend the [pin](../pins-and-first-calls.md), which replaces the vote.
+
+A vote was not built for this. A pin is the remedy when no majority answers, so it cannot wait for one. And by reading, a vote only moves the case by one call: two later calls can extend a chosen head in the same way. Each auditor still cosigns one branch.
 
 A departed auditor's pledge is also [not copied to new disks](g10-successor-begins-too-low.md). That has no test.
 
-**Expected to fail:** `TestTwoFirstCallsThatExtendAPinBeginOneBranch` (sim), `TestAChosenFirstHeadOutlivesTheDiskOfAVoter` (sim).
+**Expected to fail:** `TestTwoFirstCallsThatExtendAPinBeginOneBranch` (sim).

@@ -45,3 +45,15 @@ Each log's largest cosignature now goes to relays at their next poll, with its c
 That costs a relay up to one signature check for each witnessed log, auditor and poll. The two cases "a head that no poll has brought" of `TestACosignatureAtAnyRelayBindsWhenEveryHolderHasForgotten` failed before.
 
 What remains is a limit: no copy within reach. With all disks empty, the nodes are those of a new network whose folders came without `data`, which must cosign.
+
+## Holders vouch for an unused key
+
+The refusal is back, with the missing half. A holder marks a key as unused if it sees it listed while running, in an edition signed since its start, or if it is itself a founding auditor. The first pledge replaces the mark.
+An auditor without `data/new-key`, of whose key nothing is found, cosigns only if more holders have that mark than a quorum can spare. Otherwise it judges, and its `problem` names the remedy.
+So empty disks no longer lead to a second branch. The two simulations that had failed pass unchanged.
+
+**Cost.** A network whose data folders are all emptied needs new auditor keys. A founding auditor that loses its mark before its first pledge needs its operator, unless enough other auditors hold for it: a relay cannot tell its first disk from a later one.
+
+**What is left** needs backups, which bring a mark back. [T2](t2-restart-before-the-first-pledge.md) shows why no rule helps there.
+
+**Tests.** `TestAPledgeBindsThoughEveryCopyIsLost`, `TestAKeyWhoseHoldersSawItListedCosignsWithoutItsMark` (witness).

@@ -6,8 +6,10 @@
 
 **Cause.** Such a key has no pledge, and neither its own polls nor a majority of the auditors back the log's last head.
 
-**Fix.** None has been tried. The old cosignatures at relays could back that head, but a key with no overlap may follow a stolen one, whose word must not count.
+**Fix.** An auditor stores the last tree that it has cosigned for the pollen, under no key, and backs that while it is on its branch. The old cosignatures at relays were rejected for this: a key with no overlap may follow a stolen one, whose word must not count.
 
-**Cost.** Clients keep that log's heads.
+**What is left.** If most auditors lose their disks as well, only that word remains, and the log has no pollen.
 
-**Tests.** `TestThePollenOfALogThatHasShutDownOutlivesLostKeys` (witness), expected to fail.
+**Cost.** One small write without a sync for each log that grows, at each sweep.
+
+**Tests.** `TestThePollenOfALogThatHasShutDownOutlivesLostKeys` (witness).

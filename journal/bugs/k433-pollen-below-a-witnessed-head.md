@@ -6,8 +6,8 @@
 
 **Cause.** A cosignature below the largest cosigned size needs the time at which the auditor passed it. A pledge has no times, so a new life cosigns nothing below its pledge. A head that is only witnessed is no pollen.
 
-**Fix.** None has been tried. The present time would make the cosignature false. The pledge would have to carry the last polled size and its time.
+**Fix.** A claim carries the size of the last pollen, the first tree cosigned from there on, and that time. A later life uses that one time for every size up to the pledged one. The present time would make the cosignature false, while an earlier one only claims less.
 
-**Cost.** Clients keep that log's heads until its url reaches the witnessed size.
+**Cost.** About 80 bytes for each such claim. A pledge of an earlier release has no time, so that log still waits for its url once.
 
-**Tests.** `TestPollenBelowAWitnessedHeadOutlivesNewKeys` (witness), expected to fail.
+**Tests.** `TestPollenBelowAWitnessedHeadOutlivesNewKeys` (witness), which also checks the cosignature's time.
