@@ -8,6 +8,8 @@ A head that two of three auditors chose was forgotten if one was down and the ot
 
 **Fix.** A promise or a vote counts only once two thirds of the auditor's holders have synced it. A holder that has more answers with that, so the normal path is also the recovery, from an old disk or an empty one.
 
+**What failed.** Holding the voter's mutex during that round stopped the simulated clock. The disk now merges votes as the holders do.
+
 **Cost.** Two more synced round trips at a log's first head. An auditor without a quorum of holders cannot vote. Votes are not copied to new holders or keys: the first pledge takes their place.
 
 **Test.** `TestAChosenFirstHeadOutlivesTheDiskOfAVoter` (sim).

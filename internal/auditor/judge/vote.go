@@ -56,10 +56,7 @@ func (j *Judge) serveVote(ctx context.Context, from string, asked motion) (vote,
 	case asked.Serial != d.Serial() || !m.KnowsPledge():
 		return vote{}, errors.New("this auditor cannot vote yet")
 	}
-	j.voting.Lock()
-	defer j.voting.Unlock()
-	stored, _ := j.env.Store.Get(voteKey(asked.Log))
-	known, _ := peer.Decode[pledge.Vote](stored) // Having none is normal.
+	known := j.storedVote(asked.Log)
 	for asked.Ballot.Round > 0 && asked.Ballot.Compare(known.Promised) >= 0 {
 		v := known
 		if v.Promised = asked.Ballot; asked.First != nil {
@@ -69,14 +66,29 @@ func (j *Judge) serveVote(ctx context.Context, from string, asked motion) (vote,
 		if known, err = pledge.Cast(ctx, j.env, asked.Log, v); err != nil {
 			return vote{}, err
 		}
-		if v.Covers(known) { // Or else this disk has forgotten a vote.
-			var b kv.Batch
-			b.Set(voteKey(asked.Log), peer.Encode(v))
-			j.env.Store.WriteSync(&b)
+		// This disk may have forgotten a vote, or another motion may have come between.
+		if known = j.noteVote(asked.Log, known); v.Covers(known) {
 			break
 		}
 	}
 	return vote{Vote: known}, nil
+}
+
+func (j *Judge) storedVote(log head.LogID) pledge.Vote {
+	stored, _ := j.env.Store.Get(voteKey(log))
+	v, _ := peer.Decode[pledge.Vote](stored) // Having none is normal.
+	return v
+}
+
+// noteVote adds v to the stored vote, and returns the sum.
+func (j *Judge) noteVote(log head.LogID, v pledge.Vote) pledge.Vote {
+	j.voting.Lock()
+	defer j.voting.Unlock()
+	v = v.With(j.storedVote(log))
+	var b kv.Batch
+	b.Set(voteKey(log), peer.Encode(v))
+	j.env.Store.WriteSync(&b)
+	return v
 }
 
 // outcome is what the answers to a motion add up to.

@@ -35,7 +35,8 @@ func (v Vote) Covers(other Vote) bool {
 	return v.Promised.Compare(other.Promised) >= 0 && v.Accepted.Compare(other.Accepted) >= 0
 }
 
-func (v Vote) with(other Vote) Vote {
+// With returns the least vote that covers both.
+func (v Vote) With(other Vote) Vote {
 	if other.Promised.Compare(v.Promised) > 0 {
 		v.Promised = other.Promised
 	}
@@ -87,7 +88,7 @@ func Cast(ctx context.Context, env host.Env, log head.LogID, v Vote) (known Vote
 		if held.Log != log || !ed25519.Verify(ed25519.PublicKey(env.Key[ed25519.SeedSize:]), held.message(), held.Signature) {
 			continue
 		}
-		if v, missing = v.with(held.Vote), missing-1; missing == 0 {
+		if v, missing = v.With(held.Vote), missing-1; missing == 0 {
 			return v, nil
 		}
 	}
