@@ -48,12 +48,13 @@ What remains is a limit: no copy within reach. With all disks empty, the nodes a
 
 ## Holders vouch for an unused key
 
-The refusal is back, with the missing half. A holder marks a key as unused if it sees it listed while running, in an edition signed since its start, or if it is itself a founding auditor. The first pledge replaces the mark.
+The refusal is back, with the missing half. A holder marks a key as unused if it sees it listed while running, in an edition signed since its start, or if it is itself a new auditor under an edition that names no earlier one. The first pledge replaces the mark.
 An auditor without `data/new-key`, of whose key nothing is found, cosigns only if more holders have that mark than a quorum can spare. Otherwise it judges, and its `problem` names the remedy.
 So empty disks no longer lead to a second branch. The two simulations that had failed pass unchanged.
 
 **Cost.** A network whose data folders are all emptied needs new auditor keys. A founding auditor that loses its mark before its first pledge needs its operator, unless enough other auditors hold for it: a relay cannot tell its first disk from a later one.
 
 **What is left** needs backups, which bring a mark back. [T2](t2-restart-before-the-first-pledge.md) shows why no rule helps there.
+Until the first edition after the upgrade, auditors that join after the loss also pass for founders. That matters if they are over a third of the holders. Asking for serial 1 would close that, but the two simulations found their networks at serial 2, and failed.
 
 **Tests.** `TestAPledgeBindsThoughEveryCopyIsLost`, `TestAKeyWhoseHoldersSawItListedCosignsWithoutItsMark` (witness).

@@ -47,3 +47,6 @@ func CheckDescent(old, next *Directory) error {
 func (d *Directory) WasSignedBefore(t time.Time) bool {
 	return !d.signedAt.IsZero() && d.signedAt.Before(t)
 }
+
+// NamesAncestors is false for a network's first edition, and for those of releases that named none.
+func (d *Directory) NamesAncestors() bool { return len(d.spec.Placement.follows) > 0 }

@@ -27,7 +27,7 @@ func (h *Holder) seesListing(d *directory.Directory) bool {
 		return !d.WasSignedBefore(h.started)
 	}
 	self, _ := d.Node(h.env.Self)
-	return self.Role == directory.Auditor && h.env.KeyIsNew && d.Serial() == 1
+	return self.Role == directory.Auditor && h.env.KeyIsNew && !d.NamesAncestors()
 }
 
 func (h *Holder) serveUnused(_ context.Context, from string, _ struct{}) (bool, error) {
