@@ -1,11 +1,13 @@
-# K410: an owner frees acknowledged heads of an unlisted log
+# K410: an owner freed acknowledged heads of an unlisted log
 
-**Open. Found by** reading custody for K245. It has not been run on real processes.
+**Found by** reading custody for K245. It has not been run on real processes.
 
-**How it showed.** A relay with a disk budget of 32 MiB acknowledges 90 heads of 7 KB. Their log is unlisted for some minutes, the relay restarts, and the log is listed again. 54 of the heads are pending nowhere.
+**How it showed.** A relay with a disk budget of 32 MiB acknowledged 90 heads of 7 KB. Their log was unlisted for some minutes, the relay restarted, and the log was listed again. 54 of the heads were pending nowhere.
 
-**Cause.** Thirty epochs after an edition, three minutes by default, `dormantRoom` gives dormant heads a sixteenth of the disk share. `plan` frees the rest, though they were acknowledged.
+**Cause.** Three minutes after an edition, dormant heads had a small part of the disk share. `plan` freed the rest, though they were acknowledged.
 
-**A fix to try.** Keep an owner's own dormant heads for the whole window, and count them against its room for new ones. `TestDormantHeadsTakeLittleRoom` asks for today's bound, so it needs a replacement.
+**Fix.** The rule is gone. Dormant heads stay for the window, and count against the room for new ones. That would let junk fill a relay, so [K458](k458-sealed-under-an-old-key.md) refuses it on its way in.
 
-**Tests.** `TestAnOwnerKeepsItsAcknowledgedHeadsWhileTheirLogIsUnlisted` (custody) is expected to fail.
+**Tests.** `TestAnOwnerKeepsItsAcknowledgedHeadsWhileTheirLogIsUnlisted` (custody). `TestDormantHeadsTakeLittleRoom` demanded the loss. `TestDormantHeadsTakeTheRoomOfNewOnesUntilTheWindowEnds` replaces it.
+
+**Cost.** Unlisting a log no longer gives its room back before the window ends. One log may have had four fifths of it, or eight ninths with urgent heads. Dormant heads stay in memory too.

@@ -1,11 +1,15 @@
-# K452: nobody replaces the copies of a crashed sole heir's bequest
+# K452: nobody replaced the copies of a crashed sole heir's bequest
 
-**Open.** Found by a simulation, while [K450](k450-sole-heir.md) was fixed. It was not tried on real processes.
+**Found by** a simulation, while [K450](k450-sole-heir.md) was fixed. It was not tried on real processes.
 
-**How it shows.** A relay dies, only one custodian has its parcels, and no relay has room to adopt them. That heir passes them on, and dies too. While it stays listed, the others get new disks in turn, each when all are ready. The heads are lost.
+**How it showed.** A relay died, only one custodian had its parcels, and no relay had room to adopt them. That heir passed them on, and died too. While it stayed listed, the others got new disks in turn, each when all were ready. The heads were lost.
 
-**Cause.** A parcel with one voucher may be a liar's gift, so its takers neither pass it on nor wait for it. Removing the dead heir from the directory ends that.
+**Cause.** A parcel with one voucher may be a liar's gift, so its takers neither passed it on nor waited for it.
 
-**Why it is open.** A liar can fall silent at will, so silence cannot count as removal does. A fix needs a bound on what honest relays copy for one silent relay, and was not tried.
+**Fix.** While its source is silent, takers offer such a parcel to each other taker that restarts (`restock`). That one's greeting already waits for their next round.
 
-**Test.** `TestAnEstateThatNobodyCanAdoptOutlivesItsSoleHeirsCrash` (custody) is expected to fail.
+**What was weighed.** If silence counted as removal does, a liar could have its flood copied at will, and keep relays unready. It cannot make an honest relay restart.
+
+**Test.** `TestAnEstateThatNobodyCanAdoptOutlivesItsSoleHeirsCrash` (custody).
+
+**Cost.** What a silent liar gave several takers, and none can adopt, counts as vouched for at a taker that restarts.

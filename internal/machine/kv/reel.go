@@ -17,8 +17,8 @@ const maxUnwritten = 1 << 20
 // Reel keeps values that mostly live for seconds, in append-only files beside a Disk's. It writes
 // each once, where the Disk would write it two or three times. All keys are in memory.
 //
-// Its methods are a Store's, but it has no DeleteRange, and a crash may cut a batch short. Damage
-// loses the rest of one file, so it suits only values that are checked against copies elsewhere.
+// Its methods are a Store's, but it has no DeleteRange, and a crash may keep only parts of what was not synced. Damage loses
+// the records that it hits and that file's later deletions, so it suits only values that are checked against copies elsewhere.
 // While it is synced every few seconds, a deleted value leaves its files within about two minutes.
 type Reel struct {
 	disk *Disk
@@ -92,7 +92,7 @@ func (r *Reel) Scan(lo, hi []byte, visit func(key, value []byte) bool) {
 	}
 }
 
-// Write applies b. A crash may lose it, with all later writes.
+// Write applies b. A crash may lose it, with all later deletions.
 func (r *Reel) Write(b *Batch) {
 	if batch, unwritten := r.apply(b); unwritten > maxUnwritten {
 		r.flush(batch, false)
@@ -245,7 +245,7 @@ func (r *Reel) clean(age time.Duration) {
 	for _, number := range slices.Sorted(maps.Keys(r.files)) {
 		switch f := r.files[number]; {
 		case !f.ended || f.live > 0 && time.Since(f.began) < age:
-		case 2*f.live > max(f.size, f.length):
+		case 2*f.live > max(f.size, f.length) && !f.damaged:
 			if time.Since(f.scrubbedAt) >= age { // A busy reel is cleaned several times a second.
 				staying = append(staying, f)
 			}

@@ -39,7 +39,7 @@ type reelFile struct {
 	// size is that of its records, live that of those still needed, and length that of the file before them.
 	size, live, length int64
 	graves             []grave
-	ended              bool
+	ended, damaged     bool
 	// dead has the deleted records that are yet to be scrubbed. staleEnd is set if the bytes after size are too.
 	dead                []extent
 	staleEnd, hasBlanks bool
@@ -60,13 +60,17 @@ func appendRecord(to []byte, salt uint32, c change) []byte {
 	return to
 }
 
+func lengthsOf(header []byte) (valueAt, size int64) {
+	valueAt = recordHeader + int64(binary.BigEndian.Uint16(header[5:]))
+	return valueAt, valueAt + int64(binary.BigEndian.Uint32(header[7:]))
+}
+
 // parseRecord reads the first record, and returns a size of 0 unless it is whole.
 func parseRecord(data []byte, salt uint32) (c change, size int64) {
 	if len(data) < recordHeader {
 		return c, 0
 	}
-	valueAt := recordHeader + int64(binary.BigEndian.Uint16(data[5:]))
-	size = valueAt + int64(binary.BigEndian.Uint32(data[7:]))
+	valueAt, size := lengthsOf(data)
 	if size <= int64(len(data)) && changeKind(data[kindAt]) == blanked {
 		return change{kind: blanked, value: data[recordHeader:size]}, size
 	}
@@ -114,6 +118,11 @@ func (r *Reel) replay(f *reelFile) {
 	r.disk.check(errors.Join(err, file.SyncData(), file.Close())) // The last process may have ended before its sync.
 	for f.length = int64(len(data)); ; {
 		c, size := parseRecord(data[f.size:], f.salt)
+		if gap := damageAt(data[f.size:], c, size, f.salt); gap > 0 {
+			r.disk.log.Warn("a custody file is damaged, or was torn by a power cut: its whole records are kept", "file", r.path(f), "offset", f.size, "bytes", gap)
+			f.size, f.damaged = f.size+gap, true
+			continue
+		}
 		if size == 0 {
 			f.staleEnd = !isBlank(data[f.size:])
 			return
@@ -126,6 +135,9 @@ func (r *Reel) replay(f *reelFile) {
 				f.dead = append(f.dead, extent{f.size, size})
 			}
 		default:
+			if f.damaged { // The value that replaces this one may be what was lost.
+				break
+			}
 			g := grave{key, binary.BigEndian.Uint64(c.value), int64(binary.BigEndian.Uint64(c.value[8:]))}
 			if p := r.places[key]; p != nil && p.file.number == g.file && p.offset == g.offset {
 				delete(r.places, key)
@@ -198,7 +210,7 @@ func (r *Reel) discard(f *reelFile) {
 	r.mu.Lock()
 	// One that was not wholly overwritten would keep the deleted values in its end for good.
 	// A blanked record has no checksum, and would pass under any salt.
-	isSpare := r.spare == nil && !f.hasBlanks && f.size >= max(fullFile/4, f.length) && f.size <= 2*fullFile
+	isSpare := r.spare == nil && !f.hasBlanks && !f.damaged && f.size >= max(fullFile/4, f.length) && f.size <= 2*fullFile
 	delete(r.files, f.number)
 	r.mu.Unlock()
 	if !isSpare {

@@ -6,8 +6,6 @@ import (
 	"log/slog"
 	"maps"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"sync"
 	"testing"
 
@@ -113,26 +111,6 @@ func TestAReelStaysSmallUnderConcurrentWriters(t *testing.T) {
 	disk = openOn(fs, "store")
 	if left, size := len(contentsOf(disk.Reel())), disk.Reel().size(); left != 20 || size > fullFile {
 		t.Errorf("%d values are left, in %d bytes", left, size)
-	}
-	must.Do(disk.Close())
-}
-
-func TestDamageToAReelLosesOnlyTheRestOfOneFile(t *testing.T) {
-	dir := t.TempDir()
-	disk := openOn(nil, dir)
-	for _, key := range []string{"a", "b", "c", "d"} {
-		var b Batch
-		b.Set([]byte(key), []byte("value "+key))
-		if disk.Reel().WriteSync(&b); key == "c" {
-			disk.Reel().endFile()
-		}
-	}
-	must.Do(disk.Close())
-	path := must.Get(filepath.Glob(filepath.Join(dir, "*.reel")))[0]
-	must.Do(os.WriteFile(path, bytes.Replace(must.Get(os.ReadFile(path)), []byte("value b"), []byte("value x"), 1), 0o600))
-	disk = openOn(nil, dir)
-	if got := contentsOf(disk.Reel()); !maps.Equal(got, map[string]string{"a": "value a", "d": "value d"}) {
-		t.Errorf("the reel has %v", got)
 	}
 	must.Do(disk.Close())
 }

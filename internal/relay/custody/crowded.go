@@ -20,7 +20,7 @@ import (
 const (
 	// A share with one of these slots is the key itself. A parcel is passed on only if it came from its
 	// owner, or more relays than may lie have vouched for it. Else honest relays would multiply a liar's flood.
-	// Any other goes back only to the relay that brought it, should that lose its disk.
+	// Any other only replaces a copy that may have been lost with a disk.
 	unvouchedKey, vouchedKey = 0xfe, 0xff
 	// bequestMark and a relay's name make the account for what it passes on. No node's name has the mark.
 	bequestMark = "/"
@@ -52,15 +52,20 @@ func (s spreading) awaited(d *directory.Directory, self string) []string {
 	return slices.Concat(s.lacking, s.silent)
 }
 
-// spread gives the parcels to the first live relays after their owner.
-func (p *pursuit) spread(ctx context.Context, d *directory.Directory, owner OwnerKey, names []Name) (s spreading) {
+// takersOf lists the relays that are offered an owner's estate in turn, and says how many should take it.
+func takersOf(d *directory.Directory, owner OwnerKey) (ring []directory.Node, wanted int) {
 	place := hex.EncodeToString(owner[:]) // All heirs must agree on it, and not all know a removed relay's name.
 	if i := slices.IndexFunc(d.Relays(), func(n directory.Node) bool { return n.HasKey(ed25519.PublicKey(owner[:])) }); i >= 0 {
 		place = d.Relays()[i].Name
 	}
 	sizes := sizesOf(d)
-	for left := firstOf(d.After(place, directory.Relay), sizes.Custodians+maxWalk); ; {
-		next := firstOf(left, max(sizes.Custodians, sizes.Copies+1)-len(s.takers))
+	return firstOf(d.After(place, directory.Relay), sizes.Custodians+maxWalk), max(sizes.Custodians, sizes.Copies+1)
+}
+
+// spread gives the parcels to the first live relays after their owner.
+func (p *pursuit) spread(ctx context.Context, d *directory.Directory, owner OwnerKey, names []Name) (s spreading) {
+	for left, wanted := takersOf(d, owner); ; {
+		next := firstOf(left, wanted-len(s.takers))
 		if len(next) == 0 {
 			return s
 		}
@@ -92,10 +97,32 @@ func (v *vault) noteStart(relay string, up time.Duration) {
 	v.startedAt[relay] = time.Now().Add(-max(up, 0))
 }
 
-func (p *pursuit) hasSourceRestarted() bool {
+func (p *pursuit) hasRestarted(relay string) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.startedAt[p.account.source()].After(p.account.heardAt)
+	return p.startedAt[relay].After(p.account.heardAt)
+}
+
+// restock offers unvouched parcels to relays that have restarted: to their source, and while that is silent
+// to their other takers. A liar can fall silent, but it cannot restart an honest relay.
+func (p *pursuit) restock(ctx context.Context, d *directory.Directory, estates map[OwnerKey][]Name) {
+	source, offers := p.account.source(), map[string][]Name{}
+	isSilent := sync.OnceValue(func() bool { return !p.anyAnswers(ctx, []string{source}, fellowTimeout) })
+	for owner, names := range estates {
+		if p.hasRestarted(source) {
+			offers[source] = append(offers[source], names...)
+		}
+		for _, taker := range namesOf(firstOf(takersOf(d, owner))) {
+			if taker != source && p.hasRestarted(taker) && isSilent() {
+				offers[taker] = append(offers[taker], names...)
+			}
+		}
+	}
+	var giving sync.WaitGroup
+	for to, names := range offers {
+		giving.Go(func() { p.bequeath(peer.Brief(ctx), to, names) })
+	}
+	giving.Wait()
 }
 
 // awaitedTakers counts on no relay that has started since the round, perhaps on a new disk. It needs v.mu.

@@ -1,7 +1,7 @@
 package custody
 
 import (
-	"fmt"
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -10,7 +10,6 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/head/headtest"
 	"keelstone.example/treepollen/internal/machine/host"
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/shared/directory"
 )
 
@@ -32,12 +31,50 @@ func TestAnOwnerKeepsItsAcknowledgedHeadsWhileTheirLogIsUnlisted(t *testing.T) {
 		list(w.signer.Config())
 		time.Sleep(lease)
 		lost := slices.DeleteFunc(slices.Clone(heads), func(h head.Head) bool { return len(w.pendingAt(h)) > 0 })
-		var symptom error
-		if len(lost) == len(heads) {
-			w.t.Error("no head has come back")
-		} else if len(lost) > 0 {
-			symptom = fmt.Errorf("%d of %d acknowledged heads are pending nowhere", len(lost), len(heads))
+		if len(lost) > 0 {
+			w.t.Errorf("%d of %d acknowledged heads are pending nowhere", len(lost), len(heads))
 		}
-		knownbug.Expect(w.t, "K410", symptom)
+	})
+}
+
+func TestANewDiskGetsAllItsDormantHeadsBack(t *testing.T) {
+	for _, relays := range []int{3, 7} {
+		simulateLease(t, relays, shortLease, func(w *world) {
+			w.shrinkDisks()
+			var heads []head.Head
+			for range 4 {
+				heads = append(heads, w.acknowledged(first, 30, bulky)...)
+			}
+			w.listLogs(headtest.NewSigner("other.example/log").Config())
+			time.Sleep(shortLease)
+			w.wipe(first)
+			w.start(first)
+			w.awaitAll()
+			w.listLogs(w.signer.Config())
+			time.Sleep(2 * shortLease)
+			w.checkPendingAt(heads, first)
+		})
+	}
+}
+
+func TestDormantHeadsTakeTheRoomOfNewOnesUntilTheWindowEnds(t *testing.T) {
+	simulate(t, 3, func(w *world) {
+		w.configure = func(env *host.Env) { env.DiskBudget = 16 << 20 }
+		w.start(first)
+		r := w.relay(first)
+		for r.owner.size() < diskShare(r.env)/2 {
+			w.acknowledged(first, 30, bulky)
+		}
+		w.signer = headtest.NewSigner("other.example/log")
+		w.offer(w.Amend(func(spec *directory.Spec) {
+			spec.Logs, spec.Timing.Window = []head.LogConfig{w.signer.Config()}, time.Hour
+		}), w.running()...)
+		time.Sleep(time.Hour - lease)
+		if err := w.handIn(r, w.newHeads(1)); !errors.Is(err, ErrFull) {
+			w.t.Errorf("a full relay answers %v", err)
+		}
+		if time.Sleep(2 * lease); r.owner.size() > keepSize {
+			w.t.Errorf("%d bytes are kept after the window", r.owner.size())
+		}
 	})
 }

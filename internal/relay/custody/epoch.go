@@ -209,13 +209,14 @@ type epochPlan struct {
 func (o *owner) plan(d *directory.Directory, candidates []candidate, send func(*load)) epochPlan {
 	const stays = -1
 	plan := epochPlan{loads: []*load{{}}, send: send}
-	homes, room := map[copyID]int{}, dormantRoom(o.env, o.stoodFor(d))
-	isNeeded := func(h head.Head, raw []byte) bool {
-		if !h.IsZero() {
-			return !o.hooks.Safe(h)
+	o.mu.Lock()
+	homes, keepsDormant := map[copyID]int{}, o.keepsDormant(d)
+	o.mu.Unlock()
+	isNeeded := func(h head.Head) bool {
+		if h.IsZero() {
+			return keepsDormant
 		}
-		room -= int64(len(raw))
-		return room >= 0
+		return !o.hooks.Safe(h)
 	}
 	var pacer clock.Pacer
 	for _, c := range candidates {
@@ -232,7 +233,7 @@ func (o *owner) plan(d *directory.Directory, candidates []candidate, send func(*
 			return found
 		}
 		for h, raw := range c.all {
-			if id := copyOf(raw); !hasHome(id) && (keep && !h.IsZero() || isNeeded(h, raw)) { // Once a parcel stays, all its heads do.
+			if id := copyOf(raw); !hasHome(id) && (keep && !h.IsZero() || isNeeded(h)) { // Once a parcel stays, all its heads do.
 				homeless = append(homeless, unplaced{head: h, raw: raw, id: id})
 				size += entrySize(raw)
 				keep = c.staysFor(size)

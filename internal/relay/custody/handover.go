@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/kv"
-	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/directory"
 )
 
@@ -36,8 +35,8 @@ func (p *pursuit) inheritAll(ctx context.Context) {
 	r.undecided = p.awaitedHolders(d)
 	p.keysAreGone = p.hasSearched() && len(p.undecided) == 0 && !p.isListed(p.account.tenant)
 
-	var locked, unvouched, opened, settled []Name
-	left, short := map[OwnerKey][]Name{}, p.heir.owner.isShort()
+	var locked, opened, settled []Name
+	left, unvouched, short := map[OwnerKey][]Name{}, map[OwnerKey][]Name{}, p.heir.owner.isShort()
 	cannotSeal := short && p.heir.isCrowded()
 	for _, name := range p.inTurn(d, estate) {
 		if ctx.Err() != nil || p.isOver() {
@@ -60,7 +59,7 @@ func (p *pursuit) inheritAll(ctx context.Context) {
 			if stays && p.passesOn(held, short) {
 				left[held.owner] = append(left[held.owner], name)
 			} else if stays {
-				unvouched = append(unvouched, name)
+				unvouched[held.owner] = append(unvouched[held.owner], name)
 			}
 		case waiting:
 		}
@@ -75,9 +74,7 @@ func (p *pursuit) inheritAll(ctx context.Context) {
 			r.spreading = s
 		}
 	}
-	if len(unvouched) > 0 && p.hasSourceRestarted() {
-		p.bequeath(peer.Brief(ctx), p.account.source(), unvouched)
-	}
+	p.restock(ctx, d, unvouched)
 	r.done, r.passedOn = setOf(slices.Concat(opened, settled)), len(left)+len(unvouched) > 0
 	p.endRound(r, settled, p.heir.owner.layouts.of(d))
 	for _, names := range left {

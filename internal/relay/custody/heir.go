@@ -132,7 +132,7 @@ func (h *heir) allowanceOf(estate tenant) allowance {
 }
 
 // inherit opens a parcel of some size, unless it has to wait. Dormant heads enter this relay's own custody only if a
-// former key verifies them, and they displace nothing. Else their parcel stays in the room of whoever brought it.
+// former key verifies them, and it has few. Else their parcel stays in the room of whoever brought it.
 func (h *heir) inherit(estate tenant, size int, need urgency, r *rest, open func() (parcel, []byte, error)) progress {
 	h.turn <- struct{}{}
 	defer func() { <-h.turn }()
@@ -166,7 +166,7 @@ func (h *heir) inherit(estate tenant, size int, need urgency, r *rest, open func
 	} else if r.dormantUnder != d {
 		r.dormantUnder, r.dormantSince = d, now
 	}
-	sleeps := r.dormantUnder != nil && dormantRoom(o.env, time.Since(r.dormantSince)) > 0
+	sleeps := r.dormantUnder != nil && time.Since(r.dormantSince) < dormancy(o.env)
 	if sleeps || !complete || crowded && len(unsafe.heads) > 0 && !from.trickle.AllowN(now, cost(contents)) {
 		r.length = min(max(2*r.length, paceOf(o.env).lease), longestRest)
 		r.due = time.Now().Add(r.length)

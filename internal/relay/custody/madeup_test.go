@@ -2,7 +2,6 @@ package custody
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"math"
 	"testing"
@@ -12,7 +11,6 @@ import (
 	"keelstone.example/treepollen/head/headtest"
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/host/hosttest"
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/shared/directory"
 )
@@ -158,13 +156,12 @@ func TestWhatALiarSealsUnderAnOwnersOldKeyDisplacesNoDormantHead(t *testing.T) {
 			time.Sleep(2 * epoch)
 		}
 		time.Sleep(steadyEpochs * epoch)
+		if r := w.relay(first); r.owner.size() > 3*diskShare(r.env)/dormantShare {
+			w.t.Errorf("%d bytes are kept", r.owner.size())
+		}
 		w.start(first)
 		w.listLogs(other, w.signer.Config())
 		time.Sleep(lease)
-		var symptom error
-		if len(w.pendingAt(heads[0])) == 0 {
-			symptom = errors.New("an acknowledged head is lost")
-		}
-		knownbug.Expect(w.t, "K458", symptom)
+		w.checkNotLost(heads)
 	})
 }

@@ -3,7 +3,6 @@ package custody
 import (
 	"context"
 	"encoding/binary"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -18,14 +17,8 @@ import (
 	"keelstone.example/treepollen/internal/shared/directory"
 )
 
-const (
-	// Every head outlives the removal of its key by steadyEpochs. After that, dormant heads
-	// may take one part in dormantShare of the disk share, for the directory's window. Inherited ones have half as much again.
-	steadyEpochs = 30
-	dormantShare = 16
-	// dummyEpochs is the mean time between empty parcels.
-	dummyEpochs = 6
-)
+// dummyEpochs is the mean time between empty parcels.
+const dummyEpochs = 6
 
 // owner answers for this relay's own pending heads.
 type owner struct {
@@ -70,7 +63,7 @@ type owner struct {
 	paired      []pairing
 	pairedUnder *directory.Directory
 
-	serial      uint64 // Of the directory. Only epochs use these two.
+	serial      uint64 // Of the directory.
 	serialSince time.Time
 }
 
@@ -241,39 +234,6 @@ func (o *owner) followDirectory(ctx context.Context) {
 	}
 }
 
-// stoodFor is for how long epochs have seen d.
-func (o *owner) stoodFor(d *directory.Directory) time.Duration {
-	if d.Serial() != o.serial {
-		o.serial, o.serialSince = d.Serial(), time.Now()
-	}
-	return time.Since(o.serialSince)
-}
-
-// dormantRoom is how many bytes of dormant heads may be kept under a directory that has stood for so long.
-func dormantRoom(env host.Env, stood time.Duration) int64 {
-	switch {
-	case stood < steadyEpochs*paceOf(env).epoch:
-		return math.MaxInt64
-	case stood < env.Directory.Get().Timing().Window:
-		return diskShare(env)/dormantShare + heirsDormantRoom(env)
-	}
-	return 0
-}
-
-func heirsDormantRoom(env host.Env) int64 { return diskShare(env) / dormantShare / 2 }
-
-// canAdoptDormant reports whether so many more bytes of dormant heads leave this relay's own all their room.
-func (o *owner) canAdoptDormant(size int) bool {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	for _, r := range o.records {
-		for _, raw := range r.dormant {
-			size += len(raw)
-		}
-	}
-	return int64(size) <= heirsDormantRoom(o.env)
-}
-
 // reclaim takes back one of this relay's parcels, and reports whether it did.
 func (o *owner) reclaim(p parcel) bool {
 	contents, err := p.openAsOwner(privateKeyFor(o.env, p.owner))
@@ -297,6 +257,7 @@ func (o *owner) adopt(p parcel, contents []byte) bool {
 	opened, complete := verifyContents(o.env.Directory.Get(), contents)
 	opened = o.mix(opened)
 	o.mu.Lock()
+	complete = complete && o.takesBack(p.name, opened.dormantSize())
 	o.reload(r, opened)
 	o.mu.Unlock()
 	if complete && o.hooks.Fate != nil && (r.size >= keepSize || o.hasLongBacklog()) {

@@ -304,22 +304,6 @@ func TestHeadsOfAnUnlistedLogGetNewCopiesAndWake(t *testing.T) {
 	})
 }
 
-func TestDormantHeadsTakeLittleRoom(t *testing.T) {
-	simulate(t, 4, func(w *world) {
-		w.configure = func(env *host.Env) { env.DiskBudget = 32 << 20 }
-		w.start(first)
-		for range 6 {
-			w.acknowledged(first, 30, strings.Repeat("x", 7000))
-		}
-		other := headtest.NewSigner("other.example/log")
-		w.offer(w.Amend(func(spec *directory.Spec) { spec.Logs = []head.LogConfig{other.Config()} }), first)
-		time.Sleep(steadyEpochs*epoch + lease)
-		if r := w.relay(first); r.owner.size() > 3*diskShare(r.env)/dormantShare {
-			w.t.Errorf("%d bytes are kept", r.owner.size())
-		}
-	})
-}
-
 func TestACopyUnderARemovedKeyReplacesNoneUnderAListedKey(t *testing.T) {
 	simulate(t, 4, func(w *world) {
 		private, public, err := note.GenerateKey(rand.Reader, origin)

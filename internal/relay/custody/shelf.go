@@ -120,6 +120,13 @@ func (s *shelf) keepReadable(l label, value []byte) {
 	}
 }
 
+func (s *shelf) has(l label) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, found := s.numbers[l]
+	return found
+}
+
 // get returns nil for a parcel that is not there.
 func (s *shelf) get(l label) []byte {
 	s.mu.Lock()

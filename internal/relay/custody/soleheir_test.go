@@ -1,13 +1,11 @@
 package custody
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/head/headtest"
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/shared/directory"
 )
 
@@ -57,11 +55,7 @@ func TestAnEstateThatNobodyCanAdoptOutlivesItsSoleHeirsLeaving(t *testing.T) {
 func TestAnEstateThatNobodyCanAdoptOutlivesItsSoleHeirsCrash(t *testing.T) {
 	simulateLease(t, 6, shortLease, func(w *world) {
 		heads := w.renewDisksAfterSoleHeir(func(heir string) { w.wipe(heir); time.Sleep(2 * shortLease) })
-		var symptom error
-		if len(w.pendingAt(heads[0])) == 0 {
-			symptom = errors.New("an acknowledged head is lost")
-		}
-		knownbug.Expect(w.t, "K452", symptom)
+		w.checkNotLost(heads)
 	})
 }
 
