@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"keelstone.example/treepollen/internal/shared/directory"
@@ -27,6 +28,7 @@ type route struct {
 	queue   chan frame
 	dialed  chan struct{}
 	streams *streams
+	steps   atomic.Int64 // Of large frames, in both directions.
 
 	mu       sync.Mutex
 	conn     net.Conn
@@ -133,7 +135,7 @@ func (t *TLS) run(r *route) {
 
 	// Frames show their own ends, so TLS need not announce the close.
 	context.AfterFunc(r.ctx, func() { _ = conn.(*tls.Conn).NetConn().Close() })
-	go func() { r.fail(writeFrames(r.ctx, conn, r.queue)) }()
+	go func() { r.fail(writeFrames(r.ctx, conn, r.queue, r.moved)) }()
 	r.fail(t.readReplies(r))
 
 	t.mu.Lock()
@@ -161,7 +163,7 @@ func (t *TLS) readReplies(r *route) error {
 				return nil // This node has asked for it.
 			}
 			return t.charge(r.ctx, t.shareOf(r.node.Name), r.node, size)
-		})
+		}, r.moved)
 		if err != nil {
 			return err
 		}
@@ -200,6 +202,7 @@ func (r *route) call(ctx context.Context, method string, request []byte) ([]byte
 	if err := r.awaitDial(ctx); err != nil {
 		return nil, err
 	}
+	r.offerProgress(ctx)
 	number, waiter := r.begin(ctx.Value(briefKey{}) != nil)
 	queue, taken := r.queue, make(chan struct{})
 	for {

@@ -10,7 +10,6 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
-	"time"
 )
 
 // A frame is: body length (4 bytes), call number (4), kind (1), method length
@@ -49,7 +48,7 @@ type frame struct {
 var errTooLarge = fmt.Errorf("a message is over %d bytes", MaxMessage)
 
 // readFrame calls admit with the body's size before it allocates the body.
-func readFrame(r io.Reader, admit func(kind frameKind, size int) error) (frame, error) {
+func readFrame(r io.Reader, admit func(kind frameKind, size int) error, moved func()) (frame, error) {
 	var header [frameHeaderSize]byte
 	if _, err := io.ReadFull(r, header[:]); err != nil {
 		return frame{}, err
@@ -71,7 +70,7 @@ func readFrame(r io.Reader, admit func(kind frameKind, size int) error) (frame, 
 	} else {
 		rest = make([]byte, methodSize+int(size))
 	}
-	if _, err := io.ReadFull(r, rest); err != nil {
+	if err := readInSteps(r, rest, moved); err != nil {
 		return frame{}, err
 	}
 	f.method, f.body = string(rest[:methodSize]), rest[methodSize:]
@@ -96,16 +95,16 @@ var (
 )
 
 // writers each hold one TLS record. They are shared, since most connections are quiet or brief.
-var writers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 16<<10) }}
+var writers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, stepSize) }}
 
 // writeFrames sends what arrives on queue.
-func writeFrames(ctx context.Context, conn net.Conn, queue <-chan frame) error {
+func writeFrames(ctx context.Context, conn net.Conn, queue <-chan frame, moved func()) error {
 	for {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
 		case f := <-queue:
-			if err := writeUntilDry(conn, f, queue); err != nil {
+			if err := writeUntilDry(stepWriter{conn, moved}, f, queue); err != nil {
 				return err
 			}
 		}
@@ -127,12 +126,12 @@ func writerTo(ctx context.Context, queue chan<- frame) func(frame) {
 	}
 }
 
-func writeUntilDry(conn net.Conn, f frame, queue <-chan frame) error {
+func writeUntilDry(conn stepWriter, f frame, queue <-chan frame) error {
 	w, _ := writers.Get().(*bufio.Writer)
 	defer writers.Put(w)
 	defer w.Reset(nil)
 	for w.Reset(conn); ; {
-		if err := errors.Join(conn.SetWriteDeadline(time.Now().Add(silenceLimit)), f.writeTo(w)); err != nil {
+		if err := f.writeTo(w); err != nil {
 			return err
 		}
 		SentFrames.Add(1)

@@ -18,7 +18,7 @@ func FuzzReadFrame(f *testing.F) {
 				t.Fatalf("asked for %d bytes", size)
 			}
 			return nil
-		})
+		}, func() {})
 		if err != nil {
 			return
 		}
@@ -55,7 +55,7 @@ func FuzzStreams(f *testing.F) {
 		}
 		c := &streams{ctx: ctx, hangUp: hangUp, handler: &mux, write: func(frame) { <-ctx.Done() }}
 		for r := bytes.NewReader(data); ; {
-			read, err := readFrame(r, func(frameKind, int) error { return nil })
+			read, err := readFrame(r, func(frameKind, int) error { return nil }, func() {})
 			if err != nil {
 				return
 			}

@@ -18,8 +18,8 @@ import (
 const MaxMessage = 4 << 20
 
 // Caller sends a request to a node and waits for the reply. After an error the
-// request may or may not have been handled. A node that stays silent for 10 s
-// with calls open counts as gone. After a reply, nothing may use the request's bytes any more.
+// request may or may not have been handled. A node that for 10 s answers no open call, and moves
+// no step of a large frame, counts as gone. After a reply, nothing may use the request's bytes any more.
 type Caller interface {
 	Call(ctx context.Context, to, method string, request []byte) ([]byte, error)
 }

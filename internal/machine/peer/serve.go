@@ -79,11 +79,16 @@ func (t *TLS) serveConn(ctx context.Context, raw *stranger, strangers *lobby, ga
 	t.replaceConnection(share, hangUp)
 	replies := make(chan frame)
 	streams := &streams{ctx: ctx, hangUp: func(error) { hangUp() }, peer: node.Name, write: writerTo(ctx, replies), handler: handler}
+	stayOpen := func() error { return conn.SetReadDeadline(time.Now().Add(idleLimit + silenceLimit)) }
+	moved := func() {
+		streams.moved()
+		_ = stayOpen() // The next read fails too.
+	}
 	workers.start(func() {
 		defer hangUp()
-		_ = writeFrames(ctx, conn, replies)
+		_ = writeFrames(ctx, conn, replies, moved)
 	})
-	for conn.SetReadDeadline(time.Now().Add(idleLimit+silenceLimit)) == nil {
+	for stayOpen() == nil {
 		var held int64
 		request, err := readFrame(conn, func(kind frameKind, size int) error {
 			if err := t.charge(ctx, share, node, size); err != nil || kind.ofStream() {
@@ -97,7 +102,7 @@ func (t *TLS) serveConn(ctx context.Context, raw *stranger, strangers *lobby, ga
 			}
 			held = int64(weight)
 			return nil
-		})
+		}, moved)
 		if err != nil {
 			share.inHand.Release(held)
 			return

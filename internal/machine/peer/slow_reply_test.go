@@ -5,56 +5,86 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
 	"net"
-	"os"
 	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/must"
+	"keelstone.example/treepollen/internal/shared/directory"
 )
 
-func TestAReplyThatKeepsArrivingIsNotSilence(t *testing.T) {
-	if err := callOverSlowLink(t, silenceLimit/2); err != nil {
-		t.Fatal(err)
-	}
-	err := callOverSlowLink(t, 2*silenceLimit)
-	if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
-		t.Fatal(err)
-	}
-	knownbug.Expect(t, "K254", err)
+const pieces, pieceSize = 200, 4096
+
+// slowCall has a request and a reply that each move evenly, over some time.
+type slowCall struct {
+	up, down time.Duration
+	role     directory.Role
+	patience time.Duration
 }
 
-// callOverSlowLink gets a reply that comes evenly, over some time.
-func callOverSlowLink(t *testing.T, length time.Duration) (err error) {
-	const pieces, pieceSize = 200, 4096
+func TestAReplyThatKeepsArrivingIsNotSilence(t *testing.T) {
+	const slow, never = 6 * silenceLimit, 24 * time.Hour
+	for name, c := range map[string]struct {
+		slowCall
+		arrives bool
+	}{
+		"quick":                    {slowCall{down: silenceLimit / 2, patience: never}, true},
+		"slow reply":               {slowCall{down: slow, patience: never}, true},
+		"slow request":             {slowCall{up: slow, patience: never}, true},
+		"trickled reply":           {slowCall{down: time.Hour / 4, patience: never}, false},
+		"trickled request":         {slowCall{up: time.Hour / 4, patience: never}, false},
+		"patient with an auditor":  {slowCall{down: slow, patience: slow / 20, role: directory.Auditor}, true},
+		"patient with a relay":     {slowCall{down: slow, patience: slow / 3, role: directory.Relay}, true},
+		"not for good":             {slowCall{down: slow, patience: slow / 20, role: directory.Relay}, false},
+		"not while no step is due": {slowCall{down: slow, patience: slow / pieces, role: directory.Auditor}, false},
+	} {
+		if err := c.make(t); (err == nil) != c.arrives {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+// make also fails if a stream that waits behind the call ends.
+func (c slowCall) make(t *testing.T) (err error) {
 	synctest.Test(t, func(t *testing.T) {
 		near, far := net.Pipe()
-		r := &route{conn: near, queue: make(chan frame, 1), dialed: make(chan struct{}), open: map[uint32]chan frame{}}
+		r := &route{node: directory.Node{Role: c.role}, conn: near, idle: idleLimit, queue: make(chan frame, 1), dialed: make(chan struct{}), open: map[uint32]chan frame{}}
 		r.ctx, r.fail = context.WithCancelCause(t.Context())
+		r.streams = &streams{ctx: r.ctx, hangUp: r.fail, write: func(frame) {}}
+		stream := must.Get(r.streams.start("test.waits", func(*Stream) (Receive, error) { return func([]byte) error { return nil }, nil }))
 		close(r.dialed)
 		var running sync.WaitGroup
 		defer running.Wait()
 		defer near.Close()
-		running.Go(func() { r.fail(writeFrames(r.ctx, near, r.queue)) })
+		running.Go(func() { r.fail(writeFrames(r.ctx, near, r.queue, r.moved)) })
 		running.Go(func() { r.fail(new(TLS).readReplies(r)) })
-		running.Go(func() {
-			request := must.Get(readFrame(far, func(frameKind, int) error { return nil }))
-			var reply bytes.Buffer
-			w := bufio.NewWriter(&reply)
-			must.Do(errors.Join(frame{call: request.call, kind: kindReply, body: make([]byte, pieces*pieceSize)}.writeTo(w), w.Flush()))
-			for piece := range slices.Chunk(reply.Bytes(), pieceSize) {
-				time.Sleep(length / pieces)
-				_, _ = far.Write(piece) // The caller may have hung up.
-			}
-		})
+		running.Go(func() { c.answer(far) })
+		ctx, cancel := Patient(t.Context(), c.patience)
+		defer cancel()
 		var reply []byte
-		if reply, err = r.call(t.Context(), "test.large", nil); err == nil && len(reply) != pieces*pieceSize {
+		if reply, err = r.call(ctx, "", make([]byte, pieces*pieceSize-frameHeaderSize)); err == nil && len(reply) != pieces*pieceSize {
 			t.Errorf("the reply has %d bytes", len(reply))
 		}
+		err = errors.Join(err, context.Cause(stream.Context()))
 	})
 	return err
+}
+
+// answer ignores errors, since the caller may have hung up.
+func (c slowCall) answer(far net.Conn) {
+	for range pieces {
+		time.Sleep(c.up / pieces)
+		_, _ = io.CopyN(io.Discard, far, pieceSize)
+	}
+	var reply bytes.Buffer
+	w := bufio.NewWriter(&reply)
+	must.Do(errors.Join(frame{call: 1, kind: kindReply, body: make([]byte, pieces*pieceSize)}.writeTo(w), w.Flush()))
+	for piece := range slices.Chunk(reply.Bytes(), pieceSize) {
+		time.Sleep(c.down / pieces)
+		_, _ = far.Write(piece)
+	}
 }

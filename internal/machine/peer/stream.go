@@ -13,6 +13,8 @@ const (
 	// Silence is counted in this node's own ticks, so a pause of any length here is only one.
 	streamTick  = silenceLimit / silentTicks
 	silentTicks = 5
+	// The first tick may come just after a message.
+	pingTick = 2
 	// keepAlive keeps an idle stream's connection open.
 	keepAlive = idleLimit / 2
 )
@@ -196,5 +198,5 @@ func (s *Stream) count() (ping, silent bool) {
 		return false, false
 	}
 	s.ticks++
-	return s.ticks == 2, s.ticks >= silentTicks // The first tick may come just after a message.
+	return s.ticks == pingTick, s.ticks >= silentTicks
 }

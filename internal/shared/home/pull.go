@@ -85,7 +85,7 @@ func (k *Holder) step(ctx context.Context, name string, p *replica.Pull) (more b
 	if k.charge(name, k.timed(func() { request, more = p.Next() })); !more {
 		return false, nil
 	}
-	call, cancel := context.WithTimeout(ctx, pullLimit)
+	call, cancel := peer.Patient(ctx, pullLimit)
 	defer cancel()
 	reply, err := pull.Call(call, k.env.Net, name, request)
 	if err != nil {

@@ -1,0 +1,129 @@
+package peer
+
+import (
+	"context"
+	"io"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"keelstone.example/treepollen/internal/shared/directory"
+)
+
+// To end a transfer that is only slow would have it begun anew, on a link that is full already.
+// So time limits apply to each step of a large frame, and not to the whole.
+
+const (
+	// stepSize in silenceLimit is the least rate of a connection.
+	stepSize = 16 << 10
+	// A write that has taken so long has waited for the link. A quicker one may only have filled a buffer.
+	blockedWrite = 20 * time.Millisecond
+	// A Patient call waits behind so many steps at most, since they may all be other calls'.
+	patientSteps = 4 * MaxMessage / stepSize
+	// A relay may trickle on purpose, so it gets only so many of a Patient call's limits.
+	relaySpans = 4
+)
+
+// readInSteps calls moved after each step but the last.
+func readInSteps(r io.Reader, into []byte, moved func()) error {
+	for ; len(into) > stepSize; into = into[stepSize:] {
+		if _, err := io.ReadFull(r, into[:stepSize]); err != nil {
+			return err
+		}
+		moved()
+	}
+	_, err := io.ReadFull(r, into)
+	return err
+}
+
+// stepWriter gives each step its own deadline, and calls moved after each that the link has made room for.
+type stepWriter struct {
+	conn  net.Conn
+	moved func()
+}
+
+func (w stepWriter) Write(data []byte) (written int, err error) {
+	for written < len(data) {
+		began := time.Now()
+		if err := w.conn.SetWriteDeadline(began.Add(silenceLimit)); err != nil {
+			return written, err
+		}
+		n, err := w.conn.Write(data[written:min(written+stepSize, len(data))])
+		if written += n; err != nil {
+			return written, err
+		}
+		if n == stepSize && time.Since(began) >= blockedWrite {
+			w.moved()
+		}
+	}
+	return written, nil
+}
+
+type patienceKey struct{}
+
+// patience is how a Patient context learns which connection to watch.
+type patience struct{ watched atomic.Pointer[watch] }
+
+// watch is a route, and its count of steps when a call began.
+type watch struct {
+	route *route
+	from  int64
+}
+
+// Patient is context.WithTimeout for one call whose request or reply may be large.
+// The limit begins anew if large frames have moved on the call's connection meanwhile.
+func Patient(ctx context.Context, limit time.Duration) (context.Context, context.CancelFunc) {
+	p := new(patience)
+	ctx, cancel := context.WithCancelCause(context.WithValue(ctx, patienceKey{}, p))
+	go func() {
+		p.await(ctx, limit)
+		cancel(context.DeadlineExceeded)
+	}()
+	return ctx, func() { cancel(nil) }
+}
+
+func (p *patience) await(ctx context.Context, limit time.Duration) {
+	for spans, seen := 1, int64(0); ; spans++ {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(limit):
+		}
+		w := p.watched.Load()
+		if w == nil {
+			return
+		}
+		steps := w.route.steps.Load() - w.from
+		if steps == seen || steps > patientSteps || spans == relaySpans && w.route.node.Role != directory.Auditor {
+			return
+		}
+		seen = steps
+	}
+}
+
+// offerProgress lets a Patient context watch the route.
+func (r *route) offerProgress(ctx context.Context) {
+	if p, ok := ctx.Value(patienceKey{}).(*patience); ok {
+		p.watched.Store(&watch{r, r.steps.Load()})
+	}
+}
+
+func (r *route) moved() {
+	r.steps.Add(1)
+	r.streams.moved()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.setDeadline()
+}
+
+// moved puts off the end of silent streams, whose frames may wait behind a large one.
+func (c *streams) moved() {
+	c.mu.Lock()
+	open := append([]*Stream(nil), c.open...)
+	c.mu.Unlock()
+	for _, s := range open {
+		s.mu.Lock()
+		s.ticks = min(s.ticks, pingTick)
+		s.mu.Unlock()
+	}
+}
