@@ -79,15 +79,14 @@ func (m Method[Request, Reply]) Call(ctx context.Context, net Caller, to string,
 		return reply, err // The request may still be on its way out.
 	}
 	lent.end()
-	err = fromPeer.Unmarshal(encoded, &reply)
-	return reply, err
+	return Parse[Reply](encoded)
 }
 
 // Handle makes serve answer the method on mux, in place of any earlier handler.
 func (m Method[Request, Reply]) Handle(mux *Mux, serve func(ctx context.Context, from string, request Request) (Reply, error)) {
 	mux.handlers.Store(string(m), HandlerFunc(func(ctx context.Context, from, _ string, encoded []byte) ([]byte, error) {
-		var request Request
-		if err := fromPeer.Unmarshal(encoded, &request); err != nil {
+		request, err := Parse[Request](encoded)
+		if err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
 		}
 		reply, err := serve(ctx, from, request)
@@ -98,12 +97,6 @@ func (m Method[Request, Reply]) Handle(mux *Mux, serve func(ctx context.Context,
 	}))
 }
 
-// fromPeer bounds lists, since one byte of a message can decode to a whole struct.
-var fromPeer, _ = cbor.DecOptions{
-	MaxArrayElements: 1 << 15, MaxMapPairs: 1 << 15, IndefLength: cbor.IndefLengthForbidden, TagsMd: cbor.TagsForbidden,
-	FieldNameMatching: cbor.FieldNameMatchingCaseSensitive,
-}.DecMode()
-
 // Encode gives the CBOR form of a message. It panics on a type that has none.
 func Encode(message any) []byte {
 	encoded, err := cbor.Marshal(message)
@@ -113,7 +106,7 @@ func Encode(message any) []byte {
 	return encoded
 }
 
-// Decode is the inverse of Encode.
+// Decode is the inverse of Encode. What a peer has sent needs Parse, if it can have lists in lists.
 func Decode[Message any](encoded []byte) (message Message, err error) {
 	err = cbor.Unmarshal(encoded, &message)
 	return message, err

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net"
 	"sync/atomic"
@@ -79,7 +80,18 @@ func Patient(ctx context.Context, limit time.Duration) (context.Context, context
 		p.await(ctx, limit)
 		cancel(context.DeadlineExceeded)
 	}()
-	return ctx, func() { cancel(nil) }
+	return timedOut{ctx}, func() { cancel(nil) }
+}
+
+// timedOut gives callers the error by which they know a timeout.
+type timedOut struct{ context.Context }
+
+func (t timedOut) Err() error {
+	err := t.Context.Err()
+	if err != nil && errors.Is(context.Cause(t.Context), context.DeadlineExceeded) {
+		return context.DeadlineExceeded
+	}
+	return err
 }
 
 func (p *patience) await(ctx context.Context, limit time.Duration) {

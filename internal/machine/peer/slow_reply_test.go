@@ -42,7 +42,7 @@ func TestAReplyThatKeepsArrivingIsNotSilence(t *testing.T) {
 		"not for good":             {slowCall{down: slow, patience: slow / 20, role: directory.Relay}, false},
 		"not while no step is due": {slowCall{down: slow, patience: slow / pieces, role: directory.Auditor}, false},
 	} {
-		if err := c.make(t); (err == nil) != c.arrives {
+		if err := c.make(t); (err == nil) != c.arrives || errors.Is(err, context.Canceled) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}

@@ -34,8 +34,8 @@ type Receive func(message []byte) error
 // Decoding makes a Receive for messages from Encode.
 func Decoding[Message any](receive func(*Message) error) Receive {
 	return func(encoded []byte) error {
-		var message Message
-		if err := fromPeer.Unmarshal(encoded, &message); err != nil {
+		message, err := Parse[Message](encoded)
+		if err != nil {
 			return fmt.Errorf("%w: %w", ErrMalformed, err)
 		}
 		return receive(&message)

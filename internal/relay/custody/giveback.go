@@ -154,8 +154,9 @@ type courier struct {
 	owner     directory.Node
 	ways      []string // The first is in use.
 	turnBegan time.Time
-	failures  int // In a row.
-	pieceSize int
+	// failures counts those since the owner last had more of a parcel than ever, which is furthest.
+	failures, furthest int
+	pieceSize          int
 }
 
 func (c *courier) isStuck(ctx context.Context) bool {
@@ -164,6 +165,7 @@ func (c *courier) isStuck(ctx context.Context) bool {
 
 // deliver returns the owner's last word on a parcel.
 func (c *courier) deliver(ctx context.Context, p parcel) (last PieceReply) {
+	c.furthest = -1
 	for size := 0; last.Has < len(p.raw) && !c.isStuck(ctx); {
 		reply, heard := c.send(ctx, Piece{Parcel: p.name, Size: len(p.raw), Offset: last.Has, Data: firstOf(p.raw[last.Has:], size)})
 		if heard {
@@ -183,12 +185,15 @@ func (c *courier) send(ctx context.Context, piece Piece) (reply PieceReply, hear
 	piece.Signature = ed25519.Sign(c.env.Key, piece.message())
 	reply, err := call(peer.Brief(ctx), c.env, callTimeout, GiveBack, c.ways[0], piece)
 	heard = err == nil && reply.Has >= 0 && c.owner.Signed(reply.message(piece), reply.Signature)
-	failed := !heard || len(piece.Data) > 0 && reply.Has <= piece.Offset
+	failed := !heard || reply.Has < piece.Offset+len(piece.Data)
 	if failed {
 		c.failures, c.pieceSize = c.failures+1, max(c.pieceSize/2, leastPiece)
 		clock.Sleep(ctx, paceOf(c.env).step)
-	} else if c.failures = 0; time.Since(began) < quickPiece {
+	} else if time.Since(began) < quickPiece {
 		c.pieceSize = max(c.pieceSize, 2*len(piece.Data))
+	}
+	if !failed && reply.Has > c.furthest {
+		c.failures, c.furthest = 0, reply.Has
 	}
 	if failed || time.Since(c.turnBegan) >= wayTurn {
 		c.ways, c.turnBegan = append(c.ways[1:], c.ways[0]), time.Now()

@@ -152,6 +152,11 @@ func (s *Set) Ask(ctx context.Context, name string, logs []*head.Log) (volumes [
 	defer cancel()
 	reply, err := follow.Call(call, s.env.Net, name, positions)
 	for _, u := range reply.Logs {
+		i := slices.IndexFunc(positions, func(p position) bool { return p.Log == u.Log })
+		if i < 0 { // It was not asked for, or has come before.
+			return nil, false, peer.ErrMalformed
+		}
+		positions = slices.Delete(positions, i, i+1)
 		c, bad := s.apply(had[u.Log], u)
 		if err = errors.Join(err, bad); bad != nil {
 			continue

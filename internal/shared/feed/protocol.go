@@ -144,7 +144,7 @@ func call[Request, Reply any](ctx context.Context, f *Feed, name string, method 
 type metered struct{ *Feed }
 
 func (m metered) Call(ctx context.Context, to, method string, request []byte) ([]byte, error) {
-	limited, cancel := context.WithTimeout(ctx, callLimit)
+	limited, cancel := peer.Patient(ctx, callLimit)
 	defer cancel()
 	reply, err := m.env.Net.Call(limited, to, method, request)
 	if err != nil {

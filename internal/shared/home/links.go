@@ -79,8 +79,12 @@ func (k *Holder) serveGreet(_ context.Context, from string, g greeting) (welcome
 			a.called.Raise()
 		}
 	})
+	var credible map[string]bool
+	if len(g.Lost) > 0 {
+		credible = l.reportable(from, k.env.Self)
+	}
 	for _, name := range g.Lost[:min(len(g.Lost), 2*maxWalk)] {
-		if _, listed := l.Node(name); listed && name != k.env.Self {
+		if credible[name] {
 			k.peers.report(name)
 		}
 	}
@@ -90,6 +94,21 @@ func (k *Holder) serveGreet(_ context.Context, from string, g greeting) (welcome
 		}
 	}
 	return w, nil
+}
+
+// reportable has the nodes for which one may have to stand in, in the shards of the one that reports them lost.
+func (l *layout) reportable(from, to string) map[string]bool {
+	names := map[string]bool{}
+	node, _ := l.Node(to)
+	for shard, holders := range l.edition.Holders {
+		if slices.Contains(holders.Present, from) {
+			line := slices.Collect(walk(l.Directory, byte(shard), node.Role))
+			for _, name := range line[:max(slices.Index(line, to), 0)] {
+				names[name] = true
+			}
+		}
+	}
+	return names
 }
 
 // tendLinks keeps a link to each peer of the replica, and to each node that is down, until ctx ends.

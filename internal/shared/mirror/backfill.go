@@ -113,7 +113,7 @@ func (m *Mirror) copyAbove(ctx context.Context, source string, size int64) (shra
 
 // getHashes returns an unverified row of bounded size, at the pace that peers allow.
 func (m *Mirror) getHashes(ctx context.Context, source string, request HashesRequest) (Row, error) {
-	callCtx, cancel := context.WithTimeout(ctx, callTimeout)
+	callCtx, cancel := peer.Patient(ctx, callTimeout)
 	defer cancel()
 	began := time.Now()
 	row, err := GetHashes.Call(callCtx, m.set.env.Net, source, request)

@@ -180,7 +180,7 @@ func (s *source) check(result flow.Result) *receipt.Receipt {
 	if !open {
 		return nil
 	}
-	r, err := peer.Decode[*receipt.Receipt](result.Receipt)
+	r, err := peer.Parse[*receipt.Receipt](result.Receipt)
 	if err != nil || r == nil {
 		return nil
 	}
