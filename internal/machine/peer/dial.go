@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"keelstone.example/treepollen/internal/shared/directory"
@@ -28,7 +27,6 @@ type route struct {
 	queue   chan frame
 	dialed  chan struct{}
 	streams *streams
-	steps   atomic.Int64 // Of large frames, in both directions.
 
 	mu       sync.Mutex
 	conn     net.Conn
@@ -36,6 +34,7 @@ type route struct {
 	retryAt  time.Time
 	idle     time.Duration // How long the connection may go unused.
 	lastCall uint32
+	steps    int64 // Of large frames, in both directions.
 	open     map[uint32]chan frame
 }
 
@@ -167,6 +166,10 @@ func (t *TLS) readReplies(r *route) error {
 		if err != nil {
 			return err
 		}
+		if r.isProgress(f) {
+			r.moved()
+			continue
+		}
 		if f.kind.ofStream() {
 			r.streams.take(f)
 			r.usedByStream()
@@ -202,8 +205,8 @@ func (r *route) call(ctx context.Context, method string, request []byte) ([]byte
 	if err := r.awaitDial(ctx); err != nil {
 		return nil, err
 	}
-	r.offerProgress(ctx)
 	number, waiter := r.begin(ctx.Value(briefKey{}) != nil)
+	r.offerProgress(ctx, number)
 	queue, taken := r.queue, make(chan struct{})
 	for {
 		select {

@@ -19,6 +19,8 @@ const (
 	stepSize = 16 << 10
 	// A write that has taken so long has waited for the link. A quicker one may only have filled a buffer.
 	blockedWrite = 20 * time.Millisecond
+	// Buffers hide a slow link from the writer, so a server that reads a frame for so long says that it does.
+	reportPause = 500 * time.Millisecond
 	// A Patient call waits behind so many steps at most, since they may all be other calls'.
 	patientSteps = 4 * MaxMessage / stepSize
 	// A relay may trickle on purpose, so it gets only so many of a Patient call's limits.
@@ -65,14 +67,28 @@ type patienceKey struct{}
 // patience is how a Patient context learns which connection to watch.
 type patience struct{ watched atomic.Pointer[watch] }
 
-// watch is a route, and its count of steps when a call began.
+// watch follows one call.
 type watch struct {
 	route *route
+	call  uint32
 	from  int64
 }
 
+// progress counts the steps of large frames, and the earlier calls that were answered, since the call began.
+func (w *watch) progress() int64 {
+	w.route.mu.Lock()
+	defer w.route.mu.Unlock()
+	count := w.route.steps - w.from
+	for call := range w.route.open {
+		if call < w.call {
+			count--
+		}
+	}
+	return count
+}
+
 // Patient is context.WithTimeout for one call whose request or reply may be large.
-// The limit begins anew if large frames have moved on the call's connection meanwhile.
+// The limit begins anew if large frames have moved on the call's connection meanwhile, or earlier calls were answered.
 func Patient(ctx context.Context, limit time.Duration) (context.Context, context.CancelFunc) {
 	p := new(patience)
 	ctx, cancel := context.WithCancelCause(context.WithValue(ctx, patienceKey{}, p))
@@ -105,7 +121,7 @@ func (p *patience) await(ctx context.Context, limit time.Duration) {
 		if w == nil {
 			return
 		}
-		steps := w.route.steps.Load() - w.from
+		steps := w.progress()
 		if steps == seen || steps > patientSteps || spans == relaySpans && w.route.node.Role != directory.Auditor {
 			return
 		}
@@ -114,17 +130,19 @@ func (p *patience) await(ctx context.Context, limit time.Duration) {
 }
 
 // offerProgress lets a Patient context watch the route.
-func (r *route) offerProgress(ctx context.Context) {
+func (r *route) offerProgress(ctx context.Context, call uint32) {
 	if p, ok := ctx.Value(patienceKey{}).(*patience); ok {
-		p.watched.Store(&watch{r, r.steps.Load()})
+		w := &watch{route: r, call: call}
+		w.from = w.progress()
+		p.watched.Store(w)
 	}
 }
 
 func (r *route) moved() {
-	r.steps.Add(1)
 	r.streams.moved()
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.steps++
 	r.setDeadline()
 }
 
@@ -138,4 +156,12 @@ func (c *streams) moved() {
 		s.ticks = min(s.ticks, pingTick)
 		s.mu.Unlock()
 	}
+}
+
+// stillReading is a pong of no stream.
+var stillReading = frame{kind: kindPong}
+
+// isProgress believes no relay, which could hold a call open for good at no cost.
+func (r *route) isProgress(f frame) bool {
+	return f.kind == stillReading.kind && f.call == stillReading.call && r.node.Role == directory.Auditor
 }

@@ -90,7 +90,9 @@ func (t *TLS) serveConn(ctx context.Context, raw *stranger, strangers *lobby, ga
 	})
 	for stayOpen() == nil {
 		var held int64
+		var reportedAt time.Time
 		request, err := readFrame(conn, func(kind frameKind, size int) error {
+			reportedAt = time.Now()
 			if err := t.charge(ctx, share, node, size); err != nil || kind.ofStream() {
 				return err
 			}
@@ -102,7 +104,12 @@ func (t *TLS) serveConn(ctx context.Context, raw *stranger, strangers *lobby, ga
 			}
 			held = int64(weight)
 			return nil
-		}, moved)
+		}, func() {
+			if moved(); time.Since(reportedAt) >= reportPause && streams.hasSentAll() {
+				reportedAt = time.Now()
+				streams.post(stillReading)
+			}
+		})
 		if err != nil {
 			share.inHand.Release(held)
 			return

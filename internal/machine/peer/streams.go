@@ -153,3 +153,9 @@ func (c *streams) send(f frame) {
 	}
 	c.write(f)
 }
+
+func (c *streams) hasSentAll() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.outbox) == 0
+}

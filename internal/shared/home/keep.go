@@ -40,7 +40,7 @@ const (
 	digestSize = len(replica.Digest{})
 	// rememberedHeads, or up to twice as many, cost an auditor no read and no copy when they come again.
 	rememberedHeads = 1 << 19
-	// keepLimit ends the search for disks when the relay has given up on its receipt.
+	// keepLimit ends the search for disks when the relay has given up on its receipt. A push that has begun goes on.
 	keepLimit = 8 * time.Second
 	// relayLimit is short, since a relay may stall on purpose.
 	relayLimit  = 2 * time.Second
@@ -82,6 +82,7 @@ type errand struct {
 	judged      Judged
 	tried, took []string
 	full        int
+	began       time.Time
 }
 
 // Keep puts heads on all the disks that a receipt counts on: three auditors', or relays' for those out of reach,
@@ -92,8 +93,6 @@ func (k *Holder) Keep(ctx context.Context, heads []Judged) []Kept {
 	if !l.isAuditor(k.env.Self) {
 		return kept
 	}
-	ctx, cancel := context.WithTimeout(ctx, keepLimit)
-	defer cancel()
 	errands := k.deposit(ctx, l, k.newErrands(heads, kept))
 	k.keepAtAuditors(ctx, l, errands)
 	k.spread(ctx, l, slices.DeleteFunc(slices.Clone(errands), l.isSafe), directory.Relay, func(e *errand) int {
@@ -109,9 +108,9 @@ func (k *Holder) Keep(ctx context.Context, heads []Judged) []Kept {
 }
 
 func (k *Holder) newErrands(heads []Judged, kept []Kept) []*errand {
-	errands := make([]*errand, len(heads))
+	errands, began := make([]*errand, len(heads)), time.Now()
 	for i, j := range heads {
-		e := &errand{Kept: &kept[i], judged: j, proven: j.Bridge != nil, took: make([]string, 0, Copies)}
+		e := &errand{began: began, Kept: &kept[i], judged: j, proven: j.Bridge != nil, took: make([]string, 0, Copies)}
 		e.Key = recordKey(entry.HeadKey(j.Head))
 		errands[i], e.digest = e, replica.DigestFor(e.Key, appendState(nil, entry.SignersOf(j.Head.Bytes()), e.proven))
 	}
@@ -187,7 +186,7 @@ func (k *Holder) spread(ctx context.Context, l *layout, errands []*errand, role 
 	if role == directory.Relay {
 		k.stampErrands(errands)
 	}
-	for ctx.Err() == nil {
+	for ctx.Err() == nil && len(errands) > 0 && time.Since(errands[0].began) < keepLimit {
 		parts := map[string][]*errand{}
 		var firstHolders [placement.Shards][]string
 		for _, e := range errands {
@@ -293,6 +292,14 @@ func pick(errands []*errand, places []int) (picked, rest []*errand) {
 	return picked, rest
 }
 
+// limitCall does not take a full link to an auditor for a failure, which would only add to its load. A relay may be slow on purpose.
+func (k *Holder) limitCall(ctx context.Context, to string, limit time.Duration) (context.Context, context.CancelFunc) {
+	if k.layout().isAuditor(to) {
+		return peer.Patient(ctx, limit)
+	}
+	return context.WithTimeout(ctx, limit)
+}
+
 // send makes messages of a push, and stops at the first that fails.
 func (k *Holder) send(ctx context.Context, to string, p push, limit time.Duration) (total shortfall, err error) {
 	for all, first := p.Records, 0; first < len(all) || len(p.Known) > 0; first, p.Known = first+len(p.Records), nil {
@@ -301,7 +308,7 @@ func (k *Holder) send(ctx context.Context, to string, p push, limit time.Duratio
 			size += len(all[end].Value)
 		}
 		p.Records = all[first:end]
-		call, cancel := context.WithTimeout(ctx, limit)
+		call, cancel := k.limitCall(ctx, to, limit)
 		short, err := keep.Call(call, k.env.Net, to, p)
 		if cancel(); err != nil {
 			if ctx.Err() == nil {

@@ -275,7 +275,7 @@ func (n *link) judgeSilence(err error) {
 func (n *link) visit(ctx context.Context) error {
 	g := greeting{State: n.life ^ n.layout().edition.ID}
 	n.peers.with(n.name, func(a *acquaintance) { g.Lost = a.standsInFor })
-	call, cancel := context.WithTimeout(ctx, callLimit)
+	call, cancel := peer.Patient(ctx, callLimit)
 	w, err := greet.Call(call, n.env.Net, n.name, g)
 	cancel()
 	l := n.layout()
