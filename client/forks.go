@@ -134,10 +134,14 @@ func (s *state) forkError() error {
 	return errors.Join(all...)
 }
 
-// conflictError compares trees, since a log can sign one tree as many heads.
+// accuses compares trees, since a log can sign one tree as many heads.
+func (f Fork) accuses(h head.Head) bool {
+	return !h.IsZero() && f.Own.Origin() == h.Origin() && f.Own.Tree() == h.Tree()
+}
+
 func (s *state) conflictError(h head.Head) error {
 	for _, fork := range s.forks {
-		if !h.IsZero() && fork.Own.Origin() == h.Origin() && fork.Own.Tree() == h.Tree() {
+		if fork.accuses(h) {
 			return fork.Err()
 		}
 	}
@@ -184,11 +188,11 @@ func (s *state) addFork(fork Fork) {
 
 // acquit turns evidence against proven heads into news of their logs: a fork has
 // two sides, and those heads are on the public one. It returns the other conflicts.
-func (s *state) acquit(proven map[head.ID]bool) map[head.ID]*evidence.Evidence {
+func (s *state) acquit(proven []head.Head) map[head.ID]*evidence.Evidence {
 	conflicts, forks := map[head.ID]*evidence.Evidence{}, s.forks
 	s.forks = nil
 	for _, fork := range forks {
-		if proven[fork.Own.ID()] {
+		if slices.ContainsFunc(proven, fork.accuses) {
 			fork.Own = head.Head{}
 		}
 		conflicts[fork.Own.ID()] = &fork.Evidence

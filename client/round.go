@@ -262,15 +262,17 @@ func (r *round) apply(s *state) error {
 		s.addFork(fork)
 	}
 	proven := map[head.ID]bool{}
+	var provenHeads []head.Head
 	for i, o := range r.outcomes {
 		if proven[o.Head.ID()] = r.proven(i); r.proven(i) {
+			provenHeads = append(provenHeads, o.Head)
 			s.notePublic(o.Head)
 			s.notePublic(o.CoveredBy)
 			s.headsAside = slices.DeleteFunc(s.headsAside, func(aside storedHead) bool { return aside.hasTreeOf(o.Head) || aside.hasTreeOf(o.CoveredBy) })
 		}
 	}
 	s.held = slices.DeleteFunc(s.held, func(h Held) bool { return proven[h.Head.ID()] })
-	conflicts := s.acquit(proven)
+	conflicts := s.acquit(provenHeads)
 	for i := range r.outcomes {
 		o := &r.outcomes[i]
 		if o.Conflict = conflicts[o.Head.ID()]; o.Conflict != nil {

@@ -227,8 +227,12 @@ func FormatPolicy(logs *Logs, witnesses []Witness, need int) (policy []byte, lef
 	listed := map[string]bool{}
 	for _, log := range logs.all {
 		vkeys, whole := log.policyKeys(listed)
+		url := log.URL
+		if log.Retired { // A reader would expect an answer.
+			url = ""
+		}
 		for _, vkey := range vkeys {
-			addLine("log", vkey, log.URL)
+			addLine("log", vkey, url)
 		}
 		if !whole {
 			leftOut = append(leftOut, log.Origin)

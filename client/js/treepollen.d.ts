@@ -75,12 +75,16 @@ export class ForkError extends Error {
   /** The pieces against your own heads come first. */
   forks: Fork[];
   outcomes: Outcome[];
+  /** What else the round has to tell. */
+  also: (DistrustedError | RoundError)[];
 }
 
 export class DistrustedError extends Error {
   private constructor();
   origin: string;
   outcomes: Outcome[];
+  /** What else the round has to tell. */
+  also: (DistrustedError | RoundError)[];
 }
 
 /** A round left something undone. */

@@ -81,6 +81,7 @@ const startingPast = (last, urls) => rotated(urls, Math.max(0, urls.findIndex((u
 /** Thrown by a round while there is verified evidence against a log that the client uses, and by add for a head that it casts doubt on. */
 export class ForkError extends Error {
   name = "ForkError";
+  also = [];
 
   constructor(forks, outcomes, cause) {
     const owns = forks.filter((fork) => fork.own), [own] = owns;
@@ -93,6 +94,7 @@ export class ForkError extends Error {
 /** Thrown by add for any head of a log that the directory marks as distrusted, and once by a round when a log in use has become so. */
 export class DistrustedError extends Error {
   name = "DistrustedError";
+  also = [];
 
   constructor(origin, outcomes, cause) {
     super(`the log is marked as distrusted, so rely on none of its heads: ${origin}`, cause && { cause });
@@ -239,13 +241,14 @@ export class Client {
     const origins = union(setAside.map((checkpoint) => checkpoint.split("\n", 1)[0]));
     if (origins.length > 0) problems.unshift(`a head of a log that you use cannot be proven, since no key that signed it is listed now: ${origins.join(", ")}`);
     const latest = await this.#directory(state);
-    await this.#raiseAlarms(state, latest ? new Logs(latest.logs) : network.logs, round.outcomes, unsaved);
+    const undone = problems.length > 0 ? [new RoundError(problems, round.outcomes, setAside)] : [];
+    await this.#raiseAlarms(state, latest ? new Logs(latest.logs) : network.logs, round.outcomes, unsaved, undone);
     if (setAside.length > 0) await update(({ heads }) => heads.filter((held) => setAside.includes(held.checkpoint)).forEach((held) => (held.told = true)));
-    if (problems.length > 0) throw new RoundError(problems, round.outcomes, setAside);
+    if (undone.length > 0) throw undone[0];
     return round.outcomes;
   }
 
-  async #raiseAlarms(state, logs, outcomes, unsaved) {
+  async #raiseAlarms(state, logs, outcomes, unsaved, undone) {
     const isDistrusted = (origin) => logs.entry(origin)?.distrusted;
     // Distrust ends a bystander's alarm, but not a victim's.
     const alarms = ({ origin, own }) => state.logs.includes(origin) && (own || !isDistrusted(origin));
@@ -253,11 +256,12 @@ export class Client {
     for (const outcome of outcomes) {
       if (forks.some(({ own }) => textOf(own) === textOf(outcome.head.checkpoint))) outcome.cause = "conflicts";
     }
-    if (forks.length > 0) throw new ForkError(forks, outcomes, unsaved);
-    const distrusted = state.untold?.find(isDistrusted);
+    const untold = state.untold?.filter(isDistrusted) ?? [], [distrusted] = untold;
+    const also = [...untold.map((origin) => new DistrustedError(origin, outcomes)), ...undone];
+    if (forks.length > 0) throw Object.assign(new ForkError(forks, outcomes, unsaved), { also });
     if (distrusted) {
       await this.#update((state) => (state.untold = state.untold?.filter((origin) => origin !== distrusted)), (error) => (unsaved = error));
-      throw new DistrustedError(distrusted, outcomes, unsaved);
+      throw Object.assign(new DistrustedError(distrusted, outcomes, unsaved), { also: also.slice(1) });
     }
     if (unsaved) throw unsaved;
     const unverified = state.forks.find(alarms);

@@ -9,9 +9,11 @@ import (
 	"fmt"
 	"io"
 	"log"
+	"net"
 	"net/http"
 	"net/http/httputil"
 	"net/url"
+	"sync"
 	"time"
 )
 
@@ -37,16 +39,37 @@ func mountRelay(site *http.ServeMux, path, relayAddr string) {
 		ErrorLog:  log.New(io.Discard, "", 0), // Its lines would name a client whose request breaks off.
 		Transport: &http.Transport{MaxConnsPerHost: 850, MaxIdleConnsPerHost: 256, IdleConnTimeout: 4 * time.Second, DisableCompression: true},
 	}
+	relay := http.StripPrefix(path, whenComplete(proxy))
 	for _, route := range clientRoutes {
-		site.Handle(path+route, http.StripPrefix(path, whenComplete(proxy)))
+		site.Handle(path+route, relay)
 	}
 }
 
 // whenComplete reads a request to its end first, so that an unfinished one takes no connection to the relay.
+// To bound the site's memory, it has room for only a few long ones, and one of those for each address.
 func whenComplete(next http.Handler) http.Handler {
-	const relayLimit = 1 << 20
+	const short, relayLimit = 16 << 10, 1 << 20
+	room := make(chan struct{}, 32)
+	var senders sync.Map
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		body, err := io.ReadAll(io.LimitReader(r.Body, relayLimit+1)) // The relay refuses a longer one.
+		body, err := io.ReadAll(io.LimitReader(r.Body, short))
+		if len(body) == short {
+			sender, _, _ := net.SplitHostPort(r.RemoteAddr)
+			var place chan struct{}
+			if _, hasOne := senders.LoadOrStore(sender, true); !hasOne {
+				defer senders.Delete(sender)
+				place = room
+			}
+			select {
+			case place <- struct{}{}:
+				defer func() { <-room }()
+			default:
+				w.Header().Set("Retry-After", "1")
+				http.Error(w, "the relay is busy", http.StatusServiceUnavailable)
+				return
+			}
+			body, err = io.ReadAll(io.LimitReader(io.MultiReader(bytes.NewReader(body), r.Body), relayLimit+1)) // The relay refuses a longer one.
+		}
 		if err != nil {
 			http.Error(w, "the request broke off", http.StatusBadRequest)
 			return

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"keelstone.example/treepollen/head"
@@ -110,4 +111,34 @@ func TestAClientThatReadsNothingHoldsNoConnectionToTheRelay(t *testing.T) {
 	if err := <-answered; err != nil {
 		t.Errorf("the relay could not finish its answer: %v", err)
 	}
+}
+
+func TestUnfinishedLongHandInsTakeBoundedMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		site := whenComplete(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+		rest, sender := io.Pipe()
+		defer sender.Close()
+		send := func(address int, body io.Reader) (status int) {
+			request, answer := httptest.NewRequest(http.MethodPost, "/", body), httptest.NewRecorder()
+			request.RemoteAddr = fmt.Sprintf("192.0.2.%d:1", address)
+			site.ServeHTTP(answer, request)
+			return answer.Code
+		}
+		var held atomic.Int64
+		for _, flood := range []struct{ addresses, room int }{{1, 1}, {200, 32}} {
+			for i := range 200 {
+				held.Add(1)
+				go func() {
+					send(i%flood.addresses, io.MultiReader(bytes.NewReader(make([]byte, 20<<10)), rest))
+					held.Add(-1)
+				}()
+			}
+			if synctest.Wait(); held.Load() != int64(flood.room) {
+				t.Errorf("it holds %d bodies of %d addresses", held.Load(), flood.addresses)
+			}
+		}
+		if status := send(0, bytes.NewReader([]byte("a head"))); status != http.StatusOK {
+			t.Errorf("a short hand-in gets %d", status)
+		}
+	})
 }

@@ -69,15 +69,24 @@ func read(logs *head.Logs, data []byte) reading {
 		return r
 	}
 	tidy := mended(data)
-	if bytes.Equal(tidy, data) {
-		return r
+	had := len(r.heads)
+	if !bytes.Equal(tidy, data) {
+		second := readExactly(logs, tidy)
+		for _, h := range second.heads {
+			r.add(logs, h)
+		}
+		if second.failure == nil {
+			return reading{pieces: spelled(r.heads, head.Head.AsHeld), heads: r.heads}
+		}
 	}
-	second, had := readExactly(logs, tidy), len(r.heads)
-	for _, h := range second.heads {
-		r.add(logs, h)
+	// Broken JSON has no end, so the heads behind it show only line by line.
+	for _, part := range partsInLines(logs, tidy) {
+		if h, err := logs.OpenAny(part); err == nil {
+			r.add(logs, h)
+		}
 	}
-	if second.failure == nil {
-		return reading{pieces: spelled(r.heads, head.Head.AsHeld), heads: r.heads}
+	if len(r.pieces) == 0 && len(r.heads) > 0 {
+		r.pieces = [][]byte{unreadJSON} // Find tells of a failure by its piece.
 	}
 	r.pieces = append(r.pieces, spelled(r.heads[had:], head.Head.AsHeld)...)
 	return r

@@ -10,6 +10,7 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/head/headfile"
 	"keelstone.example/treepollen/head/headtest"
+	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/must"
 )
 
@@ -109,4 +110,28 @@ func TestAJoinedHeadUnderAnUnknownKeyIsAnError(t *testing.T) {
 	if _, err := headfile.Find(logs, []byte(files["checkpoint"]+"["+strconv.Quote(string(unknown))+"]")); err == nil {
 		t.Error("it is dropped in silence")
 	}
+}
+
+func TestAHeadBehindATornLineIsRead(t *testing.T) {
+	logs, files := filesAt(6)
+	for _, torn := range []string{`{"mediaType": "application/vnd`, `{"a": 1}` + "\n" + `{"b": [1`, "==> file <=="} {
+		for kind, file := range files {
+			if heads, err := headfile.Open(logs, []byte(torn+"\n"+file)); err == nil || len(heads) != 1 {
+				t.Errorf("a %s behind %q: %v, %v", kind, torn, heads, err)
+			}
+		}
+	}
+}
+
+func TestACheckpointMayFollowAnUnpaddedSignatureOnItsLine(t *testing.T) {
+	logs, firsts := filesAt(5)
+	_, seconds := filesAt(6)
+	heads, err := headfile.Open(logs, []byte(firsts["checkpoint"]+"— witness AAAAAAAAAAAA"+seconds["checkpoint"]))
+	var symptom error
+	if len(heads) < 2 {
+		if symptom = err; err == nil {
+			t.Error("a head is lost in silence")
+		}
+	}
+	knownbug.Expect(t, "K573", symptom)
 }

@@ -32,6 +32,18 @@ func cutJSON(data []byte) (values, rest []byte) {
 	}
 }
 
+// readableJSON is the length of the value with which data starts, up to its first wrong byte.
+func readableJSON(data []byte) int {
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	err := decoder.Decode(new(json.RawMessage))
+	if wrong, ok := errors.AsType[*json.SyntaxError](err); ok {
+		return int(wrong.Offset) - 1
+	} else if err != nil {
+		return len(data)
+	}
+	return int(decoder.InputOffset())
+}
+
 // readingsOfSTH returns a CT head, readable or not, and the one that a Go program sees in the same JSON
 // if that is another: Go matches names in any case. The log may have hidden a fork in either.
 func readingsOfSTH(object []byte) (pieces [][]byte) {

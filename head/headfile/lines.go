@@ -43,19 +43,22 @@ func withoutPrivate(pieces [][]byte) [][]byte {
 func partsInLines(logs *head.Logs, text []byte) (parts [][]byte) {
 	var sigsum sigsumHeads
 	unknown := false
+	pastBroken := len(text) // how much of the text follows the last broken JSON
 	for text = trimMark(text); len(text) > 0; text = trimMark(text) {
 		line, rest, _ := bytes.Cut(text, []byte("\n"))
 		line = bytes.TrimSpace(line)
 		var values []byte
-		if !unknown { // Or else each line of broken JSON would be parsed to the text's end.
-			values, _ = cutJSON(text)
+		if len(text) > pastBroken { // Or else each line of broken JSON would be parsed to its end.
+			values, _ = cutJSON(text[:len(text)-len(rest)])
+		} else if values, _ = cutJSON(text); len(values) == 0 && len(line) > 0 {
+			pastBroken = len(text) - readableJSON(text)
 		}
 		switch field, before := sigsumLine.FindSubmatch(line), preamble.Find(text); {
 		case before != nil:
 			rest = text[len(before):]
 		case len(values) > 0:
 			inner, err := headsInJSON(logs, bytes.TrimSpace(values))
-			parts, unknown, rest = append(parts, inner...), err != nil, text[len(values):]
+			parts, unknown, rest = append(parts, inner...), unknown || err != nil, text[len(values):]
 		case field != nil:
 			sigsum.add(string(field[1]), line)
 		case flatCheckpoint.Match(line):

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/head/headtest"
 	"keelstone.example/treepollen/internal/command/nodedir"
 	"keelstone.example/treepollen/internal/machine/must"
@@ -16,9 +17,6 @@ import (
 )
 
 func TestTheDocumentedJavaScriptPrintsTheVictimsEvidence(t *testing.T) {
-	if _, err := exec.LookPath("node"); err != nil {
-		t.Skip("node is not on the PATH")
-	}
 	_, strangers := forkAt(10)
 	hidden, own := forkAt(12)
 	var asked atomic.Bool
@@ -28,6 +26,24 @@ func TestTheDocumentedJavaScriptPrintsTheVictimsEvidence(t *testing.T) {
 		}
 		return api.Result{Status: api.Durable, Evidence: strangers}
 	})
+	first, second, _ := strings.Cut(runSnippet(t, options, hidden), "\n")
+	if !strings.HasPrefix(first, `false {"size":10,`) || !strings.HasPrefix(second, `true {"size":12,`) {
+		t.Errorf("it prints %q and %q", first, second)
+	}
+}
+
+func TestTheDocumentedJavaScriptHandsInADistrustedLogsFork(t *testing.T) {
+	hidden, own := forkAt(12)
+	config := signer.Config()
+	config.Distrusted = true
+	options := scriptedEdition(t, nodedir.NewKey(), 1, config, func(string) api.Result { return api.Result{Status: api.Durable, Evidence: own} })
+	if printed := runSnippet(t, options, hidden); !strings.HasPrefix(printed, `true {"size":12,`) {
+		t.Errorf("it prints %q", printed)
+	}
+}
+
+// runSnippet runs the JavaScript of docs/client.md, and then its round again.
+func runSnippet(t *testing.T, options map[string]any, hidden head.Head) string {
 	_, snippet, _ := strings.Cut(string(must.Get(os.ReadFile("../../docs/client.md"))), "```js\n")
 	snippet, _, _ = strings.Cut(strings.Replace(snippet, "https://relay.example", fmt.Sprint(options["directory"]), 1), "\n```")
 	given := must.Get(json.Marshal([]any{options["keeper"], string(hidden.Bytes()), headtest.Files(hidden)["Sigstore bundle"]}))
@@ -35,8 +51,12 @@ func TestTheDocumentedJavaScriptPrintsTheVictimsEvidence(t *testing.T) {
 	program := fmt.Sprintf(`const [keeper, checkpoint, textOfABundle] = %s;
 		const localStorage = { getItem: (key) => localStorage[key], setItem: (key, value) => (localStorage[key] = value) };
 		%s%s`, given, snippet, secondRound)
-	first, second, _ := strings.Cut(outputIn(t, "../../client/js", "node", "--input-type=module", "-e", program), "\n")
-	if !strings.HasPrefix(first, `false {"size":10,`) || !strings.HasPrefix(second, `true {"size":12,`) {
-		t.Errorf("it prints %q and %q", first, second)
+	return runInNode(t, program)
+}
+
+func runInNode(t *testing.T, program string) string {
+	if _, err := exec.LookPath("node"); err != nil {
+		t.Skip("node is not on the PATH")
 	}
+	return outputIn(t, "../../client/js", "node", "--input-type=module", "-e", program)
 }

@@ -35,3 +35,27 @@ func TestShardsOfOneOriginAreNotOneLog(t *testing.T) {
 		t.Errorf("pollinate fetches %v, %v", heads, err)
 	}
 }
+
+func TestShardsOfOneOriginAtTwoAddressesAreNotOneLog(t *testing.T) {
+	key := headtest.RekorKeys()["Ed25519"]
+	shard := func(size int64) string {
+		answer := `{"signedTreeHead": ` + asJSON(key.Checkpoint("Rekor", head.Tree{N: size})) + `}`
+		return rootEntry(serveOnly(t, "/api/v1/log", answer), key.DER())
+	}
+	if _, taken := imported(t, `{"tlogs": [`+shard(9)+","+shard(5)+`]}`, "several shards").ByOrigin("Rekor"); taken {
+		t.Error("the import takes one for both")
+	}
+}
+
+func TestAnEarlyRekorGetsNoKeyOfItsPredecessor(t *testing.T) {
+	present := headtest.RekorKeys()["Ed25519"]
+	url := serveOnly(t, "/api/v1/log", `{"signedTreeHead": `+asJSON(present.Checkpoint("Rekor", head.Tree{N: 9}))+`}`)
+	entries := []string{rootEntry(url, present.DER())}
+	for _, former := range headtest.RekorKeys() {
+		entries = append(entries, rootEntry(url, former.DER()))
+	}
+	log, taken := imported(t, `{"tlogs": [`+strings.Join(entries, ",")+`]}`, "a further key").ByOrigin("Rekor")
+	if !taken || len(log.Config().Keys) > 0 {
+		t.Errorf("the import gives %+v", log)
+	}
+}

@@ -1,9 +1,13 @@
 package cli
 
 import (
+	"crypto/ed25519"
+	"crypto/x509"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/spf13/cobra"
@@ -62,4 +66,13 @@ func TestARekorsShardInUseIsKnownWithoutAHead(t *testing.T) {
 		t.Error(err)
 	}
 	knownbug.Expect(t, "K472", find("rekor.example - 123"))
+}
+
+func TestARekorV2ThatSignsUnderAnotherHostCannotDisownAHead(t *testing.T) {
+	signer := headtest.NewSigner("rekor.example")
+	material := must.Get(base64.StdEncoding.DecodeString(strings.SplitN(signer.Config().Key, "+", 3)[2]))
+	key := must.Get(x509.MarshalPKIXPublicKey(ed25519.PublicKey(material[1:])))
+	args := append(pollinateWithRoot(t, rootEntry("https://rekor.example:3000", key)), "--no-fetch")
+	expectRun(t, "", 0, "durable", append(args, scratchFile(t, signer.Sign(head.Tree{N: 7})))...)
+	expectRun(t, "", 0, "durable", args...)
 }

@@ -29,14 +29,14 @@ type question struct {
 	routes []route  // the preferred first
 	keys   []string // in base64 DER, or verifier keys
 	isCT   bool
-	// shardKeys count only for Rekor v1, which gives each tree an origin of its own.
+	// shardKeys count only for a Rekor v1 that gives each tree an origin of its own.
 	shardKeys []string
 }
 
 // entry is the log's entry under some origin.
 func (q question) entry(c head.LogConfig, origin string) head.LogConfig {
 	keys := slices.Clone(q.keys)
-	if c.API == head.APIRekor {
+	if c.API == head.APIRekor && NamesItsTree(origin) {
 		keys = append(keys, q.shardKeys...)
 	}
 	for i, key := range keys {
@@ -82,8 +82,9 @@ func (l List) Ask(ctx context.Context, whom Whom) List {
 		}
 	}
 	_ = group.Wait() // Each finding has its own error.
+	refuseNamesakes(findings)
 
-	settled := List{Skipped: slices.Clone(l.Skipped), Notes: slices.Clone(l.Notes), selfNamed: map[int]bool{}, ctNames: l.ctNames, manyKeyed: l.manyKeyed}
+	settled := List{Skipped: slices.Clone(l.Skipped), Notes: slices.Clone(l.Notes), selfNamed: map[int]bool{}, ctNames: l.ctNames, manyKeyed: slices.Clone(l.manyKeyed)}
 	for i, found := range findings {
 		// Where no person reviews the result, a log must not disown its heads by naming another origin.
 		// A CT log's key can have only one.
@@ -94,6 +95,32 @@ func (l List) Ask(ctx context.Context, whom Whom) List {
 		settled.settle(l, i, found)
 	}
 	return settled
+}
+
+// refuseNamesakes voids the findings of early Rekor shards that have one key and origin, at an address each.
+func refuseNamesakes(findings []finding) {
+	var early []head.LogConfig
+	for _, found := range findings {
+		for _, c := range found.logs {
+			if c.API == head.APIRekor && !NamesItsTree(c.Origin) {
+				early = append(early, c)
+			}
+		}
+	}
+	for i, found := range findings {
+		for _, c := range found.logs {
+			isNamesake := func(other head.LogConfig) bool {
+				return other.Origin == c.Origin && !isSameServer(other, c) && shareAKey(other, c)
+			}
+			if slices.ContainsFunc(early, isNamesake) {
+				findings[i] = finding{asked: true, err: namesakesError(c.Origin)}
+			}
+		}
+	}
+}
+
+func namesakesError(origin string) error {
+	return fmt.Errorf("several shards sign as %.80q, so their honest heads would prove a fork", origin)
 }
 
 // settle takes in what has become of one entry of the published list.
@@ -130,6 +157,9 @@ func (l *List) settle(published List, i int, found finding) {
 		}
 		if l.selfNamed[len(l.Logs)] = host != listed.Origin; c.Origin != listed.Origin {
 			l.notef("%s: the log at %q has the origin %q", q.where, c.URL, c.Origin)
+		}
+		if slices.Contains(published.manyKeyed, listed.Origin) && !NamesItsTree(c.Origin) {
+			l.manyKeyed = append(l.manyKeyed, c.Origin)
 		}
 		l.Logs = append(l.Logs, c)
 	}
@@ -176,7 +206,7 @@ func (q question) try(ctx context.Context, c head.LogConfig) (found []head.LogCo
 		} else if _, err := logs.Open(checkpoint); err != nil {
 			refused = fmt.Errorf("%.80q: %w", origin, err)
 		} else if !NamesItsTree(shard.Origin) && slices.ContainsFunc(found, func(c head.LogConfig) bool { return c.Origin == shard.Origin }) {
-			return nil, fmt.Errorf("several shards sign as %.80q, so their honest heads would prove a fork", origin)
+			return nil, namesakesError(shard.Origin)
 		} else {
 			found = append(found, shard)
 		}

@@ -31,18 +31,22 @@ func (l List) ShardsNamedIn(text []byte) (shards List) {
 }
 
 var (
-	shardCheckpoint = regexp.MustCompile(`(([^\s"]+) - \d{1,20})\n(?:[^\n"]+\n)+\n(?:— [^\n"]+\n)+`)
-	jsonEscapes     = strings.NewReplacer(`\n`, "\n", `\u2014`, "—")
+	anyCheckpoint = regexp.MustCompile(`(([^\s"]+)(?: - \d{1,20})?)\n\d+\n(?:[^\n"]+\n)+\n(?:— [^\n"]+\n)+`)
+	jsonEscapes   = strings.NewReplacer(`\n`, "\n", `\u2014`, "—")
 )
 
-// addSelfNamed takes the shards that a Rekor signs under another name than its address. Only its key shows whose they are.
+// addSelfNamed takes the trees that a Rekor of either version signs under another name than its address. Only its key shows whose they are.
 func (l *List) addSelfNamed(q question, rekor head.LogConfig, text []byte) {
-	for _, match := range shardCheckpoint.FindAllStringSubmatch(jsonEscapes.Replace(string(text)), -1) {
+	for _, match := range anyCheckpoint.FindAllStringSubmatch(jsonEscapes.Replace(string(text)), -1) {
 		checkpoint, origin, host := match[0], match[1], match[2]
 		if host == rekor.Origin {
 			continue
 		}
-		shard := q.entry(rekor, origin)
+		shard := rekor
+		if !NamesItsTree(origin) {
+			shard.API, shard.URL = "", ""
+		}
+		shard = q.entry(shard, origin)
 		logs, err := head.NewLogs([]head.LogConfig{shard})
 		if err != nil {
 			continue

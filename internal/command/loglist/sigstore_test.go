@@ -72,3 +72,17 @@ func TestACTLogKeepsItsOriginWhenItsAddressGetsAnotherKey(t *testing.T) {
 	}
 	knownbug.Expect(t, "K385", renamed)
 }
+
+func TestNoUpdateJoinsTwoRekorsThatNameThemselves(t *testing.T) {
+	asked := func(published List) List {
+		settled := List{selfNamed: map[int]bool{}}
+		settled.settle(published, 0, finding{asked: true, logs: []head.LogConfig{published.questions[0].entry(published.Logs[0], "own.example")}})
+		return settled
+	}
+	m := Merger{Update: []string{"own.example"}}
+	m.AddBase(asked(rootWith("tlogs", expired)).Logs)
+	m.Add(asked(rootWith("tlogs", expired, inService)))
+	if logs := m.Logs(); len(logs) != 1 || len(keysOf(logs[0])) != 1 {
+		t.Errorf("got %+v and %q", logs, m.Notes)
+	}
+}

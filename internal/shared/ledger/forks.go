@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -57,8 +56,8 @@ type forks struct {
 	verified map[feed.Key][32]byte
 	// seen is when each of those was first seen.
 	seen map[feed.Key]int64
-	// brief is the piece for clients, as chosen under briefLogs.
-	brief     feed.Key
+	// brief has the pieces for clients, as chosen under briefLogs.
+	brief     []feed.Key
 	briefLogs *head.Logs
 	first     int64
 	// odd has the pieces with an irregular or outsized head, which some clients cannot verify.
@@ -440,42 +439,6 @@ func (l *Ledger) LightForks(log *head.Log, limit int) []Fork {
 		}
 	})
 	return l.Forks([]*head.Log{log}, after, limit)
-}
-
-// briefFork picks a log's piece for clients, who may know only its latest key: the newest that
-// verifies under the directory. An odd piece comes last, or a log could hide the others with it.
-func (l *Ledger) briefFork(log head.LogID) (Fork, bool) {
-	logs := l.env.Directory.Get().Logs()
-	var seen map[feed.Key]int64
-	var odd map[feed.Key]bool
-	var brief feed.Key
-	var count int
-	l.with(log, func(p *page) {
-		if brief, count = p.forks.brief, len(p.forks.seen); p.forks.briefLogs != logs {
-			if seen, odd = maps.Clone(p.forks.seen), maps.Clone(p.forks.odd); p.forks.hasHeavy {
-				delete(seen, entry.OutsizedEvidenceKey(log))
-			}
-		}
-	})
-	if seen != nil {
-		brief = feed.Key{}
-		newest := slices.SortedFunc(maps.Keys(seen), func(a, b feed.Key) int { return cmp.Or(cmp.Compare(seen[b], seen[a]), CompareKeys(a, b)) })
-		ordinary := slices.DeleteFunc(slices.Clone(newest), func(key feed.Key) bool { return odd[key] })
-		for _, key := range append(ordinary, slices.DeleteFunc(newest, func(key feed.Key) bool { return !odd[key] })...) {
-			record, _ := l.Feed.Get(key)
-			if _, err := evidence.Parse(logs, record.Body); err == nil {
-				brief = key
-				break
-			}
-		}
-		l.with(log, func(p *page) {
-			if len(p.forks.seen) == count {
-				p.forks.brief, p.forks.briefLogs = brief, logs
-			}
-		})
-	}
-	record, held := l.Feed.Get(brief)
-	return Fork{brief, record.Body, time.Unix(record.Time, 0).UTC()}, held && l.isVerified(record)
 }
 
 func (l *Ledger) walkForks(logs []*head.Log, after feed.Key, visit func(Fork) bool) {

@@ -97,7 +97,7 @@ func TestALaterPieceThatSomeClientsCannotVerifyHidesNoOther(t *testing.T) {
 			odd.Time = ordinary.Time + 60
 			for _, want := range []Piece{odd, ordinary} {
 				r.KeepEvidence([]Piece{want})
-				if got, ok := r.briefFork(irregular.LogID()); !ok || got.Key != want.Entry().Key {
+				if got := r.briefForks(irregular.LogID()); len(got) != 1 || got[0].Key != want.Entry().Key {
 					t.Errorf("%s: clients do not get the piece of size %d", name, want.Size())
 				}
 			}

@@ -152,10 +152,10 @@ func (l *Ledger) addHeadsOf(page *HeadsPage, key feed.Key) (room bool) {
 
 func (l *Ledger) forks(_ context.Context, q Question) (any, error) {
 	page, size := api.Forks{Forks: []json.RawMessage{}}, 0
-	// One piece for each log lets a client check the news without naming the logs that it uses.
+	// A piece for each log lets a client check the news without naming the logs that it uses.
 	if q.Values.Get("brief") == "1" {
 		for _, log := range q.Logs {
-			if fork, ok := l.briefFork(log.ID()); ok {
+			for _, fork := range l.briefForks(log.ID()) {
 				page.Forks = append(page.Forks, fork.Dated())
 			}
 		}

@@ -1,0 +1,43 @@
+package clients
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"testing"
+
+	"keelstone.example/treepollen/head/headtest"
+	"keelstone.example/treepollen/internal/command/nodedir"
+	"keelstone.example/treepollen/internal/machine/knownbug"
+	"keelstone.example/treepollen/internal/machine/must"
+	"keelstone.example/treepollen/internal/shared/api"
+)
+
+func TestInJavaScriptAForkHidesNoOtherNews(t *testing.T) {
+	keeper := nodedir.NewKey()
+	_, strangers := forkAt(10)
+	tell := func(string) api.Result { return api.Result{Status: api.Durable, Evidence: strangers} }
+	before := scriptedEdition(t, keeper, 1, signer.Config(), tell)
+	after := scriptedEdition(t, keeper, 2, headtest.NewSigner("other.example").Config(), tell)
+	after["relays"] = []any{after["directory"]}
+	given := must.Get(json.Marshal([]any{before, after, string(signer.Sign(history.Tree(5)))}))
+	if got := runInNode(t, fmt.Sprintf(`import { Client } from "./treepollen.js";
+		const [before, after, note] = %s, storage = { getItem: () => storage.kept, setItem: (_, value) => (storage.kept = value) };
+		await new Client({ ...before, storage }).add(note);
+		await new Client({ ...before, storage }).pollinate().catch(() => {});
+		const error = await new Client({ ...after, storage }).pollinate().catch((error) => error);
+		console.log(error.name, ...error.also.map(({ name, setAside }) => name + setAside.length));`, given)); got != "ForkError RoundError1" {
+		t.Errorf("the round throws %s", got)
+	}
+}
+
+func TestInJavaScriptAStuckStorageHoldsUpNoOtherClient(t *testing.T) {
+	var symptom error
+	if got := runInNode(t, `import { Client } from "./treepollen.js";
+		const options = `+string(must.Get(json.Marshal(scriptedEdition(t, nodedir.NewKey(), 1, signer.Config(), nil))))+`;
+		new Client({ ...options, storage: { getItem: () => new Promise(() => {}) } }).refresh();
+		new Client(options).refresh().then(console.log);`); got != "true" {
+		symptom = errors.New("the client with a storage of its own never returns")
+	}
+	knownbug.Expect(t, "K574", symptom)
+}
