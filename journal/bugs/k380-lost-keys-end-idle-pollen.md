@@ -10,6 +10,8 @@
 
 **What is left.** If most auditors lose their disks as well, only that word remains, and the log has no pollen.
 
-**Cost.** One small write without a sync for each log that grows, at each sweep.
+**What failed.** Writing it at the next sweep, without a sync: the test failed in 2 runs of 20.
+
+**Cost.** One more sync at each sweep in which a log has grown.
 
 **Tests.** `TestThePollenOfALogThatHasShutDownOutlivesLostKeys` (witness).

@@ -33,16 +33,14 @@ type backingRequest struct {
 
 func offeredKey(log head.LogID) []byte { return kv.Key(kv.SpaceJudge, []byte("vouched"), log[:]) }
 
-// noteOffered keeps the tree that this auditor has cosigned for the pollen, so that it can back that under any later key.
-func (j *Judge) noteOffered(log head.LogID, size int64) {
-	var before int64
-	j.with(log, func(d *docket) { before, d.offered = d.offered, size })
-	if m := j.Mirrors.Of(log); m != nil && size > before {
-		if root, known := m.RootAt(size); known {
-			var b kv.Batch
-			b.Set(offeredKey(log), peer.Encode(head.Tree{N: size, Hash: root}))
-			j.env.Store.Write(&b)
-		}
+// KeepOffered stores the trees that this auditor has cosigned for the pollen, so that it can back them under any later key.
+func (j *Judge) KeepOffered(heads []head.Head) {
+	var b kv.Batch
+	for _, h := range heads {
+		b.Set(offeredKey(h.LogID()), peer.Encode(h.Tree()))
+	}
+	if b.Len() > 0 {
+		j.env.Store.WriteSync(&b)
 	}
 }
 

@@ -30,7 +30,7 @@ const (
 // milestones above the size offered, and the newest common head up to limit. Heads up to cosigned need no poll.
 func (j *Judge) ToCosign(log *head.Log, offered, cosigned, limit int64) (heads []head.Head) {
 	poll := j.env.Directory.Get().Timing().Poll
-	j.noteOffered(log.ID(), offered)
+	j.with(log.ID(), func(d *docket) { d.offered = offered })
 	// Cosignatures never go back, so the heads of earlier polls get time to arrive.
 	newest := j.commonUpTo(log, commonMarks(log), min(max(j.ceiling(log, poll/2), cosigned), limit), 1)
 	if len(newest) == 0 {

@@ -172,7 +172,7 @@ func (w *Witness) cosignNewest(ctx context.Context) error {
 	// A cosignature says that its head is the largest known. That may lag by a
 	// round, but never goes back, and never revives a head from before a pause.
 	paused := time.Since(w.lastSweep) > 3*d.Timing().Poll
-	var heads []head.Head
+	var heads, passed []head.Head
 	for _, log := range d.Logs().All() {
 		onBranch := w.branchOf(log.ID())
 		latest, known := w.latest(log.ID())
@@ -183,7 +183,8 @@ func (w *Witness) cosignNewest(ctx context.Context) error {
 		if !known || limit == 0 {
 			continue
 		}
-		due := w.judge.ToCosign(log, w.lastOffered(log.ID()), latest.N, limit)
+		offered := w.lastOffered(log.ID())
+		due := w.judge.ToCosign(log, offered, latest.N, limit)
 		if paused {
 			due = due[max(len(due)-1, 0):]
 		}
@@ -194,6 +195,9 @@ func (w *Witness) cosignNewest(ctx context.Context) error {
 				heads = append(heads, h)
 			default:
 				w.cosignPassed(h)
+			}
+			if h.Size() > offered && h.Size() == w.lastOffered(log.ID()) {
+				passed = append(passed, h)
 			}
 		}
 	}
@@ -206,6 +210,7 @@ func (w *Witness) cosignNewest(ctx context.Context) error {
 		w.offerAgain(h)
 	}
 	if err == nil {
+		w.judge.KeepOffered(append(passed, heads...))
 		w.lastSweep = time.Now()
 	}
 	return err
