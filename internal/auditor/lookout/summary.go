@@ -33,8 +33,8 @@ type Minute struct {
 	// Slowest and Middle are the seconds of the slowest relay that lets heads out, and of the median one.
 	Slowest, Middle float64
 	Late, Dropping  bool
-	// FewLate is set beside Late if the median relay was on time.
-	FewLate bool
+	// MiddleLate is set if even the median relay was late.
+	MiddleLate bool
 }
 
 type history struct {
@@ -54,7 +54,7 @@ func (h *history) note(roll []api.NodeStatus, now time.Time) {
 	}
 	if slices.Sort(seconds); len(seconds) > 0 {
 		m.Slowest, m.Middle = seconds[len(seconds)-1], seconds[(len(seconds)-1)/2]
-		m.FewLate = m.Late && 2*late <= len(seconds)
+		m.MiddleLate = 2*late > len(seconds)
 	} else if !m.Dropping {
 		return
 	}
@@ -62,8 +62,7 @@ func (h *history) note(roll []api.NodeStatus, now time.Time) {
 	defer h.mu.Unlock()
 	h.minutes = slices.DeleteFunc(h.minutes, func(old Minute) bool {
 		if old.Began.Equal(m.Began) {
-			few := (m.FewLate || old.FewLate) && m.FewLate == m.Late && old.FewLate == old.Late
-			m = Minute{m.Began, max(m.Slowest, old.Slowest), max(m.Middle, old.Middle), m.Late || old.Late, m.Dropping || old.Dropping, few}
+			m = Minute{m.Began, max(m.Slowest, old.Slowest), max(m.Middle, old.Middle), m.Late || old.Late, m.Dropping || old.Dropping, m.MiddleLate || old.MiddleLate}
 		}
 		return old.Began.Equal(m.Began) || m.Began.Sub(old.Began) >= Span
 	})

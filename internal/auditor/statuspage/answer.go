@@ -139,7 +139,7 @@ func chartOf(minutes []lookout.Minute, now time.Time) chart {
 			class = "overdue"
 		}
 		add(m.Slowest, class, "the slowest relay took "+api.Exposure{Seconds: m.Slowest}.Time())
-		if !m.Late || m.FewLate {
+		if !m.MiddleLate && m.Middle < api.ExposureGoal.Seconds() {
 			class = "middle"
 		}
 		add(m.Middle, class, "the median relay took "+api.Exposure{Seconds: m.Middle}.Time())
