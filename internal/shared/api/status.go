@@ -44,6 +44,8 @@ type Refill struct {
 	Done   int `json:"done"`
 	// Heads counts those that it has fetched so far.
 	Heads int64 `json:"heads"`
+	// Left is about how many are to come, by its peers' word.
+	Left int64 `json:"left"`
 }
 
 // Stuck is what a relay's heads wait for.

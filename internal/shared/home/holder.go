@@ -88,6 +88,8 @@ type Holder struct {
 	reviewing sync.Mutex
 	state     atomic.Pointer[state]
 	pulled    atomic.Int64
+	// left is about how many it has yet to get.
+	left atomic.Int64
 
 	stamps           receipt.Verifier
 	unstamped, turns *peer.Shares
@@ -221,7 +223,7 @@ func (k *Holder) Problem() string {
 // Refill says how far the copies have come, or is nil if all are here.
 func (k *Holder) Refill() *api.Refill {
 	l, s := k.layout(), k.state.Load()
-	refill := &api.Refill{Shards: len(l.own), Heads: k.pulled.Load()}
+	refill := &api.Refill{Shards: len(l.own), Heads: k.pulled.Load(), Left: k.left.Load()}
 	if s.duty == l.duty {
 		refill.Done = len(l.own) - s.unready
 	}

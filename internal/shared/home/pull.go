@@ -99,6 +99,7 @@ func (k *Holder) step(ctx context.Context, name string, p *replica.Pull) (more b
 	put := func(offers []replica.Offer) {
 		offered := k.countedOn(name, offers)
 		err = p.Take(reply, offers)
+		k.left.Store(k.replica.Left())
 		if refused := offered - k.countedOn(name, offers); refused > 0 {
 			k.refused[name] += refused
 		}

@@ -46,6 +46,7 @@ type Summary struct {
 	Life     uint64
 	Complete bool
 	Took     Digest // the asker's last digest of which the node has taken everything
+	Records  uint64 `cbor:",omitempty"`
 }
 
 // Reply has the fields for its request.
@@ -89,7 +90,8 @@ func (r *Replica) summarise(from string, c Compare) Reply {
 		if r.holds(shard) && !slices.Contains(s.circle, from) {
 			s.guests[from] = true
 		}
-		reply.Summaries = append(reply.Summaries, Summary{r.digest(shard), s.life, s.complete || r.mark.Former[shard], s.took[from]})
+		digest := r.digest(shard) // It brings the count up to date.
+		reply.Summaries = append(reply.Summaries, Summary{digest, s.life, s.complete || r.mark.Former[shard], s.took[from], s.whole.count})
 	}
 	if summariesDigest(reply.Summaries) == c.Known {
 		reply.Summaries = nil

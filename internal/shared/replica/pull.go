@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 )
 
@@ -42,6 +43,16 @@ func (r *Replica) Pull(peer string) *Pull {
 		}
 	}
 	return p
+}
+
+// Left is about how many records the shards that are not ready have yet to get.
+func (r *Replica) Left() (left int64) {
+	for i := range r.shards {
+		if s := &r.shards[i]; s.offered > s.whole.count && r.isPlaced(byte(i)) && !r.Ready(byte(i)) {
+			left += int64(s.offered - s.whole.count)
+		}
+	}
+	return left
 }
 
 // Next returns the request to send, or false when the pull is over.
@@ -169,6 +180,7 @@ func (p *Pull) takeSummaries(reply Reply) error {
 
 func (p *Pull) takeSummary(shard byte, theirs Summary) {
 	s := &p.r.shards[shard]
+	s.offered = max(s.offered, min(theirs.Records, math.MaxUint32))
 	switch {
 	case !p.r.holds(shard):
 		p.confirm(shard, theirs)

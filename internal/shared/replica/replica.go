@@ -80,6 +80,8 @@ type shard struct {
 	// guests are no holders and yet have records, as a stand-in does.
 	guests  map[string]bool
 	leaving leaving
+	// offered is the most records that a peer has said it has. It is only shown, since a relay may lie.
+	offered uint64
 	// filler is the pull that is bringing full pages.
 	filler *Pull
 }
@@ -106,7 +108,7 @@ func (r *Replica) SetEdition(edition Edition) {
 	for i := range r.shards {
 		s := &r.shards[i]
 		s.standing, s.took, s.guests, s.leaving = map[string]standing{}, map[string]Digest{}, map[string]bool{}, leaving{}
-		s.complete, s.short, s.standIns = s.complete && !s.short, false, nil
+		s.complete, s.short, s.standIns, s.offered = s.complete && !s.short, false, nil, 0
 		r.drawCircle(byte(i))
 	}
 	r.carryMark()
