@@ -30,6 +30,7 @@ func (j *Judge) Take(news ledger.News) {
 	j.decide(open)
 	for _, p := range news.Heads {
 		if link, given := witnessLink(p.Head.Tree(), p.Bridge); given {
+			j.takeRefutal(p.Head.LogID(), link)
 			j.crossExamine(p.Head, link)
 		}
 		if m := j.Mirrors.Of(p.Head.LogID()); m != nil && p.Polled {

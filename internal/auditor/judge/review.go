@@ -207,6 +207,9 @@ func (j *Judge) askLog(ctx context.Context, m *mirror.Mirror, h head.Head) (err 
 		err = errors.New("the log has served no head that could be followed")
 	}
 	j.decide([]head.Head{h})
+	if err == nil {
+		j.shareRefutal(h)
+	}
 	if _, pinned := j.Opponent(key); j.IsOpen(key) && !pinned && !source.IsThrottled(err) {
 		j.linkFromBelow(ctx, m, h)
 		for _, other := range j.neighbours(h) {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/head"
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
@@ -23,7 +22,11 @@ func TestAnAuditorsBackupIsAsGoodAsAnEmptyDiskWhileItsLogIsDark(t *testing.T) {
 		})
 	})
 	t.Run("a backup", func(t *testing.T) {
-		simulate(t, func(t *testing.T) { knownbug.Expect(t, "K378", unprovenOnAnotherDisk(t, true)) })
+		simulate(t, func(t *testing.T) {
+			if err := unprovenOnAnotherDisk(t, true); err != nil {
+				t.Error(err)
+			}
+		})
 	})
 }
 

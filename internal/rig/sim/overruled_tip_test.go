@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
@@ -67,6 +66,8 @@ func TestAnOldPinOverrulesNoTipOfAnUpgradedStore(t *testing.T) {
 		} else if size != 1500 {
 			t.Fatalf("the auditor has size %d", size)
 		}
-		knownbug.Expect(t, "K482", symptom)
+		if symptom != nil {
+			t.Error(symptom)
+		}
 	})
 }

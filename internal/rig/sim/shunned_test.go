@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/host"
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/api"
 	"keelstone.example/treepollen/internal/shared/directory"
@@ -33,7 +32,9 @@ func TestANewAuditorThatTheLogShunsTakesNoTipFromOneThatItLiedTo(t *testing.T) {
 		} else if got != api.Consistent {
 			t.Errorf("the true head is %q", got)
 		}
-		knownbug.Expect(t, "K143", symptom)
+		if symptom != nil {
+			t.Error(symptom)
+		}
 	})
 }
 
@@ -68,6 +69,8 @@ func TestAVerdictOnARivalOutlivesTheDiskOfTheOnlyAuditorThatTheLogAnswered(t *te
 		} else if got != api.Conflicting {
 			t.Errorf("the head is %q", got)
 		}
-		knownbug.Expect(t, "K144", symptom)
+		if symptom != nil {
+			t.Error(symptom)
+		}
 	})
 }

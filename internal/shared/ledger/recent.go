@@ -32,13 +32,20 @@ func (l *Ledger) notePublic(p Public) {
 	}
 	m.Keep(p.Head.Size())
 	if p.Bridge != nil && l.Check(log, p.Head.Tree()) == Unresolved {
-		l.with(log, func(page *page) {
-			page.bridges = append(page.bridges[max(len(page.bridges)+1-maxWaitingBridges, 0):], waitingBridge{*p.Bridge, time.Now()})
-		})
-		l.graftWaiting(m, log)
+		l.GraftSoon(log, *p.Bridge)
 	}
 	if l.wouldBeRecent(log, p.Head.Size()) && l.Check(log, p.Head.Tree()) == Consistent {
 		l.noteRecent(p.Head)
+	}
+}
+
+// GraftSoon gives the mirror a public bridge, now or once it has reached it.
+func (l *Ledger) GraftSoon(log head.LogID, bridge mirror.Bridge) {
+	if m := l.Mirrors.Of(log); m != nil {
+		l.with(log, func(page *page) {
+			page.bridges = append(page.bridges[max(len(page.bridges)+1-maxWaitingBridges, 0):], waitingBridge{bridge, time.Now()})
+		})
+		l.graftWaiting(m, log)
 	}
 }
 

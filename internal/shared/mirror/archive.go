@@ -36,7 +36,11 @@ func (m *Mirror) noteLegacy() {
 	folds := len(m.set.OtherAuditors()) >= 2
 	var b kv.Batch
 	if !noted || !folds && m.wasFolding() {
-		b.Set(m.shelf.key(kindLegacy), peer.Encode(m.branch.size()))
+		size := m.branch.size()
+		if m.unpinned != nil {
+			size = m.unpinned.tip.Size()
+		}
+		b.Set(m.shelf.key(kindLegacy), peer.Encode(size))
 	}
 	b.Set(m.shelf.key(kindFolding), peer.Encode(folds))
 	m.shelf.store.Write(&b)

@@ -19,12 +19,16 @@ func (m *Mirror) asides() []rightEdge {
 	return asides
 }
 
-// setAside moves the stored edge out of the way of the next branch.
+// setAside moves the stored edge out of the way of the next branch. An unpinned tip stays stored until that begins.
 func (m *Mirror) setAside(end tail) {
 	if m.set.options.Auditor {
 		var batch kv.Batch
-		batch.Set(m.shelf.key(kindAside), peer.Encode(append(m.asides(), rightEdge{m.stored.edge, end})))
-		batch.Delete(m.shelf.key(kindState))
+		edge := rightEdge{m.stored.edge, end}
+		others := slices.DeleteFunc(m.asides(), edge.equal)
+		batch.Set(m.shelf.key(kindAside), peer.Encode(append(others, edge)))
+		if m.unpinned == nil {
+			batch.Delete(m.shelf.key(kindState))
+		}
 		m.shelf.store.Write(&batch)
 	}
 }

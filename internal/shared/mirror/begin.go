@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/clock"
 )
 
 const (
@@ -42,6 +43,11 @@ func (m *Mirror) Resume() {
 // Bind makes the branch go through a tree, in place of the last one. Size 0 binds nothing. If a head of the tree
 // verifies, a branch begins there, and else Adopt takes no head of another tree. The lineage need not be verified.
 func (m *Mirror) Bind(tree head.Tree, signed head.Head, lineage []byte) {
+	m.update(head.MaxTreeSize, func() bool { return tree.N > 0 && signed.IsZero() && m.restoreUnpinned() })
+	m.bind(tree, signed, lineage)
+}
+
+func (m *Mirror) bind(tree head.Tree, signed head.Head, lineage []byte) {
 	m.mu.Lock()
 	if m.unsigned.Swap(nil) != nil {
 		m.anchor = head.Tree{}
@@ -63,7 +69,7 @@ func (m *Mirror) Pin(tree head.Tree) {
 	m.mu.Lock()
 	m.pins = append(slices.DeleteFunc(m.pins, func(pin head.Tree) bool { return pin == tree }), tree)
 	m.mu.Unlock()
-	m.Bind(tree, head.Head{}, nil)
+	m.bind(tree, head.Head{}, nil)
 }
 
 // anchorForOthers leaves out a bare pin. They have their own directory, and must not keep a pin that it has taken back.
@@ -178,6 +184,15 @@ func (m *Mirror) awaitPledge(ctx context.Context) bool {
 		}
 	}
 	return ctx.Err() == nil
+}
+
+// awaitPledges also holds back the mirrors that have a tip, which may be a backup's.
+func (s *Set) awaitPledges(ctx context.Context) {
+	for slices.ContainsFunc(s.allKept(), (*Mirror).AwaitsPledge) {
+		if !clock.Sleep(ctx, recheck) {
+			return
+		}
+	}
 }
 
 // Inherit begins the mirrors that have no pledge either at the tips of other auditors.

@@ -11,6 +11,7 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/shared/directory"
 )
 
 const (
@@ -77,11 +78,15 @@ func after(names []string, last string) string {
 // catchUp lets an auditor follow the others on the logs that it cannot follow itself.
 func (s *Set) catchUp(ctx context.Context) {
 	// A new directory may have a shorter poll.
-	for source := ""; clock.SleepOrWake(ctx, spreadPolls*s.timing().Poll, s.env.Directory.Changed()); {
+	for source, relay := "", ""; clock.SleepOrWake(ctx, spreadPolls*s.timing().Poll, s.env.Directory.Changed()); {
 		behind := slices.DeleteFunc(s.all(), (*Mirror).isCurrent)
 		if names := s.Sources(); len(names) > 0 && len(behind) > 0 {
 			source = after(names, source)
 			_, _ = s.ask(peer.Brief(ctx), source, behind, false) // the next round asks another
+		}
+		if names := s.env.Directory.Get().Sources(s.env.Self, directory.Relay); len(names) > 0 {
+			relay = after(names, relay)
+			s.regainPledges(peer.Brief(ctx), relay)
 		}
 	}
 }
@@ -114,9 +119,12 @@ func (s *Set) call(ctx context.Context, source string, mirrors []*Mirror, wait b
 		p := mirrors[i].position(trusted, room)
 		request.Positions, open[p.Log], room = append(request.Positions, p), p, room-len(p.Want)
 	}
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	callCtx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	reply, err := Follow.Call(ctx, s.env.Net, source, request)
+	reply, err := Follow.Call(callCtx, s.env.Net, source, request)
+	if err == nil && trusted && s.options.Auditor {
+		s.noteDisputes(ctx, source, reply)
+	}
 	return open, reply, err
 }
 
@@ -227,18 +235,18 @@ func (m *Mirror) take(source string, asked Position, tip head.Head, row Row) err
 	if !ok || !p.contains(tip.Tree()) {
 		return errBadRow
 	}
-	switch mayMove := (b.tip.IsZero() || tip.Size() > b.size()) && m.keepsPledge(p) && m.heedsKeyOf(tip); {
-	case mayMove && m.followsLog():
-		m.weigh(source, offer{tip, p})
+	switch theirs := (offer{tip, p}); {
+	case m.mayMove(theirs, byPeer) && !m.takesWordOf(source, tip):
+		m.weigh(source, theirs)
+		m.regainPledge(p)
 	case b.tip.IsZero():
-		if !mayMove {
+		if !m.moveTip(theirs, byPeer) {
 			return errOffPledge
 		}
-		m.begin(tip, p)
 	case asked.Tip.N < 0 && !m.stuckSince.IsZero():
 		m.logger.Warn("no auditor could extend the mirror, so it starts again at an auditor's head")
-		m.begin(tip, p)
-	case mayMove && m.extendBy(offer{tip, p}, row.Held):
+		m.moveTip(theirs, byAuditors)
+	case m.extendBy(theirs, row.Held):
 	default:
 		b.absorb(p)
 	}
@@ -249,10 +257,7 @@ func (m *Mirror) take(source string, asked Position, tip head.Head, row Row) err
 // Rejoin starts a relay's branch again at a head that a quorum of auditors has cosigned.
 func (m *Mirror) Rejoin(h head.Head) {
 	m.logger.Warn("a quorum has cosigned a head off the mirror's branch, so the mirror starts again there")
-	m.update(h.Size(), func() bool {
-		m.begin(h, rootPatch(h.Tree()))
-		return true
-	})
+	m.update(h.Size(), func() bool { return m.moveTip(bareOffer(h), byAuditors) })
 }
 
 // noteAuditorsWord records whether an auditor's answer fitted a relay's branch.

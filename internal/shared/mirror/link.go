@@ -111,12 +111,9 @@ func (m *Mirror) Learn(l Link) bool {
 	return m.update(l.To.Size(), func() bool {
 		switch b, from := m.branch, m.branch.size(); {
 		case b.tip.IsZero():
-			if m.set.polls(log) {
-				return false
-			}
-			m.begin(l.To, linkPatch(l))
+			return m.moveTip(offer{l.To, linkPatch(l)}, byProof)
 		case l.To.Size() > from:
-			if p := linkPatch(l); !m.keepsPledge(p) || !b.extend(l.To, p) {
+			if !m.moveTip(offer{l.To, linkPatch(l)}, byProof) {
 				return false
 			}
 			if source.HasTiles(log) {
@@ -137,11 +134,5 @@ func (m *Mirror) Adopt(h head.Head) bool {
 	if h.IsZero() || h.LogID() != m.shelf.log {
 		return false
 	}
-	return m.update(h.Size(), func() bool {
-		if !m.branch.tip.IsZero() || m.anchor.N > 0 && m.anchor != h.Tree() {
-			return false
-		}
-		m.begin(h, rootPatch(h.Tree()))
-		return true
-	})
+	return m.update(h.Size(), func() bool { return m.moveTip(bareOffer(h), byChoice) })
 }

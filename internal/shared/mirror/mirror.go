@@ -75,6 +75,10 @@ type Mirror struct {
 	isNew bool
 	// offers has the larger tips that other auditors have shown to such a branch.
 	offers map[string]offer
+	// disputed has each auditor's last tip, if the others spoke against it.
+	disputed map[string]head.Tree
+	// unpinned is a stored tip that the pin may overrule. Only the pledge can tell.
+	unpinned *unpinnedTip
 	// untiled is set for good once the log has had no tiles, and scanned once wasUntiled has looked.
 	untiled, scanned bool
 	// anchor is a tree of a branch that has yet to begin, for want of a head that verifies.
@@ -126,7 +130,7 @@ func (m *Mirror) begin(tip head.Head, p patch) {
 	m.branch.start(tip, p)
 	m.shown, m.began, m.gaps = head.Head{}, tip.Size(), nil
 	m.tips, m.stuckSince = new(agedTips), time.Time{}
-	m.epoch++
+	m.epoch, m.unpinned = m.epoch+1, nil
 	m.addGap(span{0, tip.Size()})
 	m.absorbLineage(m.lineage)
 	if founder := m.set.options.Founder; m.epoch > 1 || founder == nil || !founder() {

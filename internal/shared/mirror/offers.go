@@ -11,10 +11,17 @@ import (
 // log may also have gone back, and then only the others have its later hashes. So a new auditor
 // notes their tips, and takes the largest that enough of them share.
 
-// offer is another auditor's tip, with the verified hashes that lead there from this one's.
+// offer is a head that may become the tip, with the verified hashes that lead there.
 type offer struct {
 	tip    head.Head
 	hashes patch
+}
+
+func bareOffer(h head.Head) offer { return offer{h, rootPatch(h.Tree())} }
+
+// takesWordOf reports whether one node's word is enough for its tip. It needs the lock.
+func (m *Mirror) takesWordOf(source string, tip head.Head) bool {
+	return !m.followsLog() && m.disputed[source] != tip.Tree()
 }
 
 // followsLog reports whether polls have shown the tip, or are about to move it. It needs the lock.
@@ -53,8 +60,7 @@ func (m *Mirror) weigh(auditor string, latest offer) {
 	switch {
 	case best.tip.IsZero():
 	case b.tip.IsZero():
-		m.begin(best.tip, best.hashes)
-		m.isNew = true
+		m.isNew = m.moveTip(best, byPeer)
 	default:
 		m.extendBy(best, nil)
 	}
@@ -83,7 +89,7 @@ func (m *Mirror) dropPassedOffers() {
 // extendBy moves the tip to an offer, if that extends it. Its sender has nothing more to give within held. It needs the lock.
 func (m *Mirror) extendBy(o offer, held spanSet) bool {
 	grown := span{m.branch.frontier(), o.tip.Size()}
-	if !m.branch.extend(o.tip, o.hashes) {
+	if !m.moveTip(o, byPeer) {
 		return false
 	}
 	m.gaps.add(grown)

@@ -155,14 +155,20 @@ func (p *poller) poll(ctx context.Context, log *head.Log) {
 		p.hashes, p.linked = backoff{}, time.Now()
 	}
 	p.report(ctx, polled, err)
-	p.passOn(polled)
+	p.passOn(ctx, polled)
 }
 
-// passOn gives a head to OnPoll, unless that is far behind.
-func (p *poller) passOn(polled head.Head) {
+// passOn gives a head to OnPoll. If that is far behind, only a head on the branch is left out: any other may be a fork.
+func (p *poller) passOn(ctx context.Context, polled head.Head) {
+	p.mu.Lock()
+	isSpare := len(p.polled) == waitingHeads && p.branch.contains(polled.Tree())
+	p.mu.Unlock()
+	if isSpare {
+		return
+	}
 	select {
 	case p.polled <- polled:
-	default:
+	case <-ctx.Done():
 	}
 }
 
@@ -211,7 +217,7 @@ func (p *poller) follow(ctx context.Context, log *head.Log, polled head.Head) er
 		before := p.reached()
 		err := p.advance(ctx, log, p.early)
 		if err == nil && p.early.Size() > before {
-			p.passOn(p.early) // Proofs will lead to this tip, so the other nodes must learn of it.
+			p.passOn(ctx, p.early) // Proofs will lead to this tip, so the other nodes must learn of it.
 		}
 		if !unserved(err) || time.Since(p.earlySince) >= p.set.timing().Grace {
 			p.early = head.Head{}
@@ -293,9 +299,8 @@ func (p *poller) commit(base head.Tree, h head.Head, fetched patch, missed bool)
 	defer p.mu.Unlock()
 	switch b, from := p.branch, p.branch.size(); {
 	case b.tip.IsZero():
-		p.begin(h, fetched)
-		p.isNew = true
-	case h.Size() > from && b.extend(h, fetched):
+		p.isNew = p.moveTip(offer{h, fetched}, byPoll)
+	case p.moveTip(offer{h, fetched}, byPoll):
 		if missed {
 			p.gaps.add(span{from, h.Size()})
 		}

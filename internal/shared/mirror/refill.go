@@ -56,10 +56,9 @@ func (r *Refiller) From(ctx context.Context, source string, all bool) error {
 		m.noteLegacy()
 		m.mu.Unlock()
 	}
+	s.awaitPledges(ctx)
 	if !s.isAuditor(source) {
-		for _, m := range s.allKept() {
-			m.awaitPledge(ctx)
-		}
+		s.regainPledges(ctx, source)
 		return r.Archives.Trade(ctx, source)
 	}
 	for _, m := range s.all() {
@@ -158,7 +157,7 @@ func (m *Mirror) reach(ctx context.Context, source string) error {
 	if m.shown.IsZero() {
 		return errUnlinked
 	}
-	if err == nil && theirs.Size() > m.branch.size() && !m.followsLog() {
+	if err == nil && theirs.Size() > m.branch.size() && m.takesWordOf(source, theirs) {
 		return errPartlyLinked
 	}
 	return nil

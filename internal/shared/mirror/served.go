@@ -135,7 +135,7 @@ func (p *poller) latest(ctx context.Context, from *source.Source) (head.Head, er
 	for asked := 1; insists && isStale() && asked < source.FrontEnds; asked++ {
 		if again, err := from.Latest(ctx, logs); err == nil {
 			if again.Tree() != polled.Tree() {
-				p.passOn(polled) // What looks stale may be a fork.
+				p.passOn(ctx, polled) // What looks stale may be a fork.
 			}
 			polled = again
 		}

@@ -21,7 +21,7 @@ import (
 
 // Options says what a node does with its mirrors. The callbacks may be nil.
 // Those of one mirror come one at a time from a goroutine of Run, with no lock
-// held, so they may call the mirror. They never delay a poll.
+// held, so they may call the mirror. They delay a poll only if its head may be a fork.
 type Options struct {
 	Auditor bool
 	// OnPoll gets each head that the log served an auditor, once the mirror has tried to
@@ -85,6 +85,7 @@ func NewSet(env host.Env, options Options) *Set {
 	GetHashes.Handle(env.Mux, s.serveHashes)
 	if options.Auditor {
 		ListCrumbs.Handle(env.Mux, s.serveCrumbs)
+		askOpinions.Handle(env.Mux, s.serveOpinions)
 	} else {
 		keepArchives(s)
 	}
@@ -143,6 +144,7 @@ func (s *Set) open(log *head.Log) *Mirror {
 		intake:    rate.NewLimiter(intakeRate, intakeBurst),
 		tips:      new(agedTips),
 		wanted:    map[int64]time.Time{},
+		disputed:  map[string]head.Tree{},
 		looseEnds: map[string]looseEnd{},
 		flights:   map[place]*flight{},
 		branch:    newBranch(shelf, memory),

@@ -68,6 +68,9 @@ func (m *Mirror) load() {
 	// A new pin overrules even a tip that extends it, since a thief may have forked above it.
 	if pin := tip.Log().Pin; pin.N > 0 && m.set.hasFormerKey(tip) && (pinOf(tip) != m.stored.pin || !m.branch.contains(pin)) {
 		m.logger.Warn("the mirror's tip has a removed key, and the pin overrules it; starting again")
+		if m.stored.pin == "" && m.branch.contains(pin) {
+			m.unpinned = &unpinnedTip{offer{tip, p}, m.began, m.gaps}
+		}
 		m.setAside(saved.Tail)
 		m.branch, m.began, m.gaps = newBranch(m.shelf, m.branch.memory.fresh()), 0, nil
 		return
@@ -77,12 +80,35 @@ func (m *Mirror) load() {
 	m.warm()
 }
 
+// unpinnedTip is a tip whose store does not say under which pin it was taken, as none before format 5 does.
+type unpinnedTip struct {
+	offer
+	began int64
+	gaps  spanSet
+}
+
+// restoreUnpinned finishes loading such a tip, once a pledge has shown that the pin overrules nothing. It needs the lock.
+func (m *Mirror) restoreUnpinned() bool {
+	stored := m.unpinned
+	if stored == nil {
+		return false
+	}
+	m.logger.Info("the pin is no newer than the pledge, so the mirror keeps its tip")
+	m.branch.start(stored.tip, stored.hashes)
+	m.unpinned, m.began, m.gaps = nil, stored.began, stored.gaps
+	return true
+}
+
 func pinOf(tip head.Head) string { return tip.Log().Config().Pin }
 
 // rightEdge is the unfinished tiles of a tree as they are stored, and its tail.
 type rightEdge struct {
 	Tiles [levels][]byte
 	Tail  tail
+}
+
+func (e rightEdge) equal(f rightEdge) bool {
+	return e.Tail == f.Tail && slices.EqualFunc(e.Tiles[:], f.Tiles[:], bytes.Equal)
 }
 
 // patch checks the shape alone.

@@ -1,0 +1,118 @@
+package mirror
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/peer"
+)
+
+// An auditor that a log does not answer follows another, to which the log may have lied. So it first
+// asks the rest what the log shows them. Of a dark log they have no opinion, and its last hashes spread.
+
+const askOpinions peer.Method[[]Anchor, []opinion] = "mirror.opinions"
+
+const (
+	// maxOpinions is how many auditors are asked.
+	maxOpinions = 8
+	// opinionPolls is how many intervals an auditor gives its polls to reach a tree, but no longer than longPoll.
+	opinionPolls = 2
+	// opinionSlack is what the caller waits beyond that.
+	opinionSlack = 2 * time.Second
+)
+
+// opinion is what an auditor makes of another's tip.
+type opinion int8
+
+const (
+	disputes opinion = iota - 1
+	cannotTell
+	shares
+)
+
+func (s *Set) opinionWait() time.Duration { return min(opinionPolls*s.timing().Poll, longPoll) }
+
+// noteDisputes marks each tip of a reply that would be taken on its sender's word, unless more auditors share than dispute it.
+func (s *Set) noteDisputes(ctx context.Context, source string, reply FollowReply) {
+	var tips []Anchor
+	var mirrors []*Mirror
+	for _, news := range reply.News {
+		if tip, err := s.openTip(news.Tip, true); err == nil && news.Row != nil {
+			if m := s.Of(tip.LogID()); m != nil && m.needsOpinions(tip) {
+				tips, mirrors = append(tips, Anchor{tip.LogID(), tip.Tree()}), append(mirrors, m)
+			}
+		}
+	}
+	if len(tips) == 0 {
+		return
+	}
+	for i, sum := range s.sumOpinions(ctx, source, tips) {
+		m := mirrors[i]
+		m.mu.Lock()
+		if delete(m.disputed, source); sum+shares <= 0 || ctx.Err() != nil {
+			m.disputed[source] = tips[i].Tree
+		}
+		m.mu.Unlock()
+	}
+}
+
+func (m *Mirror) needsOpinions(tip head.Head) bool {
+	log, listed := m.log()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return listed && m.set.polls(log) && tip.Size() > m.branch.size() && !m.followsLog()
+}
+
+// sumOpinions asks auditors other than source.
+func (s *Set) sumOpinions(ctx context.Context, source string, tips []Anchor) []opinion {
+	ctx, cancel := context.WithTimeout(ctx, s.opinionWait()+opinionSlack)
+	defer cancel()
+	names := slices.DeleteFunc(slices.Clone(s.Sources()), func(name string) bool { return name == source })
+	replies := make([][]opinion, min(len(names), maxOpinions))
+	var asking sync.WaitGroup
+	for i := range replies {
+		asking.Go(func() { replies[i], _ = askOpinions.Call(ctx, s.env.Net, names[i], tips) }) // One that is down cannot tell.
+	}
+	asking.Wait()
+	sums := make([]opinion, len(tips))
+	for _, reply := range replies {
+		for i := range min(len(reply), len(sums)) {
+			sums[i] += reply[i]
+		}
+	}
+	return sums
+}
+
+func (s *Set) serveOpinions(ctx context.Context, from string, tips []Anchor) ([]opinion, error) {
+	if !s.isAuditor(from) {
+		return nil, errBadRequest
+	}
+	opinions := make([]opinion, len(tips))
+	for began := time.Now(); ; {
+		for i, tip := range tips {
+			if m := s.Of(tip.Log); m != nil {
+				opinions[i] = m.opinionOf(tip.Tree)
+			}
+		}
+		if !slices.Contains(opinions, disputes) || time.Since(began) >= s.opinionWait() || !clock.Sleep(ctx, recheck) {
+			return opinions, ctx.Err()
+		}
+	}
+}
+
+func (m *Mirror) opinionOf(tree head.Tree) opinion {
+	root, known := m.RootAt(max(tree.N, 0))
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	switch {
+	case known && root == tree.Hash:
+		return shares
+	case known, !m.shown.IsZero() && tree.N > m.shown.Size() && m.followsLog():
+		return disputes
+	}
+	return cannotTell
+}

@@ -1,0 +1,76 @@
+package mirror
+
+import (
+	"context"
+	"slices"
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/kv"
+)
+
+// A backup's tip lies below the pledge, from which all later proofs hang. The log may be dark, so
+// the link between the two may come from anyone: it leads only to what this auditor has cosigned.
+
+// regainPledges moves the tips that are below their pledges, by the lineages or else by a relay's hashes.
+func (s *Set) regainPledges(ctx context.Context, relay string) {
+	below := slices.DeleteFunc(s.allKept(), func(m *Mirror) bool { return !m.staysBelowPledge(Row{}) })
+	if len(below) == 0 {
+		return
+	}
+	asked, reply, _ := s.call(ctx, relay, below, false) // The next round asks another.
+	for _, news := range reply.News[:min(len(reply.News), len(below))] {
+		tip, err := s.openTip(news.Tip, true)
+		if err != nil || news.Row == nil || news.Row.hashes() > 2*pageHashes {
+			continue
+		}
+		if m := s.Kept(tip.LogID()); m != nil && asked[tip.LogID()].Log == tip.LogID() {
+			m.staysBelowPledge(*news.Row)
+		}
+	}
+}
+
+// staysBelowPledge is regainPledge for a row. It reports whether there is still a link to look for.
+func (m *Mirror) staysBelowPledge(row Row) (stays bool) {
+	m.update(head.MaxTreeSize, func() bool {
+		p, _ := row.patch(m.branch) // A bad row adds nothing.
+		moved := m.regainPledge(p)
+		_, stays = m.lostPledge()
+		return moved
+	})
+	return stays
+}
+
+// lostPledge returns the pledged head, if the tip is below it. It needs the lock.
+func (m *Mirror) lostPledge() (head.Head, bool) {
+	pledged := m.pledged.Load()
+	if pledged == nil || m.branch.tip.IsZero() || pledged.Size() <= m.branch.size() {
+		return head.Head{}, false
+	}
+	return *pledged, true
+}
+
+// regainPledge moves the tip to the pledged head, if its lineage and some unverified hashes link the two. It needs the lock.
+func (m *Mirror) regainPledge(hashes patch) bool {
+	pledged, lost := m.lostPledge()
+	if !lost {
+		return false
+	}
+	trial, from := newBranch(shelf{store: kv.NewMemory()}, newResident()), m.branch.size()
+	trial.start(pledged, rootPatch(pledged.Tree()))
+	lineage, _ := decodeStoredRow(m.lineage) // The pledge of an earlier release has none.
+	if p, ok := lineage.patch(trial); ok {
+		trial.absorb(p)
+	}
+	trial.openTail(hashes)
+	trial.absorb(hashes)
+	link, linked := trial.bridge(from, pledged.Tree())
+	if !linked || !m.moveTip(offer{pledged, link.patch()}, byProof) {
+		return false
+	}
+	m.absorbLineage(m.lineage)
+	m.branch.openTail(hashes)
+	m.branch.absorb(hashes)
+	m.addGap(span{from, pledged.Size()})
+	m.unfilled.Raise()
+	return true
+}
