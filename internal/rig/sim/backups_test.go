@@ -63,3 +63,45 @@ func unprovenOnAnotherDisk(t *testing.T, isBackup bool) error {
 	}
 	return nil
 }
+
+// restoredWhileDark restores backups in turn. They are of a size that no lineage has, and as old as age.
+func restoredWhileDark(t *testing.T, kind simlog.API, auditors int, timing directory.Timing, age time.Duration) error {
+	log := logOfSize(kind, 5400)
+	w := newWorld(t, 4, auditors, timing, sim.Log{Log: log})
+	w.BootAll()
+	w.pollenReaches(time.Minute, log.Size())
+	w.pollenReaches(time.Minute, log.Grow(333).Size)
+	backups := map[string]*kv.Memory{}
+	for _, name := range w.auditors {
+		w.Disk(name).WriteSync(&kv.Batch{})
+		backups[name] = w.Disk(name).CrashImage()
+	}
+	for range 4 {
+		w.pollenReaches(10*time.Minute, log.Grow(700).Size)
+		time.Sleep(age / 4)
+	}
+	log.Set(simlog.Dark)
+	for _, name := range w.auditors {
+		w.SetDisk(name, backups[name])
+		w.Boot(name)
+		w.Within(10*time.Minute, "the auditor is ready", func() bool { return w.answersReady(name) })
+		if size := w.logStatus(name).Size; size != log.Size() {
+			return fmt.Errorf("%s is ready at %d, though it has cosigned %d", name, size, log.Size())
+		}
+	}
+	return nil
+}
+
+func TestBackupsAreAtTheirPledgesOnceTheyAreReady(t *testing.T) {
+	for _, kind := range []simlog.API{simlog.Tiles, simlog.RFC6962} {
+		for auditors := 1; auditors <= 3; auditors++ {
+			t.Run(fmt.Sprint(kind, " ", auditors), func(t *testing.T) {
+				simulate(t, func(t *testing.T) {
+					if err := restoredWhileDark(t, kind, auditors, directory.Timing{}, 20*time.Second); err != nil {
+						t.Error(err)
+					}
+				})
+			})
+		}
+	}
+}

@@ -1,7 +1,6 @@
 package sim_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -57,17 +56,21 @@ func TestAnOldPinOverrulesNoTipOfAnUpgradedStore(t *testing.T) {
 		if size := sizeAfterRestart(); size != 1500 {
 			t.Fatalf("with its record of the pin, the auditor has size %d", size)
 		}
-		var batch kv.Batch // Stores before format 5 do not say under which pin the tip was taken.
-		batch.Delete(kv.Key(kv.SpaceMirror, id[:], []byte{'o'}))
-		w.Disk(auditor).WriteSync(&batch)
-		var symptom error
-		if size := sizeAfterRestart(); size == 0 {
-			symptom = errors.New("the true tip is set aside")
-		} else if size != 1500 {
-			t.Fatalf("the auditor has size %d", size)
+		forgetPin := func() { // Stores before format 5 do not say under which pin the tip was taken.
+			var batch kv.Batch
+			batch.Delete(kv.Key(kv.SpaceMirror, id[:], []byte{'o'}))
+			w.Disk(auditor).WriteSync(&batch)
 		}
-		if symptom != nil {
-			t.Error(symptom)
+		forgetPin()
+		for range 2 {
+			if size := sizeAfterRestart(); size != 1500 || !w.answersReady(auditor) {
+				t.Fatalf("under the old pin, the auditor has size %d, and the problem %q", size, w.Status(auditor).Problem)
+			}
+		}
+		w.retireUnderNewKey(log, 800)
+		forgetPin()
+		if size := sizeAfterRestart(); size != 0 {
+			t.Errorf("a new pin leaves the auditor at %d", size)
 		}
 	})
 }
