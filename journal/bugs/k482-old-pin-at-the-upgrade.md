@@ -1,15 +1,15 @@
 # K482: an upgraded store takes an old pin for a new one
 
-**Open.**
-
 **Found by** an independent test of [K430's fix](k430-pin-from-before-a-theft.md), which caused it.
 
 **How it shows.** A pinned log's key had been replaced, and the log had signed nothing under the new one. At the upgrade, every auditor set its true tip aside, and was unready until the log signed again. The earlier program dropped such a tip too, but was ready.
 
 **Cause.** Stores before format 5 do not say under which pin the tip was taken, so any pin counts as new.
 
-**What helps.** A retired log [holds nothing up](k483-retired-without-a-branch.md), though its hashes stay aside. To keep the tip, remove the old pin before the upgrade.
+**What was rejected.** Taking the present pin for the old one. A pin against a thief would then free no upgraded auditor. The pledge names the pin of its time, but arrives after the mirror has loaded.
 
-**What was rejected.** Taking the present pin for the old one. A pin against a thief would then free no upgraded auditor. The pledge names the pin of its time, but arrives after the mirror has loaded. Waiting for it has not been tried.
+**Test.** `TestAnOldPinOverrulesNoTipOfAnUpgradedStore` (sim) shows it.
 
-**Test.** `TestAnOldPinOverrulesNoTipOfAnUpgradedStore` (sim) is expected to fail.
+**Fix.** Such a tip is set aside, but stays stored. If the pledge then shows that the pin is old, the mirror finishes loading it. The test also has a new pin, which still overrules.
+
+**Cost.** The tip shows only once the pledge is read.

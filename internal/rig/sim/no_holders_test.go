@@ -127,11 +127,13 @@ func TestAnOldDiskThatReachesNoHolderFollowsNoPollPastItsPledge(t *testing.T) {
 		w.hidePledge(30*time.Second, w.relays)
 		w.SetDisk(auditor, backup)
 		w.Boot(auditor)
-		for range 2 { // Before it has read its pledge, and after.
-			time.Sleep(25 * time.Second)
-			if w.takesNoSide(auditor, 600, fork.Sign(650)); !strings.Contains(w.Status(auditor).Problem, "calls no new head") {
-				t.Errorf("the problem is %q", w.Status(auditor).Problem)
-			}
+		time.Sleep(25 * time.Second)
+		if w.takesNoSide(auditor, 600, fork.Sign(650)); !strings.Contains(w.Status(auditor).Problem, "calls no new head") {
+			t.Errorf("the problem is %q", w.Status(auditor).Problem)
+		}
+		time.Sleep(25 * time.Second) // By now it has read its pledge, and gone there.
+		if size, verdict := w.logStatus(auditor).Size, w.Verdict(auditor, w.Open(fork.Sign(650).Note)); size != 600 || verdict != api.Conflicting {
+			t.Errorf("it is at %d, and calls the fork %q", size, verdict)
 		}
 		log.Grow(100)
 		log.Show(log.Branch, auditor)
