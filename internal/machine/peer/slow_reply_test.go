@@ -3,8 +3,11 @@ package peer
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
+	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"slices"
@@ -24,6 +27,8 @@ type slowCall struct {
 	up, down time.Duration
 	role     directory.Role
 	patience time.Duration
+	// buffered hides the request's pace from its writer.
+	buffered bool
 }
 
 func TestAReplyThatKeepsArrivingIsNotSilence(t *testing.T) {
@@ -35,6 +40,8 @@ func TestAReplyThatKeepsArrivingIsNotSilence(t *testing.T) {
 		"quick":                    {slowCall{down: silenceLimit / 2, patience: never}, true},
 		"slow reply":               {slowCall{down: slow, patience: never}, true},
 		"slow request":             {slowCall{up: slow, patience: never}, true},
+		"an auditor still reads":   {slowCall{up: slow, buffered: true, patience: slow / 20, role: directory.Auditor}, true},
+		"a relay says so":          {slowCall{up: slow, buffered: true, patience: never, role: directory.Relay}, false},
 		"trickled reply":           {slowCall{down: time.Hour / 4, patience: never}, false},
 		"trickled request":         {slowCall{up: time.Hour / 4, patience: never}, false},
 		"patient with an auditor":  {slowCall{down: slow, patience: slow / 20, role: directory.Auditor}, true},
@@ -51,8 +58,9 @@ func TestAReplyThatKeepsArrivingIsNotSilence(t *testing.T) {
 // make also fails if a stream that waits behind the call ends.
 func (c slowCall) make(t *testing.T) (err error) {
 	synctest.Test(t, func(t *testing.T) {
+		network, node := networkWith(cmp.Or(c.role, directory.Relay))
 		near, far := net.Pipe()
-		r := &route{node: directory.Node{Role: c.role}, conn: near, idle: idleLimit, queue: make(chan frame, 1), dialed: make(chan struct{}), open: map[uint32]chan frame{}}
+		r := &route{node: node, conn: near, idle: idleLimit, queue: make(chan frame, 1), dialed: make(chan struct{}), open: map[uint32]chan frame{}}
 		r.ctx, r.fail = context.WithCancelCause(t.Context())
 		r.streams = &streams{ctx: r.ctx, hangUp: r.fail, write: func(frame) {}}
 		stream := must.Get(r.streams.start("test.waits", func(*Stream) (Receive, error) { return func([]byte) error { return nil }, nil }))
@@ -61,7 +69,7 @@ func (c slowCall) make(t *testing.T) (err error) {
 		defer running.Wait()
 		defer near.Close()
 		running.Go(func() { r.fail(writeFrames(r.ctx, near, r.queue, r.moved)) })
-		running.Go(func() { r.fail(new(TLS).readReplies(r)) })
+		running.Go(func() { r.fail(network.readReplies(r)) })
 		running.Go(func() { c.answer(far) })
 		ctx, cancel := Patient(t.Context(), c.patience)
 		defer cancel()
@@ -76,9 +84,16 @@ func (c slowCall) make(t *testing.T) (err error) {
 
 // answer ignores errors, since the caller may have hung up.
 func (c slowCall) answer(far net.Conn) {
+	if c.buffered {
+		_, _ = io.CopyN(io.Discard, far, pieces*pieceSize)
+	}
 	for range pieces {
 		time.Sleep(c.up / pieces)
-		_, _ = io.CopyN(io.Discard, far, pieceSize)
+		if w := bufio.NewWriter(far); c.buffered {
+			_ = errors.Join(stillReading.writeTo(w), w.Flush())
+		} else {
+			_, _ = io.CopyN(io.Discard, far, pieceSize)
+		}
 	}
 	var reply bytes.Buffer
 	w := bufio.NewWriter(&reply)
@@ -87,4 +102,18 @@ func (c slowCall) answer(far net.Conn) {
 		time.Sleep(c.down / pieces)
 		_, _ = far.Write(piece)
 	}
+}
+
+func networkWith(role directory.Role) (*TLS, directory.Node) {
+	spec := directory.Spec{Serial: 1, Salt: "test"}
+	keyOf := func(n int) ed25519.PrivateKey {
+		return ed25519.NewKeyFromSeed(bytes.Repeat([]byte{byte(n)}, ed25519.SeedSize))
+	}
+	for i, role := range []directory.Role{role, directory.Relay, directory.Relay, directory.Relay} {
+		name := fmt.Sprint("node-", i)
+		spec.Nodes = append(spec.Nodes, directory.Node{Name: name, Role: role, Addr: name + ".example:1", URL: "https://" + name + ".example", Key: ed25519.PublicKey(keyOf(i + 1)[ed25519.SeedSize:])})
+	}
+	live := directory.NewLive(must.Get(directory.Sign(spec, keyOf(0))), nil)
+	node, _ := live.Get().Node("node-0")
+	return &TLS{config: TLSConfig{Directory: live, Bans: &Bans{}}, callers: map[string]*caller{}}, node
 }

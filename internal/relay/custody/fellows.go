@@ -35,7 +35,7 @@ func (v *vault) serveCompare(ctx context.Context, from string, request CompareRe
 		for name, held := range a.items {
 			mayBeLost := time.Since(held.cameAt) >= request.Up-callTimeout // The caller's copy may have come that much sooner.
 			if mayBeLost && !held.bare && !theirs[name] && (getsEveryParcel || !theirs[held.keyName]) {
-				lacked[name], a.comparedAt = a.round.done[name], time.Now()
+				lacked[name], a.comparedAt[from] = a.round.done[name], time.Now()
 			}
 		}
 	}

@@ -152,13 +152,8 @@ func (p *pursuit) advance(name Name, held item) progress {
 func (p *pursuit) urgencyOf(held item) urgency {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	switch {
-	case held.isMisplaced(p.layout()):
-		return awaitedHere
-	case time.Since(p.account.comparedAt) < paceOf(p.env).lease:
-		return awaitedByFellow
-	}
-	return unawaited
+	maps.DeleteFunc(p.account.comparedAt, func(_ string, at time.Time) bool { return time.Since(at) >= paceOf(p.env).lease })
+	return urgency{here: held.isMisplaced(p.layout()), fellows: slices.Collect(maps.Keys(p.account.comparedAt))}
 }
 
 // payer is whose allowance the estate draws on. Anyone can make up an owner that the directory lacks.

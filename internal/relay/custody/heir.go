@@ -46,31 +46,32 @@ type heir struct {
 type allowance struct {
 	// work bounds the bytes of heads that it can make this relay verify.
 	work *rate.Limiter
-	// spare is as much again, for parcels that a fellow custodian waits for.
-	spare *rate.Limiter
+	// spares has as much again for each fellow that waits for parcels, so that none spends another's.
+	spares map[string]*rate.Limiter
 	// trickle bounds those that are adopted while the heir's own custody is half full.
 	trickle *rate.Limiter
 }
 
 // urgency says whose readiness waits for a parcel. A liar that has spent its allowance must not hold that up.
-type urgency int
-
-const (
-	unawaited urgency = iota
-	awaitedByFellow
-	awaitedHere
-)
+type urgency struct {
+	here    bool
+	fellows []string
+}
 
 // overdraft pays for a parcel's first turn once the work is spent.
-func (a allowance) overdraft(need urgency) *rate.Limiter {
-	switch need {
-	case awaitedHere: // Only an edition misplaces a parcel, so this is one disk's worth for each.
+func (a allowance) overdraft(need urgency, size int) *rate.Limiter {
+	if need.here { // Only an edition misplaces a parcel, so this is one disk's worth for each.
 		return rate.NewLimiter(0, a.work.Burst())
-	case awaitedByFellow:
-		return a.spare
-	default:
-		return a.work
 	}
+	for _, fellow := range need.fellows {
+		if a.spares[fellow] == nil {
+			a.spares[fellow] = rate.NewLimiter(a.work.Limit(), a.work.Burst())
+		}
+		if a.spares[fellow].Tokens() >= float64(size) {
+			return a.spares[fellow]
+		}
+	}
+	return a.work
 }
 
 // rest is the time until a parcel that could not be adopted is mixed again.
@@ -118,13 +119,14 @@ func newHeir(o *owner) *heir {
 func (h *heir) allowanceOf(estate tenant) allowance {
 	if _, found := h.allowances[estate]; !found {
 		maps.DeleteFunc(h.allowances, func(_ tenant, a allowance) bool {
-			return isRefilled(a.work) && isRefilled(a.spare) && isRefilled(a.trickle)
+			maps.DeleteFunc(a.spares, func(_ string, spare *rate.Limiter) bool { return isRefilled(spare) })
+			return isRefilled(a.work) && len(a.spares) == 0 && isRefilled(a.trickle)
 		})
 		share := diskShare(h.owner.env)
 		refill := rate.Limit(float64(share) / refillTime.Seconds())
 		h.allowances[estate] = allowance{
 			work:    rate.NewLimiter(refill, int(share)),
-			spare:   rate.NewLimiter(refill, int(share)),
+			spares:  map[string]*rate.Limiter{},
 			trickle: rate.NewLimiter(rate.Every(time.Hour/maxContents), maxContents),
 		}
 	}
@@ -142,7 +144,7 @@ func (h *heir) inherit(estate tenant, size int, need urgency, r *rest, open func
 	if r.length > 0 { // Half of the allowance stays for the parcels that have had no turn.
 		reserved = from.work.Burst() / 2
 	} else if from.work.Tokens() < float64(size) {
-		from.work = from.overdraft(need)
+		from.work = from.overdraft(need, size)
 	}
 	if !o.isRunning() || r.lasts(d, crowded) || from.work.Tokens() < float64(reserved+size) {
 		return r.progress()

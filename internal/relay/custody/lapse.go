@@ -44,6 +44,7 @@ func (v *vault) run(ctx context.Context) {
 		for _, a := range v.age(now.Sub(last)) {
 			running.Go(func() { v.chase(ctx, a) })
 		}
+		v.saveSilences()
 		last, isClose = now, v.isCloseToALapse()
 	}
 }

@@ -2,7 +2,6 @@ package custody
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -15,7 +14,6 @@ import (
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/host/hosttest"
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/machine/peer"
@@ -458,11 +456,9 @@ func TestTwoLiarsCannotSpendTheAllowanceThatARestartWaitsFor(t *testing.T) {
 		})
 		w.start(ring[2])
 		time.Sleep(2 * shortLease)
-		var symptom error
 		if problem := w.problem(ring[2]); strings.Contains(problem, "their heirs") {
-			symptom = errors.New(problem)
+			w.t.Error(problem)
 		}
-		knownbug.Expect(w.t, "K301", symptom)
 	})
 }
 

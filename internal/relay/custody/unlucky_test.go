@@ -50,18 +50,13 @@ func TestHeirsThatRestartOftenStillTakeOverFromADeadOwner(t *testing.T) {
 	simulate(t, 5, func(w *world) {
 		heads, others := w.acknowledged(first, 1), w.ring(first)
 		w.crash(first)
-		symptom := errors.New("no heir has the head after five leases")
 		for range 10 {
 			if time.Sleep(lease / 2); len(w.pendingAt(heads[0])) > 0 {
-				symptom = nil
-				break
+				return
 			}
 			w.start(others...)
 		}
-		knownbug.Expect(w.t, "K186", symptom)
-		if time.Sleep(lease + handover); len(w.pendingAt(heads[0])) == 0 {
-			w.t.Error("no heir has the head once the restarts have ended")
-		}
+		w.t.Error("no heir has the head after five leases")
 	})
 }
 

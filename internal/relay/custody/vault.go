@@ -38,8 +38,9 @@ type vault struct {
 	greeted atomic.Bool
 	// forgot is set once an owner frees a parcel that is not here. It frees only what this relay has confirmed.
 	forgot atomic.Bool
-	// settled is the layout under settledKey. Only run uses it.
-	settled layout
+	// These are what is under settledKey and silencesKey. Only run uses them.
+	settled  layout
+	silences map[OwnerKey]time.Duration
 
 	mu       sync.Mutex
 	accounts map[tenant]*account
@@ -85,8 +86,8 @@ type account struct {
 	// asked is raised when an heir asks for shares, as one last did at askedAt.
 	asked   clock.Signal
 	askedAt time.Time
-	// comparedAt is when a fellow custodian last lacked one of the parcels.
-	comparedAt time.Time
+	// comparedAt is when each fellow custodian last lacked one of the parcels.
+	comparedAt map[string]time.Time
 	// round is the last one in this silence.
 	round round
 }
@@ -121,6 +122,7 @@ func newVault(env host.Env, shelf *shelf, heir *heir) *vault {
 	for _, l := range shelf.labels(false) {
 		v.restore(l, shelf.get(l))
 	}
+	v.loadSilences()
 	v.followLayout()
 	Store.Handle(env.Mux, v.serveStore)
 	Lease.Handle(env.Mux, v.serveLease)
@@ -157,7 +159,7 @@ func (v *vault) restore(l label, value []byte) {
 // accountOf needs v.mu.
 func (v *vault) accountOf(t tenant) *account {
 	if v.accounts[t] == nil {
-		v.accounts[t] = &account{tenant: t, items: map[Name]item{}, heardAt: time.Now(), asked: clock.NewSignal()}
+		v.accounts[t] = &account{tenant: t, items: map[Name]item{}, heardAt: time.Now(), comparedAt: map[string]time.Time{}, asked: clock.NewSignal()}
 	}
 	return v.accounts[t]
 }

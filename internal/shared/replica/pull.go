@@ -12,6 +12,11 @@ import (
 // ErrChanged ends a pull from a peer that has restarted meanwhile, or let the shard go.
 var ErrChanged = errors.New("the peer may no longer have what it said")
 
+// A relay may send so many pages of a span in a row that gain nothing. An honest one has then passed over a gigabyte.
+const maxBarren = 1024
+
+var errBarren = fmt.Errorf("%w: its pages bring nothing", ErrChanged)
+
 // Pull is one comparison with one peer, and the fetching of what differs. Send each request of
 // Next, and give its reply to Take or call Fail. Make one at a time for each peer.
 type Pull struct {
@@ -31,6 +36,7 @@ type difference struct {
 	summary Summary
 	span    Span // what is left; it has no buckets until the peer has given their digests
 	lacking bool // some record could not be taken yet
+	barren  int  // pages since one gained anything
 }
 
 // Pull begins a comparison.
@@ -226,8 +232,13 @@ func (p *Pull) takePage(page []Offer, next []byte) error {
 			gained += len(o.Key) + len(o.Value)
 		}
 	}
+	if d.barren++; gained > 0 || len(next) == 0 {
+		d.barren = 0
+	}
 	p.stopFilling()
 	switch {
+	case d.barren > maxBarren && !p.r.edition.Auditors[p.peer]:
+		return errBarren
 	case len(next) > 0:
 		// A relay could keep the others out by stalling.
 		if d.span.From = next; p.r.edition.Auditors[p.peer] && 2*gained >= p.r.pageBytes && p.shard().filler == nil {
