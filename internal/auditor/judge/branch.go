@@ -196,7 +196,7 @@ func (j *Judge) findBranch(ctx context.Context, m *mirror.Mirror, log *head.Log,
 	switch asking.Wait(); {
 	case err != nil:
 		return err
-	case log.Pin.N > 0 && (first.Pin != log.Config().Pin || first.Tree.N < log.Pin.N):
+	case log.Pin.N > 0 && (first.IsOverruled(d, log) || first.Tree.N < log.Pin.N):
 		j.with(log.ID(), func(docket *docket) { docket.search.pinnedUnder = d })
 		if !candidate.IsZero() && candidate.Tree() == log.Pin {
 			m.Adopt(candidate)

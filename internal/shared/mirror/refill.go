@@ -81,10 +81,11 @@ func (r *Refiller) From(ctx context.Context, source string, all bool) error {
 
 func (r *Refiller) refillAll(ctx context.Context, source string, all bool) error {
 	defer r.unlinked.Delete(source)
+	tips := firstTips{}
 	for left, began := r.set.allKept(), time.Now(); ; {
 		var unlinked []*Mirror
 		for _, m := range left {
-			switch err := r.refill(ctx, m, source, all); {
+			switch err := r.refill(ctx, m, source, all, tips); {
 			case errors.Is(err, errPartlyLinked) && m.isRetired() && time.Since(began) > linkWait: // It will link no last tips.
 			case errors.Is(err, errUnlinked):
 				unlinked = append(unlinked, m)
@@ -94,7 +95,7 @@ func (r *Refiller) refillAll(ctx context.Context, source string, all bool) error
 		}
 		left = unlinked
 		if time.Since(began) > linkWait {
-			origins := r.linkable(left)
+			origins := r.stillOwed(ctx, source, left, tips)
 			if !all || len(origins) == 0 {
 				return ctx.Err()
 			}
@@ -104,6 +105,34 @@ func (r *Refiller) refillAll(ctx context.Context, source string, all bool) error
 			return ctx.Err()
 		}
 	}
+}
+
+// firstTips has another auditor's tips as a refill first saw them. Its later ones may always be ahead.
+type firstTips map[*Mirror]head.Tree
+
+// stillOwed leaves out the logs on which source is known to follow another branch. An old fork alone does not show that.
+func (r *Refiller) stillOwed(ctx context.Context, source string, mirrors []*Mirror, tips firstTips) (origins []string) {
+	for _, m := range mirrors {
+		log, listed := m.log()
+		if listed && (len(r.linkable([]*Mirror{m})) > 0 || !m.hasPartedFrom(ctx, source, tips[m])) {
+			origins = append(origins, log.Origin)
+		}
+	}
+	return origins
+}
+
+// hasPartedFrom has whichever of two auditors is ahead look at the other's tip.
+func (m *Mirror) hasPartedFrom(ctx context.Context, source string, theirs head.Tree) bool {
+	own, begun := m.Tip()
+	if !begun || theirs.N == 0 {
+		return false
+	}
+	if theirs.N <= own.Size() {
+		root, known := m.RootAt(theirs.N)
+		return known && root != theirs.Hash
+	}
+	said, _ := callOnce(ctx, m.set, askOpinions, source, []Anchor{{m.shelf.log, own.Tree()}}) // The next round asks again.
+	return slices.Contains(said, disputes)
 }
 
 func (m *Mirror) isRetired() bool {
@@ -142,7 +171,7 @@ func (r *Refiller) linkable(mirrors []*Mirror) (origins []string) {
 }
 
 // reach returns errUnlinked if another auditor's tip is beyond this one's, and neither that auditor nor the polls lead there.
-func (m *Mirror) reach(ctx context.Context, source string) error {
+func (m *Mirror) reach(ctx context.Context, source string, tips firstTips) error {
 	mirrors := []*Mirror{m}
 	open, reply, err := m.set.call(ctx, source, mirrors, false)
 	if err != nil || len(reply.News) == 0 {
@@ -152,12 +181,19 @@ func (m *Mirror) reach(ctx context.Context, source string) error {
 		return err
 	}
 	theirs, err := m.set.openTip(reply.News[0].Tip, true)
+	if _, seen := tips[m]; err == nil && !seen {
+		tips[m] = theirs.Tree()
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.shown.IsZero() {
 		return errUnlinked
 	}
 	if err == nil && theirs.Size() > m.branch.size() && m.takesWordOf(source, theirs) {
+		return errPartlyLinked
+	}
+	// The log may have gone back, and a leaver's later hashes would go with it.
+	if tips[m].N > m.branch.size() && m.set.env.Directory.Get().IsLeaving(source) {
 		return errPartlyLinked
 	}
 	return nil
@@ -171,7 +207,7 @@ func (r *Refiller) pollDue(ctx context.Context, m *Mirror) time.Time {
 	return r.tipsDue()
 }
 
-func (r *Refiller) refill(ctx context.Context, m *Mirror, source string, all bool) error {
+func (r *Refiller) refill(ctx context.Context, m *Mirror, source string, all bool, tips firstTips) error {
 	stored, _ := r.turns.LoadOrStore(m, make(chan struct{}, 1))
 	turn, _ := stored.(chan struct{})
 	select {
@@ -182,7 +218,7 @@ func (r *Refiller) refill(ctx context.Context, m *Mirror, source string, all boo
 	}
 	var unreached error
 	if all {
-		unreached = m.reach(ctx, source)
+		unreached = m.reach(ctx, source, tips)
 	}
 	for shrank := true; shrank; {
 		var err error

@@ -1,0 +1,73 @@
+package sim_test
+
+import (
+	"testing"
+	"time"
+
+	"keelstone.example/treepollen/internal/rig/sim"
+	"keelstone.example/treepollen/internal/rig/simlog"
+	"keelstone.example/treepollen/internal/shared/directory"
+)
+
+func TestAnOldForkEndsNoWaitForALeaversHashes(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, log, heads := foldedWorld(t, 3, simlog.RFC6962)
+		fork := log.Fork("fork", log.Size()-5).Head()
+		w.mustGive(w.relays[0], fork)
+		w.exposed(time.Minute, fork)
+		log.Set(simlog.Dark)
+		w.amend(w.relays[0], pinning(log.Tree(701)))
+		leavers := w.auditors
+		w.succeed(leavers, true)
+		time.Sleep(time.Minute)
+		for _, name := range leavers {
+			if w.answersReady("new-" + name) {
+				t.Fatalf("the successor of %s is ready at %d", name, w.logStatus("new-"+name).Size)
+			}
+		}
+		log.Set()
+		time.Sleep(2 * time.Minute)
+		w.dismiss(leavers)
+		w.mustHaveRootsOnceReady(heads)
+	})
+}
+
+func TestASuccessorBehindAStaleCheckpointWaitsForItsLeaversTip(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		log := logOfSize(simlog.Tiles, 1000)
+		w := newWorld(t, 3, 1, directory.Timing{}, sim.Log{Log: log})
+		w.BootAll()
+		w.pollenReaches(time.Minute, 1000)
+		w.pollenReaches(time.Minute, log.Grow(500).Size)
+		log.Show(log.Fork("the true history", 1e6).Lead(-500))
+		successor := "new-" + w.auditors[0]
+		w.succeed(w.auditors, true)
+		time.Sleep(time.Minute)
+		if size := w.logStatus(successor).Size; w.answersReady(successor) && size < 1500 {
+			t.Errorf("it is ready at %d", size)
+		}
+		log.Show(log.Branch)
+		w.Within(time.Minute, "it is ready", func() bool { return w.answersReady(successor) && w.logStatus(successor).Size == 1500 })
+	})
+}
+
+func TestANewPinLetsNoSuccessorCosignAFork(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		log := logOfSize(simlog.Tiles, 4000)
+		w := newWorld(t, 5, 3, directory.Timing{}, sim.Log{Log: log, NoURL: true})
+		w.BootAll()
+		leavers := w.auditors
+		for _, name := range leavers {
+			w.Within(time.Minute, "the log is cosigned", func() bool { return w.cosign(name, log.Branch, 4000) })
+		}
+		w.amend(w.relays[0], pinning(log.Tree(700)))
+		w.succeed(leavers, true)
+		time.Sleep(time.Minute)
+		fork := log.Fork("fork", 800)
+		for _, name := range leavers {
+			if w.cosign("new-"+name, fork, 4000) || !w.cosign("new-"+name, log.Branch, 4000) {
+				t.Errorf("the successor of %s cosigns the fork, or not the log", name)
+			}
+		}
+	})
+}
