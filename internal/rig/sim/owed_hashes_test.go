@@ -14,6 +14,7 @@ func TestAnOldForkEndsNoWaitForALeaversHashes(t *testing.T) {
 		w, log, heads := foldedWorld(t, 3, simlog.RFC6962)
 		fork := log.Fork("fork", log.Size()-5).Head()
 		w.mustGive(w.relays[0], fork)
+		w.Crowd(w.relays[0], 200)
 		w.exposed(time.Minute, fork)
 		log.Set(simlog.Dark)
 		w.amend(w.relays[0], pinning(log.Tree(701)))
