@@ -1,9 +1,11 @@
 package sim_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/directory"
@@ -70,5 +72,32 @@ func TestANewPinLetsNoSuccessorCosignAFork(t *testing.T) {
 				t.Errorf("the successor of %s cosigns the fork, or not the log", name)
 			}
 		}
+	})
+}
+
+func TestASoleAuditorsNewDiskRegainsRootsThatWereWitnessedUnderARemovedKey(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 2500})
+		rekeyed := simlog.New(simlog.Config{Origin: log.Origin(), Size: 2500, KeyOf: "example.com/new-key"})
+		w := newWorld(t, 5, 1, directory.Timing{}, sim.Log{Log: log, NoURL: true})
+		w.BootAll()
+		auditor, id, sizes := w.auditors[0], w.Open(log.Head().Note).LogID(), []int64{1000, 1200, 1500, 1800, 2000}
+		for _, size := range sizes {
+			w.Within(time.Minute, "the log is cosigned", func() bool { return w.cosign(auditor, log.Branch, size) })
+			w.pollenReaches(3*time.Minute, size)
+		}
+		w.amend(w.relays[0], func(spec *directory.Spec) { spec.Logs[0].Key = rekeyed.Key() })
+		w.awaitEdition()
+		w.wipe(auditor)
+		time.Sleep(2 * time.Minute)
+		w.Within(time.Minute, "the new key is cosigned", func() bool { return w.cosign(auditor, rekeyed.Branch, 2300) })
+		time.Sleep(time.Minute)
+		var symptom error
+		for _, size := range sizes {
+			if _, known := w.Node(auditor).Auditor.Judge.Mirrors.Of(id).RootAt(size); !known {
+				symptom = fmt.Errorf("the root at %d is lost", size)
+			}
+		}
+		knownbug.Expect(t, "K514", symptom)
 	})
 }
