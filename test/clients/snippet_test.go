@@ -42,6 +42,17 @@ func TestTheDocumentedJavaScriptHandsInADistrustedLogsFork(t *testing.T) {
 	}
 }
 
+func TestTheTutorialsUpdaterTellsOfItsRoundAfterABadCheckpoint(t *testing.T) {
+	_, source, _ := strings.Cut(string(must.Get(os.ReadFile("../../docs/tutorial.md"))), "\npackage main\n")
+	source, _, _ = strings.Cut(source, "\nEND\n")
+	dir, options := t.TempDir(), scriptedEdition(t, nodedir.NewKey(), 1, signer.Config(), nil)
+	must.Do(os.WriteFile(dir+"/main.go", []byte("package main\n"+source), 0o600))
+	said, err := exec.CommandContext(t.Context(), "go", "run", dir+"/main.go", fmt.Sprint(options["keeper"]), fmt.Sprint(options["directory"]), dir+"/state").CombinedOutput()
+	if err == nil || !strings.Contains(string(said), "malformed") || !strings.Contains(string(said), "no relay gave the news") {
+		t.Errorf("it ends with %v, and says %s", err, said)
+	}
+}
+
 // runSnippet runs the JavaScript of docs/client.md, and then its round again.
 func runSnippet(t *testing.T, options map[string]any, hidden head.Head) string {
 	_, snippet, _ := strings.Cut(string(must.Get(os.ReadFile("../../docs/client.md"))), "```js\n")
