@@ -8,6 +8,7 @@ import (
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/must"
+	"keelstone.example/treepollen/internal/shared/entry"
 	"keelstone.example/treepollen/internal/shared/receipt"
 )
 
@@ -23,7 +24,7 @@ type resting struct {
 
 type restingHead struct {
 	subject head.ID
-	sum     uint64 // Finds it in the parcel.
+	sum     uint64 // Of its bytes in the parcel, which may not be its canonical form any more.
 	size    uint32
 	log     logSum
 }
@@ -43,23 +44,46 @@ func (r *resting) add(h restingHead, raw []byte) {
 	r.byLog[h.log] += int64(len(raw))
 }
 
-// rest lets the heads of a parcel on this relay's shelf rest.
+// rest lets the heads of a parcel on this relay's shelf rest. Only one that is found in the parcel does.
 func (o *owner) rest(r *record) {
 	var awake []head.Head
+	due := map[copyID][]head.Head{}
 	var pacer clock.Pacer
 	for _, h := range r.heads {
 		pacer.Pace()
-		subject, raw := receipt.SubjectOf(h), h.Bytes()
-		if mixed, receipted := o.hooks.Fate(subject); mixed || receipted {
-			r.resting.add(restingHead{subject, sumOf(raw), uint32(entrySize(raw)), logSumOf(h.LogID())}, raw)
+		if mixed, receipted := o.hooks.Fate(receipt.SubjectOf(h)); mixed || receipted {
+			id := copyOf(h.Bytes())
+			due[id] = append(due[id], h)
 		} else {
 			awake = append(awake, h)
 		}
+	}
+	if len(due) == 0 {
+		return
+	}
+	logs := o.env.Directory.Get().Carried()
+	for sealed := range o.entriesOf(r) {
+		pacer.Pace()
+		id := copyOf(sealed)
+		if due[id] == nil && mayBeRespelled(sealed) {
+			h, _ := logs.Open(sealed) // One that fails matches no head.
+			id = copyOf(h.Bytes())
+		}
+		for _, h := range due[id] {
+			r.resting.add(restingHead{receipt.SubjectOf(h), sumOf(sealed), uint32(entrySize(sealed)), logSumOf(h.LogID())}, h.Bytes())
+		}
+		delete(due, id)
+	}
+	for _, unfound := range due {
+		awake = append(awake, unfound...)
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	r.heads = awake
 }
+
+// mayBeRespelled reports whether a head has several signatures, which other keys or another release sort and prune differently.
+func mayBeRespelled(sealed []byte) bool { return len(entry.SignersOf(sealed)) > 1 }
 
 func (o *owner) hasLongBacklog() bool {
 	return o.hooks.Fate != nil && o.size() >= int64(o.env.MemoryFor(host.Road)/8)
@@ -124,11 +148,20 @@ func (o *owner) readBack(r *record, wanted []restingHead) iter.Seq2[restingHead,
 		for _, h := range wanted {
 			bySum[h.sum] = h
 		}
-		p := must.Get(parseParcel(o.shelf.get(label{name: r.name})))
-		for raw := range entries(must.Get(p.openAsOwner(privateKeyFor(o.env, p.owner)))) {
-			if h, found := bySum[sumOf(raw)]; found && !yield(h, raw) {
+		for raw := range o.entriesOf(r) {
+			sum := sumOf(raw)
+			if h, found := bySum[sum]; found && !yield(h, raw) {
 				return
 			}
+			delete(bySum, sum)
+		}
+		if len(bySum) > 0 { // To go on would free the parcel. A start reads all of it again.
+			panic("custody: a resting head is not in its parcel")
 		}
 	}
+}
+
+func (o *owner) entriesOf(r *record) iter.Seq[[]byte] {
+	p := must.Get(parseParcel(o.shelf.get(label{name: r.name})))
+	return entries(must.Get(p.openAsOwner(privateKeyFor(o.env, p.owner))))
 }
