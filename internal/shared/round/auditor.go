@@ -180,7 +180,7 @@ func (g *Gatherer) answer(ctx context.Context, b batch) (News, error) {
 
 func (g *Gatherer) count(q Question, now time.Time) {
 	switch {
-	case !q.Report.Crowd:
+	case !q.Report.Crowd || !takesCrowdOf(g.env.Directory.Get(), q.Relay):
 		return
 	case g.tally != nil:
 		g.tally.Add(q.Relay, q.Report, now)

@@ -45,9 +45,9 @@ type Rules struct {
 	Step time.Duration
 }
 
-// RulesOf returns a network's rules.
+// RulesOf returns a network's rules. Relays that are leaving still report crowds, and may lie.
 func RulesOf(d *directory.Directory) Rules {
-	relays, tick := len(d.Relays()), d.Timing().Tick
+	relays, tick := len(d.Relays())+len(d.Leavers(directory.Relay)), d.Timing().Tick
 	rules := Rules{Need: 2, Lull: time.Duration(relays) * tick / 2, Step: min(max(tick/StepsPerTick, time.Millisecond), maxStep)}
 	switch {
 	case relays >= largeNetwork:
@@ -55,8 +55,14 @@ func RulesOf(d *directory.Directory) Rules {
 	case relays == directory.MinRelays:
 		rules.Need = 1 // So small a network bears no liar anyway.
 	}
-	rules.Lull = min(rules.Lull, maxLull)
+	// Clients go only to those that stay, and the others cannot leave without a round.
+	rules.Need, rules.Lull = min(rules.Need, len(d.Relays())), min(rules.Lull, maxLull)
 	return rules
+}
+
+// takesCrowdOf is false for a leaver if so few relays stay that the liars among the leavers could make a round.
+func takesCrowdOf(d *directory.Directory, relay string) bool {
+	return !d.IsLeaving(relay) || RulesOf(d).Need < len(d.Relays())
 }
 
 // Until is the time until the next moment that lies a given part of the way through a step.

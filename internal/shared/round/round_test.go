@@ -1,9 +1,12 @@
 package round
 
 import (
+	"context"
+	"slices"
 	"testing"
 	"time"
 
+	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/host/hosttest"
 	"keelstone.example/treepollen/internal/shared/directory"
 )
@@ -17,6 +20,34 @@ func TestARoundNeedsMoreCrowdsThanThereMayBeLiars(t *testing.T) {
 		if got := RulesOf(hosttest.New(t, relays, 1).Directory()); got != want {
 			t.Errorf("%d relays: %+v, want %+v", relays, got, want)
 		}
+	}
+}
+
+func TestLiarsCloseNoRoundWhileRelaysLeave(t *testing.T) {
+	for _, c := range []struct{ relays, liars, leavers int }{{40, 2, 2}, {40, 2, 1}, {7, 1, 4}, {400, 20, 200}, {400, 20, 390}} {
+		network := hosttest.New(t, c.relays, 1)
+		all := network.Directory().Relays()
+		d := network.Amend(func(spec *directory.Spec) {
+			for i, node := range spec.Nodes {
+				spec.Nodes[i].Leaving = slices.ContainsFunc(all[:c.leavers], func(n directory.Node) bool { return n.Name == node.Name })
+			}
+		})
+		var g *Gatherer
+		network.Start("auditor-0", func(env host.Env) func(context.Context) { g = NewGatherer(env); return nil })
+		closes := func(relays []directory.Node) bool {
+			now := time.Now()
+			for _, relay := range relays {
+				g.count(Question{Relay: relay.Name, Report: Report{Round: g.tally.round, Crowd: true, Spread: true, Until: time.Hour}}, now)
+			}
+			return g.tally.Close(RulesOf(d), now)
+		}
+		if closes(all[:c.liars]) {
+			t.Errorf("%+v: the liars close a round", c)
+		}
+		if !closes(d.Relays()) {
+			t.Errorf("%+v: those that stay close no round", c)
+		}
+		network.Close()
 	}
 }
 
