@@ -57,11 +57,11 @@ func (m *Mix) drawUpstream() string {
 
 func (m *Mix) lookUpstream() (inReach bool) {
 	names, relays := m.hooks.Upstream()
-	if len(names) == 0 {
-		names = relays
+	if inReach = len(names) > 0; !inReach {
+		names, inReach = relays, m.follower.ReachesAuditor()
 	}
 	m.upstream.Store(&names)
-	return len(names) > 0
+	return inReach
 }
 
 // follow lays new roads if the relays have changed.

@@ -80,8 +80,8 @@ func (m *Mix) Stuck() api.Stuck {
 	}
 }
 
-// HasWayOut reports whether a node nearer to the auditors answers on the road. It depends on no head.
-func (m *Mix) HasWayOut() bool { return m.watch.answered.Load() && !m.isCutOff() }
+// HasWayOut reports whether an auditor is in reach, and the next node towards it answers on the road. It depends on no head.
+func (m *Mix) HasWayOut() bool { return m.watch.answered.Load() && m.follower.ReachesAuditor() }
 
 // Overdue reports whether some head has waited minutes for its receipt. That is for the operator alone.
 func (m *Mix) Overdue() bool { return m.watch.overdue.Load() }

@@ -17,6 +17,9 @@ import (
 // off from the gatherer, and count too few relays of its own.
 const tryAnother = 10 * time.Second
 
+// answerLife outlasts a few draws of the way up, of which a liar may win some.
+const answerLife = 15 * time.Second
+
 // Crowds is what a Follower needs of its relay's mix.
 type Crowds interface {
 	Report(now time.Time) Report
@@ -36,6 +39,8 @@ type Follower struct {
 	serial   atomic.Uint64
 	// failures moves the follower on to its next upstream node.
 	failures atomic.Uint64
+	// relayed is when an auditor last answered this relay through others.
+	relayed atomic.Pointer[time.Time]
 }
 
 // NewFollower returns the Follower of env's relay.
@@ -118,5 +123,17 @@ func (f *Follower) send(ctx context.Context, q Question) (Answer, error) {
 	if err != nil && own {
 		f.failures.CompareAndSwap(failures, failures+1)
 	}
+	if err == nil && own && !direct {
+		now := time.Now()
+		f.relayed.Store(&now)
+	}
 	return a, err
+}
+
+// ReachesAuditor reports whether one is in touch, or has lately signed an answer that other relays
+// brought. A route alone shows nothing, since any relay can claim one.
+func (f *Follower) ReachesAuditor() bool {
+	auditors, relays := f.upstream()
+	at := f.relayed.Load()
+	return len(auditors) > 0 || len(relays) > 0 && at != nil && time.Since(*at) < answerLife
 }
