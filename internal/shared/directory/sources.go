@@ -40,3 +40,8 @@ func (d *Directory) Predecessors(role Role) []string {
 	slices.Sort(names)
 	return slices.Compact(names)
 }
+
+// LeavingLiars is how many more relays than [Sizing.F] may lie while the leavers are still heard.
+func (d *Directory) LeavingLiars() int {
+	return sizingFor(len(d.Relays())+len(d.Leavers(Relay))).F - d.Sizing().F
+}

@@ -111,7 +111,7 @@ type layout struct {
 
 func newLayout(d *directory.Directory, self string) *layout {
 	l := &layout{Directory: d, fellows: map[string]bool{}, edition: replica.Edition{
-		Serial: d.Serial(), Holders: new(placement.Table), Auditors: map[string]bool{}, Liars: d.Sizing().F,
+		Serial: d.Serial(), Holders: new(placement.Table), Auditors: map[string]bool{}, Liars: d.Sizing().F, LeavingLiars: d.LeavingLiars(),
 	}}
 	auditors, relays := d.Shards(directory.Auditor), d.Shards(directory.Relay)
 	for i := range l.edition.Holders {

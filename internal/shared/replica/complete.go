@@ -78,9 +78,14 @@ func (r *Replica) auditorsAmong(names []string) (count int) {
 	return count
 }
 
-// isSomeone is false for relays that may all be liars. They can neither hold a node up nor vouch for it.
+// isSomeone is false for relays that may all be liars. They cannot hold a node up.
 func (r *Replica) isSomeone(names []string) bool {
 	return len(names) > r.edition.Liars || r.auditorsAmong(names) > 0
+}
+
+// isBelieved asks more while relays leave, since previous holders vouch too.
+func (r *Replica) isBelieved(names []string) bool {
+	return len(names) > r.edition.Liars+r.edition.LeavingLiars || r.auditorsAmong(names) > 0
 }
 
 // mayComplete is the rule. A holder has heard everyone who answers. If some do not, then someone
@@ -92,7 +97,7 @@ func (r *Replica) mayComplete(shard byte) bool {
 	}
 	unheard := r.with(shard, awaited, silent)
 	isUsed := r.mark.Complete[shard] || r.mark.Lapsed[shard] && len(unheard) < len(r.edition.Holders[shard].Present)-r.edition.Liars
-	return !r.isSomeone(unheard) || r.isSomeone(r.with(shard, vouching, vouching)) ||
+	return !r.isSomeone(unheard) || r.isBelieved(r.with(shard, vouching, vouching)) ||
 		isUsed && len(r.with(shard, heard, vouching)) >= len(unheard)
 }
 

@@ -30,6 +30,8 @@ type Edition struct {
 	Holders  *placement.Table // auditors and relays together
 	Auditors map[string]bool
 	Liars    int // how many of a shard's relays may lie
+	// LeavingLiars more may lie until the relays that are leaving have gone.
+	LeavingLiars int
 }
 
 // Config is what a replica keeps for its whole run.
