@@ -150,8 +150,14 @@ func (a *Auditor) gather(ctx context.Context, keys []feed.Key) ([]judged, error)
 	found := make([]judged, len(keys))
 	var finding errgroup.Group
 	finding.SetLimit(32)
+	renamed := a.Judge.PresentNames(keys)
 	for i, key := range keys {
-		if record, public := a.Judge.Feed.Get(key); public {
+		record, public := a.Judge.Feed.Get(key)
+		if !public {
+			record, public = a.Judge.Feed.Get(renamed[key])
+			record.Key = key // Pages follow the report's order.
+		}
+		if public {
 			found[i] = judged{record.Entry, ledger.VerdictOf(record)}
 			continue
 		}

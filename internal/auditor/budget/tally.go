@@ -44,14 +44,18 @@ const maxTallies = 1 << 16
 const markKeySize = 1 + len(head.LogID{}) + 17 + feed.KeySize
 
 // marked gives a head for each of a period's first checkpoints.
-func (b *Budget) marked(hour hourOfLog, limit int) (keys []feed.Key) {
+func (b *Budget) marked(log *head.Log, p Period, limit int) (keys []feed.Key) {
 	var heads []counted
 	var c census
-	prefix := hour.prefix()
+	prefix, hasOneKey := hourOfLog{log.ID(), p}.prefix(), len(log.Config().Keys) == 0
 	b.disk.Scan(prefix, kv.End(prefix), func(key, value []byte) bool {
 		if len(key) == markKeySize {
-			heads = append(heads, counted{feed.Key(key[len(prefix):]), formIn(value)})
-			c.change(heads[len(heads)-1], 1)
+			h := counted{key: feed.Key(key[len(prefix):])}
+			if !hasOneKey { // One key gives one form, whether a mark names it or not.
+				h.form = formIn(value)
+			}
+			heads = append(heads, h)
+			c.change(h, 1)
 		}
 		return c.checkpoints < limit
 	})
@@ -72,7 +76,7 @@ func formIn(value []byte) head.Form {
 }
 
 // Tally counts a mark, unless it was counted before. With show, it returns the heads of a period
-// that this takes further past its budget.
+// that this takes further past its budget. The log must have its former keys too.
 func (b *Budget) Tally(log *head.Log, m Mark, show bool) (excess []feed.Key) {
 	hour := m.hour()
 	key, allowed := append(hour.prefix(), m.Key[:]...), log.HeadsPerHour*int(min(max(m.Period.Span, 1), 1<<20))
@@ -85,7 +89,7 @@ func (b *Budget) Tally(log *head.Log, m Mark, show bool) (excess []feed.Key) {
 		if len(b.tallies) >= maxTallies {
 			clear(b.tallies)
 		}
-		b.tallies[hour] = len(b.marked(hour, allowed+1))
+		b.tallies[hour] = len(b.marked(log, m.Period, allowed+1))
 	}
 	if m.Came != 0 && b.tallies[hour] > allowed { // It is not new, so it renews no report.
 		return nil
@@ -98,7 +102,7 @@ func (b *Budget) Tally(log *head.Log, m Mark, show bool) (excess []feed.Key) {
 		b.disk.Write(&batch)
 	}
 	if b.tallies[hour] == allowed+1 { // Until here each mark has passed for a checkpoint.
-		b.tallies[hour] = len(b.marked(hour, allowed+1))
+		b.tallies[hour] = len(b.marked(log, m.Period, allowed+1))
 	}
 	if b.tallies[hour] <= allowed || !show {
 		return nil
@@ -107,7 +111,7 @@ func (b *Budget) Tally(log *head.Log, m Mark, show bool) (excess []feed.Key) {
 	if p := m.Period; !p.Signed && p.First+p.Span <= hourOf(clock.Now()) && (b.tallies[hour]-allowed-1)%(log.HeadsPerHour+1) != 0 {
 		return nil
 	}
-	return b.marked(hour, allowed+1)
+	return b.marked(log, m.Period, allowed+1)
 }
 
 // Forget drops the marks that came before a time, as the homes drop their heads.

@@ -80,7 +80,11 @@ func (j *Judge) serveBacking(_ context.Context, from string, asked backingReques
 func (j *Judge) backedByMost(ctx context.Context, asked backingRequest) (size int64) {
 	ctx, cancel := context.WithTimeout(ctx, callLimit)
 	defer cancel()
-	auditors := j.env.Directory.Get().Auditors()
+	d := j.env.Directory.Get()
+	auditors, seats := d.Auditors(), len(d.Auditors())
+	if asked.ToCosign { // Leavers speak for their successors, whom a log that has ended will never answer.
+		auditors, seats = d.Authors(), max(seats, len(d.Leavers(directory.Auditor)))
+	}
 	answers := make(chan int64, len(auditors))
 	for _, auditor := range auditors {
 		go func() {
@@ -94,7 +98,7 @@ func (j *Judge) backedByMost(ctx context.Context, asked backingRequest) (size in
 		}()
 	}
 	var sizes []int64
-	largest, majority := asked.Trees[len(asked.Trees)-1].N, len(auditors)/2+1
+	largest, majority := asked.Trees[len(asked.Trees)-1].N, seats/2+1
 	for len(sizes) < len(auditors) && size < largest {
 		if sizes = append(sizes, min(<-answers, largest)); len(sizes) >= majority {
 			slices.Sort(sizes)

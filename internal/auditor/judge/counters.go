@@ -140,9 +140,9 @@ func (j *Judge) serveTally(_ context.Context, from string, marks []budget.Mark) 
 }
 
 func (j *Judge) countMarks(marks []budget.Mark, mayReport bool) {
-	logs, found := j.env.Directory.Get().Logs(), false
+	d, found := j.env.Directory.Get(), false
 	for _, m := range marks {
-		if log, known := logs.ByID(entry.LogOf(m.Key)); known {
+		if log, known := d.Known().ByID(entry.LogOf(m.Key)); known && d.Lists(log.ID()) {
 			finding := findingIn(m.Period)
 			if heads := j.budget.Tally(log, m, mayReport && j.needsReport(log.ID(), finding)); heads != nil {
 				j.noteExcess(log.ID(), finding, heads, j.reportDelay(spotOf(log.ID(), m.Period)))
@@ -171,8 +171,8 @@ func (j *Judge) serveMarks(_ context.Context, from string, c marksCursor) (page 
 	for _, m := range marks {
 		spot := spotOf(entry.LogOf(m.Key), m.Period)
 		if _, known := spent[spot]; !known {
-			log, listed := d.Logs().ByID(entry.LogOf(m.Key))
-			spent[spot] = listed && j.budget.IsOver(log, m.Period)
+			log, known := d.Known().ByID(entry.LogOf(m.Key))
+			spent[spot] = known && d.Lists(log.ID()) && j.budget.IsOver(log, m.Period)
 		}
 		if spent[spot] {
 			page.Spent = append(page.Spent, m)

@@ -101,6 +101,7 @@ func New(env host.Env) *Judge {
 	j.Homes = home.NewHolder(env)
 	j.Homes.Auditor.Kept, j.Homes.Auditor.GivenBack, j.Homes.Auditor.Unresolved = j.kept, j.proveAgain, j.countUnresolved
 	j.Ledger = ledger.New(env, ledger.Options{Judge: j, DownFor: j.Homes.DownFor})
+	j.voidVerdicts()
 	j.scanOpen(nil, nil, func(key feed.Key, _ []byte) bool {
 		j.with(entry.LogOf(key), func(d *docket) { d.unresolved++ })
 		j.doubted.add(key)
@@ -131,6 +132,7 @@ func (j *Judge) Run(ctx context.Context) {
 	}
 	running.Go(func() { j.seekBacking(ctx) })
 	running.Go(func() { j.readCounts(ctx) })
+	running.Go(func() { j.retryCopies(ctx) })
 	// A crash may have kept heads from their verdicts, and a new directory may bring back a log.
 	for ctx.Err() == nil {
 		changed := j.env.Directory.Changed()

@@ -221,8 +221,8 @@ func (l *Ledger) ReportedHeads(log head.LogID) []feed.Key {
 	return excessIn(l.partsOf(l.lastReport(log, finding).key, finding)).heads
 }
 
-// ShowsRate reports whether a standing report of tagging names a head, or its renewal may, as the head came in the last hour.
-func (l *Ledger) ShowsRate(key feed.Key, came int64) (shows bool) {
+// showsRateAs is ShowsRate for one of the head's names.
+func (l *Ledger) showsRateAs(key feed.Key, came int64) (shows bool) {
 	l.with(entry.LogOf(key), func(p *page) {
 		for finding := Suspected; finding < Findings && !shows; finding++ {
 			if p.reports[finding].stands() {

@@ -80,6 +80,73 @@ func (m *Mirror) hang(ctx context.Context, edge rightEdge) bool {
 	}
 	root, _ := p.hash(span{0, size})
 	isLinked := m.linkTo(ctx, head.Tree{N: size, Hash: root})
-	m.update(0, func() bool { return !m.branch.tip.IsZero() && m.branch.graft(p) })
+	isLinked = m.linkShared(ctx, p, subtrees(edge.Tail.Span.Lo)) && isLinked
+	m.update(0, func() bool {
+		if m.branch.tip.IsZero() {
+			return false
+		}
+		m.branch.grown.add(span{0, min(size, m.branch.size()) + 1}) // Stored tiles may hang again without a graft.
+		return m.branch.graft(p)
+	})
 	return isLinked
+}
+
+// linkShared links an earlier branch's subtrees from left to right, and descends into the first that
+// this branch does not share. So all below the fork hangs again. It adds the tiles on its way to old,
+// and reports whether the log gave each link.
+func (m *Mirror) linkShared(ctx context.Context, old patch, spans []span) bool {
+	for _, s := range spans {
+		root, known := old.hash(span{0, s.Hi})
+		if !known {
+			return true
+		}
+		if tip, _ := m.Tip(); s.Hi <= tip.Size() && !m.linkTo(ctx, head.Tree{N: s.Hi, Hash: root}) {
+			return false
+		}
+		if own, known := m.RootAt(s.Hi); known && own == root {
+			continue
+		}
+		if s.len() == 1 {
+			return true
+		}
+		left, right := s.split()
+		if at, _ := left.locate(); old.tiles[at] == nil {
+			hash, _ := old.hash(s)
+			if t := m.shelf.tileWithRoot(at, hash); t != nil {
+				old.tiles[at] = t
+			}
+		}
+		return m.linkShared(ctx, old, []span{left, right})
+	}
+	return true
+}
+
+// tileWithRoot finds a finished tile of any branch, or returns nil.
+func (s shelf) tileWithRoot(at place, root head.Hash) *tile {
+	for _, key := range [][]byte{s.tileKey(at), s.key(kindOusted, root[:])} {
+		data, _ := s.store.Get(key)
+		t := decodeTile(data)
+		if stored, ok := t.get(rootNode); ok && stored == root {
+			return t
+		}
+	}
+	return nil
+}
+
+// keepOusted saves the tiles of an earlier branch that are about to be overwritten. Those that a fork
+// runs through have true hashes too. It needs the lock.
+func (m *Mirror) keepOusted(batch *kv.Batch) {
+	if !m.set.options.Auditor || len(m.branch.dirty) == 0 {
+		return
+	}
+	if _, hasAsides := m.shelf.store.Get(m.shelf.key(kindAside)); !hasAsides {
+		return
+	}
+	for at, t := range m.branch.dirty {
+		data, _ := m.shelf.tile(at)
+		root, _ := t.get(rootNode)
+		if old, ok := decodeTile(data).get(rootNode); ok && old != root {
+			batch.Set(m.shelf.key(kindOusted, old[:]), data)
+		}
+	}
 }

@@ -22,6 +22,7 @@ const (
 	kindVisit    = 'v' // name: an auditor that is still to be asked for crumbs
 	kindUntiled  = 'n' // the branch has been followed while its log had no tiles
 	kindAside    = 'a' // the edges of earlier tips from which the branch could not go on
+	kindOusted   = 'O' // root: a finished tile of such a branch, whose place another has taken
 	kindTipPin   = 'o' // what the directory pinned when the tip was taken
 	kindLegacy   = 'L' // the size below which heads may have been folded without copies
 	kindFolding  = 'F' // whether there were three auditors when that size was last reviewed

@@ -153,6 +153,7 @@ func (m *Mirror) save() {
 	}
 
 	var batch kv.Batch
+	m.keepOusted(&batch)
 	for at, t := range b.dirty {
 		batch.Set(m.shelf.tileKey(at), t.encode())
 		m.trimLater(&batch, at)

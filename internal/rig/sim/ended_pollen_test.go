@@ -1,0 +1,59 @@
+package sim_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"keelstone.example/treepollen/internal/machine/knownbug"
+	"keelstone.example/treepollen/internal/rig/sim"
+	"keelstone.example/treepollen/internal/rig/simlog"
+	"keelstone.example/treepollen/internal/shared/directory"
+)
+
+const endedSize = 4000
+
+// endedWorld has pollen of a log that has shut down, and is retired.
+func endedWorld(t *testing.T, auditors int) *world {
+	log := logOfSize(simlog.Tiles, endedSize)
+	w := newWorld(t, 3, auditors, directory.Timing{}, sim.Log{Log: log})
+	w.BootAll()
+	w.pollenReaches(time.Minute, endedSize)
+	time.Sleep(10 * time.Second)
+	log.Set(simlog.Dark)
+	w.amend(w.relays[0], func(spec *directory.Spec) { spec.Logs[0].Retired = true })
+	w.awaitEdition()
+	return w
+}
+
+func TestThePollenOfALogThatHasShutDownOutlivesAuditorsThatLeave(t *testing.T) {
+	for _, c := range []struct{ leavers, of int }{{1, 1}, {1, 2}, {2, 3}, {3, 3}} {
+		t.Run(fmt.Sprint(c.leavers, " of ", c.of), func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				w := endedWorld(t, c.of)
+				leavers := w.auditors[:c.leavers]
+				w.succeed(leavers, true)
+				time.Sleep(15 * time.Second)
+				w.dismiss(leavers)
+				time.Sleep(time.Minute)
+				w.pollenReaches(time.Minute, endedSize)
+			})
+		})
+	}
+}
+
+func TestThePollenOfALogThatHasShutDownOutlivesALargerQuorum(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w := endedWorld(t, 1)
+		w.addNodes(directory.Auditor, []string{"new-1", "new-2"}, true)
+		w.awaitEdition()
+		w.amend(w.relays[0], func(spec *directory.Spec) { spec.Quorum = 2 })
+		w.awaitEdition()
+		time.Sleep(2 * time.Minute)
+		var symptom error
+		if size := w.pollenOfFirstLog(w.relays[0]).Size(); size != endedSize {
+			symptom = fmt.Errorf("the pollen has size %d", size)
+		}
+		knownbug.Expect(t, "K615", symptom)
+	})
+}
