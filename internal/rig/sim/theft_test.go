@@ -171,7 +171,6 @@ func TestTrueHashesOfALogWithNoURLOutliveAThiefsBranch(t *testing.T) {
 			w.Boot(name)
 		}
 		time.Sleep(10 * time.Second)
-		w.firstCall(log.Head())
 		w.giveAmongCrowds(log.Head())
 		w.Within(time.Minute, "the branch begins at the pin", func() bool { return w.logStatus(auditor).Size == 2200 })
 		time.Sleep(time.Minute)
