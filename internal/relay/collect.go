@@ -100,6 +100,12 @@ func (r *Relay) Collect(id string, skip ...int) ([]api.Collected, bool) {
 
 // collected builds the proof anew each time, since the pollen moves on.
 func (r *Relay) collected(s slot, pollen *intake.Pollen) api.Collected {
+	if s.held { // A head has only one receipt, and its fork may have been proven since.
+		if s.evidence == nil {
+			s.evidence = r.public.EvidenceOnTree(s.log, s.tree)
+		}
+		s.held = s.evidence == nil || !r.Conflicts(s.log, s.tree)
+	}
 	if s.conflicts() {
 		return api.Collected{State: api.Conflicting, Evidence: s.evidence}
 	}

@@ -37,6 +37,7 @@ type lodging struct {
 	custody sealer
 	public  knowledge
 	parking *parking
+	paged   *paged
 
 	mu      sync.Mutex
 	sealing *fair.Bound[visitor.ID]
@@ -55,7 +56,7 @@ type stay struct {
 
 func newLodging(public knowledge, parking *parking, connectionMemory int) *lodging {
 	return &lodging{
-		public: public, parking: parking, sealing: fair.NewBound[visitor.ID](connectionMemory / sealingShare),
+		public: public, parking: parking, paged: newPaged(), sealing: fair.NewBound[visitor.ID](connectionMemory / sealingShare),
 		newer: map[head.ID]struct{}{}, newerSince: time.Now(),
 	}
 }
@@ -104,7 +105,8 @@ func (l *lodging) forgetOlder() {
 
 // isSafe reports whether custody may free a head.
 func (l *lodging) isSafe(h head.Head) bool {
-	return l.hasReceipt(receipt.SubjectOf(h)) || isSafe(h, l.public)
+	subject := receipt.SubjectOf(h)
+	return l.hasReceipt(subject) || l.paged.isConfirmed(subject) || isSafe(h, l.public)
 }
 
 func (l *lodging) hasReceipt(subject head.ID) bool {
@@ -124,7 +126,7 @@ func (l *lodging) review() {
 	}
 	sweep := l.reviews%receiptEpochs == 0
 	l.mu.Unlock()
-	if sweep {
+	if l.paged.forgetOld(epoch); sweep {
 		l.parking.forgetUnseen(now.Add(-receiptEpochs * epoch))
 	}
 }

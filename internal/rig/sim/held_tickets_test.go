@@ -1,12 +1,11 @@
 package sim_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
+	"keelstone.example/treepollen/evidence"
 	"keelstone.example/treepollen/head"
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/relay/intake"
 	"keelstone.example/treepollen/internal/shared/api"
 	"keelstone.example/treepollen/internal/shared/directory"
@@ -31,12 +30,10 @@ func TestAHeldTicketBringsTheEvidenceThatItsRelayGetsLater(t *testing.T) {
 		w.allFind(time.Minute, fork, api.Conflicting)
 		w.Within(time.Minute, "the relay lists the evidence", func() bool { return w.Proves(w.relays[0], h) })
 		time.Sleep(10 * time.Second)
-		var symptom error
-		if got := state(); got == api.Held {
-			symptom = fmt.Errorf("the victim's ticket still says %s", got)
-		} else if got != api.Conflicting {
-			t.Errorf("the ticket says %q", got)
+		got, _ := r.Collect(ticket)
+		e, err := evidence.Parse(w.Directory().Logs(), got[0].Evidence)
+		if got[0].State != api.Conflicting || got[0].Reason != "" || err != nil || e.Heads()[0].Tree() != h.Tree() {
+			t.Errorf("the ticket says %+v: %v", got[0], err)
 		}
-		knownbug.Expect(t, "K265", symptom)
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 
@@ -18,6 +19,8 @@ type Store struct {
 	lives   []life
 	// settling is set once a settler runs.
 	settling atomic.Bool
+	// tenure changes whenever entries may have gone: at a start, and with each removal.
+	tenure atomic.Uint64
 
 	mu        sync.Mutex
 	last      uint64 // The last position used.
@@ -47,6 +50,7 @@ func openStore(disk kv.Store, settles func(Key) bool) *Store {
 	}
 	disk.ExpectMisses(tableKey(tableRecords, nil))
 	s.beginLife()
+	s.tenure.Store(rand.Uint64())
 	s.durable = s.last
 	s.Scan([]byte{kindEvidence}, []byte{kindEvidence + 1}, func(r Record) bool {
 		if r.Position != 0 {
@@ -210,5 +214,7 @@ func (s *Store) Remove(b *kv.Batch, keys ...Key) {
 			}
 		}
 	}
-	s.disk.Write(b)
+	if s.disk.Write(b); len(removed) > 0 {
+		s.tenure.Add(1)
+	}
 }
