@@ -9,8 +9,6 @@ import (
 	"keelstone.example/treepollen/internal/relay/intake"
 	"keelstone.example/treepollen/internal/relay/mix"
 	"keelstone.example/treepollen/internal/shared/api"
-	"keelstone.example/treepollen/internal/shared/entry"
-	"keelstone.example/treepollen/internal/shared/feed"
 )
 
 // A climber is a head of a hand-in that goes up.
@@ -21,24 +19,19 @@ type climber struct {
 	stay *stay
 }
 
-// admit carries out the course of each head. None is durable but on the word of relays that were asked after it came.
+// admit carries out the course of each head.
 func (r *Relay) admit(ctx context.Context, in intake.HandIn) (results []api.Result, ticketID string) {
 	if in.Client.IsValid() { // A canary makes no relay busy.
 		r.public.Feed.NoteHandIn()
 		r.library.NoteHandIn()
 	}
 	ready := r.Ready()
-	var recount *feed.Recount
-	if len(in.Heads) > 0 { // Whatever they are, or the neighbours would learn that one is settled.
-		recount = r.public.Feed.Recount()
-	}
 	if in.Pollen != nil {
 		r.public.prover.askers.Add(1)
 	}
 	results = make([]api.Result, len(in.Heads))
 	climbers := make([]climber, 0, 8) // on the stack
 	var accused, recalled []int
-	var fromPages []*stay // of the recalled
 	var room extras
 	needsTicket, queries := false, r.recall(in)
 	for i, h := range in.Heads {
@@ -46,21 +39,12 @@ func (r *Relay) admit(ctx context.Context, in intake.HandIn) (results []api.Resu
 			continue
 		}
 		if result, ok := r.answerFromAlmanac(queries[i], in.Pollen); ok {
-			s := &stay{head: queries[i].BoundCopy(r.Logs(), h)}
-			if !ready || ctx.Err() != nil || r.lodging.admits(s) && r.lodging.paged.take(visitor.Of(in.Client), s.head, queries[i].HasCopiesSince, r.custody.Room()) {
-				results[i], recalled, fromPages = result, append(recalled, i), append(fromPages, s)
-				continue
-			}
+			results[i], recalled = result, append(recalled, i)
+			continue
 		}
-		result, next, toPollen := r.answer(h, in.Pollen)
-		switch {
-		case next.seal || next.refuse || !ready || recount.Confirms(ctx, entry.HeadKey(h)):
-		case ctx.Err() != nil:
-			result.Status = api.Retry
-		default:
-			next.seal, next.up = true, true
-		}
-		if results[i] = result; next.up {
+		var next course
+		var toPollen link
+		if results[i], next, toPollen = r.answer(h, in.Pollen); next.up {
 			climbers = append(climbers, climber{index: i, head: queries[i].BoundCopy(r.Logs(), h), course: next})
 		}
 		if next.accuse {
@@ -78,12 +62,7 @@ func (r *Relay) admit(ctx context.Context, in intake.HandIn) (results []api.Resu
 		t = r.ticketFor(in, recalled, results)
 	}
 
-	taken := r.sendUp(ctx, in, climbers, fromPages, t, ready)
-	for n, i := range recalled {
-		if !fromPages[n].sealed {
-			results[i].Status = api.Retry
-		}
-	}
+	taken := r.sendUp(ctx, in, climbers, t, ready)
 	for _, c := range climbers {
 		if c.seal && !c.stay.sealed {
 			results[c.index].Status = api.Retry
@@ -103,9 +82,9 @@ func (r *Relay) admit(ctx context.Context, in intake.HandIn) (results []api.Resu
 	return results, r.issueIfOfUse(t, taken, results)
 }
 
-// sendUp seals the climbers that may be acknowledged, with the heads from pages, and says which climbers the mix has taken.
+// sendUp seals the climbers that may be acknowledged, and says which the mix has taken.
 // The mix comes first: a fork gets out even if no copies can be made.
-func (r *Relay) sendUp(ctx context.Context, in intake.HandIn, climbers []climber, fromPages []*stay, t *ticket, ready bool) (taken []bool) {
+func (r *Relay) sendUp(ctx context.Context, in intake.HandIn, climbers []climber, t *ticket, ready bool) (taken []bool) {
 	waits := ctx.Err() == nil
 	var isBulk, hasRoom bool
 	if len(climbers) > 0 {
@@ -126,9 +105,6 @@ func (r *Relay) sendUp(ctx context.Context, in intake.HandIn, climbers []climber
 		if entries[i].Lodged && taken[i] {
 			stays = append(stays, c.stay)
 		}
-	}
-	if ready && waits {
-		stays = append(stays, fromPages...)
 	}
 	if len(stays) > 0 {
 		r.lodging.seal(ctx, visitor.Of(in.Client), stays)

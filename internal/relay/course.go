@@ -9,8 +9,6 @@ import (
 // pending here takes the course of one never seen.
 type knowledge interface {
 	Settled(head.Head) bool
-	// LostCopies reports whether too few relays had a settled head when they were last asked.
-	LostCopies(head.Head) bool
 	Check(head.LogID, head.Tree) ledger.Verdict
 	OverBudget(head.LogID) bool
 	HasForked(head.LogID) bool
@@ -20,8 +18,7 @@ type knowledge interface {
 	Nearing(head.Head) bool
 }
 
-// A course is what a relay does with a valid head. The zero course is to acknowledge it, once
-// the neighbours have confirmed their copies. If they do not, it is sealed and goes up.
+// A course is what a relay does with a valid head. The zero course is to acknowledge it, and no more.
 type course struct {
 	refuse bool // as a tag, with a common head to hold instead
 	accuse bool // the answer has the evidence
@@ -68,10 +65,7 @@ func courseOf(h head.Head, public knowledge, toPollen link) course {
 
 // isSafe reports whether a head needs no custody, even without a receipt.
 func isSafe(h head.Head, public knowledge) bool {
-	if public.Settled(h) {
-		return !public.LostCopies(h)
-	}
-	return public.OverBudget(h.LogID()) && public.Covered(h)
+	return public.Settled(h) || public.OverBudget(h.LogID()) && public.Covered(h)
 }
 
 // isDone reports whether a receipt could add nothing, for the network or for a ticket.

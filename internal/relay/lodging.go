@@ -37,7 +37,6 @@ type lodging struct {
 	custody sealer
 	public  knowledge
 	parking *parking
-	paged   *paged
 
 	mu      sync.Mutex
 	sealing *fair.Bound[visitor.ID]
@@ -56,7 +55,7 @@ type stay struct {
 
 func newLodging(public knowledge, parking *parking, connectionMemory int) *lodging {
 	return &lodging{
-		public: public, parking: parking, paged: newPaged(), sealing: fair.NewBound[visitor.ID](connectionMemory / sealingShare),
+		public: public, parking: parking, sealing: fair.NewBound[visitor.ID](connectionMemory / sealingShare),
 		newer: map[head.ID]struct{}{}, newerSince: time.Now(),
 	}
 }
@@ -105,8 +104,7 @@ func (l *lodging) forgetOlder() {
 
 // isSafe reports whether custody may free a head.
 func (l *lodging) isSafe(h head.Head) bool {
-	subject := receipt.SubjectOf(h)
-	return l.hasReceipt(subject) || l.paged.isConfirmed(subject) || isSafe(h, l.public)
+	return l.hasReceipt(receipt.SubjectOf(h)) || isSafe(h, l.public)
 }
 
 func (l *lodging) hasReceipt(subject head.ID) bool {
@@ -126,7 +124,7 @@ func (l *lodging) review() {
 	}
 	sweep := l.reviews%receiptEpochs == 0
 	l.mu.Unlock()
-	if l.paged.forgetOld(epoch); sweep {
+	if sweep {
 		l.parking.forgetUnseen(now.Add(-receiptEpochs * epoch))
 	}
 }

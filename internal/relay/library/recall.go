@@ -2,7 +2,6 @@ package library
 
 import (
 	"sync"
-	"time"
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/shared/almanac"
@@ -44,9 +43,7 @@ func (l *Library) Recall(queries []almanac.Query) {
 	defer buffers.Put(buffer)
 	for _, at := range leads {
 		if excerpt, err := l.shelf.excerpt(at.label.Digest, at.index, at.size, buffer[:]); err == nil {
-			label := at.label
-			at.HasCopiesSince = func(since time.Time) bool { return l.hasCopies(c, label, since) }
-			at.OfSize, at.LacksCopies = at.contents.Read(at.label, excerpt, at.log.Origin, at.size), !at.HasCopiesSince(time.Time{})
+			at.OfSize, at.LacksCopies = at.contents.Read(at.label, excerpt, at.log.Origin, at.size), !l.hasCopies(c, at.label)
 			if at.Match(c.Logs()) && !at.LacksCopies {
 				l.recalled.Inc()
 			}

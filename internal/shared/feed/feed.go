@@ -98,8 +98,6 @@ type Feed struct {
 	skips    skips
 	upgraded bool
 
-	recounter *recounter
-
 	relayBytes, auditorBytes, carried, callBacks *peer.Shares
 	unresolvedTurn, snapshotTurn                 *semaphore.Weighted
 	streamTurns                                  sync.Map // Stream without its life → *semaphore.Weighted
@@ -146,9 +144,7 @@ func New(env host.Env, options Options) *Feed {
 	f.scanned = options.Auditor && !f.ready.blank.Load()
 	f.skips.load(env.Store)
 	f.upgradeStore()
-	f.recounter = newRecounter(f)
 	f.serve()
-	stillHolds.Handle(env.Mux, f.serveStillHolds)
 	handle(f, hasTaken, f.serveTaken)
 	return f
 }
@@ -165,7 +161,7 @@ func (f *Feed) Run(ctx context.Context) {
 		}
 	}
 	if f.options.Settles != nil {
-		jobs = append(jobs, newSettler(f).run, f.recounter.run)
+		jobs = append(jobs, newSettler(f).run)
 	}
 	for _, job := range jobs {
 		running.Go(func() { job(ctx) })

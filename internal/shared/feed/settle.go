@@ -143,7 +143,7 @@ func (s *settler) reviewSpare() int {
 // settle marks and returns the keys that enough neighbours hold.
 func (s *settler) settle(ctx context.Context, keys []Key, spare int, blocks [][]byte) []Key {
 	quorum := s.env.Directory.Get().SettlingQuorum(s.env.Self)
-	keys = s.heldBy(ctx, s.liveAfter(min(quorum.Total+spare, widelyAsked), quorum, s.down), quorum, keys, blocks)
+	keys = s.heldBy(ctx, s.liveAfter(min(quorum.Total+spare, widelyAsked), quorum), quorum, keys, blocks)
 	if len(keys) > 0 {
 		var b kv.Batch
 		for _, key := range keys {
@@ -151,9 +151,6 @@ func (s *settler) settle(ctx context.Context, keys []Key, spare int, blocks [][]
 		}
 		s.syncIfNeeded() // Their blocks too, which show an auditor with an old disk what it lacks.
 		s.Mark(&b, Settled, keys...)
-		if slices.ContainsFunc(keys, s.LostCopies) { // The last recount came too early for them.
-			s.Recount()
-		}
 	}
 	return keys
 }
@@ -197,10 +194,10 @@ func (s *settler) heldBy(ctx context.Context, nodes []string, quorum directory.C
 
 // liveAfter walks the ring past nodes that lately failed to answer, and
 // falls back on those if the others are too few.
-func (f *Feed) liveAfter(count int, quorum directory.CustodyQuorum, failedAt map[string]time.Time) []string {
+func (s *settler) liveAfter(count int, quorum directory.CustodyQuorum) []string {
 	var live, down []string
-	for _, node := range f.env.Directory.Get().After(f.env.Self, directory.Relay) {
-		if since, failed := failedAt[node.Name]; failed && time.Since(since) < downtime {
+	for _, node := range s.env.Directory.Get().After(s.env.Self, directory.Relay) {
+		if since, failed := s.down[node.Name]; failed && time.Since(since) < downtime {
 			down = append(down, node.Name)
 		} else if quorum.CrowdsOut(node.Name, live, count) {
 			continue

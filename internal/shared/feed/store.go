@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 
@@ -19,8 +18,6 @@ type Store struct {
 	lives   []life
 	// settling is set once a settler runs.
 	settling atomic.Bool
-	// tenure changes whenever entries may have gone: at a start, and with each removal.
-	tenure atomic.Uint64
 
 	mu        sync.Mutex
 	last      uint64 // The last position used.
@@ -50,7 +47,6 @@ func openStore(disk kv.Store, settles func(Key) bool) *Store {
 	}
 	disk.ExpectMisses(tableKey(tableRecords, nil))
 	s.beginLife()
-	s.tenure.Store(rand.Uint64())
 	s.durable = s.last
 	s.Scan([]byte{kindEvidence}, []byte{kindEvidence + 1}, func(r Record) bool {
 		if r.Position != 0 {
@@ -214,7 +210,5 @@ func (s *Store) Remove(b *kv.Batch, keys ...Key) {
 			}
 		}
 	}
-	if s.disk.Write(b); len(removed) > 0 {
-		s.tenure.Add(1)
-	}
+	s.disk.Write(b)
 }
