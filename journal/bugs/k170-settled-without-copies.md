@@ -6,6 +6,14 @@
 
 **Cause.** `settle` (feed/settle.go) marks a head once, and `courseOf` reads the mark as a present fact.
 
-**A fix to try.** Note when a quorum last answered `Holds`, ask again while idle, and let `public.Settled` lapse without an answer. Settle heads anew when a neighbour has a new disk. A lone relay would then say `retry` to current heads.
+**Tried, and backed out** (574c468). Each hand-in waited for a recount: calls to the neighbours that began after it came, and name no client's head. A reply gave the neighbour's tenure, which a new disk, a backup and folding all change. A head that was not confirmed was sealed. That passed the marked tests of this bug, K239 and K105, but brought two bugs of its own:
+
+- One neighbour whose syncs took 1.5 s turned 199 of 216 settled hand-ins into `retry`, and stopped the pollen. An independent test found that on real processes. A recount also asked about new entries, and so waited for a sync; and it shared `countServing` with the settler's calls.
+- On four full cores, `two-cores/flood-replay` missed its 10 s: 16.5 s with 50 recounts a second and 12.7 s with five, against 7.7 s without. The cause is not proven.
+
+A slow disk is more common than the loss of all neighbours, so the attempt was undone.
+
+**Left to try.** Let the recount ask only for the tenure, under a counter of its own, and confirm entries in the background. The rig's liars should lie to it too.
+Four tests demand `durable` from a lone relay, and must change with it: the three in that commit, and `TestRelayWithoutCustodiansSaysRetryAndStillMixes` (e2e).
 
 **Tests.** `TestNoSettledHeadIsAcknowledgedOnceItsCopiesAreLost` (sim) is expected to fail.

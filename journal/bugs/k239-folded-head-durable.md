@@ -6,6 +6,8 @@
 
 **Cause.** `public.Settled` (relay/public.go) trusts the table of settled heads, which folding never clears.
 
-**A fix to try.** Take a head out of the table when the relay folds it. The door reads that table too.
+**Tried.** [K170's recount](k170-settled-without-copies.md) fixed it, and was backed out.
+
+**A fix to try.** Mend that, or take a head out of the table when the relay folds it. The door reads that table too.
 
 **Tests.** `TestAFoldedHeadThatIsAcknowledgedIsStoredAgain` (sim) is expected to fail.
