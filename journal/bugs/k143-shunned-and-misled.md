@@ -16,3 +16,5 @@ The log gains nothing by it: it could show the fork to that auditor itself.
 **Fix.** Before it takes a tip on one auditor's word, an auditor asks up to eight others (`mirror/opinions.go`). Each gives its own polls two intervals to reach the tip. More must have it than dispute it. Nobody disputes a dark log's last head, so its hashes still spread, and K97 stays open. Every move of a tip now goes through `mirror/tip.go`.
 
 **Cost.** Up to eight calls in five intervals, for an auditor whose polls fail. One that hangs delays it by up to 7 s. If most others are behind a stale cache, it waits with them.
+
+That left out logs without tiles: [K631](k631-no-opinion-below-the-tip.md).

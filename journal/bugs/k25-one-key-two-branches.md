@@ -58,3 +58,5 @@ So empty disks no longer lead to a second branch. The two simulations that had f
 Until the first edition after the upgrade, auditors that join after the loss also pass for founders. That matters if they are over a third of the holders. Asking for serial 1 would close that, but the two simulations found their networks at serial 2, and failed.
 
 **Tests.** `TestAPledgeBindsThoughEveryCopyIsLost`, `TestAKeyWhoseHoldersSawItListedCosignsWithoutItsMark` (witness).
+
+A holder that had skipped an edition vouched wrongly: [K632](k632-vouching-after-a-skipped-edition.md).

@@ -6,8 +6,8 @@
 
 **Cause.** A cosignature below the largest cosigned size needs the time at which the auditor passed it. A pledge has no times, so a new life cosigns nothing below its pledge. A head that is only witnessed is no pollen.
 
-**Fix.** A claim carries the size of the last pollen, the first tree cosigned from there on, and that time. A later life uses that one time for every size up to the pledged one. The present time would make the cosignature false, while an earlier one only claims less.
+**Fix.** A claim carries the trees cosigned from the last pollen on, with their times. The present time would make the cosignature false. One earlier time for all was wrong too: [K630](k630-backdated-cosignature.md).
 
-**Cost.** About 80 bytes for each such claim. A pledge of an earlier release has no time, so that log still waits for its url once.
+**Cost.** About 80 bytes for each such tree. A pledge of an earlier release has no time, so that log still waits for its url once.
 
 **Tests.** `TestPollenBelowAWitnessedHeadOutlivesNewKeys` (witness), which also checks the cosignature's time.

@@ -292,6 +292,31 @@ func TestAPledgeBindsThoughEveryCopyIsLost(t *testing.T) {
 	})
 }
 
+func TestEmptyDisksThatSkipAnEditionVouchForNoKey(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		n, log := cosignedWorld(t, 3, false)
+		fork := mislead(log)
+		n.Crash(subject)
+		wipe(n, "relay-0", "relay-1", "relay-2")
+		time.Sleep(5 * time.Second)
+		// For all that these disks know, the key has cosigned under the edition that they skip.
+		n.Amend(func(spec *directory.Spec) {
+			for i, node := range spec.Nodes {
+				if node.Name == subject {
+					spec.Nodes[i].Key = hosttest.Node("new "+subject, node.Role).Key
+				}
+			}
+		})
+		push(n, func(*directory.Spec) {})
+		n.Prepare = func(env *host.Env) { env.Key = hosttest.Key("new " + env.Self) }
+		wipe(n, subject)
+		expectRefused(t, n, fork, time.Minute)
+		if problem := n.Status(subject).Problem; !strings.Contains(problem, "give it a new key") {
+			t.Errorf("the problem is %q", problem)
+		}
+	})
+}
+
 func TestAKeyWhoseHoldersSawItListedCosignsWithoutItsMark(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		n, log := cosignedWorld(t, 3, false)

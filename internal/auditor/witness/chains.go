@@ -177,7 +177,7 @@ func (w *Witness) pledgeChains(ctx context.Context, after int64) error {
 			return err
 		}
 	} else {
-		if err := w.book.Make(ctx, w.withTimes(w.claims())); err != nil {
+		if err := w.book.Make(ctx, w.withTimes(w.claims(), began)); err != nil {
 			return err
 		}
 		w.pledged, w.pledgedUnder = time.Now(), serial

@@ -78,3 +78,42 @@ func TestPollenFollowsALaggingURLThoughTheCallsPassTheTipBy(t *testing.T) {
 		})
 	}
 }
+
+// The served sizes are round, so that the proofs of the calls give their roots.
+func TestARestartBackdatesNoCosignature(t *testing.T) {
+	for name, c := range map[string]struct {
+		calls, served int64
+		isPledged     bool
+	}{
+		"passed by a middle call":        {3, 1152, true},
+		"passed by the last call":        {3, 1280, true},
+		"more calls than a pledge names": {30, 3584, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 1000})
+				n := sim.New(t, 3, 1, sim.Log{Log: log, HeadsPerHour: 3600})
+				n.BootAll()
+				n.Within(time.Minute, "there is pollen", func() bool { return pollenSize(n) == 1000 })
+				calledAt, last := map[int64]time.Time{}, 1000+100*c.calls
+				for size := int64(1100); size <= last; size += 100 {
+					calledAt[size] = time.Now().Truncate(time.Second)
+					expectCosigned(t, n, log.Branch, size)
+					time.Sleep(4 * time.Second)
+				}
+				n.Boot(subject)
+				log.Grow(c.served - log.Size())
+				if time.Sleep(time.Minute); pollenSize(n) == c.served {
+					at, passed := cosignedAt(n.Node("relay-0").Relay.Pollen().Grains[0].Note), calledAt[c.served/100*100+100]
+					if at.Sub(passed).Abs() > time.Second {
+						t.Errorf("it is cosigned as the largest at %v, and was passed at %v", at, passed)
+					}
+				} else if c.isPledged {
+					t.Errorf("the pollen has size %d", pollenSize(n))
+				}
+				log.Grow(last - log.Size())
+				n.Within(time.Minute, "the pollen goes on", func() bool { return pollenSize(n) == last })
+			})
+		})
+	}
+}

@@ -12,53 +12,72 @@ import (
 // Pollen must be a polled head, and witness calls may pass each one before the log's url serves it.
 // A cosignature says that nothing larger was cosigned before its time. So such a head gets the time
 // at which the auditor passed it, as if it had come with that call.
+// No other time will do: an earlier one would make the cosignatures on smaller heads since then false.
 
-// climb has the times at which this life first cosigned each size of a log, from floor on.
+const (
+	// pledgedSteps bounds the steps in one claim, and stepRoom is shared by all claims, which must fit in a message.
+	pledgedSteps = 16
+	stepRoom     = 4096
+)
+
+// climb has the times at which the auditor passed a log's sizes. Those between its steps are forgotten.
 type climb struct {
+	// floor is that of the next step.
 	floor int64
 	steps []step
 }
 
+// step is a cosignature that passed the sizes from floor up to its own.
 type step struct {
-	size int64
-	root head.Hash
-	at   time.Time
+	floor, size int64
+	root        head.Hash
+	at          time.Time
 }
 
 // to notes a cosignature.
 func (c climb) to(tree head.Tree, at time.Time) climb {
-	if _, known := c.passed(tree.N); known || tree.N < c.floor {
+	if tree.N < c.floor {
 		return c
 	}
-	if len(c.steps) == maxWaiting { // Two steps become one. An earlier time claims less.
-		c.steps[1].at, c.steps = c.steps[0].at, c.steps[1:]
-	}
-	c.steps = append(c.steps, step{tree.N, tree.Hash, at})
-	return c
+	kept := c.steps[:min(len(c.steps), maxWaiting-1)] // The url will reach the oldest first.
+	return climb{tree.N + 1, append(kept, step{c.floor, tree.N, tree.Hash, at})}
 }
 
 // from forgets the sizes below one.
 func (c climb) from(size int64) climb {
-	return climb{max(c.floor, size), slices.DeleteFunc(c.steps, func(s step) bool { return s.size < size })}
+	steps := slices.DeleteFunc(c.steps, func(s step) bool { return s.size < size })
+	if len(steps) > 0 {
+		steps[0].floor = max(steps[0].floor, size)
+	}
+	return climb{max(c.floor, size), steps}
 }
 
-// after takes in another life's claim. Its one time stands for all that life's steps, since an earlier time claims less.
+// after takes in another life's claim.
 func (c climb) after(claim pledge.Claim) climb {
-	p := claim.Passed
-	if p == nil || c.floor > 0 || len(c.steps) > 0 {
+	if c.floor > 0 {
 		return c.from(claim.Tree.N)
 	}
-	return climb{floor: p.Floor}.to(p.Tree, time.Unix(p.At, 0)).to(claim.Tree, time.Unix(p.At, 0))
+	for _, p := range claim.Passed {
+		c = climb{p.Floor, c.steps}.to(p.Tree, time.Unix(p.At, 0))
+	}
+	return climb{max(c.floor, claim.Tree.N), c.steps}
 }
 
-// withTimes adds to each claim the first step of its log's climb.
-func (w *Witness) withTimes(claims []pledge.Claim) []pledge.Claim {
+// withTimes adds to each claim the first steps of its log's climb, and the one that a cosignature with the time now would add.
+func (w *Witness) withTimes(claims []pledge.Claim, now time.Time) []pledge.Claim {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for i, claim := range claims {
-		if c := w.climbs[claim.Log]; len(c.steps) > 0 && c.floor < claim.Tree.N && len(w.chains[claim.Log]) == 1 {
-			first := c.steps[0]
-			claims[i].Passed = &pledge.Passed{Tree: head.Tree{N: first.size, Hash: first.root}, Floor: c.floor, At: first.at.Unix()}
+		if len(w.chains[claim.Log]) != 1 {
+			continue
+		}
+		c := w.climbs[claim.Log]
+		c.steps = slices.Clone(c.steps[:min(len(c.steps), pledgedSteps, max(stepRoom/len(claims), 1))])
+		claims[i].Passed = nil
+		for _, s := range c.to(claim.Tree, now).steps {
+			if s.floor < claim.Tree.N {
+				claims[i].Passed = append(claims[i].Passed, pledge.Passed{Tree: head.Tree{N: s.size, Hash: s.root}, Floor: s.floor, At: s.at.Unix()})
+			}
 		}
 	}
 	return claims
@@ -66,7 +85,7 @@ func (w *Witness) withTimes(claims []pledge.Claim) []pledge.Claim {
 
 func (c climb) passed(size int64) (at time.Time, known bool) {
 	i := slices.IndexFunc(c.steps, func(s step) bool { return s.size >= size })
-	if i < 0 || size < c.floor {
+	if i < 0 || size < c.steps[i].floor {
 		return time.Time{}, false
 	}
 	return c.steps[i].at, true

@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/api"
 	"keelstone.example/treepollen/internal/shared/directory"
@@ -35,6 +37,34 @@ func TestANewAuditorThatTheLogShunsTakesNoTipFromOneThatItLiedTo(t *testing.T) {
 		if symptom != nil {
 			t.Error(symptom)
 		}
+	})
+}
+
+func TestAShunnedAuditorTakesNoTipThatTheLogWillNotLinkForTheOthers(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		log := logOfSize(simlog.RFC6962, 1000)
+		w := newWorld(t, 3, 3, directory.Timing{}, sim.Log{Log: log})
+		misled, shunned := w.auditors[0], w.auditors[1]
+		var shuns atomic.Bool
+		w.Prepare = func(env *host.Env) {
+			refused := func(r *http.Request) bool {
+				return shuns.Load() && env.Self == shunned || env.Self != misled && strings.Contains(r.URL.RawQuery, "=1500&")
+			}
+			env.LogClient.Transport = fronted{refusing(http.StatusBadRequest, "", refused)(), env.LogClient.Transport}
+		}
+		w.BootAll()
+		w.pollenReaches(time.Minute, 1000)
+		shuns.Store(true)
+		fork := log.Fork("victim", 1000)
+		log.Show(fork.Lead(500), misled)
+		w.Within(time.Minute, "the auditor is on the fork", func() bool { return w.logStatus(misled).Size == 1500 })
+		fork.Lead(-500)
+		next := w.Open(log.Grow(1000).Note)
+		if time.Sleep(time.Minute); w.logStatus(misled).Size != 1500 || w.logStatus(shunned).Size == 1500 {
+			t.Fatalf("the misled auditor has size %d, and the shunned one %d", w.logStatus(misled).Size, w.logStatus(shunned).Size)
+		}
+		shuns.Store(false)
+		w.Within(2*time.Minute, "the true head is consistent", func() bool { return w.Verdict(shunned, next) == api.Consistent })
 	})
 }
 

@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -92,16 +93,35 @@ func (s *Set) serveOpinions(ctx context.Context, from string, tips []Anchor) ([]
 		return nil, errBadRequest
 	}
 	opinions := make([]opinion, len(tips))
-	for began := time.Now(); ; {
-		for i, tip := range tips {
-			if m := s.Of(tip.Log); m != nil {
-				opinions[i] = m.opinionOf(tip.Tree)
-			}
-		}
-		if !slices.Contains(opinions, disputes) || time.Since(began) >= s.opinionWait() || !clock.Sleep(ctx, recheck) {
-			return opinions, ctx.Err()
+	waitCtx, cancel := context.WithTimeout(ctx, s.opinionWait())
+	defer cancel()
+	var forming sync.WaitGroup
+	seen := map[head.LogID]bool{} // A call costs each log at most one question.
+	for i, tip := range tips {
+		if m := s.Of(tip.Log); m != nil && !seen[tip.Log] {
+			seen[tip.Log] = true
+			forming.Go(func() { opinions[i] = m.formOpinion(waitCtx, tip.Tree) })
 		}
 	}
+	forming.Wait()
+	return opinions, ctx.Err()
+}
+
+// formOpinion gives the log until ctx ends to show a tree. Polls may pass its size without learning the root there.
+func (m *Mirror) formOpinion(ctx context.Context, tree head.Tree) opinion {
+	for asked := false; m.opinionOf(tree) == disputes; {
+		if _, known := m.RootAt(max(tree.N, 0)); !known && !asked {
+			link, err := m.AskPrefix(ctx, tree)
+			if err == nil && link.From == tree {
+				return shares
+			}
+			asked = !errors.Is(err, errNotReached)
+		}
+		if !clock.Sleep(ctx, recheck) {
+			break
+		}
+	}
+	return m.opinionOf(tree)
 }
 
 func (m *Mirror) opinionOf(tree head.Tree) opinion {
@@ -111,7 +131,7 @@ func (m *Mirror) opinionOf(tree head.Tree) opinion {
 	switch {
 	case known && root == tree.Hash:
 		return shares
-	case known, !m.shown.IsZero() && tree.N > m.shown.Size() && m.followsLog():
+	case known, !m.shown.IsZero() && m.followsLog():
 		return disputes
 	}
 	return cannotTell

@@ -73,10 +73,10 @@ type Claim struct {
 	// Pin is what the directory pinned for the log at the time.
 	Pin string `cbor:",omitempty"`
 	// Passed lets a later life cosign heads below Tree.
-	Passed *Passed `cbor:",omitempty"`
+	Passed []Passed `cbor:",omitempty"`
 }
 
-// Passed names a cosigned prefix of a claim's tree. No tree larger than Floor was cosigned before the Unix time At.
+// Passed names a prefix of a claim's tree, by which the auditor passed the sizes from Floor on, at the Unix time At.
 type Passed struct {
 	Tree      head.Tree
 	Floor, At int64

@@ -24,7 +24,8 @@ var errForgotten = errors.New("no node remembers what this auditor's key has cos
 // seesListing reports whether this disk was there before the keys that are new in d could pledge.
 func (h *Holder) seesListing(d *directory.Directory) bool {
 	if last := h.planned.Load(); last != nil {
-		return !d.WasSignedBefore(h.started)
+		// A skipped edition may have listed them long ago.
+		return d.Serial() == last.Serial()+1 && !d.WasSignedBefore(h.started)
 	}
 	self, _ := d.Node(h.env.Self)
 	return self.Role == directory.Auditor && h.env.KeyIsNew && !d.NamesAncestors()
