@@ -55,7 +55,8 @@ export async function openDirectory(signed, keeper) {
   const { version, serial, quorum, log, node, signed_at } = parseTables(lines);
   const signedAt = lines.findLast((line) => line.startsWith(SIGNED_AT))?.slice(SIGNED_AT.length) ?? signed_at;
   if (version !== 1n) throw new Error(`the directory has version ${version}, but this client reads version 1`);
-  const withRole = (role) => node.filter((entry) => entry.role === role);
+  // A leaving node is listed only so that it can hand over to its peers.
+  const withRole = (role) => node.filter((entry) => entry.role === role && !entry.leaving);
   const tidy = `${SIGNATURE}${toBase64(signature)}\n${body}`;
   return { signed: tidy, keeper, serial, signedAt, handovers: handovers.length, quorum: Number(quorum ?? 0), logs: log, relays: withRole("relay"), auditors: withRole("auditor") };
 }
