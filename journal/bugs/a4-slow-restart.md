@@ -14,4 +14,7 @@
 
 **Cost.** A relay can make another read and send short deposits sixteen times as fast.
 
-**Test.** `TestAUsedDiskWithManyDepositsSoonHasThoseThatItLacked` (home).
+**In the one store.** Safes are gone, and holders compare digests first. The old test went with them in 9e7525a (K224). The new one has its 150,000 records, the 20 that are lacking and its 15 s, and also counts what is sent.
+With a pull that asks for every bucket and names nothing that it has, it fails: 13,359 records are sent for 20. `TestAUsedDiskWithManyRecordsSoonGetsJustThoseThatItLacks` passes even then, since a record that the disk has is dropped before it is verified.
+
+**Test.** `TestARelayWithManyRecordsSoonHasThoseThatItLacked` (home).

@@ -30,4 +30,4 @@ An auditor judges itself by the offers that reach it, which its `from_clients` c
 **Cost.** A node takes its own status every 5 s, and a relay makes one small call every 10 s. A relay that waits syncs one small record as often, for eight minutes. `no-receipts` outlasts an overload by up to two minutes.
 A lying relay can keep auditors' pages yellow, under its own name.
 
-**Tests.** In sim: `TestRelaysWithNoCrowdAreNamedWhetherOrNotTheyHoldAHead`, `TestRelaysThatGetNoReceiptsAreNamedWhetherOrNotTheyHoldAHead`, `TestAnOutageLooksTheSameHoweverManyHeadsArePending`, `TestOneStuckHeadShowsToItsOperatorAlone`. In hop: `TestAnInboxIsSwampedOnlyIfItFailsMostPeersUnderLoad`.
+**Tests.** In sim: `TestRelaysWithNoCrowdAreNamedWhetherOrNotTheyHoldAHead`, `TestRelaysThatGetNoReceiptsAreNamedWhetherOrNotTheyHoldAHead`, `TestAnOutageLooksTheSameHoweverManyHeadsArePending`, `TestOneStuckHeadShowsToItsOperatorAlone`. The test of a swamped inbox went with the old road, which had the inboxes.

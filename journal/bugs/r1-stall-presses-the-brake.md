@@ -24,4 +24,7 @@ and under overload busy relays stand out by their delay.
 
 **Cost.** Under overload, receipts at a relay with a short line may take half a second longer.
 
-**Tests.** `TestALogThatBeginsToStallDoesNotPressTheBrake` (mix), `TestAtHourlyTrafficTheProductMeetsItsGoalAndHidesMoreThanFixedCarriers` (mixstudy).
+**On the new road.** The brake and its test went in 2ed01c0 (K224). A source's window could now hold heads back in the same way, and interim results keep a stall from closing it.
+The new test has the old one's 60 heads a round and its dropped tenth, with both stalls. It fails if interim results are ignored, or if the window counts the heads that are at their homes: up to all 60 of a round are then held back.
+
+**Tests.** `TestALogThatBeginsToStallHoldsNoHeadBackAtABusyRelay` (runner), `TestAtHourlyTrafficTheProductMeetsItsGoalAndHidesMoreThanFixedCarriers` (mixstudy).
