@@ -74,6 +74,6 @@ though the method differs: the baseline seldom has a step under 50 ms with 64 ha
 
 ## The first commit with homes at full size
 
-1cecbaf is the first to hold `full-hourly.toml` for 15 minutes on honest traffic, with every promise kept and a worst fork of 4.3 s.
-Compare later speed work with it. It does not do all that the redesign asked: under faults at full load it misses its limits
+A commit that is not in the history was the first to hold `full-hourly.toml` for 15 minutes on honest traffic, with every promise kept and a worst fork of 4.3 s.
+The run cannot be repeated on that code; 731bd34, which brought homes into the history, records it. It did not do all that the redesign asked: under faults at full load it missed its limits
 ([homes and receipts](homes-and-receipts.md#what-failed-at-full-size)).

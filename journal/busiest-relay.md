@@ -65,8 +65,8 @@ The roofline leaves out proofs, pages and copies. A full core would be somewhat 
 
 | Idea | Why |
 |---|---|
-| Brief tickets without the almanac's proofs (1249aba) | Those were 11 of 113 live MB, but a client that collects without `skip` would miss them. |
-| Auditors remember the digests of checked heads (6ea621a) | It was tried and rejected, and its figures were not kept. It cannot help a relay. |
+| Brief tickets without the almanac's proofs (code not kept) | Those were 11 of 113 live MB, but a client that collects without `skip` would miss them. |
+| Auditors remember the digests of checked heads (code not kept) | It was tried and rejected, and its figures were not kept. It cannot help a relay. |
 | Wider tables for Ed25519 | Not built. The library reads whole rows, and a table that is read by index would make a head that was just checked quicker. |
 | Receipts that point into their frame | Not built. One kept receipt would hold a whole frame, outside the road's bound. |
 

@@ -123,8 +123,8 @@ One run each, on eight-core AMD EPYC VMs. Their traffic goes through tunnels, wh
 | c0e0430 | `hourly-short` | 30, 3 | 7.6 s, at the busiest relay; median 1.6 s | 97.4% in 1 s |
 | c0e0430 | `partition` | 30, 3 | six were not out a minute after the load had ended | 85% in 2 s |
 | c0e0430 | `power-cuts` | 30, 3 | over two minutes, and some not out; 34 of 1,251 recoveries took over a minute | 68% in 2 s |
-| 530f757 | `peak` | 52, 18 | over two minutes, and some not out | 48% in 2 s; 99.2% or more for its first 15 s |
-| 530f757 | `peak-mature`, cut to one minute | 52, 18 | 43.6 s; median 3.8 s | 99.88% in 2 s |
+| not kept; before 898afb4, which records the run | `peak` | 52, 18 | over two minutes, and some not out | 48% in 2 s; 99.2% or more for its first 15 s |
+| the same, not kept | `peak-mature`, cut to one minute | 52, 18 | 43.6 s; median 3.8 s | 99.88% in 2 s |
 | 3294aa9 | `hourly-short`, cut to one minute | 51, 9 | 11.6 s, at the busiest relay; the next 3.8 s | 99.04% in 1 s |
 | 3294aa9 with a custody beat of 125 ms | the same | 51, 9 | 3.2 s | 99.53% in 1 s |
 | 3294aa9 | `zone-lost` | 51, 9 | 14.3 s, and nothing lost | 96.8% in 5 s in the worst minute, where 97% is wanted |

@@ -9,7 +9,7 @@ docs/overload.md defines the cases. Each row is one run of `surge` with seed 1. 
 |---|---|---|
 | fa74eb9 | 12 relays and 4 auditors on one core | 83 and 277; at one relay, 141 and 354 |
 | the new road, before and after the one store | the same | 71 and 216; then 42 and 90 |
-| b626edb | 8 relays and 3 auditors, a core each | 892 and 2,697; at one relay, 707 and 2,106 |
+| a draft that is not in the history; e1134af records its runs | 8 relays and 3 auditors, a core each | 892 and 2,697; at one relay, 707 and 2,106 |
 | be90989 | one core | 119 and 363, and beside it 85 and 280; at one relay, 48 and 172 |
 | be90989 | a core each | 951 and 3,034; at one relay, 990 and 2,858 |
 
@@ -93,10 +93,10 @@ No log was reported. Relays peaked at 225 MiB, and auditors at 556.
 | Code | Case | Result |
 |---|---|---|
 | first admission, one core | burst-10, stall | 1.71, receipts 0.95, forks 50 s and 9.6 s; but 25,000 heads queued on the road |
-| b626edb, one core | outage of 150 s, hoard-credits | **41%** repeated: relays kept offering with no auditor |
-| b626edb, one core | power-cut, drop | **13.7 s**; the partition after it was stopped unfinished |
-| b626edb, a core each | burst-10 of 60 s, stall | 2.37, receipts 1.32, forks 38 s and 3.6 s |
-| b626edb, a core each | one-relay | 1.00, all told, refuted **40 s**: [the door starved the road](door-and-admission.md) |
+| the draft, one core | outage of 150 s, hoard-credits | **41%** repeated: relays kept offering with no auditor |
+| the draft, one core | power-cut, drop | **13.7 s**; the partition after it was stopped unfinished |
+| the draft, a core each | burst-10 of 60 s, stall | 2.37, receipts 1.32, forks 38 s and 3.6 s |
+| the draft, a core each | one-relay | 1.00, all told, refuted **40 s**: [the door starved the road](door-and-admission.md) |
 | longer slices, one core for clients | one-relay at 6,000 | 1.52, **29%** told, refuted 8.6 s |
 | 105f28c, one core, held to 71 | burst-10, stall | 1.09, receipts **0.65**, forks 16 s and **11.6 s** |
 | the same | kill-5, false-credits | 0.92, receipts **0.62**, 40 s; the tool wrongly waited for the dead auditor |

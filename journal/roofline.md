@@ -1,6 +1,6 @@
 # What a head costs, and what it must cost
 
-All rates are from `costbench`, 12 s a row, on a 32-core AMD EPYC VM that ran nothing else. Old (230416b) and new code ran in turn.
+All rates are from `costbench`, 12 s a row, on a 32-core AMD EPYC VM that ran nothing else. Old and new code ran in turn. The old commit is not in the history, so its figures cannot be repeated; 731bd34 records them.
 
 ## The roofline
 

@@ -42,7 +42,7 @@ A page still counted until its lease ended, whatever had become of its holders. 
 | Go by the store's greetings or custody's leases. | Not built. They show a relay only its fellows and neighbours. |
 | Shorter leases. | Not built. A renewal is a call for each log and relay. |
 | Only require that an auditor is in reach. | Not built. It would pass the old test, and miss every loss beside living auditors. |
-| A new roll: relays check in every 5 s, and auditors take the rolls of those 1, 2, 4, ... places on every 2 s (6f9cf6e, taken back in f08ec9a). | Each reply had a byte for each relay. With 900 relays an auditor's calls and bytes broke the growth test's bound, and two almanac tests failed. It also made `MayRecall` go by the roll, though a bound head needs no signature check either way; e25185b, never merged, undid that. |
+| A new roll: relays check in every 5 s, and auditors take the rolls of those 1, 2, 4, ... places on every 2 s (6f9cf6e, taken back in f08ec9a). | Each reply had a byte for each relay. With 900 relays an auditor's calls and bytes broke the growth test's bound, and two almanac tests failed. It also made `MayRecall` go by the roll, though a bound head needs no signature check either way; a change that was never merged undid that. |
 | Use the roll that auditors already keep for their status, and name the absent in the replies to polls. | Chosen. No new periodic call, and no byte while nobody is absent. Otherwise a poll has a sum each way, and a bit for each relay when the list changes. |
 
 The mean auditor in `TestANodesLoadGrowsFarSlowerThanTheNetwork`, one run each:

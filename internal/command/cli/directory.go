@@ -87,7 +87,8 @@ func newDirectorySignCommand(keeper *nodedir.Keeper) *cobra.Command {
 		Long: `Sign checks directory.toml, signs it under the next serial number, and lists what
 changed. It draws a place for each new node, and says which losses the network
 would not survive. To its peers a removed node is a crashed one, so sign refuses
-to remove more than two relays or two auditors in one edition, or to reorder the ring.`,
+a removal that the network would not survive, and a new salt. To remove many
+nodes, mark them as leaving first.`,
 		Example: `  treepollen directory sign --dir net`,
 		Args:    noArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

@@ -57,7 +57,7 @@ The keeper's key and the directory's editable source stay in D, for
 	flags.Var((*duration)(&timing.Poll), "poll", "time between polls of a log")
 	flags.Var((*duration)(&timing.Grace), "grace", "how long a head that cannot be judged waits for the mirror")
 	flags.Var((*duration)(&timing.Window), "window", "how long a covered head is kept")
-	flags.Var((*duration)(&timing.Withholding), "withholding", "how long a log may leave a head unresolved")
+	flags.Var((*duration)(&timing.Withholding), "withholding", "how long questions to a log may fail before it is reported")
 	requireFlags(cmd, "dir", "logs")
 	return cmd
 }

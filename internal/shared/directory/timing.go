@@ -15,7 +15,7 @@ type Timing struct {
 	Poll        time.Duration // between polls of a log
 	Grace       time.Duration // how long a head that cannot be judged waits for the mirror
 	Window      time.Duration // how long a covered head is kept
-	Withholding time.Duration // how long a log may leave a head unresolved
+	Withholding time.Duration // how long questions to a log may fail before it is reported
 }
 
 const day = 24 * time.Hour
