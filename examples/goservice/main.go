@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"log"
+	"maps"
 	"net"
 	"net/http"
 	"net/http/httputil"
@@ -20,7 +21,7 @@ import (
 // clientRoutes leaves out the relay's page and status.
 var clientRoutes = []string{"/v1/pollinate", "/v1/pollen", "/v1/collect", "/v1/forks", "/v1/directory", "/v1/check"}
 
-// mountRelay and whenComplete are the part to copy. Keep these routes out of your access log, and of any middleware that sets a cookie.
+// mountRelay and its helpers are the part to copy. Keep these routes out of your access log, and of any middleware that sets a cookie.
 func mountRelay(site *http.ServeMux, path, relayAddr string) {
 	proxy := &httputil.ReverseProxy{
 		Rewrite: func(r *httputil.ProxyRequest) {
@@ -46,28 +47,18 @@ func mountRelay(site *http.ServeMux, path, relayAddr string) {
 }
 
 // whenComplete reads a request to its end first, so that an unfinished one takes no connection to the relay.
-// To bound the site's memory, it has room for only a few long ones, and one of those for each address.
 func whenComplete(next http.Handler) http.Handler {
 	const short, relayLimit = 16 << 10, 1 << 20
-	room := make(chan struct{}, 32)
-	var senders sync.Map
+	long := &room{bySender: map[string]int{}}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		body, err := io.ReadAll(io.LimitReader(r.Body, short))
 		if len(body) == short {
 			sender, _, _ := net.SplitHostPort(r.RemoteAddr)
-			var place chan struct{}
-			if _, hasOne := senders.LoadOrStore(sender, true); !hasOne {
-				defer senders.Delete(sender)
-				place = room
-			}
-			select {
-			case place <- struct{}{}:
-				defer func() { <-room }()
-			default:
-				w.Header().Set("Retry-After", "1")
-				http.Error(w, "the relay is busy", http.StatusServiceUnavailable)
+			if !long.add(sender, 1) {
+				sayBusy(w)
 				return
 			}
+			defer long.add(sender, -1)
 			body, err = io.ReadAll(io.LimitReader(io.MultiReader(bytes.NewReader(body), r.Body), relayLimit+1)) // The relay refuses a longer one.
 		}
 		if err != nil {
@@ -77,6 +68,37 @@ func whenComplete(next http.Handler) http.Handler {
 		r.Body, r.ContentLength, r.TransferEncoding = io.NopCloser(bytes.NewReader(body)), int64(len(body)), nil
 		next.ServeHTTP(w, r)
 	})
+}
+
+// A room bounds the long requests that the site has in memory, and those of each address.
+type room struct {
+	mu       sync.Mutex
+	all      int
+	bySender map[string]int
+}
+
+func (r *room) add(sender string, count int) (fits bool) {
+	const places, placesOfOne = 64, 8
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.all+count > places || r.bySender[sender]+count > placesOfOne {
+		return false
+	}
+	r.all += count
+	if r.bySender[sender] += count; r.bySender[sender] == 0 {
+		delete(r.bySender, sender)
+	}
+	return true
+}
+
+// sayBusy answers as a relay does.
+func sayBusy(w http.ResponseWriter) {
+	maps.Copy(w.Header(), http.Header{
+		"Content-Type": {"application/json"}, "Retry-After": {"1"},
+		"Access-Control-Allow-Origin": {"*"}, "Access-Control-Expose-Headers": {"Retry-After"},
+	})
+	w.WriteHeader(http.StatusServiceUnavailable)
+	fmt.Fprintln(w, `{"error":"the relay is busy"}`)
 }
 
 func newSite(relayAddr string) http.Handler {

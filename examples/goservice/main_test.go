@@ -125,7 +125,7 @@ func TestUnfinishedLongHandInsTakeBoundedMemory(t *testing.T) {
 			return answer.Code
 		}
 		var held atomic.Int64
-		for _, flood := range []struct{ addresses, room int }{{1, 1}, {200, 32}} {
+		for _, flood := range []struct{ addresses, room int }{{1, 8}, {200, 64}} {
 			for i := range 200 {
 				held.Add(1)
 				go func() {

@@ -135,3 +135,11 @@ func TestACheckpointMayFollowAnUnpaddedSignatureOnItsLine(t *testing.T) {
 	}
 	knownbug.Expect(t, "K573", symptom)
 }
+
+// In quadratic time this would take hours.
+func TestAFileOfOddBlankLinesIsReadToItsEnd(t *testing.T) {
+	logs, files := filesAt(6)
+	if heads, err := headfile.Open(logs, []byte("x\n"+strings.Repeat("\f\n", 1<<20)+files["Sigstore bundle"])); err == nil || len(heads) != 1 {
+		t.Errorf("got %v, %v", heads, err)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"regexp"
 	"slices"
+	"unicode"
 
 	"keelstone.example/treepollen/head"
 )
@@ -66,7 +67,7 @@ func partsInLines(logs *head.Logs, text []byte) (parts [][]byte) {
 		case len(line) > 0:
 			unknown = true
 		default:
-			rest = bytes.TrimLeft(rest, " \t\r\n")
+			rest = bytes.TrimLeftFunc(rest, unicode.IsSpace)
 		}
 		text = rest
 	}

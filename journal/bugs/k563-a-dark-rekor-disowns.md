@@ -8,6 +8,8 @@
 
 **Fix.** Any checkpoint that verifies under that Rekor's key names a log.
 
+**What went wrong.** At first that took an early Rekor's origin too, and `pollinate` reported two honest shards as a fork. An independent test of the fix found it; `TestNoFileMakesAnEarlyRekorsShardsOneLog` (cli) guards it.
+
 **Cost.** One signature check for each held checkpoint and private Rekor. By reading, a static CT log that names itself can still do this (K385).
 
 **Tests.** `TestARekorV2ThatSignsUnderAnotherHostCannotDisownAHead` (cli).

@@ -8,6 +8,8 @@
 
 **Fix.** After a failure the file is also read line by line. Within broken JSON only single lines count, as in JavaScript.
 
+**What went wrong.** That reading took quadratic time on lines of odd white space, so 130 KB from a log held `pollinate` for a minute. An independent test of the fix found it; `TestAFileOfOddBlankLinesIsReadToItsEnd` (headfile) guards it.
+
 **Cost.** A file with a bad part has its heads verified once more.
 
 **Tests.** `TestAHeadBehindATornLineIsRead` (headfile).

@@ -6,8 +6,8 @@
 
 **Cause.** It read each body into memory, with no bound on their number.
 
-**Fix.** It has room for 32 bodies over 16 KiB, and for one from each address. Further ones get 503.
+**Fix.** It has room for 64 bodies over 16 KiB, and for eight from each address. Further ones get a relay's 503. With one for each address, an independent test saw parallel jobs turned away.
 
-**Cost.** 32 addresses can keep other long hand-ins from that site.
+**Cost.** Eight addresses can keep other long hand-ins from that site.
 
 **Tests.** `TestUnfinishedLongHandInsTakeBoundedMemory` (goservice).

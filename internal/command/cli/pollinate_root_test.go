@@ -76,3 +76,10 @@ func TestARekorV2ThatSignsUnderAnotherHostCannotDisownAHead(t *testing.T) {
 	expectRun(t, "", 0, "durable", append(args, scratchFile(t, signer.Sign(head.Tree{N: 7})))...)
 	expectRun(t, "", 0, "durable", args...)
 }
+
+func TestNoFileMakesAnEarlyRekorsShardsOneLog(t *testing.T) {
+	for _, key := range headtest.RekorKeys() {
+		args := append(pollinateWithRoot(t, rootEntry("https://rekor.example", key.DER())), "--no-fetch")
+		expectRun(t, "", 1, "unknown-key", append(args, scratchFile(t, []byte(key.Checkpoint("Rekor", head.Tree{N: 7}))))...)
+	}
+}

@@ -8,6 +8,9 @@ import (
 	"keelstone.example/treepollen/head"
 )
 
+// earlyRekorOrigin is that of every shard of an early release, so two honest heads under it can prove a fork.
+const earlyRekorOrigin = "Rekor"
+
 // NamesItsTree reports whether an origin of Rekor v1 is "host - tree ID". Early releases gave all shards one origin.
 func NamesItsTree(origin string) bool { return strings.Contains(origin, " - ") }
 
@@ -39,7 +42,7 @@ var (
 func (l *List) addSelfNamed(q question, rekor head.LogConfig, text []byte) {
 	for _, match := range anyCheckpoint.FindAllStringSubmatch(jsonEscapes.Replace(string(text)), -1) {
 		checkpoint, origin, host := match[0], match[1], match[2]
-		if host == rekor.Origin {
+		if host == rekor.Origin || origin == earlyRekorOrigin {
 			continue
 		}
 		shard := rekor
