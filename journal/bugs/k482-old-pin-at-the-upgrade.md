@@ -10,6 +10,6 @@
 
 **Test.** `TestAnOldPinOverrulesNoTipOfAnUpgradedStore` (sim) shows it.
 
-**Fix.** Such a tip is set aside, but stays stored. If the pledge then shows that the pin is old, the mirror finishes loading it. The test also has a new pin, which still overrules.
+**Fix.** Such a tip is set aside, but stays stored. If the pledge then shows that the pin is old, and [is on that branch](k633-backup-with-a-thiefs-tip.md), the mirror finishes loading it. The test also has a new pin, which still overrules.
 
 **Cost.** The tip shows only once the pledge is read.

@@ -352,3 +352,21 @@ func TestACrashBeforeThePledgeDoesNotFreezeTheBranch(t *testing.T) {
 		}
 	})
 }
+
+func TestAProblemWithHoldersDoesNotLastForALongPoll(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 120})
+		n := sim.New(t, 3, 1, sim.Log{Log: log})
+		amend(n, func(spec *directory.Spec) { spec.Timing.Poll = time.Minute })
+		complains := func() bool { return strings.Contains(n.Status(subject).Problem, "cannot pledge") }
+		for _, name := range n.Names(directory.Relay) {
+			n.Crash(name)
+		}
+		log.Grow(10)
+		n.Within(5*time.Minute, "the auditor has a problem", complains)
+		for _, name := range n.Names(directory.Relay) {
+			n.Boot(name)
+		}
+		n.Within(20*time.Second, "the problem ends", func() bool { return !complains() })
+	})
+}

@@ -124,7 +124,7 @@ func (w *Witness) Run(ctx context.Context) {
 		err := w.inTurn(ctx, func() error { return w.cosignNewest(ctx) })
 		if w.noteSweep(err); err != nil && ctx.Err() == nil {
 			w.env.Log.Debug("not cosigning", "err", err)
-			pause = timing.Poll
+			pause = min(timing.Poll, maxSweep)
 		}
 		clock.SleepOrWake(ctx, clock.UntilBeat(pause), changed)
 	}

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
@@ -71,6 +72,35 @@ func TestAnOldPinOverrulesNoTipOfAnUpgradedStore(t *testing.T) {
 		forgetPin()
 		if size := sizeAfterRestart(); size != 0 {
 			t.Errorf("a new pin leaves the auditor at %d", size)
+		}
+	})
+}
+
+func TestAPledgeOnAnotherBranchBringsNoOverruledTipBack(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		stolen := simlog.New(simlog.Config{Origin: "example.com/log", Size: 700})
+		w := newWorld(t, 3, 1, directory.Timing{}, sim.Log{Log: stolen})
+		w.BootAll()
+		stolen.Grow(800)
+		time.Sleep(30 * time.Second)
+		w.retireUnderNewKey(stolen, 700)
+		w.Boot(w.auditors[0])
+		time.Sleep(time.Minute)
+		// The disk is now like a backup from the time of a theft. These are the pledges that it may find.
+		m := w.Node(w.auditors[0]).Auditor.Judge.Mirrors.Kept(w.Directory().Logs().All()[0].ID())
+		sizeUnder := func(pledged head.Tree) int64 {
+			m.Bind(pledged, head.Head{}, nil)
+			time.Sleep(time.Second)
+			return w.logStatus(w.auditors[0]).Size
+		}
+		honest := stolen.Fork("honest", 700)
+		for _, pledged := range []int64{1200, 1800} {
+			if size := sizeUnder(honest.Tree(pledged)); size != 0 {
+				t.Fatalf("a pledge of the true size %d brings back the thief's %d", pledged, size)
+			}
+		}
+		if size := sizeUnder(stolen.Tree(1400)); size != 1500 {
+			t.Errorf("a pledge on the stored branch leaves the auditor at %d", size)
 		}
 	})
 }

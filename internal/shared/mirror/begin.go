@@ -43,7 +43,7 @@ func (m *Mirror) Resume() {
 // Bind makes the branch go through a tree, in place of the last one. Size 0 binds nothing. If a head of the tree
 // verifies, a branch begins there, and else Adopt takes no head of another tree. The lineage need not be verified.
 func (m *Mirror) Bind(tree head.Tree, signed head.Head, lineage []byte) {
-	m.update(head.MaxTreeSize, func() bool { return tree.N > 0 && signed.IsZero() && m.restoreUnpinned() })
+	m.update(head.MaxTreeSize, func() bool { return tree.N > 0 && signed.IsZero() && m.restoreUnpinned(tree) })
 	m.bind(tree, signed, lineage)
 }
 

@@ -69,7 +69,7 @@ func (m *Mirror) load() {
 	if pin := tip.Log().Pin; pin.N > 0 && m.set.hasFormerKey(tip) && (pinOf(tip) != m.stored.pin || !m.branch.contains(pin)) {
 		m.logger.Warn("the mirror's tip has a removed key, and the pin overrules it; starting again")
 		if m.stored.pin == "" && m.branch.contains(pin) {
-			m.unpinned = &unpinnedTip{offer{tip, p}, m.began, m.gaps}
+			m.unpinned = &unpinnedTip{offer{tip, p}, m.branch, m.began, m.gaps}
 		}
 		m.setAside(saved.Tail)
 		m.branch, m.began, m.gaps = newBranch(m.shelf, m.branch.memory.fresh()), 0, nil
@@ -83,14 +83,16 @@ func (m *Mirror) load() {
 // unpinnedTip is a tip whose store does not say under which pin it was taken, as none before format 5 does.
 type unpinnedTip struct {
 	offer
-	began int64
-	gaps  spanSet
+	branch *branch
+	began  int64
+	gaps   spanSet
 }
 
-// restoreUnpinned finishes loading such a tip, once a pledge has shown that the pin overrules nothing. It needs the lock.
-func (m *Mirror) restoreUnpinned() bool {
+// restoreUnpinned finishes loading such a tip, once a pledge has shown that the pin overrules nothing. A pledge
+// off its branch shows nothing: the tip may be a thief's, from a backup. It needs the lock.
+func (m *Mirror) restoreUnpinned(pledged head.Tree) bool {
 	stored := m.unpinned
-	if stored == nil {
+	if stored == nil || !stored.branch.contains(pledged) {
 		return false
 	}
 	m.logger.Info("the pin is no newer than the pledge, so the mirror keeps its tip")
