@@ -188,7 +188,7 @@ func (j *Judge) HasCounts() bool {
 	j.mu.Lock()
 	unread := slices.Clone(j.unread)
 	j.mu.Unlock()
-	return !slices.ContainsFunc(unread, j.Homes.Up)
+	return !slices.ContainsFunc(unread, j.Homes.Up) && len(j.unreadLeavers()) == 0
 }
 
 func (j *Judge) readCounts(ctx context.Context) {
@@ -196,7 +196,7 @@ func (j *Judge) readCounts(ctx context.Context) {
 	for ctx.Err() == nil {
 		changed := j.env.Directory.Changed()
 		var reading sync.WaitGroup
-		for _, name := range j.Mirrors.OtherAuditors() {
+		for _, name := range j.Mirrors.Sources() {
 			if cursors[name] == nil {
 				cursors[name] = &marksCursor{}
 			}
@@ -218,7 +218,7 @@ func (j *Judge) noteRead(isRead func(name string) bool) {
 	j.unread = slices.DeleteFunc(j.unread, isRead)
 }
 
-func (j *Judge) readCountsAt(ctx context.Context, name string, cursor *marksCursor) {
+func (j *Judge) readCountsAt(ctx context.Context, name string, cursor *marksCursor) (whole bool) {
 	for failures := 0; failures < readTries; {
 		call, cancel := context.WithTimeout(ctx, readPause/4)
 		page, err := readMarks.Call(call, j.env.Net, name, *cursor)
@@ -230,7 +230,8 @@ func (j *Judge) readCountsAt(ctx context.Context, name string, cursor *marksCurs
 		j.countMarks(page.Spent, false) // Else each new disk would bring old reports back.
 		j.countMarks(page.Marks, true)
 		if *cursor, failures = page.Next, 0; !page.More {
-			return
+			return true
 		}
 	}
+	return false
 }

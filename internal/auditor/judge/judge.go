@@ -56,6 +56,8 @@ type Judge struct {
 	absences map[string]int
 	// unread names the auditors whose marks this run has yet to read.
 	unread []string
+	// readUnder has the edition by which each leaver chose the marks that it gave.
+	readUnder map[string]uint64
 	// The chores wait for Run.
 	marks    []budget.Mark
 	resolved []head.Head
@@ -111,7 +113,7 @@ func New(env host.Env) *Judge {
 	j.convertReports()
 	j.recount()
 	j.loadUnsent()
-	j.unread = j.Mirrors.OtherAuditors()
+	j.unread, j.readUnder = j.Mirrors.OtherAuditors(), map[string]uint64{}
 	tally.Handle(env.Mux, j.serveTally)
 	readMarks.Handle(env.Mux, j.serveMarks)
 	askVote.Handle(env.Mux, j.serveVote)
@@ -132,6 +134,7 @@ func (j *Judge) Run(ctx context.Context) {
 	}
 	running.Go(func() { j.seekBacking(ctx) })
 	running.Go(func() { j.readCounts(ctx) })
+	running.Go(func() { j.readLeavers(ctx) })
 	running.Go(func() { j.retryCopies(ctx) })
 	// A crash may have kept heads from their verdicts, and a new directory may bring back a log.
 	for ctx.Err() == nil {

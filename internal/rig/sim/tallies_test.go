@@ -33,6 +33,34 @@ func TestAnHoursCountOutlivesTheDiskOfItsCounter(t *testing.T) {
 	})
 }
 
+func TestAnHoursCountOutlivesTheLeavingOfAllItsCounters(t *testing.T) {
+	for _, silence := range []time.Duration{0, 20 * time.Second} {
+		t.Run(fmt.Sprint("their marks are out of reach for ", silence), func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				if err := excessInTwoHalves(t, func(w *world) {
+					leavers := w.auditors
+					w.cutFromSuccessors(leavers, "judge.marks", silence)
+					w.succeed(leavers, true)
+					w.dismiss(leavers)
+					w.awaitEdition()
+				}); err != nil {
+					t.Error(err)
+				}
+			})
+		})
+	}
+}
+
+func TestNobodyWaitsForTheMarksOfADeadLeaver(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, _ := oldWorld(t, 3, 5, simlog.StaticCT)
+		w.BootAll()
+		w.Crash(w.auditors[0])
+		w.succeed(w.auditors[:1], true)
+		w.everyAuditor(time.Minute, "has its counts", func(name string) bool { return w.Node(name).Auditor.Judge.HasCounts() })
+	})
+}
+
 func excessInTwoHalves(t *testing.T, between func(*world)) error {
 	const half = defaultBudget/2 + 5
 	w, log := oldWorld(t, 3, 3, simlog.StaticCT)
