@@ -155,6 +155,7 @@ func (r *Relay) Status() api.Status {
 			status.AddProblems(problem)
 		}
 	}
+	status.AddProblems(r.custody.DormantProblem())
 	if status.Exposure = r.canaries.exposure(); status.Exposure.State == api.OnTime && !status.HasPeer() {
 		status.Exposure = api.Exposure{State: api.Unknown, Detail: "no auditor answers"}
 	}

@@ -10,4 +10,4 @@
 
 **Tests.** `TestAnOwnerKeepsItsAcknowledgedHeadsWhileTheirLogIsUnlisted` (custody). `TestDormantHeadsTakeLittleRoom` demanded the loss. `TestDormantHeadsTakeTheRoomOfNewOnesUntilTheWindowEnds` replaces it.
 
-**Cost.** Unlisting a log no longer gives its room back before the window ends. One log may have had four fifths of it, or eight ninths with urgent heads. Dormant heads stay in memory too.
+**Cost.** Unlisting a log no longer gives its room back before the window ends. One log may have had four fifths of it, or eight ninths with urgent heads. Several logs can take all of it: [K641](k641-dormant-heads-fill-a-relay.md). Dormant heads stay in memory too.

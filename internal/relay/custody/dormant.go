@@ -38,12 +38,28 @@ func (o *owner) keepsDormant(d *directory.Directory) bool {
 	return time.Since(o.serialSince) < dormancy(o.env)
 }
 
-// hasRoomForDormant needs o.mu.
-func (o *owner) hasRoomForDormant(size int) bool {
+// DormantProblem tells the operator if dormant heads take over half of the room for new ones.
+func (c *Custody) DormantProblem() string {
+	c.owner.mu.Lock()
+	defer c.owner.mu.Unlock()
+	if c.owner.dormantSize() <= c.Room()/2 {
+		return ""
+	}
+	return "heads of unlisted logs or keys take much of custody's room, so hand-ins may be refused: " +
+		"list those again until the heads have left, or raise disk_budget here and at this relay's custodians"
+}
+
+// dormantSize needs o.mu.
+func (o *owner) dormantSize() (size int) {
 	for _, r := range o.records {
 		size += r.dormantSize()
 	}
-	return int64(size) <= diskShare(o.env)/dormantShare
+	return size
+}
+
+// hasRoomForDormant needs o.mu.
+func (o *owner) hasRoomForDormant(size int) bool {
+	return int64(o.dormantSize()+size) <= diskShare(o.env)/dormantShare
 }
 
 func (o *owner) canAdoptDormant(size int) bool {

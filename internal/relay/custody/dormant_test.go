@@ -10,6 +10,7 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/head/headtest"
 	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/shared/directory"
 )
 
@@ -75,6 +76,40 @@ func TestDormantHeadsTakeTheRoomOfNewOnesUntilTheWindowEnds(t *testing.T) {
 		}
 		if time.Sleep(2 * lease); r.owner.size() > keepSize {
 			w.t.Errorf("%d bytes are kept after the window", r.owner.size())
+		}
+	})
+}
+
+func TestDormantHeadsOfSeveralLogsLeaveRoomForAListedOne(t *testing.T) {
+	simulate(t, 3, func(w *world) {
+		w.configure = func(env *host.Env) { env.DiskBudget = 16 << 20 }
+		w.start(first)
+		r := w.relay(first)
+		if problem := r.DormantProblem(); problem != "" {
+			w.t.Errorf("an empty relay says %q", problem)
+		}
+		for _, next := range []string{"a", "b", "c", "d", "e", "f"} {
+			for r.Admits(w.newHeads(1)[0].LogID(), false) && w.handIn(r, w.newHeads(4, bulky)) == nil {
+				time.Sleep(time.Millisecond)
+			}
+			w.signer = headtest.NewSigner(next + ".example/log")
+			w.listLogs(w.signer.Config())
+			time.Sleep(epoch)
+		}
+		if r.DormantProblem() == "" {
+			w.t.Error("the operator is not told")
+		}
+		err := w.handIn(r, w.newHeads(1))
+		if err != nil && !errors.Is(err, ErrFull) {
+			w.t.Fatal(err)
+		}
+		knownbug.Expect(w.t, "K641", err)
+		w.configure = func(env *host.Env) { env.DiskBudget = 256 << 20 }
+		w.start(first)
+		time.Sleep(lease)
+		w.acknowledged(first, 1)
+		if problem := w.relay(first).DormantProblem(); problem != "" {
+			w.t.Errorf("with a larger budget it says %q", problem)
 		}
 	})
 }
