@@ -11,3 +11,5 @@
 **Cost.** K82's test passed 200 of 200 runs before and after. Its median went from 28.9 s to 30.3 s, and its worst from 88 s to 74 s, of 180 s allowed.
 
 **Tests.** `TestALogThatRefusesEveryPollIsNotAskedMoreForThat` (sim).
+
+**Left.** A poll now ends after two refusals, where it had six tries. In an independent test, a log that refused 60% of requests had a `poll_error` in about 170 of 360 samples, against 40. Its lag was about the same.

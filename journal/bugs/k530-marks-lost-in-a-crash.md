@@ -13,3 +13,5 @@
 **Cost.** A start verifies those copies once more. They do not count for the hour of their arrival. Marks are still lost if the home loses its disk in that half second.
 
 **Tests.** `TestHeadsCountThoughTheirHomesCrashRightAfterKeepingThem` (sim).
+
+An independent test on real processes lost the marks of a home whose disk went within half a second, and once of one that only stayed down. That is open, and has no test.

@@ -135,6 +135,7 @@ func TestAnOldDiskThatReachesNoHolderFollowsNoPollPastItsPledge(t *testing.T) {
 		if size, verdict := w.logStatus(auditor).Size, w.Verdict(auditor, w.Open(fork.Sign(650).Note)); size != 600 || verdict != api.Conflicting {
 			t.Errorf("it is at %d, and calls the fork %q", size, verdict)
 		}
+		w.takesNoSide(auditor, 600)
 		log.Grow(100)
 		log.Show(log.Branch, auditor)
 		w.Within(time.Minute, "the fork is conflicting", func() bool { return w.Verdict(auditor, w.Open(fork.Sign(650).Note)) == api.Conflicting })
