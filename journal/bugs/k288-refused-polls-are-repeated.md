@@ -9,6 +9,7 @@
 **Fix.** After two bare refusals in a row, a poll gets one request, after a random wait of up to a second, until the log answers or the pauses double. Without the random wait, auditors that share a limit could lose to the same neighbour at every turn.
 
 **Cost.** K82's test passed 200 of 200 runs before and after. Its median went from 28.9 s to 30.3 s, and its worst from 88 s to 74 s, of 180 s allowed.
+A log that refuses only some requests has more failed polls. With 60% refused at random, 159 and 182 of 360 samples of the status had a `poll_error`, against 37 and 42 before. The mean lag went from about 6 entries to about 7.
 
 **Tests.** `TestALogThatRefusesEveryPollIsNotAskedMoreForThat` (sim).
 
