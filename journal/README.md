@@ -8,72 +8,56 @@ Stricter checks found those with R, and following leads or testing fixes those w
 
 | Id | What happens | State | Test | Journal |
 |---|---|---|---|---|
-| K482 | An upgraded store takes an old pin for a new one | open | `TestAnOldPinOverrulesNoTipOfAnUpgradedStore` (sim) | [k482](bugs/k482-old-pin-at-the-upgrade.md) |
+| K641 | Dormant heads of several unlisted logs fill a relay, which then answers `retry` to all (caused by K410's fix) | open; the status names it and the remedy | `TestDormantHeadsOfSeveralLogsLeaveRoomForAListedOne` (custody) | [k641](bugs/k641-dormant-heads-fill-a-relay.md) |
+| K616 | After a theft, a log with no url loses the roots of its true heads below the pin | open | `TestTrueHashesOfALogWithNoURLOutliveAThiefsBranch` (sim), expected to fail | [k616](bugs/k616-theft-with-no-url.md) |
+| K615 | Auditors that join and outnumber the old ones end the pollen of a log that has shut down | open | `TestThePollenOfALogThatHasShutDownOutlivesALargerQuorum` (sim), expected to fail | [k615](bugs/k615-larger-quorum-ends-pollen.md) |
+| K613 (rest) | At the upgrade, a log with several keys gets one more budget for each past hour | open | none | [k613](bugs/k613-upgrade-splits-a-count.md) |
+| K610 (rest) | After a pin has replaced a branch, a forked head that was already folded or in the almanac is not judged again | open | none | [k610](bugs/k610-verdicts-outlive-their-branch.md) |
+| K574 | One JavaScript client's stuck storage holds up all others of the program (caused by K240's fix) | open | `TestInJavaScriptAStuckStorageHoldsUpNoOtherClient` (test/clients) | [k574](bugs/k574-a-stuck-storage.md) |
+| K573 | A checkpoint that is glued to an unpadded signature is refused, with the one before it | open | `TestACheckpointMayFollowAnUnpaddedSignatureOnItsLine` (headfile) | [k573](bugs/k573-glued-to-an-unpadded-signature.md) |
+| K572 | A true head that is accused for want of a proof conflicts for good once its key is unlisted | open | `TestATrueHeadUnderAnUnlistedKeyConflictsNoMore` (client) | [k572](bugs/k572-accused-under-an-unlisted-key.md) |
+| K571 | Under the network's policy, a bystander's alarm outlasts the distrust of its log | open | `TestAPolicySaysThatALogIsDistrusted` (loglist) | [k571](bugs/k571-a-policy-cannot-distrust.md) |
+| K530 (rest) | Heads go uncounted if their home loses its disk, or stays down, within half a second | open | none | [k530](bugs/k530-marks-lost-in-a-crash.md) |
+| K514 | A sole auditor's new disk loses roots between two keys of a log without a url | open | `TestASoleAuditorsNewDiskRegainsRootsThatWereWitnessedUnderARemovedKey` (sim), expected to fail | [k514](bugs/k514-sole-auditor-between-keys.md) |
+| K482 (rest) | An upgraded auditor whose pledge is ahead of its stored tip takes an old pin for a new one | open | none | [k633](bugs/k633-backup-with-a-thiefs-tip.md) |
+| K378 (rest) | A restored auditor stays at its old tip and says ready, if the log is dark and no node can link that tip, or its pledge's key is removed | open | none | [k378](bugs/k378-backup-while-dark.md) |
+| K288 (rest) | A log that refuses some requests shows a `poll_error` four times as often (caused by the fix) | open | none | [k288](bugs/k288-refused-polls-are-repeated.md) |
 | K481 | A flood that fills the six minutes keeps other clients out | open | `TestAFloodThatOvershootsItsHalfKeepsNobodyElseOut` (relay) | [k481](bugs/k481-flood-beyond-its-half.md) |
 | K472 | `pollinate` misses shards of a private Rekor that its state names | partly fixed: a shard under another name than `baseUrl`, of which no head is held | `TestARekorsShardInUseIsKnownWithoutAHead` (cli) | [k472](bugs/k472-shards-that-the-state-names.md) |
-| K458 | A lying heir's junk pushes out an owner's dormant heads | open | `TestWhatALiarSealsUnderAnOwnersOldKeyDisplacesNoDormantHead` (custody) | [k458](bugs/k458-sealed-under-an-old-key.md) |
-| K452 | Nobody replaces the copies of a crashed sole heir's bequest | open | `TestAnEstateThatNobodyCanAdoptOutlivesItsSoleHeirsCrash` (custody) | [k452](bugs/k452-sole-heir-crashes.md) |
 | K434 | Once a busy log had shut down, no new auditor or disk got ready (caused by K236's fix) | partly fixed: a successor keeps only one auditor's last hashes of a retired log | `TestAuditorsAreReplacedAfterABusyLogHasRetired` (sim) | [k434](bugs/k434-last-tips-of-a-retired-log.md) |
-| K433 | A log whose url stays below its last witnessed head can lose its pollen | open | `TestPollenBelowAWitnessedHeadOutlivesNewKeys` (witness) | [k433](bugs/k433-pollen-below-a-witnessed-head.md) |
-| K418 | Four things on the pages mislead | open | `TestARelayThatNeverHadAClientTellsOfNoCrowd` (sim), `TestNoLogIsShownBothAsAnsweringAndAsSilent` (sim), `TestTheNameOfAnEvidenceFileStaysWithItsLog` (sim), `TestTheHeadlineSaysWhenTenMinutesAreMissed` (sim) | [k418](bugs/k418-page-wording.md) |
-| K416 | Two unusual logs are handled badly | open | `TestACTHeadUnderAListedMLDSAKeyIsNotCalledUnknown` (head), `TestALogWithTheLargestRateIsImported` (loglist) | [k416](bugs/k416-unusual-logs.md) |
-| K415 | Two figures mislead | open | `TestASmallStoresSizeIsAboutThatOfItsFiles` (kv), `TestALogIsNotShownAsOverABudgetThatHasBeenRaised` (sim) | [k415](bugs/k415-misleading-figures.md) |
-| K414 | Behind the examples, a relay's health cannot be asked | open | `TestTheSiteDoesNotAnswerForItsRelaysHealth` (test/nginx) | [k414](bugs/k414-site-answers-readyz.md) |
-| K413 | Moving a node's folder breaks its certificate's path | open | `TestACertificateInANodesFolderMovesWithIt` (cli) | [k413](bugs/k413-certificate-path.md) |
-| K412 | `directory pull` leaves an edited source, and names a backup that it did not make | open | `TestPullOfTheSameEditionRewritesAnEditedSource` (cli) | [k412](bugs/k412-pull-of-same-edition.md) |
-| K410 | An owner frees acknowledged heads of an unlisted log | open | `TestAnOwnerKeepsItsAcknowledgedHeadsWhileTheirLogIsUnlisted` (custody) | [k410](bugs/k410-dormant-heads-freed.md) |
 | K400 | A retired log's confirmations that part above the tip are not compared | open | `TestTwoConfirmationsThatPartAboveTheTipAreCompared` (judge), expected to fail | [k400](bugs/k400-confirmations-above-the-tip.md) |
 | K385 | A CT log's origin changes when its address gets another key | open | `TestACTLogKeepsItsOriginWhenItsAddressGetsAnotherKey` (loglist) | [k385](bugs/k385-renamed-ct-log.md) |
-| K380 | A log that has shut down loses its pollen if most auditors get keys with no overlap at once | open | `TestThePollenOfALogThatHasShutDownOutlivesLostKeys` (witness), expected to fail | [k380](bugs/k380-lost-keys-end-idle-pollen.md) |
-| K378 | A restored backup loses the proofs of a dark log | open | `TestAnAuditorsBackupIsAsGoodAsAnEmptyDiskWhileItsLogIsDark` (sim) | [k378](bugs/k378-backup-while-dark.md) |
 | K377 | A relay that missed a rekey has a live relay's parcels opened | open | `TestARelayThatMissedARekeyOpensNoParcelOfTheLiveOwner` (sim) | [k377](bugs/k377-missed-rekey-opens-parcels.md) |
-| K375 | The upgrade from store format 2 takes withholding reports back | open | `TestAReportOfWithholdingOutlivesTheUpgradeOfAStoreOfFormat2` (sim) | [k375](bugs/k375-upgrade-clears-withholding.md) |
-| K372 | `check` passes a relay that gets no hand-ins | open | `TestTheHandInFailsIfARouteDoesNotReachTheRelay` (checkup) | [k372](bugs/k372-check-passes-broken-proxy.md) |
+| K375 | The upgrade from store format 2 takes withholding reports back | open: that store lacks what a sound fix needs | `TestAReportOfWithholdingOutlivesTheUpgradeOfAStoreOfFormat2` (sim) | [k375](bugs/k375-upgrade-clears-withholding.md) |
 | K357 | After a thief's head, a pin did not bring cosigning back, and nothing said so | partly fixed: a running auditor follows the pin only after a restart or the new key that its `problem` asks for; the pin alone brings no pollen back | `TestAPinAfterATheftNamesTheRemedyThatBringsCosigningBack` (witness), with an expected failure for what is left | [k357](bugs/k357-pin-after-theft.md) |
 | K351 | One 429 with a long `Retry-After` got an honest log reported | partly fixed: a log that has not grown within `withholding` is still reported | `TestOneLongPauseGetsNoGrowingLogReported`, `TestAGrowingLogThatRenewsItsLongPauseIsReported`; `TestOneLongPauseGetsNoIdleLogReported` is expected to fail (sim) | [k351](bugs/k351-one-long-pause.md) |
 | K332 | After an overload of 480 nodes, the last heads can take over a minute more than the backlog's work | open | `TestOverloadOf480NodesMakesNoWorkAndHidesNoFork` (sim) | [k332](bugs/k332-last-heads-of-a-backlog.md) |
 | K331 | On a full road an old fork can miss the simulation's 20 s (also at a584703; no promise broken) | open; no fix tried | `TestOverloadMakesNoWorkAndHidesNoFork` (sim) | [k331](bugs/k331-slow-trips-on-a-full-road.md) |
 | K330 | A site that cannot call out but can make all copies goes on acknowledging | open; simulation only, no fix tried | `TestAForkThatASiteAcknowledgesWhileItCannotCallOutGetsOut` (sim) | [k330](bugs/k330-site-makes-its-own-copies.md) |
 | K320 | Auditors say ready with hashes under a key that the directory has forgotten | open | `TestAnAuditorIsNotReadyWithHashesUnderAForgottenKey` (sim, expected to fail) | [k320](bugs/k320-hashes-under-a-forgotten-key.md) |
-| K301 | Two liars can keep a restarted custodian unready for up to 20 minutes | open; comes from removing K231's timeout | `TestTwoLiarsCannotSpendTheAllowanceThatARestartWaitsFor` (custody), expected to fail | [k301](bugs/k301-two-liars-delay-a-restart.md) |
-| K288 | A log that refuses every poll gets more requests than a healthy one | open | `TestALogThatRefusesEveryPollIsNotAskedMoreForThat` (sim), expected to fail | [k288](bugs/k288-refused-polls-are-repeated.md) |
-| K285 | After a power cut, the newest head reaches no relay | open | `TestTheNewestHeadReachesTheRelaysAfterAPowerCutAtItsAuditor` (sim) | [k285](bugs/k285-unsealed-block.md) |
-| K284 | The loss of a zone that may be lost stops all acknowledgements | open | `TestHeadsAreAcknowledgedWithoutAZoneThatMayBeLost` (sim) | [k284](bugs/k284-zone-stops-acknowledgements.md) |
-| K283 | The loss of one of three zones stops cosigning and the pollen | open | `TestThePollenMovesWithoutAZoneThatMayBeLost` (sim) | [k283](bugs/k283-zone-stops-pollen.md) |
-| K279 | The chart paints late minutes as healthy | open | `TestAMinutePastTheGoalIsNotPaintedAsHealthy` (statuspage) | [k279](bugs/k279-late-bars-look-healthy.md) |
-| K278 | An auditor's page does not warn of relays that refuse hand-ins | open | `TestAnAuditorWarnsOfRelaysThatTakeNoHandIns` (sim) | [k278](bugs/k278-refusing-relays-unwarned.md) |
-| K277 | A relay's page says that heads get out when none can | open | `TestARelayWithoutAuditorsDoesNotSayThatHeadsGetOut` (sim) | [k277](bugs/k277-heads-get-out.md) |
 | K271 | A policy's key verified no note of a log with a bare ECDSA key | partly fixed: treepollen reads it back right; other programs still get only the CT key, as the format allows one line a key | `TestAPolicyTakesAllThatABareKeySigns`; marked: `TestAPolicysLineAloneVerifiesTheNotesOfABareKey` (head) | [k271](bugs/k271-policy-bare-key.md) |
-| K268 | `/v1/rate` cannot show a reported excess | open | `TestAReportShowsMoreHeadsThanALargeBudget` (budget), `TestTheHeadsOfAStandingReportOutliveAShortWindow` (sim) | [k268](bugs/k268-rate-shows-no-excess.md) |
-| K267 | An hour's count is lost with its counter | open | `TestAnHoursCountOutlivesTheDiskOfItsCounter` (sim) | [k267](bugs/k267-count-on-one-disk.md) |
-| K265 | A victim's ticket stays `held` after its fork is proven | open | `TestAHeldTicketBringsTheEvidenceThatItsRelayGetsLater` (sim) | [k265](bugs/k265-ticket-stays-held.md) |
-| K258 | Idle connections keep new clients out | open | `TestAnsweredConnectionsMakeRoomForNewClients` (intake) | [k258](bugs/k258-idle-connections.md) |
-| K254 | Slow links collapse under a backlog | open | `TestAReplyThatKeepsArrivingIsNotSilence` (peer) | [k254](bugs/k254-slow-links.md) |
 | K250 | Relays that could call only each other kept their leases and their forks | partly fixed: K330 is left | `TestASiteThatCannotCallOutLeavesItsHeadsToItsHeirs` (sim) | [k250](bugs/k250-no-way-out.md) |
 | K243 | Misdated evidence | partly fixed: a liar can backdate to 1970 | `TestOneRelayCannotBackdateEvidenceAtANodeThatCatchesUp` (ledger) | [k243](bugs/k243-misdated-evidence.md) |
-| K239 | A folded head is acknowledged, and stored nowhere | open | `TestAFoldedHeadThatIsAcknowledgedIsStoredAgain` (sim) | [k239](bugs/k239-folded-head-durable.md) |
+| K239 | A folded head is acknowledged, and stored nowhere | open: a fix was tried and backed out | `TestAFoldedHeadThatIsAcknowledgedIsStoredAgain` (sim) | [k239](bugs/k239-folded-head-durable.md) |
 | K225 | `TestSurvivesHonestQuirks` (mirror) failed in 2 of 1,400 runs, cause unknown | open | none | [k81](bugs/k81-front-ends-in-turn.md) |
-| K224 | R1 and A4 are listed as fixed, each with a test that has been deleted | open | none | [r1](bugs/r1-stall-presses-the-brake.md), [a4](bugs/a4-slow-restart.md) |
-| K223 | docs/promises.md states two rules that K181 and K105 break | open | none | [promises](../docs/promises.md) |
+| K223 | docs/promises.md states two rules that K181 and K105 break | open until those are fixed: the rules stand, and the page names the breaks | none | [contradictions](contradictions.md) |
 | K220 | A relay that reaches only one of 400 others can need over 40 s to find it, with no known bound | open: did not show in 80 runs | allowed to fail: `TestHeadsFindTheOneRelayInReach` (mix) | [k220](bugs/k220-one-relay-in-reach.md) |
 | K219 | CI met its 25 minutes only with warm caches | open | none | [ci-time](ci-time.md) |
-| K218 | The journal has figures from five commits that are not in the history | open | none | [full-scale](full-scale.md) |
-| K217 | docs/road.md says that custody reads all heads into memory at a start, and that a slow relay keeps its backlog; this page has both as fixed | open | none | [road](../docs/road.md#limits) |
 | K216 | A client whose relays are all in a lost zone gets no acknowledgement. If all that answer have an old directory, a head under a new key is refused | open | none | [threat-model](../docs/threat-model.md#limits-of-exposure) |
 | K215 | The median acknowledgement takes 114 ms, against about 16 at d59e502, and a core takes 5,400 new heads a second against 8,200 | open | none | [performance](../docs/performance.md) |
 | K214 | The goals for cost are missed: a cold hand-in takes 3.0 to 3.7 ms for 2, and a mature one 1.3 ms for 0.3 | open | none | [performance](../docs/performance.md) |
-| K213 | The goals at full size are missed: the worst fork took 40 s for 5, and 97.6% of hand-ins were acknowledged in 1 s for 99.9% | open | none | [performance](../docs/performance.md) |
+| K213 | The goals at full size are missed: the worst fork took 40 s for 5, 97.6% of hand-ins were acknowledged in 1 s for 99.9%, and the busiest relay is overloaded on its one core | open | none | [performance](../docs/performance.md) |
 | K212 | A quorum of auditors that cosigns a hidden branch makes a client let go of its forked head | open | expected to fail: `TestAQuorumThatCosignsAHiddenBranchCannotTakeAVictimsHead` (client) | [k212](bugs/k212-quorum-on-a-hidden-branch.md) |
 | K211 | Public ports have no defence against floods from many addresses. Lying holders can turn their almanac pages off | open | none | [threat-model](../docs/threat-model.md#limits-of-operation) |
 | K210 | Behind an outgoing proxy, the guard on a log's redirects does not stop DNS rebinding. `logs import` asks whatever addresses a list has | open | none | [threat-model](../docs/threat-model.md#limits-of-operation) |
 | K209 | A former keeper's stolen key convinces whoever has not seen the hand-over. A change of keepers that was given up stays valid. A node's old key counts while it overlaps | open | expected to fail, for a part: `TestAFormerKeepersKeyConvincesNoClientThatCanReachTheHandOver` (client) | [k209](bugs/k209-former-keepers-key.md) |
 | K208 | Whoever silences honest carriers for 2 s raises the liars' share of first hops. A relay that hears of a round late stands out | open | none | [mix](../docs/mix.md#limits) |
-| K207 | Smaller leaks: `/v1/heads` and the almanac show which old heads came, a home's question tells the log, a parcel's size hints at ML-DSA, and `retry` and credit show activity | open | expected to fail, for a part: `TestAnAuditorDoesNotShowWhichOldSizeCameOnceItsHeadIsFolded` (sim) | [k207](bugs/k207-roots-show-old-sizes.md) |
+| K207 | Smaller leaks: `/v1/heads` and the almanac show which old heads came, a home's question tells the log, a parcel's size hints at ML-DSA, `retry` and credit show activity, and carriers learn a backlog's length | open | expected to fail, for a part: `TestAnAuditorDoesNotShowWhichOldSizeCameOnceItsHeadIsFolded` (sim) | [k207](bugs/k207-roots-show-old-sizes.md) |
 | K206 | On a slow disk, the time of an answer shows that somebody brought a nearby old head. The caches are a second channel, not measured | open | none | [almanac](almanac.md) |
 | K205 | Places on the ring can be steered: by a false zone, by a name that d59e502 listed, or by a keeper that draws again | open | none | [threat-model](../docs/threat-model.md#the-chances-of-custody) |
 | K204 | Fifty addresses at 22 of 400 relays, or 22 liars, close rounds at will. After a lull, one liar can choose when a lone head leaves | open | expected to fail, for a part: `TestTheSameFiftyAddressesAtSeveralRelaysCloseNoRound` (mix) | [k204](bugs/k204-rounds-at-will.md) |
 | K203 | Hundreds of nodes on one machine take 35 to 45 s of all its cores to start | open | none | [the-beat](the-beat.md) |
-| K202 | A client's state grows while a log withholds. One with its own choice among over five auditors may never let go of a busy log's heads. Above 256 auditors there is no full pollen | open | none | [k21](bugs/k21-never-proven.md) |
+| K202 | A client's state grows while a log withholds. Above 256 auditors there is no full pollen, so one with its own choice of them may never let go | open | none | [k21](bugs/k21-never-proven.md) |
 | K201 | A relay that drags its answers holds a client for a minute a portion: a quarter of an hour for 250 heads | open | expected to fail: `TestARelayThatDragsItsAnswersHoldsNoBacklogForMinutes` (client) | [k201](bugs/k201-dragged-backlog.md) |
 | K200 | Cosigning of a log stops until an operator acts, if two processes with one key followed two branches, or a thief's head was cosigned (K357) | open | none | [loose-chains](loose-chains.md), [g9](bugs/g9-polled-past-a-removed-key.md) |
 | K199 | An auditor can stay unready while most auditors are dead. While three are dead, `/v1/heads` cannot say that a head is nowhere. With no auditor, hand-ins end in `retry` | open | expected to fail, for a part: `TestARestartedAuditorGetsReadyWhileMostAuditorsAreDead` (sim) | [k199](bugs/k199-unready-beside-dead-auditors.md) |
@@ -81,15 +65,14 @@ Stricter checks found those with R, and following leads or testing fixes those w
 | K197 | While one of three auditors is away, a relay fills its budget, goes on pulling heads that it has no room for, and then answers only `retry` | open | none | [zones-at-size](zones-at-size.md) |
 | K196 | At 200 ML-DSA hand-ins a second on two cores, relays fall behind, lose their leases, and take 400 MiB for their 256 | open | none | [ml-dsa](ml-dsa.md) |
 | K195 | Auditors have no disk budget, so a log that withholds and signs without end fills their disks. A log can make every node keep 1 GB of evidence. A removed log's hashes stay for good | open | expected to fail, for a part: `TestALogThatWithholdsCannotFillAnAuditorPastItsDiskBudget` (sim) | [k195](bugs/k195-auditors-have-no-budget.md) |
-| K194 | During a refill, the status's `done` stays 0 until the last seconds, and nothing gives the number of heads to come | open: seen with five million heads, and not with 400 in simulation | none | [zones-at-size](zones-at-size.md) |
-| K193 | Canaries miss a relay that spares them, drops only some heads or lies in tickets, and understate an old fork's time under overload. A sole auditor's restart clears a dropper | open | expected to fail, for a part: `TestARelayThatDropsStaysNamedWhenTheOnlyAuditorRestarts` (sim) | [k193](bugs/k193-restart-clears-a-dropper.md) |
+| K193 | Canaries miss a relay that spares them, drops only some heads or lies in tickets, and understate an old fork's time under overload | partly fixed: a restart clears no dropper | `TestARelayThatDropsStaysNamedWhenTheOnlyAuditorRestarts` (sim); none for the rest | [k193](bugs/k193-restart-clears-a-dropper.md) |
 | K192 | A colluding relay can lead a relay that reaches no auditor onto a fork. One that followed a misled auditor gives no proofs for over a minute | open | expected to fail, for a part: `TestARelayThatFollowedAMisledAuditorIsSoonBackOnTheTrueBranch` (sim) | [k192](bugs/k192-relay-stays-on-a-fork.md) |
 | K191 | An all-clear can be false: auditors behind a partition stay ready while they reach any peer, and a network that has lost most relays' disks passes for new | open | expected to fail: `TestAnAuditorThatReachesOnlyOneRelayGivesNoAllClear` (sim), `TestNewDisksGiveNoAllClearWhileTheNodesWithAForkAreSilent` (sim) | [k191](bugs/k191-false-all-clear.md) |
-| K190 | A log without a url can get two cosigned branches: by two first calls that both extend its pin, or if a voter loses its disk. A departed auditor's pledge is not copied to new disks | open | expected to fail, for a part: `TestTwoFirstCallsThatExtendAPinBeginOneBranch` (sim), `TestAChosenFirstHeadOutlivesTheDiskOfAVoter` (sim) | [k190](bugs/k190-two-first-branches.md) |
+| K190 | A log without a url can get two cosigned branches, by two first calls that both extend its pin. A departed auditor's pledge is not copied to new disks | partly fixed: a vote outlives its voter's disk | `TestAChosenFirstHeadOutlivesTheDiskOfAVoter`; expected to fail: `TestTwoFirstCallsThatExtendAPinBeginOneBranch` (sim) | [k190](bugs/k190-two-first-branches.md) |
 | K189 | A witness call with a signed fork, or a lie at the first poll, keeps an auditor on the fork. It then calls true heads conflicting | open | expected to fail: `TestAStrangersWitnessCallKeepsNoAuditorOnAFork` (sim), `TestALieAtItsFirstPollKeepsNoAuditorOnAFork` (sim) | [k189](bugs/k189-kept-on-a-fork.md) |
 | K188 | Relays refuse outsized heads, so their holder must make the evidence, and cannot if the log withholds. Clients fetch no piece over 320 KiB | open | none | [formats](../docs/formats.md#outsized-heads) |
 | K187 | Some forks are held but not proven: one larger than the public tree, an old one whose log withholds, and those of the smallest trees without tiles | open | expected to fail, for a part: `TestAnOldForkIsProvenThoughItsLogHasBegunToWithhold` (sim) | [k187](bugs/k187-held-but-not-proven.md) |
-| K186 | With 4 to 6 relays, acknowledged heads wait while only one is up. A custodian that restarts counts an owner's silence from zero | open | expected to fail: `TestTheLastOfFourRelaysGetsAnAcknowledgedForkOut` (sim), `TestHeirsThatRestartOftenStillTakeOverFromADeadOwner` (custody) | [k186](bugs/k186-heirs-that-cannot-take-over.md) |
+| K186 | With 4 to 6 relays, acknowledged heads wait while only one is up | partly fixed: a custodian now remembers an owner's silence over a restart | expected to fail: `TestTheLastOfFourRelaysGetsAnAcknowledgedForkOut` (sim); passes: `TestHeirsThatRestartOftenStillTakeOverFromADeadOwner` (custody) | [k186](bugs/k186-heirs-that-cannot-take-over.md) |
 | K185 | A head that begins to conflict while it rests in custody is not moved ahead. Where over a fifth of offers vanish, a burst's last heads leave slowly | open | none | [road-switch](road-switch.md), [road-flow-control](road-flow-control.md) |
 | K184 | Across a split, a one-way path through two relays took 226 s, and longer ones can pass ten minutes | open | none | [threat-model](../docs/threat-model.md#limits-of-exposure) |
 | K183 | With all nodes on one core, receipts nearly stop for 20 s after a partition heals, and then stay at a third | open | none | [mending-from-memory](mending-from-memory.md) |
@@ -99,16 +82,15 @@ Stricter checks found those with R, and following leads or testing fixes those w
 | K179 | A relay's restart loses the heads that got `retry`, and forgets its crowd so far. One fork never came out that way | open | expected to fail, for a part: `TestARelaysRestartForgetsNoneOfItsCrowd` (sim) | [k179](bugs/k179-restart-forgets-a-crowd.md) |
 | K178 | At full size the network collapsed, and did not recover within the run: at a cold peak of 110,000 a second, with 1,000 nodes, and in a partition on slow machines. Not run since K250 to K253 were fixed | open | none | [full-scale](full-scale.md) |
 | K177 | An auditor on a backup from before its first cosignature does not get the hashes that only stand-ins have | open by reading: did not show in a simulation | none | [key-tables](key-tables.md) |
-| K176 | A start takes damage in a custody file for its end, drops the rest, and reports nothing | open | expected to fail: `TestAStartDropsNoWholeRecordOfAReelInSilence` (kv) | [k176](bugs/k176-damage-ends-a-file.md) |
-| K175 | `sign` assumes that all nodes are up and ready. An edition that `push` refuses as unsafe is taken if it is copied into a node's folder | open | expected to fail, for a part: `TestAnEditionFromAnOldBackupIsNotTakenFromANodesFolder` (daemon) | [k175](bugs/k175-unsafe-edition-from-a-file.md) |
+| K175 | `sign` assumes that all nodes are up and ready. An unsafe edition from a backup still spreads from a node that is as far behind | partly fixed: other nodes refuse the file | `TestAnEditionFromAnOldBackupIsNotTakenFromANodesFolder` (daemon); none for what is left | [k175](bugs/k175-unsafe-edition-from-a-file.md) |
 | K174 | A proven head is lost with its three homes | open | `TestAFoldedHeadExposesItsRivalAfterItsHomesLoseTheirDisksAtOnce` (sim) | [k174](bugs/k174-three-homes-lost.md) |
 | K173 | A node on a backup says ready without what only silent nodes have, if all that answer are old or empty too | open | expected to fail: `TestABackupIsNotReadyWithoutAHeadThatOnlyASilentAuditorHas` (sim) | [k173](bugs/k173-backup-passes-for-whole.md) |
 | K172 | With 5% liars and two crashes, up to 0.59% of networks of 400 relays can lose acknowledged heads. One liar more puts 55% of networks of 30 at risk | open | expected to fail: `TestAHeadOutlivesTwoCrashesThoughLiarsCrowdAmongItsCustodians` (custody) | [k172](bugs/k172-one-liar-more.md) |
 | K171 | A relay counts as the holder of a damaged almanac page until it has checked that page; it checks one every 2 s | open by reading: in simulation, with a small almanac, it was over within 40 s | none | [almanac](../docs/almanac.md#limits) |
-| K170 | A settled head is acknowledged after its copies are lost | open | `TestNoSettledHeadIsAcknowledgedOnceItsCopiesAreLost` (sim) | [k170](bugs/k170-settled-without-copies.md) |
+| K170 | A settled head is acknowledged after its copies are lost | open: a fix was tried and backed out | `TestNoSettledHeadIsAcknowledgedOnceItsCopiesAreLost` (sim) | [k170](bugs/k170-settled-without-copies.md) |
 | K163 | Slow first start beside a liar | its one known cause is fixed (K249); the 330 starts were not repeated | `TestACustodianThatIsCutOffFromALiveOwnerWaitsForNoHeir` (custody) | [k249](bugs/k249-heirs-of-a-live-owner.md) |
 | K145 (rest) | Past 2,048 pieces of evidence for a log, a new disk may get fewer back, and a piece may return with another second head | open | none | [evidence](bugs/evidence-in-another-order.md) |
-| K105 | A page counts until the loss of its holders is noticed | open | `TestNoHeadIsAcknowledgedFromAPageJustAfterItsHoldersAreLost` (sim) | [k105](bugs/k105-page-just-after-loss.md) |
+| K105 | A page counts until the loss of its holders is noticed | open: a fix was tried and backed out | `TestNoHeadIsAcknowledgedFromAPageJustAfterItsHoldersAreLost` (sim) | [k105](bugs/k105-page-just-after-loss.md) |
 | K100, K130, K134 (rest) | A proven head can show as unresolved: while no home with its link answers, at a new auditor if the log has gone back, and at a restored auditor until its review | open | expected to fail, for a part: `TestANewAuditorKnowsAProvenHeadThoughTheLogHasGoneBack` (sim) | [k83](bugs/k83-led-onto-a-fork.md), [k82](bugs/k82-one-request-a-second.md), [k134](bugs/k134-restored-verdicts.md) |
 | K97 (rest) | A log that lies to one auditor and goes dark leads every auditor onto the fork for good | open | expected to fail: `TestALogThatLiesToOneAuditorAndGoesDarkMisleadsNoOther` (sim) | [k83](bugs/k83-led-onto-a-fork.md) |
 | K85 (rest) | Parcels that only a few custodians have wait until their wiped owner's link has taken them in: 280 s at 5 KB/s | open | none | [custody-second-look](custody-second-look.md) |
@@ -122,7 +104,7 @@ Stricter checks found those with R, and following leads or testing fixes those w
 | K68 (cost) | After a lapse, 6 to 9 relays see the pending heads, and in about a third of lapses one is a liar | open | none | [k68](bugs/k68-lying-heirs.md) |
 | K61, K111 (rest) | The checker cannot see the loss of a few heads outside its sample, the number of copies, an early release in a busy network, or a hang under a minute | open | none | [checker](../docs/checker.md#what-it-cannot-see) |
 | K54 (clock) | After a large step of its clock a node is wrong for 15 to 30 minutes. A wild step that most auditors share is followed, and folds heads early | open | none | [k54](bugs/k54-editions-clock-cgo.md) |
-| K30, C11 (rest) | A log that tags with undated old heads is neither reported nor refused. One that spreads false signed times over past hours reads as within its budget | open | expected to fail: `TestALogThatTagsWithOldHeadsIsReported` (sim) | [k30](bugs/k30-tags-not-caught.md) |
+| K30, C11 (rest) | A log that tags with undated or falsely dated old heads is neither reported nor refused | partly fixed: it reads `unknown`. No rule can tell it from a replay | expected to fail: `TestALogThatTagsWithOldHeadsIsReported` (sim) | [k30](bugs/k30-tags-not-caught.md) |
 | C14 (rest) | Heads behind a stand-in can be short of copies until the next epoch | open | none | [c14](bugs/c14-stand-ins.md) |
 | Q11 (rest) | `--force` can go below three auditors, which leaves the hashes of folded heads on one or two disks | open | none | [q11](bugs/q11-down-to-one-auditor.md) |
 | B10 (rest) | A client gets no warning if every piece of evidence has a head that it cannot verify | open | none | [b10](bugs/b10-hidden-warning.md) |
@@ -133,10 +115,8 @@ Stricter checks found those with R, and following leads or testing fixes those w
 | U3 (cost) | A flood of valid heads can cost a live relay on a slow link its lease. Its heirs then read its pending heads, with no crowd | open | allowed to fail: `TestAFloodOnASlowUplinkShowsNoPendingHeadToHeirs` (sim) | [u3](bugs/u3-slow-uplink.md) |
 | M1, S8, W6 | Closed only by ending support: clients of b7e22d2 fill up and can miss a fork. In an upgrade, old and new nodes do not talk, so forks wait for its end | open | none | [m1](bugs/m1-old-clients.md) |
 | K159 | On full cores, an edition starts an overload that outlasts it | open, cause unknown | none; `zones/third-replaced` at 1,000 a second on eight cores | [zones-at-size](zones-at-size.md) |
-| K144 | A verdict that only one auditor had goes with its disk | open | expected to fail: `TestAVerdictOnARivalOutlivesTheDiskOfTheOnlyAuditorThatTheLogAnswered` (sim) | [k144](bugs/k144-verdict-on-one-disk.md) |
-| K143 | An auditor that its log does not answer follows a misled one | open | expected to fail: `TestANewAuditorThatTheLogShunsTakesNoTipFromOneThatItLiedTo` (sim) | [k143](bugs/k143-shunned-and-misled.md) |
 | K142 | An auditor that restarted soon after a network's founding waited for a dead relay | fixed, unless d59e502 founded it or the auditor lost its disk in those seconds: then it cannot know | `TestAnAuditorCountsTheNewDisksBesideWhichItCaughtUp` (feed) | [k142](bugs/k142-half-founded.md) |
-| K141 | At full size, a slow log multiplies the auditors' work | partly fixed: every auditor still examines and compares each unresolved head | `TestASlowLogGetsEachQuestionOnceAndFewAtATime`; the rest has no test | [slow log](a-slow-log-got-more-work.md) |
+| K141 | At full size, a slow log multiplies the auditors' work, and can take one past its 1 GiB | partly fixed: every auditor still examines and compares each unresolved head | `TestASlowLogGetsEachQuestionOnceAndFewAtATime`; the rest has no test | [slow log](a-slow-log-got-more-work.md) |
 | K48 | With too few cores the network falls behind, and forks wait | open: the scenarios no longer excuse it; on one core 8 of 11 overload cases miss a goal | expected to fail: `TestAFullRelayReadsAForkThatItsMirrorCannotJudge` (intake) | [k48](bugs/k48-overload.md) |
 | K132 | An auditor keeps a lying relay's heads without a bound | open | expected to fail: `TestARelayCannotBringAnAuditorUnstampedHeadsWithoutEnd` (home) | [gaps](store-gaps.md) |
 | K89 | A small shortage starves the busiest relays, and a slow door kept a burst's first clients waiting | the door is fixed; the road partly: the busiest relay is 39 to 45 s behind, and was 67 | expected to fail: `TestACrowdedRoadStarvesNoRelay` (mix); `TestTheFirstClientsOfABurstAreServedWithinASecond` (intake), `TestAHeadThatIsDrawnAgainKeepsItsPlace` (flow) | [k89](bugs/k89-shortage.md) |
@@ -153,7 +133,6 @@ The [threat model](../docs/threat-model.md#what-no-design-avoids) argues that no
 
 | Id | What happens | State | Test | Journal |
 |---|---|---|---|---|
-| K25 | One auditor key cosigned two branches | fixed while any node that answers has the cosignature | `TestACosignatureAtAnyRelayBindsWhenEveryHolderHasForgotten`; expected to fail: `TestAPledgeBindsThoughEveryCopyIsLost` (witness) | [k25](bugs/k25-one-key-two-branches.md) |
 | T2 | A new auditor that was restarted before its first pledge never cosigned while a holder was dead | fixed while any node that answers has the cosignature | `TestARunThatPledgedNothingLeavesTheKeyNew`, `TestAWaitForTheLastCopyOfAPledgeShowsAsAProblem`; expected to fail: `TestAPledgeBindsABackupFromBeforeTheFirst` (witness) | [t2](bugs/t2-restart-before-the-first-pledge.md) |
 | K38 | Other relays could read pending heads | partly fixed: not with three relays, where the fix lost forks and was undone, or for a relay cut off from all others, where no fix can exist | `TestACustodianThatAloneCannotReachAnOwnerKeepsItsShare`; open: `TestNoneOfThreeRelaysOpensAnothersParcel`, `TestNoOtherRelayReadsTheHeadsOfOneThatIsOnlyCutOff` (custody) | [k38](bugs/k38-reading-parcels.md) |
 | K64 | 49 addresses fill a crowd; a colluding first hop learns a head's relay; a rare head links a client | open: no fix keeps the other promises | `TestOnePartysAddressesMakeNoCrowdAroundAVictim` (mix) | [k64](bugs/k64-filled-crowds.md) |
@@ -169,6 +148,79 @@ The [threat model](../docs/threat-model.md#what-no-design-avoids) argues that no
 
 | Id | What happens | State | Test | Journal |
 |---|---|---|---|---|
+| K640 | An hour's count was lost when its counters left together | fixed | `TestAnHoursCountOutlivesTheLeavingOfAllItsCounters` (sim) | [k640](bugs/k640-counters-that-leave.md) |
+| K634 | With a long `poll`, an auditor that cosigned said that it cosigned nothing | fixed | `TestAProblemWithHoldersDoesNotLastForALongPoll` (witness) | [k634](bugs/k634-stale-problem-with-a-long-poll.md) |
+| K633 | A restored backup put an auditor back on a thief's branch | fixed | `TestAPledgeOnAnotherBranchBringsNoOverruledTipBack` (sim) | [k633](bugs/k633-backup-with-a-thiefs-tip.md) |
+| K632 | Empty disks that skipped an edition vouched for a used auditor key | fixed | `TestEmptyDisksThatSkipAnEditionVouchForNoKey` (witness) | [k632](bugs/k632-vouching-after-a-skipped-edition.md) |
+| K631 | A shunned auditor followed a misled one on a log without tiles | fixed | `TestAShunnedAuditorTakesNoTipThatTheLogWillNotLinkForTheOthers` (sim) | [k631](bugs/k631-no-opinion-below-the-tip.md) |
+| K630 | A restarted auditor backdated a cosignature | fixed | `TestARestartBackdatesNoCosignature` (witness) | [k630](bugs/k630-backdated-cosignature.md) |
+| K620 | The JavaScript client counted leaving auditors towards its quorum | fixed | `TestNeitherClientCountsALeavingAuditorTowardsItsQuorum`, `TestJavaScriptDrawsNoLeavingRelay` (test/clients) | [k620](bugs/k620-javascript-counts-leavers.md) |
+| K614 | A report of tagging lost the heads that got another name | fixed | `TestAReportKeepsAHeadThatGetsAnotherName` (sim) | [k614](bugs/k614-report-loses-renamed-heads.md) |
+| K613 | The upgrade dropped a past hour's count of tags | fixed for logs with one key | `TestMarksOfAnEarlierReleaseAddUpWithNewOnes` (budget) | [k613](bugs/k613-upgrade-splits-a-count.md) |
+| K612 | Replacing auditors ended the pollen of a log that had shut down | fixed for auditors that leave; see K615 | `TestThePollenOfALogThatHasShutDownOutlivesAuditorsThatLeave` (sim) | [k612](bugs/k612-leavers-end-pollen.md) |
+| K611 | The recovery from a theft lost the hashes of true folded heads | fixed; for a log with no url, see K616 | `TestTrueHashesOutliveAThiefsBranch` (sim) | [k611](bugs/k611-true-hashes-below-a-theft.md) |
+| K610 | Verdicts outlived the branch that a pin replaced: a fork went unreported, and true heads stayed conflicting | fixed | `TestAForkThatWasConsistentWithAThiefsBranchIsProvenAfterThePin`, `TestAForkThatOnlyItsHomesKeepIsProvenAfterThePin`, `TestATrueHeadThatConflictedWithAThiefsBranchIsConsistentAfterThePin` (sim) | [k610](bugs/k610-verdicts-outlive-their-branch.md) |
+| K604 | While relays were leaving, one liar could vouch that a holder's shard was complete | fixed | `TestALiarThatIsLeavingVouchesForNobodyAlone` (replica) | [k604](bugs/k604-leaving-liar-vouches.md) |
+| K603 | In an outage of the auditors, a liar's claimed route ended acknowledgements after a minute | fixed | `TestOnlyAnAuditorsAnswerMakesARouteAWayOut` (mix) | [k602](bugs/k602-claimed-route.md) |
+| K602 | In an outage of the auditors, a liar's claimed route ended a live relay's lease and opened its parcels | fixed | `TestOnlyAnAuditorsAnswerMakesARouteAWayOut` (mix) | [k602](bugs/k602-claimed-route.md) |
+| K601 | While relays were leaving, a few liars closed rounds, and lone heads left at once | fixed | `TestLiarsCloseNoRoundWhileRelaysLeave` (round) | [k601](bugs/k601-rounds-while-relays-leave.md) |
+| K600 | An upgrade, or dropping a log's old key, deleted acknowledged heads with two signatures from custody | fixed | `TestRestingHeadsOutliveTheRemovalOfOneOfTheirKeys` (custody) | [k600](bugs/k600-resting-heads-respelled.md) |
+| K570 | The Go service example kept 1 MiB for each unfinished hand-in (caused by K259's fix) | fixed | `TestUnfinishedLongHandInsTakeBoundedMemory` (goservice) | [k570](bugs/k570-unbounded-bodies-in-the-example.md) |
+| K569 | A late fork under a log's old key hid its fork under the present one | fixed | `TestALateForkUnderAnOldKeyHidesNoneUnderThePresentOne` (ledger) | [k569](bugs/k569-an-old-key-hides-the-news.md) |
+| K568 | The tutorial's updater dropped the one round that told of a set-aside head | fixed | `TestTheTutorialsUpdaterTellsOfItsRoundAfterABadCheckpoint` (test/clients) | [k568](bugs/k568-updater-drops-its-round.md) |
+| K567 | Go read no head behind a torn line of a file | fixed | `TestAHeadBehindATornLineIsRead` (headfile) | [k567](bugs/k567-heads-behind-a-torn-line.md) |
+| K566 | In Go, a true head conflicted for good though it was proven under a new key | fixed | `TestAHeadThatIsProvenUnderANewKeyConflictsNoMore` (client) | [k566](bugs/k566-proven-under-a-new-key.md) |
+| K565 | Under the network's policy, `pollinate` failed for good once a log had retired | fixed | `TestAPolicyGivesARetiredLogNoURL` (loglist) | [k565](bugs/k565-policy-polls-a-retired-log.md) |
+| K564 | The documented JavaScript never handed in a distrusted log's fork | fixed | `TestTheDocumentedJavaScriptHandsInADistrustedLogsFork` (test/clients) | [k564](bugs/k564-snippet-stops-at-distrust.md) |
+| K563 | A private Rekor v2 that went dark kept its victim's fork from the relays | fixed | `TestARekorV2ThatSignsUnderAnotherHostCannotDisownAHead` (cli) | [k563](bugs/k563-a-dark-rekor-disowns.md) |
+| K562 | In JavaScript, one log's fork hid another's set-aside head and distrust | fixed | `TestInJavaScriptAForkHidesNoOtherNews` (test/clients) | [k562](bugs/k562-a-fork-hides-other-news.md) |
+| K561 | `logs import` still joined two Rekors, and every auditor reported a false fork | fixed | `TestAnEarlyRekorGetsNoKeyOfItsPredecessor`, `TestShardsOfOneOriginAtTwoAddressesAreNotOneLog` (cli), `TestNoUpdateJoinsTwoRekorsThatNameThemselves` (loglist) | [k561](bugs/k561-import-joins-rekors.md) |
+| K560 | A flood of unfinished requests made a relay hang up on honest clients | fixed | `TestOnlyWhatThePorchCanTurnAwayOpensIt` (intake) | [k560](bugs/k560-porch-opened-by-other-floods.md) |
+| K544 | Any relay could report any node as lost | fixed; a holder is still believed about its own shards | `TestALossIsReportedOnlyToANodeThatCouldStandIn` (home) | [k544](bugs/k544-any-relay-reports-a-loss.md) |
+| K543 | A lying owner could have one parcel given back without end | fixed | `TestAnOwnerThatKeepsLosingPiecesEndsThePass` (custody) | [k543](bugs/k543-endless-giving-back.md) |
+| K542 | One almanac reply could update a log 32,768 times | fixed | `TestAReplyUpdatesEachLogOnce` (almanac) | [k542](bugs/k542-updates-of-one-log.md) |
+| K541 | A lying relay could keep a pull going for good | fixed | `TestAPullEndsThoughARelaysEmptyPagesDoNot` (replica) | [k541](bugs/k541-endless-pull.md) |
+| K540 | A peer's message of 4 MiB decoded to 508 MiB | fixed | `TestListsInListsAreBoundedTogether` (peer) | [k540](bugs/k540-lists-in-lists.md) |
+| K530 | Heads went uncounted if their home crashed right after keeping them | fixed | `TestHeadsCountThoughTheirHomesCrashRightAfterKeepingThem` (sim) | [k530](bugs/k530-marks-lost-in-a-crash.md) |
+| K513 | After a true pin was added, successors cosigned a fork | fixed | `TestANewPinLetsNoSuccessorCosignAFork` (sim) | [k513](bugs/k513-new-pin-hides-pledges.md) |
+| K512 | Behind an old checkpoint, successors were ready without their leavers' later hashes | fixed | `TestASuccessorBehindAStaleCheckpointWaitsForItsLeaversTip` (sim) | [k512](bugs/k512-successor-behind-a-stale-log.md) |
+| K511 | Once a log had forked, successors were ready without its hashes | fixed | `TestAnOldForkEndsNoWaitForALeaversHashes` (sim) | [k511](bugs/k511-old-fork-ends-the-wait.md) |
+| K510 | A polled fork was dropped while the judge was slow | fixed | `TestAForkThatIsPolledOnceWaitsForASlowJudge` (mirror) | [k510](bugs/k510-dropped-poll.md) |
+| K482 | An upgraded store takes an old pin for a new one | fixed | `TestAnOldPinOverrulesNoTipOfAnUpgradedStore` (sim) | [k482](bugs/k482-old-pin-at-the-upgrade.md) |
+| K458 | A lying heir's junk pushed out an owner's dormant heads | fixed | `TestWhatALiarSealsUnderAnOwnersOldKeyDisplacesNoDormantHead` (custody) | [k458](bugs/k458-sealed-under-an-old-key.md) |
+| K452 | Nobody replaced the copies of a crashed sole heir's bequest | fixed | `TestAnEstateThatNobodyCanAdoptOutlivesItsSoleHeirsCrash` (custody) | [k452](bugs/k452-sole-heir-crashes.md) |
+| K433 | A log whose url stayed below its last witnessed head could lose its pollen | fixed | `TestPollenBelowAWitnessedHeadOutlivesNewKeys` (witness) | [k433](bugs/k433-pollen-below-a-witnessed-head.md) |
+| K418 | Four things on the pages misled | fixed | `TestARelayThatNeverHadAClientTellsOfNoCrowd`, `TestNoLogIsShownBothAsAnsweringAndAsSilent`, `TestTheNameOfAnEvidenceFileStaysWithItsLog`, `TestTheHeadlineSaysWhenTenMinutesAreMissed` (sim) | [k418](bugs/k418-page-wording.md) |
+| K416 | Two unusual logs were handled badly | fixed | `TestACTHeadUnderAListedMLDSAKeyIsNotCalledUnknown` (head), `TestALogWithTheLargestRateIsImported` (loglist) | [k416](bugs/k416-unusual-logs.md) |
+| K415 | Two figures misled | fixed | `TestASmallStoresSizeIsAboutThatOfItsFiles` (kv), `TestALogIsNotShownAsOverABudgetThatHasBeenRaised` (sim) | [k415](bugs/k415-misleading-figures.md) |
+| K414 | Behind the examples, a relay's health could not be asked | fixed | `TestTheSiteDoesNotAnswerForItsRelaysHealth` (test/nginx), `TestStatusReachesARelayBehindASite` (cli) | [k414](bugs/k414-site-answers-readyz.md) |
+| K413 | Moving a node's folder broke its certificate's path | fixed | `TestACertificateInANodesFolderMovesWithIt` (cli) | [k413](bugs/k413-certificate-path.md) |
+| K412 | `directory pull` left an edited source, and named a backup that it had not made | fixed | `TestPullOfTheSameEditionRewritesAnEditedSource` (cli) | [k412](bugs/k412-pull-of-same-edition.md) |
+| K410 | An owner freed acknowledged heads of an unlisted log | fixed | `TestAnOwnerKeepsItsAcknowledgedHeadsWhileTheirLogIsUnlisted` (custody) | [k410](bugs/k410-dormant-heads-freed.md) |
+| K380 | A log that had shut down lost its pollen if most auditors got keys with no overlap at once | fixed while most keep their disks | `TestThePollenOfALogThatHasShutDownOutlivesLostKeys` (witness) | [k380](bugs/k380-lost-keys-end-idle-pollen.md) |
+| K378 | A restored backup loses the proofs of a dark log | fixed, unless no node knows the backup's size any more, or the pledge's key is removed | `TestAnAuditorsBackupIsAsGoodAsAnEmptyDiskWhileItsLogIsDark`, `TestBackupsAreAtTheirPledgesOnceTheyAreReady` (sim) | [k378](bugs/k378-backup-while-dark.md) |
+| K372 | `check` passed a relay that got no hand-ins | fixed | `TestTheHandInFailsIfARouteDoesNotReachTheRelay` (checkup) | [k372](bugs/k372-check-passes-broken-proxy.md) |
+| K301 | Two liars could keep a restarted custodian unready for up to 20 minutes | fixed | `TestTwoLiarsCannotSpendTheAllowanceThatARestartWaitsFor` (custody) | [k301](bugs/k301-two-liars-delay-a-restart.md) |
+| K288 | A log that refused every poll got more requests than a healthy one | fixed | `TestALogThatRefusesEveryPollIsNotAskedMoreForThat` (sim) | [k288](bugs/k288-refused-polls-are-repeated.md) |
+| K285 | After a power cut, the newest head reached no relay | fixed | `TestTheNewestHeadReachesTheRelaysAfterAPowerCutAtItsAuditor` (sim) | [k285](bugs/k285-unsealed-block.md) |
+| K284 | The loss of a zone that `show` did not list stopped all acknowledgements | fixed: `show` lists it | `TestTheLossOfAZoneStopsJustWhatTheDirectorySays` (sim) | [k284](bugs/k284-zone-stops-acknowledgements.md) |
+| K283 | The loss of one of three zones stopped cosigning and the pollen | fixed | `TestThePollenMovesWithoutAZoneThatMayBeLost` (sim), `TestAPledgeAtTheNearestHoldersIsRecalledThoughNoSpreadHolderHasIt` (pledge) | [k283](bugs/k283-zone-stops-pollen.md) |
+| K279 | The chart painted late minutes as healthy | fixed | `TestAMinutePastTheGoalIsNotPaintedAsHealthy` (statuspage), `TestWithoutClientsNoHeadsAreSaidToGetOutAndNoDeadRelayIsOnTime` (sim) | [k279](bugs/k279-late-bars-look-healthy.md) |
+| K278 | An auditor's page did not warn of relays that refuse hand-ins | fixed | `TestAnAuditorWarnsOfRelaysThatTakeNoHandIns` (sim) | [k278](bugs/k278-refusing-relays-unwarned.md) |
+| K277 | A relay's page said that heads get out when none could | fixed | `TestARelayWithoutAuditorsDoesNotSayThatHeadsGetOut`, `TestARelaysPageIsNotGreenForLongOnceItsURLIsShut` (sim) | [k277](bugs/k277-heads-get-out.md) |
+| K268 | `/v1/rate` could not show a reported excess | fixed | `TestAReportShowsMoreHeadsThanALargeBudget` (budget), `TestAReportThatNoMessageCouldCarryKeepsAllItsHeads` (ledger), `TestTheHeadsOfAStandingReportOutliveAShortWindow` (sim) | [k268](bugs/k268-rate-shows-no-excess.md) |
+| K267 | An hour's count was lost with its counter | fixed | `TestAnHoursCountOutlivesTheDiskOfItsCounter`, `TestAnHoursCountIsWholeThoughEachCounterMissedAPart`, `TestAnHoursCountOutlivesTheDiskOfTheOnlyAuditor` (sim) | [k267](bugs/k267-count-on-one-disk.md) |
+| K265 | A victim's ticket stayed `held` after its fork was proven | fixed | `TestAHeldTicketBringsTheEvidenceThatItsRelayGetsLater` (sim) | [k265](bugs/k265-ticket-stays-held.md) |
+| K258 | Idle connections kept new clients out | fixed | `TestAnsweredConnectionsMakeRoomForNewClients`, `TestAnsweredConnectionsThatAreInUseKeepTheirPlace` (intake) | [k258](bugs/k258-idle-connections.md) |
+| K254 | Slow links collapsed under a backlog | fixed; some calls keep fixed limits | `TestAReplyThatKeepsArrivingIsNotSilence` (peer) | [k254](bugs/k254-slow-links.md) |
+| K224 | R1 and A4 were listed as fixed, each with a test that had been deleted | fixed | those of R1 and A4 | [r1](bugs/r1-stall-presses-the-brake.md), [a4](bugs/a4-slow-restart.md) |
+| K218 | The journal cited seven commits that are not in the history | fixed; their figures are marked, and cannot be repeated | none | [k218](bugs/k218-commits-not-in-the-history.md) |
+| K217 | docs/road.md stated two limits that had been fixed | fixed | none | [k217](bugs/k217-docs-disagree.md), [contradictions](contradictions.md) |
+| K194 | During a refill, nothing gave the number of heads to come | fixed by `refill.left`; `done` still rises late | `TestARefillKnowsHowManyRecordsAreLeft` (replica) | [k194](bugs/k194-refill-shows-no-total.md) |
+| K176 | A start took damage in a custody file for its end, and dropped the rest | fixed; a damaged last record still gives no warning | `TestAStartDropsNoWholeRecordOfAReelInSilence` (kv) | [k176](bugs/k176-damage-ends-a-file.md) |
+| K144 | A verdict that only one auditor had goes with its disk | fixed | `TestAVerdictOnARivalOutlivesTheDiskOfTheOnlyAuditorThatTheLogAnswered` (sim) | [k144](bugs/k144-verdict-on-one-disk.md) |
+| K143 | An auditor that its log does not answer follows a misled one | fixed | `TestANewAuditorThatTheLogShunsTakesNoTipFromOneThatItLiedTo` (sim) | [k143](bugs/k143-shunned-and-misled.md) |
+| K25 | One auditor key cosigned two branches | fixed, also if every disk is empty; with backups, while any node that answers has the cosignature | `TestACosignatureAtAnyRelayBindsWhenEveryHolderHasForgotten`, `TestAPledgeBindsThoughEveryCopyIsLost` (witness) | [k25](bugs/k25-one-key-two-branches.md) |
 | K483 | A retired log whose tip a pin had overruled kept all auditors unready | fixed | `TestAuditorsAreReadyAfterAPinHasOverruledARetiredLogsTip` (sim) | [k483](bugs/k483-retired-without-a-branch.md) |
 | K480 | A pin that came an edition before the new key freed no auditor | fixed | `TestAPinThatComesBeforeTheNewKeyFreesAnAuditorThatRestartedBetweenThem` (sim) | [k480](bugs/k480-pin-before-the-new-key.md) |
 | K474 | Import keeps a CT log of the base whose key another log has | fixed | `TestImportFailsIfAnotherServerHasTheKeyOfACTLogInTheBase` (cli) | [k474](bugs/k474-a-key-shared-with-the-base.md) |
@@ -492,7 +544,7 @@ The [threat model](../docs/threat-model.md#what-no-design-avoids) argues that no
 | Q10 | New disks in turn erased an auditor's pledge | fixed | `TestAPledgeOutlivesNewDisksInTurn` (witness) | [q10](bugs/q10-disks-in-turn-erase-a-pledge.md) |
 | Q11, E6 | After going below three auditors, one lost disk lost the forks of folded heads | fixed: `sign` refuses that edition | `TestAStepDoesNotGoBelowThreeAuditors` (directory) | [q11](bugs/q11-down-to-one-auditor.md) |
 | Q12 | After the window was raised, backups never got the hashes of folded heads | fixed | `TestAnAuditorIsReadyOnlyWithTheHashesOfHeadsThatWereFoldedWithoutIt` (sim) | [q12](bugs/q12-longer-window.md) |
-| R1 | A log that stalled pressed the brake, and so placed its tags | fixed | `TestALogThatBeginsToStallDoesNotPressTheBrake` (mix) | [r1](bugs/r1-stall-presses-the-brake.md) |
+| R1 | A log that stalled pressed the brake, and so placed its tags | fixed | `TestALogThatBeginsToStallHoldsNoHeadBackAtABusyRelay` (runner) | [r1](bugs/r1-stall-presses-the-brake.md) |
 | R2 | A fork beyond a frozen view was held, but never proven | fixed | `TestLiarsBuryNothingInManyPlots`, seed 154 (sim) | [r2](bugs/r2-fork-beyond-a-frozen-view.md) |
 | R3 | A head was conflicting, but no evidence named it | fixed | `TestLiarsBuryNothingInManyPlots`, seed 125 (sim) | [r3](bugs/r3-conflicting-without-evidence.md) |
 | G1 | A ticket gave the honest head of a forked log without a url the same verdict as the forked one | fixed: both are `conflicting` with the reason `unresolved` | `TestATicketSaysThatEitherOfTwoRivalsMayBeThePublicOne` (relay) | [g1](bugs/g1-honest-head-called-conflicting.md) |
@@ -528,7 +580,7 @@ The [threat model](../docs/threat-model.md#what-no-design-avoids) argues that no
 | Y1, I4 | Past nine auditors, a new home said ready without the hashes of folded heads | fixed | `TestAuditorsOfAGrownDirectoryAreReadyOnlyWithTheirOldHeads` (sim) | [y1](bugs/y1-far-homes.md) |
 | Z2 | A head that got `retry` could be probed for from its client's address | fixed | `TestAHandInThatGotRetryLeavesNoTraceAtItsAddress` (relay) | [z2](bugs/z2-retry-left-a-trace.md) |
 | A3 | Parked heads made every heir crowded, so a dead relay's forks missed ten minutes | fixed | `TestCrowdedHeirsMixAnEstateThatTheyCannotKeep` (custody) | [a3](bugs/a3-crowded-heirs.md) |
-| A4 | With many deposits, a plain restart kept a relay unready for over a minute | fixed | `TestAUsedDiskWithManyDepositsSoonHasThoseThatItLacked` (home) | [a4](bugs/a4-slow-restart.md) |
+| A4 | With many deposits, a plain restart kept a relay unready for over a minute | fixed | `TestARelayWithManyRecordsSoonHasThoseThatItLacked` (home) | [a4](bugs/a4-slow-restart.md) |
 | D6 | A fork joined after a checkpoint without its last newline was dropped | fixed | `TestJSONAfterACheckpointWithoutItsLastNewlineIsRead` (cli) | [d6](bugs/d6-json-glued-to-a-signature.md) |
 | stall-at-the-limit | A restart could briefly end a report of withholding | fixed | `TestAStalledMirrorIsReportedAlsoAfterARestart` (sim) | [stall-at-the-limit](stall-at-the-limit.md) |
 | G7 | New disks in turn at its keepers erased the pledge of an auditor that was down, which then cosigned a second branch. | fixed | `TestAPledgeOutlivesNewDisksInTurnWhileItsAuditorIsDown` (witness) | [G7](bugs/g7-pledge-while-its-auditor-is-down.md) |

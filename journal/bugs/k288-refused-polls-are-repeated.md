@@ -12,5 +12,3 @@
 A log that refuses only some requests has more failed polls. With 60% refused at random, 159 and 182 of 360 samples of the status had a `poll_error`, against 37 and 42 before. The mean lag went from about 6 entries to about 7.
 
 **Tests.** `TestALogThatRefusesEveryPollIsNotAskedMoreForThat` (sim).
-
-**Left.** A poll now ends after two refusals, where it had six tries. In an independent test, a log that refused 60% of requests had a `poll_error` in about 170 of 360 samples, against 40. Its lag was about the same.
