@@ -165,6 +165,7 @@ The [threat model](../docs/threat-model.md#what-no-design-avoids) argues that no
 | K602 | In an outage of the auditors, a liar's claimed route ended a live relay's lease and opened its parcels | fixed | `TestOnlyAnAuditorsAnswerMakesARouteAWayOut` (mix) | [k602](bugs/k602-claimed-route.md) |
 | K601 | While relays were leaving, a few liars closed rounds, and lone heads left at once | fixed | `TestLiarsCloseNoRoundWhileRelaysLeave` (round) | [k601](bugs/k601-rounds-while-relays-leave.md) |
 | K600 | An upgrade, or dropping a log's old key, deleted acknowledged heads with two signatures from custody | fixed | `TestRestingHeadsOutliveTheRemovalOfOneOfTheirKeys` (custody) | [k600](bugs/k600-resting-heads-respelled.md) |
+| K575 | An auditor that started while its feed lagged spun on a core | fixed | `TestAHintThatStaysClosedMakesNoBusyLoop` (witness) | [k575](bugs/k575-busy-loop-while-lagging.md) |
 | K570 | The Go service example kept 1 MiB for each unfinished hand-in (caused by K259's fix) | fixed | `TestUnfinishedLongHandInsTakeBoundedMemory` (goservice) | [k570](bugs/k570-unbounded-bodies-in-the-example.md) |
 | K569 | A late fork under a log's old key hid its fork under the present one | fixed | `TestALateForkUnderAnOldKeyHidesNoneUnderThePresentOne` (ledger) | [k569](bugs/k569-an-old-key-hides-the-news.md) |
 | K568 | The tutorial's updater dropped the one round that told of a set-aside head | fixed | `TestTheTutorialsUpdaterTellsOfItsRoundAfterABadCheckpoint` (test/clients) | [k568](bugs/k568-updater-drops-its-round.md) |

@@ -70,11 +70,23 @@ func (w *Witness) recallEarly(ctx context.Context) {
 		m := w.judge.Mirrors.Of(log.ID())
 		return m != nil && m.AwaitsPledge()
 	}
-	for pause := holderPause; !w.judge.CaughtUp() && ctx.Err() == nil; pause = min(2*pause, holderWait) {
+	repeatUntil(ctx, w.judge.CaughtUp, w.judge.Feed.Ready(), func() {
 		if slices.ContainsFunc(w.env.Directory.Get().Logs().All(), awaits) {
 			_ = w.inTurn(ctx, func() error { return nil }) // Run reports what fails.
 		}
-		clock.SleepOrWake(ctx, pause, w.judge.Feed.Ready())
+	})
+}
+
+// repeatUntil tries with growing pauses. Closing hint cuts only one of them short, since done may stay false.
+func repeatUntil(ctx context.Context, done func() bool, hint <-chan struct{}, try func()) {
+	for pause := holderPause; !done() && ctx.Err() == nil; pause = min(2*pause, holderWait) {
+		try()
+		select {
+		case <-hint:
+			hint = nil
+		case <-time.After(pause):
+		case <-ctx.Done():
+		}
 	}
 }
 
