@@ -60,3 +60,5 @@ Until the first edition after the upgrade, auditors that join after the loss als
 **Tests.** `TestAPledgeBindsThoughEveryCopyIsLost`, `TestAKeyWhoseHoldersSawItListedCosignsWithoutItsMark` (witness).
 
 A holder that had skipped an edition vouched wrongly: [K632](k632-vouching-after-a-skipped-edition.md).
+
+**The rig met this refusal.** To give a network a history, it emptied each data folder before the first start, with `new-key`. No auditor then cosigned, and `two-cores/almanac` failed in CI. The rig now keeps that file; the scenario is unchanged.

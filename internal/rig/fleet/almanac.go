@@ -28,7 +28,12 @@ func (n *node) withStore(use func(kv.Store)) error {
 
 // inherit gives a relay the pages, as links if the file system allows, and an auditor their contents.
 func (n *node) inherit(a *past.Almanac) error {
-	if err := errors.Join(os.RemoveAll(n.dataDir()), os.MkdirAll(n.pagesDir(), 0o700)); err != nil {
+	keyIsNew := (&nodedir.Folder{Dir: n.dir}).HasNewKeyMark()
+	err := errors.Join(os.RemoveAll(n.dataDir()), os.MkdirAll(n.pagesDir(), 0o700))
+	if err == nil && keyIsNew { // Or the auditor would take its first start for a lost disk.
+		err = nodedir.MarkNewKey(n.dir)
+	}
+	if err != nil {
 		return err
 	}
 	if n.Role == directory.Auditor {
