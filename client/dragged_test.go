@@ -1,7 +1,6 @@
 package client_test
 
 import (
-	"fmt"
 	"io"
 	"net/http"
 	"strings"
@@ -9,7 +8,6 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/bubble"
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/shared/api"
 )
@@ -40,10 +38,23 @@ func TestARelayThatDragsItsAnswersHoldsNoBacklogForMinutes(t *testing.T) {
 		}
 		began := time.Now()
 		must.Get(c.Pollinate(t.Context()))
-		var symptom error
 		if took := time.Since(began); took > 3*time.Minute {
-			symptom = fmt.Errorf("the round takes %v, though the next relay is fast", took.Round(time.Second))
+			t.Errorf("the round takes %v, though the next relay is fast", took.Round(time.Second))
 		}
-		knownbug.Expect(t, "K201", symptom)
+	})
+}
+
+func TestASlowRelayGetsTheRestOfABacklogIfNoOtherAnswers(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		net := network{"slow": honestRelay()}
+		cfg := config(net.relays("slow", "dead"), "")
+		cfg.Relays.HTTP.Transport = dragging{net, "slow"}
+		c := open(t, cfg)
+		for n := range int64(api.MaxHeads) {
+			must.Do(c.Add(signer.Head(history.Tree(1 + n))))
+		}
+		if _, err := c.Pollinate(t.Context()); err != nil || len(net["slow"].got) != api.MaxHeads {
+			t.Errorf("the relay has %d heads, and the round gives %v", len(net["slow"].got), err)
+		}
 	})
 }

@@ -68,12 +68,14 @@ func (r Relays) walk(ctx context.Context, heads [][]byte, round *round) ([]Resul
 		}
 	}
 	var failures []error
-	for _, url := range r.URLs {
-		if len(open) == 0 || ctx.Err() != nil {
-			break
-		}
+	// Only another relay shows whether it is a relay that drags, or the client's own link. So a slow one's turn ends, and it gets a last one.
+	queue := slices.Clone(r.URLs)
+	for i := 0; i < len(queue) && len(open) > 0 && ctx.Err() == nil; i++ {
+		url, mayYield := queue[i], i < len(r.URLs) && i < len(queue)-1
 		var err error
-		if open, err = w.visit(ctx, url, open); len(open) > 0 {
+		if open, err = w.visit(ctx, url, open, mayYield); errors.Is(err, errTurnOver) {
+			queue = append(queue, url)
+		} else if len(open) > 0 {
 			failures = append(failures, fmt.Errorf("%s: %w", url, cmp.Or(err, errNotTaken)))
 		}
 	}
@@ -95,6 +97,7 @@ func onePiece(raw []byte) []byte {
 
 var (
 	errNotTaken = errors.New("the relay did not take every head")
+	errTurnOver = errors.New("the relay's turn is over")
 	errNoRelay  = errors.New("no relay is configured")
 )
 
@@ -106,9 +109,12 @@ type walker struct {
 }
 
 // visit hands the open heads to one relay, and returns those that stay open.
-func (w *walker) visit(ctx context.Context, url string, open []int) ([]int, error) {
+func (w *walker) visit(ctx context.Context, url string, open []int, mayYield bool) ([]int, error) {
 	var left []int
-	for len(open) > 0 {
+	for began := time.Now(); len(open) > 0; {
+		if mayYield && time.Since(began)/maxTimeouts > cmp.Or(w.relays.Timeout, DefaultTimeout) {
+			return append(left, open...), errTurnOver
+		}
 		if w.round != nil && len(open) > w.portion(open) {
 			w.takeTurns(url, open)
 		}

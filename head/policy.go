@@ -16,10 +16,15 @@ import (
 // maxPolicyNames bounds the witnesses and groups of a policy, and so the depth of its rule.
 const maxPolicyNames = 4096
 
+// distrustMark starts a comment with the key of a distrusted log. The format has no word for that, and other programs must not take the key.
+const distrustMark = "#treepollen-distrusts"
+
 // Policy is a file in the format of c2sp.org/tlog-policy, or in Sigsum's, which has keys in hex.
 type Policy struct {
 	// Logs have an origin, their keys and perhaps a URL, which [NewLogs] checks. Only Sigsum's have an API, since a policy states none.
 	Logs []LogConfig
+	// Distrusted has the logs that [FormatPolicy] wrote as distrusted, unless Logs has their origins.
+	Distrusted []LogConfig
 
 	quorum *rule // nil for "none"
 	// nameless has the witnesses whose keys are in hex. Their labels mean nothing outside the policy.
@@ -54,8 +59,8 @@ func (p *Policy) Quorum() (*Quorum, error) {
 
 // ParsePolicy reads a policy. Errors name the file, the line and the cause.
 func ParsePolicy(filename string, data []byte) (*Policy, error) {
-	p := policyParser{rules: map[string]*rule{"none": nil}, members: map[string]bool{}, publicKeys: map[string]bool{}, byOrigin: map[string]int{}}
-	p.nameless = map[*key]bool{}
+	p := newPolicyParser()
+	p.distrusted = newPolicyParser()
 	number := 0
 	for line := range strings.Lines(strings.TrimPrefix(string(withUnixNewlines(data)), byteOrderMark)) {
 		number++
@@ -65,6 +70,12 @@ func ParsePolicy(filename string, data []byte) (*Policy, error) {
 	}
 	if !p.hasQuorum {
 		return nil, fmt.Errorf(`%s: a policy needs a quorum line, if only "quorum none"`, filename)
+	}
+	for _, log := range p.distrusted.Logs {
+		if _, listed := p.byOrigin[log.Origin]; !listed {
+			log.Distrusted = true
+			p.Distrusted = append(p.Distrusted, log)
+		}
 	}
 	return &p.Policy, nil
 }
@@ -76,6 +87,14 @@ type policyParser struct {
 	publicKeys map[string]bool
 	byOrigin   map[string]int // a log's place in Logs
 	hasQuorum  bool
+	distrusted *policyParser // reads the keys behind distrustMark
+}
+
+func newPolicyParser() *policyParser {
+	return &policyParser{
+		Policy: Policy{nameless: map[*key]bool{}},
+		rules:  map[string]*rule{"none": nil}, members: map[string]bool{}, publicKeys: map[string]bool{}, byOrigin: map[string]int{},
+	}
 }
 
 func (p *policyParser) addLine(line string) error {
@@ -83,12 +102,14 @@ func (p *policyParser) addLine(line string) error {
 		return errors.New("a policy may have no control character but tab and newline")
 	}
 	words := strings.FieldsFunc(line, func(r rune) bool { return r == ' ' || r == '\t' })
-	if len(words) == 0 || words[0][0] == '#' {
+	if len(words) == 0 || words[0][0] == '#' && words[0] != distrustMark {
 		return nil
 	}
 	switch words[0] {
 	case "log":
 		return p.addLog(words[1:])
+	case distrustMark:
+		return p.distrusted.addLog(words[1:])
 	case "witness":
 		return p.addWitness(words[1:])
 	case "group":
@@ -221,11 +242,19 @@ type Witness struct{ Key, URL string }
 
 // FormatPolicy returns a policy that takes these logs' heads once need of the witnesses have cosigned them.
 // The format has no place for a key that is not named after its log's origin, nor for one that two logs share.
-// leftOut has the origins of the logs that lose a key so, and of distrusted logs, which get no line.
+// leftOut has the origins of the logs that lose a key so, and of distrusted logs, whose keys are only in comments.
 func FormatPolicy(logs *Logs, witnesses []Witness, need int) (policy []byte, leftOut []string) {
 	addLine := func(words ...string) { policy = append(policy, strings.TrimSpace(strings.Join(words, " "))+"\n"...) }
-	listed := map[string]bool{}
+	listed, distrusted := map[string]bool{}, map[string]bool{}
 	for _, log := range logs.all {
+		if log.Distrusted {
+			vkeys, _ := log.policyKeys(distrusted)
+			for _, vkey := range vkeys {
+				addLine(distrustMark, vkey)
+			}
+			leftOut = append(leftOut, log.Origin)
+			continue
+		}
 		vkeys, whole := log.policyKeys(listed)
 		url := log.URL
 		if log.Retired { // A reader would expect an answer.
@@ -253,9 +282,6 @@ func FormatPolicy(logs *Logs, witnesses []Witness, need int) (policy []byte, lef
 // policyKeys spells the keys that a policy can list beside those in listed, and adds them there.
 // They are whole if they verify all that the log's keys do.
 func (l *Log) policyKeys(listed map[string]bool) (vkeys []string, whole bool) {
-	if l.Distrusted {
-		return nil, false
-	}
 	whole = true
 	var forCT []string
 	for _, k := range l.keys {

@@ -106,10 +106,16 @@ function partsInLines(text) {
   return parts;
 }
 
+function cutBeforeOrigin(logs, line) {
+  const origin = logs.origins().reduce((longest, next) => (line.endsWith(next) && next.length > longest.length ? next : longest), "");
+  return origin ? `${line.slice(0, -origin.length).trimEnd()}\n${origin}` : line;
+}
+
 // mended undoes what saving and joining do to files: spaces at the ends of lines, and no newline at the end of
 // a checkpoint, a Sigsum proof or rekor-monitor's file. A log may have signed such bytes, so it is only a second reading.
-const mended = (text) => text
+const mended = (logs, text) => text
   .replace(/(?<![ \t\r])[ \t\r]+\n/g, "\n")
+  .replace(/^— .*(?=\n\d+\n\S{43}=\n)/gm, (line) => cutBeforeOrigin(logs, line))
   .replace(/^(— \S+ [A-Za-z0-9+/]+)(?:(=+)[ \t\r]*(?=[^= \t\r\n])|[ \t\r]*(?=[{[\ufeff]|c2sp\.org\/tlog-proof@))/gm, "$1$2\n")
   .replace(/^((?:node|root)_hash=[0-9a-f]{64}|(?:signature=|cosignature=[0-9a-f]+ \d+ )[0-9a-f]{128}) */gim, "$1\n")
   .replace(/(\\n— [^\s\\]+ [A-Za-z0-9+/=]+\\n) *(?=[^ —"\\\n])/g, "$1\n");
@@ -133,7 +139,7 @@ async function readExactly(logs, text) {
 export async function openFile(logs, text) {
   if (typeof text !== "string" || text.length > MAX_FILE) return { heads: [], error: new Error("want the text of a file of at most 16 MiB") };
   text = text.replace(/^\ufeff/, "");
-  const exact = await readExactly(logs, text), tidy = exact.error ? mended(text) : text, second = tidy === text ? exact : await readExactly(logs, tidy);
+  const exact = await readExactly(logs, text), tidy = exact.error ? mended(logs, text) : text, second = tidy === text ? exact : await readExactly(logs, tidy);
   const distinct = new Map();
   for (const head of [...exact.heads, ...second.heads]) {
     const twin = distinct.get(head.checkpoint);

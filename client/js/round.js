@@ -43,7 +43,7 @@ export class Round {
 
   // handIn reports whether every head was acknowledged or proven. If rounds cannot be counted, the
   // same relay may come first each time and drop the heads, so toAll goes on after an acknowledgement.
-  async handIn(relays, toAll) {
+  async handIn(relays, toAll, turn) {
     const open = (orTaken) => this.outcomes.filter((outcome) => (orTaken || outcome.status !== "durable") && !outcome.coveredBy);
     const bySize = new Map();
     for (const outcome of this.outcomes) {
@@ -51,8 +51,15 @@ export class Round {
       if (rival) await Promise.all([this.#compare(outcome, rival.head), this.#compare(rival, outcome.head)]);
       else bySize.set(size, outcome);
     }
-    for (const relay of relays) {
+    // Only another relay shows whether it is a relay that drags, or the client's own link. So a slow one's turn ends, and it gets a last one.
+    const queue = [...relays];
+    for (const [place, relay] of queue.entries()) {
+      const end = place < Math.min(relays.length, queue.length - 1) ? performance.now() + turn : Infinity;
       for (const left = open(toAll); left.length > 0; ) {
+        if (performance.now() > end) {
+          queue.push(relay);
+          break;
+        }
         let size = 0;
         const over = left.findIndex(({ head }, i) => (size += new Blob([inSeries(head)]).size + 1) > (i < PORTION_HEADS ? MAX_BODY : PORTION_BYTES) && i > 0);
         if (!(await this.#offer(relay, left.splice(0, over < 0 ? left.length : over)))) break;

@@ -107,6 +107,7 @@ export interface LogEntry {
 export class Logs {
   constructor(entries: LogEntry[]);
   entry(origin: string): LogEntry | undefined;
+  origins(): string[];
   open(note: string, options?: { outsized?: boolean }): Promise<Head>;
   openHeld(note: string): Promise<Head>;
 }

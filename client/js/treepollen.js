@@ -9,7 +9,7 @@ import { Logs, consistent, cosigned, hasTree, verifyEvidence } from "./verify.js
 
 export { Logs, consistent, cosigned, openDirectory, openFile, verifyEvidence };
 
-const RELAYS_PER_ROUND = 8, MAX_ANSWER = 8 << 20, MAX_VALUES = 1 << 17;
+const RELAYS_PER_ROUND = 8, MAX_ANSWER = 8 << 20, MAX_VALUES = 1 << 17, MAX_TIMER = 2 ** 31 - 1;
 // The verdicts on a backlog outlast one timeout on a slow link, so it starts anew with each PROGRESS
 // of an answer. A relay that drags its answer out can still take no more than MAX_TIMEOUTS.
 const PROGRESS = 8 << 10, MAX_TIMEOUTS = 12;
@@ -119,6 +119,13 @@ function inTurn(run) {
   return (globalThis[QUEUE] = orNull(globalThis[QUEUE] ?? Promise.resolve()).then(() => (locks ? locks.request("treepollen", run) : run())));
 }
 
+// A read that is given up changes nothing. A write cannot be given up: it might land later, over another client's heads.
+function readWithin(limit, storage) {
+  let timer;
+  const tooLate = new Promise((_, reject) => (timer = setTimeout(reject, limit, new DOMException("the storage took too long", "TimeoutError"))));
+  return Promise.race([(async () => storage.getItem("treepollen"))(), tooLate]).finally(() => clearTimeout(timer));
+}
+
 export class Client {
   #options;
   #last; // the state after the last change, as JSON
@@ -210,7 +217,7 @@ export class Client {
       if (head) round.outcomes.push({ head, rounds: held.rounds, status: "retry", cause: "not-taken", overBudget: false });
       else unlisted.push(held.checkpoint); // It waits for its key.
     }
-    if (!(await round.handIn(relays, Boolean(unsaved)))) {
+    if (!(await round.handIn(relays, Boolean(unsaved), MAX_TIMEOUTS * this.#options.timeout))) {
       // Relays that have left the network may still run, and serve their last directory.
       if (problems.length === 0) await orNull(this.#refresh([], () => {}));
       problems.push("no relay took some of the heads");
@@ -346,11 +353,11 @@ export class Client {
   // Each change reads the storage afresh, under a lock, since other tabs may share it. A change
   // holds in memory even if the storage fails, and a storage that cannot be read is not written.
   #update(change, onUnsaved = (error) => Promise.reject(error)) {
-    const { storage } = this.#options;
+    const { storage, timeout } = this.#options;
     const run = async () => {
       let saved, state, unread;
       try {
-        state = parseState((saved = await storage.getItem("treepollen")));
+        state = parseState((saved = await readWithin(Math.min(MAX_TIMEOUTS * timeout, MAX_TIMER), storage)));
         if (this.#unsaved) merge(state, parseState(this.#last));
       } catch (error) {
         [state, unread] = [parseState(this.#last), { error }];

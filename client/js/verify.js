@@ -100,6 +100,11 @@ export class Logs {
     return this.#configs.get(origin);
   }
 
+  /** Gives the origins of all logs. */
+  origins() {
+    return [...this.#configs.keys()];
+  }
+
   async #keysOf(origin) {
     const log = this.#configs.get(origin);
     if (!log) throw new Error("no known log has this origin");

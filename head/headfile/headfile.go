@@ -23,14 +23,29 @@ var gluedSignature = regexp.MustCompile(`(\n\r?\n(?:— .*\n)*— \S+ [A-Za-z0-9
 
 // These match the end of a file that lacks its last newline, and a copy from a terminal.
 var (
-	sigsumEnd   = regexp.MustCompile(`(?m)^((?:node|root)_hash=[[:xdigit:]]{64}|(?:signature=|cosignature=[[:xdigit:]]+ \d+ )[[:xdigit:]]{128}) *\n?`)
-	flatEnd     = regexp.MustCompile(`(\\n— \S+ [A-Za-z0-9+/=]+\\n) *([^ —"\\\n])`)
+	sigsumEnd = regexp.MustCompile(`(?m)^((?:node|root)_hash=[[:xdigit:]]{64}|(?:signature=|cosignature=[[:xdigit:]]+ \d+ )[[:xdigit:]]{128}) *\n?`)
+	flatEnd   = regexp.MustCompile(`(\\n— \S+ [A-Za-z0-9+/=]+\\n) *([^ —"\\\n])`)
+	// gluedOrigin matches a signature line that runs into the start of a checkpoint.
+	gluedOrigin = regexp.MustCompile(`(?m)^— .*\n\d+\n\S{43}=\n`)
 	linePadding = regexp.MustCompile(`[ \t\r]+\n`)
 )
 
 // mended undoes what saving and joining do to files. A log may have signed such bytes, so it is only a second reading.
-func mended(data []byte) []byte {
+func mended(logs *head.Logs, data []byte) []byte {
 	data = linePadding.ReplaceAll(data, []byte("\n"))
+	data = gluedOrigin.ReplaceAllFunc(data, func(glued []byte) []byte {
+		line, _, _ := bytes.Cut(glued, []byte("\n"))
+		cut := len(line)
+		for _, log := range logs.All() {
+			if signature, found := bytes.CutSuffix(line, []byte(log.Origin)); found {
+				cut = min(cut, len(signature)) // One origin may end with another.
+			}
+		}
+		if cut == len(line) {
+			return glued
+		}
+		return slices.Concat(bytes.TrimRight(glued[:cut], " \t\r"), []byte("\n"), glued[cut:])
+	})
 	return flatEnd.ReplaceAll(sigsumEnd.ReplaceAll(data, []byte("$1\n")), []byte("$1\n$2"))
 }
 
@@ -68,7 +83,7 @@ func read(logs *head.Logs, data []byte) reading {
 	if r.failure == nil {
 		return r
 	}
-	tidy := mended(data)
+	tidy := mended(logs, data)
 	had := len(r.heads)
 	if !bytes.Equal(tidy, data) {
 		second := readExactly(logs, tidy)

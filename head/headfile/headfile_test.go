@@ -10,7 +10,6 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/head/headfile"
 	"keelstone.example/treepollen/head/headtest"
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/must"
 )
 
@@ -127,13 +126,9 @@ func TestACheckpointMayFollowAnUnpaddedSignatureOnItsLine(t *testing.T) {
 	logs, firsts := filesAt(5)
 	_, seconds := filesAt(6)
 	heads, err := headfile.Open(logs, []byte(firsts["checkpoint"]+"— witness AAAAAAAAAAAA"+seconds["checkpoint"]))
-	var symptom error
-	if len(heads) < 2 {
-		if symptom = err; err == nil {
-			t.Error("a head is lost in silence")
-		}
+	if len(heads) != 2 || err != nil {
+		t.Errorf("got %v, %v", heads, err)
 	}
-	knownbug.Expect(t, "K573", symptom)
 }
 
 // In quadratic time this would take hours.

@@ -71,3 +71,16 @@ func TestJavaScriptStoresOnlyTheHeadsOfAFile(t *testing.T) {
 		}
 	})
 }
+
+func TestJavaScriptReadsACheckpointBehindAnUnpaddedSignature(t *testing.T) {
+	file := string(signer.Sign(history.Tree(5))) + "— witness AAAAAAAAAAAA" + string(signer.Sign(history.Tree(6)))
+	inEachEngine(t, func(t *testing.T, js engine) {
+		got := call[[]struct {
+			Heads []string
+			Error string
+		}](t, js, "files", map[string]any{"logs": []head.LogConfig{signer.Config()}, "cases": []string{file}})[0]
+		if len(got.Heads) != 2 || got.Error != "" {
+			t.Errorf("got %q", got)
+		}
+	})
+}

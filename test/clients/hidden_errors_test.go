@@ -31,13 +31,21 @@ func TestInJavaScriptAForkHidesNoOtherNews(t *testing.T) {
 	}
 }
 
-func TestInJavaScriptAStuckStorageHoldsUpNoOtherClient(t *testing.T) {
-	var symptom error
-	if got := runInNode(t, `import { Client } from "./treepollen.js";
+// besideAStuckStorage gives what a client's refresh returns while another's storage has this call, which never ends.
+func besideAStuckStorage(t *testing.T, call string) string {
+	return runInNode(t, `import { Client } from "./treepollen.js";
 		const options = `+string(must.Get(json.Marshal(scriptedEdition(t, nodedir.NewKey(), 1, signer.Config(), nil))))+`;
-		new Client({ ...options, storage: { getItem: () => new Promise(() => {}) } }).refresh();
-		new Client(options).refresh().then(console.log);`); got != "true" {
-		symptom = errors.New("the client with a storage of its own never returns")
+		new Client({ ...options, timeout: 10, storage: { getItem: () => null, `+call+`: () => new Promise(() => {}) } }).refresh().catch(() => {});
+		new Client(options).refresh().then(console.log);`)
+}
+
+func TestInJavaScriptAStuckStorageHoldsUpNoOtherClient(t *testing.T) {
+	if got := besideAStuckStorage(t, "getItem"); got != "true" {
+		t.Errorf("beside a stuck read, the client with a storage of its own gives %q", got)
+	}
+	var symptom error
+	if besideAStuckStorage(t, "setItem") != "true" {
+		symptom = errors.New("beside a stuck write, the client with a storage of its own never returns")
 	}
 	knownbug.Expect(t, "K574", symptom)
 }

@@ -2,12 +2,10 @@ package loglist
 
 import (
 	"bytes"
-	"errors"
 	"testing"
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/head/headtest"
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/must"
 )
 
@@ -32,11 +30,9 @@ func TestAPolicyGivesARetiredLogNoURL(t *testing.T) {
 func TestAPolicySaysThatALogIsDistrusted(t *testing.T) {
 	config := headtest.NewSigner("log.example").Config()
 	config.Distrusted = true
-	var symptom error
 	if log, listed := throughPolicy(config, headtest.NewSigner("other.example").Config()).ByOrigin(config.Origin); !listed {
-		symptom = errors.New("its reader takes the log for removed, so a bystander's alarm never ends")
+		t.Error("its reader takes the log for removed, so a bystander's alarm never ends")
 	} else if !log.Distrusted {
 		t.Error("its reader trusts the log")
 	}
-	knownbug.Expect(t, "K571", symptom)
 }

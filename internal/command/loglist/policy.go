@@ -2,6 +2,7 @@ package loglist
 
 import (
 	"regexp"
+	"slices"
 	"strings"
 
 	"keelstone.example/treepollen/head"
@@ -17,7 +18,7 @@ func parsePolicy(filename string, data []byte) (list List, err error) {
 	if err != nil {
 		return List{}, err
 	}
-	for _, c := range policy.Logs {
+	for _, c := range slices.Concat(policy.Logs, policy.Distrusted) {
 		if c.HeadsPerHour = everySecond; c.URL == "" || c.API != "" {
 			list.add(filename, c)
 			continue
