@@ -14,7 +14,7 @@ import (
 
 func TestAtTenTimesAnyPaceClientsAreServedSoonOrTurnedAwayAtOnce(t *testing.T) {
 	const length, patience = 8 * time.Second, time.Second
-	for _, turn := range []time.Duration{2 * time.Millisecond, 10 * time.Millisecond, 25 * time.Millisecond} {
+	for _, turn := range []time.Duration{time.Millisecond, 2 * time.Millisecond, 10 * time.Millisecond, 25 * time.Millisecond} {
 		bubble.Test(t, func(t *testing.T) {
 			q := newQueue(usual.queue, usual.sources)
 			startWorker(t, q, 1)
@@ -24,7 +24,7 @@ func TestAtTenTimesAnyPaceClientsAreServedSoonOrTurnedAwayAtOnce(t *testing.T) {
 				clients.Go(func() {
 					came := time.Now()
 					ok := q.do(visitor.Of(client(n)), turnBytes, func() { time.Sleep(turn) })
-					if took := time.Since(came); took > min(patience, 400*turn) || !ok && took > 0 {
+					if took := time.Since(came); took > min(patience, 400*max(turn, 2*time.Millisecond)) || !ok && took > 0 {
 						slow.Add(1)
 					} else if ok {
 						served.Add(1)

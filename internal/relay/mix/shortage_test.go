@@ -35,7 +35,7 @@ func TestACrowdedRoadStarvesNoRelay(t *testing.T) {
 		t.Skip("this takes minutes under the race detector")
 	}
 	const relays, perHandIn, kinds = 20, 4, 1024
-	const second, minute, after, busiest = 2, 120, 70, 10 // times are in steps
+	const second, minute, after, busiest = 2, 120, 70, 20 // times are in steps
 	bubble.Test(t, func(t *testing.T) {
 		n, rate := newNetwork(t, relays, 1), 0.0
 		for rank := range relays {

@@ -69,7 +69,7 @@ func (f *facts) cosigners(v *Verdict, node string, c *headCopy, keySets ...map[s
 		enough = len(names) >= c.head.log.Quorum
 	}
 	further := len(c.Others)
-	if f.nodes[node].Role == record.Auditor && further == 2 && reference.IsMLDSATwin(c.Others[0], c.Others[1]) {
+	if f.nodes[node].Role == record.Auditor && further == 2 && c.IsMLDSATwin(c.Others[0], c.Others[1], f.nodes[node].MLDSAKeys) {
 		further--
 	}
 	v.require(enough && len(names) == further, "%s served %v with %d further lines, which hold cosignatures of %q", node, c.head, len(c.Others), names)

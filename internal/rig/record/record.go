@@ -74,6 +74,8 @@ type Node struct {
 	Key       []byte `json:",omitempty"` // an auditor's Ed25519 key
 	NewKey    []byte `json:",omitempty"` // the one that it changes to during the run
 	Malicious bool   `json:",omitempty"`
+	// MLDSAKeys has an auditor's ML-DSA-44 verifier key for each of the two.
+	MLDSAKeys []string `json:",omitempty"`
 	// Rank is an auditor's place on the ring, from 1. It is zero if the ring changes during the run.
 	Rank int `json:",omitempty"`
 }

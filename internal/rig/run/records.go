@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/rig/hostile"
 	"keelstone.example/treepollen/internal/rig/load"
 	"keelstone.example/treepollen/internal/rig/observe"
@@ -49,6 +50,11 @@ func recordOf(n *plan.Node) record.Node {
 	node := record.Node{Name: n.Name, Role: string(n.Role), URL: n.URL, Key: n.Key, Malicious: n.Malicious != nil}
 	if n.NewKey != nil {
 		node.NewKey = n.NewKey[ed25519.SeedSize:]
+	}
+	for _, key := range []ed25519.PrivateKey{n.Private, n.NewKey} {
+		if key != nil && node.Role == record.Auditor {
+			node.MLDSAKeys = append(node.MLDSAKeys, head.NewCosigner(n.Name, key).MLDSAKey())
+		}
 	}
 	return node
 }

@@ -42,7 +42,7 @@ func TestWipingAuditorsInTurnLosesNoOldHeadAndDelaysNoLaterFork(t *testing.T) {
 		w.Prepare = func(env *host.Env) {
 			env.Net = walled{env.Net, func(_, method string) bool {
 				if method == "home.pull" {
-					time.Sleep(time.Second / 5) // There is a call for each shard.
+					time.Sleep(time.Second)
 				}
 				return false
 			}}

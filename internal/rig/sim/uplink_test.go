@@ -126,7 +126,7 @@ func behindSlowUplink(t *testing.T, count, rate int64) {
 			t.Errorf("%d heads are at no auditor after ten minutes", len(heads))
 		}
 		perSecond.Store(0)
-		w.Within(5*time.Minute, "a fast link brings the rest", func() bool {
+		w.Within(2*time.Minute, "a fast link brings the rest", func() bool {
 			heads = slices.DeleteFunc(heads, isOut)
 			return len(heads) == 0
 		})

@@ -22,10 +22,19 @@ func (h Head) Cosigner(line string, witnesses map[string]ed25519.PublicKey) (nam
 	return name, [idSize]byte(id[:]) == [idSize]byte(raw) && ed25519.Verify(public, message, raw[idSize+timeSize:])
 }
 
-// IsMLDSATwin reports whether twin has the shape of an ML-DSA-44 cosignature, with the name and time
-// of line. It verifies nothing, since a directory does not list such keys.
-func IsMLDSATwin(line, twin string) bool {
+// IsMLDSATwin reports whether twin is an ML-DSA-44 cosignature of h under one of these verifier keys, with the name and time of line.
+func (h Head) IsMLDSATwin(line, twin string, vkeys []string) bool {
 	name, raw, _ := parseSignatureLine(line)
-	twinName, twinRaw, _ := parseSignatureLine(twin)
-	return name == twinName && len(raw) > 12 && len(twinRaw) == 12+mldsaSignatureSize && slices.Equal(raw[4:12], twinRaw[4:12])
+	twinName, twinRaw, ok := parseSignatureLine(twin)
+	if !ok || name != twinName || len(raw) < 12 || len(twinRaw) < 12 || !slices.Equal(raw[4:12], twinRaw[4:12]) {
+		return false
+	}
+	return slices.ContainsFunc(vkeys, func(vkey string) bool {
+		k, err := parseKey(h.Origin, vkey)
+		if err != nil || k.kind != typeMLDSA || k.name != name || k.id != [4]byte(twinRaw) {
+			return false
+		}
+		_, ok := k.verify(h.Tree, h.Text, twinRaw[4:])
+		return ok
+	})
 }

@@ -1,30 +1,41 @@
 package reference_test
 
 import (
-	"encoding/base64"
+	"crypto/ed25519"
+	"strings"
 	"testing"
+	"time"
 
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/head/headtest"
 	"keelstone.example/treepollen/internal/rig/check/reference"
 )
 
-func TestATwinHasItsLinesNameAndTimeAndTheLengthOfMLDSA(t *testing.T) {
-	line := func(name string, time byte, length int) string {
-		raw := make([]byte, 12+length)
-		raw[11] = time
-		return "— " + name + " " + base64.StdEncoding.EncodeToString(raw)
+func TestATwinVerifiesAndHasItsLinesNameAndTime(t *testing.T) {
+	signer := headtest.NewSigner("log.example")
+	cosigner := func(name, seed string) *head.Cosigner {
+		return head.NewCosigner(name, ed25519.NewKeyFromSeed([]byte(strings.Repeat(seed, ed25519.SeedSize))))
 	}
-	first := line("auditor", 1, 64)
-	if !reference.IsMLDSATwin(first, line("auditor", 1, 2420)) {
+	lines := func(by *head.Cosigner, size, seconds int64) []string {
+		h := signer.Head(head.Tree{N: size})
+		return strings.Split(string(by.WithMLDSA(h, by.Cosign(h, time.Unix(seconds, 0)))), "\n")
+	}
+	auditor, other := cosigner("auditor", "a"), cosigner("other", "a")
+	h, own := reference.Head{Tree: reference.Tree{Origin: "log.example", Size: 5}}, lines(auditor, 5, 1)
+	keys := []string{other.MLDSAKey(), auditor.MLDSAKey()}
+	if !h.IsMLDSATwin(own[0], own[1], keys) {
 		t.Error("the twin is refused")
 	}
 	for what, second := range map[string]string{
-		"another name": line("other", 1, 2420),
-		"another time": line("auditor", 2, 2420),
-		"a byte more":  line("auditor", 1, 2421),
-		"a repeat":     first,
+		"another name": lines(other, 5, 1)[1],
+		"another time": lines(auditor, 5, 2)[1],
+		"another head": lines(auditor, 6, 1)[1],
+		"another key":  lines(cosigner("auditor", "b"), 5, 1)[1],
+		"a byte more":  own[1] + "AAAA",
+		"a repeat":     own[0],
 		"no signature": "mark",
 	} {
-		if reference.IsMLDSATwin(first, second) {
+		if h.IsMLDSATwin(own[0], second, keys) {
 			t.Errorf("%s passes", what)
 		}
 	}

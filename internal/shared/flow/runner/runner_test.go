@@ -167,7 +167,7 @@ func TestAReplayedReceiptEndsNoOffer(t *testing.T) {
 			t.Fatalf("%d heads are pending after %d offers", again.Load(), s.judged.Load())
 		}
 		s.judgeIn(0)
-		mustEnd(t, again, 9*time.Second) // By now its offers are 8 s apart.
+		mustEnd(t, again, 5*time.Second)
 	})
 }
 
