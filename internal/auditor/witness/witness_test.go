@@ -10,6 +10,7 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/bubble"
+	"keelstone.example/treepollen/internal/machine/host/hosttest"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/rig/check/reference"
 	"keelstone.example/treepollen/internal/rig/sim"
@@ -76,7 +77,7 @@ func TestAddCheckpointFollowsTheSpecification(t *testing.T) {
 			}
 			if code == http.StatusOK {
 				line, twin, _ := strings.Cut(strings.TrimSuffix(body, "\n"), "\n")
-				if name, ok := quorumOf(t, n, 1).Verify(n.Open(step.note), []byte(line)); !ok || name != "auditor-0" || !reference.IsMLDSATwin(line, twin) {
+				if name, ok := quorumOf(t, n, 1).Verify(n.Open(step.note), []byte(line)); !ok || name != "auditor-0" || !isTwin(n.Open(step.note), line, twin) {
 					t.Fatalf("%s: %q is no cosignature of auditor-0", step.what, body)
 				}
 			}
@@ -185,4 +186,9 @@ func TestPollenCarriesAQuorumAndKeepsUp(t *testing.T) {
 			})
 		})
 	}
+}
+
+func isTwin(h head.Head, line, twin string) bool {
+	tree := reference.Tree{Origin: h.Origin(), Size: uint64(h.Size()), Root: [32]byte(h.Tree().Hash)}
+	return reference.Head{Tree: tree}.IsMLDSATwin(line, twin, []string{head.NewCosigner("auditor-0", hosttest.Key("auditor-0")).MLDSAKey()})
 }
