@@ -9,7 +9,7 @@ const MAX_BODY = 1 << 20, FIRST_COLLECT_MS = 2000, FIRST_WAIT_MS = 40_000, LONGE
 
 export const orNull = (promise) => promise.catch(() => null);
 export const rotated = (list, by) => [...list.slice(by), ...list.slice(0, by)];
-const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
+export const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 
 // Evidence is stored with the keys that verified it, so that no later directory can take it back.
 export function keysOf(logs, origin) {

@@ -108,6 +108,7 @@ export class Logs {
   constructor(entries: LogEntry[]);
   entry(origin: string): LogEntry | undefined;
   origins(): string[];
+  matcherOfLines(origin: string): Promise<(line: string) => boolean>;
   open(note: string, options?: { outsized?: boolean }): Promise<Head>;
   openHeld(note: string): Promise<Head>;
 }

@@ -4,12 +4,13 @@
 import { keeperKey, openDirectory, queryForNewer, supersedes } from "./directory.js";
 import { openFile } from "./files.js";
 import { Round, isSideOf, keysOf, orNull, rotated, saysTheSame, textOf, treeName } from "./round.js";
+import { Store, inTurn } from "./storage.js";
 import { asHeld, joined, openToHold } from "./unchecked.js";
 import { Logs, consistent, cosigned, hasTree, verifyEvidence } from "./verify.js";
 
 export { Logs, consistent, cosigned, openDirectory, openFile, verifyEvidence };
 
-const RELAYS_PER_ROUND = 8, MAX_ANSWER = 8 << 20, MAX_VALUES = 1 << 17, MAX_TIMER = 2 ** 31 - 1;
+const RELAYS_PER_ROUND = 8, MAX_ANSWER = 8 << 20, MAX_VALUES = 1 << 17;
 // The verdicts on a backlog outlast one timeout on a slow link, so it starts anew with each PROGRESS
 // of an answer. A relay that drags its answer out can still take no more than MAX_TIMEOUTS.
 const PROGRESS = 8 << 10, MAX_TIMEOUTS = 12;
@@ -112,22 +113,9 @@ export class RoundError extends Error {
   }
 }
 
-// All clients take turns, also those of another copy of this module: two storage objects may be one storage.
-const QUEUE = Symbol.for("treepollen.queue");
-function inTurn(run) {
-  const locks = globalThis.navigator?.locks;
-  return (globalThis[QUEUE] = orNull(globalThis[QUEUE] ?? Promise.resolve()).then(() => (locks ? locks.request("treepollen", run) : run())));
-}
-
-// A read that is given up changes nothing. A write cannot be given up: it might land later, over another client's heads.
-function readWithin(limit, storage) {
-  let timer;
-  const tooLate = new Promise((_, reject) => (timer = setTimeout(reject, limit, new DOMException("the storage took too long", "TimeoutError"))));
-  return Promise.race([(async () => storage.getItem("treepollen"))(), tooLate]).finally(() => clearTimeout(timer));
-}
-
 export class Client {
   #options;
+  #store;
   #last; // the state after the last change, as JSON
   #unsaved = false;
   #verified; // the stored directory that was last opened, since every step of a round needs it
@@ -142,9 +130,8 @@ export class Client {
    */
   constructor({ keeper, directory, storage, relays, wait, timeout = 5000 }) {
     if (!keeper || !directory) throw new Error("a client needs the keeper's key and a node's URL");
-    let kept = null;
-    storage ??= { getItem: () => kept, setItem: (_, value) => (kept = value) };
-    this.#options = { keeper: keeperKey(keeper), directory, storage, relays, wait, timeout };
+    this.#options = { keeper: keeperKey(keeper), directory, relays, wait, timeout };
+    this.#store = new Store(storage, MAX_TIMEOUTS * timeout);
   }
 
   /** Verifies a checkpoint and holds it. Rely on it only if this does not throw. After a ForkError, or if only the storage fails, the next round still offers it. */
@@ -353,11 +340,10 @@ export class Client {
   // Each change reads the storage afresh, under a lock, since other tabs may share it. A change
   // holds in memory even if the storage fails, and a storage that cannot be read is not written.
   #update(change, onUnsaved = (error) => Promise.reject(error)) {
-    const { storage, timeout } = this.#options;
     const run = async () => {
       let saved, state, unread;
       try {
-        state = parseState((saved = await readWithin(Math.min(MAX_TIMEOUTS * timeout, MAX_TIMER), storage)));
+        state = parseState((saved = await this.#store.read()));
         if (this.#unsaved) merge(state, parseState(this.#last));
       } catch (error) {
         [state, unread] = [parseState(this.#last), { error }];
@@ -366,7 +352,7 @@ export class Client {
       [this.#last, this.#unsaved] = [JSON.stringify(state), true];
       try {
         if (unread) throw unread.error;
-        if (this.#last !== saved) await storage.setItem("treepollen", this.#last);
+        if (this.#last !== saved) await this.#store.replace(saved, this.#last);
         this.#unsaved = false;
       } catch (error) {
         await onUnsaved(error);

@@ -23,9 +23,10 @@ export const asHeld = (head) => head.checkpoint + (uncheckedLines.get(head) ?? [
 /** Is logs.openHeld, and keeps the note's other signature lines for asHeld. */
 export async function openToHold(logs, note) {
   const head = await logs.openHeld(note);
+  const isByListedKey = await logs.matcherOfLines(head.origin);
   const wanted = note.split(/[\r\n]/).map((line) => line.trim() + "\n").filter((line) => {
     const [, name, encoded] = SIGNATURE_LINE.exec(line.slice(0, MAX_UNCHECKED)) ?? [];
-    return name && encoded.length % 4 === 0 && !head.checkpoint.includes(line) && !isByWitness(head, name, encoded);
+    return name && encoded.length % 4 === 0 && !isByListedKey(line.trimEnd()) && !isByWitness(head, name, encoded);
   });
   uncheckedLines.set(head, within(MAX_UNCHECKED, wanted));
   return head;

@@ -117,6 +117,12 @@ export class Logs {
     return this.#keys.get(origin);
   }
 
+  /** Gives a function that tells whether a signature line names a key of this log. */
+  async matcherOfLines(origin) {
+    const keys = await this.#keysOf(origin);
+    return (line) => keys.some((key) => [key.id, key.irregularID].some((id) => signaturesBy(key, [line], id).length > 0));
+  }
+
   /** Is open for a head that you hold. Nothing after the last blank line is signed, so any signature there that verifies counts. */
   async openHeld(raw) {
     try {

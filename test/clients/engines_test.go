@@ -57,8 +57,10 @@ func startNode(t *testing.T, path string) engine {
 	}
 }
 
-// startChromium opens a page whose origin is no node's.
-func startChromium(t *testing.T, path string) engine {
+func startChromium(t *testing.T, path string) engine { return startTabs(t, path, 1)[0] }
+
+// startTabs opens pages of one origin, which is no node's.
+func startTabs(t *testing.T, path string, count int) (tabs []engine) {
 	site := httptest.NewServer(http.FileServer(http.Dir("../..")))
 	t.Cleanup(site.Close)
 	ctx, cancel := chromedp.NewExecAllocator(context.Background(), append(chromedp.DefaultExecAllocatorOptions[:],
@@ -66,9 +68,16 @@ func startChromium(t *testing.T, path string) engine {
 		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true),
 		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"))...)
 	t.Cleanup(cancel)
-	tab, cancel := chromedp.NewContext(ctx)
-	t.Cleanup(cancel)
-	must.Do(chromedp.Do(tab, chromedp.Navigate(site.URL+"/test/clients/testdata/")))
+	for range count {
+		tab, cancel := chromedp.NewContext(ctx)
+		t.Cleanup(cancel)
+		must.Do(chromedp.Do(tab, chromedp.Navigate(site.URL+"/test/clients/testdata/")))
+		ctx, tabs = tab, append(tabs, engineOf(tab)) // The next opens in the same browser.
+	}
+	return tabs
+}
+
+func engineOf(tab context.Context) engine {
 	return func(function string, argument []byte) ([]byte, error) {
 		script := fmt.Sprintf(`import("./calls.js").then(calls => calls.%s(%s)).then(JSON.stringify)`, function, argument)
 		answer, err := chromedp.Run(tab, chromedp.Evaluate[string](script, chromedp.EvalAwaitPromise))

@@ -15,6 +15,7 @@ import (
 	"keelstone.example/treepollen/evidence"
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/head/headtest"
+	"keelstone.example/treepollen/internal/command/nodedir"
 	"keelstone.example/treepollen/internal/machine/must"
 )
 
@@ -58,6 +59,20 @@ func TestJavaScriptVerifiesEvidenceWithALongIrregularHead(t *testing.T) {
 	inEachEngine(t, func(t *testing.T, js engine) {
 		if call[[]string](t, js, "evidence", argument)[0] == "" {
 			t.Error("the evidence is refused")
+		}
+	})
+}
+
+func TestJavaScriptCanReopenAnIrregularHeadThatItHasStored(t *testing.T) {
+	options := scriptedEdition(t, nodedir.NewKey(), 1, signer.Config(), nil)
+	inEachEngine(t, func(t *testing.T, js engine) {
+		for _, extension := range []string{"a\tb", "a\r", "\x00é"} {
+			note := signer.Sign(history.Tree(5), extension)
+			stored := call[struct{ Head string }](t, js, "stored", map[string]any{"options": options, "note": string(note)}).Head
+			reopened := call[[]string](t, js, "heldHeads", map[string]any{"logs": []head.LogConfig{signer.Config()}, "cases": []string{stored}})[0]
+			if want := must.Get(headtest.Logs(signer).OpenHeld(note)); stored != string(want.AsHeld()) || reopened != string(want.Bytes()) {
+				t.Errorf("%q is stored as %q, which opens as %q", note, stored, reopened)
+			}
 		}
 	})
 }

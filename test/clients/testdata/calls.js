@@ -170,3 +170,10 @@ export async function refreshed(options) {
   await new Client({ ...options, storage }).refresh();
   return JSON.parse(storage.getItem()).directory.serial;
 }
+
+// addInTab adds the notes one by one, with the page's localStorage.
+export async function addInTab({ options, notes }) {
+  const client = new Client({ ...options, storage: localStorage });
+  for (const note of notes) await client.add(note);
+  return JSON.parse(localStorage.getItem("treepollen")).heads.length;
+}
