@@ -217,9 +217,9 @@ func (s sitting) bridgesAt(ctx context.Context, auditor string, heads []head.Hea
 	return askBridges.Call(ctx, s.env.Net, auditor, request)
 }
 
-func (e *Editor) serveBridges(_ context.Context, from string, request bridgesRequest) ([]*mirror.Bridge, error) {
+func (e *Editor) serveBridges(_ context.Context, _ string, request bridgesRequest) ([]*mirror.Bridge, error) {
 	m := e.judge.Mirrors.Of(request.Log)
-	if _, err := e.deskFor(from, request.Log); err != nil || m == nil || len(request.Keys) > bridgesAtOnce {
+	if _, err := e.deskFor(request.Log); err != nil || m == nil || len(request.Keys) > bridgesAtOnce {
 		return nil, peer.ErrMalformed
 	}
 	bridges := make([]*mirror.Bridge, len(request.Keys))

@@ -43,9 +43,9 @@ type Editor struct {
 func New(env host.Env, j *judge.Judge) *Editor {
 	e := &Editor{env: env, judge: j, volumes: almanac.NewSet(env, j.Mirrors), repeats: repeats{filled: clock.NewSignal()}}
 	e.volumes.Serve(func(log head.LogID) <-chan struct{} { return e.deskOf(log).caughtUp })
-	announce.Handle(env.Mux, e.serveAnnounce)
-	suggest.Handle(env.Mux, e.serveSuggest)
-	askBridges.Handle(env.Mux, e.serveBridges)
+	announce.Handle(env.ForAuditors(), e.serveAnnounce)
+	suggest.Handle(env.ForAuditors(), e.serveSuggest)
+	askBridges.Handle(env.ForAuditors(), e.serveBridges)
 	j.AnswerForBudgets()
 	return e
 }
@@ -94,16 +94,15 @@ func (e *Editor) editorOf(log head.LogID) string {
 }
 
 // deskFor admits another auditor to the desk of a listed log.
-func (e *Editor) deskFor(from string, log head.LogID) (*desk, error) {
-	d := e.env.Directory.Get()
-	if caller, _ := d.Node(from); caller.Role != directory.Auditor || !d.Lists(log) {
-		return nil, errors.New("only auditors edit the almanac, and only for listed logs")
+func (e *Editor) deskFor(log head.LogID) (*desk, error) {
+	if !e.env.Directory.Get().Lists(log) {
+		return nil, errors.New("the almanac has only listed logs")
 	}
 	return e.deskOf(log), nil
 }
 
 func (e *Editor) serveAnnounce(_ context.Context, from string, log head.LogID) (struct{}, error) {
-	d, err := e.deskFor(from, log)
+	d, err := e.deskFor(log)
 	if err == nil {
 		d.announcer.Store(&from)
 		d.stirred.Raise()

@@ -101,7 +101,7 @@ func (e *Editor) serveSuggest(_ context.Context, from string, suggestions []*sug
 		if s == nil {
 			return struct{}{}, peer.ErrMalformed
 		}
-		d, err := e.deskFor(from, s.Log)
+		d, err := e.deskFor(s.Log)
 		if err != nil {
 			return struct{}{}, err
 		}

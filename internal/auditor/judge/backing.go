@@ -44,10 +44,10 @@ func (j *Judge) KeepOffered(heads []head.Head) {
 	}
 }
 
-func (j *Judge) serveBacking(_ context.Context, from string, asked backingRequest) (int64, error) {
+func (j *Judge) serveBacking(_ context.Context, _ string, asked backingRequest) (int64, error) {
 	m := j.Mirrors.Of(asked.Log)
-	if caller, _ := j.env.Directory.Get().Node(from); caller.Role != directory.Auditor || m == nil || len(asked.Trees) > offeredAtOnce {
-		return 0, errors.New("only auditors are backed, on a few trees of a listed log")
+	if m == nil || len(asked.Trees) > offeredAtOnce {
+		return 0, errors.New("backing is only for a few trees of a listed log")
 	}
 	if j.Mirrors.IsOffPledge(asked.Log) {
 		return 0, nil

@@ -7,7 +7,6 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/peer"
-	"keelstone.example/treepollen/internal/shared/directory"
 	"keelstone.example/treepollen/internal/shared/entry"
 	"keelstone.example/treepollen/internal/shared/feed"
 	"keelstone.example/treepollen/internal/shared/home"
@@ -31,11 +30,11 @@ type loan struct {
 	Open bool
 }
 
-func (j *Judge) serveLend(_ context.Context, from string, request loanRequest) (loan, error) {
+func (j *Judge) serveLend(_ context.Context, _ string, request loanRequest) (loan, error) {
 	key := request.Key
 	m := j.Mirrors.Of(entry.LogOf(key))
-	if caller, _ := j.env.Directory.Get().Node(from); caller.Role != directory.Auditor || m == nil {
-		return loan{}, errors.New("only auditors borrow proofs, and only of listed logs")
+	if m == nil {
+		return loan{}, errors.New("only proofs of listed logs are lent")
 	}
 	j.recall(key)
 	if bridge, ok := m.BridgeTo(max(entry.SizeOf(key), 0), request.Tip); ok {

@@ -8,7 +8,6 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/auditor/budget"
 	"keelstone.example/treepollen/internal/machine/peer"
-	"keelstone.example/treepollen/internal/shared/directory"
 	"keelstone.example/treepollen/internal/shared/entry"
 	"keelstone.example/treepollen/internal/shared/feed"
 	"keelstone.example/treepollen/internal/shared/home"
@@ -42,7 +41,7 @@ func (j *Judge) SeeksRival(key feed.Key) (head.Tree, bool) {
 }
 
 // AnswerForBudgets lets other auditors call WithinBudget.
-func (j *Judge) AnswerForBudgets() { askWithin.Handle(j.env.Mux, j.serveWithin) }
+func (j *Judge) AnswerForBudgets() { askWithin.Handle(j.env.ForAuditors(), j.serveWithin) }
 
 // WithinBudget leaves out the heads of any period that has too many, or whose counter does not answer.
 // A head of unknown hour counts against nothing.
@@ -83,11 +82,11 @@ func (j *Judge) withinAt(ctx context.Context, counter string, asked periodsOfLog
 	return within
 }
 
-func (j *Judge) serveWithin(_ context.Context, from string, asked periodsOfLog) ([]budget.Period, error) {
+func (j *Judge) serveWithin(_ context.Context, _ string, asked periodsOfLog) ([]budget.Period, error) {
 	d := j.env.Directory.Get()
 	log, listed := d.Logs().ByID(asked.Log)
-	if caller, _ := d.Node(from); caller.Role != directory.Auditor || !listed {
-		return nil, errors.New("only auditors count heads, and only those of listed logs")
+	if !listed {
+		return nil, errors.New("only the heads of listed logs are counted")
 	}
 	return slices.DeleteFunc(asked.Periods, func(p budget.Period) bool { return j.budget.IsOver(log, p) }), nil
 }

@@ -114,11 +114,11 @@ func New(env host.Env) *Judge {
 	j.recount()
 	j.loadUnsent()
 	j.unread, j.readUnder = j.Mirrors.OtherAuditors(), map[string]uint64{}
-	tally.Handle(env.Mux, j.serveTally)
-	readMarks.Handle(env.Mux, j.serveMarks)
-	askVote.Handle(env.Mux, j.serveVote)
-	askBacking.Handle(env.Mux, j.serveBacking)
-	lend.Handle(env.Mux, j.serveLend)
+	tally.Handle(env.ForAuditors(), j.serveTally)
+	readMarks.Handle(env.ForAuditors(), j.serveMarks)
+	askVote.Handle(env.ForAuditors(), j.serveVote)
+	askBacking.Handle(env.ForAuditors(), j.serveBacking)
+	lend.Handle(env.ForAuditors(), j.serveLend)
 	ledger.HandOver.Handle(env.Mux, j.serveHandOver)
 	return j
 }

@@ -48,9 +48,9 @@ func voteKey(log head.LogID) []byte { return kv.Key(kv.SpaceJudge, []byte("vote"
 
 func (j *Judge) serveVote(ctx context.Context, from string, asked motion) (vote, error) {
 	d, m := j.env.Directory.Get(), j.Mirrors.Of(asked.Log)
-	switch caller, _ := d.Node(from); {
-	case caller.Role != directory.Auditor || m == nil:
-		return vote{}, errors.New("only auditors vote, and only on listed logs")
+	switch {
+	case m == nil:
+		return vote{}, errors.New("votes are only on listed logs")
 	case m.Anchor().N > 0:
 		return vote{HasBranch: true}, nil
 	case asked.Serial != d.Serial() || !m.KnowsPledge():

@@ -2,7 +2,6 @@ package lookout
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -62,26 +61,14 @@ type board struct {
 func newBoard(env host.Env) *board {
 	b := &board{env: env, newBlame: make(chan struct{}, 1), findings: map[string]finding{}}
 	b.loadBlamed()
-	read.Handle(env.Mux, func(_ context.Context, from string, _ struct{}) ([]row, error) {
-		if err := b.admit(from); err != nil {
-			return nil, err
-		}
+	read.Handle(env.ForAuditors(), func(_ context.Context, _ string, _ struct{}) ([]row, error) {
 		return b.rows(time.Now()), nil
 	})
-	nudge.Handle(env.Mux, func(ctx context.Context, from string, _ struct{}) (_ struct{}, err error) {
-		if err = b.admit(from); err == nil {
-			b.readFrom(ctx, from)
-		}
-		return struct{}{}, err
+	nudge.Handle(env.ForAuditors(), func(ctx context.Context, from string, _ struct{}) (struct{}, error) {
+		b.readFrom(ctx, from)
+		return struct{}{}, nil
 	})
 	return b
-}
-
-func (b *board) admit(caller string) error {
-	if node, _ := b.env.Directory.Get().Node(caller); node.Role != directory.Auditor {
-		return errors.New("only auditors trade findings")
-	}
-	return nil
 }
 
 // spreadBlame hurries the news that a relay drops. Auditor i nudges 2i and 2i+1, who do likewise, so

@@ -68,6 +68,14 @@ type Env struct {
 	Processor func(Work)
 }
 
+// ForAuditors is Mux for the methods that only auditors may call.
+func (e Env) ForAuditors() *peer.Mux {
+	return e.Mux.For(func(caller string) bool {
+		node, _ := e.Directory.Get().Node(caller)
+		return node.Role == directory.Auditor
+	})
+}
+
 // Scratch is a file that begins empty in each run, and is never synced. It may lose or damage anything.
 type Scratch interface {
 	io.ReaderAt

@@ -7,8 +7,10 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"reflect"
 	"sync"
 
 	"github.com/fxamacker/cbor/v2"
@@ -56,16 +58,47 @@ func (f Funcs) ServePeer(ctx context.Context, from, method string, request []byt
 func (f Funcs) AcceptStream(s *Stream) (Receive, error) { return f.Accept(s) }
 
 // Mux is a Handler that picks another by method. The zero value is ready.
-type Mux struct{ handlers sync.Map }
+type Mux struct {
+	handlers sync.Map
+	// Only a view has these.
+	whole  *Mux
+	admits func(caller string) bool
+}
+
+// Signature describes a method, or with no types a stream.
+type Signature struct {
+	Name           string
+	Request, Reply reflect.Type
+}
+
+type served struct {
+	Signature
+	serve HandlerFunc
+}
+
+// For gives a view of m for Method.Handle. Its methods refuse other callers before the request is decoded.
+func (m *Mux) For(admits func(caller string) bool) *Mux { return &Mux{whole: m, admits: admits} }
+
+// Signatures lists all that m answers, so that a test can leave nothing out.
+func (m *Mux) Signatures() (all []Signature) {
+	for name, handler := range m.handlers.Range {
+		if r, isMethod := handler.(served); isMethod {
+			all = append(all, r.Signature)
+		} else {
+			all = append(all, Signature{Name: fmt.Sprint(name)})
+		}
+	}
+	return all
+}
 
 // ServePeer implements Handler.
 func (m *Mux) ServePeer(ctx context.Context, from, method string, request []byte) ([]byte, error) {
 	found, _ := m.handlers.Load(method)
-	handler, ok := found.(HandlerFunc)
+	r, ok := found.(served)
 	if !ok {
 		return nil, fmt.Errorf("%w %q", ErrUnknownMethod, method)
 	}
-	return handler(ctx, from, method, request)
+	return r.serve(ctx, from, method, request)
 }
 
 // Method is the name of a call that takes a Request and gives a Reply.
@@ -84,7 +117,11 @@ func (m Method[Request, Reply]) Call(ctx context.Context, net Caller, to string,
 
 // Handle makes serve answer the method on mux, in place of any earlier handler.
 func (m Method[Request, Reply]) Handle(mux *Mux, serve func(ctx context.Context, from string, request Request) (Reply, error)) {
-	mux.handlers.Store(string(m), HandlerFunc(func(ctx context.Context, from, _ string, encoded []byte) ([]byte, error) {
+	signature := Signature{string(m), reflect.TypeFor[Request](), reflect.TypeFor[Reply]()}
+	cmp.Or(mux.whole, mux).handlers.Store(string(m), served{signature, func(ctx context.Context, from, _ string, encoded []byte) ([]byte, error) {
+		if mux.admits != nil && !mux.admits(from) {
+			return nil, ErrNotForCaller
+		}
 		request, err := Parse[Request](encoded)
 		if err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
@@ -94,7 +131,7 @@ func (m Method[Request, Reply]) Handle(mux *Mux, serve func(ctx context.Context,
 			return nil, err
 		}
 		return Encode(reply), nil
-	}))
+	}})
 }
 
 // Encode gives the CBOR form of a message. It panics on a type that has none.

@@ -20,6 +20,7 @@ func (c Code) Error() string { return string(c) }
 // The codes that any call can get.
 const (
 	ErrUnknownMethod Code = "unknown method"
+	ErrNotForCaller  Code = "not for a node of that role"
 	ErrMalformed     Code = "malformed request"
 	ErrReplyTooLarge Code = "reply too large"
 )

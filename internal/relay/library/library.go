@@ -71,9 +71,9 @@ func New(env host.Env, public *ledger.Ledger) *Library {
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "treepollen_almanac_bytes", Help: "The size of this relay's pages of the almanac."},
 		func() float64 { return float64(l.shelf.size()) })
 	l.volumes.ServeNeighbours()
-	almanac.Keep.Handle(env.Mux, l.serveKeep)
+	almanac.Keep.Handle(env.ForAuditors(), l.serveKeep)
 	almanac.Get.Handle(env.Mux, l.serveGet)
-	almanac.Quote.Handle(env.Mux, l.serveQuote)
+	almanac.Quote.Handle(env.ForAuditors(), l.serveQuote)
 	return l
 }
 

@@ -49,8 +49,8 @@ func (l *Library) promisedRoom(d *directory.Directory) int64 {
 func (l *Library) serveKeep(ctx context.Context, from string, request almanac.Request) ([]almanac.Answer, error) {
 	d := l.env.Directory.Get()
 	log, listed := d.Logs().ByID(request.Log)
-	if caller, _ := d.Node(from); caller.Role != directory.Auditor || !listed {
-		return nil, errors.New("only auditors ask for promises, and only for listed logs")
+	if !listed {
+		return nil, errors.New("promises are only for listed logs")
 	}
 	if err := l.shelf.await(ctx); err != nil {
 		return nil, err
@@ -123,8 +123,8 @@ func (l *Library) serveGet(ctx context.Context, from string, digest almanac.Dige
 
 func (l *Library) serveQuote(ctx context.Context, from string, c almanac.Citation) (almanac.Excerpt, error) {
 	p := l.shelf.get(c.Digest)
-	if caller, _ := l.env.Directory.Get().Node(from); caller.Role != directory.Auditor || p == nil {
-		return almanac.Excerpt{}, errors.New("only auditors are quoted to, and only from pages that are here")
+	if p == nil {
+		return almanac.Excerpt{}, errors.New("the page is not here")
 	}
 	if err := l.shares.Wait(ctx, from, quoteCost); err != nil {
 		return almanac.Excerpt{}, err

@@ -2,6 +2,7 @@ package library
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"math"
 	"math/rand/v2"
@@ -140,7 +141,7 @@ func TestAFullRoomPromisesTheNewestPagesAndKeepsItsWord(t *testing.T) {
 	for _, label := range f.bound.Pages() {
 		request.Pages = append([]almanac.Wanted{{Digest: label.Digest, Bytes: label.Bytes, Page: f.page(label)}}, request.Pages...)
 	}
-	if _, err := f.serveKeep(t.Context(), "relay-1", request); err == nil {
+	if _, err := f.env.Mux.ServePeer(t.Context(), "relay-1", string(almanac.Keep), peer.Encode(request)); !errors.Is(err, peer.ErrNotForCaller) {
 		t.Error("a relay can ask for promises")
 	}
 	answers, kept := must.Get(f.serveKeep(t.Context(), "auditor-0", request)), f.shelf.size()

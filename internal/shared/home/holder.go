@@ -110,10 +110,10 @@ func NewHolder(env host.Env) *Holder {
 	k.replica = replica.New(replica.Config{Self: env.Self, Rules: rules{&k.room}, Disk: &k.disk, Life: k.life, Remembered: k.remembered(), Stem: stemSize}, k.under.edition)
 	k.moveSafe()
 	k.measureRoom()
-	keep.Handle(env.Mux, k.serveKeep)
+	keep.Handle(env.ForAuditors(), k.serveKeep)
 	greet.Handle(env.Mux, k.serveGreet)
 	pull.Handle(env.Mux, k.servePull)
-	find.Handle(env.Mux, k.serveFind)
+	find.Handle(env.ForAuditors(), k.serveFind)
 	askHashes.Handle(env.Mux, k.serveHashes)
 	return k
 }

@@ -326,9 +326,6 @@ func (k *Holder) send(ctx context.Context, to string, p push, limit time.Duratio
 
 func (k *Holder) serveKeep(ctx context.Context, from string, p push) (short shortfall, err error) {
 	l := k.layout()
-	if !l.isAuditor(from) {
-		return short, errors.New("only auditors push copies")
-	}
 	var lacking []replica.Record
 	var places []int
 	for i, r := range p.Records {

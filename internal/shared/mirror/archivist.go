@@ -55,9 +55,9 @@ type archivist struct {
 
 func keepArchives(s *Set) {
 	a := &archivist{set: s, starts: map[head.LogID]int64{}}
-	archiveSizes.Handle(s.env.Mux, a.serveSizes)
-	archivePut.Handle(s.env.Mux, a.servePut)
-	archiveGet.Handle(s.env.Mux, a.serveGet)
+	archiveSizes.Handle(s.env.ForAuditors(), a.serveSizes)
+	archivePut.Handle(s.env.ForAuditors(), a.servePut)
+	archiveGet.Handle(s.env.ForAuditors(), a.serveGet)
 }
 
 // shelf finds a log's archive. That of a removed log is kept too, though a relay has no mirror of it.
@@ -73,9 +73,6 @@ func (s shelf) archive() archive {
 }
 
 func (a *archivist) serveSizes(_ context.Context, from string, _ struct{}) (sizes []extent, err error) {
-	if !a.set.isAuditor(from) {
-		return nil, errBadRequest
-	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, log := range a.set.env.Directory.Get().Known().All() {
@@ -113,7 +110,7 @@ func (a *archivist) room(record archive) int64 {
 func (a *archivist) servePut(_ context.Context, from string, page archivePage) (bool, error) {
 	env := a.set.env
 	s, known := a.shelf(page.Log)
-	if !known || page.Size <= 0 || !a.set.isAuditor(from) {
+	if !known || page.Size <= 0 {
 		return false, errBadRequest
 	}
 	a.mu.Lock()
@@ -139,7 +136,7 @@ func (a *archivist) servePut(_ context.Context, from string, page archivePage) (
 
 func (a *archivist) serveGet(_ context.Context, from string, request archivePage) (page archivePage, err error) {
 	s, known := a.shelf(request.Log)
-	if !known || request.Size <= 0 || !a.set.isAuditor(from) {
+	if !known || request.Size <= 0 {
 		return page, errBadRequest
 	}
 	prefix := s.key(kindPage)

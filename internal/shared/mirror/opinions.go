@@ -88,10 +88,7 @@ func (s *Set) sumOpinions(ctx context.Context, source string, tips []Anchor) []o
 	return sums
 }
 
-func (s *Set) serveOpinions(ctx context.Context, from string, tips []Anchor) ([]opinion, error) {
-	if !s.isAuditor(from) {
-		return nil, errBadRequest
-	}
+func (s *Set) serveOpinions(ctx context.Context, _ string, tips []Anchor) ([]opinion, error) {
 	opinions := make([]opinion, len(tips))
 	waitCtx, cancel := context.WithTimeout(ctx, s.opinionWait())
 	defer cancel()

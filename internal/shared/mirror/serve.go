@@ -286,7 +286,7 @@ func (s *Set) serveCrumbs(ctx context.Context, from string, request CrumbsReques
 	if err != nil {
 		return nil, err
 	}
-	if !s.isAuditor(from) || request.Below <= 0 {
+	if request.Below <= 0 {
 		return nil, errBadRequest
 	}
 	m.metered(func() {

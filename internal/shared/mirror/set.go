@@ -84,8 +84,8 @@ func NewSet(env host.Env, options Options) *Set {
 	Follow.Handle(env.Mux, s.serveFollow)
 	GetHashes.Handle(env.Mux, s.serveHashes)
 	if options.Auditor {
-		ListCrumbs.Handle(env.Mux, s.serveCrumbs)
-		askOpinions.Handle(env.Mux, s.serveOpinions)
+		ListCrumbs.Handle(env.ForAuditors(), s.serveCrumbs)
+		askOpinions.Handle(env.ForAuditors(), s.serveOpinions)
 	} else {
 		keepArchives(s)
 	}

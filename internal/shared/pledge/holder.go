@@ -37,19 +37,19 @@ type Holder struct {
 // Hold makes the node a holder.
 func Hold(env host.Env) *Holder {
 	h := &Holder{env: env, started: clock.Now(), cosigned: map[string]int64{}, marks: map[string]Mark{}}
-	getCosignatures.Handle(env.Mux, h.serveCosignatures)
-	listAuditors.Handle(env.Mux, h.serveAuditors)
-	isUnused.Handle(env.Mux, h.serveUnused)
-	swapVote.Handle(env.Mux, h.serveVote)
-	Put.Handle(env.Mux, h.put)
-	Get.Handle(env.Mux, h.get)
+	getCosignatures.Handle(env.ForAuditors(), h.serveCosignatures)
+	listAuditors.Handle(env.ForAuditors(), h.serveAuditors)
+	isUnused.Handle(env.ForAuditors(), h.serveUnused)
+	swapVote.Handle(env.ForAuditors(), h.serveVote)
+	Put.Handle(env.ForAuditors(), h.put)
+	Get.Handle(env.ForAuditors(), h.get)
 	getCopy.Handle(env.Mux, func(_ context.Context, _ string, auditor ed25519.PublicKey) (Pledge, error) {
 		if len(auditor) != ed25519.PublicKeySize {
 			return Pledge{}, errNoAuditor
 		}
 		return load(env.Store, auditor), nil
 	})
-	GetMark.Handle(env.Mux, func(ctx context.Context, from string, _ struct{}) (Mark, error) {
+	GetMark.Handle(env.ForAuditors(), func(ctx context.Context, from string, _ struct{}) (Mark, error) {
 		p, err := h.get(ctx, from, struct{}{})
 		return p.Mark, err
 	})

@@ -50,10 +50,7 @@ func (h *Holder) noteAuditors(d *directory.Directory) {
 	}
 }
 
-func (h *Holder) serveAuditors(_ context.Context, from string, log head.LogID) ([]knownAuditor, error) {
-	if caller, _ := h.env.Directory.Get().Node(from); caller.Role != directory.Auditor {
-		return nil, errNoAuditor
-	}
+func (h *Holder) serveAuditors(_ context.Context, _ string, log head.LogID) ([]knownAuditor, error) {
 	return knownAuditors(h.env.Store, log), nil
 }
 

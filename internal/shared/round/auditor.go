@@ -11,7 +11,6 @@ import (
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/must"
-	"keelstone.example/treepollen/internal/shared/directory"
 )
 
 // closeAt is when in a step a round closes: the news has the rest of it to reach every relay.
@@ -49,9 +48,9 @@ func NewGatherer(env host.Env) *Gatherer {
 		first = auditors[0].Name
 	}
 	g.follow(first)
-	ping.Handle(env.Mux, func(context.Context, string, struct{}) (string, error) { return g.leader(), nil })
+	ping.Handle(env.ForAuditors(), func(context.Context, string, struct{}) (string, error) { return g.leader(), nil })
 	Method.Handle(env.Mux, g.serveRelay)
-	gather.Handle(env.Mux, g.serveAuditor)
+	gather.Handle(env.ForAuditors(), g.serveAuditor)
 	return g
 }
 
@@ -146,9 +145,6 @@ func (g *Gatherer) serveRelay(ctx context.Context, from string, q Question) (Ans
 }
 
 func (g *Gatherer) serveAuditor(ctx context.Context, from string, b batch) (News, error) {
-	if node, _ := g.env.Directory.Get().Node(from); node.Role != directory.Auditor {
-		return News{}, errNoAuditor
-	}
 	if from == g.leader() { // It has lost the gatherer that this auditor reached through it.
 		g.lost.Raise()
 		return News{}, errCircle

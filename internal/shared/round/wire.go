@@ -33,7 +33,6 @@ var (
 	errNoRelay   = errors.New("round: only a relay of the directory may ask")
 	errSignature = errors.New("round: bad signature")
 	errBusy      = errors.New("round: the relay has too many questions open")
-	errNoAuditor = errors.New("round: only an auditor may bring a batch")
 	errCircle    = errors.New("round: this auditor follows the caller")
 	errNoNews    = errors.New("round: this auditor has not reached the gatherer yet")
 	errNoWay     = errors.New("round: no auditor is in reach")
