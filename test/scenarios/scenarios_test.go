@@ -24,7 +24,7 @@ var (
 		"two-cores/changes-and-tags", "two-cores/random-faults", "no-crowd", "two-cores/log-no-url", "two-cores/log-idle",
 		"two-cores/flood-large-tags", "two-cores/power-cuts", "two-cores/log-apis", "two-cores/let-go", "two-cores/partition",
 		"two-cores/honest-logs", "two-cores/at-the-ack", "two-cores/at-the-ack-young", "two-cores/fork-shapes", "two-cores/at-the-door",
-		"two-cores/malicious", "two-cores/tripwire",
+		"two-cores/credit-liars", "two-cores/malicious", "two-cores/tripwire",
 	}
 	sixtyRelaySet = []string{"honest-logs", "auditor-alone", "partition", "random-faults", "malicious-liars", "young-forks"}
 )
