@@ -32,7 +32,15 @@ func TestAnAuditorThatReachesOnlyOneRelayGivesNoAllClear(t *testing.T) {
 		w.mustGive(w.relays[1], fork)
 		w.Within(time.Minute, "the majority proves the fork", func() bool { return w.Proves(w.auditors[1], w.Open(fork.Note)) })
 		time.Sleep(2 * time.Minute)
-		knownbug.Expect(t, "K191", w.falseAllClear(w.auditors[0]))
+		if err := w.falseAllClear(w.auditors[0]); err != nil {
+			t.Error(err)
+		}
+		if !w.answersReady(w.auditors[1]) {
+			t.Errorf("the majority says %q", w.Status(w.auditors[1]).Problem)
+		}
+		w.Net.Partition(nil)
+		w.Within(time.Minute, "it is ready again", func() bool { return w.answersReady(w.auditors[0]) })
+		w.exposed(time.Minute, fork)
 	})
 }
 
@@ -52,7 +60,9 @@ func TestNewDisksGiveNoAllClearWhileTheNodesWithAForkAreSilent(t *testing.T) {
 			w.wipe(name)
 		}
 		time.Sleep(3 * time.Minute)
-		knownbug.Expect(t, "K191", w.falseAllClear(w.auditors[0]))
+		if err := w.falseAllClear(w.auditors[0]); err != nil {
+			t.Error(err)
+		}
 		for _, name := range silent {
 			w.Boot(name)
 		}

@@ -1,6 +1,15 @@
 package feed
 
-import "keelstone.example/treepollen/internal/machine/clock"
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/peer"
+)
+
+const outnumberedProblem = "this auditor reaches neither most auditors nor half of its relays, so it cannot know of the forks that those have"
 
 // CutOff reports whether this node reaches no auditor, and no peer has called it for a while.
 func (f *Feed) CutOff() bool {
@@ -8,4 +17,34 @@ func (f *Feed) CutOff() bool {
 	uncalled := clock.Now().Sub(f.lastCalled) >= uncalledLimit
 	f.mu.Unlock()
 	return uncalled && len(f.inTouch()) == 0
+}
+
+// watchMajority keeps an auditor on the small side of a partition from giving an all-clear. One failed round proves little.
+func (f *Feed) watchMajority(ctx context.Context) {
+	for suspected := false; f.options.Auditor && clock.AwaitBeat(ctx, callBackPause); {
+		outnumbered := f.ready.isDone() && !f.reachesMostAuditors() && !f.reachesHalfOfRelays(ctx)
+		f.ready.outnumbered.Store(suspected && outnumbered)
+		suspected = outnumbered
+	}
+}
+
+func (f *Feed) reachesMostAuditors() bool {
+	return 2*(len(f.inTouch())+1) > len(SteadyPeers(f.env.Directory.Get(), f.env.Self))+1
+}
+
+func (f *Feed) reachesHalfOfRelays(ctx context.Context) bool {
+	ctx, enough := context.WithTimeout(peer.Brief(ctx), callBackLimit)
+	defer enough()
+	relays := f.RelaySample()
+	var asking sync.WaitGroup
+	var answers atomic.Int64
+	for _, name := range relays {
+		asking.Go(func() {
+			if _, err := call(ctx, f, name, Ping, false); err == nil && 2*int(answers.Add(1)) >= len(relays) {
+				enough()
+			}
+		})
+	}
+	asking.Wait()
+	return 2*int(answers.Load()) >= len(relays)
 }

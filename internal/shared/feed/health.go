@@ -6,9 +6,11 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/clock"
+	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/directory"
 )
@@ -63,12 +65,19 @@ func (f *Feed) Problem() string {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return cmp.Or(f.editionProblem(d), f.unreached)
+	problem := cmp.Or(f.editionProblem(d), f.unreached)
+	if problem == "" && f.ready.outnumbered.Load() {
+		return outnumberedProblem
+	}
+	return problem
 }
 
 // checkReach finds out whether peers can call this node. One failed round proves little, since a
 // peer pauses between its dials to a node that was down.
 func (f *Feed) checkReach(ctx context.Context) {
+	var watching sync.WaitGroup
+	defer must.Wait(&watching)
+	watching.Go(func() { f.watchMajority(ctx) })
 	for suspicion := ""; clock.AwaitBeat(ctx, callBackPause); {
 		problem := f.askForCall(ctx)
 		f.mu.Lock()

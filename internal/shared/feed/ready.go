@@ -32,7 +32,9 @@ type readiness struct {
 	done                      chan struct{}
 	changed                   clock.Signal
 	blank, hasVitals, founder atomic.Bool
-	diskName                  uint64
+	// outnumbered is set while this auditor is on the small side of a partition.
+	outnumbered atomic.Bool
+	diskName    uint64
 
 	mu sync.Mutex
 	// began is when the latest inquiry did, and confirmed when the last that succeeded did.
@@ -180,7 +182,7 @@ func (f *Feed) inquire(ctx context.Context, wanted func() bool) bool {
 				return false
 			}
 			if f.options.Auditor {
-				return auditorCaughtUp(a, r)
+				return auditorCaughtUp(a, r, f.ready.blank.Load(), f.env.KeyIsNew)
 			}
 			return relayCaughtUp(a, r, d.Sizing().F)
 		}

@@ -98,8 +98,9 @@ func (f *Feed) tally(group []string, heard map[string]Standing, patient bool) (t
 }
 
 // auditorCaughtUp decides from the other auditors and a sample of relays whether no fork can be missing.
-// The auditors alone cannot tell: all their disks may be backups.
-func auditorCaughtUp(auditors, relays tally) bool {
+// The auditors alone cannot tell: all their disks may be backups. Nor can empty disks, which look like a new
+// network unless this auditor's key has been used.
+func auditorCaughtUp(auditors, relays tally, blank, keyIsNew bool) bool {
 	all, heard := auditors.all+1, auditors.heard+1
 	switch {
 	case auditors.foreign > 0:
@@ -110,15 +111,21 @@ func auditorCaughtUp(auditors, relays tally) bool {
 		return false
 	case relays.pending > 0 || relays.foreign > 0 && (all < copies || 2*relays.foreign > relays.all):
 		return false
+	case all-heard >= copies && 2*heard <= all:
+		return false
+	case keyIsNew && 2*(relays.heard-relays.withDisk) > relays.all: // The network is new.
+		return true
+	case blank && auditors.withDisk+relays.withDisk == 0:
+		return heard == all && relays.heard == relays.all
 	default:
-		return (all-heard < copies || 2*heard > all) && relaysVouch(relays)
+		return relaysVouch(relays)
 	}
 }
 
 // relaysVouch reports whether a fork that most relays had was at one that is heard, or is nowhere.
-// Any half meets any majority, but an empty relay is no part of one. Where most are empty, the network is new.
+// Any half meets any majority, but an empty relay is no part of one.
 func relaysVouch(relays tally) bool {
-	return 2*(relays.withDisk+relays.withKnownDisk) >= relays.all || relays.heard == relays.all || 2*(relays.heard-relays.withDisk) > relays.all
+	return 2*(relays.withDisk+relays.withKnownDisk) >= relays.all || relays.heard == relays.all
 }
 
 // relayCaughtUp asks less, since a relay must take hand-ins while no auditor can be reached.
