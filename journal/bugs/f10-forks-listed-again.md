@@ -11,11 +11,11 @@
 A fork must not wait for that, so its date is mended afterwards. Once caught up, the auditor asks the others for the pieces that it has made since its start, and takes their earliest date (`judge/dates.go`).
 If no auditor has the piece, it takes the middle one of the relays' dates.
 
-**Limits.** The later date shows until then. It stays if the auditor crashes just before, or if no holder answers.
+**Limits.** The later date shows until then. It stays if no holder answers. A restart before then used to keep it too, so the store now notes since when dates are owed.
 An honest head that is still unresolved after the wait is paired too, rightly: it may be a second fork.
 
 **Cost.** Two old rivals that no auditor has paired wait for up to 30 s at one that has just started. Each piece that was made while catching up costs a call to each auditor.
 
 **Tests.** `TestANewDiskListsNoForkAgain`, `TestEvidenceThatANewDiskMakesAgainKeepsItsDate` (sim).
 
-**Expected to fail,** for what is left of F10: `TestAForkKeepsItsDateThoughTheNewDiskThatMadeItAgainRestarts` (sim).
+For the restart: `TestAForkKeepsItsDateThoughTheNewDiskThatMadeItAgainRestarts` (sim).

@@ -1,11 +1,9 @@
 package sim_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/rig/simlog"
 )
@@ -29,10 +27,8 @@ func TestAForkKeepsItsDateThoughTheNewDiskThatMadeItAgainRestarts(t *testing.T) 
 		w.Net.Partition(nil)
 		w.exposed(time.Minute, fork)
 		time.Sleep(2 * time.Minute)
-		var symptom error
 		if late := w.firstSeen(name).Sub(want); late > time.Second {
-			symptom = fmt.Errorf("the fork is dated %v later", late)
+			t.Errorf("the fork is dated %v later", late)
 		}
-		knownbug.Expect(t, "F10", symptom)
 	})
 }
