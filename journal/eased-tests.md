@@ -1,0 +1,50 @@
+# The tests that were eased before a584703
+
+A reading of the commits between d59e502 and a584703 listed 31 tests, scenarios and rules that had been eased, twelve of them after a failure.
+Each was run again in its first form where that still compiles. This is where they stand.
+
+## Restored
+
+| Test | What is back |
+|---|---|
+| `TestOverloadMakesNoWorkAndHidesNoFork` and its twin of 480 nodes | Every fork is judged, and the backlog must drain with three copies. What still fails by chance is marked as K331 and K332. |
+| `TestACrowdedRoadStarvesNoRelay` | 160 heads a second. It is still expected to fail for K89: 2,423 of 34,524 heads are late. The race detector still skips it. |
+| `TestHeadsFindTheOneRelayInReach` | The test, marked as K220. |
+| The marked tests of K30 | `TestALogThatTagsWithOldHeadsIsReported` is expected to fail. |
+| The test of K105 | `TestNoHeadIsAcknowledgedFromAPageJustAfterItsHoldersAreLost` has no wait. |
+| `TestWipingAuditorsInTurnLosesNoOldHeadAndDelaysNoLaterFork` | 1 s for each copying call. |
+| `behindSlowUplink` | Two minutes after the link recovers. |
+| `TestAReplayedReceiptEndsNoOffer` (runner) | 5 s; 300 runs passed. |
+| `TestAtTenTimesAnyPaceClientsAreServedSoonOrTurnedAwayAtOnce` | Turns of 1 ms, within 0.8 s where the first form allowed 1 s. |
+| `TestFloodersKeepTheRoadBusyAndNobodyElseOut`, `TestLessStrainNeverGivesAWorseWelcome` | Both, with their first limits, on today's rule of admission. |
+| The checker's ML-DSA cosignatures | They are verified. The record has the auditors' keys. |
+| R1, A4 | Each has a test again ([R1](bugs/r1-stall-presses-the-brake.md), [A4](bugs/a4-slow-restart.md)). |
+
+## The first form fails, and an open bug stands for it
+
+| Test | Bug |
+|---|---|
+| `two-cores/ml-dsa` at 200 a second | K196 |
+| `zones/zone-lost` and `zones-in-turn` with a share of 0.999 | K216 |
+| `TestLiarsWinNoMoreTurnsThanTheBusiestRelay`: six times a quiet relay's turns | K89. The busiest gets 5.2 times as many. |
+| The checker's excuse for a head that came and went while look-ups were held up | K111. Such a head counts as not judged. Without the excuse a correct run fails whenever the observer is slow. |
+| `TestAThiefsHeadUnderARemovedKeyGetsNoLogReportedOrUnwatched` without a pin | K200 |
+| `TestTheParcelsOfAReleaseOutliveAnUpgrade` without its wait | K142 |
+| Upgrades from, and clients of, the versions before b7e22d2 | M1, S8, W6 |
+
+## The first form asks for something else than the product must do
+
+| Test | Why it stays |
+|---|---|
+| `TestShortOutagesDoNotAddUpForAHeadAheadOfTheCheckpoint` with a checkpoint that stands still | The log is not reported then either, but the head gets proven, so the test does not reach its trigger. |
+| `TestAnAuditorThatWasAwayTakesNoForkForItsBranch` with two of three away | Its setup needs one auditor of three to cosign a first head, which would allow two branches. |
+| `TestASlowUrgentRoadGetsFewRepeatsButSoon` with 90% | It gets 78%: for a fifth of each trip no head is old enough to be repeated. |
+| The checker's excuse for an unresolved head whose root an auditor keeps | The head was proven and folded, and the root is all that folding promises ([K111](bugs/k111-folded-unseen.md)). |
+| Three tests that let a node be ready beside a silent one | They now check the copies themselves, or stop both other homes. |
+| The marked tests of I6 and Q8 | An operator may not replace the disk of a node that says it is unready. |
+| `TestInheritedHeadsAreInCustodyAgain` | Parcels whose key is gone stay while their owner may return ([K222](bugs/k222-parcels-without-a-key.md), with its own test). |
+| `TestRecoveredHeadsDoNotWaitAsOneClient`, `TestAnInboxIsSwampedOnlyIfItFailsMostPeersUnderLoad` | Their road is gone. The first lives on in `TestAdoptedHeadsComeOnceUnlessTheyBecomeUrgentAndDoNotWaitAsOneClient`. |
+
+## Not run again
+
+The three loosened rules of `surge`, the three of the outside check, whose program is gone, and the last sweep's 60 s over many machines.
