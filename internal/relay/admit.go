@@ -9,6 +9,8 @@ import (
 	"keelstone.example/treepollen/internal/relay/intake"
 	"keelstone.example/treepollen/internal/relay/mix"
 	"keelstone.example/treepollen/internal/shared/api"
+	"keelstone.example/treepollen/internal/shared/entry"
+	"keelstone.example/treepollen/internal/shared/feed"
 )
 
 // A climber is a head of a hand-in that goes up.
@@ -19,19 +21,21 @@ type climber struct {
 	stay *stay
 }
 
-// admit carries out the course of each head.
+// admit carries out the course of each head. None is durable but on the word of relays that were asked after it came.
 func (r *Relay) admit(ctx context.Context, in intake.HandIn) (results []api.Result, ticketID string) {
 	if in.Client.IsValid() { // A canary makes no relay busy.
 		r.public.Feed.NoteHandIn()
 		r.library.NoteHandIn()
 	}
-	ready := r.Ready()
+	ready, client := r.Ready(), visitor.Of(in.Client)
+	waits := ready && ctx.Err() == nil
 	if in.Pollen != nil {
 		r.public.prover.askers.Add(1)
 	}
 	results = make([]api.Result, len(in.Heads))
 	climbers := make([]climber, 0, 8) // on the stack
 	var accused, recalled []int
+	var settled, fromPages []climber
 	var room extras
 	needsTicket, queries := false, r.recall(in)
 	for i, h := range in.Heads {
@@ -39,13 +43,24 @@ func (r *Relay) admit(ctx context.Context, in intake.HandIn) (results []api.Resu
 			continue
 		}
 		if result, ok := r.answerFromAlmanac(queries[i], in.Pollen); ok {
-			results[i], recalled = result, append(recalled, i)
-			continue
+			c := climber{index: i, head: queries[i].BoundCopy(r.Logs(), h), course: course{seal: true, up: true}}
+			if r.public.HasCopies(h) {
+				results[i], recalled, settled = result, append(recalled, i), append(settled, c)
+				continue
+			}
+			c.stay = &stay{head: c.head}
+			if !waits || r.lodging.admits(c.stay) && r.lodging.paged.take(client, c.head, queries[i].HasCopiesSince, r.custody.Room()) {
+				results[i], recalled, fromPages = result, append(recalled, i), append(fromPages, c)
+				continue
+			}
 		}
 		var next course
 		var toPollen link
 		if results[i], next, toPollen = r.answer(h, in.Pollen); next.up {
 			climbers = append(climbers, climber{index: i, head: queries[i].BoundCopy(r.Logs(), h), course: next})
+		}
+		if !next.seal && !next.refuse {
+			settled = append(settled, climber{index: i, head: h, course: course{seal: true, up: true, urgent: next.accuse}})
 		}
 		if next.accuse {
 			accused = append(accused, i)
@@ -62,8 +77,22 @@ func (r *Relay) admit(ctx context.Context, in intake.HandIn) (results []api.Resu
 		t = r.ticketFor(in, recalled, results)
 	}
 
-	taken := r.sendUp(ctx, in, climbers, t, ready)
-	for _, c := range climbers {
+	if !waits {
+		for _, c := range slices.Concat(settled, fromPages) {
+			results[c.index].Status = api.Retry
+		}
+		settled, fromPages = nil, nil
+	}
+	var recount feed.Recount
+	if len(settled) > 0 { // It runs while the others are sealed.
+		recount = r.public.Feed.Recount()
+	}
+	taken := r.sendUp(ctx, in, climbers, fromPages, t, ready)
+	if lacking := r.lacking(ctx, client, recount, settled, results); len(lacking) > 0 {
+		r.sendUp(ctx, in, lacking, nil, nil, ready)
+		climbers = append(climbers, lacking...)
+	}
+	for _, c := range append(climbers, fromPages...) {
 		if c.seal && !c.stay.sealed {
 			results[c.index].Status = api.Retry
 		}
@@ -82,9 +111,25 @@ func (r *Relay) admit(ctx context.Context, in intake.HandIn) (results []api.Resu
 	return results, r.issueIfOfUse(t, taken, results)
 }
 
-// sendUp seals the climbers that may be acknowledged, and says which the mix has taken.
+// lacking returns the settled heads that have too few copies. Those that could not be counted must be retried.
+func (r *Relay) lacking(ctx context.Context, client visitor.ID, recount feed.Recount, settled []climber, results []api.Result) []climber {
+	if len(settled) == 0 {
+		return nil
+	}
+	ctx, done := r.lodging.awaitRecount(ctx, client)
+	defer done()
+	return slices.DeleteFunc(settled, func(c climber) bool {
+		copies := recount.CopiesOf(ctx, entry.HeadKey(c.head))
+		if copies == feed.Uncounted {
+			results[c.index].Status = api.Retry
+		}
+		return copies != feed.TooFew
+	})
+}
+
+// sendUp seals the climbers that may be acknowledged, with the heads from pages, and says which climbers the mix has taken.
 // The mix comes first: a fork gets out even if no copies can be made.
-func (r *Relay) sendUp(ctx context.Context, in intake.HandIn, climbers []climber, t *ticket, ready bool) (taken []bool) {
+func (r *Relay) sendUp(ctx context.Context, in intake.HandIn, climbers, fromPages []climber, t *ticket, ready bool) (taken []bool) {
 	waits := ctx.Err() == nil
 	var isBulk, hasRoom bool
 	if len(climbers) > 0 {
@@ -105,6 +150,9 @@ func (r *Relay) sendUp(ctx context.Context, in intake.HandIn, climbers []climber
 		if entries[i].Lodged && taken[i] {
 			stays = append(stays, c.stay)
 		}
+	}
+	for _, c := range fromPages {
+		stays = append(stays, c.stay)
 	}
 	if len(stays) > 0 {
 		r.lodging.seal(ctx, visitor.Of(in.Client), stays)

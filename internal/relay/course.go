@@ -9,6 +9,8 @@ import (
 // pending here takes the course of one never seen.
 type knowledge interface {
 	Settled(head.Head) bool
+	// HasCopies reports whether the neighbours of this relay still had a settled head when they were last heard.
+	HasCopies(head.Head) bool
 	Check(head.LogID, head.Tree) ledger.Verdict
 	OverBudget(head.LogID) bool
 	HasForked(head.LogID) bool
@@ -18,7 +20,8 @@ type knowledge interface {
 	Nearing(head.Head) bool
 }
 
-// A course is what a relay does with a valid head. The zero course is to acknowledge it, and no more.
+// A course is what a relay does with a valid head. One that is neither refused nor sealed is settled:
+// it is acknowledged once a recount has found its copies, and else it is sealed and goes up.
 type course struct {
 	refuse bool // as a tag, with a common head to hold instead
 	accuse bool // the answer has the evidence
@@ -65,7 +68,10 @@ func courseOf(h head.Head, public knowledge, toPollen link) course {
 
 // isSafe reports whether a head needs no custody, even without a receipt.
 func isSafe(h head.Head, public knowledge) bool {
-	return public.Settled(h) || public.OverBudget(h.LogID()) && public.Covered(h)
+	if public.Settled(h) {
+		return public.HasCopies(h)
+	}
+	return public.OverBudget(h.LogID()) && public.Covered(h)
 }
 
 // isDone reports whether a receipt could add nothing, for the network or for a ticket.

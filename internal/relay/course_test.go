@@ -14,6 +14,7 @@ type facts struct {
 }
 
 func (f facts) Settled(head.Head) bool                     { return f.settled }
+func (f facts) HasCopies(head.Head) bool                   { return f.settled }
 func (f facts) Check(head.LogID, head.Tree) ledger.Verdict { return f.verdict }
 func (f facts) OverBudget(head.LogID) bool                 { return f.overBudget }
 func (f facts) HasForked(head.LogID) bool                  { return f.forked }

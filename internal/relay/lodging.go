@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// The hand-ins that wait for custodians have one part in sealingShare of the connections' memory. If those are stuck,
-	// there must be connections left for settled heads, so each counts handInBytes more.
+	// The hand-ins that wait for custodians have one part in sealingShare of the connections' memory. So have those that wait
+	// for a recount. If they are stuck, there must be connections left for forks, so each counts handInBytes more.
 	sealingShare = 8
 	handInBytes  = 9 << 10
 	// A receipt is remembered for receiptEpochs at least, or maxReceipts: many seconds of a whole core.
@@ -37,9 +37,10 @@ type lodging struct {
 	custody sealer
 	public  knowledge
 	parking *parking
+	paged   *paged
 
-	mu      sync.Mutex
-	sealing *fair.Bound[visitor.ID]
+	mu                sync.Mutex
+	sealing, counting *fair.Bound[visitor.ID]
 	// The heads with a receipt, for custody's next epochs. One that is forgotten just goes up again.
 	newer, older map[head.ID]struct{}
 	reviews      uint32
@@ -55,8 +56,8 @@ type stay struct {
 
 func newLodging(public knowledge, parking *parking, connectionMemory int) *lodging {
 	return &lodging{
-		public: public, parking: parking, sealing: fair.NewBound[visitor.ID](connectionMemory / sealingShare),
-		newer: map[head.ID]struct{}{}, newerSince: time.Now(),
+		public: public, parking: parking, paged: newPaged(), sealing: fair.NewBound[visitor.ID](connectionMemory / sealingShare),
+		counting: fair.NewBound[visitor.ID](connectionMemory / sealingShare), newer: map[head.ID]struct{}{}, newerSince: time.Now(),
 	}
 }
 
@@ -87,6 +88,22 @@ func (l *lodging) seal(ctx context.Context, client visitor.ID, stays []*stay) {
 	}
 }
 
+// awaitRecount returns a context that has ended if too many hand-ins wait already.
+func (l *lodging) awaitRecount(ctx context.Context, client visitor.ID) (_ context.Context, done func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.counting.Take(place{Sender: client}, handInBytes) {
+		ended, end := context.WithCancel(ctx)
+		end()
+		return ended, end
+	}
+	return ctx, func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.counting.Give(place{Sender: client}, handInBytes)
+	}
+}
+
 func (l *lodging) noteReceipt(h head.Head, r receipt.Receipt, inCustody bool) {
 	if l.parking.note(h, r, inCustody); r.Undeposited {
 		return
@@ -104,7 +121,8 @@ func (l *lodging) forgetOlder() {
 
 // isSafe reports whether custody may free a head.
 func (l *lodging) isSafe(h head.Head) bool {
-	return l.hasReceipt(receipt.SubjectOf(h)) || isSafe(h, l.public)
+	subject := receipt.SubjectOf(h)
+	return l.hasReceipt(subject) || l.paged.isConfirmed(subject) || isSafe(h, l.public)
 }
 
 func (l *lodging) hasReceipt(subject head.ID) bool {
@@ -124,7 +142,7 @@ func (l *lodging) review() {
 	}
 	sweep := l.reviews%receiptEpochs == 0
 	l.mu.Unlock()
-	if sweep {
+	if l.paged.forgetOld(epoch); sweep {
 		l.parking.forgetUnseen(now.Add(-receiptEpochs * epoch))
 	}
 }

@@ -28,6 +28,8 @@ type public struct {
 
 func (p *public) Settled(h head.Head) bool { return p.table.Load().Has(h) || p.Ledger.Settled(h) }
 
+func (p *public) HasCopies(h head.Head) bool { return p.Feed.HasCopies(entry.HeadKey(h)) }
+
 func (p *public) HasForked(log head.LogID) bool {
 	count, _ := p.ForkCount(log)
 	return count > 0

@@ -31,7 +31,7 @@ func (r *Relay) recall(in intake.HandIn) []almanac.Query {
 // MayRecall implements intake.Backend.
 func (r *Relay) MayRecall(raw []byte) bool { return r.library.MayRecall(raw) }
 
-// answerFromAlmanac ends a head's course at the door. It leaves a head to its usual course if the page is not on
+// answerFromAlmanac gives the result of a head that need not go up. It leaves a head to its usual course if the page is not on
 // this relay's branch, lacks copies, or cannot give the proof that the client wants.
 func (r *Relay) answerFromAlmanac(q almanac.Query, pollen *intake.Pollen) (result api.Result, ok bool) {
 	if q.Entry == nil || q.LacksCopies {

@@ -71,7 +71,10 @@ func New(env host.Env) *Relay {
 	isSafe := func(h head.Head) bool { return r.canaries.isSpent(h) || r.lodging.isSafe(h) }
 	r.lodging = newLodging(p, newParking(copies.Unresolved), env.MemoryFor(host.Connections))
 	r.pollen = pollen.New(env, pollen.Public{Common: p.common, Rival: p.rival, Rejoin: p.rejoin, MayBeRival: p.mayBeRival, Largest: p.largest, Forked: p.Forked, Proofs: p.prover.ahead})
-	r.custody = custody.New(env, custody.Hooks{Safe: isSafe, Adopt: r.adopt, Fate: r.fate, Queued: r.queued, HasWayOut: r.hasWayOut, CaughtUp: p.Feed.Ready()})
+	r.custody = custody.New(env, custody.Hooks{
+		Safe: isSafe, Adopt: r.adopt, Fate: r.fate, Queued: r.queued, HasWayOut: r.hasWayOut, CaughtUp: p.Feed.Ready(),
+		Dummy: func() { p.Feed.Recount() },
+	})
 	r.lodging.custody = r.custody
 	r.mix = mix.New(env, r.custody.Room(), mix.Hooks{
 		Done:      func(h head.Head) bool { return r.canaries.isSpent(h) || isDone(h, p) },
@@ -164,7 +167,7 @@ func (r *Relay) Status() api.Status {
 	return status
 }
 
-// Settled reports whether h is public, and on the disks of this relay and its neighbours.
+// Settled reports whether h is public, and has been on the disks of this relay and its neighbours.
 func (r *Relay) Settled(h head.Head) bool { return r.public.Settled(h) }
 
 // Ready implements intake.Backend.

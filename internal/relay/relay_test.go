@@ -16,6 +16,8 @@ import (
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/relay/intake"
 	"keelstone.example/treepollen/internal/shared/api"
+	"keelstone.example/treepollen/internal/shared/entry"
+	"keelstone.example/treepollen/internal/shared/feed"
 	"keelstone.example/treepollen/internal/shared/flow/runner"
 	"keelstone.example/treepollen/internal/shared/receipt"
 )
@@ -105,11 +107,15 @@ func TestAHeadThatConflictsWithTheMirrorGetsItsEvidenceAtOnce(t *testing.T) {
 func TestASettledHeadThatTheMirrorCannotProveGoesUpForItsProof(t *testing.T) {
 	inWorld(t, roomyBudget, func(t *testing.T, w *world) {
 		old := w.old(oldSize)
-		w.door.Table().Add(old)
-		w.Net.Partition(func(string, string) bool { return true })
+		for _, r := range w.relays {
+			r.public.Feed.Append([]feed.Addition{{Entry: feed.Entry{Key: entry.HeadKey(old), Time: time.Now().Unix(), Body: entry.Encode(old, nil)}, Marks: feed.Settled}})
+		}
+		if got := courseOf(old, w.door.public, unproven); got != (course{up: true}) {
+			t.Fatalf("it takes the course %+v", got)
+		}
 		results, ticket := w.handIn(old)
-		if w.Net.Partition(nil); results[0].Status != api.Durable || results[0].Proof != nil {
-			t.Fatalf("with no custodian it got %+v", results[0])
+		if results[0].Status != api.Durable || results[0].Proof != nil {
+			t.Fatalf("it got %+v", results[0])
 		}
 		w.traffic()
 		got, _ := w.await(ticket, 0)

@@ -35,7 +35,7 @@ func (r *Relay) receipted(e mix.Entry, got receipt.Receipt) {
 func (r *Relay) adopt(heads []head.Head) {
 	var unsafe []head.Head
 	for _, h := range heads {
-		if !r.lodging.isSafe(h) && !r.lodging.parking.rests(h) {
+		if !r.lodging.isSafe(h) && !r.lodging.parking.rests(h) && !r.lodging.paged.has(receipt.SubjectOf(h)) {
 			unsafe = append(unsafe, h)
 		}
 	}

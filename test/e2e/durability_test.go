@@ -67,7 +67,7 @@ func TestRelayWithoutCustodiansSaysRetryAndStillMixes(t *testing.T) {
 	if got := w.handInAs(w.newClient(), w.Relays[0], victim); got != client.Retry {
 		t.Errorf("a new head was answered %q", got)
 	}
-	if got := w.handInAs(w.newClient(), w.Relays[0], w.log.Head()); got != client.Durable {
+	if got := w.handInAs(w.newClient(), w.Relays[0], w.log.Head()); got != client.Retry {
 		t.Errorf("a settled head was answered %q", got)
 	}
 	w.traffic(w.Relays[0])

@@ -59,6 +59,8 @@ type Hooks struct {
 	// HasWayOut, unless nil, reports whether a head could now leave for the auditors. It must not depend on
 	// whether one is pending, nor call custody.
 	HasWayOut func() bool
+	// Dummy, unless nil, is called with every other dummy parcel, to make the calls that a hand-in can bring beside its parcel.
+	Dummy func()
 	// CaughtUp, unless nil, is closed once the relay has the network's directory, and not just its disk's.
 	CaughtUp <-chan struct{}
 }

@@ -186,6 +186,9 @@ func (o *owner) commit(ctx context.Context, l *load) error {
 // parcel is no proof of a new head.
 func (o *owner) sendDummies(ctx context.Context) {
 	for clock.Sleep(ctx, time.Duration(rand.ExpFloat64()*float64(dummyEpochs*paceOf(o.env).epoch))) {
+		if o.hooks.Dummy != nil && rand.IntN(2) == 0 {
+			o.hooks.Dummy()
+		}
 		_ = o.commit(ctx, &load{}) // Nobody waits for a dummy.
 	}
 }

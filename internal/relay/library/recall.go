@@ -2,6 +2,7 @@ package library
 
 import (
 	"sync"
+	"time"
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/shared/almanac"
@@ -43,7 +44,9 @@ func (l *Library) Recall(queries []almanac.Query) {
 	defer buffers.Put(buffer)
 	for _, at := range leads {
 		if excerpt, err := l.shelf.excerpt(at.label.Digest, at.index, at.size, buffer[:]); err == nil {
-			at.OfSize, at.LacksCopies = at.contents.Read(at.label, excerpt, at.log.Origin, at.size), !l.hasCopies(c, at.label)
+			label := at.label
+			at.HasCopiesSince = func(since time.Time) bool { return l.hasCopies(c, label, since) }
+			at.OfSize, at.LacksCopies = at.contents.Read(at.label, excerpt, at.log.Origin, at.size), !at.HasCopiesSince(time.Time{})
 			if at.Match(c.Logs()) && !at.LacksCopies {
 				l.recalled.Inc()
 			}

@@ -45,7 +45,9 @@ func (r *Relay) lieAboutCrowds() {
 // lieOnFeed claims to hold everything and to be the best way to an auditor, lists keys without end,
 // and gives old blocks again in place of new ones. None of it is a forgery.
 func (r *Relay) lieOnFeed() {
-	pretend(r, feed.Holds, func(_ string, keys []feed.Key) []bool { return slices.Repeat([]bool{true}, len(keys)) })
+	pretend(r, feed.StillHolds, func(_ string, q feed.Inquiry) feed.Holdings {
+		return feed.Holdings{Held: slices.Repeat([]bool{true}, len(q.Keys))}
+	})
 	pretend(r, feed.ListKeys, func(_ string, wanted feed.KeyRange) feed.KeyPage {
 		page := feed.KeyPage{Next: append(wanted.From, 0)}
 		if log, ok := pick(r.env.Directory.Get().Logs().All()); ok {

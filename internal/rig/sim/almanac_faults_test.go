@@ -85,7 +85,7 @@ func TestATagInTheSignatureOfABoundHeadNeverLeavesTheRelay(t *testing.T) {
 				if bytes.Equal(tag.Bytes(), w.Open(base.Note).Bytes()) {
 					t.Fatal("the tag has the bytes of its base")
 				}
-				for _, name := range w.all[1:] { // A head that needed to leave would get "retry".
+				for _, name := range w.auditors { // A head that needed to go up would get a ticket.
 					w.Crash(name)
 				}
 				w.endAtTheDoor(w.relays[0], []head.Head{tag})
@@ -173,7 +173,6 @@ func TestNoHeadIsAcknowledgedFromAPageThatHasLostItsHolders(t *testing.T) {
 		for _, name := range w.all[1:] {
 			w.Crash(name)
 		}
-		time.Sleep(noticingTime)
 		if w.HandIn(w.relays[0], w.NewClient(), heads[0]).Status == api.Durable {
 			t.Errorf("%s acknowledges from its page after it has lost all other nodes", w.relays[0])
 		}

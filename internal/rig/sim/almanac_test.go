@@ -93,14 +93,21 @@ func TestAPopularOldHeadEndsAtTheDoor(t *testing.T) {
 				rival := oldFork(log, heads[3].Size())
 				w.mustGive(w.relays[0], rival)
 				w.exposed(time.Minute, rival)
-				for _, name := range w.all[1:] { // No custodian or auditor is left to help.
+				for _, name := range w.auditors {
 					w.Crash(name)
 				}
 				w.endAtTheDoor(w.relays[0], heads)
-				if stranger := signOld(log.Branch, heads[3].Size()+1); w.give(w.relays[0], stranger) == api.Durable {
+				stranger, twin := signOld(log.Branch, heads[3].Size()+1), log.Tag(simlog.TagExtension, signOld(log.Branch, heads[3].Size()), 1)
+				if w.recalled(w.relays[0], w.Open(stranger.Note), w.Open(twin.Note)) > 0 {
+					t.Error("a head that no page has is found in one")
+				}
+				for _, name := range w.relays[1:] {
+					w.Crash(name)
+				}
+				if w.give(w.relays[0], stranger) == api.Durable {
 					t.Error("a head that no page has is acknowledged without copies")
 				}
-				if twin := log.Tag(simlog.TagExtension, signOld(log.Branch, heads[3].Size()), 1); w.give(w.relays[0], twin) == api.Durable {
+				if w.give(w.relays[0], twin) == api.Durable {
 					t.Error("a matching root is acknowledged without copies")
 				}
 			})

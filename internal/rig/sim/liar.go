@@ -39,12 +39,12 @@ func (n *Network) TwoFaced(name string) *Liar {
 		own, boasting := env, new(peer.Mux)
 		own.Mux = new(peer.Mux)
 		feed.New(own, feed.Options{Sink: func(feed.Delivery) error { return nil }})
-		feed.Holds.Handle(boasting, func(_ context.Context, _ string, keys []feed.Key) ([]bool, error) {
-			return slices.Repeat([]bool{true}, len(keys)), nil
+		feed.StillHolds.Handle(boasting, func(_ context.Context, _ string, q feed.Inquiry) (feed.Holdings, error) {
+			return feed.Holdings{Held: slices.Repeat([]bool{true}, len(q.Keys))}, nil
 		})
 		endpoint := n.Net.Join(name, peer.Funcs{Accept: env.Mux.AcceptStream, Serve: func(ctx context.Context, from, method string, request []byte) ([]byte, error) {
 			mux := own.Mux
-			if method == string(feed.Holds) && l.HoldsAll.Load() {
+			if method == string(feed.StillHolds) && l.HoldsAll.Load() {
 				mux = boasting
 			}
 			return mux.ServePeer(ctx, from, method, request)

@@ -1,8 +1,6 @@
 package sim_test
 
 import (
-	"errors"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -40,11 +38,9 @@ func TestAFoldedHeadThatIsAcknowledgedIsStoredAgain(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		w.mustGive(w.relays[0], old)
 		w.Crowd(w.relays[0], 200)
-		var symptom error
 		if !comesTrue(shortWindow, isFound) {
-			symptom = errors.New("no relay lists an acknowledged head, and no auditor finds it")
+			t.Error("no relay lists an acknowledged head, and no auditor finds it")
 		}
-		knownbug.Expect(t, "K239", symptom)
 	})
 }
 
@@ -58,18 +54,17 @@ func comesTrue(limit time.Duration, holds func() bool) bool {
 	return false
 }
 
-// acknowledgedAlone hands h to the first relay some time after all other nodes are lost.
-func (w *world) acknowledgedAlone(h head.Head, after time.Duration) error {
+// wantRetryAlone ends all nodes but the first relay, and hands it h after each pause.
+func (w *world) wantRetryAlone(h head.Head, pauses ...time.Duration) {
 	for _, name := range w.all[1:] {
 		w.Crash(name)
 	}
-	time.Sleep(after)
-	if got := w.HandIn(w.relays[0], w.NewClient(), h).Status; got == api.Durable {
-		return fmt.Errorf("the only node that is left says %s after %v", got, after)
-	} else if got != api.Retry {
-		w.t.Errorf("the answer is %q", got)
+	for _, pause := range pauses {
+		time.Sleep(pause)
+		if got := w.HandIn(w.relays[0], w.NewClient(), h).Status; got != api.Retry {
+			w.t.Errorf("the only node that is left says %q after %v", got, pause)
+		}
 	}
-	return nil
 }
 
 func TestNoSettledHeadIsAcknowledgedOnceItsCopiesAreLost(t *testing.T) {
@@ -77,7 +72,8 @@ func TestNoSettledHeadIsAcknowledgedOnceItsCopiesAreLost(t *testing.T) {
 		w, log := quietWorld(t, 5, 3, directory.Timing{})
 		h := w.Open(log.Head().Note)
 		w.Within(time.Minute, "the head settles", func() bool { return w.Node(w.relays[0]).Relay.Settled(h) })
-		knownbug.Expect(t, "K170", w.acknowledgedAlone(h, 5*time.Minute))
+		w.mustGive(w.relays[0], log.Head())
+		w.wantRetryAlone(h, 0, 5*time.Minute)
 	})
 }
 
@@ -85,7 +81,7 @@ func TestNoHeadIsAcknowledgedFromAPageJustAfterItsHoldersAreLost(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		w, _, heads := pagedWorld(t, 3, simlog.Tiles)
 		w.Within(time.Minute, "the page counts", func() bool { return w.isAnsweredFromAPage(w.relays[0], heads[0]) })
-		knownbug.Expect(t, "K105", w.acknowledgedAlone(heads[0], time.Second))
+		w.wantRetryAlone(heads[0], 0, time.Second)
 	})
 }
 

@@ -3,6 +3,7 @@ package almanac
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
 
@@ -28,6 +29,8 @@ type Query struct {
 	OfSize *Entry
 	// LacksCopies is set if too many of that page's holders may be absent. Then it acknowledges nothing.
 	LacksCopies bool
+	// HasCopiesSince, set with OfSize, reports whether enough of them have been heard after a time.
+	HasCopiesSince func(time.Time) bool
 }
 
 // Match sets Entry if OfSize has the head. Raw needs the very same signature. A verified head needs only

@@ -44,10 +44,11 @@ type absences struct {
 }
 
 // Present counts those of some places in d's list of relays that an auditor has lately said are not absent.
-func (f *Feed) Present(d *directory.Directory, places []uint16, except int) (count int) {
+// It counts only those that must have been heard after since.
+func (f *Feed) Present(d *directory.Directory, places []uint16, except int, since time.Time) (count int) {
 	now, all := time.Now(), f.absences.all()
 	for i := range all {
-		if a := &all[i]; a.serial == d.Serial() && a.isFresh(now) {
+		if a := &all[i]; a.serial == d.Serial() && a.isFresh(now) && a.made.Sub(since) > unheardAfter+absencePause {
 			present := 0
 			for _, place := range places {
 				if int(place) != except && a.places.Bit(int(place)) == 0 {

@@ -19,7 +19,7 @@ func counts(want int) func(*Feed) bool {
 		for i := range places {
 			places[i] = uint16(i)
 		}
-		return f.Present(d, places, -1) == want
+		return f.Present(d, places, -1, time.Time{}) == want
 	}
 }
 

@@ -98,6 +98,8 @@ type Feed struct {
 	skips    skips
 	upgraded bool
 
+	recounter *recounter
+
 	relayBytes, auditorBytes, carried, callBacks *peer.Shares
 	unresolvedTurn, snapshotTurn                 *semaphore.Weighted
 	streamTurns                                  sync.Map // Stream without its life → *semaphore.Weighted
@@ -144,6 +146,7 @@ func New(env host.Env, options Options) *Feed {
 	f.scanned = options.Auditor && !f.ready.blank.Load()
 	f.skips.load(env.Store)
 	f.upgradeStore()
+	f.recounter = newRecounter(f)
 	f.serve()
 	handle(f, hasTaken, f.serveTaken)
 	return f
@@ -161,7 +164,7 @@ func (f *Feed) Run(ctx context.Context) {
 		}
 	}
 	if f.options.Settles != nil {
-		jobs = append(jobs, newSettler(f).run)
+		jobs = append(jobs, newSettler(f).run, f.recounter.run)
 	}
 	for _, job := range jobs {
 		running.Go(func() { job(ctx) })

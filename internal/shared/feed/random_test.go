@@ -207,7 +207,7 @@ func FuzzSpans(f *testing.F) {
 }
 
 func FuzzPeerMessages(f *testing.F) {
-	methods := []string{string(Pull), string(Give), string(ListKeys), string(Fetch), string(Holds), string(Wake)}
+	methods := []string{string(Pull), string(Give), string(ListKeys), string(Fetch), string(Holds), string(StillHolds), string(Wake)}
 	f.Add(byte(0), peer.Encode(Want{Have: Vector{{}: {{7, 2}}}, Turn: 1, Trade: true}))
 	f.Add(byte(1), peer.Encode(Gift{Blocks: [][]byte{peer.Encode(Block{})}, Evidence: []Entry{{Key: Key{kindEvidence}}}}))
 	f.Add(byte(2), peer.Encode(KeyRange{From: []byte{9}, To: []byte{1}}))

@@ -18,6 +18,7 @@ func (s *Store) Rename(from, to Key, along func(b *kv.Batch, merged bool)) {
 		moved.Unlisted = moved.Unlisted && there.Position == 0
 	}
 	var b kv.Batch
+	s.noteDrop(from)
 	s.unlist(&b, record)
 	b.Delete(tableKey(tableRecords, from[:]))
 	b.Delete(tableKey(tableUnsettled, from[:]))

@@ -46,10 +46,16 @@ func (f *Feed) serve() {
 		return fetched, f.charge(ctx, from, keyCost*fetched.Done+bodyBytes(fetched.Entries))
 	})
 	handle(f, Holds, f.serveHolds)
+	StillHolds.Handle(f.env.Mux, f.serveStillHolds)
 }
 
 func handle[Request, Reply any](f *Feed, method peer.Method[Request, Reply], serve func(context.Context, string, Request) (Reply, error)) {
-	method.Handle(f.env.Mux, func(ctx context.Context, from string, request Request) (reply Reply, err error) {
+	method.Handle(f.env.Mux, counted(f, serve))
+}
+
+// counted bounds the calls that a peer has under way, and charges for each.
+func counted[Request, Reply any](f *Feed, serve func(context.Context, string, Request) (Reply, error)) func(context.Context, string, Request) (Reply, error) {
+	return func(ctx context.Context, from string, request Request) (reply Reply, err error) {
 		f.noteCall()
 		defer f.countServing(from, -1)
 		if open := f.countServing(from, 1); open > relayCallsAtOnce && !f.isAuditor(from) || open > auditorCallsAtOnce {
@@ -59,7 +65,7 @@ func handle[Request, Reply any](f *Feed, method peer.Method[Request, Reply], ser
 			return reply, err
 		}
 		return serve(ctx, from, request)
-	})
+	}
 }
 
 func (f *Feed) countServing(name string, change int) int {

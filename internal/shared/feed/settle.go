@@ -142,8 +142,8 @@ func (s *settler) reviewSpare() int {
 
 // settle marks and returns the keys that enough neighbours hold.
 func (s *settler) settle(ctx context.Context, keys []Key, spare int, blocks [][]byte) []Key {
-	quorum := s.env.Directory.Get().SettlingQuorum(s.env.Self)
-	keys = s.heldBy(ctx, s.liveAfter(min(quorum.Total+spare, widelyAsked), quorum), quorum, keys, blocks)
+	quorum := s.recounter.quorum()
+	keys = s.heldBy(ctx, s.liveAfter(min(quorum.Total+spare, widelyAsked), quorum, s.down), quorum, keys, blocks)
 	if len(keys) > 0 {
 		var b kv.Batch
 		for _, key := range keys {
@@ -166,9 +166,9 @@ func (s *settler) heldBy(ctx context.Context, nodes []string, quorum directory.C
 	defer cancel()
 	for _, name := range nodes {
 		go func() {
-			held, _ := Holds.Call(asking, s.env.Net, name, keys)
+			held := s.recounter.askToSettle(asking, name, keys)
 			if len(blocks) > 0 && slices.Contains(held, false) && s.give(asking, name, Gift{Serial: s.env.Directory.Get().Serial(), Blocks: blocks}) == nil {
-				held, _ = Holds.Call(asking, s.env.Net, name, keys)
+				held = s.recounter.askToSettle(asking, name, keys)
 			}
 			answers <- answer{name, held}
 		}()
@@ -194,10 +194,10 @@ func (s *settler) heldBy(ctx context.Context, nodes []string, quorum directory.C
 
 // liveAfter walks the ring past nodes that lately failed to answer, and
 // falls back on those if the others are too few.
-func (s *settler) liveAfter(count int, quorum directory.CustodyQuorum) []string {
+func (f *Feed) liveAfter(count int, quorum directory.CustodyQuorum, failedAt map[string]time.Time) []string {
 	var live, down []string
-	for _, node := range s.env.Directory.Get().After(s.env.Self, directory.Relay) {
-		if since, failed := s.down[node.Name]; failed && time.Since(since) < downtime {
+	for _, node := range f.env.Directory.Get().After(f.env.Self, directory.Relay) {
+		if since, failed := failedAt[node.Name]; failed && time.Since(since) < downtime {
 			down = append(down, node.Name)
 		} else if quorum.CrowdsOut(node.Name, live, count) {
 			continue

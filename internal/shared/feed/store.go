@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 
@@ -22,6 +23,8 @@ type Store struct {
 	mu        sync.Mutex
 	last      uint64 // The last position used.
 	evidence  Digest
+	tenure    Tenure
+	dropped   []Key // The last of the tenure's drops.
 	unsettled []Key // New, and not yet taken by the settler.
 	wrote     clock.Signal
 	// Of so many writes, the first so many are synced.
@@ -41,7 +44,7 @@ func (d *Digest) flip(key Key) {
 }
 
 func openStore(disk kv.Store, settles func(Key) bool) *Store {
-	s := &Store{disk: disk, settles: settles, wrote: clock.NewSignal()}
+	s := &Store{disk: disk, settles: settles, wrote: clock.NewSignal(), tenure: Tenure{Life: rand.Uint64()}}
 	if value, _ := disk.Get(tableKey(tableLast, nil)); len(value) == 8 {
 		s.last = binary.BigEndian.Uint64(value)
 	}
@@ -203,6 +206,7 @@ func (s *Store) Remove(b *kv.Batch, keys ...Key) {
 	for _, key := range keys {
 		if record, ok := s.Get(key); ok && !removed[key] {
 			removed[key] = true
+			s.noteDrop(key)
 			s.unlist(b, record)
 			b.Delete(tableKey(tableRecords, key[:]))
 			if record.Marks&Settled == 0 {

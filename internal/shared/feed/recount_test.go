@@ -1,0 +1,98 @@
+package feed
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"keelstone.example/treepollen/internal/machine/kv"
+)
+
+func TestARecountSeesEachKindOfLossAtOnce(t *testing.T) {
+	for loss, c := range map[string]struct {
+		lose func(*testNet, Key)
+		want Copies
+	}{
+		"dead":         {func(n *testNet, _ Key) { n.Crash(relay(1)) }, Uncounted},
+		"wiped":        {func(n *testNet, _ Key) { n.wipe(relay(1)) }, TooFew},
+		"dropped":      {func(n *testNet, key Key) { n.feed(relay(1)).Remove(&kv.Batch{}, key) }, TooFew},
+		"dropped here": {func(n *testNet, key Key) { n.feed(relay(0)).Remove(&kv.Batch{}, key) }, TooFew},
+		"dropped long ago": {func(n *testNet, key Key) {
+			keys := append([]Key{key}, n.keepEverywhere("more", maxDropped)...)
+			n.feed(relay(1)).Remove(&kv.Batch{}, keys...)
+		}, TooFew},
+	} {
+		t.Run(loss, func(t *testing.T) {
+			simulate(t, 3, 1, func(n *testNet) {
+				n.boot()
+				key, f := n.keepEverywhere("head", 1)[0], n.feed(relay(0))
+				n.await("confirmed", 2*surveyPause, n.relays[:1], confirms(key))
+				c.lose(n, key)
+				if got := copiesOf(f, key); got != c.want || got == TooFew && f.HasCopies(key) {
+					t.Errorf("the recount finds %v, want %v; custody may free it: %v", got, c.want, f.HasCopies(key))
+				}
+			})
+		})
+	}
+}
+
+func TestADropVoidsNoOtherEntry(t *testing.T) {
+	simulate(t, 3, 1, func(n *testNet) {
+		n.boot()
+		keys := n.keepEverywhere("head", 2*surveyStep)
+		n.await("confirmed", 5*surveyPause, n.relays[:1], confirms(keys[1]))
+		if n.feed(relay(1)).Remove(&kv.Batch{}, keys[0]); !confirms(keys[1])(n.feed(relay(0))) {
+			t.Error("it is no longer confirmed")
+		}
+	})
+}
+
+func TestEntriesAreConfirmedAgainAfterANeighboursRestart(t *testing.T) {
+	simulate(t, 3, 1, func(n *testNet) {
+		n.boot()
+		keys := n.keepEverywhere("head", 4*surveyStep)
+		for range 2 {
+			n.await("the oldest is confirmed", 5*surveyPause, n.relays[:1], confirms(keys[0]))
+			if n.start(relay(1)); !confirms(keys[len(keys)-1])(n.feed(relay(0))) {
+				t.Error("the newest is not confirmed at once")
+			}
+		}
+	})
+}
+
+func TestARecountPassesSilentNeighbours(t *testing.T) {
+	simulate(t, 6, 1, func(n *testNet) {
+		n.boot()
+		key, f := n.keepEverywhere("head", 1)[0], n.feed(relay(0))
+		n.await("confirmed", 2*surveyPause, n.relays[:1], confirms(key))
+		nearest := f.liveAfter(2, f.recounter.quorum(), nil)
+		n.Net.Partition(func(a, b string) bool {
+			return a == nearest[0] || a == nearest[1] || b == nearest[0] || b == nearest[1]
+		})
+		for _, limit := range []time.Duration{2 * lateAfter, lateAfter / 4} {
+			if began := time.Now(); !confirms(key)(f) || time.Since(began) > limit {
+				t.Errorf("it is not confirmed within %v", limit)
+			}
+		}
+	})
+}
+
+func copiesOf(f *Feed, key Key) Copies { return f.Recount().CopiesOf(context.Background(), key) }
+
+func confirms(key Key) func(*Feed) bool {
+	return func(f *Feed) bool { return copiesOf(f, key) == Enough }
+}
+
+// keepEverywhere gives each relay entries that are in no block, so that none gets them back.
+func (n *testNet) keepEverywhere(name string, count int) (keys []Key) {
+	var additions []Addition
+	for i := range count {
+		e := makeEntry(kindHead, fmt.Sprint(name, i))
+		keys, additions = append(keys, e.Key), append(additions, Addition{Entry: e, Marks: Settled})
+	}
+	for _, name := range n.relays {
+		n.feed(name).Append(additions)
+	}
+	return keys
+}
