@@ -114,15 +114,18 @@ func (c *Custody) Seal(ctx context.Context, heads []head.Head) error {
 func (c *Custody) Room() int { return int(diskShare(c.owner.env) / 2 * 3 / 4) }
 
 // Admits reports whether a log may add a head. Its heads may stay for good, so it must leave room for
-// other logs, and for its own urgent heads.
+// other logs, and for its own urgent heads. Dormant heads count as every log's own, or each log that is unlisted
+// would take most of what is left. Beside them, a log still gets a small part of that.
 func (c *Custody) Admits(log head.LogID, urgent bool) bool {
+	const smallPart = 64
 	limit, times := diskShare(c.owner.env)/2, int64(4)
 	if urgent {
 		times = 8
 	}
 	c.owner.mu.Lock()
 	defer c.owner.mu.Unlock()
-	return c.owner.byLog[logSumOf(log)] <= times*(limit-c.owner.bytes)
+	own, allowed := c.owner.byLog[logSumOf(log)], times*(limit-c.owner.bytes)
+	return own+c.owner.dormant <= allowed || own*smallPart <= allowed
 }
 
 // Epoch is how long a head that is safe may go on taking room. Under load it is less.

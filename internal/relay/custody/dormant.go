@@ -42,24 +42,16 @@ func (o *owner) keepsDormant(d *directory.Directory) bool {
 func (c *Custody) DormantProblem() string {
 	c.owner.mu.Lock()
 	defer c.owner.mu.Unlock()
-	if c.owner.dormantSize() <= c.Room()/2 {
+	if c.owner.dormant <= int64(c.Room()/2) {
 		return ""
 	}
 	return "heads of unlisted logs or keys take much of custody's room, so hand-ins may be refused: " +
 		"list those again until the heads have left, or raise disk_budget here and at this relay's custodians"
 }
 
-// dormantSize needs o.mu.
-func (o *owner) dormantSize() (size int) {
-	for _, r := range o.records {
-		size += r.dormantSize()
-	}
-	return size
-}
-
 // hasRoomForDormant needs o.mu.
 func (o *owner) hasRoomForDormant(size int) bool {
-	return int64(o.dormantSize()+size) <= diskShare(o.env)/dormantShare
+	return o.dormant+int64(size) <= diskShare(o.env)/dormantShare
 }
 
 func (o *owner) canAdoptDormant(size int) bool {

@@ -2,6 +2,7 @@ package custody
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -80,7 +81,34 @@ func TestDormantHeadsTakeTheRoomOfNewOnesUntilTheWindowEnds(t *testing.T) {
 	})
 }
 
+// fillAndUnlist has each log in turn take what custody admits, and lists another in its place.
+func (w *world) fillAndUnlist(r *relay, logs int) {
+	for i := range logs {
+		for r.Admits(w.newHeads(1)[0].LogID(), false) && w.handIn(r, w.newHeads(4, bulky)) == nil {
+			time.Sleep(time.Millisecond)
+		}
+		w.signer = headtest.NewSigner(fmt.Sprint(i, ".example/log"))
+		w.listLogs(w.signer.Config())
+		time.Sleep(epoch)
+	}
+}
+
 func TestDormantHeadsOfSeveralLogsLeaveRoomForAListedOne(t *testing.T) {
+	simulate(t, 3, func(w *world) {
+		w.configure = func(env *host.Env) { env.DiskBudget = 16 << 20 }
+		w.start(first)
+		r := w.relay(first)
+		w.fillAndUnlist(r, 6)
+		if left := diskShare(r.env)/2 - r.owner.size(); left < diskShare(r.env)/64 {
+			w.t.Errorf("%d bytes of room are left", left)
+		}
+		if !r.Admits(w.acknowledged(first, 1)[0].LogID(), false) {
+			w.t.Error("the listed log is not admitted")
+		}
+	})
+}
+
+func TestDormantHeadsOfAnyNumberOfLogsLeaveRoom(t *testing.T) {
 	simulate(t, 3, func(w *world) {
 		w.configure = func(env *host.Env) { env.DiskBudget = 16 << 20 }
 		w.start(first)
@@ -88,15 +116,7 @@ func TestDormantHeadsOfSeveralLogsLeaveRoomForAListedOne(t *testing.T) {
 		if problem := r.DormantProblem(); problem != "" {
 			w.t.Errorf("an empty relay says %q", problem)
 		}
-		for _, next := range []string{"a", "b", "c", "d", "e", "f"} {
-			for r.Admits(w.newHeads(1)[0].LogID(), false) && w.handIn(r, w.newHeads(4, bulky)) == nil {
-				time.Sleep(time.Millisecond)
-			}
-			w.signer = headtest.NewSigner(next + ".example/log")
-			w.listLogs(w.signer.Config())
-			time.Sleep(epoch)
-		}
-		if r.DormantProblem() == "" {
+		if w.fillAndUnlist(r, 60); r.DormantProblem() == "" {
 			w.t.Error("the operator is not told")
 		}
 		err := w.handIn(r, w.newHeads(1))

@@ -2,6 +2,7 @@ package custody
 
 import (
 	"context"
+	"crypto/ed25519"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -103,11 +104,12 @@ func (p *pursuit) isReminderDue() bool {
 }
 
 func (v *vault) remind(ctx context.Context, t tenant, limit time.Duration) (reply RemindReply, answered bool) {
-	if !v.isListed(t) {
+	owner, named := relayNamed(v.env.Directory.Get(), t.name)
+	if !named {
 		return reply, false
 	}
 	reply, err := call(peer.Brief(ctx), v.env, limit, Remind, t.name, RemindRequest{Owner: t.key, Up: time.Since(v.began), HasWayOut: v.heir.owner.hasWayOut()})
-	return reply, err == nil
+	return reply, err == nil && (owner.HasKey(ed25519.PublicKey(t.key[:])) || v.takeSuccession(t, owner, reply.Succession))
 }
 
 // pursuit follows one spell of an owner's silence, from reminders to heirs.
@@ -223,7 +225,7 @@ func (p *pursuit) attemptHandover(ctx context.Context, lease time.Duration) bool
 	byDetour := make(chan bool, 1)
 	go func() { byDetour <- p.hearsByDetour(ctx) }()
 	_, answered := p.remind(ctx, p.account.tenant, p.probeTimeout())
-	if <-byDetour {
+	if <-byDetour || answered && !p.isListed(p.account.tenant) { // An unlisted key cannot renew, but its successor lives.
 		p.rewind(0)
 		return false
 	}

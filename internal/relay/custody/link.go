@@ -2,6 +2,7 @@ package custody
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"maps"
 	"slices"
@@ -139,7 +140,11 @@ func (o *owner) serveRemind(_ context.Context, from string, request RemindReques
 	l.answeredAt, l.remindedAt = time.Now(), time.Now()
 	l.noteWayOut(request.HasWayOut)
 	l.renew.Raise()
-	return o.welcome(l, request.Up), nil
+	reply := o.welcome(l, request.Up)
+	if present := ownerKeyOf(o.env.Key); request.Owner != present {
+		reply.Succession = ed25519.Sign(o.env.OldKey, succession(tenant{o.env.Self, present}))
+	}
+	return reply, nil
 }
 
 // tend keeps up the lease with one custodian for as long as it is of use.

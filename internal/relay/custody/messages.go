@@ -104,6 +104,8 @@ type RemindReply struct {
 	Mending bool
 	// Lost is set if the disk lacked a copy that the custodian had confirmed.
 	Lost bool
+	// Succession is set if the request names the owner's old key: it is that key's signature on the present one.
+	Succession []byte `cbor:",omitempty"`
 }
 
 // CompareRequest names an owner, and the parcels and keys that the caller holds for it.

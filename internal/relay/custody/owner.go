@@ -48,6 +48,7 @@ type owner struct {
 	secured   recent           // Inherited parcels that their custodians may let go.
 	bytes     int64            // The size of all records.
 	byLog     map[logSum]int64 // The size of their heads.
+	dormant   int64            // The size of their dormant ones.
 	fresh     tally            // What was sealed since the last epoch began.
 	short     bool             // The last epoch could not make its copies.
 
@@ -306,7 +307,7 @@ func (o *owner) track(r *record) bool {
 		r.key.uses++
 	}
 	o.bytes += int64(r.size)
-	o.count(r.heads, 1)
+	o.count(r.cargo, 1)
 	for log, bytes := range r.resting.byLog {
 		o.byLog[log] += bytes
 	}
@@ -318,7 +319,7 @@ func (o *owner) untrack(r *record) {
 	delete(o.records, r.name)
 	o.letGo(r.key)
 	o.bytes -= int64(r.size)
-	o.count(r.heads, -1)
+	o.count(r.cargo, -1)
 	for log, bytes := range r.resting.byLog {
 		o.byLog[log] -= bytes
 	}
@@ -326,14 +327,15 @@ func (o *owner) untrack(r *record) {
 
 // reload gives a record another cargo. It needs o.mu.
 func (o *owner) reload(r *record, c cargo) {
-	o.count(r.heads, -1)
+	o.count(r.cargo, -1)
 	r.cargo = c
-	o.count(r.heads, 1)
+	o.count(r.cargo, 1)
 }
 
 // count needs o.mu.
-func (o *owner) count(heads []head.Head, sign int64) {
-	for _, h := range heads {
+func (o *owner) count(c cargo, sign int64) {
+	o.dormant += sign * int64(c.dormantSize())
+	for _, h := range c.heads {
 		o.byLog[logSumOf(h.LogID())] += sign * int64(len(h.Bytes()))
 	}
 }

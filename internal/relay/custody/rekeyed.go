@@ -2,9 +2,11 @@ package custody
 
 import (
 	"crypto/ed25519"
+	"slices"
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/shared/directory"
 )
 
 // A relay that changes its key keeps its lease, so no heir sees its heads. Its custodians
@@ -24,10 +26,32 @@ func (v *vault) absorb(a *account) {
 	if owner.OldKey == nil {
 		return
 	}
-	old := v.accounts[tenant{a.name, OwnerKey(owner.OldKey)}]
-	if old == nil || old == a {
-		return
+	if old := v.accounts[tenant{a.name, OwnerKey(owner.OldKey)}]; old != nil && old != a {
+		a.takeOver(old)
 	}
+}
+
+// succession is what an old key signs to name the next.
+func succession(next tenant) []byte {
+	return slices.Concat([]byte("treepollen custody succession 1 "), next.key[:], []byte(next.name))
+}
+
+// takeSuccession is absorb for a custodian that has missed the overlap. It reports whether the relay that
+// now has the name has shown that it has the old key. What was entrusted stays apart, since that key may be stolen.
+func (v *vault) takeSuccession(former tenant, owner directory.Node, signature []byte) bool {
+	next := tenant{owner.Name, OwnerKey(owner.Key)}
+	if !ed25519.Verify(former.key[:], succession(next), signature) {
+		return false
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if old := v.accounts[former]; old != nil && old.entrustedBy == "" {
+		v.accountOf(next).takeOver(old)
+	}
+	return true
+}
+
+func (a *account) takeOver(old *account) {
 	for name, held := range old.items {
 		if !held.writing {
 			old.remove(name)

@@ -134,6 +134,7 @@ func (o *owner) wake(r *record, logs *head.Logs) (size int) {
 	for _, h := range woken.heads {
 		r.resting.byLog[logSumOf(h.LogID())] -= int64(len(h.Bytes()))
 	}
+	o.dormant += int64(woken.dormantSize())
 	r.cargo = cargo{slices.Concat(r.heads, woken.heads), slices.Concat(r.dormant, woken.dormant)}
 	return size
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/host/hosttest"
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/shared/directory"
 )
@@ -21,7 +20,11 @@ func TestARelayThatMissedARekeyOpensNoParcelOfTheLiveOwner(t *testing.T) {
 		})
 	})
 	t.Run("a new key", func(t *testing.T) {
-		simulate(t, func(t *testing.T) { knownbug.Expect(t, "K377", openedAfterAnOutage(t, (*rekeying).replaceKeyOf)) })
+		simulate(t, func(t *testing.T) {
+			if err := openedAfterAnOutage(t, (*rekeying).replaceKeyOf); err != nil {
+				t.Error(err)
+			}
+		})
 	})
 }
 
