@@ -84,6 +84,15 @@ func (ls *Logs) findSignature(text, unsigned []byte) Head {
 		return Head{}
 	}
 	signatures := possibleSignatures(unsigned)
+	if inner, ok := c.unwrap(); ok { // A stored irregular head has the next key's usual line.
+		if h := ls.firstVerified(log, inner, signatures); !h.IsZero() {
+			return h
+		}
+	}
+	return ls.firstVerified(log, c, signatures)
+}
+
+func (ls *Logs) firstVerified(log *Log, c checkpoint, signatures [][]byte) Head {
 	for _, k := range log.keys {
 		if k.kind != typeRFC6962 && len(c.text) > ls.maxSize() {
 			continue

@@ -143,8 +143,11 @@ export class Logs {
     const keys = await this.#keysOf(text.split("\n", 1)[0]), signatures = possibleSignatures(note.slice(text.length)), wrapped = wrap(utf8(text));
     for (const key of keys) {
       for (const signature of signatures) {
-        const head = await this.open(`${wrapped ?? text}\n${signatureLine(key.name, wrapped ? key.irregularID : key.id, signature)}`).catch(() => null);
-        if (head) return head;
+        // A stored irregular head is wrapped already, and has the next key's usual line.
+        for (const id of wrapped ? [key.irregularID] : [key.id, key.irregularID]) {
+          const head = await this.open(`${wrapped ?? text}\n${signatureLine(key.name, id, signature)}`).catch(() => null);
+          if (head) return head;
+        }
       }
     }
     return null;

@@ -21,10 +21,11 @@ var ErrPassedOver = errors.New("beside its head, it holds something like another
 var (
 	// signOfAHead matches once in each checkpoint, CT head and Sigsum answer, and in a text in UTF-16.
 	signOfAHead = regexp.MustCompile(`\n[ \t\r]*\n— |"tree_head_signature|\nsignature=|(?:\x00[^\x00]){16}`)
-	// spelledTree matches a checkpoint's size and root, or the root of a CT head or of a Sigsum head.
-	spelledTree = regexp.MustCompile(`[\r\n][ \t]*0*(\d+)[ \t]*[\r\n]\s*([A-Za-z0-9+/]{43}=)|(?i:sha256_root_hash)"\s*:\s*"([A-Za-z0-9+/]{43}=)|root_hash=([[:xdigit:]]{64})\s*signature=`)
+	// spelledTree matches a checkpoint's size and root, also in a quotation, or the root of a CT head or of a Sigsum head.
+	spelledTree = regexp.MustCompile(`[\r\n][ \t>#|]*0*(\d+)[ \t]*[\r\n][\s>#|]*([A-Za-z0-9+/]{43}=)|(?i:sha256_root_hash)"\s*:\s*"([A-Za-z0-9+/]{43}=)|root_hash=([[:xdigit:]]{64})[\s>#|]*signature=`)
 	jsonEscape  = regexp.MustCompile(`\\+(?:[nrt/"]|u00[[:xdigit:]]{2})`)
 	base64Word  = regexp.MustCompile(`[A-Za-z0-9+/]{16,}`)
+	base64Line  = regexp.MustCompile(`[A-Za-z0-9+/]{60,}[ \t\r]*\n[ \t]*`)
 )
 
 // shortestEncodedHead is less than any signed checkpoint takes in base64.
@@ -42,13 +43,21 @@ type mention struct {
 func mentionsIn(data []byte) []mention {
 	text := jsonEscape.ReplaceAllFunc(bytes.ReplaceAll(data, []byte{0}, nil), unescape)
 	found := plainMentions(text)
-	for _, word := range base64Word.FindAll(text, -1) {
+	for _, word := range base64Word.FindAll(base64Line.ReplaceAllFunc(text, unwrapLine), -1) {
 		if len(word) >= shortestEncodedHead {
 			decoded, _ := base64.RawStdEncoding.AppendDecode(nil, word) // Its end may be cut.
 			found = append(found, mentionsIn(decoded)...)
 		}
 	}
 	return found
+}
+
+// unwrapLine joins a full line of wrapped base64 to the next. Whatever follows such a line still decodes.
+func unwrapLine(line []byte) []byte {
+	if word := bytes.TrimSpace(line); len(word)%4 == 0 {
+		return word
+	}
+	return line
 }
 
 func unescape(escape []byte) []byte {

@@ -1,6 +1,7 @@
 package clients
 
 import (
+	"bytes"
 	"crypto"
 	"crypto/ecdsa"
 	"crypto/elliptic"
@@ -8,9 +9,12 @@ import (
 	"crypto/rsa"
 	"crypto/x509"
 	"encoding/base64"
+	"encoding/binary"
 	"fmt"
 	"strings"
 	"testing"
+
+	"golang.org/x/mod/sumdb/note"
 
 	"keelstone.example/treepollen/evidence"
 	"keelstone.example/treepollen/head"
@@ -75,4 +79,24 @@ func TestJavaScriptCanReopenAnIrregularHeadThatItHasStored(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAStoredIrregularHeadOpensUnderTheNextKey(t *testing.T) {
+	private, public, _ := note.GenerateKey(rand.Reader, signer.Config().Origin)
+	next, first := must.Get(note.NewSigner(private)), signer.Sign(history.Tree(5), "a\tb")
+	signature := must.Get(next.Sign(first[:bytes.LastIndex(first, []byte("\n\n"))+1]))
+	nextLine := fmt.Sprintf("— %s %s\n", next.Name(), base64.StdEncoding.EncodeToString(append(binary.BigEndian.AppendUint32(nil, next.KeyHash()), signature...)))
+	held := must.Get(headtest.Logs(signer).OpenHeld(append(first, nextLine...)))
+	for _, keys := range [][]string{{signer.Config().Key, public}, {public}} {
+		configs := []head.LogConfig{{Origin: held.Origin(), Key: keys[0], Keys: keys[1:]}}
+		h, err := must.Get(head.NewLogs(configs)).OpenHeld(held.AsHeld())
+		if err != nil || h.Tree() != held.Tree() {
+			t.Fatalf("under %d keys, Go gives %v", len(keys), err)
+		}
+		inEachEngine(t, func(t *testing.T, js engine) {
+			if got := call[[]string](t, js, "heldHeads", map[string]any{"logs": configs, "cases": []string{string(held.AsHeld())}})[0]; got != string(h.Bytes()) {
+				t.Errorf("under %d keys, JavaScript gives %q, and Go %q", len(keys), got, h.Bytes())
+			}
+		})
+	}
 }

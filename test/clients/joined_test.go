@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"maps"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -38,12 +39,17 @@ var plainSavings = map[string]saving{
 
 // oddSavings may make a file unreadable, which must then be said.
 var oddSavings = map[string]saving{
-	"indented":  replacing("\n", "\n  "),
-	"CR":        replacing("\n", "\r"),
-	"escaped":   replacing("=", `\u003d`, "/", `\/`),
-	"labelled":  func(file string) string { return "leaf=" + file },
-	"UTF-16":    func(file string) string { return strings.Join(strings.Split(file, ""), "\x00") },
-	"in JSON":   func(file string) string { return string(must.Get(json.Marshal([]string{file}))) },
+	"indented": replacing("\n", "\n  "),
+	"CR":       replacing("\n", "\r"),
+	"escaped":  replacing("=", `\u003d`, "/", `\/`),
+	"labelled": func(file string) string { return "leaf=" + file },
+	"UTF-16":   func(file string) string { return strings.Join(strings.Split(file, ""), "\x00") },
+	"in JSON":  func(file string) string { return string(must.Get(json.Marshal([]string{file}))) },
+	"quoted":   func(file string) string { return "> " + strings.ReplaceAll(file, "\n", "\n> ") },
+	"in wrapped base64": func(file string) string {
+		lines := regexp.MustCompile(".{1,76}").ReplaceAllString(base64.StdEncoding.EncodeToString([]byte(file)), `$0\n`)
+		return `{"checkpoint": "` + lines + `"}`
+	},
 	"in base64": func(file string) string { return "log=" + base64.StdEncoding.EncodeToString([]byte(file)) + "\n" },
 }
 

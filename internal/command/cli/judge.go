@@ -54,7 +54,7 @@ from the log, which tells the log that you hold these heads.`,
 }
 
 func (f *judgeFlags) run(cmd *cobra.Command, paths []string) error {
-	logs, _, err := readLogs(cmd, f.logs, f.ask)
+	logs, _, err := readLogs(cmd, f.logs, f.ask, paths...)
 	if err != nil {
 		return err
 	}

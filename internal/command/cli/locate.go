@@ -29,7 +29,7 @@ no place but those that you give, and they learn the sizes of both heads.`,
 		Example: `  treepollen locate --logs logs.toml evidence.json https://log.example/ /srv/restored-log`,
 		Args:    wantArgs(2, 3, "an evidence file, and one or two URLs or folders"),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			logs, _, err := readLogs(cmd, logsFile, false)
+			logs, _, err := readLogs(cmd, logsFile, false, args[0])
 			if err != nil {
 				return err
 			}

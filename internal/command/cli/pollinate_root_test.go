@@ -83,3 +83,16 @@ func TestNoFileMakesAnEarlyRekorsShardsOneLog(t *testing.T) {
 		expectRun(t, "", 1, "unknown-key", append(args, scratchFile(t, []byte(key.Checkpoint("Rekor", head.Tree{N: 7}))))...)
 	}
 }
+
+func TestEachCommandKnowsTheShardOfAPrivateRekorThatItsFilesName(t *testing.T) {
+	key := headtest.RekorKeys()["Ed25519"]
+	root := scratchFile(t, []byte(`{"tlogs": [`+rootEntry("https://rekor.example", key.DER())+`]}`))
+	side := func(hash byte) string {
+		return scratchFile(t, []byte(key.Checkpoint("rekor.example - 123", head.Tree{N: 7, Hash: head.Hash{hash}})))
+	}
+	relay := serveOnly(t, "/v1/pollinate", `{"heads": [{"status": "durable"}]}`)
+	expectRun(t, "", 0, "durable", "submit", "--logs", root, "--relay", relay, side(1))
+	evidence := t.TempDir() + "/evidence.json"
+	expectRun(t, "", 0, "signed two histories", "judge", "--logs", root, "--out", evidence, side(1), side(2))
+	expectRun(t, "", 0, "rekor.example - 123", "verify", "--logs", root, evidence)
+}

@@ -35,7 +35,7 @@ see "treepollen pollinate" for a client that does neither.`,
 			}
 			var logs *head.Logs
 			if logsFile != "" {
-				if logs, _, err = readLogs(cmd, logsFile, false); err != nil {
+				if logs, _, err = readLogs(cmd, logsFile, false, paths...); err != nil {
 					return err
 				}
 			}

@@ -46,7 +46,7 @@ fork, and every other piece does too or is signed by a key that you did not give
 func (f *verifyFlags) run(cmd *cobra.Command, args []string) (err error) {
 	var logs *head.Logs
 	if len(f.keys) == 0 {
-		if logs, _, err = readLogs(cmd, f.logsFile, false); err != nil {
+		if logs, _, err = readLogs(cmd, f.logsFile, false, args[0]); err != nil {
 			return err
 		}
 	}
