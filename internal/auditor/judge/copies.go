@@ -2,6 +2,7 @@ package judge
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,6 +24,8 @@ const (
 	// A pass over the copies starts this often in a window, and rests after each page.
 	passesPerWindow = 56
 	pageRest        = 20 * time.Millisecond
+	// longestChain bounds the copies that one recall reads.
+	longestChain = 1 << 16
 )
 
 // doubt is a copy that came from another home.
@@ -101,6 +104,9 @@ func (j *Judge) doChores(ctx context.Context) {
 		j.resolved, j.doubtful = nil, j.doubtful[due:]
 		j.mu.Unlock()
 		for _, d := range doubts {
+			if !d.given.IsZero() {
+				j.recall(d.key)
+			}
 			if e, held := j.copyOf(d.key); held {
 				j.publishUnproven(e)
 			}
@@ -149,7 +155,40 @@ func (j *Judge) clear(ctx context.Context, heads []head.Head) {
 // Recall teaches the mirror the proof in this auditor's copy of h, if it has one.
 func (j *Judge) Recall(h head.Head) bool { return j.recall(entry.HeadKey(h)) }
 
-func (j *Judge) recall(key feed.Key) bool { return j.graft(entry.LogOf(key), j.storedBridge(key)) }
+func (j *Judge) recall(key feed.Key) bool {
+	log := entry.LogOf(key)
+	// On a new disk a proof may hang only from that of the head at which it ends, and so on up to the tip.
+	var chain []feed.Key
+	for !j.graftCopy(key) {
+		var next []feed.Entry
+		for _, b := range j.bridgesOf(key) {
+			if len(next) == 0 && b.To.N > entry.SizeOf(key) {
+				next = j.Homes.OfSize(log, b.To.N, feed.Key{}, 1)
+			}
+		}
+		if len(next) == 0 || len(chain) == longestChain {
+			return false
+		}
+		chain, key = append(chain, key), next[0].Key
+	}
+	for _, key := range slices.Backward(chain) {
+		if !j.graftCopy(key) {
+			return false
+		}
+	}
+	return true
+}
+
+func (j *Judge) graftCopy(key feed.Key) bool {
+	return slices.ContainsFunc(j.bridgesOf(key), func(b mirror.Bridge) bool { return j.graft(entry.LogOf(key), &b) })
+}
+
+func (j *Judge) bridgesOf(key feed.Key) []mirror.Bridge {
+	if bridge := j.storedBridge(key); bridge != nil {
+		return []mirror.Bridge{*bridge}
+	}
+	return j.Homes.Hearsay(key)
+}
 
 // storedBridge also looks at the other copies of that size, since any proof from there decides a head.
 func (j *Judge) storedBridge(key feed.Key) *mirror.Bridge {

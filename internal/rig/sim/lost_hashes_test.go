@@ -12,10 +12,32 @@ import (
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/directory"
+	"keelstone.example/treepollen/internal/shared/feed"
 	"keelstone.example/treepollen/internal/shared/mirror"
 )
 
+// foldedWorld has heads of which only hashes are left: the relays have dropped them too, as full ones do.
 func foldedWorld(t *testing.T, auditors int, kind simlog.API) (*world, *simlog.Log, []head.Head) {
+	w, log, heads := foldedAtHomes(t, auditors, kind)
+	for _, name := range w.relays {
+		w.Crash(name)
+		var b kv.Batch
+		w.Disk(name).Scan(kv.Key(kv.SpaceHome), kv.End(kv.Key(kv.SpaceHome)), func(key, _ []byte) bool {
+			if len(key) == 1+8+feed.KeySize {
+				b.Delete(slices.Clone(key))
+			}
+			return true
+		})
+		w.Disk(name).WriteSync(&b)
+	}
+	for _, name := range w.relays {
+		w.Boot(name)
+	}
+	w.awaitEdition()
+	return w, log, heads
+}
+
+func foldedAtHomes(t *testing.T, auditors int, kind simlog.API) (*world, *simlog.Log, []head.Head) {
 	log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 1_000_150, API: kind})
 	w := newWorld(t, 3, auditors, directory.Timing{Window: shortWindow, Poll: 10 * time.Second}, sim.Log{Log: log})
 	w.BootAll()

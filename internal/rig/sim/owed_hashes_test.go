@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/directory"
@@ -92,12 +91,13 @@ func TestASoleAuditorsNewDiskRegainsRootsThatWereWitnessedUnderARemovedKey(t *te
 		time.Sleep(2 * time.Minute)
 		w.Within(time.Minute, "the new key is cosigned", func() bool { return w.cosign(auditor, rekeyed.Branch, 2300) })
 		time.Sleep(time.Minute)
-		var symptom error
 		for _, size := range sizes {
+			rival := rekeyed.Fork(fmt.Sprint("victim", size), size-7).Sign(size)
+			w.giveAmongCrowds(rival)
+			w.exposed(time.Minute, rival)
 			if _, known := w.Node(auditor).Auditor.Judge.Mirrors.Of(id).RootAt(size); !known {
-				symptom = fmt.Errorf("the root at %d is lost", size)
+				t.Errorf("the root at %d is lost", size)
 			}
 		}
-		knownbug.Expect(t, "K514", symptom)
 	})
 }

@@ -1,11 +1,9 @@
 package sim_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/api"
@@ -40,12 +38,8 @@ func TestAProofAtRelaysOutlivesTheKeysAndDisksOfItsHomes(t *testing.T) {
 		if err := w.missed(log, size); err != nil {
 			t.Error(err)
 		}
-		var symptom error
-		if got := w.Verdict(w.auditors[0], w.Open(old.Note)); got == api.Unresolved {
-			symptom = fmt.Errorf("a proven head is %s again", got)
-		} else if got != api.Consistent {
-			t.Errorf("the head is %q", got)
+		if got := w.Verdict(w.auditors[0], w.Open(old.Note)); got != api.Consistent {
+			t.Errorf("a proven head is %q", got)
 		}
-		knownbug.Expect(t, "ST1", symptom)
 	})
 }

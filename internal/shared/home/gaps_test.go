@@ -76,7 +76,7 @@ func TestBesideFewAuditorsARelayWithoutRoomForItsCopiesIsNotRestored(t *testing.
 	})
 }
 
-func TestARelayKeepsAProvenHeadForAWindowAndAnUnprovenOneForGood(t *testing.T) {
+func TestARelayWithRoomKeepsItsHeadsBeyondTheWindow(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		const window = 10 * time.Minute
 		h := newHomes(t, 3, 3)
@@ -87,8 +87,8 @@ func TestARelayKeepsAProvenHeadForAWindowAndAnUnprovenOneForGood(t *testing.T) {
 		time.Sleep(time.Minute)
 		key, open := must.Get(h.put("auditor-0", 1)), log.Head(head.Tree{N: 2})
 		h.holders["auditor-0"].Keep(t.Context(), []Judged{{Head: open}})
-		for _, want := range []int{6, 3} {
-			if time.Sleep(window * 9 / 10); len(h.holding(key)) != want || len(h.holding(entry.HeadKey(open))) != 6 {
+		for range 2 {
+			if time.Sleep(window * 9 / 10); len(h.holding(key)) != 6 || len(h.holding(entry.HeadKey(open))) != 6 {
 				t.Errorf("the proven head is at %v, and the other at %v", h.holding(key), h.holding(entry.HeadKey(open)))
 			}
 		}

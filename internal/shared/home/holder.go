@@ -68,6 +68,8 @@ type Holder struct {
 	life uint64
 	// firstDuty is the only one for which the network can be new.
 	firstDuty uint64
+	// lastRan is when an earlier run was last in touch with the other homes.
+	lastRan time.Time
 
 	mu      sync.Mutex
 	replica *replica.Replica
@@ -105,7 +107,8 @@ func NewHolder(env host.Env) *Holder {
 	k.under, k.since = k.layout(), time.Now()
 	k.firstDuty = k.under.duty
 	k.state.Store(&state{})
-	k.handover.moved, k.outbox.filled = clock.NewSignal(), clock.NewSignal()
+	k.handover.moved, k.lastRan = clock.NewSignal(), time.Unix(readNote[mark](env.Store, markKey).Time, 0)
+	k.outbox.prepare()
 	k.adoptMark()
 	k.replica = replica.New(replica.Config{Self: env.Self, Rules: rules{&k.room}, Disk: &k.disk, Life: k.life, Remembered: k.remembered(), Stem: stemSize}, k.under.edition)
 	k.moveSafe()

@@ -127,7 +127,7 @@ func (h *homes) expectCopies() {
 		if copies < Copies {
 			h.t.Fatalf("size %d has %d copies", entry.SizeOf(key), copies)
 		}
-		// Relays drop theirs after a window.
+		// Relays drop theirs when they are full.
 		if at := only(h.holding(key), isAuditor); len(at) < min(Copies, len(only(slices.Collect(maps.Keys(h.holders)), isAuditor))) {
 			h.t.Fatalf("of the auditors, only %v have size %d", at, entry.SizeOf(key))
 		}

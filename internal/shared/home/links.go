@@ -296,6 +296,7 @@ func (n *link) visit(ctx context.Context) error {
 	wanted, awaited := n.business()
 	began := time.Now()
 	if !wanted && now == n.compared && began.Before(n.reviewAt) && (w.Unsure == n.unsure || n.isSure()) {
+		n.peers.with(n.name, func(a *acquaintance) { a.levelAt = began })
 		return nil
 	}
 	if n.compared = (cause{}); !awaited && began.Before(n.restsUntil) {

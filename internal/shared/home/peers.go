@@ -17,7 +17,7 @@ const (
 	// A stand-in offers its records to the holders once it has got none for calmTime, or else after longestLinger.
 	calmTime, longestLinger = 30 * time.Second, 10 * time.Minute
 	// clearingTime lets the proofs of resolved heads reach the relays.
-	clearingTime = 2*postPause + time.Second
+	clearingTime = 2*insistPause + time.Second
 )
 
 // peers is what this node has seen of the others.
@@ -45,6 +45,8 @@ type acquaintance struct {
 	// last is its latest answer to a greeting, and before the one before.
 	last, before welcome
 	answered     time.Time
+	// levelAt is when this node last had no cause to compare with it.
+	levelAt time.Time
 	// greeted is the state in its last greeting. called wakes its link.
 	greeted uint64
 	called  clock.Signal

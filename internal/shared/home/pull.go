@@ -82,7 +82,7 @@ func (k *Holder) countedOn(from string, offers []replica.Offer) (count int) {
 // step makes a pull's next call, if it has one.
 func (k *Holder) step(ctx context.Context, name string, p *replica.Pull) (more bool, err error) {
 	var request replica.Request
-	if k.charge(name, k.timed(func() { request, more = p.Next() })); !more {
+	if k.charge(name, k.timed(func() { request, more = k.next(name, p) })); !more {
 		return false, nil
 	}
 	call, cancel := peer.Patient(ctx, pullLimit)
@@ -94,7 +94,7 @@ func (k *Holder) step(ctx context.Context, name string, p *replica.Pull) (more b
 	endTurn := k.awaitTurn(reply)
 	// After a partition, several peers bring the same records at once.
 	brought := len(reply.Records)
-	reply.Records = slices.DeleteFunc(reply.Records, k.has)
+	reply.Records = slices.DeleteFunc(reply.Records, func(r replica.Record) bool { return k.has(r) || k.isVoid(name, r) })
 	wasted := time.Duration(brought-len(reply.Records)) * checkTime
 	put := func(offers []replica.Offer) {
 		offered := k.countedOn(name, offers)

@@ -12,6 +12,7 @@ import (
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/entry"
 	"keelstone.example/treepollen/internal/shared/feed"
+	"keelstone.example/treepollen/internal/shared/mirror"
 )
 
 // A record's key is its spot and then the head's key. Its value is the time at which it came, an entry.Body,
@@ -82,6 +83,36 @@ func (r record) value() []byte {
 // isProven tells a bridge from CBOR's null.
 func (r record) isProven() bool { return len(r.Bridge) > 1 }
 
+// worth ranks the proofs of one head. That of a head which was the tip leads nowhere, and a new disk needs one that does.
+type worth byte
+
+const (
+	unproven worth = iota
+	atTheTip
+	leadsOn
+)
+
+func worthOf(b *mirror.Bridge) worth {
+	switch {
+	case b == nil:
+		return unproven
+	case b.From.N == b.To.N:
+		return atTheTip
+	}
+	return leadsOn
+}
+
+func (r record) worth() worth {
+	const longestAtTheTip = 160
+	if !r.isProven() {
+		return unproven
+	} else if len(r.Bridge) > longestAtTheTip { // Most need no decoding.
+		return leadsOn
+	}
+	b, _ := peer.Decode[mirror.Bridge](r.Bridge) // It was checked when it came.
+	return worthOf(&b)
+}
+
 func (r record) checkpoints() [][]byte { return append([][]byte{r.Checkpoint}, r.further...) }
 
 func (r record) signers() entry.Signers {
@@ -129,26 +160,26 @@ func (k *Holder) entryOf(key, value []byte) feed.Entry {
 // rules tell the replica what records mean.
 type rules struct{ *room }
 
-// State leaves out the time, the stamp and the bridge's end: one is as good as another.
+// State leaves out the time, the stamp and how far the bridge leads: one is as good as another.
 func (rules) State(dst, value []byte) []byte {
 	r := parse(value)
-	return appendState(dst, r.signers(), r.isProven())
+	return appendState(dst, r.signers(), r.worth())
 }
 
-func appendState(dst []byte, signers entry.Signers, proven bool) []byte {
+func appendState(dst []byte, signers entry.Signers, proof worth) []byte {
 	for _, signer := range signers {
 		dst = binary.BigEndian.AppendUint32(dst, signer)
 	}
-	if proven {
-		dst = append(dst, 1)
+	if proof != unproven {
+		dst = append(dst, byte(proof))
 	}
 	return dst
 }
 
-// Merge unites the signatures, and prefers a proof.
+// Merge unites the signatures, and prefers the better proof.
 func (rules) Merge(own, other []byte) []byte {
 	merged, lesser := parse(own), parse(other)
-	gains := lesser.isProven() && !merged.isProven()
+	gains := lesser.worth() > merged.worth()
 	if gains {
 		merged, lesser = lesser, merged
 		merged.time = max(merged.time, lesser.time)

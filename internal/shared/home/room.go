@@ -103,15 +103,13 @@ func (k *Holder) floor() int64 {
 	return readNote[int64](k.env.Store, floorKey)
 }
 
-// tendRoom drops a relay's proven heads once they are a window old, or the oldest sooner if it is crowded.
-// Three auditors then have them or their hashes.
+// tendRoom drops a relay's oldest proven heads if it is crowded. Three auditors then have them or their hashes.
 func (k *Holder) tendRoom(ctx context.Context) {
 	for k.room.crowded.Wait(ctx, k.layout().Timing().Window/sweepsPerWindow) && clock.Sleep(ctx, time.Second) {
-		l := k.layout()
-		if k.lacksAuditors(l) {
+		if !k.isCrowded() || k.lacksAuditors(k.layout()) {
 			continue
 		}
-		floor := max(clock.Now().Add(-l.Timing().Window).Unix(), k.floorForRoom())
+		floor := k.floorForRoom()
 		k.locked(func() {
 			writeNote(k.env.Store, floorKey, max(floor, min(k.floor(), clock.Now().Unix())))
 			floor = k.floor()

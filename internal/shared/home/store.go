@@ -150,6 +150,7 @@ func (k *Holder) sweep(goes func(key, value []byte) bool, rest func() bool) {
 // It calls rest after each page, and stops if that returns false. Relays keep no hashes of old
 // heads, so with under three auditors it deletes none.
 func (k *Holder) Fold(folds func(feed.Entry) bool, rest func() bool) {
+	k.dropHearsay()
 	noted := false
 	k.sweep(func(key, value []byte) bool {
 		goes := folds(k.entryOf(key, value)) && len(k.env.Directory.Get().Auditors()) >= Copies

@@ -27,6 +27,8 @@ type checked struct {
 	head head.Head
 	// vouched is set if an auditor has sent or stamped it.
 	vouched bool
+	// hearsay is the bridge of a record that is not.
+	hearsay encoded
 }
 
 // check verifies a record from another node.
@@ -62,18 +64,24 @@ func (k *Holder) check(l *layout, from string, offered replica.Record) (c checke
 	c.time = min(max(sent.time, 0), clock.Now().Unix())
 	// A bridge to a tree that this node does not know is worth only the word of its maker.
 	if !c.vouched {
+		if !k.room.isLimited() && isBridgeOf(tree, sent.Bridge) {
+			c.hearsay = sent.Bridge
+		}
 		return c, nil
 	}
 	if c.Bridge = sent.Bridge; k.room.isLimited() {
 		c.Stamp = sent.Stamp
 	}
 	// A relay makes no use of a bridge, and whoever takes it from there checks it.
-	if c.isProven() && (!k.room.isLimited() || !l.isAuditor(from)) {
-		if b, err := peer.Decode[mirror.Bridge](c.Bridge); err != nil || b.From != tree && b.To != tree || b.Check() != nil {
-			return c, entry.ErrWrongKey
-		}
+	if c.isProven() && (!k.room.isLimited() || !l.isAuditor(from)) && !isBridgeOf(tree, c.Bridge) {
+		return c, entry.ErrWrongKey
 	}
 	return c, nil
+}
+
+func isBridgeOf(tree head.Tree, bridge encoded) bool {
+	b, err := peer.Decode[mirror.Bridge](bridge)
+	return err == nil && len(bridge) > 1 && (b.From == tree || b.To == tree) && b.Check() == nil
 }
 
 // open verifies a checkpoint under all known keys, and under the listed ones if it can.
@@ -118,6 +126,9 @@ func (k *Holder) take(ctx context.Context, from string, records []replica.Record
 	})
 	endTurn()
 	for i, o := range offers {
+		if o.Err == nil && all[i].hearsay != nil {
+			k.noteHearsay(from, o.Key, all[i].hearsay)
+		}
 		if o.Gained && !all[i].head.IsZero() {
 			if k.Auditor.Kept(all[i].head, all[i].isProven()); !all[i].isProven() && !l.isAuditor(from) {
 				k.Auditor.GivenBack(all[i].head)

@@ -35,6 +35,14 @@ func (r *Replica) Ready(shard byte) bool {
 	return r.Complete(shard) || r.mark.Complete[shard] && !r.isSomeone(r.with(shard, awaited, awaited))
 }
 
+// WasComplete reports whether the disk has been complete, and a holder ever since.
+func (r *Replica) WasComplete(shard byte) bool { return r.mark.Complete[shard] }
+
+// HasAuditorsWord reports whether a complete auditor has been heard under this edition.
+func (r *Replica) HasAuditorsWord(shard byte) bool {
+	return r.auditorsAmong(r.with(shard, vouching, vouching)) > 0
+}
+
 // Silent names the peers that an incomplete holder has not heard, since they do not answer.
 func (r *Replica) Silent(shard byte) []string { return r.with(shard, silent, silent) }
 
