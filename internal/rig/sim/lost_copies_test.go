@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -86,20 +87,26 @@ func TestNoHeadIsAcknowledgedFromAPageJustAfterItsHoldersAreLost(t *testing.T) {
 }
 
 func TestAFoldedHeadExposesItsRivalAfterItsHomesLoseTheirDisksAtOnce(t *testing.T) {
-	t.Run("two homes", func(t *testing.T) {
-		simulate(t, func(t *testing.T) {
-			if err := missedWithoutHomes(t, 2); err != nil {
-				t.Error(err)
-			}
+	for _, lost := range []int{2, 3} {
+		t.Run(fmt.Sprint(lost, " homes"), func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				w, log, heads := foldedAtHomes(t, 3, simlog.Tiles)
+				if err := w.missedWithoutHomes(log, heads[1], lost); err != nil {
+					t.Error(err)
+				}
+			})
 		})
-	})
-	t.Run("three homes", func(t *testing.T) {
-		simulate(t, func(t *testing.T) { knownbug.Expect(t, "K174", missedWithoutHomes(t, 3)) })
+	}
+}
+
+func TestAHeadThatRelaysHadNoRoomForExposesItsRivalAfterItsHomesLoseTheirDisksAtOnce(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, log, heads := foldedWorld(t, 3, simlog.Tiles)
+		knownbug.Expect(t, "K174", w.missedWithoutHomes(log, heads[1], 3))
 	})
 }
 
-func missedWithoutHomes(t *testing.T, lost int) error {
-	w, log, heads := foldedWorld(t, 3, simlog.Tiles)
+func (w *world) missedWithoutHomes(log *simlog.Log, h head.Head, lost int) error {
 	time.Sleep(2 * shortWindow)
 	log.Set(simlog.Dark)
 	for _, name := range w.auditors[:lost] {
@@ -110,5 +117,5 @@ func missedWithoutHomes(t *testing.T, lost int) error {
 	}
 	w.awaitEdition()
 	w.Traffic(w.relays[:1], 10)
-	return w.missed(log, heads[1].Size())
+	return w.missed(log, h.Size())
 }
