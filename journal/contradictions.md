@@ -23,8 +23,8 @@ Where one text was outdated or loose, it now says what the code does. Where the 
 | X14 | How long a relay keeps settled heads | The window, or six hours with their page (`boundAge`). | Both pages say so. |
 | X15 | A backlog shows only to its operator | Carriers and `retry` show its rough length. | The rule stands. Open: K207. |
 | X16 | No answer shows another's hand-in | The almanac shows old heads that came repeatedly. | The rule stands. Open: K207. |
-| X17 | Verdicts are true | K143 is fixed, but an auditor can still be led onto a fork. | The rule stands. Open: K97, K189, K83. |
-| X18 | A pin after a thief's head | The pin alone frees no auditor. It takes a restart too, and a new key if `problem` asks for one. | docs/witness.md was right, and the changelog left out a step. Open: K357, K200. |
+| X17 | Verdicts are true | A misled auditor comes back, but not while its log is dark, or if that has no url. | The rule stands. Open: K97, K189. |
+| X18 | A pin after a thief's head | The pin alone frees no auditor. It takes a new key if `problem` asks for one, and a restart if the log is not polled. | docs/witness.md was right, and the changelog left out a step. Open: K200. |
 | X19 | A new disk gets all evidence back | Only up to 2,048 pieces a log. | The rule stands. Open: K145 (rest). |
 | X20 | `--withholding` | It is how long questions may fail. | The help says so. |
 | X21 | What verifies evidence | The standard library, and CIRCL for ML-DSA-44. | Both pages say so. |

@@ -60,7 +60,12 @@ func (p *public) common(key feed.Key) (head.Head, bool) {
 
 func (p *public) rival(key feed.Key) (head.Head, bool) {
 	h, ok := p.Lookup(key)
-	return h, ok && p.Check(h.LogID(), h.Tree()) == ledger.Conflicting
+	return h, ok && (p.Check(h.LogID(), h.Tree()) == ledger.Conflicting || slices.ContainsFunc(p.Opponents(key), p.isOnBranch))
+}
+
+func (p *public) isOnBranch(key feed.Key) bool {
+	h, ok := p.Lookup(key)
+	return ok && p.Check(h.LogID(), h.Tree()) == ledger.Consistent
 }
 
 func (p *public) mayBeRival(h head.Head) bool {

@@ -8,10 +8,10 @@
 
 **Fix.** Running or restarted, the auditor's `problem` names the log and the remedy, a new key. That key does not take over an overruled claim, and the switch starts the mirror at the pin.
 
-**What is left.** Until a restart or that switch, true heads stay unresolved. Moving a running mirror to another branch has not been tried.
+A running auditor now [leaves the thief's branch](k189-kept-on-a-fork.md) for a polled head that the log links to the pin. A log that is not polled still takes a restart.
 
 **What was rejected.** Letting the pin revoke the pledge: one key would then cosign two histories.
 
 **Cost.** None at run time. The remedy takes new auditor keys as well as the pin.
 
-**Tests.** `TestAPinAfterATheftNamesTheRemedyThatBringsCosigningBack` (witness), with an expected failure for what is left.
+**Tests.** `TestAPinAfterATheftNamesTheRemedyThatBringsCosigningBack` (witness), `TestRunningAuditorsFollowThePinPastAThief` (sim).

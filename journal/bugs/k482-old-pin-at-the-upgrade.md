@@ -13,3 +13,5 @@
 **Fix.** Such a tip is set aside, but stays stored. If the pledge then shows that the pin is old, and [is on that branch](k633-backup-with-a-thiefs-tip.md), the mirror finishes loading it. The test also has a new pin, which still overrules.
 
 **Cost.** The tip shows only once the pledge is read.
+
+**What is left.** If the pledge is ahead of such a tip, as in a backup, the tip stays aside until the log signs under its new key. Without the log, nothing on that disk tells it from [a thief's](k633-backup-with-a-thiefs-tip.md). The pledge's lineage could, if it has the tip's size; that was not tried. Expected to fail: `TestAnOldPinOverrulesNoTipOfAnUpgradedBackup` (sim).

@@ -10,6 +10,8 @@
 
 **What was rejected.** A note of the branch under which verdicts were given. The lack of a branch says as much, and a crash cannot part it from the mirror's state.
 
-**Cost.** Such a log's heads are unresolved until it has a branch again, also briefly at the upgrade of [K482](k482-old-pin-at-the-upgrade.md). A thief's own heads stay unresolved. A head that was folded before the restart cannot be judged again.
+**Cost.** Such a log's heads are unresolved until it has a branch again, also briefly at the upgrade of [K482](k482-old-pin-at-the-upgrade.md). A thief's own heads stay unresolved.
 
 **Test.** `TestAForkThatWasConsistentWithAThiefsBranchIsProvenAfterThePin`, `TestAForkThatOnlyItsHomesKeepIsProvenAfterThePin`, `TestATrueHeadThatConflictedWithAThiefsBranchIsConsistentAfterThePin` (sim).
+
+**Folded heads.** Folding drops a head's signature, and relies on a larger head of the same branch. If that one's key was then removed as stolen, nothing signed was left. Each auditor now keeps the largest head that it has folded of each key, and publishes it if it is off the next branch (`judge/last_folded.go`). That costs a read for each folded head. Those records are not copied to a new disk. Test: `TestAForkThatWasFoldedOnAThiefsBranchIsProvenAfterThePin` (sim).

@@ -1,4 +1,4 @@
-# K615: auditors that join and outnumber the old ones end the pollen of a log that has shut down
+# K615: auditors that joined and outnumbered the old ones ended the pollen of a log that had shut down
 
 **Found by** an independent test of the operator's tools.
 
@@ -6,6 +6,8 @@
 
 **Cause.** The log answers no new auditor, and the old one is no majority.
 
-**Why it is open.** A majority of the earlier edition's auditors would do, but the directory does not name those. If newcomers simply abstained, a quorum could rest on one lying answer.
+**Fix.** With each tree that it cosigns for the pollen, an auditor stores how many were a majority then. So many backers will do (`judge/vouched.go`). If newcomers simply abstained, a quorum could rest on one lying answer.
 
-**Test.** `TestThePollenOfALogThatHasShutDownOutlivesALargerQuorum` (sim), expected to fail.
+**Cost.** A record for each log. An upgraded auditor must run once before the newcomers are listed.
+
+**Tests** (sim). `TestThePollenOfALogThatHasShutDownOutlivesALargerQuorum`, and as a guard `TestNewcomersMakeNoPollenOfWhatOneOfThreeAuditorsPolled`.

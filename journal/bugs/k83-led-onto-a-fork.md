@@ -67,8 +67,10 @@ An auditor that the log does not answer at all still takes another's tip.
 
 **Test.** `TestANewAuditorTakesNoTipFromOneThatTheLogLiedTo` (sim).
 
-**Expected to fail,** for what is left of K97: `TestALogThatLiesToOneAuditorAndGoesDarkMisleadsNoOther` (sim).
+## Since then
 
-**Expected to fail,** for what is left of K83: `TestAForkThatAnIdleLogProvesOnlyForItsVictimIsNeverConsistent` (sim).
+**K97.** Auditors [leave such a fork](k189-kept-on-a-fork.md) once the log is back.
 
-**Expected to fail,** for what is left of K130: `TestANewAuditorKnowsAProvenHeadThoughTheLogHasGoneBack` (sim).
+**K83.** No rule can tell the idle log from the stale cache, so neither gets the word `consistent` any more. An outlook's verdicts are `linked` and `contested`. The cost is that an honest head behind a cache is only `linked` until the cache moves. Test: `TestAForkThatAnIdleLogProvesOnlyForItsVictimIsNeverConsistent` (sim).
+
+**K130.** A new auditor also takes a tip that a majority had polled, as [a majority of that time](k615-larger-quorum-ends-pollen.md). So a sole auditor can hand on what its log no longer shows. One of several still cannot, since that looks just like the lie. Test: `TestANewAuditorKnowsAProvenHeadThoughTheLogHasGoneBack` (sim).

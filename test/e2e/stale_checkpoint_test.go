@@ -27,7 +27,7 @@ func TestAnIdleLogsNextCheckpointOverturnsTheForkThatItProvedForAClient(t *testi
 	w.traffic(w.Relays...)
 	victim := w.canonical(branch.Head())
 	w.acknowledged(w.newClient(), w.Relays[0], victim)
-	w.awaitVerdict(victim, api.Consistent)
+	w.awaitVerdict(victim, api.Linked)
 
 	honest := w.canonical(log.Grow(500))
 	w.awaitProof(victim)

@@ -12,14 +12,13 @@ import (
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/machine/peer"
-	"keelstone.example/treepollen/internal/shared/directory"
 )
 
 // An auditor goes beyond its own polls only with a majority of the auditors: to give verdicts by its
 // outlook, and to cosign a log that does not answer it.
 
 // askBacking gives the largest size that an auditor backs, among some trees of one branch.
-const askBacking peer.Method[backingRequest, int64] = "judge.backing"
+const askBacking peer.Method[backingRequest, backing] = "judge.backing"
 
 const offeredAtOnce = 32
 
@@ -38,26 +37,29 @@ func (j *Judge) KeepOffered(heads []head.Head) {
 	var b kv.Batch
 	for _, h := range heads {
 		b.Set(offeredKey(h.LogID()), peer.Encode(h.Tree()))
+		j.noteMajority(&b, h)
 	}
 	if b.Len() > 0 {
 		j.env.Store.WriteSync(&b)
 	}
 }
 
-func (j *Judge) serveBacking(_ context.Context, _ string, asked backingRequest) (int64, error) {
+func (j *Judge) serveBacking(_ context.Context, _ string, asked backingRequest) (backing, error) {
 	m := j.Mirrors.Of(asked.Log)
 	if m == nil || len(asked.Trees) > offeredAtOnce {
-		return 0, errors.New("backing is only for a few trees of a listed log")
+		return backing{}, errors.New("backing is only for a few trees of a listed log")
 	}
 	if j.Mirrors.IsOffPledge(asked.Log) {
-		return 0, nil
+		return backing{}, nil
 	}
 	reached, _ := m.Served(0)
 	stored, _ := j.env.Store.Get(offeredKey(asked.Log))
 	if tree, err := peer.Decode[head.Tree](stored); err == nil && j.vouches(asked.Log, tree) {
 		reached = max(reached, tree.N)
 	}
-	j.with(asked.Log, func(d *docket) { reached = max(reached, d.offered) })
+	if !m.IsUnbound() {
+		j.with(asked.Log, func(d *docket) { reached = max(reached, d.offered) })
+	}
 	for _, tree := range slices.Backward(asked.Trees) {
 		backs := j.vouches(asked.Log, tree)
 		if asked.ToCosign {
@@ -69,11 +71,13 @@ func (j *Judge) serveBacking(_ context.Context, _ string, asked backingRequest) 
 				}
 			})
 		}
-		if backs {
-			return tree.N, nil
+		if backs && asked.ToCosign {
+			return j.backingToCosign(asked.Log, tree.N), nil
+		} else if backs {
+			return backing{Size: tree.N}, nil
 		}
 	}
-	return 0, nil
+	return backing{}, nil
 }
 
 // backedByMost returns the largest size that a majority of the auditors backs, or 0.
@@ -81,14 +85,14 @@ func (j *Judge) backedByMost(ctx context.Context, asked backingRequest) (size in
 	ctx, cancel := context.WithTimeout(ctx, callLimit)
 	defer cancel()
 	d := j.env.Directory.Get()
-	auditors, seats := d.Auditors(), len(d.Auditors())
-	if asked.ToCosign { // Leavers speak for their successors, whom a log that has ended will never answer.
-		auditors, seats = d.Authors(), max(seats, len(d.Leavers(directory.Auditor)))
+	auditors, majority := d.Auditors(), len(d.Auditors())/2+1
+	if asked.ToCosign {
+		auditors, majority = d.Authors(), cosigningMajority(d)
 	}
-	answers := make(chan int64, len(auditors))
+	answers := make(chan backing, len(auditors))
 	for _, auditor := range auditors {
 		go func() {
-			var backed int64 // One that fails backs nothing.
+			var backed backing // One that fails backs nothing.
 			if auditor.Name == j.env.Self {
 				backed, _ = j.serveBacking(ctx, auditor.Name, asked)
 			} else {
@@ -97,13 +101,10 @@ func (j *Judge) backedByMost(ctx context.Context, asked backingRequest) (size in
 			answers <- backed
 		}()
 	}
-	var sizes []int64
-	largest, majority := asked.Trees[len(asked.Trees)-1].N, seats/2+1
-	for len(sizes) < len(auditors) && size < largest {
-		if sizes = append(sizes, min(<-answers, largest)); len(sizes) >= majority {
-			slices.Sort(sizes)
-			size = sizes[len(sizes)-majority]
-		}
+	var heard []backing
+	for largest := asked.Trees[len(asked.Trees)-1].N; len(heard) < len(auditors) && size < largest; {
+		heard = append(heard, <-answers)
+		size = min(mostBacked(heard, majority), largest)
 	}
 	return size
 }
@@ -117,6 +118,8 @@ func (j *Judge) seekBacking(ctx context.Context) {
 			asking.Go(func() {
 				j.agreeOnOutlook(ctx, log.ID())
 				j.raiseCeiling(ctx, log)
+				j.takeBackedOffer(ctx, log.ID())
+				j.seekLeaversPollen(ctx, log)
 			})
 		}
 	}

@@ -11,6 +11,8 @@ import (
 // confirmation is what stands in for an auditor's own polls, where a log is retired or does not answer it.
 type confirmation struct {
 	size int64
+	// shown is the largest head above the tip that has come as a confirmation.
+	shown head.Head
 	// wanted is the size that has been sought since then, and next is when to try again.
 	wanted      int64
 	since, next time.Time
@@ -52,13 +54,7 @@ func (j *Judge) raiseCeiling(ctx context.Context, log *head.Log) {
 	if _, answering := m.Served(0); answering && !log.Retired || tip.Size() <= ceiling {
 		return
 	}
-	var trees []head.Tree
-	for _, h := range j.commonUpTo(log, polled, head.MaxTreeSize, offeredAtOnce) {
-		if h.Size() > ceiling {
-			trees = append(trees, h.Tree())
-		}
-	}
-	due := false
+	trees, due := j.polledTrees(log, ceiling), false
 	if j.with(log.ID(), func(d *docket) { due = len(trees) > 0 && d.confirmed.isDue(trees[len(trees)-1].N) }); !due {
 		return
 	}
@@ -69,6 +65,31 @@ func (j *Judge) raiseCeiling(ctx context.Context, log *head.Log) {
 		}
 	}
 	j.with(log.ID(), func(d *docket) { d.confirmed.size = max(d.confirmed.size, size) })
+}
+
+// polledTrees returns the largest few of the branch that any auditor has polled, above a size.
+func (j *Judge) polledTrees(log *head.Log, above int64) (trees []head.Tree) {
+	for _, h := range j.commonUpTo(log, polled, head.MaxTreeSize, offeredAtOnce) {
+		if h.Size() > above {
+			trees = append(trees, h.Tree())
+		}
+	}
+	return trees
+}
+
+// takeBackedOffer lets a new auditor take another's larger tip that a majority has polled or cosigned. The log may have gone back since.
+func (j *Judge) takeBackedOffer(ctx context.Context, log head.LogID) {
+	m := j.Mirrors.Of(log)
+	if m == nil {
+		return
+	}
+	tree, due := m.LargestOffer(), false
+	if j.with(log, func(d *docket) { due = tree.N > 0 && d.seeksOffer.isDue(tree.N) }); !due {
+		return
+	}
+	if j.backedByMost(ctx, backingRequest{Log: log, Trees: []head.Tree{tree}, ToCosign: true}) == tree.N {
+		m.TakeOffer(tree)
+	}
 }
 
 // askShown returns how much of the branch is in the head that a log serves. One that extends the
@@ -83,6 +104,7 @@ func (j *Judge) askShown(ctx context.Context, m *mirror.Mirror) (size int64) {
 	if tip, _ := m.Tip(); latest.Size() > tip.Size() {
 		link, err := m.AskBetween(ctx, tip.Tree(), latest)
 		if err == nil && link.From == tip.Tree() {
+			j.compareShown(ctx, m, latest)
 			return tip.Size()
 		}
 		if j.Polled(latest); err == nil {

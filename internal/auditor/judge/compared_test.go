@@ -3,7 +3,6 @@ package judge
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -14,7 +13,6 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/bubble"
 	"keelstone.example/treepollen/internal/machine/host"
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/api"
 	"keelstone.example/treepollen/internal/shared/entry"
@@ -77,11 +75,9 @@ func TestTwoConfirmationsThatPartAboveTheTipAreCompared(t *testing.T) {
 				t.Fatalf("a head that extends the tip confirms %d", shown)
 			}
 		}
-		var symptom error
 		if _, forks := a.counts(tip); forks == 0 {
-			symptom = errors.New("the log served two roots of one size, and no fork is reported")
+			t.Error("the log served two roots of one size, and no fork is reported")
 		}
-		knownbug.Expect(t, "K400", symptom)
 	})
 }
 

@@ -184,11 +184,13 @@ func (j *Judge) firstSeen(h head.Head, e evidence.Evidence) (seen int64) {
 	return seen
 }
 
-func (j *Judge) verdictOn(h head.Head) ledger.Verdict {
-	if verdict := j.Check(h.LogID(), h.Tree()); verdict != ledger.Unresolved {
+func (j *Judge) verdictOn(h head.Head) ledger.Verdict { return j.verdictAt(entry.HeadKey(h), h.Tree()) }
+
+func (j *Judge) verdictAt(key feed.Key, tree head.Tree) ledger.Verdict {
+	if verdict := j.Check(entry.LogOf(key), tree); verdict != ledger.Unresolved {
 		return verdict
 	}
-	if opponent, ok := j.Opponent(entry.HeadKey(h)); ok {
+	if opponent, ok := j.Opponent(key); ok {
 		if record, _ := j.Feed.Get(opponent); ledger.VerdictOf(record) == ledger.Consistent {
 			return ledger.Conflicting
 		}
@@ -200,7 +202,7 @@ func (j *Judge) verdictOn(h head.Head) ledger.Verdict {
 func (j *Judge) markClosed(key feed.Key, verdict ledger.Verdict) (refused []mirror.Bridge, open bool) {
 	j.deciding.Lock()
 	defer j.deciding.Unlock()
-	if open = j.IsOpen(key); open {
+	if open = j.IsOpen(key) && j.mayClose(key, verdict); open {
 		var b kv.Batch
 		b.Delete(openKey(key))
 		refused = j.dropRefused(&b, key)

@@ -87,12 +87,19 @@ type docket struct {
 	ahead     feed.Key
 	outlook   outlook
 	confirmed confirmation
+	// seeksOffer paces the search for backers of other auditors' tips.
+	seeksOffer confirmation
+	// largestPoll has the majority of the time when that tree first came.
+	largestPoll vouched
+	// noPollenUnder is the last edition under which no head was found that leavers must hand on for cosigning.
+	noPollenUnder uint64
 	// offered is the size of the last cosignature for relays. The log has been asked about milestones above it.
 	offered    int64
 	milestones []feed.Key
 	// awaitsTip is set if a conflicting head has no evidence, since the tip's key has left the directory.
 	awaitsTip bool
 	search    branchSearch
+	retrial   retrial
 }
 
 // New opens what env's store holds.
@@ -103,12 +110,12 @@ func New(env host.Env) *Judge {
 	j.Homes = home.NewHolder(env)
 	j.Homes.Auditor.Kept, j.Homes.Auditor.GivenBack, j.Homes.Auditor.Unresolved = j.kept, j.proveAgain, j.countUnresolved
 	j.Ledger = ledger.New(env, ledger.Options{Judge: j, DownFor: j.Homes.DownFor})
-	j.voidVerdicts()
 	j.scanOpen(nil, nil, func(key feed.Key, _ []byte) bool {
 		j.with(entry.LogOf(key), func(d *docket) { d.unresolved++ })
 		j.doubted.add(key)
 		return true
 	})
+	j.resumeRetrials()
 	j.loadDoubted()
 	j.convertReports()
 	j.recount()
@@ -119,6 +126,7 @@ func New(env host.Env) *Judge {
 	askVote.Handle(env.ForAuditors(), j.serveVote)
 	askBacking.Handle(env.ForAuditors(), j.serveBacking)
 	lend.Handle(env.ForAuditors(), j.serveLend)
+	swapShown.Handle(env.ForAuditors(), j.serveShown)
 	ledger.HandOver.Handle(env.Mux, j.serveHandOver)
 	return j
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/shared/directory"
@@ -48,4 +49,35 @@ func (j *Judge) readLeaver(ctx context.Context, name string) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	j.readUnder[name] = cursor.Edition
+}
+
+// mayNeedLeavers reports whether this auditor has cosigned no pollen of a log, and may be unable to once the leavers have gone.
+func (j *Judge) mayNeedLeavers(d *directory.Directory, log *head.Log) bool {
+	m := j.Mirrors.Of(log.ID())
+	if len(d.Leavers(directory.Auditor)) == 0 || d.IsLeaving(j.env.Self) || log.URL == "" || m == nil || m.IsUnbound() || j.Mirrors.IsOffPledge(log.ID()) {
+		return false
+	}
+	return (log.Retired || !m.IsAnswered()) && j.storedVouched(log.ID()).Tree.N == 0
+}
+
+// seekLeaversPollen finds out whether there is any head that it could cosign by their word.
+func (j *Judge) seekLeaversPollen(ctx context.Context, log *head.Log) {
+	d := j.env.Directory.Get()
+	if !j.mayNeedLeavers(d, log) || !j.CaughtUp() || !j.Homes.Restored() {
+		return
+	}
+	var none uint64
+	if trees := j.polledTrees(log, 0); len(trees) == 0 || j.backedByMost(ctx, backingRequest{Log: log.ID(), Trees: trees, ToCosign: true}) == 0 {
+		none = d.Serial()
+	}
+	j.with(log.ID(), func(docket *docket) { docket.noPollenUnder = none })
+}
+
+// HasSucceeded reports whether the leavers can go without ending the pollen of a log that answers no more.
+func (j *Judge) HasSucceeded() bool {
+	d := j.env.Directory.Get()
+	return !slices.ContainsFunc(d.Logs().All(), func(log *head.Log) (owes bool) {
+		j.with(log.ID(), func(docket *docket) { owes = docket.noPollenUnder != d.Serial() })
+		return owes && j.mayNeedLeavers(d, log)
+	})
 }

@@ -24,6 +24,9 @@ func (j *Judge) Polled(h head.Head) {
 		if d.lastPoll.IsZero() || d.lastPoll.ID() != h.ID() {
 			d.lastPoll, d.fromPolls = h, d.fromPolls+1
 		}
+		if h.Size() > d.largestPoll.Tree.N {
+			d.largestPoll = vouched{h.Tree(), cosigningMajority(j.env.Directory.Get())}
+		}
 	})
 	for _, earlier := range j.placedPolls(h) {
 		j.publishPolled(earlier)

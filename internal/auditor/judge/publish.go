@@ -99,6 +99,8 @@ func (j *Judge) hold(lane feed.Lane, heads []ledger.Public) (open []head.Head, i
 				j.with(p.Head.LogID(), func(d *docket) { d.unresolved++ })
 			}
 			open = append(open, p.Head)
+		} else if j.retrialOf(p.Head.LogID()) != neverLeft && j.voidIfStale(entry.HeadKey(p.Head)) {
+			open = append(open, p.Head)
 		}
 		j.count(p, lane)
 	}

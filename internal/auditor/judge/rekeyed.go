@@ -105,7 +105,7 @@ func (j *Judge) Problem() string {
 		return ""
 	}
 	// What stands before the colon names an alert's episode, so each further log raises its own.
-	return fmt.Sprintf("the logs %q conflict with what they signed under a removed key: list that key again to get the evidence. If it was stolen, set a new pin and restart this auditor", origins)
+	return fmt.Sprintf("the logs %q conflict with what they signed under a removed key: list that key again to get the evidence. If it was stolen, set a new pin, and restart this auditor if that is not enough", origins)
 }
 
 // reopenRenewed judges the heads that have waited for a tip under a listed key.

@@ -37,19 +37,30 @@ func (w *Witness) bindMirrors(heard []pledge.Claim) {
 // checkBranches tells each mirror whether it may conflict with a claim, as after another process has used this key.
 func (w *Witness) checkBranches() {
 	d := w.env.Directory.Get()
-	var overruled []string
+	var overruled, outvoted []string
 	for _, log := range d.Logs().All() {
 		if w.isOffPin(d, log) {
 			overruled = append(overruled, log.Origin)
 		}
-		if m := w.judge.Mirrors.Of(log.ID()); m != nil {
-			conflicts := func(c pledge.Claim) bool { return w.conflicts(d, c) && !c.IsOverruled(d, log) }
-			m.SetOffPledge(slices.ContainsFunc(w.chains[log.ID()], conflicts) || w.awaitsTie(log))
+		m, chain := w.judge.Mirrors.Of(log.ID()), w.chains[log.ID()]
+		if m == nil {
+			continue
 		}
+		isOff := func(c pledge.Claim) bool { return !w.branchOf(log.ID())(c.Tree) && !c.IsOverruled(d, log) }
+		conflicts := func(c pledge.Claim) bool { return w.conflicts(d, c) && !c.IsOverruled(d, log) }
+		if m.IsUnbound() && slices.ContainsFunc(chain, isOff) {
+			tip, _ := m.Tip()
+			if slices.ContainsFunc(chain, conflicts) || pledge.Largest(log.ID(), chain).Tree.N > tip.Size() {
+				outvoted = append(outvoted, log.Origin)
+			}
+			continue
+		}
+		m.Rebind()
+		m.SetOffPledge(slices.ContainsFunc(chain, conflicts) || w.awaitsTie(log))
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.overruled = overruled
+	w.overruled, w.outvoted = overruled, outvoted
 }
 
 // isOffPin reports whether a pin has overruled a claim that is not shown to be on its branch. The mirror may follow either.

@@ -15,7 +15,6 @@ import (
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/host/hosttest"
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/rig/sim"
@@ -178,11 +177,9 @@ func TestAPinAfterATheftNamesTheRemedyThatBringsCosigningBack(t *testing.T) {
 			}
 		}
 		expectRemedy("after the pin")
-		var symptom error
 		if verdict := n.Verdict(subject, pinned); verdict != api.Consistent {
-			symptom = fmt.Errorf("a running auditor calls the pinned head %q", verdict)
+			t.Errorf("a running auditor calls the pinned head %q", verdict)
 		}
-		knownbug.Expect(t, "K357", symptom)
 		n.Boot(subject)
 		expectRemedy("after a restart")
 		listNewKeys(n, true)
@@ -261,6 +258,25 @@ func TestPollenBelowAWitnessedHeadOutlivesNewKeys(t *testing.T) {
 		signature := must.Get(base64.StdEncoding.DecodeString(words[len(words)-1]))
 		if at := time.Unix(int64(binary.BigEndian.Uint64(signature[4:])), 0); at.After(passed) || passed.Sub(at) > time.Minute {
 			t.Errorf("it is cosigned as the largest at %v, and was passed at %v", at, passed)
+		}
+	})
+}
+
+func TestANewKeyWithNoOverlapLetsAnOutvotedAuditorCosignAgain(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 100})
+		n := sim.New(t, 4, 3, sim.Log{Log: log})
+		n.BootAll()
+		time.Sleep(10 * time.Second)
+		expectCosigned(t, n, log.Fork("victim", 100), 200)
+		log.Grow(200)
+		n.Within(time.Minute, "it names the remedy", func() bool { return strings.Contains(n.Status(subject).Problem, "new key with no overlap") })
+		listNewKeys(n, false)
+		switchKeys(n, false)
+		time.Sleep(time.Minute)
+		expectCosigned(t, n, log.Branch, log.Grow(50).Size)
+		if problem := n.Status(subject).Problem; problem != "" {
+			t.Errorf("its problem is %q", problem)
 		}
 	})
 }

@@ -81,6 +81,8 @@ type Witness struct {
 	serial int64
 	// overruled has the origins of the logs whose pin conflicts with what this auditor has cosigned.
 	overruled []string
+	// outvoted has the origins of those whose cosigned branch it has left.
+	outvoted []string
 	// inherited has the logs that other lives have cosigned. It is complete once recalled is set.
 	inherited map[head.LogID]bool
 	recalled  bool
@@ -107,6 +109,7 @@ func New(env host.Env, j *judge.Judge) *Witness {
 	}
 	j.Mirrors.ExpectPledges()
 	Cosignatures.Handle(env.Mux, w.serveCosignatures)
+	askStand.Handle(env.ForAuditors(), w.serveStand)
 	return w
 }
 
@@ -117,6 +120,7 @@ func (w *Witness) Run(ctx context.Context) {
 	var tying sync.WaitGroup
 	defer must.Wait(&tying)
 	tying.Go(func() { w.tieChains(ctx) })
+	tying.Go(func() { w.leaveForks(ctx) })
 	for ctx.Err() == nil {
 		changed := w.env.Directory.Changed()
 		timing := w.env.Directory.Get().Timing()
@@ -160,6 +164,9 @@ func (w *Witness) Problem() string {
 	}
 	if w.failure != nil && time.Since(w.failingSince) > failurePatience {
 		return fmt.Sprintf("it cosigns nothing, since it cannot pledge: %v", w.failure)
+	}
+	if len(w.outvoted) > 0 {
+		return fmt.Sprintf("it cosigns no head of the logs %q: it has cosigned a fork that most auditors do not follow. Give it a new key with no overlap", w.outvoted)
 	}
 	if len(w.overruled) == 0 {
 		return ""

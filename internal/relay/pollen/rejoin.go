@@ -37,8 +37,8 @@ func (g *Gatherer) rejoinIfOutvoted(key feed.Key, lines [][]byte) {
 	}
 }
 
-// rejoinIfLeftBehind leaves a fork that is too short to conflict with the pollen. It waits longer, so
-// that a mirror which only lags has tried another auditor.
+// rejoinIfLeftBehind leaves a fork that is too short to conflict with the pollen. Unless evidence sets the
+// two apart, it waits longer, so that a mirror which only lags has tried another auditor.
 func (g *Gatherer) rejoinIfLeftBehind(log head.LogID) {
 	pollen := g.grains[log].Head
 	switch oldest, waiting := g.unreached[log]; {
@@ -46,8 +46,14 @@ func (g *Gatherer) rejoinIfLeftBehind(log head.LogID) {
 		delete(g.unreached, log)
 	case !waiting || !g.public.MayBeRival(oldest.pollen):
 		g.unreached[log] = unreached{pollen, time.Now()}
-	case time.Since(oldest.since) >= g.patience()+g.directory.Timing().Grace:
+	case time.Since(oldest.since) < g.patience():
+	case g.isRival(oldest.pollen) || time.Since(oldest.since) >= g.patience()+g.directory.Timing().Grace:
 		g.public.Rejoin(pollen)
 		delete(g.unreached, log)
 	}
+}
+
+func (g *Gatherer) isRival(h head.Head) bool {
+	_, is := g.public.Rival(entry.HeadKey(h))
+	return is
 }

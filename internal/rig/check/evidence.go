@@ -42,11 +42,11 @@ func (f *facts) checkVerdicts() Verdict {
 			if h == nil || h.log.split {
 				continue
 			}
-			truth := "consistent"
+			truth, provisional := "consistent", "linked"
 			if h.offBranch {
-				truth = "conflicting"
+				truth, provisional = "conflicting", "contested"
 			}
-			v.require(s.Verdict == truth, "%s calls %v %s, but it is %s", s.Node, h, s.Verdict, truth)
+			v.require(s.Verdict == truth || s.Verdict == provisional, "%s calls %v %s, but it is %s", s.Node, h, s.Verdict, truth)
 		}
 	}
 	return v

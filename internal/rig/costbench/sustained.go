@@ -187,7 +187,7 @@ func (b *bench) drain(ctx context.Context, sampled *sample) error {
 		if err := b.auditors[i%auditorCount].getJSON(fmt.Sprintf("/v1/heads?origin=%s&size=%d", url.QueryEscape(string(origin)), tree.N), &found); err != nil {
 			return err
 		}
-		if len(found.Heads) != 1 || found.Heads[0].Verdict == api.Conflicting {
+		if len(found.Heads) != 1 || found.Heads[0].Verdict == api.Conflicting || found.Heads[0].Verdict == api.Contested {
 			return fmt.Errorf("for the acknowledged size %d of %s, an auditor has %+v", tree.N, origin, found.Heads)
 		}
 	}

@@ -82,8 +82,8 @@ func TestHeadsAboveAStaleCheckpointGetTheirVerdicts(t *testing.T) {
 				honest, fork := log.Head(), branch.Sign(1500)
 				w.mustGive(w.relays[0], fork)
 				w.giveAmongCrowds(honest)
-				w.allFind(20*time.Second, honest, api.Consistent)
-				w.allFind(5*time.Second, fork, api.Conflicting)
+				w.allFind(20*time.Second, honest, api.Linked)
+				w.allFind(5*time.Second, fork, api.Contested)
 				time.Sleep(10 * time.Second)
 				w.pollenReaches(0, 1000)
 				cache.Store(nil)
@@ -145,7 +145,10 @@ func TestAHeadThatOneAuditorPolledIsNoPollenThoughTheLogProvesItToAll(t *testing
 		w.pollenReaches(20*time.Second, 1000)
 		view := log.Fork("victim", 1000).Lead(100)
 		log.Show(view, "victim", w.auditors[0])
-		w.allFind(30*time.Second, view.Head(), api.Consistent)
+		opened := w.Open(view.Head().Note)
+		w.everyAuditor(30*time.Second, "has the log's proof", func(name string) bool {
+			return w.Verdict(name, opened) == map[bool]string{true: api.Consistent, false: api.Linked}[name == w.auditors[0]]
+		})
 		time.Sleep(20 * time.Second)
 		w.pollenReaches(0, 1000)
 		w.BootAll()
@@ -203,7 +206,7 @@ func TestOfTwoHeadsThatTheLogWillNotLinkAllAuditorsFollowTheSame(t *testing.T) {
 		w.mustGive(w.relays[0], fork)
 		w.giveAmongCrowds(honest)
 		time.Sleep(time.Minute)
-		w.allFind(0, honest, api.Consistent)
+		w.allFind(0, honest, api.Linked)
 		w.allFind(0, fork, api.Unresolved)
 	})
 }
@@ -219,6 +222,6 @@ func TestALargerHeadThatTheLogCannotProveHoldsUpNoOther(t *testing.T) {
 			w.mustGive(w.relays[0], branch.Sign(size))
 		}
 		w.giveAmongCrowds(log.Head())
-		w.allFind(30*time.Second, log.Head(), api.Consistent)
+		w.allFind(30*time.Second, log.Head(), api.Linked)
 	})
 }

@@ -2,10 +2,12 @@ package sim_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
@@ -104,4 +106,33 @@ func TestBackupsAreAtTheirPledgesOnceTheyAreReady(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestABackupBelowAPledgeUnderARemovedKeyIsNotReady(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		log := logOfSize(simlog.Tiles, 1000)
+		w := newWorld(t, 3, 1, directory.Timing{}, sim.Log{Log: log})
+		w.BootAll()
+		w.pollenReaches(time.Minute, log.Size())
+		name := w.auditors[0]
+		w.Disk(name).WriteSync(&kv.Batch{})
+		backup := w.Disk(name).CrashImage()
+		w.pollenReaches(time.Minute, log.Grow(700).Size)
+		log.Set(simlog.Dark)
+		w.amend(w.relays[0], func(spec *directory.Spec) {
+			spec.Logs[0].Key = simlog.New(simlog.Config{Origin: log.Origin(), KeyOf: "example.com/new-key"}).Key()
+		})
+		w.awaitEdition()
+		w.SetDisk(name, backup)
+		w.Boot(name)
+		time.Sleep(2 * time.Minute)
+		var symptom error
+		if size := w.logStatus(name).Size; size != log.Size() {
+			symptom = fmt.Errorf("the auditor stays at %d, though it has cosigned %d", size, log.Size())
+			if s := w.Status(name); s.Ready || !strings.Contains(s.Problem, "older than what it has cosigned") {
+				t.Errorf("it is ready: %v, with the problem %q", s.Ready, s.Problem)
+			}
+		}
+		knownbug.Expect(t, "K378", symptom)
+	})
 }

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/directory"
@@ -50,10 +49,42 @@ func TestThePollenOfALogThatHasShutDownOutlivesALargerQuorum(t *testing.T) {
 		w.amend(w.relays[0], func(spec *directory.Spec) { spec.Quorum = 2 })
 		w.awaitEdition()
 		time.Sleep(2 * time.Minute)
-		var symptom error
 		if size := w.pollenOfFirstLog(w.relays[0]).Size(); size != endedSize {
-			symptom = fmt.Errorf("the pollen has size %d", size)
+			t.Errorf("the pollen has size %d", size)
 		}
-		knownbug.Expect(t, "K615", symptom)
+	})
+}
+
+func TestThePollenOfALogThatHasShutDownOutlivesLeaversThatGoOnceAllAreReady(t *testing.T) {
+	for name, retired := range map[string]bool{"retired": true, "dark": false} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				w := endedWorld(t, 3)
+				w.amend(w.relays[0], func(spec *directory.Spec) { spec.Logs[0].Retired = retired })
+				w.awaitEdition()
+				leavers := w.auditors
+				w.succeed(leavers, true)
+				w.dismiss(leavers)
+				time.Sleep(time.Minute)
+				w.pollenReaches(time.Minute, endedSize)
+			})
+		})
+	}
+}
+
+func TestNewcomersMakeNoPollenOfWhatOneOfThreeAuditorsPolled(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, log := misledWorld(t, simlog.Tiles)
+		time.Sleep(10 * time.Second)
+		log.Set(simlog.Dark)
+		w.addNodes(directory.Auditor, []string{"new-1", "new-2", "new-3", "new-4"}, true)
+		w.awaitEdition()
+		w.amend(w.relays[0], func(spec *directory.Spec) { spec.Quorum = 3 })
+		time.Sleep(3 * time.Minute)
+		for _, relay := range w.relays {
+			if size := w.pollenOfFirstLog(relay).Size(); size > 1000 {
+				t.Errorf("the pollen of %s has size %d", relay, size)
+			}
+		}
 	})
 }

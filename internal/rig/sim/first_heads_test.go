@@ -120,11 +120,21 @@ func TestAPinLetsOneAuditorBeginAndBindsThoseThatWereAway(t *testing.T) {
 	})
 }
 
-func TestARelayCannotMakeUpAPredecessor(t *testing.T) {
+func TestARelayCannotMakeUpAPredecessor(t *testing.T) { makeUpAPredecessor(t, false) }
+
+func TestALeavingRelayCannotMakeUpAPredecessor(t *testing.T) { makeUpAPredecessor(t, true) }
+
+func makeUpAPredecessor(t *testing.T, leaves bool) {
 	simulate(t, func(t *testing.T) {
 		log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 500})
 		w := newWorld(t, 7, 1, directory.Timing{}, sim.Log{Log: log, NoURL: true})
 		w.BootAll()
+		if leaves { // Among the six that stay, none may lie.
+			w.amend(w.relays[1], func(spec *directory.Spec) {
+				spec.Nodes[slices.IndexFunc(spec.Nodes, func(n directory.Node) bool { return n.Name == w.relays[0] })].Leaving = true
+			})
+			w.awaitEdition()
+		}
 		key := hosttest.Key("no auditor")
 		p := pledge.Pledge{Mark: pledge.Mark{Life: 1, Number: 1}, Claims: []pledge.Claim{pledge.ClaimOf(w.Open(log.Fork("victim", 100).Sign(400).Note))}}
 		p.Signature = ed25519.Sign(key, slices.Concat([]byte("treepollen pledge 2\n"), peer.Encode(p)))

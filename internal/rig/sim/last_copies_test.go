@@ -218,3 +218,19 @@ func upgradedAfterFolding(t *testing.T, budget int64) (*world, *simlog.Log, []he
 	}
 	return w, log, heads
 }
+
+func TestTheOnlyAuditorCountsNoArchiveOfALeavingRelay(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, _, _ := upgradedAfterFolding(t, 1<<20)
+		auditor, roomy, cramp := w.auditors[0], w.relays[0], w.Prepare
+		w.Prepare = nil
+		w.Boot(roomy)
+		w.Within(time.Minute, "every node is ready", sim.Every(w.all, w.readyUnderLastEdition))
+		w.Prepare = cramp
+		w.succeed([]string{roomy}, true)
+		time.Sleep(2 * time.Minute)
+		if s := w.Status(auditor); s.Ready || !strings.Contains(s.Problem, "disk_budget") {
+			t.Errorf("the only whole archive is about to go, and the auditor is ready: %v, with the problem %q", s.Ready, s.Problem)
+		}
+	})
+}

@@ -2,7 +2,6 @@ package sim_test
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"testing"
@@ -18,21 +17,17 @@ import (
 	"keelstone.example/treepollen/internal/shared/pledge"
 )
 
-// astray lets the log sign its next true head, and names those of some auditors that stay on a fork of that size instead.
-func (w *world) astray(log *simlog.Log, forkSize int64, auditors ...string) (symptom error) {
+// noneStaysAstray lets the log sign its next true head, which each of some auditors must call consistent.
+func (w *world) noneStaysAstray(log *simlog.Log, auditors ...string) {
 	w.t.Helper()
 	next := w.Open(log.Grow(200).Note)
 	w.everyAuditor(3*time.Minute, "reports the fork", func(name string) bool { return w.logStatus(name).Forks > 0 })
 	time.Sleep(time.Minute)
 	for _, name := range auditors {
-		switch verdict, size := w.Verdict(name, next), w.logStatus(name).Size; {
-		case verdict == api.Conflicting && size == forkSize:
-			symptom = errors.Join(symptom, fmt.Errorf("%s stays on the fork, and calls the true head conflicting", name))
-		case verdict != api.Consistent:
-			w.t.Errorf("%s is at %d, and calls the true head %q", name, size, verdict)
+		if verdict := w.Verdict(name, next); verdict != api.Consistent {
+			w.t.Errorf("%s is at %d, and calls the true head %q", name, w.logStatus(name).Size, verdict)
 		}
 	}
-	return symptom
 }
 
 func TestALogThatLiesToOneAuditorAndGoesDarkMisleadsNoOther(t *testing.T) {
@@ -41,7 +36,7 @@ func TestALogThatLiesToOneAuditorAndGoesDarkMisleadsNoOther(t *testing.T) {
 		log.Set(simlog.Dark)
 		time.Sleep(2 * time.Minute)
 		log.Set()
-		knownbug.Expect(t, "K97", w.astray(log, 1100, w.auditors[1:]...))
+		w.noneStaysAstray(log, w.auditors...)
 	})
 }
 
@@ -52,7 +47,7 @@ func TestAStrangersWitnessCallKeepsNoAuditorOnAFork(t *testing.T) {
 		w.BootAll()
 		w.pollenReaches(time.Minute, 1000)
 		w.call(w.auditors[0], log.Fork("victim", 1000), 1000, 1100)
-		knownbug.Expect(t, "K189", w.astray(log, 1100, w.auditors[0]))
+		w.noneStaysAstray(log, w.auditors[0])
 	})
 }
 
@@ -64,7 +59,7 @@ func TestALieAtItsFirstPollKeepsNoAuditorOnAFork(t *testing.T) {
 		w.BootAll()
 		time.Sleep(10 * time.Second)
 		log.Show(log.Branch, w.auditors[0])
-		knownbug.Expect(t, "K189", w.astray(log, 1100, w.auditors[0]))
+		w.noneStaysAstray(log, w.auditors[0])
 	})
 }
 
@@ -72,13 +67,11 @@ func TestAForkThatAnIdleLogProvesOnlyForItsVictimIsNeverConsistent(t *testing.T)
 	simulate(t, func(t *testing.T) {
 		w, _, branch := idleLogWithVictim(t, simlog.Tiles)
 		w.held(0, branch.Head())
-		var symptom error
 		for _, name := range w.auditors {
 			if w.Verdict(name, w.Open(branch.Head().Note)) == api.Consistent {
-				symptom = fmt.Errorf("%s calls the forked head consistent", name)
+				t.Errorf("%s calls the forked head consistent", name)
 			}
 		}
-		knownbug.Expect(t, "K83", symptom)
 	})
 }
 
@@ -132,11 +125,9 @@ func TestARelayThatFollowedAMisledAuditorIsSoonBackOnTheTrueBranch(t *testing.T)
 		w.Within(2*time.Minute, "the relay is on the fork", func() bool { return w.logStatus(name).Size == 1100 })
 		w.Net.Partition(nil)
 		w.pollenReaches(2*time.Minute, log.Grow(200).Size)
-		var symptom error
 		if took := w.Within(10*time.Minute, "the relay is back", func() bool { return w.logStatus(name).Size == log.Size() }); took > 30*time.Second {
-			symptom = fmt.Errorf("its mirror stays on the fork for %v after the pollen has passed that", took.Round(time.Second))
+			t.Errorf("its mirror stays on the fork for %v after the pollen has passed that", took.Round(time.Second))
 		}
-		knownbug.Expect(t, "K192", symptom)
 	})
 }
 
@@ -153,12 +144,46 @@ func TestANewAuditorKnowsAProvenHeadThoughTheLogHasGoneBack(t *testing.T) {
 		w.addNodes(directory.Auditor, []string{joiner}, true)
 		w.Within(time.Minute, "the new auditor is ready", func() bool { return w.answersReady(joiner) })
 		time.Sleep(3 * time.Minute)
-		var symptom error
-		if got := w.Verdict(joiner, w.Open(proven.Note)); got == api.Unresolved {
-			symptom = errors.New("the new auditor calls the proven head unresolved")
-		} else if got != api.Consistent {
-			t.Fatalf("the head is %q", got)
+		if got := w.Verdict(joiner, w.Open(proven.Note)); got != api.Consistent {
+			t.Errorf("the new auditor calls the proven head %q", got)
 		}
-		knownbug.Expect(t, "K130", symptom)
+	})
+}
+
+func TestAStrangersWitnessCallKeepsNoAuditorOnAForkOfALogWithoutAURL(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, log := unpolledWorldAtRest(t)
+		for _, name := range w.auditors {
+			w.mustCosign(name, log.Branch, 500)
+		}
+		w.mustCosign(w.auditors[0], log.Fork("victim", 500), 600)
+		time.Sleep(10 * time.Second)
+		next := log.Grow(200)
+		for _, name := range w.auditors {
+			w.cosign(name, log.Branch, next.Size)
+		}
+		time.Sleep(time.Minute)
+		var symptom error
+		if got := w.Verdict(w.auditors[0], w.Open(next.Note)); got == api.Conflicting {
+			symptom = errors.New("the auditor calls the true head conflicting")
+		} else if got != api.Consistent {
+			t.Errorf("the true head is %q", got)
+		}
+		knownbug.Expect(t, "K189", symptom)
+	})
+}
+
+func TestWhileALogIsDarkOnlyTheAuditorThatItLiedToCallsTheForkConsistent(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, log := misledWorld(t, simlog.Tiles)
+		log.Set(simlog.Dark)
+		time.Sleep(2 * time.Minute)
+		var symptom error
+		for _, name := range w.auditors[1:] {
+			if w.Verdict(name, w.Open(log.Fork("victim", 1000).Sign(1100).Note)) == api.Consistent {
+				symptom = errors.New("another auditor calls it consistent on that one's word")
+			}
+		}
+		knownbug.Expect(t, "K97", symptom)
 	})
 }

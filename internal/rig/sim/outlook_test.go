@@ -33,12 +33,14 @@ func staleWorld(t *testing.T, proofs func(*simlog.Log, *http.Request) *http.Resp
 	return w, log, cache
 }
 
-// neverBoth watches for a time that two rivals are not both consistent somewhere.
+func isForIt(verdict string) bool { return verdict == api.Consistent || verdict == api.Linked }
+
+// neverBoth watches for a time that two rivals are not both consistent or linked somewhere.
 func (w *world) neverBoth(within time.Duration, a, b simlog.Head) {
 	w.t.Helper()
 	passes := func(h simlog.Head) bool {
 		opened := w.Open(h.Note)
-		return slices.ContainsFunc(w.auditors, func(name string) bool { return w.Verdict(name, opened) == api.Consistent })
+		return slices.ContainsFunc(w.auditors, func(name string) bool { return isForIt(w.Verdict(name, opened)) })
 	}
 	for start := time.Now(); time.Since(start) < within; time.Sleep(500 * time.Millisecond) {
 		if passes(a) && passes(b) {
@@ -52,7 +54,7 @@ func TestAVerdictAboveTheCheckpointIsProvisionalUntilAPollPassesIt(t *testing.T)
 		w, log, cache := staleWorld(t, nil)
 		want := func(size int64, provisional bool) {
 			t.Helper()
-			w.allFind(20*time.Second, log.Head(), api.Consistent)
+			w.allFind(20*time.Second, log.Head(), map[bool]string{true: api.Linked, false: api.Consistent}[provisional])
 			for _, name := range w.auditors {
 				var found, unresolved api.Heads
 				w.Get(name, "/v1/heads?origin=example.com/log&size=1500", &found)
@@ -82,7 +84,7 @@ func TestTheStatusPageClaimsToHaveSeenNoSideOfAForkAboveTheCheckpoint(t *testing
 		fork := log.Fork("victim", 1200).Sign(1400)
 		w.mustGive(w.relays[0], fork)
 		w.giveAmongCrowds(log.Head())
-		w.allFind(time.Minute, log.Head(), api.Consistent)
+		w.allFind(time.Minute, log.Head(), api.Linked)
 		w.exposed(time.Minute, fork)
 		if takesASide() {
 			t.Error("the page says that the auditor saw a head that only a client brought")
@@ -97,17 +99,17 @@ func TestAMinorityOfAuditorsGivesNoVerdictAboveTheCheckpoint(t *testing.T) {
 		w, log, _ := staleWorld(t, nil)
 		h := log.Head()
 		w.giveAmongCrowds(h)
-		w.allFind(20*time.Second, h, api.Consistent)
+		w.allFind(20*time.Second, h, api.Linked)
 		isFew := func(name string) bool { return slices.Contains(w.auditors[:2], name) }
 		w.Net.Partition(func(from, to string) bool { return isFew(from) != isFew(to) })
 		time.Sleep(15 * time.Second)
 		for _, name := range w.auditors {
-			if got := w.Verdict(name, w.Open(h.Note)); got != map[bool]string{true: api.Unresolved, false: api.Consistent}[isFew(name)] {
+			if got := w.Verdict(name, w.Open(h.Note)); got != map[bool]string{true: api.Unresolved, false: api.Linked}[isFew(name)] {
 				t.Errorf("%s finds the head %q", name, got)
 			}
 		}
 		w.Net.Partition(nil)
-		w.allFind(30*time.Second, h, api.Consistent)
+		w.allFind(30*time.Second, h, api.Linked)
 	})
 }
 
@@ -125,7 +127,7 @@ func TestAnAuditorThatLosesItsDiskGivesNoRivalASecondMajority(t *testing.T) {
 		w.mustGive(w.relays[0], fork)
 		w.giveAmongCrowds(honest)
 		w.neverBoth(30*time.Second, honest, fork)
-		if got := w.Verdict(w.auditors[2], w.Open(honest.Note)); got != api.Consistent {
+		if got := w.Verdict(w.auditors[2], w.Open(honest.Note)); got != api.Linked {
 			t.Fatalf("the majority finds its head %q", got)
 		}
 		log.Show(branch, w.auditors[:3]...)
@@ -143,7 +145,7 @@ func TestARivalThatTheLogProvesLaterEndsAProvisionalVerdict(t *testing.T) {
 				log.Show(branch, "victim")
 				honest, fork := log.Head(), branch.Sign(size)
 				w.giveAmongCrowds(fork)
-				w.allFind(20*time.Second, fork, api.Consistent)
+				w.allFind(20*time.Second, fork, api.Linked)
 				w.giveAmongCrowds(honest)
 				w.exposed(10*time.Second, fork)
 				for range 6 {

@@ -1,10 +1,12 @@
 package sim_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
@@ -102,5 +104,31 @@ func TestAPledgeOnAnotherBranchBringsNoOverruledTipBack(t *testing.T) {
 		if size := sizeUnder(stolen.Tree(1400)); size != 1500 {
 			t.Errorf("a pledge on the stored branch leaves the auditor at %d", size)
 		}
+	})
+}
+
+func TestAnOldPinOverrulesNoTipOfAnUpgradedBackup(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		log := simlog.New(simlog.Config{Origin: "example.com/log", Size: 1500})
+		w := newWorld(t, 3, 1, directory.Timing{}, sim.Log{Log: log})
+		w.Amend(pinning(log.Tree(700)))
+		w.BootAll()
+		w.pollenReaches(time.Minute, 1500)
+		name, id := w.auditors[0], w.Directory().Logs().All()[0].ID()
+		w.Disk(name).WriteSync(&kv.Batch{})
+		backup := w.Disk(name).CrashImage()
+		var forgetPin kv.Batch
+		forgetPin.Delete(kv.Key(kv.SpaceMirror, id[:], []byte{'o'}))
+		backup.WriteSync(&forgetPin)
+		w.pollenReaches(time.Minute, log.Grow(100).Size)
+		w.retireUnderNewKey(log, 700)
+		w.SetDisk(name, backup)
+		w.Boot(name)
+		time.Sleep(2 * time.Minute)
+		var symptom error
+		if w.logStatus(name).Size == 0 {
+			symptom = errors.New("the auditor has set its true tip aside")
+		}
+		knownbug.Expect(t, "K482", symptom)
 	})
 }

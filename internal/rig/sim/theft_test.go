@@ -79,7 +79,7 @@ func (w *theft) mislead(tip int64, learned ...int64) {
 	}
 	w.stolen.Set(simlog.Dark)
 	w.amend(w.relays[0], func(spec *directory.Spec) {
-		spec.Logs[0].Key = w.log.Key()
+		spec.Logs[0].Key, spec.Logs[0].Keys = w.log.Key(), nil
 		pinning(w.log.Tree(2200))(spec)
 	})
 	w.awaitEdition()
@@ -179,5 +179,49 @@ func TestTrueHashesOfALogWithNoURLOutliveAThiefsBranch(t *testing.T) {
 			symptom = errors.New("the auditor lacks the root of a true head that it cosigned")
 		}
 		knownbug.Expect(t, "K616", symptom)
+	})
+}
+
+func TestRunningAuditorsFollowThePinPastAThief(t *testing.T) {
+	for _, size := range []int64{2100, 70_000} {
+		t.Run(fmt.Sprint("thief at ", size), func(t *testing.T) {
+			forEachTheft(t, func(t *testing.T, w *theft) {
+				w.learn(w.log.Tree(1700))
+				w.mislead(size, 2080)
+				fork := w.log.Fork("thief", 2000).Sign(2080)
+				w.giveAmongCrowds(fork)
+				w.allFind(time.Minute, fork, api.Consistent)
+				next := w.log.Grow(100)
+				w.isBack.Store(true)
+				w.allFind(2*time.Minute, next, api.Consistent)
+				w.allFind(time.Minute, fork, api.Conflicting)
+				for _, name := range w.auditors {
+					if root, _ := w.mirrorOf(name).RootAt(1700); root != w.log.Root(1700) {
+						t.Errorf("%s has lost a true root", name)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestAForkThatWasFoldedOnAThiefsBranchIsProvenAfterThePin(t *testing.T) {
+	forEachTheft(t, func(t *testing.T, w *theft) {
+		w.Amend(func(spec *directory.Spec) {
+			spec.Timing.Window, spec.Logs[0].Keys = time.Minute, []string{w.log.Key()}
+		})
+		w.BootAll()
+		thief, fork := w.stolen.Fork("thief", 2000).Lead(50), w.log.Fork("thief", 2000).Sign(2020)
+		w.stolen.Show(thief, w.auditors...)
+		w.giveAmongCrowds(fork)
+		w.allFind(time.Minute, fork, api.Consistent)
+		for lead := range int64(20) { // The latest heads are never folded.
+			thief.Lead(51 + lead)
+			time.Sleep(3 * time.Second)
+		}
+		w.allFind(5*time.Minute, fork, "")
+		w.mislead(2100)
+		w.restartAtThePin()
+		w.exposed(2*time.Minute, fork)
 	})
 }

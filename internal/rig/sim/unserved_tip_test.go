@@ -119,7 +119,7 @@ func TestTwoHeadsThatALogProvesToDifferentAuditorsAreNotBothConsistent(t *testin
 			w.provesToNoClient(h)
 		}
 		passes := func(h simlog.Head) bool {
-			return slices.ContainsFunc(w.auditors, func(name string) bool { return w.Verdict(name, w.Open(h.Note)) == api.Consistent })
+			return slices.ContainsFunc(w.auditors, func(name string) bool { return isForIt(w.Verdict(name, w.Open(h.Note))) })
 		}
 		if passes(honest) && passes(fork) {
 			t.Error("each is consistent at some auditor")
@@ -145,9 +145,9 @@ func TestAHeadAboveARetiredLogsStaleCheckpointGetsItsVerdict(t *testing.T) {
 				time.Sleep(10 * time.Second)
 				last := log.Head()
 				w.giveAmongCrowds(last)
-				w.allFind(30*time.Second, last, api.Consistent)
+				w.allFind(30*time.Second, last, api.Linked)
 				time.Sleep(10 * time.Minute)
-				w.allFind(0, last, api.Consistent)
+				w.allFind(0, last, api.Linked)
 				w.pollenReaches(0, 1000)
 			})
 		})

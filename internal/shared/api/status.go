@@ -130,13 +130,17 @@ const (
 	Consistent  = "consistent"
 	Unresolved  = "unresolved"
 	Conflicting = "conflicting"
+	// Linked is for a head above the log's checkpoint, which the log has proven to extend that. Its next checkpoint may still conflict with it.
+	Linked = "linked"
+	// Contested is for a rival of such a head.
+	Contested = "contested"
 )
 
 // HeldHead is a public head. Only auditors give a verdict.
 type HeldHead struct {
 	Checkpoint string `json:"checkpoint"`
 	Verdict    string `json:"verdict,omitempty"`
-	// Provisional is set for a verdict above the log's checkpoint, which a later checkpoint can overturn.
+	// Provisional is set with Linked and Contested.
 	Provisional bool `json:"provisional,omitempty"`
 }
 

@@ -35,6 +35,8 @@ type Homes interface {
 	IsAtRelays(feed.Record) bool
 	// Secure keeps heads as for a receipt, and says for each whether that worked.
 	Secure(context.Context, []head.Head) []bool
+	// Folding is told of each head before it is dropped.
+	Folding(feed.Entry)
 	// CopyOf returns a head of a tree that this auditor keeps as a home.
 	CopyOf(head.LogID, head.Tree) (head.Head, bool)
 }

@@ -227,6 +227,12 @@ func (f *Folder) covered(ctx context.Context, keys []feed.Key) []feed.Key {
 }
 
 func (f *Folder) drop(keys []feed.Key) int {
+	if f.role == directory.Auditor {
+		for _, key := range keys {
+			record, _ := f.ledger.Feed.Get(key)
+			f.Homes.Folding(record.Entry)
+		}
+	}
 	f.ledger.Feed.Remove(&kv.Batch{}, keys...)
 	f.folded.Add(float64(len(keys)))
 	if f.role == directory.Auditor {

@@ -32,6 +32,8 @@ type Judge interface {
 	IsHome(log head.LogID, size int64) bool
 	// Provisional is the verdict on an open head that holds until a poll passes it.
 	Provisional(feed.Key) Verdict
+	// IsRetrying reports whether a log's stored verdicts may be those of a branch that this auditor has left.
+	IsRetrying(log head.LogID) bool
 }
 
 // Options are a relay's if they are zero.

@@ -94,8 +94,12 @@ func (l *Ledger) AddJudged(page *HeadsPage, e feed.Entry, stored Verdict) (room 
 		return page.Add(e, "")
 	}
 	shown, at := l.Shown(e.Key, stored), len(page.Heads.Heads)
-	if room = page.Add(e, shown.String()); at < len(page.Heads.Heads) {
-		page.Heads.Heads[at].Provisional = stored == Unresolved && shown != Unresolved
+	verdict, provisional := shown.String(), stored == Unresolved && shown != Unresolved
+	if provisional { // An idle log that proves only a victim's head looks just like one behind a stale cache.
+		verdict = map[Verdict]string{Consistent: api.Linked, Conflicting: api.Contested}[shown]
+	}
+	if room = page.Add(e, verdict); at < len(page.Heads.Heads) {
+		page.Heads.Heads[at].Provisional = provisional
 	}
 	return room
 }

@@ -40,7 +40,7 @@ func VerdictOf(record feed.Record) Verdict {
 // Shown is a verdict as others are told it. An auditor whose branch conflicts with its own pledge takes no side.
 func (l *Ledger) Shown(key feed.Key, stored Verdict) Verdict {
 	switch {
-	case l.Mirrors.IsOffPledge(entry.LogOf(key)):
+	case l.Mirrors.IsOffPledge(entry.LogOf(key)), l.judge.IsRetrying(entry.LogOf(key)):
 		return Unresolved
 	case stored == Unresolved:
 		return l.judge.Provisional(key)

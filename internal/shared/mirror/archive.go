@@ -145,9 +145,11 @@ func (a *Archives) Problem() string {
 	for _, log := range d.Known().All() {
 		whole, short := 0, []string(nil)
 		for relay, t := range a.tradesOf(log.ID()) {
-			if _, listed := d.Node(relay); listed && t.whole {
+			if node, listed := d.Node(relay); !listed || node.Leaving { // Its archive is about to go.
+				continue
+			} else if t.whole {
 				whole++
-			} else if listed {
+			} else {
 				short = append(short, relay)
 			}
 		}

@@ -36,8 +36,11 @@ func (m *Mirror) setAside(end tail) {
 // keepLinks gets the links to the edges that were set aside, and to the pin, without which no new auditor could take this branch.
 func (m *Mirror) keepLinks(ctx context.Context) {
 	var failing backoff
-	unhung := m.asides()
+	unhung, epoch := m.asides(), m.Epoch()
 	for ; ctx.Err() == nil; clock.SleepOrWake(ctx, max(m.set.timing().Poll, failing.left()), m.set.env.Directory.Changed()) {
+		if now := m.Epoch(); now != epoch {
+			unhung, epoch, failing = m.asides(), now, backoff{}
+		}
 		if log, listed := m.log(); listed {
 			unhung = slices.DeleteFunc(unhung, func(edge rightEdge) bool { return m.hang(ctx, edge) })
 			tip, begun := m.Tip()
@@ -50,6 +53,13 @@ func (m *Mirror) keepLinks(ctx context.Context) {
 			hasPin := m.linkTo(ctx, log.Pin)
 			failing.note(begun && (len(unhung) > 0 || !hasPin))
 		}
+	}
+}
+
+// HangAsides makes at once the try that keepLinks repeats.
+func (m *Mirror) HangAsides(ctx context.Context) {
+	for _, edge := range m.asides() {
+		m.hang(ctx, edge)
 	}
 }
 

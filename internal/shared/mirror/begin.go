@@ -17,7 +17,7 @@ const (
 	pledgeWait = 3 * time.Second
 )
 
-// An auditor never changes branch, so one on an empty or old disk must not take the first that it
+// An auditor keeps to its branch, so one on an empty or old disk must not take the first that it
 // is shown. A tip moves only once the auditor has read its last pledge, and only along that.
 
 // ExpectPledges makes each mirror wait for Resume. Call it before Run.
@@ -43,6 +43,9 @@ func (m *Mirror) Resume() {
 // Bind makes the branch go through a tree, in place of the last one. Size 0 binds nothing. If a head of the tree
 // verifies, a branch begins there, and else Adopt takes no head of another tree. The lineage need not be verified.
 func (m *Mirror) Bind(tree head.Tree, signed head.Head, lineage []byte) {
+	if m.IsUnbound() && m.hasBegun() {
+		return
+	}
 	m.update(head.MaxTreeSize, func() bool { return tree.N > 0 && signed.IsZero() && m.restoreUnpinned(tree) })
 	m.bind(tree, signed, lineage)
 }
@@ -135,14 +138,14 @@ func (m *Mirror) KnowsPledge() bool { return !m.AwaitsPledge() && !m.set.MayLack
 
 // heedPledge keeps a poll from moving the tip to a head that may be off the pledge. The scout follows that instead.
 func (p *poller) heedPledge(ctx context.Context, log *head.Log, h head.Head) error {
-	if p.fitsPledge(ctx, log, h.Tree()) {
+	if p.fitsPledge(ctx, h.Tree()) {
 		return nil
 	}
 	p.sendScout(ctx, log, h)
 	return errOffPledge
 }
 
-func (p *poller) fitsPledge(ctx context.Context, log *head.Log, tree head.Tree) bool {
+func (p *poller) fitsPledge(ctx context.Context, tree head.Tree) bool {
 	if !p.KnowsPledge() { // This is read first: pledges reach the mirrors before they count as read.
 		return false
 	}
@@ -152,15 +155,7 @@ func (p *poller) fitsPledge(ctx context.Context, log *head.Log, tree head.Tree) 
 	if !ahead {
 		p.scout.Store(nil)
 	}
-	if !ahead || tree == pledged {
-		return true
-	}
-	smaller, larger := pledged, tree
-	if tree.N < pledged.N {
-		smaller, larger = tree, pledged
-	}
-	prefix, _, err := p.source(log).Link(ctx, smaller, larger)
-	return err == nil && prefix == smaller
+	return !ahead || p.AreLinked(ctx, pledged, tree)
 }
 
 // SetOffPledge says whether the branch conflicts, or cannot be linked, with what this auditor's key has cosigned.

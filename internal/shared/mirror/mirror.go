@@ -47,6 +47,8 @@ type Mirror struct {
 	unsigned atomic.Pointer[head.Tree]
 	// offPledge is set if the branch has passed them by.
 	offPledge atomic.Bool
+	// unbound is set while the pledge may be on a branch that this auditor has left.
+	unbound atomic.Bool
 	// awaitsLink is set while the log may yet link an edge that was set aside.
 	awaitsLink atomic.Bool
 	// scout follows the polls that they hold back.
@@ -71,6 +73,10 @@ type Mirror struct {
 	// hashes are still to be fetched.
 	began int64
 	gaps  spanSet
+	// firsthand is how far the branch rests on more than a peer's word.
+	firsthand int64
+	// diverged is the last polled tree that the log's own hashes showed not to extend the tip.
+	diverged head.Tree
 	// isNew is set if this run began the branch of a log that answers, for want of a disk or a pledge.
 	isNew bool
 	// offers has the larger tips that other auditors have shown to such a branch.
@@ -115,7 +121,7 @@ func (m *Mirror) Began() int64 {
 }
 
 // Epoch changes when a branch begins. That happens a second time only on a
-// relay whose branch no auditor could continue.
+// relay whose branch no auditor could continue, or an auditor that leaves a fork.
 // What the mirror said before was true of the old tip, and may not be of the new.
 func (m *Mirror) Epoch() int {
 	m.mu.Lock()
@@ -130,7 +136,7 @@ func (m *Mirror) begin(tip head.Head, p patch) {
 	m.branch.start(tip, p)
 	m.shown, m.began, m.gaps = head.Head{}, tip.Size(), nil
 	m.tips, m.stuckSince = new(agedTips), time.Time{}
-	m.epoch, m.unpinned = m.epoch+1, nil
+	m.epoch, m.unpinned, m.diverged = m.epoch+1, nil, head.Tree{}
 	m.addGap(span{0, tip.Size()})
 	m.absorbLineage(m.lineage)
 	if founder := m.set.options.Founder; m.epoch > 1 || founder == nil || !founder() {

@@ -57,9 +57,39 @@ func (m *Mirror) weigh(auditor string, latest offer) {
 			best = o
 		}
 	}
+	m.takeOffer(best)
+}
+
+// LargestOffer returns the largest tree that waits for backers. Its size is 0 if there is none.
+func (m *Mirror) LargestOffer() (largest head.Tree) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, o := range m.offers {
+		if !m.branch.tip.IsZero() && o.tip.Size() > max(largest.N, m.branch.size()) {
+			largest = o.tip.Tree()
+		}
+	}
+	return largest
+}
+
+// TakeOffer moves the tip to such a tree, which has found them.
+func (m *Mirror) TakeOffer(tree head.Tree) {
+	m.update(tree.N, func() bool {
+		for _, o := range m.offers {
+			if o.tip.Tree() == tree {
+				m.takeOffer(o)
+				return true
+			}
+		}
+		return false
+	})
+}
+
+// takeOffer needs the lock.
+func (m *Mirror) takeOffer(best offer) {
 	switch {
 	case best.tip.IsZero():
-	case b.tip.IsZero():
+	case m.branch.tip.IsZero():
 		m.isNew = m.moveTip(best, byPeer)
 	default:
 		m.extendBy(best, nil)

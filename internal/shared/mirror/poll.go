@@ -51,8 +51,6 @@ type poller struct {
 	// a log whose tiles always lag behind its head could never be followed.
 	early      head.Head
 	earlySince time.Time
-	// rejected is the last polled tree that did not extend the tip.
-	rejected head.Tree
 	// linked is when this process last had the tip at the log's head.
 	linked time.Time
 	// reported is when the last poll ended.
@@ -137,6 +135,7 @@ func (p *poller) poll(ctx context.Context, log *head.Log) {
 		p.date(log, polled, from.Staleness())
 	}
 	p.renewTip(polled)
+	p.notePolled(polled.Tree())
 	size, behind := p.branch.size(), p.branch.tip.IsZero() || polled.Size() > p.branch.size()
 	// A tip that was adopted, or whose tiles were damaged, needs its edge even if the log stands still.
 	bare := source.HasTiles(log) && !behind && polled.Tree() == p.branch.tip.Tree() && p.branch.frontier() < size
@@ -250,7 +249,7 @@ func (p *poller) advance(ctx context.Context, log *head.Log, h head.Head) error 
 			return nil
 		}
 	}
-	if h.Tree() == p.rejected {
+	if p.HasDiverged(h.Tree()) {
 		return errDiverged
 	}
 	if err := p.heedPledge(ctx, log, h); err != nil {
@@ -265,7 +264,7 @@ func (p *poller) advance(ctx context.Context, log *head.Log, h head.Head) error 
 	if err := p.commit(base, h, fetched, missed); err != nil {
 		return err
 	}
-	p.rejected, p.linked = head.Tree{}, time.Now()
+	p.linked = time.Now()
 	if grown := (span{base.N, h.Size()}); missed && !tip.IsZero() {
 		// The usual few tiles are there before the tip shows. Others can wait.
 		if source.HasTiles(log) {
@@ -307,7 +306,7 @@ func (p *poller) commit(base head.Tree, h head.Head, fetched patch, missed bool)
 	case b.tip.Tree() != base: // a peer or a witness has moved the tip meanwhile
 		b.absorb(fetched)
 	default:
-		p.rejected = h.Tree()
+		p.diverged = h.Tree()
 		return errDiverged
 	}
 	p.closeGaps(fetched, nil)

@@ -149,12 +149,12 @@ func (r *Refiller) Problem() string {
 	}
 	d := r.set.env.Directory.Get()
 	for _, m := range r.set.all() {
-		if _, begun := m.Tip(); m.awaitsLink.Load() || !begun && r.Archives.untaken(m.shelf.log) > d.Sizing().F {
+		if _, begun := m.Tip(); m.awaitsLink.Load() || !begun && r.Archives.untaken(m.shelf.log) > d.Sizing().F+d.LeavingLiars() {
 			origins = append(origins, r.linkable([]*Mirror{m})...)
 		}
 	}
 	if len(origins) == 0 {
-		return r.Archives.Problem()
+		return cmp.Or(r.Archives.Problem(), r.set.belowPledgeProblem())
 	}
 	slices.Sort(origins)
 	return fmt.Sprintf("it cannot link older hashes to its branch: the logs %q must serve proofs under a listed key and a true pin. One that has shut down must be retired, or failing that removed", slices.Compact(origins))

@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"keelstone.example/treepollen/head"
@@ -38,6 +39,27 @@ func (m *Mirror) staysBelowPledge(row Row) (stays bool) {
 		return moved
 	})
 	return stays
+}
+
+// belowPledgeProblem names the dark logs whose later hashes this disk cannot take.
+func (s *Set) belowPledgeProblem() string {
+	var origins []string
+	for _, m := range s.all() {
+		if log, listed := m.log(); listed && log.URL != "" && m.isBelowPledge() && !m.IsAnswered() {
+			origins = append(origins, log.Origin)
+		}
+	}
+	if len(origins) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("its disk is older than what it has cosigned of the logs %q: no node links the two. If those logs stay dark, start it on an empty disk", origins)
+}
+
+func (m *Mirror) isBelowPledge() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	pledged, ahead := m.pledgeAhead()
+	return ahead && !m.branch.tip.IsZero() && !slices.Contains(m.pins, pledged)
 }
 
 // lostPledge returns the pledged head, if the tip is below it. It needs the lock.

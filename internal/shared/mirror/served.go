@@ -68,6 +68,13 @@ func (m *Mirror) Served(age time.Duration) (size int64, answering bool) {
 	return s.onBranch, time.Since(s.last) < m.Patience()
 }
 
+// IsAnswered reports whether the log has answered one of this auditor's last few polls.
+func (m *Mirror) IsAnswered() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return len(m.served.answers) > 0 && time.Since(m.served.last) < m.Patience()
+}
+
 // StandsStill reports whether the log answers polls, and has shown no growth to those of several intervals.
 // It is false while a pledge may lie above the tip.
 func (m *Mirror) StandsStill() bool {

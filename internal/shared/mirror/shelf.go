@@ -11,24 +11,26 @@ import (
 
 // The kinds of record that a mirror has in the store.
 const (
-	kindState    = 's' // the tip and the gaps
-	kindEdge     = 'e' // level, page: part of an unfinished tile
-	kindTile     = 't' // place: a finished tile
-	kindTimeline = 'h' // first size: when sizes were first polled
-	kindPin      = 'p' // place: the slots before which a kept size falls
-	kindDue      = 'd' // time, place: a tile to trim then
-	kindStall    = 'w' // how long the log has withheld its hashes
-	kindRanges   = 'r' // the ranges for which visits were last owed
-	kindVisit    = 'v' // name: an auditor that is still to be asked for crumbs
-	kindUntiled  = 'n' // the branch has been followed while its log had no tiles
-	kindAside    = 'a' // the edges of earlier tips from which the branch could not go on
-	kindOusted   = 'O' // root: a finished tile of such a branch, whose place another has taken
-	kindTipPin   = 'o' // what the directory pinned when the tip was taken
-	kindLegacy   = 'L' // the size below which heads may have been folded without copies
-	kindFolding  = 'F' // whether there were three auditors when that size was last reviewed
-	kindTraded   = 'T' // name: a relay whose archive this disk has
-	kindArchive  = 'A' // how far a relay's archive goes
-	kindPage     = 'P' // size: the archived hashes just below it
+	kindState     = 's' // the tip and the gaps
+	kindEdge      = 'e' // level, page: part of an unfinished tile
+	kindTile      = 't' // place: a finished tile
+	kindTimeline  = 'h' // first size: when sizes were first polled
+	kindPin       = 'p' // place: the slots before which a kept size falls
+	kindDue       = 'd' // time, place: a tile to trim then
+	kindStall     = 'w' // how long the log has withheld its hashes
+	kindRanges    = 'r' // the ranges for which visits were last owed
+	kindVisit     = 'v' // name: an auditor that is still to be asked for crumbs
+	kindUntiled   = 'n' // the branch has been followed while its log had no tiles
+	kindAside     = 'a' // the edges of earlier tips from which the branch could not go on
+	kindOusted    = 'O' // root: a finished tile of such a branch, whose place another has taken
+	kindTipPin    = 'o' // what the directory pinned when the tip was taken
+	kindLegacy    = 'L' // the size below which heads may have been folded without copies
+	kindFolding   = 'F' // whether there were three auditors when that size was last reviewed
+	kindTraded    = 'T' // name: a relay whose archive this disk has
+	kindArchive   = 'A' // how far a relay's archive goes
+	kindUnbound   = 'u' // the auditor has left a branch, on which its pledge may be
+	kindFirsthand = 'f' // the size above which the branch is another auditor's word
+	kindPage      = 'P' // size: the archived hashes just below it
 )
 
 // edgePage is the unit in which unfinished tiles are stored. A poll appends a

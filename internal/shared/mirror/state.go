@@ -25,10 +25,11 @@ func (s state) equal(t state) bool {
 
 // stored remembers what is in the store, so that only changes are written.
 type stored struct {
-	state state
-	pin   string
-	edge  [levels][]byte
-	tiles [levels]*tile
+	state     state
+	pin       string
+	firsthand *int64
+	edge      [levels][]byte
+	tiles     [levels]*tile
 }
 
 // load restores the mirror. It trusts the log's signature and nothing else.
@@ -36,6 +37,9 @@ func (m *Mirror) load() {
 	if m.set.options.Auditor {
 		m.timeline.load()
 		m.loadStall()
+		_, unbound := m.shelf.store.Get(m.shelf.key(kindUnbound))
+		m.unbound.Store(unbound)
+		m.stored.firsthand = m.storedFirsthand()
 		_, m.untiled = m.shelf.store.Get(m.shelf.key(kindUntiled))
 	} else {
 		m.timeline.drop()
@@ -76,6 +80,7 @@ func (m *Mirror) load() {
 		return
 	}
 	m.stored.state, m.shown = saved, tip
+	m.loadFirsthand()
 	m.boundGaps()
 	m.warm()
 }
@@ -98,6 +103,7 @@ func (m *Mirror) restoreUnpinned(pledged head.Tree) bool {
 	m.logger.Info("the pin is no newer than the pledge, so the mirror keeps its tip")
 	m.branch.start(stored.tip, stored.hashes)
 	m.unpinned, m.began, m.gaps = nil, stored.began, stored.gaps
+	m.loadFirsthand()
 	return true
 }
 
@@ -178,6 +184,7 @@ func (m *Mirror) save() {
 		m.stored.state, m.stored.state.Gaps = now, slices.Clone(now.Gaps)
 	}
 	m.noteUntiled(&batch)
+	m.saveFirsthand(&batch)
 	m.timeline.reach(&batch, b.size())
 	if batch.Len() == 0 {
 		return

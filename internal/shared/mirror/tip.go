@@ -16,6 +16,8 @@ const (
 	byPeer
 	// byAuditors: they have left the branch of this relay.
 	byAuditors
+	// byLeaving: this auditor's polls bring it, and the network stands there.
+	byLeaving
 )
 
 // mayMove needs the lock.
@@ -23,7 +25,9 @@ func (m *Mirror) mayMove(to offer, why ground) bool {
 	begun := !m.branch.tip.IsZero()
 	switch {
 	case why == byAuditors:
-		return !m.set.options.Auditor // An auditor's verdicts rest on its tip, which so never goes back.
+		return !m.set.options.Auditor
+	case why == byLeaving:
+		return m.set.options.Auditor
 	case begun && to.tip.Size() <= m.branch.size():
 		return false
 	case why == byPoll:
@@ -43,9 +47,18 @@ func (m *Mirror) moveTip(to offer, why ground) bool {
 	if !m.mayMove(to, why) {
 		return false
 	}
-	if m.branch.tip.IsZero() || why == byAuditors {
+	firsthand := to.tip.Size()
+	if why == byPeer {
+		firsthand = m.firsthand
+	}
+	if m.branch.tip.IsZero() || why == byAuditors || why == byLeaving {
+		m.firsthand = firsthand
 		m.begin(to.tip, to.hashes)
 		return true
 	}
-	return m.branch.extend(to.tip, to.hashes)
+	if !m.branch.extend(to.tip, to.hashes) {
+		return false
+	}
+	m.firsthand = firsthand
+	return true
 }

@@ -131,7 +131,7 @@ func Survey(ctx context.Context, env host.Env, log head.LogID) (Claim, error) {
 	for key, holders := range c.holding {
 		// Any relay can make up a key, and sign a pledge with it.
 		listed := slices.ContainsFunc(d.Authors(), func(a directory.Node) bool { return auditorKey(a.Key) == key })
-		if !listed && c.vouched[key] <= max(d.Sizing().F, len(d.Relays())/10) {
+		if !listed && c.vouched[key] <= max(d.Sizing().F+d.LeavingLiars(), (len(d.Relays())+len(d.Leavers(directory.Relay)))/10) {
 			continue
 		}
 		s := &search{heard: map[string]Pledge{env.Self: genuine(key[:], load(env.Store, key[:]))}}
