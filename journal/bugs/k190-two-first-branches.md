@@ -20,6 +20,6 @@ A head that two of three auditors chose was forgotten if one was down and the ot
 
 A vote was not built for this. A pin is the remedy when no majority answers, so it cannot wait for one. And by reading, a vote only moves the case by one call: two later calls can extend a chosen head in the same way. Each auditor still cosigns one branch.
 
-A departed auditor's pledge is also [not copied to new disks](g10-successor-begins-too-low.md). That has no test.
+A departed auditor's pledge is also [not copied to new disks](g10-successor-begins-too-low.md). In the test, no new disk is ready until the successor runs, so it takes lost disks or a keeper who does not wait. Copying was not tried.
 
-**Expected to fail:** `TestTwoFirstCallsThatExtendAPinBeginOneBranch` (sim).
+**Expected to fail:** `TestTwoFirstCallsThatExtendAPinBeginOneBranch`, `TestADepartedAuditorsPledgeOutlivesDisksLostInTurn` (sim).

@@ -10,6 +10,6 @@ Known from the docs and the journal of a584703.
 
 **Cost.** None. Without such a piece the longer wait remains.
 
-**What is left.** A colluding relay can lead one that reaches no auditor onto a fork, by signed heads that extend its tip. That gives no client a proof, which must end at a cosigned head, and ends in the same way. It has no test of its own.
+**What is left.** A colluding relay can lead one that reaches no auditor onto a fork, by signed heads that extend its tip. That gives no client a proof, which must end at a cosigned head, and ends in the same way.
 
-**Test.** `TestARelayThatFollowedAMisledAuditorIsSoonBackOnTheTrueBranch` (sim).
+**Tests.** `TestARelayThatFollowedAMisledAuditorIsSoonBackOnTheTrueBranch`, `TestARelayThatAnotherRelayLedOntoAForkProvesNothingThereAndComesBack` (sim).

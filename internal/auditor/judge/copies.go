@@ -257,8 +257,12 @@ func (j *Judge) tendCopies(ctx context.Context) {
 			j.markIfUnsent(e)
 			tree, ok := entry.TreeOf(e)
 			log := entry.LogOf(e.Key)
-			return ok && folding && e.Time < oldest.Unix() && !j.ShowsRate(e.Key, e.Time) &&
+			folds := ok && folding && e.Time < oldest.Unix() && !j.ShowsRate(e.Key, e.Time) &&
 				(j.Covers(log, tree) || j.graft(log, body.Bridge) && j.Covers(log, tree))
+			if folds {
+				j.Folding(e)
+			}
+			return folds
 		}, func() bool { return clock.Sleep(ctx, pageRest) })
 		j.unsent.madeUp.Store(ctx.Err() == nil)
 		if folding {

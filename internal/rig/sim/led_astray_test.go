@@ -187,3 +187,53 @@ func TestWhileALogIsDarkOnlyTheAuditorThatItLiedToCallsTheForkConsistent(t *test
 		knownbug.Expect(t, "K97", symptom)
 	})
 }
+
+func TestARelayThatAnotherRelayLedOntoAForkProvesNothingThereAndComesBack(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, log := misledWorld(t, simlog.Tiles)
+		leader, led := w.relays[0], w.relays[1]
+		w.Net.Partition(func(from, to string) bool {
+			return from == leader && slices.Contains(w.auditors[1:], to) || from == led && (slices.Contains(w.auditors, to) || to == w.relays[2])
+		})
+		w.Within(5*time.Minute, "the relay is on the fork", func() bool { return w.logStatus(led).Size == 1100 })
+		w.Net.Partition(nil)
+		w.provesToNoClient(log.Fork("victim", 1000).Sign(1100))
+		w.pollenReaches(2*time.Minute, log.Grow(200).Size)
+		w.Within(30*time.Second, "the relay is back", func() bool { return w.logStatus(led).Size == log.Size() })
+	})
+}
+
+func TestADepartedAuditorsPledgeOutlivesDisksLostInTurn(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		log := logOfSize(simlog.Tiles, 500)
+		w := newWorld(t, 4, 2, directory.Timing{}, sim.Log{Log: log, NoURL: true})
+		nodes, former, later := w.Directory().Spec().Nodes, w.auditors[0], w.auditors[1]
+		leaveOut := func(name string) {
+			w.Amend(func(spec *directory.Spec) {
+				spec.Quorum = 1
+				spec.Nodes = slices.DeleteFunc(slices.Clone(nodes), func(n directory.Node) bool { return n.Name == name })
+			})
+		}
+		leaveOut(later)
+		w.BootAll()
+		w.Within(time.Minute, "size 500 is cosigned", func() bool { return w.cosign(former, log.Branch, 500) })
+		time.Sleep(10 * time.Second)
+		w.mustCosign(former, log.Branch, 600)
+		w.Crash(former)
+		leaveOut(former)
+		for _, name := range w.relays {
+			w.Boot(name)
+		}
+		for _, name := range w.relays { // None is ready before the successor runs, so these disks are lost, not replaced.
+			w.wipe(name)
+			time.Sleep(time.Minute)
+		}
+		w.Boot(later)
+		time.Sleep(time.Minute)
+		var symptom error
+		if w.cosign(later, log.Fork("fork", 550), 700) {
+			symptom = errors.New("the successor has cosigned a fork of the last cosigned head")
+		}
+		knownbug.Expect(t, "K190", symptom)
+	})
+}

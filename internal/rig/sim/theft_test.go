@@ -108,12 +108,10 @@ func TestAForkThatWasConsistentWithAThiefsBranchIsProvenAfterThePin(t *testing.T
 }
 
 func TestAForkThatOnlyItsHomesKeepIsProvenAfterThePin(t *testing.T) {
-	forEachTheft(t, func(t *testing.T, w *theft) {
+	forEachTheft(t, func(_ *testing.T, w *theft) {
 		w.mislead(2100, 2080, 2090)
 		fork := w.log.Fork("thief", 2000).Sign(2080)
-		node := w.Node(w.auditors[0])
-		h, judge := must.Get(node.Env.Directory.Get().Logs().Open(fork.Note)), node.Auditor.Judge
-		judge.Homes.Keep(t.Context(), []home.Judged{{Head: h, Bridge: judge.BridgeOf(h)}})
+		w.keepAtHomes(fork)
 		w.allFind(time.Minute, fork, api.Consistent)
 		w.restartAtThePin()
 		w.exposed(time.Minute, fork)
@@ -206,14 +204,27 @@ func TestRunningAuditorsFollowThePinPastAThief(t *testing.T) {
 }
 
 func TestAForkThatWasFoldedOnAThiefsBranchIsProvenAfterThePin(t *testing.T) {
-	forEachTheft(t, func(t *testing.T, w *theft) {
+	t.Run("public", func(t *testing.T) { foldOnAThiefsBranch(t, (*theft).giveAmongCrowds) })
+	t.Run("only at its homes", func(t *testing.T) { foldOnAThiefsBranch(t, (*theft).keepAtHomes) })
+}
+
+func (w *theft) keepAtHomes(fork simlog.Head) {
+	node := w.Node(w.auditors[0])
+	h, judge := must.Get(node.Env.Directory.Get().Logs().Open(fork.Note)), node.Auditor.Judge
+	judge.Homes.Keep(w.t.Context(), []home.Judged{{Head: h, Bridge: judge.BridgeOf(h)}})
+}
+
+func foldOnAThiefsBranch(t *testing.T, bring func(*theft, simlog.Head)) {
+	forEachTheft(t, func(_ *testing.T, w *theft) {
 		w.Amend(func(spec *directory.Spec) {
 			spec.Timing.Window, spec.Logs[0].Keys = time.Minute, []string{w.log.Key()}
 		})
 		w.BootAll()
 		thief, fork := w.stolen.Fork("thief", 2000).Lead(50), w.log.Fork("thief", 2000).Sign(2020)
 		w.stolen.Show(thief, w.auditors...)
-		w.giveAmongCrowds(fork)
+		time.Sleep(10 * time.Second)
+		w.learn(thief.Tree(fork.Size))
+		bring(w, fork)
 		w.allFind(time.Minute, fork, api.Consistent)
 		for lead := range int64(20) { // The latest heads are never folded.
 			thief.Lead(51 + lead)
