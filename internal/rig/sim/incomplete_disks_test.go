@@ -67,14 +67,14 @@ func TestANewDiskGetsTheEvidenceUnderAKeyThatTheDirectoryHasLost(t *testing.T) {
 		time.Sleep(20 * time.Second)
 		w.wipeInTurn([]string{name})
 		time.Sleep(time.Minute)
-		w.Net.Partition(func(from, to string) bool { return (from == name) != (to == name) })
-		w.amend(name, func(spec *directory.Spec) { spec.Logs = logs })
-		var symptom error
-		if time.Sleep(time.Minute); !w.Proves(name, w.Open(fork.Note)) {
-			symptom = errors.New("the new disk said ready without the evidence")
+		others := without(w.all, name)
+		for _, other := range others {
+			w.SetDisk(other, kv.NewMemory())
 		}
-		knownbug.Expect(t, "I6", symptom)
-		w.Net.Partition(nil)
-		w.exposed(5*time.Minute, fork)
+		for _, other := range others {
+			w.Boot(other)
+		}
+		w.amend(name, func(spec *directory.Spec) { spec.Logs = logs })
+		w.exposed(time.Minute, fork)
 	})
 }

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"keelstone.example/treepollen/evidence"
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/kv"
@@ -27,9 +29,18 @@ func (l *Ledger) formerHeads(d *directory.Directory, author string, skipped []fe
 	return heads
 }
 
+// keepFormerReports stores an auditor's reports on removed logs, which still stand if those are listed again in time.
+func (l *Ledger) keepFormerReports(d *directory.Directory, author string, skipped []feed.Entry) {
+	l.KeepReports(slices.DeleteFunc(slices.Clone(skipped), func(e feed.Entry) bool {
+		_, known := d.Known().ByID(entry.LogOf(e.Key))
+		return author == "" || !known
+	}))
+}
+
 // keepFormerEvidence stores the evidence among skipped entries that verifies under former keys. Nobody is shown it
 // until those are listed again. Such a key may be stolen, so a relay's word counts only while this node
 // catches up, and never for a listed log: the piece could take the place of one under the present key.
+// If the directory has lost a key, nobody can verify a piece, and an auditor takes another's word.
 func (l *Ledger) keepFormerEvidence(d *directory.Directory, author string, skipped []feed.Entry) {
 	var additions []feed.Addition
 	counts := map[head.LogID]int{}
@@ -39,14 +50,16 @@ func (l *Ledger) keepFormerEvidence(d *directory.Directory, author string, skipp
 			continue
 		}
 		piece, err := evidence.Parse(d.Known(), e.Body)
-		if err != nil || !isKeyOf(piece, e) || !Fits(piece) {
+		if err == nil && isKeyOf(piece, e) && Fits(piece) {
+			e = Piece{Evidence: piece, Time: e.Time}.Entry()
+		} else if !l.judged || author == "" || !entry.Unverifiable(err) || len(e.Body) > evidence.MaxSize {
 			continue
 		}
 		if _, counted := counts[log]; !counted {
 			counts[log] = l.storedPieces(log)
 		}
 		if counts[log]++; counts[log] <= MaxEvidence+1 {
-			additions = append(additions, feed.Addition{Entry: Piece{Evidence: piece, Time: e.Time}.Entry()})
+			additions = append(additions, feed.Addition{Entry: e})
 		}
 	}
 	if len(additions) == 0 {

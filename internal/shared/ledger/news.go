@@ -78,6 +78,7 @@ func (l *Ledger) sinkFor(take func(News)) func(feed.Delivery) error {
 			l.Feed.Skipped(edition, e.Key)
 		}
 		l.keepFormerEvidence(edition, d.Author, skipped)
+		l.keepFormerReports(edition, d.Author, skipped)
 		news.Former = l.formerHeads(edition, d.Author, skipped)
 		take(news)
 		return nil
