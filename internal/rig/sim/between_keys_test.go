@@ -1,7 +1,6 @@
 package sim_test
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -9,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/directory"
 )
@@ -47,6 +45,8 @@ func replaceKeyOfDarkLog(t *testing.T, kind simlog.API, how string) {
 		spec.Logs[0].Key = after.Key()
 		if how == "restarts under a new pin" {
 			pinning(after.Tree(after.Size()))(spec)
+		} else if how == "a forgotten key" {
+			spec.Former = nil
 		}
 	})
 	w.awaitEdition()
@@ -57,10 +57,13 @@ func replaceKeyOfDarkLog(t *testing.T, kind simlog.API, how string) {
 			w.Boot(name)
 		}
 		time.Sleep(time.Minute)
-		// Hashes that are set aside cannot go to a new disk.
+		// Under a new pin, only the log can show which of the hashes are true.
 		if ready := w.answersReady(w.auditors[0]); ready == (how == "restarts under a new pin") {
 			t.Errorf("it says ready: %v", ready)
 		}
+	}
+	if how == "a forgotten key" {
+		w.wipeInTurn(w.auditors)
 	}
 	isBack.Store(true)
 	w.everyAuditor(2*time.Minute, "follows the new key, and has the roots", func(name string) bool {
@@ -87,19 +90,10 @@ func TestASoleAuditorsNewDiskIsNotReadyWithoutTheRelaysArchives(t *testing.T) {
 	})
 }
 
-func TestAnAuditorIsNotReadyWithHashesUnderAForgottenKey(t *testing.T) {
-	simulate(t, func(t *testing.T) {
-		w, log, _ := foldedWorld(t, 3, simlog.Tiles)
-		next := simlog.New(simlog.Config{Origin: log.Origin(), KeyOf: "example.com/new-key"}).Key()
-		log.Set(simlog.Dark)
-		w.amend(w.relays[0], func(spec *directory.Spec) { spec.Logs[0].Key, spec.Former = next, nil })
-		time.Sleep(time.Minute)
-		w.Boot(w.auditors[0])
-		time.Sleep(time.Minute)
-		var symptom error
-		if w.answersReady(w.auditors[0]) {
-			symptom = errors.New("it is ready, though no new disk could take its hashes")
-		}
-		knownbug.Expect(t, "K320", symptom)
-	})
+func TestHashesUnderAForgottenKeyOutliveNewDisksInTurn(t *testing.T) {
+	for _, kind := range []simlog.API{simlog.Tiles, simlog.RFC6962} {
+		t.Run(fmt.Sprint(kind), func(t *testing.T) {
+			simulate(t, func(t *testing.T) { replaceKeyOfDarkLog(t, kind, "a forgotten key") })
+		})
+	}
 }

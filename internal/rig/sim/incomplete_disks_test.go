@@ -71,8 +71,9 @@ func TestANewDiskGetsTheEvidenceUnderAKeyThatTheDirectoryHasLost(t *testing.T) {
 		for _, other := range others {
 			w.SetDisk(other, kv.NewMemory())
 		}
-		for _, other := range others {
-			w.Boot(other)
+		w.Disk(name).WriteSync(&kv.Batch{})
+		for _, node := range append([]string{name}, others...) { // Its memory has the last blocks.
+			w.Boot(node)
 		}
 		w.amend(name, func(spec *directory.Spec) { spec.Logs = logs })
 		w.exposed(time.Minute, fork)

@@ -216,6 +216,9 @@ func (r *Refiller) refill(ctx context.Context, m *Mirror, source string, all boo
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+	if err := m.copyUnhung(ctx, source); err != nil {
+		return err
+	}
 	var unreached error
 	if all {
 		unreached = m.reach(ctx, source, tips)

@@ -84,6 +84,7 @@ func NewSet(env host.Env, options Options) *Set {
 	Follow.Handle(env.Mux, s.serveFollow)
 	GetHashes.Handle(env.Mux, s.serveHashes)
 	if options.Auditor {
+		getUnhung.Handle(env.ForAuditors(), s.serveUnhung)
 		ListCrumbs.Handle(env.ForAuditors(), s.serveCrumbs)
 		askOpinions.Handle(env.ForAuditors(), s.serveOpinions)
 	} else {

@@ -1,0 +1,108 @@
+package mirror
+
+import (
+	"context"
+	"slices"
+
+
+	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/kv"
+	"keelstone.example/treepollen/internal/machine/peer"
+)
+
+// An auditor that has set its edge aside, and has no branch, can show nobody its hashes under a signed tip. So another
+// without a branch copies the edges and tiles as they are stored. Like its own, they count only once they hang from a tip.
+
+// getUnhung gives the edges that are set aside, and the tiles from a place on.
+const getUnhung peer.Method[unhungRequest, unhungPage] = "mirror.unhung"
+
+const unhungPerPage = pageHashes / tileWidth
+
+type unhungRequest struct {
+	Log  head.LogID
+	From []byte
+}
+
+type unhungPage struct {
+	Edges []rightEdge
+	Tiles []storedTile
+	// Next is empty on the last page.
+	Next []byte
+}
+
+type storedTile struct{ Place, Data []byte }
+
+func (s *Set) serveUnhung(ctx context.Context, from string, request unhungRequest) (page unhungPage, err error) {
+	m, err := s.admit(ctx, from, request.Log)
+	if err != nil {
+		return page, err
+	}
+	// A branch may begin between two pages.
+	if page.Edges = m.asides(); len(page.Edges) == 0 || m.hasBegun() && len(request.From) == 0 {
+		return unhungPage{}, nil
+	}
+	prefix := m.shelf.key(kindTile)
+	m.shelf.store.Scan(slices.Concat(prefix, request.From), kv.End(prefix), func(key, data []byte) bool {
+		if at := slices.Clone(key[len(prefix):]); len(page.Tiles) < unhungPerPage {
+			page.Tiles = append(page.Tiles, storedTile{at, slices.Clone(data)})
+		} else {
+			page.Next = at
+		}
+		return page.Next == nil
+	})
+	return page, s.copiers.Wait(ctx, from, len(page.Tiles)/crumbsPerShare)
+}
+
+func (m *Mirror) copyUnhung(ctx context.Context, source string) error {
+	for request := (unhungRequest{Log: m.shelf.log}); !m.hasBegun() || len(request.From) > 0; {
+		call, cancel := peer.Patient(ctx, callTimeout)
+		page, err := getUnhung.Call(call, m.set.env.Net, source, request)
+		if cancel(); err != nil {
+			return err
+		}
+		m.keepUnhung(page)
+		if request.From = page.Next; len(page.Next) == 0 {
+			if len(page.Edges) > 0 && m.hasBegun() {
+				m.HangAsides(ctx)
+			}
+			break
+		}
+	}
+	return nil
+}
+
+// keepUnhung overwrites no hash. A tile that differs from the stored one is kept as an ousted one is.
+func (m *Mirror) keepUnhung(page unhungPage) {
+	if len(page.Edges) == 0 {
+		return
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	var batch kv.Batch
+	for _, theirs := range page.Tiles {
+		t := decodeTile(theirs.Data)
+		root, whole := t.get(rootNode)
+		if !whole || len(theirs.Place) != placeBytes {
+			continue
+		}
+		at := placeEnding(theirs.Place)
+		data, _ := m.shelf.tile(at)
+		own := decodeTile(data)
+		if stored, held := own.get(rootNode); held && stored != root {
+			batch.Set(m.shelf.key(kindOusted, root[:]), theirs.Data)
+			continue
+		} else if held {
+			t.refine(own)
+		}
+		batch.Set(m.shelf.tileKey(at), t.encode())
+		m.branch.catalog.note(at, true)
+	}
+	edges := m.asides()
+	for _, edge := range page.Edges {
+		if !slices.ContainsFunc(edges, edge.equal) {
+			edges = append(edges, edge)
+		}
+	}
+	batch.Set(m.shelf.key(kindAside), peer.Encode(edges))
+	m.shelf.store.Write(&batch)
+}
