@@ -64,16 +64,15 @@ func TestANewDiskGetsTheEvidenceUnderAKeyThatTheDirectoryHasLost(t *testing.T) {
 		w.giveAmongCrowds(fork)
 		w.exposed(time.Minute, fork)
 		w.amend(name, forgetLogs)
-		time.Sleep(20 * time.Second)
+		time.Sleep(20 * time.Minute) // Until then, the piece's block would bring it.
 		w.wipeInTurn([]string{name})
 		time.Sleep(time.Minute)
 		others := without(w.all, name)
 		for _, other := range others {
 			w.SetDisk(other, kv.NewMemory())
 		}
-		w.Disk(name).WriteSync(&kv.Batch{})
-		for _, node := range append([]string{name}, others...) { // Its memory has the last blocks.
-			w.Boot(node)
+		for _, other := range others {
+			w.Boot(other)
 		}
 		w.amend(name, func(spec *directory.Spec) { spec.Logs = logs })
 		w.exposed(time.Minute, fork)

@@ -1,12 +1,14 @@
 package ledger
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"keelstone.example/treepollen/evidence"
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/shared/feed"
 )
 
@@ -88,4 +90,30 @@ func TestAPeersOnlyPieceIsNotKeptBothWaysRound(t *testing.T) {
 	if turned.Among = (map[feed.Key]bool{keyOf(turned.Evidence): true}); f.takes(turned, off) {
 		t.Error("one fork counts twice")
 	}
+}
+
+func TestWhoeverHasReadALongListHasAsManyPieces(t *testing.T) {
+	peers, own, keys, off := newForks(), newForks(), map[feed.Key]bool{}, [2]bool{true, true}
+	// The second brings only a new rival of a known head. That is news while half of the room is free.
+	pieces := []Piece{pieceOf(signed(1, 1), signed(1, 2)), pieceOf(signed(1, 3), signed(1, 1))}
+	for size := range int64(MaxEvidence / 2) {
+		pieces = append(pieces, pieceOf(signed(2+size, 1), signed(2+size, 2)))
+	}
+	offer := func(f *forks) {
+		for _, p := range pieces {
+			if f.takes(p, off) {
+				f.add(pinOf(p.Evidence, off))
+			}
+		}
+	}
+	offer(&peers)
+	for i, p := range pieces {
+		keys[keyOf(p.Evidence)], pieces[i].Among = true, keys
+	}
+	slices.Reverse(pieces)
+	var symptom error
+	if offer(&own); len(own.pins) < len(peers.pins) {
+		symptom = fmt.Errorf("%d pieces, where the peer has %d", len(own.pins), len(peers.pins))
+	}
+	knownbug.Expect(t, "K145", symptom)
 }
