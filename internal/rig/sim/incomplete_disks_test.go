@@ -64,7 +64,7 @@ func TestANewDiskGetsTheEvidenceUnderAKeyThatTheDirectoryHasLost(t *testing.T) {
 		w.giveAmongCrowds(fork)
 		w.exposed(time.Minute, fork)
 		w.amend(name, forgetLogs)
-		time.Sleep(20 * time.Minute) // Until then, the piece's block would bring it.
+		time.Sleep(130 * time.Minute) // Until then, the piece's block would bring it.
 		w.wipeInTurn([]string{name})
 		time.Sleep(time.Minute)
 		others := without(w.all, name)
