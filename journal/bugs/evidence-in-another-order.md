@@ -45,4 +45,6 @@ A test that forces such pairings showed four faults. Each of its cases failed 10
 
 **Limits.** Past 2,048 pieces of a log the order still matters. A piece may come back with another second head; the former one then gets its own, unless it is consistent.
 
+**Expected to fail,** for the order past 2,048: `TestWhoeverHasReadALongListHasAsManyPieces` (ledger). To lift that bound would let several peers' lists together fill the room that is kept for the next fork.
+
 **Tests.** `TestWhoeverHasReadAPeersListHasAsManyPieces` (ledger), `TestANewDiskThatPairsRivalsAnotherWayIsReadyOnlyWithAsMuchEvidence` (sim).

@@ -41,4 +41,11 @@ directory does not name. It asks around for all such evidence, and for one head 
 **Tests.** `TestTheHeadsOfALogThatAnEarlierReleaseRemovedOutliveNewDisksInTurn` and `TestTheLastNodeWithAForkUnderAForgottenKeyIsNotReadyUntilAnEditionListsThat` (sim) failed before.
 `TestTheLastNodeWithAForkUnderAKeyThatTheFirstReleaseRemovedIsNotReady` (e2e) uses b7e22d2's own `sign`.
 
-**Expected to fail,** for what is left of I6: `TestANewDiskGetsTheEvidenceUnderAKeyThatTheDirectoryHasLost` (sim).
+## Evidence under a lost key
+
+Auditors trust each other, so one now keeps another's piece that it cannot verify (`ledger/former.go`). It is verified, and shown, once the key is listed again. That costs the room of those pieces.
+`TestANewDiskGetsTheEvidenceUnderAKeyThatTheDirectoryHasLost` (sim) shows it. Its first form asked a cut-off auditor, which rightly answers nothing after such an edition. Its second passed without the fix, since blocks bring a piece for two hours.
+
+**Left.** Heads under a lost key go to no new disk, and rely on the guard above. The hashes of a log that the directory has lost altogether have no guard.
+
+**Expected to fail:** `TestTheHashesOfALogThatTheDirectoryHasLostOutliveNewDisksInTurn` (sim).

@@ -64,7 +64,13 @@ func TestANewDiskGetsTheEvidenceUnderAKeyThatTheDirectoryHasLost(t *testing.T) {
 		w.giveAmongCrowds(fork)
 		w.exposed(time.Minute, fork)
 		w.amend(name, forgetLogs)
-		time.Sleep(130 * time.Minute) // Until then, the piece's block would bring it.
+		time.Sleep(20 * time.Second)
+		for _, node := range w.all {
+			w.Crash(node)
+		}
+		time.Sleep(3 * time.Hour) // Until then, the piece's block would bring it.
+		w.BootAll()
+		time.Sleep(2 * time.Minute)
 		w.wipeInTurn([]string{name})
 		time.Sleep(time.Minute)
 		others := without(w.all, name)
@@ -76,5 +82,19 @@ func TestANewDiskGetsTheEvidenceUnderAKeyThatTheDirectoryHasLost(t *testing.T) {
 		}
 		w.amend(name, func(spec *directory.Spec) { spec.Logs = logs })
 		w.exposed(time.Minute, fork)
+	})
+}
+
+func TestTheHashesOfALogThatTheDirectoryHasLostOutliveNewDisksInTurn(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, log, heads := foldedWorld(t, 3, simlog.Tiles)
+		logs := w.Directory().Spec().Logs
+		log.Set(simlog.Dark)
+		w.amend(w.relays[0], forgetLogs)
+		w.awaitEdition()
+		w.wipeInTurn(w.auditors)
+		w.amend(w.relays[0], func(spec *directory.Spec) { spec.Logs = logs })
+		w.awaitEdition()
+		knownbug.Expect(t, "I6", w.missed(log, heads[1].Size()))
 	})
 }
