@@ -45,9 +45,23 @@ func CosignerKey(name string, public ed25519.PublicKey) string {
 
 // Cosign returns a signature line, with its newline, to append to h.Bytes().
 func (c *Cosigner) Cosign(h Head, now time.Time) []byte {
+	return c.cosignText(h.Text(), now)
+}
+
+// ForItsLog returns line, which is from [Cosigner.Cosign] for h, as a cosignature of the text that the log signed.
+// Only an irregular head's canonical text differs from that.
+func (c *Cosigner) ForItsLog(h Head, line []byte) []byte {
+	canonical, _ := parseText(h.Text(), true) // It has been opened.
+	if signed, isWrapped := canonical.unwrap(); isWrapped && h.IsIrregular() {
+		return c.cosignText(signed.text, time.Now())
+	}
+	return line
+}
+
+func (c *Cosigner) cosignText(text []byte, now time.Time) []byte {
 	seconds := uint64(max(now.Unix(), 1)) // Zero would mean no time, which tlog-witness forbids.
 	sig := binary.BigEndian.AppendUint64(nil, seconds)
-	sig = append(sig, ed25519.Sign(c.key, cosignedMessage(h.Text(), seconds))...)
+	sig = append(sig, ed25519.Sign(c.key, cosignedMessage(text, seconds))...)
 	return appendSignatureLine(nil, c.name, c.id, sig)
 }
 

@@ -2,6 +2,7 @@
 // Whatever else a file holds, such as an entry's index, is never part of a result.
 
 import { bigEndian, concat, fromBase64, fromHex, toBase64 } from "./bytes.js";
+import { withoutSpareBytes } from "./keys.js";
 import { asHeld, openToHold } from "./unchecked.js";
 import { signsIn, unreadRoot } from "./unread.js";
 
@@ -31,7 +32,7 @@ const sigsumPart = (fields) => async (logs) => {
 
 const ctPart = (sth) => async (logs) => {
   const [size = 0, timestamp, root, signed] = CT_FIELDS.map((name) => sth[name]); // Some encoders leave out a 0.
-  const signature = orUndefined(() => concat(bigEndian(timestamp, 8), fromBase64(signed)));
+  const signature = orUndefined(() => concat(bigEndian(timestamp, 8), withoutSpareBytes(fromBase64(signed))));
   if (!signature || !/^\d+$/.test(size) || !/^\S{44}$/.test(root)) throw new Error(`a CT head needs ${CT_FIELDS.join(", ")}`);
   return logs.openDetached({ size, root, signature });
 };

@@ -18,6 +18,7 @@ const CURVE_ORDERS = {
 const CURVE_HASHES = { "P-384": "SHA-384", "P-521": "SHA-512" };
 // These are told by their object identifiers.
 const UNUSABLE = { "0609608648016503040312": "ML-DSA-65", "0609608648016503040313": "ML-DSA-87", "06032b6571": "Ed448", "06092a864886f70d01010a": "RSA-PSS" };
+const TLS_ECDSA = 3;
 const ML_DSA_SPKI = "30820532300b06096086480165030403110382052100";
 const ED25519_SPKI = "302a300506032b6570032100", RSA_ALGORITHM = fromBase64("MA0GCSqGSIb3DQEBAQUA");
 // Any text may stand around the block, and headers within it.
@@ -45,16 +46,28 @@ function encodeDER(r, s) {
   return concat(body.length < 128 ? [0x30, body.length] : [0x30, 0x81, body.length], body);
 }
 
+function decodeDER(der) {
+  const start = der[1] === 0x81 ? 5 : 4, end = start + der[start - 1];
+  return [toBigInt(der.subarray(start, end)), toBigInt(der.subarray(end + 2, end + 2 + der[end + 1]))];
+}
+
+/** Cuts what follows the two numbers of a CT head's ECDSA signature. Google's library ignores that, so a log could hide a fork behind it. */
+export function withoutSpareBytes(signed) {
+  const proper = signed.subarray(4);
+  if (signed[1] !== TLS_ECDSA || !equal(signed.subarray(2, 4), bigEndian(proper.length, 2))) return signed;
+  const der = encodeDER(...decodeDER(proper));
+  return concat(signed.subarray(0, 2), bigEndian(der.length, 2), der);
+}
+
 function ecdsaScheme(key, order) {
   async function verify(message, der, hash = "SHA-256") {
-    const start = der[1] === 0x81 ? 5 : 4, end = start + der[start - 1];
-    const r = toBigInt(der.subarray(start, end)), s = toBigInt(der.subarray(end + 2));
+    const [r, s] = decodeDER(der);
     if (r >= order || s >= order || !equal(encodeDER(r, s), der)) return null;
     const pair = concat(bigEndian(r, byteLength(order)), bigEndian(s, byteLength(order)));
     if (!(await crypto.subtle.verify({ name: "ECDSA", hash }, key, pair, message))) return null;
     return encodeDER(r, order - s < s ? order - s : s);
   }
-  return { tlsAlgorithm: 3, verify, ownHash: CURVE_HASHES[key.algorithm.namedCurve] };
+  return { tlsAlgorithm: TLS_ECDSA, verify, ownHash: CURVE_HASHES[key.algorithm.namedCurve] };
 }
 
 async function spkiScheme(der) {

@@ -10,6 +10,7 @@ import (
 	"crypto/x509"
 	"encoding/base64"
 	"encoding/binary"
+	"encoding/json"
 	"fmt"
 	"strings"
 	"testing"
@@ -21,6 +22,7 @@ import (
 	"keelstone.example/treepollen/head/headtest"
 	"keelstone.example/treepollen/internal/command/nodedir"
 	"keelstone.example/treepollen/internal/machine/must"
+	"keelstone.example/treepollen/internal/rig/simlog"
 )
 
 func TestBothClientsTakeIrregularHeadsAlike(t *testing.T) {
@@ -99,4 +101,26 @@ func TestAStoredIrregularHeadOpensUnderTheNextKey(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestInJavaScriptBytesAfterACTHeadsSignatureHideNoHead(t *testing.T) {
+	log := simlog.New(simlog.Config{Origin: "ct.example", API: simlog.RFC6962, Size: 42})
+	configs := []head.LogConfig{{Origin: log.Origin(), Key: log.Key(), API: head.APIRFC6962}}
+	want := must.Get(must.Get(head.NewLogs(configs)).Open(log.Head().Note))
+	sth, _ := want.STH()
+	header, der := sth.Signature[:2:2], sth.Signature[4:]
+	inside := append(bytes.Clone(der), 5, 0)
+	inside[1] += 2
+	var cases []string
+	for _, padded := range [][]byte{append(bytes.Clone(der), 0), inside} {
+		sth.Signature = append(binary.BigEndian.AppendUint16(header, uint16(len(padded))), padded...)
+		cases = append(cases, string(must.Get(json.Marshal(sth))))
+	}
+	inEachEngine(t, func(t *testing.T, js engine) {
+		for _, got := range call[[]struct{ Heads []string }](t, js, "files", map[string]any{"logs": configs, "cases": cases}) {
+			if len(got.Heads) != 1 || got.Heads[0] != string(want.Bytes()) {
+				t.Errorf("got %q", got.Heads)
+			}
+		}
+	})
 }

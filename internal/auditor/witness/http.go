@@ -75,7 +75,7 @@ func (w *Witness) addCheckpoint(ctx context.Context, from io.Reader) (line []byt
 		w.judge.Refused(h, r.oldSize, r.proof)
 		return nil, err
 	}
-	return w.cosigner.WithMLDSA(h, line), nil
+	return w.cosigner.WithMLDSA(h, w.cosigner.ForItsLog(h, line)), nil
 }
 
 func (w *Witness) cosignOnRequest(ctx context.Context, r request, h head.Head) (line []byte, err error) {

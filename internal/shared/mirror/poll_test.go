@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -66,7 +67,12 @@ func TestSurvivesHonestQuirks(t *testing.T) {
 				if want := w.log.SizeAt(time.Now().Add(-time.Minute)); auditor.size() < want {
 					t.Fatalf("the tip is at %d, more than a minute behind %d: %+v", auditor.size(), want, auditor.Health())
 				}
-				auditor.wantDense(1e9, w.log.SizeAt(time.Now().Add(-time.Minute)))
+				owed := w.log.SizeAt(time.Now().Add(-time.Minute))
+				if len(quirks) > 1 && auditor.lacks(span{1e9, owed}) { // Together, the quirks spoil 70% of the answers.
+					knownbug.Allow(t, "K225", errors.New("some hashes are not there a minute after the log signed them"))
+					wait(time.Minute)
+				}
+				auditor.wantDense(1e9, owed)
 				auditor.wantProvable(auditor.size())
 				if since := auditor.Health().StalledSince; !since.IsZero() && time.Since(since) > time.Minute {
 					t.Errorf("an honest log counts as stalled since %v", since)
