@@ -83,6 +83,8 @@ type load struct {
 
 	sealedAs Name
 	reached  outcome
+	// prompt is set if it was copied within sealTimeout, so this relay can send.
+	prompt bool
 }
 
 // add reports false if there is no room for h.

@@ -29,13 +29,15 @@ const (
 func (o *owner) runEpochs(ctx context.Context) {
 	for onBeat := false; ; {
 		o.unread = slices.DeleteFunc(o.unread, o.reclaim)
-		needsRoom := o.size() > diskShare(o.env)/16
+		began, needsRoom := time.Now(), o.size() > diskShare(o.env)/16
 		if o.epoch(ctx, onBeat); !onBeat || needsRoom { // Else the next renewals free the old parcels.
 			o.renewAll()
 		}
 		pace := paceOf(o.env)
 		due := time.Now().Add(clock.UntilBeat(pace.epoch))
-		if !clock.Sleep(ctx, pace.step) || !o.epochDue.Wait(ctx, time.Until(due)) {
+		// An epoch that was slow has found the custodians busy, so they get a rest before a hurried one.
+		rest := max(pace.step, min(time.Since(began), time.Until(due)))
+		if !clock.Sleep(ctx, rest) || !o.epochDue.Wait(ctx, time.Until(due)) {
 			return
 		}
 		onBeat = !time.Now().Before(due)
@@ -61,7 +63,7 @@ func (o *owner) epoch(ctx context.Context, onBeat bool) {
 	if o.short = slices.Min(outcomes) != durable; !o.short {
 		o.placedUnder = o.layouts.of(d)
 	}
-	o.noteEpoch(d, slices.Min(outcomes))
+	o.noteEpoch(d, !slices.ContainsFunc(plan.loads, func(l *load) bool { return !l.prompt }))
 	for _, old := range plan.replaced {
 		if old.reclaimed = false; old.isReplaced(outcomes) {
 			o.retire(old.record, &batch)

@@ -38,6 +38,7 @@ type link struct {
 	storedAt   time.Time // When it last confirmed a parcel or share.
 	laggedAt   time.Time // When it last made a parcel need its spares.
 	full       bool      // It has had no room since it was last told what to free.
+	slow       bool      // It has kept a parcel waiting, and not answered since. Its copies still count.
 	needed     bool      // Its last report lacked a parcel that is short of copies.
 	openStores int
 	openBytes  int
@@ -45,7 +46,7 @@ type link struct {
 
 func (l *link) isDown() bool { return !l.downSince.IsZero() }
 
-func (l *link) isPassedOver() bool { return l.isDown() || l.full }
+func (l *link) isPassedOver() bool { return l.isDown() || l.full || l.slow }
 
 // markDown has the custodian's copies replaced. It needs o.mu.
 func (o *owner) markDown(l *link) {
@@ -62,7 +63,7 @@ func (o *owner) markUp(l *link) {
 	if l.isPassedOver() && o.short {
 		o.hurry(l)
 	}
-	l.downSince, l.full = time.Time{}, false
+	l.downSince, l.full, l.slow = time.Time{}, false, false
 }
 
 // hurry brings the next epoch forward, which no custodian may do often. The other key holders

@@ -35,7 +35,7 @@ type outcome int
 const (
 	unwritten outcome = iota
 	onOwnDisk
-	copied // An honest custodian has it too, so this relay can send.
+	copied // An honest custodian has it too.
 	durable
 )
 
@@ -66,6 +66,8 @@ type placement struct {
 	onBeat bool
 	// useful is how many confirmations make it copied.
 	useful int
+	// prompt is set if it had those within sealTimeout.
+	prompt bool
 	// shareFor is called with the owner's mutex.
 	shareFor func(slot int, relay string) Share
 
@@ -111,6 +113,7 @@ func (o *owner) place(ctx context.Context, k *epochKey, l *load, reseal bool) ou
 		<-k.shared
 		result = min(result, k.reached)
 	}
+	l.prompt = p.prompt && result >= copied
 
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -191,6 +194,9 @@ func (p *placement) collect(ctx context.Context, written <-chan struct{}) outcom
 	}
 	for {
 		confirmed, possible := p.count()
+		if result == onOwnDisk && len(confirmed) >= p.useful && time.Since(p.began) < sealTimeout {
+			p.prompt = true
+		}
 		if result == onOwnDisk && quorum.IsMetBy(confirmed) {
 			return durable
 		}
@@ -222,7 +228,15 @@ func (p *placement) collect(ctx context.Context, written <-chan struct{}) outcom
 	}
 }
 
-func (p *placement) timeLeft() time.Duration { return sealTimeout - time.Since(p.began) }
+// timeLeft is longer for an epoch, for which no client waits. To give up on custodians
+// that are only slow would waste their work, and have the whole backlog sent to them again.
+func (p *placement) timeLeft() time.Duration {
+	limit := sealTimeout
+	if p.reseal {
+		limit = max(limit, min(callTimeout, paceOf(p.env).lease/3))
+	}
+	return limit - time.Since(p.began)
+}
 
 // count returns the relays that have confirmed, and how many slots are confirmed or still may be.
 func (p *placement) count() (confirmed []string, possible int) {
@@ -268,7 +282,7 @@ func (p *placement) hedge(ctx context.Context, confirmed int) {
 		}
 		p.mu.Lock()
 		for _, l := range p.open[slot] {
-			p.markDown(l)
+			l.slow = true
 		}
 		p.mu.Unlock()
 		p.offer(ctx, slot)
@@ -288,7 +302,7 @@ func (p *placement) offer(ctx context.Context, slot int) {
 		sent := time.Now()
 		reply, err := call(ctx, p.env, p.timeLeft(), Store, l.name, request)
 		if err == nil && !p.parcel.isBare() {
-			p.delays.add(slot, len(p.open), time.Since(sent))
+			p.delays.add(slot, len(p.open), min(time.Since(sent), sealTimeout))
 		}
 		p.stored(l, slot, reply, err)
 		p.answers <- answer{slot, l, err}
@@ -336,8 +350,10 @@ func (p *placement) stored(l *link, slot int, reply StoreReply, err error) {
 		return
 	}
 	if err != nil {
-		if p.timeLeft() > 0 || p.isPlainSilence(slices.ContainsFunc(p.placed.holders, func(h holder) bool { return h.name != "" })) {
+		if p.timeLeft() > 0 {
 			p.markDown(l)
+		} else if p.isPlainSilence(slices.ContainsFunc(p.placed.holders, func(h holder) bool { return h.name != "" })) {
+			l.slow = true // Whether it is down is left to the next renewal.
 		}
 		return
 	}

@@ -16,9 +16,9 @@ const (
 	drainLimit = 4 * time.Minute
 )
 
-// noteEpoch adds up the time in which enough custodians answer, and yet a parcel reaches no honest one,
+// noteEpoch adds up the time in which enough custodians answer, and yet a parcel reaches no honest one in time,
 // as on a slow uplink, or in which the relay is walled in. Other time is set against it. It needs o.mu.
-func (o *owner) noteEpoch(d *directory.Directory, worst outcome) {
+func (o *owner) noteEpoch(d *directory.Directory, prompt bool) {
 	answering := 0
 	for _, l := range o.links {
 		if time.Since(l.answeredAt) < chokeLimit/2 {
@@ -26,7 +26,7 @@ func (o *owner) noteEpoch(d *directory.Directory, worst outcome) {
 		}
 	}
 	took := min(time.Since(o.epochAt), chokeSlack)
-	cannotSend := worst < copied && answering >= sizesOf(d).Shares
+	cannotSend := !prompt && answering >= sizesOf(d).Shares
 	if !cannotSend && !o.isWalledIn() {
 		took = -took
 	}

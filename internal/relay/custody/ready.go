@@ -133,7 +133,7 @@ func (o *owner) isAstray(r *record, custodians, keyHolders int) bool {
 // takesCopies needs o.mu.
 func (o *owner) takesCopies(name string) bool {
 	l := o.links[name]
-	return l != nil && l.answers() && !l.full
+	return l != nil && l.answers() && !l.isPassedOver()
 }
 
 func (l *link) answers() bool { return !l.isDown() && (!l.reportAt.IsZero() || !l.storedAt.IsZero()) }
