@@ -21,6 +21,8 @@ const (
 	chorePause = 500 * time.Millisecond
 	// doubtWait is how long a home leaves it to the lead home to publish a head that has no proof.
 	doubtWait = 4 * time.Second
+	// longestClearingPause ends the tries to clear a head, so that those of a long partition do not pile up.
+	longestClearingPause = 2 * time.Minute
 	// A pass over the copies starts this often in a window, and rests after each page.
 	passesPerWindow = 56
 	pageRest        = 20 * time.Millisecond
@@ -115,7 +117,7 @@ func (j *Judge) doChores(ctx context.Context) {
 			}
 		}
 		if len(resolved) > 0 {
-			working.Go(func() { j.clear(ctx, resolved) })
+			working.Go(func() { j.insistOnClearing(ctx, resolved) })
 		}
 	}
 }
@@ -130,8 +132,18 @@ func (j *Judge) BridgeOf(h head.Head) *mirror.Bridge {
 	return nil
 }
 
+// insistOnClearing outlasts a spell in which the homes are slow. Else each other auditor must borrow the proofs, one at a time.
+func (j *Judge) insistOnClearing(ctx context.Context, heads []head.Head) {
+	for pause := doubtWait; ; pause *= 2 {
+		if heads = j.clear(ctx, heads); len(heads) == 0 || pause > longestClearingPause || !clock.Sleep(ctx, pause) {
+			return
+		}
+	}
+}
+
 // clear gives the homes the proofs of heads that were unresolved, and then lets the other auditors drop them.
-func (j *Judge) clear(ctx context.Context, heads []head.Head) {
+// It returns those for which too few answered.
+func (j *Judge) clear(ctx context.Context, heads []head.Head) (left []head.Head) {
 	var proven []home.Judged
 	for _, h := range heads {
 		if bridge := j.BridgeOf(h); bridge != nil {
@@ -141,6 +153,9 @@ func (j *Judge) clear(ctx context.Context, heads []head.Head) {
 	var notices []feed.Entry
 	var keys []feed.Key
 	for i, kept := range j.Homes.Keep(ctx, proven) {
+		if kept.Outcome == home.Unanswered {
+			left = append(left, proven[i].Head)
+		}
 		key := entry.HeadKey(proven[i].Head)
 		// No auditor drops a head that relays have, and its notice would keep all polling the Unresolved lane.
 		if record, _ := j.Feed.Get(key); kept.Outcome == home.Deposited && record.Marks&atRelays == 0 {
@@ -150,6 +165,7 @@ func (j *Judge) clear(ctx context.Context, heads []head.Head) {
 	}
 	j.Feed.Publish(feed.Unresolved, notices)
 	j.dismiss(keys, false)
+	return left
 }
 
 // Recall teaches the mirror the proof in this auditor's copy of h, if it has one.
