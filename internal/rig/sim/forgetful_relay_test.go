@@ -2,12 +2,14 @@ package sim_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/relay/mix"
 	"keelstone.example/treepollen/internal/rig/simlog"
+	"keelstone.example/treepollen/internal/shared/api"
 )
 
 func TestARelaysRestartForgetsNoneOfItsCrowd(t *testing.T) {
@@ -35,6 +37,37 @@ func TestARelaysRestartForgetsNoneOfItsCrowd(t *testing.T) {
 				}
 				w.Crowd(relay, 2*mix.CrowdSize)
 				w.exposed(time.Minute, fork)
+			})
+		})
+	}
+}
+
+func TestARelaysRestartLosesNoForkThatGotRetry(t *testing.T) {
+	for name, restarts := range map[string]bool{"running on": false, "restarted": true} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				w, log := oldWorld(t, 4, 1, simlog.Tiles)
+				relay, fork := w.relays[0], oldFork(log, 5000)
+				if w.Boot(relay); w.give(relay, fork) != api.Retry {
+					t.Fatal("a relay that has met no peer did not say retry")
+				}
+				if time.Sleep(2 * time.Second); restarts {
+					w.Boot(relay)
+				}
+				for _, name := range slices.Concat(w.relays[1:], w.auditors) {
+					w.Boot(name)
+				}
+				w.Within(time.Minute, "the relay is ready", func() bool { return w.answersReady(relay) })
+				w.Crowd(relay, 2*mix.CrowdSize)
+				var lost error
+				if time.Sleep(10 * time.Minute); !w.Proves(w.auditors[0], w.Open(fork.Note)) {
+					lost = errors.New("the fork is not out, though a crowd has come after it")
+				}
+				if restarts {
+					knownbug.Expect(t, "K179", lost)
+				} else if lost != nil {
+					t.Error(lost)
+				}
 			})
 		})
 	}

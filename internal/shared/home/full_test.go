@@ -1,0 +1,58 @@
+package home
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"keelstone.example/treepollen/internal/machine/bubble"
+	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/machine/knownbug"
+	"keelstone.example/treepollen/internal/machine/must"
+	"keelstone.example/treepollen/internal/machine/peer"
+	"keelstone.example/treepollen/internal/shared/replica"
+)
+
+// pullCounter counts the records that a node's pulls bring.
+type pullCounter struct {
+	peer.Network
+	records *atomic.Int64
+}
+
+func (n pullCounter) Call(ctx context.Context, to, method string, request []byte) ([]byte, error) {
+	reply, err := n.Network.Call(ctx, to, method, request)
+	if err == nil && method == string(pull) {
+		n.records.Add(int64(len(must.Get(peer.Decode[replica.Reply](reply)).Records)))
+	}
+	return reply, err
+}
+
+func TestAFullRelayStopsPullingHeadsThatItHasNoRoomFor(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const heads = 600
+		h := newHomes(t, 3, 3)
+		for range heads {
+			must.Do(h.store())
+		}
+		time.Sleep(2 * postPause)
+		h.lose("auditor-2")
+		h.lose("relay-0")
+		var pulled atomic.Int64
+		var k *Holder
+		h.Start("relay-0", func(env host.Env) func(context.Context) {
+			env.DiskBudget, env.Net = 20_000, pullCounter{env.Net, &pulled}
+			k = NewHolder(env)
+			return k.Run
+		})
+		if time.Sleep(time.Minute); !k.isFull() {
+			t.Fatal("the relay has room left")
+		}
+		var waste error
+		if pulled.Load() >= heads {
+			waste = fmt.Errorf("with room for a few of %d heads, it pulled %d", heads, pulled.Load())
+		}
+		knownbug.Expect(t, "K197", waste)
+	})
+}
