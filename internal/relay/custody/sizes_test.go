@@ -7,10 +7,10 @@ import (
 )
 
 // chanceOfLiars bounds the share of networks in which some honest relay has so many liars in its first
-// places, if 5% lie. For one relay that is a hypergeometric tail, and the relays' chances are added up.
+// places, if 5% lie, rounded up. For one relay that is a hypergeometric tail, and the relays' chances are added up.
 func chanceOfLiars(relays, atLeast, places int) float64 {
 	choose := func(n, k int) *big.Int { return new(big.Int).Binomial(int64(n), int64(k)) }
-	liars, others, ways := relays/20, relays-1, new(big.Int)
+	liars, others, ways := (relays+19)/20, relays-1, new(big.Int)
 	places = min(places, others)
 	for met := atLeast; met <= min(liars, places); met++ {
 		ways.Add(ways, new(big.Int).Mul(choose(liars, met), choose(others-liars, places-met)))
@@ -31,7 +31,7 @@ func TestUnderOnePercentOfNetworksHaveARelayAtRisk(t *testing.T) {
 		if worst = max(worst, noCopy+noKey+opened); worst >= 0.01 {
 			t.Fatalf("%d relays, %+v: %.2f%% of networks are at risk", relays, s, 100*worst)
 		}
-		if slices.Contains([]int{20, 60, 100, 400, 1000}, relays) {
+		if slices.Contains([]int{20, 30, 60, 70, 100, 400, 1000}, relays) {
 			t.Logf("%d relays: no copy %.3f%%, no key %.3f%%, opened %.3f%%", relays, 100*noCopy, 100*noKey, 100*opened)
 		}
 	}

@@ -12,8 +12,21 @@ import (
 )
 
 func TestAHeadOutlivesTwoCrashesThoughLiarsCrowdAmongItsCustodians(t *testing.T) {
-	const relays, liars = 30, 2 // 5%, rounded up
+	for _, relays := range []int{21, 30, 50, 70} {
+		if err := lostBesideLiars(t, relays); err != nil {
+			t.Errorf("%d relays: %v", relays, err)
+		}
+	}
+}
+
+func TestAHeadOutlivesTwoCrashesAtTheUnluckiestRelayOfFourHundred(t *testing.T) {
+	knownbug.Expect(t, "K172", lostBesideLiars(t, 400))
+}
+
+// lostBesideLiars puts 5% of the relays, rounded up, into a relay's first places, as far as a parcel's copies reach.
+func lostBesideLiars(t *testing.T, relays int) (symptom error) {
 	s := SizesFor(relays)
+	liars := min((relays+19)/20, s.Copies-1)
 	simulateNear(t, relays, s.Holders, func(w *world) {
 		ring := w.ring(first)
 		for _, name := range ring[:liars] {
@@ -23,12 +36,11 @@ func TestAHeadOutlivesTwoCrashesThoughLiarsCrowdAmongItsCustodians(t *testing.T)
 		time.Sleep(15 * time.Second)
 		heads := w.acknowledged(first, 1)
 		w.wipe(first, ring[liars])
-		var symptom error
 		if time.Sleep(shortLease + handover); len(w.pendingAt(heads[0])) == 0 {
 			symptom = fmt.Errorf("beside %d liars, no honest relay has the head", liars)
 		}
-		knownbug.Expect(w.t, "K172", symptom)
 	})
+	return symptom
 }
 
 func TestFivePercentOfRelaysOpenNoParcelWhereverTheyStand(t *testing.T) {

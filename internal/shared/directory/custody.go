@@ -12,21 +12,21 @@ type CustodySizes struct {
 	Threshold  int // So many shares make the key.
 }
 
-// CustodyFor gives the sizes for a number of relays. With 5% of those lying and two more crashing, under 1%
-// of networks have a relay whose parcels can be lost or opened. Custody's sizes_test.go works that out.
+// CustodyFor gives the sizes for a number of relays. With 5% of those lying, rounded up, and two more
+// crashing, under 1% of networks have a relay whose parcels can be lost or opened. Custody's sizes_test.go works that out.
 func CustodyFor(relays int) CustodySizes {
 	switch {
 	case relays >= 440:
 		return CustodySizes{Custodians: 9, Copies: 7, Holders: 22, Shares: 19, Threshold: 11}
 	case relays >= 200:
 		return CustodySizes{Custodians: 8, Copies: 6, Holders: 18, Shares: 16, Threshold: 9}
-	case relays >= 100:
+	case relays > 80:
 		return CustodySizes{Custodians: 8, Copies: 6, Holders: 15, Shares: 13, Threshold: 7}
-	case relays >= 80:
+	case relays > 60:
 		return CustodySizes{Custodians: 8, Copies: 6, Holders: 12, Shares: 10, Threshold: 5}
-	case relays >= 60:
+	case relays > 40:
 		return CustodySizes{Custodians: 8, Copies: 6, Holders: 10, Shares: 8, Threshold: 4}
-	case relays >= 40:
+	case relays > 20:
 		return CustodySizes{Custodians: 8, Copies: 6, Holders: 8, Shares: 6, Threshold: 3}
 	case relays > mostWithEscrow:
 		return CustodySizes{Custodians: 6, Copies: 4, Holders: 6, Shares: 4, Threshold: 2}
