@@ -150,7 +150,7 @@ func TestHeirsFindTheKeyHoldersAfterAllPlacesHaveChanged(t *testing.T) {
 		w.wipe(first)
 		w.offer(w.Amend(func(spec *directory.Spec) { spec.Salt = "another" }), ring...)
 		time.Sleep(3 * shortLease)
-		w.checkPendingAt(heads, ring[12:18]...)
+		w.checkPendingAt(heads, ring[12:][:w.sizes().Custodians]...)
 	})
 }
 

@@ -1,6 +1,6 @@
 // Package library is a relay's part of the almanac. It keeps the pages that editors have asked it to (promises.go),
 // fetches those that will pay for themselves (stock.go), and finds heads in them for the door (recall.go),
-// which acknowledges them while their other holders are there (copies.go).
+// which spares them the road while their other holders are there (copies.go).
 //
 // The door only reads. All that the library learns of clients is how many have come.
 package library
@@ -113,9 +113,8 @@ func (l *Library) Run(ctx context.Context) {
 		s.scrub()
 		var heard []almanac.Volume
 		if !l.Restored() {
-			if clear(s.shunned); !current {
-				heard = l.askNeighbours(ctx, c.Directory)
-			}
+			clear(s.shunned)
+			heard = l.askNeighbours(ctx, c.Directory, current)
 		}
 		whole, missing := s.restore(ctx, c, heard)
 		l.lacking.Store(!whole)

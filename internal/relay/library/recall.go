@@ -44,9 +44,9 @@ func (l *Library) Recall(queries []almanac.Query) {
 	defer buffers.Put(buffer)
 	for _, at := range leads {
 		if excerpt, err := l.shelf.excerpt(at.label.Digest, at.index, at.size, buffer[:]); err == nil {
-			label := at.label
-			at.HasCopiesSince = func(since time.Time) bool { return l.hasCopies(c, label, since) }
-			at.OfSize, at.LacksCopies = at.contents.Read(at.label, excerpt, at.log.Origin, at.size), !at.HasCopiesSince(time.Time{})
+			log, size, page := at.log.ID(), at.size, at.label.Digest
+			at.HasCopiesSince = func(since time.Time) bool { return l.stillCounts(log, size, page, since) }
+			at.OfSize, at.LacksCopies = at.contents.Read(at.label, excerpt, at.log.Origin, at.size), !l.hasCopies(c, at.label, time.Time{})
 			if at.Match(c.Logs()) && !at.LacksCopies {
 				l.recalled.Inc()
 			}

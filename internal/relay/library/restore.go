@@ -49,14 +49,16 @@ func (s *stock) restorePage(ctx context.Context, c *catalog, it item) bool {
 	return true
 }
 
-// askNeighbours returns the contents that they have, for a relay that reaches no auditor. The door never sees those.
-func (l *Library) askNeighbours(ctx context.Context, d *directory.Directory) []almanac.Volume {
+// askNeighbours returns the contents that they have, unless an auditor has just given a lease: auditors may be out of reach, or have lost theirs.
+// The door never sees those.
+func (l *Library) askNeighbours(ctx context.Context, d *directory.Directory, current bool) []almanac.Volume {
+	logs := slices.DeleteFunc(slices.Clone(d.Logs().All()), func(log *head.Log) bool { return current && l.volumes.Of(log.ID()).IsLeased() })
 	neighbours := d.After(l.env.Self, directory.Relay)
 	heard := make([][]almanac.Volume, min(len(neighbours), home.Copies+d.Sizing().F))
 	var asking sync.WaitGroup
 	for i := range heard {
 		asking.Go(func() {
-			for _, log := range d.Logs().All() {
+			for _, log := range logs {
 				call, cancel := context.WithTimeout(peer.Brief(ctx), neighbourLimit)
 				volumes, _, err := l.volumes.Ask(call, neighbours[i].Name, []*head.Log{log})
 				if cancel(); err != nil {

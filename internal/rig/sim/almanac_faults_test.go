@@ -12,6 +12,7 @@ import (
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/relay/intake"
+	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/almanac"
 	"keelstone.example/treepollen/internal/shared/api"
@@ -302,4 +303,23 @@ func (w *world) stallPages(name string, length time.Duration) {
 			env.Net = stalledPages{env.Net, time.Now().Add(length)}
 		}
 	}
+}
+
+// Other relays still have the contents, and count it as a holder.
+func TestAHolderThatIsWipedWithAllAuditorsGetsItsPages(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, _, heads := pagedWorld(t, 8, simlog.Tiles)
+		time.Sleep(3 * time.Minute)
+		holder := w.pageHolders(heads[0], w.relays[3:])[0]
+		w.Crash(holder)
+		for _, name := range w.auditors {
+			w.Crash(name)
+		}
+		for _, name := range w.auditors {
+			w.wipe(name)
+		}
+		w.Within(3*time.Minute, "the auditors are ready", sim.Every(w.auditors, func(name string) bool { return w.Status(name).Ready }))
+		w.wipe(holder)
+		w.wantPageOnceReady(holder, heads[0])
+	})
 }
