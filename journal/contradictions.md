@@ -9,7 +9,7 @@ Where one text was outdated or loose, it now says what the code does. Where the 
 |---|---|---|---|
 | X1 | What `sign` lets go | `CheckStep` goes by what the placement survives, not by a count. | The help says so. |
 | X2 | The remedy for `DirectoryBehind` | A running node needs the whole edition. | The guide has had `?shards=1` since K411. |
-| X3 | `durable` means three disks | Folded, settled and almanac heads can have fewer. | Promise 1 stands. Open: K239, K170, K105, K171. |
+| X3 | `durable` means three disks | Folded, settled and almanac heads could have fewer. | Fixed at the acknowledgement (K239, K170, K105). Open for a page that is damaged unnoticed: K171. |
 | X4 | Heads leave only in a crowd | After a lull, liars can have one leave alone. | Promise 4 stands. Open: K204. |
 | X5 | No flood keeps out a conflicting head | Connections are closed unread. | The rule stands. Open: K181. |
 | X6 | A flood delays an old fork by seconds | Beside flooding relays backlogs level off, but at half a minute. A full road takes longer. | The rule stands. Open: K48, K89, K180. |

@@ -1,13 +1,19 @@
-# K105: a page counts until the loss of its holders is noticed
+# K105 and K171: a page counted until the loss of its holders was noticed
 
-**Open. Found by** tests of [the almanac under faults](k101-almanac-under-faults.md), whose fixes shortened it.
+**Fixed at the acknowledgement. Found by** tests of [the almanac under faults](k101-almanac-under-faults.md), whose fixes shortened it.
 
-**How it showed.** All nodes but one relay are destroyed. On real processes, it acknowledged heads from its page for 27 s.
+**How it showed.** All nodes but one relay were destroyed. On real processes, it acknowledged heads from its page for 27 s.
 
-**Cause.** `hasCopies` (library/copies.go) counts relays that an auditor has lately heard, and not copies. A loss shows after 35 s to a minute. By reading, it can take half an hour if holders and their auditors lose their disks together.
+**Cause.** `hasCopies` (library/copies.go) counts relays that an auditor has lately heard, and not copies. A loss shows after 35 s to a minute. A holder that lost its disk together with the auditors did not know what it owed, and counted for half an hour.
 
-**Tried.** With [K170's recount](k170-settled-without-copies.md), a head from a page stayed sealed until its holders were heard again. That passed the test, and was backed out with the recount.
+**Fix.** A head from a page is sealed before it is `durable` (relay/paged.go). It stays out of the mix, and custody frees it once the page's holders have been heard since its hand-in, by the latest contents. Otherwise it goes up.
+A wiped holder takes the contents from its neighbours whenever no auditor gives it a lease.
 
-**A fix to try.** A relay on a new disk should say that it lacks pages until it has leased contents. That ends the half hour. Only custody, or a question to the holders, at each hand-in closes the first minute.
+**Cost.** Such a head now has a parcel's latency and work, and stays in custody for about 45 s. Those beyond a quarter of custody's room take the road.
 
-**Tests.** `TestNoHeadIsAcknowledgedFromAPageJustAfterItsHoldersAreLost` (sim) is expected to fail. The half hour is not tested.
+**Left, by reading.** Custody frees a head on the word of a holder that does not know that it lacks the page:
+
+- its neighbours and auditors have all lost the contents too, while a relay further off has them;
+- the page is damaged, and scrubbing has yet to find that (K171). A holder could only rule that out by reading the page after each hand-in. Naming the page shows where the client's head is, and reading all takes gigabytes. Sending every such head up would end it, and the almanac with it. That was not tried.
+
+**Tests.** `TestNoHeadIsAcknowledgedFromAPageJustAfterItsHoldersAreLost` and `TestAHolderThatIsWipedWithAllAuditorsGetsItsPages` (sim), `TestAHeadFromAPageGoesUpUnlessItsHoldersAreHeardAgain` (relay).

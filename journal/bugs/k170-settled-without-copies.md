@@ -1,21 +1,27 @@
-# K170: a settled head is acknowledged after its copies are lost
+# K170: a settled head was acknowledged after its copies were lost
 
-**Open. Found by** a trial of K105's fix, on real processes.
+**Fixed. Found by** a trial of K105's fix, on real processes.
 
-**How it showed.** All nodes but one relay are destroyed. After 75 s it still says `durable` to the log's current head, which is on one disk. In the simulation it does so after five minutes.
+**How it showed.** All nodes but one relay were destroyed. After 75 s it still said `durable` to the log's current head, which was on one disk.
 
-**Cause.** `settle` (feed/settle.go) marks a head once, and `courseOf` reads the mark as a present fact.
+**Cause.** `settle` (feed/settle.go) marked a head once, and the door read the mark as a present fact.
 
-**Tried, and backed out** (574c468). Each hand-in waited for a recount: calls to the neighbours that began after it came, and name no client's head. A reply gave the neighbour's tenure, which a new disk, a backup and folding all change. A head that was not confirmed was sealed. That passed the marked tests of this bug, K239 and K105, but brought four bugs of its own:
+**Fix.** A hand-in with a settled head waits for a [recount](../../docs/feeds.md#settling) (feed/recount.go), which asks the neighbours only for their tenure.
+What each has confirmed comes from the settler's own calls, and from a slow survey in the background (feed/inventory.go). With too few copies the head is sealed and goes up. With too few answers it gets `retry`.
+Custody and the mix no longer let go of a head for its mark alone. Every other dummy parcel begins a recount too, so that a parcel with a recount is no proof of a new head.
 
-- One neighbour whose syncs took 1.5 s turned 199 of 216 settled hand-ins into `retry`, and stopped the pollen. An independent test found that on real processes. A recount also asked about new entries, and so waited for a sync; and it shared `countServing` with the settler's calls.
-- Five recounts a second cap each connection at five hand-ins a second. At 1,650 a second, a proxy with 128 connections fell behind.
-- After a restart, confirming old entries filled a link of 1.5 Mbit/s, and began anew at each timeout. 148 of 150 new heads got `retry`.
-- On four full cores, `two-cores/flood-replay` missed its 10 s: 16.5 s with 50 recounts a second and 12.7 s with five, against 7.7 s without. The cause is not proven.
+**The first attempt** (574c468) was backed out for four bugs of its own.
 
-A slow disk is more common than the loss of all neighbours, so the attempt was undone.
+| Then | Now |
+|---|---|
+| One neighbour's syncs of 1.5 s turned 199 of 216 settled hand-ins into `retry`. | A recount names no entry, waits for no sync, and is outside `countServing`. |
+| Five recounts a second capped each connection at five hand-ins a second, and waiting ones filled the door. | 50 a second, and a fair bound on those that wait. |
+| After a restart, the survey filled a slow link and began anew at each timeout. | One step of 256 keys at a time, with rests, and it goes on where it failed. Folding names its keys, and voids nothing else. |
+| `two-cores/flood-replay` missed its 10 s on four full cores. | The cause was never proven. On four cores of a busy machine it misses with and without this fix. A fork now enters the mix before any wait. |
 
-**Left to try.** Let the recount ask only for the tenure, under a counter of its own, and confirm entries in the background. The rig's liars should lie to it too.
-Four tests demand `durable` from a lone relay, and must change with it: the three in that commit, and `TestRelayWithoutCustodiansSaysRetryAndStillMixes` (e2e).
+**Cost.** A settled head takes a round trip to 3+f neighbours, and one connection gets about 50 such hand-ins a second. A relay that is cut off says `retry` to them.
+After a restart, older settled heads go up until the survey reaches them. Neighbours see when settled heads come.
 
-**Tests.** `TestNoSettledHeadIsAcknowledgedOnceItsCopiesAreLost` (sim) is expected to fail.
+**Options not taken.** Sealing every head turns a neighbour's slow disk into `retry` for all. Calls on a fixed beat would hide the hand-ins' times, but wake every idle relay.
+
+**Tests.** `TestNoSettledHeadIsAcknowledgedOnceItsCopiesAreLost` (sim); `TestARecountSeesEachKindOfLossAtOnce` and three more in feed/recount_test.go.

@@ -1,13 +1,11 @@
-# K239: a folded head is acknowledged, and stored nowhere
+# K239: a folded head was acknowledged, and stored nowhere
 
-**Open. Found by** a test of a584703 on real processes.
+**Fixed. Found by** a test of a584703 on real processes.
 
-**How it showed.** A head is public, grows old, and is folded by every node. A client hands it in, and gets `durable`. No relay lists it and no auditor finds it, then or later. A relay that has restarted stores it again.
+**How it showed.** A head was public, grew old, and was folded by every node. A client handed it in, and got `durable`. No relay listed it and no auditor found it, then or later.
 
 **Cause.** `public.Settled` (relay/public.go) trusts the table of settled heads, which folding never clears.
 
-**Tried.** [K170's recount](k170-settled-without-copies.md) fixed it, and was backed out.
+**Fix.** [K170's recount](k170-settled-without-copies.md) looks the head up in the relay's own store, and learns which heads its neighbours have folded. A head that lacks copies is sealed and goes up. The table still spares it the signature check.
 
-**A fix to try.** Mend that, or take a head out of the table when the relay folds it. The door reads that table too.
-
-**Tests.** `TestAFoldedHeadThatIsAcknowledgedIsStoredAgain` (sim) is expected to fail.
+**Tests.** `TestAFoldedHeadThatIsAcknowledgedIsStoredAgain` (sim), `TestARecountSeesEachKindOfLossAtOnce` (feed).
