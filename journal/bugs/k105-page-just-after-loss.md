@@ -11,9 +11,10 @@ A wiped holder takes the contents from its neighbours whenever no auditor gives 
 
 **Cost.** Such a head now has a parcel's latency and work, and stays in custody for about 45 s. Those beyond a quarter of custody's room take the road.
 
-**Left, by reading.** Custody frees a head on the word of a holder that does not know that it lacks the page:
+**Still open.** Custody frees a head on the word of a holder that does not know that it lacks the page:
 
-- its neighbours and auditors have all lost the contents too, while a relay further off has them;
+- its neighbours and auditors have all lost the contents too, while a relay further off has them (by reading);
 - the page is damaged, and scrubbing has yet to find that (K171). A holder could only rule that out by reading the page after each hand-in. Naming the page shows where the client's head is, and reading all takes gigabytes. Sending every such head up would end it, and the almanac with it. That was not tried.
 
 **Tests.** `TestNoHeadIsAcknowledgedFromAPageJustAfterItsHoldersAreLost` and `TestAHolderThatIsWipedWithAllAuditorsGetsItsPages` (sim), `TestAHeadFromAPageGoesUpUnlessItsHoldersAreHeardAgain` (relay).
+Marked for K171: `TestCustodyFreesNoHeadOnTheWordOfHoldersWithADamagedPage` (sim).

@@ -3,12 +3,15 @@ package sim_test
 import (
 	"bytes"
 	"context"
+	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/relay/intake"
@@ -272,15 +275,50 @@ func TestAQuietHolderMendsAPageInTheRoundThatFindsItsDamage(t *testing.T) {
 		w, _, heads := pagedWorld(t, 8, simlog.Tiles)
 		time.Sleep(10 * time.Second)
 		quiet := w.pageHolders(heads[0], w.relays[3:])[:1]
-		var b kv.Batch
-		w.Disk(quiet[0]).Scan(kv.Key(kv.SpaceAlmanac), kv.End(kv.Key(kv.SpaceAlmanac)), func(key, page []byte) bool {
-			b.Set(bytes.Clone(key), make([]byte, len(page)))
-			return true
-		})
-		w.Disk(quiet[0]).WriteSync(&b)
+		w.damagePages(quiet[0])
 		if time.Sleep(150 * time.Second); len(w.pageHolders(heads[0], quiet)) == 0 {
 			t.Error("the page is still missing")
 		}
+	})
+}
+
+func (w *world) damagePages(name string) {
+	var b kv.Batch
+	w.Disk(name).Scan(kv.Key(kv.SpaceAlmanac), kv.End(kv.Key(kv.SpaceAlmanac)), func(key, page []byte) bool {
+		b.Set(bytes.Clone(key), make([]byte, len(page)))
+		return true
+	})
+	w.Disk(name).WriteSync(&b)
+}
+
+func (w *world) hasDamagedPage(name string) (damaged bool) {
+	w.Disk(name).Scan(kv.Key(kv.SpaceAlmanac), kv.End(kv.Key(kv.SpaceAlmanac)), func(_, page []byte) bool {
+		damaged = len(page) > 0 && len(bytes.Trim(page, "\x00")) == 0
+		return !damaged
+	})
+	return damaged
+}
+
+func TestCustodyFreesNoHeadOnTheWordOfHoldersWithADamagedPage(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, _, heads := pagedWorld(t, 8, simlog.Tiles)
+		time.Sleep(3 * time.Minute)
+		others, needed := w.pageHolders(heads[0], w.relays[1:]), home.Copies+w.Directory().Sizing().F
+		var symptom error
+		for try := 0; try < 5 && symptom == nil; try++ { // The holders may happen to scrub meanwhile.
+			query, handedIn := []almanac.Query{{Raw: heads[0].Bytes()}}, time.Now()
+			if w.Node(w.relays[0]).Relay.Recall(query); query[0].Entry == nil {
+				t.Fatal("the head is in no page")
+			}
+			for _, name := range others {
+				w.damagePages(name)
+			}
+			time.Sleep(noticingTime + 5*time.Second)
+			if whole := 1 + len(slices.DeleteFunc(slices.Clone(others), w.hasDamagedPage)); whole < needed && query[0].HasCopiesSince(handedIn) {
+				symptom = fmt.Errorf("custody may free a head whose page has %d copies of %d", whole, needed)
+			}
+		}
+		knownbug.Allow(t, "K171", symptom)
 	})
 }
 
