@@ -76,27 +76,7 @@ func (r *Relay) admit(ctx context.Context, in intake.HandIn) (results []api.Resu
 	if needsTicket && ready {
 		t = r.ticketFor(in, recalled, results)
 	}
-
-	if !waits {
-		for _, c := range slices.Concat(settled, fromPages) {
-			results[c.index].Status = api.Retry
-		}
-		settled, fromPages = nil, nil
-	}
-	var recount feed.Recount
-	if len(settled) > 0 { // It runs while the others are sealed.
-		recount = r.public.Feed.Recount()
-	}
-	taken := r.sendUp(ctx, in, climbers, fromPages, t, ready)
-	if lacking := r.lacking(ctx, client, recount, settled, results); len(lacking) > 0 {
-		r.sendUp(ctx, in, lacking, nil, nil, ready)
-		climbers = append(climbers, lacking...)
-	}
-	for _, c := range append(climbers, fromPages...) {
-		if c.seal && !c.stay.sealed {
-			results[c.index].Status = api.Retry
-		}
-	}
+	taken := r.makeDurable(ctx, in, climbers, settled, fromPages, t, ready, results)
 	// Evidence comes last, so that a hand-in which waits holds none.
 	for _, i := range accused {
 		if results[i].Evidence = r.evidenceAgainst(in.Heads[i], &room); results[i].Evidence != nil && t != nil {
@@ -109,6 +89,31 @@ func (r *Relay) admit(ctx context.Context, in intake.HandIn) (results []api.Resu
 		}
 	}
 	return results, r.issueIfOfUse(t, taken, results)
+}
+
+// makeDurable gets or finds the copies of each head, and else makes its result "retry". It says which climbers the mix has taken.
+func (r *Relay) makeDurable(ctx context.Context, in intake.HandIn, climbers, settled, fromPages []climber, t *ticket, ready bool, results []api.Result) (taken []bool) {
+	if !ready || ctx.Err() != nil {
+		for _, c := range slices.Concat(settled, fromPages) {
+			results[c.index].Status = api.Retry
+		}
+		settled, fromPages = nil, nil
+	}
+	var recount feed.Recount
+	if len(settled) > 0 { // It runs while the others are sealed.
+		recount = r.public.Feed.Recount()
+	}
+	taken = r.sendUp(ctx, in, climbers, fromPages, t, ready)
+	if lacking := r.lacking(ctx, visitor.Of(in.Client), recount, settled, results); len(lacking) > 0 {
+		r.sendUp(ctx, in, lacking, nil, nil, ready)
+		climbers = append(climbers, lacking...)
+	}
+	for _, c := range append(climbers, fromPages...) {
+		if c.seal && !c.stay.sealed {
+			results[c.index].Status = api.Retry
+		}
+	}
+	return taken
 }
 
 // lacking returns the settled heads that have too few copies. Those that could not be counted must be retried.

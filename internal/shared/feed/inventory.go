@@ -150,7 +150,8 @@ func (c *recounter) survey(ctx context.Context, name string, has *inventory, has
 		has.surveyed, has.unasked, has.surveyTop = has.surveyTop, end-min(end, latestAsked), end-min(end, latestAsked)
 	}
 	for ok && has.unasked > has.surveyed && c.stepTurn.Acquire(ctx, 1) == nil {
-		began, count, asked := time.Now(), min(surveyStep, has.unasked-has.surveyed), false
+		began, count := time.Now(), min(surveyStep, has.unasked-has.surveyed)
+		var asked bool
 		if asked, ok = c.confirm(ctx, name, has, has.unasked, count); ok {
 			has.unasked -= count
 		}
