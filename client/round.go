@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"keelstone.example/treepollen/evidence"
 	"keelstone.example/treepollen/head"
@@ -93,9 +94,10 @@ func (c *Client) Pollinate(ctx context.Context) ([]Outcome, error) {
 	if !errors.Is(err, ErrClosed) && len(r.tickets) > 0 {
 		saved, wait := c.current(), cmp.Or(c.config.Wait, r.patience())
 		c.release()
-		r.followTickets(ctx, wait, r.isWorthWaiting)
+		began := time.Now()
+		r.followTickets(ctx, wait, func(at int) bool { return !r.proven(at) && !r.hasNewConflict() })
 		// Only a ticket can clear a bystander's old head, so a short wait must not condemn it.
-		r.followTickets(ctx, DefaultWait-max(wait, 0), func(at int) bool { return r.isSuspect(&saved, at) })
+		r.followTickets(ctx, DefaultWait-time.Since(began), func(at int) bool { return r.isSuspect(&saved, at) })
 	}
 	var alarms error
 	err = c.update(func(s *state) error {

@@ -36,9 +36,14 @@ func newTicket(relay string, answer *api.Answer, indexes []int) ticket {
 	return t
 }
 
-// isWorthWaiting lets no wait delay a new alarm. Later rounds do wait: the head may be the fork's public side.
-func (r *round) isWorthWaiting(at int) bool {
-	return !r.proven(at) && (r.outcomes[at].Conflict == nil || r.accused[at])
+// hasNewConflict reports whether the round has an alarm, which no wait may delay. Later rounds do wait: the head may be the fork's public side.
+func (r *round) hasNewConflict() bool {
+	for at, o := range r.outcomes {
+		if !r.proven(at) && !r.accused[at] && slices.ContainsFunc(r.forks, func(f Fork) bool { return f.accuses(o.Head) }) {
+			return true
+		}
+	}
+	return false
 }
 
 // patience doubles with each round in which a head has gone unproven, from its third on. Only a
@@ -47,7 +52,7 @@ func (r *round) patience() time.Duration {
 	rounds := 0
 	for _, t := range r.tickets {
 		for _, at := range t.open {
-			if r.isWorthWaiting(at) && !r.lastChance {
+			if !r.proven(at) && !r.lastChance {
 				rounds = max(rounds, r.outcomes[at].Rounds)
 			}
 		}
@@ -57,30 +62,28 @@ func (r *round) patience() time.Duration {
 
 // followTickets asks at growing gaps, until every awaited head has its verdict or the time is up.
 func (r *round) followTickets(ctx context.Context, wait time.Duration, isAwaited func(at int) bool) {
-	end := time.Now().Add(wait)
-	for gap := firstCollect; r.awaitsVerdict(isAwaited) && time.Until(end) > 0; gap += gap / 2 {
+	end, isOpen := time.Now().Add(wait), func(t ticket) bool { return t.covers(isAwaited) }
+	for gap := firstCollect; slices.ContainsFunc(r.tickets, isOpen) && time.Until(end) > 0; gap += gap / 2 {
 		select {
 		case <-ctx.Done():
 			return
 		case <-time.After(min(gap, time.Until(end))):
 		}
 		for _, t := range r.tickets {
-			r.collect(ctx, t)
+			if isOpen(t) {
+				r.collect(ctx, t)
+			}
 		}
 	}
 }
 
-// awaitsVerdict drops the tickets that can bring nothing new, and reports whether any is left.
-func (r *round) awaitsVerdict(isAwaited func(at int) bool) bool {
-	r.tickets = slices.DeleteFunc(r.tickets, func(t ticket) bool {
-		for _, at := range t.open {
-			if isAwaited(at) {
-				return false
-			}
+func (t ticket) covers(isAwaited func(at int) bool) bool {
+	for _, at := range t.open {
+		if isAwaited(at) {
+			return true
 		}
-		return true
-	})
-	return len(r.tickets) > 0
+	}
+	return false
 }
 
 func (r *round) collect(ctx context.Context, t ticket) {

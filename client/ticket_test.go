@@ -173,3 +173,14 @@ func TestEachOfTwoRelaysIsAskedForAllCosignatures(t *testing.T) {
 		}
 	}
 }
+
+func TestNoOtherHeadsWaitDelaysANewConflict(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		relay := ticketing(collected(api.Collected{State: api.Waiting}, api.Collected{State: api.Waiting}))
+		relay.say = accusing(accusation).say
+		c, began := open(t, config(network{"relay": relay}.relays("relay"), ""), victim, signer.Head(history.Tree(7))), time.Now()
+		if _, err := c.Pollinate(t.Context()); !errors.Is(err, client.ErrConflict) || time.Since(began) > 0 {
+			t.Errorf("after %v, the round gives %v", time.Since(began), err)
+		}
+	})
+}

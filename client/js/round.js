@@ -121,8 +121,12 @@ export class Round {
   }
 
   // No wait delays a new alarm. Later rounds do wait: the head may be the fork's public side.
+  #hasNewConflict() {
+    return this.#forks.some(({ own }) => own && this.outcomes.some(({ head, coveredBy }) => !coveredBy && own === head.checkpoint));
+  }
+
   #awaited({ open }) {
-    return [...open.values()].filter(({ head, coveredBy }) => !coveredBy && !this.#forks.some(({ own }) => own === head.checkpoint));
+    return [...open.values()].filter(({ coveredBy }) => !coveredBy);
   }
 
   // Only a ticket can prove an old head, so a fixed wait would never do where crowds are slower than that.
@@ -131,7 +135,7 @@ export class Round {
     return Math.min(FIRST_WAIT_MS * 2 ** (rounds - 2), LONGEST_WAIT_MS);
   }
 
-  async followTickets(wait, matters = () => true) {
+  async followTickets(wait, matters = () => !this.#hasNewConflict()) {
     const end = Date.now() + wait, waiting = () => this.#tickets.filter((ticket) => this.#awaited(ticket).some(matters));
     for (let gap = FIRST_COLLECT_MS; waiting().length > 0 && Date.now() < end; gap *= 1.5) {
       await sleep(Math.min(gap, end - Date.now()));
@@ -142,7 +146,7 @@ export class Round {
   // Only a ticket can clear a bystander's old head, so a short wait must not condemn it.
   followSuspects(waited, forks, cleared = []) {
     const isSuspect = ({ head, cause }) => cause !== "conflicts" && !cleared.includes(treeName(head)) && forks.some((fork) => isSideOf(fork, head));
-    return this.followTickets(FIRST_WAIT_MS - Math.max(waited, 0), isSuspect);
+    return this.followTickets(FIRST_WAIT_MS - waited, isSuspect);
   }
 
   // What is skipped follows from the relay's own words, and so tells it nothing.

@@ -218,9 +218,9 @@ export class Client {
       if (news.length > 0) state.untold = union(state.untold, news);
       return state;
     });
-    const wait = this.#options.wait ?? round.patience();
-    await round.followTickets(wait);
-    await round.followSuspects(wait, await verifiedForks(network.logs, saved.forks), saved.public);
+    const waitBegan = Date.now();
+    await round.followTickets(this.#options.wait ?? round.patience());
+    await round.followSuspects(Date.now() - waitBegan, await verifiedForks(network.logs, saved.forks), saved.public);
     const state = await update(async (state) => {
       const sides = round.publicSides(await verifiedForks(network.logs, apply(state).forks));
       state.public = union(state.public, sides);
