@@ -23,7 +23,11 @@ const Detour peer.Method[DetourRequest, DetourReply] = "custody.detour"
 // detoursPerSecond bounds the questions that one relay may bring.
 const detoursPerSecond = 20
 
-var errNoWord = errors.New("custody: the owner cannot answer for those parcels")
+var (
+	errNoWord = errors.New("custody: the owner cannot answer for those parcels")
+	// errSwollen keeps a lying owner from filling the link between two honest relays.
+	errSwollen = errors.New("custody: the owner's answer is longer than a true one")
+)
 
 // DetourRequest names what a custodian holds.
 type DetourRequest struct {
@@ -63,7 +67,11 @@ func (o *owner) serveDetour(ctx context.Context, from string, request DetourRequ
 		return reply, err
 	}
 	if request.Owner != o.env.Self {
-		return call(peer.Brief(ctx), o.env, callTimeout, Detour, request.Owner, request)
+		reply, err = call(peer.Brief(ctx), o.env, callTimeout, Detour, request.Owner, request)
+		if len(reply.Signature) > ed25519.SignatureSize || len(reply.Free) > len(request.Held)+2*len(request.Keys) {
+			return DetourReply{}, errSwollen
+		}
+		return reply, err
 	}
 	o.mu.Lock()
 	former := slices.DeleteFunc(slices.Clone(request.Keys), o.knows)

@@ -83,7 +83,10 @@ func (o *owner) serveGiveBack(ctx context.Context, from string, piece Piece) (re
 		if from != piece.Custodian {
 			return reply, errBadPiece
 		}
-		return call(peer.Brief(ctx), o.env, callTimeout, GiveBack, piece.Owner, piece)
+		if reply, err = call(peer.Brief(ctx), o.env, callTimeout, GiveBack, piece.Owner, piece); len(reply.Signature) > ed25519.SignatureSize {
+			return PieceReply{}, errSwollen
+		}
+		return reply, err
 	}
 	if !o.isRunning() {
 		return reply, errNotRunning

@@ -106,7 +106,8 @@ func (g *gate) pass(ctx context.Context, from string, q Question, serve func() (
 	if node, _ := d.Node(q.Relay); node.Role != directory.Relay {
 		return Answer{}, errNoRelay
 	}
-	if !who.direct && !signedBy(d, q.Relay, directory.Relay, q.message(), q.Signature) {
+	// A relay passes the signature on, and pays upstream for its bytes.
+	if (!who.direct || len(q.Signature) > 0) && !signedBy(d, q.Relay, directory.Relay, q.message(), q.Signature) {
 		return Answer{}, errSignature
 	}
 	defer g.count(who, -1)
