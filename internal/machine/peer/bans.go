@@ -44,3 +44,10 @@ func (b *Bans) Forgers() []string {
 	defer b.mu.RUnlock()
 	return slices.Sorted(maps.Keys(b.until))
 }
+
+// Pardon ends a ban early, so that a test's liar need not wait between its lies.
+func (b *Bans) Pardon(name string) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	delete(b.until, name)
+}
