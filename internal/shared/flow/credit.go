@@ -48,6 +48,8 @@ type sender struct {
 	left    int
 	pace    float64
 	results []Result
+	// unsent is the size of their receipts.
+	unsent int
 	// advance is credit beyond its pace, up to mostAdvance, so that a round's heads pass a calm road at once.
 	advance, mostAdvance int
 	need                 uint32
@@ -69,6 +71,19 @@ func (s *sender) list() {
 	if !s.listed {
 		s.listed, s.agenda.senders = true, append(s.agenda.senders, s)
 	}
+}
+
+func (s *sender) owe(result Result) {
+	s.results, s.unsent = append(s.results, result), s.unsent+len(result.Receipt)
+	s.list()
+}
+
+// dropReceipts has the heads of the waiting results reported lost.
+func (s *sender) dropReceipts() {
+	for i := range s.results {
+		s.results[i].Receipt = nil
+	}
+	s.held.bytes, s.unsent = s.held.bytes-s.unsent, 0
 }
 
 // noteLeaving ends the advance with the first head that had to queue. Each that did not earns some back.
@@ -102,6 +117,7 @@ func (s *sender) reply(share int, fits func(bytes int) bool) (replies Replies, d
 	}
 	for len(s.results) > 0 && fits(len(s.results[0].Receipt)) {
 		s.held.bytes -= len(s.results[0].Receipt)
+		s.unsent -= len(s.results[0].Receipt)
 		replies.Results = append(replies.Results, shift(&s.results))
 	}
 	// The order in which they came would show which heads shared a next hop.
@@ -123,8 +139,7 @@ type wayBack struct {
 
 func (w *wayBack) reassure(interim []byte) {
 	if !w.told && !w.from.closed && len(interim) <= usualBytes && w.from.held.take(len(interim)) {
-		w.from.results = append(w.from.results, Result{Offer: w.offer, Receipt: interim, Interim: true})
-		w.from.list()
+		w.from.owe(Result{Offer: w.offer, Receipt: interim, Interim: true})
 	}
 	w.told = true
 }
@@ -136,6 +151,5 @@ func (w *wayBack) answer(receipt []byte) {
 	if !w.from.held.take(len(receipt)) {
 		receipt = nil
 	}
-	w.from.results = append(w.from.results, Result{Offer: w.offer, Receipt: receipt})
-	w.from.list()
+	w.from.owe(Result{Offer: w.offer, Receipt: receipt})
 }

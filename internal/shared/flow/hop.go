@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 )
@@ -25,6 +26,8 @@ type Options[Head any] struct {
 	// Share bounds the heads that the hop holds for one sender, and Bytes the size of those
 	// and of its receipts. What exceeds Bytes is reported lost. Both follow from the node's memory.
 	Share, Bytes int
+	// Unsent, unless zero, bounds the receipts that all senders together have left at the hop after their frames.
+	Unsent int
 	// Advance is the credit that a sender has beyond its pace, while its heads do not queue.
 	Advance int
 	// First is set at a relay's own hop, where the advance never ends: the source has its window.
@@ -90,9 +93,7 @@ func (h *Hop[Head]) CloseFrom(name string) {
 	if gone == nil {
 		return
 	}
-	for _, result := range gone.results {
-		gone.held.bytes -= len(result.Receipt)
-	}
+	gone.dropReceipts()
 	gone.closed, gone.results = true, nil
 	delete(h.senderOf, name)
 	h.senders = slices.DeleteFunc(h.senders, func(s *sender) bool { return s == gone })
@@ -239,7 +240,23 @@ func (h *Hop[Head]) Reply() (down []Replies, busy bool) {
 		s.listed = more || s.left > 0
 		return !s.listed
 	})
+	if busy && h.options.Unsent > 0 {
+		h.shedReceipts()
+	}
 	return down, busy
+}
+
+// shedReceipts charges the senders that have left the most, so one within its even part loses none.
+func (h *Hop[Head]) shedReceipts() {
+	unsent := 0
+	for _, s := range h.agenda.senders {
+		unsent += s.unsent
+	}
+	for unsent > h.options.Unsent {
+		most := slices.MaxFunc(h.agenda.senders, func(a, b *sender) int { return cmp.Compare(a.unsent, b.unsent) })
+		unsent -= most.unsent
+		most.dropReceipts()
+	}
 }
 
 // draw leaves a head whose link is not open for the next beat.

@@ -150,7 +150,7 @@ func (r *Runner) newHop(road int, stage Stage, bytesEach, advance int) *flow.Hop
 	}
 	return flow.NewHop(flow.Options[*Offer]{
 		Self: r.env.Self, Next: exit, IsOnlyNext: func() bool { return len(r.env.Directory.Get().Relays()) <= MaxColumns },
-		Share: bytesEach / bytesPerHead, Bytes: bytesEach, Advance: advance, First: stage == own,
+		Share: bytesEach / bytesPerHead, Bytes: bytesEach, Unsent: max(r.options.Memory/roads/4, leastBytes), Advance: advance, First: stage == own,
 		Size:    func(o *Offer) int { return len(o.Head) },
 		SameLog: func(a, b *Offer) bool { return a.verified.LogID() == b.verified.LogID() },
 		Order:   func(a, b *Offer) int { return bytes.Compare(a.Nonce[:], b.Nonce[:]) },
