@@ -102,7 +102,7 @@ func newOrdeal(t *testing.T, seed uint64) *ordeal {
 	kind := []simlog.API{simlog.Tiles, simlog.RFC6962}[o.random.IntN(2)]
 	o.forking = simlog.New(simlog.Config{Origin: "example.com/forking", Size: 1_000_150, KeepRequests: -1})
 	o.honest = simlog.New(simlog.Config{Origin: "example.com/honest", Size: firstSize, API: kind, KeepRequests: -1})
-	o.world = newWorld(t, 20, 3, directory.Timing{Poll: 10 * time.Second}, sim.Log{Log: o.forking}, sim.Log{Log: o.honest})
+	o.world = newWorld(t, 20, []int{3, 3, 1, 2, 1}[seed%5], directory.Timing{Poll: 10 * time.Second}, sim.Log{Log: o.forking}, sim.Log{Log: o.honest})
 	f := &fibber{
 		name: o.anyOf(o.relays), life: t.Context(), source: distort.New(seed), signatures: map[string]peer.Signature{},
 		served: map[string][]peer.Signature{}, twisted: map[reflect.Type]int{}, told: map[string]int{}, answered: map[string]int{},
