@@ -23,7 +23,7 @@ An epoch waits for up to a third of a lease, and a hurried one first rests for a
 | In a minute, custodians get the backlog | Before | After |
 |---|---|---|
 | if half of them take 1 s, in turn | 34 times | 0.1 |
-| if three die, and the rest take 2 s | 15 times | 1.8 |
+| if three die, and the rest take 2 s | 15 times | 0.9 to 2.7 in 90 runs: once for each death at most |
 
 On real processes, old and new code ran side by side on three cores each, with one run a cell. Both still miss the scenarios' limits on so few cores.
 
@@ -38,6 +38,7 @@ On real processes, old and new code ran side by side on three cores each, with o
 
 **Wrong guesses.** The auditors' loops and `peer.Patient` were suspected first. No run of a partition had over 90 unresolved heads, summed over its auditors.
 The second and third cuts alone left the first row of the test at 30, and a run of 60 relays with only those collapsed too.
+The longer wait at first let each of an epoch's parcels scout for more custodians, which the test caught once in 20 runs. Now only its key does.
 
 **Left.**
 

@@ -270,7 +270,8 @@ func (p *placement) isPlainSilence(othersAnswered bool) bool {
 }
 
 func (p *placement) hedge(ctx context.Context, confirmed int) {
-	if confirmed == 0 && time.Since(p.began) >= delaysOfDoubt*p.delays.usual() {
+	// An epoch leaves the scouting to its key, or it would send a whole backlog round the ring.
+	if mayScout := !p.reseal || p.parcel.isBare(); mayScout && confirmed == 0 && time.Since(p.began) >= delaysOfDoubt*p.delays.usual() {
 		p.offer(ctx, 0) // One scout is enough to learn whether anybody answers.
 	}
 	if !p.isPlainSilence(confirmed > 0) {

@@ -34,7 +34,7 @@ func TestSlowCustodiansAreNotSentABacklogAgainAndAgain(t *testing.T) {
 	const lease, spell = 12 * time.Second, time.Minute
 	for name, c := range map[string]struct {
 		delay func(place int) time.Duration
-		// dead custodians make it move once.
+		// dead custodians may each make the backlog move once.
 		dead int
 	}{
 		"all are slow, and half die": {func(int) time.Duration { return 2 * time.Second }, 3},
@@ -61,7 +61,7 @@ func TestSlowCustodiansAreNotSentABacklogAgainAndAgain(t *testing.T) {
 					_ = w.handIn(r, w.newHeads(1)) // It may get retry.
 				}
 				times := float64(sent.Load()) / float64(backlog) / float64(w.sizes().Custodians)
-				if times > 3 {
+				if times > float64(max(c.dead, 1)) {
 					t.Errorf("the custodians got the backlog %.1f times", times)
 				}
 				delay.Store(nil)
