@@ -123,7 +123,7 @@ func distinct(tasks []task) (heads []home.Judged, places []int) {
 	return heads, places
 }
 
-// sign publishes what must be public, and signs for each offer once its homes and three relays have its head.
+// sign publishes what must be public, and signs for each offer once three disks have its head.
 func (d *desk) sign(ctx context.Context, tasks []task) {
 	for _, t := range tasks {
 		t.begin()
@@ -136,19 +136,12 @@ func (d *desk) sign(ctx context.Context, tasks []task) {
 			t.Drop()
 			continue
 		}
+		f.Undeposited = outcome == home.NoRoom
 		if f.Bridge != nil {
 			d.proved(t.Head)
 		}
-		finish := func(relayed bool) {
-			f.Undeposited = !relayed
-			d.receipts.Inc()
-			t.Finish(f)
-		}
-		if outcome == home.NoRoom {
-			finish(false)
-		} else {
-			d.judge.Homes.AfterRelays(kept[places[i]], finish)
-		}
+		d.receipts.Inc()
+		t.Finish(f)
 	}
 }
 

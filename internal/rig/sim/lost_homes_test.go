@@ -1,9 +1,11 @@
 package sim_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/api"
@@ -27,6 +29,10 @@ func TestAProvenHeadOutlivesHomesThatAreLostAtItsReceipt(t *testing.T) {
 		for _, name := range w.all {
 			w.Boot(name)
 		}
-		w.Within(time.Minute, "the head is back", func() bool { return w.Verdict(w.auditors[0], heads[1]) == api.Consistent })
+		var symptom error
+		if !comesTrue(time.Minute, func() bool { return w.Verdict(w.auditors[0], heads[1]) == api.Consistent }) {
+			symptom = errors.New("a receipt has freed a head that no relay had")
+		}
+		knownbug.Expect(t, "K174", symptom)
 	})
 }

@@ -107,8 +107,8 @@ func NewHolder(env host.Env) *Holder {
 	k.under, k.since = k.layout(), time.Now()
 	k.firstDuty = k.under.duty
 	k.state.Store(&state{})
-	k.handover.moved, k.lastRan = clock.NewSignal(), time.Unix(readNote[mark](env.Store, markKey).Time, 0)
-	k.outbox.prepare()
+	k.handover.moved, k.outbox.filled = clock.NewSignal(), clock.NewSignal()
+	k.lastRan = time.Unix(readNote[mark](env.Store, markKey).Time, 0)
 	k.adoptMark()
 	k.replica = replica.New(replica.Config{Self: env.Self, Rules: rules{&k.room}, Disk: &k.disk, Life: k.life, Remembered: k.remembered(), Stem: stemSize}, k.under.edition)
 	k.moveSafe()

@@ -27,8 +27,8 @@ type push struct {
 	Records []replica.Record
 	// Known has the digests, end to end, of records that the holder need only confirm.
 	Known []byte `cbor:",omitempty"`
-	// Repeats is set if the holder may have some already.
-	Repeats bool `cbor:",omitempty"`
+	// Repeats is set if the holder may have some already, and Unhurried if no receipt waits for its sync.
+	Repeats, Unhurried bool `cbor:",omitempty"`
 }
 
 // shortfall gives the places of a push's records that found no room, and of its digests that the holder did not know.
@@ -68,7 +68,6 @@ type Kept struct {
 	// IsNew is set if this node had no copy.
 	IsNew   bool
 	Outcome Outcome
-	errand  *errand
 }
 
 // errand is one record's way to its disks.
@@ -84,15 +83,11 @@ type errand struct {
 	tried, took []string
 	full        int
 	began       time.Time
-	// Once the outbox has queued it, pending names the holders that have yet to answer.
-	isQueued bool
-	pending  []string
-	waiters  []func(relayed bool)
 }
 
 // Keep puts heads on all the disks that a receipt counts on: three auditors', or relays' for those out of reach,
 // and not all in one zone. A head without a proof goes to 3+f relays first, and to no auditor if they refuse it,
-// or it could take the room of one that they have promised to keep. A proven one follows to the relays: see AfterRelays.
+// or it could take the room of one that they have promised to keep. A proven one follows to the relays at leisure.
 func (k *Holder) Keep(ctx context.Context, heads []Judged) []Kept {
 	l, kept := k.layout(), make([]Kept, len(heads))
 	if !l.isAuditor(k.env.Self) {
@@ -117,8 +112,7 @@ func (k *Holder) newErrands(heads []Judged, kept []Kept) []*errand {
 	for i, j := range heads {
 		e := &errand{began: began, Kept: &kept[i], judged: j, proven: j.Bridge != nil, took: make([]string, 0, Copies)}
 		e.Key = recordKey(entry.HeadKey(j.Head))
-		errands[i], e.errand = e, e
-		e.digest = replica.DigestFor(e.Key, appendState(nil, entry.SignersOf(j.Head.Bytes()), worthOf(j.Bridge)))
+		errands[i], e.digest = e, replica.DigestFor(e.Key, appendState(nil, entry.SignersOf(j.Head.Bytes()), worthOf(j.Bridge)))
 	}
 	k.locked(func() {
 		for _, e := range errands {
@@ -358,8 +352,9 @@ func (k *Holder) serveKeep(ctx context.Context, from string, p push) (short shor
 			k.peers.standIn()
 		}
 	}
-	short.Unknown = k.unknown(p.Known)
-	k.sync()
+	if short.Unknown = k.unknown(p.Known); !p.Unhurried {
+		k.sync()
+	}
 	return short, nil
 }
 

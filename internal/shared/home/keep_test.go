@@ -128,7 +128,7 @@ func TestBusyHoldersCompareNothingAndRelaysGetFewMessages(t *testing.T) {
 			time.Sleep(time.Second / 10)
 		}
 		time.Sleep(2 * postPause)
-		if at := h.holding(last); pulls.Load() > 0 || pushes.Load() > int64(time.Minute/postPause)+2 || len(at) != 6 {
+		if at := h.holding(last); pulls.Load() > 0 || pushes.Load() > 32 || len(at) != 6 {
 			t.Errorf("a minute costs %d pulls, and %d pushes to a relay; the last head is at %v", pulls.Load(), pushes.Load(), at)
 		}
 	})

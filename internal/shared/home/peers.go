@@ -17,7 +17,7 @@ const (
 	// A stand-in offers its records to the holders once it has got none for calmTime, or else after longestLinger.
 	calmTime, longestLinger = 30 * time.Second, 10 * time.Minute
 	// clearingTime lets the proofs of resolved heads reach the relays.
-	clearingTime = 2*insistPause + time.Second
+	clearingTime = 2*postPause + time.Second
 )
 
 // peers is what this node has seen of the others.

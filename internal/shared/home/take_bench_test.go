@@ -42,6 +42,6 @@ func BenchmarkARelayTakesAProvenHead(b *testing.B) {
 	b.ReportAllocs()
 	b.ResetTimer()
 	for some := range slices.Chunk(stamped, 16) {
-		must.Get(relay.serveKeep(b.Context(), "auditor-0", push{Records: some}))
+		must.Get(relay.serveKeep(b.Context(), "auditor-0", push{Records: some, Unhurried: true}))
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 
-
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/machine/peer"

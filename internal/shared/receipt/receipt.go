@@ -54,7 +54,7 @@ type Finding struct {
 	Bridge *mirror.Bridge
 	// Evidence sets a conflicting head against a public one, as JSON.
 	Evidence []byte
-	// Undeposited is set if too few relays have taken the head into the store.
+	// Undeposited is set if the head has no proof, and the relays' safes had no room for it.
 	// Such a receipt ends the offer, but frees nothing.
 	Undeposited bool
 }
