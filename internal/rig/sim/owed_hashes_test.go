@@ -2,9 +2,13 @@ package sim_test
 
 import (
 	"fmt"
+	"net/http"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/directory"
@@ -98,6 +102,64 @@ func TestASoleAuditorsNewDiskRegainsRootsThatWereWitnessedUnderARemovedKey(t *te
 			if _, known := w.Node(auditor).Auditor.Judge.Mirrors.Of(id).RootAt(size); !known {
 				t.Errorf("the root at %d is lost", size)
 			}
+		}
+	})
+}
+
+func TestAnOldForkEndsNoWaitOfASuccessorWhoseOlderTipNobodyCanPlace(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, log, heads := foldedWorld(t, 3, simlog.RFC6962)
+		fork, stale := log.Fork("fork", log.Size()-5).Head(), logOfSize(simlog.RFC6962, 900_001)
+		w.mustGive(w.relays[0], fork)
+		w.Crowd(w.relays[0], 200)
+		w.exposed(time.Minute, fork)
+		var isBack atomic.Bool
+		leavers := w.auditors
+		w.Prepare = func(env *host.Env) {
+			env.LogClient.Transport = fronted{func(r *http.Request) *http.Response {
+				switch {
+				case isBack.Load(), asksForHead(r) && slices.Contains(leavers, env.Self):
+					return nil
+				case asksForHead(r):
+					return answerTo(stale, "cache", r)
+				}
+				return &http.Response{StatusCode: http.StatusBadGateway, Body: http.NoBody}
+			}, env.LogClient.Transport}
+		}
+		w.BootAll()
+		w.succeed(leavers, true)
+		time.Sleep(3 * time.Minute)
+		for _, name := range leavers {
+			if w.answersReady("new-" + name) {
+				t.Fatalf("the successor of %s is ready at %d", name, w.logStatus("new-"+name).Size)
+			}
+		}
+		isBack.Store(true)
+		time.Sleep(5 * time.Minute)
+		w.dismiss(leavers)
+		w.mustHaveRootsOnceReady(heads)
+	})
+}
+
+func TestANewAuditorThatRestartsAfterItsFirstPollTakesTheHashesThatALogNoLongerShows(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		const joiner = "auditor-new"
+		log := logOfSize(simlog.Tiles, 1000)
+		w := newWorld(t, 3, 3, directory.Timing{}, sim.Log{Log: log})
+		w.BootAll()
+		w.pollenReaches(time.Minute, log.Grow(500).Size)
+		log.Show(log.Fork("the true history", 1e6).Lead(-500))
+		w.addNodes(directory.Auditor, []string{joiner}, true)
+		for began := time.Now(); w.logStatus(joiner).Size == 0 && time.Since(began) < time.Minute; {
+			time.Sleep(100 * time.Microsecond)
+		}
+		if size := w.logStatus(joiner).Size; size != 1000 {
+			t.Fatalf("its first tip has size %d", size)
+		}
+		w.Boot(joiner)
+		w.Within(time.Minute, "it is ready", func() bool { return w.answersReady(joiner) })
+		if size := w.logStatus(joiner).Size; size != 1500 {
+			t.Errorf("it is ready at %d", size)
 		}
 	})
 }

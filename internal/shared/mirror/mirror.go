@@ -77,7 +77,8 @@ type Mirror struct {
 	firsthand int64
 	// diverged is the last polled tree that the log's own hashes showed not to extend the tip.
 	diverged head.Tree
-	// isNew is set if this run began the branch of a log that answers, for want of a disk or a pledge.
+	// isNew is set if this run began the branch of a log that answers, for want of a disk or a pledge,
+	// or found it still at its first head.
 	isNew bool
 	// offers has the larger tips that other auditors have shown to such a branch.
 	offers map[string]offer

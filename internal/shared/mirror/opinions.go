@@ -30,7 +30,9 @@ const (
 type opinion int8
 
 const (
-	disputes opinion = iota - 1
+	// refutes: it has another root there. disputes: the log, which answers it, does not show the tip.
+	refutes opinion = iota - 2
+	disputes
 	cannotTell
 	shares
 )
@@ -82,7 +84,7 @@ func (s *Set) sumOpinions(ctx context.Context, source string, tips []Anchor) []o
 	sums := make([]opinion, len(tips))
 	for _, reply := range replies {
 		for i := range min(len(reply), len(sums)) {
-			sums[i] += reply[i]
+			sums[i] += max(reply[i], disputes)
 		}
 	}
 	return sums
@@ -111,6 +113,8 @@ func (m *Mirror) formOpinion(ctx context.Context, tree head.Tree) opinion {
 			link, err := m.AskPrefix(ctx, tree)
 			if err == nil && link.From == tree {
 				return shares
+			} else if err == nil {
+				return refutes
 			}
 			asked = !errors.Is(err, errNotReached)
 		}
@@ -128,7 +132,9 @@ func (m *Mirror) opinionOf(tree head.Tree) opinion {
 	switch {
 	case known && root == tree.Hash:
 		return shares
-	case known, !m.shown.IsZero() && m.followsLog():
+	case known:
+		return refutes
+	case !m.shown.IsZero() && m.followsLog():
 		return disputes
 	}
 	return cannotTell

@@ -132,7 +132,7 @@ func (m *Mirror) hasPartedFrom(ctx context.Context, source string, theirs head.T
 		return known && root != theirs.Hash
 	}
 	said, _ := callOnce(ctx, m.set, askOpinions, source, []Anchor{{m.shelf.log, own.Tree()}}) // The next round asks again.
-	return slices.Contains(said, disputes)
+	return slices.Contains(said, refutes)
 }
 
 func (m *Mirror) isRetired() bool {

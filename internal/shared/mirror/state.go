@@ -79,7 +79,7 @@ func (m *Mirror) load() {
 		m.branch, m.began, m.gaps = newBranch(m.shelf, m.branch.memory.fresh()), 0, nil
 		return
 	}
-	m.stored.state, m.shown = saved, tip
+	m.stored.state, m.shown, m.isNew = saved, tip, m.set.options.Auditor && m.began == tip.Size()
 	m.loadFirsthand()
 	m.boundGaps()
 	m.warm()

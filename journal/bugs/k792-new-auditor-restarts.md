@@ -1,0 +1,15 @@
+# K792: a new auditor that restarted after its first poll never took the others' later hashes
+
+**Found by** an independent test of the core, on real processes.
+
+**How it showed.** A log had gone back. Three auditors joined, and restarted in their first second. They were ready at the old checkpoint, and the later folded heads went with the old auditors.
+
+**Cause.** Only a [new auditor](k83-led-onto-a-fork.md#k130-the-new-auditors-exemption) takes a larger tip that a quorum shares, and only its first run knew that it was new.
+
+**Fix.** A mirror that loads at its first head is still new.
+
+**What was rejected.** Treating every auditor so. With seven, restarts would spread a fork that three had polled.
+
+**Cost.** None. By reading, the bug remains if the log also grows between that poll and the restart, and stays below the others' tips.
+
+**Test.** `TestANewAuditorThatRestartsAfterItsFirstPollTakesTheHashesThatALogNoLongerShows` (sim).
