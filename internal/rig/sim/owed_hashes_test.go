@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/directory"
@@ -161,5 +162,25 @@ func TestANewAuditorThatRestartsAfterItsFirstPollTakesTheHashesThatALogNoLongerS
 		if size := w.logStatus(joiner).Size; size != 1500 {
 			t.Errorf("it is ready at %d", size)
 		}
+	})
+}
+
+func TestAuditorsThatReplaceTwoDeadOnesAreReadyOnlyWithTheSurvivorsHashes(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		log := logOfSize(simlog.Tiles, 1000)
+		w := newWorld(t, 3, 3, directory.Timing{}, sim.Log{Log: log})
+		w.BootAll()
+		w.pollenReaches(time.Minute, log.Grow(500).Size)
+		log.Show(log.Fork("the true history", 1e6).Lead(-500))
+		dead := w.auditors[:2]
+		w.succeed(dead, false)
+		time.Sleep(2 * time.Minute)
+		var symptom error
+		for _, name := range dead {
+			if size := w.logStatus("new-" + name).Size; w.answersReady("new-"+name) && size < 1500 {
+				symptom = fmt.Errorf("the successor of %s is ready at %d", name, size)
+			}
+		}
+		knownbug.Expect(t, "K793", symptom)
 	})
 }
