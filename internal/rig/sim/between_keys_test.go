@@ -43,9 +43,10 @@ func replaceKeyOfDarkLog(t *testing.T, kind simlog.API, how string) {
 	})
 	w.amend(w.relays[0], func(spec *directory.Spec) {
 		spec.Logs[0].Key = after.Key()
-		if how == "restarts under a new pin" {
+		switch how {
+		case "restarts under a new pin":
 			pinning(after.Tree(after.Size()))(spec)
-		} else if how == "a forgotten key" {
+		case "a forgotten key":
 			spec.Former = nil
 		}
 	})
