@@ -43,6 +43,8 @@ The longer wait at first let each of an epoch's parcels scout for more custodian
 **Left.**
 
 - The failing runs were not repeated at their own size, so it is not proven that this loop alone kept them going.
+- With the whole fix, 60 relays on six cores, which were 87% busy before the healing, still fell behind after it. They sent up to 35 MB a second, acknowledged 87% of hand-ins, and a fork was not out after two minutes.
+  The backlog drained evenly once the clients stopped. The machine's speed differed too much between the runs to compare them.
 - Once most relays say `retry`, the rig's clients come five to eight times as often, and each try is verified until the spare heads fill their room.
 - A healing costs a burst of handshakes, comparisons and evidence that is verified again. On full cores it stalls the road for about 8 s.
 - After an edition, pulling records took a third of the relays' CPU, and receipts nearly stopped for 20 s (K159). Pacing pulls by pages would not help relays, which have one core; that was not tried.
