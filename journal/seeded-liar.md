@@ -20,7 +20,7 @@ A lone client's fork waits for a crowd beside the liar, and then its relay dies.
 
 | Judged | How |
 |---|---|
-| The five promises | Every fork is proven by every auditor in ten minutes, and acknowledged heads are found. No fork of the honest log is reported. No honest message has the lone head or a forged one, and no disk a forged one. |
+| The five promises | Every fork is proven by every auditor in ten minutes, and acknowledged heads are found. No fork of the honest log is reported. No honest node sends the lone head, or stores or passes on a forged one. |
 | Alerts | Every auditor raises the fork, and none a false charge against a log. No honest relay is blamed or cut off. |
 | Readiness | Every node gets ready, and has a status. |
 | Echoes | No honest node passes a swollen field on, or sends another a message that it cannot read. |
@@ -29,6 +29,8 @@ A lone client's fork waits for a crowd beside the liar, and then its relay dies.
 ## What it has shown
 
 It found [K710 and K711](bugs/k710-swollen-fields-passed-on.md). With K243's fix undone, 2 of 6 seeds fail. With K242's undone, 0 of 6 do: that lie needs one value in one field, at the right moment.
+
+On the mended code, 32 of seeds 0 to 32 passed. The other showed a fault of the judge, which took a cursor that went back to the liar for a forged head passed on.
 
 The first liar changed only a field here and there, and noticed neither. Judging echoes by a message's size failed too, since true messages grow as large.
 

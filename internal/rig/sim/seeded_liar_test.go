@@ -252,10 +252,11 @@ func (o *ordeal) overhear(from, to, method string, message []byte) {
 	if from == o.fibber.name {
 		return
 	}
-	if bytes.Contains(message, []byte(distort.ForgedRoot)) {
+	passedOn := to != o.fibber.name // The fibber gets its own cursors back, whatever they hold.
+	if passedOn && bytes.Contains(message, []byte(distort.ForgedRoot)) {
 		o.complain("a forged head is passed on in "+method, from, to)
 	}
-	if distort.IsSwollen(message) && to != o.fibber.name {
+	if passedOn && distort.IsSwollen(message) {
 		o.complain("a swollen field is passed on in "+method, from, to, len(message))
 	}
 	if secret := o.secret.Load(); secret != nil && bytes.Contains(message, *secret) {
