@@ -24,7 +24,6 @@ import (
 	"keelstone.example/treepollen/internal/shared/directory"
 	"keelstone.example/treepollen/internal/shared/fold"
 	"keelstone.example/treepollen/internal/shared/home"
-	"keelstone.example/treepollen/internal/shared/ledger"
 	"keelstone.example/treepollen/internal/shared/mirror"
 	"keelstone.example/treepollen/internal/shared/pledge"
 	"keelstone.example/treepollen/internal/shared/round"
@@ -129,9 +128,9 @@ func (a *Auditor) roll(d *directory.Directory) (nodes []api.NodeStatus) {
 // Handler serves the auditor's public routes.
 func (a *Auditor) Handler() http.Handler {
 	mux := a.Judge.Routes(a.Ready, a.Status)
-	mux.HandleFunc("GET /v1/heads", ledger.WhenReady(a.Judge.CaughtUp, a.Judge.Query(true, a.heads)))
-	mux.HandleFunc("GET /v1/unresolved", ledger.WhenReady(a.Judge.CaughtUp, a.Judge.Query(true, a.unresolved)))
-	mux.HandleFunc("GET /v1/rate", ledger.WhenReady(a.Judge.CaughtUp, a.Judge.Query(true, a.rate)))
+	mux.HandleFunc("GET /v1/heads", a.Judge.WhenReady(a.Judge.CaughtUp, a.Judge.Query(true, a.heads)))
+	mux.HandleFunc("GET /v1/unresolved", a.Judge.WhenReady(a.Judge.CaughtUp, a.Judge.Query(true, a.unresolved)))
+	mux.HandleFunc("GET /v1/rate", a.Judge.WhenReady(a.Judge.CaughtUp, a.Judge.Query(true, a.rate)))
 	mux.HandleFunc("POST /v1/evidence", a.Judge.FewAtOnce(a.takeEvidence))
 	a.witness.Register(mux)
 	statuspage.Register(mux, a.env, a.Judge, a.Status, a.Lookout.History)

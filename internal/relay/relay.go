@@ -190,8 +190,13 @@ func (r *Relay) Conflicts(log head.LogID, tree head.Tree) bool {
 // Backlog implements intake.Backend.
 func (r *Relay) Backlog(heads int) { r.custody.Backlog(heads) }
 
-// Pollen implements intake.Backend.
-func (r *Relay) Pollen() *intake.Pollen { return r.pollen.Pollen() }
+// Pollen implements intake.Backend. A removed relay has none, since its list of forks would pass for an all-clear.
+func (r *Relay) Pollen() *intake.Pollen {
+	if r.public.Feed.IsRemoved() {
+		return nil
+	}
+	return r.pollen.Pollen()
+}
 
 func (r *Relay) hasWayOut() bool { return r.mix.HasWayOut() }
 

@@ -12,14 +12,13 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/internal/machine/clock"
-	"keelstone.example/treepollen/internal/shared/ledger"
 )
 
 // Register adds the routes of c2sp.org/tlog-witness, with the node's URL as
 // both of its prefixes.
 func (w *Witness) Register(mux *http.ServeMux) {
 	mux.HandleFunc("POST /add-checkpoint", w.serveAddCheckpoint)
-	mux.HandleFunc("GET /{origin}/checkpoint", ledger.WhenReady(w.judge.CaughtUp, w.serveCheckpoint))
+	mux.HandleFunc("GET /{origin}/checkpoint", w.judge.WhenReady(w.judge.CaughtUp, w.serveCheckpoint))
 }
 
 // refusal is an answer other than 200.

@@ -18,6 +18,7 @@ import (
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
+	"keelstone.example/treepollen/internal/shared/api"
 	"keelstone.example/treepollen/internal/shared/directory"
 )
 
@@ -70,6 +71,16 @@ func TestARemovedNodeIsNotReady(t *testing.T) {
 			return !w.answersReady(name) && w.Status(name).Problem != ""
 		}))
 		w.Within(10*time.Second, "the others are ready", sim.Every(without(w.all, removed...), w.answersReady))
+		for _, name := range removed {
+			for _, path := range []string{"/v1/forks", "/v1/feed", "/v1/directory?" + next.QueryForNewer().Encode()} {
+				if code := w.Request(name, http.MethodGet, path, nil).Code; code != http.StatusServiceUnavailable {
+					t.Errorf("%s answers %s with %d", name, path, code)
+				}
+			}
+		}
+		if pollen := w.Request(removed[0], http.MethodGet, api.PollenPath, nil).Body.String(); strings.Contains(pollen, "— ") {
+			t.Errorf("the removed relay gives the pollen %s", pollen)
+		}
 	})
 }
 

@@ -86,7 +86,11 @@ const (
 func (d *Directory) StepNotes(next Spec) []byte {
 	notes := fmt.Appendf(nil, "%s%s\n%s%q\n", firstHandoverPrefix, next.Handovers[0], lastSaltPrefix, d.Salt())
 	for _, node := range d.spec.Nodes {
-		notes = fmt.Appendf(notes, "%s%s %s %s\n", lastNodePrefix, node.Role, node.Name, FormatKey(node.Key))
+		notes = fmt.Appendf(notes, "%s%s %s", lastNodePrefix, node.Role, node.Name)
+		for _, key := range node.Keys() {
+			notes = fmt.Appendf(notes, " %s", FormatKey(key))
+		}
+		notes = append(notes, '\n')
 	}
 	return notes
 }
@@ -106,14 +110,15 @@ func stepNotesIn(source []byte, salt string) Spec {
 	notes, _, _ := strings.Cut(string(tidy(source)), "\n[")
 	for line := range strings.Lines(notes) {
 		var node Node
-		var key string
+		var key, oldKey string
 		if rest, ok := strings.CutPrefix(line, lastSaltPrefix); ok {
 			old.Salt, _ = strconv.Unquote(strings.TrimSpace(rest)) // A damaged note counts as a change.
 		} else if rest, ok := strings.CutPrefix(line, firstHandoverPrefix); ok {
 			old.Handovers = []string{strings.TrimSpace(rest)}
 		} else if rest, ok := strings.CutPrefix(line, lastNodePrefix); ok {
-			_, _ = fmt.Sscan(rest, &node.Role, &node.Name, &key)
+			_, _ = fmt.Sscan(rest, &node.Role, &node.Name, &key, &oldKey)
 			node.Key, _ = ParseKey(key)
+			node.OldKey, _ = ParseKey(oldKey)
 			old.Nodes = append(old.Nodes, node)
 		}
 	}

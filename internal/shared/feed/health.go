@@ -47,12 +47,21 @@ func (f *Feed) Health() map[string]Health {
 	return health
 }
 
+// RemovedProblem is the Problem of a node that [Feed.IsRemoved].
+const RemovedProblem = "this node, or its key, is removed from the directory"
+
+// IsRemoved reports whether the directory lacks this node or its key. Peers then tell it nothing more.
+func (f *Feed) IsRemoved() bool {
+	node, listed := f.env.Directory.Get().Node(f.env.Self)
+	return !listed || !node.HasKey(f.env.Key.Public())
+}
+
 // Problem says why this node cannot do its job, or cannot catch up. It is empty if all is well.
 func (f *Feed) Problem() string {
-	d := f.env.Directory.Get()
-	if node, listed := d.Node(f.env.Self); !listed || !node.HasKey(f.env.Key.Public()) {
-		return "this node, or its key, is removed from the directory"
+	if f.IsRemoved() {
+		return RemovedProblem
 	}
+	d := f.env.Directory.Get()
 	// So few relays may be liars, who must not take a node out of service.
 	if foreign := peer.Foreign(f.env.Net); slices.ContainsFunc(foreign, f.isAuditor) || 10*len(foreign) > len(d.Relays()) {
 		return "these peers speak another protocol, so the older side must be upgraded: " + strings.Join(first(foreign, 5), ", ")

@@ -10,6 +10,7 @@ import (
 
 	"keelstone.example/treepollen/internal/shared/api"
 	"keelstone.example/treepollen/internal/shared/directory"
+	"keelstone.example/treepollen/internal/shared/feed"
 )
 
 const evidenceAtOnce = 4
@@ -30,23 +31,26 @@ func (l *Ledger) Routes(ready func() bool, status func() api.Status) *http.Serve
 		}
 	})
 	mux.HandleFunc("GET /v1/status", func(w http.ResponseWriter, _ *http.Request) { WriteJSON(w, http.StatusOK, status()) })
-	mux.HandleFunc("GET /v1/feed", WhenReady(l.CaughtUp, l.serveFeed))
-	mux.HandleFunc("GET /v1/forks", WhenReady(l.Feed.HasVitals, l.FewAtOnce(l.Query(false, l.forks))))
+	mux.HandleFunc("GET /v1/feed", l.WhenReady(l.CaughtUp, l.serveFeed))
+	mux.HandleFunc("GET /v1/forks", l.WhenReady(l.Feed.HasVitals, l.FewAtOnce(l.Query(false, l.forks))))
 	mux.HandleFunc("GET /v1/directory", l.serveDirectory)
 	mux.HandleFunc("POST /v1/directory", l.takeDirectory)
 	return mux
 }
 
-// WhenReady answers 503 in place of serve until the node has caught up: before
-// that, a short list could pass for the whole truth.
-func WhenReady(ready func() bool, serve http.HandlerFunc) http.HandlerFunc {
+// WhenReady answers 503 in place of serve until the node has caught up, and once it is removed:
+// a short list could then pass for the whole truth.
+func (l *Ledger) WhenReady(ready func() bool, serve http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		if !ready() {
+		switch {
+		case l.Feed.IsRemoved():
+			WriteError(w, http.StatusServiceUnavailable, feed.RemovedProblem)
+		case !ready():
 			w.Header().Set("Retry-After", "1")
 			WriteError(w, http.StatusServiceUnavailable, catchingUp)
-			return
+		default:
+			serve(w, r)
 		}
-		serve(w, r)
 	}
 }
 
@@ -88,7 +92,11 @@ func (l *Ledger) serveDirectory(w http.ResponseWriter, r *http.Request) {
 	d := l.env.Directory.Get()
 	w.Header().Set("Access-Control-Allow-Origin", "*")
 	if !d.IsNewsTo(r.URL.Query()) {
-		w.WriteHeader(http.StatusNoContent)
+		if l.Feed.IsRemoved() { // It cannot know that there is no later one.
+			WriteError(w, http.StatusServiceUnavailable, feed.RemovedProblem)
+		} else {
+			w.WriteHeader(http.StatusNoContent)
+		}
 		return
 	}
 	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
