@@ -84,11 +84,15 @@ func (r *Relay) admit(ctx context.Context, in intake.HandIn) (results []api.Resu
 		}
 	}
 	if !ready {
-		for i := range results {
-			results[i] = api.Result{Status: api.Retry, OverBudget: results[i].OverBudget}
-		}
+		retryAll(results)
 	}
 	return results, r.issueIfOfUse(t, taken, results)
+}
+
+func retryAll(results []api.Result) {
+	for i := range results {
+		results[i] = api.Result{Status: api.Retry, OverBudget: results[i].OverBudget}
+	}
 }
 
 // makeDurable gets or finds the copies of each head, and else makes its result "retry". It says which climbers the mix has taken.
