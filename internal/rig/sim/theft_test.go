@@ -1,7 +1,6 @@
 package sim_test
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -10,7 +9,8 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/head"
-	"keelstone.example/treepollen/internal/machine/knownbug"
+	"keelstone.example/treepollen/internal/machine/host"
+	"keelstone.example/treepollen/internal/machine/host/hosttest"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
@@ -152,32 +152,50 @@ func TestTrueHashesOutliveAThiefsBranch(t *testing.T) {
 }
 
 func TestTrueHashesOfALogWithNoURLOutliveAThiefsBranch(t *testing.T) {
-	simulate(t, func(t *testing.T) {
-		const origin = "example.com/log"
-		stolen := simlog.New(simlog.Config{Origin: origin, KeyOf: "example.com/stolen-key"})
-		log := simlog.New(simlog.Config{Origin: origin, Size: 2200})
-		w := &theft{world: newWorld(t, 3, 1, directory.Timing{}, sim.Log{Log: stolen, NoURL: true})}
-		w.BootAll()
-		auditor := w.auditors[0]
-		w.mustCosign(auditor, stolen.Branch, 1200)
-		w.mustCosign(auditor, stolen.Fork("thief", 2000), 2100)
-		w.Amend(func(spec *directory.Spec) {
-			spec.Logs[0].Key = log.Key()
-			pinning(log.Tree(2200))(spec)
+	for _, tip := range []int64{2010, 2100, 70_000} {
+		t.Run(fmt.Sprint("thief at ", tip), func(t *testing.T) {
+			simulate(t, func(t *testing.T) { recoverWithNoURL(t, tip) })
 		})
-		for _, name := range w.all {
-			w.Boot(name)
-		}
-		time.Sleep(10 * time.Second)
-		w.giveAmongCrowds(log.Head())
-		w.Within(time.Minute, "the branch begins at the pin", func() bool { return w.logStatus(auditor).Size == 2200 })
-		time.Sleep(time.Minute)
-		var symptom error
-		if root, _ := w.mirrorOf(auditor).RootAt(1200); root != log.Root(1200) {
-			symptom = errors.New("the auditor lacks the root of a true head that it cosigned")
-		}
-		knownbug.Expect(t, "K616", symptom)
+	}
+}
+
+func recoverWithNoURL(t *testing.T, thiefsTip int64) {
+	const origin = "example.com/log"
+	stolen := simlog.New(simlog.Config{Origin: origin, KeyOf: "example.com/stolen-key"})
+	log := simlog.New(simlog.Config{Origin: origin, Size: 2200})
+	w := &theft{world: newWorld(t, 3, 1, directory.Timing{}, sim.Log{Log: stolen, NoURL: true})}
+	w.BootAll()
+	auditor, sizes := w.auditors[0], []int64{700, 1200, 1900, 1999}
+	for _, size := range sizes {
+		w.mustCosign(auditor, stolen.Branch, size)
+	}
+	w.mustCosign(auditor, stolen.Fork("thief", 2000), thiefsTip)
+	w.Amend(func(spec *directory.Spec) {
+		spec.Logs[0].Key = log.Key()
+		pinning(log.Tree(2200))(spec)
+		at := slices.IndexFunc(spec.Nodes, func(n directory.Node) bool { return n.Name == auditor })
+		spec.Nodes[at].Key = hosttest.Node("new "+auditor, directory.Auditor).Key
 	})
+	w.Prepare = func(env *host.Env) {
+		if env.Self == auditor { // Its old key is pledged to the thief.
+			env.Key, env.KeyIsNew = hosttest.Key("new "+auditor), true
+		}
+	}
+	for _, name := range w.all {
+		w.Boot(name)
+	}
+	time.Sleep(10 * time.Second)
+	w.giveAmongCrowds(log.Head())
+	w.Within(time.Minute, "the branch begins at the pin", func() bool { return w.logStatus(auditor).Size == 2200 })
+	for range 20 {
+		time.Sleep(30 * time.Second)
+		w.mustCosign(auditor, log.Branch, log.Grow(1).Size)
+	}
+	for _, size := range sizes {
+		if root, _ := w.mirrorOf(auditor).RootAt(size); root != log.Root(size) {
+			t.Errorf("the auditor lacks the root of the true head that it cosigned at %d", size)
+		}
+	}
 }
 
 func TestRunningAuditorsFollowThePinPastAThief(t *testing.T) {

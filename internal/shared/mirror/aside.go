@@ -111,6 +111,7 @@ func (m *Mirror) linkShared(ctx context.Context, old patch, spans []span) bool {
 			return true
 		}
 		if tip, _ := m.Tip(); s.Hi <= tip.Size() && !m.linkTo(ctx, head.Tree{N: s.Hi, Hash: root}) {
+			m.wantFromCall(s.Hi)
 			return false
 		}
 		if own, known := m.RootAt(s.Hi); known && own == root {

@@ -8,6 +8,9 @@ import "keelstone.example/treepollen/head"
 // maxTies bounds the tries for one loose end, which may be on another branch.
 const maxTies = 3
 
+// noAuditor names the loose end that an earlier branch needs.
+const noAuditor = ""
+
 type looseEnd struct {
 	tree  head.Tree
 	tries int
@@ -20,8 +23,18 @@ func (m *Mirror) noteLooseEnd(auditor string, tip head.Tree) {
 	}
 }
 
+// wantFromCall makes a loose end with no hash of a size whose root is missing, if the log has no url.
+func (m *Mirror) wantFromCall(size int64) {
+	if log, listed := m.log(); listed && log.URL == "" {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		// A proof from a power of two does not hold its root. One from the next size does.
+		m.noteLooseEnd(noAuditor, head.Tree{N: size | 1})
+	}
+}
+
 // TakeLooseEnd returns a tip, this auditor's or another's, that is not known to be a prefix of h.
-// The caller is to ask the log for the proof.
+// The caller is to ask the log for the proof. If the tree has no hash, any root will do.
 func (m *Mirror) TakeLooseEnd(h head.Head) (loose head.Tree, found bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
