@@ -55,7 +55,7 @@ type Auditor struct {
 func New(env host.Env) *Auditor {
 	j := judge.New(env)
 	refiller := mirror.NewRefiller(j.Mirrors)
-	refiller.Forked = j.Forked
+	refiller.Forked, refiller.Refuted = j.Forked, j.RefutedTrees
 	homes := &j.Homes.Auditor
 	homes.CopyHashes, homes.GiveHashes, homes.OwesHashes = refiller.From, refiller.Archives.Trade, j.Mirrors.HasArchivesToTrade
 	homes.Founder, homes.Upgraded = j.Feed.IsFounder, j.Feed.Upgraded()

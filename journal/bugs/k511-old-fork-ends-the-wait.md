@@ -6,7 +6,7 @@
 
 **Cause.** Any fork ended [the wait for hashes](k236-unlinked-hashes.md), though all auditors were on one branch.
 
-**Fix.** It ends only if one of the two has another root at the other's tip.
+**Fix.** It ends only if one of the two has another root at the other's tip, or [evidence parts them](k746-other-branch-never-ready.md).
 
 **Cost.** A forked log that withholds that root holds up a change of auditors.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The wait ends if a leaver has another root at the successor's tip. Since K631 a leaver gave the same answer when it had no root there.
 
-**Fix.** Another root has an answer of its own, `refutes` (`mirror/opinions.go`), and only that ends the wait.
+**Fix.** Another root has an answer of its own, `refutes` (`mirror/opinions.go`), and no other answer about its tip ends the wait.
 
 **Cost.** K511's: a forked log that withholds that root holds up a change of auditors.
 

@@ -72,6 +72,7 @@ const lastHeads = 8
 // unresolved, and no neighbour of the relay would have them.
 func (j *Judge) LastHeads() (keys []feed.Key) {
 	for _, log := range j.env.Directory.Get().Logs().All() {
+		j.LoadRecent(log.ID()) // The relay may have brought the directory just now, and asks only once.
 		heads := j.Common(log, lastHeads)
 		if recent := j.Recent(log.ID()); len(heads) == 0 { // This disk is new, and the log has not answered since.
 			heads = recent[max(len(recent)-lastHeads, 0):]

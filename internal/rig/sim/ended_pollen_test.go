@@ -88,3 +88,31 @@ func TestNewcomersMakeNoPollenOfWhatOneOfThreeAuditorsPolled(t *testing.T) {
 		}
 	})
 }
+
+func TestThePollenOfADarkLogOutlivesItsBlocksAndNewDisks(t *testing.T) {
+	for name, loseBlocks := range map[string]func(*world){
+		"the blocks expire": func(*world) { time.Sleep(150 * time.Minute) },
+		"their authors leave": func(w *world) {
+			leavers := w.auditors
+			w.succeed(leavers, true)
+			w.dismiss(leavers)
+			time.Sleep(time.Minute)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				log := logOfSize(simlog.Tiles, endedSize)
+				w := newWorld(t, 3, 3, directory.Timing{Poll: 10 * time.Second}, sim.Log{Log: log})
+				w.BootAll()
+				w.pollenReaches(time.Minute, endedSize)
+				log.Set(simlog.Dark)
+				loseBlocks(w)
+				w.wipeInTurn(w.auditors)
+				for _, relay := range w.relays {
+					w.Boot(relay)
+				}
+				w.pollenReaches(2*time.Minute, endedSize)
+			})
+		})
+	}
+}

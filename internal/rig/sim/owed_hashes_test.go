@@ -184,3 +184,28 @@ func TestAuditorsThatReplaceTwoDeadOnesAreReadyOnlyWithTheSurvivorsHashes(t *tes
 		knownbug.Expect(t, "K793", symptom)
 	})
 }
+
+func TestAuditorsOnTwoBranchesOfARetiredLogGetReadyOnNewDisks(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		log := logOfSize(simlog.Tiles, 1200)
+		w := newWorld(t, 3, 3, directory.Timing{}, sim.Log{Log: log})
+		w.BootAll()
+		w.pollenReaches(time.Minute, 1200)
+		w.pollenReaches(time.Minute, log.Grow(1000).Size)
+		restored := log.Fork("restored", 1500)
+		log.Show(restored.Lead(400))
+		w.exposed(time.Minute, restored.Sign(2600))
+		leavers, successor := w.auditors[:1], "new-"+w.auditors[0]
+		w.succeed(leavers, true)
+		w.dismiss(leavers)
+		time.Sleep(30 * time.Second)
+		if size := w.logStatus(successor).Size; size != 2600 {
+			t.Fatalf("the successor's tip has size %d", size)
+		}
+		log.Set(simlog.Dark)
+		w.amend(w.relays[0], func(spec *directory.Spec) { spec.Logs[0].Retired = true })
+		w.awaitEdition()
+		w.wipeInTurn(w.auditors)
+		w.awaitEdition()
+	})
+}

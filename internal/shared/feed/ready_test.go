@@ -186,7 +186,7 @@ func TestAWipedSoleAuditorRecoversFromItsRelays(t *testing.T) {
 	simulate(t, 3, 1, func(n *testNet) {
 		n.boot()
 		evidence := n.publish(auditor(0), kindEvidence, "old fork")
-		time.Sleep(retention + 2*time.Minute)
+		time.Sleep(Retention + 2*time.Minute)
 		head := n.publish(auditor(0), kindHead, "recent")
 		n.awaitKey(head, time.Second, n.relays...)
 		n.Crash(relay(0))

@@ -69,13 +69,13 @@ func (f *Feed) watchDepartures(ctx context.Context) {
 			}
 		}
 		before = now
-		clock.SleepOrWake(ctx, retention, changed)
+		clock.SleepOrWake(ctx, Retention, changed)
 	}
 }
 
 // recoverFrom tries ever more rarely. The relay needs a moment under the new directory to drop the blocks.
 func (f *Feed) recoverFrom(ctx context.Context, relay string) {
-	ctx, cancel := context.WithTimeout(ctx, retention)
+	ctx, cancel := context.WithTimeout(ctx, Retention)
 	defer cancel()
 	for pause, informed := stragglerWait, false; clock.Sleep(ctx, pause); {
 		page, _, err := f.pull(ctx, relay, Want{Lane: Main, Have: f.shelf.vector(Main, anySigner)})

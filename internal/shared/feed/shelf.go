@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	retention = 2 * time.Hour
+	// Retention is how long blocks are kept.
+	Retention = 2 * time.Hour
 	// The bytes of blocks that a node keeps of a lane. An auditor has room for minutes of a dark log.
 	laneBytes            = 64 << 20
 	auditorUnresolvedMax = 256 << 20
@@ -185,7 +186,7 @@ func (s *shelf) tidy(signers map[Signer]bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	var b kv.Batch
-	limit := clock.Now().Add(-retention)
+	limit := clock.Now().Add(-Retention)
 	for stream, t := range s.streams {
 		for len(t.kept) > 0 && (t.kept[0].arrived < limit.UnixMilli() || !signers[stream.Signer]) {
 			s.dropFirst(&b, stream)

@@ -83,7 +83,7 @@ func TestOldLivesLeaveTheVectorAndNobodyMissesThem(t *testing.T) {
 			keys = append(keys, n.publish(auditor(0), kindUnresolved, fmt.Sprint(life)), n.publish(auditor(0), kindHead, fmt.Sprint(life)))
 			time.Sleep(5 * time.Second)
 		}
-		time.Sleep(retention + 5*time.Minute)
+		time.Sleep(Retention + 5*time.Minute)
 		for _, name := range without(n.all(), away...) {
 			if f := n.feed(name); len(f.shelf.vector(Main, anySigner)) != 3 || len(f.shelf.vector(Unresolved, anySigner)) > 1 {
 				t.Errorf("%s has %v and %v", name, f.shelf.vector(Main, anySigner), f.shelf.vector(Unresolved, anySigner))

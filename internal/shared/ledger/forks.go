@@ -409,6 +409,22 @@ func (l *Ledger) Forked() (origins []string) {
 	return origins
 }
 
+// RefutedTrees returns the trees that evidence sets against the branch as it is now, in order of size.
+func (l *Ledger) RefutedTrees(log head.LogID) (trees []head.Tree) {
+	var pins []pin
+	l.with(log, func(p *page) { pins = slices.Clone(p.forks.pins) })
+	for _, p := range pins {
+		off := l.offBranch(p.pair)
+		for i, h := range p.pair {
+			if off[i] && !off[1-i] && !h.IsOutsized() {
+				trees = append(trees, h.Tree())
+			}
+		}
+	}
+	slices.SortFunc(trees, func(a, b head.Tree) int { return cmp.Compare(a.N, b.N) })
+	return trees
+}
+
 // Fork is a piece of evidence, as JSON that was verified in this run.
 type Fork struct {
 	Key       feed.Key

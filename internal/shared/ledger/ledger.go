@@ -124,7 +124,7 @@ func New(env host.Env, options Options) *Ledger {
 func (l *Ledger) Load() {
 	for _, log := range l.env.Directory.Get().Logs().All() {
 		l.refileAtRelay(log.ID())
-		l.findRecent(log.ID(), 0, head.MaxTreeSize)
+		l.LoadRecent(log.ID())
 		l.loadReports(log.ID())
 	}
 	l.loadEvidence()

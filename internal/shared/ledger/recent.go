@@ -72,6 +72,9 @@ func (l *Ledger) grew(log head.LogID, first, last int64) {
 	}
 }
 
+// LoadRecent brings Recent up to what is on disk. Run gets there only a moment after a directory has listed the log.
+func (l *Ledger) LoadRecent(log head.LogID) { l.findRecent(log, 0, head.MaxTreeSize) }
+
 // findRecent looks for the largest consistent heads among the sizes from first to last.
 func (l *Ledger) findRecent(log head.LogID, first, last int64) {
 	m := l.Mirrors.Of(log)
@@ -91,7 +94,7 @@ func (l *Ledger) findRecent(log head.LogID, first, last int64) {
 					l.noteRecent(h)
 				}
 			}
-		} else if recent := l.Recent(log); size < recent[0].Size() {
+		} else if recent := l.Recent(log); len(recent) > 0 && size < recent[0].Size() {
 			return false
 		}
 		read++

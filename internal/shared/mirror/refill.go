@@ -30,6 +30,8 @@ type Refiller struct {
 	Archives *Archives
 	// Forked, if set, names the logs that are proven to have forked. Their auditors may be on two branches.
 	Forked func() []string
+	// Refuted, if set, gives the trees that evidence sets against this auditor's branch, in order of size.
+	Refuted func(head.LogID) []head.Tree
 
 	set     *Set
 	started time.Time
@@ -114,11 +116,20 @@ type firstTips map[*Mirror]head.Tree
 func (r *Refiller) stillOwed(ctx context.Context, source string, mirrors []*Mirror, tips firstTips) (origins []string) {
 	for _, m := range mirrors {
 		log, listed := m.log()
-		if listed && (len(r.linkable([]*Mirror{m})) > 0 || !m.hasPartedFrom(ctx, source, tips[m])) {
+		if listed && (len(r.linkable([]*Mirror{m})) > 0 || !r.isOnRefutedBranch(ctx, m, source, tips[m]) && !m.hasPartedFrom(ctx, source, tips[m])) {
 			origins = append(origins, log.Origin)
 		}
 	}
 	return origins
+}
+
+// isOnRefutedBranch goes by evidence, since a new disk may have no root of its branch but the pledged one.
+func (r *Refiller) isOnRefutedBranch(ctx context.Context, m *Mirror, source string, theirs head.Tree) bool {
+	if r.Refuted == nil {
+		return false
+	}
+	trees := slices.DeleteFunc(r.Refuted(m.shelf.log), func(tree head.Tree) bool { return tree.N > theirs.N })
+	return slices.Contains(trees, theirs) || len(trees) > 0 && m.hears(ctx, source, shares, trees[len(trees)-1])
 }
 
 // hasPartedFrom has whichever of two auditors is ahead look at the other's tip.
@@ -131,8 +142,13 @@ func (m *Mirror) hasPartedFrom(ctx context.Context, source string, theirs head.T
 		root, known := m.RootAt(theirs.N)
 		return known && root != theirs.Hash
 	}
-	said, _ := callOnce(ctx, m.set, askOpinions, source, []Anchor{{m.shelf.log, own.Tree()}}) // The next round asks again.
-	return slices.Contains(said, refutes)
+	return m.hears(ctx, source, refutes, own.Tree())
+}
+
+// hears reports whether source has that opinion of a tree.
+func (m *Mirror) hears(ctx context.Context, source string, wanted opinion, tree head.Tree) bool {
+	said, _ := callOnce(ctx, m.set, askOpinions, source, []Anchor{{m.shelf.log, tree}}) // The next round asks again.
+	return slices.Contains(said, wanted)
 }
 
 func (m *Mirror) isRetired() bool {
