@@ -58,6 +58,8 @@ type recounter struct {
 	// A neighbour has one call at a time. tried is the last recount for which one has ended.
 	calling, down map[string]time.Time
 	tried         map[string]uint64
+	// answeredAfter is the last recount that had begun when a neighbour last answered.
+	answeredAfter map[string]uint64
 	advanced      chan struct{}
 }
 
@@ -69,7 +71,8 @@ type editionsQuorum struct {
 func newRecounter(f *Feed) *recounter {
 	return &recounter{
 		Feed: f, due: clock.NewSignal(), stepTurn: semaphore.NewWeighted(1), inventories: map[string]*inventory{},
-		calling: map[string]time.Time{}, down: map[string]time.Time{}, tried: map[string]uint64{}, advanced: make(chan struct{}),
+		calling: map[string]time.Time{}, down: map[string]time.Time{}, tried: map[string]uint64{},
+		answeredAfter: map[string]uint64{}, advanced: make(chan struct{}),
 	}
 }
 
@@ -86,7 +89,23 @@ func (f *Feed) Recount() Recount {
 // CopiesOf waits until it knows whether an entry is here and at enough neighbours, or the recount's time is up.
 func (r Recount) CopiesOf(ctx context.Context, key Key) Copies {
 	position, quorum := r.of.positionOf(key), r.of.quorum()
-	ctx, cancel := context.WithDeadline(ctx, r.ends)
+	found := r.await(ctx, r.ends, position, quorum)
+	// Its own calls began only when the open ones had been answered, so on a slow link they need their own time.
+	if found == Uncounted && r.hasHeardEarlierCalls(quorum) {
+		found = r.await(ctx, r.ends.Add(recountLimit), position, quorum)
+	}
+	return found
+}
+
+func (r Recount) hasHeardEarlierCalls(quorum directory.CustodyQuorum) bool {
+	c := r.of
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return quorum.IsMetBy(slices.DeleteFunc(slices.Clone(c.asked), func(name string) bool { return c.answeredAfter[name] < r.number }))
+}
+
+func (r Recount) await(ctx context.Context, end time.Time, position uint64, quorum directory.CustodyQuorum) Copies {
+	ctx, cancel := context.WithDeadline(ctx, end)
 	defer cancel()
 	for {
 		found, advanced := r.finds(position, quorum, ctx.Err() != nil)
@@ -239,6 +258,7 @@ func (c *recounter) call(ctx context.Context, name string, number uint64, calls 
 	defer c.mu.Unlock()
 	delete(c.calling, name)
 	if c.tried[name] = number; answered {
+		c.answeredAfter[name] = c.latest
 		delete(c.down, name)
 		c.advance()
 	} else {

@@ -96,3 +96,16 @@ func (n *testNet) keepEverywhere(name string, count int) (keys []Key) {
 	}
 	return keys
 }
+
+func TestARecountThatWaitsForAnOpenCallHasTimeForItsOwn(t *testing.T) {
+	simulate(t, 3, 1, func(n *testNet) {
+		n.Net.Delay = 500 * time.Millisecond
+		n.boot()
+		key, f := n.keepEverywhere("head", 1)[0], n.feed(relay(0))
+		n.await("confirmed", time.Minute, n.relays[:1], confirms(key))
+		f.Recount()
+		if time.Sleep(100 * time.Millisecond); !confirms(key)(f) {
+			t.Error("it is not confirmed, though each neighbour answers in a second")
+		}
+	})
+}
