@@ -82,3 +82,32 @@ func TestAFormerKeepersKeyConvincesNoClientThatCanReachTheHandOver(t *testing.T)
 	}
 	knownbug.Expect(t, "K209", symptom)
 }
+
+func TestAHeadUnderANewKeyOpensThoughAllRelaysHaveAnOldDirectory(t *testing.T) {
+	old := must.Get(directory.Sign(edition(1, "key", "one", signer.Config()), keeper))
+	latest := must.Get(directory.Sign(edition(2, "key", "one", other.Config()), keeper))
+	c := open(t, pinning(t, network{"one": nodeOf(old, "key"), "seed": nodeOf(latest, "key")}))
+	must.Do(c.UseDirectory(old.Bytes()))
+	note := other.Sign(history.Tree(5))
+	_, refusal := c.OpenHeld(t.Context(), note)
+	knownbug.Expect(t, "K216", refusal)
+	must.Do(c.UseDirectory(latest.Bytes()))
+	must.Get(c.OpenHeld(t.Context(), note))
+}
+
+func TestTheStateStaysSmallWhileALogWithholds(t *testing.T) {
+	cfg := config(network{"relay": saying(api.Durable)}.relays("relay"), "")
+	cfg.HeadsPerLog = 4
+	c := open(t, cfg)
+	for size := range int64(3 * cfg.HeadsPerLog) {
+		must.Do(c.Add(signer.Head(history.Tree(1 + size))))
+		if _, err := c.Pollinate(t.Context()); err != nil && !errors.Is(err, client.ErrFull) {
+			t.Fatal(err)
+		}
+	}
+	var symptom error
+	if held := len(c.Held()); held > cfg.HeadsPerLog {
+		symptom = fmt.Errorf("the client holds %d heads, one more for each that it was given", held)
+	}
+	knownbug.Expect(t, "K202", symptom)
+}

@@ -106,3 +106,11 @@ func TestAnIrregularTextIsEvidenceOnlyOfWhatWasSigned(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOutsizedHeadOpensAsRelaysOpenHeads(t *testing.T) {
+	long := headtest.NewSigner("long.example")
+	note := long.Sign(head.Tree{N: 5}, strings.Repeat("x", head.MaxSize))
+	must.Get(headtest.Logs(long).WithOutsized().Open(note))
+	_, refusal := headtest.Logs(long).Open(note)
+	knownbug.Expect(t, "K188", refusal)
+}

@@ -8,8 +8,8 @@
 
 **Fix.** `sign` refuses an edition that goes below three auditors, and says why.
 
-**What is left.** With `--force` those hashes stay on one or two disks. Relays have no store for them.
+With `--force`, relays archive those hashes, and the last auditor's new disk takes them back. If they do not fit, that auditor is not ready.
 
 **Cost.** To replace one of three auditors, add the new one first, or in the same edition.
 
-**Test.** `TestAStepDoesNotGoBelowThreeAuditors` (directory).
+**Test.** `TestAStepDoesNotGoBelowThreeAuditors` (directory), `TestTheHashesOfFoldedHeadsOutliveTheDiskOfTheLastOfThreeAuditors` (sim).

@@ -11,6 +11,7 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -21,6 +22,7 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/head/headtest"
 	"keelstone.example/treepollen/internal/command/nodedir"
+	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/rig/simlog"
 )
@@ -122,5 +124,31 @@ func TestInJavaScriptBytesAfterACTHeadsSignatureHideNoHead(t *testing.T) {
 				t.Errorf("got %q", got.Heads)
 			}
 		}
+	})
+}
+
+func TestJavaScriptVerifiesEvidenceWhoseHeadHasSHA224(t *testing.T) {
+	const sha224, ecdsaAlgorithm = 3, 3
+	key := must.Get(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
+	configs := []head.LogConfig{{Origin: "ct.example", Key: base64.StdEncoding.EncodeToString(must.Get(x509.MarshalPKIXPublicKey(key.Public())))}}
+	log := must.Get(head.NewLogs(configs)).All()[0]
+	piece := func(hash byte) string {
+		side := func(root byte) head.Head {
+			sth := head.STH{TreeSize: 5, Root: bytes.Repeat([]byte{root}, 32), Signature: []byte{0, ecdsaAlgorithm}}
+			return must.Get(log.OpenSTH(must.Get(json.Marshal(headtest.WithHash(sth, key, hash)))))
+		}
+		_, e := evidence.Judge(side(1), side(2), evidence.Link{})
+		return string(must.Get(e.MarshalJSON()))
+	}
+	inEachEngine(t, func(t *testing.T, js engine) {
+		got := call[[]string](t, js, "evidence", map[string]any{"logs": configs, "cases": []string{piece(sha224 + 1), piece(sha224)}})
+		if got[0] == "" {
+			t.Fatal("a piece with SHA-256 is refused")
+		}
+		var symptom error
+		if got[1] == "" {
+			symptom = errors.New("the piece is refused, so a log with only such pieces raises no warning")
+		}
+		knownbug.Expect(t, "B10", symptom)
 	})
 }

@@ -5,14 +5,18 @@ import (
 	"testing"
 
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/head/headtest"
+	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/kv"
+	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/shared/entry"
 )
 
-func TestMarksOfAnEarlierReleaseAddUpWithNewOnes(t *testing.T) {
-	disk, listed := kv.NewMemory(), log.Head(head.Tree{N: 7}).Log()
+// countAcrossTheUpgrade tallies one head more than the budget, half of them as an earlier release stored them.
+func countAcrossTheUpgrade(t *testing.T, logs *head.Logs) (uncounted error) {
+	disk, listed := kv.NewMemory(), logs.All()[0]
 	mark := func(i int) Mark {
-		h := log.Head(head.Tree{N: 7}, fmt.Sprint("tag ", i))
+		h := must.Get(logs.Open(log.Sign(head.Tree{N: 7}, fmt.Sprint("tag ", i))))
 		return Mark{Period: Period{First: 1, Span: 1, Signed: true}, Key: entry.HeadKey(h), Form: h.Form()}
 	}
 	var old kv.Batch
@@ -22,9 +26,25 @@ func TestMarksOfAnEarlierReleaseAddUpWithNewOnes(t *testing.T) {
 	}
 	disk.Write(&old)
 	b := New(disk)
-	for i := listed.HeadsPerHour / 2; i <= listed.HeadsPerHour; i++ {
-		if got, want := len(b.Tally(listed, mark(i), true)), i/listed.HeadsPerHour*(i+1); got != want {
-			t.Fatalf("head %d shows an excess of %d heads, not %d", i+1, got, want)
+	for i := listed.HeadsPerHour / 2; i < listed.HeadsPerHour; i++ {
+		if excess := b.Tally(listed, mark(i), true); len(excess) > 0 {
+			t.Fatalf("head %d shows an excess of %d heads", i+1, len(excess))
 		}
 	}
+	if got := len(b.Tally(listed, mark(listed.HeadsPerHour), true)); got != listed.HeadsPerHour+1 {
+		return fmt.Errorf("head %d shows an excess of %d heads", listed.HeadsPerHour+1, got)
+	}
+	return nil
+}
+
+func TestMarksOfAnEarlierReleaseAddUpWithNewOnes(t *testing.T) {
+	if err := countAcrossTheUpgrade(t, headtest.Logs(log)); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestMarksOfAnEarlierReleaseAddUpThoughTheLogHasTwoKeys(t *testing.T) {
+	config := log.Config()
+	config.Keys = []string{headtest.NewCosigningLog(config.Origin, config.Origin).Ed25519Key}
+	knownbug.Expect(t, "K613", countAcrossTheUpgrade(t, must.Get(head.NewLogs([]head.LogConfig{config}))))
 }

@@ -15,6 +15,7 @@ import (
 	"keelstone.example/treepollen/internal/machine/clock"
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/machine/host/hosttest"
+	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/rig/sim"
@@ -182,6 +183,11 @@ func TestAPinAfterATheftNamesTheRemedyThatBringsCosigningBack(t *testing.T) {
 		}
 		n.Boot(subject)
 		expectRemedy("after a restart")
+		var stopped error
+		if pollenSize(n) != 300 {
+			stopped = errors.New("the log has no new pollen until the auditor gets a new key")
+		}
+		knownbug.Expect(t, "K200", stopped)
 		listNewKeys(n, true)
 		switchKeys(n, true)
 		n.Within(time.Minute, "the true head is the pollen", func() bool { return pollenSize(n) == 300 && n.Status(subject).Problem == "" })

@@ -1,6 +1,7 @@
 package nodedir
 
 import (
+	"errors"
 	"os"
 	"regexp"
 	"strings"
@@ -8,6 +9,7 @@ import (
 
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/head/headtest"
+	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/shared/directory"
 )
@@ -34,4 +36,22 @@ func TestANewKeepersFirstEditionIsCheckedLikeAnyOther(t *testing.T) {
 			t.Errorf("the edition after the first: %v", err)
 		}
 	}
+}
+
+func TestTheFirstEditionAfterALostKeyIsCheckedLikeAnyOther(t *testing.T) {
+	old, logs := Keeper{Dir: t.TempDir()}, []head.LogConfig{headtest.NewSigner("log.example/a").Config()}
+	must.Get(InitNetwork(Network{Dir: old.Dir, Logs: logs, Nodes: must.Get(Loopback(3, 6, 7000))}))
+	last := must.Get(ReadDirectory(old.path(DirectoryFile), Public(must.Get(old.Key()))))
+	homes := strings.ReplaceAll(strings.Join(last.Shards(directory.Auditor)[0].Present, ""), "auditor-", "")
+	source := regexp.MustCompile(`\[\[node]]\nname = 'auditor-[`+homes+`]'\n(\w.*\n)*`).ReplaceAll(last.Bytes(), nil)
+	next := Keeper{Dir: t.TempDir()}
+	must.Do(next.Create(NewKey(), directory.Spec{Logs: logs}))
+	must.Do(os.WriteFile(next.path(SourceFile), source, 0o644))
+	var symptom error
+	if _, _, err := next.Sign(false); err == nil {
+		symptom = errors.New("an edition without all three homes of a shard is signed")
+	} else if !strings.Contains(err.Error(), "copies of shard") {
+		t.Fatal(err)
+	}
+	knownbug.Expect(t, "Q5", symptom)
 }

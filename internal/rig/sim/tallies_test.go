@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/api"
@@ -190,22 +191,7 @@ func TestHeadsCountThoughTheirHomesCrashRightAfterKeepingThem(t *testing.T) {
 	for _, auditors := range []int{1, 3} {
 		t.Run(fmt.Sprint(auditors), func(t *testing.T) {
 			simulate(t, func(t *testing.T) {
-				w, log := oldWorld(t, 3, auditors, simlog.StaticCT)
-				w.BootAll()
-				heads := headsOfAPastHour(w, log, defaultBudget+1)
-				w.handInAmongACrowd(heads[1:])
-				w.giveAll(w.relays[0], heads[:1])
-				w.Crowd(w.relays[0], 200)
-				lacks := func(name string) bool {
-					_, held := w.Node(name).Auditor.Judge.Homes.Get(entry.HeadKey(heads[0]))
-					return !held
-				}
-				for began := time.Now(); slices.ContainsFunc(w.auditors, lacks); time.Sleep(10 * time.Millisecond) {
-					if time.Since(began) > time.Minute {
-						t.Fatal("the last head does not reach its homes")
-					}
-				}
-				time.Sleep(20 * time.Millisecond)
+				w, heads := justKeptAnExcess(t, auditors)
 				for _, name := range w.auditors {
 					w.Crash(name)
 				}
@@ -217,4 +203,38 @@ func TestHeadsCountThoughTheirHomesCrashRightAfterKeepingThem(t *testing.T) {
 			})
 		})
 	}
+}
+
+// justKeptAnExcess returns just after the homes have kept the first of the heads, which takes an hour past its budget.
+func justKeptAnExcess(t *testing.T, auditors int) (*world, []head.Head) {
+	w, log := oldWorld(t, 3, auditors, simlog.StaticCT)
+	w.BootAll()
+	heads := headsOfAPastHour(w, log, defaultBudget+1)
+	w.handInAmongACrowd(heads[1:])
+	w.giveAll(w.relays[0], heads[:1])
+	w.Crowd(w.relays[0], 200)
+	lacks := func(name string) bool {
+		_, held := w.Node(name).Auditor.Judge.Homes.Get(entry.HeadKey(heads[0]))
+		return !held
+	}
+	for began := time.Now(); slices.ContainsFunc(w.auditors, lacks); time.Sleep(10 * time.Millisecond) {
+		if time.Since(began) > time.Minute {
+			t.Fatal("the last head does not reach its homes")
+		}
+	}
+	time.Sleep(20 * time.Millisecond)
+	return w, heads
+}
+
+func TestHeadsCountThoughTheirHomesLoseTheirDisksRightAfterKeepingThem(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w, heads := justKeptAnExcess(t, 3)
+		for _, name := range w.homesOf(heads[0])[:2] {
+			w.wipe(name)
+		}
+		w.allFound(2*time.Minute, heads)
+		if time.Sleep(2 * time.Minute); !slices.ContainsFunc(w.auditors, w.showsRate) { // The marks leave at a random moment.
+			knownbug.Allow(t, "K530", errors.New("all heads are kept, and no auditor shows their excess"))
+		}
+	})
 }
