@@ -22,6 +22,9 @@ canonical, and a test failed every other run. The table now has both forms of a 
   time, and chance is 50% ± 1.3.
 - `relay.TestAProbeLearnsNothingFromAnswersOrTickets`, simulated time: a head that is pending or has had
   its receipt gets the same answer and charge as its unseen twin. Its ticket waits for a later crowd, and then says the same.
+  It once compared one pair, and failed about one run in 200: each head draws its own way, and ways differ by up to four beats.
+  In 420 pairs the twin was ahead as often as behind, in both states, so that was no leak. It now compares the mean of 24 pairs
+  against the same two beats (167 ms), in both directions. In 290 trials the largest mean was under 50 ms.
 
 Not measured: a ticket's timing on real machines, where an auditor that already has the head or its tile
 may answer sooner, and the caches of the store and the CPU.

@@ -217,18 +217,25 @@ func TestRetryStillMixesTheHead(t *testing.T) {
 	}
 }
 
-// A log probes a relay with a head that someone has handed in, and with its twin that nobody has.
+// A log probes a relay with heads that someone has handed in, and with their twins that nobody has.
+// Each head draws its own way, and ways differ by beats, so one pair would say little.
 func TestAProbeLearnsNothingFromAnswersOrTickets(t *testing.T) {
+	const pairs = 24
+	waits := func(got api.Collected) bool { return got.State == api.Waiting }
 	for _, state := range []string{"pending", "receipted"} {
 		inWorld(t, roomyBudget, func(t *testing.T, w *world) {
-			seen, unseen := w.old(oldSize), w.open(w.log.SignAt(oldSize, time.Now().Add(-91*24*time.Hour)))
-			if _, ticket := w.handIn(seen); state == "receipted" {
-				w.crowd()
-				w.await(ticket, 0)
+			var seen, unseen []head.Head
+			for n := range time.Duration(pairs) {
+				at := time.Now().Add(-(90 + 2*n) * 24 * time.Hour)
+				seen, unseen = append(seen, w.open(w.log.SignAt(oldSize, at))), append(unseen, w.open(w.log.SignAt(oldSize, at.Add(-24*time.Hour))))
 			}
-			probe := func(h head.Head) (answer []api.Result, ticket string, charged int) {
+			if _, ticket := w.handIn(seen...); state == "receipted" {
+				w.crowd()
+				w.within(30*time.Second, "the heads have receipts", func() bool { return !slices.ContainsFunc(w.collect(ticket), waits) })
+			}
+			probe := func(heads []head.Head) (answer []api.Result, ticket string, charged int) {
 				before := w.door.mix.Bytes()
-				answer, ticket = w.handIn(h)
+				answer, ticket = w.handIn(heads...)
 				return answer, ticket, w.door.mix.Bytes() - before
 			}
 			time.Sleep(1500 * time.Millisecond)
@@ -238,14 +245,23 @@ func TestAProbeLearnsNothingFromAnswersOrTickets(t *testing.T) {
 				t.Errorf("%s: %+v for %d bytes; unseen: %+v for %d", state, answer, charged, twinsAnswer, twinsCharged)
 			}
 			time.Sleep(time.Minute)
-			if got := w.collect(ticket)[0]; got.State != api.Waiting {
-				t.Errorf("%s: with no crowd since, the probe's ticket is %s", state, got.State)
+			waiting := func(ticket string) int { return pairs - len(slices.DeleteFunc(w.collect(ticket), waits)) }
+			if got := waiting(ticket); got != pairs {
+				t.Errorf("%s: with no crowd since, only %d heads of the probe wait", state, got)
 			}
 			w.crowd()
-			w.await(ticket, 0)
-			time.Sleep(2 * runner.Beat) // Each draws its own way, and a link's first head waits a beat.
-			if got, twins := w.collect(ticket)[0], w.collect(twinsTicket)[0]; !reflect.DeepEqual(got, twins) {
-				t.Errorf("%s: the ticket is %s when its twin is %s", state, got.State, twins.State)
+			var lead time.Duration
+			for end := time.Now().Add(30 * time.Second); waiting(ticket)+waiting(twinsTicket) > 0; time.Sleep(runner.Beat / 4) {
+				if time.Now().After(end) {
+					t.Fatalf("%s: %d heads still wait, and %d twins", state, waiting(ticket), waiting(twinsTicket))
+				}
+				lead += time.Duration(waiting(twinsTicket)-waiting(ticket)) * runner.Beat / 4 / pairs
+			}
+			if lead.Abs() > 2*runner.Beat {
+				t.Errorf("%s: the heads end %v before their twins, on average", state, lead)
+			}
+			if got, twins := w.collect(ticket), w.collect(twinsTicket); !reflect.DeepEqual(got, twins) {
+				t.Errorf("%s: the ticket has %+v, and its twin %+v", state, got, twins)
 			}
 		})
 	}
