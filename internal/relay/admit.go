@@ -150,7 +150,7 @@ func (r *Relay) sendUp(ctx context.Context, in intake.HandIn, climbers, fromPage
 	for i := range climbers {
 		c := &climbers[i]
 		entries[i] = r.entryOf(c.head, c, t)
-		entries[i].Bulk, entries[i].Spare = isBulk, !hasRoom && !c.urgent
+		entries[i].Bulk, entries[i].Among, entries[i].Spare = isBulk, int32(in.Among), !hasRoom && !c.urgent
 		entries[i].Lodged = ready && waits && !entries[i].Spare && c.seal && r.lodging.admits(c.stay)
 	}
 	taken = r.mix.HandIn(in.Client, entries)

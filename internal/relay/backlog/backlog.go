@@ -27,6 +27,8 @@ const (
 	// seatsPerClient lets the heads of an ordinary hand-in go in one round of turns. Each further
 	// round would be as long as the whole backlog.
 	seatsPerClient = 8
+	// floodSeat is one more, for a bulk client's larger hand-ins. Ordinary ones from its address may be other people's, and pass them.
+	floodSeat = seatsPerClient
 	// adoptedClients is how many clients the heads without one count as.
 	adoptedClients = 16
 	// A head is overdue once it has been in line for patience. Until then a flood gains nothing by having come first.
@@ -42,6 +44,8 @@ type Entry struct {
 	Spare bool `cbor:"s,omitzero"`
 	// Bulk is set if its client has many heads, so that a newcomer need not wait for this one.
 	Bulk bool `cbor:"-"`
+	// Among is the size of its hand-in, if the heads of that come one by one.
+	Among int32 `cbor:"-"`
 	// WaitUntil ends the grace of a head that may prove to be a tag, in Unix nanoseconds.
 	WaitUntil int64 `cbor:"w,omitzero"`
 	// Lodged is set if custody is asked to keep the head. Ticket and Index say where its receipt belongs.
@@ -156,8 +160,12 @@ func (b *Backlog) Add(client uint64, entries []Entry, came time.Time) (taken []b
 	defer b.mu.Unlock()
 	taken = make([]bool, len(entries))
 	for i, e := range entries {
-		if taken[i] = b.add(e, client, i, came); !taken[i] && !e.Spare {
-			b.add(Entry{Head: e.Head, Spare: true, WaitUntil: e.WaitUntil}, client, i, came)
+		seat := i % seatsPerClient
+		if e.Bulk && max(len(entries), int(e.Among)) > seatsPerClient {
+			seat = floodSeat
+		}
+		if taken[i] = b.add(e, client, seat, came); !taken[i] && !e.Spare {
+			b.add(Entry{Head: e.Head, Spare: true, WaitUntil: e.WaitUntil}, client, seat, came)
 		}
 	}
 	return taken
@@ -171,7 +179,7 @@ func (b *Backlog) Adopt(entries []Entry, came time.Time) {
 	for _, e := range entries {
 		subject := receipt.SubjectOf(e.Head)
 		if id := b.copyOf(subject, classOf(e)); b.copies[id] == 0 && b.copies[b.copyOf(subject, urgent)] == 0 {
-			b.add(e, uint64(id%adoptedClients), int(id/adoptedClients), came)
+			b.add(e, uint64(id%adoptedClients), int(id/adoptedClients%seatsPerClient), came)
 		}
 	}
 }
@@ -207,11 +215,11 @@ func classOf(e Entry) class {
 	return ordinary
 }
 
-func (b *Backlog) add(e Entry, client uint64, index int, came time.Time) bool {
+func (b *Backlog) add(e Entry, client uint64, seat int, came time.Time) bool {
 	log := e.Head.LogID()
 	s := slot{
 		class: classOf(e), bulk: e.Bulk, bytes: uint32(len(e.Head.Bytes())),
-		account: uint16(b.hash(log, client, -1)), turn: b.hash(log, client, index%seatsPerClient),
+		account: uint16(b.hash(log, client, -1)), turn: b.hash(log, client, seat),
 	}
 	if !b.rooms[s.class].Take(s.place(), int(s.bytes)) {
 		return false

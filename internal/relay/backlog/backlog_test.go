@@ -102,6 +102,25 @@ func TestNoFloodKeepsOutAForkOrAnotherClient(t *testing.T) {
 	}
 }
 
+func TestAnOrdinaryHandInPassesAFloodFromItsOwnAddress(t *testing.T) {
+	const flooders, size, rounds = 8, 60, 2
+	replay := busy.Head(head.Tree{N: 1})
+	for name, flood := range map[string][]Entry{
+		"acknowledged": slices.Repeat([]Entry{{Head: replay, Bulk: true}}, size),
+		"spare":        slices.Repeat([]Entry{{Head: replay, Bulk: true, Spare: true}}, size),
+		"read late":    {{Head: replay, Bulk: true, Spare: true, Among: size}},
+	} {
+		b := Open(kv.NewMemory(), prefix, 16<<20, 16<<20)
+		for n := range uint64(20 * flooders) {
+			b.Add(n%flooders, flood, now)
+		}
+		b.Add(0, []Entry{{Head: busy.Head(head.Tree{N: 2}), Bulk: true, Spare: flood[0].Spare}}, now)
+		if before := slices.Index(take(b, false, 10_000), 2); before < 0 || before > rounds*flooders {
+			t.Errorf("%s: %d heads went before it", name, before)
+		}
+	}
+}
+
 func TestSpareHeadsHaveFewTurnsButSome(t *testing.T) {
 	b := Open(kv.NewMemory(), prefix, 1<<20, 1<<20)
 	for client := range uint64(100) {

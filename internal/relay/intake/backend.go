@@ -44,6 +44,8 @@ type HandIn struct {
 	// Heads has a zero Head for each one that was refused or not read.
 	// The backend does not keep the slice.
 	Heads []head.Head
+	// Among is set for a head that is read late, and counts those that were left unread with it.
+	Among int
 	// Recalled has what Recall found of each head, or is nil if it was not asked.
 	Recalled []almanac.Query
 	// Pollen is what the client wants proofs to, or nil if it wants none.

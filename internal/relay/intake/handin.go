@@ -208,7 +208,7 @@ func (d *desk) check(x *exchange, logs *head.Logs, items []*item, hasRoom bool) 
 // readLater passes the items on, if they prove valid, with nobody waiting. Bad ones are not
 // held against their address, which would shut a flooder's neighbours out long after the flood.
 func (d *desk) readLater(ctx context.Context, x *exchange, logs *head.Logs, items []*item) {
-	client := x.client
+	client, among := x.client, len(items)
 	anyConflicts := slices.ContainsFunc(items, func(it *item) bool { return it.conflicts })
 	for _, it := range items {
 		format, raw := it.format, bytes.Clone(it.raw)
@@ -219,7 +219,7 @@ func (d *desk) readLater(ctx context.Context, x *exchange, logs *head.Logs, item
 			}
 			kept := &item{format: format, raw: raw}
 			if d.open(logs, kept, false); !kept.head.IsZero() {
-				d.backend.Admit(ended, HandIn{Client: client, Heads: []head.Head{kept.head}})
+				d.backend.Admit(ended, HandIn{Client: client, Heads: []head.Head{kept.head}, Among: among})
 			}
 		}})
 		if !fits && !anyConflicts {

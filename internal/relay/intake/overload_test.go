@@ -225,6 +225,29 @@ func TestAHeadThatGotRetryUnreadIsMixedInSeconds(t *testing.T) {
 	})
 }
 
+type amongBackend struct {
+	*fakeBackend
+	among chan int
+}
+
+func (b amongBackend) Admit(ctx context.Context, in HandIn) ([]api.Result, string) {
+	b.among <- in.Among
+	return b.fakeBackend.Admit(ctx, in)
+}
+
+func TestAHeadThatIsReadLateSaysHowManyCameWithIt(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		backend := amongBackend{newFakeBackend(), make(chan int, 3)}
+		d := newDesk(backend, usual, newMetrics(nil))
+		fill(d.checks, 1, 4000, false, turnBytes)
+		d.pollinate(t.Context(), exchangeOf(client(0), slices.Concat(note(1), note(2), note(3))), wishes{})
+		startWorker(t, d.late, lateParts)
+		if got := <-backend.among; got != 3 {
+			t.Errorf("it came among %d heads", got)
+		}
+	})
+}
+
 func TestForkFromAFloodersAddressIsReadLater(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		backend := newFakeBackend()
