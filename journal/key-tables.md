@@ -37,5 +37,5 @@ On a shared disk the visits did more harm. Four minutes into a run, at a tenth o
 An auditor of the first edition, on its first disk, has lost nothing and taken over nothing, so it now owes no visits. Like any auditor, it takes its fellow homes' hashes before it is ready.
 The copying then left the profile. The disk stays at its limit under the full load, now mostly by the relays' writes.
 
-A backup from before an auditor's first cosignature passes for a first disk, as in T2. It gets its fellow homes' hashes, but not those that only stand-ins have.
+A backup from before an auditor's first cosignature passes for a first disk, as in T2. It lacked the hashes that only stand-ins had, until [K177](bugs/k177-far-stand-ins.md) was fixed.
 A log that is added later still causes the visits.

@@ -19,6 +19,12 @@ import (
 // foldedWorld has heads of which only hashes are left: the relays have dropped them too, as full ones do.
 func foldedWorld(t *testing.T, auditors int, kind simlog.API) (*world, *simlog.Log, []head.Head) {
 	w, log, heads := foldedAtHomes(t, auditors, kind)
+	w.dropRelaysCopies()
+	w.awaitEdition()
+	return w, log, heads
+}
+
+func (w *world) dropRelaysCopies() {
 	for _, name := range w.relays {
 		w.Crash(name)
 		var b kv.Batch
@@ -33,8 +39,6 @@ func foldedWorld(t *testing.T, auditors int, kind simlog.API) (*world, *simlog.L
 	for _, name := range w.relays {
 		w.Boot(name)
 	}
-	w.awaitEdition()
-	return w, log, heads
 }
 
 func foldedAtHomes(t *testing.T, auditors int, kind simlog.API) (*world, *simlog.Log, []head.Head) {

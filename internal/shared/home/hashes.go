@@ -193,8 +193,8 @@ func (k *Holder) beginTerm(l *layout, last mark) map[string]*partner {
 		}
 		bothAuditors := l.isAuditor(self) && l.isAuditor(name)
 		partners[name] = &partner{isTaking: l.takesFrom(name, self), called: clock.NewSignal()}
-		// A leaver's hashes go with it, so each start makes sure of them.
-		if bothAuditors && (last.Roster != l.roster || l.IsLeaving(name) || wasAway && l.isNear(name)) && !slices.Contains(untaken, name) {
+		// A leaver's hashes go with it, so each start makes sure of them. Any auditor may have stood in for one that was away.
+		if bothAuditors && (last.Roster != l.roster || l.IsLeaving(name) || wasAway) && !slices.Contains(untaken, name) {
 			untaken = append(untaken, name)
 		}
 	}
