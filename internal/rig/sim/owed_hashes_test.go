@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/internal/machine/host"
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
 	"keelstone.example/treepollen/internal/shared/directory"
@@ -175,13 +174,21 @@ func TestAuditorsThatReplaceTwoDeadOnesAreReadyOnlyWithTheSurvivorsHashes(t *tes
 		dead := w.auditors[:2]
 		w.succeed(dead, false)
 		time.Sleep(2 * time.Minute)
-		var symptom error
-		for _, name := range dead {
-			if size := w.logStatus("new-" + name).Size; w.answersReady("new-"+name) && size < 1500 {
-				symptom = fmt.Errorf("the successor of %s is ready at %d", name, size)
+		mustWait := func() {
+			for _, name := range dead {
+				if size := w.logStatus("new-" + name).Size; w.answersReady("new-"+name) && size < 1500 {
+					t.Fatalf("the successor of %s is ready at %d", name, size)
+				}
 			}
 		}
-		knownbug.Expect(t, "K793", symptom)
+		mustWait()
+		for _, name := range w.auditors {
+			w.Boot(name)
+		}
+		time.Sleep(2 * time.Minute)
+		mustWait()
+		log.Show(log.Branch)
+		w.everyAuditor(2*time.Minute, "is ready", func(name string) bool { return w.answersReady(name) && w.logStatus(name).Size == 1500 })
 	})
 }
 

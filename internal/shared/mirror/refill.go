@@ -56,6 +56,7 @@ func (r *Refiller) From(ctx context.Context, source string, all bool) error {
 	for _, m := range s.allKept() { // Each change of auditors comes by here.
 		m.mu.Lock()
 		m.noteLegacy()
+		m.noteCompany()
 		m.mu.Unlock()
 	}
 	s.awaitPledges(ctx)
@@ -200,6 +201,10 @@ func (m *Mirror) reach(ctx context.Context, source string, tips firstTips) error
 	if _, seen := tips[m]; err == nil && !seen {
 		tips[m] = theirs.Tree()
 	}
+	owed, unasked := m.owedSize(ctx, source, tips[m].N)
+	if unasked != nil {
+		return unasked
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.shown.IsZero() {
@@ -208,8 +213,8 @@ func (m *Mirror) reach(ctx context.Context, source string, tips firstTips) error
 	if err == nil && theirs.Size() > m.branch.size() && m.takesWordOf(source, theirs) {
 		return errPartlyLinked
 	}
-	// The log may have gone back, and a leaver's later hashes would go with it.
-	if tips[m].N > m.branch.size() && m.set.env.Directory.Get().IsLeaving(source) {
+	// The log may have gone back, and the later hashes would go with that auditor.
+	if owed > m.branch.size() {
 		return errPartlyLinked
 	}
 	return nil

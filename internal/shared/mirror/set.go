@@ -87,6 +87,7 @@ func NewSet(env host.Env, options Options) *Set {
 		getUnhung.Handle(env.ForAuditors(), s.serveUnhung)
 		ListCrumbs.Handle(env.ForAuditors(), s.serveCrumbs)
 		askOpinions.Handle(env.ForAuditors(), s.serveOpinions)
+		askOutlived.Handle(env.ForAuditors(), s.serveOutlived)
 	} else {
 		keepArchives(s)
 	}
@@ -156,6 +157,7 @@ func (s *Set) open(log *head.Log) *Mirror {
 	m.load()
 	m.awaitsLink.Store(len(m.asides()) > 0)
 	m.noteLegacy()
+	m.noteCompany()
 	m.branch.grown = nil
 	m.publish()
 	return m

@@ -26,6 +26,7 @@ const (
 	kindTipPin    = 'o' // what the directory pinned when the tip was taken
 	kindLegacy    = 'L' // the size below which heads may have been folded without copies
 	kindFolding   = 'F' // whether there were three auditors when that size was last reviewed
+	kindCompany   = 'c' // the auditors, and the branch's size when one last went
 	kindTraded    = 'T' // name: a relay whose archive this disk has
 	kindArchive   = 'A' // how far a relay's archive goes
 	kindUnbound   = 'u' // the auditor has left a branch, on which its pledge may be
