@@ -19,6 +19,7 @@
 **Cost.** Nothing without a fork. With one, each misled auditor calls all others, and asks the log for up to one link each, ever more rarely. A log that misleads one auditor again and again waits twice as long each time, since each branch stays on disk.
 
 **What is left.**
+- On a log that grows, a stranger's call moves the pledge and not the tip. That auditor then leaves the log's heads unresolved until it has a new key, and says so. This part has no test.
 - Until two intervals after the true head, the verdicts are those of the fork. A lost disk begins at the pledge, and repeats that.
 - While the log stays dark, all call its last head consistent (K97). Holding that back would do the same to an honest log's last head, which looks alike.
 - A log without a url has only its calls, and the protocol cannot tell them from a stranger's. The first call to extend the tip wins, as in [K190](k190-two-first-branches.md).

@@ -14,4 +14,4 @@
 
 **Tests.** `TestHeadsCountThoughTheirHomesCrashRightAfterKeepingThem` (sim).
 
-An independent test on real processes lost the marks of a home whose disk went within half a second, and once of one that only stayed down. That is open, and has no test.
+An independent test on real processes lost the marks of a home whose disk went within half a second, and once of one that only stayed down. That is open: `TestHeadsCountThoughTheirHomesLoseTheirDisksRightAfterKeepingThem` (sim) is allowed to fail.

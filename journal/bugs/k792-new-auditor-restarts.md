@@ -6,10 +6,10 @@
 
 **Cause.** Only a [new auditor](k83-led-onto-a-fork.md#k130-the-new-auditors-exemption) takes a larger tip that a quorum shares, and only its first run knew that it was new.
 
-**Fix.** A mirror that loads at its first head is still new.
+**Fix.** A mirror stays new until its auditor has taken the others' hashes. The first form went by the first head, and caused [K795](k795-new-at-every-restart.md).
 
 **What was rejected.** Treating every auditor so. With seven, restarts would spread a fork that three had polled.
 
-**Cost.** None. By reading, the bug remains if the log also grows between that poll and the restart, and stays below the others' tips.
+**Cost.** None.
 
 **Test.** `TestANewAuditorThatRestartsAfterItsFirstPollTakesTheHashesThatALogNoLongerShows` (sim).

@@ -56,6 +56,7 @@ func (j *Judge) endRefill(ctx context.Context) {
 		}
 	}
 	j.refill.ended.Store(clock.Now().Unix())
+	j.Mirrors.NoteRefilled()
 	for _, log := range j.env.Directory.Get().Logs().All() {
 		j.reopen(log.ID())
 	}

@@ -46,6 +46,7 @@ func (j *Judge) IsRetrying(log head.LogID) bool { return j.retrialOf(log) == voi
 
 // PolledRival returns the head of a log's last poll, if that is proven to be off the branch. It also
 // returns one that is not shown to be on it, if the tip's key is removed: that tip may be a thief's.
+// A larger head does not count so, since it only waits for the log's proof.
 func (j *Judge) PolledRival(id head.LogID) (rival head.Head, proven bool) {
 	m := j.Mirrors.Of(id)
 	log, listed := j.env.Directory.Get().Logs().ByID(id)
@@ -54,8 +55,9 @@ func (j *Judge) PolledRival(id head.LogID) (rival head.Head, proven bool) {
 		return head.Head{}, false
 	}
 	verdict := j.verdictOn(rival)
+	tip, _ := m.Tip()
 	proven = verdict == ledger.Conflicting || m.HasDiverged(rival.Tree())
-	if !proven && (verdict == ledger.Consistent || j.HasListedTip(id)) {
+	if !proven && (verdict == ledger.Consistent || j.HasListedTip(id) || rival.Size() > tip.Size()) {
 		return head.Head{}, false
 	}
 	return rival, proven

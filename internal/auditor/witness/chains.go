@@ -151,6 +151,9 @@ func (w *Witness) moveChain(link mirror.Link) {
 	if link.From.N == 0 && w.branchOf(log)(link.To.Tree()) {
 		link.From = latest
 	}
+	if m := w.judge.Mirrors.Of(log); m != nil {
+		m.NoteCosigning(link.To)
+	}
 	w.setChain(log, w.claimFor(link, pledge.Largest(log, w.chains[log]).Lineage))
 }
 

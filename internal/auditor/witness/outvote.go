@@ -44,7 +44,7 @@ func (w *Witness) serveStand(ctx context.Context, _ string, log head.LogID) (tre
 			trees = append(trees, polled)
 		}
 		for _, claim := range w.chains[log] {
-			if claim.Tree.N > 0 && !m.IsUnbound() && !slices.Contains(trees, claim.Tree) {
+			if claim.Tree.N > 0 && !slices.Contains(trees, claim.Tree) {
 				trees = append(trees, claim.Tree)
 			}
 		}
@@ -113,7 +113,7 @@ func (w *Witness) isPinned(ctx context.Context, m *mirror.Mirror, rival head.Hea
 }
 
 // isOutvoted reports whether the log links rival with the stands of a majority. Nobody leaves a
-// branch on which enough stand to make pollen, and leavers count toward that.
+// branch on which enough may stand to make pollen. Leavers count toward that, and so do those who are silent.
 func (w *Witness) isOutvoted(ctx context.Context, m *mirror.Mirror, rival head.Head) bool {
 	d, linked := w.env.Directory.Get(), map[head.Tree]bool{}
 	isOff := func(tree head.Tree) bool {
@@ -124,13 +124,13 @@ func (w *Witness) isOutvoted(ctx context.Context, m *mirror.Mirror, rival head.H
 		}
 		return !linked[tree]
 	}
-	with, against := 0, 0
-	for name, trees := range w.gatherStands(ctx, d, rival.LogID()) {
-		if len(trees) > maxStandTrees || slices.ContainsFunc(trees, isOff) {
+	with, against, stands := 0, 0, w.gatherStands(ctx, d, rival.LogID())
+	for _, auditor := range d.Authors() {
+		if trees := stands[auditor.Name]; len(trees) == 0 || len(trees) > maxStandTrees || slices.ContainsFunc(trees, isOff) {
 			if against++; against >= d.Quorum() {
 				return false
 			}
-		} else if !d.IsLeaving(name) {
+		} else if !d.IsLeaving(auditor.Name) {
 			with++
 		}
 	}

@@ -15,11 +15,13 @@ const (
 	// Each survey begins with the last latestAsked entries, which may have reached the neighbour since.
 	latestAsked = 64
 	surveyPause = 2 * time.Second
-	// Older ones are asked about once, at one neighbour at a time. A step is followed by a rest of
+	// Older ones are asked about at one neighbour at a time. A step is followed by a rest of
 	// stepRest times its length, so that a slow link stays free for parcels.
 	surveyStep   = 256
 	stepRest     = 4
 	minStepPause = 250 * time.Millisecond
+	// A neighbour that lacked some may have been catching up, so all are asked about again, ever more rarely.
+	firstRepeat, rarestRepeat = 10 * time.Second, 10 * time.Minute
 )
 
 // positions is a set of places in this node's feed.
@@ -42,6 +44,10 @@ type inventory struct {
 	surveyedAt time.Time
 	// All up to surveyed has been asked about, and all between unasked and surveyTop.
 	surveyed, unasked, surveyTop uint64
+	// lacked is set if an older entry has been denied since the last repeat.
+	lacked      bool
+	repeatPause time.Duration
+	repeatedAt  time.Time
 }
 
 // ask is the one way to a neighbour's inventory. It reports whether that has taken the answer in.
@@ -105,14 +111,14 @@ func (s *Store) positionOf(key Key) uint64 {
 }
 
 // confirm asks about the settled entries among the count up to top that an inventory lacks.
-func (c *recounter) confirm(ctx context.Context, name string, has *inventory, top, count uint64) (asked, ok bool) {
+func (c *recounter) confirm(ctx context.Context, name string, has *inventory, top, count uint64) (held []bool, ok bool) {
 	listed := c.List(top-min(top, count), int(count))
 	c.mu.Lock()
 	listed = slices.DeleteFunc(listed, func(l Listing) bool { return l.Position > top || has.held.has(l.Position) })
 	isVoid := c.inventories[name] != has
 	c.mu.Unlock()
 	if isVoid {
-		return false, false
+		return nil, false
 	}
 	var keys []Key
 	for _, l := range listed {
@@ -121,12 +127,11 @@ func (c *recounter) confirm(ctx context.Context, name string, has *inventory, to
 		}
 	}
 	if len(keys) == 0 {
-		return false, true
+		return nil, true
 	}
 	ctx, cancel := peer.Patient(ctx, callLimit)
 	defer cancel()
-	_, ok = c.ask(ctx, name, keys)
-	return true, ok
+	return c.ask(ctx, name, keys)
 }
 
 // beginSurvey returns a neighbour's inventory if it is time for survey, and whether that is its first.
@@ -147,15 +152,19 @@ func (c *recounter) survey(ctx context.Context, name string, has *inventory, has
 	_, ok := c.confirm(ctx, name, has, end, latestAsked)
 	hasLatest()
 	if has.unasked <= has.surveyed { // Only one survey at a time uses these.
+		if has.lacked && time.Since(has.repeatedAt) >= has.repeatPause {
+			has.surveyTop, has.lacked, has.repeatedAt = 0, false, time.Now()
+			has.repeatPause = min(max(2*has.repeatPause, firstRepeat), rarestRepeat)
+		}
 		has.surveyed, has.unasked, has.surveyTop = has.surveyTop, end-min(end, latestAsked), end-min(end, latestAsked)
 	}
 	for ok && has.unasked > has.surveyed && c.stepTurn.Acquire(ctx, 1) == nil {
 		began, count := time.Now(), min(surveyStep, has.unasked-has.surveyed)
-		var asked bool
-		if asked, ok = c.confirm(ctx, name, has, has.unasked, count); ok {
-			has.unasked -= count
+		var held []bool
+		if held, ok = c.confirm(ctx, name, has, has.unasked, count); ok {
+			has.unasked, has.lacked = has.unasked-count, has.lacked || slices.Contains(held, false)
 		}
-		if asked && ok {
+		if len(held) > 0 && ok {
 			clock.Sleep(ctx, max(minStepPause, min(stepRest*time.Since(began), callLimit)))
 		}
 		c.stepTurn.Release(1)

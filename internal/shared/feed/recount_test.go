@@ -109,3 +109,18 @@ func TestARecountThatWaitsForAnOpenCallHasTimeForItsOwn(t *testing.T) {
 		}
 	})
 }
+
+func TestOldEntriesAreConfirmedOnceAWipedNeighbourHasThemAgain(t *testing.T) {
+	simulate(t, 3, 1, func(n *testNet) {
+		n.boot()
+		keys := n.keepEverywhere("head", 2*latestAsked)
+		n.wipe(relay(1))
+		for range 10 {
+			if time.Sleep(surveyPause); confirms(keys[0])(n.feed(relay(0))) {
+				t.Fatal("it is confirmed without the neighbour")
+			}
+		}
+		n.keepEverywhere("head", 2*latestAsked)
+		n.await("the oldest is confirmed", time.Minute, n.relays[:1], confirms(keys[0]))
+	})
+}

@@ -78,7 +78,7 @@ type Mirror struct {
 	// diverged is the last polled tree that the log's own hashes showed not to extend the tip.
 	diverged head.Tree
 	// isNew is set if this run began the branch of a log that answers, for want of a disk or a pledge,
-	// or found it still at its first head.
+	// or if the run that began it ended before it had taken the others' hashes.
 	isNew bool
 	// offers has the larger tips that other auditors have shown to such a branch.
 	offers map[string]offer

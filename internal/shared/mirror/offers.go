@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"keelstone.example/treepollen/head"
+	"keelstone.example/treepollen/internal/machine/kv"
 )
 
 // A log may have lied to any one auditor, so no other auditor moves a tip that polls can move. But a
@@ -127,4 +128,28 @@ func (m *Mirror) extendBy(o offer, held spanSet) bool {
 		m.set.gapped.Raise()
 	}
 	return true
+}
+
+// noteNovice lets a new auditor stay new across a restart, until [Set.NoteRefilled]. It needs the lock.
+func (m *Mirror) noteNovice(batch *kv.Batch) {
+	if m.isNew && m.set.options.Auditor && !m.set.refilled.Load() && !m.isNovice() {
+		batch.Set(m.shelf.key(kindNovice), nil)
+	}
+}
+
+func (m *Mirror) isNovice() bool {
+	_, noted := m.shelf.store.Get(m.shelf.key(kindNovice))
+	return noted
+}
+
+// NoteRefilled says that the auditor has taken the others' hashes. A later start is not a new auditor's.
+func (s *Set) NoteRefilled() {
+	s.refilled.Store(true)
+	for _, m := range s.allKept() {
+		var batch kv.Batch
+		batch.Delete(m.shelf.key(kindNovice))
+		m.mu.Lock()
+		m.shelf.store.Write(&batch)
+		m.mu.Unlock()
+	}
 }

@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -59,7 +60,18 @@ func (m *Mirror) isBelowPledge() bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	pledged, ahead := m.pledgeAhead()
-	return ahead && !m.branch.tip.IsZero() && !slices.Contains(m.pins, pledged)
+	passed, _ := m.shelf.store.Get(m.shelf.key(kindPassed))
+	return ahead && !m.branch.tip.IsZero() && !slices.Contains(m.pins, pledged) && !bytes.Equal(passed, pledged.Hash[:])
+}
+
+// NoteCosigning tells a pledge that a witness call has taken past the tip from one that is ahead of a backup.
+func (m *Mirror) NoteCosigning(h head.Head) {
+	if h.Log().URL != "" && h.Size() > m.reached() {
+		var batch kv.Batch
+		root := h.Tree().Hash
+		batch.Set(m.shelf.key(kindPassed), root[:])
+		m.shelf.store.Write(&batch)
+	}
 }
 
 // lostPledge returns the pledged head, if the tip is below it. It needs the lock.

@@ -58,6 +58,8 @@ type Set struct {
 	ranges         atomic.Pointer[string]
 	expectsPledges atomic.Bool
 	pledgesRead    atomic.Bool
+	// refilled is set once the auditor has taken the hashes of the others.
+	refilled atomic.Bool
 
 	mu      sync.RWMutex
 	mirrors map[head.LogID]*Mirror

@@ -79,7 +79,7 @@ func (m *Mirror) load() {
 		m.branch, m.began, m.gaps = newBranch(m.shelf, m.branch.memory.fresh()), 0, nil
 		return
 	}
-	m.stored.state, m.shown, m.isNew = saved, tip, m.set.options.Auditor && m.began == tip.Size()
+	m.stored.state, m.shown, m.isNew = saved, tip, m.isNovice()
 	m.loadFirsthand()
 	m.boundGaps()
 	m.warm()
@@ -184,6 +184,7 @@ func (m *Mirror) save() {
 		m.stored.state, m.stored.state.Gaps = now, slices.Clone(now.Gaps)
 	}
 	m.noteUntiled(&batch)
+	m.noteNovice(&batch)
 	m.saveFirsthand(&batch)
 	m.timeline.reach(&batch, b.size())
 	if batch.Len() == 0 {
