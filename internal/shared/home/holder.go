@@ -21,6 +21,7 @@ import (
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/machine/peer"
 	"keelstone.example/treepollen/internal/shared/api"
+	"keelstone.example/treepollen/internal/shared/placement"
 	"keelstone.example/treepollen/internal/shared/receipt"
 	"keelstone.example/treepollen/internal/shared/replica"
 )
@@ -81,8 +82,10 @@ type Holder struct {
 	refused map[string]int
 	// prepared is closed once the replica has read the disk.
 	prepared chan struct{}
-	// mending is full while a pulled page has its turn.
-	mending chan struct{}
+	// mending is full while a pulled page has its turn. Until this run has been ready, each shard has its own in filling.
+	mending   chan struct{}
+	filling   [placement.Shards]chan struct{}
+	hasServed atomic.Bool
 
 	peers     peers
 	outbox    outbox
@@ -103,6 +106,9 @@ func NewHolder(env host.Env) *Holder {
 		Auditor: noAuditor(), env: env, life: rand.Uint64() | 1, disk: disk{store: env.Store}, prepared: make(chan struct{}),
 		unstamped: peer.NewShares(unstampedRate, unstampedBurst), turns: peer.NewShares(answerShare, answerBurst),
 		peers: peers{known: map[string]*acquaintance{}, stirred: clock.NewSignal()}, refused: map[string]int{}, mending: make(chan struct{}, 1),
+	}
+	for shard := range k.filling {
+		k.filling[shard] = make(chan struct{}, 1)
 	}
 	k.under, k.since = k.layout(), time.Now()
 	k.firstDuty = k.under.duty
@@ -185,6 +191,7 @@ func (k *Holder) review() {
 		if s.unready == 0 {
 			k.sync()
 			k.pulled.Store(0)
+			k.hasServed.Store(true)
 		}
 		k.state.Store(&s)
 	}

@@ -91,8 +91,8 @@ func (k *Holder) step(ctx context.Context, name string, p *replica.Pull) (more b
 	if err != nil {
 		return false, err
 	}
-	endTurn := k.awaitTurn(reply)
-	// After a partition, several peers bring the same records at once.
+	endTurn := k.awaitTurn(request, reply)
+	// After a partition or an edition, several peers bring the same records at once.
 	brought := len(reply.Records)
 	reply.Records = slices.DeleteFunc(reply.Records, func(r replica.Record) bool { return k.has(r) || k.isVoid(name, r) })
 	wasted := time.Duration(brought-len(reply.Records)) * checkTime
@@ -118,13 +118,18 @@ func (k *Holder) step(ctx context.Context, name string, p *replica.Pull) (more b
 	return err == nil, err
 }
 
-// awaitTurn has a node that is ready verify one page at a time, so that receipts do not queue behind dozens. A refill uses every core.
-func (k *Holder) awaitTurn(reply replica.Reply) (end func()) {
-	if len(reply.Records) == 0 || k.Refill() != nil {
+// awaitTurn has a node that serves verify one page at a time, so that receipts do not queue behind dozens.
+// One that has yet to serve uses every core, but one for each shard, whose holders all bring the same records.
+func (k *Holder) awaitTurn(request replica.Request, reply replica.Reply) (end func()) {
+	if len(reply.Records) == 0 {
 		return func() {}
 	}
-	k.mending <- struct{}{}
-	return sync.OnceFunc(func() { <-k.mending })
+	turn := k.mending
+	if !k.hasServed.Load() && request.Fetch != nil {
+		turn = k.filling[request.Fetch.Span.Shard]
+	}
+	turn <- struct{}{}
+	return sync.OnceFunc(func() { <-turn })
 }
 
 func (k *Holder) servePull(ctx context.Context, from string, request replica.Request) (reply replica.Reply, err error) {
