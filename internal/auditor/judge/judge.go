@@ -80,6 +80,8 @@ type docket struct {
 	fromPolls      int
 	// answered is when the log last answered a question.
 	answered time.Time
+	// soughtInVain is set if the last search for other links, after a failed question, got none.
+	soughtInVain bool
 	// suspect is an open head whose question has failed.
 	suspect   feed.Key
 	reviewing bool

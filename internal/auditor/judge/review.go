@@ -211,28 +211,42 @@ func (j *Judge) askLog(ctx context.Context, m *mirror.Mirror, h head.Head) (err 
 		j.shareRefutal(h)
 	}
 	if _, pinned := j.Opponent(key); j.IsOpen(key) && !pinned && !source.IsThrottled(err) {
-		j.linkFromBelow(ctx, m, h)
-		for _, other := range j.neighbours(h) {
-			j.compare(ctx, m, h, other)
-		}
+		j.seekOtherLinks(ctx, m, h, err != nil && !errors.Is(err, errNotAsked))
 	}
 	return err
 }
 
+// seekOtherLinks would give a log that fails every question several more for each. So while the last search has got
+// no link at all, only about askedAtOnce of the open heads in a pass search after a failure, drawn by lot.
+func (j *Judge) seekOtherLinks(ctx context.Context, m *mirror.Mirror, h head.Head, hasFailed bool) {
+	var skips bool
+	j.with(h.LogID(), func(d *docket) { skips = hasFailed && d.soughtInVain && rand.N(max(d.unresolved, 1)) >= askedAtOnce })
+	if skips {
+		return
+	}
+	linked := j.linkFromBelow(ctx, m, h)
+	for _, other := range j.neighbours(h) {
+		linked = j.compare(ctx, m, h, other) || linked
+	}
+	j.with(h.LogID(), func(d *docket) { d.soughtInVain = hasFailed && !linked })
+}
+
 // linkFromBelow asks for the link to h from the nearest round size whose root the mirror has. A log
 // that has gone back has no hashes of the tip any more, but may have those of h.
-func (j *Judge) linkFromBelow(ctx context.Context, m *mirror.Mirror, h head.Head) {
+func (j *Judge) linkFromBelow(ctx context.Context, m *mirror.Mirror, h head.Head) (linked bool) {
 	if tip, _ := m.Tip(); h.Size() >= tip.Size() {
-		return
+		return false
 	}
 	for size := h.Size() & (h.Size() - 1); size > 0; size &= size - 1 {
 		if root, known := m.RootAt(size); known {
-			if link, err := m.AskBetween(ctx, head.Tree{N: size, Hash: root}, h); err == nil {
+			link, err := m.AskBetween(ctx, head.Tree{N: size, Hash: root}, h)
+			if err == nil {
 				j.UseLink(link, false)
 			}
-			return
+			return err == nil
 		}
 	}
+	return false
 }
 
 // neighbours picks a few public heads to compare h with: the next smaller, the next larger, and
@@ -268,13 +282,15 @@ func (j *Judge) neighbours(h head.Head) (heads []head.Head) {
 	return heads
 }
 
-func (j *Judge) compare(ctx context.Context, m *mirror.Mirror, a, b head.Head) {
+func (j *Judge) compare(ctx context.Context, m *mirror.Mirror, a, b head.Head) (linked bool) {
 	if a.Size() > b.Size() {
 		a, b = b, a
 	}
-	if link, err := m.AskBetween(ctx, a.Tree(), b); err == nil {
+	link, err := m.AskBetween(ctx, a.Tree(), b)
+	if err == nil {
 		j.judgeLink(a, link)
 	}
+	return err == nil
 }
 
 // judgeLink learns from the log's link at the size of h.

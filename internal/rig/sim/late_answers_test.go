@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -58,5 +59,35 @@ func TestASlowLogGetsEachQuestionOnceAndFewAtATime(t *testing.T) {
 		if slow.asked > heads || slow.abandoned > 0 || slow.mostOpen > inBulk+inReview {
 			t.Errorf("%d heads cost %d requests; %d were abandoned, and one auditor had %d open", heads, slow.asked, slow.abandoned, slow.mostOpen)
 		}
+	})
+}
+
+func TestALogThatFailsEveryLinkIsNotAskedForMore(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		const heads, triesEach = 400, 12 // as many as the growing pauses leave room for in two minutes
+		var isDown atomic.Bool
+		var asked atomic.Int64
+		w, log := oldWorld(t, 5, 1, simlog.RFC6962)
+		w.behind(func() front {
+			return func(r *http.Request) *http.Response {
+				if !isDown.Load() || !strings.Contains(r.URL.Path, "consistency") {
+					return nil
+				}
+				asked.Add(1)
+				return &http.Response{StatusCode: http.StatusBadGateway, Body: http.NoBody}
+			}
+		}).BootAll()
+		isDown.Store(true)
+		exit, fork := w.bareExit(w.relays[0]), oldFork(log, 5_000_000)
+		for _, h := range append(w.oldHeads(log, 1000, 3001, heads-1), w.Open(fork.Note)) {
+			exit.Offer(w.auditors[0], frames.Lane{At: runner.Entry}, frames.Item{Offer: frames.OfferOf(h.Bytes())})
+		}
+		w.held(10*time.Second, fork)
+		if time.Sleep(2 * time.Minute); asked.Load() > heads*triesEach {
+			t.Errorf("%d heads cost %d requests", heads, asked.Load())
+		}
+		isDown.Store(false)
+		w.everyAuditor(2*time.Minute, "has decided all heads", func(name string) bool { return w.logStatus(name).Unresolved == 0 })
+		w.exposed(5*time.Second, fork)
 	})
 }
