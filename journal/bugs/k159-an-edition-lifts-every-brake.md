@@ -14,7 +14,8 @@ Such a node verified up to eight pages of each peer at once. All holders of a sh
 **Cost.** Reasoned: a serving auditor verifies the shards that it gains on one core, so a large store moves more slowly.
 
 **What failed.** This alone does not end the overload. Old and new code ran side by side on three cores each, which were full before the edition, and both acknowledged 15% of hand-ins in time.
-In another run of the new code, receipts fell from about 700 a second to under 100 for 70 s after the edition. Pulling took 13% of the relays' CPU just after an edition, and no other job stood out.
+At 100 hand-ins a second both passed, and both had all auditors ready about 28 s after the edition.
+In another run of the new code at 250, receipts fell from about 700 a second to under 100 for 70 s after the edition. Pulling took 13% of the relays' CPU just after an edition, and no other job stood out.
 
 **Leads.**
 
