@@ -21,5 +21,7 @@ In another run of the new code at 250, receipts fell from about 700 a second to 
 
 - In that run auditors took in 100 to 140 heads a second, but gave under 20 receipts, while their unresolved heads rose to 2,600 in all. So `Keep` probably failed.
   A head without a proof needs 3+f relays that answer within 2 s. A later answer is thrown away, the relay counts as down, and the head is pushed to the next ones.
+  With both limits of a push raised to 8 s, one run was back at 500 receipts a second 37 s after the edition, and acknowledged 74% in time, against 32%.
+  But the host took no time from that run, and a tenth from the other. It was not kept: a stalling relay would hold each push for 8 s. Going on after 2 s, and still counting a late answer, is the next thing to try.
 - An independent test of the core once saw auditors unready for over 7 minutes after editions, on busy cores with round trips of 100 ms. That was not repeated.
   By the code, `copyCrumbs` makes one call at a time, for about 40 tiles, takes the same sparse tiles from each auditor in turn, and starts again from the top after any failure.
