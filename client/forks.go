@@ -159,6 +159,10 @@ func (s *state) suspicionError(h head.Head) error {
 	return nil
 }
 
+func (s *state) wasLiedToBy(origin string) bool {
+	return slices.ContainsFunc(s.forks, func(f Fork) bool { return !f.Own.IsZero() && f.Own.Origin() == origin })
+}
+
 func isSideOf(e evidence.Evidence, h head.Head) bool {
 	pair := e.Heads()
 	return e.Origin() == h.Origin() && (pair[0].Tree() == h.Tree() || pair[1].Tree() == h.Tree())
@@ -220,7 +224,9 @@ func (r *round) fetchNews(ctx context.Context, s state) error {
 				r.forks = append(r.forks, Fork{Evidence: e})
 			}
 		}
-		return nil
+		if !page.Partial {
+			return nil
+		}
 	}
 	if len(r.outcomes) > 0 {
 		return nil // A rumour that no relay backs is no news.

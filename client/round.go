@@ -52,7 +52,7 @@ type round struct {
 	tickets  []ticket
 	forks    []Fork              // verified in this round
 	forked   map[string][]string // by relay: the logs that it says have forked
-	accused  []bool              // by outcome: an earlier round has told of its conflict
+	before   state               // what earlier rounds have told
 	// lastChance is set if the state cannot be saved. No later round may then make up
 	// for a relay that acknowledges a head and drops it, so unproven heads go to all.
 	lastChance bool
@@ -95,7 +95,7 @@ func (c *Client) Pollinate(ctx context.Context) ([]Outcome, error) {
 		saved, wait := c.current(), cmp.Or(c.config.Wait, r.patience())
 		c.release()
 		began := time.Now()
-		r.followTickets(ctx, wait, func(at int) bool { return !r.proven(at) && !r.hasNewConflict() })
+		r.followTickets(ctx, wait, r.isWorthWaiting(&r.before))
 		// Only a ticket can clear a bystander's old head, so a short wait must not condemn it.
 		r.followTickets(ctx, DefaultWait-time.Since(began), func(at int) bool { return r.isSuspect(&saved, at) })
 	}
@@ -124,8 +124,8 @@ func (c *Client) startRound() (*round, error) {
 		for i := range s.held {
 			s.held[i].Rounds++
 			r.outcomes = append(r.outcomes, Outcome{Held: s.held[i], Cause: NotTaken})
-			r.accused = append(r.accused, s.conflictError(s.held[i].Head) != nil)
 		}
+		r.before = s.clone()
 		// The usual pollen may lack the auditors that this client has chosen, but it is fresher.
 		r.allCosigners = c.config.Auditors != nil && isFullTurn(s.rounds, len(c.config.Relays.URLs)) && slices.ContainsFunc(s.held, func(h Held) bool { return h.Rounds > 1 })
 		return nil

@@ -36,14 +36,16 @@ func newTicket(relay string, answer *api.Answer, indexes []int) ticket {
 	return t
 }
 
-// hasNewConflict reports whether the round has an alarm, which no wait may delay. Later rounds do wait: the head may be the fork's public side.
-func (r *round) hasNewConflict() bool {
-	for at, o := range r.outcomes {
-		if !r.proven(at) && !r.accused[at] && slices.ContainsFunc(r.forks, func(f Fork) bool { return f.accuses(o.Head) }) {
-			return true
-		}
+// isWorthWaiting lets no wait delay the first alarm about a log, and no new conflict wait for its own verdict.
+// Later rounds do wait: the head may be the fork's public side, and the others must get their proofs.
+func (r *round) isWorthWaiting(before *state) func(at int) bool {
+	isFirstAlarm := func(f Fork) bool {
+		return !before.wasLiedToBy(f.Own.Origin()) && slices.ContainsFunc(r.outcomes, func(o Outcome) bool { return o.CoveredBy.IsZero() && f.accuses(o.Head) })
 	}
-	return false
+	return func(at int) bool {
+		o := r.outcomes[at]
+		return !r.proven(at) && (o.Conflict == nil || before.conflictError(o.Head) != nil) && !slices.ContainsFunc(r.forks, isFirstAlarm)
+	}
 }
 
 // patience doubles with each round in which a head has gone unproven, from its third on. Only a

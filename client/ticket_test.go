@@ -184,3 +184,19 @@ func TestNoOtherHeadsWaitDelaysANewConflict(t *testing.T) {
 		}
 	})
 }
+
+func TestAFurtherConflictLeavesOtherHeadsTheirWait(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		relay := ticketing(http.NotFound)
+		relay.say = accusing(accusation).say
+		c := open(t, config(network{"relay": relay}.relays("relay"), ""), victim, signer.Head(history.Tree(7)))
+		_, _ = c.Pollinate(t.Context())
+		for root := range byte(2) {
+			must.Do(c.Carry(signer.Head(head.Tree{N: 15, Hash: head.Hash{root}})))
+		}
+		began := time.Now()
+		if _, err := c.Pollinate(t.Context()); !errors.Is(err, client.ErrConflict) || time.Since(began) == 0 {
+			t.Errorf("without asking for a verdict, the round gives %v", err)
+		}
+	})
+}

@@ -1,6 +1,7 @@
 package head
 
 import (
+	"bytes"
 	"crypto"
 	"crypto/ed25519"
 	"crypto/sha256"
@@ -51,9 +52,8 @@ func (c *Cosigner) Cosign(h Head, now time.Time) []byte {
 // ForItsLog returns line, which is from [Cosigner.Cosign] for h, as a cosignature of the text that the log signed.
 // Only an irregular head's canonical text differs from that.
 func (c *Cosigner) ForItsLog(h Head, line []byte) []byte {
-	canonical, _ := parseText(h.Text(), true) // It has been opened.
-	if signed, isWrapped := canonical.unwrap(); isWrapped && h.IsIrregular() {
-		return c.cosignText(signed.text, time.Now())
+	if signed := h.signedText(); !bytes.Equal(signed, h.Text()) {
+		return c.cosignText(signed, time.Now())
 	}
 	return line
 }

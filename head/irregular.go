@@ -42,6 +42,15 @@ func (c checkpoint) unwrap() (checkpoint, bool) {
 	return inner, err == nil && !isNoteText(text) && bytes.HasSuffix(text, []byte("\n")) && bytes.Equal(inner.wrapped(), c.text)
 }
 
+// signedText is [Head.Text], unwrapped.
+func (h Head) signedText() []byte {
+	canonical, _ := parseText(h.Text(), true) // It has been opened.
+	if signed, isWrapped := canonical.unwrap(); isWrapped && h.IsIrregular() {
+		return signed.text
+	}
+	return h.Text()
+}
+
 // openIrregular opens the canonical form.
 func (l *Log) openIrregular(c checkpoint) (Head, error) {
 	line, _ := cutLine(c.signatures)

@@ -123,5 +123,8 @@ func (q *Quorum) member(line []byte) (*key, []byte) {
 
 func (k *key) cosigned(h Head, sig []byte) bool {
 	_, ok := k.verifyCosignature(checkpoint{text: h.Text()}, sig)
+	if !ok && h.IsIrregular() { // A witness answers the log with a cosignature of its own text.
+		_, ok = k.verifyCosignature(checkpoint{text: h.signedText()}, sig)
+	}
 	return ok && binary.BigEndian.Uint64(sig) <= math.MaxInt64
 }

@@ -1,16 +1,15 @@
 # The tests that were eased before a584703
 
 A reading of the commits between d59e502 and a584703 listed 31 tests, scenarios and rules that had been eased, twelve of them after a failure.
-Each was run again in its first form where that still compiles. This is where they stand.
+Most were run again in their first form, and somebody else then read this page against the history. This is where they stand.
 
 ## Restored
 
 | Test | What is back |
 |---|---|
-| `TestOverloadMakesNoWorkAndHidesNoFork` and its twin of 480 nodes | Every fork is judged, and the backlog must drain with three copies. What still fails by chance is marked as K331 and K332. |
+| `TestOverloadMakesNoWorkAndHidesNoFork` and its twin of 480 nodes | Every fork is judged, and the backlog must drain with three copies. Only in part: the marks K331 and K332 let four of five old forks take 80 s for 20, and 0.1% of heads lack copies. The phases are still shorter than at first. |
 | `TestACrowdedRoadStarvesNoRelay` | 160 heads a second. It is still expected to fail for K89: 2,423 of 34,524 heads are late. The race detector still skips it. |
-| `TestHeadsFindTheOneRelayInReach` | The test, marked as K220. |
-| The marked tests of K30 | `TestALogThatTagsWithOldHeadsIsReported` is expected to fail. |
+| `TestHeadsFindTheOneRelayInReach` | Only in part: it logs a miss of 40 s as K220, and fails at ten minutes. |
 | The test of K105 | `TestNoHeadIsAcknowledgedFromAPageJustAfterItsHoldersAreLost` has no wait. |
 | `TestWipingAuditorsInTurnLosesNoOldHeadAndDelaysNoLaterFork` | 1 s for each copying call. |
 | `behindSlowUplink` | Two minutes after the link recovers. |
@@ -21,6 +20,8 @@ Each was run again in its first form where that still compiles. This is where th
 | R1, A4 | Each has a test again ([R1](bugs/r1-stall-presses-the-brake.md), [A4](bugs/a4-slow-restart.md)). |
 
 ## The first form fails, and an open bug stands for it
+
+K196, M1 and the six turns have no marked test.
 
 | Test | Bug |
 |---|---|
@@ -38,13 +39,14 @@ Each was run again in its first form where that still compiles. This is where th
 |---|---|
 | `TestShortOutagesDoNotAddUpForAHeadAheadOfTheCheckpoint` with a checkpoint that stands still | The log is not reported then either, but the head gets proven, so the test does not reach its trigger. |
 | `TestAnAuditorThatWasAwayTakesNoForkForItsBranch` with two of three away | Its setup needs one auditor of three to cosign a first head, which would allow two branches. |
-| `TestASlowUrgentRoadGetsFewRepeatsButSoon` with 90% | It gets 78%: for a fifth of each trip no head is old enough to be repeated. |
+| `TestASlowUrgentRoadGetsFewRepeatsButSoon` with 90% | It gets 78%: for a fifth of each trip no head is old enough to be repeated. The second reader found that no reason against 90%. |
 | The checker's excuse for an unresolved head whose root an auditor keeps | The head was proven and folded, and the root is all that folding promises ([K111](bugs/k111-folded-unseen.md)). |
-| Three tests that let a node be ready beside a silent one | They now check the copies themselves, or stop both other homes. |
+| Three tests that let a node be ready beside a silent one | They now check the copies themselves, or stop both other homes. One no longer checks that an unready node names the silent one. |
 | The marked tests of I6 and Q8 | An operator may not replace the disk of a node that says it is unready. |
 | `TestInheritedHeadsAreInCustodyAgain` | Parcels whose key is gone stay while their owner may return ([K222](bugs/k222-parcels-without-a-key.md), with its own test). |
 | `TestRecoveredHeadsDoNotWaitAsOneClient`, `TestAnInboxIsSwampedOnlyIfItFailsMostPeersUnderLoad` | Their road is gone. The first lives on in `TestAdoptedHeadsComeOnceUnlessTheyBecomeUrgentAndDoNotWaitAsOneClient`. |
 
 ## Not run again
 
+The first marked tests of K30 and C11; today's has another trigger. `TestFloodingRelaysLeaveTheQuietOnesNoBacklog` for all relays.
 The three loosened rules of `surge`, the three of the outside check, whose program is gone, and the last sweep's 60 s over many machines.

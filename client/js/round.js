@@ -120,13 +120,15 @@ export class Round {
     if (![...this.#known, ...this.#forks].some((kept) => saysTheSame(kept, fork))) this.#forks.push(fork);
   }
 
-  // No wait delays a new alarm. Later rounds do wait: the head may be the fork's public side.
-  #hasNewConflict() {
-    return this.#forks.some(({ own }) => own && this.outcomes.some(({ head, coveredBy }) => !coveredBy && own === head.checkpoint));
+  // No wait delays the first alarm about a log. Later rounds do wait: the head may be the fork's public side, and the others must get their proofs.
+  #hasFirstAlarm() {
+    const isAlarm = ({ own }) => own && this.outcomes.some(({ head, coveredBy }) => !coveredBy && own === head.checkpoint);
+    return this.#forks.some((fork) => isAlarm(fork) && !this.#known.some(({ origin, own }) => own && origin === fork.origin));
   }
 
+  // A new conflict needs no verdict.
   #awaited({ open }) {
-    return [...open.values()].filter(({ coveredBy }) => !coveredBy);
+    return [...open.values()].filter(({ head, coveredBy }) => !coveredBy && !this.#forks.some(({ own }) => own === head.checkpoint));
   }
 
   // Only a ticket can prove an old head, so a fixed wait would never do where crowds are slower than that.
@@ -135,7 +137,7 @@ export class Round {
     return Math.min(FIRST_WAIT_MS * 2 ** (rounds - 2), LONGEST_WAIT_MS);
   }
 
-  async followTickets(wait, matters = () => !this.#hasNewConflict()) {
+  async followTickets(wait, matters = () => !this.#hasFirstAlarm()) {
     const end = Date.now() + wait, waiting = () => this.#tickets.filter((ticket) => this.#awaited(ticket).some(matters));
     for (let gap = FIRST_COLLECT_MS; waiting().length > 0 && Date.now() < end; gap *= 1.5) {
       await sleep(Math.min(gap, end - Date.now()));
@@ -176,7 +178,7 @@ export class Round {
         const evidence = await orNull(verifyEvidence(this.#network.logs, piece));
         if (evidence) this.#keep(evidence);
       }
-      if (page.status === 200 && page.isJSON) return true;
+      if (page.status === 200 && page.isJSON && !page.partial) return true;
     }
     return this.outcomes.length > 0; // A rumour that no relay backs is no news.
   }

@@ -27,6 +27,15 @@ async function markReplaced(value) {
   return new Promise((granted, failed) => navigator.locks.request(name, { mode: "shared" }, () => (granted(), sleep(MARK_MS))).catch(failed));
 }
 
+// A storage may be a wrapper, so only the value shows where it went.
+function isInLocalStorage(value) {
+  try {
+    return Object.values(localStorage).includes(value);
+  } catch {
+    return false; // The page may have none.
+  }
+}
+
 /** Its methods are for a client whose turn it is. */
 export class Store {
   #storage;
@@ -57,6 +66,6 @@ export class Store {
 
   async replace(old, value) {
     await this.#storage.setItem(ITEM, value);
-    if (this.#hasTabs) await markReplaced(old);
+    if (this.#hasTabs && isInLocalStorage(value)) await markReplaced(old);
   }
 }

@@ -93,8 +93,9 @@ func (a *Auditor) Ready() bool {
 // Status describes the auditor.
 func (a *Auditor) Status() api.Status {
 	status, d := a.Judge.Status(a.Ready()), a.env.Directory.Get()
+	status.AddProblems(a.witness.Problem()) // The search for pledges begins before it has caught up.
 	if a.Judge.CaughtUp() {
-		status.AddProblems(a.witness.Problem(), a.Judge.Homes.Problem(), a.stranded.Problem(), a.refiller.Problem(), a.Judge.Problem())
+		status.AddProblems(a.Judge.Homes.Problem(), a.stranded.Problem(), a.refiller.Problem(), a.Judge.Problem())
 		status.AddProblems(a.Judge.HeldBackProblem(), a.Judge.OffPledgeProblem(), a.Judge.SearchProblem(), a.Judge.Feed.HandOverProblem())
 	}
 	for i := range status.Logs {

@@ -190,12 +190,13 @@ func (r *Relay) Conflicts(log head.LogID, tree head.Tree) bool {
 // Backlog implements intake.Backend.
 func (r *Relay) Backlog(heads int) { r.custody.Backlog(heads) }
 
-// Pollen implements intake.Backend. A removed relay has none, since its list of forks would pass for an all-clear.
+// Pollen implements intake.Backend. A removed relay proves no head, since its list of forks would pass for an all-clear.
 func (r *Relay) Pollen() *intake.Pollen {
-	if r.public.Feed.IsRemoved() {
-		return nil
+	pollen := r.pollen.Pollen()
+	if pollen != nil && r.public.Feed.IsRemoved() {
+		return &intake.Pollen{Forked: pollen.Forked}
 	}
-	return r.pollen.Pollen()
+	return pollen
 }
 
 func (r *Relay) hasWayOut() bool { return r.mix.HasWayOut() }

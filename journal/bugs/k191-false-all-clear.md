@@ -13,3 +13,5 @@
 **Limits.** It takes some seconds to notice a partition. Where one side has most auditors and the other half of the relays, both stay ready, and neither knows the other's forks. The large side never knows those of the small one: to it, that looks like dead nodes. An auditor with a new key cannot tell a wiped network from a new one. For backups, see [K173](k173-backup-passes-for-whole.md).
 
 **Tests.** `TestAnAuditorThatReachesOnlyOneRelayGivesNoAllClear`, `TestNewDisksGiveNoAllClearWhileTheNodesWithAForkAreSilent` (sim).
+
+**The list of forks** still gave an all-clear there, as an independent test found on real processes. It now answers 503 if it is empty, and is `partial` otherwise. For about 0.4 s after a healing, the auditor can be ready before it has the fork.

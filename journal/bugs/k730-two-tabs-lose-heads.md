@@ -13,3 +13,5 @@
 **Cost.** A hash and a query of the locks at each step. A tab whose storage is another's but has the same value, such as an empty one, can wait ten seconds. A write whose tab closes before the browser has passed it on is not covered.
 
 **Tests.** `TestTabsOnOneLocalStorageLoseNoHead` (test/clients), which kept about 100 of 120 heads before.
+
+**What the fix broke.** Tabs with a sessionStorage each waited out one another's marks: 134 s for five. An independent test found that. A writer now marks only a value that is in localStorage (`TestATabWithAStorageOfItsOwnHoldsNoOtherUp`).

@@ -11,3 +11,5 @@
 **Cost.** One more signature for such a call.
 
 **Tests.** `TestTheCosignatureOfAnIrregularHeadVerifiesOnTheLogsText` (witness).
+
+**What the fix broke.** `Quorum.Met` refused that answer, as an independent test found. It now takes a cosignature of either text.

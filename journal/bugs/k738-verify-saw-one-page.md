@@ -6,8 +6,8 @@
 
 **Cause.** The example fetched `/v1/forks`, which has pages.
 
-**Fix.** The manual and the help fetch `?brief=1`, which has a piece for each key of each log.
+**Fix.** The manual and the help ask for the log's origin. `?brief=1` came first, and an independent test showed that it leaves out a piece over 320 KiB.
 
 **Cost.** None.
 
-**Tests.** None for the example. `TestALateForkUnderAnOldKeyHidesNoneUnderThePresentOne` (ledger) covers what it fetches.
+**Tests.** None: only an example changed.

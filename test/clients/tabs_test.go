@@ -27,7 +27,7 @@ func TestTabsOnOneLocalStorageLoseNoHead(t *testing.T) {
 			notes = append(notes, string(signer.Sign(head.Tree{N: int64(1 + i*each + n)})))
 		}
 		adding.Go(func() {
-			answer, err := tab("addInTab", must.Get(json.Marshal(map[string]any{"options": options, "notes": notes})))
+			answer, err := tab("addInTab", must.Get(json.Marshal(map[string]any{"options": options, "notes": notes, "storage": "localStorage"})))
 			if err != nil || json.Unmarshal(answer, &stored[i]) != nil {
 				t.Errorf("tab %d gives %q, %v", i, answer, err)
 			}
@@ -35,5 +35,17 @@ func TestTabsOnOneLocalStorageLoseNoHead(t *testing.T) {
 	}
 	if adding.Wait(); slices.Max(stored) != tabs*each {
 		t.Errorf("of %d added heads, the tabs saw %v as they ended", tabs*each, stored)
+	}
+}
+
+func TestATabWithAStorageOfItsOwnHoldsNoOtherUp(t *testing.T) {
+	path, err := exec.LookPath("chromium")
+	if err != nil {
+		t.Skip("chromium is not on the PATH")
+	}
+	tab, options := startChromium(t, path), scriptedEdition(t, nodedir.NewKey(), 1, signer.Config(), nil)
+	call[int](t, tab, "addInTab", map[string]any{"options": options, "notes": []string{string(signer.Sign(head.Tree{N: 1}))}, "storage": "sessionStorage"})
+	if held := call[int](t, tab, "heldLocks", nil); held > 0 {
+		t.Errorf("it holds %d locks", held)
 	}
 }

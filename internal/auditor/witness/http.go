@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"slices"
@@ -63,7 +64,7 @@ func (w *Witness) addCheckpoint(ctx context.Context, from io.Reader) (line []byt
 	}
 	h, err := w.open(r.checkpoint)
 	if err != nil && !w.judge.CaughtUp() { // A later edition may list the log or its key.
-		return nil, errCatchingUp
+		return nil, w.whyCatchingUp()
 	} else if err != nil {
 		return nil, err
 	}
@@ -79,7 +80,7 @@ func (w *Witness) addCheckpoint(ctx context.Context, from io.Reader) (line []byt
 
 func (w *Witness) cosignOnRequest(ctx context.Context, r request, h head.Head) (line []byte, err error) {
 	if !w.judge.CaughtUp() {
-		return nil, errCatchingUp
+		return nil, w.whyCatchingUp()
 	}
 	if r.oldSize > h.Size() {
 		return nil, refusal{http.StatusBadRequest, "the old size is larger than the checkpoint"}
@@ -108,6 +109,13 @@ func (w *Witness) cosignOnRequest(ctx context.Context, r request, h head.Head) (
 			return line, err
 		}
 	}
+}
+
+func (w *Witness) whyCatchingUp() error {
+	if problem := w.judge.Feed.Problem(); problem != "" {
+		return fmt.Errorf("%w: %s", errCatchingUp, problem)
+	}
+	return errCatchingUp
 }
 
 func (w *Witness) open(checkpoint []byte) (head.Head, error) {

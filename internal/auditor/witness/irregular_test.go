@@ -25,5 +25,8 @@ func TestTheCosignatureOfAnIrregularHeadVerifiesOnTheLogsText(t *testing.T) {
 		if _, ok := (reference.Head{Text: text}).Cosigner(line, map[string]ed25519.PublicKey{"auditor-0": n.Directory().Auditors()[0].Key}); !ok {
 			t.Errorf("%q is no cosignature of %q", line, text)
 		}
+		if !quorumOf(t, n, 1).Met(n.Open(note), append(note, body...)) {
+			t.Error("the answer meets no quorum")
+		}
 	})
 }

@@ -32,7 +32,7 @@ an alert, a page of /v1/forks, a relay's answer or a client's state.
 It trusts only the keys that you give. It exits with 0 only if some piece proves a
 fork, and every other piece does too or is signed by a key that you did not give.`,
 		Example: `  treepollen verify --logs logs.toml evidence.json
-  curl -s 'https://auditor.example/v1/forks?brief=1' | treepollen verify --key "$LOG_KEY" -`,
+  curl -s 'https://auditor.example/v1/forks?origin=log.example' | treepollen verify --key "$LOG_KEY" -`,
 		Args: wantArgs(1, 1, "one evidence file"),
 		RunE: f.run,
 	}

@@ -10,7 +10,6 @@ import (
 	"keelstone.example/treepollen/internal/machine/kv"
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
-	"keelstone.example/treepollen/internal/shared/api"
 	"keelstone.example/treepollen/internal/shared/directory"
 	"keelstone.example/treepollen/internal/shared/pledge"
 )
@@ -35,7 +34,7 @@ func (w *world) cosignThenFork(auditor string, log *simlog.Log) simlog.Head {
 
 func (w *world) followsTheCosignedBranch(auditor string, log *simlog.Log, fork simlog.Head) {
 	w.t.Helper()
-	if size, verdict := w.logStatus(auditor).Size, w.Verdict(auditor, w.Open(fork.Note)); size != 500 || verdict == api.Consistent {
+	if size, verdict := w.logStatus(auditor).Size, w.Verdict(auditor, w.Open(fork.Note)); size != 500 || isForIt(verdict) {
 		w.t.Fatalf("%s has size %d, and finds the fork %q", auditor, size, verdict)
 	}
 	w.mustCosign(auditor, log.Branch, 700)

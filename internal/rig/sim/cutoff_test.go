@@ -10,7 +10,6 @@ import (
 	"keelstone.example/treepollen/internal/machine/host"
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
-	"keelstone.example/treepollen/internal/shared/api"
 	"keelstone.example/treepollen/internal/shared/directory"
 	"keelstone.example/treepollen/internal/shared/mirror"
 )
@@ -70,7 +69,7 @@ func TestAJoinerTakesNoForkForItsBranchBeforeAnOlderAuditorHasAnswered(t *testin
 		through.Store(true)
 		time.Sleep(30 * time.Second)
 		for _, name := range joining {
-			if size, verdict := w.logStatus(name).Size, w.Verdict(name, w.Open(fork.Note)); size != 500 || verdict == api.Consistent {
+			if size, verdict := w.logStatus(name).Size, w.Verdict(name, w.Open(fork.Note)); size != 500 || isForIt(verdict) {
 				t.Fatalf("%s has size %d, and finds the fork %q", name, size, verdict)
 			}
 			w.mustCosign(name, log.Branch, 500)

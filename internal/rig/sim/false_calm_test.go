@@ -17,6 +17,10 @@ func (w *world) falseAllClear(name string) error {
 	if w.answersReady(name) && w.logStatus(name).Forks == 0 {
 		return fmt.Errorf("%s is ready, and reports no fork", name)
 	}
+	var page api.Forks
+	if w.Get(name, "/v1/forks", &page) && len(page.Forks) == 0 {
+		return fmt.Errorf("%s lists no fork", name)
+	}
 	return nil
 }
 

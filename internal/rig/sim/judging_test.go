@@ -78,7 +78,7 @@ func TestAnAuditorOnAnEmptyDiskTakesNoClientsHeadForItsBranch(t *testing.T) {
 				time.Sleep(10 * time.Second)
 				w.wipe(subject)
 				w.Within(30*time.Second, "the auditor has the verdicts of the others", func() bool {
-					if w.Verdict(subject, w.Open(fork.Note)) == api.Consistent {
+					if isForIt(w.Verdict(subject, w.Open(fork.Note))) {
 						t.Fatal("the fork is consistent")
 					}
 					return w.Verdict(subject, w.Open(log.Sign(1000).Note)) == api.Consistent && w.logStatus(subject).Size == 1300

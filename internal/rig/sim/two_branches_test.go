@@ -9,7 +9,6 @@ import (
 
 	"keelstone.example/treepollen/internal/rig/sim"
 	"keelstone.example/treepollen/internal/rig/simlog"
-	"keelstone.example/treepollen/internal/shared/api"
 	"keelstone.example/treepollen/internal/shared/directory"
 )
 
@@ -49,7 +48,7 @@ func (w *world) callApart(called map[bool]string, branches map[bool]*simlog.Bran
 func (w *world) holdRivals(honest, forked simlog.Head, provable bool) {
 	for _, auditor := range w.auditors {
 		verdicts := []string{w.Verdict(auditor, w.Open(honest.Note)), w.Verdict(auditor, w.Open(forked.Note))}
-		if slices.Contains(verdicts, "") || verdicts[0] == api.Consistent && verdicts[1] == api.Consistent {
+		if slices.Contains(verdicts, "") || isForIt(verdicts[0]) && isForIt(verdicts[1]) {
 			w.t.Errorf("%s has the verdicts %q", auditor, verdicts)
 		}
 		if pieces := len(w.Forks(auditor)); (pieces > 0) != provable {

@@ -51,7 +51,7 @@ func TestAnEmptyDiskTakesNoForkForItsBranchAfterALogsKeyIsReplaced(t *testing.T)
 				for size := int64(500); size < 512; size++ {
 					fork := after.Fork(fmt.Sprint("victim-", size), 400).Sign(size)
 					w.mustGive(w.relays[0], fork)
-					if time.Sleep(10 * time.Second); w.Verdict(subject, w.Open(fork.Note)) == api.Consistent {
+					if time.Sleep(10 * time.Second); isForIt(w.Verdict(subject, w.Open(fork.Note))) {
 						t.Fatal("a fork is consistent")
 					}
 				}

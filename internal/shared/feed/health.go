@@ -56,6 +56,17 @@ func (f *Feed) IsRemoved() bool {
 	return !listed || !node.HasKey(f.env.Key.Public())
 }
 
+// WhyPartial says why this node cannot hear of what most others have, if that is so.
+func (f *Feed) WhyPartial() string {
+	switch {
+	case f.IsRemoved():
+		return RemovedProblem
+	case f.ready.outnumbered.Load():
+		return outnumberedProblem
+	}
+	return ""
+}
+
 // Problem says why this node cannot do its job, or cannot catch up. It is empty if all is well.
 func (f *Feed) Problem() string {
 	if f.IsRemoved() {

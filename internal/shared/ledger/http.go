@@ -32,7 +32,7 @@ func (l *Ledger) Routes(ready func() bool, status func() api.Status) *http.Serve
 	})
 	mux.HandleFunc("GET /v1/status", func(w http.ResponseWriter, _ *http.Request) { WriteJSON(w, http.StatusOK, status()) })
 	mux.HandleFunc("GET /v1/feed", l.WhenReady(l.CaughtUp, l.serveFeed))
-	mux.HandleFunc("GET /v1/forks", l.WhenReady(l.Feed.HasVitals, l.FewAtOnce(l.Query(false, l.forks))))
+	mux.HandleFunc("GET /v1/forks", whenCaughtUp(l.Feed.HasVitals, l.FewAtOnce(l.Query(false, l.forks))))
 	mux.HandleFunc("GET /v1/directory", l.serveDirectory)
 	mux.HandleFunc("POST /v1/directory", l.takeDirectory)
 	return mux
@@ -41,16 +41,24 @@ func (l *Ledger) Routes(ready func() bool, status func() api.Status) *http.Serve
 // WhenReady answers 503 in place of serve until the node has caught up, and once it is removed:
 // a short list could then pass for the whole truth.
 func (l *Ledger) WhenReady(ready func() bool, serve http.HandlerFunc) http.HandlerFunc {
+	serve = whenCaughtUp(ready, serve)
 	return func(w http.ResponseWriter, r *http.Request) {
-		switch {
-		case l.Feed.IsRemoved():
+		if l.Feed.IsRemoved() {
 			WriteError(w, http.StatusServiceUnavailable, feed.RemovedProblem)
-		case !ready():
+			return
+		}
+		serve(w, r)
+	}
+}
+
+func whenCaughtUp(ready func() bool, serve http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if !ready() {
 			w.Header().Set("Retry-After", "1")
 			WriteError(w, http.StatusServiceUnavailable, catchingUp)
-		default:
-			serve(w, r)
+			return
 		}
+		serve(w, r)
 	}
 }
 

@@ -154,7 +154,16 @@ func (l *Ledger) addHeadsOf(page *HeadsPage, key feed.Key) (room bool) {
 	return page.hasRoom()
 }
 
+// forks shows what a node that is cut off has, but not that there is none.
 func (l *Ledger) forks(_ context.Context, q Question) (any, error) {
+	page, cause := l.pageOfForks(q), l.Feed.WhyPartial()
+	if page.Partial = cause != ""; page.Partial && len(page.Forks) == 0 && q.After == (feed.Key{}) {
+		return nil, fmt.Errorf("%w: %s", ErrUnavailable, cause)
+	}
+	return page, nil
+}
+
+func (l *Ledger) pageOfForks(q Question) api.Forks {
 	page, size := api.Forks{Forks: []json.RawMessage{}}, 0
 	// A piece for each log lets a client check the news without naming the logs that it uses.
 	if q.Values.Get("brief") == "1" {
@@ -163,7 +172,7 @@ func (l *Ledger) forks(_ context.Context, q Question) (any, error) {
 				page.Forks = append(page.Forks, fork.Dated())
 			}
 		}
-		return page, nil
+		return page
 	}
 	l.walkForks(q.Logs, q.After, func(fork Fork) bool {
 		page.Forks, size = append(page.Forks, fork.Dated()), size+len(fork.JSON)
@@ -172,5 +181,5 @@ func (l *Ledger) forks(_ context.Context, q Question) (any, error) {
 		}
 		return page.Next == ""
 	})
-	return page, nil
+	return page
 }

@@ -171,9 +171,11 @@ export async function refreshed(options) {
   return JSON.parse(storage.getItem()).directory.serial;
 }
 
-// addInTab adds the notes one by one, with the page's localStorage.
-export async function addInTab({ options, notes }) {
-  const client = new Client({ ...options, storage: localStorage });
+// addInTab adds the notes one by one, with the page's storage of that name.
+export async function addInTab({ options, notes, storage }) {
+  const client = new Client({ ...options, storage: globalThis[storage] });
   for (const note of notes) await client.add(note);
-  return JSON.parse(localStorage.getItem("treepollen")).heads.length;
+  return JSON.parse(globalThis[storage].getItem("treepollen")).heads.length;
 }
+
+export const heldLocks = async () => (await navigator.locks.query()).held.length;
