@@ -225,8 +225,8 @@ func TestAProbeLearnsNothingFromAnswersOrTickets(t *testing.T) {
 	for _, state := range []string{"pending", "receipted"} {
 		inWorld(t, roomyBudget, func(t *testing.T, w *world) {
 			var seen, unseen []head.Head
-			for n := range time.Duration(pairs) {
-				at := time.Now().Add(-(90 + 2*n) * 24 * time.Hour)
+			for n := range pairs {
+				at := time.Now().AddDate(0, 0, -90-2*n)
 				seen, unseen = append(seen, w.open(w.log.SignAt(oldSize, at))), append(unseen, w.open(w.log.SignAt(oldSize, at.Add(-24*time.Hour))))
 			}
 			if _, ticket := w.handIn(seen...); state == "receipted" {
