@@ -2,7 +2,6 @@ package headfile_test
 
 import (
 	"bytes"
-	"errors"
 	"slices"
 	"strconv"
 	"strings"
@@ -11,7 +10,6 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/head/headfile"
 	"keelstone.example/treepollen/head/headtest"
-	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/must"
 )
 
@@ -139,14 +137,4 @@ func TestAFileOfOddBlankLinesIsReadToItsEnd(t *testing.T) {
 	if heads, err := headfile.Open(logs, []byte("x\n"+strings.Repeat("\f\n", 1<<20)+files["Sigstore bundle"])); err == nil || len(heads) != 1 {
 		t.Errorf("got %v, %v", heads, err)
 	}
-}
-
-func TestAHeadBehindAnyPrefixIsNotLostInSilence(t *testing.T) {
-	logs, firsts := filesAt(5)
-	_, seconds := filesAt(6)
-	var symptom error
-	if heads, err := headfile.Open(logs, []byte(firsts["checkpoint"]+"// "+strings.ReplaceAll(seconds["checkpoint"], "\n", "\n// "))); err == nil && len(heads) < 2 {
-		symptom = errors.New("the second head is passed over, with no error")
-	}
-	knownbug.Expect(t, "K734", symptom)
 }

@@ -87,7 +87,7 @@ func (a *Auditor) Run(ctx context.Context) {
 // be replaced. Old heads and hashes take as long as they are many, so the lists do not wait for them.
 func (a *Auditor) Ready() bool {
 	return a.Judge.CaughtUp() && a.Judge.HasCounts() && a.Judge.Homes.Restored() && a.Judge.Homes.HandedOver() && a.folder.Copied() && a.pledges.Restored() &&
-		a.Judge.Feed.HandedOver() && a.Judge.Refilled() && a.stranded.Replaceable() && !a.witness.IsTakingOver() && a.Judge.HasSucceeded() && a.refiller.Problem() == ""
+		a.Judge.Feed.HandedOver() && a.Judge.Refilled() && a.stranded.Replaceable() && !a.witness.IsTakingOver() && a.Judge.HasSucceeded(a.witness.HasInherited) && a.refiller.Problem() == ""
 }
 
 // Status describes the auditor.

@@ -12,4 +12,4 @@
 
 **Still open** for other prefixes, such as a log's timestamps or `//`, and for base64 that is quoted or has 70 columns.
 
-**Tests.** `TestNoHeadOfJoinedFilesIsLostInSilence` (test/clients) has both ways of saving. `TestAHeadBehindAnyPrefixIsNotLostInSilence` (headfile) is expected to fail.
+**Tests.** `TestNoHeadOfJoinedFilesIsLostInSilence` (test/clients) has both ways of saving. `TestInJavaScriptAHeadBehindAnyPrefixIsNotLostInSilence` (test/clients) is expected to fail.

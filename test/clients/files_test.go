@@ -1,6 +1,7 @@
 package clients
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"keelstone.example/treepollen/head"
 	"keelstone.example/treepollen/head/headfile"
 	"keelstone.example/treepollen/head/headtest"
+	"keelstone.example/treepollen/internal/machine/knownbug"
 	"keelstone.example/treepollen/internal/machine/must"
 	"keelstone.example/treepollen/internal/rig/simlog"
 )
@@ -82,5 +84,20 @@ func TestJavaScriptReadsACheckpointBehindAnUnpaddedSignature(t *testing.T) {
 		if len(got.Heads) != 2 || got.Error != "" {
 			t.Errorf("got %q", got)
 		}
+	})
+}
+
+func TestInJavaScriptAHeadBehindAnyPrefixIsNotLostInSilence(t *testing.T) {
+	file := string(signer.Sign(history.Tree(5))) + "// " + strings.ReplaceAll(string(signer.Sign(history.Tree(6))), "\n", "\n// ")
+	inEachEngine(t, func(t *testing.T, js engine) {
+		got := call[[]struct {
+			Heads []string
+			Error string
+		}](t, js, "files", map[string]any{"logs": []head.LogConfig{signer.Config()}, "cases": []string{file}})[0]
+		var symptom error
+		if got.Error == "" && len(got.Heads) == 1 {
+			symptom = errors.New("the second head is passed over, with no error")
+		}
+		knownbug.Expect(t, "K734", symptom)
 	})
 }

@@ -74,10 +74,11 @@ func (j *Judge) seekLeaversPollen(ctx context.Context, log *head.Log) {
 }
 
 // HasSucceeded reports whether the leavers can go without ending the pollen of a log that answers no more.
-func (j *Judge) HasSucceeded() bool {
+// An auditor that has cosigned a log before succeeds nobody in it, though an earlier release kept no record of the head.
+func (j *Judge) HasSucceeded(hasCosigned func(head.LogID) bool) bool {
 	d := j.env.Directory.Get()
 	return !slices.ContainsFunc(d.Logs().All(), func(log *head.Log) (owes bool) {
 		j.with(log.ID(), func(docket *docket) { owes = docket.noPollenUnder != d.Serial() })
-		return owes && j.mayNeedLeavers(d, log)
+		return owes && j.mayNeedLeavers(d, log) && !hasCosigned(log.ID())
 	})
 }

@@ -100,6 +100,13 @@ func (w *Witness) noteRecalled(claims []pledge.Claim) {
 	}
 }
 
+// HasInherited reports whether an earlier run has cosigned a log.
+func (w *Witness) HasInherited(log head.LogID) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.inherited[log]
+}
+
 // pledgedHead returns the largest pledged head of a chain whose key is still listed, or left with its log.
 func (w *Witness) pledgedHead(chain []pledge.Claim) (largest head.Head, found bool) {
 	for _, claim := range chain {
